@@ -1,0 +1,98 @@
+package cli
+
+import (
+	"bufio"
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+	"unicode"
+
+	"golang.org/x/term"
+)
+
+// printf writes one line of the result.
+func (a *app) printf(format string, args ...any) { writeLine(a.Stdout, format, args...) }
+
+// notef writes one line of progress or advice.
+func (a *app) notef(format string, args ...any) { writeLine(a.Stderr, format, args...) }
+
+func writeLine(w io.Writer, format string, args ...any) {
+	_, _ = fmt.Fprintln(w, safe(fmt.Sprintf(format, args...)))
+}
+
+// safe escapes whatever could move the cursor, start a line or reorder text,
+// so that nothing another person wrote can pose as the tool's own output.
+func safe(s string) string {
+	var b strings.Builder
+	for _, r := range s {
+		if unicode.IsGraphic(r) {
+			b.WriteRune(r)
+		} else {
+			b.WriteString(strings.Trim(strconv.QuoteRune(r), "'"))
+		}
+	}
+	return b.String()
+}
+
+// report prints v as JSON under --json, and calls text otherwise.
+func report[T any](a *app, v T, text func()) error {
+	if !a.json {
+		text()
+		return nil
+	}
+	return json.NewEncoder(a.Stdout).Encode(v)
+}
+
+// A table aligns rows of cells. Nothing is written until flush.
+type table struct {
+	out  *bufio.Writer
+	tabs *tabwriter.Writer
+}
+
+// newTable starts a table, with a header if one is given.
+func newTable(w io.Writer, header ...string) *table {
+	out := bufio.NewWriterSize(w, 1<<16)
+	t := &table{out, tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)}
+	if len(header) > 0 {
+		t.row(header...)
+	}
+	return t
+}
+
+func (t *table) row(cells ...string) {
+	clean := make([]string, len(cells))
+	for i, cell := range cells {
+		clean[i] = safe(cell)
+	}
+	_, _ = io.WriteString(t.tabs, strings.TrimRight(strings.Join(clean, "\t"), "\t")+"\n")
+}
+
+func (t *table) flush() {
+	_ = t.tabs.Flush()
+	_ = t.out.Flush()
+}
+
+// terminal returns the descriptor of a stream, if it is a terminal.
+func terminal[S any](stream S) (fd int, ok bool) {
+	f, ok := any(stream).(*os.File)
+	if !ok {
+		return 0, false
+	}
+	return int(f.Fd()), term.IsTerminal(int(f.Fd()))
+}
+
+// count gives "1 device" or "2 devices".
+func count[N int | uint64](n N, noun string) string {
+	switch {
+	case n == 1:
+		return "1 " + noun
+	case strings.HasSuffix(noun, "ry"):
+		return fmt.Sprintf("%d %sies", n, strings.TrimSuffix(noun, "y"))
+	default:
+		return fmt.Sprintf("%d %ss", n, noun)
+	}
+}
