@@ -1,0 +1,64 @@
+package roster
+
+import (
+	"net/netip"
+	"time"
+
+	"qmesh/internal/wire"
+)
+
+// A Change is what an admin proposes and the others approve. Its fields take
+// effect in the order in which they are declared.
+type Change struct {
+	// Nonce tells apart two proposals of the same thing.
+	Nonce [8]byte `cbor:"1,keyasint,omitzero"`
+	// Base is the accepted position when the change was made, so no entry at or
+	// below it holds the change.
+	Base uint64 `cbor:"2,keyasint,omitempty"`
+
+	Networks []NetworkEdit `cbor:"3,keyasint,omitempty"`
+	// Remove also takes a key out of the vouchers, unless it is the last.
+	Remove []wire.Key `cbor:"4,keyasint,omitempty"`
+	// Add creates the networks that it names. Each Addr is ignored.
+	Add  []Member     `cbor:"5,keyasint,omitempty"`
+	Edit []MemberEdit `cbor:"6,keyasint,omitempty"`
+
+	AddVouchers  []wire.Key `cbor:"7,keyasint,omitempty"`
+	DropVouchers []wire.Key `cbor:"8,keyasint,omitempty"`
+	DropAdmins   []wire.Key `cbor:"9,keyasint,omitempty"`
+	AddAdmins    []Admin    `cbor:"10,keyasint,omitempty"`
+	// Quorum and M set a threshold, or with 0 return it to its default.
+	Quorum *int          `cbor:"11,keyasint,omitempty"`
+	M      *int          `cbor:"12,keyasint,omitempty"`
+	Lease  time.Duration `cbor:"13,keyasint,omitempty"`
+	Suffix string        `cbor:"14,keyasint,omitempty"`
+	// Rotate asks for a fresh group secret without removing anyone.
+	Rotate bool `cbor:"15,keyasint,omitempty"`
+}
+
+// ID names the change in whichever entries hold it.
+func (c *Change) ID() wire.Hash { return wire.Digest("change/1", c) }
+
+// A NetworkEdit changes a network, creating it if it is new.
+type NetworkEdit struct {
+	// Name may be empty, to set the range of every network that has none of its own.
+	Name string `cbor:"1,keyasint,omitempty"`
+	// Range gives devices that are added later their addresses.
+	Range netip.Prefix `cbor:"2,keyasint,omitzero"`
+	// Rules, if not nil, replaces the network's rules.
+	Rules *[]Rule `cbor:"3,keyasint,omitempty"`
+}
+
+// A MemberEdit says what to take from a member and then what to give it, so
+// that two edits that race both count.
+type MemberEdit struct {
+	Key        wire.Key       `cbor:"1,keyasint"`
+	Leave      []string       `cbor:"2,keyasint,omitempty"`
+	Join       []string       `cbor:"3,keyasint,omitempty"`
+	Untag      []string       `cbor:"4,keyasint,omitempty"`
+	Tag        []string       `cbor:"5,keyasint,omitempty"`
+	DropRoutes []netip.Prefix `cbor:"6,keyasint,omitempty"`
+	AddRoutes  []netip.Prefix `cbor:"7,keyasint,omitempty"`
+	// Via moves a phone to another gateway.
+	Via wire.Key `cbor:"8,keyasint,omitzero"`
+}

@@ -1,0 +1,108 @@
+package roster
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+
+	"qmesh/internal/wire"
+)
+
+// DefaultRange is the overlay range of a log that names none.
+var DefaultRange = netip.MustParsePrefix("100.96.0.0/12")
+
+// DefaultSuffix ends the DNS names of a log that names none.
+const DefaultSuffix = "qmesh.internal"
+
+// A Pool hands out the addresses of a range in order, each once.
+type Pool struct {
+	Range netip.Prefix `cbor:"1,keyasint"`
+	// Network is empty for the organisation's own pool.
+	Network string `cbor:"2,keyasint,omitempty"`
+	// Last is the newest address given out. It starts at the range's second
+	// address, which is kept for the name server.
+	Last netip.Addr `cbor:"3,keyasint"`
+}
+
+func newPool(r netip.Prefix, network string) Pool {
+	return Pool{Range: r, Network: network, Last: r.Addr().Next()}
+}
+
+// Resolver returns the address in the pool that no member ever gets.
+func (p Pool) Resolver() netip.Addr { return p.Range.Addr().Next() }
+
+// A Network is a set of members that may talk to each other.
+type Network struct {
+	Name string `cbor:"1,keyasint"`
+	// Rules say what may reach this network's members. With none, its members
+	// reach each other freely and nothing else does.
+	Rules []Rule `cbor:"2,keyasint,omitempty"`
+}
+
+// A Rule allows flows to members of the network that holds it. Replies pass too.
+type Rule struct {
+	From Selector `cbor:"1,keyasint,omitzero"`
+	// To never names a network.
+	To Selector `cbor:"2,keyasint,omitzero"`
+	// Proto is an IP protocol number, or 0 for all.
+	Proto uint8 `cbor:"3,keyasint,omitempty"`
+	// Ports is empty for all.
+	Ports []PortRange `cbor:"4,keyasint,omitempty"`
+}
+
+// A Selector matches the members that satisfy every field that is set.
+type Selector struct {
+	// Network defaults to the rule's own.
+	Network string   `cbor:"1,keyasint,omitempty"`
+	Tag     string   `cbor:"2,keyasint,omitempty"`
+	Device  wire.Key `cbor:"3,keyasint,omitzero"`
+	// Subnet matches routed addresses behind a member instead of the member's own.
+	Subnet netip.Prefix `cbor:"4,keyasint,omitzero"`
+}
+
+// A PortRange includes both its ends.
+type PortRange struct {
+	_           struct{} `cbor:",toarray"`
+	First, Last uint16
+}
+
+const maxPortRanges = 64
+
+func checkRules(rules []Rule) error {
+	if len(rules) > MaxRules {
+		return fmt.Errorf("%w: more than %d rules in one network", ErrLimit, MaxRules)
+	}
+	for i, rule := range rules {
+		if err := rule.check(); err != nil {
+			return fmt.Errorf("rule %d: %w", i+1, err)
+		}
+	}
+	return nil
+}
+
+func (r Rule) check() error {
+	if r.To.Network != "" {
+		return fmt.Errorf("%w: a rule belongs to the network that it lets traffic into", ErrInvalid)
+	}
+	if len(r.Ports) > maxPortRanges {
+		return fmt.Errorf("%w: more than %d port ranges", ErrLimit, maxPortRanges)
+	}
+	for _, p := range r.Ports {
+		if p.First > p.Last {
+			return fmt.Errorf("%w: ports %d-%d run backwards", ErrInvalid, p.First, p.Last)
+		}
+	}
+	return errors.Join(r.From.check(), r.To.check())
+}
+
+func (s Selector) check() error {
+	for _, name := range []string{s.Network, s.Tag} {
+		if err := CheckName(name); err != nil && name != "" {
+			return err
+		}
+	}
+	if s.Subnet != (netip.Prefix{}) {
+		return checkPrefix(s.Subnet)
+	}
+	return nil
+}

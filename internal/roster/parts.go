@@ -1,0 +1,153 @@
+package roster
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"net/netip"
+	"slices"
+
+	"qmesh/internal/wire"
+)
+
+// A roster is stored and sent in parts, so that a device writes or fetches only
+// those that differ. The removed keys come first, then the settings, then the members.
+const (
+	SettingsPart = shards
+	Parts        = 2*shards + 1
+)
+
+// A Manifest holds the hash of each part.
+type Manifest [Parts]wire.Hash
+
+// Root returns the commitment that an entry makes to a roster with this manifest.
+func (m *Manifest) Root() (root wire.Hash) {
+	h := sha256.New()
+	h.Write([]byte("qmesh/roster/1\x00"))
+	for i := range m {
+		h.Write(m[i][:])
+	}
+	h.Sum(root[:0])
+	return root
+}
+
+// Manifest returns the hash of each part. The caller must not change it.
+func (r *Roster) Manifest() *Manifest { return &r.manifest }
+
+// Root returns the commitment to the whole roster.
+func (r *Roster) Root() wire.Hash { return r.manifest.Root() }
+
+// Part encodes one part.
+func (r *Roster) Part(i int) []byte {
+	switch {
+	case i < SettingsPart:
+		return wire.Encode(r.removed[i])
+	case i == SettingsPart:
+		return wire.Encode(r.settings)
+	}
+	return wire.Encode(r.members[i-SettingsPart-1])
+}
+
+// hashPart hashes a shard of members by their digests, so that changing one
+// member does not mean encoding all its neighbours.
+func (r *Roster) hashPart(i int) (sum wire.Hash) {
+	h := sha256.New()
+	h.Write([]byte("qmesh/part/1\x00"))
+	if i <= SettingsPart {
+		h.Write(r.Part(i))
+	} else {
+		for _, m := range r.members[i-SettingsPart-1] {
+			h.Write(m.digest[:])
+		}
+	}
+	h.Sum(sum[:0])
+	return sum
+}
+
+func (m *Member) seal() { m.digest = wire.Digest("member/1", m) }
+
+// An Assembly builds the roster that a manifest describes, part by part.
+type Assembly struct {
+	want Manifest
+	r    *Roster
+}
+
+// Assemble starts from the parts of base, which may be nil, that already match.
+// The caller has checked want's root against a sealed entry.
+func Assemble(want *Manifest, base *Roster) *Assembly {
+	if base == nil {
+		base = Empty()
+	}
+	return &Assembly{*want, &Roster{settings: base.settings, removed: base.removed, members: base.members, manifest: base.manifest}}
+}
+
+// Missing lists the parts still needed, removed keys first.
+func (a *Assembly) Missing() (parts []int) {
+	for i := range Parts {
+		if a.r.manifest[i] != a.want[i] {
+			parts = append(parts, i)
+		}
+	}
+	return parts
+}
+
+// Removed reports whether the parts held so far remove a key.
+func (a *Assembly) Removed(key wire.Key) bool { return removedByKey.has(&a.r.removed, key) }
+
+// Add takes one part, or refuses it and changes nothing.
+func (a *Assembly) Add(i int, data []byte) (err error) {
+	if i < 0 || i >= Parts {
+		return fmt.Errorf("%w: no roster has a part %d", wire.ErrMalformed, i)
+	}
+	next := *a.r
+	switch {
+	case i < SettingsPart:
+		next.removed[i], err = wire.Decode[[]Removed](data)
+	case i == SettingsPart:
+		next.settings, err = wire.Decode[settings](data)
+	default:
+		next.members[i-SettingsPart-1], err = decodeMembers(data)
+	}
+	if err != nil {
+		return fmt.Errorf("roster part %d: %w", i, err)
+	}
+	if next.manifest[i] = next.hashPart(i); next.manifest[i] != a.want[i] {
+		return fmt.Errorf("%w: roster part %d does not match its hash", wire.ErrForged, i)
+	}
+	*a.r = next
+	return nil
+}
+
+func decodeMembers(data []byte) ([]*Member, error) {
+	members, err := wire.Decode[[]*Member](data)
+	if err != nil {
+		return nil, err
+	}
+	for _, m := range members {
+		if m == nil || len(m.Networks) == 0 {
+			return nil, fmt.Errorf("%w: empty member", wire.ErrMalformed)
+		}
+		m.seal()
+	}
+	return members, nil
+}
+
+// Roster returns the result, once no part is missing.
+func (a *Assembly) Roster() (*Roster, error) {
+	if missing := a.Missing(); len(missing) > 0 {
+		return nil, fmt.Errorf("%w: %d parts of the roster are missing", wire.ErrTruncated, len(missing))
+	}
+	r := *a.r
+	if r.settings.Authority == nil ||
+		!byName.fill(&r.names, r.Members(), func(m *Member) string { return m.Name }) ||
+		!byAddr.fill(&r.addrs, r.Members(), func(m *Member) netip.Addr { return m.Addr }) ||
+		!byTunnel.fill(&r.tunnels, r.Members(), func(m *Member) wire.TunnelKey { return m.Tunnel }) {
+		return nil, fmt.Errorf("%w: no change could have made this roster", wire.ErrMalformed)
+	}
+	for m := range r.Members() {
+		if len(m.Routes) > 0 {
+			r.routers = append(r.routers, m)
+		}
+	}
+	slices.SortFunc(r.routers, func(a, b *Member) int { return a.Key.Compare(b.Key) })
+	return &r, nil
+}

@@ -1,0 +1,52 @@
+package store
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"runtime"
+)
+
+// WriteFile replaces a file that only its owner can read. A crash leaves the
+// old contents or the new, and when it returns nil the new ones are durable.
+func WriteFile(name string, data []byte) error { return publish(name, data, os.Rename) }
+
+// CreateFile is like WriteFile, but fails with fs.ErrExist instead of replacing a file.
+func CreateFile(name string, data []byte) error {
+	return publish(name, data, func(temp, name string) error {
+		// Claiming the name and renaming over it would leave an empty file after a
+		// crash, and the FAT of a USB stick has no hard links, so look and then rename.
+		if _, err := os.Lstat(name); err == nil {
+			return &os.PathError{Op: "create", Path: name, Err: os.ErrExist}
+		}
+		return os.Rename(temp, name)
+	})
+}
+
+func publish(name string, data []byte, place func(temp, name string) error) error {
+	dir := filepath.Dir(name)
+	f, err := os.CreateTemp(dir, "."+filepath.Base(name)+".*")
+	if err != nil {
+		return err
+	}
+	_, err = f.Write(data)
+	if err = errors.Join(err, f.Sync(), f.Close()); err == nil {
+		err = place(f.Name(), name)
+	}
+	if err != nil {
+		return errors.Join(err, os.Remove(f.Name()))
+	}
+	return SyncDir(dir)
+}
+
+// SyncDir makes the names in a directory durable.
+func SyncDir(dir string) error {
+	if runtime.GOOS == "windows" { // a directory opened for reading cannot be flushed there
+		return nil
+	}
+	f, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close())
+}

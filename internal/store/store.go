@@ -1,0 +1,66 @@
+// Package store keeps a device's durable state: its identity, written once,
+// and an ordered map that is changed in atomic batches.
+package store
+
+import (
+	"iter"
+	"maps"
+	"slices"
+	"strings"
+)
+
+// A Reader sees every batch written so far, whether or not it is synced yet.
+// The caller may keep what it returns, and must not change it.
+type Reader interface {
+	// Get returns nil for a key that is absent.
+	Get(key string) ([]byte, error)
+	// Scan yields the keys that start with prefix, in order. An error ends it.
+	Scan(prefix string) iter.Seq2[Pair, error]
+}
+
+// A Pair is a key and its value.
+type Pair struct {
+	Key   string
+	Value []byte
+}
+
+// A Batch reaches the disk whole or not at all, and after every earlier batch.
+// A nil value deletes its key.
+type Batch map[string][]byte
+
+// Put sets a key. The caller must not change value afterwards.
+func (b *Batch) Put(key string, value []byte) {
+	if value == nil {
+		value = []byte{}
+	}
+	b.Merge(Batch{key: value})
+}
+
+// Delete removes a key.
+func (b *Batch) Delete(key string) { b.Merge(Batch{key: nil}) }
+
+// Merge lays a later batch over b.
+func (b *Batch) Merge(later Batch) {
+	if *b == nil {
+		*b = make(Batch, len(later))
+	}
+	maps.Copy(*b, later)
+}
+
+// within copies the writes whose keys start with prefix into out.
+func (b Batch) within(prefix string, out Batch) {
+	for key, value := range b {
+		if strings.HasPrefix(key, prefix) {
+			out[key] = value
+		}
+	}
+}
+
+// pairs yields what b sets, in order.
+func (b Batch) pairs(yield func(Pair, error) bool) {
+	for _, key := range slices.Sorted(maps.Keys(b)) {
+		if b[key] != nil && !yield(Pair{key, b[key]}, nil) {
+			return
+		}
+	}
+}

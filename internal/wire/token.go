@@ -1,0 +1,39 @@
+package wire
+
+import (
+	"encoding/base64"
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+	"strings"
+)
+
+// MaxToken bounds the length of a token.
+const MaxToken = 1 << 20
+
+// Token returns v as one line for people to copy: a prefix that names its kind
+// and version, a colon, and unpadded base64url with a checksum.
+func Token[T any](prefix string, v T) string {
+	data := Encode(v)
+	data = binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data))
+	return prefix + ":" + base64.RawURLEncoding.EncodeToString(data)
+}
+
+// ParseToken is the inverse of Token. It ignores the white space that mail and
+// text messages put into long lines.
+func ParseToken[T any](prefix, text string) (v T, err error) {
+	if len(text) > MaxToken {
+		return v, fmt.Errorf("%w: longer than %d bytes", ErrOversized, MaxToken)
+	}
+	text = strings.Join(strings.Fields(text), "")
+	body, ok := strings.CutPrefix(text, prefix+":")
+	if !ok {
+		return v, fmt.Errorf("%w: want a line that starts with %q, not %.24q", ErrMalformed, prefix+":", text)
+	}
+	data, err := base64.RawURLEncoding.DecodeString(body)
+	n := len(data) - crc32.Size
+	if err != nil || n < 0 || binary.BigEndian.Uint32(data[n:]) != crc32.ChecksumIEEE(data[:n]) {
+		return v, fmt.Errorf("%w: the %s line was cut short or mistyped; copy all of it again", ErrTruncated, prefix)
+	}
+	return Decode[T](data[:n])
+}
