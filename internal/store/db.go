@@ -1,0 +1,268 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"iter"
+	"maps"
+	"os"
+	"path/filepath"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"time"
+
+	"go.etcd.io/bbolt"
+	bolterrors "go.etcd.io/bbolt/errors"
+
+	"qmesh/internal/wire"
+)
+
+// ErrBusy means that another process has the database open.
+var ErrBusy = errors.New("in use by another process")
+
+// bucket names the one bbolt bucket, and so the version of the file's layout.
+var bucket = []byte("qmesh/1")
+
+// retryPause separates attempts to write to a disk that refused, as a full one does.
+const retryPause = 500 * time.Millisecond
+
+// A DB is a Reader on disk. Write returns at once and a goroutine syncs, so a
+// slow or full disk never holds up a removal.
+type DB struct {
+	bolt   *bbolt.DB
+	synced func(seq uint64, err error)
+	wake   chan struct{}
+	stop   chan struct{}
+	done   chan error
+
+	mu               sync.Mutex
+	syncing, pending Batch // not durable yet, older and newer
+	seq              uint64
+}
+
+// Open opens or creates a database, waiting up to patience for another process
+// to close it. After each attempt to sync it calls synced, from its own
+// goroutine: with nil, every batch up to seq is durable; with an error, it tries again.
+func Open(name string, patience time.Duration, synced func(seq uint64, err error)) (*DB, error) {
+	info, err := os.Stat(name)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		err = create(name)
+	case err == nil && info.Size() == 0: // bbolt would take it for a new database
+		err = fmt.Errorf("%w: the file is empty", wire.ErrDamaged)
+	}
+	db := &DB{synced: synced, wake: make(chan struct{}, 1), stop: make(chan struct{}), done: make(chan error, 1)}
+	if err == nil {
+		err = guard(func() error { return db.open(name, patience) })
+	}
+	if err != nil {
+		if db.bolt != nil {
+			_ = db.bolt.Close() // nothing was written
+		}
+		return nil, fmt.Errorf("%s: %w", name, err)
+	}
+	go db.run()
+	return db, nil
+}
+
+// create gives the file its name only once it is whole.
+func create(name string) error {
+	temp := name + ".new"
+	if err := os.RemoveAll(temp); err != nil {
+		return err
+	}
+	bolt, err := bbolt.Open(temp, 0o600, nil)
+	if err != nil {
+		return err
+	}
+	err = bolt.Update(func(tx *bbolt.Tx) error {
+		_, err := tx.CreateBucket(bucket)
+		return err
+	})
+	if err = errors.Join(err, bolt.Close()); err != nil {
+		return err
+	}
+	if err := os.Rename(temp, name); err != nil {
+		return err
+	}
+	return SyncDir(filepath.Dir(name))
+}
+
+func (db *DB) open(name string, patience time.Duration) (err error) {
+	db.bolt, err = bbolt.Open(name, 0o600, &bbolt.Options{Timeout: max(patience, 1)})
+	if _, system := errors.AsType[*fs.PathError](err); system {
+		return err
+	} else if errors.Is(err, bolterrors.ErrTimeout) {
+		return ErrBusy
+	} else if err != nil {
+		return fmt.Errorf("%w: %w", wire.ErrDamaged, err)
+	}
+	db.bolt.AllocSize = 1 << 20
+	// A process that was killed may have left its last write in the page cache
+	// only, and what is read here counts as saved.
+	if err := db.bolt.Sync(); err != nil {
+		return err
+	}
+	return db.bolt.View(func(tx *bbolt.Tx) error {
+		if info, err := os.Stat(name); err != nil || info.Size() < tx.Size() {
+			return errors.Join(err, fmt.Errorf("%w: the file is cut short", wire.ErrDamaged))
+		}
+		if tx.Bucket(bucket) != nil {
+			return nil
+		}
+		if other, _ := tx.Cursor().First(); bytes.HasPrefix(other, []byte("qmesh/")) {
+			return fmt.Errorf("%w: it has layout %q", wire.ErrNeedsUpgrade, other)
+		}
+		return fmt.Errorf("%w: it holds no qmesh data", wire.ErrDamaged)
+	})
+}
+
+// guard names the damage on which bbolt panics or touches an unmapped page.
+func guard(f func() error) (err error) {
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		if p := recover(); p != nil {
+			err = fmt.Errorf("%w: %v", wire.ErrDamaged, p)
+		}
+	}()
+	return f()
+}
+
+// checksum covers a record, since bbolt checks only its meta pages.
+func checksum(key, value []byte) uint32 {
+	return crc32.Update(crc32.ChecksumIEEE(key), crc32.IEEETable, value)
+}
+
+// unpack copies a value out of the memory map.
+func unpack(key, stored []byte) ([]byte, error) {
+	n := len(stored) - crc32.Size
+	if n < 0 || binary.BigEndian.Uint32(stored[n:]) != checksum(key, stored[:n]) {
+		return nil, fmt.Errorf("%w: record %q fails its checksum", wire.ErrDamaged, key)
+	}
+	return bytes.Clone(stored[:n]), nil
+}
+
+func (db *DB) view(f func(*bbolt.Bucket) error) error {
+	return guard(func() error {
+		return db.bolt.View(func(tx *bbolt.Tx) error { return f(tx.Bucket(bucket)) })
+	})
+}
+
+// Get implements Reader.
+func (db *DB) Get(key string) (value []byte, err error) {
+	db.mu.Lock()
+	value, ok := db.pending[key]
+	if !ok {
+		value, ok = db.syncing[key]
+	}
+	db.mu.Unlock()
+	if ok {
+		return value, nil
+	}
+	err = db.view(func(b *bbolt.Bucket) (err error) {
+		if stored := b.Get([]byte(key)); stored != nil {
+			value, err = unpack([]byte(key), stored)
+		}
+		return err
+	})
+	return value, err
+}
+
+// Scan implements Reader. It reads every match into memory first.
+func (db *DB) Scan(prefix string) iter.Seq2[Pair, error] {
+	found, unsynced := Batch{}, Batch{}
+	db.mu.Lock()
+	db.syncing.within(prefix, unsynced)
+	db.pending.within(prefix, unsynced)
+	db.mu.Unlock()
+	err := db.view(func(b *bbolt.Bucket) (err error) {
+		c := b.Cursor()
+		for key, stored := c.Seek([]byte(prefix)); err == nil && key != nil && bytes.HasPrefix(key, []byte(prefix)); key, stored = c.Next() {
+			found[string(key)], err = unpack(key, stored)
+		}
+		return err
+	})
+	if err != nil {
+		return func(yield func(Pair, error) bool) { yield(Pair{}, err) }
+	}
+	found.Merge(unsynced)
+	return found.pairs
+}
+
+// Write queues a batch. Each seq is at least the one before.
+func (db *DB) Write(b Batch, seq uint64) {
+	db.mu.Lock()
+	db.pending.Merge(b)
+	db.seq = seq
+	db.mu.Unlock()
+	select {
+	case db.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (db *DB) run() {
+	var retry <-chan time.Time
+	for wake := db.wake; ; {
+		select {
+		case <-db.stop:
+			_, err := db.sync()
+			db.done <- errors.Join(err, db.bolt.Close())
+			return
+		case <-wake:
+		case <-retry:
+		}
+		seq, err := db.sync()
+		if wake, retry = db.wake, nil; err != nil {
+			wake, retry = nil, time.After(retryPause)
+		}
+		db.synced(seq, err)
+	}
+}
+
+// sync commits everything queued as one transaction.
+func (db *DB) sync() (uint64, error) {
+	db.mu.Lock()
+	db.syncing.Merge(db.pending)
+	db.pending = nil
+	batch, seq := db.syncing, db.seq
+	db.mu.Unlock()
+	if len(batch) == 0 {
+		return seq, nil
+	}
+	err := guard(func() error {
+		return db.bolt.Update(func(tx *bbolt.Tx) error { return put(tx.Bucket(bucket), batch) })
+	})
+	if err == nil {
+		db.mu.Lock()
+		db.syncing = nil
+		db.mu.Unlock()
+	}
+	return seq, err
+}
+
+// put goes in key order, because bbolt inserts into a sorted slice until it commits.
+func put(b *bbolt.Bucket, batch Batch) (err error) {
+	for _, name := range slices.Sorted(maps.Keys(batch)) {
+		if key, value := []byte(name), batch[name]; value == nil {
+			err = b.Delete(key)
+		} else {
+			err = b.Put(key, binary.BigEndian.AppendUint32(slices.Clip(value), checksum(key, value)))
+		}
+		if err != nil {
+			return fmt.Errorf("record %q: %w", name, err)
+		}
+	}
+	return nil
+}
+
+// Close syncs what is queued, and reports whether that worked.
+func (db *DB) Close() error {
+	close(db.stop)
+	return <-db.done
+}
