@@ -1,0 +1,164 @@
+package adminkey
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/rogpeppe/go-internal/lockedfile"
+
+	"qmesh/internal/signer"
+	"qmesh/internal/store"
+	"qmesh/internal/wire"
+)
+
+// ErrNoRecord reports a key with no vote record beside it. It is never taken
+// for a key that has not voted: that is how an honest admin would sign twice.
+const ErrNoRecord wire.Refusal = "no vote record"
+
+// A record file is this line, a recordFile, and the SHA-256 of both.
+const (
+	recordKind    = "qmesh vote record "
+	recordVersion = "1\n"
+)
+
+type recordFile struct {
+	Admin wire.Key `cbor:"1,keyasint"`
+	// Logs has one record for each organisation that the key has signed in.
+	Logs []signer.Record `cbor:"2,keyasint,omitempty"`
+}
+
+// RecordPath returns where the vote record of a key file is kept. A key, its
+// public half and any symbolic link to either share one record.
+func RecordPath(keyPath string) string {
+	if real, err := filepath.EvalSymlinks(keyPath); err == nil {
+		keyPath = real
+	}
+	return strings.TrimSuffix(keyPath, ".pub") + ".votes"
+}
+
+func (f recordFile) encode() []byte {
+	data := append([]byte(recordKind+recordVersion), wire.Encode(f)...)
+	sum := sha256.Sum256(data)
+	return append(data, sum[:]...)
+}
+
+func decodeRecord(data []byte) (recordFile, error) {
+	n := len(data) - sha256.Size
+	if n < 0 || sha256.Sum256(data[:n]) != [sha256.Size]byte(data[n:]) {
+		return recordFile{}, fmt.Errorf("%w: its %d bytes do not match their checksum", wire.ErrDamaged, len(data))
+	}
+	body, ok := strings.CutPrefix(string(data[:n]), recordKind+recordVersion)
+	if !ok {
+		return recordFile{}, fmt.Errorf("%w: written by another version", wire.ErrNeedsUpgrade)
+	}
+	f, err := wire.Decode[recordFile]([]byte(body))
+	if err != nil {
+		return recordFile{}, fmt.Errorf("%w: %w", wire.ErrDamaged, err)
+	}
+	return f, nil
+}
+
+func (k *Key) readRecords() (recordFile, error) {
+	path := RecordPath(k.path)
+	data, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return recordFile{}, fmt.Errorf("%w at %s", ErrNoRecord, path)
+	} else if err != nil {
+		return recordFile{}, err
+	}
+	f, err := decodeRecord(data)
+	if err == nil && f.Admin != k.public {
+		err = fmt.Errorf("%w: it belongs to key %s, not %s", wire.ErrDamaged, f.Admin.Short(), k.public.Short())
+	}
+	if err != nil {
+		return recordFile{}, fmt.Errorf("vote record %s: %w", path, err)
+	}
+	return f, nil
+}
+
+func (f *recordFile) of(log wire.Hash) *signer.Record {
+	i := slices.IndexFunc(f.Logs, func(r signer.Record) bool { return r.Log == log })
+	if i < 0 {
+		i, f.Logs = len(f.Logs), append(f.Logs, signer.Record{Log: log})
+	}
+	return &f.Logs[i]
+}
+
+// Record returns a copy of the key's record in one log, for looking only.
+func (k *Key) Record(log wire.Hash) (*signer.Record, error) {
+	f, err := k.readRecords()
+	if err != nil {
+		return nil, err
+	}
+	return f.of(log), nil
+}
+
+func (k *Key) lock() (unlock func(), err error) {
+	unlock, err = lockedfile.MutexAt(RecordPath(k.path) + ".lock").Lock()
+	if err != nil {
+		return nil, fmt.Errorf("lock the vote record: %w", err)
+	}
+	return unlock, nil
+}
+
+// Update calls change with the key's record in one log, while no other process
+// can. Signatures made inside it may leave this process only if Update returns
+// nil, which means that the record is durable.
+func (k *Key) Update(log wire.Hash, change func(*signer.Record) error) error {
+	unlock, err := k.lock()
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	f, err := k.readRecords()
+	if err != nil {
+		return err
+	}
+	record := f.of(log)
+	before := f.encode()
+	if err := change(record); err != nil {
+		return err
+	}
+	path := RecordPath(k.path)
+	if after := f.encode(); !slices.Equal(before, after) {
+		err = store.WriteFile(path, after)
+	} else {
+		// The last writer may have died between its rename and its sync.
+		err = store.SyncDir(filepath.Dir(path))
+	}
+	if err != nil {
+		return fmt.Errorf("nothing was sent, because the vote record could not be saved: %w", err)
+	}
+	return nil
+}
+
+// Recover starts an empty record in place of a missing or damaged one, which it
+// keeps under the name that it returns. It leaves a sound record alone.
+func (k *Key) Recover() (kept string, err error) {
+	unlock, err := k.lock()
+	if err != nil {
+		return "", err
+	}
+	defer unlock()
+	path := RecordPath(k.path)
+	switch _, err := k.readRecords(); {
+	case errors.Is(err, wire.ErrDamaged):
+		data, err := os.ReadFile(path)
+		if err != nil {
+			return "", err
+		}
+		kept = path + ".damaged-" + wire.Hash(sha256.Sum256(data)).Short()
+		if err := store.WriteFile(kept, data); err != nil {
+			return "", err
+		}
+	case !errors.Is(err, ErrNoRecord):
+		return "", err
+	}
+	return kept, store.WriteFile(path, recordFile{Admin: k.public}.encode())
+}
