@@ -1,0 +1,86 @@
+// Package api is what a local program can ask of a device, and the socket that
+// carries it. Only the owner of the state directory can reach that socket.
+package api
+
+import (
+	"context"
+	"errors"
+
+	"qmesh/internal/view"
+	"qmesh/internal/wire"
+)
+
+// MaxImport bounds one imported file.
+const MaxImport = 1 << 30
+
+// ErrNotRunning means that no daemon serves a state directory.
+var ErrNotRunning = errors.New("the daemon is not running; start it with `qmesh up`")
+
+// A Service is one device. An error that wraps a wire.Refusal still does after
+// crossing the socket. Calls that need the network fail with ErrNotRunning when
+// the state directory was opened without a daemon.
+//
+// A device argument is a name, an overlay address, or a key or its first 12 digits.
+type Service interface {
+	Status(ctx context.Context) (Status, error)
+	// Devices lists the current members by name.
+	Devices(ctx context.Context) ([]Device, error)
+	// Log lists the accepted entries that this device holds, oldest first.
+	Log(ctx context.Context, q LogQuery) ([]Entry, error)
+	// Invite returns a one-line invitation.
+	Invite(ctx context.Context) (string, error)
+	// Export returns signed objects as the contents of a file.
+	Export(ctx context.Context, what What) ([]byte, error)
+	// Import verifies signed objects, and returns once those it took are on disk.
+	Import(ctx context.Context, data []byte) (Outcome, error)
+
+	// Watch calls each for every event until ctx ends, each fails, or the caller
+	// falls too far behind. The first event is Watching.
+	Watch(ctx context.Context, each func(view.Event) error) error
+	// Ping sends one echo request through the tunnel.
+	Ping(ctx context.Context, device string) (Pong, error)
+	// Why explains whether one device can reach another.
+	Why(ctx context.Context, q WhyQuery) (Explanation, error)
+	// Receipts returns what is known now of a removal's progress, and keeps
+	// gathering for a while. Call it again for more.
+	Receipts(ctx context.Context, device string) (Receipts, error)
+	// Answering returns the devices among keys that answer within a few seconds.
+	Answering(ctx context.Context, keys []wire.Key) ([]wire.Key, error)
+	// Endpoints returns the addresses at which a device says it can be reached, public ones first.
+	Endpoints(ctx context.Context, device string) ([]string, error)
+	// AddPeer syncs with whichever device of this log is at HOST:PORT.
+	AddPeer(ctx context.Context, addr string) (wire.Key, error)
+
+	Close() error
+}
+
+// Watching opens every stream of events, so that a script knows that it will miss none.
+const Watching view.Kind = "watching"
+
+// What chooses the contents of an export.
+type What string
+
+const (
+	// Everything is what another device needs: a checkpoint, all that waits
+	// above it, and lease requests or grants.
+	Everything What = "everything"
+	// Signing is what an admin's tool needs, and nothing else.
+	Signing What = "signing"
+	// History is the whole log from genesis, which vouchers keep.
+	History What = "history"
+)
+
+// A LogQuery selects up to Limit entries from position From, or with Last the newest Limit. 0 is no limit.
+type LogQuery struct {
+	From  uint64 `json:"from"`
+	Limit int    `json:"limit"`
+	Last  bool   `json:"last"`
+}
+
+// A WhyQuery names a flow. Proto and Port may be empty.
+type WhyQuery struct {
+	From  string `json:"from"`
+	To    string `json:"to"`
+	Proto string `json:"proto"`
+	Port  uint16 `json:"port"`
+}

@@ -1,0 +1,156 @@
+package api
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+
+	"qmesh/internal/view"
+	"qmesh/internal/wire"
+)
+
+// A Client is the Service of a running daemon. It outlives restarts of that daemon.
+type Client struct{ http http.Client }
+
+var _ Service = (*Client)(nil)
+
+// Dial reaches the daemon of a state directory, or fails with ErrNotRunning.
+func Dial(dir string) (*Client, error) {
+	conn, err := dial(context.Background(), dir)
+	if err != nil {
+		return nil, err
+	}
+	return &Client{http.Client{Transport: &http.Transport{
+		DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) { return dial(ctx, dir) },
+		// A new connection costs little here, and a kept one may be to a daemon that has gone.
+		DisableKeepAlives: true,
+	}}}, conn.Close()
+}
+
+// Close implements Service.
+func (c *Client) Close() error { return nil }
+
+// post sends one request and hands its answer to read.
+func (c *Client) post(ctx context.Context, name string, body []byte, read func(io.Reader) error) error {
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://qmesh"+version+name, bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	resp, err := c.http.Do(req)
+	if err != nil {
+		return errors.Unwrap(err) // without the made-up URL
+	}
+	defer resp.Body.Close()
+	if resp.StatusCode == http.StatusOK {
+		return read(resp.Body)
+	}
+	var f failure
+	if err := json.NewDecoder(resp.Body).Decode(&f); err != nil {
+		return fmt.Errorf("the daemon answered %s", resp.Status)
+	}
+	return &f
+}
+
+func call[Out, In any](ctx context.Context, c *Client, name string, in In) (out Out, err error) {
+	body, err := json.Marshal(in)
+	if err == nil {
+		err = c.post(ctx, name, body, func(r io.Reader) error { return json.NewDecoder(r).Decode(&out) })
+	}
+	return out, err
+}
+
+// Status implements Service.
+func (c *Client) Status(ctx context.Context) (Status, error) {
+	return call[Status](ctx, c, "status", struct{}{})
+}
+
+// Devices implements Service.
+func (c *Client) Devices(ctx context.Context) ([]Device, error) {
+	return call[[]Device](ctx, c, "devices", struct{}{})
+}
+
+// Log implements Service.
+func (c *Client) Log(ctx context.Context, q LogQuery) ([]Entry, error) {
+	return call[[]Entry](ctx, c, "log", q)
+}
+
+// Invite implements Service.
+func (c *Client) Invite(ctx context.Context) (string, error) {
+	return call[string](ctx, c, "invite", struct{}{})
+}
+
+// Ping implements Service.
+func (c *Client) Ping(ctx context.Context, device string) (Pong, error) {
+	return call[Pong](ctx, c, "ping", device)
+}
+
+// Why implements Service.
+func (c *Client) Why(ctx context.Context, q WhyQuery) (Explanation, error) {
+	return call[Explanation](ctx, c, "why", q)
+}
+
+// Receipts implements Service.
+func (c *Client) Receipts(ctx context.Context, device string) (Receipts, error) {
+	return call[Receipts](ctx, c, "receipts", device)
+}
+
+// Answering implements Service.
+func (c *Client) Answering(ctx context.Context, keys []wire.Key) ([]wire.Key, error) {
+	return call[[]wire.Key](ctx, c, "answering", keys)
+}
+
+// Endpoints implements Service.
+func (c *Client) Endpoints(ctx context.Context, device string) ([]string, error) {
+	return call[[]string](ctx, c, "endpoints", device)
+}
+
+// AddPeer implements Service.
+func (c *Client) AddPeer(ctx context.Context, addr string) (wire.Key, error) {
+	return call[wire.Key](ctx, c, "peer", addr)
+}
+
+// Export implements Service.
+func (c *Client) Export(ctx context.Context, what What) (data []byte, err error) {
+	body, err := json.Marshal(what)
+	if err == nil {
+		err = c.post(ctx, "export", body, func(r io.Reader) (err error) {
+			data, err = io.ReadAll(r)
+			return err
+		})
+	}
+	return data, err
+}
+
+// Import implements Service.
+func (c *Client) Import(ctx context.Context, data []byte) (out Outcome, err error) {
+	if len(data) > MaxImport {
+		return out, errOversized
+	}
+	err = c.post(ctx, "import", data, func(r io.Reader) error { return json.NewDecoder(r).Decode(&out) })
+	return out, err
+}
+
+// Watch implements Service.
+func (c *Client) Watch(ctx context.Context, each func(view.Event) error) error {
+	return c.post(ctx, "watch", nil, func(r io.Reader) error {
+		for in := json.NewDecoder(r); ; {
+			var l line
+			switch err := in.Decode(&l); {
+			case ctx.Err() != nil:
+				return ctx.Err()
+			case l.End != nil:
+				return l.End
+			case err != nil || l.Event == nil:
+				return ErrNotRunning
+			}
+			if err := each(*l.Event); err != nil {
+				return err
+			}
+		}
+	})
+}

@@ -1,0 +1,142 @@
+package api
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+
+	"qmesh/internal/view"
+	"qmesh/internal/wire"
+)
+
+// version starts every path.
+const version = "/v1/"
+
+// maxRequest bounds every request but an import.
+const maxRequest = 1 << 20
+
+// failure is an error on the socket.
+type failure struct {
+	Text   string       `json:"error"`
+	Reason wire.Refusal `json:"reason,omitempty"`
+}
+
+func (f *failure) Error() string { return f.Text }
+
+func (f *failure) Unwrap() error {
+	if f.Reason == "" {
+		return nil
+	}
+	return f.Reason
+}
+
+// A line is one item in the stream of events.
+type line struct {
+	Event *view.Event `json:"event,omitempty"`
+	End   *failure    `json:"end,omitempty"`
+}
+
+// Handler serves s to a Client.
+func Handler(s Service) http.Handler {
+	mux := http.NewServeMux()
+	for name, h := range map[string]http.HandlerFunc{
+		"status":    ask(s.Status),
+		"devices":   ask(s.Devices),
+		"invite":    ask(s.Invite),
+		"log":       answer(s.Log),
+		"ping":      answer(s.Ping),
+		"why":       answer(s.Why),
+		"receipts":  answer(s.Receipts),
+		"answering": answer(s.Answering),
+		"endpoints": answer(s.Endpoints),
+		"peer":      answer(s.AddPeer),
+		"export":    func(w http.ResponseWriter, r *http.Request) { serveExport(s, w, r) },
+		"import":    func(w http.ResponseWriter, r *http.Request) { serveImport(s, w, r) },
+		"watch":     func(w http.ResponseWriter, r *http.Request) { serveWatch(s, w, r) },
+	} {
+		mux.Handle("POST "+version+name, h)
+	}
+	mux.HandleFunc("/", func(w http.ResponseWriter, _ *http.Request) {
+		fail(w, fmt.Errorf("%w: the daemon is another version of qmesh; restart it", wire.ErrNeedsUpgrade))
+	})
+	return mux
+}
+
+// A client that has gone away needs no answer, so the errors of writes are dropped.
+
+func fail(w http.ResponseWriter, err error) {
+	w.WriteHeader(http.StatusUnprocessableEntity)
+	_ = json.NewEncoder(w).Encode(failure{err.Error(), wire.Reason(err)})
+}
+
+func reply[Out any](w http.ResponseWriter, out Out, err error) {
+	if err != nil {
+		fail(w, err)
+		return
+	}
+	_ = json.NewEncoder(w).Encode(out)
+}
+
+func request[In any](w http.ResponseWriter, r *http.Request) (in In, ok bool) {
+	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxRequest)).Decode(&in); err != nil {
+		fail(w, fmt.Errorf("%w: %w", wire.ErrMalformed, err))
+		return in, false
+	}
+	return in, true
+}
+
+func ask[Out any](f func(context.Context) (Out, error)) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		out, err := f(r.Context())
+		reply(w, out, err)
+	}
+}
+
+func answer[In, Out any](f func(context.Context, In) (Out, error)) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if in, ok := request[In](w, r); ok {
+			out, err := f(r.Context(), in)
+			reply(w, out, err)
+		}
+	}
+}
+
+func serveExport(s Service, w http.ResponseWriter, r *http.Request) {
+	what, ok := request[What](w, r)
+	if !ok {
+		return
+	}
+	data, err := s.Export(r.Context(), what)
+	if err != nil {
+		fail(w, err)
+		return
+	}
+	_, _ = w.Write(data)
+}
+
+func serveImport(s Service, w http.ResponseWriter, r *http.Request) {
+	data, err := io.ReadAll(http.MaxBytesReader(w, r.Body, MaxImport))
+	if _, big := errors.AsType[*http.MaxBytesError](err); big {
+		err = errOversized
+	}
+	var out Outcome
+	if err == nil {
+		out, err = s.Import(r.Context(), data)
+	}
+	reply(w, out, err)
+}
+
+var errOversized = fmt.Errorf("%w: an import holds at most %d MiB", wire.ErrOversized, MaxImport>>20)
+
+func serveWatch(s Service, w http.ResponseWriter, r *http.Request) {
+	out, control := json.NewEncoder(w), http.NewResponseController(w)
+	err := s.Watch(r.Context(), func(e view.Event) error {
+		return errors.Join(out.Encode(line{Event: &e}), control.Flush())
+	})
+	if err != nil {
+		_ = out.Encode(line{End: &failure{err.Error(), wire.Reason(err)}})
+	}
+}

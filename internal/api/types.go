@@ -1,0 +1,197 @@
+package api
+
+import (
+	"net/netip"
+	"time"
+
+	"qmesh/internal/wire"
+)
+
+// The values of Status.Lease.
+const (
+	LeaseValid  = "valid"
+	LeaseLapsed = "lapsed"
+)
+
+// Status is one device's view of itself and the log.
+type Status struct {
+	Name    string    `json:"name"`
+	Key     wire.Key  `json:"key"`
+	Log     wire.Hash `json:"log"`
+	Running bool      `json:"running"`
+	// Member is false before admission and after removal.
+	Member   bool       `json:"member"`
+	Removed  bool       `json:"removed"`
+	Voucher  bool       `json:"voucher"`
+	Address  netip.Addr `json:"address"`
+	Networks []string   `json:"networks"`
+
+	// Position and Head are the accepted entry.
+	Position uint64    `json:"position"`
+	Head     wire.Hash `json:"head"`
+	// Durable is the highest accepted position that is on disk.
+	Durable uint64 `json:"durable"`
+	// Saved is the highest position of a saved entry, accepted or not.
+	Saved uint64 `json:"saved"`
+	// Heard is the highest accepted position that a peer claims.
+	Heard     uint64   `json:"heard"`
+	Waiting   int      `json:"waiting"`
+	Frozen    bool     `json:"frozen"`
+	Convicted []string `json:"convicted"`
+	// Barred names the devices that an order has cut off and the accepted log still lists.
+	Barred  []string `json:"barred"`
+	CatchUp *CatchUp `json:"catch_up,omitempty"`
+
+	Lease string `json:"lease"`
+	// LeaseLeft and LeaseLength are in seconds.
+	LeaseLeft   float64 `json:"lease_left"`
+	LeaseLength float64 `json:"lease_length"`
+	// SecretEpoch is the position at which the newest group secret held was made.
+	SecretEpoch uint64 `json:"secret_epoch"`
+
+	Members    int        `json:"members"`
+	Admins     []string   `json:"admins"`
+	Thresholds Thresholds `json:"thresholds"`
+
+	Listen netip.AddrPort `json:"listen"`
+	Links  []Link         `json:"links"`
+	// Sites is what this device knows of each voucher.
+	Sites []Site `json:"sites"`
+	// Warnings say in plain words what needs a person, and the next step.
+	Warnings []string `json:"warnings"`
+	Counters Counters `json:"counters"`
+}
+
+// Thresholds are the numbers of the protocol at the accepted head.
+type Thresholds struct {
+	K int `json:"k"`
+	V int `json:"v"`
+	M int `json:"m"`
+	F int `json:"f"`
+	Q int `json:"q"`
+	// Liars is how many lying vouchers cannot keep a cut-off site's leases alive.
+	Liars int `json:"liars"`
+}
+
+// CatchUp is the progress of a jump to a checkpoint.
+type CatchUp struct {
+	Target uint64 `json:"target"`
+	Stage  string `json:"stage"`
+	Done   int    `json:"done"`
+	Total  int    `json:"total"`
+}
+
+// A Link is a standing connection to a neighbour.
+type Link struct {
+	Device  string   `json:"device"`
+	Key     wire.Key `json:"key"`
+	Voucher bool     `json:"voucher"`
+	// Path is such as "direct 192.0.2.7:7946" or "relayed by clinic-a-gateway".
+	Path string `json:"path"`
+}
+
+// A Site is a voucher and its home network.
+type Site struct {
+	Network string `json:"network"`
+	Voucher string `json:"voucher"`
+	Devices int    `json:"devices"`
+	// Heard is how many seconds ago the voucher last answered, or nil if it has not.
+	Heard *float64 `json:"heard"`
+	// LeaseLeft is the longest, in seconds, that its site's leases can last if it has been cut off since.
+	LeaseLeft *float64 `json:"lease_left"`
+}
+
+// Counters run from the daemon's start.
+type Counters struct {
+	// ControlBytesIn and ControlBytesOut count the replica's messages, without headers.
+	ControlBytesIn  uint64            `json:"control_bytes_in"`
+	ControlBytesOut uint64            `json:"control_bytes_out"`
+	EntriesVerified uint64            `json:"entries_verified"`
+	Refusals        map[string]uint64 `json:"refusals"`
+
+	Tunnels    int               `json:"tunnels"`
+	Handshakes uint64            `json:"handshakes"`
+	PacketsIn  uint64            `json:"packets_in"`
+	PacketsOut uint64            `json:"packets_out"`
+	BytesIn    uint64            `json:"bytes_in"`
+	BytesOut   uint64            `json:"bytes_out"`
+	Drops      map[string]uint64 `json:"drops"`
+}
+
+// A Device is a current member.
+type Device struct {
+	Name     string         `json:"name"`
+	Address  netip.Addr     `json:"address"`
+	Networks []string       `json:"networks"`
+	Voucher  bool           `json:"voucher"`
+	Key      wire.Key       `json:"key"`
+	Tags     []string       `json:"tags,omitempty"`
+	Routes   []netip.Prefix `json:"routes,omitempty"`
+	// Via names the gateway of a stock WireGuard phone.
+	Via string `json:"via,omitempty"`
+}
+
+// An Entry is one accepted entry, for people to read.
+type Entry struct {
+	Position uint64    `json:"position"`
+	Hash     wire.Hash `json:"hash"`
+	Term     uint64    `json:"term"`
+	Step     uint64    `json:"step"`
+	// Signers names the admins whose votes this device holds.
+	Signers []string `json:"signers"`
+	Changes []Change `json:"changes"`
+}
+
+// A Change is one change in words, a line for each thing that it does.
+type Change struct {
+	ID   wire.Hash `json:"id"`
+	Text []string  `json:"text"`
+}
+
+// An Outcome says what an import did.
+type Outcome struct {
+	// Taken counts the objects that were new, and Known those held already.
+	Taken int `json:"taken"`
+	Known int `json:"known"`
+	// Barred names the devices that the import cut off.
+	Barred   []string `json:"barred"`
+	Saved    uint64   `json:"saved"`
+	Position uint64   `json:"position"`
+	Notes    []string `json:"notes"`
+}
+
+// A Pong is the answer to a ping.
+type Pong struct {
+	Device  string        `json:"device"`
+	Address netip.Addr    `json:"address"`
+	Time    time.Duration `json:"time_ns"`
+	Path    string        `json:"path"`
+}
+
+// An Explanation lists the checks that decide a flow, in order.
+type Explanation struct {
+	Allowed bool   `json:"allowed"`
+	Steps   []Step `json:"steps"`
+}
+
+// A Step is one check: membership, rule, lease or path.
+type Step struct {
+	Topic string `json:"topic"`
+	OK    bool   `json:"ok"`
+	Text  string `json:"text"`
+}
+
+// Receipts is the proof so far that a key is cut off.
+type Receipts struct {
+	Device string   `json:"device"`
+	Key    wire.Key `json:"key"`
+	// Signed names the members whose signed receipts this device has verified.
+	Signed []string `json:"signed"`
+	// Missing names the other members that run qmesh.
+	Missing []string `json:"missing"`
+	// Unheard names the home networks from which no receipt has come.
+	Unheard []string `json:"unheard"`
+	// LeasesEnd is the latest time, by this device's clock, at which a device that
+	// has not heard of the removal can hold a lease. It is zero until that is known.
+	LeasesEnd time.Time `json:"leases_end,omitzero"`
+}
