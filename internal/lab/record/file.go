@@ -1,0 +1,136 @@
+package record
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"compress/gzip"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+)
+
+// A Journal is one process's part of a record: a file with an event on each
+// line. Each is written at once, so that killing the process loses none.
+type Journal struct{ file *os.File }
+
+// OpenJournal opens a journal for appending, and creates it if need be.
+func OpenJournal(name string) (*Journal, error) {
+	file, err := os.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	return &Journal{file}, nil
+}
+
+// Add appends events. It is safe for concurrent use. A run whose record has
+// holes proves nothing, so it panics if it cannot write.
+func (j *Journal) Add(events ...Event) {
+	var lines bytes.Buffer
+	err := encode(&lines, events)
+	if err == nil {
+		_, err = j.file.Write(lines.Bytes())
+	}
+	if err != nil {
+		panic(fmt.Errorf("lab: writing the record: %w", err))
+	}
+}
+
+// Close closes the file.
+func (j *Journal) Close() error { return j.file.Close() }
+
+func encode(w io.Writer, events []Event) error {
+	encoder := json.NewEncoder(w)
+	for i := range events {
+		if err := encoder.Encode(&events[i]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ReadJournal returns the whole lines of a journal that may still be growing.
+// A journal that does not exist is empty.
+func ReadJournal(name string) ([]Event, error) {
+	text, err := os.ReadFile(name)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return nil, err
+	}
+	text = text[:bytes.LastIndexByte(text, '\n')+1]
+	events, err := decode(json.NewDecoder(bytes.NewReader(text)))
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", name, err)
+	}
+	return events, nil
+}
+
+func decode(decoder *json.Decoder) ([]Event, error) {
+	var events []Event
+	for {
+		var e Event
+		if err := decoder.Decode(&e); errors.Is(err, io.EOF) {
+			return events, nil
+		} else if err != nil {
+			return nil, err
+		}
+		if !e.whole() {
+			return nil, fmt.Errorf("event %d, of kind %.20q, lacks its details", len(events)+1, e.Kind)
+		}
+		events = append(events, e)
+	}
+}
+
+func (e Event) whole() bool {
+	switch e.Kind {
+	case Sent, Heard:
+		return e.Span != nil && e.Span.First <= e.Span.Last
+	case Transferred:
+		return e.Transfer != nil
+	case Ran:
+		return e.Command != nil && len(e.Command.Args) > 0
+	case Sampled, Started:
+		return e.Sample != nil
+	case Offered:
+		return e.Offer != nil
+	case Faulted:
+		return e.Fault != nil
+	default:
+		return true
+	}
+}
+
+// Sort puts the events in order of time.
+func (r *Record) Sort() {
+	slices.SortStableFunc(r.Events, func(a, b Event) int { return cmp.Compare(a.At, b.At) })
+}
+
+// Write writes the record as compressed JSON lines, the header first.
+func (r *Record) Write(w io.Writer) error {
+	packed, _ := gzip.NewWriterLevel(w, gzip.BestSpeed) // fails only for an unknown level
+	buffered := bufio.NewWriter(packed)
+	return errors.Join(json.NewEncoder(buffered).Encode(r.Header), encode(buffered, r.Events), buffered.Flush(), packed.Close())
+}
+
+// Read is the inverse of Write.
+func Read(from io.Reader) (*Record, error) {
+	unpacked, err := gzip.NewReader(from)
+	if err != nil {
+		return nil, fmt.Errorf("not a record: %w", err)
+	}
+	var r Record
+	decoder := json.NewDecoder(unpacked)
+	if err := decoder.Decode(&r.Header); err != nil {
+		return nil, fmt.Errorf("not a record: %w", err)
+	}
+	if r.Version != Version {
+		return nil, fmt.Errorf("the record has version %d, and this lab reads version %d", r.Version, Version)
+	}
+	if r.Events, err = decode(decoder); err != nil {
+		return nil, fmt.Errorf("damaged record: %w", err)
+	}
+	r.Sort()
+	return &r, nil
+}

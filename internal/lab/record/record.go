@@ -1,0 +1,218 @@
+// Package record holds what a run of the lab saw: what every client sent and
+// got back, what each daemon announced, and what the lab did to them. It
+// imports nothing of the product, so neither does the checker that reads it.
+package record
+
+import "time"
+
+// Version is the version of the record format.
+const Version = 1
+
+// A Time counts nanoseconds since 1970 on a machine's real clock.
+type Time int64
+
+// Now reads the real clock.
+func Now() Time { return Time(time.Now().UnixNano()) }
+
+// Add returns the time d later.
+func (t Time) Add(d time.Duration) Time { return t + Time(d) }
+
+// Sub returns how long after u it is.
+func (t Time) Sub(u Time) time.Duration { return time.Duration(t - u) }
+
+// A Record is a whole run, on one clock.
+type Record struct {
+	Header
+	// Events is ordered by time.
+	Events []Event
+}
+
+// A Header describes the organisation as it was when the run began.
+type Header struct {
+	Version  int           `json:"version"`
+	Scenario string        `json:"scenario"`
+	Seed     uint64        `json:"seed"`
+	Quorum   int           `json:"quorum"`
+	Lease    time.Duration `json:"lease"`
+	// Position is the length of the history that the run began with.
+	Position uint64   `json:"position"`
+	Devices  []Device `json:"devices"`
+	Machines int      `json:"machines"`
+	// Skew bounds the error between times taken on two machines.
+	Skew time.Duration `json:"skew"`
+}
+
+// A Device is one daemon's place in the run.
+type Device struct {
+	Name     string   `json:"name"`
+	Site     string   `json:"site"`
+	Networks []string `json:"networks"`
+	Voucher  bool     `json:"voucher,omitzero"`
+	Joining  bool     `json:"joining,omitzero"`
+	Behind   int      `json:"behind,omitzero"`
+	// Lossy is true if the site's uplink may drop packets by itself.
+	Lossy bool `json:"lossy,omitzero"`
+}
+
+// A Kind names what an event is.
+type Kind string
+
+// What a daemon announces.
+const (
+	Received Kind = "received"
+	Barred   Kind = "barred"   // Peer
+	Saved    Kind = "saved"    // Position, Hash
+	Accepted Kind = "accepted" // Position, Hash
+	Frozen   Kind = "frozen"
+	Lapsed   Kind = "lapsed"
+	Renewed  Kind = "renewed"
+)
+
+// What clients see.
+const (
+	Sent        Kind = "sent"        // Peer, Span
+	Heard       Kind = "heard"       // Peer, Span
+	Transferred Kind = "transferred" // Peer, Transfer
+	Ran         Kind = "ran"         // Command
+	Sampled     Kind = "sampled"     // Sample
+	Offered     Kind = "offered"     // Offer
+	Listed      Kind = "listed"      // Position, Hash, Names: an entry of a voucher's final log, and the devices it removes
+)
+
+// What the lab does and sees.
+const (
+	Began   Kind = "began"   // every daemon is up, and the scenario's time starts
+	Ended   Kind = "ended"   // traffic has stopped
+	Started Kind = "started" // Sample: a daemon's process serves
+	Crashed Kind = "crashed" // Text: a daemon's process ended by itself
+	Refused Kind = "refused" // Text: a daemon would not start
+	Faulted Kind = "fault"   // Fault
+	NotRun  Kind = "not-run" // Text: a fault that this machine cannot produce
+	Failed  Kind = "failed"  // Text: a step that should have worked
+	// KeyLent says that a test took an admin's key, so that the record no
+	// longer shows all that the admin signed.
+	KeyLent Kind = "key-lent"
+)
+
+// An Event is one line of a record. Its Kind says which fields are set.
+type Event struct {
+	At       Time      `json:"at"`
+	Kind     Kind      `json:"kind"`
+	Device   string    `json:"device,omitzero"`
+	Peer     string    `json:"peer,omitzero"`
+	Position uint64    `json:"position,omitzero"`
+	Hash     string    `json:"hash,omitzero"`
+	Text     string    `json:"text,omitzero"`
+	Names    []string  `json:"names,omitzero"`
+	Span     *Span     `json:"span,omitzero"`
+	Transfer *Transfer `json:"transfer,omitzero"`
+	Command  *Command  `json:"command,omitzero"`
+	Sample   *Sample   `json:"sample,omitzero"`
+	Offer    *Offer    `json:"offer,omitzero"`
+	Fault    *Fault    `json:"fault,omitzero"`
+}
+
+// A Span is a run of probes with consecutive numbers, all sent or all heard.
+// The event's time is that of the last.
+type Span struct {
+	Flow  uint32 `json:"flow"`
+	First uint64 `json:"first"`
+	Last  uint64 `json:"last"`
+	// FirstSent and LastSent are on the sender's clock.
+	FirstSent Time `json:"first_sent"`
+	LastSent  Time `json:"last_sent"`
+}
+
+// Count returns the number of probes in the span.
+func (s Span) Count() uint64 { return s.Last - s.First + 1 }
+
+// A Transfer is one TCP connection: bytes sent, and their hash asked back.
+type Transfer struct {
+	Began Time  `json:"began"`
+	Bytes int64 `json:"bytes"`
+	// Want is the hash of what was sent, and Got the hash that came back.
+	Want  string `json:"want,omitzero"`
+	Got   string `json:"got,omitzero"`
+	Error string `json:"error,omitzero"`
+}
+
+// A Command is one run of the qmesh command line. The event's time is its end.
+type Command struct {
+	Began  Time     `json:"began"`
+	Admin  string   `json:"admin,omitzero"`
+	Args   []string `json:"args"`
+	Exit   int      `json:"exit,omitzero"`
+	Stdout string   `json:"stdout,omitzero"`
+	Stderr string   `json:"stderr,omitzero"`
+}
+
+// A Sample is a device's state and counters at one moment.
+type Sample struct {
+	// Label ties together the samples that one step took. The last is Final.
+	Label     string   `json:"label,omitzero"`
+	Position  uint64   `json:"position"`
+	Durable   uint64   `json:"durable"`
+	Head      string   `json:"head"`
+	Frozen    bool     `json:"frozen,omitzero"`
+	Convicted []string `json:"convicted,omitzero"`
+	Lapsed    bool     `json:"lapsed,omitzero"`
+	// Members is a digest of the list of members. Final samples have it.
+	Members string `json:"members,omitzero"`
+	// Present names those of the run's joining devices that are members.
+	Present []string `json:"present,omitzero"`
+
+	// These count from the start of the process.
+	Handshakes   uint64 `json:"handshakes,omitzero"`
+	ControlBytes uint64 `json:"control_bytes,omitzero"` // received
+	Verified     uint64 `json:"verified,omitzero"`      // entries
+	// These count IP bytes, both ways, from the start of the run.
+	Bytes       uint64 `json:"bytes,omitzero"`
+	UplinkBytes uint64 `json:"uplink_bytes,omitzero"` // of the whole site
+	// PSS is the process's share of memory, in bytes.
+	PSS uint64 `json:"pss,omitzero"`
+}
+
+// Final labels the samples taken after the end of the run.
+const Final = "final"
+
+// An Offer is one piece of bad input, and what became of it.
+type Offer struct {
+	What string `json:"what"`
+	// Refusal is the error that came back, if any.
+	Refusal string `json:"refusal,omitzero"`
+	// Changed is true if the device took anything from it.
+	Changed bool `json:"changed,omitzero"`
+}
+
+// A Fault is something that the lab did to some devices, or undid.
+type Fault struct {
+	Effect Effect `json:"effect"`
+	// Verb is the scenario's word for it.
+	Verb string   `json:"verb"`
+	On   []string `json:"on,omitzero"`
+	// To is the other side of a cut. Nil means every device not in On.
+	To     []string      `json:"to,omitzero"`
+	OneWay bool          `json:"one_way,omitzero"`
+	Skip   time.Duration `json:"skip,omitzero"`
+}
+
+// An Effect is what a fault means for the promises.
+type Effect string
+
+// The effects of faults. Down lasts until the daemon has Started again.
+const (
+	Down         Effect = "down"
+	Paused       Effect = "paused"
+	Resumed      Effect = "resumed"
+	Cut          Effect = "cut"
+	Healed       Effect = "healed" // ends the cuts made on On, or all if it is nil
+	DiskLost     Effect = "disk-lost"
+	DiskFull     Effect = "disk-full"
+	DiskFreed    Effect = "disk-freed"
+	Stolen       Effect = "stolen"
+	Misbehaving  Effect = "misbehaving"
+	Behaving     Effect = "behaving"
+	DoubleSigned Effect = "double-signed" // On names the admin
+	Degraded     Effect = "degraded"      // the uplink may drop packets from now on
+	Disturbed    Effect = "disturbed"     // a passing upset, such as a new address
+)

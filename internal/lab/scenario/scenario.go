@@ -1,0 +1,130 @@
+// Package scenario describes a run of the lab, and expands that description
+// into the same devices, traffic and timed steps on every machine.
+package scenario
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"go.yaml.in/yaml/v3"
+)
+
+// Version is the version of the scenario format.
+const Version = 1
+
+// Limits on a scenario.
+const (
+	MaxFileSize = 1 << 20
+	MaxDevices  = 100_000
+	MaxAdmins   = 100
+	MaxEntries  = 1_000_000
+	MaxSteps    = 100_000
+)
+
+// A Scenario is the content of a scenario file. Only Sites is required.
+type Scenario struct {
+	Version int    `yaml:"version"`
+	Name    string `yaml:"name"`
+	// Seed decides every key and every random choice.
+	Seed uint64 `yaml:"seed"`
+
+	Admins int           `yaml:"admins"` // default 9, named admin1 and up
+	Quorum int           `yaml:"quorum"` // default a majority
+	Lease  time.Duration `yaml:"lease"`  // default 2 minutes
+
+	History History `yaml:"history"`
+	Sites   []Site  `yaml:"sites"`
+	Devices []Setup `yaml:"devices"`
+
+	Traffic []Traffic `yaml:"traffic"`
+	Steps   []Step    `yaml:"steps"`
+	Random  []Random  `yaml:"random"`
+	// Duration is when the run ends. The default is 5 s after the last step.
+	Duration time.Duration `yaml:"duration"`
+	// Expect names the verdicts that the run must put to the test.
+	Expect []string `yaml:"expect"`
+}
+
+// History is the log that exists before the run.
+type History struct {
+	// Entries is its least length.
+	Entries int `yaml:"entries"`
+	// Authority is how many of the entries that the furthest-behind device
+	// lacks are authority entries.
+	Authority int `yaml:"authority"`
+}
+
+// A Site is a LAN behind one uplink. Its devices are NAME-gateway, which is a
+// voucher, then NAME-1, NAME-2 and so on.
+type Site struct {
+	Name string `yaml:"name"`
+	// Count, if set, makes that many sites: NAME1, NAME2 and so on.
+	Count int `yaml:"count"`
+	// Devices is the size of each site, gateway included.
+	Devices int `yaml:"devices"`
+	// Spread, from 0 to 1, is how far a site's size may lie from Devices, as a
+	// fraction of it. The total stays Count times Devices.
+	Spread float64 `yaml:"spread"`
+	// NoGateway leaves the site with no voucher.
+	NoGateway bool `yaml:"no_gateway"`
+	// Networks are those of each device. The default is one, named as the site.
+	Networks []string `yaml:"networks"`
+	Uplink   Uplink   `yaml:"uplink"`
+}
+
+// A Setup says how some devices start.
+type Setup struct {
+	On   Selector `yaml:"on"`
+	Pick int      `yaml:"pick"` // only this many of them, drawn by the seed
+	// Networks are added to the site's.
+	Networks []string `yaml:"networks"`
+	// Behind is how many entries of the history the device lacks.
+	Behind int `yaml:"behind"`
+	// Joining devices are not in the log, and have no state until a join step.
+	Joining bool `yaml:"joining"`
+	// Off devices wait for a start step.
+	Off bool `yaml:"off"`
+	// OwnDisk puts the state on a file system of its own, which power loss and
+	// a full disk need. Steps in the scenario that need it imply it.
+	OwnDisk bool `yaml:"own_disk"`
+	// NoBattery resets the wall clock to 1970 at each loss of power.
+	NoBattery bool `yaml:"no_battery"`
+}
+
+// Load reads a scenario file.
+func Load(name string) (Scenario, error) {
+	file, err := os.Open(name)
+	if err != nil {
+		return Scenario{}, err
+	}
+	defer file.Close()
+	text, err := io.ReadAll(io.LimitReader(file, MaxFileSize+1))
+	if err != nil {
+		return Scenario{}, err
+	}
+	s, err := Parse(text)
+	if err != nil {
+		return Scenario{}, fmt.Errorf("%s: %w", name, err)
+	}
+	return s, nil
+}
+
+// Parse decodes a scenario, and refuses fields that it does not know.
+func Parse(text []byte) (Scenario, error) {
+	if len(text) > MaxFileSize {
+		return Scenario{}, fmt.Errorf("a scenario has at most %d bytes", MaxFileSize)
+	}
+	var s Scenario
+	decoder := yaml.NewDecoder(bytes.NewReader(text))
+	decoder.KnownFields(true)
+	if err := decoder.Decode(&s); err != nil {
+		return Scenario{}, fmt.Errorf("not a scenario: %w", err)
+	}
+	if s.Version != Version {
+		return Scenario{}, fmt.Errorf("this lab reads scenarios that say 'version: %d'", Version)
+	}
+	return s, nil
+}

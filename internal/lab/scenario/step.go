@@ -1,0 +1,158 @@
+package scenario
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+)
+
+// A Verb is what a step does.
+type Verb string
+
+// Processes and power.
+const (
+	Start     Verb = "start"
+	Stop      Verb = "stop" // a clean shutdown
+	Kill      Verb = "kill"
+	Restart   Verb = "restart" // kill, then start
+	Pause     Verb = "pause"   // the process stands still, and its clocks don't know
+	Suspend   Verb = "suspend" // its clocks count a sleep, longer by By than it lasts
+	Resume    Verb = "resume"
+	PowerLoss Verb = "power-loss" // kill, drop unsynced writes, and reboot at the next start
+	Reboot    Verb = "reboot"     // stop, then start on a new boot
+)
+
+// Disks. OldDisk, EmptyDisk and TornDisk kill the daemon first.
+const (
+	SaveDisk  Verb = "save-disk"
+	OldDisk   Verb = "old-disk"   // back to the last save-disk, or to the start of the run
+	EmptyDisk Verb = "empty-disk" // only the key and the invitation are left
+	TornDisk  Verb = "torn-disk"  // the database is cut short
+	FillDisk  Verb = "fill-disk"
+	FreeDisk  Verb = "free-disk"
+)
+
+// The network and clocks.
+const (
+	Partition Verb = "partition" // On from From, or from everyone else
+	Heal      Verb = "heal"      // the partitions made on On, or all of them
+	SetUplink Verb = "uplink"
+	Move      Verb = "move"  // a new address
+	Clock     Verb = "clock" // step the wall clock By, or to Year; with neither, correct it
+)
+
+// Misbehaviour.
+const (
+	Steal      Verb = "steal"    // ignore its removal, and keep sending to its networks
+	Lie        Verb = "lie"      // grant fresh leases whatever it knows, and withhold removals
+	Withhold   Verb = "withhold" // pass on nothing
+	Flood      Verb = "flood"    // send junk and replays to other members
+	Behave     Verb = "behave"   // end those three, and silence a stolen device
+	DoubleSign Verb = "double-sign"
+	BadInput   Verb = "bad-input"
+)
+
+// Changes and observations.
+const (
+	Remove  Verb = "remove"
+	Add     Verb = "add"
+	Approve Verb = "approve" // all that waits
+	Command Verb = "command" // qmesh with Args, as Admin if that is set
+	Sample  Verb = "sample"  // state and counters, under Label
+)
+
+// undo maps every verb to the one that ends it, if there is one.
+var undo = map[Verb]Verb{
+	Start: "", Stop: Start, Kill: Start, Restart: "", Pause: Resume, Suspend: Resume, Resume: "", PowerLoss: Start, Reboot: "",
+	SaveDisk: "", OldDisk: Start, EmptyDisk: Start, TornDisk: Start, FillDisk: FreeDisk, FreeDisk: "",
+	Partition: Heal, Heal: "", SetUplink: SetUplink, Move: "", Clock: Clock,
+	Steal: Behave, Lie: Behave, Withhold: Behave, Flood: Behave, Behave: "", DoubleSign: "", BadInput: "",
+	Remove: "", Add: "", Approve: "", Command: "", Sample: "",
+}
+
+// A Step is a fault, a change or an observation.
+type Step struct {
+	// At counts from when every daemon is up.
+	At time.Duration `yaml:"at"`
+	Do Verb          `yaml:"do"`
+	On Selector      `yaml:"on"`
+	// Pick and PickSites keep only that many of On's devices or sites, drawn by the seed.
+	Pick      int `yaml:"pick"`
+	PickSites int `yaml:"pick_sites"`
+	// Each makes a step of its own for each device, this far apart.
+	Each time.Duration `yaml:"each"`
+	// For undoes the step after this long.
+	For time.Duration `yaml:"for"`
+
+	From Selector `yaml:"from"`
+	// OneWay loses only what On sends.
+	OneWay bool `yaml:"one_way"`
+	// Uplink is nil for the one that the site began with.
+	Uplink *Uplink       `yaml:"uplink"`
+	By     time.Duration `yaml:"by"`
+	Year   int           `yaml:"year"`
+	// Rate is the packets a second of a stolen or flooding device.
+	Rate int `yaml:"rate"`
+
+	// Approvals lists who signs a change, the proposer first. The default is a
+	// quorum, from admin1 up.
+	Approvals []Approval `yaml:"approvals"`
+	// Stolen makes a removal's devices stolen ones from StolenFor before it,
+	// until StolenFor after its last approval.
+	Stolen bool `yaml:"stolen"`
+
+	Admin string   `yaml:"admin"`
+	Args  []string `yaml:"args"`
+	Label string   `yaml:"label"`
+}
+
+// StolenFor is how long a stolen device sends on each side of its removal.
+const StolenFor = 3 * time.Second
+
+// An Approval is one admin's signature on a change.
+type Approval struct {
+	Admin string `yaml:"admin"`
+	// Place is the device at which the admin signs. The default is their desk.
+	Place string `yaml:"place"`
+	// After is the time since the step's own.
+	After time.Duration `yaml:"after"`
+}
+
+// Random draws one of Faults about once in Every, between From and Until. A
+// fault strikes one device unless it picks more, and never one that is still
+// under another random fault.
+type Random struct {
+	From   time.Duration `yaml:"from"`
+	Until  time.Duration `yaml:"until"`
+	Every  time.Duration `yaml:"every"`
+	Faults []Step        `yaml:"faults"`
+}
+
+// Signs reports whether the step is made of approvals.
+func (s Step) Signs() bool { return slices.Contains([]Verb{Remove, Add, Approve}, s.Do) }
+
+func (s Step) check() error {
+	undone, known := undo[s.Do]
+	switch {
+	case !known:
+		return fmt.Errorf("no step is called %.40q", s.Do)
+	case min(s.At, s.Each, s.For) < 0 || min(s.Pick, s.PickSites, s.Rate) < 0:
+		return errors.New("times and counts can't be negative")
+	case s.For > 0 && undone == "":
+		return fmt.Errorf("%s can't be undone, so it takes no 'for'", s.Do)
+	case len(s.On) == 0 && !slices.Contains([]Verb{Heal, Approve, Sample}, s.Do):
+		return fmt.Errorf("%s needs 'on'", s.Do)
+	case s.Do == Command && len(s.Args) == 0:
+		return errors.New("command needs 'args'")
+	case s.Do == DoubleSign && s.Admin == "":
+		return errors.New("double-sign needs 'admin'")
+	case s.Do == Suspend && s.By < 0:
+		return errors.New("a suspend can't be shortened")
+	case s.Year != 0 && (s.Year < 1970 || s.Year > 2200):
+		return errors.New("'year' lies from 1970 to 2200")
+	case s.Uplink != nil:
+		return s.Uplink.check()
+	}
+	return nil
+}

@@ -1,0 +1,53 @@
+package scenario
+
+import (
+	"errors"
+	"fmt"
+	"time"
+)
+
+// A NAT says how a site is seen from outside.
+type NAT string
+
+// The kinds of NAT. The empty one is Public.
+const (
+	Public  NAT = "public"
+	EasyNAT NAT = "easy" // one outside port for each device
+	HardNAT NAT = "hard" // a new outside port for each destination
+)
+
+// An Uplink is a site's link to the rest. The zero value is a perfect one.
+type Uplink struct {
+	// Delay and Jitter apply in each direction, so a round trip between two
+	// sites takes twice the sum of their delays.
+	Delay  time.Duration `yaml:"delay"`
+	Jitter time.Duration `yaml:"jitter"`
+	// Loss is the fraction of packets lost in each direction, and Burst the
+	// mean number lost in a row.
+	Loss  float64 `yaml:"loss"`
+	Burst float64 `yaml:"burst"`
+	// Kbit is the bandwidth in kilobits a second, and Queue the longest wait for it.
+	Kbit  int           `yaml:"kbit"`
+	Queue time.Duration `yaml:"queue"`
+	MTU   int           `yaml:"mtu"`
+
+	NAT        NAT           `yaml:"nat"`
+	NATTimeout time.Duration `yaml:"nat_timeout"`
+	// TCPOnly blocks UDP.
+	TCPOnly bool `yaml:"tcp_only"`
+}
+
+// Lossy reports whether the link may drop small packets by itself.
+func (u Uplink) Lossy() bool { return u.Loss > 0 || u.Kbit > 0 }
+
+func (u Uplink) check() error {
+	switch {
+	case min(u.Delay, u.Jitter, u.Queue, u.NATTimeout) < 0 || min(u.Kbit, u.MTU) < 0 || !(u.Burst >= 0):
+		return errors.New("an uplink's figures can't be negative")
+	case !(u.Loss >= 0 && u.Loss <= 1):
+		return errors.New("'loss' is a fraction from 0 to 1")
+	case u.NAT != "" && u.NAT != Public && u.NAT != EasyNAT && u.NAT != HardNAT:
+		return fmt.Errorf("'nat' is public, easy or hard, not %.40q", u.NAT)
+	}
+	return nil
+}
