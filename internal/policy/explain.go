@@ -1,0 +1,173 @@
+package policy
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+	"strings"
+
+	"qmesh/internal/clock"
+	"qmesh/internal/roster"
+	"qmesh/internal/view"
+	"qmesh/internal/wire"
+)
+
+// An Explanation says why one end can or cannot reach another.
+type Explanation struct {
+	Allowed bool
+	// Steps ends at the first that fails.
+	Steps []Step
+	// Peer is the tunnel neighbour that the flow uses, or zero if it does not cross this device.
+	Peer wire.Key
+}
+
+// A Step is one check, in plain words.
+type Step struct {
+	Topic string // "membership", "rule" or "lease"
+	OK    bool
+	Text  string
+}
+
+func (e *Explanation) add(topic string, ok bool, format string, args ...any) bool {
+	e.Allowed = ok
+	e.Steps = append(e.Steps, Step{topic, ok, fmt.Sprintf(format, args...)})
+	return ok
+}
+
+// Find looks a member up by its name, alone or as NAME.NETWORK[.SUFFIX], barred or not.
+func Find(r *roster.Roster, name string) (*roster.Member, bool) {
+	name = strings.TrimSuffix(strings.ToLower(name), ".")
+	device, rest, qualified := strings.Cut(name, ".")
+	m, ok := r.ByName(device)
+	if !ok || qualified && !m.In(strings.TrimSuffix(rest, "."+r.Suffix())) {
+		return nil, false
+	}
+	return m, true
+}
+
+// Explain checks a flow as the gate would. The ends are names or addresses.
+// With no proto it asks about TCP if there is a port, and otherwise about any traffic.
+func Explain(v *view.View, now clock.Time, from, to, proto string, port uint16) Explanation {
+	var e Explanation
+	a, ok := e.member(v, from, to)
+	if !ok {
+		return e
+	}
+	b, ok := e.member(v, to, from)
+	if ok && e.rule(v.Roster, a, b, proto, port) {
+		e.lease(v, now, a, b)
+	}
+	return e
+}
+
+// locate finds an end as the device at the other end would.
+func locate(v *view.View, name, other string) (End, bool) {
+	address, err := netip.ParseAddr(name)
+	if err != nil {
+		m, ok := Find(v.Roster, name)
+		if !ok {
+			return End{}, false
+		}
+		return Own(m), true
+	}
+	viewpoint := v.Self
+	if other != "" {
+		if e, ok := locate(v, other, ""); ok {
+			viewpoint = e.Member.Key
+		}
+	}
+	if e, _, ok := NewLayout(v.Roster, viewpoint).Locate(address); ok {
+		return e, true
+	}
+	for _, router := range v.Roster.Routers() {
+		if slices.ContainsFunc(router.Routes, single(address).Overlaps) {
+			return End{router, single(address)}, true
+		}
+	}
+	return End{}, false
+}
+
+func (e End) String() string {
+	if e.Routed() {
+		return fmt.Sprintf("%s (behind %s)", e.Hosts.Addr(), e.Member.Name)
+	}
+	return e.Member.Name
+}
+
+func (e *Explanation) member(v *view.View, name, other string) (End, bool) {
+	const topic = "membership"
+	end, ok := locate(v, name, other)
+	if !ok {
+		for gone := range v.Roster.AllRemoved() {
+			if gone.Name == name && name != "" {
+				return end, e.add(topic, false, "%s was removed", name)
+			}
+		}
+		return end, e.add(topic, false, "%.80q is neither a member nor in a subnet route, as of entry %d", name, v.Position)
+	}
+	via, refusal := carrier(v, end)
+	switch {
+	case refusal == ErrNoGateway:
+		return end, e.add(topic, false, "%s is a phone whose gateway was removed", end)
+	case refusal != "":
+		return end, e.add(topic, false, "%s was removed: a quorum signed the order", end.Member.Name)
+	}
+	text := fmt.Sprintf("%s is in %s", end, strings.Join(end.Member.Networks, ", "))
+	if len(end.Member.Tags) > 0 {
+		text += ", tagged " + strings.Join(end.Member.Tags, ", ")
+	}
+	if end.Member.Phone() {
+		text += ", through " + via.Name
+	}
+	return end, e.add(topic, true, "%s", text)
+}
+
+func (e *Explanation) rule(r *roster.Roster, from, to End, proto string, port uint16) bool {
+	const topic = "rule"
+	if proto == "" && port != 0 {
+		proto = "tcp"
+	}
+	what, wanted := "any traffic", func(*roster.Rule) bool { return true }
+	if proto != "" {
+		number, err := parseProto(proto)
+		if err != nil {
+			return e.add(topic, false, "%v", err)
+		}
+		s := Service{number, port}
+		what, wanted = s.String(), func(rule *roster.Rule) bool { return serves(rule, s) }
+	}
+	grant, ok := findGrant(r, from, to, wanted)
+	switch {
+	case !ok && !from.Member.Shares(to.Member):
+		return e.add(topic, false, "they share no network, and no rule of %s lets %s in from %s", strings.Join(to.Member.Networks, " or "), what, from)
+	case !ok:
+		return e.add(topic, false, "no rule of %s allows %s from %s to %s", strings.Join(to.Member.Networks, " or "), what, from, to)
+	case grant.Rule == 0:
+		return e.add(topic, true, "%s has no rules, so its members reach each other freely", grant.Network)
+	}
+	network, _ := r.Network(grant.Network)
+	return e.add(topic, true, "rule %d of %s allows it: %s", grant.Rule, grant.Network, FormatRule(r, network.Rules[grant.Rule-1]))
+}
+
+func (e *Explanation) lease(v *view.View, now clock.Time, from, to End) {
+	const topic = "lease"
+	near, _ := neighbour(v, from)
+	far, _ := neighbour(v, to)
+	if remote(near) && remote(far) {
+		e.add(topic, true, "not known here: each device holds its own lease, so ask on %s", near.Name)
+		return
+	}
+	for _, m := range []*roster.Member{near, far} {
+		if remote(m) {
+			e.Peer = m.Key
+		}
+	}
+	switch {
+	case v.Leased(now):
+		e.add(topic, true, "this device's lease is valid")
+	case lapseAllows(v, now, from, to):
+		e.add(topic, true, "this device has no lease, but a tunnel between a voucher and a member of its network stays open")
+	default:
+		e.add(topic, false, "this device has no lease, so it keeps only tunnels between a voucher and the members of its networks, and forwards nothing")
+	}
+}

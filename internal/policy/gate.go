@@ -1,0 +1,155 @@
+package policy
+
+import (
+	"net/netip"
+	"sync"
+
+	"qmesh/internal/clock"
+	"qmesh/internal/roster"
+	"qmesh/internal/view"
+	"qmesh/internal/wire"
+)
+
+// A Gate judges the packets of one device. It remembers flows, so that replies
+// pass, but never who belongs: it asks the view that for every packet. Any
+// goroutine may use it.
+type Gate struct {
+	mu         sync.Mutex
+	layout     *Layout
+	generation uint32
+	table      flowTable
+}
+
+// NewGate returns a gate that knows no flows.
+func NewGate() *Gate {
+	return &Gate{table: flowTable{flows: map[tuple]*flow{}, counts: map[[4]byte]int{}, fragments: map[fragmentKey]fragmented{}}}
+}
+
+// A Pass judges one batch of packets, by one view at one instant.
+type Pass struct {
+	gate       *Gate
+	view       *view.View
+	now        clock.Time
+	layout     *Layout
+	generation uint32
+
+	// A batch mostly repeats one flow, and such a run is judged once.
+	last        header
+	lastVerdict Verdict
+	repeatable  bool
+}
+
+// A Verdict says where a packet comes from and where it goes.
+type Verdict struct {
+	// Refusal is empty if the packet may pass.
+	Refusal wire.Refusal
+	// From and To are tunnel neighbours. Nil is this device or one of its subnets.
+	From, To *roster.Member
+	// Source and Target are the prefixes by which From and To hold the packet's addresses.
+	// The caller must know that the packet did come through From's tunnel.
+	Source, Target netip.Prefix
+}
+
+// Layout returns where addresses lie under v.
+func (g *Gate) Layout(v *view.View) *Layout { return g.Begin(v, clock.Time{}).layout }
+
+// Begin starts a batch.
+func (g *Gate) Begin(v *view.View, now clock.Time) Pass {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.layout == nil || g.layout.Roster != v.Roster {
+		g.layout = NewLayout(v.Roster, v.Self)
+		g.generation++
+	}
+	return Pass{gate: g, view: v, now: now, layout: g.layout, generation: g.generation}
+}
+
+// An Origin checks where a packet really came from, given where the log says that its source lies.
+type Origin func(from *roster.Member, source netip.Prefix) bool
+
+// Local is the Origin of a packet from this device's own network stack.
+func Local(from *roster.Member, _ netip.Prefix) bool { return from == nil }
+
+// Check judges a packet. Every packet of a Pass must have the same origin.
+func (p *Pass) Check(packet []byte, origin Origin) Verdict {
+	h, ok := parse(packet)
+	if !ok {
+		return Verdict{Refusal: wire.ErrMalformed}
+	}
+	if !p.repeatable || h != p.last {
+		p.last, p.repeatable = h, h.role != complaint
+		p.lastVerdict = p.judge(h, packet, origin)
+	}
+	return p.lastVerdict
+}
+
+func (p *Pass) judge(h header, packet []byte, origin Origin) (verdict Verdict) {
+	var from, to End
+	if _, ok := p.view.Member(p.view.Self); !ok {
+		return Verdict{Refusal: ErrNotAdmitted}
+	}
+	if from, verdict.From, verdict.Source, verdict.Refusal = p.place(h.src); verdict.Refusal != "" {
+		return verdict
+	}
+	if to, verdict.To, verdict.Target, verdict.Refusal = p.place(h.dst); verdict.Refusal != "" {
+		return verdict
+	}
+	switch {
+	case !origin(verdict.From, verdict.Source):
+		verdict.Refusal = ErrSpoofed
+	case verdict.From == verdict.To, remote(verdict.From) && remote(verdict.To):
+		verdict.Refusal = ErrTransit
+	case !p.view.Leased(p.now) && !lapseAllows(p.view, p.now, from, to):
+		verdict.Refusal = ErrLapsed
+	default:
+		verdict.Refusal = p.filter(&h, packet, from, to)
+	}
+	return verdict
+}
+
+// remote reports whether a neighbour is another daemon, rather than this device or its phone.
+func remote(neighbour *roster.Member) bool { return neighbour != nil && !neighbour.Phone() }
+
+func (p *Pass) place(a [4]byte) (End, *roster.Member, netip.Prefix, wire.Refusal) {
+	end, prefix, ok := p.layout.Locate(addr(a))
+	if !ok {
+		return end, nil, prefix, ErrNotMember
+	}
+	via, refusal := neighbour(p.view, end)
+	return end, via, prefix, refusal
+}
+
+func (p *Pass) filter(h *header, packet []byte, from, to End) wire.Refusal {
+	p.gate.mu.Lock()
+	defer p.gate.mu.Unlock()
+	if h.role == complaint {
+		return p.related(h, packet, from, to)
+	}
+	if h.later {
+		p.gate.table.recallFragment(h, p.now.Boot)
+	}
+	refusal := p.track(h, from, to)
+	if h.first && refusal == "" {
+		p.gate.table.rememberFragment(h, p.now.Boot)
+	}
+	return refusal
+}
+
+// related lets an ICMP error through if it returns to the sender of a packet
+// in a live flow, from that packet's destination or the gateway in front of it.
+func (p *Pass) related(h *header, packet []byte, from, to End) wire.Refusal {
+	quoted, ok := parseQuoted(packet[ipHeader+8:])
+	if !ok || h.first || quoted.src != h.dst {
+		return ErrUnrelated
+	}
+	target, _, _, refusal := p.place(quoted.dst)
+	if refusal != "" || target.Member != from.Member && (target.Member.Via != from.Member.Key || from.Routed()) {
+		return ErrUnrelated
+	}
+	for _, f := range []*flow{p.flow(quoted.tuple, to, target), p.flow(quoted.reverse(), target, to)} {
+		if f != nil && f.allowed {
+			return ""
+		}
+	}
+	return ErrUnrelated
+}

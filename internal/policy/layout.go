@@ -1,0 +1,156 @@
+package policy
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"net/netip"
+	"slices"
+
+	"github.com/gaissmai/bart"
+
+	"qmesh/internal/roster"
+	"qmesh/internal/wire"
+)
+
+// A Layout says where each address lies, as seen from one device. Two clinics
+// may route the same subnet, so the answer depends on who asks. It is immutable.
+type Layout struct {
+	Roster *roster.Roster
+	// Ranges are the overlay ranges that hold this device or a member that it has any business with.
+	Ranges []netip.Prefix
+	// Routes are the subnets that this device serves or has any business with. None overlap.
+	Routes []End
+	// Shadowed describes each route that is left out because it overlaps one in Routes.
+	Shadowed []string
+
+	lookup bart.Table[End]
+	phones map[wire.Key][]*roster.Member // by gateway
+}
+
+// NewLayout lays r out for the device self.
+func NewLayout(r *roster.Roster, self wire.Key) *Layout {
+	l := &Layout{Roster: r, phones: map[wire.Key][]*roster.Member{}}
+	me, ok := r.Member(self)
+	if !ok {
+		return l
+	}
+	for m := range r.Members() {
+		if m.Phone() {
+			l.phones[m.Via] = append(l.phones[m.Via], m)
+		}
+	}
+	local := []End{Own(me)}
+	for _, route := range me.Routes {
+		local = append(local, End{me, route})
+	}
+	for _, phone := range l.phones[self] {
+		local = append(local, Own(phone))
+	}
+	l.Ranges = ranges(r, local)
+	routers := slices.Clone(r.Routers())
+	slices.SortStableFunc(routers, func(a, b *roster.Member) int { return cmp.Compare(distance(me, a), distance(me, b)) })
+	for _, router := range routers {
+		for _, route := range router.Routes {
+			far := End{router, route}
+			if router == me || slices.ContainsFunc(local, func(near End) bool { return Touches(r, near, far) }) {
+				l.addRoute(far)
+			}
+		}
+	}
+	return l
+}
+
+// ranges judges by network, not by member, so that it is quick and seldom changes.
+func ranges(r *roster.Roster, local []End) []netip.Prefix {
+	mine := map[string]bool{}
+	for _, e := range local {
+		for _, name := range e.Member.Networks {
+			mine[name] = true
+		}
+	}
+	near := maps.Clone(mine)
+	for _, network := range r.Networks() {
+		for i := range network.Rules {
+			if from := network.Rules[i].From.Network; mine[from] || mine[network.Name] {
+				near[from], near[network.Name] = true, true
+			}
+		}
+	}
+	var found []netip.Prefix
+	for _, pool := range r.Pools() {
+		if pool.Network == "" || near[pool.Network] {
+			found = append(found, pool.Range)
+		}
+	}
+	if len(found) == len(r.Pools()) {
+		return found
+	}
+	for m := range r.Members() { // a member keeps its address when it changes networks
+		if slices.ContainsFunc(m.Networks, func(name string) bool { return near[name] }) && !slices.ContainsFunc(found, single(m.Addr).Overlaps) {
+			found = append(found, PoolOf(r, m).Range)
+		}
+	}
+	return found
+}
+
+// PoolOf returns the pool that a member's address came from.
+func PoolOf(r *roster.Roster, m *roster.Member) roster.Pool {
+	for _, pool := range r.Pools() {
+		if pool.Range.Contains(m.Addr) {
+			return pool
+		}
+	}
+	return roster.Pool{Range: single(m.Addr)}
+}
+
+// distance ranks the routers that compete for a subnet.
+func distance(me, router *roster.Member) int {
+	switch {
+	case router == me:
+		return 0
+	case router.In(me.Networks[0]):
+		return 1
+	case router.Shares(me):
+		return 2
+	}
+	return 3
+}
+
+func (l *Layout) addRoute(route End) {
+	if !l.lookup.OverlapsPrefix(route.Hosts) {
+		l.lookup.Insert(route.Hosts, route)
+		l.Routes = append(l.Routes, route)
+		return
+	}
+	rival := l.Routes[slices.IndexFunc(l.Routes, func(e End) bool { return e.Hosts.Overlaps(route.Hosts) })]
+	l.Shadowed = append(l.Shadowed, fmt.Sprintf("the route to %s through %s is not used: it overlaps %s through %s",
+		route.Hosts, route.Member.Name, rival.Hosts, rival.Member.Name))
+}
+
+// Phones returns the stock WireGuard phones behind a gateway, barred or not.
+func (l *Layout) Phones(gateway wire.Key) []*roster.Member { return l.phones[gateway] }
+
+// Locate finds the member that an address belongs to, barred or not, and the
+// prefix by which it does.
+func (l *Layout) Locate(addr netip.Addr) (End, netip.Prefix, bool) {
+	if m, ok := l.Roster.ByAddr(addr); ok {
+		return Own(m), single(addr), true
+	}
+	route, ok := l.lookup.Lookup(addr)
+	return End{route.Member, single(addr)}, route.Hosts, ok
+}
+
+// Sources returns every prefix that the log lets a tunnel neighbour send from.
+func (l *Layout) Sources(m *roster.Member) []netip.Prefix {
+	sources := []netip.Prefix{single(m.Addr)}
+	for _, phone := range l.phones[m.Key] {
+		sources = append(sources, single(phone.Addr))
+	}
+	for _, route := range m.Routes {
+		if e, ok := l.lookup.Get(route); ok && e.Member.Key == m.Key {
+			sources = append(sources, route)
+		}
+	}
+	return sources
+}

@@ -1,0 +1,75 @@
+// Package phone writes the configuration of a device that runs only the stock WireGuard app.
+package phone
+
+import (
+	"crypto/ecdh"
+	"crypto/rand"
+	"encoding/base64"
+	"fmt"
+	"net/netip"
+	"regexp"
+	"strconv"
+	"strings"
+
+	"qmesh/internal/policy"
+	"qmesh/internal/roster"
+	"qmesh/internal/wire"
+)
+
+// NewKey makes a phone's WireGuard key.
+func NewKey() (*ecdh.PrivateKey, error) { return ecdh.X25519().GenerateKey(rand.Reader) }
+
+var hostAndPort = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9.-]{0,252}:([0-9]{1,5})$`)
+
+// CheckEndpoint accepts a HOST:PORT that can stand in a configuration file.
+func CheckEndpoint(endpoint string) error {
+	if a, err := netip.ParseAddrPort(endpoint); err == nil && a.Port() != 0 && a.Addr().Zone() == "" {
+		return nil
+	}
+	if match := hostAndPort.FindStringSubmatch(endpoint); match != nil {
+		if port, err := strconv.ParseUint(match[1], 10, 16); err == nil && port != 0 {
+			return nil
+		}
+	}
+	return fmt.Errorf("the gateway's endpoint %.80q is not HOST:PORT", endpoint)
+}
+
+// Config returns the text that the app imports from a file or a QR code. The
+// phone must be in r, because its address is settled only by the log. Endpoint
+// is where its gateway listens.
+//
+// It sets no DNS server: the app would send every look-up there, and ordinary
+// names would stop resolving whenever the gateway is out of reach.
+func Config(r *roster.Roster, key *ecdh.PrivateKey, endpoint string) (string, error) {
+	m, ok := r.ByTunnel(wire.TunnelKey(key.PublicKey().Bytes()))
+	if !ok || !m.Phone() {
+		return "", fmt.Errorf("%w: no phone in the log has this key", roster.ErrNotMember)
+	}
+	gateway, ok := r.Member(m.Via)
+	if !ok {
+		return "", fmt.Errorf("%w: the gateway of %s", roster.ErrNotMember, m.Name)
+	}
+	if err := CheckEndpoint(endpoint); err != nil {
+		return "", err
+	}
+	layout := policy.NewLayout(r, m.Key)
+	var allowed []string
+	for _, p := range layout.Ranges {
+		allowed = append(allowed, p.String())
+	}
+	for _, route := range layout.Routes {
+		allowed = append(allowed, route.Hosts.String())
+	}
+	return fmt.Sprintf(`[Interface]
+PrivateKey = %s
+Address = %s/32
+MTU = 1280
+
+[Peer]
+PublicKey = %s
+Endpoint = %s
+AllowedIPs = %s
+PersistentKeepalive = 25
+`, base64.StdEncoding.EncodeToString(key.Bytes()), m.Addr,
+		base64.StdEncoding.EncodeToString(gateway.Tunnel[:]), endpoint, strings.Join(allowed, ", ")), nil
+}
