@@ -146,6 +146,8 @@ type Entry struct {
 type Change struct {
 	ID   wire.Hash `json:"id"`
 	Text []string  `json:"text"`
+	// Removed names the devices that it removes.
+	Removed []string `json:"removed,omitempty"`
 }
 
 // An Outcome says what an import did.

@@ -29,6 +29,9 @@ type View struct {
 	// LeaseEnd is the reading of clock.Time.Boot at which the lease lapses. It is
 	// 0 while the device has none, or has yet to sync after a start or a wake.
 	LeaseEnd time.Duration
+	// Syncing is true from a start or a wake until the device has synced, or has
+	// waited long enough. Meanwhile even a voucher has tunnels only to vouchers.
+	Syncing bool
 	// Slept is the reading of clock.Time.Slept when the device last synced.
 	Slept time.Duration
 
