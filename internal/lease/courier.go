@@ -1,0 +1,173 @@
+package lease
+
+import (
+	"fmt"
+	"slices"
+
+	"qmesh/internal/clock"
+	"qmesh/internal/pace"
+	"qmesh/internal/roster"
+	"qmesh/internal/wire"
+)
+
+// A Ticket is a nonce that a device has sent.
+type Ticket struct {
+	_      struct{} `cbor:",toarray"`
+	Device wire.Key
+	Nonce  Nonce
+}
+
+// A Petition holds the nonces of a site that has no uplink. A connected device
+// asks for grants on their Merkle root, as if that were its own nonce.
+type Petition []Ticket
+
+func (p Petition) merkle() (Nonce, []Path, error) {
+	if len(p) == 0 || len(p) > roster.MaxMembers {
+		return Nonce{}, nil, fmt.Errorf("%w: lease request for %d devices", wire.ErrMalformed, len(p))
+	}
+	nonces := make([]Nonce, len(p))
+	for i, t := range p {
+		nonces[i] = t.Nonce
+	}
+	root, paths := merkle(nonces)
+	return Nonce(root), paths, nil
+}
+
+// A Renewal is a petition and the grants that cover it.
+type Renewal struct {
+	_        struct{} `cbor:",toarray"`
+	Petition Petition
+	Replies  []Reply
+}
+
+// A courier is the state at either end of a renewal by file.
+type courier struct {
+	errand  *errand
+	parcels map[wire.Key]*parcel
+	replies []Reply
+}
+
+// An errand is a petition that this device is getting grants for.
+type errand struct {
+	root    Nonce
+	replies []Reply
+	retry   pace.Retry
+}
+
+// A parcel is one device's share of an imported renewal. It is sent again when
+// the device next asks, in case it was asleep or the message was lost.
+type parcel struct {
+	nonce Nonce
+	path  Path
+	sends int
+}
+
+const parcelSends = 4
+
+// Petition returns this device's nonce and, on a voucher, those of its site.
+func (k *Keeper) Petition(now clock.Time) Petition {
+	return append(Petition{{Device: k.self, Nonce: k.mint.nonce(now.Boot)}}, k.tickets()...)
+}
+
+// Procure asks vouchers to grant a petition. Poll it until the renewal is not
+// nil. By then this device holds everything that the grants name.
+func (k *Keeper) Procure(now clock.Time, p Petition) (*Renewal, error) {
+	k.observe(now)
+	root, _, err := p.merkle()
+	if err != nil {
+		return nil, err
+	}
+	e := k.courier.errand
+	if e == nil || e.root != root {
+		e = &errand{root: root}
+		k.courier.errand = e
+	}
+	usable := slices.DeleteFunc(slices.Clone(e.replies), func(r Reply) bool {
+		return !k.facts.counts(r.Grant.Voucher) || !k.facts.holds(r.Grant.Standing)
+	})
+	if len(usable) >= k.facts.Roster.Authority().M() {
+		k.courier.errand = nil
+		return &Renewal{Petition: p, Replies: usable}, nil
+	}
+	if e.retry.Try(now.Boot, lapsedRetry) {
+		for _, v := range k.turnTo(&e.retry, true) {
+			k.send(v, Message{Request: &Request{Nonce: root, Fresh: true, Errand: true}})
+		}
+	}
+	return nil, nil
+}
+
+func (k *Keeper) errandReplied(from wire.Key, r *Reply) error {
+	if err := r.verify(k.cfg.Scope); err != nil {
+		return err
+	}
+	// A path that is too long once the site's own is added would spoil the file.
+	if from != r.Grant.Voucher || !k.facts.counts(from) || r.Grant.Age > 0 || len(r.Path) > maxPath/2 {
+		return nil
+	}
+	if !k.facts.holds(r.Grant.Standing) {
+		k.cfg.Host.Fetch(from)
+	}
+	e := k.courier.errand
+	e.replies = append(slices.DeleteFunc(e.replies, func(old Reply) bool { return old.Grant.Voucher == from }), *r)
+	return nil
+}
+
+// Deliver hands each device in a renewal its grants, and returns how many
+// devices that is. Import the log that came with the renewal first.
+func (k *Keeper) Deliver(now clock.Time, renewal *Renewal) (int, error) {
+	k.observe(now)
+	root, paths, err := renewal.Petition.merkle()
+	if err != nil {
+		return 0, err
+	}
+	if err := k.checkRenewal(root, renewal); err != nil {
+		return 0, err
+	}
+	k.courier.parcels, k.courier.replies = map[wire.Key]*parcel{}, renewal.Replies
+	for i, t := range renewal.Petition {
+		if _, member := k.facts.Roster.Member(t.Device); member && !k.facts.Barred(t.Device) {
+			k.courier.parcels[t.Device] = &parcel{nonce: t.Nonce, path: paths[i]}
+			k.redeliver(t.Device)
+		}
+	}
+	return len(k.courier.parcels), nil
+}
+
+func (k *Keeper) checkRenewal(root Nonce, renewal *Renewal) error {
+	if len(renewal.Replies) > roster.MaxVouchers {
+		return fmt.Errorf("%w: lease file with %d grants", wire.ErrOversized, len(renewal.Replies))
+	}
+	signers := map[wire.Key]bool{}
+	for _, r := range renewal.Replies {
+		if r.Nonce != root {
+			return fmt.Errorf("%w: a grant in the lease file is for another request", wire.ErrForged)
+		}
+		if err := r.verify(k.cfg.Scope); err != nil {
+			return err
+		}
+		if k.facts.counts(r.Grant.Voucher) && k.facts.holds(r.Grant.Standing) {
+			signers[r.Grant.Voucher] = true
+		}
+	}
+	if m := k.facts.Roster.Authority().M(); len(signers) < m {
+		return fmt.Errorf("%w: %d grants in the lease file count, and a lease takes %d", wire.ErrUnderSigned, len(signers), m)
+	}
+	for _, t := range renewal.Petition {
+		if made, ok := k.mint.madeAt(t.Nonce); ok && t.Device == k.self && k.now.Boot-made >= k.facts.length() {
+			return fmt.Errorf("%w: the lease request was made more than a lease ago; make a new one", wire.ErrOlder)
+		}
+	}
+	return nil
+}
+
+func (k *Keeper) redeliver(device wire.Key) {
+	p := k.courier.parcels[device]
+	if p == nil || p.sends == parcelSends {
+		return
+	}
+	p.sends++
+	for _, r := range k.courier.replies {
+		k.send(device, Message{Reply: &Reply{Nonce: p.nonce, Path: slices.Concat(p.path, r.Path), Grant: r.Grant}})
+	}
+}

@@ -1,0 +1,221 @@
+// Package lease bounds how stale a device's view of the membership can be.
+//
+// A voucher is confirmed as of a nonce that Q vouchers have answered. It grants
+// devices' nonces with its age, and a device's lease runs for L from the moment
+// that the M-th best grant vouches for. An answer or a grant counts only once
+// the receiver holds everything that its sender did.
+//
+// The package is pure. No two clocks need agree: every time in it is a reading
+// of this device's clock.Time.Boot.
+package lease
+
+import (
+	"encoding/binary"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"qmesh/internal/clock"
+	"qmesh/internal/pace"
+	"qmesh/internal/roster"
+	"qmesh/internal/view"
+	"qmesh/internal/wire"
+)
+
+// A Host carries out a Keeper's effects. Its methods must not call back.
+type Host interface {
+	// Send is unreliable.
+	Send(to wire.Key, m Message)
+	// Fetch says that a peer holds entries or orders that this device lacks.
+	Fetch(from wire.Key)
+	// Save stores the record that Config.Stored brings back. It must reach the
+	// disk no sooner than the entries and orders in the current Facts.
+	Save(record []byte)
+	Emit(view.Event)
+}
+
+// Config is what a Keeper is made from.
+type Config struct {
+	Scope   wire.Scope
+	Self    wire.Signer
+	Machine clock.Machine
+	Rand    io.Reader
+	Host    Host
+	// Stored is the last record saved, or nil.
+	Stored []byte
+}
+
+// Facts is what the device knows of the log.
+type Facts struct {
+	Roster   *roster.Roster
+	Standing Standing
+	Barred   func(wire.Key) bool
+	// Recovered is true once a voucher has heard from Q vouchers since it started (V6).
+	Recovered bool
+	// Stuck is true if the log holds an entry that this version cannot read.
+	Stuck bool
+}
+
+// counts reports whether key is an unbarred voucher.
+func (f *Facts) counts(key wire.Key) bool {
+	return f.Roster.Authority().IsVoucher(key) && !f.Barred(key)
+}
+
+// holds reports whether the device holds at least what s names. Accepted logs
+// are prefixes of one chain, so a lower position is one that it has passed.
+func (f *Facts) holds(s Standing) bool {
+	mine := f.Standing
+	if s.Position > mine.Position || s.Position == mine.Position && s.Head != mine.Head {
+		return false
+	}
+	if s.Digest != (wire.Hash{}) && s.Digest != mine.Digest {
+		return false
+	}
+	return !slices.ContainsFunc(s.Barred, func(k wire.Key) bool { return !f.Barred(k) })
+}
+
+func (f *Facts) length() time.Duration { return f.Roster.Authority().Lease }
+
+// period is the usual time between renewals, and between confirmations.
+func (f *Facts) period() time.Duration { return f.length() / 40 }
+
+// usualAge is the most that a connected voucher's age should be.
+func (f *Facts) usualAge() time.Duration { return 2 * f.period() }
+
+// A Keeper is one device's part in leases: it renews its own and, on a voucher,
+// grants others'. Call Step after any other method, and at the time Step returns.
+type Keeper struct {
+	cfg   Config
+	self  wire.Key
+	facts Facts
+	now   clock.Time
+	mint  mint
+	rng   *rand.Rand
+
+	holder  holder
+	confirm confirmer
+	granter granter
+	courier courier
+	saved   record
+	roll    tally // when the devices that Answering asked about last answered
+}
+
+// Open restores what the stored record is still worth, and starts to settle.
+func Open(cfg Config, facts Facts, now clock.Time) (*Keeper, error) {
+	k := &Keeper{cfg: cfg, self: cfg.Self.Public(), facts: facts, now: now, roll: tally{}}
+	var seed [48]byte
+	if _, err := io.ReadFull(cfg.Rand, seed[:]); err != nil {
+		return nil, fmt.Errorf("seed lease nonces: %w", err)
+	}
+	k.mint = mint(seed[:32])
+	k.rng = rand.New(rand.NewPCG(binary.BigEndian.Uint64(seed[32:]), binary.BigEndian.Uint64(seed[40:])))
+	k.holder = holder{asOf: longAgo, end: longAgo, grants: tally{}, prompt: tally{}, backlog: backlog{}}
+	k.confirm = confirmer{asOf: longAgo, asked: longAgo, answers: tally{}, backlog: backlog{}}
+	k.granter = granter{signed: longAgo, requests: map[asker]*request{}}
+	if err := k.restore(); err != nil {
+		return nil, err
+	}
+	k.settle()
+	return k, nil
+}
+
+// Update takes in a change to the log, the orders or the voucher's recovery.
+func (k *Keeper) Update(now clock.Time, facts Facts) {
+	k.observe(now)
+	before := k.facts
+	k.facts = facts
+	for _, t := range []tally{k.holder.grants, k.holder.prompt, k.confirm.answers} {
+		t.keep(facts.counts)
+	}
+	if was, is := before.Roster.Authority(), facts.Roster.Authority(); was.Lease != is.Lease || !was.SameVouchers(is) {
+		k.holder.due, k.confirm.due = now.Boot, now.Boot
+		k.holder.retry.Reset()
+		k.confirm.retry.Reset()
+	}
+	for _, w := range k.holder.backlog.release(&facts) {
+		k.countGrant(w)
+	}
+	for _, w := range k.confirm.backlog.release(&facts) {
+		k.countAnswer(w)
+	}
+	k.granter.changed = true
+}
+
+// LinkUp hints that the network has come back, so that overdue work is tried soon.
+func (k *Keeper) LinkUp() {
+	k.holder.retry.Hurry()
+	k.confirm.retry.Hurry()
+}
+
+// Receive handles a message from a member.
+func (k *Keeper) Receive(now clock.Time, from wire.Key, m Message) error {
+	k.observe(now)
+	switch {
+	case m.Ask != nil:
+		k.cfg.Host.Send(from, Message{Answer: &Answer{Nonce: *m.Ask, Standing: k.facts.Standing}})
+	case m.Answer != nil:
+		return k.answered(from, m.Answer)
+	case m.Request != nil:
+		k.requested(from, *m.Request)
+	case m.Reply != nil:
+		return k.replied(from, m.Reply)
+	default:
+		return fmt.Errorf("%w: empty lease message", wire.ErrMalformed)
+	}
+	return nil
+}
+
+// Step does whatever is due, and returns when it next has work.
+func (k *Keeper) Step(now clock.Time) time.Duration {
+	k.observe(now)
+	wake := pace.Never
+	k.stepRenewal()
+	if k.facts.counts(k.self) {
+		wake = k.stepConfirm()
+		wake = min(wake, k.stepGrants())
+	}
+	return min(wake, k.nextRenewal(), k.stepPhase(), k.stepRecord())
+}
+
+// observe applies the passing of time, which must come before any input is judged.
+func (k *Keeper) observe(now clock.Time) {
+	k.now = now
+	if now.Slept-k.holder.slept >= view.WakeGap {
+		k.settle()
+	}
+	if k.holder.end != longAgo && now.Boot >= k.holder.end {
+		k.holder.lapse(now.Boot)
+	}
+}
+
+// Fill sets the lease's part of a view.
+func (k *Keeper) Fill(v *view.View) {
+	h := &k.holder
+	v.LeaseEnd, v.Slept, v.Settling = 0, h.slept, h.settling
+	if !h.settling {
+		v.LeaseEnd = max(h.end, 0)
+	}
+}
+
+// send delivers to this device without the network.
+func (k *Keeper) send(to wire.Key, m Message) {
+	if to != k.self {
+		k.cfg.Host.Send(to, m)
+		return
+	}
+	_ = k.Receive(k.now, to, m) // a refusal of our own message leaves nobody to tell
+}
+
+// jittered returns 0.8 to 1.2 periods.
+func (k *Keeper) jittered() time.Duration {
+	p := k.facts.period()
+	return p*4/5 + time.Duration(k.rng.Int64N(int64(p*2/5)+1))
+}
+
+// vouchers returns the unbarred vouchers in the order in which to turn to them.
+func (k *Keeper) vouchers() []wire.Key {
+	all := append([]wire.Key{k.self}, k.facts.Roster.Anchors(k.self)...)
+	return slices.DeleteFunc(all, func(v wire.Key) bool { return !k.facts.counts(v) })
+}

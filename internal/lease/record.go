@@ -1,0 +1,83 @@
+package lease
+
+import (
+	"fmt"
+	"time"
+
+	"qmesh/internal/clock"
+	"qmesh/internal/pace"
+	"qmesh/internal/wire"
+)
+
+const recordVersion = 1
+
+// A record says how much of the lease was left at one reading of both clocks.
+// It is rewritten while the lease runs down, and when the wall clock steps, so
+// that the wall clock is trusted only for the time that the machine was off.
+type record struct {
+	Version int           `cbor:"1,keyasint"`
+	BootID  string        `cbor:"2,keyasint"`
+	Mint    mint          `cbor:"3,keyasint"`
+	Boot    time.Duration `cbor:"4,keyasint"`
+	Wall    int64         `cbor:"5,keyasint"` // Unix milliseconds
+	Left    time.Duration `cbor:"6,keyasint"`
+}
+
+func (r *record) sameBoot(m clock.Machine, now clock.Time) bool {
+	return m.BootID != "" && m.BootID == r.BootID && now.Boot >= r.Boot
+}
+
+// wallElapsed errs on the long side of the millisecond that the record drops.
+func (r *record) wallElapsed(now clock.Time) time.Duration {
+	return now.Wall.Sub(time.UnixMilli(r.Wall))
+}
+
+// elapsed returns the time since r was written, if the clocks can tell.
+func (r *record) elapsed(m clock.Machine, now clock.Time) (time.Duration, bool) {
+	if r.sameBoot(m, now) {
+		return now.Boot - r.Boot, true
+	}
+	elapsed := r.wallElapsed(now)
+	if m.BootID != "" && elapsed > 0 {
+		elapsed = max(elapsed, now.Boot) // the machine has booted since
+	}
+	return elapsed, m.Battery && elapsed > 0
+}
+
+func (k *Keeper) restore() error {
+	if k.cfg.Stored == nil {
+		return nil
+	}
+	r, err := wire.Decode[record](k.cfg.Stored)
+	if err != nil {
+		return fmt.Errorf("%w: stored lease: %w", wire.ErrDamaged, err)
+	}
+	if r.Version != recordVersion {
+		return fmt.Errorf("%w: stored lease has version %d", wire.ErrNeedsUpgrade, r.Version)
+	}
+	if r.sameBoot(k.cfg.Machine, k.now) {
+		k.mint = r.Mint // a file that is being carried survives a restart
+	}
+	if elapsed, ok := r.elapsed(k.cfg.Machine, k.now); ok && elapsed < r.Left {
+		k.holder.end = k.now.Boot + r.Left - elapsed
+		k.holder.asOf = min(k.holder.end-k.facts.length(), k.now.Boot-elapsed)
+	}
+	return nil
+}
+
+func (k *Keeper) stepRecord() time.Duration {
+	const wallSlack = time.Second
+	now, was := k.now, &k.saved
+	left, ran := max(k.holder.end-now.Boot, 0), now.Boot-was.Boot
+	every := max(2*k.facts.period(), time.Second)
+	stale := was.Version == 0 || left != max(was.Left-ran, 0) ||
+		was.Left > 0 && (left == 0 || ran >= every || (was.wallElapsed(now)-ran).Abs() > wallSlack)
+	if stale {
+		*was = record{Version: recordVersion, BootID: k.cfg.Machine.BootID, Mint: k.mint, Boot: now.Boot, Wall: now.Wall.UnixMilli(), Left: left}
+		k.cfg.Host.Save(wire.Encode(*was))
+	}
+	if left == 0 {
+		return pace.Never
+	}
+	return was.Boot + every
+}
