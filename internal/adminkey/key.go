@@ -37,16 +37,26 @@ type Public struct {
 // vote record beside them. An empty passphrase leaves the key unencrypted.
 // It replaces no file.
 func Generate(path, name string, passphrase []byte) (Public, error) {
+	_, private, err := ed25519.GenerateKey(nil)
+	if err != nil {
+		return Public{}, err
+	}
+	return write(path, name, private, passphrase)
+}
+
+// Write is Generate for a given key, which it leaves unencrypted.
+func Write(path, name string, key wire.PrivateKey) error {
+	_, err := write(path, name, ed25519.PrivateKey(key), nil)
+	return err
+}
+
+func write(path, name string, private ed25519.PrivateKey, passphrase []byte) (pub Public, err error) {
 	for _, p := range []string{path, path + ".pub", RecordPath(path)} {
 		if _, err := os.Lstat(p); !errors.Is(err, fs.ErrNotExist) {
 			return Public{}, fmt.Errorf("%s is in the way: choose another file name, as a replaced key is lost for good", p)
 		}
 	}
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
-		return Public{}, err
-	}
-	public, private, err := ed25519.GenerateKey(nil)
-	if err != nil {
 		return Public{}, err
 	}
 	var block *pem.Block
@@ -58,7 +68,7 @@ func Generate(path, name string, passphrase []byte) (Public, error) {
 	if err != nil {
 		return Public{}, fmt.Errorf("encode key: %w", err)
 	}
-	pub := Public{Key: wire.Key(public), Name: name}
+	pub = Public{Key: wire.PrivateKey(private).Public(), Name: name}
 	// The key goes last, so that a crash never leaves one without its record.
 	if err := store.CreateFile(RecordPath(path), recordFile{Admin: pub.Key}.encode()); err != nil {
 		return Public{}, err
