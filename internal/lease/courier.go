@@ -3,6 +3,7 @@ package lease
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"qmesh/internal/clock"
 	"qmesh/internal/pace"
@@ -43,15 +44,18 @@ type Renewal struct {
 // A courier is the state at either end of a renewal by file.
 type courier struct {
 	errand  *errand
+	done    []*errand // at most one for each petitioner
 	parcels map[wire.Key]*parcel
 	replies []Reply
 }
 
 // An errand is a petition that this device is getting grants for.
 type errand struct {
-	root    Nonce
-	replies []Reply
-	retry   pace.Retry
+	petition Petition
+	began    time.Duration
+	root     Nonce
+	replies  []Reply
+	retry    pace.Retry
 }
 
 // A parcel is one device's share of an imported renewal. It is sent again when
@@ -62,39 +66,74 @@ type parcel struct {
 	sends int
 }
 
-const parcelSends = 4
+const (
+	parcelSends = 4
+	maxRenewals = 32
+	errandRetry = 30 * time.Second
+)
 
 // Petition returns this device's nonce and, on a voucher, those of its site.
 func (k *Keeper) Petition(now clock.Time) Petition {
 	return append(Petition{{Device: k.self, Nonce: k.mint.nonce(now.Boot)}}, k.tickets()...)
 }
 
-// Procure asks vouchers to grant a petition. Poll it until the renewal is not
-// nil. By then this device holds everything that the grants name.
-func (k *Keeper) Procure(now clock.Time, p Petition) (*Renewal, error) {
-	k.observe(now)
+// Procure starts to get grants for another device's petition, in place of any
+// unfinished one. It keeps trying for a lease's length, so this device may
+// itself be what is carried to an uplink.
+func (k *Keeper) Procure(now clock.Time, p Petition) error {
 	root, _, err := p.merkle()
 	if err != nil {
-		return nil, err
+		return err
 	}
+	k.courier.errand = &errand{petition: p, root: root, began: now.Boot}
+	return nil
+}
+
+// Procuring reports whether a petition awaits grants that may come at any
+// moment, because this device is not known to be cut off itself.
+func (k *Keeper) Procuring() bool {
+	const patience = 5 // tries, which take about 5 s
 	e := k.courier.errand
-	if e == nil || e.root != root {
-		e = &errand{root: root}
-		k.courier.errand = e
+	return e != nil && e.retry.Tries() <= patience && k.holder.retry.Tries() <= patience
+}
+
+// Renewals returns the petitions granted within the last lease. This device
+// holds everything that their grants name.
+func (k *Keeper) Renewals(now clock.Time) (renewals []Renewal) {
+	for _, e := range k.courier.done {
+		if now.Boot-e.began < k.facts.length() {
+			renewals = append(renewals, Renewal{Petition: e.petition, Replies: e.replies})
+		}
+	}
+	return renewals
+}
+
+func (k *Keeper) stepErrand() {
+	if e := k.courier.errand; e != nil && e.retry.Try(k.now.Boot, errandRetry) {
+		for _, v := range k.turnTo(&e.retry, true) {
+			k.send(v, Message{Request: &Request{Nonce: e.root, Fresh: true, Errand: true}})
+		}
+	}
+}
+
+// nextErrand ends the errand if it has its grants or is too old.
+func (k *Keeper) nextErrand() time.Duration {
+	c := &k.courier
+	e := c.errand
+	if e == nil || k.now.Boot-e.began >= k.facts.length() {
+		c.errand = nil
+		return pace.Never
 	}
 	usable := slices.DeleteFunc(slices.Clone(e.replies), func(r Reply) bool {
 		return !k.facts.counts(r.Grant.Voucher) || !k.facts.holds(r.Grant.Standing)
 	})
-	if len(usable) >= k.facts.Roster.Authority().M() {
-		k.courier.errand = nil
-		return &Renewal{Petition: p, Replies: usable}, nil
+	if len(usable) < k.facts.Roster.Authority().M() {
+		return e.retry.Next(errandRetry)
 	}
-	if e.retry.Try(now.Boot, lapsedRetry) {
-		for _, v := range k.turnTo(&e.retry, true) {
-			k.send(v, Message{Request: &Request{Nonce: root, Fresh: true, Errand: true}})
-		}
-	}
-	return nil, nil
+	e.replies, c.errand = usable, nil
+	c.done = slices.DeleteFunc(c.done, func(old *errand) bool { return old.petition[0].Device == e.petition[0].Device })
+	c.done = append(c.done[max(0, len(c.done)-maxRenewals+1):], e)
+	return pace.Never
 }
 
 func (k *Keeper) errandReplied(from wire.Key, r *Reply) error {
@@ -114,12 +153,16 @@ func (k *Keeper) errandReplied(from wire.Key, r *Reply) error {
 }
 
 // Deliver hands each device in a renewal its grants, and returns how many
-// devices that is. Import the log that came with the renewal first.
+// devices that is: none if the renewal is another site's. Import the log that
+// came with it first.
 func (k *Keeper) Deliver(now clock.Time, renewal *Renewal) (int, error) {
 	k.observe(now)
 	root, paths, err := renewal.Petition.merkle()
 	if err != nil {
 		return 0, err
+	}
+	if !slices.ContainsFunc(renewal.Petition, func(t Ticket) bool { return t.Device == k.self }) {
+		return 0, nil
 	}
 	if err := k.checkRenewal(root, renewal); err != nil {
 		return 0, err

@@ -147,6 +147,9 @@ func (k *Keeper) Update(now clock.Time, facts Facts) {
 func (k *Keeper) LinkUp() {
 	k.holder.retry.Hurry()
 	k.confirm.retry.Hurry()
+	if e := k.courier.errand; e != nil {
+		e.retry.Hurry()
+	}
 }
 
 // Receive handles a message from a member.
@@ -172,11 +175,12 @@ func (k *Keeper) Step(now clock.Time) time.Duration {
 	k.observe(now)
 	wake := pace.Never
 	k.stepRenewal()
+	k.stepErrand()
 	if k.facts.counts(k.self) {
 		wake = k.stepConfirm()
 		wake = min(wake, k.stepGrants())
 	}
-	return min(wake, k.nextRenewal(), k.stepPhase(), k.stepRecord())
+	return min(wake, k.nextRenewal(), k.nextErrand(), k.stepPhase(), k.stepRecord())
 }
 
 // observe applies the passing of time, which must come before any input is judged.
@@ -193,7 +197,7 @@ func (k *Keeper) observe(now clock.Time) {
 // Fill sets the lease's part of a view.
 func (k *Keeper) Fill(v *view.View) {
 	h := &k.holder
-	v.LeaseEnd, v.Slept, v.Settling = 0, h.slept, h.settling
+	v.LeaseEnd, v.Slept, v.Syncing = 0, h.slept, h.settling
 	if !h.settling {
 		v.LeaseEnd = max(h.end, 0)
 	}

@@ -7,6 +7,7 @@ import (
 	"qmesh/internal/clock"
 	"qmesh/internal/pace"
 	"qmesh/internal/view"
+	"qmesh/internal/wire"
 )
 
 // A phase is what the device last announced about its lease.
@@ -83,7 +84,7 @@ func (k *Keeper) Status(now clock.Time) Status {
 	return s
 }
 
-const remedy = "restore the uplink, or renew by file with `qmesh lease request` at the gateway"
+const remedy = "restore the uplink, or carry a `qmesh export` of the gateway to a connected device and one of that device back"
 
 func (s Status) summary() string {
 	left := s.Left.Round(time.Second)
@@ -112,4 +113,10 @@ func (s Status) Warnings() (warnings []string) {
 		warnings = append(warnings, "with fewer than 3 vouchers, losing one stops leases and changes until the admins reseat")
 	}
 	return warnings
+}
+
+// Heard returns when a voucher last vouched for anything to this device.
+func (k *Keeper) Heard(voucher wire.Key) (at time.Duration, ok bool) {
+	at = max(k.confirm.answers.at(voucher), k.holder.grants.at(voucher))
+	return at, at != longAgo
 }

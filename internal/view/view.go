@@ -34,8 +34,6 @@ type View struct {
 	Syncing bool
 	// Slept is the reading of clock.Time.Slept when the device last synced.
 	Slept time.Duration
-	// Settling is true while the device has yet to sync after a start or a wake.
-	Settling bool
 
 	// Secrets holds the newest group secrets that this device has, newest first.
 	Secrets []Secret
@@ -86,7 +84,7 @@ func (v *View) IsVoucher(key wire.Key) bool {
 // Settled reports whether the device has tried to sync since it last started or
 // woke. Until then even a voucher uses tunnels only to vouchers.
 func (v *View) Settled(now clock.Time) bool {
-	return !v.Settling && now.Slept-v.Slept < WakeGap
+	return !v.Syncing && now.Slept-v.Slept < WakeGap
 }
 
 // Leased reports whether the device may use tunnels to non-vouchers. It needs no
