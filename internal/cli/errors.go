@@ -55,10 +55,11 @@ var usualSteps = []struct {
 	{syscall.ENOSPC, "free some disk space and try again"},
 }
 
-// failureLine puts an error's cause and next step on one line.
+// failureLine puts an error's cause and next step on one line. An error whose
+// text has a semicolon gives its own next step.
 func failureLine(err error) string {
 	for _, usual := range usualSteps {
-		if errors.Is(err, usual.cause) {
+		if errors.Is(err, usual.cause) && !strings.Contains(err.Error(), "; ") {
 			err = withNext(err, "%s", usual.next)
 		}
 	}

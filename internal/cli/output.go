@@ -10,6 +10,7 @@ import (
 	"strings"
 	"text/tabwriter"
 	"unicode"
+	"unicode/utf8"
 
 	"golang.org/x/term"
 )
@@ -27,6 +28,9 @@ func writeLine(w io.Writer, format string, args ...any) {
 // safe escapes whatever could move the cursor, start a line or reorder text,
 // so that nothing another person wrote can pose as the tool's own output.
 func safe(s string) string {
+	if utf8.ValidString(s) && !strings.ContainsFunc(s, func(r rune) bool { return !unicode.IsGraphic(r) }) {
+		return s
+	}
 	var b strings.Builder
 	for _, r := range s {
 		if unicode.IsGraphic(r) {
@@ -68,7 +72,7 @@ func (t *table) row(cells ...string) {
 	for i, cell := range cells {
 		clean[i] = safe(cell)
 	}
-	_, _ = io.WriteString(t.tabs, strings.TrimRight(strings.Join(clean, "\t"), "\t")+"\n")
+	_, _ = io.WriteString(t.tabs, strings.Join(clean, "\t")+"\n")
 }
 
 func (t *table) flush() {
@@ -95,4 +99,20 @@ func count[N int | uint64](n N, noun string) string {
 	default:
 		return fmt.Sprintf("%d %ss", n, noun)
 	}
+}
+
+// someOf lists the first few names, and counts the rest.
+func someOf(names []string, few int) string {
+	if len(names) <= few {
+		return strings.Join(names, ", ")
+	}
+	return fmt.Sprintf("%s and %d more", strings.Join(names[:few], ", "), len(names)-few)
+}
+
+// orEmpty makes a nil list print as [] in JSON, which scripts can iterate over.
+func orEmpty[T any](list []T) []T {
+	if list == nil {
+		return []T{}
+	}
+	return list
 }

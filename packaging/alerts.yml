@@ -1,0 +1,50 @@
+# Sample Prometheus rules for a scrape job named "qmesh".
+groups:
+  - name: qmesh
+    rules:
+      - alert: QmeshDown
+        expr: up{job="qmesh"} == 0 or qmesh_running == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The daemon is down or cannot be scraped."}
+
+      - alert: QmeshLeaseEnding
+        expr: qmesh_lease_remaining_seconds < 0.75 * qmesh_lease_length_seconds and qmesh_lease_valid == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The lease has gone a quarter of its length unrenewed. Restore the uplink, or renew by file."}
+
+      - alert: QmeshLeaseLapsed
+        expr: qmesh_lease_valid == 0 and qmesh_member == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "The lease has lapsed, so only vouchers are reachable."}
+
+      - alert: QmeshLogFrozen
+        expr: qmesh_log_frozen == 1
+        labels: {severity: critical}
+        annotations: {summary: "An admin signed twice. Run qmesh pending."}
+
+      - alert: QmeshLogLag
+        expr: qmesh_log_lag_entries > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "A peer claims entries that this device has not got."}
+
+      - alert: QmeshSealStalled
+        expr: qmesh_log_unsealed_entries > 0 and qmesh_log_frozen == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "Approved changes wait for a seal. Too few vouchers can reach each other."}
+
+      - alert: QmeshDiskStuck
+        expr: qmesh_log_unsynced_entries > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "Accepted entries are not reaching the disk, which may be full."}
+
+      - alert: QmeshWarning
+        expr: qmesh_warnings > 0
+        for: 30m
+        labels: {severity: info}
+        annotations: {summary: "Something needs a person. Run qmesh status."}

@@ -1,0 +1,31 @@
+# Read by ../build.sh, which sets the variables.
+name: qmesh
+arch: ${ARCH}
+version: ${VERSION}
+version_schema: none
+section: net
+priority: optional
+maintainer: qmesh maintainers <maintainers@qmesh.invalid>
+description: |
+  mesh VPN whose membership is a quorum-signed log
+  qmesh connects devices over WireGuard with no coordination server. A quorum of
+  admins signs each change of membership, and every device verifies it.
+depends: [adduser, init-system-helpers (>= 1.54)]
+recommends: [iproute2]
+suggests: [systemd-resolved, polkitd]
+umask: 0o022
+contents:
+  - {src: "${STAGE}/qmesh", dst: /usr/bin/qmesh, expand: true}
+  - {src: "${STAGE}/qmesh.bash", dst: /usr/share/bash-completion/completions/qmesh, expand: true}
+  - {src: "${STAGE}/qmesh.zsh", dst: /usr/share/zsh/vendor-completions/_qmesh, expand: true}
+  - {src: "${STAGE}/qmesh.fish", dst: /usr/share/fish/vendor_completions.d/qmesh.fish, expand: true}
+  - {src: packaging/deb/qmesh.service, dst: /lib/systemd/system/qmesh.service}
+  - {src: packaging/deb/qmesh.default, dst: /etc/default/qmesh, type: config|noreplace}
+  - {src: packaging/deb/qmesh.rules, dst: /usr/share/polkit-1/rules.d/60-qmesh.rules}
+  - {src: packaging/alerts.yml, dst: /usr/share/doc/qmesh/examples/alerts.yml}
+  - {src: docs/*.md, dst: /usr/share/doc/qmesh/}
+  - {src: LICENSE, dst: /usr/share/doc/qmesh/copyright}
+scripts:
+  postinstall: packaging/deb/postinst
+  preremove: packaging/deb/prerm
+  postremove: packaging/deb/postrm
