@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"qmesh/internal/secret"
 	"qmesh/internal/wire"
 )
 
@@ -63,6 +64,18 @@ func (d *draft) apply(c *Change, parent *Authority) {
 	d.report("admins", d.changeAdmins(c, parent))
 	d.report("lease", d.changeLease(c.Lease))
 	d.report("suffix", d.changeSuffix(c.Suffix))
+	d.report("group secret", d.rotate(c.Secret))
+}
+
+func (d *draft) rotate(e *secret.Envelope) error {
+	if e == nil {
+		return nil
+	}
+	if err := e.Check(); err != nil {
+		return err
+	}
+	d.settings.Rotations = secret.Rotate(d.settings.Rotations, *e)
+	return nil
 }
 
 func (d *draft) changeSuffix(suffix string) error {

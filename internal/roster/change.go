@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"time"
 
+	"qmesh/internal/secret"
 	"qmesh/internal/wire"
 )
 
@@ -32,8 +33,16 @@ type Change struct {
 	M      *int          `cbor:"12,keyasint,omitempty"`
 	Lease  time.Duration `cbor:"13,keyasint,omitempty"`
 	Suffix string        `cbor:"14,keyasint,omitempty"`
-	// Rotate asks for a fresh group secret without removing anyone.
-	Rotate bool `cbor:"15,keyasint,omitempty"`
+	// Secret commits to a fresh group secret. A removal comes with one, and a
+	// change may also hold nothing else.
+	Secret *secret.Envelope `cbor:"15,keyasint,omitzero"`
+}
+
+// OnlyRemoves reports whether the change removes devices and, apart from
+// rotating the secret, does nothing else.
+func (c *Change) OnlyRemoves() bool {
+	bare := Change{Nonce: c.Nonce, Base: c.Base, Remove: c.Remove, Secret: c.Secret}
+	return len(c.Remove) > 0 && bare.ID() == c.ID()
 }
 
 // ID names the change in whichever entries hold it.

@@ -80,6 +80,15 @@ func Assemble(want *Manifest, base *Roster) *Assembly {
 	return &Assembly{*want, &Roster{settings: base.settings, removed: base.removed, members: base.members, manifest: base.manifest}}
 }
 
+// Toward starts a separate assembly for another manifest, from the parts held so far.
+func (a *Assembly) Toward(want *Manifest) *Assembly { return Assemble(want, a.r) }
+
+// Held returns the hashes of the parts held so far, needed or not.
+func (a *Assembly) Held() *Manifest { return new(a.r.manifest) }
+
+// Lacks reports whether part i is needed, or is no part at all.
+func (a *Assembly) Lacks(i int) bool { return i < 0 || i >= Parts || a.r.manifest[i] != a.want[i] }
+
 // Missing lists the parts still needed, removed keys first.
 func (a *Assembly) Missing() (parts []int) {
 	for i := range Parts {

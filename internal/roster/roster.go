@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 
+	"qmesh/internal/secret"
 	"qmesh/internal/wire"
 )
 
@@ -32,6 +33,8 @@ type settings struct {
 	Suffix    string     `cbor:"2,keyasint"`
 	Pools     []Pool     `cbor:"3,keyasint"`
 	Networks  []Network  `cbor:"4,keyasint"` // sorted by name
+
+	Rotations []secret.Rotation `cbor:"5,keyasint,omitempty"`
 }
 
 func firstByte(k wire.Key) uint8 { return k[0] }
@@ -72,6 +75,9 @@ func (r *Roster) Authority() *Authority { return r.settings.Authority }
 
 // Suffix returns the end of every member's DNS name.
 func (r *Roster) Suffix() string { return r.settings.Suffix }
+
+// Rotations returns the last few commitments to a group secret, oldest first.
+func (r *Roster) Rotations() []secret.Rotation { return r.settings.Rotations }
 
 // Pools returns every overlay range, oldest first. No two overlap.
 func (r *Roster) Pools() []Pool { return r.settings.Pools }

@@ -1,0 +1,73 @@
+package chain
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+
+	"qmesh/internal/wire"
+)
+
+// A Bundle is any set of signed objects from one log. It is trusted for nothing,
+// so it may travel by any path.
+type Bundle struct {
+	Log        wire.Hash   `cbor:"1,keyasint,omitzero"`
+	Checkpoint *Checkpoint `cbor:"2,keyasint,omitzero"`
+	// Records holds parents before their children.
+	Records []Record `cbor:"3,keyasint,omitempty"`
+	// Votes holds votes on entries that the receiver is expected to have.
+	Votes  []Vote        `cbor:"4,keyasint,omitempty"`
+	Seals  []Certificate `cbor:"5,keyasint,omitempty"`
+	Locks  []Certificate `cbor:"6,keyasint,omitempty"`
+	Orders []Order       `cbor:"7,keyasint,omitempty"`
+	Proofs []Proof       `cbor:"8,keyasint,omitempty"`
+	// Past holds consecutive accepted entries, oldest first, from below the receiver's head.
+	Past []Record `cbor:"9,keyasint,omitempty"`
+	// Trail holds the hashes of such entries.
+	Trail *Trail `cbor:"10,keyasint,omitzero"`
+	// Leases carries lease requests and grants in a file. A ledger ignores it.
+	Leases []byte `cbor:"11,keyasint,omitempty"`
+}
+
+// Empty reports whether the bundle holds no object for a ledger.
+func (b Bundle) Empty() bool {
+	return b.Checkpoint == nil && b.Trail == nil &&
+		len(b.Records)+len(b.Votes)+len(b.Seals)+len(b.Locks)+len(b.Orders)+len(b.Proofs)+len(b.Past) == 0
+}
+
+// An encoded bundle starts with these bytes, a version byte and a 32-bit length.
+const (
+	bundleMagic   = "QMB"
+	bundleVersion = 1
+	bundlePrefix  = len(bundleMagic) + 1 + 4
+)
+
+// Encode returns the bundle as `qmesh export` writes it.
+func (b Bundle) Encode() []byte {
+	body := wire.Encode(b)
+	out := append(make([]byte, 0, bundlePrefix+len(body)), bundleMagic...)
+	out = binary.BigEndian.AppendUint32(append(out, bundleVersion), uint32(len(body)))
+	return append(out, body...)
+}
+
+// DecodeBundle is the inverse of Encode.
+func DecodeBundle(data []byte) (Bundle, error) {
+	switch {
+	case !bytes.HasPrefix([]byte(bundleMagic), data[:min(len(data), len(bundleMagic))]):
+		return Bundle{}, fmt.Errorf("%w: not something that qmesh exported", wire.ErrMalformed)
+	case len(data) < bundlePrefix:
+		return Bundle{}, fmt.Errorf("%w: only %d bytes", wire.ErrTruncated, len(data))
+	case data[len(bundleMagic)] != bundleVersion:
+		return Bundle{}, fmt.Errorf("%w: bundle format %d, and this build reads %d", wire.ErrNeedsUpgrade, data[len(bundleMagic)], bundleVersion)
+	}
+	body, size := data[bundlePrefix:], int64(binary.BigEndian.Uint32(data[len(bundleMagic)+1:]))
+	switch {
+	case size > MaxBundle:
+		return Bundle{}, fmt.Errorf("%w: %d bytes, and the limit is %d", wire.ErrOversized, size, MaxBundle)
+	case int64(len(body)) < size:
+		return Bundle{}, fmt.Errorf("%w: %d of %d bytes", wire.ErrTruncated, len(body), size)
+	case int64(len(body)) > size:
+		return Bundle{}, fmt.Errorf("%w: %d bytes after the end", wire.ErrMalformed, int64(len(body))-size)
+	}
+	return wire.Decode[Bundle](body)
+}

@@ -1,0 +1,109 @@
+package chain
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"qmesh/internal/roster"
+	"qmesh/internal/wire"
+)
+
+// A Proposal describes an entry to be made.
+type Proposal struct {
+	// Parent is the head, or a held entry that extends it.
+	Parent wire.Hash
+	// Term makes the entry an opener of that term. With 0 it takes the next step.
+	Term uint64
+	// Lists holds the entries that an opener supersedes. It carries their changes,
+	// apart from those in its ancestry, Drops and Omit.
+	Lists []Entry
+	// Drops holds the changes that are left out if enough voters deny them.
+	Drops []wire.Hash
+	// Omit holds the changes that each voter can see for itself may be left out.
+	Omit []wire.Hash
+	// Changes follow those carried.
+	Changes []roster.Change
+	// Handover names the unlogged removals. It is used only if the admins change.
+	Handover []wire.Key
+	// Proofs makes an opener a thaw.
+	Proofs []Proof
+	Reseat bool
+}
+
+// Draft makes the entry that a proposal describes. Equal proposals give equal
+// entries, so an admin checks another's entry by drafting it again.
+func (l *Ledger) Draft(p Proposal) (Entry, error) {
+	parent := l.Node(p.Parent)
+	if parent == nil || !parent.live() {
+		return Entry{}, fmt.Errorf("%w: entry %s does not extend the accepted log", ErrMissing, p.Parent.Short())
+	}
+	h := Header{Slot: parent.Header.Slot, Drops: sortedSet(p.Drops), Reseat: p.Reseat}
+	if h.Slot.Step++; p.Term > 0 {
+		h.Slot = Slot{Term: p.Term}
+	}
+	carried, err := l.carry(&h, p)
+	if err != nil {
+		return Entry{}, err
+	}
+	body := Body{Changes: carried, Proofs: slices.Clone(p.Proofs)}
+	seen := map[wire.Hash]bool{}
+	body.Changes = slices.DeleteFunc(append(body.Changes, p.Changes...), func(c roster.Change) bool {
+		id := c.ID()
+		defer func() { seen[id] = true }()
+		return seen[id]
+	})
+	body.Proofs = slices.DeleteFunc(body.Proofs, func(p Proof) bool { return !parent.mandate.isAdmin(p.Admin) })
+	slices.SortStableFunc(body.Proofs, func(a, b Proof) int { return a.Admin.Compare(b.Admin) })
+	n := parent.Extend(h, body)
+	if n.admins != parent.admins && len(p.Handover) > 0 {
+		body.Handover = sortedSet(p.Handover)
+		n = parent.Extend(h, body)
+	}
+	if err := n.Header.checkShape(); err != nil {
+		return Entry{}, err
+	}
+	_, _, err = openNode(n.Entry)
+	return n.Entry, err
+}
+
+// carry fills in h.Lists, and returns the changes that an opener carries, in
+// A4's order: by the highest parent slot among the listed entries that hold them.
+func (l *Ledger) carry(h *Header, p Proposal) ([]roster.Change, error) {
+	var listed []*Node
+	for _, e := range p.Lists {
+		n, _, err := openNode(e)
+		if err != nil {
+			return nil, err
+		}
+		if n.Header.Slot.Compare(h.Slot) >= 0 {
+			return nil, fmt.Errorf("%w: an opener at %v cannot supersede slot %v", ErrInvalid, h.Slot, n.Header.Slot)
+		}
+		listed, h.Lists = append(listed, n), append(h.Lists, n.Hash)
+	}
+	h.Lists = sortedSet(h.Lists)
+	slices.SortFunc(listed, func(a, b *Node) int { return cmp.Or(a.Header.ParentSlot.Compare(b.Header.ParentSlot), bySlot(a, b)) })
+
+	skip := map[wire.Hash]bool{}
+	for _, id := range slices.Concat(p.Drops, p.Omit) {
+		skip[id] = true
+	}
+	var carried []roster.Change
+	for _, n := range slices.Backward(listed) {
+		for i, id := range slices.Backward(n.IDs) {
+			if skip[id] {
+				continue
+			}
+			skip[id] = true
+			switch l.Fate(id, n.Changes[i].Base, p.Parent) {
+			case Absent:
+				carried = append(carried, n.Changes[i])
+			case Unknown:
+				return nil, fmt.Errorf("%w: change %s is older than the history held here; use a voucher", ErrMissing, id.Short())
+			case Landed:
+			}
+		}
+	}
+	slices.Reverse(carried)
+	return carried, nil
+}

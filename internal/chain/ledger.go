@@ -1,0 +1,310 @@
+package chain
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"qmesh/internal/roster"
+	"qmesh/internal/store"
+	"qmesh/internal/wire"
+)
+
+// A Pin is what an invitation fixes about the log, so that retired keys cannot
+// lead a new device into another history.
+type Pin struct {
+	_ struct{} `cbor:",toarray"`
+	// Position is the least at which the device will start from a checkpoint.
+	Position uint64
+	// Authority is the last authority entry up to there.
+	Authority Ref
+}
+
+// Config says whose ledger it is.
+type Config struct {
+	Scope wire.Scope
+	// Disk holds what earlier calls to Writes returned. If it is nil, the ledger
+	// lives in memory and Writes must not be called.
+	Disk store.Reader
+	Pin  Pin
+	// Self is the device's key. A voucher fetches and keeps the whole log, and
+	// another device its recent entries. With no key, it keeps what it is given.
+	Self wire.Key
+}
+
+// A Ledger is one party's verified knowledge of a log: the accepted history,
+// the entries that wait above or beside it, removal orders and evidence. It is
+// not safe for concurrent use.
+type Ledger struct {
+	scope wire.Scope
+	pin   Pin
+	self  wire.Key
+	disk  disk
+
+	head   *Node // nil until the log's start is known
+	state  state
+	nodes  []*Node // the held entries that are not accepted, by slot and then hash
+	byHash map[wire.Hash]*Node
+	lock   *Certificate
+	book   orderBook
+	proofs map[wire.Key]*Proof
+
+	stage      stage
+	unreadable uint64
+	digest     wire.Hash // zero when out of date
+	news       News      // of the call to Add under way
+}
+
+// News says what a call to Add changed.
+type News struct {
+	// Fresh holds the entries, votes, seals and order signatures that were new, to pass on.
+	Fresh Bundle
+	// Urgent holds the orders that barred a key and the proofs that convicted an admin.
+	Urgent    Bundle
+	Barred    []wire.Key
+	Convicted []wire.Key
+	// Saved and Accepted hold parents before their children.
+	Saved, Accepted []*Node
+	// Jumped means that Accepted has a checkpoint in it, which skipped entries.
+	Jumped bool
+	// Verified counts the entries whose votes were checked, apart from Bundle.Past.
+	Verified int
+}
+
+// Load returns a ledger in memory that holds what a self-contained bundle
+// proves. The caller decides whether b.Log is the log it means.
+func Load(b Bundle, scheme wire.Scheme) (*Ledger, error) {
+	l, err := Open(Config{Scope: wire.Scope{Log: b.Log, Scheme: scheme}})
+	if err != nil {
+		return nil, err
+	}
+	if _, err := l.Add(b); err != nil && wire.Reason(err) != wire.ErrOlder {
+		return nil, err
+	}
+	if l.Empty() {
+		return nil, fmt.Errorf("%w: this holds neither genesis nor a whole checkpoint", ErrMissing)
+	}
+	return l, nil
+}
+
+// Clone returns a ledger that starts with the same knowledge and then goes its
+// own way. It shares l's Disk, so it is good only while that does not change.
+func (l *Ledger) Clone() *Ledger {
+	c := *l
+	c.disk.pending = maps.Clone(l.disk.pending)
+	c.book, c.proofs, c.stage = l.book.clone(), maps.Clone(l.proofs), stage{}
+	c.nodes, c.byHash = nil, make(map[wire.Hash]*Node, len(l.nodes))
+	for _, n := range l.nodes {
+		c.nodes = append(c.nodes, new(*n))
+		c.byHash[n.Hash] = c.nodes[len(c.nodes)-1]
+	}
+	return &c
+}
+
+// Add verifies the objects in a bundle and takes in those that are good. An
+// object that is refused changes nothing, and does not hold up the others. The
+// error joins the refusals, gravest first; it is wire.ErrReplayed only if every
+// object was held already. The ledger keeps parts of b, which must not change.
+func (l *Ledger) Add(b Bundle) (News, error) {
+	if b.Log != (wire.Hash{}) && b.Log != l.scope.Log {
+		return News{}, fmt.Errorf("%w: this is from log %s, not %s", wire.ErrForeign, b.Log.Short(), l.scope.Log.Short())
+	}
+	l.news = News{Fresh: l.bundle(), Urgent: l.bundle()}
+	var v verdict
+	if b.Checkpoint != nil {
+		v.note(l.addCheckpoint(b.Checkpoint))
+	}
+	for i := range b.Records {
+		if !v.hopeless() {
+			v.note(l.addRecord(&b.Records[i]))
+		}
+	}
+	if !l.Empty() {
+		l.addRest(&b, &v)
+	} else if b.Checkpoint == nil && len(b.Records) == 0 && !b.Empty() {
+		v.note(errNoLog)
+	}
+	news := l.news
+	l.news = News{}
+	if v.taken || len(news.Convicted)+len(news.Barred) > 0 {
+		v.taken, l.digest = true, wire.Hash{}
+	}
+	return news, cmp.Or(l.disk.err, v.err())
+}
+
+var errNoLog = fmt.Errorf("%w: this device has yet to fetch the log", ErrMissing)
+
+func (l *Ledger) addRest(b *Bundle, v *verdict) {
+	each(v, b.Orders, l.addOrder)
+	if b.Trail != nil {
+		v.note(l.addTrail(b.Trail))
+	}
+	if len(b.Past) > 0 {
+		v.note(l.addPast(b.Past))
+	}
+	for votes := b.Votes; len(votes) > 0 && !v.hopeless(); {
+		n := 1
+		for n < len(votes) && votes[n].Entry == votes[0].Entry {
+			n++
+		}
+		v.note(l.addVotes(votes[:n]))
+		votes = votes[n:]
+	}
+	each(v, b.Seals, l.addSeal)
+	each(v, b.Locks, l.addLock)
+	each(v, b.Proofs, func(p Proof) error { return l.addProof(&p) })
+}
+
+func each[T any](v *verdict, objects []T, add func(T) error) {
+	for i := 0; i < len(objects) && !v.hopeless(); i++ {
+		v.note(add(objects[i]))
+	}
+}
+
+// A verdict gathers the outcomes for the objects of one bundle.
+type verdict struct {
+	taken, replayed bool
+	// grave refusals are of objects that no honest party sends; mild ones come of delay.
+	grave, mild []error
+}
+
+const maxRefusals = 8
+
+func (v *verdict) note(err error) {
+	switch wire.Reason(err) {
+	case "":
+		v.taken = true
+	case wire.ErrReplayed:
+		v.replayed = true
+	case wire.ErrOlder, ErrRetired, ErrNotAdmin, ErrQuota:
+		v.mild = append(v.mild[:min(len(v.mild), maxRefusals-1)], err)
+	case ErrMissing, wire.ErrNeedsUpgrade:
+		if !slices.ContainsFunc(v.mild, func(e error) bool { return errors.Is(e, wire.Reason(err)) }) {
+			v.mild = slices.Insert(v.mild, 0, err)
+		}
+	default:
+		v.grave = append(v.grave, err)
+	}
+}
+
+// hopeless bounds the work that one bundle of forgeries can cause.
+func (v *verdict) hopeless() bool { return len(v.grave) >= maxRefusals }
+
+func (v *verdict) err() error {
+	if len(v.grave)+len(v.mild) == 0 && v.replayed && !v.taken {
+		return errReplayed
+	}
+	return errors.Join(append(v.grave, v.mild...)...)
+}
+
+var errReplayed = fmt.Errorf("%w: all of this is held already", wire.ErrReplayed)
+
+func (l *Ledger) bundle() Bundle { return Bundle{Log: l.scope.Log} }
+
+// Scope returns what binds signatures to this log.
+func (l *Ledger) Scope() wire.Scope { return l.scope }
+
+// Empty reports whether the ledger has yet to see genesis or a checkpoint.
+func (l *Ledger) Empty() bool { return l.head == nil }
+
+// Head returns the newest accepted entry, or nil if the ledger is empty.
+func (l *Ledger) Head() *Node { return l.head }
+
+// Seal returns the head's seal. Genesis has none.
+func (l *Ledger) Seal() *Certificate { return l.state.Seal }
+
+var emptyRoster = sync.OnceValue(roster.Empty)
+
+// Roster returns the membership at the head. It is never nil.
+func (l *Ledger) Roster() *roster.Roster {
+	if l.Empty() {
+		return emptyRoster()
+	}
+	return l.head.Roster
+}
+
+// Pin returns what an invitation made now should pin.
+func (l *Ledger) Pin() Pin {
+	if l.Empty() {
+		return l.pin
+	}
+	return Pin{Position: l.head.Header.Position, Authority: l.head.authority}
+}
+
+// NeedsUpgrade returns the position of a quorum-signed entry that this build
+// cannot read, or 0 if it has met none since it was opened.
+func (l *Ledger) NeedsUpgrade() uint64 { return l.unreadable }
+
+// Node finds the head, or a held entry that is not accepted. It returns nil for any other.
+func (l *Ledger) Node(hash wire.Hash) *Node {
+	if l.head != nil && l.head.Hash == hash {
+		return l.head
+	}
+	return l.byHash[hash]
+}
+
+// Nodes returns the held entries that are not accepted, by slot, so parents come first.
+func (l *Ledger) Nodes() []*Node { return slices.Clone(l.nodes) }
+
+// Extends reports whether a is known to be b or to descend from it.
+func (l *Ledger) Extends(a, b Ref) bool {
+	for a.Position > b.Position {
+		n := l.byHash[a.Hash]
+		if n == nil {
+			return l.Accepted(a) && l.Accepted(b)
+		}
+		a = Ref{Position: n.Header.Position - 1, Hash: n.Header.Parent}
+	}
+	return a == b
+}
+
+// path returns the entries after the head up to n, which must extend it.
+func (l *Ledger) path(n *Node) (path []*Node) {
+	for ; n != nil; n = l.byHash[n.Header.Parent] {
+		path = append(path, n)
+	}
+	slices.Reverse(path)
+	return path
+}
+
+// Pending returns everything that waits: entries with their votes, orders and proofs.
+func (l *Ledger) Pending() Bundle {
+	b := l.bundle()
+	for _, n := range l.nodes {
+		if l.offers(n) {
+			b.Records = append(b.Records, n.Record())
+		}
+	}
+	b.Orders, b.Proofs = l.Orders(), l.Proofs()
+	return b
+}
+
+// Digest summarises the head and Pending. Two honest devices that have
+// exchanged those have the same digest.
+func (l *Ledger) Digest() wire.Hash {
+	if l.digest != (wire.Hash{}) || l.Empty() {
+		return l.digest
+	}
+	signed := [][]wire.Key{{wire.Key(l.head.Hash)}, l.Convicted()}
+	for _, n := range l.nodes {
+		if l.offers(n) {
+			row := []wire.Key{wire.Key(n.Hash)}
+			for _, v := range n.Votes {
+				row = append(row, v.Admin)
+			}
+			signed = append(signed, row)
+		}
+	}
+	for _, id := range sortedKeys(l.book.orders) {
+		row := []wire.Key{wire.Key(id)}
+		for _, s := range l.book.orders[id].Sigs {
+			row = append(row, s.Admin)
+		}
+		signed = append(signed, row)
+	}
+	l.digest = wire.Digest("ledger/1", signed)
+	return l.digest
+}

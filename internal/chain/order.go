@@ -1,0 +1,303 @@
+package chain
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"qmesh/internal/wire"
+)
+
+// An Order holds admins' signatures on "remove these keys". It names no
+// position, and signatures add up for each key across orders, so admins who
+// race or are behind add to one count.
+type Order struct {
+	_ struct{} `cbor:",toarray"`
+	// Keys is in order, with no repeats.
+	Keys []wire.Key
+	Sigs []Signature
+}
+
+// A Signature is one admin's part of an order.
+type Signature struct {
+	_     struct{} `cbor:",toarray"`
+	Admin wire.Key
+	Sig   wire.Sig
+}
+
+// removalID identifies a sorted set of keys. It is zero for none.
+func removalID(keys []wire.Key) wire.Hash {
+	if len(keys) == 0 {
+		return wire.Hash{}
+	}
+	return wire.Digest("removal/1", keys)
+}
+
+func orderMessage(scope wire.Scope, removal wire.Hash) []byte {
+	return wire.Message(scope, "order/1", removal)
+}
+
+// SignOrder returns an order with one signature.
+func SignOrder(scope wire.Scope, admin wire.Signer, keys []wire.Key) (Order, error) {
+	keys = sortedSet(keys)
+	sig, err := admin.Sign(orderMessage(scope, removalID(keys)))
+	if err != nil {
+		return Order{}, fmt.Errorf("signing a removal order: %w", err)
+	}
+	return Order{Keys: keys, Sigs: []Signature{{Admin: admin.Public(), Sig: sig}}}, nil
+}
+
+func (o Order) signedBy(admin wire.Key) bool {
+	return slices.ContainsFunc(o.Sigs, func(s Signature) bool { return s.Admin == admin })
+}
+
+// A Removal is where the removal of one key stands before it is logged.
+type Removal struct {
+	Key wire.Key
+	// Signers holds the admins whose signatures count, in order.
+	Signers []wire.Key
+	// Complete means that they are a quorum.
+	Complete bool
+	// Outdated means that the key is barred here by an order that no longer
+	// counts elsewhere, because the admins have changed.
+	Outdated bool
+}
+
+// orderBook holds the signatures on removals that are not logged yet. Its
+// slices are replaced and never changed, so a shallow copy is independent.
+type orderBook struct {
+	orders map[wire.Hash]Order      // by removalID; Sigs in order of admin key
+	naming map[wire.Key][]wire.Hash // the orders that name each unlogged key
+	barred []wire.Key               // in order
+}
+
+func newOrderBook() orderBook {
+	return orderBook{orders: map[wire.Hash]Order{}, naming: map[wire.Key][]wire.Hash{}}
+}
+
+func (b orderBook) clone() orderBook {
+	return orderBook{orders: maps.Clone(b.orders), naming: maps.Clone(b.naming), barred: b.barred}
+}
+
+// Barred reports whether key has been removed, by an order or in the log.
+func (l *Ledger) Barred(key wire.Key) bool { return has(l.book.barred, key) || l.logged(key) }
+
+func (l *Ledger) logged(key wire.Key) bool {
+	_, removed := l.Roster().Removed(key)
+	return removed
+}
+
+// BarredKeys returns the barred keys that the accepted log has yet to remove,
+// in order. The ledger never changes the slice, and the caller must not.
+func (l *Ledger) BarredKeys() []wire.Key { return l.book.barred }
+
+// Unlogged returns those of BarredKeys whose orders any device at this head would obey.
+func (l *Ledger) Unlogged() []wire.Key {
+	return slices.DeleteFunc(slices.Clone(l.book.barred), func(key wire.Key) bool { return !l.complete(key) })
+}
+
+// Orders returns every signature that counts towards an unlogged removal.
+func (l *Ledger) Orders() (orders []Order) {
+	for _, id := range sortedKeys(l.book.orders) {
+		orders = append(orders, l.book.orders[id])
+	}
+	return orders
+}
+
+// Removals returns every unlogged key that is barred or has a signature against it, in order.
+func (l *Ledger) Removals() (removals []Removal) {
+	for _, key := range sortedSet(append(sortedKeys(l.book.naming), l.book.barred...)) {
+		r := Removal{Key: key, Signers: l.signers(key, nil), Complete: l.complete(key)}
+		if r.Outdated = !r.Complete && has(l.book.barred, key); r.Outdated || len(r.Signers) > 0 {
+			removals = append(removals, r)
+		}
+	}
+	return removals
+}
+
+// signers returns the admins whose signatures, held or among extra, count against a key.
+func (l *Ledger) signers(key wire.Key, extra []Signature) (admins []wire.Key) {
+	count := func(sigs []Signature) {
+		for _, s := range sigs {
+			if l.head.mandate.mayRemove(s.Admin, key) {
+				admins = append(admins, s.Admin)
+			}
+		}
+	}
+	count(extra)
+	for _, id := range l.book.naming[key] {
+		count(l.book.orders[id].Sigs)
+	}
+	return sortedSet(admins)
+}
+
+func (l *Ledger) complete(key wire.Key) bool { return l.head.mandate.removes(l.signers(key, nil), key) }
+
+// counts reports whether an admin's signature counts against any unlogged one of some keys.
+func (l *Ledger) counts(admin wire.Key, keys []wire.Key) bool {
+	return slices.ContainsFunc(keys, func(key wire.Key) bool { return l.head.mandate.mayRemove(admin, key) && !l.logged(key) })
+}
+
+// addOrder is the hot path of a removal. It refuses a repeat before any
+// signature is checked, and checks all new ones in one batch.
+func (l *Ledger) addOrder(o Order) error {
+	if len(o.Keys) == 0 || len(o.Sigs) == 0 || len(o.Sigs) > maxOrderSigs || !ascending(o.Keys) {
+		return fmt.Errorf("%w: a removal order holds keys, in order, and 1 to %d signatures", wire.ErrMalformed, maxOrderSigs)
+	}
+	if !slices.ContainsFunc(o.Keys, func(key wire.Key) bool { return !l.logged(key) }) {
+		return wire.ErrReplayed
+	}
+	id := removalID(o.Keys)
+	held, refusal := l.book.orders[id], error(wire.ErrReplayed)
+	var fresh []Signature
+	for i, s := range o.Sigs {
+		switch {
+		case Order{Sigs: o.Sigs[:i]}.signedBy(s.Admin):
+			return fmt.Errorf("%w: %s is counted twice on a removal order", wire.ErrDuplicateSigner, s.Admin.Short())
+		case held.signedBy(s.Admin):
+		case !l.counts(s.Admin, o.Keys): // the others may be a quorum without a retired admin
+			refusal = fmt.Errorf("%w: %s cannot sign a removal order", ErrNotAdmin, s.Admin.Short())
+		default:
+			fresh = append(fresh, s)
+		}
+	}
+	if len(fresh) == 0 {
+		return refusal
+	}
+	message, claims := orderMessage(l.scope, id), make([]wire.Claim, len(fresh))
+	for i, s := range fresh {
+		claims[i] = wire.Claim{Key: s.Admin, Message: message, Sig: s.Sig}
+	}
+	if !l.scope.Verify(claims...) {
+		return fmt.Errorf("%w: a signature on a removal order is bad", wire.ErrForged)
+	}
+	if fresh = l.tally(id, o.Keys, fresh); len(fresh) == 0 {
+		return fmt.Errorf("%w: an admin has signed over %d removals that still wait", ErrQuota, MaxOrders)
+	}
+	l.news.Fresh.Orders = append(l.news.Fresh.Orders, Order{Keys: o.Keys, Sigs: fresh})
+	return nil
+}
+
+// tallyVotes counts the order signatures that came with verified votes.
+func (l *Ledger) tallyVotes(n *Node, votes []Vote) {
+	var sigs []Signature
+	for _, v := range votes {
+		if v.Order != nil && !l.book.orders[n.Header.Removes].signedBy(v.Admin) && l.counts(v.Admin, n.Removes) {
+			sigs = append(sigs, Signature{Admin: v.Admin, Sig: *v.Order})
+		}
+	}
+	l.tally(n.Header.Removes, n.Removes, sigs)
+}
+
+// tally takes new, verified signatures, and returns those that were within quota.
+func (l *Ledger) tally(id wire.Hash, keys []wire.Key, sigs []Signature) []Signature {
+	if len(sigs) == 0 {
+		return nil
+	}
+	completes := func(key wire.Key) bool { return !l.logged(key) && l.head.mandate.removes(l.signers(key, sigs), key) }
+	if !slices.ContainsFunc(keys, func(key wire.Key) bool { return !l.Barred(key) && completes(key) }) {
+		if sigs = slices.DeleteFunc(sigs, func(s Signature) bool { return l.overQuota(s.Admin, len(keys)) }); len(sigs) == 0 {
+			return nil
+		}
+	}
+	o := Order{Keys: keys, Sigs: slices.Concat(l.book.orders[id].Sigs, sigs)}
+	slices.SortFunc(o.Sigs, func(a, b Signature) int { return a.Admin.Compare(b.Admin) })
+	l.file(id, o)
+	l.disk.put(orderKey(id), wire.Encode(o))
+	l.enforce(keys)
+	return sigs
+}
+
+func (l *Ledger) overQuota(admin wire.Key, keys int) bool {
+	orders := 1
+	for _, o := range l.book.orders {
+		if o.signedBy(admin) {
+			orders, keys = orders+1, keys+len(o.Keys)
+		}
+	}
+	return orders > MaxOrders || keys > MaxOrderKeys
+}
+
+func (l *Ledger) file(id wire.Hash, o Order) {
+	if _, held := l.book.orders[id]; !held {
+		for _, key := range o.Keys {
+			if !l.logged(key) {
+				l.book.naming[key] = append(slices.Clip(l.book.naming[key]), id)
+			}
+		}
+	}
+	l.book.orders[id] = o
+}
+
+// enforce bars those of some keys whose orders are complete, and queues the orders to pass on.
+func (l *Ledger) enforce(keys []wire.Key) {
+	keys = slices.DeleteFunc(slices.Clone(keys), func(key wire.Key) bool { return l.Barred(key) || !l.complete(key) })
+	l.news.Urgent.Orders = append(l.news.Urgent.Orders, l.OrdersFor(keys...)...)
+	l.bar(keys)
+}
+
+// OrdersFor returns few held orders that together show what is signed against some keys.
+func (l *Ledger) OrdersFor(keys ...wire.Key) (orders []Order) {
+	chosen := map[wire.Hash]struct{}{}
+	for _, key := range keys {
+		ids := slices.Clone(l.book.naming[key])
+		slices.SortStableFunc(ids, func(a, b wire.Hash) int { return len(l.book.orders[b].Sigs) - len(l.book.orders[a].Sigs) })
+		var signers []wire.Key
+		for _, id := range ids {
+			for _, s := range l.book.orders[id].Sigs {
+				if l.head.mandate.mayRemove(s.Admin, key) && !slices.Contains(signers, s.Admin) {
+					signers, chosen[id] = append(signers, s.Admin), struct{}{}
+				}
+			}
+			if l.head.mandate.removes(signers, key) {
+				break
+			}
+		}
+	}
+	for _, id := range sortedKeys(chosen) {
+		orders = append(orders, l.book.orders[id])
+	}
+	return orders
+}
+
+// bar shuts keys out for good.
+func (l *Ledger) bar(keys []wire.Key) {
+	keys = slices.DeleteFunc(slices.Clone(keys), l.Barred)
+	if len(keys) == 0 {
+		return
+	}
+	l.book.barred = sortedSet(slices.Concat(l.book.barred, keys))
+	l.news.Barred = append(l.news.Barred, keys...)
+	for _, key := range keys {
+		l.disk.put(barKey(key), key[:])
+	}
+}
+
+// reviewOrders brings the book up to date with a new accepted head.
+func (l *Ledger) reviewOrders() {
+	old := l.book
+	l.book = newOrderBook()
+	for _, key := range old.barred {
+		if l.logged(key) {
+			l.disk.delete(barKey(key))
+		} else {
+			l.book.barred = append(l.book.barred, key)
+		}
+	}
+	for _, id := range sortedKeys(old.orders) {
+		o := old.orders[id]
+		o.Sigs = slices.DeleteFunc(slices.Clone(o.Sigs), func(s Signature) bool { return !l.counts(s.Admin, o.Keys) })
+		if len(o.Sigs) == 0 {
+			l.disk.delete(orderKey(id))
+			continue
+		}
+		if l.file(id, o); len(o.Sigs) < len(old.orders[id].Sigs) {
+			l.disk.put(orderKey(id), wire.Encode(o))
+		}
+	}
+	// Votes by incoming admins start to count, and a lower quorum may complete an order.
+	for _, n := range l.nodes {
+		l.tallyVotes(n, n.Votes)
+	}
+	l.enforce(sortedKeys(l.book.naming))
+}

@@ -1,0 +1,241 @@
+package chain
+
+import (
+	"slices"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"qmesh/internal/roster"
+	"qmesh/internal/wire"
+)
+
+// A Want says what a device holds of the accepted log, so that another can send the rest.
+type Want struct {
+	// Head is zero if the device holds nothing.
+	Head Ref `cbor:"1,keyasint,omitzero"`
+	// Steps is the position from which it lacks authority entries.
+	Steps uint64 `cbor:"2,keyasint,omitzero"`
+	// Parts describes the roster that it holds, once it is fetching a checkpoint.
+	Parts *roster.Manifest `cbor:"3,keyasint,omitzero"`
+	// Hashes and Past are the old positions whose hashes, or entries, it asks for.
+	Hashes Span `cbor:"4,keyasint,omitzero"`
+	Past   Span `cbor:"5,keyasint,omitzero"`
+}
+
+// A Span is the positions from From up to, and not including, To.
+type Span struct {
+	_        struct{} `cbor:",toarray"`
+	From, To uint64
+}
+
+// Want describes what the ledger lacks.
+func (l *Ledger) Want() (w Want) {
+	if !l.Empty() {
+		w.Head, w.Steps = l.head.Ref(), l.head.Header.Position+1
+		w.Hashes, w.Past = l.gaps()
+	}
+	if n := len(l.stage.steps); n > 0 {
+		w.Steps = l.stage.steps[n-1].Header.Position + 1
+	}
+	if l.stage.assembly != nil {
+		w.Parts = l.stage.assembly.Held()
+	}
+	return w
+}
+
+// gaps asks for hashes first. They are small, and may show that no old entry is needed.
+func (l *Ledger) gaps() (hashes, past Span) {
+	s := &l.state
+	if s.HashesFrom > 0 {
+		return Span{From: s.HashesBelow, To: s.HashesFrom}, Span{}
+	}
+	from := l.depth()
+	if l.isVoucher() {
+		from = 0
+	}
+	if from < s.Floor {
+		past = Span{From: max(from, s.Whole), To: s.Floor}
+	}
+	return Span{}, past
+}
+
+// Wants reports whether the ledger has something to ask even of a device at the
+// same head: the rest of a checkpoint, or old history.
+func (l *Ledger) Wants() bool {
+	if l.Empty() || l.stage.assembly != nil || len(l.stage.steps) > 0 {
+		return true
+	}
+	hashes, past := l.gaps()
+	return hashes != Span{} || past != Span{}
+}
+
+// Behind reports whether the device that sent w has accepted more than this one.
+func (l *Ledger) Behind(w Want) bool {
+	return w.Head != Ref{} && (l.Empty() || w.Head.Position > l.head.Header.Position)
+}
+
+// Answer returns what this ledger can supply of a want, in about budget bytes,
+// or one object if that is larger. It may be empty, or only a first piece.
+func (l *Ledger) Answer(w Want, budget int) Bundle {
+	b := l.bundle()
+	if l.Empty() {
+		return b
+	}
+	top, s := l.head.Header.Position, &l.state
+	switch {
+	case w.Head == Ref{} || w.Head.Position < top:
+		if b.Records = l.since(w, budget); b.Records == nil {
+			b.Checkpoint = l.checkpoint(w, budget)
+		}
+	case s.HashesFrom < w.Hashes.To && w.Hashes.From < w.Hashes.To && w.Hashes.To <= top+1:
+		held := l.trail(w.Hashes.To)
+		from := max(w.Hashes.From, held.From, w.Hashes.To-min(w.Hashes.To, trailChunk, uint64(max(1, budget/hashSize))))
+		b.Trail = &Trail{From: from, Frontier: held.frontier(from), Hashes: held.Hashes[int(from-held.From)*hashSize:]}
+	case w.Past.To <= top+1:
+		b.Past = l.past(Span{From: max(w.Past.From, w.Past.To-min(w.Past.To, pastChunk)), To: w.Past.To}, budget)
+	}
+	return b
+}
+
+// since returns the entries after a nearby head, or nil if a checkpoint is needed.
+func (l *Ledger) since(w Want, budget int) []Record {
+	top := l.head.Header.Position
+	if w.Head == (Ref{}) || top-w.Head.Position > near {
+		return nil
+	}
+	var records []Record
+	for position := w.Head.Position + 1; position <= top; position++ {
+		r, ok := l.Record(position)
+		if budget -= r.size(); !ok || budget < 0 && top > w.Head.Position+1 {
+			return nil
+		}
+		records = append(records, r)
+	}
+	return records
+}
+
+// past returns as many as fit of the newest entries in a span, oldest first.
+func (l *Ledger) past(span Span, budget int) (records []Record) {
+	for position := span.To; position > span.From; position-- {
+		r, ok := l.Record(position - 1)
+		if budget -= r.size(); !ok || budget < 0 && len(records) > 0 {
+			break
+		}
+		records = append(records, r)
+	}
+	slices.Reverse(records)
+	return records
+}
+
+// steps returns the accepted authority entries from a position up, oldest first.
+func (l *Ledger) steps(from uint64) (steps []Step) {
+	for position := l.head.authority.Position; position >= from; {
+		step, ok := l.step(position)
+		if !ok {
+			break
+		}
+		if steps = append(steps, step); position == 0 {
+			break
+		}
+		position = step.Header.Authority.Position
+	}
+	slices.Reverse(steps)
+	return steps
+}
+
+// checkpoint returns the next piece of a checkpoint at the head, or nil if the
+// ledger cannot show that it extends the asker's.
+func (l *Ledger) checkpoint(w Want, budget int) *Checkpoint {
+	top, fresh := l.head.Header.Position, w.Head == Ref{}
+	if !fresh && w.Head.Position < l.state.HashesFrom {
+		return nil
+	}
+	c := &Checkpoint{Steps: l.steps(w.Steps)}
+	for i := range c.Steps {
+		if budget -= len(wire.Encode(&c.Steps[i])); budget < 0 && i > 0 && c.Steps[i-1].sealed() {
+			c.Steps = c.Steps[:i]
+			return c
+		}
+	}
+	head, _ := l.Record(top)
+	if budget -= head.size() + (roster.Parts+128)*(hashSize+2); budget < 0 && len(c.Steps) > 0 {
+		return c
+	}
+	c.Head, c.Manifest = &head, new(*l.head.Roster.Manifest())
+	held := l.trail(top)
+	c.Trail = Trail{From: top, Frontier: held.frontier(top)}
+	if !fresh {
+		proof, err := tlog.ProveRecord(int64(top), int64(w.Head.Position), held)
+		l.disk.fail(err)
+		c.Since, c.Proof = w.Head.Position, proof
+	} else if w.Parts == nil {
+		w.Parts = emptyRoster().Manifest()
+	}
+	for i := 0; i < roster.Parts && w.Parts != nil; i++ {
+		if c.Manifest[i] != w.Parts[i] {
+			part := Part{Index: i, Data: l.head.Roster.Part(i)}
+			if budget -= len(part.Data) + 16; budget < 0 && len(c.Parts) > 0 {
+				break
+			}
+			c.Parts = append(c.Parts, part)
+		}
+	}
+	return c
+}
+
+const unlimited = 1<<31 - 1
+
+// Snapshot returns what [Load] needs to judge and sign what waits: a checkpoint,
+// everything pending, the highest lock, and the entries above a position as far
+// as they are held. It suits only a receiver that starts empty.
+func (l *Ledger) Snapshot(above uint64) Bundle {
+	if l.Empty() {
+		return l.bundle()
+	}
+	b := l.Pending()
+	b.Checkpoint = l.checkpoint(Want{}, unlimited)
+	top := l.head.Header.Position
+	from := min(above, top) + 1
+	if above == 0 {
+		from = 0
+	}
+	b.Past = l.past(Span{From: min(from, l.depth()), To: top}, unlimited)
+	// Entries that were passed by can be placed only among hashes that are held.
+	oldest := top
+	for _, r := range b.Records {
+		oldest = min(oldest, r.Entry.Header.Position)
+	}
+	l.reach(b.Checkpoint, oldest)
+	if l.lock != nil {
+		b.Locks = []Certificate{*l.lock}
+	}
+	return b
+}
+
+// reach lengthens a checkpoint's trail back to a position, as far as hashes are held.
+func (l *Ledger) reach(c *Checkpoint, from uint64) {
+	if from = max(from, l.state.HashesFrom); from < c.Trail.From {
+		held := l.trail(l.head.Header.Position)
+		c.Trail = Trail{From: from, Frontier: held.frontier(from), Hashes: held.Hashes[int(from-held.From)*hashSize:]}
+	}
+}
+
+// Export returns a Snapshot that also suits a device at any earlier head. With
+// history it holds every entry that this ledger does, and otherwise recent ones.
+func (l *Ledger) Export(history bool) Bundle {
+	if l.Empty() {
+		return l.bundle()
+	}
+	above := l.head.Header.Position - min(l.head.Header.Position, pastChunk)
+	if history {
+		above = 0
+	}
+	b := l.Snapshot(above)
+	l.reach(b.Checkpoint, 0)
+	// A device at an earlier head may hold other parts than an empty one does.
+	b.Checkpoint.Parts = nil
+	for i := range roster.Parts {
+		b.Checkpoint.Parts = append(b.Checkpoint.Parts, Part{Index: i, Data: l.head.Roster.Part(i)})
+	}
+	return b
+}
