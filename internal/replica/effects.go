@@ -1,0 +1,132 @@
+package replica
+
+import (
+	"iter"
+	"slices"
+	"strings"
+	"time"
+
+	"qmesh/internal/store"
+	"qmesh/internal/view"
+	"qmesh/internal/wire"
+)
+
+// Effects is what the caller must do for a replica, in the order of the fields.
+type Effects struct {
+	// View is nil unless it has changed.
+	View *view.View
+	// Urgent holds new removal orders and proofs, to be spread to every member
+	// by the fastest means, without waiting for the disk.
+	Urgent []Urgent
+	Sends  []Send
+	// Writes must be readable through Config.Disk before the next call. Once it
+	// and all earlier batches are durable, call Synced(Seq). If Writes is empty
+	// there is nothing to do.
+	Writes store.Batch
+	Seq    uint64
+	Events []view.Event
+	// Wake is the reading of clock.Time.Boot at which to call Tick.
+	Wake time.Duration
+}
+
+// An Urgent is a message for every member's Receive.
+type Urgent struct {
+	Body []byte
+	// From is the peer that brought the news, or the device itself.
+	From wire.Key
+}
+
+// A Send is a message for one peer's Receive. Several may share a Body.
+type Send struct {
+	To   wire.Key
+	Body []byte
+	// Direct is false for a message of up to MaxMessage over a standing link,
+	// reliable and in order, and true for one of up to MaxDirect that may be lost.
+	Direct bool
+}
+
+// An outbox gathers effects, and holds promises back until the disk can keep
+// them. It is a store.Reader that also sees the writes not yet drained.
+type outbox struct {
+	disk  store.Reader
+	next  Effects
+	stale bool // the published view is out of date
+
+	drained, synced uint64
+	promises        []promise // by seq
+}
+
+type promise struct {
+	seq  uint64
+	keep func()
+}
+
+func (o *outbox) put(key string, value []byte) { o.next.Writes.Put(key, value) }
+func (o *outbox) del(key string)               { o.next.Writes.Delete(key) }
+func (o *outbox) emit(e view.Event)            { o.next.Events = append(o.next.Events, e) }
+func (o *outbox) republish()                   { o.stale = true }
+
+// afterSync calls keep once every write so far is durable, which may be at once.
+func (o *outbox) afterSync(keep func()) {
+	seq := o.drained
+	if len(o.next.Writes) > 0 {
+		seq++
+	}
+	if seq <= o.synced && len(o.promises) == 0 {
+		keep()
+		return
+	}
+	o.promises = append(o.promises, promise{seq, keep})
+}
+
+func (o *outbox) release(seq uint64) {
+	o.synced = max(o.synced, min(seq, o.drained))
+	for len(o.promises) > 0 && o.promises[0].seq <= o.synced {
+		keep := o.promises[0].keep
+		o.promises[0].keep = nil
+		o.promises = o.promises[1:]
+		keep()
+	}
+}
+
+func (o *outbox) take() Effects {
+	e := o.next
+	o.next = Effects{}
+	if len(e.Writes) > 0 {
+		o.drained++
+	}
+	e.Seq = o.drained
+	return e
+}
+
+// Get implements store.Reader.
+func (o *outbox) Get(key string) ([]byte, error) {
+	if value, ok := o.next.Writes[key]; ok {
+		return value, nil
+	}
+	return o.disk.Get(key)
+}
+
+// Scan implements store.Reader.
+func (o *outbox) Scan(prefix string) iter.Seq2[store.Pair, error] {
+	var own []string
+	for key := range o.next.Writes {
+		if strings.HasPrefix(key, prefix) {
+			own = append(own, key)
+		}
+	}
+	if len(own) == 0 {
+		return o.disk.Scan(prefix)
+	}
+	var merged store.Memory
+	for p, err := range o.disk.Scan(prefix) {
+		if err != nil {
+			return func(yield func(store.Pair, error) bool) { yield(store.Pair{}, err) }
+		}
+		merged.Write(store.Batch{p.Key: slices.Clip(p.Value)})
+	}
+	for _, key := range own {
+		merged.Write(store.Batch{key: o.next.Writes[key]})
+	}
+	return merged.Scan(prefix)
+}

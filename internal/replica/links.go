@@ -1,0 +1,200 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"qmesh/internal/chain"
+	"qmesh/internal/clock"
+	"qmesh/internal/wire"
+)
+
+// maxPush is the most that is sent unasked. More is announced, and pulled from one peer.
+const maxPush = 16 << 10
+
+// A link is what the replica knows of one neighbour.
+type link struct {
+	peer wire.Key
+	// member records that the peer was known when last looked at, and so has had our summary.
+	member bool
+	// News is pushed both ways over a link that either end follows.
+	following, followed bool
+
+	claim
+	comparison
+	request
+}
+
+type neighbours struct {
+	links []*link // by key, so that a simulation replays exactly
+	// feed is the voucher or other member that this device follows first, or zero.
+	feed wire.Key
+}
+
+func (n *neighbours) find(peer wire.Key) (int, bool) {
+	return slices.BinarySearchFunc(n.links, peer, func(l *link, k wire.Key) int { return l.peer.Compare(k) })
+}
+
+// link returns nil if there is none to peer.
+func (n *neighbours) link(peer wire.Key) *link {
+	if i, ok := n.find(peer); ok {
+		return n.links[i]
+	}
+	return nil
+}
+
+// members returns the linked peers that are not strangers.
+func (n *neighbours) members() (peers []wire.Key) {
+	for _, l := range n.links {
+		if l.member {
+			peers = append(peers, l.peer)
+		}
+	}
+	return peers
+}
+
+// LinkUp reports a new standing link, which replaces any other to that peer.
+func (r *Replica) LinkUp(now clock.Time, peer wire.Key) {
+	r.begin(now)
+	r.unlink(peer)
+	i, _ := r.find(peer)
+	r.links = slices.Insert(r.links, i, &link{peer: peer, request: request{queued: now.Boot, patience: turn}})
+	r.reviewLinks()
+	r.finish()
+}
+
+// LinkDown reports that a link has closed.
+func (r *Replica) LinkDown(now clock.Time, peer wire.Key) {
+	r.begin(now)
+	r.unlink(peer)
+	r.reviewLinks()
+	r.finish()
+}
+
+func (r *Replica) unlink(peer wire.Key) {
+	i, ok := r.find(peer)
+	if !ok {
+		return
+	}
+	member := r.links[i].member
+	r.links = slices.Delete(r.links, i, i+1)
+	if member {
+		r.v.linkDown(r.now, peer)
+		r.stepAt = r.now.Boot
+	}
+}
+
+// reviewLinks follows a change of links or of members. A peer that has just
+// become known gets a summary, which is how a waiting device learns of its admission.
+func (r *Replica) reviewLinks() {
+	var gained, lost []*link
+	for _, l := range r.links {
+		switch known := r.known(l.peer); {
+		case known && !l.member:
+			l.member, gained = true, append(gained, l)
+		case !known && l.member:
+			l.member, lost = false, append(lost, l)
+		}
+	}
+	follows := r.chooseFeed()
+	for _, l := range r.links {
+		if follow := l.member && follows(l.peer); follow != l.following || slices.Contains(gained, l) {
+			l.following = follow
+			r.summarise(l, true)
+		}
+	}
+	for _, l := range lost {
+		r.v.linkDown(r.now, l.peer)
+	}
+	for _, l := range gained {
+		r.v.linkUp(r.now, l.peer)
+		r.stepAt = r.now.Boot
+	}
+}
+
+// chooseFeed decides whom to follow. Vouchers follow each other, and any other
+// device follows its nearest voucher alone, so that it receives each object
+// once. A device with no voucher in reach follows every neighbour.
+func (r *Replica) chooseFeed() (follows func(wire.Key) bool) {
+	ros := r.ledger.Roster()
+	members := r.members()
+	isVoucher := ros.Authority().IsVoucher
+	if !slices.ContainsFunc(members, isVoucher) {
+		if r.feed = (wire.Key{}); len(members) > 0 {
+			r.feed = members[0]
+		}
+		return func(wire.Key) bool { return true }
+	}
+	for _, key := range ros.Anchors(r.self) {
+		if slices.Contains(members, key) {
+			r.feed = key
+			break
+		}
+	}
+	if isVoucher(r.self) {
+		return isVoucher
+	}
+	return func(peer wire.Key) bool { return peer == r.feed }
+}
+
+// An origin is the way by which news reached this device.
+type origin int
+
+const (
+	// pushed news came the usual way, and goes on over the followed links.
+	pushed origin = iota
+	// imported news starts here. It is also announced on the other links, in
+	// case the feed withholds it.
+	imported
+	// pulled news shows that pushing has failed hereabouts, so every neighbour is told.
+	pulled
+)
+
+// spread passes news on to every member but the one that brought it.
+func (r *Replica) spread(from wire.Key, news chain.News, o origin) {
+	if news.Fresh.Empty() && !news.Jumped {
+		return
+	}
+	var body []byte
+	if o != pulled && !news.Jumped {
+		news.Fresh.Log = r.cfg.Scope.Log
+		body = Frame(KindPush, wire.Encode(push{Length: r.length(), Objects: news.Fresh}))
+	}
+	for _, l := range r.links {
+		eager := l.following || l.followed
+		switch {
+		case !l.member || l.peer == from:
+		case eager && body != nil && len(body) <= maxPush:
+			r.send(l.peer, body)
+		case eager || o != pushed:
+			r.summarise(l, false)
+		}
+	}
+}
+
+// A claim is what a peer says that it holds and this device did not.
+type claim struct {
+	length uint64
+	// missing is a sample of the items.
+	missing []item
+	// unsure means that the peer may hold more, and only a pull will tell.
+	unsure bool
+	// notBefore gives the feed time to push what a neighbour has announced.
+	notBefore time.Duration
+}
+
+// ahead reports whether a peer claims anything that is still not held.
+func (r *Replica) ahead(l *link) bool {
+	switch mine := r.length(); {
+	case l.unsure || l.length > mine:
+		return true
+	case l.length < mine || !l.member:
+		// Its items may be ones that are accepted here. It names them again once it has caught up.
+		return false
+	}
+	if len(l.missing) > 0 {
+		held := r.holdings()
+		l.missing = slices.DeleteFunc(l.missing, held.has)
+	}
+	return len(l.missing) > 0
+}

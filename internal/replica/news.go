@@ -1,0 +1,175 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"qmesh/internal/chain"
+	"qmesh/internal/view"
+	"qmesh/internal/wire"
+)
+
+// add is the only way into the ledger. It stores what is new, publishes the
+// view, spreads what is urgent and reports the events. Part of a bundle may be
+// taken although the rest is refused.
+func (r *Replica) add(from wire.Key, b chain.Bundle) (chain.News, error) {
+	length, frozen := r.length(), r.ledger.Frozen()
+	news, err := r.ledger.Add(b)
+	r.stats.Verified += uint64(news.Verified)
+	writes := r.ledger.Writes()
+	if errors.Is(err, wire.ErrDamaged) {
+		r.problem(err)
+	}
+	r.reportProgress()
+	if len(writes) == 0 {
+		return news, err
+	}
+	r.next.Writes.Merge(writes)
+	moved := r.length() != length
+	r.held.valid, r.stepAt = false, r.now.Boot
+
+	if !news.Urgent.Empty() {
+		news.Urgent.Log = r.cfg.Scope.Log
+		payload := wire.Encode(news.Urgent)
+		r.urgent.add(payload)
+		r.next.Urgent = append(r.next.Urgent, Urgent{Body: Frame(KindUrgent, payload), From: from})
+	}
+	if moved || len(news.Barred)+len(news.Saved) > 0 || frozen != r.ledger.Frozen() {
+		r.refreshMembers()
+		r.republish()
+		if moved || len(news.Saved) > 0 || slices.ContainsFunc(news.Barred, func(k wire.Key) bool { return r.link(k) != nil }) {
+			r.reviewLinks()
+		}
+	}
+	for _, key := range news.Barred {
+		e := view.Event{Kind: view.Barred, Key: key, Device: r.nameOf(key)}
+		r.emit(e)
+		e.Kind = view.Saved
+		r.emitDurable(e)
+	}
+	r.reportEntries(news, moved)
+	r.reportFreeze(news, frozen)
+	return news, err
+}
+
+// absorb adds objects that r.v has made or received, such as a seal, and passes them on.
+func (r *Replica) absorb(from wire.Key, b chain.Bundle) error {
+	b.Log = r.cfg.Scope.Log
+	news, err := r.add(from, b)
+	r.spread(from, news, pushed)
+	return err
+}
+
+// emitDurable reports an event that promises something, once the disk has it.
+func (r *Replica) emitDurable(e view.Event) { r.afterSync(func() { r.emit(e) }) }
+
+func (r *Replica) reportEntries(news chain.News, moved bool) {
+	event := func(kind view.Kind, n *chain.Node) view.Event {
+		return view.Event{Kind: kind, Position: n.Header.Position, Hash: n.Hash}
+	}
+	for _, n := range news.Saved {
+		r.emitDurable(event(view.Saved, n))
+	}
+	if !moved {
+		return
+	}
+	head := r.ledger.Head()
+	position := head.Header.Position
+	r.afterSync(func() { r.stats.Durable = position })
+	for _, n := range news.Accepted {
+		if n.Hash != head.Hash {
+			r.emitDurable(event(view.Accepted, n))
+		}
+	}
+	r.emitDurable(event(view.Accepted, head))
+}
+
+func (r *Replica) reportFreeze(news chain.News, wasFrozen bool) {
+	for _, key := range news.Convicted {
+		a := r.ledger.Roster().Authority()
+		if i, ok := a.AdminIndex(key); ok {
+			r.emit(view.Event{Kind: view.Frozen, Key: key, Position: r.position(), Detail: a.Admins[i].Name + " signed twice"})
+		}
+	}
+	if wasFrozen && !r.ledger.Frozen() {
+		r.emit(view.Event{Kind: view.Thawed, Position: r.position()})
+	}
+}
+
+// progress is how far the fetching of a checkpoint has come.
+type progress struct {
+	target       uint64
+	missingParts int
+}
+
+// reportProgress tells watchers how a catch-up is going, or that it cannot go on.
+func (r *Replica) reportProgress() {
+	var p progress
+	if p.target, p.missingParts = r.ledger.Progress(); p != r.progress && p.target > 0 {
+		r.emit(view.Event{Kind: view.CatchingUp, Position: p.target, Detail: fmt.Sprintf("%d parts of the membership to go", p.missingParts)})
+	}
+	r.progress = p
+	if position := r.ledger.NeedsUpgrade(); position > 0 {
+		r.problem(fmt.Errorf("%w: this build cannot read entry %d; install a newer qmesh", wire.ErrNeedsUpgrade, position))
+	}
+}
+
+// problem reports something that needs a person, unless it was the last thing reported.
+func (r *Replica) problem(err error) {
+	if text := err.Error(); text != r.stats.Problem {
+		r.stats.Problem = text
+		r.emit(view.Event{Kind: view.Problem, Reason: wire.Reason(err), Detail: text})
+	}
+}
+
+// refused reports a peer that claimed a later head and did not prove it.
+func (r *Replica) refused(peer wire.Key, err error) {
+	if err == nil || errors.Is(err, wire.ErrReplayed) {
+		return
+	}
+	r.emit(view.Event{Kind: view.Refused, Key: peer, Device: r.nameOf(peer), Reason: wire.Reason(err), Detail: err.Error()})
+}
+
+// nameOf returns the name that a device has or had, or failing that the start of its key.
+func (r *Replica) nameOf(key wire.Key) string {
+	if m, ok := r.ledger.Roster().Member(key); ok {
+		return m.Name
+	}
+	if gone, _ := r.ledger.Roster().Removed(key); gone.Name != "" {
+		return gone.Name
+	}
+	return key.Short()
+}
+
+// refreshMembers works out the parts of the view that the roster does not hold.
+func (r *Replica) refreshMembers() {
+	r.barred = setOf(r.ledger.BarredKeys())
+	var guests []wire.Key
+	if sets := r.ledger.Sets(); len(sets) > 1 {
+		for _, set := range sets[1:] {
+			for _, key := range set.Keys {
+				if _, member := r.ledger.Roster().Member(key); !member {
+					guests = append(guests, key)
+				}
+			}
+		}
+	}
+	r.guests = setOf(guests)
+}
+
+// standing is the view without what r.v adds to it.
+func (r *Replica) standing() view.View {
+	return view.View{Self: r.self, Roster: r.ledger.Roster(), Barred: r.barred, Guests: r.guests}
+}
+
+func (r *Replica) isBarred(key wire.Key) bool {
+	v := r.standing()
+	return v.IsBarred(key)
+}
+
+// known reports whether key may have the log: a member, or a voucher under a saved reseat.
+func (r *Replica) known(key wire.Key) bool {
+	v := r.standing()
+	return v.Known(key)
+}
