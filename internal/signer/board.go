@@ -1,0 +1,223 @@
+package signer
+
+import (
+	"slices"
+
+	"qmesh/internal/chain"
+	"qmesh/internal/roster"
+	"qmesh/internal/wire"
+)
+
+// A board is one reading of a ledger: where the next entry can go, and which
+// candidates can still be saved. It is the same for every admin.
+type board struct {
+	l      *chain.Ledger
+	head   *chain.Node
+	nodes  []*chain.Node // held entries that are not accepted, by slot
+	lock   *chain.Node   // the target of the highest lock, or else the head
+	tip    *chain.Node   // the highest saved entry that extends lock
+	bar    chain.Slot    // the highest slot of any saved entry
+	tops   map[wire.Key]chain.Slot
+	held   map[wire.Hash]*held
+	order  []*held // by first appearance
+	frozen bool
+}
+
+// A held change is one that an entry on the board holds.
+type held struct {
+	*roster.Change
+	id      wire.Hash
+	holders []*chain.Node
+	saved   bool
+}
+
+func read(l *chain.Ledger) *board {
+	head := l.Head()
+	b := &board{
+		l: l, head: head, lock: head, bar: head.Header.Slot, frozen: l.Frozen(),
+		tops: map[wire.Key]chain.Slot{}, held: map[wire.Hash]*held{},
+	}
+	if lock := l.Lock(); lock != nil {
+		if n := l.Node(lock.Ballot.Target.Hash); n != nil && n.Roster != nil {
+			b.lock = n
+		}
+	}
+	b.tip = b.lock
+	b.nodes = l.Nodes()
+	for _, n := range b.nodes {
+		b.note(n)
+	}
+	return b
+}
+
+func (b *board) note(n *chain.Node) {
+	saved := n.Saved && !n.Void
+	if saved {
+		b.bar = higher(b.bar, n.Header.Slot)
+		if n.Roster != nil && b.extends(n, b.lock) && above(n.Header.Slot, b.tip.Header.Slot) {
+			b.tip = n
+		}
+	}
+	for _, v := range n.Votes {
+		b.tops[v.Admin] = higher(b.tops[v.Admin], n.Header.Slot)
+	}
+	for i, id := range n.IDs {
+		h := b.held[id]
+		if h == nil {
+			h = &held{Change: &n.Changes[i], id: id}
+			b.held[id], b.order = h, append(b.order, h)
+		}
+		h.holders, h.saved = append(h.holders, n), h.saved || saved
+	}
+}
+
+func (b *board) extends(n, ancestor *chain.Node) bool {
+	return n == ancestor || b.l.Extends(n.Ref(), ancestor.Ref())
+}
+
+// contents returns an entry's changes and their ids.
+func (b *board) contents(e chain.Entry) ([]roster.Change, []wire.Hash, error) {
+	if n := b.l.Node(e.Header.Hash()); n != nil {
+		return n.Changes, n.IDs, nil
+	}
+	body, err := e.Open()
+	ids := make([]wire.Hash, len(body.Changes))
+	for i := range ids {
+		ids[i] = body.Changes[i].ID()
+	}
+	return body.Changes, ids, err
+}
+
+func (b *board) changesAdmins(n *chain.Node) bool {
+	return n != b.head && !n.Roster.Authority().SameAdmins(n.Judges())
+}
+
+// thaws reports whether an entry answers every proof that is held.
+func (b *board) thaws(h *chain.Header) bool { return len(without(b.l.Convicted(), h.Convicts)) == 0 }
+
+// base returns the saved entry to build on. That is the tip, unless vouchers
+// may never echo it: in a freeze, or once they have seen a higher saved entry.
+// Its changes are then carried from the lock.
+func (b *board) base(reseat bool) *chain.Node {
+	stopped := b.frozen && !b.thaws(&b.tip.Header) && !b.tip.Header.Reseat
+	if !reseat && (stopped || above(b.bar, b.tip.Header.Slot)) {
+		return b.lock
+	}
+	return b.tip
+}
+
+// line returns the unsaved entries from the base to n, or nil if n is not a
+// candidate that could be accepted.
+func (b *board) line(n *chain.Node) []*chain.Node {
+	var line []*chain.Node
+	reseat := false
+	for ; n != nil && !n.Saved; n = b.l.Node(n.Header.Parent) {
+		h := &n.Header
+		if n.Roster == nil || !above(h.Slot, b.bar) || (b.frozen && !h.Reseat && !b.thaws(h)) {
+			return nil
+		}
+		line, reseat = append(line, n), h.Reseat
+	}
+	if n == nil || !b.extends(n, b.base(reseat)) {
+		return nil
+	}
+	slices.Reverse(line)
+	return line
+}
+
+// free returns the admins whose known votes still let them vote at a slot.
+func (b *board) free(a *roster.Authority, slot chain.Slot) []wire.Key {
+	return filter(adminKeys(a), func(key wire.Key) bool { return above(slot, b.tops[key]) })
+}
+
+// maySign returns the admins who have not voted for a candidate and still could.
+func (b *board) maySign(n *chain.Node) []wire.Key {
+	h := &n.Header
+	keys := b.free(n.Judges(), h.Slot)
+	for _, other := range b.nodes {
+		if h.Opener() && above(other.Header.Slot, h.ParentSlot) && above(h.Slot, other.Header.Slot) &&
+			!slices.Contains(h.Lists, other.Hash) {
+			keys = without(keys, voters(other))
+		}
+	}
+	return keys
+}
+
+// mayDeny returns those of some admins who are not known to have voted for a
+// drop, which names a change or a whole entry.
+func (b *board) mayDeny(admins []wire.Key, drop wire.Hash) []wire.Key {
+	for _, n := range b.nodes {
+		if n.Hash == drop || slices.Contains(n.IDs, drop) {
+			admins = without(admins, voters(n))
+		}
+	}
+	return admins
+}
+
+// viable reports whether enough admins are left to save a candidate. Whether
+// they still have their keys is something that only people know.
+func (b *board) viable(n *chain.Node) bool {
+	rest := b.maySign(n)
+	return len(n.Votes)+len(rest) >= n.Needs() && every(n.Header.Drops, func(drop wire.Hash) bool {
+		return len(b.mayDeny(rest, drop)) >= n.Shortfall(drop)
+	})
+}
+
+// lost reports whether an entry descends from an unsaved one whose slot a saved
+// one holds, which shows that it was never saved (A4).
+func (b *board) lost(h *chain.Header) bool {
+	hash, slot, position := h.Hash(), h.Slot, h.Position
+	for {
+		n := b.l.Node(hash)
+		if (n != nil && n.Saved) || b.l.Accepted(chain.Ref{Position: position, Hash: hash}) {
+			return false
+		}
+		if b.slotTaken(slot, position) {
+			return true
+		}
+		if n != nil {
+			h = &n.Header
+		}
+		if h == nil {
+			return false
+		}
+		hash, slot, position, h = h.Parent, h.ParentSlot, position-1, nil
+	}
+}
+
+func (b *board) slotTaken(slot chain.Slot, position uint64) bool {
+	if r, ok := b.l.Record(position); ok && r.Entry.Header.Slot == slot {
+		return true
+	}
+	return slot == b.head.Header.Slot ||
+		slices.ContainsFunc(b.nodes, func(n *chain.Node) bool { return n.Saved && n.Header.Slot == slot })
+}
+
+// void reports whether an entry off the accepted chain was judged by retired admins (A6).
+func (b *board) void(h *chain.Header) bool {
+	return h.Admins.Position < b.head.Header.Admins.Position
+}
+
+// absent reports whether a change is known not to be in an entry or its ancestry.
+func (b *board) absent(h *held, from *chain.Node) bool {
+	return b.l.Fate(h.id, h.Base, from.Hash) == chain.Absent
+}
+
+func voters(n *chain.Node) []wire.Key {
+	keys := make([]wire.Key, len(n.Votes))
+	for i, v := range n.Votes {
+		keys[i] = v.Admin
+	}
+	return keys
+}
+
+func adminKeys(a *roster.Authority) []wire.Key {
+	keys := make([]wire.Key, len(a.Admins))
+	for i, admin := range a.Admins {
+		keys[i] = admin.Key
+	}
+	return keys
+}
+
+// denials is how many admins must deny a change before an opener may drop it (A4).
+func denials(a *roster.Authority) int { return len(a.Admins) - a.K + 1 }

@@ -1,0 +1,93 @@
+package signer
+
+import (
+	"fmt"
+	"slices"
+
+	"qmesh/internal/chain"
+	"qmesh/internal/roster"
+	"qmesh/internal/wire"
+)
+
+// approvedByOwner lets through only what the owner approved, what is already
+// saved, and what a complete removal order backs.
+func (s *Session) approvedByOwner(c *candidate) error {
+	reseat := false
+	for i, id := range c.ids {
+		change := &c.Changes[i]
+		if !s.allowed(change, id) && !s.undone(change, c.Changes[i+1:], c.parent.Roster) {
+			return fmt.Errorf("%w: change %s", ErrUnapproved, ID(change).Short())
+		}
+		if s.l.Fate(id, change.Base, c.parent.Hash) == chain.Landed {
+			return fmt.Errorf("%w: change %s is in the log already", wire.ErrReplayed, ID(change).Short())
+		}
+		reseat = reseat || s.reseats(id)
+	}
+	if c.Header.Reseat && !reseat {
+		return fmt.Errorf("%w: a reseat", ErrUnapproved)
+	}
+	return s.verdicts(c.Header.Convicts, c.parent, c.Changes)
+}
+
+// verdicts checks that each convict is either retired by changes, or pardoned by the owner.
+func (s *Session) verdicts(convicts []wire.Key, parent *chain.Node, changes []roster.Change) error {
+	if len(convicts) == 0 {
+		return nil
+	}
+	after, _ := parent.Roster.Apply(changes...)
+	for _, key := range convicts {
+		if after.Authority().IsAdmin(key) && !slices.Contains(s.Record.Pardons, s.pardonID(key)) {
+			return s.errFrozen()
+		}
+	}
+	return nil
+}
+
+// pardonID names the pardon of an admin. It changes with every authority entry,
+// such as a thaw, so an approval never outlives the freeze that it was for.
+func (b *board) pardonID(admin wire.Key) wire.Hash {
+	last := b.head.Header.Authority.Hash
+	if b.head.Header.IsAuthority() {
+		last = b.head.Hash
+	}
+	return wire.Digest("pardon/1", [2]wire.Hash{last, wire.Hash(admin)})
+}
+
+func (s *Session) allowed(c *roster.Change, id wire.Hash) bool {
+	if _, ok := s.approved[id]; ok || (s.held[id] != nil && s.held[id].saved) {
+		return true
+	}
+	return c.OnlyRemoves() && every(c.Remove, func(key wire.Key) bool { return s.doomed[key] || removed(s.head.Roster, key) })
+}
+
+func (s *Session) reseats(id wire.Hash) bool {
+	saved := func(n *chain.Node) bool { return n.Saved && n.Header.Reseat }
+	return s.approved[id].Reseat || (s.held[id] != nil && slices.ContainsFunc(s.held[id].holders, saved))
+}
+
+// undone reports whether one of some later changes cancels c, and is allowed itself.
+func (s *Session) undone(c *roster.Change, later []roster.Change, before *roster.Roster) bool {
+	return slices.ContainsFunc(later, func(u roster.Change) bool { return undoes(before, &u, c) && s.allowed(&u, u.ID()) })
+}
+
+func undoes(before *roster.Roster, u, c *roster.Change) bool {
+	return len(c.Remove) == 0 && u.Base == c.Base && u.Nonce == undoNonce(c.ID()) && intent(*u) == intent(Undo(before, c))
+}
+
+func (s *Session) errUndroppable(c *roster.Change) error {
+	return fmt.Errorf("%w: change %s is in the way, and may have been saved somewhere", ErrUndroppable, ID(c).Short())
+}
+
+// signedRemovals returns the unlogged keys whose removal this admin has signed.
+func (s *Session) signedRemovals() []wire.Key {
+	var keys []wire.Key
+	for _, o := range s.Record.Orders {
+		keys = append(keys, o.Keys...)
+	}
+	for _, r := range s.l.Removals() {
+		if slices.Contains(r.Signers, s.self) {
+			keys = append(keys, r.Key)
+		}
+	}
+	return keys
+}

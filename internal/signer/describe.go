@@ -1,0 +1,184 @@
+package signer
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"qmesh/internal/policy"
+	"qmesh/internal/roster"
+	"qmesh/internal/wire"
+)
+
+// Describe says in plain words everything that c does, a line for each part.
+// It takes the names of keys from r, which may be from before or after c.
+// Names come from the proposer, so escape the lines before showing them.
+func Describe(r *roster.Roster, c *roster.Change) []string {
+	d := describer{r: r, added: map[wire.Key]string{}}
+	for _, m := range c.Add {
+		d.added[m.Key] = m.Name
+	}
+	for _, edit := range c.Networks {
+		d.network(edit)
+	}
+	for _, key := range c.Remove {
+		d.say("remove %s for good", d.device(key))
+	}
+	for _, m := range c.Add {
+		d.add(m)
+	}
+	for _, edit := range c.Edit {
+		d.edit(edit)
+	}
+	d.authority(c)
+	if c.Suffix != "" {
+		d.say("end device names with .%s", c.Suffix)
+	}
+	if rotates(c) {
+		d.say("make a fresh group secret")
+	}
+	if d.lines == nil {
+		d.say("change nothing")
+	}
+	return d.lines
+}
+
+// Summary is Describe in one line.
+func Summary(r *roster.Roster, c *roster.Change) string { return summarise(Describe(r, c), "; ") }
+
+func summarise(parts []string, separator string) string {
+	if len(parts) > 3 {
+		parts = []string{parts[0], parts[1], fmt.Sprintf("and %d more", len(parts)-2)}
+	}
+	return strings.Join(parts, separator)
+}
+
+type describer struct {
+	r     *roster.Roster
+	added map[wire.Key]string
+	lines []string
+}
+
+func (d *describer) say(format string, args ...any) {
+	d.lines = append(d.lines, fmt.Sprintf(format, args...))
+}
+
+func (d *describer) device(key wire.Key) string {
+	if m, ok := d.r.Member(key); ok {
+		return m.Name
+	}
+	if gone, _ := d.r.Removed(key); gone.Name != "" {
+		return gone.Name
+	}
+	if name, ok := d.added[key]; ok {
+		return name
+	}
+	return "the device with key " + key.Short()
+}
+
+func (d *describer) network(edit roster.NetworkEdit) {
+	where := "network " + edit.Name
+	if edit.Name == "" {
+		where = "networks with no range of their own"
+	}
+	if edit.Range.IsValid() {
+		d.say("give new devices in %s addresses from %s", where, edit.Range)
+	}
+	switch {
+	case edit.Rules == nil && !edit.Range.IsValid():
+		d.say("create %s", where)
+	case edit.Rules == nil:
+	case len(*edit.Rules) == 0:
+		d.say("clear the rules of %s, so that its members reach each other freely", where)
+	default:
+		d.say("replace the rules of %s", where)
+		for _, rule := range *edit.Rules {
+			d.say("allow into %s: %s", edit.Name, policy.FormatRule(d.r, rule))
+		}
+	}
+}
+
+func (d *describer) add(m roster.Member) {
+	line := fmt.Sprintf("add %s (key %s) to %s", m.Name, m.Key.Short(), list(m.Networks))
+	if m.Phone() {
+		line += ", as a WireGuard phone behind " + d.device(m.Via)
+	}
+	if len(m.Tags) > 0 {
+		line += ", tagged " + list(m.Tags)
+	}
+	if len(m.Routes) > 0 {
+		line += ", routing " + list(m.Routes)
+	}
+	d.lines = append(d.lines, line)
+}
+
+func (d *describer) edit(e roster.MemberEdit) {
+	for _, part := range []struct{ format, values string }{
+		{"take %s out of %s", list(e.Leave)},
+		{"put %s in %s", list(e.Join)},
+		{"untag %s as %s", list(e.Untag)},
+		{"tag %s as %s", list(e.Tag)},
+		{"stop routing %[2]s through %[1]s", list(e.DropRoutes)},
+		{"route %[2]s through %[1]s", list(e.AddRoutes)},
+	} {
+		if part.values != "" {
+			d.say(part.format, d.device(e.Key), part.values)
+		}
+	}
+	if e.Via != (wire.Key{}) {
+		d.say("move %s behind %s", d.device(e.Key), d.device(e.Via))
+	}
+}
+
+func (d *describer) authority(c *roster.Change) {
+	for _, key := range c.AddVouchers {
+		d.say("make %s a voucher", d.device(key))
+	}
+	for _, key := range c.DropVouchers {
+		d.say("retire %s as a voucher", d.device(key))
+	}
+	for _, key := range c.DropAdmins {
+		d.say("retire admin %s", AdminName(d.r.Authority(), key))
+	}
+	for _, admin := range c.AddAdmins {
+		d.say("make %s (key %s) an admin", admin.Name, admin.Key.Short())
+	}
+	d.threshold(c.Quorum, "need %d admins for a change", "need a majority of the admins for a change")
+	d.threshold(c.M, "need %d vouchers for a lease", "need the default number of vouchers for a lease")
+	if c.Lease != 0 {
+		d.say("make leases last %s", c.Lease)
+	}
+}
+
+func (d *describer) threshold(n *int, format, automatic string) {
+	if n != nil && *n == 0 {
+		d.lines = append(d.lines, automatic)
+	} else if n != nil {
+		d.say(format, *n)
+	}
+}
+
+// AdminName returns an admin's name, or the start of the key if it is not one of a's.
+func AdminName(a *roster.Authority, key wire.Key) string {
+	if i, ok := a.AdminIndex(key); ok {
+		return a.Admins[i].Name
+	}
+	return key.Short()
+}
+
+func adminNames(a *roster.Authority, keys []wire.Key) []string {
+	names := make([]string, len(keys))
+	for i, key := range keys {
+		names[i] = AdminName(a, key)
+	}
+	slices.Sort(names)
+	return names
+}
+
+func list[T any](items []T) string {
+	words := make([]string, len(items))
+	for i, item := range items {
+		words[i] = fmt.Sprint(item)
+	}
+	return strings.Join(words, ", ")
+}

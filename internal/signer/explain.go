@@ -1,0 +1,138 @@
+package signer
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"qmesh/internal/chain"
+	"qmesh/internal/wire"
+)
+
+// explain fills in an item's stage, who has signed, what happened and what to do.
+func (b *board) explain(item *Item, holders []*chain.Node) {
+	a := b.head.Roster.Authority()
+	item.Stage, item.Needs, item.Signed, item.Next = Displaced, a.K, []string{}, "qmesh approve "+item.ID
+	var signers []wire.Key
+	for _, n := range holders {
+		signers = append(signers, without(voters(n), signers)...)
+	}
+	best := b.bestHolder(holders)
+	if best != nil {
+		a = best.Judges()
+		item.Needs, item.Signed = best.Needs(), adminNames(a, voters(best))
+		signers = without(signers, voters(best))
+	}
+	switch {
+	case best == nil:
+		b.explainDisplaced(item, holders)
+	case best.Saved:
+		item.Stage, item.Next, signers = Saved, "", nil
+		if item.Reseat {
+			a = best.Roster.Authority()
+		}
+		item.say("It is saved, and takes effect once %d of the %d vouchers can reach each other and seal it.", a.Q(), len(a.Vouchers))
+	default:
+		item.Stage = Waiting
+		b.explainWaiting(item, best)
+	}
+	item.Earlier = adminNames(a, signers)
+	if len(signers) > 0 {
+		item.say("%s signed it before it moved, and must sign again to count.", list(item.Earlier))
+	}
+	b.countOrder(item)
+}
+
+func (i *Item) say(format string, args ...any) { i.Notes = append(i.Notes, fmt.Sprintf(format, args...)) }
+
+// bestHolder returns the entry through which a change is likeliest to land, if there is one.
+func (b *board) bestHolder(holders []*chain.Node) *chain.Node {
+	base := b.base(false)
+	if i := slices.IndexFunc(holders, func(n *chain.Node) bool { return n.Saved && b.extends(base, n) }); i >= 0 {
+		return holders[i]
+	}
+	live := filter(holders, func(n *chain.Node) bool {
+		line := b.line(n)
+		return line != nil && every(line, b.viable)
+	})
+	if live == nil {
+		return nil
+	}
+	return slices.MaxFunc(live, func(x, y *chain.Node) int {
+		return cmp.Or(cmp.Compare(x.Header.Slot.Term, y.Header.Slot.Term), cmp.Compare(len(x.Votes), len(y.Votes)))
+	})
+}
+
+func (b *board) explainDisplaced(item *Item, holders []*chain.Node) {
+	split := slices.ContainsFunc(holders, func(n *chain.Node) bool { return b.line(n) != nil })
+	switch {
+	case b.frozen:
+		item.say("It can be logged with the thaw, or after it.")
+	case len(holders) == 0:
+		item.say("No entry holds it yet.")
+	case slices.ContainsFunc(holders, func(n *chain.Node) bool { return n.Saved && !n.Void }):
+		item.say("It is saved and will not be lost, but another entry took its place, so a quorum must sign it again.")
+	case slices.ContainsFunc(holders, func(n *chain.Node) bool { return n.Void }):
+		item.say("The admins have changed since it was signed, so it needs approval again.")
+	case split:
+		item.say("Admins signed different changes at the same time, and too few are left to save this one. Nobody is at fault.")
+		item.Next = "qmesh approve --all"
+	default:
+		item.say("Another change was saved first. Approving this one proposes it again.")
+	}
+}
+
+func (b *board) explainWaiting(item *Item, n *chain.Node) {
+	line, a := b.line(n), n.Judges()
+	var along []string
+	for _, e := range line {
+		for i := range e.Changes {
+			along = append(along, ID(&e.Changes[i]).Short())
+		}
+	}
+	if along = without(along, []string{item.ID}); len(along) > 0 {
+		item.say("It goes together with or after %s.", summarise(along, ", "))
+		item.Next = "qmesh approve --all"
+	}
+	if slices.ContainsFunc(b.nodes, func(o *chain.Node) bool {
+		return o != line[0] && o.Header.Slot == line[0].Header.Slot && b.line(o) != nil
+	}) {
+		item.say("Admins signed another change at the same time. Nobody is at fault, and approving both joins them.")
+		item.Next = "qmesh approve --all"
+	}
+	rest := b.maySign(n)
+	if short := n.Needs() - len(n.Votes); short > 0 && len(n.Votes)+len(rest) < len(a.Admins) {
+		item.say("Only %s can still sign it here. Any other admin who approves it starts a new round.", list(adminNames(a, rest)))
+	}
+	for _, drop := range line[0].Header.Drops {
+		if short := line[0].Shortfall(drop); short > 0 && b.held[drop] != nil {
+			item.say("It passes over %s, so it needs %d more from admins who never signed that: %s. "+
+				"If they cannot, approve that too, or run 'qmesh reject --undo %[1]s'.",
+				drop.Short(), short, list(adminNames(a, b.mayDeny(b.maySign(line[0]), drop))))
+		}
+	}
+}
+
+// countOrder reports on the least signed of the keys that an item removes.
+func (b *board) countOrder(item *Item) {
+	keys := setOf(item.Change().Remove)
+	if len(keys) == 0 {
+		return
+	}
+	a := b.head.Roster.Authority()
+	item.Order = &OrderCount{Needs: a.K, Signed: []string{}, Complete: true}
+	for key := range keys {
+		item.Order.Complete = item.Order.Complete && b.l.Barred(key)
+	}
+	removals := filter(b.l.Removals(), func(r chain.Removal) bool { return keys[r.Key] })
+	if len(removals) > 0 {
+		least := slices.MinFunc(removals, func(x, y chain.Removal) int { return len(x.Signers) - len(y.Signers) })
+		item.Order.Signed = adminNames(a, least.Signers)
+	}
+	switch {
+	case slices.ContainsFunc(removals, func(r chain.Removal) bool { return r.Outdated }):
+		item.say("Admins who have since retired signed its order, so it is in force only where it is held. It needs approval again.")
+	case item.Order.Complete:
+		item.say("The removal is in force. Only its entry in the log is outstanding.")
+	}
+}

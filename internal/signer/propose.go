@@ -1,0 +1,113 @@
+package signer
+
+import (
+	"fmt"
+	"slices"
+
+	"qmesh/internal/chain"
+	"qmesh/internal/roster"
+	"qmesh/internal/wire"
+)
+
+// proposeOnBase drafts and signs an entry on a saved parent, with everything wanted.
+func (s *Session) proposeOnBase(again bool) error {
+	reseat := s.wantsReseat()
+	base := s.base(reseat)
+	if s.frozen && s.thaws(&base.Header) && base != s.head && !reseat {
+		return fmt.Errorf("%w: the thaw must be accepted before anything can follow it", ErrUnsealed)
+	}
+	changes, _ := s.wanted(base)
+	p, passesOver, err := s.opener(base, changes, reseat)
+	slot, a := nextSlot(base), base.Roster.Authority()
+	needsOpener := again || (s.frozen && !reseat) || len(s.duties(base)) > 0 || !above(slot, s.bar)
+	// An opener lets every admin sign, but one that passes a change over makes
+	// its backers start again. A rival in the same slot leaves them be.
+	contested := len(p.Lists) > 0 && (reseat || !passesOver || len(s.free(a, slot)) < a.K)
+	switch {
+	case !needsOpener && !contested:
+		return s.propose(base, chain.Proposal{Changes: changes, Reseat: reseat})
+	case err != nil:
+		return err
+	}
+	return s.propose(base, p)
+}
+
+// opener plans an entry that starts a term after base. It lists every later
+// entry, so that any admin can sign it, and reports whether it passes over a
+// change that could otherwise still land. The error is for one it cannot pass.
+func (s *Session) opener(base *chain.Node, changes []roster.Change, reseat bool) (p chain.Proposal, passesOver bool, stuck error) {
+	p = chain.Proposal{Term: max(s.Record.top().Term, s.bar.Term) + 1, Changes: changes, Reseat: reseat}
+	if s.frozen && !reseat {
+		p.Proofs = s.l.Proofs()
+	}
+	entries := s.duties(base)
+	for _, n := range s.nodes {
+		if above(n.Header.Slot, base.Header.Slot) && n.Header.Slot.Term < s.maxTerm() {
+			entries = append(entries, n.Entry)
+		}
+	}
+	carried, listed := map[wire.Hash]bool{}, map[wire.Hash]bool{}
+	for i := range changes {
+		carried[changes[i].ID()] = true
+	}
+	a := base.Roster.Authority()
+	droppable := func(id wire.Hash) bool { return len(s.mayDeny(adminKeys(a), id)) >= denials(a) }
+	for _, e := range entries {
+		h, hash := &e.Header, e.Header.Hash()
+		if listed[hash] {
+			continue
+		}
+		listed[hash] = true
+		p.Lists, p.Term = append(p.Lists, e), max(p.Term, h.Slot.Term+1)
+		held, ids, err := s.contents(e)
+		if err != nil {
+			return p, true, err
+		}
+		dead := s.void(h) || s.lost(h)
+		for i, id := range ids {
+			switch c := &held[i]; {
+			case carried[id] || s.l.Fate(id, c.Base, base.Hash) == chain.Landed || s.undone(c, changes, base.Roster):
+			case dead || c.OnlyRemoves():
+				p.Omit, passesOver = append(p.Omit, id), passesOver || (!dead && !s.allowed(c, id))
+			default:
+				p.Drops, passesOver = append(p.Drops, id), true
+				if !droppable(id) {
+					stuck = s.errUndroppable(c)
+				}
+			}
+		}
+	}
+	// Across a reseat two voucher sets could each seal a branch, so a rival on
+	// the other side of one must be shown never to have been saved.
+	for _, n := range s.nodes {
+		if (reseat || n.Header.Reseat) && !n.Saved && n.Roster != nil && !s.lost(&n.Header) && droppable(n.Hash) {
+			p.Drops = append(p.Drops, n.Hash)
+		}
+	}
+	p.Omit = without(p.Omit, p.Drops)
+	return p, passesOver, stuck
+}
+
+// propose completes a proposal with the unlogged removals, and signs it.
+func (s *Session) propose(parent *chain.Node, p chain.Proposal) error {
+	p.Parent, p.Handover = parent.Hash, s.signedRemovals()
+	for _, r := range s.l.Removals() {
+		p.Handover = append(p.Handover, r.Key)
+	}
+	ordered := filter(s.l.Unlogged(), func(key wire.Key) bool { return !removed(parent.Roster, key) })
+	for i := range p.Changes {
+		ordered = without(ordered, p.Changes[i].Remove)
+	}
+	if len(ordered) > 0 {
+		c := roster.Change{Base: s.head.Header.Position, Remove: ordered}
+		if err := s.addSecret(&c); err != nil {
+			return err
+		}
+		p.Changes = append(slices.Clip(p.Changes), c)
+	}
+	e, err := s.l.Draft(p)
+	if err != nil {
+		return err
+	}
+	return s.vote(e)
+}

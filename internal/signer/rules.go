@@ -1,0 +1,298 @@
+package signer
+
+import (
+	"fmt"
+	"slices"
+
+	"qmesh/internal/chain"
+	"qmesh/internal/wire"
+)
+
+// maxTermJump keeps one admin from using up the terms (A1).
+const maxTermJump = 1000
+
+// The reasons why an admin does not sign an entry.
+const (
+	ErrBehind      wire.Refusal = "device-behind"
+	ErrNotUpward   wire.Refusal = "already-voted"
+	ErrOutOfOrder  wire.Refusal = "out-of-order"
+	ErrUnaccounted wire.Refusal = "unaccounted"
+	ErrUndroppable wire.Refusal = "undroppable"
+	ErrUnsealed    wire.Refusal = "awaiting-seal"
+	ErrHandover    wire.Refusal = "strands-a-removal"
+	ErrRetiring    wire.Refusal = "retiring"
+	ErrReseat      wire.Refusal = "reseat"
+	ErrFrozen      wire.Refusal = "frozen"
+	ErrUnapproved  wire.Refusal = "unapproved"
+)
+
+// A candidate is an entry put to the rules. It need not be in the ledger yet.
+type candidate struct {
+	chain.Entry
+	chain.Body
+	ids    []wire.Hash
+	parent *chain.Node
+}
+
+func (s *Session) open(e chain.Entry) (*candidate, error) {
+	body, err := e.Open()
+	if err != nil {
+		return nil, err
+	}
+	c := &candidate{Entry: e, Body: body, parent: s.l.Node(e.Header.Parent)}
+	if c.parent == nil || c.parent.Roster == nil || !s.extends(c.parent, s.lock) {
+		return nil, fmt.Errorf("%w: it does not extend what the vouchers have locked", ErrOutOfOrder)
+	}
+	for i := range body.Changes {
+		c.ids = append(c.ids, body.Changes[i].ID())
+	}
+	return c, nil
+}
+
+// check applies every rule but A2, which depends on the votes cast just before.
+func (s *Session) check(c *candidate) error {
+	for _, rule := range []func(*candidate) error{
+		s.upward, s.unfrozen, s.settledAdmins, s.accountsForThePast, s.dropsOnlyTheUnsaved, s.keepsOrder,
+		s.handsOver, s.reseatsSafely, s.followsReseat, s.approvedByOwner,
+	} {
+		if err := rule(c); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// upward is A1. A view that is not behind also keeps the last clause of A5:
+// the entry extends every accepted entry that this admin has built on.
+func (s *Session) upward(c *candidate) error {
+	switch slot := c.Header.Slot; {
+	case s.behind():
+		return errBehind
+	case !above(slot, s.Record.top()):
+		return fmt.Errorf("%w: this key has signed slot %v", ErrNotUpward, s.Record.top())
+	case slot.Term > s.maxTerm():
+		return fmt.Errorf("%w: term %d is too far ahead", ErrOutOfOrder, slot.Term)
+	}
+	return nil
+}
+
+var errBehind = fmt.Errorf("%w: this key has seen a newer log than this device holds", ErrBehind)
+
+func (s *Session) behind() bool    { return above(s.Record.Seen, s.head.Header.Slot) }
+func (s *Session) maxTerm() uint64 { return max(s.Record.top().Term, s.bar.Term) + maxTermJump }
+
+// inOrder is A2.
+func (s *Session) inOrder(c *candidate) error {
+	if !c.parent.Saved && (c.Header.Opener() || !s.Record.voted(c.parent.Hash)) {
+		return fmt.Errorf("%w: its parent is not saved", ErrOutOfOrder)
+	}
+	return nil
+}
+
+func (s *Session) unfrozen(c *candidate) error {
+	if s.frozen && !c.Header.Reseat && !s.thaws(&c.Header) {
+		return s.errFrozen()
+	}
+	return nil
+}
+
+func (s *Session) errFrozen() error {
+	return fmt.Errorf("%w: %s signed twice, and nothing else is logged until a thaw",
+		ErrFrozen, list(adminNames(s.head.Roster.Authority(), s.l.Convicted())))
+}
+
+// settledAdmins is A5's wait. With the ledger's own checks it also gives A6.
+func (s *Session) settledAdmins(c *candidate) error {
+	if !c.parent.Roster.Authority().IsAdmin(s.self) {
+		return fmt.Errorf("%w: key %s", chain.ErrNotAdmin, s.self.Short())
+	}
+	if !c.Header.Reseat && !s.l.Accepted(c.Header.Admins) {
+		return fmt.Errorf("%w: a change of admins must be accepted before anything can follow it", ErrUnsealed)
+	}
+	return nil
+}
+
+// duties returns the entries that an opener on parent must list for this admin
+// to sign it: its own later votes, and saved entries with changes left to land.
+func (s *Session) duties(parent *chain.Node) []chain.Entry {
+	var entries []chain.Entry
+	for _, b := range s.Record.Votes {
+		if above(b.Entry.Header.Slot, parent.Header.Slot) {
+			entries = append(entries, b.Entry)
+		}
+	}
+	for _, n := range s.nodes {
+		owed := slices.ContainsFunc(n.IDs, func(id wire.Hash) bool { return s.absent(s.held[id], parent) })
+		if n.Saved && !n.Void && owed {
+			entries = append(entries, n.Entry)
+		}
+	}
+	return entries
+}
+
+// accountsForThePast is A3.
+func (s *Session) accountsForThePast(c *candidate) error {
+	if !c.Header.Opener() {
+		return nil
+	}
+	for _, e := range s.duties(c.parent) {
+		if !slices.Contains(c.Header.Lists, e.Header.Hash()) {
+			return fmt.Errorf("%w: it does not list the entry in slot %v", ErrUnaccounted, e.Header.Slot)
+		}
+	}
+	return nil
+}
+
+// dropsOnlyTheUnsaved is A4. Each admin answers for the entries that it voted
+// for or knows to be saved, which is enough, because any two quorums meet.
+func (s *Session) dropsOnlyTheUnsaved(c *candidate) error {
+	if !c.Header.Opener() {
+		return nil
+	}
+	for _, e := range s.duties(c.parent) {
+		h := &e.Header
+		if s.void(h) || s.lost(h) {
+			continue
+		}
+		changes, ids, err := s.contents(e)
+		if err != nil {
+			return err
+		}
+		n := s.l.Node(h.Hash())
+		saved := n != nil && n.Saved
+		for i, id := range ids {
+			change := &changes[i]
+			kept := slices.Contains(c.ids, id) || s.l.Fate(id, change.Base, c.parent.Hash) == chain.Landed
+			// Denials by later admins prove nothing about a quorum of earlier ones.
+			denied := slices.Contains(c.Header.Drops, id) && h.Admins == c.Header.Admins
+			if !kept && (saved || (!denied && !change.OnlyRemoves())) {
+				return s.errUndroppable(change)
+			}
+		}
+	}
+	return nil
+}
+
+// keepsOrder is the rest of A4: carried changes stand in their order, ahead of
+// new ones. An admin can judge that only by the listed entries that it holds.
+func (s *Session) keepsOrder(c *candidate) error {
+	if len(c.Header.Lists) == 0 {
+		return nil
+	}
+	p := chain.Proposal{Parent: c.Header.Parent, Term: c.Header.Slot.Term}
+	for _, hash := range c.Header.Lists {
+		if e, ok := s.entry(hash); ok {
+			_, ids, _ := s.contents(e) // Draft reports a bad body
+			p.Lists, p.Omit = append(p.Lists, e), append(p.Omit, without(ids, c.ids)...)
+		}
+	}
+	model, err := s.l.Draft(p)
+	if err != nil {
+		return err
+	}
+	_, want, err := s.contents(model)
+	if err != nil {
+		return err
+	}
+	got := among(c.ids, want)
+	if len(p.Lists) == len(c.Header.Lists) {
+		got = c.ids[:len(want)]
+	}
+	if !slices.Equal(want, got) {
+		return fmt.Errorf("%w: it reorders the changes that it carries", ErrOutOfOrder)
+	}
+	return nil
+}
+
+func (s *Session) entry(hash wire.Hash) (chain.Entry, bool) {
+	if n := s.l.Node(hash); n != nil {
+		return n.Entry, true
+	}
+	i := slices.IndexFunc(s.Record.Votes, func(b Ballot) bool { return b.Vote.Entry == hash })
+	if i < 0 {
+		return chain.Entry{}, false
+	}
+	return s.Record.Votes[i].Entry, true
+}
+
+// denied returns the drops of an opener that this admin never voted for.
+func (s *Session) denied(c *candidate) ([]wire.Hash, error) {
+	drops := c.Header.Drops
+	for _, b := range s.Record.Votes {
+		if len(drops) == 0 {
+			break
+		}
+		_, ids, err := s.contents(b.Entry)
+		if err != nil {
+			return nil, err
+		}
+		drops = without(drops, append(slices.Clip(ids), b.Vote.Entry))
+	}
+	return drops, nil
+}
+
+// handsOver keeps a change of admins from stranding a removal order.
+func (s *Session) handsOver(c *candidate) error {
+	var removes []wire.Key
+	admins := false
+	for i := range c.Changes {
+		removes, admins = append(removes, c.Changes[i].Remove...), admins || touchesAdmins(&c.Changes[i])
+	}
+	if s.retiring() && len(without(removes, slices.Concat(s.signedRemovals(), s.l.Unlogged()))) > 0 {
+		return errRetiring
+	}
+	if !admins {
+		return nil
+	}
+	after, _ := c.parent.Roster.Apply(c.Changes...)
+	left := filter(without(s.signedRemovals(), c.Handover), func(key wire.Key) bool { return !removed(after, key) })
+	if len(left) > 0 && !after.Authority().SameAdmins(c.parent.Roster.Authority()) {
+		return fmt.Errorf("%w: it omits the removal of %s", ErrHandover, left[0].Short())
+	}
+	return nil
+}
+
+var errRetiring = fmt.Errorf("%w: this key voted for its own retirement, so it signs no new removal", ErrRetiring)
+
+func (s *Session) retiring() bool {
+	return slices.ContainsFunc(s.nodes, func(n *chain.Node) bool {
+		return s.Record.voted(n.Hash) && (s.extends(s.tip, n) || s.line(n) != nil) && !n.Roster.Authority().IsAdmin(s.self)
+	})
+}
+
+// reseatsSafely keeps a reseat from passing an entry that the old vouchers may have sealed.
+func (s *Session) reseatsSafely(c *candidate) error {
+	for _, b := range s.Record.Votes {
+		if c.Header.Reseat && s.passes(c, b) {
+			return fmt.Errorf("%w: this key voted in slot %v for an entry that the old vouchers may have sealed",
+				ErrReseat, b.Entry.Header.Slot)
+		}
+	}
+	return nil
+}
+
+// followsReseat keeps the old vouchers from sealing a rival of a reseat.
+func (s *Session) followsReseat(c *candidate) error {
+	for _, b := range s.Record.Votes {
+		if b.Entry.Header.Reseat && s.passes(c, b) {
+			return fmt.Errorf("%w: this key signed a reseat, and signs only what follows it", ErrReseat)
+		}
+	}
+	return nil
+}
+
+// passes reports whether c leaves out a vote whose entry may yet be accepted.
+func (s *Session) passes(c *candidate, b Ballot) bool {
+	h, n := &b.Entry.Header, s.l.Node(b.Vote.Entry)
+	switch {
+	case h.Position <= s.head.Header.Position, n != nil && n.Roster == nil:
+		return false // it conflicts with the accepted log
+	case n != nil && s.extends(c.parent, n), s.lost(h):
+		return false
+	}
+	drops := c.Header.Drops
+	for p := c.parent; p != s.head; p = s.l.Node(p.Header.Parent) {
+		drops = slices.Concat(drops, p.Header.Drops)
+	}
+	return !slices.Contains(drops, b.Vote.Entry) || (n != nil && n.Saved)
+}

@@ -1,0 +1,218 @@
+package signer
+
+import (
+	"fmt"
+	"slices"
+
+	"qmesh/internal/chain"
+	"qmesh/internal/roster"
+	"qmesh/internal/wire"
+)
+
+// A Stage says how far a change has got.
+type Stage string
+
+const (
+	// Waiting is a change in a candidate that needs more votes.
+	Waiting Stage = "waiting"
+	// Displaced is a change in no candidate that could be accepted. Approving it
+	// proposes it again.
+	Displaced Stage = "displaced"
+	// Saved is a change that needs only the vouchers' seal.
+	Saved Stage = "saved"
+)
+
+// A Situation is everything that has not reached the accepted log, in plain words.
+type Situation struct {
+	Frozen    bool     `json:"frozen"`
+	Convicted []string `json:"convicted"`
+	// Notes concern the log as a whole.
+	Notes   []string `json:"notes"`
+	Waiting []Item   `json:"changes"`
+}
+
+// An Item is one thing that an admin can approve: a change, a removal or a pardon.
+type Item struct {
+	ID      string   `json:"id"`
+	Summary string   `json:"summary"`
+	Details []string `json:"details"`
+	Stage   Stage    `json:"stage"`
+	// Signed names the admins whose votes count now, of the Needs that save it.
+	Signed []string `json:"signed"`
+	Needs  int      `json:"needs"`
+	// Earlier names the admins who signed it only in a place that it has lost.
+	Earlier []string `json:"signed_earlier,omitempty"`
+	// Order is set for a removal, which bites as soon as that is complete.
+	Order  *OrderCount `json:"order,omitempty"`
+	Reseat bool        `json:"reseat,omitempty"`
+	// Notes say what happened, and Next is the one command that moves it on.
+	Notes []string `json:"notes,omitempty"`
+	Next  string   `json:"next,omitempty"`
+	// Approved and Rejected are one admin's decisions, in a Session's survey.
+	Approved bool `json:"approved,omitempty"`
+	Rejected bool `json:"rejected,omitempty"`
+	// UndoneBy is the id of the item that carries this one and cancels it.
+	UndoneBy string `json:"undone_by,omitempty"`
+
+	id                wire.Hash
+	changes           []roster.Change // several only for a removal that was proposed more than once
+	pardon, orderOnly bool
+}
+
+// An OrderCount is the progress of a removal order.
+type OrderCount struct {
+	Signed   []string `json:"signed"`
+	Needs    int      `json:"needs"`
+	Complete bool     `json:"complete"`
+}
+
+// Change returns what the item does, which for a pardon is nothing.
+func (i Item) Change() roster.Change {
+	if len(i.changes) == 0 {
+		return roster.Change{}
+	}
+	return i.changes[0]
+}
+
+func newItem(r *roster.Roster, reseat bool, c roster.Change) Item {
+	id := ID(&c)
+	item := Item{ID: id.Short(), Details: Describe(r, &c), Reseat: reseat, id: id, changes: []roster.Change{c}}
+	if reseat {
+		item.Details = slices.Insert(item.Details, 0, "reseat: pass over the present vouchers as gone for good")
+	}
+	item.Summary = summarise(item.Details, "; ")
+	return item
+}
+
+func (i *Item) undo(r *roster.Roster, c *roster.Change) {
+	line := fmt.Sprintf("log %s (%s) and undo it at once", ID(c).Short(), Summary(r, c))
+	i.Details, i.Summary = slices.Insert(i.Details, 0, line), line
+}
+
+func (b *board) pardonItem(admin wire.Key) Item {
+	id := b.pardonID(admin)
+	line := fmt.Sprintf("pardon %s for signing twice, and thaw the log", AdminName(b.head.Roster.Authority(), admin))
+	return Item{ID: id.Short(), Summary: line, Details: []string{line}, id: id, pardon: true}
+}
+
+// Survey explains what waits in a ledger.
+func Survey(l *chain.Ledger) Situation { return read(l).survey(nil) }
+
+// Survey is the package's Survey, with this admin's decisions, and with any
+// approved change that the ledger does not hold.
+func (s *Session) Survey() Situation {
+	approved := setOf(s.Record.Pardons)
+	var mine []Approval
+	for _, a := range s.Record.Approved {
+		approved[ID(&a.Change)] = true
+		mine = append(mine, a)
+	}
+	sit := s.survey(mine)
+	for i := range sit.Waiting {
+		item := &sit.Waiting[i]
+		item.Approved, item.Rejected = approved[item.id], s.Record.rejected(item.id)
+	}
+	return sit
+}
+
+func (b *board) survey(extra []Approval) Situation {
+	a := b.head.Roster.Authority()
+	sit := Situation{Frozen: b.frozen, Convicted: adminNames(a, b.l.Convicted()), Notes: []string{}, Waiting: []Item{}}
+	var holders [][]*chain.Node
+	index := map[wire.Hash]int{}
+	put := func(item Item, nodes ...*chain.Node) {
+		if i, ok := index[item.id]; ok {
+			holders[i] = append(holders[i], nodes...)
+			return
+		}
+		index[item.id], holders = len(holders), append(holders, nodes)
+		sit.Waiting = append(sit.Waiting, item)
+	}
+	for _, h := range b.order {
+		if b.outstanding(h) {
+			reseat := every(h.holders, func(n *chain.Node) bool { return n.Header.Reseat }) && len(h.AddVouchers) > 0
+			put(newItem(b.tip.Roster, reseat, *h.Change), h.holders...)
+		}
+	}
+	for _, approval := range extra {
+		put(newItem(b.tip.Roster, approval.Reseat, approval.Change))
+	}
+	for _, keys := range b.bareOrders(sit.Waiting) {
+		item := newItem(b.tip.Roster, false, roster.Change{Base: b.head.Header.Position, Remove: keys})
+		item.orderOnly = true
+		put(item)
+	}
+	for _, n := range b.nodes {
+		for _, key := range among(n.Header.Convicts, b.l.Convicted()) {
+			if n.Roster != nil && n.Roster.Authority().IsAdmin(key) {
+				put(b.pardonItem(key), n)
+			}
+		}
+	}
+	for i := range sit.Waiting {
+		b.explain(&sit.Waiting[i], holders[i])
+	}
+	b.linkUndos(sit.Waiting)
+	if b.frozen {
+		who := sit.Convicted[0]
+		sit.Notes = append(sit.Notes,
+			fmt.Sprintf("The log is frozen, because %s signed twice. Tunnels, leases and removals still work.", list(sit.Convicted)),
+			fmt.Sprintf("To retire that key run 'qmesh thaw %s'. If it was an accident, run 'qmesh pardon %s'.", who, who))
+	}
+	return sit
+}
+
+// outstanding reports whether a change has yet to take effect.
+func (b *board) outstanding(h *held) bool {
+	switch b.l.Fate(h.id, h.Base, b.head.Hash) {
+	case chain.Landed:
+		return false
+	case chain.Unknown:
+		return slices.ContainsFunc(h.holders, func(n *chain.Node) bool { return n.Roster != nil })
+	default:
+		return !b.moot(h)
+	}
+}
+
+// moot reports whether another proposal has done all that a loser would do.
+func (b *board) moot(h *held) bool {
+	if slices.ContainsFunc(h.holders, func(n *chain.Node) bool { return n.Roster != nil || (n.Saved && !n.Void) }) || rotates(h.Change) {
+		return false
+	}
+	c := *h.Change
+	c.Secret = nil
+	after, _ := b.head.Roster.Apply(c)
+	return after.Root() == b.head.Roster.Root()
+}
+
+// bareOrders returns the keys of the orders that no item stands for: those that
+// came by text message, or were signed when no entry could be.
+func (b *board) bareOrders(items []Item) (orders [][]wire.Key) {
+	var shown []wire.Key
+	for _, item := range items {
+		shown = append(shown, item.Change().Remove...)
+	}
+	for _, o := range b.l.Orders() {
+		if len(without(o.Keys, shown)) > 0 && !allRemoved(b.head.Roster, o.Keys) {
+			orders, shown = append(orders, o.Keys), append(shown, o.Keys...)
+		}
+	}
+	return orders
+}
+
+func (b *board) linkUndos(items []Item) {
+	byNonce := map[[8]byte]*Item{}
+	for i := range items {
+		if !items[i].pardon && items[i].Stage != Saved {
+			byNonce[undoNonce(items[i].id)] = &items[i]
+		}
+	}
+	for i := range items {
+		u := items[i].Change()
+		if target := byNonce[u.Nonce]; target != nil && undoes(b.base(false).Roster, &u, &target.changes[0]) {
+			items[i].undo(b.head.Roster, &target.changes[0])
+			target.UndoneBy, target.Next = items[i].ID, items[i].Next
+			target.Notes = []string{fmt.Sprintf("It is unwanted, and %s cancels it.", items[i].ID)}
+		}
+	}
+}
