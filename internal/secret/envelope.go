@@ -90,14 +90,17 @@ func (e Envelope) Check() error {
 	return nil
 }
 
-// For reports whether e is addressed to key.
-func (e Envelope) For(key wire.Key) bool {
-	return slices.ContainsFunc(e.Boxes, func(b Box) bool { return b.To == key })
+func (e Envelope) openers() []wire.Key {
+	keys := make([]wire.Key, len(e.Boxes))
+	for i, box := range e.Boxes {
+		keys[i] = box.To
+	}
+	return keys
 }
 
 // Open decrypts the box addressed to self and checks it against the commitment.
 func (e Envelope) Open(scope wire.Scope, self wire.Key, exchange *ecdh.PrivateKey) (Secret, error) {
-	i := slices.IndexFunc(e.Boxes, func(b Box) bool { return b.To == self })
+	i := slices.Index(e.openers(), self)
 	if i < 0 || exchange == nil {
 		return Secret{}, fmt.Errorf("%w: not addressed to %s", ErrUnopenable, self.Short())
 	}

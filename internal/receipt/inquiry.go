@@ -1,0 +1,189 @@
+package receipt
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"qmesh/internal/pace"
+	"qmesh/internal/roster"
+	"qmesh/internal/wire"
+)
+
+const (
+	maxInquiries = 16
+	// interest is how long an inquiry goes on after somebody last looked at it.
+	interest     = 10 * time.Second
+	canvassLimit = 20 * time.Second
+	// directTries is how many tries go to a device's own collector before every other pair goes round it.
+	directTries = 2
+)
+
+// An inquiry is the gathering of receipts for one key.
+type inquiry struct {
+	barred wire.Key
+	signed map[wire.Key]struct{}
+	// held says by when each voucher had the order, on this device's clock.
+	held  map[wire.Key]time.Duration
+	until time.Duration
+	retry pace.Retry
+}
+
+// A Report is the proof so far that a key is cut off. Its lists are sorted.
+type Report struct {
+	// Signed names the members whose receipts this device has verified, and
+	// Missing the other members that run qmesh.
+	Signed, Missing []string
+	// Unheard names the home networks from which no receipt has come.
+	Unheard []string
+	// Contained is true once a quorum of vouchers is known to have held the order,
+	// by the time Since. No voucher can be confirmed without it after that, so a
+	// device that lacks it has no lease beyond Since + L.
+	Contained bool
+	Since     time.Duration
+}
+
+// Inquire reports on a barred key, and gathers further for a while.
+func (c *Clerk) Inquire(now time.Duration, barred wire.Key) Report {
+	q := c.inquiry(barred)
+	if q == nil {
+		q = &inquiry{barred: barred, signed: map[wire.Key]struct{}{}, held: map[wire.Key]time.Duration{}}
+		c.inquiries = append(c.inquiries[max(0, len(c.inquiries)-maxInquiries+1):], q)
+	}
+	if now >= q.until {
+		q.retry.Reset()
+	}
+	q.until = now + interest
+	if _, held := c.heldSince(barred); held {
+		q.signed[c.self.Public()] = struct{}{}
+	}
+	var r Report
+	heard := map[string]bool{}
+	for m := range c.facts.Roster.Members() {
+		if !c.owes(m) {
+			continue
+		}
+		_, signed := q.signed[m.Key]
+		if heard[m.Networks[0]] = heard[m.Networks[0]] || signed; signed {
+			r.Signed = append(r.Signed, m.Name)
+		} else {
+			r.Missing = append(r.Missing, m.Name)
+		}
+	}
+	maps.DeleteFunc(heard, func(_ string, heard bool) bool { return heard })
+	r.Unheard = slices.Sorted(maps.Keys(heard))
+	slices.Sort(r.Signed)
+	slices.Sort(r.Missing)
+	r.Since, r.Contained = c.contained(q)
+	return r
+}
+
+func (c *Clerk) inquiry(barred wire.Key) *inquiry {
+	if i := slices.IndexFunc(c.inquiries, func(q *inquiry) bool { return q.barred == barred }); i >= 0 {
+		return c.inquiries[i]
+	}
+	return nil
+}
+
+// owes reports whether a member can sign a receipt. A phone's gateway answers for it.
+func (c *Clerk) owes(m *roster.Member) bool { return !m.Phone() && !c.facts.Barred(m.Key) }
+
+// contained returns when Q vouchers had all held the order. Even if f of them
+// lie about it, every other quorum includes one that does not.
+func (c *Clerk) contained(q *inquiry) (time.Duration, bool) {
+	a := c.facts.Roster.Authority()
+	var times []time.Duration
+	for _, voucher := range a.Vouchers {
+		if at, ok := q.held[voucher]; ok {
+			times = append(times, at)
+		}
+	}
+	slices.Sort(times)
+	since := pace.Never
+	if len(times) >= a.Q() {
+		since = times[a.Q()-1]
+	}
+	// An accepted removal was echoed by a quorum, each of which had it on disk.
+	if _, logged := c.facts.Roster.Removed(q.barred); logged && c.unsynced == 0 {
+		since = min(since, c.syncedAt)
+	}
+	return since, since != pace.Never
+}
+
+func (c *Clerk) stepInquiries(now time.Duration) (time.Duration, error) {
+	wake := pace.Never
+	for _, q := range c.inquiries {
+		if now >= q.until {
+			continue
+		}
+		if q.retry.Try(now, canvassLimit) {
+			if err := c.canvass(now, q); err != nil {
+				return wake, err
+			}
+		}
+		wake = min(wake, q.retry.Next(canvassLimit))
+	}
+	return wake, nil
+}
+
+// canvass asks for the missing receipts. It takes two tries to get one that is
+// not on file, so it changes between collectors and stand-ins every second try.
+func (c *Clerk) canvass(now time.Duration, q *inquiry) error {
+	detour := 0
+	if pair := (q.retry.Tries() - 1) / directTries; pair%2 == 1 {
+		detour = (pair + 1) / 2
+	}
+	collectors, missing := newCollectors(c.facts), map[wire.Key][]wire.Key{}
+	for m := range c.facts.Roster.Members() {
+		if _, signed := q.signed[m.Key]; !signed && c.owes(m) {
+			if to, ok := collectors.of(m, detour); ok {
+				missing[to] = append(missing[to], m.Key)
+			}
+		}
+	}
+	for _, to := range collectors.all {
+		lists := slices.Collect(slices.Chunk(missing[to], maxList))
+		if _, told := q.held[to]; !told && len(lists) == 0 {
+			lists = append(lists, nil)
+		}
+		for _, devices := range lists {
+			if err := c.deliver(now, to, Message{Canvass: &Canvass{Barred: q.barred, Devices: devices}}); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (c *Clerk) gathered(now time.Duration, from wire.Key, b *Batch) error {
+	q := c.inquiry(b.Barred)
+	if q == nil || !c.facts.Roster.Authority().IsVoucher(from) {
+		return nil
+	}
+	if b.Held < 0 {
+		return fmt.Errorf("%w: an order held for a negative time", wire.ErrMalformed)
+	}
+	if at, ok := q.held[from]; !ok || now-b.Held < at {
+		q.held[from] = now - b.Held
+	}
+	message := statement(c.scope, b.Barred)
+	var claims []wire.Claim
+	for _, s := range b.Receipts {
+		_, member := c.facts.Roster.Member(s.Key)
+		if _, signed := q.signed[s.Key]; member && !signed {
+			claims = append(claims, wire.Claim{Key: s.Key, Message: message, Sig: s.Sig})
+		}
+	}
+	// One device's bad receipt must not hide those of its whole site.
+	allGood := c.scope.Verify(claims...)
+	for _, claim := range claims {
+		if allGood || c.scope.Verify(claim) {
+			q.signed[claim.Key] = struct{}{}
+		}
+	}
+	if !allGood {
+		return fmt.Errorf("%w: a receipt passed on by %s", wire.ErrForged, from.Short())
+	}
+	return nil
+}
