@@ -1,0 +1,89 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"qmesh/internal/chain"
+	"qmesh/internal/clock"
+	"qmesh/internal/receipt"
+	"qmesh/internal/roster"
+	"qmesh/internal/wire"
+)
+
+// ErrNotBarred means that there are no receipts to gather, because this device holds no order against the key.
+const ErrNotBarred wire.Refusal = "not-removed"
+
+func (v *vouching) receiptFacts() receipt.Facts {
+	return receipt.Facts{Roster: v.r.ledger.Roster(), Barred: v.r.ledger.Barred}
+}
+
+func (v *vouching) newClerk() *receipt.Clerk {
+	r := v.r
+	v.told.barred = r.ledger.BarredKeys() // receipts for these were offered before the restart
+	return receipt.New(r.cfg.Scope, r.cfg.Self, v.receiptFacts(), r.now.Boot, func(to wire.Key, m receipt.Message) {
+		r.sendDirect(to, VoucherMessage{Receipt: &m}.Frame())
+	})
+}
+
+// tellClerk passes on a change to the ledger, given its sorted barred keys before and after.
+func (v *vouching) tellClerk(before, after []wire.Key) {
+	fresh := slices.DeleteFunc(slices.Clone(after), func(key wire.Key) bool {
+		_, old := slices.BinarySearchFunc(before, key, wire.Key.Compare)
+		return old
+	})
+	v.clerk.Update(v.receiptFacts(), fresh)
+	v.r.afterSync(func() { v.clerk.Synced(v.r.now.Boot) })
+}
+
+// Receipts is the proof so far that a key is cut off.
+type Receipts struct {
+	receipt.Report
+	// LeasesEnd is the latest time, by this device's clock, at which a device that
+	// has not heard of the removal can hold a lease. It is zero until that is known.
+	LeasesEnd time.Time
+}
+
+// Receipts reports on a barred key, and goes on gathering for a while. Call it again for more.
+func (r *Replica) Receipts(now clock.Time, key wire.Key) (Receipts, error) {
+	r.begin(now)
+	defer r.finish()
+	if !r.isBarred(key) {
+		return Receipts{}, fmt.Errorf("%w: this device holds no complete order to remove %s", ErrNotBarred, r.nameOf(key))
+	}
+	if err := r.v.refresh(); err != nil {
+		return Receipts{}, err
+	}
+	r.v.soon()
+	out := Receipts{Report: r.v.clerk.Inquire(now.Boot, key)}
+	if out.Contained {
+		out.LeasesEnd = now.Wall.Add(out.Since - now.Boot + r.v.longest.in(r.ledger))
+	}
+	return out, nil
+}
+
+// longestLease is the longest L that the log has had. A device that was cut off
+// before L was shortened still goes by the old one.
+type longestLease struct {
+	upTo   chain.Ref
+	length time.Duration
+}
+
+func (c *longestLease) in(l *chain.Ledger) time.Duration {
+	newest := l.Pin().Authority
+	for at := newest; at != c.upTo; {
+		mandate, known := l.MandateAt(at)
+		record, held := l.Record(at.Position)
+		if !known || !held {
+			return roster.MaxLease
+		}
+		c.length = max(c.length, mandate.Authority.Lease)
+		if at.Position == 0 {
+			break
+		}
+		at = record.Entry.Header.Authority
+	}
+	c.upTo = newest
+	return c.length
+}

@@ -1,0 +1,134 @@
+package seal
+
+import (
+	"slices"
+	"time"
+
+	"qmesh/internal/chain"
+	"qmesh/internal/pace"
+	"qmesh/internal/wire"
+)
+
+const (
+	// pollLimit is the longest wait between polls.
+	pollLimit = 10 * time.Second
+	// recoveryLimit is shorter, because no lease is granted meanwhile.
+	recoveryLimit = 2 * time.Second
+	// patience is how long a round gets before V5 gives it up. Each retry gets
+	// longer, up to maxPatience times that, so a slow network is outwaited.
+	patience    = 2 * time.Second
+	maxPatience = 15
+)
+
+// A stall is the time that a voucher has spent on its present vote.
+type stall struct {
+	busy        bool
+	top, locked chain.Round
+	// since is when top or locked last moved, and began when the head did.
+	since, began time.Duration
+	position     uint64
+	retry        pace.Retry
+}
+
+func (s *stall) deadline() time.Duration {
+	return s.since + patience*time.Duration(min(s.top.Retry, maxPatience-1)+1)
+}
+
+// Waiting returns how long an entry has gone unsealed, or 0 if none is waiting.
+func (v *Voucher) Waiting(now time.Duration) time.Duration {
+	if !v.stall.busy {
+		return 0
+	}
+	return now - v.stall.began
+}
+
+// watch polls the vouchers whose votes are overdue.
+func (v *Voucher) watch(now time.Duration, busy bool) time.Duration {
+	s := &v.stall
+	head, sealed := v.cfg.Log.Head()
+	top, locked := v.state.top(sealed), v.state.locked(sealed)
+	if !s.busy || s.position != head.Position {
+		s.began, s.position = now, head.Position
+	}
+	if s.began == now || s.top != top || s.locked != locked {
+		s.top, s.locked, s.since = top, locked, now
+		s.retry.Reset()
+		s.retry.Try(now, pollLimit) // the vote itself is the first try
+	}
+	if s.busy = busy || v.seal != nil; !s.busy {
+		return pace.Never
+	}
+	var awaited motion
+	if v.echo != nil && above(v.echo.Ballot.Round, locked) {
+		awaited = motion{chain.Echo, v.echo.Ballot}
+	} else if v.commit != nil && v.seal == nil {
+		awaited = motion{chain.Commit, v.commit.Ballot}
+	}
+	next := v.poll(now, func(key wire.Key) bool { return !v.tally.has(awaited, key) })
+	if now < s.deadline() {
+		return min(next, s.deadline())
+	}
+	return next
+}
+
+func (v *Voucher) poll(now time.Duration, overdue func(wire.Key) bool) time.Duration {
+	retry, limit := &v.stall.retry, pollLimit
+	if !v.recovered {
+		limit = recoveryLimit
+	}
+	if v.woken {
+		v.woken = false
+		retry.Hurry()
+	}
+	if retry.Try(now, limit) {
+		to := retry.Thin(slices.DeleteFunc(slices.Clone(v.others), func(key wire.Key) bool { return !overdue(key) }))
+		for _, key := range to {
+			p := v.peers[key]
+			p.silent, p.polled = p.polled, true
+		}
+		r := v.report()
+		r.Poll = &v.cfg.Nonce
+		v.cfg.Host.Send(to, r)
+	}
+	return retry.Next(limit)
+}
+
+// nextRound returns the round in which to echo now, if any. An entry is echoed
+// in its own round where V1 allows. The rest is V5, which has to bring a quorum
+// to one round without a leader:
+//
+//   - A voucher follows f+1 others to a retry at once. One of them is honest, so
+//     liars can neither start a retry nor choose its round.
+//   - It starts one only when its patience has run out and a quorum has reached
+//     its own round. Whoever is ahead therefore waits for the others, and a
+//     minority that is cut off does not climb.
+func (v *Voucher) nextRound(now time.Duration, own chain.Round) (chain.Round, bool) {
+	_, sealed := v.cfg.Log.Head()
+	top, s, set := v.state.top(sealed), &v.stall, v.cfg.Set
+	if above(own, top) {
+		return own, true
+	}
+	var ahead []chain.Round
+	level := 1
+	for _, p := range v.peers {
+		if above(p.top, top) {
+			ahead = append(ahead, p.top)
+		}
+		if !above(top, p.top) {
+			level++
+		}
+	}
+	base := top
+	if len(ahead) > set.F {
+		slices.SortFunc(ahead, chain.Round.Compare)
+		if base = ahead[len(ahead)-1-set.F]; base.Retry > 0 {
+			return base, true
+		}
+	}
+	if !s.busy || s.top != top || now < s.deadline() || level < set.Q {
+		return chain.Round{}, false
+	}
+	base = later(base, chain.Round{Slot: v.cfg.Log.TopSlot()})
+	base.Retry++
+	return base, true
+}
