@@ -142,7 +142,7 @@ func (c *coop) inventory() []byte {
 				networks = append(networks, gateway.network)
 			}
 		}
-		csv = fmt.Appendf(csv, "%s,%s\n", d.request, strings.Join(networks, " "))
+		csv = fmt.Appendf(csv, "%s,%s\n", d.request, strings.Join(networks, ";"))
 	}
 	return csv
 }
