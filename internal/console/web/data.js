@@ -1,0 +1,27 @@
+// Reads from the console's server, with the token from the link.
+
+export function takeToken() {
+  if (!location.hash.startsWith("#token=")) return;
+  sessionStorage.setItem("token", location.hash.slice("#token=".length));
+  history.replaceState(null, "", "#overview");
+}
+
+export async function get(name, query = {}) {
+  const response = await fetch(`data/${name}?${new URLSearchParams(query)}`, {
+    headers: { Authorization: `Bearer ${sessionStorage.getItem("token")}` },
+    signal: AbortSignal.timeout(10_000),
+  }).catch(() => {
+    throw new Error("'qmesh console' is not answering");
+  });
+  if (!response.ok) throw new Error(await response.text());
+  return response.json();
+}
+
+const held = new Map();
+
+// getList is get for a list that changes only with the head or with an order.
+export async function getList(status, name, query = {}) {
+  const version = JSON.stringify([status.head, status.barred, query]);
+  if (held.get(name)?.version !== version) held.set(name, { version, list: (await get(name, query)) ?? [] });
+  return held.get(name).list;
+}

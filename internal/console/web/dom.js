@@ -1,0 +1,53 @@
+// The pieces that pages are built from. Strings only ever become text nodes.
+
+// el makes an element from "tag.class.class". Empty children are left out.
+export function el(spec, ...children) {
+  const [tag, ...classes] = spec.split(".");
+  const node = document.createElement(tag);
+  node.className = classes.join(" ");
+  for (const child of children.flat(Infinity)) if (child || child === 0) node.append(child);
+  return node;
+}
+
+export const link = (href, ...children) => Object.assign(el("a", children), { href });
+export const pill = (text, tone = "") => el(`span.pill.${tone}`, text);
+export const bar = (value, max, tone) => Object.assign(el(`progress.${tone}`), { max: max || 1, value });
+export const notice = (tone, ...children) => el(`p.card.alert.${tone}`, children);
+export const nothing = (text) => el("p.card.muted", text);
+export const button = (text, disabled, onclick) => Object.assign(el("button", text), { disabled, onclick });
+
+export const number = (n) => n.toLocaleString("en");
+export const count = (n, noun) => `${number(n)} ${noun}${n === 1 ? "" : "s"}`;
+export const short = (hash) => el("code.muted", hash.slice(0, 12));
+
+// few shows the first items of a list, and counts the rest.
+export function few(items, limit, show) {
+  const rest = items.length - limit;
+  return [items.slice(0, limit).map((item) => show(item)), rest > 0 && el("span.muted", `and ${number(rest)} more`)];
+}
+
+export const pills = (names, limit, tone) => el("div.pills", few(names ?? [], limit, (name) => pill(name, tone)));
+
+export function table(headings, rows) {
+  const head = el("thead", el("tr", headings.map((h) => el("th", h))));
+  return el("div.card", el("table", head, el("tbody", rows.map((row) => el("tr", row.map((cell) => el("td", cell)))))));
+}
+
+export function span(seconds) {
+  const s = Math.max(0, Math.floor(seconds));
+  if (s < 60) return `${s} s`;
+  if (s < 3600) return `${Math.floor(s / 60)} min`;
+  return `${Math.floor(s / 3600)} h ${Math.floor((s % 3600) / 60)} min`;
+}
+
+// show puts children into a container, unless it holds just those already or the
+// reader is selecting text in it. A section that the reader opened stays open.
+export function show(id, ...children) {
+  const container = document.getElementById(id);
+  const next = el("div", children);
+  const open = new Set([...container.querySelectorAll("details[open]")].map((d) => d.id));
+  for (const d of next.querySelectorAll("details")) d.open = open.has(d.id);
+  const selection = getSelection();
+  const copying = id.endsWith("-view") && !selection.isCollapsed && container.contains(selection.anchorNode);
+  if (!copying && !next.isEqualNode(container.firstChild)) container.replaceChildren(next);
+}

@@ -1,0 +1,65 @@
+// The long lists. Each shows a page at a time, so that its size never slows the browser.
+import { getList } from "./data.js";
+import { button, count, el, few, nothing, number, pill, pills, short, table } from "./dom.js";
+
+const devicesPage = 100;
+const historyPage = 50; // as the server sends them
+
+const go = (hash) => () => (location.hash = hash);
+const whole = (text, otherwise) => (/^\d{1,15}$/.test(text) ? Number(text) : otherwise);
+
+function searchText(d) {
+  d.text ??= [d.name, d.address, d.key.slice(0, 12), d.networks, d.tags, d.routes, d.via, d.voucher ? "voucher" : ""].flat().join(" ");
+  return d.text;
+}
+
+function notes(d) {
+  return el("div.pills",
+    d.voucher && pill("voucher", "good"),
+    d.via && pill(`phone via ${d.via}`, "warn"),
+    few([...(d.tags ?? []).map((t) => `tag:${t}`), ...(d.routes ?? []).map((r) => `routes ${r}`)], 6, pill));
+}
+
+export async function devices(status, argument) {
+  const all = await getList(status, "devices");
+  const words = document.getElementById("search").value.toLowerCase().split(/\s+/);
+  const found = all.filter((d) => words.every((word) => searchText(d).includes(word)));
+  if (found.length === 0) return nothing("No device matches.");
+  const start = Math.min(whole(argument, 0), found.length - 1);
+  const page = found.slice(start, start + devicesPage);
+  return [
+    table(["Name", "Address", "Networks", "Key", "Notes"],
+      page.map((d) => [d.name, el("code", d.address), pills(d.networks, 3), short(d.key), notes(d)])),
+    el("div.spread",
+      el("p.muted", `${number(start + 1)} to ${number(start + page.length)} of ${count(found.length, "device")}`),
+      el("p",
+        button("Previous", start === 0, go(`devices/${Math.max(0, start - devicesPage)}`)),
+        button("Next", start + page.length === found.length, go(`devices/${start + devicesPage}`)))),
+  ];
+}
+
+// entriesTo returns the page of entries that ends at a position, newest first.
+export async function entriesTo(status, end) {
+  const entries = await getList(status, "log", { from: Math.max(0, end - historyPage + 1) });
+  return entries.filter((e) => e.position <= end).reverse();
+}
+
+export async function history(status, argument) {
+  const end = Math.min(whole(argument, status.position), status.position);
+  const entries = await entriesTo(status, end);
+  const lines = (e) => (e.changes ?? []).flatMap((c) => c.text ?? []);
+  return [
+    entries.length > 0 && table(["Position", "What it did", "Signed by", "Entry"], entries.map((e) => [
+      number(e.position),
+      few(lines(e), 8, (line) => el("p", line)),
+      e.position === 0 ? pill("genesis") : pills(e.signers, 9, "good"),
+      short(e.hash),
+    ])),
+    entries.length < Math.min(historyPage, end + 1) && nothing("This device holds only part of the history. A voucher holds it all."),
+    el("div.spread",
+      el("p.muted", "For an audit, run ", el("code", "qmesh log --csv"), "."),
+      el("p",
+        button("Newer", end === status.position, go(`history/${end + historyPage >= status.position ? "" : end + historyPage}`)),
+        button("Older", end < historyPage, go(`history/${end - historyPage}`)))),
+  ];
+}

@@ -1,0 +1,58 @@
+// Keeps the page that the address names up to date.
+import { get, takeToken } from "./data.js";
+import { el, notice, number, show } from "./dom.js";
+import { devices, history } from "./lists.js";
+import { overview } from "./overview.js";
+import { removals } from "./removals.js";
+
+const pages = new Map(Object.entries({ overview, devices, removals, history }));
+const every = 2000;
+
+function alerts(s) {
+  return [
+    s.frozen && notice("bad", el("strong", "The log is frozen. "),
+      `${s.convicted.join(", ")} signed twice. Tunnels and removals still work; nothing else changes until the admins thaw it.`),
+    s.removed && notice("bad", "This device has been removed."),
+    !s.member && !s.removed && notice("warn", "This device is waiting for the admins to add it."),
+    s.catch_up && notice("warn", `Catching up to position ${number(s.catch_up.target)}: ${s.catch_up.stage}, ${s.catch_up.done} of ${s.catch_up.total}.`),
+    (s.warnings ?? []).map((text) => notice("warn", text)),
+  ];
+}
+
+let timer;
+let latest = 0;
+
+async function refresh() {
+  const turn = ++latest;
+  clearTimeout(timer);
+  takeToken();
+  const [asked, argument = ""] = location.hash.slice(1).split("/");
+  const name = pages.has(asked) ? asked : "overview";
+  for (const section of document.querySelectorAll("section")) section.hidden = section.dataset.page !== name;
+  for (const a of document.querySelectorAll("nav a")) a.ariaCurrent = a.hash === `#${name}` ? "page" : null;
+  try {
+    const status = await get("status");
+    const view = await pages.get(name)(status, decodeURIComponent(argument));
+    if (turn !== latest) return;
+    document.title = `${status.name} · qmesh`;
+    show("whose", `as seen by ${status.name} · read-only`);
+    show("alerts", alerts(status));
+    show(`${name}-view`, view);
+    show("trouble");
+  } catch (error) {
+    if (turn !== latest) return;
+    show("trouble", notice("bad", el("strong", "Not up to date: "), error.message));
+  }
+  if (!document.hidden) timer = setTimeout(refresh, every);
+}
+
+addEventListener("hashchange", refresh);
+document.addEventListener("visibilitychange", refresh);
+document.getElementById("search").addEventListener("input", () => {
+  window.history.replaceState(null, "", "#devices");
+  refresh();
+});
+document.getElementById("removed").addEventListener("change", (event) => {
+  location.hash = `removals/${encodeURIComponent(event.target.value.trim())}`;
+});
+refresh();

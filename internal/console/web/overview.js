@@ -1,0 +1,68 @@
+// The first page: this device, what waits for the admins, and every site.
+import { get } from "./data.js";
+import { bar, count, el, few, link, nothing, number, pill, pills, span, table } from "./dom.js";
+
+const shownChanges = 50;
+
+// A healthy lease is renewed long before a quarter of it has gone.
+const leaseTone = (left, length) => (left > 0.75 * length ? "good" : left > 0.25 * length ? "warn" : "bad");
+
+const figure = (title, value, detail, tone = "") =>
+  el("div.card", el("p.muted", title), el(`p.figure.${tone}`, value), el("p.muted", detail));
+
+function figures(s) {
+  const valid = s.lease === "valid";
+  const t = s.thresholds;
+  const log = s.frozen ? "frozen" : s.saved > s.position ? `${number(s.saved - s.position)} more await a seal` : `head ${s.head.slice(0, 12)}`;
+  return el("div.figures",
+    figure("This device's lease", valid ? span(s.lease_left) : "Lapsed", valid ? "until it lapses, unless renewed" : "only tunnels with vouchers work",
+      valid ? leaseTone(s.lease_left, s.lease_length) : "bad"),
+    figure("Accepted position", number(s.position), log, s.frozen ? "bad" : ""),
+    figure("Devices", number(s.members), `${count(t.v, "voucher")}; a seal needs ${t.q}`),
+    figure("Admins", `${t.k} of ${s.admins?.length ?? 0}`, "must sign each change"));
+}
+
+function change(item, admins) {
+  const { signed, needs } = item.order ?? item;
+  const names = signed ?? [];
+  const stage = item.order?.complete ? pill("cut off; not logged yet", "good")
+    : item.stage === "saved" ? pill("approved; waits for the seal", "good")
+    : pill(`${names.length} of ${needs} signed`, "warn");
+  return el("div.card",
+    el("div.spread", el("h3", item.summary), stage),
+    item.details?.length > 1 && Object.assign(
+      el("details", el("summary", count(item.details.length, "line")), few(item.details, 200, (line) => el("p", line))), { id: `change-${item.id}` }),
+    bar(names.length, needs, names.length >= needs ? "good" : "warn"),
+    el("div.pills", names.map((name) => pill(`✓ ${name}`, "good")), admins.filter((name) => !names.includes(name)).map((name) => pill(name))),
+    (item.notes ?? []).map((note) => el("p", note)),
+    el("p.muted", "Change ", el("code", item.id), item.next && [". Next: ", el("code", item.next)]));
+}
+
+function sites(s) {
+  const left = (site) => site.lease_left ?? -1;
+  // Those in trouble come first. The rest keep their order, so that rows don't jump about.
+  const rank = (site) => (leaseTone(left(site), s.lease_length) === "good" ? Infinity : left(site));
+  const order = (a, b) => (a.lease_left === null) - (b.lease_left === null) || rank(a) - rank(b) || a.network.localeCompare(b.network, "en", { numeric: true });
+  const lease = (site) => site.lease_left === null ? el("span.muted", "unknown")
+    : left(site) <= 0 ? pill("lapsed, if cut off", "bad")
+    : el("div.gauge", span(left(site)), bar(Math.round((100 * left(site)) / s.lease_length), 100, leaseTone(left(site), s.lease_length)));
+  return table(["Site", "Voucher", "Devices", "Last heard", "Leases end within"], s.sites.toSorted(order).map((site) => [
+    site.network, site.voucher, number(site.devices),
+    site.heard === null ? el("span.muted", "not yet") : `${span(site.heard)} ago`,
+    lease(site),
+  ]));
+}
+
+export async function overview(s) {
+  if (!s.admins?.length) return nothing("This device does not hold the log yet.");
+  const waiting = await get("waiting");
+  const changes = waiting.changes ?? [];
+  return [
+    figures(s),
+    s.barred?.length > 0 && el("div.card.spread", pills(s.barred, 20, "bad"), link("#removals", "Cut off ahead of the log: see the receipts")),
+    el("h2", "Waiting changes"),
+    waiting.notes?.length > 0 && el("div.card", waiting.notes.map((note) => el("p", note))),
+    changes.length ? few(changes, shownChanges, (item) => change(item, s.admins)) : nothing("Nothing waits for the admins."),
+    s.sites?.length > 0 && [el("h2", "Sites"), sites(s)],
+  ];
+}

@@ -1,0 +1,41 @@
+// How far each recent removal has spread, by signed receipts.
+import { get } from "./data.js";
+import { bar, count, el, link, nothing, number, pill, pills, span } from "./dom.js";
+import { entriesTo } from "./lists.js";
+
+function leases(r) {
+  if (!r.leases_end) return "Their leases have no known end until a quorum of vouchers has signed.";
+  const end = new Date(r.leases_end);
+  const left = (end - Date.now()) / 1000;
+  const when = end.toLocaleString("en-GB", { dateStyle: "medium", timeStyle: "long" });
+  return left > 0 ? `Their leases end by ${when}, in ${span(left)}.` : `Their leases ended by ${when}.`;
+}
+
+function progress(r) {
+  const [signed, missing, unheard] = [r.signed ?? [], r.missing ?? [], r.unheard ?? []];
+  const total = signed.length + missing.length;
+  const tone = missing.length ? "warn" : "good";
+  return el("div.card",
+    el("div.spread", el("h3", r.device), pill(`cut off at ${number(signed.length)} of ${count(total, "device")}`, tone)),
+    bar(signed.length, total, tone),
+    unheard.length > 0 && [el("p", `Not heard from ${count(unheard.length, "site")}:`), pills(unheard, 30, "bad")],
+    missing.length > 0 && [
+      Object.assign(el("details", el("summary", `${count(missing.length, "device")} without a receipt`), pills(missing, 300)), { id: `missing-${r.key}` }),
+      el("p.muted", leases(r)),
+    ]);
+}
+
+// Only one removal is followed at a time, because asking sets the vouchers gathering.
+export async function removals(status, chosen) {
+  const logged = (await entriesTo(status, status.position)).flatMap((e) => e.changes ?? []).flatMap((c) => c.removed ?? []);
+  const recent = [...new Set([...(status.barred ?? []), ...logged])].slice(0, 100);
+  const device = chosen || recent[0];
+  if (!device) return nothing("No device has been removed lately.");
+  return [
+    await get("receipts", { device }).then(progress, (error) => nothing(error.message)),
+    recent.length > 1 && [
+      el("h2", "Recent removals"),
+      el("div.card.pills", recent.map((name) => link(`#removals/${name}`, pill(name, name === device ? "good" : "")))),
+    ],
+  ];
+}
