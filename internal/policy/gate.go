@@ -112,7 +112,9 @@ func remote(neighbour *roster.Member) bool { return neighbour != nil && !neighbo
 
 func (p *Pass) place(a [4]byte) (End, *roster.Member, netip.Prefix, wire.Refusal) {
 	end, prefix, ok := p.layout.Locate(addr(a))
-	if !ok {
+	if !ok && p.layout.retired(addr(a)) {
+		return end, nil, prefix, wire.ErrBarred
+	} else if !ok {
 		return end, nil, prefix, ErrNotMember
 	}
 	via, refusal := neighbour(p.view, end)

@@ -17,6 +17,7 @@ import (
 // may route the same subnet, so the answer depends on who asks. It is immutable.
 type Layout struct {
 	Roster *roster.Roster
+	Self   wire.Key
 	// Ranges are the overlay ranges that hold this device or a member that it has any business with.
 	Ranges []netip.Prefix
 	// Routes are the subnets that this device serves or has any business with. None overlap.
@@ -30,7 +31,7 @@ type Layout struct {
 
 // NewLayout lays r out for the device self.
 func NewLayout(r *roster.Roster, self wire.Key) *Layout {
-	l := &Layout{Roster: r, phones: map[wire.Key][]*roster.Member{}}
+	l := &Layout{Roster: r, Self: self, phones: map[wire.Key][]*roster.Member{}}
 	me, ok := r.Member(self)
 	if !ok {
 		return l
@@ -139,6 +140,11 @@ func (l *Layout) Locate(addr netip.Addr) (End, netip.Prefix, bool) {
 	}
 	route, ok := l.lookup.Lookup(addr)
 	return End{route.Member, single(addr)}, route.Hosts, ok
+}
+
+// retired reports whether an address that no member has was once given out.
+func (l *Layout) retired(addr netip.Addr) bool {
+	return slices.ContainsFunc(l.Roster.Pools(), func(p roster.Pool) bool { return p.Resolver().Less(addr) && !p.Last.Less(addr) })
 }
 
 // Sources returns every prefix that the log lets a tunnel neighbour send from.

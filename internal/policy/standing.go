@@ -44,8 +44,7 @@ func Tunnel(v *view.View, now clock.Time, peer wire.Key) wire.Refusal {
 // A voucher that has yet to sync after a start or a wake may be about to learn
 // of a removal, so until then it treats its members as any device would.
 func outlastsLease(v *view.View, now clock.Time, self, other *roster.Member) bool {
-	synced := now.Slept-v.Slept < view.WakeGap
-	return self.Shares(other) && (v.IsVoucher(other.Key) || synced && v.IsVoucher(self.Key))
+	return self.Shares(other) && (v.IsVoucher(other.Key) || v.Settled(now) && v.IsVoucher(self.Key))
 }
 
 // carrier returns the daemon that sends and receives for an end.

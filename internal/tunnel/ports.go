@@ -3,7 +3,6 @@ package tunnel
 import (
 	"fmt"
 	"net"
-	"net/netip"
 	"strconv"
 	"strings"
 )
@@ -26,15 +25,12 @@ type Expose struct {
 // ParseForward reads PROTO/LOCAL:PORT=DEVICE:PORT. An empty LOCAL is loopback.
 func ParseForward(text string) (Forward, error) {
 	proto, left, right, ok := splitPorts(text)
-	host, local, okLocal := splitHost(left)
+	_, _, okLocal := splitHost(left)
 	device, port, okRemote := splitHost(right)
 	if !ok || !okLocal || !okRemote || device == "" {
 		return Forward{}, fmt.Errorf("cannot read forward %q: write it like tcp/127.0.0.1:8080=archive:80", text)
 	}
-	if host == "" {
-		host = netip.AddrFrom4([4]byte{127, 0, 0, 1}).String()
-	}
-	return Forward{Proto: proto, Local: net.JoinHostPort(host, strconv.Itoa(int(local))), Device: device, Port: port}, nil
+	return Forward{Proto: proto, Local: onLoopback(left), Device: device, Port: port}, nil
 }
 
 // ParseExpose reads PROTO/PORT=HOST:PORT.

@@ -1,0 +1,137 @@
+// Package names answers DNS queries for DEVICE.NETWORK.SUFFIX from the current
+// view. It is authoritative for that suffix, refuses every other name, and
+// forwards nothing, so ordinary DNS never depends on the daemon.
+package names
+
+import (
+	"errors"
+	"net"
+	"net/netip"
+	"slices"
+	"strings"
+
+	dns "golang.org/x/net/dns/dnsmessage"
+
+	"qmesh/internal/policy"
+	"qmesh/internal/roster"
+	"qmesh/internal/view"
+)
+
+// Port is the port of the resolver's address inside the tunnel.
+const Port = 53
+
+const (
+	// ttl is short so that a removed name soon leaves caches. Its address is never reused.
+	ttl      = 5
+	maxQuery = 4096
+)
+
+// Answer returns the reply to a query, or nil if it deserves none.
+func Answer(v *view.View, query []byte) []byte {
+	var p dns.Parser
+	h, err := p.Start(query)
+	if err != nil || h.Response || len(query) > maxQuery {
+		return nil
+	}
+	reply := dns.Message{Header: dns.Header{ID: h.ID, Response: true, OpCode: h.OpCode, RecursionDesired: h.RecursionDesired}}
+	questions, err := p.AllQuestions()
+	switch {
+	case h.OpCode != 0:
+		reply.RCode = dns.RCodeNotImplemented
+	case err != nil || len(questions) != 1:
+		reply.RCode = dns.RCodeFormatError
+	default:
+		reply.Questions = questions
+		reply.Answers, reply.RCode = resolve(v, questions[0])
+		reply.Authoritative = reply.RCode != dns.RCodeRefused
+	}
+	packed, _ := reply.Pack() // nil for a name that parses and cannot be packed
+	return packed
+}
+
+func resolve(v *view.View, q dns.Question) ([]dns.Resource, dns.RCode) {
+	self, admitted := v.Member(v.Self)
+	if !admitted || q.Class != dns.ClassINET {
+		return nil, dns.RCodeRefused
+	}
+	// Only ASCII letters fold in DNS (RFC 4343).
+	name := strings.Map(func(r rune) rune {
+		if 'A' <= r && r <= 'Z' {
+			return r + 'a' - 'A'
+		}
+		return r
+	}, q.Name.String())
+	labels := strings.Split(strings.TrimSuffix(name, "."), ".")
+	suffix := strings.Split(v.Roster.Suffix(), ".")
+	record := dns.Resource{Header: dns.ResourceHeader{Name: q.Name, Class: q.Class, TTL: ttl}}
+
+	if address, ok := reversed(labels); ok && slices.ContainsFunc(v.Roster.Pools(), func(p roster.Pool) bool { return p.Range.Contains(address) }) {
+		m, ok := v.Roster.ByAddr(address)
+		if !ok || !visible(v, self, m) {
+			return nil, dns.RCodeNameError
+		}
+		record.Body = &dns.PTRResource{PTR: dns.MustNewName(Of(v.Roster, m) + ".")}
+		return only(q, dns.TypePTR, record), dns.RCodeSuccess
+	}
+	depth := len(labels) - len(suffix)
+	if depth < 0 || !slices.Equal(labels[depth:], suffix) {
+		return nil, dns.RCodeRefused
+	}
+	switch depth {
+	case 0:
+		return nil, dns.RCodeSuccess
+	case 1: // NXDOMAIN would deny every name below it too (RFC 8020)
+		if _, ok := v.Roster.Network(labels[0]); ok {
+			return nil, dns.RCodeSuccess
+		}
+	case 2:
+		if m, ok := v.Roster.ByName(labels[0]); ok && m.In(labels[1]) && visible(v, self, m) {
+			record.Body = &dns.AResource{A: m.Addr.As4()}
+			return only(q, dns.TypeA, record), dns.RCodeSuccess
+		}
+	}
+	return nil, dns.RCodeNameError
+}
+
+// Of returns a member's name in its home network.
+func Of(r *roster.Roster, m *roster.Member) string {
+	return m.Name + "." + m.Networks[0] + "." + r.Suffix()
+}
+
+// visible hides the members that this device could exchange nothing with: it may
+// have no route for their addresses, so packets for them could leave in the clear.
+func visible(v *view.View, self, m *roster.Member) bool {
+	return !v.IsBarred(m.Key) && (self.Shares(m) || policy.Touches(v.Roster, policy.Own(self), policy.Own(m)))
+}
+
+func only(q dns.Question, kind dns.Type, record dns.Resource) []dns.Resource {
+	if q.Type != kind && q.Type != dns.TypeALL {
+		return nil
+	}
+	return []dns.Resource{record}
+}
+
+func reversed(labels []string) (netip.Addr, bool) {
+	if len(labels) != 6 || labels[4] != "in-addr" || labels[5] != "arpa" {
+		return netip.Addr{}, false
+	}
+	address, err := netip.ParseAddr(labels[3] + "." + labels[2] + "." + labels[1] + "." + labels[0])
+	return address, err == nil
+}
+
+// Serve answers queries from this machine on c, until c is closed.
+func Serve(c net.PacketConn, current func() *view.View) {
+	buf := make([]byte, maxQuery)
+	for {
+		n, from, err := c.ReadFrom(buf)
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if sender, ok := from.(*net.UDPAddr); err != nil || !ok || !sender.IP.IsLoopback() {
+			continue
+		}
+		if reply := Answer(current(), buf[:n]); reply != nil {
+			_, _ = c.WriteTo(reply, from) // the client asks again
+		}
+	}
+}

@@ -1,0 +1,205 @@
+package tunnel
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.zx2c4.com/wireguard/device"
+
+	"qmesh/internal/policy"
+	"qmesh/internal/roster"
+	"qmesh/internal/wire"
+)
+
+const (
+	queuedControl = 1024
+	// idleAfter is long enough for both ends' sessions to have expired.
+	idleAfter = device.RejectAfterTime + 20*time.Second
+	// giveUpAfter is how long a peer that never answers outlasts the last packet for it.
+	giveUpAfter = 15 * time.Second
+	sweepEvery  = 5 * time.Second
+	// tidyAfter keeps housekeeping off the CPU while a removal order spreads.
+	tidyAfter = 100 * time.Millisecond
+)
+
+// control is the only goroutine that configures WireGuard.
+func (t *Tunnel) control() {
+	var layout *policy.Layout
+	var sweep, tidy <-chan time.Time
+	for {
+		select {
+		case <-t.ctx.Done():
+			for _, p := range t.peers.all() {
+				p.stopAsking()
+			}
+			return
+		case l := <-t.letters:
+			t.read(l)
+		case p := <-t.wanted:
+			t.connect(p)
+		case <-t.changed:
+			if next := t.policy.Layout(t.cfg.View()); next != layout {
+				layout = next
+				t.rearrange(layout)
+			}
+			if tidy == nil && t.busy() {
+				tidy = time.After(tidyAfter)
+			}
+		case <-tidy:
+			tidy = nil
+			t.sweep()
+		case <-sweep:
+			sweep = nil
+			t.sweep()
+		}
+		if sweep == nil && t.busy() {
+			sweep = time.After(sweepEvery)
+		}
+	}
+}
+
+func (t *Tunnel) busy() bool {
+	t.peers.mu.RLock()
+	defer t.peers.mu.RUnlock()
+	return len(t.peers.byKey) > 0
+}
+
+// rearrange follows a new roster. A gateway's phones are configured ahead of
+// need, because a stock handshake does not say who sent it.
+func (t *Tunnel) rearrange(l *policy.Layout) {
+	for _, m := range l.Phones(l.Self) {
+		t.peers.ensure(m, t.uptime())
+	}
+	var phones []*peer
+	for _, p := range t.peers.all() {
+		if !p.phone && p.wg == nil {
+			continue
+		}
+		if t.configure(p) && p.phone {
+			phones = append(phones, p)
+		}
+	}
+	t.bind.setPhones(phones)
+	t.warn("layout", l.Shadowed)
+	if t.os != nil {
+		t.os.Refresh()
+	} else {
+		t.user.Admit()
+	}
+}
+
+// sweep drops the peers that are barred or idle, and retries those with packets waiting.
+func (t *Tunnel) sweep() {
+	now, v, clock := t.uptime(), t.cfg.View(), t.cfg.Clock.Now()
+	for _, p := range t.peers.all() {
+		idle := now - p.used.get()
+		switch {
+		case final(policy.Tunnel(v, clock, p.key)):
+			t.drop(p)
+		case p.phone && idle > giveUpAfter:
+			t.counts.drop(ErrNoSession, len(t.peers.release(p)))
+		case idle > idleAfter, idle > giveUpAfter && p.expires.get() == 0:
+			t.drop(p)
+		case t.peers.holding(p):
+			t.connect(p)
+		}
+	}
+}
+
+// final reports whether a refusal is worth ending a session for. A lapse is
+// not: the gate already holds the packets back, and a renewal may be near.
+func final(refusal wire.Refusal) bool { return refusal != "" && refusal != policy.ErrLapsed }
+
+// drop returns once WireGuard has delivered the last of p's packets.
+func (t *Tunnel) drop(p *peer) {
+	if p.gone {
+		return
+	}
+	p.expires.set(0)
+	if p.wg != nil {
+		t.wg.RemovePeer(device.NoisePublicKey(p.tunnel))
+	}
+	p.stopAsking()
+	t.counts.drop(ErrNoSession, t.peers.forget(p))
+}
+
+// configure tells WireGuard about p and the addresses that it now holds, or
+// drops p. It takes no address away, since the gate refuses those that are out
+// of date, so removing a phone disturbs no tunnel to its gateway.
+func (t *Tunnel) configure(p *peer) bool {
+	v := t.cfg.View()
+	m, ok := v.Member(p.key)
+	if p.gone || !ok || final(policy.Tunnel(v, t.cfg.Clock.Now(), p.key)) {
+		t.drop(p)
+		return false
+	}
+	fresh := slices.DeleteFunc(t.policy.Layout(v).Sources(m), func(prefix netip.Prefix) bool { return t.peers.claimant(m, prefix) != nil })
+	if len(fresh) == 0 {
+		return true
+	}
+	var settings strings.Builder
+	if p.wg == nil && !p.phone {
+		fmt.Fprintf(&settings, "endpoint=%s\n", p.key)
+	}
+	for _, prefix := range fresh {
+		for _, rival := range t.peers.rivals(p, prefix) {
+			t.drop(rival)
+		}
+		fmt.Fprintf(&settings, "allowed_ip=%s\n", prefix)
+	}
+	ok = t.set(p, settings.String())
+	p.wg = t.wg.LookupPeer(device.NoisePublicKey(p.tunnel))
+	if !ok || p.wg == nil {
+		t.drop(p)
+		return false
+	}
+	t.peers.claim(p, fresh)
+	return true
+}
+
+func (t *Tunnel) set(p *peer, settings string) bool {
+	return t.wg.IpcSet(fmt.Sprintf("public_key=%x\n%s", p.tunnel[:], settings)) == nil
+}
+
+// open returns m's peer, configured, or nil.
+func (t *Tunnel) open(m *roster.Member) *peer {
+	if p := t.peers.ensure(m, t.uptime()); t.configure(p) {
+		return p
+	}
+	return nil
+}
+
+// connect sends p's held packets on, or starts the handshake that they wait for.
+func (t *Tunnel) connect(p *peer) {
+	switch {
+	case !t.configure(p):
+	case p.usable(t.uptime()):
+		t.gate.resubmit(t.peers.release(p)...)
+	default:
+		_ = p.wg.SendHandshakeInitiation(false) // WireGuard logs a failure, and retries
+	}
+}
+
+func (t *peerTable) rivals(p *peer, prefix netip.Prefix) (rivals []*peer) {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	for _, other := range t.claims.Supernets(prefix) {
+		rivals = append(rivals, other)
+	}
+	for _, other := range t.claims.Subnets(prefix) {
+		rivals = append(rivals, other)
+	}
+	return slices.DeleteFunc(rivals, func(other *peer) bool { return other == p })
+}
+
+func (t *peerTable) claim(p *peer, prefixes []netip.Prefix) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	p.claims = append(p.claims, prefixes...)
+	for _, prefix := range prefixes {
+		t.claims.Insert(prefix, p)
+	}
+}

@@ -1,0 +1,177 @@
+package tunnel
+
+import (
+	"bytes"
+	"net/netip"
+	"os"
+	"sync"
+	"time"
+
+	"golang.zx2c4.com/wireguard/tun"
+
+	"qmesh/internal/policy"
+	"qmesh/internal/roster"
+)
+
+// maxResubmitted bounds the packets that wait for WireGuard's reader: those
+// relayed for phones, and those released when a session starts.
+const maxResubmitted = 8192
+
+// A gate is the tun.Device that WireGuard sees. Every packet crosses it.
+type gate struct {
+	t      *Tunnel
+	events chan tun.Event
+
+	mu sync.Mutex
+	// again holds packets whose origin has been checked, to be judged again and sent.
+	again [][]byte
+}
+
+func newGate(t *Tunnel) *gate { return &gate{t: t, events: make(chan tun.Event)} }
+
+func (g *gate) File() *os.File           { return nil }
+func (g *gate) MTU() (int, error)        { return g.t.cfg.MTU, nil }
+func (g *gate) Name() (string, error)    { return "qmesh", nil }
+func (g *gate) Events() <-chan tun.Event { return g.events }
+func (g *gate) BatchSize() int           { return min(g.t.stack.BatchSize(), g.t.bind.BatchSize()) }
+
+func (g *gate) Close() error {
+	close(g.events)
+	return g.t.stack.Close()
+}
+
+// resubmit takes over packets, for Read to judge again.
+func (g *gate) resubmit(packets ...[]byte) {
+	if len(packets) == 0 {
+		return
+	}
+	g.mu.Lock()
+	room := min(len(packets), maxResubmitted-len(g.again))
+	g.again = append(g.again, packets[:room]...)
+	g.mu.Unlock()
+	g.t.counts.drop(ErrQueueFull, len(packets)-room)
+	g.t.stack.Wake()
+}
+
+func (g *gate) release(p *peer) { g.resubmit(g.t.peers.release(p)...) }
+
+func (g *gate) takeResubmitted(bufs [][]byte, sizes []int, offset int) int {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	n := min(len(bufs), len(g.again))
+	for i := range n {
+		sizes[i] = copy(bufs[i][offset:], g.again[i])
+	}
+	clear(g.again[:n])
+	if g.again = g.again[n:]; len(g.again) == 0 {
+		g.again = nil
+	}
+	return n
+}
+
+func checkedBefore(*roster.Member, netip.Prefix) bool { return true }
+
+// Read gives WireGuard the packets to send. One that must not go gets size 0.
+func (g *gate) Read(bufs [][]byte, sizes []int, offset int) (n int, err error) {
+	origin := policy.Origin(checkedBefore)
+	if n = g.takeResubmitted(bufs, sizes, offset); n == 0 {
+		origin = policy.Local
+		if n, err = g.t.stack.Read(bufs, sizes, offset); n == 0 {
+			return 0, err
+		}
+	}
+	t := g.t
+	v, now := t.cfg.View(), t.uptime()
+	pass := t.policy.Begin(v, t.cfg.Clock.Now())
+	var last policy.Verdict
+	var ready bool
+	var packets, total uint64
+	for i, size := range sizes[:n] {
+		packet := bufs[i][offset : offset+size]
+		verdict := pass.Check(packet, origin)
+		if verdict.Refusal == "" && t.os != nil && udpFrom(packet, uint16(t.bind.port.Load())) {
+			verdict.Refusal = ErrLoop
+		}
+		if verdict.Refusal != "" || verdict.To == nil {
+			sizes[i] = 0
+			t.refuseLocal(v, packet, verdict.Refusal)
+			continue
+		}
+		if verdict != last {
+			p := t.peers.claimant(verdict.To, verdict.Target)
+			if last, ready = verdict, p != nil && p.usable(now); ready {
+				p.used.set(now)
+			}
+		}
+		if !ready {
+			sizes[i] = 0
+			g.hold(verdict, packet, now)
+			continue
+		}
+		packets, total = packets+1, total+uint64(size)
+	}
+	t.counts.tx.packets.Add(packets)
+	t.counts.tx.bytes.Add(total)
+	return n, err
+}
+
+// hold keeps a packet for a peer with no session, and asks for one.
+func (g *gate) hold(verdict policy.Verdict, packet []byte, now time.Duration) {
+	t := g.t
+	p := t.peers.ensure(verdict.To, now)
+	p.used.set(now)
+	if !t.peers.hold(p, packet) {
+		t.counts.drop(ErrQueueFull, 1)
+	}
+	// A session that began meanwhile has already released the others.
+	if now >= p.nextWanted.get() || p.usable(now) {
+		p.nextWanted.set(now + laterRepeat)
+		select {
+		case t.wanted <- p:
+		default: // the next sweep finds it
+		}
+	}
+}
+
+// Write takes the packets that WireGuard has decrypted, all from one peer.
+func (g *gate) Write(bufs [][]byte, offset int) (int, error) {
+	t := g.t
+	pass := t.policy.Begin(t.cfg.View(), t.cfg.Clock.Now())
+	var sender *peer
+	origin := func(from *roster.Member, source netip.Prefix) bool {
+		if from == nil {
+			return false
+		}
+		p := t.peers.claimant(from, source)
+		if p != nil {
+			sender = p
+		}
+		return p != nil
+	}
+	var packets, total uint64
+	local := bufs[:0]
+	for _, buf := range bufs {
+		packet := buf[offset:]
+		verdict := pass.Check(packet, origin)
+		switch {
+		case verdict.Refusal != "":
+			t.counts.drop(verdict.Refusal, 1)
+			continue
+		case verdict.To != nil:
+			g.resubmit(bytes.Clone(packet))
+		case !t.pings.answer(packet):
+			local = append(local, buf)
+		}
+		packets, total = packets+1, total+uint64(len(packet))
+	}
+	if packets > 0 {
+		sender.used.set(t.uptime())
+		t.counts.rx.packets.Add(packets)
+		t.counts.rx.bytes.Add(total)
+	}
+	if len(local) == 0 {
+		return len(bufs), nil
+	}
+	_, err := t.stack.Write(local, offset)
+	return len(bufs), err
+}

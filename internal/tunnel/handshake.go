@@ -1,0 +1,245 @@
+package tunnel
+
+import (
+	"bytes"
+	"crypto/rand"
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"golang.zx2c4.com/wireguard/device"
+
+	"qmesh/internal/roster"
+	"qmesh/internal/view"
+	"qmesh/internal/wire"
+)
+
+// WireGuard makes a new initiation only every 5 s. Meanwhile we repeat the last.
+const (
+	firstRepeat = 700 * time.Millisecond // just over a satellite's round trip
+	laterRepeat = time.Second
+	askingFor   = device.RekeyTimeout + time.Second
+	// checkAfter is how long packets go unanswered before the peer is asked if it has restarted.
+	checkAfter = time.Second
+)
+
+// asking is an initiation that awaits its response.
+type asking struct {
+	note note
+	// secrets are those that it offers, which the view may have let go by the time the response comes.
+	secrets []view.Secret
+	began   time.Duration
+	repeat  *time.Timer
+}
+
+// answered is the last initiation that we accepted from a peer.
+type answered struct {
+	stamp int64
+	reply note
+	nonce [16]byte // of our challenge, or zero
+}
+
+// ask sends the initiation that WireGuard has made for p.
+func (t *Tunnel) ask(p *peer, packet []byte) {
+	secrets := t.cfg.View().Secrets
+	a := &asking{secrets: secrets, began: t.uptime(), note: note{
+		Kind: initiation, Packet: bytes.Clone(packet), Stamp: time.Now().UnixNano(), Epochs: epochs(secrets), Newest: newest(secrets),
+	}}
+	first := a.note
+	p.mu.Lock()
+	p.asking = a
+	a.repeat = time.AfterFunc(firstRepeat, func() { t.askAgain(p, a) })
+	p.mu.Unlock()
+	t.post(p.key, first)
+}
+
+func (t *Tunnel) askAgain(p *peer, a *asking) {
+	p.mu.Lock()
+	current := p.asking == a && t.uptime()-a.began < askingFor && t.ctx.Err() == nil
+	if current {
+		a.repeat.Reset(laterRepeat)
+	}
+	n := a.note
+	p.mu.Unlock()
+	if current && t.refuses(p.key) == "" {
+		t.post(p.key, n)
+	}
+}
+
+func (p *peer) stopAsking() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.asking != nil {
+		p.asking.repeat.Stop()
+		p.asking = nil
+	}
+}
+
+func (p *peer) stillAsking(now time.Duration) *asking {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.asking == nil || now-p.asking.began >= askingFor {
+		return nil
+	}
+	return p.asking
+}
+
+// prove marks a session as working, once a packet has used it.
+func (t *Tunnel) prove(p *peer, s *session) {
+	if !p.unproven.CompareAndSwap(s, nil) {
+		return
+	}
+	if s.ours {
+		p.stopAsking()
+	}
+	t.counts.handshakes.Add(1)
+	p.expires.set(s.began + usableFor)
+	p.nextCheck.set(0)
+	t.gate.release(p)
+}
+
+// read runs on the control goroutine.
+func (t *Tunnel) read(l letter) {
+	n, err := decodeNote(l.body)
+	v := t.cfg.View()
+	m, ok := v.Member(l.from)
+	if err != nil || !ok || m.Phone() {
+		t.counts.drop(wire.ErrMalformed, 1)
+		return
+	}
+	if n.Newest > newest(v.Secrets) && t.cfg.WantSecret != nil {
+		t.cfg.WantSecret(l.from)
+	}
+	switch n.Kind {
+	case initiation:
+		t.answer(v, m, n)
+	case check:
+		t.checked(m, n.Index)
+	default:
+		t.replied(v, m, n)
+	}
+}
+
+// answer responds to an initiation. It drives WireGuard directly, so that
+// nothing can change the preshared key between the choice and its use.
+func (t *Tunnel) answer(v *view.View, m *roster.Member, n note) {
+	p := t.open(m)
+	if p == nil {
+		return
+	}
+	// If both ends ask at once, each would cancel the other's handshake for 5 s. The lower key's wins.
+	if a := p.stillAsking(t.uptime()); a != nil && v.Self.Compare(m.Key) < 0 {
+		t.askAgain(p, a)
+		return
+	}
+	switch last := &p.answered; {
+	case last.reply.Kind == 0 || n.Stamp > last.stamp:
+	case n.Stamp == last.stamp:
+		t.post(m.Key, last.reply)
+		return
+	case last.nonce == [16]byte{} || n.Nonce != last.nonce:
+		// Either a replay or a clock that went back. Only the live peer can echo a nonce.
+		if last.nonce == [16]byte{} {
+			rand.Read(last.nonce[:])
+		}
+		t.post(m.Key, note{Kind: challenge, Stamp: n.Stamp, Nonce: last.nonce})
+		return
+	default:
+		// WireGuard forgets a peer's latest timestamp only with the peer.
+		held := t.peers.release(p)
+		t.drop(p)
+		if p = t.open(m); p == nil {
+			return
+		}
+		t.gate.resubmit(held...)
+	}
+
+	var msg device.MessageInitiation
+	secret := shared(v.Secrets, n.Epochs)
+	if _, err := binary.Decode(n.Packet, binary.LittleEndian, &msg); err != nil || t.wg.ConsumeMessageInitiation(&msg) != p.wg {
+		t.counts.drop(wire.ErrForged, 1)
+		return
+	}
+	p.stopAsking()
+	t.useSecret(v, p, secret)
+	if p.wg.SendHandshakeResponse() != nil {
+		return
+	}
+	p.mu.Lock()
+	reply := note{Kind: response, Packet: p.response, Stamp: n.Stamp, Epochs: epochs(secret), Newest: newest(v.Secrets)}
+	p.mu.Unlock()
+	p.answered = answered{stamp: n.Stamp, reply: reply}
+	t.peers.expect(p, session{local: field(reply.Packet, 1), remote: msg.Sender, began: t.uptime()})
+	t.post(m.Key, reply)
+}
+
+// replied takes a response or a challenge to our initiation.
+func (t *Tunnel) replied(v *view.View, m *roster.Member, n note) {
+	p := t.peers.find(m.Key)
+	if p == nil {
+		return
+	}
+	a := p.stillAsking(t.uptime())
+	if a == nil || a.note.Stamp != n.Stamp {
+		return
+	}
+	if n.Kind == challenge {
+		p.mu.Lock()
+		a.note.Nonce = n.Nonce
+		p.mu.Unlock()
+		t.askAgain(p, a)
+		return
+	}
+	t.useSecret(v, p, shared(a.secrets, n.Epochs))
+	t.peers.expect(p, session{local: field(n.Packet, 2), remote: field(n.Packet, 1), ours: true, began: a.began})
+	t.bind.deliver(p, n.Packet)
+}
+
+func (t *Tunnel) useSecret(v *view.View, p *peer, secret []view.Secret) {
+	psk := presharedKey(secret, v.Self, p.key)
+	if psk != p.psk && t.set(p, fmt.Sprintf("preshared_key=%x\n", psk[:])) {
+		p.psk = psk
+	}
+}
+
+// checked starts a handshake if the peer is sending on a session that we lack,
+// which WireGuard alone would notice only after 15 s.
+func (t *Tunnel) checked(m *roster.Member, index uint32) {
+	now := t.uptime()
+	if p := t.peers.findByIndex(index); p != nil && p.key == m.Key && p.usable(now) {
+		return
+	}
+	if p := t.open(m); p != nil {
+		if p.usable(now) {
+			p.wg.SendKeepalive() // it may only have missed the first packet of our newer session
+		}
+		_ = p.wg.SendHandshakeInitiation(false) // WireGuard logs a failure, and retries
+	}
+}
+
+// sending notes a batch of transport packets on its way to a daemon.
+func (t *Tunnel) sending(p *peer, packets [][]byte) {
+	index := field(packets[0], 1)
+	if s := p.unproven.Load(); s != nil && s.remote == index {
+		t.prove(p, s)
+	}
+	if len(packets[0]) == device.MessageKeepaliveSize {
+		return
+	}
+	now := t.uptime()
+	if due := p.nextCheck.get(); due == 0 {
+		p.nextCheck.set(now + checkAfter)
+	} else if now >= due {
+		p.nextCheck.set(now + checkAfter)
+		t.post(p.key, note{Kind: check, Index: index})
+	}
+}
+
+// heard notes a packet that names one of p's sessions. It is not authenticated
+// yet, so it only ever decides when to send, never what may pass.
+func (t *Tunnel) heard(p *peer, index uint32) {
+	p.nextCheck.set(0)
+	if s := p.unproven.Load(); s != nil && s.local == index {
+		t.prove(p, s)
+	}
+}

@@ -1,0 +1,143 @@
+package tunnel
+
+import (
+	"crypto/hkdf"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+
+	"golang.zx2c4.com/wireguard/device"
+
+	"qmesh/internal/path"
+	"qmesh/internal/view"
+	"qmesh/internal/wire"
+)
+
+const (
+	noteVersion  = 1
+	maxNoteBytes = 1024
+	maxEpochs    = 32
+)
+
+type noteKind uint8
+
+const (
+	// An initiation holds WireGuard's, its stamp and the epochs that the sender has.
+	initiation noteKind = iota + 1
+	// A response holds WireGuard's, the initiation's stamp and the epoch chosen, if any.
+	response
+	// A challenge answers an initiation whose stamp went backwards, with a nonce to echo.
+	challenge
+	// A check names a session that the sender has heard nothing on lately.
+	check
+)
+
+// A note is what two daemons tell each other on path.Tunnel. It wraps each
+// WireGuard handshake message. WireGuard mixes the preshared key in only at the
+// response, so the pair agrees on a secret in the handshake's own round trip.
+type note struct {
+	Version uint8    `cbor:"1,keyasint"`
+	Kind    noteKind `cbor:"2,keyasint"`
+	Packet  []byte   `cbor:"3,keyasint,omitempty"`
+	// Stamp is the initiator's wall clock in nanoseconds, as inside the initiation.
+	Stamp  int64    `cbor:"4,keyasint,omitempty"`
+	Epochs []uint64 `cbor:"5,keyasint,omitempty"`
+	// Newest is the sender's newest epoch.
+	Newest uint64   `cbor:"6,keyasint,omitempty"`
+	Nonce  [16]byte `cbor:"7,keyasint,omitzero"`
+	Index  uint32   `cbor:"8,keyasint,omitempty"`
+}
+
+// A letter is a note as it arrived: from a known sender, but perhaps replayed.
+type letter struct {
+	from wire.Key
+	body []byte
+}
+
+func decodeNote(body []byte) (note, error) {
+	n, err := wire.Decode[note](body)
+	if err != nil {
+		return n, err
+	}
+	if n.Version != noteVersion {
+		return n, fmt.Errorf("%w: tunnel note version %d", wire.ErrNeedsUpgrade, n.Version)
+	}
+	var ok bool
+	switch n.Kind {
+	case initiation:
+		ok = is(n.Packet, device.MessageInitiationType, device.MessageInitiationSize) && len(n.Epochs) <= maxEpochs
+	case response:
+		ok = is(n.Packet, device.MessageResponseType, device.MessageResponseSize) && len(n.Epochs) <= 1
+	case challenge, check:
+		ok = true
+	}
+	if !ok {
+		return n, fmt.Errorf("%w: tunnel note of kind %d", wire.ErrMalformed, n.Kind)
+	}
+	return n, nil
+}
+
+func is(packet []byte, kind uint32, size int) bool {
+	return len(packet) == size && kindOf(packet) == kind
+}
+
+func (t *Tunnel) post(to wire.Key, n note) {
+	n.Version = noteVersion
+	t.cfg.Mux.Send(to, path.Tunnel, wire.Encode(n))
+}
+
+// receiveLetter runs on the Mux's reader, so it only queues.
+func (t *Tunnel) receiveLetter(from wire.Key, body []byte) {
+	refusal := t.refuses(from)
+	if len(body) > maxNoteBytes {
+		refusal = wire.ErrOversized
+	}
+	if refusal == "" {
+		select {
+		case t.letters <- letter{from, body}:
+			return
+		default:
+			refusal = ErrQueueFull
+		}
+	}
+	t.counts.drop(refusal, 1)
+}
+
+func epochs(secrets []view.Secret) (list []uint64) {
+	for _, s := range secrets[:min(len(secrets), maxEpochs)] {
+		list = append(list, s.Epoch)
+	}
+	return list
+}
+
+func newest(secrets []view.Secret) uint64 {
+	if len(secrets) == 0 {
+		return 0
+	}
+	return secrets[0].Epoch
+}
+
+// shared returns the newest of secrets that is also in epochs, as a list of one or none.
+func shared(secrets []view.Secret, epochs []uint64) []view.Secret {
+	i := slices.IndexFunc(secrets, func(s view.Secret) bool { return slices.Contains(epochs, s.Epoch) })
+	if i < 0 {
+		return nil
+	}
+	return secrets[i : i+1]
+}
+
+// presharedKey derives a pair's key from what shared returned. A pair with no
+// secret in common uses none, as plain WireGuard does: exclusion never depends on it.
+func presharedKey(secret []view.Secret, a, b wire.Key) (psk [32]byte) {
+	if len(secret) == 0 {
+		return psk
+	}
+	if a.Compare(b) > 0 {
+		a, b = b, a
+	}
+	key, err := hkdf.Key(sha256.New, secret[0].Key[:], slices.Concat(a[:], b[:]), "qmesh/psk/1", len(psk))
+	if err != nil {
+		panic(err) // only for a length that SHA-256 cannot give
+	}
+	return [32]byte(key)
+}

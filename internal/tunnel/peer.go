@@ -1,0 +1,197 @@
+package tunnel
+
+import (
+	"bytes"
+	"maps"
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/gaissmai/bart"
+	"golang.zx2c4.com/wireguard/device"
+
+	"qmesh/internal/roster"
+	"qmesh/internal/wire"
+)
+
+// Limits on the packets that wait for a session. They wait here, at their own
+// size, because inside wireguard-go each would pin 64 KiB.
+const (
+	maxHeldForPeer = 256
+	maxHeldBytes   = 4 << 20
+	// Past its first few packets a peer may fill only half of the room, so that
+	// floods towards dead peers leave some for the rest.
+	assuredHeld = 4
+)
+
+// usableFor ends a little before WireGuard rejects a session.
+const usableFor = device.RejectAfterTime - 2*time.Second
+
+// A moment is a reading of Tunnel.uptime that goroutines share.
+type moment struct{ atomic.Int64 }
+
+func (m *moment) set(t time.Duration) { m.Store(int64(t)) }
+func (m *moment) get() time.Duration  { return time.Duration(m.Load()) }
+
+// A peer is a tunnel neighbour that is in use: a daemon, or one of this gateway's phones.
+type peer struct {
+	key    wire.Key
+	tunnel wire.TunnelKey
+	phone  bool
+
+	used       moment // when the gate last passed a packet
+	expires    moment // when the session stops being usable
+	nextWanted moment // when a held packet may next prompt a handshake
+	nextCheck  moment // when to ask whether it has lost the session; 0 if it has answered all we sent
+
+	// Owned by the control goroutine.
+	wg       *device.Peer
+	claims   []netip.Prefix
+	psk      [32]byte
+	answered answered
+
+	// Guarded by peerTable.mu.
+	held    [][]byte
+	indexes []uint32 // by which its packets name our sessions, oldest first
+	gone    bool
+
+	mu sync.Mutex
+	// asking is our handshake in progress, if any.
+	asking *asking
+	// response is the last that WireGuard made.
+	response []byte
+	// unproven is the session that no packet has used yet, if any.
+	unproven atomic.Pointer[session]
+}
+
+// A session is a handshake's outcome, known by the index at each end.
+type session struct {
+	local, remote uint32
+	// ours is set if we asked for it. Then WireGuard sends on it first; otherwise the peer does.
+	ours  bool
+	began time.Duration
+}
+
+func (p *peer) usable(now time.Duration) bool { return now < p.expires.get() }
+
+// A peerTable is never locked during a call into wireguard-go, whose goroutines use it.
+type peerTable struct {
+	mu      sync.RWMutex
+	byKey   map[wire.Key]*peer
+	byIndex map[uint32]*peer
+	// claims mirrors WireGuard's allowed IPs. No two peers' claims overlap, so a
+	// packet that WireGuard delivers from an address came through the peer that claims it.
+	claims    bart.Table[*peer]
+	heldBytes int
+}
+
+func (t *peerTable) all() []*peer {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return slices.Collect(maps.Values(t.byKey))
+}
+
+func (t *peerTable) find(key wire.Key) *peer {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return t.byKey[key]
+}
+
+func (t *peerTable) findByIndex(index uint32) *peer {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return t.byIndex[index]
+}
+
+// claimant returns m's peer if WireGuard has been told that it holds prefix.
+func (t *peerTable) claimant(m *roster.Member, prefix netip.Prefix) *peer {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	if p, ok := t.claims.Get(prefix); ok && p.key == m.Key {
+		return p
+	}
+	return nil
+}
+
+// ensure returns m's peer, which WireGuard may not know yet.
+func (t *peerTable) ensure(m *roster.Member, now time.Duration) *peer {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	p := t.byKey[m.Key]
+	if p == nil {
+		p = &peer{key: m.Key, tunnel: m.Tunnel, phone: m.Phone()}
+		p.used.set(now)
+		t.byKey[m.Key] = p
+	}
+	return p
+}
+
+// forget returns how many packets p was holding.
+func (t *peerTable) forget(p *peer) int {
+	t.mu.Lock()
+	p.gone = true
+	delete(t.byKey, p.key)
+	for _, index := range p.indexes {
+		delete(t.byIndex, index)
+	}
+	for _, prefix := range p.claims {
+		t.claims.Delete(prefix)
+	}
+	t.mu.Unlock()
+	return len(t.release(p))
+}
+
+// expect notes a session that awaits its first packet.
+func (t *peerTable) expect(p *peer, s session) {
+	const kept = 3 // WireGuard's previous, current and next keys
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if p.gone {
+		return
+	}
+	if old := p.unproven.Swap(&s); old != nil { // it replaces another that was never used
+		p.indexes = slices.DeleteFunc(p.indexes, func(index uint32) bool { return index == old.local })
+		delete(t.byIndex, old.local)
+	}
+	if len(p.indexes) == kept {
+		delete(t.byIndex, p.indexes[0])
+		p.indexes = slices.Delete(p.indexes, 0, 1)
+	}
+	p.indexes = append(p.indexes, s.local)
+	t.byIndex[s.local] = p
+}
+
+// hold keeps a copy of a packet until p has a session, if there is room.
+func (t *peerTable) hold(p *peer, packet []byte) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	room := maxHeldBytes
+	if len(p.held) >= assuredHeld {
+		room /= 2
+	}
+	if p.gone || len(p.held) >= maxHeldForPeer || t.heldBytes+len(packet) > room {
+		return false
+	}
+	p.held = append(p.held, bytes.Clone(packet))
+	t.heldBytes += len(packet)
+	return true
+}
+
+func (t *peerTable) holding(p *peer) bool {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return len(p.held) > 0
+}
+
+func (t *peerTable) release(p *peer) [][]byte {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	held := p.held
+	p.held = nil
+	for _, packet := range held {
+		t.heldBytes -= len(packet)
+	}
+	return held
+}

@@ -1,0 +1,200 @@
+// Package tunnel carries members' IP packets through wireguard-go.
+//
+//	network stack <-> gate <-> wireguard-go <-> bind <-> path.Mux
+//
+// The gate asks package policy about every packet in both directions, so that
+// publishing a view is all it takes to cut a device off. Everything else here,
+// from making peers on demand to dropping them, is housekeeping that may lag.
+package tunnel
+
+import (
+	"cmp"
+	"context"
+	"crypto/ecdh"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"golang.zx2c4.com/wireguard/conn"
+	"golang.zx2c4.com/wireguard/device"
+
+	"qmesh/internal/clock"
+	"qmesh/internal/path"
+	"qmesh/internal/policy"
+	"qmesh/internal/tunnel/osnet"
+	"qmesh/internal/tunnel/usernet"
+	"qmesh/internal/view"
+	"qmesh/internal/wire"
+)
+
+// Bounds on the MTU inside the tunnel, and its default.
+const (
+	MinMTU     = 576
+	DefaultMTU = 1280
+	MaxMTU     = 9000
+)
+
+// A Mux is what a tunnel needs of a *path.Mux.
+type Mux interface {
+	Send(to wire.Key, channel path.Channel, body []byte)
+	Handle(channel path.Channel, f func(from wire.Key, body []byte))
+	Bind() conn.Bind
+}
+
+// Config is what Open needs. Key, Mux and View are required.
+type Config struct {
+	// Key is the WireGuard key.
+	Key   *ecdh.PrivateKey
+	Mux   Mux
+	View  func() *view.View
+	Clock clock.Clock
+	// WantSecret is told of a peer that holds a newer group secret. It must not block.
+	WantSecret func(peer wire.Key)
+	Logger     *slog.Logger
+
+	// Userspace keeps the network stack in this process, in place of a TUN interface.
+	Userspace bool
+	// Interface names the TUN interface.
+	Interface string
+	MTU       int
+	// Forwards, Exposes and Socks5 are the ways in and out of a userspace stack.
+	Forwards []Forward
+	Exposes  []Expose
+	Socks5   string
+	// DNS is a local address on which to answer for the mesh's names as well.
+	DNS string
+}
+
+// A stack is the network stack at this end: the kernel's or our own.
+type stack interface {
+	// Read is tun.Device's, except that it returns no packets after Wake.
+	Read(bufs [][]byte, sizes []int, offset int) (int, error)
+	Wake()
+	Write(bufs [][]byte, offset int) (int, error)
+	BatchSize() int
+	Close() error
+}
+
+// A Tunnel is one device's end of all its tunnels.
+type Tunnel struct {
+	cfg    Config
+	start  time.Time
+	policy *policy.Gate
+	stack  stack
+	user   *usernet.Stack   // nil on TUN
+	os     *osnet.Interface // nil in userspace
+	gate   *gate
+	bind   *bind
+	wg     *device.Device
+	peers  peerTable
+	pings  pingTable
+	counts counters
+
+	// What the control goroutine waits for.
+	changed chan struct{}
+	wanted  chan *peer
+	letters chan letter
+
+	ctx     context.Context
+	cancel  context.CancelFunc
+	running sync.WaitGroup
+	closing sync.Once
+
+	mu       sync.Mutex
+	warnings map[string][]string // by source
+}
+
+// Open starts a tunnel. It passes nothing until the view admits this device.
+func Open(cfg Config) (*Tunnel, error) {
+	cfg.MTU = cmp.Or(cfg.MTU, DefaultMTU)
+	cfg.Clock = cmp.Or[clock.Clock](cfg.Clock, clock.System{})
+	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
+	if cfg.MTU < MinMTU || cfg.MTU > MaxMTU {
+		return nil, fmt.Errorf("an MTU of %d is out of range: use %d to %d", cfg.MTU, MinMTU, MaxMTU)
+	}
+	if !cfg.Userspace && (len(cfg.Forwards)+len(cfg.Exposes) > 0 || cfg.Socks5 != "") {
+		return nil, errors.New("--forward, --expose and --socks5 need --userspace: on TUN, programs use mesh addresses directly")
+	}
+	t := &Tunnel{
+		cfg: cfg, start: time.Now(), policy: policy.NewGate(),
+		changed: make(chan struct{}, 1), wanted: make(chan *peer, queuedControl), letters: make(chan letter, queuedControl),
+		warnings: map[string][]string{},
+	}
+	t.peers.byKey, t.peers.byIndex = map[wire.Key]*peer{}, map[uint32]*peer{}
+	if err := t.openStack(); err != nil {
+		return nil, err
+	}
+	t.ctx, t.cancel = context.WithCancel(context.Background())
+	t.gate, t.bind = newGate(t), newBind(t)
+	if err := errors.Join(t.startWireGuard(), t.openPorts()); err != nil {
+		t.Close()
+		return nil, err
+	}
+	cfg.Mux.Handle(path.Tunnel, t.receiveLetter)
+	t.running.Go(t.control)
+	t.ViewChanged()
+	return t, nil
+}
+
+func (t *Tunnel) openStack() (err error) {
+	if t.cfg.Userspace {
+		t.user = usernet.New(usernet.Config{MTU: t.cfg.MTU, Self: t.self, Relay: t.relayToSubnet})
+		t.stack = t.user
+		return nil
+	}
+	t.os, err = osnet.Open(osnet.Config{
+		Name: t.cfg.Interface, MTU: t.cfg.MTU,
+		Layout: func() *policy.Layout { return t.policy.Layout(t.cfg.View()) },
+		Warn:   func(warnings []string) { t.warn("routes", warnings) },
+	})
+	t.stack = t.os
+	return err
+}
+
+func (t *Tunnel) startWireGuard() error {
+	t.wg = device.NewDevice(t.gate, t.bind, &device.Logger{
+		Verbosef: device.DiscardLogf,
+		Errorf: func(format string, args ...any) {
+			t.cfg.Logger.Debug("wireguard", "error", fmt.Sprintf(format, args...))
+		},
+	})
+	// Members roam beneath the Mux, so their endpoints stay as configured. Phones have none, and still roam.
+	t.wg.DisableSomeRoamingForBrokenMobileSemantics()
+	if err := t.wg.IpcSet(fmt.Sprintf("private_key=%x\n", t.cfg.Key.Bytes())); err != nil {
+		return fmt.Errorf("set the WireGuard key: %w", err)
+	}
+	if err := t.wg.Up(); err != nil {
+		return fmt.Errorf("start WireGuard: %w", err)
+	}
+	return nil
+}
+
+// ViewChanged prompts the housekeeping that follows a new view. It never blocks.
+func (t *Tunnel) ViewChanged() { signal(t.changed) }
+
+func signal(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+// Close ends every tunnel and releases the interface and the local ports.
+func (t *Tunnel) Close() error {
+	t.closing.Do(func() {
+		t.cancel()
+		t.running.Wait()
+		t.wg.Close()
+	})
+	return nil
+}
+
+// uptime is the clock that WireGuard's own timers run on.
+func (t *Tunnel) uptime() time.Duration { return time.Since(t.start) }
+
+// refuses says why this device may not have a tunnel to peer now, or "".
+func (t *Tunnel) refuses(peer wire.Key) wire.Refusal {
+	return policy.Tunnel(t.cfg.View(), t.cfg.Clock.Now(), peer)
+}

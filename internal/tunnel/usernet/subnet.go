@@ -1,0 +1,70 @@
+package usernet
+
+import (
+	"errors"
+	"net"
+	"net/netip"
+
+	"gvisor.dev/gvisor/pkg/tcpip/adapters/gonet"
+	"gvisor.dev/gvisor/pkg/tcpip/stack"
+	"gvisor.dev/gvisor/pkg/tcpip/transport/tcp"
+	"gvisor.dev/gvisor/pkg/tcpip/transport/udp"
+	"gvisor.dev/gvisor/pkg/waiter"
+)
+
+// maxRelayed bounds the TCP connections being opened to subnet hosts, and the UDP flows to them.
+const maxRelayed = 1024
+
+// newSubnetLayer returns a stack that ends every flow, whatever its address, and hands it to Relay.
+func (s *Stack) newSubnetLayer() *layer {
+	l := s.newLayer()
+	must(l.SetPromiscuousMode(nic, true))
+	must(l.SetSpoofing(nic, true))
+	l.SetTransportProtocolHandler(tcp.ProtocolNumber, tcp.NewForwarder(l.Stack, 0, maxRelayed, s.relayTCP).HandlePacket)
+	flows := make(chan struct{}, maxRelayed)
+	l.SetTransportProtocolHandler(udp.ProtocolNumber, udp.NewForwarder(l.Stack, func(r *udp.ForwarderRequest) {
+		select {
+		case flows <- struct{}{}:
+			s.relayUDP(r, func() { <-flows })
+		default:
+		}
+	}).HandlePacket)
+	return l
+}
+
+func target(id stack.TransportEndpointID) netip.AddrPort {
+	return netip.AddrPortFrom(netip.AddrFrom4(id.LocalAddress.As4()), id.LocalPort)
+}
+
+// relayTCP completes the handshake only once the host has answered, so that a closed port looks closed.
+func (s *Stack) relayTCP(r *tcp.ForwarderRequest) {
+	accepted := false
+	s.cfg.Relay("tcp", target(r.ID()), func() (net.Conn, error) {
+		var queue waiter.Queue
+		endpoint, err := r.CreateEndpoint(&queue)
+		if err != nil {
+			return nil, errors.New(err.String())
+		}
+		accepted = true
+		r.Complete(false)
+		return newConn(&queue, endpoint), nil
+	})
+	if !accepted {
+		r.Complete(true)
+	}
+}
+
+func (s *Stack) relayUDP(r *udp.ForwarderRequest, done func()) {
+	var queue waiter.Queue
+	endpoint, err := r.CreateEndpoint(&queue)
+	if err != nil {
+		done()
+		return
+	}
+	c, to := gonet.NewUDPConn(&queue, endpoint), target(r.ID())
+	go func() {
+		defer done()
+		defer c.Close()
+		s.cfg.Relay("udp", to, func() (net.Conn, error) { return c, nil })
+	}()
+}

@@ -1,0 +1,135 @@
+package usernet
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"net/netip"
+	"sync"
+	"syscall"
+	"time"
+
+	"gvisor.dev/gvisor/pkg/tcpip"
+	"gvisor.dev/gvisor/pkg/tcpip/adapters/gonet"
+	"gvisor.dev/gvisor/pkg/tcpip/network/ipv4"
+	"gvisor.dev/gvisor/pkg/tcpip/transport/tcp"
+	"gvisor.dev/gvisor/pkg/waiter"
+)
+
+const (
+	backlog = 1024
+	// Keepalives end a silent connection whose peer was removed or has gone.
+	keepaliveIdle = 10 * time.Minute
+)
+
+// A conn is gonet's, which cannot be reset, with the means to be.
+type conn struct {
+	*gonet.TCPConn
+	endpoint tcpip.Endpoint
+}
+
+func newConn(queue *waiter.Queue, endpoint tcpip.Endpoint) conn {
+	endpoint.SocketOptions().SetKeepAlive(true)
+	_ = endpoint.SetSockOpt(new(tcpip.KeepaliveIdleOption(keepaliveIdle))) // TCP accepts any value
+	return conn{gonet.NewTCPConn(queue, endpoint), endpoint}
+}
+
+// Read never takes a reset for the end of the stream. gVisor reports a reset only once, perhaps to Write.
+func (c conn) Read(b []byte) (int, error) {
+	n, err := c.TCPConn.Read(b)
+	if errors.Is(err, io.EOF) && tcp.EndpointState(c.endpoint.State()) == tcp.StateError {
+		err = &net.OpError{Op: "read", Net: "tcp", Err: syscall.ECONNRESET}
+	}
+	return n, err
+}
+
+// SetLinger is net.TCPConn's: after 0, Close resets the connection.
+func (c conn) SetLinger(seconds int) error {
+	c.endpoint.SocketOptions().SetLinger(tcpip.LingerOption{Enabled: seconds >= 0, Timeout: time.Duration(seconds) * time.Second})
+	return nil
+}
+
+func failure(op string, address netip.AddrPort, err tcpip.Error) error {
+	return &net.OpError{Op: op, Net: "tcp", Addr: net.TCPAddrFromAddrPort(address), Err: errors.New(err.String())}
+}
+
+func full(a netip.AddrPort) tcpip.FullAddress {
+	return tcpip.FullAddress{Addr: tcpip.AddrFromSlice(a.Addr().AsSlice()), Port: a.Port()}
+}
+
+func (l *layer) dialTCP(ctx context.Context, to netip.AddrPort) (net.Conn, error) {
+	var queue waiter.Queue
+	endpoint, err := l.NewEndpoint(tcp.ProtocolNumber, ipv4.ProtocolNumber, &queue)
+	if err != nil {
+		return nil, failure("dial", to, err)
+	}
+	entry, settled := waiter.NewChannelEntry(waiter.WritableEvents)
+	queue.EventRegister(&entry)
+	defer queue.EventUnregister(&entry)
+	err = endpoint.Connect(full(to))
+	if _, started := err.(*tcpip.ErrConnectStarted); started {
+		select {
+		case <-ctx.Done():
+			endpoint.Close()
+			return nil, ctx.Err()
+		case <-settled:
+			err = endpoint.LastError()
+		}
+	}
+	if err != nil {
+		endpoint.Close()
+		return nil, failure("dial", to, err)
+	}
+	return newConn(&queue, endpoint), nil
+}
+
+// A listener is gonet's, except that it accepts conns.
+type listener struct {
+	*gonet.TCPListener
+	endpoint tcpip.Endpoint
+	queue    waiter.Queue
+	closed   chan struct{}
+	closing  sync.Once
+}
+
+func (l *layer) listenTCP(port uint16) (net.Listener, error) {
+	ln := &listener{closed: make(chan struct{})}
+	var err tcpip.Error
+	if ln.endpoint, err = l.NewEndpoint(tcp.ProtocolNumber, ipv4.ProtocolNumber, &ln.queue); err != nil {
+		return nil, errors.New(err.String())
+	}
+	if err = ln.endpoint.Bind(tcpip.FullAddress{Port: port}); err == nil {
+		err = ln.endpoint.Listen(backlog)
+	}
+	if err != nil {
+		ln.endpoint.Close()
+		return nil, failure("listen", netip.AddrPortFrom(netip.IPv4Unspecified(), port), err)
+	}
+	ln.TCPListener = gonet.NewTCPListener(l.Stack, &ln.queue, ln.endpoint)
+	return ln, nil
+}
+
+func (l *listener) Accept() (net.Conn, error) {
+	entry, arrived := waiter.NewChannelEntry(waiter.ReadableEvents)
+	l.queue.EventRegister(&entry)
+	defer l.queue.EventUnregister(&entry)
+	for {
+		endpoint, queue, err := l.endpoint.Accept(nil)
+		if err == nil {
+			return newConn(queue, endpoint), nil
+		}
+		if _, wait := err.(*tcpip.ErrWouldBlock); !wait {
+			return nil, net.ErrClosed
+		}
+		select {
+		case <-arrived:
+		case <-l.closed:
+		}
+	}
+}
+
+func (l *listener) Close() error {
+	defer l.closing.Do(func() { close(l.closed) })
+	return l.TCPListener.Close()
+}
