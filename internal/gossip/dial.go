@@ -1,0 +1,200 @@
+package gossip
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"qmesh/internal/path"
+	"qmesh/internal/wire"
+)
+
+const (
+	// settle gathers changes into one review, and keeps it out of the way of an order.
+	settle = 100 * time.Millisecond
+	// late is when a dial stops counting towards a demand, so that the next candidate starts.
+	late = 2 * time.Second
+	// A failing peer is tried again after a pause that doubles up to slowRetry, or
+	// up to fastRetry while it is among the best hopes of a device with no way out.
+	fastRetry = 500 * time.Millisecond
+	slowRetry = 5 * time.Minute
+	// steady is how long a link must last for its peer's failures to be forgotten.
+	steady = 10 * time.Second
+	// invitedFor is how long a peer that the user named is kept.
+	invitedFor = 5 * time.Minute
+	idleReview = time.Minute
+)
+
+// A dial is the history of this device's attempts to reach one peer.
+type dial struct {
+	busy     bool // dialling, or serving the link that it made
+	began    time.Time
+	ended    time.Time
+	failures int
+	jitter   float64
+}
+
+// due returns when to try again.
+func (d *dial) due(limit time.Duration) time.Time {
+	if d.failures == 0 {
+		return d.ended
+	}
+	pause := min(fastRetry<<min(d.failures-1, 12), limit)
+	return d.ended.Add(time.Duration(float64(pause) * (1 - d.jitter/2)))
+}
+
+// Review has the choice of neighbours made again soon. Call it when the view changes.
+func (m *Mesh) Review() {
+	select {
+	case m.review <- struct{}{}:
+	default:
+	}
+}
+
+// Invite links to a peer for a while, whether or not it is a known member.
+func (m *Mesh) Invite(peer wire.Key) {
+	m.mu.Lock()
+	m.invited[peer] = time.Now().Add(invitedFor)
+	m.mu.Unlock()
+	m.Heard(peer)
+	m.Review()
+}
+
+// Heard notes that a peer is alive, so that if it is wanted it is dialled at once.
+func (m *Mesh) Heard(peer wire.Key) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if d := m.dials[peer]; d != nil && d.failures > 1 && m.links[peer] == nil {
+		d.failures = 1
+		m.Review()
+	}
+}
+
+func (m *Mesh) maintain() {
+	var peers, nearby []wire.Key
+	for {
+		now := m.cfg.Mux.Nearby()
+		for _, key := range now {
+			if !slices.Contains(nearby, key) {
+				m.Heard(key)
+			}
+		}
+		nearby = now
+		next := m.choose(nearby)
+		if now := m.Peers(); !slices.Equal(now, peers) {
+			peers = now
+			m.cfg.Mux.SetLinks(peers)
+		}
+		select {
+		case <-m.ctx.Done():
+			return
+		case <-time.After(time.Until(next)):
+			continue
+		case <-m.review:
+		case <-m.cfg.Mux.Changed():
+		}
+		select {
+		case <-m.ctx.Done():
+			return
+		case <-time.After(settle):
+		}
+	}
+}
+
+// standings takes one consistent look at how every peer is doing.
+func (m *Mesh) standings(now time.Time) map[wire.Key]standing {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	all := make(map[wire.Key]standing, len(m.links))
+	for key, d := range m.dials {
+		if d.failures > 0 || d.busy && now.Sub(d.began) >= late {
+			all[key] = failing
+		}
+	}
+	for key := range m.links {
+		all[key] = linked
+	}
+	return all
+}
+
+// choose dials the peers that are wanted and due, ends the links that are not,
+// and returns when it next has work.
+func (m *Mesh) choose(nearby []wire.Key) (next time.Time) {
+	v, now := m.cfg.View(), time.Now()
+	standings := m.standings(now)
+	standingOf := func(key wire.Key) standing { return standings[key] }
+
+	retry := map[wire.Key]time.Duration{} // the longest pause for each wanted peer
+	for i, d := range (surroundings{v, nearby, m.cfg.Contacts, standingOf}).demands() {
+		keys, _ := d.wanted(standingOf)
+		stranded := i == 0 && !slices.ContainsFunc(keys, func(key wire.Key) bool {
+			return standings[key] == linked && !slices.Contains(nearby, key)
+		})
+		for rank, key := range keys {
+			if stranded && rank <= d.count {
+				retry[key] = fastRetry
+			} else if retry[key] == 0 {
+				retry[key] = slowRetry
+			}
+		}
+	}
+
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for key, until := range m.invited {
+		if retry[key] = fastRetry; now.After(until) || v.IsBarred(key) {
+			delete(m.invited, key)
+		}
+	}
+	for key, l := range m.links {
+		if v.IsBarred(key) || l.dialled && retry[key] == 0 {
+			go l.close("not wanted")
+		}
+	}
+	for key, d := range m.dials {
+		if retry[key] == 0 && !d.busy {
+			delete(m.dials, key)
+		}
+	}
+	next = now.Add(idleReview)
+	for key, limit := range retry {
+		if m.links[key] == nil {
+			if at := m.pursue(key, limit, now); at.After(now) && at.Before(next) {
+				next = at
+			}
+		}
+	}
+	return next
+}
+
+// pursue dials a peer if that is due, and returns when to look at it again.
+func (m *Mesh) pursue(peer wire.Key, limit time.Duration, now time.Time) time.Time {
+	d := m.dials[peer]
+	if d == nil {
+		d = new(dial)
+		m.dials[peer] = d
+	}
+	if !d.busy {
+		if due := d.due(limit); due.After(now) {
+			return due
+		}
+		d.busy, d.began = true, now
+		m.running.Go(func() { m.dial(peer, d) })
+	}
+	return d.began.Add(late)
+}
+
+func (m *Mesh) dial(peer wire.Key, d *dial) {
+	conn, err := m.transport.Dial(m.ctx, path.Addr(peer), m.tls, quicConfig())
+	began := time.Now()
+	if err == nil {
+		m.serve(conn, true)
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	d.busy, d.ended, d.jitter = false, time.Now(), rand.Float64()
+	if d.failures++; d.ended.Sub(began) > steady || m.links[peer] != nil {
+		d.failures = 0
+	}
+	m.Review()
+}

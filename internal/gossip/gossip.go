@@ -1,0 +1,244 @@
+// Package gossip keeps a device's few standing links, carries the replica's
+// messages over them, and spreads removal orders. It verifies nothing in a
+// message: it only says which key sent it.
+package gossip
+
+import (
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/quic-go/quic-go"
+	"golang.org/x/time/rate"
+
+	"qmesh/internal/path"
+	"qmesh/internal/view"
+	"qmesh/internal/wire"
+)
+
+// Limits on keys that are not members: devices that await admission, and
+// members that this device is too far behind to know.
+const (
+	maxStrangersAtVoucher = 1024
+	maxStrangers          = 16
+	strangerBytesPerSec   = 256 << 10 // from all that dialled in, together
+	leastCost             = 256       // of one message, in bytes
+)
+
+// A Handler hears from neighbours. Calls for one peer come in order, but for Receive
+// of an order. None may call Close.
+type Handler interface {
+	LinkUp(peer wire.Key)
+	LinkDown(peer wire.Key)
+	Receive(from wire.Key, body []byte)
+}
+
+// Config is what Open needs.
+type Config struct {
+	Key  wire.PrivateKey
+	Log  wire.Hash
+	Mux  *path.Mux
+	View func() *view.View
+	// Contacts are the vouchers that the invitation names.
+	Contacts []wire.Key
+	Handler  Handler
+	Logger   *slog.Logger
+}
+
+// A Mesh is one device's links.
+type Mesh struct {
+	cfg       Config
+	tls       *tls.Config
+	transport *quic.Transport
+	strangers *rate.Limiter
+	ctx       context.Context
+	cancel    context.CancelFunc
+	running   sync.WaitGroup
+	review    chan struct{}
+
+	// turn orders the Handler's LinkUp and LinkDown calls. It is taken before mu.
+	turn sync.Mutex
+
+	mu      sync.Mutex
+	links   map[wire.Key]*link
+	dials   map[wire.Key]*dial
+	invited map[wire.Key]time.Time // peers that the user named, and until when
+}
+
+// New prepares a Mesh, which does nothing until Start.
+func New(cfg Config) (*Mesh, error) {
+	tlsConf, err := tlsConfig(cfg.Key, cfg.Log)
+	if err != nil {
+		return nil, err
+	}
+	m := &Mesh{
+		cfg: cfg,
+		tls: tlsConf,
+		transport: &quic.Transport{
+			Conn: cfg.Mux.PacketConn(),
+			// The same key after a restart lets this device end its old links at once.
+			StatelessResetKey: new(quic.StatelessResetKey(wire.Digest("link-reset/1", cfg.Key))),
+		},
+		strangers: rate.NewLimiter(strangerBytesPerSec, MaxMessage),
+		review:    make(chan struct{}, 1),
+		links:     map[wire.Key]*link{},
+		dials:     map[wire.Key]*dial{},
+		invited:   map[wire.Key]time.Time{},
+	}
+	m.ctx, m.cancel = context.WithCancel(context.Background())
+	return m, nil
+}
+
+// Start accepts and dials links.
+func (m *Mesh) Start() error {
+	listener, err := m.transport.Listen(m.tls, quicConfig())
+	if err != nil {
+		return err
+	}
+	m.running.Go(func() {
+		for {
+			conn, err := listener.Accept(m.ctx)
+			if err != nil {
+				return
+			}
+			m.running.Go(func() { m.serve(conn, false) })
+		}
+	})
+	m.running.Go(m.maintain)
+	return nil
+}
+
+// Close tells each neighbour that this device is going.
+func (m *Mesh) Close() error {
+	m.cancel()
+	for _, l := range m.allLinks() {
+		l.close("shutting down")
+	}
+	err := m.transport.Close()
+	m.running.Wait()
+	return err
+}
+
+func (m *Mesh) link(peer wire.Key) *link {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.links[peer]
+}
+
+func (m *Mesh) allLinks() []*link {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return slices.Collect(maps.Values(m.links))
+}
+
+// Peers returns the keys at the other ends of the live links, sorted.
+func (m *Mesh) Peers() []wire.Key {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return slices.SortedFunc(maps.Keys(m.links), wire.Key.Compare)
+}
+
+// Send queues a message on the link to a peer, or drops it if there is none. It never blocks.
+func (m *Mesh) Send(to wire.Key, body []byte) {
+	if l := m.link(to); l != nil {
+		l.send(body)
+	}
+}
+
+// Spread passes on an order or a proof that came from a peer, or from this
+// device if from is zero. It never blocks.
+func (m *Mesh) Spread(body []byte, from wire.Key) {
+	v := m.cfg.View()
+	for _, l := range m.allLinks() {
+		if l.peer != from && v.Known(l.peer) {
+			l.send(body)
+		}
+	}
+}
+
+// serve runs one connection until it ends.
+func (m *Mesh) serve(conn *quic.Conn, dialled bool) {
+	addr, _ := conn.RemoteAddr().(path.Addr)
+	l := &link{peer: wire.Key(addr), conn: conn, dialled: dialled, since: time.Now()}
+	defer l.close("done")
+	err := authenticate(conn, l.peer)
+	if err == nil {
+		l.out, err = conn.OpenUniStream()
+	}
+	if err == nil && m.adopt(l) {
+		err = l.read(func() *rate.Limiter {
+			if dialled || m.cfg.View().Known(l.peer) {
+				return nil
+			}
+			return m.strangers
+		}, func(body []byte) { m.cfg.Handler.Receive(l.peer, body) })
+		m.release(l)
+	}
+	m.cfg.Logger.Debug("link ended", "peer", l.peer.Short(), "cause", err)
+}
+
+// crossing is how close in time two links must begin to count as dialled at once.
+const crossing = 2 * time.Second
+
+// adopt makes l the link to its peer, unless another has a better claim.
+func (m *Mesh) adopt(l *link) bool {
+	v := m.cfg.View()
+	m.turn.Lock()
+	defer m.turn.Unlock()
+	old := m.link(l.peer)
+	// Of two links that crossed, both ends keep the one that the lower key dialled.
+	// Otherwise a second link means that the peer has lost the first.
+	loses := old != nil && old.dialled != l.dialled && l.since.Sub(old.since) < crossing &&
+		old.dialled == (v.Self.Compare(l.peer) < 0)
+	if loses || v.IsBarred(l.peer) || m.ctx.Err() != nil {
+		return false
+	}
+	if old != nil {
+		go old.close("replaced")
+		m.cfg.Handler.LinkDown(l.peer)
+	} else if !v.Known(l.peer) {
+		m.makeRoom(v)
+	}
+	m.mu.Lock()
+	m.links[l.peer] = l
+	m.mu.Unlock()
+	m.cfg.Handler.LinkUp(l.peer)
+	m.Review()
+	return true
+}
+
+// makeRoom ends the oldest link from a stranger when there are too many, so that
+// those who came first cannot lock out the rest.
+func (m *Mesh) makeRoom(v *view.View) {
+	limit := maxStrangers
+	if v.IsVoucher(v.Self) {
+		limit = maxStrangersAtVoucher
+	}
+	links := m.allLinks()
+	if len(links) < limit {
+		return
+	}
+	links = slices.DeleteFunc(links, func(l *link) bool { return l.dialled || v.Known(l.peer) || l.conn.Context().Err() != nil })
+	if len(links) >= limit {
+		slices.MinFunc(links, func(a, b *link) int { return a.since.Compare(b.since) }).close("too many strangers")
+	}
+}
+
+func (m *Mesh) release(l *link) {
+	m.turn.Lock()
+	defer m.turn.Unlock()
+	m.mu.Lock()
+	current := m.links[l.peer] == l
+	if current {
+		delete(m.links, l.peer)
+	}
+	m.mu.Unlock()
+	if current {
+		m.cfg.Handler.LinkDown(l.peer)
+		m.Review()
+	}
+}
