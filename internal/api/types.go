@@ -46,7 +46,7 @@ type Status struct {
 	// LeaseLeft and LeaseLength are in seconds.
 	LeaseLeft   float64 `json:"lease_left"`
 	LeaseLength float64 `json:"lease_length"`
-	// SecretEpoch is the position at which the newest group secret held was made.
+	// SecretEpoch counts the rotations up to the newest group secret that is held.
 	SecretEpoch uint64 `json:"secret_epoch"`
 
 	Members    int        `json:"members"`

@@ -97,10 +97,12 @@ func LoadIdentity(dir string) (Identity, error) {
 // An Invitation tells a new device which log to trust and where to find it. It grants nothing.
 type Invitation struct {
 	Log wire.Hash `cbor:"1,keyasint"`
-	// Position and Head pin a recent sealed entry.
-	Position uint64    `cbor:"2,keyasint,omitempty"`
-	Head     wire.Hash `cbor:"3,keyasint,omitzero"`
-	Vouchers []Contact `cbor:"4,keyasint,omitempty"`
+	// Position is that of a recent sealed entry, and Authority the hash of the
+	// last authority entry up to there. The device takes no history without them.
+	Position          uint64    `cbor:"2,keyasint,omitempty"`
+	AuthorityPosition uint64    `cbor:"3,keyasint,omitempty"`
+	Authority         wire.Hash `cbor:"4,keyasint,omitzero"`
+	Vouchers          []Contact `cbor:"5,keyasint,omitempty"`
 }
 
 // A Contact is a device and its HOST:PORT addresses.

@@ -41,7 +41,7 @@ type View struct {
 
 // A Secret is one epoch's group secret.
 type Secret struct {
-	// Epoch is the position of the entry that committed to it.
+	// Epoch counts rotations, from 1.
 	Epoch uint64
 	Key   [32]byte
 }
