@@ -1,0 +1,48 @@
+// Package daemon wires one device together: the replica, its disk, its links,
+// its tunnels and the local API.
+package daemon
+
+import (
+	"log/slog"
+	"net/netip"
+
+	"qmesh/internal/clock"
+	"qmesh/internal/path"
+	"qmesh/internal/tunnel"
+	"qmesh/internal/view"
+	"qmesh/internal/wire"
+)
+
+// Config is what Start needs. Only Dir is required.
+type Config struct {
+	// Dir is the state directory.
+	Dir string
+	// Listen defaults to the port of the device's first endpoint, or else path.DefaultPort,
+	// on every address. If that endpoint is a loopback address, on that alone.
+	Listen netip.AddrPort
+	// Endpoints, if any, replace those given when the device was made.
+	Endpoints []string
+	// Tunnel holds the user's choices. Start fills in what ties it to this device.
+	Tunnel tunnel.Config
+	Logger *slog.Logger
+
+	// Clock and Network default to the machine's own.
+	Clock   clock.Clock
+	Network path.Network
+	// OnEvent sees every event from the start. It must not block or call the Daemon.
+	OnEvent func(view.Event)
+	// Tamper lets the lab make a device misbehave.
+	Tamper Tamper
+}
+
+// Tamper stands between the replica and everything else. Any field may be nil.
+// None may block or call the Daemon, but for Inject.
+type Tamper struct {
+	// Incoming returns what the replica is to see of a message, or nil for nothing.
+	Incoming func(from wire.Key, body []byte) []byte
+	// Outgoing returns what to send instead, or nil for nothing. For an order or a
+	// proof, which goes to everyone, to is zero.
+	Outgoing func(to wire.Key, body []byte) []byte
+	// View returns what the gate and the links are to see.
+	View func(*view.View) *view.View
+}

@@ -1,0 +1,125 @@
+package daemon
+
+import (
+	"time"
+
+	"qmesh/internal/clock"
+	"qmesh/internal/path"
+	"qmesh/internal/replica"
+	"qmesh/internal/wire"
+)
+
+// glance is the longest between two looks at the clock. Go's timers stand still
+// during a suspend, so one set for the replica's next wake could fire days late.
+const glance = time.Second
+
+// step gives the replica one event and carries out what follows. It does nothing
+// once the device is stopping, and reports that.
+func (d *Daemon) step(event func(r *replica.Replica, now clock.Time)) (ran bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	select {
+	case <-d.done:
+		return false
+	default:
+	}
+	now := d.cfg.Clock.Now()
+	event(d.replica, now)
+	d.apply(now)
+	return true
+}
+
+// apply carries out the replica's effects in the order that a removal needs:
+// close the gate, pass the order on, and only then write it down.
+func (d *Daemon) apply(now clock.Time) {
+	effects := d.replica.Drain()
+	if v := effects.View; v != nil {
+		if tamper := d.cfg.Tamper.View; tamper != nil {
+			v = tamper(v)
+		}
+		d.view.Store(v)
+	}
+	var stamp time.Time
+	if len(effects.Events) > 0 {
+		stamp = d.cfg.Clock.Now().Wall
+	}
+	if d.mesh != nil {
+		d.transmit(&effects)
+		d.timer.Reset(min(effects.Wake-now.Boot, glance))
+	}
+	if len(effects.Writes) > 0 {
+		d.disk.written = effects.Seq
+		d.db.Write(effects.Writes, effects.Seq)
+	}
+	for _, e := range effects.Events {
+		e.Time = stamp
+		d.announce(e)
+	}
+}
+
+func (d *Daemon) transmit(effects *replica.Effects) {
+	for _, u := range effects.Urgent {
+		if body := d.outgoing(wire.Key{}, u.Body); body != nil {
+			d.mesh.Spread(body, u.From)
+		}
+	}
+	for _, s := range effects.Sends {
+		if body := d.outgoing(s.To, s.Body); body != nil {
+			d.Inject(s.To, body, s.Direct)
+		}
+	}
+	if effects.View != nil {
+		d.tunnel.ViewChanged()
+		d.mux.ViewChanged()
+		d.mesh.Review()
+	}
+}
+
+func (d *Daemon) outgoing(to wire.Key, body []byte) []byte {
+	if tamper := d.cfg.Tamper.Outgoing; tamper != nil {
+		body = tamper(to, body)
+	}
+	d.counters.ControlBytesOut += uint64(len(body))
+	return body
+}
+
+// Inject sends a message as the replica's, over a link or directly. It never blocks.
+func (d *Daemon) Inject(to wire.Key, body []byte, direct bool) {
+	if direct {
+		d.mux.Send(to, path.Replica, body)
+	} else {
+		d.mesh.Send(to, body)
+	}
+}
+
+func (d *Daemon) tick() { d.step((*replica.Replica).Tick) }
+
+// neighbours is the daemon as its links see it.
+type neighbours struct{ *Daemon }
+
+func (d neighbours) LinkUp(peer wire.Key) {
+	d.step(func(r *replica.Replica, now clock.Time) { r.LinkUp(now, peer) })
+}
+
+func (d neighbours) LinkDown(peer wire.Key) {
+	d.step(func(r *replica.Replica, now clock.Time) { r.LinkDown(now, peer) })
+}
+
+func (d neighbours) Receive(from wire.Key, body []byte) {
+	if tamper := d.cfg.Tamper.Incoming; tamper != nil {
+		if body = tamper(from, body); body == nil {
+			return
+		}
+	}
+	d.step(func(r *replica.Replica, now clock.Time) {
+		d.counters.ControlBytesIn += uint64(len(body))
+		d.count(r.Receive(now, from, body))
+	})
+}
+
+func (d *Daemon) count(refusal error) {
+	if refusal != nil {
+		d.counters.Refusals[string(wire.Reason(refusal))]++
+		d.cfg.Logger.Debug("message refused", "cause", refusal)
+	}
+}

@@ -1,0 +1,173 @@
+package daemon
+
+import (
+	"cmp"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"qmesh/internal/api"
+	"qmesh/internal/chain"
+	"qmesh/internal/clock"
+	"qmesh/internal/gossip"
+	"qmesh/internal/path"
+	"qmesh/internal/replica"
+	"qmesh/internal/store"
+	"qmesh/internal/tunnel"
+	"qmesh/internal/view"
+	"qmesh/internal/wire"
+)
+
+// A Daemon is one device. Start returns one that is on the network. Connect may
+// return one that has only opened the state directory.
+type Daemon struct {
+	cfg    Config
+	id     store.Identity
+	db     *store.DB
+	view   atomic.Pointer[view.View]
+	events hub
+
+	// These are nil off the network. They are set under mu before any goroutine
+	// that reads them without it begins.
+	mux    *path.Mux
+	mesh   *gossip.Mesh
+	tunnel *tunnel.Tunnel
+
+	closers []io.Closer // in the order of opening
+	once    sync.Once
+	done    chan struct{}
+	err     error // of closing
+
+	// mu is never held while waiting for the disk or the network.
+	mu       sync.Mutex
+	replica  *replica.Replica
+	timer    *time.Timer
+	disk     diskState
+	counters api.Counters
+}
+
+var _ api.Service = (*Daemon)(nil)
+
+// diskPatience is how long to wait for a command or a dying daemon to release the database.
+const diskPatience = 3 * time.Second
+
+// Start runs a device until Close.
+func Start(cfg Config) (*Daemon, error) {
+	if client, err := api.Dial(cfg.Dir); err == nil {
+		return nil, errors.Join(fmt.Errorf("a daemon is already running on %s", cfg.Dir), client.Close())
+	}
+	d, err := open(cfg, diskPatience)
+	if err != nil {
+		return nil, err
+	}
+	if err := d.goOnline(); err != nil {
+		return nil, errors.Join(err, d.Close())
+	}
+	return d, nil
+}
+
+// Connect returns the daemon that runs on dir, or else opens dir itself. Close the result.
+func Connect(dir string) (api.Service, error) {
+	for deadline := time.Now().Add(10 * diskPatience); ; {
+		client, err := api.Dial(dir)
+		if err == nil {
+			return client, nil
+		} else if !errors.Is(err, api.ErrNotRunning) {
+			return nil, err
+		}
+		d, err := open(Config{Dir: dir}, 100*time.Millisecond)
+		if err == nil {
+			return d, nil
+		}
+		// A busy database belongs to another command, or to a daemon that has no socket yet.
+		if !errors.Is(err, store.ErrBusy) || time.Now().After(deadline) {
+			return nil, err
+		}
+	}
+}
+
+// open loads a state directory.
+func open(cfg Config, patience time.Duration) (*Daemon, error) {
+	id, err := store.LoadIdentity(cfg.Dir)
+	if err != nil {
+		return nil, err
+	}
+	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
+	if cfg.Clock == nil {
+		cfg.Clock = clock.System{}
+	}
+	d := &Daemon{cfg: cfg, id: id, done: make(chan struct{})}
+	d.disk.changed = make(chan struct{})
+	d.counters.Refusals = map[string]uint64{}
+	if err = d.openDisk(patience); err == nil {
+		if err = d.openReplica(); err != nil {
+			err = errors.Join(fmt.Errorf("%s: %w", filepath.Join(cfg.Dir, store.DatabaseFile), err), d.Close())
+		}
+	}
+	if errors.Is(err, wire.ErrDamaged) {
+		return nil, fmt.Errorf("%w; move that file aside and run `qmesh up` to fetch the log again", err)
+	}
+	return d, err
+}
+
+func (d *Daemon) openReplica() (err error) {
+	key, invitation := d.id.Key(), d.id.Invitation
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	now := d.cfg.Clock.Now()
+	d.replica, err = replica.Open(replica.Config{
+		Scope:    wire.Scope{Log: invitation.Log},
+		Self:     key,
+		Exchange: key.Exchange(),
+		Disk:     d.db,
+		Rand:     rand.Reader,
+		Machine:  d.cfg.Clock.Machine(),
+		Pin:      chain.Pin{Position: invitation.Position, Authority: chain.Ref{Position: invitation.AuthorityPosition, Hash: invitation.Authority}},
+	}, now)
+	if err == nil {
+		d.apply(now)
+	}
+	return err
+}
+
+// Close stops the device, and reports whether everything reached the disk.
+func (d *Daemon) Close() error {
+	d.once.Do(func() {
+		d.mu.Lock()
+		close(d.done)
+		d.mu.Unlock()
+		for _, c := range slices.Backward(d.closers) {
+			d.err = errors.Join(d.err, c.Close())
+		}
+	})
+	return d.err
+}
+
+// Done is closed when the device begins to stop.
+func (d *Daemon) Done() <-chan struct{} { return d.done }
+
+// Err returns what Close did, once Done is closed.
+func (d *Daemon) Err() error {
+	select {
+	case <-d.done:
+		return d.Close()
+	default:
+		return nil
+	}
+}
+
+// View returns the view in force.
+func (d *Daemon) View() *view.View { return d.view.Load() }
+
+// Tunnel gives programs in this process a way into the mesh.
+func (d *Daemon) Tunnel() *tunnel.Tunnel { return d.tunnel }
+
+// Mux returns the device's port.
+func (d *Daemon) Mux() *path.Mux { return d.mux }

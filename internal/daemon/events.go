@@ -1,0 +1,112 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+
+	"qmesh/internal/api"
+	"qmesh/internal/view"
+)
+
+// watchBacklog is how many events a watcher may fall behind by.
+const watchBacklog = 16 << 10
+
+var errBehind = errors.New("events were produced faster than they were read, and some would be missing; watch again")
+
+// A hub hands each event to every watcher, and never waits for one.
+type hub struct {
+	mu       sync.Mutex
+	watchers map[chan *view.Event]struct{}
+}
+
+func (h *hub) publish(e view.Event) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for w := range h.watchers {
+		select {
+		case w <- new(e):
+		default:
+			delete(h.watchers, w)
+			close(w)
+		}
+	}
+}
+
+func (h *hub) subscribe() (events <-chan *view.Event, cancel func()) {
+	w := make(chan *view.Event, watchBacklog)
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.watchers == nil {
+		h.watchers = map[chan *view.Event]struct{}{}
+	}
+	h.watchers[w] = struct{}{}
+	return w, func() {
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		delete(h.watchers, w)
+	}
+}
+
+// levels says which events are worth a line in the log.
+var levels = map[view.Kind]slog.Level{
+	view.Received: slog.LevelDebug, view.Saved: slog.LevelDebug, view.Refused: slog.LevelDebug, view.CatchingUp: slog.LevelDebug,
+	view.Frozen: slog.LevelWarn, view.LeaseEnding: slog.LevelWarn, view.Lapsed: slog.LevelWarn, view.Problem: slog.LevelError,
+}
+
+func (d *Daemon) announce(e view.Event) {
+	if d.cfg.OnEvent != nil {
+		d.cfg.OnEvent(e)
+	}
+	d.events.publish(e)
+}
+
+// logEvents writes the log from a goroutine of its own, so that a blocked
+// terminal or journal cannot hold up the replica.
+func (d *Daemon) logEvents() {
+	for {
+		err := d.Watch(context.Background(), func(e view.Event) error {
+			var attrs []slog.Attr
+			for _, a := range [...]slog.Attr{slog.String("device", e.Device), slog.String("reason", string(e.Reason)), slog.String("detail", e.Detail)} {
+				if a.Value.String() != "" {
+					attrs = append(attrs, a)
+				}
+			}
+			if e.Position > 0 {
+				attrs = append(attrs, slog.Uint64("position", e.Position))
+			}
+			if e.Kind != api.Watching {
+				d.cfg.Logger.LogAttrs(context.Background(), levels[e.Kind], string(e.Kind), attrs...)
+			}
+			return nil
+		})
+		if !errors.Is(err, errBehind) {
+			return
+		}
+	}
+}
+
+// Watch implements api.Service.
+func (d *Daemon) Watch(ctx context.Context, each func(view.Event) error) error {
+	if d.mesh == nil {
+		return api.ErrNotRunning
+	}
+	events, cancel := d.events.subscribe()
+	defer cancel()
+	err := each(view.Event{Time: d.cfg.Clock.Now().Wall, Kind: api.Watching, Position: d.View().Position})
+	for err == nil {
+		select {
+		case e, ok := <-events:
+			if !ok {
+				return errBehind
+			}
+			err = each(*e)
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-d.done:
+			return api.ErrNotRunning
+		}
+	}
+	return err
+}

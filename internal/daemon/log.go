@@ -1,0 +1,170 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"qmesh/internal/api"
+	"qmesh/internal/chain"
+	"qmesh/internal/clock"
+	"qmesh/internal/replica"
+	"qmesh/internal/roster"
+	"qmesh/internal/signer"
+	"qmesh/internal/store"
+	"qmesh/internal/view"
+	"qmesh/internal/wire"
+)
+
+// ask runs one call of the local API against the replica.
+func ask[T any](d *Daemon, f func(r *replica.Replica, now clock.Time) (T, error)) (out T, err error) {
+	if !d.step(func(r *replica.Replica, now clock.Time) { out, err = f(r, now) }) {
+		err = api.ErrNotRunning
+	}
+	return out, err
+}
+
+// poll repeats a call until it reports that it is done, or patience runs out.
+func (d *Daemon) poll(ctx context.Context, patience time.Duration, done func(r *replica.Replica, now clock.Time) bool) error {
+	for deadline := time.Now().Add(patience); ; {
+		finished, err := ask(d, func(r *replica.Replica, now clock.Time) (bool, error) { return done(r, now), nil })
+		if err != nil || finished || time.Now().After(deadline) {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(10 * time.Millisecond):
+		}
+	}
+}
+
+// Export implements api.Service.
+func (d *Daemon) Export(_ context.Context, what api.What) ([]byte, error) {
+	return ask(d, func(r *replica.Replica, now clock.Time) ([]byte, error) { return r.Export(now, replica.What(what)) })
+}
+
+// Import implements api.Service.
+func (d *Daemon) Import(ctx context.Context, data []byte) (api.Outcome, error) {
+	d.announce(view.Event{Time: d.cfg.Clock.Now().Wall, Kind: view.Received})
+	out, err := ask(d, func(r *replica.Replica, now clock.Time) (replica.Outcome, error) {
+		out, err := r.Import(now, data)
+		d.count(err)
+		return out, err
+	})
+	if err == nil && d.mesh != nil {
+		// A file from a cut-off site asks for leases, which the next export is to hold.
+		err = d.poll(ctx, 5*time.Second, func(r *replica.Replica, _ clock.Time) bool { return !r.Procuring() })
+	}
+	if out.Taken > 0 || err == nil || errors.Is(err, wire.ErrReplayed) {
+		if unsaved := d.flush(ctx); unsaved != nil {
+			err = fmt.Errorf("not saved: %w", unsaved)
+		}
+	}
+	return api.Outcome(out), err
+}
+
+// invitedVouchers is how many vouchers an invitation names.
+const invitedVouchers = 4
+
+// Invite implements api.Service.
+func (d *Daemon) Invite(context.Context) (string, error) {
+	pin, err := ask(d, func(r *replica.Replica, _ clock.Time) (chain.Pin, error) {
+		if r.Ledger().Empty() {
+			return chain.Pin{}, fmt.Errorf("%w: this device is waiting to be admitted; run this on a member", replica.ErrNoLog)
+		}
+		return r.Ledger().Pin(), nil
+	})
+	if err != nil {
+		return "", err
+	}
+	v := d.View()
+	in := store.Invitation{Log: d.id.Invitation.Log, Position: pin.Position, AuthorityPosition: pin.Authority.Position, Authority: pin.Authority.Hash}
+	offer := func(c store.Contact) {
+		listed := slices.ContainsFunc(in.Vouchers, func(o store.Contact) bool { return o.Key == c.Key })
+		if !listed && len(c.Addrs) > 0 && len(in.Vouchers) < invitedVouchers && v.IsVoucher(c.Key) {
+			in.Vouchers = append(in.Vouchers, c)
+		}
+	}
+	offer(store.Contact{Key: v.Self, Addrs: d.endpoints()})
+	if d.mux != nil {
+		for _, hint := range d.mux.Hints(invitedVouchers) {
+			offer(store.Contact{Key: hint.Key, Addrs: hint.Addrs})
+		}
+	}
+	for _, c := range d.id.Invitation.Vouchers {
+		offer(c)
+	}
+	if len(in.Vouchers) == 0 {
+		return "", errors.New("this device knows no voucher's address; run this on a voucher whose daemon is up")
+	}
+	return in.String(), nil
+}
+
+// logPage is how many entries are read while the replica waits.
+const logPage = 64
+
+// Log implements api.Service.
+func (d *Daemon) Log(ctx context.Context, q api.LogQuery) ([]api.Entry, error) {
+	var next, end uint64
+	d.step(func(r *replica.Replica, _ clock.Time) {
+		if l := r.Ledger(); !l.Empty() {
+			next, end = max(q.From, l.Floor()), l.Head().Header.Position+1
+		}
+	})
+	if limit := uint64(max(q.Limit, 0)); limit > 0 && next < end && end-next > limit {
+		if q.Last {
+			next = end - limit
+		} else {
+			end = next + limit
+		}
+	}
+	entries := []api.Entry{}
+	for next < end && ctx.Err() == nil {
+		page, err := ask(d, func(r *replica.Replica, _ clock.Time) (page []judged, err error) {
+			for l := r.Ledger(); next < end && len(page) < logPage; next++ {
+				if record, ok := l.Record(next); ok {
+					mandate, _ := l.MandateAt(record.Entry.Header.Admins)
+					page = append(page, judged{record, mandate})
+				}
+			}
+			return page, r.Ledger().Err()
+		})
+		if err != nil {
+			return nil, err
+		}
+		for _, j := range page {
+			entry, err := j.describe(d.View().Roster)
+			if err != nil {
+				return nil, err
+			}
+			entries = append(entries, entry)
+		}
+	}
+	return entries, ctx.Err()
+}
+
+// judged is an entry, and the admins who judged it unless it is genesis.
+type judged struct {
+	chain.Record
+	mandate *chain.Mandate
+}
+
+func (j judged) describe(r *roster.Roster) (api.Entry, error) {
+	h := &j.Entry.Header
+	e := api.Entry{Position: h.Position, Hash: h.Hash(), Term: h.Slot.Term, Step: h.Slot.Step, Signers: []string{}, Changes: []api.Change{}}
+	if j.mandate != nil {
+		for _, vote := range j.Votes {
+			e.Signers = append(e.Signers, signer.AdminName(j.mandate.Authority, vote.Admin))
+		}
+		slices.Sort(e.Signers)
+	}
+	body, err := j.Entry.Open()
+	for i := range body.Changes {
+		c := &body.Changes[i]
+		e.Changes = append(e.Changes, api.Change{ID: c.ID(), Text: signer.Describe(r, c), Removed: names(r, c.Remove)})
+	}
+	return e, err
+}

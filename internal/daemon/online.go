@@ -1,0 +1,159 @@
+package daemon
+
+import (
+	"errors"
+	"io/fs"
+	"net"
+	"net/http"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"strconv"
+	"time"
+
+	"qmesh/internal/api"
+	"qmesh/internal/clock"
+	"qmesh/internal/gossip"
+	"qmesh/internal/path"
+	"qmesh/internal/replica"
+	"qmesh/internal/store"
+	"qmesh/internal/tunnel"
+	"qmesh/internal/wire"
+)
+
+// addressesFile is where the path layer remembers other devices' addresses.
+const addressesFile = "addresses"
+
+// directBacklog is how many direct messages may wait for the replica. Their senders retry.
+const directBacklog = 1024
+
+// goOnline opens the port, the tunnels, the links and the local socket.
+func (d *Daemon) goOnline() error {
+	if err := d.openNetwork(); err != nil {
+		return err
+	}
+	go d.logEvents()
+	d.serveDirect()
+	if err := d.mesh.Start(); err != nil {
+		return err
+	}
+	listener, err := api.Listen(d.cfg.Dir)
+	if err != nil {
+		return err
+	}
+	server := &http.Server{Handler: api.Handler(d), ReadHeaderTimeout: 10 * time.Second}
+	d.closers = append(d.closers, server)
+	go server.Serve(listener) //nolint:errcheck // it ends only when closed
+	d.tick()
+	return nil
+}
+
+func (d *Daemon) openNetwork() error {
+	mux, err := d.openPort()
+	if err != nil {
+		return err
+	}
+	d.closers = append(d.closers, mux)
+
+	cfg := d.cfg.Tunnel
+	cfg.Key, cfg.Mux, cfg.View, cfg.Clock, cfg.Logger = d.id.TunnelKey(), mux, d.View, d.cfg.Clock, d.cfg.Logger
+	cfg.WantSecret = func(peer wire.Key) {
+		go d.step(func(r *replica.Replica, now clock.Time) { r.WantSecret(now, peer) })
+	}
+	tun, err := tunnel.Open(cfg)
+	if err != nil {
+		return err
+	}
+	d.closers = append(d.closers, tun)
+
+	var contacts []wire.Key
+	for _, c := range d.id.Invitation.Vouchers {
+		contacts = append(contacts, c.Key)
+	}
+	mesh, err := gossip.New(gossip.Config{
+		Key: d.id.Key(), Log: d.id.Invitation.Log, Mux: mux, View: d.View,
+		Contacts: contacts, Handler: neighbours{d}, Logger: d.cfg.Logger,
+	})
+	if err != nil {
+		return err
+	}
+	d.closers = append(d.closers, mesh)
+
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.mux, d.tunnel, d.mesh, d.timer = mux, tun, mesh, time.AfterFunc(glance, d.tick)
+	return nil
+}
+
+func (d *Daemon) endpoints() []string {
+	if len(d.cfg.Endpoints) > 0 {
+		return d.cfg.Endpoints
+	}
+	return d.id.Endpoints
+}
+
+func (d *Daemon) openPort() (*path.Mux, error) {
+	name := filepath.Join(d.cfg.Dir, addressesFile)
+	saved, err := os.ReadFile(name)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	var hints []path.Hint
+	for _, c := range d.id.Invitation.Vouchers {
+		hints = append(hints, path.Hint{Key: c.Key, Addrs: c.Addrs})
+	}
+	listen := d.cfg.Listen
+	if listen == (netip.AddrPort{}) {
+		listen = defaultListen(d.endpoints())
+	}
+	return path.Open(path.Config{
+		Key: d.id.Key(), Log: d.id.Invitation.Log, Listen: listen, Advertise: d.endpoints(), Hints: hints,
+		View: d.View, Network: d.cfg.Network, Clock: d.cfg.Clock, Batch: !d.cfg.Tunnel.Userspace, Logger: d.cfg.Logger,
+		Saved: saved,
+		Save: func(data []byte) {
+			if err := store.WriteFile(name, data); err != nil {
+				d.cfg.Logger.Warn("cannot remember addresses", "cause", err)
+			}
+		},
+	})
+}
+
+func defaultListen(endpoints []string) netip.AddrPort {
+	for _, endpoint := range endpoints {
+		if at, err := netip.ParseAddrPort(endpoint); err == nil && at.Addr().IsLoopback() {
+			return at
+		}
+		if _, text, err := net.SplitHostPort(endpoint); err == nil {
+			port, _ := strconv.ParseUint(text, 10, 16) // checked when the device was made
+			return netip.AddrPortFrom(netip.Addr{}, uint16(port))
+		}
+	}
+	return netip.AddrPortFrom(netip.Addr{}, path.DefaultPort)
+}
+
+// serveDirect queues direct messages, so that checking a seal vote never keeps
+// the port's reader from an order or a tunnel's packet.
+func (d *Daemon) serveDirect() {
+	type message struct {
+		from wire.Key
+		body []byte
+	}
+	queue := make(chan *message, directBacklog)
+	d.mux.Handle(path.Replica, func(from wire.Key, body []byte) {
+		select {
+		case queue <- &message{from, body}:
+		default:
+		}
+	})
+	go func() {
+		for {
+			select {
+			case m := <-queue:
+				d.mesh.Heard(m.from)
+				neighbours{d}.Receive(m.from, m.body)
+			case <-d.done:
+				return
+			}
+		}
+	}()
+}

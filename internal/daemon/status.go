@@ -1,0 +1,177 @@
+package daemon
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"qmesh/internal/api"
+	"qmesh/internal/chain"
+	"qmesh/internal/clock"
+	"qmesh/internal/replica"
+	"qmesh/internal/roster"
+	"qmesh/internal/signer"
+	"qmesh/internal/store"
+	"qmesh/internal/view"
+	"qmesh/internal/wire"
+)
+
+// Status implements api.Service.
+func (d *Daemon) Status(context.Context) (api.Status, error) {
+	var v *view.View
+	heard := map[wire.Key]float64{}
+	s, err := ask(d, func(r *replica.Replica, now clock.Time) (api.Status, error) {
+		v = d.View()
+		for _, key := range v.Roster.Authority().Vouchers {
+			if at, ok := r.Heard(key); key == v.Self {
+				heard[key] = 0
+			} else if ok {
+				heard[key] = (now.Boot - at).Seconds()
+			}
+		}
+		return d.replicaStatus(r, v, now), nil
+	})
+	if err != nil {
+		return s, err
+	}
+	d.describeMembership(&s, v, heard)
+	if d.mesh != nil {
+		d.describeNetwork(&s, v)
+	}
+	return s, nil
+}
+
+// replicaStatus fills in what needs the replica to stand still.
+func (d *Daemon) replicaStatus(r *replica.Replica, v *view.View, now clock.Time) api.Status {
+	stats, lease := r.Stats(), r.Lease(now)
+	s := api.Status{
+		Position: v.Position, Head: v.Head, Saved: v.Position, Durable: stats.Durable, Heard: stats.Heard,
+		Frozen: v.Frozen, Convicted: []string{}, Links: []api.Link{}, Warnings: []string{}, Counters: d.counters,
+		Lease: lease.State, LeaseLeft: lease.Left.Seconds(), LeaseLength: lease.Length.Seconds(),
+	}
+	s.Thresholds.Liars = lease.Tolerates
+	s.Counters.Refusals, s.Counters.EntriesVerified = maps.Clone(d.counters.Refusals), stats.Verified
+	describeLedger(&s, r.Ledger())
+	if d.disk.err != nil {
+		s.Warnings = append(s.Warnings, diskWarning(d.disk.err))
+	}
+	if d.disk.lost {
+		s.Warnings = append(s.Warnings, store.DatabaseFile+" was missing when the daemon started, so the log is taken from other devices")
+	}
+	if stats.Problem != "" {
+		s.Warnings = append(s.Warnings, stats.Problem)
+	}
+	if d.mesh != nil {
+		s.Warnings = append(s.Warnings, r.VoucherWarnings(now)...)
+	}
+	return s
+}
+
+func describeLedger(s *api.Status, l *chain.Ledger) {
+	if target, missing := l.Progress(); target > 0 {
+		s.CatchUp = &api.CatchUp{Target: target, Stage: "membership", Done: roster.Parts - missing, Total: roster.Parts}
+	}
+	if l.Empty() {
+		return
+	}
+	waiting := map[wire.Hash]bool{}
+	for _, n := range l.Nodes() {
+		if n.Void || n.Roster == nil {
+			continue
+		}
+		if n.Saved {
+			s.Saved = max(s.Saved, n.Header.Position)
+		}
+		for _, id := range n.IDs {
+			waiting[id] = true
+		}
+	}
+	s.Waiting = len(waiting)
+	for _, key := range l.Convicted() {
+		s.Convicted = append(s.Convicted, signer.AdminName(l.Roster().Authority(), key))
+	}
+	if s.Frozen {
+		s.Warnings = append(s.Warnings, fmt.Sprintf("the log is frozen because %s signed twice; tunnels and removals still work; see `qmesh pending`", strings.Join(s.Convicted, " and ")))
+	}
+}
+
+func (d *Daemon) describeMembership(s *api.Status, v *view.View, heard map[wire.Key]float64) {
+	r, a := v.Roster, v.Roster.Authority()
+	s.Name, s.Key, s.Log, s.Running = d.id.Name, v.Self, d.id.Invitation.Log, d.mesh != nil
+	s.Removed, s.Voucher, s.Barred = v.IsBarred(v.Self), v.IsVoucher(v.Self), names(r, slices.Collect(maps.Keys(v.Barred)))
+	if m, ok := v.Member(v.Self); ok {
+		s.Member, s.Name, s.Address, s.Networks = true, m.Name, m.Addr, m.Networks
+	}
+	if len(v.Secrets) > 0 {
+		s.SecretEpoch = v.Secrets[0].Epoch
+	}
+	if r.Len() == 0 {
+		return
+	}
+	s.Thresholds = api.Thresholds{K: a.K, V: len(a.Vouchers), M: a.M(), F: a.F(), Q: a.Q(), Liars: s.Thresholds.Liars}
+	for _, admin := range a.Admins {
+		s.Admins = append(s.Admins, admin.Name)
+	}
+	slices.Sort(s.Admins)
+
+	homes := map[string]int{}
+	for m := range r.Members() {
+		if _, barred := v.Barred[m.Key]; !barred {
+			s.Members++
+			homes[m.Networks[0]]++
+		}
+	}
+	for _, key := range a.Vouchers {
+		if m, ok := v.Member(key); ok {
+			site := api.Site{Network: m.Networks[0], Voucher: m.Name, Devices: homes[m.Networks[0]]}
+			if ago, ok := heard[key]; ok {
+				site.Heard, site.LeaseLeft = &ago, new(max(a.Lease.Seconds()-ago, 0))
+			}
+			s.Sites = append(s.Sites, site)
+		}
+	}
+	slices.SortFunc(s.Sites, func(a, b api.Site) int {
+		return cmp.Or(cmp.Compare(a.Network, b.Network), cmp.Compare(a.Voucher, b.Voucher))
+	})
+	s.Warnings = append(s.Warnings, limitWarnings(r)...)
+}
+
+// limitWarnings names each limit of which four fifths are used.
+func limitWarnings(r *roster.Roster) (warnings []string) {
+	warn := func(what string, used, limit int) {
+		if used*5 >= limit*4 {
+			warnings = append(warnings, fmt.Sprintf("%d of at most %d %s are in use; additions fail at the limit, and removals never do", used, limit, what))
+		}
+	}
+	warn("members", r.Len(), roster.MaxMembers)
+	warn("networks", len(r.Networks()), roster.MaxNetworks)
+	warn("admins", len(r.Authority().Admins), roster.MaxAdmins)
+	warn("vouchers", len(r.Authority().Vouchers), roster.MaxVouchers)
+	newest := map[string]bool{}
+	for _, pool := range slices.Backward(r.Pools()) {
+		if !newest[pool.Network] {
+			newest[pool.Network] = true
+			first, last := pool.Range.Addr().As4(), pool.Last.As4()
+			warn("addresses of "+pool.Range.String(), int(binary.BigEndian.Uint32(last[:])-binary.BigEndian.Uint32(first[:])), 1<<(32-pool.Range.Bits()))
+		}
+	}
+	return warnings
+}
+
+func (d *Daemon) describeNetwork(s *api.Status, v *view.View) {
+	s.Listen = d.mux.LocalAddr()
+	for _, key := range d.mesh.Peers() {
+		s.Links = append(s.Links, api.Link{Device: nameOf(v.Roster, key), Key: key, Voucher: v.IsVoucher(key), Path: d.describeRoute(key)})
+	}
+	t, c := d.tunnel.Stats(), &s.Counters
+	c.Tunnels, c.Handshakes, c.Drops = t.Peers, t.Handshakes, t.Drops
+	c.PacketsIn, c.PacketsOut, c.BytesIn, c.BytesOut = t.RxPackets, t.TxPackets, t.RxBytes, t.TxBytes
+	s.Warnings = append(s.Warnings, d.tunnel.Warnings()...)
+	for _, name := range names(v.Roster, d.mux.Stats().Twins) {
+		s.Warnings = append(s.Warnings, fmt.Sprintf("two daemons are using the key of %s, as happens when a disk is cloned; remove it and enrol each machine by itself", name))
+	}
+}
