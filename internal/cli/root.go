@@ -15,6 +15,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"qmesh/internal/daemon"
 )
 
 // Exit codes.
@@ -29,6 +31,8 @@ type Env struct {
 	Stdin          io.Reader
 	Stdout, Stderr io.Writer
 	Getenv         func(string) string
+	// Configure sees the daemon's configuration just before "up" starts it.
+	Configure func(*daemon.Config)
 }
 
 // Main runs the command that the process was started with. The first
@@ -104,7 +108,12 @@ To see it work, run "qmesh demo". To start a real one, see "qmesh init --help".`
 		"this device's state `DIR`, also set by QMESH_STATE")
 	_ = root.MarkPersistentFlagDirname("state") // fails only for an unknown flag
 
+	addGroup(root, "Set up", a.demoCommand(), a.initCommand(), a.inviteCommand(), a.joinCommand(), a.upCommand())
+	addGroup(root, "Look", a.statusCommand(), a.devicesCommand(), a.logCommand(), a.pingCommand(), a.whyCommand(),
+		a.watchCommand(), a.receiptsCommand(), a.consoleCommand(), a.metricsCommand())
 	addGroup(root, "Admins", a.adminCommands()...)
+	addGroup(root, "Without the mesh", a.exportCommand(), a.importCommand(), a.peerCommand())
+	root.AddCommand(a.versionCommand())
 	return root
 }
 

@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"strconv"
 )
 
 // defaultState is where the packaged service keeps its state for root, and a
@@ -14,4 +15,12 @@ func defaultState() string {
 		return "/var/lib/qmesh"
 	}
 	return filepath.Join(config, "qmesh", "state")
+}
+
+// giveToCaller hands a private file that root wrote under sudo to the user who
+// ran sudo, who could not carry it anywhere otherwise.
+func giveToCaller(name string, getenv func(string) string) {
+	if uid, err := strconv.Atoi(getenv("SUDO_UID")); err == nil && os.Geteuid() == 0 {
+		_ = os.Lchown(name, uid, -1) // a USB stick's file system may have no owners
+	}
 }

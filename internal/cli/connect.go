@@ -1,0 +1,64 @@
+package cli
+
+import (
+	"context"
+	"errors"
+
+	"github.com/spf13/cobra"
+
+	"qmesh/internal/api"
+	"qmesh/internal/daemon"
+	"qmesh/internal/store"
+)
+
+// connect reaches the daemon, or opens the state directory if none is running.
+func (a *app) connect() (api.Service, error) { return daemon.Connect(a.state) }
+
+// dial reaches only a running daemon. Commands that last use it, because no
+// daemon could start while they held the state directory.
+func (a *app) dial() (api.Service, error) {
+	client, err := api.Dial(a.state)
+	if errors.Is(err, api.ErrNotRunning) {
+		if _, err := store.LoadIdentity(a.state); err != nil {
+			return nil, err
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	return client, nil
+}
+
+type (
+	runFunc     = func(*cobra.Command, []string) error
+	serviceFunc = func(ctx context.Context, svc api.Service, args []string) error
+)
+
+// onDevice makes a command that works with or without a running daemon.
+func (a *app) onDevice(run serviceFunc) runFunc { return serve(a.connect, run) }
+
+// onDaemon makes a command that needs a running daemon.
+func (a *app) onDaemon(run serviceFunc) runFunc { return serve(a.dial, run) }
+
+func serve(open func() (api.Service, error), run serviceFunc) runFunc {
+	return func(cmd *cobra.Command, args []string) error {
+		svc, err := open()
+		if err != nil {
+			return err
+		}
+		return errors.Join(run(cmd.Context(), svc, args), svc.Close())
+	}
+}
+
+// completeDevices offers the members' names to the shell.
+func (a *app) completeDevices(cmd *cobra.Command, _ []string, _ string) ([]string, cobra.ShellCompDirective) {
+	var names []string
+	_ = a.onDaemon(func(ctx context.Context, svc api.Service, _ []string) error {
+		devices, err := svc.Devices(ctx)
+		for _, d := range devices {
+			names = append(names, d.Name)
+		}
+		return err
+	})(cmd, nil) // a completion has no way to explain a failure
+	return names, cobra.ShellCompDirectiveNoFileComp
+}

@@ -1,0 +1,175 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"qmesh/internal/api"
+	"qmesh/internal/chain"
+	"qmesh/internal/signer"
+	"qmesh/internal/store"
+	"qmesh/internal/wire"
+)
+
+func (a *app) exportCommand() *cobra.Command {
+	var history bool
+	cmd := &cobra.Command{
+		Use:   "export FILE",
+		Short: "Write this device's signed objects to a file",
+		Long: `Writes what another device or an admin needs in order to be up to date: a
+checkpoint, removal orders, waiting changes, and lease requests or grants. FILE
+may be - for standard output. It holds no secret key, but it names every member.`,
+		Example: `  qmesh export /media/usb/clinic-a.qmesh
+  qmesh export --history history.qmesh`,
+		Args: operands("FILE"),
+		RunE: a.onDevice(func(ctx context.Context, svc api.Service, args []string) error {
+			what := api.Everything
+			if history {
+				what = api.History
+			}
+			data, err := svc.Export(ctx, what)
+			if err == nil {
+				err = a.writeBundle(args[0], data)
+			}
+			if err == nil && args[0] != "-" {
+				a.notef("Wrote %s to %s.", count(len(data), "byte"), args[0])
+			}
+			return err
+		}),
+	}
+	cmd.Flags().BoolVar(&history, "history", false, "the whole log from genesis, which vouchers keep")
+	return cmd
+}
+
+// writeBundle replaces no file but an earlier export, so that a slip of the
+// hand can't destroy a key.
+func (a *app) writeBundle(name string, data []byte) error {
+	if name == "-" {
+		if _, ok := terminal(a.Stdout); ok {
+			return usagef("an export is not text, so give a file or redirect it")
+		}
+		_, err := a.Stdout.Write(data)
+		return err
+	}
+	if info, err := os.Stat(name); err == nil && (!info.Mode().IsRegular() || !startsLikeBundle(name)) {
+		return withNext(fmt.Errorf("%s exists, and is not an earlier export", name), "choose another name")
+	}
+	err := store.WriteFile(name, data)
+	if cause, ok := errors.AsType[*fs.PathError](err); ok { // which names a temporary file
+		return fmt.Errorf("writing %s: %w", name, cause.Err)
+	}
+	if err == nil {
+		giveToCaller(name, a.Getenv)
+	}
+	return err
+}
+
+func startsLikeBundle(name string) bool {
+	f, err := os.Open(name)
+	if err != nil {
+		return false
+	}
+	defer f.Close()
+	start, err := io.ReadAll(io.LimitReader(f, 4))
+	return err == nil && isBundle(start)
+}
+
+// isBundle reports whether data starts as an export of any version does.
+func isBundle(data []byte) bool {
+	_, err := chain.DecodeBundle(data[:min(len(data), 4)])
+	return !errors.Is(err, wire.ErrMalformed)
+}
+
+func (a *app) importCommand() *cobra.Command {
+	return a.withJSON(&cobra.Command{
+		Use:   "import FILE",
+		Short: "Take in signed objects from a file or a text message",
+		Long: `Verifies signed objects and takes in those that are new, so it doesn't matter who
+carried them. FILE is an export, text that holds removal orders in their short
+form, - for standard input, or such a short form itself.`,
+		Example: `  qmesh import /media/usb/clinic-a.qmesh
+  qmesh import message.txt`,
+		Args: operands("FILE..."),
+		RunE: a.onDevice(func(ctx context.Context, svc api.Service, args []string) error {
+			data, err := a.readImport(ctx, svc, args)
+			if err != nil {
+				return err
+			}
+			o, err := svc.Import(ctx, data)
+			if err != nil {
+				return err
+			}
+			o.Barred, o.Notes = orEmpty(o.Barred), orEmpty(o.Notes)
+			return report(a, o, func() { a.printOutcome(o) })
+		}),
+	})
+}
+
+// readImport takes several arguments because a shell splits a wrapped line.
+func (a *app) readImport(ctx context.Context, svc api.Service, args []string) ([]byte, error) {
+	if tokens := pastedTokens(strings.Join(args, " ")); len(tokens) > 0 {
+		return bundleOrders(ctx, svc, tokens)
+	}
+	if len(args) > 1 {
+		return nil, usagef("import one file at a time")
+	}
+	data, err := a.readFile(args[0], api.MaxImport)
+	if err != nil || isBundle(data) || len(data) > maxText {
+		return data, err
+	}
+	text, err := decodeText(data)
+	if tokens := pastedTokens(text); len(tokens) > 0 {
+		return bundleOrders(ctx, svc, tokens)
+	}
+	return data, err // for the device to refuse
+}
+
+func bundleOrders(ctx context.Context, svc api.Service, tokens []string) ([]byte, error) {
+	const most = 1000
+	if len(tokens) > most {
+		return nil, fmt.Errorf("%w: more than %d orders", wire.ErrOversized, most)
+	}
+	l, err := loadLedger(ctx, svc)
+	if err != nil {
+		return nil, err
+	}
+	all := chain.Bundle{Log: l.Scope().Log}
+	for i, token := range tokens {
+		b, err := signer.ParseShort(l, token)
+		if err != nil {
+			return nil, fmt.Errorf("order %d of %d: %w", i+1, len(tokens), err)
+		}
+		all.Orders = append(all.Orders, b.Orders...)
+	}
+	return all.Encode(), nil
+}
+
+// loadLedger verifies for itself what a device holds above its accepted entry.
+func loadLedger(ctx context.Context, svc api.Service) (*chain.Ledger, error) {
+	data, err := svc.Export(ctx, api.Signing)
+	if err != nil {
+		return nil, err
+	}
+	b, err := chain.DecodeBundle(data)
+	if err != nil {
+		return nil, err
+	}
+	return chain.Load(b, nil)
+}
+
+func (a *app) printOutcome(o api.Outcome) {
+	a.printf("took %s and held %d already; the log is at position %d", count(o.Taken, "new object"), o.Known, o.Position)
+	if len(o.Barred) > 0 {
+		a.printf("cut off %s", someOf(o.Barred, 20))
+	}
+	for _, note := range o.Notes {
+		a.printf("%s", note)
+	}
+}
