@@ -191,12 +191,9 @@ func (a *app) peerCommand() *cobra.Command {
 		Long: `Has the daemon sync with whichever device of this log is at an address. Use it
 when every peer that this device knew has gone or moved. The address is not
 trusted: whatever comes from it is verified.`,
-		Example: "  qmesh peer 192.0.2.7:7946",
+		Example: "  qmesh peer 192.0.2.7:41820",
 		Args:    operands("HOST:PORT"),
 		RunE: a.onDaemon(func(ctx context.Context, svc api.Service, args []string) error {
-			if err := checkEndpoints(args); err != nil {
-				return err
-			}
 			key, err := svc.AddPeer(ctx, args[0])
 			if err != nil {
 				return withNext(err, "check the address, and that qmesh runs there")

@@ -5,10 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"net"
 	"net/netip"
-	"regexp"
-	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -16,7 +13,6 @@ import (
 	"qmesh/internal/adminkey"
 	"qmesh/internal/api"
 	"qmesh/internal/daemon"
-	"qmesh/internal/path"
 	"qmesh/internal/roster"
 	"qmesh/internal/wire"
 )
@@ -34,12 +30,9 @@ func (a *app) initCommand() *cobra.Command {
 		Long: `Starts an organisation's log. Run it once, on an always-on machine that others
 can reach. First have each admin run "qmesh keygen" and send you the .pub file.`,
 		Example: `  qmesh init --admin admin1.pub --admin admin2.pub --admin admin3.pub \
-      --name clinic-a-gateway --network clinic-a --endpoint 192.0.2.7:7847`,
+      --name clinic-a-gateway --network clinic-a --endpoint 192.0.2.7:41820`,
 		Args: operands(),
 		RunE: func(*cobra.Command, []string) (err error) {
-			if err := checkEndpoints(o.Endpoints); err != nil {
-				return err
-			}
 			if o.Admins, err = readAdmins(files); err != nil {
 				return err
 			}
@@ -100,21 +93,6 @@ func occupied(err error) error {
 	return err
 }
 
-var hostName = regexp.MustCompile(`^[A-Za-z0-9]([A-Za-z0-9._-]{0,251}[A-Za-z.])?$|^[A-Za-z][A-Za-z0-9._-]{0,252}$`)
-
-// checkEndpoints refuses an address that nobody could send to.
-func checkEndpoints(endpoints []string) error {
-	for _, endpoint := range endpoints {
-		host, digits, splitErr := net.SplitHostPort(endpoint)
-		port, portErr := strconv.ParseUint(digits, 10, 16)
-		addr, addrErr := netip.ParseAddr(host)
-		if splitErr != nil || portErr != nil || port == 0 || addr.IsUnspecified() || (addrErr != nil && !hostName.MatchString(host)) {
-			return usagef("%.80q is not an address that others can reach: write it like 192.0.2.7:%d", endpoint, path.DefaultPort)
-		}
-	}
-	return nil
-}
-
 func (a *app) inviteCommand() *cobra.Command {
 	return a.withJSON(&cobra.Command{
 		Use:   "invite",
@@ -150,12 +128,9 @@ Send it to an admin for "qmesh add". Running it again prints the same request.
 INVITATION is the line from "qmesh invite", a file that holds it, or - for
 standard input.`,
 		Example: `  qmesh join invitation.txt --name clinic-a-laptop > request.txt
-  qmesh join invitation.txt --name clinic-b-gateway --endpoint 198.51.100.4:7847`,
+  qmesh join invitation.txt --name clinic-b-gateway --endpoint 198.51.100.4:41820`,
 		Args: operands("INVITATION..."),
 		RunE: func(_ *cobra.Command, args []string) error {
-			if err := checkEndpoints(endpoints); err != nil {
-				return err
-			}
 			invitation, err := a.readInvitation(args)
 			if err != nil {
 				return err

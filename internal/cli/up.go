@@ -78,10 +78,8 @@ func (u *upFlags) parse() (err error) {
 	if u.config.Tunnel.Forwards, err = parseAll(u.forwards, tunnel.ParseForward); err != nil {
 		return err
 	}
-	if u.config.Tunnel.Exposes, err = parseAll(u.exposes, tunnel.ParseExpose); err != nil {
-		return err
-	}
-	return checkEndpoints(u.config.Endpoints)
+	u.config.Tunnel.Exposes, err = parseAll(u.exposes, tunnel.ParseExpose)
+	return err
 }
 
 func parseAll[T any](texts []string, parse func(string) (T, error)) (all []T, err error) {
