@@ -67,43 +67,59 @@ func (l *Ledger) Draft(p Proposal) (Entry, error) {
 	return n.Entry, err
 }
 
-// carry fills in h.Lists, and returns the changes that an opener carries, in
-// A4's order: by the highest parent slot among the listed entries that hold them.
+// carry fills in h.Lists, and returns the changes that an opener carries.
 func (l *Ledger) carry(h *Header, p Proposal) ([]roster.Change, error) {
-	var listed []*Node
-	for _, e := range p.Lists {
-		n, _, err := openNode(e)
-		if err != nil {
-			return nil, err
+	for i := range p.Lists {
+		listed := &p.Lists[i].Header
+		if listed.Slot.Compare(h.Slot) >= 0 {
+			return nil, fmt.Errorf("%w: an opener at %v cannot supersede slot %v", ErrInvalid, h.Slot, listed.Slot)
 		}
-		if n.Header.Slot.Compare(h.Slot) >= 0 {
-			return nil, fmt.Errorf("%w: an opener at %v cannot supersede slot %v", ErrInvalid, h.Slot, n.Header.Slot)
-		}
-		listed, h.Lists = append(listed, n), append(h.Lists, n.Hash)
+		h.Lists = append(h.Lists, listed.Hash())
 	}
 	h.Lists = sortedSet(h.Lists)
-	slices.SortFunc(listed, func(a, b *Node) int { return cmp.Or(a.Header.ParentSlot.Compare(b.Header.ParentSlot), bySlot(a, b)) })
-
-	skip := map[wire.Hash]bool{}
-	for _, id := range slices.Concat(p.Drops, p.Omit) {
-		skip[id] = true
+	changes, ids, err := inCarryOrder(p.Lists)
+	if err != nil {
+		return nil, err
 	}
+	skip := sortedSet(slices.Concat(p.Drops, p.Omit))
 	var carried []roster.Change
+	for i, id := range ids {
+		switch fate := l.Fate(id, changes[i].Base, p.Parent); {
+		case has(skip, id), fate == Landed:
+		case fate == Unknown:
+			return nil, fmt.Errorf("%w: change %s is older than the history held here; use a voucher", ErrMissing, id.Short())
+		default:
+			carried = append(carried, changes[i])
+		}
+	}
+	return carried, nil
+}
+
+// CarryOrder returns the ids of the changes in some entries, in the order in
+// which an opener that lists those entries must carry them.
+func CarryOrder(listed []Entry) ([]wire.Hash, error) {
+	_, ids, err := inCarryOrder(listed)
+	return ids, err
+}
+
+// inCarryOrder orders changes by the highest parent slot among the entries that hold them (A4).
+func inCarryOrder(entries []Entry) (changes []roster.Change, ids []wire.Hash, err error) {
+	listed := make([]*Node, len(entries))
+	for i, e := range entries {
+		if listed[i], _, err = openNode(e); err != nil {
+			return nil, nil, err
+		}
+	}
+	slices.SortFunc(listed, func(a, b *Node) int { return cmp.Or(a.Header.ParentSlot.Compare(b.Header.ParentSlot), bySlot(a, b)) })
+	seen := map[wire.Hash]bool{}
 	for _, n := range slices.Backward(listed) {
 		for i, id := range slices.Backward(n.IDs) {
-			if skip[id] {
-				continue
-			}
-			skip[id] = true
-			switch l.Fate(id, n.Changes[i].Base, p.Parent) {
-			case Absent:
-				carried = append(carried, n.Changes[i])
-			case Unknown:
-				return nil, fmt.Errorf("%w: change %s is older than the history held here; use a voucher", ErrMissing, id.Short())
-			case Landed:
+			if !seen[id] {
+				seen[id], changes, ids = true, append(changes, n.Changes[i]), append(ids, id)
 			}
 		}
 	}
-	slices.Reverse(carried)
-	return carried, nil
+	slices.Reverse(changes)
+	slices.Reverse(ids)
+	return changes, ids, nil
 }

@@ -47,6 +47,20 @@ func SignOrder(scope wire.Scope, admin wire.Signer, keys []wire.Key) (Order, err
 	return Order{Keys: keys, Sigs: []Signature{{Admin: admin.Public(), Sig: sig}}}, nil
 }
 
+// Verify checks the signatures, and not whether the signers are admins.
+func (o Order) Verify(scope wire.Scope) error { return verifyOrder(scope, removalID(o.Keys), o.Sigs) }
+
+func verifyOrder(scope wire.Scope, id wire.Hash, sigs []Signature) error {
+	message, claims := orderMessage(scope, id), make([]wire.Claim, len(sigs))
+	for i, s := range sigs {
+		claims[i] = wire.Claim{Key: s.Admin, Message: message, Sig: s.Sig}
+	}
+	if !scope.Verify(claims...) {
+		return fmt.Errorf("%w: a signature on a removal order is bad", wire.ErrForged)
+	}
+	return nil
+}
+
 func (o Order) signedBy(admin wire.Key) bool {
 	return slices.ContainsFunc(o.Sigs, func(s Signature) bool { return s.Admin == admin })
 }
@@ -164,12 +178,8 @@ func (l *Ledger) addOrder(o Order) error {
 	if len(fresh) == 0 {
 		return refusal
 	}
-	message, claims := orderMessage(l.scope, id), make([]wire.Claim, len(fresh))
-	for i, s := range fresh {
-		claims[i] = wire.Claim{Key: s.Admin, Message: message, Sig: s.Sig}
-	}
-	if !l.scope.Verify(claims...) {
-		return fmt.Errorf("%w: a signature on a removal order is bad", wire.ErrForged)
+	if err := verifyOrder(l.scope, id, fresh); err != nil {
+		return err
 	}
 	if fresh = l.tally(id, o.Keys, fresh); len(fresh) == 0 {
 		return fmt.Errorf("%w: an admin has signed over %d removals that still wait", ErrQuota, MaxOrders)
