@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"time"
 
+	"qmesh/internal/roster"
 	"qmesh/internal/wire"
 )
 
@@ -118,6 +120,18 @@ func (l *Ledger) mandateOf(r Ref) *Mandate {
 func (l *Ledger) MandateAt(r Ref) (*Mandate, bool) {
 	m := l.mandateOf(r)
 	return m, m != nil
+}
+
+// LongestLease returns the longest lease that any accepted entry has set. A
+// device that was cut off before the lease was shortened keeps the longer one.
+func (l *Ledger) LongestLease() (longest time.Duration) {
+	for _, step := range l.steps(0) {
+		longest = max(longest, step.Mandate.Authority.Lease)
+	}
+	if l.disk.err != nil {
+		return roster.MaxLease
+	}
+	return longest
 }
 
 // indexed reports whether a held accepted entry holds a change, or lists an entry, with this id.

@@ -83,6 +83,9 @@ type stage struct {
 
 func (s *stage) trim(head uint64) {
 	s.steps = slices.DeleteFunc(s.steps, func(step Step) bool { return step.Header.Position <= head })
+	if len(s.steps) == 0 {
+		s.steps = nil
+	}
 	if s.target <= head {
 		s.target, s.assembly = 0, nil
 	}
@@ -241,7 +244,7 @@ func (l *Ledger) checkHead(c *Checkpoint, steps []Step) (*Node, *Certificate, er
 	}
 	for i := range steps {
 		if s := &steps[i]; s.Header.Position < ref.Position {
-			before, authority = &s.Mandate, s.ref()
+			before, authority = new(s.Mandate), s.ref()
 		} else if s.ref() == ref {
 			own = s
 		}
@@ -249,7 +252,7 @@ func (l *Ledger) checkHead(c *Checkpoint, steps []Step) (*Node, *Certificate, er
 	votes, seal := c.Head.Votes, c.Head.Seal
 	switch {
 	case own != nil && own.sealed():
-		after, votes, seal = &own.Mandate, own.Votes, own.Seal
+		after, votes, seal = new(own.Mandate), own.Votes, own.Seal
 	case before == nil || h.IsAuthority() || h.Reseat || h.Authority != authority || !sealedIn(steps, authority) || l.passesPin(h):
 		return nil, nil, l.refuseStep(0, fmt.Errorf("%w: the checkpoint at position %d lacks an authority entry", ErrMissing, ref.Position))
 	default:

@@ -87,7 +87,8 @@ type Header struct {
 	// Lists holds the entries that an opener supersedes, in order of hash.
 	Lists []wire.Hash `cbor:"13,keyasint,omitempty"`
 	// Drops holds the listed changes that an opener leaves out on the strength
-	// of its voters' denials (A4), in order.
+	// of its voters' denials (A4), in order. An entry's hash may stand among
+	// them, to show that the entry was never saved.
 	Drops []wire.Hash `cbor:"14,keyasint,omitempty"`
 	// Convicts makes an opener a thaw. It holds the admins whom the body's proofs convict, in order.
 	Convicts []wire.Key `cbor:"15,keyasint,omitempty"`

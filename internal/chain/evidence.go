@@ -66,9 +66,10 @@ func (p *Proof) Offence() Offence {
 	return ""
 }
 
+// denies reports whether a vote on an opener denies an earlier entry, or a change in it.
 func denies(opener *Header, denied []wire.Hash, earlier *Node) bool {
 	return opener.supersedes(earlier.Header.Slot) &&
-		slices.ContainsFunc(earlier.IDs, func(id wire.Hash) bool { return has(denied, id) })
+		(has(denied, earlier.Hash) || slices.ContainsFunc(earlier.IDs, func(id wire.Hash) bool { return has(denied, id) }))
 }
 
 // Verify checks that the admin made both votes, and that they conflict.
