@@ -51,7 +51,13 @@ func (r *Replica) Import(now clock.Time, data []byte) (Outcome, error) {
 	}
 	length, stepAt := r.length(), r.stepAt
 	news, err := r.add(r.self, b)
-	r.spread(r.self, news, imported)
+	if len(news.Urgent.Orders) > 0 {
+		// The entry that came with an order would race it to every device.
+		r.spreadWithheld()
+		r.withheld = &news
+	} else {
+		r.spread(r.self, news, imported)
+	}
 
 	out := Outcome{Taken: count(news.Fresh), Position: r.position(), Saved: r.position()}
 	if news.Jumped || out.Taken == 0 && r.length() > length {
@@ -74,7 +80,7 @@ func (r *Replica) Import(now clock.Time, data []byte) (Outcome, error) {
 		out.Notes, err, r.stepAt = notes, errors.Join(err, leaseErr), now.Boot
 	}
 	if len(news.Urgent.Orders) > 0 {
-		r.stepAt = min(stepAt, now.Boot+urgentQuiet)
+		r.hush(stepAt)
 	} else {
 		r.finish()
 	}

@@ -155,6 +155,7 @@ func (r *Replica) spread(from wire.Key, news chain.News, o origin) {
 	if news.Fresh.Empty() && !news.Jumped {
 		return
 	}
+	r.spreadWithheld() // parents go before their children
 	var body []byte
 	if o != pulled && !news.Jumped {
 		news.Fresh.Log = r.cfg.Scope.Log
@@ -169,6 +170,13 @@ func (r *Replica) spread(from wire.Key, news chain.News, o origin) {
 		case eager || o != pushed:
 			r.summarise(l, false)
 		}
+	}
+}
+
+func (r *Replica) spreadWithheld() {
+	if news := r.withheld; news != nil {
+		r.withheld = nil
+		r.spread(r.self, *news, imported)
 	}
 }
 

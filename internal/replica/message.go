@@ -104,12 +104,3 @@ func (r *Replica) sendDirect(to wire.Key, body []byte) {
 		r.next.Sends = append(r.next.Sends, Send{To: to, Body: body, Direct: true})
 	}
 }
-
-// sendVoucher sends a payload for the peer's vouching.receive.
-func (r *Replica) sendVoucher(to wire.Key, payload []byte, direct bool) {
-	if direct {
-		r.sendDirect(to, Frame(KindVoucher, payload))
-	} else {
-		r.send(to, Frame(KindVoucher, payload))
-	}
-}

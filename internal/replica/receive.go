@@ -14,7 +14,16 @@ import (
 
 // urgentQuiet is how long other work waits after an order arrives, so that the
 // order has the processor and the uplink to itself.
-const urgentQuiet = 25 * time.Millisecond
+const urgentQuiet = 60 * time.Millisecond
+
+// hush puts off the work that an order causes. stepAt is when r.v was due a turn
+// before the order came. More orders do not prolong a quiet.
+func (r *Replica) hush(stepAt time.Duration) {
+	if r.quietUntil <= r.now.Boot {
+		r.quietUntil = r.now.Boot + urgentQuiet
+	}
+	r.stepAt = min(stepAt, r.quietUntil)
+}
 
 // Receive takes a message from an authenticated key, which may be a stranger's.
 // An error wraps a wire.Refusal. wire.ErrReplayed is routine: it means that
@@ -94,7 +103,7 @@ func (r *Replica) receiveUrgent(from wire.Key, payload []byte) error {
 	stepAt := r.stepAt
 	news, err := r.add(from, chain.Bundle{Log: b.Log, Orders: b.Orders, Proofs: b.Proofs})
 	if !news.Fresh.Empty() {
-		r.stepAt = min(stepAt, r.now.Boot+urgentQuiet)
+		r.hush(stepAt)
 	}
 	if err == nil || errors.Is(err, wire.ErrReplayed) {
 		r.urgent.add(payload)

@@ -59,6 +59,9 @@ type Replica struct {
 
 	// stepAt is when r.v wants its next turn, and digestAt when links next compare.
 	stepAt, digestAt time.Duration
+	// quietUntil ends the quiet after an order, and withheld is the imported news that waits for that.
+	quietUntil time.Duration
+	withheld   *chain.News
 }
 
 // Open resumes from the disk. On an empty one, the replica waits for a member
@@ -99,7 +102,7 @@ func (r *Replica) Tick(now clock.Time) {
 func (r *Replica) Synced(now clock.Time, seq uint64) {
 	r.begin(now)
 	r.release(seq)
-	r.stepAt = now.Boot
+	r.stepAt = min(r.stepAt, max(now.Boot, r.quietUntil))
 	r.finish()
 }
 
@@ -110,6 +113,9 @@ func (r *Replica) begin(now clock.Time) {
 	if woke {
 		r.recheck()
 		r.stepAt = now.Boot
+	}
+	if r.quietUntil <= now.Boot {
+		r.spreadWithheld()
 	}
 }
 
@@ -131,7 +137,9 @@ func (r *Replica) Drain() Effects {
 		r.stale = false
 		e.View = r.view()
 	}
-	e.Wake = min(r.stepAt, r.digestAt, r.fetchAt)
+	if e.Wake = min(r.stepAt, r.digestAt, r.fetchAt); r.withheld != nil {
+		e.Wake = min(e.Wake, r.quietUntil)
+	}
 	return e
 }
 
