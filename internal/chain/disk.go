@@ -231,5 +231,6 @@ func (l *Ledger) openPending() error {
 		l.hold(n)
 	}
 	l.markSaved()
+	l.enforce(sortedKeys(l.book.naming))
 	return nil
 }

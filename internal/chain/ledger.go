@@ -54,8 +54,7 @@ type Ledger struct {
 
 	stage      stage
 	unreadable uint64
-	digest     wire.Hash // zero when out of date
-	news       News      // of the call to Add under way
+	news       News // of the call to Add under way
 }
 
 // News says what a call to Add changed.
@@ -129,9 +128,7 @@ func (l *Ledger) Add(b Bundle) (News, error) {
 	}
 	news := l.news
 	l.news = News{}
-	if v.taken || len(news.Convicted)+len(news.Barred) > 0 {
-		v.taken, l.digest = true, wire.Hash{}
-	}
+	v.taken = v.taken || len(news.Convicted) > 0
 	return news, cmp.Or(l.disk.err, v.err())
 }
 
@@ -280,31 +277,4 @@ func (l *Ledger) Pending() Bundle {
 	}
 	b.Orders, b.Proofs = l.Orders(), l.Proofs()
 	return b
-}
-
-// Digest summarises the head and Pending. Two honest devices that have
-// exchanged those have the same digest.
-func (l *Ledger) Digest() wire.Hash {
-	if l.digest != (wire.Hash{}) || l.Empty() {
-		return l.digest
-	}
-	signed := [][]wire.Key{{wire.Key(l.head.Hash)}, l.Convicted()}
-	for _, n := range l.nodes {
-		if l.offers(n) {
-			row := []wire.Key{wire.Key(n.Hash)}
-			for _, v := range n.Votes {
-				row = append(row, v.Admin)
-			}
-			signed = append(signed, row)
-		}
-	}
-	for _, id := range sortedKeys(l.book.orders) {
-		row := []wire.Key{wire.Key(id)}
-		for _, s := range l.book.orders[id].Sigs {
-			row = append(row, s.Admin)
-		}
-		signed = append(signed, row)
-	}
-	l.digest = wire.Digest("ledger/1", signed)
-	return l.digest
 }

@@ -83,6 +83,8 @@ type orderBook struct {
 	orders map[wire.Hash]Order      // by removalID; Sigs in order of admin key
 	naming map[wire.Key][]wire.Hash // the orders that name each unlogged key
 	barred []wire.Key               // in order
+	// unlogged holds those of barred whose orders are complete at this head, in order.
+	unlogged []wire.Key
 }
 
 func newOrderBook() orderBook {
@@ -90,7 +92,8 @@ func newOrderBook() orderBook {
 }
 
 func (b orderBook) clone() orderBook {
-	return orderBook{orders: maps.Clone(b.orders), naming: maps.Clone(b.naming), barred: b.barred}
+	b.orders, b.naming = maps.Clone(b.orders), maps.Clone(b.naming)
+	return b
 }
 
 // Barred reports whether key has been removed, by an order or in the log.
@@ -105,10 +108,9 @@ func (l *Ledger) logged(key wire.Key) bool {
 // in order. The ledger never changes the slice, and the caller must not.
 func (l *Ledger) BarredKeys() []wire.Key { return l.book.barred }
 
-// Unlogged returns those of BarredKeys whose orders any device at this head would obey.
-func (l *Ledger) Unlogged() []wire.Key {
-	return slices.DeleteFunc(slices.Clone(l.book.barred), func(key wire.Key) bool { return !l.complete(key) })
-}
+// Unlogged returns those of BarredKeys whose orders any device at this head
+// would obey. The caller must not change the slice.
+func (l *Ledger) Unlogged() []wire.Key { return slices.Clip(l.book.unlogged) }
 
 // Orders returns every signature that counts towards an unlogged removal.
 func (l *Ledger) Orders() (orders []Order) {
@@ -121,7 +123,7 @@ func (l *Ledger) Orders() (orders []Order) {
 // Removals returns every unlogged key that is barred or has a signature against it, in order.
 func (l *Ledger) Removals() (removals []Removal) {
 	for _, key := range sortedSet(append(sortedKeys(l.book.naming), l.book.barred...)) {
-		r := Removal{Key: key, Signers: l.signers(key, nil), Complete: l.complete(key)}
+		r := Removal{Key: key, Signers: l.signers(key, nil), Complete: has(l.book.unlogged, key)}
 		if r.Outdated = !r.Complete && has(l.book.barred, key); r.Outdated || len(r.Signers) > 0 {
 			removals = append(removals, r)
 		}
@@ -144,8 +146,6 @@ func (l *Ledger) signers(key wire.Key, extra []Signature) (admins []wire.Key) {
 	}
 	return sortedSet(admins)
 }
-
-func (l *Ledger) complete(key wire.Key) bool { return l.head.mandate.removes(l.signers(key, nil), key) }
 
 // counts reports whether an admin's signature counts against any unlogged one of some keys.
 func (l *Ledger) counts(admin wire.Key, keys []wire.Key) bool {
@@ -241,7 +241,14 @@ func (l *Ledger) file(id wire.Hash, o Order) {
 
 // enforce bars those of some keys whose orders are complete, and queues the orders to pass on.
 func (l *Ledger) enforce(keys []wire.Key) {
-	keys = slices.DeleteFunc(slices.Clone(keys), func(key wire.Key) bool { return l.Barred(key) || !l.complete(key) })
+	keys = slices.DeleteFunc(slices.Clone(keys), func(key wire.Key) bool {
+		return has(l.book.unlogged, key) || !l.head.mandate.removes(l.signers(key, nil), key)
+	})
+	if len(keys) == 0 {
+		return
+	}
+	l.book.unlogged = sortedSet(slices.Concat(l.book.unlogged, keys))
+	keys = slices.DeleteFunc(keys, l.Barred)
 	l.news.Urgent.Orders = append(l.news.Urgent.Orders, l.OrdersFor(keys...)...)
 	l.bar(keys)
 }

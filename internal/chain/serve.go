@@ -69,11 +69,6 @@ func (l *Ledger) Wants() bool {
 	return hashes != Span{} || past != Span{}
 }
 
-// Behind reports whether the device that sent w has accepted more than this one.
-func (l *Ledger) Behind(w Want) bool {
-	return w.Head != Ref{} && (l.Empty() || w.Head.Position > l.head.Header.Position)
-}
-
 // Answer returns what this ledger can supply of a want, in about budget bytes,
 // or one object if that is larger. It may be empty, or only a first piece.
 func (l *Ledger) Answer(w Want, budget int) Bundle {
