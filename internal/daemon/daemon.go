@@ -60,6 +60,9 @@ const diskPatience = 3 * time.Second
 
 // Start runs a device until Close.
 func Start(cfg Config) (*Daemon, error) {
+	if err := checkEndpoints(cfg.Endpoints); err != nil {
+		return nil, err
+	}
 	if client, err := api.Dial(cfg.Dir); err == nil {
 		return nil, errors.Join(fmt.Errorf("a daemon is already running on %s", cfg.Dir), client.Close())
 	}

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -74,6 +76,8 @@ func Join(dir, invitation, name string, endpoints []string) (roster.Request, err
 		err = fmt.Errorf("%w: %s belongs to log %s, and the invitation is to %s; use another --state", wire.ErrForeign, dir, id.Invitation.Log.Short(), in.Log.Short())
 	case id.Name != name:
 		err = fmt.Errorf("%s already holds the device %s; use another --state", dir, id.Name)
+	case len(endpoints) > 0 && !slices.Equal(endpoints, id.Endpoints):
+		err = fmt.Errorf("%s has already joined with other endpoints; pass --endpoint to `qmesh up` instead", dir)
 	}
 	if err != nil {
 		return roster.Request{}, err
@@ -96,11 +100,15 @@ func create(dir string, id store.Identity, log []byte) error {
 	return errors.Join(err, d.Close())
 }
 
+// hostName needs a letter, so that a mistyped IP address is not taken for a name.
+var hostName = regexp.MustCompile(`^[\w.-]*[A-Za-z][\w.-]*$`)
+
 func checkEndpoints(endpoints []string) error {
 	for _, endpoint := range endpoints {
 		host, port, _ := net.SplitHostPort(strings.TrimPrefix(endpoint, "tcp://"))
 		addr, _ := netip.ParseAddr(host)
-		if n, err := strconv.ParseUint(port, 10, 16); err != nil || n == 0 || host == "" || addr.IsUnspecified() {
+		usable := addr.IsValid() && !addr.IsUnspecified() || hostName.MatchString(host)
+		if n, err := strconv.ParseUint(port, 10, 16); err != nil || n == 0 || !usable {
 			return fmt.Errorf("%w: endpoint %.80q: give the HOST:PORT that other devices can reach", wire.ErrMalformed, endpoint)
 		}
 	}
