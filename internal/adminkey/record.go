@@ -99,33 +99,50 @@ func (k *Key) Record(log wire.Hash) (*signer.Record, error) {
 	return f.of(log), nil
 }
 
-func (k *Key) lock() (unlock func(), err error) {
-	unlock, err = lockedfile.MutexAt(RecordPath(k.path) + ".lock").Lock()
-	if err != nil {
-		return nil, fmt.Errorf("lock the vote record: %w", err)
-	}
-	return unlock, nil
-}
-
 // Update calls change with the key's record in one log, while no other process
 // can. Signatures made inside it may leave this process only if Update returns
 // nil, which means that the record is durable.
 func (k *Key) Update(log wire.Hash, change func(*signer.Record) error) error {
-	unlock, err := k.lock()
+	return k.update(log, k.readRecords, change)
+}
+
+// Recover is Update for a record that may be missing or damaged. It starts an
+// empty one then, and keeps the damaged file under the name that it returns.
+func (k *Key) Recover(log wire.Hash, change func(*signer.Record) error) (kept string, err error) {
+	err = k.update(log, func() (recordFile, error) {
+		f, err := k.readRecords()
+		if errors.Is(err, wire.ErrDamaged) {
+			path := RecordPath(k.path)
+			data, err := os.ReadFile(path)
+			if err != nil {
+				return f, err
+			}
+			kept = path + ".damaged-" + wire.Hash(sha256.Sum256(data)).Short()
+			return recordFile{Admin: k.public}, store.WriteFile(kept, data)
+		} else if errors.Is(err, ErrNoRecord) {
+			return recordFile{Admin: k.public}, nil
+		}
+		return f, err
+	}, change)
+	return kept, err
+}
+
+func (k *Key) update(log wire.Hash, read func() (recordFile, error), change func(*signer.Record) error) error {
+	path := RecordPath(k.path)
+	unlock, err := lockedfile.MutexAt(path + ".lock").Lock()
 	if err != nil {
-		return err
+		return fmt.Errorf("lock the vote record: %w", err)
 	}
 	defer unlock()
-	f, err := k.readRecords()
+	defer shareOwner(k.path, path, path+".lock")
+	f, err := read()
 	if err != nil {
 		return err
 	}
-	record := f.of(log)
 	before := f.encode()
-	if err := change(record); err != nil {
+	if err := change(f.of(log)); err != nil {
 		return err
 	}
-	path := RecordPath(k.path)
 	if after := f.encode(); !slices.Equal(before, after) {
 		err = store.WriteFile(path, after)
 	} else {
@@ -136,29 +153,4 @@ func (k *Key) Update(log wire.Hash, change func(*signer.Record) error) error {
 		return fmt.Errorf("nothing was sent, because the vote record could not be saved: %w", err)
 	}
 	return nil
-}
-
-// Recover starts an empty record in place of a missing or damaged one, which it
-// keeps under the name that it returns. It leaves a sound record alone.
-func (k *Key) Recover() (kept string, err error) {
-	unlock, err := k.lock()
-	if err != nil {
-		return "", err
-	}
-	defer unlock()
-	path := RecordPath(k.path)
-	switch _, err := k.readRecords(); {
-	case errors.Is(err, wire.ErrDamaged):
-		data, err := os.ReadFile(path)
-		if err != nil {
-			return "", err
-		}
-		kept = path + ".damaged-" + wire.Hash(sha256.Sum256(data)).Short()
-		if err := store.WriteFile(kept, data); err != nil {
-			return "", err
-		}
-	case !errors.Is(err, ErrNoRecord):
-		return "", err
-	}
-	return kept, store.WriteFile(path, recordFile{Admin: k.public}.encode())
 }

@@ -64,14 +64,19 @@ func (d *describer) say(format string, args ...any) {
 }
 
 func (d *describer) device(key wire.Key) string {
-	if m, ok := d.r.Member(key); ok {
+	if _, member := d.r.Member(key); !member && d.added[key] != "" {
+		return d.added[key]
+	}
+	return DeviceName(d.r, key)
+}
+
+// DeviceName returns the name of a member or a removed device, or else says which key it has.
+func DeviceName(r *roster.Roster, key wire.Key) string {
+	if m, ok := r.Member(key); ok {
 		return m.Name
 	}
-	if gone, _ := d.r.Removed(key); gone.Name != "" {
+	if gone, _ := r.Removed(key); gone.Name != "" {
 		return gone.Name
-	}
-	if name, ok := d.added[key]; ok {
-		return name
 	}
 	return "the device with key " + key.Short()
 }

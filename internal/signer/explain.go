@@ -43,7 +43,9 @@ func (b *board) explain(item *Item, holders []*chain.Node) {
 	b.countOrder(item)
 }
 
-func (i *Item) say(format string, args ...any) { i.Notes = append(i.Notes, fmt.Sprintf(format, args...)) }
+func (i *Item) say(format string, args ...any) {
+	i.Notes = append(i.Notes, fmt.Sprintf(format, args...))
+}
 
 // bestHolder returns the entry through which a change is likeliest to land, if there is one.
 func (b *board) bestHolder(holders []*chain.Node) *chain.Node {

@@ -3,7 +3,6 @@ package signer
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"slices"
 
 	"qmesh/internal/chain"
@@ -44,8 +43,8 @@ func (e errKey) Unwrap() error { return e.error }
 // votes. After an error, discard both the session and its record.
 func (s *Session) Sign(o Options) (Result, error) {
 	var r Result
-	if !s.head.Roster.Authority().IsAdmin(s.self) && !s.tip.Roster.Authority().IsAdmin(s.self) {
-		return r, fmt.Errorf("%w: key %s is not an admin of this log", chain.ErrNotAdmin, s.self.Short())
+	if err := s.IsAdmin(); err != nil {
+		return r, err
 	}
 	err := s.signOrders()
 	for more := true; more && !errors.As(err, new(errKey)); o.Again = false {

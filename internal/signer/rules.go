@@ -176,26 +176,18 @@ func (s *Session) dropsOnlyTheUnsaved(c *candidate) error {
 // keepsOrder is the rest of A4: carried changes stand in their order, ahead of
 // new ones. An admin can judge that only by the listed entries that it holds.
 func (s *Session) keepsOrder(c *candidate) error {
-	if len(c.Header.Lists) == 0 {
-		return nil
-	}
-	p := chain.Proposal{Parent: c.Header.Parent, Term: c.Header.Slot.Term}
+	var known []chain.Entry
 	for _, hash := range c.Header.Lists {
 		if e, ok := s.entry(hash); ok {
-			_, ids, _ := s.contents(e) // Draft reports a bad body
-			p.Lists, p.Omit = append(p.Lists, e), append(p.Omit, without(ids, c.ids)...)
+			known = append(known, e)
 		}
 	}
-	model, err := s.l.Draft(p)
+	order, err := chain.CarryOrder(known)
 	if err != nil {
 		return err
 	}
-	_, want, err := s.contents(model)
-	if err != nil {
-		return err
-	}
-	got := among(c.ids, want)
-	if len(p.Lists) == len(c.Header.Lists) {
+	want, got := among(order, c.ids), among(c.ids, order)
+	if len(known) == len(c.Header.Lists) {
 		got = c.ids[:len(want)]
 	}
 	if !slices.Equal(want, got) {

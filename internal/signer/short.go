@@ -2,11 +2,10 @@ package signer
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
+	"slices"
 
 	"qmesh/internal/chain"
-	"qmesh/internal/roster"
 	"qmesh/internal/wire"
 )
 
@@ -42,19 +41,38 @@ func ParseShort(l *chain.Ledger, text string) (chain.Bundle, error) {
 	if len(s.Sigs) > len(admins) {
 		return chain.Bundle{}, fmt.Errorf("%w: %d signatures, and %d admins", wire.ErrOversized, len(s.Sigs), len(admins))
 	}
-	// Trying each signature on a copy of the ledger tells admins with one hint apart.
-	order, refusal := chain.Order{Keys: s.Keys}, fmt.Errorf("%w: no admin of this log signed that order", chain.ErrNotAdmin)
-	for _, raw := range s.Sigs {
-		for _, admin := range filter(admins, func(a roster.Admin) bool { return bytes.HasPrefix(a.Key[:], raw[:hintSize]) }) {
-			sig := chain.Signature{Admin: admin.Key, Sig: wire.Sig(raw[hintSize:])}
-			_, refusal = l.Clone().Add(chain.Bundle{Orders: []chain.Order{{Keys: s.Keys, Sigs: []chain.Signature{sig}}}})
-			if refusal == nil || errors.Is(refusal, wire.ErrReplayed) {
-				order.Sigs = append(order.Sigs, sig)
+	order := chain.Order{Keys: s.Keys}
+	for _, admin := range admins {
+		for _, raw := range s.Sigs {
+			sig := []chain.Signature{{Admin: admin.Key, Sig: wire.Sig(raw[hintSize:])}}
+			if bytes.HasPrefix(admin.Key[:], raw[:hintSize]) && (chain.Order{Keys: s.Keys, Sigs: sig}).Verify(l.Scope()) == nil {
+				order.Sigs = append(order.Sigs, sig...)
+				break
 			}
 		}
 	}
 	if len(order.Sigs) == 0 {
-		return chain.Bundle{}, refusal
+		return chain.Bundle{}, fmt.Errorf("%w: no admin of this log signed that order", wire.ErrForged)
 	}
 	return chain.Bundle{Log: l.Scope().Log, Orders: []chain.Order{order}}, nil
+}
+
+// OrderOf returns the order that the votes on an entry add up to. It has no keys
+// if the entry removes nobody.
+func OrderOf(r chain.Record) (o chain.Order) {
+	if r.Entry.Header.Removes == (wire.Hash{}) {
+		return o
+	}
+	body, _ := r.Entry.Open() // an entry that cannot be read gives no keys
+	for _, c := range body.Changes {
+		o.Keys = append(o.Keys, c.Remove...)
+	}
+	slices.SortFunc(o.Keys, wire.Key.Compare)
+	o.Keys = slices.Compact(o.Keys)
+	for _, v := range r.Votes {
+		if v.Order != nil {
+			o.Sigs = append(o.Sigs, chain.Signature{Admin: v.Admin, Sig: *v.Order})
+		}
+	}
+	return o
 }

@@ -77,6 +77,12 @@ func (i Item) Change() roster.Change {
 func newItem(r *roster.Roster, reseat bool, c roster.Change) Item {
 	id := ID(&c)
 	item := Item{ID: id.Short(), Details: Describe(r, &c), Reseat: reseat, id: id, changes: []roster.Change{c}}
+	if touchesAdmins(&c) {
+		after, _ := r.Apply(c)
+		if a := after.Authority(); !a.SameAdmins(r.Authority()) {
+			item.Details = append(item.Details, fmt.Sprintf("a change then needs %d of %d admins", a.K, len(a.Admins)))
+		}
+	}
 	if reseat {
 		item.Details = slices.Insert(item.Details, 0, "reseat: pass over the present vouchers as gone for good")
 	}

@@ -1,0 +1,5 @@
+//go:build !unix
+
+package adminkey
+
+func shareOwner(string, ...string) {}

@@ -1,0 +1,247 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"qmesh/internal/api"
+	"qmesh/internal/chain"
+	"qmesh/internal/signer"
+)
+
+// minID is the least of an id that a command takes.
+const minID = 6
+
+var errNoSuchChange = errors.New("no such change waits on this device")
+
+func (a *app) pendingCommand() *cobra.Command {
+	var keyFile string
+	cmd := a.withJSON(&cobra.Command{
+		Use:   "pending [ID...]",
+		Short: "List the changes that wait, who has signed, and what to do next",
+		Long: `List every change that has not taken effect yet: who has signed it, what has
+happened to it, and the one command that moves it on. Given ids, show those
+changes in full. With --key, also show your own approvals and rejections.`,
+		Example: "  qmesh pending\n  qmesh pending 4be1c07a92d3",
+		Args:    operands("[ID...]"),
+		RunE: a.onDevice(func(ctx context.Context, svc api.Service, ids []string) error {
+			sit, err := a.survey(ctx, svc, keyFile)
+			if err == nil && len(ids) > 0 {
+				sit.Waiting, err = findItems(sit.Waiting, ids)
+			}
+			if err != nil {
+				return err
+			}
+			return report(a, sit, func() { a.printSituation(sit, len(ids) > 0) })
+		}),
+	})
+	keyFlag(cmd, &keyFile)
+	return cmd
+}
+
+func (a *app) survey(ctx context.Context, svc api.Service, keyFile string) (signer.Situation, error) {
+	if keyFile != "" {
+		s, err := a.sit(ctx, svc, keyFile)
+		if err != nil {
+			return signer.Situation{}, err
+		}
+		return s.view.Survey(), nil
+	}
+	l, err := loadLedger(ctx, svc)
+	if err != nil {
+		return signer.Situation{}, err
+	}
+	return signer.Survey(l), nil
+}
+
+func (a *app) printSituation(sit signer.Situation, full bool) {
+	for _, note := range sit.Notes {
+		a.printf("%s", note)
+	}
+	if len(sit.Waiting) == 0 {
+		a.printf("No change is waiting.")
+	}
+	for i, item := range sit.Waiting {
+		if i > 0 || len(sit.Notes) > 0 {
+			a.printf("")
+		}
+		a.printf("%s  %s", item.ID, item.Summary)
+		lines := append([]string{signatures(item)}, item.Notes...)
+		if full && len(item.Details) > 1 {
+			lines = slices.Concat(item.Details, lines)
+		}
+		switch {
+		case item.Rejected:
+			lines = append(lines, "You rejected it.")
+		case item.Approved:
+			lines = append(lines, "You approved it.")
+		}
+		if item.Next != "" && !item.Rejected {
+			lines = append(lines, "Next: "+item.Next)
+		}
+		for _, line := range lines {
+			a.printf("    %s", line)
+		}
+	}
+}
+
+// findItems returns the items that ids name, in the order in which they wait.
+func findItems(waiting []signer.Item, ids []string) ([]signer.Item, error) {
+	places, err := parseSet(ids, func(id string) (int, error) {
+		if id = strings.ToLower(strings.TrimSpace(id)); len(id) < minID {
+			return 0, usagef("%.40q is too short for a change's id", id)
+		}
+		matches := func(item signer.Item) bool { return sameID(item.ID, id) }
+		i := slices.IndexFunc(waiting, matches)
+		switch {
+		case i < 0:
+			return 0, withNext(fmt.Errorf("%.70q: %w", id, errNoSuchChange), "see 'qmesh pending', or import an export from the proposer's device")
+		case slices.ContainsFunc(waiting[i+1:], matches):
+			return 0, withNext(fmt.Errorf("several changes start with %s", id), "give the whole id")
+		}
+		return i, nil
+	})
+	slices.Sort(places)
+	items := make([]signer.Item, len(places))
+	for i, place := range places {
+		items[i] = waiting[place]
+	}
+	return items, err
+}
+
+func sameID(a, b string) bool { return strings.HasPrefix(a, b) || strings.HasPrefix(b, a) }
+
+// find looks ids up. It allows for a change that is still on its way to this
+// device, and leaves out those that are accepted already.
+func (s *sitting) find(ctx context.Context, ids []string) (items []signer.Item, err error) {
+	failure := s.await(ctx, func() (bool, error) {
+		if items, err = findItems(s.view.Survey().Waiting, ids); !errors.Is(err, errNoSuchChange) {
+			return true, nil
+		}
+		entries, failure := s.svc.Log(ctx, api.LogQuery{Last: true, Limit: chain.Recent})
+		for _, e := range entries {
+			for _, c := range e.Changes {
+				if i := slices.IndexFunc(ids, func(id string) bool { return len(id) >= minID && sameID(c.ID.Short(), id) }); i >= 0 {
+					s.notef("%s is in the log already, at position %d.", c.ID.Short(), e.Position)
+					ids = slices.Delete(ids, i, i+1)
+				}
+			}
+		}
+		items, err = findItems(s.view.Survey().Waiting, ids)
+		return err == nil, failure
+	})
+	if failure != nil {
+		return nil, failure
+	}
+	return items, err
+}
+
+func (a *app) approveCommand() *cobra.Command {
+	var all, again bool
+	cmd := a.signing(&cobra.Command{
+		Use:   "approve {ID... | --all}",
+		Short: "Sign changes that other admins proposed",
+		Long: `Sign waiting changes. One command covers any number of them, and it finds its
+own way after a race or a split vote. It also signs again whatever you approved
+earlier that has lost its place. --all leaves out what you have rejected.
+
+A removal takes effect the moment enough admins have approved it, whatever else
+is waiting.`,
+		Example: "  qmesh approve 4be1c07a92d3 --key admin2.key\n  qmesh approve --all --key admin2.key",
+		Args: func(_ *cobra.Command, ids []string) error {
+			if all == (len(ids) > 0) {
+				return errors.New("give either the ids of changes or --all")
+			}
+			return nil
+		},
+	}, func(ctx context.Context, s *sitting, ids []string) error {
+		items, err := s.approvable(ctx, ids, all)
+		if err != nil {
+			return err
+		}
+		if len(items) == 0 && (!all || !slices.ContainsFunc(s.view.Survey().Waiting, s.view.Owes)) {
+			s.notef("Nothing waits for this key.")
+			return nil
+		}
+		return s.decide(ctx, decision{approve: items, again: again})
+	})
+	cmd.Flags().BoolVar(&all, "all", false, "approve everything that waits")
+	cmd.Flags().BoolVar(&again, "again", false, "start a new round, when the admins who could finish this one never will")
+	return cmd
+}
+
+func (s *sitting) approvable(ctx context.Context, ids []string, all bool) (items []signer.Item, err error) {
+	candidates := slices.DeleteFunc(s.view.Survey().Waiting, func(item signer.Item) bool {
+		return item.Rejected || item.UndoneBy != "" || item.Stage == signer.Saved
+	})
+	if !all {
+		if candidates, err = s.find(ctx, ids); err != nil {
+			return nil, err
+		}
+	}
+	for _, item := range candidates {
+		switch err := s.checkVouchers(ctx, item, false); {
+		case err == nil:
+			items = append(items, item)
+		case all && ctx.Err() == nil:
+			s.notef("Leaving out %s: %s.", item.ID, failureLine(err))
+		default:
+			return nil, err
+		}
+	}
+	return items, nil
+}
+
+func (a *app) rejectCommand() *cobra.Command {
+	var undo bool
+	cmd := a.signing(&cobra.Command{
+		Use:   "reject ID...",
+		Short: "Withhold your approval of a change",
+		Long: `Withhold your approval of a change, now and from "approve --all". Changes that
+you approved and that were queued behind it are proposed again without it. A
+signature that you have already given still counts.
+
+Passing over a change takes enough admins who never signed it. When there are
+too few, --undo proposes to log the change and cancel it in the same entry, so
+that it never takes effect. A device added and undone must join with new keys.`,
+		Example: "  qmesh reject 4be1c07a92d3 --key admin2.key",
+		Args:    operands("ID..."),
+	}, func(ctx context.Context, s *sitting, ids []string) error {
+		given := len(ids)
+		items, err := s.find(ctx, ids)
+		if err != nil {
+			return err
+		}
+		if len(items) < given || slices.ContainsFunc(items, pastRejecting) {
+			return withNext(errors.New("a quorum has signed it, so it cannot be stopped"), "propose the opposite change")
+		}
+		d := decision{reject: items}
+		for _, item := range items {
+			if undo {
+				u, err := s.view.PrepareUndo(item)
+				if err != nil {
+					return withNext(err, "reject it without --undo")
+				}
+				d.approve = append(d.approve, u)
+			}
+		}
+		if err := s.decide(ctx, d); err != nil {
+			return err
+		}
+		for _, u := range d.approve {
+			s.printf("%s", u.ID)
+		}
+		return nil
+	})
+	cmd.Flags().BoolVar(&undo, "undo", false, "log the change and cancel it at once; prints the id for the others to approve")
+	return cmd
+}
+
+func pastRejecting(item signer.Item) bool {
+	return item.Stage == signer.Saved || (item.Order != nil && item.Order.Complete)
+}

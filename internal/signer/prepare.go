@@ -1,0 +1,142 @@
+package signer
+
+import (
+	"fmt"
+	"io"
+	"slices"
+
+	"qmesh/internal/chain"
+	"qmesh/internal/roster"
+	"qmesh/internal/secret"
+	"qmesh/internal/wire"
+)
+
+// ErrNoEffect refuses a proposal that would leave everything as it is.
+const ErrNoEffect wire.Refusal = "no-effect"
+
+// A Proposal is a new change, with what the owner says about its circumstances.
+type Proposal struct {
+	// Change needs no Nonce or Base. An empty Secret asks for a rotation.
+	Change roster.Change
+	// Reseat has the new vouchers seal the change, because the old ones are gone.
+	Reseat bool
+	// Stolen removes vouchers even if too few are left to seal or grant leases.
+	Stolen bool
+}
+
+// Prepare returns the item to approve so as to make a change: one that already
+// waits if it does the same, or else a new one. It refuses a change that would
+// not do what it says.
+func (s *Session) Prepare(p Proposal) (Item, error) {
+	c, want := p.Change, intent(p.Change)
+	for _, item := range s.Survey().Waiting {
+		for _, other := range item.changes {
+			same := intent(other) == want || (c.OnlyRemoves() && item.id == ID(&c))
+			if same && item.Reseat == p.Reseat && !s.overtaken(&other) {
+				return item, nil
+			}
+		}
+	}
+	before := s.Roster()
+	if c.OnlyRemoves() {
+		before = s.head.Roster // approving it twice is no mistake
+	}
+	if err := s.vet(p, before); err != nil {
+		return Item{}, err
+	}
+	if _, err := io.ReadFull(s.Rand, c.Nonce[:]); err != nil {
+		return Item{}, err
+	}
+	c.Base = s.head.Header.Position
+	if err := s.addSecret(&c); err != nil {
+		return Item{}, err
+	}
+	return newItem(before, p.Reseat, c), nil
+}
+
+// overtaken reports whether the owner approved c and then something that may
+// reverse it, so that asking for c again means a new change.
+func (s *Session) overtaken(c *roster.Change) bool {
+	id := c.ID()
+	i := slices.IndexFunc(s.Record.Approved, func(a Approval) bool { return a.Change.ID() == id })
+	return i >= 0 && i < len(s.Record.Approved)-1 && len(c.Add)+len(c.Remove) == 0
+}
+
+func (s *Session) vet(p Proposal, before *roster.Roster) error {
+	c := &p.Change
+	after, problems := before.Apply(*c)
+	if p.Stolen {
+		problems = filter(problems, func(err error) bool { return wire.Reason(err) != roster.ErrLockout })
+	}
+	was, now := before.Authority(), after.Authority()
+	left := filter(without(was.Vouchers, c.Remove), func(key wire.Key) bool { return !s.l.Barred(key) })
+	switch {
+	case len(problems) > 0:
+		return problems[0]
+	case after.Root() == before.Root():
+		return fmt.Errorf("%w: that is already so", ErrNoEffect)
+	case !c.OnlyRemoves() && s.backlog()+len(wire.Encode(c)) > maxBacklog:
+		return fmt.Errorf("%w: at most %d KiB of changes may wait at once, which is about 15,000 devices", wire.ErrOversized, maxBacklog>>10)
+	case len(c.DropAdmins) > 0 && now.WantK > len(now.Admins):
+		return fmt.Errorf("%w: this leaves %d admins, and the quorum is %d", roster.ErrLockout, len(now.Admins), now.WantK)
+	case len(among(c.Remove, was.Vouchers)) > 0 && len(left) < was.Q() && !p.Stolen && !p.Reseat:
+		return fmt.Errorf("%w: this leaves %d vouchers, and sealing it takes %d", roster.ErrLockout, len(left), was.Q())
+	}
+	return nil
+}
+
+// maxBacklog leaves one opener room to carry all that waits, also after a race.
+const maxBacklog = chain.MaxBody / 2
+
+func (s *Session) backlog() (bytes int) {
+	for _, h := range s.order {
+		if above(h.holders[len(h.holders)-1].Header.Slot, s.tip.Header.Slot) {
+			bytes += len(wire.Encode(h.Change))
+		}
+	}
+	return bytes
+}
+
+// addSecret gives a removal or a rotation a fresh group secret.
+func (s *Session) addSecret(c *roster.Change) error {
+	if len(c.Remove) == 0 && c.Secret == nil {
+		return nil
+	}
+	var fresh secret.Secret
+	if _, err := io.ReadFull(s.Rand, fresh[:]); err != nil {
+		return err
+	}
+	wrap := s.Wrap
+	if wrap == nil {
+		wrap = secret.Wrap
+	}
+	vouchers := slices.Concat(s.tip.Roster.Authority().Vouchers, c.AddVouchers)
+	vouchers = filter(without(vouchers, slices.Concat(c.Remove, c.DropVouchers)), func(key wire.Key) bool {
+		return !s.doomed[key] && !s.l.Barred(key)
+	})
+	envelope, err := wrap(s.l.Scope(), fresh, vouchers)
+	c.Secret = &envelope
+	return err
+}
+
+// PrepareUndo returns the item that carries an unwanted change and cancels it.
+func (s *Session) PrepareUndo(item Item) (Item, error) {
+	if len(item.changes) == 0 || len(item.changes[0].Remove) > 0 || item.Reseat {
+		return Item{}, fmt.Errorf("%w: a removal, a pardon or a reseat cannot be undone", roster.ErrInvalid)
+	}
+	u := Undo(s.base(false).Roster, &item.changes[0])
+	if err := s.addSecret(&u); err != nil {
+		return Item{}, err
+	}
+	undo := newItem(s.head.Roster, false, u)
+	undo.undo(s.head.Roster, &item.changes[0])
+	return undo, nil
+}
+
+// PreparePardon returns the item that pardons a convicted admin.
+func (s *Session) PreparePardon(admin wire.Key) (Item, error) {
+	if !slices.Contains(s.l.Convicted(), admin) {
+		return Item{}, fmt.Errorf("%w: there is no proof against %s", ErrNoEffect, AdminName(s.head.Roster.Authority(), admin))
+	}
+	return s.pardonItem(admin), nil
+}
