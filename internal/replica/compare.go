@@ -25,11 +25,8 @@ type comparison struct {
 	// heardAt is when the peer's last digest or summary arrived.
 	heardAt time.Duration
 	settled settlement
-	// wakes and seen are summary's Wakes and Seen.
-	wakes, seen uint64
-	// current means that the peer has given a summary since the link came up or
-	// the device woke, and synced that all it named has since been held or refused.
-	current, synced bool
+	// summarised means that the peer has sent a summary over this link.
+	summarised bool
 }
 
 // A settlement records that two digests were found to differ, and summaries were
@@ -52,23 +49,12 @@ func (r *Replica) compare() {
 	}
 }
 
-// recheck starts every link's comparison afresh, after a suspend.
+// recheck compares every link at once, after a suspend.
 func (r *Replica) recheck() {
 	for _, l := range r.links {
-		l.comparison = comparison{heardAt: r.now.Boot, wakes: l.wakes + 1, seen: l.seen}
+		l.heardAt, l.settled = r.now.Boot, settlement{}
 		r.summarise(l, true)
 	}
-}
-
-// inSync reports whether this device has, since the link to peer came up and
-// since it last woke, come to hold everything that peer then held.
-func (r *Replica) inSync(peer wire.Key) bool {
-	l := r.link(peer)
-	if l == nil || !l.member {
-		return false
-	}
-	l.synced = l.synced || l.current && !r.ahead(l)
-	return l.synced
 }
 
 func (r *Replica) receiveDigest(from wire.Key, payload []byte) error {
@@ -81,7 +67,7 @@ func (r *Replica) receiveDigest(from wire.Key, payload []byte) error {
 	}
 	l.heardAt = r.now.Boot
 	s := settlement{ours: r.holdings().digest, theirs: digest(payload), until: r.now.Boot + resettle}
-	if l.current && s.ours == s.theirs || s.ours == l.settled.ours && s.theirs == l.settled.theirs && r.now.Boot < l.settled.until {
+	if s.ours == s.theirs || s.ours == l.settled.ours && s.theirs == l.settled.theirs && r.now.Boot < l.settled.until {
 		return nil
 	}
 	l.settled = s
@@ -99,9 +85,7 @@ func (r *Replica) summary(l *link) summary {
 	if l == nil || l.member {
 		s.Items = r.holdings().items
 	}
-	if l != nil {
-		s.Follow, s.Wakes, s.Seen = l.following, l.wakes, l.seen
-	}
+	s.Follow = l != nil && l.following
 	return s
 }
 
@@ -118,17 +102,16 @@ func (r *Replica) receiveSummary(from wire.Key, s summary) error {
 	if l == nil {
 		return nil
 	}
-	woke := s.Wakes > l.seen
 	if err := r.note(l, s); err != nil || !l.member {
 		return err
 	}
 	held := r.holdings()
 	// Orders and proofs never wait for a pull, which a stalling peer can delay.
-	if b := held.urgentBeyond(s.Items); !b.Empty() {
+	for _, b := range held.urgentBeyond(s.Items, pullBudget) {
 		b.Log = r.cfg.Scope.Log
-		r.send(from, Frame(KindUrgent, wire.Encode(b)))
+		r.serve(from, Frame(KindUrgent, wire.Encode(b)), false)
 	}
-	if woke || s.Reply && (s.Length < r.length() || s.Length == r.length() && exceeds(held.items, s.Items)) {
+	if s.Reply && (s.Length < r.length() || s.Length == r.length() && exceeds(held.items, s.Items)) {
 		r.summarise(l, false)
 	}
 	return nil
@@ -139,7 +122,7 @@ func (r *Replica) note(l *link, s summary) error {
 	if err := s.check(); err != nil {
 		return err
 	}
-	l.heardAt, l.followed, l.seen = r.now.Boot, s.Follow, max(l.seen, s.Wakes)
+	l.heardAt, l.followed = r.now.Boot, s.Follow
 	wasAhead, held := r.ahead(l), r.holdings()
 	l.length, l.missing = s.Length, nil
 	for _, it := range s.Items {
@@ -147,19 +130,11 @@ func (r *Replica) note(l *link, s summary) error {
 			l.missing = append(l.missing, it)
 		}
 	}
-	if !wasAhead && l.synced && !l.following {
+	if !wasAhead && l.summarised && !l.following {
 		l.notBefore = r.now.Boot + grace
 	}
-	l.current = l.current || s.Seen == l.wakes
-	r.noteSynced(l)
+	l.summarised = true
 	return nil
-}
-
-// noteSynced gives r.v a turn if a link has just come into sync.
-func (r *Replica) noteSynced(l *link) {
-	if !l.synced && r.inSync(l.peer) {
-		r.stepAt = r.now.Boot
-	}
 }
 
 func (s *summary) check() error {

@@ -107,43 +107,70 @@ func exceeds(ours, theirs []item) bool {
 
 func (h *holdings) has(it item) bool { return among(h.items, it) }
 
-// urgentBeyond returns the complete orders and the proofs that a peer lacks.
-func (h *holdings) urgentBeyond(theirs []item) (b chain.Bundle) {
-	for i, o := range h.orders {
-		if o.complete && exceeds(o.items, theirs) {
-			b.Orders = append(b.Orders, h.pending.Orders[i])
-		}
-	}
-	for _, p := range h.pending.Proofs {
-		if !among(theirs, proofItem(p)) {
-			b.Proofs = append(b.Proofs, p)
-		}
-	}
-	return b
+// A packer fills a bundle up to a budget. The first object always fits.
+type packer struct {
+	chain.Bundle
+	budget int
 }
 
-// addBeyond adds to b what a peer lacks: all that is urgent, and then the rest,
-// parents first, until the budget is spent.
-func (h *holdings) addBeyond(b *chain.Bundle, theirs []item, budget int) {
-	urgent := h.urgentBeyond(theirs)
-	b.Orders, b.Proofs = append(b.Orders, urgent.Orders...), append(b.Proofs, urgent.Proofs...)
-	for i := 0; i < len(h.orders) && budget > 0; i++ {
-		if o := h.orders[i]; !o.complete && exceeds(o.items, theirs) {
-			b.Orders = append(b.Orders, h.pending.Orders[i])
-			budget -= len(wire.Encode(h.pending.Orders[i]))
+func pack[T any](p *packer, into *[]T, object T) bool {
+	if p.budget <= 0 {
+		return false
+	}
+	if p.budget -= len(wire.Encode(object)); p.budget < 0 && !p.Empty() {
+		return false
+	}
+	*into = append(*into, object)
+	return true
+}
+
+// urgentBeyond returns the complete orders and the proofs that a peer lacks, in
+// bundles of about budget bytes.
+func (h *holdings) urgentBeyond(theirs []item, budget int) (bundles []chain.Bundle) {
+	p := packer{budget: budget}
+	flush := func() {
+		if !p.Empty() {
+			bundles, p = append(bundles, p.Bundle), packer{budget: budget}
 		}
 	}
-	for i := 0; i < len(h.pending.Records) && budget > 0; i++ {
+	for i, o := range h.orders {
+		for o.complete && exceeds(o.items, theirs) && !pack(&p, &p.Orders, h.pending.Orders[i]) {
+			flush()
+		}
+	}
+	for _, proof := range h.pending.Proofs {
+		for !among(theirs, proofItem(proof)) && !pack(&p, &p.Proofs, proof) {
+			flush()
+		}
+	}
+	flush()
+	return bundles
+}
+
+// packBeyond packs what a peer lacks: orders and proofs, and then, if entries is
+// true, the entries and votes, parents first.
+func (h *holdings) packBeyond(p *packer, theirs []item, entries bool) {
+	for _, complete := range []bool{true, false} {
+		for i, o := range h.orders {
+			if o.complete == complete && exceeds(o.items, theirs) {
+				pack(p, &p.Orders, h.pending.Orders[i])
+			}
+		}
+	}
+	for _, proof := range h.pending.Proofs {
+		if !among(theirs, proofItem(proof)) {
+			pack(p, &p.Proofs, proof)
+		}
+	}
+	for i := 0; entries && i < len(h.pending.Records) && p.budget > 0; i++ {
 		rec := h.pending.Records[i]
 		if !among(theirs, entryItem(rec.Entry.Header.Hash())) {
-			b.Records = append(b.Records, rec)
-			budget -= len(wire.Encode(rec))
+			pack(p, &p.Records, rec)
 			continue
 		}
 		for _, v := range rec.Votes {
 			if !among(theirs, voteItem(v)) {
-				b.Votes = append(b.Votes, v)
-				budget -= len(wire.Encode(v))
+				pack(p, &p.Votes, v)
 			}
 		}
 	}

@@ -72,29 +72,21 @@ func (r *Replica) LinkDown(now clock.Time, peer wire.Key) {
 }
 
 func (r *Replica) unlink(peer wire.Key) {
-	i, ok := r.find(peer)
-	if !ok {
-		return
-	}
-	member := r.links[i].member
-	r.links = slices.Delete(r.links, i, i+1)
-	if member {
-		r.v.linkDown(r.now, peer)
-		r.stepAt = r.now.Boot
+	if i, ok := r.find(peer); ok {
+		r.links = slices.Delete(r.links, i, i+1)
 	}
 }
 
 // reviewLinks follows a change of links or of members. A peer that has just
 // become known gets a summary, which is how a waiting device learns of its admission.
 func (r *Replica) reviewLinks() {
-	var gained, lost []*link
+	var gained []*link
 	for _, l := range r.links {
-		switch known := r.known(l.peer); {
-		case known && !l.member:
-			l.member, gained = true, append(gained, l)
-		case !known && l.member:
-			l.member, lost = false, append(lost, l)
+		known := r.known(l.peer)
+		if known && !l.member {
+			gained = append(gained, l)
 		}
+		l.member = known
 	}
 	follows := r.chooseFeed()
 	for _, l := range r.links {
@@ -102,9 +94,6 @@ func (r *Replica) reviewLinks() {
 			l.following = follow
 			r.summarise(l, true)
 		}
-	}
-	for _, l := range lost {
-		r.v.linkDown(r.now, l.peer)
 	}
 	for _, l := range gained {
 		r.v.linkUp(r.now, l.peer)

@@ -65,11 +65,6 @@ type summary struct {
 	Follow bool `cbor:"3,keyasint,omitzero"`
 	// Reply asks for the receiver's summary if it holds anything else.
 	Reply bool `cbor:"4,keyasint,omitzero"`
-	// Wakes counts the sender's suspends since the link came up, and Seen is the
-	// highest count that it has had from the receiver. A summary that was waiting
-	// in a buffer during a suspend shows its age this way.
-	Wakes uint64 `cbor:"5,keyasint,omitzero"`
-	Seen  uint64 `cbor:"6,keyasint,omitzero"`
 }
 
 type push struct {
@@ -84,11 +79,15 @@ type pull struct {
 	Holds summary `cbor:"2,keyasint"`
 	// Budget is roughly the most that the answer should hold, in bytes.
 	Budget uint32 `cbor:"3,keyasint"`
+	// Direct asks for the answer not to be sent over a link.
+	Direct bool `cbor:"4,keyasint,omitzero"`
 }
 
 type answer struct {
 	Objects chain.Bundle `cbor:"1,keyasint"`
 	Holds   summary      `cbor:"2,keyasint"`
+	// Direct repeats the pull's.
+	Direct bool `cbor:"3,keyasint,omitzero"`
 }
 
 // send sends over the link to a peer, and does nothing if there is none.

@@ -123,14 +123,6 @@ func (r *Replica) problem(err error) {
 	}
 }
 
-// refused reports a peer that claimed a later head and did not prove it.
-func (r *Replica) refused(peer wire.Key, err error) {
-	if err == nil || errors.Is(err, wire.ErrReplayed) {
-		return
-	}
-	r.emit(view.Event{Kind: view.Refused, Key: peer, Device: r.nameOf(peer), Reason: wire.Reason(err), Detail: err.Error()})
-}
-
 // nameOf returns the name that a device has or had, or failing that the start of its key.
 func (r *Replica) nameOf(key wire.Key) string {
 	if m, ok := r.ledger.Roster().Member(key); ok {

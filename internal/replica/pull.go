@@ -5,13 +5,14 @@ import (
 	"errors"
 	"time"
 
+	"qmesh/internal/view"
 	"qmesh/internal/wire"
 )
 
 const (
 	// turn is how long one peer is waited on before the next is tried.
 	turn = time.Second
-	// maxPatience caps the wait for a peer whose answers keep coming late, as over a slow uplink.
+	// maxPatience caps the wait for a peer whose answers are slow and good, as over a thin uplink.
 	maxPatience = 8 * turn
 	// abandon is when a pull that was never answered may be repeated to the same peer.
 	abandon = 3 * maxPatience
@@ -36,6 +37,8 @@ type request struct {
 	queued, used time.Duration
 	// dryUntil keeps a peer that had no old entries from being asked for them again at once.
 	dryUntil, dryFor time.Duration
+	// reported is the last refusal of its answers that watchers were told of.
+	reported wire.Refusal
 }
 
 type puller struct {
@@ -46,9 +49,10 @@ type puller struct {
 	hintAt time.Duration
 }
 
-// pull fetches what a member holds and this device does not, with or without a link.
+// pull fetches what a member holds and this device does not. It goes round a
+// link that has stopped answering.
 func (r *Replica) pull(peer wire.Key) {
-	if l := r.link(peer); l != nil {
+	if l := r.link(peer); l != nil && (!l.asked || !l.late) {
 		if !r.ahead(l) {
 			l.unsure, l.notBefore = true, r.now.Boot+grace
 		}
@@ -88,7 +92,7 @@ func (r *Replica) fetchFrom(members bool) {
 			if !r.due(l.sentAt + l.patience) {
 				return
 			}
-			l.late, l.patience = true, min(2*l.patience, maxPatience)
+			l.late = true
 			l.requeue(r.now.Boot)
 		}
 		ahead := r.ahead(l)
@@ -121,72 +125,89 @@ func (r *Replica) sooner(a, b *link) *link {
 
 func (q *request) requeue(now time.Duration) { q.queued, q.used = now+1, 0 }
 
+// pullMessage makes a pull for a link, or with nil for sending direct.
 func (r *Replica) pullMessage(l *link, budget int) []byte {
-	return Frame(KindPull, wire.Encode(pull{Want: r.ledger.Want(), Holds: r.summary(l), Budget: uint32(budget)}))
+	m := pull{Want: r.ledger.Want(), Holds: r.summary(l), Budget: uint32(budget), Direct: l == nil}
+	if l != nil && !l.member && !r.ledger.Empty() {
+		m.Want.Head.Hash = r.cfg.Scope.Log // a stranger needs only the position
+	}
+	return Frame(KindPull, wire.Encode(m))
 }
 
 func (r *Replica) receivePull(from wire.Key, m pull) error {
 	if err := m.Holds.check(); err != nil {
 		return err
 	}
-	l, budget := r.link(from), min(int(m.Budget), pullBudget)
-	if l == nil {
-		budget = min(budget, directBudget)
+	p := packer{budget: min(int(m.Budget), pullBudget)}
+	if m.Direct {
+		p.budget = min(p.budget, directBudget)
 	}
-	b := r.ledger.Answer(m.Want, budget)
+	p.Bundle = r.ledger.Answer(m.Want, p.budget)
 	if err := r.ledger.Err(); err != nil {
 		r.problem(err)
 		return err
 	}
-	if b.Checkpoint != nil || m.Holds.Length > r.length() {
-		budget = 0 // what waits above this head is no use to it yet, or any more
-	} else if !b.Empty() {
-		budget -= len(wire.Encode(b))
+	// What waits above this head is no use to a peer until it is there.
+	if p.Checkpoint == nil {
+		p.budget -= len(wire.Encode(p.Bundle))
+		r.holdings().packBeyond(&p, m.Holds.Items, m.Holds.Length <= r.length())
 	}
-	r.holdings().addBeyond(&b, m.Holds.Items, budget)
-	body := Frame(KindAnswer, wire.Encode(answer{Objects: b, Holds: r.summary(l)}))
-	r.bill(from, costOfAnswer+time.Duration(len(body))*costOfByte)
-	if l != nil {
-		r.send(from, body)
-	} else {
-		r.sendDirect(from, body)
-	}
+	reply := answer{Objects: p.Bundle, Holds: r.summary(r.link(from)), Direct: m.Direct}
+	r.serve(from, Frame(KindAnswer, wire.Encode(reply)), m.Direct)
 	return nil
+}
+
+// serve sends what a peer has asked for, at its expense.
+func (r *Replica) serve(to wire.Key, body []byte, direct bool) {
+	r.bill(to, costOfAnswer+time.Duration(len(body))*costOfByte)
+	if direct {
+		r.sendDirect(to, body)
+	} else {
+		r.send(to, body)
+	}
 }
 
 func (r *Replica) receiveAnswer(from wire.Key, m answer) error {
 	l := r.link(from)
-	if !r.known(from) && !l.asked {
+	if !r.known(from) && (!l.asked || m.Direct) {
 		return wire.ErrStranger
 	}
 	before := wire.Encode(r.ledger.Want())
 	news, err := r.offered(from, m.Objects)
 	r.spread(from, news, pulled)
 	useful := !news.Fresh.Empty() || !bytes.Equal(before, wire.Encode(r.ledger.Want()))
-	if m.Objects.Empty() || useful && errors.Is(err, wire.ErrReplayed) {
+	if m.Objects.Empty() && m.Objects.Log == r.cfg.Scope.Log || useful && errors.Is(err, wire.ErrReplayed) {
 		err = nil
 	}
-	if l == nil {
+	if l == nil || m.Direct {
 		if useful && m.Holds.Length > r.length() {
 			r.hint, r.hintAt = from, r.now.Boot
 		}
 		return err
 	}
-	if l.asked {
-		l.asked, l.used = false, l.used+r.now.Boot-l.sentAt
-	}
 	l.unsure = false
 	malformed := r.note(l, m.Holds)
-	l.notBefore = 0
-	if useful {
-		l.dryFor = 0
-	} else {
+	l.answered(r.now.Boot, useful)
+	if l.notBefore = 0; !useful {
 		r.distrust(l, err)
 	}
-	if l.used >= turn {
-		l.requeue(r.now.Boot)
-	}
 	return errors.Join(err, malformed)
+}
+
+// answered ends a pull. Only an answer that was worth waiting for earns a longer wait next time.
+func (q *request) answered(now time.Duration, useful bool) {
+	if q.asked {
+		q.asked, q.used = false, q.used+now-q.sentAt
+	}
+	if q.used >= turn {
+		q.requeue(now)
+	}
+	if !useful {
+		q.patience, q.dryFor = turn, min(max(2*q.dryFor, turn), resettle)
+		q.dryUntil = now + q.dryFor
+		return
+	}
+	q.patience, q.dryFor = min(max(2*(now-q.sentAt), turn), maxPatience), 0
 }
 
 // distrust follows an answer that brought nothing. The peer is not asked again
@@ -195,13 +216,10 @@ func (r *Replica) distrust(l *link, err error) {
 	if r.ahead(l) || r.ledger.Wants() {
 		l.requeue(r.now.Boot)
 	}
-	// Items may be refused for good. A head that it cannot show is another matter.
-	l.missing = nil
-	if l.length > r.length() {
-		l.length, l.current = 0, l.synced
-		r.refused(l.peer, err)
+	// Items may be refused for good. A head that it cannot show is worth reporting.
+	if reason := wire.Reason(err); l.length > r.length() && err != nil && reason != wire.ErrReplayed && reason != l.reported {
+		l.reported = reason
+		r.emit(view.Event{Kind: view.Refused, Key: l.peer, Device: r.nameOf(l.peer), Reason: reason, Detail: err.Error()})
 	}
-	l.dryFor = min(max(2*l.dryFor, turn), resettle)
-	l.dryUntil = r.now.Boot + l.dryFor
-	r.noteSynced(l)
+	l.length, l.missing = min(l.length, r.length()), nil
 }

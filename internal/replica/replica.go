@@ -176,7 +176,7 @@ func (r *Replica) Ledger() *chain.Ledger { return r.ledger }
 type Stats struct {
 	// Durable is the highest accepted position that is on disk.
 	Durable uint64
-	// Heard is the highest accepted position that a linked peer claims.
+	// Heard is the highest accepted position that a linked member claims.
 	Heard uint64
 	// Verified counts the entries checked since the start.
 	Verified uint64
@@ -189,7 +189,9 @@ func (r *Replica) Stats() Stats {
 	s := r.stats
 	s.Heard = r.position()
 	for _, l := range r.links {
-		s.Heard = max(s.Heard, max(l.length, 1)-1)
+		if l.member {
+			s.Heard = max(s.Heard, max(l.length, 1)-1)
+		}
 	}
 	return s
 }

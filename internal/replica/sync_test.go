@@ -56,11 +56,7 @@ func TestARemovalCostsEachDeviceOneCopyOfTheSeal(t *testing.T) {
 	m.run(time.Second, nil)
 	total := 0
 	for _, d := range laptops {
-		for kind, n := range d.received {
-			if kind != replica.KindVoucher {
-				total += n
-			}
-		}
+		total += d.logBytes()
 	}
 	// The seal alone is 74 signatures of 64 bytes.
 	if mean := total / len(laptops); mean < 74*64 || mean > 9000 {

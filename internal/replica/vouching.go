@@ -140,8 +140,6 @@ func (v *vouching) linkUp(_ clock.Time, peer wire.Key) {
 	}
 }
 
-func (*vouching) linkDown(clock.Time, wire.Key) {}
-
 // step returns when it should next be called.
 func (v *vouching) step(now clock.Time) time.Duration {
 	wake := v.stepSeats()
