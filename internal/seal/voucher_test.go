@@ -1,0 +1,167 @@
+package seal
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"qmesh/internal/chain"
+	"qmesh/internal/wire"
+)
+
+func (w *world) mustAccept(t *testing.T, e *entry, limit time.Duration) {
+	t.Helper()
+	if !w.Until(limit, func() bool { return w.accepted(e) }) {
+		t.Fatalf("entry %v is not accepted everywhere within %v", e.Ref, limit)
+	}
+}
+
+func dropCommits(_, _ *node, r *Report) bool { return r != nil && r.Commit != nil }
+func dropNothing(_, _ *node, _ *Report) bool { return false }
+
+func TestExactlyAQuorumSealsAndOneFewerDoesNot(t *testing.T) {
+	w := newWorld(1, 140, 6, 0)
+	w.Run(time.Second)
+	for _, n := range w.honest[73:] {
+		n.voucher = nil
+	}
+	e := w.save(w.entries[0], chain.Slot{Step: 1}, w.honest...)
+	if w.Run(time.Minute); w.honest[0].head == e {
+		t.Fatal("73 of 140 made a seal")
+	}
+	w.honest[73].start()
+	w.mustAccept(t, e, 30*time.Second)
+}
+
+func TestNothingLeavesBeforeItIsOnDisk(t *testing.T) {
+	w := newWorld(1, 3, 0, 0)
+	w.Run(time.Second)
+	w.honest[0].full = true
+	w.mustAccept(t, w.save(w.entries[0], chain.Slot{Step: 1}, w.honest...), 5*time.Second)
+	for m, votes := range w.votes {
+		if _, voted := votes[w.honest[0].key]; voted {
+			t.Errorf("a voucher with a full disk sent %v", m)
+		}
+	}
+}
+
+// A seal may exist that nobody has seen. The lock behind it must outlive every disk, lost one at a time.
+func TestALockSurvivesTheLossOfEveryDiskInTurn(t *testing.T) {
+	w := newWorld(1, 4, 1, 0)
+	w.Run(time.Second)
+	w.lost = func(_, _ *node, r *Report) bool {
+		if r != nil {
+			r.Commit = nil
+		}
+		return false
+	}
+	locked := w.save(w.entries[0], chain.Slot{Step: 1}, w.honest...)
+	w.Run(time.Second)
+	for _, n := range w.honest {
+		n.wipe()
+		n.start()
+		w.Run(time.Second)
+	}
+	w.save(w.entries[0], chain.Slot{Term: 1}, w.honest...)
+	w.lost = dropNothing
+	w.mustAccept(t, locked, time.Minute)
+}
+
+func TestAForgottenEchoIsNotContradicted(t *testing.T) {
+	w := newWorld(1, 7, 2, 0)
+	w.Run(time.Second)
+	w.lost = func(_, _ *node, r *Report) bool { return r == nil }
+	amnesiac := w.honest[0]
+	w.save(w.entries[0], chain.Slot{Step: 1}, amnesiac)
+	w.Run(time.Second)
+	amnesiac.wipe()
+	amnesiac.start()
+	rival := w.save(w.entries[0], chain.Slot{Step: 1}, amnesiac)
+	w.Run(time.Second)
+	if w.votes[motion{chain.Echo, chain.Ballot{Set: w.set.ID, Round: chain.Round{Slot: rival.slot}, Target: rival.Ref}}] != nil {
+		t.Error("it echoed two entries in one round")
+	}
+}
+
+// Two vouchers lock on an entry, and the third echoes a rival above it and so may not commit.
+func TestARetryFreesALockThatCannotBeCommitted(t *testing.T) {
+	w := newWorld(1, 4, 1, 1)
+	w.Run(5 * time.Second)
+	odd := w.honest[2]
+	w.lost = func(from, to *node, r *Report) bool { return to == odd || dropCommits(from, to, r) }
+	locked := w.save(w.entries[0], chain.Slot{Step: 1}, w.honest...)
+	w.Run(time.Second)
+	w.save(w.entries[0], chain.Slot{Term: 1}, odd)
+	w.Run(100 * time.Millisecond)
+	w.lost = dropNothing
+	w.mustAccept(t, locked, 30*time.Second)
+	if odd.sealed.Retry == 0 {
+		t.Errorf("sealed in round %v, with no retry", odd.sealed)
+	}
+}
+
+// A retry takes the voucher past the slot of an entry that was still on its way.
+func TestAnEntryBelowARetryIsStillSealed(t *testing.T) {
+	w := newWorld(1, 3, 0, 0)
+	w.Run(time.Second)
+	first := w.save(w.entries[0], chain.Slot{Step: 1})
+	for _, n := range w.honest {
+		n.accept(first, chain.Round{Slot: chain.Slot{Term: 5}, Retry: 1})
+	}
+	w.mustAccept(t, w.save(first, chain.Slot{Step: 2}, w.honest...), 10*time.Second)
+}
+
+func TestLiarsCannotStartOrSteerARetry(t *testing.T) {
+	w := newWorld(1, 7, 2, 2)
+	w.Run(5 * time.Second)
+	for _, n := range w.honest {
+		for _, liar := range w.liars {
+			n.receive(liar, Report{Top: chain.Round{Slot: chain.Slot{Term: 1 << 60}, Retry: 1}})
+		}
+	}
+	e := w.save(w.entries[0], chain.Slot{Step: 1}, w.honest...)
+	w.mustAccept(t, e, time.Second)
+	if got := w.honest[0].sealed; got != (chain.Round{Slot: e.slot}) {
+		t.Errorf("sealed in round %v", got)
+	}
+}
+
+func TestRefusals(t *testing.T) {
+	w := newWorld(1, 4, 1, 1)
+	v, liar := w.honest[0].voucher, w.liars[0]
+	b := chain.Ballot{Set: w.set.ID, Round: chain.Round{Retry: 1}, Target: chain.Ref{Position: 1}}
+	short := w.set.Certify(chain.Echo, b, map[wire.Key]wire.Sig{liar: w.sign(liar, motion{chain.Echo, b}).Sig})
+	for want, err := range map[wire.Refusal]error{
+		wire.ErrStranger:    v.Receive(wire.Key{9, 9}, &Report{}),
+		wire.ErrUnderSigned: v.Receive(liar, &Report{Lock: &short}),
+		wire.ErrMalformed:   v.Receive(liar, &Report{Lock: &chain.Certificate{Phase: chain.Commit, Ballot: b}}),
+		wire.ErrForged:      v.Receive(liar, &Report{Yours: &Vote{Ballot: b}}),
+	} {
+		if !errors.Is(err, want) || v.dirty {
+			t.Errorf("got %v, want %v and no change", err, want)
+		}
+	}
+	if _, err := Open(Config{Stored: []byte{0xa1}}); !errors.Is(err, wire.ErrDamaged) {
+		t.Errorf("opening a torn record: %v", err)
+	}
+}
+
+func FuzzReport(f *testing.F) {
+	b := chain.Ballot{Set: wire.Hash{1}, Round: chain.Round{Retry: 1}, Target: chain.Ref{Position: 1}}
+	f.Add(wire.Encode(Report{Echo: &Vote{Ballot: b}, Commit: &Vote{Ballot: b}, Poll: &Nonce{}, Yours: &Vote{Ballot: b}}))
+	f.Add(wire.Encode(Report{Lock: &chain.Certificate{Phase: chain.Echo, Ballot: b, Signers: []byte{7}, Sigs: make([]wire.Sig, 3)}}))
+	f.Add(wire.Encode(state{Version: stateVersion, Echoes: []chain.Ballot{b}}))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		_, _ = decodeState(data)
+		r, err := wire.Decode[Report](data)
+		if err != nil {
+			return
+		}
+		w := newWorld(1, 4, 1, 1)
+		w.Run(5 * time.Second)
+		for _, n := range w.honest {
+			n.receive(w.liars[0], r)
+		}
+		w.mustAccept(t, w.save(w.entries[0], chain.Slot{Step: 1}, w.honest...), 5*time.Second)
+	})
+}
