@@ -58,6 +58,14 @@ func TestALockSurvivesTheLossOfEveryDiskInTurn(t *testing.T) {
 	locked := w.save(w.entries[0], chain.Slot{Step: 1}, w.honest...)
 	w.Run(time.Second)
 	for _, n := range w.honest {
+		// Nobody tells it anything that it does not ask for.
+		w.lost = func(from, _ *node, r *Report) bool {
+			if r == nil {
+				return true
+			}
+			r.Echo, r.Commit = nil, nil
+			return from != n && r.Answer == nil
+		}
 		n.wipe()
 		n.start()
 		w.Run(time.Second)
@@ -65,6 +73,41 @@ func TestALockSurvivesTheLossOfEveryDiskInTurn(t *testing.T) {
 	w.save(w.entries[0], chain.Slot{Term: 1}, w.honest...)
 	w.lost = dropNothing
 	w.mustAccept(t, locked, time.Minute)
+}
+
+// The others have no lock to report, because they have sealed it.
+func TestAnEmptyDiskCatchesUpBeforeItVotes(t *testing.T) {
+	w := newWorld(1, 4, 1, 0)
+	w.mustAccept(t, w.save(w.entries[0], chain.Slot{Step: 1}, w.honest...), time.Second)
+	w.lost = func(_, _ *node, r *Report) bool { return r == nil }
+	amnesiac, before := w.honest[0], len(w.motions)
+	amnesiac.wipe()
+	amnesiac.start()
+	w.save(w.entries[0], chain.Slot{Term: 1}, amnesiac)
+	if w.Run(time.Minute); len(w.motions) != before {
+		t.Errorf("it voted for %v", w.motions[before:])
+	}
+}
+
+func TestAMinorityDoesNotClimb(t *testing.T) {
+	w := newWorld(1, 7, 2, 0)
+	w.Run(time.Second)
+	w.lost = func(from, to *node, _ *Report) bool { return (from.key[0] < 4) != (to.key[0] < 4) }
+	e := w.save(w.entries[0], chain.Slot{Step: 1}, w.honest...)
+	if w.Run(time.Hour); len(w.motions) != 1 {
+		t.Errorf("with no quorum, the vouchers voted on %d ballots", len(w.motions))
+	}
+	w.lost = dropNothing
+	w.mustAccept(t, e, pollLimit+time.Second)
+}
+
+func TestVouchersWhoseRoundsAreFarApartMeet(t *testing.T) {
+	w := newWorld(1, 2, 0, 0)
+	w.Run(time.Second)
+	first := w.save(w.entries[0], chain.Slot{Step: 1})
+	w.honest[0].accept(first, chain.Round{Slot: first.slot})
+	w.honest[1].accept(first, chain.Round{Slot: chain.Slot{Term: 5}, Retry: 1})
+	w.mustAccept(t, w.save(first, chain.Slot{Step: 2}, w.honest...), 30*time.Second)
 }
 
 func TestAForgottenEchoIsNotContradicted(t *testing.T) {

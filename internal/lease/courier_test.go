@@ -1,0 +1,114 @@
+package lease
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"qmesh/internal/wire"
+)
+
+// errandFor takes the gateway's petition to a connected device, an hour away.
+func (w *world) errandFor(t testing.TB, gateway, courier *device) *Renewal {
+	t.Helper()
+	petition := gateway.keeper.Petition(gateway.now())
+	w.Run(time.Hour)
+	if err := courier.keeper.Procure(courier.now(), petition); err != nil {
+		t.Fatal(err)
+	}
+	courier.step()
+	w.Until(Settle, func() bool { return !courier.keeper.Procuring() })
+	renewals := courier.keeper.Renewals(courier.now())
+	if len(renewals) != 1 {
+		t.Fatalf("%d renewals", len(renewals))
+	}
+	w.Run(time.Hour)
+	return &renewals[0]
+}
+
+func TestAFileRenewsAWholeSite(t *testing.T) {
+	for _, cutFor := range []time.Duration{30 * time.Hour, long + time.Hour} {
+		w := newWorld(t, 7, 3, long)
+		gateway, courier, sleeper := w.gateway(1), w.laptop(2), w.laptop(1)
+		move(1, w.site(1)...)
+		w.Run(cutFor)
+		stolen, asked := w.remove(), w.Now
+		renewal := w.errandFor(t, gateway, courier)
+
+		if _, err := gateway.keeper.Deliver(gateway.now(), renewal); !errors.Is(err, wire.ErrUnderSigned) {
+			t.Errorf("without the order that the grants name: %v", err)
+		}
+		gateway.learn(courier.orders)
+		gateway.restart()
+		sleeper.sleep(time.Minute, func() {
+			if n, err := gateway.keeper.Deliver(gateway.now(), renewal); n != 3 || err != nil {
+				t.Fatalf("delivered to %d: %v", n, err)
+			}
+		})
+		w.Run(2 * Settle)
+		for _, d := range w.site(1) {
+			end := w.Now + d.keeper.Status(d.now()).Left
+			if !d.leased() || !d.orders[stolen] || end > asked+long || end < asked+long-2*time.Hour {
+				t.Errorf("cut for %v: %s is leased until %v after asking, and holds the order: %v", cutFor, d.name, end-asked, d.orders[stolen])
+			}
+		}
+		w.Run(long)
+		if _, err := gateway.keeper.Deliver(gateway.now(), renewal); !errors.Is(err, wire.ErrOlder) || gateway.leased() {
+			t.Errorf("a lease later the file gives %v, and leased is %v", err, gateway.leased())
+		}
+	}
+}
+
+func TestASpoiltFileIsRefused(t *testing.T) {
+	w := newWorld(t, 7, 3, long)
+	gateway := w.gateway(1)
+	move(1, w.site(1)...)
+	good := wire.Encode(w.errandFor(t, gateway, w.laptop(2)))
+	for name, c := range map[string]struct {
+		spoil func(*Renewal)
+		want  wire.Refusal
+	}{
+		"newer nonce":    {func(r *Renewal) { r.Petition[0].Nonce = gateway.keeper.mint.nonce(w.Now) }, wire.ErrForged},
+		"changed age":    {func(r *Renewal) { r.Replies[0].Grant.Age++ }, wire.ErrForged},
+		"negative age":   {func(r *Renewal) { r.Replies[0].Grant.Age = -1 }, wire.ErrMalformed},
+		"one grant, × 3": {func(r *Renewal) { r.Replies = slices.Repeat(r.Replies[:1], 3) }, wire.ErrUnderSigned},
+		"long path":      {func(r *Renewal) { r.Replies[0].Path = make(Path, maxPath+1) }, wire.ErrOversized},
+		"no devices":     {func(r *Renewal) { r.Petition = nil }, wire.ErrMalformed},
+	} {
+		r, _ := wire.Decode[Renewal](good)
+		c.spoil(&r)
+		if _, err := gateway.keeper.Deliver(gateway.now(), &r); !errors.Is(err, c.want) {
+			t.Errorf("%s: got %v, want %v", name, err, c.want)
+		}
+	}
+}
+
+// FuzzDecoders gives a lapsed device anything as a message, a file and a stored lease.
+func FuzzDecoders(f *testing.F) {
+	w := newWorld(f, 4, 2, long)
+	d := w.gateway(1)
+	move(1, d)
+	renewal := w.errandFor(f, d, w.laptop(2))
+	w.Run(long)
+	for _, m := range []Message{{Ask: &Nonce{}}, {Answer: &Answer{}}, {Request: &Request{Fresh: true}}, {Reply: &renewal.Replies[0]}} {
+		f.Add(wire.Encode(m))
+	}
+	f.Add(wire.Encode(renewal))
+	f.Add(d.stored)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if m, err := wire.Decode[Message](data); err == nil {
+			d.receive(w.gateway(2), m)
+		}
+		if r, err := wire.Decode[Renewal](data); err == nil {
+			_, _ = d.keeper.Deliver(d.now(), &r)
+			_ = d.keeper.Procure(d.now(), r.Petition)
+		}
+		cfg := d.keeper.cfg
+		cfg.Stored = data
+		_, _ = Open(cfg, d.facts(), d.now())
+		if d.step(); d.leased() {
+			t.Fatal("leased")
+		}
+	})
+}

@@ -1,0 +1,292 @@
+package lease
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"qmesh/internal/view"
+	"qmesh/internal/wire"
+)
+
+const (
+	short = 2 * time.Minute
+	long  = 48 * time.Hour
+)
+
+func TestACutOffSiteLastsWarnsLapsesAndRecovers(t *testing.T) {
+	for _, length := range []time.Duration{short, long} {
+		w := newWorld(t, 7, 3, length)
+		w.loss = 0.02
+		d := w.laptop(1)
+		if got := w.lasts(d, 2*length); got != 2*length {
+			t.Fatalf("a connected device lapsed after %v", got)
+		}
+		move(1, w.site(1)...)
+		if got := w.lasts(d, 2*length); got < length*9/10 || got > length {
+			t.Errorf("a lease of %v lasted %v", length, got)
+		}
+		w.Run(length / 10)
+		move(0, w.site(1)...)
+		w.wantLeases(t, 5*time.Second, w.site(1)...)
+		w.Run(time.Second)
+		if want := []view.Kind{view.Leased, view.LeaseEnding, view.Lapsed, view.Leased}; !slices.Equal(d.events, want) {
+			t.Errorf("events %v, want %v", d.events, want)
+		}
+	}
+}
+
+func TestLiarsBesideAnHonestGatewayCannotProlongALease(t *testing.T) {
+	for liars, lapses := range map[int]bool{2: true, 3: false} {
+		w := newWorld(t, 7, 3, short)
+		for i := range liars {
+			w.gateway(2 + i).lying = true
+		}
+		move(1, w.site(1)...)
+		w.Run(short)
+		if got := w.laptop(1).leased(); got == lapses {
+			t.Errorf("with %d liars and M = 3, leased is %v after L", liars, got)
+		}
+	}
+}
+
+func TestLiarsCannotShortenALeaseWithOldGrants(t *testing.T) {
+	w := newWorld(t, 7, 3, long)
+	d := w.laptop(1)
+	for _, key := range d.keeper.vouchers()[:2] {
+		w.byKey[key].lying, w.byKey[key].lieAge = true, long-time.Hour
+	}
+	w.Run(2 * long)
+	if left := d.keeper.Status(d.now()).Left; left < long*9/10 {
+		t.Errorf("%v left", left)
+	}
+}
+
+func TestReplayedGrantsAreWorthNothing(t *testing.T) {
+	w := newWorld(t, 7, 3, short)
+	d := w.laptop(1)
+	d.recorded = true
+	d.restart()
+	w.Run(short / 4)
+	move(1, d)
+	w.Run(short)
+	for _, reset := range []func(){func() {}, d.restart, d.boot} {
+		reset()
+		w.Run(Settle)
+		for _, replay := range w.tape {
+			replay()
+		}
+		if len(w.tape) < 3 || d.leased() {
+			t.Fatalf("leased is %v after %d replays", d.leased(), len(w.tape))
+		}
+	}
+}
+
+// The gateway's age is still under L, but it has missed the removal.
+func TestAnAgedGrantDoesNotReopenALapsedDevice(t *testing.T) {
+	w := newWorld(t, 7, 3, long)
+	w.gateway(2).lying, w.gateway(3).lying = true, true
+	d := w.laptop(1)
+	d.sleep(long, func() {})
+	move(1, w.site(1)...)
+	stolen := w.remove()
+	if w.Until(time.Hour, d.leased) {
+		t.Fatal("it reopened in a site that has not heard of the removal")
+	}
+	move(0, w.site(1)...)
+	if w.wantLeases(t, 5*time.Second, d); !d.orders[stolen] {
+		t.Error("it reopened before it held the order")
+	}
+}
+
+func TestAWakeClosesTheGateUntilTheDeviceHasSynced(t *testing.T) {
+	for _, length := range []time.Duration{time.Minute, 2 * long} {
+		w := newWorld(t, 7, 3, long)
+		d := w.laptop(1)
+		var stolen wire.Key
+		d.sleep(length, func() { stolen = w.remove() })
+		if w.wantLeases(t, time.Second, d); !d.orders[stolen] {
+			t.Errorf("after sleeping %v it opened before it held the order", length)
+		}
+	}
+}
+
+func TestWhatAStoredLeaseIsWorth(t *testing.T) {
+	const off = 10 * time.Hour
+	for name, c := range map[string]struct {
+		before, during func(*device)
+		restart        bool
+		lasts          bool
+	}{
+		"restart":                  {restart: true, lasts: true},
+		"restart, clock in 1970":   {during: func(d *device) { d.skew = -57 * 365 * day }, restart: true, lasts: true},
+		"reboot":                   {lasts: true},
+		"reboot, no battery":       {during: func(d *device) { d.machine.Battery = false }},
+		"reboot, clock in 1970":    {during: func(d *device) { d.skew = -57 * 365 * day }},
+		"reboot, clock in 2099":    {during: func(d *device) { d.skew = 72 * 365 * day }},
+		"clock set back, reboot":   {before: func(d *device) { d.skew = -15 * time.Hour }, lasts: true},
+		"clock set ahead, reboot":  {before: func(d *device) { d.skew = 15 * time.Hour }, lasts: true},
+		"clock in 1970 throughout": {before: func(d *device) { d.skew = -57 * 365 * day }, lasts: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 4, 2, long)
+			d, cut := w.laptop(1), w.Now
+			move(1, d)
+			w.Run(20 * time.Hour)
+			if c.before != nil {
+				c.before(d)
+				d.step()
+			}
+			d.keeper = nil
+			if w.Run(off); c.during != nil {
+				c.during(d)
+			}
+			if c.restart {
+				d.restart()
+			} else {
+				d.boot()
+			}
+			if w.Until(Settle-time.Millisecond, d.leased) {
+				t.Fatal("it opened before trying to sync")
+			}
+			if w.Run(time.Millisecond); d.leased() != c.lasts {
+				t.Fatalf("leased is %v", d.leased())
+			}
+			if w.lasts(d, long); c.lasts && (w.Now-cut > long || w.Now-cut < long-time.Minute) {
+				t.Errorf("it lasted %v from the cut", w.Now-cut)
+			}
+		})
+	}
+}
+
+func TestALapseOutlivesAClockSetBack(t *testing.T) {
+	w := newWorld(t, 4, 2, long)
+	d := w.laptop(1)
+	move(1, d)
+	w.Run(long + time.Hour)
+	for d.skew = 0; d.skew > -2*long; d.skew -= time.Hour {
+		stored := d.stored
+		if d.boot(); w.Until(2*Settle, d.leased) {
+			t.Fatalf("leased with the clock moved %v", d.skew)
+		}
+		d.stored = stored
+	}
+}
+
+func TestEverythingComesBackFromAColdStart(t *testing.T) {
+	w := newWorld(t, 140, 3, short)
+	for _, d := range w.devices {
+		d.keeper = nil
+	}
+	w.Run(2 * short)
+	w.loss = 0.02
+	for _, d := range w.devices {
+		w.After(time.Duration(w.rng.IntN(1000))*time.Millisecond, d.boot)
+	}
+	w.wantLeases(t, 5*time.Second, w.devices...)
+}
+
+func TestWithoutAQuorumEveryDeviceLapses(t *testing.T) {
+	w := newWorld(t, 4, 2, short)
+	move(1, slices.Concat(w.site(1), w.site(2))...)
+	w.Run(short)
+	if i := slices.IndexFunc(w.devices, (*device).leased); i >= 0 {
+		t.Errorf("%s is leased", w.devices[i].name)
+	}
+}
+
+func TestABarredVouchersGrantsStopCountingAndTheLeaseStands(t *testing.T) {
+	w := newWorld(t, 4, 1, short)
+	d, stolen := w.laptop(1), w.gateway(1)
+	stolen.lying = true
+	w.Run(short / 4)
+	move(1, d)
+	d.learn(map[wire.Key]bool{stolen.key: true})
+	if got := w.lasts(d, 2*short); got < short*9/10 || got > short {
+		t.Errorf("it lasted %v", got)
+	}
+}
+
+func TestAnswering(t *testing.T) {
+	w := newWorld(t, 4, 2, long)
+	d, up, down := w.laptop(1), w.laptop(2), w.gateway(3)
+	keys := []wire.Key{d.key, up.key, down.key}
+	d.keeper.Answering(w.Now, keys, w.Now)
+	w.Run(time.Second)
+	down.keeper = nil
+	since := w.Now
+	d.keeper.Answering(w.Now, keys, since)
+	w.Run(time.Second)
+	if got := d.keeper.Answering(w.Now, keys, since); !slices.Equal(got, keys[:2]) {
+		t.Errorf("answering: %v", got)
+	}
+}
+
+// Whatever happens, a device that lacks an order is not leased L after a quorum held it.
+func TestNoFaultOutlastsALease(t *testing.T) {
+	for seed := range byte(12) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			randomFaults(t, seed)
+		})
+	}
+}
+
+func randomFaults(t *testing.T, seed byte) {
+	t.Helper()
+	w := seededWorld(t, seed, 7, 3, short)
+	w.gateway(6).lying, w.gateway(7).lying, w.loss = true, true, 0.1
+	removed := map[wire.Key]time.Duration{}
+	disks := map[*device][]byte{}
+	for range 400 {
+		d := w.devices[w.rng.IntN(15)]
+		switch w.rng.IntN(20) {
+		case 0:
+			move(0, w.devices...)
+			move(1, w.site(1+w.rng.IntN(2))...)
+		case 1:
+			d.side = 1
+		case 2:
+			d.boot()
+		case 3:
+			d.skew = time.Duration(w.rng.Int64N(int64(4 * short)))
+			d.step()
+			disks[d] = nil // an old disk with a clock set back to match is beyond any rule
+		case 4:
+			disks[d] = d.stored
+		case 5:
+			d.stored = disks[d]
+			d.boot()
+		case 6:
+			d.sleep(time.Duration(w.rng.Int64N(int64(short/2))), func() {})
+		case 7:
+			if connected := slices.DeleteFunc(slices.Clone(w.devices[:15]), func(d *device) bool {
+				return d.side != 0 || !w.org.Head.Roster.Authority().IsVoucher(d.key)
+			}); len(connected) >= 3 { // with the two liars, a quorum
+				removed[w.remove()] = w.Now
+			}
+		}
+		w.Run(time.Duration(w.rng.Int64N(int64(4 * time.Second))))
+		for key, at := range removed {
+			for _, d := range w.devices[:15] {
+				if w.Now > at+short && d.leased() && !d.orders[key] {
+					t.Fatalf("%s is leased %v after a removal that it lacks", d.name, w.Now-at)
+				}
+			}
+		}
+	}
+}
+
+// BenchmarkIdleTraffic counts a day of lease messages at 140 vouchers and L = 48 h, both ways.
+func BenchmarkIdleTraffic(b *testing.B) {
+	for b.Loop() {
+		w := newWorld(b, 140, 3, long)
+		w.Run(time.Hour)
+		laptop, gateway := w.laptop(1), w.gateway(1)
+		laptop.bytes, gateway.bytes, w.loss = 0, 0, 0.02
+		w.Run(day)
+		b.ReportMetric(float64(laptop.bytes)/1e3, "kB/device/day")
+		b.ReportMetric(float64(gateway.bytes)/1e3, "kB/voucher/day")
+	}
+}

@@ -1,0 +1,227 @@
+package lease
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"qmesh/internal/chain/chaintest"
+	"qmesh/internal/clock"
+	"qmesh/internal/pace/timeline"
+	"qmesh/internal/view"
+	"qmesh/internal/wire"
+)
+
+const day = 24 * time.Hour
+
+// A world is an organisation's keepers on a network. Its log never grows, but
+// removal orders appear, and travel only when a device fetches them.
+type world struct {
+	timeline.Timeline
+	org     *chaintest.Org
+	source  *rand.ChaCha8
+	rng     *rand.Rand
+	devices []*device
+	byKey   map[wire.Key]*device
+	loss    float64
+	// tape holds every grant sent to a device while it records.
+	tape []func()
+}
+
+// A device is a keeper's machine, clocks and disk.
+type device struct {
+	w      *world
+	name   string
+	key    wire.Key
+	keeper *Keeper // nil while it is off
+	alarm  timeline.Alarm
+	stored []byte
+	orders map[wire.Key]bool
+	events []view.Kind
+	bytes  int
+
+	side                    int // only devices on one side reach each other
+	lying, asleep, recorded bool
+	lieAge                  time.Duration
+
+	machine             clock.Machine
+	booted, slept, skew time.Duration
+}
+
+func newWorld(t testing.TB, sites, m int, length time.Duration) *world {
+	t.Helper()
+	return seededWorld(t, 1, sites, m, length)
+}
+
+func seededWorld(t testing.TB, seed byte, sites, m int, length time.Duration) *world {
+	t.Helper()
+	specs := chaintest.Clinics(sites, 3)
+	w := &world{
+		org:    chaintest.New(chaintest.Spec{Seed: 1, Admins: 1, M: m, Lease: length, Devices: specs, Cheap: true}),
+		source: rand.NewChaCha8([32]byte{seed}), byKey: map[wire.Key]*device{},
+	}
+	w.rng = rand.New(w.source)
+	for _, spec := range specs {
+		d := &device{w: w, name: spec.Name, key: w.org.Key(spec.Name), orders: map[wire.Key]bool{}}
+		d.machine.Battery = true
+		w.devices, w.byKey[d.key] = append(w.devices, d), d
+	}
+	for _, d := range w.devices {
+		d.boot()
+	}
+	w.wantLeases(t, time.Second, w.devices...)
+	return w
+}
+
+func (w *world) gateway(site int) *device {
+	return w.byKey[w.org.Key(fmt.Sprintf("clinic-%d-gateway", site))]
+}
+
+func (w *world) laptop(site int) *device {
+	return w.byKey[w.org.Key(fmt.Sprintf("clinic-%d-device-1", site))]
+}
+
+func (w *world) site(site int) []*device { return w.devices[(site-1)*3 : site*3] }
+
+func move(side int, devices ...*device) {
+	for _, d := range devices {
+		d.side = side
+	}
+}
+
+// remove gives a fresh order to the devices on side 0 that are up.
+func (w *world) remove() wire.Key {
+	var key wire.Key
+	_, _ = w.source.Read(key[:])
+	for _, d := range w.devices {
+		if d.side == 0 && d.up() {
+			d.learn(map[wire.Key]bool{key: true})
+		}
+	}
+	return key
+}
+
+func (w *world) wantLeases(t testing.TB, within time.Duration, devices ...*device) {
+	t.Helper()
+	lapsed := func(d *device) bool { return !d.lying && !d.leased() }
+	if !w.Until(within, func() bool { return !slices.ContainsFunc(devices, lapsed) }) {
+		t.Fatalf("%s has no lease after %v", devices[slices.IndexFunc(devices, lapsed)].name, within)
+	}
+}
+
+// lasts returns how long d's lease stays valid, up to limit.
+func (w *world) lasts(d *device, limit time.Duration) time.Duration {
+	start := w.Now
+	w.Until(limit, func() bool { return !d.leased() })
+	return w.Now - start
+}
+
+func (d *device) up() bool { return d.keeper != nil && !d.asleep }
+
+func (d *device) now() clock.Time {
+	return clock.Time{Boot: d.w.Now - d.booted, Slept: d.slept, Wall: time.Unix(1_800_000_000, 0).Add(d.w.Now + d.skew)}
+}
+
+// leased asks as the packet gate does, with no Step first.
+func (d *device) leased() bool {
+	if !d.up() {
+		return false
+	}
+	var v view.View
+	d.keeper.Fill(&v)
+	return v.Leased(d.now())
+}
+
+func (d *device) facts() Facts {
+	orders := maps.Clone(d.orders)
+	return Facts{
+		Roster: d.w.org.Head.Roster, Recovered: true, Barred: func(k wire.Key) bool { return orders[k] },
+		Standing: NewStanding(0, d.w.org.Scope.Log, slices.Collect(maps.Keys(orders))),
+	}
+}
+
+func (d *device) boot() {
+	d.machine.BootID, d.booted, d.slept, d.asleep = fmt.Sprint(d.w.rng.Uint64()), d.w.Now, 0, false
+	d.restart()
+}
+
+func (d *device) restart() {
+	cfg := Config{Scope: d.w.org.Scope, Self: d.w.org.Signer(d.name), Machine: d.machine, Rand: d.w.source, Host: d, Stored: d.stored}
+	var err error
+	if d.keeper, err = Open(cfg, d.facts(), d.now()); err != nil {
+		panic(err)
+	}
+	d.step()
+}
+
+// sleep leaves d awake again, before any timer has fired.
+func (d *device) sleep(length time.Duration, meanwhile func()) {
+	d.asleep = true
+	meanwhile()
+	d.w.Run(length)
+	d.asleep, d.slept = false, d.slept+length
+	d.w.After(time.Millisecond, d.step)
+}
+
+func (d *device) step() {
+	if d.up() && !d.lying {
+		wake := d.keeper.Step(d.now())
+		d.alarm.Set(&d.w.Timeline, min(wake, 1<<62)+d.booted, d.step)
+	}
+}
+
+func (d *device) learn(orders map[wire.Key]bool) {
+	maps.Copy(d.orders, orders)
+	d.keeper.Update(d.now(), d.facts())
+	d.step()
+}
+
+// carry runs deliver at a peer after a one-way trip. Liars sit on every side at once.
+func (d *device) carry(to *device, deliver func()) {
+	if (d.side == to.side || d.lying || to.lying) && d.w.rng.Float64() >= d.w.loss {
+		d.w.After(time.Duration(30+d.w.rng.IntN(40))*time.Millisecond, func() {
+			if to.up() {
+				deliver()
+			}
+		})
+	}
+}
+
+func (d *device) receive(from *device, m Message) {
+	switch {
+	case !d.lying:
+		_ = d.keeper.Receive(d.now(), from.key, m) // replays are refused
+		d.step()
+	case m.Ask != nil:
+		d.Send(from.key, Message{Answer: &Answer{Nonce: *m.Ask, Standing: NewStanding(0, d.w.org.Scope.Log, nil)}})
+	case m.Request != nil:
+		replies, _ := Sign(d.w.org.Scope, d.w.org.Signer(d.name), []Nonce{m.Request.Nonce}, d.lieAge, NewStanding(0, d.w.org.Scope.Log, nil))
+		d.Send(from.key, Message{Reply: &replies[0]})
+	}
+}
+
+func (d *device) Send(key wire.Key, m Message) {
+	const overhead = 100 // IP, UDP and the path's header
+	to, size := d.w.byKey[key], len(wire.Encode(m))+overhead
+	d.bytes += size
+	deliver := func() {
+		to.bytes += size
+		to.receive(d, m)
+	}
+	if to.recorded && m.Reply != nil {
+		d.w.tape = append(d.w.tape, deliver)
+	}
+	d.carry(to, deliver)
+}
+
+func (d *device) Fetch(key wire.Key) {
+	if from := d.w.byKey[key]; !from.lying {
+		from.carry(d, func() { d.learn(from.orders) })
+	}
+}
+
+func (d *device) Save(record []byte) { d.stored = record }
+func (d *device) Emit(e view.Event)  { d.events = append(d.events, e.Kind) }
