@@ -91,6 +91,9 @@ func TestAnAgedGrantDoesNotReopenALapsedDevice(t *testing.T) {
 	d.sleep(long, func() {})
 	move(1, w.site(1)...)
 	stolen := w.remove()
+	w.After(time.Minute, func() { // a liar launders its nonce, as one that will take any age
+		w.gateway(1).receive(d, Message{Request: &Request{Nonce: d.keeper.mint.nonce(d.now().Boot)}})
+	})
 	if w.Until(time.Hour, d.leased) {
 		t.Fatal("it reopened in a site that has not heard of the removal")
 	}

@@ -70,8 +70,11 @@ func TestALockSurvivesTheLossOfEveryDiskInTurn(t *testing.T) {
 		n.start()
 		w.Run(time.Second)
 	}
-	w.save(w.entries[0], chain.Slot{Term: 1}, w.honest...)
 	w.lost = dropNothing
+	for _, n := range w.honest {
+		n.learn(locked) // from the devices that are not vouchers
+	}
+	w.save(w.entries[0], chain.Slot{Term: 1}, w.honest...)
 	w.mustAccept(t, locked, time.Minute)
 }
 
