@@ -10,7 +10,6 @@ import (
 	"golang.zx2c4.com/wireguard/conn"
 	"golang.zx2c4.com/wireguard/device"
 
-	"qmesh/internal/path"
 	"qmesh/internal/wire"
 )
 
@@ -45,11 +44,16 @@ type phone struct {
 	macs *device.CookieChecker
 }
 
-// A daemonEndpoint is WireGuard's endpoint for a peer that runs qmesh.
+// A daemonEndpoint is WireGuard's endpoint for a peer that runs qmesh. One that
+// is only the source of a response wraps none.
 type daemonEndpoint struct {
 	conn.Endpoint
 	peer *peer
 }
+
+func (e daemonEndpoint) DstToString() string { return e.peer.key.Short() }
+
+func (daemonEndpoint) ClearSrc() {}
 
 // DstToBytes is the same for every daemon, so that one cookie serves them all.
 func (daemonEndpoint) DstToBytes() []byte { return []byte("qmesh") }
@@ -79,7 +83,8 @@ func (b *bind) ParseEndpoint(text string) (conn.Endpoint, error) {
 	if err := key.UnmarshalText([]byte(text)); err != nil {
 		return nil, err
 	}
-	return daemonEndpoint{path.Endpoint(key), b.t.peers.find(key)}, nil
+	inner, err := b.Bind.ParseEndpoint(text)
+	return daemonEndpoint{inner, b.t.peers.find(key)}, err
 }
 
 // Open implements conn.Bind.
@@ -101,7 +106,7 @@ func (b *bind) Open(port uint16) ([]conn.ReceiveFunc, uint16, error) {
 func (b *bind) deliver(p *peer, packet []byte) {
 	b.cookies.AddMacs(packet)
 	select {
-	case b.responses <- delivery{packet, daemonEndpoint{path.Endpoint(p.key), p}}:
+	case b.responses <- delivery{packet, daemonEndpoint{peer: p}}:
 	case <-b.t.ctx.Done():
 	}
 }

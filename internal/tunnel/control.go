@@ -84,11 +84,7 @@ func (t *Tunnel) rearrange(l *policy.Layout) {
 	}
 	t.bind.setPhones(phones)
 	t.warn("layout", l.Shadowed)
-	if t.os != nil {
-		t.os.Refresh()
-	} else {
-		t.user.Admit()
-	}
+	t.stack.Refresh()
 }
 
 // sweep drops the peers that are barred or idle, and retries those with packets waiting.

@@ -90,7 +90,7 @@ func (t *Tunnel) relayToSubnet(proto string, target netip.AddrPort, accept func(
 
 // openPorts starts what the configuration asks to listen on.
 func (t *Tunnel) openPorts() error {
-	var open []string
+	var public []string
 	for _, f := range t.cfg.Forwards {
 		target := net.JoinHostPort(f.Device, fmt.Sprint(f.Port))
 		dial := func(ctx context.Context) (net.Conn, error) { return t.Dial(ctx, f.Proto, target) }
@@ -100,7 +100,7 @@ func (t *Tunnel) openPorts() error {
 		if err != nil {
 			return fmt.Errorf("forward to %s: %w", target, err)
 		}
-		open = appendIfOpen(open, "--forward", f.Local)
+		public = appendIfPublic(public, "--forward", f.Local)
 	}
 	for _, e := range t.cfg.Exposes {
 		err := t.serve(e.Proto, dialOutside(e.Proto, e.Target),
@@ -116,7 +116,7 @@ func (t *Tunnel) openPorts() error {
 			return fmt.Errorf("socks5: %w", err)
 		}
 		t.run(l, func() { proxy.Socks5(t.ctx, l, t.Dial, t.cfg.Logger) })
-		open = appendIfOpen(open, "--socks5", l.Addr().String())
+		public = appendIfPublic(public, "--socks5", l.Addr().String())
 	}
 	if t.cfg.DNS != "" {
 		c, err := net.ListenPacket("udp", onLoopback(t.cfg.DNS))
@@ -125,7 +125,7 @@ func (t *Tunnel) openPorts() error {
 		}
 		t.run(c, func() { names.Serve(c, t.cfg.View) })
 	}
-	t.warn("ports", open)
+	t.warn("ports", public)
 	return nil
 }
 
@@ -158,7 +158,7 @@ func onLoopback(address string) string {
 	return address
 }
 
-func appendIfOpen(warnings []string, option, address string) []string {
+func appendIfPublic(warnings []string, option, address string) []string {
 	if a, err := netip.ParseAddrPort(address); err != nil || a.Addr().IsLoopback() {
 		return warnings
 	}

@@ -89,7 +89,7 @@ func (g *gate) Read(bufs [][]byte, sizes []int, offset int) (n int, err error) {
 	for i, size := range sizes[:n] {
 		packet := bufs[i][offset : offset+size]
 		verdict := pass.Check(packet, origin)
-		if verdict.Refusal == "" && t.os != nil && udpFrom(packet, uint16(t.bind.port.Load())) {
+		if verdict.Refusal == "" && !t.cfg.Userspace && udpFrom(packet, uint16(t.bind.port.Load())) {
 			verdict.Refusal = ErrLoop
 		}
 		if verdict.Refusal != "" || verdict.To == nil {

@@ -74,6 +74,8 @@ type stack interface {
 	Wake()
 	Write(bufs [][]byte, offset int) (int, error)
 	BatchSize() int
+	// Refresh follows a new roster.
+	Refresh()
 	Close() error
 }
 
@@ -83,8 +85,7 @@ type Tunnel struct {
 	start  time.Time
 	policy *policy.Gate
 	stack  stack
-	user   *usernet.Stack   // nil on TUN
-	os     *osnet.Interface // nil in userspace
+	user   *usernet.Stack // nil on TUN
 	gate   *gate
 	bind   *bind
 	wg     *device.Device
@@ -107,7 +108,9 @@ type Tunnel struct {
 }
 
 // Open starts a tunnel. It passes nothing until the view admits this device.
-func Open(cfg Config) (*Tunnel, error) {
+func Open(cfg Config) (*Tunnel, error) { return open(cfg, (*Tunnel).openStack) }
+
+func open(cfg Config, openStack func(*Tunnel) error) (*Tunnel, error) {
 	cfg.MTU = cmp.Or(cfg.MTU, DefaultMTU)
 	cfg.Clock = cmp.Or[clock.Clock](cfg.Clock, clock.System{})
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
@@ -123,7 +126,7 @@ func Open(cfg Config) (*Tunnel, error) {
 		warnings: map[string][]string{},
 	}
 	t.peers.byKey, t.peers.byIndex = map[wire.Key]*peer{}, map[uint32]*peer{}
-	if err := t.openStack(); err != nil {
+	if err := openStack(t); err != nil {
 		return nil, err
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
@@ -144,12 +147,11 @@ func (t *Tunnel) openStack() (err error) {
 		t.stack = t.user
 		return nil
 	}
-	t.os, err = osnet.Open(osnet.Config{
+	t.stack, err = osnet.Open(osnet.Config{
 		Name: t.cfg.Interface, MTU: t.cfg.MTU,
 		Layout: func() *policy.Layout { return t.policy.Layout(t.cfg.View()) },
 		Warn:   func(warnings []string) { t.warn("routes", warnings) },
 	})
-	t.stack = t.os
 	return err
 }
 

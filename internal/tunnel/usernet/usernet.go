@@ -161,8 +161,8 @@ func (s *Stack) ListenUDP(port uint16) (net.PacketConn, error) {
 	return orNil[net.PacketConn](gonet.DialUDP(b.own.Stack, &tcpip.FullAddress{Port: port}, nil, ipv4.ProtocolNumber))
 }
 
-// Admit gives the stack its address, if it is in use and now has one.
-func (s *Stack) Admit() {
+// Refresh gives the stack its address, if it is in use and now has one.
+func (s *Stack) Refresh() {
 	if s.built.Load() != nil {
 		_, _ = s.ready(false) // it fails only once closed
 	}
