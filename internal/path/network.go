@@ -24,7 +24,6 @@ type Socket interface {
 	// Serve feeds r until the socket is closed.
 	Serve(r Receiver)
 	Send(packet []byte, to netip.AddrPort)
-	// SendBatch may write to the spare capacity of the packets.
 	SendBatch(packets [][]byte, to netip.AddrPort)
 	// Broadcast reaches every Socket on the local networks, whatever its port.
 	Broadcast(packet []byte)

@@ -1,0 +1,248 @@
+package path
+
+import (
+	"bytes"
+	"net/netip"
+	"slices"
+	"time"
+
+	"qmesh/internal/roster"
+	"qmesh/internal/wire"
+)
+
+// identity is what this device knows and says about itself.
+type identity struct {
+	prefixes []netip.Prefix
+	open     bool
+	// roster is what anchors and voucher were derived from.
+	roster  *roster.Roster
+	anchors []wire.Key
+	voucher bool
+	// hinted are the vouchers named by the invitation.
+	hinted []*peer
+	// holds are open members beyond the LAN that hear from this device often enough
+	// to keep its NAT open. via adds the neighbours that have such members.
+	holds []*peer
+	via   []wire.Key
+
+	record    *record
+	seq, over uint64
+	// outranked is set once another record for this key is known to beat record.
+	// While a twin is about, nothing is signed before quietUntil.
+	outranked  bool
+	quietUntil time.Duration
+	// published has an entry for each voucher that should hold record.
+	published map[*peer]*publication
+}
+
+type publication struct {
+	held  bool
+	retry backoff
+}
+
+const (
+	// keepAlive is below the shortest NAT timeout that we know of, 20 s, by choresEvery.
+	keepAlive = 12 * time.Second
+	// republish repairs an anchor that lost its disk.
+	republish = 6 * time.Hour
+	maxHolds  = 3
+)
+
+// describeSelf signs a new record if anything in it has changed.
+func (m *Mux) describeSelf() {
+	s := &m.self
+	if s.roster != m.view.Roster {
+		anchors := m.view.Roster.Anchors(m.key)
+		if len(anchors) > len(s.anchors) || s.voucher != m.view.IsVoucher(m.key) {
+			m.directory.restock = backoff{}
+		}
+		s.roster, s.anchors, s.voucher = m.view.Roster, anchors, m.view.IsVoucher(m.key)
+	}
+	s.open = m.isOpen()
+	doors := m.doors()
+	m.chooseHolds(len(doors) > 0)
+	s.via = nil
+	for _, p := range s.holds {
+		if p.reachable() {
+			s.via = append(s.via, p.key)
+		}
+	}
+	slices.SortFunc(s.via, wire.Key.Compare)
+	m.setDoor(s.open || len(s.via) > 0)
+	s.via = append(s.via, doors...)
+
+	l := location{Key: m.key, Seq: s.seq, Run: m.run, Over: s.over, Open: s.open, Advertised: m.config.Advertise, Addrs: m.localAddrs(), Via: s.via}
+	for _, p := range s.holds {
+		if p.seen.IsValid() {
+			l.Addrs = appendNew(l.Addrs, p.seen)
+		}
+	}
+	slices.SortFunc(l.Addrs, netip.AddrPort.Compare)
+	if s.record != nil && !s.outranked && bytes.Equal(wire.Encode(l), wire.Encode(s.record.location)) || m.now < s.quietUntil {
+		return
+	}
+	s.seq++
+	l.Seq = s.seq
+	sig, _ := m.config.Key.Sign(m.signed(l)) // never fails
+	s.record, s.outranked, s.published = &record{location: l, Sig: sig}, false, nil
+	m.saving.dirty = true
+}
+
+func (m *Mux) localAddrs() (addrs []netip.AddrPort) {
+	if m.loopback {
+		return []netip.AddrPort{m.LocalAddr()}
+	}
+	for _, p := range m.self.prefixes {
+		if p.Addr().IsGlobalUnicast() && len(addrs) < maxLocal {
+			addrs = append(addrs, netip.AddrPortFrom(p.Addr(), m.socket.Port()))
+		}
+	}
+	return addrs
+}
+
+// isOpen guesses whether anyone can reach this device unasked. An IPv6 address says
+// nothing, since most have a firewall in front. A private advertised address is
+// believed until a NAT shows.
+func (m *Mux) isOpen() bool {
+	if m.loopback {
+		return true
+	}
+	seen := m.uplink.lastSeen4
+	local := seen.Port() == m.socket.Port() &&
+		slices.ContainsFunc(m.self.prefixes, func(p netip.Prefix) bool { return p.Addr() == seen.Addr() })
+	return local || slices.ContainsFunc(m.config.Advertise, func(s string) bool {
+		a, _ := parseAdvert(s) // Open checked it
+		ip, err := netip.ParseAddr(a.host)
+		return err != nil || !ip.IsPrivate() || !seen.IsValid() || seen.Addr() == ip
+	})
+}
+
+// chooseHolds takes the open members that gossip's links pass through anyway. Only if
+// those are too few does it add open vouchers, and keep them alive itself.
+func (m *Mux) chooseHolds(doorNearby bool) {
+	s := &m.self
+	old := s.holds
+	s.holds = nil
+	if m.loopback || !m.view.Known(m.key) {
+		return
+	}
+	suits := func(p *peer) bool { return p != nil && p.open && m.view.Known(p.key) && !slices.Contains(s.holds, p) }
+	for _, link := range m.links {
+		if p := link.firstHop(); suits(p) && p.reachable() && m.outside(p.route) && len(s.holds) < maxHolds {
+			s.holds = append(s.holds, p)
+		}
+	}
+	want := 1
+	switch {
+	case s.open:
+		return
+	case s.voucher:
+		want = 2
+	case doorNearby:
+		return
+	}
+	for _, p := range slices.Concat(old, m.openVouchers()) {
+		if len(s.holds) >= want {
+			break
+		}
+		_, near := m.lan.addr(p.key)
+		if !suits(p) || near || p.route.relay != nil || p.lost && (p.search != nil || m.now-p.wanted < time.Minute) {
+			continue
+		}
+		s.holds = append(s.holds, p)
+		if m.now-max(p.sent, p.confirmed) >= keepAlive || !p.reachable() {
+			m.demand(p, m.own())
+			m.seek(p, 0)
+		}
+	}
+}
+
+// openVouchers lists the vouchers believed to be open, in this device's order of anchors.
+func (m *Mux) openVouchers() (open []*peer) {
+	for _, key := range m.self.anchors {
+		if p := m.find(key); p != nil && p.open && !m.view.IsBarred(key) {
+			open = append(open, p)
+		}
+	}
+	return open
+}
+
+// publish sends this device's record to each voucher that should hold it and has not
+// said that it does. Vouchers also tell those in their invitation, so that a new
+// organisation has somewhere to meet.
+func (m *Mux) publish() {
+	s := &m.self
+	if s.record == nil || !m.view.Known(m.key) {
+		return
+	}
+	var targets []*peer
+	for _, key := range s.anchors[:min(len(s.anchors), anchors)] {
+		if p := m.peer(key); p != nil {
+			targets = append(targets, p)
+		}
+	}
+	targets = append(targets, m.links...)
+	if s.voucher {
+		targets = append(targets, s.hinted...)
+	}
+	published := map[*peer]*publication{}
+	for _, p := range targets {
+		if !m.view.IsVoucher(p.key) {
+			continue
+		}
+		pub := s.published[p]
+		if pub == nil {
+			pub = &publication{}
+		}
+		if published[p] != nil {
+			continue
+		}
+		published[p] = pub
+		if pub.retry.take(m.now, 2*m.patience(p), 30*time.Minute) {
+			pub.held = false
+			tell(m, p, channelRecords, records{List: []record{*s.record}, Publish: true}, m.own())
+		}
+		if !pub.held {
+			m.choresAt = min(m.choresAt, pub.retry.at)
+		}
+	}
+	s.published = published
+}
+
+// linked prompts what a new link makes possible. The peer may have restarted.
+func (m *Mux) linked(p *peer) {
+	delete(m.self.published, p)
+	if m.directory.restock.gap < time.Hour || m.self.voucher && m.view.IsVoucher(p.key) {
+		m.directory.restock = backoff{}
+	}
+}
+
+// takeOwnRecord handles a holder's copy of this device's record.
+func (m *Mux) takeOwnRecord(from *peer, r *record) error {
+	s := &m.self
+	if s.record != nil && r.Sig == s.record.Sig {
+		if pub := s.published[from]; pub != nil {
+			*pub = publication{held: true, retry: backoff{at: m.now + republish}}
+		}
+		return nil
+	}
+	// A record that names this run was signed after it began, so by a live twin.
+	twin := r.Over == m.run
+	if r.Run == m.run || r.Seq < s.seq && !twin {
+		return nil
+	}
+	if err := m.verify(r); err != nil {
+		return err
+	}
+	if twin {
+		if _, known := m.directory.twins[m.key]; known && !s.outranked {
+			s.quietUntil = m.now + time.Minute
+		}
+		m.noteTwin(m.key)
+	}
+	if r.Seq >= s.seq {
+		s.seq, s.over, s.outranked = r.Seq, r.Run, true
+		m.review(0)
+	}
+	return nil
+}

@@ -1,0 +1,186 @@
+package path
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"qmesh/internal/wire"
+)
+
+const (
+	// upgradeAtMost is the longest wait between tries to do without a relay, while
+	// packets flow. Leaving TCP is cheaper to try, and matters more.
+	upgradeAtMost, leaveTCPAtMost = 5 * time.Minute, 20 * time.Second
+	// maxShunned covers M-1 lying vouchers at the default M, and one more.
+	maxShunned = 3
+)
+
+// relaying is the state that only a relayed peer needs.
+type relaying struct {
+	// unanswered counts QUIC and WireGuard packets sent since the last one came, at answered.
+	unanswered int
+	answered   time.Duration
+	shunned    []id
+	punched    time.Duration
+}
+
+func (p *peer) relayState() *relaying {
+	if p.relaying == nil {
+		p.relaying = &relaying{}
+	}
+	return p.relaying
+}
+
+func (p *peer) shuns(relay *peer) bool {
+	return p.relaying != nil && slices.Contains(p.relaying.shunned, idOf(relay.key))
+}
+
+// forward passes on a packet that it cannot read, between two members.
+func (m *Mux) forward(packet []byte, from *peer) {
+	target, inner := unwrap(packet)
+	if len(inner) == 0 {
+		m.drop(wire.ErrMalformed)
+		return
+	}
+	m.stats.Relayed.received(1, len(packet))
+	if !m.view.Known(from.key) {
+		m.drop(wire.ErrStranger)
+		return
+	}
+	to := m.peers[target]
+	if to == nil && packet[0] == typeIntroduce && m.view.Known(wire.Key(packet[1:])) {
+		to = m.peer(wire.Key(packet[1:]))
+	}
+	switch {
+	case to == nil || to == from:
+		m.drop(errNoRoute)
+	case m.view.IsBarred(to.key):
+		m.drop(wire.ErrBarred)
+	case !m.view.Known(to.key):
+		m.drop(wire.ErrStranger)
+	default:
+		m.write(m.post(to, wrap(typeForwarded, idOf(from.key), inner), need{at: m.now, relayed: true}))
+	}
+}
+
+func (m *Mux) receiveForwarded(packet []byte, relay *peer) delivery {
+	claimed, inner := unwrap(packet)
+	if _, depth := innermost(packet); len(inner) == 0 || depth > maxDepth {
+		m.drop(wire.ErrMalformed)
+		return delivery{}
+	}
+	if !relay.invited && !m.view.Known(relay.key) {
+		m.drop(wire.ErrStranger)
+		return delivery{}
+	}
+	from := origin{route: route{relay: relay}, claimed: claimed}
+	if p := m.peers[claimed]; p != nil && slices.Contains(p.proven, from.route) {
+		from.peer = p
+	}
+	return m.dispatch(inner, len(inner), from)
+}
+
+// tryRelays probes p through the members that it says can always reach it. This
+// device's own relays are tried too once that has failed: they may bridge IPv4
+// and IPv6, or TCP and UDP.
+func (m *Mux) tryRelays(p *peer) {
+	if m.loopback || p.need().relayed {
+		return
+	}
+	var keys []wire.Key
+	if p.record != nil {
+		keys = slices.Clone(p.record.Via)
+	}
+	if p.search == nil || p.search.attempts > 2 || m.blocked() {
+		keys = append(keys, m.self.via...)
+	}
+	var tried []*peer
+	for _, key := range keys {
+		relay := m.peer(key)
+		if relay == nil || slices.Contains(tried, relay) || m.cost(p, route{relay: relay}) >= costLoop && relay.reachable() || relay == p {
+			continue
+		}
+		tried = append(tried, relay)
+		m.ping(p, route{relay: relay}, m.punchProbe(p))
+	}
+}
+
+func (m *Mux) punchProbe(p *peer) probe {
+	m.refreshOutside(p)
+	return probe{Opening: true, Punch: m.whereabouts(), Shunned: p.relayState().shunned}
+}
+
+// joinPunch probes the addresses that p sent through a relay. It has just probed
+// this device's, so each side's NAT takes the other's packet for a reply.
+func (m *Mux) joinPunch(p *peer, pr probe) {
+	state := p.relayState()
+	if len(pr.Shunned) > 0 && len(pr.Shunned) <= maxShunned {
+		state.shunned = pr.Shunned
+	}
+	if !m.view.Known(p.key) || len(pr.Punch) > maxAddrs || m.now-state.punched < firstGap {
+		return
+	}
+	state.punched = m.now
+	m.refreshOutside(p)
+	m.pingAll(p, slices.DeleteFunc(pr.Punch, func(a netip.AddrPort) bool { return !m.worthTrying(a) }))
+}
+
+// improve tries now and then for a cheaper route than p's relay or TCP connection.
+func (m *Mux) improve(p *peer) {
+	most := upgradeAtMost
+	if p.route.stream != nil {
+		most = leaveTCPAtMost
+	}
+	if !p.upgrade.take(m.now, m.patience(p), most) {
+		return
+	}
+	m.pingAll(p, m.candidates(p))
+	if p.route.relay == nil {
+		return
+	}
+	if p.record == nil || p.shuns(p.route.relay) {
+		m.lookUp(p, true)
+	}
+	if p.shuns(p.route.relay) {
+		m.tryRelays(p)
+	}
+	m.ping(p, p.route, m.punchProbe(p))
+}
+
+// watchRelay notices a relay that passes probes and withholds everything else. QUIC
+// acknowledges at once, and WireGuard within 10 s.
+func (m *Mux) watchRelay(p *peer, inner []byte) {
+	wait := lostAfter
+	switch {
+	case p.route.relay == nil:
+		return
+	case isTunnel(inner):
+		wait += 10 * time.Second
+	case !isQUIC(inner):
+		return
+	}
+	state := p.relayState()
+	if state.unanswered++; state.unanswered <= doubtAfter {
+		state.answered = m.now
+	} else if m.now-state.answered > wait+2*p.rtt {
+		m.shun(p)
+	}
+}
+
+func (m *Mux) heardData(p *peer) {
+	if p.relaying != nil {
+		p.relaying.unanswered = 0
+	}
+}
+
+// shun makes any other route to p cheaper than its present relay.
+func (m *Mux) shun(p *peer) {
+	if p.route.relay == nil {
+		return
+	}
+	state, relay := p.relayState(), idOf(p.route.relay.key)
+	others := slices.DeleteFunc(state.shunned, func(o id) bool { return o == relay })
+	state.shunned = append(others[max(0, len(others)-maxShunned+1):], relay)
+	state.unanswered, p.upgrade = 0, backoff{}
+}

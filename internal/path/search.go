@@ -1,0 +1,202 @@
+package path
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+)
+
+const (
+	// doubtAfter unanswered packets, a route is checked. An idle QUIC link sends at
+	// most two in a row, an acknowledgement and a digest, so it never is.
+	doubtAfter = 3
+	// fresh is how long after hearing a peer one message is trusted to reach it.
+	fresh = 12 * time.Second
+	// persistence is how long a search outlasts the need for it.
+	persistence = 8 * time.Second
+	// lostAfter this long without an answer, a route is no longer reported.
+	lostAfter = 3 * time.Second
+
+	firstGap, longestGap = 250 * time.Millisecond, 2 * time.Second
+	wideAtMost           = 4 * time.Second
+
+	maxHeld, maxHeldBytes = 32, 128 << 10
+)
+
+// A search looks for a route to one peer. It first tries what is cheap and
+// likely, and goes wide if that fails: lookups, relays, then TCP.
+type search struct {
+	began, next time.Duration
+	attempts    int
+	// lazy is set while hearing anything from the peer would settle the doubt.
+	lazy bool
+	// strayed is set once this attempt has followed a reply from an unexpected address.
+	strayed bool
+	// held has the newest packets, which are sent again if they may have been lost.
+	held      [][]byte
+	heldBytes int
+	// done is made by a caller that waits, and closed when a route is found.
+	done chan struct{}
+}
+
+func (s *search) hold(packet []byte) {
+	s.held, s.heldBytes = append(s.held, packet), s.heldBytes+len(packet)
+	for len(s.held) > maxHeld || s.heldBytes > maxHeldBytes {
+		s.heldBytes -= len(s.held[0])
+		s.held = slices.Delete(s.held, 0, 1)
+	}
+}
+
+// patience is how long p may take to answer.
+func (m *Mux) patience(p *peer) time.Duration {
+	return firstGap + min(2*p.rtt, longestGap)
+}
+
+// seek starts a search for p, after a delay in which hearing from it is enough.
+func (m *Mux) seek(p *peer, delay time.Duration) {
+	if s := p.search; s != nil && (delay > 0 || !s.lazy) {
+		return
+	}
+	if p.search == nil {
+		p.search = &search{}
+		m.busy[p] = struct{}{}
+	}
+	s := p.search
+	s.began, s.next, s.lazy = m.now, m.now+delay, delay > 0
+	if m.due(s.next) {
+		m.attempt(p)
+	}
+}
+
+// attempt takes a search's next step.
+func (m *Mux) attempt(p *peer) {
+	s := p.search
+	if s.lazy && p.heard > s.began {
+		if p.search = nil; p.unanswered >= doubtAfter {
+			m.seek(p, m.patience(p))
+		}
+		return
+	}
+	if m.view.IsBarred(p.key) || s.attempts > 0 && m.now-p.wanted > persistence {
+		p.search, p.lost = nil, p.lost || p.heard < s.began
+		return
+	}
+	s.lazy, s.strayed = false, false
+	if !slices.Contains(m.links, p) && !m.limits.attempts.AllowN(m.started.Add(m.now), 1) {
+		s.next = m.now + firstGap/2
+		m.wake(s.next)
+		return
+	}
+	if s.attempts == 0 {
+		s.began = m.now
+	}
+	s.attempts++
+	s.next = m.now + min(m.patience(p)<<min((s.attempts-1)/2, 3), max(longestGap, m.patience(p)))
+	m.wake(s.next)
+	if m.now-max(s.began, p.heard) > lostAfter {
+		m.lose(p)
+	}
+
+	// A NAT has probably closed on a route that has been idle.
+	likely := p.reachable() && (p.open || m.now-p.heard < 2*fresh || m.onLink(p.route.addr))
+	if p.route != (route{}) {
+		m.ping(p, p.route, probe{Opening: true})
+		m.remeasure(p)
+	}
+	if s.attempts == 1 && likely {
+		return
+	}
+	if near, ok := m.lan.addr(p.key); ok && s.attempts == 1 {
+		m.pingAll(p, []netip.AddrPort{near})
+		return
+	}
+	addrs := m.candidates(p)
+	m.pingAll(p, addrs)
+	switch {
+	case s.attempts == 1 && len(addrs) == 0 && p.route == route{}:
+		m.lookUp(p, false)
+	case s.attempts == 1 && p.open:
+		m.dial(p)
+	case p.wide.take(m.now, firstGap, wideAtMost):
+		m.lookUp(p, true)
+		m.callOut(p)
+		m.tryRelays(p)
+		m.dial(p)
+	}
+}
+
+// pingAll pings the addresses other than the one in use.
+func (m *Mux) pingAll(p *peer, addrs []netip.AddrPort) {
+	for _, addr := range addrs {
+		if addr != p.route.addr {
+			m.ping(p, route{addr: addr}, probe{Opening: true})
+		}
+	}
+}
+
+// learned tries p's addresses at once, when news of them comes during a search.
+func (m *Mux) learned(p *peer) {
+	if p.search == nil || p.search.lazy {
+		return
+	}
+	if p.route != (route{}) {
+		m.ping(p, p.route, probe{Opening: true})
+	}
+	m.pingAll(p, m.candidates(p))
+	if !p.open {
+		m.tryRelays(p)
+	}
+	m.dial(p)
+}
+
+// lose marks p's route dead. Packets still go there, since nothing better is known.
+func (m *Mux) lose(p *peer) {
+	if p.lost {
+		return
+	}
+	p.lost = true
+	if !m.lostNeighbour(p.key) {
+		m.missedOutside(p)
+	}
+	if slices.Contains(m.self.holds, p) || slices.Contains(m.self.via, p.key) {
+		m.review(0)
+	}
+}
+
+// found ends any search for p, now that its route has answered.
+func (m *Mux) found(p *peer, changed bool) {
+	s := p.search
+	if s == nil {
+		return
+	}
+	p.search = nil
+	if s.done != nil {
+		close(s.done)
+	}
+	if changed || s.attempts > 1 {
+		for _, packet := range s.held {
+			m.write(m.postOn(p, p.route, packet, p.need()))
+		}
+	}
+}
+
+// recheck restarts the searches under way, and checks every route that is in use.
+func (m *Mux) recheck() {
+	var active []*peer
+	for _, p := range m.peers {
+		if p.search != nil || m.now-max(p.heard, p.wantedHere) < 2*fresh && p.reachable() {
+			active = append(active, p)
+		}
+		p.wide, p.upgrade = backoff{}, backoff{}
+	}
+	// Relays go first, since they must learn the new address before they forward anything.
+	slices.SortFunc(active, func(a, b *peer) int { return m.cost(a, a.route) - m.cost(b, b.route) })
+	for _, p := range active {
+		if p.search == nil {
+			m.demand(p, m.own())
+		} else {
+			p.search.lazy, p.search.attempts = true, min(p.search.attempts, 1)
+		}
+		m.seek(p, 0)
+	}
+}

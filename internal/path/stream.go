@@ -1,0 +1,233 @@
+package path
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"net"
+	"net/netip"
+	"time"
+
+	"qmesh/internal/wire"
+)
+
+const (
+	maxDialled, maxStreams = 64, 2048
+	// A connection must be claimed by a key within claimWithin, and closes after streamIdle.
+	claimWithin, streamIdle = 10 * time.Second, 90 * time.Second
+	// dialAfter is how long UDP gets before TCP is tried.
+	dialAfter = time.Second
+)
+
+// A stream carries packets over TCP where UDP is blocked, each after a 16-bit length.
+type stream struct {
+	serial uint64
+	remote netip.AddrPort
+	// control goes ahead of bulk. Each drops what does not fit, as a router would.
+	control, bulk chan []byte
+	// opened is guarded by the Mux's lock.
+	opened time.Duration
+	ctx    context.Context
+	close  context.CancelFunc
+}
+
+type streams struct {
+	serial  uint64
+	open    int
+	dialled map[netip.AddrPort]*stream
+}
+
+func (s *stream) send(packet []byte) {
+	queue := s.control
+	if inner, _ := innermost(packet); isTunnel(inner) {
+		queue = s.bulk
+	}
+	frame := binary.BigEndian.AppendUint16(make([]byte, 0, 2+len(packet)), uint16(len(packet)))
+	select {
+	case queue <- append(frame, packet...):
+	default:
+	}
+}
+
+func (m *Mux) newStream(remote netip.AddrPort) *stream {
+	m.streams.serial++
+	s := &stream{serial: m.streams.serial, remote: remote, opened: m.now, control: make(chan []byte, 128), bulk: make(chan []byte, 128)}
+	s.ctx, s.close = context.WithCancel(m.ctx)
+	return s
+}
+
+// listenTCP listens on the UDP port's number if it can, and must on any port that
+// is advertised for TCP. UDP is never blocked on loopback.
+func (m *Mux) listenTCP() error {
+	if m.loopback {
+		return nil
+	}
+	required := map[uint16]bool{m.socket.Port(): false}
+	for _, s := range m.config.Advertise {
+		if a, _ := parseAdvert(s); a.tcpOnly {
+			required[a.port] = true
+		}
+	}
+	for port, needed := range required {
+		l, err := m.config.Network.ListenTCP(netip.AddrPortFrom(m.config.Listen.Addr(), port))
+		switch {
+		case err == nil:
+			context.AfterFunc(m.ctx, func() { l.Close() })
+			m.spawn(func() { m.accept(l) })
+		case needed:
+			return fmt.Errorf("listening on the advertised TCP port: %w", err)
+		default:
+			m.config.Logger.Warn("cannot relay over TCP", "error", err)
+		}
+	}
+	return nil
+}
+
+func (m *Mux) accept(l net.Listener) {
+	for m.ctx.Err() == nil {
+		conn, err := l.Accept()
+		if err != nil { // closed, or out of descriptors for now
+			select {
+			case <-m.ctx.Done():
+			case <-time.After(firstGap):
+			}
+			continue
+		}
+		remote, _ := netip.ParseAddrPort(conn.RemoteAddr().String())
+		remote = netip.AddrPortFrom(remote.Addr().Unmap(), remote.Port())
+		m.lock()
+		if m.streams.open < maxStreams && m.ctx.Err() == nil && m.limits.source(m, origin{route: route{addr: remote}}) {
+			m.streams.open++
+			s := m.newStream(remote)
+			m.spawn(func() { m.serve(s, conn) })
+		} else {
+			m.drop(wire.ErrRateLimited)
+			conn.Close()
+		}
+		m.mu.Unlock()
+	}
+}
+
+// blocked reports whether UDP is already known not to get out.
+func (m *Mux) blocked() bool {
+	return len(m.streams.dialled) > 0 && m.uplink.heard-m.uplink.heardUDP > dialAfter
+}
+
+// dial tries TCP to an open peer, if no UDP at all has come in during the search for it.
+func (m *Mux) dial(p *peer) {
+	search := p.search
+	if m.loopback || !p.open || search == nil {
+		return
+	}
+	if !m.blocked() && (m.now-search.began < dialAfter || m.uplink.heardUDP > search.began) {
+		return
+	}
+	addrs := m.expand(p, p.adverts(), true)
+	if len(addrs) == 0 {
+		addrs = m.candidates(p)
+	}
+	for _, addr := range addrs {
+		s := m.streams.dialled[addr]
+		if s != nil && m.now-max(s.opened, p.heard) < lostAfter+m.patience(p) || m.onLink(addr) {
+			continue
+		}
+		if s != nil {
+			s.close()
+		} else if len(m.streams.dialled) >= maxDialled {
+			continue
+		}
+		if m.streams.dialled == nil {
+			m.streams.dialled = map[netip.AddrPort]*stream{}
+		}
+		s = m.newStream(addr)
+		m.streams.dialled[addr] = s
+		m.spawn(func() { m.connect(s, p) })
+	}
+}
+
+func (m *Mux) connect(s *stream, p *peer) {
+	conn, err := m.config.Network.DialTCP(s.ctx, s.remote)
+	if err == nil {
+		m.lock()
+		m.challenge(p, route{stream: s}, probe{Opening: true})
+		m.streams.open++
+		m.mu.Unlock()
+		m.serve(s, conn)
+	}
+	s.close()
+	m.lock()
+	defer m.mu.Unlock()
+	if m.streams.dialled[s.remote] == s {
+		delete(m.streams.dialled, s.remote)
+	}
+}
+
+func (m *Mux) closeDialled() {
+	for addr, s := range m.streams.dialled {
+		s.close()
+		delete(m.streams.dialled, addr)
+	}
+}
+
+// serve runs a connection to its end.
+func (m *Mux) serve(s *stream, conn net.Conn) {
+	r := route{stream: s}
+	context.AfterFunc(s.ctx, func() { conn.Close() })
+	unclaimed := time.AfterFunc(claimWithin, func() {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		if m.sources[r] == nil {
+			s.close()
+		}
+	})
+	defer unclaimed.Stop()
+	m.workers.Go(func() { s.write(conn) })
+
+	in := bufio.NewReader(conn)
+	for buf := make([]byte, 2, smallBuffer); conn.SetReadDeadline(time.Now().Add(streamIdle)) == nil; {
+		if _, err := io.ReadFull(in, buf[:2]); err != nil {
+			break
+		}
+		size := int(binary.BigEndian.Uint16(buf))
+		if size == 0 || size > maxPacket {
+			break
+		}
+		if size > cap(buf) {
+			buf = make([]byte, 2, size)
+		}
+		if _, err := io.ReadFull(in, buf[:size]); err != nil {
+			break
+		}
+		m.receive(buf[:size], size, r)
+	}
+
+	s.close()
+	m.lock()
+	defer m.mu.Unlock()
+	m.streams.open--
+	if p := m.sources[r]; p != nil {
+		m.disprove(p, r)
+	}
+}
+
+func (s *stream) write(conn net.Conn) {
+	defer s.close()
+	for {
+		var frame []byte
+		select {
+		case frame = <-s.control:
+		default:
+			select {
+			case frame = <-s.control:
+			case frame = <-s.bulk:
+			case <-s.ctx.Done():
+				return
+			}
+		}
+		if _, err := conn.Write(frame); err != nil {
+			return
+		}
+	}
+}
