@@ -3,6 +3,8 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"os"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -68,6 +70,18 @@ func TestEveryCommandHasAnExample(t *testing.T) {
 	for _, cmd := range allCommands(newApp(Env{}).rootCommand()) {
 		if cmd.Short == "" || !strings.Contains(cmd.Example, cmd.CommandPath()) {
 			t.Errorf("%s has no summary or no example", cmd.CommandPath())
+		}
+	}
+}
+
+func TestTheManualListsEveryCommand(t *testing.T) {
+	page, err := os.ReadFile("../../docs/commands.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, cmd := range newApp(Env{}).rootCommand().Commands() {
+		if !regexp.MustCompile("`" + cmd.CommandPath() + "[` ]").Match(page) {
+			t.Errorf("docs/commands.md lacks %s", cmd.CommandPath())
 		}
 	}
 }

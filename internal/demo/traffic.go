@@ -18,7 +18,6 @@ const meshPort = 7
 // same clock as the demo, so their events and its own times compare.
 type moment struct{ nanos atomic.Int64 }
 
-func (m *moment) set(t time.Time)     { m.nanos.Store(t.UnixNano()) }
 func (m *moment) setOnce(t time.Time) { m.nanos.CompareAndSwap(0, t.UnixNano()) }
 func (m *moment) happened() bool      { return m.nanos.Load() != 0 }
 func (m *moment) time() time.Time     { return time.Unix(0, m.nanos.Load()) }

@@ -1,0 +1,163 @@
+package e2e
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"qmesh/internal/api"
+)
+
+const (
+	gatewayA, gatewayB, gatewayC = "clinic-a-gateway", "clinic-b-gateway", "clinic-c-gateway"
+	laptopA, archiveA            = "clinic-a-laptop", "clinic-a-archive"
+)
+
+func (d *deployment) gettingStarted(headings ...string) (out string) {
+	d.t.Helper()
+	for _, heading := range headings {
+		out += d.follow(manualBlocks(d.t, "docs/getting-started.md", heading)...)
+	}
+	return out
+}
+
+func wantText(t *testing.T, out string, texts ...string) {
+	t.Helper()
+	for _, text := range texts {
+		if !strings.Contains(out, text) {
+			t.Errorf("the output lacks %q", text)
+		}
+	}
+}
+
+func TestGettingStartedOnThreeMachines(t *testing.T) {
+	d := newDeployment(t)
+	out := d.gettingStarted("Make the admins' keys", "Start the log", "Add two devices", "Use it")
+	wantText(t, out, "valid for 47h59m", "clinic-a-laptop can reach clinic-a-archive:22")
+	d.awaitReach(laptopA, archiveA)
+	d.awaitReach(archiveA, gatewayA)
+	out = d.follow(onMachine(gatewayA, manualBlocks(t, "docs/monitoring.md", "Metrics")[0]+manualBlocks(t, "docs/monitoring.md", "Audit")[0]+"cat qmesh.prom audit.csv\n"))
+	wantText(t, out, "qmesh_members 3", "verified 2 entries", "admin1 admin2")
+}
+
+func onMachine(machine, script string) string { return "# on " + machine + "\n" + script }
+
+// threeClinics follows all of Getting started, and returns one runbook's blocks.
+func threeClinics(t *testing.T, runbook string) (*deployment, []string) {
+	d := newDeployment(t)
+	d.gettingStarted("Make the admins' keys", "Start the log", "Add two devices", "Add more clinics")
+	d.awaitAll("has three vouchers", func(s api.Status) bool { return s.Thresholds.V == 3 })
+	d.awaitReach(laptopA, archiveA)
+	return d, manualBlocks(t, "docs/runbooks.md", runbook)
+}
+
+// awaitAll waits for every machine, but those named, to hold a lease and a status.
+func (d *deployment) awaitAll(what string, want func(api.Status) bool, but ...string) {
+	d.t.Helper()
+	for machine := range d.machines {
+		if !slices.Contains(but, machine) {
+			d.awaitStatus(machine, what, func(s api.Status) bool { return s.Lease == api.LeaseValid && want(s) })
+		}
+	}
+}
+
+// changeLands shows that some admins can still extend the log.
+func (d *deployment) changeLands(proposer, approver string, but ...string) {
+	d.t.Helper()
+	before := d.status(gatewayA).Position
+	d.on(gatewayA, "qmesh approve $(qmesh edit clinic-a-archive --tag checked --key "+proposer+".key) --key "+approver+".key")
+	d.awaitAll("accepts a new change", func(s api.Status) bool { return s.Position > before }, but...)
+}
+
+func TestRunbookStolenLaptop(t *testing.T) {
+	d, blocks := threeClinics(t, "A stolen phone or laptop")
+	d.uplink(gatewayC, "down")
+	wantText(t, d.follow(blocks[0]), "cut off at 3 of 4 devices", "silent sites  clinic-c", "their leases  end by")
+	if d.reaches(laptopA, archiveA) || d.reaches(laptopA, gatewayA) || d.status(gatewayC).Members != 5 {
+		t.Error("the laptop is not cut off, or the silent site has heard")
+	}
+	d.follow(blocks[1])
+	if barred := d.status(gatewayC).Barred; !slices.Equal(barred, []string{laptopA}) {
+		t.Errorf("the silent site bars %v", barred)
+	}
+	d.awaitReach(archiveA, gatewayA)
+}
+
+func TestRunbookStolenGateway(t *testing.T) {
+	d, blocks := threeClinics(t, "A stolen gateway")
+	d.follow(blocks...)
+	d.awaitAll("has the replacement", func(s api.Status) bool {
+		return s.Members == 5 && len(s.Sites) == 3 && slices.ContainsFunc(s.Sites, func(site api.Site) bool { return site.Voucher == "clinic-c-gateway-2" })
+	}, gatewayC)
+	d.changeLands("admin1", "admin2", gatewayC)
+}
+
+func TestRunbookStolenAdminLaptop(t *testing.T) {
+	d, blocks := threeClinics(t, "A stolen admin laptop")
+	d.follow(blocks...)
+	d.awaitAll("has the new admin", func(s api.Status) bool {
+		return slices.Equal(slices.Sorted(slices.Values(s.Admins)), []string{"admin1", "admin2", "admin3b"})
+	}, laptopA)
+	if _, err := d.try(gatewayA, "qmesh remove clinic-a-archive --key admin3.key"); err == nil || d.reaches(laptopA, archiveA) {
+		t.Error("the stolen key still signs, or the laptop still has a tunnel")
+	}
+}
+
+func TestRunbookLostAdminKeys(t *testing.T) {
+	d, blocks := threeClinics(t, "Lost admin keys")
+	d.on(laptopA, "rm admin2.key*")
+	d.follow(blocks...)
+	d.awaitAll("is back to two of three", func(s api.Status) bool { return s.Thresholds.K == 2 && slices.Contains(s.Admins, "admin4") })
+	d.changeLands("admin4", "admin1")
+}
+
+func TestRunbookWeekWithoutUplink(t *testing.T) {
+	d, blocks := threeClinics(t, "A week without uplink")
+	d.on(gatewayA, "qmesh approve $(qmesh set lease 20s --key admin1.key) --key admin2.key")
+	d.awaitAll("has a short lease", func(s api.Status) bool { return s.LeaseLength == 20 && s.LeaseLeft <= 20 })
+	d.uplink(gatewayC, "down")
+	d.awaitStatus(gatewayC, "lapses", func(s api.Status) bool { return s.Lease == api.LeaseLapsed })
+	wantText(t, d.follow(blocks...), "valid for")
+	d.uplink(gatewayC, "up")
+	d.changeLands("admin1", "admin2")
+}
+
+// freeze has admin3 sign with two copies of one key, on either side of a cut.
+func (d *deployment) freeze() {
+	d.uplink(gatewayC, "down")
+	d.on(gatewayC, "mkdir copy; cp admin3.key* copy; qmesh edit clinic-a-laptop --tag one --key copy/admin3.key; rm -r copy")
+	d.on(gatewayA, "qmesh edit clinic-a-laptop --tag other --key admin3.key")
+	d.uplink(gatewayC, "up")
+	d.awaitAll("freezes", func(s api.Status) bool { return s.Frozen })
+}
+
+func TestRunbookFreeze(t *testing.T) {
+	for name, c := range map[string]struct{ block, admins int }{"pardon": {1, 3}, "thaw": {2, 2}} {
+		t.Run(name, func(t *testing.T) {
+			d, blocks := threeClinics(t, "A freeze")
+			d.freeze()
+			wantText(t, d.follow(blocks[0], blocks[c.block]), "admin3 signed twice")
+			d.awaitAll("thaws", func(s api.Status) bool { return !s.Frozen && len(s.Admins) == c.admins })
+			d.changeLands("admin1", "admin2")
+		})
+	}
+}
+
+func TestRunbookRestoredBackup(t *testing.T) {
+	d, blocks := threeClinics(t, "A restored backup or a damaged disk")
+	head := d.status(gatewayB).Head
+	d.on(gatewayA, "rm admin1.key.votes")
+	d.follow(blocks[:2]...)
+	d.awaitAll("is at the head", func(s api.Status) bool { return s.Head == head })
+	d.follow(blocks[2])
+	d.changeLands("admin1", "admin2")
+	d.awaitReach(laptopA, gatewayA)
+}
+
+// There is only one release, so this upgrade is the restart that the package does.
+func TestRunbookUpgrade(t *testing.T) {
+	d, blocks := threeClinics(t, "An upgrade")
+	d.follow(strings.ReplaceAll(blocks[0], "apt install ./qmesh_amd64.deb", "systemctl restart qmesh; sleep 1"))
+	d.changeLands("admin1", "admin2")
+	d.awaitReach(laptopA, archiveA)
+}
