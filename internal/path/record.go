@@ -290,6 +290,9 @@ func (m *Mux) stock() {
 	d, first := &m.directory, time.Second
 	if len(missing) == 0 {
 		missing, first = keys, time.Hour
+		if d.restock.gap > 0 && d.restock.gap < first { // the last of them has just come
+			d.restock = backoff{at: m.now + first, gap: first}
+		}
 	}
 	if d.restock.take(m.now, first, 4*time.Hour) {
 		d.turn++

@@ -1,0 +1,216 @@
+package wan
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"qmesh/internal/path"
+)
+
+// A host is one daemon's side of the network.
+type host struct {
+	table *table
+	index int
+
+	mu      sync.Mutex
+	random  *rand.Rand
+	lastDue [2]time.Time
+	nat     nat
+	// listeners holds the invented TCP ports, which share one real listener.
+	listeners map[uint16]*listener
+	acceptor  net.Listener
+}
+
+// Attach returns the network for one host of the WAN that was created in dir.
+func Attach(dir string, index int) (path.Network, error) {
+	t, err := mapTable(dir, false)
+	if err != nil {
+		return nil, err
+	}
+	if t.version != tableVersion || index < 0 || index >= MaxHosts || t.hosts[index].port == 0 {
+		return nil, errors.Join(fmt.Errorf("the network in %s has no host %d", dir, index), unmapTable(t))
+	}
+	return &host{table: t, index: index, random: rand.New(rand.NewPCG(t.seed, uint64(index))), listeners: map[uint16]*listener{}}, nil
+}
+
+func (h *host) locate() (place, *Site) {
+	p := h.table.placeOf(h.index)
+	return p, h.table.settingsOf(p.site())
+}
+
+// Resolve fails, since the lab has no DNS.
+func (*host) Resolve(_ context.Context, name string) ([]netip.Addr, error) {
+	return nil, &net.DNSError{Err: "the lab has no DNS", Name: name, IsNotFound: true}
+}
+
+func (h *host) ListenUDP(addr netip.AddrPort) (path.Socket, error) {
+	conn, err := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(h.table.hosts[h.index].real()))
+	if err != nil {
+		return nil, err
+	}
+	raw, err := conn.SyscallConn()
+	if err = errors.Join(err, conn.SetReadBuffer(4<<20), conn.SetWriteBuffer(4<<20)); err != nil {
+		return nil, errors.Join(err, conn.Close())
+	}
+	return &socket{host: h, conn: conn, raw: raw, port: cmp.Or(addr.Port(), Listen.Port())}, nil
+}
+
+// A real datagram starts with its stage, its invented source and destination, and
+// the microseconds that it has yet to spend on the sender's uplink. With that, a full
+// WireGuard packet still fits a real MTU of 1500.
+const headerSize = 1 + 2*packedSize + 4
+
+// A stage is how far a packet has come.
+type stage uint8
+
+const (
+	onLAN stage = iota
+	broadcast
+	atUplink
+	atNAT
+)
+
+type packet struct {
+	stage    stage
+	from, to netip.AddrPort
+	data     []byte
+	due      time.Time
+}
+
+type socket struct {
+	*host
+	conn *net.UDPConn
+	raw  syscall.RawConn
+	port uint16
+	// waiting holds the packets in flight to this host, soonest first. Only Serve uses it.
+	waiting []packet
+}
+
+func (s *socket) Port() uint16 { return s.port }
+func (s *socket) Close() error { return s.conn.Close() }
+
+func (s *socket) Prefixes() []netip.Prefix {
+	p, site := s.locate()
+	return p.prefixes(site)
+}
+
+func (s *socket) SendBatch(packets [][]byte, to netip.AddrPort) {
+	for _, data := range packets {
+		s.Send(data, to)
+	}
+}
+
+func (s *socket) Send(data []byte, to netip.AddrPort) {
+	p, site := s.locate()
+	own, ok := p.addr(site, to.Addr().Is6())
+	if !ok {
+		return
+	}
+	size := ipSize(len(data), own)
+	s.table.hosts[s.index].meter[out].Add(uint64(size))
+	pk := packet{from: netip.AddrPortFrom(own, s.port), to: to, data: data}
+	target, near := s.table.holder(p, to)
+	var wait time.Duration
+	if !near || site.NAT == Public && privateRange.Contains(to.Addr()) {
+		pk.stage, pk.from = atUplink, s.translate(p, site, pk.from, to)
+		if wait, ok = s.cross(p.site(), out, size); !ok || near {
+			return
+		}
+	}
+	if target >= 0 {
+		s.transmit(target, pk, wait)
+	}
+}
+
+func (s *socket) Broadcast(data []byte) {
+	p, site := s.locate()
+	from := netip.AddrPortFrom(p.prefixes(site)[0].Addr(), s.port)
+	s.table.hosts[s.index].meter[out].Add(uint64(ipSize(len(data), from.Addr())))
+	for target := range s.table.seated(p.site()) {
+		if target != s.index {
+			s.transmit(target, packet{stage: broadcast, from: from, to: from, data: data}, 0)
+		}
+	}
+}
+
+func (s *socket) transmit(target int, pk packet, wait time.Duration) {
+	if s.table.blocked(s.index, target) {
+		return
+	}
+	var small [1536]byte
+	b := appendAddr(appendAddr(append(small[:0], byte(pk.stage)), pk.from), pk.to)
+	s.sendTo(target, append(binary.BigEndian.AppendUint32(b, uint32(wait.Microseconds())), pk.data...))
+}
+
+// Serve holds delayed packets itself, so an undelayed one meets no other goroutine.
+func (s *socket) Serve(r path.Receiver) {
+	var deadline time.Time
+	for buf := make([]byte, 64<<10); ; {
+		n, err := s.conn.Read(buf)
+		switch {
+		case errors.Is(err, net.ErrClosed):
+			return
+		case err != nil:
+		case n <= headerSize:
+			r.Moved()
+		default:
+			pk := packet{stage: stage(buf[0]), from: readAddr(buf[1:]), to: readAddr(buf[1+packedSize:]), data: buf[headerSize:n]}
+			s.advance(pk, time.Duration(binary.BigEndian.Uint32(buf[headerSize-4:]))*time.Microsecond, r)
+		}
+		for len(s.waiting) > 0 && !s.waiting[0].due.After(time.Now()) {
+			pk := s.waiting[0]
+			s.waiting[0], s.waiting = packet{}, s.waiting[1:]
+			s.advance(pk, 0, r)
+		}
+		var next time.Time
+		if len(s.waiting) > 0 {
+			next = s.waiting[0].due
+		}
+		if !next.Equal(deadline) {
+			deadline = next
+			_ = s.conn.SetReadDeadline(next) // fails only once closed, which Read reports
+		}
+	}
+}
+
+// advance takes a packet through its stages, once it has waited.
+func (s *socket) advance(pk packet, wait time.Duration, r path.Receiver) {
+	if wait > 0 {
+		if pk.due.IsZero() {
+			pk.data, pk.due = bytes.Clone(pk.data), time.Now()
+		}
+		pk.due = pk.due.Add(wait)
+		i, _ := slices.BinarySearchFunc(s.waiting, pk.due, func(w packet, due time.Time) int { return cmp.Or(w.due.Compare(due), -1) })
+		s.waiting = slices.Insert(s.waiting, i, pk)
+		return
+	}
+	p, site := s.locate()
+	size := ipSize(len(pk.data), pk.to.Addr())
+	own, ok := p.addr(site, pk.to.Addr().Is6())
+	switch {
+	case !ok:
+	case pk.stage == atUplink:
+		if wait, ok = s.cross(p.site(), in, size); ok {
+			pk.stage = atNAT
+			s.advance(pk, wait, r)
+		}
+		return
+	case pk.stage == atNAT:
+		pk.to, ok = s.letsIn(p, site, pk.from, pk.to, s.port)
+	}
+	if ok && (pk.stage == broadcast || pk.to == netip.AddrPortFrom(own, s.port)) {
+		s.table.hosts[s.index].meter[in].Add(uint64(size))
+		r.Receive(pk.data, len(pk.data), pk.from)
+	}
+}
