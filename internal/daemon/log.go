@@ -164,7 +164,7 @@ func (j judged) describe(r *roster.Roster) (api.Entry, error) {
 	body, err := j.Entry.Open()
 	for i := range body.Changes {
 		c := &body.Changes[i]
-		e.Changes = append(e.Changes, api.Change{ID: c.ID(), Text: signer.Describe(r, c), Removed: names(r, c.Remove)})
+		e.Changes = append(e.Changes, api.Change{ID: signer.ID(c), Text: signer.Describe(r, c), Removed: names(r, c.Remove)})
 	}
 	return e, err
 }

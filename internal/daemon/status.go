@@ -78,19 +78,12 @@ func describeLedger(s *api.Status, l *chain.Ledger) {
 	if l.Empty() {
 		return
 	}
-	waiting := map[wire.Hash]bool{}
 	for _, n := range l.Nodes() {
-		if n.Void || n.Roster == nil {
-			continue
-		}
-		if n.Saved {
+		if n.Saved && !n.Void {
 			s.Saved = max(s.Saved, n.Header.Position)
 		}
-		for _, id := range n.IDs {
-			waiting[id] = true
-		}
 	}
-	s.Waiting = len(waiting)
+	s.Waiting = len(signer.Survey(l).Waiting)
 	for _, key := range l.Convicted() {
 		s.Convicted = append(s.Convicted, signer.AdminName(l.Roster().Authority(), key))
 	}
