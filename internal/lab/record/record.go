@@ -47,6 +47,7 @@ type Device struct {
 	Name     string   `json:"name"`
 	Site     string   `json:"site"`
 	Networks []string `json:"networks"`
+	Machine  int      `json:"machine,omitzero"`
 	Voucher  bool     `json:"voucher,omitzero"`
 	Joining  bool     `json:"joining,omitzero"`
 	Behind   int      `json:"behind,omitzero"`
@@ -61,11 +62,12 @@ type Kind string
 const (
 	Received Kind = "received"
 	Barred   Kind = "barred"   // Peer
-	Saved    Kind = "saved"    // Position, Hash
+	Saved    Kind = "saved"    // Position and Hash, or for an order Peer
 	Accepted Kind = "accepted" // Position, Hash
 	Frozen   Kind = "frozen"
+	Thawed   Kind = "thawed"
 	Lapsed   Kind = "lapsed"
-	Renewed  Kind = "renewed"
+	Leased   Kind = "leased"
 )
 
 // What clients see.
@@ -76,19 +78,20 @@ const (
 	Ran         Kind = "ran"         // Command
 	Sampled     Kind = "sampled"     // Sample
 	Offered     Kind = "offered"     // Offer
-	Listed      Kind = "listed"      // Position, Hash, Names: an entry of a voucher's final log, and the devices it removes
+	Listed      Kind = "listed"      // Position, Hash, Names: an entry of a voucher's final log, and its changes' ids
 )
 
 // What the lab does and sees.
 const (
-	Began   Kind = "began"   // every daemon is up, and the scenario's time starts
-	Ended   Kind = "ended"   // traffic has stopped
-	Started Kind = "started" // Sample: a daemon's process serves
-	Crashed Kind = "crashed" // Text: a daemon's process ended by itself
-	Refused Kind = "refused" // Text: a daemon would not start
-	Faulted Kind = "fault"   // Fault
-	NotRun  Kind = "not-run" // Text: a fault that this machine cannot produce
-	Failed  Kind = "failed"  // Text: a step that should have worked
+	Alive     Kind = "alive"     // one machine of many still runs
+	Began     Kind = "began"     // every daemon is up, and the scenario's time starts
+	Ended     Kind = "ended"     // traffic has stopped
+	Started   Kind = "started"   // Sample: a daemon's process serves
+	Crashed   Kind = "crashed"   // Text: a daemon's process ended by itself
+	Unstarted Kind = "unstarted" // Text: a daemon would not start
+	Faulted   Kind = "fault"     // Fault
+	NotRun    Kind = "not-run"   // Text: a fault that this machine cannot produce
+	Failed    Kind = "failed"    // Text: a step that should have worked
 	// KeyLent says that a test took an admin's key, so that the record no
 	// longer shows all that the admin signed.
 	KeyLent Kind = "key-lent"
@@ -130,6 +133,8 @@ func (s Span) Count() uint64 { return s.Last - s.First + 1 }
 type Transfer struct {
 	Began Time  `json:"began"`
 	Bytes int64 `json:"bytes"`
+	// Trial marks a single attempt that a test made, and whose failure it judges itself.
+	Trial bool `json:"trial,omitzero"`
 	// Want is the hash of what was sent, and Got the hash that came back.
 	Want  string `json:"want,omitzero"`
 	Got   string `json:"got,omitzero"`
@@ -138,12 +143,14 @@ type Transfer struct {
 
 // A Command is one run of the qmesh command line. The event's time is its end.
 type Command struct {
-	Began  Time     `json:"began"`
-	Admin  string   `json:"admin,omitzero"`
-	Args   []string `json:"args"`
-	Exit   int      `json:"exit,omitzero"`
-	Stdout string   `json:"stdout,omitzero"`
-	Stderr string   `json:"stderr,omitzero"`
+	Began Time     `json:"began"`
+	Admin string   `json:"admin,omitzero"`
+	Args  []string `json:"args"`
+	// Devices are those that Args name, or whose requests they hold.
+	Devices []string `json:"devices,omitzero"`
+	Exit    int      `json:"exit,omitzero"`
+	Stdout  string   `json:"stdout,omitzero"`
+	Stderr  string   `json:"stderr,omitzero"`
 }
 
 // A Sample is a device's state and counters at one moment.
@@ -152,13 +159,16 @@ type Sample struct {
 	Label     string   `json:"label,omitzero"`
 	Position  uint64   `json:"position"`
 	Durable   uint64   `json:"durable"`
+	Saved     uint64   `json:"saved,omitzero"`
 	Head      string   `json:"head"`
+	Removed   bool     `json:"removed,omitzero"`
+	Waiting   int      `json:"waiting,omitzero"`
 	Frozen    bool     `json:"frozen,omitzero"`
 	Convicted []string `json:"convicted,omitzero"`
 	Lapsed    bool     `json:"lapsed,omitzero"`
 	// Members is a digest of the list of members. Final samples have it.
 	Members string `json:"members,omitzero"`
-	// Present names those of the run's joining devices that are members.
+	// Present names those of the devices that the run added or removed that are members.
 	Present []string `json:"present,omitzero"`
 
 	// These count from the start of the process.
@@ -191,9 +201,11 @@ type Fault struct {
 	Verb string   `json:"verb"`
 	On   []string `json:"on,omitzero"`
 	// To is the other side of a cut. Nil means every device not in On.
-	To     []string      `json:"to,omitzero"`
-	OneWay bool          `json:"one_way,omitzero"`
-	Skip   time.Duration `json:"skip,omitzero"`
+	To []string `json:"to,omitzero"`
+	// Machines, for a cut in the real network, is the sender and the one that can't hear it.
+	Machines []int         `json:"machines,omitzero"`
+	OneWay   bool          `json:"one_way,omitzero"`
+	Skip     time.Duration `json:"skip,omitzero"`
 }
 
 // An Effect is what a fault means for the promises.
@@ -212,7 +224,8 @@ const (
 	Stolen       Effect = "stolen"
 	Misbehaving  Effect = "misbehaving"
 	Behaving     Effect = "behaving"
-	DoubleSigned Effect = "double-signed" // On names the admin
+	DoubleSigned Effect = "double-signed" // On names the admin, and To the devices that got the two votes
 	Degraded     Effect = "degraded"      // the uplink may drop packets from now on
+	Stepped      Effect = "stepped"       // the wall clock, which excuses nothing
 	Disturbed    Effect = "disturbed"     // a passing upset, such as a new address
 )

@@ -3,6 +3,7 @@ package scenario
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 )
 
@@ -23,9 +24,9 @@ type Uplink struct {
 	Delay  time.Duration `yaml:"delay"`
 	Jitter time.Duration `yaml:"jitter"`
 	// Loss is the fraction of packets lost in each direction, and Burst the
-	// mean number lost in a row.
-	Loss  float64 `yaml:"loss"`
-	Burst float64 `yaml:"burst"`
+	// mean length of a burst of loss.
+	Loss  float64       `yaml:"loss"`
+	Burst time.Duration `yaml:"burst"`
 	// Kbit is the bandwidth in kilobits a second, and Queue the longest wait for it.
 	Kbit  int           `yaml:"kbit"`
 	Queue time.Duration `yaml:"queue"`
@@ -33,21 +34,29 @@ type Uplink struct {
 
 	NAT        NAT           `yaml:"nat"`
 	NATTimeout time.Duration `yaml:"nat_timeout"`
-	// TCPOnly blocks UDP.
-	TCPOnly bool `yaml:"tcp_only"`
+	// TCPOnly blocks UDP. TCPPort, if set, is the only port that it lets out.
+	TCPOnly bool   `yaml:"tcp_only"`
+	TCPPort uint16 `yaml:"tcp_port"`
+	// Family is ipv4, which is the default, ipv6 or dual.
+	Family string `yaml:"family"`
 }
 
-// Lossy reports whether the link may drop small packets by itself.
-func (u Uplink) Lossy() bool { return u.Loss > 0 || u.Kbit > 0 }
+// Open reports whether anyone can send to the site's devices.
+func (u Uplink) Open() bool { return (u.NAT == "" || u.NAT == Public) && !u.TCPOnly }
+
+// Lossy reports whether small packets may be lost on the link, or with a relay that it needs.
+func (u Uplink) Lossy() bool { return u.Loss > 0 || u.Kbit > 0 || !u.Open() }
 
 func (u Uplink) check() error {
 	switch {
-	case min(u.Delay, u.Jitter, u.Queue, u.NATTimeout) < 0 || min(u.Kbit, u.MTU) < 0 || !(u.Burst >= 0):
+	case min(u.Delay, u.Jitter, u.Burst, u.Queue, u.NATTimeout) < 0 || min(u.Kbit, u.MTU) < 0:
 		return errors.New("an uplink's figures can't be negative")
 	case !(u.Loss >= 0 && u.Loss <= 1):
 		return errors.New("'loss' is a fraction from 0 to 1")
 	case u.NAT != "" && u.NAT != Public && u.NAT != EasyNAT && u.NAT != HardNAT:
 		return fmt.Errorf("'nat' is public, easy or hard, not %.40q", u.NAT)
+	case !slices.Contains([]string{"", "ipv4", "ipv6", "dual"}, u.Family):
+		return fmt.Errorf("'family' is ipv4, ipv6 or dual, not %.40q", u.Family)
 	}
 	return nil
 }

@@ -1,0 +1,212 @@
+package check
+
+import (
+	"slices"
+	"time"
+
+	"qmesh/internal/lab/record"
+)
+
+// syncLimit is how long a device with room on its disk may take to make an order durable.
+const syncLimit = 5 * time.Second
+
+// lapseSlack allows for a lease that was being granted as the network was cut.
+const lapseSlack = 250 * time.Millisecond
+
+// forbid judges all traffic by a rule that says when nothing may pass between two devices.
+func (w *world) forbid(v *Verdict, why string, when func(from, to *device) periods) {
+	for _, s := range w.streams {
+		for _, p := range when(s.from, s.to) {
+			for _, e := range s.sent {
+				v.Cases += sentIn(e.Span, p)
+			}
+			for _, e := range s.heard {
+				if n := sentIn(e.Span, p); n > 0 {
+					v.breach("%s accepted %d packets that %s sent from %s on, %s", s.to.Name, n, s.from.Name, w.when(max(p.from, e.Span.FirstSent)), why)
+				}
+			}
+		}
+	}
+	for _, e := range w.events[record.Transferred] {
+		from, to := w.byName[e.Device], w.byName[e.Peer]
+		if from == nil || to == nil {
+			continue
+		}
+		if slices.ContainsFunc(when(from, to), func(p period) bool { return p.from <= e.Transfer.Began && e.At < p.to }) {
+			if v.Cases++; e.Transfer.Error == "" {
+				v.breach("%s connected to %s at %s, %s", from.Name, to.Name, w.when(e.Transfer.Began), why)
+			}
+		}
+	}
+}
+
+// membersOnly: nothing passes to or from a key that a device has barred, that
+// no quorum has added, or that shares no network with it.
+func membersOnly(w *world, v *Verdict) {
+	w.forbid(v, "after one had barred the other", func(from, to *device) periods {
+		return slices.Concat(w.shut(to, from), w.shut(from, to))
+	})
+	w.forbid(v, "when the log did not put them in one network", func(from, to *device) periods {
+		if !from.shares(to) {
+			return periods{{0, w.plainUntil}}
+		}
+		return periods{{0, min(max(from.admitted, to.admitted), w.plainUntil)}}
+	})
+}
+
+// shut returns when d's gate had to be closed to a key: from each announcement,
+// for as long as d can be expected to remember it.
+func (w *world) shut(d, key *device) periods {
+	var shut periods
+	for _, at := range d.barred[key.Name] {
+		p := period{at, d.stolen}
+		if d.Machine != key.Machine {
+			p.from = at.Add(w.Skew)
+		}
+		durable := at.Add(syncLimit)
+		if d.diskFull.touch(period{at, durable}) {
+			durable = forever
+		}
+		if e := d.first(record.Saved, at, func(e *record.Event) bool { return e.Peer == key.Name }); e != nil {
+			durable = min(durable, e.At)
+		}
+		for _, down := range d.down {
+			if down.to > at && down.from < durable {
+				p.to = min(p.to, down.to)
+			}
+		}
+		for _, lost := range d.diskLost {
+			if lost > at {
+				p.to = min(p.to, lost)
+			}
+		}
+		shut = append(shut, p)
+	}
+	return shut
+}
+
+// lapse: once a non-voucher has been cut off for a whole lease, nothing passes
+// between it and other non-vouchers, and nothing ever again between it and a key
+// that was removed meanwhile.
+func lapse(w *world, v *Verdict) {
+	lapses := map[*device]periods{}
+	for _, d := range w.devices {
+		lapses[d] = w.lapses(d)
+	}
+	w.forbid(v, "when one had been cut off for a whole lease", func(from, to *device) periods {
+		if from.Voucher || to.Voucher {
+			return nil
+		}
+		return slices.Concat(lapses[from], lapses[to])
+	})
+	w.forbid(v, "though the sender was removed while the receiver was lapsed", func(from, to *device) periods {
+		for _, p := range lapses[to] {
+			if !from.Voucher && len(to.diskLost) == 0 && w.knownToEveryQuorum(from, p.to) {
+				return periods{{p.to, min(to.stolen, w.plainUntil)}}
+			}
+		}
+		return nil
+	})
+}
+
+// lapses returns when an honest non-voucher can have held no lease. A file
+// imported at its site may have renewed it.
+func (w *world) lapses(d *device) periods {
+	var lapses periods
+	for _, p := range w.cutOff[d.group] {
+		for _, e := range w.events[record.Ran] {
+			if at := w.byName[e.Device]; e.Command.Args[0] == "import" && at != nil && e.At < p.to {
+				p.from = max(p.from, e.At)
+			}
+		}
+		p = period{p.from.Add(w.Lease + lapseSlack + w.Skew), min(p.to.Add(-lapseSlack-w.Skew), d.stolen, w.plainUntil)}
+		if !d.Voucher && p.from < p.to {
+			lapses = append(lapses, p)
+		}
+	}
+	return lapses
+}
+
+// knownToEveryQuorum reports whether, by t, so many honest vouchers had barred a key that any quorum holds one.
+func (w *world) knownToEveryQuorum(key *device, t record.Time) bool {
+	unaware := 0
+	for _, d := range w.vouchers {
+		if times := d.barred[key.Name]; len(times) == 0 || times[0] > t || len(d.rogue) > 0 || len(d.diskLost) > 0 {
+			unaware++
+		}
+	}
+	return unaware < w.voucherQuorum
+}
+
+// cutOff: a device bars a removed key within 30 s of being connected to one that
+// has barred it, or to all the devices at which a quorum signed.
+func cutOff(w *world, v *Verdict) {
+	for _, c := range w.changes {
+		if !c.removal {
+			continue
+		}
+		claims := w.claims(c)
+		for _, d := range w.devices {
+			if len(claims) > 0 && d != c.device {
+				w.judgeCutOff(d, c.device, claims, v)
+			}
+		}
+	}
+}
+
+// A claim is a reason why devices should bar a key: from some time on, some sources held a quorum's signatures.
+type claim struct {
+	from    record.Time
+	sources []*device
+}
+
+func (w *world) claims(c *change) []claim {
+	var claims []claim
+	if len(c.certain) >= w.Quorum && c.certain[w.Quorum-1].At < w.plainUntil {
+		signed := claim{from: w.handed(c.certain[w.Quorum-1])}
+		for _, e := range c.certain[:w.Quorum] {
+			signed.sources = append(signed.sources, w.named([]string{e.Device})...)
+		}
+		claims = append(claims, signed)
+	}
+	// Some holder in each group stands for the rest, as the first may soon be gone.
+	holders := map[int]int{}
+	for _, e := range w.events[record.Saved] {
+		if d := w.byName[e.Device]; e.Peer == c.device.Name && d != nil && d != c.device && holders[d.group] < 3 {
+			holders[d.group]++
+			claims = append(claims, claim{e.At, []*device{d}})
+		}
+	}
+	return claims
+}
+
+func (w *world) judgeCutOff(d, key *device, claims []claim, v *Verdict) {
+	done := w.run.to
+	if times := d.barred[key.Name]; len(times) > 0 {
+		v.Cases++
+		done = max(times[0], w.lastHeard(d, key, forever))
+	} else if d.Joining && w.admittedAt(d) > key.leaving {
+		return // it may never have known the key
+	}
+	for _, claim := range claims {
+		if done.Sub(claim.from) <= spreadLimit {
+			continue
+		}
+		obstacles := w.obstacles(d, claim.sources)
+		if gap, ok := obstacles.firstGap(period{claim.from, done}, spreadLimit+w.Skew); ok {
+			v.breach("%s was connected from %s to %s, and had not cut off %s", d.Name, w.when(gap.from), w.when(gap.to), key.Name)
+			return
+		}
+	}
+}
+
+// lastHeard returns when d last accepted a probe from key, of those in runs that began before t.
+func (w *world) lastHeard(d, key *device, t record.Time) record.Time {
+	var last record.Time
+	for _, e := range d.heard[key.Name] {
+		if e.Span.FirstSent < t {
+			last = max(last, e.At)
+		}
+	}
+	return last
+}

@@ -1,0 +1,304 @@
+package check
+
+import (
+	"slices"
+	"time"
+
+	"qmesh/internal/lab/record"
+)
+
+// The promise's limit on spreading a removal, which also serves for a proof of
+// double-signing, and how long a whole mesh may take to agree once nothing happens.
+const (
+	spreadLimit = 30 * time.Second
+	agreeLimit  = 9 * time.Second
+)
+
+// head returns the accepted entry that an event shows, if it shows one.
+func head(e *record.Event) (position uint64, hash string, ok bool) {
+	switch e.Kind {
+	case record.Accepted, record.Listed:
+		return e.Position, e.Hash, true
+	case record.Started, record.Sampled:
+		return e.Sample.Position, e.Sample.Head, e.Sample.Position > 0
+	default:
+		return 0, "", false
+	}
+}
+
+// oneChain: no two devices accept different entries at one position, or derive
+// different members from one entry, and a running device never goes back.
+func oneChain(w *world, v *Verdict) {
+	chain, members := map[uint64]*record.Event{}, map[string]*device{}
+	for _, d := range w.devices {
+		var reached uint64
+		for _, e := range d.events {
+			position, hash, ok := head(e)
+			if e.Kind == record.Started {
+				reached = 0
+			}
+			if !ok || !d.honest(e.At) {
+				continue
+			}
+			v.Cases++
+			if chain[position] == nil {
+				chain[position] = e
+			}
+			if _, other, _ := head(chain[position]); other != hash {
+				v.breach("at position %d, %s accepted %.12s and %s accepted %.12s", position, chain[position].Device, other, d.Name, hash)
+			}
+			if e.Kind == record.Accepted || e.Kind == record.Started {
+				if position < reached {
+					v.breach("%s went back from position %d to %d at %s", d.Name, reached, position, w.when(e.At))
+				}
+				reached = position
+			} else if e.Kind == record.Sampled && e.Sample == d.final && position < w.acceptedBefore(d, w.run.to) {
+				v.breach("%s ended at position %d, below one that it had accepted", d.Name, position)
+			}
+		}
+		w.compareMembers(d, members, v)
+	}
+}
+
+// acceptedBefore returns the highest position that d had announced by t, on the disk that it had then.
+func (w *world) acceptedBefore(d *device, t record.Time) uint64 {
+	var since record.Time
+	for _, lost := range d.diskLost {
+		if lost < t {
+			since = lost
+		}
+	}
+	var top uint64
+	for _, e := range d.events {
+		if position, _, _ := head(e); e.At > since && e.At < t && (e.Kind == record.Accepted || e.Kind == record.Started) {
+			top = max(top, position)
+		}
+	}
+	return top
+}
+
+// compareMembers compares devices that hold the same entry and the same orders.
+func (w *world) compareMembers(d *device, seen map[string]*device, v *Verdict) {
+	if d.final == nil || d.stolen != forever || w.plainUntil != forever {
+		return
+	}
+	key := d.final.Head
+	for _, name := range d.final.Present {
+		key += " " + name
+	}
+	if other := seen[key]; other == nil {
+		seen[key] = d
+	} else if other.final.Members != d.final.Members {
+		v.breach("%s and %s both end at position %d, and list different members", other.Name, d.Name, d.final.Position)
+	}
+}
+
+// survivors returns the honest members that ran at the end.
+func (w *world) survivors() []*device {
+	return slices.DeleteFunc(slices.Clone(w.devices), func(d *device) bool {
+		return d.final == nil || d.final.Removed || min(d.stolen, d.leaving) != forever || d.rogue.hold(w.run.to) ||
+			d.diskFull.hold(w.run.to) || d.Joining && d.final.Position == 0
+	})
+}
+
+// calm reports whether the run ended with a whole mesh that nothing had troubled for a while.
+func (w *world) calm() bool {
+	last := period{w.run.to.Add(-agreeLimit), w.run.to}
+	busy := func(e *record.Event) bool { return e.At >= last.from && (e.Command == nil || e.Command.Admin != "") }
+	return w.plainUntil == forever &&
+		!slices.ContainsFunc(slices.Concat(w.events[record.Faulted], w.events[record.Started], w.events[record.Ran]), busy) &&
+		!slices.ContainsFunc(w.cuts, func(c *cut) bool { return c.period.to >= last.from }) &&
+		!slices.ContainsFunc(w.doubtful, func(ps periods) bool { return ps.touch(last) }) &&
+		!slices.ContainsFunc(w.survivors(), func(d *device) bool { return d.final.Frozen })
+}
+
+// neverLost: a change that was saved is in the final log, or still held to go
+// there, and a mesh that is left in peace accepts all that it has saved.
+func neverLost(w *world, v *Verdict) {
+	var top uint64
+	var waiting bool
+	survivors := w.survivors()
+	for _, d := range survivors {
+		top, waiting = max(top, d.final.Position, d.final.Saved), waiting || d.final.Waiting > 0
+	}
+	calm := w.calm()
+	for _, d := range survivors {
+		if calm && d.final.Position < top {
+			v.breach("%s ended at position %d, though position %d was saved and nothing had happened for %v", d.Name, d.final.Position, top, agreeLimit)
+		}
+	}
+	complete := slices.ContainsFunc(w.events[record.Listed], func(e *record.Event) bool { return e.Position >= top }) || top <= w.Position
+	for _, c := range w.changes {
+		holder := w.saver(c)
+		switch {
+		case holder == nil:
+		case w.listed(c) != nil:
+			v.Cases++
+			w.tookEffect(c, survivors, v)
+		case complete && !waiting && len(holder.diskLost) == 0 && slices.Contains(survivors, holder):
+			v.breach("change %s, of %s, was saved at %s and is neither in the log nor waiting", c.ids, c.device.Name, holder.Name)
+		}
+	}
+}
+
+// saver returns the device at which a change was saved while an admin completed its quorum, or nil.
+func (w *world) saver(c *change) *device {
+	if len(c.certain) < w.Quorum || len(c.ids) == 0 {
+		return nil
+	}
+	for _, command := range c.possible {
+		d := w.byName[command.Device]
+		if d == nil || command.At < c.certain[w.Quorum-1].At {
+			continue
+		}
+		if d.first(record.Saved, command.Command.Began, func(e *record.Event) bool { return e.Hash != "" && e.At <= command.At.Add(time.Second) }) != nil {
+			return d
+		}
+	}
+	return nil
+}
+
+func (w *world) tookEffect(c *change, survivors []*device, v *Verdict) {
+	if !c.removal && c.device.leaving != forever {
+		return
+	}
+	position := w.listed(c).Position
+	for _, d := range survivors {
+		if d.final.Position >= position && slices.Contains(d.final.Present, c.device.Name) == c.removal {
+			v.breach("%s accepted the change of %s at position %d, and its members don't show it", d.Name, c.device.Name, position)
+		}
+	}
+}
+
+// quorum: nobody is barred or admitted before k admins have run a command that approves it.
+func quorum(w *world, v *Verdict) {
+	for _, c := range w.changes {
+		if c.possible[0].Command.Began < w.plainUntil {
+			v.Cases++
+		}
+	}
+	for _, e := range w.events[record.Barred] {
+		if d := w.byName[e.Peer]; d != nil && e.At < w.plainUntil && e.At.Add(w.Skew) < d.leaving {
+			v.breach("%s barred %s at %s, before %d admins had approved that", e.Device, e.Peer, w.when(e.At), w.Quorum)
+		}
+	}
+	for _, d := range w.survivors() {
+		for _, member := range w.named(d.final.Present) {
+			if member.admitted == forever && w.plainUntil == forever {
+				v.breach("%s lists %s, which fewer than %d admins approved", d.Name, member.Name, w.Quorum)
+			}
+		}
+	}
+}
+
+// refusals: each bad input is turned away with a reason, and changes nothing.
+func refusals(w *world, v *Verdict) {
+	for _, e := range w.events[record.Offered] {
+		if v.Cases++; e.Offer.Changed || e.Offer.Refusal == "" {
+			v.breach("%s was offered %s at %s: refusal %q, changed %t", e.Device, e.Offer.What, w.when(e.At), e.Offer.Refusal, e.Offer.Changed)
+		}
+	}
+}
+
+// freeze: a double signature freezes every device that is connected to both
+// halves of it. Nothing else freezes one, and nobody else is blamed.
+func freeze(w *world, v *Verdict) {
+	var guilty []string
+	first := forever
+	for _, e := range w.faults(record.DoubleSigned) {
+		guilty, first = append(guilty, e.Fault.On...), min(first, e.At)
+		w.frozeAll(e, v)
+	}
+	if w.lent {
+		return
+	}
+	for _, e := range w.events[record.Frozen] {
+		if e.At.Add(w.Skew) < first {
+			v.breach("%s froze at %s, when nobody had signed twice", e.Device, w.when(e.At))
+		}
+	}
+	for _, e := range w.events[record.Sampled] {
+		for _, admin := range e.Sample.Convicted {
+			if !slices.Contains(guilty, admin) {
+				v.breach("%s blames %s, who never signed twice", e.Device, admin)
+			}
+		}
+	}
+}
+
+func (w *world) frozeAll(signed *record.Event, v *Verdict) {
+	for _, d := range w.devices {
+		if d.first(record.Frozen, signed.At.Add(-w.Skew), nil) != nil {
+			v.Cases++
+			continue
+		}
+		until := w.run.to
+		if thawed := w.events[record.Thawed]; len(thawed) > 0 {
+			until = thawed[0].At
+		}
+		if gap, ok := w.obstacles(d, w.named(signed.Fault.To)).firstGap(period{signed.At, until}, spreadLimit); ok {
+			v.breach("%s was connected from %s, and never froze over %s's double signature", d.Name, w.when(gap.from), signed.Fault.On)
+		}
+	}
+}
+
+// obstacles returns when d had an excuse for not learning what all the sources held.
+func (w *world) obstacles(d *device, sources []*device) periods {
+	all := slices.Concat(d.absent(), d.rogue, periods{{0, d.admitted}, {min(d.stolen, d.leaving), forever}})
+	if d.Joining {
+		all = append(all, period{0, w.admittedAt(d)})
+	}
+	for _, source := range sources {
+		all = slices.Concat(all, source.absent(), source.rogue, w.apart(d, source), periods{{source.stolen, forever}})
+		for _, lost := range source.diskLost {
+			all = append(all, period{lost, forever})
+		}
+	}
+	return all
+}
+
+// admittedAt returns when any device first accepted the entry that added d.
+func (w *world) admittedAt(d *device) record.Time {
+	if c := w.change(d, false); c != nil {
+		if entry := w.listed(c); entry != nil {
+			for _, e := range w.events[record.Accepted] {
+				if e.Position >= entry.Position {
+					return e.At
+				}
+			}
+		}
+	}
+	return forever
+}
+
+// resume: a daemon starts again with every entry that it had announced as accepted.
+func resume(w *world, v *Verdict) {
+	for _, d := range w.devices {
+		starts := 0
+		for _, e := range d.events {
+			if e.Kind == record.Unstarted && len(d.diskLost) == 0 {
+				v.breach("%s would not start at %s: %s", d.Name, w.when(e.At), e.Text)
+			}
+			if e.Kind != record.Started {
+				continue
+			}
+			if starts++; starts > 1 {
+				v.Cases++
+			}
+			if had := w.acceptedBefore(d, e.At); e.Sample.Position < had {
+				v.breach("%s had accepted position %d, and resumed from %d at %s", d.Name, had, e.Sample.Position, w.when(e.At))
+			}
+		}
+	}
+}
+
+// stable: no daemon ends by itself, and every step of the scenario works.
+func stable(w *world, v *Verdict) {
+	v.Cases = uint64(len(w.events[record.Started]))
+	for _, e := range w.events[record.Crashed] {
+		v.breach("%s ended by itself at %s: %s", e.Device, w.when(e.At), e.Text)
+	}
+	for _, e := range w.events[record.Failed] {
+		v.breach("at %s: %s", w.when(e.At), e.Text)
+	}
+}

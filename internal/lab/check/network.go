@@ -1,0 +1,175 @@
+package check
+
+import (
+	"slices"
+
+	"qmesh/internal/lab/record"
+)
+
+// A network is who could reach whom, by the lab's faults alone.
+type network struct {
+	cuts []*cut
+	// groups holds one device of each group.
+	groups []*device
+	// severed[a][b] is when packets from group a to group b were lost.
+	severed [][]periods
+	// cutOff is when a group could reach no quorum of vouchers by any route, and
+	// doubtful when it could not reach a quorum of honest ones directly.
+	cutOff, doubtful []periods
+	vouchers         []*device
+	voucherQuorum    int
+}
+
+// A cut is one partition.
+type cut struct {
+	period
+	fault  *record.Fault
+	on, to map[string]bool
+}
+
+func set(names []string) map[string]bool {
+	s := map[string]bool{}
+	for _, name := range names {
+		s[name] = true
+	}
+	return s
+}
+
+func (w *world) takeCut(t record.Time, f *record.Fault) {
+	if f.Effect == record.Cut {
+		w.cuts = append(w.cuts, &cut{period{t, forever}, f, set(f.On), set(f.To)})
+		return
+	}
+	for _, c := range w.cuts {
+		same := len(f.On) == len(c.on) && !slices.ContainsFunc(f.On, func(name string) bool { return !c.on[name] })
+		if c.period.to == forever && slices.Equal(f.Machines, c.fault.Machines) && (len(f.On) == 0 || same) {
+			c.period.to = t
+		}
+	}
+}
+
+func (c *cut) blocks(from, to *device) bool {
+	if m := c.fault.Machines; len(m) == 2 {
+		return from.Machine == m[0] && to.Machine == m[1]
+	}
+	across := func(a, b *device) bool { return c.on[a.Name] && (c.to[b.Name] || len(c.to) == 0 && !c.on[b.Name]) }
+	return across(from, to) || !c.fault.OneWay && across(to, from)
+}
+
+// apart returns when a cut lay between two devices, in either direction.
+func (w *world) apart(a, b *device) periods {
+	return slices.Concat(w.severed[a.group][b.group], w.severed[b.group][a.group])
+}
+
+func (w *world) mapNetwork() {
+	w.formGroups()
+	w.severed = make([][]periods, len(w.groups))
+	for a, from := range w.groups {
+		w.severed[a] = make([]periods, len(w.groups))
+		for b, to := range w.groups {
+			for _, c := range w.cuts {
+				if a != b && c.blocks(from, to) {
+					w.severed[a][b] = append(w.severed[a][b], c.period)
+				}
+			}
+		}
+	}
+	w.vouchers = slices.DeleteFunc(slices.Clone(w.devices), func(d *device) bool { return !d.Voucher })
+	v := len(w.vouchers)
+	m := min(3, (v+2)/3)
+	w.voucherQuorum = max(m, (v+min(m+3, (v-1)/3))/2+1)
+
+	w.cutOff, w.doubtful = make([]periods, len(w.groups)), make([]periods, len(w.groups))
+	for _, t := range w.turningPoints() {
+		w.countVouchers(t)
+	}
+}
+
+func (w *world) formGroups() {
+	type sides struct {
+		machine int
+		cuts    string
+	}
+	numbers := map[sides]int{}
+	for _, d := range w.devices {
+		var marks []byte
+		for _, c := range w.cuts {
+			switch {
+			case c.fault.Machines != nil:
+			case c.on[d.Name]:
+				marks = append(marks, 'o')
+			case c.to[d.Name]:
+				marks = append(marks, 't')
+			default:
+				marks = append(marks, '-')
+			}
+		}
+		key := sides{d.Machine, string(marks)}
+		if _, seen := numbers[key]; !seen {
+			numbers[key], w.groups = len(w.groups), append(w.groups, d)
+		}
+		d.group = numbers[key]
+	}
+}
+
+// turningPoints returns the moments at which the vouchers within anyone's reach may have changed.
+func (w *world) turningPoints() []record.Time {
+	var all periods
+	for _, c := range w.cuts {
+		all = append(all, c.period)
+	}
+	for _, d := range w.vouchers {
+		all = append(all, slices.Concat(d.absent(), d.rogue, d.diskFull, periods{{d.stolen, forever}})...)
+	}
+	times := []record.Time{w.run.from}
+	for _, p := range all {
+		times = append(times, p.from, p.to)
+	}
+	times = slices.DeleteFunc(times, func(t record.Time) bool { return t < w.run.from || t == forever })
+	slices.Sort(times)
+	return slices.Compact(times)
+}
+
+func (w *world) countVouchers(t record.Time) {
+	running, sound := make([]int, len(w.groups)), make([]int, len(w.groups))
+	for _, d := range w.vouchers {
+		if !d.down.hold(t) && !d.paused.hold(t) {
+			if running[d.group]++; !d.rogue.hold(t) && !d.diskFull.hold(t) && d.honest(t) {
+				sound[d.group]++
+			}
+		}
+	}
+	direct, routed := w.reach(t)
+	for a := range w.groups {
+		var near, far int
+		for b := range w.groups {
+			if direct[a][b] && direct[b][a] {
+				near += sound[b]
+			}
+			if routed[a][b] && routed[b][a] {
+				far += running[b]
+			}
+		}
+		w.cutOff[a].set(t, far < w.voucherQuorum)
+		w.doubtful[a].set(t, near < w.voucherQuorum)
+	}
+}
+
+// reach says which groups could send to which, directly and by way of others.
+func (w *world) reach(t record.Time) (direct, routed [][]bool) {
+	for a := range w.groups {
+		row := make([]bool, len(w.groups))
+		for b := range row {
+			row[b] = !w.severed[a][b].hold(t)
+		}
+		direct, routed = append(direct, row), append(routed, slices.Clone(row))
+	}
+	for via := range routed {
+		for _, row := range routed {
+			for b := 0; row[via] && b < len(row); b++ {
+				row[b] = row[b] || routed[via][b]
+			}
+		}
+	}
+	return direct, routed
+}

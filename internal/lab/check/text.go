@@ -1,0 +1,123 @@
+package check
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"text/tabwriter"
+	"time"
+)
+
+// CutOffs returns the times of the removals that are not void.
+func (f Figures) CutOffs() []time.Duration {
+	var times []time.Duration
+	for _, r := range f.Removals {
+		if !r.Void {
+			times = append(times, r.Time)
+		}
+	}
+	return times
+}
+
+// Median returns the middle time, or the upper of two. There must be one.
+func Median(times []time.Duration) time.Duration {
+	return slices.Sorted(slices.Values(times))[len(times)/2]
+}
+
+func millis(d time.Duration) string { return fmt.Sprintf("%.1f ms", d.Seconds()*1000) }
+
+func spread(times []time.Duration) string {
+	return fmt.Sprintf("median %s, worst %s, of %d", millis(Median(times)), millis(slices.Max(times)), len(times))
+}
+
+// String gives the verdicts, and then the figures.
+func (r Report) String() string {
+	var text strings.Builder
+	fmt.Fprintf(&text, "%s: seed %d, %d devices, %d machine(s)\n\n", r.Scenario, r.Seed, r.Devices, r.Machines)
+	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+	for _, v := range r.Verdicts {
+		switch v.Outcome {
+		case Pass:
+			fmt.Fprintf(table, "%s\t%s\t%d %s\n", v.Outcome, v.Promise, v.Cases, v.Of)
+		case Untested:
+			fmt.Fprintf(table, "%s\t%s\t-\n", v.Outcome, v.Promise)
+		default:
+			fmt.Fprintf(table, "%s\t%s\tbreaches: %d\n\t\t%s\n", v.Outcome, v.Promise, v.Breaches, strings.Join(v.Evidence, "\n\t\t"))
+		}
+	}
+	for _, fault := range r.NotRun {
+		fmt.Fprintf(table, "not run\t\t%s\n", fault)
+	}
+	for _, note := range r.Notes {
+		fmt.Fprintf(table, "note\t\t%s\n", note)
+	}
+	fmt.Fprintln(table)
+	r.write(func(name, format string, args ...any) {
+		fmt.Fprintf(table, "%s\t%s\n", name, fmt.Sprintf(format, args...))
+	})
+	_ = table.Flush() // a strings.Builder never fails
+	return text.String()
+}
+
+type row func(name, format string, args ...any)
+
+func (f Figures) write(row row) {
+	for _, name := range slices.Sorted(maps.Keys(f.Commands)) {
+		row("qmesh "+name, "%s", spread(f.Commands[name]))
+	}
+	for _, x := range f.Windows {
+		x.write(row)
+	}
+	for _, c := range f.CatchUps {
+		row("catch-up", "%s from %d behind: %s, %d entries verified", c.Device, c.Behind, millis(c.Time), c.Verified)
+	}
+	if len(f.Recoveries) > 0 {
+		row("tunnels after a lapse", "%s", spread(f.Recoveries))
+	}
+	if len(f.Adds) > 0 {
+		row("add", "%s", spread(f.Adds))
+	}
+	if f.Probes.Sent > 0 {
+		row("probes that no fault concerned", "%d sent, %d lost", f.Probes.Sent, f.Probes.Lost)
+	}
+	f.writeCutOff(row)
+}
+
+func (f Figures) writeCutOff(row row) {
+	var void []time.Duration
+	var unfinished int
+	for _, r := range f.Removals {
+		if unfinished += r.Unfinished; r.Void {
+			void = append(void, r.Time)
+		}
+	}
+	if len(void) > 0 {
+		row("void removals", "%s; no stolen packets were getting through to all", spread(void))
+	}
+	if unfinished > 0 {
+		row("unfinished", "%d times a connected device had not barred the key by the end", unfinished)
+	}
+	if len(f.Floor) > 0 {
+		row("floor", "%s", spread(f.Floor))
+	}
+	if times := f.CutOffs(); len(times) > 0 {
+		row("cut-off", "%s", spread(times))
+		if len(f.Floor) > 0 {
+			row("cut-off over floor", "%.2f times", Median(times).Seconds()/Median(f.Floor).Seconds())
+		}
+	}
+}
+
+func (x Window) write(row row) {
+	const mib = 1 << 20
+	row(fmt.Sprintf("from sample %q", x.Label), "%.1f s, %d removals, %d handshakes counted at both ends, %d of %d probes lost",
+		x.Length.Seconds(), x.Removals, x.Handshakes, x.Probes.Lost, x.Probes.Sent)
+	row("  memory at its start (PSS)", "median %.1f MiB, worst %.1f MiB, worst voucher %.1f MiB",
+		float64(x.PSS[len(x.PSS)/2])/mib, float64(slices.Max(x.PSS))/mib, float64(x.VoucherPSS)/mib)
+	if x.Removals > 0 {
+		row("  control bytes", "%.0f received for each removal, mean over non-vouchers", x.ControlBytes/float64(x.Removals))
+	} else if x.Probes.Sent == 0 {
+		row("  idle traffic", "worst %.1f MB a day for a lone device, %.1f MB for a site's uplink", x.LoneDaily/1e6, x.UplinkDaily/1e6)
+	}
+}

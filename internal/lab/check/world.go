@@ -1,0 +1,181 @@
+package check
+
+import (
+	"fmt"
+	"slices"
+
+	"qmesh/internal/lab/record"
+)
+
+// A world is a record, arranged by what the lab did to whom.
+type world struct {
+	record.Header
+	run     period
+	events  map[record.Kind][]*record.Event
+	devices []*device
+	byName  map[string]*device
+	network
+	changes []*change
+	// plainUntil is when admins first did something that the checker doesn't
+	// follow, such as changing rules, vouchers or admins. The verdicts that
+	// depend on those stop there.
+	plainUntil record.Time
+	// lent is true if a test had an admin's key.
+	lent    bool
+	streams []*stream
+	notes   []string
+}
+
+// A device is one daemon's part of the world.
+type device struct {
+	record.Device
+	events []*record.Event
+	// group numbers the devices that no cut ever comes between.
+	group int
+	// down covers the times when it was not running, and paused those when it stood still.
+	down, paused periods
+	rogue        periods
+	diskFull     periods
+	// upsets are moments from which its tunnels may need time to recover.
+	upsets   periods
+	diskLost []record.Time
+	// From these times on it is stolen, behind a worse uplink, a member, and on its way out.
+	stolen, degraded, admitted, leaving record.Time
+	// barred holds when it announced that it had barred each key.
+	barred map[string][]record.Time
+	// heard holds the probes that it accepted from each device that was ever stolen.
+	heard map[string][]*record.Event
+	final *record.Sample
+}
+
+func (d *device) absent() periods { return slices.Concat(d.down, d.paused) }
+
+// honest reports whether the device had not been stolen by t.
+func (d *device) honest(t record.Time) bool { return t < d.stolen }
+
+func (d *device) shares(o *device) bool {
+	return slices.ContainsFunc(d.Networks, func(network string) bool { return slices.Contains(o.Networks, network) })
+}
+
+// first returns the device's first event of a kind at or after t that fits, or nil.
+func (d *device) first(kind record.Kind, t record.Time, fits func(*record.Event) bool) *record.Event {
+	for _, e := range d.events {
+		if e.Kind == kind && e.At >= t && (fits == nil || fits(e)) {
+			return e
+		}
+	}
+	return nil
+}
+
+func newWorld(r *record.Record) *world {
+	w := &world{Header: r.Header, events: map[record.Kind][]*record.Event{}, byName: map[string]*device{}, plainUntil: forever}
+	for _, info := range r.Devices {
+		d := &device{Device: info, down: periods{{0, forever}}, stolen: forever, degraded: forever, leaving: forever, barred: map[string][]record.Time{}, heard: map[string][]*record.Event{}}
+		if d.Joining {
+			d.admitted = forever
+		}
+		w.devices, w.byName[d.Name] = append(w.devices, d), d
+	}
+	for i := range r.Events {
+		w.take(&r.Events[i])
+	}
+	if len(r.Events) > 0 {
+		w.run = period{r.Events[0].At, r.Events[len(r.Events)-1].At}
+	}
+	if began := w.events[record.Began]; len(began) > 0 {
+		w.run.from = began[0].At
+	}
+	if ended := w.events[record.Ended]; len(ended) > 0 {
+		w.run.to = ended[0].At
+	}
+	w.readChanges()
+	w.mapNetwork()
+	w.readStreams()
+	if w.plainUntil != forever {
+		w.notes = append(w.notes, fmt.Sprintf("at %s admins did more than add and remove devices, so quorum, lapse and tunnels are judged only until then", w.when(w.plainUntil)))
+	}
+	return w
+}
+
+// when writes a time as the scenario would.
+func (w *world) when(t record.Time) string {
+	return fmt.Sprintf("%.3fs", t.Sub(w.run.from).Seconds())
+}
+
+func (w *world) take(e *record.Event) {
+	w.events[e.Kind] = append(w.events[e.Kind], e)
+	switch e.Kind {
+	case record.Faulted:
+		w.takeFault(e.At, e.Fault)
+	case record.KeyLent:
+		w.lent, w.plainUntil = true, min(w.plainUntil, e.At)
+	}
+	d := w.byName[e.Device]
+	if d == nil {
+		return
+	}
+	if e.Kind != record.Sent && e.Kind != record.Heard {
+		d.events = append(d.events, e)
+	}
+	switch e.Kind {
+	case record.Started:
+		d.down.close(e.At)
+		d.paused.close(e.At)
+	case record.Crashed:
+		d.down.open(e.At)
+	case record.Barred:
+		d.barred[e.Peer] = append(d.barred[e.Peer], e.At)
+	case record.Sampled:
+		if e.Sample.Label == record.Final {
+			d.final = e.Sample
+		}
+	}
+}
+
+func (w *world) named(names []string) []*device {
+	var devices []*device
+	for _, name := range names {
+		if d := w.byName[name]; d != nil {
+			devices = append(devices, d)
+		}
+	}
+	return devices
+}
+
+func (w *world) takeFault(t record.Time, f *record.Fault) {
+	if f.Effect == record.Cut || f.Effect == record.Healed {
+		w.takeCut(t, f)
+		return
+	}
+	for _, d := range w.named(f.On) {
+		switch f.Effect {
+		case record.Down:
+			d.down.open(t)
+		case record.Paused, record.Resumed:
+			d.paused.set(t, f.Effect == record.Paused)
+		case record.Misbehaving, record.Behaving:
+			d.rogue.set(t, f.Effect == record.Misbehaving)
+		case record.DiskFull, record.DiskFreed:
+			d.diskFull.set(t, f.Effect == record.DiskFull)
+		case record.DiskLost:
+			d.diskLost = append(d.diskLost, t)
+		case record.Stolen:
+			d.stolen = min(d.stolen, t)
+		case record.Degraded:
+			d.degraded = min(d.degraded, t)
+			fallthrough
+		case record.Disturbed:
+			d.upsets = append(d.upsets, period{t, t + 1})
+		}
+	}
+}
+
+// faults returns the events of the faults with one effect.
+func (w *world) faults(effect record.Effect) []*record.Event {
+	return slices.DeleteFunc(slices.Clone(w.events[record.Faulted]), func(e *record.Event) bool { return e.Fault.Effect != effect })
+}
+
+// lossy reports whether the network between two devices may have dropped packets by t.
+func lossy(a, b *device, t record.Time) bool {
+	return a.Site != b.Site && (a.Lossy || b.Lossy || a.Machine != b.Machine || min(a.degraded, b.degraded) <= t)
+}
