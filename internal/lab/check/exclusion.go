@@ -119,7 +119,11 @@ func (w *world) lapses(d *device) periods {
 				p.from = max(p.from, e.At)
 			}
 		}
-		p = period{p.from.Add(w.Lease + lapseSlack + w.Skew), min(p.to.Add(-lapseSlack-w.Skew), d.stolen, w.plainUntil)}
+		slack := lapseSlack + w.Skew
+		if w.Machines > 1 {
+			slack += time.Second // a real cut is timed by heartbeats, of which a few may be lost
+		}
+		p = period{p.from.Add(w.Lease + slack), min(p.to.Add(-slack), d.stolen, w.plainUntil)}
 		if !d.Voucher && p.from < p.to {
 			lapses = append(lapses, p)
 		}

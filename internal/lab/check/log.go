@@ -298,6 +298,9 @@ func stable(w *world, v *Verdict) {
 	for _, e := range w.events[record.Crashed] {
 		v.breach("%s ended by itself at %s: %s", e.Device, w.when(e.At), e.Text)
 	}
+	for _, machine := range w.Missing {
+		v.breach("machine %d gave no record", machine)
+	}
 	for _, e := range w.events[record.Failed] {
 		v.breach("at %s: %s", w.when(e.At), e.Text)
 	}

@@ -91,10 +91,23 @@ func newWorld(r *record.Record) *world {
 	w.readChanges()
 	w.mapNetwork()
 	w.readStreams()
+	w.writeNotes()
+	return w
+}
+
+func (w *world) writeNotes() {
+	if w.Machines > 1 {
+		real := slices.DeleteFunc(slices.Clone(w.cuts), func(c *cut) bool {
+			return c.fault.Machines == nil || c.period.to < w.run.from || c.period.from > w.run.to
+		})
+		w.notes = append(w.notes, fmt.Sprintf("times on two machines compare within %v; %d times, one machine could not hear another", w.Skew, len(real)))
+	}
+	if len(w.Missing) > 0 {
+		w.notes = append(w.notes, fmt.Sprintf("machines %v gave no record, so their devices were not checked", w.Missing))
+	}
 	if w.plainUntil != forever {
 		w.notes = append(w.notes, fmt.Sprintf("at %s admins did more than add and remove devices, so quorum, lapse and tunnels are judged only until then", w.when(w.plainUntil)))
 	}
-	return w
 }
 
 // when writes a time as the scenario would.

@@ -96,8 +96,8 @@ func sendAll(conn *net.UDPConn, datagram []byte, to []netip.AddrPort) error {
 	return nil
 }
 
-// A Floor is a set of processes that wait for the next round.
-type Floor struct {
+// A floor is a set of processes that wait for the next round.
+type floor struct {
 	conn      *net.UDPConn
 	admins    []ed25519.PrivateKey
 	gateways  []netip.AddrPort
@@ -112,28 +112,28 @@ type process struct {
 
 // Measure returns, for each round, the time until the last process had verified.
 func Measure(c Config) ([]time.Duration, error) {
-	f, err := Start(c)
+	f, err := startFloor(c)
 	if err != nil {
 		return nil, err
 	}
-	defer f.Close()
+	defer f.close()
 	times := make([]time.Duration, c.Rounds)
 	for i := range times {
 		time.Sleep(200 * time.Millisecond)
-		if times[i], err = f.Round(); err != nil {
+		if times[i], err = f.play(); err != nil {
 			return nil, err
 		}
 	}
 	return times, nil
 }
 
-// Start starts the processes, and plays one round to see that they are up.
-func Start(c Config) (*Floor, error) {
+// startFloor starts the processes, and plays one round to see that they are up.
+func startFloor(c Config) (*floor, error) {
 	conn, addr, err := listen()
 	if err != nil {
 		return nil, err
 	}
-	f, o := &Floor{conn: conn}, orders{Report: addr}
+	f, o := &floor{conn: conn}, orders{Report: addr}
 	_ = conn.SetReadBuffer(4 << 20) // if it stays small, a round fails for want of reports
 	for i := range c.Quorum {
 		key := ed25519.NewKeyFromSeed(bytes.Repeat([]byte{byte(i)}, ed25519.SeedSize))
@@ -145,16 +145,16 @@ func Start(c Config) (*Floor, error) {
 		}
 	}
 	if err == nil {
-		_, err = f.Round()
+		_, err = f.play()
 	}
 	if err != nil {
-		f.Close()
+		f.close()
 		return nil, fmt.Errorf("starting the floor: %w", err)
 	}
 	return f, nil
 }
 
-func (f *Floor) startSite(command func() *exec.Cmd, size int, o orders) error {
+func (f *floor) startSite(command func() *exec.Cmd, size int, o orders) error {
 	var site []netip.AddrPort
 	for range size - 1 {
 		addr, err := f.start(command(), o)
@@ -169,7 +169,7 @@ func (f *Floor) startSite(command func() *exec.Cmd, size int, o orders) error {
 	return err
 }
 
-func (f *Floor) start(cmd *exec.Cmd, o orders) (addr netip.AddrPort, err error) {
+func (f *floor) start(cmd *exec.Cmd, o orders) (addr netip.AddrPort, err error) {
 	stdin, inErr := cmd.StdinPipe()
 	stdout, outErr := cmd.StdoutPipe()
 	if err := errors.Join(inErr, outErr); err != nil {
@@ -183,8 +183,8 @@ func (f *Floor) start(cmd *exec.Cmd, o orders) (addr netip.AddrPort, err error) 
 	return addr, err
 }
 
-// Round sends one signed datagram, and returns the time until the last process had verified it.
-func (f *Floor) Round() (time.Duration, error) {
+// play sends one signed datagram, and returns the time until the last process had verified it.
+func (f *floor) play() (time.Duration, error) {
 	f.round++
 	subject := binary.BigEndian.AppendUint64(make([]byte, subjectSize-8), f.round)
 	datagram := slices.Clone(subject)
@@ -206,8 +206,8 @@ func (f *Floor) Round() (time.Duration, error) {
 	return time.Duration(int64(last) - began.UnixNano()), nil
 }
 
-// Close ends the processes.
-func (f *Floor) Close() {
+// close ends the processes.
+func (f *floor) close() {
 	for _, p := range f.processes {
 		_ = p.stdin.Close()
 	}

@@ -40,6 +40,8 @@ type Header struct {
 	Machines int      `json:"machines"`
 	// Skew bounds the error between times taken on two machines.
 	Skew time.Duration `json:"skew"`
+	// Missing lists the machines whose records never arrived.
+	Missing []int `json:"missing,omitzero"`
 }
 
 // A Device is one daemon's place in the run.
@@ -83,7 +85,7 @@ const (
 
 // What the lab does and sees.
 const (
-	Alive     Kind = "alive"     // one machine of many still runs
+	Alive     Kind = "alive"     // Offset: one machine of many still runs
 	Began     Kind = "began"     // every daemon is up, and the scenario's time starts
 	Ended     Kind = "ended"     // traffic has stopped
 	Started   Kind = "started"   // Sample: a daemon's process serves
@@ -113,6 +115,7 @@ type Event struct {
 	Sample   *Sample   `json:"sample,omitzero"`
 	Offer    *Offer    `json:"offer,omitzero"`
 	Fault    *Fault    `json:"fault,omitzero"`
+	Offset   *Offset   `json:"offset,omitzero"`
 }
 
 // A Span is a run of probes with consecutive numbers, all sent or all heard.

@@ -52,7 +52,7 @@ type Scenario struct {
 type History struct {
 	// Entries is its least length.
 	Entries int `yaml:"entries"`
-	// Authority is how many of the entries that the furthest-behind device
+	// Authority is how many of the entries that every device that is behind
 	// lacks are authority entries.
 	Authority int `yaml:"authority"`
 }
@@ -105,15 +105,18 @@ func Load(name string) (Scenario, error) {
 	if err != nil {
 		return Scenario{}, err
 	}
-	s, err := Parse(text)
+	s, err := Decode(text)
+	if err == nil && s.Version != Version {
+		err = fmt.Errorf("this lab reads scenarios that say 'version: %d'", Version)
+	}
 	if err != nil {
 		return Scenario{}, fmt.Errorf("%s: %w", name, err)
 	}
 	return s, nil
 }
 
-// Parse decodes a scenario, and refuses fields that it does not know.
-func Parse(text []byte) (Scenario, error) {
+// Decode reads a scenario, and refuses fields that it does not know.
+func Decode(text []byte) (Scenario, error) {
 	if len(text) > MaxFileSize {
 		return Scenario{}, fmt.Errorf("a scenario has at most %d bytes", MaxFileSize)
 	}
@@ -122,9 +125,6 @@ func Parse(text []byte) (Scenario, error) {
 	decoder.KnownFields(true)
 	if err := decoder.Decode(&s); err != nil {
 		return Scenario{}, fmt.Errorf("not a scenario: %w", err)
-	}
-	if s.Version != Version {
-		return Scenario{}, fmt.Errorf("this lab reads scenarios that say 'version: %d'", Version)
 	}
 	return s, nil
 }

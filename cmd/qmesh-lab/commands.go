@@ -1,0 +1,148 @@
+package main
+
+import (
+	"fmt"
+	"net"
+	"net/netip"
+	"os"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"qmesh/internal/lab"
+	"qmesh/internal/lab/check"
+	"qmesh/internal/lab/record"
+	"qmesh/internal/lab/scenario"
+)
+
+func rootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:           "qmesh-lab",
+		Short:         "Run real qmesh daemons through faults, and check every promise",
+		SilenceErrors: true,
+		SilenceUsage:  true,
+	}
+	root.CompletionOptions.DisableDefaultCmd = true
+	out := new(output)
+	root.PersistentFlags().StringVar(&out.dir, "out", "", "keep the record, report, plots and logs in `DIR` (default: a new temporary one)")
+	root.PersistentFlags().StringVar(&out.state, "state", "", "keep the daemons' state in `DIR` (default: a temporary one, removed after a run that passes)")
+	root.PersistentFlags().BoolVar(&out.json, "json", false, "print the report as JSON")
+	root.AddCommand(runCommand(out), cutOffCommand(out), checkCommand(out))
+	return root
+}
+
+func runCommand(out *output) *cobra.Command {
+	var (
+		seed     uint64
+		machines []string
+		index    int
+	)
+	cmd := &cobra.Command{
+		Use:   "run SCENARIO",
+		Short: "Play a scenario, and print a verdict for each promise and the figures",
+		Example: `  qmesh-lab run scenarios/stolen-phone.yaml
+  qmesh-lab run scenarios/co-op.yaml --machines 192.0.2.1:9000,192.0.2.2:9000 --index 1 --out out --state state`,
+		Args: cobra.ExactArgs(1),
+	}
+	cmd.Flags().Uint64Var(&seed, "seed", 0, "use this seed instead of the scenario's")
+	cmd.Flags().StringSliceVar(&machines, "machines", nil, "every machine's `HOST:PORT`, in the same order on each; a machine's daemons take the ports above its own")
+	cmd.Flags().IntVar(&index, "index", 0, "this machine's place among --machines, from 0; machine 0 prints the report")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		s, err := scenario.Load(args[0])
+		if err != nil {
+			return err
+		}
+		if cmd.Flags().Changed("seed") {
+			s.Seed = seed
+		}
+		plan, expected, err := prepare(s)
+		if err != nil {
+			return fmt.Errorf("%s: %w", args[0], err)
+		}
+		addrs, err := resolve(machines, index)
+		if err != nil {
+			return err
+		}
+		return out.produce(cmd, expected, func(o lab.Options) (*record.Record, check.Report, error) {
+			o.Machines, o.Index = addrs, index
+			r, err := lab.Run(cmd.Context(), plan, o)
+			if r == nil {
+				return nil, check.Report{}, err
+			}
+			return r, check.Check(r), err
+		})
+	}
+	return cmd
+}
+
+func prepare(s scenario.Scenario) (*scenario.Plan, []check.Promise, error) {
+	var expected []check.Promise
+	for _, name := range s.Expect {
+		if expected = append(expected, check.Promise(name)); !check.Known(check.Promise(name)) {
+			return nil, nil, fmt.Errorf("'expect' names %.40q, which is no verdict", name)
+		}
+	}
+	plan, err := s.Plan()
+	return plan, expected, err
+}
+
+func resolve(machines []string, index int) ([]netip.AddrPort, error) {
+	if index < 0 || index >= max(len(machines), 1) {
+		return nil, fmt.Errorf("--index %d is not a place among %d --machines", index, len(machines))
+	}
+	var addrs []netip.AddrPort
+	for _, machine := range machines {
+		found, err := net.ResolveUDPAddr("udp4", machine)
+		if err != nil {
+			return nil, fmt.Errorf("--machines: %w", err)
+		}
+		addr := netip.AddrPortFrom(found.AddrPort().Addr().Unmap(), found.AddrPort().Port())
+		if !addr.IsValid() || addr.Addr().IsUnspecified() || addr.Port() == 0 || slices.Contains(addrs, addr) {
+			return nil, fmt.Errorf("--machines: give each machine once, as the HOST:PORT that the others reach, not %q", machine)
+		}
+		addrs = append(addrs, addr)
+	}
+	return addrs, nil
+}
+
+func cutOffCommand(out *output) *cobra.Command {
+	var b lab.Benchmark
+	cmd := &cobra.Command{
+		Use:   "cutoff",
+		Short: "Measure how soon a stolen device is cut off, beside this machine's floor",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			return out.produce(cmd, []check.Promise{check.CutOff, check.MembersOnly}, func(o lab.Options) (*record.Record, check.Report, error) {
+				r, report, err := lab.CutOff(cmd.Context(), b, o)
+				if void := b.Removals - len(report.CutOffs()); err == nil && void > 0 {
+					err = fmt.Errorf("the run is void: in %d of %d removals the stolen packets were not getting through beforehand", void, b.Removals)
+				}
+				return r, report, err
+			})
+		},
+	}
+	cmd.Flags().IntVar(&b.Daemons, "daemons", 70, "how many daemons")
+	cmd.Flags().IntVar(&b.Removals, "removals", 20, "how many removals")
+	cmd.Flags().Uint64Var(&b.Seed, "seed", 1, "decides the keys, and which devices are stolen")
+	return cmd
+}
+
+func checkCommand(out *output) *cobra.Command {
+	return &cobra.Command{
+		Use:   "check RECORD",
+		Short: "Judge the record of an earlier run again",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			file, err := os.Open(args[0])
+			if err != nil {
+				return err
+			}
+			defer file.Close()
+			r, err := record.Read(file)
+			if err != nil {
+				return fmt.Errorf("%s: %w", args[0], err)
+			}
+			return out.produce(cmd, nil, func(lab.Options) (*record.Record, check.Report, error) { return r, check.Check(r), nil })
+		},
+	}
+}

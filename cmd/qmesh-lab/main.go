@@ -1,0 +1,24 @@
+// Qmesh-lab runs real qmesh daemons through faults, and checks what they did
+// against the promises. See docs/lab.md.
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"qmesh/internal/lab"
+)
+
+func main() {
+	lab.Main()
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := rootCommand().ExecuteContext(ctx)
+	stop()
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "qmesh-lab:", err)
+		os.Exit(1)
+	}
+}

@@ -1,0 +1,13 @@
+// Package e2e tests the product on real daemons, through the lab.
+package e2e
+
+import (
+	"testing"
+
+	"qmesh/internal/lab"
+)
+
+func TestMain(m *testing.M) {
+	lab.Main()
+	m.Run()
+}

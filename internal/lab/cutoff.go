@@ -1,0 +1,113 @@
+package lab
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os/exec"
+	"time"
+
+	"qmesh/internal/lab/check"
+	"qmesh/internal/lab/floor"
+	"qmesh/internal/lab/record"
+	"qmesh/internal/lab/scenario"
+	"qmesh/internal/roster"
+)
+
+// benchmarkSite is the size of a site in the cut-off benchmark.
+const benchmarkSite = 70
+
+// A Benchmark is the shape of one measurement of the cut-off time.
+type Benchmark struct {
+	Daemons, Removals int
+	Seed              uint64
+}
+
+// CutOff measures the cut-off time on one flat network at production timers,
+// and the floor before and after, while no daemon runs. It starts with half the
+// removals more than Daemons, so that Daemons is the mean.
+func CutOff(ctx context.Context, b Benchmark, o Options) (*record.Record, check.Report, error) {
+	plan, sites, err := b.plan()
+	if err != nil {
+		return nil, check.Report{}, err
+	}
+	shape := floor.Config{Sites: sites, Quorum: plan.Quorum, Rounds: (b.Removals + 1) / 2, Process: func() *exec.Cmd { return self(floorRole) }}
+	before, err := floor.Measure(shape)
+	if err != nil {
+		return nil, check.Report{}, err
+	}
+	r, err := removeAll(ctx, plan, o)
+	if err != nil {
+		return nil, check.Report{}, err
+	}
+	after, err := floor.Measure(shape)
+	report := check.Check(r)
+	report.Floor = append(before, after...)
+	return r, report, err
+}
+
+// plan returns the scenario, whose steps only name the devices to steal, and the sizes of the floor's sites.
+func (b Benchmark) plan() (*scenario.Plan, []int, error) {
+	if b.Removals < 1 || b.Daemons < b.Removals+4 || b.Daemons > scenario.MaxDevices {
+		return nil, nil, errors.New("the benchmark needs at least one removal, and four more daemons than removals")
+	}
+	s := scenario.Scenario{Name: fmt.Sprint("cut-off-", b.Daemons), Seed: b.Seed, Lease: roster.DefaultLease}
+	var sizes []int
+	for left := b.Daemons; left > 0; left -= benchmarkSite {
+		sizes = append(sizes, min(left, benchmarkSite))
+		s.Sites = append(s.Sites, scenario.Site{Name: fmt.Sprint("clinic", len(sizes)), Devices: min(left, benchmarkSite), Networks: []string{"flat"}})
+	}
+	for i := range b.Removals / 2 {
+		s.Sites[i%len(s.Sites)].Devices++
+	}
+	s.Steps = []scenario.Step{{Do: scenario.Remove, On: scenario.Selector{scenario.Laptops}, Pick: b.Removals}}
+	plan, err := s.Plan()
+	return plan, sizes, err
+}
+
+func removeAll(ctx context.Context, plan *scenario.Plan, o Options) (r *record.Record, err error) {
+	l, err := Start(ctx, plan, o)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, l.Close()) }()
+	if err := sleepUntil(ctx, time.Now().Add(3*time.Second)); err != nil { // the last links come up
+		return nil, err
+	}
+	if err := l.Do(ctx, scenario.Step{Do: scenario.Sample, Label: "removals"}); err != nil {
+		return nil, err
+	}
+	for i, thief := range plan.Steps[0].On {
+		l.options.Progress("removal %d: %s", i+1, thief)
+		if err := l.stealAndRemove(ctx, thief, i); err != nil {
+			return nil, err
+		}
+	}
+	return l.End(ctx)
+}
+
+// stealAndRemove leaves the daemons alone around the last signature, so that
+// only the thief's packets and the product's own work fall in the measurement.
+func (l *Lab) stealAndRemove(ctx context.Context, thief string, round int) error {
+	on := scenario.Selector{thief}
+	if err := l.Do(ctx, scenario.Step{Do: scenario.Steal, On: on}); err != nil {
+		return err
+	}
+	victims := l.where(func(n *node) bool { return n.Name != thief && n.live.Load() != nil })
+	_ = Poll(ctx, 15*time.Second, func() bool { // if they don't all hear it, the checker calls the removal void
+		return each(victims, func(n *node) error { return n.call("Hears", thief, nil) }) == nil
+	})
+	removal := scenario.Step{Do: scenario.Remove, On: on}
+	for i := range l.Plan.Quorum {
+		removal.Approvals = append(removal.Approvals, scenario.Approval{Admin: scenario.Admin((round + i) % l.Plan.Admins)})
+	}
+	removal.Approvals[l.Plan.Quorum-1].After = time.Second
+	if err := l.Do(ctx, removal); err != nil {
+		return err
+	}
+	everyone, _ := l.Plan.Select(scenario.All)
+	if err := errors.Join(sleepUntil(ctx, time.Now().Add(time.Second)), l.Settle(ctx, time.Minute, everyone)); err != nil {
+		return err
+	}
+	return l.Do(ctx, scenario.Step{Do: scenario.Kill, On: on})
+}

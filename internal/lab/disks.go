@@ -1,0 +1,129 @@
+package lab
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"qmesh/internal/lab/disk"
+	"qmesh/internal/lab/record"
+	"qmesh/internal/lab/scenario"
+	"qmesh/internal/store"
+)
+
+// diskSize is the size of a device's own disk, of which only what is used takes space.
+const diskSize = 512 << 20
+
+// mount gives the node its own disk if it needs one. Where the machine can't,
+// the faults that need it are not run.
+func (n *node) mount() error {
+	err := os.MkdirAll(n.home(), 0o700)
+	if err == nil && n.OwnDisk {
+		if n.disk, err = disk.Mount(n.home()+".img", n.home(), diskSize); errors.Is(err, disk.ErrUnavailable) {
+			return nil
+		}
+	}
+	return err
+}
+
+func (n *node) database() string { return filepath.Join(n.state(), store.DatabaseFile) }
+func (n *node) backup() string   { return n.home() + ".backup" }
+
+func (n *node) harmDisk(s scenario.Step) error {
+	switch {
+	case n.lab.replaying:
+		n.wanted = n.wanted && (s.Do == scenario.SaveDisk || s.Do == scenario.FillDisk || s.Do == scenario.FreeDisk)
+		return nil
+	case s.Do == scenario.SaveDisk:
+		return n.saveDisk()
+	case s.Do == scenario.OldDisk || s.Do == scenario.EmptyDisk || s.Do == scenario.TornDisk:
+		n.fault(s, record.Down)
+		n.kill()
+		n.fault(s, record.DiskLost)
+		return n.loseDisk(s.Do)
+	case !n.OwnDisk:
+		return fmt.Errorf("%s needs a device with own_disk", s.Do)
+	case n.disk == nil:
+		return fmt.Errorf("%w: %w", ErrNotRun, disk.ErrUnavailable)
+	case s.Do == scenario.FillDisk:
+		n.fault(s, record.DiskFull)
+		return n.disk.Fill()
+	case s.Do == scenario.FreeDisk:
+		n.fault(s, record.DiskFreed)
+		return n.disk.Free()
+	default:
+		return n.powerLoss(s)
+	}
+}
+
+// powerLoss stops the process first, so that it never sees its disk fail.
+func (n *node) powerLoss(s scenario.Step) error {
+	n.fault(s, record.Down)
+	n.flush(true)
+	if err := n.hush(); err != nil {
+		return err
+	}
+	n.reboot()
+	return n.disk.PowerLoss(n.kill)
+}
+
+// hush pauses a running daemon, and returns once it stands still.
+func (n *node) hush() error {
+	err := n.pause()
+	if err == nil && n.process != nil {
+		awaitStopped(n.process.cmd.Process.Pid)
+	}
+	return err
+}
+
+// saveDisk copies the database while the daemon stands still, as a snapshot would.
+func (n *node) saveDisk() error {
+	paused := n.wake != nil
+	err := n.hush()
+	if err == nil {
+		err = copyFile(n.backup(), n.database())
+	}
+	if !paused {
+		err = errors.Join(err, n.resume())
+	}
+	return err
+}
+
+func (n *node) loseDisk(how scenario.Verb) error {
+	switch how {
+	case scenario.TornDisk:
+		return os.Truncate(n.database(), 9000) // two whole pages, and part of a third
+	case scenario.OldDisk:
+		if err := copyFile(n.database(), n.backup()); !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		if !n.Joining {
+			return copyFile(n.database(), n.lab.template(n.Device))
+		}
+	}
+	files, err := os.ReadDir(n.state())
+	for _, file := range files {
+		if file.Name() != store.IdentityFile {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(n.state(), file.Name())))
+		}
+	}
+	return err
+}
+
+// copyFile leaves the copy durable, as the original was.
+func copyFile(to, from string) error {
+	source, err := os.Open(from)
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	target, err := os.OpenFile(to, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(target, source)
+	return errors.Join(err, target.Sync(), target.Close(), store.SyncDir(filepath.Dir(to)))
+}

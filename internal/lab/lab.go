@@ -1,0 +1,211 @@
+package lab
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"qmesh/internal/lab/record"
+	"qmesh/internal/lab/scenario"
+	"qmesh/internal/wire"
+)
+
+// ErrNotRun says that this machine cannot produce a fault.
+var ErrNotRun = errors.New("not run")
+
+// journalFile holds what the runner itself records.
+const journalFile = "lab.jsonl"
+
+// Options say where a run keeps its files, and which part of it is this machine's.
+type Options struct {
+	// Dir takes the records and logs. State takes the daemons' state
+	// directories and the admins' keys, and defaults to Dir.
+	Dir, State string
+	// Machines lists every machine of the run, if there are several, and Index
+	// is this one's place. A machine's daemons take the ports above its own.
+	Machines []netip.AddrPort
+	Index    int
+	// Progress, if not nil, is told what the lab is doing.
+	Progress func(format string, args ...any)
+}
+
+// A Lab is one machine's part of a run. Its methods may be called concurrently.
+type Lab struct {
+	Plan *scenario.Plan
+
+	options Options
+	journal *record.Journal
+	network *network
+	org     *organisation
+	doomed  func() map[string]wire.Key
+	// machine holds the machine of each site.
+	machine []int
+	// nodes holds this machine's devices, in the plan's order.
+	nodes  []*node
+	byName map[string]*node
+	// replaying is true while a resumed run goes over past steps, and quiet for those that are on record already.
+	replaying, quiet bool
+
+	mu       sync.Mutex
+	flows    int
+	requests map[string]string
+	signing  map[string]*sync.Mutex
+	removing []string // the devices that an admin has asked to remove
+}
+
+// Start sets up a run on one machine, and returns once every daemon has a lease and traffic flows.
+func Start(ctx context.Context, plan *scenario.Plan, o Options) (*Lab, error) {
+	if _, err := os.Stat(filepath.Join(o.Dir, journalFile)); err == nil {
+		return nil, fmt.Errorf("%s holds an earlier run; give an empty directory", o.Dir)
+	}
+	l, err := open(plan, o)
+	if err != nil {
+		return nil, err
+	}
+	if err = l.seed(ctx); err == nil {
+		err = l.boot(ctx)
+	}
+	if err == nil {
+		err = l.awaitLeases(ctx)
+	}
+	if err == nil {
+		err = l.begin()
+	}
+	if err != nil {
+		return nil, errors.Join(err, l.Close())
+	}
+	return l, nil
+}
+
+func open(plan *scenario.Plan, o Options) (*Lab, error) {
+	o.State = cmp.Or(o.State, o.Dir)
+	if o.Progress == nil {
+		o.Progress = func(string, ...any) {}
+	}
+	l := &Lab{
+		Plan: plan, options: o, machine: plan.Share(max(len(o.Machines), 1)),
+		byName: map[string]*node{}, requests: map[string]string{}, signing: map[string]*sync.Mutex{},
+	}
+	l.doomed = sync.OnceValue(l.findDoomed)
+	for i := range plan.Devices {
+		if d := &plan.Devices[i]; l.machine[d.Site] == o.Index {
+			n := newNode(l, d)
+			l.nodes, l.byName[d.Name] = append(l.nodes, n), n
+		}
+	}
+	err := errors.Join(os.MkdirAll(l.path("devices"), 0o700), os.MkdirAll(o.State, 0o700))
+	if err != nil {
+		return nil, err
+	}
+	if l.journal, err = record.OpenJournal(l.path(journalFile)); err != nil {
+		return nil, err
+	}
+	if l.network, err = openNetwork(l); err != nil {
+		return nil, errors.Join(err, l.journal.Close())
+	}
+	return l, nil
+}
+
+func (l *Lab) path(elements ...string) string {
+	return filepath.Join(append([]string{l.options.Dir}, elements...)...)
+}
+
+// note records something that the lab did or saw.
+func (l *Lab) note(e record.Event) {
+	if !l.quiet {
+		l.write(e)
+	}
+}
+
+func (l *Lab) write(e record.Event) {
+	e.At = cmp.Or(e.At, record.Now())
+	l.journal.Add(e)
+}
+
+// each calls f for every node, some at a time, and returns the first error.
+func each(nodes []*node, f func(*node) error) error {
+	var group errgroup.Group
+	group.SetLimit(max(4*runtime.NumCPU(), 32))
+	for _, n := range nodes {
+		group.Go(func() error {
+			if err := f(n); err != nil {
+				return fmt.Errorf("%s: %w", n.Name, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// local returns those of the named devices that are on this machine.
+func (l *Lab) local(names []string) []*node {
+	var nodes []*node
+	for _, name := range names {
+		if n := l.byName[name]; n != nil {
+			nodes = append(nodes, n)
+		}
+	}
+	return nodes
+}
+
+func (l *Lab) where(keep func(*node) bool) []*node {
+	return slices.DeleteFunc(slices.Clone(l.nodes), func(n *node) bool { return !keep(n) })
+}
+
+func (l *Lab) node(name string) (*node, error) {
+	if n := l.byName[name]; n != nil {
+		return n, nil
+	}
+	return nil, fmt.Errorf("no device %.70q runs on this machine", name)
+}
+
+// boot starts the daemons that should be running, vouchers first.
+func (l *Lab) boot(ctx context.Context) (failure error) {
+	l.options.Progress("starting %d daemons", len(l.nodes))
+	for _, vouchers := range []bool{true, false} {
+		err := each(l.where(func(n *node) bool { return n.wanted && n.Voucher == vouchers }), func(n *node) error {
+			return cmp.Or(ctx.Err(), n.locked(n.start))
+		})
+		if failure = cmp.Or(failure, err); ctx.Err() != nil {
+			break
+		}
+	}
+	return failure
+}
+
+func (l *Lab) awaitLeases(ctx context.Context) error {
+	l.options.Progress("waiting for every member to hold a lease")
+	patience := time.Minute + time.Duration(len(l.Plan.Devices))*20*time.Millisecond
+	members := l.where(func(n *node) bool { return n.wanted && !n.Joining })
+	return l.await(ctx, "a lease", patience, members, func(s record.Sample) bool { return !s.Lapsed })
+}
+
+// begin starts the scenario's time and its traffic.
+func (l *Lab) begin() error {
+	l.note(record.Event{Kind: record.Began})
+	return l.startFlows()
+}
+
+// Close ends every process of the run and releases its disks. It leaves the files.
+func (l *Lab) Close() error {
+	err := each(l.nodes, func(n *node) error {
+		return n.locked(func() error {
+			n.kill()
+			if n.disk == nil {
+				return nil
+			}
+			return n.disk.Unmount()
+		})
+	})
+	return errors.Join(err, l.network.Close(), l.journal.Close())
+}

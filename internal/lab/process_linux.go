@@ -1,0 +1,34 @@
+package lab
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"os/exec"
+	"syscall"
+	"time"
+)
+
+// detach spares a process the terminal's interrupt, and ends it with the runner even if it is paused.
+func detach(cmd *exec.Cmd) {
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+}
+
+// awaitStopped returns once a process has stopped or gone.
+func awaitStopped(pid int) {
+	for deadline := time.Now().Add(callPatience); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
+		status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
+		if err != nil || bytes.Contains(status, []byte("State:\tT")) {
+			return
+		}
+	}
+}
+
+// pss returns a process's proportional set size in bytes, or 0 if it is unknown.
+func pss(pid int) uint64 {
+	rollup, _ := os.ReadFile(fmt.Sprintf("/proc/%d/smaps_rollup", pid))
+	_, value, _ := bytes.Cut(rollup, []byte("\nPss:"))
+	var kib uint64
+	_, _ = fmt.Sscan(string(value), &kib)
+	return kib << 10
+}
