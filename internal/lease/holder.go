@@ -21,9 +21,9 @@ const (
 
 // A holder is the state of a device's own lease.
 type holder struct {
-	asOf, end time.Duration // both longAgo while lapsed
-	grants    tally
-	backlog   backlog
+	end     time.Duration // longAgo while lapsed
+	grants  tally
+	backlog backlog
 
 	settling bool
 	settled  time.Duration // when settling gives up
@@ -45,7 +45,7 @@ func (h *holder) lapsed() bool { return h.end == longAgo }
 
 // lapse forgets every grant, so that reopening takes M new ones.
 func (h *holder) lapse(now time.Duration) {
-	h.asOf, h.end = longAgo, longAgo
+	h.end = longAgo
 	clear(h.grants)
 	h.renewAt(now)
 }
@@ -149,8 +149,9 @@ func (k *Keeper) countGrant(w word) {
 		return
 	}
 	h.grants.raise(w.voucher, w.made-w.age)
-	if asOf := h.grants.nth(m); asOf > h.asOf && asOf+length > k.now.Boot {
-		h.asOf, h.end = asOf, asOf+length
+	// After L is shortened, the old lease stands until a sound one can replace it.
+	if end := h.grants.nth(m) + length; end > max(h.end, k.now.Boot) || end > k.now.Boot+length/2 && h.end > k.now.Boot+length {
+		h.end = end
 	}
 	if !h.asking || w.age > k.facts.usualAge() {
 		return

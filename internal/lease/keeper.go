@@ -111,7 +111,7 @@ func Open(cfg Config, facts Facts, now clock.Time) (*Keeper, error) {
 	}
 	k.mint = mint(seed[:32])
 	k.rng = rand.New(rand.NewPCG(binary.BigEndian.Uint64(seed[32:]), binary.BigEndian.Uint64(seed[40:])))
-	k.holder = holder{asOf: longAgo, end: longAgo, grants: tally{}, prompt: tally{}, backlog: backlog{}}
+	k.holder = holder{end: longAgo, grants: tally{}, prompt: tally{}, backlog: backlog{}}
 	k.confirm = confirmer{asOf: longAgo, asked: longAgo, answers: tally{}, backlog: backlog{}}
 	k.granter = granter{signed: longAgo, requests: map[asker]*request{}}
 	if err := k.restore(); err != nil {

@@ -60,7 +60,6 @@ func (k *Keeper) restore() error {
 	}
 	if elapsed, ok := r.elapsed(k.cfg.Machine, k.now); ok && elapsed < r.Left {
 		k.holder.end = k.now.Boot + r.Left - elapsed
-		k.holder.asOf = min(k.holder.end-k.facts.length(), k.now.Boot-elapsed)
 	}
 	return nil
 }

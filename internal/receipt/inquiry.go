@@ -16,8 +16,8 @@ const (
 	// interest is how long an inquiry goes on after somebody last looked at it.
 	interest     = 10 * time.Second
 	canvassLimit = 20 * time.Second
-	// directTries is how many tries go to a device's own collector before every other pair goes round it.
-	directTries = 2
+	// callBack is how long a voucher gets to obtain the receipts that it lacked.
+	callBack = 700 * time.Millisecond
 )
 
 // An inquiry is the gathering of receipts for one key.
@@ -27,7 +27,9 @@ type inquiry struct {
 	// held says by when each voucher had the order, on this device's clock.
 	held  map[wire.Key]time.Duration
 	until time.Duration
+	// A round is two canvasses of the same vouchers. again is when the second is due, or 0.
 	retry pace.Retry
+	again time.Duration
 }
 
 // A Report is the proof so far that a key is cut off. Its lists are sorted.
@@ -117,22 +119,30 @@ func (c *Clerk) stepInquiries(now time.Duration) (time.Duration, error) {
 		if now >= q.until {
 			continue
 		}
-		if q.retry.Try(now, canvassLimit) {
+		if now >= q.next() {
 			if err := c.canvass(now, q); err != nil {
 				return wake, err
 			}
+			if q.again == 0 {
+				q.again = now + callBack
+			} else {
+				q.again = 0
+				q.retry.Try(now, canvassLimit)
+			}
 		}
-		wake = min(wake, q.retry.Next(canvassLimit))
+		wake = min(wake, q.next())
 	}
 	return wake, nil
 }
 
-// canvass asks for the missing receipts. It takes two tries to get one that is
-// not on file, so it changes between collectors and stand-ins every second try.
+func (q *inquiry) next() time.Duration { return max(q.again, q.retry.Next(canvassLimit)) }
+
+// canvass asks for the missing receipts. After two rounds it mostly goes round
+// the devices' own collectors, which may be dead or withholding.
 func (c *Clerk) canvass(now time.Duration, q *inquiry) error {
-	detour := 0
-	if pair := (q.retry.Tries() - 1) / directTries; pair%2 == 1 {
-		detour = (pair + 1) / 2
+	detour := q.retry.Tries()
+	if detour%4 == 1 {
+		detour = 0
 	}
 	collectors, missing := newCollectors(c.facts), map[wire.Key][]wire.Key{}
 	for m := range c.facts.Roster.Members() {

@@ -5,10 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"qmesh/internal/chain"
 	"qmesh/internal/clock"
 	"qmesh/internal/receipt"
-	"qmesh/internal/roster"
 	"qmesh/internal/wire"
 )
 
@@ -58,32 +56,7 @@ func (r *Replica) Receipts(now clock.Time, key wire.Key) (Receipts, error) {
 	r.v.soon()
 	out := Receipts{Report: r.v.clerk.Inquire(now.Boot, key)}
 	if out.Contained {
-		out.LeasesEnd = now.Wall.Add(out.Since - now.Boot + r.v.longest.in(r.ledger))
+		out.LeasesEnd = now.Wall.Add(out.Since - now.Boot + r.ledger.LongestLease())
 	}
 	return out, nil
-}
-
-// longestLease is the longest L that the log has had. A device that was cut off
-// before L was shortened still goes by the old one.
-type longestLease struct {
-	upTo   chain.Ref
-	length time.Duration
-}
-
-func (c *longestLease) in(l *chain.Ledger) time.Duration {
-	newest := l.Pin().Authority
-	for at := newest; at != c.upTo; {
-		mandate, known := l.MandateAt(at)
-		record, held := l.Record(at.Position)
-		if !known || !held {
-			return roster.MaxLease
-		}
-		c.length = max(c.length, mandate.Authority.Lease)
-		if at.Position == 0 {
-			break
-		}
-		at = record.Entry.Header.Authority
-	}
-	c.upTo = newest
-	return c.length
 }

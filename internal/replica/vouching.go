@@ -44,7 +44,6 @@ type vouching struct {
 	}
 	recovered bool // V6, for the voucher set at the head
 	published view.View
-	longest   longestLease
 }
 
 func openVouching(r *Replica, _ clock.Time) error {
