@@ -142,7 +142,7 @@ func (s *sitting) find(ctx context.Context, ids []string) (items []signer.Item, 
 }
 
 func (a *app) approveCommand() *cobra.Command {
-	var all, again bool
+	var all bool
 	cmd := a.signing(&cobra.Command{
 		Use:   "approve {ID... | --all}",
 		Short: "Sign changes that other admins proposed",
@@ -164,14 +164,13 @@ is waiting.`,
 		if err != nil {
 			return err
 		}
-		if len(items) == 0 && (!all || !slices.ContainsFunc(s.view.Survey().Waiting, s.view.Owes)) {
+		if len(items) == 0 && !s.view.Unsent() && !slices.ContainsFunc(s.view.Survey().Waiting, s.view.Owes) {
 			s.notef("Nothing waits for this key.")
 			return nil
 		}
-		return s.decide(ctx, decision{approve: items, again: again})
+		return s.decide(ctx, decision{approve: items})
 	})
 	cmd.Flags().BoolVar(&all, "all", false, "approve everything that waits")
-	cmd.Flags().BoolVar(&again, "again", false, "start a new round, when the admins who could finish this one never will")
 	return cmd
 }
 

@@ -45,7 +45,6 @@ type decision struct {
 	approve, reject []signer.Item
 	// proposal means that the command exists to publish its one new change.
 	proposal bool
-	again    bool
 }
 
 // signing makes cmd a command that signs.
@@ -159,8 +158,8 @@ func (s *sitting) decide(ctx context.Context, d decision) error {
 	var held error
 	var barred []string
 	err := s.await(ctx, func() (bool, error) {
-		result, outcome, err := s.sign(ctx, d, signer.Options{Again: d.again})
-		held, barred, d.again = result.Held, append(barred, outcome.Barred...), false
+		result, outcome, err := s.sign(ctx, d, signer.Options{})
+		held, barred = result.Held, append(barred, outcome.Barred...)
 		// A removal's order is out already, and must not wait for a seal.
 		soon := errors.Is(held, signer.ErrUnsealed) || errors.Is(held, signer.ErrBehind)
 		return !soon || len(barred) > 0, err
@@ -249,7 +248,7 @@ var heldAdvice = map[wire.Refusal]string{
 	signer.ErrFrozen:      "see 'qmesh pending'",
 	signer.ErrUndroppable: "approve it too, or run 'qmesh reject --undo' on it",
 	signer.ErrRetiring:    "ask the other admins",
-	signer.ErrReseat:      "ask the other admins",
+	signer.ErrReseat:      "see 'qmesh pending'",
 	chain.ErrQuota:        "have the other admins run 'qmesh approve --all' first",
 }
 

@@ -11,16 +11,18 @@ import (
 // A board is one reading of a ledger: where the next entry can go, and which
 // candidates can still be saved. It is the same for every admin.
 type board struct {
-	l      *chain.Ledger
-	head   *chain.Node
-	nodes  []*chain.Node // held entries that are not accepted, by slot
-	lock   *chain.Node   // the target of the highest lock, or else the head
-	tip    *chain.Node   // the highest saved entry that extends lock
-	bar    chain.Slot    // the highest slot of any saved entry
-	tops   map[wire.Key]chain.Slot
-	held   map[wire.Hash]*held
-	order  []*held // by first appearance
-	frozen bool
+	l     *chain.Ledger
+	head  *chain.Node
+	nodes []*chain.Node // held entries that are not accepted, by slot
+	lock  *chain.Node   // the target of the highest lock, or else the head
+	tip   *chain.Node   // the highest saved entry that extends lock
+	bar   chain.Slot    // the highest slot of any saved entry
+	tops  map[wire.Key]chain.Slot
+	held  map[wire.Hash]*held
+	order []*held // by first appearance
+	// undoable finds a held change by the nonce of the change that would undo it.
+	undoable map[[8]byte]*held
+	frozen   bool
 }
 
 // A held change is one that an entry on the board holds.
@@ -35,7 +37,7 @@ func read(l *chain.Ledger) *board {
 	head := l.Head()
 	b := &board{
 		l: l, head: head, lock: head, bar: head.Header.Slot, frozen: l.Frozen(),
-		tops: map[wire.Key]chain.Slot{}, held: map[wire.Hash]*held{},
+		tops: map[wire.Key]chain.Slot{}, held: map[wire.Hash]*held{}, undoable: map[[8]byte]*held{},
 	}
 	if lock := l.Lock(); lock != nil {
 		if n := l.Node(lock.Ballot.Target.Hash); n != nil && n.Roster != nil {
@@ -65,7 +67,7 @@ func (b *board) note(n *chain.Node) {
 		h := b.held[id]
 		if h == nil {
 			h = &held{Change: &n.Changes[i], id: id}
-			b.held[id], b.order = h, append(b.order, h)
+			b.held[id], b.undoable[undoNonce(id)], b.order = h, h, append(b.order, h)
 		}
 		h.holders, h.saved = append(h.holders, n), h.saved || saved
 	}

@@ -90,7 +90,7 @@ func (d *describer) network(edit roster.NetworkEdit) {
 		d.say("give new devices in %s addresses from %s", where, edit.Range)
 	}
 	switch {
-	case edit.Rules == nil && !edit.Range.IsValid():
+	case edit.Rules == nil && !edit.Range.IsValid() && edit.Name != "":
 		d.say("create %s", where)
 	case edit.Rules == nil:
 	case len(*edit.Rules) == 0:

@@ -11,6 +11,9 @@ import (
 
 // proposeOnBase drafts and signs an entry on a saved parent, with everything wanted.
 func (s *Session) proposeOnBase(again bool) error {
+	if s.behind() {
+		return errBehind
+	}
 	reseat := s.wantsReseat()
 	base := s.base(reseat)
 	if s.frozen && s.thaws(&base.Header) && base != s.head && !reseat {
@@ -22,7 +25,7 @@ func (s *Session) proposeOnBase(again bool) error {
 	needsOpener := again || (s.frozen && !reseat) || len(s.duties(base)) > 0 || !above(slot, s.bar)
 	// An opener lets every admin sign, but one that passes a change over makes
 	// its backers start again. A rival in the same slot leaves them be.
-	contested := len(p.Lists) > 0 && (reseat || !passesOver || len(s.free(a, slot)) < a.K)
+	contested := len(p.Lists)+len(p.Drops) > 0 && (reseat || !passesOver || len(s.free(a, slot)) < a.K)
 	switch {
 	case !needsOpener && !contested:
 		return s.propose(base, chain.Proposal{Changes: changes, Reseat: reseat})
@@ -66,7 +69,7 @@ func (s *Session) opener(base *chain.Node, changes []roster.Change, reseat bool)
 		dead := s.void(h) || s.lost(h)
 		for i, id := range ids {
 			switch c := &held[i]; {
-			case carried[id] || s.l.Fate(id, c.Base, base.Hash) == chain.Landed || s.undone(c, changes, base.Roster):
+			case carried[id] || s.l.Fate(id, c.Base, base.Hash) == chain.Landed:
 			case dead || c.OnlyRemoves():
 				p.Omit, passesOver = append(p.Omit, id), passesOver || (!dead && !s.allowed(c, id))
 			default:

@@ -102,6 +102,9 @@ func (s *Session) IsAdmin() error {
 	return nil
 }
 
+// Unsent reports whether the record holds signatures that the ledger lacked.
+func (s *Session) Unsent() bool { return !s.out.Empty() }
+
 // Owes reports whether a surveyed item lacks this admin's vote, and needs no new approval.
 func (s *Session) Owes(item Item) bool {
 	c := item.Change()

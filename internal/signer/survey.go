@@ -158,7 +158,7 @@ func (b *board) survey(extra []Approval) Situation {
 	for i := range sit.Waiting {
 		b.explain(&sit.Waiting[i], holders[i])
 	}
-	b.linkUndos(sit.Waiting)
+	b.linkUndos(sit.Waiting, index)
 	if b.frozen {
 		who := sit.Convicted[0]
 		sit.Notes = append(sit.Notes,
@@ -206,19 +206,15 @@ func (b *board) bareOrders(items []Item) (orders [][]wire.Key) {
 	return orders
 }
 
-func (b *board) linkUndos(items []Item) {
-	byNonce := map[[8]byte]*Item{}
-	for i := range items {
-		if !items[i].pardon && items[i].Stage != Saved {
-			byNonce[undoNonce(items[i].id)] = &items[i]
-		}
-	}
+func (b *board) linkUndos(items []Item, index map[wire.Hash]int) {
 	for i := range items {
 		u := items[i].Change()
-		if target := byNonce[u.Nonce]; target != nil && undoes(b.base(false).Roster, &u, &target.changes[0]) {
-			items[i].undo(b.head.Roster, &target.changes[0])
-			target.UndoneBy, target.Next = items[i].ID, items[i].Next
-			target.Notes = []string{fmt.Sprintf("It is unwanted, and %s cancels it.", items[i].ID)}
+		if h := b.target(&u); h != nil {
+			items[i].undo(b.head.Roster, h.Change)
+			if j, ok := index[h.id]; ok {
+				items[j].UndoneBy, items[j].Next = items[i].ID, items[i].Next
+				items[j].Notes = []string{fmt.Sprintf("It is unwanted, and %s cancels it.", items[i].ID)}
+			}
 		}
 	}
 }

@@ -72,3 +72,12 @@ func undoNonce(id wire.Hash) [8]byte {
 	h := wire.Digest("undo/1", id)
 	return [8]byte(h[:8])
 }
+
+// target returns the change that u undoes, for as long as that is in the way.
+func (b *board) target(u *roster.Change) *held {
+	h, base := b.undoable[u.Nonce], b.base(false)
+	if h == nil || !above(h.holders[len(h.holders)-1].Header.Slot, base.Header.Slot) || !undoes(base.Roster, u, h.Change) {
+		return nil
+	}
+	return h
+}
