@@ -170,7 +170,7 @@ func TestOnlyHolderReturns(t *testing.T) {
 		}
 		if !carried {
 			source.take(holder.Pending())
-			tool, err := chain.Load(source.Snapshot(source.Head().Header.Position), o.Scope.Scheme)
+			tool, err := chain.Load(source.Snapshot(), o.Scope.Scheme)
 			if err != nil || len(tool.Stranded()) != 1 || tool.Fate(saved.IDs[0], 0, tool.Head().Hash) != chain.Absent {
 				t.Errorf("an admin is not shown the lost change: %v", err)
 			}

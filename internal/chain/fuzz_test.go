@@ -96,7 +96,10 @@ func FuzzOpen(f *testing.F) {
 	_, _ = l.Add(seeds[2])
 	disk.Write(l.Writes())
 	disk.Sync()
-	for pair := range disk.Scan("") {
+	for pair, err := range disk.Scan("") {
+		if err != nil {
+			f.Fatal(err)
+		}
 		f.Add(pair.Key, pair.Value)
 	}
 	f.Fuzz(func(t *testing.T, key string, value []byte) {

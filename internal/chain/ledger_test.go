@@ -173,7 +173,10 @@ func TestOpenNamesDamage(t *testing.T) {
 		for _, value := range [][]byte{nil, {1, 2, 3}} {
 			d := newDevice(t, o, laptop)
 			damage := store.Batch{}
-			for pair := range d.disk.Scan(prefix) {
+			for pair, err := range d.disk.Scan(prefix) {
+				if err != nil {
+					t.Fatal(err)
+				}
 				damage[pair.Key] = value
 			}
 			d.disk.Write(damage)

@@ -178,23 +178,24 @@ func (l *Ledger) checkpoint(w Want, budget int) *Checkpoint {
 	return c
 }
 
-const unlimited = 1<<31 - 1
+const (
+	unlimited = 1<<31 - 1
+	// snapshotSpare bounds the bytes of old entries that a snapshot holds just in case.
+	snapshotSpare = 256 << 10
+)
 
 // Snapshot returns what [Load] needs to judge and sign what waits: a checkpoint,
-// everything pending, the highest lock, and the entries above a position as far
-// as they are held. It suits only a receiver that starts empty.
-func (l *Ledger) Snapshot(above uint64) Bundle {
+// everything pending, the highest lock, and the entries that tell whether those
+// changes, or any made lately, have landed. It suits only a receiver that starts empty.
+func (l *Ledger) Snapshot() Bundle {
 	if l.Empty() {
 		return l.bundle()
 	}
 	b := l.Pending()
 	b.Checkpoint = l.checkpoint(Want{}, unlimited)
-	top := l.head.Header.Position
-	from := min(above, top) + 1
-	if above == 0 {
-		from = 0
-	}
-	b.Past = l.past(Span{From: min(from, l.depth()), To: top}, unlimited)
+	top, depth := l.head.Header.Position, l.depth()
+	lately := l.past(Span{From: max(1, top-min(top, pastChunk)), To: depth}, snapshotSpare)
+	b.Past = append(lately, l.past(Span{From: depth, To: top}, unlimited)...)
 	// Entries that were passed by can be placed only among hashes that are held.
 	oldest := top
 	for _, r := range b.Records {
@@ -221,11 +222,10 @@ func (l *Ledger) Export(history bool) Bundle {
 	if l.Empty() {
 		return l.bundle()
 	}
-	above := l.head.Header.Position - min(l.head.Header.Position, pastChunk)
+	b := l.Snapshot()
 	if history {
-		above = 0
+		b.Past = l.past(Span{To: l.head.Header.Position}, unlimited)
 	}
-	b := l.Snapshot(above)
 	l.reach(b.Checkpoint, 0)
 	// A device at an earlier head may hold other parts than an empty one does.
 	b.Checkpoint.Parts = nil

@@ -105,7 +105,7 @@ func (r *Replica) Export(now clock.Time, what What) ([]byte, error) {
 	var b chain.Bundle
 	switch what {
 	case Signing:
-		b = r.ledger.Snapshot(r.position())
+		b = r.ledger.Snapshot()
 	case Everything:
 		b = r.ledger.Export(false)
 		b.Leases = r.v.exportFile(now)
