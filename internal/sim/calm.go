@@ -1,0 +1,253 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"qmesh/internal/chain"
+	"qmesh/internal/roster"
+	"qmesh/internal/secret"
+	"qmesh/internal/signer"
+	"qmesh/internal/wire"
+)
+
+const (
+	// cutOffLimit is the promise for a removal to reach every connected device.
+	cutOffLimit = 30 * time.Second
+	// sealLimit is how long a healed organisation gets to seal and spread one entry.
+	sealLimit = 90 * time.Second
+	// sittings is how often each admin may have to run a command before a new change lands.
+	sittings = 8
+)
+
+// members returns the honest devices that belong, and that nobody has asked to remove.
+func (w *world) members() []*node {
+	return filter(w.nodes, func(n *node) bool {
+		_, member := w.oracle.head().roster.Member(n.key)
+		return member && n.honest() && !n.stolen && !n.destroyed
+	})
+}
+
+// calm ends every fault, and checks that the organisation gets back to work.
+func (w *world) calm() {
+	w.say("the storm ends")
+	w.net.stormy = false
+	w.net.heal()
+	var late time.Duration
+	for _, n := range w.nodes {
+		late = max(late, n.stalledUntil, n.fullUntil, w.net.deaf[n.index], w.net.slow[n.index])
+		n.start()
+	}
+	w.wait(max(late-w.now, 0))
+	w.checkSpread()
+	switch {
+	case w.Wild:
+		w.landOnLock()
+	case w.landChange():
+		w.seen["recoveries"]++
+		w.oracle.checkLog()
+		w.checkService()
+	default:
+		w.seen["runs left without a quorum of admins"]++
+	}
+}
+
+// checkSpread checks that what one connected device holds against a key or an admin, all soon do.
+func (w *world) checkSpread() {
+	var keys, admins []wire.Key
+	linked := filter(w.members(), func(n *node) bool { return n.view.Known(n.key) })
+	for _, n := range linked {
+		if n.view.Position+1 == uint64(len(w.oracle.chain)) {
+			keys, admins = append(keys, n.ledger().Unlogged()...), append(admins, n.ledger().Convicted()...)
+		}
+		for gone := range n.view.Roster.AllRemoved() {
+			keys = append(keys, gone.Key)
+		}
+	}
+	// An order or a proof may be overtaken by a change of admins, or by a thaw.
+	authority := w.oracle.head().Mandate()
+	var late *node
+	var key wire.Key
+	spread := func() bool {
+		for _, late = range linked {
+			for _, key = range keys {
+				if _, logged := w.oracle.removedAt[key]; !late.view.IsBarred(key) && (logged || w.oracle.head().Mandate() == authority) {
+					return false
+				}
+			}
+		}
+		return true
+	}
+	if !w.waitFor(cutOffLimit, spread) {
+		w.fail(CutOff, "%s still admits %s", late.name, w.names[key])
+	}
+	frozen := func() bool {
+		return len(admins) == 0 || w.oracle.head().Mandate() != authority ||
+			!slices.ContainsFunc(linked, func(n *node) bool { return !n.view.Frozen })
+	}
+	if !w.waitFor(cutOffLimit, frozen) {
+		w.fail(Freeze, "not every device is frozen by the proof against %v", w.nameAll(admins))
+	}
+}
+
+// agreed reports whether every member has accepted all that any has.
+func (w *world) agreed() bool {
+	return !slices.ContainsFunc(w.members(), func(n *node) bool { return n.view.Head != w.oracle.head().Hash })
+}
+
+// quiet reports whether the members agree, and hold no saved entry that vouchers should seal.
+func (w *world) quiet() bool {
+	return w.agreed() && !slices.ContainsFunc(w.members(), func(n *node) bool {
+		return slices.ContainsFunc(n.ledger().Nodes(), n.ledger().MayEcho)
+	})
+}
+
+func (w *world) lands(name string) func() bool {
+	return func() bool {
+		_, ok := w.oracle.head().roster.Network(name)
+		return ok && w.agreed()
+	}
+}
+
+// landOnLock is recovery when the admins follow no rule: an opener on the highest lock must be sealed.
+func (w *world) landOnLock() {
+	for range 3 {
+		w.waitFor(sealLimit, w.quiet)
+		if slices.ContainsFunc(w.nodes, func(n *node) bool { return n.view.Frozen }) {
+			return
+		}
+		c := w.plainChange()
+		b := w.saveOn(w.oracle.head(), c, true)
+		pick(w.rng, w.members()...).take(b.Encode())
+		if w.waitFor(sealLimit, w.lands(c.Networks[0].Name)) {
+			w.seen["recoveries"]++
+			return
+		}
+	}
+	w.fail(Recovers, "no new entry is sealed")
+}
+
+// landChange has the admins who are left do what `qmesh pending` tells them, until
+// a new change and all saved ones are accepted. It reports false if too few are left.
+func (w *world) landChange() bool {
+	c, stuck := w.plainChange(), 0
+	for round := 0; ; round++ {
+		if !w.leaderless() {
+			w.waitFor(sealLimit, w.quiet)
+		}
+		owed, _ := w.oracle.owed()
+		frozen := slices.ContainsFunc(w.members(), func(n *node) bool { return n.view.Frozen })
+		switch landed := w.lands(c.Networks[0].Name)(); {
+		case landed && !frozen && (owed == nil || round >= sittings) && (w.quiet() || round >= sittings):
+			return true
+		case round >= 2*sittings || stuck >= sittings:
+			if w.quorumRemains() {
+				w.fail(Recovers, "no new change lands (frozen: %v, agreed: %v)", frozen, w.agreed())
+			}
+			return false
+		}
+		before := len(w.oracle.chain)
+		for i, a := range some(w, w.admins, (*admin).present) {
+			if at := one(w, w.members(), (*node).usable); at != nil && a.serves(at) {
+				a.pushOn(at, c, i == 0 && stuck > 1)
+				w.wait(w.upTo(time.Second) + 6*w.Latency)
+			}
+		}
+		if stuck++; len(w.oracle.chain) > before {
+			stuck = 0
+		} else {
+			w.wait(11 * time.Second)
+		}
+	}
+}
+
+// leaderless reports whether too few vouchers are left to seal.
+func (w *world) leaderless() bool {
+	a := w.oracle.head().roster.Authority()
+	return len(filter(w.nodes, func(n *node) bool { return a.IsVoucher(n.key) && !n.destroyed })) < a.Q()
+}
+
+// pushOn approves all that waits and one more change, and clears what is in the way.
+func (a *admin) pushOn(at *node, c roster.Change, again bool) {
+	w := a.w
+	a.Record.Rejected = nil
+	held := a.sit(at, func(s *signer.Session) signer.Options {
+		a.approveAll(s)
+		a.thaw(s, 1)
+		if w.leaderless() && !slices.ContainsFunc(s.Survey().Waiting, func(item signer.Item) bool { return item.Reseat }) {
+			a.reseat(s)
+		}
+		if _, ok := s.Roster().Network(c.Networks[0].Name); !ok {
+			a.want(s, signer.Proposal{Change: c})
+		}
+		return signer.Options{Again: again}
+	})
+	if wire.Reason(held) != signer.ErrUndroppable && !again {
+		return
+	}
+	_ = a.sit(at, func(s *signer.Session) signer.Options {
+		for _, item := range s.Survey().Waiting {
+			if id := new(item.Change()).ID(); slices.Contains(w.plans.unwanted, id) && item.UndoneBy == "" {
+				if undo, err := s.PrepareUndo(item); err == nil {
+					w.plans.undone = append(w.plans.undone, id)
+					a.accept(s, undo)
+				}
+			}
+		}
+		return signer.Options{}
+	})
+}
+
+// quorumRemains reports whether the admins who are present can do what is needed.
+func (w *world) quorumRemains() bool {
+	o := &w.oracle
+	a := o.head().roster.Authority()
+	present := filter(w.admins, func(admin *admin) bool { return admin.present() && a.IsAdmin(admin.key()) })
+	need := a.K
+	if w.leaderless() || slices.ContainsFunc(o.order, func(e *entry) bool { return e.Header.Reseat && !o.accepted(e) }) {
+		need = a.ReseatK()
+	}
+	convicted := w.members()[0].ledger().Convicted()
+	clean := filter(present, func(admin *admin) bool { return !slices.Contains(convicted, admin.key()) })
+	return len(present) >= need && len(clean) >= min(a.K, len(a.Admins)-len(convicted))
+}
+
+// checkService checks that every member ends with a lease and the newest secret.
+func (w *world) checkService() {
+	var newest secret.Rotation
+	if rotations := w.oracle.head().roster.Rotations(); len(rotations) > 0 {
+		newest = rotations[len(rotations)-1]
+	}
+	openable := slices.ContainsFunc(w.members(), func(n *node) bool {
+		return slices.ContainsFunc(newest.Envelope.Boxes, func(b secret.Box) bool { return b.To == n.key })
+	})
+	var late *node
+	var lacks string
+	served := func() bool {
+		for _, late = range w.members() {
+			switch v := late.view; {
+			case !v.Leased(late.clock()) && !w.leaderless():
+				lacks = "a lease"
+			case openable && (len(v.Secrets) == 0 || v.Secrets[0].Epoch < newest.Epoch):
+				lacks = "the newest secret"
+			case v.IsVoucher(late.key) && late.ledger().Floor() > 0 && !w.plans.disaster && w.spareFaults() == (w.Vouchers-1)/3:
+				lacks = "the whole log"
+			default:
+				continue
+			}
+			return false
+		}
+		return true
+	}
+	if !w.waitFor(sealLimit, served) {
+		w.fail(Recovers, "%s lacks %s", late.name, lacks)
+	}
+	if openable {
+		w.seen["secrets spread"]++
+	}
+	if n := one(w, w.members(), func(n *node) bool { return n.ledger().Floor() == 0 }); n != nil && w.History == 0 {
+		if _, err := chain.VerifyHistory(n.ledger().Export(true), w.scope.Scheme, nil); err != nil {
+			w.fail(OneChain, "%s's history fails the audit: %v", n.name, err)
+		}
+	}
+}

@@ -1,0 +1,137 @@
+package sim
+
+import (
+	"slices"
+
+	"qmesh/internal/chain"
+	"qmesh/internal/roster"
+	"qmesh/internal/signer"
+	"qmesh/internal/wire"
+)
+
+// sign votes for an entry with no regard for the rules, and denies whatever it drops.
+func (a *admin) sign(e chain.Entry) chain.Record {
+	return chain.Record{Entry: e, Votes: []chain.Vote{must(chain.SignVote(a.w.scope, a.Key, e.Header, e.Header.Drops))}}
+}
+
+// signAll has a cheat vote for every candidate that a device holds.
+func (a *admin) signAll(at *node) {
+	var b chain.Bundle
+	for _, n := range at.ledger().Nodes() {
+		if !n.Saved && !n.Voted(a.key()) && n.Judges().IsAdmin(a.key()) {
+			b.Records = append(b.Records, a.sign(n.Entry))
+		}
+	}
+	a.submit(at, b)
+}
+
+// cheat signs everything in sight, or proposes something that breaks a rule and
+// that a careless tool would sign.
+func (w *world) cheat() {
+	a, at := w.admins[w.rng.IntN(w.Cheats)], one(w, w.nodes, (*node).usable)
+	if at == nil {
+		return
+	}
+	if w.chance(0.6) {
+		a.signAll(at)
+		return
+	}
+	l := at.ledger()
+	parent := pick(w.rng, append(filter(l.Nodes(), func(n *chain.Node) bool { return n.Roster != nil }), l.Head())...)
+	p := chain.Proposal{Parent: parent.Hash}
+	if w.chance(0.7) {
+		p.Term = w.oracle.top.Term + uint64(w.rng.IntN(2))
+		for _, n := range l.Nodes() {
+			if n.Header.Slot.Compare(parent.Header.Slot) > 0 && w.chance(0.7) {
+				p.Lists = append(p.Lists, n.Entry)
+				switch w.rng.IntN(5) {
+				case 0:
+					p.Drops = append(p.Drops, n.IDs...)
+				case 1:
+					p.Omit = append(p.Omit, n.IDs...)
+				}
+			}
+		}
+	}
+	c := w.fresh(w.plainChange(), l.Head())
+	if p.Changes = []roster.Change{c}; w.chance(0.3) {
+		w.plans.unwanted = append(w.plans.unwanted, c.ID())
+	} else if landed := l.Head().Changes; l.Head().Header.Position > 0 && w.chance(0.2) {
+		p.Changes = append(p.Changes, landed...)
+	}
+	if e, err := l.Draft(p); err == nil && parent.Roster.Authority().IsAdmin(a.key()) {
+		a.submit(at, chain.Bundle{Records: []chain.Record{a.sign(e)}})
+	}
+}
+
+func (w *world) fresh(c roster.Change, head *chain.Node) roster.Change {
+	c.Nonce[0], c.Base = byte(w.rng.Uint32()), head.Header.Position
+	return c
+}
+
+// splitBrain has the honest admins split evenly across a partition, and the cheats complete both quorums.
+func (w *world) splitBrain() {
+	side := filter(w.nodes, func(*node) bool { return w.chance(0.5) })
+	w.say("partition: %v", namesOf(side))
+	w.net.split(side, false)
+	admins := some(w, w.admins[:w.Admins], (*admin).present)
+	for i, inside := range []bool{true, false} {
+		at := one(w, w.nodes, func(n *node) bool { return n.usable() && slices.Contains(side, n) == inside })
+		if at == nil {
+			continue
+		}
+		for j, a := range admins[i*len(admins)/2 : (i+1)*len(admins)/2] {
+			_ = a.sit(at, func(s *signer.Session) signer.Options {
+				if j == 0 {
+					a.want(s, signer.Proposal{Change: w.plainChange()})
+				}
+				return a.approveAll(s)
+			})
+		}
+		for _, a := range w.admins[:w.Cheats] {
+			a.signAll(at)
+		}
+	}
+}
+
+// saveAnything is for runs in which the one admin is a quorum and follows no
+// rule. It saves a child or an opener on any recent entry, and shows it to a few devices.
+func (w *world) saveAnything() {
+	o := &w.oracle
+	parent := pick(w.rng, o.order[max(w.History, len(o.order)-4):]...)
+	if at := one(w, w.nodes, (*node).usable); at != nil && w.chance(0.4) {
+		parent = o.entries[at.view.Head]
+	}
+	c := w.plainChange()
+	if w.VoucherChanges && w.chance(0.3) {
+		c = w.voucherChange(parent.roster)
+	}
+	// Listing everything leaves no evidence, and so no freeze to hide a fault behind.
+	tidy := !w.Rejections
+	b := w.saveOn(parent, c, w.chance(0.6) || tidy && parent.Header.Slot != o.top)
+	for _, n := range some(w, w.nodes, func(n *node) bool { return n.up() && w.chance(0.3) }) {
+		w.say("  which %s imports", n.name)
+		n.later(w.upTo(2*w.Latency), func() { n.take(b.Encode()) })
+	}
+}
+
+// saveOn returns a new saved entry, with the ancestors that a device may lack.
+func (w *world) saveOn(parent *entry, c roster.Change, opener bool) (b chain.Bundle) {
+	h := chain.Header{Slot: parent.Header.Slot}
+	if h.Slot.Step++; opener {
+		h.Slot = chain.Slot{Term: w.oracle.top.Term + 1}
+		for _, e := range w.oracle.order {
+			if e.Header.Slot.Compare(parent.Header.Slot) > 0 {
+				h.Lists = append(h.Lists, e.Hash)
+			}
+		}
+		slices.SortFunc(h.Lists, wire.Hash.Compare)
+	}
+	n := parent.Extend(h, chain.Body{Changes: []roster.Change{w.fresh(c, parent.Node)}})
+	b.Records = []chain.Record{w.admins[0].sign(n.Entry)}
+	w.oracle.signed(b, "the quorum")
+	for e := parent; e.Header.Position > uint64(w.History); e = e.parent {
+		b.Records = slices.Insert(b.Records, 0, w.admins[0].sign(e.Entry))
+	}
+	return b
+}

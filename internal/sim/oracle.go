@@ -1,0 +1,213 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"qmesh/internal/chain"
+	"qmesh/internal/roster"
+	"qmesh/internal/signer"
+	"qmesh/internal/wire"
+)
+
+// An oracle knows everything that was ever signed, and judges each device by it.
+// It counts signatures for itself, and asks no ledger what is saved or accepted.
+type oracle struct {
+	w       *world
+	entries map[wire.Hash]*entry
+	order   []*entry // as first signed
+	top     chain.Slot
+	// chain is the longest log that any device has accepted, or could have.
+	chain []*entry
+	// changes holds every change, as first proposed.
+	changes map[wire.Hash]*change
+	// condemned holds the admins who have signed each key's removal.
+	condemned map[wire.Key][]wire.Key
+	// removedAt is when each key's removal was first accepted.
+	removedAt map[wire.Key]time.Duration
+	commits   map[chain.Ballot][]wire.Key
+	// secrets holds the keys removed by the change that commits to each secret.
+	secrets map[wire.Hash][]wire.Key
+}
+
+// An entry is one that an admin has signed.
+type entry struct {
+	*chain.Node
+	name   string
+	parent *entry
+	roster *roster.Roster
+	voters []wire.Key
+	// saved means that an honest device has reported it on disk.
+	saved bool
+}
+
+type change struct {
+	*roster.Change
+	// after holds the entries that were saved before this was proposed.
+	after []*entry
+}
+
+func (o *oracle) start(w *world) {
+	*o = oracle{
+		w: w, entries: map[wire.Hash]*entry{}, changes: map[wire.Hash]*change{}, condemned: map[wire.Key][]wire.Key{},
+		removedAt: map[wire.Key]time.Duration{}, commits: map[chain.Ballot][]wire.Key{}, secrets: map[wire.Hash][]wire.Key{},
+	}
+	for i, n := range w.past {
+		e := &entry{Node: n, name: fmt.Sprint("E", i), roster: n.Roster}
+		if i > 0 {
+			e.parent = o.head()
+		}
+		o.entries[n.Hash], o.order, o.chain, o.top = e, append(o.order, e), append(o.chain, e), n.Header.Slot
+	}
+}
+
+func (o *oracle) head() *entry { return o.chain[len(o.chain)-1] }
+
+func (o *oracle) accepted(e *entry) bool {
+	return e.Header.Position < uint64(len(o.chain)) && o.chain[e.Header.Position] == e
+}
+
+// signed records signatures as they leave an admin.
+func (o *oracle) signed(b chain.Bundle, who string) {
+	for _, order := range b.Orders {
+		o.w.say("%s signs the order against %v", who, o.w.nameAll(order.Keys))
+		o.condemn(order.Keys, order.Sigs[0].Admin)
+	}
+	for _, r := range b.Records {
+		e := o.entries[r.Entry.Header.Hash()]
+		if e == nil {
+			e = o.learn(r.Entry)
+			o.w.say("%s proposes %s", who, lazy(func() string { return o.describe(e) }))
+		} else {
+			o.w.say("%s votes for %s", who, e.name)
+		}
+		if admin := r.Votes[0].Admin; !slices.Contains(e.voters, admin) {
+			e.voters = append(e.voters, admin)
+			o.condemn(e.Removes, admin)
+		}
+	}
+}
+
+func (o *oracle) condemn(keys []wire.Key, admin wire.Key) {
+	for _, key := range keys {
+		if !slices.Contains(o.condemned[key], admin) {
+			o.condemned[key] = append(o.condemned[key], admin)
+		}
+	}
+}
+
+func (o *oracle) learn(signed chain.Entry) *entry {
+	parent := o.entries[signed.Header.Parent]
+	n := parent.Extend(signed.Header, must(signed.Open()))
+	if n.Hash != signed.Header.Hash() {
+		o.w.fail(Membership, "an entry does not follow from %s", parent.name)
+	}
+	e := &entry{Node: n, name: fmt.Sprint("E", len(o.order)), parent: parent, roster: n.Roster}
+	for i, id := range n.IDs {
+		if c := &n.Changes[i]; o.changes[id] == nil {
+			o.changes[id] = &change{Change: c, after: filter(o.order, func(e *entry) bool { return e.saved })}
+			if c.Secret != nil {
+				o.secrets[c.Secret.Commitment] = c.Remove
+			}
+		}
+	}
+	o.entries[n.Hash], o.order = e, append(o.order, e)
+	if n.Header.Slot.Compare(o.top) > 0 {
+		o.top = n.Header.Slot
+	}
+	return e
+}
+
+// accept records that some device has accepted an entry, or could.
+func (o *oracle) accept(e *entry, who string) {
+	if o.accepted(e) {
+		return
+	}
+	if position := e.Header.Position; position < uint64(len(o.chain)) {
+		o.w.fail(OneChain, "%s %s at position %d, where %s is accepted", who, e.name, position, o.chain[position].name)
+	}
+	o.accept(e.parent, who)
+	o.checkQuorum(e, who)
+	o.w.say("%s is accepted: %s it", e.name, who)
+	o.chain = append(o.chain, e)
+	for _, key := range e.Removes {
+		if _, ok := o.removedAt[key]; !ok {
+			o.removedAt[key] = o.w.now
+		}
+	}
+	h := &e.Header
+	for what, is := range map[string]bool{
+		"entries": true, "openers": h.Opener(), "drops": len(h.Drops) > 0, "thaws": len(h.Convicts) > 0, "reseats": h.Reseat,
+		"removals":        len(e.Removes) > 0,
+		"admin changes":   !e.roster.Authority().SameAdmins(e.parent.roster.Authority()),
+		"voucher changes": !e.roster.Authority().SameVouchers(e.parent.roster.Authority()),
+	} {
+		if is {
+			o.w.seen["accepted "+what]++
+		}
+	}
+}
+
+func (o *oracle) checkQuorum(e *entry, who string) {
+	a := e.parent.roster.Authority()
+	if votes := len(filter(e.voters, a.IsAdmin)); votes < a.K || 2*votes <= len(a.Admins) {
+		o.w.fail(Quorum, "%s %s, which has %d votes of %d", who, e.name, votes, len(a.Admins))
+	}
+}
+
+// committed counts a voucher's commit. Liars are taken to sign everything, so
+// a fork shows as soon as two seals could be put together.
+func (o *oracle) committed(n *node, b chain.Ballot) {
+	target := o.entries[b.Target.Hash]
+	if target == nil || slices.Contains(o.commits[b], n.key) {
+		return
+	}
+	o.w.say("%s commits to %s in round %v", n.name, target.name, b.Round)
+	o.w.ambush(n, 0.1)
+	o.commits[b] = append(o.commits[b], n.key)
+	set := target.roster.Authority() // a reseat's
+	if installer := o.entries[b.Set]; installer != nil {
+		set = installer.roster.Authority()
+	}
+	liars := filter(o.w.nodes, func(n *node) bool { return !n.honest() && set.IsVoucher(n.key) })
+	if len(o.commits[b])+len(liars) >= set.Q() {
+		o.accept(target, "the vouchers have sealed")
+	}
+	if b.Round.Retry > 0 {
+		o.w.seen["retried commits"]++
+	}
+}
+
+// A lazy is text that is worked out only for a trace.
+type lazy func() string
+
+func (l lazy) String() string { return l() }
+
+func (o *oracle) describe(e *entry) string {
+	name := func(ids []wire.Hash) (names []string) {
+		for _, id := range ids {
+			if listed := o.entries[id]; listed != nil {
+				names = append(names, listed.name)
+			} else if c := o.changes[id]; c != nil {
+				names = append(names, id.Short()[:4]+" "+signer.Summary(e.parent.roster, c.Change))
+			}
+		}
+		return names
+	}
+	h := &e.Header
+	text := fmt.Sprintf("%s in slot %v on %s: [%s]", e.name, h.Slot, e.parent.name, strings.Join(name(e.IDs), ", "))
+	for _, part := range []struct {
+		label string
+		names []string
+	}{{"lists", name(h.Lists)}, {"drops", name(h.Drops)}, {"convicts", o.w.nameAll(h.Convicts)}} {
+		if len(part.names) > 0 {
+			text += fmt.Sprintf(" %s [%s]", part.label, strings.Join(part.names, ", "))
+		}
+	}
+	if h.Reseat {
+		text += " RESEAT"
+	}
+	return text
+}
