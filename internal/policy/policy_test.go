@@ -370,8 +370,8 @@ func BenchmarkAt9800Members(b *testing.B) {
 	anywhere := func(*roster.Member, netip.Prefix) bool { return true }
 	for name, run := range map[string]func(){
 		"packet in a run": func() { pass.Check(packet, anywhere) },
-		"packet alone":    func() { s.check("laptop", packet) },
-		"new flow":        func() { s.check("laptop", opening) },
+		"packet alone":    func() { _ = s.check("laptop", packet) },
+		"new flow":        func() { _ = s.check("laptop", opening) },
 		"new roster":      func() { NewLayout(s.view.Roster, s.view.Self) },
 		"why":             func() { Explain(&s.view, s.now, "laptop", "192.168.7.9", "", 104) },
 	} {

@@ -31,7 +31,7 @@ func ParseRule(r *roster.Roster, text string) (roster.Rule, error) {
 	to, errTo := parseSelector(r, words[2])
 	proto, ports, errService := parseService(words[3])
 	if to.Network != "" {
-		errTo = errors.New("the destination is always in the rule's own network, so leave out network:")
+		errTo = errors.New("the destination is always in the rule's own network, so it takes no network")
 	}
 	for _, err := range []error{errFrom, errTo, errService} {
 		if err != nil {

@@ -51,6 +51,7 @@ type Interface struct {
 	applied     Plan
 	problems    []string
 	resolverErr error
+	resolverSet time.Time
 }
 
 // Open creates the interface, with no address.
@@ -132,9 +133,11 @@ func (i *Interface) update() {
 	i.cfg.Warn(slices.Concat(plan.Clashes, i.problems, forwardingProblems(plan)))
 }
 
-// updateResolver runs the system's tool only after a change, since a failure seldom mends itself.
+// updateResolver runs the system's tool after a change, and now and then after a
+// failure, since the system's resolver may start later than the daemon.
 func (i *Interface) updateResolver(plan Plan) error {
-	if plan.Resolver != i.applied.Resolver || plan.Suffix != i.applied.Suffix {
+	if plan.Resolver != i.applied.Resolver || plan.Suffix != i.applied.Suffix || i.resolverErr != nil && time.Since(i.resolverSet) > time.Minute {
+		i.resolverSet = time.Now()
 		if i.resolverErr = i.forgetResolver(); plan.Resolver.IsValid() {
 			i.resolverErr = i.setResolver(plan)
 		}

@@ -1,0 +1,447 @@
+package e2e
+
+import (
+	"bytes"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"qmesh/internal/api"
+	ns "qmesh/internal/netnstest"
+)
+
+// A transfer echoes random bytes over one connection, checking them, until it is stopped or fails.
+type transfer struct {
+	rounds atomic.Int64
+	stop   func() error
+}
+
+func roundTrip(c net.Conn, size int, patience time.Duration) error {
+	sent, got := make([]byte, size), make([]byte, size)
+	rand.Read(sent)
+	_ = c.SetDeadline(time.Now().Add(patience))
+	if _, err := c.Write(sent); err != nil {
+		return err
+	}
+	if _, err := io.ReadFull(c, got); err != nil {
+		return err
+	}
+	if !bytes.Equal(sent, got) {
+		return errors.New("the echo differs")
+	}
+	return nil
+}
+
+func startTransfer(t *testing.T, from *ns.Host, address string) *transfer {
+	t.Helper()
+	c, err := from.Dial("tcp", address, 30*time.Second)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { c.Close() })
+	x, ended := &transfer{}, make(chan error, 1)
+	go func() {
+		for ; ; time.Sleep(5 * time.Millisecond) {
+			if err := roundTrip(c, 32<<10, time.Minute); err != nil {
+				ended <- err
+				return
+			}
+			x.rounds.Add(1)
+		}
+	}()
+	x.stop = func() error {
+		c.Close()
+		if err := <-ended; !errors.Is(err, net.ErrClosed) {
+			return err
+		}
+		return nil
+	}
+	x.advances(t)
+	return x
+}
+
+func (x *transfer) advances(t *testing.T) {
+	t.Helper()
+	before := x.rounds.Load()
+	ns.Eventually(t, "the transfer", func() error {
+		if x.rounds.Load() < before+5 {
+			return errors.New("stalled")
+		}
+		return nil
+	})
+}
+
+// stalls allows for the one round that may have been under way.
+func (x *transfer) stalls(t *testing.T) {
+	t.Helper()
+	before := x.rounds.Load()
+	if time.Sleep(time.Second); x.rounds.Load() > before+1 {
+		t.Errorf("the transfer went on for %d rounds", x.rounds.Load()-before)
+	}
+}
+
+func echoes(from *ns.Host, network, address string, size int) error {
+	c, err := from.Dial(network, address, 2*time.Second)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	return roundTrip(c, size, 2*time.Second)
+}
+
+func mustEcho(t *testing.T, from *ns.Host, network, address string, size int) {
+	t.Helper()
+	ns.Eventually(t, fmt.Sprint(from.Name, " to ", network, "/", address), func() error { return echoes(from, network, address, size) })
+}
+
+func mustNotEcho(t *testing.T, from *ns.Host, network, address string) {
+	t.Helper()
+	if echoes(from, network, address, 100) == nil {
+		t.Errorf("%s reached %s/%s", from.Name, network, address)
+	}
+}
+
+// A pinger is stock ping, fifty times a second.
+type pinger struct{ *ns.Process }
+
+var pingReply = regexp.MustCompile(`bytes from .*icmp_seq=(\d+)`)
+
+func startPing(t testing.TB, from *ns.Host, address string) pinger {
+	t.Helper()
+	ns.Eventually(t, from.Name+" pinging "+address, func() error {
+		_, err := from.Try("ping", "-c1", "-W1", address)
+		return err
+	})
+	p := pinger{from.Start("ping", "-n", "-i0.02", address)}
+	p.advances(t)
+	return p
+}
+
+func (p pinger) replies() [][]string { return pingReply.FindAllStringSubmatch(p.Output(), -1) }
+
+func (p pinger) advances(t testing.TB) {
+	t.Helper()
+	before := len(p.replies())
+	ns.Eventually(t, "ping", func() error {
+		if len(p.replies()) < before+10 {
+			return errors.New("no replies")
+		}
+		return nil
+	})
+}
+
+// lostNothing checks that every request up to the last answered was answered.
+func (p pinger) lostNothing(t *testing.T) {
+	t.Helper()
+	p.advances(t)
+	p.Stop(os.Interrupt)
+	replies, last := p.replies(), 0
+	for _, reply := range replies {
+		n, _ := strconv.Atoi(reply[1])
+		last = max(last, n)
+	}
+	if last != len(replies) {
+		t.Errorf("%d of %d pings were answered", len(replies), last)
+	}
+}
+
+// counter counts the packets that match an nftables expression, on their way into or out of a host.
+func counter(h *ns.Host, hook, match string) func() int {
+	table := "t" + rand.Text()
+	h.Run("nft", fmt.Sprintf("table ip %s { chain c { type filter hook %s priority 0; %s counter; }; }", table, hook, match))
+	return func() int {
+		n, _ := strconv.Atoi(regexp.MustCompile(`packets (\d+)`).FindStringSubmatch(h.Run("nft", "list", "table", "ip", table))[1])
+		return n
+	}
+}
+
+func lacks(t *testing.T, d *ns.Device, name string) {
+	t.Helper()
+	ns.Eventually(t, d.Name+" to bar "+name, func() error {
+		if strings.Contains(d.Qmesh("devices", "--json"), strconv.Quote(name)) {
+			return errors.New("it is still listed")
+		}
+		return nil
+	})
+}
+
+func warns(text string) func(api.Status) bool {
+	return func(s api.Status) bool {
+		return slices.ContainsFunc(s.Warnings, func(w string) bool { return strings.Contains(w, text) })
+	}
+}
+
+func TestTUNRemovalUnderTraffic(t *testing.T) {
+	t.Parallel()
+	ns.Need(t, "ping", "nft")
+	m := ns.NewMesh(t, 9)
+	archive, laptop, stolen := m.Join("archive", "clinic"), m.Join("laptop", "clinic"), m.Join("stolen", "clinic")
+	outsider := m.Join("outsider", "other")
+	archive.Echo(":104")
+	theft, care := startTransfer(t, stolen.Host, archive.Addr+":104"), startTransfer(t, laptop.Host, archive.Addr+":104")
+	pings := startPing(t, laptop.Host, archive.Addr)
+	mustNotEcho(t, outsider.Host, "udp", archive.Addr+":104")
+	mustEcho(t, laptop.Host, "udp", archive.Addr+":104", 20_000)
+	laptop.Qmesh("ping", "archive")
+
+	victims := []*ns.Device{m.Gateway, archive, laptop}
+	var accepted []func() int
+	for _, d := range victims {
+		startPing(t, stolen.Host, d.Addr)
+		accepted = append(accepted, counter(d.Host, "input", "ip saddr "+stolen.Addr))
+	}
+	handshakes := laptop.Status().Counters.Handshakes
+	id := m.Sign(0, "remove", "stolen")
+	for admin := 1; admin < 4; admin++ {
+		m.Sign(admin, "approve", id)
+	}
+	theft.advances(t)
+	// The thief's daemon must not hear of its removal, so from now on it receives only WireGuard's packets.
+	stolen.Run("nft", "table ip thief { chain c { type filter hook input priority 0; iif eth0 @th,64,32 != 0x04000000 drop; }; }")
+	theft.advances(t)
+	m.Sign(4, "approve", id)
+
+	sent := counter(stolen.Host, "output", "oif eth0 @th,64,32 0x04000000")
+	for i, d := range victims {
+		lacks(t, d, "stolen")
+		before := accepted[i]()
+		if time.Sleep(time.Second); before == 0 || accepted[i]() != before {
+			t.Errorf("%s accepted %d packets before the removal and %d after", d.Name, before, accepted[i]()-before)
+		}
+	}
+	if sent() < 100 {
+		t.Errorf("the stolen device sent only %d packets after its removal", sent())
+	}
+	theft.stalls(t)
+	care.advances(t)
+	pings.lostNothing(t)
+	if err := care.stop(); err != nil || laptop.Status().Counters.Handshakes != handshakes {
+		t.Errorf("the other transfer: %v, with %d more handshakes", err, laptop.Status().Counters.Handshakes-handshakes)
+	}
+}
+
+func TestTUNRules(t *testing.T) {
+	t.Parallel()
+	ns.Need(t, "ping")
+	m := ns.NewMesh(t, 1)
+	archive, laptop, visitor := m.Join("archive", "clinic"), m.Join("laptop", "clinic"), m.Join("visitor", "other")
+	archive.Echo(":104")
+	archive.Echo(":22")
+	laptop.Echo(":104")
+	images, shell := startTransfer(t, laptop.Host, archive.Addr+":104"), startTransfer(t, laptop.Host, archive.Addr+":22")
+	m.Change("edit", "laptop", "--tag", "clinician")
+	m.Change("rules", "add", "clinic", "tag:clinician -> device:archive tcp/104", "tag:clinician -> any udp", "network:other -> device:archive tcp/22")
+
+	shell.stalls(t)
+	if err := shell.stop(); !errors.Is(err, syscall.ECONNRESET) && !errors.Is(err, syscall.EPIPE) {
+		t.Errorf("the forbidden flow ended with %v, want a reset", err)
+	}
+	images.advances(t)
+	mustEcho(t, laptop.Host, "udp", archive.Addr+":104", 20_000)
+	mustEcho(t, visitor.Host, "tcp", archive.Addr+":22", 1000)
+	mustNotEcho(t, visitor.Host, "tcp", archive.Addr+":104")
+	mustNotEcho(t, m.Gateway.Host, "tcp", archive.Addr+":104")
+	mustNotEcho(t, archive.Host, "udp", laptop.Addr+":104")
+	if err := echoes(laptop.Host, "udp", archive.Addr+":9", 100); !errors.Is(err, syscall.ECONNREFUSED) {
+		t.Errorf("a closed UDP port gave %v, want its ICMP error", err)
+	}
+	if _, err := laptop.Try("ping", "-c1", "-W1", archive.Addr); err == nil {
+		t.Error("ping passed with no rule for it")
+	}
+	for flow, want := range map[string]string{"laptop archive:104": "rule 1 of clinic allows", "laptop archive:22": "no rule of clinic allows tcp/22"} {
+		if why := laptop.Qmesh(strings.Fields("why " + flow)...); !strings.Contains(why, want) {
+			t.Errorf("why %s:\n%s", flow, why)
+		}
+	}
+
+	// The kernel's connection outlives both daemons, and nothing leaves in the clear meanwhile.
+	leaks := counter(laptop.Host, "postrouting", "oif eth0 ip daddr 100.96.0.0/12")
+	laptop.Shell("ip route add default via 10.0.0.1")
+	for _, d := range []*ns.Device{archive, laptop} {
+		d.Daemon.Stop(os.Kill)
+		mustNotEcho(t, laptop.Host, "udp", archive.Addr+":104")
+		d.Up()
+		began := time.Now()
+		mustEcho(t, laptop.Host, "udp", archive.Addr+":104", 100)
+		t.Logf("traffic resumed %v after %s restarted", time.Since(began), d.Name)
+	}
+	if images.advances(t); images.stop() != nil || leaks() != 0 {
+		t.Errorf("the connection broke, or %d packets left in the clear", leaks())
+	}
+}
+
+// stockPhone runs Debian's wireguard-go on the configuration that an admin is shown, as wg-quick would.
+func stockPhone(t *testing.T, m *ns.Mesh, name string) (h *ns.Host, address string) {
+	m.Change("phone", "add", name, "--via", "gateway", "--tag", "reception")
+	config := m.Gateway.Qmesh("phone", "show", name+".phone", "--text")
+	setting := func(key string) string { return regexp.MustCompile(key + ` = (.*)`).FindStringSubmatch(config)[1] }
+	h = m.NewHost(name)
+	h.Write("wg0.conf", config+"\n")
+	h.Start("wireguard-go", "-f", "wg0")
+	ns.Eventually(t, "wireguard-go", func() error {
+		_, err := h.Try("bash", "-ec", "wg setconf wg0 <(wg-quick strip ./wg0.conf)")
+		return err
+	})
+	h.Shell(fmt.Sprintf("ip addr add %s dev wg0; ip link set wg0 mtu %s up", setting("Address"), setting("MTU")))
+	for prefix := range strings.SplitSeq(setting("AllowedIPs"), ", ") {
+		h.Run("ip", "route", "add", prefix, "dev", "wg0")
+	}
+	return h, strings.TrimSuffix(setting("Address"), "/32")
+}
+
+func TestStockWireGuardPhone(t *testing.T) {
+	t.Parallel()
+	ns.Need(t, "ping", "nft", "wireguard-go", "wg", "wg-quick")
+	for _, mode := range [][]string{nil, {"--userspace"}} {
+		t.Run(fmt.Sprint("gateway", mode), func(t *testing.T) {
+			t.Parallel()
+			m := ns.NewMesh(t, 1)
+			m.Gateway.Daemon.Stop(syscall.SIGTERM)
+			m.Gateway.Up(mode...)
+			archive := m.Join("archive", "clinic")
+			archive.Echo(":104")
+			archive.Echo(":80")
+			phone, phoneAddr := stockPhone(t, m, "phone")
+			tablet, tabletAddr := stockPhone(t, m, "tablet")
+			tablet.Echo(":80")
+			mustEcho(t, archive.Host, "tcp", tabletAddr+":80", 1000) // before the tablet has sent any data
+			mustEcho(t, phone, "tcp", tabletAddr+":80", 100_000)
+			mustEcho(t, phone, "tcp", archive.Addr+":104", 1000)
+			m.Change("rules", "add", "clinic", "any -> any icmp", "tag:reception -> any tcp/80")
+			mustNotEcho(t, phone, "tcp", archive.Addr+":104")
+
+			accepted, relayed := counter(archive.Host, "input", "ip saddr "+phoneAddr), counter(tablet, "input", "ip saddr "+phoneAddr)
+			// A phone can claim only its own address.
+			tablet.Shell("ip addr add " + phoneAddr + "/32 dev wg0; ping -c3 -i0.1 -W0.5 -I " + phoneAddr + " " + archive.Addr + " || true; ip addr del " + phoneAddr + "/32 dev wg0")
+			if accepted() != 0 {
+				t.Error("the tablet passed for the phone")
+			}
+			theft, pings := startTransfer(t, phone, archive.Addr+":80"), startPing(t, tablet, archive.Addr)
+			startPing(t, phone, archive.Addr)
+			startPing(t, phone, tabletAddr)
+			m.Change("remove", "phone")
+			before := accepted() + relayed()
+			theft.stalls(t)
+			if _, err := phone.Try("ping", "-c1", "-W1", m.Gateway.Addr); err == nil || accepted()+relayed() != before {
+				t.Errorf("the removed phone reached its gateway, or got %d packets through", accepted()+relayed()-before)
+			}
+			pings.lostNothing(t)
+
+			m.Gateway.Daemon.Stop(os.Kill)
+			m.Gateway.Up(mode...)
+			mustEcho(t, tablet, "tcp", archive.Addr+":80", 1000)
+			mustNotEcho(t, phone, "tcp", archive.Addr+":80")
+		})
+	}
+}
+
+func TestSubnetRoute(t *testing.T) {
+	t.Parallel()
+	ns.Need(t, "ping", "nft")
+	m := ns.NewMesh(t, 1)
+	laptop, wiring := m.Join("laptop", "clinic"), ns.NewSwitch(t)
+	m.Gateway.Plug(wiring, "192.168.1.1/24").Shell("echo 0 >/proc/sys/net/ipv4/ip_forward")
+	box := ns.NewHost(t, "box").Plug(wiring, "192.168.1.9/24")
+	box.Shell("ip route add default via 192.168.1.1")
+	box.Echo(":104")
+	box.Echo(":23")
+	laptop.Echo(":104")
+	m.Change("route", "add", "gateway", "192.168.1.0/24")
+	m.Gateway.Await("a warning", warns("ip_forward"))
+	m.Gateway.Shell("echo 1 >/proc/sys/net/ipv4/ip_forward")
+	mustEcho(t, laptop.Host, "tcp", "192.168.1.9:23", 100_000)
+	mustEcho(t, box, "tcp", laptop.Addr+":104", 100_000)
+	m.Change("rules", "add", "clinic", "any -> 192.168.1.9 tcp/104", "any -> 192.168.1.9 udp/104")
+	mustNotEcho(t, laptop.Host, "tcp", "192.168.1.9:23")
+	mustNotEcho(t, box, "tcp", laptop.Addr+":104")
+
+	// A gateway with no root relays, so the box needs no route back.
+	m.Gateway.Daemon.Stop(syscall.SIGTERM)
+	m.Gateway.Up("--userspace")
+	box.Shell("ip route del default")
+	mustEcho(t, laptop.Host, "udp", "192.168.1.9:104", 5000)
+	mustNotEcho(t, laptop.Host, "tcp", "192.168.1.9:23")
+	images := startTransfer(t, laptop.Host, "192.168.1.9:104")
+
+	// The laptop joins another LAN with that range: the LAN works, and the open connection does not leak onto it.
+	home := ns.NewSwitch(t)
+	ns.NewHost(t, "printer").Plug(home, "192.168.1.9/24").Echo(":631")
+	leaks := counter(laptop.Host, "postrouting", "oifname != qmesh0 ip saddr "+laptop.Addr)
+	laptop.Plug(home, "192.168.1.50/24")
+	laptop.Await("the clash", warns("192.168.1.0/24 through gateway clashes with 192.168.1.0/24 on eth1"))
+	mustEcho(t, laptop.Host, "tcp", "192.168.1.9:631", 100)
+	if images.advances(t); leaks() != 0 {
+		t.Errorf("%d packets left in the clear", leaks())
+	}
+	laptop.Shell("ip link del eth1")
+	mustEcho(t, laptop.Host, "tcp", "192.168.1.9:104", 100)
+
+	m.Change("route", "remove", "gateway", "192.168.1.0/24")
+	images.stalls(t)
+}
+
+func TestUplinkInsideTheOverlayRange(t *testing.T) {
+	t.Parallel()
+	ns.Need(t, "nft")
+	m := ns.NewMesh(t, 1)
+	laptop := m.Join("laptop", "clinic")
+	laptop.Echo(":104")
+	m.Gateway.Daemon.Stop(syscall.SIGTERM)
+
+	carrier := ns.NewSwitch(t)
+	router := ns.NewHost(t, "router").Plug(carrier, "100.96.0.254/24")
+	router.Shell("ip addr add 203.0.113.1/32 dev lo")
+	router.Echo("0.0.0.0:80")
+	m.Gateway.Plug(carrier, "100.96.0.200/24").Shell("ip route add default via 100.96.0.254")
+	leaks := counter(m.Gateway.Host, "postrouting", "oifname != qmesh0 ip daddr "+laptop.Addr)
+	m.Gateway.Up()
+	m.Gateway.Await("the clash", warns("clashes with 100.96.0.0/24 on eth1"))
+	ns.Eventually(t, "the route", func() error {
+		_, err := m.Gateway.Try("sh", "-c", "ip route get "+laptop.Addr+" | grep qmesh0")
+		return err
+	})
+	mustEcho(t, m.Gateway.Host, "tcp", laptop.Addr+":104", 1000)
+	mustEcho(t, m.Gateway.Host, "tcp", "100.96.0.254:80", 100)
+	mustEcho(t, m.Gateway.Host, "tcp", "203.0.113.1:80", 100)
+	m.Gateway.Daemon.Stop(os.Kill)
+	mustNotEcho(t, m.Gateway.Host, "udp", laptop.Addr+":104")
+	if mustEcho(t, m.Gateway.Host, "tcp", "203.0.113.1:80", 100); leaks() != 0 {
+		t.Errorf("%d packets left in the clear", leaks())
+	}
+}
+
+// Stock ping through removals and past WireGuard's rekey at 120 s and expiry at 180 s.
+func TestTUNRotationsPastARekey(t *testing.T) {
+	if os.Getenv("QMESH_LONG") == "" {
+		t.Skip("takes over three minutes: set QMESH_LONG=1")
+	}
+	t.Parallel()
+	ns.Need(t, "ping")
+	m := ns.NewMesh(t, 1)
+	archive, laptop := m.Join("archive", "clinic"), m.Join("laptop", "clinic")
+	archive.Echo(":104")
+	care, pings := startTransfer(t, laptop.Host, archive.Addr+":104"), startPing(t, laptop.Host, archive.Addr)
+	removals := 0
+	for began := time.Now(); time.Since(began) < 190*time.Second; removals++ {
+		m.Change("phone", "add", fmt.Sprint("phone", removals), "--via", "gateway")
+		m.Change("remove", fmt.Sprint("phone", removals))
+		time.Sleep(time.Second)
+	}
+	pings.lostNothing(t)
+	s := laptop.Status()
+	t.Logf("%d removals, %d pings, secret epoch %d", removals, len(pings.replies()), s.SecretEpoch)
+	if err := care.stop(); err != nil || s.Counters.Handshakes != 2 || s.SecretEpoch < uint64(removals) {
+		t.Errorf("transfer: %v; %d handshakes, want the first and one rekey", err, s.Counters.Handshakes)
+	}
+}
