@@ -141,8 +141,8 @@ func (m *Mux) answer(p *peer, pr probe, from origin, size int) {
 // Hearing the same proof again changes nothing.
 func (m *Mux) answered(p *peer, r route, pr probe) {
 	at, was := pr.Answer.At, p.route
-	if r != was && at < p.confirmed && m.sources[r] != nil {
-		return // too old to take an address from whoever holds it now
+	if holder := m.sources[r]; holder != nil && holder != p && holder.confirmed > at {
+		return // the address has changed hands since
 	}
 	m.prove(p, r)
 	if r != p.route && !m.prefers(p, r, at) || r == p.route && at < p.confirmed {

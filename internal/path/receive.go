@@ -149,6 +149,9 @@ func (m *Mux) receiveSealed(packet []byte, from origin) delivery {
 		m.hear(p, from.route)
 	} else {
 		from.peer = nil
+		if channel != channelProbe && m.limits.mayAskWho(m, from) {
+			m.challenge(p, from.route, probe{}) // any reply will need a route
+		}
 	}
 	var err error
 	switch {
@@ -159,9 +162,6 @@ func (m *Mux) receiveSealed(packet []byte, from origin) delivery {
 	case channel == channelRecords:
 		err = m.receiveRecords(p, body, from)
 	case channel < channels:
-		if from.peer == nil && m.limits.mayAskWho(m, from) {
-			m.challenge(p, from.route, probe{}) // any reply will need a route
-		}
 		return delivery{handler: m.handlers[channel], from: p.key, body: body}
 	default:
 		err = wire.ErrNeedsUpgrade

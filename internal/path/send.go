@@ -89,8 +89,12 @@ func (m *Mux) post(p *peer, packet []byte, n need) parcel {
 	if message && m.now-p.heard > fresh {
 		m.seek(p, m.patience(p))
 	}
-	if s := p.search; s != nil && (message || s.attempts > 0 || !p.reachable()) {
-		s.hold(bytes.Clone(packet))
+	switch s := p.search; {
+	case s == nil:
+	case message:
+		s.hold(packet)
+	case s.attempts > 0 || !p.reachable():
+		s.hold(bytes.Clone(packet)) // QUIC and WireGuard reuse their buffers
 	}
 	if p.route == (route{}) {
 		return parcel{}
