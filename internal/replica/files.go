@@ -75,7 +75,8 @@ func (r *Replica) Import(now clock.Time, data []byte) (Outcome, error) {
 	if len(b.Leases) > 0 && wire.Reason(err) != wire.ErrForeign && !r.ledger.Empty() {
 		notes, leaseErr := r.v.importFile(now, b.Leases)
 		if len(notes) > 0 && (errors.Is(err, wire.ErrReplayed) || errors.Is(err, wire.ErrOlder)) {
-			err = nil // the file came for its leases
+			// A cut-off site's log is bound to be old. The file came for its leases.
+			notes, err = append(notes, fmt.Sprintf("took nothing of the file's log (%s)", wire.Reason(err))), nil
 		}
 		out.Notes, err, r.stepAt = notes, errors.Join(err, leaseErr), now.Boot
 	}

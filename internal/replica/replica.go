@@ -109,9 +109,12 @@ func (r *Replica) Synced(now clock.Time, seq uint64) {
 // begin starts every call. What the links said before a suspend is stale.
 func (r *Replica) begin(now clock.Time) {
 	woke := now.Slept-r.now.Slept >= view.WakeGap
+	stepped := (now.Wall.Round(0).Sub(r.now.Wall) - (now.Boot - r.now.Boot)).Abs() > time.Second
 	r.now = now
 	if woke {
 		r.recheck()
+	}
+	if woke || stepped { // the stored lease follows the wall clock
 		r.stepAt = now.Boot
 	}
 	if r.quietUntil <= now.Boot {
