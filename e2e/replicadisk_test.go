@@ -17,7 +17,7 @@ import (
 	"qmesh/internal/store"
 )
 
-func warns(s api.Status, text string) bool {
+func hasWarning(s api.Status, text string) bool {
 	return slices.ContainsFunc(s.Warnings, func(w string) bool { return strings.Contains(w, text) })
 }
 
@@ -71,7 +71,7 @@ func TestAnOldOrEmptyDiskCatchesUpBeforeItOpensTunnels(t *testing.T) {
 			l.Fault(scenario.Start, victims...)
 			head := l.Status("clinic2-1").Head
 			l.WaitStatus("they are back", 30*time.Second, func(s api.Status) bool { return s.Head == head && s.Lease == api.LeaseValid }, victims...)
-			if fault == scenario.EmptyDisk && !warns(l.Status(victims[0]), "was missing") {
+			if fault == scenario.EmptyDisk && !hasWarning(l.Status(victims[0]), "was missing") {
 				t.Error("the loss of the database is not named")
 			}
 			if err := l.Reach(victims[1], "clinic1-1", 10*time.Second); err != nil {
@@ -140,7 +140,7 @@ func TestAFullDiskStillBarsAndSaysNothingIsSaved(t *testing.T) {
 	// The database has free pages of its own to use up first.
 	l.Wait("a write fails", time.Minute, func() bool {
 		enact(l, "clinic2-1", adminRange(1, 9), "edit", "clinic4-1", "clinic4-2", "clinic4-3", "--join", fmt.Sprint("filler-", l.Status("clinic2-1").Position))
-		return warns(l.Status(full), "nothing can be saved")
+		return hasWarning(l.Status(full), "nothing can be saved")
 	})
 	l.Settle()
 	removal := l.Status(full).Position + 1
@@ -148,7 +148,7 @@ func TestAFullDiskStillBarsAndSaysNothingIsSaved(t *testing.T) {
 	for _, admin := range adminRange(2, 4) {
 		l.Sign(admin, "clinic2-1", "approve", id)
 	}
-	l.WaitStatus("it has the votes and cannot store them", 20*time.Second, func(s api.Status) bool { return s.Waiting == 1 && warns(s, "nothing can be saved") }, full)
+	l.WaitStatus("it has the votes and cannot store them", 20*time.Second, func(s api.Status) bool { return s.Waiting == 1 && hasWarning(s, "nothing can be saved") }, full)
 	if r := l.TrySign("admin5", full, "approve", id); r.Exit == 0 || !strings.Contains(r.Stderr, "not saved") {
 		t.Errorf("the fifth approval, on the full disk: %+v", r)
 	}
@@ -160,7 +160,7 @@ func TestAFullDiskStillBarsAndSaysNothingIsSaved(t *testing.T) {
 		}
 	}
 	l.Fault(scenario.FreeDisk, full)
-	l.WaitStatus("it saves by itself", 10*time.Second, func(s api.Status) bool { return s.Durable == removal && !warns(s, "nothing can be saved") }, full)
+	l.WaitStatus("it saves by itself", 10*time.Second, func(s api.Status) bool { return s.Durable == removal && !hasWarning(s, "nothing can be saved") }, full)
 	l.Fault(scenario.PowerLoss, full)
 	l.Fault(scenario.Start, full)
 	l.Finish(check.OneChain, check.CutOff, check.Resume)

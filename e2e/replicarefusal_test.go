@@ -137,7 +137,7 @@ func TestAnEntryFromANewerReleaseIsNeverSkipped(t *testing.T) {
 		t.Errorf("the entry gave %+v", r)
 	}
 	l.WaitStatus("it says so, and stops renewing", 30*time.Second, func(s api.Status) bool {
-		return s.Position == 0 && warns(s, "newer qmesh") && s.Lease == api.LeaseLapsed
+		return s.Position == 0 && hasWarning(s, "newer qmesh") && s.Lease == api.LeaseLapsed
 	}, old)
 	order := chain.Bundle{Log: org.Scope.Log, Orders: []chain.Order{org.Order([]wire.Key{org.Key("clinic1-2")}, org.Admins[:5]...)}}
 	l.Run("clinic3-1", "import", tempFileOf(t, order.Encode()))
