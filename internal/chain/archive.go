@@ -10,43 +10,6 @@ import (
 	"qmesh/internal/wire"
 )
 
-// tileSize is how many entries' hashes share one key on disk.
-const tileSize = 64
-
-// hashAt returns the hash of an accepted entry, or zero if it is not held.
-func (l *Ledger) hashAt(position uint64) wire.Hash {
-	if tile := l.disk.get(tileKey(position / tileSize)); len(tile) == tileSize*hashSize {
-		return wire.Hash(tile[int(position%tileSize)*hashSize:])
-	}
-	return wire.Hash{}
-}
-
-// storeHashes writes the hashes of consecutive entries.
-func (l *Ledger) storeHashes(from uint64, hashes []byte) {
-	for len(hashes) > 0 {
-		key, tile := tileKey(from/tileSize), make([]byte, tileSize*hashSize)
-		copy(tile, l.disk.get(key))
-		n := copy(tile[int(from%tileSize)*hashSize:], hashes)
-		l.disk.put(key, tile)
-		from, hashes = from+uint64(n/hashSize), hashes[n:]
-	}
-}
-
-// trail returns the unbroken run of hashes that the ledger holds, up to a position.
-func (l *Ledger) trail(end uint64) *Trail {
-	t := &Trail{From: l.state.HashesFrom, Frontier: l.state.Summary}
-	t.Hashes = make([]byte, int(end-t.From)*hashSize)
-	for position := t.From; position < end; position += tileSize - position%tileSize {
-		tile := l.disk.get(tileKey(position / tileSize))
-		if len(tile) != tileSize*hashSize {
-			l.disk.fail(fmt.Errorf("the hash of entry %d is %w", position, errGone))
-			break
-		}
-		copy(t.Hashes[int(position-t.From)*hashSize:], tile[int(position%tileSize)*hashSize:])
-	}
-	return t
-}
-
 // Accepted reports whether an entry is known to be in the accepted log. That is
 // always known of the head and of authority entries.
 func (l *Ledger) Accepted(r Ref) bool {
@@ -157,6 +120,7 @@ func (l *Ledger) deleteRecord(position uint64) {
 func (l *Ledger) archive(n *Node, seal *Certificate) {
 	l.storeRecord(n)
 	l.storeHashes(n.Header.Position, n.Hash[:])
+	l.storeSubtrees(n.Header.Position, n.Header.Position+1)
 	if n.Header.IsAuthority() {
 		l.disk.put(stepKey(n.Header.Position), wire.Encode(Step{Header: n.Header, Votes: n.Votes, Seal: seal, Mandate: *n.mandate}))
 	}
@@ -180,34 +144,6 @@ func (l *Ledger) prune() {
 	for end := min(l.keepsFrom(), s.Floor+pastChunk); s.Floor < end; s.Floor++ {
 		l.deleteRecord(s.Floor)
 		s.Whole = min(s.Whole, s.Floor)
-	}
-}
-
-// addTrail takes old entries' hashes, with which this device can bring others up to date.
-func (l *Ledger) addTrail(t *Trail) error {
-	s := &l.state
-	if t.From >= s.HashesFrom {
-		return wire.ErrReplayed
-	}
-	if t.end() < s.HashesFrom {
-		return fmt.Errorf("%w: the entry hashes stop short of those held", ErrMissing)
-	}
-	below := Trail{From: t.From, Frontier: t.Frontier, Hashes: t.Hashes[:int(s.HashesFrom-t.From)*hashSize]}
-	if _, err := below.check(s.HashesFrom, s.Summary.root()); err != nil {
-		return err
-	}
-	l.storeTrail(&below)
-	l.review()
-	l.storeState()
-	return nil
-}
-
-// storeTrail takes a verified trail that ends where the held hashes begin.
-func (l *Ledger) storeTrail(t *Trail) {
-	s := &l.state
-	l.storeHashes(t.From, t.Hashes)
-	if s.HashesFrom, s.Summary = t.From, t.Frontier; t.From <= s.HashesBelow {
-		s.HashesBelow, s.HashesFrom, s.Summary = 0, 0, nil
 	}
 }
 

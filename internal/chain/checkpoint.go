@@ -18,9 +18,9 @@ type Checkpoint struct {
 	// Head is the sealed entry. It and the rest are absent if more steps follow.
 	Head *Record `cbor:"2,keyasint,omitzero"`
 	// Trail leads up to Head. If it reaches back to the receiver's head, as in a
-	// file, it shows that to be an ancestor. Otherwise Proof does, for position Since.
+	// file, it shows that to be an ancestor. Otherwise Proof does, for the head Since.
 	Trail    Trail            `cbor:"3,keyasint"`
-	Since    uint64           `cbor:"4,keyasint,omitzero"`
+	Since    Ref              `cbor:"4,keyasint,omitzero"`
 	Proof    []tlog.Hash      `cbor:"5,keyasint,omitempty"`
 	Manifest *roster.Manifest `cbor:"6,keyasint,omitzero"`
 	Parts    []Part           `cbor:"7,keyasint,omitempty"`
@@ -299,8 +299,8 @@ func (c *Checkpoint) checkAncestor(head Ref) error {
 		if c.Trail.at(head.Position) != head.Hash {
 			return fmt.Errorf("%w: the checkpoint at position %d does not extend entry %v", ErrFork, h.Position, head)
 		}
-	case c.Since != head.Position:
-		return fmt.Errorf("%w: the checkpoint was made for a device at position %d, not %d", ErrMissing, c.Since, head.Position)
+	case c.Since != head:
+		return fmt.Errorf("%w: the checkpoint was not made for a device at position %d", ErrMissing, head.Position)
 	case tlog.CheckRecord(c.Proof, int64(h.Position), tlog.Hash(h.History), int64(head.Position), tlog.RecordHash(head.Hash[:])) != nil:
 		return fmt.Errorf("%w: nothing shows that the checkpoint at position %d extends entry %v", wire.ErrForged, h.Position, head)
 	}

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 
+	"golang.org/x/mod/sumdb/tlog"
+
 	"qmesh/internal/roster"
 	"qmesh/internal/store"
 	"qmesh/internal/wire"
@@ -36,6 +38,10 @@ func nodeKey(hash wire.Hash) string    { return nodePrefix + string(hash[:]) }
 func orderKey(id wire.Hash) string     { return orderPrefix + string(id[:]) }
 func barKey(key wire.Key) string       { return barPrefix + string(key[:]) }
 func proofKey(admin wire.Key) string   { return proofPrefix + string(admin[:]) }
+
+func subtreeKey(level int, start uint64) string {
+	return numbered("cm", uint64(tlog.StoredHashIndex(level, int64(start>>level))))
+}
 
 // disk lays the writes that have not been collected over the store.
 type disk struct {

@@ -86,23 +86,3 @@ func (t *Trail) subtree(level int, start uint64) tlog.Hash {
 	}
 	return tlog.NodeHash(t.subtree(level-1, start), t.subtree(level-1, start+1<<(level-1)))
 }
-
-// frontier summarises the entries below a position that the trail covers or ends at.
-func (t *Trail) frontier(size uint64) (f frontier) {
-	for start := uint64(0); start < size; {
-		level := bits.Len64(size-start) - 1
-		f = append(f, t.subtree(level, start))
-		start += 1 << level
-	}
-	return f
-}
-
-// ReadHashes implements tlog.HashReader.
-func (t *Trail) ReadHashes(indexes []int64) ([]tlog.Hash, error) {
-	hashes := make([]tlog.Hash, len(indexes))
-	for i, index := range indexes {
-		level, n := tlog.SplitStoredHashIndex(index)
-		hashes[i] = t.subtree(level, uint64(n)<<level)
-	}
-	return hashes, nil
-}

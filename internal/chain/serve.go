@@ -83,9 +83,8 @@ func (l *Ledger) Answer(w Want, budget int) Bundle {
 			b.Checkpoint = l.checkpoint(w, budget)
 		}
 	case s.HashesFrom < w.Hashes.To && w.Hashes.From < w.Hashes.To && w.Hashes.To <= top+1:
-		held := l.trail(w.Hashes.To)
-		from := max(w.Hashes.From, held.From, w.Hashes.To-min(w.Hashes.To, trailChunk, uint64(max(1, budget/hashSize))))
-		b.Trail = &Trail{From: from, Frontier: held.frontier(from), Hashes: held.Hashes[int(from-held.From)*hashSize:]}
+		from := max(w.Hashes.From, w.Hashes.To-min(w.Hashes.To, trailChunk, uint64(max(1, budget/hashSize))))
+		b.Trail = new(l.trail(from, w.Hashes.To))
 	case w.Past.To <= top+1:
 		b.Past = l.past(Span{From: max(w.Past.From, w.Past.To-min(w.Past.To, pastChunk)), To: w.Past.To}, budget)
 	}
@@ -157,12 +156,11 @@ func (l *Ledger) checkpoint(w Want, budget int) *Checkpoint {
 		return c
 	}
 	c.Head, c.Manifest = &head, new(*l.head.Roster.Manifest())
-	held := l.trail(top)
-	c.Trail = Trail{From: top, Frontier: held.frontier(top)}
+	c.Trail = l.trail(top, top)
 	if !fresh {
-		proof, err := tlog.ProveRecord(int64(top), int64(w.Head.Position), held)
+		proof, err := tlog.ProveRecord(int64(top), int64(w.Head.Position), tlog.HashReaderFunc(l.readHashes))
 		l.disk.fail(err)
-		c.Since, c.Proof = w.Head.Position, proof
+		c.Since, c.Proof = w.Head, proof
 	} else if w.Parts == nil {
 		w.Parts = emptyRoster().Manifest()
 	}
@@ -193,27 +191,19 @@ func (l *Ledger) Snapshot() Bundle {
 	}
 	b := l.Pending()
 	b.Checkpoint = l.checkpoint(Want{}, unlimited)
-	top, depth := l.head.Header.Position, l.depth()
-	lately := l.past(Span{From: max(1, top-min(top, pastChunk)), To: depth}, snapshotSpare)
+	top, depth := l.head.Header.Position, max(l.depth(), l.state.Floor)
+	lately := l.past(Span{From: max(1, l.state.Floor, top-min(top, pastChunk)), To: depth}, snapshotSpare)
 	b.Past = append(lately, l.past(Span{From: depth, To: top}, unlimited)...)
 	// Entries that were passed by can be placed only among hashes that are held.
 	oldest := top
 	for _, r := range b.Records {
 		oldest = min(oldest, r.Entry.Header.Position)
 	}
-	l.reach(b.Checkpoint, oldest)
+	b.Checkpoint.Trail = l.trail(oldest, top)
 	if l.lock != nil {
 		b.Locks = []Certificate{*l.lock}
 	}
 	return b
-}
-
-// reach lengthens a checkpoint's trail back to a position, as far as hashes are held.
-func (l *Ledger) reach(c *Checkpoint, from uint64) {
-	if from = max(from, l.state.HashesFrom); from < c.Trail.From {
-		held := l.trail(l.head.Header.Position)
-		c.Trail = Trail{From: from, Frontier: held.frontier(from), Hashes: held.Hashes[int(from-held.From)*hashSize:]}
-	}
 }
 
 // Export returns a Snapshot that also suits a device at any earlier head. With
@@ -226,7 +216,7 @@ func (l *Ledger) Export(history bool) Bundle {
 	if history {
 		b.Past = l.past(Span{To: l.head.Header.Position}, unlimited)
 	}
-	l.reach(b.Checkpoint, 0)
+	b.Checkpoint.Trail = l.trail(0, l.head.Header.Position)
 	// A device at an earlier head may hold other parts than an empty one does.
 	b.Checkpoint.Parts = nil
 	for i := range roster.Parts {
