@@ -72,8 +72,12 @@ const (
 	errandRetry = 30 * time.Second
 )
 
-// Petition returns this device's nonce and, on a voucher, those of its site.
+// Petition returns this device's nonce and, on a voucher, those of its site. It
+// returns nil while the device renews in the ordinary way.
 func (k *Keeper) Petition(now clock.Time) Petition {
+	if k.holder.retry.Tries() <= 1 && k.holder.end-now.Boot > k.facts.length()-2*k.facts.usualAge() {
+		return nil
+	}
 	return append(Petition{{Device: k.self, Nonce: k.mint.nonce(now.Boot)}}, k.tickets()...)
 }
 

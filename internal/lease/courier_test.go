@@ -63,7 +63,11 @@ func TestAFileRenewsAWholeSite(t *testing.T) {
 func TestASpoiltFileIsRefused(t *testing.T) {
 	w := newWorld(t, 7, 3, long)
 	gateway := w.gateway(1)
+	if p := gateway.keeper.Petition(gateway.now()); p != nil {
+		t.Errorf("a connected gateway petitions for %d devices", len(p))
+	}
 	move(1, w.site(1)...)
+	w.Run(2 * time.Hour)
 	good := wire.Encode(w.errandFor(t, gateway, w.laptop(2)))
 	for name, c := range map[string]struct {
 		spoil func(*Renewal)
@@ -89,6 +93,7 @@ func FuzzDecoders(f *testing.F) {
 	w := newWorld(f, 4, 2, long)
 	d := w.gateway(1)
 	move(1, d)
+	w.Run(2 * time.Hour)
 	renewal := w.errandFor(f, d, w.laptop(2))
 	w.Run(long)
 	for _, m := range []Message{{Ask: &Nonce{}}, {Answer: &Answer{}}, {Request: &Request{Fresh: true}}, {Reply: &renewal.Replies[0]}} {

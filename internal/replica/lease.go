@@ -88,7 +88,11 @@ func (v *vouching) exportFile(now clock.Time) []byte {
 	if v.keeper == nil {
 		return nil
 	}
-	return wire.Encode(leaseFile{Version: leaseFileVersion, Petition: v.keeper.Petition(now), Renewals: v.keeper.Renewals(now)})
+	file := leaseFile{Version: leaseFileVersion, Petition: v.keeper.Petition(now), Renewals: v.keeper.Renewals(now)}
+	if len(file.Petition)+len(file.Renewals) == 0 {
+		return nil
+	}
+	return wire.Encode(file)
 }
 
 // importFile returns a note for each thing that it did.
