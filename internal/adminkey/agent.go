@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"os"
 	"slices"
 
 	"golang.org/x/crypto/ssh/agent"
@@ -20,8 +19,8 @@ type agentKey struct {
 	public wire.Key
 }
 
-func findInAgent(public wire.Key) (agentKey, error) {
-	k := agentKey{socket: os.Getenv("SSH_AUTH_SOCK"), public: public}
+func findInAgent(socket string, public wire.Key) (agentKey, error) {
+	k := agentKey{socket: socket, public: public}
 	if k.socket == "" {
 		return k, errors.New("SSH_AUTH_SOCK names no ssh-agent: start one, or give the private key file")
 	}

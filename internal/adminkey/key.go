@@ -137,21 +137,22 @@ func parsePublic(path string, data []byte) (Public, error) {
 // A Key is an admin's key. It is a wire.Signer that unlocks on first use, so a
 // command asks for the passphrase only once there is something to sign.
 type Key struct {
-	path       string
-	public     wire.Key
-	file       []byte // the encrypted key; nil if only the public half was given
-	passphrase func() ([]byte, error)
-	unlocked   wire.Signer
+	path, agent string
+	public      wire.Key
+	file        []byte // the encrypted key; nil if only the public half was given
+	passphrase  func() ([]byte, error)
+	unlocked    wire.Signer
 }
 
 // Open reads a private key file, or the .pub file of a key held in ssh-agent.
-// It calls passphrase only for an encrypted key that the agent does not hold.
-func Open(path string, passphrase func() ([]byte, error)) (*Key, error) {
+// Agent is that agent's socket, or empty. Open calls passphrase only for an
+// encrypted key that the agent does not hold.
+func Open(path, agent string, passphrase func() ([]byte, error)) (*Key, error) {
 	data, err := readKeyFile(path)
 	if err != nil {
 		return nil, err
 	}
-	k := &Key{path: path, passphrase: passphrase}
+	k := &Key{path: path, agent: agent, passphrase: passphrase}
 	if block, _ := pem.Decode(data); block == nil {
 		pub, err := parsePublic(path, data)
 		k.public = pub.Key
@@ -192,7 +193,7 @@ func (k *Key) Unlock() error {
 	if k.unlocked != nil {
 		return nil
 	}
-	held, err := findInAgent(k.public)
+	held, err := findInAgent(k.agent, k.public)
 	switch {
 	case err == nil:
 		k.unlocked = held

@@ -55,7 +55,7 @@ func keyFlag(cmd *cobra.Command, file *string) {
 }
 
 func (a *app) openKey(ctx context.Context, file string) (*adminkey.Key, error) {
-	return adminkey.Open(file, func() ([]byte, error) {
+	return adminkey.Open(file, a.Getenv("SSH_AUTH_SOCK"), func() ([]byte, error) {
 		passphrase, err := a.askSecret(ctx, "Passphrase for "+file+": ")
 		if errors.Is(err, io.EOF) {
 			err = withNext(errors.New("the key needs its passphrase"), "type it, give it on standard input, or load the key into ssh-agent")

@@ -18,8 +18,9 @@ func (s *Session) approvedByOwner(c *candidate) error {
 		if !s.allowed(change, id) && !s.undone(change, c.Changes[i+1:], c.parent.Roster) {
 			return fmt.Errorf("%w: change %s", ErrUnapproved, ID(change).Short())
 		}
-		if s.l.Fate(id, change.Base, c.parent.Hash) == chain.Landed {
-			return fmt.Errorf("%w: change %s is in the log already", wire.ErrReplayed, ID(change).Short())
+		// A removal does no harm twice.
+		if fate := s.l.Fate(id, change.Base, c.parent.Hash); fate == chain.Landed || (fate == chain.Unknown && !change.OnlyRemoves()) {
+			return fmt.Errorf("%w: change %s may be in the log already", wire.ErrReplayed, ID(change).Short())
 		}
 		reseat = reseat || s.reseats(id)
 	}

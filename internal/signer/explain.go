@@ -40,6 +40,10 @@ func (b *board) explain(item *Item, holders []*chain.Node) {
 	if len(signers) > 0 {
 		item.say("%s signed it before it moved, and must sign again to count.", list(item.Earlier))
 	}
+	if c := item.Change(); !item.pardon && !c.OnlyRemoves() && item.Stage != Saved && b.l.Fate(item.id, c.Base, b.head.Hash) == chain.Unknown {
+		item.say("This device cannot tell whether it has landed before. Let it catch up, or propose the change afresh.")
+		item.Next = ""
+	}
 	b.countOrder(item)
 }
 

@@ -216,6 +216,22 @@ func TestSignaturesThatNeverLeftAreSentAgain(t *testing.T) {
 	}
 }
 
+func TestAnApprovalThatLandedUnseenStaysLanded(t *testing.T) {
+	for _, later := range []int{3, 200, 2000} {
+		w := newWorld(t, 3, 0)
+		tag := roster.Change{Edit: []roster.MemberEdit{{Key: w.org.Key("clinic-1-device-1"), Tag: []string{"x"}}}}
+		w.propose(1, w.mesh, tag)
+		w.org.Accept(w.mesh.Nodes()[0])
+		w.org.Fill(later, 0)
+		snapshot, err := chain.Load(w.org.Ledger().Snapshot(), w.mesh.Scope().Scheme)
+		w.must(err)
+		s := w.begin(1, snapshot)
+		if r, err := s.Sign(signer.Options{}); err != nil || !r.Bundle.Empty() || len(s.Survey().Waiting) > 0 {
+			t.Fatalf("%d entries later it is offered again: %v", later, err)
+		}
+	}
+}
+
 func TestStaleDeviceGetsTheOrderAndNoVote(t *testing.T) {
 	w := newWorld(t, 9, 0)
 	stale := w.mesh.Clone()

@@ -19,9 +19,8 @@ import (
 	"qmesh/internal/wire"
 )
 
-// keepDecisions is for how many entries a record keeps a decision on a change
-// that it never sees land.
-const keepDecisions = 50_000
+// keepRejections is for how many entries a record keeps a rejection.
+const keepRejections = 50_000
 
 // A Record is what one admin must remember about one log.
 type Record struct {
@@ -104,16 +103,17 @@ func (r *Record) adopt(l *chain.Ledger, admin wire.Key) (adopted int) {
 // forget drops what the accepted log has settled.
 func (r *Record) forget(l *chain.Ledger) {
 	head := l.Head()
-	old := func(position uint64) bool { return position+keepDecisions < head.Header.Position }
 	r.Seen = higher(r.Seen, head.Header.Slot)
 	r.Votes = filter(r.Votes, func(b Ballot) bool { return above(b.Entry.Header.Slot, r.Seen) })
 	r.Orders = filter(r.Orders, func(o chain.Order) bool { return !allRemoved(head.Roster, o.Keys) })
 	r.Approved = filter(r.Approved, func(a Approval) bool {
 		c := &a.Change
 		logged := c.OnlyRemoves() && allRemoved(head.Roster, c.Remove)
-		return !logged && !old(c.Base) && l.Fate(c.ID(), c.Base, head.Hash) != chain.Landed
+		fate := l.Fate(c.ID(), c.Base, head.Hash)
+		untraceable := fate == chain.Unknown && !c.OnlyRemoves() && c.Base+chain.Recent < head.Header.Position
+		return !logged && !untraceable && fate != chain.Landed
 	})
-	r.Rejected = filter(r.Rejected, func(no Rejection) bool { return !old(no.At) })
+	r.Rejected = filter(r.Rejected, func(no Rejection) bool { return no.At+keepRejections > head.Header.Position })
 }
 
 func above(a, b chain.Slot) bool { return a.Compare(b) > 0 }

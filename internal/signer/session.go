@@ -30,7 +30,6 @@ type Session struct {
 	Adopted int
 
 	out      chain.Bundle
-	vouched  map[wire.Hash]bool     // the changes that the owner approved in this sitting
 	approved map[wire.Hash]Approval // those of Record.Approved that may be signed now
 	doomed   map[wire.Key]bool      // the keys whose removal is approved or ordered
 }
@@ -38,7 +37,7 @@ type Session struct {
 // Begin brings the record up to date with a ledger, which it does not change.
 func (a Admin) Begin(l *chain.Ledger) *Session {
 	l = l.Clone()
-	s := &Session{Admin: a, self: a.Key.Public(), out: chain.Bundle{Log: l.Scope().Log}, vouched: map[wire.Hash]bool{}}
+	s := &Session{Admin: a, self: a.Key.Public(), out: chain.Bundle{Log: l.Scope().Log}}
 	a.Record.forget(l)
 	s.Adopted = a.Record.adopt(l, s.self)
 	// The tool may have died between storing a signature and handing it over.
@@ -72,7 +71,7 @@ func (s *Session) look(l *chain.Ledger) {
 	for _, a := range s.Record.Approved {
 		// A change older than the history in hand may have landed unseen, and must not land twice.
 		id := a.Change.ID()
-		if s.vouched[id] || a.Change.OnlyRemoves() || l.Fate(id, a.Change.Base, s.head.Hash) == chain.Absent {
+		if a.Change.OnlyRemoves() || l.Fate(id, a.Change.Base, s.head.Hash) == chain.Absent {
 			s.approved[id] = a
 			for _, key := range a.Change.Remove {
 				s.doomed[key] = true
@@ -147,7 +146,6 @@ func (s *Session) Approve(items ...Item) error {
 			}
 		}
 		id := c.ID()
-		s.vouched[id] = true
 		if !slices.ContainsFunc(s.Record.Approved, func(a Approval) bool { return a.Change.ID() == id }) {
 			s.Record.Approved = append(s.Record.Approved, Approval{Change: c, Reseat: item.Reseat})
 		}

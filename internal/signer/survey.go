@@ -110,8 +110,9 @@ func (s *Session) Survey() Situation {
 	approved := setOf(s.Record.Pardons)
 	var mine []Approval
 	for _, a := range s.Record.Approved {
-		approved[ID(&a.Change)] = true
-		mine = append(mine, a)
+		if _, ok := s.approved[a.Change.ID()]; ok {
+			approved[ID(&a.Change)], mine = true, append(mine, a)
+		}
 	}
 	sit := s.survey(mine)
 	for i := range sit.Waiting {
