@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os/exec"
+	"slices"
 	"time"
 
 	"qmesh/internal/lab/check"
@@ -94,9 +95,13 @@ func (l *Lab) stealAndRemove(ctx context.Context, thief string, round int) error
 		return err
 	}
 	victims := l.where(func(n *node) bool { return n.Name != thief && n.live.Load() != nil })
-	_ = Poll(ctx, 15*time.Second, func() bool { // if they don't all hear it, the checker calls the removal void
-		return each(victims, func(n *node) error { return n.call("Hears", thief, nil) }) == nil
+	err := Poll(ctx, 30*time.Second, func() bool {
+		victims = slices.DeleteFunc(victims, func(n *node) bool { return n.call("Hears", thief, nil) == nil })
+		return len(victims) == 0
 	})
+	if err != nil {
+		return fmt.Errorf("the run is void: the packets of %s don't reach %d devices, such as %s: %w", thief, len(victims), victims[0].Name, err)
+	}
 	removal := scenario.Step{Do: scenario.Remove, On: on}
 	for i := range l.Plan.Quorum {
 		removal.Approvals = append(removal.Approvals, scenario.Approval{Admin: scenario.Admin((round + i) % l.Plan.Admins)})

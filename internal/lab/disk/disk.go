@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"syscall"
+	"time"
 )
 
 // ErrUnavailable says that this machine cannot make a disk.
@@ -45,7 +46,14 @@ func (d *Disk) mount() error {
 }
 
 // Unmount releases the mount and its loop device.
-func (d *Disk) Unmount() error { return run("umount", d.dir) }
+// A child that another goroutine has forked may hold the disk open until it executes.
+func (d *Disk) Unmount() error {
+	for deadline := time.Now().Add(10 * time.Second); ; time.Sleep(20 * time.Millisecond) {
+		if err := run("umount", d.dir); err == nil || time.Now().After(deadline) {
+			return err
+		}
+	}
+}
 
 // PowerLoss drops every write that has not been synced. It calls halt, which
 // must end all that uses the disk, once no more writes can get through.

@@ -1,0 +1,15 @@
+# all-pairs.yaml with no removal, to compare its handshakes and losses with.
+version: 1
+name: all-pairs-control
+seed: 1
+lease: 48h
+sites:
+  - {name: clinic, count: 14, devices: 70, networks: [flat]}
+  - {name: office, devices: 20, networks: [flat]}
+  - {name: spare, devices: 20, no_gateway: true, networks: [flat]}
+traffic:
+  - {kind: pairs, from: [all, "!spare"], every: 60s}
+steps:
+  - {at: 75s, do: sample, label: live}
+duration: 225s
+expect: [one-chain, tunnels]

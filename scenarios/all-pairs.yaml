@@ -1,0 +1,18 @@
+# The brief's worst case: 1,000 members with all 499,500 tunnels live, through 20
+# removals and past WireGuard's rekey at 120 s. The 20 devices that are removed
+# are extra. Compare with all-pairs-control.yaml. It takes about 40 GiB.
+version: 1
+name: all-pairs
+seed: 1
+lease: 48h
+sites:
+  - {name: clinic, count: 14, devices: 70, networks: [flat]}
+  - {name: office, devices: 20, networks: [flat]}
+  - {name: spare, devices: 20, no_gateway: true, networks: [flat]}
+traffic:
+  - {kind: pairs, from: [all, "!spare"], every: 60s}
+steps:
+  - {at: 75s, do: sample, label: live}
+  - {at: 80s, do: remove, on: spare, each: 4s}
+duration: 225s
+expect: [one-chain, never-lost, cut-off, tunnels]
