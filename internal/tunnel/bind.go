@@ -94,6 +94,7 @@ func (b *bind) Open(port uint16) ([]conn.ReceiveFunc, uint16, error) {
 	receivers := []conn.ReceiveFunc{b.receiveResponse}
 	for _, receive := range inner {
 		receivers = append(receivers, func(packets [][]byte, sizes []int, from []conn.Endpoint) (int, error) {
+			b.t.inbound.await()
 			n, err := receive(packets, sizes, from)
 			b.screen(packets, sizes[:n])
 			return n, err
@@ -126,7 +127,7 @@ func (b *bind) receiveResponse(packets [][]byte, sizes []int, from []conn.Endpoi
 func (b *bind) screen(packets [][]byte, sizes []int) {
 	var last uint32
 	var p *peer
-	strays := 0
+	strays, data := 0, 0
 	for i, size := range sizes {
 		if size < device.MinMessageSize {
 			continue
@@ -149,13 +150,20 @@ func (b *bind) screen(packets [][]byte, sizes []int) {
 			}
 			b.t.heard(p, index)
 		}
+		if kind == device.MessageTransportType && size > device.MessageKeepaliveSize {
+			data++
+		}
 	}
+	b.t.inbound.enter(data)
 	b.t.counts.drop(ErrNoSession, strays)
 }
 
 // Send implements conn.Bind. It asks the view again, for the packets that were
 // queued inside WireGuard when their peer was barred.
 func (b *bind) Send(packets [][]byte, to conn.Endpoint) error {
+	if last := packets[len(packets)-1]; kindOf(last) == device.MessageTransportType && len(last) > device.MessageKeepaliveSize {
+		defer b.t.outbound.leave(len(packets))
+	}
 	daemon, ok := to.(daemonEndpoint)
 	if !ok {
 		b.sendingToPhone(packets[0])

@@ -20,7 +20,10 @@ const (
 	idleAfter = device.RejectAfterTime + 20*time.Second
 	// giveUpAfter is how long a peer that never answers outlasts the last packet for it.
 	giveUpAfter = 15 * time.Second
-	sweepEvery  = 5 * time.Second
+	// maxUnanswered bounds the peers that WireGuard holds, at 25 KiB each, before they
+	// have answered. Any others are asked to start the handshake themselves.
+	maxUnanswered = 16
+	sweepEvery    = 5 * time.Second
 	// tidyAfter keeps housekeeping off the CPU while a removal order spreads.
 	tidyAfter = 100 * time.Millisecond
 )
@@ -171,12 +174,26 @@ func (t *Tunnel) open(m *roster.Member) *peer {
 // connect sends p's held packets on, or starts the handshake that they wait for.
 func (t *Tunnel) connect(p *peer) {
 	switch {
+	case p.wg == nil && !p.phone && t.unanswered() >= maxUnanswered:
+		if t.refuses(p.key) == "" {
+			t.post(p.key, note{Kind: check})
+		}
 	case !t.configure(p):
 	case p.usable(t.uptime()):
 		t.gate.resubmit(t.peers.release(p)...)
 	default:
+		if !p.phone && t.unanswered() < maxUnanswered && !slices.Contains(t.tried, p) {
+			t.tried = append(t.tried, p)
+		}
 		_ = p.wg.SendHandshakeInitiation(false) // WireGuard logs a failure, and retries
 	}
+}
+
+// unanswered counts the daemons that WireGuard is trying to reach.
+func (t *Tunnel) unanswered() int {
+	now := t.uptime()
+	t.tried = slices.DeleteFunc(t.tried, func(p *peer) bool { return p.gone || p.usable(now) })
+	return len(t.tried)
 }
 
 func (t *peerTable) rivals(p *peer, prefix netip.Prefix) (rivals []*peer) {

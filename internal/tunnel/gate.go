@@ -73,6 +73,7 @@ func checkedBefore(*roster.Member, netip.Prefix) bool { return true }
 
 // Read gives WireGuard the packets to send. One that must not go gets size 0.
 func (g *gate) Read(bufs [][]byte, sizes []int, offset int) (n int, err error) {
+	g.t.outbound.await()
 	origin := policy.Origin(checkedBefore)
 	if n = g.takeResubmitted(bufs, sizes, offset); n == 0 {
 		origin = policy.Local
@@ -110,6 +111,7 @@ func (g *gate) Read(bufs [][]byte, sizes []int, offset int) (n int, err error) {
 		}
 		packets, total = packets+1, total+uint64(size)
 	}
+	t.outbound.enter(int(packets))
 	t.counts.tx.packets.Add(packets)
 	t.counts.tx.bytes.Add(total)
 	return n, err
@@ -136,6 +138,7 @@ func (g *gate) hold(verdict policy.Verdict, packet []byte, now time.Duration) {
 // Write takes the packets that WireGuard has decrypted, all from one peer.
 func (g *gate) Write(bufs [][]byte, offset int) (int, error) {
 	t := g.t
+	defer t.inbound.leave(len(bufs))
 	pass := t.policy.Begin(t.cfg.View(), t.cfg.Clock.Now())
 	var sender *peer
 	origin := func(from *roster.Member, source netip.Prefix) bool {

@@ -28,7 +28,8 @@ const (
 	response
 	// A challenge answers an initiation whose stamp went backwards, with a nonce to echo.
 	challenge
-	// A check names a session that the sender has heard nothing on lately.
+	// A check names a session that the sender has heard nothing on lately, or none.
+	// A receiver that lacks it starts a handshake.
 	check
 )
 

@@ -81,22 +81,25 @@ type stack interface {
 
 // A Tunnel is one device's end of all its tunnels.
 type Tunnel struct {
-	cfg    Config
-	start  time.Time
-	policy *policy.Gate
-	stack  stack
-	user   *usernet.Stack // nil on TUN
-	gate   *gate
-	bind   *bind
-	wg     *device.Device
-	peers  peerTable
-	pings  pingTable
-	counts counters
+	cfg               Config
+	start             time.Time
+	policy            *policy.Gate
+	stack             stack
+	user              *usernet.Stack // nil on TUN
+	gate              *gate
+	bind              *bind
+	wg                *device.Device
+	inbound, outbound *window
+	peers             peerTable
+	pings             pingTable
+	counts            counters
 
 	// What the control goroutine waits for.
 	changed chan struct{}
 	wanted  chan *peer
 	letters chan letter
+	// tried is the control goroutine's list of peers that it has asked for a session.
+	tried []*peer
 
 	ctx     context.Context
 	cancel  context.CancelFunc
@@ -131,6 +134,7 @@ func open(cfg Config, openStack func(*Tunnel) error) (*Tunnel, error) {
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.gate, t.bind = newGate(t), newBind(t)
+	t.inbound, t.outbound = newWindow(t.bind.BatchSize()), newWindow(t.gate.BatchSize())
 	if err := errors.Join(t.startWireGuard(), t.openPorts()); err != nil {
 		t.Close()
 		return nil, err

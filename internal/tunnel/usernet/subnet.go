@@ -20,7 +20,7 @@ func (s *Stack) newSubnetLayer() *layer {
 	l := s.newLayer()
 	must(l.SetPromiscuousMode(nic, true))
 	must(l.SetSpoofing(nic, true))
-	l.SetTransportProtocolHandler(tcp.ProtocolNumber, tcp.NewForwarder(l.Stack, 0, maxRelayed, s.relayTCP).HandlePacket)
+	l.SetTransportProtocolHandler(tcp.ProtocolNumber, tcp.NewForwarder(l.Stack, 0, maxRelayed, func(r *tcp.ForwarderRequest) { s.relayTCP(l, r) }).HandlePacket)
 	flows := make(chan struct{}, maxRelayed)
 	l.SetTransportProtocolHandler(udp.ProtocolNumber, udp.NewForwarder(l.Stack, func(r *udp.ForwarderRequest) {
 		select {
@@ -37,7 +37,7 @@ func target(id stack.TransportEndpointID) netip.AddrPort {
 }
 
 // relayTCP completes the handshake only once the host has answered, so that a closed port looks closed.
-func (s *Stack) relayTCP(r *tcp.ForwarderRequest) {
+func (s *Stack) relayTCP(l *layer, r *tcp.ForwarderRequest) {
 	accepted := false
 	s.cfg.Relay("tcp", target(r.ID()), func() (net.Conn, error) {
 		var queue waiter.Queue
@@ -47,7 +47,7 @@ func (s *Stack) relayTCP(r *tcp.ForwarderRequest) {
 		}
 		accepted = true
 		r.Complete(false)
-		return newConn(&queue, endpoint), nil
+		return l.newConn(&queue, endpoint), nil
 	})
 	if !accepted {
 		r.Complete(true)

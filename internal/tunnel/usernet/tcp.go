@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -18,7 +19,8 @@ import (
 )
 
 const (
-	backlog = 1024
+	backlog    = 1024
+	leastShare = 128 << 10
 	// Keepalives end a silent connection whose peer was removed or has gone.
 	keepaliveIdle = 10 * time.Minute
 )
@@ -27,12 +29,13 @@ const (
 type conn struct {
 	*gonet.TCPConn
 	endpoint tcpip.Endpoint
+	writers  *atomic.Int64
 }
 
-func newConn(queue *waiter.Queue, endpoint tcpip.Endpoint) conn {
+func (l *layer) newConn(queue *waiter.Queue, endpoint tcpip.Endpoint) conn {
 	endpoint.SocketOptions().SetKeepAlive(true)
 	_ = endpoint.SetSockOpt(new(tcpip.KeepaliveIdleOption(keepaliveIdle))) // TCP accepts any value
-	return conn{gonet.NewTCPConn(queue, endpoint), endpoint}
+	return conn{gonet.NewTCPConn(queue, endpoint), endpoint, &l.writers}
 }
 
 // Read never takes a reset for the end of the stream. gVisor reports a reset only once, perhaps to Write.
@@ -42,6 +45,16 @@ func (c conn) Read(b []byte) (int, error) {
 		err = &net.OpError{Op: "read", Net: "tcp", Err: syscall.ECONNRESET}
 	}
 	return n, err
+}
+
+// Write shares one buffer's worth of memory among the connections that are writing.
+func (c conn) Write(b []byte) (int, error) {
+	defer c.writers.Add(-1)
+	options := c.endpoint.SocketOptions()
+	if share := max(tcpBuffer/c.writers.Add(1), leastShare); share != options.GetSendBufferSize() {
+		options.SetSendBufferSize(share, false)
+	}
+	return c.TCPConn.Write(b)
 }
 
 // SetLinger is net.TCPConn's: after 0, Close resets the connection.
@@ -81,12 +94,13 @@ func (l *layer) dialTCP(ctx context.Context, to netip.AddrPort) (net.Conn, error
 		endpoint.Close()
 		return nil, failure("dial", to, err)
 	}
-	return newConn(&queue, endpoint), nil
+	return l.newConn(&queue, endpoint), nil
 }
 
 // A listener is gonet's, except that it accepts conns.
 type listener struct {
 	*gonet.TCPListener
+	layer    *layer
 	endpoint tcpip.Endpoint
 	queue    waiter.Queue
 	closed   chan struct{}
@@ -94,7 +108,7 @@ type listener struct {
 }
 
 func (l *layer) listenTCP(port uint16) (net.Listener, error) {
-	ln := &listener{closed: make(chan struct{})}
+	ln := &listener{layer: l, closed: make(chan struct{})}
 	var err tcpip.Error
 	if ln.endpoint, err = l.NewEndpoint(tcp.ProtocolNumber, ipv4.ProtocolNumber, &ln.queue); err != nil {
 		return nil, errors.New(err.String())
@@ -117,7 +131,7 @@ func (l *listener) Accept() (net.Conn, error) {
 	for {
 		endpoint, queue, err := l.endpoint.Accept(nil)
 		if err == nil {
-			return newConn(queue, endpoint), nil
+			return l.layer.newConn(queue, endpoint), nil
 		}
 		if _, wait := err.(*tcpip.ErrWouldBlock); !wait {
 			return nil, net.ErrClosed

@@ -62,6 +62,8 @@ type built struct {
 type layer struct {
 	*stack.Stack
 	link *channel.Endpoint
+	// writers counts the TCP connections that are in Write.
+	writers atomic.Int64
 }
 
 // New returns a stack.
