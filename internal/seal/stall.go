@@ -18,13 +18,16 @@ const (
 	// longer, up to maxPatience times that, so a slow network is outwaited.
 	patience    = 2 * time.Second
 	maxPatience = 15
+	// sendTime is allowed for each copy of a vote to leave a slow uplink. Polling
+	// for votes that are still queued would only lengthen the queues.
+	sendTime = 5 * time.Millisecond
 )
 
 // A stall is the time that a voucher has spent on its present vote.
 type stall struct {
 	busy        bool
 	top, locked chain.Round
-	// since is when top or locked last moved, and began when the head did.
+	// since is when the last vote should have left, and began when the head last moved.
 	since, began time.Duration
 	position     uint64
 	retry        pace.Retry
@@ -51,9 +54,9 @@ func (v *Voucher) watch(now time.Duration, busy bool) time.Duration {
 		s.began, s.position = now, head.Position
 	}
 	if s.began == now || s.top != top || s.locked != locked {
-		s.top, s.locked, s.since = top, locked, now
+		s.top, s.locked, s.since = top, locked, now+sendTime*time.Duration(len(v.others))
 		s.retry.Reset()
-		s.retry.Try(now, pollLimit) // the vote itself is the first try
+		s.retry.Try(s.since, pollLimit) // the vote itself is the first try
 	}
 	if s.busy = busy || v.seal != nil; !s.busy {
 		return pace.Never
