@@ -50,6 +50,9 @@ func Encode[T any](v T) []byte {
 // give, so one value has one hash and no field is silently padded or cut.
 func Decode[T any](data []byte) (T, error) {
 	var v, zero T
+	if inflates[T](data) {
+		return zero, fmt.Errorf("%w: it would take far more memory than its %d bytes", ErrOversized, len(data))
+	}
 	if err := decoder.Unmarshal(data, &v); err != nil {
 		return zero, fmt.Errorf("%w: %w", ErrMalformed, err)
 	}

@@ -1,0 +1,106 @@
+package wire
+
+import (
+	"reflect"
+	"strconv"
+	"strings"
+	"sync"
+)
+
+// One byte of CBOR can stand for a struct of a kilobyte, and the decoder makes
+// room for an array before it reads the elements. So large input is measured
+// against its type first.
+const (
+	measureAbove = 16 << 10
+	// Decoding takes at most baseFootprint, plus footprintPerByte for each byte of input.
+	baseFootprint    = 16 << 20
+	footprintPerByte = 16
+)
+
+// A meter reads well-formed CBOR, and adds up the memory that decoding it would take.
+type meter struct {
+	data  []byte
+	bytes uint64
+}
+
+// CBOR's major types.
+const (
+	majorBytes = 2 + iota
+	majorText
+	majorArray
+	majorMap
+)
+
+func (m *meter) head() (major byte, n uint64) {
+	major, n, m.data = m.data[0]>>5, uint64(m.data[0]&31), m.data[1:]
+	if n >= 24 {
+		width := 1 << (n - 24)
+		for n = 0; width > 0; width-- {
+			n, m.data = n<<8|uint64(m.data[0]), m.data[1:]
+		}
+	}
+	return major, n
+}
+
+var untyped = reflect.TypeFor[struct{}]()
+
+// item reads one value of type t, and returns its argument: a number or a length.
+func (m *meter) item(t reflect.Type) uint64 {
+	for ; t.Kind() == reflect.Pointer; t = t.Elem() {
+		m.bytes += uint64(t.Elem().Size())
+	}
+	major, n := m.head()
+	switch kind := t.Kind(); {
+	case major == majorBytes || major == majorText:
+		m.data = m.data[n:]
+	case major == majorArray && (kind == reflect.Slice || kind == reflect.Array):
+		m.bytes += n * uint64(t.Elem().Size())
+		for range n {
+			m.item(t.Elem())
+		}
+	case major == majorArray:
+		for i := range n {
+			m.item(fieldOf(t, i))
+		}
+	case major == majorMap:
+		for range n {
+			m.item(fieldOf(t, m.item(untyped)))
+		}
+	}
+	return n
+}
+
+var fieldTypes sync.Map // a struct's reflect.Type to its fields', by key or else by place
+
+func fieldOf(t reflect.Type, key uint64) reflect.Type {
+	if t.Kind() != reflect.Struct {
+		return untyped
+	}
+	cached, ok := fieldTypes.Load(t)
+	if !ok {
+		fields := map[uint64]reflect.Type{}
+		for field := range t.Fields() {
+			name, _, _ := strings.Cut(field.Tag.Get("cbor"), ",")
+			if number, err := strconv.ParseUint(name, 10, 64); err == nil {
+				fields[number] = field.Type
+			} else if field.IsExported() {
+				fields[uint64(len(fields))] = field.Type
+			}
+		}
+		cached, _ = fieldTypes.LoadOrStore(t, fields)
+	}
+	if field := cached.(map[uint64]reflect.Type)[key]; field != nil {
+		return field
+	}
+	return untyped
+}
+
+// inflates reports whether decoding data as a T would take far more memory than its length.
+func inflates[T any](data []byte) bool {
+	if len(data) <= measureAbove || decoder.Wellformed(data) != nil {
+		return false // the decoder names what is wrong, before it allocates
+	}
+	m := meter{data: data}
+	m.item(reflect.TypeFor[T]())
+	return m.bytes > baseFootprint+footprintPerByte*uint64(len(data))
+}
