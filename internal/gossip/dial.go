@@ -22,7 +22,9 @@ const (
 	steady = 10 * time.Second
 	// invitedFor is how long a peer that the user named is kept.
 	invitedFor = 5 * time.Minute
-	idleReview = time.Minute
+	// A device looks over its links at least this often, and more so while it awaits admission.
+	idleReview    = time.Minute
+	waitingReview = 3 * time.Second
 )
 
 // A dial is the history of this device's attempts to reach one peer.
@@ -70,13 +72,38 @@ func (m *Mesh) Heard(peer wire.Key) {
 	}
 }
 
+// greet tells a peer that this device has just started, so that a link which the
+// peer still believes in is replaced now and not when it times out.
+func (m *Mesh) greet(peer wire.Key) {
+	if v := m.cfg.View(); peer != v.Self && v.Known(peer) && m.link(peer) == nil {
+		m.cfg.Mux.Send(peer, path.Gossip, nil)
+	}
+}
+
+func (m *Mesh) greeted(peer wire.Key, _ []byte) {
+	if l := m.link(peer); l != nil {
+		l.prod()
+	}
+	m.Heard(peer)
+}
+
 func (m *Mesh) maintain() {
 	var peers, nearby []wire.Key
+	started, v := time.Now(), m.cfg.View()
+	voucher := v.IsVoucher(v.Self)
+	if voucher {
+		for _, key := range v.Roster.Authority().Vouchers {
+			m.greet(key)
+		}
+	}
 	for {
 		now := m.cfg.Mux.Nearby()
 		for _, key := range now {
-			if !slices.Contains(nearby, key) {
-				m.Heard(key)
+			if slices.Contains(nearby, key) {
+				continue
+			}
+			if m.Heard(key); voucher && time.Since(started) < steady {
+				m.greet(key)
 			}
 		}
 		nearby = now
@@ -146,9 +173,13 @@ func (m *Mesh) choose(nearby []wire.Key) (next time.Time) {
 			delete(m.invited, key)
 		}
 	}
+	next = now.Add(idleReview)
 	for key, l := range m.links {
 		if v.IsBarred(key) || l.dialled && retry[key] == 0 {
 			go l.close("not wanted")
+		} else if l.dialled && v.Roster.Len() == 0 { // no digests cross the link yet
+			l.prod()
+			next = now.Add(waitingReview)
 		}
 	}
 	for key, d := range m.dials {
@@ -156,7 +187,6 @@ func (m *Mesh) choose(nearby []wire.Key) (next time.Time) {
 			delete(m.dials, key)
 		}
 	}
-	next = now.Add(idleReview)
 	for key, limit := range retry {
 		if m.links[key] == nil {
 			if at := m.pursue(key, limit, now); at.After(now) && at.Before(next) {

@@ -99,6 +99,7 @@ func (m *Mesh) Start() error {
 	if err != nil {
 		return err
 	}
+	m.cfg.Mux.Handle(path.Gossip, m.greeted)
 	m.running.Go(func() {
 		for {
 			conn, err := listener.Accept(m.ctx)

@@ -49,6 +49,13 @@ func (l *link) send(body []byte) {
 	}
 }
 
+// prod finds out whether the peer has lost the link by restarting. It would then
+// answer with a stateless reset, but only to a packet longer than QUIC's own pings.
+func (l *link) prod() { l.send(filler) }
+
+// filler is the one message that a link does not deliver.
+var filler = make([]byte, 32)
+
 func (l *link) write() {
 	for {
 		l.mu.Lock()
@@ -89,7 +96,9 @@ func (l *link) read(throttle func() *rate.Limiter, deliver func([]byte)) error {
 		if err != nil {
 			return err
 		}
-		deliver(body)
+		if !bytes.Equal(body, filler) {
+			deliver(body)
+		}
 	}
 }
 
