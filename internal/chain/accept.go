@@ -16,7 +16,9 @@ func (l *Ledger) Sets() []VoucherSet {
 	sets := []VoucherSet{l.head.Vouchers()}
 	for _, n := range l.nodes {
 		if n.Header.Reseat && n.Saved && n.live() {
-			sets = append(sets, n.Sealers())
+			if set := n.Sealers(); !slices.ContainsFunc(sets, func(s VoucherSet) bool { return s.ID == set.ID }) {
+				sets = append(sets, set)
+			}
 		}
 	}
 	return sets
@@ -32,7 +34,7 @@ func (l *Ledger) Ballot(n *Node) (Ballot, bool) {
 	if n.Header.Authority != l.head.authority || n.Header.Reseat {
 		for _, step := range slices.Backward(l.path(n)) {
 			if step.Header.Reseat {
-				return Ballot{Set: reseatID(step.Hash), Round: Round{Slot: step.Header.Slot}, Target: step.Ref()}, true
+				return Ballot{Set: step.Sealers().ID, Round: Round{Slot: step.Header.Slot}, Target: step.Ref()}, true
 			}
 			if step.Header.IsAuthority() {
 				target = step

@@ -71,7 +71,7 @@ func (s *Step) follows(scope wire.Scope, prev *Step) error {
 	if !prev.sealed() && !s.Header.Reseat {
 		return fmt.Errorf("%w: authority entry %d has no seal", wire.ErrUnderSigned, prev.Header.Position)
 	}
-	return sealers(&s.Header, ref.Hash, &prev.Mandate, &s.Mandate).checkSeal(scope, s.Seal, ref)
+	return sealers(&s.Header, &prev.Mandate, &s.Mandate).checkSeal(scope, s.Seal, ref)
 }
 
 // A stage holds the verified pieces of a checkpoint. It is not stored.

@@ -60,11 +60,11 @@ func (n *Node) Mandate() *Mandate { return n.mandate }
 func (n *Node) Vouchers() VoucherSet { return n.mandate.vouchers(n.authority.Hash) }
 
 // Sealers returns the set whose seal on n accepts it.
-func (n *Node) Sealers() VoucherSet { return sealers(&n.Header, n.Hash, n.judges, n.mandate) }
+func (n *Node) Sealers() VoucherSet { return sealers(&n.Header, n.judges, n.mandate) }
 
-func sealers(h *Header, hash wire.Hash, before, after *Mandate) VoucherSet {
+func sealers(h *Header, before, after *Mandate) VoucherSet {
 	if h.Reseat {
-		return after.vouchers(reseatID(hash))
+		return reseatSet(h, after)
 	}
 	return before.vouchers(h.Authority.Hash)
 }
