@@ -164,7 +164,7 @@ func (w *world) approve() {
 			} else {
 				a.approveAll(s)
 			}
-			a.thaw(s, 0.5)
+			a.thaw(s, 0.5, false)
 			return signer.Options{Again: w.chance(0.15)}
 		})
 	}
@@ -282,14 +282,14 @@ func (a *admin) reseat(s *signer.Session) signer.Options {
 }
 
 // thaw deals with each convicted admin: it retires a cheat, and pardons an accident.
-func (a *admin) thaw(s *signer.Session, chance float64) {
+func (a *admin) thaw(s *signer.Session, chance float64, pardonAll bool) {
 	for _, other := range a.w.admins {
 		if !slices.Contains(s.Survey().Convicted, other.name) || !a.w.chance(chance) {
 			continue
 		}
-		if other.cheat && s.Roster().Authority().IsAdmin(other.key()) {
+		if other.cheat && !pardonAll && s.Roster().Authority().IsAdmin(other.key()) {
 			a.want(s, signer.Proposal{Change: roster.Change{DropAdmins: []wire.Key{other.key()}}})
-		} else if item, err := s.PreparePardon(other.key()); err == nil && !other.cheat {
+		} else if item, err := s.PreparePardon(other.key()); err == nil && (!other.cheat || pardonAll) {
 			a.accept(s, item)
 		}
 	}

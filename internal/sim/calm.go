@@ -147,9 +147,9 @@ func (w *world) landChange() bool {
 			return false
 		}
 		before := len(w.oracle.chain)
-		for i, a := range some(w, w.admins, (*admin).present) {
+		for _, a := range some(w, w.admins, (*admin).present) {
 			if at := one(w, w.members(), (*node).usable); at != nil && a.serves(at) {
-				a.pushOn(at, c, i == 0 && stuck > 1)
+				a.pushOn(at, c, stuck)
 				w.wait(w.upTo(time.Second) + 6*w.Latency)
 			}
 		}
@@ -168,21 +168,22 @@ func (w *world) leaderless() bool {
 }
 
 // pushOn approves all that waits and one more change, and clears what is in the way.
-func (a *admin) pushOn(at *node, c roster.Change, again bool) {
+func (a *admin) pushOn(at *node, c roster.Change, stuck int) {
 	w := a.w
 	a.Record.Rejected = nil
 	held := a.sit(at, func(s *signer.Session) signer.Options {
 		a.approveAll(s)
-		a.thaw(s, 1)
+		// One step of A5 may have no room to retire a cheat beside a saved change of admins.
+		a.thaw(s, 1, stuck > 1)
 		if w.leaderless() && !slices.ContainsFunc(s.Survey().Waiting, func(item signer.Item) bool { return item.Reseat }) {
 			a.reseat(s)
 		}
 		if _, ok := s.Roster().Network(c.Networks[0].Name); !ok {
 			a.want(s, signer.Proposal{Change: c})
 		}
-		return signer.Options{Again: again}
+		return signer.Options{}
 	})
-	if wire.Reason(held) != signer.ErrUndroppable && !again {
+	if wire.Reason(held) != signer.ErrUndroppable && stuck <= 1 {
 		return
 	}
 	_ = a.sit(at, func(s *signer.Session) signer.Options {

@@ -128,10 +128,18 @@ func (w *world) saveOn(parent *entry, c roster.Change, opener bool) (b chain.Bun
 		slices.SortFunc(h.Lists, wire.Hash.Compare)
 	}
 	n := parent.Extend(h, chain.Body{Changes: []roster.Change{w.fresh(c, parent.Node)}})
-	b.Records = []chain.Record{w.admins[0].sign(n.Entry)}
+	b.Records = []chain.Record{w.signByQuorum(n)}
 	w.oracle.signed(b, "the quorum")
 	for e := parent; e.Header.Position > uint64(w.History); e = e.parent {
-		b.Records = slices.Insert(b.Records, 0, w.admins[0].sign(e.Entry))
+		b.Records = slices.Insert(b.Records, 0, w.signByQuorum(e.Node))
 	}
 	return b
+}
+
+func (w *world) signByQuorum(n *chain.Node) chain.Record {
+	r := chain.Record{Entry: n.Entry}
+	for _, a := range w.admins[:n.Needs()] {
+		r.Votes = append(r.Votes, a.sign(n.Entry).Votes...)
+	}
+	return r
 }

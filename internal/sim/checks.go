@@ -19,7 +19,9 @@ type claims struct {
 	// moment at which some voucher that it has heard of was in touch with a quorum.
 	heardAt map[*node]time.Duration
 	contact time.Duration
-	echoed  chain.Ballot
+	// echoed is its latest echo, and lastVote the latest message with any vote.
+	echoed   chain.Ballot
+	lastVote []byte
 }
 
 // published checks a new view. The packet gate derives from that alone.
@@ -179,6 +181,9 @@ func (o *oracle) sent(n *node, s replica.Send) {
 		return
 	}
 	m := must(wire.Decode[replica.VoucherMessage](payload))
+	if r := m.Seal; r != nil && (r.Echo != nil || r.Commit != nil) {
+		n.lastVote = s.Body
+	}
 	if r := m.Seal; r != nil && r.Echo != nil && r.Echo.Ballot != n.echoed {
 		n.echoed = r.Echo.Ballot
 		o.w.say("%s echoes %s in round %v", n.name, o.entries[n.echoed.Target.Hash].name, n.echoed.Round)
@@ -248,7 +253,8 @@ func (o *oracle) checkOrder(landed map[wire.Hash]place) {
 				precede(earlier, id, false)
 			}
 			for earlier := e.parent; e.saved && !o.accepted(earlier) && !e.Changes[i].OnlyRemoves(); earlier = earlier.parent {
-				precede(earlier, id, true)
+				// An opener cannot know of the order in a chain from a later slot.
+				precede(earlier, id, o.chain[landed[id].position].Header.Slot.Compare(e.Header.Slot) > 0)
 			}
 		}
 	}

@@ -83,9 +83,11 @@ func (o *oracle) signed(b chain.Bundle, who string) {
 		} else {
 			o.w.say("%s votes for %s", who, e.name)
 		}
-		if admin := r.Votes[0].Admin; !slices.Contains(e.voters, admin) {
-			e.voters = append(e.voters, admin)
-			o.condemn(e.Removes, admin)
+		for _, v := range r.Votes {
+			if !slices.Contains(e.voters, v.Admin) {
+				e.voters = append(e.voters, v.Admin)
+				o.condemn(e.Removes, v.Admin)
+			}
 		}
 	}
 }
