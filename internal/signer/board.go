@@ -156,6 +156,10 @@ func (b *board) mayDeny(admins []wire.Key, drop wire.Hash) []wire.Key {
 	return admins
 }
 
+func (b *board) droppable(a *roster.Authority, drop wire.Hash) bool {
+	return len(b.mayDeny(adminKeys(a), drop)) > len(a.Admins)-a.K
+}
+
 // viable reports whether enough admins are left to save a candidate. Whether
 // they still have their keys is something that only people know.
 func (b *board) viable(n *chain.Node) bool {
@@ -220,6 +224,3 @@ func adminKeys(a *roster.Authority) []wire.Key {
 	}
 	return keys
 }
-
-// denials is how many admins must deny a change before an opener may drop it (A4).
-func denials(a *roster.Authority) int { return len(a.Admins) - a.K + 1 }

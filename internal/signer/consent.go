@@ -79,6 +79,11 @@ func (s *Session) errUndroppable(c *roster.Change) error {
 	return fmt.Errorf("%w: change %s is in the way, and may have been saved somewhere", ErrUndroppable, ID(c).Short())
 }
 
+// unsigned reports whether any of some keys has neither this admin's signature nor a quorum's against it.
+func (s *Session) unsigned(keys []wire.Key) bool {
+	return len(keys) > 0 && !allRemoved(s.head.Roster, without(keys, slices.Concat(s.signedRemovals(), s.l.Unlogged())))
+}
+
 // signedRemovals returns the unlogged keys whose removal this admin has signed.
 func (s *Session) signedRemovals() []wire.Key {
 	var keys []wire.Key

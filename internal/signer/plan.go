@@ -57,14 +57,13 @@ func (s *Session) Sign(o Options) (Result, error) {
 
 func (s *Session) signOrders() error {
 	for _, a := range s.Record.Approved {
-		if len(a.Change.Remove) == 0 {
+		if !s.unsigned(a.Change.Remove) {
 			continue
 		}
-		_, ok := s.approved[a.Change.ID()]
-		if !ok || allRemoved(s.head.Roster, without(a.Change.Remove, slices.Concat(s.signedRemovals(), s.l.Unlogged()))) {
+		if _, ok := s.approved[a.Change.ID()]; !ok {
 			continue
 		}
-		if s.retiring() {
+		if s.retiring {
 			return errRetiring
 		}
 		order, err := chain.SignOrder(s.l.Scope(), s.Key, a.Change.Remove)
@@ -137,6 +136,7 @@ func (s *Session) wanted(after *chain.Node) (changes []roster.Change, ordered []
 		fate := s.l.Fate(id, c.Base, after.Hash)
 		switch {
 		case taken[id], fate == chain.Landed:
+		case !saved && s.retiring && s.unsigned(c.Remove): // the next admins will log it
 		case !saved && c.OnlyRemoves() && !slices.ContainsFunc(c.Remove, stays):
 		case fate == chain.Absent || !saved:
 			taken[id], changes = true, append(changes, *c)

@@ -54,7 +54,6 @@ func (s *Session) opener(base *chain.Node, changes []roster.Change, reseat bool)
 		carried[changes[i].ID()] = true
 	}
 	a := base.Roster.Authority()
-	droppable := func(id wire.Hash) bool { return len(s.mayDeny(adminKeys(a), id)) >= denials(a) }
 	for _, e := range entries {
 		h, hash := &e.Header, e.Header.Hash()
 		if listed[hash] {
@@ -74,7 +73,7 @@ func (s *Session) opener(base *chain.Node, changes []roster.Change, reseat bool)
 				p.Omit, passesOver = append(p.Omit, id), passesOver || (!dead && !s.allowed(c, id))
 			default:
 				p.Drops, passesOver = append(p.Drops, id), true
-				if !droppable(id) {
+				if !s.droppable(a, id) {
 					stuck = s.errUndroppable(c)
 				}
 			}
@@ -83,7 +82,7 @@ func (s *Session) opener(base *chain.Node, changes []roster.Change, reseat bool)
 	// Across a reseat two voucher sets could each seal a branch, so a rival on
 	// the other side of one must be shown never to have been saved.
 	for _, n := range s.nodes {
-		if (reseat || n.Header.Reseat) && !n.Saved && n.Roster != nil && !s.lost(&n.Header) && droppable(n.Hash) {
+		if (reseat || n.Header.Reseat) && !n.Saved && n.Roster != nil && !s.lost(&n.Header) && s.droppable(a, n.Hash) {
 			p.Drops = append(p.Drops, n.Hash)
 		}
 	}

@@ -7,8 +7,8 @@
 //	result, err := s.Sign(signer.Options{})
 //	// Make record durable. Only then hand result.Bundle to a device.
 //
-// Safety rests on rules.go alone, through which every vote passes. The rest
-// only chooses what to ask it about. docs/protocol.md states rules A1 to A6.
+// Safety rests on the list of checks in rules.go, which every vote passes. The
+// planner only chooses what to put to them. docs/protocol.md states rules A1 to A6.
 package signer
 
 import (

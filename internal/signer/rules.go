@@ -53,7 +53,7 @@ func (s *Session) open(e chain.Entry) (*candidate, error) {
 func (s *Session) check(c *candidate) error {
 	for _, rule := range []func(*candidate) error{
 		s.upward, s.unfrozen, s.settledAdmins, s.accountsForThePast, s.dropsOnlyTheUnsaved, s.keepsOrder,
-		s.handsOver, s.reseatsSafely, s.followsReseat, s.approvedByOwner,
+		s.handsOver, s.reseatsSafely, s.followsReseat, s.yieldsToReseat, s.approvedByOwner,
 	} {
 		if err := rule(c); err != nil {
 			return err
@@ -230,7 +230,7 @@ func (s *Session) handsOver(c *candidate) error {
 	for i := range c.Changes {
 		removes, admins = append(removes, c.Changes[i].Remove...), admins || touchesAdmins(&c.Changes[i])
 	}
-	if s.retiring() && len(without(removes, slices.Concat(s.signedRemovals(), s.l.Unlogged()))) > 0 {
+	if s.retiring && s.unsigned(removes) {
 		return errRetiring
 	}
 	if !admins {
@@ -246,45 +246,8 @@ func (s *Session) handsOver(c *candidate) error {
 
 var errRetiring = fmt.Errorf("%w: this key voted for its own retirement, so it signs no new removal", ErrRetiring)
 
-func (s *Session) retiring() bool {
+func (s *Session) votedToRetire() bool {
 	return slices.ContainsFunc(s.nodes, func(n *chain.Node) bool {
 		return s.Record.voted(n.Hash) && (s.extends(s.tip, n) || s.line(n) != nil) && !n.Roster.Authority().IsAdmin(s.self)
 	})
-}
-
-// reseatsSafely keeps a reseat from passing an entry that the old vouchers may have sealed.
-func (s *Session) reseatsSafely(c *candidate) error {
-	for _, b := range s.Record.Votes {
-		if c.Header.Reseat && s.passes(c, b) {
-			return fmt.Errorf("%w: this key voted in slot %v for an entry that the old vouchers may have sealed",
-				ErrReseat, b.Entry.Header.Slot)
-		}
-	}
-	return nil
-}
-
-// followsReseat keeps the old vouchers from sealing a rival of a reseat.
-func (s *Session) followsReseat(c *candidate) error {
-	for _, b := range s.Record.Votes {
-		if b.Entry.Header.Reseat && s.passes(c, b) {
-			return fmt.Errorf("%w: this key signed a reseat, and signs only what follows it", ErrReseat)
-		}
-	}
-	return nil
-}
-
-// passes reports whether c leaves out a vote whose entry may yet be accepted.
-func (s *Session) passes(c *candidate, b Ballot) bool {
-	h, n := &b.Entry.Header, s.l.Node(b.Vote.Entry)
-	switch {
-	case h.Position <= s.head.Header.Position, n != nil && n.Roster == nil:
-		return false // it conflicts with the accepted log
-	case n != nil && s.extends(c.parent, n), s.lost(h):
-		return false
-	}
-	drops := c.Header.Drops
-	for p := c.parent; p != s.head; p = s.l.Node(p.Header.Parent) {
-		drops = slices.Concat(drops, p.Header.Drops)
-	}
-	return !slices.Contains(drops, b.Vote.Entry) || (n != nil && n.Saved)
 }

@@ -32,6 +32,7 @@ type Session struct {
 	out      chain.Bundle
 	approved map[wire.Hash]Approval // those of Record.Approved that may be signed now
 	doomed   map[wire.Key]bool      // the keys whose removal is approved or ordered
+	retiring bool
 }
 
 // Begin brings the record up to date with a ledger, which it does not change.
@@ -68,6 +69,7 @@ func (s *Session) send(l *chain.Ledger, b chain.Bundle) error {
 // look reads the ledger and the record again, after either has changed.
 func (s *Session) look(l *chain.Ledger) {
 	s.board, s.approved, s.doomed = read(l), map[wire.Hash]Approval{}, setOf(l.Unlogged())
+	s.retiring = s.votedToRetire()
 	for _, a := range s.Record.Approved {
 		// A change older than the history in hand may have landed unseen, and must not land twice.
 		id := a.Change.ID()
