@@ -80,6 +80,8 @@ func New(cfg Config) (*Mesh, error) {
 		tls: tlsConf,
 		transport: &quic.Transport{
 			Conn: cfg.Mux.PacketConn(),
+			// With ids this long, a digest is big enough to draw a stateless reset.
+			ConnectionIDLength: 8,
 			// The same key after a restart lets this device end its old links at once.
 			StatelessResetKey: new(quic.StatelessResetKey(wire.Digest("link-reset/1", cfg.Key))),
 		},
