@@ -42,8 +42,23 @@ func (w *world) readChanges() {
 		d := c.device
 		if at := c.quorumAt(w.Quorum); c.removal {
 			d.leaving = at
+			w.barByLog(c)
 		} else {
 			d.admitted = min(d.admitted, at)
+		}
+	}
+}
+
+// barByLog counts a device that leapt over a removal by a checkpoint, and so had
+// no key to announce, as having barred it from then.
+func (w *world) barByLog(c *change) {
+	entry := w.listed(c)
+	for _, d := range w.devices {
+		if entry == nil || len(d.barred[c.device.Name]) > 0 {
+			continue
+		}
+		if e := d.first(record.Accepted, 0, func(e *record.Event) bool { return e.Position >= entry.Position }); e != nil {
+			d.barred[c.device.Name] = []record.Time{e.At}
 		}
 	}
 }

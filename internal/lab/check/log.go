@@ -2,6 +2,7 @@ package check
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"qmesh/internal/lab/record"
@@ -20,7 +21,7 @@ func head(e *record.Event) (position uint64, hash string, ok bool) {
 	case record.Accepted, record.Listed:
 		return e.Position, e.Hash, true
 	case record.Started, record.Sampled:
-		return e.Sample.Position, e.Sample.Head, e.Sample.Position > 0
+		return e.Sample.Position, e.Sample.Head, strings.Trim(e.Sample.Head, "0") != ""
 	default:
 		return 0, "", false
 	}

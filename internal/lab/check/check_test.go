@@ -1,0 +1,201 @@
+package check
+
+import (
+	"go/build"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"qmesh/internal/lab/record"
+)
+
+func TestAGoodRunPassesEveryVerdict(t *testing.T) {
+	for _, v := range goodStory().check().Verdicts {
+		if v.Outcome != Pass {
+			t.Errorf("%s: %s %v", v.Promise, v.Outcome, v.Evidence)
+		}
+	}
+}
+
+func TestAnEmptyRunPassesNothing(t *testing.T) {
+	report := Check(&record.Record{})
+	for _, v := range report.Verdicts {
+		if v.Outcome != Untested {
+			t.Errorf("%s: %s", v.Promise, v.Outcome)
+		}
+	}
+	if len(report.Problems(CutOff)) != 1 {
+		t.Error("an expected promise that went untested is no problem")
+	}
+}
+
+// gatewayOutage loses what b-2 sends to its gateway for a while.
+func gatewayOutage(s *story, from, to float64) {
+	s.drop(record.Heard, "b-gateway")
+	s.probes(record.Heard, "b-2", "b-gateway", 0, from)
+	s.probes(record.Heard, "b-2", "b-gateway", to, 200)
+}
+
+var breaches = []struct {
+	promise Promise
+	what    string
+	spoil   func(*story)
+}{
+	{OneChain, "a fork", func(s *story) { s.find(record.Accepted, "b-1").Hash = "rival" }},
+	{OneChain, "a rollback", func(s *story) { s.add(30, record.Accepted, "b-1", record.Event{Position: 5, Hash: "five"}) }},
+	{OneChain, "other members at one head", func(s *story) { s.find(record.Sampled, "b-1").Sample.Members = "seven" }},
+	{NeverLost, "a saved change that is not in the log", func(s *story) { s.find(record.Listed, "a-gateway").Names = nil }},
+	{NeverLost, "a saved entry that is never sealed", func(s *story) { s.find(record.Sampled, "b-1").Sample.Saved = 7 }},
+	{NeverLost, "a removal that left the member", func(s *story) { s.find(record.Sampled, "b-1").Sample.Present = []string{"thief"} }},
+	{Quorum, "a bar after one signature", func(s *story) { s.add(9.5, record.Barred, "b-1", record.Event{Peer: "thief"}) }},
+	{Quorum, "one admin counted twice", func(s *story) {
+		for _, e := range s.Events {
+			if e.Command != nil {
+				e.Command.Admin = "admin1"
+			}
+		}
+	}},
+	{Quorum, "an add after one signature", func(s *story) { s.find(record.Sampled, "b-1").Sample.Present = []string{"new"} }},
+	{Refusals, "no reason", func(s *story) { s.find(record.Offered, "a-1").Offer.Refusal = "" }},
+	{Refusals, "a change of state", func(s *story) { s.find(record.Offered, "a-1").Offer.Changed = true }},
+	{Freeze, "a device that never froze", func(s *story) { s.drop(record.Frozen, "c-gateway") }},
+	{Freeze, "a freeze for nothing", func(s *story) { s.add(30, record.Frozen, "b-1", record.Event{}) }},
+	{Freeze, "an innocent admin blamed", func(s *story) { s.find(record.Sampled, "b-1").Sample.Convicted = []string{"admin1"} }},
+	{MembersOnly, "one packet after the bar", func(s *story) { s.probes(record.Heard, "thief", "a-1", 10.1, 10.2) }},
+	{MembersOnly, "a bar forgotten in a restart", func(s *story) { s.probes(record.Heard, "thief", "a-2", 22, 23) }},
+	{MembersOnly, "a packet after a checkpoint that lacks its key", func(s *story) {
+		s.drop(record.Barred, "a-1")
+		s.probes(record.Heard, "thief", "a-1", 11, 11.1)
+	}},
+	{MembersOnly, "a packet to the barred key", func(s *story) { s.probes(record.Heard, "a-1", "thief", 11, 11.1) }},
+	{MembersOnly, "a packet across networks", func(s *story) { s.probes(record.Heard, "a-1", "b-1", 3, 3.1) }},
+	{MembersOnly, "a connection from a device that was never added", func(s *story) {
+		s.add(31, record.Transferred, "new", record.Event{Peer: "a-1", Transfer: &record.Transfer{Began: at(30)}})
+	}},
+	{CutOff, "a device that never barred", func(s *story) {
+		s.drop(record.Barred, "c-gateway")
+		s.drop(record.Accepted, "c-gateway")
+	}},
+	{CutOff, "a bar after 31 s", func(s *story) {
+		s.find(record.Barred, "c-gateway").At = at(41.1)
+		s.find(record.Accepted, "c-gateway").At = at(41.2)
+	}},
+	{CutOff, "a quorum that barred nothing anywhere", func(s *story) {
+		s.drop(record.Barred, "")
+		s.drop(record.Saved, "")
+		s.drop(record.Accepted, "")
+	}},
+	{Lapse, "a packet a second past the lease", func(s *story) { s.probes(record.Heard, "b-1", "b-2", 71, 71.1) }},
+	{Resume, "an entry lost in a crash", func(s *story) { s.find(record.Started, "a-2").Sample = &record.Sample{Position: 5, Head: "five"} }},
+	{Resume, "a daemon that would not start", func(s *story) { s.add(20.5, record.Unstarted, "a-2", record.Event{}) }},
+	{Tunnels, "a flap at the removal", func(s *story) { gatewayOutage(s, 10, 11.5) }},
+	{Tunnels, "a lapsed device that loses its gateway", func(s *story) { gatewayOutage(s, 80, 90) }},
+	{Tunnels, "no recovery after a lapse", func(s *story) {
+		s.drop(record.Heard, "b-2")
+		s.probes(record.Heard, "b-1", "b-2", 0, 70)
+	}},
+	{Tunnels, "a lease that ends early", func(s *story) {
+		s.drop(record.Heard, "b-2")
+		s.probes(record.Heard, "b-1", "b-2", 0, 52)
+		s.probes(record.Heard, "b-1", "b-2", 102, 200)
+	}},
+	{Tunnels, "a reset", func(s *story) { s.find(record.Transferred, "a-1").Transfer.Error = "reset" }},
+	{Integrity, "changed bytes", func(s *story) { s.find(record.Transferred, "a-1").Transfer.Got = "y" }},
+	{Stable, "a crash", func(s *story) { s.add(199, record.Crashed, "new", record.Event{}) }},
+	{Stable, "a step that failed", func(s *story) { s.add(30, record.Failed, "", record.Event{}) }},
+	{Stable, "a machine with no record", func(s *story) { s.Missing = []int{1} }},
+}
+
+func failed(r Report) (promises []Promise) {
+	for _, v := range r.Verdicts {
+		if v.Outcome == Fail {
+			promises = append(promises, v.Promise)
+		}
+	}
+	return promises
+}
+
+func TestEachBreachFailsItsVerdictAlone(t *testing.T) {
+	shown := map[Promise]bool{}
+	for _, b := range breaches {
+		s := goodStory()
+		b.spoil(s)
+		if report := s.check(); !slices.Equal(failed(report), []Promise{b.promise}) {
+			t.Errorf("%s should fail %s, and gives %q", b.what, b.promise, report.Problems())
+		}
+		shown[b.promise] = true
+	}
+	for _, j := range judges {
+		if !shown[j.promise] {
+			t.Errorf("nothing shows that %s can fail", j.promise)
+		}
+	}
+}
+
+func TestFaultsExcuseWhatTheyCause(t *testing.T) {
+	for what, change := range map[string]func(*story){
+		"a device that is cut off bars late": func(s *story) {
+			s.fault(8, record.Cut, "c-gateway")
+			s.fault(45, record.Healed, "c-gateway")
+			s.drop(record.Saved, "c-gateway")
+			s.find(record.Barred, "c-gateway").At = at(46)
+			s.find(record.Accepted, "c-gateway").At = at(46.1)
+		},
+		"a paused device loses probes": func(s *story) {
+			s.fault(30, record.Paused, "b-gateway")
+			s.fault(33, record.Resumed, "b-gateway")
+			gatewayOutage(s, 29.9, 35)
+		},
+		"an old disk resumes from an older entry": func(s *story) {
+			s.fault(20.1, record.DiskLost, "a-2")
+			s.find(record.Started, "a-2").Sample = &record.Sample{Position: 5, Head: "five"}
+		},
+	} {
+		s := goodStory()
+		change(s)
+		if problems := s.check().Problems(); len(problems) > 0 {
+			t.Errorf("%s: %q", what, problems)
+		}
+	}
+}
+
+func near(got, want time.Duration) bool { return (got - want).Abs() < 10*time.Microsecond }
+
+func TestCutOffIsTheLaterOfBarAndLastPacket(t *testing.T) {
+	s := goodStory()
+	if r := s.check().Removals[0]; !near(r.Time, 17*time.Millisecond) || r.Last != "d-gateway" || r.Void || r.Reached != 3 || len(r.Each) != 8 {
+		t.Errorf("by the last bar: %+v", r)
+	}
+	s.find(record.Heard, "a-1").At = at(10.5)
+	if r := s.check().Removals[0]; !near(r.Time, 490*time.Millisecond) || r.Last != "a-1" {
+		t.Errorf("by the last packet: %+v", r)
+	}
+	s.drop(record.Heard, "a-1")
+	if report := s.check(); !report.Removals[0].Void || len(report.CutOffs()) > 0 {
+		t.Error("a removal whose stolen packets had not reached a victim counts")
+	}
+}
+
+func TestFiguresOfTraffic(t *testing.T) {
+	s := goodStory()
+	gatewayOutage(s, 30, 30.3)
+	report := s.check()
+	if report.Probes.Lost != 3 || len(report.Recoveries) != 1 || !near(report.Recoveries[0], 2*time.Second) {
+		t.Errorf("lost %d probes, and recovered in %v", report.Probes.Lost, report.Recoveries)
+	}
+}
+
+func TestCheckerImportsNothingOfTheProduct(t *testing.T) {
+	for _, dir := range []string{".", "../record"} {
+		p, err := build.ImportDir(dir, 0)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, path := range p.Imports {
+			if strings.HasPrefix(path, "qmesh/") && path != "qmesh/internal/lab/record" {
+				t.Errorf("%s imports %s", p.Name, path)
+			}
+		}
+	}
+}
