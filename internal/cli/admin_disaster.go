@@ -175,6 +175,11 @@ those may have sealed something that this device has not seen.`,
 		ValidArgsFunction: a.completeDevices,
 	}, func(ctx context.Context, s *sitting, args []string) error {
 		r := s.view.Saved()
+		for _, item := range s.view.Survey().Waiting {
+			if err := obstructs(item, r.Authority()); err != nil {
+				return err
+			}
+		}
 		var c roster.Change
 		for _, arg := range args {
 			m, err := findDevice(r, arg)
@@ -198,4 +203,14 @@ those may have sealed something that this device has not seen.`,
 	})
 	cmd.Flags().StringSliceVar(&defaults.Networks, "network", nil, "the `NET`work of devices given by request; repeatable")
 	return cmd
+}
+
+// obstructs refuses to pass over a change unasked, if so many admins have signed
+// it that not every reseating quorum could deny it.
+func obstructs(item signer.Item, a *roster.Authority) error {
+	if item.Stage != signer.Waiting || item.Reseat || item.Approved || item.Rejected || a.ReseatK()-len(item.Signed) > len(a.Admins)-a.K {
+		return nil
+	}
+	return withNext(fmt.Errorf("%s waits with %s, and only a reseat that follows it can be signed by any %d admins",
+		item.ID, count(len(item.Signed), "signature"), a.ReseatK()), "approve it first, or reject it")
 }

@@ -33,6 +33,11 @@ type held struct {
 	saved   bool
 }
 
+// reseat reports whether a change was proposed as a reseat, and not just carried by one.
+func (h *held) reseat() bool {
+	return len(h.AddVouchers)+len(h.DropVouchers) > 0 && every(h.holders, isReseat)
+}
+
 func read(l *chain.Ledger) *board {
 	head := l.Head()
 	b := &board{

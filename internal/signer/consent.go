@@ -76,6 +76,9 @@ func undoes(before *roster.Roster, u, c *roster.Change) bool {
 }
 
 func (s *Session) errUndroppable(c *roster.Change) error {
+	if h := s.held[c.ID()]; h != nil && h.reseat() {
+		return fmt.Errorf("%w: reseat %s has too many votes to be passed over", ErrReseat, h.id.Short())
+	}
 	return fmt.Errorf("%w: change %s is in the way, and may have been saved somewhere", ErrUndroppable, ID(c).Short())
 }
 

@@ -111,10 +111,12 @@ func (b *board) explainWaiting(item *Item, n *chain.Node) {
 		item.say("Only %s can still sign it here. Any other admin who approves it starts a new round.", list(adminNames(a, rest)))
 	}
 	for _, drop := range line[0].Header.Drops {
-		if short := line[0].Shortfall(drop); short > 0 && b.held[drop] != nil {
+		short, deniers := line[0].Shortfall(drop), list(adminNames(a, b.mayDeny(b.maySign(line[0]), drop)))
+		if short > 0 && b.held[drop] != nil {
 			item.say("It passes over %s, so it needs %d more from admins who never signed that: %s. "+
-				"If they cannot, approve that too, or run 'qmesh reject --undo %[1]s'.",
-				drop.Short(), short, list(adminNames(a, b.mayDeny(b.maySign(line[0]), drop))))
+				"If they cannot, approve that too, or run 'qmesh reject --undo %[1]s'.", drop.Short(), short, deniers)
+		} else if short > 0 {
+			item.say("It passes over an earlier entry, so it needs %d more from admins who never signed that: %s.", short, deniers)
 		}
 	}
 }

@@ -119,7 +119,7 @@ func (s *Session) step(o Options, r *Result) (more bool, err error) {
 	}
 	switch {
 	case queued && !o.FollowOnly:
-		err = s.propose(line[len(line)-1], chain.Proposal{Changes: missing})
+		err = s.propose(line[len(line)-1], chain.Proposal{Changes: missing, Reseat: s.wantsReseat()})
 	case len(missing) > 0 && slices.ContainsFunc(line, isReseat):
 		err = fmt.Errorf("%w: other changes wait until the reseat is saved", ErrReseat)
 	}
@@ -194,8 +194,13 @@ func (s *Session) queues(line []*chain.Node, changes []roster.Change) bool {
 	}
 	end := line[len(line)-1]
 	slot, a := nextSlot(end), end.Roster.Authority()
-	return !s.frozen && !s.changesAdmins(end) && above(slot, s.Record.top()) && len(s.free(a, slot)) >= a.K &&
-		every(changes, func(c roster.Change) bool { return s.held[c.ID()] == nil && !s.reseats(c.ID()) })
+	fresh := every(changes, func(c roster.Change) bool { return s.held[c.ID()] == nil })
+	if s.wantsReseat() {
+		// Behind the only line there is, a reseat needs no denials.
+		alone := every(s.nodes, func(n *chain.Node) bool { return s.extends(end, n) || !above(n.Header.Slot, s.head.Header.Slot) })
+		return fresh && alone && !slices.ContainsFunc(line, isReseat)
+	}
+	return fresh && !s.frozen && !s.changesAdmins(end) && above(slot, s.Record.top()) && len(s.free(a, slot)) >= a.K
 }
 
 func nextSlot(n *chain.Node) chain.Slot {

@@ -326,6 +326,34 @@ func TestReseatAfterARace(t *testing.T) {
 	w.expect("d0", "d1")
 }
 
+func TestReseatFollowsWhatFourHaveSigned(t *testing.T) {
+	w := newWorld(t, 9, 0)
+	w.stalled = true
+	w.approve(w.mesh, w.propose(1, w.mesh, w.add("d")), 2, 3, 4)
+	w.reseat(1)
+	w.approve(w.mesh, "", 2, 3, 4, 5, 6, 7) // only three of them could deny it
+	w.expect("d")
+}
+
+func TestNobodyBlocksAReseatThatCannotBeDenied(t *testing.T) {
+	w := newWorld(t, 9, 0)
+	w.stalled = true
+	id := w.reseat(1)
+	w.approve(w.mesh, id, 2, 3, 4, 5)
+	for admin := 6; admin <= 8; admin++ {
+		if _, held := w.tryPropose(admin, w.mesh, signer.Proposal{Change: w.remove("clinic-2-device-1")}); !errors.Is(held, signer.ErrReseat) {
+			t.Fatal(held)
+		}
+	}
+	if held := w.tryApprove(6, w.mesh, id); !errors.Is(held, signer.ErrReseat) {
+		t.Fatalf("admin6's removal should wait: %v", held)
+	}
+	w.approve(w.mesh, id, 7)
+	if len(w.mesh.Roster().Authority().Vouchers) != 1 {
+		t.Fatal(w)
+	}
+}
+
 func TestAbandonedReseatFreesItsProposer(t *testing.T) {
 	w := newWorld(t, 2, 0)
 	id := w.reseat(1)

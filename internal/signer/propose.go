@@ -1,6 +1,7 @@
 package signer
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -39,7 +40,7 @@ func (s *Session) proposeOnBase(again bool) error {
 // entry, so that any admin can sign it, and reports whether it passes over a
 // change that could otherwise still land. The error is for one it cannot pass.
 func (s *Session) opener(base *chain.Node, changes []roster.Change, reseat bool) (p chain.Proposal, passesOver bool, stuck error) {
-	p = chain.Proposal{Term: max(s.Record.top().Term, s.bar.Term) + 1, Changes: changes, Reseat: reseat}
+	p = chain.Proposal{Parent: base.Hash, Term: max(s.Record.top().Term, s.bar.Term) + 1, Changes: changes, Reseat: reseat}
 	if s.frozen && !reseat {
 		p.Proofs = s.l.Proofs()
 	}
@@ -79,14 +80,8 @@ func (s *Session) opener(base *chain.Node, changes []roster.Change, reseat bool)
 			}
 		}
 	}
-	// Across a reseat two voucher sets could each seal a branch, so a rival on
-	// the other side of one must be shown never to have been saved.
-	for _, n := range s.nodes {
-		if (reseat || n.Header.Reseat) && !n.Saved && n.Roster != nil && !s.lost(&n.Header) && s.droppable(a, n.Hash) {
-			p.Drops = append(p.Drops, n.Hash)
-		}
-	}
 	p.Omit = without(p.Omit, p.Drops)
+	stuck = cmp.Or(stuck, s.denyRivals(&p))
 	return p, passesOver, stuck
 }
 

@@ -3,13 +3,19 @@ package signer
 import (
 	"fmt"
 	"slices"
+
+	"qmesh/internal/chain"
+	"qmesh/internal/wire"
 )
+
+// A reseat is sealed by other vouchers than its rivals are, so vouchers cannot
+// keep both from being accepted. These rules keep both from being saved.
 
 // reseatsSafely keeps a reseat from passing an entry that the old vouchers may have sealed.
 func (s *Session) reseatsSafely(c *candidate) error {
 	for _, b := range s.Record.Votes {
 		if c.Header.Reseat && s.passes(c, b) {
-			return fmt.Errorf("%w: this key voted in slot %v for an entry that the old vouchers may have sealed",
+			return fmt.Errorf("%w: this key voted in slot %v for an entry that other vouchers may have sealed",
 				ErrReseat, b.Entry.Header.Slot)
 		}
 	}
@@ -30,26 +36,79 @@ func (s *Session) followsReseat(c *candidate) error {
 // to be denied. Its voters can sign nothing else, so the log would stop for good.
 func (s *Session) yieldsToReseat(c *candidate) error {
 	for _, n := range s.nodes {
-		if n.Header.Reseat && s.line(n) != nil && !s.droppable(n.Judges(), n.Hash) &&
-			!above(n.Header.Slot, c.Header.Slot) && n.Hash != c.Header.Hash() && !s.extends(c.parent, n) {
+		if n.Header.Reseat && s.line(n) != nil && !s.droppable(n.Judges(), n.Hash) && !above(n.Header.Slot, c.Header.Slot) &&
+			n.Hash != c.Header.Hash() && s.rivals(c, n) {
 			return fmt.Errorf("%w: a reseat has too many votes to be passed over", ErrReseat)
 		}
 	}
 	return nil
 }
 
-// passes reports whether c leaves out a vote whose entry may yet be accepted.
+// passes reports whether c leaves out a vote whose entry may yet be accepted beside it.
 func (s *Session) passes(c *candidate, b Ballot) bool {
 	h, n := &b.Entry.Header, s.l.Node(b.Vote.Entry)
-	switch {
-	case h.Position <= s.head.Header.Position, n != nil && n.Roster == nil:
-		return false // it conflicts with the accepted log
-	case n != nil && s.extends(c.parent, n), s.lost(h):
+	if n == nil {
+		return h.Position > s.head.Header.Position && !s.lost(h) && !slices.Contains(c.Header.Drops, b.Vote.Entry)
+	}
+	return s.rivals(c, n)
+}
+
+// rivals reports whether n and c could both be accepted, and fork the log.
+func (s *Session) rivals(c *candidate, n *chain.Node) bool {
+	if n.Roster == nil || s.extends(c.parent, n) || s.lost(&n.Header) {
 		return false
 	}
 	drops := c.Header.Drops
-	for p := c.parent; p != s.head; p = s.l.Node(p.Header.Parent) {
+	for _, p := range s.ancestry(c.parent) {
 		drops = slices.Concat(drops, p.Header.Drops)
 	}
-	return !slices.Contains(drops, b.Vote.Entry) || (n != nil && n.Saved)
+	if slices.ContainsFunc(s.ancestry(n), func(p *chain.Node) bool { return !p.Saved && slices.Contains(drops, p.Hash) }) {
+		return false
+	}
+	// Two reseats to one set are two slots to that set, which seals only one.
+	set := s.reseatedTo(n)
+	if c.Header.Reseat {
+		return set != c.parent.Extend(c.Header, c.Body).Sealers().ID
+	}
+	return set == wire.Hash{} || set != s.reseatedTo(c.parent)
+}
+
+// reseatedTo returns the voucher set that the last unaccepted reseat up to n installs, if there is one.
+func (b *board) reseatedTo(n *chain.Node) wire.Hash {
+	for _, p := range b.ancestry(n) {
+		if p.Header.Reseat {
+			return p.Sealers().ID
+		}
+	}
+	return wire.Hash{}
+}
+
+// ancestry returns an entry that extends the head, and then its unaccepted ancestors.
+func (b *board) ancestry(n *chain.Node) (nodes []*chain.Node) {
+	for ; n != b.head; n = b.l.Node(n.Header.Parent) {
+		nodes = append(nodes, n)
+	}
+	return nodes
+}
+
+// denyRivals has an opener deny the entries across a reseat from it. It names
+// as few as it can, because each needs n-k+1 of the voters to deny it.
+func (s *Session) denyRivals(p *chain.Proposal) error {
+	for _, n := range s.nodes {
+		if n.Saved || n.Roster == nil || (!p.Reseat && !n.Header.Reseat) || !s.droppable(n.Judges(), n.Hash) {
+			continue
+		}
+		e, err := s.l.Draft(*p)
+		if err != nil {
+			return err
+		}
+		c, err := s.open(e)
+		if err != nil {
+			return err
+		}
+		if s.rivals(c, n) {
+			p.Drops = append(p.Drops, n.Hash)
+		}
+	}
+	return nil
 }

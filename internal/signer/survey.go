@@ -137,8 +137,7 @@ func (b *board) survey(extra []Approval) Situation {
 	}
 	for _, h := range b.order {
 		if b.outstanding(h) {
-			reseat := every(h.holders, func(n *chain.Node) bool { return n.Header.Reseat }) && len(h.AddVouchers) > 0
-			put(newItem(b.tip.Roster, reseat, *h.Change), h.holders...)
+			put(newItem(b.tip.Roster, h.reseat(), *h.Change), h.holders...)
 		}
 	}
 	for _, approval := range extra {
