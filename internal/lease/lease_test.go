@@ -190,6 +190,14 @@ func TestEverythingComesBackFromAColdStart(t *testing.T) {
 	w.wantLeases(t, 5*time.Second, w.devices...)
 }
 
+func TestFiveYearsPassWithNoLapse(t *testing.T) {
+	w := newWorld(t, 1, 1, long)
+	w.loss = 0.02
+	if w.Run(5 * 365 * day); !w.laptop(1).leased() || len(w.laptop(1).events) != 1 {
+		t.Errorf("events: %v", w.laptop(1).events)
+	}
+}
+
 func TestWithoutAQuorumEveryDeviceLapses(t *testing.T) {
 	w := newWorld(t, 4, 2, short)
 	move(1, slices.Concat(w.site(1), w.site(2))...)

@@ -55,7 +55,9 @@ func (r *Replica) Receipts(now clock.Time, key wire.Key) (Receipts, error) {
 	}
 	r.v.soon()
 	out := Receipts{Report: r.v.clerk.Inquire(now.Boot, key)}
-	if out.Contained {
+	// An order that a change of admins has outdated is never needed for a lease, so it bounds none.
+	_, logged := r.ledger.Roster().Removed(key)
+	if out.Contained && (logged || slices.Contains(r.ledger.Unlogged(), key)) {
 		out.LeasesEnd = now.Wall.Add(out.Since - now.Boot + r.ledger.LongestLease())
 	}
 	return out, nil

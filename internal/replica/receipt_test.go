@@ -8,6 +8,7 @@ import (
 
 	"qmesh/internal/receipt"
 	"qmesh/internal/replica"
+	"qmesh/internal/roster"
 	"qmesh/internal/wire"
 )
 
@@ -67,6 +68,20 @@ func TestNoEndOfLeasesIsClaimedUntilAQuorumHasTheOrder(t *testing.T) {
 	laptops[0].take(m.order(laptops[1].name))
 	if r := laptops[0].inquire(laptops[1].key, 5*time.Second); !r.LeasesEnd.IsZero() {
 		t.Errorf("with 2 of 4 vouchers, leases are said to end at %v", r.LeasesEnd)
+	}
+}
+
+func TestAnOutdatedOrderBoundsNoLease(t *testing.T) {
+	m := newMesh(t, 4, 3)
+	_, laptops := m.clinics(4, 3)
+	admin, stolen := laptops[0], laptops[1]
+	admin.take(m.order(stolen.name))
+	if r := admin.inquire(stolen.key, 2*time.Second); r.LeasesEnd.IsZero() {
+		t.Fatal("no bound while the order counts")
+	}
+	admin.propose(m.org.Change(roster.Change{DropAdmins: []wire.Key{m.org.Admins[0].Public()}}))
+	if r := admin.inquire(stolen.key, 2*time.Second); !admin.atHead() || !r.LeasesEnd.IsZero() {
+		t.Errorf("with a signer retired, leases are said to end at %v", r.LeasesEnd)
 	}
 }
 
