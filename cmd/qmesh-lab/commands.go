@@ -123,6 +123,7 @@ func cutOffCommand(out *output) *cobra.Command {
 	}
 	cmd.Flags().IntVar(&b.Daemons, "daemons", 70, "how many daemons")
 	cmd.Flags().IntVar(&b.Removals, "removals", 20, "how many removals")
+	cmd.Flags().IntVar(&b.Rate, "rate", 2000, "the packets a second that each stolen device sends, to all the others in turn")
 	cmd.Flags().Uint64Var(&b.Seed, "seed", 1, "decides the keys, and which devices are stolen")
 	return cmd
 }

@@ -21,7 +21,9 @@ const benchmarkSite = 70
 // A Benchmark is the shape of one measurement of the cut-off time.
 type Benchmark struct {
 	Daemons, Removals int
-	Seed              uint64
+	// Rate is the stolen device's packets a second, or 0 for the default.
+	Rate int
+	Seed uint64
 }
 
 // CutOff measures the cut-off time on one flat network at production timers,
@@ -61,7 +63,7 @@ func (b Benchmark) plan() (*scenario.Plan, []int, error) {
 	for i := range b.Removals / 2 {
 		s.Sites[i%len(s.Sites)].Devices++
 	}
-	s.Steps = []scenario.Step{{Do: scenario.Remove, On: scenario.Selector{scenario.Laptops}, Pick: b.Removals}}
+	s.Steps = []scenario.Step{{Do: scenario.Remove, On: scenario.Selector{scenario.Laptops}, Pick: b.Removals, Rate: b.Rate}}
 	plan, err := s.Plan()
 	return plan, sizes, err
 }
@@ -91,7 +93,7 @@ func removeAll(ctx context.Context, plan *scenario.Plan, o Options) (r *record.R
 // only the thief's packets and the product's own work fall in the measurement.
 func (l *Lab) stealAndRemove(ctx context.Context, thief string, round int) error {
 	on := scenario.Selector{thief}
-	if err := l.Do(ctx, scenario.Step{Do: scenario.Steal, On: on}); err != nil {
+	if err := l.Do(ctx, scenario.Step{Do: scenario.Steal, On: on, Rate: l.Plan.Steps[0].Rate}); err != nil {
 		return err
 	}
 	victims := l.where(func(n *node) bool { return n.Name != thief && n.live.Load() != nil })

@@ -207,5 +207,5 @@ func (l *Lab) Close() error {
 			return n.disk.Unmount()
 		})
 	})
-	return errors.Join(err, l.network.Close(), l.journal.Close())
+	return errors.Join(err, l.network.close(), l.journal.Close())
 }

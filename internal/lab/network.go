@@ -41,13 +41,17 @@ func openNetwork(l *Lab) (*network, error) {
 	for i, d := range l.Plan.Devices {
 		hosts = append(hosts, wan.Host{Site: d.Site, Real: addrs[i]})
 	}
-	n := &network{plan: l.Plan, dir: l.path("network")}
-	if err := errors.Join(os.RemoveAll(n.dir), os.Mkdir(n.dir, 0o700)); err != nil {
+	n := &network{plan: l.Plan}
+	if n.dir, err = os.MkdirTemp(memoryDir, "qmesh-lab-"); err != nil {
 		return nil, err
 	}
-	n.WAN, err = wan.Create(n.dir, l.Plan.Seed, sites, hosts)
-	return n, err
+	if n.WAN, err = wan.Create(n.dir, l.Plan.Seed, sites, hosts); err != nil {
+		return nil, errors.Join(err, os.RemoveAll(n.dir))
+	}
+	return n, nil
 }
+
+func (n *network) close() error { return errors.Join(n.Close(), os.RemoveAll(n.dir)) }
 
 // sockets returns the real address of every device of the run.
 func (l *Lab) sockets() ([]netip.AddrPort, error) {

@@ -9,6 +9,10 @@ import (
 	"time"
 )
 
+// memoryDir takes the table that the emulated network updates for each packet.
+// On a disk, those updates could wait for the daemons' syncs.
+const memoryDir = "/dev/shm"
+
 // detach spares a process the terminal's interrupt, and ends it with the runner even if it is paused.
 func detach(cmd *exec.Cmd) {
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}

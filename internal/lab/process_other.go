@@ -7,6 +7,8 @@ import (
 	"time"
 )
 
+const memoryDir = ""
+
 func detach(*exec.Cmd) {}
 func awaitStopped(int) { time.Sleep(100 * time.Millisecond) }
 func pss(int) uint64   { return 0 }

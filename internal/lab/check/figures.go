@@ -46,6 +46,8 @@ type Removal struct {
 	// Reached those that its packets had been reaching.
 	Victims int `json:"victims"`
 	Reached int `json:"reached"`
+	// Stolen is false if the device obeyed its removal.
+	Stolen bool `json:"stolen"`
 	// Void is true unless they reached all, or over a lossy network at least half.
 	Void bool `json:"void,omitzero"`
 }
@@ -117,7 +119,7 @@ func (w *world) removal(c *change) []Removal {
 		return nil
 	}
 	thief, origin, start := c.device, w.byName[command.Device], w.handed(command)
-	r := Removal{Device: thief.Name, At: start.Sub(w.run.from)}
+	r := Removal{Device: thief.Name, At: start.Sub(w.run.from), Stolen: !thief.honest(start)}
 	var rough bool
 	for _, d := range w.devices {
 		connected := w.connected(d, origin, start)

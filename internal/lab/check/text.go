@@ -85,15 +85,20 @@ func (f Figures) write(row row) {
 }
 
 func (f Figures) writeCutOff(row row) {
-	var void []time.Duration
+	var void, obedient []time.Duration
 	var unfinished int
 	for _, r := range f.Removals {
-		if unfinished += r.Unfinished; r.Void {
+		if unfinished += r.Unfinished; !r.Stolen {
+			obedient = append(obedient, r.Time)
+		} else if r.Void {
 			void = append(void, r.Time)
 		}
 	}
+	if len(obedient) > 0 {
+		row("removals with no thief", "%s", spread(obedient))
+	}
 	if len(void) > 0 {
-		row("void removals", "%s; no stolen packets were getting through to all", spread(void))
+		row("void removals", "%s; the stolen packets were not reaching everyone", spread(void))
 	}
 	if unfinished > 0 {
 		row("unfinished", "%d times a connected device had not barred the key by the end", unfinished)

@@ -49,7 +49,9 @@ func (t *timeline) add(rank int, name, colour string, from, to record.Time, n fl
 func (t *timeline) take(e record.Event, stolen map[string]bool) {
 	switch e.Kind {
 	case record.Faulted:
-		t.add(0, e.Fault.Verb, orange, e.At, e.At, float64(max(len(e.Fault.On), 1)))
+		if e.Fault.Effect != record.DiskLost { // the same step has put the daemon down
+			t.add(0, e.Fault.Verb, orange, e.At, e.At, float64(max(len(e.Fault.On), 1)))
+		}
 		for _, name := range e.Fault.On {
 			stolen[name] = stolen[name] || e.Fault.Effect == record.Stolen
 		}
@@ -69,7 +71,7 @@ func (t *timeline) take(e record.Event, stolen map[string]bool) {
 		if e.Transfer.Error == "" {
 			t.add(3, "transfers done", green, e.At, e.At, 1)
 		} else {
-			t.add(4, "transfers failed", red, e.At, e.At, 1)
+			t.add(4, "transfers not done", red, e.At, e.At, 1)
 		}
 	case record.Crashed, record.Failed:
 		t.add(4, string(e.Kind), red, e.At, e.At, 1)
