@@ -151,17 +151,19 @@ func (m *Mux) receiveRecords(p *peer, body []byte, from origin) error {
 		}
 	}
 	if message.Publish && p.record != nil && from.peer != nil {
-		p.publisher = &from.route
-		m.showRecord(p)
+		if slices.ContainsFunc(message.List, func(r record) bool { return r.Sig == p.record.Sig }) {
+			p.publisher = &from.route
+		}
+		m.showRecord(p, from.route)
 	}
 	return nil
 }
 
-// showRecord sends p's record to where p last published from. That need not be p's
-// route, if two daemons share its key.
-func (m *Mux) showRecord(p *peer) {
+// showRecord sends p the record that is held for it. If two daemons share p's key, r
+// need not be the route in use.
+func (m *Mux) showRecord(p *peer, r route) {
 	packet := seal(p.pair, m.key, channelRecords, wire.Encode(records{List: []record{*p.record}}))
-	m.write(m.postOn(p, *p.publisher, packet, m.own()))
+	m.write(m.postOn(p, r, packet, m.own()))
 }
 
 func (m *Mux) takeRecord(from *peer, r *record) error {

@@ -66,6 +66,17 @@ func TestAThousandWaitingDevicesReachOneVoucher(t *testing.T) {
 	})
 }
 
+func TestOneWayFlowsToAThousandPeersAllStart(t *testing.T) {
+	muxes, keys := onLoopback(t, "127.0.0.1", false, append([]spec{{voucher: true}}, make([]spec, 1001)...))
+	sender, packet := muxes[1], append([]byte{4}, make([]byte, 63)...)
+	retry(t, patience, func() bool {
+		for _, key := range keys[2:] {
+			_ = sender.Bind().Send([][]byte{packet}, path.Endpoint(key))
+		}
+		return !slices.ContainsFunc(muxes[2:], func(m *path.Mux) bool { return m.Stats().Tunnel.RxPackets == 0 })
+	})
+}
+
 func TestMembersMeetOverIPv6(t *testing.T) {
 	t.Parallel()
 	muxes, keys := onLoopback(t, "::1", false, []spec{{voucher: true}, {}, {}})

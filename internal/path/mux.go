@@ -51,6 +51,7 @@ type Mux struct {
 	sources map[route]*peer
 	// busy holds the peers with a search or a measurement under way.
 	busy  map[*peer]struct{}
+	turns [queues][]turn
 	links []*peer
 	// plain holds when WireGuard last wrote to each stock phone.
 	plain map[netip.AddrPort]time.Duration
@@ -58,6 +59,7 @@ type Mux struct {
 
 	timer     *time.Timer
 	timerAt   time.Duration
+	tickedAt  time.Duration
 	choresAt  time.Duration
 	sweptAt   time.Duration
 	slept     time.Duration

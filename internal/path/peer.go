@@ -49,10 +49,13 @@ type peer struct {
 	hints []string
 	// seen is this device's address as the peer last reported it.
 	seen netip.AddrPort
-	// publisher is where the peer last published from, if it did so here.
+	// publisher is where record came from, if the peer published it here.
 	publisher *route
 	allowance *rate.Limiter
 
+	// replies is set by tunnel traffic from the peer, and cleared when a check finds
+	// that the route works though none has come.
+	replies bool
 	// lost is set when route has stopped answering.
 	lost bool
 	// open is the peer's claim that anyone can reach it.

@@ -165,6 +165,9 @@ func (m *Mux) answered(p *peer, r route, pr probe) {
 	if at > p.confirmed || r != was {
 		p.rtt = m.now - at
 	}
+	if r == was && p.search != nil && p.search.attempts == 1 {
+		p.replies = false
+	}
 	p.confirmed, p.lost, p.open, p.wide = at, false, pr.Open, backoff{}
 	m.hear(p, r)
 	p.mtu.crossed(pr.Size, at)

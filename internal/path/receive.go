@@ -96,7 +96,10 @@ func (m *Mux) dispatch(packet []byte, segment int, from origin) delivery {
 	switch {
 	case isTunnel(packet):
 		m.heardData(p)
-		m.heardFlow(p, len(packet))
+		if len(packet) > keepaliveSize {
+			p.replies = true
+			m.heardFlow(p)
+		}
 		m.enqueueTunnel(packet, segment, (*keyEndpoint)(&p.key))
 	case isQUIC(packet):
 		m.heardData(p)

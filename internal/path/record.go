@@ -59,7 +59,7 @@ func (m *Mux) superseded(p *peer, old *record) {
 		m.noteTwin(p.key)
 	}
 	if p.publisher != nil {
-		m.showRecord(p)
+		m.showRecord(p, *p.publisher)
 	}
 }
 
@@ -76,4 +76,3 @@ func (m *Mux) noteTwin(key wire.Key) {
 func (m *Mux) forgetTwins() {
 	maps.DeleteFunc(m.directory.twins, func(_ wire.Key, at time.Duration) bool { return m.now-at > twinsFor })
 }
-

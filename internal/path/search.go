@@ -30,6 +30,8 @@ type search struct {
 	attempts    int
 	// lazy is set while hearing anything from the peer would settle the doubt.
 	lazy bool
+	// queued is set while the search waits for its turn, and granted once that has come.
+	queued, granted bool
 	// strayed is set once this attempt has followed a reply from an unexpected address.
 	strayed bool
 	// held has the newest packets, which are sent again if they may have been lost.
@@ -54,7 +56,8 @@ func (m *Mux) patience(p *peer) time.Duration {
 
 // seek starts a search for p, after a delay in which hearing from it is enough.
 func (m *Mux) seek(p *peer, delay time.Duration) {
-	if s := p.search; s != nil && (delay > 0 || !s.lazy) {
+	if s := p.search; s != nil && (delay > 0 || !s.lazy || s.queued) {
+		s.lazy = s.lazy && delay > 0
 		return
 	}
 	if p.search == nil {
@@ -81,12 +84,10 @@ func (m *Mux) attempt(p *peer) {
 		p.search, p.lost = nil, p.lost || p.heard < s.began
 		return
 	}
-	s.lazy, s.strayed = false, false
-	if !slices.Contains(m.links, p) && !m.limits.attempts.AllowN(m.started.Add(m.now), 1) {
-		s.next = m.now + firstGap/2
-		m.wake(s.next)
+	if !m.takeTurn(p) {
 		return
 	}
+	s.lazy, s.strayed = false, false
 	if s.attempts == 0 {
 		s.began = m.now
 	}
@@ -195,7 +196,7 @@ func (m *Mux) recheck() {
 		if p.search == nil {
 			m.demand(p, m.own())
 		} else {
-			p.search.lazy, p.search.attempts = true, min(p.search.attempts, 1)
+			p.search.lazy, p.search.attempts = true, min(p.search.attempts, 1) // so that seek restarts it
 		}
 		m.seek(p, 0)
 	}

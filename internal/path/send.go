@@ -106,7 +106,10 @@ func (m *Mux) post(p *peer, packet []byte, n need) parcel {
 func (m *Mux) sending(p *peer, inner []byte, n need) {
 	m.demand(p, n)
 	p.sent = m.now
-	switch p.unanswered++; {
+	if !isTunnel(inner) || len(inner) > keepaliveSize && (p.replies || m.now-p.heard > m.oneWayQuiet()) {
+		p.unanswered++
+	}
+	switch {
 	case !p.reachable():
 		m.seek(p, 0)
 	case p.unanswered >= doubtAfter:
@@ -116,6 +119,12 @@ func (m *Mux) sending(p *peer, inner []byte, n need) {
 		m.watchRelay(p, inner)
 		m.improve(p)
 	}
+}
+
+// oneWayQuiet is how long a flow that gets no replies is trusted between checks. The
+// more peers there are, the more it relies on WireGuard's own answer, every 10 s.
+func (m *Mux) oneWayQuiet() time.Duration {
+	return min(time.Second+time.Duration(len(m.peers))*20*time.Millisecond, fresh)
 }
 
 // postOn prepares a packet for any route to p.

@@ -21,7 +21,9 @@ const (
 
 // wake makes tick run no later than at.
 func (m *Mux) wake(at time.Duration) {
-	if at+grain < m.timerAt && m.ctx.Err() == nil {
+	// A tick visits every busy peer, so with many of them it comes less often.
+	at = max(at, m.tickedAt+time.Duration(len(m.busy))*50*time.Microsecond)
+	if at < m.timerAt-grain && m.ctx.Err() == nil {
 		m.timerAt = at
 		m.timer.Reset(at - m.now)
 	}
@@ -48,7 +50,7 @@ func (m *Mux) tick() {
 	if m.ctx.Err() != nil {
 		return
 	}
-	m.timerAt = never
+	m.timerAt, m.tickedAt = never, m.now
 	if m.due(m.choresAt) {
 		m.choresAt = m.now + choresEvery
 		m.chores()
@@ -65,6 +67,7 @@ func (m *Mux) tick() {
 			delete(m.busy, p)
 		}
 	}
+	m.serveTurns()
 	m.watchUplink()
 	m.announce()
 	m.flushLookups()

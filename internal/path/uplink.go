@@ -126,8 +126,8 @@ func (m *Mux) pingOutside(n need) {
 	}
 }
 
-func (m *Mux) heardFlow(p *peer, size int) {
-	if u := &m.uplink; size > keepaliveSize && !m.loopback && !m.onLink(p.route.addr) {
+func (m *Mux) heardFlow(p *peer) {
+	if u := &m.uplink; !m.loopback && !m.onLink(p.route.addr) {
 		u.flow, u.flowAt = p, m.now
 		m.wake(m.now + stalled)
 	}
