@@ -137,19 +137,19 @@ func (c *Clerk) stepInquiries(now time.Duration) (time.Duration, error) {
 
 func (q *inquiry) next() time.Duration { return max(q.again, q.retry.Next(canvassLimit)) }
 
-// canvass asks for the missing receipts. After two rounds it mostly goes round
-// the devices' own collectors, which may be dead or withholding.
+// canvass asks for the missing receipts. After the first round it goes round a
+// collector that is silent, and after the second mostly round the others too,
+// since they may be withholding.
 func (c *Clerk) canvass(now time.Duration, q *inquiry) error {
-	detour := q.retry.Tries()
-	if detour%4 == 1 {
-		detour = 0
-	}
+	round := q.retry.Tries()
 	collectors, missing := newCollectors(c.facts), map[wire.Key][]wire.Key{}
 	for m := range c.facts.Roster.Members() {
 		if _, signed := q.signed[m.Key]; !signed && c.owes(m) {
-			if to, ok := collectors.of(m, detour); ok {
-				missing[to] = append(missing[to], m.Key)
+			to, _ := collectors.of(m, 0)
+			if _, answered := q.held[to]; !answered || round%4 != 1 {
+				to, _ = collectors.of(m, round)
 			}
+			missing[to] = append(missing[to], m.Key)
 		}
 	}
 	for _, to := range collectors.all {
