@@ -2,11 +2,9 @@ package e2e
 
 import (
 	"cmp"
-	"context"
 	"encoding/json"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -15,11 +13,13 @@ import (
 	"time"
 
 	"qmesh/internal/api"
+	"qmesh/internal/netnstest"
 )
 
 var (
-	shellBlock = regexp.MustCompile("(?ms)^```sh\n(.*?)^```$")
-	placeLine  = regexp.MustCompile(`(?m)^# on (.+)\n`)
+	shellBlock    = regexp.MustCompile("(?ms)^```sh\n(.*?)^```$")
+	systemctlLine = regexp.MustCompile(`(?m)^sudo systemctl (enable --now|start|stop|restart) qmesh\n`)
+	placeLine     = regexp.MustCompile(`(?m)^# on (.+)\n`)
 )
 
 // manualBlocks returns the shell blocks under one heading of a page.
@@ -41,89 +41,69 @@ func manualBlocks(t *testing.T, page, heading string) (blocks []string) {
 }
 
 // A deployment is a set of machines on which to type the manual's commands. Each
-// has its own network, host name and /var/lib. They share one working directory,
-// which stands for mailing files and carrying them about.
+// has its own network and /var/lib. They share one working directory, which
+// stands for mailing files and carrying them about.
 type deployment struct {
 	t        *testing.T
-	dir      string
-	env      []string
-	lan      *exec.Cmd
-	machines map[string]*exec.Cmd
+	dir, bin string
+	lan      *netnstest.Host
+	machines map[string]*netnstest.Host
+	services map[string]*netnstest.Process
 }
 
 // The manual's gateways have these addresses, and other machines any free one.
 var gatewayAddresses = map[string]int{"clinic-a-gateway": 10, "clinic-b-gateway": 20, "clinic-c-gateway": 30, "clinic-d-gateway": 40}
 
-// systemctl stands in for the service manager, and runs the unit's own command.
-const systemctl = `#!/bin/sh
-running() { [ -e /var/lib/pid ] && grep -qs qmesh "/proc/$(cat /var/lib/pid)/cmdline"; }
-if [ "$1" != start ] && running; then
-	kill "$(cat /var/lib/pid)"
-	while running; do sleep 0.02; done
-fi
-if [ "$1" != stop ] && ! running; then
-	%s </dev/null >>"$WORK/$(hostname).log" 2>&1 &
-	echo $! >/var/lib/pid
-fi
-`
-
 func newDeployment(t *testing.T) *deployment {
-	if _, err := os.Stat("/dev/net/tun"); err != nil || os.Geteuid() != 0 {
-		t.Skip("needs root and TUN")
-	}
+	netnstest.Need(t, "ping")
 	t.Parallel()
-	bin := filepath.Dir(buildQmesh(t))
-	start := shell(t, "..", `sed -n 's#^ExecStart=/usr/bin/##p' packaging/deb/qmesh.service`)
-	for name, text := range map[string]string{"sudo": "#!/bin/sh\nexec \"$@\"\n", "systemctl": fmt.Sprintf(systemctl, strings.TrimSpace(start))} {
-		shell(t, bin, `printf %s "$TEXT" >`+name+"; chmod +x "+name, "TEXT="+text)
+	return &deployment{
+		t: t, dir: t.TempDir(), bin: filepath.Dir(netnstest.Build(t, "qmesh/cmd/qmesh")), lan: netnstest.NewSwitch(t),
+		machines: map[string]*netnstest.Host{}, services: map[string]*netnstest.Process{},
 	}
-	d := &deployment{t: t, dir: t.TempDir(), machines: map[string]*exec.Cmd{}}
-	d.env = []string{"PATH=" + bin + ":" + os.Getenv("PATH"), "WORK=" + d.dir, "HOME=" + d.dir, "GOMAXPROCS=2"}
-	d.lan = d.isolate(syscall.CLONE_NEWNET)
-	shell(t, d.dir, fmt.Sprintf("nsenter -t %d -n ip link add lan up type bridge mcast_snooping 0", d.lan.Process.Pid))
-	t.Cleanup(func() {
-		if t.Failed() {
-			out, _ := exec.CommandContext(context.Background(), "sh", "-c", `tail -n 15 "$0"/*.log`, d.dir).CombinedOutput()
-			t.Logf("%s", out)
-		}
-	})
-	return d
 }
 
-// isolate starts a process that holds new namespaces until the test ends.
-func (d *deployment) isolate(namespaces uintptr) *exec.Cmd {
-	cmd := exec.CommandContext(d.t.Context(), "sleep", "600")
-	cmd.SysProcAttr = &syscall.SysProcAttr{Cloneflags: namespaces}
-	if err := cmd.Start(); err != nil {
-		d.t.Skipf("cannot make namespaces: %v", err)
-	}
-	d.t.Cleanup(func() { _ = cmd.Wait() }) // the context has killed it
-	return cmd
-}
-
-// machine returns the process that holds a machine, which it builds on first use.
-// That process is the machine's init, so all that runs there ends with it.
-func (d *deployment) machine(name string) int {
+// machine builds a machine on first use.
+func (d *deployment) machine(name string) *netnstest.Host {
 	if d.machines[name] == nil {
-		host := cmp.Or(gatewayAddresses[name], 100+len(d.machines))
-		d.machines[name] = d.isolate(syscall.CLONE_NEWNET | syscall.CLONE_NEWNS | syscall.CLONE_NEWUTS | syscall.CLONE_NEWPID)
-		shell(d.t, d.dir, fmt.Sprintf(`ip link add port%[3]d netns %[1]d type veth peer eth0 netns %[2]d
-			nsenter -t %[1]d -n ip link set port%[3]d master lan up
-			nsenter -t %[2]d -m -u -n -p sh -ec 'mount --make-rprivate /; mount -t proc proc /proc
-				mount -t tmpfs none /var/lib; mount -t tmpfs none /run; hostname %[4]s
-				ip link set lo up; ip link set eth0 up; ip addr add 192.0.2.%[3]d/24 dev eth0'`,
-			d.lan.Process.Pid, d.machines[name].Process.Pid, host, name))
+		address := fmt.Sprintf("192.0.2.%d/24", cmp.Or(gatewayAddresses[name], 100+len(d.machines)))
+		d.machines[name] = netnstest.NewHost(d.t, name).Plug(d.lan, address)
+		d.machines[name].Shell("mount -t tmpfs none /var/lib")
 	}
-	return d.machines[name].Process.Pid
+	return d.machines[name]
 }
 
-// try runs a script on a machine. It answers "y" to every question, which
-// serves as a passphrase too.
+// try runs a script as root. It answers "y" to every question, which serves as
+// a passphrase too.
 func (d *deployment) try(machine, script string) (string, error) {
-	cmd := exec.CommandContext(d.t.Context(), "nsenter", "-t", fmt.Sprint(d.machine(machine)), "-m", "-u", "-n", "-p", "sh", "-ec", `cd "$WORK"; `+script)
-	cmd.Env, cmd.Stdin = d.env, strings.NewReader(strings.Repeat("y\n", 50))
-	out, err := cmd.CombinedOutput()
-	return string(out), err
+	return d.machine(machine).Try("PATH="+d.bin+":"+os.Getenv("PATH"), "QMESH_STATE=", "sh", "-ec",
+		fmt.Sprintf("cd %q; hostname() { echo %s; }; sudo() { \"$@\"; }; yes | (\n%s\n:) 2>&1", d.dir, machine, script))
+}
+
+// systemctl stands in for the service manager, and runs the unit's own command.
+func (d *deployment) systemctl(machine, verb string) {
+	if p := d.services[machine]; p != nil {
+		p.Stop(syscall.SIGTERM)
+	}
+	if verb != "stop" {
+		start := shell(d.t, "..", `sed -n 's#^ExecStart=/usr/bin##p' packaging/deb/qmesh.service`)
+		d.services[machine] = d.machine(machine).Start("GOMAXPROCS=2", "sh", "-c", "exec "+d.bin+start)
+	}
+}
+
+// enter runs a script, handing its systemctl lines to the stand-in.
+func (d *deployment) enter(machine, script string) (out string) {
+	d.t.Helper()
+	calls := systemctlLine.FindAllStringSubmatch(script, -1)
+	for i, part := range systemctlLine.Split(script, -1) {
+		if part != "" {
+			out += d.on(machine, part) + "\n"
+		}
+		if i < len(calls) {
+			d.systemctl(machine, calls[i][1])
+		}
+	}
+	return out
 }
 
 func (d *deployment) on(machine, script string) string {
@@ -146,7 +126,7 @@ func (d *deployment) follow(blocks ...string) (out string) {
 		}
 		for i, place := range placeLine.FindAllStringSubmatch(block, -1) {
 			for _, machine := range regexp.MustCompile(`clinic-[a-z0-9-]+`).FindAllString(place[1], -1) {
-				out += d.on(machine, scripts[i+1])
+				out += d.enter(machine, scripts[i+1])
 			}
 			time.Sleep(time.Second)
 		}

@@ -157,7 +157,7 @@ func TestRunbookRestoredBackup(t *testing.T) {
 // There is only one release, so this upgrade is the restart that the package does.
 func TestRunbookUpgrade(t *testing.T) {
 	d, blocks := threeClinics(t, "An upgrade")
-	d.follow(strings.ReplaceAll(blocks[0], "apt install ./qmesh_amd64.deb", "systemctl restart qmesh; sleep 1"))
+	d.follow(strings.ReplaceAll(blocks[0], "apt install ./qmesh_amd64.deb", "systemctl restart qmesh"))
 	d.changeLands("admin1", "admin2")
 	d.awaitReach(laptopA, archiveA)
 }

@@ -67,5 +67,5 @@ func BenchmarkCommands(b *testing.B) {
 		}
 	}
 	measure("", "version", "status", "status --json", "devices", "devices --json", "log", "invite", "metrics", "pending",
-		"why clinic-2-device-1 clinic-2-device-2:443", "export usb", "import usb", "log --csv", "log --json", "log verify")
+		"why clinic-2-device-1 clinic-2-device-2:443", "export usb", "log --csv", "log --json", "log verify")
 }

@@ -29,6 +29,9 @@ fifth cuts it off everywhere. It needs no root, and leaves nothing behind.`,
   qmesh demo --clinics 20 --devices 50`,
 		Args: operands(),
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			if err := o.Check(); err != nil {
+				return usageError{err}
+			}
 			if o.Binary, err = os.Executable(); err != nil {
 				return err
 			}
@@ -40,7 +43,7 @@ fifth cuts it off everywhere. It needs no root, and leaves nothing behind.`,
 					<-cmd.Context().Done()
 				}
 				return err
-			}), "try other values of --clinics and --devices")
+			}), "run it again with fewer --devices, or on a less busy machine")
 		},
 	}
 	cmd.Flags().IntVar(&o.Clinics, "clinics", 3, "run `N` clinics")

@@ -42,7 +42,7 @@ var usualSteps = []struct {
 	{wire.ErrForged, "get a fresh copy from its source, and tell the admins if that fails too"},
 	{wire.ErrUnderSigned, "have more admins run 'qmesh approve'"},
 	{wire.ErrDuplicateSigner, "get a fresh copy from its source"},
-	{wire.ErrReplayed, "this device already has it, so there is nothing to do"},
+	{wire.ErrReplayed, "there is nothing to do"},
 	{wire.ErrOlder, "export again from a device that is up to date"},
 	{wire.ErrForeign, "it belongs to another organisation, so check --state and where it came from"},
 	{wire.ErrNeedsUpgrade, "install a newer qmesh"},

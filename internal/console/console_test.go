@@ -31,7 +31,7 @@ func (c *coop) Status(context.Context) (api.Status, error) {
 		return api.Status{}, api.ErrNotRunning
 	}
 	s := api.Status{
-		Name: "clinic-1-gateway", Member: true, Position: 25_000, Head: wire.Digest("test", 25_000), Members: 9800, Admins: admins,
+		Name: "clinic-1-gateway", Member: true, Position: 25_000, Head: wire.Digest("test", 25_000), Members: 9800, Waiting: 1, Admins: admins,
 		Lease: api.LeaseValid, LeaseLeft: 171_000, LeaseLength: 172_800, Thresholds: api.Thresholds{K: 5, V: 140, Q: 74},
 	}
 	for i := 1; i <= 140; i++ {

@@ -17,8 +17,8 @@ import (
 const (
 	admins     = 9
 	quorum     = 5
-	MinDevices = 2 // in each clinic
-	MaxDaemons = 2000
+	minDevices = 2 // in each clinic
+	maxDaemons = 2000
 )
 
 // Options describe a run.
@@ -30,6 +30,15 @@ type Options struct {
 	Clinics, Devices int
 	// Say prints one line of the story.
 	Say func(format string, args ...any)
+}
+
+// Check refuses a co-op that is too small to show anything, or too large for one machine.
+func (o Options) Check() error {
+	if o.Clinics < 1 || o.Devices < minDevices || o.Devices > maxDaemons/o.Clinics || o.Clinics*o.Devices < 3 {
+		return fmt.Errorf("cannot run %d clinics of %d devices each: a clinic needs %d or more, and the demo runs 3 to %d in all",
+			o.Clinics, o.Devices, minDevices, maxDaemons)
+	}
+	return nil
 }
 
 // A Result is what one run measured.
@@ -69,9 +78,8 @@ type coop struct {
 // Run plays the demo, and calls done while the co-op is still up. However it
 // ends, it leaves no process and no file behind.
 func Run(ctx context.Context, o Options, done func(Result) error) (err error) {
-	if o.Clinics < 1 || o.Devices < MinDevices || o.Devices > MaxDaemons/o.Clinics || o.Clinics*o.Devices < 3 {
-		return fmt.Errorf("cannot run %d clinics of %d devices each: a clinic needs %d or more, and the demo runs 3 to %d in all",
-			o.Clinics, o.Devices, MinDevices, MaxDaemons)
+	if err := o.Check(); err != nil {
+		return err
 	}
 	c := &coop{Options: o, traffic: traffic{sinks: map[*device]*net.UDPConn{}}}
 	if c.dir, err = os.MkdirTemp("", "qmesh-demo-"); err != nil {
