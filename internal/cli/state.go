@@ -7,14 +7,24 @@ import (
 	"strconv"
 )
 
-// defaultState is where the packaged service keeps its state for root, and a
-// directory of their own for anyone else.
+// serviceState is the packaged service's directory.
+const serviceState = "/var/lib/qmesh"
+
+// defaultState gives a user who is not root a directory of their own, unless they
+// have none and the service has one. Then they most likely forgot sudo, and should
+// hear that, instead of being told to join again.
 func defaultState() string {
 	config, err := os.UserConfigDir()
-	if err != nil || (runtime.GOOS == "linux" && os.Geteuid() == 0) {
-		return "/var/lib/qmesh"
+	own := filepath.Join(config, "qmesh", "state")
+	if err != nil || runtime.GOOS == "linux" && (os.Geteuid() == 0 || !exists(own) && exists(serviceState)) {
+		return serviceState
 	}
-	return filepath.Join(config, "qmesh", "state")
+	return own
+}
+
+func exists(name string) bool {
+	_, err := os.Stat(name)
+	return err == nil
 }
 
 // giveToCaller hands a private file that root wrote under sudo to the user who

@@ -72,15 +72,16 @@ func (a *app) printStatus(s *api.Status) {
 const shownLinks = 8
 
 func printLogStatus(t *table, s *api.Status) {
-	t.row("log", fmt.Sprintf("%s at position %d, head %s", s.Log.Short(), s.Position, s.Head.Short()))
+	head := fmt.Sprintf("%s at position %d, head %s", s.Log.Short(), s.Position, s.Head.Short())
+	if s.Frozen {
+		head += ", FROZEN" // a warning says why
+	}
+	t.row("log", head)
 	if c := s.CatchUp; c != nil {
 		t.row("catching up", fmt.Sprintf("to position %d: %s, %d of %d", c.Target, c.Stage, c.Done, c.Total))
 	}
 	if s.Saved > s.Position {
 		t.row("saved", fmt.Sprintf("up to position %d, waiting for the vouchers' seal", s.Saved))
-	}
-	if s.Frozen {
-		t.row("FROZEN", strings.Join(s.Convicted, ", ")+" signed twice; see 'qmesh pending'")
 	}
 	if s.Waiting > 0 {
 		t.row("waiting", count(s.Waiting, "change")+"; see 'qmesh pending'")

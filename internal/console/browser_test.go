@@ -52,7 +52,7 @@ func TestThePageSaysWhenSomethingIsWrong(t *testing.T) {
 	tab.Go("about:blank")
 	tab.Do(chromedp.EmulateViewport(420, 900))
 	tab.Go(url + "/#token=" + token)
-	tab.See("The log is frozen. admin4 signed twice", markup) // as text
+	tab.See("The log is frozen. There is proof against admin4", markup) // as text
 	tab.Shoot("frozen")
 	if address := browser.Read(tab, chromedp.Location()); address != url+"/#overview" {
 		t.Errorf("the address bar shows %s", address)

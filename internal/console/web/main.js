@@ -10,8 +10,7 @@ const every = 2000;
 
 function alerts(s) {
   return [
-    s.frozen && notice("bad", el("strong", "The log is frozen. "),
-      `${s.convicted.join(", ")} signed twice. Tunnels and removals still work; nothing else changes until the admins thaw it.`),
+    s.frozen && notice("bad", el("strong", "The log is frozen. "), `There is proof against ${s.convicted.join(", ")}.`),
     s.removed && notice("bad", "This device has been removed."),
     !s.member && !s.removed && notice("warn", "This device is waiting for the admins to add it."),
     s.catch_up && notice("warn", `Catching up to position ${number(s.catch_up.target)}: ${s.catch_up.stage}, ${s.catch_up.done} of ${s.catch_up.total}.`),

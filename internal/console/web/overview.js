@@ -56,7 +56,7 @@ function sites(s) {
 export async function overview(s) {
   if (!s.admins?.length) return nothing("This device does not hold the log yet.");
   // Explaining costs the device a copy of its membership, so ask only if there is something to explain.
-  const busy = s.waiting > 0 || s.frozen || s.saved > s.position || s.barred?.length > 0;
+  const busy = s.waiting > 0 || s.frozen;
   const waiting = busy ? await get("waiting") : {};
   const changes = waiting.changes ?? [];
   return [
