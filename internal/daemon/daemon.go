@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"os"
 	"path/filepath"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -58,6 +60,9 @@ var _ api.Service = (*Daemon)(nil)
 // diskPatience is how long to wait for a command or a dying daemon to release the database.
 const diskPatience = 3 * time.Second
 
+// userspaceGC trades some speed for memory in the mode that small devices use.
+const userspaceGC = 35
+
 // Start runs a device until Close.
 func Start(cfg Config) (*Daemon, error) {
 	if err := checkEndpoints(cfg.Endpoints); err != nil {
@@ -65,6 +70,9 @@ func Start(cfg Config) (*Daemon, error) {
 	}
 	if client, err := api.Dial(cfg.Dir); err == nil {
 		return nil, errors.Join(fmt.Errorf("a daemon is already running on %s", cfg.Dir), client.Close())
+	}
+	if cfg.Tunnel.Userspace && os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(userspaceGC)
 	}
 	d, err := open(cfg, diskPatience)
 	if err != nil {

@@ -122,11 +122,16 @@ func (d *Daemon) Log(ctx context.Context, q api.LogQuery) ([]api.Entry, error) {
 		}
 	}
 	entries := []api.Entry{}
+	var installer chain.Ref
+	var mandate *chain.Mandate
 	for next < end && ctx.Err() == nil {
 		page, err := ask(d, func(r *replica.Replica, _ clock.Time) (page []judged, err error) {
 			for l := r.Ledger(); next < end && len(page) < logPage; next++ {
 				if record, ok := l.Record(next); ok {
-					mandate, _ := l.MandateAt(record.Entry.Header.Admins)
+					if admins := record.Entry.Header.Admins; admins != installer {
+						mandate, _ = l.MandateAt(admins)
+						installer = admins
+					}
 					page = append(page, judged{record, mandate})
 				}
 			}
