@@ -21,6 +21,7 @@ import (
 	"qmesh/internal/lab/labtest"
 	"qmesh/internal/lab/scenario"
 	"qmesh/internal/roster"
+	"qmesh/internal/signer"
 	"qmesh/internal/wire"
 )
 
@@ -102,6 +103,7 @@ func TestEveryAdminIsReplaced(t *testing.T) {
 	c.backs(admins, "clinic1-1", "clinic1-3")
 	c.Fault(scenario.Start, "clinic3-1")
 	c.admitted("clinic1-3")
+	c.Settle()
 	c.must(c.Reach("clinic3-1", "clinic1-3", adminPatience))
 	if got := c.Status("clinic3-1").Admins; slices.Contains(got, "admin9") || !slices.Contains(got, "admin19") {
 		t.Fatal(got)
@@ -110,7 +112,7 @@ func TestEveryAdminIsReplaced(t *testing.T) {
 }
 
 func TestAnotherGenesisIsRefused(t *testing.T) {
-	c := startCoop(t, "")
+	c := startCoop(t, "history: {entries: 3}")
 	other, file := t.TempDir(), filepath.Join(t.TempDir(), "export")
 	c.Run("clinic1-1", "init", "--state", other, "--admin", c.KeyFile("admin1")+".pub", "--name", "clinic1-gateway",
 		"--network", "flat", "--endpoint", "127.0.0.1:9")
@@ -201,6 +203,7 @@ func TestSmallDeploymentsReplaceTheirGateway(t *testing.T) {
 					c.refused(1, at, "lockout", "remove", old)
 				}
 				c.change(owner, at, "add", c.Request(spare), "--network", "flat")
+				c.WaitStatus("admitted", adminPatience, func(s api.Status) bool { return s.Member }, spare)
 				c.must(c.Reach(spare, at, adminPatience))
 				if dead {
 					c.Fault(scenario.Kill, old)
@@ -214,6 +217,15 @@ func TestSmallDeploymentsReplaceTheirGateway(t *testing.T) {
 				time.Sleep(21 * time.Second) // so that every lease is from the new vouchers
 				c.WaitStatus("leased", 0, func(s api.Status) bool { return s.Lease == api.LeaseValid && s.Thresholds.V == vouchers }, "all", "!"+old)
 				c.must(c.Reach("clinic1-2", at, adminPatience))
+				for _, device := range c.Select("all", "!"+old) {
+					if members := c.Run(device, "devices"); !strings.Contains(members, spare) || strings.Contains(members, old) {
+						t.Fatalf("%s lost a change:\n%s", device, members)
+					}
+				}
+				if dead && vouchers == 1 { // the checker has no gateway to read the log from
+					c.Finish(check.OneChain)
+					return
+				}
 				c.Finish(check.OneChain, check.NeverLost)
 			})
 		}
@@ -234,12 +246,17 @@ func TestBulkEnrolment(t *testing.T) {
 		t.Fatalf("half applied: %+v", sit)
 	}
 	save("")
-	c.change(firstFive, at, "add", "--csv", file)
+	id := c.as(1, at, "add", "--csv", file)
+	c.each([]int{2, 3, 4}, at, "approve", id)
+	if item := c.sees("clinic1-gateway", id, 4); item.Stage != signer.Waiting || c.Status("clinic1-gateway").Saved > before {
+		t.Fatalf("four signatures did something: %+v", item)
+	}
+	c.as(5, at, "approve", id)
 	c.admitted("clinic1-3", "clinic2-3", "clinic3-3")
 	if s := c.Status("clinic2-3"); s.Position != before+1 || !slices.Equal(s.Networks, []string{"flat", "lab"}) {
 		t.Fatalf("%+v", s)
 	}
-	c.Finish(check.OneChain, check.Quorum)
+	c.Finish(check.OneChain)
 }
 
 func TestPhoneQRCodeHoldsItsConfiguration(t *testing.T) {

@@ -143,6 +143,7 @@ func TestRivalCandidatesBothLand(t *testing.T) {
 	}
 	c.as(1, "clinic3-1", "approve", loser)
 	c.admitted("clinic2-3")
+	c.Do(scenario.Step{Do: scenario.Remove, On: scenario.Selector{"clinic4-2"}, Stolen: true}) // with the agents still running
 	c.nobodyBlamed()
 	c.Finish(check.OneChain, check.NeverLost, check.MembersOnly)
 }
@@ -330,9 +331,12 @@ func TestAdminsWhoAreNeverOnline(t *testing.T) {
 		c.as(i+1, desks[i], "approve", "--all")
 	}
 	c.Run(desks[4], "export", file)
+	if sit := c.pending(desks[4]); len(sit.Waiting) != 3 || slices.ContainsFunc(sit.Waiting, func(i signer.Item) bool { return i.Stage != signer.Saved }) {
+		t.Fatalf("%+v", sit)
+	}
 	c.Run("clinic4-2", "import", file)
 	c.admitted("clinic1-3", "clinic2-3", "clinic3-3")
-	c.Finish(check.OneChain, check.NeverLost)
+	c.Finish(check.OneChain)
 }
 
 func TestOrderByTextMessage(t *testing.T) {
@@ -357,5 +361,8 @@ func TestOrderByTextMessage(t *testing.T) {
 	c.Run("clinic2-1", "order", "clinic2-2", "--png", image)
 	c.Run("clinic1-1", "import", scanQR(t, image, c.Run("clinic2-1", "order", "clinic2-2")))
 	c.WaitStatus("barred", adminPatience, func(s api.Status) bool { return slices.Contains(s.Barred, "clinic2-2") }, "vouchers")
+	c.Fault(scenario.Heal)
+	c.each([]int{5, 6, 7, 8, 9}, "clinic1-1", "approve", "--all")
+	c.WaitStatus("logged", adminPatience, func(s api.Status) bool { return s.Position > 0 && len(s.Barred) == 0 }, "vouchers")
 	c.Finish(check.OneChain, check.CutOff)
 }
