@@ -391,6 +391,38 @@ func TestSubnetRoute(t *testing.T) {
 	images.stalls(t)
 }
 
+// The laptop is a router away from the gateway, whose endpoint lies in the subnet that it routes.
+func TestSubnetRouteOverTheGatewaysEndpoint(t *testing.T) {
+	t.Parallel()
+	ns.Need(t, "ping")
+	m := ns.NewMesh(t, 1)
+	laptop, annex := m.Join("laptop", "clinic"), ns.NewSwitch(t)
+	m.NewHost("router").Plug(annex, "10.1.0.1/24").Shell("echo 1 >/proc/sys/net/ipv4/ip_forward")
+	m.Gateway.Shell("ip route add default via 10.0.0.3")
+	laptop.Plug(annex, "10.1.0.2/24").Shell("ip link del eth0; ip route add default via 10.1.0.1; echo 1 >/proc/sys/net/ipv4/conf/all/rp_filter")
+	pings := startPing(t, laptop.Host, m.Gateway.Addr)
+	m.Change("route", "add", "gateway", "10.0.0.0/24")
+	routedToMesh(t, laptop.Host, "10.0.0.1")
+	pings.lostNothing(t)
+	startPing(t, laptop.Host, "10.0.0.1")
+	laptop.Daemon.Stop(os.Kill)
+	laptop.Up()
+	startPing(t, laptop.Host, "10.0.0.1")
+
+	laptop.Daemon.Stop(syscall.SIGTERM)
+	if left := laptop.Shell("ip rule flush proto 113; ip route flush table all proto 113; ip rule; ip route show table all"); strings.Contains(left, "113") {
+		t.Errorf("traces remain:\n%s", left)
+	}
+}
+
+func routedToMesh(t *testing.T, h *ns.Host, address string) {
+	t.Helper()
+	ns.Eventually(t, "the route", func() error {
+		_, err := h.Try("sh", "-c", "ip route get "+address+" | grep qmesh0")
+		return err
+	})
+}
+
 func TestUplinkInsideTheOverlayRange(t *testing.T) {
 	t.Parallel()
 	ns.Need(t, "nft")
@@ -407,10 +439,7 @@ func TestUplinkInsideTheOverlayRange(t *testing.T) {
 	leaks := counter(m.Gateway.Host, "postrouting", "oifname != qmesh0 ip daddr "+laptop.Addr)
 	m.Gateway.Up()
 	m.Gateway.Await("the clash", warns("clashes with 100.96.0.0/24 on eth1"))
-	ns.Eventually(t, "the route", func() error {
-		_, err := m.Gateway.Try("sh", "-c", "ip route get "+laptop.Addr+" | grep qmesh0")
-		return err
-	})
+	routedToMesh(t, m.Gateway.Host, laptop.Addr)
 	mustEcho(t, m.Gateway.Host, "tcp", laptop.Addr+":104", 1000)
 	mustEcho(t, m.Gateway.Host, "tcp", "100.96.0.254:80", 100)
 	mustEcho(t, m.Gateway.Host, "tcp", "203.0.113.1:80", 100)

@@ -23,8 +23,7 @@ func kindOf(packet []byte) uint32 { return field(packet, 0) }
 // messages into notes, and lets everything else through.
 type bind struct {
 	conn.Bind
-	t    *Tunnel
-	port atomic.Uint32
+	t *Tunnel
 
 	responses chan delivery
 	// cookies answers WireGuard's demand for proof of address, which it makes
@@ -90,7 +89,7 @@ func (b *bind) ParseEndpoint(text string) (conn.Endpoint, error) {
 // Open implements conn.Bind.
 func (b *bind) Open(port uint16) ([]conn.ReceiveFunc, uint16, error) {
 	inner, port, err := b.Bind.Open(port)
-	b.port.Store(uint32(port))
+	b.t.port.Store(uint32(port))
 	receivers := []conn.ReceiveFunc{b.receiveResponse}
 	for _, receive := range inner {
 		receivers = append(receivers, func(packets [][]byte, sizes []int, from []conn.Endpoint) (int, error) {

@@ -18,12 +18,16 @@ const (
 	queuedControl = 1024
 	// idleAfter is long enough for both ends' sessions to have expired.
 	idleAfter = device.RejectAfterTime + 20*time.Second
-	// giveUpAfter is how long a peer that never answers outlasts the last packet for it.
-	giveUpAfter = 15 * time.Second
+	// giveUpAfter is how long a packet waits for a session, and so how long a peer
+	// that never answers outlasts the last packet for it.
+	giveUpAfter = 30 * time.Second
 	// maxUnanswered bounds the peers that WireGuard holds, at 25 KiB each, before they
 	// have answered. Any others are asked to start the handshake themselves.
 	maxUnanswered = 16
-	sweepEvery    = 5 * time.Second
+	// maxInvited is the higher bound for peers that have asked, and so are up. Past it they
+	// ask again later, so that a starved CPU finishes handshakes rather than restart them.
+	maxInvited = 128
+	sweepEvery = 5 * time.Second
 	// tidyAfter keeps housekeeping off the CPU while a removal order spreads.
 	tidyAfter = 100 * time.Millisecond
 )
@@ -98,11 +102,12 @@ func (t *Tunnel) sweep() {
 		switch {
 		case final(policy.Tunnel(v, clock, p.key)):
 			t.drop(p)
-		case p.phone && idle > giveUpAfter:
-			t.counts.drop(ErrNoSession, len(t.peers.release(p)))
-		case idle > idleAfter, idle > giveUpAfter && p.expires.get() == 0:
+		case !p.phone && (idle > idleAfter || idle > giveUpAfter && p.expires.get() == 0):
 			t.drop(p)
-		case t.peers.holding(p):
+		case !t.peers.holding(p):
+		case now-p.heldSince.get() > giveUpAfter:
+			t.counts.drop(ErrNoSession, len(t.peers.release(p)))
+		default:
 			t.connect(p)
 		}
 	}
@@ -182,11 +187,16 @@ func (t *Tunnel) connect(p *peer) {
 	case p.usable(t.uptime()):
 		t.gate.resubmit(t.peers.release(p)...)
 	default:
-		if !p.phone && t.unanswered() < maxUnanswered && !slices.Contains(t.tried, p) {
-			t.tried = append(t.tried, p)
-		}
-		_ = p.wg.SendHandshakeInitiation(false) // WireGuard logs a failure, and retries
+		t.initiate(p, maxUnanswered)
 	}
+}
+
+// initiate starts a handshake, which counts as unanswered unless limit others do.
+func (t *Tunnel) initiate(p *peer, limit int) {
+	if !p.phone && t.unanswered() < limit && !slices.Contains(t.tried, p) {
+		t.tried = append(t.tried, p)
+	}
+	_ = p.wg.SendHandshakeInitiation(false) // WireGuard logs a failure, and retries
 }
 
 // unanswered counts the daemons that WireGuard is trying to reach.

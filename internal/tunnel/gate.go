@@ -2,6 +2,7 @@ package tunnel
 
 import (
 	"bytes"
+	"fmt"
 	"net/netip"
 	"os"
 	"sync"
@@ -78,6 +79,9 @@ func (g *gate) Read(bufs [][]byte, sizes []int, offset int) (n int, err error) {
 	if n = g.takeResubmitted(bufs, sizes, offset); n == 0 {
 		origin = policy.Local
 		if n, err = g.t.stack.Read(bufs, sizes, offset); n == 0 {
+			if err != nil {
+				g.t.cancel(fmt.Errorf("the TUN interface failed: %w", err))
+			}
 			return 0, err
 		}
 	}
@@ -90,7 +94,7 @@ func (g *gate) Read(bufs [][]byte, sizes []int, offset int) (n int, err error) {
 	for i, size := range sizes[:n] {
 		packet := bufs[i][offset : offset+size]
 		verdict := pass.Check(packet, origin)
-		if verdict.Refusal == "" && !t.cfg.Userspace && udpFrom(packet, uint16(t.bind.port.Load())) {
+		if verdict.Refusal == "" && !t.cfg.Userspace && udpFrom(packet, t.ownPort()) {
 			verdict.Refusal = ErrLoop
 		}
 		if verdict.Refusal != "" || verdict.To == nil {
@@ -122,7 +126,7 @@ func (g *gate) hold(verdict policy.Verdict, packet []byte, now time.Duration) {
 	t := g.t
 	p := t.peers.ensure(verdict.To, now)
 	p.used.set(now)
-	if !t.peers.hold(p, packet) {
+	if !t.peers.hold(p, packet, now) {
 		t.counts.drop(ErrQueueFull, 1)
 	}
 	// A session that began meanwhile has already released the others.

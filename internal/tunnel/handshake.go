@@ -209,11 +209,14 @@ func (t *Tunnel) checked(m *roster.Member, index uint32) {
 	if p := t.peers.findByIndex(index); p != nil && p.key == m.Key && p.usable(now) {
 		return
 	}
+	if t.unanswered() >= maxInvited {
+		return
+	}
 	if p := t.open(m); p != nil {
 		if p.usable(now) {
 			p.wg.SendKeepalive() // it may only have missed the first packet of our newer session
 		}
-		_ = p.wg.SendHandshakeInitiation(false) // WireGuard logs a failure, and retries
+		t.initiate(p, maxInvited)
 	}
 }
 

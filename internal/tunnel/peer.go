@@ -41,6 +41,7 @@ type peer struct {
 	tunnel wire.TunnelKey
 	phone  bool
 
+	heldSince  moment // when the oldest held packet came
 	used       moment // when the gate last passed a packet
 	expires    moment // when the session stops being usable
 	nextWanted moment // when a held packet may next prompt a handshake
@@ -164,7 +165,7 @@ func (t *peerTable) expect(p *peer, s session) {
 }
 
 // hold keeps a copy of a packet until p has a session, if there is room.
-func (t *peerTable) hold(p *peer, packet []byte) bool {
+func (t *peerTable) hold(p *peer, packet []byte, now time.Duration) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	room := maxHeldBytes
@@ -173,6 +174,9 @@ func (t *peerTable) hold(p *peer, packet []byte) bool {
 	}
 	if p.gone || len(p.held) >= maxHeldForPeer || t.heldBytes+len(packet) > room {
 		return false
+	}
+	if len(p.held) == 0 {
+		p.heldSince.set(now)
 	}
 	p.held = append(p.held, bytes.Clone(packet))
 	t.heldBytes += len(packet)

@@ -310,6 +310,53 @@ func TestHeldPacketsAreCapped(t *testing.T) {
 	})
 }
 
+func TestStalePacketsAreNotDelivered(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w := newWorld(t, "a", "b")
+		a := w.up("a")
+		m, _ := w.org.Head.Roster.ByName("b")
+		for range 200 {
+			a.sendAs(a.member.Addr, m.Addr)
+			time.Sleep(time.Second)
+		}
+		b := w.up("b")
+		stream(a, b)
+		if old := b.got(a) - (a.sent - 200); old > int((giveUpAfter + sweepEvery).Seconds()) {
+			t.Errorf("a packet was delivered %d s late", old)
+		}
+	})
+}
+
+func TestEveryPairAtOnce(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		var names []string
+		for i := range 2*maxUnanswered + 4 {
+			names = append(names, fmt.Sprint("n", i))
+		}
+		w := newWorld(t, names...)
+		var nodes []*node
+		for _, name := range names {
+			nodes = append(nodes, w.up(name))
+		}
+		eachPair := func(f func(a, b *node)) {
+			for _, a := range nodes {
+				for _, b := range nodes {
+					if a != b {
+						f(a, b)
+					}
+				}
+			}
+		}
+		eachPair((*node).send)
+		time.Sleep(500 * time.Millisecond)
+		eachPair(func(a, b *node) {
+			if n := a.Stats().Handshakes; b.got(a) != 1 || n != uint64(len(nodes)-1) {
+				t.Fatalf("%s got %d packets from %s, which made %d handshakes", b.member.Name, b.got(a), a.member.Name, n)
+			}
+		})
+	})
+}
+
 func FuzzDecodeNote(f *testing.F) {
 	packet := make([]byte, device.MessageInitiationSize)
 	packet[0] = device.MessageInitiationType

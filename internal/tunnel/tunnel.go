@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.zx2c4.com/wireguard/conn"
@@ -90,6 +91,7 @@ type Tunnel struct {
 	bind              *bind
 	wg                *device.Device
 	inbound, outbound *window
+	port              atomic.Uint32
 	peers             peerTable
 	pings             pingTable
 	counts            counters
@@ -102,7 +104,7 @@ type Tunnel struct {
 	tried []*peer
 
 	ctx     context.Context
-	cancel  context.CancelFunc
+	cancel  context.CancelCauseFunc
 	running sync.WaitGroup
 	closing sync.Once
 
@@ -132,7 +134,7 @@ func open(cfg Config, openStack func(*Tunnel) error) (*Tunnel, error) {
 	if err := openStack(t); err != nil {
 		return nil, err
 	}
-	t.ctx, t.cancel = context.WithCancel(context.Background())
+	t.ctx, t.cancel = context.WithCancelCause(context.Background())
 	t.gate, t.bind = newGate(t), newBind(t)
 	t.inbound, t.outbound = newWindow(t.bind.BatchSize()), newWindow(t.gate.BatchSize())
 	if err := errors.Join(t.startWireGuard(), t.openPorts()); err != nil {
@@ -154,6 +156,7 @@ func (t *Tunnel) openStack() (err error) {
 	t.stack, err = osnet.Open(osnet.Config{
 		Name: t.cfg.Interface, MTU: t.cfg.MTU,
 		Layout: func() *policy.Layout { return t.policy.Layout(t.cfg.View()) },
+		Port:   t.ownPort,
 		Warn:   func(warnings []string) { t.warn("routes", warnings) },
 	})
 	return err
@@ -187,15 +190,24 @@ func signal(c chan<- struct{}) {
 	}
 }
 
-// Close ends every tunnel and releases the interface and the local ports.
+// Close ends every tunnel and releases the interface and the local ports. It
+// returns the failure that stopped the tunnel earlier, if one did.
 func (t *Tunnel) Close() error {
 	t.closing.Do(func() {
-		t.cancel()
+		t.cancel(nil)
 		t.running.Wait()
 		t.wg.Close()
 	})
+	if err := context.Cause(t.ctx); !errors.Is(err, context.Canceled) {
+		return err
+	}
 	return nil
 }
+
+// Done is closed when the tunnel has stopped: by Close, or because its interface failed.
+func (t *Tunnel) Done() <-chan struct{} { return t.ctx.Done() }
+
+func (t *Tunnel) ownPort() uint16 { return uint16(t.port.Load()) }
 
 // uptime is the clock that WireGuard's own timers run on.
 func (t *Tunnel) uptime() time.Duration { return time.Since(t.start) }

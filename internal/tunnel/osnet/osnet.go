@@ -34,6 +34,8 @@ type Config struct {
 	Name   string
 	MTU    int
 	Layout func() *policy.Layout
+	// Port returns the daemon's own UDP port, or 0 while it has none.
+	Port func() uint16
 	// Warn is given every current problem. It hears of a clash before any route changes.
 	Warn func(warnings []string)
 }

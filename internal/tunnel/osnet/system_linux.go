@@ -1,11 +1,13 @@
 package osnet
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net"
 	"net/netip"
 	"os"
+	"reflect"
 	"slices"
 	"strings"
 
@@ -15,9 +17,16 @@ import (
 
 const (
 	defaultName = "qmesh0"
-	// ours marks every route and rule that we add, and numbers our table.
-	ours         = 113
-	rulePriority = 5113
+	// ours marks every route and rule that we add.
+	ours = 113
+	// insideTable serves whatever comes from the mesh address. It leads into the tunnel or
+	// nowhere, so a connection stays inside even if a local network takes over its destination.
+	insideTable = 113
+	// outsideTable serves the daemon's own port. It leads where our routes' prefixes
+	// would without them, so a route that covers a peer's endpoint does not cut that peer off.
+	outsideTable = 114
+	// A table's rule has this priority plus the table's number.
+	rulePriority = 5000
 	// A local network of the same size wins at once, before we have noticed it.
 	tunnelMetric = 1 << 20
 	// A backstop lies under each route and outlives the interface, so that when the
@@ -76,6 +85,46 @@ func (i *Interface) surveyRoutes(n *Neighbourhood, interfaces []net.Interface) e
 type routeID struct {
 	prefix        netip.Prefix
 	table, metric int
+	link          int
+	router        string
+}
+
+func identify(r *netlink.Route) routeID {
+	id := routeID{prefixOf(r.Dst), r.Table, r.Priority, r.LinkIndex, r.Gw.String()}
+	if r.Type == unix.RTN_UNREACHABLE {
+		id.link = 0
+	}
+	return id
+}
+
+// wantedRoutes turns a plan into routes, given those that the kernel holds.
+func wantedRoutes(plan Plan, link int, held []netlink.Route) map[routeID]*netlink.Route {
+	wanted := map[routeID]*netlink.Route{}
+	want := func(prefix netip.Prefix, table, metric int, route netlink.Route) {
+		route.Dst, route.Table, route.Priority, route.Protocol = ipNet(prefix), table, metric, ours
+		wanted[identify(&route)] = &route
+	}
+	inside := func(prefix netip.Prefix, table int) {
+		want(prefix, table, backstopMetric, netlink.Route{Type: unix.RTN_UNREACHABLE})
+		want(prefix, table, tunnelMetric, netlink.Route{LinkIndex: link, Scope: netlink.SCOPE_LINK, Src: plan.Address.AsSlice()})
+	}
+	if plan.Address.IsValid() {
+		inside(everywhere, insideTable)
+	}
+	others := slices.DeleteFunc(slices.Clone(held), func(r netlink.Route) bool {
+		return r.Protocol == ours || r.Table != unix.RT_TABLE_MAIN || r.Type != unix.RTN_UNICAST || r.LinkIndex == 0 || r.LinkIndex == link
+	})
+	slices.SortFunc(others, func(a, b netlink.Route) int {
+		return cmp.Or(prefixOf(b.Dst).Bits()-prefixOf(a.Dst).Bits(), a.Priority-b.Priority)
+	})
+	for _, prefix := range plan.Routes {
+		inside(prefix, unix.RT_TABLE_MAIN)
+		if at := slices.IndexFunc(others, func(r netlink.Route) bool { return prefixOf(r.Dst).Overlaps(prefix) }); at >= 0 {
+			r := others[at]
+			want(prefix, outsideTable, tunnelMetric, netlink.Route{LinkIndex: r.LinkIndex, Gw: r.Gw, Scope: r.Scope, Src: r.Src, Flags: r.Flags & unix.RTNH_F_ONLINK})
+		}
+	}
+	return wanted
 }
 
 // setRoutes compares the plan with what the kernel holds, so it also clears up after a crash.
@@ -87,41 +136,30 @@ func (i *Interface) setRoutes(plan Plan) error {
 	if err := i.setAddress(link, plan); err != nil {
 		return err
 	}
-	wanted := map[routeID]*netlink.Route{}
-	want := func(prefix netip.Prefix, table int) {
-		wanted[routeID{prefix, table, backstopMetric}] = &netlink.Route{Type: unix.RTN_UNREACHABLE}
-		wanted[routeID{prefix, table, tunnelMetric}] = &netlink.Route{LinkIndex: link.Attrs().Index, Scope: netlink.SCOPE_LINK, Src: plan.Address.AsSlice()}
-	}
-	for _, prefix := range plan.Routes {
-		want(prefix, unix.RT_TABLE_MAIN)
-	}
-	if plan.Address.IsValid() {
-		want(everywhere, ours)
-	}
-	held, err := netlink.RouteListFiltered(netlink.FAMILY_V4, &netlink.Route{Protocol: ours}, netlink.RT_FILTER_PROTOCOL|netlink.RT_FILTER_TABLE)
+	held, err := netlink.RouteListFiltered(netlink.FAMILY_V4, &netlink.Route{}, netlink.RT_FILTER_TABLE)
 	if err != nil {
 		return err
 	}
-	var stale []netlink.Route
-	for _, route := range held {
-		id := routeID{prefixOf(route.Dst), route.Table, route.Priority}
-		if wanted[id] == nil {
-			stale = append(stale, route)
-		}
-		delete(wanted, id)
-	}
+	wanted := wantedRoutes(plan, link.Attrs().Index, held)
+	stale := slices.DeleteFunc(held, func(route netlink.Route) bool {
+		id := identify(&route)
+		defer delete(wanted, id)
+		return route.Protocol != ours || wanted[id] != nil
+	})
 	for id, route := range wanted { // first, so that no address is without a route in between
-		route.Dst, route.Table, route.Priority, route.Protocol = ipNet(id.prefix), id.table, id.metric, ours
 		if failed := netlink.RouteReplace(route); failed != nil {
 			err = fmt.Errorf("route %s: %w", id.prefix, failed)
 		}
 	}
 	for _, route := range stale {
-		if failed := netlink.RouteDel(&route); failed != nil {
+		if failed := netlink.RouteDel(&route); failed != nil && !errors.Is(failed, unix.ESRCH) { // unless just replaced
 			err = fmt.Errorf("remove route %s: %w", route.Dst, failed)
 		}
 	}
-	return errors.Join(err, setSourceRule(plan.Address))
+	inside, outside := netlink.NewRule(), netlink.NewRule()
+	inside.Table, inside.Src = insideTable, ipNet(single(cmp.Or(plan.Address, netip.IPv4Unspecified())))
+	outside.Table, outside.IPProto, outside.Sport = outsideTable, unix.IPPROTO_UDP, netlink.NewRulePortRange(i.cfg.Port(), i.cfg.Port())
+	return errors.Join(err, setRule(inside, plan.Address.IsValid()), setRule(outside, i.cfg.Port() != 0))
 }
 
 func (i *Interface) setAddress(link netlink.Link, plan Plan) error {
@@ -134,25 +172,22 @@ func (i *Interface) setAddress(link netlink.Link, plan Plan) error {
 	return errors.Join(netlink.AddrReplace(link, &netlink.Addr{IPNet: ipNet(single(plan.Address))}), netlink.LinkSetUp(link))
 }
 
-// setSourceRule sends whatever comes from the mesh address into the tunnel or
-// nowhere, so a connection stays inside even if a local network takes over its destination.
-func setSourceRule(address netip.Addr) error {
-	held, err := netlink.RuleListFiltered(netlink.FAMILY_V4, &netlink.Rule{Table: ours}, netlink.RT_FILTER_TABLE)
-	missing := address.IsValid()
-	for _, rule := range held {
-		if prefixOf(rule.Src) == single(address) {
-			missing = false
-		} else if rule.Protocol == ours {
-			err = errors.Join(err, netlink.RuleDel(&rule))
+// setRule leaves a table with that rule of ours alone, or with none.
+func setRule(rule *netlink.Rule, wanted bool) error {
+	held, err := netlink.RuleListFiltered(netlink.FAMILY_V4, rule, netlink.RT_FILTER_TABLE)
+	for _, old := range held {
+		if wanted && prefixOf(old.Src) == prefixOf(rule.Src) && reflect.DeepEqual(old.Sport, rule.Sport) {
+			wanted = false
+		} else if old.Protocol == ours {
+			err = errors.Join(err, netlink.RuleDel(&old))
 		}
 	}
-	if missing && err == nil {
-		rule := netlink.NewRule()
-		rule.Src, rule.Table, rule.Priority, rule.Protocol = ipNet(single(address)), ours, rulePriority, ours
+	if wanted && err == nil {
+		rule.Family, rule.Priority, rule.Protocol = netlink.FAMILY_V4, rulePriority+rule.Table, ours
 		err = netlink.RuleAdd(rule)
 	}
 	if err != nil {
-		return fmt.Errorf("source rule: %w", err)
+		return fmt.Errorf("rule for table %d: %w", rule.Table, err)
 	}
 	return nil
 }
