@@ -43,7 +43,7 @@ The collector saves bytes on average and loses on everything else.
 - A certificate is 74 Ed25519 signatures, 4.9 kB or five packets. At 2% loss one copy in ten is lost, so
   among 139 receivers some always wait for a retry. All to all needs any 74 of 140 single packets, and never
   does.
-- The collector sends 1.4 MB for a seal. On a clinic's uplink that alone takes ten seconds.
+- The collector sends 1.5 MB for a seal. On a clinic's uplink that alone takes ten seconds.
 - A silent collector costs a timeout, and six liars in a row cost six. All to all has no role to abuse.
 - The saving is not needed: 1.8 MB against a site's budget of 50 MB a day, and 200 kB for each change.
 - An answer that goes straight to the asker over an authenticated path needs no signature.

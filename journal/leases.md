@@ -23,7 +23,7 @@ any age.
 
 The price is one round of confirmation at each voucher that a lapsed device asks: 42 kB at 140 vouchers,
 shared by the requests that arrive together and limited to one round in 0.7 s. By arithmetic, a clinic whose
-70 devices all lapse over a weekend and return one by one spends about 24 MB that morning. And a device that
+70 devices all lapse over a weekend and return one by one spends about 24 MB that morning, if the others do the same. And a device that
 has lapsed cannot reopen inside a cut-off clinic, even one with M honest vouchers.
 
 ## A liar could shorten a lease

@@ -107,7 +107,7 @@ func (v *vouching) receive(now clock.Time, from wire.Key, payload []byte) error 
 	switch {
 	case m.Seal != nil:
 		return v.receiveReport(from, m.Seal)
-	case m.Ahead && v.r.ledger.Roster().Authority().IsVoucher(from):
+	case m.Ahead:
 		v.r.pull(from)
 	case v.keeper == nil || !v.member(from):
 		return fmt.Errorf("%w: until its reseat is accepted, a new voucher may only sync and vote", wire.ErrStranger)
@@ -118,7 +118,7 @@ func (v *vouching) receive(now clock.Time, from wire.Key, payload []byte) error 
 	case m.Receipt != nil:
 		return v.clerk.Receive(now.Boot, from, *m.Receipt)
 	default:
-		return fmt.Errorf("%w: a voucher's message with nothing for this device", wire.ErrMalformed)
+		return fmt.Errorf("%w: an empty voucher's message", wire.ErrMalformed)
 	}
 	return nil
 }
