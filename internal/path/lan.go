@@ -60,11 +60,8 @@ type lan struct {
 	hails    map[*hail]struct{}
 }
 
-const (
-	maxDoors = maxVia - maxHolds
-	// maxNearStrangers is how many neighbours there may be beyond the number of members.
-	maxNearStrangers = 2000
-)
+// maxNearStrangers is how many neighbours there may be beyond the number of members.
+const maxNearStrangers = 2000
 
 func newLAN(log wire.Hash) lan {
 	digest := wire.Digest("path/lan/1", log)
@@ -160,8 +157,8 @@ func (m *Mux) setDoor(door bool) {
 	l.door = door
 }
 
-// doors picks the neighbours through which outsiders can reach this device: those
-// already published, then vouchers, then others.
+// doors picks the neighbours through which outsiders can reach this device: vouchers,
+// then those already published, then others.
 func (m *Mux) doors() (keys []wire.Key) {
 	if m.self.open {
 		return nil
@@ -175,7 +172,7 @@ func (m *Mux) doors() (keys []wire.Key) {
 		switch {
 		case m.view.IsVoucher(key):
 			return 0
-		case slices.Contains(m.self.via, key):
+		case slices.Contains(m.self.doors, key):
 			return 1
 		}
 		return 2

@@ -13,8 +13,7 @@ import (
 // maxStrangers is how many peers there may be beyond the number of members.
 const maxStrangers = 10_000
 
-// limits bounds the work that others can cause, and that this device takes on
-// when many peers fall silent at once.
+// limits bounds the work that others can cause.
 type limits struct {
 	seed maphash.Seed
 	// sources is shared by addresses that hash alike, so that forging them costs no memory.
@@ -22,14 +21,12 @@ type limits struct {
 	// asked is when an address, hashed likewise, was last asked who it is.
 	asked     [256]time.Duration
 	newcomers *rate.Limiter
-	attempts  *rate.Limiter
 }
 
 func newLimits() limits {
 	return limits{
 		seed:      maphash.MakeSeed(),
 		newcomers: rate.NewLimiter(1000, 2000),
-		attempts:  rate.NewLimiter(200, 500),
 	}
 }
 

@@ -33,7 +33,7 @@ type directory struct {
 	// pending holds the lookups that wait for flushAt, so that a burst goes in few packets.
 	pending map[*peer][]want
 	flushAt time.Duration
-	// turn rotates wide lookups over the members that might know.
+	// turn rotates restocking over the members that might know.
 	turn int
 	// restock paces the fetching of vouchers' records ahead of need.
 	restock backoff
@@ -62,16 +62,14 @@ func (m *Mux) lookUp(p *peer, wide bool) {
 		atHand := slices.DeleteFunc(slices.Clone(others), func(q *peer) bool { return !m.view.IsVoucher(q.key) })
 		holders = append(atHand, slices.DeleteFunc(holders, func(q *peer) bool { return q.record == nil })...)
 	}
-	if best := slices.IndexFunc(holders, func(q *peer) bool { return q.reachable() && q.search == nil }); best > 0 {
-		holders[0], holders[best] = holders[best], holders[0]
-	}
-	asked := holders[:min(len(holders), 1)]
-	if wide || len(asked) == 0 {
-		asked = holders[:min(len(holders), anchors)]
-		for range min(len(others), 2) {
-			m.directory.turn++
-			asked = appendNew(slices.Clip(asked), others[m.directory.turn%len(others)])
+	var asked []*peer
+	if wide || len(holders) == 0 {
+		p.lookups++
+		if asked = slices.Concat(pick(holders, 2, 1, p.lookups), pick(others, 1, 0, p.lookups)); len(asked) == 0 {
+			asked = pick(others, 0, 1, p.lookups)
 		}
+	} else {
+		asked = pick(holders, 1, 1, 0)[:1]
 	}
 	for _, q := range asked {
 		m.ask(q, p.key, p.need())
@@ -102,6 +100,7 @@ func (m *Mux) flushLookups() {
 	for holder, wants := range pending {
 		for some := range slices.Chunk(wants, maxWants) {
 			m.stats.Lookups++
+			m.earn(-1)
 			tell(m, holder, channelLookup, some, holder.need())
 		}
 	}
@@ -127,6 +126,9 @@ func (m *Mux) receiveLookup(from *peer, body []byte) error {
 		if r != nil && r.Key == w.Key && r.Seq > w.Have && m.view.Known(w.Key) {
 			found = append(found, *r)
 		}
+	}
+	if len(found) == 0 { // silence would cost the asker a check of its route
+		tell(m, from, channelRecords, records{}, m.own())
 	}
 	for some := range slices.Chunk(found, maxRecords) {
 		tell(m, from, channelRecords, records{List: some}, m.own())

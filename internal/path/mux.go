@@ -51,7 +51,7 @@ type Mux struct {
 	sources map[route]*peer
 	// busy holds the peers with a search or a measurement under way.
 	busy  map[*peer]struct{}
-	turns [queues][]turn
+	turns turns
 	links []*peer
 	// plain holds when WireGuard last wrote to each stock phone.
 	plain map[netip.AddrPort]time.Duration

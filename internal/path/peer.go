@@ -45,6 +45,8 @@ type peer struct {
 	relaying      *relaying
 
 	record *record
+	// lookups counts the wide lookups for record, which take its holders in turn.
+	lookups int
 	// hints are addresses from the invitation or from Hail.
 	hints []string
 	// seen is this device's address as the peer last reported it.

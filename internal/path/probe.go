@@ -59,6 +59,9 @@ func (m *Mux) newChallenge(p *peer, r route, at time.Duration) challenge {
 
 // ping sends a probe with a fresh challenge.
 func (m *Mux) ping(p *peer, r route, pr probe) {
+	if !m.onLink(r.addr) {
+		m.earn(-1)
+	}
 	pr.Ask = m.newChallenge(p, r, m.now)
 	m.sendProbe(p, r, pr)
 }
@@ -164,6 +167,7 @@ func (m *Mux) answered(p *peer, r route, pr probe) {
 	}
 	if at > p.confirmed || r != was {
 		p.rtt = m.now - at
+		m.earn(budgetPerAnswer)
 	}
 	if r == was && p.search != nil && p.search.attempts == 1 {
 		p.replies = false

@@ -21,9 +21,9 @@ type identity struct {
 	// hinted are the vouchers named by the invitation.
 	hinted []*peer
 	// holds are open members beyond the LAN that hear from this device often enough
-	// to keep its NAT open. via adds the neighbours that have such members.
-	holds []*peer
-	via   []wire.Key
+	// to keep its NAT open. via lists those that answer, and doors stands in for them.
+	holds      []*peer
+	via, doors []wire.Key
 
 	record    *record
 	seq, over uint64
@@ -45,7 +45,6 @@ const (
 	keepAlive = 12 * time.Second
 	// republish repairs an anchor that lost its disk.
 	republish = 6 * time.Hour
-	maxHolds  = 3
 )
 
 // describeSelf signs a new record if anything in it has changed.
@@ -59,8 +58,8 @@ func (m *Mux) describeSelf() {
 		s.roster, s.anchors, s.voucher = m.view.Roster, anchors, m.view.IsVoucher(m.key)
 	}
 	s.open = m.isOpen()
-	doors := m.doors()
-	m.chooseHolds(len(doors) > 0)
+	s.doors = m.doors()
+	m.chooseHolds(len(s.doors) > 0)
 	s.via = nil
 	for _, p := range s.holds {
 		if p.reachable() {
@@ -69,9 +68,14 @@ func (m *Mux) describeSelf() {
 	}
 	slices.SortFunc(s.via, wire.Key.Compare)
 	m.setDoor(s.open || len(s.via) > 0)
-	s.via = append(s.via, doors...)
+	if len(s.via) > 1 {
+		s.doors = nil
+	}
 
-	l := location{Key: m.key, Seq: s.seq, Run: m.run, Over: s.over, Open: s.open, Advertised: m.config.Advertise, Addrs: m.localAddrs(), Via: s.via}
+	l := location{
+		Key: m.key, Seq: s.seq, Run: m.run, Over: s.over,
+		Open: s.open, Advertised: m.config.Advertise, Addrs: m.localAddrs(), Via: s.via, Doors: s.doors,
+	}
 	for _, p := range s.holds {
 		if p.seen.IsValid() {
 			l.Addrs = appendNew(l.Addrs, p.seen)

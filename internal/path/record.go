@@ -23,8 +23,10 @@ type location struct {
 	Open       bool             `cbor:"5,keyasint,omitzero"`
 	Advertised []string         `cbor:"6,keyasint,omitempty"`
 	Addrs      []netip.AddrPort `cbor:"7,keyasint,omitempty"`
-	// Via lists members that can reach the device at any time.
-	Via []wire.Key `cbor:"8,keyasint,omitempty"`
+	// Via lists open members that can reach the device at any time. Doors lists its
+	// neighbours that have such members, for a device that has too few.
+	Via   []wire.Key `cbor:"8,keyasint,omitempty"`
+	Doors []wire.Key `cbor:"9,keyasint,omitempty"`
 }
 
 // A record is a location, signed by its device.
@@ -33,14 +35,14 @@ type record struct {
 	Sig      wire.Sig `cbor:"2,keyasint"`
 }
 
-const maxVia = 6
+const maxHolds, maxDoors = 3, 3
 
 func (m *Mux) signed(l location) []byte {
 	return wire.Message(wire.Scope{Log: m.config.Log}, "path/location/1", l)
 }
 
 func (m *Mux) verify(r *record) error {
-	if len(r.Addrs) > maxAddrs || len(r.Via) > maxVia {
+	if len(r.Addrs) > maxAddrs || len(r.Via) > maxHolds || len(r.Doors) > maxDoors {
 		return fmt.Errorf("%w: too many addresses", wire.ErrOversized)
 	}
 	if err := CheckAddrs(r.Advertised); err != nil {

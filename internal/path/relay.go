@@ -23,6 +23,7 @@ type relaying struct {
 	answered   time.Duration
 	shunned    []id
 	punched    time.Duration
+	turn       int
 }
 
 func (p *peer) relayState() *relaying {
@@ -81,29 +82,50 @@ func (m *Mux) receiveForwarded(packet []byte, relay *peer) delivery {
 	return m.dispatch(inner, len(inner), from)
 }
 
-// tryRelays probes p through the members that it says can always reach it. This
-// device's own relays are tried too once that has failed: they may bridge IPv4
-// and IPv6, or TCP and UDP.
+// tryRelays probes p through the members that it says can always reach it, the open ones
+// first, since a door needs a relay of its own. This device's relays are tried too once
+// that has failed: they may bridge IPv4 and IPv6, or TCP and UDP.
 func (m *Mux) tryRelays(p *peer) {
 	if m.loopback || p.need().relayed {
 		return
 	}
 	var keys []wire.Key
-	if p.record != nil {
-		keys = slices.Clone(p.record.Via)
+	late := p.search == nil || p.search.attempts > 2
+	if r := p.record; r != nil {
+		if keys = slices.Clone(r.Via); len(keys) == 0 || late {
+			keys = append(keys, r.Doors...)
+		}
 	}
-	if p.search == nil || p.search.attempts > 2 || m.blocked() {
+	if late || m.blocked() {
 		keys = append(keys, m.self.via...)
 	}
-	var tried []*peer
+	var relays []*peer
 	for _, key := range keys {
-		relay := m.peer(key)
-		if relay == nil || slices.Contains(tried, relay) || m.cost(p, route{relay: relay}) >= costLoop && relay.reachable() || relay == p {
-			continue
+		if relay := m.peer(key); relay != nil && relay != p && (!relay.reachable() || m.cost(p, route{relay: relay}) < costLoop) {
+			relays = appendNew(relays, relay)
 		}
-		tried = append(tried, relay)
+	}
+	state := p.relayState()
+	for _, relay := range pick(relays, maxHolds, min(1+state.turn, 2), state.turn) {
 		m.ping(p, route{relay: relay}, m.punchProbe(p))
 	}
+	state.turn++
+}
+
+// pick chooses helpers for a search: up to ready that have a route, and up to sought that
+// would need a search of their own. Each turn takes the next of each.
+func pick(peers []*peer, ready, sought, turn int) (chosen []*peer) {
+	for _, reachable := range []bool{true, false} {
+		group := slices.DeleteFunc(slices.Clone(peers), func(p *peer) bool { return p.reachable() != reachable })
+		count := sought
+		if reachable {
+			count = ready
+		}
+		for i := range min(count, len(group)) {
+			chosen = append(chosen, group[(turn*count+i)%len(group)])
+		}
+	}
+	return chosen
 }
 
 func (m *Mux) punchProbe(p *peer) probe {

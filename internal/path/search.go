@@ -51,7 +51,11 @@ func (s *search) hold(packet []byte) {
 
 // patience is how long p may take to answer.
 func (m *Mux) patience(p *peer) time.Duration {
-	return firstGap + min(2*p.rtt, longestGap)
+	rtt := p.rtt
+	if _, near := m.lan.addr(p.key); rtt == 0 && !near {
+		rtt = m.uplink.rtt
+	}
+	return firstGap + min(2*rtt, longestGap)
 }
 
 // seek starts a search for p, after a delay in which hearing from it is enough.
@@ -71,17 +75,20 @@ func (m *Mux) seek(p *peer, delay time.Duration) {
 	}
 }
 
+// ends reports whether p's search has no more reason to go on.
+func (m *Mux) ends(p *peer) bool {
+	s := p.search
+	return s.lazy && p.heard > s.began || s.attempts > 0 && m.now-p.wanted > persistence || m.view.IsBarred(p.key)
+}
+
 // attempt takes a search's next step.
 func (m *Mux) attempt(p *peer) {
 	s := p.search
-	if s.lazy && p.heard > s.began {
-		if p.search = nil; p.unanswered >= doubtAfter {
+	if m.ends(p) {
+		p.search, p.lost = nil, p.lost || p.heard < s.began
+		if s.lazy && p.heard > s.began && p.unanswered >= doubtAfter {
 			m.seek(p, m.patience(p))
 		}
-		return
-	}
-	if m.view.IsBarred(p.key) || s.attempts > 0 && m.now-p.wanted > persistence {
-		p.search, p.lost = nil, p.lost || p.heard < s.began
 		return
 	}
 	if !m.takeTurn(p) {
@@ -118,10 +125,12 @@ func (m *Mux) attempt(p *peer) {
 		m.lookUp(p, false)
 	case s.attempts == 1 && p.open:
 		m.dial(p)
-	case p.wide.take(m.now, firstGap, wideAtMost):
+	case p.wide.take(m.now, m.patience(p), wideAtMost):
 		m.lookUp(p, true)
 		m.callOut(p)
-		m.tryRelays(p)
+		if !p.open || s.attempts > 2 || m.blocked() {
+			m.tryRelays(p)
+		}
 		m.dial(p)
 	}
 }
@@ -159,7 +168,7 @@ func (m *Mux) lose(p *peer) {
 	if !m.lostNeighbour(p.key) {
 		m.missedOutside(p)
 	}
-	if slices.Contains(m.self.holds, p) || slices.Contains(m.self.via, p.key) {
+	if slices.Contains(m.self.holds, p) || slices.Contains(m.self.doors, p.key) {
 		m.review(0)
 	}
 }
@@ -183,6 +192,7 @@ func (m *Mux) found(p *peer, changed bool) {
 
 // recheck restarts the searches under way, and checks every route that is in use.
 func (m *Mux) recheck() {
+	m.earn(reserve)
 	var active []*peer
 	for _, p := range m.peers {
 		if p.search != nil || m.now-max(p.heard, p.wantedHere) < 2*fresh && p.reachable() {
@@ -191,13 +201,21 @@ func (m *Mux) recheck() {
 		p.wide, p.upgrade = backoff{}, backoff{}
 	}
 	// Relays go first, since they must learn the new address before they forward anything.
-	slices.SortFunc(active, func(a, b *peer) int { return m.cost(a, a.route) - m.cost(b, b.route) })
+	rank := func(p *peer) int {
+		if p.route == (route{}) {
+			return costLoop
+		}
+		return m.cost(p, p.route)
+	}
+	slices.SortFunc(active, func(a, b *peer) int { return rank(a) - rank(b) })
 	for _, p := range active {
 		if p.search == nil {
 			m.demand(p, m.own())
+			m.seek(p, 0)
 		} else {
-			p.search.lazy, p.search.attempts = true, min(p.search.attempts, 1) // so that seek restarts it
+			s := p.search
+			s.began, s.attempts, s.lazy, s.queued = m.now, min(s.attempts, 1), false, false
+			m.attempt(p)
 		}
-		m.seek(p, 0)
 	}
 }

@@ -17,8 +17,9 @@ const (
 	maxDialled, maxStreams = 64, 2048
 	// A connection must be claimed by a key within claimWithin, and closes after streamIdle.
 	claimWithin, streamIdle = 10 * time.Second, 90 * time.Second
-	// dialAfter is how long UDP gets before TCP is tried.
-	dialAfter = time.Second
+	// TCP is tried after a search of dialAfter, if no UDP at all has come in for blockedAfter.
+	// A busy machine answers late too, and connections would only make it busier.
+	dialAfter, blockedAfter = time.Second, 6 * time.Second
 )
 
 // A stream carries packets over TCP where UDP is blocked, each after a 16-bit length.
@@ -112,16 +113,16 @@ func (m *Mux) accept(l net.Listener) {
 
 // blocked reports whether UDP is already known not to get out.
 func (m *Mux) blocked() bool {
-	return len(m.streams.dialled) > 0 && m.uplink.heard-m.uplink.heardUDP > dialAfter
+	return len(m.streams.dialled) > 0 && m.uplink.heard-m.uplink.heardUDP > blockedAfter
 }
 
-// dial tries TCP to an open peer, if no UDP at all has come in during the search for it.
+// dial tries TCP to an open peer, if UDP seems to be blocked.
 func (m *Mux) dial(p *peer) {
 	search := p.search
 	if m.loopback || !p.open || search == nil {
 		return
 	}
-	if !m.blocked() && (m.now-search.began < dialAfter || m.uplink.heardUDP > search.began) {
+	if !m.blocked() && (m.now-search.began < dialAfter || m.now-m.uplink.heardUDP < blockedAfter) {
 		return
 	}
 	addrs := m.expand(p, p.adverts(), true)

@@ -5,7 +5,25 @@ import (
 	"time"
 )
 
-const turnsEvery = 50 * time.Millisecond
+// Searches share a budget, counted in packets. It refills slowly by itself and quickly
+// with answers, as TCP's window does. So a thousand live peers are found in seconds,
+// and a thousand dead ones cannot fill a clinic's uplink.
+const (
+	budgetPerSecond, budgetPerAnswer = 30, 4
+	maxBudget, maxDebt               = 200, 100
+	// reserve is kept from searches that have long been failing, for those that are new.
+	reserve = 60
+
+	turnsEvery = 100 * time.Millisecond
+)
+
+// The queues of searches, in the order in which they are served.
+const (
+	firstTry = iota
+	earlyTry
+	lateTry
+	queues
+)
 
 // A turn is a search's place in a queue.
 type turn struct {
@@ -13,58 +31,64 @@ type turn struct {
 	search *search
 }
 
-// The queues of searches, in the order in which they are served. With a thousand
-// peers, any other order lets a few starve.
-const (
-	firstContact = iota
-	secondTry
-	checks
-	queues
-)
+type turns struct {
+	queues [queues][]turn
+	// budget was last brought up to date at filled.
+	budget float64
+	filled time.Duration
+}
+
+// earn adds to the budget, or spends from it.
+func (m *Mux) earn(packets float64) {
+	t := &m.turns
+	t.budget = min(t.budget+(m.now-t.filled).Seconds()*budgetPerSecond, maxBudget)
+	t.budget, t.filled = min(max(t.budget+packets, -maxDebt), maxBudget), m.now
+	if packets > 0 && len(t.queues[firstTry])+len(t.queues[earlyTry]) > 0 {
+		m.wake(m.now + grain)
+	}
+}
+
+// afford pays for one attempt, if the budget allows it.
+func (m *Mux) afford(queue int) bool {
+	if m.earn(0); m.turns.budget < 1 || queue == lateTry && m.turns.budget < reserve {
+		m.wake(m.now + turnsEvery)
+		return false
+	}
+	m.earn(-1)
+	return true
+}
 
 // takeTurn reports whether p's search may act now, and otherwise queues it. Links
 // never wait, since orders and leases travel on them.
 func (m *Mux) takeTurn(p *peer) bool {
-	s := p.search
-	if s.granted || slices.Contains(m.links, p) || m.waiting() == 0 && m.limits.attempts.AllowN(m.started.Add(m.now), 1) {
+	s, queue := p.search, lateTry
+	if s.attempts < 4 {
+		queue = min(s.attempts, earlyTry)
+	}
+	ahead := slices.ContainsFunc(m.turns.queues[:queue+1], func(q []turn) bool { return len(q) > 0 })
+	if s.granted || slices.Contains(m.links, p) || !ahead && m.afford(queue) {
 		s.granted = false
 		return true
 	}
-	queue := checks
-	if !p.reachable() && s.attempts < 3 {
-		queue = min(s.attempts, secondTry)
-	}
 	s.queued, s.next = true, never
-	m.turns[queue] = append(m.turns[queue], turn{p, s})
-	m.wake(m.now + turnsEvery)
+	m.turns.queues[queue] = append(m.turns.queues[queue], turn{p, s})
 	return false
 }
 
-func (m *Mux) waiting() (n int) {
-	for _, queue := range m.turns {
-		n += len(queue)
-	}
-	return n
-}
-
-// serveTurns lets queued searches act. The last queue gets one turn in each round, so
-// that a great many dead peers cannot keep a broken route from being repaired.
+// serveTurns lets queued searches act. One that has ended, or is about to, costs nothing.
 func (m *Mux) serveTurns() {
-	for queue := checks; m.waiting() > 0; queue = slices.IndexFunc(m.turns[:], func(q []turn) bool { return len(q) > 0 }) {
-		if len(m.turns[queue]) == 0 {
-			continue
+	for queue := range m.turns.queues {
+		for q := &m.turns.queues[queue]; len(*q) > 0; {
+			t := (*q)[0]
+			live := t.peer.search == t.search && t.search.queued
+			if live && !m.ends(t.peer) && !m.afford(queue) {
+				return
+			}
+			if *q = (*q)[1:]; live {
+				t.search.queued, t.search.granted = false, true
+				m.attempt(t.peer)
+			}
 		}
-		t := m.turns[queue][0]
-		wanted := t.peer.search == t.search
-		if wanted && !m.limits.attempts.AllowN(m.started.Add(m.now), 1) {
-			m.wake(m.now + turnsEvery)
-			return
-		}
-		m.turns[queue] = m.turns[queue][1:]
-		if wanted {
-			t.search.queued, t.search.granted = false, true
-			m.attempt(t.peer)
-		}
+		m.turns.queues[queue] = nil
 	}
-	m.turns = [queues][]turn{}
 }

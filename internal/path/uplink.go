@@ -17,6 +17,8 @@ type uplink struct {
 	seenAt    time.Duration
 	// askedAt and recheckedAt pace what an outsider can prompt.
 	askedAt, recheckedAt time.Duration
+	// rtt is a running mean over outsiders, and stands in for a peer's that is not known yet.
+	rtt time.Duration
 	// flow is the peer whose tunnel traffic last came in, at flowAt.
 	flow   *peer
 	flowAt time.Duration
@@ -62,6 +64,7 @@ func (m *Mux) whereabouts() []netip.AddrPort {
 // reachedOutside notes that p, beyond the LAN, answered a probe that it saw come from seen.
 func (m *Mux) reachedOutside(p *peer, seen netip.AddrPort) {
 	u := &m.uplink
+	u.rtt += (p.rtt - u.rtt) / 4
 	rebound := false
 	if m.worthTrying(seen) && m.view.Known(p.key) {
 		rebound = p.seen.IsValid() && p.seen != seen && (p.seen.Addr() != seen.Addr() || m.now-p.sent < fresh)
