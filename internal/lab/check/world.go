@@ -98,7 +98,7 @@ func newWorld(r *record.Record) *world {
 func (w *world) writeNotes() {
 	if w.Machines > 1 {
 		real := slices.DeleteFunc(slices.Clone(w.cuts), func(c *cut) bool {
-			return c.fault.Machines == nil || c.period.to < w.run.from || c.period.from > w.run.to
+			return c.fault.Machines == nil || c.period.to < w.run.from || c.from > w.run.to
 		})
 		w.notes = append(w.notes, fmt.Sprintf("times on two machines compare within %v; %d times, one machine could not hear another", w.Skew, len(real)))
 	}

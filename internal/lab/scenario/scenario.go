@@ -18,7 +18,7 @@ const Version = 1
 // Limits on a scenario.
 const (
 	MaxFileSize = 1 << 20
-	MaxDevices  = 100_000
+	MaxDevices  = 65_535
 	MaxAdmins   = 100
 	MaxEntries  = 1_000_000
 	MaxSteps    = 100_000
