@@ -137,6 +137,10 @@ func parsePublic(path string, data []byte) (Public, error) {
 // A Key is an admin's key. It is a wire.Signer that unlocks on first use, so a
 // command asks for the passphrase only once there is something to sign.
 type Key struct {
+	// Verified is the caller's note of signatures that need no second check. It
+	// comes from the vote record, which no daemon writes, and Update stores it.
+	Verified []wire.Hash
+
 	path, agent string
 	public      wire.Key
 	file        []byte // the encrypted key; nil if only the public half was given
@@ -148,6 +152,16 @@ type Key struct {
 // Agent is that agent's socket, or empty. Open calls passphrase only for an
 // encrypted key that the agent does not hold.
 func Open(path, agent string, passphrase func() ([]byte, error)) (*Key, error) {
+	k, err := open(path, agent, passphrase)
+	if err != nil {
+		return nil, err
+	}
+	f, _ := k.readRecords() // Record and Update report a bad one
+	k.Verified = f.Verified
+	return k, nil
+}
+
+func open(path, agent string, passphrase func() ([]byte, error)) (*Key, error) {
 	data, err := readKeyFile(path)
 	if err != nil {
 		return nil, err

@@ -30,7 +30,8 @@ const (
 type recordFile struct {
 	Admin wire.Key `cbor:"1,keyasint"`
 	// Logs has one record for each organisation that the key has signed in.
-	Logs []signer.Record `cbor:"2,keyasint,omitempty"`
+	Logs     []signer.Record `cbor:"2,keyasint,omitempty"`
+	Verified []wire.Hash     `cbor:"3,keyasint,omitempty"`
 }
 
 // RecordPath returns where the vote record of a key file is kept. A key, its
@@ -140,6 +141,7 @@ func (k *Key) update(log wire.Hash, read func() (recordFile, error), change func
 		return err
 	}
 	before := f.encode()
+	f.Verified = k.Verified
 	if err := change(f.of(log)); err != nil {
 		return err
 	}

@@ -81,7 +81,7 @@ func (s *sitting) agentRound(ctx context.Context, pace *signer.Pace) error {
 	if err != nil || status.Waiting+len(status.Barred)+len(record.Approved) == 0 {
 		return err
 	}
-	if s.ledger, err = loadLedger(ctx, s.svc); err != nil {
+	if err := s.load(ctx); err != nil {
 		return err
 	}
 	result, _, err := s.sign(ctx, decision{}, pace.Options(status.Position))

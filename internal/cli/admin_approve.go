@@ -52,7 +52,7 @@ func (a *app) survey(ctx context.Context, svc api.Service, keyFile string) (sign
 		}
 		return s.view.Survey(), nil
 	}
-	l, err := loadLedger(ctx, svc)
+	l, err := peekLedger(ctx, svc)
 	if err != nil {
 		return signer.Situation{}, err
 	}

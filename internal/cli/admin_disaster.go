@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"qmesh/internal/api"
 	"qmesh/internal/chain"
 	"qmesh/internal/inventory"
 	"qmesh/internal/roster"
@@ -106,7 +107,13 @@ file's signatures from the start of the log whose id it prints.`,
 		Args:    operands("[FILE]"),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if len(args) == 0 {
-				return a.onLedger(func(l *chain.Ledger, _ []string) error { return a.printEvidence(l) })(cmd, args)
+				return a.onDevice(func(ctx context.Context, svc api.Service, _ []string) error {
+					l, err := loadLedger(ctx, svc)
+					if err != nil {
+						return err
+					}
+					return a.printEvidence(l)
+				})(cmd, args)
 			}
 			data, err := a.readFile(args[0], chain.MaxBundle)
 			if err != nil {

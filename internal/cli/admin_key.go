@@ -86,7 +86,7 @@ every device at which you signed lately has been in touch.`,
 				return err
 			}
 			s := &sitting{app: a, svc: svc, key: key}
-			if s.ledger, err = loadLedger(ctx, svc); err != nil {
+			if err := s.load(ctx); err != nil {
 				return err
 			}
 			kept, err := key.Recover(s.ledger.Scope().Log, func(record *signer.Record) error {

@@ -122,7 +122,7 @@ unless you want to draw the code again when a route or address range is added.`,
 }
 
 func phoneConfig(ctx context.Context, svc api.Service, key *ecdh.PrivateKey, endpoint string) (string, error) {
-	l, err := loadLedger(ctx, svc)
+	l, err := peekLedger(ctx, svc)
 	if err != nil {
 		return "", err
 	}

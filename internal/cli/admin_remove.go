@@ -115,7 +115,7 @@ is cut off there once they make a quorum.`,
 // findOrders returns the signatures against a device. Once the removal is
 // logged, they are those that came with the votes on its entry.
 func findOrders(ctx context.Context, svc api.Service, device string) (*chain.Ledger, []chain.Order, error) {
-	l, err := loadLedger(ctx, svc)
+	l, err := peekLedger(ctx, svc)
 	if err != nil {
 		return nil, nil, err
 	}

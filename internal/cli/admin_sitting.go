@@ -83,8 +83,8 @@ func (a *app) sit(ctx context.Context, svc api.Service, keyFile string) (*sittin
 	return s, s.refresh(ctx)
 }
 
-func (s *sitting) refresh(ctx context.Context) (err error) {
-	if s.ledger, err = loadLedger(ctx, s.svc); err != nil {
+func (s *sitting) refresh(ctx context.Context) error {
+	if err := s.load(ctx); err != nil {
 		return err
 	}
 	record, err := s.key.Record(s.ledger.Scope().Log)

@@ -1,0 +1,88 @@
+package cli
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"runtime"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"qmesh/internal/api"
+	"qmesh/internal/chain"
+	"qmesh/internal/wire"
+)
+
+func snapshot(ctx context.Context, svc api.Service) (chain.Bundle, error) {
+	data, err := svc.Export(ctx, api.Signing)
+	if err != nil {
+		return chain.Bundle{}, err
+	}
+	return chain.DecodeBundle(data)
+}
+
+// peekLedger takes the device's word for its signatures, as status does. It is
+// for showing things. Nothing may be signed on its say-so.
+func peekLedger(ctx context.Context, svc api.Service) (*chain.Ledger, error) {
+	b, err := snapshot(ctx, svc)
+	if err != nil {
+		return nil, err
+	}
+	return chain.Load(b, func([]wire.Claim) bool { return true })
+}
+
+// verifyLedger checks every signature in a snapshot, because the tool signs
+// saved changes unasked and a daemon could invent one. The seals of all past
+// authority entries are among them, so it skips the batches that an earlier
+// call returned as verified, and checks the rest while the roster is decoded.
+func verifyLedger(b chain.Bundle, verified []wire.Hash) (*chain.Ledger, []wire.Hash, error) {
+	var checks errgroup.Group
+	checks.SetLimit(runtime.GOMAXPROCS(0))
+	var seen []wire.Hash
+	loading := true
+	l, err := chain.Load(b, func(claims []wire.Claim) bool {
+		if !loading {
+			return wire.Scope{}.Verify(claims...)
+		}
+		batch := digestClaims(claims)
+		seen = append(seen, batch)
+		if _, known := slices.BinarySearchFunc(verified, batch, wire.Hash.Compare); !known {
+			checks.Go(func() error {
+				if !(wire.Scope{}).Verify(claims...) {
+					return wire.ErrForged
+				}
+				return nil
+			})
+		}
+		return true
+	})
+	loading = false
+	if checks.Wait() != nil {
+		l, err = chain.Load(b, nil) // which names the object
+		return l, nil, err
+	}
+	slices.SortFunc(seen, wire.Hash.Compare)
+	return l, slices.Compact(seen), err
+}
+
+func digestClaims(claims []wire.Claim) wire.Hash {
+	h := sha256.New()
+	for i := range claims {
+		c := &claims[i]
+		h.Write(c.Key[:])
+		h.Write(c.Sig[:])
+		h.Write(binary.BigEndian.AppendUint64(nil, uint64(len(c.Message))))
+		h.Write(c.Message)
+	}
+	return wire.Hash(h.Sum(nil))
+}
+
+// load reads the device's ledger, for signing.
+func (s *sitting) load(ctx context.Context) error {
+	b, err := snapshot(ctx, s.svc)
+	if err == nil {
+		s.ledger, s.key.Verified, err = verifyLedger(b, s.key.Verified)
+	}
+	return err
+}
