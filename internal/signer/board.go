@@ -33,9 +33,9 @@ type held struct {
 	saved   bool
 }
 
-// reseat reports whether a change was proposed as a reseat, and not just carried by one.
+// reseat reports whether a change was first proposed as a reseat, and not just carried by one.
 func (h *held) reseat() bool {
-	return len(h.AddVouchers)+len(h.DropVouchers) > 0 && every(h.holders, isReseat)
+	return len(h.AddVouchers)+len(h.DropVouchers) > 0 && isReseat(h.holders[0])
 }
 
 func read(l *chain.Ledger) *board {

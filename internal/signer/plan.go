@@ -88,10 +88,11 @@ func (s *Session) step(o Options, r *Result) (more bool, err error) {
 	}
 	missing, needed := s.missing(line)
 	queued := needed && s.queues(line, missing)
-	if !needed && s.estranged(line) {
+	redo := s.redoesReseat(line, missing)
+	if queued = queued && !redo; !needed && (redo || s.estranged(line)) {
 		needed = true
 	}
-	opens := needed && !queued && !o.FollowOnly && !slices.ContainsFunc(line, isReseat)
+	opens := needed && !queued && !o.FollowOnly && (redo || !slices.ContainsFunc(line, isReseat))
 
 	// A vote is not withdrawn by a later one. So before leaving an entry that
 	// passes over a change, back it too: its proposer may have rejected that.

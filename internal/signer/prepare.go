@@ -73,7 +73,7 @@ func (s *Session) vet(p Proposal, before *roster.Roster) error {
 	switch {
 	case len(problems) > 0:
 		return problems[0]
-	case after.Root() == before.Root():
+	case after.Root() == before.Root() && !p.Reseat: // an ordinary entry may have carried the same change
 		return fmt.Errorf("%w: that is already so", ErrNoEffect)
 	case !c.OnlyRemoves() && s.backlog()+len(wire.Encode(c)) > maxBacklog:
 		return fmt.Errorf("%w: at most %d KiB of changes may wait at once, which is about 15,000 devices", wire.ErrOversized, maxBacklog>>10)

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"qmesh/internal/chain"
+	"qmesh/internal/roster"
 	"qmesh/internal/wire"
 )
 
@@ -48,7 +49,8 @@ func (s *Session) yieldsToReseat(c *candidate) error {
 func (s *Session) passes(c *candidate, b Ballot) bool {
 	h, n := &b.Entry.Header, s.l.Node(b.Vote.Entry)
 	if n == nil {
-		return h.Position > s.head.Header.Position && !s.lost(h) && !slices.Contains(c.Header.Drops, b.Vote.Entry)
+		return h.Position > s.head.Header.Position && !s.lost(h) &&
+			(h.Admins != c.Header.Admins || !slices.Contains(c.Header.Drops, b.Vote.Entry))
 	}
 	return s.rivals(c, n)
 }
@@ -58,11 +60,7 @@ func (s *Session) rivals(c *candidate, n *chain.Node) bool {
 	if n.Roster == nil || s.extends(c.parent, n) || s.lost(&n.Header) {
 		return false
 	}
-	drops := c.Header.Drops
-	for _, p := range s.ancestry(c.parent) {
-		drops = slices.Concat(drops, p.Header.Drops)
-	}
-	if slices.ContainsFunc(s.ancestry(n), func(p *chain.Node) bool { return !p.Saved && slices.Contains(drops, p.Hash) }) {
+	if slices.ContainsFunc(s.ancestry(n), func(p *chain.Node) bool { return !p.Saved && s.disproves(c, p) }) {
 		return false
 	}
 	// Two reseats to one set are two slots to that set, which seals only one.
@@ -71,6 +69,22 @@ func (s *Session) rivals(c *candidate, n *chain.Node) bool {
 		return set != c.parent.Extend(c.Header, c.Body).Sealers().ID
 	}
 	return set == wire.Hash{} || set != s.reseatedTo(c.parent)
+}
+
+// disproves reports whether c can be saved only if n never was. The denials that
+// save an entry show that only of one with the same judges. For any other, enough
+// of its own judges must have denied it already.
+func (s *Session) disproves(c *candidate, n *chain.Node) bool {
+	denies := func(h *chain.Header, votes []chain.Vote) bool {
+		a := n.Judges()
+		denials := filter(votes, func(v chain.Vote) bool { return a.IsAdmin(v.Admin) && slices.Contains(v.Denied, n.Hash) })
+		return slices.Contains(h.Drops, n.Hash) && (h.Admins == n.Header.Admins || len(denials) > len(a.Admins)-a.K)
+	}
+	var votes []chain.Vote
+	if held := s.l.Node(c.Header.Hash()); held != nil {
+		votes = held.Votes
+	}
+	return denies(&c.Header, votes) || slices.ContainsFunc(s.ancestry(c.parent), func(p *chain.Node) bool { return denies(&p.Header, p.Votes) })
 }
 
 // reseatedTo returns the voucher set that the last unaccepted reseat up to n installs, if there is one.
@@ -111,4 +125,19 @@ func (s *Session) denyRivals(p *chain.Proposal) error {
 		}
 	}
 	return nil
+}
+
+// redoesReseat reports whether to propose a line's reseat again, because it waits
+// for denials that a new one would not need: of a change that this admin wants, or
+// of an entry that can no longer be accepted. Those who could deny them may be gone.
+func (s *Session) redoesReseat(line []*chain.Node, missing []roster.Change) bool {
+	if !slices.ContainsFunc(line, isReseat) || !s.wantsReseat() {
+		return false
+	}
+	return slices.ContainsFunc(line[0].Header.Drops, func(drop wire.Hash) bool {
+		n := s.l.Node(drop)
+		dead := s.held[drop] == nil && (n == nil || n.Roster == nil || s.lost(&n.Header))
+		wanted := slices.ContainsFunc(missing, func(c roster.Change) bool { return c.ID() == drop })
+		return line[0].Shortfall(drop) > 0 && len(line[0].Votes) >= line[0].Needs() && (dead || wanted)
+	})
 }

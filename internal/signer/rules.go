@@ -230,7 +230,9 @@ func (s *Session) handsOver(c *candidate) error {
 	for i := range c.Changes {
 		removes, admins = append(removes, c.Changes[i].Remove...), admins || touchesAdmins(&c.Changes[i])
 	}
-	if s.retiring && s.unsigned(removes) {
+	// An opener may need this vote to get the retirement itself saved. At worst
+	// its order ends up outdated, and the next admins complete it.
+	if s.retiring && s.unsigned(removes) && !c.Header.Opener() {
 		return errRetiring
 	}
 	if !admins {

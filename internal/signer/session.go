@@ -148,8 +148,10 @@ func (s *Session) Approve(items ...Item) error {
 			}
 		}
 		id := c.ID()
-		if !slices.ContainsFunc(s.Record.Approved, func(a Approval) bool { return a.Change.ID() == id }) {
+		if i := slices.IndexFunc(s.Record.Approved, func(a Approval) bool { return a.Change.ID() == id }); i < 0 {
 			s.Record.Approved = append(s.Record.Approved, Approval{Change: c, Reseat: item.Reseat})
+		} else if item.Reseat {
+			s.Record.Approved[i].Reseat = true
 		}
 	}
 	s.look(s.l)
