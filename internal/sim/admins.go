@@ -40,8 +40,12 @@ func (a *admin) key() wire.Key { return a.Key.Public() }
 
 func (a *admin) present() bool { return !a.gone && !a.cheat }
 
-// serves reports whether a device knows the admin as one.
-func (a *admin) serves(at *node) bool { return at.view.Roster.Authority().IsAdmin(a.key()) }
+// serves reports whether a device knows the admin as one, or as one whom a saved entry brings in.
+func (a *admin) serves(at *node) bool {
+	return at.view.Roster.Authority().IsAdmin(a.key()) || slices.ContainsFunc(at.ledger().Nodes(), func(n *chain.Node) bool {
+		return n.Saved && n.Roster != nil && n.Roster.Authority().IsAdmin(a.key())
+	})
+}
 
 // desk returns where an admin sits this time, or nil.
 func (a *admin) desk() *node {

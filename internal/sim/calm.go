@@ -47,8 +47,14 @@ func (w *world) calm() {
 		w.seen["recoveries"]++
 		w.oracle.checkLog()
 		w.checkService()
-	default:
+	case !w.quorumRemains():
 		w.seen["runs left without a quorum of admins"]++
+	case w.headDestroyed():
+		w.seen["runs in which every copy of the head was destroyed"]++
+	case w.reseatBlocked():
+		w.seen["runs in which no reseat could be shown to be safe"]++
+	default:
+		w.fail(Recovers, "no new change lands (frozen: %v, agreed: %v)", w.members()[0].view.Frozen, w.agreed())
 	}
 }
 
@@ -114,6 +120,7 @@ func (w *world) landOnLock() {
 	for range 3 {
 		w.waitFor(sealLimit, w.quiet)
 		if slices.ContainsFunc(w.nodes, func(n *node) bool { return n.view.Frozen }) {
+			w.checkFrozen()
 			return
 		}
 		c := w.plainChange()
@@ -127,8 +134,21 @@ func (w *world) landOnLock() {
 	w.fail(Recovers, "no new entry is sealed")
 }
 
+// checkFrozen checks that once every member is frozen, no new entry is accepted.
+func (w *world) checkFrozen() {
+	if slices.ContainsFunc(w.members(), func(n *node) bool { return !n.view.Frozen }) {
+		return
+	}
+	c := w.plainChange()
+	pick(w.rng, w.members()...).take(w.saveOn(w.oracle.head(), c, true).Encode())
+	if w.waitFor(cutOffLimit, w.lands(c.Networks[0].Name)) {
+		w.fail(Freeze, "an entry that is no thaw was accepted in a freeze")
+	}
+	w.seen["freezes held"]++
+}
+
 // landChange has the admins who are left do what `qmesh pending` tells them, until
-// a new change and all saved ones are accepted. It reports false if too few are left.
+// a new change and all saved ones are accepted. It reports whether they are.
 func (w *world) landChange() bool {
 	c, stuck := w.plainChange(), 0
 	for round := 0; ; round++ {
@@ -141,9 +161,6 @@ func (w *world) landChange() bool {
 		case landed && !frozen && (owed == nil || round >= sittings) && (w.quiet() || round >= sittings):
 			return true
 		case round >= 2*sittings || stuck >= sittings:
-			if w.quorumRemains() {
-				w.fail(Recovers, "no new change lands (frozen: %v, agreed: %v)", frozen, w.agreed())
-			}
 			return false
 		}
 		before := len(w.oracle.chain)
@@ -173,6 +190,11 @@ func (a *admin) pushOn(at *node, c roster.Change, stuck int) {
 	a.Record.Rejected = nil
 	held := a.sit(at, func(s *signer.Session) signer.Options {
 		a.approveAll(s)
+		for _, item := range s.Survey().Waiting {
+			if item.Reseat && !w.leaderless() && stuck >= sittings/2 {
+				s.Reject(item) // the vouchers are back, and it has not gone through
+			}
+		}
 		// One step of A5 may have no room to retire a cheat beside a saved change of admins.
 		a.thaw(s, 1, stuck > 1)
 		if w.leaderless() && !slices.ContainsFunc(s.Survey().Waiting, func(item signer.Item) bool { return item.Reseat }) {
@@ -199,18 +221,60 @@ func (a *admin) pushOn(at *node, c roster.Change, stuck int) {
 	})
 }
 
+// live returns the signed entries that extend the accepted log.
+func (o *oracle) live() []*entry {
+	return filter(o.order, func(e *entry) bool { return e != o.head() && e.extends(o.head()) })
+}
+
+// bases returns the entries that a reseat might have to follow.
+func (o *oracle) bases() []*entry {
+	return append(filter(o.live(), func(e *entry) bool { return e.saved }), o.head())
+}
+
 // quorumRemains reports whether the admins who are present can do what is needed.
+// A reseat is judged by the admins after the last saved entry.
 func (w *world) quorumRemains() bool {
-	o := &w.oracle
-	a := o.head().roster.Authority()
-	present := filter(w.admins, func(admin *admin) bool { return admin.present() && a.IsAdmin(admin.key()) })
-	need := a.K
-	if w.leaderless() || slices.ContainsFunc(o.order, func(e *entry) bool { return e.Header.Reseat && !o.accepted(e) }) {
-		need = a.ReseatK()
-	}
-	convicted := w.members()[0].ledger().Convicted()
-	clean := filter(present, func(admin *admin) bool { return !slices.Contains(convicted, admin.key()) })
-	return len(present) >= need && len(clean) >= min(a.K, len(a.Admins)-len(convicted))
+	live, convicted := w.oracle.live(), w.members()[0].ledger().Convicted()
+	reseating := w.leaderless() || slices.ContainsFunc(live, func(e *entry) bool { return e.Header.Reseat })
+	parents := filter(w.oracle.bases(), func(e *entry) bool { return reseating || e == w.oracle.head() })
+	return !slices.ContainsFunc(parents, func(e *entry) bool {
+		a := e.roster.Authority()
+		present := filter(w.admins, func(admin *admin) bool { return admin.present() && a.IsAdmin(admin.key()) })
+		clean := filter(present, func(admin *admin) bool { return !slices.Contains(convicted, admin.key()) })
+		return len(present) < a.K || reseating && len(present) < a.ReseatK() || len(clean) < min(a.K, len(a.Admins)-len(convicted))
+	})
+}
+
+// headDestroyed reports whether an admin has built on an accepted entry of which no copy is left.
+func (w *world) headDestroyed() bool {
+	return w.plans.disaster && slices.ContainsFunc(w.admins, func(a *admin) bool {
+		return !slices.ContainsFunc(w.members(), func(n *node) bool {
+			return n.usable() && n.ledger().Head().Header.Slot.Compare(a.Record.Seen) >= 0
+		})
+	})
+}
+
+// reseatBlocked reports whether the rules themselves forbid every way on. A
+// reseat must extend each entry that may have been saved, unless enough admins
+// deny it. So it is blocked by such an entry that is short of votes, or by two on
+// different branches. docs/protocol.md states this limit.
+func (w *world) reseatBlocked() bool {
+	undeniable := filter(w.oracle.live(), func(e *entry) bool {
+		return slices.ContainsFunc(w.oracle.bases(), func(base *entry) bool {
+			then, now := e.Judges(), base.roster.Authority()
+			deniers := filter(w.admins, func(a *admin) bool {
+				return a.present() && then.IsAdmin(a.key()) && now.IsAdmin(a.key()) && !slices.Contains(e.voters, a.key())
+			})
+			return len(deniers) <= max(len(then.Admins)-then.K, len(now.Admins)-now.K)
+		})
+	})
+	reseating := w.leaderless() || slices.ContainsFunc(undeniable, func(e *entry) bool { return e.Header.Reseat })
+	return reseating && slices.ContainsFunc(undeniable, func(e *entry) bool {
+		return !e.Header.Reseat && !e.saved || slices.ContainsFunc(undeniable, func(rival *entry) bool {
+			twins := e.Header.Reseat && rival.Header.Reseat && e.Sealers().ID == rival.Sealers().ID
+			return !twins && !e.extends(rival) && !rival.extends(e)
+		})
+	})
 }
 
 // checkService checks that every member ends with a lease and the newest secret.

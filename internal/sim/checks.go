@@ -144,11 +144,29 @@ func (o *oracle) saved(n *node, e *entry) {
 		o.w.ambush(n, 0.4)
 	}
 	e.saved, n.entries = true, append(n.entries, e)
+	o.checkDetected(n, e)
 	for _, key := range e.Removes {
 		if !n.view.IsBarred(key) {
 			o.w.fail(CutOff, "%s has saved %s and still admits %s", n.name, e.name, o.w.names[key])
 		}
 	}
+}
+
+// checkDetected checks that a device which holds two saved entries in one slot is frozen.
+func (o *oracle) checkDetected(n *node, e *entry) {
+	l := n.ledger()
+	if own := l.Node(e.Hash); own != nil && !l.Frozen() && !o.thawed() {
+		for _, rival := range append(l.Nodes(), l.Head()) {
+			if rival.Saved && own.Saved && rival != own && rival.Header.Slot == own.Header.Slot && rival.Header.Admins == own.Header.Admins &&
+				rival.Judges().SameAdmins(l.Roster().Authority()) {
+				o.w.fail(Freeze, "%s holds %s and %s, saved in one slot, and is not frozen", n.name, e.name, o.entries[rival.Hash].name)
+			}
+		}
+	}
+}
+
+func (o *oracle) thawed() bool {
+	return slices.ContainsFunc(o.chain, func(e *entry) bool { return len(e.Header.Convicts) > 0 })
 }
 
 // resumed checks that a device starts with all that it had reported on disk.

@@ -20,7 +20,7 @@ import (
 
 // A stage plays a script in a world where only liars can talk unless told to:
 //
-//	entry NAME SLOT PARENT CHANGE... [lists ENTRY...] [reseat]
+//	entry NAME SLOT PARENT CHANGE... [lists ENTRY...] [reseat] [denies]: the last drops the listed entries
 //	vote ENTRY ADMIN...     they have signed it, whatever their tools would say
 //	follow ENTRY ADMIN      the tool, shown that entry and told to approve it, signs
 //	refuse ENTRY ADMIN      likewise, and it must not
@@ -181,6 +181,8 @@ func (s *stage) entry(name, slot string, parent *chain.Node, words []string) {
 			h.Lists = append(h.Lists, listed.Hash)
 		case word == "reseat":
 			h.Reseat = true
+		case word == "denies":
+			h.Drops = h.Lists
 		case word != "lists":
 			body.Changes = append(body.Changes, s.change(word))
 		}
@@ -201,7 +203,9 @@ func (s *stage) vote(a *admin, n *chain.Node) {
 
 func approve(a *admin, n *chain.Node) {
 	for _, c := range n.Changes {
-		a.Record.Approved = append(a.Record.Approved, signer.Approval{Change: c, Reseat: n.Header.Reseat})
+		if !slices.ContainsFunc(a.Record.Approved, func(old signer.Approval) bool { return old.Change.ID() == c.ID() }) {
+			a.Record.Approved = append(a.Record.Approved, signer.Approval{Change: c, Reseat: n.Header.Reseat})
+		}
 	}
 }
 

@@ -43,6 +43,13 @@ type entry struct {
 	saved bool
 }
 
+func (e *entry) extends(ancestor *entry) bool {
+	for e.Header.Position > ancestor.Header.Position {
+		e = e.parent
+	}
+	return e == ancestor
+}
+
 type change struct {
 	*roster.Change
 	// after holds the entries that were saved before this was proposed.

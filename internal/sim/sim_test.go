@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"regexp"
 	"runtime"
 	"runtime/debug"
 	"slices"
@@ -18,6 +19,8 @@ var (
 	seedRange = flag.String("seeds", "0:2000", "the seeds `FROM:TO` that TestSeeds runs")
 	replay    = flag.Int64("seed", -1, "the `seed` whose trace TestReplay prints")
 	failures  = flag.Int("failures", 10, "stop TestSeeds after this `many` failures")
+	only      = flag.String("only", "", "have TestSeeds skip the seeds whose trace's first line does not match this `regexp`")
+	broken    = flag.String("broken", "", "have TestSeeds fail only on these `promises`, separated by commas")
 )
 
 func TestSeeds(t *testing.T) {
@@ -33,11 +36,15 @@ func TestSeeds(t *testing.T) {
 		seen         = map[string]int{}
 	)
 	next.Store(from)
+	wanted := regexp.MustCompile(*only)
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for seed := next.Add(1) - 1; seed < to && failed.Load() < uint64(*failures); seed = next.Add(1) - 1 {
+				if *only != "" && !wanted.MatchString(fmt.Sprintf("%+v", drawScenario(newWorld(seed, nil).rng))) {
+					continue
+				}
 				r := Run(seed, nil)
-				if r.Failure != nil {
+				if r.Failure != nil && (*broken == "" || slices.Contains(strings.Split(*broken, ","), string(r.Failure.Promise))) {
 					failed.Add(1)
 					t.Errorf("seed %d: %v", seed, r.Failure)
 				}
@@ -56,6 +63,8 @@ func TestSeeds(t *testing.T) {
 	}
 	if t.Failed() {
 		t.Log("for a trace: go test ./internal/sim -run TestReplay -v -seed SEED")
+	}
+	if t.Failed() || to-from < 2000 || *only != "" {
 		return
 	}
 	// A batch in which these never happen has checked little.
@@ -63,11 +72,11 @@ func TestSeeds(t *testing.T) {
 		"accepted openers", "accepted drops", "accepted thaws", "accepted reseats", "accepted removals", "accepted admin changes",
 		"accepted voucher changes", "retried commits", "lapsed", "catching-up", "secrets spread", "old disks", "restored admins",
 	} {
-		if seen[what] == 0 && to-from >= 2000 {
+		if seen[what] == 0 {
 			t.Errorf("no %s in %d runs", what, seen["runs"])
 		}
 	}
-	if seen["recoveries"] < seen["runs"]*3/4 && to-from >= 2000 {
+	if seen["recoveries"] < seen["runs"]*3/4 {
 		t.Errorf("only %d of %d runs got as far as landing a new change", seen["recoveries"], seen["runs"])
 	}
 }

@@ -1,0 +1,74 @@
+package sim
+
+import (
+	"encoding/json"
+	"flag"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/rogpeppe/go-internal/txtar"
+)
+
+var weaken = flag.Bool("weaken", false, "have TestWeakened build and run each weakened product, which takes minutes")
+
+// TestWeakened shows that the simulator can fail. It patches one rule at a time
+// through the compiler's overlay, so the product needs no switch for it. Without
+// -weaken it checks only that the patches still fit the source.
+func TestWeakened(t *testing.T) {
+	archive, err := txtar.ParseFile("testdata/weakened.txtar")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, file := range archive.Files {
+		t.Run(file.Name, func(t *testing.T) {
+			lines := strings.Split(strings.TrimSpace(string(file.Data)), "\n")
+			overlay := patch(t, lines)
+			if !*weaken {
+				return
+			}
+			promises := strings.Join(strings.Fields(lines[0])[1:], ",")
+			out, _ := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-timeout=0", "-overlay", overlay, ".",
+				"-run", "TestSeeds", "-seeds", *seedRange, "-failures", "1", "-broken", promises).CombinedOutput()
+			if caught := regexp.MustCompile(`seed \d+: .*`).Find(out); caught != nil {
+				t.Logf("%s", caught)
+			} else {
+				t.Errorf("seeds %s broke none of: %s\n%.600s", *seedRange, promises, out)
+			}
+		})
+	}
+}
+
+// patch returns the name of an overlay with some edits.
+func patch(t *testing.T, lines []string) string {
+	dir, sources := t.TempDir(), map[string]string{}
+	unescape := strings.NewReplacer(`\n`, "\n", `\t`, "\t")
+	var path, old string
+	for _, line := range lines {
+		switch text := unescape.Replace(strings.TrimSpace(line[1:])); line[0] {
+		case '-':
+			old = text
+		case '+':
+			if n := strings.Count(sources[path], old); n != 1 {
+				t.Fatalf("%s holds %q %d times; bring testdata/weakened.txtar up to date", path, old, n)
+			}
+			sources[path] = strings.Replace(sources[path], old, text, 1)
+		default:
+			path = must(filepath.Abs(filepath.Join("..", strings.Fields(line)[0])))
+			sources[path] = string(must(os.ReadFile(path)))
+		}
+	}
+	write := func(data []byte) string {
+		f := must(os.CreateTemp(dir, ""))
+		defer f.Close()
+		must(f.Write(data))
+		return f.Name()
+	}
+	for path, source := range sources {
+		sources[path] = write([]byte(source))
+	}
+	return write(must(json.Marshal(struct{ Replace map[string]string }{sources})))
+}
