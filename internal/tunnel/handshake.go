@@ -43,7 +43,7 @@ type answered struct {
 func (t *Tunnel) ask(p *peer, packet []byte) {
 	secrets := t.cfg.View().Secrets
 	a := &asking{secrets: secrets, began: t.uptime(), note: note{
-		Kind: initiation, Packet: bytes.Clone(packet), Stamp: time.Now().UnixNano(), Epochs: epochs(secrets), Newest: newest(secrets),
+		Kind: initiation, Packet: bytes.Clone(packet), Stamp: t.cfg.Clock.Now().Wall.UnixNano(), Epochs: epochs(secrets), Newest: newest(secrets),
 	}}
 	first := a.note
 	p.mu.Lock()
