@@ -29,3 +29,9 @@ Now only an answer that brought something earns a longer wait, twice the time th
 Counting messages cannot tell a flood from a burst of 1,000 removals. The limit is on estimated processor time instead, and
 a refused message is charged as if all of it were signatures. In the tests, 10,000 forged orders from one member are cut off after fewer than 2,000, while 1,000
 real orders in one instant are not limited at all.
+
+## The server was the slow end
+
+`BenchmarkCatchUp` in `internal/replica` first took 86 ms from 5,000 entries behind and 188 ms from 50,000, though the device verified 20 entries
+either way. A profile put the gap on the peer that answers: it hashed the whole history twice for each piece, to make the Merkle
+proof. Since it stores the roots of the larger subtrees, the same benchmark has given 107 ms and 82 ms, on a busy machine.
