@@ -108,6 +108,7 @@ func (m *Mesh) maintain() {
 		}
 		nearby = now
 		next := m.choose(nearby)
+		m.survey(nearby)
 		if now := m.Peers(); !slices.Equal(now, peers) {
 			peers = now
 			m.cfg.Mux.SetLinks(peers)

@@ -59,6 +59,7 @@ type Mesh struct {
 	cancel    context.CancelFunc
 	running   sync.WaitGroup
 	review    chan struct{}
+	spread    spreader
 
 	// turn orders the Handler's LinkUp and LinkDown calls. It is taken before mu.
 	turn sync.Mutex
@@ -91,6 +92,7 @@ func New(cfg Config) (*Mesh, error) {
 		dials:     map[wire.Key]*dial{},
 		invited:   map[wire.Key]time.Time{},
 	}
+	m.spread.rumours = map[rumourID]*rumour{}
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	return m, nil
 }
@@ -111,6 +113,7 @@ func (m *Mesh) Start() error {
 			m.running.Go(func() { m.serve(conn, false) })
 		}
 	})
+	m.cfg.Mux.Handle(path.Urgent, m.receiveUrgent)
 	m.running.Go(m.maintain)
 	return nil
 }
@@ -149,17 +152,6 @@ func (m *Mesh) Peers() []wire.Key {
 func (m *Mesh) Send(to wire.Key, body []byte) {
 	if l := m.link(to); l != nil {
 		l.send(body)
-	}
-}
-
-// Spread passes on an order or a proof that came from a peer, or from this
-// device if from is zero. It never blocks.
-func (m *Mesh) Spread(body []byte, from wire.Key) {
-	v := m.cfg.View()
-	for _, l := range m.allLinks() {
-		if l.peer != from && v.Known(l.peer) {
-			l.send(body)
-		}
 	}
 }
 

@@ -28,6 +28,9 @@ type link struct {
 	out     *quic.SendStream
 	dialled bool
 	since   time.Time
+	// anchor is the peer's first choice among vouchers.
+	anchor   wire.Key
+	vouchers []wire.Key
 
 	mu      sync.Mutex
 	backlog []byte

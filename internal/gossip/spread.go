@@ -1,0 +1,235 @@
+package gossip
+
+import (
+	"crypto/sha256"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"qmesh/internal/path"
+	"qmesh/internal/view"
+	"qmesh/internal/wire"
+)
+
+// An order travels in single datagrams, because a stream waits a round trip or
+// more for a lost packet. The first byte of each says what it is.
+const (
+	// offer carries an order or a proof.
+	offer byte = iota + 1
+	// handoff is an offer that also asks a voucher to send it to all the others,
+	// in case the sender's uplink is too thin to do so quickly.
+	handoff
+	// have names one that the sender holds, and want one that it lacks.
+	have
+	want
+)
+
+// waves are the times, from first holding an order, at which a device returns to
+// the neighbours that have not shown that they hold it too. The first wave only
+// names the order, and the rest repeat it. After the last, digests take over.
+var waves = [...]time.Duration{
+	60 * time.Millisecond, 180 * time.Millisecond, 350 * time.Millisecond, 700 * time.Millisecond,
+	1200 * time.Millisecond, 2 * time.Second, 3 * time.Second, 5 * time.Second, 8 * time.Second,
+}
+
+const (
+	// far is the round trip above which a link is a wide-area one. There a spare
+	// copy costs little beside the wait for a repair, and on a LAN it is the reverse.
+	far = 10 * time.Millisecond
+	// handoffs is how many vouchers the first one asks for help.
+	handoffs = 2
+)
+
+type rumourID [8]byte
+
+func idOf(body []byte) rumourID {
+	sum := sha256.Sum256(body)
+	return rumourID(sum[:])
+}
+
+// A rumour is an order or a proof that this device is passing on.
+type rumour struct {
+	id       rumourID
+	datagram []byte
+	began    time.Time
+	wave     int
+	fanned   bool
+	holders  map[wire.Key]bool
+}
+
+// A neighbour is a linked member, as spreading sees it.
+type neighbour struct {
+	key                  wire.Key
+	voucher, nearby, far bool
+	// ward means that this device is the voucher which the neighbour turns to first.
+	ward bool
+}
+
+type spreader struct {
+	// neighbours is worked out ahead of need, to keep that work off an order's path.
+	neighbours atomic.Pointer[[]neighbour]
+
+	mu      sync.Mutex
+	rumours map[rumourID]*rumour
+}
+
+// Spread passes on an order or a proof that from brought, or that began here if
+// from is this device. It never blocks.
+func (m *Mesh) Spread(body []byte, from wire.Key) {
+	if len(body) >= path.MaxMessage {
+		for _, n := range m.members() {
+			m.Send(n.key, body)
+		}
+		return
+	}
+	v := m.cfg.View()
+	r := &rumour{id: idOf(body), datagram: append([]byte{offer}, body...), began: time.Now(), holders: map[wire.Key]bool{from: true}}
+	neighbours := m.members()
+	voucher, fromVoucher := v.IsVoucher(v.Self), from != v.Self && v.IsVoucher(from)
+	// Unless it comes from a device's own voucher, the usual way has not reached here.
+	flood := !fromVoucher || !voucher && slices.ContainsFunc(neighbours, func(n neighbour) bool { return n.key == from && n.far })
+
+	var sent []wire.Key
+	if voucher && !fromVoucher {
+		for _, n := range neighbours {
+			if n.voucher && n.far && len(sent) < handoffs && !v.IsBarred(n.key) {
+				m.cfg.Mux.Send(n.key, path.Urgent, append([]byte{handoff}, body...))
+				sent = append(sent, n.key)
+			}
+		}
+		r.fanned = true
+		m.fanOut(v, r.datagram, sent)
+	}
+	for _, n := range neighbours {
+		if n.key != from && (!r.fanned || !n.voucher) && (n.far && voucher || n.ward || flood && !voucher) && !v.IsBarred(n.key) {
+			m.cfg.Mux.Send(n.key, path.Urgent, r.datagram)
+		}
+	}
+
+	m.spread.mu.Lock()
+	defer m.spread.mu.Unlock()
+	m.spread.rumours[r.id] = r
+	time.AfterFunc(waves[0], func() { m.repeat(r) })
+}
+
+// fanOut sends to every voucher once. Links repair what is lost, since repeating
+// this could fill a clinic's uplink.
+func (m *Mesh) fanOut(v *view.View, datagram []byte, but []wire.Key) {
+	for _, key := range v.Roster.Authority().Vouchers {
+		if key != v.Self && !slices.Contains(but, key) && !v.IsBarred(key) {
+			m.cfg.Mux.Send(key, path.Urgent, datagram)
+		}
+	}
+}
+
+func (m *Mesh) members() []neighbour {
+	if all := m.spread.neighbours.Load(); all != nil {
+		return *all
+	}
+	return nil
+}
+
+// repeat runs a rumour's next wave.
+func (m *Mesh) repeat(r *rumour) {
+	v := m.cfg.View()
+	m.spread.mu.Lock()
+	defer m.spread.mu.Unlock()
+	name, waiting := append([]byte{have}, r.id[:]...), false
+	for _, n := range m.members() {
+		switch {
+		case v.IsBarred(n.key):
+			continue
+		case r.wave == 0:
+			m.cfg.Mux.Send(n.key, path.Urgent, name)
+		case !r.holders[n.key]:
+			m.cfg.Mux.Send(n.key, path.Urgent, r.datagram)
+		}
+		waiting = waiting || !r.holders[n.key]
+	}
+	if r.wave++; !waiting && r.wave < len(waves) {
+		r.wave = len(waves) - 1 // stay until the end, to answer neighbours
+	}
+	if r.wave == len(waves) || m.ctx.Err() != nil {
+		delete(m.spread.rumours, r.id)
+		return
+	}
+	time.AfterFunc(time.Until(r.began.Add(waves[r.wave])), func() { m.repeat(r) })
+}
+
+// receiveUrgent runs on the port's reader, so that an order waits in no queue.
+func (m *Mesh) receiveUrgent(from wire.Key, datagram []byte) {
+	v := m.cfg.View()
+	if len(datagram) == 0 || !v.Known(from) {
+		return
+	}
+	var id rumourID
+	switch kind, rest := datagram[0], datagram[1:]; {
+	case kind == offer || kind == handoff:
+		m.cfg.Handler.Receive(from, rest)
+		id = idOf(rest)
+	case (kind == have || kind == want) && len(rest) == len(id):
+		id = rumourID(rest)
+	default:
+		return
+	}
+	if reply := m.note(from, datagram[0], id); reply != nil {
+		m.cfg.Mux.Send(from, path.Urgent, reply)
+	}
+}
+
+// note records what a datagram shows of its sender, and returns the reply, if any.
+func (m *Mesh) note(from wire.Key, kind byte, id rumourID) []byte {
+	m.spread.mu.Lock()
+	defer m.spread.mu.Unlock()
+	r := m.spread.rumours[id]
+	switch {
+	case r == nil && kind == have:
+		return append([]byte{want}, id[:]...)
+	case r == nil && kind == want:
+		return nil
+	case kind == want:
+		return r.datagram
+	case r != nil:
+		r.holders[from] = true
+		if v := m.cfg.View(); kind == handoff && !r.fanned && v.IsVoucher(v.Self) {
+			r.fanned = true
+			m.fanOut(v, r.datagram, []wire.Key{from})
+		}
+		if kind == have || r.wave == 0 { // the first wave will answer
+			return nil
+		}
+	}
+	return append([]byte{have}, id[:]...)
+}
+
+// survey works out the neighbours again.
+func (m *Mesh) survey(nearby []wire.Key) {
+	v := m.cfg.View()
+	voucher := v.IsVoucher(v.Self)
+	var all []neighbour
+	for _, l := range m.allLinks() {
+		if !v.Known(l.peer) {
+			continue
+		}
+		n := neighbour{key: l.peer, voucher: v.IsVoucher(l.peer), nearby: slices.Contains(nearby, l.peer)}
+		n.far = !n.nearby && l.conn.ConnectionStats().MinRTT > far
+		if voucher && !n.voucher {
+			n.ward = n.nearby || n.far || l.firstAnchor(v) == v.Self
+		}
+		all = append(all, n)
+	}
+	m.spread.neighbours.Store(&all)
+	if voucher {
+		m.cfg.Mux.Warm(v.Roster.Authority().Vouchers...)
+	}
+}
+
+// firstAnchor remembers its answer until the vouchers change, because ranking
+// them for hundreds of links takes milliseconds. Only survey calls it.
+func (l *link) firstAnchor(v *view.View) wire.Key {
+	if vouchers := v.Roster.Authority().Vouchers; !slices.Equal(vouchers, l.vouchers) {
+		l.vouchers, l.anchor = vouchers, append(v.Roster.Anchors(l.peer), wire.Key{})[0]
+	}
+	return l.anchor
+}
