@@ -81,6 +81,10 @@ func Start(cfg Config) (*Daemon, error) {
 	if err := d.goOnline(); err != nil {
 		return nil, errors.Join(err, d.Close())
 	}
+	go func() {
+		<-d.tunnel.Done() // as when somebody deletes the interface
+		_ = d.Close()     // Err reports the cause
+	}()
 	return d, nil
 }
 

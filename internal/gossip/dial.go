@@ -1,6 +1,7 @@
 package gossip
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -14,6 +15,9 @@ const (
 	settle = 100 * time.Millisecond
 	// late is when a dial stops counting towards a demand, so that the next candidate starts.
 	late = 2 * time.Second
+	// maxHandshakes bounds the dials under way. Without it, a network that is only
+	// slow makes every dial late, and each late dial starts another.
+	maxHandshakes = 6
 	// A failing peer is tried again after a pause that doubles up to slowRetry, or
 	// up to fastRetry while it is among the best hopes of a device with no way out.
 	fastRetry = 500 * time.Millisecond
@@ -34,6 +38,13 @@ type dial struct {
 	ended    time.Time
 	failures int
 	jitter   float64
+}
+
+func (d *dial) tries() int {
+	if d == nil {
+		return 0
+	}
+	return d.failures
 }
 
 // due returns when to try again.
@@ -153,11 +164,13 @@ func (m *Mesh) choose(nearby []wire.Key) (next time.Time) {
 	standingOf := func(key wire.Key) standing { return standings[key] }
 
 	retry := map[wire.Key]time.Duration{} // the longest pause for each wanted peer
+	var ranked []wire.Key
 	for i, d := range (surroundings{v, nearby, m.cfg.Contacts, standingOf}).demands() {
 		keys, _ := d.wanted(standingOf)
 		stranded := i == 0 && !slices.ContainsFunc(keys, func(key wire.Key) bool {
 			return standings[key] == linked && !slices.Contains(nearby, key)
 		})
+		ranked = append(ranked, keys...)
 		for rank, key := range keys {
 			if stranded && rank <= d.count {
 				retry[key] = fastRetry
@@ -170,6 +183,7 @@ func (m *Mesh) choose(nearby []wire.Key) (next time.Time) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for key, until := range m.invited {
+		ranked = append(ranked, key)
 		if retry[key] = fastRetry; now.After(until) || v.IsBarred(key) {
 			delete(m.invited, key)
 		}
@@ -188,9 +202,11 @@ func (m *Mesh) choose(nearby []wire.Key) (next time.Time) {
 			delete(m.dials, key)
 		}
 	}
-	for key, limit := range retry {
+	// Peers that have failed least go first, so that the dead never starve the untried.
+	slices.SortStableFunc(ranked, func(a, b wire.Key) int { return cmp.Compare(m.dials[a].tries(), m.dials[b].tries()) })
+	for _, key := range ranked {
 		if m.links[key] == nil {
-			if at := m.pursue(key, limit, now); at.After(now) && at.Before(next) {
+			if at := m.pursue(key, retry[key], now); at.After(now) && at.Before(next) {
 				next = at
 			}
 		}
@@ -206,10 +222,12 @@ func (m *Mesh) pursue(peer wire.Key, limit time.Duration, now time.Time) time.Ti
 		m.dials[peer] = d
 	}
 	if !d.busy {
-		if due := d.due(limit); due.After(now) {
+		// The end of a handshake prompts a review, so a dial that must wait needs no timer.
+		if due := d.due(limit); due.After(now) || m.handshakes >= maxHandshakes && limit != fastRetry {
 			return due
 		}
 		d.busy, d.began = true, now
+		m.handshakes++
 		m.running.Go(func() { m.dial(peer, d) })
 	}
 	return d.began.Add(late)
@@ -218,6 +236,9 @@ func (m *Mesh) pursue(peer wire.Key, limit time.Duration, now time.Time) time.Ti
 func (m *Mesh) dial(peer wire.Key, d *dial) {
 	conn, err := m.transport.Dial(m.ctx, path.Addr(peer), m.tls, quicConfig())
 	began := time.Now()
+	m.mu.Lock()
+	m.handshakes--
+	m.mu.Unlock()
 	if err == nil {
 		m.serve(conn, true)
 	}

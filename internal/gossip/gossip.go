@@ -68,6 +68,8 @@ type Mesh struct {
 	links   map[wire.Key]*link
 	dials   map[wire.Key]*dial
 	invited map[wire.Key]time.Time // peers that the user named, and until when
+	// handshakes counts the dials that have neither made a link nor failed yet.
+	handshakes int
 }
 
 // New prepares a Mesh, which does nothing until Start.
