@@ -66,11 +66,18 @@ func (m *Mux) onLink(addr netip.AddrPort) bool {
 	return slices.ContainsFunc(m.self.prefixes, func(p netip.Prefix) bool { return p.Contains(ip) })
 }
 
+func (m *Mux) isOwn(ip netip.Addr) bool {
+	return slices.ContainsFunc(m.self.prefixes, func(p netip.Prefix) bool { return p.Addr() == ip })
+}
+
 // worthTrying reports whether an address that someone gave could be another host's
 // on the underlay.
 func (m *Mux) worthTrying(addr netip.AddrPort) bool {
 	ip := addr.Addr()
 	if addr.Port() == 0 || ip.Is4In6() || ip.Zone() != "" || !m.mayContact(addr) {
+		return false
+	}
+	if addr.Port() == m.socket.Port() && m.isOwn(ip) { // private ranges repeat from site to site
 		return false
 	}
 	if _, overlay := m.view.Roster.ByAddr(ip); overlay && !m.onLink(addr) {

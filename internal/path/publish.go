@@ -112,8 +112,7 @@ func (m *Mux) isOpen() bool {
 		return true
 	}
 	seen := m.uplink.lastSeen4
-	local := seen.Port() == m.socket.Port() &&
-		slices.ContainsFunc(m.self.prefixes, func(p netip.Prefix) bool { return p.Addr() == seen.Addr() })
+	local := seen.Port() == m.socket.Port() && m.isOwn(seen.Addr())
 	return local || slices.ContainsFunc(m.config.Advertise, func(s string) bool {
 		a, _ := parseAdvert(s) // Open checked it
 		ip, err := netip.ParseAddr(a.host)

@@ -180,6 +180,9 @@ func (m *Mux) found(p *peer, changed bool) {
 		return
 	}
 	p.search = nil
+	if changed {
+		m.earn(budgetPerRoute)
+	}
 	if s.done != nil {
 		close(s.done)
 	}

@@ -10,7 +10,9 @@ import (
 // and a thousand dead ones cannot fill a clinic's uplink.
 const (
 	budgetPerSecond, budgetPerAnswer = 30, 4
-	maxBudget, maxDebt               = 200, 100
+	// budgetPerRoute repays a search through NATs, in which most packets go unanswered.
+	budgetPerRoute     = 20
+	maxBudget, maxDebt = 300, 100
 	// reserve is kept from searches that have long been failing, for those that are new.
 	reserve = 60
 

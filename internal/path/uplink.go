@@ -66,7 +66,7 @@ func (m *Mux) reachedOutside(p *peer, seen netip.AddrPort) {
 	u := &m.uplink
 	u.rtt += (p.rtt - u.rtt) / 4
 	rebound := false
-	if m.worthTrying(seen) && m.view.Known(p.key) {
+	if (m.worthTrying(seen) || m.isOwn(seen.Addr())) && m.view.Known(p.key) {
 		rebound = p.seen.IsValid() && p.seen != seen && (p.seen.Addr() != seen.Addr() || m.now-p.sent < fresh)
 		if p.seen != seen && (slices.Contains(m.self.holds, p) || !u.seen[0].IsValid()) {
 			m.review(settle)
