@@ -4,11 +4,13 @@ import (
 	"bufio"
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -83,16 +85,17 @@ func (r *demoRun) readUntil(text string) (told string) {
 	return told
 }
 
-// daemons counts the processes that the run started.
-func (r *demoRun) daemons() (n int) {
+// daemons lists the processes that the run started.
+func (r *demoRun) daemons() (pids []int) {
 	files, _ := filepath.Glob("/proc/[0-9]*/cmdline")
 	for _, file := range files {
 		args, _ := os.ReadFile(file)
 		if strings.HasPrefix(string(args), r.Path+"\x00up\x00") {
-			n++
+			pid, _ := strconv.Atoi(filepath.Base(filepath.Dir(file)))
+			pids = append(pids, pid)
 		}
 	}
-	return n
+	return pids
 }
 
 func (r *demoRun) finish(exit int) {
@@ -101,8 +104,8 @@ func (r *demoRun) finish(exit int) {
 	if err := r.Wait(); r.ProcessState.ExitCode() != exit {
 		r.t.Fatalf("want exit code %d, got %v:\n%s", exit, err, rest)
 	}
-	if left, err := os.ReadDir(r.dir); err != nil || len(left) > 0 || r.daemons() > 0 {
-		r.t.Errorf("left behind: files %v (%v) and %d daemons", left, err, r.daemons())
+	if left, err := os.ReadDir(r.dir); err != nil || len(left) > 0 || len(r.daemons()) > 0 {
+		r.t.Errorf("left behind: files %v (%v) and %d daemons", left, err, len(r.daemons()))
 	}
 }
 
@@ -117,8 +120,8 @@ func TestDemoCutsThePhoneOffAndStaysUp(t *testing.T) {
 	t.Parallel()
 	r := startDemo(t, buildQmesh(t), "--json", "--keep")
 	story := r.readUntil("stays up")
-	if n := strings.Count(story, "nothing changes"); n != 4 || r.daemons() != 12 {
-		t.Errorf("%d signatures changed nothing, among %d daemons:\n%s", n, r.daemons(), story)
+	if n := strings.Count(story, "nothing changes"); n != 4 || len(r.daemons()) != 12 {
+		t.Errorf("%d signatures changed nothing, among %d daemons:\n%s", n, len(r.daemons()), story)
 	}
 	var suggested []string
 	for line := range strings.Lines(r.readUntil("keys are there")) {
@@ -158,9 +161,9 @@ func TestDemoDaemonsDieWithAKilledDemo(t *testing.T) {
 	r.readUntil("is stolen")
 	r.signal(os.Kill)
 	_ = r.Wait() // which reports the kill
-	for deadline := time.Now().Add(20 * time.Second); r.daemons() > 0; time.Sleep(20 * time.Millisecond) {
+	for deadline := time.Now().Add(20 * time.Second); len(r.daemons()) > 0; time.Sleep(20 * time.Millisecond) {
 		if time.Now().After(deadline) {
-			t.Fatalf("%d daemons outlived the demo", r.daemons())
+			t.Fatalf("%d daemons outlived the demo", len(r.daemons()))
 		}
 	}
 }
@@ -215,4 +218,19 @@ func TestDemoRunsFromTheDeb(t *testing.T) {
 		t.Errorf("the package's binary has no version:\n%s", out)
 	}
 	runInstalled(t, clone, filepath.Join(root, "usr/bin/qmesh"))
+}
+
+func TestDemoFailsIfADaemonDies(t *testing.T) {
+	t.Parallel()
+	r := startDemo(t, buildQmesh(t))
+	r.readUntil("is stolen")
+	for _, pid := range r.daemons() {
+		if env, _ := os.ReadFile(fmt.Sprintf("/proc/%d/environ", pid)); bytes.Contains(env, []byte("clinic-2-laptop-1")) {
+			_ = syscall.Kill(pid, syscall.SIGKILL) // if it fails, so does the test
+		}
+	}
+	r.readUntil("qmesh: waiting for clinic-2-laptop-1")
+	if r.finish(1); r.result.Len() > 0 {
+		t.Errorf("it printed figures all the same:\n%s", &r.result)
+	}
 }
