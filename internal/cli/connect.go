@@ -3,12 +3,16 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
+	"io"
+	"net"
 
 	"github.com/spf13/cobra"
 
 	"qmesh/internal/api"
 	"qmesh/internal/daemon"
 	"qmesh/internal/store"
+	"qmesh/internal/wire"
 )
 
 // connect reaches the daemon, or opens the state directory if none is running.
@@ -46,8 +50,18 @@ func serve(open func() (api.Service, error), run serviceFunc) runFunc {
 		if err != nil {
 			return err
 		}
-		return errors.Join(run(cmd.Context(), svc, args), svc.Close())
+		return errors.Join(explainHangUp(run(cmd.Context(), svc, args)), svc.Close())
 	}
+}
+
+// explainHangUp names the cause of a local connection that broke.
+func explainHangUp(err error) error {
+	op, _ := errors.AsType[*net.OpError](err)
+	ended := errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)
+	if op != nil && op.Net == "unix" || ended && wire.Reason(err) == "" && !errors.As(err, new(nextStep)) {
+		return withNext(fmt.Errorf("the daemon stopped before it had answered (%w)", err), "run this again")
+	}
+	return err
 }
 
 // completeDevices offers the members' names to the shell.

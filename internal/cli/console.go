@@ -47,7 +47,7 @@ of the machine can't read the page.`,
 type surveyor struct{ api.Service }
 
 func (s surveyor) Waiting(ctx context.Context) (signer.Situation, error) {
-	l, err := loadLedger(ctx, s)
+	l, err := peekLedger(ctx, s)
 	if err != nil {
 		return signer.Situation{}, err
 	}
