@@ -23,7 +23,7 @@ type Checkpoint struct {
 	Since    Ref              `cbor:"4,keyasint,omitzero"`
 	Proof    []tlog.Hash      `cbor:"5,keyasint,omitempty"`
 	Manifest *roster.Manifest `cbor:"6,keyasint,omitzero"`
-	Parts    []Part           `cbor:"7,keyasint,omitempty"`
+	Parts    []roster.Part    `cbor:"7,keyasint,omitempty"`
 }
 
 // A Step is an authority entry without its body: a handover from one mandate to the next.
@@ -33,13 +33,6 @@ type Step struct {
 	// Seal is absent from genesis, and from an entry that a later reseat's seal accepted.
 	Seal    *Certificate `cbor:"3,keyasint,omitzero"`
 	Mandate Mandate      `cbor:"4,keyasint"`
-}
-
-// A Part is one piece of a roster.
-type Part struct {
-	_     struct{} `cbor:",toarray"`
-	Index int
-	Data  []byte
 }
 
 func (s *Step) ref() Ref { return Ref{Position: s.Header.Position, Hash: s.Header.Hash()} }
@@ -133,12 +126,9 @@ func (l *Ledger) addCheckpoint(c *Checkpoint) error {
 		return err
 	}
 	assembly := l.assemble(c.Manifest)
-	for _, part := range c.Parts {
-		if assembly.Lacks(part.Index) {
-			if err := assembly.Add(part.Index, part.Data); err != nil {
-				return err
-			}
-		}
+	parts, err := assembly.Add(c.Parts...)
+	if err != nil {
+		return err
 	}
 	if len(assembly.Missing()) > 0 {
 		l.stage = stage{steps: steps, target: n.Header.Position, assembly: assembly}
@@ -149,7 +139,7 @@ func (l *Ledger) addCheckpoint(c *Checkpoint) error {
 		return err
 	}
 	l.stage.steps = steps
-	l.jump(n, seal, &c.Trail)
+	l.jump(n, seal, &c.Trail, parts)
 	return nil
 }
 
@@ -308,7 +298,7 @@ func (c *Checkpoint) checkAncestor(head Ref) error {
 }
 
 // jump makes a verified checkpoint the head.
-func (l *Ledger) jump(n *Node, seal *Certificate, trail *Trail) {
+func (l *Ledger) jump(n *Node, seal *Certificate, trail *Trail, parts []roster.Part) {
 	s := &l.state
 	if !l.Empty() {
 		next := l.head.Header.Position + 1
@@ -339,5 +329,5 @@ func (l *Ledger) jump(n *Node, seal *Certificate, trail *Trail) {
 	l.archive(n, seal)
 	l.examine(n, n.Votes, l.nodes)
 	l.news.Jumped = true
-	l.moveHead(n, seal)
+	l.moveHead(n, seal, parts...)
 }

@@ -117,7 +117,7 @@ func TestBadCheckpoints(t *testing.T) {
 		"unsealed step":  {func(c *chain.Checkpoint) { c.Steps[0].Seal = nil }, wire.ErrUnderSigned},
 		"other admins":   {func(c *chain.Checkpoint) { c.Steps[0].Mandate.Authority.K-- }, wire.ErrForged},
 		"other members":  {func(c *chain.Checkpoint) { c.Manifest[3][0]++ }, wire.ErrForged},
-		"other part":     {func(c *chain.Checkpoint) { c.Parts = []chain.Part{{Index: -1}} }, wire.ErrMalformed},
+		"other part":     {func(c *chain.Checkpoint) { c.Parts = []roster.Part{{Index: -1}} }, wire.ErrMalformed},
 		"bad proof":      {func(c *chain.Checkpoint) { c.Proof[0][0]++ }, wire.ErrForged},
 		"bad frontier":   {func(c *chain.Checkpoint) { c.Trail.Frontier[0][0]++ }, wire.ErrForged},
 		"another branch": {func(c *chain.Checkpoint) { *c = *fork.Checkpoint().Checkpoint }, chain.ErrFork},

@@ -134,14 +134,27 @@ func (l *Ledger) storeState() {
 	l.disk.put(stateKey, wire.Encode(s))
 }
 
-// storeRoster writes the parts of r that differ from the head's.
-func (l *Ledger) storeRoster(r *roster.Roster) {
-	old := l.Roster().Manifest()
+// storeRoster writes the parts of r that differ from the head's. Some may be encoded already.
+func (l *Ledger) storeRoster(r *roster.Roster, encoded []roster.Part) {
+	stored := *l.Roster().Manifest()
+	for _, p := range encoded {
+		l.disk.put(partKey(p.Index), p.Data)
+		stored[p.Index] = r.Manifest()[p.Index]
+	}
 	for i, hash := range r.Manifest() {
-		if hash != old[i] {
+		if hash != stored[i] {
 			l.disk.put(partKey(i), r.Part(i))
 		}
 	}
+}
+
+// part returns a piece of the head's roster. One that was always empty is not stored.
+func (l *Ledger) part(i int) roster.Part {
+	data := l.disk.get(partKey(i))
+	if data == nil {
+		data = emptyRoster().Part(i)
+	}
+	return roster.Part{Index: i, Data: data}
 }
 
 // Open resumes from what is on disk, which may be nothing. It checks every hash
@@ -182,12 +195,14 @@ func (l *Ledger) openHead() error {
 		return fmt.Errorf("entry %v is %w", s.Head, errGone)
 	}
 	assembly := roster.Assemble(&s.Manifest, emptyRoster())
+	var parts []roster.Part
 	for _, i := range assembly.Missing() {
-		if err := assembly.Add(i, l.disk.get(partKey(i))); err != nil {
-			return err
-		}
+		parts = append(parts, l.part(i))
 	}
-	var err error
+	_, err := assembly.Add(parts...)
+	if err != nil {
+		return err
+	}
 	if n.Roster, err = assembly.Roster(); err != nil {
 		return err
 	}

@@ -166,7 +166,7 @@ func (l *Ledger) checkpoint(w Want, budget int) *Checkpoint {
 	}
 	for i := 0; i < roster.Parts && w.Parts != nil; i++ {
 		if c.Manifest[i] != w.Parts[i] {
-			part := Part{Index: i, Data: l.head.Roster.Part(i)}
+			part := l.part(i)
 			if budget -= len(part.Data) + 16; budget < 0 && len(c.Parts) > 0 {
 				break
 			}
@@ -220,7 +220,7 @@ func (l *Ledger) Export(history bool) Bundle {
 	// A device at an earlier head may hold other parts than an empty one does.
 	b.Checkpoint.Parts = nil
 	for i := range roster.Parts {
-		b.Checkpoint.Parts = append(b.Checkpoint.Parts, Part{Index: i, Data: l.head.Roster.Part(i)})
+		b.Checkpoint.Parts = append(b.Checkpoint.Parts, l.part(i))
 	}
 	return b
 }

@@ -1,10 +1,12 @@
 package roster
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"net/netip"
 	"slices"
+	"sync"
 
 	"qmesh/internal/wire"
 )
@@ -15,6 +17,13 @@ const (
 	SettingsPart = shards
 	Parts        = 2*shards + 1
 )
+
+// A Part is one piece of a roster, encoded.
+type Part struct {
+	_     struct{} `cbor:",toarray"`
+	Index int
+	Data  []byte
+}
 
 // A Manifest holds the hash of each part.
 type Manifest [Parts]wire.Hash
@@ -86,9 +95,6 @@ func (a *Assembly) Toward(want *Manifest) *Assembly { return Assemble(want, a.r)
 // Held returns the hashes of the parts held so far, needed or not.
 func (a *Assembly) Held() *Manifest { return new(a.r.manifest) }
 
-// Lacks reports whether part i is needed, or is no part at all.
-func (a *Assembly) Lacks(i int) bool { return i < 0 || i >= Parts || a.r.manifest[i] != a.want[i] }
-
 // Missing lists the parts still needed, removed keys first.
 func (a *Assembly) Missing() (parts []int) {
 	for i := range Parts {
@@ -102,27 +108,54 @@ func (a *Assembly) Missing() (parts []int) {
 // Removed reports whether the parts held so far remove a key.
 func (a *Assembly) Removed(key wire.Key) bool { return removedByKey.has(&a.r.removed, key) }
 
-// Add takes one part, or refuses it and changes nothing.
-func (a *Assembly) Add(i int, data []byte) (err error) {
-	if i < 0 || i >= Parts {
-		return fmt.Errorf("%w: no roster has a part %d", wire.ErrMalformed, i)
+// Add takes those of some parts that are missing, and returns them. If one is bad
+// it refuses them all, and changes nothing.
+func (a *Assembly) Add(parts ...Part) (taken []Part, err error) {
+	var seen [Parts]bool
+	for _, p := range parts {
+		if p.Index < 0 || p.Index >= Parts {
+			return nil, fmt.Errorf("%w: no roster has a part %d", wire.ErrMalformed, p.Index)
+		}
+		if !seen[p.Index] && a.r.manifest[p.Index] != a.want[p.Index] {
+			seen[p.Index], taken = true, append(taken, p)
+		}
 	}
-	next := *a.r
-	switch {
-	case i < SettingsPart:
-		next.removed[i], err = wire.Decode[[]Removed](data)
-	case i == SettingsPart:
-		next.settings, err = wire.Decode[settings](data)
-	default:
-		next.members[i-SettingsPart-1], err = decodeMembers(data)
+	// Each part has its own fields, and decoding them is most of a large checkpoint's cost.
+	next, errs := *a.r, make([]error, len(taken))
+	var group sync.WaitGroup
+	for i, p := range taken {
+		decode := func() { errs[i] = next.decodePart(p, a.want[p.Index]) }
+		if len(p.Data) < worthAGoroutine {
+			decode()
+		} else {
+			group.Go(decode)
+		}
 	}
-	if err != nil {
-		return fmt.Errorf("roster part %d: %w", i, err)
-	}
-	if next.manifest[i] = next.hashPart(i); next.manifest[i] != a.want[i] {
-		return fmt.Errorf("%w: roster part %d does not match its hash", wire.ErrForged, i)
+	group.Wait()
+	if err := cmp.Or(errs...); err != nil {
+		return nil, err
 	}
 	*a.r = next
+	return taken, nil
+}
+
+const worthAGoroutine = 4 << 10
+
+func (r *Roster) decodePart(p Part, want wire.Hash) (err error) {
+	switch i := p.Index; {
+	case i < SettingsPart:
+		r.removed[i], err = wire.Decode[[]Removed](p.Data)
+	case i == SettingsPart:
+		r.settings, err = wire.Decode[settings](p.Data)
+	default:
+		r.members[i-SettingsPart-1], err = decodeMembers(p.Data)
+	}
+	if err != nil {
+		return fmt.Errorf("roster part %d: %w", p.Index, err)
+	}
+	if r.manifest[p.Index] = r.hashPart(p.Index); r.manifest[p.Index] != want {
+		return fmt.Errorf("%w: roster part %d does not match its hash", wire.ErrForged, p.Index)
+	}
 	return nil
 }
 

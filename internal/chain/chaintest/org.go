@@ -270,7 +270,7 @@ func (o *Org) Checkpoint() chain.Bundle {
 		Trail: chain.Trail{Hashes: slices.Clone(o.hashes[:len(o.hashes)-len(wire.Hash{})])},
 	}
 	for i := range roster.Parts {
-		c.Parts = append(c.Parts, chain.Part{Index: i, Data: o.Head.Roster.Part(i)})
+		c.Parts = append(c.Parts, roster.Part{Index: i, Data: o.Head.Roster.Part(i)})
 	}
 	return chain.Bundle{Log: o.Scope.Log, Checkpoint: c}
 }
