@@ -1,4 +1,4 @@
-# 100 removals in a burst, each a change of its own, among 1,000 members under traffic.
+# 100 removals in a burst, each a change of its own and approved in no fixed order, among 1,000 members under traffic.
 version: 1
 name: burst
 seed: 1

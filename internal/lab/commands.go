@@ -168,6 +168,9 @@ func (l *Lab) approve(ctx context.Context, c Command) Result {
 	l.mu.Unlock()
 	turn.Lock()
 	defer turn.Unlock()
+	if err := ctx.Err(); err != nil {
+		return Result{Command: c, Exit: -1, Stderr: err.Error()}
+	}
 	return l.Run(ctx, c)
 }
 

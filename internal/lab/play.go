@@ -1,6 +1,7 @@
 package lab
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,13 +12,20 @@ import (
 	"qmesh/internal/lab/scenario"
 )
 
+// overrun is how long past the scenario's end its steps may go on.
+const overrun = 30 * time.Second
+
+var errOverrun = fmt.Errorf("it was not done %v after the scenario's end", overrun)
+
 // Play does the scenario's steps at their times since zero, and returns at its end.
 func (l *Lab) Play(ctx context.Context, zero time.Time) error {
 	return l.play(ctx, zero, l.Plan.Steps)
 }
 
 // play does the steps of one moment in order, and waits for neither admins nor earlier moments.
-func (l *Lab) play(ctx context.Context, zero time.Time, steps []scenario.Step) error {
+func (l *Lab) play(outer context.Context, zero time.Time, steps []scenario.Step) error {
+	ctx, cancel := context.WithDeadlineCause(outer, zero.Add(l.Plan.Duration+overrun), errOverrun)
+	defer cancel()
 	var running sync.WaitGroup
 	defer running.Wait()
 	for len(steps) > 0 {
@@ -27,7 +35,7 @@ func (l *Lab) play(ctx context.Context, zero time.Time, steps []scenario.Step) e
 		}
 		moment := steps[:n]
 		steps = steps[n:]
-		if err := sleepUntil(ctx, zero.Add(moment[0].At)); err != nil {
+		if err := sleepUntil(outer, zero.Add(moment[0].At)); err != nil {
 			return err
 		}
 		running.Go(func() {
@@ -40,7 +48,7 @@ func (l *Lab) play(ctx context.Context, zero time.Time, steps []scenario.Step) e
 			}
 		})
 	}
-	return sleepUntil(ctx, zero.Add(l.Plan.Duration))
+	return sleepUntil(outer, zero.Add(l.Plan.Duration))
 }
 
 // step does one step of the plan, and leaves any failure to the checker.
@@ -53,7 +61,7 @@ func (l *Lab) step(ctx context.Context, s scenario.Step) {
 	case errors.Is(err, ErrNotRun):
 		l.notRun(s, err)
 	case err != nil && !errors.Is(err, errUnstarted):
-		l.note(record.Event{Kind: record.Failed, Text: fmt.Sprintf("%s: %v", what, err)})
+		l.note(record.Event{Kind: record.Failed, Text: fmt.Sprintf("%s: %v", what, cmp.Or(context.Cause(ctx), err))})
 	}
 }
 

@@ -49,7 +49,11 @@ func (d *Disk) mount() error {
 // A child that another goroutine has forked may hold the disk open until it executes.
 func (d *Disk) Unmount() error {
 	for deadline := time.Now().Add(10 * time.Second); ; time.Sleep(20 * time.Millisecond) {
-		if err := run("umount", d.dir); err == nil || time.Now().After(deadline) {
+		if err := run("umount", d.dir); err == nil {
+			// A mount namespace made meanwhile has a copy of the mount, which would keep
+			// the file system alive. Removing the mount point detaches every copy.
+			return errors.Join(os.Remove(d.dir), os.Mkdir(d.dir, 0o700))
+		} else if time.Now().After(deadline) {
 			return err
 		}
 	}
