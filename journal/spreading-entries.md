@@ -11,7 +11,7 @@ rounds on five links, would use up what was left. So a tree was built first, and
 
 ## Options
 
-`go test ./internal/replica -run '^$' -bench RemovalTraffic -benchtime 1x`, at commit 990c492 with each patch from
+`go test ./internal/replica -run '^$' -bench RemovalTraffic -benchtime 1x`, at commit 40e089d with each patch from
 `experiments/sync/` applied. It runs replicas in simulated time: 4 sites of 30 devices in a log with 140 vouchers, each device linked to its
 gateway and up to four neighbours. Five admins vote a second apart, and then the seal is imported at another site's gateway.
 Bytes are the replica's payloads, with no headers and no group secret.
@@ -35,6 +35,12 @@ announcement which merely overtakes the gateway's push does not fetch a second s
 
 Vouchers push to each other on every link, and so receive several copies. They have no byte budget for a removal, and it keeps the wide-area
 part of the path at one message for each hop.
+
+## Bursts
+
+In the lab's burst of 100 removals at 1,000 daemons, every single vote woke every device and made it write to disk, and admins' commands slowed to a second.
+A voucher now batches what it pushes to its site once it has pushed 16 times in a row. Batching between vouchers too would save more, but
+that is where signatures from different desks meet, so it would add to the cut-off time. In simulated time, 200 votes in 2 s reach a device in 25 messages.
 
 ## Digests that never agree
 

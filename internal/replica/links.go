@@ -4,13 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"qmesh/internal/chain"
 	"qmesh/internal/clock"
 	"qmesh/internal/wire"
 )
-
-// maxPush is the most that is sent unasked. More is announced, and pulled from one peer.
-const maxPush = 16 << 10
 
 // A link is what the replica knows of one neighbour.
 type link struct {
@@ -124,49 +120,6 @@ func (r *Replica) chooseFeed() (follows func(wire.Key) bool) {
 		return isVoucher
 	}
 	return func(peer wire.Key) bool { return peer == r.feed }
-}
-
-// An origin is the way by which news reached this device.
-type origin int
-
-const (
-	// pushed news came the usual way, and goes on over the followed links.
-	pushed origin = iota
-	// imported news starts here. It is also announced on the other links, in
-	// case the feed withholds it.
-	imported
-	// pulled news shows that pushing has failed hereabouts, so every neighbour is told.
-	pulled
-)
-
-// spread passes news on to every member but the one that brought it.
-func (r *Replica) spread(from wire.Key, news chain.News, o origin) {
-	if news.Fresh.Empty() && !news.Jumped {
-		return
-	}
-	r.spreadWithheld() // parents go before their children
-	var body []byte
-	if o != pulled && !news.Jumped {
-		news.Fresh.Log = r.cfg.Scope.Log
-		body = Frame(KindPush, wire.Encode(push{Length: r.length(), Objects: news.Fresh}))
-	}
-	for _, l := range r.links {
-		eager := l.following || l.followed
-		switch {
-		case !l.member || l.peer == from:
-		case eager && body != nil && len(body) <= maxPush:
-			r.send(l.peer, body)
-		case eager || o != pushed:
-			r.summarise(l, false)
-		}
-	}
-}
-
-func (r *Replica) spreadWithheld() {
-	if news := r.withheld; news != nil {
-		r.withheld = nil
-		r.spread(r.self, *news, imported)
-	}
 }
 
 // A claim is what a peer says that it holds and this device did not.

@@ -47,6 +47,7 @@ type Replica struct {
 
 	outbox
 	neighbours
+	pusher
 	puller
 	limits
 	held   holdings
@@ -59,16 +60,15 @@ type Replica struct {
 
 	// stepAt is when r.v wants its next turn, and digestAt when links next compare.
 	stepAt, digestAt time.Duration
-	// quietUntil ends the quiet after an order, and withheld is the imported news that waits for that.
+	// quietUntil ends the quiet after an order.
 	quietUntil time.Duration
-	withheld   *chain.News
 }
 
 // Open resumes from the disk. On an empty one, the replica waits for a member
 // to offer it the log, or for an Import.
 func Open(cfg Config, now clock.Time) (*Replica, error) {
 	r := &Replica{cfg: cfg, self: cfg.Self.Public(), now: now}
-	r.disk = cfg.Disk
+	r.disk, r.batchAt = cfg.Disk, now.Boot-pushBurst*pushEvery
 	var err error
 	r.ledger, err = chain.Open(chain.Config{Scope: cfg.Scope, Disk: &r.outbox, Pin: cfg.Pin, Self: r.self})
 	if err != nil {
@@ -117,9 +117,7 @@ func (r *Replica) begin(now clock.Time) {
 	if woke || stepped { // the stored lease follows the wall clock
 		r.stepAt = now.Boot
 	}
-	if r.quietUntil <= now.Boot {
-		r.spreadWithheld()
-	}
+	r.pushDue()
 }
 
 // finish ends every call with the work that has come due.
@@ -140,9 +138,7 @@ func (r *Replica) Drain() Effects {
 		r.stale = false
 		e.View = r.view()
 	}
-	if e.Wake = min(r.stepAt, r.digestAt, r.fetchAt); r.withheld != nil {
-		e.Wake = min(e.Wake, r.quietUntil)
-	}
+	e.Wake = min(r.stepAt, r.digestAt, r.fetchAt, r.pushAt())
 	return e
 }
 

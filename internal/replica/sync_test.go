@@ -258,6 +258,32 @@ func TestABurstOfRemovalsIsNotLimited(t *testing.T) {
 	}
 }
 
+func TestABurstOfVotesReachesASiteInFewPushes(t *testing.T) {
+	m := newMesh(t, 10, 3)
+	gateways, laptops := m.clinics(2, 3)
+	far, pushes := laptops[3], 0
+	m.tamper = func(_, to *device, body []byte) []byte {
+		if to == far && kindOf(body) != replica.KindVoucher {
+			pushes++
+		}
+		return body
+	}
+	n := m.org.Head
+	for i := range 200 {
+		n = chaintest.Child(n, m.org.Add(newcomer(laptop(99, i))))
+		laptops[0].take(records(m.org.Vote(n.Entry, m.org.Admins[0])))
+		m.run(10*hop, nil)
+		if gateways[1].Ledger().Node(n.Hash) == nil {
+			t.Fatalf("vote %d was held back from a voucher", i)
+		}
+	}
+	m.await("the last arrives", 250*hop, func() bool { return far.Ledger().Node(n.Hash) != nil })
+	if pushes > 30 {
+		t.Errorf("200 votes in 2 s came in %d messages", pushes)
+	}
+	t.Logf("%d messages", pushes)
+}
+
 func TestAWakingDeviceComparesAtOnce(t *testing.T) {
 	m := newMesh(t, 10, 2)
 	gateways, laptops := m.clinics(1, 2)
