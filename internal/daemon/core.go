@@ -13,6 +13,9 @@ import (
 // during a suspend, so one set for the replica's next wake could fire days late.
 const glance = time.Second
 
+// lull is how long a device that has passed an order on leaves the processor to it.
+const lull = 60 * time.Millisecond
+
 // step gives the replica one event and carries out what follows. It does nothing
 // once the device is stopping, and reports that.
 func (d *Daemon) step(event func(r *replica.Replica, now clock.Time)) (ran bool) {
@@ -43,24 +46,55 @@ func (d *Daemon) apply(now clock.Time) {
 	if len(effects.Events) > 0 {
 		stamp = d.cfg.Clock.Now().Wall
 	}
-	if d.mesh != nil {
-		d.transmit(&effects)
-		d.timer.Reset(min(effects.Wake-now.Boot, glance))
-	}
 	if len(effects.Writes) > 0 {
-		d.disk.written = effects.Seq
+		d.disk.written, d.owed.sync = effects.Seq, true
 		d.db.Write(effects.Writes, effects.Seq)
+	}
+	if d.mesh != nil {
+		d.transmit(&effects, now)
 	}
 	for _, e := range effects.Events {
 		e.Time = stamp
 		d.announce(e)
 	}
+	wake := min(effects.Wake, now.Boot+glance)
+	if now.Boot < d.owed.after {
+		wake = min(wake, d.owed.after)
+	} else {
+		d.settle()
+	}
+	if d.mesh != nil {
+		d.timer.Reset(wake - now.Boot)
+	}
 }
 
-func (d *Daemon) transmit(effects *replica.Effects) {
+// owed is the work that follows from effects but that no gate waits for.
+type owed struct {
+	sync, view bool
+	// after keeps it back while a neighbour's order spreads. The gate is closed
+	// meanwhile, and nothing is reported as saved.
+	after time.Duration
+}
+
+func (d *Daemon) settle() {
+	if d.owed.sync {
+		d.db.Sync()
+	}
+	if d.owed.view {
+		d.tunnel.ViewChanged()
+		d.mux.ViewChanged()
+		d.mesh.Review()
+	}
+	d.owed = owed{}
+}
+
+func (d *Daemon) transmit(effects *replica.Effects, now clock.Time) {
 	for _, u := range effects.Urgent {
 		if body := d.outgoing(wire.Key{}, u.Body); body != nil {
 			d.mesh.Spread(body, u.From)
+		}
+		if d.owed.after == 0 && u.From != d.View().Self {
+			d.owed.after = now.Boot + lull
 		}
 	}
 	for _, s := range effects.Sends {
@@ -68,11 +102,7 @@ func (d *Daemon) transmit(effects *replica.Effects) {
 			d.Inject(s.To, body, s.Direct)
 		}
 	}
-	if effects.View != nil {
-		d.tunnel.ViewChanged()
-		d.mux.ViewChanged()
-		d.mesh.Review()
-	}
+	d.owed.view = d.owed.view || effects.View != nil
 }
 
 func (d *Daemon) outgoing(to wire.Key, body []byte) []byte {

@@ -52,6 +52,7 @@ type Daemon struct {
 	replica  *replica.Replica
 	timer    *time.Timer
 	disk     diskState
+	owed     owed
 	counters api.Counters
 }
 

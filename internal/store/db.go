@@ -31,7 +31,7 @@ var bucket = []byte("qmesh/1")
 // retryPause separates attempts to write to a disk that refused, as a full one does.
 const retryPause = 500 * time.Millisecond
 
-// A DB is a Reader on disk. Write returns at once and a goroutine syncs, so a
+// A DB is a Reader on disk. Nothing waits for a sync, so a
 // slow or full disk never holds up a removal.
 type DB struct {
 	bolt   *bbolt.DB
@@ -194,12 +194,16 @@ func (db *DB) Scan(prefix string) iter.Seq2[Pair, error] {
 	return found.pairs
 }
 
-// Write queues a batch. Each seq is at least the one before.
+// Write queues a batch for the next Sync. Each seq is at least the one before.
 func (db *DB) Write(b Batch, seq uint64) {
 	db.mu.Lock()
+	defer db.mu.Unlock()
 	db.pending.Merge(b)
 	db.seq = seq
-	db.mu.Unlock()
+}
+
+// Sync starts to make the queued batches durable, and returns at once.
+func (db *DB) Sync() {
 	select {
 	case db.wake <- struct{}{}:
 	default:
@@ -211,13 +215,13 @@ func (db *DB) run() {
 	for wake := db.wake; ; {
 		select {
 		case <-db.stop:
-			_, err := db.sync()
+			_, err := db.commit()
 			db.done <- errors.Join(err, db.bolt.Close())
 			return
 		case <-wake:
 		case <-retry:
 		}
-		seq, err := db.sync()
+		seq, err := db.commit()
 		if wake, retry = db.wake, nil; err != nil {
 			wake, retry = nil, time.After(retryPause)
 		}
@@ -225,8 +229,8 @@ func (db *DB) run() {
 	}
 }
 
-// sync commits everything queued as one transaction.
-func (db *DB) sync() (uint64, error) {
+// commit writes everything queued as one transaction.
+func (db *DB) commit() (uint64, error) {
 	db.mu.Lock()
 	db.syncing.Merge(db.pending)
 	db.pending = nil

@@ -46,6 +46,7 @@ func TestDBReadsLikeMemory(t *testing.T) {
 		b.Put(key(), bytes.Repeat([]byte{byte(seq)}, random.IntN(3)))
 		b.Delete(key())
 		db.Write(b, seq)
+		db.Sync()
 		model.Write(b)
 		if seq%500 == 499 {
 			check(t, db.Close())
