@@ -6,6 +6,7 @@ import (
 	"qmesh/internal/clock"
 	"qmesh/internal/path"
 	"qmesh/internal/replica"
+	"qmesh/internal/view"
 	"qmesh/internal/wire"
 )
 
@@ -55,7 +56,7 @@ func (d *Daemon) apply(now clock.Time) {
 	}
 	for _, e := range effects.Events {
 		e.Time = stamp
-		d.announce(e)
+		d.report(e)
 	}
 	wake := min(effects.Wake, now.Boot+glance)
 	if now.Boot < d.owed.after {
@@ -71,6 +72,7 @@ func (d *Daemon) apply(now clock.Time) {
 // owed is the work that follows from effects but that no gate waits for.
 type owed struct {
 	sync, view bool
+	log        []view.Event
 	// after keeps it back while a neighbour's order spreads. The gate is closed
 	// meanwhile, and nothing is reported as saved.
 	after time.Duration
@@ -85,7 +87,19 @@ func (d *Daemon) settle() {
 		d.mux.ViewChanged()
 		d.mesh.Review()
 	}
+	if len(d.owed.log) > 0 {
+		select {
+		case d.unlogged <- d.owed.log:
+		default:
+		}
+	}
 	d.owed = owed{}
+}
+
+// report tells watchers of an event now, and the log soon.
+func (d *Daemon) report(e view.Event) {
+	d.announce(e)
+	d.owed.log = append(d.owed.log, e)
 }
 
 func (d *Daemon) transmit(effects *replica.Effects, now clock.Time) {

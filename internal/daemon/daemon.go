@@ -35,6 +35,8 @@ type Daemon struct {
 	db     *store.DB
 	view   atomic.Pointer[view.View]
 	events hub
+	// unlogged holds the events that wait to be written to the log.
+	unlogged chan []view.Event
 
 	// These are nil off the network. They are set under mu before any goroutine
 	// that reads them without it begins.
@@ -119,7 +121,7 @@ func open(cfg Config, patience time.Duration) (*Daemon, error) {
 	if cfg.Clock == nil {
 		cfg.Clock = clock.System{}
 	}
-	d := &Daemon{cfg: cfg, id: id, done: make(chan struct{})}
+	d := &Daemon{cfg: cfg, id: id, done: make(chan struct{}), unlogged: make(chan []view.Event, logBacklog)}
 	d.disk.changed = make(chan struct{})
 	d.counters.Refusals = map[string]uint64{}
 	if err = d.openDisk(patience); err == nil {

@@ -41,7 +41,7 @@ func (d *Daemon) synced(seq uint64, err error) {
 			d.disk.synced = seq
 			r.Synced(now, seq)
 		} else if d.disk.err == nil {
-			d.announce(view.Event{Time: now.Wall, Kind: view.Problem, Detail: diskWarning(err)})
+			d.report(view.Event{Time: now.Wall, Kind: view.Problem, Detail: diskWarning(err)})
 		}
 		d.disk.err = err
 		close(d.disk.changed)

@@ -49,7 +49,7 @@ func (h *hub) subscribe() (events <-chan *view.Event, cancel func()) {
 	}
 }
 
-// levels says which events are worth a line in the log.
+// levels says which events are worth a line in the log. The others are at Info.
 var levels = map[view.Kind]slog.Level{
 	view.Received: slog.LevelDebug, view.Saved: slog.LevelDebug, view.Refused: slog.LevelDebug, view.CatchingUp: slog.LevelDebug,
 	view.Frozen: slog.LevelWarn, view.LeaseEnding: slog.LevelWarn, view.Lapsed: slog.LevelWarn, view.Problem: slog.LevelError,
@@ -62,29 +62,38 @@ func (d *Daemon) announce(e view.Event) {
 	d.events.publish(e)
 }
 
-// logEvents writes the log from a goroutine of its own, so that a blocked
-// terminal or journal cannot hold up the replica.
-func (d *Daemon) logEvents() {
+// logBacklog is how many batches of events may wait for a blocked terminal or
+// journal. Later ones go unlogged, so that the replica never waits.
+const logBacklog = 256
+
+func (d *Daemon) writeLog() {
 	for {
-		err := d.Watch(context.Background(), func(e view.Event) error {
-			var attrs []slog.Attr
-			for _, a := range [...]slog.Attr{slog.String("device", e.Device), slog.String("reason", string(e.Reason)), slog.String("detail", e.Detail)} {
-				if a.Value.String() != "" {
-					attrs = append(attrs, a)
-				}
+		select {
+		case events := <-d.unlogged:
+			for _, e := range events {
+				d.logEvent(e)
 			}
-			if e.Position > 0 {
-				attrs = append(attrs, slog.Uint64("position", e.Position))
-			}
-			if e.Kind != api.Watching {
-				d.cfg.Logger.LogAttrs(context.Background(), levels[e.Kind], string(e.Kind), attrs...)
-			}
-			return nil
-		})
-		if !errors.Is(err, errBehind) {
+		case <-d.done:
 			return
 		}
 	}
+}
+
+func (d *Daemon) logEvent(e view.Event) {
+	ctx, handler := context.Background(), d.cfg.Logger.Handler()
+	if !handler.Enabled(ctx, levels[e.Kind]) {
+		return
+	}
+	record := slog.NewRecord(e.Time, levels[e.Kind], string(e.Kind), 0)
+	for _, a := range [...]slog.Attr{slog.String("device", e.Device), slog.String("reason", string(e.Reason)), slog.String("detail", e.Detail)} {
+		if a.Value.String() != "" {
+			record.AddAttrs(a)
+		}
+	}
+	if e.Position > 0 {
+		record.AddAttrs(slog.Uint64("position", e.Position))
+	}
+	_ = handler.Handle(ctx, record) // there is nowhere else to report it
 }
 
 // Watch implements api.Service.

@@ -32,7 +32,7 @@ func (d *Daemon) goOnline() error {
 	if err := d.openNetwork(); err != nil {
 		return err
 	}
-	go d.logEvents()
+	go d.writeLog()
 	d.serveDirect()
 	if err := d.mesh.Start(); err != nil {
 		return err
