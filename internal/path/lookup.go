@@ -15,16 +15,18 @@ type want struct {
 }
 
 type records struct {
-	List []record `cbor:"1,keyasint"`
-	// Publish asks the receiver to keep the sender's record, and to reply with the one it then holds.
-	Publish bool `cbor:"2,keyasint,omitzero"`
+	List []record `cbor:"1,keyasint,omitempty"`
+	// Publish asks the receiver to keep the sender's record. The reply gives its Seq
+	// as Held, or lists the record that beat it.
+	Publish bool   `cbor:"2,keyasint,omitzero"`
+	Held    uint64 `cbor:"3,keyasint,omitzero"`
 }
 
 const (
 	// anchors is how many vouchers hold each device's record.
 	anchors = 3
 	// maxWants and maxRecords keep a lookup and its answers to about a datagram each.
-	maxWants, maxRecords = 24, 3
+	maxWants, maxRecords = 24, 8
 	twinsFor             = 10 * time.Minute
 )
 
@@ -33,11 +35,14 @@ type directory struct {
 	// pending holds the lookups that wait for flushAt, so that a burst goes in few packets.
 	pending map[*peer][]want
 	flushAt time.Duration
-	// turn rotates restocking over the members that might know.
+	// turn rotates restocking and news over the links.
 	turn int
 	// restock paces the fetching of vouchers' records ahead of need.
 	restock backoff
-	twins   map[wire.Key]time.Duration
+	// news holds the vouchers whose records have changed, and whom each came from, until newsAt.
+	news   map[*peer]*peer
+	newsAt time.Duration
+	twins  map[wire.Key]time.Duration
 }
 
 // lookUp asks for p's record: at the likeliest holder, or widely.
@@ -46,30 +51,38 @@ func (m *Mux) lookUp(p *peer, wide bool) {
 		return // nobody would answer
 	}
 	var holders, others []*peer
-	keys := m.view.Roster.Anchors(p.key)
-	for _, key := range keys[:min(len(keys), anchors)] {
-		if anchor := m.peer(key); anchor != nil {
-			holders = append(holders, anchor)
-		}
-	}
+	voucher := m.view.IsVoucher(p.key)
 	for _, q := range slices.Concat(m.links, m.self.holds, m.self.hinted) {
-		if q != p && !slices.Contains(holders, q) && !m.view.IsBarred(q.key) {
+		switch {
+		case q == p || !m.view.Known(q.key):
+		case voucher && m.view.IsVoucher(q.key): // every voucher holds every voucher's record
+			holders = appendNew(holders, q)
+		default:
 			others = appendNew(others, q)
 		}
 	}
-	// Every voucher holds every voucher's record, and one at hand saves a search.
-	if m.view.IsVoucher(p.key) {
-		atHand := slices.DeleteFunc(slices.Clone(others), func(q *peer) bool { return !m.view.IsVoucher(q.key) })
-		holders = append(atHand, slices.DeleteFunc(holders, func(q *peer) bool { return q.record == nil })...)
+	// A voucher's anchors only have its newest record sooner, and may be as hard to find as it is.
+	if !voucher || p.record != nil && wide {
+		keys := m.view.Roster.Anchors(p.key)
+		for _, key := range keys[:min(len(keys), anchors)] {
+			if anchor := m.peer(key); anchor != nil && (!voucher || anchor.record != nil) {
+				holders = appendNew(holders, anchor)
+			}
+		}
+	}
+	if wide {
+		p.lookups++
 	}
 	var asked []*peer
-	if wide || len(holders) == 0 {
-		p.lookups++
-		if asked = slices.Concat(pick(holders, 2, 1, p.lookups), pick(others, 1, 0, p.lookups)); len(asked) == 0 {
-			asked = pick(others, 0, 1, p.lookups)
-		}
-	} else {
+	switch {
+	case len(holders) == 0:
+		asked = pick(others, 1, 1, p.lookups)
+	case !wide:
 		asked = pick(holders, 1, 1, 0)[:1]
+	case p.lookups%4 == 0 || !voucher && !p.need().relayed:
+		asked = slices.Concat(pick(holders, 2, 1, p.lookups), pick(others, 1, 0, p.lookups))
+	default: // one turn for all, so that a voucher's lookups of its fellows share packets
+		asked = pick(holders, 1, 1, int(m.now/time.Second))[:1]
 	}
 	for _, q := range asked {
 		m.ask(q, p.key, p.need())
@@ -130,9 +143,7 @@ func (m *Mux) receiveLookup(from *peer, body []byte) error {
 	if len(found) == 0 { // silence would cost the asker a check of its route
 		tell(m, from, channelRecords, records{}, m.own())
 	}
-	for some := range slices.Chunk(found, maxRecords) {
-		tell(m, from, channelRecords, records{List: some}, m.own())
-	}
+	m.sendRecords(from, found)
 	return nil
 }
 
@@ -152,25 +163,28 @@ func (m *Mux) receiveRecords(p *peer, body []byte, from origin) error {
 			return err
 		}
 	}
+	if message.Held != 0 {
+		m.acknowledged(p, message.Held)
+	}
 	if message.Publish && p.record != nil && from.peer != nil {
 		if slices.ContainsFunc(message.List, func(r record) bool { return r.Sig == p.record.Sig }) {
 			p.publisher = &from.route
+			m.tellOn(p, from.route, records{Held: p.record.Seq})
+		} else {
+			m.tellOn(p, from.route, records{List: []record{*p.record}})
 		}
-		m.showRecord(p, from.route)
 	}
 	return nil
 }
 
-// showRecord sends p the record that is held for it. If two daemons share p's key, r
-// need not be the route in use.
-func (m *Mux) showRecord(p *peer, r route) {
-	packet := seal(p.pair, m.key, channelRecords, wire.Encode(records{List: []record{*p.record}}))
-	m.write(m.postOn(p, r, packet, m.own()))
+// tellOn replies on a given route. If two daemons share p's key, that need not be the one in use.
+func (m *Mux) tellOn(p *peer, r route, message records) {
+	m.write(m.postOn(p, r, seal(p.pair, m.key, channelRecords, wire.Encode(message)), m.own()))
 }
 
 func (m *Mux) takeRecord(from *peer, r *record) error {
 	if r.Key == m.key {
-		return m.takeOwnRecord(from, r)
+		return m.takeOwnRecord(r)
 	}
 	p, voucher := m.find(r.Key), m.view.IsVoucher(r.Key)
 	if p == nil && voucher {
@@ -191,50 +205,8 @@ func (m *Mux) takeRecord(from *peer, r *record) error {
 		m.saving.dirty = true
 	}
 	if voucher && m.self.voucher {
-		for _, link := range m.links {
-			if link != from && link != p && m.view.IsVoucher(link.key) {
-				tell(m, link, channelRecords, records{List: []record{*r}}, m.own())
-			}
-		}
+		m.passOn(p, from)
 	}
 	m.learned(p)
 	return nil
-}
-
-// stocked is how many vouchers' records a device that is no voucher keeps at hand.
-const stocked = 8
-
-// stock fetches vouchers' records ahead of need, so that no one voucher can later hide
-// the others. It backs off to a refresh every few hours.
-func (m *Mux) stock() {
-	var holders []*peer
-	for _, p := range slices.Concat(m.links, m.self.hinted) {
-		if p.reachable() && m.view.Known(p.key) {
-			holders = append(holders, p)
-		}
-	}
-	if len(holders) == 0 || !m.view.Known(m.key) {
-		return
-	}
-	keys := m.self.anchors
-	if !m.self.voucher {
-		keys = keys[:min(len(keys), stocked)]
-	}
-	missing := slices.DeleteFunc(slices.Clone(keys), func(key wire.Key) bool {
-		p := m.find(key)
-		return p != nil && p.record != nil
-	})
-	d, first := &m.directory, time.Second
-	if len(missing) == 0 {
-		missing, first = keys, time.Hour
-		if d.restock.gap > 0 && d.restock.gap < first { // the last of them has just come
-			d.restock = backoff{at: m.now + first, gap: first}
-		}
-	}
-	if d.restock.take(m.now, first, 4*time.Hour) {
-		d.turn++
-		for _, key := range missing {
-			m.ask(holders[d.turn%len(holders)], key, m.own())
-		}
-	}
 }

@@ -55,7 +55,7 @@ type peer struct {
 	publisher *route
 	allowance *rate.Limiter
 
-	// replies is set by tunnel traffic from the peer, and cleared when a check finds
+	// replies is set by any traffic from the peer but probes and keepalives, and cleared when a check finds
 	// that the route works though none has come.
 	replies bool
 	// lost is set when route has stopped answering.

@@ -31,6 +31,8 @@ type identity struct {
 	// While a twin is about, nothing is signed before quietUntil.
 	outranked  bool
 	quietUntil time.Duration
+	// signing slows a run of changes.
+	signing backoff
 	// published has an entry for each voucher that should hold record.
 	published map[*peer]*publication
 }
@@ -66,7 +68,6 @@ func (m *Mux) describeSelf() {
 			s.via = append(s.via, p.key)
 		}
 	}
-	slices.SortFunc(s.via, wire.Key.Compare)
 	m.setDoor(s.open || len(s.via) > 0)
 	if len(s.via) > 1 {
 		s.doors = nil
@@ -76,13 +77,23 @@ func (m *Mux) describeSelf() {
 		Key: m.key, Seq: s.seq, Run: m.run, Over: s.over,
 		Open: s.open, Advertised: m.config.Advertise, Addrs: m.localAddrs(), Via: s.via, Doors: s.doors,
 	}
+	if s.open && len(l.Advertised) > 0 { // anyone's relay can reach it, so its record need never change
+		l.Via = nil
+	}
 	for _, p := range s.holds {
-		if p.seen.IsValid() {
-			l.Addrs = appendNew(l.Addrs, p.seen)
+		// A hard NAT shows each of them another port, and none is of use to others.
+		if p.seen.IsValid() && !slices.ContainsFunc(l.Addrs, func(a netip.AddrPort) bool { return a.Addr() == p.seen.Addr() }) {
+			l.Addrs = append(l.Addrs, p.seen)
 		}
 	}
-	slices.SortFunc(l.Addrs, netip.AddrPort.Compare)
 	if s.record != nil && !s.outranked && bytes.Equal(wire.Encode(l), wire.Encode(s.record.location)) || m.now < s.quietUntil {
+		return
+	}
+	if m.now-s.signing.at > 2*choresEvery {
+		s.signing = backoff{}
+	}
+	if !s.outranked && !s.signing.take(m.now, settle, choresEvery) {
+		m.choresAt = min(m.choresAt, s.signing.at)
 		return
 	}
 	s.seq++
@@ -130,8 +141,13 @@ func (m *Mux) chooseHolds(doorNearby bool) {
 		return
 	}
 	suits := func(p *peer) bool { return p != nil && p.open && m.view.Known(p.key) && !slices.Contains(s.holds, p) }
+	var hops []*peer
 	for _, link := range m.links {
-		if p := link.firstHop(); suits(p) && p.reachable() && m.outside(p.route) && len(s.holds) < maxHolds {
+		hops = append(hops, link.firstHop())
+	}
+	// The old ones keep their places, since a change is a new record.
+	for _, p := range slices.Concat(old, hops) {
+		if slices.Contains(hops, p) && suits(p) && p.reachable() && m.outside(p.route) && len(s.holds) < maxHolds {
 			s.holds = append(s.holds, p)
 		}
 	}
@@ -201,7 +217,7 @@ func (m *Mux) publish() {
 			continue
 		}
 		published[p] = pub
-		if pub.retry.take(m.now, 2*m.patience(p), 30*time.Minute) {
+		if pub.retry.take(m.now, 4*m.patience(p), 30*time.Minute) {
 			pub.held = false
 			tell(m, p, channelRecords, records{List: []record{*s.record}, Publish: true}, m.own())
 		}
@@ -215,20 +231,20 @@ func (m *Mux) publish() {
 // linked prompts what a new link makes possible. The peer may have restarted.
 func (m *Mux) linked(p *peer) {
 	delete(m.self.published, p)
-	if m.directory.restock.gap < time.Hour || m.self.voucher && m.view.IsVoucher(p.key) {
-		m.directory.restock = backoff{}
+	if r := &m.directory.restock; r.gap < time.Hour || m.self.voucher && m.view.IsVoucher(p.key) {
+		*r = backoff{at: min(r.at, m.now+2*choresEvery)}
+	}
+}
+
+func (m *Mux) acknowledged(holder *peer, seq uint64) {
+	if pub := m.self.published[holder]; pub != nil && seq == m.self.record.Seq {
+		*pub = publication{held: true, retry: backoff{at: m.now + republish}}
 	}
 }
 
 // takeOwnRecord handles a holder's copy of this device's record.
-func (m *Mux) takeOwnRecord(from *peer, r *record) error {
+func (m *Mux) takeOwnRecord(r *record) error {
 	s := &m.self
-	if s.record != nil && r.Sig == s.record.Sig {
-		if pub := s.published[from]; pub != nil {
-			*pub = publication{held: true, retry: backoff{at: m.now + republish}}
-		}
-		return nil
-	}
 	// A record that names this run was signed after it began, so by a live twin.
 	twin := r.Over == m.run
 	if r.Run == m.run || r.Seq < s.seq && !twin {

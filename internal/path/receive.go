@@ -103,11 +103,13 @@ func (m *Mux) dispatch(packet []byte, segment int, from origin) delivery {
 		m.enqueueTunnel(packet, segment, (*keyEndpoint)(&p.key))
 	case isQUIC(packet):
 		m.heardData(p)
+		p.replies = true
 		m.stats.Control.received(1, len(packet))
 		if !m.quic.queue.push(packet, len(packet), (*keyEndpoint)(&p.key)) {
 			m.drop(errQueueFull)
 		}
 	case packet[0] == typeForwarded:
+		p.replies = true
 		return m.receiveForwarded(packet, p)
 	case packet[0] == typeForward || packet[0] == typeIntroduce:
 		m.forward(packet, p)
@@ -156,6 +158,7 @@ func (m *Mux) receiveSealed(packet []byte, from origin) delivery {
 			m.challenge(p, from.route, probe{}) // any reply will need a route
 		}
 	}
+	p.replies = p.replies || channel != channelProbe
 	var err error
 	switch {
 	case channel == channelProbe:
@@ -221,7 +224,7 @@ func (m *Mux) hear(p *peer, r route) {
 		}
 	}
 	// A peer that keeps using another route may know that ours is dead.
-	if r != p.route && m.now-p.confirmed > time.Minute && p.search == nil && p.upgrade.take(m.now, time.Minute, upgradeAtMost) {
+	if r != p.route && m.now-p.confirmed > time.Minute && p.search == nil && p.upgrade.take(m.now, time.Minute, idleUpgrade) {
 		m.challenge(p, r, probe{})
 	}
 }

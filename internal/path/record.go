@@ -61,7 +61,7 @@ func (m *Mux) superseded(p *peer, old *record) {
 		m.noteTwin(p.key)
 	}
 	if p.publisher != nil {
-		m.showRecord(p, *p.publisher)
+		m.tellOn(p, *p.publisher, records{List: []record{*p.record}})
 	}
 }
 

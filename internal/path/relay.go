@@ -9,9 +9,9 @@ import (
 )
 
 const (
-	// upgradeAtMost is the longest wait between tries to do without a relay, while
-	// packets flow. Leaving TCP is cheaper to try, and matters more.
-	upgradeAtMost, leaveTCPAtMost = 5 * time.Minute, 20 * time.Second
+	// The longest waits between tries for a cheaper route. A try through NATs costs
+	// as much as a link sends in a minute, so only a tunnel is worth many.
+	idleUpgrade, busyUpgrade, leaveTCP = 30 * time.Minute, time.Minute, 20 * time.Second
 	// maxShunned covers M-1 lying vouchers at the default M, and one more.
 	maxShunned = 3
 )
@@ -86,11 +86,11 @@ func (m *Mux) receiveForwarded(packet []byte, relay *peer) delivery {
 // first, since a door needs a relay of its own. This device's relays are tried too once
 // that has failed: they may bridge IPv4 and IPv6, or TCP and UDP.
 func (m *Mux) tryRelays(p *peer) {
-	if m.loopback || p.need().relayed {
+	if m.loopback || p.need().relayed || p.record == nil && p.hints == nil {
 		return
 	}
 	var keys []wire.Key
-	late := p.search == nil || p.search.attempts > 2
+	late := p.search == nil || p.search.attempts > 3
 	if r := p.record; r != nil {
 		if keys = slices.Clone(r.Via); len(keys) == 0 || late {
 			keys = append(keys, r.Doors...)
@@ -149,12 +149,22 @@ func (m *Mux) joinPunch(p *peer, pr probe) {
 }
 
 // improve tries now and then for a cheaper route than p's relay or TCP connection.
-func (m *Mux) improve(p *peer) {
-	most := upgradeAtMost
-	if p.route.stream != nil {
-		most = leaveTCPAtMost
+func (m *Mux) improve(p *peer, tunnel bool) {
+	u, most := &p.upgrade, idleUpgrade
+	switch {
+	case p.route.stream != nil:
+		most = leaveTCP
+	case tunnel:
+		most = busyUpgrade
 	}
-	if !p.upgrade.take(m.now, m.patience(p), most) {
+	if u.gap > most {
+		*u = backoff{at: u.at - u.gap + most, gap: most}
+	}
+	first := m.patience(p)
+	if most == idleUpgrade && u.gap > 2*first { // three tries to punch have failed
+		first = most
+	}
+	if !u.take(m.now, first, most) {
 		return
 	}
 	m.pingAll(p, m.candidates(p))

@@ -20,7 +20,8 @@ const (
 	firstGap, longestGap = 250 * time.Millisecond, 2 * time.Second
 	wideAtMost           = 4 * time.Second
 
-	maxHeld, maxHeldBytes = 32, 128 << 10
+	// maxHeldOther is shared by QUIC, WireGuard, this package's own messages and what it relays.
+	maxHeld, maxHeldOther = 3, 8
 )
 
 // A search looks for a route to one peer. It first tries what is cheap and
@@ -35,18 +36,33 @@ type search struct {
 	// strayed is set once this attempt has followed a reply from an unexpected address.
 	strayed bool
 	// held has the newest packets, which are sent again if they may have been lost.
-	held      [][]byte
-	heldBytes int
+	held []held
 	// done is made by a caller that waits, and closed when a route is found.
 	done chan struct{}
 }
 
-func (s *search) hold(packet []byte) {
-	s.held, s.heldBytes = append(s.held, packet), s.heldBytes+len(packet)
-	for len(s.held) > maxHeld || s.heldBytes > maxHeldBytes {
-		s.heldBytes -= len(s.held[0])
-		s.held = slices.Delete(s.held, 0, 1)
+type held struct {
+	channel Channel
+	packet  []byte
+}
+
+// hold keeps the newest few packets of each channel. Older ones have mostly been
+// retried since, and would arrive as a burst of duplicates.
+func (s *search) hold(channel Channel, packet []byte) {
+	room, same := maxHeldOther, func(h held) bool { return h.channel == channel }
+	if channel >= firstChannel {
+		room = maxHeld
 	}
+	for _, h := range s.held {
+		if same(h) {
+			room--
+		}
+	}
+	if room == 0 {
+		oldest := slices.IndexFunc(s.held, same)
+		s.held = slices.Delete(s.held, oldest, oldest+1)
+	}
+	s.held = append(s.held, held{channel, packet})
 }
 
 // patience is how long p may take to answer.
@@ -128,7 +144,7 @@ func (m *Mux) attempt(p *peer) {
 	case p.wide.take(m.now, m.patience(p), wideAtMost):
 		m.lookUp(p, true)
 		m.callOut(p)
-		if !p.open || s.attempts > 2 || m.blocked() {
+		if !p.open || s.attempts > 3 || m.blocked() {
 			m.tryRelays(p)
 		}
 		m.dial(p)
@@ -187,8 +203,10 @@ func (m *Mux) found(p *peer, changed bool) {
 		close(s.done)
 	}
 	if changed || s.attempts > 1 {
-		for _, packet := range s.held {
-			m.write(m.postOn(p, p.route, packet, p.need()))
+		for _, h := range s.held {
+			n := p.need()
+			n.channel = h.channel
+			m.write(m.postOn(p, p.route, h.packet, n))
 		}
 	}
 }

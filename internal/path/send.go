@@ -21,6 +21,8 @@ type need struct {
 	at time.Duration
 	// relayed is set for another member's packet, for which no further relay is sought.
 	relayed bool
+	// channel is set for a message given to Send.
+	channel Channel
 }
 
 func (m *Mux) own() need { return need{at: m.now} }
@@ -53,7 +55,7 @@ func (m *Mux) Send(to wire.Key, channel Channel, body []byte) {
 	case p == nil || m.cipher(p) == nil:
 		m.drop(errNoRoute)
 	default:
-		out = m.post(p, seal(p.pair, m.key, channel, body), m.own())
+		out = m.post(p, seal(p.pair, m.key, channel, body), need{at: m.now, channel: channel})
 	}
 	m.mu.Unlock()
 	m.write(out)
@@ -92,9 +94,9 @@ func (m *Mux) post(p *peer, packet []byte, n need) parcel {
 	switch s := p.search; {
 	case s == nil:
 	case message:
-		s.hold(packet)
+		s.hold(n.channel, packet)
 	case s.attempts > 0 || !p.reachable():
-		s.hold(bytes.Clone(packet)) // QUIC and WireGuard reuse their buffers
+		s.hold(n.channel, bytes.Clone(packet)) // QUIC and WireGuard reuse their buffers
 	}
 	if p.route == (route{}) {
 		return parcel{}
@@ -106,7 +108,7 @@ func (m *Mux) post(p *peer, packet []byte, n need) parcel {
 func (m *Mux) sending(p *peer, inner []byte, n need) {
 	m.demand(p, n)
 	p.sent = m.now
-	if !isTunnel(inner) || len(inner) > keepaliveSize && (p.replies || m.now-p.heard > m.oneWayQuiet()) {
+	if keepalive := isTunnel(inner) && len(inner) == keepaliveSize; !keepalive && (p.replies || m.now-p.heard > m.oneWayQuiet()) {
 		p.unanswered++
 	}
 	switch {
@@ -117,12 +119,12 @@ func (m *Mux) sending(p *peer, inner []byte, n need) {
 	}
 	if p.reachable() && p.route.addr.Port() == 0 && !n.relayed {
 		m.watchRelay(p, inner)
-		m.improve(p)
+		m.improve(p, isTunnel(inner))
 	}
 }
 
-// oneWayQuiet is how long a flow that gets no replies is trusted between checks. The
-// more peers there are, the more it relies on WireGuard's own answer, every 10 s.
+// oneWayQuiet is how long a route is trusted after a check, if nothing but probes is
+// answered on it. With many peers, WireGuard's own answer every 10 s comes first.
 func (m *Mux) oneWayQuiet() time.Duration {
 	return min(time.Second+time.Duration(len(m.peers))*20*time.Millisecond, fresh)
 }

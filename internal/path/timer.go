@@ -71,6 +71,7 @@ func (m *Mux) tick() {
 	m.watchUplink()
 	m.announce()
 	m.flushLookups()
+	m.flushNews()
 }
 
 func (m *Mux) chores() {

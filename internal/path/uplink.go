@@ -44,7 +44,7 @@ func (m *Mux) moved() {
 	m.lan.reset()
 	m.closeDialled()
 	m.recheck()
-	m.self.published = nil
+	m.self.published, m.self.signing = nil, backoff{}
 	m.review(settle)
 	m.wake(m.now)
 	m.notify()
