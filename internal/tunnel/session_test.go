@@ -74,6 +74,10 @@ func TestRotationCostsNothing(t *testing.T) {
 			e := uint64(tick + 2)
 			a.Secrets, b.Secrets = secrets(e), secrets(e)
 		},
+		"so that the chosen secret is let go in flight": func(tick int, a, b *view.View) {
+			e := uint64(tick + 2)
+			a.Secrets, b.Secrets = secrets(e, e-1), secrets(e, e-1)
+		},
 		"with one end behind":      func(_ int, a, _ *view.View) { a.Secrets = secrets(9, 8, 1) },
 		"with no secret in common": func(_ int, a, b *view.View) { a.Secrets, b.Secrets = secrets(9), secrets(5) },
 	}

@@ -85,6 +85,8 @@ func (s *Stack) newLayer() *layer {
 	must(l.SetTransportProtocolOption(tcp.ProtocolNumber, new(tcpip.TCPSACKEnabled(true))))
 	must(l.SetTransportProtocolOption(tcp.ProtocolNumber, &tcpip.TCPReceiveBufferSizeRangeOption{Min: tcp.MinBufferSize, Default: tcpBuffer, Max: tcpBuffer}))
 	must(l.SetTransportProtocolOption(tcp.ProtocolNumber, &tcpip.TCPSendBufferSizeRangeOption{Min: tcp.MinBufferSize, Default: tcpBuffer, Max: tcpBuffer}))
+	// With RACK, a burst of loss can leave gVisor repairing one segment for each timeout.
+	must(l.SetTransportProtocolOption(tcp.ProtocolNumber, new(tcpip.TCPRecovery(0))))
 	l.link.AddNotify(s)
 	must(l.CreateNIC(nic, l.link))
 	l.AddRoute(tcpip.Route{Destination: header.IPv4EmptySubnet, NIC: nic})
