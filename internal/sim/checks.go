@@ -33,6 +33,9 @@ func (o *oracle) published(n *node, before *view.View) {
 	if v.Head == (wire.Hash{}) {
 		return
 	}
+	if before != nil && before.Head != v.Head {
+		o.touch(n, before) // a sole voucher was a quorum until this moment
+	}
 	head := o.entries[v.Head]
 	if o.accept(head, n.name+" accepts"); v.Roster.Root() != head.roster.Root() {
 		w.fail(Membership, "%s's members are not those of %s", n.name, head.name)
@@ -76,7 +79,7 @@ func (o *oracle) checkLease(n *node) {
 		return
 	}
 	w.seen["leases"]++
-	o.touch(n)
+	o.touch(n, n.view)
 	end := n.view.LeaseEnd + n.bootedAt
 	if end > n.contact+w.Lease {
 		w.fail(LeaseBound, "%s's lease ends at %v, and it was last in touch with a quorum at %v", n.name, end, n.contact)
@@ -93,12 +96,12 @@ func (o *oracle) heard(n, from *node, contact time.Duration) {
 		n.heardAt = map[*node]time.Duration{}
 	}
 	n.heardAt[from], n.contact = o.w.now, max(n.contact, contact)
-	o.touch(n)
+	o.touch(n, n.view)
 }
 
 // touch works out when a voucher last had word from a quorum.
-func (o *oracle) touch(n *node) {
-	a := n.view.Roster.Authority()
+func (o *oracle) touch(n *node, v *view.View) {
+	a := v.Roster.Authority()
 	if !n.mayVouch || !a.IsVoucher(n.key) {
 		return
 	}
