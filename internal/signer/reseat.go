@@ -71,20 +71,22 @@ func (s *Session) rivals(c *candidate, n *chain.Node) bool {
 	return set == wire.Hash{} || set != s.reseatedTo(c.parent)
 }
 
-// disproves reports whether c can be saved only if n never was. The denials that
-// save an entry show that only of one with the same judges. For any other, enough
-// of its own judges must have denied it already.
+// disproves reports whether c can be saved only if n never was. That takes enough
+// denials by n's own judges: either they are in hand, or so few of c's judges are
+// newcomers that the denials which save c must include them.
 func (s *Session) disproves(c *candidate, n *chain.Node) bool {
-	denies := func(h *chain.Header, votes []chain.Vote) bool {
-		a := n.Judges()
-		denials := filter(votes, func(v chain.Vote) bool { return a.IsAdmin(v.Admin) && slices.Contains(v.Denied, n.Hash) })
-		return slices.Contains(h.Drops, n.Hash) && (h.Admins == n.Header.Admins || len(denials) > len(a.Admins)-a.K)
+	then := n.Judges()
+	denies := func(h *chain.Header, now *roster.Authority, votes []chain.Vote) bool {
+		inHand := len(filter(votes, func(v chain.Vote) bool { return then.IsAdmin(v.Admin) && slices.Contains(v.Denied, n.Hash) }))
+		certain := len(among(adminKeys(now), adminKeys(then))) - now.K + 1
+		return slices.Contains(h.Drops, n.Hash) && max(inHand, certain) > len(then.Admins)-then.K
 	}
 	var votes []chain.Vote
 	if held := s.l.Node(c.Header.Hash()); held != nil {
 		votes = held.Votes
 	}
-	return denies(&c.Header, votes) || slices.ContainsFunc(s.ancestry(c.parent), func(p *chain.Node) bool { return denies(&p.Header, p.Votes) })
+	return denies(&c.Header, c.parent.Roster.Authority(), votes) ||
+		slices.ContainsFunc(s.ancestry(c.parent), func(p *chain.Node) bool { return denies(&p.Header, p.Judges(), p.Votes) })
 }
 
 // reseatedTo returns the voucher set that the last unaccepted reseat up to n installs, if there is one.

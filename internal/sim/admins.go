@@ -287,8 +287,9 @@ func (a *admin) reseat(s *signer.Session) signer.Options {
 
 // thaw deals with each convicted admin: it retires a cheat, and pardons an accident.
 func (a *admin) thaw(s *signer.Session, chance float64, pardonAll bool) {
+	convicted := s.Survey().Convicted
 	for _, other := range a.w.admins {
-		if !slices.Contains(s.Survey().Convicted, other.name) || !a.w.chance(chance) {
+		if !slices.Contains(convicted, other.name) || !a.w.chance(chance) {
 			continue
 		}
 		if other.cheat && !pardonAll && s.Roster().Authority().IsAdmin(other.key()) {
