@@ -271,12 +271,22 @@ func (s *sitting) conclude(ctx context.Context, d decision, held error, barred [
 	if held != nil {
 		s.notef("Not everything could be signed: %s.", failureLine(held))
 	}
-	if !s.connected() {
+	switch {
+	case !s.connected():
 		s.notef("No daemon is running here. Start it, or carry the signatures to another device with 'qmesh export FILE'.")
-	} else if len(barred) > 0 {
+	case s.alone(ctx):
+		s.notef("WARNING: this device reaches no other, so nobody else has these signatures. " +
+			"Run this again at a connected device, or carry them there with 'qmesh export FILE'.")
+	case len(barred) > 0:
 		s.followReceipts(ctx, s.svc, barred...)
 	}
 	return nil
+}
+
+// alone reports whether the device has no link, as when it was removed itself and never told.
+func (s *sitting) alone(ctx context.Context) bool {
+	status, err := s.svc.Status(ctx)
+	return err == nil && len(status.Links) == 0 && s.ledger.Roster().Len() > 1
 }
 
 // signatures says in one line who has signed an item.
