@@ -175,13 +175,11 @@ is waiting.`,
 }
 
 func (s *sitting) approvable(ctx context.Context, ids []string, all bool) (items []signer.Item, err error) {
-	candidates := slices.DeleteFunc(s.view.Survey().Waiting, func(item signer.Item) bool {
-		return item.Rejected || item.UndoneBy != "" || item.Stage == signer.Saved
-	})
-	if !all {
-		if candidates, err = s.find(ctx, ids); err != nil {
-			return nil, err
-		}
+	var candidates []signer.Item
+	if all {
+		candidates = s.allWaiting()
+	} else if candidates, err = s.find(ctx, ids); err != nil {
+		return nil, err
 	}
 	for _, item := range candidates {
 		switch err := s.checkVouchers(ctx, item, false); {
@@ -194,6 +192,19 @@ func (s *sitting) approvable(ctx context.Context, ids []string, all bool) (items
 		}
 	}
 	return items, nil
+}
+
+// allWaiting returns what "approve --all" covers.
+func (s *sitting) allWaiting() []signer.Item {
+	sit := s.view.Survey()
+	return slices.DeleteFunc(sit.Waiting, func(item signer.Item) bool {
+		signers := slices.Concat(item.Signed, item.Earlier)
+		if len(signers) > 0 && !slices.ContainsFunc(signers, func(name string) bool { return !slices.Contains(sit.Convicted, name) }) {
+			s.notef("Leaving out %s, which only a convicted admin has signed. Approve it by id if you want it.", item.ID)
+			return true
+		}
+		return item.Rejected || item.UndoneBy != "" || item.Stage == signer.Saved
+	})
 }
 
 func (a *app) rejectCommand() *cobra.Command {

@@ -181,7 +181,7 @@ func (a *app) setCommand() *cobra.Command {
 	}
 	var network string
 	addresses := member("range SUBNET", "Propose the range from which later devices get addresses",
-		"10.77.0.0/16 --network clinic-a", func(value string) (roster.Change, error) {
+		"100.80.0.0/16 --network clinic-a", func(value string) (roster.Change, error) {
 			subnet, err := parseSubnet(value)
 			return roster.Change{Networks: []roster.NetworkEdit{{Name: network, Range: subnet}}}, err
 		})

@@ -264,6 +264,9 @@ func (s *sitting) conclude(ctx context.Context, d decision, held error, barred [
 		if i := slices.IndexFunc(waiting, func(item signer.Item) bool { return item.ID == asked.ID }); i >= 0 {
 			s.notef("%s: %s", asked.ID, signatures(waiting[i]))
 			if waiting[i].Stage != signer.Saved && len(d.approve) == 1 {
+				for _, note := range waiting[i].Notes {
+					s.notef("%s", note)
+				}
 				s.notef("Next, each other admin runs '%s'.", waiting[i].Next)
 			}
 		}

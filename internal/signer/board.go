@@ -2,6 +2,7 @@ package signer
 
 import (
 	"slices"
+	"sync"
 
 	"qmesh/internal/chain"
 	"qmesh/internal/roster"
@@ -23,12 +24,20 @@ type board struct {
 	// undoable finds a held change by the nonce of the change that would undo it.
 	undoable map[[8]byte]*held
 	frozen   bool
+
+	// A long queue would make these cost its square if they were not remembered.
+	removals func() []chain.Removal
+	unlogged func() []wire.Key
+	lines    map[*chain.Node][]*chain.Node
+	hopeful  map[*chain.Node]bool
 }
 
 // A held change is one that an entry on the board holds.
 type held struct {
 	*roster.Change
-	id      wire.Hash
+	id wire.Hash
+	// public returns the id by which admins know it.
+	public  func() wire.Hash
 	holders []*chain.Node
 	saved   bool
 }
@@ -44,6 +53,8 @@ func read(l *chain.Ledger) *board {
 		l: l, head: head, lock: head, bar: head.Header.Slot, frozen: l.Frozen(),
 		tops: map[wire.Key]chain.Slot{}, held: map[wire.Hash]*held{}, undoable: map[[8]byte]*held{},
 	}
+	b.removals, b.unlogged = sync.OnceValue(l.Removals), sync.OnceValue(l.Unlogged)
+	b.lines, b.hopeful = map[*chain.Node][]*chain.Node{}, map[*chain.Node]bool{}
 	if lock := l.Lock(); lock != nil {
 		if n := l.Node(lock.Ballot.Target.Hash); n != nil && n.Roster != nil {
 			b.lock = n
@@ -72,6 +83,7 @@ func (b *board) note(n *chain.Node) {
 		h := b.held[id]
 		if h == nil {
 			h = &held{Change: &n.Changes[i], id: id}
+			h.public = sync.OnceValue(func() wire.Hash { return publicID(h.Change, id) })
 			b.held[id], b.undoable[undoNonce(id)], b.order = h, h, append(b.order, h)
 		}
 		h.holders, h.saved = append(h.holders, n), h.saved || saved
@@ -116,19 +128,19 @@ func (b *board) base(reseat bool) *chain.Node {
 // line returns the unsaved entries from the base to n, or nil if n is not a
 // candidate that could be accepted.
 func (b *board) line(n *chain.Node) []*chain.Node {
-	var line []*chain.Node
-	reseat := false
-	for ; n != nil && !n.Saved; n = b.l.Node(n.Header.Parent) {
-		h := &n.Header
-		if n.Roster == nil || !above(h.Slot, b.bar) || (b.frozen && !h.Reseat && !b.thaws(h)) {
-			return nil
-		}
-		line, reseat = append(line, n), h.Reseat
+	line, known := b.lines[n]
+	if known || n.Saved || n.Roster == nil {
+		return line
 	}
-	if n == nil || !b.extends(n, b.base(reseat)) {
-		return nil
+	h, parent := &n.Header, b.l.Node(n.Header.Parent)
+	switch {
+	case !above(h.Slot, b.bar) || (b.frozen && !h.Reseat && !b.thaws(h)):
+	case parent.Saved && b.extends(parent, b.base(h.Reseat)):
+		line = []*chain.Node{n}
+	case b.line(parent) != nil:
+		line = append(slices.Clip(b.line(parent)), n)
 	}
-	slices.Reverse(line)
+	b.lines[n] = line
 	return line
 }
 
@@ -141,8 +153,11 @@ func (b *board) free(a *roster.Authority, slot chain.Slot) []wire.Key {
 func (b *board) maySign(n *chain.Node) []wire.Key {
 	h := &n.Header
 	keys := b.free(n.Judges(), h.Slot)
+	if !h.Opener() {
+		return keys
+	}
 	for _, other := range b.nodes {
-		if h.Opener() && above(other.Header.Slot, h.ParentSlot) && above(h.Slot, other.Header.Slot) &&
+		if above(other.Header.Slot, h.ParentSlot) && above(h.Slot, other.Header.Slot) &&
 			!slices.Contains(h.Lists, other.Hash) {
 			keys = without(keys, voters(other))
 		}
@@ -168,10 +183,15 @@ func (b *board) droppable(a *roster.Authority, drop wire.Hash) bool {
 // viable reports whether enough admins are left to save a candidate. Whether
 // they still have their keys is something that only people know.
 func (b *board) viable(n *chain.Node) bool {
-	rest := b.maySign(n)
-	return len(n.Votes)+len(rest) >= n.Needs() && every(n.Header.Drops, func(drop wire.Hash) bool {
-		return len(b.mayDeny(rest, drop)) >= n.Shortfall(drop)
-	})
+	ok, known := b.hopeful[n]
+	if !known {
+		rest := b.maySign(n)
+		ok = len(n.Votes)+len(rest) >= n.Needs() && every(n.Header.Drops, func(drop wire.Hash) bool {
+			return len(b.mayDeny(rest, drop)) >= n.Shortfall(drop)
+		})
+		b.hopeful[n] = ok
+	}
+	return ok
 }
 
 // lost reports whether an entry descends from an unsaved one whose slot a saved

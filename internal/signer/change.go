@@ -10,11 +10,13 @@ import (
 
 // ID returns the id by which admins know a change. A removal is known by its
 // keys, as its order is, so admins who each propose it approve the same thing.
-func ID(c *roster.Change) wire.Hash {
+func ID(c *roster.Change) wire.Hash { return publicID(c, c.ID()) }
+
+func publicID(c *roster.Change, id wire.Hash) wire.Hash {
 	if c.OnlyRemoves() {
 		return removalID(c.Remove)
 	}
-	return c.ID()
+	return id
 }
 
 func removalID(keys []wire.Key) wire.Hash {

@@ -84,7 +84,7 @@ func (s *Session) errUndroppable(c *roster.Change) error {
 
 // unsigned reports whether any of some keys has neither this admin's signature nor a quorum's against it.
 func (s *Session) unsigned(keys []wire.Key) bool {
-	return len(keys) > 0 && !allRemoved(s.head.Roster, without(keys, slices.Concat(s.signedRemovals(), s.l.Unlogged())))
+	return !every(keys, func(key wire.Key) bool { return s.ordered[key] || removed(s.head.Roster, key) })
 }
 
 // signedRemovals returns the unlogged keys whose removal this admin has signed.
@@ -93,7 +93,7 @@ func (s *Session) signedRemovals() []wire.Key {
 	for _, o := range s.Record.Orders {
 		keys = append(keys, o.Keys...)
 	}
-	for _, r := range s.l.Removals() {
+	for _, r := range s.removals() {
 		if slices.Contains(r.Signers, s.self) {
 			keys = append(keys, r.Key)
 		}

@@ -44,13 +44,13 @@ func Describe(r *roster.Roster, c *roster.Change) []string {
 }
 
 // Summary is Describe in one line.
-func Summary(r *roster.Roster, c *roster.Change) string { return summarise(Describe(r, c), "; ") }
+func Summary(r *roster.Roster, c *roster.Change) string { return summarise(Describe(r, c)) }
 
-func summarise(parts []string, separator string) string {
+func summarise(parts []string) string {
 	if len(parts) > 3 {
 		parts = []string{parts[0], parts[1], fmt.Sprintf("and %d more", len(parts)-2)}
 	}
-	return strings.Join(parts, separator)
+	return strings.Join(parts, "; ")
 }
 
 type describer struct {

@@ -38,13 +38,13 @@ func effort(b *testing.B, r *rand.Rand, admins int, choosy bool) (commands int) 
 	turns := r.Perm(admins)
 	for turn := 0; turn < giveUp && !landed(); turn++ {
 		s := w.begin(1+turns[turn%admins], w.mesh)
-		due := s.Unsent()
+		due, approved := s.Unsent(), false
 		for _, item := range s.Survey().Waiting {
-			if !item.Approved && (!choosy || !due) {
+			if !item.Approved && (!choosy || !approved) {
 				w.must(s.Approve(item))
-				due = true
+				approved = true
 			}
-			due = due || s.Owes(item)
+			due = due || approved || s.Owes(item)
 		}
 		if _ = w.finish(s, w.mesh, signer.Options{}); due {
 			commands++

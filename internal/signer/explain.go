@@ -90,14 +90,13 @@ func (b *board) explainDisplaced(item *Item, holders []*chain.Node) {
 
 func (b *board) explainWaiting(item *Item, n *chain.Node) {
 	line, a := b.line(n), n.Judges()
-	var along []string
-	for _, e := range line {
-		for i := range e.Changes {
-			along = append(along, ID(&e.Changes[i]).Short())
+	along := filter(b.publicIDs(line...), func(id wire.Hash) bool { return id != item.id })
+	if len(along) > 0 {
+		others := along[0].Short()
+		if len(along) > 1 {
+			others += fmt.Sprintf(" and %d more", len(along)-1)
 		}
-	}
-	if along = without(along, []string{item.ID}); len(along) > 0 {
-		item.say("It goes together with or after %s.", summarise(along, ", "))
+		item.say("It goes together with or after %s.", others)
 		item.Next = "qmesh approve --all"
 	}
 	if slices.ContainsFunc(b.nodes, func(o *chain.Node) bool {
@@ -132,7 +131,7 @@ func (b *board) countOrder(item *Item) {
 	for key := range keys {
 		item.Order.Complete = item.Order.Complete && b.l.Barred(key)
 	}
-	removals := filter(b.l.Removals(), func(r chain.Removal) bool { return keys[r.Key] })
+	removals := filter(b.removals(), func(r chain.Removal) bool { return keys[r.Key] })
 	if len(removals) > 0 {
 		least := slices.MinFunc(removals, func(x, y chain.Removal) int { return len(x.Signers) - len(y.Signers) })
 		item.Order.Signed = adminNames(a, least.Signers)

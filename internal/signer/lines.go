@@ -40,7 +40,7 @@ func (s *Session) needless(later, earlier []*chain.Node) bool {
 	opener, end := later[0], earlier[len(earlier)-1]
 	return opener.Header.Slot.Term > end.Header.Slot.Term && len(opener.Votes) == 1 && !s.Record.voted(opener.Hash) &&
 		len(opener.Header.Drops) == len(earlier[0].Header.Drops) && end.Voted(opener.Votes[0].Admin) &&
-		len(without(publicIDs(later...), publicIDs(earlier...))) == 0 && len(without(s.maySign(opener), s.able(earlier))) == 0
+		len(without(s.publicIDs(later...), s.publicIDs(earlier...))) == 0 && len(without(s.maySign(opener), s.able(earlier))) == 0
 }
 
 // able returns the admins who have signed all of a line, or still could.
@@ -64,7 +64,7 @@ func (s *Session) estranged(line []*chain.Node) bool {
 		backing := len(without(voters(mine), []wire.Key{s.self})) + 1
 		return slices.ContainsFunc(s.nodes, func(n *chain.Node) bool {
 			return n != mine && !n.Saved && len(n.Votes) >= backing && len(without(voters(n), able)) > 0 &&
-				len(among(publicIDs(n), publicIDs(mine))) > 0 && s.line(n) != nil &&
+				len(among(s.publicIDs(n), s.publicIDs(mine))) > 0 && s.line(n) != nil &&
 				every(n.Changes, func(c roster.Change) bool { return s.allowed(&c, c.ID()) })
 		})
 	})
@@ -106,22 +106,19 @@ func isReseat(n *chain.Node) bool { return n.Header.Reseat }
 // passesOver reports whether a candidate was made so as to leave out a change
 // that could still land: as an opener, or by taking a change out of a queue.
 func (s *Session) passesOver(n *chain.Node) bool {
-	own := publicIDs(s.line(n)...)
+	own := s.publicIDs(s.line(n)...)
 	return slices.ContainsFunc(s.nodes, func(other *chain.Node) bool {
 		listed := slices.Contains(n.Header.Lists, other.Hash)
 		requeued := other.Header.Slot.Term == n.Header.Slot.Term && len(among(other.IDs, n.IDs)) > 0
-		return (listed || requeued) && len(without(publicIDs(s.line(other)...), own)) > 0
+		return (listed || requeued) && len(without(s.publicIDs(s.line(other)...), own)) > 0
 	})
 }
 
 // publicIDs returns the ids by which admins know the changes of some entries.
-func publicIDs(nodes ...*chain.Node) (ids []wire.Hash) {
+func (b *board) publicIDs(nodes ...*chain.Node) (ids []wire.Hash) {
 	for _, n := range nodes {
-		for i, id := range n.IDs {
-			if n.Changes[i].OnlyRemoves() {
-				id = ID(&n.Changes[i])
-			}
-			ids = append(ids, id)
+		for _, id := range n.IDs {
+			ids = append(ids, b.held[id].public())
 		}
 	}
 	return ids

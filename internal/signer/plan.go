@@ -166,7 +166,7 @@ func (s *Session) wanted(after *chain.Node) (changes []roster.Change, ordered []
 			want(h.Change, h.id, false)
 		}
 	}
-	return changes, filter(s.l.Unlogged(), stays)
+	return changes, filter(s.unlogged(), stays)
 }
 
 // missing returns the wanted changes that a line lacks, and whether an entry is needed.
@@ -179,7 +179,36 @@ func (s *Session) missing(line []*chain.Node) (changes []roster.Change, needed b
 	pardon := s.frozen && !s.thaws(&end.Header) && slices.ContainsFunc(s.l.Convicted(), func(key wire.Key) bool {
 		return slices.Contains(s.Record.Pardons, s.pardonID(key))
 	})
-	return changes, len(changes)+len(ordered) > 0 || pardon
+	parked := s.parked()
+	urgent := slices.ContainsFunc(changes, func(c roster.Change) bool {
+		return !c.OnlyRemoves() || !every(c.Remove, func(key wire.Key) bool { return parked[key] })
+	})
+	return changes, urgent || pardon || !every(ordered, func(key wire.Key) bool { return parked[key] })
+}
+
+// parked returns the keys whose removal stands in a queue that this admin will
+// be able to sign once its owner has approved the removals ahead. Their orders
+// do not wait, so a new term for each would only slow a burst of them down.
+func (s *Session) parked() map[wire.Key]bool {
+	keys, open := map[wire.Key]bool{}, map[wire.Hash]bool{}
+	waits := map[wire.Hash]bool{}
+	for _, n := range s.nodes {
+		line := s.line(n)
+		if line == nil || (len(line) > 1 && !open[n.Header.Parent]) || !s.viable(n) ||
+			(!s.Record.voted(n.Hash) && !slices.Contains(s.maySign(n), s.self)) {
+			continue
+		}
+		open[n.Hash], waits[n.Hash] = true, waits[n.Header.Parent]
+		for i := range n.Changes {
+			if c := &n.Changes[i]; !s.allowed(c, n.IDs[i]) {
+				open[n.Hash], waits[n.Hash] = open[n.Hash] && c.OnlyRemoves() && !s.Record.rejected(ID(c)), true
+			}
+		}
+		for _, key := range n.Removes {
+			keys[key] = keys[key] || (open[n.Hash] && waits[n.Hash])
+		}
+	}
+	return keys
 }
 
 func (s *Session) wantsReseat() bool {

@@ -3,6 +3,7 @@ package signer_test
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -25,6 +26,38 @@ func TestOneCommandEachForAQueue(t *testing.T) {
 	w.expect("d0", "d29")
 	if got := w.mesh.Head().Header.Slot; got != (chain.Slot{Step: 30}) {
 		t.Fatalf("a queue needs no opener, and the head is at %v", got)
+	}
+}
+
+// burst has admin1 remove devices one by one, and four others approve each in any order.
+func burst(tb testing.TB, removals int) *world {
+	w := newWorld(tb, 9, 0)
+	type approval struct {
+		admin int
+		id    string
+	}
+	var approvals []approval
+	for i := range removals {
+		id := w.propose(1, w.mesh, w.remove(fmt.Sprint("stolen", i)))
+		for admin := 2; admin <= 5; admin++ {
+			approvals = append(approvals, approval{admin, id})
+		}
+	}
+	for _, i := range rand.New(w.rand).Perm(len(approvals)) {
+		w.approve(w.mesh, approvals[i].id, approvals[i].admin)
+	}
+	return w
+}
+
+func TestABurstOfRemovalsOpensNoTerm(t *testing.T) {
+	if w := burst(t, 20); w.mesh.Head().Header.Slot != (chain.Slot{Step: 20}) {
+		t.Fatal(w)
+	}
+}
+
+func BenchmarkBurstOf100(b *testing.B) {
+	for b.Loop() {
+		burst(b, 100)
 	}
 }
 

@@ -88,10 +88,10 @@ func (s *Session) opener(base *chain.Node, changes []roster.Change, reseat bool)
 // propose completes a proposal with the unlogged removals, and signs it.
 func (s *Session) propose(parent *chain.Node, p chain.Proposal) error {
 	p.Parent, p.Handover = parent.Hash, s.signedRemovals()
-	for _, r := range s.l.Removals() {
+	for _, r := range s.removals() {
 		p.Handover = append(p.Handover, r.Key)
 	}
-	ordered := filter(s.l.Unlogged(), func(key wire.Key) bool { return !removed(parent.Roster, key) })
+	ordered := filter(s.unlogged(), func(key wire.Key) bool { return !removed(parent.Roster, key) })
 	for i := range p.Changes {
 		ordered = without(ordered, p.Changes[i].Remove)
 	}

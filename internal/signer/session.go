@@ -32,6 +32,7 @@ type Session struct {
 	out      chain.Bundle
 	approved map[wire.Hash]Approval // those of Record.Approved that may be signed now
 	doomed   map[wire.Key]bool      // the keys whose removal is approved or ordered
+	ordered  map[wire.Key]bool      // those that this admin or a quorum has signed against
 	retiring bool
 }
 
@@ -68,7 +69,9 @@ func (s *Session) send(l *chain.Ledger, b chain.Bundle) error {
 
 // look reads the ledger and the record again, after either has changed.
 func (s *Session) look(l *chain.Ledger) {
-	s.board, s.approved, s.doomed = read(l), map[wire.Hash]Approval{}, setOf(l.Unlogged())
+	s.board = read(l)
+	s.approved, s.doomed = map[wire.Hash]Approval{}, setOf(s.unlogged())
+	s.ordered = setOf(slices.Concat(s.signedRemovals(), s.unlogged()))
 	s.retiring = s.votedToRetire()
 	for _, a := range s.Record.Approved {
 		// A change older than the history in hand may have landed unseen, and must not land twice.

@@ -2,6 +2,7 @@ package signer
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"qmesh/internal/chain"
@@ -86,7 +87,7 @@ func newItem(r *roster.Roster, reseat bool, c roster.Change) Item {
 	if reseat {
 		item.Details = slices.Insert(item.Details, 0, "reseat: pass over the present vouchers as gone for good")
 	}
-	item.Summary = summarise(item.Details, "; ")
+	item.Summary = summarise(item.Details)
 	return item
 }
 
@@ -194,13 +195,14 @@ func (b *board) moot(h *held) bool {
 // bareOrders returns the keys of the orders that no item stands for: those that
 // came by text message, or were signed when no entry could be.
 func (b *board) bareOrders(items []Item) (orders [][]wire.Key) {
-	var shown []wire.Key
+	shown := map[wire.Key]bool{}
 	for _, item := range items {
-		shown = append(shown, item.Change().Remove...)
+		maps.Copy(shown, setOf(item.Change().Remove))
 	}
 	for _, o := range b.l.Orders() {
-		if len(without(o.Keys, shown)) > 0 && !allRemoved(b.head.Roster, o.Keys) {
-			orders, shown = append(orders, o.Keys), append(shown, o.Keys...)
+		if !every(o.Keys, func(key wire.Key) bool { return shown[key] || removed(b.head.Roster, key) }) {
+			orders = append(orders, o.Keys)
+			maps.Copy(shown, setOf(o.Keys))
 		}
 	}
 	return orders
