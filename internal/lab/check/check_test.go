@@ -1,6 +1,7 @@
 package check
 
 import (
+	"fmt"
 	"go/build"
 	"slices"
 	"strings"
@@ -197,5 +198,21 @@ func TestCheckerImportsNothingOfTheProduct(t *testing.T) {
 				t.Errorf("%s imports %s", p.Name, path)
 			}
 		}
+	}
+}
+
+func TestFiguresBetweenSamples(t *testing.T) {
+	s := goodStory()
+	s.drop(record.Sent, "")
+	for i, seconds := range []float64{8, 12, 13} {
+		n := uint64(i + 1)
+		s.add(seconds, record.Sampled, "a-1", record.Event{Sample: &record.Sample{Label: fmt.Sprint(i), Handshakes: 3 * n, ControlBytes: 500 * n, UplinkBytes: 100 * n}})
+	}
+	windows := s.check().Windows
+	if x := windows[0]; x.Removals != 1 || x.Handshakes != 3 || x.ControlBytes != 500 || x.Idle {
+		t.Errorf("around the removal: %+v", x)
+	}
+	if x := windows[1]; x.Removals != 0 || !x.Idle || x.UplinkDaily != 100*24*60*60 {
+		t.Errorf("after it: %+v", x)
 	}
 }

@@ -122,7 +122,11 @@ func (x Window) write(row row) {
 		float64(x.PSS[len(x.PSS)/2])/mib, float64(slices.Max(x.PSS))/mib, float64(x.VoucherPSS)/mib)
 	if x.Removals > 0 {
 		row("  control bytes", "%.0f received for each removal, mean over non-vouchers", x.ControlBytes/float64(x.Removals))
-	} else if x.Probes.Sent == 0 {
-		row("  idle traffic", "worst %.1f MB a day for a lone device, %.1f MB for a site's uplink", x.LoneDaily/1e6, x.UplinkDaily/1e6)
+	}
+	if x.Idle {
+		row("  idle traffic of an uplink", "worst %.1f MB a day", x.UplinkDaily/1e6)
+	}
+	if x.Idle && x.LoneDaily > 0 {
+		row("  idle traffic of a lone device", "worst %.1f MB a day", x.LoneDaily/1e6)
 	}
 }

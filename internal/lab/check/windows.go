@@ -19,6 +19,8 @@ type Window struct {
 	// ControlBytes is the mean that a non-voucher received, and Bytes the mean of its IP bytes both ways.
 	ControlBytes float64 `json:"control_bytes"`
 	Bytes        float64 `json:"bytes"`
+	// Idle is true if there was no traffic, change or fault.
+	Idle bool `json:"idle"`
 	// LoneDaily and UplinkDaily are the most IP bytes, scaled to a day, of a
 	// device that is alone at its site and of a larger site's uplink.
 	LoneDaily   float64 `json:"lone_daily"`
@@ -87,5 +89,11 @@ func (w *world) window(before, after map[string]*record.Event) (Window, bool) {
 			x.Removals++
 		}
 	}
+	busy := func(e *record.Event) bool {
+		return e.At > x.during.from && (e.At < x.during.to || e.Span != nil && e.Span.FirstSent < x.during.to)
+	}
+	x.Idle = !slices.ContainsFunc([]record.Kind{record.Sent, record.Transferred, record.Ran, record.Faulted}, func(kind record.Kind) bool {
+		return slices.ContainsFunc(w.events[kind], busy)
+	})
 	return x, true
 }
