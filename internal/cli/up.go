@@ -119,6 +119,9 @@ func (a *app) up(ctx context.Context, u *upFlags) (err error) {
 		}
 		defer serveHTTP(l, metrics.Handler(d, currentVersion()))()
 	}
+	if s, err := d.Status(ctx); err == nil {
+		config.Logger.Info("running", "device", s.Name, "standing", standing(&s), "listen", s.Listen, "version", currentVersion())
+	}
 	select {
 	case <-ctx.Done():
 		return nil
