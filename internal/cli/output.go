@@ -2,13 +2,13 @@ package cli
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"io"
 	"os"
 	"strconv"
 	"strings"
-	"text/tabwriter"
 	"unicode"
 	"unicode/utf8"
 
@@ -53,14 +53,14 @@ func report[T any](a *app, v T, text func()) error {
 
 // A table aligns rows of cells. Nothing is written until flush.
 type table struct {
-	out  *bufio.Writer
-	tabs *tabwriter.Writer
+	out    io.Writer
+	rows   [][]string
+	widths []int
 }
 
 // newTable starts a table, with a header if one is given.
 func newTable(w io.Writer, header ...string) *table {
-	out := bufio.NewWriterSize(w, 1<<16)
-	t := &table{out, tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)}
+	t := &table{out: w}
 	if len(header) > 0 {
 		t.row(header...)
 	}
@@ -70,14 +70,27 @@ func newTable(w io.Writer, header ...string) *table {
 func (t *table) row(cells ...string) {
 	clean := make([]string, len(cells))
 	for i, cell := range cells {
-		clean[i] = safe(cell)
+		if clean[i] = safe(cell); i == len(t.widths) {
+			t.widths = append(t.widths, 0)
+		}
+		t.widths[i] = max(t.widths[i], utf8.RuneCountInString(clean[i]))
 	}
-	_, _ = io.WriteString(t.tabs, strings.Join(clean, "\t")+"\n")
+	t.rows = append(t.rows, clean)
 }
 
+// flush pads the cells itself: text/tabwriter leaves spaces at the ends of lines,
+// and is slow at 9,800 rows.
 func (t *table) flush() {
-	_ = t.tabs.Flush()
-	_ = t.out.Flush()
+	out := bufio.NewWriterSize(t.out, 1<<16)
+	var line []byte
+	for _, cells := range t.rows {
+		line = line[:0]
+		for i, cell := range cells {
+			line = append(append(line, cell...), strings.Repeat(" ", t.widths[i]+2-utf8.RuneCountInString(cell))...)
+		}
+		_, _ = out.Write(append(bytes.TrimRight(line, " "), '\n'))
+	}
+	_ = out.Flush()
 }
 
 // terminal returns the descriptor of a stream, if it is a terminal.
