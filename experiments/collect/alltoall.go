@@ -74,7 +74,7 @@ func (s *seat) Send(to []wire.Key, r seal.Report) {
 	for _, key := range to {
 		peer := s.all[key[0]]
 		s.n.send(s.index, peer.index, size, func() {
-			_ = peer.voucher.Receive(set.Keys[s.index], &r) // nobody here forges
+			_ = peer.voucher.Receive(s.n.Now, set.Keys[s.index], &r) // nobody here forges
 			peer.step()
 		})
 	}

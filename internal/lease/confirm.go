@@ -2,15 +2,12 @@ package lease
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"qmesh/internal/pace"
 	"qmesh/internal/wire"
 )
-
-// askGap is the least time between rounds, for each voucher asked. It caps what
-// lapsed devices, or a member that poses as one, can make a voucher send.
-const askGap = 5 * time.Millisecond
 
 // A confirmer is a voucher's proof to itself that it is not cut off.
 type confirmer struct {
@@ -19,53 +16,74 @@ type confirmer struct {
 	backlog backlog
 
 	due   time.Duration // when the next routine round starts
-	asked time.Duration // when the latest round did
+	asked time.Duration // when the latest round did. It lasts until asOf has caught up
 	// wanted is the arrival of the latest request that needs a later confirmation.
 	wanted time.Duration
 	urgent bool // a lapsed device is waiting
-	retry  pace.Retry
+
+	window pace.Window
+	spare  int // how many to ask beyond the quorum
+	rounds int
 }
 
-// stepConfirm asks every other voucher at once, and again those that stay silent.
 func (k *Keeper) stepConfirm() time.Duration {
-	c, now := &k.confirm, k.now.Boot
-	vouchers := k.facts.Roster.Authority().Vouchers
+	c, now, a := &k.confirm, k.now.Boot, k.facts.Roster.Authority()
 	if c.asOf >= c.asked {
 		next := c.due
 		if c.urgent {
 			next = c.wanted
 		}
-		if next = max(next, c.asked+askGap*time.Duration(len(vouchers))); now < next {
+		// The gap caps what lapsed devices, or a member that poses as one, can make a voucher send.
+		if next = max(next, c.asked+pace.SendTime*time.Duration(len(a.Vouchers))); now < next {
 			return next
 		}
-		c.asked = now
-		c.retry.Reset()
+		k.openRound()
+		return k.stepConfirm()
 	}
-	limit := max(time.Second, min(k.facts.period(), 30*time.Second))
+	limit := min(k.facts.period(), 30*time.Second)
 	if c.urgent {
 		limit = time.Second
 	}
-	if c.retry.Try(now, limit) {
-		// After an outage, answers from before it would make a confirmation that is already old.
-		if now-c.asked > min(k.facts.period(), 30*time.Second)+Settle {
-			c.asked = now
+	missing := a.Q()
+	for _, at := range c.answers {
+		if at >= c.asked {
+			missing--
 		}
-		var silent []wire.Key
-		for _, v := range vouchers {
-			if v != k.self && !k.facts.Barred(v) && c.answers.at(v) < c.asked {
-				silent = append(silent, v)
-			}
-		}
+	}
+	silent := func(v wire.Key) bool { return c.answers.at(v) < c.asked && !k.facts.Barred(v) }
+	if ask := c.window.Ask(now, limit, missing+c.spare, silent); len(ask) > 0 {
 		nonce := k.mint.nonce(now)
-		for _, v := range c.retry.Thin(silent) {
+		for _, v := range ask {
 			k.send(v, Message{Ask: &nonce})
 		}
-		k.countAnswer(word{voucher: k.self, made: now})
 	}
-	if c.asOf >= c.asked {
-		return k.stepConfirm()
+	return c.window.Next(limit)
+}
+
+// openRound asks at once a quorum of those that answered the last round. The
+// spare questions go round the others, so that each is heard from now and then.
+// When rounds are rare, it asks them all.
+func (k *Keeper) openRound() {
+	c, now, a := &k.confirm, k.now.Boot, k.facts.Roster.Authority()
+	if c.spare = pace.Spare(a.Q()); !c.urgent && k.facts.period() > time.Minute {
+		c.spare = len(a.Vouchers)
 	}
-	return c.retry.Next(limit)
+	var alive, rest []wire.Key
+	for _, v := range pace.Nearest(k.self, a.Vouchers) {
+		if at := c.answers.at(v); at >= c.asked && at != longAgo && len(alive) < a.Q()+c.spare/2 {
+			alive = append(alive, v)
+		} else {
+			rest = append(rest, v)
+		}
+	}
+	if !c.urgent && len(alive) > 0 && len(rest) > 0 {
+		c.rounds++
+		turn := c.rounds * (c.spare / 2) % len(rest)
+		rest = slices.Concat(rest[turn:], rest[:turn])
+	}
+	c.asked = now
+	c.window.Open(now, append(alive, rest...), len(alive)+2*pace.Trickle)
+	k.countAnswer(word{voucher: k.self, made: now})
 }
 
 func (k *Keeper) answered(from wire.Key, a *Answer) error {
@@ -93,15 +111,15 @@ func (k *Keeper) answered(from wire.Key, a *Answer) error {
 
 func (k *Keeper) countAnswer(w word) {
 	c := &k.confirm
-	if w.voucher != k.self && c.answers.at(w.voucher) < c.asked && w.made >= c.asked && c.asOf < c.asked {
-		c.retry.Hurry()
+	if c.answers.at(w.voucher) < c.asked && w.made >= c.asked {
+		c.window.Heard(k.now.Boot, w.voucher)
 	}
 	c.answers.raise(w.voucher, w.made)
 	if w.made <= c.asOf {
 		return
 	}
 	if asOf := c.answers.nth(k.facts.Roster.Authority().Q()); asOf > c.asOf {
-		c.asOf, c.due = asOf, asOf+k.jittered()
+		c.asOf, c.due = asOf, asOf+k.jittered(k.facts.confirmPeriod())
 		c.urgent = c.urgent && c.wanted > asOf
 		k.granter.changed = true
 	}

@@ -75,7 +75,7 @@ const (
 // Petition returns this device's nonce and, on a voucher, those of its site. It
 // returns nil while the device renews in the ordinary way.
 func (k *Keeper) Petition(now clock.Time) Petition {
-	if k.holder.retry.Tries() <= 1 && k.holder.end-now.Boot > k.facts.length()-2*k.facts.usualAge() {
+	if k.holder.retry.Tries() <= 1 && k.holder.end-now.Boot > k.facts.length()-k.facts.usualAge()-2*k.facts.period() {
 		return nil
 	}
 	return append(Petition{{Device: k.self, Nonce: k.mint.nonce(now.Boot)}}, k.tickets()...)
@@ -114,7 +114,7 @@ func (k *Keeper) Renewals(now clock.Time) (renewals []Renewal) {
 
 func (k *Keeper) stepErrand() {
 	if e := k.courier.errand; e != nil && e.retry.Try(k.now.Boot, errandRetry) {
-		for _, v := range k.turnTo(&e.retry, true) {
+		for _, v := range k.turnTo(spares*(e.retry.Tries()-1), spares) {
 			k.send(v, Message{Request: &Request{Nonce: e.root, Fresh: true, Errand: true}})
 		}
 	}

@@ -44,6 +44,9 @@ func (k *Keeper) requested(from wire.Key, r Request) {
 	arrived := k.now.Boot
 	if earlier := g.requests[who]; earlier != nil && earlier.Nonce == r.Nonce {
 		arrived = earlier.arrived
+		if !earlier.answered && !r.Errand {
+			k.send(from, Message{Wait: &r.Nonce})
+		}
 	}
 	g.requests[who], g.changed = &request{Request: r, device: from, arrived: arrived}, true
 	if r.Fresh && arrived > c.asOf {

@@ -15,8 +15,13 @@ const (
 	Settle = 5 * time.Second
 	// lapsedRetry is the longest that a lapsed device waits between tries.
 	lapsedRetry = 2 * time.Second
-	// spares is how many further vouchers each retry turns to.
+	// spares is how many vouchers past its first M a device asks when those fail it.
 	spares = 3
+	// It turns to them after spareAfter, or after spareAfterWait if M have told it to wait.
+	spareAfter, spareAfterWait = 800 * time.Millisecond, 10 * time.Second
+	// longestWait is the longest that it stays with the same spares, the same nonce
+	// or a voucher's word to wait.
+	longestWait = 30 * time.Second
 )
 
 // A holder is the state of a device's own lease.
@@ -35,10 +40,15 @@ type holder struct {
 	// not end it with a grant that is true to form and nearly worthless.
 	due     time.Duration
 	asking  bool
+	began   time.Duration
 	since   time.Duration
 	nonceAt time.Duration
 	prompt  tally
+	busy    tally // until when not to ask again a voucher that has the nonce on file
 	retry   pace.Retry
+	// spareFrom says which spares are asked, until spareTill.
+	spareFrom int
+	spareTill time.Duration
 }
 
 func (h *holder) lapsed() bool { return h.end == longAgo }
@@ -53,6 +63,7 @@ func (h *holder) lapse(now time.Duration) {
 func (h *holder) renewAt(at time.Duration) {
 	h.due, h.asking = at, false
 	clear(h.prompt)
+	clear(h.busy)
 	h.retry.Reset()
 }
 
@@ -91,30 +102,63 @@ func (k *Keeper) stepRenewal() {
 	}
 	// Retries reuse a nonce for a while, so that they don't restart the voucher's work on it.
 	if !h.asking {
-		h.asking, h.since, h.nonceAt = true, now, now
-	} else if now-h.nonceAt > min(k.facts.length()/8, 10*time.Second) {
+		h.asking, h.began, h.since, h.nonceAt = true, now, now, now
+		h.spareFrom, h.spareTill = 0, pace.Never
+	} else if now-h.nonceAt > min(k.facts.length()/6, longestWait) {
 		h.since, h.nonceAt = h.nonceAt, now
+		clear(h.busy)
 	}
 	request := Request{Nonce: k.mint.nonce(h.nonceAt), Fresh: h.lapsed()}
-	for _, v := range k.turnTo(&h.retry, h.lapsed() || h.settling) {
-		if h.prompt.at(v) < h.nonceAt && !h.backlog.has(v, h.nonceAt) {
+	for _, v := range k.turnTo(k.spares()) {
+		if h.prompt.at(v) < h.nonceAt && h.busy.at(v) <= now && !h.backlog.has(v, h.nonceAt) {
 			k.send(v, Message{Request: &request})
 		}
 	}
 }
 
-// turnTo returns the vouchers to ask on one try: the device's first M, and on a
-// retry a few of the rest in turn.
-func (k *Keeper) turnTo(retry *pace.Retry, urgent bool) []wire.Key {
+// spares says which vouchers past the first M to ask. It changes them ever more
+// slowly, because each new one costs a path, and the cause may be congestion.
+func (k *Keeper) spares() (from, count int) {
+	h, now, m := &k.holder, k.now.Boot, k.facts.Roster.Authority().M()
+	waited := now - h.began
+	if waited < spareAfter || waited < spareAfterWait && len(h.busy)+len(h.prompt) >= m && h.lapsed() {
+		if h.lapsed() || h.settling {
+			return 0, 1
+		}
+		return 0, 0
+	}
+	count = max(spares, m/2)
+	if now >= h.spareTill {
+		h.spareFrom += count
+	}
+	if now >= h.spareTill || h.spareTill == pace.Never {
+		h.spareTill = now + min(max(waited, lapsedRetry), longestWait)
+	}
+	return h.spareFrom, count
+}
+
+// turnTo returns the device's first M vouchers, and some of the rest.
+func (k *Keeper) turnTo(from, count int) []wire.Key {
 	all := k.vouchers()
 	m := min(k.facts.Roster.Authority().M(), len(all))
-	more := 0
-	if retry.Tries() > 1 {
-		more = max(spares, m/2)
-	} else if urgent {
-		more = 1
+	ask, rest := slices.Clone(all[:m]), all[m:]
+	for i := range min(count, len(rest)) {
+		ask = append(ask, rest[(from+i)%len(rest)])
 	}
-	return slices.Concat(all[:m], retry.Some(all[m:], more))
+	return ask
+}
+
+func (k *Keeper) toldToWait(voucher wire.Key, nonce Nonce) {
+	if made, ok := k.mint.madeAt(nonce); ok && k.facts.counts(voucher) {
+		k.holder.wait(voucher, made, k.now.Boot)
+	}
+}
+
+// wait leaves a voucher alone for longer the longer the renewal has taken.
+func (h *holder) wait(voucher wire.Key, made, now time.Duration) {
+	if h.asking && made == h.nonceAt {
+		h.busy[voucher] = now + min(max((now-h.began)/2, time.Second), longestWait)
+	}
 }
 
 func (k *Keeper) replied(from wire.Key, r *Reply) error {
@@ -154,15 +198,21 @@ func (k *Keeper) countGrant(w word) {
 		h.end = end
 	}
 	if !h.asking || w.age > k.facts.usualAge() {
+		h.wait(w.voucher, w.made, k.now.Boot) // it grants again once it is confirmed
 		return
 	}
+	delete(h.busy, w.voucher)
 	if h.prompt.at(w.voucher) == longAgo || w.made > h.prompt.at(w.voucher) && w.age == 0 && k.nearby(w.voucher) {
-		h.retry.Hurry() // the site's uplink may have come back
+		// The uplink may have come back. If so, it is time to leave dead spares.
+		h.retry.Hurry()
+		if h.spareTill != pace.Never {
+			h.spareTill = min(h.spareTill, k.now.Boot+lapsedRetry)
+		}
 	}
 	h.prompt.raise(w.voucher, w.made)
 	if h.prompt.nth(m) >= h.since && !h.lapsed() {
 		h.settling = false
-		h.renewAt(k.now.Boot + k.jittered())
+		h.renewAt(k.now.Boot + k.jittered(k.facts.period()))
 	}
 }
 

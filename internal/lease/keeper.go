@@ -78,11 +78,18 @@ func (f *Facts) holds(s Standing) bool {
 
 func (f *Facts) length() time.Duration { return f.Roster.Authority().Lease }
 
-// period is the usual time between renewals, and between confirmations.
+// period is the usual time between renewals.
 func (f *Facts) period() time.Duration { return f.length() / 40 }
 
+// confirmPeriod is that between confirmations. With many vouchers and a lease of
+// minutes it is longer, since the cost of a round grows with their number.
+func (f *Facts) confirmPeriod() time.Duration {
+	affordable := 10 * pace.SendTime * time.Duration(len(f.Roster.Authority().Vouchers))
+	return min(max(f.period(), affordable), 3*f.period())
+}
+
 // usualAge is the most that a connected voucher's age should be.
-func (f *Facts) usualAge() time.Duration { return 2 * f.period() }
+func (f *Facts) usualAge() time.Duration { return 2 * f.confirmPeriod() }
 
 // A Keeper is one device's part in leases: it renews its own and, on a voucher,
 // grants others'. Call Step after any other method, and at the time Step returns.
@@ -99,7 +106,8 @@ type Keeper struct {
 	granter granter
 	courier courier
 	saved   record
-	roll    tally // when the devices that Answering asked about last answered
+	anchors []wire.Key // nil until needed
+	roll    tally      // when the devices that Answering asked about last answered
 }
 
 // Open restores what the stored record is still worth, and starts to settle.
@@ -111,7 +119,7 @@ func Open(cfg Config, facts Facts, now clock.Time) (*Keeper, error) {
 	}
 	k.mint = mint(seed[:32])
 	k.rng = rand.New(rand.NewPCG(binary.BigEndian.Uint64(seed[32:]), binary.BigEndian.Uint64(seed[40:])))
-	k.holder = holder{end: longAgo, grants: tally{}, prompt: tally{}, backlog: backlog{}}
+	k.holder = holder{end: longAgo, grants: tally{}, prompt: tally{}, busy: tally{}, backlog: backlog{}}
 	k.confirm = confirmer{asOf: longAgo, asked: longAgo, answers: tally{}, backlog: backlog{}}
 	k.granter = granter{signed: longAgo, requests: map[asker]*request{}}
 	if err := k.restore(); err != nil {
@@ -125,14 +133,16 @@ func Open(cfg Config, facts Facts, now clock.Time) (*Keeper, error) {
 func (k *Keeper) Update(now clock.Time, facts Facts) {
 	k.observe(now)
 	before := k.facts
-	k.facts = facts
+	if k.facts = facts; facts.Roster != before.Roster {
+		k.anchors = nil
+	}
 	for _, t := range []tally{k.holder.grants, k.holder.prompt, k.confirm.answers} {
 		t.keep(facts.counts)
 	}
 	if was, is := before.Roster.Authority(), facts.Roster.Authority(); was.Lease != is.Lease || !was.SameVouchers(is) {
 		k.holder.due, k.confirm.due = now.Boot, now.Boot
 		k.holder.retry.Reset()
-		k.confirm.retry.Reset()
+		k.confirm.asked = min(k.confirm.asked, k.confirm.asOf) // a round under way has the wrong vouchers
 	}
 	for _, w := range k.holder.backlog.release(&facts) {
 		k.countGrant(w)
@@ -146,7 +156,7 @@ func (k *Keeper) Update(now clock.Time, facts Facts) {
 // LinkUp hints that the network has come back, so that overdue work is tried soon.
 func (k *Keeper) LinkUp() {
 	k.holder.retry.Hurry()
-	k.confirm.retry.Hurry()
+	k.confirm.window.Hurry()
 	if e := k.courier.errand; e != nil {
 		e.retry.Hurry()
 	}
@@ -164,6 +174,8 @@ func (k *Keeper) Receive(now clock.Time, from wire.Key, m Message) error {
 		k.requested(from, *m.Request)
 	case m.Reply != nil:
 		return k.replied(from, m.Reply)
+	case m.Wait != nil:
+		k.toldToWait(from, *m.Wait)
 	default:
 		return fmt.Errorf("%w: empty lease message", wire.ErrMalformed)
 	}
@@ -212,14 +224,15 @@ func (k *Keeper) send(to wire.Key, m Message) {
 	_ = k.Receive(k.now, to, m) // a refusal of our own message leaves nobody to tell
 }
 
-// jittered returns 0.8 to 1.2 periods.
-func (k *Keeper) jittered() time.Duration {
-	p := k.facts.period()
+// jittered returns 0.8 to 1.2 times p.
+func (k *Keeper) jittered(p time.Duration) time.Duration {
 	return p*4/5 + time.Duration(k.rng.Int64N(int64(p*2/5)+1))
 }
 
 // vouchers returns the unbarred vouchers in the order in which to turn to them.
 func (k *Keeper) vouchers() []wire.Key {
-	all := append([]wire.Key{k.self}, k.facts.Roster.Anchors(k.self)...)
-	return slices.DeleteFunc(all, func(v wire.Key) bool { return !k.facts.counts(v) })
+	if k.anchors == nil {
+		k.anchors = append([]wire.Key{k.self}, k.facts.Roster.Anchors(k.self)...)
+	}
+	return slices.DeleteFunc(slices.Clone(k.anchors), func(v wire.Key) bool { return !k.facts.counts(v) })
 }

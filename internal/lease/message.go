@@ -16,6 +16,8 @@ type Message struct {
 	Answer  *Answer  `cbor:"2,keyasint,omitempty"`
 	Request *Request `cbor:"3,keyasint,omitempty"`
 	Reply   *Reply   `cbor:"4,keyasint,omitempty"`
+	// Wait says that a repeated request is on file, and will be granted unasked.
+	Wait *Nonce `cbor:"5,keyasint,omitempty"`
 }
 
 // An Answer says what its sender held after it saw a nonce. It convinces only

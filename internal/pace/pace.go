@@ -45,9 +45,13 @@ func (r *Retry) Try(now, limit time.Duration) bool {
 // Reset makes a try due at once.
 func (r *Retry) Reset() { r.tries = 0 }
 
-// Hurry returns to the shortest wait. Unlike Reset it is safe to call on a
-// peer's word, since tries stay at least First apart.
-func (r *Retry) Hurry() { r.tries = min(r.tries, 1) }
+// Hurry returns to the shortest wait, if the waits have grown long. Unlike Reset
+// it is safe to call on a peer's word: it has effect once in several seconds.
+func (r *Retry) Hurry() {
+	if r.tries > 4 {
+		r.tries = 1
+	}
+}
 
 // Some returns up to n of keys, taking each in turn from one call to the next.
 func (r *Retry) Some(keys []wire.Key, n int) []wire.Key {
@@ -60,14 +64,4 @@ func (r *Retry) Some(keys []wire.Key, n int) []wire.Key {
 	}
 	r.turn = (r.turn + n) % len(keys)
 	return some
-}
-
-// Thin returns whom to ask on this try: all the silent peers at first, and
-// later only a few, so that a long outage costs little. Hurry when one answers.
-func (r *Retry) Thin(silent []wire.Key) []wire.Key {
-	const fullTries, few = 3, 8
-	if r.tries <= fullTries {
-		return silent
-	}
-	return r.Some(silent, few)
 }

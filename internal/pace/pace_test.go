@@ -24,22 +24,47 @@ func TestWaitsDoubleUpToTheLimit(t *testing.T) {
 	}
 }
 
-func TestThinningLeavesNobodyOut(t *testing.T) {
-	keys := make([]wire.Key, 139)
+func keys(n int) []wire.Key {
+	keys := make([]wire.Key, n)
 	for i := range keys {
 		keys[i][0] = byte(i)
 	}
-	r, asked := Retry{tries: 10}, map[wire.Key]bool{}
+	return keys
+}
+
+func TestASilentNetworkGetsATrickleThatLeavesNobodyOut(t *testing.T) {
+	var w Window
+	w.Open(0, keys(139), 0)
+	asked := map[wire.Key]bool{}
 	for range 18 {
-		some := r.Thin(keys)
-		if len(some) != 8 {
+		some := w.Ask(w.Next(time.Minute), time.Minute, 139, func(wire.Key) bool { return true })
+		if len(some) != Trickle {
 			t.Fatalf("asked %d at once", len(some))
 		}
 		for _, key := range some {
 			asked[key] = true
 		}
 	}
-	if len(asked) != len(keys) {
-		t.Errorf("asked %d of %d", len(asked), len(keys))
+	if len(asked) != 139 {
+		t.Errorf("asked %d of 139", len(asked))
+	}
+}
+
+func TestASlowNetworkIsAskedNoMoreThanAFastOne(t *testing.T) {
+	for _, gap := range []time.Duration{time.Millisecond, 100 * time.Millisecond, 900 * time.Millisecond} {
+		var w Window
+		w.Open(0, keys(139), 16)
+		var queue []wire.Key
+		answered, questions := map[wire.Key]bool{}, 0
+		for now := time.Duration(0); len(answered) < 73; now += gap {
+			ask := w.Ask(now, time.Second, 73-len(answered)+Spare(74), func(k wire.Key) bool { return !answered[k] })
+			queue, questions = append(queue, ask...), questions+len(ask)
+			answered[queue[0]] = true
+			w.Heard(now, queue[0])
+			queue = queue[1:]
+		}
+		if questions > 73+Spare(74) {
+			t.Errorf("with an answer every %v, %d questions", gap, questions)
+		}
 	}
 }

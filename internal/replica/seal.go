@@ -83,7 +83,7 @@ func (v *vouching) receiveReport(from wire.Key, report *seal.Report) error {
 	}
 	switch s := v.seat(report.Set); {
 	case s != nil:
-		return s.voucher.Receive(from, report)
+		return s.voucher.Receive(v.r.now.Boot, from, report)
 	case report.Poll == nil:
 	case report.Position < v.r.position():
 		v.r.sendDirect(from, VoucherMessage{Ahead: true}.Frame())

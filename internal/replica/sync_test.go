@@ -199,6 +199,7 @@ func TestStrangersAndBarredKeysGetNothing(t *testing.T) {
 	sent := m.messagesTo(g)
 	m.link(behind, g)
 	m.run(time.Minute, nil)
+	clear(thief.received) // it was a member until now
 	behind.take(m.order(thief.name))
 	m.run(time.Second, nil)
 	samples := slices.Clone(*sent)

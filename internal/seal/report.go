@@ -2,6 +2,7 @@ package seal
 
 import (
 	"fmt"
+	"time"
 
 	"qmesh/internal/chain"
 	"qmesh/internal/wire"
@@ -54,7 +55,7 @@ func (v *Voucher) report() Report {
 }
 
 // Receive handles a report for this voucher's set. Call Step afterwards.
-func (v *Voucher) Receive(from wire.Key, r *Report) error {
+func (v *Voucher) Receive(now time.Duration, from wire.Key, r *Report) error {
 	p := v.peers[from]
 	if p == nil {
 		return fmt.Errorf("%w: a seal vote from %s, which is not in the voucher set", wire.ErrStranger, from.Short())
@@ -66,11 +67,9 @@ func (v *Voucher) Receive(from wire.Key, r *Report) error {
 	if r.Answer != nil && *r.Answer == v.cfg.Nonce && (!p.heard || r.Position < p.position) {
 		p.heard, p.position = true, r.Position
 	}
-	if p.polled {
-		p.polled = false
-		v.woken = v.woken || p.silent
+	if r.Answer != nil || v.stall.awaits(r) {
+		v.stall.heard(now, from)
 	}
-	p.silent = false
 	if r.Echo != nil && (p.echo == nil || above(r.Echo.Ballot.Round, p.echo.Ballot.Round)) {
 		p.echo = r.Echo
 	}

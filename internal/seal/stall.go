@@ -18,19 +18,40 @@ const (
 	// longer, up to maxPatience times that, so a slow network is outwaited.
 	patience    = 2 * time.Second
 	maxPatience = 15
-	// sendTime is allowed for each copy of a vote to leave a slow uplink. Polling
-	// for votes that are still queued would only lengthen the queues.
-	sendTime = 5 * time.Millisecond
 )
 
 // A stall is the time that a voucher has spent on its present vote.
 type stall struct {
 	busy        bool
 	top, locked chain.Round
-	// since is when the last vote should have left, and began when the head last moved.
+	// since is when the last vote should have left or news last came, and began when the head last moved.
 	since, began time.Duration
 	position     uint64
-	retry        pace.Retry
+	awaited      motion
+	window       pace.Window
+	news         map[wire.Key]bool // who has been heard since the window opened
+}
+
+func (s *stall) open(now time.Duration, peers []wire.Key, burst int) {
+	s.window.Open(now, peers, burst)
+	s.news = map[wire.Key]bool{}
+}
+
+func (s *stall) awaits(r *Report) bool {
+	vote := r.Echo
+	if s.awaited.phase == chain.Commit {
+		vote = r.Commit
+	}
+	return vote != nil && vote.Ballot == s.awaited.ballot
+}
+
+// heard puts off polls and retries while votes or answers are still coming in.
+// Each peer can do that once for each vote of this voucher's.
+func (s *stall) heard(now time.Duration, peer wire.Key) {
+	if s.news != nil && !s.news[peer] {
+		s.news[peer], s.since = true, max(s.since, now)
+		s.window.Heard(now, peer)
+	}
 }
 
 func (s *stall) deadline() time.Duration {
@@ -53,11 +74,7 @@ func (v *Voucher) watch(now time.Duration, busy bool) time.Duration {
 	if !s.busy || s.position != head.Position {
 		s.began, s.position = now, head.Position
 	}
-	if s.began == now || s.top != top || s.locked != locked {
-		s.top, s.locked, s.since = top, locked, now+sendTime*time.Duration(len(v.others))
-		s.retry.Reset()
-		s.retry.Try(s.since, pollLimit) // the vote itself is the first try
-	}
+	wasBusy := s.busy
 	if s.busy = busy || v.seal != nil; !s.busy {
 		return pace.Never
 	}
@@ -67,33 +84,25 @@ func (v *Voucher) watch(now time.Duration, busy bool) time.Duration {
 	} else if v.commit != nil && v.seal == nil {
 		awaited = motion{chain.Commit, v.commit.Ballot}
 	}
-	next := v.poll(now, func(key wire.Key) bool { return !v.tally.has(awaited, key) })
+	if !wasBusy || s.top != top || s.locked != locked || s.awaited != awaited {
+		s.top, s.locked, s.awaited = top, locked, awaited
+		s.since = now + pace.SendTime*time.Duration(len(v.others))
+		s.open(now, v.others, 0) // the vote itself is the first question
+	}
+	next := v.poll(now, pollLimit, len(v.others), func(key wire.Key) bool { return !v.tally.has(awaited, key) })
 	if now < s.deadline() {
 		return min(next, s.deadline())
 	}
 	return next
 }
 
-func (v *Voucher) poll(now time.Duration, overdue func(wire.Key) bool) time.Duration {
-	retry, limit := &v.stall.retry, pollLimit
-	if !v.recovered {
-		limit = recoveryLimit
-	}
-	if v.woken {
-		v.woken = false
-		retry.Hurry()
-	}
-	if retry.Try(now, limit) {
-		to := retry.Thin(slices.DeleteFunc(slices.Clone(v.others), func(key wire.Key) bool { return !overdue(key) }))
-		for _, key := range to {
-			p := v.peers[key]
-			p.silent, p.polled = p.polled, true
-		}
+func (v *Voucher) poll(now, limit time.Duration, room int, overdue func(wire.Key) bool) time.Duration {
+	if to := v.stall.window.Ask(now, limit, room, overdue); len(to) > 0 {
 		r := v.report()
 		r.Poll = &v.cfg.Nonce
 		v.cfg.Host.Send(to, r)
 	}
-	return retry.Next(limit)
+	return v.stall.window.Next(limit)
 }
 
 // nextRound returns the round in which to echo now, if any. An entry is echoed

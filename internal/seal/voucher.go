@@ -60,8 +60,6 @@ type peer struct {
 	// heard is true once it has answered since this voucher started, from position.
 	heard    bool
 	position uint64
-	// polled is true while a poll is unanswered, and silent once two in a row are.
-	polled, silent bool
 }
 
 // A Voucher is one device's seat in one voucher set. Call Step after any other
@@ -83,7 +81,6 @@ type Voucher struct {
 	recovered      bool
 
 	stall stall
-	woken bool // a silent peer has spoken
 }
 
 // Open resumes from the stored record. The voucher votes once it has heard from a quorum (V6).
@@ -94,10 +91,9 @@ func Open(cfg Config) (*Voucher, error) {
 	}
 	v := &Voucher{cfg: cfg, self: cfg.Self.Public(), peers: map[wire.Key]*peer{}, state: s, durable: s}
 	v.tally = tally{votes: map[motion]map[wire.Key]signature{}, cast: map[wire.Key][]motion{}}
-	for _, key := range cfg.Set.Keys {
-		if key != v.self {
-			v.others, v.peers[key] = append(v.others, key), &peer{}
-		}
+	v.others = pace.Nearest(v.self, cfg.Set.Keys)
+	for _, key := range v.others {
+		v.peers[key] = &peer{}
 	}
 	return v, nil
 }
@@ -131,12 +127,14 @@ func (v *Voucher) Synced() {
 }
 
 // LinkUp hints that the network has come back, so that overdue work is tried soon.
-func (v *Voucher) LinkUp() { v.stall.retry.Hurry() }
+func (v *Voucher) LinkUp() { v.stall.window.Hurry() }
 
 // Step votes as far as the rules allow, and returns when it next has work.
 func (v *Voucher) Step(now time.Duration) (time.Duration, error) {
-	if !v.recovered && !v.recover() {
-		return v.poll(now, v.unheard), nil
+	if !v.recovered {
+		if wake := v.recover(now); !v.recovered {
+			return wake, nil
+		}
 	}
 	if err := v.publish(); err != nil {
 		return pace.Never, err
@@ -158,15 +156,20 @@ func (v *Voucher) Step(now time.Duration) (time.Duration, error) {
 
 // recover is V6. An answer counts once this voucher has reached the head that
 // it names, since its sender reports no lock that a seal has overtaken.
-func (v *Voucher) recover() bool {
-	heard := 1
+func (v *Voucher) recover(now time.Duration) time.Duration {
+	missing := v.cfg.Set.Q - 1
 	for _, key := range v.others {
 		if !v.unheard(key) {
-			heard++
+			missing--
 		}
 	}
-	v.recovered = heard >= v.cfg.Set.Q
-	return v.recovered
+	if v.recovered = missing <= 0; v.recovered {
+		return pace.Never
+	}
+	if v.stall.news == nil {
+		v.stall.open(now, v.others, 2*pace.Trickle)
+	}
+	return v.poll(now, recoveryLimit, missing+pace.Spare(v.cfg.Set.Q), v.unheard)
 }
 
 func (v *Voucher) unheard(key wire.Key) bool {

@@ -178,10 +178,10 @@ func TestRefusals(t *testing.T) {
 	b := chain.Ballot{Set: w.set.ID, Round: chain.Round{Retry: 1}, Target: chain.Ref{Position: 1}}
 	short := w.set.Certify(chain.Echo, b, map[wire.Key]wire.Sig{liar: w.sign(liar, motion{chain.Echo, b}).Sig})
 	for want, err := range map[wire.Refusal]error{
-		wire.ErrStranger:    v.Receive(wire.Key{9, 9}, &Report{}),
-		wire.ErrUnderSigned: v.Receive(liar, &Report{Lock: &short}),
-		wire.ErrMalformed:   v.Receive(liar, &Report{Lock: &chain.Certificate{Phase: chain.Commit, Ballot: b}}),
-		wire.ErrForged:      v.Receive(liar, &Report{Yours: &Vote{Ballot: b}}),
+		wire.ErrStranger:    v.Receive(0, wire.Key{9, 9}, &Report{}),
+		wire.ErrUnderSigned: v.Receive(0, liar, &Report{Lock: &short}),
+		wire.ErrMalformed:   v.Receive(0, liar, &Report{Lock: &chain.Certificate{Phase: chain.Commit, Ballot: b}}),
+		wire.ErrForged:      v.Receive(0, liar, &Report{Yours: &Vote{Ballot: b}}),
 	} {
 		if !errors.Is(err, want) || v.dirty {
 			t.Errorf("got %v, want %v and no change", err, want)

@@ -198,7 +198,7 @@ func (n *node) accept(e *entry, round chain.Round) {
 
 func (n *node) receive(from wire.Key, r Report) {
 	if n.voucher != nil {
-		_ = n.voucher.Receive(from, &r) // liars' reports may be refused
+		_ = n.voucher.Receive(n.w.Now, from, &r) // liars' reports may be refused
 		n.step()
 	}
 }
