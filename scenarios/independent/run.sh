@@ -1,0 +1,26 @@
+#!/bin/bash
+# Runs the scenarios in this folder, five at a time, and judges each record twice:
+# by the lab's checker and by audit.py. Needs python3, and root for the disk faults.
+#
+#   run.sh [NAME...]    OUT=DIR keeps the records there; JOBS=N runs N at once
+set -u
+here=$(cd "$(dirname "$0")" && pwd)
+out=${OUT:-$(mktemp -d)}
+mkdir -p "$out" && go build -C "$here/../.." -o "$out/qmesh-lab" ./cmd/qmesh-lab || exit 2
+[ $# -gt 0 ] || set -- $(cd "$here" && basename -s .yaml -- *.yaml)
+
+one() {
+	local run=$out/$1 lab=pass audit=pass
+	GOMAXPROCS=2 timeout 240 "$out/qmesh-lab" run "$here/$1.yaml" --out "$run" >"$run.lab" 2>&1 ||
+		lab="FAIL($(awk '$1 == "FAIL" {print $2}' "$run.lab" | paste -sd,))"
+	grep -q '^not run' "$run.lab" && lab="$lab,INCOMPLETE"
+	python3 "$here/audit.py" "$run/record.jsonl.gz" >"$run.audit" 2>&1 ||
+		audit="FAIL($(awk '$1 == "FAIL" {print $2}' "$run.audit" | paste -sd,))"
+	printf '%-15s lab %-22s audit %-22s load %s\n' "$1" "$lab" "$audit" "$(cut -d' ' -f1 /proc/loadavg)"
+	[ "$lab $audit" = "pass pass" ]
+}
+export -f one
+export here out
+
+echo "$(git -C "$here" describe --always --dirty), records in $out"
+printf '%s\n' "$@" | xargs -P "${JOBS:-5}" -n 1 bash -c 'one "$0"'
