@@ -73,7 +73,7 @@ func (s *sitting) runAgent(ctx context.Context, every time.Duration) {
 }
 
 func (s *sitting) agentRound(ctx context.Context, pace *signer.Pace) error {
-	record, err := s.key.Record(s.ledger.Scope().Log)
+	record, err := s.key.Record(s.log)
 	if err != nil {
 		return recordAdvice(err, s.keyFile)
 	}
@@ -81,9 +81,7 @@ func (s *sitting) agentRound(ctx context.Context, pace *signer.Pace) error {
 	if err != nil || status.Waiting+len(status.Barred)+len(record.Approved) == 0 {
 		return err
 	}
-	if err := s.load(ctx); err != nil {
-		return err
-	}
+	s.loaded = time.Time{} // so that the round reads the ledger afresh
 	result, _, err := s.sign(ctx, decision{}, pace.Options(status.Position))
 	if err != nil {
 		return err

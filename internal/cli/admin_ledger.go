@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"runtime"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -84,5 +85,6 @@ func (s *sitting) load(ctx context.Context) error {
 	if err == nil {
 		s.ledger, s.key.Verified, err = verifyLedger(b, s.key.Verified)
 	}
+	s.loaded = time.Now()
 	return err
 }

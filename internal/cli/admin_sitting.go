@@ -24,7 +24,7 @@ const (
 	// A command waits this long for something that is on its way to the device.
 	arrivalPatience = 2 * time.Second
 	arrivalPoll     = 25 * time.Millisecond
-	// A ledger older than this is read again before signing, since a person was slow.
+	// A ledger older than this is read again before signing, after a prompt or a wait for the lock.
 	freshFor = 500 * time.Millisecond
 )
 
@@ -34,6 +34,7 @@ type sitting struct {
 	svc     api.Service
 	keyFile string
 	key     *adminkey.Key
+	log     wire.Hash
 	ledger  *chain.Ledger
 	loaded  time.Time
 	// view is a session for looking. Its record is a copy that is never stored.
@@ -87,11 +88,12 @@ func (s *sitting) refresh(ctx context.Context) error {
 	if err := s.load(ctx); err != nil {
 		return err
 	}
-	record, err := s.key.Record(s.ledger.Scope().Log)
+	s.log = s.ledger.Scope().Log
+	record, err := s.key.Record(s.log)
 	if err != nil {
 		return recordAdvice(err, s.keyFile)
 	}
-	s.loaded, s.view = time.Now(), s.begin(record)
+	s.view = s.begin(record)
 	return nil
 }
 
@@ -150,16 +152,15 @@ func (s *sitting) decide(ctx context.Context, d decision) error {
 	if err := s.key.Unlock(); err != nil {
 		return err
 	}
-	if time.Since(s.loaded) > freshFor {
-		if err := s.refresh(ctx); err != nil {
-			return err
-		}
-	}
 	var held error
 	var barred []string
+	var tried wire.Hash
 	err := s.await(ctx, func() (bool, error) {
+		if tried == s.ledger.Head().Hash {
+			return false, nil
+		}
 		result, outcome, err := s.sign(ctx, d, signer.Options{})
-		held, barred = result.Held, append(barred, outcome.Barred...)
+		held, barred, tried = result.Held, append(barred, outcome.Barred...), s.ledger.Head().Hash
 		// A removal's order is out already, and must not wait for a seal.
 		soon := errors.Is(held, signer.ErrUnsealed) || errors.Is(held, signer.ErrBehind)
 		return !soon || len(barred) > 0, err
@@ -210,7 +211,12 @@ var errUnpublished = errors.New("nothing was signed")
 // sign runs one round under the record's lock, and hands the signatures over once that is durable.
 func (s *sitting) sign(ctx context.Context, d decision, o signer.Options) (result signer.Result, outcome api.Outcome, err error) {
 	var session *signer.Session
-	err = s.key.Update(s.ledger.Scope().Log, func(record *signer.Record) error {
+	err = s.key.Update(s.log, func(record *signer.Record) error {
+		if time.Since(s.loaded) > freshFor {
+			if err := s.load(ctx); err != nil {
+				return err
+			}
+		}
 		session = s.begin(record)
 		for _, item := range d.reject {
 			session.Reject(item)

@@ -125,3 +125,22 @@ func TestLaterAdminsCannotDenyAnEarlierQuorum(t *testing.T) {
 		t.Fatal("voted to drop a change that the earlier admins may have saved")
 	}
 }
+
+func TestAReseatsVoterSignsNoRival(t *testing.T) {
+	w := newWorld(t, 9, 0)
+	w.reseat(1)
+	reseat := w.mesh.Nodes()[0]
+	if w.offer(chain.Proposal{Term: 1, Lists: []chain.Entry{reseat.Entry}, Changes: []roster.Change{w.add("z")}}, 9, 1) {
+		t.Fatal("voted for an entry that the old vouchers would seal")
+	}
+}
+
+func TestNoVoteBlocksAReseatThatCannotBeDenied(t *testing.T) {
+	w := newWorld(t, 9, 0)
+	id := w.reseat(1)
+	w.approve(w.mesh, id, 2, 3, 4, 5)
+	reseat := w.mesh.Nodes()[0]
+	if w.offer(chain.Proposal{Term: 1, Lists: []chain.Entry{reseat.Entry}, Changes: []roster.Change{w.add("z")}}, 9, 8) {
+		t.Fatal("voted above the reseat's slot")
+	}
+}

@@ -1,0 +1,38 @@
+# Letting a reseat finish
+
+## The problem
+
+A reseat is sealed by other vouchers than its rivals are, so only the admins keep the log from forking. The rule was: sign a reseat only if
+it extends everything you voted for, except what A4's test shows was never saved, and afterwards sign only its descendants. The model
+checked that this is safe. Nothing had checked that a reseat can finish. Often it could not.
+
+## What stopped it, and the fixes
+
+**No change was left to deny.** Three admins; the vouchers are dead; two admins race with A and B; an opener that carries both is saved.
+Each of the two has a vote off the reseat's chain, A4's test is about dropped changes, and both changes are in the ancestry. A reseat needs
+all three admins, so the log is stopped by an ordinary race. Now an opener can deny whole entries (`TestReseatAfterARace`). The same
+denial frees an admin from a reseat that nobody else signed.
+
+**Denials that the signers cannot give.** If four admins signed X, and two of the other five are gone, seven can sign a reseat but only
+three can deny X. So the tool queues the reseat behind X where it can, and the command refuses to pass over such a change unless the
+admin has rejected it.
+
+**Rival reseats.** A reseat with five to six votes of nine is too strong to deny and too weak to save. If three others then vote at or above
+its slot, its voters are bound for ever. Of ten stuck runs in 3,000 seeds of the simulator, most were of this kind. The options:
+
+| option | |
+|---|---|
+| Deny a reseat with the 3 admins who keep it from 7, not with 5 | Rejected on paper: one liar could then save two reseats |
+| Let each new voucher echo only one reseat | Rejected on paper: honest vouchers split between two that were both saved |
+| Name the voucher set by its keys, not by the entry | Kept. Two reseats to one set are two slots to that set, which seals one, so an admin may move between them |
+
+An admin who sees such a reseat also signs nothing that would block it.
+
+## What remains
+
+- Reseats to different sets that are signed apart can still block each other for good. So can a reseat that must pass an entry which too few
+  surviving admins can deny. I found no way out that one liar could not turn into a fork, and chose to stop.
+- The claim that a reseat tolerates two bad admins of nine holds only if it passes over nothing. By argument, not by a run: four honest
+  admins and a bad one save X, and the bad one shows its vote only to the old vouchers, who seal X and are then cut off. The bad one and the
+  other four deny X, and two of X's voters make up the seven. Seven denials would close this, but then no entry with three votes could
+  be passed over, and with three admins none at all. The lie leaves evidence, and the manual says to reseat only destroyed vouchers.
