@@ -218,3 +218,23 @@ func TestAnIdleRoamingDeviceStaysWithinItsBudget(t *testing.T) {
 		t.Errorf("want some traffic, and at most %d MB", daily/1_000_000)
 	}
 }
+
+func TestADeviceThatMovedWhileIdleIsFoundAgain(t *testing.T) {
+	l := labtest.Start(t, `{seed: 1, lease: 48h, sites: [{name: town, count: 3, devices: 2, networks: [flat]},
+		{name: clinic, devices: 2, networks: [flat], uplink: {delay: 20ms, nat: easy, nat_timeout: 20s}},
+		{name: phone, devices: 1, no_gateway: true, networks: [flat], uplink: {delay: 20ms, nat: easy, nat_timeout: 20s}}]}`)
+	peers := []string{"town1-1", "clinic-1"}
+	for _, peer := range peers {
+		wantRoute(l, peer, "phone-1", "direct ")
+	}
+	time.Sleep(45 * time.Second) // the sessions live on, and the phone no longer counts them as in use
+	l.Fault(scenario.Move, "phone-1")
+	for _, peer := range peers {
+		start := time.Now()
+		if err := l.Reach(peer, "phone-1", 3*time.Second); err != nil {
+			t.Errorf("from %s: %v", peer, err)
+		}
+		t.Log(peer, "took", time.Since(start))
+	}
+	l.Finish(check.Integrity)
+}

@@ -86,22 +86,17 @@ func (m *Mux) worthTrying(addr netip.AddrPort) bool {
 	return ip.IsGlobalUnicast() || ip.IsLoopback()
 }
 
-// readAddrs reloads this machine's addresses, less the tunnel's, and reports whether they changed.
-func (m *Mux) readAddrs() bool {
+// readAddrs reloads this machine's addresses, less the tunnel's.
+func (m *Mux) readAddrs() {
 	if m.loopback {
-		return false
+		return
 	}
-	self, member := m.config.View().Roster.Member(m.key)
+	self, member := m.view.Roster.Member(m.key)
 	pools := m.view.Roster.Pools()
-	prefixes := slices.DeleteFunc(m.socket.Prefixes(), func(p netip.Prefix) bool {
+	m.self.prefixes = slices.DeleteFunc(m.socket.Prefixes(), func(p netip.Prefix) bool {
 		resolver := slices.ContainsFunc(pools, func(pool roster.Pool) bool { return pool.Resolver() == p.Addr() })
 		return resolver || member && p.Addr() == self.Addr
 	})
-	if slices.Equal(prefixes, m.self.prefixes) {
-		return false
-	}
-	m.self.prefixes = prefixes
-	return true
 }
 
 // adverts lists the fixed addresses given for p, by itself or by a hint.

@@ -120,7 +120,7 @@ func (b *bind) Send(packets [][]byte, to conn.Endpoint) error {
 		m.plain[addr] = m.now
 	case *keyEndpoint:
 		p := m.peer(wire.Key(*to))
-		if p == nil || !p.reachable() || !p.route.addr.IsValid() || largest > p.mtu.limit || p.search != nil && p.search.attempts > 1 {
+		if p == nil || !p.reachable() || !p.route.addr.IsValid() || largest > p.mtu.limit || p.search != nil && p.search.attempts > 1 || m.stale(p, packets[0]) {
 			m.mu.Unlock()
 			for _, packet := range packets {
 				m.sendTo(wire.Key(*to), packet)

@@ -120,7 +120,11 @@ func TestAStrangerIsHeardButNotServed(t *testing.T) {
 	m := newMesh(t, []wan.Site{public, hard, hard}, spec{voucher: true}, spec{site: 1}, spec{site: 2, stranger: true})
 	voucher, member, stranger := m.devices[0], m.devices[1], m.devices[2]
 	m.link(member, voucher)
-	// It believes that it is a member, so it asks for what members get.
+	// It believes that it is a member, so it asks for what members get. It has an old
+	// address for the member, since it is given no record and would otherwise try no relay.
+	stranger.Close()
+	stranger.config.Hints = append(slices.Clone(stranger.config.Hints), path.Hint{Key: member.key, Addrs: []string{"240.9.0.1:9"}})
+	m.start(stranger)
 	v := *stranger.view.Load()
 	v.Roster = rosterOf(t, []spec{{voucher: true}, {site: 1}, {site: 2}})
 	stranger.view.Store(&v)
@@ -163,17 +167,23 @@ func TestSearchesForDeadPeersLeaveTheUplinkFree(t *testing.T) {
 	voucher, a, b := m.devices[0], m.devices[1], m.devices[2]
 	m.link(a, voucher)
 	m.link(b, voucher)
-	time.Sleep(time.Second)
+	m.until("every route is found", func() bool {
+		for _, d := range m.devices[3:] {
+			a.Send(d.key, path.Replica, nil)
+		}
+		return a.Stats().Routes[path.Relayed] == dead
+	})
 	for _, d := range m.devices[3:] {
 		d.Close()
-		m.every(200*time.Millisecond, func() { a.Send(d.key, path.Replica, nil) })
+		m.every(time.Second, func() { a.Send(d.key, path.Replica, nil) })
 	}
-	time.Sleep(3 * time.Second)
+	time.Sleep(4 * time.Second)
 	before, start := m.UplinkTraffic(1).Out, time.Now()
 	m.deliver(a, b)
 	time.Sleep(3 * time.Second)
-	if rate := float64(m.UplinkTraffic(1).Out-before) / time.Since(start).Seconds(); rate > 10_000 {
-		t.Errorf("searches take %.0f bytes a second", rate)
+	rate := float64(m.UplinkTraffic(1).Out-before) / time.Since(start).Seconds()
+	if t.Logf("searches take %.0f bytes a second", rate); rate > 10_000+dead*(28+9+62) {
+		t.Error("that is over 10 kB more than the messages themselves")
 	}
 }
 

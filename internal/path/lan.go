@@ -65,14 +65,12 @@ const maxNearStrangers = 2000
 
 func newLAN(log wire.Hash) lan {
 	digest := wire.Digest("path/lan/1", log)
-	l := lan{log: binary.BigEndian.Uint64(digest[:]), hails: map[*hail]struct{}{}}
-	l.reset()
+	l := lan{log: binary.BigEndian.Uint64(digest[:]), neighbours: map[id]*neighbour{}, hails: map[*hail]struct{}{}}
+	l.startAsking()
 	return l
 }
 
-func (l *lan) reset() {
-	l.neighbours, l.run, l.asks, l.nextAt = map[id]*neighbour{}, rand.Uint64(), 3, 0
-}
+func (l *lan) startAsking() { l.run, l.asks, l.nextAt = rand.Uint64(), 3, 0 }
 
 func (l *lan) addr(key wire.Key) (netip.AddrPort, bool) {
 	if n := l.neighbours[idOf(key)]; n != nil && n.key == key {

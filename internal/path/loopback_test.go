@@ -159,3 +159,41 @@ func BenchmarkAllPairs(b *testing.B) {
 		b.ReportMetric(float64(packets)/(members*(members-1)/2), "packets/pair")
 	}
 }
+
+// BenchmarkLabOverhead times a message and its reply on real sockets, and on the lab's
+// network with nothing impaired.
+func BenchmarkLabOverhead(b *testing.B) {
+	specs := []spec{{voucher: true}, {site: 1}}
+	measure := func(b *testing.B, far, near *path.Mux) {
+		back := make(chan struct{}, 1)
+		far.Handle(path.Urgent, func(from wire.Key, body []byte) { far.Send(from, path.Urgent, body) })
+		near.Handle(path.Urgent, func(wire.Key, []byte) { back <- struct{}{} })
+		for to, order := keyOf(0).Public(), make([]byte, 450); b.Loop(); <-back {
+			near.Send(to, path.Urgent, order)
+		}
+	}
+	b.Run("real", func(b *testing.B) {
+		muxes, _ := onLoopback(b, "127.0.0.1", false, specs)
+		measure(b, muxes[0], muxes[1])
+	})
+	b.Run("lab", func(b *testing.B) {
+		dir, addrs, v := b.TempDir(), wan.Loopback(2), &view.View{Roster: rosterOf(b, specs)}
+		w, err := wan.Create(dir, 1, make([]wan.Site, 2), []wan.Host{{Real: addrs[0]}, {Site: 1, Real: addrs[1]}})
+		if err != nil {
+			b.Fatal(err)
+		}
+		var muxes [2]*path.Mux
+		for i := range muxes {
+			config := path.Config{Key: keyOf(i), Listen: wan.Listen, View: func() *view.View { return v }}
+			config.Hints = []path.Hint{{Key: keyOf(0).Public(), Addrs: []string{w.Endpoint(0).String()}}}
+			if config.Network, err = wan.Attach(dir, i); err == nil {
+				muxes[i], err = path.Open(config)
+			}
+			if err != nil {
+				b.Fatal(err)
+			}
+			defer muxes[i].Close()
+		}
+		measure(b, muxes[0], muxes[1])
+	})
+}

@@ -200,10 +200,11 @@ func (m *Mux) SetLinks(peers []wire.Key) {
 }
 
 // Warm finds routes to those peers that have none, so that a later Send leaves at once.
+// It may be called often: a peer that stays silent is tried less and less.
 func (m *Mux) Warm(peers ...wire.Key) {
 	for _, key := range peers {
 		m.lock()
-		if p := m.peer(key); p != nil && !p.reachable() {
+		if p := m.peer(key); p != nil && !p.reachable() && p.warm.take(m.now, persistence, time.Hour) {
 			m.demand(p, m.own())
 			m.seek(p, 0)
 		}

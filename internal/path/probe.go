@@ -172,7 +172,8 @@ func (m *Mux) answered(p *peer, r route, pr probe) {
 	if r == was && p.search != nil && p.search.attempts == 1 {
 		p.replies = false
 	}
-	p.confirmed, p.lost, p.open, p.wide = at, false, pr.Open, backoff{}
+	p.confirmed, p.lost, p.open = at, false, pr.Open
+	p.wide, p.warm = backoff{}, backoff{}
 	m.hear(p, r)
 	p.mtu.crossed(pr.Size, at)
 	m.found(p, r != was)

@@ -28,10 +28,15 @@ type delivery struct {
 type receiver struct{ m *Mux }
 
 func (r receiver) Moved() {
-	r.m.lock()
-	defer r.m.mu.Unlock()
-	if r.m.readAddrs() {
-		r.m.moved()
+	m := r.m
+	m.lock()
+	defer m.mu.Unlock()
+	old := m.self.prefixes
+	switch m.readAddrs(); {
+	case slices.ContainsFunc(old, func(p netip.Prefix) bool { return !slices.Contains(m.self.prefixes, p) }):
+		m.moved()
+	case len(m.self.prefixes) > len(old):
+		m.gained()
 	}
 }
 
@@ -96,7 +101,7 @@ func (m *Mux) dispatch(packet []byte, segment int, from origin) delivery {
 	switch {
 	case isTunnel(packet):
 		m.heardData(p)
-		if len(packet) > keepaliveSize {
+		if !isKeepalive(packet) {
 			p.replies = true
 			m.heardFlow(p)
 		}

@@ -24,6 +24,8 @@ type relaying struct {
 	shunned    []id
 	punched    time.Duration
 	turn       int
+	// carried counts the packets sent since the last try for a cheaper route.
+	carried int
 }
 
 func (p *peer) relayState() *relaying {
@@ -150,12 +152,14 @@ func (m *Mux) joinPunch(p *peer, pr probe) {
 
 // improve tries now and then for a cheaper route than p's relay or TCP connection.
 func (m *Mux) improve(p *peer, tunnel bool) {
-	u, most := &p.upgrade, idleUpgrade
-	switch {
+	state, u, most := p.relayState(), &p.upgrade, idleUpgrade
+	switch state.carried++; {
 	case p.route.stream != nil:
 		most = leaveTCP
-	case tunnel:
+	case tunnel || state.carried > 100:
 		most = busyUpgrade
+	case state.carried < 8 && !p.shuns(p.route.relay): // cheaper to relay than to punch for
+		return
 	}
 	if u.gap > most {
 		*u = backoff{at: u.at - u.gap + most, gap: most}
@@ -167,6 +171,7 @@ func (m *Mux) improve(p *peer, tunnel bool) {
 	if !u.take(m.now, first, most) {
 		return
 	}
+	state.carried = 0
 	m.pingAll(p, m.candidates(p))
 	if p.route.relay == nil {
 		return

@@ -70,6 +70,19 @@ func TestOneMessageSurvivesALookup(t *testing.T) {
 	m.until("it arrives", func() bool { return b.got(body, a) })
 }
 
+func TestOneMessageSurvivesTheRelayForgettingItsSender(t *testing.T) {
+	m := newMesh(t, []wan.Site{public, public, hard, hard}, spec{voucher: true}, spec{site: 1, voucher: true}, spec{site: 2}, spec{site: 3})
+	a, b := m.devices[2], m.devices[3]
+	m.link(a, m.devices[0])
+	m.link(b, m.devices[1])
+	m.settle(a, b, path.Relayed)
+	time.Sleep(13 * time.Second) // until the route is no longer fresh
+	m.Renumber(2)
+	body := m.message(400)
+	a.Send(b.key, path.Replica, body)
+	m.until("it arrives", func() bool { return b.got(body, a) })
+}
+
 func TestARelayBridgesIPv4AndIPv6(t *testing.T) {
 	sites := []wan.Site{family(public, wan.Dual), public, family(public, wan.IPv6)}
 	m := newMesh(t, sites, spec{voucher: true}, spec{site: 1}, spec{site: 2})

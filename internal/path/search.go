@@ -91,6 +91,11 @@ func (m *Mux) seek(p *peer, delay time.Duration) {
 	}
 }
 
+// likely reports whether p's route probably still works. A NAT closes on one that is idle.
+func (m *Mux) likely(p *peer) bool {
+	return p.reachable() && (p.open || m.now-p.heard < 2*fresh || m.onLink(p.route.addr) || p.route.relay != nil)
+}
+
 // ends reports whether p's search has no more reason to go on.
 func (m *Mux) ends(p *peer) bool {
 	s := p.search
@@ -121,8 +126,7 @@ func (m *Mux) attempt(p *peer) {
 		m.lose(p)
 	}
 
-	// A NAT has probably closed on a route that has been idle.
-	likely := p.reachable() && (p.open || m.now-p.heard < 2*fresh || m.onLink(p.route.addr))
+	likely := m.likely(p)
 	if p.route != (route{}) {
 		m.ping(p, p.route, probe{Opening: true})
 		m.remeasure(p)
@@ -202,7 +206,8 @@ func (m *Mux) found(p *peer, changed bool) {
 	if s.done != nil {
 		close(s.done)
 	}
-	if changed || s.attempts > 1 {
+	// A relay drops what comes from a NAT's new port, until that has answered a challenge.
+	if changed || s.attempts > 1 || p.route.relay != nil {
 		for _, h := range s.held {
 			n := p.need()
 			n.channel = h.channel

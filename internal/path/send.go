@@ -86,16 +86,20 @@ func (m *Mux) post(p *peer, packet []byte, n need) parcel {
 		m.drop(errNoRoute)
 		return parcel{}
 	}
-	message := inner[0] == typeSealed
+	message, stale := inner[0] == typeSealed, m.stale(p, inner)
 	m.sending(p, inner, n)
-	if message && m.now-p.heard > fresh {
+	switch {
+	case !stale:
+	case m.likely(p):
 		m.seek(p, m.patience(p))
+	default:
+		m.seek(p, 3*grain) // late enough for the rest of a fan-out to leave first
 	}
 	switch s := p.search; {
 	case s == nil:
 	case message:
 		s.hold(n.channel, packet)
-	case s.attempts > 0 || !p.reachable():
+	case stale || s.attempts > 0 || !p.reachable():
 		s.hold(n.channel, bytes.Clone(packet)) // QUIC and WireGuard reuse their buffers
 	}
 	if p.route == (route{}) {
@@ -104,11 +108,22 @@ func (m *Mux) post(p *peer, packet []byte, n need) parcel {
 	return m.postOn(p, p.route, packet, n)
 }
 
+// stale reports whether p has been silent for so long that one packet is reason to
+// check the route. A peer that moves tells those that it has heard from more recently.
+func (m *Mux) stale(p *peer, inner []byte) bool {
+	if inner[0] == typeSealed {
+		return m.now-p.heard > fresh
+	}
+	return m.now-p.heard > 2*fresh && !isKeepalive(inner)
+}
+
+func isKeepalive(packet []byte) bool { return isTunnel(packet) && len(packet) == keepaliveSize }
+
 // sending notes that a packet is about to go to p.
 func (m *Mux) sending(p *peer, inner []byte, n need) {
 	m.demand(p, n)
 	p.sent = m.now
-	if keepalive := isTunnel(inner) && len(inner) == keepaliveSize; !keepalive && (p.replies || m.now-p.heard > m.oneWayQuiet()) {
+	if !isKeepalive(inner) && (p.replies || m.now-p.heard > m.oneWayQuiet()) {
 		p.unanswered++
 	}
 	switch {
@@ -117,9 +132,9 @@ func (m *Mux) sending(p *peer, inner []byte, n need) {
 	case p.unanswered >= doubtAfter:
 		m.seek(p, m.patience(p))
 	}
-	if p.reachable() && p.route.addr.Port() == 0 && !n.relayed {
+	if p.reachable() && !p.route.addr.IsValid() && !n.relayed && (p.search == nil || p.search.lazy) {
 		m.watchRelay(p, inner)
-		m.improve(p, isTunnel(inner))
+		m.improve(p, isTunnel(inner) || n.channel == Tunnel)
 	}
 }
 

@@ -9,12 +9,14 @@ import (
 // with answers, as TCP's window does. So a thousand live peers are found in seconds,
 // and a thousand dead ones cannot fill a clinic's uplink.
 const (
-	budgetPerSecond, budgetPerAnswer = 30, 4
+	budgetPerSecond = 30
+	// budgetPerAnswer repays a check exactly: one attempt and one probe.
+	budgetPerAnswer = 2
 	// budgetPerRoute repays a search through NATs, in which most packets go unanswered.
 	budgetPerRoute     = 20
-	maxBudget, maxDebt = 300, 100
+	maxBudget, maxDebt = 150, 100
 	// reserve is kept from searches that have long been failing, for those that are new.
-	reserve = 60
+	reserve = 50
 
 	turnsEvery = 100 * time.Millisecond
 )

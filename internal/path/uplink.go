@@ -38,11 +38,17 @@ const (
 	keepaliveSize = 32
 )
 
-// moved starts afresh after this machine's addresses have changed, or it has slept.
+// moved starts afresh after this machine has lost an address, or has slept.
 func (m *Mux) moved() {
 	m.uplink = uplink{recheckedAt: m.now, down: m.uplink.down}
-	m.lan.reset()
+	clear(m.lan.neighbours)
 	m.closeDialled()
+	m.gained()
+}
+
+// gained looks for what a new address has brought within reach.
+func (m *Mux) gained() {
+	m.lan.startAsking()
 	m.recheck()
 	m.self.published, m.self.signing = nil, backoff{}
 	m.review(settle)
