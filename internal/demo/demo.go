@@ -4,6 +4,7 @@
 package demo
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -99,5 +100,5 @@ func Run(ctx context.Context, o Options, done func(Result) error) (err error) {
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
-	return err
+	return cmp.Or(context.Cause(running), err) // a daemon's death kills the command under way
 }

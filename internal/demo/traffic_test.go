@@ -28,9 +28,9 @@ func TestTallyCountsLossBetweenTheMarksOnly(t *testing.T) {
 func TestCutOffTakesTheLaterOfTheEventAndTheLastPacket(t *testing.T) {
 	signed := time.Unix(1000, 0)
 	var stolen []*flow
-	for _, ms := range [][2]time.Duration{{2, -5}, {1, 9}, {4, 3}} { // barred, last packet
-		f := &flow{to: new(device), last: signed.Add(ms[1] * time.Millisecond)}
-		f.to.barred.setOnce(signed.Add(ms[0] * time.Millisecond))
+	for _, ms := range [][2]int{{2, -5}, {1, 9}, {4, 3}} { // barred, last packet
+		f := &flow{to: new(device), last: signed.Add(time.Duration(ms[1]) * time.Millisecond)}
+		f.to.barred.setOnce(signed.Add(time.Duration(ms[0]) * time.Millisecond))
 		stolen = append(stolen, f)
 	}
 	if median, worst := cutOff(signed, stolen); median != 4*time.Millisecond || worst != 9*time.Millisecond {
