@@ -20,6 +20,8 @@ type Proposal struct {
 	Lists []Entry
 	// Drops holds the changes that are left out if enough voters deny them.
 	Drops []wire.Hash
+	// Margin is Header.Margin.
+	Margin uint8
 	// Omit holds the changes that each voter can see for itself may be left out.
 	Omit []wire.Hash
 	// Changes follow those carried.
@@ -38,7 +40,7 @@ func (l *Ledger) Draft(p Proposal) (Entry, error) {
 	if parent == nil || !parent.live() {
 		return Entry{}, fmt.Errorf("%w: entry %s does not extend the accepted log", ErrMissing, p.Parent.Short())
 	}
-	h := Header{Slot: parent.Header.Slot, Drops: sortedSet(p.Drops), Reseat: p.Reseat}
+	h := Header{Slot: parent.Header.Slot, Drops: sortedSet(p.Drops), Margin: p.Margin, Reseat: p.Reseat}
 	if h.Slot.Step++; p.Term > 0 {
 		h.Slot = Slot{Term: p.Term}
 	}

@@ -94,6 +94,9 @@ type Header struct {
 	Convicts []wire.Key `cbor:"15,keyasint,omitempty"`
 	// Reseat marks an entry that is sealed by the vouchers it installs.
 	Reseat bool `cbor:"16,keyasint,omitzero"`
+	// Margin is how many denials each drop needs beyond n-k+1. It makes up for
+	// voters who were not among the judges of an entry that they deny.
+	Margin uint8 `cbor:"17,keyasint,omitzero"`
 }
 
 // Hash identifies the entry. It covers no signature.

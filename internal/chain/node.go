@@ -51,7 +51,7 @@ func (n *Node) Judges() *roster.Authority { return n.judges.Authority }
 func (n *Node) Needs() int { return needs(&n.Header, n.judges) }
 
 // Shortfall returns how many more voters must deny one of Header.Drops.
-func (n *Node) Shortfall(change wire.Hash) int { return shortfall(n.judges, n.Votes, change) }
+func (n *Node) Shortfall(change wire.Hash) int { return shortfall(&n.Header, n.judges, n.Votes, change) }
 
 // Mandate returns what judges the entries after n, which must have a Roster.
 func (n *Node) Mandate() *Mandate { return n.mandate }
@@ -135,7 +135,7 @@ func (n *Node) place(earlier frontier) {
 }
 
 // Extend makes a child of n, which must have a Roster. It takes the slot, lists,
-// drops and reseat mark from h, and works out the rest. [Ledger.Draft] also
+// drops, margin and reseat mark from h, and works out the rest. [Ledger.Draft] also
 // applies the rules for what an entry may hold.
 func (n *Node) Extend(h Header, body Body) *Node {
 	child := newNode(Entry{Header: h, Body: wire.Encode(body)}, body.Changes)

@@ -105,8 +105,8 @@ func needs(h *Header, judges *Mandate) int {
 }
 
 // shortfall returns how many more voters must deny a change before it may be dropped (A4).
-func shortfall(judges *Mandate, votes []Vote, change wire.Hash) int {
-	missing := len(judges.Authority.Admins) - judges.Authority.K + 1
+func shortfall(h *Header, judges *Mandate, votes []Vote, change wire.Hash) int {
+	missing := len(judges.Authority.Admins) - judges.Authority.K + 1 + int(h.Margin)
 	for _, v := range votes {
 		if has(v.Denied, change) {
 			missing--
@@ -121,7 +121,7 @@ func quorate(h *Header, judges *Mandate, votes []Vote) bool {
 		return false
 	}
 	for _, change := range h.Drops {
-		if shortfall(judges, votes, change) > 0 {
+		if shortfall(h, judges, votes, change) > 0 {
 			return false
 		}
 	}

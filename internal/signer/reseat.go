@@ -49,7 +49,8 @@ func (s *Session) yieldsToReseat(c *candidate) error {
 func (s *Session) passes(c *candidate, b Ballot) bool {
 	h, n := &b.Entry.Header, s.l.Node(b.Vote.Entry)
 	if n == nil {
-		return h.Position > s.head.Header.Position && !s.lost(h) &&
+		overtaken := func(r chain.Ref) bool { return r.Position <= s.head.Header.Position && !s.l.Accepted(r) }
+		return h.Position > s.head.Header.Position && !overtaken(h.Admins) && !s.lost(h) &&
 			(h.Admins != c.Header.Admins || !slices.Contains(c.Header.Drops, b.Vote.Entry))
 	}
 	return s.rivals(c, n)
@@ -71,22 +72,20 @@ func (s *Session) rivals(c *candidate, n *chain.Node) bool {
 	return set == wire.Hash{} || set != s.reseatedTo(c.parent)
 }
 
-// disproves reports whether c can be saved only if n never was. That takes enough
-// denials by n's own judges: either they are in hand, or so few of c's judges are
-// newcomers that the denials which save c must include them.
+// disproves reports whether c can be saved only if n never was.
 func (s *Session) disproves(c *candidate, n *chain.Node) bool {
-	then := n.Judges()
-	denies := func(h *chain.Header, now *roster.Authority, votes []chain.Vote) bool {
-		inHand := len(filter(votes, func(v chain.Vote) bool { return then.IsAdmin(v.Admin) && slices.Contains(v.Denied, n.Hash) }))
-		certain := len(among(adminKeys(now), adminKeys(then))) - now.K + 1
-		return slices.Contains(h.Drops, n.Hash) && max(inHand, certain) > len(then.Admins)-then.K
+	denies := func(h *chain.Header, judges *roster.Authority) bool {
+		return slices.Contains(h.Drops, n.Hash) && h.Margin >= margin(n.Judges(), judges)
 	}
-	var votes []chain.Vote
-	if held := s.l.Node(c.Header.Hash()); held != nil {
-		votes = held.Votes
-	}
-	return denies(&c.Header, c.parent.Roster.Authority(), votes) ||
-		slices.ContainsFunc(s.ancestry(c.parent), func(p *chain.Node) bool { return denies(&p.Header, p.Judges(), p.Votes) })
+	return denies(&c.Header, c.parent.Roster.Authority()) ||
+		slices.ContainsFunc(s.ancestry(c.parent), func(p *chain.Node) bool { return denies(&p.Header, p.Judges()) })
+}
+
+// margin returns how many extra denials by the admins now make sure that n-k+1
+// of the admins then are among them. Only those show that an entry was never saved.
+func margin(then, now *roster.Authority) uint8 {
+	certain := len(among(adminKeys(now), adminKeys(then))) - now.K + 1
+	return uint8(max(len(then.Admins)-then.K+1-certain, 0))
 }
 
 // reseatedTo returns the voucher set that the last unaccepted reseat up to n installs, if there is one.
@@ -124,6 +123,7 @@ func (s *Session) denyRivals(p *chain.Proposal) error {
 		}
 		if s.rivals(c, n) {
 			p.Drops = append(p.Drops, n.Hash)
+			p.Margin = max(p.Margin, margin(n.Judges(), c.parent.Roster.Authority()))
 		}
 	}
 	return nil
