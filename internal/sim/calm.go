@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -180,7 +181,7 @@ func (w *world) landChange() bool {
 
 // leaderless reports whether too few vouchers are left to seal.
 func (w *world) leaderless() bool {
-	a := w.oracle.head().roster.Authority()
+	a := w.oracle.known().roster.Authority()
 	return len(filter(w.nodes, func(n *node) bool { return a.IsVoucher(n.key) && !n.destroyed })) < a.Q()
 }
 
@@ -190,11 +191,7 @@ func (a *admin) pushOn(at *node, c roster.Change, stuck int) {
 	a.Record.Rejected = nil
 	held := a.sit(at, func(s *signer.Session) signer.Options {
 		a.approveAll(s)
-		for _, item := range s.Survey().Waiting {
-			if item.Reseat && !w.leaderless() && stuck >= sittings/2 {
-				s.Reject(item) // the vouchers are back, and it has not gone through
-			}
-		}
+		a.chooseReseat(s, stuck)
 		// One step of A5 may have no room to retire a cheat beside a saved change of admins.
 		a.thaw(s, 1, stuck > 1)
 		if w.leaderless() && !slices.ContainsFunc(s.Survey().Waiting, func(item signer.Item) bool { return item.Reseat }) {
@@ -221,14 +218,42 @@ func (a *admin) pushOn(at *node, c roster.Change, stuck int) {
 	})
 }
 
-// live returns the signed entries that extend the accepted log.
+// chooseReseat is what people do when a reseat has not gone through. Of rivals
+// they keep the one with most votes. If the vouchers are back, they try without any.
+func (a *admin) chooseReseat(s *signer.Session, stuck int) {
+	reseats := filter(s.Survey().Waiting, func(item signer.Item) bool { return item.Reseat })
+	if len(reseats) == 0 || stuck < 2 {
+		return
+	}
+	best := slices.MaxFunc(reseats, func(x, y signer.Item) int {
+		return cmp.Or(len(x.Signed)+len(x.Earlier)-len(y.Signed)-len(y.Earlier), cmp.Compare(x.ID, y.ID))
+	})
+	for _, item := range reseats {
+		if item.ID != best.ID || !a.w.leaderless() && stuck/2 == 2 {
+			s.Reject(item)
+		}
+	}
+}
+
+// known returns the newest entry that a surviving member has accepted. Vouchers
+// may have sealed more before they were destroyed.
+func (o *oracle) known() *entry {
+	var position uint64
+	for _, n := range o.w.members() {
+		position = max(position, n.view.Position)
+	}
+	return o.chain[position]
+}
+
+// live returns the signed entries that extend that one.
 func (o *oracle) live() []*entry {
-	return filter(o.order, func(e *entry) bool { return e != o.head() && e.extends(o.head()) })
+	known := o.known()
+	return filter(o.order, func(e *entry) bool { return e != known && e.extends(known) })
 }
 
 // bases returns the entries that a reseat might have to follow.
 func (o *oracle) bases() []*entry {
-	return append(filter(o.live(), func(e *entry) bool { return e.saved }), o.head())
+	return append(filter(o.live(), func(e *entry) bool { return e.saved }), o.known())
 }
 
 // quorumRemains reports whether the admins who are present can do what is needed.
@@ -236,7 +261,7 @@ func (o *oracle) bases() []*entry {
 func (w *world) quorumRemains() bool {
 	live, convicted := w.oracle.live(), w.members()[0].ledger().Convicted()
 	reseating := w.leaderless() || slices.ContainsFunc(live, func(e *entry) bool { return e.Header.Reseat })
-	parents := filter(w.oracle.bases(), func(e *entry) bool { return reseating || e == w.oracle.head() })
+	parents := filter(w.oracle.bases(), func(e *entry) bool { return reseating || e == w.oracle.known() })
 	return !slices.ContainsFunc(parents, func(e *entry) bool {
 		a := e.roster.Authority()
 		present := filter(w.admins, func(admin *admin) bool { return admin.present() && a.IsAdmin(admin.key()) })

@@ -143,3 +143,26 @@ func (w *world) signByQuorum(n *chain.Node) chain.Record {
 	}
 	return r
 }
+
+// haunt has retired admins, who were a quorum once, sign an entry from their own time.
+func (w *world) haunt() {
+	o := &w.oracle
+	for _, e := range o.chain[len(w.past)-1:] {
+		then, now := e.roster.Authority(), o.head().roster.Authority()
+		ghosts := filter(w.admins, func(a *admin) bool { return then.IsAdmin(a.key()) && !now.IsAdmin(a.key()) })
+		at := one(w, w.nodes, func(n *node) bool { return n.usable() && n.view.Head == o.head().Hash })
+		if len(ghosts) < then.K || e.Header.Position >= o.head().Header.Admins.Position || at == nil {
+			continue
+		}
+		c := w.fresh(w.plainChange(), e.Node)
+		w.plans.unwanted = append(w.plans.unwanted, c.ID())
+		w.seen["entries by retired admins"]++
+		n := e.Extend(chain.Header{Slot: chain.Slot{Term: o.top.Term + 1}}, chain.Body{Changes: []roster.Change{c}})
+		r := chain.Record{Entry: n.Entry}
+		for _, a := range ghosts {
+			a.suspect, a.gone, r.Votes = true, true, append(r.Votes, a.sign(n.Entry).Votes...)
+		}
+		ghosts[0].submit(at, chain.Bundle{Records: []chain.Record{r}})
+		return
+	}
+}

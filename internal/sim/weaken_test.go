@@ -30,9 +30,10 @@ func TestWeakened(t *testing.T) {
 			if !*weaken {
 				return
 			}
-			promises := strings.Join(strings.Fields(lines[0])[1:], ",")
+			words := append(strings.Fields(lines[0]), "")
+			promises, scenarios := words[1], words[2]
 			out, _ := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-timeout=0", "-overlay", overlay, ".",
-				"-run", "TestSeeds", "-seeds", *seedRange, "-failures", "1", "-broken", promises).CombinedOutput()
+				"-run", "TestSeeds", "-seeds", *seedRange, "-failures", "1", "-broken", promises, "-only", scenarios).CombinedOutput()
 			if caught := regexp.MustCompile(`seed \d+: .*`).Find(out); caught != nil {
 				t.Logf("%s", caught)
 			} else {
