@@ -66,10 +66,8 @@ type Mesh struct {
 
 	mu      sync.Mutex
 	links   map[wire.Key]*link
-	dials   map[wire.Key]*dial
+	suits   map[wire.Key]*suit
 	invited map[wire.Key]time.Time // peers that the user named, and until when
-	// handshakes counts the dials that have neither made a link nor failed yet.
-	handshakes int
 }
 
 // New prepares a Mesh, which does nothing until Start.
@@ -91,7 +89,7 @@ func New(cfg Config) (*Mesh, error) {
 		strangers: rate.NewLimiter(strangerBytesPerSec, MaxMessage),
 		review:    make(chan struct{}, 1),
 		links:     map[wire.Key]*link{},
-		dials:     map[wire.Key]*dial{},
+		suits:     map[wire.Key]*suit{},
 		invited:   map[wire.Key]time.Time{},
 	}
 	m.spread.rumours = map[rumourID]*rumour{}
@@ -105,7 +103,7 @@ func (m *Mesh) Start() error {
 	if err != nil {
 		return err
 	}
-	m.cfg.Mux.Handle(path.Gossip, m.greeted)
+	m.cfg.Mux.Handle(path.Gossip, m.receiveKnock)
 	m.running.Go(func() {
 		for {
 			conn, err := listener.Accept(m.ctx)
@@ -160,7 +158,7 @@ func (m *Mesh) Send(to wire.Key, body []byte) {
 // serve runs one connection until it ends.
 func (m *Mesh) serve(conn *quic.Conn, dialled bool) {
 	addr, _ := conn.RemoteAddr().(path.Addr)
-	l := &link{peer: wire.Key(addr), conn: conn, dialled: dialled, since: time.Now()}
+	l := &link{peer: wire.Key(addr), conn: conn, dialled: dialled, since: time.Now(), heard: time.Now()}
 	defer l.close("done")
 	err := authenticate(conn, l.peer)
 	if err == nil {

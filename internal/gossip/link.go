@@ -28,6 +28,11 @@ type link struct {
 	out     *quic.SendStream
 	dialled bool
 	since   time.Time
+
+	// These belong to the goroutine that maintains the links.
+	packets uint64
+	heard   time.Time
+	silent  bool
 	// anchor is the peer's first choice among vouchers.
 	anchor   wire.Key
 	vouchers []wire.Key

@@ -1,0 +1,217 @@
+package gossip
+
+import (
+	"slices"
+	"time"
+
+	"qmesh/internal/view"
+	"qmesh/internal/wire"
+)
+
+const (
+	// settle gathers changes into one review.
+	settle = 50 * time.Millisecond
+	// listenEvery is how often links are checked for silence, and silence how long
+	// one may carry nothing before a replacement is sought. Digests come every 10 s.
+	listenEvery, silence = 2 * time.Second, 11500 * time.Millisecond
+	// invitedFor is how long a peer that the user named is kept.
+	invitedFor = 5 * time.Minute
+	// A device looks over its links at least this often, and more so while it awaits admission.
+	idleReview, waitingReview = time.Minute, 3 * time.Second
+)
+
+// Review has the choice of neighbours made again soon. Call it when the view changes.
+func (m *Mesh) Review() {
+	select {
+	case m.review <- struct{}{}:
+	default:
+	}
+}
+
+// Invite links to a peer for a while, whether or not it is a known member.
+func (m *Mesh) Invite(peer wire.Key) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.invited[peer] = time.Now().Add(invitedFor)
+	if s := m.suits[peer]; s != nil {
+		s.knocks = 0
+	}
+	m.Review()
+}
+
+func (m *Mesh) maintain() {
+	var peers, nearby []wire.Key
+	started, v := time.Now(), m.cfg.View()
+	voucher := v.IsVoucher(v.Self)
+	if voucher {
+		for _, key := range v.Roster.Authority().Vouchers {
+			m.greet(key)
+		}
+	}
+	for {
+		before := nearby
+		nearby = m.cfg.Mux.Nearby()
+		for _, key := range nearby {
+			if _, known := slices.BinarySearchFunc(before, key, wire.Key.Compare); known {
+				continue
+			}
+			if m.Heard(key); voucher && time.Since(started) < steady {
+				m.greet(key)
+			}
+		}
+		next := m.choose(nearby)
+		m.survey(nearby)
+		if now := m.Peers(); !slices.Equal(now, peers) {
+			peers = now
+			m.cfg.Mux.SetLinks(peers)
+		}
+		if !m.rest(next) {
+			return
+		}
+	}
+}
+
+// rest waits until next, or until something changes. It returns false once the Mesh is closed.
+func (m *Mesh) rest(next time.Time) bool {
+	for changed := m.cfg.Mux.Changed(); time.Now().Before(next) && !m.listen(); {
+		select {
+		case <-m.ctx.Done():
+			return false
+		case <-time.After(min(time.Until(next), listenEvery)):
+			continue
+		case <-changed:
+			m.hasten()
+		case <-m.review:
+		}
+		time.Sleep(settle)
+		break
+	}
+	return m.ctx.Err() == nil
+}
+
+// listen reports whether a link has fallen silent, or has stopped being so.
+func (m *Mesh) listen() (changed bool) {
+	now := time.Now()
+	for _, l := range m.allLinks() {
+		if packets := l.conn.ConnectionStats().PacketsReceived; packets != l.packets {
+			l.packets, l.heard = packets, now
+		}
+		if silent := now.Sub(l.heard) > silence; silent != l.silent {
+			l.silent, changed = silent, true
+		}
+	}
+	return changed
+}
+
+// hasten returns to the shortest pauses, since the uplink may be back.
+func (m *Mesh) hasten() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, s := range m.suits {
+		s.knocks = min(s.knocks, 1)
+	}
+}
+
+// standings takes one consistent look at how every peer is doing.
+func (m *Mesh) standings(now time.Time) (all map[wire.Key]standing, failures int) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	all = make(map[wire.Key]standing, len(m.links))
+	for key, s := range m.suits {
+		if s.failing(now) && m.links[key] == nil {
+			all[key] = failing
+			failures++
+		}
+	}
+	for key, l := range m.links {
+		if all[key] = linked; l.silent {
+			all[key] = failing
+		}
+	}
+	return all, failures
+}
+
+// wishes returns each peer that this device wants a link to, and how hard to try.
+// stranded means that its first choices have failed, and nothing has replaced them.
+func wishes(s surroundings) (paces map[wire.Key]pace, stranded bool) {
+	paces = map[wire.Key]pace{}
+	voucher := s.view.IsVoucher(s.view.Self)
+	for i, d := range s.demands() {
+		keys, _ := d.wanted(s.standingOf)
+		unmet := !slices.ContainsFunc(keys, func(key wire.Key) bool { return s.standingOf(key) == linked })
+		for rank, key := range keys {
+			p := idle
+			switch best := rank <= d.count; {
+			case best && unmet && i == 0:
+				p, stranded = eager, stranded || s.standingOf(key) == failing
+			case best && (voucher || unmet), voucher && unmet && i == 0, s.standingOf(key) == untried:
+				p = brisk
+			}
+			if old, ok := paces[key]; !ok || p.longest < old.longest {
+				paces[key] = p
+			}
+		}
+	}
+	return paces, stranded
+}
+
+// choose pursues the peers that are wanted, ends the links that are not, and
+// returns when it next has work.
+func (m *Mesh) choose(nearby []wire.Key) (next time.Time) {
+	v, now := m.cfg.View(), time.Now()
+	standings, failures := m.standings(now)
+	paces, stranded := wishes(surroundings{v, nearby, m.cfg.Contacts, func(key wire.Key) standing { return standings[key] }})
+
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for key, until := range m.invited {
+		if paces[key] = eager; now.After(until) || v.IsBarred(key) {
+			delete(m.invited, key)
+		}
+	}
+	if stranded && v.IsVoucher(v.Self) {
+		// Any voucher will do, and trying them two at a time could take minutes. Counted
+		// as failing, they are all knocked at, and only the best that answer are dialled.
+		for _, key := range v.Roster.Authority().Vouchers {
+			if m.suits[key] == nil && m.links[key] == nil && key != v.Self && !v.IsBarred(key) {
+				m.suits[key], paces[key] = new(suit), brisk
+			}
+		}
+	}
+	next = m.prune(v, paces, now)
+	for key, p := range paces {
+		if m.links[key] != nil {
+			continue
+		}
+		s := m.suits[key]
+		if s == nil {
+			// The more peers fail, the likelier it is that the network is slow or
+			// down, and that trying further ones would only add to the trouble.
+			s = &suit{late: now.Add(late * time.Duration(1+failures/6))}
+			m.suits[key] = s
+		}
+		if at := m.pursue(key, s, p, now); at.After(now) && at.Before(next) {
+			next = at
+		}
+	}
+	return next
+}
+
+// prune drops the links and suits that are not wanted, and returns when to look again. The caller holds mu.
+func (m *Mesh) prune(v *view.View, wanted map[wire.Key]pace, now time.Time) time.Time {
+	pause := idleReview
+	for key, l := range m.links {
+		if _, ok := wanted[key]; v.IsBarred(key) || l.dialled && !ok {
+			go l.close("not wanted")
+		} else if l.dialled && v.Roster.Len() == 0 { // no digests cross the link yet
+			l.prod()
+			pause = waitingReview
+		}
+	}
+	for key, s := range m.suits {
+		if _, ok := wanted[key]; !ok && !s.dialling {
+			delete(m.suits, key)
+		}
+	}
+	return now.Add(pause)
+}
