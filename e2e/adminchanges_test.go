@@ -317,3 +317,39 @@ func TestKeyInOpenSSHAgent(t *testing.T) {
 	c.Wait("tagged", adminPatience, func() bool { return strings.Contains(c.Run("clinic3-1", "devices", "--json"), "imaging") })
 	c.Finish(check.OneChain)
 }
+
+// One quorum of 51 signs each change, with the admins, the networks and one network's rules at their limits.
+func TestAtTheLimitsAdditionsFailAndRemovalsWork(t *testing.T) {
+	c := startCoop(t, "admins: 100, devices: [{on: clinic3-1, off: true}]")
+	const at = "clinic1-1"
+	c.refused(1, at, "more than 100 admins", "admin", "add", c.newAdmin(101))
+
+	var networks []string
+	var rules []byte
+	for i := range roster.MaxNetworks - 1 {
+		networks = append(networks, fmt.Sprint("n", i))
+	}
+	for i := range roster.MaxRules {
+		rules = fmt.Appendf(rules, "any -> any tcp/%d\n", i+1)
+	}
+	for i, part := range slices.Collect(slices.Chunk(networks, 1500)) {
+		c.as(1, at, "edit", fmt.Sprint("clinic2-", i+1), "--join", strings.Join(part, ","))
+	}
+	file := filepath.Join(t.TempDir(), "rules")
+	c.must(os.WriteFile(file, rules, 0o600))
+	c.as(1, at, "rules", "set", "n0", file)
+	c.refused(1, at, "more than 4000 networks", "edit", at, "--join", "another")
+	c.refused(1, at, "more than 1000 rules", "rules", "add", "n0", "any -> any icmp")
+
+	c.as(1, at, "remove", "clinic4-2")
+	for admin := 2; admin <= 51; admin++ {
+		c.as(admin, at, "approve", "--all")
+	}
+	c.Fault(scenario.Start, "clinic3-1")
+	c.WaitStatus("caught up, and warned", adminPatience, func(s api.Status) bool {
+		warnings := strings.Join(s.Warnings, "\n")
+		return s.Position == 5 && s.Members == 15 && strings.Contains(warnings, "admins") && strings.Contains(warnings, "networks")
+	}, "clinic3-1", "vouchers")
+	c.Run("clinic3-1", "export", filepath.Join(t.TempDir(), "checkpoint"))
+	c.Finish(check.OneChain)
+}
