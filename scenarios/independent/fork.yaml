@@ -1,10 +1,10 @@
 # The strongest attempt at a fork that the protocol claims to stand. admin1
-# completes a quorum on each side of a partition, and f = 2 lying vouchers reach
-# both sides and back both. Honest vouchers lose power, and one changes sides.
+# completes a quorum on each side of a partition, and f = 2 lying vouchers back
+# first one side and then the other. Every honest voucher loses power at the heal.
 # Then a thief is removed during the freeze, and the log is thawed.
 version: 1
 name: fork
-seed: 730606
+seed: 731414
 lease: 48h
 sites:
   - {name: east, count: 3, devices: 5}
@@ -18,9 +18,11 @@ traffic:
 steps:
   - {at: 1s, do: lie, on: "liar*-gateway", for: 46s}
   - {at: 1s, do: steal, on: east2-3, rate: 60}
+  - {at: 2s, do: partition, on: "west*", from: "east*", for: 22s}
+  - {at: 2s, do: partition, on: "liar*", from: "west*"}
+  - {at: 12s, do: partition, on: "east*", from: "liar*", for: 12s}
+  - {at: 13s, do: heal, on: "liar*"}
   - {at: 1s, do: kill, on: "liar*-1", for: 24s}
-  - {at: 2s, do: partition, on: "west*", from: ["east[12]"], for: 22s}
-  - {at: 2s, do: partition, on: east3, from: "west*", for: 12s}
   - {at: 3s, do: double-sign, admin: admin1, on: [east1-1, west1-1]}
   - at: 6s
     do: approve
@@ -28,7 +30,7 @@ steps:
   - at: 6s
     do: approve
     approvals: [{admin: admin6, place: west1-1}, {admin: admin7, place: west1-1}, {admin: admin8, place: west1-1}, {admin: admin9, place: west1-1}]
-  - {at: 13s, do: power-loss, on: east3-gateway, for: 2s}
+  - {at: 15s, do: power-loss, on: west2-gateway, for: 1s}
   - {at: 24100ms, do: power-loss, on: ["east*-gateway", "west*-gateway"], for: 2s}
   - at: 34s
     do: remove
