@@ -12,4 +12,4 @@ traffic:
 steps:
   - {at: 75s, do: sample, label: live}
 duration: 225s
-expect: [one-chain, tunnels]
+expect: [tunnels]

@@ -12,4 +12,4 @@ sites:
 steps:
   - {at: 45s, do: sample, label: idle}
 duration: 165s
-expect: [one-chain]
+expect: [stable]

@@ -42,7 +42,11 @@ func (n *node) harmDisk(s scenario.Step) error {
 	case s.Do == scenario.OldDisk || s.Do == scenario.EmptyDisk || s.Do == scenario.TornDisk:
 		n.fault(s, record.Down)
 		n.kill()
-		n.fault(s, record.DiskLost)
+		if s.Do == scenario.TornDisk {
+			n.fault(s, record.DiskTorn)
+		} else {
+			n.fault(s, record.DiskLost)
+		}
 		return n.loseDisk(s.Do)
 	case !n.OwnDisk:
 		return fmt.Errorf("%s needs a device with own_disk", s.Do)

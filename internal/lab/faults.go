@@ -38,9 +38,10 @@ func (l *Lab) Do(ctx context.Context, s scenario.Step) error {
 }
 
 func (l *Lab) do(ctx context.Context, s scenario.Step) error {
-	switch s.Do {
-	case scenario.Partition, scenario.Heal, scenario.SetUplink, scenario.Move:
+	if s.Rewires() {
 		return l.rewire(s)
+	}
+	switch s.Do {
 	case scenario.Remove, scenario.Add, scenario.Approve, scenario.DoubleSign, scenario.Command, scenario.BadInput, scenario.Sample:
 		if l.replaying {
 			return nil
@@ -157,7 +158,7 @@ func (n *node) freeze(s scenario.Step) error {
 		n.fault(s, record.Resumed)
 		return n.resume()
 	case s.Do == scenario.Suspend:
-		n.fault(s, record.Paused)
+		n.fault(s, record.Suspended)
 		return n.suspend(s.By)
 	default:
 		n.fault(s, record.Paused)
@@ -179,7 +180,7 @@ func (n *node) misbehave(s scenario.Step) {
 	case scenario.Withhold:
 		conduct.Withhold = true
 	case scenario.Flood:
-		conduct.Flood = cmp.Or(s.Rate, floodRate)
+		conduct.Flood, effect = cmp.Or(s.Rate, floodRate), record.Flooding
 	default:
 		*conduct, effect = device.Conduct{Stolen: conduct.Stolen}, record.Behaving
 		delete(n.settings.Flows, thiefFlow)

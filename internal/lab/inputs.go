@@ -12,6 +12,7 @@ import (
 	"qmesh/internal/chain"
 	"qmesh/internal/chain/chaintest"
 	"qmesh/internal/daemon"
+	"qmesh/internal/lab/device"
 	"qmesh/internal/lab/record"
 	"qmesh/internal/lab/scenario"
 	"qmesh/internal/roster"
@@ -25,15 +26,7 @@ func (n *node) withHead(ctx context.Context, f func(api.Service, *chain.Ledger) 
 		return err
 	}
 	defer service.Close()
-	data, err := service.Export(ctx, api.Signing)
-	if err != nil {
-		return err
-	}
-	bundle, err := chain.DecodeBundle(data)
-	if err != nil {
-		return err
-	}
-	ledger, err := chain.Load(bundle, nil)
+	ledger, err := device.Ledger(ctx, service)
 	if err != nil {
 		return err
 	}

@@ -73,10 +73,7 @@ func Start(ctx context.Context, plan *scenario.Plan, o Options) (*Lab, error) {
 		return nil, err
 	}
 	if err = l.seed(ctx); err == nil {
-		err = l.boot(ctx)
-	}
-	if err == nil {
-		err = l.awaitLeases(ctx)
+		err = l.bringUp(ctx)
 	}
 	if err == nil {
 		err = l.begin()
@@ -169,26 +166,35 @@ func (l *Lab) node(name string) (*node, error) {
 	return nil, fmt.Errorf("no device %.70q runs on this machine", name)
 }
 
-// boot starts the daemons that should be running, vouchers first.
-func (l *Lab) boot(ctx context.Context) (failure error) {
-	l.options.Progress("starting %d daemons", len(l.nodes))
-	for _, vouchers := range []bool{true, false} {
-		err := each(l.where(func(n *node) bool { return n.wanted && n.Voucher == vouchers }), func(n *node) error {
-			return cmp.Or(ctx.Err(), n.locked(n.start))
-		})
-		if failure = cmp.Or(failure, err); ctx.Err() != nil {
-			break
-		}
-	}
-	return failure
+// boot starts the daemons that should be running, and tries them all.
+func (l *Lab) boot(ctx context.Context, which func(*node) bool) error {
+	return each(l.where(func(n *node) bool { return n.wanted && which(n) }), func(n *node) error {
+		return cmp.Or(ctx.Err(), n.locked(n.start))
+	})
 }
 
-func (l *Lab) awaitLeases(ctx context.Context) error {
-	l.options.Progress("waiting for every member to hold a lease")
-	patience := time.Minute + time.Duration(len(l.Plan.Devices))*20*time.Millisecond
-	members := l.where(func(n *node) bool { return n.wanted && !n.Joining })
-	return l.await(ctx, "a lease", patience, members, func(s record.Sample) bool { return !s.Lapsed })
+// bringUp starts the daemons and waits for their leases. The gateways go first,
+// as in a real deployment, unless the scenario asks for a cold start.
+func (l *Lab) bringUp(ctx context.Context) error {
+	waves := []func(*node) bool{func(n *node) bool { return n.Voucher }, func(n *node) bool { return !n.Voucher }}
+	if l.Plan.ColdStart {
+		waves = []func(*node) bool{everyNode}
+	}
+	patience := min(time.Minute+time.Duration(len(l.Plan.Devices))*100*time.Millisecond, 5*time.Minute)
+	for _, wave := range waves {
+		members := l.where(func(n *node) bool { return n.wanted && !n.Joining && wave(n) })
+		l.options.Progress("starting %d members, and waiting for their leases", len(members))
+		if err := l.boot(ctx, wave); err != nil {
+			return err
+		}
+		if err := l.await(ctx, "a lease", patience, members, func(s record.Sample) bool { return !s.Lapsed }); err != nil {
+			return err
+		}
+	}
+	return nil
 }
+
+func everyNode(*node) bool { return true }
 
 // begin starts the scenario's time and its traffic.
 func (l *Lab) begin() error {

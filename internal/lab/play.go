@@ -15,6 +15,9 @@ import (
 // overrun is how long past the scenario's end its steps may go on.
 const overrun = 30 * time.Second
 
+// tardy is how late a step may begin before the report says so.
+const tardy = time.Second
+
 var errOverrun = fmt.Errorf("it was not done %v after the scenario's end", overrun)
 
 // Play does the scenario's steps at their times since zero, and returns at its end.
@@ -22,30 +25,42 @@ func (l *Lab) Play(ctx context.Context, zero time.Time) error {
 	return l.play(ctx, zero, l.Plan.Steps)
 }
 
-// play does the steps of one moment in order, and waits for neither admins nor earlier moments.
+// play starts each step at its time. A step waits only for earlier faults on the
+// same devices, so that a slow one is never overtaken by its own undoing and
+// holds up no other. Changes to the network are quick, and wait for each other alone.
 func (l *Lab) play(outer context.Context, zero time.Time, steps []scenario.Step) error {
 	ctx, cancel := context.WithDeadlineCause(outer, zero.Add(l.Plan.Duration+overrun), errOverrun)
 	defer cancel()
 	var running sync.WaitGroup
 	defer running.Wait()
-	for len(steps) > 0 {
-		n := 1
-		for n < len(steps) && steps[n].At == steps[0].At {
-			n++
-		}
-		moment := steps[:n]
-		steps = steps[n:]
-		if err := sleepUntil(outer, zero.Add(moment[0].At)); err != nil {
+	last := map[string]chan struct{}{}
+	for _, step := range steps {
+		due := zero.Add(step.At)
+		if err := sleepUntil(outer, due); err != nil {
 			return err
 		}
-		running.Go(func() {
-			for _, step := range moment {
-				if step.Signs() {
-					running.Go(func() { l.step(ctx, step) })
-				} else {
-					l.step(ctx, step)
-				}
+		if step.Rewires() {
+			l.step(ctx, step)
+			continue
+		}
+		done, earlier := make(chan struct{}), []chan struct{}{}
+		for _, name := range step.On {
+			if last[name] != nil {
+				earlier = append(earlier, last[name])
 			}
+			if !step.Signs() && step.Do != scenario.Sample {
+				last[name] = done
+			}
+		}
+		running.Go(func() {
+			defer close(done)
+			for _, other := range earlier {
+				<-other
+			}
+			if late := time.Since(due); late > tardy {
+				l.note(record.Event{Kind: record.Late, Text: fmt.Sprintf("%s at %v began %v late", step.Do, step.At, late.Round(time.Millisecond))})
+			}
+			l.step(ctx, step)
 		})
 	}
 	return sleepUntil(outer, zero.Add(l.Plan.Duration))

@@ -24,7 +24,7 @@ import (
 
 // How long a machine waits for the others: to get ready, and at the end.
 const (
-	readyPatience  = 10 * time.Minute
+	readyPatience  = 15 * time.Minute
 	recordPatience = 2 * time.Minute
 )
 
@@ -117,7 +117,7 @@ func (s shared) together(ctx context.Context, phase machines.Phase) error {
 
 // prepare brings the daemons up with those of the other machines, and returns at the scenario's start.
 func (s shared) prepare(ctx context.Context) (m mark, err error) {
-	for _, stage := range []func(context.Context) error{s.seed, s.shareRequests, s.boot, s.awaitLeases} {
+	for _, stage := range []func(context.Context) error{s.seed, s.shareRequests, s.bringUp} {
 		if err := stage(ctx); err != nil {
 			return m, err
 		}
@@ -189,7 +189,7 @@ func (s shared) rejoin(ctx context.Context, m mark, past []record.Event) ([]scen
 	for ; len(steps) > 0 && steps[0].At < time.Since(m.Zero); steps = steps[1:] {
 		s.replay(ctx, steps[0], record.Time(m.Zero.Add(steps[0].At).UnixNano()) > lastAlive)
 	}
-	if err := s.boot(ctx); !errors.Is(err, errUnstarted) {
+	if err := s.boot(ctx, everyNode); !errors.Is(err, errUnstarted) {
 		return steps, err
 	}
 	return steps, nil

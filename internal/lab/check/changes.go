@@ -53,13 +53,19 @@ func (w *world) readChanges() {
 // no key to announce, as having barred it from then.
 func (w *world) barByLog(c *change) {
 	entry := w.listed(c)
+	if entry == nil {
+		return
+	}
 	for _, d := range w.devices {
-		if entry == nil || len(d.barred[c.device.Name]) > 0 {
-			continue
+		times := d.barred[c.device.Name]
+		for _, since := range append([]record.Time{0}, d.diskLost...) {
+			e := d.first(record.Accepted, since, func(e *record.Event) bool { return e.Position >= entry.Position })
+			if e != nil && !slices.ContainsFunc(times, func(t record.Time) bool { return since <= t && t <= e.At }) {
+				times = append(times, e.At)
+			}
 		}
-		if e := d.first(record.Accepted, 0, func(e *record.Event) bool { return e.Position >= entry.Position }); e != nil {
-			d.barred[c.device.Name] = []record.Time{e.At}
-		}
+		slices.Sort(times)
+		d.barred[c.device.Name] = times
 	}
 }
 

@@ -124,14 +124,14 @@ func Check(r *record.Record) Report {
 }
 
 // Problems lists each breach, and each of the expected promises that went
-// untested although every fault was run.
+// untested. Resume is let off if a fault was not run, as power loss needs root.
 func (r Report) Problems(expected ...Promise) []string {
 	var problems []string
 	for _, v := range r.Verdicts {
 		for _, evidence := range v.Evidence {
 			problems = append(problems, fmt.Sprintf("%s: %s", v.Promise, evidence))
 		}
-		if v.Outcome == Untested && len(r.NotRun) == 0 && slices.Contains(expected, v.Promise) {
+		if v.Outcome == Untested && (len(r.NotRun) == 0 || v.Promise != Resume) && slices.Contains(expected, v.Promise) {
 			problems = append(problems, fmt.Sprintf("%s: the run did not put it to the test", v.Promise))
 		}
 	}

@@ -49,6 +49,41 @@ var breaches = []struct {
 	{NeverLost, "a saved change that is not in the log", func(s *story) { s.find(record.Listed, "a-gateway").Names = nil }},
 	{NeverLost, "a saved entry that is never sealed", func(s *story) { s.find(record.Sampled, "b-1").Sample.Saved = 7 }},
 	{NeverLost, "a removal that left the member", func(s *story) { s.find(record.Sampled, "b-1").Sample.Present = []string{"thief"} }},
+	{NeverLost, "a saved change that is lost while another waits", func(s *story) {
+		s.find(record.Listed, "a-gateway").Names = nil
+		s.find(record.Sampled, "b-1").Sample.Waiting = map[string][]string{"seven": {"decade"}}
+	}},
+	{MembersOnly, "a packet before the sync that follows a start", func(s *story) {
+		s.fault(20.1, record.DiskLost, "a-2")
+		s.probes(record.Heard, "thief", "a-2", 21.5, 21.6)
+	}},
+	{MembersOnly, "a packet after an old disk has caught up", func(s *story) {
+		s.fault(20.1, record.DiskLost, "a-2")
+		s.add(22, record.Accepted, "a-2", record.Event{Position: 6, Hash: "six"})
+		s.probes(record.Heard, "thief", "a-2", 30, 30.1)
+	}},
+	{CutOff, "a late bar where only the direct path is cut", func(s *story) {
+		s.add(1, record.Faulted, "", record.Event{Fault: &record.Fault{Effect: record.Cut, On: []string{"c-gateway"}, To: members[:3]}})
+		s.drop(record.Saved, "")
+		s.find(record.Barred, "c-gateway").At = at(41.1)
+		s.find(record.Accepted, "c-gateway").At = at(41.2)
+	}},
+	{Lapse, "a lease that outlasts a long sleep", func(s *story) {
+		s.add(55, record.Faulted, "", record.Event{Fault: &record.Fault{Effect: record.Suspended, On: []string{"b-2"}, Skip: time.Hour}})
+		s.fault(56, record.Resumed, "b-2")
+	}},
+	{Resume, "a saved entry lost in a crash", func(s *story) {
+		s.drop(record.Accepted, "a-2")
+		s.find(record.Started, "a-2").Sample = &record.Sample{Position: 5, Head: "five"}
+	}},
+	{Resume, "a freeze lost in a crash", func(s *story) {
+		s.fault(150, record.Down, "a-2")
+		s.add(151, record.Started, "a-2", record.Event{Sample: &record.Sample{Position: 6, Head: "six"}})
+	}},
+	{Resume, "a daemon that would not start on an old disk", func(s *story) {
+		s.fault(20.1, record.DiskLost, "a-2")
+		s.add(20.5, record.Unstarted, "a-2", record.Event{})
+	}},
 	{Quorum, "a bar after one signature", func(s *story) { s.add(9.5, record.Barred, "b-1", record.Event{Peer: "thief"}) }},
 	{Quorum, "one admin counted twice", func(s *story) {
 		for _, e := range s.Events {

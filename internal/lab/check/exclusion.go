@@ -46,12 +46,33 @@ func membersOnly(w *world, v *Verdict) {
 	w.forbid(v, "after one had barred the other", func(from, to *device) periods {
 		return slices.Concat(w.shut(to, from), w.shut(from, to))
 	})
+	w.forbid(v, "when the receiver had just started or woken, and had to sync first", w.syncing)
 	w.forbid(v, "when the log did not put them in one network", func(from, to *device) periods {
 		if !from.shares(to) {
 			return periods{{0, w.plainUntil}}
 		}
 		return periods{{0, min(max(from.admitted, to.admitted), w.plainUntil)}}
 	})
+}
+
+// syncFirst is how long after a start or a wake a device that can reach the
+// vouchers must not fall back on its stored lease, less a second for packets in queues.
+const syncFirst = 4 * time.Second
+
+// syncing returns those first seconds of to's, if by then every voucher had barred from.
+func (w *world) syncing(from, to *device) periods {
+	if from.leaving == forever || from.Voucher || to.Voucher {
+		return nil
+	}
+	var starts periods
+	for _, p := range to.absent() {
+		slept := slices.ContainsFunc(to.sleeps, func(e *record.Event) bool { return e.At == p.from && p.length()+e.Fault.Skip > 2*time.Second })
+		first := period{p.to, min(p.to.Add(syncFirst), to.stolen, w.plainUntil)}
+		if (slept || slices.Contains(to.down, p)) && !w.doubtful[to.group].touch(first) && w.unaware(from, p.to.Add(-w.Skew)) == 0 {
+			starts = append(starts, first)
+		}
+	}
+	return starts
 }
 
 // shut returns when d's gate had to be closed to a key: from each announcement,
@@ -101,7 +122,7 @@ func lapse(w *world, v *Verdict) {
 	})
 	w.forbid(v, "though the sender was removed while the receiver was lapsed", func(from, to *device) periods {
 		for _, p := range lapses[to] {
-			if !from.Voucher && len(to.diskLost) == 0 && w.knownToEveryQuorum(from, p.to) {
+			if !from.Voucher && len(to.diskLost) == 0 && w.unaware(from, p.to) < w.voucherQuorum {
 				return periods{{p.to, min(to.stolen, w.plainUntil)}}
 			}
 		}
@@ -110,12 +131,12 @@ func lapse(w *world, v *Verdict) {
 }
 
 // lapses returns when an honest non-voucher can have held no lease. A file
-// imported at its site may have renewed it.
+// imported on its side may have renewed it.
 func (w *world) lapses(d *device) periods {
 	var lapses periods
 	for _, p := range w.cutOff[d.group] {
 		for _, e := range w.events[record.Ran] {
-			if at := w.byName[e.Device]; e.Command.Args[0] == "import" && at != nil && e.At < p.to {
+			if at := w.byName[e.Device]; e.Command.Args[0] == "import" && at != nil && e.At < p.to && !w.apart(d, at).hold(e.At) {
 				p.from = max(p.from, e.At)
 			}
 		}
@@ -123,7 +144,13 @@ func (w *world) lapses(d *device) periods {
 		if w.Machines > 1 {
 			slack += time.Second // a real cut is timed by heartbeats, of which a few may be lost
 		}
-		p = period{p.from.Add(w.Lease + slack), min(p.to.Add(-slack), d.stolen, w.plainUntil)}
+		end := p.from.Add(w.Lease + slack)
+		for _, sleep := range d.sleeps {
+			if p.from < sleep.At && sleep.At < end {
+				end = max(sleep.At.Add(slack), end.Add(-sleep.Fault.Skip))
+			}
+		}
+		p = period{end, min(p.to.Add(-slack), d.stolen, w.plainUntil)}
 		if !d.Voucher && p.from < p.to {
 			lapses = append(lapses, p)
 		}
@@ -131,20 +158,23 @@ func (w *world) lapses(d *device) periods {
 	return lapses
 }
 
-// knownToEveryQuorum reports whether, by t, so many honest vouchers had barred a key that any quorum holds one.
-func (w *world) knownToEveryQuorum(key *device, t record.Time) bool {
+// unaware counts the vouchers that can't be relied on to have barred a key by t.
+func (w *world) unaware(key *device, t record.Time) int {
 	unaware := 0
 	for _, d := range w.vouchers {
 		if times := d.barred[key.Name]; len(times) == 0 || times[0] > t || len(d.rogue) > 0 || len(d.diskLost) > 0 {
 			unaware++
 		}
 	}
-	return unaware < w.voucherQuorum
+	return unaware
 }
 
 // cutOff: a device bars a removed key within 30 s of being connected to one that
 // has barred it, or to all the devices at which a quorum signed.
 func cutOff(w *world, v *Verdict) {
+	if w.calm() {
+		w.barredByAll(v)
+	}
 	for _, c := range w.changes {
 		if !c.removal {
 			continue
@@ -153,6 +183,22 @@ func cutOff(w *world, v *Verdict) {
 		for _, d := range w.devices {
 			if len(claims) > 0 && d != c.device {
 				w.judgeCutOff(d, c.device, claims, v)
+			}
+		}
+	}
+}
+
+// barredByAll holds a mesh that ends in peace to what any of its survivors has barred, even if 30 s have not passed.
+func (w *world) barredByAll(v *Verdict) {
+	survivors := w.survivors()
+	for _, c := range w.changes {
+		lists := func(d *device) bool { return slices.Contains(d.final.Present, c.device.Name) }
+		if !c.removal || !slices.ContainsFunc(survivors, func(d *device) bool { return len(d.barred[c.device.Name]) > 0 && !lists(d) }) {
+			continue
+		}
+		for _, d := range survivors {
+			if lists(d) && len(d.barred[c.device.Name]) == 0 {
+				v.breach("%s still lists %s at the end, which others have barred", d.Name, c.device.Name)
 			}
 		}
 	}

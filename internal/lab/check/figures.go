@@ -102,7 +102,7 @@ func (c *change) deciding(t record.Time) *record.Event {
 // connected returns for how long from start d stayed an honest member, running
 // and on the same side as origin. It is empty if d was not so at start.
 func (w *world) connected(d, origin *device, start record.Time) period {
-	gaps := slices.Concat(w.obstacles(d, nil), w.apart(d, origin)).gaps(period{start, w.run.to})
+	gaps := slices.Concat(w.obstacles(d, nil), w.stranded[d.group][origin.group]).gaps(period{start, w.run.to})
 	if len(gaps) == 0 || gaps[0].from != start {
 		return period{start, start}
 	}

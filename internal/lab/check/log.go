@@ -1,6 +1,7 @@
 package check
 
 import (
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -41,7 +42,9 @@ func oneChain(w *world, v *Verdict) {
 			if !ok || !d.honest(e.At) {
 				continue
 			}
-			v.Cases++
+			if e.Kind == record.Accepted {
+				v.Cases++
+			}
 			if chain[position] == nil {
 				chain[position] = e
 			}
@@ -63,13 +66,8 @@ func oneChain(w *world, v *Verdict) {
 
 // acceptedBefore returns the highest position that d had announced by t, on the disk that it had then.
 func (w *world) acceptedBefore(d *device, t record.Time) uint64 {
-	var since record.Time
-	for _, lost := range d.diskLost {
-		if lost < t {
-			since = lost
-		}
-	}
 	var top uint64
+	since := d.diskSince(t)
 	for _, e := range d.events {
 		if position, _, _ := head(e); e.At > since && e.At < t && (e.Kind == record.Accepted || e.Kind == record.Started) {
 			top = max(top, position)
@@ -97,7 +95,7 @@ func (w *world) compareMembers(d *device, seen map[string]*device, v *Verdict) {
 // survivors returns the honest members that ran at the end.
 func (w *world) survivors() []*device {
 	return slices.DeleteFunc(slices.Clone(w.devices), func(d *device) bool {
-		return d.final == nil || d.final.Removed || min(d.stolen, d.leaving) != forever || d.rogue.hold(w.run.to) ||
+		return d.final == nil || d.final.Removed || min(d.stolen, d.leaving) != forever || d.deaf.hold(w.run.to) ||
 			d.diskFull.hold(w.run.to) || d.Joining && d.final.Position == 0
 	})
 }
@@ -116,43 +114,47 @@ func (w *world) calm() bool {
 // neverLost: a change that was saved is in the final log, or still held to go
 // there, and a mesh that is left in peace accepts all that it has saved.
 func neverLost(w *world, v *Verdict) {
-	var top uint64
-	var waiting bool
-	survivors := w.survivors()
+	var accepted, saved uint64
+	survivors, waiting := w.survivors(), map[string][]string{}
 	for _, d := range survivors {
-		top, waiting = max(top, d.final.Position, d.final.Saved), waiting || d.final.Waiting > 0
+		accepted, saved = max(accepted, d.final.Position), max(saved, d.final.Position, d.final.Saved)
+		maps.Copy(waiting, d.final.Waiting)
 	}
 	calm := w.calm()
 	for _, d := range survivors {
-		if calm && d.final.Position < top {
-			v.breach("%s ended at position %d, though position %d was saved and nothing had happened for %v", d.Name, d.final.Position, top, agreeLimit)
+		if calm && d.final.Position < saved {
+			v.breach("%s ended at position %d, though position %d was saved and nothing had happened for %v", d.Name, d.final.Position, saved, agreeLimit)
 		}
 	}
-	complete := slices.ContainsFunc(w.events[record.Listed], func(e *record.Event) bool { return e.Position >= top }) || top <= w.Position
+	complete := accepted <= w.Position || slices.ContainsFunc(w.events[record.Listed], func(e *record.Event) bool { return e.Position >= accepted })
 	for _, c := range w.changes {
-		holder := w.saver(c)
-		switch {
-		case holder == nil:
-		case w.listed(c) != nil:
+		if w.listed(c) != nil {
 			v.Cases++
 			w.tookEffect(c, survivors, v)
-		case complete && !waiting && len(holder.diskLost) == 0 && slices.Contains(survivors, holder):
+		} else if holder := w.saver(c, survivors, waiting); holder != nil && complete && !c.among(waiting) {
 			v.breach("change %s, of %s, was saved at %s and is neither in the log nor waiting", c.ids, c.device.Name, holder.Name)
 		}
 	}
 }
 
-// saver returns the device at which a change was saved while an admin completed its quorum, or nil.
-func (w *world) saver(c *change) *device {
+func (c *change) among(entries map[string][]string) bool {
+	return slices.ContainsFunc(slices.Concat(slices.Collect(maps.Values(entries))...), c.is)
+}
+
+// saver returns a survivor that, on the disk that it ends with, saved an entry
+// after a quorum had approved the change, which no other change accounts for.
+func (w *world) saver(c *change, survivors []*device, waiting map[string][]string) *device {
+	approved := c.quorumAt(w.Quorum)
 	if len(c.certain) < w.Quorum || len(c.ids) == 0 {
 		return nil
 	}
-	for _, command := range c.possible {
-		d := w.byName[command.Device]
-		if d == nil || command.At < c.certain[w.Quorum-1].At {
-			continue
-		}
-		if d.first(record.Saved, command.Command.Began, func(e *record.Event) bool { return e.Hash != "" && e.At <= command.At.Add(time.Second) }) != nil {
+	vanished := func(e *record.Event) bool {
+		_, waits := waiting[e.Hash]
+		entry := w.entry(e.Hash)
+		return e.Hash != "" && !waits && (entry == nil || len(entry.Names) == 0)
+	}
+	for _, d := range survivors {
+		if d.first(record.Saved, max(approved, d.diskSince(forever)), vanished) != nil {
 			return d
 		}
 	}
@@ -245,12 +247,12 @@ func (w *world) frozeAll(signed *record.Event, v *Verdict) {
 
 // obstacles returns when d had an excuse for not learning what all the sources held.
 func (w *world) obstacles(d *device, sources []*device) periods {
-	all := slices.Concat(d.absent(), d.rogue, periods{{0, d.admitted}, {min(d.stolen, d.leaving), forever}})
+	all := slices.Concat(d.absent(), d.deaf, periods{{0, d.admitted}, {min(d.stolen, d.leaving), forever}})
 	if d.Joining {
 		all = append(all, period{0, w.admittedAt(d)})
 	}
 	for _, source := range sources {
-		all = slices.Concat(all, source.absent(), source.rogue, w.apart(d, source), periods{{source.stolen, forever}})
+		all = slices.Concat(all, source.absent(), source.rogue, w.stranded[d.group][source.group], periods{{source.stolen, forever}})
 		for _, lost := range source.diskLost {
 			all = append(all, period{lost, forever})
 		}
@@ -277,7 +279,7 @@ func resume(w *world, v *Verdict) {
 	for _, d := range w.devices {
 		starts := 0
 		for _, e := range d.events {
-			if e.Kind == record.Unstarted && len(d.diskLost) == 0 {
+			if e.Kind == record.Unstarted && !d.torn.hold(e.At) {
 				v.breach("%s would not start at %s: %s", d.Name, w.when(e.At), e.Text)
 			}
 			if e.Kind != record.Started {
@@ -289,8 +291,43 @@ func resume(w *world, v *Verdict) {
 			if had := w.acceptedBefore(d, e.At); e.Sample.Position < had {
 				v.breach("%s had accepted position %d, and resumed from %d at %s", d.Name, had, e.Sample.Position, w.when(e.At))
 			}
+			w.keptTheRest(d, e, v)
 		}
 	}
+}
+
+// keptTheRest checks that a restart kept the saved entries that the log came to hold, and a freeze.
+func (w *world) keptTheRest(d *device, started *record.Event, v *Verdict) {
+	var frozen *record.Event
+	for _, e := range d.events {
+		if e.At <= d.diskSince(started.At) || e.At >= started.At {
+			continue
+		}
+		switch {
+		case e.Kind == record.Saved && e.Position > max(started.Sample.Position, started.Sample.Saved) && w.entry(e.Hash) != nil:
+			v.breach("%s had saved position %d, and resumed without it at %s", d.Name, e.Position, w.when(started.At))
+		case e.Kind == record.Frozen && frozen == nil:
+			frozen = e
+		case e.Kind == record.Thawed:
+			frozen = nil
+		}
+	}
+	if frozen == nil || started.Sample.Frozen || started.Sample.Position > w.acceptedBefore(d, started.At) {
+		return // in the last case, a thaw may have reached the disk unannounced
+	}
+	if syncing := (period{frozen.At, frozen.At.Add(syncLimit)}); !slices.Concat(d.absent(), d.diskFull).touch(syncing) {
+		v.breach("%s froze at %s, and resumed unfrozen at %s", d.Name, w.when(frozen.At), w.when(started.At))
+	}
+}
+
+// entry returns the entry of the final log with a hash, or nil.
+func (w *world) entry(hash string) *record.Event {
+	for _, e := range w.events[record.Listed] {
+		if e.Hash == hash {
+			return e
+		}
+	}
+	return nil
 }
 
 // stable: no daemon ends by itself, and every step of the scenario works.

@@ -13,6 +13,8 @@ type network struct {
 	groups []*device
 	// severed[a][b] is when packets from group a to group b were lost.
 	severed [][]periods
+	// stranded[a][b] is when they could not talk, even by way of groups with a sound voucher.
+	stranded [][]periods
 	// cutOff is when a group could reach no quorum of vouchers by any route, and
 	// doubtful when it could not reach a quorum of honest ones directly.
 	cutOff, doubtful []periods
@@ -63,9 +65,9 @@ func (w *world) apart(a, b *device) periods {
 
 func (w *world) mapNetwork() {
 	w.formGroups()
-	w.severed = make([][]periods, len(w.groups))
+	w.severed, w.stranded = make([][]periods, len(w.groups)), make([][]periods, len(w.groups))
 	for a, from := range w.groups {
-		w.severed[a] = make([]periods, len(w.groups))
+		w.severed[a], w.stranded[a] = make([]periods, len(w.groups)), make([]periods, len(w.groups))
 		for b, to := range w.groups {
 			for _, c := range w.cuts {
 				if a != b && c.blocks(from, to) {
@@ -139,11 +141,13 @@ func (w *world) countVouchers(t record.Time) {
 			}
 		}
 	}
-	direct, routed := w.reach(t)
+	open := func(a, b int) bool { return !w.severed[a][b].hold(t) }
+	talk := func(a, b int) bool { return open(a, b) && open(b, a) }
+	routed, relayed := w.reach(open, func(int) bool { return true }), w.reach(talk, func(via int) bool { return sound[via] > 0 })
 	for a := range w.groups {
 		var near, far int
 		for b := range w.groups {
-			if direct[a][b] && direct[b][a] {
+			if w.stranded[a][b].set(t, !relayed[a][b]); talk(a, b) {
 				near += sound[b]
 			}
 			if routed[a][b] && routed[b][a] {
@@ -155,21 +159,20 @@ func (w *world) countVouchers(t record.Time) {
 	}
 }
 
-// reach says which groups could send to which, directly and by way of others.
-func (w *world) reach(t record.Time) (direct, routed [][]bool) {
-	for a := range w.groups {
-		row := make([]bool, len(w.groups))
-		for b := range row {
-			row[b] = !w.severed[a][b].hold(t)
+// reach says which groups are linked, directly or by way of those that pass things on.
+func (w *world) reach(linked func(a, b int) bool, passesOn func(int) bool) [][]bool {
+	reach := make([][]bool, len(w.groups))
+	for a := range reach {
+		for b := range reach {
+			reach[a] = append(reach[a], linked(a, b))
 		}
-		direct, routed = append(direct, row), append(routed, slices.Clone(row))
 	}
-	for via := range routed {
-		for _, row := range routed {
-			for b := 0; row[via] && b < len(row); b++ {
-				row[b] = row[b] || routed[via][b]
+	for via := range reach {
+		for _, row := range reach {
+			for b := 0; row[via] && passesOn(via) && b < len(row); b++ {
+				row[b] = row[b] || reach[via][b]
 			}
 		}
 	}
-	return direct, routed
+	return reach
 }

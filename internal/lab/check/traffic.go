@@ -96,7 +96,7 @@ func (w *world) due(a, b *device) periods {
 	}
 	excuses := w.apart(a, b)
 	for _, d := range []*device{a, b} {
-		excuses = slices.Concat(excuses, d.paused, d.upsets, d.rogue, d.diskFull, periods{{min(d.stolen, d.leaving), forever}})
+		excuses = slices.Concat(excuses, d.paused, d.upsets, d.rogue, periods{{min(d.stolen, d.leaving), forever}})
 		for _, down := range d.down {
 			if down.to > w.run.from {
 				excuses = append(excuses, down)

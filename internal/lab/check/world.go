@@ -34,8 +34,11 @@ type device struct {
 	group int
 	// down covers the times when it was not running, and paused those when it stood still.
 	down, paused periods
-	rogue        periods
-	diskFull     periods
+	// rogue covers all misbehaviour, and deaf the kinds that keep it from the log.
+	rogue, deaf    periods
+	diskFull, torn periods
+	// sleeps holds the faults that suspended it.
+	sleeps []*record.Event
 	// upsets are moments from which its tunnels may need time to recover.
 	upsets   periods
 	diskLost []record.Time
@@ -102,11 +105,14 @@ func (w *world) writeNotes() {
 		})
 		w.notes = append(w.notes, fmt.Sprintf("times on two machines compare within %v; %d times, one machine could not hear another", w.Skew, len(real)))
 	}
+	if late := w.events[record.Late]; len(late) > 0 {
+		w.notes = append(w.notes, fmt.Sprintf("%d steps began over a second late, so the machine may be overloaded; the last: %s", len(late), late[len(late)-1].Text))
+	}
 	if len(w.Missing) > 0 {
 		w.notes = append(w.notes, fmt.Sprintf("machines %v gave no record, so their devices were not checked", w.Missing))
 	}
 	if w.plainUntil != forever {
-		w.notes = append(w.notes, fmt.Sprintf("at %s admins did more than add and remove devices, so quorum, lapse and tunnels are judged only until then", w.when(w.plainUntil)))
+		w.notes = append(w.notes, fmt.Sprintf("at %s admins did more than add and remove devices, so quorum, lapse and tunnels are judged only until then, and agreement at the end not at all", w.when(w.plainUntil)))
 	}
 }
 
@@ -119,7 +125,7 @@ func (w *world) take(e *record.Event) {
 	w.events[e.Kind] = append(w.events[e.Kind], e)
 	switch e.Kind {
 	case record.Faulted:
-		w.takeFault(e.At, e.Fault)
+		w.takeFault(e)
 	case record.KeyLent:
 		w.lent, w.plainUntil = true, min(w.plainUntil, e.At)
 	}
@@ -155,7 +161,8 @@ func (w *world) named(names []string) []*device {
 	return devices
 }
 
-func (w *world) takeFault(t record.Time, f *record.Fault) {
+func (w *world) takeFault(e *record.Event) {
+	t, f := e.At, e.Fault
 	if f.Effect == record.Cut || f.Effect == record.Healed {
 		w.takeCut(t, f)
 		return
@@ -166,11 +173,18 @@ func (w *world) takeFault(t record.Time, f *record.Fault) {
 			d.down.open(t)
 		case record.Paused, record.Resumed:
 			d.paused.set(t, f.Effect == record.Paused)
+		case record.Suspended:
+			d.paused.open(t)
+			d.sleeps = append(d.sleeps, e)
 		case record.Misbehaving, record.Behaving:
 			d.rogue.set(t, f.Effect == record.Misbehaving)
+			d.deaf.set(t, f.Effect == record.Misbehaving)
+		case record.Flooding:
+			d.rogue.open(t)
 		case record.DiskFull, record.DiskFreed:
 			d.diskFull.set(t, f.Effect == record.DiskFull)
-		case record.DiskLost:
+		case record.DiskLost, record.DiskTorn:
+			d.torn.set(t, f.Effect == record.DiskTorn)
 			d.diskLost = append(d.diskLost, t)
 		case record.Stolen:
 			d.stolen = min(d.stolen, t)
@@ -191,4 +205,14 @@ func (w *world) faults(effect record.Effect) []*record.Event {
 // lossy reports whether the network between two devices may have dropped packets by t.
 func lossy(a, b *device, t record.Time) bool {
 	return a.Site != b.Site && (a.Lossy || b.Lossy || a.Machine != b.Machine || min(a.degraded, b.degraded) <= t)
+}
+
+// diskSince returns when the device got the disk that it had at t.
+func (d *device) diskSince(t record.Time) (since record.Time) {
+	for _, lost := range d.diskLost {
+		if lost < t {
+			since = lost
+		}
+	}
+	return since
 }

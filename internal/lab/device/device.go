@@ -20,11 +20,13 @@ import (
 	"time"
 
 	"qmesh/internal/api"
+	"qmesh/internal/chain"
 	"qmesh/internal/daemon"
 	"qmesh/internal/lab/record"
 	"qmesh/internal/lab/scenario"
 	"qmesh/internal/lab/wan"
 	"qmesh/internal/replica/liar"
+	"qmesh/internal/signer"
 	"qmesh/internal/store"
 	"qmesh/internal/tunnel"
 	"qmesh/internal/view"
@@ -127,7 +129,7 @@ func (d *Device) Start(c Config, _ *None) error {
 	show := tamper.View
 	tamper.View = func(v *view.View) *view.View {
 		first.Do(func() {
-			resumed = record.Sample{Position: v.Position, Head: v.Head.String()}
+			resumed = record.Sample{Position: v.Position, Head: v.Head.String(), Frozen: v.Frozen}
 			for name, key := range c.Doomed {
 				if v.IsBarred(key) {
 					d.recorder.add(record.Event{At: began, Kind: record.Barred, Peer: name, Text: "found on disk"})
@@ -151,6 +153,11 @@ func (d *Device) Start(c Config, _ *None) error {
 		return err
 	}
 	d.rogue.daemon.Store(d.daemon)
+	status, err := d.daemon.Status(context.Background())
+	if err != nil {
+		return err
+	}
+	resumed.Saved = status.Saved
 	d.recorder.add(record.Event{At: began, Kind: record.Started, Sample: &resumed})
 	go d.exitOnFault()
 	if d.traffic, err = serveTraffic(d.daemon.Tunnel(), d.address, d.recorder); err != nil {
@@ -242,7 +249,6 @@ func (d *Device) Sample(q Query, sample *record.Sample) error {
 		Convicted:    status.Convicted,
 		Lapsed:       status.Lease != api.LeaseValid,
 		Removed:      status.Removed,
-		Waiting:      status.Waiting,
 		Handshakes:   status.Counters.Handshakes,
 		ControlBytes: status.Counters.ControlBytesIn,
 		Verified:     status.Counters.EntriesVerified,
@@ -259,5 +265,37 @@ func (d *Device) Sample(q Query, sample *record.Sample) error {
 			sample.Present = append(sample.Present, member.Name)
 		}
 	}
+	if err == nil && (status.Waiting > 0 || status.Saved > status.Position) {
+		sample.Waiting, err = d.waiting()
+	}
 	return err
+}
+
+// Ledger returns what an admin's tool would learn from a device.
+func Ledger(ctx context.Context, service api.Service) (*chain.Ledger, error) {
+	data, err := service.Export(ctx, api.Signing)
+	if err != nil {
+		return nil, err
+	}
+	bundle, err := chain.DecodeBundle(data)
+	if err != nil {
+		return nil, err
+	}
+	return chain.Load(bundle, nil)
+}
+
+func (d *Device) waiting() (map[string][]string, error) {
+	ledger, err := Ledger(context.Background(), d.daemon)
+	if err != nil {
+		return nil, err
+	}
+	waiting := map[string][]string{}
+	for _, node := range ledger.Nodes() {
+		var ids []string
+		for i := range node.Changes {
+			ids = append(ids, signer.ID(&node.Changes[i]).Short())
+		}
+		waiting[node.Hash.String()] = ids
+	}
+	return waiting, nil
 }

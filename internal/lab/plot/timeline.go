@@ -49,7 +49,7 @@ func (t *timeline) add(rank int, name, colour string, from, to record.Time, n fl
 func (t *timeline) take(e record.Event, stolen map[string]bool) {
 	switch e.Kind {
 	case record.Faulted:
-		if e.Fault.Effect != record.DiskLost { // the same step has put the daemon down
+		if e.Fault.Effect != record.DiskLost && e.Fault.Effect != record.DiskTorn { // the same step has put the daemon down
 			t.add(0, e.Fault.Verb, orange, e.At, e.At, float64(max(len(e.Fault.On), 1)))
 		}
 		for _, name := range e.Fault.On {

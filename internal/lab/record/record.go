@@ -94,6 +94,7 @@ const (
 	Faulted   Kind = "fault"     // Fault
 	NotRun    Kind = "not-run"   // Text: a fault that this machine cannot produce
 	Failed    Kind = "failed"    // Text: a step that should have worked
+	Late      Kind = "late"      // Text: a step that began well after its time
 	// KeyLent says that a test took an admin's key, so that the record no
 	// longer shows all that the admin signed.
 	KeyLent Kind = "key-lent"
@@ -165,12 +166,13 @@ type Sample struct {
 	Saved     uint64   `json:"saved,omitzero"`
 	Head      string   `json:"head"`
 	Removed   bool     `json:"removed,omitzero"`
-	Waiting   int      `json:"waiting,omitzero"`
 	Frozen    bool     `json:"frozen,omitzero"`
 	Convicted []string `json:"convicted,omitzero"`
 	Lapsed    bool     `json:"lapsed,omitzero"`
 	// Members is a digest of the list of members. Final samples have it.
 	Members string `json:"members,omitzero"`
+	// Waiting holds the entries that are not accepted, by hash, each with its changes' ids. Final samples have it.
+	Waiting map[string][]string `json:"waiting,omitzero"`
 	// Present names those of the devices that the run added or removed that are members.
 	Present []string `json:"present,omitzero"`
 
@@ -218,14 +220,17 @@ type Effect string
 const (
 	Down         Effect = "down"
 	Paused       Effect = "paused"
+	Suspended    Effect = "suspended" // paused, with clocks that count it and Skip more
 	Resumed      Effect = "resumed"
 	Cut          Effect = "cut"
-	Healed       Effect = "healed" // ends the cuts made on On, or all if it is nil
+	Healed       Effect = "healed"    // ends the cuts made on On, or all if it is nil
+	DiskTorn     Effect = "disk-torn" // lost, and left so that the daemon may refuse to start
 	DiskLost     Effect = "disk-lost"
 	DiskFull     Effect = "disk-full"
 	DiskFreed    Effect = "disk-freed"
 	Stolen       Effect = "stolen"
 	Misbehaving  Effect = "misbehaving"
+	Flooding     Effect = "flooding" // it misbehaves, and still follows the log
 	Behaving     Effect = "behaving"
 	DoubleSigned Effect = "double-signed" // On names the admin, and To the devices that got the two votes
 	Degraded     Effect = "degraded"      // the uplink may drop packets from now on

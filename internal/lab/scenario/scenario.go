@@ -39,6 +39,9 @@ type Scenario struct {
 	Sites   []Site  `yaml:"sites"`
 	Devices []Setup `yaml:"devices"`
 
+	// ColdStart starts every daemon at once, instead of the gateways first.
+	ColdStart bool `yaml:"cold_start"`
+
 	Traffic []Traffic `yaml:"traffic"`
 	Steps   []Step    `yaml:"steps"`
 	Random  []Random  `yaml:"random"`

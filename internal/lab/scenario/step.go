@@ -132,6 +132,9 @@ type Random struct {
 // Signs reports whether the step is made of approvals.
 func (s Step) Signs() bool { return slices.Contains([]Verb{Remove, Add, Approve}, s.Do) }
 
+// Rewires reports whether the step changes the network.
+func (s Step) Rewires() bool { return slices.Contains([]Verb{Partition, Heal, SetUplink, Move}, s.Do) }
+
 func (s Step) check() error {
 	undone, known := undo[s.Do]
 	switch {
