@@ -20,7 +20,7 @@ type window struct {
 }
 
 func newWindow(batch int) *window {
-	return &window{size: int64(8 + 8*batch), drained: make(chan struct{}, 1)}
+	return &window{size: int64(2 + 8*batch), drained: make(chan struct{}, 1)}
 }
 
 // await returns when there is room for another batch. A full window drains by

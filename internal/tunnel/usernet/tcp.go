@@ -7,7 +7,6 @@ import (
 	"net"
 	"net/netip"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -21,6 +20,7 @@ import (
 const (
 	backlog    = 1024
 	leastShare = 128 << 10
+	bulkWrite  = 8 << 10
 	// Keepalives end a silent connection whose peer was removed or has gone.
 	keepaliveIdle = 10 * time.Minute
 )
@@ -29,13 +29,15 @@ const (
 type conn struct {
 	*gonet.TCPConn
 	endpoint tcpip.Endpoint
-	writers  *atomic.Int64
+	writers  *census
+	// wrote is the census period of its last Write.
+	wrote *int64
 }
 
 func (l *layer) newConn(queue *waiter.Queue, endpoint tcpip.Endpoint) conn {
 	endpoint.SocketOptions().SetKeepAlive(true)
 	_ = endpoint.SetSockOpt(new(tcpip.KeepaliveIdleOption(keepaliveIdle))) // TCP accepts any value
-	return conn{gonet.NewTCPConn(queue, endpoint), endpoint, &l.writers}
+	return conn{gonet.NewTCPConn(queue, endpoint), endpoint, &l.writers, new(int64)}
 }
 
 // Read never takes a reset for the end of the stream. gVisor reports a reset only once, perhaps to Write.
@@ -47,12 +49,30 @@ func (c conn) Read(b []byte) (int, error) {
 	return n, err
 }
 
-// Write shares one buffer's worth of memory among the connections that are writing.
+// A census counts the connections that have written in this second or the last.
+type census struct {
+	mu                  sync.Mutex
+	period, now, before int64
+}
+
+// count notes a writer, by the last period in which it was seen, and returns how many there are.
+func (c *census) count(seen *int64) int64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if period := time.Now().Unix(); period != c.period {
+		c.period, c.now, c.before = period, 0, c.now
+	}
+	if *seen != c.period {
+		*seen = c.period
+		c.now++
+	}
+	return max(c.now, c.before)
+}
+
+// Write shares one buffer's worth of memory among the connections that write in bulk.
 func (c conn) Write(b []byte) (int, error) {
-	defer c.writers.Add(-1)
-	options := c.endpoint.SocketOptions()
-	if share := max(tcpBuffer/c.writers.Add(1), leastShare); share != options.GetSendBufferSize() {
-		options.SetSendBufferSize(share, false)
+	if len(b) >= bulkWrite {
+		c.endpoint.SocketOptions().SetSendBufferSize(max(tcpBuffer/c.writers.count(c.wrote), leastShare), false)
 	}
 	return c.TCPConn.Write(b)
 }

@@ -61,9 +61,8 @@ type built struct {
 // A layer is a gVisor stack with one interface.
 type layer struct {
 	*stack.Stack
-	link *channel.Endpoint
-	// writers counts the TCP connections that are in Write.
-	writers atomic.Int64
+	link    *channel.Endpoint
+	writers census
 }
 
 // New returns a stack.
