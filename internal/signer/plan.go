@@ -81,6 +81,12 @@ func (s *Session) signOrders() error {
 
 // step casts the next votes, and reports whether to look again afterwards.
 func (s *Session) step(o Options, r *Result) (more bool, err error) {
+	if s.behind() {
+		if _, needed := s.missing(nil); needed {
+			return false, errBehind
+		}
+		return false, nil
+	}
 	signable := s.signable()
 	line := s.bestLine(signable)
 	if o.Again {

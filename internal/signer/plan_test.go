@@ -265,6 +265,19 @@ func TestAnApprovalThatLandedUnseenStaysLanded(t *testing.T) {
 	}
 }
 
+func TestAChangeMadeFurtherAheadWaitsForTheDevice(t *testing.T) {
+	w := newWorld(t, 3, 0)
+	w.propose(1, w.mesh, w.add("a"))
+	w.propose(1, w.mesh, w.add("b"))
+	w.propose(1, w.mesh, w.add("c"))
+	stale := w.mesh.Clone()
+	w.approve(w.mesh, "", 2)
+	w.propose(1, w.mesh, w.add("d"))
+	if held := w.tryApprove(1, stale, ""); !errors.Is(held, signer.ErrBehind) {
+		t.Fatal(held)
+	}
+}
+
 func TestStaleDeviceGetsTheOrderAndNoVote(t *testing.T) {
 	w := newWorld(t, 9, 0)
 	stale := w.mesh.Clone()

@@ -12,9 +12,6 @@ import (
 
 // proposeOnBase drafts and signs an entry on a saved parent, with everything wanted.
 func (s *Session) proposeOnBase(again bool) error {
-	if s.behind() {
-		return errBehind
-	}
 	reseat := s.wantsReseat()
 	base := s.base(reseat)
 	if s.frozen && s.thaws(&base.Header) && base != s.head && !reseat {
