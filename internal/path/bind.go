@@ -127,7 +127,7 @@ func (b *bind) Send(packets [][]byte, to conn.Endpoint) error {
 			}
 			return nil
 		}
-		m.sending(p, packets[0], m.own())
+		m.sending(p, packets[0], need{at: m.now, pressing: true})
 		m.sizeUp(p, largest, len(packets))
 		addr = p.route.addr
 	default:

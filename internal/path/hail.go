@@ -108,7 +108,7 @@ func (m *Mux) greet(key wire.Key, addr string) <-chan struct{} {
 	}
 	p.invited = true
 	m.self.hinted = appendNew(m.self.hinted, p)
-	m.demand(p, m.own())
+	m.demand(p, need{at: m.now, pressing: true})
 	m.seek(p, 0)
 	m.learned(p)
 	if p.search.done == nil {

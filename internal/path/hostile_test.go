@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net/netip"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -173,17 +174,19 @@ func TestSearchesForDeadPeersLeaveTheUplinkFree(t *testing.T) {
 		}
 		return a.Stats().Routes[path.Relayed] == dead
 	})
+	var messages atomic.Uint64 // their IP bytes, relay header included
 	for _, d := range m.devices[3:] {
 		d.Close()
-		m.every(time.Second, func() { a.Send(d.key, path.Replica, nil) })
+		m.every(time.Second, func() { a.Send(d.key, path.Tunnel, nil); messages.Add(28 + 9 + 62) })
 	}
 	time.Sleep(4 * time.Second)
-	before, start := m.UplinkTraffic(1).Out, time.Now()
+	searching := func() float64 { return float64(m.UplinkTraffic(1).Out) - float64(messages.Load()) }
+	before, start := searching(), time.Now()
 	m.deliver(a, b)
 	time.Sleep(3 * time.Second)
-	rate := float64(m.UplinkTraffic(1).Out-before) / time.Since(start).Seconds()
-	if t.Logf("searches take %.0f bytes a second", rate); rate > 10_000+dead*(28+9+62) {
-		t.Error("that is over 10 kB more than the messages themselves")
+	rate := (searching() - before) / time.Since(start).Seconds()
+	if t.Logf("searches take %.0f bytes a second", rate); rate > 10_000 {
+		t.Error("that is too much of a thin uplink")
 	}
 }
 

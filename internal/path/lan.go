@@ -37,6 +37,8 @@ const (
 	askOne
 	// askAddress is sent to one address, on the LAN or off it, by Hail.
 	askAddress
+	// askUplink wants no reply. It says that the uplink is worth trying again.
+	askUplink
 )
 
 type neighbour struct {
@@ -60,6 +62,11 @@ type lan struct {
 	hails    map[*hail]struct{}
 }
 
+const maxAsks = 3
+
+// doorEvery is how often a door says so. Its neighbours stop naming it after three misses.
+const doorEvery = 30 * time.Second
+
 // maxNearStrangers is how many neighbours there may be beyond the number of members.
 const maxNearStrangers = 2000
 
@@ -70,7 +77,7 @@ func newLAN(log wire.Hash) lan {
 	return l
 }
 
-func (l *lan) startAsking() { l.run, l.asks, l.nextAt = rand.Uint64(), 3, 0 }
+func (l *lan) startAsking() { l.run, l.asks, l.nextAt = rand.Uint64(), maxAsks, 0 }
 
 func (l *lan) addr(key wire.Key) (netip.AddrPort, bool) {
 	if n := l.neighbours[idOf(key)]; n != nil && n.key == key {
@@ -79,12 +86,12 @@ func (l *lan) addr(key wire.Key) (netip.AddrPort, bool) {
 	return netip.AddrPort{}, false
 }
 
-// interval keeps a LAN to about one beacon in two seconds, whatever its size.
+// interval keeps a LAN to about one beacon in four seconds, whatever its size.
 func (l *lan) interval() time.Duration {
 	if len(l.neighbours) == 0 {
 		return 2 * time.Minute
 	}
-	return max(30*time.Second, time.Duration(len(l.neighbours))*2*time.Second)
+	return max(doorEvery, time.Duration(len(l.neighbours))*4*time.Second)
 }
 
 // Nearby lists, in order, the keys heard on this LAN that are not barred. Anyone on the
@@ -122,25 +129,45 @@ func (m *Mux) announce() {
 		return
 	}
 	wait, a := l.interval(), askNobody
-	if l.asks > 0 {
-		l.asks--
-		a = askEveryone
+	if m.announcesDoor() && l.door {
+		wait = doorEvery
 	}
-	// A LAN that has answered in numbers has heard.
-	if l.asks > 0 && len(l.neighbours) < 100 {
-		wait = time.Second << (2 - l.asks)
-	} else {
+	// Asking again is for when the first was lost, which a few replies rule out.
+	answered := l.asks > 0 && l.asks < maxAsks && len(l.neighbours) >= 3
+	if answered {
 		l.asks = 0
+	}
+	if l.asks > 0 {
+		if l.asks, a = l.asks-1, askEveryone; l.asks > 0 {
+			wait = time.Duration(maxAsks-l.asks) * time.Second
+		}
 	}
 	l.nextAt = m.now + wait*3/4 + rand.N(wait/4)
 	m.wake(l.nextAt)
-	m.broadcast(a, 0)
+	if !answered || l.door && m.announcesDoor() {
+		m.broadcast(a, 0)
+	}
+}
+
+// announcesDoor reports whether neighbours may need this device as a door. Where
+// everyone is open, nobody needs one.
+func (m *Mux) announcesDoor() bool {
+	return len(m.lan.neighbours) > 0 && (!m.self.open || m.self.voucher)
+}
+
+// gatewayNearby reports whether this device's first anchor is on its LAN.
+func (m *Mux) gatewayNearby() bool {
+	if m.self.voucher || len(m.self.anchors) == 0 {
+		return false
+	}
+	_, near := m.lan.addr(m.self.anchors[0])
+	return near
 }
 
 // callOut asks the LAN for p. Every device holds back after any does so, which keeps
 // a dead peer from causing a storm.
 func (m *Mux) callOut(p *peer) {
-	if m.now-m.lan.calledAt > firstGap && m.uplink.heard < p.search.began+longestGap {
+	if m.now-m.lan.calledAt > time.Second && (m.pressed(p) || m.onLink(p.route.addr) && p.search.attempts < 4) {
 		m.lan.calledAt = m.now
 		m.broadcast(askOne, idOf(p.key))
 	}
@@ -148,8 +175,7 @@ func (m *Mux) callOut(p *peer) {
 
 func (m *Mux) setDoor(door bool) {
 	l := &m.lan
-	// Where everyone is open, nobody needs a door.
-	if door != l.door && len(l.neighbours) > 0 && (!m.self.open || m.self.voucher) {
+	if door != l.door && m.announcesDoor() {
 		l.nextAt = min(l.nextAt, m.now+settle)
 	}
 	l.door = door
@@ -162,7 +188,7 @@ func (m *Mux) doors() (keys []wire.Key) {
 		return nil
 	}
 	for _, n := range m.lan.neighbours {
-		if n.door && m.view.Known(n.key) {
+		if n.door && m.now-n.heard < 3*doorEvery && m.view.Known(n.key) {
 			keys = append(keys, n.key)
 		}
 	}
@@ -201,8 +227,12 @@ func (m *Mux) receiveBeacon(body []byte, from origin) {
 		return
 	}
 	reply := b.Ask == askAddress || b.Ask == askOne && b.Want == idOf(m.key)
-	if b.Ask == askOne {
+	switch {
+	case b.Ask == askOne:
 		m.lan.calledAt = m.now
+	case b.Ask == askUplink && m.uplink.down && m.onLink(addr):
+		m.uplink.retryAt = m.now
+		m.wake(m.now + rand.N(firstGap))
 	}
 	if n := m.sawNeighbour(b.Key, addr); n != nil {
 		reply = reply || n.run != b.Run && b.Ask == askEveryone
@@ -237,7 +267,9 @@ func (m *Mux) sawNeighbour(key wire.Key, addr netip.AddrPort) *neighbour {
 	default:
 		n = &neighbour{key: key}
 		l.neighbours[idOf(key)] = n
-		l.nextAt = min(l.nextAt, m.now+l.interval())
+		if len(l.neighbours) == 1 {
+			l.nextAt = min(l.nextAt, m.now+doorEvery)
+		}
 		m.notify()
 	}
 	n.addr, n.heard = addr, m.now

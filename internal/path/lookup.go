@@ -85,7 +85,7 @@ func (m *Mux) lookUp(p *peer, wide bool) {
 		asked = pick(holders, 1, 1, int(m.now/time.Second))[:1]
 	}
 	for _, q := range asked {
-		m.ask(q, p.key, p.need())
+		m.ask(q, p.key, m.onBehalf(p))
 	}
 	m.flushLookups()
 }
@@ -100,7 +100,7 @@ func (m *Mux) ask(holder *peer, key wire.Key, n need) {
 		m.directory.pending = map[*peer][]want{}
 	}
 	m.directory.pending[holder] = append(m.directory.pending[holder], w)
-	m.demand(holder, need{at: n.at})
+	m.demand(holder, n)
 }
 
 func (m *Mux) flushLookups() {
@@ -113,7 +113,7 @@ func (m *Mux) flushLookups() {
 	for holder, wants := range pending {
 		for some := range slices.Chunk(wants, maxWants) {
 			m.stats.Lookups++
-			m.earn(-1)
+			m.earn(holder, -1)
 			tell(m, holder, channelLookup, some, holder.need())
 		}
 	}

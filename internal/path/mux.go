@@ -50,9 +50,9 @@ type Mux struct {
 	// sources says who answered a challenge at each address or connection.
 	sources map[route]*peer
 	// busy holds the peers with a search or a measurement under way.
-	busy  map[*peer]struct{}
-	turns turns
-	links []*peer
+	busy              map[*peer]struct{}
+	pressing, routine budget
+	links             []*peer
 	// plain holds when WireGuard last wrote to each stock phone.
 	plain map[netip.AddrPort]time.Duration
 	stats Stats
@@ -114,6 +114,8 @@ func Open(config Config) (*Mux, error) {
 		names:    map[string]*resolution{},
 		stats:    Stats{Drops: map[wire.Refusal]uint64{}},
 		slept:    config.Clock.Now().Slept,
+		pressing: budget{perSecond: pressingPerSecond},
+		routine:  budget{perSecond: routinePerSecond},
 		limits:   newLimits(),
 		lan:      newLAN(config.Log),
 	}
@@ -123,6 +125,7 @@ func Open(config Config) (*Mux, error) {
 
 	m.lock()
 	m.timer, m.timerAt = time.AfterFunc(0, m.tick), m.now
+	m.self.lazyUntil = m.now + mathrand.N(20*time.Second)
 	m.restore()
 	m.readAddrs()
 	err = m.listenTCP()

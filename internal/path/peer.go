@@ -34,8 +34,9 @@ type peer struct {
 	// confirmed is when the newest challenge that route answered was made.
 	confirmed time.Duration
 	// heard and sent are the times of the last packets. wanted is when someone last
-	// needed the peer, and wantedHere when that someone was this device.
-	heard, sent, wanted, wantedHere time.Duration
+	// needed the peer, wantedHere when that someone was this device, and wantedSoon
+	// when the need was pressing.
+	heard, sent, wanted, wantedHere, wantedSoon time.Duration
 	// unanswered counts packets sent since heard.
 	unanswered int
 	search     *search

@@ -60,7 +60,7 @@ func (m *Mux) newChallenge(p *peer, r route, at time.Duration) challenge {
 // ping sends a probe with a fresh challenge.
 func (m *Mux) ping(p *peer, r route, pr probe) {
 	if !m.onLink(r.addr) {
-		m.earn(-1)
+		m.earn(p, -1)
 	}
 	pr.Ask = m.newChallenge(p, r, m.now)
 	m.sendProbe(p, r, pr)
@@ -86,7 +86,7 @@ func (m *Mux) sendProbe(p *peer, r route, pr probe) {
 		m.writeWhole(r, packet)
 		return
 	}
-	n := need{at: p.wanted}
+	n := m.onBehalf(p)
 	if pr.Answer != (challenge{}) {
 		n = m.own()
 	}
@@ -167,7 +167,9 @@ func (m *Mux) answered(p *peer, r route, pr probe) {
 	}
 	if at > p.confirmed || r != was {
 		p.rtt = m.now - at
-		m.earn(budgetPerAnswer)
+		if !m.onLink(r.addr) {
+			m.earn(p, budgetPerAnswer)
+		}
 	}
 	if r == was && p.search != nil && p.search.attempts == 1 {
 		p.replies = false

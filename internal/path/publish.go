@@ -31,6 +31,7 @@ type identity struct {
 	// While a twin is about, nothing is signed before quietUntil.
 	outranked  bool
 	quietUntil time.Duration
+	lazyUntil  time.Duration
 	// signing slows a run of changes.
 	signing backoff
 	// published has an entry for each voucher that should hold record.
@@ -157,7 +158,7 @@ func (m *Mux) chooseHolds(doorNearby bool) {
 		return
 	case s.voucher:
 		want = 2
-	case doorNearby:
+	case doorNearby || m.uplink.down:
 		return
 	}
 	for _, p := range slices.Concat(old, m.openVouchers()) {
@@ -217,6 +218,10 @@ func (m *Mux) publish() {
 			continue
 		}
 		published[p] = pub
+		// After a power cut, a site's devices do not all seek their other anchors at once.
+		if !p.reachable() && m.now < s.lazyUntil && m.gatewayNearby() && p.key != s.anchors[0] {
+			continue
+		}
 		if pub.retry.take(m.now, 4*m.patience(p), 30*time.Minute) {
 			pub.held = false
 			tell(m, p, channelRecords, records{List: []record{*s.record}, Publish: true}, m.own())

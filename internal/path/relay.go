@@ -131,7 +131,7 @@ func pick(peers []*peer, ready, sought, turn int) (chosen []*peer) {
 }
 
 func (m *Mux) punchProbe(p *peer) probe {
-	m.refreshOutside(p)
+	m.refreshOutside()
 	return probe{Opening: true, Punch: m.whereabouts(), Shunned: p.relayState().shunned}
 }
 
@@ -146,7 +146,7 @@ func (m *Mux) joinPunch(p *peer, pr probe) {
 		return
 	}
 	state.punched = m.now
-	m.refreshOutside(p)
+	m.refreshOutside()
 	m.pingAll(p, slices.DeleteFunc(pr.Punch, func(a netip.AddrPort) bool { return !m.worthTrying(a) }))
 }
 

@@ -31,8 +31,9 @@ type search struct {
 	attempts    int
 	// lazy is set while hearing anything from the peer would settle the doubt.
 	lazy bool
-	// queued is set while the search waits for its turn, and granted once that has come.
-	queued, granted bool
+	// queued is the budget that the search is waiting for, and granted is set once it has paid.
+	queued  *budget
+	granted bool
 	// strayed is set once this attempt has followed a reply from an unexpected address.
 	strayed bool
 	// held has the newest packets, which are sent again if they may have been lost.
@@ -76,8 +77,12 @@ func (m *Mux) patience(p *peer) time.Duration {
 
 // seek starts a search for p, after a delay in which hearing from it is enough.
 func (m *Mux) seek(p *peer, delay time.Duration) {
-	if s := p.search; s != nil && (delay > 0 || !s.lazy || s.queued) {
+	if s := p.search; s != nil && (delay > 0 || !s.lazy || s.queued != nil) {
 		s.lazy = s.lazy && delay > 0
+		if s.queued == &m.routine && m.pressed(p) {
+			s.queued, s.attempts = nil, 0
+			m.attempt(p)
+		}
 		return
 	}
 	if p.search == nil {
@@ -99,14 +104,15 @@ func (m *Mux) likely(p *peer) bool {
 // ends reports whether p's search has no more reason to go on.
 func (m *Mux) ends(p *peer) bool {
 	s := p.search
-	return s.lazy && p.heard > s.began || s.attempts > 0 && m.now-p.wanted > persistence || m.view.IsBarred(p.key)
+	tried := s.attempts > 0 || s.queued == &m.routine
+	return s.lazy && p.heard > s.began || tried && m.now-p.wanted > persistence || m.view.IsBarred(p.key)
 }
 
 // attempt takes a search's next step.
 func (m *Mux) attempt(p *peer) {
 	s := p.search
 	if m.ends(p) {
-		p.search, p.lost = nil, p.lost || p.heard < s.began
+		p.search, p.lost = nil, p.lost || s.attempts > 0 && p.heard < s.began
 		if s.lazy && p.heard > s.began && p.unanswered >= doubtAfter {
 			m.seek(p, m.patience(p))
 		}
@@ -200,8 +206,8 @@ func (m *Mux) found(p *peer, changed bool) {
 		return
 	}
 	p.search = nil
-	if changed {
-		m.earn(budgetPerRoute)
+	if changed && !m.onLink(p.route.addr) {
+		m.earn(p, budgetPerRoute)
 	}
 	if s.done != nil {
 		close(s.done)
@@ -218,7 +224,9 @@ func (m *Mux) found(p *peer, changed bool) {
 
 // recheck restarts the searches under way, and checks every route that is in use.
 func (m *Mux) recheck() {
-	m.earn(reserve)
+	m.pressing.add(m.now, restingBudget)
+	m.routine.add(m.now, restingBudget)
+	m.wake(m.now + grain)
 	var active []*peer
 	for _, p := range m.peers {
 		if p.search != nil || m.now-max(p.heard, p.wantedHere) < 2*fresh && p.reachable() {
@@ -240,7 +248,7 @@ func (m *Mux) recheck() {
 			m.seek(p, 0)
 		} else {
 			s := p.search
-			s.began, s.attempts, s.lazy, s.queued = m.now, min(s.attempts, 1), false, false
+			s.began, s.attempts, s.lazy, s.queued = m.now, min(s.attempts, 1), false, nil
 			m.attempt(p)
 		}
 	}

@@ -21,6 +21,8 @@ type need struct {
 	at time.Duration
 	// relayed is set for another member's packet, for which no further relay is sought.
 	relayed bool
+	// pressing is set if a tunnel, an order or a person is waiting.
+	pressing bool
 	// channel is set for a message given to Send.
 	channel Channel
 }
@@ -29,8 +31,14 @@ func (m *Mux) own() need { return need{at: m.now} }
 
 func (p *peer) need() need { return need{at: p.wanted, relayed: p.wanted-p.wantedHere > persistence} }
 
+// onBehalf is the need that p's search passes on.
+func (m *Mux) onBehalf(p *peer) need { return need{at: p.wanted, pressing: m.pressed(p)} }
+
 func (m *Mux) demand(p *peer, n need) {
 	p.wanted = max(p.wanted, n.at)
+	if n.pressing {
+		p.wantedSoon = max(p.wantedSoon, n.at)
+	}
 	if !n.relayed {
 		p.wantedHere = max(p.wantedHere, n.at)
 	}
@@ -55,7 +63,7 @@ func (m *Mux) Send(to wire.Key, channel Channel, body []byte) {
 	case p == nil || m.cipher(p) == nil:
 		m.drop(errNoRoute)
 	default:
-		out = m.post(p, seal(p.pair, m.key, channel, body), need{at: m.now, channel: channel})
+		out = m.post(p, seal(p.pair, m.key, channel, body), need{at: m.now, channel: channel, pressing: channel == Urgent || channel == Tunnel})
 	}
 	m.mu.Unlock()
 	m.write(out)
@@ -66,7 +74,7 @@ func (m *Mux) sendTo(to wire.Key, packet []byte) {
 	var out parcel
 	m.lock()
 	if p := m.peer(to); p != nil {
-		out = m.post(p, packet, m.own())
+		out = m.post(p, packet, need{at: m.now, pressing: isTunnel(packet)})
 	}
 	m.mu.Unlock()
 	m.write(out)

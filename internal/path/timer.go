@@ -67,7 +67,8 @@ func (m *Mux) tick() {
 			delete(m.busy, p)
 		}
 	}
-	m.serveTurns()
+	m.serveTurns(&m.pressing)
+	m.serveTurns(&m.routine)
 	m.watchUplink()
 	m.announce()
 	m.flushLookups()

@@ -94,6 +94,9 @@ func (m *Mux) reachedOutside(p *peer, seen netip.AddrPort) {
 				pub.retry = backoff{}
 			}
 		}
+		if m.self.voucher {
+			m.broadcast(askUplink, 0)
+		}
 		m.review(settle)
 		m.notify()
 	}
@@ -111,15 +114,15 @@ func (m *Mux) missedOutside(p *peer) {
 
 // refreshOutside asks an open voucher for this device's outside address, if that may have
 // changed. A device whose links are all on its LAN has no other way to know.
-func (m *Mux) refreshOutside(punchingTo *peer) {
+func (m *Mux) refreshOutside() {
 	if u := &m.uplink; m.now-u.seenAt > fresh && m.now-u.askedAt > firstGap {
 		u.askedAt = m.now
-		m.pingOutside(need{at: max(punchingTo.wanted, punchingTo.heard)})
+		m.pingOutside()
 	}
 }
 
-// pingOutside checks the route to an open voucher beyond the LAN, each in turn.
-func (m *Mux) pingOutside(n need) {
+// pingOutside sends one probe to an open voucher beyond the LAN, taking each in turn.
+func (m *Mux) pingOutside() {
 	open := m.openVouchers()
 	if len(open) == 0 {
 		open = m.self.hinted
@@ -127,11 +130,19 @@ func (m *Mux) pingOutside(n need) {
 	for range open {
 		m.uplink.turn++
 		p := open[m.uplink.turn%len(open)]
-		if _, near := m.lan.addr(p.key); !near && !m.view.IsBarred(p.key) {
-			m.demand(p, n)
-			m.seek(p, 0)
-			return
+		if _, near := m.lan.addr(p.key); near {
+			continue
 		}
+		addrs := m.candidates(p)
+		switch {
+		case p.route.addr.IsValid() || p.route.stream != nil:
+			m.ping(p, p.route, probe{Opening: true})
+		case len(addrs) > 0:
+			m.ping(p, route{addr: addrs[m.uplink.turn/len(open)%len(addrs)]}, probe{Opening: true})
+		default:
+			continue
+		}
+		return
 	}
 }
 
@@ -152,7 +163,7 @@ func (m *Mux) watchUplink() {
 		u.flow = nil
 	case m.due(max(u.heard, u.flowAt) + stalled):
 		u.flow = nil
-		m.demand(p, m.own())
+		m.demand(p, need{at: m.now, pressing: true})
 		m.seek(p, 0)
 	}
 	if u.doubted == 0 && !u.down {
@@ -167,7 +178,10 @@ func (m *Mux) watchUplink() {
 			u.down, u.doubted = true, 0
 		}
 		u.retryAt = m.now + time.Second
+		if u.down && m.gatewayNearby() {
+			u.retryAt += 4 * time.Second // it says when the uplink is back
+		}
 		m.wake(u.retryAt)
-		m.pingOutside(need{at: m.now - persistence})
+		m.pingOutside()
 	}
 }
