@@ -170,7 +170,7 @@ func TestSearchesForDeadPeersLeaveTheUplinkFree(t *testing.T) {
 	m.link(b, voucher)
 	m.until("every route is found", func() bool {
 		for _, d := range m.devices[3:] {
-			a.Send(d.key, path.Replica, nil)
+			a.Send(d.key, path.Tunnel, nil)
 		}
 		return a.Stats().Routes[path.Relayed] == dead
 	})

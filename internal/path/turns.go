@@ -11,7 +11,7 @@ import (
 const (
 	// A device's housekeeping has a budget of its own, which refills far more slowly:
 	// it fails for days on end in a clinic that is cut off, on every device at once.
-	pressingPerSecond, routinePerSecond = 30, 1
+	pressingPerSecond, routinePerSecond = 20, 1
 	// budgetPerAnswer repays a check exactly: one attempt and one probe.
 	budgetPerAnswer = 2
 	// budgetPerRoute repays a search through NATs, in which most packets go unanswered.
