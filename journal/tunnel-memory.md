@@ -1,0 +1,26 @@
+# Where a tunnel's memory went
+
+**Problem.** A small device must stay under 50 MB with 1,000 members and five busy peers. `TestMemoryFollowsThePeersInUse`
+gives one daemon a checkpoint, ten saturated TCP streams and 240 peers that are off, and reads its peak resident size.
+About 24 MB of each figure is mapped program text. The machine was shared and heavily loaded throughout.
+
+| step | peak |
+|---|---|
+| only packets with no session capped | 179 MB |
+| a window of 24 packets inside wireguard-go, each way | 76 MB |
+| a window of 16, one send buffer shared among writers, at most 16 unanswered peers configured | 57 MB |
+| the collector at 35% in userspace mode | 48–49 MB |
+| receive buffers tuned up from 128 KiB | 48–50 MB: no gain, taken out |
+| a window of 10, and writers counted over a second rather than while inside `Write` | 46–48 MB |
+
+The first guess was that the 64 KiB buffers mattered only for packets that wait for a session. They matter for every
+queued packet: wireguard-go queues 1,024 for each peer, and TCP fills whatever queue it finds. wireguard-go has no hook for
+a packet that it discards, so the window cannot count exactly, and resets after 5 ms with no progress.
+
+A peer that is off cost 25 KiB for as long as anything was sent to it. Past 16 of those, a device sends only a check note, and
+the other end, if it is up, starts the handshake. That costs half a round trip and no state.
+
+**All pairs.** 140 daemons with all 9,730 pairs live lost none of 29,198 probes, and held 11.5 MiB of anonymous memory each.
+Setting a pair up took about 5 ms of CPU over both ends, the emulated network included, with no one hot spot: X25519 was 27%.
+That puts 499,500 pairs at about 80 s of 32 cores. The one attempt at that size here shared its machine with other large runs, fell
+behind, and was stopped at 56 GiB. Afterwards the handshakes that a device starts on request were bounded at 128 at a time.

@@ -1,0 +1,14 @@
+# Loss recovery in the userspace stack
+
+Bulk transfers in the rural scenario sometimes stalled. Random loss on an unlimited link showed no difference between gVisor's
+options, so at first the defaults stayed. The stall needs a queue that slow start overflows. With one, in memory, 12 transfers
+of 25 s each gave these rates in Mbit/s, as slowest / median:
+
+| link | default (Reno, RACK) | no RACK | CUBIC | CUBIC, no RACK | no SACK |
+|---|---|---|---|---|---|
+| 2 Mbit/s, 50 ms, no loss | 0.71 / 1.76 | 1.56 / 1.70 | 1.80 / 1.80 | 1.80 / 1.80 | 0.83 / 0.84 |
+| 2 Mbit/s, 50 ms, 1% | 1.18 / 1.70 | 1.58 / 1.65 | 1.35 / 1.45 | 1.42 / 1.53 | 1.03 / 1.24 |
+| 5 Mbit/s, 120 ms, 0.5% | 0.26 / 3.31 | 2.76 / 3.25 | 0.77 / 1.39 | 1.10 / 1.31 | 0.89 / 1.79 |
+| 3 Mbit/s, 620 ms, 0.2% | 1.02 / 1.71 | 1.05 / 1.58 | 0.57 / 0.70 | 0.54 / 1.18 | 0.29 / 0.69 |
+
+Reno without RACK has the best worst case on every lossy link, so that is the choice. Its longest pause is longer: 2.4 s against 1.5 s.
