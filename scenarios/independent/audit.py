@@ -8,6 +8,7 @@ import collections
 import gzip
 import json
 import math
+import re
 import sys
 
 NEVER = math.inf
@@ -147,11 +148,13 @@ def landed(run):
             times = sum(name.startswith(change) for name in logged)
             wanted = int(len(admins) >= run.header["quorum"])
             yield None if times == wanted else f"{c['args'][0]} {c.get('devices')}, approved by {len(admins)}, is in the log {times} times"
+    for change in sorted({c for o in commands for c in re.findall(r"^(\w{12}): (?:cut off; its entry is )?saved", o.get("stderr", ""), re.M)}):
+        yield None if any(name.startswith(change) for name in logged) else f"an admin was told that {change} was saved, and the log lacks it"
 
 
 def agree(run):
     """At the end every honest device has the log's head, the same members and a lease."""
-    head = max(run.of["listed"], key=lambda e: e["position"])["hash"]
+    head = max(run.of["listed"], key=lambda e: e["position"], default={"hash": "no entry was logged"})["hash"]
     members = collections.Counter(s.get("members") for s in run.final.values()).most_common(1)[0][0]
     for name in sorted(run.honest):
         s = run.final.get(name, {})

@@ -2,7 +2,10 @@
 # Runs the scenarios in this folder, five at a time, and judges each record twice:
 # by the lab's checker and by audit.py. Needs python3, and root for the disk faults.
 #
-#   run.sh [NAME...]    OUT=DIR keeps the records there; JOBS=N runs N at once
+#   run.sh [NAME...]
+#
+# OUT=DIR holds the records and the daemons' disks. JOBS=N runs N at once. SEED=N
+# replaces every scenario's seed. Those in slow/ run only by name, as slow/NAME.
 set -u
 here=$(cd "$(dirname "$0")" && pwd)
 out=${OUT:-$(mktemp -d)}
@@ -10,8 +13,8 @@ mkdir -p "$out" && go build -C "$here/../.." -o "$out/qmesh-lab" ./cmd/qmesh-lab
 [ $# -gt 0 ] || set -- $(cd "$here" && basename -s .yaml -- *.yaml)
 
 one() {
-	local run=$out/$1 lab=pass audit=pass
-	GOMAXPROCS=2 timeout 240 "$out/qmesh-lab" run "$here/$1.yaml" --out "$run" >"$run.lab" 2>&1 ||
+	local run=$out/${1##*/} lab=pass audit=pass
+	GOMAXPROCS=2 timeout 900 "$out/qmesh-lab" run "$here/$1.yaml" ${SEED:+--seed "$SEED"} --out "$run" >"$run.lab" 2>&1 ||
 		lab="FAIL($(awk '$1 == "FAIL" {print $2}' "$run.lab" | paste -sd,))"
 	grep -q '^not run' "$run.lab" && lab="$lab,INCOMPLETE"
 	python3 "$here/audit.py" "$run/record.jsonl.gz" >"$run.audit" 2>&1 ||
