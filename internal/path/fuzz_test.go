@@ -57,7 +57,6 @@ func FuzzPacket(f *testing.F) {
 	m, p := fuzzMux(f, nil)
 	f.Add([]byte{typeWho})
 	f.Add([]byte{4, 0, 0, 0})
-	f.Add(m.beacon(askEveryone, 0))
 	f.Add(append([]byte{typeBeacon}, wire.Encode(beacon{Log: m.lan.log, Key: p.key, Ask: askAddress})...))
 	f.Add([]byte{typePiece, 0, 0, 0, 0, 0, 1, 0x40})
 	f.Add(wrap(typeForwarded, 1, wrap(typeForward, idOf(p.key), []byte{0x40})))

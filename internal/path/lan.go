@@ -166,8 +166,8 @@ func (m *Mux) gatewayNearby() bool {
 
 // callOut asks the LAN for p. Every device holds back after any does so, which keeps
 // a dead peer from causing a storm.
-func (m *Mux) callOut(p *peer) {
-	if m.now-m.lan.calledAt > time.Second && (m.pressed(p) || m.onLink(p.route.addr) && p.search.attempts < 4) {
+func (m *Mux) callOut(p *peer, early bool) {
+	if m.now-m.lan.calledAt > time.Second && (m.pressed(p) || early && m.onLink(p.route.addr)) {
 		m.lan.calledAt = m.now
 		m.broadcast(askOne, idOf(p.key))
 	}

@@ -2,6 +2,7 @@ package path_test
 
 import (
 	"bytes"
+	"context"
 	"crypto/sha256"
 	"fmt"
 	"net/netip"
@@ -237,6 +238,14 @@ type datagram struct {
 func (t *tap) ListenUDP(addr netip.AddrPort) (_ path.Socket, err error) {
 	socket, err := t.Network.ListenUDP(addr)
 	return &tapSocket{Socket: socket, tap: t}, err
+}
+
+// Resolve knows one name, that of the first host.
+func (t *tap) Resolve(ctx context.Context, host string) ([]netip.Addr, error) {
+	if host == "gateway.example" {
+		return []netip.Addr{netip.MustParseAddr("240.0.0.0")}, nil
+	}
+	return t.Network.Resolve(ctx, host)
 }
 
 type tapSocket struct {

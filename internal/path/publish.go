@@ -2,6 +2,7 @@ package path
 
 import (
 	"bytes"
+	"cmp"
 	"net/netip"
 	"slices"
 	"time"
@@ -31,7 +32,8 @@ type identity struct {
 	// While a twin is about, nothing is signed before quietUntil.
 	outranked  bool
 	quietUntil time.Duration
-	lazyUntil  time.Duration
+	// lazyUntil is drawn at random at the start.
+	lazyUntil time.Duration
 	// signing slows a run of changes.
 	signing backoff
 	// published has an entry for each voucher that should hold record.
@@ -124,7 +126,7 @@ func (m *Mux) isOpen() bool {
 		return true
 	}
 	seen := m.uplink.lastSeen4
-	local := seen.Port() == m.socket.Port() && m.isOwn(seen.Addr())
+	local := seen.Port() == m.socket.Port() && m.isOwn(seen.Addr()) && !seen.Addr().IsPrivate()
 	return local || slices.ContainsFunc(m.config.Advertise, func(s string) bool {
 		a, _ := parseAdvert(s) // Open checked it
 		ip, err := netip.ParseAddr(a.host)
@@ -207,16 +209,10 @@ func (m *Mux) publish() {
 	}
 	published := map[*peer]*publication{}
 	for _, p := range targets {
-		if !m.view.IsVoucher(p.key) {
+		if !m.view.IsVoucher(p.key) || published[p] != nil {
 			continue
 		}
-		pub := s.published[p]
-		if pub == nil {
-			pub = &publication{}
-		}
-		if published[p] != nil {
-			continue
-		}
+		pub := cmp.Or(s.published[p], &publication{})
 		published[p] = pub
 		// After a power cut, a site's devices do not all seek their other anchors at once.
 		if !p.reachable() && m.now < s.lazyUntil && m.gatewayNearby() && p.key != s.anchors[0] {

@@ -92,7 +92,7 @@ func (m *Mux) tryRelays(p *peer) {
 		return
 	}
 	var keys []wire.Key
-	late := p.search == nil || p.search.attempts > 3
+	late := p.search == nil || p.search.attempts >= earlyTries
 	if r := p.record; r != nil {
 		if keys = slices.Clone(r.Via); len(keys) == 0 || late {
 			keys = append(keys, r.Doors...)

@@ -2,6 +2,7 @@ package path_test
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -81,6 +82,15 @@ func TestOneMessageSurvivesTheRelayForgettingItsSender(t *testing.T) {
 	body := m.message(400)
 	a.Send(b.key, path.Replica, body)
 	m.until("it arrives", func() bool { return b.got(body, a) })
+}
+
+func TestAnInvitationMayGiveNames(t *testing.T) {
+	m := newMesh(t, []wan.Site{public, hard}, spec{voucher: true}, spec{site: 1, stranger: true})
+	voucher, d := m.devices[0], m.devices[1]
+	d.Close()
+	d.config.Hints = []path.Hint{{Key: voucher.key, Addrs: []string{"gone.example:1", fmt.Sprint("gateway.example:", path.DefaultPort)}}}
+	m.start(d)
+	m.settle(d, voucher, path.Direct)
 }
 
 func TestARelayBridgesIPv4AndIPv6(t *testing.T) {

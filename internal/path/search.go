@@ -17,6 +17,9 @@ const (
 	// lostAfter this long without an answer, a route is no longer reported.
 	lostAfter = 3 * time.Second
 
+	// earlyTries take about a second and a half, after which a search is likely to fail.
+	earlyTries = 4
+
 	firstGap, longestGap = 250 * time.Millisecond, 2 * time.Second
 	wideAtMost           = 4 * time.Second
 
@@ -132,12 +135,11 @@ func (m *Mux) attempt(p *peer) {
 		m.lose(p)
 	}
 
-	likely := m.likely(p)
 	if p.route != (route{}) {
 		m.ping(p, p.route, probe{Opening: true})
 		m.remeasure(p)
 	}
-	if s.attempts == 1 && likely {
+	if s.attempts == 1 && m.likely(p) {
 		return
 	}
 	if near, ok := m.lan.addr(p.key); ok && s.attempts == 1 {
@@ -153,8 +155,8 @@ func (m *Mux) attempt(p *peer) {
 		m.dial(p)
 	case p.wide.take(m.now, m.patience(p), wideAtMost):
 		m.lookUp(p, true)
-		m.callOut(p)
-		if !p.open || s.attempts > 3 || m.blocked() {
+		m.callOut(p, s.attempts < earlyTries)
+		if !p.open || s.attempts >= earlyTries || m.blocked() {
 			m.tryRelays(p)
 		}
 		m.dial(p)

@@ -89,15 +89,16 @@ func (m *Mux) afford(b *budget, queue int) bool {
 	return true
 }
 
-// takeTurn reports whether p's search may act now, and otherwise queues it. Links never
-// wait, since orders and leases travel on them, and a first look on the LAN costs nothing.
+// takeTurn reports whether p's search may act now, and otherwise queues it. Links and
+// holds never wait, since orders travel on them, and a first look on the LAN costs nothing.
 func (m *Mux) takeTurn(p *peer) bool {
 	s, b, queue := p.search, m.budgetFor(p), lateTry
-	if s.attempts < 4 && (b == &m.pressing || !p.lost) {
+	if s.attempts < earlyTries && (b == &m.pressing || !p.lost) {
 		queue = min(s.attempts, earlyTry)
 	}
 	_, near := m.lan.addr(p.key)
-	if s.granted || near && s.attempts == 0 || slices.Contains(m.links, p) || !b.waiting(queue) && m.afford(b, queue) {
+	free := near && s.attempts == 0 || slices.Contains(m.links, p) || slices.Contains(m.self.holds, p) && !p.lost
+	if s.granted || free || !b.waiting(queue) && m.afford(b, queue) {
 		s.granted, s.queued = false, nil
 		return true
 	}

@@ -121,8 +121,9 @@ func (m *Mux) refreshOutside() {
 	}
 }
 
-// pingOutside sends one probe to an open voucher beyond the LAN, taking each in turn.
-func (m *Mux) pingOutside() {
+// pingOutside sends one probe to an open voucher beyond the LAN, taking each in turn,
+// and reports whether there is one.
+func (m *Mux) pingOutside() bool {
 	open := m.openVouchers()
 	if len(open) == 0 {
 		open = m.self.hinted
@@ -142,8 +143,9 @@ func (m *Mux) pingOutside() {
 		default:
 			continue
 		}
-		return
+		return true
 	}
+	return false
 }
 
 func (m *Mux) heardFlow(p *peer) {
@@ -181,7 +183,8 @@ func (m *Mux) watchUplink() {
 		if u.down && m.gatewayNearby() {
 			u.retryAt += 4 * time.Second // it says when the uplink is back
 		}
-		m.wake(u.retryAt)
-		m.pingOutside()
+		if m.wake(u.retryAt); !m.pingOutside() {
+			u.down, u.doubted = false, 0
+		}
 	}
 }
