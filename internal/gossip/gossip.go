@@ -26,6 +26,7 @@ const (
 	maxStrangersAtVoucher = 1024
 	maxStrangers          = 16
 	strangerBytesPerSec   = 256 << 10 // from all that dialled in, together
+	strangerWindow        = 16 << 10  // unread bytes on one link; it grows only as they are read
 	leastCost             = 256       // of one message, in bytes
 )
 
@@ -99,7 +100,15 @@ func New(cfg Config) (*Mesh, error) {
 
 // Start accepts and dials links.
 func (m *Mesh) Start() error {
-	listener, err := m.transport.Listen(m.tls, quicConfig())
+	conf := quicConfig()
+	conf.GetConfigForClient = func(client *quic.ClientInfo) (*quic.Config, error) {
+		conf := quicConfig()
+		if addr, _ := client.RemoteAddr.(path.Addr); !m.cfg.View().Known(wire.Key(addr)) {
+			conf.InitialStreamReceiveWindow, conf.InitialConnectionReceiveWindow = strangerWindow, strangerWindow
+		}
+		return conf, nil
+	}
+	listener, err := m.transport.Listen(m.tls, conf)
 	if err != nil {
 		return err
 	}
