@@ -24,6 +24,7 @@ type confirmer struct {
 	window pace.Window
 	spare  int // how many to ask beyond the quorum
 	rounds int
+	paidAt time.Duration // rounds may run one ahead of their gaps
 }
 
 func (k *Keeper) stepConfirm() time.Duration {
@@ -34,9 +35,11 @@ func (k *Keeper) stepConfirm() time.Duration {
 			next = c.wanted
 		}
 		// The gap caps what lapsed devices, or a member that poses as one, can make a voucher send.
-		if next = max(next, c.asked+pace.SendTime*time.Duration(len(a.Vouchers))); now < next {
+		gap := pace.SendTime * time.Duration(len(a.Vouchers))
+		if next = max(next, c.paidAt-gap, c.asked+1); now < next {
 			return next
 		}
+		c.paidAt = max(c.paidAt, now) + gap
 		k.openRound()
 		return k.stepConfirm()
 	}

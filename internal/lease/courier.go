@@ -115,7 +115,7 @@ func (k *Keeper) Renewals(now clock.Time) (renewals []Renewal) {
 func (k *Keeper) stepErrand() {
 	if e := k.courier.errand; e != nil && e.retry.Try(k.now.Boot, errandRetry) {
 		for _, v := range k.turnTo(spares*(e.retry.Tries()-1), spares) {
-			k.send(v, Message{Request: &Request{Nonce: e.root, Fresh: true, Errand: true}})
+			k.send(v, Message{Request: &Request{Nonce: e.root, Fresh: true, Purpose: ForFile}})
 		}
 	}
 }

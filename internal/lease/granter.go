@@ -14,10 +14,14 @@ import (
 // batchGap is the least time between signings. Requests that arrive meanwhile share one.
 const batchGap = 20 * time.Millisecond
 
-// An asker has one request on file at a time, so the membership bounds them.
+// soleWait is how long a sole voucher grants nothing after a start or a wake. It
+// has no quorum to hear from, so it gives its devices time to bring it what it missed.
+const soleWait = 2 * time.Second
+
+// An asker has one request on file for each purpose, so the membership bounds them.
 type asker struct {
-	device wire.Key
-	errand bool
+	device  wire.Key
+	purpose Purpose
 }
 
 type request struct {
@@ -26,6 +30,7 @@ type request struct {
 	arrived time.Duration
 	// answered is true once a grant has gone out, and done once one of a usual age has.
 	answered, done bool
+	relaying       bool
 }
 
 // A granter holds the latest request of each device that has asked this voucher.
@@ -33,20 +38,26 @@ type granter struct {
 	requests map[asker]*request
 	changed  bool // some request may be ready
 	signed   time.Duration
+	heldTill time.Duration
 }
 
 func (k *Keeper) requested(from wire.Key, r Request) {
 	k.redeliver(from)
-	if !k.facts.counts(k.self) {
+	if !k.facts.counts(k.self) || r.Purpose > ForSite {
 		return
 	}
-	g, c, who := &k.granter, &k.confirm, asker{from, r.Errand}
-	arrived := k.now.Boot
-	if earlier := g.requests[who]; earlier != nil && earlier.Nonce == r.Nonce {
+	g, c, who := &k.granter, &k.confirm, asker{from, r.Purpose}
+	arrived, earlier := k.now.Boot, g.requests[who]
+	repeated := earlier != nil && earlier.Nonce == r.Nonce
+	if repeated {
 		arrived = earlier.arrived
-		if !earlier.answered && !r.Errand {
-			k.send(from, Message{Wait: &r.Nonce})
-		}
+	}
+	outOfTouch := arrived-c.asOf > k.facts.usualAge() || !k.facts.Recovered
+	if r.Purpose == Own && (outOfTouch || repeated && (!earlier.done || earlier.relaying)) {
+		k.send(from, Message{Wait: &r.Nonce})
+	}
+	if repeated && earlier.relaying {
+		return
 	}
 	g.requests[who], g.changed = &request{Request: r, device: from, arrived: arrived}, true
 	if r.Fresh && arrived > c.asOf {
@@ -59,8 +70,8 @@ func (k *Keeper) stepGrants() time.Duration {
 	if !g.changed || !k.facts.Recovered {
 		return pace.Never
 	}
-	if now < g.signed+batchGap {
-		return g.signed + batchGap
+	if next := max(g.signed+batchGap, g.heldTill); now < next {
+		return next
 	}
 	g.changed = false
 	var fresh, aged []*request
@@ -100,6 +111,9 @@ func (k *Keeper) grant(batch []*request) {
 	}
 	for i, r := range batch {
 		r.answered, r.done = true, age <= k.facts.usualAge()
+		if r.done {
+			k.enqueue(r)
+		}
 		k.send(r.device, Message{Reply: &replies[i]})
 	}
 }
@@ -108,7 +122,7 @@ func (k *Keeper) grant(batch []*request) {
 func (k *Keeper) tickets() (tickets []Ticket) {
 	byDevice := func(a, b asker) int { return a.device.Compare(b.device) }
 	for _, who := range slices.SortedFunc(maps.Keys(k.granter.requests), byDevice) {
-		if !who.errand && who.device != k.self && k.nearby(who.device) && !k.facts.Barred(who.device) {
+		if who.purpose == Own && who.device != k.self && k.nearby(who.device) && !k.facts.Barred(who.device) {
 			tickets = append(tickets, Ticket{Device: who.device, Nonce: k.granter.requests[who].Nonce})
 		}
 	}

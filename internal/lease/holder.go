@@ -17,8 +17,9 @@ const (
 	lapsedRetry = 2 * time.Second
 	// spares is how many vouchers past its first M a device asks when those fail it.
 	spares = 3
-	// It turns to them after spareAfter, or after spareAfterWait if M have told it to wait.
-	spareAfter, spareAfterWait = 800 * time.Millisecond, 10 * time.Second
+	// homeWait is how long a device gives its site's voucher to say anything,
+	// before it asks the others itself. It turns to spares at twice that.
+	homeWait = 800 * time.Millisecond
 	// longestWait is the longest that it stays with the same spares, the same nonce
 	// or a voucher's word to wait.
 	longestWait = 30 * time.Second
@@ -46,6 +47,10 @@ type holder struct {
 	prompt  tally
 	busy    tally // until when not to ask again a voucher that has the nonce on file
 	retry   pace.Retry
+	// The device leaves the renewal to its site's voucher until leftTill, but tries
+	// one other at probeAt in case that one lies. If so, bypass is set for the renewal.
+	leftTill, probeAt time.Duration
+	bypass            bool
 	// spareFrom says which spares are asked, until spareTill.
 	spareFrom int
 	spareTill time.Duration
@@ -74,6 +79,9 @@ func (k *Keeper) settle() {
 	h.settling, h.settled, h.slept = true, k.now.Boot+Settle, k.now.Slept
 	h.renewAt(k.now.Boot)
 	k.confirm.due = k.now.Boot
+	if k.facts.Roster.Authority().Q() == 1 && k.facts.Roster.Len() > 1 {
+		k.granter.heldTill = k.now.Boot + soleWait
+	}
 }
 
 // retryLimit keeps a device that is cut off quiet while its lease has long to run.
@@ -100,34 +108,68 @@ func (k *Keeper) stepRenewal() {
 	if k.facts.Stuck || !h.asking && now < h.due || !h.retry.Try(now, k.retryLimit()) {
 		return
 	}
-	// Retries reuse a nonce for a while, so that they don't restart the voucher's work on it.
 	if !h.asking {
 		h.asking, h.began, h.since, h.nonceAt = true, now, now, now
 		h.spareFrom, h.spareTill = 0, pace.Never
-	} else if now-h.nonceAt > min(k.facts.length()/6, longestWait) {
-		h.since, h.nonceAt = h.nonceAt, now
+		h.leftTill, h.probeAt, h.bypass = now+homeWait, k.nextProbe(), false
+		if h.lapsed() {
+			h.leftTill += homeWait // everyone may be starting at once
+		}
+	} else if now-h.nonceAt > k.facts.nonceLife() {
+		h.since, h.nonceAt, h.bypass = h.nonceAt, now, false
 		clear(h.busy)
 	}
-	request := Request{Nonce: k.mint.nonce(h.nonceAt), Fresh: h.lapsed()}
-	for _, v := range k.turnTo(k.spares()) {
-		if h.prompt.at(v) < h.nonceAt && h.busy.at(v) <= now && !h.backlog.has(v, h.nonceAt) {
+	home, hasHome := k.home()
+	for _, v := range k.askees() {
+		request := Request{Nonce: k.mint.nonce(h.nonceAt), Fresh: h.lapsed(), Relay: hasHome && v == home}
+		if (request.Relay || h.prompt.at(v) < h.nonceAt) && h.busy.at(v) <= now && !h.backlog.has(v, h.nonceAt) {
 			k.send(v, Message{Request: &request})
 		}
 	}
 }
 
+// home returns the voucher of this device's site, which may be the device itself.
+func (k *Keeper) home() (wire.Key, bool) {
+	if all := k.vouchers(); len(all) > 0 && k.nearby(all[0]) {
+		return all[0], true
+	}
+	return wire.Key{}, false
+}
+
+// askees returns the vouchers to ask on one try. While the site's voucher is at
+// work, or is cut off, asking others would only open paths in vain.
+func (k *Keeper) askees() []wire.Key {
+	h, now := &k.holder, k.now.Boot
+	_, hasHome := k.home()
+	// Before it falls back on a stored lease, a device tries for itself.
+	lastChance := h.settling && !h.lapsed() && now-h.began > 2*homeWait
+	if !hasHome || h.bypass || lastChance || now >= h.leftTill {
+		return k.turnTo(k.spares())
+	}
+	if now < h.probeAt {
+		return pick(k.vouchers(), 1, 0, 0)
+	}
+	h.probeAt = k.nextProbe()
+	h.spareFrom++
+	return pick(k.vouchers(), 1, h.spareFrom, 1)
+}
+
+func (k *Keeper) nextProbe() time.Duration {
+	if k.holder.lapsed() {
+		return k.now.Boot + k.jittered(longestWait*5/6)
+	}
+	return k.now.Boot + k.jittered(k.facts.nonceLife())
+}
+
 // spares says which vouchers past the first M to ask. It changes them ever more
 // slowly, because each new one costs a path, and the cause may be congestion.
 func (k *Keeper) spares() (from, count int) {
-	h, now, m := &k.holder, k.now.Boot, k.facts.Roster.Authority().M()
+	h, now := &k.holder, k.now.Boot
 	waited := now - h.began
-	if waited < spareAfter || waited < spareAfterWait && len(h.busy)+len(h.prompt) >= m && h.lapsed() {
-		if h.lapsed() || h.settling {
-			return 0, 1
-		}
-		return 0, 0
+	if waited < 2*homeWait {
+		return 0, min(h.retry.Tries()-1, 1)
 	}
-	count = max(spares, m/2)
+	count = max(spares, k.facts.Roster.Authority().M()/2)
 	if now >= h.spareTill {
 		h.spareFrom += count
 	}
@@ -139,31 +181,44 @@ func (k *Keeper) spares() (from, count int) {
 
 // turnTo returns the device's first M vouchers, and some of the rest.
 func (k *Keeper) turnTo(from, count int) []wire.Key {
-	all := k.vouchers()
-	m := min(k.facts.Roster.Authority().M(), len(all))
-	ask, rest := slices.Clone(all[:m]), all[m:]
+	return pick(k.vouchers(), k.facts.Roster.Authority().M(), from, count)
+}
+
+// pick returns the first few of keys, and count of the rest, starting at from and going round.
+func pick(keys []wire.Key, first, from, count int) []wire.Key {
+	first = min(first, len(keys))
+	picked, rest := slices.Clone(keys[:first]), keys[first:]
 	for i := range min(count, len(rest)) {
-		ask = append(ask, rest[(from+i)%len(rest)])
+		picked = append(picked, rest[(from+i)%len(rest)])
 	}
-	return ask
+	return picked
 }
 
 func (k *Keeper) toldToWait(voucher wire.Key, nonce Nonce) {
 	if made, ok := k.mint.madeAt(nonce); ok && k.facts.counts(voucher) {
-		k.holder.wait(voucher, made, k.now.Boot)
+		k.wait(voucher, made)
 	}
 }
 
 // wait leaves a voucher alone for longer the longer the renewal has taken.
-func (h *holder) wait(voucher wire.Key, made, now time.Duration) {
-	if h.asking && made == h.nonceAt {
-		h.busy[voucher] = now + min(max((now-h.began)/2, time.Second), longestWait)
+func (k *Keeper) wait(voucher wire.Key, made time.Duration) {
+	h, now := &k.holder, k.now.Boot
+	if !h.asking || made != h.nonceAt {
+		return
+	}
+	h.busy[voucher] = now + min(max((now-h.began)/2, time.Second), longestWait)
+	if home, ok := k.home(); ok && home == voucher {
+		h.leftTill = h.busy[voucher] + 3*lapsedRetry // time to ask it twice more
 	}
 }
 
 func (k *Keeper) replied(from wire.Key, r *Reply) error {
 	if e := k.courier.errand; e != nil && e.root == r.Nonce {
 		return k.errandReplied(from, r)
+	}
+	// The root of one nonce is that nonce, so a voucher's own may be in flight, and come back from itself.
+	if f := k.relay.flight; f != nil && f.request.Nonce == r.Nonce && from != k.self {
+		return k.relayReplied(from, r)
 	}
 	made, ok := k.mint.madeAt(r.Nonce)
 	if !ok {
@@ -179,6 +234,9 @@ func (k *Keeper) replied(from wire.Key, r *Reply) error {
 			k.holder.backlog.add(w)
 		}
 	} else if k.facts.counts(w.voucher) {
+		if from == w.voucher && !k.nearby(from) && made == k.holder.nonceAt && w.age <= k.facts.usualAge() {
+			k.holder.bypass = true
+		}
 		k.countGrant(w)
 	}
 	return nil
@@ -198,7 +256,7 @@ func (k *Keeper) countGrant(w word) {
 		h.end = end
 	}
 	if !h.asking || w.age > k.facts.usualAge() {
-		h.wait(w.voucher, w.made, k.now.Boot) // it grants again once it is confirmed
+		k.wait(w.voucher, w.made) // it grants again once it is confirmed
 		return
 	}
 	delete(h.busy, w.voucher)

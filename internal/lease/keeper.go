@@ -88,6 +88,10 @@ func (f *Facts) confirmPeriod() time.Duration {
 	return min(max(f.period(), affordable), 3*f.period())
 }
 
+// nonceLife is how long retries go on with one nonce, so that they don't restart
+// a voucher's work on it.
+func (f *Facts) nonceLife() time.Duration { return min(f.length()/6, longestWait) }
+
 // usualAge is the most that a connected voucher's age should be.
 func (f *Facts) usualAge() time.Duration { return 2 * f.confirmPeriod() }
 
@@ -104,6 +108,7 @@ type Keeper struct {
 	holder  holder
 	confirm confirmer
 	granter granter
+	relay   relay
 	courier courier
 	saved   record
 	anchors []wire.Key // nil until needed
@@ -122,6 +127,7 @@ func Open(cfg Config, facts Facts, now clock.Time) (*Keeper, error) {
 	k.holder = holder{end: longAgo, grants: tally{}, prompt: tally{}, busy: tally{}, backlog: backlog{}}
 	k.confirm = confirmer{asOf: longAgo, asked: longAgo, answers: tally{}, backlog: backlog{}}
 	k.granter = granter{signed: longAgo, requests: map[asker]*request{}}
+	k.relay = relay{left: longAgo, queue: map[wire.Key]*request{}}
 	if err := k.restore(); err != nil {
 		return nil, err
 	}
@@ -154,7 +160,10 @@ func (k *Keeper) Update(now clock.Time, facts Facts) {
 }
 
 // LinkUp hints that the network has come back, so that overdue work is tried soon.
-func (k *Keeper) LinkUp() {
+func (k *Keeper) LinkUp(peer wire.Key) {
+	if k.facts.counts(peer) && !k.nearby(peer) {
+		k.holder.probeAt = k.now.Boot
+	}
 	k.holder.retry.Hurry()
 	k.confirm.window.Hurry()
 	if e := k.courier.errand; e != nil {
@@ -191,6 +200,7 @@ func (k *Keeper) Step(now clock.Time) time.Duration {
 	if k.facts.counts(k.self) {
 		wake = k.stepConfirm()
 		wake = min(wake, k.stepGrants())
+		wake = min(wake, k.stepRelay())
 	}
 	return min(wake, k.nextRenewal(), k.nextErrand(), k.stepPhase(), k.stepRecord())
 }

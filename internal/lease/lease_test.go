@@ -190,6 +190,56 @@ func TestEverythingComesBackFromAColdStart(t *testing.T) {
 	w.wantLeases(t, 5*time.Second, w.devices...)
 }
 
+func TestADeviceLeavesTheUplinkToItsGateway(t *testing.T) {
+	w := newWorld(t, 10, 3, short)
+	d := w.laptop(1)
+	if w.Run(2 * short); d.offSite > 0 {
+		t.Errorf("while connected it sent %d messages off site", d.offSite)
+	}
+	move(1, w.site(1)...)
+	w.Run(short)
+	d.sent, d.offSite = 0, 0
+	if w.Run(10 * time.Minute); d.sent > 90 || d.offSite > 30 {
+		t.Errorf("in ten lapsed minutes it sent %d messages, %d of them off site", d.sent, d.offSite)
+	}
+}
+
+func TestADeviceGetsRoundItsGateway(t *testing.T) {
+	for name, c := range map[string]struct {
+		fault  func(*device)
+		within time.Duration
+	}{
+		"dead":     {func(g *device) { g.keeper = nil }, 5 * time.Second},
+		"lying":    {func(g *device) { g.lying = true }, 5 * time.Second},
+		"stalling": {func(g *device) { g.lying, g.stalling = true, true }, 35 * time.Second},
+	} {
+		for _, length := range []time.Duration{20 * time.Second, short, long} {
+			w := newWorld(t, 10, 3, length)
+			d := w.laptop(1)
+			c.fault(w.gateway(1))
+			if got := w.lasts(d, 2*length); got != 2*length {
+				t.Errorf("with a %s gateway, a lease of %v lapsed after %v", name, length, got)
+			}
+			var stolen wire.Key
+			d.sleep(length/10+time.Second, func() { stolen = w.remove() })
+			if w.wantLeases(t, Settle+time.Second, d); !d.orders[stolen] {
+				t.Errorf("with a %s gateway, it woke and opened before it held the order", name)
+			}
+			d.sleep(length, func() {})
+			w.wantLeases(t, c.within, d)
+		}
+	}
+}
+
+func TestASoleVoucherWaitsForItsDevicesBeforeItOpens(t *testing.T) {
+	w := newWorld(t, 1, 1, long)
+	g := w.gateway(1)
+	if g.restart(); w.Until(soleWait-time.Millisecond, g.leased) {
+		t.Error("it opened on its own word alone")
+	}
+	w.wantLeases(t, time.Second, g)
+}
+
 func TestFiveYearsPassWithNoLapse(t *testing.T) {
 	w := newWorld(t, 1, 1, long)
 	w.loss = 0.02

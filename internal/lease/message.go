@@ -16,7 +16,7 @@ type Message struct {
 	Answer  *Answer  `cbor:"2,keyasint,omitempty"`
 	Request *Request `cbor:"3,keyasint,omitempty"`
 	Reply   *Reply   `cbor:"4,keyasint,omitempty"`
-	// Wait says that a repeated request is on file, and will be granted unasked.
+	// Wait says that a request is on file, and that grants will follow unasked.
 	Wait *Nonce `cbor:"5,keyasint,omitempty"`
 }
 
@@ -32,10 +32,23 @@ type Answer struct {
 type Request struct {
 	Nonce Nonce `cbor:"1,keyasint"`
 	// Fresh asks for age 0: the voucher confirms itself first.
-	Fresh bool `cbor:"2,keyasint,omitempty"`
-	// Errand marks a nonce that stands for a Petition, not for the sender.
-	Errand bool `cbor:"3,keyasint,omitempty"`
+	Fresh   bool    `cbor:"2,keyasint,omitempty"`
+	Purpose Purpose `cbor:"3,keyasint,omitempty"`
+	// Relay asks the site's voucher to fetch the other grants too.
+	Relay bool `cbor:"4,keyasint,omitempty"`
 }
+
+// A Purpose says whose nonce a request holds.
+type Purpose uint8
+
+const (
+	// Own is the sender's.
+	Own Purpose = iota
+	// ForFile is the root of a Petition.
+	ForFile
+	// ForSite is the root of a batch that the sender relays.
+	ForSite
+)
 
 // A Reply shows that a grant covers a nonce. Anyone may pass one on.
 type Reply struct {

@@ -33,15 +33,17 @@ type world struct {
 
 // A device is a keeper's machine, clocks and disk.
 type device struct {
-	w      *world
-	name   string
-	key    wire.Key
-	keeper *Keeper // nil while it is off
-	alarm  timeline.Alarm
-	stored []byte
-	orders map[wire.Key]bool
-	events []view.Kind
-	bytes  int
+	w                    *world
+	name                 string
+	key                  wire.Key
+	keeper               *Keeper // nil while it is off
+	alarm                timeline.Alarm
+	stored               []byte
+	orders               map[wire.Key]bool
+	events               []view.Kind
+	bytes, sent, offSite int
+	// stalling makes a liar answer every request with a word to wait.
+	stalling bool
 
 	side                    int // only devices on one side reach each other
 	lying, asleep, recorded bool
@@ -71,6 +73,9 @@ func seededWorld(t testing.TB, seed byte, sites, m int, length time.Duration) *w
 	}
 	for _, d := range w.devices {
 		d.boot()
+	}
+	if sites == 1 {
+		w.Run(soleWait)
 	}
 	w.wantLeases(t, time.Second, w.devices...)
 	return w
@@ -197,6 +202,8 @@ func (d *device) receive(from *device, m Message) {
 		d.step()
 	case m.Ask != nil:
 		d.Send(from.key, Message{Answer: &Answer{Nonce: *m.Ask, Standing: NewStanding(0, d.w.org.Scope.Log, nil)}})
+	case m.Request != nil && d.stalling:
+		d.Send(from.key, Message{Wait: &m.Request.Nonce})
 	case m.Request != nil:
 		replies, _ := Sign(d.w.org.Scope, d.w.org.Signer(d.name), []Nonce{m.Request.Nonce}, d.lieAge, NewStanding(0, d.w.org.Scope.Log, nil))
 		d.Send(from.key, Message{Reply: &replies[0]})
@@ -206,7 +213,11 @@ func (d *device) receive(from *device, m Message) {
 func (d *device) Send(key wire.Key, m Message) {
 	const overhead = 100 // IP, UDP and the path's header
 	to, size := d.w.byKey[key], len(wire.Encode(m))+overhead
+	if !d.keeper.nearby(key) {
+		d.offSite++
+	}
 	d.bytes += size
+	d.sent++
 	deliver := func() {
 		to.bytes += size
 		to.receive(d, m)

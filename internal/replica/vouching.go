@@ -132,7 +132,7 @@ func (v *vouching) linkUp(_ clock.Time, peer wire.Key) {
 	if v.keeper == nil {
 		return
 	}
-	v.keeper.LinkUp()
+	v.keeper.LinkUp(peer)
 	v.ring.LinkUp(peer)
 	for _, s := range v.seats {
 		s.voucher.LinkUp()
