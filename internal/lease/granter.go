@@ -76,7 +76,11 @@ func (k *Keeper) stepGrants() time.Duration {
 	g.changed = false
 	var fresh, aged []*request
 	for who, r := range g.requests {
-		switch age := r.arrived - k.confirm.asOf; {
+		age := r.arrived - k.confirm.asOf
+		if r.Relay && age <= k.facts.usualAge() {
+			k.enqueue(r)
+		}
+		switch {
 		case now-r.arrived > k.facts.length() || k.facts.Barred(r.device):
 			delete(g.requests, who)
 		case r.done:
@@ -111,9 +115,6 @@ func (k *Keeper) grant(batch []*request) {
 	}
 	for i, r := range batch {
 		r.answered, r.done = true, age <= k.facts.usualAge()
-		if r.done {
-			k.enqueue(r)
-		}
 		k.send(r.device, Message{Reply: &replies[i]})
 	}
 }

@@ -31,8 +31,9 @@ type flight struct {
 	retry   pace.Retry
 }
 
+// enqueue relays a request once.
 func (k *Keeper) enqueue(r *request) {
-	if r.Relay && r.Purpose == Own && k.facts.Roster.Authority().M() > 1 && k.nearby(r.device) {
+	if r.Relay = false; r.Purpose == Own && k.facts.Roster.Authority().M() > 1 && k.nearby(r.device) {
 		k.relay.queue[r.device], r.relaying = r, true
 	}
 }
