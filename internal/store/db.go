@@ -40,6 +40,14 @@ type DB struct {
 	stop   chan struct{}
 	done   chan error
 
+	// These belong to the goroutine that commits. Tests replace the first two.
+	file     file
+	update   func(func(*bbolt.Tx) error) error
+	doubted  *metaPage
+	pageSize int
+	// readers is held shared during each read of bolt.
+	readers sync.RWMutex
+
 	mu               sync.Mutex
 	syncing, pending Batch // not durable yet, older and newer
 	seq              uint64
@@ -70,31 +78,38 @@ func Open(name string, patience time.Duration, synced func(seq uint64, err error
 	return db, nil
 }
 
-// create gives the file its name only once it is whole.
+// create gives the file its name only once it is whole. A command and a daemon
+// may both find it missing, and the later must not replace what the earlier has open.
 func create(name string) error {
-	temp := name + ".new"
-	if err := os.RemoveAll(temp); err != nil {
-		return err
-	}
-	bolt, err := bbolt.Open(temp, 0o600, nil)
-	if err != nil {
-		return err
-	}
-	err = bolt.Update(func(tx *bbolt.Tx) error {
-		_, err := tx.CreateBucket(bucket)
-		return err
+	err := publish(name, nil, func(temp, name string) error {
+		bolt, err := bbolt.Open(temp, 0o600, nil)
+		if err != nil {
+			return err
+		}
+		err = bolt.Update(func(tx *bbolt.Tx) error {
+			_, err := tx.CreateBucket(bucket)
+			return err
+		})
+		if err = errors.Join(err, bolt.Close()); err != nil {
+			return err
+		}
+		return claim(temp, name)
 	})
-	if err = errors.Join(err, bolt.Close()); err != nil {
-		return err
+	if errors.Is(err, fs.ErrExist) {
+		return SyncDir(filepath.Dir(name))
 	}
-	if err := os.Rename(temp, name); err != nil {
-		return err
-	}
-	return SyncDir(filepath.Dir(name))
+	return err
 }
 
 func (db *DB) open(name string, patience time.Duration) (err error) {
-	db.bolt, err = bbolt.Open(name, 0o600, &bbolt.Options{Timeout: max(patience, 1)})
+	db.bolt, err = bbolt.Open(name, 0o600, &bbolt.Options{
+		Timeout: max(patience, 1),
+		OpenFile: func(name string, flag int, mode fs.FileMode) (*os.File, error) {
+			f, err := os.OpenFile(name, flag&^os.O_CREATE, mode)
+			db.file = f
+			return f, err
+		},
+	})
 	if _, system := errors.AsType[*fs.PathError](err); system {
 		return err
 	} else if errors.Is(err, bolterrors.ErrTimeout) {
@@ -103,23 +118,26 @@ func (db *DB) open(name string, patience time.Duration) (err error) {
 		return fmt.Errorf("%w: %w", wire.ErrDamaged, err)
 	}
 	db.bolt.AllocSize = 1 << 20
-	// A process that was killed may have left its last write in the page cache
-	// only, and what is read here counts as saved.
-	if err := db.bolt.Sync(); err != nil {
-		return err
-	}
-	return db.bolt.View(func(tx *bbolt.Tx) error {
+	db.update, db.pageSize = db.bolt.Update, db.bolt.Info().PageSize
+	err = db.bolt.View(func(tx *bbolt.Tx) error {
 		if info, err := os.Stat(name); err != nil || info.Size() < tx.Size() {
 			return errors.Join(err, fmt.Errorf("%w: the file is cut short", wire.ErrDamaged))
 		}
 		if tx.Bucket(bucket) != nil {
-			return nil
+			return db.doubt(tx.ID())
 		}
 		if other, _ := tx.Cursor().First(); bytes.HasPrefix(other, []byte("qmesh/")) {
 			return fmt.Errorf("%w: it has layout %q", wire.ErrNeedsUpgrade, other)
 		}
 		return fmt.Errorf("%w: it holds no qmesh data", wire.ErrDamaged)
 	})
+	if err == nil {
+		// What is read here counts as saved, yet the last process may have left it in
+		// the page cache only. A disk that refuses must not stop removals, so the
+		// first commit tries again, and reports it.
+		_ = db.resolve()
+	}
+	return err
 }
 
 // guard names the damage on which bbolt panics or touches an unmapped page.
@@ -148,6 +166,8 @@ func unpack(key, stored []byte) ([]byte, error) {
 }
 
 func (db *DB) view(f func(*bbolt.Bucket) error) error {
+	db.readers.RLock()
+	defer db.readers.RUnlock()
 	return guard(func() error {
 		return db.bolt.View(func(tx *bbolt.Tx) error { return f(tx.Bucket(bucket)) })
 	})
@@ -239,15 +259,23 @@ func (db *DB) commit() (uint64, error) {
 	if len(batch) == 0 {
 		return seq, nil
 	}
-	err := guard(func() error {
-		return db.bolt.Update(func(tx *bbolt.Tx) error { return put(tx.Bucket(bucket), batch) })
-	})
-	if err == nil {
-		db.mu.Lock()
-		db.syncing = nil
-		db.mu.Unlock()
+	if err := db.resolve(); err != nil {
+		return seq, err
 	}
-	return seq, err
+	var id int
+	err := guard(func() error {
+		return db.update(func(tx *bbolt.Tx) error {
+			id = tx.ID()
+			return put(tx.Bucket(bucket), batch)
+		})
+	})
+	if err != nil {
+		return seq, errors.Join(err, db.doubt(id))
+	}
+	db.mu.Lock()
+	db.syncing = nil
+	db.mu.Unlock()
+	return seq, nil
 }
 
 // put goes in key order, because bbolt inserts into a sorted slice until it commits.

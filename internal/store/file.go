@@ -12,15 +12,18 @@ import (
 func WriteFile(name string, data []byte) error { return publish(name, data, os.Rename) }
 
 // CreateFile is like WriteFile, but fails with fs.ErrExist instead of replacing a file.
-func CreateFile(name string, data []byte) error {
-	return publish(name, data, func(temp, name string) error {
-		// Claiming the name and renaming over it would leave an empty file after a
-		// crash, and the FAT of a USB stick has no hard links, so look and then rename.
-		if _, err := os.Lstat(name); err == nil {
-			return &os.PathError{Op: "create", Path: name, Err: os.ErrExist}
-		}
-		return os.Rename(temp, name)
-	})
+func CreateFile(name string, data []byte) error { return publish(name, data, claim) }
+
+// claim renames a file unless the name is taken.
+func claim(temp, name string) error {
+	if os.Link(temp, name) == nil {
+		return os.Remove(temp)
+	}
+	// The FAT of a USB stick has no hard links, so there two callers can race.
+	if _, err := os.Lstat(name); err == nil {
+		return &os.PathError{Op: "create", Path: name, Err: os.ErrExist}
+	}
+	return os.Rename(temp, name)
 }
 
 func publish(name string, data []byte, place func(temp, name string) error) error {

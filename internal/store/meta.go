@@ -1,0 +1,57 @@
+package store
+
+import "io"
+
+// bbolt commits transaction N by writing page N%2 and syncing it. If that sync fails,
+// the page cache holds N while the disk may hold N-1, and Linux does not write the
+// page again by itself. bbolt goes by the cache, so its next transaction reuses pages
+// that N-1 needs, and a power cut then destroys what was saved. So after a failure,
+// nothing else is written until that page has been written again and synced.
+
+// file is the database's, as bbolt opened it.
+type file interface {
+	io.ReaderAt
+	io.WriterAt
+	Sync() error
+}
+
+// A metaPage is what bbolt takes one of those two pages to hold.
+type metaPage struct {
+	index int
+	data  []byte // nil if it could not be read
+}
+
+// doubt notes that transaction id may or may not be on the disk. It copies the
+// page at once, since the cache may drop it.
+func (db *DB) doubt(id int) error {
+	db.doubted = &metaPage{index: id % 2}
+	data := make([]byte, db.pageSize)
+	_, err := db.file.ReadAt(data, int64(db.doubted.index*db.pageSize))
+	if err == nil {
+		db.doubted.data = data
+	}
+	return err
+}
+
+// resolve makes the disk agree with bbolt, if that is in doubt.
+func (db *DB) resolve() error {
+	if db.doubted == nil {
+		return nil
+	}
+	if db.doubted.data == nil {
+		if err := db.doubt(db.doubted.index); err != nil {
+			return err
+		}
+	}
+	// bbolt has also forgotten which pages a read that began before the failure needs.
+	db.readers.Lock()
+	db.readers.Unlock() //nolint:staticcheck // it only waits for them
+	_, err := db.file.WriteAt(db.doubted.data, int64(db.doubted.index*db.pageSize))
+	if err == nil {
+		err = db.file.Sync()
+	}
+	if err == nil {
+		db.doubted = nil
+	}
+	return err
+}
