@@ -27,7 +27,8 @@ type Machine struct {
 	// BootID names the run of the machine that Boot counts from. Two readings
 	// compare only under one id, and never under an empty one.
 	BootID string
-	// Battery is true if a hardware clock kept Wall running while the power was off.
+	// Battery is true if Wall comes from a hardware clock, and not from a time that
+	// was saved at shutdown. If that clock lost power, Wall has gone back.
 	Battery bool
 }
 

@@ -5,8 +5,9 @@ import "golang.org/x/sys/unix"
 // On Darwin CLOCK_MONOTONIC runs during sleep.
 const suspendClock = unix.CLOCK_MONOTONIC
 
-// Machine implements Clock. Every Mac has a battery-backed clock.
+// Machine implements Clock. Nothing here shows where Wall came from after the
+// battery ran flat, so a stored lease doesn't count across a reboot.
 func (System) Machine() Machine {
 	id, _ := unix.Sysctl("kern.bootsessionuuid")
-	return Machine{BootID: id, Battery: true}
+	return Machine{BootID: id}
 }
