@@ -39,13 +39,17 @@ func TestScripts(t *testing.T) {
 func setUpScript(env *testscript.Env) error {
 	env.Setenv("QMESH_STATE", "gateway")
 	env.Setenv("GOMAXPROCS", "2")
-	for i := 1; i <= 4; i++ {
+	for i := 1; i <= 4; {
 		l, err := new(net.ListenConfig).Listen(context.Background(), "tcp", "127.0.0.1:0")
 		if err != nil {
 			return err
 		}
 		defer l.Close()
-		env.Setenv(fmt.Sprint("ADDR", i), l.Addr().String())
+		if udp, err := new(net.ListenConfig).ListenPacket(context.Background(), "udp", l.Addr().String()); err == nil {
+			defer udp.Close()
+			env.Setenv(fmt.Sprint("ADDR", i), l.Addr().String())
+			i++
+		}
 	}
 	return nil
 }
