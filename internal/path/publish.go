@@ -60,6 +60,9 @@ func (m *Mux) describeSelf() {
 		if len(anchors) > len(s.anchors) || s.voucher != m.view.IsVoucher(m.key) {
 			m.directory.restock = backoff{}
 		}
+		if len(s.anchors) == 0 {
+			s.published = nil // what was ignored while it waited is worth sending again at once
+		}
 		s.roster, s.anchors, s.voucher = m.view.Roster, anchors, m.view.IsVoucher(m.key)
 	}
 	s.open = m.isOpen()
@@ -191,10 +194,15 @@ func (m *Mux) openVouchers() (open []*peer) {
 
 // publish sends this device's record to each voucher that should hold it and has not
 // said that it does. Vouchers also tell those in their invitation, so that a new
-// organisation has somewhere to meet.
+// organisation has somewhere to meet. So does a device that holds no log yet: it is
+// ignored until its key is admitted, which shows if a clone was admitted in its place.
 func (m *Mux) publish() {
 	s := &m.self
-	if s.record == nil || !m.view.Known(m.key) {
+	waiting, atMost := len(s.anchors) == 0 && !s.voucher, 30*time.Minute
+	if waiting {
+		atMost = 10 * time.Second
+	}
+	if s.record == nil || !waiting && !m.view.Known(m.key) {
 		return
 	}
 	var targets []*peer
@@ -203,13 +211,15 @@ func (m *Mux) publish() {
 			targets = append(targets, p)
 		}
 	}
-	targets = append(targets, m.links...)
-	if s.voucher {
+	if !waiting {
+		targets = append(targets, m.links...)
+	}
+	if s.voucher || waiting {
 		targets = append(targets, s.hinted...)
 	}
 	published := map[*peer]*publication{}
 	for _, p := range targets {
-		if !m.view.IsVoucher(p.key) || published[p] != nil {
+		if !waiting && !m.view.IsVoucher(p.key) || published[p] != nil {
 			continue
 		}
 		pub := cmp.Or(s.published[p], &publication{})
@@ -218,7 +228,7 @@ func (m *Mux) publish() {
 		if !p.reachable() && m.now < s.lazyUntil && m.gatewayNearby() && p.key != s.anchors[0] {
 			continue
 		}
-		if pub.retry.take(m.now, 4*m.patience(p), 30*time.Minute) {
+		if pub.retry.take(m.now, 4*m.patience(p), atMost) {
 			pub.held = false
 			tell(m, p, channelRecords, records{List: []record{*s.record}, Publish: true}, m.own())
 		}
