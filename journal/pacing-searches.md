@@ -1,0 +1,52 @@
+# Pacing the search for routes
+
+## The problem
+
+A device may need 999 routes at once, on a machine that can find them in seconds. The same device may have 999
+peers that never answer, on a 1.5 Mbit/s uplink that it shares with 69 others. No one rate suits both.
+All figures are from a 32-core machine that was busy with other runs, so counts are firmer than times.
+
+## What was tried
+
+**1. A token bucket of 200 attempts a second** (commit `2aa42c6`). Searches that got no token polled for one.
+In the 1,000-daemon cut-off run, a device sending one-way probes to 1,009 peers never reached 30 to 70 of them in
+15 s, in 13 runs of 13. One-way flows look like dead routes, so checks of working routes took every token.
+
+**2. The same bucket with queues**, first contacts first (`19d472b`), and one-way flows trusted for up to 12 s
+between checks. That ended the starvation. But an attempt is up to ten packets, and a removed device finds every peer
+silent at once. A laptop in `scenarios/rural.yaml` also sent 303 kB of probes and 123 kB of lookups in its first 9 s,
+with six others doing the same on 2 Mbit/s. The round trip there rose from 0.1 s to over 1 s, which caused more retries.
+
+**3. A budget in packets that answers refill** (`83e0581`), like a congestion window. The first values repaid 4
+for each answer. That was too little for routes through NAT, where most packets go unanswered: in the next rural run the
+thief had not reached everyone in time for 17 of 20 removals. It was also too much for routine checks, which then
+paid for failing searches. Now a check repays what it cost, a new route repays 20, and unspent credit fades in two seconds.
+
+**4. Two budgets** (`e614d12`). At 9,800 daemons no lease could be had at first, every laptop sent about 55
+datagrams a second, and the machines never recovered. I had sized the idle rate for one device on one uplink, and not
+for seventy. Housekeeping now gets 1 packet a second, and tunnels, orders and vouchers get 20.
+
+| | fixed bucket | answers refill, two budgets |
+|---|---|---|
+| 100 relayed peers die: bytes a second spent searching | about 37,000 | 3,000 to 8,100 |
+| one sender starts flows to 1,000 peers on loopback | 3.0 s | 0.8 s |
+| probes a second from a laptop in a lapsed site of 70 | not measured | 0.4 |
+| tunnels work again after that site's uplink returns | not measured | 0.8 s |
+
+The first two rows are `TestSearchesForDeadPeersLeaveTheUplinkFree` and `TestOneWayFlowsToAThousandPeersAllStart`,
+with `19d472b` on the left. The first counted the test's own messages at first, and how many bursts of them fell in
+its window varied. It now subtracts them exactly, and the 37,000 is the old total less their nominal 9,900.
+
+## Wrong guesses
+
+- I blamed stalled bulk transfers in the rural scenario on these storms. Some remained with 19 daemons and no
+  searches at all: the route was direct and every packet was answered. See [userspace-tcp.md](userspace-tcp.md).
+- TCP was tried after a second of silence. On a starved machine everything is a second late, and connections grew to
+  12% of the heap. It now takes 6 s with no UDP from anyone.
+- Holding 32 packets for each search replayed every retry that the lease and seal code had made. It is now three for
+  each channel.
+- Vouchers flooded each changed record on every link, and signed about seven records each while their links settled.
+  Records now change less, and spread in batches to three links. In a 96-device start, a reachable gateway's records
+  fell from 578 kB to 150 kB.
+- Checking a route only after three unanswered packets is too slow for a new TCP connection, whose third SYN comes at
+  3 s. A peer that had moved while idle took longer than that. Checking on the first packet after 24 s made it 0.3 to 0.5 s.
