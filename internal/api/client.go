@@ -9,13 +9,24 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"time"
 
 	"qmesh/internal/view"
 	"qmesh/internal/wire"
 )
 
+// A call may take any time, as a large import does, so long as the daemon shows
+// that it is alive: it is asked every checkEvery, and must answer within patience.
+const (
+	checkEvery = time.Second
+	patience   = 15 * time.Second
+)
+
 // A Client is the Service of a running daemon. It outlives restarts of that daemon.
-type Client struct{ http http.Client }
+type Client struct {
+	http     http.Client
+	patience time.Duration
+}
 
 var _ Service = (*Client)(nil)
 
@@ -29,14 +40,54 @@ func Dial(dir string) (*Client, error) {
 		DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) { return dial(ctx, dir) },
 		// A new connection costs little here, and a kept one may be to a daemon that has gone.
 		DisableKeepAlives: true,
-	}}}, conn.Close()
+	}}, patience}, conn.Close()
 }
 
 // Close implements Service.
 func (c *Client) Close() error { return nil }
 
-// post sends one request and hands its answer to read.
+// post is send, but fails with ErrSilent if the daemon stops running meanwhile.
 func (c *Client) post(ctx context.Context, name string, body []byte, read func(io.Reader) error) error {
+	return c.attend(ctx, func(ctx context.Context, _ func()) error { return c.send(ctx, name, body, read) })
+}
+
+// attend runs f, and ends it if the daemon falls silent before f has called excuse.
+func (c *Client) attend(ctx context.Context, f func(ctx context.Context, excuse func()) error) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	checking, excuse := context.WithCancel(ctx)
+	defer excuse()
+	go func() {
+		if c.fallsSilent(checking) {
+			cancel(ErrSilent)
+		}
+	}()
+	err := f(ctx, excuse)
+	if err != nil && errors.Is(context.Cause(ctx), ErrSilent) {
+		return ErrSilent
+	}
+	return err
+}
+
+// fallsSilent reports whether the daemon does so before ctx ends.
+func (c *Client) fallsSilent(ctx context.Context) bool {
+	for {
+		select {
+		case <-ctx.Done():
+			return false
+		case <-time.After(checkEvery):
+		}
+		check, cancel := context.WithTimeout(ctx, c.patience)
+		err := c.send(check, "alive", nil, func(io.Reader) error { return nil })
+		cancel()
+		if ctx.Err() == nil && (errors.Is(err, context.DeadlineExceeded) || errors.Is(err, ErrSilent)) {
+			return true
+		}
+	}
+}
+
+// send sends one request and hands its answer to read.
+func (c *Client) send(ctx context.Context, name string, body []byte, read func(io.Reader) error) error {
 	req, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://qmesh"+version+name, bytes.NewReader(body))
 	if err != nil {
 		return err
@@ -135,22 +186,29 @@ func (c *Client) Import(ctx context.Context, data []byte) (out Outcome, err erro
 	return out, err
 }
 
-// Watch implements Service.
+// Watch implements Service. Once it has begun, it waits out a pause of the daemon.
 func (c *Client) Watch(ctx context.Context, each func(view.Event) error) error {
-	return c.post(ctx, "watch", nil, func(r io.Reader) error {
-		for in := json.NewDecoder(r); ; {
-			var l line
-			switch err := in.Decode(&l); {
-			case ctx.Err() != nil:
-				return ctx.Err()
-			case l.End != nil:
-				return l.End
-			case err != nil || l.Event == nil:
-				return ErrNotRunning
-			}
-			if err := each(*l.Event); err != nil {
-				return err
-			}
-		}
+	return c.attend(ctx, func(ctx context.Context, excuse func()) error {
+		return c.send(ctx, "watch", nil, func(r io.Reader) error {
+			excuse()
+			return readEvents(ctx, r, each)
+		})
 	})
+}
+
+func readEvents(ctx context.Context, r io.Reader, each func(view.Event) error) error {
+	for in := json.NewDecoder(r); ; {
+		var l line
+		switch err := in.Decode(&l); {
+		case ctx.Err() != nil:
+			return ctx.Err()
+		case l.End != nil:
+			return l.End
+		case err != nil || l.Event == nil:
+			return ErrNotRunning
+		}
+		if err := each(*l.Event); err != nil {
+			return err
+		}
+	}
 }

@@ -43,6 +43,7 @@ type line struct {
 func Handler(s Service) http.Handler {
 	mux := http.NewServeMux()
 	for name, h := range map[string]http.HandlerFunc{
+		"alive":     func(http.ResponseWriter, *http.Request) {},
 		"status":    ask(s.Status),
 		"devices":   ask(s.Devices),
 		"invite":    ask(s.Invite),

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"syscall"
 )
 
 const socketFile = "api.sock"
@@ -55,6 +56,8 @@ func dial(ctx context.Context, dir string) (conn net.Conn, err error) {
 	switch {
 	case errors.Is(err, fs.ErrPermission):
 		return nil, fmt.Errorf("%s belongs to another user; run this as its owner, or with sudo: %w", dir, fs.ErrPermission)
+	case errors.Is(err, syscall.EAGAIN): // earlier callers fill its queue
+		return nil, ErrSilent
 	case err != nil && ctx.Err() == nil:
 		return nil, ErrNotRunning
 	}
