@@ -71,13 +71,10 @@ func Start(cfg Config) (*Daemon, error) {
 	if err := checkEndpoints(cfg.Endpoints); err != nil {
 		return nil, err
 	}
-	if client, err := api.Dial(cfg.Dir); err == nil {
-		return nil, errors.Join(fmt.Errorf("a daemon is already running on %s", cfg.Dir), client.Close())
-	}
 	if cfg.Tunnel.Userspace && os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(userspaceGC)
 	}
-	d, err := open(cfg, diskPatience)
+	d, err := openAlone(cfg)
 	if err != nil {
 		return nil, err
 	}
@@ -89,6 +86,23 @@ func Start(cfg Config) (*Daemon, error) {
 		_ = d.Close()     // Err reports the cause
 	}()
 	return d, nil
+}
+
+// openAlone waits for as long as a command has the directory open, which may be
+// until an admin answers its question. It gives up only for another daemon.
+func openAlone(cfg Config) (*Daemon, error) {
+	for {
+		if client, err := api.Dial(cfg.Dir); err == nil {
+			return nil, errors.Join(fmt.Errorf("a daemon is already running on %s", cfg.Dir), client.Close())
+		}
+		d, err := open(cfg, diskPatience)
+		if !errors.Is(err, store.ErrBusy) {
+			return d, err
+		}
+		if cfg.Logger != nil {
+			cfg.Logger.Warn("waiting for a qmesh command to release the database")
+		}
+	}
 }
 
 // Connect returns the daemon that runs on dir, or else opens dir itself. Close the result.
