@@ -13,6 +13,7 @@ import (
 // candidates can still be saved. It is the same for every admin.
 type board struct {
 	l     *chain.Ledger
+	names names
 	head  *chain.Node
 	nodes []*chain.Node // held entries that are not accepted, by slot
 	lock  *chain.Node   // the target of the highest lock, or else the head
@@ -34,10 +35,7 @@ type board struct {
 
 // A held change is one that an entry on the board holds.
 type held struct {
-	*roster.Change
-	id wire.Hash
-	// public returns the id by which admins know it.
-	public  func() wire.Hash
+	*named
 	holders []*chain.Node
 	saved   bool
 }
@@ -47,10 +45,10 @@ func (h *held) reseat() bool {
 	return len(h.AddVouchers)+len(h.DropVouchers) > 0 && isReseat(h.holders[0])
 }
 
-func read(l *chain.Ledger) *board {
+func read(l *chain.Ledger, known names) *board {
 	head := l.Head()
 	b := &board{
-		l: l, head: head, lock: head, bar: head.Header.Slot, frozen: l.Frozen(),
+		l: l, names: known, head: head, lock: head, bar: head.Header.Slot, frozen: l.Frozen(),
 		tops: map[wire.Key]chain.Slot{}, held: map[wire.Hash]*held{}, undoable: map[[8]byte]*held{},
 	}
 	b.removals, b.unlogged = sync.OnceValue(l.Removals), sync.OnceValue(l.Unlogged)
@@ -82,9 +80,8 @@ func (b *board) note(n *chain.Node) {
 	for i, id := range n.IDs {
 		h := b.held[id]
 		if h == nil {
-			h = &held{Change: &n.Changes[i], id: id}
-			h.public = sync.OnceValue(func() wire.Hash { return publicID(h.Change, id) })
-			b.held[id], b.undoable[undoNonce(id)], b.order = h, h, append(b.order, h)
+			h = &held{named: b.names.of(&n.Changes[i], id)}
+			b.held[id], b.undoable[h.undo], b.order = h, h, append(b.order, h)
 		}
 		h.holders, h.saved = append(h.holders, n), h.saved || saved
 	}

@@ -10,13 +10,32 @@ import (
 
 // ID returns the id by which admins know a change. A removal is known by its
 // keys, as its order is, so admins who each propose it approve the same thing.
-func ID(c *roster.Change) wire.Hash { return publicID(c, c.ID()) }
+func ID(c *roster.Change) wire.Hash { return name(c, c.ID()).public }
 
-func publicID(c *roster.Change, id wire.Hash) wire.Hash {
-	if c.OnlyRemoves() {
-		return removalID(c.Remove)
+// A named change has with it what takes hashing to find out.
+type named struct {
+	*roster.Change
+	id, public wire.Hash
+	removal    bool    // it only removes devices
+	undo       [8]byte // the nonce of the change that would undo it
+}
+
+func name(c *roster.Change, id wire.Hash) *named {
+	n := &named{Change: c, id: id, public: id, removal: c.OnlyRemoves(), undo: undoNonce(id)}
+	if n.removal {
+		n.public = removalID(c.Remove)
 	}
-	return id
+	return n
+}
+
+// names remembers named changes by id.
+type names map[wire.Hash]*named
+
+func (known names) of(c *roster.Change, id wire.Hash) *named {
+	if known[id] == nil {
+		known[id] = name(c, id)
+	}
+	return known[id]
 }
 
 func removalID(keys []wire.Key) wire.Hash {
@@ -79,4 +98,12 @@ func setOf[T comparable](items []T) map[T]bool {
 		set[item] = true
 	}
 	return set
+}
+
+func plain(changes []*named) []roster.Change {
+	list := make([]roster.Change, len(changes))
+	for i, c := range changes {
+		list[i] = *c.Change
+	}
+	return list
 }

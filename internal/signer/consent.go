@@ -58,7 +58,7 @@ func (s *Session) allowed(c *roster.Change, id wire.Hash) bool {
 	if _, ok := s.approved[id]; ok || (s.held[id] != nil && s.held[id].saved) {
 		return true
 	}
-	return c.OnlyRemoves() && every(c.Remove, func(key wire.Key) bool { return s.doomed[key] || removed(s.head.Roster, key) })
+	return s.names.of(c, id).removal && every(c.Remove, func(key wire.Key) bool { return s.doomed[key] || removed(s.head.Roster, key) })
 }
 
 func (s *Session) reseats(id wire.Hash) bool {

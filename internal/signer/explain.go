@@ -40,7 +40,7 @@ func (b *board) explain(item *Item, holders []*chain.Node) {
 	if len(signers) > 0 {
 		item.say("%s signed it before it moved, and must sign again to count.", list(item.Earlier))
 	}
-	if c := item.Change(); !item.pardon && !c.OnlyRemoves() && item.Stage != Saved && b.l.Fate(item.id, c.Base, b.head.Hash) == chain.Unknown {
+	if c := item.Change(); !item.pardon && item.Stage != Saved && b.l.Fate(item.id, c.Base, b.head.Hash) == chain.Unknown && !c.OnlyRemoves() {
 		item.say("This device cannot tell whether it has landed before. Let it catch up, or propose the change afresh.")
 		item.Next = ""
 	}
@@ -90,11 +90,13 @@ func (b *board) explainDisplaced(item *Item, holders []*chain.Node) {
 
 func (b *board) explainWaiting(item *Item, n *chain.Node) {
 	line, a := b.line(n), n.Judges()
-	along := filter(b.publicIDs(line...), func(id wire.Hash) bool { return id != item.id })
-	if len(along) > 0 {
+	if along := b.publicIDs(line...); len(along) > 1 {
 		others := along[0].Short()
-		if len(along) > 1 {
-			others += fmt.Sprintf(" and %d more", len(along)-1)
+		if along[0] == item.id {
+			others = along[1].Short()
+		}
+		if len(along) > 2 {
+			others += fmt.Sprintf(" and %d more", len(along)-2)
 		}
 		item.say("It goes together with or after %s.", others)
 		item.Next = "qmesh approve --all"

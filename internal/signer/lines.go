@@ -118,7 +118,7 @@ func (s *Session) passesOver(n *chain.Node) bool {
 func (b *board) publicIDs(nodes ...*chain.Node) (ids []wire.Hash) {
 	for _, n := range nodes {
 		for _, id := range n.IDs {
-			ids = append(ids, b.held[id].public())
+			ids = append(ids, b.held[id].public)
 		}
 	}
 	return ids

@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"qmesh/internal/chain"
-	"qmesh/internal/roster"
 	"qmesh/internal/wire"
 )
 
@@ -56,17 +56,20 @@ func (s *Session) Sign(o Options) (Result, error) {
 }
 
 func (s *Session) signOrders() error {
-	for _, a := range s.Record.Approved {
-		if !s.unsigned(a.Change.Remove) {
-			continue
+	signed := len(s.Record.Orders)
+	defer func() {
+		if len(s.Record.Orders) > signed {
+			s.look(s.l)
 		}
-		if _, ok := s.approved[a.Change.ID()]; !ok {
+	}()
+	for _, c := range s.approvals {
+		if _, ok := s.approved[c.id]; !ok || !s.unsigned(c.Remove) {
 			continue
 		}
 		if s.retiring {
 			return errRetiring
 		}
-		order, err := chain.SignOrder(s.l.Scope(), s.Key, a.Change.Remove)
+		order, err := chain.SignOrder(s.l.Scope(), s.Key, c.Remove)
 		if err != nil {
 			return errKey{err}
 		}
@@ -74,7 +77,7 @@ func (s *Session) signOrders() error {
 			return err
 		}
 		s.Record.Orders = append(s.Record.Orders, order)
-		s.look(s.l)
+		maps.Copy(s.ordered, setOf(order.Keys))
 	}
 	return nil
 }
@@ -126,7 +129,7 @@ func (s *Session) step(o Options, r *Result) (more bool, err error) {
 	}
 	switch {
 	case queued && !o.FollowOnly:
-		err = s.propose(line[len(line)-1], chain.Proposal{Changes: missing, Reseat: s.wantsReseat()})
+		err = s.propose(line[len(line)-1], chain.Proposal{Changes: plain(missing), Reseat: s.wantsReseat()})
 	case len(missing) > 0 && slices.ContainsFunc(line, isReseat):
 		err = fmt.Errorf("%w: other changes wait until the reseat is saved", ErrReseat)
 	}
@@ -136,17 +139,18 @@ func (s *Session) step(o Options, r *Result) (more bool, err error) {
 // wanted returns what this admin would add after an entry: saved changes, then
 // approved ones, then removals that an order backs. Ordered keys that no held
 // change removes come back by themselves.
-func (s *Session) wanted(after *chain.Node) (changes []roster.Change, ordered []wire.Key) {
+func (s *Session) wanted(after *chain.Node) (changes []*named, ordered []wire.Key) {
 	taken, gone := map[wire.Hash]bool{}, map[wire.Key]bool{}
 	stays := func(key wire.Key) bool { return !gone[key] && !removed(after.Roster, key) }
-	want := func(c *roster.Change, id wire.Hash, saved bool) {
-		fate := s.l.Fate(id, c.Base, after.Hash)
-		switch {
-		case taken[id], fate == chain.Landed:
+	want := func(c *named, saved bool) {
+		if taken[c.id] || (!saved && c.removal && !slices.ContainsFunc(c.Remove, stays)) {
+			return
+		}
+		switch fate := s.l.Fate(c.id, c.Base, after.Hash); {
+		case fate == chain.Landed:
 		case !saved && s.retiring && s.unsigned(c.Remove): // the next admins will log it
-		case !saved && c.OnlyRemoves() && !slices.ContainsFunc(c.Remove, stays):
 		case fate == chain.Absent || !saved:
-			taken[id], changes = true, append(changes, *c)
+			taken[c.id], changes = true, append(changes, c)
 			for _, key := range c.Remove {
 				gone[key] = true
 			}
@@ -154,29 +158,27 @@ func (s *Session) wanted(after *chain.Node) (changes []roster.Change, ordered []
 	}
 	for _, h := range s.order {
 		if h.saved {
-			want(h.Change, h.id, true)
+			want(h.named, true)
 		}
 	}
-	for i := range s.Record.Approved {
-		c := &s.Record.Approved[i].Change
-		id := c.ID()
-		if _, ok := s.approved[id]; ok {
-			if h := s.target(c); h != nil {
-				want(h.Change, h.id, false)
+	for _, c := range s.approvals {
+		if _, ok := s.approved[c.id]; ok {
+			if h := s.target(c.Change); h != nil {
+				want(h.named, false)
 			}
-			want(c, id, false)
+			want(c, false)
 		}
 	}
 	for _, h := range s.order {
-		if h.OnlyRemoves() && s.allowed(h.Change, h.id) {
-			want(h.Change, h.id, false)
+		if h.removal && s.allowed(h.Change, h.id) {
+			want(h.named, false)
 		}
 	}
 	return changes, filter(s.unlogged(), stays)
 }
 
 // missing returns the wanted changes that a line lacks, and whether an entry is needed.
-func (s *Session) missing(line []*chain.Node) (changes []roster.Change, needed bool) {
+func (s *Session) missing(line []*chain.Node) (changes []*named, needed bool) {
 	end := s.base(s.wantsReseat())
 	if len(line) > 0 {
 		end = line[len(line)-1]
@@ -186,8 +188,8 @@ func (s *Session) missing(line []*chain.Node) (changes []roster.Change, needed b
 		return slices.Contains(s.Record.Pardons, s.pardonID(key))
 	})
 	parked := s.parked()
-	urgent := slices.ContainsFunc(changes, func(c roster.Change) bool {
-		return !c.OnlyRemoves() || !every(c.Remove, func(key wire.Key) bool { return parked[key] })
+	urgent := slices.ContainsFunc(changes, func(c *named) bool {
+		return !c.removal || !every(c.Remove, func(key wire.Key) bool { return parked[key] })
 	})
 	return changes, urgent || pardon || !every(ordered, func(key wire.Key) bool { return parked[key] })
 }
@@ -205,9 +207,9 @@ func (s *Session) parked() map[wire.Key]bool {
 			continue
 		}
 		open[n.Hash], waits[n.Hash] = true, waits[n.Header.Parent]
-		for i := range n.Changes {
-			if c := &n.Changes[i]; !s.allowed(c, n.IDs[i]) {
-				open[n.Hash], waits[n.Hash] = open[n.Hash] && c.OnlyRemoves() && !s.Record.rejected(ID(c)), true
+		for _, id := range n.IDs {
+			if c := s.held[id]; !s.allowed(c.Change, id) {
+				open[n.Hash], waits[n.Hash] = open[n.Hash] && c.removal && !s.Record.rejected(c.public), true
 			}
 		}
 		for _, key := range n.Removes {
@@ -219,18 +221,18 @@ func (s *Session) parked() map[wire.Key]bool {
 
 func (s *Session) wantsReseat() bool {
 	changes, _ := s.wanted(s.tip)
-	return slices.ContainsFunc(changes, func(c roster.Change) bool { return s.reseats(c.ID()) })
+	return slices.ContainsFunc(changes, func(c *named) bool { return s.reseats(c.id) })
 }
 
 // queues reports whether changes can go into a child of a line. Only new ones
 // can: the loser of a race goes on a saved parent, or A4's order could be wrong.
-func (s *Session) queues(line []*chain.Node, changes []roster.Change) bool {
+func (s *Session) queues(line []*chain.Node, changes []*named) bool {
 	if len(line) == 0 {
 		return false
 	}
 	end := line[len(line)-1]
 	slot, a := nextSlot(end), end.Roster.Authority()
-	fresh := every(changes, func(c roster.Change) bool { return s.held[c.ID()] == nil })
+	fresh := every(changes, func(c *named) bool { return s.held[c.id] == nil })
 	if s.wantsReseat() {
 		// Behind the only line there is, a reseat needs no denials.
 		alone := every(s.nodes, func(n *chain.Node) bool { return s.extends(end, n) || !above(n.Header.Slot, s.head.Header.Slot) })

@@ -28,18 +28,17 @@ type Proposal struct {
 // waits if it does the same, or else a new one. It refuses a change that would
 // not do what it says.
 func (s *Session) Prepare(p Proposal) (Item, error) {
-	c, want := p.Change, intent(p.Change)
+	c, want, asked := p.Change, intent(p.Change), name(&p.Change, wire.Hash{})
 	for _, item := range s.Survey().Waiting {
-		for _, other := range item.changes {
-			same := intent(other) == want || (c.OnlyRemoves() && item.id == ID(&c))
-			if same && item.Reseat == p.Reseat && !s.overtaken(&other) {
-				return item, nil
-			}
+		other := item.Change()
+		same := item.id == asked.public || (!asked.removal && !item.pardon && intent(other) == want)
+		if same && item.Reseat == p.Reseat && !s.overtaken(&other) {
+			return item, nil
 		}
 	}
-	before := s.Roster()
-	if c.OnlyRemoves() {
-		before = s.head.Roster // approving it twice is no mistake
+	before := s.head.Roster // a removal is judged by this, since approving it twice is no mistake
+	if !asked.removal {
+		before = s.Roster()
 	}
 	if err := s.vet(p, before); err != nil {
 		return Item{}, err
@@ -51,14 +50,14 @@ func (s *Session) Prepare(p Proposal) (Item, error) {
 	if err := s.addSecret(&c); err != nil {
 		return Item{}, err
 	}
-	return newItem(before, p.Reseat, c), nil
+	return newItem(before, p.Reseat, name(&c, c.ID())), nil
 }
 
 // overtaken reports whether the owner approved c and then something that may
 // reverse it, so that asking for c again means a new change.
 func (s *Session) overtaken(c *roster.Change) bool {
 	id := c.ID()
-	i := slices.IndexFunc(s.Record.Approved, func(a Approval) bool { return a.Change.ID() == id })
+	i := slices.IndexFunc(s.approvals, func(a *named) bool { return a.id == id })
 	return i >= 0 && i < len(s.Record.Approved)-1 && len(c.Add)+len(c.Remove) == 0
 }
 
@@ -128,7 +127,7 @@ func (s *Session) PrepareUndo(item Item) (Item, error) {
 	if err := s.addSecret(&u); err != nil {
 		return Item{}, err
 	}
-	undo := newItem(s.head.Roster, false, u)
+	undo := newItem(s.head.Roster, false, name(&u, u.ID()))
 	undo.undo(s.head.Roster, &item.changes[0])
 	return undo, nil
 }

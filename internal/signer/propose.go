@@ -26,7 +26,7 @@ func (s *Session) proposeOnBase(again bool) error {
 	contested := len(p.Lists)+len(p.Drops) > 0 && (reseat || !passesOver || len(s.free(a, slot)) < a.K)
 	switch {
 	case !needsOpener && !contested:
-		return s.propose(base, chain.Proposal{Changes: changes, Reseat: reseat})
+		return s.propose(base, chain.Proposal{Changes: plain(changes), Reseat: reseat})
 	case err != nil:
 		return err
 	}
@@ -36,8 +36,8 @@ func (s *Session) proposeOnBase(again bool) error {
 // opener plans an entry that starts a term after base. It lists every later
 // entry, so that any admin can sign it, and reports whether it passes over a
 // change that could otherwise still land. The error is for one it cannot pass.
-func (s *Session) opener(base *chain.Node, changes []roster.Change, reseat bool) (p chain.Proposal, passesOver bool, stuck error) {
-	p = chain.Proposal{Parent: base.Hash, Term: max(s.Record.top().Term, s.bar.Term) + 1, Changes: changes, Reseat: reseat}
+func (s *Session) opener(base *chain.Node, changes []*named, reseat bool) (p chain.Proposal, passesOver bool, stuck error) {
+	p = chain.Proposal{Parent: base.Hash, Term: max(s.Record.top().Term, s.bar.Term) + 1, Changes: plain(changes), Reseat: reseat}
 	if s.frozen && !reseat {
 		p.Proofs = s.l.Proofs()
 	}
@@ -48,8 +48,8 @@ func (s *Session) opener(base *chain.Node, changes []roster.Change, reseat bool)
 		}
 	}
 	carried, listed := map[wire.Hash]bool{}, map[wire.Hash]bool{}
-	for i := range changes {
-		carried[changes[i].ID()] = true
+	for _, c := range changes {
+		carried[c.id] = true
 	}
 	a := base.Roster.Authority()
 	for _, e := range entries {

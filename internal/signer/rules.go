@@ -43,10 +43,8 @@ func (s *Session) open(e chain.Entry) (*candidate, error) {
 	if c.parent == nil || c.parent.Roster == nil || !s.extends(c.parent, s.lock) {
 		return nil, fmt.Errorf("%w: it does not extend what the vouchers have locked", ErrOutOfOrder)
 	}
-	for i := range body.Changes {
-		c.ids = append(c.ids, body.Changes[i].ID())
-	}
-	return c, nil
+	_, c.ids, err = s.contents(e)
+	return c, err
 }
 
 // check applies every rule but A2, which depends on the votes cast just before.

@@ -29,11 +29,13 @@ type Session struct {
 	// Adopted counts the admin's votes that the ledger held and the record lacked.
 	Adopted int
 
-	out      chain.Bundle
-	approved map[wire.Hash]Approval // those of Record.Approved that may be signed now
-	doomed   map[wire.Key]bool      // the keys whose removal is approved or ordered
-	ordered  map[wire.Key]bool      // those that this admin or a quorum has signed against
-	retiring bool
+	out       chain.Bundle
+	approvals []*named // Record.Approved
+	surveyed  *Situation
+	approved  map[wire.Hash]Approval // those of Record.Approved that may be signed now
+	doomed    map[wire.Key]bool      // the keys whose removal is approved or ordered
+	ordered   map[wire.Key]bool      // those that this admin or a quorum has signed against
+	retiring  bool
 }
 
 // Begin brings the record up to date with a ledger, which it does not change.
@@ -52,6 +54,8 @@ func (a Admin) Begin(l *chain.Ledger) *Session {
 	for _, o := range a.Record.Orders {
 		_ = s.send(l, chain.Bundle{Orders: []chain.Order{o}})
 	}
+	s.board = &board{names: names{}}
+	s.listApprovals()
 	s.look(l)
 	return s
 }
@@ -67,18 +71,24 @@ func (s *Session) send(l *chain.Ledger, b chain.Bundle) error {
 	return nil
 }
 
+func (s *Session) listApprovals() {
+	s.approvals = nil
+	for _, a := range s.Record.Approved {
+		s.approvals = append(s.approvals, s.names.of(&a.Change, a.Change.ID()))
+	}
+}
+
 // look reads the ledger and the record again, after either has changed.
 func (s *Session) look(l *chain.Ledger) {
-	s.board = read(l)
+	s.board, s.surveyed = read(l, s.names), nil
 	s.approved, s.doomed = map[wire.Hash]Approval{}, setOf(s.unlogged())
 	s.ordered = setOf(slices.Concat(s.signedRemovals(), s.unlogged()))
 	s.retiring = s.votedToRetire()
-	for _, a := range s.Record.Approved {
+	for i, c := range s.approvals {
 		// A change older than the history in hand may have landed unseen, and must not land twice.
-		id := a.Change.ID()
-		if a.Change.OnlyRemoves() || l.Fate(id, a.Change.Base, s.head.Hash) == chain.Absent {
-			s.approved[id] = a
-			for _, key := range a.Change.Remove {
+		if c.removal || l.Fate(c.id, c.Base, s.head.Hash) == chain.Absent {
+			s.approved[c.id] = s.Record.Approved[i]
+			for _, key := range c.Remove {
 				s.doomed[key] = true
 			}
 		}
@@ -90,7 +100,7 @@ func (s *Session) look(l *chain.Ledger) {
 func (s *Session) Roster() *roster.Roster {
 	r := s.tip.Roster
 	if changes, _ := s.wanted(s.tip); len(changes) > 0 {
-		r, _ = r.Apply(changes...)
+		r, _ = r.Apply(plain(changes)...)
 	}
 	return r
 }
@@ -112,8 +122,8 @@ func (s *Session) Unsent() bool { return !s.out.Empty() }
 // Owes reports whether a surveyed item lacks this admin's vote, and needs no new approval.
 func (s *Session) Owes(item Item) bool {
 	c := item.Change()
-	return item.Stage != Saved && (item.Approved || s.allowed(&c, c.ID())) &&
-		!slices.Contains(item.Signed, AdminName(s.head.Roster.Authority(), s.self))
+	return item.Stage != Saved && !slices.Contains(item.Signed, AdminName(s.head.Roster.Authority(), s.self)) &&
+		(item.Approved || s.allowed(&c, c.ID()))
 }
 
 // Published reports whether the other admins can see an item with this one's
@@ -151,7 +161,8 @@ func (s *Session) Approve(items ...Item) error {
 			}
 		}
 		id := c.ID()
-		if i := slices.IndexFunc(s.Record.Approved, func(a Approval) bool { return a.Change.ID() == id }); i < 0 {
+		if i := slices.IndexFunc(s.approvals, func(a *named) bool { return a.id == id }); i < 0 {
+			s.approvals = append(s.approvals, s.names.of(&c, id))
 			s.Record.Approved = append(s.Record.Approved, Approval{Change: c, Reseat: item.Reseat})
 		} else if item.Reseat {
 			s.Record.Approved[i].Reseat = true
@@ -166,6 +177,7 @@ func (s *Session) Reject(item Item) {
 	s.withdraw(item)
 	s.Record.Approved = filter(s.Record.Approved, func(a Approval) bool { return ID(&a.Change) != item.id })
 	s.Record.Rejected = append(s.Record.Rejected, Rejection{ID: item.id, At: s.head.Header.Position})
+	s.listApprovals()
 	s.look(s.l)
 }
 

@@ -56,7 +56,7 @@ type Item struct {
 	UndoneBy string `json:"undone_by,omitempty"`
 
 	id                wire.Hash
-	changes           []roster.Change // several only for a removal that was proposed more than once
+	changes           []roster.Change // none for a pardon
 	pardon, orderOnly bool
 }
 
@@ -75,8 +75,8 @@ func (i Item) Change() roster.Change {
 	return i.changes[0]
 }
 
-func newItem(r *roster.Roster, reseat bool, c roster.Change) Item {
-	id := ID(&c)
+func newItem(r *roster.Roster, reseat bool, change *named) Item {
+	c, id := *change.Change, change.public
 	item := Item{ID: id.Short(), Details: Describe(r, &c), Reseat: reseat, id: id, changes: []roster.Change{c}}
 	if touchesAdmins(&c) {
 		after, _ := r.Apply(c)
@@ -103,27 +103,30 @@ func (b *board) pardonItem(admin wire.Key) Item {
 }
 
 // Survey explains what waits in a ledger.
-func Survey(l *chain.Ledger) Situation { return read(l).survey(nil) }
+func Survey(l *chain.Ledger) Situation { return read(l, names{}).survey(nil, nil) }
 
 // Survey is the package's Survey, with this admin's decisions, and with any
 // approved change that the ledger does not hold.
 func (s *Session) Survey() Situation {
-	approved := setOf(s.Record.Pardons)
-	var mine []Approval
-	for _, a := range s.Record.Approved {
-		if _, ok := s.approved[a.Change.ID()]; ok {
-			approved[ID(&a.Change)], mine = true, append(mine, a)
+	if s.surveyed == nil {
+		approved := setOf(s.Record.Pardons)
+		mine := filter(s.approvals, func(c *named) bool {
+			_, ok := s.approved[c.id]
+			approved[c.public] = approved[c.public] || ok
+			return ok
+		})
+		s.surveyed = new(s.survey(mine, s.approved))
+		for i := range s.surveyed.Waiting {
+			item := &s.surveyed.Waiting[i]
+			item.Approved, item.Rejected = approved[item.id], s.Record.rejected(item.id)
 		}
 	}
-	sit := s.survey(mine)
-	for i := range sit.Waiting {
-		item := &sit.Waiting[i]
-		item.Approved, item.Rejected = approved[item.id], s.Record.rejected(item.id)
-	}
+	sit := *s.surveyed
+	sit.Waiting = slices.Clone(sit.Waiting)
 	return sit
 }
 
-func (b *board) survey(extra []Approval) Situation {
+func (b *board) survey(extra []*named, approved map[wire.Hash]Approval) Situation {
 	a := b.head.Roster.Authority()
 	sit := Situation{Frozen: b.frozen, Convicted: adminNames(a, b.l.Convicted()), Notes: []string{}, Waiting: []Item{}}
 	var holders [][]*chain.Node
@@ -138,14 +141,17 @@ func (b *board) survey(extra []Approval) Situation {
 	}
 	for _, h := range b.order {
 		if b.outstanding(h) {
-			put(newItem(b.tip.Roster, h.reseat(), *h.Change), h.holders...)
+			put(newItem(b.tip.Roster, h.reseat(), h.named), h.holders...)
 		}
 	}
-	for _, approval := range extra {
-		put(newItem(b.tip.Roster, approval.Reseat, approval.Change))
+	for _, c := range extra {
+		if _, shown := index[c.public]; !shown {
+			put(newItem(b.tip.Roster, approved[c.id].Reseat, c))
+		}
 	}
 	for _, keys := range b.bareOrders(sit.Waiting) {
-		item := newItem(b.tip.Roster, false, roster.Change{Base: b.head.Header.Position, Remove: keys})
+		c := roster.Change{Base: b.head.Header.Position, Remove: keys}
+		item := newItem(b.tip.Roster, false, name(&c, c.ID()))
 		item.orderOnly = true
 		put(item)
 	}
