@@ -74,5 +74,5 @@ machine, not applied as measured, because a correction that jumps can reorder on
 | run | fault in the product |
 |---|---|
 | cut-off at 1,000 | a device that opened 1,009 tunnels at once never reached 30 to 70 of them, as path searches starved each other |
-| `rural` | 4 of 42 bulk transfers stalled for over 20 s in the userspace TCP stack, behind a full queue |
-| `burst` | admins who approved 100 removals in different orders opened term after term; after 250 s one entry was accepted |
+| `rural` | 4 of 42 bulk transfers stalled for over 20 s in the userspace TCP stack, behind a full queue; the run passed once RACK was off |
+| `burst` | admins who approved 100 removals in different orders opened term after term; after 250 s one entry was accepted. A removal that only waits behind others now opens none |

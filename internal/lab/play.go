@@ -33,7 +33,7 @@ func (l *Lab) play(outer context.Context, zero time.Time, steps []scenario.Step)
 	defer cancel()
 	var running sync.WaitGroup
 	defer running.Wait()
-	last := map[string]chan struct{}{}
+	last, removals := map[string]chan struct{}{}, map[string]chan struct{}{}
 	for _, step := range steps {
 		due := zero.Add(step.At)
 		if err := sleepUntil(outer, due); err != nil {
@@ -43,12 +43,18 @@ func (l *Lab) play(outer context.Context, zero time.Time, steps []scenario.Step)
 			l.step(ctx, step)
 			continue
 		}
-		done, earlier := make(chan struct{}), []chan struct{}{}
+		var earlier, awaited []chan struct{}
+		done := make(chan struct{})
 		for _, name := range step.On {
 			if last[name] != nil {
 				earlier = append(earlier, last[name])
 			}
-			if !step.Signs() && step.Do != scenario.Sample {
+			switch {
+			case step.Do == scenario.Remove:
+				removals[name] = done
+			case step.Stolen:
+				awaited = append(awaited, removals[name])
+			case !step.Signs() && step.Do != scenario.Sample:
 				last[name] = done
 			}
 		}
@@ -60,10 +66,27 @@ func (l *Lab) play(outer context.Context, zero time.Time, steps []scenario.Step)
 			if late := time.Since(due); late > tardy {
 				l.note(record.Event{Kind: record.Late, Text: fmt.Sprintf("%s at %v began %v late", step.Do, step.At, late.Round(time.Millisecond))})
 			}
+			outlast(ctx, awaited)
 			l.step(ctx, step)
 		})
 	}
 	return sleepUntil(outer, zero.Add(l.Plan.Duration))
+}
+
+// outlast keeps stolen devices sending if the admins are late in removing them.
+func outlast(ctx context.Context, removals []chan struct{}) {
+	var late bool
+	for _, removal := range removals {
+		select {
+		case <-removal:
+		default:
+			<-removal
+			late = true
+		}
+	}
+	if late {
+		_ = sleepUntil(ctx, time.Now().Add(scenario.StolenFor)) // if the run is over, they stop now
+	}
 }
 
 // step does one step of the plan, and leaves any failure to the checker.

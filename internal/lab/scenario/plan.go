@@ -12,7 +12,8 @@ import (
 
 // A Plan is a scenario with every default filled in and every choice made. Its
 // Sites are single ones, and its Steps are ordered by time, name their devices
-// one by one and need no undoing.
+// one by one and need no undoing. Stolen is left only on the steps that silence
+// a device after its removal.
 type Plan struct {
 	Scenario
 	Devices []Device

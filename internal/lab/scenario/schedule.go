@@ -119,12 +119,12 @@ func (p *Plan) addResolved(s Step) error {
 		}
 	}
 	if s.Stolen {
-		if s.Do != Remove || s.At < StolenFor {
+		if s.At < StolenFor {
 			return fmt.Errorf("'stolen' is for a removal at %v or later", StolenFor)
 		}
 		p.Steps = append(p.Steps,
 			Step{At: s.At - StolenFor, Do: Steal, On: s.On, Rate: s.Rate},
-			Step{At: s.End() + StolenFor, Do: Behave, On: s.On})
+			Step{At: s.End() + StolenFor, Do: Behave, On: s.On, Stolen: true})
 	}
 	lasts := s.For
 	s.For, s.Stolen = 0, false

@@ -146,6 +146,8 @@ func (s Step) check() error {
 		return fmt.Errorf("%s can't be undone, so it takes no 'for'", s.Do)
 	case len(s.On) == 0 && !slices.Contains([]Verb{Heal, Approve, Sample}, s.Do):
 		return fmt.Errorf("%s needs 'on'", s.Do)
+	case s.Stolen && s.Do != Remove:
+		return errors.New("'stolen' is for a removal")
 	case s.Do == Command && len(s.Args) == 0:
 		return errors.New("command needs 'args'")
 	case s.Do == DoubleSign && s.Admin == "":
