@@ -19,7 +19,7 @@ with six others doing the same on 2 Mbit/s. The round trip there rose from 0.1 s
 
 **3. A budget in packets that answers refill** (`83e0581`), like a congestion window. The first values repaid 4
 for each answer. That was too little for routes through NAT, where most packets go unanswered: in the next rural run the
-thief had not reached everyone in time for 17 of 20 removals. It was also too much for routine checks, which then
+thief had not reached everyone in time for 17 of 20 removals, though the machine was overloaded too. It was also too much for routine checks, which then
 paid for failing searches. Now a check repays what it cost, a new route repays 20, and unspent credit fades in two seconds.
 
 **4. Two budgets** (`e614d12`). At 9,800 daemons no lease could be had at first, every laptop sent about 55

@@ -122,3 +122,19 @@ func TestPiecesRejoinInAnyOrder(t *testing.T) {
 		}
 	})
 }
+
+func TestAMessageForANegatedKeyDoesNotOpen(t *testing.T) {
+	a, b := wire.KeyFromSeed([32]byte{1}), wire.KeyFromSeed([32]byte{2})
+	negated := b.Public()
+	negated[31] ^= 0x80
+	receiving, _ := pairCipher(b.Exchange(), b.Public(), a.Public(), wire.Hash{})
+	for to, want := range map[wire.Key]bool{b.Public(): true, negated: false} {
+		sending, err := pairCipher(a.Exchange(), a.Public(), to, wire.Hash{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _, _, opened := unseal(receiving, seal(sending, a.Public(), Urgent, nil)); opened != want {
+			t.Errorf("a message to %s opened: %v", to.Short(), opened)
+		}
+	}
+}

@@ -145,7 +145,11 @@ func BenchmarkAllPairs(b *testing.B) {
 		for _, mux := range muxes {
 			done.Go(func() {
 				for mux.Stats().Routes[path.Direct] < members-1 {
-					mux.Warm(keys...)
+					for _, key := range keys {
+						if mux.Route(key).Kind == path.None {
+							mux.Send(key, path.Tunnel, nil)
+						}
+					}
 					time.Sleep(time.Second)
 				}
 			})

@@ -8,6 +8,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"golang.org/x/crypto/chacha20poly1305"
 
@@ -86,8 +87,9 @@ func innermost(packet []byte) (inner []byte, depth int) {
 	return packet, depth
 }
 
-// pairCipher derives the key that two devices of one log share without having met.
-func pairCipher(own *ecdh.PrivateKey, other wire.Key, log wire.Hash) (cipher.AEAD, error) {
+// pairCipher derives the key that two devices of one log share without having met. It
+// covers both their keys, since several Ed25519 keys give one X25519 secret.
+func pairCipher(own *ecdh.PrivateKey, self, other wire.Key, log wire.Hash) (cipher.AEAD, error) {
 	public, err := other.Exchange()
 	if err != nil {
 		return nil, err
@@ -96,7 +98,9 @@ func pairCipher(own *ecdh.PrivateKey, other wire.Key, log wire.Hash) (cipher.AEA
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", wire.ErrMalformed, err)
 	}
-	key, err := hkdf.Key(sha256.New, shared, log[:], "qmesh/path/pair/1", chacha20poly1305.KeySize)
+	pair := []wire.Key{self, other}
+	slices.SortFunc(pair, wire.Key.Compare)
+	key, err := hkdf.Key(sha256.New, shared, slices.Concat(log[:], pair[0][:], pair[1][:]), "qmesh/path/pair/1", chacha20poly1305.KeySize)
 	if err != nil {
 		return nil, err
 	}

@@ -199,7 +199,7 @@ func (m *Mux) disprove(p *peer, r route) {
 func (m *Mux) cipher(p *peer) cipher.AEAD {
 	if p.pair == nil {
 		var err error
-		if p.pair, err = pairCipher(m.exchange, p.key, m.config.Log); err != nil {
+		if p.pair, err = pairCipher(m.exchange, m.key, p.key, m.config.Log); err != nil {
 			m.drop(wire.ErrMalformed)
 		}
 	}
