@@ -213,7 +213,8 @@ func TestDemoRunsFromTheDeb(t *testing.T) {
 			sed "s#/usr/bin/#$ROOT&#" lib/systemd/system/qmesh.service > qmesh.service
 			systemd-analyze verify ./qmesh.service
 			systemd-analyze security --offline=true --threshold=21 ./qmesh.service
-		fi`, "ROOT="+root)
+		fi
+		if command -v lintian; then lintian --fail-on error,warning "$OLDPWD/dist/qmesh_amd64.deb"; fi`, "ROOT="+root)
 	if !strings.HasPrefix(out, "qmesh 0.0.0+git") {
 		t.Errorf("the package's binary has no version:\n%s", out)
 	}

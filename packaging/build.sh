@@ -1,6 +1,6 @@
 #!/bin/sh
 # Builds qmesh for each OS/ARCH given, or for all of them, into $DIST (./dist).
-# Each Linux build also becomes a .deb. It needs only Go and git.
+# Each Linux build also becomes a .deb. It needs only Go, git and gzip.
 #
 #   packaging/build.sh linux/amd64
 set -eu
@@ -20,6 +20,24 @@ go build -o "$STAGE/host" ./cmd/qmesh
 for shell in bash zsh fish; do
 	"$STAGE/host" completion $shell >"$STAGE/qmesh.$shell"
 done
+
+pack() { gzip -9n >"$STAGE/$1.gz"; }
+pack NEWS <CHANGELOG.md
+pack qmesh.1 <packaging/deb/qmesh.1
+pack changelog <<END
+qmesh ($VERSION) unstable; urgency=medium
+
+  * See NEWS.gz.
+
+ -- $(sed -n 's/^maintainer: //p' packaging/deb/nfpm.yaml)  $(git log -1 --format=%cD)
+END
+{
+	echo "Go $(go env GOROOT)"
+	GOOS=linux go list -deps -f '{{with .Module}}{{if not .Main}}{{.Path}} {{.Dir}}{{end}}{{end}}' ./cmd/qmesh | sort -u
+} | while read -r name dir; do
+	printf '\n== %s\n\n' "$name"
+	find "$dir/" -maxdepth 1 -type f \( -iname 'licen[cs]e*' -o -iname 'copying*' -o -iname 'notice*' \) -exec cat {} +
+done | pack third-party
 
 for target; do
 	os=${target%/*} ARCH=${target#*/}

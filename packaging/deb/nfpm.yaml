@@ -24,7 +24,12 @@ contents:
   - {src: packaging/deb/qmesh.rules, dst: /usr/share/polkit-1/rules.d/60-qmesh.rules}
   - {src: packaging/alerts.yml, dst: /usr/share/doc/qmesh/examples/alerts.yml}
   - {src: docs/*.md, dst: /usr/share/doc/qmesh/}
-  - {src: LICENSE, dst: /usr/share/doc/qmesh/copyright}
+  - {src: packaging/deb/copyright, dst: /usr/share/doc/qmesh/copyright}
+  - {src: "${STAGE}/changelog.gz", dst: /usr/share/doc/qmesh/changelog.gz, expand: true}
+  - {src: "${STAGE}/NEWS.gz", dst: /usr/share/doc/qmesh/NEWS.gz, expand: true}
+  - {src: "${STAGE}/third-party.gz", dst: /usr/share/doc/qmesh/third-party.gz, expand: true}
+  - {src: "${STAGE}/qmesh.1.gz", dst: /usr/share/man/man1/qmesh.1.gz, expand: true}
+  - {src: packaging/deb/lintian-overrides, dst: /usr/share/lintian/overrides/qmesh}
 scripts:
   postinstall: packaging/deb/postinst
   preremove: packaging/deb/prerm
