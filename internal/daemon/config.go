@@ -25,6 +25,8 @@ type Config struct {
 	// Tunnel holds the user's choices. Start fills in what ties it to this device.
 	Tunnel tunnel.Config
 	Logger *slog.Logger
+	// Abandon, once closed, ends Start's wait for a directory that a command has open.
+	Abandon <-chan struct{}
 
 	// Clock and Network default to the machine's own.
 	Clock   clock.Clock

@@ -99,6 +99,11 @@ func openAlone(cfg Config) (*Daemon, error) {
 		if !errors.Is(err, store.ErrBusy) {
 			return d, err
 		}
+		select {
+		case <-cfg.Abandon:
+			return nil, err
+		default:
+		}
 		if cfg.Logger != nil {
 			cfg.Logger.Warn("waiting for a qmesh command to release the database")
 		}
