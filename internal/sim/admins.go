@@ -199,51 +199,6 @@ func (w *world) reject() {
 	}
 }
 
-// outpost has a bare quorum save a change on a device that is cut off, and think
-// better of it. Elsewhere the other admins start on a change of their own, in
-// ignorance, and then ask the first to help.
-func (w *world) outpost() {
-	far := one(w, w.nodes, (*node).usable)
-	near := one(w, w.nodes, func(n *node) bool { return n.usable() && n != far })
-	if near == nil {
-		return
-	}
-	admins, k := some(w, w.admins, func(a *admin) bool { return !a.gone && a.serves(far) }), far.view.Roster.Authority().K
-	if len(admins) <= k {
-		return
-	}
-	w.say("%s is cut off", far.name)
-	w.net.split([]*node{far}, false)
-	var hidden signer.Item
-	first, second := w.plainChange(), w.plainChange()
-	for i, a := range slices.Concat(admins, admins[:1+w.rng.IntN(k)]) {
-		at := near
-		if i < k {
-			at = far
-		}
-		switch {
-		case !at.usable():
-			return
-		case a.cheat:
-			a.signAll(at)
-		case i < k:
-			_ = a.sit(at, func(s *signer.Session) signer.Options {
-				a.approveAll(s)
-				hidden = a.want(s, signer.Proposal{Change: first})
-				return signer.Options{}
-			})
-		default:
-			_ = a.sit(at, func(s *signer.Session) signer.Options {
-				s.Reject(hidden)
-				a.approveAll(s)
-				a.want(s, signer.Proposal{Change: second})
-				return signer.Options{Again: i == k && w.chance(0.5)}
-			})
-		}
-		w.wait(w.upTo(4 * time.Millisecond))
-	}
-}
-
 // steal has an admin remove a device, which keeps running.
 func (w *world) steal() {
 	a, at := w.anyAdmin()

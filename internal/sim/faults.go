@@ -25,7 +25,7 @@ func (w *world) storm() {
 		{honest, 3, w.rally},
 		{honest && w.Removals, 2, w.steal},
 		{honest && w.Rejections, 2, w.reject},
-		{honest && w.Rejections && w.Partitions, 2, w.outpost},
+		{honest && w.Rejections && w.Partitions, 1, w.outpost},
 		{honest && w.AdminChanges, 1, w.haunt},
 		{honest && w.LostAdmins, 1, w.loseAdmin},
 		{honest && w.Backups, 2, w.restoreAdmin},
@@ -207,10 +207,13 @@ func (w *world) disaster() {
 		return
 	}
 	w.plans.disaster = true
-	if w.chance(0.3) {
+	switch a := w.oracle.head().roster.Authority(); w.rng.IntN(5) {
+	case 0:
+		w.falseAlarm()
+		return
+	case 1:
 		w.partition()
-	} else {
-		a := w.oracle.head().roster.Authority()
+	default:
 		for _, n := range some(w, w.nodes, func(n *node) bool { return a.IsVoucher(n.key) })[:len(a.Vouchers)-a.Q()+1] {
 			w.say("%s is destroyed", n.name)
 			if n.destroyed = true; n.up() {

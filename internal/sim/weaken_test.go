@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -34,10 +35,13 @@ func TestWeakened(t *testing.T) {
 			promises, scenarios := words[1], words[2]
 			out, _ := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-timeout=0", "-overlay", overlay, ".",
 				"-run", "TestSeeds", "-seeds", *seedRange, "-failures", "1", "-broken", promises, "-only", scenarios).CombinedOutput()
-			if caught := regexp.MustCompile(`seed \d+: .*`).Find(out); caught != nil {
-				t.Logf("%s", caught)
-			} else {
-				t.Errorf("seeds %s broke none of: %s\n%.600s", *seedRange, promises, out)
+			caught := regexp.MustCompile(`seed (\d+): .*`).FindSubmatch(out)
+			if caught == nil {
+				t.Fatalf("seeds %s broke none of: %s\n%.600s", *seedRange, promises, out)
+			}
+			t.Logf("%s", caught[0])
+			if r := Run(must(strconv.ParseUint(string(caught[1]), 10, 64)), nil); r.Failure != nil {
+				t.Errorf("that seed fails with the rule in force too: %v", r.Failure)
 			}
 		})
 	}
