@@ -141,7 +141,7 @@ func (l *Ledger) keepsFrom() uint64 {
 // prune deletes old entries, a few at a time so that no call takes long.
 func (l *Ledger) prune() {
 	s := &l.state
-	for end := min(l.keepsFrom(), s.Floor+pastChunk); s.Floor < end; s.Floor++ {
+	for end := min(l.keepsFrom(), s.Floor+lately); s.Floor < end; s.Floor++ {
 		l.deleteRecord(s.Floor)
 		s.Whole = min(s.Whole, s.Floor)
 	}

@@ -24,8 +24,10 @@ const (
 
 	// near is how far behind a device may be and still get entries, not a checkpoint.
 	near = 32
+	// lately is how many accepted entries a snapshot holds in any case.
+	lately = 64
 	// pastChunk bounds the work that one answer of old entries gives its receiver.
-	pastChunk = 64
+	pastChunk = 256
 	// trailChunk does the same for old entries' hashes.
 	trailChunk = 16384
 

@@ -51,7 +51,9 @@ func (n *Node) Judges() *roster.Authority { return n.judges.Authority }
 func (n *Node) Needs() int { return needs(&n.Header, n.judges) }
 
 // Shortfall returns how many more voters must deny one of Header.Drops.
-func (n *Node) Shortfall(change wire.Hash) int { return shortfall(&n.Header, n.judges, n.Votes, change) }
+func (n *Node) Shortfall(change wire.Hash) int {
+	return shortfall(&n.Header, n.judges, n.Votes, change)
+}
 
 // Mandate returns what judges the entries after n, which must have a Roster.
 func (n *Node) Mandate() *Mandate { return n.mandate }

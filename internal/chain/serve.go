@@ -192,8 +192,8 @@ func (l *Ledger) Snapshot() Bundle {
 	b := l.Pending()
 	b.Checkpoint = l.checkpoint(Want{}, unlimited)
 	top, depth := l.head.Header.Position, max(l.depth(), l.state.Floor)
-	lately := l.past(Span{From: max(1, l.state.Floor, top-min(top, pastChunk)), To: depth}, snapshotSpare)
-	b.Past = append(lately, l.past(Span{From: depth, To: top}, unlimited)...)
+	spare := l.past(Span{From: max(1, l.state.Floor, top-min(top, lately)), To: depth}, snapshotSpare)
+	b.Past = append(spare, l.past(Span{From: depth, To: top}, unlimited)...)
 	// Entries that were passed by can be placed only among hashes that are held.
 	oldest := top
 	for _, r := range b.Records {

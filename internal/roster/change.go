@@ -2,6 +2,7 @@ package roster
 
 import (
 	"net/netip"
+	"reflect"
 	"time"
 
 	"qmesh/internal/secret"
@@ -41,8 +42,9 @@ type Change struct {
 // OnlyRemoves reports whether the change removes devices and, apart from
 // rotating the secret, does nothing else.
 func (c *Change) OnlyRemoves() bool {
-	bare := Change{Nonce: c.Nonce, Base: c.Base, Remove: c.Remove, Secret: c.Secret}
-	return len(c.Remove) > 0 && bare.ID() == c.ID()
+	rest := *c
+	rest.Nonce, rest.Base, rest.Remove, rest.Secret = [8]byte{}, 0, nil, nil
+	return len(c.Remove) > 0 && reflect.ValueOf(&rest).Elem().IsZero()
 }
 
 // ID names the change in whichever entries hold it.

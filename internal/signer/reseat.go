@@ -50,15 +50,16 @@ func (s *Session) passes(c *candidate, b Ballot) bool {
 	h, n := &b.Entry.Header, s.l.Node(b.Vote.Entry)
 	if n == nil {
 		overtaken := func(r chain.Ref) bool { return r.Position <= s.head.Header.Position && !s.l.Accepted(r) }
-		return h.Position > s.head.Header.Position && !overtaken(h.Admins) && !s.lost(h) &&
+		return h.Position > s.head.Header.Position && !overtaken(h.Admins) &&
 			(h.Admins != c.Header.Admins || !slices.Contains(c.Header.Drops, b.Vote.Entry))
 	}
 	return s.rivals(c, n)
 }
 
-// rivals reports whether n and c could both be accepted, and fork the log.
+// rivals reports whether n and c could both be accepted, and fork the log. That a
+// saved entry holds n's slot proves nothing here: one double-signer can save both.
 func (s *Session) rivals(c *candidate, n *chain.Node) bool {
-	if n.Roster == nil || s.extends(c.parent, n) || s.lost(&n.Header) {
+	if n.Roster == nil || s.extends(c.parent, n) {
 		return false
 	}
 	if slices.ContainsFunc(s.ancestry(n), func(p *chain.Node) bool { return !p.Saved && s.disproves(c, p) }) {
@@ -138,7 +139,7 @@ func (s *Session) redoesReseat(line []*chain.Node, missing []*named) bool {
 	}
 	return slices.ContainsFunc(line[0].Header.Drops, func(drop wire.Hash) bool {
 		n := s.l.Node(drop)
-		dead := s.held[drop] == nil && (n == nil || n.Roster == nil || s.lost(&n.Header))
+		dead := s.held[drop] == nil && (n == nil || n.Roster == nil)
 		wanted := slices.ContainsFunc(missing, func(c *named) bool { return c.id == drop })
 		return line[0].Shortfall(drop) > 0 && len(line[0].Votes) >= line[0].Needs() && (dead || wanted)
 	})
