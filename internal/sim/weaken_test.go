@@ -31,10 +31,23 @@ func TestWeakened(t *testing.T) {
 			if !*weaken {
 				return
 			}
+			run := func(args ...string) []byte {
+				args = append([]string{"test", "-vet=off", "-timeout=0", "-overlay", overlay, "."}, args...)
+				out, _ := exec.CommandContext(t.Context(), "go", args...).CombinedOutput()
+				return out
+			}
 			words := append(strings.Fields(lines[0]), "")
 			promises, scenarios := words[1], words[2]
-			out, _ := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-timeout=0", "-overlay", overlay, ".",
-				"-run", "TestSeeds", "-seeds", *seedRange, "-failures", "1", "-broken", promises, "-only", scenarios).CombinedOutput()
+			if promises == "script" {
+				out := run("-run", "TestCounterexamples/^"+scenarios+"$")
+				caught := regexp.MustCompile(`counterexample_test.go:\d+: (.*)`).FindSubmatch(out)
+				if caught == nil {
+					t.Fatalf("%s still passes\n%.600s", scenarios, out)
+				}
+				t.Logf("script %s: %s", scenarios, caught[1])
+				return
+			}
+			out := run("-run", "TestSeeds", "-seeds", *seedRange, "-failures", "1", "-broken", promises, "-only", scenarios)
 			caught := regexp.MustCompile(`seed (\d+): .*`).FindSubmatch(out)
 			if caught == nil {
 				t.Fatalf("seeds %s broke none of: %s\n%.600s", *seedRange, promises, out)
