@@ -282,7 +282,7 @@ func (n *node) resume() error {
 // reboot gives the next process the clocks of a machine that has just started.
 func (n *node) reboot() {
 	now, c := clock.System{}.Now(), &n.settings.Clock
-	c.Machine.BootID, c.Boot, c.Slept = rand.Text(), 10*time.Second-now.Boot, 0
+	c.Machine.BootID, c.Boot, c.Slept = rand.Text(), -now.Boot, 0
 	if n.NoBattery {
 		c.Wall = time.Unix(0, 0).Sub(now.Wall)
 	}

@@ -163,6 +163,20 @@ func TestWhatAStoredLeaseIsWorth(t *testing.T) {
 	}
 }
 
+// The clock starts from one date at each boot, and this time the daemon starts later.
+func TestAClockThatShowsLessThanTheUptimeIsNotTrusted(t *testing.T) {
+	w := newWorld(t, 4, 2, long)
+	d := w.laptop(1)
+	move(1, d)
+	d.keeper = nil
+	w.Run(7 * day)
+	d.machine.BootID, d.booted, d.skew = "next", w.Now, -w.Now
+	w.Run(time.Minute)
+	if d.restart(); w.Until(2*Settle, d.leased) {
+		t.Error("leased after a week off")
+	}
+}
+
 func TestALapseOutlivesAClockSetBack(t *testing.T) {
 	w := newWorld(t, 4, 2, long)
 	d := w.laptop(1)

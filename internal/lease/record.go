@@ -38,10 +38,8 @@ func (r *record) elapsed(m clock.Machine, now clock.Time) (time.Duration, bool) 
 		return now.Boot - r.Boot, true
 	}
 	elapsed := r.wallElapsed(now)
-	if m.BootID != "" && elapsed > 0 {
-		elapsed = max(elapsed, now.Boot) // the machine has booted since
-	}
-	return elapsed, m.Battery && elapsed > 0
+	// The machine has booted since, so a clock that shows less than that did not keep time.
+	return elapsed, m.Battery && m.BootID != "" && elapsed > now.Boot
 }
 
 func (k *Keeper) restore() error {
