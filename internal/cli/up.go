@@ -103,7 +103,7 @@ func (a *app) up(ctx context.Context, u *upFlags) (err error) {
 	defer logs.Flush()
 
 	config := u.config
-	config.Dir, config.Logger = a.state, slog.New(logs)
+	config.Dir, config.Logger, config.Abandon = a.state, slog.New(logs), ctx.Done()
 	if a.Configure != nil {
 		a.Configure(&config)
 	}
