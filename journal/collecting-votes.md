@@ -11,7 +11,8 @@ quadratic, and the usual cure is a collector that turns the votes into one certi
 `go run ./experiments/collect` runs both in virtual time, with the real encodings: 140 vouchers, 100 ms
 round trips, 2% of packets lost, a queue on each uplink, 40 seeds for each row. It counts no processor time.
 
-- **All to all.** For seals it runs the product's `seal` package. For confirmations it is a model of `lease`.
+- **All to all.** For seals it runs the product's `seal` package. For confirmations it is a model of
+  `lease` as it first was, which asked everyone at once. cold-start.md says why it no longer always does.
 - **Rotating collectors** (`experiments/collect/collectors.go`, a model that verifies nothing). Votes go to
   one or three collectors, which send the certificate to everyone, directly or down a tree of fan-out 6.
   A voucher that waits too long asks again and adds the next collectors.
@@ -22,7 +23,7 @@ faults at 100 Mbit/s.
 
 | seal | 100 Mbit/s | with faults | 1 Mbit/s | with faults | kB, mean | kB, busiest |
 |---|---|---|---|---|---|---|
-| all to all | 110 / 110 ms | 111 / 111 ms | 0.86 / 0.86 s | 0.86 / 0.86 s | 200 | 202 |
+| all to all | 110 / 110 ms | 110 / 110 ms | 0.84 / 0.85 s | 0.85 / 0.86 s | 200 | 202 |
 | 1 collector | 562 / 1,151 ms | 1.1 / 10.7 s | 9.4 / 12.6 s | 10.1 / 22.4 s | 24 | 1,664 |
 | 3 collectors | 275 / 549 ms | 0.5 / 1.4 s | 5.5 / 7.6 s | 5.9 / 8.2 s | 65 | 1,613 |
 | 1 collector, tree | 813 / 1,420 ms | 1.4 / 14.2 s | 4.7 / 6.6 s | 5.5 / 15.9 s | 27 | 469 |
@@ -34,7 +35,7 @@ faults at 100 Mbit/s.
 
 Idle, neither way of sealing sends anything. Confirming costs a site 20 rounds a day: 1.7 MB all to all,
 and 0.3 MB through a collector. `BenchmarkIdleTraffic` in `internal/lease`, which runs the real code, gives
-1.8 MB a day for a voucher and 28 kB for a device, grants included and address look-ups not.
+1.8 MB a day for a voucher and 22 kB for a device, grants included and address look-ups not.
 
 ## Why all to all
 
@@ -57,5 +58,9 @@ At 1 Mbit/s the first version of all to all used 748 kB for each voucher, not 20
 votes after 300 ms, while they were still queued on their senders' uplinks, and each poll drew an answer. The
 first poll now waits 5 ms more for each voucher in the set. Confirmation still has a little of the same
 fault when every voucher asks at one instant: 127 kB, not 85.
+
+On 140 real daemons sharing one 32-core machine (`BenchmarkSeal` in `e2e`), the last voucher accepted a median
+of 755 ms after the first had saved the entry, of which 257 ms went on bringing the entry to a quorum. The
+gap to the model's 110 ms was not profiled.
 
 The cost that remains is the square. At the limit of 2,000 vouchers a seal would be about 3 MB for each.

@@ -1,7 +1,7 @@
 # What the lease rules missed
 
 The rules had been reviewed only on paper. These holes were found by reasoning while writing
-`internal/lease`, except the last. Each fix has a test, and for the first three that test was seen to fail
+`internal/lease`, except where it says otherwise. Each fix has a test, and for the first three that test was seen to fail
 with the fix taken out.
 
 ## An aged grant reopened a lapsed device
@@ -22,7 +22,7 @@ was made before it arrived. The check is the device's own: a liar can pass its n
 any age.
 
 The price is one round of confirmation at each voucher that a lapsed device asks: 42 kB at 140 vouchers,
-shared by the requests that arrive together and limited to one round in 0.7 s. By arithmetic, a clinic whose
+shared by the requests that arrive together and limited to one round in 0.7 s on average. By arithmetic, a clinic whose
 70 devices all lapse over a weekend and return one by one spends about 24 MB that morning, if the others do the same. And a device that
 has lapsed cannot reopen inside a cut-off clinic, even one with M honest vouchers.
 
@@ -43,6 +43,10 @@ The record now pairs the time left, from the clock that nobody can set, with the
 instant. It is rewritten every L/20, on any step of the wall clock, and at the lapse. The wall clock is then
 trusted only for the time that the machine was off.
 
+A review then found a hole in that fix. If the wall clock showed less time since the record than the machine
+had been up, the code took the uptime instead. But such a clock is provably wrong: one that restarts from a
+fixed date gave back most of a lease after a week off. It now voids the lease.
+
 ## "Sync with whoever can be reached"
 
 The peer that a waking laptop reaches first may be the stolen one, which will report no news. The wait after
@@ -50,6 +54,10 @@ a start or a wake therefore ends only on a renewal, or after 5 s.
 
 The first view also had no way to say "not yet synced" apart from a lease of zero. A lapsed voucher keeps its
 members' tunnels, so a gateway started from an old disk would have passed a removed key's packets at once.
+
+The independent check found the same opening with one voucher, whose own grant is a whole renewal: from an
+old disk it passed six of a removed key's packets in the 70 ms before a laptop brought the order. A sole
+voucher now grants nothing for 2 s.
 
 ## A longer L came late
 

@@ -1,0 +1,43 @@
+# Starting 140 vouchers and 9,800 devices at once
+
+## The problem
+
+In virtual time, 140 vouchers and their devices came back from a total power cut in seconds. On real
+machines 980 daemons with 140 vouchers had no lease after 180 s, and half of all datagrams were lost to
+full buffers. Virtual time charges nothing for a message, so it cannot show a collapse.
+
+## Retries that fed on themselves
+
+A voucher asked all 139 others, and backed off if they stayed silent. So that it would recover quickly from
+an outage, any answer returned it to the shortest wait. On a slow machine answers trickle in, and each one
+made it ask all the silent again 300 ms later: about 58,000 questions a second in all. The wrong guess was
+that a late answer means a network that has come back. It more often means a queue.
+
+`pace.Window` turns that round, much as TCP does. A voucher asks 16, then three more for each answer, and
+stops a little past its quorum. An answer puts the next retry off, and a silence earns only eight questions.
+`TestASlowNetworkIsAskedNoMoreThanAFastOne` holds it to that. Confirmations, the hearing after a restart and
+polls for seal votes all use it. Vouchers ask their nearest by exclusive or, so that pairs mostly share a path.
+
+With this and changes to paths and links, the 980 daemons started in 8 s.
+
+## Every laptop opening paths
+
+9,800 daemons on 70 two-core machines still collapsed. While no lease could be had, each laptop sent about 55
+datagrams a second. It asked six vouchers every 2 s, three of them new each time, and each new one cost an
+address look-up and probes. The machines saturated, and the gateways never confirmed.
+
+| option | verdict |
+|---|---|
+| back off further | trades away the 5 s recovery after an outage |
+| let vouchers say "wait", and change spares slowly | built, and kept. But every laptop still opens two or three paths off site the moment that leases can be had |
+| let the gateway fetch the other grants | chosen |
+
+The last reuses renewal by file: the gateway asks two vouchers to grant the Merkle root of a batch of its
+site's nonces, and hands each device the joined path. The device trusts the gateway for nothing but speed.
+While the gateway says "wait", the device probes past it only about every 25 s.
+
+With this and more changes to paths and links, all 9,800 were leased in 21 s. The changes were not measured
+apart. In a lapsed, cut-off site of 70 with a 10 s lease, a laptop's traffic of all kinds was a median of 273
+bytes a second both ways, and all 70 were leased 82 ms after the uplink returned, in one run.
+
+The price is that a gateway which says "wait" falsely can hold a lapsed device back for about 30 s.
