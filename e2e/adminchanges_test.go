@@ -120,6 +120,8 @@ func TestAnotherGenesisIsRefused(t *testing.T) {
 	if r := c.Try("clinic1-1", "import", file); r.Exit == 0 || !strings.Contains(r.Stderr, "another organisation") {
 		t.Fatalf("%+v", r)
 	}
+	c.change(firstFive, "clinic1-1", "remove", "clinic2-1") // it still follows its own log
+	c.Settle()
 	c.Finish(check.OneChain)
 }
 
