@@ -22,6 +22,7 @@ contents:
   - {src: packaging/deb/qmesh.service, dst: /lib/systemd/system/qmesh.service}
   - {src: packaging/deb/qmesh.default, dst: /etc/default/qmesh, type: config|noreplace}
   - {src: packaging/deb/qmesh.rules, dst: /usr/share/polkit-1/rules.d/60-qmesh.rules}
+  - {src: packaging/deb/networkd.conf, dst: /usr/lib/systemd/networkd.conf.d/60-qmesh.conf}
   - {src: packaging/alerts.yml, dst: /usr/share/doc/qmesh/examples/alerts.yml}
   - {src: docs/*.md, dst: /usr/share/doc/qmesh/}
   - {src: packaging/deb/copyright, dst: /usr/share/doc/qmesh/copyright}
