@@ -28,6 +28,23 @@ its slot, its voters are bound for ever. Of ten stuck runs in 3,000 seeds of the
 
 An admin who sees such a reseat also signs nothing that would block it.
 
+## Two forks, and a circle
+
+**Denials by the wrong admins.** Found by reading a stuck run, then confirmed with a script
+(`reseat-denied-by-other-admins`). Admins a, b and c save both "add d" and a rival X. A reseat follows the first, so its judges are
+a to d, and two denials save it. c and d give them truthfully, and a and b sign, since neither knows that X was saved. Nobody has lied.
+
+| fix | result |
+|---|---|
+| Count denials only where the judges are the same | Not built: a reseat behind any change of admins could pass nothing |
+| A voter waits until it has seen enough denials by X's own judges | Built. A denial comes only with a vote, so three admins who had each signed a different entry waited on each other. 12 of 2,907 reseat runs stuck, most of them so |
+| The header asks for a margin of extra denials, one for each newcomer | Kept. With the simulated admins also dropping the weaker of two rival reseats, none of those 12 failed |
+
+**A slot held twice.** A4 lets an opener drop an entry whose slot a saved one holds, and the reseat rule borrowed that test. One
+double-signer saves both, though. For an ordinary opener the change then comes back later; for a reseat the log forked, with one bad admin
+of nine. The simulator found it once it staged a reseat against living vouchers (`reseat-past-a-slot-held-twice`). The test is gone from the
+reseat rules.
+
 ## What remains
 
 - Reseats to different sets that are signed apart can still block each other for good. So can a reseat that must pass an entry which too few

@@ -1,0 +1,44 @@
+# A simulator that can fail
+
+## Choices
+
+**The real core, and a cheap signature.** The replica and the signer are pure, so the simulator runs them unchanged. Only Ed25519 is
+replaced, by a hash. A run still costs about 80 ms of CPU, a third of it admins' tools loading snapshots as they really do.
+
+**Few kinds of trouble in each run.** Each seed switches on a handful of faults, so that those recur and interleave. Some strike just as a node
+saves, echoes or commits.
+
+**Commits, not seals.** The oracle takes liars to have signed everything, and calls an entry accepted as soon as enough honest commits exist.
+A fork then shows even if no device ever puts both seals together.
+
+**HPKE by hand.** `crypto/hpke` takes no source of randomness, so a secret's envelope would differ in each replay, and with it every later hash.
+The simulator has its own sender, with a fixed ephemeral key. The real vouchers open its output.
+
+## What it found
+
+| fault | runs | fix |
+|---|---|---|
+| A change landed twice | 18 of the first 300 | [ledger](ledger.md) |
+| A retiring admin refused the opener that retired them, because it held a removal | 5 of 3,000 | that admin may vote for an opener |
+| Reseats stuck for good, in several ways | 40 of 2,569 with a reseat | [reseating](reseating.md) |
+| A reseat forked the log with one double-signer | once, near seed 35,000 | [reseating](reseating.md) |
+| A checkpoint made for an empty device looked forged to one at genesis | 1 of 1,000 | it names the head that it is for |
+| An honest hint from a new voucher was refused as malformed | 2% | it is heeded |
+
+## Where the oracle was wrong
+
+- It demanded that a saved change precede a later proposal even inside one opener. If the two were rivals for one slot, the opener's proposer
+  cannot know which was saved. It now demands "no later entry", and an order inside an opener only for a saved chain from a lower slot.
+- It forgot that a sole voucher is a quorum until the moment that it accepts a second, and failed a lease by 2 ms.
+- It judged a stuck reseat from entries that destroyed vouchers had sealed and no survivor knew of.
+
+## Weakening the rules tested the simulator
+
+At first 9 of 38 weakened products passed 1,500 seeds. I had expected a dropped A4 to lose changes at once. It lost none, because admins who
+approve everything simply propose the lost change again. It takes a quorum that saves a change out of sight and then regrets it. Likewise A6
+needed retired keys that come back, and the reseat rules a false alarm with the old vouchers still alive. That last act is what found the real
+fork: the harness checks that a caught seed passes with the rule in force, and this one did not.
+
+Letting a voucher echo twice in a round forked nothing by itself, since it also takes only one lock a round, and two entries in a slot freeze
+it. The weakening removes all three. Two rules are caught only by their scripted counterexamples: A5's overlap passed the matching scenarios
+among 40,000 seeds, and signing only a reseat's descendants is largely covered by A4.
