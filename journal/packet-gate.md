@@ -19,6 +19,10 @@ lapse. A gateway back from a week off would have passed a removed device's packe
 **Flows are tracked even with no rules.** Otherwise a network's first rule would stall the downloads that it allows: the
 server's next packet would belong to no flow. An ended flow stays on file, or its replies would pass as a new flow the other way.
 
+**Ending a connection.** The gate first reset a forbidden connection only when it next sent. A run of the rules test then hung: one end had
+nothing left to send, and was waiting to read. The gate keeps no sequence numbers, so it gives that end a segment out of sequence, and
+resets the answer. On TUN it does neither for a removed device, so that a capture never shows a packet from that address.
+
 **Routes.** Three leaks or lock-outs, each now a test in namespaces:
 
 | case | what would happen | answer |
@@ -29,6 +33,10 @@ server's next packet would belong to no flow. An ended flow stays on file, or it
 
 The first version only dropped the looping packets in the third case, which would have left the device with no path. Putting all routes
 in a table ahead of the main one was considered and not built: the twins left by a crash would then hide a LAN of the same range.
+
+**The way round.** A review found what the tests had missed: they only ever sent through the tunnel. Linux delivered cleartext UDP
+from the LAN, with a member's address as its source, to a socket bound to the mesh address. No routing rule can stop that, since
+local delivery is looked up first, so there is now one nftables table. The interface gets no address until it is in place.
 
 **Names** are answered inside the gate, at an address that no member gets. With no socket, nothing on the LAN can ask, and no
 other server's port 53 is in the way.

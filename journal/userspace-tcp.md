@@ -12,3 +12,10 @@ of 25 s each gave these rates in Mbit/s, as slowest / median:
 | 3 Mbit/s, 620 ms, 0.2% | 1.02 / 1.71 | 1.05 / 1.58 | 0.57 / 0.70 | 0.54 / 1.18 | 0.29 / 0.69 |
 
 Reno without RACK has the best worst case on every lossy link, so that is the choice. Its longest pause is longer: 2.4 s against 1.5 s.
+
+**That was not the end of it.** A later rural run still timed out two writes after 20 s. With the sender's state logged there were two causes:
+
+- gVisor wakes a writer only when half its buffer is free. On a simulated satellite link the reader never waited more than 3.6 s, while the
+  writer was blocked for up to 16.9 s. A blocked writer now looks for room every 200 ms, which brought that to 7.2 s.
+- Without RACK a lost repair costs a timeout, which on that link began at 6 s and then doubled. It is now capped at 3 s, with
+  enough retries that a connection still outlasts an outage of 15 minutes.

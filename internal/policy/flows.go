@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"net/netip"
 	"time"
 
 	"qmesh/internal/wire"
@@ -30,6 +31,7 @@ type flow struct {
 	allowed bool
 	// certain is set if the gate saw the TCP SYN, and so knows which end opened it.
 	certain, answered bool
+	reported          bool    // by Ended
 	closed            [2]bool // by the opener, and by the other end
 }
 
@@ -119,6 +121,30 @@ func (p *Pass) flow(key tuple, opener, other End) *flow {
 		_, f.allowed = Allows(p.layout.Roster, opener, other, key.service())
 	}
 	return f
+}
+
+// A Connection is a TCP flow with one end on this device or in its subnets.
+type Connection struct{ Local, Remote netip.AddrPort }
+
+// Ended returns the open connections between members that the rules no longer allow, each once.
+func (p *Pass) Ended() (ended []Connection) {
+	p.gate.mu.Lock()
+	defer p.gate.mu.Unlock()
+	for key, f := range p.gate.table.flows {
+		if !f.certain || !f.answered || f.reported || f.closed == [2]bool{true, true} {
+			continue
+		}
+		opener, near, _, refusal := p.place(key.src)
+		other, far, _, otherRefusal := p.place(key.dst)
+		if refusal != "" || otherRefusal != "" || near != nil && far != nil || p.flow(key, opener, other) == nil || f.allowed {
+			continue
+		}
+		if f.reported = true; near != nil {
+			key = key.reverse()
+		}
+		ended = append(ended, Connection{netip.AddrPortFrom(addr(key.src), key.sport), netip.AddrPortFrom(addr(key.dst), key.dport)})
+	}
+	return ended
 }
 
 func (t *flowTable) insert(key tuple, f *flow, now time.Duration) {

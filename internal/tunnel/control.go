@@ -92,6 +92,7 @@ func (t *Tunnel) rearrange(l *policy.Layout) {
 	t.bind.setPhones(phones)
 	t.warn("layout", l.Shadowed)
 	t.stack.Refresh()
+	t.endConnections()
 }
 
 // sweep drops the peers that are barred or idle, and retries those with packets waiting.

@@ -146,10 +146,18 @@ func TestListenBeforeAdmissionAndTightenedRule(t *testing.T) {
 	if err := errors.Join(exchange(web, 1000), exchange(images, 1000)); err != nil {
 		t.Fatal(err)
 	}
+	silent := must(laptop.Dial(t.Context(), "tcp", "archive:104"))
+	if err := exchange(silent, 5); err != nil {
+		t.Fatal(err)
+	}
+	time.Sleep(300 * time.Millisecond) // nothing is left to acknowledge
 	rules := []roster.Rule{must(policy.ParseRule(w.org.Head.Roster, "any -> device:archive tcp/80"))}
 	w.change(roster.Change{Networks: []roster.NetworkEdit{{Name: "clinic", Rules: &rules}}}, laptop, archive)
 	if err := exchange(web, 1000); err != nil {
 		t.Errorf("the allowed flow: %v", err)
+	}
+	if _, err := silent.Read(make([]byte, 1)); err == nil || !strings.Contains(err.Error(), "reset") {
+		t.Errorf("a reader on a forbidden flow got %v, want a reset", err)
 	}
 	if err := exchange(images, 1000); err == nil || !strings.Contains(err.Error(), "reset") {
 		t.Errorf("the forbidden flow ended with %v, want a reset", err)

@@ -58,8 +58,12 @@ func (t *Tunnel) refuseLocal(v *view.View, packet []byte, refusal wire.Refusal) 
 	switch refusal {
 	case policy.ErrNotMember:
 		reply = answerQuery(v, packet)
-	case wire.ErrBarred, policy.ErrEnded, policy.ErrNoRule, policy.ErrNoGateway:
+	case policy.ErrEnded, policy.ErrNoRule:
 		reply = reset(packet, refusal)
+	case wire.ErrBarred, policy.ErrNoGateway:
+		if t.cfg.Userspace { // on TUN, where others watch, nothing may seem to come from a removed device
+			reply = reset(packet, refusal)
+		}
 	}
 	// The kernel's IPv6 chatter on every new interface is not worth counting.
 	if (refusal != policy.ErrNotMember || reply == nil) && header.IPVersion(packet) != header.IPv6Version {
@@ -79,7 +83,7 @@ func reset(packet []byte, refusal wire.Refusal) []byte {
 		return nil
 	}
 	segment := header.TCP(body)
-	fields := header.TCPFields{SrcPort: segment.DestinationPort(), DstPort: segment.SourcePort(), DataOffset: header.TCPMinimumSize}
+	fields := header.TCPFields{SrcPort: segment.DestinationPort(), DstPort: segment.SourcePort()}
 	switch flags := segment.Flags(); {
 	case flags.Contains(header.TCPFlagRst):
 		return nil
@@ -91,9 +95,28 @@ func reset(packet []byte, refusal wire.Refusal) []byte {
 		fields.Flags, fields.SeqNum = header.TCPFlagRst, segment.AckNumber()
 	}
 	buf, reply, sum := newReply(packet, header.TCPMinimumSize)
-	header.TCP(reply).Encode(&fields)
-	header.TCP(reply).SetChecksum(^checksum.Checksum(reply, sum))
+	sealTCP(reply, sum, fields)
 	return buf
+}
+
+// endConnections makes this end of each connection that the rules now forbid
+// speak, and so draw a reset. Otherwise a program that is waiting to read would
+// hang. Any stack answers a segment that is out of sequence.
+func (t *Tunnel) endConnections() {
+	pass := t.policy.Begin(t.cfg.View(), t.cfg.Clock.Now())
+	for _, c := range pass.Ended() {
+		src, dst := tcpip.AddrFrom4(c.Remote.Addr().As4()), tcpip.AddrFrom4(c.Local.Addr().As4())
+		buf, segment := newPacket(src, dst, policy.TCP, header.TCPMinimumSize)
+		sealTCP(segment, header.PseudoHeaderChecksum(header.TCPProtocolNumber, src, dst, header.TCPMinimumSize),
+			header.TCPFields{SrcPort: c.Remote.Port(), DstPort: c.Local.Port(), Flags: header.TCPFlagAck})
+		_, _ = t.stack.Write([][]byte{buf}, headroom) // as good as lost on the way
+	}
+}
+
+func sealTCP(segment header.TCP, sum uint16, fields header.TCPFields) {
+	fields.DataOffset = header.TCPMinimumSize
+	segment.Encode(&fields)
+	segment.SetChecksum(^checksum.Checksum(segment, sum))
 }
 
 // answerQuery answers a DNS query from this device to the resolver's address.

@@ -54,7 +54,10 @@ func newWorld(t *testing.T, names ...string) *world {
 	}
 	w := &world{t: t, start: time.Now(), delay: 20 * time.Millisecond, nodes: map[wire.Key]*node{}, closed: make(chan struct{})}
 	w.org = chaintest.New(chaintest.Spec{Seed: 1, Admins: 1, Devices: devices, Cheap: true})
-	t.Cleanup(func() { close(w.closed) })
+	t.Cleanup(func() {
+		close(w.closed)
+		time.Sleep(2 * w.delay)
+	})
 	return w
 }
 
@@ -161,11 +164,7 @@ func (n *node) land() {
 	for {
 		select {
 		case f := <-n.flights:
-			select {
-			case <-time.After(time.Until(f.due)):
-			case <-n.w.closed:
-				return
-			}
+			time.Sleep(time.Until(f.due)) // a timer's channel can crash the race detector in simulated time
 			if handle := n.handler.Load(); f.note && handle != nil {
 				(*handle)(f.from, f.body)
 			} else if !f.note && len(n.packets) < cap(n.packets) {

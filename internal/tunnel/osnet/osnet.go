@@ -1,5 +1,5 @@
 // Package osnet is the TUN interface, with its address, routes and name server.
-// It never writes the machine's resolver file and adds no firewall rule.
+// It never writes the machine's resolver file.
 package osnet
 
 import (
@@ -54,6 +54,13 @@ type Interface struct {
 	problems    []string
 	resolverErr error
 	resolverSet time.Time
+	guarded     guardState
+}
+
+// A guardState is what the firewall rules depend on.
+type guardState struct {
+	address netip.Addr
+	port    uint16
 }
 
 // Open creates the interface, with no address.
@@ -125,7 +132,10 @@ func (i *Interface) update() {
 		i.cfg.Warn(slices.Concat(plan.Clashes, i.problems))
 	}
 	i.problems = nil
-	if err := i.setRoutes(plan); err != nil {
+	if err := i.guard(plan.Address); err != nil {
+		i.problems = append(i.problems, fmt.Sprintf("%v; so %s stays unconfigured: load the nf_tables and nft_fib_ipv4 modules, or use --userspace", err, i.name))
+		plan = Plan{Clashes: plan.Clashes}
+	} else if err := i.setRoutes(plan); err != nil {
 		i.problems = append(i.problems, fmt.Sprintf("cannot configure %s: %v", i.name, err))
 	}
 	if err := i.updateResolver(plan); err != nil {

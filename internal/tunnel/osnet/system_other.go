@@ -5,10 +5,15 @@ package osnet
 import (
 	"errors"
 	"net"
+	"net/netip"
 	"slices"
 )
 
 func (i *Interface) watch() {}
+
+// guard has nothing to do on Windows, which accepts a packet only on the interface
+// that has its address. On macOS it is missing.
+func (i *Interface) guard(netip.Addr) error { return nil }
 
 // surveyRoutes protects the first host of each network, where its router usually is.
 func (i *Interface) surveyRoutes(n *Neighbourhood, _ []net.Interface) error {

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -18,6 +19,7 @@ import (
 )
 
 const (
+	nudgeEvery = 200 * time.Millisecond
 	backlog    = 1024
 	leastShare = 128 << 10
 	bulkWrite  = 8 << 10
@@ -29,6 +31,7 @@ const (
 type conn struct {
 	*gonet.TCPConn
 	endpoint tcpip.Endpoint
+	queue    *waiter.Queue
 	writers  *census
 	// wrote is the census period of its last Write.
 	wrote *int64
@@ -37,7 +40,7 @@ type conn struct {
 func (l *layer) newConn(queue *waiter.Queue, endpoint tcpip.Endpoint) conn {
 	endpoint.SocketOptions().SetKeepAlive(true)
 	_ = endpoint.SetSockOpt(new(tcpip.KeepaliveIdleOption(keepaliveIdle))) // TCP accepts any value
-	return conn{gonet.NewTCPConn(queue, endpoint), endpoint, &l.writers, new(int64)}
+	return conn{gonet.NewTCPConn(queue, endpoint), endpoint, queue, &l.writers, new(int64)}
 }
 
 // Read never takes a reset for the end of the stream. gVisor reports a reset only once, perhaps to Write.
@@ -69,11 +72,23 @@ func (c *census) count(seen *int64) int64 {
 	return max(c.now, c.before)
 }
 
-// Write shares one buffer's worth of memory among the connections that write in bulk.
+// Write shares one buffer's worth of memory among the connections that write in
+// bulk. It looks for room every so often, because gVisor wakes a writer only when
+// half the buffer is free, which on a slow link looks like a stall.
 func (c conn) Write(b []byte) (int, error) {
 	if len(b) >= bulkWrite {
 		c.endpoint.SocketOptions().SetSendBufferSize(max(tcpBuffer/c.writers.count(c.wrote), leastShare), false)
 	}
+	var done atomic.Bool
+	var nudge func()
+	nudge = func() {
+		if !done.Load() {
+			c.queue.Notify(waiter.WritableEvents)
+			time.AfterFunc(nudgeEvery, nudge)
+		}
+	}
+	defer time.AfterFunc(nudgeEvery, nudge).Stop()
+	defer done.Store(true)
 	return c.TCPConn.Write(b)
 }
 

@@ -10,6 +10,7 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"gvisor.dev/gvisor/pkg/buffer"
 	"gvisor.dev/gvisor/pkg/tcpip"
@@ -28,6 +29,10 @@ const (
 	// sized so that a few busy connections fit.
 	queued    = 4096
 	tcpBuffer = 1 << 20
+	// maxRTO is twice the round trip of a satellite link with full queues. Unbounded,
+	// gVisor's timeout starts at 6 s there, and two lost repairs stall a transfer for 18.
+	maxRTO   = 3 * time.Second
+	retryFor = 15 * time.Minute
 )
 
 // Config is what New needs.
@@ -84,6 +89,8 @@ func (s *Stack) newLayer() *layer {
 	must(l.SetTransportProtocolOption(tcp.ProtocolNumber, new(tcpip.TCPSACKEnabled(true))))
 	must(l.SetTransportProtocolOption(tcp.ProtocolNumber, &tcpip.TCPReceiveBufferSizeRangeOption{Min: tcp.MinBufferSize, Default: tcpBuffer, Max: tcpBuffer}))
 	must(l.SetTransportProtocolOption(tcp.ProtocolNumber, &tcpip.TCPSendBufferSizeRangeOption{Min: tcp.MinBufferSize, Default: tcpBuffer, Max: tcpBuffer}))
+	must(l.SetTransportProtocolOption(tcp.ProtocolNumber, new(tcpip.TCPMaxRTOOption(maxRTO))))
+	must(l.SetTransportProtocolOption(tcp.ProtocolNumber, new(tcpip.TCPMaxRetriesOption(retryFor/maxRTO))))
 	// With RACK, a burst of loss can leave gVisor repairing one segment for each timeout.
 	must(l.SetTransportProtocolOption(tcp.ProtocolNumber, new(tcpip.TCPRecovery(0))))
 	l.link.AddNotify(s)
