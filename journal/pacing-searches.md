@@ -43,6 +43,9 @@ its window varied. It now subtracts them exactly, and the 37,000 is the old tota
   searches at all: the route was direct and every packet was answered. See [userspace-tcp.md](userspace-tcp.md).
 - TCP was tried after a second of silence. On a starved machine everything is a second late, and connections grew to
   12% of the heap. It now takes 6 s with no UDP from anyone.
+- The slow budget starved the way out of a site with no UDP. Probes spent it all before TCP worked, and laptops there
+  took from 23 s to over a minute to get a lease. The probe of a dead uplink now dials TCP too, outside the budget, and the first
+  answer refills it. My first two tests of this passed on the broken code: it takes an outage first, to drain the budget.
 - Holding 32 packets for each search replayed every retry that the lease and seal code had made. It is now three for
   each channel.
 - Vouchers flooded each changed record on every link, and signed about seven records each while their links settled.

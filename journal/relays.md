@@ -23,10 +23,13 @@ Measured with the lab, at production timers:
 | a lone device behind hard NAT, links to reachable vouchers | 3.5 |
 | the same with 14 of 20 vouchers behind NAT, retrying a punch with a back-off from 0.5 s to 5 minutes | 15.7 |
 | that, with three tries and then one each 30 minutes | 4.3 |
-| the busiest site's uplink in the last run, a reachable one that relays for the others | 96 |
 
-Each is one minute, starting within a minute of the daemons' start, scaled to a day. The last row is over the budget. Part of
-it was searches left from the start, and the rest is links that end at, or pass through, one of only six reachable sites.
+Each is one minute, starting within a minute of the daemons' start, scaled to a day.
+
+In that last organisation, with 96 devices, two minutes from 150 s on gave 12 to 56 MB a day for the uplinks behind
+NAT, and 44 to 84 MB for the six reachable ones. Six of the twenty are over the budget of 50. Every link needs a
+reachable site at one end or in the middle, unless a hole can be punched, so six sites carry most of them. Gossip picks
+vouchers without regard to that.
 
 ## What proves a route
 

@@ -231,7 +231,7 @@ func (m *Mux) receiveBeacon(body []byte, from origin) {
 	case b.Ask == askOne:
 		m.lan.calledAt = m.now
 	case b.Ask == askUplink && m.uplink.down && m.onLink(addr):
-		m.uplink.retryAt = m.now
+		m.uplink.retryAt, m.uplink.dialAt = m.now, m.now
 		m.wake(m.now + rand.N(firstGap))
 	}
 	if n := m.sawNeighbour(b.Key, addr); n != nil {

@@ -192,6 +192,27 @@ func TestTCPIsLeftWhenUDPReturns(t *testing.T) {
 	m.settle(a, voucher, path.TCP)
 }
 
+func TestAnUplinkWithNoUDPIsFoundAfterTheBudgetIsSpent(t *testing.T) {
+	const vouchers = 30
+	wall := wan.Site{Delay: hop, NAT: wan.Hard, TCPOnly: true, Down: true}
+	m := newMesh(t, []wan.Site{public, wall}, append(slices.Repeat([]spec{{voucher: true}}, vouchers), spec{site: 1})...)
+	d := m.devices[vouchers]
+	d.Close()
+	d.config.Hints = d.config.Hints[:3]
+	m.start(d)
+	m.every(time.Second, func() {
+		for _, voucher := range m.devices[:vouchers] {
+			d.Send(voucher.key, path.Replica, nil)
+		}
+	})
+	time.Sleep(6 * time.Second)
+	wall.Down = false
+	m.SetSite(1, wall)
+	back := time.Now()
+	m.until("every voucher is reached", func() bool { return d.Stats().Routes[path.TCP]+d.Stats().Routes[path.Relayed] == vouchers })
+	t.Log(time.Since(back))
+}
+
 func TestAOneWayCutIsRelayedRound(t *testing.T) {
 	m, _, a, b := trio(t, public, public)
 	m.settle(a, b, path.Direct)

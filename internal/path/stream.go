@@ -118,11 +118,13 @@ func (m *Mux) blocked() bool {
 
 // dial tries TCP to an open peer, if UDP seems to be blocked.
 func (m *Mux) dial(p *peer) {
-	search := p.search
-	if m.loopback || !p.open || search == nil {
-		return
+	if s := p.search; s != nil && (m.blocked() || m.now-s.began >= dialAfter) {
+		m.dialNow(p)
 	}
-	if !m.blocked() && (m.now-search.began < dialAfter || m.now-m.uplink.heardUDP < blockedAfter) {
+}
+
+func (m *Mux) dialNow(p *peer) {
+	if m.loopback || !p.open || m.now-m.uplink.heardUDP < blockedAfter {
 		return
 	}
 	addrs := m.expand(p, p.adverts(), true)

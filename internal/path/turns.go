@@ -102,6 +102,9 @@ func (m *Mux) takeTurn(p *peer) bool {
 		s.granted, s.queued = false, nil
 		return true
 	}
+	if !near { // this search may not run for long enough to find that out
+		m.missedOutside(p)
+	}
 	s.queued, s.next = b, never
 	b.queues[queue] = append(b.queues[queue], turn{p, s})
 	return false

@@ -23,10 +23,12 @@ type uplink struct {
 	flow   *peer
 	flowAt time.Duration
 	// doubted is when a search failed with nothing heard from outside, and down is set
-	// if no open voucher answers either. One is tried at retryAt.
-	doubted, retryAt time.Duration
-	down             bool
-	turn             int
+	// if no open voucher answers either. One is tried at retryAt, and over TCP from dialAt.
+	doubted, retryAt, dialAt time.Duration
+	down                     bool
+	// overTCP is set if the last answer came that way.
+	overTCP bool
+	turn    int
 }
 
 const (
@@ -71,10 +73,17 @@ func (m *Mux) whereabouts() []netip.AddrPort {
 func (m *Mux) reachedOutside(p *peer, seen netip.AddrPort) {
 	u := &m.uplink
 	u.rtt += (p.rtt - u.rtt) / 4
+	// What searches have spent so far went on UDP, and told them nothing.
+	if m.blocked() && !u.overTCP {
+		u.down = true
+	}
+	u.overTCP = p.route.stream != nil
 	rebound := false
 	if (m.worthTrying(seen) || m.isOwn(seen.Addr())) && m.view.Known(p.key) {
-		rebound = p.seen.IsValid() && p.seen != seen && (p.seen.Addr() != seen.Addr() || m.now-p.sent < fresh)
-		if p.seen != seen && (slices.Contains(m.self.holds, p) || !u.seen[0].IsValid()) {
+		// A new port is news only on a route that has been kept open.
+		hold := slices.Contains(m.self.holds, p)
+		rebound = p.seen.IsValid() && p.seen != seen && (p.seen.Addr() != seen.Addr() || hold)
+		if p.seen != seen && (hold || !u.seen[0].IsValid()) {
 			m.review(settle)
 		}
 		if seen != u.seen[0] {
@@ -107,8 +116,8 @@ func (m *Mux) reachedOutside(p *peer, seen netip.AddrPort) {
 // missedOutside notes that a search beyond the LAN is getting no answer.
 func (m *Mux) missedOutside(p *peer) {
 	if m.uplink.heard < p.search.began && !m.uplink.down && m.uplink.doubted == 0 {
-		m.uplink.doubted = m.now
-		m.wake(m.now)
+		m.uplink.doubted, m.uplink.retryAt = m.now, max(m.now, p.search.began+dialAfter)
+		m.wake(m.uplink.retryAt)
 	}
 }
 
@@ -122,8 +131,8 @@ func (m *Mux) refreshOutside() {
 }
 
 // pingOutside sends one probe to an open voucher beyond the LAN, taking each in turn,
-// and reports whether there is one.
-func (m *Mux) pingOutside() bool {
+// and returns it. It returns nil if there is none.
+func (m *Mux) pingOutside() *peer {
 	open := m.openVouchers()
 	if len(open) == 0 {
 		open = m.self.hinted
@@ -143,9 +152,9 @@ func (m *Mux) pingOutside() bool {
 		default:
 			continue
 		}
-		return true
+		return p
 	}
-	return false
+	return nil
 }
 
 func (m *Mux) heardFlow(p *peer) {
@@ -183,8 +192,13 @@ func (m *Mux) watchUplink() {
 		if u.down && m.gatewayNearby() {
 			u.retryAt += 4 * time.Second // it says when the uplink is back
 		}
-		if m.wake(u.retryAt); !m.pingOutside() {
+		m.wake(u.retryAt)
+		switch p := m.pingOutside(); {
+		case p == nil:
 			u.down, u.doubted = false, 0
+		case !u.down || m.now >= u.dialAt: // it may be only UDP that is down
+			u.dialAt = m.now + 3*(u.retryAt-m.now)
+			m.dialNow(p)
 		}
 	}
 }
