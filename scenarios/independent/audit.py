@@ -16,6 +16,9 @@ SPREAD = 30  # seconds that a removal may take to reach a connected device
 SETTLE = 5  # seconds that a device syncs after a start or a wake
 SLACK = 0.3  # for a grant that was on its way when the network was cut
 
+# Effects that change nobody's reach.
+HARMLESS = {"flooding", "disk-lost", "disk-full", "disk-freed", "double-signed", "degraded", "stepped", "disturbed"}
+
 
 class Moment:
     """Who runs, who behaves and who is cut from whom, between two faults."""
@@ -89,11 +92,11 @@ class Run:
             moments.append(now)
             fault = e.get("fault") or {"effect": "resumed", "on": [e["device"]]}
             effect, on = fault["effect"], set(fault.get("on", ()))
-            if effect in ("down", "paused"):
+            if effect in ("down", "paused", "suspended"):
                 now.away |= on
             elif effect == "resumed":
                 now.away -= on
-            elif effect == "misbehaving" and fault["verb"] != "flood":
+            elif effect == "misbehaving":
                 now.rogue |= on
             elif effect == "behaving":
                 now.rogue -= on
@@ -103,6 +106,8 @@ class Run:
                 now.cuts.append({**fault, "on": on})
             elif effect == "healed":
                 now.cuts = [c for c in now.cuts if on and c["on"] != on]
+            elif effect not in HARMLESS:
+                sys.exit(f"FAIL record: no rule for a fault with the effect {effect}")
         return moments
 
     def heard(self, device, peers, start, end=NEVER):
@@ -205,7 +210,7 @@ def returns(run):
         asleep = False
         for e in run.by[d]:
             back = e["kind"] == "started" or asleep and effect(e) == "resumed"
-            asleep = e["fault"]["verb"] == "suspend" if effect(e) == "paused" else asleep and not back
+            asleep = effect(e) == "suspended" or asleep and not back
             for key in sorted(run.removed - run.vouchers) if back and e["at"] > 0 else ():
                 syncing = [m for m in run.moments if m.until > e["at"] and m.at < e["at"] + SETTLE]
                 knowing = {v for v in run.vouchers & run.honest if run.first(v, "saved", key) < e["at"] - 1} & holders(run, key, syncing[-1])
@@ -235,12 +240,12 @@ def lapse(run):
 
 
 def resume(run):
-    """A daemon starts again with all that it had announced as accepted or saved, and only a torn disk stops it."""
+    """A daemon starts again, with all that it had announced as accepted or saved."""
     for d in sorted(run.honest):
-        accepted, saved, barred, torn = 0, set(), set(), False
+        accepted, saved, barred = 0, set(), set()
         for e in run.by[d]:
             if effect(e) == "disk-lost":
-                accepted, saved, barred, torn = 0, set(), set(), e["fault"]["verb"] == "torn-disk"
+                accepted, saved, barred = 0, set(), set()
             elif e["kind"] == "accepted":
                 accepted = e.get("position", 0)
             elif e["kind"] == "saved" and "peer" in e:
@@ -249,7 +254,7 @@ def resume(run):
                 if e["hash"] in saved and not e.get("text"):
                     yield f"{d} had saved entry {e['position']}, and had to fetch it again at {e['at']:.1f}s"
                 saved.add(e["hash"])
-            elif e["kind"] == "unstarted" and not torn:
+            elif e["kind"] == "unstarted":
                 yield f"{d} would not start at {e['at']:.1f}s: {e['text']}"
             elif e["kind"] == "started" and e["at"] > 0:
                 good = e["sample"]["position"] >= accepted and not run.heard(d, barred, e["at"], run.disk_lasts(d, e["at"]))

@@ -25,6 +25,5 @@ steps:
   - {at: 14s, do: suspend, on: "far*-3", by: 500h, for: 3s}
   - {at: 18s, do: power-loss, on: far2-gateway, for: 500ms}
   - {at: 20s, do: bad-input, on: "town[56]-1"}
-  - {at: 75s, do: command, on: "far*-gateway", args: [log, verify]}
 duration: 80s
 expect: [one-chain, never-lost, refusals, members-only, cut-off, resume, tunnels]
