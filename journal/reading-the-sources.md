@@ -23,7 +23,8 @@ kept *replies* from the mesh address inside the tunnel, which stops a TCP connec
 `100.96.0.9`. A removed laptop in the clinic could have sent one-way traffic as any member.
 
 A routing rule cannot stop that, because the `local` table is consulted first. Strict `rp_filter` is a setting for the
-whole machine. One nftables rule, like `wg-quick`'s, drops what comes for the mesh address from any other interface.
+whole machine. An nftables rule, like `wg-quick`'s, drops what comes for the mesh address from any other interface.
+With it the same experiment delivers nothing, and the daemon can set it from inside the unit's sandbox.
 
 ## Clocks
 

@@ -11,7 +11,7 @@ description: |
   qmesh connects devices over WireGuard with no coordination server. A quorum of
   admins signs each change of membership, and every device verifies it.
 depends: [adduser, init-system-helpers (>= 1.54)]
-recommends: [iproute2]
+recommends: [iproute2, nftables] # for a purge to clear up with
 suggests: [systemd-resolved, polkitd]
 umask: 0o022
 contents:
