@@ -22,10 +22,6 @@ const (
 	pullBudget     = 512 << 10
 	backfillBudget = 32 << 10
 	directBudget   = MaxDirect / 2
-	// On a link slower than farAway, waiting costs far more than verifying, so old
-	// entries come farFactor times as many at once.
-	farAway   = 100 * time.Millisecond
-	farFactor = 4
 )
 
 // A request is a link's part in pulling. Peers that have something to give
@@ -37,8 +33,6 @@ type request struct {
 	// late means that the pull has used up its patience, and others may be asked.
 	late     bool
 	patience time.Duration
-	// took is how long the last useful answer did.
-	took time.Duration
 	// queued orders the peers, oldest first, and used is how much of its turn this one has had.
 	queued, used time.Duration
 	// dryUntil keeps a peer that had no old entries from being asked for them again at once.
@@ -112,9 +106,7 @@ func (r *Replica) fetchFrom(members bool) {
 	}
 	l, budget := news, pullBudget
 	if l == nil {
-		if l, budget = old, backfillBudget; l != nil && l.took > farAway {
-			budget *= farFactor
-		}
+		l, budget = old, backfillBudget
 	}
 	if l != nil {
 		l.asked, l.late, l.sentAt = true, false, r.now.Boot
@@ -215,8 +207,7 @@ func (q *request) answered(now time.Duration, useful bool) {
 		q.dryUntil = now + q.dryFor
 		return
 	}
-	q.took = now - q.sentAt
-	q.patience, q.dryFor = min(max(2*q.took, turn), maxPatience), 0
+	q.patience, q.dryFor = min(max(2*(now-q.sentAt), turn), maxPatience), 0
 }
 
 // distrust follows an answer that brought nothing. The peer is not asked again
