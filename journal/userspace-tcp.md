@@ -19,3 +19,5 @@ Reno without RACK has the best worst case on every lossy link, so that is the ch
   writer was blocked for up to 16.9 s. A blocked writer now looks for room every 200 ms, which brought that to 7.2 s.
 - Without RACK a lost repair costs a timeout, which on that link began at 6 s and then doubled. It is now capped at 3 s, with
   enough retries that a connection still outlasts an outage of 15 minutes.
+
+Three seeds of the rural scenario then passed, and the longest that any write was blocked was 7 s.
