@@ -58,6 +58,8 @@ func measured(t *testing.T, l *labtest.Lab, f func(), expected ...check.Promise)
 
 func TestAClinicWithNoUplinkFindsItselfAfterAPowerCut(t *testing.T) {
 	l := labtest.Start(t, `{seed: 1, lease: 48h, sites: [{name: town, count: 3, devices: 2}, {name: clinic, devices: 5, uplink: {nat: hard}}]}`)
+	l.Remove("town3-1") // so that there is a chain to come back to
+	l.Settle()
 	l.Fault(scenario.Partition, "clinic")
 	l.Fault(scenario.Stop, "clinic")
 	l.Fault(scenario.Move, "clinic")
@@ -66,7 +68,7 @@ func TestAClinicWithNoUplinkFindsItselfAfterAPowerCut(t *testing.T) {
 		wantRoute(l, "clinic-1", to, "lan ")
 		wantTunnel(t, l, to, "clinic-1")
 	}
-	l.Finish(check.OneChain)
+	l.Finish(check.OneChain, check.Resume, check.Integrity)
 }
 
 func TestImagesOnOneLANNeverCrossTheUplink(t *testing.T) {
