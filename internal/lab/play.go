@@ -53,7 +53,9 @@ func (l *Lab) play(outer context.Context, zero time.Time, steps []scenario.Step)
 			case step.Do == scenario.Remove:
 				removals[name] = done
 			case step.Stolen:
-				awaited = append(awaited, removals[name])
+				if removal, ok := removals[name]; ok { // a machine that rejoined may have missed it
+					awaited = append(awaited, removal)
+				}
 			case !step.Signs() && step.Do != scenario.Sample:
 				last[name] = done
 			}
