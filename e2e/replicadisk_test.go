@@ -128,6 +128,8 @@ func TestDamageIsNeverTakenForAFreshInstall(t *testing.T) {
 	}
 	l.Fault(scenario.Start, device)
 	l.WaitStatus("it runs on the restored files", 20*time.Second, func(s api.Status) bool { return s.Lease == api.LeaseValid }, device)
+	l.Remove("clinic4-1") // the restored log goes on
+	l.Settle()
 	l.Finish(check.OneChain)
 }
 
