@@ -289,7 +289,7 @@ func (c *Checkpoint) checkAncestor(head Ref) error {
 		if c.Trail.at(head.Position) != head.Hash {
 			return fmt.Errorf("%w: the checkpoint at position %d does not extend entry %v", ErrFork, h.Position, head)
 		}
-	case c.Since != head:
+	case c.Since == Ref{} || c.Since.Position != head.Position: // a pull to a stranger hides the head's hash
 		return fmt.Errorf("%w: the checkpoint was not made for a device at position %d", ErrMissing, head.Position)
 	case tlog.CheckRecord(c.Proof, int64(h.Position), tlog.Hash(h.History), int64(head.Position), tlog.RecordHash(head.Hash[:])) != nil:
 		return fmt.Errorf("%w: nothing shows that the checkpoint at position %d extends entry %v", wire.ErrForged, h.Position, head)
