@@ -28,7 +28,7 @@ its slot, its voters are bound for ever. Of ten stuck runs in 3,000 seeds of the
 
 An admin who sees such a reseat also signs nothing that would block it.
 
-## Two forks, and a circle
+## Three forks, and a circle
 
 **Denials by the wrong admins.** Found by reading a stuck run, then confirmed with a script
 (`reseat-denied-by-other-admins`). Admins a, b and c save both "add d" and a rival X. A reseat follows the first, so its judges are
@@ -45,11 +45,14 @@ double-signer saves both, though. For an ordinary opener the change then comes b
 of nine. The simulator found it once it staged a reseat against living vouchers (`reseat-past-a-slot-held-twice`). The test is gone from the
 reseat rules.
 
+**A false denial.** Four honest admins and a bad one save X, and the bad one shows its vote only to the old vouchers, who seal it. The bad one
+and the other four deny X, and two of X's voters make up the reseat's seven. This was first left as a stated limit, since seven denials would
+let no entry with three votes be passed over. But the simulator reached it in 4 of 2,692 runs that had both a cheat and a reseat. Now an admin
+signs no reseat past their own vote (`reseat-on-a-false-denial`), so all seven deny it, and it is safe against two liars. The weaker rule
+remains behind a flag, because without it an ordinary race while the vouchers are dead could stop the log for good.
+
 ## What remains
 
 - Reseats to different sets that are signed apart can still block each other for good. So can a reseat that must pass an entry which too few
   surviving admins can deny. I found no way out that one liar could not turn into a fork, and chose to stop.
-- The claim that a reseat tolerates two bad admins of nine holds only if it passes over nothing. By argument, not by a run: four honest
-  admins and a bad one save X, and the bad one shows its vote only to the old vouchers, who seal X and are then cut off. The bad one and the
-  other four deny X, and two of X's voters make up the seven. Seven denials would close this, but then no entry with three votes could
-  be passed over, and with three admins none at all. The lie leaves evidence, and the manual says to reseat only destroyed vouchers.
+- `--vouchers-destroyed` trusts every denial. It is needed when too many of the reseat's signers voted for the losers of a race.

@@ -142,7 +142,7 @@ func (s *sitting) find(ctx context.Context, ids []string) (items []signer.Item, 
 }
 
 func (a *app) approveCommand() *cobra.Command {
-	var all bool
+	var all, destroyed bool
 	cmd := a.signing(&cobra.Command{
 		Use:   "approve {ID... | --all}",
 		Short: "Sign changes that other admins proposed",
@@ -160,6 +160,7 @@ is waiting.`,
 			return nil
 		},
 	}, func(ctx context.Context, s *sitting, ids []string) error {
+		s.destroyed = destroyed
 		items, err := s.approvable(ctx, ids, all)
 		if err != nil {
 			return err
@@ -171,6 +172,7 @@ is waiting.`,
 		return s.decide(ctx, decision{approve: items})
 	})
 	cmd.Flags().BoolVar(&all, "all", false, "approve everything that waits")
+	destroyedFlag(cmd, &destroyed)
 	return cmd
 }
 

@@ -167,6 +167,7 @@ func (a *app) printEvidence(l *chain.Ledger) error {
 
 func (a *app) reseatCommand() *cobra.Command {
 	var defaults inventory.Row
+	var destroyed bool
 	cmd := a.signing(&cobra.Command{
 		Use:   "reseat {DEVICE | REQUEST}...",
 		Short: "Propose new vouchers in place of a quorum that is gone for good",
@@ -181,6 +182,7 @@ those may have sealed something that this device has not seen.`,
 		Args:              operands("DEVICE..."),
 		ValidArgsFunction: a.completeDevices,
 	}, func(ctx context.Context, s *sitting, args []string) error {
+		s.destroyed = destroyed
 		r := s.view.Saved()
 		for _, item := range s.view.Survey().Waiting {
 			if err := obstructs(item, r.Authority()); err != nil {
@@ -209,6 +211,7 @@ those may have sealed something that this device has not seen.`,
 		return s.propose(ctx, signer.Proposal{Change: c, Reseat: true})
 	})
 	cmd.Flags().StringSliceVar(&defaults.Networks, "network", nil, "the `NET`work of devices given by request; repeatable")
+	destroyedFlag(cmd, &destroyed)
 	return cmd
 }
 

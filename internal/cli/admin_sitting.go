@@ -39,6 +39,13 @@ type sitting struct {
 	loaded  time.Time
 	// view is a session for looking. Its record is a copy that is never stored.
 	view *signer.Session
+	// destroyed is the flag that destroyedFlag adds.
+	destroyed bool
+}
+
+func destroyedFlag(cmd *cobra.Command, destroyed *bool) {
+	cmd.Flags().BoolVar(destroyed, "vouchers-destroyed", false,
+		"state that the old vouchers' keys are destroyed, so that a reseat may pass over an entry that you voted for")
 }
 
 // A decision is what the owner says in a sitting.
@@ -98,7 +105,7 @@ func (s *sitting) refresh(ctx context.Context) error {
 }
 
 func (s *sitting) begin(record *signer.Record) *signer.Session {
-	return signer.Admin{Key: s.key, Record: record, Rand: rand.Reader}.Begin(s.ledger)
+	return signer.Admin{Key: s.key, Record: record, Rand: rand.Reader, VouchersDestroyed: s.destroyed}.Begin(s.ledger)
 }
 
 // connected reports whether a daemon is running, so that news can come and go.
@@ -249,13 +256,14 @@ func (s *sitting) sign(ctx context.Context, d decision, o signer.Options) (resul
 
 // heldAdvice gives the next step for each reason why an approval is not yet a vote.
 var heldAdvice = map[wire.Refusal]string{
-	signer.ErrBehind:      "let it catch up, or import a newer export, and run this again",
-	signer.ErrUnsealed:    "run this again once 'qmesh pending' no longer lists that",
-	signer.ErrFrozen:      "see 'qmesh pending'",
-	signer.ErrUndroppable: "approve it too, or run 'qmesh reject --undo' on it",
-	signer.ErrRetiring:    "ask the other admins",
-	signer.ErrReseat:      "see 'qmesh pending'",
-	chain.ErrQuota:        "have the other admins run 'qmesh approve --all' first",
+	signer.ErrBehind:        "let it catch up, or import a newer export, and run this again",
+	signer.ErrUnsealed:      "run this again once 'qmesh pending' no longer lists that",
+	signer.ErrFrozen:        "see 'qmesh pending'",
+	signer.ErrUndroppable:   "approve it too, or run 'qmesh reject --undo' on it",
+	signer.ErrRetiring:      "ask the other admins",
+	signer.ErrTrustsDenials: "if you know that their keys are destroyed, run this again with --vouchers-destroyed",
+	signer.ErrReseat:        "see 'qmesh pending'",
+	chain.ErrQuota:          "have the other admins run 'qmesh approve --all' first",
 }
 
 func (s *sitting) conclude(ctx context.Context, d decision, held error, barred []string) error {

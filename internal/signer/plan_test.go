@@ -346,6 +346,14 @@ func (w *world) reseat(admin int) string {
 	return id
 }
 
+// distrusts expects an admin to refuse a reseat that passes over its own vote.
+func (w *world) distrusts(admin int, id string) {
+	w.Helper()
+	if err := w.tryApprove(admin, w.mesh, id); wire.Reason(err) != signer.ErrTrustsDenials {
+		w.Fatalf("admin%d: %v", admin, err)
+	}
+}
+
 func TestReseatNeedsSevenOfNine(t *testing.T) {
 	w := newWorld(t, 9, 0)
 	w.stalled = true
@@ -353,8 +361,9 @@ func TestReseatNeedsSevenOfNine(t *testing.T) {
 	w.propose(2, w.mesh, w.add("waiting"))
 	id := w.reseat(1)
 	w.approve(w.mesh, id, 3, 4, 5, 6, 7)
+	w.distrusts(2, id)
 	w.expect("-saved")
-	w.approve(w.mesh, id, 2)
+	w.approve(w.mesh, id, 8)
 	w.expect("saved", "-waiting")
 	w.stalled = false
 	w.approve(w.mesh, "", 1, 3, 4, 5)
@@ -368,7 +377,10 @@ func TestReseatAfterARace(t *testing.T) {
 	w.stalled = true
 	w.split([]int{1}, []int{2})
 	w.approve(w.mesh, "", 1, 2)
-	w.approve(w.mesh, w.reseat(3), 1, 2)
+	id := w.reseat(3)
+	w.distrusts(1, id)
+	w.destroyed = true
+	w.approve(w.mesh, id, 1, 2)
 	w.expect("d0", "d1")
 }
 

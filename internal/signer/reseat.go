@@ -15,9 +15,14 @@ import (
 // reseatsSafely keeps a reseat from passing an entry that the old vouchers may have sealed.
 func (s *Session) reseatsSafely(c *candidate) error {
 	for _, b := range s.Record.Votes {
-		if c.Header.Reseat && s.passes(c, b) {
+		switch {
+		case !c.Header.Reseat:
+		case s.passes(c, b, true):
 			return fmt.Errorf("%w: this key voted in slot %v for an entry that other vouchers may have sealed",
 				ErrReseat, b.Entry.Header.Slot)
+		case s.passes(c, b, s.VouchersDestroyed):
+			return fmt.Errorf("%w: the reseat passes over an entry that this key voted for, in slot %v; "+
+				"if one admin's denial of it is a lie, the old vouchers may have sealed it", ErrTrustsDenials, b.Entry.Header.Slot)
 		}
 	}
 	return nil
@@ -26,7 +31,7 @@ func (s *Session) reseatsSafely(c *candidate) error {
 // followsReseat keeps the old vouchers from sealing a rival of a reseat.
 func (s *Session) followsReseat(c *candidate) error {
 	for _, b := range s.Record.Votes {
-		if b.Entry.Header.Reseat && s.passes(c, b) {
+		if b.Entry.Header.Reseat && s.passes(c, b, s.VouchersDestroyed) {
 			return fmt.Errorf("%w: this key signed a reseat, and signs only what follows it", ErrReseat)
 		}
 	}
@@ -38,7 +43,7 @@ func (s *Session) followsReseat(c *candidate) error {
 func (s *Session) yieldsToReseat(c *candidate) error {
 	for _, n := range s.nodes {
 		if n.Header.Reseat && s.line(n) != nil && !s.droppable(n.Judges(), n.Hash) && !above(n.Header.Slot, c.Header.Slot) &&
-			n.Hash != c.Header.Hash() && s.rivals(c, n) {
+			n.Hash != c.Header.Hash() && s.rivals(c, n, true) {
 			return fmt.Errorf("%w: a reseat has too many votes to be passed over", ErrReseat)
 		}
 	}
@@ -46,23 +51,26 @@ func (s *Session) yieldsToReseat(c *candidate) error {
 }
 
 // passes reports whether c leaves out a vote whose entry may yet be accepted beside it.
-func (s *Session) passes(c *candidate, b Ballot) bool {
+func (s *Session) passes(c *candidate, b Ballot, trusting bool) bool {
 	h, n := &b.Entry.Header, s.l.Node(b.Vote.Entry)
 	if n == nil {
 		overtaken := func(r chain.Ref) bool { return r.Position <= s.head.Header.Position && !s.l.Accepted(r) }
 		return h.Position > s.head.Header.Position && !overtaken(h.Admins) &&
-			(h.Admins != c.Header.Admins || !slices.Contains(c.Header.Drops, b.Vote.Entry))
+			(!trusting && !h.Reseat || h.Admins != c.Header.Admins || !slices.Contains(c.Header.Drops, b.Vote.Entry))
 	}
-	return s.rivals(c, n)
+	return s.rivals(c, n, trusting)
 }
 
 // rivals reports whether n and c could both be accepted, and fork the log. That a
 // saved entry holds n's slot proves nothing here: one double-signer can save both.
-func (s *Session) rivals(c *candidate, n *chain.Node) bool {
+// Nor, unless trusting, do the denials of an ordinary entry: one liar can complete
+// both its quorum and theirs. A reseat's larger quorum leaves room for liars.
+func (s *Session) rivals(c *candidate, n *chain.Node, trusting bool) bool {
 	if n.Roster == nil || s.extends(c.parent, n) {
 		return false
 	}
-	if slices.ContainsFunc(s.ancestry(n), func(p *chain.Node) bool { return !p.Saved && s.disproves(c, p) }) {
+	denied := func(p *chain.Node) bool { return !p.Saved && (trusting || p.Header.Reseat) && s.disproves(c, p) }
+	if slices.ContainsFunc(s.ancestry(n), denied) {
 		return false
 	}
 	// Two reseats to one set are two slots to that set, which seals only one.
@@ -122,7 +130,7 @@ func (s *Session) denyRivals(p *chain.Proposal) error {
 		if err != nil {
 			return err
 		}
-		if s.rivals(c, n) {
+		if s.rivals(c, n, true) {
 			p.Drops = append(p.Drops, n.Hash)
 			p.Margin = max(p.Margin, margin(n.Judges(), c.parent.Roster.Authority()))
 		}

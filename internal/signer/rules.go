@@ -13,17 +13,18 @@ const maxTermJump = 1000
 
 // The reasons why an admin does not sign an entry.
 const (
-	ErrBehind      wire.Refusal = "device-behind"
-	ErrNotUpward   wire.Refusal = "already-voted"
-	ErrOutOfOrder  wire.Refusal = "out-of-order"
-	ErrUnaccounted wire.Refusal = "unaccounted"
-	ErrUndroppable wire.Refusal = "undroppable"
-	ErrUnsealed    wire.Refusal = "awaiting-seal"
-	ErrHandover    wire.Refusal = "strands-a-removal"
-	ErrRetiring    wire.Refusal = "retiring"
-	ErrReseat      wire.Refusal = "reseat"
-	ErrFrozen      wire.Refusal = "frozen"
-	ErrUnapproved  wire.Refusal = "unapproved"
+	ErrBehind        wire.Refusal = "device-behind"
+	ErrNotUpward     wire.Refusal = "already-voted"
+	ErrOutOfOrder    wire.Refusal = "out-of-order"
+	ErrUnaccounted   wire.Refusal = "unaccounted"
+	ErrUndroppable   wire.Refusal = "undroppable"
+	ErrUnsealed      wire.Refusal = "awaiting-seal"
+	ErrHandover      wire.Refusal = "strands-a-removal"
+	ErrRetiring      wire.Refusal = "retiring"
+	ErrReseat        wire.Refusal = "reseat"
+	ErrTrustsDenials wire.Refusal = "trusts-denials"
+	ErrFrozen        wire.Refusal = "frozen"
+	ErrUnapproved    wire.Refusal = "unapproved"
 )
 
 // A candidate is an entry put to the rules. It need not be in the ledger yet.

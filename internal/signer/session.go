@@ -19,6 +19,9 @@ type Admin struct {
 	Rand io.Reader
 	// Wrap is nil for secret.Wrap, whose output the simulator could not replay.
 	Wrap func(wire.Scope, secret.Secret, []wire.Key) (secret.Envelope, error)
+	// VouchersDestroyed is the owner's word that the old vouchers' keys are gone. It
+	// lets a reseat pass over an entry that this admin voted for, on others' denials.
+	VouchersDestroyed bool
 }
 
 // A Session is one sitting of one admin, on its own copy of a ledger.

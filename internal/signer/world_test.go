@@ -16,6 +16,7 @@ import (
 
 // A world is some admins, and an ideal set of vouchers at its mesh.
 type world struct {
+	destroyed bool // the admins pass --vouchers-destroyed
 	testing.TB
 	org     *chaintest.Org
 	mesh    *chain.Ledger
@@ -46,7 +47,7 @@ func (w *world) begin(admin int, at *chain.Ledger) *signer.Session {
 	wrap := func(_ wire.Scope, s secret.Secret, _ []wire.Key) (secret.Envelope, error) {
 		return secret.Envelope{Commitment: s.Commitment()}, nil
 	}
-	return signer.Admin{Key: w.key(admin), Record: w.records[admin], Rand: w.rand, Wrap: wrap}.Begin(at)
+	return signer.Admin{Key: w.key(admin), Record: w.records[admin], Rand: w.rand, Wrap: wrap, VouchersDestroyed: w.destroyed}.Begin(at)
 }
 
 // finish signs, hands the result to a device, and returns what held the admin up.

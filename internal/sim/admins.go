@@ -79,6 +79,8 @@ func (w *world) read(at *node) *chain.Ledger {
 
 // sit is one command. It returns why something approved was not signed.
 func (a *admin) sit(at *node, decide func(*signer.Session) signer.Options) error {
+	// The owner vouches for the denials only where nobody lies, since that is what it stakes the log on.
+	a.VouchersDestroyed = !a.w.net.stormy && !a.w.oracle.suspects()
 	w, s := a.w, a.Begin(a.w.read(at))
 	result, err := s.Sign(decide(s))
 	if wire.Reason(err) == chain.ErrNotAdmin {

@@ -290,6 +290,9 @@ func (w *world) reseatBlocked() bool {
 			deniers := filter(w.admins, func(a *admin) bool {
 				return a.present() && then.IsAdmin(a.key()) && now.IsAdmin(a.key()) && !slices.Contains(e.voters, a.key())
 			})
+			if w.oracle.suspects() && !e.Header.Reseat && len(deniers) < now.ReseatK() {
+				return true // its own voters will not rely on denials
+			}
 			return len(deniers) <= max(len(then.Admins)-then.K, len(now.Admins)-now.K)
 		})
 	})
