@@ -366,7 +366,7 @@ func TestReseatNeedsSevenOfNine(t *testing.T) {
 	w.approve(w.mesh, id, 8)
 	w.expect("saved", "-waiting")
 	w.stalled = false
-	w.approve(w.mesh, "", 1, 3, 4, 5)
+	w.approve(w.mesh, "", 2, 1, 3, 4, 5)
 	w.expect("waiting")
 }
 
