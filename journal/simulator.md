@@ -25,11 +25,22 @@ The simulator has its own sender, with a fixed ephemeral key. The real vouchers 
 | A checkpoint made for an empty device looked forged to one at genesis | 1 of 1,000 | it names the head that it is for |
 | An honest hint from a new voucher was refused as malformed | 2% | it is heeded |
 
+## A million seeds
+
+Of 1,000,020 runs, 229 broke a check: 8 forks, all by a false denial in a reseat ([reseating](reseating.md)); 24 reorderings; 195 runs
+that did not recover; and 2 errors of the oracle.
+
+The reorderings showed that A4's order was wrong. Ranking a change by the highest parent slot of its holders is right only if a loser is
+always proposed again upward, on a saved parent. The model assumed that. A real admin, at a device that has not seen the first entry, cannot
+know it: with x and then y saved, a stray entry that held x on a later parent put y first. Now only a change made in the same sitting may
+queue, and an opener follows the order of the chains that it lists. Breaking cycles by rank left 2 of the 24, so the later slot decides.
+
 ## Where the oracle was wrong
 
 - It demanded that a saved change precede a later proposal even inside one opener. If the two were rivals for one slot, the opener's proposer
   cannot know which was saved. It now demands "no later entry", and an order inside an opener only for a saved chain from a lower slot.
 - It forgot that a sole voucher is a quorum until the moment that it accepts a second, and failed a lease by 2 ms.
+- It forgot the same when a sole voucher granted a lease by file, and called a change lost that only waited for admins who were gone.
 - It judged a stuck reseat from entries that destroyed vouchers had sealed and no survivor knew of.
 
 ## Weakening the rules tested the simulator

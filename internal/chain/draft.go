@@ -104,7 +104,8 @@ func CarryOrder(listed []Entry) ([]wire.Hash, error) {
 	return ids, err
 }
 
-// inCarryOrder orders changes by the highest parent slot among the entries that hold them (A4).
+// inCarryOrder keeps the order of every listed chain (A4). Where chains say
+// nothing, it goes by the highest parent slot among a change's holders.
 func inCarryOrder(entries []Entry) (changes []roster.Change, ids []wire.Hash, err error) {
 	listed := make([]*Node, len(entries))
 	for i, e := range entries {
@@ -113,15 +114,63 @@ func inCarryOrder(entries []Entry) (changes []roster.Change, ids []wire.Hash, er
 		}
 	}
 	slices.SortFunc(listed, func(a, b *Node) int { return cmp.Or(a.Header.ParentSlot.Compare(b.Header.ParentSlot), bySlot(a, b)) })
-	seen := map[wire.Hash]bool{}
+	waiting := map[wire.Hash]*roster.Change{}
+	var ranked []wire.Hash
 	for _, n := range slices.Backward(listed) {
 		for i, id := range slices.Backward(n.IDs) {
-			if !seen[id] {
-				seen[id], changes, ids = true, append(changes, n.Changes[i]), append(ids, id)
+			if waiting[id] == nil {
+				waiting[id], ranked = &n.Changes[i], append(ranked, id)
 			}
 		}
 	}
-	slices.Reverse(changes)
-	slices.Reverse(ids)
+	slices.Reverse(ranked)
+	follows := predecessors(listed)
+	ready := func(id wire.Hash) bool {
+		return !slices.ContainsFunc(follows[id], func(earlier wire.Hash) bool { return waiting[earlier] != nil })
+	}
+	for len(ranked) > 0 {
+		i := slices.IndexFunc(ranked, ready)
+		id := ranked[i]
+		changes, ids, ranked = append(changes, *waiting[id]), append(ids, id), slices.Delete(ranked, i, i+1)
+		delete(waiting, id)
+	}
 	return changes, ids, nil
+}
+
+// predecessors returns the changes that come just before each one, in the chains
+// of some entries, parents first. Where chains disagree the later slot wins, so
+// the result has no cycle.
+func predecessors(listed []*Node) map[wire.Hash][]wire.Hash {
+	lastIn := map[wire.Hash]wire.Hash{}
+	for _, n := range listed {
+		if lastIn[n.Hash] = lastIn[n.Header.Parent]; len(n.IDs) > 0 {
+			lastIn[n.Hash] = n.IDs[len(n.IDs)-1]
+		}
+	}
+	follows := map[wire.Hash][]wire.Hash{}
+	for _, n := range slices.Backward(slices.SortedFunc(slices.Values(listed), bySlot)) {
+		for i, id := range slices.Backward(n.IDs) {
+			before := lastIn[n.Header.Parent]
+			if i > 0 {
+				before = n.IDs[i-1]
+			}
+			if !slices.Contains(follows[id], before) && !reaches(follows, before, id) {
+				follows[id] = append(follows[id], before)
+			}
+		}
+	}
+	return follows
+}
+
+func reaches(edges map[wire.Hash][]wire.Hash, from, to wire.Hash) bool {
+	seen := map[wire.Hash]bool{}
+	for todo := []wire.Hash{from}; len(todo) > 0; todo = todo[1:] {
+		if todo[0] == to {
+			return true
+		}
+		if !seen[todo[0]] {
+			seen[todo[0]], todo = true, append(todo, edges[todo[0]]...)
+		}
+	}
+	return false
 }

@@ -171,3 +171,15 @@ func TestOpenerKeepsTheSavedOrder(t *testing.T) {
 		t.Errorf("carried %+v, %v", body.Changes, err)
 	}
 }
+
+// The saved chain has x1 and then x2. A stray entry holds x1 again, on a later parent.
+func TestOpenerKeepsAChainsOrderAgainstAStrayHolder(t *testing.T) {
+	o := newOrg()
+	x1, x2 := addition(o, "x1"), addition(o, "x2")
+	first := chaintest.Child(o.Head, x1)
+	opener := o.Head.Extend(chain.Header{Slot: chain.Slot{Term: 1}}, chain.Body{})
+	order, err := chain.CarryOrder([]chain.Entry{first.Entry, chaintest.Child(first, x2).Entry, opener.Entry, chaintest.Child(opener, x1).Entry})
+	if err != nil || !slices.Equal(order, []wire.Hash{x1.ID(), x2.ID()}) {
+		t.Errorf("x1 is %s, and the order is %v, %v", x1.ID(), order, err)
+	}
+}

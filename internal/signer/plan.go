@@ -232,7 +232,10 @@ func (s *Session) queues(line []*chain.Node, changes []*named) bool {
 	}
 	end := line[len(line)-1]
 	slot, a := nextSlot(end), end.Roster.Authority()
-	fresh := every(changes, func(c *named) bool { return s.held[c.id] == nil })
+	fresh := every(changes, func(c *named) bool {
+		// An older approval may be in entries that this device has not seen.
+		return s.held[c.id] == nil && (slices.Contains(s.fresh, c.id) || c.OnlyRemoves())
+	})
 	if s.wantsReseat() {
 		// Behind the only line there is, a reseat needs no denials.
 		alone := every(s.nodes, func(n *chain.Node) bool { return s.extends(end, n) || !above(n.Header.Slot, s.head.Header.Slot) })

@@ -50,7 +50,9 @@ func (s *Session) Prepare(p Proposal) (Item, error) {
 	if err := s.addSecret(&c); err != nil {
 		return Item{}, err
 	}
-	return newItem(before, p.Reseat, name(&c, c.ID())), nil
+	item := newItem(before, p.Reseat, name(&c, c.ID()))
+	item.fresh = true
+	return item, nil
 }
 
 // overtaken reports whether the owner approved c and then something that may

@@ -32,6 +32,7 @@ type Session struct {
 	// Adopted counts the admin's votes that the ledger held and the record lacked.
 	Adopted int
 
+	fresh     []wire.Hash // the changes made in this sitting
 	out       chain.Bundle
 	approvals []*named // Record.Approved
 	surveyed  *Situation
@@ -164,6 +165,9 @@ func (s *Session) Approve(items ...Item) error {
 			}
 		}
 		id := c.ID()
+		if item.fresh {
+			s.fresh = append(s.fresh, id)
+		}
 		if i := slices.IndexFunc(s.approvals, func(a *named) bool { return a.id == id }); i < 0 {
 			s.approvals = append(s.approvals, s.names.of(&c, id))
 			s.Record.Approved = append(s.Record.Approved, Approval{Change: c, Reseat: item.Reseat})

@@ -58,6 +58,7 @@ type Item struct {
 	id                wire.Hash
 	changes           []roster.Change // none for a pardon
 	pardon, orderOnly bool
+	fresh             bool // made by Prepare, and so in no entry anywhere
 }
 
 // An OrderCount is the progress of a removal order.

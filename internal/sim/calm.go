@@ -160,7 +160,7 @@ func (w *world) landChange() bool {
 		frozen := slices.ContainsFunc(w.members(), func(n *node) bool { return n.view.Frozen })
 		switch landed := w.lands(c.Networks[0].Name)(); {
 		case landed && !frozen && (owed == nil || round >= sittings) && (w.quiet() || round >= sittings):
-			return true
+			return owed == nil || w.quorumRemains() // what is still owed then counts as lost
 		case round >= 2*sittings || stuck >= sittings:
 			return false
 		}

@@ -193,6 +193,7 @@ func (w *world) carryFile() {
 	if from == nil || from == to {
 		return
 	}
+	w.oracle.touch(from, from.view)
 	data, contact := from.export(replica.Everything), from.contact
 	to.later(w.span(2*w.Pace), func() {
 		w.say("%s imports a file from %s", to.name, from.name)
