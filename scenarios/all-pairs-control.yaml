@@ -8,8 +8,8 @@ sites:
   - {name: office, devices: 20, networks: [flat]}
   - {name: spare, devices: 20, no_gateway: true, networks: [flat]}
 traffic:
-  - {kind: pairs, from: [all, "!spare"], every: 60s}
+  - {kind: pairs, from: [all, "!spare"], every: 85s}
 steps:
-  - {at: 75s, do: sample, label: live}
-duration: 225s
+  - {at: 100s, do: sample, label: live}
+duration: 265s
 expect: [tunnels]

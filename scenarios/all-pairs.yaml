@@ -10,9 +10,9 @@ sites:
   - {name: office, devices: 20, networks: [flat]}
   - {name: spare, devices: 20, no_gateway: true, networks: [flat]}
 traffic:
-  - {kind: pairs, from: [all, "!spare"], every: 60s}
+  - {kind: pairs, from: [all, "!spare"], every: 85s}
 steps:
-  - {at: 75s, do: sample, label: live}
-  - {at: 80s, do: remove, on: spare, each: 4s}
-duration: 225s
+  - {at: 100s, do: sample, label: live}
+  - {at: 115s, do: remove, on: spare, each: 4s}
+duration: 265s
 expect: [one-chain, never-lost, cut-off, tunnels]
