@@ -33,7 +33,9 @@ that did not recover; and 2 errors of the oracle.
 The reorderings showed that A4's order was wrong. Ranking a change by the highest parent slot of its holders is right only if a loser is
 always proposed again upward, on a saved parent. The model assumed that. A real admin, at a device that has not seen the first entry, cannot
 know it: with x and then y saved, a stray entry that held x on a later parent put y first. Now only a change made in the same sitting may
-queue, and an opener follows the order of the chains that it lists. Breaking cycles by rank left 2 of the 24, so the later slot decides.
+queue, and an opener follows the order of the chains that it lists. Chains can disagree. Breaking the cycles by rank left 2 of the 24.
+Letting the later slot decide everything left 8, because an opener made in ignorance carries changes in an arbitrary order. So the later slot
+decides only between parents and children, and the order inside an entry comes last.
 
 ## Where the oracle was wrong
 

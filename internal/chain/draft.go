@@ -125,8 +125,10 @@ func inCarryOrder(entries []Entry) (changes []roster.Change, ids []wire.Hash, er
 	}
 	slices.Reverse(ranked)
 	follows := predecessors(listed)
-	ready := func(id wire.Hash) bool {
-		return !slices.ContainsFunc(follows[id], func(earlier wire.Hash) bool { return waiting[earlier] != nil })
+	var ready func(wire.Hash) bool
+	ready = func(id wire.Hash) bool {
+		follows[id] = slices.DeleteFunc(follows[id], func(earlier wire.Hash) bool { return waiting[earlier] == nil && ready(earlier) })
+		return len(follows[id]) == 0
 	}
 	for len(ranked) > 0 {
 		i := slices.IndexFunc(ranked, ready)
@@ -137,26 +139,31 @@ func inCarryOrder(entries []Entry) (changes []roster.Change, ids []wire.Hash, er
 	return changes, ids, nil
 }
 
-// predecessors returns the changes that come just before each one, in the chains
-// of some entries, parents first. Where chains disagree the later slot wins, so
-// the result has no cycle.
+// predecessors returns what must come before each change of some entries, with
+// no cycle. An entry's hash stands for all the changes in its chain.
+//
+// A parent's changes precede its child's, and if chains disagree the later slot
+// wins. The order inside an entry counts for less, and there the earlier slot
+// wins, because an opener's proposer may not have seen the chain that it carries.
 func predecessors(listed []*Node) map[wire.Hash][]wire.Hash {
-	lastIn := map[wire.Hash]wire.Hash{}
-	for _, n := range listed {
-		if lastIn[n.Hash] = lastIn[n.Header.Parent]; len(n.IDs) > 0 {
-			lastIn[n.Hash] = n.IDs[len(n.IDs)-1]
+	listed = slices.SortedFunc(slices.Values(listed), bySlot)
+	follows := map[wire.Hash][]wire.Hash{}
+	put := func(earlier, id wire.Hash) {
+		if !slices.Contains(follows[id], earlier) && !reaches(follows, earlier, id) {
+			follows[id] = append(follows[id], earlier)
 		}
 	}
-	follows := map[wire.Hash][]wire.Hash{}
-	for _, n := range slices.Backward(slices.SortedFunc(slices.Values(listed), bySlot)) {
-		for i, id := range slices.Backward(n.IDs) {
-			before := lastIn[n.Header.Parent]
-			if i > 0 {
-				before = n.IDs[i-1]
-			}
-			if !slices.Contains(follows[id], before) && !reaches(follows, before, id) {
-				follows[id] = append(follows[id], before)
-			}
+	for _, n := range listed {
+		follows[n.Hash] = append(slices.Clone(n.IDs), n.Header.Parent)
+	}
+	for _, n := range slices.Backward(listed) {
+		for _, id := range n.IDs {
+			put(n.Header.Parent, id)
+		}
+	}
+	for _, n := range listed {
+		for i := 1; i < len(n.IDs); i++ {
+			put(n.IDs[i-1], n.IDs[i])
 		}
 	}
 	return follows

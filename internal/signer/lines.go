@@ -14,7 +14,7 @@ import (
 func (s *Session) signable() (nodes []*chain.Node) {
 	ok := map[wire.Hash]bool{}
 	for _, n := range s.nodes {
-		if line := s.line(n); line != nil && (len(line) == 1 || ok[n.Header.Parent]) && s.viable(n) && s.backs(n) {
+		if line := s.line(n); line != nil && (len(line) == 1 || ok[n.Header.Parent] && !n.Header.Opener()) && s.viable(n) && s.backs(n) {
 			ok[n.Hash], nodes = true, append(nodes, n)
 		}
 	}
