@@ -37,6 +37,11 @@ queue, and an opener follows the order of the chains that it lists. Chains can d
 Letting the later slot decide everything left 8, because an opener made in ignorance carries changes in an arbitrary order. So the later slot
 decides only between parents and children, and the order inside an entry comes last.
 
+The runs that did not recover had three common causes in the planner: it backed a cheat's opener on an unsaved parent and then could not vote
+for it; it waited for denials of changes that had landed; and it took the accepted thaw of an earlier freeze for the answer to a new one.
+After these fixes 28 of the 229 seeds still fail, all by not recovering, and 23 of them in scenarios with a reseat. A fix changes the course
+of a run, so a seed that passes now is weaker evidence than a fresh batch.
+
 ## Where the oracle was wrong
 
 - It demanded that a saved change precede a later proposal even inside one opener. If the two were rivals for one slot, the opener's proposer

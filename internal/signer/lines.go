@@ -123,3 +123,18 @@ func (b *board) publicIDs(nodes ...*chain.Node) (ids []wire.Hash) {
 	}
 	return ids
 }
+
+// redoes reports whether to propose a line again, because it waits for denials that
+// a new one would not need: of a change that this admin wants or that has landed, or
+// of an entry that can no longer be accepted. Those who could deny them may be gone.
+func (s *Session) redoes(line []*chain.Node, missing []*named) bool {
+	if len(line) == 0 || slices.ContainsFunc(line, isReseat) && !s.wantsReseat() {
+		return false
+	}
+	first := line[0]
+	return len(first.Votes) >= first.Needs() && slices.ContainsFunc(first.Header.Drops, func(drop wire.Hash) bool {
+		n, h := s.l.Node(drop), s.held[drop]
+		dead := h == nil && (n == nil || n.Roster == nil) || h != nil && s.l.Fate(drop, h.Base, first.Header.Parent) == chain.Landed
+		return first.Shortfall(drop) > 0 && (dead || slices.ContainsFunc(missing, func(c *named) bool { return c.id == drop }))
+	})
+}

@@ -97,7 +97,7 @@ func (s *Session) step(o Options, r *Result) (more bool, err error) {
 	}
 	missing, needed := s.missing(line)
 	queued := needed && s.queues(line, missing)
-	redo := s.redoesReseat(line, missing)
+	redo := s.redoes(line, missing)
 	if queued = queued && !redo; !needed && (redo || s.estranged(line)) {
 		needed = true
 	}
@@ -184,7 +184,7 @@ func (s *Session) missing(line []*chain.Node) (changes []*named, needed bool) {
 		end = line[len(line)-1]
 	}
 	changes, ordered := s.wanted(end)
-	pardon := s.frozen && !s.thaws(&end.Header) && slices.ContainsFunc(s.l.Convicted(), func(key wire.Key) bool {
+	pardon := s.frozen && (end == s.head || !s.thaws(&end.Header)) && slices.ContainsFunc(s.l.Convicted(), func(key wire.Key) bool {
 		return slices.Contains(s.Record.Pardons, s.pardonID(key))
 	})
 	parked := s.parked()

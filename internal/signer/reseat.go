@@ -137,18 +137,3 @@ func (s *Session) denyRivals(p *chain.Proposal) error {
 	}
 	return nil
 }
-
-// redoesReseat reports whether to propose a line's reseat again, because it waits
-// for denials that a new one would not need: of a change that this admin wants, or
-// of an entry that can no longer be accepted. Those who could deny them may be gone.
-func (s *Session) redoesReseat(line []*chain.Node, missing []*named) bool {
-	if !slices.ContainsFunc(line, isReseat) || !s.wantsReseat() {
-		return false
-	}
-	return slices.ContainsFunc(line[0].Header.Drops, func(drop wire.Hash) bool {
-		n := s.l.Node(drop)
-		dead := s.held[drop] == nil && (n == nil || n.Roster == nil)
-		wanted := slices.ContainsFunc(missing, func(c *named) bool { return c.id == drop })
-		return line[0].Shortfall(drop) > 0 && len(line[0].Votes) >= line[0].Needs() && (dead || wanted)
-	})
-}
