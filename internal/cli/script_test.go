@@ -24,14 +24,19 @@ func TestMain(m *testing.M) {
 // TestScripts runs real commands against real daemons on loopback.
 func TestScripts(t *testing.T) {
 	t.Parallel()
-	testscript.Run(t, testscript.Params{
-		Dir:                 "testdata/script",
+	params := scriptParams()
+	params.Dir = "testdata/script"
+	testscript.Run(t, params)
+}
+
+func scriptParams() testscript.Params {
+	return testscript.Params{
 		RequireExplicitExec: true,
 		Setup:               setUpScript,
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
 			"await": awaitOutput, "capture": captureOutput, "get": httpGet, "mangle": mangleFile,
 		},
-	})
+	}
 }
 
 // setUpScript gives a script the addresses $ADDR1 to $ADDR4, and a state
