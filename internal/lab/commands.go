@@ -13,6 +13,7 @@ import (
 
 	"qmesh/internal/lab/record"
 	"qmesh/internal/lab/scenario"
+	"qmesh/internal/lab/wait"
 )
 
 // maxRecorded bounds how much of a command's arguments and output is recorded.
@@ -119,7 +120,7 @@ func (l *Lab) sign(ctx context.Context, s scenario.Step) error {
 	}
 	began, args := time.Now(), l.proposal(s)
 	for _, approval := range s.Approvals {
-		if err := sleepUntil(ctx, began.Add(approval.After)); err != nil {
+		if err := wait.Until(ctx, began.Add(approval.After)); err != nil {
 			return err
 		}
 		r := l.approve(ctx, Command{Device: approval.Place, Admin: approval.Admin, Args: args})
@@ -174,14 +175,6 @@ func (l *Lab) approve(ctx context.Context, c Command) Result {
 	return l.Run(ctx, c)
 }
 
-func sleepUntil(ctx context.Context, t time.Time) error {
-	select {
-	case <-ctx.Done():
-	case <-time.After(time.Until(t)):
-	}
-	return ctx.Err()
-}
-
 // Poll asks until done says yes, less often as time passes.
 func Poll(ctx context.Context, patience time.Duration, done func() bool) error {
 	began := time.Now()
@@ -189,7 +182,7 @@ func Poll(ctx context.Context, patience time.Duration, done func() bool) error {
 		if time.Since(began) > patience {
 			return fmt.Errorf("still waiting after %v", patience)
 		}
-		if err := sleepUntil(ctx, time.Now().Add(min(10*time.Millisecond+time.Since(began)/8, 500*time.Millisecond))); err != nil {
+		if err := wait.For(ctx, min(10*time.Millisecond+time.Since(began)/8, 500*time.Millisecond)); err != nil {
 			return err
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"qmesh/internal/lab/floor"
 	"qmesh/internal/lab/record"
 	"qmesh/internal/lab/scenario"
+	"qmesh/internal/lab/wait"
 	"qmesh/internal/roster"
 )
 
@@ -74,7 +75,7 @@ func removeAll(ctx context.Context, plan *scenario.Plan, o Options) (r *record.R
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, l.Close()) }()
-	if err := sleepUntil(ctx, time.Now().Add(3*time.Second)); err != nil { // the last links come up
+	if err := wait.For(ctx, 3*time.Second); err != nil { // the last links come up
 		return nil, err
 	}
 	if err := l.Do(ctx, scenario.Step{Do: scenario.Sample, Label: "removals"}); err != nil {
@@ -113,7 +114,7 @@ func (l *Lab) stealAndRemove(ctx context.Context, thief string, round int) error
 		return err
 	}
 	everyone, _ := l.Plan.Select(scenario.All)
-	if err := errors.Join(sleepUntil(ctx, time.Now().Add(time.Second)), l.Settle(ctx, time.Minute, everyone)); err != nil {
+	if err := errors.Join(wait.For(ctx, time.Second), l.Settle(ctx, time.Minute, everyone)); err != nil {
 		return err
 	}
 	return l.Do(ctx, scenario.Step{Do: scenario.Kill, On: on})

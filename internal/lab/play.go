@@ -10,6 +10,7 @@ import (
 
 	"qmesh/internal/lab/record"
 	"qmesh/internal/lab/scenario"
+	"qmesh/internal/lab/wait"
 )
 
 // overrun is how long past the scenario's end its steps may go on.
@@ -36,7 +37,7 @@ func (l *Lab) play(outer context.Context, zero time.Time, steps []scenario.Step)
 	last, removals := map[string]chan struct{}{}, map[string]chan struct{}{}
 	for _, step := range steps {
 		due := zero.Add(step.At)
-		if err := sleepUntil(outer, due); err != nil {
+		if err := wait.Until(outer, due); err != nil {
 			return err
 		}
 		if step.Rewires() {
@@ -72,7 +73,7 @@ func (l *Lab) play(outer context.Context, zero time.Time, steps []scenario.Step)
 			l.step(ctx, step)
 		})
 	}
-	return sleepUntil(outer, zero.Add(l.Plan.Duration))
+	return wait.Until(outer, zero.Add(l.Plan.Duration))
 }
 
 // outlast keeps stolen devices sending if the admins are late in removing them.
@@ -87,7 +88,7 @@ func outlast(ctx context.Context, removals []chan struct{}) {
 		}
 	}
 	if late {
-		_ = sleepUntil(ctx, time.Now().Add(scenario.StolenFor)) // if the run is over, they stop now
+		_ = wait.For(ctx, scenario.StolenFor) // if the run is over, they stop now
 	}
 }
 

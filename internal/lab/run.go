@@ -17,6 +17,7 @@ import (
 	"qmesh/internal/lab/machines"
 	"qmesh/internal/lab/record"
 	"qmesh/internal/lab/scenario"
+	"qmesh/internal/lab/wait"
 	"qmesh/internal/roster"
 	"qmesh/internal/store"
 	"qmesh/internal/wire"
@@ -130,7 +131,7 @@ func (s shared) prepare(ctx context.Context) (m mark, err error) {
 		return m, err
 	}
 	text, err := json.Marshal(m)
-	if err := errors.Join(err, store.WriteFile(s.markFile(), text), sleepUntil(ctx, m.Zero)); err != nil {
+	if err := errors.Join(err, store.WriteFile(s.markFile(), text), wait.Until(ctx, m.Zero)); err != nil {
 		return m, err
 	}
 	s.options.Progress("the run began at %s (%d)", m.Zero.Format(time.TimeOnly), m.Zero.Unix())
@@ -237,5 +238,5 @@ func (s shared) finish(ctx context.Context) (*record.Record, error) {
 	}
 	fetching.Wait()
 	s.group.Enter(machines.Done)
-	return record.Merge(parts), sleepUntil(ctx, time.Now().Add(2*time.Second)) // for the others to hear that
+	return record.Merge(parts), wait.For(ctx, 2*time.Second) // for the others to hear that
 }

@@ -10,6 +10,7 @@ import (
 
 	"qmesh/internal/lab/record"
 	"qmesh/internal/lab/scenario"
+	"qmesh/internal/lab/wait"
 )
 
 // The ports inside the mesh at which every lab daemon listens.
@@ -74,7 +75,7 @@ func (t *traffic) sendProbes(ctx context.Context, f scenario.Flow) {
 		due    = time.Now().Add(rand.N(pace + 1))
 		packet []byte
 	)
-	for n := 0; sleep(ctx, time.Until(due)); n++ {
+	for n := 0; wait.Until(ctx, due) == nil; n++ {
 		if due = due.Add(pace); time.Since(due) > slack {
 			due = time.Now() // don't make up for a pause with a burst
 		}
@@ -89,15 +90,4 @@ func (t *traffic) sendProbes(ctx context.Context, f scenario.Flow) {
 		last[i] = p.sent
 		_, _ = t.probes.WriteTo(packet, net.UDPAddrFromAddrPort(netip.AddrPortFrom(addr, ProbePort))) // it shows as lost
 	}
-}
-
-// sleep reports whether ctx outlasted d.
-func sleep(ctx context.Context, d time.Duration) bool {
-	if d > 0 {
-		select {
-		case <-ctx.Done():
-		case <-time.After(d):
-		}
-	}
-	return ctx.Err() == nil
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"qmesh/internal/daemon"
+	"qmesh/internal/lab/wait"
 	"qmesh/internal/replica/liar"
 	"qmesh/internal/view"
 	"qmesh/internal/wire"
@@ -113,7 +114,7 @@ func (r *rogue) flood(ctx context.Context, pace time.Duration) {
 		}
 		vouchers := d.View().Roster.Authority().Vouchers
 		for range 1000 {
-			if due = due.Add(pace); !sleep(ctx, time.Until(due)) {
+			if due = due.Add(pace); wait.Until(ctx, due) != nil {
 				return
 			}
 			if i := rand.IntN(len(status.Links) + 1); i < len(status.Links) {

@@ -17,6 +17,7 @@ import (
 
 	"qmesh/internal/lab/record"
 	"qmesh/internal/lab/scenario"
+	"qmesh/internal/lab/wait"
 )
 
 // stall is how long a transfer of a flow may make no progress.
@@ -100,7 +101,7 @@ func (t *traffic) start(f scenario.Flow) (stop func()) {
 			t.sendProbes(ctx, f)
 			return
 		}
-		for n := 0; sleep(ctx, f.Every/2+rand.N(f.Every)); n++ {
+		for n := 0; wait.For(ctx, f.Every/2+rand.N(f.Every)) == nil; n++ {
 			t.transfer(ctx, f.To[n%len(f.To)], record.Transfer{Bytes: f.Size}, stall)
 		}
 	})

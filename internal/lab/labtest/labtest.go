@@ -269,7 +269,7 @@ func (l *Lab) Wait(what string, patience time.Duration, so func() bool) {
 func (l *Lab) WaitStatus(what string, patience time.Duration, fits func(api.Status) bool, on ...string) {
 	l.t.Helper()
 	var last api.Status
-	waiting := l.Select(orAll(on)...)
+	waiting := l.Select(scenario.Selector(on).OrAll()...)
 	err := lab.Poll(l.t.Context(), patience, func() bool {
 		waiting = slices.DeleteFunc(waiting, func(device string) bool {
 			status := l.Status(device)
@@ -286,18 +286,11 @@ func (l *Lab) WaitStatus(what string, patience time.Duration, fits func(api.Stat
 	}
 }
 
-func orAll(on []string) []string {
-	if len(on) == 0 {
-		return []string{scenario.All}
-	}
-	return on
-}
-
 // Settle waits up to 30 s until the running, honest members among some devices,
 // or all, have accepted the highest entry that any of them has saved.
 func (l *Lab) Settle(on ...string) {
 	l.t.Helper()
-	l.must(l.lab.Settle(l.t.Context(), 30*time.Second, l.Select(orAll(on)...)))
+	l.must(l.lab.Settle(l.t.Context(), 30*time.Second, l.Select(scenario.Selector(on).OrAll()...)))
 }
 
 // Finish ends the run and checks its record. The test fails on any breach, and

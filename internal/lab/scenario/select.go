@@ -34,6 +34,14 @@ func (s *Selector) UnmarshalYAML(node *yaml.Node) error {
 	return node.Decode((*[]string)(s))
 }
 
+// OrAll returns s, or every device if s is empty.
+func (s Selector) OrAll() Selector {
+	if len(s) == 0 {
+		return Selector{All}
+	}
+	return s
+}
+
 // Select returns the names of the devices that the terms select, in the plan's order.
 func (p *Plan) Select(terms ...string) ([]string, error) {
 	chosen := map[int]bool{}

@@ -85,8 +85,8 @@ func (p *Plan) connect() error {
 
 func (p *Plan) addTraffic(t Traffic) error {
 	flow, err := Flow{Kind: t.Kind, Every: t.Every, Size: t.Size}.WithDefaults()
-	from, fromErr := p.Select(orAll(t.From)...)
-	to, toErr := p.Select(orAll(t.To)...)
+	from, fromErr := p.Select(t.From.OrAll()...)
+	to, toErr := p.Select(t.To.OrAll()...)
 	if err := errors.Join(err, fromErr, toErr); err != nil {
 		return err
 	}
@@ -115,13 +115,6 @@ func (p *Plan) addTraffic(t Traffic) error {
 		return errors.New("no sender has a receiver")
 	}
 	return nil
-}
-
-func orAll(s Selector) Selector {
-	if len(s) == 0 {
-		return Selector{All}
-	}
-	return s
 }
 
 // Peers returns those of among that share a network with a device or, if across, those that don't.

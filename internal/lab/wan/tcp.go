@@ -11,6 +11,8 @@ import (
 	"net"
 	"net/netip"
 	"time"
+
+	"qmesh/internal/lab/wait"
 )
 
 // An invented TCP connection is a real one that starts with the dialler's number and
@@ -104,9 +106,9 @@ func (h *host) DialTCP(ctx context.Context, to netip.AddrPort) (net.Conn, error)
 		ok = has && addr == to.Addr() && (near || far.NAT == Public && (site.TCPPort == 0 || site.TCPPort == to.Port()))
 	}
 	if !ok || h.cut(target) {
-		return nil, errors.Join(fmt.Errorf("dialling %s: no answer", to), sleep(ctx, time.Second))
+		return nil, errors.Join(fmt.Errorf("dialling %s: no answer", to), wait.For(ctx, time.Second))
 	}
-	if err := sleep(ctx, 2*h.delayTo(target)); err != nil {
+	if err := wait.For(ctx, 2*h.delayTo(target)); err != nil {
 		return nil, err
 	}
 	conn, err := new(net.Dialer).DialContext(ctx, "tcp4", h.table.hosts[target].real().String())
@@ -139,17 +141,6 @@ func (h *host) delayTo(far int) time.Duration {
 func (h *host) cut(far int) bool {
 	own, other, apart := h.sites(far)
 	return h.table.blocked(h.index, far) || h.table.blocked(far, h.index) || apart && (own.Down || other.Down)
-}
-
-func sleep(ctx context.Context, d time.Duration) error {
-	if d <= 0 {
-		return ctx.Err()
-	}
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
-	}
-	return ctx.Err()
 }
 
 type stream struct {
@@ -199,8 +190,8 @@ func (s *stream) pace(d direction, n int) error {
 		return nil
 	}
 	t.sites[site].meter[d].Add(uint64(n + tcpHeaders))
-	wait, _ := t.enqueue(site, d, n+tcpHeaders, math.MaxInt64)
-	return sleep(s.ctx, wait)
+	queued, _ := t.enqueue(site, d, n+tcpHeaders, math.MaxInt64)
+	return wait.For(s.ctx, queued)
 }
 
 func (s *stream) Read(b []byte) (int, error) {
@@ -238,9 +229,9 @@ func (s *stream) deliver() {
 		case <-s.ctx.Done():
 			return
 		case pk := <-s.flight:
-			err := sleep(s.ctx, time.Until(pk.due))
+			err := wait.Until(s.ctx, pk.due)
 			for err == nil && (s.host.cut(s.far) || s.host.endsWith(s.far) != s.ends) {
-				err = sleep(s.ctx, 200*time.Millisecond)
+				err = wait.For(s.ctx, 200*time.Millisecond)
 			}
 			if err == nil {
 				_, err = s.Conn.Write(pk.data)

@@ -1,0 +1,21 @@
+// Package wait sleeps in real time, unless a context ends first.
+package wait
+
+import (
+	"context"
+	"time"
+)
+
+// For returns after d, or once ctx has ended, with ctx's error.
+func For(ctx context.Context, d time.Duration) error {
+	if d > 0 {
+		select {
+		case <-ctx.Done():
+		case <-time.After(d):
+		}
+	}
+	return ctx.Err()
+}
+
+// Until is For up to a moment.
+func Until(ctx context.Context, t time.Time) error { return For(ctx, time.Until(t)) }
