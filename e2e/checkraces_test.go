@@ -90,7 +90,9 @@ func TestAdminsRaceWhileTheirDesksFail(t *testing.T) {
 						{do: partition, on: "clinic*-1", for: 4s}, {do: partition, on: "clinic*", pick_sites: 1, one_way: true, for: 3s}]}]}`, c.seed))}
 			var admins sync.WaitGroup
 			for i, admin := range adminRange(1, 9) {
-				admins.Go(func() { m.work(admin, rand.New(rand.NewPCG(c.seed, uint64(i))), time.Now().Add(35*time.Second), c.authority) })
+				admins.Go(func() {
+					m.work(admin, rand.New(rand.NewPCG(c.seed, uint64(i))), time.Now().Add(35*time.Second), c.authority)
+				})
 			}
 			m.Play()
 			admins.Wait()

@@ -22,14 +22,17 @@ var (
 	placeLine     = regexp.MustCompile(`(?m)^# on (.+)\n`)
 )
 
-// manualBlocks returns the shell blocks under one heading of a page.
+// manualBlocks returns the shell blocks under one heading of a page, or with no heading those above the first.
 func manualBlocks(t *testing.T, page, heading string) (blocks []string) {
 	t.Helper()
 	text, err := os.ReadFile(filepath.Join("..", page))
 	if err != nil {
 		t.Fatal(err)
 	}
-	_, section, _ := strings.Cut(string(text), "\n## "+heading+"\n")
+	section := string(text)
+	if heading != "" {
+		_, section, _ = strings.Cut(section, "\n## "+heading+"\n")
+	}
 	section, _, _ = strings.Cut(section, "\n## ")
 	for _, match := range shellBlock.FindAllStringSubmatch(section, -1) {
 		blocks = append(blocks, match[1])

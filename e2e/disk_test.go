@@ -21,6 +21,10 @@ func hasWarning(s api.Status, text string) bool {
 	return slices.ContainsFunc(s.Warnings, func(w string) bool { return strings.Contains(w, text) })
 }
 
+func warns(text string) func(api.Status) bool {
+	return func(s api.Status) bool { return hasWarning(s, text) }
+}
+
 // The cuts fall all over the writes that a stream of removals causes.
 func TestPowerCutsDuringAStreamOfRemovals(t *testing.T) {
 	l := labtest.Start(t, `{seed: 51, sites: [{name: clinic, count: 4, devices: 3}, {name: stock, devices: 21}],

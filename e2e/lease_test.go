@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -16,12 +15,6 @@ import (
 
 func leaseValid(s api.Status) bool  { return s.Lease == api.LeaseValid }
 func leaseLapsed(s api.Status) bool { return s.Lease == api.LeaseLapsed }
-
-func leaseWarning(text string) func(api.Status) bool {
-	return func(s api.Status) bool {
-		return slices.ContainsFunc(s.Warnings, func(w string) bool { return strings.Contains(w, text) })
-	}
-}
 
 func wantTunnel(t *testing.T, l *labtest.Lab, from, to string) {
 	t.Helper()
@@ -64,7 +57,7 @@ func TestACutOffSiteKeepsItsLeaseAndNoMore(t *testing.T) {
 	l.Fault(scenario.Steal, "cut-6")
 	removeAt(l, "clinic4-1", "cut-6")
 	sleepFor(l, 0, "cut-4")
-	l.WaitStatus("status warns", 40*time.Second, leaseWarning("the lease ends in"), "cut-1", "cut-gateway")
+	l.WaitStatus("status warns", 40*time.Second, warns("the lease ends in"), "cut-1", "cut-gateway")
 	l.Fault(scenario.Resume, "cut-4")
 	l.Do(scenario.Step{Do: scenario.Clock, On: scenario.Selector{"cut-5"}, By: -time.Minute})
 	until(70 * time.Second)
@@ -142,7 +135,7 @@ func TestAClinicIsPowerCycledWithNoUplink(t *testing.T) {
 	wantTunnel(t, l, "clinic1-3", "clinic1-gateway")
 	wantNoTunnel(t, l, "clinic1-3", "clinic1-1")
 
-	l.WaitStatus("status warns first", 10*time.Second, leaseWarning("the lease ends in"), "clinic1-1")
+	l.WaitStatus("status warns first", 10*time.Second, warns("the lease ends in"), "clinic1-1")
 	time.Sleep(time.Until(cut.Add(75 * time.Second)))
 	wantNoTunnel(t, l, "clinic1-1", "clinic1-2")
 	wantTunnel(t, l, "clinic1-1", "clinic1-gateway")
@@ -164,7 +157,7 @@ func TestALapseIsLoggedOnceAndEverythingRestartsByItself(t *testing.T) {
 	logged := len(l.Log("clinic1-1"))
 	sleepFor(l, 3*time.Minute, staff...)
 	l.Fault(scenario.Resume, staff...)
-	l.WaitStatus("leases lapse", 15*time.Second, leaseWarning("has lapsed"), staff...)
+	l.WaitStatus("leases lapse", 15*time.Second, warns("has lapsed"), staff...)
 	time.Sleep(15 * time.Second)
 	if log := l.Log("clinic1-1")[logged:]; strings.Count(log, "has lapsed") != 1 || strings.Count(log, "\n") > 10 {
 		t.Errorf("the lapse was logged as:\n%s", log)
@@ -187,7 +180,7 @@ func TestAFileCarriedThereAndBackRenewsASite(t *testing.T) {
 	l.Fault(scenario.Resume, "clinic1")
 	l.Fault(scenario.Steal, "clinic1-3")
 	removeAt(l, "clinic2-1", "clinic1-3")
-	l.WaitStatus("the site lapses", 15*time.Second, leaseWarning("has lapsed"), "clinic1", "!clinic1-3")
+	l.WaitStatus("the site lapses", 15*time.Second, warns("has lapsed"), "clinic1", "!clinic1-3")
 	wantNoTunnel(t, l, "clinic1-1", "clinic1-2")
 
 	out, back := filepath.Join(t.TempDir(), "out"), filepath.Join(t.TempDir(), "back")

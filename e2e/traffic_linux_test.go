@@ -1,0 +1,174 @@
+package e2e
+
+import (
+	"bytes"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"regexp"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	ns "qmesh/internal/netnstest"
+)
+
+// A transfer echoes random bytes over one connection, checking them, until it is stopped or fails.
+type transfer struct {
+	rounds atomic.Int64
+	stop   func() error
+}
+
+func roundTrip(c net.Conn, size int, patience time.Duration) error {
+	sent, got := make([]byte, size), make([]byte, size)
+	rand.Read(sent)
+	_ = c.SetDeadline(time.Now().Add(patience))
+	if _, err := c.Write(sent); err != nil {
+		return err
+	}
+	if _, err := io.ReadFull(c, got); err != nil {
+		return err
+	}
+	if !bytes.Equal(sent, got) {
+		return errors.New("the echo differs")
+	}
+	return nil
+}
+
+func startTransfer(t *testing.T, from *ns.Host, address string) *transfer {
+	t.Helper()
+	c, err := from.Dial("tcp", address, 30*time.Second)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { c.Close() })
+	x, ended := &transfer{}, make(chan error, 1)
+	go func() {
+		for ; ; time.Sleep(5 * time.Millisecond) {
+			if err := roundTrip(c, 32<<10, time.Minute); err != nil {
+				ended <- err
+				return
+			}
+			x.rounds.Add(1)
+		}
+	}()
+	x.stop = func() error {
+		c.Close()
+		if err := <-ended; !errors.Is(err, net.ErrClosed) {
+			return err
+		}
+		return nil
+	}
+	x.advances(t)
+	return x
+}
+
+func (x *transfer) advances(t *testing.T) {
+	t.Helper()
+	before := x.rounds.Load()
+	ns.Eventually(t, "the transfer", func() error {
+		if x.rounds.Load() < before+5 {
+			return errors.New("stalled")
+		}
+		return nil
+	})
+}
+
+// stalls allows for the one round that may have been under way.
+func (x *transfer) stalls(t *testing.T) {
+	t.Helper()
+	before := x.rounds.Load()
+	if time.Sleep(time.Second); x.rounds.Load() > before+1 {
+		t.Errorf("the transfer went on for %d rounds", x.rounds.Load()-before)
+	}
+}
+
+func echoes(from *ns.Host, network, address string, size int) error {
+	c, err := from.Dial(network, address, 2*time.Second)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	return roundTrip(c, size, 2*time.Second)
+}
+
+func mustEcho(t *testing.T, from *ns.Host, network, address string, size int) {
+	t.Helper()
+	ns.Eventually(t, fmt.Sprint(from.Name, " to ", network, "/", address), func() error { return echoes(from, network, address, size) })
+}
+
+func mustNotEcho(t *testing.T, from *ns.Host, network, address string) {
+	t.Helper()
+	if echoes(from, network, address, 100) == nil {
+		t.Errorf("%s reached %s/%s", from.Name, network, address)
+	}
+}
+
+// A pinger is stock ping, fifty times a second.
+type pinger struct{ *ns.Process }
+
+var pingReply = regexp.MustCompile(`bytes from .*icmp_seq=(\d+)`)
+
+func startPing(t testing.TB, from *ns.Host, address string) pinger {
+	t.Helper()
+	ns.Eventually(t, from.Name+" pinging "+address, func() error {
+		_, err := from.Try("ping", "-c1", "-W1", address)
+		return err
+	})
+	p := pinger{from.Start("ping", "-n", "-i0.02", address)}
+	p.advances(t)
+	return p
+}
+
+func (p pinger) replies() [][]string { return pingReply.FindAllStringSubmatch(p.Output(), -1) }
+
+func (p pinger) advances(t testing.TB) {
+	t.Helper()
+	before := len(p.replies())
+	ns.Eventually(t, "ping", func() error {
+		if len(p.replies()) < before+10 {
+			return errors.New("no replies")
+		}
+		return nil
+	})
+}
+
+// lostNothing checks that every request up to the last answered was answered.
+func (p pinger) lostNothing(t *testing.T) {
+	t.Helper()
+	p.advances(t)
+	p.Stop(os.Interrupt)
+	replies, last := p.replies(), 0
+	for _, reply := range replies {
+		n, _ := strconv.Atoi(reply[1])
+		last = max(last, n)
+	}
+	if last != len(replies) {
+		t.Errorf("%d of %d pings were answered", len(replies), last)
+	}
+}
+
+// counter counts the packets that match an nftables expression, on their way into or out of a host.
+func counter(h *ns.Host, hook, match string) func() int {
+	table := "t" + rand.Text()
+	h.Run("nft", fmt.Sprintf("table ip %s { chain c { type filter hook %s priority 0; %s counter; }; }", table, hook, match))
+	return func() int {
+		n, _ := strconv.Atoi(regexp.MustCompile(`packets (\d+)`).FindStringSubmatch(h.Run("nft", "list", "table", "ip", table))[1])
+		return n
+	}
+}
+
+func lacks(t *testing.T, d *ns.Device, name string) {
+	t.Helper()
+	ns.Eventually(t, d.Name+" to bar "+name, func() error {
+		if strings.Contains(d.Qmesh("devices", "--json"), strconv.Quote(name)) {
+			return errors.New("it is still listed")
+		}
+		return nil
+	})
+}
