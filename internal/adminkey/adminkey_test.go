@@ -56,6 +56,22 @@ func TestPassphrase(t *testing.T) {
 	}
 }
 
+// Taking only the first would start a log with fewer admins than were meant.
+func TestAFileOfTwoPublicKeysIsRefused(t *testing.T) {
+	var both []byte
+	for range 2 {
+		_, path := newKey(t)
+		line, err := os.ReadFile(path + ".pub")
+		must(t, err)
+		both = append(both, line...)
+	}
+	path := filepath.Join(t.TempDir(), "admins.pub")
+	must(t, os.WriteFile(path, both, 0o600))
+	if public, err := ReadPublic(path); !errors.Is(err, wire.ErrMalformed) {
+		t.Fatal(public, err)
+	}
+}
+
 func TestAgent(t *testing.T) {
 	dir, private := t.TempDir(), wire.KeyFromSeed([32]byte{1})
 	must(t, Write(filepath.Join(dir, "k"), "admin1", private))

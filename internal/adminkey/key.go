@@ -123,9 +123,12 @@ func ReadPublic(path string) (Public, error) {
 }
 
 func parsePublic(path string, data []byte) (Public, error) {
-	key, comment, _, _, err := ssh.ParseAuthorizedKey(data)
+	key, comment, _, rest, err := ssh.ParseAuthorizedKey(data)
 	if err != nil {
 		return Public{}, fmt.Errorf("%w: %s is not an OpenSSH key: make one with `qmesh keygen`", wire.ErrMalformed, path)
+	}
+	if _, _, _, _, err := ssh.ParseAuthorizedKey(rest); err == nil {
+		return Public{}, fmt.Errorf("%w: %s holds more than one key: give each admin's in a file of its own", wire.ErrMalformed, path)
 	}
 	k, err := wireKey(key)
 	if err != nil {
