@@ -4,7 +4,7 @@
 hold. If the two ends choose differently, the handshake fails for 5 s, and a lasting mismatch ends the tunnel at 180 s.
 Peers also have to exist only while in use, and wireguard-go ignores an initiation from a key that it does not know.
 
-**What the source showed.** The design had a probe before each handshake. But Noise IKpsk2 mixes the preshared key in only
+**What the source showed.** The first plan had a probe before each handshake. But Noise IKpsk2 mixes the preshared key in only
 at the response: `CreateMessageInitiation` never reads it. So the initiation can travel with the list of epochs, the
 responder chooses, and the response travels with the choice. Wrapping both in an authenticated note also names the sender,
 which is what making a peer on demand needs. The probe was not built: it costs a round trip, and still needs the rest of this page.

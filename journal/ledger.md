@@ -2,7 +2,7 @@
 
 ## Every authority entry gets its own seal
 
-The draft had vouchers stop at an entry that changes the vouchers, and seal any other through its descendants. But a device that is far
+The first draft of the protocol had vouchers stop at an entry that changes the vouchers, and seal any other through its descendants. But a device that is far
 behind verifies each change of admins "with its votes and seal", and a thaw or a change of L might have none of its own. It would then need a
 Merkle proof into a later entry that it cannot trust yet. So any authority entry is a target, and the vouchers start afresh after it. To the
 seal rules that is only a change of vouchers to the same ones. The cost is one more round of sealing when such an entry has children waiting.

@@ -2,7 +2,7 @@
 
 Our tests replace the disk, the clocks and the init system with models that we wrote, so they share our beliefs
 about those things. This was a reading of the code beside the sources of wireguard-go, quic-go 0.66 and bbolt 1.5,
-by someone who had written none of it, with two questions: can a removed or lapsed key's packet pass, and can a
+made apart from its writing, with two questions: can a removed or lapsed key's packet pass, and can a
 saved change be lost? Both could. None of the faults was in the membership protocol.
 
 | finding | kind | how it was shown | fix |
@@ -29,7 +29,7 @@ With it the same experiment delivers nothing, and the daemon can set it from ins
 ## Clocks
 
 `Battery` was true when `/sys/class/rtc/rtc0/hctosys` said that the kernel had set the time from a hardware clock.
-It says the same of a clock with no battery. The design counted on such a board starting in 1970, before the stored
+It says the same of a clock with no battery. The first plan counted on such a board starting in 1970, before the stored
 lease. But `fake-hwclock` and `systemd-timesyncd` move the time on to the last shutdown, so a week without power
 looks like seconds. They leave the hardware clock alone, so it must now agree with the wall clock to 5 s.
 

@@ -6,7 +6,7 @@ A non-voucher may receive 12 KB for one removal. A seal of 74 signatures is 4.9 
 purpose, arrives on each of about five links. So the seal must arrive once, and the five admins' separate votes must be nearly free.
 An add must still reach 1,000 daemons in 500 ms.
 
-The design said "announce large objects and let peers pull them". Counting on paper suggested that the announcements alone, six
+The first plan was to announce large objects and let peers pull them. Counting on paper suggested that the announcements alone, six
 rounds on five links, would use up what was left. So a tree was built first, and the other two were measured against it.
 
 ## Options

@@ -1,0 +1,38 @@
+# Journal
+
+One file for each design decision: the problem, the options that were tried, and why one won. The figures are those of
+the day, often from a busy machine, and serve to compare options. [Performance](../docs/performance.md) has the current ones.
+
+| file | question |
+|---|---|
+| **The log** | |
+| [ledger](ledger.md) | What does an entry commit to, and which entries need a seal of their own? |
+| [planner](planner.md) | How does one command from each admin become the right votes, even in a race? |
+| [reseating](reseating.md) | Why could the admins often not replace dead vouchers, and what lets them? |
+| **Vouchers** | |
+| [collecting-votes](collecting-votes.md) | Should 140 vouchers send votes to each other, or to a collector? |
+| [seal-retries](seal-retries.md) | How does a stalled seal finish with no leader? |
+| [leases](leases.md) | Which holes did the lease rules have? |
+| [cold-start](cold-start.md) | Why did a whole mesh that started at once drown in its own retries? |
+| [receipts](receipts.md) | How can every device prove a cut-off without a storm of messages? |
+| **Spreading news** | |
+| [links](links.md) | Who links to whom, so that no gateway can hide a removal? |
+| [spreading-orders](spreading-orders.md) | Flooding or direct datagrams: which gets an order to the last device sooner? |
+| [spreading-entries](spreading-entries.md) | How do entries, votes and seals reach each device only once? |
+| [pulling-from-bad-peers](pulling-from-bad-peers.md) | Whom does a device ask next, when peers stall or lie? |
+| [disk](disk.md) | How does a removal bite while the disk is slow or full? |
+| **Routes** | |
+| [one-socket](one-socket.md) | How do tunnels, links and orders share one port without waiting for each other? |
+| [relays](relays.md) | How is a device behind NAT reached, with no server and few keepalives? |
+| [pacing-searches](pacing-searches.md) | How fast may a device look for 999 routes? |
+| **Tunnels** | |
+| [packet-gate](packet-gate.md) | Why a gate on every packet, and how do routes avoid leaking? |
+| [handshakes](handshakes.md) | How do two devices agree on a group secret inside the handshake? |
+| [tunnel-memory](tunnel-memory.md) | Where did a busy tunnel's memory go? |
+| [userspace-tcp](userspace-tcp.md) | Why did transfers stall in the userspace stack? |
+| **Tools and tests** | |
+| [demo](demo.md) | What must the demo show to prove a cut-off? |
+| [monitoring](monitoring.md) | How do metrics and a console cost an idle daemon nothing? |
+| [simulator](simulator.md) | What makes the simulator able to fail, and what did it find? |
+| [lab](lab.md) | How does the lab measure without disturbing, and judge without trusting? |
+| [reading-the-sources](reading-the-sources.md) | Where did the code disagree with the libraries and systems under it? |
