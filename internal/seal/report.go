@@ -116,8 +116,10 @@ func (v *Voucher) answer(to wire.Key, p *peer, poll *Report) {
 	if p.echo != nil && above(p.echo.Ballot.Round, poll.Top) {
 		r.Yours = p.echo
 	}
-	if !v.recovered && !p.heard && poll.Answer == nil {
-		r.Poll = &v.cfg.Nonce // it is plainly up, so don't wait for the next retry
+	// Ask in return, rather than at the next retry. In a freeze there may be none: a
+	// voucher has nothing to vote on until it learns of the lock.
+	if poll.Answer == nil && (!v.recovered && !p.heard || above(poll.Locked, r.Locked)) {
+		r.Poll = &v.cfg.Nonce
 	}
 	v.cfg.Host.Send([]wire.Key{to}, r)
 }

@@ -78,6 +78,22 @@ func TestALockSurvivesTheLossOfEveryDiskInTurn(t *testing.T) {
 	w.mustAccept(t, locked, time.Minute)
 }
 
+// The others have nothing to vote on, and so no polls of their own whose answers would bring the lock.
+func TestALockThatOneVoucherHoldsIsSealedInAFreeze(t *testing.T) {
+	w := newWorld(1, 4, 1, 0)
+	w.Run(time.Second)
+	w.lost = func(_, to *node, _ *Report) bool { return to != w.honest[0] }
+	e := w.save(w.entries[0], chain.Slot{Step: 1}, w.honest...)
+	w.Run(time.Second)
+	w.frozen = true
+	for _, n := range w.honest {
+		n.step()
+	}
+	w.Run(time.Second)
+	w.lost = dropNothing
+	w.mustAccept(t, e, time.Minute)
+}
+
 // The others have no lock to report, because they have sealed it.
 func TestAnEmptyDiskCatchesUpBeforeItVotes(t *testing.T) {
 	w := newWorld(1, 4, 1, 0)

@@ -45,6 +45,8 @@ type world struct {
 	lost  func(from, to *node, r *Report) bool
 	delay time.Duration
 	sent  int
+	// frozen holds up every ballot.
+	frozen bool
 }
 
 // A node is an honest voucher's machine, log and disk.
@@ -208,7 +210,7 @@ func (n *node) Extends(a, b chain.Ref) bool    { return n.holds[a.Hash].extends(
 
 func (n *node) Ballots() (ballots []chain.Ballot) {
 	for _, e := range n.w.entries {
-		if n.holds[e.Hash] != nil && e != n.head && e.extends(n.head.Ref) {
+		if !n.w.frozen && n.holds[e.Hash] != nil && e != n.head && e.extends(n.head.Ref) {
 			ballots = append(ballots, chain.Ballot{Set: n.w.set.ID, Round: chain.Round{Slot: e.slot}, Target: e.Ref})
 		}
 	}
