@@ -108,7 +108,8 @@ func (s *Session) step(o Options, r *Result) (more bool, err error) {
 	for _, n := range signable {
 		left := opens || (len(line) > 0 && slices.Contains(line[0].Header.Lists, n.Hash))
 		last := len(line) > 0 && n == line[0] && s.saves(n)
-		if !s.Record.voted(n.Hash) && (last || (left && s.passesOver(n) && !isReseat(n))) {
+		next := len(s.line(n)) == 1 || s.Record.voted(n.Header.Parent) // or A2 would refuse it, every time
+		if !s.Record.voted(n.Hash) && (last || (left && next && s.passesOver(n) && !isReseat(n))) {
 			err = s.vote(n.Entry)
 			return err == nil, err
 		}

@@ -188,9 +188,13 @@ func (b *board) outstanding(h *held) bool {
 	}
 }
 
-// moot reports whether another proposal has done all that a loser would do.
+// moot reports whether another proposal has done all that a loser would do. One
+// that the next opener must carry or deny (A4) is not moot, since denials may be lacking.
 func (b *board) moot(h *held) bool {
-	if slices.ContainsFunc(h.holders, func(n *chain.Node) bool { return n.Roster != nil || (n.Saved && !n.Void) }) || rotates(h.Change) {
+	if rotates(h.Change) || slices.ContainsFunc(h.holders, func(n *chain.Node) bool {
+		owed := above(n.Header.Slot, b.head.Header.Slot) && !h.OnlyRemoves() && !b.void(&n.Header) && !b.lost(&n.Header)
+		return n.Roster != nil || (n.Saved && !n.Void) || owed
+	}) {
 		return false
 	}
 	c := *h.Change

@@ -29,6 +29,7 @@ import (
 //	keep NODE...            set their latest votes aside, for: replay NODE FROM
 //	seal ENTRY              the network works until the entry is accepted everywhere
 //	forget NODE WITNESS     it restarts from genesis, and hears only the liars and the witness
+//	regret ADMIN            they withdraw every approval
 //	cheat ADMIN, liar NODE, wild (entries come saved), never CHANGE, expect PROMISE
 type stage struct {
 	*world
@@ -125,6 +126,8 @@ func (s *stage) do(verb string, args []string) {
 		s.isolate()
 	case "forget":
 		s.forget(s.node(args[0]), s.node(args[1]))
+	case "regret":
+		s.admin(args[0]).Record.Approved = nil
 	case "cheat":
 		s.admin(args[0]).cheat, s.admin(args[0]).suspect = true, true
 	case "wild":
@@ -166,6 +169,9 @@ func (s *stage) change(name string) roster.Change {
 		c.AddVouchers, s.node(who).mayVouch = []wire.Key{s.node(who).key}, true
 	default:
 		c.Networks = []roster.NetworkEdit{{Name: "scripted-" + name}}
+	}
+	if strings.HasSuffix(name, "-again") { // the same wish, as another change
+		c.Nonce[0] = 1
 	}
 	s.changes[name] = c
 	return c
