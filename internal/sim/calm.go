@@ -41,12 +41,15 @@ func (w *world) calm() {
 	}
 	w.wait(max(late-w.now, 0))
 	w.checkSpread()
-	switch {
-	case w.Wild:
+	if w.Wild {
 		w.landOnLock()
-	case w.landChange():
+		return
+	}
+	recovered := w.landChange()
+	w.oracle.checkLog(recovered)
+	switch {
+	case recovered:
 		w.seen["recoveries"]++
-		w.oracle.checkLog()
 		w.checkService()
 	case !w.quorumRemains():
 		w.seen["runs left without a quorum of admins"]++

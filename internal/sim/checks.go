@@ -231,8 +231,9 @@ func (o *oracle) answered(n, from *node, err error) {
 // A place is where a change stands in the accepted log.
 type place struct{ position, index int }
 
-// checkLog judges the accepted log once everything has had time to land.
-func (o *oracle) checkLog() {
+// checkLog judges the accepted log once everything has had time to land. A log
+// that could not recover may still owe saved changes, and is held to all the rest.
+func (o *oracle) checkLog(recovered bool) {
 	w, landed := o.w, map[wire.Hash]place{}
 	for position, e := range o.chain {
 		for i, id := range e.IDs {
@@ -247,7 +248,7 @@ func (o *oracle) checkLog() {
 			w.fail(Approved, "change %s landed, and no honest admin approved it", id.Short())
 		}
 	}
-	if e, id := o.owed(); e != nil {
+	if e, id := o.owed(); e != nil && recovered {
 		w.fail(NeverLost, "%s was saved, and change %s is not in the log", e.name, id.Short())
 	}
 	if !o.suspects() { // signing twice can reorder, which is why it freezes the log
