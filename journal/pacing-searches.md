@@ -53,3 +53,10 @@ its window varied. It now subtracts them exactly, and the 37,000 is the old tota
   fell from 578 kB to 150 kB.
 - Checking a route only after three unanswered packets is too slow for a new TCP connection, whose third SYN comes at
   3 s. A peer that had moved while idle took longer than that. Checking on the first packet after 24 s made it 0.3 to 0.5 s.
+
+## The slow budget starved live peers
+
+When housekeeping got its own budget, the test of dead peers was moved to the tunnel channel, and so stopped covering it. A review
+ran the old test again: it timed out. With 20 dead peers being retried, a live one behind a hard NAT took over 15 s to find, and with 66
+tried in turn, 10.5 s. A peer's first search now draws on the fast budget while the uplink answers. Those two cases take 0.18 and 0.31 s,
+and the old test is back beside the new one.

@@ -190,6 +190,27 @@ func TestSearchesForDeadPeersLeaveTheUplinkFree(t *testing.T) {
 	}
 }
 
+func TestHousekeepingForDeadPeersDoesNotStarveALiveOne(t *testing.T) {
+	const dead = 100
+	specs := append([]spec{{voucher: true}, {site: 1}, {site: 2}}, slices.Repeat([]spec{{site: 3}}, dead)...)
+	m := newMesh(t, []wan.Site{public, hard, hard, hard}, specs...)
+	voucher, a, b := m.devices[0], m.devices[1], m.devices[2]
+	m.link(a, voucher)
+	m.link(b, voucher)
+	time.Sleep(time.Second)
+	for _, d := range m.devices[3:] {
+		d.Close()
+		m.every(200*time.Millisecond, func() { a.Send(d.key, path.Replica, nil) })
+	}
+	time.Sleep(3 * time.Second)
+	before, start := m.UplinkTraffic(1).Out, time.Now()
+	m.deliver(a, b)
+	time.Sleep(3 * time.Second)
+	if rate := float64(m.UplinkTraffic(1).Out-before) / time.Since(start).Seconds(); rate > 10_000 {
+		t.Errorf("searches take %.0f bytes a second", rate)
+	}
+}
+
 func TestTwoDaemonsWithOneKeyAreReported(t *testing.T) {
 	m := newMesh(t, []wan.Site{public, easy, hard}, spec{voucher: true}, spec{site: 1}, spec{site: 2})
 	voucher, original, clone := m.devices[0], m.devices[1], m.devices[2]

@@ -63,7 +63,9 @@ func (m *Mux) Send(to wire.Key, channel Channel, body []byte) {
 	case p == nil || m.cipher(p) == nil:
 		m.drop(errNoRoute)
 	default:
-		out = m.post(p, seal(p.pair, m.key, channel, body), need{at: m.now, channel: channel, pressing: channel == Urgent || channel == Tunnel})
+		// A peer's first search is pressing too, or peers that are known to be dead could starve it.
+		first := !p.reachable() && !p.lost && p.search == nil && !m.uplink.down
+		out = m.post(p, seal(p.pair, m.key, channel, body), need{at: m.now, channel: channel, pressing: channel == Urgent || channel == Tunnel || first})
 	}
 	m.mu.Unlock()
 	m.write(out)
