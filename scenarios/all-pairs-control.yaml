@@ -11,5 +11,5 @@ traffic:
   - {kind: pairs, from: [all, "!spare"], every: 85s}
 steps:
   - {at: 100s, do: sample, label: live}
-duration: 265s
+duration: 345s
 expect: [tunnels]

@@ -13,6 +13,6 @@ traffic:
   - {kind: pairs, from: [all, "!spare"], every: 85s}
 steps:
   - {at: 100s, do: sample, label: live}
-  - {at: 115s, do: remove, on: spare, each: 4s}
-duration: 265s
+  - {at: 165s, do: remove, on: spare, each: 4s}
+duration: 345s
 expect: [one-chain, never-lost, cut-off, tunnels]
