@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"qmesh/internal/chain"
+	"qmesh/internal/path"
 	"qmesh/internal/roster"
 	"qmesh/internal/store"
 	"qmesh/internal/wire"
@@ -112,5 +113,5 @@ func checkEndpoints(endpoints []string) error {
 			return fmt.Errorf("%w: endpoint %.80q: give the HOST:PORT that other devices can reach", wire.ErrMalformed, endpoint)
 		}
 	}
-	return nil
+	return path.CheckAddrs(endpoints)
 }
