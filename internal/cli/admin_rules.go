@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -104,12 +105,15 @@ func removeRules(r *roster.Roster, rules []roster.Rule, texts []string) ([]roste
 	return rules, nil
 }
 
+// lineEnd takes a lone CR too, or a comment would swallow the rules after it.
+var lineEnd = regexp.MustCompile(`\r\n?|\n`)
+
 func (a *app) readRules(r *roster.Roster, _ []roster.Rule, args []string) (rules []roster.Rule, err error) {
 	text, err := a.readText(args[0])
 	if err != nil {
 		return nil, err
 	}
-	for i, line := range strings.Split(text, "\n") {
+	for i, line := range lineEnd.Split(text, -1) {
 		if line, _, _ = strings.Cut(line, "#"); strings.TrimSpace(line) == "" {
 			continue
 		}
