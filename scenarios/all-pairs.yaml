@@ -1,4 +1,4 @@
-# The brief's worst case: 1,000 members with all 499,500 tunnels live, through 20
+# The worst case for tunnels: 1,000 members with all 499,500 tunnels live, through 20
 # removals and past WireGuard's rekey at 120 s. The 20 devices that are removed
 # are extra. Compare with all-pairs-control.yaml. It takes about 40 GiB.
 version: 1

@@ -1,4 +1,4 @@
-# The third failure at scale: devices return 5,000 and 50,000 entries behind, 20
+# Catch-up at scale: devices return 5,000 and 50,000 entries behind, 20
 # of them authority entries, while 200 others renew their leases every 3 s.
 version: 1
 name: catch-up

@@ -1,4 +1,4 @@
-# The second failure at scale: admins race from the two sides of a partition.
+# Admins race from the two sides of a partition.
 # Five admins enrol a device on one side, and four enrol another on the other
 # side, at the same position. One wins, and the other lands after the heal.
 version: 1

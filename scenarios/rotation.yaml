@@ -1,4 +1,4 @@
-# The first failure at scale: a removal rotates the group secret. Among 1,000
+# A removal rotates the group secret. Among 1,000
 # members with traffic flowing, five removals must disturb no other tunnel.
 # Compare the handshakes and losses after the sample "quiet" with those after "removals".
 version: 1

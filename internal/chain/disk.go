@@ -229,7 +229,7 @@ func (l *Ledger) openPending() error {
 		l.book.barred = append(l.book.barred, wire.Key(key))
 	}
 	for _, o := range readAll[Order](&l.disk, orderPrefix) {
-		l.file(removalID(o.Keys), o)
+		l.file(RemovalID(o.Keys), o)
 	}
 	for _, p := range readAll[Proof](&l.disk, proofPrefix) {
 		l.proofs[p.Admin] = &p

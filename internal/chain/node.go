@@ -92,7 +92,7 @@ func openNode(e Entry) (*Node, Body, error) {
 	n := newNode(e, body.Changes)
 	n.Hash = e.Header.Hash()
 	switch {
-	case removalID(n.Removes) != e.Header.Removes:
+	case RemovalID(n.Removes) != e.Header.Removes:
 		err = fmt.Errorf("%w: entry %d hides what it removes", ErrInvalid, e.Header.Position)
 	case len(sortedSet(n.IDs)) != len(n.IDs):
 		err = fmt.Errorf("%w: entry %d holds one change twice", ErrInvalid, e.Header.Position)
@@ -141,7 +141,7 @@ func (n *Node) place(earlier frontier) {
 // applies the rules for what an entry may hold.
 func (n *Node) Extend(h Header, body Body) *Node {
 	child := newNode(Entry{Header: h, Body: wire.Encode(body)}, body.Changes)
-	child.Header.Format, child.Header.Body, child.Header.Removes = Format, hashBody(child.Body), removalID(child.Removes)
+	child.Header.Format, child.Header.Body, child.Header.Removes = Format, hashBody(child.Body), RemovalID(child.Removes)
 	child.follow(n, body)
 	return child
 }

@@ -25,8 +25,8 @@ type Signature struct {
 	Sig   wire.Sig
 }
 
-// removalID identifies a sorted set of keys. It is zero for none.
-func removalID(keys []wire.Key) wire.Hash {
+// RemovalID identifies a sorted set of keys. It is zero for none.
+func RemovalID(keys []wire.Key) wire.Hash {
 	if len(keys) == 0 {
 		return wire.Hash{}
 	}
@@ -40,7 +40,7 @@ func orderMessage(scope wire.Scope, removal wire.Hash) []byte {
 // SignOrder returns an order with one signature.
 func SignOrder(scope wire.Scope, admin wire.Signer, keys []wire.Key) (Order, error) {
 	keys = sortedSet(keys)
-	sig, err := admin.Sign(orderMessage(scope, removalID(keys)))
+	sig, err := admin.Sign(orderMessage(scope, RemovalID(keys)))
 	if err != nil {
 		return Order{}, fmt.Errorf("signing a removal order: %w", err)
 	}
@@ -48,7 +48,7 @@ func SignOrder(scope wire.Scope, admin wire.Signer, keys []wire.Key) (Order, err
 }
 
 // Verify checks the signatures, and not whether the signers are admins.
-func (o Order) Verify(scope wire.Scope) error { return verifyOrder(scope, removalID(o.Keys), o.Sigs) }
+func (o Order) Verify(scope wire.Scope) error { return verifyOrder(scope, RemovalID(o.Keys), o.Sigs) }
 
 func verifyOrder(scope wire.Scope, id wire.Hash, sigs []Signature) error {
 	message, claims := orderMessage(scope, id), make([]wire.Claim, len(sigs))
@@ -80,7 +80,7 @@ type Removal struct {
 // orderBook holds the signatures on removals that are not logged yet. Its
 // slices are replaced and never changed, so a shallow copy is independent.
 type orderBook struct {
-	orders map[wire.Hash]Order      // by removalID; Sigs in order of admin key
+	orders map[wire.Hash]Order      // by RemovalID; Sigs in order of admin key
 	naming map[wire.Key][]wire.Hash // the orders that name each unlogged key
 	barred []wire.Key               // in order
 	// unlogged holds those of barred whose orders are complete at this head, in order.
@@ -161,7 +161,7 @@ func (l *Ledger) addOrder(o Order) error {
 	if !slices.ContainsFunc(o.Keys, func(key wire.Key) bool { return !l.logged(key) }) {
 		return wire.ErrReplayed
 	}
-	id := removalID(o.Keys)
+	id := RemovalID(o.Keys)
 	held, refusal := l.book.orders[id], error(wire.ErrReplayed)
 	var fresh []Signature
 	for i, s := range o.Sigs {

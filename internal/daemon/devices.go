@@ -17,21 +17,10 @@ import (
 	"qmesh/internal/wire"
 )
 
-// nameOf returns the name of a member or a removed device, or else the start of its key.
-func nameOf(r *roster.Roster, key wire.Key) string {
-	if m, ok := r.Member(key); ok {
-		return m.Name
-	}
-	if gone, ok := r.Removed(key); ok && gone.Name != "" {
-		return gone.Name
-	}
-	return key.Short()
-}
-
 func names(r *roster.Roster, keys []wire.Key) []string {
 	all := make([]string, len(keys))
 	for i, key := range keys {
-		all[i] = nameOf(r, key)
+		all[i] = r.Label(key)
 	}
 	slices.Sort(all)
 	return all
@@ -71,7 +60,7 @@ func (d *Daemon) Devices(context.Context) ([]api.Device, error) {
 			Voucher: v.Roster.Authority().IsVoucher(m.Key),
 		}
 		if m.Phone() {
-			device.Via = nameOf(v.Roster, m.Via)
+			device.Via = v.Roster.Label(m.Via)
 		}
 		devices = append(devices, device)
 	}
@@ -82,7 +71,7 @@ func (d *Daemon) Devices(context.Context) ([]api.Device, error) {
 func (d *Daemon) describeRoute(peer wire.Key) string {
 	switch route := d.mux.Route(peer); route.Kind {
 	case path.Relayed:
-		return "relayed by " + nameOf(d.View().Roster, route.Relay)
+		return "relayed by " + d.View().Roster.Label(route.Relay)
 	case path.None, "":
 		return "no path yet"
 	default:
@@ -102,7 +91,7 @@ func (d *Daemon) Ping(ctx context.Context, device string) (api.Pong, error) {
 	rtt, err := d.tunnel.Ping(ctx, m.Addr)
 	pong := api.Pong{Device: m.Name, Address: m.Addr, Time: rtt, Path: d.describeRoute(m.Key)}
 	if m.Phone() {
-		pong.Path = "through " + nameOf(d.View().Roster, m.Via)
+		pong.Path = "through " + d.View().Roster.Label(m.Via)
 	}
 	return pong, err
 }
@@ -117,7 +106,7 @@ func (d *Daemon) Why(ctx context.Context, q api.WhyQuery) (api.Explanation, erro
 	if !why.Allowed || why.Peer == (wire.Key{}) {
 		return out, nil
 	}
-	step, name := api.Step{Topic: "path"}, nameOf(d.View().Roster, why.Peer)
+	step, name := api.Step{Topic: "path"}, d.View().Roster.Label(why.Peer)
 	switch answered, err := d.Answering(ctx, []wire.Key{why.Peer}); {
 	case err != nil:
 		step.Text = err.Error()
@@ -185,7 +174,7 @@ func (d *Daemon) Receipts(_ context.Context, device string) (api.Receipts, error
 	return ask(d, func(r *replica.Replica, now clock.Time) (api.Receipts, error) {
 		report, err := r.Receipts(now, key)
 		return api.Receipts{
-			Device: nameOf(d.View().Roster, key), Key: key,
+			Device: d.View().Roster.Label(key), Key: key,
 			Signed: report.Signed, Missing: report.Missing, Unheard: report.Unheard, LeasesEnd: report.LeasesEnd,
 		}, err
 	})

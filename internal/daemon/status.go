@@ -158,7 +158,7 @@ func limitWarnings(r *roster.Roster) (warnings []string) {
 func (d *Daemon) describeNetwork(s *api.Status, v *view.View) {
 	s.Listen = d.mux.LocalAddr()
 	for _, key := range d.mesh.Peers() {
-		s.Links = append(s.Links, api.Link{Device: nameOf(v.Roster, key), Key: key, Voucher: v.IsVoucher(key), Path: d.describeRoute(key)})
+		s.Links = append(s.Links, api.Link{Device: v.Roster.Label(key), Key: key, Voucher: v.IsVoucher(key), Path: d.describeRoute(key)})
 	}
 	t, c := d.tunnel.Stats(), &s.Counters
 	c.Tunnels, c.Handshakes, c.Drops = t.Peers, t.Handshakes, t.Drops

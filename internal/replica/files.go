@@ -70,7 +70,7 @@ func (r *Replica) Import(now clock.Time, data []byte) (Outcome, error) {
 		}
 	}
 	for _, key := range news.Barred {
-		out.Barred = append(out.Barred, r.nameOf(key))
+		out.Barred = append(out.Barred, r.ledger.Roster().Label(key))
 	}
 	if len(b.Leases) > 0 && wire.Reason(err) != wire.ErrForeign && !r.ledger.Empty() {
 		notes, leaseErr := r.v.importFile(now, b.Leases)

@@ -121,7 +121,7 @@ func (v *vouching) importFile(now clock.Time, data []byte) (notes []string, err 
 			return nil, err
 		}
 		notes = append(notes, fmt.Sprintf("asking vouchers to renew the leases of %s and %d more at its site: if it has no uplink, carry an export of this device back to it",
-			v.r.nameOf(from), len(file.Petition)-1))
+			v.r.ledger.Roster().Label(from), len(file.Petition)-1))
 	}
 	return notes, nil
 }

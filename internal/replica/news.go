@@ -43,7 +43,7 @@ func (r *Replica) add(from wire.Key, b chain.Bundle) (chain.News, error) {
 		}
 	}
 	for _, key := range news.Barred {
-		e := view.Event{Kind: view.Barred, Key: key, Device: r.nameOf(key)}
+		e := view.Event{Kind: view.Barred, Key: key, Device: r.ledger.Roster().Label(key)}
 		r.emit(e)
 		e.Kind = view.Saved
 		r.emitDurable(e)
@@ -121,17 +121,6 @@ func (r *Replica) problem(err error) {
 		r.stats.Problem = text
 		r.emit(view.Event{Kind: view.Problem, Reason: wire.Reason(err), Detail: text})
 	}
-}
-
-// nameOf returns the name that a device has or had, or failing that the start of its key.
-func (r *Replica) nameOf(key wire.Key) string {
-	if m, ok := r.ledger.Roster().Member(key); ok {
-		return m.Name
-	}
-	if gone, _ := r.ledger.Roster().Removed(key); gone.Name != "" {
-		return gone.Name
-	}
-	return key.Short()
 }
 
 // refreshMembers works out the parts of the view that the roster does not hold.

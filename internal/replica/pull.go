@@ -219,7 +219,7 @@ func (r *Replica) distrust(l *link, err error) {
 	// Items may be refused for good. A head that it cannot show is worth reporting.
 	if reason := wire.Reason(err); l.length > r.length() && err != nil && reason != wire.ErrReplayed && reason != l.reported {
 		l.reported = reason
-		r.emit(view.Event{Kind: view.Refused, Key: l.peer, Device: r.nameOf(l.peer), Reason: reason, Detail: err.Error()})
+		r.emit(view.Event{Kind: view.Refused, Key: l.peer, Device: r.ledger.Roster().Label(l.peer), Reason: reason, Detail: err.Error()})
 	}
 	l.length, l.missing = min(l.length, r.length()), nil
 }

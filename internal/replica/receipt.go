@@ -48,7 +48,7 @@ func (r *Replica) Receipts(now clock.Time, key wire.Key) (Receipts, error) {
 	r.begin(now)
 	defer r.finish()
 	if !r.isBarred(key) {
-		return Receipts{}, fmt.Errorf("%w: this device holds no complete order to remove %s", ErrNotBarred, r.nameOf(key))
+		return Receipts{}, fmt.Errorf("%w: this device holds no complete order to remove %s", ErrNotBarred, r.ledger.Roster().Label(key))
 	}
 	if err := r.v.refresh(); err != nil {
 		return Receipts{}, err

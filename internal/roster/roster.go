@@ -112,6 +112,18 @@ func (r *Roster) Routers() []*Member { return r.routers }
 // Member finds a member by key.
 func (r *Roster) Member(key wire.Key) (*Member, bool) { return byKey.get(&r.members, key) }
 
+// Name returns the name that a device has, or had until its removal. It is empty if none is known.
+func (r *Roster) Name(key wire.Key) string {
+	if m, ok := r.Member(key); ok {
+		return m.Name
+	}
+	gone, _ := r.Removed(key)
+	return gone.Name
+}
+
+// Label returns a device's Name, or failing that the start of its key.
+func (r *Roster) Label(key wire.Key) string { return cmp.Or(r.Name(key), key.Short()) }
+
 // ByName finds a member by name.
 func (r *Roster) ByName(name string) (*Member, bool) { return byName.get(&r.names, name) }
 

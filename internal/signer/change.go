@@ -3,6 +3,7 @@ package signer
 import (
 	"slices"
 
+	"qmesh/internal/chain"
 	"qmesh/internal/roster"
 	"qmesh/internal/secret"
 	"qmesh/internal/wire"
@@ -23,7 +24,7 @@ type named struct {
 func name(c *roster.Change, id wire.Hash) *named {
 	n := &named{Change: c, id: id, public: id, removal: c.OnlyRemoves(), undo: undoNonce(id)}
 	if n.removal {
-		n.public = removalID(c.Remove)
+		n.public = chain.RemovalID(slices.SortedFunc(slices.Values(c.Remove), wire.Key.Compare))
 	}
 	return n
 }
@@ -36,10 +37,6 @@ func (known names) of(c *roster.Change, id wire.Hash) *named {
 		known[id] = name(c, id)
 	}
 	return known[id]
-}
-
-func removalID(keys []wire.Key) wire.Hash {
-	return wire.Digest("removal/1", slices.SortedFunc(slices.Values(keys), wire.Key.Compare))
 }
 
 // intent hashes what a change does, without what tells two proposals of it apart.

@@ -1,6 +1,7 @@
 package signer
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -72,13 +73,7 @@ func (d *describer) device(key wire.Key) string {
 
 // DeviceName returns the name of a member or a removed device, or else says which key it has.
 func DeviceName(r *roster.Roster, key wire.Key) string {
-	if m, ok := r.Member(key); ok {
-		return m.Name
-	}
-	if gone, _ := r.Removed(key); gone.Name != "" {
-		return gone.Name
-	}
-	return "the device with key " + key.Short()
+	return cmp.Or(r.Name(key), "the device with key "+key.Short())
 }
 
 func (d *describer) network(edit roster.NetworkEdit) {
