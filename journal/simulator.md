@@ -42,6 +42,29 @@ for it; it waited for denials of changes that had landed; and it took the accept
 After these fixes 28 of the 229 seeds still fail, all by not recovering, and 23 of them in scenarios with a reseat. A fix changes the course
 of a run, so a seed that passes now is weaker evidence than a fresh batch.
 
+## The stalls that were left
+
+A second million broke only `recovers`. Five of its failures had no reseat in their scenario, and a sixth showed a fault that needs none.
+
+| cause | fix |
+|---|---|
+| Two admins made the same change, one copy landed, and the other stood in a later slot. `pending` hid it as having no effect, but A4 has the next opener carry or deny it, and after a change of admins it could not be denied. The tool said "approve it too" of a change that it did not list | it is listed for as long as an opener must account for it (`duplicate-that-cannot-be-dropped`) |
+| One voucher got a lock just before a freeze. Locks travel only in answers to polls, and the frozen others had nothing to poll about. Admins at that voucher built on the lock and the others did not, so the thaw was split for 80 s | a voucher that is polled from a higher lock polls back (`TestALockThatOneVoucherHoldsIsSealedInAFreeze`) |
+| The planner backs an entry before leaving it, and tried that on a child whose parent it had not signed. A2 refused, which ended every sitting there | it skips that vote. Only a seed showed this, and it has no script |
+
+None of these changes a rule. Sixteen of the failing seeds pass now, those five among them. The other 136 all try a reseat, and were not fixed. The
+eight whose traces I read were of three kinds:
+
+- Admins race while a reseat is open, until its signers are bound to entries that too few can deny. The oracle's excuse does not cover
+  these, and I did not work out whether some order of votes would get through. A way out would loosen the rules that keep a reseat from forking the log.
+- Someone may have signed twice, so nobody passes `--vouchers-destroyed`, and every admin has a vote that the reseat would pass over.
+- Vouchers are destroyed just as the set changes. In one run the reseat names a dead voucher, which the command would refuse and the
+  simulated admin does not check. In another the survivors never agree on the head, and I did not find out why.
+
+A review found that an excused run skipped the checks of the final log. It now skips only `never-lost`. The review also found two excuses wider
+than the limits that they stand for, and they still are: a lost head excuses a run even if a quorum of other admins could sign, and an
+entry that cannot be denied excuses it even if the admins could have completed that entry.
+
 ## Where the oracle was wrong
 
 - It demanded that a saved change precede a later proposal even inside one opener. If the two were rivals for one slot, the opener's proposer
