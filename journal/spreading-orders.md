@@ -60,3 +60,13 @@ Three choices followed from the bytes:
 
 The collector is 13% of the same profile, stack growth 6% and Go's monitor thread 12%. Fewer collections would cost memory that small
 devices lack, and the target is met.
+
+## An order queued behind a hundred links
+
+In `co-op-faults` at 891e859, three machines lost power and came back. Their laptops barred each new key within a second, by the scouts. Two of
+their gateways took up to 26 s, and one lost its laptops' probes for seconds at a time, as did one at the end of a partition. That failed the run.
+
+I had the port's reader take the replica's lock itself, so that an order would wait in no queue. But a lock is a queue. A gateway that is behind, on a saturated
+machine, has a hundred links waiting for it, so each copy of an order waited for all of them. Neighbours that got no acknowledgement sent more copies, and tunnel packets sat behind those in the
+socket. Now the reader takes the lock only if it is free, and otherwise hands the order to a goroutine that goes ahead of the links
+(`TestAnOrderOvertakesABacklog`).

@@ -20,8 +20,14 @@ const lull = 60 * time.Millisecond
 // step gives the replica one event and carries out what follows. It does nothing
 // once the device is stopping, and reports that.
 func (d *Daemon) step(event func(r *replica.Replica, now clock.Time)) (ran bool) {
+	d.queue.Lock()
+	defer d.queue.Unlock()
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	return d.stepLocked(event)
+}
+
+func (d *Daemon) stepLocked(event func(r *replica.Replica, now clock.Time)) (ran bool) {
 	select {
 	case <-d.done:
 		return false
@@ -149,16 +155,50 @@ func (d neighbours) LinkDown(peer wire.Key) {
 	d.step(func(r *replica.Replica, now clock.Time) { r.LinkDown(now, peer) })
 }
 
-func (d neighbours) Receive(from wire.Key, body []byte) {
-	if tamper := d.cfg.Tamper.Incoming; tamper != nil {
-		if body = tamper(from, body); body == nil {
+func (d neighbours) Receive(from wire.Key, body []byte) { d.step(d.receiving(from, body)) }
+
+// ReceiveOrder runs on the port's reader, which tunnels share, so it never waits for the replica.
+func (d neighbours) ReceiveOrder(from wire.Key, body []byte) (taken bool) {
+	if d.mu.TryLock() {
+		defer d.mu.Unlock()
+		return d.stepLocked(d.receiving(from, body))
+	}
+	select {
+	case d.orders <- &message{from, body}:
+		return true
+	default:
+		return false
+	}
+}
+
+// serveOrders takes the orders that found the replica busy, ahead of all other work.
+func (d *Daemon) serveOrders() {
+	for {
+		select {
+		case m := <-d.orders:
+			d.mu.Lock()
+			d.stepLocked(d.receiving(m.from, m.body))
+			for range len(d.orders) {
+				m = <-d.orders
+				d.stepLocked(d.receiving(m.from, m.body))
+			}
+			d.mu.Unlock()
+		case <-d.done:
 			return
 		}
 	}
-	d.step(func(r *replica.Replica, now clock.Time) {
+}
+
+func (d *Daemon) receiving(from wire.Key, body []byte) func(*replica.Replica, clock.Time) {
+	return func(r *replica.Replica, now clock.Time) {
+		if tamper := d.cfg.Tamper.Incoming; tamper != nil {
+			if body = tamper(from, body); body == nil {
+				return
+			}
+		}
 		d.counters.ControlBytesIn += uint64(len(body))
 		d.count(r.Receive(now, from, body))
-	})
+	}
 }
 
 func (d *Daemon) count(refusal error) {

@@ -49,6 +49,11 @@ type Daemon struct {
 	done    chan struct{}
 	err     error // of closing
 
+	// Everything but an order takes queue before mu, so an order waits for at most
+	// two other events, however many links have something to say.
+	queue  sync.Mutex
+	orders chan *message
+
 	// mu is never held while waiting for the disk or the network.
 	mu       sync.Mutex
 	replica  *replica.Replica
@@ -141,6 +146,7 @@ func open(cfg Config, patience time.Duration) (*Daemon, error) {
 		cfg.Clock = clock.System{}
 	}
 	d := &Daemon{cfg: cfg, id: id, done: make(chan struct{}), unlogged: make(chan []view.Event, logBacklog)}
+	d.orders = make(chan *message, directBacklog)
 	d.disk.changed = make(chan struct{})
 	d.counters.Refusals = map[string]uint64{}
 	if err = d.openDisk(patience); err == nil {

@@ -33,6 +33,7 @@ func (d *Daemon) goOnline() error {
 		return err
 	}
 	go d.writeLog()
+	go d.serveOrders()
 	d.serveDirect()
 	if err := d.mesh.Start(); err != nil {
 		return err
@@ -131,13 +132,14 @@ func defaultListen(endpoints []string) netip.AddrPort {
 	return netip.AddrPortFrom(netip.Addr{}, path.DefaultPort)
 }
 
+type message struct {
+	from wire.Key
+	body []byte
+}
+
 // serveDirect queues direct messages, so that checking a seal vote never keeps
 // the port's reader from an order or a tunnel's packet.
 func (d *Daemon) serveDirect() {
-	type message struct {
-		from wire.Key
-		body []byte
-	}
 	queue := make(chan *message, directBacklog)
 	d.mux.Handle(path.Replica, func(from wire.Key, body []byte) {
 		select {

@@ -30,12 +30,14 @@ const (
 	leastCost             = 256       // of one message, in bytes
 )
 
-// A Handler hears from neighbours. Calls for one peer come in order, but for Receive
-// of an order. None may call Close.
+// A Handler hears from neighbours. Calls for one peer come in order, but for
+// ReceiveOrder. None may call Close.
 type Handler interface {
 	LinkUp(peer wire.Key)
 	LinkDown(peer wire.Key)
 	Receive(from wire.Key, body []byte)
+	// ReceiveOrder must not block. If it has no room it returns false, and the sender repeats.
+	ReceiveOrder(from wire.Key, body []byte) (taken bool)
 }
 
 // Config is what Open needs.

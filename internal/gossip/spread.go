@@ -166,7 +166,9 @@ func (m *Mesh) receiveUrgent(from wire.Key, datagram []byte) {
 	var id rumourID
 	switch kind, rest := datagram[0], datagram[1:]; {
 	case kind == offer || kind == handoff:
-		m.cfg.Handler.Receive(from, rest)
+		if !m.cfg.Handler.ReceiveOrder(from, rest) {
+			return
+		}
 		id = idOf(rest)
 	case (kind == have || kind == want) && len(rest) == len(id):
 		id = rumourID(rest)
