@@ -193,6 +193,12 @@ func runInstalled(t *testing.T, clone, binary string) {
 	}
 }
 
+func TestDemoRunsAsTheReadmeShows(t *testing.T) {
+	t.Parallel()
+	out := shell(t, cloneHead(t), manualBlocks(t, "README.md", "")[0], "GOFLAGS=-trimpath")
+	wantText(t, out, "Cut-off time:")
+}
+
 func TestDemoRunsInstalledFromAClone(t *testing.T) {
 	t.Parallel()
 	clone, bin := cloneHead(t), openDir(t)
