@@ -16,6 +16,7 @@ the day, often from a busy machine, and serve to compare options. [Performance](
 | [cold-start](cold-start.md) | Why did a whole mesh that started at once drown in its own retries? |
 | [receipts](receipts.md) | How can every device prove a cut-off without a storm of messages? |
 | **Spreading news** | |
+| [baseline](baseline.md) | What are later versions measured against? |
 | [links](links.md) | Who links to whom, so that no gateway can hide a removal? |
 | [spreading-orders](spreading-orders.md) | Flooding or direct datagrams: which gets an order to the last device sooner? |
 | [spreading-entries](spreading-entries.md) | How do entries, votes and seals reach each device only once? |
