@@ -60,3 +60,7 @@ When housekeeping got its own budget, the test of dead peers was moved to the tu
 ran the old test again: it timed out. With 20 dead peers being retried, a live one behind a hard NAT took over 15 s to find, and with 66
 tried in turn, 10.5 s. A peer's first search now draws on the fast budget while the uplink answers. Those two cases take 0.18 and 0.31 s,
 and the old test is back beside the new one.
+
+The test of dead peers later failed at 10,343 bytes a second, and twelve more runs gave 6,500 to 9,900: far more than 20 probes a second can weigh. I blamed
+large lookups, and charging for their size changed nothing. Counting packets showed 75 probes a second. Attempts to replace a relayed route were charged to the budget but never
+waited for it. Now they do, and the test gives 3,200 to 3,700.

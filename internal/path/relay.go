@@ -168,7 +168,9 @@ func (m *Mux) improve(p *peer, tunnel bool) {
 	if most == idleUpgrade && u.gap > 2*first { // three tries to punch have failed
 		first = most
 	}
-	if !u.take(m.now, first, most) {
+	// A route that works can wait to be bettered until new searches have had their turn.
+	b := m.budgetFor(p)
+	if b.add(m.now, 0); b.packets < 1 || b.waiting(earlyTry) || !u.take(m.now, first, most) {
 		return
 	}
 	state.carried = 0
