@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -10,6 +11,8 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -39,14 +42,22 @@ func scriptParams() testscript.Params {
 	}
 }
 
+// Scripts take ports below the range from which the kernel gives them to other
+// tests, since a port is free between being chosen and being used.
+const firstPort = 7000
+
+var portsTaken atomic.Int32
+
 // setUpScript gives a script the addresses $ADDR1 to $ADDR4, and a state
 // directory that commands use unless told otherwise.
 func setUpScript(env *testscript.Env) error {
 	env.Setenv("QMESH_STATE", "gateway")
 	env.Setenv("GOMAXPROCS", "2")
 	for i := 1; i <= 4; {
-		l, err := new(net.ListenConfig).Listen(context.Background(), "tcp", "127.0.0.1:0")
-		if err != nil {
+		l, err := new(net.ListenConfig).Listen(context.Background(), "tcp", fmt.Sprint("127.0.0.1:", firstPort+portsTaken.Add(1)))
+		if errors.Is(err, syscall.EADDRINUSE) {
+			continue
+		} else if err != nil {
 			return err
 		}
 		defer l.Close()
