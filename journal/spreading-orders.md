@@ -70,3 +70,5 @@ I had the port's reader take the replica's lock itself, so that an order would w
 machine, has a hundred links waiting for it, so each copy of an order waited for all of them. Neighbours that got no acknowledgement sent more copies, and tunnel packets sat behind those in the
 socket. Now the reader takes the lock only if it is free, and otherwise hands the order to a goroutine that goes ahead of the links
 (`TestAnOrderOvertakesABacklog`).
+
+The next run passed and lost no probe, but one of those gateways still took 21.5 s. So the lock explained the lost packets, and only part of the delay. The rest is open.
