@@ -12,6 +12,7 @@ About 24 MB of each figure is mapped program text. The machine was shared and he
 | the collector at 35% in userspace mode | 48–49 MB |
 | receive buffers tuned up from 128 KiB | 48–50 MB: no gain, taken out |
 | a window of 10, and writers counted over a second rather than while inside `Write` | 46–48 MB |
+| TCP buffers of 512 KiB, not 1 MiB, after the test failed at 50.1 MB; seven runs each, side by side | 45–46 MB, against 47–52 |
 
 The first guess was that the 64 KiB buffers mattered only for packets that wait for a session. They matter for every
 queued packet: wireguard-go queues 1,024 for each peer, and TCP fills whatever queue it finds. wireguard-go has no hook for

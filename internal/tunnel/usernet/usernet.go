@@ -28,7 +28,7 @@ const (
 	// queued is the number of packets that wait for Read. TCP's buffers are
 	// sized so that a few busy connections fit.
 	queued    = 4096
-	tcpBuffer = 1 << 20
+	tcpBuffer = 512 << 10
 	// maxRTO is twice the round trip of a satellite link with full queues. Unbounded,
 	// gVisor's timeout starts at 6 s there, and two lost repairs stall a transfer for 18.
 	maxRTO   = 3 * time.Second
