@@ -100,13 +100,13 @@ func (t *Tunnel) sweep() {
 	now, v, clock := t.uptime(), t.cfg.View(), t.cfg.Clock.Now()
 	for _, p := range t.peers.all() {
 		idle := now - p.used.get()
-		switch {
-		case final(policy.Tunnel(v, clock, p.key)):
+		switch refusal := policy.Tunnel(v, clock, p.key); {
+		case final(refusal):
 			t.drop(p)
 		case !p.phone && (idle > idleAfter || idle > giveUpAfter && p.expires.get() == 0):
 			t.drop(p)
 		case !t.peers.holding(p):
-		case now-p.heldSince.get() > giveUpAfter:
+		case refusal != "" || now-p.heldSince.get() > giveUpAfter: // nothing held outlives the lease
 			t.counts.drop(ErrNoSession, len(t.peers.release(p)))
 		default:
 			t.connect(p)
