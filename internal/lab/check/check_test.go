@@ -213,6 +213,22 @@ func TestCutOffIsTheLaterOfBarAndLastPacket(t *testing.T) {
 	}
 }
 
+func TestReportSaysWhatTheLastDevicesWereDoing(t *testing.T) {
+	s := goodStory()
+	s.fault(1, record.Cut, "b-1")
+	s.fault(4, record.Healed, "b-1")
+	s.fault(5, record.Down, "b-1", "b-gateway")
+	s.add(8.01, record.Started, "b-1", record.Event{Sample: &record.Sample{Position: 3, Head: "three"}})
+	s.fault(5.5, record.DiskLost, "b-1")
+	s.add(11.01, record.Leased, "b-1", record.Event{})
+	s.find(record.Barred, "b-1").At, s.find(record.Accepted, "b-1").At = at(12.01), at(13)
+	want := "2000.0 ms: non-voucher, started 2.0 s before, healed 6.0 s before, lost its disk 4.5 s before, 2 entries behind, " +
+		"b-gateway not running, saved at 40.0 ms, leased at 1000.0 ms, barred at 2000.0 ms\n"
+	if report := s.check(); report.Removals[0].Stragglers[0].Device != "b-1" || !strings.Contains(report.String(), want) {
+		t.Errorf("the report lacks %q:\n%s", want, report)
+	}
+}
+
 func TestFiguresOfTraffic(t *testing.T) {
 	s := goodStory()
 	gatewayOutage(s, 30, 30.3)

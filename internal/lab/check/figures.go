@@ -38,6 +38,8 @@ type Removal struct {
 	// accepted its last packet. Last is that device.
 	Time time.Duration `json:"time"`
 	Last string        `json:"last"`
+	// Stragglers are the last few devices, the very last first.
+	Stragglers []Straggler `json:"stragglers,omitzero"`
 	// Each holds the time of each connected device, in rising order.
 	Each []time.Duration `json:"-"`
 	// Unfinished counts connected devices that never barred the key.
@@ -121,6 +123,7 @@ func (w *world) removal(c *change) []Removal {
 	thief, origin, start := c.device, w.byName[command.Device], w.handed(command)
 	r := Removal{Device: thief.Name, At: start.Sub(w.run.from), Stolen: !thief.honest(start)}
 	var rough bool
+	var all []Straggler
 	for _, d := range w.devices {
 		connected := w.connected(d, origin, start)
 		if d == thief || connected.length() == 0 {
@@ -133,6 +136,7 @@ func (w *world) removal(c *change) []Removal {
 			r.Unfinished++
 		}
 		took := min(done, connected.to).Sub(start)
+		all = append(all, Straggler{Device: d.Name, Time: took})
 		if r.Each = append(r.Each, took); took >= r.Time {
 			r.Time, r.Last = took, d.Name
 		}
@@ -146,6 +150,7 @@ func (w *world) removal(c *change) []Removal {
 		}
 	}
 	slices.Sort(r.Each)
+	r.Stragglers = w.stragglers(all, thief, origin, start)
 	r.Void = r.Reached == 0 || r.Reached < r.Victims && (!rough || 2*r.Reached < r.Victims)
 	return []Removal{r}
 }

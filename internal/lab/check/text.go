@@ -81,6 +81,7 @@ func (f Figures) write(row row) {
 	if f.Probes.Sent > 0 {
 		row("probes that no fault concerned", "%d sent, %d lost", f.Probes.Sent, f.Probes.Lost)
 	}
+	f.writeSlowest(row)
 	f.writeCutOff(row)
 }
 
