@@ -60,8 +60,8 @@ type rumour struct {
 
 // A neighbour is a linked member, as spreading sees it.
 type neighbour struct {
-	key                  wire.Key
-	voucher, nearby, far bool
+	key          wire.Key
+	voucher, far bool
 	// ward means that this device is the voucher which the neighbour turns to first.
 	ward bool
 }
@@ -214,10 +214,11 @@ func (m *Mesh) survey(nearby []wire.Key) {
 		if !v.Known(l.peer) {
 			continue
 		}
-		n := neighbour{key: l.peer, voucher: v.IsVoucher(l.peer), nearby: slices.Contains(nearby, l.peer)}
-		n.far = !n.nearby && l.conn.ConnectionStats().MinRTT > far
+		n := neighbour{key: l.peer, voucher: v.IsVoucher(l.peer)}
+		onLAN := slices.Contains(nearby, l.peer)
+		n.far = !onLAN && l.conn.ConnectionStats().MinRTT > far
 		if voucher && !n.voucher {
-			n.ward = n.nearby || n.far || l.firstAnchor(v) == v.Self
+			n.ward = onLAN || n.far || l.firstAnchor(v) == v.Self
 		}
 		all = append(all, n)
 	}
