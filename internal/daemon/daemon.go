@@ -73,7 +73,7 @@ const userspaceGC = 35
 
 // Start runs a device until Close.
 func Start(cfg Config) (*Daemon, error) {
-	if err := checkEndpoints(cfg.Endpoints); err != nil {
+	if err := path.CheckAddrs(cfg.Endpoints); err != nil {
 		return nil, err
 	}
 	if cfg.Tunnel.Userspace && os.Getenv("GOGC") == "" {

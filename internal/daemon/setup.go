@@ -5,12 +5,8 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"net"
 	"net/netip"
-	"regexp"
 	"slices"
-	"strconv"
-	"strings"
 	"time"
 
 	"qmesh/internal/chain"
@@ -33,7 +29,7 @@ type InitOptions struct {
 
 // Init starts a log whose first voucher is a new device in dir, and returns the log's id.
 func Init(dir string, o InitOptions) (wire.Hash, error) {
-	if err := checkEndpoints(o.Endpoints); err != nil {
+	if err := path.CheckAddrs(o.Endpoints); err != nil {
 		return wire.Hash{}, err
 	}
 	id := store.NewIdentity(o.Name, o.Endpoints)
@@ -63,7 +59,7 @@ func Init(dir string, o InitOptions) (wire.Hash, error) {
 // it gives the same request.
 func Join(dir, invitation, name string, endpoints []string) (roster.Request, error) {
 	in, err := store.ParseInvitation(invitation)
-	if err = errors.Join(err, roster.CheckName(name), checkEndpoints(endpoints)); err != nil {
+	if err = errors.Join(err, roster.CheckName(name), path.CheckAddrs(endpoints)); err != nil {
 		return roster.Request{}, err
 	}
 	id, err := store.LoadIdentity(dir)
@@ -99,19 +95,4 @@ func create(dir string, id store.Identity, log []byte) error {
 		_, err = d.Import(context.Background(), log)
 	}
 	return errors.Join(err, d.Close())
-}
-
-// hostName needs a letter, so that a mistyped IP address is not taken for a name.
-var hostName = regexp.MustCompile(`^[\w.-]*[A-Za-z][\w.-]*$`)
-
-func checkEndpoints(endpoints []string) error {
-	for _, endpoint := range endpoints {
-		host, port, _ := net.SplitHostPort(strings.TrimPrefix(endpoint, "tcp://"))
-		addr, _ := netip.ParseAddr(host)
-		usable := addr.IsValid() && !addr.IsUnspecified() || hostName.MatchString(host)
-		if n, err := strconv.ParseUint(port, 10, 16); err != nil || n == 0 || !usable {
-			return fmt.Errorf("%w: endpoint %.80q: give the HOST:PORT that other devices can reach", wire.ErrMalformed, endpoint)
-		}
-	}
-	return path.CheckAddrs(endpoints)
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -29,12 +30,22 @@ type advert struct {
 	tcpOnly bool
 }
 
+// hostName needs a letter, so that a mistyped IP address is not taken for a name.
+var hostName = regexp.MustCompile(`^[\w.-]*[A-Za-z][\w.-]*$`)
+
+func usableHost(host string) bool {
+	if ip, err := netip.ParseAddr(host); err == nil {
+		return !ip.IsUnspecified()
+	}
+	return len(host) <= maxHost && hostName.MatchString(host)
+}
+
 func parseAdvert(s string) (advert, error) {
 	rest, tcpOnly := strings.CutPrefix(s, "tcp://")
 	host, portText, err := net.SplitHostPort(rest)
 	port, portErr := strconv.ParseUint(portText, 10, 16)
-	if err != nil || portErr != nil || port == 0 || host == "" || len(host) > maxHost {
-		return advert{}, fmt.Errorf("%w: address %.80q is not HOST:PORT or tcp://HOST:PORT", wire.ErrMalformed, s)
+	if err != nil || portErr != nil || port == 0 || !usableHost(host) {
+		return advert{}, fmt.Errorf("%w: address %.80q: give the HOST:PORT or tcp://HOST:PORT that other devices can reach", wire.ErrMalformed, s)
 	}
 	return advert{host: host, port: uint16(port), tcpOnly: tcpOnly}, nil
 }

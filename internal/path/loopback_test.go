@@ -108,7 +108,7 @@ func TestAMuxOnLoopbackSendsNothingElsewhere(t *testing.T) {
 }
 
 func TestBadAddressesAreRefused(t *testing.T) {
-	for _, addr := range []string{"", "host", "host:0", "host:70000", ":1", "udp://host:1", "::1:1"} {
+	for _, addr := range []string{"", "host", "host:0", "host:70000", ":1", "udp://host:1", "::1:1", "0.0.0.0:1", "[::]:1", "192.0.2.300:1", "two words:1"} {
 		if err := path.CheckAddrs([]string{addr}); !errors.Is(err, wire.ErrMalformed) {
 			t.Errorf("%q: got %v", addr, err)
 		}
