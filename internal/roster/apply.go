@@ -271,8 +271,14 @@ func (d *draft) put(old *Member, next ...*Member) {
 	if len(old.Routes) > 0 {
 		d.routers = amend(d.routers, []*Member{old}, nil)
 	}
+	if old.Phone() {
+		byGateway.set(&d.phones, phoneOf(old))
+	}
 	for _, m := range next {
 		m.seal()
+		if m.Phone() {
+			byGateway.set(&d.phones, phoneOf(m), m)
+		}
 		if len(m.Routes) > 0 {
 			i, _ := slices.BinarySearchFunc(d.routers, m.Key, byKey.compare)
 			d.routers = slices.Concat(d.routers[:i], next, d.routers[i:])

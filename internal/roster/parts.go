@@ -1,12 +1,10 @@
 package roster
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"net/netip"
 	"slices"
-	"sync"
 
 	"qmesh/internal/wire"
 )
@@ -72,7 +70,9 @@ func (r *Roster) hashPart(i int) (sum wire.Hash) {
 	return sum
 }
 
-func (m *Member) seal() { m.digest = wire.Digest("member/1", m) }
+const memberLabel = "member/1"
+
+func (m *Member) seal() { m.digest = wire.Digest(memberLabel, m) }
 
 // An Assembly builds the roster that a manifest describes, part by part.
 type Assembly struct {
@@ -120,35 +120,24 @@ func (a *Assembly) Add(parts ...Part) (taken []Part, err error) {
 			seen[p.Index], taken = true, append(taken, p)
 		}
 	}
-	// Each part has its own fields, and decoding them is most of a large checkpoint's cost.
-	next, errs := *a.r, make([]error, len(taken))
-	var group sync.WaitGroup
-	for i, p := range taken {
-		decode := func() { errs[i] = next.decodePart(p, a.want[p.Index]) }
-		if len(p.Data) < worthAGoroutine {
-			decode()
-		} else {
-			group.Go(decode)
+	next, members := *a.r, memberDecoder{lists: map[string][]string{}}
+	for _, p := range taken {
+		if err := next.decodePart(p, a.want[p.Index], &members); err != nil {
+			return nil, err
 		}
-	}
-	group.Wait()
-	if err := cmp.Or(errs...); err != nil {
-		return nil, err
 	}
 	*a.r = next
 	return taken, nil
 }
 
-const worthAGoroutine = 4 << 10
-
-func (r *Roster) decodePart(p Part, want wire.Hash) (err error) {
+func (r *Roster) decodePart(p Part, want wire.Hash, members *memberDecoder) (err error) {
 	switch i := p.Index; {
 	case i < SettingsPart:
 		r.removed[i], err = wire.Decode[[]Removed](p.Data)
 	case i == SettingsPart:
 		r.settings, err = wire.Decode[settings](p.Data)
 	default:
-		r.members[i-SettingsPart-1], err = decodeMembers(p.Data)
+		r.members[i-SettingsPart-1], err = members.part(p.Data)
 	}
 	if err != nil {
 		return fmt.Errorf("roster part %d: %w", p.Index, err)
@@ -157,20 +146,6 @@ func (r *Roster) decodePart(p Part, want wire.Hash) (err error) {
 		return fmt.Errorf("%w: roster part %d does not match its hash", wire.ErrForged, p.Index)
 	}
 	return nil
-}
-
-func decodeMembers(data []byte) ([]*Member, error) {
-	members, err := wire.Decode[[]*Member](data)
-	if err != nil {
-		return nil, err
-	}
-	for _, m := range members {
-		if m == nil || len(m.Networks) == 0 {
-			return nil, fmt.Errorf("%w: empty member", wire.ErrMalformed)
-		}
-		m.seal()
-	}
-	return members, nil
 }
 
 // Roster returns the result, once no part is missing.
@@ -185,11 +160,16 @@ func (a *Assembly) Roster() (*Roster, error) {
 		!byTunnel.fill(&r.tunnels, r.Members(), func(m *Member) wire.TunnelKey { return m.Tunnel }) {
 		return nil, fmt.Errorf("%w: no change could have made this roster", wire.ErrMalformed)
 	}
+	var phones []*Member
 	for m := range r.Members() {
 		if len(m.Routes) > 0 {
 			r.routers = append(r.routers, m)
 		}
+		if m.Phone() {
+			phones = append(phones, m)
+		}
 	}
+	byGateway.fill(&r.phones, slices.Values(phones), phoneOf)
 	slices.SortFunc(r.routers, func(a, b *Member) int { return a.Key.Compare(b.Key) })
 	return &r, nil
 }

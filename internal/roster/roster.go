@@ -24,6 +24,7 @@ type Roster struct {
 	manifest Manifest
 
 	names, addrs, tunnels table[*Member]
+	phones                table[*Member]
 	routers               []*Member // the members with routes, sorted by key
 }
 
@@ -37,6 +38,11 @@ type settings struct {
 	Rotations []secret.Rotation `cbor:"5,keyasint,omitempty"`
 }
 
+// phone keeps the phones of one gateway together in a table.
+type phone struct{ via, key wire.Key }
+
+func phoneOf(m *Member) phone { return phone{m.Via, m.Key} }
+
 func firstByte(k wire.Key) uint8 { return k[0] }
 
 var (
@@ -49,6 +55,10 @@ var (
 	byAddr = index[netip.Addr, *Member]{
 		func(a netip.Addr) uint8 { return a.As16()[15] },
 		func(m *Member, a netip.Addr) int { return m.Addr.Compare(a) },
+	}
+	byGateway = index[phone, *Member]{
+		func(p phone) uint8 { return p.via[0] },
+		func(m *Member, p phone) int { return cmp.Or(m.Via.Compare(p.via), m.Key.Compare(p.key)) },
 	}
 	byName = index[string, *Member]{
 		func(name string) (h uint8) {
@@ -108,6 +118,15 @@ func (r *Roster) Members() iter.Seq[*Member] { return r.members.all() }
 // Routers returns the members that have subnet routes. No two routes overlap
 // unless their routers share no network.
 func (r *Roster) Routers() []*Member { return r.routers }
+
+// Phones returns the stock WireGuard phones behind a gateway, sorted by key.
+func (r *Roster) Phones(gateway wire.Key) []*Member {
+	rest, n := byGateway.from(&r.phones, phone{via: gateway}), 0
+	for n < len(rest) && rest[n].Via == gateway {
+		n++
+	}
+	return rest[:n:n]
+}
 
 // Member finds a member by key.
 func (r *Roster) Member(key wire.Key) (*Member, bool) { return byKey.get(&r.members, key) }

@@ -226,3 +226,27 @@ func FuzzParseRequest(f *testing.F) {
 		}
 	})
 }
+
+func TestPhonesFollowTheirGateways(t *testing.T) {
+	phone := func(name, via string) roster.Member {
+		return chaintest.Device{Name: name, Networks: []string{"a"}, Via: via}.Member(0)
+	}
+	moved, gone := phone("moved", "gateway"), phone("gone", "gateway")
+	r := apply(t, clinic(t), roster.Change{Add: []roster.Member{phone("kept", "gateway"), moved, gone}})
+	r = apply(t, r, roster.Change{Remove: []wire.Key{gone.Key}, Edit: []roster.MemberEdit{{Key: moved.Key, Via: key("laptop")}}})
+	fetched, err := assemble(r, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, r := range []*roster.Roster{r, fetched} {
+		for gateway, want := range map[string]string{"gateway": "kept", "laptop": "moved", "stolen": ""} {
+			var got string
+			for _, m := range r.Phones(key(gateway)) {
+				got += m.Name
+			}
+			if got != want {
+				t.Errorf("behind %s: %q, want %q", gateway, got, want)
+			}
+		}
+	}
+}

@@ -28,6 +28,13 @@ func (x index[K, V]) get(t *table[V], key K) (v V, ok bool) {
 	return v, ok
 }
 
+// from returns the values in key's shard that are not below key.
+func (x index[K, V]) from(t *table[V], key K) []V {
+	s := t[x.shard(key)%shards]
+	i, _ := slices.BinarySearchFunc(s, key, x.compare)
+	return s[i:]
+}
+
 func (x index[K, V]) has(t *table[V], key K) bool {
 	_, ok := x.get(t, key)
 	return ok
@@ -46,6 +53,13 @@ func (x index[K, V]) set(t *table[V], key K, v ...V) {
 
 // fill builds a table at once. It reports whether the keys were distinct.
 func (x index[K, V]) fill(t *table[V], values iter.Seq[V], key func(V) K) bool {
+	var sizes [shards]int
+	for v := range values {
+		sizes[x.shard(key(v))%shards]++
+	}
+	for i := range t {
+		t[i] = make([]V, 0, sizes[i])
+	}
 	for v := range values {
 		s := &t[x.shard(key(v))%shards]
 		*s = append(*s, v)

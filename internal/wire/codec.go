@@ -50,8 +50,8 @@ func Encode[T any](v T) []byte {
 // give, so one value has one hash and no field is silently padded or cut.
 func Decode[T any](data []byte) (T, error) {
 	var v, zero T
-	if inflates[T](data) {
-		return zero, fmt.Errorf("%w: it would take far more memory than its %d bytes", ErrOversized, len(data))
+	if err := measure[T](data); err != nil {
+		return zero, err
 	}
 	if err := decoder.Unmarshal(data, &v); err != nil {
 		return zero, fmt.Errorf("%w: %w", ErrMalformed, err)
@@ -66,11 +66,13 @@ func Decode[T any](data []byte) (T, error) {
 // of that use, as in "vote/1". It holds no NUL.
 type Label string
 
-func labelled[T any](label Label, prefix []byte, v T) []byte {
-	return bytes.Join([][]byte{[]byte("qmesh/"), []byte(label), {0}, prefix, Encode(v)}, nil)
-}
+// begin appends what starts all that is hashed or signed under the label.
+func (l Label) begin(b []byte) []byte { return append(append(append(b, "qmesh/"...), l...), 0) }
 
 // Digest hashes v under a label.
-func Digest[T any](label Label, v T) Hash {
-	return sha256.Sum256(labelled(label, nil, v))
+func Digest[T any](label Label, v T) Hash { return DigestEncoded(label, Encode(v)) }
+
+// DigestEncoded is the Digest of a value that is encoded already.
+func DigestEncoded(label Label, encoded []byte) Hash {
+	return sha256.Sum256(append(label.begin(make([]byte, 0, 512)), encoded...))
 }

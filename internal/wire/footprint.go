@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"fmt"
 	"reflect"
 	"strconv"
 	"strings"
@@ -19,27 +20,8 @@ const (
 
 // A meter reads well-formed CBOR, and adds up the memory that decoding it would take.
 type meter struct {
-	data  []byte
+	Reader
 	bytes uint64
-}
-
-// CBOR's major types.
-const (
-	majorBytes = 2 + iota
-	majorText
-	majorArray
-	majorMap
-)
-
-func (m *meter) head() (major byte, n uint64) {
-	major, n, m.data = m.data[0]>>5, uint64(m.data[0]&31), m.data[1:]
-	if n >= 24 {
-		width := 1 << (n - 24)
-		for n = 0; width > 0; width-- {
-			n, m.data = n<<8|uint64(m.data[0]), m.data[1:]
-		}
-	}
-	return major, n
 }
 
 var untyped = reflect.TypeFor[struct{}]()
@@ -52,7 +34,7 @@ func (m *meter) item(t reflect.Type) uint64 {
 	major, n := m.head()
 	switch kind := t.Kind(); {
 	case major == majorBytes || major == majorText:
-		m.data = m.data[n:]
+		m.take(n)
 	case major == majorArray && (kind == reflect.Slice || kind == reflect.Array):
 		m.bytes += n * uint64(t.Elem().Size())
 		for range n {
@@ -95,12 +77,15 @@ func fieldOf(t reflect.Type, key uint64) reflect.Type {
 	return untyped
 }
 
-// inflates reports whether decoding data as a T would take far more memory than its length.
-func inflates[T any](data []byte) bool {
+// measure refuses data that would take far more memory as a T than its length.
+func measure[T any](data []byte) error {
 	if len(data) <= measureAbove || decoder.Wellformed(data) != nil {
-		return false // the decoder names what is wrong, before it allocates
+		return nil //nolint:nilerr // the decoder names what is wrong, before it allocates
 	}
-	m := meter{data: data}
+	m := meter{Reader: Reader{rest: data}}
 	m.item(reflect.TypeFor[T]())
-	return m.bytes > baseFootprint+footprintPerByte*uint64(len(data))
+	if m.bytes > baseFootprint+footprintPerByte*uint64(len(data)) {
+		return fmt.Errorf("%w: it would take far more memory than its %d bytes", ErrOversized, len(data))
+	}
+	return m.Close()
 }

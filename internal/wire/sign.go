@@ -1,6 +1,10 @@
 package wire
 
-import "github.com/hdevalence/ed25519consensus"
+import (
+	"slices"
+
+	"github.com/hdevalence/ed25519consensus"
+)
 
 // A Signer holds a private key, in memory or in an agent.
 type Signer interface {
@@ -28,7 +32,7 @@ type Scope struct {
 
 // Message returns the bytes to sign so as to state v, under a label, in one log.
 func Message[T any](s Scope, label Label, v T) []byte {
-	return labelled(label, s.Log[:], v)
+	return slices.Concat(label.begin(make([]byte, 0, 32)), s.Log[:], Encode(v))
 }
 
 // Verify reports whether every claim is true. It follows ZIP 215, under which

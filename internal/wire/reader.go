@@ -1,0 +1,113 @@
+package wire
+
+import (
+	"fmt"
+	"unicode/utf8"
+)
+
+// CBOR's major types.
+const (
+	majorUint  = 0
+	majorBytes = 2
+	majorText  = 3
+	majorArray = 4
+	majorMap   = 5
+)
+
+// A Reader takes canonical CBOR apart one item at a time, for the lists that are
+// too long for Decode's reflection and second encoding. After a failure it yields
+// zeros, so the caller need only check Close.
+type Reader struct {
+	rest   []byte
+	failed bool
+}
+
+// NewReader reads data. What it returns points into data.
+func NewReader(data []byte) *Reader { return &Reader{rest: data} }
+
+// Require fails the reader unless ok.
+func (r *Reader) Require(ok bool) bool {
+	if !ok {
+		r.rest, r.failed = nil, true
+	}
+	return ok
+}
+
+// Close reports whether all the input was read, and all was as required.
+func (r *Reader) Close() error {
+	if r.failed || len(r.rest) > 0 {
+		return fmt.Errorf("%w: not the canonical form of what belongs here", ErrMalformed)
+	}
+	return nil
+}
+
+// Mark returns the place that the reader has got to.
+func (r *Reader) Mark() []byte { return r.rest }
+
+// Since returns what was read after a Mark.
+func (r *Reader) Since(mark []byte) []byte { return mark[:len(mark)-len(r.rest)] }
+
+func (r *Reader) take(n uint64) (taken []byte) {
+	if r.Require(n <= uint64(len(r.rest))) {
+		taken, r.rest = r.rest[:n:n], r.rest[n:]
+	}
+	return taken
+}
+
+// head reads an item's type and its argument, which must be in its shortest form.
+func (r *Reader) head() (major byte, n uint64) {
+	if !r.Require(len(r.rest) > 0) {
+		return 0, 0
+	}
+	major, n, r.rest = r.rest[0]>>5, uint64(r.rest[0]&31), r.rest[1:]
+	if n < 24 {
+		return major, n
+	}
+	width := uint64(1) << (n - 24)
+	n = 0
+	for _, b := range r.take(width) {
+		n = n<<8 | uint64(b)
+	}
+	if !r.Require(width <= 8 && n >= 24 && n>>(4*width&^7) > 0) {
+		return 0, 0
+	}
+	return major, n
+}
+
+func (r *Reader) expect(want byte) uint64 {
+	if major, n := r.head(); r.Require(major == want) {
+		return n
+	}
+	return 0
+}
+
+// Uint reads a number.
+func (r *Reader) Uint() uint64 { return r.expect(majorUint) }
+
+// Bytes reads a byte string of exactly len(into) bytes.
+func (r *Reader) Bytes(into []byte) {
+	if n := r.expect(majorBytes); r.Require(n == uint64(len(into))) {
+		copy(into, r.take(n))
+	}
+}
+
+// Text reads a string.
+func (r *Reader) Text() []byte {
+	text := r.take(r.expect(majorText))
+	r.Require(utf8.Valid(text))
+	return text
+}
+
+// Array returns the number of items that follow. It fails if the input is too short
+// for that many of at least size bytes, so it is safe to make room for them.
+func (r *Reader) Array(size int) int { return r.count(majorArray, size) }
+
+// Map returns the number of pairs that follow.
+func (r *Reader) Map() int { return r.count(majorMap, 2) }
+
+func (r *Reader) count(major byte, size int) int {
+	if n := r.expect(major); r.Require(n <= MaxElements && int(n)*size <= len(r.rest)) {
+		return int(n)
+	}
+	return 0
+}
