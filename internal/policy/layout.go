@@ -26,26 +26,20 @@ type Layout struct {
 	Shadowed []string
 
 	lookup bart.Table[End]
-	phones map[wire.Key][]*roster.Member // by gateway
 }
 
 // NewLayout lays r out for the device self.
 func NewLayout(r *roster.Roster, self wire.Key) *Layout {
-	l := &Layout{Roster: r, Self: self, phones: map[wire.Key][]*roster.Member{}}
+	l := &Layout{Roster: r, Self: self}
 	me, ok := r.Member(self)
 	if !ok {
 		return l
-	}
-	for m := range r.Members() {
-		if m.Phone() {
-			l.phones[m.Via] = append(l.phones[m.Via], m)
-		}
 	}
 	local := []End{Own(me)}
 	for _, route := range me.Routes {
 		local = append(local, End{me, route})
 	}
-	for _, phone := range l.phones[self] {
+	for _, phone := range r.Phones(self) {
 		local = append(local, Own(phone))
 	}
 	l.Ranges = ranges(r, local)
@@ -130,7 +124,7 @@ func (l *Layout) addRoute(route End) {
 }
 
 // Phones returns the stock WireGuard phones behind a gateway, barred or not.
-func (l *Layout) Phones(gateway wire.Key) []*roster.Member { return l.phones[gateway] }
+func (l *Layout) Phones(gateway wire.Key) []*roster.Member { return l.Roster.Phones(gateway) }
 
 // Locate finds the member that an address belongs to, barred or not, and the
 // prefix by which it does.
@@ -150,7 +144,7 @@ func (l *Layout) retired(addr netip.Addr) bool {
 // Sources returns every prefix that the log lets a tunnel neighbour send from.
 func (l *Layout) Sources(m *roster.Member) []netip.Prefix {
 	sources := []netip.Prefix{single(m.Addr)}
-	for _, phone := range l.phones[m.Key] {
+	for _, phone := range l.Phones(m.Key) {
 		sources = append(sources, single(phone.Addr))
 	}
 	for _, route := range m.Routes {
