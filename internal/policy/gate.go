@@ -1,8 +1,10 @@
 package policy
 
 import (
+	"math"
 	"net/netip"
 	"sync"
+	"time"
 
 	"qmesh/internal/clock"
 	"qmesh/internal/roster"
@@ -81,6 +83,20 @@ func (p *Pass) Check(packet []byte, origin Origin) Verdict {
 		p.lastVerdict = p.judge(h, packet, origin)
 	}
 	return p.lastVerdict
+}
+
+// Now returns the instant that the batch is judged at.
+func (p *Pass) Now() clock.Time { return p.now }
+
+// Until returns the reading of clock.Time.Boot at which a lapse would refuse a packet that Check has passed.
+func (p *Pass) Until(packet []byte) time.Duration {
+	h, _ := parse(packet)
+	from, _, _, _ := p.place(h.src)
+	to, _, _, _ := p.place(h.dst)
+	if lapseAllows(p.view, p.now, from, to) {
+		return math.MaxInt64
+	}
+	return p.view.LeaseEnd
 }
 
 func (p *Pass) judge(h header, packet []byte, origin Origin) (verdict Verdict) {

@@ -149,7 +149,9 @@ func (b *bind) screen(packets [][]byte, sizes []int) {
 			}
 			b.t.heard(p, index)
 		}
-		if kind == device.MessageTransportType && size > device.MessageKeepaliveSize {
+		if kind == device.MessageResponseType {
+			p.remote.Store(field(packets[i], 1))
+		} else if size > device.MessageKeepaliveSize {
 			data++
 		}
 	}
@@ -181,6 +183,9 @@ func (b *bind) Send(packets [][]byte, to conn.Endpoint) error {
 		b.cookies.ConsumeReply(&reply)
 		return err
 	}
+	if kindOf(packets[0]) == device.MessageTransportType {
+		p.staged.set(0)
+	}
 	if refusal := b.t.refuses(p.key); refusal != "" {
 		b.t.counts.drop(refusal, len(packets))
 		return nil
@@ -194,11 +199,16 @@ func (b *bind) Send(packets [][]byte, to conn.Endpoint) error {
 }
 
 func (b *bind) sendingToPhone(packet []byte) {
-	if kind := kindOf(packet); kind != device.MessageInitiationType && kind != device.MessageResponseType {
-		return
-	}
+	kind := kindOf(packet)
 	for _, phone := range *b.phones.Load() {
-		if phone.macs.CheckMAC1(packet) {
+		switch {
+		case kind == device.MessageTransportType && phone.remote.Load() == field(packet, 1):
+			phone.staged.set(0)
+			return
+		case (kind == device.MessageInitiationType || kind == device.MessageResponseType) && phone.macs.CheckMAC1(packet):
+			if kind == device.MessageResponseType {
+				phone.remote.Store(field(packet, 2))
+			}
 			b.t.peers.expect(phone.peer, session{local: field(packet, 1), began: b.t.uptime()})
 			return
 		}

@@ -48,6 +48,7 @@ func (t *Tunnel) control() {
 		case p := <-t.wanted:
 			t.connect(p)
 		case <-t.changed:
+			t.term.follow(t.cfg.View(), t.cfg.Clock.Now())
 			if next := t.policy.Layout(t.cfg.View()); next != layout {
 				layout = next
 				t.rearrange(layout)
@@ -106,10 +107,10 @@ func (t *Tunnel) sweep() {
 		case !p.phone && (idle > idleAfter || idle > giveUpAfter && p.expires.get() == 0):
 			t.drop(p)
 		case !t.peers.holding(p):
-		case refusal != "" || now-p.heldSince.get() > giveUpAfter: // nothing held outlives the lease
-			t.counts.drop(ErrNoSession, len(t.peers.release(p)))
 		default:
-			t.connect(p)
+			if t.discard(p, func(c parcel) bool { return refusal != "" || c.expired(clock) }); t.peers.holding(p) {
+				t.connect(p)
+			}
 		}
 	}
 }
@@ -156,7 +157,9 @@ func (t *Tunnel) configure(p *peer) bool {
 		fmt.Fprintf(&settings, "allowed_ip=%s\n", prefix)
 	}
 	ok = t.set(p, settings.String())
-	p.wg = t.wg.LookupPeer(device.NoisePublicKey(p.tunnel))
+	if p.wg == nil {
+		p.wg = t.wg.LookupPeer(device.NoisePublicKey(p.tunnel))
+	}
 	if !ok || p.wg == nil {
 		t.drop(p)
 		return false

@@ -1,7 +1,6 @@
 package tunnel
 
 import (
-	"bytes"
 	"fmt"
 	"net/netip"
 	"os"
@@ -25,7 +24,10 @@ type gate struct {
 
 	mu sync.Mutex
 	// again holds packets whose origin has been checked, to be judged again and sent.
-	again [][]byte
+	again []parcel
+
+	// taken holds the parcels of the batch that Read is judging.
+	taken []parcel
 }
 
 func newGate(t *Tunnel) *gate { return &gate{t: t, events: make(chan tun.Event)} }
@@ -42,15 +44,15 @@ func (g *gate) Close() error {
 }
 
 // resubmit takes over packets, for Read to judge again.
-func (g *gate) resubmit(packets ...[]byte) {
-	if len(packets) == 0 {
+func (g *gate) resubmit(parcels ...parcel) {
+	if len(parcels) == 0 {
 		return
 	}
 	g.mu.Lock()
-	room := min(len(packets), maxResubmitted-len(g.again))
-	g.again = append(g.again, packets[:room]...)
+	room := min(len(parcels), maxResubmitted-len(g.again))
+	g.again = append(g.again, parcels[:room]...)
 	g.mu.Unlock()
-	g.t.counts.drop(ErrQueueFull, len(packets)-room)
+	g.t.counts.drop(ErrQueueFull, len(parcels)-room)
 	g.t.stack.Wake()
 }
 
@@ -61,8 +63,10 @@ func (g *gate) takeResubmitted(bufs [][]byte, sizes []int, offset int) int {
 	defer g.mu.Unlock()
 	n := min(len(bufs), len(g.again))
 	for i := range n {
-		sizes[i] = copy(bufs[i][offset:], g.again[i])
+		sizes[i] = copy(bufs[i][offset:], g.again[i].packet)
 	}
+	clear(g.taken)
+	g.taken = append(g.taken[:0], g.again[:n]...)
 	clear(g.again[:n])
 	if g.again = g.again[n:]; len(g.again) == 0 {
 		g.again = nil
@@ -93,6 +97,11 @@ func (g *gate) Read(bufs [][]byte, sizes []int, offset int) (n int, err error) {
 	var packets, total uint64
 	for i, size := range sizes[:n] {
 		packet := bufs[i][offset : offset+size]
+		if i < len(g.taken) && g.taken[i].expired(pass.Now()) {
+			sizes[i] = 0
+			t.counts.drop(ErrNoSession, 1)
+			continue
+		}
 		verdict := pass.Check(packet, origin)
 		if verdict.Refusal == "" && !t.cfg.Userspace && udpFrom(packet, t.ownPort()) {
 			verdict.Refusal = ErrLoop
@@ -106,11 +115,16 @@ func (g *gate) Read(bufs [][]byte, sizes []int, offset int) (n int, err error) {
 			p := t.peers.claimant(verdict.To, verdict.Target)
 			if last, ready = verdict, p != nil && p.usable(now); ready {
 				p.used.set(now)
+				p.staged.CompareAndSwap(0, int64(now))
 			}
 		}
 		if !ready {
 			sizes[i] = 0
-			g.hold(verdict, packet, now)
+			if i < len(g.taken) {
+				g.hold(verdict.To, g.taken[i], now)
+			} else {
+				g.hold(verdict.To, newParcel(&pass, packet), now)
+			}
 			continue
 		}
 		packets, total = packets+1, total+uint64(size)
@@ -122,11 +136,11 @@ func (g *gate) Read(bufs [][]byte, sizes []int, offset int) (n int, err error) {
 }
 
 // hold keeps a packet for a peer with no session, and asks for one.
-func (g *gate) hold(verdict policy.Verdict, packet []byte, now time.Duration) {
+func (g *gate) hold(to *roster.Member, c parcel, now time.Duration) {
 	t := g.t
-	p := t.peers.ensure(verdict.To, now)
+	p := t.peers.ensure(to, now)
 	p.used.set(now)
-	if !t.peers.hold(p, packet, now) {
+	if !t.peers.hold(p, c) {
 		t.counts.drop(ErrQueueFull, 1)
 	}
 	// A session that began meanwhile has already released the others.
@@ -165,7 +179,7 @@ func (g *gate) Write(bufs [][]byte, offset int) (int, error) {
 			t.counts.drop(verdict.Refusal, 1)
 			continue
 		case verdict.To != nil:
-			g.resubmit(bytes.Clone(packet))
+			g.resubmit(newParcel(&pass, packet))
 		case !t.pings.answer(packet):
 			local = append(local, buf)
 		}

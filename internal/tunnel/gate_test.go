@@ -127,7 +127,7 @@ func TestRemovingAPhoneKeepsItsGatewaysTunnels(t *testing.T) {
 		gateway, a := w.up("gateway"), w.up("a")
 		relayed := func() bool { // as a gateway would that ignores the removal
 			before := a.gotFrom(phone.Addr)
-			gateway.gate.resubmit(datagram(phone.Addr, a.member.Addr))
+			gateway.gate.resubmit(parcel{packet: datagram(phone.Addr, a.member.Addr), until: time.Hour})
 			time.Sleep(time.Second)
 			return a.gotFrom(phone.Addr) > before
 		}

@@ -161,6 +161,7 @@ func (t *Tunnel) answer(v *view.View, m *roster.Member, n note) {
 		return
 	}
 	p.stopAsking()
+	t.forgetLapse(p, n)
 	t.useSecret(v, p, secret)
 	if p.wg.SendHandshakeResponse() != nil {
 		return
@@ -190,6 +191,8 @@ func (t *Tunnel) replied(v *view.View, m *roster.Member, n note) {
 		t.askAgain(p, a)
 		return
 	}
+	t.forgetLapse(p, n)
+	p.flushStaged(t.uptime())
 	t.useSecret(v, p, shared(a.secrets, n.Epochs))
 	t.peers.expect(p, session{local: field(n.Packet, 2), remote: field(n.Packet, 1), ours: true, began: a.began})
 	t.bind.deliver(p, n.Packet)
@@ -242,6 +245,7 @@ func (t *Tunnel) sending(p *peer, packets [][]byte) {
 // yet, so it only ever decides when to send, never what may pass.
 func (t *Tunnel) heard(p *peer, index uint32) {
 	p.nextCheck.set(0)
+	p.flushStaged(t.uptime())
 	if s := p.unproven.Load(); s != nil && s.local == index {
 		t.prove(p, s)
 	}

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"slices"
+	"time"
 
 	"golang.zx2c4.com/wireguard/device"
 
@@ -47,6 +48,8 @@ type note struct {
 	Newest uint64   `cbor:"6,keyasint,omitempty"`
 	Nonce  [16]byte `cbor:"7,keyasint,omitzero"`
 	Index  uint32   `cbor:"8,keyasint,omitempty"`
+	// Reopened is how long ago the sender's lapse ended, if it has just had one.
+	Reopened time.Duration `cbor:"9,keyasint,omitempty"`
 }
 
 // A letter is a note as it arrived: from a known sender, but perhaps replayed.
@@ -83,7 +86,7 @@ func is(packet []byte, kind uint32, size int) bool {
 }
 
 func (t *Tunnel) post(to wire.Key, n note) {
-	n.Version = noteVersion
+	n.Version, n.Reopened = noteVersion, t.reopened(to)
 	t.cfg.Mux.Send(to, path.Tunnel, wire.Encode(n))
 }
 

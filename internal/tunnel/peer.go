@@ -1,7 +1,6 @@
 package tunnel
 
 import (
-	"bytes"
 	"maps"
 	"net/netip"
 	"slices"
@@ -14,16 +13,6 @@ import (
 
 	"qmesh/internal/roster"
 	"qmesh/internal/wire"
-)
-
-// Limits on the packets that wait for a session. They wait here, at their own
-// size, because inside wireguard-go each would pin 64 KiB.
-const (
-	maxHeldForPeer = 256
-	maxHeldBytes   = 4 << 20
-	// Past its first few packets a peer may fill only half of the room, so that
-	// floods towards dead peers leave some for the rest.
-	assuredHeld = 4
 )
 
 // usableFor ends a little before WireGuard rejects a session.
@@ -41,20 +30,22 @@ type peer struct {
 	tunnel wire.TunnelKey
 	phone  bool
 
-	heldSince  moment // when the oldest held packet came
+	staged     moment // when WireGuard was given a packet; 0 if it has sent one since
 	used       moment // when the gate last passed a packet
 	expires    moment // when the session stops being usable
 	nextWanted moment // when a held packet may next prompt a handshake
 	nextCheck  moment // when to ask whether it has lost the session; 0 if it has answered all we sent
 
+	// wg is set once, by the control goroutine, before there is any session.
+	wg *device.Peer
+
 	// Owned by the control goroutine.
-	wg       *device.Peer
 	claims   []netip.Prefix
 	psk      [32]byte
 	answered answered
 
 	// Guarded by peerTable.mu.
-	held    [][]byte
+	held    []parcel
 	indexes []uint32 // by which its packets name our sessions, oldest first
 	gone    bool
 
@@ -63,6 +54,8 @@ type peer struct {
 	asking *asking
 	// response is the last that WireGuard made.
 	response []byte
+	// remote is the index by which a phone knows its newest session.
+	remote atomic.Uint32
 	// unproven is the session that no packet has used yet, if any.
 	unproven atomic.Pointer[session]
 }
@@ -162,40 +155,4 @@ func (t *peerTable) expect(p *peer, s session) {
 	}
 	p.indexes = append(p.indexes, s.local)
 	t.byIndex[s.local] = p
-}
-
-// hold keeps a copy of a packet until p has a session, if there is room.
-func (t *peerTable) hold(p *peer, packet []byte, now time.Duration) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	room := maxHeldBytes
-	if len(p.held) >= assuredHeld {
-		room /= 2
-	}
-	if p.gone || len(p.held) >= maxHeldForPeer || t.heldBytes+len(packet) > room {
-		return false
-	}
-	if len(p.held) == 0 {
-		p.heldSince.set(now)
-	}
-	p.held = append(p.held, bytes.Clone(packet))
-	t.heldBytes += len(packet)
-	return true
-}
-
-func (t *peerTable) holding(p *peer) bool {
-	t.mu.RLock()
-	defer t.mu.RUnlock()
-	return len(p.held) > 0
-}
-
-func (t *peerTable) release(p *peer) [][]byte {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	held := p.held
-	p.held = nil
-	for _, packet := range held {
-		t.heldBytes -= len(packet)
-	}
-	return held
 }

@@ -55,7 +55,7 @@ func (t *Tunnel) Ping(ctx context.Context, target netip.Addr) (time.Duration, er
 	defer t.pings.count.Add(-1)
 	defer t.pings.waiting.Delete(e)
 	began := time.Now()
-	t.gate.resubmit(buf[headroom:])
+	t.gate.resubmit(newParcel(&pass, buf[headroom:]))
 	select {
 	case <-replied:
 		return time.Since(began), nil

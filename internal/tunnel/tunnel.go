@@ -93,6 +93,7 @@ type Tunnel struct {
 	inbound, outbound *window
 	port              atomic.Uint32
 	peers             peerTable
+	term              term
 	pings             pingTable
 	counts            counters
 

@@ -32,6 +32,10 @@ func simulate(t *testing.T, test func(t *testing.T)) {
 	synctest.Test(t, test)
 }
 
+func simulateCase(t *testing.T, name string, test func(t *testing.T)) {
+	t.Run(name, func(t *testing.T) { simulate(t, test) })
+}
+
 // A world is real tunnels, with real WireGuard, on a network in memory.
 type world struct {
 	t      *testing.T
