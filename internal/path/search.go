@@ -4,6 +4,8 @@ import (
 	"net/netip"
 	"slices"
 	"time"
+
+	"qmesh/internal/view"
 )
 
 const (
@@ -48,11 +50,12 @@ type search struct {
 type held struct {
 	channel Channel
 	packet  []byte
+	lease   *view.View
 }
 
 // hold keeps the newest few packets of each channel. Older ones have mostly been
 // retried since, and would arrive as a burst of duplicates.
-func (s *search) hold(channel Channel, packet []byte) {
+func (s *search) hold(channel Channel, packet []byte, lease *view.View) {
 	room, same := maxHeldOther, func(h held) bool { return h.channel == channel }
 	if channel >= firstChannel {
 		room = maxHeld
@@ -66,7 +69,7 @@ func (s *search) hold(channel Channel, packet []byte) {
 		oldest := slices.IndexFunc(s.held, same)
 		s.held = slices.Delete(s.held, oldest, oldest+1)
 	}
-	s.held = append(s.held, held{channel, packet})
+	s.held = append(s.held, held{channel, packet, lease})
 }
 
 // patience is how long p may take to answer.
@@ -217,6 +220,9 @@ func (m *Mux) found(p *peer, changed bool) {
 	// A relay drops what comes from a NAT's new port, until that has answered a challenge.
 	if changed || s.attempts > 1 || p.route.relay != nil {
 		for _, h := range s.held {
+			if h.lease != nil && !h.lease.Leased(m.config.Clock.Now()) {
+				continue
+			}
 			n := p.need()
 			n.channel = h.channel
 			m.write(m.postOn(p, p.route, h.packet, n))

@@ -108,9 +108,9 @@ func (m *Mux) post(p *peer, packet []byte, n need) parcel {
 	switch s := p.search; {
 	case s == nil:
 	case message:
-		s.hold(n.channel, packet)
+		s.hold(n.channel, packet, nil)
 	case stale || s.attempts > 0 || !p.reachable():
-		s.hold(n.channel, bytes.Clone(packet)) // QUIC and WireGuard reuse their buffers
+		s.hold(n.channel, bytes.Clone(packet), m.leaseFor(packet)) // QUIC and WireGuard reuse their buffers
 	}
 	if p.route == (route{}) {
 		return parcel{}
