@@ -64,7 +64,7 @@ func (l *Lab) Run(ctx context.Context, c Command) Result {
 	cmd.Stdin, cmd.Stdout, cmd.Stderr = strings.NewReader(c.Stdin), &stdout, &stderr
 	detach(cmd)
 	ran := l.describe(c)
-	if err := cmd.Start(); err != nil {
+	if err := n.launch(cmd); err != nil {
 		return Result{Command: c, Exit: -1, Stderr: err.Error()}
 	}
 	defer context.AfterFunc(ctx, func() {

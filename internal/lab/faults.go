@@ -126,8 +126,11 @@ func (n *node) suffer(s scenario.Step) error {
 			*wall = 0
 		}
 		return n.apply()
-	case scenario.Steal, scenario.Lie, scenario.Withhold, scenario.Flood, scenario.Behave:
+	case scenario.Steal, scenario.Lie, scenario.Withhold, scenario.Flood, scenario.Behave, scenario.Stall, scenario.Forge, scenario.Stale, scenario.Replay:
 		n.misbehave(s)
+		return n.apply()
+	case scenario.Trace:
+		n.settings.Traced = true
 		return n.apply()
 	default:
 		return n.harmDisk(s)
@@ -179,6 +182,14 @@ func (n *node) misbehave(s scenario.Step) {
 		conduct.Lie = true
 	case scenario.Withhold:
 		conduct.Withhold = true
+	case scenario.Stall:
+		conduct.Stall = true
+	case scenario.Forge:
+		conduct.Forge = true
+	case scenario.Stale:
+		conduct.Stale = true
+	case scenario.Replay:
+		conduct.Replay = true
 	case scenario.Flood:
 		conduct.Flood, effect = cmp.Or(s.Rate, floodRate), record.Flooding
 	default:

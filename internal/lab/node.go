@@ -35,6 +35,7 @@ var (
 type node struct {
 	*scenario.Device
 	lab *Lab
+	launcher
 	// live is the process while it runs and is not paused.
 	live atomic.Pointer[process]
 
@@ -91,11 +92,14 @@ func (n *node) start() error {
 		return err
 	}
 	n.process = p
+	n.newest.Store(p)
 	err = p.call("Start", device.Config{
 		Name: n.Name, State: n.state(), Journal: n.journal(), Network: n.lab.network.dir, Host: n.Index,
 		Hold: n.lab.hold(), Settings: n.settings, Doomed: n.lab.doomed(),
 	}, nil)
-	if err != nil {
+	if err != nil && p.doomed.Load() { // by KillHeld
+		return err
+	} else if err != nil {
 		n.kill()
 		n.lab.note(record.Event{Kind: record.Unstarted, Device: n.Name, Text: err.Error()})
 		return fmt.Errorf("%w: %w", errUnstarted, err)
@@ -130,7 +134,7 @@ func (n *node) spawn() (*process, error) {
 	if err := errors.Join(inErr, outErr); err != nil {
 		return nil, err
 	}
-	if err := p.cmd.Start(); err != nil {
+	if err := n.launch(p.cmd); err != nil {
 		return nil, err
 	}
 	// Waiting for a process holds a thread, so wait only once its output has ended.

@@ -54,6 +54,8 @@ type Settings struct {
 	Clock   ClockState
 	Flows   map[string]scenario.Flow
 	Conduct Conduct
+	// Traced records the votes and grants that a voucher sends.
+	Traced bool
 }
 
 // A Query asks for a sample.
@@ -120,7 +122,9 @@ func (d *Device) Start(c Config, _ *None) error {
 	d.recorder = &recorder{device: c.Name, journal: journal, hold: c.Hold}
 	d.clock.set(c.Clock)
 	d.rogue.liar = liar.New(wire.Scope{Log: identity.Invitation.Log}, identity.Key())
+	d.rogue.self, d.rogue.tricks.recorder = identity.Key().Public(), d.recorder
 	d.rogue.conduct.Store(&c.Conduct)
+	d.rogue.traced.Store(c.Traced)
 
 	// The first view shows what was on disk, before any peer could add to it.
 	began, tamper := record.Now(), d.rogue.tamper()
@@ -201,6 +205,7 @@ func (d *Device) address(name string) (netip.Addr, bool) {
 func (d *Device) Set(s Settings, _ *None) error {
 	d.clock.set(s.Clock)
 	d.rogue.set(s.Conduct)
+	d.rogue.traced.Store(s.Traced)
 	d.traffic.setFlows(s.Flows)
 	return nil
 }

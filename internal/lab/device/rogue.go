@@ -26,6 +26,8 @@ type Conduct struct {
 	Lie bool
 	// Flood is how many junk or replayed messages to send each second.
 	Flood int
+	// These are the tricks of the scenario's steps with the same names.
+	Stall, Forge, Stale, Replay bool
 }
 
 // Bounds on the messages that a flooding device keeps to replay.
@@ -36,7 +38,10 @@ const (
 
 // A rogue stands between the replica and the world.
 type rogue struct {
+	self    wire.Key
 	liar    *liar.Liar
+	tricks  trickster
+	traced  atomic.Bool
 	daemon  atomic.Pointer[daemon.Daemon]
 	conduct atomic.Pointer[Conduct]
 	// honest is the last view from before the device was stolen.
@@ -84,7 +89,7 @@ func (r *rogue) incoming(from wire.Key, body []byte) []byte {
 		r.mu.Unlock()
 	}
 	d := r.daemon.Load()
-	if !conduct.Lie || d == nil {
+	if body = r.tricks.incoming(d, conduct, from, body); body == nil || !conduct.Lie || d == nil {
 		return body
 	}
 	lies, handled := r.liar.Reply(from, body)
@@ -97,11 +102,15 @@ func (r *rogue) incoming(from wire.Key, body []byte) []byte {
 	return body
 }
 
-func (r *rogue) outgoing(_ wire.Key, body []byte) []byte {
-	if conduct := r.conduct.Load(); conduct.Withhold || conduct.Lie {
+func (r *rogue) outgoing(to wire.Key, body []byte) []byte {
+	d, conduct := r.daemon.Load(), r.conduct.Load()
+	if conduct.Withhold || conduct.Lie {
 		return nil
 	}
-	return body
+	if r.traced.Load() {
+		r.tricks.trace(d, r.self, to, body)
+	}
+	return r.tricks.outgoing(d, conduct, to, body)
 }
 
 // flood sends to the device's links and, without a link, to the vouchers.

@@ -48,7 +48,11 @@ const (
 	Lie        Verb = "lie"      // grant fresh leases whatever it knows, and withhold removals
 	Withhold   Verb = "withhold" // pass on nothing
 	Flood      Verb = "flood"    // send junk and replays to other members
-	Behave     Verb = "behave"   // end those three, and silence a stolen device
+	Stall      Verb = "stall"    // claim to be ahead and answer no pull; say "wait" to each request for a lease
+	Forge      Verb = "forge"    // claim to be ahead, and serve forged checkpoints
+	Stale      Verb = "stale"    // stay behind, claim to be ahead, and serve that old checkpoint
+	Replay     Verb = "replay"   // answer requests for leases with the grants that it passed on before
+	Behave     Verb = "behave"   // end all of those, and silence a stolen device
 	DoubleSign Verb = "double-sign"
 	BadInput   Verb = "bad-input"
 )
@@ -60,6 +64,7 @@ const (
 	Approve Verb = "approve" // all that waits
 	Command Verb = "command" // qmesh with Args, as Admin if that is set
 	Sample  Verb = "sample"  // state and counters, under Label
+	Trace   Verb = "trace"   // record the votes and grants that a voucher sends
 )
 
 // undo maps every verb to the one that ends it, if there is one.
@@ -68,6 +73,7 @@ var undo = map[Verb]Verb{
 	SaveDisk: "", OldDisk: Start, EmptyDisk: Start, TornDisk: Start, FillDisk: FreeDisk, FreeDisk: "",
 	Partition: Heal, Heal: "", SetUplink: SetUplink, Move: "", Clock: Clock,
 	Steal: Behave, Lie: Behave, Withhold: Behave, Flood: Behave, Behave: "", DoubleSign: "", BadInput: "",
+	Stall: Behave, Forge: Behave, Stale: Behave, Replay: Behave, Trace: "",
 	Remove: "", Add: "", Approve: "", Command: "", Sample: "",
 }
 

@@ -41,14 +41,7 @@ func New(scope wire.Scope, key wire.Signer) *Liar {
 //   - tells a voucher that has restarted that there is no lock
 //   - gives a false group secret, and withholds receipts while claiming to have had the order for ages
 func (l *Liar) Reply(from wire.Key, body []byte) (replies [][]byte, handled bool) {
-	kind, payload, err := replica.Unframe(body)
-	if err != nil || kind != replica.KindVoucher {
-		return nil, false
-	}
-	m, err := wire.Decode[replica.VoucherMessage](payload)
-	if err != nil {
-		return nil, false
-	}
+	m := Open(body)
 	var lie replica.VoucherMessage
 	switch {
 	case m.Lease != nil && m.Lease.Ask != nil:

@@ -1,0 +1,33 @@
+package labtest
+
+import (
+	"qmesh/internal/lab/disk"
+	"qmesh/internal/lab/scenario"
+)
+
+// Install makes some devices' later daemons and commands those of another build
+// of qmesh-lab, or with "" of the test's own program again.
+func (l *Lab) Install(program string, on ...string) {
+	l.t.Helper()
+	for _, device := range l.Select(on...) {
+		l.must(l.lab.Install(device, program))
+	}
+}
+
+// Trap returns a trap for the write steps of a device's later daemons and
+// commands. It skips the test if this machine can't set one.
+func (l *Lab) Trap(device string) *disk.Trap {
+	l.t.Helper()
+	trap := must(l, l.lab.Trap, device)
+	l.t.Cleanup(func() {
+		trap.Close()
+		trap.Kill()
+	})
+	return trap
+}
+
+// KillHeld kills what a device's trap holds. how is scenario.Kill or scenario.PowerLoss.
+func (l *Lab) KillHeld(device string, how scenario.Verb) {
+	l.t.Helper()
+	l.must(l.lab.KillHeld(device, how))
+}
