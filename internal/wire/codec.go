@@ -22,7 +22,7 @@ var (
 		IndefLength:   cbor.IndefLengthForbidden,
 		NilContainers: cbor.NilContainerAsEmpty,
 		TagsMd:        cbor.TagsForbidden,
-	}.EncMode())
+	}.UserBufferEncMode())
 	decoder = must(cbor.DecOptions{
 		DupMapKey:         cbor.DupMapKeyEnforcedAPF,
 		IndefLength:       cbor.IndefLengthForbidden,
@@ -43,7 +43,7 @@ func must[T any](v T, err error) T {
 // Encode returns the deterministic CBOR form of v (RFC 8949, section 4.2.1).
 // It panics on a type that CBOR cannot hold, which is a programming error.
 func Encode[T any](v T) []byte {
-	return must(encoder.Marshal(v))
+	return must(encoder.Marshal(&v))
 }
 
 // Decode is the inverse of Encode. It accepts only the bytes that Encode would
@@ -56,7 +56,8 @@ func Decode[T any](data []byte) (T, error) {
 	if err := decoder.Unmarshal(data, &v); err != nil {
 		return zero, fmt.Errorf("%w: %w", ErrMalformed, err)
 	}
-	if !bytes.Equal(Encode(v), data) {
+	again := bytes.NewBuffer(make([]byte, 0, len(data)))
+	if err := encoder.MarshalToBuffer(&v, again); err != nil || !bytes.Equal(again.Bytes(), data) {
 		return zero, fmt.Errorf("%w: not in canonical form", ErrMalformed)
 	}
 	return v, nil

@@ -57,6 +57,35 @@ func (h *Hash) UnmarshalText(text []byte) error {
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (k *Key) UnmarshalText(text []byte) error { return (*Hash)(k).UnmarshalText(text) }
 
+// The CBOR library copies a bare array byte by byte, through reflection. These
+// methods give the same encoding in a fraction of the time.
+
+// MarshalBinary implements encoding.BinaryMarshaler.
+func (h Hash) MarshalBinary() ([]byte, error) { return h[:], nil }
+
+// MarshalBinary implements encoding.BinaryMarshaler.
+func (k Key) MarshalBinary() ([]byte, error) { return k[:], nil }
+
+// MarshalBinary implements encoding.BinaryMarshaler.
+func (s Sig) MarshalBinary() ([]byte, error) { return s[:], nil }
+
+// UnmarshalBinary implements encoding.BinaryUnmarshaler.
+func (h *Hash) UnmarshalBinary(data []byte) error { return fill(h[:], data) }
+
+// UnmarshalBinary implements encoding.BinaryUnmarshaler.
+func (k *Key) UnmarshalBinary(data []byte) error { return fill(k[:], data) }
+
+// UnmarshalBinary implements encoding.BinaryUnmarshaler.
+func (s *Sig) UnmarshalBinary(data []byte) error { return fill(s[:], data) }
+
+func fill(array, data []byte) error {
+	if len(data) != len(array) {
+		return fmt.Errorf("%d bytes where %d belong", len(data), len(array))
+	}
+	copy(array, data)
+	return nil
+}
+
 // Check refuses a key that is not on the curve, or for which anyone can sign.
 func (k Key) Check() error {
 	_, err := k.point()
