@@ -47,7 +47,7 @@ func Dial(dir string) (*Client, error) {
 func (c *Client) Close() error { return nil }
 
 // post is send, but fails with ErrSilent if the daemon stops running meanwhile.
-func (c *Client) post(ctx context.Context, name string, body []byte, read func(io.Reader) error) error {
+func (c *Client) post(ctx context.Context, name string, body []byte, read func(*http.Response) error) error {
 	return c.attend(ctx, func(ctx context.Context, _ func()) error { return c.send(ctx, name, body, read) })
 }
 
@@ -78,7 +78,7 @@ func (c *Client) fallsSilent(ctx context.Context) bool {
 		case <-time.After(checkEvery):
 		}
 		check, cancel := context.WithTimeout(ctx, c.patience)
-		err := c.send(check, "alive", nil, func(io.Reader) error { return nil })
+		err := c.send(check, "alive", nil, func(*http.Response) error { return nil })
 		cancel()
 		if ctx.Err() == nil && (errors.Is(err, context.DeadlineExceeded) || errors.Is(err, ErrSilent)) {
 			return true
@@ -87,7 +87,7 @@ func (c *Client) fallsSilent(ctx context.Context) bool {
 }
 
 // send sends one request and hands its answer to read.
-func (c *Client) send(ctx context.Context, name string, body []byte, read func(io.Reader) error) error {
+func (c *Client) send(ctx context.Context, name string, body []byte, read func(*http.Response) error) error {
 	req, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://qmesh"+version+name, bytes.NewReader(body))
 	if err != nil {
 		return err
@@ -98,7 +98,7 @@ func (c *Client) send(ctx context.Context, name string, body []byte, read func(i
 	}
 	defer resp.Body.Close()
 	if resp.StatusCode == http.StatusOK {
-		return read(resp.Body)
+		return read(resp)
 	}
 	var f failure
 	if err := json.NewDecoder(resp.Body).Decode(&f); err != nil {
@@ -110,7 +110,7 @@ func (c *Client) send(ctx context.Context, name string, body []byte, read func(i
 func call[Out, In any](ctx context.Context, c *Client, name string, in In) (out Out, err error) {
 	body, err := json.Marshal(in)
 	if err == nil {
-		err = c.post(ctx, name, body, func(r io.Reader) error { return json.NewDecoder(r).Decode(&out) })
+		err = c.post(ctx, name, body, func(r *http.Response) error { return json.NewDecoder(r.Body).Decode(&out) })
 	}
 	return out, err
 }
@@ -169,8 +169,10 @@ func (c *Client) AddPeer(ctx context.Context, addr string) (wire.Key, error) {
 func (c *Client) Export(ctx context.Context, what What) (data []byte, err error) {
 	body, err := json.Marshal(what)
 	if err == nil {
-		err = c.post(ctx, "export", body, func(r io.Reader) (err error) {
-			data, err = io.ReadAll(r)
+		err = c.post(ctx, "export", body, func(r *http.Response) error {
+			file := bytes.NewBuffer(make([]byte, 0, min(r.ContentLength, MaxImport)+bytes.MinRead))
+			_, err := file.ReadFrom(r.Body)
+			data = file.Bytes()
 			return err
 		})
 	}
@@ -182,16 +184,16 @@ func (c *Client) Import(ctx context.Context, data []byte) (out Outcome, err erro
 	if len(data) > MaxImport {
 		return out, errOversized
 	}
-	err = c.post(ctx, "import", data, func(r io.Reader) error { return json.NewDecoder(r).Decode(&out) })
+	err = c.post(ctx, "import", data, func(r *http.Response) error { return json.NewDecoder(r.Body).Decode(&out) })
 	return out, err
 }
 
 // Watch implements Service. Once it has begun, it waits out a pause of the daemon.
 func (c *Client) Watch(ctx context.Context, each func(view.Event) error) error {
 	return c.attend(ctx, func(ctx context.Context, excuse func()) error {
-		return c.send(ctx, "watch", nil, func(r io.Reader) error {
+		return c.send(ctx, "watch", nil, func(r *http.Response) error {
 			excuse()
-			return readEvents(ctx, r, each)
+			return readEvents(ctx, r.Body, each)
 		})
 	})
 }
