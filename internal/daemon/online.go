@@ -33,6 +33,7 @@ func (d *Daemon) goOnline() error {
 		return err
 	}
 	go d.writeLog()
+	go d.sweep()
 	go d.serveOrders()
 	d.serveDirect()
 	if err := d.mesh.Start(); err != nil {

@@ -1,0 +1,52 @@
+package daemon
+
+import (
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+)
+
+// A voucher's work comes in bursts, such as a site's handshakes or a newcomer's fetch
+// of the whole log. Go would keep what a burst took until minutes after it.
+const (
+	// A period in which the process allocates less than calmBytes is calm.
+	calmPeriod = 3 * time.Second
+	calmBytes  = 512 << 10
+	// litterBytes is how much must have been allocated for a sweep to be worth its collection.
+	litterBytes = 1 << 20
+)
+
+// A sweeper decides from the count of all bytes ever allocated when to give memory back.
+type sweeper struct{ seen, swept uint64 }
+
+// due is called once in each calmPeriod.
+func (s *sweeper) due(allocated uint64) bool {
+	calm := allocated-s.seen < calmBytes
+	if s.seen = allocated; !calm || allocated-s.swept < litterBytes {
+		return false
+	}
+	s.swept = allocated
+	return true
+}
+
+// sweep gives a voucher's spare memory back whenever it is calm again. Other devices
+// have little to spare, and would pay for the fresh pages during the next removal.
+func (d *Daemon) sweep() {
+	allocated := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
+	for s := new(sweeper); ; {
+		select {
+		case <-d.done:
+			return
+		case <-time.After(calmPeriod):
+		}
+		if v := d.View(); !v.IsVoucher(v.Self) {
+			continue
+		}
+		if metrics.Read(allocated); s.due(allocated[0].Value.Uint64()) {
+			debug.FreeOSMemory()
+			if err := d.db.Release(); err != nil {
+				d.cfg.Logger.Debug("cannot release the database's pages", "cause", err)
+			}
+		}
+	}
+}
