@@ -110,7 +110,10 @@ func (v *Voucher) adopt(r *Report) error {
 func (v *Voucher) answer(to wire.Key, p *peer, poll *Report) {
 	r := v.report()
 	r.Answer = poll.Poll
-	if lock := v.durable.Lock; lock != nil && lock.Ballot.Round == r.Locked && above(r.Locked, poll.Locked) {
+	// A poller that is behind will fetch the seal. Its lock would be a quorum's signatures again, from everyone asked.
+	_, sealed := v.cfg.Log.Head()
+	needless := poll.Position < r.Position && r.Locked == sealed
+	if lock := v.durable.Lock; lock != nil && lock.Ballot.Round == r.Locked && above(r.Locked, poll.Locked) && !needless {
 		r.Lock = lock
 	}
 	if p.echo != nil && above(p.echo.Ballot.Round, poll.Top) {
