@@ -14,9 +14,6 @@ import (
 // during a suspend, so one set for the replica's next wake could fire days late.
 const glance = time.Second
 
-// lull is how long a device that has passed an order on leaves the processor to it.
-const lull = 60 * time.Millisecond
-
 // step gives the replica one event and carries out what follows. It does nothing
 // once the device is stopping, and reports that.
 func (d *Daemon) step(event func(r *replica.Replica, now clock.Time)) (ran bool) {
@@ -54,19 +51,22 @@ func (d *Daemon) apply(now clock.Time) {
 		stamp = d.cfg.Clock.Now().Wall
 	}
 	if len(effects.Writes) > 0 {
-		d.disk.written, d.owed.sync = effects.Seq, true
+		d.disk.written, d.disk.syncAt = effects.Seq, min(d.disk.syncAt, effects.SyncAt)
 		d.db.Write(effects.Writes, effects.Seq)
 	}
 	if d.mesh != nil {
-		d.transmit(&effects, now)
+		d.transmit(&effects)
 	}
 	for _, e := range effects.Events {
 		e.Time = stamp
 		d.report(e)
 	}
-	wake := min(effects.Wake, now.Boot+glance)
-	if now.Boot < d.owed.after {
-		wake = min(wake, d.owed.after)
+	if d.disk.syncAt <= now.Boot {
+		d.startSync()
+	}
+	wake := min(effects.Wake, d.disk.syncAt, now.Boot+glance)
+	if now.Boot < effects.QuietUntil {
+		wake = min(wake, effects.QuietUntil)
 	} else {
 		d.settle()
 	}
@@ -77,17 +77,11 @@ func (d *Daemon) apply(now clock.Time) {
 
 // owed is the work that follows from effects but that no gate waits for.
 type owed struct {
-	sync, view bool
-	log        []view.Event
-	// after keeps it back while a neighbour's order spreads. The gate is closed
-	// meanwhile, and nothing is reported as saved.
-	after time.Duration
+	view bool
+	log  []view.Event
 }
 
 func (d *Daemon) settle() {
-	if d.owed.sync {
-		d.db.Sync()
-	}
 	if d.owed.view {
 		d.tunnel.ViewChanged()
 		d.mux.ViewChanged()
@@ -108,13 +102,10 @@ func (d *Daemon) report(e view.Event) {
 	d.owed.log = append(d.owed.log, e)
 }
 
-func (d *Daemon) transmit(effects *replica.Effects, now clock.Time) {
+func (d *Daemon) transmit(effects *replica.Effects) {
 	for _, u := range effects.Urgent {
 		if body := d.outgoing(wire.Key{}, u.Body); body != nil {
-			d.mesh.Spread(body, u.From)
-		}
-		if d.owed.after == 0 && u.From != d.View().Self {
-			d.owed.after = now.Boot + lull
+			d.mesh.Spread(body, u.From, u.Old)
 		}
 	}
 	for _, s := range effects.Sends {

@@ -19,6 +19,7 @@ import (
 // diskState is how far the database has got with the replica's writes.
 type diskState struct {
 	written, synced uint64
+	syncAt          time.Duration // when to start the next sync
 	err             error         // of the last attempt
 	changed         chan struct{} // closed and replaced after each attempt
 	lost            bool          // the database was missing at the start
@@ -29,10 +30,17 @@ func (d *Daemon) openDisk(patience time.Duration) (err error) {
 	if _, err := os.Stat(name); errors.Is(err, fs.ErrNotExist) {
 		d.disk.lost = true
 	}
+	d.disk.syncAt = replica.Never
 	if d.db, err = store.Open(name, patience, d.synced); err == nil {
 		d.closers = append(d.closers, d.db)
 	}
 	return err
+}
+
+// startSync needs mu.
+func (d *Daemon) startSync() {
+	d.disk.syncAt = replica.Never
+	d.db.Sync()
 }
 
 func (d *Daemon) synced(seq uint64, err error) {
@@ -57,6 +65,9 @@ func diskWarning(err error) string {
 func (d *Daemon) flush(ctx context.Context) error {
 	d.mu.Lock()
 	want, disk := d.disk.written, d.disk
+	if disk.syncAt != replica.Never {
+		d.startSync()
+	}
 	d.mu.Unlock()
 	for disk.synced < want {
 		select {

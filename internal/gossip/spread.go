@@ -75,8 +75,9 @@ type spreader struct {
 }
 
 // Spread passes on an order or a proof that from brought, or that began here if
-// from is this device. It never blocks.
-func (m *Mesh) Spread(body []byte, from wire.Key) {
+// from is this device. An old one, which the vouchers have had already, goes only
+// to neighbours. It never blocks.
+func (m *Mesh) Spread(body []byte, from wire.Key, old bool) {
 	if len(body) >= path.MaxMessage {
 		for _, n := range m.members() {
 			m.Send(n.key, body)
@@ -91,7 +92,7 @@ func (m *Mesh) Spread(body []byte, from wire.Key) {
 	flood := !fromVoucher || !voucher && slices.ContainsFunc(neighbours, func(n neighbour) bool { return n.key == from && n.far })
 
 	var sent []wire.Key
-	if voucher && !fromVoucher {
+	if voucher && !fromVoucher && !old {
 		for _, n := range neighbours {
 			if n.voucher && n.far && len(sent) < handoffs && !v.IsBarred(n.key) {
 				m.cfg.Mux.Send(n.key, path.Urgent, append([]byte{handoff}, body...))

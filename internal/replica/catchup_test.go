@@ -213,3 +213,24 @@ func TestTheOnlyHolderOfASavedEntryReturns(t *testing.T) {
 		})
 	}
 }
+
+func TestALoggedRemovalBitesBeforeAnyPullIsAnswered(t *testing.T) {
+	for _, behind := range []int{0, 10, 5000} {
+		m := newMesh(t, 10, 5)
+		away := m.start(gateway(1))
+		m.org.Fill(behind, 0)
+		m.org.Append(m.org.Remove(laptop(1, 2)))
+		m.org.Append(m.org.Add(newcomer("new")))
+		m.tamper = func(_, _ *device, body []byte) []byte {
+			if kindOf(body) == replica.KindAnswer {
+				return nil
+			}
+			return body
+		}
+		m.link(away, m.start(laptop(1, 1)))
+		m.await("it bars the key", 3*hop, func() bool { return away.view.IsBarred(m.org.Key(laptop(1, 2))) })
+		if away.view.Position != 0 || len(away.urgent) != 1 || !away.urgent[0].Old {
+			t.Errorf("at position %d it passed on %+v; want one order, marked old", away.view.Position, away.urgent)
+		}
+	}
+}

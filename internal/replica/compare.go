@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"qmesh/internal/chain"
 	"qmesh/internal/wire"
 )
 
@@ -106,13 +107,18 @@ func (r *Replica) receiveSummary(from wire.Key, s summary) error {
 		return err
 	}
 	held := r.holdings()
-	// Orders and proofs never wait for a pull, which a stalling peer can delay.
-	for _, b := range held.urgentBeyond(s.Items, pullBudget) {
-		b.Log = r.cfg.Scope.Log
-		r.serve(from, Frame(KindUrgent, wire.Encode(b)), false)
-	}
 	if s.Reply && (s.Length < r.length() || s.Length == r.length() && exceeds(held.items, s.Items)) {
 		r.summarise(l, false)
+	}
+	// Orders and proofs never wait for a pull, which a stalling peer can delay.
+	var logged []chain.Order
+	if 0 < s.Length && s.Length < r.length() {
+		logged = r.ledger.LoggedOrders(s.Length)
+		r.bill(from, costOfAnswer)
+	}
+	for _, b := range held.urgentBeyond(s.Items, logged, pullBudget) {
+		b.Log = r.cfg.Scope.Log
+		r.serve(from, Frame(KindUrgent, wire.Encode(b)), false)
 	}
 	return nil
 }

@@ -136,3 +136,32 @@ func TestAnUnreadableEntryIsNeverSkipped(t *testing.T) {
 		})
 	}
 }
+
+func TestALaptopSyncsAnAddOnceAndALoneVoteSoon(t *testing.T) {
+	m := newMesh(t, 10, 3)
+	gateways, laptops := m.clinics(1, 3)
+	desk, d := laptops[0], laptops[1]
+	m.patient = true
+	before := d.syncs
+	n := chaintest.Child(m.org.Head, m.org.Add(newcomer("new")))
+	for _, admin := range m.org.Quorum(n) {
+		desk.take(records(m.org.Vote(n.Entry, admin)))
+		m.run(100*hop, nil)
+	}
+	if len(desk.saw(view.Saved)) != 1 || len(gateways[0].saw(view.Saved)) != 1 || len(d.saw(view.Saved)) != 0 {
+		t.Fatal("the desk and the gateway must sync at once, and the laptop report nothing that it has not synced")
+	}
+	gateways[0].take(chain.Bundle{Seals: []chain.Certificate{*m.org.Accept(n).Seal}})
+	m.await("the laptop accepts it", 3*hop, func() bool { return len(d.saw(view.Accepted)) == 1 })
+	if d.syncs != before+1 {
+		t.Errorf("it synced %d times", d.syncs-before)
+	}
+
+	n = chaintest.Child(m.org.Head, m.org.Add(newcomer("newer")))
+	desk.take(records(m.org.Vote(n.Entry, m.org.Admins[0])))
+	m.run(time.Second+10*hop, nil)
+	d.crash()
+	if d.boot(); len(d.Ledger().Nodes()) != 1 {
+		t.Error("a candidate was not on disk after a second")
+	}
+}

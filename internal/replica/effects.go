@@ -24,7 +24,13 @@ type Effects struct {
 	// there is nothing to do.
 	Writes store.Batch
 	Seq    uint64
+	// SyncAt is the reading of clock.Time.Boot at which to start making Writes
+	// durable. Starting sooner does no harm.
+	SyncAt time.Duration
 	Events []view.Event
+	// QuietUntil is when an order will have spread. Work that no gate waits for, such
+	// as dropping a session or writing a line to the log, should wait until then.
+	QuietUntil time.Duration
 	// Wake is the reading of clock.Time.Boot at which to call Tick.
 	Wake time.Duration
 }
@@ -34,6 +40,8 @@ type Urgent struct {
 	Body []byte
 	// From is the peer that brought the news, or the device itself.
 	From wire.Key
+	// Old means that From is ahead of this device, so the vouchers have had the news.
+	Old bool
 }
 
 // A Send is a message for one peer's Receive. Several may share a Body.
@@ -51,6 +59,8 @@ type outbox struct {
 	disk  store.Reader
 	next  Effects
 	stale bool // the published view is out of date
+	// awaited means that something waits for one of next.Writes to be durable.
+	awaited bool
 
 	drained, synced uint64
 	promises        []promise // by seq
@@ -61,10 +71,14 @@ type promise struct {
 	keep func()
 }
 
-func (o *outbox) put(key string, value []byte) { o.next.Writes.Put(key, value) }
-func (o *outbox) del(key string)               { o.next.Writes.Delete(key) }
-func (o *outbox) emit(e view.Event)            { o.next.Events = append(o.next.Events, e) }
-func (o *outbox) republish()                   { o.stale = true }
+func (o *outbox) put(key string, value []byte) {
+	o.next.Writes.Put(key, value)
+	o.awaited = true
+}
+
+func (o *outbox) del(key string)    { o.next.Writes.Delete(key) }
+func (o *outbox) emit(e view.Event) { o.next.Events = append(o.next.Events, e) }
+func (o *outbox) republish()        { o.stale = true }
 
 // afterSync calls keep once every write so far is durable, which may be at once.
 func (o *outbox) afterSync(keep func()) {
@@ -89,9 +103,16 @@ func (o *outbox) release(seq uint64) {
 	}
 }
 
-func (o *outbox) take() Effects {
+// leisure is how long a write that nothing waits for may go unsynced. So a device
+// usually syncs an entry once, with its seal, and not after each vote.
+const leisure = time.Second
+
+func (o *outbox) take(now time.Duration) Effects {
 	e := o.next
-	o.next = Effects{}
+	if e.SyncAt = now; !o.awaited {
+		e.SyncAt += leisure
+	}
+	o.next, o.awaited = Effects{}, false
 	if len(e.Writes) > 0 {
 		o.drained++
 	}

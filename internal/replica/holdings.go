@@ -21,6 +21,7 @@ func itemOf(kind byte, a, b [32]byte) item {
 
 func entryItem(entry wire.Hash) item { return itemOf('e', entry, wire.Hash{}) }
 func voteItem(v chain.Vote) item     { return itemOf('v', v.Entry, v.Admin) }
+func barItem(key wire.Key) item      { return itemOf('b', key, wire.Hash{}) }
 func proofItem(p chain.Proof) item   { return itemOf('p', p.Admin, wire.Hash{}) }
 
 // A digest stands for a head and its items.
@@ -80,7 +81,7 @@ func (r *Replica) nameOrder(o chain.Order, unlogged map[wire.Key]struct{}) order
 	var items []item
 	for _, key := range o.Keys {
 		if _, ok := unlogged[key]; ok {
-			items = append(items, itemOf('b', key, wire.Hash{}))
+			items = append(items, barItem(key))
 		} else if _, logged := r.ledger.Roster().Removed(key); !logged {
 			items = nil
 			break
@@ -125,12 +126,18 @@ func pack[T any](p *packer, into *[]T, object T) bool {
 }
 
 // urgentBeyond returns the complete orders and the proofs that a peer lacks, in
-// bundles of about budget bytes.
-func (h *holdings) urgentBeyond(theirs []item, budget int) (bundles []chain.Bundle) {
+// bundles of about budget bytes. logged holds the orders in the entries that it lacks.
+func (h *holdings) urgentBeyond(theirs []item, logged []chain.Order, budget int) (bundles []chain.Bundle) {
 	p := packer{budget: budget}
 	flush := func() {
 		if !p.Empty() {
 			bundles, p = append(bundles, p.Bundle), packer{budget: budget}
+		}
+	}
+	unbarred := func(key wire.Key) bool { return !among(theirs, barItem(key)) }
+	for _, o := range logged {
+		for slices.ContainsFunc(o.Keys, unbarred) && !pack(&p, &p.Orders, o) {
+			flush()
 		}
 	}
 	for i, o := range h.orders {

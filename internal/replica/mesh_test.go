@@ -26,6 +26,8 @@ type mesh struct {
 	now     time.Duration
 	devices []*device
 	queue   []task // by time
+	// patient has disks wait for Effects.SyncAt. Otherwise they sync at once.
+	patient bool
 	// tamper may change a message, or drop it by returning nil.
 	tamper func(from, to *device, body []byte) []byte
 }
@@ -48,6 +50,8 @@ type device struct {
 	// full stops the disk from syncing.
 	full     bool
 	seq      uint64
+	syncs    int
+	urgent   []replica.Urgent
 	view     *view.View
 	events   []view.Event
 	received map[replica.Kind]int // bytes
@@ -152,6 +156,7 @@ func (d *device) drain() {
 	if e.View != nil {
 		d.view = e.View
 	}
+	d.urgent = append(d.urgent, e.Urgent...)
 	for _, u := range e.Urgent {
 		for _, peer := range d.links {
 			if peer.key != u.From && d.view.Known(peer.key) {
@@ -172,7 +177,10 @@ func (d *device) drain() {
 	if len(e.Writes) > 0 {
 		d.disk.Write(e.Writes)
 		d.seq = e.Seq
-		d.at(d.m.now+hop, d.sync)
+		if !d.m.patient {
+			e.SyncAt = d.m.now
+		}
+		d.at(e.SyncAt+hop, d.sync)
 	}
 	if e.Wake != d.wake {
 		d.wake = e.Wake
@@ -188,6 +196,7 @@ func (d *device) drain() {
 func (d *device) sync() {
 	if !d.full {
 		d.disk.Sync()
+		d.syncs++
 		d.Synced(d.time(), d.seq)
 	}
 }

@@ -28,12 +28,16 @@ func (r *Replica) add(from wire.Key, b chain.Bundle) (chain.News, error) {
 	r.next.Writes.Merge(writes)
 	moved := r.length() != length
 	r.held.valid, r.stepAt = false, r.now.Boot
+	// Votes that are only passing by are on the disks of their origin and of the vouchers.
+	r.awaited = r.awaited || moved || len(news.Barred)+len(news.Convicted) > 0 || from == r.self || len(r.v.seats) > 0
 
 	if !news.Urgent.Empty() {
 		news.Urgent.Log = r.cfg.Scope.Log
 		payload := wire.Encode(news.Urgent)
 		r.urgent.add(payload)
-		r.next.Urgent = append(r.next.Urgent, Urgent{Body: Frame(KindUrgent, payload), From: from})
+		l := r.link(from)
+		r.next.Urgent = append(r.next.Urgent, Urgent{Body: Frame(KindUrgent, payload), From: from, Old: l != nil && l.length > length})
+		r.beginQuiet()
 	}
 	if moved || len(news.Barred)+len(news.Saved) > 0 || frozen != r.ledger.Frozen() {
 		r.refreshMembers()

@@ -16,12 +16,17 @@ import (
 // order has the processor and the uplink to itself.
 const urgentQuiet = 60 * time.Millisecond
 
-// hush puts off the work that an order causes. stepAt is when r.v was due a turn
-// before the order came. More orders do not prolong a quiet.
-func (r *Replica) hush(stepAt time.Duration) {
+// beginQuiet does not prolong a quiet that has begun.
+func (r *Replica) beginQuiet() {
 	if r.quietUntil <= r.now.Boot {
 		r.quietUntil = r.now.Boot + urgentQuiet
 	}
+}
+
+// hush puts off the work that an order causes. stepAt is when r.v was due a turn
+// before the order came.
+func (r *Replica) hush(stepAt time.Duration) {
+	r.beginQuiet()
 	r.stepAt = min(stepAt, r.quietUntil)
 }
 

@@ -133,7 +133,8 @@ func (r *Replica) finish() {
 
 // Drain returns what the calls since the last Drain have caused.
 func (r *Replica) Drain() Effects {
-	e := r.take()
+	e := r.take(r.now.Boot)
+	e.SyncAt, e.QuietUntil = max(e.SyncAt, r.quietUntil), r.quietUntil
 	if r.stale {
 		r.stale = false
 		e.View = r.view()
