@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"net/netip"
+	"reflect"
 	"slices"
 	"strings"
 
@@ -18,12 +19,11 @@ import (
 func (r *Roster) Apply(changes ...Change) (next *Roster, problems []error) {
 	d := draft{Roster: *r, authority: *r.Authority()}
 	d.settings.Pools = slices.Clone(d.settings.Pools)
-	d.settings.Networks = slices.Clone(d.settings.Networks)
 	for i := range changes {
 		d.apply(&changes[i], r.Authority())
 	}
 	d.settings.Authority = new(d.authority)
-	d.dirty[SettingsPart] = true
+	d.dirty[SettingsPart] = !reflect.DeepEqual(&d.settings, &r.settings) // at once, where they share a slice
 	for i, dirty := range d.dirty {
 		if dirty {
 			d.manifest[i] = d.hashPart(i)
@@ -106,6 +106,7 @@ func (d *draft) editNetwork(edit NetworkEdit) error {
 		}
 	}
 	if i, ok := d.networkIndex(edit.Name); ok && edit.Rules != nil {
+		d.settings.Networks = slices.Clone(d.settings.Networks)
 		d.settings.Networks[i].Rules = *edit.Rules
 	}
 	if edit.Range == (netip.Prefix{}) {
@@ -151,7 +152,7 @@ func (d *draft) createNetworks(names ...string) error {
 		if len(d.settings.Networks) >= MaxNetworks {
 			return fmt.Errorf("%w: more than %d networks", ErrLimit, MaxNetworks)
 		}
-		d.settings.Networks = slices.Insert(d.settings.Networks, i, Network{Name: name})
+		d.settings.Networks = slices.Insert(slices.Clip(d.settings.Networks), i, Network{Name: name})
 	}
 	return nil
 }
