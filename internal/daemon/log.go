@@ -43,7 +43,28 @@ func (d *Daemon) poll(ctx context.Context, patience time.Duration, done func(r *
 
 // Export implements api.Service.
 func (d *Daemon) Export(_ context.Context, what api.What) ([]byte, error) {
+	if what == api.History {
+		if b, ok := d.history(); ok {
+			return b.Encode(), nil
+		}
+	}
 	return ask(d, func(r *replica.Replica, now clock.Time) ([]byte, error) { return r.Export(now, replica.What(what)) })
+}
+
+// history reads the whole log beside the replica, since an order must not wait a
+// second for an audit. If anything is amiss, the replica's own Export says what.
+func (d *Daemon) history() (b chain.Bundle, ok bool) {
+	var archive *chain.Archive
+	d.step(func(r *replica.Replica, _ clock.Time) {
+		if l := r.Ledger(); !l.Empty() && l.Floor() == 0 {
+			b, archive = l.Export(false), l.Archive(d.db)
+		}
+	})
+	if archive == nil {
+		return b, false
+	}
+	b.Past, ok = archive.Past()
+	return b, ok && archive.Err() == nil
 }
 
 // Import implements api.Service.
@@ -103,17 +124,19 @@ func (d *Daemon) Invite(context.Context) (string, error) {
 	return in.String(), nil
 }
 
-// logPage is how many entries are read while the replica waits.
-const logPage = 64
-
-// Log implements api.Service.
+// Log implements api.Service. It reads the entries beside the replica, which never waits for them.
 func (d *Daemon) Log(ctx context.Context, q api.LogQuery) ([]api.Entry, error) {
 	var next, end uint64
-	d.step(func(r *replica.Replica, _ clock.Time) {
-		if l := r.Ledger(); !l.Empty() {
+	archive, err := ask(d, func(r *replica.Replica, _ clock.Time) (*chain.Archive, error) {
+		l := r.Ledger()
+		if !l.Empty() {
 			next, end = max(q.From, l.Floor()), l.Head().Header.Position+1
 		}
+		return l.Archive(d.db), nil
 	})
+	if err != nil {
+		return nil, err
+	}
 	if limit := uint64(max(q.Limit, 0)); limit > 0 && next < end && end-next > limit {
 		if q.Last {
 			next = end - limit
@@ -124,29 +147,26 @@ func (d *Daemon) Log(ctx context.Context, q api.LogQuery) ([]api.Entry, error) {
 	entries := []api.Entry{}
 	var installer chain.Ref
 	var mandate *chain.Mandate
-	for next < end && ctx.Err() == nil {
-		page, err := ask(d, func(r *replica.Replica, _ clock.Time) (page []judged, err error) {
-			for l := r.Ledger(); next < end && len(page) < logPage; next++ {
-				if record, ok := l.Record(next); ok {
-					if admins := record.Entry.Header.Admins; admins != installer {
-						mandate, _ = l.MandateAt(admins)
-						installer = admins
-					}
-					page = append(page, judged{record, mandate})
-				}
-			}
-			return page, r.Ledger().Err()
-		})
+	for ; next < end && ctx.Err() == nil; next++ {
+		record, ok := archive.Record(next)
+		if admins := record.Entry.Header.Admins; ok && admins != installer {
+			mandate, _ = archive.MandateAt(admins)
+			installer = admins
+		}
+		if err := archive.Err(); err != nil {
+			d.step(func(r *replica.Replica, _ clock.Time) { // so that the ledger meets the damage too
+				r.Ledger().Record(next)
+				r.Ledger().MandateAt(installer)
+			})
+			return nil, err
+		} else if !ok {
+			continue
+		}
+		entry, err := judged{record, mandate}.describe(d.View().Roster)
 		if err != nil {
 			return nil, err
 		}
-		for _, j := range page {
-			entry, err := j.describe(d.View().Roster)
-			if err != nil {
-				return nil, err
-			}
-			entries = append(entries, entry)
-		}
+		entries = append(entries, entry)
 	}
 	return entries, ctx.Err()
 }

@@ -1,0 +1,54 @@
+package daemon
+
+import (
+	"bytes"
+	"errors"
+	"testing"
+
+	"qmesh/internal/api"
+	"qmesh/internal/chain/chaintest"
+	"qmesh/internal/clock"
+	"qmesh/internal/replica"
+	"qmesh/internal/store"
+	"qmesh/internal/wire"
+)
+
+// historian opens a voucher that holds a log of 100 entries.
+func historian(t *testing.T) *Daemon {
+	const name = "clinic-1-gateway"
+	org, dir := chaintest.New(chaintest.Spec{Seed: 1, Admins: 3, Devices: chaintest.Clinics(2, 2)}), t.TempDir()
+	org.Fill(99, 4)
+	id := store.Identity{Name: name, Seed: chaintest.KeySeed(1, name), Invitation: store.Invitation{Log: org.Scope.Log}}
+	if err := create(dir, id, org.History().Encode()); err != nil {
+		t.Fatal(err)
+	}
+	d, err := open(Config{Dir: dir}, diskPatience)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { d.Close() })
+	return d
+}
+
+func TestHistoryReadBesideTheReplicaIsTheReplicas(t *testing.T) {
+	t.Parallel()
+	d := historian(t)
+	want, err := ask(d, func(r *replica.Replica, now clock.Time) ([]byte, error) { return r.Export(now, replica.History) })
+	if b, ok := d.history(); err != nil || !ok || !bytes.Equal(b.Encode(), want) {
+		t.Errorf("%d entries, whole: %v, error: %v", len(b.Past), ok, err)
+	}
+}
+
+func TestAnAuditReportsDamageToTheLedger(t *testing.T) {
+	t.Parallel()
+	for name, audit := range map[string]func(*Daemon) error{
+		"log":     func(d *Daemon) error { _, err := d.Log(t.Context(), api.LogQuery{}); return err },
+		"history": func(d *Daemon) error { _, err := d.Export(t.Context(), api.History); return err },
+	} {
+		d := historian(t)
+		d.db.Write(store.Batch{"cr\x00\x00\x00\x00\x00\x00\x00\x05": []byte("not entry 5")}, 0)
+		if err := audit(d); !errors.Is(err, wire.ErrDamaged) || !errors.Is(d.replica.Ledger().Err(), wire.ErrDamaged) {
+			t.Errorf("%s gave %v, and the ledger has %v", name, err, d.replica.Ledger().Err())
+		}
+	}
+}
