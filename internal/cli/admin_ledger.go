@@ -37,18 +37,32 @@ func peekLedger(ctx context.Context, svc api.Service) (*chain.Ledger, error) {
 // saved changes unasked and a daemon could invent one. The seals of all past
 // authority entries are among them, so it skips the batches that an earlier
 // call returned as verified, and checks the rest while the roster is decoded.
-func verifyLedger(b chain.Bundle, verified []wire.Hash) (*chain.Ledger, []wire.Hash, error) {
-	var checks errgroup.Group
-	checks.SetLimit(runtime.GOMAXPROCS(0))
-	var seen []wire.Hash
-	loading := true
-	l, err := chain.Load(b, func(claims []wire.Claim) bool {
-		if !loading {
-			return wire.Scope{}.Verify(claims...)
-		}
+func verifyLedger(b chain.Bundle, verified []wire.Hash) (l *chain.Ledger, seen []wire.Hash, err error) {
+	known := func(claims []wire.Claim) bool {
 		batch := digestClaims(claims)
 		seen = append(seen, batch)
-		if _, known := slices.BinarySearchFunc(verified, batch, wire.Hash.Compare); !known {
+		_, found := slices.BinarySearchFunc(verified, batch, wire.Hash.Compare)
+		return found
+	}
+	if !checkAside(known, func(scheme wire.Scheme) { l, err = chain.Load(b, scheme) }) {
+		return l, nil, err
+	}
+	slices.SortFunc(seen, wire.Hash.Compare)
+	return l, slices.Compact(seen), err
+}
+
+// checkAside runs read with a scheme that says yes at once, and checks on other
+// processors each batch that is not known to be good. If one is bad it returns false,
+// after running read again with the real scheme, so that read can name the object.
+func checkAside(known func([]wire.Claim) bool, read func(wire.Scheme)) (good bool) {
+	var checks errgroup.Group
+	checks.SetLimit(runtime.GOMAXPROCS(0))
+	reading := true
+	read(func(claims []wire.Claim) bool {
+		if !reading {
+			return wire.Scope{}.Verify(claims...)
+		}
+		if !known(claims) {
 			checks.Go(func() error {
 				if !(wire.Scope{}).Verify(claims...) {
 					return wire.ErrForged
@@ -58,13 +72,11 @@ func verifyLedger(b chain.Bundle, verified []wire.Hash) (*chain.Ledger, []wire.H
 		}
 		return true
 	})
-	loading = false
-	if checks.Wait() != nil {
-		l, err = chain.Load(b, nil) // which names the object
-		return l, nil, err
+	reading = false
+	if good = checks.Wait() == nil; !good {
+		read(nil)
 	}
-	slices.SortFunc(seen, wire.Hash.Compare)
-	return l, slices.Compact(seen), err
+	return good
 }
 
 func digestClaims(claims []wire.Claim) wire.Hash {

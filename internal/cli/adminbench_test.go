@@ -3,78 +3,71 @@ package cli
 import (
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
 	"qmesh/internal/adminkey"
-	"qmesh/internal/api"
 	"qmesh/internal/chain/chaintest"
 	"qmesh/internal/roster"
-	"qmesh/internal/store"
 	"qmesh/internal/wire"
 )
+
+func joinRequest(b *testing.B, name string) string {
+	tunnel := wire.TunnelKey(chaintest.TunnelKey(1, name).PublicKey().Bytes())
+	r, err := roster.NewRequest(largeOrg().Scope, chaintest.Key(1, name), tunnel, name)
+	needed(b, err)
+	return r.String()
+}
+
+// desk is a running gateway with the admins' keys beside it.
+func desk(b *testing.B) rig {
+	r := newRig(b, largeGateway)
+	for i := range largeOrg().Admins {
+		name := chaintest.AdminName(i)
+		needed(b, adminkey.Write(filepath.Join(r.work, name), name, chaintest.Key(1, name)))
+	}
+	r.up(b)
+	return r
+}
+
+// BenchmarkBacklog has one admin after another approve 100 changes.
+// None has used its key before, so each also checks every past authority entry's seal.
+func BenchmarkBacklog(b *testing.B) {
+	var r rig
+	var cpu time.Duration
+	for n := 0; b.Loop(); n++ {
+		const approvers = 4 // the last saves them all
+		if n%approvers == 0 {
+			b.StopTimer()
+			r = desk(b)
+			for i := range 100 {
+				r.run(b, "add --network clinic-1 --yes --key admin1 "+joinRequest(b, fmt.Sprint("laptop", i)))
+			}
+			b.StartTimer()
+		}
+		cpu += r.run(b, "approve --all --yes --key "+chaintest.AdminName(1+n%approvers))
+	}
+	reportCPU(b, cpu)
+}
 
 // BenchmarkAdminCommands times whole processes at 9,800 members. Each change
 // stays waiting, so later commands also have a longer queue to go through.
 func BenchmarkAdminCommands(b *testing.B) {
-	work := b.TempDir()
-	dir := filepath.Join(work, "state")
-	largeGateway(b, dir)
-	must := func(err error) {
-		if err != nil {
-			b.Fatal(err)
-		}
-	}
-	id, err := store.LoadIdentity(dir)
-	must(err)
-	request := func(name string) string {
-		tunnel := wire.TunnelKey(chaintest.TunnelKey(1, name).PublicKey().Bytes())
-		r, err := roster.NewRequest(wire.Scope{Log: id.Invitation.Log}, chaintest.Key(1, name), tunnel, name)
-		must(err)
-		return r.String()
-	}
+	r := desk(b)
+	work, request := r.work, func(name string) string { return joinRequest(b, name) }
 	inventory := func(prefix string, rows int) string {
-		text := "network,request\n"
-		lines := make([]string, rows)
-		for i := range lines {
-			lines[i] = "new," + request(fmt.Sprint(prefix, i))
+		lines := []string{"network,request"}
+		for i := range rows {
+			lines = append(lines, "new,"+request(fmt.Sprint(prefix, i)))
 		}
-		must(os.WriteFile(filepath.Join(work, prefix), []byte(text+strings.Join(lines, "\n")), 0o600))
+		needed(b, os.WriteFile(filepath.Join(work, prefix), []byte(strings.Join(lines, "\n")), 0o600))
 		return prefix
 	}
-	for _, name := range []string{"admin1", "admin2", "admin3"} {
-		must(adminkey.Write(filepath.Join(work, name), name, chaintest.Key(1, name)))
-	}
-	command := func(line string) *exec.Cmd {
-		cmd := exec.CommandContext(b.Context(), "qmesh", strings.Fields(line)...)
-		cmd.Dir, cmd.Env = work, append(os.Environ(), "QMESH_STATE="+dir)
-		return cmd
-	}
-	up := command("up --userspace --listen 127.0.0.1:0")
-	must(up.Start())
-	b.Cleanup(func() { _ = up.Wait() }) // the context has killed it
-	for range 1000 {
-		if _, err := api.Dial(dir); err != nil {
-			time.Sleep(10 * time.Millisecond)
-		}
-	}
-
 	n := 0
 	measure := func(name string, line func() string) {
-		b.Run(name, func(b *testing.B) {
-			for b.Loop() {
-				b.StopTimer()
-				n++
-				cmd := command(line())
-				b.StartTimer()
-				if out, err := cmd.CombinedOutput(); err != nil {
-					b.Fatalf("%v: %s", err, out)
-				}
-			}
-		})
+		r.measure(b, name, func() string { n++; return line() })
 	}
 	const sign = " --yes --key admin1"
 	measure("remove", func() string { return fmt.Sprintf("remove clinic-%d-device-%d", 1+n%140, 1+n/140) + sign })
@@ -87,9 +80,7 @@ func BenchmarkAdminCommands(b *testing.B) {
 	measure("pending", func() string { return "pending" })
 	measure("order", func() string { return "order clinic-2-device-1" })
 	measure("approve --all", func() string {
-		if out, err := command("add --network clinic-1 " + request(fmt.Sprint("laptop", n)) + sign).CombinedOutput(); err != nil {
-			b.Fatalf("%v: %s", err, out)
-		}
+		r.run(b, "add --network clinic-1 "+request(fmt.Sprint("laptop", n))+sign)
 		return "approve --all --yes --key admin2"
 	})
 	measure("add --csv of 70", func() string { return "add --csv " + inventory(fmt.Sprint("clinic", n, "-"), 70) + sign })

@@ -1,12 +1,17 @@
 package cli
 
 import (
+	"bufio"
 	"context"
 	"encoding/csv"
 	"fmt"
+	"runtime"
+	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"qmesh/internal/api"
 )
@@ -14,8 +19,9 @@ import (
 const (
 	shownEntries = 20
 	shownLines   = 10 // of one entry
-	// logPage keeps each request short, so that an audit never holds up the daemon.
-	logPage = 1000
+	// A long history is read in pages, a few at a time.
+	logPage    = 500
+	logReaders = 8
 )
 
 func (a *app) logCommand() *cobra.Command {
@@ -69,13 +75,29 @@ func readLog(ctx context.Context, svc api.Service, q api.LogQuery) ([]api.Entry,
 		entries, err := svc.Log(ctx, q)
 		return orEmpty(entries), err
 	}
-	entries := []api.Entry{}
-	for q.Limit = logPage; ; q.From = entries[len(entries)-1].Position + 1 {
-		page, err := svc.Log(ctx, q)
-		if entries = append(entries, page...); err != nil || len(page) == 0 {
-			return entries, err
-		}
+	first, err := svc.Log(ctx, api.LogQuery{From: q.From, Limit: 1})
+	if err != nil || len(first) == 0 {
+		return orEmpty(first), err
 	}
+	last, err := svc.Log(ctx, api.LogQuery{Last: true, Limit: 1})
+	if err != nil || len(last) == 0 {
+		return first, err
+	}
+	from, end := first[0].Position, last[0].Position+1
+	pages := make([][]api.Entry, (end-min(from, end)+logPage-1)/logPage)
+	readers, ctx := errgroup.WithContext(ctx)
+	readers.SetLimit(min(logReaders, runtime.GOMAXPROCS(0)))
+	for i := range pages {
+		start := from + uint64(i)*logPage
+		readers.Go(func() error {
+			page, err := svc.Log(ctx, api.LogQuery{From: start, Limit: logPage})
+			// A device that has dropped old entries meanwhile begins further on.
+			pages[i] = slices.DeleteFunc(page, func(e api.Entry) bool { return e.Position >= start+logPage })
+			return err
+		})
+	}
+	err = readers.Wait()
+	return orEmpty(slices.Concat(pages...)), err
 }
 
 // noteGaps keeps a part of the history from passing for the whole.
@@ -119,25 +141,29 @@ func (a *app) printLog(entries []api.Entry, brief bool) {
 }
 
 func (a *app) printLogCSV(entries []api.Entry) error {
-	rows := [][]string{{"position", "entry", "term", "step", "signers", "change", "action"}}
+	// The writer keeps its first failure for Error.
+	out := csv.NewWriter(bufio.NewWriterSize(a.Stdout, 1<<16))
+	_ = out.Write([]string{"position", "entry", "term", "step", "signers", "change", "action"})
+	number := func(n uint64) string { return strconv.FormatUint(n, 10) }
 	for _, e := range entries {
+		rows := 0
 		row := func(change, action string) {
-			rows = append(rows, []string{
-				fmt.Sprint(e.Position), e.Hash.String(), fmt.Sprint(e.Term), fmt.Sprint(e.Step),
-				inert(strings.Join(e.Signers, " ")), change, inert(action),
+			rows++
+			_ = out.Write([]string{
+				number(e.Position), e.Hash.String(), number(e.Term), number(e.Step), inert(strings.Join(e.Signers, " ")), change, inert(action),
 			})
 		}
-		before := len(rows)
 		for _, change := range e.Changes {
 			for _, line := range change.Text {
 				row(change.ID.String(), line)
 			}
 		}
-		if len(rows) == before {
+		if rows == 0 {
 			row("", "")
 		}
 	}
-	return csv.NewWriter(a.Stdout).WriteAll(rows)
+	out.Flush()
+	return out.Error()
 }
 
 // inert keeps a spreadsheet from taking a cell for a formula.

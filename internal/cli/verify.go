@@ -70,13 +70,15 @@ func (a *app) audit(data []byte, want wire.Hash) (verdict, error) {
 	progress := a.newProgress()
 	defer progress.clear()
 	var v verdict
-	_, err = chain.VerifyHistory(b, nil, func(n *chain.Node) {
-		if v.Position, v.Head = n.Header.Position, n.Hash; v.Position == 0 {
-			v.Log = n.Hash
-		}
-		if v.Position%100 == 0 {
-			progress.show(fmt.Sprintf("verified %d of %d entries", v.Position, len(b.Past)+1))
-		}
+	checkAside(func([]wire.Claim) bool { return false }, func(scheme wire.Scheme) {
+		_, err = chain.VerifyHistory(b, scheme, func(n *chain.Node) {
+			if v.Position, v.Head = n.Header.Position, n.Hash; v.Position == 0 {
+				v.Log = n.Hash
+			}
+			if v.Position%100 == 0 {
+				progress.show(fmt.Sprintf("checking entry %d of %d", v.Position, len(b.Past)+1))
+			}
+		})
 	})
 	return v, err
 }
