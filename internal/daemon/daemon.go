@@ -76,12 +76,12 @@ func Start(cfg Config) (*Daemon, error) {
 	if err := path.CheckAddrs(cfg.Endpoints); err != nil {
 		return nil, err
 	}
-	if cfg.Tunnel.Userspace && os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(userspaceGC)
-	}
 	d, err := openAlone(cfg)
 	if err != nil {
 		return nil, err
+	}
+	if cfg.Tunnel.Userspace && os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(userspaceGC) // not sooner: loading makes little garbage, and would be marked over and over
 	}
 	if err := d.goOnline(); err != nil {
 		return nil, errors.Join(err, d.Close())
