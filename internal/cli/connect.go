@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"runtime"
 
 	"github.com/spf13/cobra"
 
@@ -39,7 +40,16 @@ type (
 )
 
 // onDevice makes a command that works with or without a running daemon.
-func (a *app) onDevice(run serviceFunc) runFunc { return serve(a.connect, run) }
+func (a *app) onDevice(run serviceFunc) runFunc {
+	return func(cmd *cobra.Command, args []string) error {
+		defer runtime.KeepAlive(make([]byte, headroom))
+		return serve(a.connect, run)(cmd, args)
+	}
+}
+
+// headroom is memory that a command holds and never touches. Go collects garbage when
+// the heap has doubled, so a command that allocates less than this never has to.
+const headroom = 48 << 20
 
 // onDaemon makes a command that needs a running daemon.
 func (a *app) onDaemon(run serviceFunc) runFunc { return serve(a.dial, run) }

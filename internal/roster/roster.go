@@ -168,7 +168,7 @@ func (r *Roster) Anchors(key wire.Key) []wire.Key {
 		near, luck uint64
 	}
 	self, known := r.Member(key)
-	var all []ranked
+	all := make([]ranked, 0, len(r.Authority().Vouchers))
 	for _, v := range r.Authority().Vouchers {
 		m, ok := r.Member(v)
 		if !ok || v == key {
@@ -182,7 +182,12 @@ func (r *Roster) Anchors(key wire.Key) []wire.Key {
 		}
 		all = append(all, rank)
 	}
-	slices.SortStableFunc(all, func(a, b ranked) int { return cmp.Or(cmp.Compare(a.near, b.near), cmp.Compare(a.luck, b.luck)) })
+	slices.SortFunc(all, func(a, b ranked) int {
+		if order := cmp.Or(cmp.Compare(a.near, b.near), cmp.Compare(a.luck, b.luck)); order != 0 {
+			return order
+		}
+		return a.key.Compare(b.key)
+	})
 	keys := make([]wire.Key, len(all))
 	for i := range all {
 		keys[i] = all[i].key
