@@ -249,6 +249,6 @@ var errRetiring = fmt.Errorf("%w: this key voted for its own retirement, so it s
 
 func (s *Session) votedToRetire() bool {
 	return slices.ContainsFunc(s.nodes, func(n *chain.Node) bool {
-		return s.Record.voted(n.Hash) && (s.extends(s.tip, n) || s.line(n) != nil) && !n.Roster.Authority().IsAdmin(s.self)
+		return n.Roster != nil && !n.Roster.Authority().IsAdmin(s.self) && s.Record.voted(n.Hash) && (s.extends(s.tip, n) || s.line(n) != nil)
 	})
 }
