@@ -76,3 +76,28 @@ machine, not applied as measured, because a correction that jumps can reorder on
 | cut-off at 1,000 | a device that opened 1,009 tunnels at once never reached 30 to 70 of them, as path searches starved each other |
 | `rural` | 4 of 42 bulk transfers stalled for over 20 s in the userspace TCP stack, behind a full queue; the run passed once RACK was off |
 | `burst` | admins who approved 100 removals in different orders opened term after term; after 250 s one entry was accepted. A removal that only waits behind others now opens none |
+
+## Following admins, vouchers and rules
+
+The checker first understood only adds and removals of non-vouchers. After anything else, or once a test had borrowed a
+key, it stopped judging `quorum`, `lapse`, `tunnels` and agreement. So the tests of the riskiest changes had the weakest judge.
+
+There were three sources for the terms in force. Asking the daemons would let a daemon that forgot to raise the quorum
+set its own bar. Parsing the log's text has the same fault. The lab's steps alone would miss the Go tests, which run
+commands directly, and can't say which of two racing changes won. So content comes from the recorded command lines,
+and only the order from the log. The model is a second implementation of the thresholds and of the rule language, and
+at the end each device's status is compared with it.
+
+The hard part was time, as devices change terms at different moments. A fixed allowance after each change would have
+been 30 s, the promise's limit, which is longer than most scenarios leave between changes. Each device instead has, for
+each set of terms, the period in which it may have gone by them, bounded by its own announcements. That trusts it in
+one direction only: announcing early makes the checker stricter, and never announcing fails agreement at the end.
+Packets are forbidden when every set that a device may hold forbids them, and due when every set allows them.
+
+Two guesses were wrong. I took the networks in an inventory's row to be those of its words that the scenario knew, and
+the first real inventory made a new one, so the checker now reads the columns. And a device removed with borrowed keys
+was not among those whose presence the last samples report, so two honest devices seemed to disagree.
+
+I considered verifying entries' hashes and signatures in the checker, and did not: it would need a second copy of the
+encoding, and a daemon could still show one entry and enforce another. Reading a copy of the database catches an
+announcement that never reached the disk, and the packets catch one that never reached the gate.

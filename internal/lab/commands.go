@@ -6,21 +6,16 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
-	"sync"
 	"time"
 
+	"qmesh/internal/adminkey"
 	"qmesh/internal/lab/record"
-	"qmesh/internal/lab/scenario"
 	"qmesh/internal/lab/wait"
 )
 
-// maxRecorded bounds how much of a command's arguments and output is recorded.
+// maxRecorded bounds how much of a command's output is recorded.
 const maxRecorded = 4 << 10
-
-// spreadPatience is how long an admin keeps asking for a change that has yet to reach their device.
-const spreadPatience = 30 * time.Second
 
 // A Command is one run of the qmesh command line at a device.
 type Command struct {
@@ -79,24 +74,29 @@ func (l *Lab) Run(ctx context.Context, c Command) Result {
 	return r
 }
 
-// describe says for the record who runs a command, and which devices it names.
+// describe says for the record who runs a command, and what it names.
 func (l *Lab) describe(c Command) *record.Command {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	ran := &record.Command{Admin: c.Admin}
 	for i, arg := range c.Args {
-		ran.Args = append(ran.Args, arg[:min(len(arg), 100)])
-		if l.Plan.Device(arg) != nil {
-			ran.Devices = append(ran.Devices, arg)
-		}
-		for name, request := range l.requests {
-			if request == arg {
-				ran.Devices = append(ran.Devices, name)
+		switch before := c.Args[max(i-1, 0)]; {
+		case before == "--key":
+			ran.Admin = filepath.Base(arg)
+		case before == "--csv" && c.Args[0] == "add", c.Args[0] == "rules" && i == 3 && c.Args[1] == "set":
+			text, _ := os.ReadFile(arg) // if that fails, so does the command
+			if arg == "-" {
+				text = []byte(c.Stdin)
 			}
+			ran.Files = map[string]string{arg: l.nameRequests(string(text), ran)}
+		case c.Args[0] == "admin" && strings.HasSuffix(arg, ".pub"):
+			arg = l.nameAdmin(arg)
+		case l.Plan.Device(arg) != nil:
+			ran.Devices = append(ran.Devices, arg)
+		default:
+			arg = l.nameRequests(arg, ran)
 		}
-		if arg == "--key" && i+1 < len(c.Args) {
-			ran.Admin = filepath.Base(c.Args[i+1])
-		}
+		ran.Args = append(ran.Args, arg)
 	}
 	if c.Args[0] == "remove" {
 		l.removing = append(l.removing, ran.Devices...)
@@ -105,74 +105,33 @@ func (l *Lab) describe(c Command) *record.Command {
 	return ran
 }
 
+// nameRequests puts each joining device's name in place of its request, and among the command's devices.
+func (l *Lab) nameRequests(text string, ran *record.Command) string {
+	for name, request := range l.requests {
+		if request != "" && strings.Contains(text, request) {
+			text, ran.Devices = strings.ReplaceAll(text, request, name), append(ran.Devices, name)
+		}
+	}
+	return text
+}
+
+// nameAdmin returns whose public file it is. A key that the lab doesn't keep is in a test's hands.
+func (l *Lab) nameAdmin(file string) string {
+	public, err := adminkey.ReadPublic(file)
+	if err != nil {
+		return file
+	}
+	if file != l.KeyFile(public.Name)+".pub" {
+		l.LendKey(public.Name)
+	}
+	return public.Name
+}
+
 // Request returns the line that a joining device printed.
 func (l *Lab) Request(name string) string {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.requests[name]
-}
-
-// sign has the first admin propose a change and the others approve it, each at
-// their time and in their order.
-func (l *Lab) sign(ctx context.Context, s scenario.Step) error {
-	if l.options.Index != 0 {
-		return nil
-	}
-	began, args := time.Now(), l.proposal(s)
-	for _, approval := range s.Approvals {
-		if err := wait.Until(ctx, began.Add(approval.After)); err != nil {
-			return err
-		}
-		r := l.approve(ctx, Command{Device: approval.Place, Admin: approval.Admin, Args: args})
-		if err := r.Err(); err != nil {
-			return err
-		}
-		if args[0] != "approve" {
-			args = append([]string{"approve"}, strings.Fields(r.Stdout)...)
-		}
-	}
-	return nil
-}
-
-func (l *Lab) proposal(s scenario.Step) []string {
-	switch s.Do {
-	case scenario.Remove:
-		return slices.Concat([]string{"remove"}, s.On, s.Args)
-	case scenario.Add:
-		args := []string{"add"}
-		for _, name := range s.On {
-			args = append(args, l.Request(name))
-		}
-		for _, network := range l.Plan.Device(s.On[0]).Networks {
-			args = append(args, "--network", network)
-		}
-		return append(args, s.Args...)
-	default:
-		return []string{"approve", "--all"}
-	}
-}
-
-// approve runs one admin's command. An admin does one thing at a time, and
-// approves a change once `pending` at their device lists it.
-func (l *Lab) approve(ctx context.Context, c Command) Result {
-	if id := c.Args[len(c.Args)-1]; c.Args[0] == "approve" && id != "--all" {
-		_ = Poll(ctx, spreadPatience, func() bool { // the approval itself reports the failure
-			r := l.Run(ctx, Command{Device: c.Device, Args: []string{"pending", "--json"}})
-			return r.Exit != 0 || strings.Contains(r.Stdout, id)
-		})
-	}
-	l.mu.Lock()
-	if l.signing[c.Admin] == nil {
-		l.signing[c.Admin] = new(sync.Mutex)
-	}
-	turn := l.signing[c.Admin]
-	l.mu.Unlock()
-	turn.Lock()
-	defer turn.Unlock()
-	if err := ctx.Err(); err != nil {
-		return Result{Command: c, Exit: -1, Stderr: err.Error()}
-	}
-	return l.Run(ctx, c)
 }
 
 // Poll asks until done says yes, less often as time passes.

@@ -38,7 +38,7 @@ func (n *node) harmDisk(s scenario.Step) error {
 		n.wanted = n.wanted && (s.Do == scenario.SaveDisk || s.Do == scenario.FillDisk || s.Do == scenario.FreeDisk)
 		return nil
 	case s.Do == scenario.SaveDisk:
-		return n.saveDisk()
+		return n.snapshot(n.backup())
 	case s.Do == scenario.OldDisk || s.Do == scenario.EmptyDisk || s.Do == scenario.TornDisk:
 		n.fault(s, record.Down)
 		n.kill()
@@ -83,12 +83,12 @@ func (n *node) hush() error {
 	return err
 }
 
-// saveDisk copies the database while the daemon stands still, as a snapshot would.
-func (n *node) saveDisk() error {
+// snapshot copies the database while the daemon stands still.
+func (n *node) snapshot(to string) error {
 	paused := n.wake != nil
 	err := n.hush()
 	if err == nil {
-		err = copyFile(n.backup(), n.database())
+		err = copyFile(to, n.database())
 	}
 	if !paused {
 		err = errors.Join(err, n.resume())

@@ -42,7 +42,7 @@ func (l *Lab) do(ctx context.Context, s scenario.Step) error {
 		return l.rewire(s)
 	}
 	switch s.Do {
-	case scenario.Remove, scenario.Add, scenario.Approve, scenario.DoubleSign, scenario.Command, scenario.BadInput, scenario.Sample:
+	case scenario.Remove, scenario.Add, scenario.Approve, scenario.Change, scenario.DoubleSign, scenario.Command, scenario.BadInput, scenario.Sample:
 		if l.replaying {
 			return nil
 		}

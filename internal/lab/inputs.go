@@ -11,7 +11,6 @@ import (
 	"qmesh/internal/api"
 	"qmesh/internal/chain"
 	"qmesh/internal/chain/chaintest"
-	"qmesh/internal/daemon"
 	"qmesh/internal/lab/device"
 	"qmesh/internal/lab/record"
 	"qmesh/internal/lab/scenario"
@@ -21,16 +20,13 @@ import (
 
 // withHead calls f with a device's local API and its accepted entry.
 func (n *node) withHead(ctx context.Context, f func(api.Service, *chain.Ledger) error) error {
-	service, err := daemon.Connect(n.state())
-	if err != nil {
-		return err
-	}
-	defer service.Close()
-	ledger, err := device.Ledger(ctx, service)
-	if err != nil {
-		return err
-	}
-	return f(service, ledger)
+	return connected(n.state(), func(service api.Service) error {
+		ledger, err := device.Ledger(ctx, service)
+		if err != nil {
+			return err
+		}
+		return f(service, ledger)
+	})
 }
 
 // doubleSign has an admin propose rival entries for one slot, one at each of two

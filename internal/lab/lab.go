@@ -11,6 +11,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -55,6 +56,9 @@ type Lab struct {
 	byName map[string]*node
 	// replaying is true while a resumed run goes over past steps, and quiet for those that are on record already.
 	replaying, quiet bool
+
+	// lent is true once a test has an admin's key, with which it may remove any device.
+	lent atomic.Bool
 
 	mu       sync.Mutex
 	flows    int

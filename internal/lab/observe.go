@@ -10,11 +10,8 @@ import (
 	"sync"
 	"time"
 
-	"qmesh/internal/api"
-	"qmesh/internal/daemon"
 	"qmesh/internal/lab/device"
 	"qmesh/internal/lab/record"
-	"qmesh/internal/lab/scenario"
 )
 
 // StateDir returns a device's state directory.
@@ -74,6 +71,12 @@ func (l *Lab) sample(nodes []*node, label string, q device.Query) error {
 				return nil // a fault came between
 			}
 			return err
+		}
+		if label == record.Final {
+			// It is left out for a device that is no member, or whose head has just moved on.
+			if standing, position, err := n.standing(context.Background()); err == nil && position == s.Position {
+				s.Standing = standing
+			}
 		}
 		own, uplink := l.network.Traffic(n.Index), l.network.UplinkTraffic(n.Site)
 		s.Label, s.PSS, s.Bytes, s.UplinkBytes = label, memory, own.In+own.Out, uplink.In+uplink.Out
@@ -148,68 +151,11 @@ func (l *Lab) outside(n *node, s record.Sample) bool {
 	return s.Removed || n.Joining && s.Position == 0 || slices.Contains(l.removing, n.Name)
 }
 
-// endPatience is how long a whole mesh gets, at the end of a run, to finish what it was doing.
-const endPatience = 10 * time.Second
-
-// End stops the traffic, takes the last samples, and returns this machine's record.
-func (l *Lab) End(ctx context.Context) (*record.Record, error) {
-	if everyone, _ := l.Plan.Select(scenario.All); l.network.whole() {
-		_ = l.Settle(ctx, endPatience, everyone) // whether it should have is for the checker to say
-	}
-	l.note(record.Event{Kind: record.Ended})
-	l.mu.Lock()
-	among := slices.Clone(l.removing)
-	l.mu.Unlock()
-	for _, d := range l.Plan.Devices {
-		if d.Joining {
-			among = append(among, d.Name)
-		}
-	}
-	for _, s := range l.Plan.Steps {
-		if s.Signs() {
-			among = append(among, s.On...)
-		}
-	}
-	slices.Sort(among)
-	err := errors.Join(l.stopFlows(), l.sample(l.nodes, record.Final, device.Query{Members: true, Among: among}), l.listLog(ctx))
-	if err != nil {
-		return nil, err
-	}
-	return l.Record()
-}
-
-// listLog records the entries that the run added, from the voucher that has the most.
-func (l *Lab) listLog(ctx context.Context) error {
-	var best *node
-	var top uint64
-	for _, n := range l.where(func(n *node) bool { return n.Voucher }) {
-		if s, err := n.sample(device.Query{}); err == nil && s.Position > top {
-			best, top = n, s.Position
-		}
-	}
-	if best == nil {
-		return nil
-	}
-	service, err := daemon.Connect(best.state())
-	if err != nil {
-		return err
-	}
-	defer service.Close()
-	entries, err := service.Log(ctx, api.LogQuery{From: l.org.position + 1})
-	for _, entry := range entries {
-		e := record.Event{Kind: record.Listed, Device: best.Name, Position: entry.Position, Hash: entry.Hash.String()}
-		for _, change := range entry.Changes {
-			e.Names = append(e.Names, change.ID.String())
-		}
-		l.note(e)
-	}
-	return err
-}
-
 // Record returns what this machine has recorded so far.
 func (l *Lab) Record() (*record.Record, error) {
 	r := &record.Record{Header: record.Header{
-		Version: record.Version, Scenario: l.Plan.Name, Seed: l.Plan.Seed, Quorum: l.Plan.Quorum, Lease: l.Plan.Lease,
+		Version: record.Version, Scenario: l.Plan.Name, Seed: l.Plan.Seed, Lease: l.Plan.Lease,
+		Admins: l.Plan.AdminNames[:l.Plan.Admins], Quorum: l.Plan.Quorum, StatedQuorum: l.org.Head.Roster.Authority().WantK,
 		Position: l.org.position, Machines: max(len(l.options.Machines), 1),
 	}}
 	for _, d := range l.Plan.Devices {

@@ -41,8 +41,7 @@ func (l *Lab) seed(ctx context.Context) error {
 	if err := l.makeHistory(true); err != nil {
 		return err
 	}
-	for i := range l.Plan.Admins {
-		admin := scenario.Admin(i)
+	for _, admin := range l.Plan.AdminNames {
 		if err := adminkey.Write(l.KeyFile(admin), admin, chaintest.Key(l.Plan.Seed, admin)); err != nil {
 			return err
 		}
@@ -176,9 +175,13 @@ func (l *Lab) DeviceKey(name string) wire.PrivateKey {
 
 // LendKey notes that the caller may use an admin's key behind the record's back, and returns it.
 func (l *Lab) LendKey(admin string) wire.PrivateKey {
+	l.lent.Store(true)
 	l.note(record.Event{Kind: record.KeyLent, Text: admin})
 	return chaintest.Key(l.Plan.Seed, admin)
 }
+
+// LendVotes notes that the caller may tamper with an admin's vote record.
+func (l *Lab) LendVotes(admin string) { l.note(record.Event{Kind: record.VotesLent, Text: admin}) }
 
 // findDoomed returns the keys of the devices that the scenario's steps remove.
 func (l *Lab) findDoomed() map[string]wire.Key {

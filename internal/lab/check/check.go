@@ -40,7 +40,7 @@ type judge struct {
 var judges = []judge{
 	{OneChain, "accepted heads lie on one chain, and none went back", oneChain},
 	{NeverLost, "saved changes are in the log, and the devices agree", neverLost},
-	{Quorum, "changes took effect only with a quorum", quorum},
+	{Quorum, "changes took effect only with a quorum of the admins in office", quorum},
 	{Refusals, "bad inputs were refused and changed nothing", refusals},
 	{Freeze, "devices froze after a double signature, and blamed only its signer", freeze},
 	{MembersOnly, "packets or connections outside the membership got nowhere", membersOnly},

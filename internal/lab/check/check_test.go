@@ -38,11 +38,32 @@ func gatewayOutage(s *story, from, to float64) {
 	s.probes(record.Heard, "b-2", "b-gateway", to, 200)
 }
 
-var breaches = []struct {
+// A breach spoils a story for one promise.
+type breach struct {
 	promise Promise
 	what    string
 	spoil   func(*story)
-}{
+}
+
+func (b breach) failsAlone(t *testing.T, s *story) {
+	t.Helper()
+	b.spoil(s)
+	if report := s.check(); !slices.Equal(failed(report), []Promise{b.promise}) {
+		t.Errorf("%s should fail %s, and gives %q", b.what, b.promise, report.Problems())
+	}
+}
+
+func (s *story) inspect(device string, position uint64, head string, present ...string) {
+	s.add(200.1, record.Inspected, device, record.Event{Sample: &record.Sample{Position: position, Head: head, Present: present}})
+}
+
+var breaches = []breach{
+	{OneChain, "another entry on disk than the one announced", func(s *story) { s.inspect("b-1", 6, "rival") }},
+	{Resume, "an entry announced and not on disk", func(s *story) { s.inspect("b-1", 5, "five") }},
+	{Resume, "an order announced and not on disk", func(s *story) { s.inspect("b-1", 6, "six", "thief") }},
+	{Resume, "a database that can't be read", func(s *story) {
+		s.add(200.1, record.Inspected, "b-1", record.Event{Text: "damaged", Sample: new(record.Sample)})
+	}},
 	{OneChain, "a fork", func(s *story) { s.find(record.Accepted, "b-1").Hash = "rival" }},
 	{OneChain, "a rollback", func(s *story) { s.add(30, record.Accepted, "b-1", record.Event{Position: 5, Hash: "five"}) }},
 	{OneChain, "other members at one head", func(s *story) { s.find(record.Sampled, "b-1").Sample.Members = "seven" }},
@@ -155,11 +176,7 @@ func failed(r Report) (promises []Promise) {
 func TestEachBreachFailsItsVerdictAlone(t *testing.T) {
 	shown := map[Promise]bool{}
 	for _, b := range breaches {
-		s := goodStory()
-		b.spoil(s)
-		if report := s.check(); !slices.Equal(failed(report), []Promise{b.promise}) {
-			t.Errorf("%s should fail %s, and gives %q", b.what, b.promise, report.Problems())
-		}
+		b.failsAlone(t, goodStory())
 		shown[b.promise] = true
 	}
 	for _, j := range judges {
@@ -235,6 +252,14 @@ func TestFiguresOfTraffic(t *testing.T) {
 	report := s.check()
 	if report.Probes.Lost != 3 || len(report.Recoveries) != 1 || !near(report.Recoveries[0], 2*time.Second) {
 		t.Errorf("lost %d probes, and recovered in %v", report.Probes.Lost, report.Recoveries)
+	}
+}
+
+func TestFiguresOfEffortAndTransfers(t *testing.T) {
+	s := goodStory()
+	s.command(16, "admin1", "", "approve", "decade")
+	if report := s.check(); report.Effort != 2 || !slices.Equal(report.Transfers[0], []time.Duration{time.Second}) {
+		t.Errorf("an effort of %d, and transfers in %v", report.Effort, report.Transfers)
 	}
 }
 

@@ -14,9 +14,9 @@ const syncLimit = 5 * time.Second
 const lapseSlack = 250 * time.Millisecond
 
 // forbid judges all traffic by a rule that says when nothing may pass between two devices.
-func (w *world) forbid(v *Verdict, why string, when func(from, to *device) periods) {
+func (w *world) forbid(v *Verdict, why string, when func(from, to *device, s service) periods) {
 	for _, s := range w.streams {
-		for _, p := range when(s.from, s.to) {
+		for _, p := range when(s.from, s.to, probing) {
 			for _, e := range s.sent {
 				v.Cases += sentIn(e.Span, p)
 			}
@@ -32,7 +32,7 @@ func (w *world) forbid(v *Verdict, why string, when func(from, to *device) perio
 		if from == nil || to == nil {
 			continue
 		}
-		if slices.ContainsFunc(when(from, to), func(p period) bool { return p.from <= e.Transfer.Began && e.At < p.to }) {
+		if slices.ContainsFunc(when(from, to, transferring), func(p period) bool { return p.from <= e.Transfer.Began && e.At < p.to }) {
 			if v.Cases++; e.Transfer.Error == "" {
 				v.breach("%s connected to %s at %s, %s", from.Name, to.Name, w.when(e.Transfer.Began), why)
 			}
@@ -41,18 +41,13 @@ func (w *world) forbid(v *Verdict, why string, when func(from, to *device) perio
 }
 
 // membersOnly: nothing passes to or from a key that a device has barred, that
-// no quorum has added, or that shares no network with it.
+// no quorum has added, or that its networks and their rules don't let in.
 func membersOnly(w *world, v *Verdict) {
-	w.forbid(v, "after one had barred the other", func(from, to *device) periods {
+	w.forbid(v, "after one had barred the other", func(from, to *device, _ service) periods {
 		return slices.Concat(w.shut(to, from), w.shut(from, to))
 	})
 	w.forbid(v, "when the receiver had just started or woken, and had to sync first", w.syncing)
-	w.forbid(v, "when the log did not put them in one network", func(from, to *device) periods {
-		if !from.shares(to) {
-			return periods{{0, w.plainUntil}}
-		}
-		return periods{{0, min(max(from.admitted, to.admitted), w.plainUntil)}}
-	})
+	w.forbid(v, "when the log did not let it in", w.unlawful)
 }
 
 // syncFirst is how long after a start or a wake a device that can reach the
@@ -60,15 +55,16 @@ func membersOnly(w *world, v *Verdict) {
 const syncFirst = 4 * time.Second
 
 // syncing returns those first seconds of to's, if by then every voucher had barred from.
-func (w *world) syncing(from, to *device) periods {
-	if from.leaving == forever || from.Voucher || to.Voucher {
+func (w *world) syncing(from, to *device, _ service) periods {
+	if from.leaving == forever {
 		return nil
 	}
 	var starts periods
 	for _, p := range to.absent() {
 		slept := slices.ContainsFunc(to.sleeps, func(e *record.Event) bool { return e.At == p.from && p.length()+e.Fault.Skip > 2*time.Second })
-		first := period{p.to, min(p.to.Add(syncFirst), to.stolen, w.plainUntil)}
-		if (slept || slices.Contains(to.down, p)) && !w.doubtful[to.group].touch(first) && w.unaware(from, p.to.Add(-w.Skew)) == 0 {
+		first := period{p.to, min(p.to.Add(syncFirst), to.stolen)}
+		known := w.known(from, p.to.Add(-w.Skew), func(*regime) int { return 1 })
+		if known && (slept || slices.Contains(to.down, p)) && !w.doubtful[to.group].touch(first) && !w.mayHold(to, eitherVouches(from, to)).touch(first) {
 			starts = append(starts, first)
 		}
 	}
@@ -114,23 +110,24 @@ func lapse(w *world, v *Verdict) {
 	for _, d := range w.devices {
 		lapses[d] = w.lapses(d)
 	}
-	w.forbid(v, "when one had been cut off for a whole lease", func(from, to *device) periods {
-		if from.Voucher || to.Voucher {
+	w.forbid(v, "when one had been cut off for a whole lease", func(from, to *device, _ service) periods {
+		if len(lapses[from])+len(lapses[to]) == 0 {
 			return nil
 		}
-		return slices.Concat(lapses[from], lapses[to])
+		plain := not(eitherVouches(from, to))
+		return slices.Concat(lapses[from].within(w.mustHold(from, plain)), lapses[to].within(w.mustHold(to, plain)))
 	})
-	w.forbid(v, "though the sender was removed while the receiver was lapsed", func(from, to *device) periods {
+	w.forbid(v, "though the sender was removed while the receiver was lapsed", func(from, to *device, _ service) periods {
 		for _, p := range lapses[to] {
-			if !from.Voucher && len(to.diskLost) == 0 && w.unaware(from, p.to) < w.voucherQuorum {
-				return periods{{p.to, min(to.stolen, w.plainUntil)}}
+			if len(to.diskLost) == 0 && w.known(from, p.to, (*regime).q) && !w.mayHold(to, eitherVouches(from, to)).touch(p) {
+				return periods{{p.to, to.stolen}}
 			}
 		}
 		return nil
 	})
 }
 
-// lapses returns when an honest non-voucher can have held no lease. A file
+// lapses returns when an honest device can have held no lease. A file
 // imported on its side may have renewed it.
 func (w *world) lapses(d *device) periods {
 	var lapses periods
@@ -144,29 +141,30 @@ func (w *world) lapses(d *device) periods {
 		if w.Machines > 1 {
 			slack += time.Second // a real cut is timed by heartbeats, of which a few may be lost
 		}
-		end := p.from.Add(w.Lease + slack)
+		_, lease := w.leases(d, p)
+		end := p.from.Add(lease + slack)
 		for _, sleep := range d.sleeps {
 			if p.from < sleep.At && sleep.At < end {
 				end = max(sleep.At.Add(slack), end.Add(-sleep.Fault.Skip))
 			}
 		}
-		p = period{end, min(p.to.Add(-slack), d.stolen, w.plainUntil)}
-		if !d.Voucher && p.from < p.to {
+		p = period{end, min(p.to.Add(-slack), d.stolen)}
+		if p.from < p.to {
 			lapses = append(lapses, p)
 		}
 	}
 	return lapses
 }
 
-// unaware counts the vouchers that can't be relied on to have barred a key by t.
-func (w *world) unaware(key *device, t record.Time) int {
-	unaware := 0
-	for _, d := range w.vouchers {
-		if times := d.barred[key.Name]; len(times) == 0 || times[0] > t || len(d.rogue) > 0 || len(d.diskLost) > 0 {
-			unaware++
-		}
-	}
-	return unaware
+// known reports whether, by t, fewer than a number of the vouchers were left that can't be relied on to have barred a key.
+func (w *world) known(key *device, t record.Time, tooMany func(*regime) int) bool {
+	return !slices.ContainsFunc(w.liveAt(t), func(r *regime) bool {
+		unaware := slices.DeleteFunc(w.named(r.vouchers), func(d *device) bool {
+			times := d.barred[key.Name]
+			return len(times) > 0 && times[0] <= t && len(d.rogue) == 0 && len(d.diskLost) == 0
+		})
+		return len(unaware) >= tooMany(r)
+	})
 }
 
 // cutOff: a device bars a removed key within 30 s of being connected to one that
@@ -212,9 +210,9 @@ type claim struct {
 
 func (w *world) claims(c *change) []claim {
 	var claims []claim
-	if len(c.certain) >= w.Quorum && c.certain[w.Quorum-1].At < w.plainUntil {
-		signed := claim{from: w.handed(c.certain[w.Quorum-1])}
-		for _, e := range c.certain[:w.Quorum] {
+	if commands := w.signed(c); commands != nil {
+		signed := claim{from: w.handed(commands[len(commands)-1])}
+		for _, e := range commands {
 			signed.sources = append(signed.sources, w.named([]string{e.Device})...)
 		}
 		claims = append(claims, signed)

@@ -21,8 +21,12 @@ type Figures struct {
 	Recoveries []time.Duration `json:"recoveries,omitzero"`
 	// Commands holds the time of each command that worked, by its first word.
 	Commands map[string][]time.Duration `json:"commands,omitzero"`
-	Probes   Probes                     `json:"probes"`
-	// Losses are the moments, since the start, at which runs of due probes were lost.
+	// Effort is the most commands that one admin ran for one change.
+	Effort int `json:"effort,omitzero"`
+	// Transfers holds the time of each that no fault concerned, by its size.
+	Transfers map[int64][]time.Duration `json:"-"`
+	Probes    Probes                    `json:"probes"`
+	// Losses are the moments, since the start, at which due transfers or runs of due probes were lost.
 	Losses  []time.Duration `json:"-"`
 	Windows []Window        `json:"windows,omitzero"`
 	// Floor is filled in by a benchmark that measures it.
@@ -70,11 +74,14 @@ type Probes struct {
 }
 
 func (w *world) figures() Figures {
-	f := Figures{Commands: map[string][]time.Duration{}, Windows: w.windows()}
+	f := Figures{Commands: map[string][]time.Duration{}, Transfers: map[int64][]time.Duration{}, Windows: w.windows()}
 	for _, c := range w.changes {
+		for _, n := range c.effort {
+			f.Effort = max(f.Effort, n)
+		}
 		if c.removal {
 			f.Removals = append(f.Removals, w.removal(c)...)
-		} else {
+		} else if c.device != nil {
 			f.Adds = append(f.Adds, w.add(c)...)
 		}
 	}
@@ -88,6 +95,13 @@ func (w *world) figures() Figures {
 	}
 	f.Recoveries = w.recoveries()
 	w.countProbes(&f)
+	for _, e := range w.dueTransfers() {
+		if t := e.Transfer; t.Error == "" {
+			f.Transfers[t.Bytes] = append(f.Transfers[t.Bytes], e.At.Sub(t.Began))
+		} else if !t.Trial {
+			f.Losses = append(f.Losses, e.At.Sub(w.run.from))
+		}
+	}
 	return f
 }
 
@@ -155,9 +169,10 @@ func (w *world) removal(c *change) []Removal {
 	return []Removal{r}
 }
 
-// troubled reports whether a fault may have kept the thief's packets from d.
+// troubled reports whether a fault or a rule may have kept the thief's packets from d.
 func (w *world) troubled(d, thief *device, p period) bool {
-	faults := slices.DeleteFunc(slices.Concat(w.apart(d, thief), d.absent(), d.upsets), func(p period) bool { return p.to < w.run.from })
+	denied := denies(thief, d, probing)
+	faults := slices.DeleteFunc(slices.Concat(w.apart(d, thief), d.absent(), d.upsets, w.mayHold(d, denied), w.mayHold(thief, denied)), func(p period) bool { return p.to < w.run.from })
 	return faults.widened(0, recovery).touch(p)
 }
 
@@ -166,7 +181,7 @@ func (w *world) heardIn(d, from *device, p period) bool {
 }
 
 func (w *world) add(c *change) []time.Duration {
-	entry, command := w.listed(c), c.deciding(w.admittedAt(c.device))
+	entry, command := c.entry, c.deciding(w.admittedAt(c.device))
 	if entry == nil || command == nil || w.byName[command.Device] == nil {
 		return nil
 	}
@@ -201,11 +216,12 @@ func (w *world) catchUp(d *device) []CatchUp {
 func (w *world) recoveries() []time.Duration {
 	var times []time.Duration
 	for _, s := range w.streams {
-		if s.from.Voucher || s.to.Voucher || !s.from.shares(s.to) || min(s.from.stolen, s.from.leaving, s.to.stolen, s.to.leaving) != forever {
+		unusual := slices.ContainsFunc(w.regimes, eitherVouches(s.from, s.to)) || slices.ContainsFunc(w.regimes, denies(s.from, s.to, probing))
+		if unusual || min(s.from.stolen, s.from.leaving, s.to.stolen, s.to.leaving) != forever {
 			continue
 		}
 		for _, p := range w.cutOff[s.to.group] {
-			if p.length() < w.Lease || p.to > w.run.to || !slices.ContainsFunc(s.sent, func(e *record.Event) bool { return e.Span.LastSent > p.to }) {
+			if _, lease := w.leases(s.to, p); p.length() < lease || p.to > w.run.to || !slices.ContainsFunc(s.sent, func(e *record.Event) bool { return e.Span.LastSent > p.to }) {
 				continue
 			}
 			first := w.run.to
@@ -224,7 +240,7 @@ func (w *world) recoveries() []time.Duration {
 func (w *world) countProbes(f *Figures) {
 	for _, s := range w.streams {
 		lost := s.lost()
-		for _, due := range w.due(s.from, s.to) {
+		for _, due := range w.due(s.from, s.to, probing) {
 			f.Probes.count(s, lost, due)
 			for i := range f.Windows {
 				window := &f.Windows[i]

@@ -11,15 +11,16 @@ import (
 
 // FuzzRecord changes a record's text, since few changes to its packed form would unpack.
 func FuzzRecord(f *testing.F) {
-	s := goodStory()
-	s.Version = record.Version
-	var packed bytes.Buffer
-	if err := s.Write(&packed); err != nil {
-		f.Fatal(err)
+	for _, s := range []*story{goodStory(), reformedStory()} {
+		s.Version = record.Version
+		var packed bytes.Buffer
+		if err := s.Write(&packed); err != nil {
+			f.Fatal(err)
+		}
+		unpacked, _ := gzip.NewReader(&packed)
+		text, _ := io.ReadAll(unpacked)
+		f.Add(text)
 	}
-	unpacked, _ := gzip.NewReader(&packed)
-	text, _ := io.ReadAll(unpacked)
-	f.Add(text)
 	f.Fuzz(func(t *testing.T, text []byte) {
 		var file bytes.Buffer
 		packer, _ := gzip.NewWriterLevel(&file, gzip.NoCompression)

@@ -2,6 +2,7 @@ package check
 
 import (
 	"maps"
+	"reflect"
 	"slices"
 	"strings"
 	"time"
@@ -21,7 +22,7 @@ func head(e *record.Event) (position uint64, hash string, ok bool) {
 	switch e.Kind {
 	case record.Accepted, record.Listed:
 		return e.Position, e.Hash, true
-	case record.Started, record.Sampled:
+	case record.Started, record.Sampled, record.Inspected:
 		return e.Sample.Position, e.Sample.Head, strings.Trim(e.Sample.Head, "0") != ""
 	default:
 		return 0, "", false
@@ -78,7 +79,7 @@ func (w *world) acceptedBefore(d *device, t record.Time) uint64 {
 
 // compareMembers compares devices that hold the same entry and the same orders.
 func (w *world) compareMembers(d *device, seen map[string]*device, v *Verdict) {
-	if d.final == nil || d.stolen != forever || w.plainUntil != forever {
+	if d.final == nil || d.stolen != forever {
 		return
 	}
 	key := d.final.Head
@@ -104,8 +105,7 @@ func (w *world) survivors() []*device {
 func (w *world) calm() bool {
 	last := period{w.run.to.Add(-agreeLimit), w.run.to}
 	busy := func(e *record.Event) bool { return e.At >= last.from && (e.Command == nil || e.Command.Admin != "") }
-	return w.plainUntil == forever &&
-		!slices.ContainsFunc(slices.Concat(w.events[record.Faulted], w.events[record.Started], w.events[record.Ran]), busy) &&
+	return !slices.ContainsFunc(slices.Concat(w.events[record.Faulted], w.events[record.Started], w.events[record.Ran]), busy) &&
 		!slices.ContainsFunc(w.cuts, func(c *cut) bool { return c.period.to >= last.from }) &&
 		!slices.ContainsFunc(w.doubtful, func(ps periods) bool { return ps.touch(last) }) &&
 		!slices.ContainsFunc(w.survivors(), func(d *device) bool { return d.final.Frozen })
@@ -114,10 +114,10 @@ func (w *world) calm() bool {
 // neverLost: a change that was saved is in the final log, or still held to go
 // there, and a mesh that is left in peace accepts all that it has saved.
 func neverLost(w *world, v *Verdict) {
-	var accepted, saved uint64
+	var saved uint64
 	survivors, waiting := w.survivors(), map[string][]string{}
 	for _, d := range survivors {
-		accepted, saved = max(accepted, d.final.Position), max(saved, d.final.Position, d.final.Saved)
+		saved = max(saved, d.final.Position, d.final.Saved)
 		maps.Copy(waiting, d.final.Waiting)
 	}
 	calm := w.calm()
@@ -126,14 +126,28 @@ func neverLost(w *world, v *Verdict) {
 			v.breach("%s ended at position %d, though position %d was saved and nothing had happened for %v", d.Name, d.final.Position, saved, agreeLimit)
 		}
 	}
-	complete := accepted <= w.Position || slices.ContainsFunc(w.events[record.Listed], func(e *record.Event) bool { return e.Position >= accepted })
+	complete := w.listedTo(w.highestAccepted())
 	for _, c := range w.changes {
-		if w.listed(c) != nil {
+		if c.entry != nil {
 			v.Cases++
 			w.tookEffect(c, survivors, v)
 		} else if holder := w.saver(c, survivors, waiting); holder != nil && complete && !c.among(waiting) {
-			v.breach("change %s, of %s, was saved at %s and is neither in the log nor waiting", c.ids, c.device.Name, holder.Name)
+			v.breach("%v, with id %s, was saved at %s and is neither in the log nor waiting", c, c.ids[0], holder.Name)
 		}
+	}
+	for _, d := range survivors {
+		w.compareStanding(d, v)
+	}
+}
+
+// compareStanding holds a device to what the commands in the log, up to its head, asked for.
+func (w *world) compareStanding(d *device, v *Verdict) {
+	got, position := d.final.Standing, d.final.Position
+	if got == nil || position < w.Position || !w.listedTo(position) {
+		return
+	}
+	if want := w.regimeAt(position).standing(d); !reflect.DeepEqual(*got, want) {
+		v.breach("at position %d, %s reports %+v, and the admins' commands give %+v", position, d.Name, *got, want)
 	}
 }
 
@@ -144,8 +158,7 @@ func (c *change) among(entries map[string][]string) bool {
 // saver returns a survivor that, on the disk that it ends with, saved an entry
 // after a quorum had approved the change, which no other change accounts for.
 func (w *world) saver(c *change, survivors []*device, waiting map[string][]string) *device {
-	approved := c.quorumAt(w.Quorum)
-	if len(c.certain) < w.Quorum || len(c.ids) == 0 {
+	if w.signed(c) == nil || len(c.ids) == 0 || c.verb() == "thaw" || c.verb() == "pardon" { // a pardon is no entry's change
 		return nil
 	}
 	vanished := func(e *record.Event) bool {
@@ -154,7 +167,7 @@ func (w *world) saver(c *change, survivors []*device, waiting map[string][]strin
 		return e.Hash != "" && !waits && (entry == nil || len(entry.Names) == 0)
 	}
 	for _, d := range survivors {
-		if d.first(record.Saved, max(approved, d.diskSince(forever)), vanished) != nil {
+		if d.first(record.Saved, max(c.approved, d.diskSince(forever)), vanished) != nil {
 			return d
 		}
 	}
@@ -162,34 +175,13 @@ func (w *world) saver(c *change, survivors []*device, waiting map[string][]strin
 }
 
 func (w *world) tookEffect(c *change, survivors []*device, v *Verdict) {
-	if !c.removal && c.device.leaving != forever {
+	if c.device == nil || !c.removal && c.device.leaving != forever {
 		return
 	}
-	position := w.listed(c).Position
+	position := c.entry.Position
 	for _, d := range survivors {
 		if d.final.Position >= position && slices.Contains(d.final.Present, c.device.Name) == c.removal {
 			v.breach("%s accepted the change of %s at position %d, and its members don't show it", d.Name, c.device.Name, position)
-		}
-	}
-}
-
-// quorum: nobody is barred or admitted before k admins have run a command that approves it.
-func quorum(w *world, v *Verdict) {
-	for _, c := range w.changes {
-		if c.possible[0].Command.Began < w.plainUntil {
-			v.Cases++
-		}
-	}
-	for _, e := range w.events[record.Barred] {
-		if d := w.byName[e.Peer]; d != nil && e.At < w.plainUntil && e.At.Add(w.Skew) < d.leaving {
-			v.breach("%s barred %s at %s, before %d admins had approved that", e.Device, e.Peer, w.when(e.At), w.Quorum)
-		}
-	}
-	for _, d := range w.survivors() {
-		for _, member := range w.named(d.final.Present) {
-			if member.admitted == forever && w.plainUntil == forever {
-				v.breach("%s lists %s, which fewer than %d admins approved", d.Name, member.Name, w.Quorum)
-			}
 		}
 	}
 }
@@ -212,12 +204,14 @@ func freeze(w *world, v *Verdict) {
 		guilty, first = append(guilty, e.Fault.On...), min(first, e.At)
 		w.frozeAll(e, v)
 	}
-	if w.lent {
-		return
+	for _, e := range slices.Concat(w.events[record.KeyLent], w.events[record.VotesLent]) {
+		guilty, first = append(guilty, e.Text), min(first, e.At)
 	}
 	for _, e := range w.events[record.Frozen] {
 		if e.At.Add(w.Skew) < first {
 			v.breach("%s froze at %s, when nobody had signed twice", e.Device, w.when(e.At))
+		} else if admin := blamed(e); admin != "" && !slices.Contains(guilty, admin) {
+			v.breach("%s froze at %s over %s, who never signed twice", e.Device, w.when(e.At), admin)
 		}
 	}
 	for _, e := range w.events[record.Sampled] {
@@ -227,6 +221,12 @@ func freeze(w *world, v *Verdict) {
 			}
 		}
 	}
+}
+
+// blamed returns the admin whom the announcement of a freeze names.
+func blamed(frozen *record.Event) string {
+	admin, _, _ := strings.Cut(frozen.Text, " ")
+	return admin
 }
 
 func (w *world) frozeAll(signed *record.Event, v *Verdict) {
@@ -262,14 +262,8 @@ func (w *world) obstacles(d *device, sources []*device) periods {
 
 // admittedAt returns when any device first accepted the entry that added d.
 func (w *world) admittedAt(d *device) record.Time {
-	if c := w.change(d, false); c != nil {
-		if entry := w.listed(c); entry != nil {
-			for _, e := range w.events[record.Accepted] {
-				if e.Position >= entry.Position {
-					return e.At
-				}
-			}
-		}
+	if c := w.change(d, false); c != nil && c.entry != nil {
+		return w.firstAccepted(c.entry.Position)
 	}
 	return forever
 }
@@ -282,6 +276,9 @@ func resume(w *world, v *Verdict) {
 			if e.Kind == record.Unstarted && !d.torn.hold(e.At) {
 				v.breach("%s would not start at %s: %s", d.Name, w.when(e.At), e.Text)
 			}
+			if e.Kind == record.Inspected && d.honest(e.At) {
+				w.keptOnDisk(d, e, v)
+			}
 			if e.Kind != record.Started {
 				continue
 			}
@@ -292,6 +289,24 @@ func resume(w *world, v *Verdict) {
 				v.breach("%s had accepted position %d, and resumed from %d at %s", d.Name, had, e.Sample.Position, w.when(e.At))
 			}
 			w.keptTheRest(d, e, v)
+		}
+	}
+}
+
+// keptOnDisk holds a device's announcements to what the lab found in a copy of its database.
+func (w *world) keptOnDisk(d *device, found *record.Event, v *Verdict) {
+	if found.Text != "" {
+		if !d.torn.hold(found.At) {
+			v.breach("the database of %s can't be read at the end: %s", d.Name, found.Text)
+		}
+		return
+	}
+	if had := w.acceptedBefore(d, found.At); found.Sample.Position < had {
+		v.breach("%s had announced position %d, and its disk holds %d", d.Name, had, found.Sample.Position)
+	}
+	for _, member := range found.Sample.Present {
+		if e := d.first(record.Saved, d.diskSince(found.At), func(e *record.Event) bool { return e.Peer == member }); e != nil && e.At < found.At {
+			v.breach("%s had announced the order against %s as saved, and its disk lists that device", d.Name, member)
 		}
 	}
 }
@@ -322,7 +337,7 @@ func (w *world) keptTheRest(d *device, started *record.Event, v *Verdict) {
 
 // entry returns the entry of the final log with a hash, or nil.
 func (w *world) entry(hash string) *record.Event {
-	for _, e := range w.events[record.Listed] {
+	for _, e := range w.log {
 		if e.Hash == hash {
 			return e
 		}

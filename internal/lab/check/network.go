@@ -18,8 +18,8 @@ type network struct {
 	// cutOff is when a group could reach no quorum of vouchers by any route, and
 	// doubtful when it could not reach a quorum of honest ones directly.
 	cutOff, doubtful []periods
-	vouchers         []*device
-	voucherQuorum    int
+	// vouchers holds every device that was ever one.
+	vouchers []*device
 }
 
 // A cut is one partition.
@@ -76,11 +76,7 @@ func (w *world) mapNetwork() {
 			}
 		}
 	}
-	w.vouchers = slices.DeleteFunc(slices.Clone(w.devices), func(d *device) bool { return !d.Voucher })
-	v := len(w.vouchers)
-	m := min(3, (v+2)/3)
-	w.voucherQuorum = max(m, (v+min(m+3, (v-1)/3))/2+1)
-
+	w.vouchers = slices.DeleteFunc(slices.Clone(w.devices), func(d *device) bool { return !slices.ContainsFunc(w.regimes, eitherVouches(d, d)) })
 	w.cutOff, w.doubtful = make([]periods, len(w.groups)), make([]periods, len(w.groups))
 	for _, t := range w.turningPoints() {
 		w.countVouchers(t)
@@ -121,7 +117,10 @@ func (w *world) turningPoints() []record.Time {
 		all = append(all, c.period)
 	}
 	for _, d := range w.vouchers {
-		all = append(all, slices.Concat(d.absent(), d.rogue, d.diskFull, periods{{d.stolen, forever}})...)
+		all = append(all, slices.Concat(d.absent(), d.rogue, d.diskFull, periods{{d.stolen, d.leaving}})...)
+	}
+	for _, r := range w.regimes {
+		all = append(all, r.live)
 	}
 	times := []record.Time{w.run.from}
 	for _, p := range all {
@@ -132,31 +131,50 @@ func (w *world) turningPoints() []record.Time {
 	return slices.Compact(times)
 }
 
+// countVouchers takes the view that excuses most, while the vouchers are being changed.
 func (w *world) countVouchers(t record.Time) {
-	running, sound := make([]int, len(w.groups)), make([]int, len(w.groups))
-	for _, d := range w.vouchers {
+	open := func(a, b int) bool { return !w.severed[a][b].hold(t) }
+	talk := func(a, b int) bool { return open(a, b) && open(b, a) }
+	live := w.liveAt(t)
+	running, sound := make([][]int, len(live)), make([][]int, len(live))
+	for i, r := range live {
+		running[i], sound[i] = w.headcount(r, t)
+	}
+	routed := w.reach(open, func(int) bool { return true })
+	relayed := w.reach(talk, func(via int) bool { return !slices.ContainsFunc(sound, func(n []int) bool { return n[via] == 0 }) })
+	for a := range w.groups {
+		for b := range w.groups {
+			w.stranded[a][b].set(t, !relayed[a][b])
+		}
+		cutOff, doubtful := true, false
+		for i, r := range live {
+			var near, far int
+			for b := range w.groups {
+				if talk(a, b) {
+					near += sound[i][b]
+				}
+				if routed[a][b] && routed[b][a] {
+					far += running[i][b]
+				}
+			}
+			cutOff, doubtful = cutOff && far < r.q(), doubtful || near < r.q()
+		}
+		w.cutOff[a].set(t, cutOff)
+		w.doubtful[a].set(t, doubtful)
+	}
+}
+
+// headcount returns how many of a regime's vouchers in each group were running, and how many of those were sound.
+func (w *world) headcount(r *regime, t record.Time) (running, sound []int) {
+	running, sound = make([]int, len(w.groups)), make([]int, len(w.groups))
+	for _, d := range w.named(r.vouchers) {
 		if !d.down.hold(t) && !d.paused.hold(t) {
-			if running[d.group]++; !d.rogue.hold(t) && !d.diskFull.hold(t) && d.honest(t) {
+			if running[d.group]++; !d.rogue.hold(t) && !d.diskFull.hold(t) && d.honest(t) && t < d.leaving {
 				sound[d.group]++
 			}
 		}
 	}
-	open := func(a, b int) bool { return !w.severed[a][b].hold(t) }
-	talk := func(a, b int) bool { return open(a, b) && open(b, a) }
-	routed, relayed := w.reach(open, func(int) bool { return true }), w.reach(talk, func(via int) bool { return sound[via] > 0 })
-	for a := range w.groups {
-		var near, far int
-		for b := range w.groups {
-			if w.stranded[a][b].set(t, !relayed[a][b]); talk(a, b) {
-				near += sound[b]
-			}
-			if routed[a][b] && routed[b][a] {
-				far += running[b]
-			}
-		}
-		w.cutOff[a].set(t, far < w.voucherQuorum)
-		w.doubtful[a].set(t, near < w.voucherQuorum)
-	}
+	return running, sound
 }
 
 // reach says which groups are linked, directly or by way of those that pass things on.

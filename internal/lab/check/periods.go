@@ -17,6 +17,8 @@ type period struct{ from, to record.Time }
 
 func (p period) length() time.Duration { return p.to.Sub(p.from) }
 
+var always = period{0, forever}
+
 // periods may overlap, and are in no order unless they come from open and close.
 type periods []period
 
@@ -70,6 +72,11 @@ func (ps periods) gaps(within period) periods {
 		gaps = append(gaps, within)
 	}
 	return gaps
+}
+
+// within returns, in order, the times that both cover.
+func (ps periods) within(others periods) periods {
+	return slices.Concat(ps.gaps(always), others.gaps(always)).gaps(always)
 }
 
 // firstGap returns the first such part that lasts long enough.

@@ -64,15 +64,8 @@ func (s *story) check() Report {
 
 var members = []string{"a-gateway", "a-1", "a-2", "b-gateway", "b-1", "b-2", "c-gateway", "d-gateway"}
 
-// goodStory keeps every promise, and puts each to the test:
-//
-//	 10 s  two of three admins remove the stolen "thief"
-//	 15 s  one admin alone tries to add "new"
-//	 20 s  a-2 crashes and restarts
-//	 50 s  site b is cut off for 50 s, with a lease of 20 s
-//	140 s  an admin signs twice, and everyone freezes, until a thaw at 180 s
-func goodStory() *story {
-	s := &story{record.Record{Header: record.Header{Quorum: 2, Lease: 20 * time.Second, Position: 5, Machines: 1}}}
+func beginStory() *story {
+	s := &story{record.Record{Header: record.Header{Admins: []string{"admin1", "admin2", "admin3"}, Quorum: 2, Lease: 20 * time.Second, Position: 5, Machines: 1}}}
 	for _, name := range members {
 		s.Devices = append(s.Devices, record.Device{Name: name, Site: name[:1], Networks: []string{name[:1]}, Voucher: name[2:] == "gateway"})
 	}
@@ -81,7 +74,18 @@ func goodStory() *story {
 		s.add(-1, record.Started, d.Name, record.Event{Sample: &record.Sample{Position: 5, Head: "five"}})
 	}
 	s.add(0, record.Began, "", record.Event{})
+	return s
+}
 
+// goodStory keeps every promise, and puts each to the test:
+//
+//	 10 s  two of three admins remove the stolen "thief"
+//	 15 s  one admin alone tries to add "new"
+//	 20 s  a-2 crashes and restarts
+//	 50 s  site b is cut off for 50 s, with a lease of 20 s
+//	140 s  an admin signs twice, and everyone freezes, until a thaw at 180 s
+func goodStory() *story {
+	s := beginStory()
 	s.fault(5, record.Stolen, "thief")
 	s.command(9, "admin1", "c0ffee\n", "remove", "thief")
 	s.command(10, "admin2", "", "approve", "c0ffee")

@@ -46,7 +46,7 @@ func ago(then, now record.Time) string { return fmt.Sprintf("%.1f s before", now
 
 func (w *world) condition(d, origin *device, t record.Time) []string {
 	facts := []string{"non-voucher"}
-	if d.Voucher {
+	if w.mayHold(d, eitherVouches(d, d)).hold(t) {
 		facts[0] = "voucher"
 	}
 	if w.Machines > 1 {
@@ -92,7 +92,7 @@ func (w *world) siteTroubles(d *device, t record.Time) []string {
 // meanwhile lists the first of each kind of announcement that d made, and the thief's last packet.
 func (w *world) meanwhile(d, thief *device, p period) []string {
 	var facts []string
-	seen := map[record.Kind]bool{record.Ran: true, record.Sampled: true, record.Transferred: true}
+	seen := map[record.Kind]bool{record.Ran: true, record.Faulted: true, record.Sampled: true, record.Transferred: true}
 	for _, e := range d.events {
 		if p.from <= e.At && e.At <= p.to && !seen[e.Kind] && (e.Peer == "" || e.Peer == thief.Name) {
 			seen[e.Kind], facts = true, append(facts, fmt.Sprintf("%s at %s", e.Kind, millis(e.At.Sub(p.from))))

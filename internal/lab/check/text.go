@@ -66,6 +66,12 @@ func (f Figures) write(row row) {
 	for _, name := range slices.Sorted(maps.Keys(f.Commands)) {
 		row("qmesh "+name, "%s", spread(f.Commands[name]))
 	}
+	if f.Effort > 0 {
+		row("admin effort", "at most %d command(s) by one admin for one change", f.Effort)
+	}
+	for _, size := range slices.Sorted(maps.Keys(f.Transfers)) {
+		row(fmt.Sprintf("transfers of %d bytes", size), "%s", spread(f.Transfers[size]))
+	}
 	for _, x := range f.Windows {
 		x.write(row)
 	}

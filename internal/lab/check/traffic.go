@@ -51,7 +51,7 @@ func (w *world) readStreams() {
 			streams[k], w.streams = s, append(w.streams, s)
 		}
 		if e.Kind == record.Sent {
-			s.sent = append(s.sent, e)
+			s.sent, k.from.probed[k.to] = append(s.sent, e), true
 			continue
 		}
 		if s.heard = append(s.heard, e); k.from.stolen != forever {
@@ -89,14 +89,16 @@ func (s *stream) lost() []record.Span {
 	return lost
 }
 
-// due returns when two devices should have had a working tunnel.
-func (w *world) due(a, b *device) periods {
-	if !a.shares(b) {
+// due returns when traffic from a to b should have got through.
+func (w *world) due(a, b *device, s service) periods {
+	denied := denies(a, b, s)
+	if !slices.ContainsFunc(w.regimes, not(denied)) {
 		return nil
 	}
+	needsLease := func(r *regime) bool { return !eitherVouches(a, b)(r) || !r.shares(a, b) }
 	excuses := w.apart(a, b)
 	for _, d := range []*device{a, b} {
-		excuses = slices.Concat(excuses, d.paused, d.upsets, d.rogue, periods{{min(d.stolen, d.leaving), forever}})
+		excuses = slices.Concat(excuses, d.paused, d.upsets, d.rogue, w.mayHold(d, denied), periods{{min(d.stolen, d.leaving), forever}})
 		for _, down := range d.down {
 			if down.to > w.run.from {
 				excuses = append(excuses, down)
@@ -107,11 +109,11 @@ func (w *world) due(a, b *device) periods {
 		}
 		if lostState := d.Joining || d.Behind > 0 || len(d.diskLost) > 0; lostState || a.Joining || b.Joining {
 			excuses = append(excuses, w.doubtful[d.group]...)
-		} else if !a.Voucher && !b.Voucher {
-			excuses = append(excuses, w.mayLapse(d)...)
+		} else if lapses := w.mayLapse(d); len(lapses) > 0 {
+			excuses = append(excuses, lapses.within(w.mayHold(d, needsLease))...)
 		}
 	}
-	return excuses.widened(inFlight+w.Skew, recovery).gaps(period{w.run.from, min(w.run.to, w.plainUntil).Add(-inFlight)})
+	return excuses.widened(inFlight+w.Skew, recovery).gaps(period{w.run.from, w.run.to.Add(-inFlight)})
 }
 
 // mayLapse returns when d may have lacked a lease. Leases are renewed often, so
@@ -128,7 +130,8 @@ func (w *world) mayLapse(d *device) periods {
 			}
 		}
 		if !d.absent().touch(period{max(since.Add(-recovery), w.run.from), p.to}) {
-			since = since.Add(w.Lease * 3 / 4)
+			lease, _ := w.leases(d, period{since, p.to})
+			since = since.Add(lease * 3 / 4)
 		}
 		if since < p.to {
 			lapses = append(lapses, period{since, p.to})
@@ -140,7 +143,7 @@ func (w *world) mayLapse(d *device) periods {
 // tunnels: between members that no fault concerns, probes suffer no outage and no transfer fails.
 func tunnels(w *world, v *Verdict) {
 	for _, s := range w.streams {
-		due := w.due(s.from, s.to)
+		due := w.due(s.from, s.to, probing)
 		if len(s.sent) == 0 || !due.touch(period{s.sent[0].Span.FirstSent, s.sent[len(s.sent)-1].Span.LastSent + 1}) {
 			continue
 		}
@@ -152,17 +155,20 @@ func tunnels(w *world, v *Verdict) {
 			}
 		}
 	}
-	for _, e := range w.events[record.Transferred] {
-		from, to := w.byName[e.Device], w.byName[e.Peer]
-		if from == nil || to == nil {
-			continue
-		}
-		if slices.ContainsFunc(w.due(from, to), func(p period) bool { return p.from <= e.Transfer.Began && e.At < p.to }) {
-			if v.Cases++; e.Transfer.Error != "" && !e.Transfer.Trial {
-				v.breach("a transfer from %s to %s that began at %s failed: %s", from.Name, to.Name, w.when(e.Transfer.Began), e.Transfer.Error)
-			}
+	for _, e := range w.dueTransfers() {
+		if v.Cases++; e.Transfer.Error != "" && !e.Transfer.Trial {
+			v.breach("a transfer from %s to %s that began at %s failed: %s", e.Device, e.Peer, w.when(e.Transfer.Began), e.Transfer.Error)
 		}
 	}
+}
+
+// dueTransfers returns those that should have worked.
+func (w *world) dueTransfers() []*record.Event {
+	return slices.DeleteFunc(slices.Clone(w.events[record.Transferred]), func(e *record.Event) bool {
+		from, to := w.byName[e.Device], w.byName[e.Peer]
+		return from == nil || to == nil ||
+			!slices.ContainsFunc(w.due(from, to, transferring), func(p period) bool { return p.from <= e.Transfer.Began && e.At < p.to })
+	})
 }
 
 func (w *world) judgeLoss(s *stream, run record.Span, due period, v *Verdict) {

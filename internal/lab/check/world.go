@@ -16,12 +16,11 @@ type world struct {
 	byName  map[string]*device
 	network
 	changes []*change
-	// plainUntil is when admins first did something that the checker doesn't
-	// follow, such as changing rules, vouchers or admins. The verdicts that
-	// depend on those stop there.
-	plainUntil record.Time
-	// lent is true if a test had an admin's key.
-	lent    bool
+	// log is the part of the final log that the run added, and regimes what its changes made of the organisation.
+	log     []*record.Event
+	regimes []*regime
+	// loose holds from when each admin's key may have signed outside the record.
+	loose   map[string]record.Time
 	streams []*stream
 	notes   []string
 }
@@ -29,7 +28,12 @@ type world struct {
 // A device is one daemon's part of the world.
 type device struct {
 	record.Device
+	// events holds its own but probes, and the faults that took its disk.
 	events []*record.Event
+	// regimes holds when it may have gone by each of the world's.
+	regimes []periods
+	// probed holds the devices that it sent probes to.
+	probed map[*device]bool
 	// group numbers the devices that no cut ever comes between.
 	group int
 	// down covers the times when it was not running, and paused those when it stood still.
@@ -71,9 +75,9 @@ func (d *device) first(kind record.Kind, t record.Time, fits func(*record.Event)
 }
 
 func newWorld(r *record.Record) *world {
-	w := &world{Header: r.Header, events: map[record.Kind][]*record.Event{}, byName: map[string]*device{}, plainUntil: forever}
+	w := &world{Header: r.Header, events: map[record.Kind][]*record.Event{}, byName: map[string]*device{}, loose: map[string]record.Time{}}
 	for _, info := range r.Devices {
-		d := &device{Device: info, down: periods{{0, forever}}, stolen: forever, degraded: forever, leaving: forever, barred: map[string][]record.Time{}, heard: map[string][]*record.Event{}}
+		d := &device{Device: info, down: periods{{0, forever}}, stolen: forever, degraded: forever, leaving: forever, barred: map[string][]record.Time{}, heard: map[string][]*record.Event{}, probed: map[*device]bool{}}
 		if d.Joining {
 			d.admitted = forever
 		}
@@ -91,6 +95,7 @@ func newWorld(r *record.Record) *world {
 	if ended := w.events[record.Ended]; len(ended) > 0 {
 		w.run.to = ended[0].At
 	}
+	w.readFinalLog()
 	w.readChanges()
 	w.mapNetwork()
 	w.readStreams()
@@ -111,8 +116,24 @@ func (w *world) writeNotes() {
 	if len(w.Missing) > 0 {
 		w.notes = append(w.notes, fmt.Sprintf("machines %v gave no record, so their devices were not checked", w.Missing))
 	}
-	if w.plainUntil != forever {
-		w.notes = append(w.notes, fmt.Sprintf("at %s admins did more than add and remove devices, so quorum, lapse and tunnels are judged only until then, and agreement at the end not at all", w.when(w.plainUntil)))
+	if i := slices.IndexFunc(w.changes, (*change).obscure); i >= 0 {
+		w.notes = append(w.notes, fmt.Sprintf("the log holds %v; such changes are taken to leave admins, vouchers and access alone", w.changes[i]))
+	}
+	if position := w.highestAccepted(); !w.listedTo(position) {
+		w.notes = append(w.notes, fmt.Sprintf("no device could list the whole log up to position %d, so some changes may not have been followed", position))
+	}
+}
+
+func (w *world) highestAccepted() (top uint64) {
+	for _, d := range w.survivors() {
+		top = max(top, d.final.Position)
+	}
+	return top
+}
+
+func (w *world) loosen(admin string, t record.Time) {
+	if _, already := w.loose[admin]; !already {
+		w.loose[admin] = t
 	}
 }
 
@@ -127,7 +148,7 @@ func (w *world) take(e *record.Event) {
 	case record.Faulted:
 		w.takeFault(e)
 	case record.KeyLent:
-		w.lent, w.plainUntil = true, min(w.plainUntil, e.At)
+		w.loosen(e.Text, e.At)
 	}
 	d := w.byName[e.Device]
 	if d == nil {
@@ -167,6 +188,9 @@ func (w *world) takeFault(e *record.Event) {
 		w.takeCut(t, f)
 		return
 	}
+	if f.Effect == record.DoubleSigned && len(f.On) > 0 {
+		w.loosen(f.On[0], t)
+	}
 	for _, d := range w.named(f.On) {
 		switch f.Effect {
 		case record.Down:
@@ -185,7 +209,7 @@ func (w *world) takeFault(e *record.Event) {
 			d.diskFull.set(t, f.Effect == record.DiskFull)
 		case record.DiskLost, record.DiskTorn:
 			d.torn.set(t, f.Effect == record.DiskTorn)
-			d.diskLost = append(d.diskLost, t)
+			d.diskLost, d.events = append(d.diskLost, t), append(d.events, e)
 		case record.Stolen:
 			d.stolen = min(d.stolen, t)
 		case record.Degraded:

@@ -177,14 +177,15 @@ func (l *Lab) Play() {
 // Request returns the line that `qmesh join` printed on a joining device.
 func (l *Lab) Request(device string) string { return l.lab.Request(device) }
 
-// KeyFile returns where an admin's key is, or would be. The checker then no
-// longer assumes that the record shows everything that admins sign.
+// KeyFile returns where an admin's key is, or would be. The checker then lets
+// that admin be caught signing twice, as a test may put back an old vote record.
 func (l *Lab) KeyFile(admin string) string {
-	l.lab.LendKey(admin)
+	l.lab.LendVotes(admin)
 	return l.lab.KeyFile(admin)
 }
 
-// AdminKey returns the key of one of the scenario's admins, with the same effect on the checker.
+// AdminKey returns the key of one of the scenario's admins. The checker then
+// also counts that admin as having approved every change.
 func (l *Lab) AdminKey(admin string) wire.PrivateKey { return l.lab.LendKey(admin) }
 
 // DeviceKey returns a device's key.

@@ -91,7 +91,7 @@ func (e Event) whole() bool {
 		return e.Transfer != nil
 	case Ran:
 		return e.Command != nil && len(e.Command.Args) > 0
-	case Sampled, Started:
+	case Sampled, Started, Inspected:
 		return e.Sample != nil
 	case Offered:
 		return e.Offer != nil

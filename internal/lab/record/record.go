@@ -6,7 +6,13 @@ package record
 import "time"
 
 // Version is the version of the record format.
-const Version = 1
+const Version = 2
+
+// The ports inside the mesh at which every lab daemon listens.
+const (
+	ProbePort    = 7 // UDP
+	TransferPort = 9 // TCP
+)
 
 // A Time counts nanoseconds since 1970 on a machine's real clock.
 type Time int64
@@ -29,11 +35,14 @@ type Record struct {
 
 // A Header describes the organisation as it was when the run began.
 type Header struct {
-	Version  int           `json:"version"`
-	Scenario string        `json:"scenario"`
-	Seed     uint64        `json:"seed"`
-	Quorum   int           `json:"quorum"`
-	Lease    time.Duration `json:"lease"`
+	Version  int      `json:"version"`
+	Scenario string   `json:"scenario"`
+	Seed     uint64   `json:"seed"`
+	Admins   []string `json:"admins"`
+	Quorum   int      `json:"quorum"`
+	// StatedQuorum is 0 unless the history has set the quorum.
+	StatedQuorum int           `json:"stated_quorum,omitzero"`
+	Lease        time.Duration `json:"lease"`
 	// Position is the length of the history that the run began with.
 	Position uint64   `json:"position"`
 	Devices  []Device `json:"devices"`
@@ -80,7 +89,8 @@ const (
 	Ran         Kind = "ran"         // Command
 	Sampled     Kind = "sampled"     // Sample
 	Offered     Kind = "offered"     // Offer
-	Listed      Kind = "listed"      // Position, Hash, Names: an entry of a voucher's final log, and its changes' ids
+	Listed      Kind = "listed"      // Position, Hash, Names, Removes: an entry of a voucher's final log, and its changes' ids
+	Inspected   Kind = "inspected"   // Sample, or for an error Text: what a copy of the device's database holds at the end
 )
 
 // What the lab does and sees.
@@ -98,25 +108,29 @@ const (
 	// KeyLent says that a test took an admin's key, so that the record no
 	// longer shows all that the admin signed.
 	KeyLent Kind = "key-lent"
+	// VotesLent says that a test can reach an admin's vote record, and so make them sign twice.
+	VotesLent Kind = "votes-lent"
 )
 
 // An Event is one line of a record. Its Kind says which fields are set.
 type Event struct {
-	At       Time      `json:"at"`
-	Kind     Kind      `json:"kind"`
-	Device   string    `json:"device,omitzero"`
-	Peer     string    `json:"peer,omitzero"`
-	Position uint64    `json:"position,omitzero"`
-	Hash     string    `json:"hash,omitzero"`
-	Text     string    `json:"text,omitzero"`
-	Names    []string  `json:"names,omitzero"`
-	Span     *Span     `json:"span,omitzero"`
-	Transfer *Transfer `json:"transfer,omitzero"`
-	Command  *Command  `json:"command,omitzero"`
-	Sample   *Sample   `json:"sample,omitzero"`
-	Offer    *Offer    `json:"offer,omitzero"`
-	Fault    *Fault    `json:"fault,omitzero"`
-	Offset   *Offset   `json:"offset,omitzero"`
+	At       Time     `json:"at"`
+	Kind     Kind     `json:"kind"`
+	Device   string   `json:"device,omitzero"`
+	Peer     string   `json:"peer,omitzero"`
+	Position uint64   `json:"position,omitzero"`
+	Hash     string   `json:"hash,omitzero"`
+	Text     string   `json:"text,omitzero"`
+	Names    []string `json:"names,omitzero"`
+	// Removes holds the devices that each change removes, by its id.
+	Removes  map[string][]string `json:"removes,omitzero"`
+	Span     *Span               `json:"span,omitzero"`
+	Transfer *Transfer           `json:"transfer,omitzero"`
+	Command  *Command            `json:"command,omitzero"`
+	Sample   *Sample             `json:"sample,omitzero"`
+	Offer    *Offer              `json:"offer,omitzero"`
+	Fault    *Fault              `json:"fault,omitzero"`
+	Offset   *Offset             `json:"offset,omitzero"`
 }
 
 // A Span is a run of probes with consecutive numbers, all sent or all heard.
@@ -147,10 +161,13 @@ type Transfer struct {
 
 // A Command is one run of the qmesh command line. The event's time is its end.
 type Command struct {
-	Began Time     `json:"began"`
-	Admin string   `json:"admin,omitzero"`
-	Args  []string `json:"args"`
-	// Devices are those that Args name, or whose requests they hold.
+	Began Time   `json:"began"`
+	Admin string `json:"admin,omitzero"`
+	// Args has the name of a device in place of its request, and of an admin in place of their public file.
+	Args []string `json:"args"`
+	// Files holds the text of the inventory or the rules that Args name, with the same change.
+	Files map[string]string `json:"files,omitzero"`
+	// Devices are those that Args name, or whose requests Files hold.
 	Devices []string `json:"devices,omitzero"`
 	Exit    int      `json:"exit,omitzero"`
 	Stdout  string   `json:"stdout,omitzero"`
@@ -175,6 +192,8 @@ type Sample struct {
 	Waiting map[string][]string `json:"waiting,omitzero"`
 	// Present names those of the devices that the run added or removed that are members.
 	Present []string `json:"present,omitzero"`
+	// Standing is set in the final samples of members.
+	Standing *Standing `json:"standing,omitzero"`
 
 	// These count from the start of the process.
 	Handshakes   uint64 `json:"handshakes,omitzero"`
@@ -185,6 +204,18 @@ type Sample struct {
 	UplinkBytes uint64 `json:"uplink_bytes,omitzero"` // of the whole site
 	// PSS is the process's share of memory, in bytes.
 	PSS uint64 `json:"pss,omitzero"`
+}
+
+// A Standing is what a device says of the organisation, and of its own place in it. Its lists are sorted.
+type Standing struct {
+	Admins   []string      `json:"admins"`
+	K        int           `json:"k"`
+	V        int           `json:"v"`
+	M        int           `json:"m"`
+	Q        int           `json:"q"`
+	Lease    time.Duration `json:"lease"` // to the millisecond
+	Voucher  bool          `json:"voucher,omitzero"`
+	Networks []string      `json:"networks"`
 }
 
 // Final labels the samples taken after the end of the run.

@@ -8,6 +8,8 @@ import (
 	"regexp"
 	"slices"
 	"time"
+
+	"qmesh/internal/roster"
 )
 
 // A Plan is a scenario with every default filled in and every choice made. Its
@@ -18,11 +20,15 @@ type Plan struct {
 	Scenario
 	Devices []Device
 	Flows   []Flow
+	// AdminNames holds the first Admins, and then those that steps appoint.
+	AdminNames []string
 
 	index   map[string]int
 	desks   []string
 	removed map[string]bool
 	random  *rand.Rand
+	// reforms is true if a step may change the admins.
+	reforms bool
 }
 
 // A Device is one daemon.
@@ -57,10 +63,8 @@ func Admin(i int) string { return fmt.Sprint("admin", i+1) }
 // if the scenario has no such admin. The desks are one device at each of the
 // first three sites, a non-voucher where there is one.
 func (p *Plan) Desk(admin string) string {
-	for i := range p.Admins {
-		if Admin(i) == admin {
-			return p.desks[i%len(p.desks)]
-		}
+	if i := slices.Index(p.AdminNames, admin); i >= 0 {
+		return p.desks[i%len(p.desks)]
 	}
 	return ""
 }
@@ -77,9 +81,13 @@ func (s Scenario) Plan() (*Plan, error) {
 		return nil, fmt.Errorf("a quorum of %d is no majority of %d admins", s.Quorum, s.Admins)
 	case s.History.Entries < 0 || s.History.Entries > MaxEntries || s.History.Authority < 0:
 		return nil, fmt.Errorf("a history has up to %d entries", MaxEntries)
+	case s.History.Authority > s.History.Entries:
+		return nil, fmt.Errorf("a history of %d entries can't have %d authority entries", s.History.Entries, s.History.Authority)
+	case s.Lease < roster.MinLease || s.Lease > roster.MaxLease:
+		return nil, fmt.Errorf("a lease lasts from %v to %v", roster.MinLease, roster.MaxLease)
 	}
 	p := &Plan{Scenario: s, index: map[string]int{}, removed: map[string]bool{}, random: rand.New(rand.NewPCG(s.Seed, 0))}
-	for _, stage := range []func() error{p.layOut, p.setUp, p.schedule, p.connect} {
+	for _, stage := range []func() error{p.appoint, p.layOut, p.setUp, p.schedule, p.connect} {
 		if err := stage(); err != nil {
 			return nil, err
 		}
@@ -88,6 +96,23 @@ func (s Scenario) Plan() (*Plan, error) {
 }
 
 var siteName = regexp.MustCompile(`^[a-z][a-z0-9-]{0,39}$`)
+
+// appoint names the admins.
+func (p *Plan) appoint() error {
+	for i := range p.Admins {
+		p.AdminNames = append(p.AdminNames, Admin(i))
+	}
+	for i, step := range p.Steps {
+		p.reforms = p.reforms || step.Do == Change
+		for _, admin := range step.Appoints() {
+			if !siteName.MatchString(admin) || slices.Contains(p.AdminNames, admin) {
+				return fmt.Errorf("step %d: %.50q is no name for a new admin; try %s", i+1, admin, Admin(len(p.AdminNames)))
+			}
+			p.AdminNames = append(p.AdminNames, admin)
+		}
+	}
+	return nil
+}
 
 // layOut makes the sites and their devices.
 func (p *Plan) layOut() error {

@@ -4,9 +4,11 @@ package scenario
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"os"
+	"reflect"
 	"time"
 
 	"go.yaml.in/yaml/v3"
@@ -126,8 +128,17 @@ func Decode(text []byte) (Scenario, error) {
 	var s Scenario
 	decoder := yaml.NewDecoder(bytes.NewReader(text))
 	decoder.KnownFields(true)
-	if err := decoder.Decode(&s); err != nil {
+	if err := decoder.Decode(&s); errors.Is(err, io.EOF) {
+		return Scenario{}, errors.New("the scenario is empty")
+	} else if err != nil {
 		return Scenario{}, fmt.Errorf("not a scenario: %w", err)
 	}
-	return s, nil
+	for {
+		var rest Scenario
+		if err := decoder.Decode(&rest); errors.Is(err, io.EOF) {
+			return s, nil
+		} else if err != nil || !reflect.ValueOf(rest).IsZero() {
+			return Scenario{}, errors.New("a file holds one scenario, and this goes on after a '---' line")
+		}
+	}
 }

@@ -109,17 +109,25 @@ func TestSelect(t *testing.T) {
 func TestMistakesAreNamed(t *testing.T) {
 	const sites = "sites: [{name: s, devices: 3}]\n"
 	for text, want := range map[string]string{
-		sites + "leese: 1s":                                        "leese",
-		sites + "quorum: 4":                                        "no majority",
-		sites + "steps: [{do: explode, on: s}]":                    "explode",
-		sites + "steps: [{do: kill, on: s-9}]":                     `step 1: "s-9" names no device`,
-		sites + "steps: [{do: kill, on: s, pick: 4}]":              "can't pick 4 of 3",
-		sites + "steps: [{do: move, on: s, for: 1s}]":              "can't be undone",
-		sites + "steps: [{do: kill, on: s, at: 9s}]\nduration: 1s": "before its last step",
-		sites + "devices: [{on: s-1, behind: 5}]":                  "nobody 5 behind",
-		"sites: [{name: s, count: 1000000, devices: 1000000}]":     "at most",
-		"sites: [{name: s, devices: 2, uplink: {loss: 2}}]":        "fraction",
-		"sites: [{name: s, devices: 2, no_gateway: true}]":         "needs a site with a gateway",
+		sites + "leese: 1s":                                         "leese",
+		sites + "quorum: 4":                                         "no majority",
+		sites + "steps: [{do: explode, on: s}]":                     "explode",
+		sites + "steps: [{do: kill, on: s-9}]":                      `step 1: "s-9" names no device`,
+		sites + "steps: [{do: kill, on: s, pick: 4}]":               "can't pick 4 of 3",
+		sites + "steps: [{do: move, on: s, for: 1s}]":               "can't be undone",
+		sites + "steps: [{do: kill, on: s, at: 9s}]\nduration: 1s":  "before its last step",
+		sites + "steps: [{do: change, args: [admin, add, admin9]}]": "try admin10",
+		sites + "steps: [{do: change}]":                             "needs 'args'",
+		sites + "---\nsteps: [{do: kill, on: s}]":                   "one scenario",
+		"# nothing\n":       "empty",
+		sites + "lease: 1s": "a lease lasts from 5s",
+		sites + "history: {entries: 2, authority: 9}":          "can't have 9",
+		sites + "steps: [{do: kill, on: s, one_way: true}]":    "kill takes no 'one_way'",
+		sites + "steps: [{do: add, on: s-1}]":                  "joining",
+		sites + "devices: [{on: s-1, behind: 5}]":              "nobody 5 behind",
+		"sites: [{name: s, count: 1000000, devices: 1000000}]": "at most",
+		"sites: [{name: s, devices: 2, uplink: {loss: 2}}]":    "fraction",
+		"sites: [{name: s, devices: 2, no_gateway: true}]":     "needs a site with a gateway",
 	} {
 		if _, err := plan(text); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q gives %v, which doesn't say %q", text, err, want)

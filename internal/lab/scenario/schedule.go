@@ -70,7 +70,16 @@ func (p *Plan) resolve(s Step, excluded func(string) bool) (Step, error) {
 	if s.From, err = p.Select(s.From...); err != nil {
 		return s, err
 	}
+	if i := slices.IndexFunc(s.On, func(name string) bool { return !p.Device(name).Joining }); s.Do == Add && i >= 0 {
+		return s, fmt.Errorf("%s is a member from the start; to add it, mark it as 'joining' under 'devices'", s.On[i])
+	}
+	for _, admin := range s.Appoints() {
+		if !slices.Contains(p.AdminNames, admin) {
+			return s, fmt.Errorf("the lab has no key for %.40q; only a scenario's timed steps can name a new admin", admin)
+		}
+	}
 	if s.Signs() {
+		s.InOffice = len(s.Approvals) == 0 && (p.reforms || s.Do == Change)
 		s.Approvals, err = p.approvals(s.Approvals)
 	}
 	return s, err

@@ -10,6 +10,9 @@ import (
 // anybody signs is on machine 0.
 func (p *Plan) Share(machines int) []int {
 	var places []string
+	if p.reforms {
+		places = slices.Clone(p.desks)
+	}
 	for _, step := range p.Steps {
 		for _, approval := range step.Approvals {
 			places = append(places, approval.Place)

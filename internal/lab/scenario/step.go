@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -62,6 +63,7 @@ const (
 	Remove  Verb = "remove"
 	Add     Verb = "add"
 	Approve Verb = "approve" // all that waits
+	Change  Verb = "change"  // whatever qmesh proposes with Args, followed by On
 	Command Verb = "command" // qmesh with Args, as Admin if that is set
 	Sample  Verb = "sample"  // state and counters, under Label
 	Trace   Verb = "trace"   // record the votes and grants that a voucher sends
@@ -74,7 +76,7 @@ var undo = map[Verb]Verb{
 	Partition: Heal, Heal: "", SetUplink: SetUplink, Move: "", Clock: Clock,
 	Steal: Behave, Lie: Behave, Withhold: Behave, Flood: Behave, Behave: "", DoubleSign: "", BadInput: "",
 	Stall: Behave, Forge: Behave, Stale: Behave, Replay: Behave, Trace: "",
-	Remove: "", Add: "", Approve: "", Command: "", Sample: "",
+	Remove: "", Add: "", Approve: "", Change: "", Command: "", Sample: "",
 }
 
 // A Step is a fault, a change or an observation.
@@ -104,6 +106,8 @@ type Step struct {
 	// Approvals lists who signs a change, the proposer first. The default is a
 	// quorum, from admin1 up.
 	Approvals []Approval `yaml:"approvals"`
+	// InOffice, which a plan sets, leaves the default approvals to whoever the admins are by then.
+	InOffice bool `yaml:"-"`
 	// Stolen makes a removal's devices stolen ones from StolenFor before it,
 	// until StolenFor after its last approval.
 	Stolen bool `yaml:"stolen"`
@@ -136,10 +140,48 @@ type Random struct {
 }
 
 // Signs reports whether the step is made of approvals.
-func (s Step) Signs() bool { return slices.Contains([]Verb{Remove, Add, Approve}, s.Do) }
+func (s Step) Signs() bool { return slices.Contains([]Verb{Remove, Add, Approve, Change}, s.Do) }
+
+// Appoints returns the new admins of a change that is "admin add NAME...".
+func (s Step) Appoints() []string {
+	if s.Do != Change || len(s.Args) < 2 || s.Args[0] != "admin" || s.Args[1] != "add" {
+		return nil
+	}
+	names := s.Args[2:]
+	if i := slices.IndexFunc(names, func(arg string) bool { return strings.HasPrefix(arg, "-") }); i >= 0 {
+		return names[:i]
+	}
+	return names
+}
 
 // Rewires reports whether the step changes the network.
 func (s Step) Rewires() bool { return slices.Contains([]Verb{Partition, Heal, SetUplink, Move}, s.Do) }
+
+// misplaced names a field that is set and that the step would ignore.
+func (s Step) misplaced() string {
+	for _, field := range []struct {
+		name  string
+		set   bool
+		verbs []Verb
+	}{
+		{"from", len(s.From) > 0, []Verb{Partition}},
+		{"one_way", s.OneWay, []Verb{Partition}},
+		{"uplink", s.Uplink != nil, []Verb{SetUplink}},
+		{"by", s.By != 0, []Verb{Clock, Suspend}},
+		{"year", s.Year != 0, []Verb{Clock}},
+		{"rate", s.Rate != 0, []Verb{Steal, Flood, Remove}},
+		{"approvals", len(s.Approvals) > 0, []Verb{Remove, Add, Approve, Change}},
+		{"stolen", s.Stolen, []Verb{Remove}},
+		{"admin", s.Admin != "", []Verb{DoubleSign, Command}},
+		{"args", len(s.Args) > 0, []Verb{Remove, Add, Change, Command}},
+		{"label", s.Label != "", []Verb{Sample}},
+	} {
+		if field.set && !slices.Contains(field.verbs, s.Do) {
+			return field.name
+		}
+	}
+	return ""
+}
 
 func (s Step) check() error {
 	undone, known := undo[s.Do]
@@ -150,12 +192,12 @@ func (s Step) check() error {
 		return errors.New("times and counts can't be negative")
 	case s.For > 0 && undone == "":
 		return fmt.Errorf("%s can't be undone, so it takes no 'for'", s.Do)
-	case len(s.On) == 0 && !slices.Contains([]Verb{Heal, Approve, Sample}, s.Do):
+	case len(s.On) == 0 && !slices.Contains([]Verb{Heal, Approve, Change, Sample}, s.Do):
 		return fmt.Errorf("%s needs 'on'", s.Do)
-	case s.Stolen && s.Do != Remove:
-		return errors.New("'stolen' is for a removal")
-	case s.Do == Command && len(s.Args) == 0:
-		return errors.New("command needs 'args'")
+	case s.misplaced() != "":
+		return fmt.Errorf("%s takes no '%s'", s.Do, s.misplaced())
+	case (s.Do == Command || s.Do == Change) && len(s.Args) == 0:
+		return fmt.Errorf("%s needs 'args'", s.Do)
 	case s.Do == DoubleSign && s.Admin == "":
 		return errors.New("double-sign needs 'admin'")
 	case s.Do == Suspend && s.By < 0:
