@@ -13,12 +13,6 @@ import (
 	"qmesh/internal/lab/wait"
 )
 
-// The ports inside the mesh at which every lab daemon listens.
-const (
-	ProbePort    = 7 // UDP
-	TransferPort = 9 // TCP
-)
-
 // A probe is one numbered datagram. It names its sender itself, so that the
 // record owes nothing to the product's idea of who has which address.
 type probe struct {
@@ -88,6 +82,6 @@ func (t *traffic) sendProbes(ctx context.Context, f scenario.Flow) {
 		packet = p.appendTo(packet[:0], int(f.Size))
 		t.recorder.probe(record.Sent, f.To[i], p, p.sent, p.sent.Sub(last[i]) > f.Every+slack)
 		last[i] = p.sent
-		_, _ = t.probes.WriteTo(packet, net.UDPAddrFromAddrPort(netip.AddrPortFrom(addr, ProbePort))) // it shows as lost
+		_, _ = t.probes.WriteTo(packet, net.UDPAddrFromAddrPort(netip.AddrPortFrom(addr, record.ProbePort))) // it shows as lost
 	}
 }

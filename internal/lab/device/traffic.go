@@ -44,8 +44,8 @@ type traffic struct {
 }
 
 func serveTraffic(m mesh, lookUp func(string) (netip.Addr, bool), r *recorder) (*traffic, error) {
-	probes, udpErr := m.ListenUDP(ProbePort)
-	transfers, tcpErr := m.Listen(TransferPort)
+	probes, udpErr := m.ListenUDP(record.ProbePort)
+	transfers, tcpErr := m.Listen(record.TransferPort)
 	if err := errors.Join(udpErr, tcpErr); err != nil {
 		return nil, fmt.Errorf("listening inside the mesh: %w", err)
 	}
@@ -130,7 +130,7 @@ func (t *traffic) exchange(ctx context.Context, to string, patience time.Duratio
 	}
 	dialing, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	conn, err := t.mesh.Dial(dialing, "tcp", netip.AddrPortFrom(addr, TransferPort).String())
+	conn, err := t.mesh.Dial(dialing, "tcp", netip.AddrPortFrom(addr, record.TransferPort).String())
 	if err != nil {
 		return err
 	}
