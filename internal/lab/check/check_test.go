@@ -230,6 +230,15 @@ func TestCutOffIsTheLaterOfBarAndLastPacket(t *testing.T) {
 	}
 }
 
+func TestCutOffDoesNotRunFromASignatureThatCameAfterTheBar(t *testing.T) {
+	s := goodStory()
+	s.add(11, record.Received, "b-1", record.Event{})
+	s.add(11.1, record.Ran, "b-1", record.Event{Command: &record.Command{Began: at(10.005), Admin: "admin3", Args: []string{"approve", "--all"}}})
+	if r := s.check().Removals[0]; !near(r.Time, 17*time.Millisecond) {
+		t.Errorf("%+v", r)
+	}
+}
+
 func TestReportSaysWhatTheLastDevicesWereDoing(t *testing.T) {
 	s := goodStory()
 	s.fault(1, record.Cut, "b-1")

@@ -105,14 +105,14 @@ func (w *world) figures() Figures {
 	return f
 }
 
-// deciding returns the last command that can have approved a change before t, or nil.
-func (c *change) deciding(t record.Time) *record.Event {
-	for _, e := range slices.Backward(c.possible) {
-		if e.Command.Began < t {
-			return e
+// deciding returns the command that can have approved a change and was the last to reach its daemon before t, or nil.
+func (w *world) deciding(c *change, t record.Time) (last *record.Event) {
+	for _, e := range c.possible {
+		if handed := w.handed(e); handed < t && (last == nil || handed >= w.handed(last)) {
+			last = e
 		}
 	}
-	return nil
+	return last
 }
 
 // connected returns for how long from start d stayed an honest member, running
@@ -130,7 +130,7 @@ func (w *world) removal(c *change) []Removal {
 	if first == nil {
 		return nil
 	}
-	command := c.deciding(first.At.Add(w.Skew))
+	command := w.deciding(c, first.At.Add(w.Skew))
 	if command == nil || w.byName[command.Device] == nil {
 		return nil
 	}
@@ -181,7 +181,7 @@ func (w *world) heardIn(d, from *device, p period) bool {
 }
 
 func (w *world) add(c *change) []time.Duration {
-	entry, command := c.entry, c.deciding(w.admittedAt(c.device))
+	entry, command := c.entry, w.deciding(c, w.admittedAt(c.device))
 	if entry == nil || command == nil || w.byName[command.Device] == nil {
 		return nil
 	}

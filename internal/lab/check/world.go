@@ -116,7 +116,7 @@ func (w *world) writeNotes() {
 	if len(w.Missing) > 0 {
 		w.notes = append(w.notes, fmt.Sprintf("machines %v gave no record, so their devices were not checked", w.Missing))
 	}
-	if i := slices.IndexFunc(w.changes, (*change).obscure); i >= 0 {
+	if i := slices.IndexFunc(w.changes, (*change).obscure); i >= 0 && len(w.events[record.KeyLent]) > 0 {
 		w.notes = append(w.notes, fmt.Sprintf("the log holds %v; such changes are taken to leave admins, vouchers and access alone", w.changes[i]))
 	}
 	if position := w.highestAccepted(); !w.listedTo(position) {
