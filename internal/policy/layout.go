@@ -3,6 +3,7 @@ package policy
 import (
 	"cmp"
 	"fmt"
+	"iter"
 	"maps"
 	"net/netip"
 	"slices"
@@ -125,6 +126,18 @@ func (l *Layout) addRoute(route End) {
 
 // Phones returns the stock WireGuard phones behind a gateway, barred or not.
 func (l *Layout) Phones(gateway wire.Key) []*roster.Member { return l.Roster.Phones(gateway) }
+
+// Carriers yields the members that other addresses than their own lie behind, some of them twice.
+func (l *Layout) Carriers() iter.Seq[wire.Key] {
+	return func(yield func(wire.Key) bool) {
+		for _, route := range l.Routes {
+			if !yield(route.Member.Key) {
+				return
+			}
+		}
+		l.Roster.Gateways()(yield)
+	}
+}
 
 // Locate finds the member that an address belongs to, barred or not, and the
 // prefix by which it does.

@@ -191,7 +191,9 @@ func (b *bind) Send(packets [][]byte, to conn.Endpoint) error {
 		return nil
 	}
 	if kindOf(packets[0]) == device.MessageInitiationType {
-		b.t.ask(p, packets[0])
+		if !b.t.overrule(p) {
+			b.t.ask(p, packets[0])
+		}
 		return nil
 	}
 	b.t.sending(p, packets)
@@ -209,7 +211,7 @@ func (b *bind) sendingToPhone(packet []byte) {
 			if kind == device.MessageResponseType {
 				phone.remote.Store(field(packet, 2))
 			}
-			b.t.peers.expect(phone.peer, session{local: field(packet, 1), began: b.t.uptime()})
+			b.t.peers.expect(phone.peer, &session{local: field(packet, 1), began: b.t.uptime()})
 			return
 		}
 	}

@@ -58,7 +58,7 @@ func (t *Tunnel) control() {
 			}
 		case <-tidy:
 			tidy = nil
-			t.sweep()
+			t.tidy()
 		case <-sweep:
 			sweep = nil
 			t.sweep()
@@ -78,41 +78,52 @@ func (t *Tunnel) busy() bool {
 // rearrange follows a new roster. A gateway's phones are configured ahead of
 // need, because a stock handshake does not say who sent it.
 func (t *Tunnel) rearrange(l *policy.Layout) {
-	for _, m := range l.Phones(l.Self) {
-		t.peers.ensure(m, t.uptime())
-	}
 	var phones []*peer
-	for _, p := range t.peers.all() {
-		if !p.phone && p.wg == nil {
-			continue
-		}
-		if t.configure(p) && p.phone {
+	for _, m := range l.Phones(l.Self) {
+		if p := t.open(m); p != nil {
 			phones = append(phones, p)
 		}
 	}
 	t.bind.setPhones(phones)
+	for key := range l.Carriers() { // no other peer's addresses can change
+		if p := t.peers.find(key); p != nil && p.wg != nil {
+			t.configure(p)
+		}
+	}
 	t.warn("layout", l.Shadowed)
 	t.stack.Refresh()
 	t.endConnections()
 }
 
-// sweep drops the peers that are barred or idle, and retries those with packets waiting.
+// tidy follows a new view. It visits only the peers that are barred or have packets
+// waiting. One that left the roster with no order in the view is left to the next sweep.
+func (t *Tunnel) tidy() {
+	for key := range t.cfg.View().Barred {
+		if p := t.peers.find(key); p != nil {
+			t.drop(p)
+		}
+	}
+	t.expire()
+}
+
+// sweep drops the peers that are idle or no longer members, and retries those with packets waiting.
 func (t *Tunnel) sweep() {
 	now, v, clock := t.uptime(), t.cfg.View(), t.cfg.Clock.Now()
 	for _, p := range t.peers.all() {
-		idle := now - p.used.get()
-		switch refusal := policy.Tunnel(v, clock, p.key); {
-		case final(refusal):
+		if p.idle(now) || v != t.swept && final(policy.Tunnel(v, clock, p.key)) {
 			t.drop(p)
-		case !p.phone && (idle > idleAfter || idle > giveUpAfter && p.expires.get() == 0):
-			t.drop(p)
-		case !t.peers.holding(p):
-		default:
-			if t.discard(p, func(c parcel) bool { return refusal != "" || c.expired(clock) }); t.peers.holding(p) {
-				t.connect(p)
-			}
 		}
 	}
+	t.swept = v
+	t.expire()
+	for _, p := range t.peers.holding() {
+		t.connect(p)
+	}
+}
+
+func (p *peer) idle(now time.Duration) bool {
+	unused := now - p.used.get()
+	return !p.phone && (unused > idleAfter || unused > giveUpAfter && p.expires.get() == 0 && !p.awaited(now))
 }
 
 // final reports whether a refusal is worth ending a session for. A lapse is
@@ -185,11 +196,13 @@ func (t *Tunnel) connect(p *peer) {
 	switch {
 	case p.wg == nil && !p.phone && t.unanswered() >= maxUnanswered:
 		if t.refuses(p.key) == "" {
-			t.post(p.key, note{Kind: check})
+			t.post(p, note{Kind: check})
 		}
 	case !t.configure(p):
 	case p.usable(t.uptime()):
 		t.gate.resubmit(t.peers.release(p)...)
+	case p.awaited(t.uptime()):
+		t.remind(p)
 	default:
 		t.initiate(p, maxUnanswered)
 	}
@@ -200,6 +213,8 @@ func (t *Tunnel) initiate(p *peer, limit int) {
 	if !p.phone && t.unanswered() < limit && !slices.Contains(t.tried, p) {
 		t.tried = append(t.tried, p)
 	}
+	p.initiating.Store(true)
+	defer p.initiating.Store(false)
 	_ = p.wg.SendHandshakeInitiation(false) // WireGuard logs a failure, and retries
 }
 

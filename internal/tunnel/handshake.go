@@ -14,11 +14,12 @@ import (
 	"qmesh/internal/wire"
 )
 
-// WireGuard makes a new initiation only every 5 s. Meanwhile we repeat the last.
+// An initiation is repeated until it is answered, or WireGuard makes another.
 const (
 	firstRepeat = 700 * time.Millisecond // just over a satellite's round trip
 	laterRepeat = time.Second
-	askingFor   = device.RekeyTimeout + time.Second
+	// askingFor lasts until the next sweep can start afresh.
+	askingFor = patience + sweepEvery + time.Second
 	// checkAfter is how long packets go unanswered before the peer is asked if it has restarted.
 	checkAfter = time.Second
 )
@@ -30,6 +31,8 @@ type asking struct {
 	secrets []view.Secret
 	began   time.Duration
 	repeat  *time.Timer
+	// replied is set once WireGuard has been given a response, and proven once a packet has used it.
+	replied, proven bool
 }
 
 // answered is the last initiation that we accepted from a peer.
@@ -37,6 +40,12 @@ type answered struct {
 	stamp int64
 	reply note
 	nonce [16]byte // of our challenge, or zero
+}
+
+// crossed is the last of a peer's initiations that gave way to one of ours.
+type crossed struct {
+	stamp int64
+	ours  *asking
 }
 
 // ask sends the initiation that WireGuard has made for p.
@@ -50,7 +59,7 @@ func (t *Tunnel) ask(p *peer, packet []byte) {
 	p.asking = a
 	a.repeat = time.AfterFunc(firstRepeat, func() { t.askAgain(p, a) })
 	p.mu.Unlock()
-	t.post(p.key, first)
+	t.post(p, first)
 }
 
 func (t *Tunnel) askAgain(p *peer, a *asking) {
@@ -59,10 +68,13 @@ func (t *Tunnel) askAgain(p *peer, a *asking) {
 	if current {
 		a.repeat.Reset(laterRepeat)
 	}
-	n := a.note
+	n, waiting := a.note, !a.replied
 	p.mu.Unlock()
+	if current && waiting && t.uptime()-a.began <= patience-device.RekeyTimeout {
+		p.hush()
+	}
 	if current && t.refuses(p.key) == "" {
-		t.post(p.key, n)
+		t.post(p, n)
 	}
 }
 
@@ -84,17 +96,31 @@ func (p *peer) stillAsking(now time.Duration) *asking {
 	return p.asking
 }
 
+// beat reports whether the initiation with a stamp gave way to a handshake that has since completed.
+func (p *peer) beat(stamp int64) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.crossed.ours != nil && p.crossed.stamp == stamp && p.crossed.ours.proven
+}
+
 // prove marks a session as working, once a packet has used it.
 func (t *Tunnel) prove(p *peer, s *session) {
 	if !p.unproven.CompareAndSwap(s, nil) {
 		return
 	}
-	if s.ours {
-		p.stopAsking()
+	p.current.Store(s)
+	if s.ours != nil {
+		p.mu.Lock()
+		s.ours.proven = true
+		if p.asking == s.ours {
+			p.asking.repeat.Stop()
+			p.asking = nil
+		}
+		p.mu.Unlock()
 	}
 	t.counts.handshakes.Add(1)
 	p.expires.set(s.began + usableFor)
-	p.nextCheck.set(0)
+	p.answers()
 	t.gate.release(p)
 }
 
@@ -114,7 +140,7 @@ func (t *Tunnel) read(l letter) {
 	case initiation:
 		t.answer(v, m, n)
 	case check:
-		t.checked(m, n.Index)
+		t.checked(m, n)
 	default:
 		t.replied(v, m, n)
 	}
@@ -129,20 +155,23 @@ func (t *Tunnel) answer(v *view.View, m *roster.Member, n note) {
 	}
 	// If both ends ask at once, each would cancel the other's handshake for 5 s. The lower key's wins.
 	if a := p.stillAsking(t.uptime()); a != nil && v.Self.Compare(m.Key) < 0 {
+		p.crossed = crossed{n.Stamp, a}
 		t.askAgain(p, a)
 		return
 	}
 	switch last := &p.answered; {
+	case p.beat(n.Stamp):
+		return
 	case last.reply.Kind == 0 || n.Stamp > last.stamp:
 	case n.Stamp == last.stamp:
-		t.post(m.Key, last.reply)
+		t.post(p, last.reply)
 		return
 	case last.nonce == [16]byte{} || n.Nonce != last.nonce:
 		// Either a replay or a clock that went back. Only the live peer can echo a nonce.
 		if last.nonce == [16]byte{} {
 			rand.Read(last.nonce[:])
 		}
-		t.post(m.Key, note{Kind: challenge, Stamp: n.Stamp, Nonce: last.nonce})
+		t.post(p, note{Kind: challenge, Stamp: n.Stamp, Nonce: last.nonce})
 		return
 	default:
 		// WireGuard forgets a peer's latest timestamp only with the peer.
@@ -154,6 +183,8 @@ func (t *Tunnel) answer(v *view.View, m *roster.Member, n note) {
 		t.gate.resubmit(held...)
 	}
 
+	p.responding.Lock()
+	defer p.responding.Unlock()
 	var msg device.MessageInitiation
 	secret := shared(v.Secrets, n.Epochs)
 	if _, err := binary.Decode(n.Packet, binary.LittleEndian, &msg); err != nil || t.wg.ConsumeMessageInitiation(&msg) != p.wg {
@@ -170,8 +201,8 @@ func (t *Tunnel) answer(v *view.View, m *roster.Member, n note) {
 	reply := note{Kind: response, Packet: p.response, Stamp: n.Stamp, Epochs: epochs(secret), Newest: newest(v.Secrets)}
 	p.mu.Unlock()
 	p.answered = answered{stamp: n.Stamp, reply: reply}
-	t.peers.expect(p, session{local: field(reply.Packet, 1), remote: msg.Sender, began: t.uptime()})
-	t.post(m.Key, reply)
+	t.peers.expect(p, &session{local: field(reply.Packet, 1), remote: msg.Sender, with: n.Life, began: t.uptime()})
+	t.post(p, reply)
 }
 
 // replied takes a response or a challenge to our initiation.
@@ -191,10 +222,17 @@ func (t *Tunnel) replied(v *view.View, m *roster.Member, n note) {
 		t.askAgain(p, a)
 		return
 	}
-	t.forgetLapse(p, n)
+	p.mu.Lock()
+	first := !a.replied
+	a.replied = true
+	p.mu.Unlock()
+	// A copy goes to WireGuard too, which may have been too busy for the first.
+	if s := p.unproven.Load(); first || s != nil && s.remote != field(n.Packet, 1) {
+		t.forgetLapse(p, n)
+		t.useSecret(v, p, shared(a.secrets, n.Epochs))
+		t.peers.expect(p, &session{local: field(n.Packet, 2), remote: field(n.Packet, 1), with: n.Life, ours: a, began: a.began})
+	}
 	p.flushStaged(t.uptime())
-	t.useSecret(v, p, shared(a.secrets, n.Epochs))
-	t.peers.expect(p, session{local: field(n.Packet, 2), remote: field(n.Packet, 1), ours: true, began: a.began})
 	t.bind.deliver(p, n.Packet)
 }
 
@@ -207,18 +245,23 @@ func (t *Tunnel) useSecret(v *view.View, p *peer, secret []view.Secret) {
 
 // checked starts a handshake if the peer is sending on a session that we lack,
 // which WireGuard alone would notice only after 15 s.
-func (t *Tunnel) checked(m *roster.Member, index uint32) {
+func (t *Tunnel) checked(m *roster.Member, n note) {
 	now := t.uptime()
-	if p := t.peers.findByIndex(index); p != nil && p.key == m.Key && p.usable(now) {
-		return
+	if p := t.peers.find(m.Key); p != nil {
+		if t.peers.findByIndex(n.Index) == p && (p.usable(now) || p.awaited(now)) {
+			return
+		}
+		if s := p.current.Load(); p.usable(now) {
+			p.wg.SendKeepalive() // it may only have missed the first packet of our newer session
+			if s.with == n.Life {
+				return
+			}
+		}
 	}
 	if t.unanswered() >= maxInvited {
 		return
 	}
-	if p := t.open(m); p != nil {
-		if p.usable(now) {
-			p.wg.SendKeepalive() // it may only have missed the first packet of our newer session
-		}
+	if p := t.open(m); p != nil && !p.awaitedFrom(n.Life, now) {
 		t.initiate(p, maxInvited)
 	}
 }
@@ -229,6 +272,9 @@ func (t *Tunnel) sending(p *peer, packets [][]byte) {
 	if s := p.unproven.Load(); s != nil && s.remote == index {
 		t.prove(p, s)
 	}
+	if s := p.current.Load(); s != nil && s.remote == index {
+		s.used.Store(true)
+	}
 	if len(packets[0]) == device.MessageKeepaliveSize {
 		return
 	}
@@ -236,17 +282,32 @@ func (t *Tunnel) sending(p *peer, packets [][]byte) {
 	if due := p.nextCheck.get(); due == 0 {
 		p.nextCheck.set(now + checkAfter)
 	} else if now >= due {
-		p.nextCheck.set(now + checkAfter)
-		t.post(p.key, note{Kind: check, Index: index})
+		t.doubt(p, index)
 	}
+}
+
+// doubt asks p whether it still has a session.
+func (t *Tunnel) doubt(p *peer, index uint32) {
+	p.nextCheck.set(t.uptime() + checkAfter)
+	p.doubted.Store(true)
+	t.post(p, note{Kind: check, Index: index})
+}
+
+func (p *peer) answers() {
+	p.nextCheck.set(0)
+	p.doubted.Store(false)
 }
 
 // heard notes a packet that names one of p's sessions. It is not authenticated
 // yet, so it only ever decides when to send, never what may pass.
 func (t *Tunnel) heard(p *peer, index uint32) {
-	p.nextCheck.set(0)
-	p.flushStaged(t.uptime())
+	p.answers()
+	now := t.uptime()
+	p.flushStaged(now)
 	if s := p.unproven.Load(); s != nil && s.local == index {
+		if !p.phone && !p.usable(now) {
+			p.hush() // held packets may reach WireGuard just before this one has given it the key
+		}
 		t.prove(p, s)
 	}
 }

@@ -2,6 +2,7 @@ package tunnel
 
 import (
 	"bytes"
+	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -54,15 +55,15 @@ func (t *peerTable) hold(p *peer, c parcel) bool {
 	if p.gone || len(p.held) >= maxHeldForPeer || t.heldBytes+len(c.packet) > room {
 		return false
 	}
-	p.held = append(p.held, c)
+	p.held, t.waiting[p] = append(p.held, c), struct{}{}
 	t.heldBytes += len(c.packet)
 	return true
 }
 
-func (t *peerTable) holding(p *peer) bool {
+func (t *peerTable) holding() []*peer {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
-	return len(p.held) > 0
+	return slices.Collect(maps.Keys(t.waiting))
 }
 
 func (t *peerTable) release(p *peer) []parcel {
@@ -70,6 +71,7 @@ func (t *peerTable) release(p *peer) []parcel {
 	defer t.mu.Unlock()
 	held := p.held
 	p.held = nil
+	delete(t.waiting, p)
 	for _, c := range held {
 		t.heldBytes -= len(c.packet)
 	}
@@ -89,6 +91,19 @@ func (t *Tunnel) discard(p *peer, stale func(parcel) bool) {
 		return true
 	})
 	t.counts.drop(ErrNoSession, before-len(p.held))
+	if len(p.held) == 0 {
+		p.held = nil
+		delete(t.peers.waiting, p)
+	}
+}
+
+// expire drops the parcels that can no longer leave.
+func (t *Tunnel) expire() {
+	v, now := t.cfg.View(), t.cfg.Clock.Now()
+	for _, p := range t.peers.holding() {
+		refused := policy.Tunnel(v, now, p.key) != ""
+		t.discard(p, func(c parcel) bool { return refused || c.expired(now) })
+	}
 }
 
 // flushStaged runs before WireGuard sees anything that could give p a key. It keeps

@@ -50,6 +50,8 @@ type note struct {
 	Index  uint32   `cbor:"8,keyasint,omitempty"`
 	// Reopened is how long ago the sender's lapse ended, if it has just had one.
 	Reopened time.Duration `cbor:"9,keyasint,omitempty"`
+	// Life changes whenever the sender has forgotten its sessions with the receiver.
+	Life uint64 `cbor:"10,keyasint,omitempty"`
 }
 
 // A letter is a note as it arrived: from a known sender, but perhaps replayed.
@@ -85,9 +87,9 @@ func is(packet []byte, kind uint32, size int) bool {
 	return len(packet) == size && kindOf(packet) == kind
 }
 
-func (t *Tunnel) post(to wire.Key, n note) {
-	n.Version, n.Reopened = noteVersion, t.reopened(to)
-	t.cfg.Mux.Send(to, path.Tunnel, wire.Encode(n))
+func (t *Tunnel) post(to *peer, n note) {
+	n.Version, n.Life, n.Reopened = noteVersion, to.life, t.reopened(to.key)
+	t.cfg.Mux.Send(to.key, path.Tunnel, wire.Encode(n))
 }
 
 // receiveLetter runs on the Mux's reader, so it only queues.

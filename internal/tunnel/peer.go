@@ -2,6 +2,7 @@ package tunnel
 
 import (
 	"maps"
+	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"sync"
@@ -29,12 +30,15 @@ type peer struct {
 	key    wire.Key
 	tunnel wire.TunnelKey
 	phone  bool
+	life   uint64 // random, for notes
 
 	staged     moment // when WireGuard was given a packet; 0 if it has sent one since
 	used       moment // when the gate last passed a packet
 	expires    moment // when the session stops being usable
 	nextWanted moment // when a held packet may next prompt a handshake
 	nextCheck  moment // when to ask whether it has lost the session; 0 if it has answered all we sent
+	// doubted is set from a check until it is next heard.
+	doubted atomic.Bool
 
 	// wg is set once, by the control goroutine, before there is any session.
 	wg *device.Peer
@@ -43,6 +47,7 @@ type peer struct {
 	claims   []netip.Prefix
 	psk      [32]byte
 	answered answered
+	crossed  crossed
 
 	// Guarded by peerTable.mu.
 	held    []parcel
@@ -56,15 +61,23 @@ type peer struct {
 	response []byte
 	// remote is the index by which a phone knows its newest session.
 	remote atomic.Uint32
-	// unproven is the session that no packet has used yet, if any.
-	unproven atomic.Pointer[session]
+	// unproven is the session that no packet has used yet, and current the last that one has. Either may be nil.
+	unproven, current atomic.Pointer[session]
+	// initiating is set while the control goroutine asks WireGuard for an initiation.
+	initiating atomic.Bool
+	// responding is held from consuming an initiation until the response is made.
+	responding sync.Mutex
 }
 
 // A session is a handshake's outcome, known by the index at each end.
 type session struct {
 	local, remote uint32
+	// with is the peer's life when it was made.
+	with uint64
 	// ours is set if we asked for it. Then WireGuard sends on it first; otherwise the peer does.
-	ours  bool
+	ours *asking
+	// used is set once WireGuard has sent on it, which shows that it holds the key.
+	used  atomic.Bool
 	began time.Duration
 }
 
@@ -77,7 +90,9 @@ type peerTable struct {
 	byIndex map[uint32]*peer
 	// claims mirrors WireGuard's allowed IPs. No two peers' claims overlap, so a
 	// packet that WireGuard delivers from an address came through the peer that claims it.
-	claims    bart.Table[*peer]
+	claims bart.Table[*peer]
+	// waiting holds the peers that have parcels, and heldBytes their size.
+	waiting   map[*peer]struct{}
 	heldBytes int
 }
 
@@ -115,7 +130,7 @@ func (t *peerTable) ensure(m *roster.Member, now time.Duration) *peer {
 	defer t.mu.Unlock()
 	p := t.byKey[m.Key]
 	if p == nil {
-		p = &peer{key: m.Key, tunnel: m.Tunnel, phone: m.Phone()}
+		p = &peer{key: m.Key, tunnel: m.Tunnel, phone: m.Phone(), life: rand.Uint64()}
 		p.used.set(now)
 		t.byKey[m.Key] = p
 	}
@@ -138,14 +153,14 @@ func (t *peerTable) forget(p *peer) int {
 }
 
 // expect notes a session that awaits its first packet.
-func (t *peerTable) expect(p *peer, s session) {
+func (t *peerTable) expect(p *peer, s *session) {
 	const kept = 3 // WireGuard's previous, current and next keys
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if p.gone {
 		return
 	}
-	if old := p.unproven.Swap(&s); old != nil { // it replaces another that was never used
+	if old := p.unproven.Swap(s); old != nil { // it replaces another that was never used
 		p.indexes = slices.DeleteFunc(p.indexes, func(index uint32) bool { return index == old.local })
 		delete(t.byIndex, old.local)
 	}

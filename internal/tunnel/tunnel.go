@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -103,6 +104,8 @@ type Tunnel struct {
 	letters chan letter
 	// tried is the control goroutine's list of peers that it has asked for a session.
 	tried []*peer
+	// swept is the view that every peer was last checked against.
+	swept *view.View
 
 	ctx     context.Context
 	cancel  context.CancelCauseFunc
@@ -131,7 +134,7 @@ func open(cfg Config, openStack func(*Tunnel) error) (*Tunnel, error) {
 		changed: make(chan struct{}, 1), wanted: make(chan *peer, queuedControl), letters: make(chan letter, queuedControl),
 		warnings: map[string][]string{},
 	}
-	t.peers.byKey, t.peers.byIndex = map[wire.Key]*peer{}, map[uint32]*peer{}
+	t.peers.byKey, t.peers.byIndex, t.peers.waiting = map[wire.Key]*peer{}, map[uint32]*peer{}, map[*peer]struct{}{}
 	if err := openStack(t); err != nil {
 		return nil, err
 	}
@@ -167,7 +170,9 @@ func (t *Tunnel) startWireGuard() error {
 	t.wg = device.NewDevice(t.gate, t.bind, &device.Logger{
 		Verbosef: device.DiscardLogf,
 		Errorf: func(format string, args ...any) {
-			t.cfg.Logger.Debug("wireguard", "error", fmt.Sprintf(format, args...))
+			if !strings.Contains(format, "create response") { // as every hush fails to
+				t.cfg.Logger.Debug("wireguard", "error", fmt.Sprintf(format, args...))
+			}
 		},
 	})
 	// Members roam beneath the Mux, so their endpoints stay as configured. Phones have none, and still roam.

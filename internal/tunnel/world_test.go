@@ -105,6 +105,8 @@ type node struct {
 	packets chan []byte
 	host    *recorder
 	sent    int
+	// stall is how long the thread that has sent something stays off the CPU, as a time.Duration.
+	stall atomic.Int64
 }
 
 func (w *world) prepare(name string, cfg *Config) *node {
@@ -191,6 +193,7 @@ func (n *node) fly(to wire.Key, body []byte, note bool) {
 func (n *node) Send(to wire.Key, _ path.Channel, body []byte) {
 	n.w.notes.Add(1)
 	n.fly(to, body, true)
+	time.Sleep(time.Duration(n.stall.Load()))
 }
 
 func (n *node) Handle(_ path.Channel, f func(wire.Key, []byte)) { n.handler.Store(&f) }
@@ -231,6 +234,7 @@ func (b *memoryBind) Send(packets [][]byte, to conn.Endpoint) error {
 	for _, packet := range packets {
 		b.n.fly(e.key, packet, false)
 	}
+	time.Sleep(time.Duration(b.n.stall.Load()))
 	return nil
 }
 
