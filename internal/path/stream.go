@@ -1,13 +1,14 @@
 package path
 
 import (
-	"bufio"
 	"context"
+	"crypto/tls"
 	"encoding/binary"
 	"fmt"
 	"io"
 	"net"
 	"net/netip"
+	"slices"
 	"time"
 
 	"qmesh/internal/wire"
@@ -22,19 +23,21 @@ const (
 	dialAfter, blockedAfter = time.Second, 6 * time.Second
 )
 
-// A stream carries packets over TCP where UDP is blocked, each after a 16-bit length.
+// A stream carries packets in TLS over TCP where UDP is blocked, each after a 16-bit length.
+// The listener proves its key in the handshake, and the dialler by answering a challenge.
 type stream struct {
 	serial uint64
 	remote netip.AddrPort
 	// control goes ahead of bulk. Each drops what does not fit, as a router would.
 	control, bulk chan []byte
-	// opened is guarded by the Mux's lock.
+	// opened is when dialling began, and then when the handshake ended. The Mux's lock guards it.
 	opened time.Duration
 	ctx    context.Context
 	close  context.CancelFunc
 }
 
 type streams struct {
+	tls     *tls.Config
 	serial  uint64
 	open    int
 	dialled map[netip.AddrPort]*stream
@@ -61,9 +64,12 @@ func (m *Mux) newStream(remote netip.AddrPort) *stream {
 
 // listenTCP listens on the UDP port's number if it can, and must on any port that
 // is advertised for TCP. UDP is never blocked on loopback.
-func (m *Mux) listenTCP() error {
+func (m *Mux) listenTCP() (err error) {
 	if m.loopback {
 		return nil
+	}
+	if m.streams.tls, err = TLSConfig(m.config.Key); err != nil {
+		return err
 	}
 	required := map[uint16]bool{m.socket.Port(): false}
 	for _, s := range m.config.Advertise {
@@ -102,7 +108,7 @@ func (m *Mux) accept(l net.Listener) {
 		if m.streams.open < maxStreams && m.ctx.Err() == nil && m.limits.source(m, origin{route: route{addr: remote}}) {
 			m.streams.open++
 			s := m.newStream(remote)
-			m.spawn(func() { m.serve(s, conn) })
+			m.spawn(func() { m.serve(s, tls.Server(conn, m.streams.tls)) })
 		} else {
 			m.drop(wire.ErrRateLimited)
 			conn.Close()
@@ -146,14 +152,44 @@ func (m *Mux) dialNow(p *peer) {
 		}
 		s = m.newStream(addr)
 		m.streams.dialled[addr] = s
-		m.spawn(func() { m.connect(s, p) })
+		conf := m.streams.tls.Clone()
+		conf.ServerName = m.nameOf(p, addr)
+		conf.VerifyConnection = func(state tls.ConnectionState) error { return Authenticate(state, p.key) }
+		m.spawn(func() { m.connect(s, p, conf) })
 	}
 }
 
-func (m *Mux) connect(s *stream, p *peer) {
-	conn, err := m.config.Network.DialTCP(s.ctx, s.remote)
-	if err == nil {
+// nameOf returns the host name by which p advertises addr, if any. Firewalls filter on it.
+func (m *Mux) nameOf(p *peer, addr netip.AddrPort) string {
+	for _, s := range p.adverts() {
+		if a, _ := parseAdvert(s); m.names[a.host] != nil && slices.Contains(m.expand(p, []string{s}, true), addr) {
+			return a.host
+		}
+	}
+	return ""
+}
+
+func (m *Mux) handshake(s *stream, conf *tls.Config) (*tls.Conn, error) {
+	ctx, cancel := context.WithTimeout(s.ctx, claimWithin)
+	defer cancel()
+	raw, err := m.config.Network.DialTCP(ctx, s.remote)
+	if err != nil {
+		return nil, err
+	}
+	conn := tls.Client(raw, conf)
+	if err := conn.HandshakeContext(ctx); err != nil {
+		raw.Close()
+		return nil, err
+	}
+	return conn, nil
+}
+
+func (m *Mux) connect(s *stream, p *peer, conf *tls.Config) {
+	if conn, err := m.handshake(s, conf); err != nil {
+		m.config.Logger.Debug("cannot connect over TCP", "peer", p.key.Short(), "address", s.remote, "error", err)
+	} else {
 		m.lock()
+		s.opened = m.now
 		m.challenge(p, route{stream: s}, probe{Opening: true})
 		m.streams.open++
 		m.mu.Unlock()
@@ -175,9 +211,10 @@ func (m *Mux) closeDialled() {
 }
 
 // serve runs a connection to its end.
-func (m *Mux) serve(s *stream, conn net.Conn) {
+func (m *Mux) serve(s *stream, conn *tls.Conn) {
 	r := route{stream: s}
-	context.AfterFunc(s.ctx, func() { conn.Close() })
+	// TLS's own Close would wait to say goodbye on a connection that may have stalled.
+	context.AfterFunc(s.ctx, func() { conn.NetConn().Close() })
 	unclaimed := time.AfterFunc(claimWithin, func() {
 		m.mu.Lock()
 		defer m.mu.Unlock()
@@ -188,9 +225,8 @@ func (m *Mux) serve(s *stream, conn net.Conn) {
 	defer unclaimed.Stop()
 	m.workers.Go(func() { s.write(conn) })
 
-	in := bufio.NewReader(conn)
 	for buf := make([]byte, 2, smallBuffer); conn.SetReadDeadline(time.Now().Add(streamIdle)) == nil; {
-		if _, err := io.ReadFull(in, buf[:2]); err != nil {
+		if _, err := io.ReadFull(conn, buf[:2]); err != nil {
 			break
 		}
 		size := int(binary.BigEndian.Uint16(buf))
@@ -200,7 +236,7 @@ func (m *Mux) serve(s *stream, conn net.Conn) {
 		if size > cap(buf) {
 			buf = make([]byte, 2, size)
 		}
-		if _, err := io.ReadFull(in, buf[:size]); err != nil {
+		if _, err := io.ReadFull(conn, buf[:size]); err != nil {
 			break
 		}
 		m.receive(buf[:size], size, r)
