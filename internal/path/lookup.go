@@ -39,6 +39,11 @@ type directory struct {
 	turn int
 	// restock paces the fetching of vouchers' records ahead of need.
 	restock backoff
+	// mixed is set once a voucher has turned out to be behind NAT.
+	mixed bool
+	// outsideSince is when this device came to have a link beyond its LAN, and scouting is set once that has lasted.
+	outsideSince time.Duration
+	scouting     bool
 	// news holds the vouchers whose records have changed, and whom each came from, until newsAt.
 	news   map[*peer]*peer
 	newsAt time.Duration
@@ -197,7 +202,7 @@ func (m *Mux) takeRecord(from *peer, r *record) error {
 		return err
 	}
 	old := p.record
-	p.record, p.open = r, r.Open
+	m.setRecord(p, r)
 	if old != nil && old.Run != r.Run {
 		m.superseded(p, old)
 	}

@@ -207,7 +207,7 @@ func (m *Mux) SetLinks(peers []wire.Key) {
 func (m *Mux) Warm(peers ...wire.Key) {
 	for _, key := range peers {
 		m.lock()
-		if p := m.peer(key); p != nil && !p.reachable() && p.warm.take(m.now, persistence, time.Hour) {
+		if p := m.peer(key); p != nil && !p.reachable() && !m.enterable(p) && p.warm.take(m.now, persistence, time.Hour) {
 			m.demand(p, m.own())
 			m.seek(p, 0)
 		}
@@ -215,7 +215,7 @@ func (m *Mux) Warm(peers ...wire.Key) {
 	}
 }
 
-// Changed fires when Nearby changes, this device's address changes or its uplink returns.
+// Changed fires when Nearby or Reaches changes, this device's address changes or its uplink returns.
 func (m *Mux) Changed() <-chan struct{} { return m.changed }
 
 func (m *Mux) notify() {
@@ -261,6 +261,14 @@ func (m *Mux) Route(peer wire.Key) Route {
 		r.Relay = p.route.relay.key
 	}
 	return r
+}
+
+// LostOutside reports whether the route to a peer beyond the LAN has stopped answering checks.
+func (m *Mux) LostOutside(peer wire.Key) bool {
+	m.lock()
+	defer m.mu.Unlock()
+	p := m.find(peer)
+	return p != nil && p.lost && m.outside(p.route)
 }
 
 // Stats returns the counters.

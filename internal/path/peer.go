@@ -61,6 +61,8 @@ type peer struct {
 	replies bool
 	// lost is set when route has stopped answering.
 	lost bool
+	// disowned is set when the peer has asked who this device is, until it answers a challenge.
+	disowned bool
 	// open is the peer's claim that anyone can reach it.
 	open bool
 	// invited is set if this device asked for the peer before it was heard from.

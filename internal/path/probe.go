@@ -154,17 +154,7 @@ func (m *Mux) answered(p *peer, r route, pr probe) {
 	if at > p.confirmed {
 		p.prior = was
 	}
-	if r != was {
-		p.route = r
-		p.mtu = mtu{limit: m.initialLimit(r)}
-		p.seen = netip.AddrPort{}
-		if r.addr.IsValid() || was.addr.IsValid() {
-			p.upgrade = backoff{}
-		}
-		if slices.Contains(m.links, p) || slices.Contains(m.self.holds, p) {
-			m.review(settle)
-		}
-	}
+	m.adopt(p, r)
 	if at > p.confirmed || r != was {
 		p.rtt = m.now - at
 		if !m.onLink(r.addr) {
@@ -179,6 +169,10 @@ func (m *Mux) answered(p *peer, r route, pr probe) {
 	m.hear(p, r)
 	p.mtu.crossed(pr.Size, at)
 	m.found(p, r != was)
+	if p.disowned {
+		p.disowned = false
+		m.resendThrough(p)
+	}
 	switch {
 	case m.onLink(r.addr):
 		m.sawNeighbour(p.key, r.addr)

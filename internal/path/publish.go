@@ -49,7 +49,7 @@ const (
 	// keepAlive is below the shortest NAT timeout that we know of, 20 s, by choresEvery.
 	keepAlive = 12 * time.Second
 	// republish repairs an anchor that lost its disk.
-	republish = 6 * time.Hour
+	republish = 24 * time.Hour
 )
 
 // describeSelf signs a new record if anything in it has changed.
@@ -64,8 +64,12 @@ func (m *Mux) describeSelf() {
 			s.published = nil // what was ignored while it waited is worth sending again at once
 		}
 		s.roster, s.anchors, s.voucher = m.view.Roster, anchors, m.view.IsVoucher(m.key)
+		m.reviewReach()
 	}
-	s.open = m.isOpen()
+	if open := m.isOpen(); open != s.open {
+		s.open = open
+		m.reachChanged()
+	}
 	s.doors = m.doors()
 	m.chooseHolds(len(s.doors) > 0)
 	s.via = nil
@@ -161,9 +165,9 @@ func (m *Mux) chooseHolds(doorNearby bool) {
 	switch {
 	case s.open:
 		return
-	case s.voucher:
+	case s.voucher && !doorNearby:
 		want = 2
-	case doorNearby || m.uplink.down:
+	case !s.voucher && (doorNearby || m.uplink.down):
 		return
 	}
 	for _, p := range slices.Concat(old, m.openVouchers()) {

@@ -93,6 +93,7 @@ func (m *Mux) dispatch(packet []byte, segment int, from origin) delivery {
 		return delivery{}
 	case packet[0] == typeWho:
 		if m.limits.source(m, from) {
+			p.disowned = true
 			m.ping(p, from.route, probe{Opening: true})
 		}
 		return delivery{}
@@ -100,20 +101,22 @@ func (m *Mux) dispatch(packet []byte, segment int, from origin) delivery {
 	m.hear(p, from.route)
 	switch {
 	case isTunnel(packet):
-		m.heardData(p)
+		p.heardData()
 		if !isKeepalive(packet) {
 			p.replies = true
 			m.heardFlow(p)
 		}
 		m.enqueueTunnel(packet, segment, (*keyEndpoint)(&p.key))
 	case isQUIC(packet):
-		m.heardData(p)
+		p.heardData()
 		p.replies = true
 		m.stats.Control.received(1, len(packet))
 		if !m.quic.queue.push(packet, len(packet), (*keyEndpoint)(&p.key)) {
 			m.drop(errQueueFull)
 		}
-	case packet[0] == typeForwarded:
+	case packet[0] == typeForwarded: // each peer beyond it has watches of its own
+		p.heardData()
+		p.heardMessage()
 		p.replies = true
 		return m.receiveForwarded(packet, p)
 	case packet[0] == typeForward || packet[0] == typeIntroduce:
@@ -156,6 +159,9 @@ func (m *Mux) receiveSealed(packet []byte, from origin) delivery {
 		return delivery{}
 	}
 	if from.peer == p {
+		if channel != channelProbe {
+			m.follow(p, from.route)
+		}
 		m.hear(p, from.route)
 	} else {
 		from.peer = nil
@@ -173,6 +179,7 @@ func (m *Mux) receiveSealed(packet []byte, from origin) delivery {
 	case channel == channelRecords:
 		err = m.receiveRecords(p, body, from)
 	case channel < channels:
+		p.heardMessage()
 		return delivery{handler: m.handlers[channel], from: p.key, body: body}
 	default:
 		err = wire.ErrNeedsUpgrade

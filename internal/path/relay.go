@@ -14,16 +14,18 @@ const (
 	idleUpgrade, busyUpgrade, leaveTCP = 30 * time.Minute, time.Minute, 20 * time.Second
 	// maxShunned covers M-1 lying vouchers at the default M, and one more.
 	maxShunned = 3
+	// shunFor is how long an idle pair remembers them.
+	shunFor = 6 * time.Hour
 )
 
 // relaying is the state that only a relayed peer needs.
 type relaying struct {
-	// unanswered counts QUIC and WireGuard packets sent since the last one came, at answered.
-	unanswered int
-	answered   time.Duration
-	shunned    []id
-	punched    time.Duration
-	turn       int
+	// data watches QUIC and WireGuard, and messages what is given to Send.
+	data, messages watch
+	shunned        []id
+	shunnedAt      time.Duration
+	punched        time.Duration
+	turn           int
 	// carried counts the packets sent since the last try for a cheaper route.
 	carried int
 }
@@ -140,7 +142,7 @@ func (m *Mux) punchProbe(p *peer) probe {
 func (m *Mux) joinPunch(p *peer, pr probe) {
 	state := p.relayState()
 	if len(pr.Shunned) > 0 && len(pr.Shunned) <= maxShunned {
-		state.shunned = pr.Shunned
+		state.shunned, state.shunnedAt = pr.Shunned, m.now
 	}
 	if !m.view.Known(p.key) || len(pr.Punch) > maxAddrs || m.now-state.punched < firstGap {
 		return
@@ -188,28 +190,49 @@ func (m *Mux) improve(p *peer, tunnel bool) {
 }
 
 // watchRelay notices a relay that passes probes and withholds everything else. QUIC
-// acknowledges at once, and WireGuard within 10 s.
-func (m *Mux) watchRelay(p *peer, inner []byte) {
-	wait := lostAfter
-	switch {
-	case p.route.relay == nil:
-		return
-	case isTunnel(inner):
-		wait += 10 * time.Second
-	case !isQUIC(inner):
+// acknowledges at once, WireGuard within 10 s, and most messages have a reply.
+func (m *Mux) watchRelay(p *peer, inner []byte, n need) {
+	if p.route.relay == nil {
 		return
 	}
-	state := p.relayState()
-	if state.unanswered++; state.unanswered <= doubtAfter {
-		state.answered = m.now
-	} else if m.now-state.answered > wait+2*p.rtt {
+	state, wait, withheld := p.relayState(), lostAfter+2*p.rtt, false
+	switch {
+	case isTunnel(inner):
+		withheld = state.data.overdue(m.now, wait+10*time.Second)
+	case isQUIC(inner):
+		withheld = state.data.overdue(m.now, wait)
+	case n.channel >= firstChannel && n.channel != Tunnel:
+		// Unless a probe has been answered meanwhile, p may just be off.
+		withheld = state.messages.overdue(m.now, wait) && p.confirmed > state.messages.since
+	}
+	if withheld {
 		m.shun(p)
 	}
 }
 
-func (m *Mux) heardData(p *peer) {
+// A watch counts the packets sent since one of their kind came back.
+type watch struct {
+	unanswered int
+	since      time.Duration
+}
+
+// overdue notes another packet, and reports whether an answer should have come by now.
+func (w *watch) overdue(now, wait time.Duration) bool {
+	if w.unanswered++; w.unanswered <= doubtAfter {
+		w.since = now
+	}
+	return now-w.since > wait
+}
+
+func (p *peer) heardData() {
 	if p.relaying != nil {
-		p.relaying.unanswered = 0
+		p.relaying.data = watch{}
+	}
+}
+
+func (p *peer) heardMessage() {
+	if p.relaying != nil {
+		p.relaying.messages = watch{}
 	}
 }
 
@@ -221,5 +244,5 @@ func (m *Mux) shun(p *peer) {
 	state, relay := p.relayState(), idOf(p.route.relay.key)
 	others := slices.DeleteFunc(state.shunned, func(o id) bool { return o == relay })
 	state.shunned = append(others[max(0, len(others)-maxShunned+1):], relay)
-	state.unanswered, p.upgrade = 0, backoff{}
+	state.data, state.messages, state.shunnedAt, p.upgrade = watch{}, watch{}, m.now, backoff{}
 }

@@ -46,7 +46,7 @@ func (m *Mux) restore() {
 	m.self.seq = s.Seq
 	for _, r := range s.Records {
 		if p := m.peer(r.Key); p != nil {
-			p.record, p.open = &r, r.Open
+			m.setRecord(p, &r)
 		}
 	}
 }
@@ -70,9 +70,9 @@ func (m *Mux) snapshot() []byte {
 		}
 		return wire.Encode(s)
 	}
-	for _, key := range m.self.anchors {
-		if len(s.Records) < maxSavedVouchers {
-			keep(m.find(key))
+	for i, key := range m.self.anchors {
+		if p := m.find(key); len(s.Records) < maxSavedVouchers && p != nil && (i < stocked || p.open) {
+			keep(p)
 		}
 	}
 	return wire.Encode(s)

@@ -219,14 +219,18 @@ func (m *Mux) found(p *peer, changed bool) {
 	}
 	// A relay drops what comes from a NAT's new port, until that has answered a challenge.
 	if changed || s.attempts > 1 || p.route.relay != nil {
-		for _, h := range s.held {
-			if h.lease != nil && !h.lease.Leased(m.config.Clock.Now()) {
-				continue
-			}
-			n := p.need()
-			n.channel = h.channel
-			m.write(m.postOn(p, p.route, h.packet, n))
+		m.resend(p, s)
+	}
+}
+
+func (m *Mux) resend(p *peer, s *search) {
+	for _, h := range s.held {
+		if h.lease != nil && !h.lease.Leased(m.config.Clock.Now()) {
+			continue
 		}
+		n := p.need()
+		n.channel = h.channel
+		m.write(m.postOn(p, p.route, h.packet, n))
 	}
 }
 

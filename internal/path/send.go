@@ -97,6 +97,9 @@ func (m *Mux) post(p *peer, packet []byte, n need) parcel {
 		return parcel{}
 	}
 	message, stale := inner[0] == typeSealed, m.stale(p, inner)
+	if message && stale && !n.relayed && n.channel != Tunnel {
+		m.resume(p)
+	}
 	m.sending(p, inner, n)
 	switch {
 	case !stale:
@@ -143,7 +146,7 @@ func (m *Mux) sending(p *peer, inner []byte, n need) {
 		m.seek(p, m.patience(p))
 	}
 	if p.reachable() && !p.route.addr.IsValid() && !n.relayed && (p.search == nil || p.search.lazy) {
-		m.watchRelay(p, inner)
+		m.watchRelay(p, inner, n)
 		m.improve(p, isTunnel(inner) || n.channel == Tunnel)
 	}
 }

@@ -21,15 +21,25 @@ func (m *Mux) passOn(p, from *peer) {
 	d.news[p] = from
 }
 
-// flushNews tells a few links. Whoever that misses asks when it has need.
+// flushNews tells a few links, and a reachable voucher also tells all that hang from it.
+// Whoever that misses asks when it has need.
 func (m *Mux) flushNews() {
 	d := &m.directory
 	if d.news == nil || !m.due(d.newsAt) {
 		return
 	}
-	fellows := slices.DeleteFunc(slices.Clone(m.links), func(p *peer) bool { return !m.view.IsVoucher(p.key) })
+	var fellows, hanging []*peer
+	for _, p := range m.links {
+		switch {
+		case !m.view.IsVoucher(p.key):
+		case m.self.open && !p.open:
+			hanging = append(hanging, p)
+		default:
+			fellows = append(fellows, p)
+		}
+	}
 	d.turn++
-	for _, fellow := range pick(fellows, 3, 0, d.turn) {
+	for _, fellow := range append(pick(fellows, 3, 0, d.turn), hanging...) {
 		var list []record
 		for p, from := range d.news {
 			if fellow != p && fellow != from {
@@ -58,6 +68,24 @@ func (m *Mux) sendRecords(to *peer, list []record) {
 // stocked is how many vouchers' records a device that is no voucher keeps at hand.
 const stocked = 8
 
+// scoutingAfter outlasts the links off site that a device makes before it has met its neighbours.
+const scoutingAfter = 10 * time.Second
+
+// scouting reports whether this device chooses among vouchers for a lasting link off site,
+// and so needs to know which of them are reachable.
+func (m *Mux) scouting() bool {
+	d := &m.directory
+	switch {
+	case !d.mixed || !slices.ContainsFunc(m.links, func(p *peer) bool { return m.view.IsVoucher(p.key) && m.outside(p.route) }):
+		d.outsideSince, d.scouting = 0, false
+	case d.outsideSince == 0:
+		d.outsideSince = m.now
+	case !d.scouting && m.now-d.outsideSince >= scoutingAfter:
+		d.scouting, d.restock = true, backoff{}
+	}
+	return d.scouting
+}
+
 // stock fetches vouchers' records ahead of need, so that no one voucher can later hide
 // the others. It backs off to a refresh every few hours.
 func (m *Mux) stock() {
@@ -71,7 +99,7 @@ func (m *Mux) stock() {
 		return
 	}
 	keys := m.self.anchors
-	if !m.self.voucher {
+	if !m.self.voucher && !m.scouting() {
 		keys = keys[:min(len(keys), stocked)]
 	}
 	missing := slices.DeleteFunc(slices.Clone(keys), func(key wire.Key) bool {
