@@ -59,7 +59,7 @@ func (m *Mesh) maintain() {
 				m.greet(key)
 			}
 		}
-		next := m.choose(nearby)
+		next := m.choose(nearby, started)
 		m.survey(nearby)
 		if now := m.Peers(); !slices.Equal(now, peers) {
 			peers = now
@@ -96,7 +96,9 @@ func (m *Mesh) listen() (changed bool) {
 		if packets := l.conn.ConnectionStats().PacketsReceived; packets != l.packets {
 			l.packets, l.heard = packets, now
 		}
-		if silent := now.Sub(l.heard) > silence; silent != l.silent {
+		// A route that has stopped answering is quicker to show, if anything has been sent on it.
+		quiet := now.Sub(l.heard)
+		if silent := quiet > silence || quiet > listenEvery && m.cfg.Mux.LostOutside(l.peer); silent != l.silent {
 			l.silent, changed = silent, true
 		}
 	}
@@ -143,7 +145,7 @@ func wishes(s surroundings) (paces map[wire.Key]pace, stranded bool) {
 			p := idle
 			switch best := rank <= d.count; {
 			case best && unmet && i == 0:
-				p, stranded = eager, stranded || s.standingOf(key) == failing
+				p, stranded = eager, stranded || rank > 0 && s.standingOf(key) == failing
 			case best && (voucher || unmet), voucher && unmet && i == 0, s.standingOf(key) == untried:
 				p = brisk
 			}
@@ -157,10 +159,14 @@ func wishes(s surroundings) (paces map[wire.Key]pace, stranded bool) {
 
 // choose pursues the peers that are wanted, ends the links that are not, and
 // returns when it next has work.
-func (m *Mesh) choose(nearby []wire.Key) (next time.Time) {
+func (m *Mesh) choose(nearby []wire.Key, started time.Time) (next time.Time) {
 	v, now := m.cfg.View(), time.Now()
 	standings, failures := m.standings(now)
-	paces, stranded := wishes(surroundings{v, nearby, m.cfg.Contacts, func(key wire.Key) standing { return standings[key] }})
+	starting := now.Sub(started) < late
+	paces, stranded := wishes(surroundings{
+		view: v, nearby: nearby, contacts: m.cfg.Contacts, reaches: m.cfg.Mux.Reaches(), starting: starting,
+		standingOf: func(key wire.Key) standing { return standings[key] },
+	})
 
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -178,7 +184,9 @@ func (m *Mesh) choose(nearby []wire.Key) (next time.Time) {
 			}
 		}
 	}
-	next = m.prune(v, paces, now)
+	if next = m.prune(v, paces, now); starting {
+		next = started.Add(late)
+	}
 	for key, p := range paces {
 		if m.links[key] != nil {
 			continue

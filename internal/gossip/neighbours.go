@@ -1,9 +1,11 @@
 package gossip
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
+	"qmesh/internal/path"
 	"qmesh/internal/view"
 	"qmesh/internal/wire"
 )
@@ -44,9 +46,12 @@ func (d demand) wanted(standingOf func(wire.Key) standing) (keys []wire.Key, sho
 
 // surroundings is what the choice of neighbours depends on.
 type surroundings struct {
-	view       *view.View
-	nearby     []wire.Key // heard on this LAN
-	contacts   []wire.Key // the invitation's vouchers
+	view     *view.View
+	nearby   []wire.Key // heard on this LAN
+	contacts []wire.Key // the invitation's vouchers
+	reaches  map[wire.Key]path.Reach
+	// starting is set until the LAN has had time to show itself.
+	starting   bool
 	standingOf func(wire.Key) standing
 }
 
@@ -72,13 +77,67 @@ func (s surroundings) demands() []demand {
 }
 
 // voucherDemands joins the vouchers in a ring, which keeps them connected, with
-// two random chords each, which keep paths short.
+// two random chords each, which keep paths short. If only some are reachable, those
+// form the ring, and the others hang from it.
 func (s surroundings) voucherDemands() []demand {
 	v := s.view
 	vouchers := v.Roster.Authority().Vouchers
 	i, _ := v.Roster.Authority().VoucherIndex(v.Self)
 	ring := s.usable(slices.Concat(vouchers[i:], vouchers[:i]))
-	return []demand{{s.shuffled(v.Self, ring), 2}, {ring, 1}}
+	order := s.shuffled(v.Self, ring)
+	best := s.reachableFirst(order)
+	if s.reaches[v.Self] != path.BehindNAT || len(best) == 0 || s.reaches[best[0]] != path.Reachable {
+		return []demand{{best, 2}, {s.reachableFirst(ring), 1}}
+	}
+	var scouted, spare, rest []wire.Key
+	for scout := range min(s.width(), len(order)) {
+		scouted = append(scouted, s.share(order, scout)[0])
+	}
+	for _, key := range best {
+		if s.reaches[key] == path.Reachable && !slices.Contains(scouted, key) {
+			spare = append(spare, key)
+		} else {
+			rest = append(rest, key)
+		}
+	}
+	// Its scouts already join it to M vouchers, so one more that is not theirs will do.
+	count := min(s.width(), len(best))
+	if _, short := (demand{spare, 1}).wanted(s.standingOf); short == 0 && len(s.linkedNeighbours()) >= s.width() {
+		count = 1
+	}
+	return []demand{{append(spare, rest...), count}}
+}
+
+// width is how many scouts a site has.
+func (s surroundings) width() int { return max(s.view.Roster.Authority().M(), 3) }
+
+// share returns the vouchers that one scout chooses from. Scouts take every width-th of
+// an order that the log alone fixes, so no lie about who is reachable can lead two to one.
+func (s surroundings) share(order []wire.Key, scout int) (keys []wire.Key) {
+	for i := scout; i < len(order); i += s.width() {
+		keys = append(keys, order[i])
+	}
+	return s.reachableFirst(keys)
+}
+
+// reachableFirst prefers the vouchers to which a link needs no relay and no punched hole.
+// Such a link also keeps the NAT open, so that the voucher can relay for this device.
+func (s surroundings) reachableFirst(keys []wire.Key) []wire.Key {
+	keys = slices.Clone(keys)
+	slices.SortStableFunc(keys, func(a, b wire.Key) int { return cmp.Compare(s.reaches[a], s.reaches[b]) })
+	return keys
+}
+
+// neighbours lists the members on this LAN that are not vouchers.
+func (s surroundings) neighbours() []wire.Key {
+	return slices.DeleteFunc(s.usable(s.nearby), func(key wire.Key) bool {
+		_, member := s.view.Member(key)
+		return !member || s.view.IsVoucher(key)
+	})
+}
+
+func (s surroundings) linkedNeighbours() []wire.Key {
+	return slices.DeleteFunc(s.neighbours(), func(key wire.Key) bool { return s.standingOf(key) != linked })
 }
 
 // deviceDemands gives a device routes to M vouchers that no one voucher controls.
@@ -89,10 +148,9 @@ func (s surroundings) voucherDemands() []demand {
 // there is no election. A device with few neighbours links off site by itself.
 func (s surroundings) deviceDemands() []demand {
 	v := s.view
-	m := v.Roster.Authority().M()
-	width := max(m, 3)
+	m, width := v.Roster.Authority().M(), s.width()
 
-	var gateways, remote, lower []wire.Key
+	var gateways, remote []wire.Key
 	for _, key := range s.usable(v.Roster.Anchors(v.Self)) {
 		if slices.Contains(s.nearby, key) {
 			gateways = append(gateways, key)
@@ -100,36 +158,21 @@ func (s surroundings) deviceDemands() []demand {
 			remote = append(remote, key)
 		}
 	}
-	neighbours := 0
-	for _, key := range s.usable(s.nearby) {
-		if _, ok := v.Member(key); !ok || v.IsVoucher(key) {
-			continue
-		}
-		if key.Compare(v.Self) < 0 {
-			lower = append(lower, key)
-		}
-		if s.standingOf(key) == linked {
-			neighbours++
-		}
-	}
+	lower := slices.DeleteFunc(s.neighbours(), func(key wire.Key) bool { return key.Compare(v.Self) > 0 })
 	lan := demand{s.shuffled(v.Self, lower), width}
 	_, short := lan.wanted(s.standingOf)
-	anchors := slices.Concat(gateways, remote)
+	anchors := slices.Concat(gateways, s.reachableFirst(remote))
 	switch {
 	case short == 0 && len(gateways) > 0:
 		return []demand{{gateways, 1}, lan}
+	case s.starting: // or after a power cut every device would dial off site, for a moment
+		return []demand{{slices.Concat(gateways, remote), 1}, lan}
 	case short == 0:
 		return []demand{{anchors, 1}, lan}
-	case neighbours < width || len(gateways) == 0:
+	case len(s.linkedNeighbours()) < width-1 || len(gateways) == 0:
 		return []demand{{anchors, max(m, 2)}, lan}
 	}
-	// Scouts share one order of the remote vouchers and take every width-th, so
-	// that they reach different ones.
-	remote = s.shuffled(gateways[0], remote)
-	var mine []wire.Key
-	for i := (short - 1) % max(len(remote), 1); i < len(remote); i += width {
-		mine = append(mine, remote[i])
-	}
+	mine := s.share(s.shuffled(gateways[0], remote), (short-1)%max(len(remote), 1))
 	return []demand{{mine, min(1, len(mine))}, {gateways, 1}, lan}
 }
 

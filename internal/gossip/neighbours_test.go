@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"qmesh/internal/path"
 	"qmesh/internal/roster"
 	"qmesh/internal/view"
 	"qmesh/internal/wire"
@@ -17,6 +18,8 @@ type plan struct {
 	sites  [][]wire.Key // the gateway first
 	down   map[wire.Key]bool
 	links  map[wire.Key][]wire.Key
+	// reaches, if set, gives what one device believes of the vouchers.
+	reaches func(self wire.Key) map[wire.Key]path.Reach
 }
 
 func newPlan(t *testing.T, sizes []int) *plan {
@@ -56,6 +59,9 @@ func (p *plan) settle(lan bool) {
 				if lan {
 					s.nearby = site
 				}
+				if p.reaches != nil {
+					s.reaches = p.reaches(self)
+				}
 				for _, d := range s.demands() {
 					keys, _ := d.wanted(s.standingOf)
 					for _, key := range keys {
@@ -84,7 +90,37 @@ func (p *plan) reach(from wire.Key, passes func(wire.Key) bool) map[wire.Key]boo
 	return seen
 }
 
+// reachableAt makes only some sites' gateways reachable, as every device knows.
+func (p *plan) reachableAt(sites ...int) {
+	all := map[wire.Key]path.Reach{}
+	for i, site := range p.sites {
+		if all[site[0]] = path.BehindNAT; slices.Contains(sites, i) {
+			all[site[0]] = path.Reachable
+		}
+	}
+	p.reaches = func(wire.Key) map[wire.Key]path.Reach { return all }
+}
+
 func TestEveryDeviceHasRoutesToMVouchers(t *testing.T) {
+	for name, believe := range map[string]func(*plan, *rand.Rand){
+		"all reachable": func(*plan, *rand.Rand) {},
+		"some reachable": func(p *plan, random *rand.Rand) {
+			p.reachableAt(random.Perm(len(p.sites))[:random.IntN(len(p.sites))]...)
+		},
+		"each told another story": func(p *plan, random *rand.Rand) {
+			stories := map[wire.Key]map[wire.Key]path.Reach{}
+			for _, key := range slices.Concat(p.sites...) {
+				p.reachableAt(2, random.IntN(len(p.sites)))
+				stories[key] = p.reaches(key)
+			}
+			p.reaches = func(self wire.Key) map[wire.Key]path.Reach { return stories[self] }
+		},
+	} {
+		t.Run(name, func(t *testing.T) { wantRoutesToMVouchers(t, believe) })
+	}
+}
+
+func wantRoutesToMVouchers(t *testing.T, believe func(*plan, *rand.Rand)) {
 	for seed := range uint64(30) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		sizes := make([]int, 12)
@@ -97,6 +133,7 @@ func TestEveryDeviceHasRoutesToMVouchers(t *testing.T) {
 				p.down[key] = j > 0 && random.IntN(3) == 0 || j == 0 && i < 2
 			}
 		}
+		believe(p, random)
 		p.settle(seed%3 > 0)
 		a := p.roster.Authority()
 		for m := range p.roster.Members() {
@@ -130,6 +167,65 @@ func TestFewLinksLeaveASite(t *testing.T) {
 		if dialled != 3 {
 			t.Errorf("a site's laptops hold %d links off site, want 3", dialled)
 		}
+	}
+}
+
+// offSite returns the devices of other sites that a site's devices have links to.
+func (p *plan) offSite(site []wire.Key) (peers []wire.Key) {
+	for _, key := range site {
+		peers = append(peers, slices.DeleteFunc(slices.Clone(p.links[key]), func(peer wire.Key) bool { return slices.Contains(site, peer) })...)
+	}
+	return peers
+}
+
+func TestASiteBehindNATLinksToFourReachableVouchers(t *testing.T) {
+	const reachable = 35
+	p := newPlan(t, slices.Repeat([]int{6}, 140))
+	p.reachableAt(rand.New(rand.NewPCG(1, 0)).Perm(reachable)...)
+	p.settle(true)
+	reaches := p.reaches(wire.Key{})
+	for i, site := range p.sites[reachable:] {
+		peers := p.offSite(site)
+		distinct := slices.Compact(slices.SortedFunc(slices.Values(peers), wire.Key.Compare))
+		if len(peers) != 4 || len(distinct) != 4 || slices.ContainsFunc(peers, func(key wire.Key) bool { return reaches[key] != path.Reachable }) {
+			t.Errorf("site %d has %d links to %d vouchers, or one to a voucher behind NAT", reachable+i, len(peers), len(distinct))
+		}
+	}
+}
+
+// Whichever M-1 vouchers lie and whichever laptop is stolen, the rest of a site still hears.
+func TestLiarsAndAThiefTogetherCannotCutASiteOff(t *testing.T) {
+	for _, reachable := range [][]int{{0, 1, 2}, {0, 1, 2, 3}, {0, 1, 2, 3, 4, 5}} {
+		p := newPlan(t, []int{1, 2, 4, 5, 4, 4, 1, 2, 3, 4, 5, 6})
+		p.reachableAt(reachable...)
+		p.settle(true)
+		vouchers := p.roster.Authority().Vouchers
+		for _, site := range p.sites {
+			for _, thief := range append(site[1:], wire.Key{}) {
+				for i := range len(vouchers) * len(vouchers) {
+					bad := []wire.Key{vouchers[i/len(vouchers)], vouchers[i%len(vouchers)], thief}
+					honest := func(key wire.Key) bool { return !slices.Contains(bad, key) }
+					from := p.sites[slices.IndexFunc(p.sites, func(s []wire.Key) bool { return honest(s[0]) })][0]
+					reached := p.reach(from, honest)
+					if slices.ContainsFunc(site, func(key wire.Key) bool { return honest(key) && !reached[key] }) {
+						t.Fatalf("with %d reachable, %s and %s cut off a site of %d", len(reachable), p.roster.Label(bad[0]), p.roster.Label(bad[1]), len(site))
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestAStartingLaptopDialsOnlyItsGateway(t *testing.T) {
+	p := newPlan(t, slices.Repeat([]int{5}, 12))
+	p.reachableAt(1, 2, 3)
+	self := p.sites[0][1]
+	paces, _ := wishes(surroundings{
+		view: &view.View{Self: self, Roster: p.roster}, reaches: p.reaches(self), starting: true,
+		standingOf: func(wire.Key) standing { return untried },
+	})
+	if _, ok := paces[p.sites[0][0]]; !ok || len(paces) != 1 {
+		t.Errorf("it dials %d peers", len(paces))
 	}
 }
 
