@@ -94,6 +94,16 @@ each set of terms, the period in which it may have gone by them, bounded by its 
 one direction only: announcing early makes the checker stricter, and never announcing fails agreement at the end.
 Packets are forbidden when every set that a device may hold forbids them, and due when every set allows them.
 
+To see it bite on real daemons, I ran `handover` on three broken builds, made with `go build -overlay`:
+
+| broken so that | verdicts that failed |
+|---|---|
+| replacing an admin doesn't raise the quorum | `quorum`, `never-lost`, and `stable`, as there was no quorum to lower |
+| the gate ignores rules | `members-only` |
+| a retired gateway stays within reach of lapsed devices | `lapse` |
+
+Judging 499,500 flows takes 1.1 s, against 0.7 s before (a made-up record, on a shared machine).
+
 Two guesses were wrong. I took the networks in an inventory's row to be those of its words that the scenario knew, and
 the first real inventory made a new one, so the checker now reads the columns. And a device removed with borrowed keys
 was not among those whose presence the last samples report, so two honest devices seemed to disagree.

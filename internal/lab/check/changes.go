@@ -146,7 +146,7 @@ func (w *world) matchLog() {
 		for _, id := range entry.Names {
 			// An order may be logged under an id of its own, and undoing an add removes the device.
 			for _, d := range w.named(entry.Removes[id]) {
-				c := w.changeOf(d, true, forever)
+				c := w.changeOf(d, true, loose)
 				for _, other := range w.withID(id) {
 					c.proposed = min(c.proposed, other.proposed)
 				}

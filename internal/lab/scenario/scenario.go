@@ -4,10 +4,12 @@ package scenario
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"reflect"
 	"time"
 
@@ -117,6 +119,7 @@ func Load(name string) (Scenario, error) {
 	if err != nil {
 		return Scenario{}, fmt.Errorf("%s: %w", name, err)
 	}
+	s.Name = cmp.Or(s.Name, filepath.Base(name))
 	return s, nil
 }
 
