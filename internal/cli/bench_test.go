@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -193,3 +194,22 @@ func BenchmarkCommands(b *testing.B) {
 
 // stolen names a different device for each n.
 func stolen(n int) string { return fmt.Sprintf("clinic-%d-device-%d", 3+n%138, 1+n/138) }
+
+// BenchmarkOrderDuringAnAudit hands a voucher an order just after it has begun to export its whole log.
+func BenchmarkOrderDuringAnAudit(b *testing.B) {
+	daemon, _ := newRig(b, largeGateway).up(b)
+	for n := 0; b.Loop(); n++ {
+		b.StopTimer()
+		order, audited := orderAgainst(stolen(n)), make(chan error)
+		go func() {
+			_, err := daemon.Export(b.Context(), api.History)
+			audited <- err
+		}()
+		time.Sleep(50 * time.Millisecond)
+		b.StartTimer()
+		_, err := daemon.Import(b.Context(), order)
+		b.StopTimer()
+		needed(b, errors.Join(err, <-audited))
+		b.StartTimer()
+	}
+}
