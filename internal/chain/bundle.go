@@ -44,10 +44,28 @@ const (
 
 // Encode returns the bundle as `qmesh export` writes it.
 func (b Bundle) Encode() []byte {
-	body := wire.Encode(b)
-	out := append(make([]byte, 0, bundlePrefix+len(body)), bundleMagic...)
-	out = binary.BigEndian.AppendUint32(append(out, bundleVersion), uint32(len(body)))
-	return append(out, body...)
+	out := make([]byte, bundlePrefix, b.room())
+	out[copy(out, bundleMagic)] = bundleVersion
+	out = wire.Append(out, &b)
+	binary.BigEndian.PutUint32(out[len(bundleMagic)+1:], uint32(len(out)-bundlePrefix))
+	return out
+}
+
+// room guesses the encoded length from what can be large.
+func (b Bundle) room() int {
+	n := 1 << 10
+	for _, records := range [][]Record{b.Records, b.Past} {
+		for i := range records {
+			n += records[i].size()
+		}
+	}
+	if c := b.Checkpoint; c != nil {
+		n += len(c.Trail.Hashes) + (len(c.Steps)+2)*(16<<10)
+		for _, p := range c.Parts {
+			n += len(p.Data)
+		}
+	}
+	return n
 }
 
 // DecodeBundle is the inverse of Encode.

@@ -46,6 +46,12 @@ func Encode[T any](v T) []byte {
 	return must(encoder.Marshal(&v))
 }
 
+// Append is Encode onto dst, which saves copying a large value if dst has room for it.
+func Append[T any](dst []byte, v *T) []byte {
+	out := bytes.NewBuffer(dst)
+	return must(out, encoder.MarshalToBuffer(v, out)).Bytes()
+}
+
 // Decode is the inverse of Encode. It accepts only the bytes that Encode would
 // give, so one value has one hash and no field is silently padded or cut.
 func Decode[T any](data []byte) (T, error) {
@@ -56,8 +62,7 @@ func Decode[T any](data []byte) (T, error) {
 	if err := decoder.Unmarshal(data, &v); err != nil {
 		return zero, fmt.Errorf("%w: %w", ErrMalformed, err)
 	}
-	again := bytes.NewBuffer(make([]byte, 0, len(data)))
-	if err := encoder.MarshalToBuffer(&v, again); err != nil || !bytes.Equal(again.Bytes(), data) {
+	if !bytes.Equal(Append(make([]byte, 0, len(data)), &v), data) {
 		return zero, fmt.Errorf("%w: not in canonical form", ErrMalformed)
 	}
 	return v, nil
