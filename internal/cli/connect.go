@@ -7,6 +7,8 @@ import (
 	"io"
 	"net"
 	"runtime"
+	"runtime/debug"
+	"sync"
 
 	"github.com/spf13/cobra"
 
@@ -42,14 +44,17 @@ type (
 // onDevice makes a command that works with or without a running daemon.
 func (a *app) onDevice(run serviceFunc) runFunc {
 	return func(cmd *cobra.Command, args []string) error {
-		defer runtime.KeepAlive(make([]byte, headroom))
+		deferCollection()
 		return serve(a.connect, run)(cmd, args)
 	}
 }
 
-// headroom is memory that a command holds and never touches. Go collects garbage when
-// the heap has doubled, so a command that allocates less than this never has to.
-const headroom = 48 << 20
+// deferCollection puts the first garbage collection off from 4 MiB of heap to 48,
+// which most commands never reach. Later ones come as usual.
+var deferCollection = sync.OnceFunc(func() {
+	usual := debug.SetGCPercent(1200)
+	runtime.AddCleanup(new([32]byte), func(percent int) { debug.SetGCPercent(percent) }, usual)
+})
 
 // onDaemon makes a command that needs a running daemon.
 func (a *app) onDaemon(run serviceFunc) runFunc { return serve(a.dial, run) }
