@@ -9,12 +9,14 @@ the day, often from a busy machine, and serve to compare options. [Performance](
 | [ledger](ledger.md) | What does an entry commit to, and which entries need a seal of their own? |
 | [planner](planner.md) | How does one command from each admin become the right votes, even in a race? |
 | [reseating](reseating.md) | Why could the admins often not replace dead vouchers, and what lets them? |
+| [loading-the-membership](loading-the-membership.md) | What do 9,800 members cost each start and each command? |
 | **Vouchers** | |
 | [collecting-votes](collecting-votes.md) | Should 140 vouchers send votes to each other, or to a collector? |
 | [seal-retries](seal-retries.md) | How does a stalled seal finish with no leader? |
 | [leases](leases.md) | Which holes did the lease rules have? |
 | [cold-start](cold-start.md) | Why did a whole mesh that started at once drown in its own retries? |
 | [receipts](receipts.md) | How can every device prove a cut-off without a storm of messages? |
+| [voucher-memory](voucher-memory.md) | What does an idle voucher hold, and what can it give back? |
 | **Spreading news** | |
 | [baseline](baseline.md) | What are later versions measured against? |
 | [links](links.md) | Who links to whom, so that no gateway can hide a removal? |

@@ -2,14 +2,14 @@
 
 **Problem.** The targets are 15 MiB at 1,000 members and 25 MiB at 9,800. Vouchers had been seen at 25 and at 27 to 34.
 
-The 9,800 case needs only 256 daemons (`scenarios/voucher-memory.yaml`): a site of 112, the other 139 gateways, a log of 25,000 entries, and every other member switched off. Its
+The 9,800 case needs only 253 daemons (`scenarios/voucher-memory.yaml`): a site of 112, the other 139 gateways, a log of 25,000 entries, and every other member switched off. Its
 gateway was profiled after 5 adds, 11 removals and two catch-ups. The machine was shared.
 
-| PSS of that gateway | at first | now |
+| PSS of that gateway | at first | now, in two runs |
 |---|---|---|
-| 12 s after the start | 20.8 MiB | 18.6 MiB |
-| 15 s after the changes | 30.4 MiB | 21.1 MiB |
-| 12 s after `log --csv` | 80.8 MiB | 24.1 MiB |
+| 12 s after the start | 20.8 MiB | 18.6, 17.8 MiB |
+| 15 s after the changes | 30.4 MiB | 21.1, 19.9 MiB |
+| 12 s after `log --csv` | 80.8 MiB | 24.1, 19.5 MiB |
 
 ## Where it goes
 
