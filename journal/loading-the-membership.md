@@ -36,6 +36,8 @@ An earlier trial had found that collecting garbage less often gains a command no
 runs beside it, and false of processor time: `pending` went from 57 to 41 ms. The first fix, an untouched ballast of 48 MiB, was wrong. Allocating it starts a
 collection, and `status` went from 12 to 18 ms. Raising the percentage until the first collection costs nothing.
 
+In all, from exec until an order is obeyed and stored, a laptop went from 86 to 39 ms of processor time and a voucher from 89 to 51. `add` went from 135 to 39.
+
 When 112 daemons of one site restarted together in the lab, before the collector was moved, a laptop used 130 to 150 ms in its first seconds, of which loading was a quarter, and
 the gateway used 550 ms. That is about 5 s for 35 daemons on a core, and more on a slower one. So starting is a good part of why a gateway once lagged by 21 s, and is unlikely to be all of it.
 
@@ -50,7 +52,7 @@ layout if some network has its own address range.
 
 ## Commands on the whole history
 
-`log --csv`, `export --history` and `log verify` handle 25,000 entries and 30 MB. **They miss the target** by 4 to 25 times, and `log verify`
+`log --csv`, `export --history` and `log verify` handle 25,000 entries and 30 MB. **They miss the target** by 3.5 to 17 times, and `log verify`
 cannot meet it, since it checks 125,000 signatures.
 
 Timing them showed something worse than the miss. `export --history` held the replica while it read, so an order that arrived
@@ -61,7 +63,7 @@ meanwhile waited 829 ms. Accepted entries never change, so they are now read bes
 | two runs on a saturated machine | 1.3, 1.5 s | 1.0, 1.0 s | 0.8, 0.6 s | 0.7, 0.5 s |
 
 Eight readers give less than eight times the speed, and a quarter of the daemon's time goes to its collector, which is tuned for memory. `log verify` went from 6.5 to
-under 3 s by checking signatures on other processors. Replaying the changes is serial.
+1.7 s by checking signatures on other processors. Replaying the changes is serial.
 
-`approve --all` with 100 changes waiting **also misses**. It replays 100 entries, signs and checks 100 votes, and reviews the queue after each. A key's first
+`approve --all` with 100 changes waiting **also misses**, at 148 ms. It replays 100 entries, signs and checks 100 votes, and reviews the queue after each. A key's first
 use checks the seals of all past authority entries as well, which was 40% of its processor time.
