@@ -64,6 +64,10 @@ type Mesh struct {
 	review    chan struct{}
 	spread    spreader
 
+	// These belong to the goroutine that maintains the links.
+	reaches map[wire.Key]path.Reach
+	swept   time.Time
+
 	// turn orders the Handler's LinkUp and LinkDown calls. It is taken before mu.
 	turn sync.Mutex
 

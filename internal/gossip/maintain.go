@@ -1,9 +1,11 @@
 package gossip
 
 import (
+	"maps"
 	"slices"
 	"time"
 
+	"qmesh/internal/path"
 	"qmesh/internal/view"
 	"qmesh/internal/wire"
 )
@@ -89,7 +91,8 @@ func (m *Mesh) rest(next time.Time) bool {
 	return m.ctx.Err() == nil
 }
 
-// listen reports whether a link has fallen silent, or has stopped being so.
+// listen reports whether a link has fallen silent, or has stopped being so, or there is
+// news of who is reachable.
 func (m *Mesh) listen() (changed bool) {
 	now := time.Now()
 	for _, l := range m.allLinks() {
@@ -102,7 +105,7 @@ func (m *Mesh) listen() (changed bool) {
 			l.silent, changed = silent, true
 		}
 	}
-	return changed
+	return changed || !maps.Equal(m.reaches, m.cfg.Mux.Reaches())
 }
 
 // hasten returns to the shortest pauses, since the uplink may be back.
@@ -162,9 +165,10 @@ func wishes(s surroundings) (paces map[wire.Key]pace, stranded bool) {
 func (m *Mesh) choose(nearby []wire.Key, started time.Time) (next time.Time) {
 	v, now := m.cfg.View(), time.Now()
 	standings, failures := m.standings(now)
+	m.reaches = m.cfg.Mux.Reaches()
 	starting := now.Sub(started) < late
 	paces, stranded := wishes(surroundings{
-		view: v, nearby: nearby, contacts: m.cfg.Contacts, reaches: m.cfg.Mux.Reaches(), starting: starting,
+		view: v, nearby: nearby, contacts: m.cfg.Contacts, reaches: m.reaches, starting: starting,
 		standingOf: func(key wire.Key) standing { return standings[key] },
 	})
 
@@ -176,13 +180,7 @@ func (m *Mesh) choose(nearby []wire.Key, started time.Time) (next time.Time) {
 		}
 	}
 	if stranded && v.IsVoucher(v.Self) {
-		// Any voucher will do, and trying them two at a time could take minutes. Counted
-		// as failing, they are all knocked at, and only the best that answer are dialled.
-		for _, key := range v.Roster.Authority().Vouchers {
-			if m.suits[key] == nil && m.links[key] == nil && key != v.Self && !v.IsBarred(key) {
-				m.suits[key], paces[key] = new(suit), brisk
-			}
-		}
+		m.sweep(v, paces, now)
 	}
 	if next = m.prune(v, paces, now); starting {
 		next = started.Add(late)
@@ -203,6 +201,24 @@ func (m *Mesh) choose(nearby []wire.Key, started time.Time) (next time.Time) {
 		}
 	}
 	return next
+}
+
+// sweep adds every voucher to the wanted peers. Any will do, and trying them two at a time could
+// take minutes. Counted as failing, they are all knocked at, and only the best that answer are
+// dialled. The rest are then forgotten, so without a pause a slow dial would set off one sweep
+// after another. The caller holds mu.
+func (m *Mesh) sweep(v *view.View, wanted map[wire.Key]pace, now time.Time) {
+	if now.Sub(m.swept) < brisk.longest {
+		return
+	}
+	m.swept = now
+	for _, key := range v.Roster.Authority().Vouchers {
+		// Two that are behind NAT could meet only through a third, which would do as well.
+		apart := m.reaches[v.Self] == path.BehindNAT && m.reaches[key] == path.BehindNAT
+		if m.suits[key] == nil && m.links[key] == nil && key != v.Self && !v.IsBarred(key) && !apart {
+			m.suits[key], wanted[key] = new(suit), brisk
+		}
+	}
 }
 
 // prune drops the links and suits that are not wanted, and returns when to look again. The caller holds mu.

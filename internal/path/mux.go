@@ -215,7 +215,7 @@ func (m *Mux) Warm(peers ...wire.Key) {
 	}
 }
 
-// Changed fires when Nearby or Reaches changes, this device's address changes or its uplink returns.
+// Changed fires when Nearby changes, Reaches first has an answer, this device's address changes or its uplink returns.
 func (m *Mux) Changed() <-chan struct{} { return m.changed }
 
 func (m *Mux) notify() {

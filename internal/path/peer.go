@@ -24,7 +24,7 @@ type peer struct {
 	key wire.Key
 	// pair is derived on first use.
 	pair cipher.AEAD
-	// route is where packets go. Only an answered challenge changes it.
+	// route is where packets go. Only an answered challenge changes it, unless it is idle: see resume.
 	route route
 	// prior is the route that was in use before the newest round of challenges.
 	prior route

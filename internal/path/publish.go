@@ -66,10 +66,7 @@ func (m *Mux) describeSelf() {
 		s.roster, s.anchors, s.voucher = m.view.Roster, anchors, m.view.IsVoucher(m.key)
 		m.reviewReach()
 	}
-	if open := m.isOpen(); open != s.open {
-		s.open = open
-		m.reachChanged()
-	}
+	s.open = m.isOpen()
 	s.doors = m.doors()
 	m.chooseHolds(len(s.doors) > 0)
 	s.via = nil
@@ -83,6 +80,11 @@ func (m *Mux) describeSelf() {
 		s.doors = nil
 	}
 
+	// Every other voucher would seek it in vain, by a record that named no relay yet.
+	if s.voucher && !s.open && s.record == nil && len(s.via) == 0 && m.now < epoch+lostAfter {
+		m.choresAt = min(m.choresAt, m.now+settle)
+		return
+	}
 	l := location{
 		Key: m.key, Seq: s.seq, Run: m.run, Over: s.over,
 		Open: s.open, Advertised: m.config.Advertise, Addrs: m.localAddrs(), Via: s.via, Doors: s.doors,

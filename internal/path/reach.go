@@ -42,28 +42,17 @@ func (m *Mux) Reaches() map[wire.Key]Reach {
 
 // setRecord stores p's record, and notes what it shows of a voucher's reach.
 func (m *Mux) setRecord(p *peer, r *record) {
-	changed := p.record == nil || p.record.Open != r.Open
 	p.record, p.open = r, r.Open
-	if changed && m.view.IsVoucher(p.key) {
-		m.directory.mixed = m.directory.mixed || !r.Open
-		m.reachChanged()
+	if !r.Open && !m.directory.mixed && m.view.IsVoucher(p.key) {
+		m.directory.mixed = true
+		m.notify()
 	}
 }
 
 // reviewReach follows a change of vouchers.
 func (m *Mux) reviewReach() {
-	d, was := &m.directory, m.directory.mixed
-	d.mixed = slices.ContainsFunc(m.self.anchors, func(key wire.Key) bool {
+	m.directory.mixed = slices.ContainsFunc(m.self.anchors, func(key wire.Key) bool {
 		p := m.find(key)
 		return p != nil && p.record != nil && !p.record.Open
 	})
-	if d.mixed != was {
-		m.notify()
-	}
-}
-
-func (m *Mux) reachChanged() {
-	if m.directory.mixed {
-		m.notify()
-	}
 }

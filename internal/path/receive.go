@@ -158,10 +158,13 @@ func (m *Mux) receiveSealed(packet []byte, from origin) delivery {
 	if p == nil {
 		return delivery{}
 	}
+	if channel != channelProbe && m.now-p.heard > fresh {
+		m.rested(p)
+	}
+	if channel != channelProbe && slices.Contains(m.self.holds, from.route.relay) && m.follow(p, from.route) {
+		from.peer = p
+	}
 	if from.peer == p {
-		if channel != channelProbe {
-			m.follow(p, from.route)
-		}
 		m.hear(p, from.route)
 	} else {
 		from.peer = nil

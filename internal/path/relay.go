@@ -110,8 +110,13 @@ func (m *Mux) tryRelays(p *peer) {
 		}
 	}
 	state := p.relayState()
+	// Vouchers seek each other all at once, for a message or two. Those that go on talking punch later.
+	pr := probe{Opening: true}
+	if !m.self.voucher || p.search == nil || p.search.forTunnel() || len(state.shunned) > 0 {
+		pr = m.punchProbe(p)
+	}
 	for _, relay := range pick(relays, maxHolds, min(1+state.turn, 2), state.turn) {
-		m.ping(p, route{relay: relay}, m.punchProbe(p))
+		m.ping(p, route{relay: relay}, pr)
 	}
 	state.turn++
 }

@@ -12,7 +12,7 @@ import (
 
 // entrance returns the way to p that stays open while the pair is idle, if one is known.
 func (m *Mux) entrance(p *peer) (route, bool) {
-	if p.lost || p.search != nil || p.record == nil || p.route.addr.Addr().IsPrivate() {
+	if p.record == nil || p.route.addr.Addr().IsPrivate() {
 		return route{}, false
 	}
 	if _, near := m.lan.addr(p.key); near || m.onLink(p.route.addr) {
@@ -27,8 +27,11 @@ func (m *Mux) entrance(p *peer) (route, bool) {
 	}
 	var best route
 	for _, key := range p.record.Via {
-		relay := m.find(key)
-		usable := relay != nil && relay.reachable() && relay.route.relay == nil && !m.view.IsBarred(key) && !p.shuns(relay)
+		if !m.view.Known(key) {
+			continue
+		}
+		relay := m.peer(key)
+		usable := relay != nil && relay != p && !relay.lost && relay.route.relay == nil && !p.shuns(relay)
 		if usable && (best.relay == nil || relay == p.route.relay) {
 			best.relay = relay
 		}
@@ -38,28 +41,50 @@ func (m *Mux) entrance(p *peer) (route, bool) {
 
 func (m *Mux) enterable(p *peer) bool {
 	_, ok := m.entrance(p)
-	return ok
+	return ok && !p.lost
 }
 
 // resume readies an idle route for a message.
 func (m *Mux) resume(p *peer) {
 	m.rested(p)
 	punched := p.route.addr.IsValid() && m.now-p.heard < 2*fresh
-	if r, ok := m.entrance(p); ok && !punched {
+	if r, ok := m.entrance(p); ok && !punched && !p.lost && p.search == nil {
 		m.adopt(p, r)
 	}
 }
 
-// follow turns an idle route to r, which p has proven and a message has just come by. Messages
-// can be replayed, so it does that only for a relay that this device itself names.
-func (m *Mux) follow(p *peer, r route) {
-	if m.now-p.heard <= fresh {
-		return
+// enter sends what a search for p holds, as soon as a new record shows a way in. A tunnel
+// is worth the rest of the search.
+func (m *Mux) enter(p *peer) bool {
+	s := p.search
+	r, ok := m.entrance(p)
+	if !ok || p.open || s.forTunnel() || s.done != nil || p.need().relayed {
+		return false
 	}
-	m.rested(p)
-	if slices.Contains(m.self.holds, r.relay) && !m.onLink(p.route.addr) && m.cost(p, r) < costShunned {
+	m.adopt(p, r)
+	if p.search, p.lost, p.unanswered = nil, false, 0; len(s.held) > 0 {
+		m.seek(p, m.patience(p))
+		p.search.held = s.held
+		m.resend(p, s)
+	}
+	return true
+}
+
+func (s *search) forTunnel() bool {
+	return slices.ContainsFunc(s.held, func(h held) bool { return h.channel == Tunnel || isTunnel(h.packet) })
+}
+
+// follow takes in that a message from p has come through a relay that this device itself names,
+// and turns an idle route that way. Only that relay could replay it, so it needs no challenge.
+func (m *Mux) follow(p *peer, r route) (trusted bool) {
+	if m.cost(p, r) >= costShunned {
+		return false
+	}
+	m.prove(p, r)
+	if m.now-p.heard > fresh && !m.onLink(p.route.addr) {
 		m.adopt(p, r)
 	}
+	return true
 }
 
 // rested notes the end of a silence.
@@ -78,6 +103,7 @@ func (m *Mux) adopt(p *peer, r route) {
 	if r == was {
 		return
 	}
+	m.prove(p, r)
 	p.route, p.mtu = r, mtu{limit: m.initialLimit(r)}
 	p.seen = netip.AddrPort{}
 	if r.addr.IsValid() || was.addr.IsValid() {

@@ -177,7 +177,7 @@ func (m *Mux) pingAll(p *peer, addrs []netip.AddrPort) {
 
 // learned tries p's addresses at once, when news of them comes during a search.
 func (m *Mux) learned(p *peer) {
-	if p.search == nil || p.search.lazy {
+	if p.search == nil || p.search.lazy || m.enter(p) {
 		return
 	}
 	if p.route != (route{}) {
