@@ -40,10 +40,11 @@ type peer struct {
 	// unanswered counts packets sent since heard.
 	unanswered int
 	search     *search
-	// wide paces the costly steps of searches, upgrade the tries for a better route, and warm Warm.
-	wide, upgrade, warm backoff
-	mtu                 mtu
-	relaying            *relaying
+	// wide paces the costly steps of searches, upgrade the tries for a better route, rival the
+	// checks of another that the peer uses, and warm Warm.
+	wide, upgrade, rival, warm backoff
+	mtu                        mtu
+	relaying                   *relaying
 
 	record *record
 	// lookups counts the wide lookups for record, which take its holders in turn.

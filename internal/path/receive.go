@@ -238,8 +238,10 @@ func (m *Mux) hear(p *peer, r route) {
 			m.uplink.heardUDP = m.now
 		}
 	}
-	// A peer that keeps using another route may know that ours is dead.
-	if r != p.route && m.now-p.confirmed > time.Minute && p.search == nil && p.upgrade.take(m.now, time.Minute, idleUpgrade) {
+	// A peer that keeps using another route may know that ours is dead. But each end of
+	// a relayed pair may simply be using the other's relay.
+	crossed := p.route.relay != nil && slices.Contains(m.self.holds, r.relay)
+	if r != p.route && !crossed && m.now-p.confirmed > time.Minute && p.search == nil && p.rival.take(m.now, time.Minute, idleUpgrade) {
 		m.challenge(p, r, probe{})
 	}
 }

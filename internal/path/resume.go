@@ -107,7 +107,7 @@ func (m *Mux) adopt(p *peer, r route) {
 	p.route, p.mtu = r, mtu{limit: m.initialLimit(r)}
 	p.seen = netip.AddrPort{}
 	if r.addr.IsValid() || was.addr.IsValid() {
-		p.upgrade = backoff{}
+		p.upgrade, p.rival = backoff{}, backoff{}
 	}
 	if slices.Contains(m.links, p) || slices.Contains(m.self.holds, p) {
 		m.review(settle)

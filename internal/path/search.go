@@ -244,7 +244,7 @@ func (m *Mux) recheck() {
 		if p.search != nil || m.now-max(p.heard, p.wantedHere) < 2*fresh && p.reachable() {
 			active = append(active, p)
 		}
-		p.wide, p.upgrade = backoff{}, backoff{}
+		p.wide, p.upgrade, p.rival = backoff{}, backoff{}, backoff{}
 	}
 	// Relays go first, since they must learn the new address before they forward anything.
 	rank := func(p *peer) int {
