@@ -102,7 +102,7 @@ func TestBadCheckpoints(t *testing.T) {
 	fork.Append(addition(fork, "theirs"))
 	start := o.History()
 	for _, org := range []*chaintest.Org{o, fork} {
-		org.Fill(40, 2)
+		org.Fill(100, 2) // beyond the hashes that a checkpoint brings, so that it needs a proof
 		org.Fill(1, 0)
 	}
 	source := newDevice(t, o, gateway)

@@ -24,7 +24,7 @@ const (
 
 	// near is how far behind a device may be and still get entries, not a checkpoint.
 	near = 32
-	// lately is how many accepted entries a snapshot holds in any case.
+	// lately is how many accepted entries a snapshot holds in any case, and how many hashes a checkpoint.
 	lately = 64
 	// pastChunk bounds the work that one answer of old entries gives its receiver.
 	pastChunk = 256

@@ -152,11 +152,13 @@ func (l *Ledger) checkpoint(w Want, budget int) *Checkpoint {
 		}
 	}
 	head, _ := l.Record(top)
-	if budget -= head.size() + (roster.Parts+128)*(hashSize+2); budget < 0 && len(c.Steps) > 0 {
+	if budget -= head.size() + (roster.Parts+128+lately)*(hashSize+2); budget < 0 && len(c.Steps) > 0 {
 		return c
 	}
 	c.Head, c.Manifest = &head, new(*l.head.Roster.Manifest())
-	c.Trail = l.trail(top, top)
+	// With the newest hashes the asker can at once serve those who are a little behind,
+	// even if every older holder of them is destroyed before it fetches the rest.
+	c.Trail = l.trail(top-min(top, lately), top)
 	if !fresh {
 		proof, err := tlog.ProveRecord(int64(top), int64(w.Head.Position), tlog.HashReaderFunc(l.readHashes))
 		l.disk.fail(err)
