@@ -183,8 +183,12 @@ func TestDeadVouchersAreReseated(t *testing.T) {
 	if item := c.sees(at, id, 6); item.Needs != 7 || c.Status(at).Position != before {
 		t.Fatalf("%+v", item)
 	}
-	c.as(7, at, "approve", id)
-	c.WaitStatus("reseated", adminPatience, func(s api.Status) bool { return s.Position == before+2 && s.Thresholds.V == 3 },
+	c.each([]int{7, 1, 2, 3}, at, "approve", id)
+	if item := c.sees(at, id, 4); item.Needs != 5 || c.Status(at).Position != before {
+		t.Fatalf("%+v", item)
+	}
+	c.as(8, at, "approve", id)
+	c.WaitStatus("reseated", adminPatience, func(s api.Status) bool { return s.Position == before+3 && s.Thresholds.V == 3 },
 		"clinic4", "clinic1-1", "clinic2-1", "clinic3-1")
 	c.change(firstFive, at, "remove", "clinic1-gateway", "clinic2-gateway", "clinic3-gateway")
 	c.must(c.Reach("clinic3-1", "clinic1-2", adminPatience))

@@ -6,7 +6,9 @@ A reseat is sealed by other vouchers than its rivals are, so only the admins kee
 it extends everything you voted for, except what A4's test shows was never saved, and afterwards sign only its descendants. The model
 checked that this is safe. Nothing had checked that a reseat can finish. Often it could not.
 
-## What stopped it, and the fixes
+## The first design: one round
+
+It is the code at 82fa78e. These stopped it, and were patched one by one.
 
 **No change was left to deny.** Three admins; the vouchers are dead; two admins race with A and B; an opener that carries both is saved.
 Each of the two has a vote off the reseat's chain, A4's test is about dropped changes, and both changes are in the ancestry. A reseat needs
@@ -28,7 +30,7 @@ its slot, its voters are bound for ever. Of ten stuck runs in 3,000 seeds of the
 
 An admin who sees such a reseat also signs nothing that would block it.
 
-## Three forks, and a circle
+### Three forks, and a circle
 
 **Denials by the wrong admins.** Found by reading a stuck run, then confirmed with a script
 (`reseat-denied-by-other-admins`). Admins a, b and c save both "add d" and a rival X. A reseat follows the first, so its judges are
@@ -51,8 +53,71 @@ let no entry with three votes be passed over. But the simulator reached it in 4 
 signs no reseat past their own vote (`reseat-on-a-false-denial`), so all seven deny it, and it is safe against two liars. The weaker rule
 remains behind a flag, because without it an ordinary race while the vouchers are dead could stop the log for good.
 
-## What remains
+### Why it was given up
 
-- Reseats to different sets that are signed apart can still block each other for good. So can a reseat that must pass an entry which too few
-  surviving admins can deny. I found no way out that one liar could not turn into a fork, and chose to stop.
-- `--vouchers-destroyed` trusts every denial. It is needed when too many of the reseat's signers voted for the losers of a race.
+After all that, 10 of 3,357 runs with a reseat still stopped for good, and 240 more were excused as having no safe reseat. The patches
+had one cause. A vote on a reseat was itself a vote that might complete a quorum, cast before the voter knew what the others had signed.
+So every half-signed reseat was one more entry that might have been sealed, and each attempt could make the next one impossible. And the
+flag did ordinary work: any admin who had lost a race needed it.
+
+## The design now: a motion, and its confirmation
+
+This is Paxos's answer. The first round commits to nothing and only collects what everyone has signed. The second is cast with that in hand.
+[The protocol](../docs/protocol.md#reseating) has the rules.
+
+| option | |
+|---|---|
+| One round, with a count of denials for each entry passed over | Rejected on paper. With three admins, a reseat signed by two and a change signed by the third still block each other for ever, although every voucher may be alive |
+| Have both sets of vouchers seal | Not built. It helps only while both are alive, and every seal and checkpoint would carry two certificates |
+| Let devices that accepted the loser move over to the reseat, which carries its changes | Rejected. It always finishes, by rolling accepted entries back |
+| Late votes, to complete an entry that is short | Rejected. They are double-signing, and excusing them would excuse a liar's too. The motion's own votes adopt the entry instead |
+| Two rounds of 7 | Not needed. Seven denials disprove an entry that needs 5 votes, so the confirmation can be an ordinary quorum's |
+| Two rounds, of 7 and 5 | Kept. It costs four more commands. The special voucher sets for twin reseats, and the margin in the header, went away |
+
+Rival motions now block nothing, since a motion is never saved by itself. Someone confirms only after all rivals are disproved, so a
+half-signed confirmation has none, and the next motion adopts it. A motion does bind its voters against ordinary entries, or a
+confirmation and a later entry could share only a liar. Recalls undo that. My first idea was to let the ordinary entry carry the denials,
+which brings back the blind vote: that entry and the confirmation could each be half signed.
+
+The first batch with the new rules failed 15 of 1,693 runs. These are the causes, from that and larger ones. Only the last broke more than `recovers`.
+
+| what stopped it | fix | script |
+|---|---|---|
+| Admins whom an adopted entry brings in were not allowed to sign | they are | `newcomer-signs-the-reseat`, `motion-brings-in-admins`, `newcomer-recalls` |
+| The planner adopted a change of admins whose new key nobody held, and never learned who was present | it tries the present admins first | `adopting-a-change-of-admins` |
+| A second motion, made to finish a reseat that then got through, was half confirmed, and `pending` had nothing to show for it | it is finished or recalled | `spare-motion-half-confirmed` |
+| A liar's late vote on an entry took away its earlier denial, and so undid a proof | a denier who also voted counts among the b | seeds only |
+| A liar copied a reseat's change into an ordinary entry, which the motion's voters could then not deny | a vote on a motion is no vote for its changes | seeds only |
+| An admin could not sign the recall that the others had | denials add up across recalls | `recall-that-misses-a-vote` |
+| A liar's confirmation made the others try to finish a reseat that could not be proven | they recall it | `a-cheat-confirms-what-is-unproven` |
+| The planner swung between two parents, forgetting at each swing who had been absent | absence lasts until the admin votes again | seeds only |
+| An admin stayed bound by a motion on a dead branch, which no device could place any more | the vote record keeps each vote's ancestry | `motion-on-a-forgotten-branch` |
+| With one admin gone and one confirmation cast, a recall could not succeed, and the command refused the reseat because the old vouchers answered | such a reseat may be approved | `too-late-to-recall` |
+| An adopted entry, made in ignorance, landed ahead of a saved change. This broke `in-order` in 4 of 28,084 runs | such an entry is not adopted | `adopting-would-reorder` |
+
+Writing R2 also showed a hole in the first design, which no seed had reached. A reseat behind an unaccepted change that retires admins was
+judged by those who remain, and they may share only a liar with a rival's quorum (`reseat-past-an-unknown-entry`). R2 now counts the earlier admins too.
+
+The planner hides faults in the rules, since it never proposes what it could not prove. So `TestNoReseatIsSavedBesideARival` plays the rules
+without it: liars draft every entry and choose what each honest admin sees. In 4,000 games each, with 1 liar of 3, 4 or 5 and 2 of 9, about
+900 saved a reseat and none saved a rival too. With 2 liars of 3, 1,707 did, and with 2 of 5, 299.
+
+## Why one case cannot be solved
+
+Take nine admins. Three voted for X and three for a rival Y, and then the vouchers fell silent. Suppose that all nine answer, and that
+the last three say that they signed neither.
+
+1. In one world, two of those three lie. They signed X and showed it only to the vouchers, who sealed it. A laptop accepted X, and is now shut.
+2. In another, the same happened with Y.
+
+Everything that the admins and the reachable devices hold is the same in both. A reseat that does not extend X forks the first world, one that
+does not extend Y forks the second, and none extends both. So any rule must stop, or trust that nobody lies. If five signed X, and five signed an opener
+that supersedes it, the two worlds need no liar at all, and trust does not help either.
+
+The surviving vouchers cannot settle it. Ruling out a seal takes V−Q+f+1 of them, which is Q or Q−1, and they are fewer than Q.
+Waiting cannot either, since vouchers that are only cut off keep each other's leases alive. The case would vanish if ordinary entries needed
+two rounds of 7 of 9, but the quorum is 5.
+
+That leaves a choice for the organisation, between trust and a new log, which puts every device on another history rather than a few. So
+`--vouchers-destroyed` stays, as narrow as I could make it. It does nothing while any motion could be proven without it. It still takes
+n−k+1 denials. And each of the k who confirm must pass it, where before it was enough for the loser's voters to.

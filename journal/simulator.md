@@ -52,18 +52,21 @@ A second million broke only `recovers`. Five of its failures had no reseat in th
 | One voucher got a lock just before a freeze. Locks travel only in answers to polls, and the frozen others had nothing to poll about. Admins at that voucher built on the lock and the others did not, so the thaw was split for 80 s | a voucher that is polled from a higher lock polls back (`TestALockThatOneVoucherHoldsIsSealedInAFreeze`) |
 | The planner backs an entry before leaving it, and tried that on a child whose parent it had not signed. A2 refused, which ended every sitting there | it skips that vote. Only a seed showed this, and it has no script |
 
-None of these changes a rule. Sixteen of the failing seeds pass now, those five among them. The other 136 all try a reseat, and were not fixed. The
-eight whose traces I read were of three kinds:
+None of these changes a rule. The other 136 failures all tried a reseat, and led to [a new design](reseating.md#the-design-now-a-motion-and-its-confirmation).
 
-- Admins race while a reseat is open, until its signers are bound to entries that too few can deny. The oracle's excuse does not cover
-  these, and I did not work out whether some order of votes would get through. A way out would loosen the rules that keep a reseat from forking the log.
-- Someone may have signed twice, so nobody passes `--vouchers-destroyed`, and every admin has a vote that the reseat would pass over.
-- Vouchers are destroyed just as the set changes. In one run the reseat names a dead voucher, which the command would refuse and the
-  simulated admin does not check. In another the survivors never agree on the head, and I did not find out why.
+One kind had nothing to do with the rules: the survivors never agreed on the head. The only voucher admitted a device and was destroyed at once.
+The newcomer had the head from a checkpoint, and had not yet fetched the older hashes, so it could not prove to the others that their heads were
+ancestors. Nobody else could either. A checkpoint now brings the last 64 hashes, which is 2 KiB (`TestANewcomerServesThoseWhoAreBehind`).
 
-A review found that an excused run skipped the checks of the final log. It now skips only `never-lost`. The review also found two excuses wider
-than the limits that they stand for, and they still are: a lost head excuses a run even if a quorum of other admins could sign, and an
-entry that cannot be denied excuses it even if the admins could have completed that entry.
+## Excuses
+
+A review found that an excused run skipped the checks of the final log. It now skips only `never-lost`. The review also found two excuses
+wider than their limits. A lost head excused a run even if the entry itself survived, and an entry that could not be denied excused it even if
+the reseat could have followed it. The oracle now tries every entry as a reseat's parent, and excuses a run only if each is ruled out.
+
+An excuse that is judged at the end can be earned by bad play after the storm. One was: two of three admins signed a motion that could never
+get its third vote, though the old vouchers were back, and so bound themselves. The real command refuses that. So does the simulated admin now,
+and entries proposed after the storm no longer count towards an excuse.
 
 ## Where the oracle was wrong
 

@@ -9,7 +9,7 @@ import (
 )
 
 // Sets returns the voucher sets that may vote: the current one, and then that
-// of each saved reseat.
+// of each saved confirmation.
 func (l *Ledger) Sets() []VoucherSet {
 	if l.Empty() {
 		return nil
@@ -26,7 +26,7 @@ func (l *Ledger) Sets() []VoucherSet {
 }
 
 // Ballot returns what a vote on a saved entry that extends the head is for: the
-// last reseat on the way to it, or else the first authority entry, or else itself.
+// last confirmation on the way to it, or else the first authority entry, or else itself.
 func (l *Ledger) Ballot(n *Node) (Ballot, bool) {
 	if l.byHash[n.Hash] != n || !n.Saved || !n.live() {
 		return Ballot{}, false
@@ -34,7 +34,7 @@ func (l *Ledger) Ballot(n *Node) (Ballot, bool) {
 	target := n
 	if n.Header.Authority != l.head.authority || n.Header.Reseat {
 		for _, step := range slices.Backward(l.path(n)) {
-			if step.Header.Reseat {
+			if step.Header.Confirms() {
 				return Ballot{Set: step.Sealers().ID, Round: Round{Slot: step.Header.Slot}, Target: step.Ref()}, true
 			}
 			if step.Header.IsAuthority() {

@@ -166,7 +166,7 @@ func (l *Ledger) addPast(records []Record) error {
 		if judges[h.Admins] == nil {
 			judges[h.Admins] = l.mandateOf(h.Admins)
 		}
-		n, err := l.checkPast(r, want, judges[h.Admins])
+		n, err := l.checkPast(r, want, judges[h.Admins], nodes)
 		if err != nil {
 			return err
 		}
@@ -190,7 +190,7 @@ func (l *Ledger) addPast(records []Record) error {
 	return nil
 }
 
-func (l *Ledger) checkPast(r Record, want Ref, judges *Mandate) (*Node, error) {
+func (l *Ledger) checkPast(r Record, want Ref, judges *Mandate, later []*Node) (*Node, error) {
 	h := &r.Entry.Header
 	if h.Hash() != want.Hash {
 		return nil, fmt.Errorf("%w: old entry %d is not the log's", wire.ErrForged, h.Position)
@@ -203,5 +203,8 @@ func (l *Ledger) checkPast(r Record, want Ref, judges *Mandate) (*Node, error) {
 		return nil, fmt.Errorf("%w: old entry %d names unknown admins", ErrInvalid, h.Position)
 	}
 	n.Votes = r.Votes
+	if !quorate(h, judges, r.Votes) && l.adoptedLater(r, judges, later) {
+		return n, checkVotes(l.scope, h, n.Hash, judges, r.Votes)
+	}
 	return n, checkQuorum(l.scope, h, n.Hash, judges, r.Votes)
 }

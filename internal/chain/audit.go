@@ -6,7 +6,7 @@ import (
 	"qmesh/internal/wire"
 )
 
-// An Audit replays a log from genesis, one entry at a time, in constant memory.
+// An Audit replays a log from genesis, one entry at a time, keeping almost none.
 // It recomputes every commitment, and checks every vote and seal.
 type Audit struct {
 	// Scope names the log. If its Log is zero, genesis sets it.
@@ -15,6 +15,7 @@ type Audit struct {
 	head     *Node
 	sealed   bool
 	unsealed *Ref // an authority entry with no seal, which only a reseat can follow up
+	short    backlog
 }
 
 // Next verifies the next entry, and returns it with the membership after it.
@@ -29,7 +30,10 @@ func (a *Audit) Next(r Record) (*Node, error) {
 	if err := h.checkShape(); err != nil {
 		return nil, err
 	}
-	if err := checkQuorum(a.Scope, h, h.Hash(), a.head.mandate, r.Votes); err != nil {
+	if err := checkVotes(a.Scope, h, h.Hash(), a.head.mandate, r.Votes); err != nil {
+		return nil, err
+	}
+	if err := a.short.add(h, a.head.mandate, r.Votes, r.Seal != nil); err != nil {
 		return nil, err
 	}
 	n, err := a.head.check(a.Scope, r.Entry)

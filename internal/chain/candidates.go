@@ -164,11 +164,11 @@ func (l *Ledger) void(h *Header) bool { return h.Admins.Position < l.head.Header
 // doubt: under A2, each honest voter saw the parent saved or voted for it.
 func (l *Ledger) parentSaved(n *Node) bool {
 	parent := l.byHash[n.Header.Parent]
-	return parent == nil || parent.Saved
+	return parent == nil || parent.Saved || n.Header.Confirms() && l.Carried(parent)
 }
 
 func (l *Ledger) saves(n *Node, votes []Vote) bool {
-	return !n.Void && l.parentSaved(n) && quorate(&n.Header, n.judges, votes)
+	return !n.Void && !n.Header.Motion() && l.parentSaved(n) && quorate(&n.Header, n.judges, votes)
 }
 
 // admit keeps a verified entry, unless it is of no more use or over quota. Its
@@ -221,7 +221,8 @@ func (l *Ledger) count(n *Node, votes []Vote) {
 	if !n.live() {
 		l.examine(n, votes, l.rivals(&n.Header))
 	}
-	if !n.Saved && l.saves(n, n.Votes) {
+	// A vote on any entry before a confirmation may be the last that it needs.
+	if !n.Saved && (l.saves(n, n.Votes) || slices.ContainsFunc(l.nodes, func(c *Node) bool { return c.Header.Confirms() })) {
 		l.markSaved()
 	}
 }
@@ -241,6 +242,10 @@ func (l *Ledger) markSaved() {
 // be a current admin or a saved entry's, or a candidate could mint quotas by
 // adding admins.
 func (l *Ledger) makeRoom(n *Node) error {
+	// An admin whom a motion brings in must be able to recall it. All such share one quota.
+	if n.Header.Recall && len(slices.DeleteFunc(l.Nodes(), func(other *Node) bool { return !other.Header.Recall })) < spareOpeners {
+		return nil
+	}
 	for _, v := range n.Votes {
 		if !l.head.mandate.isAdmin(v.Admin) && !l.parentSaved(n) {
 			continue

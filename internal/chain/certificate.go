@@ -67,8 +67,7 @@ type Certificate struct {
 
 // A VoucherSet is the vouchers who seal from one authority entry to the next.
 type VoucherSet struct {
-	// ID is the hash of the authority entry that installed the set. A reseat's
-	// set has another ID until the reseat is accepted.
+	// ID is the hash of the authority entry that installed the set.
 	ID wire.Hash
 	// Keys is shared, and must not be changed.
 	Keys []wire.Key
@@ -137,18 +136,4 @@ func (s VoucherSet) checkSeal(scope wire.Scope, c *Certificate, entry Ref) error
 		return fmt.Errorf("%w: entry %v comes with another entry's seal", wire.ErrForged, entry)
 	}
 	return s.Verify(scope, *c)
-}
-
-// reseatSet returns the vouchers that a reseat installs, as they seal the reseat
-// itself. Rival reseats to the same vouchers share one set, whose locks let only
-// one be sealed. So an admin who signed a reseat that got stuck may sign another.
-func reseatSet(h *Header, installed *Mandate) VoucherSet {
-	set := installed.vouchers(h.Authority.Hash)
-	set.ID = wire.Digest("reseat/1", struct {
-		_        struct{} `cbor:",toarray"`
-		Replaced wire.Hash
-		Keys     []wire.Key
-		Q        int
-	}{Replaced: set.ID, Keys: set.Keys, Q: set.Q})
-	return set
 }

@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -47,15 +48,18 @@ func (s *Step) checkMandate() error {
 }
 
 // follows verifies s as the next authority entry after prev.
-func (s *Step) follows(scope wire.Scope, prev *Step) error {
+func (s *Step) follows(scope wire.Scope, prev *Step, short *backlog) error {
 	ref := s.ref()
 	if s.Header.Authority != prev.ref() || ref.Position <= prev.Header.Position {
 		return fmt.Errorf("%w: authority entry %d does not follow entry %d", ErrMissing, ref.Position, prev.Header.Position)
 	}
-	if err := checkQuorum(scope, &s.Header, ref.Hash, &prev.Mandate, s.Votes); err != nil {
+	if err := checkVotes(scope, &s.Header, ref.Hash, &prev.Mandate, s.Votes); err != nil {
 		return err
 	}
-	if s.Header.Format != Format {
+	if err := cmp.Or(short.add(&s.Header, &prev.Mandate, s.Votes, s.Seal != nil), checkReseat(&s.Header, &prev.Header)); err != nil {
+		return err
+	}
+	if s.Header.Format != Format && len(*short) == 0 { // or one admin could make devices ask for an upgrade
 		return fmt.Errorf("%w: entry %d has format %d", wire.ErrNeedsUpgrade, ref.Position, s.Header.Format)
 	}
 	if err := s.checkMandate(); err != nil || s.Seal == nil {
@@ -64,7 +68,7 @@ func (s *Step) follows(scope wire.Scope, prev *Step) error {
 	if !prev.sealed() && !s.Header.Reseat {
 		return fmt.Errorf("%w: authority entry %d has no seal", wire.ErrUnderSigned, prev.Header.Position)
 	}
-	return sealers(&s.Header, &prev.Mandate, &s.Mandate).checkSeal(scope, s.Seal, ref)
+	return prev.Mandate.vouchers(s.Header.Authority.Hash).checkSeal(scope, s.Seal, ref)
 }
 
 // A stage holds the verified pieces of a checkpoint. It is not stored.
@@ -172,6 +176,7 @@ func (l *Ledger) checkSteps(offered []Step) ([]Step, error) {
 		steps = append(steps, own)
 	}
 	steps = append(steps, l.stage.steps...)
+	var short backlog
 	for _, s := range offered {
 		ref := s.ref()
 		var err error
@@ -187,7 +192,7 @@ func (l *Ledger) checkSteps(offered []Step) ([]Step, error) {
 		case l.passesPin(&s.Header):
 			err = fmt.Errorf("%w: authority entry %d leaves out the entry that the invitation pins", ErrFork, ref.Position)
 		default:
-			err = s.follows(l.scope, &steps[len(steps)-1])
+			err = s.follows(l.scope, &steps[len(steps)-1], &short)
 			l.news.Verified++
 		}
 		if err != nil {

@@ -178,29 +178,6 @@ func TestOnlyHolderReturns(t *testing.T) {
 	}
 }
 
-func TestReseat(t *testing.T) {
-	o := newOrg()
-	d, away := newDevice(t, o, laptop), newDevice(t, o, tablet)
-	stuck := chaintest.Child(o.Head, o.Change(roster.Change{AddVouchers: keys(o, phone)}))
-	replace := o.Change(roster.Change{DropVouchers: stuck.Roster.Authority().Vouchers, AddVouchers: keys(o, laptop)})
-	reseat := stuck.Extend(chain.Header{Slot: chain.Slot{Step: 2}, Reseat: true}, chain.Body{Changes: []roster.Change{replace}})
-	d.take(records(o.Vote(stuck.Entry, o.Admins[:5]...), o.Vote(reseat.Entry, o.Admins[:6]...)))
-	if len(d.Sets()) != 1 {
-		t.Fatal("six votes saved a reseat")
-	}
-	d.take(records(o.Vote(reseat.Entry, o.Admins[6])))
-	ballot, _ := d.Ballot(d.Node(reseat.Hash))
-	if sets := d.Sets(); len(sets) != 2 || ballot.Set != sets[1].ID || ballot.Target != reseat.Ref() {
-		t.Fatalf("ballot %+v", ballot)
-	}
-	d.seal(o, reseat.Entry)
-	d.restart()
-	away.take(d.Export(false))
-	if _, err := chain.VerifyHistory(d.Export(true), nil, nil); err != nil || away.Head().Hash != reseat.Hash {
-		t.Errorf("a device that was away is at %v; the audit says %v", away.Head().Ref(), err)
-	}
-}
-
 func TestVouchersSealOnlyUpToTheirReplacement(t *testing.T) {
 	o := newOrg()
 	d := newDevice(t, o, laptop)

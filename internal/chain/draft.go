@@ -20,8 +20,6 @@ type Proposal struct {
 	Lists []Entry
 	// Drops holds the changes that are left out if enough voters deny them.
 	Drops []wire.Hash
-	// Margin is Header.Margin.
-	Margin uint8
 	// Omit holds the changes that each voter can see for itself may be left out.
 	Omit []wire.Hash
 	// Changes follow those carried.
@@ -30,7 +28,8 @@ type Proposal struct {
 	Handover []wire.Key
 	// Proofs makes an opener a thaw.
 	Proofs []Proof
-	Reseat bool
+	// Reseat makes an opener a motion, and any other entry its parent's confirmation.
+	Reseat, Recall bool
 }
 
 // Draft makes the entry that a proposal describes. Equal proposals give equal
@@ -40,7 +39,7 @@ func (l *Ledger) Draft(p Proposal) (Entry, error) {
 	if parent == nil || !parent.live() {
 		return Entry{}, fmt.Errorf("%w: entry %s does not extend the accepted log", ErrMissing, p.Parent.Short())
 	}
-	h := Header{Slot: parent.Header.Slot, Drops: sortedSet(p.Drops), Margin: p.Margin, Reseat: p.Reseat}
+	h := Header{Slot: parent.Header.Slot, Drops: sortedSet(p.Drops), Reseat: p.Reseat, Recall: p.Recall}
 	if h.Slot.Step++; p.Term > 0 {
 		h.Slot = Slot{Term: p.Term}
 	}
@@ -66,7 +65,7 @@ func (l *Ledger) Draft(p Proposal) (Entry, error) {
 		return Entry{}, err
 	}
 	_, _, err = openNode(n.Entry)
-	return n.Entry, err
+	return n.Entry, cmp.Or(err, checkReseat(&n.Header, &parent.Header))
 }
 
 // carry fills in h.Lists, and returns the changes that an opener carries.

@@ -87,16 +87,15 @@ type Header struct {
 	// Lists holds the entries that an opener supersedes, in order of hash.
 	Lists []wire.Hash `cbor:"13,keyasint,omitempty"`
 	// Drops holds the listed changes that an opener leaves out on the strength
-	// of its voters' denials (A4), in order. An entry's hash may stand among
-	// them, to show that the entry was never saved.
+	// of its voters' denials (A4), in order. A motion holds the hashes of the
+	// entries that it passes over instead.
 	Drops []wire.Hash `cbor:"14,keyasint,omitempty"`
 	// Convicts makes an opener a thaw. It holds the admins whom the body's proofs convict, in order.
 	Convicts []wire.Key `cbor:"15,keyasint,omitempty"`
-	// Reseat marks an entry that is sealed by the vouchers it installs.
+	// Reseat marks both entries of a reseat: see Motion and Confirms.
 	Reseat bool `cbor:"16,keyasint,omitzero"`
-	// Margin is how many denials each drop needs beyond n-k+1. It makes up for
-	// voters who were not among the judges of an entry that they deny.
-	Margin uint8 `cbor:"17,keyasint,omitzero"`
+	// Recall marks a motion that nobody can confirm. It only collects denials.
+	Recall bool `cbor:"18,keyasint,omitzero"`
 }
 
 // Hash identifies the entry. It covers no signature.
@@ -122,6 +121,8 @@ func (h *Header) checkShape() error {
 	case h.Opener() && h.Slot.Term <= h.ParentSlot.Term,
 		!h.Opener() && h.Slot != Slot{Term: h.ParentSlot.Term, Step: h.ParentSlot.Step + 1}:
 		return fmt.Errorf("%w: slot %v cannot follow %v", ErrInvalid, h.Slot, h.ParentSlot)
+	case h.Recall && !h.Motion():
+		return fmt.Errorf("%w: only a motion recalls", ErrInvalid)
 	case !h.Opener() && len(h.Lists)+len(h.Drops)+len(h.Convicts) > 0:
 		return fmt.Errorf("%w: only an opener lists, drops or thaws", ErrInvalid)
 	case len(h.Lists) > MaxListed || len(h.Drops) > MaxListed:

@@ -67,9 +67,11 @@ func (p *Proof) Offence() Offence {
 }
 
 // denies reports whether a vote on an opener denies an earlier entry, or a change in it.
+// A motion's changes are saved only by its confirmation, so its voters may deny those.
 func denies(opener *Header, denied []wire.Hash, earlier *Node) bool {
 	return opener.supersedes(earlier.Header.Slot) &&
-		(has(denied, earlier.Hash) || slices.ContainsFunc(earlier.IDs, func(id wire.Hash) bool { return has(denied, id) }))
+		(has(denied, earlier.Hash) ||
+			!earlier.Header.Motion() && slices.ContainsFunc(earlier.IDs, func(id wire.Hash) bool { return has(denied, id) }))
 }
 
 // Verify checks that the admin made both votes, and that they conflict.

@@ -20,7 +20,8 @@ type Node struct {
 	Removes []wire.Key
 	// Votes is in order of admin key.
 	Votes []Vote
-	// Saved means that the entry has its quorum and its parent is saved.
+	// Saved means that the entry has its quorum, and that its parent is saved or is a
+	// carried motion which it confirms.
 	Saved bool
 	// Void means that the entry counts for nothing, whatever its votes (A6).
 	Void bool
@@ -52,7 +53,7 @@ func (n *Node) Needs() int { return needs(&n.Header, n.judges) }
 
 // Shortfall returns how many more voters must deny one of Header.Drops.
 func (n *Node) Shortfall(change wire.Hash) int {
-	return shortfall(&n.Header, n.judges, n.Votes, change)
+	return shortfall(n.judges, n.Votes, change)
 }
 
 // Mandate returns what judges the entries after n, which must have a Roster.
@@ -62,14 +63,7 @@ func (n *Node) Mandate() *Mandate { return n.mandate }
 func (n *Node) Vouchers() VoucherSet { return n.mandate.vouchers(n.authority.Hash) }
 
 // Sealers returns the set whose seal on n accepts it.
-func (n *Node) Sealers() VoucherSet { return sealers(&n.Header, n.judges, n.mandate) }
-
-func sealers(h *Header, before, after *Mandate) VoucherSet {
-	if h.Reseat {
-		return reseatSet(h, after)
-	}
-	return before.vouchers(h.Authority.Hash)
-}
+func (n *Node) Sealers() VoucherSet { return n.judges.vouchers(n.Header.Authority.Hash) }
 
 func (n *Node) live() bool { return n.Roster != nil }
 
@@ -137,7 +131,7 @@ func (n *Node) place(earlier frontier) {
 }
 
 // Extend makes a child of n, which must have a Roster. It takes the slot, lists,
-// drops, margin and reseat mark from h, and works out the rest. [Ledger.Draft] also
+// drops and reseat marks from h, and works out the rest. [Ledger.Draft] also
 // applies the rules for what an entry may hold.
 func (n *Node) Extend(h Header, body Body) *Node {
 	child := newNode(Entry{Header: h, Body: wire.Encode(body)}, body.Changes)
@@ -155,6 +149,9 @@ func (n *Node) check(scope wire.Scope, e Entry) (*Node, error) {
 	claimed := child.Hash
 	if child.follow(n, body); child.Hash != claimed {
 		return nil, fmt.Errorf("%w: entry %d does not commit to what follows from its parent", ErrInvalid, e.Header.Position)
+	}
+	if err := checkReseat(&child.Header, &n.Header); err != nil {
+		return nil, err
 	}
 	if !ascending(body.Handover) {
 		return nil, fmt.Errorf("%w: entry %d names removals out of order", wire.ErrMalformed, e.Header.Position)

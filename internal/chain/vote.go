@@ -97,16 +97,15 @@ func voteOf(votes []Vote, admin wire.Key) *Vote {
 
 // needs returns how many votes save an entry.
 func needs(h *Header, judges *Mandate) int {
-	n, k := len(judges.Authority.Admins), judges.Authority.K
-	if h.Reseat {
-		return k + (n-k+1)/2
+	if h.Motion() {
+		return judges.Authority.ReseatK()
 	}
-	return k
+	return judges.Authority.K
 }
 
 // shortfall returns how many more voters must deny a change before it may be dropped (A4).
-func shortfall(h *Header, judges *Mandate, votes []Vote, change wire.Hash) int {
-	missing := len(judges.Authority.Admins) - judges.Authority.K + 1 + int(h.Margin)
+func shortfall(judges *Mandate, votes []Vote, change wire.Hash) int {
+	missing := len(judges.Authority.Admins) - judges.Authority.K + 1
 	for _, v := range votes {
 		if has(v.Denied, change) {
 			missing--
@@ -115,13 +114,14 @@ func shortfall(h *Header, judges *Mandate, votes []Vote, change wire.Hash) int {
 	return max(missing, 0)
 }
 
-// quorate reports whether verified votes are enough to save an entry.
+// quorate reports whether an entry has all the verified votes that it needs. The
+// denials that a motion collects are for those who confirm it to judge.
 func quorate(h *Header, judges *Mandate, votes []Vote) bool {
 	if len(votes) < needs(h, judges) {
 		return false
 	}
 	for _, change := range h.Drops {
-		if shortfall(h, judges, votes, change) > 0 {
+		if !h.Reseat && shortfall(judges, votes, change) > 0 {
 			return false
 		}
 	}

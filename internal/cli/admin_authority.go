@@ -159,7 +159,7 @@ func (s *sitting) checkVouchers(ctx context.Context, item signer.Item, proposer 
 		}
 		return names
 	}
-	if n := len(old.Vouchers) - len(silent(old)); item.Reseat && n >= old.Q() {
+	if n := len(old.Vouchers) - len(silent(old)); item.Reseat && !item.Binding && n >= old.Q() {
 		return withNext(fmt.Errorf("%d of the %d vouchers answer, which is a quorum", n, len(old.Vouchers)),
 			"change them with 'qmesh voucher' instead of a reseat")
 	}

@@ -173,8 +173,8 @@ func (a *app) reseatCommand() *cobra.Command {
 		Short: "Propose new vouchers in place of a quorum that is gone for good",
 		Long: `Replace all the vouchers when too few are left to seal the log, and print the id
 for the others to approve. Name the whole new set: members, or with --network the
-requests of new devices. It needs more admins than other changes (7 of 9), and is
-refused while a quorum of the old vouchers answers.
+requests of new devices. It takes two rounds of approvals (7 of 9, and then 5),
+and is refused while a quorum of the old vouchers answers.
 
 This is for vouchers that are destroyed, never for ones that are only cut off:
 those may have sealed something that this device has not seen.`,
@@ -189,25 +189,22 @@ those may have sealed something that this device has not seen.`,
 				return err
 			}
 		}
-		var c roster.Change
+		var added []roster.Member
+		var keys []wire.Key
 		for _, arg := range args {
 			m, err := findDevice(r, arg)
 			if pastedTokens(arg) != nil {
 				m = new(roster.Member)
 				*m, err = rowMember(s.ledger.Scope(), inventory.Row{Request: arg}, defaults)
-				c.Add = append(c.Add, *m)
+				added = append(added, *m)
 			}
 			if err != nil {
 				return err
 			}
-			c.AddVouchers = append(c.AddVouchers, m.Key)
+			keys = append(keys, m.Key)
 		}
-		c.DropVouchers = slices.DeleteFunc(slices.Clone(r.Authority().Vouchers), func(key wire.Key) bool {
-			return slices.Contains(c.AddVouchers, key)
-		})
-		if r.Authority().WantM > len(c.AddVouchers) {
-			c.M = new(0)
-		}
+		c := s.view.Reseating(keys)
+		c.Add = added
 		return s.propose(ctx, signer.Proposal{Change: c, Reseat: true})
 	})
 	cmd.Flags().StringSliceVar(&defaults.Networks, "network", nil, "the `NET`work of devices given by request; repeatable")

@@ -111,7 +111,9 @@ func TestANewSetSealsItsOwnReseat(t *testing.T) {
 	m.link(laptops[0], laptops[1:]...)
 	change := m.org.Change(roster.Change{AddVouchers: []wire.Key{laptops[1].key, laptops[2].key}, DropVouchers: dead})
 	head := m.org.Head
-	laptops[0].save(head.Extend(chain.Header{Slot: chain.Slot{Step: 1}, Reseat: true}, chain.Body{Changes: []roster.Change{change}}))
+	motion := head.Extend(chain.Header{Slot: chain.Slot{Term: 1}, Reseat: true}, chain.Body{Changes: []roster.Change{change}})
+	laptops[0].save(motion)
+	laptops[0].save(motion.Confirmation())
 	laptops[0].propose(m.org.Add(newcomer("tablet")))
 	m.await("the reseat and its child are accepted", 2*time.Second, every((*device).atHead, laptops...))
 }

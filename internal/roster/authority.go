@@ -55,6 +55,11 @@ func (a *Authority) Q() int { return max(a.M(), (len(a.Vouchers)+a.F())/2+1) }
 // ReseatK is the number of admin votes that a reseat needs.
 func (a *Authority) ReseatK() int { return a.K + (len(a.Admins)-a.K+1)/2 }
 
+// ReseatLiars returns how many lying admins a reseat tolerates.
+func (a *Authority) ReseatLiars() int {
+	return min(a.K+a.ReseatK()-len(a.Admins)-1, max(a.ReseatK()-a.K, 1))
+}
+
 // AdminIndex returns the place of key in Admins.
 func (a *Authority) AdminIndex(key wire.Key) (int, bool) {
 	return slices.BinarySearchFunc(a.Admins, key, func(a Admin, k wire.Key) int { return a.Key.Compare(k) })

@@ -31,6 +31,7 @@ type board struct {
 	unlogged func() []wire.Key
 	lines    map[*chain.Node][]*chain.Node
 	hopeful  map[*chain.Node]bool
+	denied   map[wire.Hash][]wire.Key
 }
 
 // A held change is one that an entry on the board holds.
@@ -42,7 +43,7 @@ type held struct {
 
 // reseat reports whether a change was first proposed as a reseat, and not just carried by one.
 func (h *held) reseat() bool {
-	return len(h.AddVouchers)+len(h.DropVouchers) > 0 && isReseat(h.holders[0])
+	return len(h.AddVouchers)+len(h.DropVouchers) > 0 && h.holders[0].Header.Reseat
 }
 
 func read(l *chain.Ledger, known names) *board {
@@ -52,7 +53,7 @@ func read(l *chain.Ledger, known names) *board {
 		tops: map[wire.Key]chain.Slot{}, held: map[wire.Hash]*held{}, undoable: map[[8]byte]*held{},
 	}
 	b.removals, b.unlogged = sync.OnceValue(l.Removals), sync.OnceValue(l.Unlogged)
-	b.lines, b.hopeful = map[*chain.Node][]*chain.Node{}, map[*chain.Node]bool{}
+	b.lines, b.hopeful, b.denied = map[*chain.Node][]*chain.Node{}, map[*chain.Node]bool{}, map[wire.Hash][]wire.Key{}
 	if lock := l.Lock(); lock != nil {
 		if n := l.Node(lock.Ballot.Target.Hash); n != nil && n.Roster != nil {
 			b.lock = n
@@ -114,16 +115,16 @@ func (b *board) thaws(h *chain.Header) bool { return len(without(b.l.Convicted()
 // base returns the saved entry to build on. That is the tip, unless vouchers
 // may never echo it: in a freeze, or once they have seen a higher saved entry.
 // Its changes are then carried from the lock.
-func (b *board) base(reseat bool) *chain.Node {
+func (b *board) base() *chain.Node {
 	stopped := b.frozen && !b.thaws(&b.tip.Header) && !b.tip.Header.Reseat
-	if !reseat && (stopped || above(b.bar, b.tip.Header.Slot)) {
+	if stopped || above(b.bar, b.tip.Header.Slot) {
 		return b.lock
 	}
 	return b.tip
 }
 
-// line returns the unsaved entries from the base to n, or nil if n is not a
-// candidate that could be accepted.
+// line returns the unsaved entries from the base to n, or nil if n is not an
+// ordinary candidate that could be accepted.
 func (b *board) line(n *chain.Node) []*chain.Node {
 	line, known := b.lines[n]
 	if known || n.Saved || n.Roster == nil {
@@ -131,8 +132,8 @@ func (b *board) line(n *chain.Node) []*chain.Node {
 	}
 	h, parent := &n.Header, b.l.Node(n.Header.Parent)
 	switch {
-	case !above(h.Slot, b.bar) || (b.frozen && !h.Reseat && !b.thaws(h)):
-	case parent.Saved && b.extends(parent, b.base(h.Reseat)):
+	case h.Reseat || !above(h.Slot, b.bar) || (b.frozen && !b.thaws(h)):
+	case parent.Saved && b.extends(parent, b.base()):
 		line = []*chain.Node{n}
 	case b.line(parent) != nil:
 		line = append(slices.Clip(b.line(parent)), n)
@@ -166,7 +167,7 @@ func (b *board) maySign(n *chain.Node) []wire.Key {
 // drop, which names a change or a whole entry.
 func (b *board) mayDeny(admins []wire.Key, drop wire.Hash) []wire.Key {
 	for _, n := range b.nodes {
-		if n.Hash == drop || slices.Contains(n.IDs, drop) {
+		if n.Hash == drop || slices.Contains(n.IDs, drop) && !n.Header.Motion() {
 			admins = without(admins, voters(n))
 		}
 	}
@@ -206,7 +207,7 @@ func (b *board) lost(h *chain.Header) bool {
 		if n != nil {
 			h = &n.Header
 		}
-		if h == nil {
+		if h == nil || h.Reseat { // a motion needs no saved parent
 			return false
 		}
 		hash, slot, position, h = h.Parent, h.ParentSlot, position-1, nil

@@ -1,6 +1,7 @@
 package signer
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -12,22 +13,63 @@ import (
 // approvedByOwner lets through only what the owner approved, what is already
 // saved, and what a complete removal order backs.
 func (s *Session) approvedByOwner(c *candidate) error {
-	reseat := false
-	for i, id := range c.ids {
-		change := &c.Changes[i]
-		if !s.allowed(change, id) && !s.undone(change, c.Changes[i+1:], c.parent.Roster) {
+	if err := s.approves(c.Changes, c.ids, nil, c.parent); err != nil {
+		return err
+	}
+	switch h := &c.Header; {
+	case h.Recall:
+		return nil
+	case h.Confirms():
+		return s.consents(c.parent)
+	case h.Reseat:
+		return s.consentsToMotion(c.parent, c.Changes, c.ids)
+	}
+	return s.verdicts(c.Header.Convicts, c.parent, c.Changes)
+}
+
+// approves checks the changes of one entry. Later ones, in a motion that adopts it, may undo them.
+func (s *Session) approves(changes []roster.Change, ids []wire.Hash, later []roster.Change, parent *chain.Node) error {
+	for i, id := range ids {
+		change := &changes[i]
+		if !s.allowed(change, id) && !s.undone(change, append(slices.Clip(changes[i+1:]), later...), parent.Roster) {
 			return fmt.Errorf("%w: change %s", ErrUnapproved, ID(change).Short())
 		}
 		// A removal does no harm twice.
-		if fate := s.l.Fate(id, change.Base, c.parent.Hash); fate == chain.Landed || (fate == chain.Unknown && !change.OnlyRemoves()) {
+		if fate := s.l.Fate(id, change.Base, parent.Hash); fate == chain.Landed || (fate == chain.Unknown && !change.OnlyRemoves()) {
 			return fmt.Errorf("%w: change %s may be in the log already", wire.ErrReplayed, ID(change).Short())
 		}
-		reseat = reseat || s.reseats(id)
 	}
-	if c.Header.Reseat && !reseat {
+	return nil
+}
+
+// consents checks that the owner wants all that a held motion would bring into the log.
+func (s *Session) consents(motion *chain.Node) error {
+	parent := s.l.Node(motion.Header.Parent)
+	return cmp.Or(s.approves(motion.Changes, motion.IDs, nil, parent), s.consentsToMotion(parent, motion.Changes, motion.IDs))
+}
+
+func (s *Session) consentsToMotion(parent *chain.Node, changes []roster.Change, ids []wire.Hash) error {
+	approved := slices.ContainsFunc(ids, s.reseats) ||
+		slices.ContainsFunc(s.adopted(parent), func(n *chain.Node) bool { return slices.ContainsFunc(n.IDs, s.reseats) })
+	if after, _ := parent.Roster.Apply(changes...); !approved && (!s.keepsVouchers(after) || !s.leftOver()) {
 		return fmt.Errorf("%w: a reseat", ErrUnapproved)
 	}
-	return s.verdicts(c.Header.Convicts, c.parent, c.Changes)
+	return s.consentsToAdopt(parent, changes)
+}
+
+// consentsToAdopt checks the unsaved entries up to parent, for which a vote on a motion counts too.
+func (s *Session) consentsToAdopt(parent *chain.Node, later []roster.Change) error {
+	for _, n := range s.adopted(parent) {
+		if err := s.adopts(n, later); err != nil {
+			return fmt.Errorf("%w: a reseat must follow the entry in slot %v, which may have been sealed (%s)", ErrUndroppable, n.Header.Slot, err.Error())
+		}
+	}
+	return nil
+}
+
+func (s *Session) adopts(n *chain.Node, later []roster.Change) error {
+	parent := s.l.Node(n.Header.Parent)
+	return cmp.Or(s.approves(n.Changes, n.IDs, later, parent), s.verdicts(n.Header.Convicts, parent, n.Changes))
 }
 
 // verdicts checks that each convict is either retired by changes, or pardoned by the owner.
@@ -61,10 +103,7 @@ func (s *Session) allowed(c *roster.Change, id wire.Hash) bool {
 	return s.names.of(c, id).removal && every(c.Remove, func(key wire.Key) bool { return s.doomed[key] || removed(s.head.Roster, key) })
 }
 
-func (s *Session) reseats(id wire.Hash) bool {
-	saved := func(n *chain.Node) bool { return n.Saved && n.Header.Reseat }
-	return s.approved[id].Reseat || (s.held[id] != nil && slices.ContainsFunc(s.held[id].holders, saved))
-}
+func (s *Session) reseats(id wire.Hash) bool { return s.approved[id].Reseat }
 
 // undone reports whether one of some later changes cancels c, and is allowed itself.
 func (s *Session) undone(c *roster.Change, later []roster.Change, before *roster.Roster) bool {
@@ -76,9 +115,6 @@ func undoes(before *roster.Roster, u, c *roster.Change) bool {
 }
 
 func (s *Session) errUndroppable(c *roster.Change) error {
-	if h := s.held[c.ID()]; h != nil && h.reseat() {
-		return fmt.Errorf("%w: reseat %s has too many votes to be passed over", ErrReseat, h.id.Short())
-	}
 	return fmt.Errorf("%w: change %s is in the way, and may have been saved somewhere", ErrUndroppable, ID(c).Short())
 }
 

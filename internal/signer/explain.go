@@ -17,6 +17,7 @@ func (b *board) explain(item *Item, holders []*chain.Node) {
 	for _, n := range holders {
 		signers = append(signers, without(voters(n), signers)...)
 	}
+	item.Binding = item.Reseat && b.binding(holders)
 	best := b.bestHolder(holders)
 	if best != nil {
 		a = best.Judges()
@@ -32,6 +33,11 @@ func (b *board) explain(item *Item, holders []*chain.Node) {
 			a = best.Roster.Authority()
 		}
 		item.say("It is saved, and takes effect once %d of the %d vouchers can reach each other and seal it.", a.Q(), len(a.Vouchers))
+	case best.Header.Reseat:
+		item.Stage = Waiting
+		if b.explainReseat(item, best); best.Header.Confirms() {
+			signers = nil
+		}
 	default:
 		item.Stage = Waiting
 		b.explainWaiting(item, best)
@@ -53,9 +59,18 @@ func (i *Item) say(format string, args ...any) {
 
 // bestHolder returns the entry through which a change is likeliest to land, if there is one.
 func (b *board) bestHolder(holders []*chain.Node) *chain.Node {
-	base := b.base(false)
-	if i := slices.IndexFunc(holders, func(n *chain.Node) bool { return n.Saved && b.extends(base, n) }); i >= 0 {
-		return holders[i]
+	for _, n := range slices.Backward(b.ancestry(b.base())) {
+		if n.Saved && slices.ContainsFunc(holders, func(h *chain.Node) bool { return b.extends(n, h) }) {
+			return n
+		}
+	}
+	for _, n := range b.motions() {
+		if slices.ContainsFunc(holders, func(h *chain.Node) bool { return holders[0].Header.Motion() && b.extends(n, h) }) && b.stands(n, b.head) {
+			if b.proven(n, trust) {
+				return b.confirmation(n)
+			}
+			return n
+		}
 	}
 	live := filter(holders, func(n *chain.Node) bool {
 		line := b.line(n)
@@ -74,6 +89,8 @@ func (b *board) explainDisplaced(item *Item, holders []*chain.Node) {
 	switch {
 	case b.frozen:
 		item.say("It can be logged with the thaw, or after it.")
+	case item.Reseat && slices.ContainsFunc(holders, func(n *chain.Node) bool { return n.Roster != nil }):
+		item.say("The admins have called it off. Approving it proposes it again.")
 	case len(holders) == 0:
 		item.say("No entry holds it yet.")
 	case slices.ContainsFunc(holders, func(n *chain.Node) bool { return n.Saved && !n.Void }):
@@ -85,6 +102,48 @@ func (b *board) explainDisplaced(item *Item, holders []*chain.Node) {
 		item.Next = "qmesh approve --all"
 	default:
 		item.say("Another change was saved first. Approving this one proposes it again.")
+	}
+}
+
+// binding reports whether a reseat in some entries is being confirmed, and can be finished or cannot be recalled.
+func (b *board) binding(holders []*chain.Node) bool {
+	return slices.ContainsFunc(b.motions(), func(m *chain.Node) bool {
+		c := b.confirmation(m)
+		if len(c.Votes) == 0 || !b.stands(m, b.head) || !slices.ContainsFunc(holders, func(n *chain.Node) bool { return b.extends(m, n) }) {
+			return false
+		}
+		all := adminKeys(c.Judges())
+		return b.l.Carried(m) && b.slack(c, all, distrust) > 0 || b.disproof(c, all, distrust) <= 0
+	})
+}
+
+func (b *board) explainReseat(item *Item, n *chain.Node) {
+	a, motion := n.Judges(), n
+	if n.Header.Confirms() {
+		motion = b.l.Node(n.Header.Parent)
+	}
+	parent := b.l.Node(motion.Header.Parent)
+	switch {
+	case n.Header.Confirms() && b.proven(motion, distrust):
+		item.say("%d admins have agreed to the reseat. Now %d must confirm it, by approving it again.", len(motion.Votes), a.K)
+	case n.Header.Confirms():
+		item.say("%d admins have agreed to the reseat, but if one of them lies, the old vouchers may have sealed an entry that it passes over. "+
+			"More admins' approvals may settle that.", len(motion.Votes))
+	case len(n.Votes) >= n.Needs():
+		item.say("It passes over an entry that the old vouchers may have sealed. Approving all that waits lets it follow that entry instead.")
+		item.Next = "qmesh approve --all"
+	default:
+		item.say("A reseat takes two rounds: %d admins agree to it, and then %d confirm it.", n.Needs(), a.K)
+	}
+	if b.recalled(motion) && !item.Binding {
+		item.say("Some admins are calling it off. To join them, run 'qmesh reject %s'.", item.ID)
+	}
+	for _, id := range b.publicIDs(append(b.adopted(parent), motion)...) {
+		if id != item.id {
+			item.say("It goes together with or after %s.", id.Short())
+			item.Next = "qmesh approve --all"
+			break
+		}
 	}
 }
 
@@ -116,8 +175,6 @@ func (b *board) explainWaiting(item *Item, n *chain.Node) {
 		if short > 0 && b.held[drop] != nil {
 			item.say("It passes over %s, so it needs %d more from admins who never signed that: %s. "+
 				"If they cannot, approve that too, or run 'qmesh reject --undo %[1]s'.", drop.Short(), short, deniers)
-		} else if short > 0 {
-			item.say("It passes over an earlier entry, so it needs %d more from admins who never signed that: %s.", short, deniers)
 		}
 	}
 }

@@ -101,8 +101,6 @@ func (s *Session) saves(n *chain.Node) bool {
 	})
 }
 
-func isReseat(n *chain.Node) bool { return n.Header.Reseat }
-
 // passesOver reports whether a candidate was made so as to leave out a change
 // that could still land: as an opener, or by taking a change out of a queue.
 func (s *Session) passesOver(n *chain.Node) bool {
@@ -126,15 +124,15 @@ func (b *board) publicIDs(nodes ...*chain.Node) (ids []wire.Hash) {
 
 // redoes reports whether to propose a line again, because it waits for denials that
 // a new one would not need: of a change that this admin wants or that has landed, or
-// of an entry that can no longer be accepted. Those who could deny them may be gone.
+// that nobody holds any more. Those who could deny them may be gone.
 func (s *Session) redoes(line []*chain.Node, missing []*named) bool {
-	if len(line) == 0 || slices.ContainsFunc(line, isReseat) && !s.wantsReseat() {
+	if len(line) == 0 {
 		return false
 	}
 	first := line[0]
 	return len(first.Votes) >= first.Needs() && slices.ContainsFunc(first.Header.Drops, func(drop wire.Hash) bool {
-		n, h := s.l.Node(drop), s.held[drop]
-		dead := h == nil && (n == nil || n.Roster == nil) || h != nil && s.l.Fate(drop, h.Base, first.Header.Parent) == chain.Landed
+		h := s.held[drop]
+		dead := h == nil || s.l.Fate(drop, h.Base, first.Header.Parent) == chain.Landed
 		return first.Shortfall(drop) > 0 && (dead || slices.ContainsFunc(missing, func(c *named) bool { return c.id == drop }))
 	})
 }

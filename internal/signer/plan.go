@@ -3,7 +3,6 @@ package signer
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 
@@ -84,6 +83,15 @@ func (s *Session) signOrders() error {
 
 // step casts the next votes, and reports whether to look again afterwards.
 func (s *Session) step(o Options, r *Result) (more bool, err error) {
+	if s.wantsReseat() {
+		if more, err = s.stepReseat(o, r); !more && err == nil {
+			err = s.othersWait()
+		}
+		return more && err == nil, err
+	}
+	if handled, err := s.stepRecall(o, r); handled {
+		return err == nil, err
+	}
 	if s.behind() {
 		if _, needed := s.missing(nil); needed {
 			return false, errBehind
@@ -101,7 +109,7 @@ func (s *Session) step(o Options, r *Result) (more bool, err error) {
 	if queued = queued && !redo; !needed && (redo || s.estranged(line)) {
 		needed = true
 	}
-	opens := needed && !queued && !o.FollowOnly && (redo || !slices.ContainsFunc(line, isReseat))
+	opens := needed && !queued && !o.FollowOnly
 
 	// A vote is not withdrawn by a later one. So before leaving an entry that
 	// passes over a change, back it too: its proposer may have rejected that.
@@ -109,7 +117,7 @@ func (s *Session) step(o Options, r *Result) (more bool, err error) {
 		left := opens || (len(line) > 0 && slices.Contains(line[0].Header.Lists, n.Hash))
 		last := len(line) > 0 && n == line[0] && s.saves(n)
 		next := len(s.line(n)) == 1 || s.Record.voted(n.Header.Parent) // or A2 would refuse it, every time
-		if !s.Record.voted(n.Hash) && (last || (left && next && s.passesOver(n) && !isReseat(n))) {
+		if !s.Record.voted(n.Hash) && (last || (left && next && s.passesOver(n))) {
 			err = s.vote(n.Entry)
 			return err == nil, err
 		}
@@ -128,11 +136,8 @@ func (s *Session) step(o Options, r *Result) (more bool, err error) {
 			}
 		}
 	}
-	switch {
-	case queued && !o.FollowOnly:
-		err = s.propose(line[len(line)-1], chain.Proposal{Changes: plain(missing), Reseat: s.wantsReseat()})
-	case len(missing) > 0 && slices.ContainsFunc(line, isReseat):
-		err = fmt.Errorf("%w: other changes wait until the reseat is saved", ErrReseat)
+	if queued && !o.FollowOnly {
+		err = s.propose(line[len(line)-1], chain.Proposal{Changes: plain(missing)})
 	}
 	return false, err
 }
@@ -180,7 +185,7 @@ func (s *Session) wanted(after *chain.Node) (changes []*named, ordered []wire.Ke
 
 // missing returns the wanted changes that a line lacks, and whether an entry is needed.
 func (s *Session) missing(line []*chain.Node) (changes []*named, needed bool) {
-	end := s.base(s.wantsReseat())
+	end := s.base()
 	if len(line) > 0 {
 		end = line[len(line)-1]
 	}
@@ -222,7 +227,7 @@ func (s *Session) parked() map[wire.Key]bool {
 
 func (s *Session) wantsReseat() bool {
 	changes, _ := s.wanted(s.tip)
-	return slices.ContainsFunc(changes, func(c *named) bool { return s.reseats(c.id) })
+	return slices.ContainsFunc(changes, func(c *named) bool { return s.reseats(c.id) }) || s.leftOver()
 }
 
 // queues reports whether changes can go into a child of a line. Only new ones
@@ -237,11 +242,6 @@ func (s *Session) queues(line []*chain.Node, changes []*named) bool {
 		// An older approval may be in entries that this device has not seen.
 		return s.held[c.id] == nil && (slices.Contains(s.fresh, c.id) || c.OnlyRemoves())
 	})
-	if s.wantsReseat() {
-		// Behind the only line there is, a reseat needs no denials.
-		alone := every(s.nodes, func(n *chain.Node) bool { return s.extends(end, n) || !above(n.Header.Slot, s.head.Header.Slot) })
-		return fresh && alone && !slices.ContainsFunc(line, isReseat)
-	}
 	return fresh && !s.frozen && !s.changesAdmins(end) && above(slot, s.Record.top()) && len(s.free(a, slot)) >= a.K
 }
 
@@ -267,6 +267,7 @@ func (s *Session) vote(e chain.Entry) error {
 		return err
 	}
 	s.Record.Votes = append(s.Record.Votes, Ballot{Entry: e, Vote: v})
+	s.Record.trace(s.ancestry(c.parent))
 	s.look(s.l)
 	return nil
 }

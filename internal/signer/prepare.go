@@ -55,6 +55,23 @@ func (s *Session) Prepare(p Proposal) (Item, error) {
 	return item, nil
 }
 
+// Reseating returns the change after which the vouchers are keys, whichever of the waiting changes land before it.
+func (s *Session) Reseating(keys []wire.Key) roster.Change {
+	known := slices.Clone(s.head.Roster.Authority().Vouchers)
+	for _, c := range s.approvals {
+		known = append(known, c.AddVouchers...)
+	}
+	for _, h := range s.order {
+		known = append(known, h.AddVouchers...)
+	}
+	slices.SortFunc(known, wire.Key.Compare)
+	c := roster.Change{AddVouchers: keys, DropVouchers: without(slices.Compact(known), keys)}
+	if s.Roster().Authority().WantM > len(keys) || s.tip.Roster.Authority().WantM > len(keys) {
+		c.M = new(0)
+	}
+	return c
+}
+
 // overtaken reports whether the owner approved c and then something that may
 // reverse it, so that asking for c again means a new change.
 func (s *Session) overtaken(c *roster.Change) bool {
@@ -125,7 +142,7 @@ func (s *Session) PrepareUndo(item Item) (Item, error) {
 	if len(item.changes) == 0 || len(item.changes[0].Remove) > 0 || item.Reseat {
 		return Item{}, fmt.Errorf("%w: a removal, a pardon or a reseat cannot be undone", roster.ErrInvalid)
 	}
-	u := Undo(s.base(false).Roster, &item.changes[0])
+	u := Undo(s.base().Roster, &item.changes[0])
 	if err := s.addSecret(&u); err != nil {
 		return Item{}, err
 	}

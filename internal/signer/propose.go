@@ -1,7 +1,6 @@
 package signer
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
@@ -12,21 +11,20 @@ import (
 
 // proposeOnBase drafts and signs an entry on a saved parent, with everything wanted.
 func (s *Session) proposeOnBase(again bool) error {
-	reseat := s.wantsReseat()
-	base := s.base(reseat)
-	if s.frozen && s.thaws(&base.Header) && base != s.head && !reseat {
+	base := s.base()
+	if s.frozen && s.thaws(&base.Header) && base != s.head {
 		return fmt.Errorf("%w: the thaw must be accepted before anything can follow it", ErrUnsealed)
 	}
 	changes, _ := s.wanted(base)
-	p, passesOver, err := s.opener(base, changes, reseat)
+	p, passesOver, err := s.opener(base, changes)
 	slot, a := nextSlot(base), base.Roster.Authority()
-	needsOpener := again || (s.frozen && !reseat) || len(s.duties(base)) > 0 || !above(slot, s.bar)
+	needsOpener := again || s.frozen || len(s.duties(base)) > 0 || !above(slot, s.bar)
 	// An opener lets every admin sign, but one that passes a change over makes
 	// its backers start again. A rival in the same slot leaves them be.
-	contested := len(p.Lists)+len(p.Drops) > 0 && (reseat || !passesOver || len(s.free(a, slot)) < a.K)
+	contested := len(p.Lists)+len(p.Drops) > 0 && (!passesOver || len(s.free(a, slot)) < a.K)
 	switch {
 	case !needsOpener && !contested:
-		return s.propose(base, chain.Proposal{Changes: plain(changes), Reseat: reseat})
+		return s.propose(base, chain.Proposal{Changes: plain(changes)})
 	case err != nil:
 		return err
 	}
@@ -36,34 +34,24 @@ func (s *Session) proposeOnBase(again bool) error {
 // opener plans an entry that starts a term after base. It lists every later
 // entry, so that any admin can sign it, and reports whether it passes over a
 // change that could otherwise still land. The error is for one it cannot pass.
-func (s *Session) opener(base *chain.Node, changes []*named, reseat bool) (p chain.Proposal, passesOver bool, stuck error) {
-	p = chain.Proposal{Parent: base.Hash, Term: max(s.Record.top().Term, s.bar.Term) + 1, Changes: plain(changes), Reseat: reseat}
-	if s.frozen && !reseat {
+func (s *Session) opener(base *chain.Node, changes []*named) (p chain.Proposal, passesOver bool, stuck error) {
+	p = chain.Proposal{Parent: base.Hash, Term: max(s.Record.top().Term, s.bar.Term) + 1, Changes: plain(changes)}
+	if s.frozen {
 		p.Proofs = s.l.Proofs()
 	}
-	entries := s.duties(base)
-	for _, n := range s.nodes {
-		if above(n.Header.Slot, base.Header.Slot) && n.Header.Slot.Term < s.maxTerm() {
-			entries = append(entries, n.Entry)
-		}
-	}
-	carried, listed := map[wire.Hash]bool{}, map[wire.Hash]bool{}
+	carried := map[wire.Hash]bool{}
 	for _, c := range changes {
 		carried[c.id] = true
 	}
 	a := base.Roster.Authority()
-	for _, e := range entries {
-		h, hash := &e.Header, e.Header.Hash()
-		if listed[hash] {
-			continue
-		}
-		listed[hash] = true
+	for _, e := range s.superseded(base) {
+		h := &e.Header
 		p.Lists, p.Term = append(p.Lists, e), max(p.Term, h.Slot.Term+1)
 		held, ids, err := s.contents(e)
 		if err != nil {
 			return p, true, err
 		}
-		dead := s.void(h) || s.lost(h)
+		dead := s.void(h) || s.lost(h) || h.Reseat
 		for i, id := range ids {
 			switch c := &held[i]; {
 			case carried[id] || s.l.Fate(id, c.Base, base.Hash) == chain.Landed:
@@ -78,8 +66,22 @@ func (s *Session) opener(base *chain.Node, changes []*named, reseat bool) (p cha
 		}
 	}
 	p.Omit = without(p.Omit, p.Drops)
-	stuck = cmp.Or(stuck, s.denyRivals(&p))
 	return p, passesOver, stuck
+}
+
+// superseded returns, once each, the entries that any admin may need an opener after base to list.
+func (s *Session) superseded(base *chain.Node) []chain.Entry {
+	entries, listed := s.duties(base), map[wire.Hash]bool{}
+	for _, n := range s.nodes {
+		if above(n.Header.Slot, base.Header.Slot) && n.Header.Slot.Term < s.maxTerm() {
+			entries = append(entries, n.Entry)
+		}
+	}
+	return filter(entries, func(e chain.Entry) bool {
+		hash := e.Header.Hash()
+		defer func() { listed[hash] = true }()
+		return !listed[hash]
+	})
 }
 
 // propose completes a proposal with the unlogged removals, and signs it.

@@ -37,6 +37,18 @@ type Record struct {
 	// Pardons holds the ids of the pardons that the owner approved.
 	Pardons  []wire.Hash `cbor:"6,keyasint,omitempty"`
 	Rejected []Rejection `cbor:"7,keyasint,omitempty"`
+	// Head is the hash of the entry in slot Seen.
+	Head wire.Hash `cbor:"8,keyasint,omitzero"`
+	// Lineage holds the unaccepted ancestors of the entries in Votes. It shows that
+	// the log has passed a vote by, even if no device holds those ancestors any more.
+	Lineage []Link `cbor:"9,keyasint,omitempty"`
+}
+
+// A Link names an entry and its parent.
+type Link struct {
+	_      struct{} `cbor:",toarray"`
+	Entry  chain.Ref
+	Parent wire.Hash
 }
 
 // A Ballot is one of the admin's votes.
@@ -67,6 +79,7 @@ func (r *Record) Clone() *Record {
 	c := *r
 	c.Votes, c.Orders, c.Approved = slices.Clone(r.Votes), slices.Clone(r.Orders), slices.Clone(r.Approved)
 	c.Pardons, c.Rejected = slices.Clone(r.Pardons), slices.Clone(r.Rejected)
+	c.Lineage = slices.Clone(r.Lineage)
 	return &c
 }
 
@@ -87,6 +100,34 @@ func (r *Record) rejected(id wire.Hash) bool {
 	return slices.ContainsFunc(r.Rejected, func(no Rejection) bool { return no.ID == id })
 }
 
+// trace adds to the lineage the entries before a new vote, newest first.
+func (r *Record) trace(ancestors []*chain.Node) {
+	for _, n := range ancestors {
+		link := Link{Entry: n.Ref(), Parent: n.Header.Parent}
+		if slices.Contains(r.Lineage, link) {
+			return
+		}
+		r.Lineage = append(r.Lineage, link)
+	}
+}
+
+// offChain reports whether an entry is known to conflict with the accepted log.
+func (r *Record) offChain(l *chain.Ledger, h *chain.Header) bool {
+	top := l.Head().Header.Position
+	if h.Position <= top || h.Admins.Position <= top && !l.Accepted(h.Admins) {
+		return true
+	}
+	at := chain.Ref{Position: h.Position - 1, Hash: h.Parent}
+	for at.Position > top {
+		i := slices.IndexFunc(r.Lineage, func(link Link) bool { return link.Entry == at })
+		if i < 0 {
+			return false
+		}
+		at = chain.Ref{Position: at.Position - 1, Hash: r.Lineage[i].Parent}
+	}
+	return !l.Accepted(at)
+}
+
 // adopt takes in the votes of this admin that the ledger holds and the record
 // lacks, as after a restore from a backup (A1), and returns how many.
 func (r *Record) adopt(l *chain.Ledger, admin wire.Key) (adopted int) {
@@ -103,15 +144,18 @@ func (r *Record) adopt(l *chain.Ledger, admin wire.Key) (adopted int) {
 // forget drops what the accepted log has settled.
 func (r *Record) forget(l *chain.Ledger) {
 	head := l.Head()
-	r.Seen = higher(r.Seen, head.Header.Slot)
+	if !above(r.Seen, head.Header.Slot) {
+		r.Seen, r.Head = head.Header.Slot, head.Hash
+	}
 	r.Votes = filter(r.Votes, func(b Ballot) bool { return above(b.Entry.Header.Slot, r.Seen) })
+	r.Lineage = filter(r.Lineage, func(link Link) bool { return link.Entry.Position > head.Header.Position })
 	r.Orders = filter(r.Orders, func(o chain.Order) bool { return !allRemoved(head.Roster, o.Keys) })
 	r.Approved = filter(r.Approved, func(a Approval) bool {
 		c := &a.Change
 		logged := c.OnlyRemoves() && allRemoved(head.Roster, c.Remove)
 		fate := l.Fate(c.ID(), c.Base, head.Hash)
 		untraceable := fate == chain.Unknown && !c.OnlyRemoves() && c.Base+chain.Recent < head.Header.Position
-		return !logged && !untraceable && fate != chain.Landed
+		return !logged && !untraceable && fate != chain.Landed && (!a.Reseat || !outvoted(l, c))
 	})
 	r.Rejected = filter(r.Rejected, func(no Rejection) bool { return no.At+keepRejections > head.Header.Position })
 }

@@ -5,106 +5,129 @@ import (
 	"slices"
 
 	"qmesh/internal/chain"
-	"qmesh/internal/roster"
 	"qmesh/internal/wire"
 )
 
 // A reseat is sealed by other vouchers than its rivals are, so vouchers cannot
-// keep both from being accepted. These rules keep both from being saved.
+// keep both from being accepted. These rules, R1 to R3, keep both from being
+// saved. A vote on a motion commits to no entry, so rival motions block nothing.
 
-// reseatsSafely keeps a reseat from passing an entry that the old vouchers may have sealed.
-func (s *Session) reseatsSafely(c *candidate) error {
+// declaresVotes is R1: a motion names each entry that it passes over and this admin
+// voted for. A vote on it thus denies all the others, whether or not anyone holds them.
+func (s *Session) declaresVotes(c *candidate) error {
+	if !c.Header.Motion() {
+		return nil
+	}
 	for _, b := range s.Record.Votes {
-		switch {
-		case !c.Header.Reseat:
-		case s.passes(c, b, true):
-			return fmt.Errorf("%w: this key voted in slot %v for an entry that other vouchers may have sealed",
-				ErrReseat, b.Entry.Header.Slot)
-		case s.passes(c, b, s.VouchersDestroyed):
-			return fmt.Errorf("%w: the reseat passes over an entry that this key voted for, in slot %v; "+
-				"if one admin's denial of it is a lie, the old vouchers may have sealed it", ErrTrustsDenials, b.Entry.Header.Slot)
+		if s.passes(c.parent, b) && !b.Entry.Header.Motion() && !slices.Contains(c.Header.Drops, b.Vote.Entry) {
+			return fmt.Errorf("%w: it does not name the entry that this key voted for in slot %v", ErrUnaccounted, b.Entry.Header.Slot)
 		}
 	}
 	return nil
 }
 
-// followsReseat keeps the old vouchers from sealing a rival of a reseat.
+// passes reports whether a child of parent leaves out a vote whose entry may yet be accepted.
+func (s *Session) passes(parent *chain.Node, b Ballot) bool {
+	if n := s.l.Node(b.Vote.Entry); n != nil {
+		return n.Roster != nil && !s.extends(parent, n)
+	}
+	return !s.Record.offChain(s.l, &b.Entry.Header)
+}
+
+// confirmsSafely is R2.
+func (s *Session) confirmsSafely(c *candidate) error {
+	switch {
+	case !c.Header.Confirms() || s.proven(c.parent, distrust):
+		return nil
+	case !s.proven(c.parent, trust):
+		return fmt.Errorf("%w: it passes over an entry that the old vouchers may have sealed", ErrReseat)
+	}
+	if slices.ContainsFunc(s.bases(anything), func(base *chain.Node) bool { return s.slack(base, voters(c.parent), distrust) > 0 }) {
+		return fmt.Errorf("%w: it passes over an entry that a reseat could follow instead", ErrReseat)
+	} else if !s.VouchersDestroyed {
+		return fmt.Errorf("%w: no reseat is safe if an admin lies, because the old vouchers may then have sealed an entry "+
+			"that it passes over", ErrTrustsDenials)
+	}
+	return nil
+}
+
+// followsReseat is R3. It keeps the old vouchers from sealing a rival of a reseat.
 func (s *Session) followsReseat(c *candidate) error {
 	for _, b := range s.Record.Votes {
-		if b.Entry.Header.Reseat && s.passes(c, b, s.VouchersDestroyed) {
+		h, n := &b.Entry.Header, s.l.Node(b.Vote.Entry)
+		if !c.Header.Reseat && h.Motion() && !h.Recall && (n == nil && s.passes(c.parent, b) || n != nil && s.stands(n, c.parent)) {
 			return fmt.Errorf("%w: this key signed a reseat, and signs only what follows it", ErrReseat)
 		}
 	}
 	return nil
 }
 
-// yieldsToReseat keeps this admin able to sign a reseat that has too many votes
-// to be denied. Its voters can sign nothing else, so the log would stop for good.
+// yieldsToReseat keeps this admin from making rivals for a reseat that has too many votes to be denied.
 func (s *Session) yieldsToReseat(c *candidate) error {
-	for _, n := range s.nodes {
-		if n.Header.Reseat && s.line(n) != nil && !s.droppable(n.Judges(), n.Hash) && !above(n.Header.Slot, c.Header.Slot) &&
-			n.Hash != c.Header.Hash() && s.rivals(c, n, true) {
+	for _, n := range s.motions() {
+		if !c.Header.Reseat && !s.droppable(n.Judges(), n.Hash) && s.stands(n, c.parent) {
 			return fmt.Errorf("%w: a reseat has too many votes to be passed over", ErrReseat)
 		}
 	}
 	return nil
 }
 
-// passes reports whether c leaves out a vote whose entry may yet be accepted beside it.
-func (s *Session) passes(c *candidate, b Ballot, trusting bool) bool {
-	h, n := &b.Entry.Header, s.l.Node(b.Vote.Entry)
-	if n == nil {
-		overtaken := func(r chain.Ref) bool { return r.Position <= s.head.Header.Position && !s.l.Accepted(r) }
-		return h.Position > s.head.Header.Position && !overtaken(h.Admins) &&
-			(!trusting && !h.Reseat || h.Admins != c.Header.Admins || !slices.Contains(c.Header.Drops, b.Vote.Entry))
-	}
-	return s.rivals(c, n, trusting)
-}
-
-// rivals reports whether n and c could both be accepted, and fork the log. That a
-// saved entry holds n's slot proves nothing here: one double-signer can save both.
-// Nor, unless trusting, do the denials of an ordinary entry: one liar can complete
-// both its quorum and theirs. A reseat's larger quorum leaves room for liars.
-func (s *Session) rivals(c *candidate, n *chain.Node, trusting bool) bool {
-	if n.Roster == nil || s.extends(c.parent, n) {
+// stands reports whether a motion may be confirmed, in conflict with a child of parent.
+func (b *board) stands(motion, parent *chain.Node) bool {
+	if motion.Roster == nil || motion.Header.Recall {
 		return false
 	}
-	denied := func(p *chain.Node) bool { return !p.Saved && (trusting || p.Header.Reseat) && s.disproves(c, p) }
-	if slices.ContainsFunc(s.ancestry(n), denied) {
+	confirmation := b.confirmation(motion)
+	return !b.extends(parent, confirmation) && b.disproof(confirmation, nil, distrust) <= 0
+}
+
+// proven reports whether a motion is carried, and nothing that it passes over can have been saved.
+func (b *board) proven(motion *chain.Node, lying suspicion) bool {
+	parent := b.l.Node(motion.Header.Parent)
+	if motion.Header.Recall || !b.l.Carried(motion) || b.overlap(parent, voters(motion), lying) <= 0 {
 		return false
 	}
-	// Two reseats to one set are two slots to that set, which seals only one.
-	set := s.reseatedTo(n)
-	if c.Header.Reseat {
-		return set != c.parent.Extend(c.Header, c.Body).Sealers().ID
+	if slices.ContainsFunc(b.adopted(parent), func(n *chain.Node) bool { return b.overtakes(n, voters(motion)) }) {
+		return false
 	}
-	return set == wire.Hash{} || set != s.reseatedTo(c.parent)
-}
-
-// disproves reports whether c can be saved only if n never was.
-func (s *Session) disproves(c *candidate, n *chain.Node) bool {
-	denies := func(h *chain.Header, judges *roster.Authority) bool {
-		return slices.Contains(h.Drops, n.Hash) && h.Margin >= margin(n.Judges(), judges)
-	}
-	return denies(&c.Header, c.parent.Roster.Authority()) ||
-		slices.ContainsFunc(s.ancestry(c.parent), func(p *chain.Node) bool { return denies(&p.Header, p.Judges()) })
-}
-
-// margin returns how many extra denials by the admins now make sure that n-k+1
-// of the admins then are among them. Only those show that an entry was never saved.
-func margin(then, now *roster.Authority) uint8 {
-	certain := len(among(adminKeys(now), adminKeys(then))) - now.K + 1
-	return uint8(max(len(then.Admins)-then.K+1-certain, 0))
-}
-
-// reseatedTo returns the voucher set that the last unaccepted reseat up to n installs, if there is one.
-func (b *board) reseatedTo(n *chain.Node) wire.Hash {
-	for _, p := range b.ancestry(n) {
-		if p.Header.Reseat {
-			return p.Sealers().ID
+	for _, drop := range motion.Header.Drops {
+		deniers := filter(voters(motion), func(key wire.Key) bool { return denies(motion, key, drop) })
+		if b.l.Node(drop) == nil && b.overlap(parent, deniers, lying) <= 0 {
+			return false
 		}
 	}
-	return wire.Hash{}
+	return every(b.rivals(parent), func(n *chain.Node) bool {
+		// R3 covers what was signed later.
+		return !n.Saved && above(n.Header.Slot, motion.Header.Slot) || b.disproof(n, nil, lying) > 0
+	})
+}
+
+// rivals returns the entries that might be sealed instead of a reseat after parent.
+// Once a confirmation is saved, R2 and R3 have ruled out all that do not extend it.
+func (b *board) rivals(parent *chain.Node) []*chain.Node {
+	chosen := b.head
+	if i := slices.IndexFunc(b.ancestry(parent), func(n *chain.Node) bool { return n.Saved && n.Header.Reseat }); i >= 0 {
+		chosen = b.ancestry(parent)[i]
+	}
+	return filter(b.nodes, func(n *chain.Node) bool {
+		return n.Roster != nil && !n.Header.Motion() && !b.extends(parent, n) && (n.Saved || b.extends(n, chosen))
+	})
+}
+
+// motions returns the motions and recalls that extend the head, highest first.
+func (b *board) motions() []*chain.Node {
+	motions := filter(b.nodes, func(n *chain.Node) bool { return n.Header.Motion() && n.Roster != nil })
+	slices.Reverse(motions)
+	return motions
+}
+
+// confirmation returns a motion's, with no votes if it is not held.
+func (b *board) confirmation(motion *chain.Node) *chain.Node {
+	c := motion.Confirmation()
+	if held := b.l.Node(c.Hash); held != nil {
+		return held
+	}
+	return c
 }
 
 // ancestry returns an entry that extends the head, and then its unaccepted ancestors.
@@ -115,25 +138,11 @@ func (b *board) ancestry(n *chain.Node) (nodes []*chain.Node) {
 	return nodes
 }
 
-// denyRivals has an opener deny the entries across a reseat from it. It names
-// as few as it can, because each needs n-k+1 of the voters to deny it.
-func (s *Session) denyRivals(p *chain.Proposal) error {
-	for _, n := range s.nodes {
-		if n.Saved || n.Roster == nil || (!p.Reseat && !n.Header.Reseat) || !s.droppable(n.Judges(), n.Hash) {
-			continue
-		}
-		e, err := s.l.Draft(*p)
-		if err != nil {
-			return err
-		}
-		c, err := s.open(e)
-		if err != nil {
-			return err
-		}
-		if s.rivals(c, n, true) {
-			p.Drops = append(p.Drops, n.Hash)
-			p.Margin = max(p.Margin, margin(n.Judges(), c.parent.Roster.Authority()))
-		}
+// adopted returns the entries up to parent that only a motion's votes would save.
+func (b *board) adopted(parent *chain.Node) []*chain.Node {
+	nodes := b.ancestry(parent)
+	if i := slices.IndexFunc(nodes, func(n *chain.Node) bool { return n.Saved }); i >= 0 {
+		return nodes[:i]
 	}
-	return nil
+	return nodes
 }

@@ -52,7 +52,7 @@ func (s *Session) open(e chain.Entry) (*candidate, error) {
 func (s *Session) check(c *candidate) error {
 	for _, rule := range []func(*candidate) error{
 		s.upward, s.unfrozen, s.settledAdmins, s.accountsForThePast, s.dropsOnlyTheUnsaved, s.keepsOrder,
-		s.handsOver, s.reseatsSafely, s.followsReseat, s.yieldsToReseat, s.approvedByOwner,
+		s.handsOver, s.declaresVotes, s.confirmsSafely, s.followsReseat, s.yieldsToReseat, s.approvedByOwner,
 	} {
 		if err := rule(c); err != nil {
 			return err
@@ -65,7 +65,7 @@ func (s *Session) check(c *candidate) error {
 // the entry extends every accepted entry that this admin has built on.
 func (s *Session) upward(c *candidate) error {
 	switch slot := c.Header.Slot; {
-	case s.behind():
+	case s.behind() && (!c.Header.Reseat || !s.extendsSeen(c.parent)):
 		return errBehind
 	case !above(slot, s.Record.top()):
 		return fmt.Errorf("%w: this key has signed slot %v", ErrNotUpward, s.Record.top())
@@ -80,9 +80,16 @@ var errBehind = fmt.Errorf("%w: this key has seen a newer log than this device h
 func (s *Session) behind() bool    { return above(s.Record.Seen, s.head.Header.Slot) }
 func (s *Session) maxTerm() uint64 { return max(s.Record.top().Term, s.bar.Term) + maxTermJump }
 
+// extendsSeen reports whether an entry extends the newest that this admin saw accepted.
+// A reseat must make do with that, since the seal may be gone with the vouchers.
+func (s *Session) extendsSeen(n *chain.Node) bool {
+	seen := s.l.Node(s.Record.Head)
+	return seen != nil && s.extends(n, seen)
+}
+
 // inOrder is A2.
 func (s *Session) inOrder(c *candidate) error {
-	if !c.parent.Saved && (c.Header.Opener() || !s.Record.voted(c.parent.Hash)) {
+	if !c.Header.Reseat && !c.parent.Saved && (c.Header.Opener() || !s.Record.voted(c.parent.Hash)) {
 		return fmt.Errorf("%w: its parent is not saved", ErrOutOfOrder)
 	}
 	return nil
@@ -145,19 +152,19 @@ func (s *Session) accountsForThePast(c *candidate) error {
 // dropsOnlyTheUnsaved is A4. Each admin answers for the entries that it voted
 // for or knows to be saved, which is enough, because any two quorums meet.
 func (s *Session) dropsOnlyTheUnsaved(c *candidate) error {
-	if !c.Header.Opener() {
+	if !c.Header.Opener() || c.Header.Recall {
 		return nil
 	}
-	for _, e := range s.duties(c.parent) {
-		h := &e.Header
-		if s.void(h) || s.lost(h) {
+	for _, e := range s.duties(s.anchor(c.parent)) {
+		h, n := &e.Header, s.l.Node(e.Header.Hash())
+		// R2 and R3 see to it that a reseat and its rivals are not both saved.
+		if s.void(h) || s.lost(h) || h.Reseat || c.Header.Reseat && n != nil && n.Roster != nil {
 			continue
 		}
 		changes, ids, err := s.contents(e)
 		if err != nil {
 			return err
 		}
-		n := s.l.Node(h.Hash())
 		saved := n != nil && n.Saved
 		for i, id := range ids {
 			change := &changes[i]
@@ -216,6 +223,9 @@ func (s *Session) denied(c *candidate) ([]wire.Hash, error) {
 		_, ids, err := s.contents(b.Entry)
 		if err != nil {
 			return nil, err
+		}
+		if b.Entry.Header.Motion() {
+			ids = nil
 		}
 		drops = without(drops, append(slices.Clip(ids), b.Vote.Entry))
 	}

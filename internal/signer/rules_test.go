@@ -130,7 +130,7 @@ func TestAReseatsVoterSignsNoRival(t *testing.T) {
 	w := newWorld(t, 9, 0)
 	w.reseat(1)
 	reseat := w.mesh.Nodes()[0]
-	if w.offer(chain.Proposal{Term: 1, Lists: []chain.Entry{reseat.Entry}, Changes: []roster.Change{w.add("z")}}, 9, 1) {
+	if w.offer(chain.Proposal{Term: 2, Lists: []chain.Entry{reseat.Entry}, Omit: reseat.IDs, Changes: []roster.Change{w.add("z")}}, 9, 1) {
 		t.Fatal("voted for an entry that the old vouchers would seal")
 	}
 }
@@ -140,7 +140,7 @@ func TestNoVoteBlocksAReseatThatCannotBeDenied(t *testing.T) {
 	id := w.reseat(1)
 	w.approve(w.mesh, id, 2, 3, 4, 5)
 	reseat := w.mesh.Nodes()[0]
-	if w.offer(chain.Proposal{Term: 1, Lists: []chain.Entry{reseat.Entry}, Changes: []roster.Change{w.add("z")}}, 9, 8) {
+	if w.offer(chain.Proposal{Term: 2, Lists: []chain.Entry{reseat.Entry}, Omit: reseat.IDs, Changes: []roster.Change{w.add("z")}}, 9, 8) {
 		t.Fatal("voted above the reseat's slot")
 	}
 }

@@ -19,8 +19,8 @@ type Admin struct {
 	Rand io.Reader
 	// Wrap is nil for secret.Wrap, whose output the simulator could not replay.
 	Wrap func(wire.Scope, secret.Secret, []wire.Key) (secret.Envelope, error)
-	// VouchersDestroyed is the owner's word that the old vouchers' keys are gone. It
-	// lets a reseat pass over an entry that this admin voted for, on others' denials.
+	// VouchersDestroyed is the owner's word that the old vouchers' keys are gone. Where
+	// no reseat is safe against a lying admin, it lets this one confirm on trust (R2).
 	VouchersDestroyed bool
 }
 
@@ -40,6 +40,7 @@ type Session struct {
 	doomed    map[wire.Key]bool      // the keys whose removal is approved or ordered
 	ordered   map[wire.Key]bool      // those that this admin or a quorum has signed against
 	retiring  bool
+	moved     bool // this sitting has proposed a motion
 }
 
 // Begin brings the record up to date with a ledger, which it does not change.
@@ -112,16 +113,20 @@ func (s *Session) Roster() *roster.Roster {
 // Saved returns the membership as it will be once the saved entries are accepted.
 func (s *Session) Saved() *roster.Roster { return s.tip.Roster }
 
-// IsAdmin refuses a key that is not an admin's, now or in a saved entry.
+// IsAdmin refuses a key that is not an admin's, now, in a saved entry or on the way to a reseat.
 func (s *Session) IsAdmin() error {
-	if !s.head.Roster.Authority().IsAdmin(s.self) && !s.tip.Roster.Authority().IsAdmin(s.self) {
+	judges := func(n *chain.Node) bool { return n.Judges().IsAdmin(s.self) || n.Roster.Authority().IsAdmin(s.self) }
+	if !s.head.Roster.Authority().IsAdmin(s.self) && !s.tip.Roster.Authority().IsAdmin(s.self) && !slices.ContainsFunc(s.motions(), judges) {
 		return fmt.Errorf("%w: key %s is not an admin of this log", chain.ErrNotAdmin, s.self.Short())
 	}
 	return nil
 }
 
-// Unsent reports whether the record holds signatures that the ledger lacked.
-func (s *Session) Unsent() bool { return !s.out.Empty() }
+// Unsent reports whether Sign has work that no surveyed item stands for: signatures
+// that the ledger lacked, or a vote on a motion that is left over from a reseat.
+func (s *Session) Unsent() bool {
+	return !s.out.Empty() || s.leftOver() || len(among(s.toRecall(), s.idleMotions())) > 0
+}
 
 // Owes reports whether a surveyed item lacks this admin's vote, and needs no new approval.
 func (s *Session) Owes(item Item) bool {
@@ -145,7 +150,9 @@ func (s *Session) Published(item Item) bool {
 		return s.l.Fate(c.ID(), c.Base, s.head.Hash) == chain.Landed
 	}
 	best := s.bestHolder(h.holders)
-	return (best != nil && best.Saved) || slices.ContainsFunc(h.holders, func(n *chain.Node) bool { return n.Voted(s.self) && s.line(n) != nil })
+	return (best != nil && best.Saved) || slices.ContainsFunc(h.holders, func(n *chain.Node) bool {
+		return n.Voted(s.self) && (s.line(n) != nil || n.Header.Motion() && n.Roster != nil)
+	}) || best != nil && best.Voted(s.self)
 }
 
 // Approve records the owner's approval. It signs nothing.

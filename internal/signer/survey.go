@@ -46,6 +46,8 @@ type Item struct {
 	// Order is set for a removal, which bites as soon as that is complete.
 	Order  *OrderCount `json:"order,omitempty"`
 	Reseat bool        `json:"reseat,omitempty"`
+	// Binding is set for a reseat that somebody has confirmed, so that a recall may no longer stop it.
+	Binding bool `json:"binding,omitempty"`
 	// Notes say what happened, and Next is the one command that moves it on.
 	Notes []string `json:"notes,omitempty"`
 	Next  string   `json:"next,omitempty"`
@@ -167,6 +169,9 @@ func (b *board) survey(extra []*named, approved map[wire.Hash]Approval) Situatio
 		b.explain(&sit.Waiting[i], holders[i])
 	}
 	b.linkUndos(sit.Waiting, index)
+	if len(b.idleMotions()) > 0 {
+		sit.Notes = append(sit.Notes, "A spare round of a reseat is still open. To close it, each admin runs 'qmesh approve --all'.")
+	}
 	if b.frozen {
 		who := sit.Convicted[0]
 		sit.Notes = append(sit.Notes,
@@ -191,8 +196,11 @@ func (b *board) outstanding(h *held) bool {
 // moot reports whether another proposal has done all that a loser would do. One
 // that the next opener must carry or deny (A4) is not moot, since denials may be lacking.
 func (b *board) moot(h *held) bool {
+	if h.reseat() && outvoted(b.l, h.Change) && every(h.holders, func(n *chain.Node) bool { return n.Header.Reseat }) {
+		return true
+	}
 	if rotates(h.Change) || slices.ContainsFunc(h.holders, func(n *chain.Node) bool {
-		owed := above(n.Header.Slot, b.head.Header.Slot) && !h.OnlyRemoves() && !b.void(&n.Header) && !b.lost(&n.Header)
+		owed := above(n.Header.Slot, b.head.Header.Slot) && !h.OnlyRemoves() && !n.Header.Reseat && !b.void(&n.Header) && !b.lost(&n.Header)
 		return n.Roster != nil || (n.Saved && !n.Void) || owed
 	}) {
 		return false

@@ -75,7 +75,7 @@ func undoNonce(id wire.Hash) [8]byte {
 
 // target returns the change that u undoes, for as long as that is in the way.
 func (b *board) target(u *roster.Change) *held {
-	h, base := b.undoable[u.Nonce], b.base(false)
+	h, base := b.undoable[u.Nonce], b.base()
 	if h == nil || !above(h.holders[len(h.holders)-1].Header.Slot, base.Header.Slot) || !undoes(base.Roster, u, h.Change) {
 		return nil
 	}

@@ -40,10 +40,10 @@ func (a *admin) key() wire.Key { return a.Key.Public() }
 
 func (a *admin) present() bool { return !a.gone && !a.cheat }
 
-// serves reports whether a device knows the admin as one, or as one whom a saved entry brings in.
+// serves reports whether a device knows the admin as one, or as one whom a saved entry or a motion brings in.
 func (a *admin) serves(at *node) bool {
 	return at.view.Roster.Authority().IsAdmin(a.key()) || slices.ContainsFunc(at.ledger().Nodes(), func(n *chain.Node) bool {
-		return n.Saved && n.Roster != nil && n.Roster.Authority().IsAdmin(a.key())
+		return n.Roster != nil && ((n.Saved || n.Header.Motion()) && n.Roster.Authority().IsAdmin(a.key()) || n.Header.Motion() && n.Judges().IsAdmin(a.key()))
 	})
 }
 
@@ -275,14 +275,13 @@ func (w *world) voucherChange(r *roster.Roster) (c roster.Change) {
 // reseat replaces the vouchers with the members that are left.
 func (a *admin) reseat(s *signer.Session) signer.Options {
 	w, r := a.w, s.Roster()
-	var c roster.Change
+	var keys []wire.Key
 	for _, n := range w.nodes[:w.Vouchers+devices] {
-		if voucher := r.Authority().IsVoucher(n.key); voucher && (n.destroyed || n.index == 0 && w.net.stormy) {
-			c.DropVouchers = append(c.DropVouchers, n.key)
-		} else if !voucher && !n.stolen && !n.destroyed {
-			n.mayVouch, c.AddVouchers = true, append(c.AddVouchers, n.key)
+		if !n.stolen && !n.destroyed && (n.index > 0 || !w.net.stormy || !r.Authority().IsVoucher(n.key)) {
+			n.mayVouch, keys = true, append(keys, n.key)
 		}
 	}
+	c := s.Reseating(keys)
 	a.want(s, signer.Proposal{Change: c, Reseat: true})
 	return signer.Options{}
 }

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -47,17 +46,16 @@ func (w *world) calm() {
 	}
 	recovered := w.landChange()
 	w.oracle.checkLog(recovered)
-	switch {
-	case recovered:
+	if recovered {
 		w.seen["recoveries"]++
 		w.checkService()
-	case !w.quorumRemains():
-		w.seen["runs left without a quorum of admins"]++
-	case w.headDestroyed():
-		w.seen["runs in which every copy of the head was destroyed"]++
-	case w.reseatBlocked():
-		w.seen["runs in which no reseat could be shown to be safe"]++
-	default:
+	} else if limit := w.limit(); limit != "" {
+		w.say("excused: %s", limit)
+		w.seen["excused: "+limit]++
+	} else {
+		for _, e := range w.oracle.live() {
+			w.say("left: %s, by %v", w.oracle.describe(e), w.nameAll(e.voters))
+		}
 		w.fail(Recovers, "no new change lands (frozen: %v, agreed: %v)", w.members()[0].view.Frozen, w.agreed())
 	}
 }
@@ -163,7 +161,7 @@ func (w *world) landChange() bool {
 		frozen := slices.ContainsFunc(w.members(), func(n *node) bool { return n.view.Frozen })
 		switch landed := w.lands(c.Networks[0].Name)(); {
 		case landed && !frozen && (owed == nil || round >= sittings) && (w.quiet() || round >= sittings):
-			return owed == nil || w.quorumRemains() // what is still owed then counts as lost
+			return owed == nil || w.limit() == "" // what is still owed then counts as lost
 		case round >= 2*sittings || stuck >= sittings:
 			return false
 		}
@@ -183,9 +181,11 @@ func (w *world) landChange() bool {
 }
 
 // leaderless reports whether too few vouchers are left to seal.
-func (w *world) leaderless() bool {
-	a := w.oracle.known().roster.Authority()
-	return len(filter(w.nodes, func(n *node) bool { return a.IsVoucher(n.key) && !n.destroyed })) < a.Q()
+func (w *world) leaderless() bool { return !w.canSeal(w.oracle.known().roster) }
+
+func (w *world) canSeal(r *roster.Roster) bool {
+	a := r.Authority()
+	return len(filter(w.nodes, func(n *node) bool { return a.IsVoucher(n.key) && !n.destroyed })) >= a.Q()
 }
 
 // pushOn approves all that waits and one more change, and clears what is in the way.
@@ -194,10 +194,10 @@ func (a *admin) pushOn(at *node, c roster.Change, stuck int) {
 	a.Record.Rejected = nil
 	held := a.sit(at, func(s *signer.Session) signer.Options {
 		a.approveAll(s)
-		a.chooseReseat(s, stuck)
+		viable := a.chooseReseat(s, stuck)
 		// One step of A5 may have no room to retire a cheat beside a saved change of admins.
 		a.thaw(s, 1, stuck > 1)
-		if w.leaderless() && !slices.ContainsFunc(s.Survey().Waiting, func(item signer.Item) bool { return item.Reseat }) {
+		if w.leaderless() && !viable {
 			a.reseat(s)
 		}
 		if _, ok := s.Roster().Network(c.Networks[0].Name); !ok {
@@ -221,91 +221,19 @@ func (a *admin) pushOn(at *node, c roster.Change, stuck int) {
 	})
 }
 
-// chooseReseat is what people do when a reseat has not gone through. Of rivals
-// they keep the one with most votes. If the vouchers are back, they try without any.
-func (a *admin) chooseReseat(s *signer.Session, stuck int) {
-	reseats := filter(s.Survey().Waiting, func(item signer.Item) bool { return item.Reseat })
-	if len(reseats) == 0 || stuck < 2 {
-		return
-	}
-	best := slices.MaxFunc(reseats, func(x, y signer.Item) int {
-		return cmp.Or(len(x.Signed)+len(x.Earlier)-len(y.Signed)-len(y.Earlier), cmp.Compare(x.ID, y.ID))
-	})
-	for _, item := range reseats {
-		if item.ID != best.ID || !a.w.leaderless() && stuck/2 == 2 {
+// chooseReseat rejects the reseats that the command would not approve: those to vouchers
+// who do not answer, and any while the old ones do. It reports whether one could be sealed.
+func (a *admin) chooseReseat(s *signer.Session, stuck int) (viable bool) {
+	for _, item := range filter(s.Survey().Waiting, func(item signer.Item) bool { return item.Reseat }) {
+		after, _ := s.Saved().Apply(item.Change())
+		// One that has been confirmed is finished, or else recalled after all.
+		if (!item.Binding || stuck > 4 && !a.w.leaderless()) && (!a.w.canSeal(after) || !a.w.leaderless()) {
 			s.Reject(item)
+		} else {
+			viable = viable || a.w.canSeal(after)
 		}
 	}
-}
-
-// known returns the newest entry that a surviving member has accepted. Vouchers
-// may have sealed more before they were destroyed.
-func (o *oracle) known() *entry {
-	var position uint64
-	for _, n := range o.w.members() {
-		position = max(position, n.view.Position)
-	}
-	return o.chain[position]
-}
-
-// live returns the signed entries that extend that one.
-func (o *oracle) live() []*entry {
-	known := o.known()
-	return filter(o.order, func(e *entry) bool { return e != known && e.extends(known) })
-}
-
-// bases returns the entries that a reseat might have to follow.
-func (o *oracle) bases() []*entry {
-	return append(filter(o.live(), func(e *entry) bool { return e.saved }), o.known())
-}
-
-// quorumRemains reports whether the admins who are present can do what is needed.
-// A reseat is judged by the admins after the last saved entry.
-func (w *world) quorumRemains() bool {
-	live, convicted := w.oracle.live(), w.members()[0].ledger().Convicted()
-	reseating := w.leaderless() || slices.ContainsFunc(live, func(e *entry) bool { return e.Header.Reseat })
-	parents := filter(w.oracle.bases(), func(e *entry) bool { return reseating || e == w.oracle.known() })
-	return !slices.ContainsFunc(parents, func(e *entry) bool {
-		a := e.roster.Authority()
-		present := filter(w.admins, func(admin *admin) bool { return admin.present() && a.IsAdmin(admin.key()) })
-		clean := filter(present, func(admin *admin) bool { return !slices.Contains(convicted, admin.key()) })
-		return len(present) < a.K || reseating && len(present) < a.ReseatK() || len(clean) < min(a.K, len(a.Admins)-len(convicted))
-	})
-}
-
-// headDestroyed reports whether an admin has built on an accepted entry of which no copy is left.
-func (w *world) headDestroyed() bool {
-	return w.plans.disaster && slices.ContainsFunc(w.admins, func(a *admin) bool {
-		return !slices.ContainsFunc(w.members(), func(n *node) bool {
-			return n.usable() && n.ledger().Head().Header.Slot.Compare(a.Record.Seen) >= 0
-		})
-	})
-}
-
-// reseatBlocked reports whether the rules themselves forbid every way on. A
-// reseat must extend each entry that may have been saved, unless enough admins
-// deny it. So it is blocked by such an entry that is short of votes, or by two on
-// different branches. docs/protocol.md states this limit.
-func (w *world) reseatBlocked() bool {
-	undeniable := filter(w.oracle.live(), func(e *entry) bool {
-		return slices.ContainsFunc(w.oracle.bases(), func(base *entry) bool {
-			then, now := e.Judges(), base.roster.Authority()
-			deniers := filter(w.admins, func(a *admin) bool {
-				return a.present() && then.IsAdmin(a.key()) && now.IsAdmin(a.key()) && !slices.Contains(e.voters, a.key())
-			})
-			if w.oracle.suspects() && !e.Header.Reseat && len(deniers) < now.ReseatK() {
-				return true // its own voters will not rely on denials
-			}
-			return len(deniers) <= max(len(then.Admins)-then.K, len(now.Admins)-now.K)
-		})
-	})
-	reseating := w.leaderless() || slices.ContainsFunc(undeniable, func(e *entry) bool { return e.Header.Reseat })
-	return reseating && slices.ContainsFunc(undeniable, func(e *entry) bool {
-		return !e.Header.Reseat && !e.saved || slices.ContainsFunc(undeniable, func(rival *entry) bool {
-			twins := e.Header.Reseat && rival.Header.Reseat && e.Sealers().ID == rival.Sealers().ID
-			return !twins && !e.extends(rival) && !rival.extends(e)
-		})
-	})
+	return viable
 }
 
 // checkService checks that every member ends with a lease and the newest secret.

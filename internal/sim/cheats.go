@@ -53,6 +53,10 @@ func (w *world) cheat() {
 			}
 		}
 	}
+	if w.Reseats && w.chance(0.4) {
+		a.rig(at, parent, p)
+		return
+	}
 	c := w.fresh(w.plainChange(), l.Head())
 	if p.Changes = []roster.Change{c}; w.chance(0.3) {
 		w.plans.unwanted = append(w.plans.unwanted, c.ID())
@@ -60,6 +64,22 @@ func (w *world) cheat() {
 		p.Changes = append(p.Changes, landed...)
 	}
 	if e, err := l.Draft(p); err == nil && parent.Roster.Authority().IsAdmin(a.key()) {
+		a.submit(at, chain.Bundle{Records: []chain.Record{a.sign(e)}})
+	}
+}
+
+// rig confirms a motion, whatever its votes, or makes a motion or a recall that carries what it lists and names any of it.
+func (a *admin) rig(at *node, parent *chain.Node, p chain.Proposal) {
+	p.Reseat, p.Recall, p.Drops = true, p.Term > 0 && a.w.chance(0.2), nil
+	for _, e := range p.Lists {
+		if a.w.chance(0.7) {
+			p.Drops = append(p.Drops, e.Header.Hash())
+		}
+	}
+	if parent.Header.Motion() {
+		p = chain.Proposal{Parent: parent.Hash, Reseat: true}
+	}
+	if e, err := at.ledger().Draft(p); err == nil && parent.Roster.Authority().IsAdmin(a.key()) {
 		a.submit(at, chain.Bundle{Records: []chain.Record{a.sign(e)}})
 	}
 }

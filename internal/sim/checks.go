@@ -141,7 +141,7 @@ func (o *oracle) saved(n *node, e *entry) {
 	if len(e.voters) == 0 {
 		return // from before the run
 	}
-	o.checkQuorum(e, n.name+" saves")
+	o.checkQuorum(e, n.name+" saves", nil)
 	if !e.saved {
 		o.w.say("%s is saved, on %s", e.name, n.name)
 		o.w.ambush(n, 0.4)

@@ -20,7 +20,7 @@ import (
 
 // A stage plays a script in a world where only liars can talk unless told to:
 //
-//	entry NAME SLOT PARENT CHANGE... [lists ENTRY...] [reseat] [denies]: the last drops the listed entries
+//	entry NAME SLOT PARENT CHANGE... [lists ENTRY...] [reseat] [recall] [denies]: the last drops the listed entries
 //	vote ENTRY ADMIN...     they have signed it, whatever their tools would say
 //	follow ENTRY ADMIN      the tool, shown that entry and told to approve it, signs
 //	refuse ENTRY ADMIN      likewise, and it must not
@@ -30,6 +30,9 @@ import (
 //	seal ENTRY              the network works until the entry is accepted everywhere
 //	forget NODE WITNESS     it restarts from genesis, and hears only the liars and the witness
 //	regret ADMIN            they withdraw every approval
+//	destroy NODE...         or lose ADMIN: they are gone for good
+//	restored ADMIN          they may have signed twice, so nobody passes --vouchers-destroyed
+//	excused                 it ends at a limit of the design, which is otherwise a failure
 //	cheat ADMIN, liar NODE, wild (entries come saved), never CHANGE, expect PROMISE
 type stage struct {
 	*world
@@ -39,6 +42,7 @@ type stage struct {
 	changes map[string]roster.Change
 	kept    map[*node][]byte
 	expect  Promise
+	excused bool
 }
 
 func TestCounterexamples(t *testing.T) {
@@ -57,6 +61,9 @@ func TestCounterexamples(t *testing.T) {
 			r := s.play(func() { s.perform(string(file.Data)) })
 			if r.Failure == nil && s.expect != "" || r.Failure != nil && r.Failure.Promise != s.expect {
 				t.Errorf("expected to break %q, got: %v\n%s", s.expect, r.Failure, &trace)
+			}
+			if excused := strings.Contains(trace.String(), "excused: "); excused != s.excused {
+				t.Errorf("excused from recovering: %v\n%s", excused, &trace)
 			}
 		})
 	}
@@ -126,6 +133,18 @@ func (s *stage) do(verb string, args []string) {
 		s.isolate()
 	case "forget":
 		s.forget(s.node(args[0]), s.node(args[1]))
+	case "destroy":
+		s.plans.disaster = true
+		for _, name := range args {
+			s.node(name).destroyed = true
+			s.node(name).crash()
+		}
+	case "lose":
+		s.admin(args[0]).gone = true
+	case "restored":
+		s.admin(args[0]).suspect = true
+	case "excused":
+		s.excused = true
 	case "regret":
 		s.admin(args[0]).Record.Approved = nil
 	case "cheat":
@@ -167,6 +186,9 @@ func (s *stage) change(name string) roster.Change {
 		c.DropAdmins = []wire.Key{s.admin(who).key()}
 	case "promote":
 		c.AddVouchers, s.node(who).mayVouch = []wire.Key{s.node(who).key}, true
+	case "to": // as the only voucher
+		c.AddVouchers, s.node(who).mayVouch = []wire.Key{s.node(who).key}, true
+		c.DropVouchers = s.past[0].Roster.Authority().Vouchers
 	default:
 		c.Networks = []roster.NetworkEdit{{Name: "scripted-" + name}}
 	}
@@ -187,6 +209,8 @@ func (s *stage) entry(name, slot string, parent *chain.Node, words []string) {
 			h.Lists = append(h.Lists, listed.Hash)
 		case word == "reseat":
 			h.Reseat = true
+		case word == "recall":
+			h.Reseat, h.Recall = true, true
 		case word == "denies":
 			h.Drops = h.Lists
 		case word != "lists":
@@ -201,6 +225,12 @@ func (s *stage) entry(name, slot string, parent *chain.Node, words []string) {
 
 func (s *stage) vote(a *admin, n *chain.Node) {
 	r := a.sign(n.Entry)
+	if !a.cheat {
+		denied := filter(n.Header.Drops, func(drop wire.Hash) bool {
+			return !slices.ContainsFunc(a.Record.Votes, func(b signer.Ballot) bool { return b.Vote.Entry == drop })
+		})
+		r.Votes[0] = must(chain.SignVote(s.scope, a.Key, n.Header, denied))
+	}
 	s.oracle.signed(chain.Bundle{Records: []chain.Record{r}}, a.name)
 	s.votes[n.Hash] = append(s.votes[n.Hash], r.Votes...)
 	a.Record.Votes = append(a.Record.Votes, signer.Ballot{Entry: n.Entry, Vote: r.Votes[0]})
@@ -210,7 +240,7 @@ func (s *stage) vote(a *admin, n *chain.Node) {
 func approve(a *admin, n *chain.Node) {
 	for _, c := range n.Changes {
 		if !slices.ContainsFunc(a.Record.Approved, func(old signer.Approval) bool { return old.Change.ID() == c.ID() }) {
-			a.Record.Approved = append(a.Record.Approved, signer.Approval{Change: c, Reseat: n.Header.Reseat})
+			a.Record.Approved = append(a.Record.Approved, signer.Approval{Change: c, Reseat: n.Header.Reseat && len(c.AddVouchers) > 0})
 		}
 	}
 }
@@ -227,6 +257,9 @@ func (s *stage) offer(a *admin, n *chain.Node) bool {
 	l := s.read(s.node("v1"))
 	_, _ = l.Add(s.ancestry(n))
 	approve(a, n)
+	for e := s.oracle.entries[n.Hash].parent; n.Header.Reseat && e.parent != nil; e = e.parent {
+		approve(a, e.Node)
+	}
 	result := must(a.Begin(l).Sign(signer.Options{FollowOnly: true}))
 	s.oracle.signed(result.Bundle, a.name)
 	for _, r := range result.Bundle.Records {

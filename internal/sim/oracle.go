@@ -41,6 +41,8 @@ type entry struct {
 	voters []wire.Key
 	// saved means that an honest device has reported it on disk.
 	saved bool
+	// calm means that it was proposed after the storm.
+	calm bool
 }
 
 func (e *entry) extends(ancestor *entry) bool {
@@ -113,7 +115,7 @@ func (o *oracle) learn(signed chain.Entry) *entry {
 	if n.Hash != signed.Header.Hash() {
 		o.w.fail(Membership, "an entry does not follow from %s", parent.name)
 	}
-	e := &entry{Node: n, name: fmt.Sprint("E", len(o.order)), parent: parent, roster: n.Roster}
+	e := &entry{Node: n, name: fmt.Sprint("E", len(o.order)), parent: parent, roster: n.Roster, calm: !o.w.net.stormy}
 	for i, id := range n.IDs {
 		if c := &n.Changes[i]; o.changes[id] == nil {
 			o.changes[id] = &change{Change: c, after: filter(o.order, func(e *entry) bool { return e.saved })}
@@ -130,15 +132,21 @@ func (o *oracle) learn(signed chain.Entry) *entry {
 }
 
 // accept records that some device has accepted an entry, or could.
-func (o *oracle) accept(e *entry, who string) {
+func (o *oracle) accept(e *entry, who string) { o.adopt(e, who, nil) }
+
+// adopt is accept, for an entry that may owe its quorum to the voters of a later motion.
+func (o *oracle) adopt(e *entry, who string, movers []wire.Key) {
 	if o.accepted(e) {
 		return
 	}
 	if position := e.Header.Position; position < uint64(len(o.chain)) {
 		o.w.fail(OneChain, "%s %s at position %d, where %s is accepted", who, e.name, position, o.chain[position].name)
 	}
-	o.accept(e.parent, who)
-	o.checkQuorum(e, who)
+	o.checkQuorum(e, who, movers)
+	if e.Header.Confirms() {
+		movers = slices.Concat(movers, e.parent.voters)
+	}
+	o.adopt(e.parent, who, movers)
 	o.w.say("%s is accepted: %s it", e.name, who)
 	o.chain = append(o.chain, e)
 	for _, key := range e.Removes {
@@ -148,7 +156,8 @@ func (o *oracle) accept(e *entry, who string) {
 	}
 	h := &e.Header
 	for what, is := range map[string]bool{
-		"entries": true, "openers": h.Opener(), "drops": len(h.Drops) > 0, "thaws": len(h.Convicts) > 0, "reseats": h.Reseat,
+		"entries": true, "openers": h.Opener(), "drops": len(h.Drops) > 0, "thaws": len(h.Convicts) > 0, "reseats": h.Confirms(),
+		"adoptions":       len(e.voters) < e.Judges().K,
 		"removals":        len(e.Removes) > 0,
 		"admin changes":   !e.roster.Authority().SameAdmins(e.parent.roster.Authority()),
 		"voucher changes": !e.roster.Authority().SameVouchers(e.parent.roster.Authority()),
@@ -159,10 +168,16 @@ func (o *oracle) accept(e *entry, who string) {
 	}
 }
 
-func (o *oracle) checkQuorum(e *entry, who string) {
+func (o *oracle) checkQuorum(e *entry, who string, movers []wire.Key) {
 	a := e.parent.roster.Authority()
-	if votes := len(filter(e.voters, a.IsAdmin)); votes < a.K || 2*votes <= len(a.Admins) {
+	votes := len(filter(a.Admins, func(admin roster.Admin) bool {
+		return slices.Contains(e.voters, admin.Key) || slices.Contains(movers, admin.Key)
+	}))
+	if votes < a.K || 2*votes <= len(a.Admins) {
 		o.w.fail(Quorum, "%s %s, which has %d votes of %d", who, e.name, votes, len(a.Admins))
+	}
+	if motion := e.parent; e.Header.Confirms() && movers == nil && len(motion.voters) < motion.Judges().ReseatK() {
+		o.w.fail(Quorum, "%s %s, whose motion has %d votes", who, e.name, len(motion.voters))
 	}
 }
 
@@ -176,10 +191,7 @@ func (o *oracle) committed(n *node, b chain.Ballot) {
 	o.w.say("%s commits to %s in round %v", n.name, target.name, b.Round)
 	o.w.ambush(n, 0.1)
 	o.commits[b] = append(o.commits[b], n.key)
-	set := target.roster.Authority() // a reseat's
-	if installer := o.entries[b.Set]; installer != nil {
-		set = installer.roster.Authority()
-	}
+	set := o.entries[b.Set].roster.Authority()
 	liars := filter(o.w.nodes, func(n *node) bool { return !n.honest() && set.IsVoucher(n.key) })
 	if len(o.commits[b])+len(liars) >= set.Q() {
 		o.accept(target, "the vouchers have sealed")
@@ -215,8 +227,13 @@ func (o *oracle) describe(e *entry) string {
 			text += fmt.Sprintf(" %s [%s]", part.label, strings.Join(part.names, ", "))
 		}
 	}
-	if h.Reseat {
-		text += " RESEAT"
+	switch {
+	case h.Recall:
+		text += " RECALL"
+	case h.Motion():
+		text += " MOTION"
+	case h.Confirms():
+		text += " CONFIRMATION"
 	}
 	return text
 }

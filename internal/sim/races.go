@@ -36,7 +36,11 @@ func (w *world) race(far, near *node, first, second signer.Proposal) {
 		}
 		w.wait(w.upTo(4 * time.Millisecond))
 	}
-	for _, a := range insiders {
+	turns := insiders
+	if first.Reseat { // some or all of them come back to confirm it
+		turns = slices.Concat(insiders, insiders[:min(len(insiders), w.rng.IntN(2*len(insiders)+1))])
+	}
+	for _, a := range turns {
 		sit(a, far, func(s *signer.Session) {
 			a.approveAll(s)
 			hidden = a.want(s, first)

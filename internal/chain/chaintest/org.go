@@ -208,7 +208,7 @@ func (o *Org) push(nodes ...*chain.Node) {
 		switch n := nodes[i]; {
 		case n.Header.Position == 0:
 			records[i] = n.Record()
-		case n.Header.IsAuthority() || i == len(nodes)-1:
+		case !n.Header.Motion() && (n.Header.IsAuthority() || i == len(nodes)-1):
 			records[i] = o.Sealed(n)
 		default:
 			records[i] = o.Vote(n.Entry, o.Quorum(n)...)

@@ -1,0 +1,314 @@
+package signer
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"qmesh/internal/chain"
+	"qmesh/internal/roster"
+	"qmesh/internal/wire"
+)
+
+// This is the planner for reseats. It confirms a motion that is proven. Otherwise
+// it backs the highest motion, unless another parent has better prospects.
+
+// stepReseat casts the next vote for a reseat, and reports whether to look again.
+func (s *Session) stepReseat(o Options, r *Result) (more bool, err error) {
+	var current *chain.Node
+	for _, n := range filter(s.motions(), func(n *chain.Node) bool { return !n.Header.Recall && !s.confirmation(n).Saved }) {
+		if c := s.confirmation(n); s.Record.voted(c.Hash) && !s.deserted(c) && s.consents(n) == nil {
+			return false, nil
+		} else if !s.Record.voted(c.Hash) && s.refusal(c) == nil {
+			return true, s.vote(c.Entry)
+		}
+		if current == nil && s.pursues(n) {
+			current = n
+		}
+	}
+	base, best, err := s.bestBase()
+	if current != nil && s.prospects(current) >= best {
+		switch {
+		case !s.Record.voted(current.Hash):
+			return true, s.vote(current.Entry)
+		case !s.l.Carried(current) && len(current.Votes) < current.Needs():
+			return false, nil
+		}
+		return false, cmp.Or(s.awaitsOwner(current), s.refusal(s.confirmation(current)), err)
+	}
+	if err = cmp.Or(s.awaitsOwner(current), err); err != nil {
+		return false, err
+	}
+	if r.Proposed = true; o.FollowOnly || s.moved {
+		return false, nil
+	}
+	s.moved = true
+	return true, s.move(base, false)
+}
+
+// othersWait says so if the owner wants changes that no motion which this admin signed brings along.
+func (s *Session) othersWait() error {
+	for _, n := range s.motions() {
+		if changes, _ := s.wanted(n); s.Record.voted(n.Hash) && len(changes) == 0 {
+			return nil
+		}
+	}
+	return fmt.Errorf("%w: other changes wait until the reseat is saved", ErrReseat)
+}
+
+// refusal says why this admin may not vote for an entry, or nil if it may.
+func (s *Session) refusal(n *chain.Node) error {
+	c, err := s.open(n.Entry)
+	if err != nil {
+		return err
+	}
+	return s.check(c)
+}
+
+// deserted reports whether so many have voted past a confirmation that those who are present may be too few for it.
+func (b *board) deserted(c *chain.Node) bool {
+	a := c.Judges()
+	return len(a.Admins)-len(c.Votes)-len(without(b.maySign(c), voters(c))) > a.ReseatK()-a.K
+}
+
+// pursues reports whether a motion can still lead to a reseat with this admin's help.
+func (s *Session) pursues(n *chain.Node) bool {
+	if len(n.Votes)+len(s.maySign(n)) < n.Needs() || s.deserted(s.confirmation(n)) {
+		return false
+	}
+	if s.Record.voted(n.Hash) {
+		return s.Record.top() == n.Header.Slot && s.consents(n) == nil
+	}
+	return s.refusal(n) == nil
+}
+
+// awaitsOwner keeps a motion from being displaced only because it follows a change
+// that the owner has not looked at. The current motion is one that this admin can back.
+func (s *Session) awaitsOwner(current *chain.Node) error {
+	motions := filter(s.motions(), func(n *chain.Node) bool { return !n.Header.Recall })
+	if len(motions) == 0 || motions[0] == current || !slices.ContainsFunc(motions[0].IDs, s.reseats) {
+		return nil
+	}
+	for _, n := range append(s.adopted(s.l.Node(motions[0].Header.Parent)), motions[0]) {
+		for _, id := range n.IDs {
+			if c := s.held[id]; !s.allowed(c.Change, id) && !s.Record.rejected(c.public) && s.outstanding(c) {
+				return fmt.Errorf("%w: the reseat comes with change %s, so approve or reject that too", ErrUnapproved, c.public.Short())
+			}
+		}
+	}
+	return nil
+}
+
+// heard returns the best guess at who is present, which the ledger does not show: the admins
+// after parent, less those who have been silent since a motion got its votes without them.
+func (b *board) heard(parent *chain.Node) []wire.Key {
+	carried := filter(b.motions(), func(n *chain.Node) bool { return len(n.Votes) >= n.Needs() })
+	return filter(adminKeys(parent.Roster.Authority()), func(key wire.Key) bool {
+		return len(carried) > 0 && !slices.ContainsFunc(carried, func(n *chain.Node) bool {
+			return n.Judges().IsAdmin(key) && above(n.Header.Slot, b.tops[key])
+		})
+	})
+}
+
+// grade ranks a parent for a motion: by what those who were heard could prove, and
+// then by what all could. At 0 it is hopeless. Everyone grades alike, whatever their flags.
+func (b *board) grade(parent *chain.Node, heard func(suspicion) bool) (grade int) {
+	all := adminKeys(parent.Roster.Authority())
+	hopeful := b.slack(parent, all, trust) > 0
+	// Other admins may never make up a quorum, and then nothing would show who is present.
+	sameAdmins := !slices.ContainsFunc(b.adopted(parent), b.changesAdmins)
+	for _, ok := range []bool{heard(distrust), heard(trust), hopeful && sameAdmins, b.slack(parent, all, distrust) > 0, hopeful} {
+		if grade <<= 1; ok {
+			grade++
+		}
+	}
+	return grade
+}
+
+func (b *board) gradeBase(parent *chain.Node) int {
+	return b.grade(parent, func(lying suspicion) bool { return b.slack(parent, b.heard(parent), lying) > 0 })
+}
+
+// prospects grades a motion: by its parent until it has its votes, and then by those.
+func (b *board) prospects(motion *chain.Node) int {
+	parent := b.l.Node(motion.Header.Parent)
+	if len(motion.Votes) < motion.Needs() {
+		return b.gradeBase(parent)
+	}
+	return b.grade(parent, func(lying suspicion) bool { return b.proven(motion, lying) })
+}
+
+// bases returns the entries that a motion might follow, adopting only what is adoptable.
+// It is never worse to follow an entry's child, unless that changes the admins or overtakes a change.
+func (b *board) bases(adoptable func(*chain.Node) bool) []*chain.Node {
+	nodes, ok, bettered := []*chain.Node{b.head}, map[wire.Hash]bool{b.head.Hash: true}, map[wire.Hash]bool{}
+	for _, n := range b.nodes {
+		if ok[n.Hash] = n.Roster != nil && (n.Saved || ok[n.Header.Parent] && adoptable(n)); ok[n.Hash] && !n.Header.Motion() {
+			nodes, bettered[n.Header.Parent] = append(nodes, n), bettered[n.Header.Parent] || !b.changesAdmins(n) && !b.overtakes(n, nil)
+		}
+	}
+	return filter(nodes, func(n *chain.Node) bool { return !bettered[n.Hash] && b.extends(n, b.lock) })
+}
+
+func anything(*chain.Node) bool { return true }
+
+// bestBase returns the entry after which this admin would move to reseat, and its grade.
+func (s *Session) bestBase() (best *chain.Node, grade int, err error) {
+	var top []int
+	for _, n := range s.bases(func(n *chain.Node) bool { return s.adopts(n, plain(s.approvals)) == nil }) {
+		g := s.gradeBase(n)
+		if g == 0 || s.behind() && !s.extendsSeen(n) {
+			continue
+		}
+		rank := []int{g, s.slack(n, adminKeys(n.Roster.Authority()), distrust), int(n.Header.Position)}
+		if best == nil || slices.Compare(rank, top) > 0 {
+			best, grade, top = n, g, rank
+		}
+	}
+	switch {
+	case best != nil:
+		return best, grade, nil
+	case s.behind():
+		return nil, 0, errBehind
+	}
+	for _, n := range s.bases(anything) {
+		if s.gradeBase(n) > 0 {
+			return nil, 0, cmp.Or(s.consentsToAdopt(n, plain(s.approvals)), errAmbiguous)
+		}
+	}
+	return nil, 0, errAmbiguous
+}
+
+var errAmbiguous = fmt.Errorf("%w: the old vouchers may have sealed either of two entries, so no reseat is safe", ErrReseat)
+
+// motionChanges returns what a motion after parent holds: the reseats that the owner
+// approved, and what must not land behind them. Other changes go into later entries.
+func (s *Session) motionChanges(parent *chain.Node) []*named {
+	changes, _ := s.wanted(parent)
+	stranded := func(h *held) bool {
+		return h != nil && slices.ContainsFunc(h.holders, func(n *chain.Node) bool { return n.Roster == nil && !n.Header.Reseat })
+	}
+	return filter(changes, func(c *named) bool {
+		undone := s.target(c.Change)
+		return s.reseats(c.id) || stranded(s.held[c.id]) || stranded(undone) || undone != nil && !s.absent(undone, parent)
+	})
+}
+
+// move proposes a motion or a recall. It lists and names everything, so that any admin can sign it.
+func (s *Session) move(parent *chain.Node, recall bool) error {
+	p := chain.Proposal{Parent: parent.Hash, Term: max(s.Record.top().Term, s.bar.Term) + 1, Reseat: true, Recall: recall}
+	for _, e := range s.superseded(s.anchor(parent)) {
+		_, ids, err := s.contents(e)
+		if err != nil {
+			return err
+		}
+		p.Lists, p.Omit, p.Term = append(p.Lists, e), append(p.Omit, ids...), max(p.Term, e.Header.Slot.Term+1)
+	}
+	for _, n := range s.nodes {
+		if n.Roster != nil && !s.extends(parent, n) && (recall || !n.Header.Motion()) {
+			p.Drops = append(p.Drops, n.Hash)
+		}
+	}
+	for _, b := range s.Record.Votes {
+		if s.passes(parent, b) && !b.Entry.Header.Motion() {
+			p.Drops = append(p.Drops, b.Vote.Entry)
+		}
+	}
+	if recall {
+		e, err := s.l.Draft(p)
+		if err != nil {
+			return err
+		}
+		return s.vote(e)
+	}
+	for _, c := range s.motionChanges(parent) {
+		p.Changes, p.Omit = append(p.Changes, *c.Change), without(p.Omit, []wire.Hash{c.id})
+	}
+	return s.propose(parent, p)
+}
+
+// anchor returns the last saved entry up to parent.
+func (b *board) anchor(parent *chain.Node) *chain.Node {
+	if adopted := b.adopted(parent); len(adopted) > 0 {
+		return b.l.Node(adopted[len(adopted)-1].Header.Parent)
+	}
+	return parent
+}
+
+// stepRecall frees the voters of motions that this admin does not want. Denials add
+// up across recalls, so it signs any that it can, and otherwise makes its own.
+func (s *Session) stepRecall(o Options, r *Result) (handled bool, err error) {
+	owed := s.toRecall()
+	if len(owed) == 0 {
+		return false, nil
+	}
+	// The admins after a motion judge its confirmation, and any newcomers can vote only there.
+	parent := s.tip
+	if i := slices.IndexFunc(owed, func(m *chain.Node) bool {
+		return s.undenied(s.confirmation(m)) && !m.Roster.Authority().SameAdmins(s.tip.Roster.Authority())
+	}); i >= 0 {
+		parent, owed = owed[i], owed[i:i+1]
+	}
+	for _, n := range s.motions() {
+		names := func(m *chain.Node) bool { return slices.Contains(n.Header.Drops, m.Hash) || n.Header.Parent == m.Hash }
+		if n.Header.Recall && n.Judges().SameAdmins(parent.Roster.Authority()) && every(owed, names) && s.refusal(n) == nil {
+			return true, s.vote(n.Entry)
+		}
+	}
+	if r.Proposed = true; o.FollowOnly || s.moved {
+		return false, nil
+	}
+	s.moved = true
+	return true, s.move(parent, true)
+}
+
+func (s *Session) undenied(n *chain.Node) bool {
+	return n.Judges().IsAdmin(s.self) && !s.Record.voted(n.Hash) && !slices.Contains(s.deniers(n), s.self)
+}
+
+// toRecall returns the motions that this admin has yet to deny, of those that
+// others are recalling, or that it does not want and that stand in its way.
+func (s *Session) toRecall() []*chain.Node {
+	return filter(s.motions(), func(n *chain.Node) bool {
+		due := s.undenied(s.confirmation(n)) || s.undenied(n) && s.tip.Roster.Authority().IsAdmin(s.self)
+		if !due || s.behind() || !s.stands(n, s.tip) {
+			return false
+		}
+		unwanted := s.keepsVouchers(n.Roster) || slices.ContainsFunc(s.publicIDs(n), s.Record.rejected)
+		return s.recalled(n) || s.Record.voted(n.Hash) || unwanted && !s.droppable(n.Judges(), n.Hash)
+	})
+}
+
+// recalled reports whether some admin has begun to call a motion off.
+func (b *board) recalled(motion *chain.Node) bool {
+	return slices.ContainsFunc(b.motions(), func(n *chain.Node) bool { return n.Header.Recall && above(n.Header.Slot, motion.Header.Slot) })
+}
+
+// leftOver reports whether a motion that keeps the vouchers has been confirmed by
+// some. It was made to finish a reseat that then got through without it. It may be
+// too late for a recall, so it is finished too.
+func (b *board) leftOver() bool {
+	return slices.ContainsFunc(b.idleMotions(), func(n *chain.Node) bool { return b.l.Carried(n) && len(b.confirmation(n).Votes) > 0 })
+}
+
+// idleMotions returns those that would keep the vouchers, and still bind their voters.
+func (b *board) idleMotions() []*chain.Node {
+	return filter(b.motions(), func(n *chain.Node) bool { return b.keepsVouchers(n.Roster) && b.stands(n, b.tip) })
+}
+
+func (b *board) keepsVouchers(r *roster.Roster) bool {
+	return r.Authority().SameVouchers(b.tip.Roster.Authority())
+}
+
+// outvoted reports whether another reseat has been accepted since this one was made, and no motion still holds it.
+func outvoted(l *chain.Ledger, c *roster.Change) bool {
+	if id := c.ID(); slices.ContainsFunc(l.Nodes(), func(n *chain.Node) bool { return n.Roster != nil && slices.Contains(n.IDs, id) }) {
+		return false
+	}
+	for position := l.Head().Header.Position; position > c.Base; position-- {
+		if r, ok := l.Record(position); !ok || r.Entry.Header.Reseat {
+			return ok
+		}
+	}
+	return false
+}

@@ -1,0 +1,237 @@
+package signer_test
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"qmesh/internal/chain"
+	"qmesh/internal/chain/chaintest"
+	"qmesh/internal/roster"
+	"qmesh/internal/signer"
+	"qmesh/internal/wire"
+)
+
+// bereft returns a world whose vouchers are gone.
+func bereft(t *testing.T, admins int) *world {
+	w := newWorld(t, admins, 0)
+	w.stalled = true
+	return w
+}
+
+func (w *world) tryReseat(admin int, at *chain.Ledger, to string) (id string, held error) {
+	w.Helper()
+	c := w.begin(admin, at).Reseating([]wire.Key{w.org.Key(to)})
+	return w.tryPropose(admin, at, signer.Proposal{Change: c, Reseat: true})
+}
+
+func (w *world) reseat(admin int) string {
+	w.Helper()
+	id, held := w.tryReseat(admin, w.mesh, "clinic-1-device-1")
+	w.must(held)
+	return id
+}
+
+// persist has some admins approve all that waits, a few times over.
+func (w *world) persist(admins ...int) {
+	for range 4 {
+		for _, admin := range admins {
+			_ = w.tryApprove(admin, w.mesh, "")
+		}
+	}
+}
+
+func (w *world) expectReseated(want bool) {
+	w.Helper()
+	if w.expect(); (len(w.mesh.Roster().Authority().Vouchers) == 1) != want {
+		w.Fatalf("want reseated: %v\n%s", want, w)
+	}
+}
+
+func TestReseatNeedsSevenOfNineAndThenFive(t *testing.T) {
+	w := bereft(t, 9)
+	w.approve(w.mesh, w.propose(1, w.mesh, w.add("saved")), 2, 3, 4, 5)
+	w.propose(2, w.mesh, w.add("waiting"))
+	id := w.reseat(1)
+	w.approve(w.mesh, id, 3, 4, 5, 6, 7)
+	// Only six of these seven deny the waiting entry. The flag is no way round an entry that could be followed.
+	w.destroyed = true
+	if err := w.tryApprove(2, w.mesh, id); len(w.mesh.Nodes()[len(w.mesh.Nodes())-1].Votes) != 1 || w.item(id).Needs != 7 {
+		t.Fatalf("admin2 should move again, after its own entry: %v\n%s", err, w)
+	}
+	if err := w.tryApprove(3, w.mesh, id); !errors.Is(err, signer.ErrUnapproved) {
+		t.Fatalf("admin3 has not looked at the waiting change: %v", err)
+	}
+	w.destroyed = false
+	w.approve(w.mesh, "", 1, 3, 4, 5, 6, 7, 1, 2, 3)
+	if item := w.item(id); item.Needs != 5 || len(item.Signed) != 4 {
+		t.Fatalf("%+v", item)
+	}
+	w.expect("-saved")
+	w.approve(w.mesh, id, 4)
+	w.expect("saved", "waiting")
+	w.expectReseated(true)
+}
+
+func TestReseatPassesOverWhatSevenDeny(t *testing.T) {
+	w := bereft(t, 9)
+	w.propose(2, w.mesh, w.add("waiting"))
+	w.approve(w.mesh, w.reseat(1), 3, 4, 5, 6, 7, 8, 1, 3, 4, 5)
+	w.expectReseated(true)
+	w.expect("-waiting")
+	w.stalled = false
+	w.approve(w.mesh, "", 2, 1, 3, 4, 5)
+	w.expect("waiting")
+}
+
+func TestReseatAdoptsWhatNobodyCanVoteFor(t *testing.T) {
+	w := bereft(t, 9)
+	w.split([]int{1, 2, 3, 4}, []int{5}, []int{6}) // too few can deny the first, and its rivals' voters cannot sign it
+	w.reseat(7)
+	w.persist(1, 2, 3, 4, 5, 6, 7, 8)
+	w.expectReseated(true)
+	w.expect("d0")
+}
+
+func TestRivalReseatsFinish(t *testing.T) {
+	w := bereft(t, 9)
+	a, b := w.mesh.Clone(), w.mesh.Clone()
+	first, _ := w.tryReseat(1, a, "clinic-1-device-1")
+	second, _ := w.tryReseat(5, b, "clinic-2-device-1")
+	w.approve(a, first, 2, 3, 4)
+	w.approve(b, second, 6, 7)
+	w.sync(a, b)
+	w.reject(first, 1, 2, 3, 4, 5, 6, 7)
+	w.persist(1, 2, 3, 4, 5, 6, 7)
+	if w.expectReseated(true); !w.mesh.Roster().Authority().IsVoucher(w.org.Key("clinic-2-device-1")) || len(signer.Survey(w.mesh).Waiting) > 0 {
+		t.Fatal(w)
+	}
+}
+
+func TestOnlyTheOwnersWordSettlesWhichRivalWasSealed(t *testing.T) {
+	w := bereft(t, 3)
+	ids := w.split([]int{1}, []int{2})
+	for admin := 1; admin <= 3; admin++ {
+		s := w.begin(admin, w.mesh)
+		w.must(s.Approve(w.item(ids[0]), w.item(ids[1])))
+	}
+	id, _ := w.tryReseat(3, w.mesh, "clinic-1-device-1")
+	w.persist(1, 2, 3)
+	if err := w.tryApprove(1, w.mesh, id); !errors.Is(err, signer.ErrTrustsDenials) {
+		t.Fatal(err)
+	}
+	w.destroyed = true
+	_ = w.tryApprove(1, w.mesh, id)
+	w.expectReseated(false) // one admin's word is not another's
+	w.stalled = false
+	w.persist(2, 1)
+	w.expectReseated(true)
+	w.expect("d0", "d1")
+}
+
+func TestNoWordSettlesTwoSavedRivals(t *testing.T) {
+	w := bereft(t, 3)
+	w.destroyed = true
+	site, rival := w.mesh.Clone(), w.mesh.Clone()
+	w.approve(site, w.propose(1, site, w.add("d0")), 2)
+	w.propose(3, rival, w.add("d1"))
+	w.approve(rival, "", 2, 3)
+	w.sync(site, rival)
+	if _, held := w.tryReseat(1, w.mesh, "clinic-1-device-1"); !errors.Is(held, signer.ErrReseat) {
+		t.Fatalf("%v\n%s", held, w)
+	}
+}
+
+// With two of three admins left, one liar could have helped the third to save a rival.
+func TestReseatAfterAdminsRetireNeedsTheOwnersWord(t *testing.T) {
+	w := bereft(t, 3)
+	w.approve(w.mesh, w.propose(1, w.mesh, roster.Change{DropAdmins: []wire.Key{w.key(3).Public()}}), 2)
+	id := w.reseat(1)
+	if err := w.tryApprove(2, w.mesh, id); !errors.Is(err, signer.ErrTrustsDenials) {
+		t.Fatal(err)
+	}
+	w.destroyed = true
+	w.persist(1, 2)
+	w.expectReseated(true)
+}
+
+func TestReseatFollowsAnEntryWhoseSealIsLost(t *testing.T) {
+	w := newWorld(t, 3, 0)
+	survivor := w.mesh.Clone()
+	id := w.propose(1, w.mesh, w.add("d"))
+	pull(survivor, w.mesh)
+	w.approve(w.mesh, id, 2, 1)
+	w.approve(w.mesh, id, 2)
+	w.expect("d")
+	w.mesh, w.stalled = survivor, true
+	s := w.begin(3, w.mesh)
+	w.must(s.Approve(w.item(id)))
+	w.reseat(3)
+	w.persist(1, 2, 3)
+	w.expectReseated(true)
+	w.expect("d")
+}
+
+func TestNobodyBlocksAReseatThatCannotBeDenied(t *testing.T) {
+	w := bereft(t, 9)
+	id := w.reseat(1)
+	w.approve(w.mesh, id, 2, 3, 4, 5)
+	for admin := 6; admin <= 8; admin++ {
+		if _, held := w.tryPropose(admin, w.mesh, signer.Proposal{Change: w.remove("clinic-2-device-1")}); !errors.Is(held, signer.ErrReseat) {
+			t.Fatal(held)
+		}
+	}
+	if held := w.tryApprove(6, w.mesh, id); !errors.Is(held, signer.ErrReseat) {
+		t.Fatalf("admin6's removal should wait: %v", held)
+	}
+	_ = w.tryApprove(7, w.mesh, id)
+	w.approve(w.mesh, id, 1, 2, 3, 4)
+	w.expectReseated(true)
+}
+
+func TestARecallFreesAReseatsVoters(t *testing.T) {
+	for name, c := range map[string]struct {
+		admins            int
+		agreed, rejecting []int
+	}{
+		"its proposer alone":   {2, nil, []int{1, 2}},
+		"denied by five":       {9, []int{2, 3, 4}, []int{1, 5, 6, 7, 8, 9}},
+		"unconfirmed by seven": {9, []int{2, 3, 4, 5, 6}, []int{1, 2, 3, 4, 5, 6, 7}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, c.admins, 0)
+			id := w.reseat(1)
+			w.approve(w.mesh, id, c.agreed...)
+			last := len(c.rejecting) - 1
+			w.reject(id, c.rejecting[:last]...)
+			if _, held := w.tryPropose(1, w.mesh, signer.Proposal{Change: w.add("d")}); !errors.Is(held, signer.ErrReseat) {
+				t.Fatalf("free too early: %v", held)
+			}
+			w.reject(id, c.rejecting[last])
+			w.persist(c.rejecting...)
+			w.expect("d")
+			w.expectReseated(false)
+		})
+	}
+}
+
+func BenchmarkReseatAfterLongQueues(b *testing.B) {
+	w := newWorld(b, 9, 0)
+	w.stalled = true
+	for admin := range 2 {
+		for n, i := w.mesh.Head(), 0; i < 500; i++ {
+			n = chaintest.Child(n, w.add(fmt.Sprint("d", admin, "-", i)))
+			_, err := w.mesh.Add(chain.Bundle{Records: []chain.Record{w.org.Vote(n.Entry, w.key(admin+1))}})
+			w.must(err)
+		}
+	}
+	for b.Loop() {
+		delete(w.records, 3)
+		site := w.mesh.Clone()
+		s := w.begin(3, site)
+		item, err := s.Prepare(signer.Proposal{Change: s.Reseating([]wire.Key{w.org.Key("clinic-1-device-1")}), Reseat: true})
+		w.must(err)
+		w.must(s.Approve(append(s.Survey().Waiting, item)...))
+		_ = w.finish(s, site, signer.Options{})
+	}
+}
