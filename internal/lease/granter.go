@@ -43,7 +43,7 @@ type granter struct {
 
 func (k *Keeper) requested(from wire.Key, r Request) {
 	k.redeliver(from)
-	if !k.facts.counts(k.self) || r.Purpose > ForSite {
+	if k.deputise(from, r); !k.facts.counts(k.self) || r.Purpose > ForSite {
 		return
 	}
 	g, c, who := &k.granter, &k.confirm, asker{from, r.Purpose}

@@ -51,6 +51,7 @@ type holder struct {
 	// one other at probeAt in case that one lies. If so, bypass is set for the renewal.
 	leftTill, probeAt time.Duration
 	bypass            bool
+	appeal            appeal
 	// spareFrom says which spares are asked, until spareTill.
 	spareFrom int
 	spareTill time.Duration
@@ -66,7 +67,7 @@ func (h *holder) lapse(now time.Duration) {
 }
 
 func (h *holder) renewAt(at time.Duration) {
-	h.due, h.asking = at, false
+	h.due, h.asking, h.appeal = at, false, appeal{}
 	clear(h.prompt)
 	clear(h.busy)
 	h.retry.Reset()
@@ -117,9 +118,13 @@ func (k *Keeper) stepRenewal() {
 		}
 	} else if now-h.nonceAt > k.facts.nonceLife() {
 		h.since, h.nonceAt, h.bypass = h.nonceAt, now, false
+		h.appeal.quietTill = now
 		clear(h.busy)
 	}
 	home, hasHome := k.home()
+	if hasHome {
+		k.appeal()
+	}
 	for _, v := range k.askees() {
 		request := Request{Nonce: k.mint.nonce(h.nonceAt), Fresh: h.lapsed(), Relay: hasHome && v == home}
 		if (request.Relay || h.prompt.at(v) < h.nonceAt) && h.busy.at(v) <= now && !h.backlog.has(v, h.nonceAt) {
@@ -194,19 +199,26 @@ func pick(keys []wire.Key, first, from, count int) []wire.Key {
 	return picked
 }
 
-func (k *Keeper) toldToWait(voucher wire.Key, nonce Nonce) {
-	if made, ok := k.mint.madeAt(nonce); ok && k.facts.counts(voucher) {
-		k.wait(voucher, made)
+func (k *Keeper) toldToWait(from wire.Key, nonce Nonce) {
+	switch made, ok := k.mint.madeAt(nonce); {
+	case ok && k.facts.counts(from):
+		k.wait(from, made)
+	case ok && from == k.holder.appeal.to:
+		k.holder.appeal.heard, k.holder.appeal.quietTill = true, k.patience()
 	}
 }
 
-// wait leaves a voucher alone for longer the longer the renewal has taken.
+// patience returns when to ask again one that has said to wait: later, the longer the renewal has taken.
+func (k *Keeper) patience() time.Duration {
+	return k.now.Boot + min(max((k.now.Boot-k.holder.began)/2, time.Second), longestWait)
+}
+
 func (k *Keeper) wait(voucher wire.Key, made time.Duration) {
-	h, now := &k.holder, k.now.Boot
+	h := &k.holder
 	if !h.asking || made != h.nonceAt {
 		return
 	}
-	h.busy[voucher] = now + min(max((now-h.began)/2, time.Second), longestWait)
+	h.busy[voucher] = k.patience()
 	if home, ok := k.home(); ok && home == voucher {
 		h.leftTill = h.busy[voucher] + 3*lapsedRetry // time to ask it twice more
 	}
@@ -216,17 +228,22 @@ func (k *Keeper) replied(from wire.Key, r *Reply) error {
 	if e := k.courier.errand; e != nil && e.root == r.Nonce {
 		return k.errandReplied(from, r)
 	}
-	// The root of one nonce is that nonce, so a voucher's own may be in flight, and come back from itself.
-	if f := k.relay.flight; f != nil && f.request.Nonce == r.Nonce && from != k.self {
+	if f := k.relay.flight; f != nil && f.request.Nonce == r.Nonce {
 		return k.relayReplied(from, r)
 	}
 	made, ok := k.mint.madeAt(r.Nonce)
 	if !ok {
 		return fmt.Errorf("%w: lease grant for a nonce that this device has not made since it booted", wire.ErrReplayed)
 	}
+	if k.now.Boot-made >= k.facts.length() {
+		return fmt.Errorf("%w: lease grant for a nonce made more than a lease ago", wire.ErrOlder)
+	}
 	w := word{voucher: r.Grant.Voucher, made: made, age: r.Grant.Age, standing: r.Grant.Standing}
 	if err := r.verify(k.cfg.Scope); err != nil {
 		return err
+	}
+	if from == k.holder.appeal.to {
+		k.holder.appeal.quietTill = k.now.Boot // the rest may have been lost
 	}
 	if !k.facts.holds(w.standing) {
 		k.cfg.Host.Fetch(from)

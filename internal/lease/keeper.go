@@ -30,6 +30,8 @@ type Host interface {
 	Send(to wire.Key, m Message)
 	// Fetch says that a peer holds entries or orders that this device lacks.
 	Fetch(from wire.Key)
+	// Links returns the members to which this device has a standing link, in a new slice.
+	Links() []wire.Key
 	// Save stores the record that Config.Stored brings back. It must reach the
 	// disk no sooner than the entries and orders in the current Facts.
 	Save(record []byte)
@@ -185,6 +187,8 @@ func (k *Keeper) Receive(now clock.Time, from wire.Key, m Message) error {
 		return k.replied(from, m.Reply)
 	case m.Wait != nil:
 		k.toldToWait(from, *m.Wait)
+	case m.Refer != nil:
+		k.referred(from, *m.Refer)
 	default:
 		return fmt.Errorf("%w: empty lease message", wire.ErrMalformed)
 	}
@@ -200,9 +204,8 @@ func (k *Keeper) Step(now clock.Time) time.Duration {
 	if k.facts.counts(k.self) {
 		wake = k.stepConfirm()
 		wake = min(wake, k.stepGrants())
-		wake = min(wake, k.stepRelay())
 	}
-	return min(wake, k.nextRenewal(), k.nextErrand(), k.stepPhase(), k.stepRecord())
+	return min(wake, k.stepRelay(), k.nextRenewal(), k.nextErrand(), k.stepPhase(), k.stepRecord())
 }
 
 // observe applies the passing of time, which must come before any input is judged.

@@ -206,15 +206,19 @@ func TestEverythingComesBackFromAColdStart(t *testing.T) {
 
 func TestADeviceLeavesTheUplinkToItsGateway(t *testing.T) {
 	w := newWorld(t, 10, 3, short)
-	d := w.laptop(1)
-	if w.Run(2 * short); d.offSite > 0 {
-		t.Errorf("while connected it sent %d messages off site", d.offSite)
+	deputy := w.deputy(1)
+	d := deputy.links[0]
+	if w.Run(2 * short); d.offSite+deputy.offSite > 0 {
+		t.Errorf("while connected they sent %d messages off site", d.offSite+deputy.offSite)
 	}
 	move(1, w.site(1)...)
 	w.Run(short)
-	d.sent, d.offSite = 0, 0
+	d.sent, d.offSite, deputy.offSite = 0, 0, 0
 	if w.Run(10 * time.Minute); d.sent > 90 || d.offSite > 30 {
 		t.Errorf("in ten lapsed minutes it sent %d messages, %d of them off site", d.sent, d.offSite)
+	}
+	if deputy.offSite > 800 {
+		t.Errorf("in ten lapsed minutes the deputy sent %d messages off site", deputy.offSite)
 	}
 }
 
@@ -225,7 +229,7 @@ func TestADeviceGetsRoundItsGateway(t *testing.T) {
 	}{
 		"dead":     {func(g *device) { g.keeper = nil }, 5 * time.Second},
 		"lying":    {func(g *device) { g.lying = true }, 5 * time.Second},
-		"stalling": {func(g *device) { g.lying, g.stalling = true, true }, 35 * time.Second},
+		"stalling": {func(g *device) { g.lying, g.stalling = true, true }, 5 * time.Second},
 	} {
 		for _, length := range []time.Duration{20 * time.Second, short, long} {
 			w := newWorld(t, 10, 3, length)

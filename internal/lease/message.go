@@ -18,6 +18,8 @@ type Message struct {
 	Reply   *Reply   `cbor:"4,keyasint,omitempty"`
 	// Wait says that a request is on file, and that grants will follow unasked.
 	Wait *Nonce `cbor:"5,keyasint,omitempty"`
+	// Refer answers a request to a device that is not its site's deputy, with one that may be.
+	Refer *wire.Key `cbor:"6,keyasint,omitempty"`
 }
 
 // An Answer says what its sender held after it saw a nonce. It convinces only
@@ -34,7 +36,7 @@ type Request struct {
 	// Fresh asks for age 0: the voucher confirms itself first.
 	Fresh   bool    `cbor:"2,keyasint,omitempty"`
 	Purpose Purpose `cbor:"3,keyasint,omitempty"`
-	// Relay asks the site's voucher to fetch the other grants too.
+	// Relay asks the site's voucher, or its deputy, to fetch the other grants too.
 	Relay bool `cbor:"4,keyasint,omitempty"`
 }
 

@@ -14,7 +14,7 @@ const relayGap = 200 * time.Millisecond
 
 // A relay is a voucher's fetching of the other M-1 grants for its site's devices,
 // so that they need no paths of their own beyond the site. It asks for a batch
-// of their nonces at a time, by its Merkle root.
+// of their nonces at a time, by its Merkle root. A deputy fetches all M.
 type relay struct {
 	queue  map[wire.Key]*request
 	flight *flight
@@ -40,7 +40,7 @@ func (k *Keeper) enqueue(r *request) {
 
 func (k *Keeper) stepRelay() time.Duration {
 	rl, now := &k.relay, k.now.Boot
-	if f := rl.flight; f != nil && (now-rl.left > k.facts.nonceLife() || len(f.served) >= k.facts.Roster.Authority().M()-1) {
+	if f := rl.flight; f != nil && (now-rl.left > k.facts.nonceLife() || len(f.served) >= k.toFetch()) {
 		for _, r := range f.batch {
 			r.relaying = false
 		}
@@ -53,12 +53,12 @@ func (k *Keeper) stepRelay() time.Duration {
 		if now < rl.left+relayGap {
 			return rl.left + relayGap
 		}
-		rl.flight, rl.left = newFlight(rl.queue), now
+		rl.flight, rl.left = newFlight(rl.queue, k.self), now
 		clear(rl.queue)
 	}
 	f := rl.flight
 	if f.retry.Try(now, lapsedRetry) {
-		for _, v := range k.relayTo(f.retry.Tries()) {
+		for _, v := range k.relayTo(f) {
 			if !slices.Contains(f.served, v) {
 				k.send(v, Message{Request: new(f.request)})
 			}
@@ -67,7 +67,7 @@ func (k *Keeper) stepRelay() time.Duration {
 	return f.retry.Next(lapsedRetry)
 }
 
-func newFlight(queue map[wire.Key]*request) *flight {
+func newFlight(queue map[wire.Key]*request, self wire.Key) *flight {
 	f := &flight{request: Request{Purpose: ForSite}}
 	var nonces []Nonce
 	for _, device := range slices.SortedFunc(maps.Keys(queue), wire.Key.Compare) {
@@ -75,21 +75,36 @@ func newFlight(queue map[wire.Key]*request) *flight {
 		f.batch, nonces = append(f.batch, r), append(nonces, r.Nonce)
 		f.request.Fresh = f.request.Fresh || r.Fresh
 	}
+	if queue[self] != nil && len(queue) == 1 {
+		nonces = append(nonces, Nonce{}) // or the root would be the device's own nonce
+	}
 	root, paths := merkle(nonces)
 	f.request.Nonce, f.paths = Nonce(root), paths
 	return f
 }
 
-// relayTo returns M-1 vouchers, those that served last time first, and from the
-// third try some spares, which change every other try.
-func (k *Keeper) relayTo(try int) []wire.Key {
+// toFetch is how many grants a flight needs.
+func (k *Keeper) toFetch() int {
+	if k.facts.counts(k.self) {
+		return k.facts.Roster.Authority().M() - 1
+	}
+	return k.facts.Roster.Authority().M()
+}
+
+// relayTo returns as many vouchers as a flight needs, those that served last time
+// first, and from the third try some spares, which change every other try.
+func (k *Keeper) relayTo(f *flight) []wire.Key {
+	home, _ := k.home()
 	good := slices.DeleteFunc(slices.Clone(k.relay.good), func(v wire.Key) bool { return !k.facts.counts(v) })
-	rest := slices.DeleteFunc(k.vouchers(), func(v wire.Key) bool { return v == k.self || slices.Contains(good, v) })
-	m, count := k.facts.Roster.Authority().M(), 0
+	rest := slices.DeleteFunc(k.vouchers(), func(v wire.Key) bool { return v == home || slices.Contains(good, v) })
+	if home != k.self && len(f.served) == 0 && (len(good) == 0 || f.retry.Tries() > 1) {
+		return k.lookouts(slices.Concat(good, rest))
+	}
+	m, try, count := k.facts.Roster.Authority().M(), f.retry.Tries(), 0
 	if try >= 3 {
 		count = max(spares, m/2)
 	}
-	return pick(slices.Concat(good, rest), m-1, (try-3)/2*count, count)
+	return pick(slices.Concat(good, rest), k.toFetch(), (try-3)/2*count, count)
 }
 
 func (k *Keeper) relayReplied(from wire.Key, r *Reply) error {
@@ -107,7 +122,9 @@ func (k *Keeper) relayReplied(from wire.Key, r *Reply) error {
 	if r.Grant.Age > k.facts.usualAge() || r.Grant.Age > 0 && f.request.Fresh || len(r.Path) > maxPath/2 {
 		return nil
 	}
-	f.served = append(f.served, from)
+	if f.served = append(f.served, from); len(f.served) == 1 && !k.facts.counts(k.self) {
+		f.retry.Reset() // leases can be had, so a deputy asks the rest at once
+	}
 	for i, request := range f.batch {
 		reply := &Reply{Nonce: request.Nonce, Path: slices.Concat(f.paths[i], r.Path), Grant: r.Grant}
 		k.send(request.device, Message{Reply: reply})

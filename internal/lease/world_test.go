@@ -27,6 +27,9 @@ type world struct {
 	devices []*device
 	byKey   map[wire.Key]*device
 	loss    float64
+	size    int // of the first site
+	// paths holds who has sent to whom at another site.
+	paths map[[2]*device]bool
 	// tape holds every grant sent to a device while it records.
 	tape []func()
 }
@@ -40,6 +43,7 @@ type device struct {
 	alarm                timeline.Alarm
 	stored               []byte
 	orders               map[wire.Key]bool
+	links                []*device
 	events               []view.Kind
 	bytes, sent, offSite int
 	// stalling makes a liar answer every request with a word to wait.
@@ -60,8 +64,15 @@ func newWorld(t testing.TB, sites, m int, length time.Duration) *world {
 
 func seededWorld(t testing.TB, seed byte, sites, m int, length time.Duration) *world {
 	t.Helper()
-	specs := chaintest.Clinics(sites, 3)
+	return sizedWorld(t, seed, sites, 3, m, length)
+}
+
+// sizedWorld has size devices at its first site, and three at each other.
+func sizedWorld(t testing.TB, seed byte, sites, size, m int, length time.Duration) *world {
+	t.Helper()
+	specs := append(chaintest.Clinics(1, size), chaintest.Clinics(sites, 3)[3:]...)
 	w := &world{
+		size: size, paths: map[[2]*device]bool{},
 		org:    chaintest.New(chaintest.Spec{Seed: 1, Admins: 1, M: m, Lease: length, Devices: specs, Cheap: true}),
 		source: rand.NewChaCha8([32]byte{seed}), byKey: map[wire.Key]*device{},
 	}
@@ -70,6 +81,9 @@ func seededWorld(t testing.TB, seed byte, sites, m int, length time.Duration) *w
 		d := &device{w: w, name: spec.Name, key: w.org.Key(spec.Name), orders: map[wire.Key]bool{}}
 		d.machine.Battery = true
 		w.devices, w.byKey[d.key] = append(w.devices, d), d
+	}
+	for site := range sites {
+		w.wire(w.site(site + 1))
 	}
 	for _, d := range w.devices {
 		d.boot()
@@ -81,6 +95,21 @@ func seededWorld(t testing.TB, seed byte, sites, m int, length time.Duration) *w
 	return w
 }
 
+// wire links each laptop of a site to three with lower keys, as package gossip does.
+func (w *world) wire(site []*device) {
+	laptops := slices.SortedFunc(slices.Values(site[1:]), func(a, b *device) int { return a.key.Compare(b.key) })
+	for i, d := range laptops {
+		for _, j := range w.rng.Perm(i)[:min(i, 3)] {
+			d.links, laptops[j].links = append(d.links, laptops[j]), append(laptops[j].links, d)
+		}
+	}
+}
+
+// deputy returns the laptop with the lowest key at a site.
+func (w *world) deputy(site int) *device {
+	return slices.MinFunc(w.site(site)[1:], func(a, b *device) int { return a.key.Compare(b.key) })
+}
+
 func (w *world) gateway(site int) *device {
 	return w.byKey[w.org.Key(fmt.Sprintf("clinic-%d-gateway", site))]
 }
@@ -89,7 +118,12 @@ func (w *world) laptop(site int) *device {
 	return w.byKey[w.org.Key(fmt.Sprintf("clinic-%d-device-1", site))]
 }
 
-func (w *world) site(site int) []*device { return w.devices[(site-1)*3 : site*3] }
+func (w *world) site(site int) []*device {
+	if site == 1 {
+		return w.devices[:w.size]
+	}
+	return w.devices[w.size+(site-2)*3:][:3]
+}
 
 func move(side int, devices ...*device) {
 	for _, d := range devices {
@@ -215,6 +249,7 @@ func (d *device) Send(key wire.Key, m Message) {
 	to, size := d.w.byKey[key], len(wire.Encode(m))+overhead
 	if !d.keeper.nearby(key) {
 		d.offSite++
+		d.w.paths[[2]*device{d, to}] = true
 	}
 	d.bytes += size
 	d.sent++
@@ -232,6 +267,15 @@ func (d *device) Fetch(key wire.Key) {
 	if from := d.w.byKey[key]; !from.lying {
 		from.carry(d, func() { d.learn(from.orders) })
 	}
+}
+
+func (d *device) Links() (keys []wire.Key) {
+	for _, peer := range d.links {
+		if peer.up() && peer.side == d.side {
+			keys = append(keys, peer.key)
+		}
+	}
+	return keys
 }
 
 func (d *device) Save(record []byte) { d.stored = record }

@@ -24,6 +24,7 @@ func (h leaseHost) Send(to wire.Key, m lease.Message) {
 }
 
 func (h leaseHost) Fetch(from wire.Key) { h.r.pull(from) }
+func (h leaseHost) Links() []wire.Key   { return h.r.members() }
 func (h leaseHost) Save(record []byte)  { h.r.put(leaseKey, record) }
 func (h leaseHost) Emit(e view.Event)   { h.r.emit(e) }
 

@@ -23,6 +23,9 @@ const (
 	Granted record.Kind = "granted"
 )
 
+// SaidWait is the trick of a stalling device on a request for a lease, where scenario.Stall is that on a pull.
+const SaidWait scenario.Verb = "wait"
+
 // A trickster plays the tricks of a Conduct, and traces.
 type trickster struct {
 	recorder *recorder
@@ -52,10 +55,13 @@ func (t *trickster) incoming(d *daemon.Daemon, c *Conduct, from wire.Key, body [
 		}
 	}
 	if c.Stall {
-		if wait := liar.Stall(body); wait != nil || liar.Is(body, replica.KindPull) {
-			if t.note(d, scenario.Stall, from); wait != nil {
-				d.Inject(from, wait, true)
-			}
+		if wait := liar.Stall(body); wait != nil {
+			t.note(d, SaidWait, from)
+			d.Inject(from, wait, true)
+			return nil
+		}
+		if liar.Is(body, replica.KindPull) {
+			t.note(d, scenario.Stall, from)
 			return nil
 		}
 	}
