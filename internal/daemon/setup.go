@@ -84,15 +84,14 @@ func Join(dir, invitation, name string, endpoints []string) (roster.Request, err
 
 // create makes the database with the identity, so that a missing one later means a loss.
 func create(dir string, id store.Identity, log []byte) error {
-	if err := id.Create(dir); err != nil {
-		return err
-	}
-	d, err := open(Config{Dir: dir}, diskPatience)
-	if err != nil {
-		return err
-	}
-	if log != nil {
-		_, err = d.Import(context.Background(), log)
-	}
-	return errors.Join(err, d.Close())
+	return id.Install(dir, func(stage string) error {
+		d, err := open(Config{Dir: stage}, diskPatience)
+		if err != nil {
+			return err
+		}
+		if log != nil {
+			_, err = d.Import(context.Background(), log)
+		}
+		return errors.Join(err, d.Close())
+	})
 }

@@ -61,6 +61,13 @@ func (id *Identity) TunnelPublic() wire.TunnelKey {
 // Create makes dir a state directory that only its owner can enter. It never
 // replaces an identity, and never puts a new one beside an old database.
 func (id *Identity) Create(dir string) error {
+	if err := makeRoom(dir); err != nil {
+		return err
+	}
+	return CreateFile(filepath.Join(dir, IdentityFile), []byte(wire.Token(identityPrefix, id)+"\n"))
+}
+
+func makeRoom(dir string) error {
 	if _, err := LoadIdentity(dir); err == nil {
 		return fmt.Errorf("%s already holds a device: %w", dir, fs.ErrExist)
 	} else if !errors.Is(err, ErrNoIdentity) {
@@ -69,10 +76,7 @@ func (id *Identity) Create(dir string) error {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
-	if err := errors.Join(os.Chmod(dir, 0o700), SyncDir(filepath.Dir(filepath.Clean(dir)))); err != nil {
-		return err
-	}
-	return CreateFile(filepath.Join(dir, IdentityFile), []byte(wire.Token(identityPrefix, id)+"\n"))
+	return errors.Join(os.Chmod(dir, 0o700), SyncDir(filepath.Dir(filepath.Clean(dir))))
 }
 
 // LoadIdentity reads the identity in a state directory.
@@ -91,7 +95,7 @@ func LoadIdentity(dir string) (Identity, error) {
 	if err != nil { // its text could quote the key
 		return Identity{}, fmt.Errorf("%s: %w, or from a newer qmesh; restore it, or join again in a new directory", name, wire.ErrDamaged)
 	}
-	return id, nil
+	return id, id.finishInstall(dir)
 }
 
 // An Invitation tells a new device which log to trust and where to find it. It grants nothing.
