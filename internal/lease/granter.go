@@ -70,7 +70,11 @@ func (k *Keeper) stepGrants() time.Duration {
 	if !g.changed || !k.facts.Recovered {
 		return pace.Never
 	}
-	if next := max(g.signed+batchGap, g.heldTill); now < next {
+	next := max(g.signed+batchGap, g.heldTill)
+	if h := &k.holder; k.confirm.asOf < h.settled-Settle {
+		next = max(next, h.settled) // an age from before a sleep must not end anyone's settling
+	}
+	if now < next {
 		return next
 	}
 	g.changed = false

@@ -115,6 +115,21 @@ func TestAWakeClosesTheGateUntilTheDeviceHasSynced(t *testing.T) {
 	}
 }
 
+// With M = 1 a gateway's own grant is a whole renewal, and a short sleep leaves its age usual.
+func TestAGatewayThatWakesGrantsNothingUntilItHasSynced(t *testing.T) {
+	w := newWorld(t, 3, 1, long)
+	g, d := w.gateway(1), w.laptop(1)
+	var stolen wire.Key
+	d.sleep(0, func() { g.sleep(time.Hour, func() { stolen = w.remove() }) })
+	d.slept += time.Hour
+	if !w.Until(time.Second, func() bool { return g.leased() || d.leased() }) || !g.orders[stolen] {
+		t.Error("the site did not open, or did before its gateway held the order")
+	}
+	if w.wantLeases(t, time.Second, g, d); !d.orders[stolen] {
+		t.Error("the laptop opened before it held the order")
+	}
+}
+
 func TestWhatAStoredLeaseIsWorth(t *testing.T) {
 	const off = 10 * time.Hour
 	for name, c := range map[string]struct {
