@@ -3,6 +3,7 @@ package disk
 import (
 	"errors"
 	"os/exec"
+	"slices"
 	"strings"
 	"sync"
 )
@@ -19,11 +20,12 @@ type WriteStep struct{ Call, File string }
 type Trap struct {
 	dir string
 
-	mu     sync.Mutex
-	steps  []WriteStep
-	at     int
-	sprung chan struct{}
-	held   []int // threads
+	mu      sync.Mutex
+	steps   []WriteStep
+	at      int
+	ignored []string
+	sprung  chan struct{}
+	held    []int // threads
 }
 
 // traps holds every *Trap, as keys.
@@ -52,12 +54,20 @@ func (t *Trap) Start(cmd *exec.Cmd) error {
 }
 
 // Set counts afresh, and holds the nth step from now and all that follow. The
-// channel is closed when it does. With 0 it holds none.
-func (t *Trap) Set(n int) (sprung <-chan struct{}) {
+// channel is closed when it does. With 0 it holds none. A step whose call or file
+// holds one of ignored always passes, uncounted.
+func (t *Trap) Set(n int, ignored ...string) (sprung <-chan struct{}) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.steps, t.at, t.sprung = nil, n, make(chan struct{})
+	t.steps, t.at, t.ignored, t.sprung = nil, n, ignored, make(chan struct{})
 	return t.sprung
+}
+
+// Count returns how many steps there have been since Set.
+func (t *Trap) Count() int {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return len(t.steps)
 }
 
 // Release lets every later step pass, unless one is held. It returns the steps
@@ -95,6 +105,9 @@ func passes(thread int, call, file string) bool {
 func (t *Trap) passes(thread int, step WriteStep) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	if slices.ContainsFunc(t.ignored, func(text string) bool { return strings.Contains(step.Call+" "+step.File, text) }) {
+		return true
+	}
 	if len(t.held) == 0 {
 		if t.steps = append(t.steps, step); len(t.steps) != t.at {
 			return true

@@ -1,0 +1,365 @@
+package e2e
+
+import (
+	"bytes"
+	"encoding/hex"
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"qmesh/internal/api"
+	"qmesh/internal/chain"
+	"qmesh/internal/lab"
+	"qmesh/internal/lab/check"
+	"qmesh/internal/lab/device"
+	"qmesh/internal/lab/disk"
+	"qmesh/internal/lab/labtest"
+	"qmesh/internal/lab/scenario"
+	"qmesh/internal/store"
+	"qmesh/internal/wire"
+)
+
+// A sweep repeats some work of one device, and ends the device before the first
+// write step of that work, then before the second, and so on, and after the last.
+type sweep struct {
+	*labtest.Lab
+	t      *testing.T
+	victim string
+	how    scenario.Verb
+	trap   *disk.Trap
+	// ignored names the steps that are left to another sweep.
+	ignored []string
+
+	step, completed int
+	cuts            map[string]int
+}
+
+// sweeps runs a test for a kill and for a power cut. The scenario's VICTIM is the device, and has a disk of its own.
+func sweeps(t *testing.T, victim, text string, test func(*sweep)) {
+	for _, how := range []scenario.Verb{scenario.Kill, scenario.PowerLoss} {
+		t.Run(victim+"/"+string(how), func(t *testing.T) {
+			l := labtest.Start(t, strings.ReplaceAll(text, "VICTIM", fmt.Sprintf("on: %s, own_disk: %t", victim, how == scenario.PowerLoss)))
+			test(newSweep(t, l, victim, how))
+		})
+	}
+}
+
+func newSweep(t *testing.T, l *labtest.Lab, victim string, how scenario.Verb) *sweep {
+	return &sweep{Lab: l, t: t, victim: victim, how: how, trap: l.Trap(victim), ignored: []string{"addresses", "api.sock"}, step: 1, cuts: map[string]int{}}
+}
+
+// more is false once the work has twice run out of steps. Their number varies with how writes are batched.
+func (s *sweep) more() bool { return s.completed < 2 && !s.t.Failed() }
+
+// rest waits until the victim has stopped writing.
+func (s *sweep) rest() {
+	for before := -1; before != s.trap.Count(); time.Sleep(200 * time.Millisecond) {
+		before = s.trap.Count()
+	}
+}
+
+var temporary = regexp.MustCompile(`[.-][0-9a-f]{4,}`)
+
+// cut starts work, and ends the victim at the sweep's step, or else once it is done and at rest.
+func (s *sweep) cut(work func(), done func() bool) {
+	sprung, worked := s.trap.Set(s.step, s.ignored...), make(chan struct{})
+	go func() {
+		defer close(worked)
+		work()
+	}()
+	closed := func(c <-chan struct{}) bool {
+		select {
+		case <-c:
+			return true
+		default:
+			return false
+		}
+	}
+	s.Wait(fmt.Sprint("it reaches step ", s.step, ", or the end"), 40*time.Second, func() bool { return closed(sprung) || closed(worked) && done() })
+	s.rest() // a held device has this long to promise what it has not written
+	if steps, held := s.trap.Release(); held {
+		last := steps[len(steps)-1]
+		s.cuts[last.Call+" "+temporary.ReplaceAllString(filepath.Base(last.File), "")]++
+		s.step++
+	} else {
+		s.completed++
+	}
+	s.KillHeld(s.victim, s.how)
+	<-worked
+}
+
+func (s *sweep) start() {
+	_ = s.TryDo(scenario.Step{Do: scenario.Start, On: scenario.Selector{s.victim}})
+} // it may be killed first
+
+// current reports whether the victim has the log's head on disk, the newest secret and a lease.
+func (s *sweep) current() bool {
+	is, want := s.Status(s.victim), s.Status("clinic1-gateway")
+	return is.Head == want.Head && is.Durable == want.Saved && is.SecretEpoch == want.SecretEpoch && leaseValid(is)
+}
+
+func (s *sweep) recovers() {
+	s.Fault(scenario.Start, s.victim)
+	s.Wait(fmt.Sprint("it recovers from step ", s.step-1), 30*time.Second, s.current)
+}
+
+// covered fails unless the sweep has ended the victim at each of some kinds of step.
+func (s *sweep) covered(kinds ...string) {
+	s.t.Logf("%d steps: %v", s.step-1, s.cuts)
+	for _, kind := range kinds {
+		if s.cuts[kind] == 0 {
+			s.t.Errorf("no step was %q", kind)
+		}
+	}
+}
+
+func (s *sweep) finish() {
+	s.covered("write state.db", "sync state.db")
+	s.Finish(check.OneChain, check.Resume)
+}
+
+// remove deletes one of the victim's files, or with "" its directory, for good.
+func (s *sweep) remove(file string) {
+	name := filepath.Join(s.StateDir(s.victim), file)
+	if err := os.RemoveAll(name); err != nil {
+		s.t.Fatal(err)
+	}
+	if err := store.SyncDir(filepath.Dir(name)); err != nil {
+		s.t.Fatal(err)
+	}
+}
+
+// A cut leaves no device, so that the command can be repeated, or a whole one.
+func TestEveryWriteStepOfInitAndJoin(t *testing.T) {
+	t.Parallel()
+	for _, command := range []string{"init", "join"} {
+		sweeps(t, command+"-1", `{seed: 71, sites: [{name: clinic, count: 3, devices: 2}, {name: `+command+`, devices: 1, no_gateway: true}],
+			devices: [{VICTIM, joining: true, off: true}]}`, func(s *sweep) {
+			args := []string{"join", s.Run("clinic1-gateway", "invite"), "--name", s.victim}
+			if command == "init" {
+				admin := filepath.Join(s.t.TempDir(), "admin")
+				s.Run("clinic1-1", "keygen", admin, "--name", "admin", "--no-passphrase")
+				args = []string{"init", "--name", s.victim, "--network", "clinic", "--endpoint", "127.0.0.1:1", "--admin", admin + ".pub"}
+			}
+			for s.more() {
+				s.remove("")
+				var first lab.Result
+				s.cut(func() { first = s.Try(s.victim, args...) }, func() bool { return true })
+				if r := s.Try(s.victim, "status"); strings.Contains(r.Stderr, "no device here yet") && first.Exit != 0 {
+					s.Run(s.victim, args...)
+				}
+				status := s.Status(s.victim)
+				if hasWarning(status, "was missing") || status.Voucher != (command == "init") {
+					s.t.Errorf("after step %d it has %+v", s.step-1, status)
+				}
+				printed := status.Log.String()
+				if command == "join" {
+					printed = s.Run(s.victim, args...)
+				}
+				if first.Exit == 0 && !strings.Contains(first.Stdout, printed) {
+					s.t.Errorf("it printed %q, and now has %q", first.Stdout, printed)
+				}
+			}
+			s.covered("write .identity", "sync .identity", "link identity", "rename state.db", "write state.db", "sync state")
+		})
+	}
+}
+
+// The device has joined, and been added, and now fetches the log, a lease and the secret.
+func TestEveryWriteStepOfAFirstStart(t *testing.T) {
+	t.Parallel()
+	for _, victim := range []string{"new-gateway", "new-1"} {
+		sweeps(t, victim, `{seed: 72, lease: 48h, admins: 1, quorum: 1, sites: [{name: clinic, count: 4, devices: 2}, {name: new, devices: 2}],
+			devices: [{on: new, joining: true, off: true}, {VICTIM}]}`, func(s *sweep) {
+			s.Fault(scenario.SaveDisk, victim)
+			s.Remove("clinic4-1")
+			s.Add(victim)
+			if s.Settle(); victim == "new-gateway" {
+				enact(s.Lab, "clinic1-1", adminRange(1, 1), "voucher", "add", victim)
+			}
+			for s.more() {
+				s.Fault(scenario.OldDisk, victim)
+				s.cut(s.start, s.current)
+				s.recovers()
+			}
+			s.finish()
+		})
+	}
+}
+
+func TestEveryWriteStepOfACheckpointJump(t *testing.T) {
+	t.Parallel()
+	for _, victim := range []string{"clinic4-gateway", "clinic4-1"} {
+		sweeps(t, victim, `{seed: 73, lease: 48h, admins: 1, quorum: 1, history: {entries: 40, authority: 2}, sites: [{name: clinic, count: 5, devices: 2}],
+			devices: [{VICTIM, behind: 36, off: true}]}`, func(s *sweep) {
+			for s.more() {
+				s.Fault(scenario.OldDisk, victim)
+				s.cut(s.start, s.current)
+				if ledger, _ := s.disk(); ledger.Head().Header.Position != 4 && ledger.Head().Header.Position != 40 {
+					s.t.Errorf("step %d left it at entry %v", s.step-1, ledger.Head().Ref())
+				}
+				if s.recovers(); victim == "clinic4-gateway" {
+					s.Wait("its whole log verifies", 20*time.Second, func() bool { return s.Try(victim, "log", "verify").Exit == 0 })
+				}
+			}
+			s.finish()
+		})
+	}
+}
+
+// The deciding approval is given at the victim, which then saves the entry, bars
+// the key, echoes and commits if it is a voucher, accepts, and stores the secret.
+func TestEveryWriteStepOfAChange(t *testing.T) {
+	t.Parallel()
+	for _, change := range []string{"add", "remove"} {
+		t.Run(change, func(t *testing.T) {
+			t.Parallel()
+			for _, victim := range []string{"clinic4-gateway", "clinic4-1"} {
+				sweeps(t, victim, fmt.Sprintf(`{seed: 74, lease: 48h, admins: 3, quorum: 2,
+					sites: [{name: clinic, count: 4, devices: 2}, {name: spare, devices: 120, no_gateway: true}],
+					devices: [{on: spare, joining: %t, off: true}, {VICTIM}]}`, change == "add"), func(s *sweep) { s.changes(change) })
+			}
+		})
+	}
+}
+
+func (s *sweep) changes(change string) {
+	voucher := s.Status(s.victim).Voucher
+	if voucher {
+		s.Fault(scenario.Trace, s.victim)
+		s.Fault(scenario.Stop, "clinic3-gateway") // so that every seal needs the victim's votes
+	}
+	s.Fault(scenario.Restart, s.victim)
+	s.recovers()
+	votes := 0
+	for position := uint64(1); s.more(); position++ {
+		spare := fmt.Sprint("spare-", position)
+		args := []string{"remove", spare}
+		if change == "add" {
+			args = []string{"add", s.Request(spare), "--network", "spare"}
+		}
+		id := s.Sign("admin1", "clinic1-1", args...)
+		s.WaitStatus("it holds the proposal", 20*time.Second, func(s api.Status) bool { return s.Waiting == 1 }, s.victim)
+		s.rest()
+		accepted := func() bool { return s.Status(s.victim).Position == position && s.current() }
+		var approval lab.Result
+		s.cut(func() { approval = s.TrySign("admin2", s.victim, "approve", id) }, accepted)
+
+		ledger, seals := s.disk()
+		held := ledger.Head().Header.Position == position || len(ledger.Nodes()) > 0 && ledger.Nodes()[0].Saved
+		if approval.Exit == 0 && (!held || change == "remove" && !ledger.Barred(s.DeviceKey(spare).Public())) {
+			s.t.Errorf("step %d lost a change that was reported as %q", s.step-1, approval.Stderr)
+		}
+		votes += s.keptItsVotes(ledger, seals)
+		if s.recovers(); approval.Exit != 0 {
+			s.TrySign("admin2", "clinic1-1", "approve", id) // it may have landed by itself
+		}
+		s.Wait("the change lands", 30*time.Second, accepted)
+	}
+	if voucher && votes == 0 {
+		s.t.Error("no cut fell between a vote and the seal")
+	}
+	s.covered("write state.db", "sync state.db")
+	s.Fault(scenario.Start, "vouchers")
+	s.Settle()
+	s.Finish(check.OneChain, check.Resume, check.NeverLost)
+}
+
+// disk opens a copy of what the cut left, and returns the log and the fields of the record of seal votes.
+func (s *sweep) disk() (*chain.Ledger, map[int]cbor.RawMessage) {
+	must := func(err error) {
+		if err != nil {
+			s.t.Fatalf("after step %d: %v", s.step-1, err)
+		}
+	}
+	id, err := store.LoadIdentity(s.StateDir(s.victim))
+	must(err)
+	data, err := os.ReadFile(filepath.Join(s.StateDir(s.victim), store.DatabaseFile))
+	must(err)
+	db, err := store.Open(tempFileOf(s.t, data), 0, func(uint64, error) {})
+	must(err)
+	s.t.Cleanup(func() { must(db.Close()) })
+	ledger, err := chain.Open(chain.Config{Scope: wire.Scope{Log: id.Invitation.Log}, Disk: db})
+	must(err)
+	var seals map[int]cbor.RawMessage
+	for pair, err := range db.Scan("seal/") {
+		must(err)
+		must(cbor.Unmarshal(pair.Value, &seals))
+	}
+	return ledger, seals
+}
+
+// keptItsVotes checks that the disk binds the victim to each vote that it has sent
+// for an entry above its head, and counts those.
+func (s *sweep) keptItsVotes(ledger *chain.Ledger, seals map[int]cbor.RawMessage) (votes int) {
+	const echoes, lock = 2, 3
+	for _, e := range s.Events(s.victim) {
+		if e.Kind != device.Echoed && e.Kind != device.Committed || e.Position <= ledger.Head().Header.Position {
+			continue
+		}
+		target, _ := hex.DecodeString(e.Hash)
+		if votes++; !bytes.Contains(seals[lock], target) && (e.Kind == device.Committed || !bytes.Contains(seals[echoes], target)) {
+			s.t.Errorf("step %d lost that it had %s entry %d", s.step-1, e.Kind, e.Position)
+		}
+	}
+	return votes
+}
+
+// A wake renews the lease. After the cut the device has no uplink, and lives on the old record or the new.
+func TestEveryWriteStepOfALease(t *testing.T) {
+	t.Parallel()
+	for _, victim := range []string{"clinic4-gateway", "clinic4-1"} {
+		sweeps(t, victim, `{seed: 75, lease: 48h, sites: [{name: clinic, count: 4, devices: 2}], devices: [{VICTIM}]}`, func(s *sweep) {
+			const slept, length = time.Hour, 48 * time.Hour
+			renewed := func() bool { return s.Status(victim).LeaseLeft > (length - slept/2).Seconds() }
+			s.Fault(scenario.Restart, victim)
+			s.recovers()
+			outcomes := map[bool]int{}
+			for s.more() {
+				s.rest()
+				sleepFor(s.Lab, slept, victim)
+				s.cut(func() { _ = s.TryDo(scenario.Step{Do: scenario.Resume, On: scenario.Selector{victim}}) }, renewed)
+				s.Fault(scenario.Partition, victim)
+				s.Fault(scenario.Start, victim)
+				if left := s.Status(victim).LeaseLeft; left < (length-slept*3/2).Seconds() || left > length.Seconds() {
+					s.t.Errorf("step %d left it a lease of %.0f s", s.step-1, left)
+				}
+				outcomes[renewed()]++
+				s.Fault(scenario.Heal)
+				s.Fault(scenario.Restart, victim)
+				s.recovers()
+			}
+			if len(outcomes) != 2 {
+				s.t.Errorf("the renewal was kept %d times and lost %d times", outcomes[true], outcomes[false])
+			}
+			s.covered("write state.db", "sync state.db")
+			s.Finish(check.Resume)
+		})
+	}
+}
+
+func TestEveryWriteStepOfTheAddresses(t *testing.T) {
+	t.Parallel()
+	for _, victim := range []string{"clinic4-gateway", "clinic4-1"} {
+		sweeps(t, victim, `{seed: 76, lease: 48h, sites: [{name: clinic, count: 4, devices: 2}], devices: [{VICTIM}]}`, func(s *sweep) {
+			s.ignored = []string{store.DatabaseFile, "api.sock", "chmod"}
+			s.Fault(scenario.Stop, victim)
+			for s.more() {
+				s.cut(s.start, func() bool { return s.trap.Count() > 0 })
+				s.recovers()
+				s.Fault(scenario.Stop, victim)
+			}
+			if log := s.Log(victim); strings.Contains(log, "unreadable") {
+				s.t.Errorf("a cut spoilt the file:\n%s", log)
+			}
+			s.covered("create .addresses", "write .addresses", "sync .addresses", "rename addresses", "sync state")
+			s.Finish(check.Resume)
+		})
+	}
+}
