@@ -92,6 +92,9 @@ func (l *Lab) inspect(ctx context.Context, among []string) error {
 		nodes = append(nodes, l.nodes[i])
 	}
 	return each(nodes, func(n *node) error {
+		if program := n.program.Load(); program != nil && *program != "" {
+			return nil // this build may be unable to read another's disk
+		}
 		dir, err := os.MkdirTemp(l.options.State, "copy")
 		if err != nil {
 			return err
