@@ -121,9 +121,7 @@ func (l *Ledger) checkEntry(r *Record, hash wire.Hash) (*Node, error) {
 		return nil, err
 	}
 	l.news.Verified++
-	if parent := l.Node(h.Parent); parent != nil && parent.live() && h.Format > Format && parent.Saved && quorate(h, judges, r.Votes) {
-		l.unreadable = h.Position
-	}
+	l.noteFormat(h, r.Votes)
 	return l.place(r.Entry, judges)
 }
 

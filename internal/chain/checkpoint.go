@@ -59,8 +59,8 @@ func (s *Step) follows(scope wire.Scope, prev *Step, short *backlog) error {
 	if err := cmp.Or(short.add(&s.Header, &prev.Mandate, s.Votes, s.Seal != nil), checkReseat(&s.Header, &prev.Header)); err != nil {
 		return err
 	}
-	if s.Header.Format != Format && len(*short) == 0 { // or one admin could make devices ask for an upgrade
-		return fmt.Errorf("%w: entry %d has format %d", wire.ErrNeedsUpgrade, ref.Position, s.Header.Format)
+	if err := s.Header.checkFormat(); err != nil && len(*short) == 0 { // or one admin could make devices ask for an upgrade
+		return err
 	}
 	if err := s.checkMandate(); err != nil || s.Seal == nil {
 		return err

@@ -55,7 +55,11 @@ func (d *disk) put(key string, value []byte) { d.pending.Put(key, value) }
 func (d *disk) delete(key string)            { d.pending.Delete(key) }
 
 func (d *disk) fail(err error) {
-	if err != nil && d.err == nil {
+	switch {
+	case err == nil || d.err != nil:
+	case wire.Reason(err) == wire.ErrNeedsUpgrade:
+		d.err = err
+	default:
 		d.err = fmt.Errorf("%w: the stored log: %w", wire.ErrDamaged, err)
 	}
 }
@@ -164,14 +168,14 @@ func Open(c Config) (*Ledger, error) {
 		scope: c.Scope, pin: c.Pin, self: c.Self, disk: disk{store: c.Disk},
 		byHash: map[wire.Hash]*Node{}, book: newOrderBook(), proofs: map[wire.Key]*Proof{},
 	}
-	var found bool
-	switch l.state, found = read[state](&l.disk, stateKey); {
-	case !found && (l.disk.get(stepKey(0)) != nil):
+	switch stored := l.disk.get(stateKey); {
+	case stored == nil && (l.disk.get(stepKey(0)) != nil):
 		l.disk.fail(fmt.Errorf("its head is %w", errGone))
-	case !found:
-	case l.state.Version != diskVersion:
-		return nil, fmt.Errorf("%w: the stored log has format %d, and this build reads %d", wire.ErrNeedsUpgrade, l.state.Version, diskVersion)
-	default:
+	case stored != nil:
+		var err error
+		if l.state, err = wire.DecodeStored[state]("the log's head", stored, diskVersion); err != nil {
+			return nil, err
+		}
 		if l.disk.fail(l.openHead()); l.disk.err == nil {
 			l.disk.fail(l.openPending())
 		}
@@ -241,6 +245,11 @@ func (l *Ledger) openPending() error {
 	slices.SortStableFunc(records, func(a, b Record) int { return cmp.Compare(a.Entry.Header.Position, b.Entry.Header.Position) })
 	for _, r := range records {
 		judges := l.mandateOf(r.Entry.Header.Admins)
+		if h := &r.Entry.Header; h.checkFormat() != nil {
+			l.markSaved()
+			l.noteFormat(h, r.Votes)
+			continue // a newer release stored it, and finds it again
+		}
 		n, err := l.place(r.Entry, judges)
 		if err != nil {
 			return err

@@ -162,9 +162,9 @@ func (e *Entry) Open() (Body, error) {
 		return Body{}, fmt.Errorf("%w: an entry holds at most %d bytes", wire.ErrOversized, MaxBody)
 	case hashBody(e.Body) != e.Header.Body:
 		return Body{}, fmt.Errorf("%w: entry %d has another entry's body", wire.ErrForged, e.Header.Position)
-	case e.Header.Format != Format:
-		return Body{}, fmt.Errorf("%w: entry %d has format %d, and this build reads %d",
-			wire.ErrNeedsUpgrade, e.Header.Position, e.Header.Format, Format)
+	}
+	if err := e.Header.checkFormat(); err != nil {
+		return Body{}, err
 	}
 	return wire.Decode[Body](e.Body)
 }

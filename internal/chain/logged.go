@@ -4,7 +4,7 @@ package chain
 // accepted entries, down to a position. They let a device that is behind bar those keys
 // before it has fetched anything. Older removals come first in a checkpoint.
 func (l *Ledger) LoggedOrders(from uint64) (orders []Order) {
-	for position := range l.newest(near) {
+	for position := range l.newest(l.orderDepth(from)) {
 		if position < from {
 			break
 		}

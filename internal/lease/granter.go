@@ -42,7 +42,9 @@ type granter struct {
 }
 
 func (k *Keeper) requested(from wire.Key, r Request) {
-	k.redeliver(from)
+	if k.redeliver(from); k.facts.Stuck {
+		return // silence sends the asker to those who can help, or who show it that it is stuck too
+	}
 	if k.deputise(from, r); !k.facts.counts(k.self) || r.Purpose > ForSite {
 		return
 	}

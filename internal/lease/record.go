@@ -1,7 +1,6 @@
 package lease
 
 import (
-	"fmt"
 	"time"
 
 	"qmesh/internal/clock"
@@ -46,12 +45,9 @@ func (k *Keeper) restore() error {
 	if k.cfg.Stored == nil {
 		return nil
 	}
-	r, err := wire.Decode[record](k.cfg.Stored)
+	r, err := wire.DecodeStored[record]("the lease", k.cfg.Stored, recordVersion)
 	if err != nil {
-		return fmt.Errorf("%w: stored lease: %w", wire.ErrDamaged, err)
-	}
-	if r.Version != recordVersion {
-		return fmt.Errorf("%w: stored lease has version %d", wire.ErrNeedsUpgrade, r.Version)
+		return err
 	}
 	if r.sameBoot(k.cfg.Machine, k.now) {
 		k.mint = r.Mint // a file that is being carried survives a restart

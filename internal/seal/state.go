@@ -1,7 +1,6 @@
 package seal
 
 import (
-	"fmt"
 	"slices"
 
 	"qmesh/internal/chain"
@@ -23,14 +22,7 @@ func decodeState(stored []byte) (state, error) {
 	if stored == nil {
 		return state{Version: stateVersion}, nil
 	}
-	s, err := wire.Decode[state](stored)
-	if err != nil {
-		return state{}, fmt.Errorf("%w: stored seal votes: %w", wire.ErrDamaged, err)
-	}
-	if s.Version != stateVersion {
-		return state{}, fmt.Errorf("%w: stored seal votes have version %d", wire.ErrNeedsUpgrade, s.Version)
-	}
-	return s, nil
+	return wire.DecodeStored[state]("seal votes", stored, stateVersion)
 }
 
 func above(a, b chain.Round) bool { return a.Compare(b) > 0 }

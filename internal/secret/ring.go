@@ -3,7 +3,6 @@ package secret
 import (
 	"cmp"
 	"crypto/ecdh"
-	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -88,12 +87,9 @@ func Open(cfg Config) (*Ring, error) {
 	if cfg.Stored == nil {
 		return r, nil
 	}
-	s, err := wire.Decode[stored](cfg.Stored)
+	s, err := wire.DecodeStored[stored]("group secrets", cfg.Stored, storedVersion)
 	if err != nil {
-		return nil, fmt.Errorf("%w: stored group secrets: %w", wire.ErrDamaged, err)
-	}
-	if s.Version != storedVersion {
-		return nil, fmt.Errorf("%w: stored group secrets have version %d", wire.ErrNeedsUpgrade, s.Version)
+		return nil, err
 	}
 	r.held = s.Held
 	return r, nil
