@@ -40,4 +40,29 @@ With this and more changes to paths and links, all 9,800 were leased in 21 s. Th
 apart. In a lapsed, cut-off site of 70 with a 10 s lease, a laptop's traffic of all kinds was a median of 273
 bytes a second both ways, and all 70 were leased 82 ms after the uplink returned, in one run.
 
-The price is that a gateway which says "wait" falsely can hold a lapsed device back for about 30 s.
+## A false wait
+
+The price was that a gateway which says "wait" falsely held a lapsed device back for about 30 s, and for longer if
+the voucher that it probed was a liar too. The claim cannot be made checkable: an honest gateway that is cut off has
+nothing to show. So somebody at the site must keep looking, and the question is how few.
+
+Three designs were built. The first three columns of figures are from `BenchmarkFalseWait`, in virtual time with round
+trips of 60 to 140 ms: a site of 70 whose gateway and one more voucher stall, as the median and worst of 21 seeds. The
+paths are those that its 69 laptops open off site while no quorum can be had for 20 s.
+
+| design | one laptop wakes lapsed | the site's uplink returns | paths | 980 real daemons start cold |
+|---|---|---|---|---|
+| each laptop probes every 25 s | 28.6 s, 54.6 s | over 60 s | 2 | 25.7, 21.9, 16.0 s |
+| each laptop probes every 2 s | 4.3 s, 4.6 s | 6.2 s, 8.0 s | 690 | 37.1, 76.9, 16.5 s |
+| **one deputy relays for the site** | 3.6 s, 3.8 s | 2.6 s, 3.5 s | 5 | 23.7, 30.5, 15.1 s |
+
+The last column is the time from the first start to the last lease in three runs of
+`experiments/false-wait/cold-start.yaml`, on 8 cores of a machine whose other load varied a great deal. It shows no
+collapse with the deputy, and no more than that. The losers are patches in the same directory. The deputy has not
+been through the start of 9,800.
+
+The first idea was that a few scouts probe and then tell the LAN. It was not built: every laptop would still open paths
+the moment that leases can be had, which is the load that made the gateway a relay. A deputy is just a second relay. Nobody
+elects it. A device asks a linked neighbour with a lower key, which refers it to its own lowest, and so on down. Until one
+voucher grants, the deputy asks only a fixed few, so a device that wrongly takes itself for the deputy, as all may while
+links are slow to come up, opens no path that its links would not have.

@@ -29,3 +29,31 @@ becomes the refusal `damaged`.
 A damaged database stops the daemon, and a missing one doesn't. I considered moving a damaged one aside automatically, since a clinic may have
 nobody to do it. But a sole voucher holds the only copy of the log, and a device may hold the only copy of a saved entry. A person should decide
 before either is given up.
+
+## Every write step
+
+Random power cuts found nothing, but a step lasts microseconds. To stop at each one in turn:
+
+| option | verdict |
+|---|---|
+| a hook in the store | ships test code, and sees only the steps that its author thought of, none of them bbolt's |
+| `strace` with fault injection | counts for each thread, and Go moves work between threads |
+| **a seccomp filter whose notifications the lab answers** | chosen, and the only one built: the program is unchanged, and a step can be held |
+
+Holding matters. The daemon's other threads run on for 200 ms, so a vote or a "saved" that did not wait for the disk gets out, and the
+check after the cut sees it. A kill cannot tear one write, so a page that is half written is left to the tests of damage.
+
+The daemon survived every step. `init` did not: from its eighth step it left an identity with no log, which it then refused to redo.
+Putting genesis in the identity would have mended that, and turned a sole voucher's lost database into a fresh install. So both files
+are made aside, and moved in.
+
+## Going back a release
+
+The test that an old device skips no entry used a relabelled entry and one build. Running a second build beside the first found four more things.
+
+- One admin's proposal in the later format, on a device's disk, stopped the older release as "damaged".
+- So did any record of a later version that had a new field, because the strict decoder ran before the version was read. The advice
+  that followed was to move the database aside.
+- An old device that was off during a removal, and for 32 entries after, never barred the key. Older removals come in a checkpoint,
+  which it cannot read. The test passed twice before it showed this, since other old devices, and then the thief, still held the order.
+- An old gateway kept telling its laptops to wait, so they were slow to learn that they needed an upgrade.

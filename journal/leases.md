@@ -75,3 +75,10 @@ two Merkle paths join end to end.
 
 The first version put a request in every export. Importing any old file then looked like useful work and hid
 its refusal, so an export asks only once a renewal has failed.
+
+## A gateway woke with a usual age
+
+Found on real daemons, by a test that waited for a woken gateway's lease to be renewed in full, and never saw it. The gateway
+had slept for an hour, which at L = 48 h is a usual age, so it granted its own nonce before it had heard from anyone.
+With M = 1 that ended its settling, and its laptops', ahead of any removal that it had missed. A voucher now grants nothing after
+a wake until it is confirmed again, or 5 s have passed.
