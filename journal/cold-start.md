@@ -61,6 +61,10 @@ The last column is the time from the first start to the last lease in three runs
 collapse with the deputy, and no more than that. The losers are patches in the same directory. The deputy has not
 been through the start of 9,800.
 
+On real daemons, in `experiments/false-wait/recovery.yaml` with round trips of 100 ms, the last of a site's 69 laptops had
+tunnels again 2.0 and 1.1 s after the uplink returned, in two runs on a shared machine. Without the deputy the median
+laptop took 17.9 s and the last 45.8 s.
+
 The first idea was that a few scouts probe and then tell the LAN. It was not built: every laptop would still open paths
 the moment that leases can be had, which is the load that made the gateway a relay. A deputy is just a second relay. Nobody
 elects it. A device asks a linked neighbour with a lower key, which refers it to its own lowest, and so on down. Until one
