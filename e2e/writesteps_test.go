@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -40,14 +41,23 @@ type sweep struct {
 	cuts            map[string]int
 }
 
-// sweeps runs a test for a kill and for a power cut. The scenario's VICTIM is the device, and has a disk of its own.
+// sweeps runs a test for a kill and for a power cut, at once since they mostly wait.
+// VICTIM in the scenario's devices stands for the device and its disk.
 func sweeps(t *testing.T, victim, text string, test func(*sweep)) {
-	for _, how := range []scenario.Verb{scenario.Kill, scenario.PowerLoss} {
-		t.Run(victim+"/"+string(how), func(t *testing.T) {
-			l := labtest.Start(t, strings.ReplaceAll(text, "VICTIM", fmt.Sprintf("on: %s, own_disk: %t", victim, how == scenario.PowerLoss)))
-			test(newSweep(t, l, victim, how))
-		})
-	}
+	t.Run(victim, func(t *testing.T) {
+		t.Parallel()
+		var both sync.WaitGroup
+		defer both.Wait()
+		for _, how := range []scenario.Verb{scenario.Kill, scenario.PowerLoss} {
+			plan, err := scenario.Decode([]byte(strings.ReplaceAll(text, "VICTIM", fmt.Sprintf("on: %s, own_disk: %t", victim, how == scenario.PowerLoss))))
+			if err != nil {
+				t.Fatal(err)
+			}
+			both.Go(func() {
+				t.Run(string(how), func(t *testing.T) { test(newSweep(t, labtest.StartScenario(t, plan), victim, how)) })
+			})
+		}
+	})
 }
 
 func newSweep(t *testing.T, l *labtest.Lab, victim string, how scenario.Verb) *sweep {
