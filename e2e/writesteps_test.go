@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"context"
 	"encoding/hex"
 	"fmt"
 	"os"
@@ -67,10 +68,34 @@ func newSweep(t *testing.T, l *labtest.Lab, victim string, how scenario.Verb) *s
 // more is false once the work has twice run out of steps. Their number varies with how writes are batched.
 func (s *sweep) more() bool { return s.completed < 2 && !s.t.Failed() }
 
-// rest waits until the victim has stopped writing.
-func (s *sweep) rest() {
-	for before := -1; before != s.trap.Count(); time.Sleep(200 * time.Millisecond) {
-		before = s.trap.Count()
+// rest waits until the victim is held, or has stopped writing and owes the disk nothing.
+func (s *sweep) rest(sprung <-chan struct{}) {
+	s.Wait("it comes to rest", 40*time.Second, func() bool {
+		before, idle := s.trap.Count(), closed(sprung) || s.synced()
+		time.Sleep(200 * time.Millisecond)
+		return idle && before == s.trap.Count()
+	})
+}
+
+// synced imports nothing, which a daemon answers once all that it has written is durable.
+func (s *sweep) synced() bool {
+	service, err := api.Dial(s.StateDir(s.victim))
+	if err != nil {
+		return true
+	}
+	defer service.Close()
+	ctx, cancel := context.WithTimeout(s.t.Context(), 200*time.Millisecond)
+	defer cancel()
+	_, err = service.Import(ctx, chain.Bundle{}.Encode())
+	return err == nil
+}
+
+func closed(c <-chan struct{}) bool {
+	select {
+	case <-c:
+		return true
+	default:
+		return false
 	}
 }
 
@@ -83,16 +108,8 @@ func (s *sweep) cut(work func(), done func() bool) {
 		defer close(worked)
 		work()
 	}()
-	closed := func(c <-chan struct{}) bool {
-		select {
-		case <-c:
-			return true
-		default:
-			return false
-		}
-	}
 	s.Wait(fmt.Sprint("it reaches step ", s.step, ", or the end"), 40*time.Second, func() bool { return closed(sprung) || closed(worked) && done() })
-	s.rest() // a held device has this long to promise what it has not written
+	s.rest(sprung) // a held device has time to promise what it has not written
 	if steps, held := s.trap.Release(); held {
 		last := steps[len(steps)-1]
 		s.cuts[last.Call+" "+temporary.ReplaceAllString(filepath.Base(last.File), "")]++
@@ -256,7 +273,7 @@ func (s *sweep) changes(change string) {
 		}
 		id := s.Sign("admin1", "clinic1-1", args...)
 		s.WaitStatus("it holds the proposal", 20*time.Second, func(s api.Status) bool { return s.Waiting == 1 }, s.victim)
-		s.rest()
+		s.rest(nil)
 		accepted := func() bool { return s.Status(s.victim).Position == position && s.current() }
 		var approval lab.Result
 		s.cut(func() { approval = s.TrySign("admin2", s.victim, "approve", id) }, accepted)
@@ -332,7 +349,7 @@ func TestEveryWriteStepOfALease(t *testing.T) {
 			s.recovers()
 			outcomes := map[bool]int{}
 			for s.more() {
-				s.rest()
+				s.rest(nil)
 				sleepFor(s.Lab, slept, victim)
 				s.cut(func() { _ = s.TryDo(scenario.Step{Do: scenario.Resume, On: scenario.Selector{victim}}) }, renewed)
 				s.Fault(scenario.Partition, victim)
