@@ -100,6 +100,7 @@ func New(cfg Config) (*Mesh, error) {
 		invited:   map[wire.Key]time.Time{},
 	}
 	m.spread.rumours = map[rumourID]*rumour{}
+	m.spread.send = func(to wire.Key, datagram []byte) { cfg.Mux.Send(to, path.Urgent, datagram) }
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	return m, nil
 }

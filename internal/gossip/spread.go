@@ -20,18 +20,12 @@ const (
 	// handoff is an offer that also asks a voucher to send it to all the others,
 	// in case the sender's uplink is too thin to do so quickly.
 	handoff
-	// have names one that the sender holds, and want one that it lacks.
+	// have names some that the sender holds, and want some that it lacks.
 	have
 	want
+	// remind is a have that asks for a have in return.
+	remind
 )
-
-// waves are the times, from first holding an order, at which a device returns to
-// the neighbours that have not shown that they hold it too. The first wave only
-// names the order, and the rest repeat it. After the last, digests take over.
-var waves = [...]time.Duration{
-	60 * time.Millisecond, 180 * time.Millisecond, 350 * time.Millisecond, 700 * time.Millisecond,
-	1200 * time.Millisecond, 2 * time.Second, 3 * time.Second, 5 * time.Second, 8 * time.Second,
-}
 
 const (
 	// far is the round trip above which a link is a wide-area one. There a spare
@@ -55,6 +49,7 @@ type rumour struct {
 	began    time.Time
 	wave     int
 	fanned   bool
+	named    bool // to the near neighbours
 	holders  map[wire.Key]bool
 }
 
@@ -70,8 +65,13 @@ type spreader struct {
 	// neighbours is worked out ahead of need, to keep that work off an order's path.
 	neighbours atomic.Pointer[[]neighbour]
 
+	// send is the Mux's, on the channel for orders.
+	send func(to wire.Key, datagram []byte)
+
 	mu      sync.Mutex
 	rumours map[rumourID]*rumour
+	// roundAt is when the last round was, or the next is due.
+	roundAt time.Time
 }
 
 // Spread passes on an order or a proof that from brought, or that began here if
@@ -95,7 +95,7 @@ func (m *Mesh) Spread(body []byte, from wire.Key, old bool) {
 	if voucher && !fromVoucher && !old {
 		for _, n := range neighbours {
 			if n.voucher && n.far && len(sent) < handoffs && !v.IsBarred(n.key) {
-				m.cfg.Mux.Send(n.key, path.Urgent, append([]byte{handoff}, body...))
+				m.spread.send(n.key, append([]byte{handoff}, body...))
 				sent = append(sent, n.key)
 			}
 		}
@@ -104,7 +104,7 @@ func (m *Mesh) Spread(body []byte, from wire.Key, old bool) {
 	}
 	for _, n := range neighbours {
 		if n.key != from && (!r.fanned || !n.voucher) && (n.far && voucher || n.ward || flood && !voucher) && !v.IsBarred(n.key) {
-			m.cfg.Mux.Send(n.key, path.Urgent, r.datagram)
+			m.spread.send(n.key, r.datagram)
 		}
 	}
 
@@ -119,7 +119,7 @@ func (m *Mesh) Spread(body []byte, from wire.Key, old bool) {
 func (m *Mesh) fanOut(v *view.View, datagram []byte, but []wire.Key) {
 	for _, key := range v.Roster.Authority().Vouchers {
 		if key != v.Self && !slices.Contains(but, key) && !v.IsBarred(key) {
-			m.cfg.Mux.Send(key, path.Urgent, datagram)
+			m.spread.send(key, datagram)
 		}
 	}
 }
@@ -129,81 +129,6 @@ func (m *Mesh) members() []neighbour {
 		return *all
 	}
 	return nil
-}
-
-// repeat runs a rumour's next wave.
-func (m *Mesh) repeat(r *rumour) {
-	v := m.cfg.View()
-	m.spread.mu.Lock()
-	defer m.spread.mu.Unlock()
-	name, waiting := append([]byte{have}, r.id[:]...), false
-	for _, n := range m.members() {
-		switch {
-		case v.IsBarred(n.key):
-			continue
-		case r.wave == 0:
-			m.cfg.Mux.Send(n.key, path.Urgent, name)
-		case !r.holders[n.key]:
-			m.cfg.Mux.Send(n.key, path.Urgent, r.datagram)
-		}
-		waiting = waiting || !r.holders[n.key]
-	}
-	if r.wave++; !waiting && r.wave < len(waves) {
-		r.wave = len(waves) - 1 // stay until the end, to answer neighbours
-	}
-	if r.wave == len(waves) || m.ctx.Err() != nil {
-		delete(m.spread.rumours, r.id)
-		return
-	}
-	time.AfterFunc(time.Until(r.began.Add(waves[r.wave])), func() { m.repeat(r) })
-}
-
-// receiveUrgent runs on the port's reader, so that an order waits in no queue.
-func (m *Mesh) receiveUrgent(from wire.Key, datagram []byte) {
-	v := m.cfg.View()
-	if len(datagram) == 0 || !v.Known(from) {
-		return
-	}
-	var id rumourID
-	switch kind, rest := datagram[0], datagram[1:]; {
-	case kind == offer || kind == handoff:
-		if !m.cfg.Handler.ReceiveOrder(from, rest) {
-			return
-		}
-		id = idOf(rest)
-	case (kind == have || kind == want) && len(rest) == len(id):
-		id = rumourID(rest)
-	default:
-		return
-	}
-	if reply := m.note(from, datagram[0], id); reply != nil {
-		m.cfg.Mux.Send(from, path.Urgent, reply)
-	}
-}
-
-// note records what a datagram shows of its sender, and returns the reply, if any.
-func (m *Mesh) note(from wire.Key, kind byte, id rumourID) []byte {
-	m.spread.mu.Lock()
-	defer m.spread.mu.Unlock()
-	r := m.spread.rumours[id]
-	switch {
-	case r == nil && kind == have:
-		return append([]byte{want}, id[:]...)
-	case r == nil && kind == want:
-		return nil
-	case kind == want:
-		return r.datagram
-	case r != nil:
-		r.holders[from] = true
-		if v := m.cfg.View(); kind == handoff && !r.fanned && v.IsVoucher(v.Self) {
-			r.fanned = true
-			m.fanOut(v, r.datagram, []wire.Key{from})
-		}
-		if kind == have || r.wave == 0 { // the first wave will answer
-			return nil
-		}
-	}
-	return append([]byte{have}, id[:]...)
 }
 
 // survey works out the neighbours again.
