@@ -9,7 +9,6 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"runtime/debug"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -68,9 +67,6 @@ var _ api.Service = (*Daemon)(nil)
 // diskPatience is how long to wait for a command or a dying daemon to release the database.
 const diskPatience = 3 * time.Second
 
-// userspaceGC trades some speed for memory in the mode that small devices use.
-const userspaceGC = 35
-
 // Start runs a device until Close.
 func Start(cfg Config) (*Daemon, error) {
 	if err := path.CheckAddrs(cfg.Endpoints); err != nil {
@@ -81,7 +77,7 @@ func Start(cfg Config) (*Daemon, error) {
 		return nil, err
 	}
 	if cfg.Tunnel.Userspace && os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(userspaceGC) // not sooner: loading makes little garbage, and would be marked over and over
+		paceCollector() // not sooner: loading makes little garbage, and would be marked over and over
 	}
 	if err := d.goOnline(); err != nil {
 		return nil, errors.Join(err, d.Close())

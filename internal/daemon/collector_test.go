@@ -1,0 +1,31 @@
+package daemon
+
+import (
+	"runtime"
+	"runtime/metrics"
+	"testing"
+	"time"
+)
+
+func TestTheCollectorTightensAsTheHeapGrows(t *testing.T) {
+	paceCollector()
+	settles := func(want func(percent uint64) bool) bool {
+		percent := []metrics.Sample{{Name: "/gc/gogc:percent"}}
+		for range 500 {
+			runtime.GC()
+			if metrics.Read(percent); want(percent[0].Value.Uint64()) {
+				return true
+			}
+			time.Sleep(10 * time.Millisecond)
+		}
+		return false
+	}
+	large := make([]byte, 64<<20)
+	if !settles(func(percent uint64) bool { return percent == leastGrowth }) {
+		t.Error("a large heap may still grow by more than the least")
+	}
+	runtime.KeepAlive(large)
+	if !settles(func(percent uint64) bool { return percent > leastGrowth }) {
+		t.Error("a small heap got no more room")
+	}
+}
