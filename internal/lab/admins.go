@@ -90,12 +90,16 @@ func (l *Lab) proposal(s scenario.Step) []string {
 }
 
 // approve runs one admin's command. An admin does one thing at a time, and
-// approves a change once `pending` at their device lists it.
+// approves a change once `pending` at their device lists it, or `log` does because
+// others were quicker.
 func (l *Lab) approve(ctx context.Context, c Command) Result {
 	if id := c.Args[len(c.Args)-1]; c.Args[0] == "approve" && id != "--all" {
 		_ = Poll(ctx, spreadPatience, func() bool { // the approval itself reports the failure
-			r := l.Run(ctx, Command{Device: c.Device, Args: []string{"pending", "--json"}})
-			return r.Exit != 0 || strings.Contains(r.Stdout, id)
+			lists := func(args ...string) bool {
+				r := l.Run(ctx, Command{Device: c.Device, Args: args})
+				return r.Exit != 0 || strings.Contains(r.Stdout, id)
+			}
+			return lists("pending", "--json") || lists("log", "--json", "--last", "100")
 		})
 	}
 	l.mu.Lock()
