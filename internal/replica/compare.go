@@ -16,6 +16,9 @@ const (
 	resettle = 5 * time.Minute
 	// grace is how long a device waits for its feed before it pulls from elsewhere.
 	grace = 100 * time.Millisecond
+	// A feed that has delivered within busyFeed is at work, and may be batching.
+	// It gets up to busyGrace, or each pull's announcement would set off more pulls.
+	busyFeed, busyGrace = pushEvery * 3 / 2, 3 * time.Second
 
 	maxItems   = 1 << 18
 	maxMissing = 64

@@ -142,7 +142,7 @@ func TestALaptopSyncsAnAddOnceAndALoneVoteSoon(t *testing.T) {
 	gateways, laptops := m.clinics(1, 3)
 	desk, d := laptops[0], laptops[1]
 	m.patient = true
-	before := d.syncs
+	clear(d.syncs)
 	n := chaintest.Child(m.org.Head, m.org.Add(newcomer("new")))
 	for _, admin := range m.org.Quorum(n) {
 		desk.take(records(m.org.Vote(n.Entry, admin)))
@@ -153,8 +153,8 @@ func TestALaptopSyncsAnAddOnceAndALoneVoteSoon(t *testing.T) {
 	}
 	gateways[0].take(chain.Bundle{Seals: []chain.Certificate{*m.org.Accept(n).Seal}})
 	m.await("the laptop accepts it", 3*hop, func() bool { return len(d.saw(view.Accepted)) == 1 })
-	if d.syncs != before+1 {
-		t.Errorf("it synced %d times", d.syncs-before)
+	if len(d.syncs) != 1 {
+		t.Errorf("it synced %d times", len(d.syncs))
 	}
 
 	n = chaintest.Child(m.org.Head, m.org.Add(newcomer("newer")))

@@ -15,6 +15,8 @@ type link struct {
 	member bool
 	// News is pushed both ways over a link that either end follows.
 	following, followed bool
+	// deskUntil is when a follower that has brought news goes back to getting batches.
+	deskUntil time.Duration
 
 	claim
 	comparison
@@ -25,6 +27,8 @@ type neighbours struct {
 	links []*link // by key, so that a simulation replays exactly
 	// feed is the voucher or other member that this device follows first, or zero.
 	feed wire.Key
+	// fedAt is when the feed last delivered.
+	fedAt time.Duration
 }
 
 func (n *neighbours) find(peer wire.Key) (int, bool) {
@@ -131,6 +135,20 @@ type claim struct {
 	unsure bool
 	// notBefore gives the feed time to push what a neighbour has announced.
 	notBefore time.Duration
+}
+
+// fromGateway reports whether peer is the one voucher that this device follows.
+func (r *Replica) fromGateway(peer wire.Key) bool {
+	a := r.ledger.Roster().Authority()
+	return peer == r.feed && a.IsVoucher(peer) && !a.IsVoucher(r.self)
+}
+
+// pullAt returns when to pull what a peer has announced.
+func (r *Replica) pullAt(l *link) time.Duration {
+	if l.following || l.notBefore == 0 {
+		return l.notBefore
+	}
+	return max(l.notBefore, min(r.fedAt+busyFeed, l.notBefore+busyGrace))
 }
 
 // ahead reports whether a peer claims anything that is still not held.

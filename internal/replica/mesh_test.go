@@ -50,7 +50,7 @@ type device struct {
 	// full stops the disk from syncing.
 	full     bool
 	seq      uint64
-	syncs    int
+	syncs    map[uint64]bool // by the last batch of each
 	urgent   []replica.Urgent
 	view     *view.View
 	events   []view.Event
@@ -101,6 +101,7 @@ func (d *device) boot() {
 	if d.Replica, err = d.open(); err != nil {
 		d.m.Fatalf("%s does not start: %v", d.name, err)
 	}
+	d.syncs = map[uint64]bool{}
 	d.received, d.wake, d.seq = map[replica.Kind]int{}, 0, 0
 	d.drain()
 }
@@ -196,7 +197,7 @@ func (d *device) drain() {
 func (d *device) sync() {
 	if !d.full {
 		d.disk.Sync()
-		d.syncs++
+		d.syncs[d.seq] = true
 		d.Synced(d.time(), d.seq)
 	}
 }

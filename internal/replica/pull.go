@@ -98,7 +98,7 @@ func (r *Replica) fetchFrom(members bool) {
 		ahead := r.ahead(l)
 		switch {
 		case !ahead && !backfill, l.asked && !r.due(l.sentAt+abandon):
-		case ahead && r.due(l.notBefore):
+		case ahead && r.due(r.pullAt(l)):
 			news = r.sooner(news, l)
 		case !ahead && r.due(l.dryUntil):
 			old = r.sooner(old, l)
@@ -174,7 +174,12 @@ func (r *Replica) receiveAnswer(from wire.Key, m answer) error {
 	}
 	before := wire.Encode(r.ledger.Want())
 	news, err := r.offered(from, m.Objects)
-	r.spread(from, news, pulled)
+	if r.fromGateway(from) { // it announces to its whole site what is too large to push
+		r.spread(from, news, pushed)
+		r.fedAt = r.now.Boot
+	} else {
+		r.spread(from, news, pulled)
+	}
 	useful := !news.Fresh.Empty() || !bytes.Equal(before, wire.Encode(r.ledger.Want()))
 	if m.Objects.Empty() && m.Objects.Log == r.cfg.Scope.Log || useful && errors.Is(err, wire.ErrReplayed) {
 		err = nil

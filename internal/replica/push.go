@@ -11,18 +11,40 @@ const (
 	// maxPush is the most that is sent unasked. More is announced, and pulled from one peer.
 	maxPush = 16 << 10
 
-	// Each push wakes a whole site and makes it write to disk. So after pushBurst
-	// in a row, votes go to a voucher's followers together, once in pushEvery.
-	pushBurst = 16
-	pushEvery = 250 * time.Millisecond
+	// Each push wakes a whole site, and a seal makes it write to disk. So after pushBurst
+	// pushes in a row, or sealBurst seals, they go to a voucher's followers together,
+	// once in pushEvery.
+	pushBurst, sealBurst = 20, 8
+	pushEvery            = time.Second
+	// deskFor is how long a follower that has brought news gets everything at once,
+	// since an admin is at work there.
+	deskFor = time.Minute
 )
 
 type pusher struct {
 	// withheld is imported news that waits for the quiet after its order to end.
 	withheld *chain.News
-	// batch waits for batchAt, and is for the followers that are not vouchers.
-	batch   chain.Bundle
-	batchAt time.Duration
+	// batch is for the followers that are not vouchers or desks.
+	batch         chain.Bundle
+	pushes, seals allowance
+}
+
+// An allowance is the time from which the next push may go. Unused time adds up to a burst.
+type allowance time.Duration
+
+func (a *allowance) spend(now time.Duration, burst time.Duration) {
+	*a = allowance(min(max(time.Duration(*a), now-burst*pushEvery), now) + pushEvery)
+}
+
+// batchAt is when the batch may go.
+func (p *pusher) batchAt() time.Duration {
+	switch {
+	case p.batch.Empty():
+		return Never
+	case len(p.batch.Seals) > 0:
+		return time.Duration(min(p.pushes, p.seals))
+	}
+	return time.Duration(p.pushes)
 }
 
 // An origin is the way by which news reached this device.
@@ -44,6 +66,12 @@ func (r *Replica) spread(from wire.Key, news chain.News, o origin) {
 		return
 	}
 	r.spreadWithheld() // parents go before their children
+	if l := r.link(from); l != nil && r.batches(l) {
+		if !r.batch.Empty() {
+			r.push(l, r.pushMessage(r.batch))
+		}
+		l.deskUntil = r.now.Boot + deskFor
+	}
 	announce := o == pulled || news.Jumped
 	var body []byte
 	if !announce {
@@ -70,7 +98,7 @@ func (r *Replica) spread(from wire.Key, news chain.News, o origin) {
 	b, fresh := &r.batch, &news.Fresh
 	b.Records, b.Votes, b.Seals = append(b.Records, fresh.Records...), append(b.Votes, fresh.Votes...), append(b.Seals, fresh.Seals...)
 	b.Orders, b.Proofs = append(b.Orders, fresh.Orders...), append(b.Proofs, fresh.Proofs...)
-	if len(news.Accepted) > 0 || r.batchAt <= r.now.Boot {
+	if r.batchAt() <= r.now.Boot {
 		r.pushBatch(from)
 	}
 }
@@ -78,7 +106,7 @@ func (r *Replica) spread(from wire.Key, news chain.News, o origin) {
 // batches reports whether a link leads only down the tree. Votes are never held
 // back between vouchers, where they add up to an order or a saved entry.
 func (r *Replica) batches(l *link) bool {
-	return l.member && l.followed && !l.following && !r.ledger.Roster().Authority().IsVoucher(l.peer)
+	return l.member && l.followed && !l.following && l.deskUntil <= r.now.Boot && !r.ledger.Roster().Authority().IsVoucher(l.peer)
 }
 
 func (r *Replica) pushBatch(except wire.Key) {
@@ -91,8 +119,10 @@ func (r *Replica) pushBatch(except wire.Key) {
 			r.push(l, body)
 		}
 	}
+	if r.pushes.spend(r.now.Boot, pushBurst); len(r.batch.Seals) > 0 {
+		r.seals.spend(r.now.Boot, sealBurst)
+	}
 	r.batch = chain.Bundle{}
-	r.batchAt = min(max(r.batchAt, r.now.Boot-pushBurst*pushEvery), r.now.Boot) + pushEvery
 }
 
 func (r *Replica) pushMessage(b chain.Bundle) []byte {
@@ -120,19 +150,15 @@ func (r *Replica) pushDue() {
 	if r.quietUntil <= r.now.Boot {
 		r.spreadWithheld()
 	}
-	if !r.batch.Empty() && r.batchAt <= r.now.Boot {
+	if r.batchAt() <= r.now.Boot {
 		r.pushBatch(wire.Key{})
 	}
 }
 
 // pushAt is when pushDue next has something to do.
 func (r *Replica) pushAt() time.Duration {
-	at := Never
 	if r.withheld != nil {
-		at = r.quietUntil
+		return min(r.quietUntil, r.batchAt())
 	}
-	if !r.batch.Empty() {
-		at = min(at, r.batchAt)
-	}
-	return at
+	return r.batchAt()
 }

@@ -119,6 +119,9 @@ func (r *Replica) receiveUrgent(from wire.Key, payload []byte) error {
 func (r *Replica) receivePush(from wire.Key, m push) error {
 	news, err := r.offered(from, m.Objects)
 	r.spread(from, news, pushed)
+	if r.fromGateway(from) {
+		r.fedAt = r.now.Boot
+	}
 	if l := r.link(from); l != nil {
 		l.length = m.Length
 		l.unsure = l.unsure || errors.Is(err, chain.ErrMissing)

@@ -20,6 +20,17 @@ type secretHost struct {
 func (h *secretHost) Member(key wire.Key) bool { return h.r.v.member(key) }
 func (h *secretHost) Links() []wire.Key        { return h.r.members() }
 
+// Onward leaves a site to its gateway, unless the secret had to come by another way.
+func (h *secretHost) Onward(from wire.Key) (peers []wire.Key) {
+	usual := h.r.fromGateway(from)
+	for _, l := range h.r.links {
+		if l.member && (!usual || l.followed) {
+			peers = append(peers, l.peer)
+		}
+	}
+	return peers
+}
+
 func (h *secretHost) Send(to wire.Key, m secret.Message) {
 	if body := (VoucherMessage{Secret: &m}).Frame(); h.r.link(to) != nil {
 		h.r.send(to, body)
@@ -29,7 +40,7 @@ func (h *secretHost) Send(to wire.Key, m secret.Message) {
 }
 
 func (h *secretHost) Save(record []byte) {
-	h.r.put(secretKey, record)
+	h.r.next.Writes.Put(secretKey, record) // at leisure, since a lost secret is fetched again
 	h.r.republish()
 	if newest := h.r.v.ring.Held()[0].Epoch; newest > h.epoch {
 		h.epoch = newest

@@ -278,11 +278,31 @@ func TestABurstOfVotesReachesASiteInFewPushes(t *testing.T) {
 			t.Fatalf("vote %d was held back from a voucher", i)
 		}
 	}
-	m.await("the last arrives", 250*hop, func() bool { return far.Ledger().Node(n.Hash) != nil })
+	m.await("the last arrives", time.Second, func() bool { return far.Ledger().Node(n.Hash) != nil })
 	if pushes > 30 {
 		t.Errorf("200 votes in 2 s came in %d messages", pushes)
 	}
 	t.Logf("%d messages", pushes)
+}
+
+func TestABurstOfSealsReachesADeskAtOnceAndOthersTogether(t *testing.T) {
+	m := newMesh(t, 10, 4)
+	gateways, laptops := m.clinics(2, 4)
+	desk, other := laptops[0], laptops[2]
+	m.patient = true
+	clear(other.syncs)
+	for i := range 100 {
+		n := chaintest.Child(m.org.Head, m.org.Add(newcomer(laptop(99, i))))
+		desk.take(records(m.org.Vote(n.Entry, m.org.Quorum(n)...)))
+		m.run(25*hop, nil)
+		gateways[0].take(chain.Bundle{Seals: []chain.Certificate{*m.org.Accept(n).Seal}})
+		m.await("the desk has the seal", 2*hop, desk.atHead)
+		m.run(25*hop, nil)
+	}
+	m.await("the last arrives", time.Second+5*hop, other.atHead)
+	if len(other.syncs) > 25 {
+		t.Errorf("100 entries in 5 s took %d syncs", len(other.syncs))
+	}
 }
 
 func TestAWakingDeviceComparesAtOnce(t *testing.T) {

@@ -49,6 +49,8 @@ type Host interface {
 	Member(key wire.Key) bool
 	// Links returns the peers to which there is a standing link.
 	Links() []wire.Key
+	// Onward returns those of Links that may not have had a secret which came from a peer.
+	Onward(from wire.Key) []wire.Key
 	// Send uses a link if there is one.
 	Send(to wire.Key, m Message)
 	// Save stores the record that Config.Stored brings back, when Held has changed.
@@ -154,7 +156,7 @@ func (r *Ring) take(from wire.Key, s Secret) bool {
 	slices.SortFunc(held, func(a, b Held) int { return cmp.Compare(b.Epoch, a.Epoch) })
 	r.held = held[:min(len(held), maxHeld)]
 	r.cfg.Host.Save(wire.Encode(stored{Version: storedVersion, Held: r.held}))
-	for _, peer := range r.cfg.Host.Links() {
+	for _, peer := range r.cfg.Host.Onward(from) {
 		if peer != from && epoch == r.epoch() {
 			r.give(peer)
 		}
