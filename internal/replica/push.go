@@ -32,8 +32,8 @@ type pusher struct {
 // An allowance is the time from which the next push may go. Unused time adds up to a burst.
 type allowance time.Duration
 
-func (a *allowance) spend(now time.Duration, burst time.Duration) {
-	*a = allowance(min(max(time.Duration(*a), now-burst*pushEvery), now) + pushEvery)
+func (a *allowance) spend(now, burst time.Duration) {
+	*a = allowance(min(max(time.Duration(*a), now-burst), now) + pushEvery)
 }
 
 // batchAt is when the batch may go.
@@ -119,8 +119,8 @@ func (r *Replica) pushBatch(except wire.Key) {
 			r.push(l, body)
 		}
 	}
-	if r.pushes.spend(r.now.Boot, pushBurst); len(r.batch.Seals) > 0 {
-		r.seals.spend(r.now.Boot, sealBurst)
+	if r.pushes.spend(r.now.Boot, pushBurst*pushEvery); len(r.batch.Seals) > 0 {
+		r.seals.spend(r.now.Boot, sealBurst*pushEvery)
 	}
 	r.batch = chain.Bundle{}
 }

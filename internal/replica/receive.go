@@ -118,10 +118,12 @@ func (r *Replica) receiveUrgent(from wire.Key, payload []byte) error {
 
 func (r *Replica) receivePush(from wire.Key, m push) error {
 	news, err := r.offered(from, m.Objects)
-	r.spread(from, news, pushed)
 	if r.fromGateway(from) {
 		r.fedAt = r.now.Boot
+	} else if len(news.Urgent.Orders) > 0 { // the signatures met here, so the sender may hold only its own
+		r.send(from, r.next.Urgent[len(r.next.Urgent)-1].Body)
 	}
+	r.spread(from, news, pushed)
 	if l := r.link(from); l != nil {
 		l.length = m.Length
 		l.unsure = l.unsure || errors.Is(err, chain.ErrMissing)

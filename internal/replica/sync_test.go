@@ -35,6 +35,17 @@ func TestAnOrderBarsBeforeAnythingElseHappens(t *testing.T) {
 	}
 }
 
+func TestADeskLearnsAtOnceThatItsSignatureDecided(t *testing.T) {
+	m := newMesh(t, 10, 2)
+	gateways, laptops := m.clinics(2, 2)
+	desk, stolen := laptops[0], []wire.Key{m.org.Key(laptop(9, 1))}
+	m.tamper = func(*device, *device, []byte) []byte { return nil }
+	gateways[0].take(chain.Bundle{Orders: []chain.Order{m.org.Order(stolen, m.org.Admins[:4]...)}})
+	m.tamper = nil
+	desk.take(chain.Bundle{Orders: []chain.Order{m.org.Order(stolen, m.org.Admins[4])}})
+	m.await("the desk bars the key", 2*hop, func() bool { return desk.view.IsBarred(stolen[0]) })
+}
+
 // removeByVotes has five admins vote one at a time at a device, and then seals the entry.
 func (m *mesh) removeByVotes(name string, desk, sealer *device) {
 	n := chaintest.Child(m.org.Head, m.org.Remove(name))
