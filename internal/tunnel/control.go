@@ -43,7 +43,11 @@ func (t *Tunnel) control() {
 				p.stopAsking()
 			}
 			return
-		case l := <-t.letters:
+		case l := <-t.replies:
+			t.read(l)
+		case l := <-t.initiations:
+			t.read(l)
+		case l := <-t.checks:
 			t.read(l)
 		case p := <-t.wanted:
 			t.connect(p)
@@ -62,6 +66,9 @@ func (t *Tunnel) control() {
 		case <-sweep:
 			sweep = nil
 			t.sweep()
+		}
+		for range len(t.replies) {
+			t.read(<-t.replies)
 		}
 		if sweep == nil && t.busy() {
 			sweep = time.After(sweepEvery)
@@ -196,7 +203,7 @@ func (t *Tunnel) connect(p *peer) {
 	switch {
 	case p.wg == nil && !p.phone && t.unanswered() >= maxUnanswered:
 		if t.refuses(p.key) == "" {
-			t.post(p, note{Kind: check})
+			t.invite(p)
 		}
 	case !t.configure(p):
 	case p.usable(t.uptime()):
@@ -205,6 +212,14 @@ func (t *Tunnel) connect(p *peer) {
 		t.remind(p)
 	default:
 		t.initiate(p, maxUnanswered)
+	}
+}
+
+// invite asks p to start a handshake, or to use the one that it has made.
+func (t *Tunnel) invite(p *peer) {
+	if now := t.uptime(); now >= p.nextInvite.get() {
+		p.nextInvite.set(now + t.spacing())
+		t.post(p, note{Kind: check})
 	}
 }
 

@@ -52,7 +52,7 @@ type crossed struct {
 func (t *Tunnel) ask(p *peer, packet []byte) {
 	secrets := t.cfg.View().Secrets
 	a := &asking{secrets: secrets, began: t.uptime(), note: note{
-		Kind: initiation, Packet: bytes.Clone(packet), Stamp: t.cfg.Clock.Now().Wall.UnixNano(), Epochs: epochs(secrets), Newest: newest(secrets),
+		Kind: initiation, Sent: t.uptime(), Packet: bytes.Clone(packet), Stamp: t.cfg.Clock.Now().Wall.UnixNano(), Epochs: epochs(secrets), Newest: newest(secrets),
 	}}
 	first := a.note
 	p.mu.Lock()
@@ -62,18 +62,26 @@ func (t *Tunnel) ask(p *peer, packet []byte) {
 	t.post(p, first)
 }
 
+// askAgain hushes WireGuard, and repeats the initiation unless the last copy may still be in a queue.
 func (t *Tunnel) askAgain(p *peer, a *asking) {
+	now := t.uptime()
 	p.mu.Lock()
-	current := p.asking == a && t.uptime()-a.began < askingFor && t.ctx.Err() == nil
+	current := p.asking == a && now-a.began < askingFor && t.ctx.Err() == nil
 	if current {
 		a.repeat.Reset(laterRepeat)
 	}
+	// Repeats back off, unless packets keep coming.
+	quiet := now - max(a.began, p.used.get())
+	due := now-a.note.Sent >= max(quiet/2, t.spacing())
+	if due {
+		a.note.Sent = now
+	}
 	n, waiting := a.note, !a.replied
 	p.mu.Unlock()
-	if current && waiting && t.uptime()-a.began <= patience-device.RekeyTimeout {
+	if current && waiting && now-a.began <= patience-device.RekeyTimeout {
 		p.hush()
 	}
-	if current && t.refuses(p.key) == "" {
+	if current && due && t.refuses(p.key) == "" {
 		t.post(p, n)
 	}
 }
@@ -125,11 +133,10 @@ func (t *Tunnel) prove(p *peer, s *session) {
 }
 
 // read runs on the control goroutine.
-func (t *Tunnel) read(l letter) {
-	n, err := decodeNote(l.body)
-	v := t.cfg.View()
+func (t *Tunnel) read(l *letter) {
+	n, v := l.note, t.cfg.View()
 	m, ok := v.Member(l.from)
-	if err != nil || !ok || m.Phone() {
+	if !ok || m.Phone() {
 		t.counts.drop(wire.ErrMalformed, 1)
 		return
 	}
@@ -164,6 +171,7 @@ func (t *Tunnel) answer(v *view.View, m *roster.Member, n note) {
 		return
 	case last.reply.Kind == 0 || n.Stamp > last.stamp:
 	case n.Stamp == last.stamp:
+		last.reply.Sent = n.Sent
 		t.post(p, last.reply)
 		return
 	case last.nonce == [16]byte{} || n.Nonce != last.nonce:
@@ -198,7 +206,7 @@ func (t *Tunnel) answer(v *view.View, m *roster.Member, n note) {
 		return
 	}
 	p.mu.Lock()
-	reply := note{Kind: response, Packet: p.response, Stamp: n.Stamp, Epochs: epochs(secret), Newest: newest(v.Secrets)}
+	reply := note{Kind: response, Packet: p.response, Stamp: n.Stamp, Sent: n.Sent, Epochs: epochs(secret), Newest: newest(v.Secrets)}
 	p.mu.Unlock()
 	p.answered = answered{stamp: n.Stamp, reply: reply}
 	t.peers.expect(p, &session{local: field(reply.Packet, 1), remote: msg.Sender, with: n.Life, began: t.uptime()})
@@ -226,6 +234,9 @@ func (t *Tunnel) replied(v *view.View, m *roster.Member, n note) {
 	first := !a.replied
 	a.replied = true
 	p.mu.Unlock()
+	if first {
+		t.lag.add(t.uptime()-n.Sent, t.uptime())
+	}
 	// A copy goes to WireGuard too, which may have been too busy for the first.
 	if s := p.unproven.Load(); first || s != nil && s.remote != field(n.Packet, 1) {
 		t.forgetLapse(p, n)
@@ -258,7 +269,7 @@ func (t *Tunnel) checked(m *roster.Member, n note) {
 			}
 		}
 	}
-	if t.unanswered() >= maxInvited {
+	if t.unanswered() >= t.invitable() {
 		return
 	}
 	if p := t.open(m); p != nil && !p.awaitedFrom(n.Life, now) {
@@ -288,7 +299,7 @@ func (t *Tunnel) sending(p *peer, packets [][]byte) {
 
 // doubt asks p whether it still has a session.
 func (t *Tunnel) doubt(p *peer, index uint32) {
-	p.nextCheck.set(t.uptime() + checkAfter)
+	p.nextCheck.set(t.uptime() + max(checkAfter, t.spacing()))
 	p.doubted.Store(true)
 	t.post(p, note{Kind: check, Index: index})
 }

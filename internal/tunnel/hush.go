@@ -32,7 +32,7 @@ func (p *peer) awaited(now time.Duration) bool {
 // remind asks an awaited peer for a first packet, once that is overdue.
 func (t *Tunnel) remind(p *peer) {
 	if s := p.unproven.Load(); s != nil && t.uptime()-s.began >= checkAfter {
-		t.post(p, note{Kind: check})
+		t.invite(p)
 	}
 }
 

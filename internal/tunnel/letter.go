@@ -52,12 +52,14 @@ type note struct {
 	Reopened time.Duration `cbor:"9,keyasint,omitempty"`
 	// Life changes whenever the sender has forgotten its sessions with the receiver.
 	Life uint64 `cbor:"10,keyasint,omitempty"`
+	// Sent is the initiator's uptime when it sent this copy of an initiation. The response echoes it.
+	Sent time.Duration `cbor:"11,keyasint,omitempty"`
 }
 
 // A letter is a note as it arrived: from a known sender, but perhaps replayed.
 type letter struct {
 	from wire.Key
-	body []byte
+	note
 }
 
 func decodeNote(body []byte) (note, error) {
@@ -94,19 +96,35 @@ func (t *Tunnel) post(to *peer, n note) {
 
 // receiveLetter runs on the Mux's reader, so it only queues.
 func (t *Tunnel) receiveLetter(from wire.Key, body []byte) {
-	refusal := t.refuses(from)
+	if refusal := t.queueLetter(from, body); refusal != "" {
+		t.counts.drop(refusal, 1)
+	}
+}
+
+func (t *Tunnel) queueLetter(from wire.Key, body []byte) wire.Refusal {
 	if len(body) > maxNoteBytes {
-		refusal = wire.ErrOversized
+		return wire.ErrOversized
 	}
-	if refusal == "" {
-		select {
-		case t.letters <- letter{from, body}:
-			return
-		default:
-			refusal = ErrQueueFull
-		}
+	if refusal := t.refuses(from); refusal != "" {
+		return refusal
 	}
-	t.counts.drop(refusal, 1)
+	n, err := decodeNote(body)
+	if err != nil {
+		return wire.ErrMalformed
+	}
+	queue := t.replies
+	switch n.Kind {
+	case initiation:
+		queue = t.initiations
+	case check:
+		queue = t.checks
+	}
+	select {
+	case queue <- &letter{from, n}:
+		return ""
+	default:
+		return ErrQueueFull
+	}
 }
 
 func epochs(secrets []view.Secret) (list []uint64) {

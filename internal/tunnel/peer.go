@@ -36,6 +36,7 @@ type peer struct {
 	used       moment // when the gate last passed a packet
 	expires    moment // when the session stops being usable
 	nextWanted moment // when a held packet may next prompt a handshake
+	nextInvite moment // when it may next be asked for one
 	nextCheck  moment // when to ask whether it has lost the session; 0 if it has answered all we sent
 	// doubted is set from a check until it is next heard.
 	doubted atomic.Bool

@@ -95,13 +95,15 @@ type Tunnel struct {
 	port              atomic.Uint32
 	peers             peerTable
 	term              term
+	lag               lag
 	pings             pingTable
 	counts            counters
 
 	// What the control goroutine waits for.
 	changed chan struct{}
 	wanted  chan *peer
-	letters chan letter
+	// Letters queue by kind, so that new work cannot crowd out what is half done.
+	replies, initiations, checks chan *letter
 	// tried is the control goroutine's list of peers that it has asked for a session.
 	tried []*peer
 	// swept is the view that every peer was last checked against.
@@ -131,7 +133,8 @@ func open(cfg Config, openStack func(*Tunnel) error) (*Tunnel, error) {
 	}
 	t := &Tunnel{
 		cfg: cfg, start: time.Now(), policy: policy.NewGate(),
-		changed: make(chan struct{}, 1), wanted: make(chan *peer, queuedControl), letters: make(chan letter, queuedControl),
+		changed: make(chan struct{}, 1), wanted: make(chan *peer, queuedControl),
+		replies: make(chan *letter, queuedControl), initiations: make(chan *letter, queuedControl), checks: make(chan *letter, queuedControl),
 		warnings: map[string][]string{},
 	}
 	t.peers.byKey, t.peers.byIndex, t.peers.waiting = map[wire.Key]*peer{}, map[uint32]*peer{}, map[*peer]struct{}{}

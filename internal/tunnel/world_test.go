@@ -48,6 +48,9 @@ type world struct {
 	nodes  map[wire.Key]*node
 	lose   func(from, to *node, body []byte) bool
 	closed chan struct{}
+	// cost is what each packet takes of one processor that all nodes share, which is busy until then.
+	cost time.Duration
+	busy time.Time
 }
 
 // newWorld has one network, whose first device is a voucher.
@@ -60,7 +63,10 @@ func newWorld(t *testing.T, names ...string) *world {
 	w.org = chaintest.New(chaintest.Spec{Seed: 1, Admins: 1, Devices: devices, Cheap: true})
 	t.Cleanup(func() {
 		close(w.closed)
-		time.Sleep(2 * w.delay)
+		w.mu.Lock()
+		backlog := max(time.Until(w.busy), 0)
+		w.mu.Unlock()
+		time.Sleep(backlog + 2*w.delay)
 	})
 	return w
 }
@@ -186,7 +192,8 @@ func (n *node) fly(to wire.Key, body []byte, note bool) {
 	n.w.mu.Lock()
 	defer n.w.mu.Unlock()
 	if far := n.w.nodes[to]; far != nil && (n.w.lose == nil || !n.w.lose(n, far, body)) && len(far.flights) < cap(far.flights) {
-		far.flights <- flight{time.Now().Add(n.w.delay), n.member.Key, bytes.Clone(body), note}
+		n.w.busy = time.Now().Add(max(time.Until(n.w.busy), 0) + n.w.cost)
+		far.flights <- flight{n.w.busy.Add(n.w.delay), n.member.Key, bytes.Clone(body), note}
 	}
 }
 
