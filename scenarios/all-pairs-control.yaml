@@ -11,5 +11,7 @@ traffic:
   - {kind: pairs, from: [all, "!spare"], every: 85s}
 steps:
   - {at: 100s, do: sample, label: live}
+  # The second rekeys begin at 340 s. Up to here each pair has made exactly one.
+  - {at: 330s, do: sample, label: rekeyed}
 duration: 345s
 expect: [tunnels]

@@ -14,5 +14,7 @@ traffic:
 steps:
   - {at: 100s, do: sample, label: live}
   - {at: 165s, do: remove, on: spare, each: 4s}
+  # The second rekeys begin at 340 s. Up to here each pair has made exactly one.
+  - {at: 330s, do: sample, label: rekeyed}
 duration: 345s
 expect: [one-chain, never-lost, cut-off, tunnels]
