@@ -42,11 +42,11 @@ func (p *peer) awaitedFrom(life uint64, now time.Duration) bool {
 	return s != nil && s.with == life && p.awaited(now)
 }
 
-// working reports whether p's session needs no successor: it is young, WireGuard
-// has sent on it, and it has not stayed silent both after a check and for WireGuard's 15 s.
+// working reports whether p's session needs no successor: it is young, no packet is
+// stuck for want of its key, and it has not stayed silent both after a check and for WireGuard's 15 s.
 func (p *peer) working(now time.Duration) bool {
 	s := p.current.Load()
-	if s == nil || !s.used.Load() || now-s.began >= device.RekeyAfterTime {
+	if s == nil || !s.used.Load() && p.staged.get() != 0 || now-s.began >= device.RekeyAfterTime {
 		return false
 	}
 	return !p.doubted.Load() || now-s.began < device.KeepaliveTimeout+device.RekeyTimeout

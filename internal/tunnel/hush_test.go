@@ -58,6 +58,20 @@ func TestAnEarlyAnswerCostsNoSecondHandshake(t *testing.T) {
 			t.Errorf("%d initiations, want 2; %d and %d packets", initiations.Load(), b.got(a), a.got(b))
 		}
 	})
+	simulateCase(t, "to a packet that makes the peer rekey", func(t *testing.T) {
+		w := newWorld(t, "a", "b")
+		a, b, initiations := w.up("a"), w.up("b"), w.countInitiations()
+		b.send(a)
+		time.Sleep(170 * time.Second)
+		a.stall.Store(int64(10 * w.delay))
+		a.send(b)
+		time.Sleep(w.delay / 2)
+		a.stall.Store(0)
+		time.Sleep(time.Minute)
+		if initiations.Load() != 2 || !passes(a, b) {
+			t.Errorf("%d initiations, want 2", initiations.Load())
+		}
+	})
 	simulateCase(t, "to a packet", func(t *testing.T) {
 		w := newWorld(t, "a", "b")
 		a, b, initiations := w.up("a"), w.up("b"), w.countInitiations()
