@@ -33,7 +33,3 @@ handshakes: the first and WireGuard's rekey (`QMESH_LONG=1 go test ./e2e -run Pa
 **Testing notes.** wireguard-go's finalizers touch channels from outside a `synctest` bubble, so those tests turn the collector
 off. Simulated time starts in 2000, so an initiation recorded outside the bubble is a real one from the future. That is
 the only test of WireGuard's own timestamp: no test sets a machine's clock.
-
-**Held packets outlived a lapse.** The independent scenario `dark-clinic` failed once, at 58403e5. A device that still had its lease held eight
-packets for a peer that had lapsed, then lapsed itself. Both renewed after the partition, and the packets arrived 31 s late. No tunnel had been open
-during the lapse, but nothing from before one should cross after it. A lapse now discards what is held.
