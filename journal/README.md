@@ -31,6 +31,8 @@ the day, often from a busy machine, and serve to compare options. [Performance](
 | **Tunnels** | |
 | [packet-gate](packet-gate.md) | Why a gate on every packet, and how do routes avoid leaking? |
 | [handshakes](handshakes.md) | How do two devices agree on a group secret inside the handshake? |
+| [extra-handshakes](extra-handshakes.md) | Why did busy machines make handshakes that nobody needed? |
+| [waiting-packets](waiting-packets.md) | May a packet that waited for a session outlive a lapse or a sleep? |
 | [tunnel-memory](tunnel-memory.md) | Where did a busy tunnel's memory go? |
 | [userspace-tcp](userspace-tcp.md) | Why did transfers stall in the userspace stack? |
 | **Tools and tests** | |
