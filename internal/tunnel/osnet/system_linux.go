@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
 	"net/netip"
 	"os"
@@ -146,20 +147,35 @@ func (i *Interface) setRoutes(plan Plan) error {
 		defer delete(wanted, id)
 		return route.Protocol != ours || wanted[id] != nil
 	})
-	for id, route := range wanted { // first, so that no address is without a route in between
+	inside, outside := netlink.NewRule(), netlink.NewRule()
+	inside.Table, inside.Src = insideTable, ipNet(single(cmp.Or(plan.Address, netip.IPv4Unspecified())))
+	outside.Table, outside.IPProto, outside.Sport = outsideTable, unix.IPPROTO_UDP, netlink.NewRulePortRange(i.cfg.Port(), i.cfg.Port())
+	outsideErr := setRule(outside, i.cfg.Port() != 0)
+	// Additions come first, so that no address is without a route in between.
+	for _, route := range slices.SortedFunc(maps.Values(wanted), addedBefore) {
 		if failed := netlink.RouteReplace(route); failed != nil {
-			err = fmt.Errorf("route %s: %w", id.prefix, failed)
+			err = fmt.Errorf("route %s: %w", route.Dst, failed)
 		}
 	}
+	slices.SortFunc(stale, func(a, b netlink.Route) int { return addedBefore(&b, &a) })
 	for _, route := range stale {
 		if failed := netlink.RouteDel(&route); failed != nil && !errors.Is(failed, unix.ESRCH) { // unless just replaced
 			err = fmt.Errorf("remove route %s: %w", route.Dst, failed)
 		}
 	}
-	inside, outside := netlink.NewRule(), netlink.NewRule()
-	inside.Table, inside.Src = insideTable, ipNet(single(cmp.Or(plan.Address, netip.IPv4Unspecified())))
-	outside.Table, outside.IPProto, outside.Sport = outsideTable, unix.IPPROTO_UDP, netlink.NewRulePortRange(i.cfg.Port(), i.cfg.Port())
-	return errors.Join(err, setRule(inside, plan.Address.IsValid()), setRule(outside, i.cfg.Port() != 0))
+	return errors.Join(err, outsideErr, setRule(inside, plan.Address.IsValid()))
+}
+
+// addedBefore orders routes so that none is ever in force without what it relies on: the
+// daemon's own way out comes before the route that covers it, and a route before its backstop.
+func addedBefore(a, b *netlink.Route) int {
+	rank := func(r *netlink.Route) int {
+		if r.Table == outsideTable {
+			return 0
+		}
+		return r.Priority
+	}
+	return cmp.Compare(rank(a), rank(b))
 }
 
 func (i *Interface) setAddress(link netlink.Link, plan Plan) error {
