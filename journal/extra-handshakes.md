@@ -75,9 +75,9 @@ so only they are configured now, and only barred keys are dropped at once. The s
 
 ## What was left alone
 
-**A live tunnel** holds about 29 KiB of heap, of which 20 are wireguard-go's peer with its two queues of 1,024 slots, a constant. Its two goroutines add 8 KiB of stack.
+**A live tunnel** holds about 25 KiB of heap, of which 20 are wireguard-go's peer with its two queues of 1,024 slots, a constant. Its two goroutines add 8 KiB of stack.
 Opening one takes 2.6 ms of CPU over both ends: X25519 is 22% and nothing else of ours stands out.
 
 **TCP through TUN** is limited by the one goroutine that writes a peer's packets to the interface. The gate is 5% of that goroutine, which is about the gap to bare wireguard-go,
-and all of our own code is about 8% of the receiver's CPU and 4% of the sender's. CPU for a GB was 6.63 s against 6.57. A quarter of that goroutine goes on checking TCP checksums
-before joining segments. Skipping that would more than close the gap, but it would give a fresh checksum to a segment that was damaged on a subnet behind the sender.
+and all of our own code is about 10% of the receiver's CPU and 5% of the sender's. CPU for a GB was 6.63 s against 6.57. A quarter of that goroutine goes on checking TCP checksums
+before joining segments. Skipping that might well close the gap, but it would give a fresh checksum to a segment that was damaged on a subnet behind the sender.

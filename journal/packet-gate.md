@@ -33,6 +33,7 @@ resets the answer. On TUN it does neither for a removed device, so that a captur
 
 The first version only dropped the looping packets in the third case, which would have left the device with no path. Putting all routes
 in a table ahead of the main one was considered and not built: the twins left by a crash would then hide a LAN of the same range.
+The third case's test later lost one ping in about 80 runs: routes went in in a map's order. With the daemon's way out added first, 360 runs lost none.
 
 **The way round.** A review found what the tests had missed: they only ever sent through the tunnel. Linux delivered cleartext UDP
 from the LAN, with a member's address as its source, to a socket bound to the mesh address. No routing rule can stop that, since
