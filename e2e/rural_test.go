@@ -210,9 +210,19 @@ func TestADeadOrLyingGatewayKeepsNoRemovalFromItsSite(t *testing.T) {
 }
 
 func TestAnIdleRoamingDeviceStaysWithinItsBudget(t *testing.T) {
+	wantIdlePhone(t, labtest.Start(t, `{seed: 1, lease: 48h, sites: [{name: town, count: 8, devices: 3, networks: [flat]},
+		{name: phone, devices: 1, no_gateway: true, networks: [flat], uplink: {nat: hard, nat_timeout: 20s}}]}`))
+}
+
+func TestAnIdleRoamingDeviceCostsNoMoreAmongAThousandMembers(t *testing.T) {
+	wantIdlePhone(t, labtest.Start(t, `{seed: 1, lease: 48h, devices: [{on: away, off: true}], sites: [
+		{name: town, count: 4, devices: 2, networks: [flat]}, {name: clinic, count: 10, devices: 1, networks: [flat], uplink: {nat: hard}},
+		{name: away, devices: 981, no_gateway: true, networks: [flat]},
+		{name: phone, devices: 1, no_gateway: true, networks: [flat], uplink: {nat: hard, nat_timeout: 20s}}]}`))
+}
+
+func wantIdlePhone(t *testing.T, l *labtest.Lab) {
 	const window, daily = time.Minute, 10_000_000
-	l := labtest.Start(t, `{seed: 1, lease: 48h, sites: [{name: town, count: 8, devices: 3, networks: [flat]},
-		{name: phone, devices: 1, no_gateway: true, networks: [flat], uplink: {nat: hard, nat_timeout: 20s}}]}`)
 	wantTunnel(t, l, "phone-1", "town1-1")
 	time.Sleep(30 * time.Second)
 	w := measured(t, l, func() { time.Sleep(window) })

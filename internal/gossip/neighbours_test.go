@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"qmesh/internal/path"
 	"qmesh/internal/roster"
@@ -226,6 +227,24 @@ func TestAStartingLaptopDialsOnlyItsGateway(t *testing.T) {
 	})
 	if _, ok := paces[p.sites[0][0]]; !ok || len(paces) != 1 {
 		t.Errorf("it dials %d peers", len(paces))
+	}
+}
+
+func TestAStrandedVoucherKnocksAtEveryoneOnlyNowAndThen(t *testing.T) {
+	p := newPlan(t, slices.Repeat([]int{1}, 20))
+	v, m, now := &view.View{Self: p.sites[0][0], Roster: p.roster}, new(Mesh), time.Now()
+	knocks := func(after time.Duration) int {
+		m.suits = map[wire.Key]*suit{} // they have all answered, and been forgotten
+		wanted := map[wire.Key]pace{}
+		m.sweep(v, wanted, now.Add(after))
+		return len(wanted)
+	}
+	if first, soon := knocks(0), knocks(time.Second); first != 19 || soon != 0 {
+		t.Errorf("%d knocks, and %d a second later", first, soon)
+	}
+	p.reachableAt(1, 2, 3)
+	if m.reaches = p.reaches(v.Self); knocks(brisk.longest) != 3 {
+		t.Error("behind NAT, it should knock at the three that are reachable")
 	}
 }
 

@@ -36,12 +36,12 @@ func (m *mesh) once(from, to *device) {
 
 func TestAMessageAfterASilenceNeedsNoSearch(t *testing.T) {
 	m, a, b := hubs(t)
-	lookups := a.Stats().Lookups + b.Stats().Lookups
+	before := len(a.tap.history())
 	m.once(a, b)
 	m.once(b, a)
-	// A search would have punched a new hole.
-	if route := a.Route(b.key); route.Kind != path.Relayed || a.Stats().Lookups+b.Stats().Lookups > lookups {
-		t.Errorf("the route is %+v, after %d lookups", route, a.Stats().Lookups+b.Stats().Lookups-lookups)
+	const relayedProbe = 0x15
+	if slices.ContainsFunc(a.tap.history()[before:], func(d datagram) bool { return d.data[0] == relayedProbe }) {
+		t.Error("it probed through a relay")
 	}
 	m.settle(a, b, path.Direct)
 }
@@ -53,17 +53,15 @@ func TestAMessageAfterASilenceOutlivesItsRelay(t *testing.T) {
 }
 
 func TestARelayThatWithholdsOnlyMessagesIsReplaced(t *testing.T) {
-	m := newMesh(t, []wan.Site{public, public, hard, hard}, spec{voucher: true}, spec{site: 1, voucher: true}, spec{site: 2}, spec{site: 3})
-	a, b := m.devices[2], m.devices[3]
-	for _, voucher := range m.devices[:2] {
-		m.link(a, voucher)
-		m.link(b, voucher)
-	}
-	m.settle(a, b, path.Relayed)
-	liar := m.devices[slices.IndexFunc(m.devices, func(d *device) bool { return d.key == a.Route(b.key).Relay })]
-	const size = 800 // which no probe is
+	m, a, b, liar := twoRelays(t)
+	const size = 400 // larger than a probe, and too small to be split
 	liar.tap.dropIf(func(packet []byte) bool { return len(packet) > size && len(packet) < size+100 })
-	m.deliverSized(a, b, size)
+	for range 10 {
+		m.deliverSized(a, b, size)
+	}
+	if a.Route(b.key).Relay == liar.key {
+		t.Error("the liar is still the relay")
+	}
 }
 
 func TestAReplayAfterASilenceRedirectsNothing(t *testing.T) {

@@ -165,15 +165,20 @@ func TestADeadGatewayDoesNotHideItsSite(t *testing.T) {
 	m.settle(visitor, box, path.Relayed)
 }
 
-func TestARelayThatPassesOnlyProbesIsReplaced(t *testing.T) {
-	m := newMesh(t, []wan.Site{public, public, hard, hard}, spec{voucher: true}, spec{site: 1, voucher: true}, spec{site: 2}, spec{site: 3})
-	a, b := m.devices[2], m.devices[3]
+// twoRelays starts a relayed pair that has a choice of two relays, and returns the one in use.
+func twoRelays(t *testing.T) (m *mesh, a, b, relay *device) {
+	m = newMesh(t, []wan.Site{public, public, hard, hard}, spec{voucher: true}, spec{site: 1, voucher: true}, spec{site: 2}, spec{site: 3})
+	a, b = m.devices[2], m.devices[3]
 	for _, voucher := range m.devices[:2] {
 		m.link(a, voucher)
 		m.link(b, voucher)
 	}
 	m.settle(a, b, path.Relayed)
-	liar := m.devices[slices.IndexFunc(m.devices, func(d *device) bool { return d.key == a.Route(b.key).Relay })]
+	return m, a, b, m.devices[slices.IndexFunc(m.devices, func(d *device) bool { return d.key == a.Route(b.key).Relay })]
+}
+
+func TestARelayThatPassesOnlyProbesIsReplaced(t *testing.T) {
+	m, a, b, liar := twoRelays(t)
 	liar.tap.dropIf(func(packet []byte) bool { return bytes.Contains(packet, []byte("\x40echo")) })
 	m.echo(b)
 	heard := m.echoes(a, b, 100)
