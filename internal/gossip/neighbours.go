@@ -2,7 +2,9 @@ package gossip
 
 import (
 	"cmp"
+	"encoding/binary"
 	"maps"
+	"math/rand/v2"
 	"slices"
 
 	"qmesh/internal/path"
@@ -201,19 +203,17 @@ func (s surroundings) usable(keys []wire.Key) []wire.Key {
 	return slices.DeleteFunc(slices.Clone(keys), func(key wire.Key) bool { return key == s.view.Self || s.view.IsBarred(key) })
 }
 
-// shuffled orders the usable keys by their distance from a point that seed
-// fixes, so that adding or dropping one key leaves the order of the others.
+// shuffled orders the usable keys by a score that seed gives each, so that adding or dropping
+// one key leaves the order of the others, and every key is as likely to come first.
 func (s surroundings) shuffled(seed wire.Key, keys []wire.Key) []wire.Key {
 	mask := wire.Digest("neighbours/1", seed)
-	keys = s.usable(keys)
-	slices.SortFunc(keys, func(a, b wire.Key) int {
+	score := func(key wire.Key) uint64 {
+		var mixer rand.PCG
 		// The first bytes are left out because they order the LAN and the ring.
-		for i := len(a) / 2; i < len(a); i++ {
-			if a[i] != b[i] {
-				return int(a[i]^mask[i]) - int(b[i]^mask[i])
-			}
-		}
-		return a.Compare(b)
-	})
+		mixer.Seed(binary.BigEndian.Uint64(mask[:]), binary.BigEndian.Uint64(key[len(key)/2:]))
+		return mixer.Uint64()
+	}
+	keys = s.usable(keys)
+	slices.SortFunc(keys, func(a, b wire.Key) int { return cmp.Or(cmp.Compare(score(a), score(b)), a.Compare(b)) })
 	return slices.Compact(keys)
 }
