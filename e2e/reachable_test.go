@@ -55,7 +55,8 @@ func TestLeasesAndOrdersCrossAFullUplinkWithASmallMTU(t *testing.T) {
 	const lease = 20 * time.Second
 	l := labtest.Start(t, `{seed: 1, lease: 20s, sites: [{name: town, count: 6, devices: 3, networks: [flat]},
 		{name: clinic, devices: 5, networks: [flat], uplink: {delay: 30ms, kbit: 1000, queue: 500ms, mtu: 1100, nat: hard, nat_timeout: 20s}}]}`)
-	for _, pair := range [][2]string{{"town1-1", "clinic-1"}, {"clinic-2", "town2-1"}} {
+	// One transfer each way leaves gaps after a loss.
+	for _, pair := range [][2]string{{"town1-1", "clinic-1"}, {"clinic-2", "town2-1"}, {"town3-1", "clinic-3"}, {"clinic-4", "town4-1"}} {
 		wantTunnel(t, l, pair[0], pair[1])
 		defer l.Send(scenario.Flow{Kind: scenario.Bulk, From: pair[0], To: pair[1:], Size: 20 << 20, Every: time.Millisecond})()
 	}
