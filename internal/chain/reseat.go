@@ -73,7 +73,7 @@ func (b *backlog) add(h *Header, judges *Mandate, votes []Vote, sealed bool) err
 	switch {
 	case !quorate(h, judges, votes):
 		*b = append(*b, shortEntry{h, judges, votes})
-	case h.Motion():
+	case h.Motion() && !h.Recall: // admins sign a recall without approving what it follows
 		*b = slices.DeleteFunc(*b, func(e shortEntry) bool { return adopts(votes, e.judges, e.votes) })
 	}
 	switch {
