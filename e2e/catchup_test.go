@@ -98,6 +98,7 @@ func TestCatchUpPastAWithholdingGateway(t *testing.T) {
 }
 
 func TestTheOnlyHolderOfASavedEntryReturns(t *testing.T) {
+	t.Parallel()
 	for name, logMovesOn := range map[string]bool{"to the same head": false, "to a later term": true} {
 		t.Run(name, func(t *testing.T) {
 			l := labtest.Start(t, `{seed: 43, sites: [{name: clinic, count: 4, devices: 3}], devices: [{on: "clinic[23]-2", joining: true}]}`)

@@ -196,6 +196,7 @@ func TestDeadVouchersAreReseated(t *testing.T) {
 }
 
 func TestSmallDeploymentsReplaceTheirGateway(t *testing.T) {
+	t.Parallel()
 	for vouchers := 1; vouchers <= 3; vouchers++ {
 		for _, dead := range []bool{false, true} {
 			t.Run(fmt.Sprintf("vouchers=%d/dead=%v", vouchers, dead), func(t *testing.T) {

@@ -75,6 +75,7 @@ func (m *melee) work(admin string, random *rand.Rand, until time.Time, authority
 // Every edit, and whatever an admin was told is saved, must reach the log exactly once,
 // nobody honest may be blamed, and plain approvals must clear whatever is left.
 func TestAdminsRaceWhileTheirDesksFail(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		seed      uint64
 		authority bool

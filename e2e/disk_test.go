@@ -58,6 +58,7 @@ func TestPowerCutsDuringAStreamOfRemovals(t *testing.T) {
 }
 
 func TestAnOldOrEmptyDiskCatchesUpBeforeItOpensTunnels(t *testing.T) {
+	t.Parallel()
 	for _, fault := range []scenario.Verb{scenario.OldDisk, scenario.EmptyDisk} {
 		t.Run(string(fault), func(t *testing.T) {
 			l := labtest.Start(t, `{seed: 52, sites: [{name: clinic, count: 4, devices: 4}], traffic: [{kind: probes}]}`)

@@ -149,6 +149,7 @@ func TestRivalCandidatesBothLand(t *testing.T) {
 }
 
 func TestSplitVotesResolve(t *testing.T) {
+	t.Parallel()
 	for name, groups := range map[string][][]int{
 		"three ways":     {{1, 2, 3}, {4, 5, 6}, {7, 8, 9}},
 		"ninth key lost": {{1, 2, 3, 4}, {5, 6, 7, 8}},
@@ -211,6 +212,7 @@ func (c coop) frozenEverywhere() {
 }
 
 func TestDoubleSignerFreezesAndThaws(t *testing.T) {
+	t.Parallel()
 	for _, verdict := range []string{"thaw", "pardon"} {
 		t.Run(verdict, func(t *testing.T) {
 			c := startCoop(t, threeJoining)

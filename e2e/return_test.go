@@ -21,6 +21,7 @@ import (
 // The gateway comes back two entries behind, with no uplink. It is given a saved
 // entry to vote on, and its laptops ask for leases.
 func TestAVoucherOnAnOldOrEmptyDiskCatchesUpBeforeItVotesOrGrants(t *testing.T) {
+	t.Parallel()
 	for _, fault := range []scenario.Verb{scenario.OldDisk, scenario.EmptyDisk} {
 		t.Run(string(fault), func(t *testing.T) {
 			l := labtest.Start(t, `{seed: 55, lease: 2m, sites: [{name: clinic, count: 4, devices: 3}]}`)
@@ -67,6 +68,7 @@ func TestAVoucherOnAnOldOrEmptyDiskCatchesUpBeforeItVotesOrGrants(t *testing.T) 
 
 // While the holder is away the log moves on by 5,000 entries, in a term whose opener did or did not carry its change.
 func TestTheOnlyHolderOfASavedEntryReturnsLongAfterwards(t *testing.T) {
+	t.Parallel()
 	for name, carried := range map[string]bool{"carried": true, "left out": false} {
 		t.Run(name, func(t *testing.T) {
 			l := labtest.Start(t, `{seed: 49, lease: 2m, sites: [{name: clinic, count: 4, devices: 3}]}`)

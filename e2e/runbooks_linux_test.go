@@ -132,6 +132,7 @@ func (d *deployment) freeze() {
 }
 
 func TestRunbookFreeze(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct{ block, admins int }{"pardon": {1, 3}, "thaw": {2, 2}} {
 		t.Run(name, func(t *testing.T) {
 			d, blocks := threeClinics(t, "A freeze")
