@@ -91,7 +91,7 @@ func sshKey(k wire.Key) ssh.PublicKey {
 
 func wireKey(key ssh.PublicKey) (wire.Key, error) {
 	if key.Type() != ssh.KeyAlgoED25519 {
-		return wire.Key{}, fmt.Errorf("the key is %s, and an admin key must be ssh-ed25519: make one with `qmesh keygen`", key.Type())
+		return wire.Key{}, fmt.Errorf("the key is %s, and an admin key must be ssh-ed25519: make one with 'qmesh keygen'", key.Type())
 	}
 	k := wire.Key(key.(ssh.CryptoPublicKey).CryptoPublicKey().(ed25519.PublicKey))
 	return k, k.Check()
@@ -125,7 +125,7 @@ func ReadPublic(path string) (Public, error) {
 func parsePublic(path string, data []byte) (Public, error) {
 	key, comment, _, rest, err := ssh.ParseAuthorizedKey(data)
 	if err != nil {
-		return Public{}, fmt.Errorf("%w: %s is not an OpenSSH key: make one with `qmesh keygen`", wire.ErrMalformed, path)
+		return Public{}, fmt.Errorf("%w: %s is not an OpenSSH key: make one with 'qmesh keygen'", wire.ErrMalformed, path)
 	}
 	if _, _, _, _, err := ssh.ParseAuthorizedKey(rest); err == nil {
 		return Public{}, fmt.Errorf("%w: %s holds more than one key: give each admin's in a file of its own", wire.ErrMalformed, path)
@@ -197,7 +197,7 @@ func private(path string, raw crypto.PrivateKey, err error) (wire.Signer, error)
 	}
 	key, ok := raw.(*ed25519.PrivateKey)
 	if !ok {
-		return nil, fmt.Errorf("%s is not an OpenSSH Ed25519 key: make one with `qmesh keygen`", path)
+		return nil, fmt.Errorf("%s is not an OpenSSH Ed25519 key: make one with 'qmesh keygen'", path)
 	}
 	return wire.PrivateKey(*key), nil
 }

@@ -14,7 +14,7 @@ import (
 const MaxImport = 1 << 30
 
 // ErrNotRunning means that no daemon serves a state directory.
-var ErrNotRunning = errors.New("the daemon is not running; start it with `qmesh up`")
+var ErrNotRunning = errors.New("the daemon is not running; start it with 'qmesh up'")
 
 // ErrSilent means that a daemon exists but does not run. It may act on the call when it resumes.
 var ErrSilent = errors.New("the daemon does not answer, as if paused, and may yet do what was asked; resume or restart it, and run this again")

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -74,13 +73,8 @@ func recordAdvice(err error, keyFile string) error {
 
 // findDevice finds a member by name, address, key or the start of its key.
 func findDevice(r *roster.Roster, text string) (*roster.Member, error) {
-	if m, ok := policy.Find(r, text); ok {
+	if m, ok := policy.Identify(r, text); ok {
 		return m, nil
-	}
-	for m := range r.Members() {
-		if m.Addr.String() == text || (len(text) >= len(m.Key.Short()) && strings.HasPrefix(m.Key.String(), text)) {
-			return m, nil
-		}
 	}
 	return nil, withNext(fmt.Errorf("%w: no device is called %.70q", roster.ErrNotMember, text), "see 'qmesh devices'")
 }

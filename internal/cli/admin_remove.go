@@ -66,7 +66,7 @@ func (s *sitting) findRemovable(text string) (wire.Key, error) {
 		return m.Key, nil
 	}
 	for gone := range s.ledger.Roster().AllRemoved() {
-		if gone.Name == text || gone.Key.Short() == text {
+		if gone.Name == text || gone.Key.Matches(text) {
 			return gone.Key, nil
 		}
 	}
@@ -137,7 +137,7 @@ func findOrders(ctx context.Context, svc api.Service, device string) (*chain.Led
 		for _, r := range slices.Backward(append(b.Past, l.Head().Record())) {
 			if o := signer.OrderOf(r); slices.ContainsFunc(o.Keys, func(key wire.Key) bool {
 				gone, _ := l.Roster().Removed(key)
-				return gone.Name == device || key.Short() == device
+				return gone.Name == device || key.Matches(device)
 			}) {
 				return l, []chain.Order{o}, nil
 			}

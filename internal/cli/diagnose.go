@@ -12,6 +12,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"qmesh/internal/api"
+	"qmesh/internal/replica"
+	"qmesh/internal/roster"
 	"qmesh/internal/view"
 	"qmesh/internal/wire"
 )
@@ -47,6 +49,8 @@ is a name, an address or a key. It fails if no request is answered.`,
 			}
 			if answered {
 				return nil
+			} else if errors.Is(err, roster.ErrNotMember) || errors.Is(err, replica.ErrNoLog) {
+				return err
 			}
 			return withNext(err, "see 'qmesh why %s'", args[0])
 		}),

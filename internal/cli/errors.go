@@ -7,6 +7,7 @@ import (
 	"strings"
 	"syscall"
 
+	"qmesh/internal/replica"
 	"qmesh/internal/wire"
 )
 
@@ -47,6 +48,7 @@ var usualSteps = []struct {
 	{wire.ErrForeign, "it belongs to another organisation, so check --state and where it came from"},
 	{wire.ErrNeedsUpgrade, "install a newer qmesh"},
 	{wire.ErrStranger, "ask the admins to add this device"},
+	{replica.ErrNoLog, "run this on a member, or have the admins add this device first"},
 	{wire.ErrBarred, "a removed key never returns, so join again with an empty state directory"},
 	{wire.ErrRateLimited, "try again in a minute"},
 	{wire.ErrDamaged, "see 'A restored backup or a damaged disk' in the runbooks"},

@@ -166,6 +166,9 @@ func (a *app) devicesCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if len(devices) == 0 {
+				a.notef("This device holds no log until the admins add it. See 'qmesh status'.")
+			}
 			devices = slices.DeleteFunc(orEmpty(devices), func(d api.Device) bool {
 				return (network != "" && !slices.Contains(d.Networks, network)) || (tag != "" && !slices.Contains(d.Tags, tag))
 			})

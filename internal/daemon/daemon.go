@@ -151,7 +151,7 @@ func open(cfg Config, patience time.Duration) (*Daemon, error) {
 		}
 	}
 	if errors.Is(err, wire.ErrDamaged) {
-		return nil, fmt.Errorf("%w; move that file aside and run `qmesh up` to fetch the log again", err)
+		return nil, fmt.Errorf("%w; move that file aside and run 'qmesh up' to fetch the log again", err)
 	}
 	return d, err
 }

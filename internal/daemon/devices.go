@@ -3,7 +3,6 @@ package daemon
 import (
 	"context"
 	"fmt"
-	"net/netip"
 	"slices"
 	"strings"
 	"time"
@@ -26,25 +25,17 @@ func names(r *roster.Roster, keys []wire.Key) []string {
 	return all
 }
 
-func isKey(key wire.Key, text string) bool {
-	return len(text) >= len(key.Short()) && strings.HasPrefix(key.String(), text)
-}
+var errNotAdmitted = fmt.Errorf("%w: this device is waiting to be admitted", replica.ErrNoLog)
 
 // member finds a device in the accepted log, barred or not.
 func member(r *roster.Roster, device string) (*roster.Member, error) {
-	m, ok := policy.Find(r, device)
-	if addr, err := netip.ParseAddr(device); err == nil {
-		m, ok = r.ByAddr(addr)
+	if r.Len() == 0 {
+		return nil, errNotAdmitted
 	}
-	if ok {
+	if m, ok := policy.Identify(r, device); ok {
 		return m, nil
 	}
-	for m := range r.Members() {
-		if isKey(m.Key, device) {
-			return m, nil
-		}
-	}
-	return nil, fmt.Errorf("%w: no device is called %.80q; see `qmesh devices`", roster.ErrNotMember, device)
+	return nil, fmt.Errorf("%w: no device is called %.80q; see 'qmesh devices'", roster.ErrNotMember, device)
 }
 
 // Devices implements api.Service.
@@ -73,7 +64,7 @@ func (d *Daemon) describeRoute(peer wire.Key) string {
 	case path.Relayed:
 		return "relayed by " + d.View().Roster.Label(route.Relay)
 	case path.None, "":
-		return "no path yet"
+		return "no path at present"
 	default:
 		return fmt.Sprintf("%s %s", route.Kind, route.Addr)
 	}
@@ -90,7 +81,9 @@ func (d *Daemon) Ping(ctx context.Context, device string) (api.Pong, error) {
 	}
 	rtt, err := d.tunnel.Ping(ctx, m.Addr)
 	pong := api.Pong{Device: m.Name, Address: m.Addr, Time: rtt, Path: d.describeRoute(m.Key)}
-	if m.Phone() {
+	if m.Key == d.View().Self {
+		pong.Path = "this device"
+	} else if m.Phone() {
 		pong.Path = "through " + d.View().Roster.Label(m.Via)
 	}
 	return pong, err
@@ -143,7 +136,7 @@ func (d *Daemon) barredKey(device string) (wire.Key, error) {
 	}
 	var found []wire.Key
 	for gone := range v.Roster.AllRemoved() {
-		if gone.Name == device || isKey(gone.Key, device) {
+		if gone.Name == device || gone.Key.Matches(device) {
 			found = append(found, gone.Key)
 		}
 	}
@@ -157,7 +150,7 @@ func (d *Daemon) barredKey(device string) (wire.Key, error) {
 		}
 		return wire.Key{}, fmt.Errorf("more than one device has been called %s; name a removed one by its key: %s", device, strings.Join(keys, ", "))
 	case err == nil:
-		err = fmt.Errorf("%s has not been removed; see `qmesh pending`", m.Name)
+		err = fmt.Errorf("%s has not been removed; see 'qmesh pending'", m.Name)
 	}
 	return wire.Key{}, err
 }

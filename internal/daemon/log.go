@@ -94,7 +94,7 @@ const invitedVouchers = 4
 func (d *Daemon) Invite(context.Context) (string, error) {
 	pin, err := ask(d, func(r *replica.Replica, _ clock.Time) (chain.Pin, error) {
 		if r.Ledger().Empty() {
-			return chain.Pin{}, fmt.Errorf("%w: this device is waiting to be admitted; run this on a member", replica.ErrNoLog)
+			return chain.Pin{}, errNotAdmitted
 		}
 		return r.Ledger().Pin(), nil
 	})

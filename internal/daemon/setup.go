@@ -74,7 +74,7 @@ func Join(dir, invitation, name string, endpoints []string) (roster.Request, err
 	case id.Name != name:
 		err = fmt.Errorf("%s already holds the device %s; use another --state", dir, id.Name)
 	case len(endpoints) > 0 && !slices.Equal(endpoints, id.Endpoints):
-		err = fmt.Errorf("%s has already joined with other endpoints; pass --endpoint to `qmesh up` instead", dir)
+		err = fmt.Errorf("%s has already joined with other endpoints; pass --endpoint to 'qmesh up' instead", dir)
 	}
 	if err != nil {
 		return roster.Request{}, err

@@ -88,7 +88,7 @@ func describeLedger(s *api.Status, l *chain.Ledger) {
 		s.Convicted = append(s.Convicted, signer.AdminName(l.Roster().Authority(), key))
 	}
 	if s.Frozen {
-		s.Warnings = append(s.Warnings, fmt.Sprintf("the log is frozen because %s signed twice; tunnels and removals still work; see `qmesh pending`", strings.Join(s.Convicted, " and ")))
+		s.Warnings = append(s.Warnings, fmt.Sprintf("the log is frozen because %s signed twice; tunnels and removals still work; see 'qmesh pending'", strings.Join(s.Convicted, " and ")))
 	}
 }
 

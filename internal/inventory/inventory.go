@@ -169,7 +169,7 @@ func (h header) row(line int, cells []string) (Row, error) {
 		Networks: list(cell(networks)), Tags: list(cell(tags)), Routes: list(cell(routes)),
 	}
 	if row.Request == "" {
-		return Row{}, errors.New("no request: paste the line that `qmesh join` printed, or delete the row")
+		return Row{}, errors.New("no request: paste the line that 'qmesh join' printed, or delete the row")
 	}
 	switch strings.ToLower(cell(voucher)) {
 	case "yes", "y", "true", "1", "x":

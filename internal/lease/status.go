@@ -84,7 +84,7 @@ func (k *Keeper) Status(now clock.Time) Status {
 	return s
 }
 
-const remedy = "restore the uplink, or carry a `qmesh export` of the gateway to a connected device and one of that device back"
+const remedy = "restore the uplink, or carry a 'qmesh export' of the gateway to a connected device and one of that device back"
 
 func (s Status) summary() string {
 	left := s.Left.Round(time.Second)

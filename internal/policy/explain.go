@@ -34,21 +34,14 @@ func (e *Explanation) add(topic string, ok bool, format string, args ...any) boo
 	return ok
 }
 
-// Find looks a member up by its name, alone or as NAME.NETWORK[.SUFFIX], barred or not.
-func Find(r *roster.Roster, name string) (*roster.Member, bool) {
-	name = strings.TrimSuffix(strings.ToLower(name), ".")
-	device, rest, qualified := strings.Cut(name, ".")
-	m, ok := r.ByName(device)
-	if !ok || qualified && !m.In(strings.TrimSuffix(rest, "."+r.Suffix())) {
-		return nil, false
-	}
-	return m, true
-}
-
-// Explain checks a flow as the gate would. The ends are names or addresses.
+// Explain checks a flow as the gate would. The ends are names, keys or addresses.
 // With no proto it asks about TCP if there is a port, and otherwise about any traffic.
 func Explain(v *view.View, now clock.Time, from, to, proto string, port uint16) Explanation {
 	var e Explanation
+	if v.Roster.Len() == 0 {
+		e.add("membership", false, "this device is waiting for the admins to add it, and holds no log yet")
+		return e
+	}
 	a, ok := e.member(v, from, to)
 	if !ok {
 		return e
@@ -64,7 +57,7 @@ func Explain(v *view.View, now clock.Time, from, to, proto string, port uint16) 
 func locate(v *view.View, name, other string) (End, bool) {
 	address, err := netip.ParseAddr(name)
 	if err != nil {
-		m, ok := Find(v.Roster, name)
+		m, ok := Identify(v.Roster, name)
 		if !ok {
 			return End{}, false
 		}
@@ -99,7 +92,7 @@ func (e *Explanation) member(v *view.View, name, other string) (End, bool) {
 	end, ok := locate(v, name, other)
 	if !ok {
 		for gone := range v.Roster.AllRemoved() {
-			if gone.Name == name && name != "" {
+			if name != "" && (gone.Name == name || gone.Key.Matches(name)) {
 				return end, e.add(topic, false, "%s was removed", name)
 			}
 		}

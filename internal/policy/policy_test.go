@@ -314,6 +314,7 @@ func TestExplainNamesTheCause(t *testing.T) {
 		{"phone", "archive", "no rule of north allows tcp/104 from phone to archive"},
 		{"far-laptop", "archive", "share no network"},
 		{"tablet", "archive", "tablet was removed"},
+		{s.key("phone").Short(), s.key("archive").String(), "no rule of north allows tcp/104 from phone to archive"},
 		{"laptop", "nobody", "neither a member nor"},
 	} {
 		why := Explain(&s.view, s.now, c[0], c[1], "", 104)

@@ -227,7 +227,7 @@ func (r *Ring) Step(now time.Duration) time.Duration {
 
 // Warning says, if it is so, why the admins should rotate again.
 func (r *Ring) Warning(now time.Duration, removed func(wire.Key) bool) (string, bool) {
-	const remedy = "ask the admins to run `qmesh rotate`"
+	const remedy = "ask the admins to run 'qmesh rotate'"
 	switch {
 	case slices.ContainsFunc(r.latest().Envelope.openers(), removed):
 		return "the newest group secret was encrypted to a voucher that has been removed: " + remedy, true

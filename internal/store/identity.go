@@ -19,7 +19,7 @@ const (
 )
 
 // ErrNoIdentity means that a directory is not a device's state directory yet.
-var ErrNoIdentity = errors.New("no device here yet; run `qmesh init` or `qmesh join`, or pass --state")
+var ErrNoIdentity = errors.New("no device here yet; run 'qmesh init' or 'qmesh join', or pass --state")
 
 // An Identity is all that a device needs in order to rebuild the rest from the mesh.
 type Identity struct {

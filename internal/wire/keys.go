@@ -7,6 +7,7 @@ import (
 	"crypto/sha512"
 	"encoding/hex"
 	"fmt"
+	"strings"
 
 	"filippo.io/edwards25519"
 )
@@ -31,6 +32,11 @@ func (h Hash) Short() string { return hex.EncodeToString(h[:6]) }
 
 // Short returns the prefix that people see and type.
 func (k Key) Short() string { return Hash(k).Short() }
+
+// Matches reports whether text is the key, or a start of it no shorter than Short.
+func (k Key) Matches(text string) bool {
+	return len(text) >= len(k.Short()) && strings.HasPrefix(k.String(), text)
+}
 
 // Compare orders hashes bytewise.
 func (h Hash) Compare(o Hash) int { return bytes.Compare(h[:], o[:]) }
