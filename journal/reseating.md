@@ -79,7 +79,7 @@ half-signed confirmation has none, and the next motion adopts it. A motion does 
 confirmation and a later entry could share only a liar. Recalls undo that. My first idea was to let the ordinary entry carry the denials,
 which brings back the blind vote: that entry and the confirmation could each be half signed.
 
-The first batch with the new rules failed 15 of 1,693 runs. These are the causes, from that and larger ones. Only the last broke more than `recovers`.
+The first batch with the new rules failed 15 of 1,693 runs. These are the causes, from that and larger ones. Only the last two broke more than `recovers`.
 
 | what stopped it | fix | script |
 |---|---|---|
@@ -93,6 +93,13 @@ The first batch with the new rules failed 15 of 1,693 runs. These are the causes
 | The planner swung between two parents, forgetting at each swing who had been absent | absence lasts until the admin votes again | seeds only |
 | An admin stayed bound by a motion on a dead branch, which no device could place any more | the vote record keeps each vote's ancestry | `motion-on-a-forgotten-branch` |
 | With one admin gone and one confirmation cast, a recall could not succeed, and the command refused the reseat because the old vouchers answered | such a reseat may be approved | `too-late-to-recall` |
+| Admins whose dead motions no device could place each refused the others' openers for not listing them | reseats need not be listed | seeds only |
+| The admin who completed a motion gave it up at once, though one more answer would have proven it | that is left to a later sitting | `TestReseatNeedsSevenOfNineAndThenFive` |
+| No device would hold a motion that only a newcomer had signed | such motions share a small quota | `a-newcomer-confirms-too-late` |
+| Those who had confirmed waited for ever, because one of the motion's votes was lost | they move again | `confirmed-on-a-vote-that-is-lost` |
+| Nobody started the recall of a motion that retired its only voter | the voter does | `a-motion-retires-its-proposer` |
+| The entries that would tell whether a loser's change had landed were gone, so a motion could neither carry it nor leave it out | it is left out unless it may be saved | seeds only |
+| A retiring admin adopted a removal without signing its order, which broke `quorum` once | the order is signed first | seeds only |
 | An adopted entry, made in ignorance, landed ahead of a saved change. This broke `in-order` in 4 of 28,084 runs | such an entry is not adopted | `adopting-would-reorder` |
 
 Writing R2 also showed a hole in the first design, which no seed had reached. A reseat behind an unaccepted change that retires admins was

@@ -240,8 +240,11 @@ func (l *Ledger) markSaved() {
 // be a current admin or a saved entry's, or a candidate could mint quotas by
 // adding admins.
 func (l *Ledger) makeRoom(n *Node) error {
-	// An admin whom a motion brings in must be able to recall it. All such share one quota.
-	if n.Header.Recall && len(slices.DeleteFunc(l.Nodes(), func(other *Node) bool { return !other.Header.Recall })) < spareOpeners {
+	// An admin who is not yet accepted may have to move or recall a reseat. All such share one small quota.
+	newcomers := func(m *Node) bool {
+		return m.Header.Motion() && !slices.ContainsFunc(m.Votes, func(v Vote) bool { return l.head.mandate.isAdmin(v.Admin) })
+	}
+	if newcomers(n) && len(n.Body) <= MaxBody/16 && len(slices.DeleteFunc(l.Nodes(), func(m *Node) bool { return !newcomers(m) })) < spareOpeners {
 		return nil
 	}
 	for _, v := range n.Votes {

@@ -24,7 +24,8 @@ func Conflict(a, b *Header) Offence {
 	switch {
 	case a.Slot == b.Slot && a.Hash() != b.Hash():
 		return SameSlot
-	case b.supersedes(a.Slot) && !has(b.Lists, a.Hash()):
+	// A reseat need not be listed. It may be on a branch that no device can place.
+	case !a.Reseat && b.supersedes(a.Slot) && !has(b.Lists, a.Hash()):
 		return Unlisted
 	// A vote shows that the entry which installed its judges was accepted,
 	// except on a reseat, which need not wait for that.

@@ -156,7 +156,7 @@ func (b *board) maySign(n *chain.Node) []wire.Key {
 	}
 	for _, other := range b.nodes {
 		if above(other.Header.Slot, h.ParentSlot) && above(h.Slot, other.Header.Slot) &&
-			!slices.Contains(h.Lists, other.Hash) {
+			!other.Header.Reseat && !slices.Contains(h.Lists, other.Hash) {
 			keys = without(keys, voters(other))
 		}
 	}

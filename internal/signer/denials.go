@@ -44,10 +44,12 @@ func (b *board) deniers(n *chain.Node) []wire.Key {
 			if chain.Conflict(h, &n.Header) != "" {
 				found = voters(other)
 			}
-		case chain.Conflict(&n.Header, h) != "", h.Motion() && other.Roster != nil && !n.Header.Motion() && !slices.Contains(h.Drops, n.Hash):
+		case chain.Conflict(&n.Header, h) != "", h.Motion() && other.Roster != nil && n.Roster != nil && !n.Header.Motion() && !slices.Contains(h.Drops, n.Hash):
 			found = voters(other)
-		case slices.Contains(h.Drops, n.Hash):
-			found = filter(voters(other), func(key wire.Key) bool { return denies(other, key, n.Hash) })
+		case len(h.Drops) > 0:
+			found = filter(voters(other), func(key wire.Key) bool {
+				return denies(other, key, n.Hash) || !n.Header.Motion() && denies(other, key, n.IDs...)
+			})
 		}
 		// Whoever builds on n may have seen it accepted, and forgotten a vote on it.
 		if found != nil && !b.extends(other, n) {
@@ -58,8 +60,8 @@ func (b *board) deniers(n *chain.Node) []wire.Key {
 	return keys
 }
 
-func denies(n *chain.Node, admin wire.Key, drop wire.Hash) bool {
-	return slices.ContainsFunc(n.Votes, func(v chain.Vote) bool { return v.Admin == admin && slices.Contains(v.Denied, drop) })
+func denies(n *chain.Node, admin wire.Key, drops ...wire.Hash) bool {
+	return slices.ContainsFunc(n.Votes, func(v chain.Vote) bool { return v.Admin == admin && len(among(v.Denied, drops)) > 0 })
 }
 
 // overlap is positive if denials by some admins disprove any rival of a child of
@@ -73,17 +75,19 @@ func (b *board) overlap(parent *chain.Node, deniers []wire.Key, lying suspicion)
 	return least
 }
 
-// overtakes reports whether adopting n would put a new change ahead of one that may
+// overtakes reports whether accepting n might put a new change ahead of one that may
 // be saved in an entry which the log has passed by. The signers have shown all their votes.
 func (b *board) overtakes(n *chain.Node, signers []wire.Key) bool {
 	return slices.ContainsFunc(b.nodes, func(old *chain.Node) bool {
 		if old.Roster != nil || old.Void || old.Header.Reseat || slices.Contains(old.Header.Lists, n.Hash) {
 			return false
 		}
-		unasked := without(adminKeys(old.Judges()), slices.Concat(signers, voters(old)))
+		unasked := without(adminKeys(old.Judges()), slices.Concat(signers, voters(old), b.deniers(old)))
 		maybeSaved := old.Saved || above(old.Header.Slot, b.head.Header.Slot) && len(old.Votes)+len(unasked) >= old.Needs()
 		return maybeSaved && len(without(n.IDs, old.IDs)) > 0 &&
-			slices.ContainsFunc(old.IDs, func(id wire.Hash) bool { return !b.held[id].removal && b.absent(b.held[id], n) })
+			slices.ContainsFunc(old.IDs, func(id wire.Hash) bool {
+				return !b.held[id].removal && b.l.Fate(id, b.held[id].Base, n.Hash) != chain.Landed
+			})
 	})
 }
 

@@ -17,9 +17,9 @@ import (
 func (s *Session) stepReseat(o Options, r *Result) (more bool, err error) {
 	var current *chain.Node
 	for _, n := range filter(s.motions(), func(n *chain.Node) bool { return !n.Header.Recall && !s.confirmation(n).Saved }) {
-		if c := s.confirmation(n); s.Record.voted(c.Hash) && !s.deserted(c) && s.consents(n) == nil {
+		if c := s.confirmation(n); s.Record.voted(c.Hash) && !s.deserted(c) && s.l.Carried(n) && s.consents(n) == nil {
 			return false, nil
-		} else if !s.Record.voted(c.Hash) && s.refusal(c) == nil {
+		} else if !s.Record.voted(c.Hash) && !s.deserted(c) && s.refusal(c) == nil {
 			return true, s.vote(c.Entry)
 		}
 		if current == nil && s.pursues(n) {
@@ -27,7 +27,7 @@ func (s *Session) stepReseat(o Options, r *Result) (more bool, err error) {
 		}
 	}
 	base, best, err := s.bestBase()
-	if current != nil && s.prospects(current) >= best {
+	if current != nil && (s.prospects(current) >= best || s.awaitsAnswers(current)) {
 		switch {
 		case !s.Record.voted(current.Hash):
 			return true, s.vote(current.Entry)
@@ -54,6 +54,13 @@ func (s *Session) othersWait() error {
 		}
 	}
 	return fmt.Errorf("%w: other changes wait until the reseat is saved", ErrReseat)
+}
+
+// awaitsAnswers reports whether a motion may yet be proven by admins who have not had their
+// turn. It is left to a later sitting to give up on them, or they might never catch up.
+func (s *Session) awaitsAnswers(n *chain.Node) bool {
+	fresh := !s.Record.voted(n.Hash) || slices.ContainsFunc(s.out.Records, func(r chain.Record) bool { return r.Votes[0].Entry == n.Hash })
+	return fresh && len(n.Votes) >= n.Needs() && s.slack(s.l.Node(n.Header.Parent), append(voters(n), s.maySign(n)...), trust) > 0
 }
 
 // refusal says why this admin may not vote for an entry, or nil if it may.
@@ -188,9 +195,15 @@ func (s *Session) motionChanges(parent *chain.Node) []*named {
 	stranded := func(h *held) bool {
 		return h != nil && slices.ContainsFunc(h.holders, func(n *chain.Node) bool { return n.Roster == nil && !n.Header.Reseat })
 	}
+	var owed []wire.Hash
+	for _, b := range s.Record.Votes {
+		if _, ids, _ := s.contents(b.Entry); s.l.Node(b.Vote.Entry) == nil && !b.Entry.Header.Reseat {
+			owed = append(owed, ids...)
+		}
+	}
 	return filter(changes, func(c *named) bool {
 		undone := s.target(c.Change)
-		return s.reseats(c.id) || stranded(s.held[c.id]) || stranded(undone) || undone != nil && !s.absent(undone, parent)
+		return s.reseats(c.id) || slices.Contains(owed, c.id) || stranded(s.held[c.id]) || stranded(undone) || undone != nil && !s.absent(undone, parent)
 	})
 }
 

@@ -65,7 +65,7 @@ func (s *Session) signOrders() error {
 		if _, ok := s.approved[c.id]; !ok || !s.unsigned(c.Remove) {
 			continue
 		}
-		if s.retiring {
+		if s.retiring && !s.wantsReseat() { // a motion may have to adopt the removal
 			return errRetiring
 		}
 		order, err := chain.SignOrder(s.l.Scope(), s.Key, c.Remove)

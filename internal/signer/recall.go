@@ -43,7 +43,7 @@ func (s *Session) undenied(n *chain.Node) bool {
 func (s *Session) toRecall() []*chain.Node {
 	return filter(s.motions(), func(n *chain.Node) bool {
 		due := s.undenied(s.confirmation(n)) || s.undenied(n) && s.tip.Roster.Authority().IsAdmin(s.self)
-		if !due || s.behind() || !s.stands(n, s.tip) {
+		if due = due || s.Record.voted(n.Hash) && !s.recalled(n) && !s.Record.voted(s.confirmation(n).Hash); !due || s.behind() || !s.stands(n, s.tip) {
 			return false
 		}
 		unwanted := s.keepsVouchers(n.Roster) || slices.ContainsFunc(s.publicIDs(n), s.Record.rejected)

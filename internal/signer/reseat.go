@@ -87,7 +87,7 @@ func (b *board) proven(motion *chain.Node, lying suspicion) bool {
 	if motion.Header.Recall || !b.l.Carried(motion) || b.overlap(parent, voters(motion), lying) <= 0 {
 		return false
 	}
-	if slices.ContainsFunc(b.adopted(parent), func(n *chain.Node) bool { return b.overtakes(n, voters(motion)) }) {
+	if slices.ContainsFunc(b.adopted(motion), func(n *chain.Node) bool { return b.overtakes(n, voters(motion)) }) {
 		return false
 	}
 	for _, drop := range motion.Header.Drops {

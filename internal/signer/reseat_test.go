@@ -56,6 +56,9 @@ func TestReseatNeedsSevenOfNineAndThenFive(t *testing.T) {
 	w.approve(w.mesh, id, 3, 4, 5, 6, 7)
 	// Only six of these seven deny the waiting entry. The flag is no way round an entry that could be followed.
 	w.destroyed = true
+	if err := w.tryApprove(2, w.mesh, id); !errors.Is(err, signer.ErrReseat) {
+		t.Fatal(err)
+	}
 	if err := w.tryApprove(2, w.mesh, id); len(w.mesh.Nodes()[len(w.mesh.Nodes())-1].Votes) != 1 || w.item(id).Needs != 7 {
 		t.Fatalf("admin2 should move again, after its own entry: %v\n%s", err, w)
 	}

@@ -123,7 +123,7 @@ func (s *Session) settledAdmins(c *candidate) error {
 func (s *Session) duties(parent *chain.Node) []chain.Entry {
 	var entries []chain.Entry
 	for _, b := range s.Record.Votes {
-		if above(b.Entry.Header.Slot, parent.Header.Slot) {
+		if above(b.Entry.Header.Slot, parent.Header.Slot) && !b.Entry.Header.Reseat {
 			entries = append(entries, b.Entry)
 		}
 	}
@@ -168,7 +168,9 @@ func (s *Session) dropsOnlyTheUnsaved(c *candidate) error {
 		saved := n != nil && n.Saved
 		for i, id := range ids {
 			change := &changes[i]
-			kept := slices.Contains(c.ids, id) || s.l.Fate(id, change.Base, c.parent.Hash) == chain.Landed
+			// The entries that would tell a change's fate may be gone with the vouchers. R2 then judges it.
+			fate := s.l.Fate(id, change.Base, c.parent.Hash)
+			kept := slices.Contains(c.ids, id) || fate == chain.Landed || fate == chain.Unknown && c.Header.Motion() && n != nil
 			// Denials by later admins prove nothing about a quorum of earlier ones.
 			denied := slices.Contains(c.Header.Drops, id) && h.Admins == c.Header.Admins
 			if !kept && (saved || (!denied && !change.OnlyRemoves())) {
@@ -243,6 +245,9 @@ func (s *Session) handsOver(c *candidate) error {
 	// its order ends up outdated, and the next admins complete it.
 	if s.retiring && s.unsigned(removes) && !c.Header.Opener() {
 		return errRetiring
+	}
+	if c.Header.Motion() && slices.ContainsFunc(s.adopted(c.parent), func(n *chain.Node) bool { return s.unsigned(n.Removes) }) {
+		return fmt.Errorf("%w: it adopts a removal whose order this key has not signed", ErrUnapproved)
 	}
 	if !admins {
 		return nil

@@ -31,8 +31,15 @@ func (w *world) limit() string {
 	for _, base := range append(o.live(), o.known()) {
 		// A rival that the tools made after the storm is their own fault.
 		rivals := filter(o.live(), func(e *entry) bool { return !e.calm && !base.extends(e) && !e.Header.Motion() && w.maySave(e, base) })
+		for _, a := range filter(w.admins, (*admin).present) {
+			if seen := o.entries[a.Record.Head]; seen != nil && !base.extends(seen) {
+				rivals = append(rivals, seen) // that one is sealed for certain
+			}
+		}
 		switch {
 		case base.Header.Motion() || base != o.known() && !w.holds(base):
+		case len(rivals) == 0 && slices.ContainsFunc(w.passedBy(base), w.untraceable):
+			limit = cmp.Or(limit, headLost)
 		case len(rivals) == 0 && w.reorders(base):
 			limit = cmp.Or(limit, reordering)
 		case len(rivals) == 0 && w.reseatQuorum(base):
@@ -137,14 +144,28 @@ func (w *world) reseatQuorum(base *entry) bool {
 	}
 }
 
-// reorders reports whether an unsaved entry up to base holds a new change, and lacks
-// one that may be saved in an entry which the log has passed by.
-func (w *world) reorders(base *entry) bool {
+// passedBy returns the entries that may be saved, and that conflict with the accepted log.
+func (w *world) passedBy(base *entry) []*entry {
 	o, known := &w.oracle, w.oracle.known()
-	passed := filter(o.order, func(e *entry) bool {
+	return filter(o.order, func(e *entry) bool {
 		return !e.extends(known) && !o.accepted(e) && !o.void(e) && !e.Header.Reseat && w.holds(e) &&
 			(w.held(e).Saved || e.Header.Slot.Compare(known.Header.Slot) > 0 && w.mayGather(e, base, 0))
 	})
+}
+
+// untraceable reports whether no survivor has the accepted entries that tell if one of e's changes has landed.
+func (w *world) untraceable(e *entry) bool {
+	return slices.ContainsFunc(e.Changes, func(c roster.Change) bool {
+		return !c.OnlyRemoves() && !slices.ContainsFunc(w.members(), func(n *node) bool {
+			return n.ledger().Fate(c.ID(), c.Base, n.view.Head) != chain.Unknown
+		})
+	})
+}
+
+// reorders reports whether an unsaved entry up to base holds a new change, and lacks
+// one that may be saved in an entry which the log has passed by.
+func (w *world) reorders(base *entry) bool {
+	known, passed := w.oracle.known(), w.passedBy(base)
 	for e := base; e != known && !w.held(e).Saved; e = e.parent {
 		for _, old := range passed {
 			isNew := func(id wire.Hash) bool { return !slices.Contains(old.IDs, id) }
@@ -198,9 +219,11 @@ func (w *world) ruledOut(admin wire.Key, e *entry) bool {
 			return false
 		case h.Slot.Compare(e.Header.Slot) <= 0:
 			return chain.Conflict(h, &e.Header) != ""
-		case h.Motion() && n.Roster != nil && !e.Header.Motion() && !slices.Contains(h.Drops, e.Hash):
+		case h.Motion() && n.Roster != nil && e.extends(w.oracle.known()) && !e.Header.Motion() && !slices.Contains(h.Drops, e.Hash):
 			return true
 		}
-		return chain.Conflict(&e.Header, &n.Header) != "" || slices.Contains(n.Votes[i].Denied, e.Hash)
+		return chain.Conflict(&e.Header, &n.Header) != "" || slices.ContainsFunc(n.Votes[i].Denied, func(drop wire.Hash) bool {
+			return drop == e.Hash || !e.Header.Motion() && slices.Contains(e.IDs, drop)
+		})
 	})
 }
