@@ -96,7 +96,8 @@ The first batch with the new rules failed 15 of 1,693 runs. These are the causes
 | Admins whose dead motions no device could place each refused the others' openers for not listing them | reseats need not be listed | seeds only |
 | The admin who completed a motion gave it up at once, though one more answer would have proven it | that is left to a later sitting | `TestReseatNeedsSevenOfNineAndThenFive` |
 | No device would hold a motion that only a newcomer had signed | such motions share a small quota | `a-newcomer-confirms-too-late` |
-| Those who had confirmed waited for ever, because one of the motion's votes was lost | they move again | `confirmed-on-a-vote-that-is-lost` |
+| Those who had confirmed waited for ever, because one of the motion's votes was lost | a confirmer keeps the motion's votes, and failing that moves again | `confirmed-on-a-vote-that-is-lost` |
+| The only admin who had seen an entry accepted had forgotten the votes on it, and the others kept passing over it | the record keeps the head's votes | seeds only |
 | Nobody started the recall of a motion that retired its only voter | the voter does | `a-motion-retires-its-proposer` |
 | The entries that would tell whether a loser's change had landed were gone, so a motion could neither carry it nor leave it out | it is left out unless it may be saved | seeds only |
 | A retiring admin adopted a removal without signing its order, which broke `quorum` once | the order is signed first | seeds only |

@@ -131,7 +131,7 @@ func (l *Ledger) judgesOf(h *Header) (*Mandate, error) {
 	switch {
 	case parent != nil && parent.live():
 		return parent.mandate, nil
-	case parent == nil && h.Position > head.Position+1 && h.ParentSlot.Compare(head.Slot) > 0:
+	case l.orphaned(h):
 		return nil, fmt.Errorf("%w: entry %d follows one that is not held", ErrMissing, h.Position)
 	case h.Position <= head.Position && l.hashAt(h.Position) == wire.Hash{}:
 		return nil, fmt.Errorf("%w: entry %d is from before the checkpoint that this device holds", wire.ErrOlder, h.Position)
@@ -140,6 +140,12 @@ func (l *Ledger) judgesOf(h *Header) (*Mandate, error) {
 		return m, nil
 	}
 	return nil, fmt.Errorf("%w: entry %d is judged by admins whom the log never accepted", ErrRetired, h.Position)
+}
+
+// orphaned reports whether an entry cannot be placed, because its parent is not held and may extend the head.
+func (l *Ledger) orphaned(h *Header) bool {
+	head := &l.head.Header
+	return l.Node(h.Parent) == nil && h.Position > head.Position+1 && h.ParentSlot.Compare(head.Slot) > 0
 }
 
 // place makes the node for an entry, which may have been passed by.
@@ -318,7 +324,7 @@ func (l *Ledger) review() {
 			n.Roster, n.Void = nil, l.void(&n.Header)
 			n.Saved = n.Saved && !n.Void
 		}
-		if !n.live() && (l.obsolete(n) != nil || l.mandateOf(n.Header.Admins) == nil) {
+		if !n.live() && (l.obsolete(n) != nil || l.mandateOf(n.Header.Admins) == nil || !n.Saved && l.orphaned(&n.Header)) {
 			l.forget(n)
 		}
 	}

@@ -18,8 +18,17 @@ func trust(*roster.Authority) int      { return 0 }
 // disproof is positive if an entry can never be saved, by how many denials more
 // than it takes. Those of asked who have not voted for it are taken to deny it too.
 func (b *board) disproof(n *chain.Node, asked []wire.Key, lying suspicion) int {
+	return b.disproofAfter(b.head, n, asked, lying)
+}
+
+// disproofAfter is disproof if the question is a motion after parent, which denies none of its own ancestors.
+func (b *board) disproofAfter(parent, n *chain.Node, asked []wire.Key, lying suspicion) int {
+	own := setOf(b.ancestry(parent))
 	best := math.MinInt
 	for ; n != b.head && !n.Saved; n = b.l.Node(n.Header.Parent) {
+		if own[n] {
+			asked = nil
+		}
 		a := n.Judges()
 		deniers := among(adminKeys(a), slices.Concat(without(asked, voters(n)), b.deniers(n)))
 		liars := max(lying(a), len(among(deniers, voters(n))))
@@ -104,7 +113,7 @@ func (b *board) slack(parent *chain.Node, signers []wire.Key, lying suspicion) i
 		}
 	}
 	for _, n := range b.rivals(parent) {
-		least = min(least, b.disproof(n, signers, lying))
+		least = min(least, b.disproofAfter(parent, n, signers, lying))
 	}
 	return least
 }

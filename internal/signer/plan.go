@@ -267,6 +267,9 @@ func (s *Session) vote(e chain.Entry) error {
 		return err
 	}
 	s.Record.Votes = append(s.Record.Votes, Ballot{Entry: e, Vote: v})
+	if e.Header.Confirms() {
+		s.Record.MotionVotes = c.parent.Votes
+	}
 	s.Record.trace(s.ancestry(c.parent))
 	s.look(s.l)
 	return nil

@@ -32,6 +32,8 @@ func (s *Session) Prepare(p Proposal) (Item, error) {
 	for _, item := range s.Survey().Waiting {
 		other := item.Change()
 		same := item.id == asked.public || (!asked.removal && !item.pardon && intent(other) == want)
+		// Nobody can sign a reseat that is older than the history in hand, and that history may be gone.
+		same = same && (!item.Reseat || s.l.Fate(other.ID(), other.Base, s.head.Hash) != chain.Unknown)
 		if same && item.Reseat == p.Reseat && !s.overtaken(&other) {
 			return item, nil
 		}

@@ -18,7 +18,7 @@ func (s *Session) proposeOnBase(again bool) error {
 	changes, _ := s.wanted(base)
 	p, passesOver, err := s.opener(base, changes)
 	slot, a := nextSlot(base), base.Roster.Authority()
-	needsOpener := again || s.frozen || len(s.duties(base)) > 0 || !above(slot, s.bar)
+	needsOpener := again || s.frozen || len(s.duties(base)) > 0 || !above(slot, higher(s.bar, s.Record.top()))
 	// An opener lets every admin sign, but one that passes a change over makes
 	// its backers start again. A rival in the same slot leaves them be.
 	contested := len(p.Lists)+len(p.Drops) > 0 && (!passesOver || len(s.free(a, slot)) < a.K)

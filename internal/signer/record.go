@@ -39,6 +39,10 @@ type Record struct {
 	Rejected []Rejection `cbor:"7,keyasint,omitempty"`
 	// Head is the hash of the entry in slot Seen.
 	Head wire.Hash `cbor:"8,keyasint,omitzero"`
+	// HeadVotes holds the votes that saved it, in case the devices that had them are destroyed.
+	HeadVotes []chain.Vote `cbor:"10,keyasint,omitempty"`
+	// MotionVotes does the same for the last motion that the admin confirmed.
+	MotionVotes []chain.Vote `cbor:"11,keyasint,omitempty"`
 	// Lineage holds the unaccepted ancestors of the entries in Votes. It shows that
 	// the log has passed a vote by, even if no device holds those ancestors any more.
 	Lineage []Link `cbor:"9,keyasint,omitempty"`
@@ -145,9 +149,12 @@ func (r *Record) adopt(l *chain.Ledger, admin wire.Key) (adopted int) {
 func (r *Record) forget(l *chain.Ledger) {
 	head := l.Head()
 	if !above(r.Seen, head.Header.Slot) {
-		r.Seen, r.Head = head.Header.Slot, head.Hash
+		r.Seen, r.Head, r.HeadVotes = head.Header.Slot, head.Hash, head.Votes
 	}
 	r.Votes = filter(r.Votes, func(b Ballot) bool { return above(b.Entry.Header.Slot, r.Seen) })
+	if len(r.Votes) == 0 {
+		r.MotionVotes = nil
+	}
 	r.Lineage = filter(r.Lineage, func(link Link) bool { return link.Entry.Position > head.Header.Position })
 	r.Orders = filter(r.Orders, func(o chain.Order) bool { return !allRemoved(head.Roster, o.Keys) })
 	r.Approved = filter(r.Approved, func(a Approval) bool {

@@ -56,6 +56,14 @@ func (a Admin) Begin(l *chain.Ledger) *Session {
 			_ = s.send(l, chain.Bundle{Records: []chain.Record{{Entry: b.Entry, Votes: []chain.Vote{b.Vote}}}})
 		}
 	}
+	for _, votes := range [][]chain.Vote{a.Record.HeadVotes, a.Record.MotionVotes} {
+		if len(votes) == 0 {
+			continue
+		}
+		if n := l.Node(votes[0].Entry); n != nil && !n.Saved {
+			_ = s.send(l, chain.Bundle{Records: []chain.Record{{Entry: n.Entry, Votes: votes}}})
+		}
+	}
 	for _, o := range a.Record.Orders {
 		_ = s.send(l, chain.Bundle{Orders: []chain.Order{o}})
 	}

@@ -197,7 +197,7 @@ func (a *admin) pushOn(at *node, c roster.Change, stuck int) {
 		viable := a.chooseReseat(s, stuck)
 		// One step of A5 may have no room to retire a cheat beside a saved change of admins.
 		a.thaw(s, 1, stuck > 1)
-		if w.leaderless() && !viable {
+		if w.leaderless() && (!viable || stuck == 3) {
 			a.reseat(s)
 		}
 		if _, ok := s.Roster().Network(c.Networks[0].Name); !ok {
