@@ -59,8 +59,11 @@ type outbox struct {
 	disk  store.Reader
 	next  Effects
 	stale bool // the published view is out of date
-	// awaited means that something waits for one of next.Writes to be durable.
-	awaited bool
+	// haste is the greatest of next.Writes.
+	haste haste
+	// syncs paces the writes that are only wanted soon, and soonAt is when the last of them were due.
+	syncs  allowance
+	soonAt time.Duration
 
 	drained, synced uint64
 	promises        []promise // by seq
@@ -73,7 +76,7 @@ type promise struct {
 
 func (o *outbox) put(key string, value []byte) {
 	o.next.Writes.Put(key, value)
-	o.awaited = true
+	o.haste = atOnce
 }
 
 func (o *outbox) del(key string)    { o.next.Writes.Delete(key) }
@@ -103,16 +106,38 @@ func (o *outbox) release(seq uint64) {
 	}
 }
 
-// leisure is how long a write that nothing waits for may go unsynced. So a device
-// usually syncs an entry once, with its seal, and not after each vote.
-const leisure = time.Second
+// A haste says how soon a write must be synced.
+type haste int
+
+const (
+	// atLeisure is within a second, so that a device usually syncs an entry once,
+	// with its seal, and not after each vote.
+	atLeisure haste = iota
+	// soon is at once, but after syncBurst in a row only once a second.
+	soon
+	// atOnce is for what a person or another device waits for.
+	atOnce
+
+	syncBurst = 8
+)
+
+func (o *outbox) syncAt(now time.Duration) time.Duration {
+	switch {
+	case o.haste == atOnce:
+		return now
+	case o.haste == atLeisure:
+		return now + time.Second
+	case o.soonAt <= now:
+		o.soonAt = max(now, time.Duration(o.syncs))
+		o.syncs.spend(o.soonAt, syncBurst)
+	}
+	return o.soonAt
+}
 
 func (o *outbox) take(now time.Duration) Effects {
 	e := o.next
-	if e.SyncAt = now; !o.awaited {
-		e.SyncAt += leisure
-	}
-	o.next, o.awaited = Effects{}, false
+	e.SyncAt = o.syncAt(now)
+	o.next, o.haste = Effects{}, atLeisure
 	if len(e.Writes) > 0 {
 		o.drained++
 	}

@@ -28,8 +28,11 @@ func (r *Replica) add(from wire.Key, b chain.Bundle) (chain.News, error) {
 	r.next.Writes.Merge(writes)
 	moved := r.length() != length
 	r.held.valid, r.stepAt = false, r.now.Boot
-	// Votes that are only passing by are on the disks of their origin and of the vouchers.
-	r.awaited = r.awaited || moved || len(news.Barred)+len(news.Convicted) > 0 || from == r.self || len(r.v.seats) > 0
+	if from == r.self || len(r.v.seats) > 0 {
+		r.haste = atOnce
+	} else if moved || len(news.Barred)+len(news.Convicted) > 0 {
+		r.haste = max(r.haste, soon)
+	}
 
 	if !news.Urgent.Empty() {
 		news.Urgent.Log = r.cfg.Scope.Log

@@ -13,9 +13,8 @@ const (
 
 	// Each push wakes a whole site, and a seal makes it write to disk. So after pushBurst
 	// pushes in a row, or sealBurst seals, they go to a voucher's followers together,
-	// once in pushEvery.
+	// once a second.
 	pushBurst, sealBurst = 20, 8
-	pushEvery            = time.Second
 	// deskFor is how long a follower that has brought news gets everything at once,
 	// since an admin is at work there.
 	deskFor = time.Minute
@@ -27,13 +26,6 @@ type pusher struct {
 	// batch is for the followers that are not vouchers or desks.
 	batch         chain.Bundle
 	pushes, seals allowance
-}
-
-// An allowance is the time from which the next push may go. Unused time adds up to a burst.
-type allowance time.Duration
-
-func (a *allowance) spend(now, burst time.Duration) {
-	*a = allowance(min(max(time.Duration(*a), now-burst), now) + pushEvery)
 }
 
 // batchAt is when the batch may go.
@@ -119,8 +111,8 @@ func (r *Replica) pushBatch(except wire.Key) {
 			r.push(l, body)
 		}
 	}
-	if r.pushes.spend(r.now.Boot, pushBurst*pushEvery); len(r.batch.Seals) > 0 {
-		r.seals.spend(r.now.Boot, sealBurst*pushEvery)
+	if r.pushes.spend(r.now.Boot, pushBurst); len(r.batch.Seals) > 0 {
+		r.seals.spend(r.now.Boot, sealBurst)
 	}
 	r.batch = chain.Bundle{}
 }

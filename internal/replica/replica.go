@@ -69,7 +69,6 @@ type Replica struct {
 func Open(cfg Config, now clock.Time) (*Replica, error) {
 	r := &Replica{cfg: cfg, self: cfg.Self.Public(), now: now}
 	r.disk = cfg.Disk
-	r.pushes, r.seals = allowance(now.Boot-pushBurst*pushEvery), allowance(now.Boot-sealBurst*pushEvery)
 	var err error
 	r.ledger, err = chain.Open(chain.Config{Scope: cfg.Scope, Disk: &r.outbox, Pin: cfg.Pin, Self: r.self})
 	if err != nil {
