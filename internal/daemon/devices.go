@@ -5,11 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"qmesh/internal/api"
-	"qmesh/internal/clock"
-	"qmesh/internal/path"
 	"qmesh/internal/policy"
 	"qmesh/internal/replica"
 	"qmesh/internal/roster"
@@ -57,120 +54,6 @@ func (d *Daemon) Devices(context.Context) ([]api.Device, error) {
 	}
 	slices.SortFunc(devices, func(a, b api.Device) int { return strings.Compare(a.Name, b.Name) })
 	return devices, nil
-}
-
-func (d *Daemon) describeRoute(peer wire.Key) string {
-	switch route := d.mux.Route(peer); route.Kind {
-	case path.Relayed:
-		return "relayed by " + d.View().Roster.Label(route.Relay)
-	case path.None, "":
-		return "no path at present"
-	default:
-		return fmt.Sprintf("%s %s", route.Kind, route.Addr)
-	}
-}
-
-// Ping implements api.Service.
-func (d *Daemon) Ping(ctx context.Context, device string) (api.Pong, error) {
-	if d.tunnel == nil {
-		return api.Pong{}, api.ErrNotRunning
-	}
-	m, err := member(d.View().Roster, device)
-	if err != nil {
-		return api.Pong{}, err
-	}
-	rtt, err := d.tunnel.Ping(ctx, m.Addr)
-	pong := api.Pong{Device: m.Name, Address: m.Addr, Time: rtt, Path: d.describeRoute(m.Key)}
-	if m.Key == d.View().Self {
-		pong.Path = "this device"
-	} else if m.Phone() {
-		pong.Path = "through " + d.View().Roster.Label(m.Via)
-	}
-	return pong, err
-}
-
-// Why implements api.Service.
-func (d *Daemon) Why(ctx context.Context, q api.WhyQuery) (api.Explanation, error) {
-	why := policy.Explain(d.View(), d.cfg.Clock.Now(), q.From, q.To, q.Proto, q.Port)
-	out := api.Explanation{Allowed: why.Allowed}
-	for _, step := range why.Steps {
-		out.Steps = append(out.Steps, api.Step(step))
-	}
-	if !why.Allowed || why.Peer == (wire.Key{}) {
-		return out, nil
-	}
-	step, name := api.Step{Topic: "path"}, d.View().Roster.Label(why.Peer)
-	switch answered, err := d.Answering(ctx, []wire.Key{why.Peer}); {
-	case err != nil:
-		step.Text = err.Error()
-	case len(answered) == 0:
-		step.Text = name + " does not answer by any path; it may be off, or cut off"
-	default:
-		step.OK, step.Text = true, name+" answers: "+d.describeRoute(why.Peer)
-	}
-	return api.Explanation{Allowed: step.OK, Steps: append(out.Steps, step)}, nil
-}
-
-// answerPatience allows for a lookup and an answer over a satellite link.
-const answerPatience = 3 * time.Second
-
-// Answering implements api.Service.
-func (d *Daemon) Answering(ctx context.Context, keys []wire.Key) (answered []wire.Key, err error) {
-	if d.mesh == nil {
-		return nil, api.ErrNotRunning
-	}
-	since := d.cfg.Clock.Now().Boot
-	err = d.poll(ctx, answerPatience, func(r *replica.Replica, now clock.Time) bool {
-		answered = r.Answering(now, keys, since)
-		return len(answered) >= len(keys)
-	})
-	return answered, err
-}
-
-// barredKey finds a removed device, even if a member has taken its name since.
-func (d *Daemon) barredKey(device string) (wire.Key, error) {
-	v := d.View()
-	m, err := member(v.Roster, device)
-	if err == nil && v.IsBarred(m.Key) {
-		return m.Key, nil
-	}
-	var found []wire.Key
-	for gone := range v.Roster.AllRemoved() {
-		if gone.Name == device || gone.Key.Matches(device) {
-			found = append(found, gone.Key)
-		}
-	}
-	switch {
-	case len(found) == 1 && err != nil:
-		return found[0], nil
-	case len(found) > 0:
-		keys := make([]string, len(found))
-		for i, key := range found {
-			keys[i] = key.Short()
-		}
-		return wire.Key{}, fmt.Errorf("more than one device has been called %s; name a removed one by its key: %s", device, strings.Join(keys, ", "))
-	case err == nil:
-		err = fmt.Errorf("%s has not been removed; see 'qmesh pending'", m.Name)
-	}
-	return wire.Key{}, err
-}
-
-// Receipts implements api.Service.
-func (d *Daemon) Receipts(_ context.Context, device string) (api.Receipts, error) {
-	if d.mesh == nil {
-		return api.Receipts{}, api.ErrNotRunning
-	}
-	key, err := d.barredKey(device)
-	if err != nil {
-		return api.Receipts{}, err
-	}
-	return ask(d, func(r *replica.Replica, now clock.Time) (api.Receipts, error) {
-		report, err := r.Receipts(now, key)
-		return api.Receipts{
-			Device: d.View().Roster.Label(key), Key: key,
-			Signed: report.Signed, Missing: report.Missing, Unheard: report.Unheard, LeasesEnd: report.LeasesEnd,
-		}, err
-	})
 }
 
 // Endpoints implements api.Service.

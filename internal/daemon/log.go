@@ -2,10 +2,7 @@ package daemon
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"slices"
-	"time"
 
 	"qmesh/internal/api"
 	"qmesh/internal/chain"
@@ -13,116 +10,7 @@ import (
 	"qmesh/internal/replica"
 	"qmesh/internal/roster"
 	"qmesh/internal/signer"
-	"qmesh/internal/store"
-	"qmesh/internal/view"
-	"qmesh/internal/wire"
 )
-
-// ask runs one call of the local API against the replica.
-func ask[T any](d *Daemon, f func(r *replica.Replica, now clock.Time) (T, error)) (out T, err error) {
-	if !d.step(func(r *replica.Replica, now clock.Time) { out, err = f(r, now) }) {
-		err = api.ErrNotRunning
-	}
-	return out, err
-}
-
-// poll repeats a call until it reports that it is done, or patience runs out.
-func (d *Daemon) poll(ctx context.Context, patience time.Duration, done func(r *replica.Replica, now clock.Time) bool) error {
-	for deadline := time.Now().Add(patience); ; {
-		finished, err := ask(d, func(r *replica.Replica, now clock.Time) (bool, error) { return done(r, now), nil })
-		if err != nil || finished || time.Now().After(deadline) {
-			return err
-		}
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-time.After(10 * time.Millisecond):
-		}
-	}
-}
-
-// Export implements api.Service.
-func (d *Daemon) Export(_ context.Context, what api.What) ([]byte, error) {
-	if what == api.History {
-		if b, ok := d.history(); ok {
-			return b.Encode(), nil
-		}
-	}
-	return ask(d, func(r *replica.Replica, now clock.Time) ([]byte, error) { return r.Export(now, replica.What(what)) })
-}
-
-// history reads the whole log beside the replica, since an order must not wait a
-// second for an audit. If anything is amiss, the replica's own Export says what.
-func (d *Daemon) history() (b chain.Bundle, ok bool) {
-	var archive *chain.Archive
-	d.step(func(r *replica.Replica, _ clock.Time) {
-		if l := r.Ledger(); !l.Empty() && l.Floor() == 0 {
-			b, archive = l.Export(false), l.Archive(d.db)
-		}
-	})
-	if archive == nil {
-		return b, false
-	}
-	b.Past, ok = archive.Past()
-	return b, ok && archive.Err() == nil
-}
-
-// Import implements api.Service.
-func (d *Daemon) Import(ctx context.Context, data []byte) (api.Outcome, error) {
-	d.announce(view.Event{Time: d.cfg.Clock.Now().Wall, Kind: view.Received})
-	out, err := ask(d, func(r *replica.Replica, now clock.Time) (replica.Outcome, error) {
-		out, err := r.Import(now, data)
-		d.count(err)
-		return out, err
-	})
-	if err == nil && d.mesh != nil {
-		// A file from a cut-off site asks for leases, which the next export is to hold.
-		err = d.poll(ctx, 5*time.Second, func(r *replica.Replica, _ clock.Time) bool { return !r.Procuring() })
-	}
-	if out.Taken > 0 || err == nil || errors.Is(err, wire.ErrReplayed) {
-		if unsaved := d.flush(ctx); unsaved != nil {
-			err = fmt.Errorf("not saved: %w", unsaved)
-		}
-	}
-	return api.Outcome(out), err
-}
-
-// invitedVouchers is how many vouchers an invitation names.
-const invitedVouchers = 4
-
-// Invite implements api.Service.
-func (d *Daemon) Invite(context.Context) (string, error) {
-	pin, err := ask(d, func(r *replica.Replica, _ clock.Time) (chain.Pin, error) {
-		if r.Ledger().Empty() {
-			return chain.Pin{}, errNotAdmitted
-		}
-		return r.Ledger().Pin(), nil
-	})
-	if err != nil {
-		return "", err
-	}
-	v := d.View()
-	in := store.Invitation{Log: d.id.Invitation.Log, Position: pin.Position, AuthorityPosition: pin.Authority.Position, Authority: pin.Authority.Hash}
-	offer := func(c store.Contact) {
-		listed := slices.ContainsFunc(in.Vouchers, func(o store.Contact) bool { return o.Key == c.Key })
-		if !listed && len(c.Addrs) > 0 && len(in.Vouchers) < invitedVouchers && v.IsVoucher(c.Key) {
-			in.Vouchers = append(in.Vouchers, c)
-		}
-	}
-	offer(store.Contact{Key: v.Self, Addrs: d.endpoints()})
-	if d.mux != nil {
-		for _, hint := range d.mux.Hints(invitedVouchers) {
-			offer(store.Contact{Key: hint.Key, Addrs: hint.Addrs})
-		}
-	}
-	for _, c := range d.id.Invitation.Vouchers {
-		offer(c)
-	}
-	if len(in.Vouchers) == 0 {
-		return "", errors.New("this device knows no voucher's address; run this on a voucher whose daemon is up")
-	}
-	return in.String(), nil
-}
 
 // Log implements api.Service. It reads the entries beside the replica, which never waits for them.
 func (d *Daemon) Log(ctx context.Context, q api.LogQuery) ([]api.Entry, error) {

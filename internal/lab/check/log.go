@@ -195,56 +195,6 @@ func refusals(w *world, v *Verdict) {
 	}
 }
 
-// freeze: a double signature freezes every device that is connected to both
-// halves of it. Nothing else freezes one, and nobody else is blamed.
-func freeze(w *world, v *Verdict) {
-	var guilty []string
-	first := forever
-	for _, e := range w.faults(record.DoubleSigned) {
-		guilty, first = append(guilty, e.Fault.On...), min(first, e.At)
-		w.frozeAll(e, v)
-	}
-	for _, e := range slices.Concat(w.events[record.KeyLent], w.events[record.VotesLent]) {
-		guilty, first = append(guilty, e.Text), min(first, e.At)
-	}
-	for _, e := range w.events[record.Frozen] {
-		if e.At.Add(w.Skew) < first {
-			v.breach("%s froze at %s, when nobody had signed twice", e.Device, w.when(e.At))
-		} else if admin := blamed(e); admin != "" && !slices.Contains(guilty, admin) {
-			v.breach("%s froze at %s over %s, who never signed twice", e.Device, w.when(e.At), admin)
-		}
-	}
-	for _, e := range w.events[record.Sampled] {
-		for _, admin := range e.Sample.Convicted {
-			if !slices.Contains(guilty, admin) {
-				v.breach("%s blames %s, who never signed twice", e.Device, admin)
-			}
-		}
-	}
-}
-
-// blamed returns the admin whom the announcement of a freeze names.
-func blamed(frozen *record.Event) string {
-	admin, _, _ := strings.Cut(frozen.Text, " ")
-	return admin
-}
-
-func (w *world) frozeAll(signed *record.Event, v *Verdict) {
-	for _, d := range w.devices {
-		if d.first(record.Frozen, signed.At.Add(-w.Skew), nil) != nil {
-			v.Cases++
-			continue
-		}
-		until := w.run.to
-		if thawed := w.events[record.Thawed]; len(thawed) > 0 {
-			until = thawed[0].At
-		}
-		if gap, ok := w.obstacles(d, w.named(signed.Fault.To)).firstGap(period{signed.At, until}, spreadLimit); ok {
-			v.breach("%s was connected from %s, and never froze over %s's double signature", d.Name, w.when(gap.from), signed.Fault.On)
-		}
-	}
-}
-
 // obstacles returns when d had an excuse for not learning what all the sources held.
 func (w *world) obstacles(d *device, sources []*device) periods {
 	all := slices.Concat(d.absent(), d.deaf, periods{{0, d.admitted}, {min(d.stolen, d.leaving), forever}})
@@ -266,73 +216,6 @@ func (w *world) admittedAt(d *device) record.Time {
 		return w.firstAccepted(c.entry.Position)
 	}
 	return forever
-}
-
-// resume: a daemon starts again with every entry that it had announced as accepted.
-func resume(w *world, v *Verdict) {
-	for _, d := range w.devices {
-		starts := 0
-		for _, e := range d.events {
-			if e.Kind == record.Unstarted && !d.torn.hold(e.At) {
-				v.breach("%s would not start at %s: %s", d.Name, w.when(e.At), e.Text)
-			}
-			if e.Kind == record.Inspected && d.honest(e.At) {
-				w.keptOnDisk(d, e, v)
-			}
-			if e.Kind != record.Started {
-				continue
-			}
-			if starts++; starts > 1 {
-				v.Cases++
-			}
-			if had := w.acceptedBefore(d, e.At); e.Sample.Position < had {
-				v.breach("%s had accepted position %d, and resumed from %d at %s", d.Name, had, e.Sample.Position, w.when(e.At))
-			}
-			w.keptTheRest(d, e, v)
-		}
-	}
-}
-
-// keptOnDisk holds a device's announcements to what the lab found in a copy of its database.
-func (w *world) keptOnDisk(d *device, found *record.Event, v *Verdict) {
-	if found.Text != "" {
-		if !d.torn.hold(found.At) {
-			v.breach("the database of %s can't be read at the end: %s", d.Name, found.Text)
-		}
-		return
-	}
-	if had := w.acceptedBefore(d, found.At); found.Sample.Position < had {
-		v.breach("%s had announced position %d, and its disk holds %d", d.Name, had, found.Sample.Position)
-	}
-	for _, member := range found.Sample.Present {
-		if e := d.first(record.Saved, d.diskSince(found.At), func(e *record.Event) bool { return e.Peer == member }); e != nil && e.At < found.At {
-			v.breach("%s had announced the order against %s as saved, and its disk lists that device", d.Name, member)
-		}
-	}
-}
-
-// keptTheRest checks that a restart kept the saved entries that the log came to hold, and a freeze.
-func (w *world) keptTheRest(d *device, started *record.Event, v *Verdict) {
-	var frozen *record.Event
-	for _, e := range d.events {
-		if e.At <= d.diskSince(started.At) || e.At >= started.At {
-			continue
-		}
-		switch {
-		case e.Kind == record.Saved && e.Position > max(started.Sample.Position, started.Sample.Saved) && w.entry(e.Hash) != nil:
-			v.breach("%s had saved position %d, and resumed without it at %s", d.Name, e.Position, w.when(started.At))
-		case e.Kind == record.Frozen && frozen == nil:
-			frozen = e
-		case e.Kind == record.Thawed:
-			frozen = nil
-		}
-	}
-	if frozen == nil || started.Sample.Frozen || started.Sample.Position > w.acceptedBefore(d, started.At) {
-		return // in the last case, a thaw may have reached the disk unannounced
-	}
-	if syncing := (period{frozen.At, frozen.At.Add(syncLimit)}); !slices.Concat(d.absent(), d.diskFull).touch(syncing) {
-		v.breach("%s froze at %s, and resumed unfrozen at %s", d.Name, w.when(frozen.At), w.when(started.At))
-	}
 }
 
 // entry returns the entry of the final log with a hash, or nil.

@@ -1,0 +1,82 @@
+package daemon
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"qmesh/internal/api"
+	"qmesh/internal/clock"
+	"qmesh/internal/path"
+	"qmesh/internal/policy"
+	"qmesh/internal/replica"
+	"qmesh/internal/wire"
+)
+
+func (d *Daemon) describeRoute(peer wire.Key) string {
+	switch route := d.mux.Route(peer); route.Kind {
+	case path.Relayed:
+		return "relayed by " + d.View().Roster.Label(route.Relay)
+	case path.None, "":
+		return "no path at present"
+	default:
+		return fmt.Sprintf("%s %s", route.Kind, route.Addr)
+	}
+}
+
+// Ping implements api.Service.
+func (d *Daemon) Ping(ctx context.Context, device string) (api.Pong, error) {
+	if d.tunnel == nil {
+		return api.Pong{}, api.ErrNotRunning
+	}
+	m, err := member(d.View().Roster, device)
+	if err != nil {
+		return api.Pong{}, err
+	}
+	rtt, err := d.tunnel.Ping(ctx, m.Addr)
+	pong := api.Pong{Device: m.Name, Address: m.Addr, Time: rtt, Path: d.describeRoute(m.Key)}
+	if m.Key == d.View().Self {
+		pong.Path = "this device"
+	} else if m.Phone() {
+		pong.Path = "through " + d.View().Roster.Label(m.Via)
+	}
+	return pong, err
+}
+
+// Why implements api.Service.
+func (d *Daemon) Why(ctx context.Context, q api.WhyQuery) (api.Explanation, error) {
+	why := policy.Explain(d.View(), d.cfg.Clock.Now(), q.From, q.To, q.Proto, q.Port)
+	out := api.Explanation{Allowed: why.Allowed}
+	for _, step := range why.Steps {
+		out.Steps = append(out.Steps, api.Step(step))
+	}
+	if !why.Allowed || why.Peer == (wire.Key{}) {
+		return out, nil
+	}
+	step, name := api.Step{Topic: "path"}, d.View().Roster.Label(why.Peer)
+	switch answered, err := d.Answering(ctx, []wire.Key{why.Peer}); {
+	case err != nil:
+		step.Text = err.Error()
+	case len(answered) == 0:
+		step.Text = name + " does not answer by any path; it may be off, or cut off"
+	default:
+		step.OK, step.Text = true, name+" answers: "+d.describeRoute(why.Peer)
+	}
+	return api.Explanation{Allowed: step.OK, Steps: append(out.Steps, step)}, nil
+}
+
+// answerPatience allows for a lookup and an answer over a satellite link.
+const answerPatience = 3 * time.Second
+
+// Answering implements api.Service.
+func (d *Daemon) Answering(ctx context.Context, keys []wire.Key) (answered []wire.Key, err error) {
+	if d.mesh == nil {
+		return nil, api.ErrNotRunning
+	}
+	since := d.cfg.Clock.Now().Boot
+	err = d.poll(ctx, answerPatience, func(r *replica.Replica, now clock.Time) bool {
+		answered = r.Answering(now, keys, since)
+		return len(answered) >= len(keys)
+	})
+	return answered, err
+}
