@@ -25,15 +25,23 @@ func (b *board) disproof(n *chain.Node, asked []wire.Key, lying suspicion) int {
 func (b *board) disproofAfter(parent, n *chain.Node, asked []wire.Key, lying suspicion) int {
 	own := setOf(b.ancestry(parent))
 	best := math.MinInt
+	// A vote on one of these counts for the entries before it, so there a denier must deny them too.
+	var motions []*chain.Node
 	for ; n != b.head && !n.Saved; n = b.l.Node(n.Header.Parent) {
 		if own[n] {
 			asked = nil
 		}
-		a := n.Judges()
-		deniers := among(adminKeys(a), slices.Concat(without(asked, voters(n)), b.deniers(n)))
-		liars := max(lying(a), len(among(deniers, voters(n))))
-		if best = max(best, len(deniers)-liars-(len(a.Admins)-n.Needs())); n.Header.Motion() {
-			break // it needs no saved parent
+		a, needs := n.Judges(), n.Needs()
+		deniers, voted := adminKeys(a), []wire.Key(nil)
+		for _, e := range append(slices.Clip(motions), n) {
+			deniers, voted = among(deniers, slices.Concat(without(asked, voters(e)), b.deniers(e))), append(voted, voters(e)...)
+		}
+		if len(motions) > 0 {
+			needs = a.K
+		}
+		liars := max(lying(a), len(among(deniers, voted)))
+		if best = max(best, len(deniers)-liars-(len(a.Admins)-needs)); n.Header.Motion() {
+			motions = append(motions, n)
 		}
 	}
 	return best

@@ -12,15 +12,21 @@ import (
 	"qmesh/internal/wire"
 )
 
+// puppets returns the keys of admin1 and of forty admins whom it makes up, and the change that would add those.
+func (w *world) puppets() (keys []wire.Signer, add roster.Change) {
+	keys = []wire.Signer{w.key(1)}
+	for i := range 40 {
+		name := fmt.Sprint("puppet", i)
+		keys, add.AddAdmins = append(keys, w.org.Signer(name)), append(add.AddAdmins, w.org.Admin(name))
+	}
+	return keys, add
+}
+
 // The tool signs a recall without asking its owner, so those votes must count for no other entry.
 func TestARecallAdoptsNothing(t *testing.T) {
 	w := newWorld(t, 9, 0)
 	o, away := w.org, w.mesh.Clone()
-	thief, takeover := []wire.Signer{w.key(1)}, roster.Change{}
-	for i := range 40 {
-		name := fmt.Sprint("puppet", i)
-		thief, takeover.AddAdmins = append(thief, o.Signer(name)), append(takeover.AddAdmins, o.Admin(name))
-	}
+	thief, takeover := w.puppets()
 	packed := chaintest.Child(o.Head, o.Change(takeover))
 	motion := packed.Extend(chain.Header{Slot: chain.Slot{Term: 1}, Reseat: true}, chain.Body{Changes: []roster.Change{o.Change(roster.Change{
 		Quorum: new(25), DropVouchers: o.Head.Roster.Authority().Vouchers, AddVouchers: []wire.Key{o.Key("clinic-1-device-1")},
@@ -58,4 +64,39 @@ func TestARecallAdoptsNothing(t *testing.T) {
 	if _, err := chain.VerifyHistory(history, o.Scope.Scheme, nil); wire.Reason(err) != wire.ErrUnderSigned {
 		t.Errorf("the audit says: %v", err)
 	}
+}
+
+// puppetMotion has admin1 alone draft admins of its own, and carry and confirm a motion with their keys.
+func (w *world) puppetMotion() {
+	o := w.org
+	thief, takeover := w.puppets()
+	packed := chaintest.Child(o.Head, o.Change(takeover))
+	lowered := chaintest.Child(packed, o.Change(roster.Change{Quorum: new(25)}))
+	motion := lowered.Extend(chain.Header{Slot: chain.Slot{Term: 1}, Reseat: true}, chain.Body{Changes: []roster.Change{o.Change(roster.Change{
+		DropVouchers: o.Head.Roster.Authority().Vouchers, AddVouchers: []wire.Key{o.Key("clinic-2-device-1"), o.Key("clinic-2-device-2")},
+	})}})
+	_, err := w.mesh.Add(chain.Bundle{Records: []chain.Record{
+		o.Vote(packed.Entry, thief[0]), o.Vote(lowered.Entry, thief...), o.Vote(motion.Entry, thief...), o.Vote(motion.Confirmation().Entry, thief...),
+	}})
+	w.must(err)
+}
+
+func TestOneAdminsPuppetsHoldUpNoChange(t *testing.T) {
+	w := newWorld(t, 9, 0)
+	w.puppetMotion()
+	id := w.propose(2, w.mesh, w.add("d"))
+	w.approve(w.mesh, id, 3, 4, 5, 6)
+	w.expect("d")
+}
+
+func TestOneAdminsPuppetsHoldUpNoReseat(t *testing.T) {
+	w := bereft(t, 9)
+	w.puppetMotion()
+	honest := []int{2, 3, 4, 5, 6, 7, 8, 9}
+	for _, item := range signer.Survey(w.mesh).Waiting {
+		w.reject(item.ID, honest...)
+	}
+	_, _ = w.tryReseat(2, w.mesh, "clinic-1-device-1")
+	w.persist(honest...)
+	w.expectReseated(true)
 }

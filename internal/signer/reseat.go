@@ -65,7 +65,9 @@ func (s *Session) followsReseat(c *candidate) error {
 // yieldsToReseat keeps this admin from making rivals for a reseat that has too many votes to be denied.
 func (s *Session) yieldsToReseat(c *candidate) error {
 	for _, n := range s.motions() {
-		if !c.Header.Reseat && !s.droppable(n.Judges(), n.Hash) && s.stands(n, c.parent) {
+		// Its own judges may be keys that one admin has made up, in entries that nobody else signed.
+		deniable := s.droppable(n.Judges(), n.Hash) || s.droppable(s.tip.Roster.Authority(), n.Hash)
+		if !c.Header.Reseat && !deniable && s.stands(n, c.parent) {
 			return fmt.Errorf("%w: a reseat has too many votes to be passed over", ErrReseat)
 		}
 	}
