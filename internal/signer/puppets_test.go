@@ -100,3 +100,27 @@ func TestOneAdminsPuppetsHoldUpNoReseat(t *testing.T) {
 	w.persist(honest...)
 	w.expectReseated(true)
 }
+
+// No honest admin signs that far ahead, so none can deny such a motion, and none need.
+func TestARecallInAFarTermHoldsUpNoChange(t *testing.T) {
+	for name, c := range map[string]func(*chaintest.Org) roster.Change{
+		"the same admins": func(*chaintest.Org) roster.Change { return roster.Change{} },
+		"other admins": func(o *chaintest.Org) roster.Change {
+			return roster.Change{AddAdmins: []roster.Admin{o.Admin("puppet")}}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 9, 0)
+			o := w.org
+			motion := o.Head.Extend(chain.Header{Slot: chain.Slot{Term: 1 << 40}, Reseat: true}, chain.Body{Changes: []roster.Change{o.Change(c(o))}})
+			recall := motion.Extend(chain.Header{Slot: chain.Slot{Term: 1<<40 + 1}, Reseat: true, Recall: true}, chain.Body{})
+			_, err := w.mesh.Add(chain.Bundle{Records: []chain.Record{o.Vote(motion.Entry, w.key(1)), o.Vote(recall.Entry, w.key(1))}})
+			w.must(err)
+			id, _ := w.tryPropose(2, w.mesh, signer.Proposal{Change: w.add("d")})
+			for admin := 3; admin <= 6; admin++ {
+				_ = w.tryApprove(admin, w.mesh, id)
+			}
+			w.expect("d")
+		})
+	}
+}

@@ -42,6 +42,9 @@ func (s *Session) undenied(n *chain.Node) bool {
 // others are recalling, or that it does not want and that stand in its way.
 func (s *Session) toRecall() []*chain.Node {
 	return filter(s.motions(), func(n *chain.Node) bool {
+		if n.Header.Slot.Term >= s.maxTerm() {
+			return false // no recall could be above it (A1)
+		}
 		due := s.undenied(s.confirmation(n)) || s.undenied(n) && s.tip.Roster.Authority().IsAdmin(s.self)
 		if due = due || s.Record.voted(n.Hash) && !s.recalled(n) && !s.Record.voted(s.confirmation(n).Hash); !due || s.behind() || !s.stands(n, s.tip) {
 			return false
