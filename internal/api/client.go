@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"qmesh/internal/view"
+	"qmesh/internal/wait"
 	"qmesh/internal/wire"
 )
 
@@ -71,12 +72,7 @@ func (c *Client) attend(ctx context.Context, f func(ctx context.Context, excuse 
 
 // fallsSilent reports whether the daemon does so before ctx ends.
 func (c *Client) fallsSilent(ctx context.Context) bool {
-	for {
-		select {
-		case <-ctx.Done():
-			return false
-		case <-time.After(checkEvery):
-		}
+	for wait.For(ctx, checkEvery) == nil {
 		check, cancel := context.WithTimeout(ctx, c.patience)
 		err := c.send(check, "alive", nil, func(*http.Response) error { return nil })
 		cancel()
@@ -84,6 +80,7 @@ func (c *Client) fallsSilent(ctx context.Context) bool {
 			return true
 		}
 	}
+	return false
 }
 
 // send sends one request and hands its answer to read.

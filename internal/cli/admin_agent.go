@@ -9,6 +9,7 @@ import (
 
 	"qmesh/internal/api"
 	"qmesh/internal/signer"
+	"qmesh/internal/wait"
 )
 
 func (a *app) agentCommand() *cobra.Command {
@@ -64,10 +65,8 @@ func (s *sitting) runAgent(ctx context.Context, every time.Duration) {
 		}
 		said = trouble
 		// The jitter lets one agent's proposal reach the others before they make their own.
-		select {
-		case <-ctx.Done():
+		if wait.For(ctx, every/2+rand.N(every)) != nil {
 			return
-		case <-time.After(every/2 + rand.N(every)):
 		}
 	}
 }

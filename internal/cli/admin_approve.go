@@ -242,13 +242,7 @@ that it never takes effect. A device added and undone must join with new keys.`,
 				d.approve = append(d.approve, u)
 			}
 		}
-		if err := s.decide(ctx, d); err != nil {
-			return err
-		}
-		for _, u := range d.approve {
-			s.printf("%s", u.ID)
-		}
-		return nil
+		return s.decideAndName(ctx, d)
 	})
 	cmd.Flags().BoolVar(&undo, "undo", false, "log the change and cancel it at once; prints the id for the others to approve")
 	return cmd

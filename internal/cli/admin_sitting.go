@@ -140,10 +140,17 @@ func (s *sitting) propose(ctx context.Context, p signer.Proposal) error {
 }
 
 func (s *sitting) publish(ctx context.Context, item signer.Item) error {
-	if err := s.decide(ctx, decision{approve: []signer.Item{item}, proposal: true}); err != nil {
+	return s.decideAndName(ctx, decision{approve: []signer.Item{item}, proposal: true})
+}
+
+// decideAndName is decide, and then prints the ids that the other admins are to approve.
+func (s *sitting) decideAndName(ctx context.Context, d decision) error {
+	if err := s.decide(ctx, d); err != nil {
 		return err
 	}
-	s.printf("%s", item.ID)
+	for _, item := range d.approve {
+		s.printf("%s", item.ID)
+	}
 	return nil
 }
 

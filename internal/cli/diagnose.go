@@ -15,6 +15,7 @@ import (
 	"qmesh/internal/replica"
 	"qmesh/internal/roster"
 	"qmesh/internal/view"
+	"qmesh/internal/wait"
 	"qmesh/internal/wire"
 )
 
@@ -38,7 +39,7 @@ is a name, an address or a key. It fails if no request is answered.`,
 			}
 			answered, err := false, error(nil)
 			for i := range times {
-				if i > 0 && !pause(ctx, interval) {
+				if i > 0 && wait.For(ctx, interval) != nil {
 					break
 				}
 				if err = a.pingOnce(ctx, svc, args[0], timeout); err == nil {
@@ -73,16 +74,6 @@ func (a *app) pingOnce(ctx context.Context, svc api.Service, device string, time
 	return report(a, pong, func() {
 		a.printf("%s (%s) answered in %s, %s", pong.Device, pong.Address, pong.Time.Round(10*time.Microsecond), pong.Path)
 	})
-}
-
-// pause waits, and reports false if ctx ended first.
-func pause(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }
 
 func (a *app) whyCommand() *cobra.Command {

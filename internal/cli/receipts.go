@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"qmesh/internal/api"
+	"qmesh/internal/wait"
 )
 
 const (
@@ -53,7 +54,7 @@ func (a *app) gatherReceipts(ctx context.Context, svc api.Service, device string
 	defer progress.clear()
 	for news := time.Now(); err == nil && len(r.Missing) > 0 && time.Since(news) < patience; {
 		progress.show(tally(r))
-		if !pause(ctx, receiptPoll) {
+		if wait.For(ctx, receiptPoll) != nil {
 			break
 		}
 		had := len(r.Signed)

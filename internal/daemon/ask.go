@@ -7,6 +7,7 @@ import (
 	"qmesh/internal/api"
 	"qmesh/internal/clock"
 	"qmesh/internal/replica"
+	"qmesh/internal/wait"
 )
 
 // ask runs one call of the local API against the replica.
@@ -24,10 +25,8 @@ func (d *Daemon) poll(ctx context.Context, patience time.Duration, done func(r *
 		if err != nil || finished || time.Now().After(deadline) {
 			return err
 		}
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-time.After(10 * time.Millisecond):
+		if err := wait.For(ctx, 10*time.Millisecond); err != nil {
+			return err
 		}
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"qmesh/internal/api"
+	"qmesh/internal/wait"
 )
 
 // A device is one daemon process, and what the demo has seen of it.
@@ -116,20 +117,11 @@ func until(ctx context.Context, done func() bool) error {
 		if time.Now().After(deadline) {
 			return fmt.Errorf("still not after %s", patience)
 		}
-		if err := sleep(ctx, 20*time.Millisecond); err != nil {
+		if err := wait.For(ctx, 20*time.Millisecond); err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
 }
 
 var loopback = netip.AddrFrom4([4]byte{127, 0, 0, 1})

@@ -9,6 +9,7 @@ import (
 
 	"qmesh/internal/api"
 	"qmesh/internal/view"
+	"qmesh/internal/wait"
 )
 
 // steal removes the phone, one signature at a time, and measures the effect.
@@ -85,7 +86,7 @@ func (c *coop) signShortOfQuorum(ctx context.Context) (id string, err error) {
 			err = c.desk(admin+1).await(ctx, "see the removal", func(s api.Status) bool { return s.Waiting > 0 })
 		}
 		if err == nil {
-			err = sleep(ctx, 250*time.Millisecond) // time for the signature to spread, and to do harm if it could
+			err = wait.For(ctx, 250*time.Millisecond) // time for the signature to spread, and to do harm if it could
 		}
 		if err == nil {
 			err = markOf(c.stolen).awaitFlowing(ctx)
@@ -126,7 +127,7 @@ func (c *coop) keepSending(ctx context.Context, r *Result) error {
 	start := markOf(c.stolen)
 	before, err := c.phone.service.Status(ctx)
 	if err == nil {
-		err = sleep(ctx, time.Second)
+		err = wait.For(ctx, time.Second)
 	}
 	if err != nil {
 		return err

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"qmesh/internal/lab/scenario"
-	"qmesh/internal/lab/wait"
+	"qmesh/internal/wait"
 )
 
 // spreadPatience is how long an admin keeps asking for a change that has yet to reach their device.

@@ -11,7 +11,7 @@ import (
 
 	"qmesh/internal/adminkey"
 	"qmesh/internal/lab/record"
-	"qmesh/internal/lab/wait"
+	"qmesh/internal/wait"
 )
 
 // maxRecorded bounds how much of a command's output is recorded.

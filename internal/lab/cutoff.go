@@ -12,8 +12,8 @@ import (
 	"qmesh/internal/lab/floor"
 	"qmesh/internal/lab/record"
 	"qmesh/internal/lab/scenario"
-	"qmesh/internal/lab/wait"
 	"qmesh/internal/roster"
+	"qmesh/internal/wait"
 )
 
 // benchmarkSite is the size of a site in the cut-off benchmark.

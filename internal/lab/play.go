@@ -10,7 +10,7 @@ import (
 
 	"qmesh/internal/lab/record"
 	"qmesh/internal/lab/scenario"
-	"qmesh/internal/lab/wait"
+	"qmesh/internal/wait"
 )
 
 // overrun is how long past the scenario's end its steps may go on.

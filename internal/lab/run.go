@@ -17,9 +17,9 @@ import (
 	"qmesh/internal/lab/machines"
 	"qmesh/internal/lab/record"
 	"qmesh/internal/lab/scenario"
-	"qmesh/internal/lab/wait"
 	"qmesh/internal/roster"
 	"qmesh/internal/store"
+	"qmesh/internal/wait"
 	"qmesh/internal/wire"
 )
 

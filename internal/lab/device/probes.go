@@ -10,7 +10,7 @@ import (
 
 	"qmesh/internal/lab/record"
 	"qmesh/internal/lab/scenario"
-	"qmesh/internal/lab/wait"
+	"qmesh/internal/wait"
 )
 
 // A probe is one numbered datagram. It names its sender itself, so that the

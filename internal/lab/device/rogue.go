@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"qmesh/internal/daemon"
-	"qmesh/internal/lab/wait"
 	"qmesh/internal/replica/liar"
 	"qmesh/internal/view"
+	"qmesh/internal/wait"
 	"qmesh/internal/wire"
 )
 

@@ -17,7 +17,7 @@ import (
 
 	"qmesh/internal/lab/record"
 	"qmesh/internal/lab/scenario"
-	"qmesh/internal/lab/wait"
+	"qmesh/internal/wait"
 )
 
 // stall is how long a transfer of a flow may make no progress.

@@ -12,7 +12,7 @@ import (
 	"net/netip"
 	"time"
 
-	"qmesh/internal/lab/wait"
+	"qmesh/internal/wait"
 )
 
 // An invented TCP connection is a real one that starts with the dialler's number and
