@@ -3,7 +3,7 @@
 ## The problem
 
 Each device needs routes to M vouchers that no one voucher controls, or a lying gateway could hide a removal from its site. A link costs
-about 170 bytes each 10 s, and a site's uplink has 5,800. So 70 devices can't each link off site: a few must do it for all, and laptops
+about 134 bytes each 10 s, and a site's uplink has 5,800. So 70 devices can't each link off site: a few must do it for all, and laptops
 come and go.
 
 ## Choosing the few
@@ -37,7 +37,49 @@ stops counting. The same scenario then took 7.8 s.
 packet of 42 bytes or fewer, and a ping or a digest is about that. A waiting device was admitted 25 s late. Connection ids are now 8 bytes, which
 lifts a digest over the line, and a voucher that starts knocks at its LAN and at the other vouchers.
 
+## When most sites are behind NAT
+
+The choice first ignored who was reachable. With 6 of 20 sites reachable and NATs that close in 20 s, the busiest of the six idled at 63 MB a day, and
+119 in the first two minutes, against a target of 50. I blamed relayed links, which cross a relay's uplink twice, and QUIC's acknowledgements. Counting
+packets by type at the uplink showed that these were little more than half. All figures are MB a day, from a shared machine.
+
+| mean of the six reachable sites | any voucher | reachable vouchers first |
+|---|---|---|
+| direct links | 13.4 | 22.4 |
+| relayed links | 10.3 | 0.5 |
+| probes: keepalives to relays, and tries to punch | 12.1 | 0.4 |
+| records and lookups, since each change of relay is a new record | 2.4 | 0 |
+| **all; the busiest** | 38; 63 | 23; 30 |
+| mean of the sites behind NAT | 21 | 5 |
+
+| option | verdict |
+|---|---|
+| any voucher, punching where it can (up to 7306ddd) | the left column. A punched link spares the reachable sites, but each gateway then needs keepalives to two relays, which cost more than links |
+| a bare datagram in place of digest and acknowledgement | on paper, 80 bytes against 134. It needs liveness and restart detection of our own, and leaves the renewals |
+| scouts at easy NATs punch to each other, and the rest link to reachable vouchers | on paper, a third off at one in ten, which still misses. It needs the NAT's type, and such scouts are no doors |
+| two scouts and the gateway | a quarter off, but then M−1 liars and a stolen scout cut a site off |
+| **links go to reachable vouchers, and a gateway with scouts keeps one** (58cd99b) | the right column. The link is the keepalive |
+
+Who is reachable is hearsay that a gateway can withhold. Had scouts shared out the reachable vouchers, a gateway that told each a different story could have led all
+three to its fellow liar. So they share out all the vouchers by the log, and each prefers a reachable one within its share. The price is a relayed link when a share has
+none, which is a sixth of the load with three reachable.
+
+**Two idle minutes hide the renewals.** Every voucher asks every other every 72 minutes, when every NAT between them has closed. With a lease 30 times shorter,
+probes outweighed those messages three to two. Now a message after a silence goes to the relay that its receiver names, and the reply returns that way (097d8c3). My first version
+let any proven route attract the reply. Then whoever inherited a peer's old address could have drawn its traffic by replaying one message, so only a device's own relays may.
+
+**The first start got worse before it got better.** 140 gateways with 14 reachable took 72 s to get leases on a starved machine, and sent 20,000 knocks a second. A voucher whose first
+choices were late knocked at everyone, forgot those that answered, and knocked again at the next review. That loop was old, and my notice for each arriving record drove it. Searches also punched
+for every pair of vouchers. After b42f644 that start takes 4 to 12 s. It still moves about 14 MB through each reachable site, once, where the old choice moved 9.
+
+**Nearest by exclusive or is not a fair draw.** Of 35 reachable vouchers, the busiest idled at 52 MB and the least at 12. A model of the choice with other keys showed no such skew,
+and I nearly dropped the idea. With a score for each pair (bdef7ed), the same run gave 41 and 17.
+
 ## What remains
 
-The choice ignores who is behind a NAT. With only 6 of 20 sites reachable from outside, those six carry or relay most links, and idle at 54 to
-84 MB a day against the target of 50.
+At 14 of 140 the target is missed twice over: [networking](../docs/networking.md#idle-traffic) has the figures. Links are half of that. The rest is renewals, which would
+shrink if a voucher asked only a quorum, and if a site's devices renewed together.
+
+Fewer vouchers now hold the scouts' links, so a reachable liar holds more of them. In one of 60 removals in `scenarios/rural.yaml`, an order was complete only at
+the liar for 3.9 s, and the cut-off took 4.3 s. An admin's desk was getting no pushes from its own gateway meanwhile. The likely cause, not confirmed, is that in
+a flat network a scout may follow its off-site voucher, and then waits for a digest if that one withholds.

@@ -28,8 +28,8 @@ Each is one minute, starting within a minute of the daemons' start, scaled to a 
 
 In that last organisation, with 96 devices, two minutes from 150 s on gave 12 to 56 MB a day for the uplinks behind
 NAT, and 44 to 84 MB for the six reachable ones. Six of the twenty are over the budget of 50. Every link needs a
-reachable site at one end or in the middle, unless a hole can be punched, so six sites carry most of them. Gossip picks
-vouchers without regard to that.
+reachable site at one end or in the middle, unless a hole can be punched, so six sites carry most of them. Gossip picked
+vouchers without regard to that. [Links](links.md#when-most-sites-are-behind-nat) has what replaced it.
 
 ## What proves a route
 
