@@ -144,7 +144,7 @@ func (b *board) survey(extra []*named, approved map[wire.Hash]Approval) Situatio
 	}
 	for _, h := range b.order {
 		if b.outstanding(h) {
-			put(newItem(b.tip.Roster, h.reseat(), h.named), h.holders...)
+			put(newItem(b.tip.Roster, h.reseat() || approved[h.id].Reseat, h.named), h.holders...)
 		}
 	}
 	for _, c := range extra {
