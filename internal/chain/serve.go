@@ -197,7 +197,7 @@ func (l *Ledger) Snapshot() Bundle {
 	spare := l.past(Span{From: max(1, l.state.Floor, top-min(top, lately)), To: depth}, snapshotSpare)
 	b.Past = append(spare, l.past(Span{From: depth, To: top}, unlimited)...)
 	// Entries that were passed by can be placed only among hashes that are held.
-	oldest := top
+	oldest := top - min(top, lately) // for the votes that only an admin's record holds
 	for _, r := range b.Records {
 		oldest = min(oldest, r.Entry.Header.Position)
 	}
