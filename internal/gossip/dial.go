@@ -13,6 +13,8 @@ import (
 const (
 	knock byte = iota + 1
 	answer
+	// adrift says that the sender, a gateway, has lost every other site.
+	adrift
 )
 
 const (
@@ -103,6 +105,9 @@ func (m *Mesh) receiveKnock(peer wire.Key, body []byte) {
 			l.prod()
 		}
 		m.cfg.Mux.Send(peer, path.Gossip, []byte{answer})
+	}
+	if len(body) == 1 && body[0] == adrift {
+		m.hearAdrift(peer)
 	}
 	m.Heard(peer)
 }

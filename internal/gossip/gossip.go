@@ -67,6 +67,7 @@ type Mesh struct {
 	// These belong to the goroutine that maintains the links.
 	reaches map[wire.Key]path.Reach
 	swept   time.Time
+	tellAt  time.Time // that this gateway is adrift; zero while it is not
 
 	// turn orders the Handler's LinkUp and LinkDown calls. It is taken before mu.
 	turn sync.Mutex
@@ -75,6 +76,8 @@ type Mesh struct {
 	links   map[wire.Key]*link
 	suits   map[wire.Key]*suit
 	invited map[wire.Key]time.Time // peers that the user named, and until when
+	// gatewayAdrift is until when this device takes its gateway to have lost every other site.
+	gatewayAdrift time.Time
 }
 
 // New prepares a Mesh, which does nothing until Start.

@@ -167,10 +167,14 @@ func (m *Mesh) choose(nearby []wire.Key, started time.Time) (next time.Time) {
 	standings, failures := m.standings(now)
 	m.reaches = m.cfg.Mux.Reaches()
 	starting := now.Sub(started) < late
-	paces, stranded := wishes(surroundings{
+	m.mu.Lock()
+	adriftUntil := m.gatewayAdrift
+	m.mu.Unlock()
+	around := surroundings{
 		view: v, nearby: nearby, contacts: m.cfg.Contacts, reaches: m.reaches, starting: starting,
-		standingOf: func(key wire.Key) standing { return standings[key] },
-	})
+		standingOf: func(key wire.Key) standing { return standings[key] }, gatewayAdrift: now.Before(adriftUntil),
+	}
+	paces, stranded := wishes(around)
 
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -184,6 +188,9 @@ func (m *Mesh) choose(nearby []wire.Key, started time.Time) (next time.Time) {
 	}
 	if next = m.prune(v, paces, now); starting {
 		next = started.Add(late)
+	}
+	if next = m.tellAdrift(around, started, now, next); around.gatewayAdrift && adriftUntil.Before(next) {
+		next = adriftUntil
 	}
 	for key, p := range paces {
 		if m.links[key] != nil {

@@ -53,8 +53,10 @@ type surroundings struct {
 	contacts []wire.Key // the invitation's vouchers
 	reaches  map[wire.Key]path.Reach
 	// starting is set until the LAN has had time to show itself.
-	starting   bool
-	standingOf func(wire.Key) standing
+	starting bool
+	// gatewayAdrift is set while the gateway says that it has lost every other site.
+	gatewayAdrift bool
+	standingOf    func(wire.Key) standing
 }
 
 // demands says whom this device dials. The first demand is its way out: the one
@@ -165,6 +167,8 @@ func (s surroundings) deviceDemands() []demand {
 	_, short := lan.wanted(s.standingOf)
 	anchors := slices.Concat(gateways, s.reachableFirst(remote))
 	switch {
+	case short == 0 && len(gateways) > 0 && s.gatewayAdrift:
+		return []demand{{gateways, 1}, lan, {s.reachableFirst(remote[:min(width, len(remote))]), 1}}
 	case short == 0 && len(gateways) > 0:
 		return []demand{{gateways, 1}, lan}
 	case s.starting: // or after a power cut every device would dial off site, for a moment
