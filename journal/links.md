@@ -75,6 +75,22 @@ for every pair of vouchers. After b42f644 that start takes 4 to 12 s. It still m
 **Nearest by exclusive or is not a fair draw.** Of 35 reachable vouchers, the busiest idled at 52 MB and the least at 12. A model of the choice with other keys showed no such skew,
 and I nearly dropped the idea. With a score for each pair (bdef7ed), the same run gave 41 and 17.
 
+## A laptop with a way out of its own
+
+`detours` had passed by luck. With another seed the one laptop that kept an uplink was no scout, so it linked only to its cut-off
+gateway and neighbours, and heard of three removals when the uplink came back, up to 46 s later. `tethers` has four such sites, and
+failed at all four.
+
+| option | outcome |
+|---|---|
+| every device polls a remote voucher within 30 s | on paper: 70 polls over the idle budget, all the time, for a rare case |
+| look off site when the machine gains an address | on paper: the second way out may be older than the failure |
+| **a gateway that has lost every other site tells its LAN** | chosen. The slowest cut-off was 9.9 s in `detours` and 8.3 s in `tethers`, on a shared machine |
+
+It costs nothing while the uplink works. When the uplink returns, each device may make one link off site and drop it within 12 s, much as
+behind a dead gateway. A gateway says nothing in its first 15 s, so that a cold start does not set it off. Two cases are left: a gateway that
+withholds the news, and one that still has a link to another site which is cut off with it.
+
 ## What remains
 
 At 14 of 140 the target is missed twice over: [networking](../docs/networking.md#idle-traffic) has the figures. Links are half of that. The rest is renewals, which would
