@@ -64,6 +64,14 @@ func (p *proposal) word(i int) string {
 // from returns the words from the i-th on.
 func (p *proposal) from(i int) []string { return p.words[min(i, len(p.words)):] }
 
+// seats returns the vouchers after a reseat: those that it names, and those that an earlier
+// reseat in its entry seated, unless it told its proposer that it would retire them.
+func (p *proposal) seats(r, parent *regime) []string {
+	return with(p.Devices, slices.DeleteFunc(without(r.vouchers, parent.vouchers...), func(name string) bool {
+		return strings.Contains(p.Stderr, "retire "+name+" as a voucher")
+	})...)
+}
+
 // with and without treat a list as a set, and leave the given one as it is.
 func with(set []string, more ...string) []string {
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(set, more))))
@@ -84,10 +92,10 @@ func (w *world) enact(c *change, p *proposal, r, parent *regime) {
 			r.setVouchers(with(r.vouchers, c.device.Name))
 		}
 		if verb == "reseat" {
-			r.reseat(p.Devices)
+			r.reseat(p.seats(r, parent))
 		}
 	case verb == "reseat":
-		r.reseat(p.Devices)
+		r.reseat(p.seats(r, parent))
 	case verb == "edit":
 		for _, d := range w.named(p.from(1)) {
 			old := r.profile(d)

@@ -222,3 +222,11 @@ func TestRulesAreReadAsTheManualSays(t *testing.T) {
 		}
 	}
 }
+
+func TestAReseatKeepsOnlyARivalsVouchersThatItDidNotRetire(t *testing.T) {
+	parent, afterRival := &regime{terms: terms{vouchers: []string{"old"}}}, &regime{terms: terms{vouchers: []string{"old", "seen", "unseen"}}}
+	p := readCommand(&record.Command{Args: []string{"reseat", "new"}, Devices: []string{"new"}, Stderr: "  retire seen as a voucher\n"})
+	if got := p.seats(afterRival, parent); !slices.Equal(got, []string{"new", "unseen"}) {
+		t.Errorf("the vouchers are %v", got)
+	}
+}
