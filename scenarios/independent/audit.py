@@ -4,16 +4,21 @@
 It shares nothing with the lab's checker, and grants fewer excuses. It is for runs
 that end whole and quiet, with every fault undone and every change approved.
 """
+import bisect
 import collections
+import datetime
 import gzip
 import json
 import math
 import re
 import sys
 
+from terms import PROPOSING, Terms
+
 NEVER = math.inf
 SPREAD = 30  # seconds that a removal may take to reach a connected device
 SETTLE = 5  # seconds that a device syncs after a start or a wake
+REOPEN = 35  # seconds that a lapsed device may take to get past a false gateway and a false deputy
 SLACK = 0.3  # for a grant that was on its way when the network was cut
 
 # Effects that change nobody's reach.
@@ -21,7 +26,7 @@ HARMLESS = {"flooding", "disk-lost", "disk-full", "disk-freed", "double-signed",
 
 
 class Moment:
-    """Who runs, who behaves and who is cut from whom, between two faults."""
+    """Who runs, who behaves and who is cut from whom, between two faults or changes of vouchers."""
 
     def __init__(self, at, before=None):
         self.at, self.until = at, NEVER
@@ -56,40 +61,89 @@ class Moment:
 class Run:
     """A record, with its times in seconds since the scenario began."""
 
-    def __init__(self, name):
-        with gzip.open(name, "rt") as file:
-            self.header, *events = map(json.loads, file)
-        zero = next(e["at"] for e in events if e["kind"] == "began")
+    def __init__(self, header, events):
+        self.header = header
+        self.zero = zero = next(e["at"] for e in events if e["kind"] == "began")
         self.of = collections.defaultdict(list)
         self.by = collections.defaultdict(list)
         for e in events:
             e["at"] = (e["at"] - zero) / 1e9
             for field in ("first_sent", "last_sent") if "span" in e else ():
                 e["span"][field] = (e["span"][field] - zero) / 1e9
+            for part in {"command", "transfer"} & set(e):
+                e[part]["began"] = (e[part]["began"] - zero) / 1e9
             self.of[e["kind"]].append(e)
             for device in e["fault"].get("on", ()) if "fault" in e else [e.get("device")]:
                 self.by[device].append(e)
         self.end = self.of["ended"][0]["at"]
-        self.lease = self.header["lease"] / 1e9
         self.devices = {d["name"]: d for d in self.header["devices"]}
-        self.vouchers = {name for name, d in self.devices.items() if d.get("voucher")}
-        v = len(self.vouchers)
-        m = min(3, (v + 2) // 3)
-        self.q = max(m, (v + min(m + 3, (v - 1) // 3)) // 2 + 1)
+        self.commands = [e["command"] for e in self.of["ran"] if e["command"].get("admin")]
+        self.proposals = {c["stdout"].strip(): c for c in reversed(self.commands) if c["args"][0] in PROPOSING and c.get("stdout")}
+        self.follow_log()
         self.moments = self.replay(events)
         self.removed = {e["peer"] for e in self.of["barred"]} & set(self.devices)
         self.honest = set(self.devices) - self.moments[-1].stolen - self.removed
         self.final = {e["device"]: e["sample"] for e in self.of["sampled"] if e["sample"].get("label") == "final"}
 
+    def follow_log(self):
+        """Finds the terms at each position, when each was first accepted, and when each device held it."""
+        self.terms = {self.header["position"]: Terms(self.header)}
+        for e in sorted(self.of["listed"], key=lambda e: e["position"]):
+            terms = parent = self.terms[max(self.terms)]
+            for name in e.get("names", ()):
+                if name[:12] in self.proposals:
+                    terms = terms.after(self.proposals[name[:12]], parent)
+            if e["position"] > self.header["position"]:
+                self.terms[e["position"]] = terms
+        self.sealed = {p: min((e["at"] for e in self.of["accepted"] if e.get("position", 0) >= p), default=NEVER) for p in self.terms}
+        self.sealed[self.header["position"]] = -NEVER
+        self.vouchers = set().union(*(t.vouchers for t in self.terms.values()))  # at any time
+        self.held = {d: [(e["at"], e.get("sample", e).get("position", 0)) for e in self.by[d] if e["kind"] in ("accepted", "started")]
+                     for d in self.devices}
+
+    def position(self, at):
+        """The newest position that any device had accepted at some time."""
+        return max(p for p, sealed in self.sealed.items() if sealed <= at)
+
+    def known(self, device, at):
+        """The terms that device went by just before some time."""
+        i = bisect.bisect(self.held[device], (at,))
+        return self.terms.get(self.held[device][i - 1][1] if i else 0, self.terms[self.header["position"]])
+
+    def approvers(self, change, before=NEVER):
+        return {c["admin"] for c in self.commands
+                if c["began"] < before and (change in c["args"] or change in c.get("stdout", "") + c.get("stderr", ""))}
+
+    def vouched(self, device, moment):
+        """The honest vouchers that honest devices connect device to, if they are a quorum."""
+        terms = self.terms[self.position(moment.at)]
+        near = moment.connected([device], self.members(moment) - moment.rogue) & terms.vouchers
+        return near if len(near) >= terms.q else set()
+
+    def during(self, start, end):
+        return [m for m in self.moments if m.until > start and m.at < end]
+
+    def comebacks(self, device):
+        """When device started again, or woke."""
+        asleep = False
+        for e in self.by[device]:
+            back = e["kind"] == "started" or asleep and effect(e) == "resumed"
+            asleep = effect(e) == "suspended" or asleep and not back
+            if back and e["at"] > 0:
+                yield e["at"]
+
     def replay(self, events):
         moments = [Moment(-NEVER)]
         moments[0].away = set(self.devices)
+        new_vouchers = {self.sealed[p] for p, t in self.terms.items() if t.vouchers != self.terms.get(p - 1, t).vouchers}
         for e in events:
-            if e["kind"] not in ("fault", "started"):
+            if e["kind"] not in ("fault", "started") and e["at"] not in new_vouchers:
                 continue
             now = Moment(e["at"], moments[-1])
             moments[-1].until = now.at
             moments.append(now)
+            if e["kind"] == "accepted":
+                continue
             fault = e.get("fault") or {"effect": "resumed", "on": [e["device"]]}
             effect, on = fault["effect"], set(fault.get("on", ()))
             if effect in ("down", "paused", "suspended"):
@@ -143,18 +197,37 @@ def chain(run):
 
 
 def landed(run):
-    """A change is in the log if, and only if, k admins can have approved it. Waiting is no excuse."""
-    logged = [name for e in run.of["listed"] for name in e.get("names", ())]
-    commands = [e["command"] for e in run.of["ran"] if e["command"].get("admin")]
-    for c in commands:
-        change = c.get("stdout", "").strip()
-        if c["args"][0] in ("add", "remove", "thaw") and change:
-            admins = {o["admin"] for o in commands if change in o["args"] or change in o.get("stdout", "") + o.get("stderr", "")}
-            times = sum(name.startswith(change) for name in logged)
-            wanted = int(len(admins) >= run.header["quorum"])
-            yield None if times == wanted else f"{c['args'][0]} {c.get('devices')}, approved by {len(admins)}, is in the log {times} times"
+    """A change is in the log once if enough admins approved it, and otherwise not. Waiting is no excuse, nor is a race, unless between reseats."""
+    logged, commands = [name for e in run.of["listed"] for name in e.get("names", ())], run.commands
+    times = {change: sum(name.startswith(change) for name in logged) for change in run.proposals}
+    reseated = any(times[change] for change, c in run.proposals.items() if c["args"][0] == "reseat")
+    for change, c in run.proposals.items():
+        admins = run.approvers(change)
+        wanted = int(len(admins) >= run.terms[run.position(c["began"])].needs(c["args"]))
+        lost_race = c["args"][0] == "reseat" and reseated and not times[change]
+        yield None if times[change] == wanted or lost_race else f"{c['args']}, approved by {len(admins)}, is in the log {times[change]} times"
     for change in sorted({c for o in commands for c in re.findall(r"^(\w{12}): (?:cut off; its entry is )?saved", o.get("stderr", ""), re.M)}):
         yield None if any(name.startswith(change) for name in logged) else f"an admin was told that {change} was saved, and the log lacks it"
+
+
+def quorum(run):
+    """Before anyone accepted a change, enough of the admins then in office had approved it."""
+    for e in run.of["listed"]:
+        for change in [name[:12] for name in e.get("names", ()) if name[:12] in run.proposals]:
+            c, admins = run.proposals[change], run.approvers(change, run.sealed[e["position"]])
+            judges = [run.terms[p] for p in range(run.position(c["began"]), e["position"])]
+            good = any(len(admins & t.admins) >= t.needs(c["args"]) for t in judges)
+            yield None if good else f"{c['args']} was accepted on the word of {sorted(admins)}"
+
+
+def standing(run):
+    """Every honest device ends with the admins, thresholds, lease, role and networks that the commands give."""
+    t = run.terms[max(run.terms)]
+    for d in sorted(run.honest):
+        s = run.final.get(d, {}).get("standing", {})
+        got = (set(s.get("admins", ())), s.get("k"), s.get("v"), s.get("q"), s.get("lease"), s.get("voucher", False), set(s.get("networks", ())))
+        want = (t.admins, t.k, len(t.vouchers), t.q, t.lease * 1e9, d in t.vouchers, t.networks[d])
+        yield None if got == want else f"{d} ended with {got}, not {want}"
 
 
 def agree(run):
@@ -169,10 +242,44 @@ def agree(run):
 
 
 def flowing(run):
-    """Every flow between honest members of one network works in the last ten seconds."""
+    """Every flow that the rules allow between honest members works in the last ten seconds."""
     for sender, receiver in sorted({(e["device"], e["peer"]) for e in run.of["sent"]}):
-        if {sender, receiver} <= run.honest and set(run.devices[sender]["networks"]) & set(run.devices[receiver]["networks"]):
+        if {sender, receiver} <= run.honest and run.terms[max(run.terms)].allows(sender, receiver, "udp", 7):
             yield None if run.heard(receiver, {sender}, run.end - 10) else f"{receiver} no longer hears {sender}"
+
+
+def obeys(run, device):
+    """The periods in which device must go by each terms: from accepting them, or from coming back among Q vouchers after they were."""
+    steps = run.held[device] + [(at, run.position(at - 1)) for at in run.comebacks(device)
+                                if all(run.vouched(device, m) for m in run.during(at, at + SETTLE))]
+    since, held = -NEVER, run.header["position"]
+    for at, position in sorted(steps):
+        if position > held and position in run.terms:
+            yield since, at, held
+            since, held = at, position
+    yield since, NEVER, held
+
+
+def rules(run):
+    """No probe or transfer gets into an honest laptop that its networks and rules keep out."""
+    sends = {(e["device"], e["peer"]) for e in run.of["sent"]}
+    probes = lambda t, a, b: t.allows(a, b, "udp", 7) or (b, a) in sends and t.allows(b, a, "udp", 7)  # which looks like a reply
+    transfers = lambda t, a, b: t.allows(a, b, "tcp", 9)
+    for d in sorted(run.honest - run.vouchers):
+        periods = list(obeys(run, d))
+        tried = [(e["device"], transfers, e["transfer"]["began"], e["at"], e["transfer"].get("got")) for e in run.of["transferred"] if e["peer"] == d]
+        tried += [(e["device"], probes, e["span"]["first_sent"], e["span"]["last_sent"], False) for e in run.of["sent"] if e["peer"] == d]
+        tried += [(e["peer"], probes, e["span"]["first_sent"], e["span"]["last_sent"], True) for e in run.by[d] if e["kind"] == "heard"]
+        for peer, allowed in {(t[0], t[1]) for t in tried if t[0] not in run.vouchers}:
+            for start, end, position in periods:
+                if allowed(run.terms[position], peer, d):
+                    continue
+                opened = min((run.sealed[p] for p in run.terms if p > position and allowed(run.terms[p], peer, d)), default=NEVER)
+                end = min(end, opened - SETTLE)  # a packet may wait for its tunnel, and a seal for its sync
+                inside = [t for t in tried if t[:2] == (peer, allowed) and start < end and t[2] < end and t[3 if allowed is probes else 2] > start]
+                through = [t[3] for t in inside if t[4]]
+                if inside:
+                    yield f"{peer} reached {d} at {max(through):.1f}s, against entry {position}, binding from {start:.1f}s" if through else None
 
 
 def holders(run, key, moment):
@@ -207,36 +314,76 @@ def removal_position(run, key):
 def returns(run):
     """A device that starts or wakes within reach of Q honest vouchers that hold an order never hears that thief."""
     for d in sorted(run.honest):
-        asleep = False
-        for e in run.by[d]:
-            back = e["kind"] == "started" or asleep and effect(e) == "resumed"
-            asleep = effect(e) == "suspended" or asleep and not back
-            for key in sorted(run.removed - run.vouchers) if back and e["at"] > 0 else ():
-                syncing = [m for m in run.moments if m.until > e["at"] and m.at < e["at"] + SETTLE]
-                knowing = {v for v in run.vouchers & run.honest if run.first(v, "saved", key) < e["at"] - 1} & holders(run, key, syncing[-1])
-                if all(len(m.connected([d], run.members(m) - m.rogue) & knowing) >= run.q for m in syncing) and run.heard(d, {key}, -NEVER):
-                    through = run.heard(d, {key}, e["at"], run.disk_lasts(d, e["at"]))
-                    yield f"{d} came back at {e['at']:.1f}s, and heard {key} until {through[-1]['at']:.1f}s" if through else None
+        for at in run.comebacks(d):
+            syncing, q = run.during(at, at + SETTLE), run.terms[run.position(at)].q
+            near = [run.vouched(d, m) for m in syncing]
+            for key in sorted(run.removed - run.vouchers):
+                knowing = {v for v in holders(run, key, syncing[-1]) if run.first(v, "saved", key) < at - 1}
+                if all(len(vouchers & knowing) >= q for vouchers in near) and run.heard(d, {key}, -NEVER):
+                    through = run.heard(d, {key}, at, run.disk_lasts(d, at))
+                    yield f"{d} came back at {at:.1f}s, and heard {key} until {through[-1]['at']:.1f}s" if through else None
 
 
 def lapse(run):
     """Once no quorum can have vouched for it for L, sleep included, a non-voucher exchanges nothing with another."""
-    others = set(run.devices) - run.vouchers
-    for d in sorted(run.honest - run.vouchers):
+    for d in sorted(run.honest):
         sleeps = [(e["at"], e["fault"].get("skip", 0) / 1e9) for e in run.by[d] if e.get("fault", {}).get("verb") == "suspend"]
         since, worst, tested = None, None, False
         for m in run.moments[1:]:
-            if len(m.round_trip(d, set(run.devices) - m.away | {d}) & run.vouchers) >= run.q:
+            known, near = (run.known(d, m.at), run.known(d, m.until)), m.round_trip(d, set(run.devices) - m.away | {d})
+            if any(d in t.vouchers or len(near & t.vouchers) >= t.q for t in known):
                 since = None
                 continue
-            since = m.at if since is None else since
+            if since is None:
+                since, lease = m.at, known[0].lease
+            others = set(run.devices) - known[0].vouchers - known[1].vouchers
             slept = sum(skip for at, skip in sleeps if since <= at <= m.at)
-            start, end = max(since + run.lease + SLACK - slept, m.at + SLACK), min(m.until, run.end) - SLACK
+            start, end = max(since + lease + SLACK - slept, m.at + SLACK), min(m.until, run.end) - SLACK
             tested |= start < end
             for e in run.heard(d, others, start, end) + [e for o in others for e in run.heard(o, {d}, start, end)]:
                 worst = f"{e['device']} heard {e['peer']} at {e['at']:.1f}s, though {d} was cut off from {since:.1f}s"
         if tested:
             yield worst
+
+
+def reopens(run):
+    """No device is lapsed after 35 s in touch with Q honest vouchers, whatever its gateway and deputy do."""
+    for d in sorted(run.honest):
+        since = None
+        for e in run.by[d] + run.of["ended"]:
+            lapsed = e["kind"] == "lapsed" or e["kind"] == "started" and e["sample"].get("lapsed")
+            if lapsed and since is None and e["at"] > 0:
+                since = e["at"]
+            elif since is not None and e["kind"] in ("leased", "started", "ended") and not lapsed:
+                touch, late = None, None
+                for m in run.during(since - REOPEN, min(e["at"], run.end)):
+                    touch = (max(m.at, 0) if touch is None else touch) if run.vouched(d, m) else None
+                    if touch is not None and m.until > since and touch + REOPEN < min(m.until, e["at"]):
+                        late = f"{d} was in touch from {touch:.1f}s, and lapsed from {since:.1f}s to {e['at']:.1f}s"
+                yield late
+                since = None
+
+
+def receipts(run):
+    """A receipt is from a device that had saved the order, all in reach give one, and the rest lapse by the time named."""
+    for e in run.of["ran"]:
+        c = e["command"]
+        if c["args"][0] != "receipts":
+            continue
+        key, told = c["args"][1], json.loads(c["stdout"])
+        asked = f"{e['device']} was told at {e['at']:.1f}s"
+        for d in told["signed"]:
+            yield None if run.first(d, "saved", key) < e["at"] else f"{asked} that {d} had signed, before it had saved the order"
+        if "--wait" in c["args"]:
+            near = set.intersection(*(m.connected([e["device"]], run.members(m) - m.rogue) for m in run.during(c["began"] - SETTLE, e["at"])))
+            for d in sorted(d for d in near if run.first(d, "saved", key) < c["began"]):
+                yield None if d in told["signed"] else f"{asked} nothing of {d}, which was in reach"
+        if "leases_end" in told:
+            end = datetime.datetime.fromisoformat(told["leases_end"]).timestamp() - run.zero / 1e9
+            for d in sorted(set(told["missing"]) & run.honest - run.vouchers):
+                if end < run.first(d, "barred", key):
+                    through = run.heard(d, set(run.devices) - run.vouchers, end, run.first(d, "barred", key))
+                    yield f"{asked} that leases end at {end:.1f}s, and {d} heard a laptop at {through[-1]['at']:.1f}s" if through else None
 
 
 def resume(run):
@@ -261,9 +408,15 @@ def resume(run):
                 yield None if good else f"{d} had accepted {accepted} and barred {barred}, and forgot some of that at {e['at']:.1f}s"
 
 
+def read(name):
+    with gzip.open(name, "rt") as file:
+        header, *events = map(json.loads, file)
+    return header, events
+
+
 def main():
-    run, failed = Run(sys.argv[1]), False
-    for rule in (chain, landed, agree, flowing, cut_off, returns, lapse, resume):
+    run, failed = Run(*read(sys.argv[1])), False
+    for rule in (chain, landed, quorum, standing, agree, flowing, rules, cut_off, returns, lapse, reopens, receipts, resume):
         cases = list(rule(run))
         breaches = [case for case in cases if case]
         failed |= bool(breaches)

@@ -1,6 +1,7 @@
 #!/bin/bash
 # Runs the scenarios in this folder, five at a time, and judges each record twice:
-# by the lab's checker and by audit.py. Needs python3, and root for the disk faults.
+# by the lab's checker and by audit.py. Then falsify.py spoils some records, to show
+# that the audit can fail. Needs python3, and root for the disk faults.
 #
 #   run.sh [NAME...]
 #
@@ -11,6 +12,7 @@ here=$(cd "$(dirname "$0")" && pwd)
 out=${OUT:-$(mktemp -d)}
 mkdir -p "$out" && go build -C "$here/../.." -o "$out/qmesh-lab" ./cmd/qmesh-lab || exit 2
 [ $# -gt 0 ] || set -- $(cd "$here" && basename -s .yaml -- *.yaml)
+out=$(cd "$out" && pwd) && cd "$out" || exit 2 # scenarios carry files through here
 
 one() {
 	local run=$out/${1##*/} lab=pass audit=pass
@@ -23,7 +25,9 @@ one() {
 	[ "$lab $audit" = "pass pass" ]
 }
 export -f one
-export here out
+export here out PYTHONDONTWRITEBYTECODE=1
 
 echo "$(git -C "$here" describe --always --dirty), records in $out"
 printf '%s\n' "$@" | xargs -P "${JOBS:-5}" -n 1 bash -c 'one "$0"'
+status=$?
+python3 "$here/falsify.py" "$out" && exit $status

@@ -1,0 +1,90 @@
+#!/usr/bin/env python3
+"""Shows that audit.py's rules can fail: falsify.py DIR
+
+DIR holds the records of run.sh. Each case spoils one good record in one way, and
+the rule that it names must then report a breach.
+"""
+import os
+import sys
+
+import audit
+
+SECOND = 10**9
+
+
+def find(events, **fields):
+    return [e for e in events if all(e.get(k) == v for k, v in fields.items())]
+
+
+def commands(events, verb):
+    return [e["command"] for e in find(events, kind="ran") if e["command"]["args"][0] == verb]
+
+
+def hear(events, device, peer, at):
+    """Has device accept one probe from peer, some seconds into the scenario."""
+    at = find(events, kind="began")[0]["at"] + at * SECOND
+    events.append({"at": at, "kind": "heard", "device": device, "peer": peer, "span": {"first_sent": at, "last_sent": at}})
+
+
+def drop(events, unwanted):
+    unwanted = set(map(id, unwanted))
+    events[:] = [e for e in events if id(e) not in unwanted]
+
+
+def relabel(events, verb, old, new):
+    """Puts one admin in another's place, on the first change that was proposed with verb."""
+    for c in commands(events, "approve"):
+        if c["admin"] == old and commands(events, verb)[0]["stdout"].strip() in c["args"]:
+            c["admin"] = new
+
+
+def retell(events, old, new):
+    for c in commands(events, "receipts"):
+        c["stdout"] = c["stdout"].replace(old, new, 1)
+
+
+def answer_all(events):
+    for e in find(events, kind="transferred"):
+        e["transfer"]["got"] = "a hash"
+
+
+# rule, scenario, what goes wrong, how
+CASES = [
+    ("chain", "reseat", "a device accepts another entry", lambda ev: find(ev, kind="accepted", device="clinic2-4")[-1].update(hash="0")),
+    ("landed", "new-guard", "an approved change is not logged", lambda ev: find(ev, kind="listed")[-1].update(names=[])),
+    ("quorum", "new-guard", "a retired admin makes up the number", lambda ev: relabel(ev, "remove", "admin14", "admin1")),
+    ("quorum", "reseat", "six admins reseat", lambda ev: relabel(ev, "reseat", "admin3", "admin4")),
+    ("standing", "new-guard", "a device keeps an old admin",
+     lambda ev: find(ev, kind="sampled", device="remote1-1")[-1]["sample"]["standing"]["admins"].append("admin1")),
+    ("agree", "reseat", "an old voucher ends elsewhere", lambda ev: find(ev, kind="sampled", device="clinic5-gateway")[-1]["sample"].update(head="0")),
+    ("flowing", "closed-doors", "cleared rules still block", lambda ev: drop(ev, find(ev, kind="heard", device="ward-7"))),
+    ("rules", "closed-doors", "an old disk lets a probe in", lambda ev: hear(ev, "ward-3", "ward-9", 24)),
+    ("rules", "closed-doors", "a sleeper goes by the old rules", lambda ev: hear(ev, "ward-1", "ward-9", 21)),
+    ("rules", "closed-doors", "a forbidden transfer is answered", answer_all),
+    ("cut_off", "stampede", "a thief is heard after 30 s", lambda ev: hear(ev, "ward1-9", "ward1-17", 70)),
+    ("returns", "stampede", "a sleeper hears a thief", lambda ev: hear(ev, "ward1-2", "ward1-17", 41)),
+    ("lapse", "reseat", "a probe passes before the reseat", lambda ev: hear(ev, "clinic2-4", "clinic2-5", 40)),
+    ("reopens", "deputies", "a false wait holds a device for good", lambda ev: drop(ev, find(ev, kind="leased", device="ward1-1"))),
+    ("receipts", "receipts", "a silent device is said to have signed", lambda ev: retell(ev, '"signed":[', '"signed":["silent-2",')),
+    ("receipts", "receipts", "a device in reach is left out", lambda ev: retell(ev, '"clinic6-2",', "")),
+    ("receipts", "receipts", "a lease outlasts the time named", lambda ev: hear(ev, "silent-1", "silent-2", 75)),
+    ("resume", "stampede", "a restart forgets an entry", lambda ev: find(ev, kind="started", device="ward1-4")[-1]["sample"].update(position=0)),
+]
+
+
+def main():
+    missed = False
+    for rule, scenario, what, spoil in CASES:
+        name = os.path.join(sys.argv[1], scenario, "record.jsonl.gz")
+        if os.path.exists(name):
+            header, events = audit.read(name)
+            spoil(events)
+            events.sort(key=lambda e: e["at"])
+            caught = any(getattr(audit, rule)(audit.Run(header, events)))
+            missed |= not caught
+            print(f"{'caught' if caught else 'MISSED':9}{rule:9}{what}")
+    sys.exit(missed)
+
+
+if __name__ == "__main__":
+    main()
