@@ -110,7 +110,8 @@ func (r *Replica) receiveSummary(from wire.Key, s summary) error {
 		return err
 	}
 	held := r.holdings()
-	if s.Reply && (s.Length < r.length() || s.Length == r.length() && exceeds(held.items, s.Items)) {
+	// What a peer that is behind announces is pulled only once it has caught up, so it is told to.
+	if s.Length < r.length() && (s.Reply || len(l.missing) > 0) || s.Length == r.length() && s.Reply && exceeds(held.items, s.Items) {
 		r.summarise(l, false)
 	}
 	// Orders and proofs never wait for a pull, which a stalling peer can delay.

@@ -58,6 +58,7 @@ func (r *Replica) Import(now clock.Time, data []byte) (Outcome, error) {
 	} else {
 		r.spread(r.self, news, imported)
 	}
+	r.lodge(news.Fresh)
 
 	out := Outcome{Taken: count(news.Fresh), Position: r.position(), Saved: r.position()}
 	if news.Jumped || out.Taken == 0 && r.length() > length {

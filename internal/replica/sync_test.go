@@ -46,6 +46,40 @@ func TestADeskLearnsAtOnceThatItsSignatureDecided(t *testing.T) {
 	m.await("the desk bars the key", 2*hop, func() bool { return desk.view.IsBarred(stolen[0]) })
 }
 
+// behindALiar returns a desk whose gateway passes nothing on, and which has missed an entry.
+func behindALiar(t *testing.T) (m *mesh, desk, honest *device) {
+	m = newMesh(t, 10, 2)
+	gateways, laptops := m.clinics(10, 2)
+	m.tamper = func(from, _ *device, body []byte) []byte {
+		if from == gateways[0] {
+			return nil
+		}
+		return body
+	}
+	m.link(laptops[0], laptops[1])
+	m.run(10*hop, nil)
+	gateways[1].take(records(m.org.Append(m.org.Add(newcomer("new")))))
+	if m.run(10*hop, nil); laptops[0].atHead() {
+		t.Fatal("the desk is not behind")
+	}
+	return m, laptops[0], gateways[1]
+}
+
+func TestSignaturesMeetPastAWithholdingGateway(t *testing.T) {
+	m, desk, honest := behindALiar(t)
+	stolen := []wire.Key{m.org.Key(laptop(9, 1))}
+	honest.take(chain.Bundle{Orders: []chain.Order{m.org.Order(stolen, m.org.Admins[:4]...)}})
+	m.run(10*hop, nil)
+	desk.take(chain.Bundle{Orders: []chain.Order{m.org.Order(stolen, m.org.Admins[4])}})
+	m.await("the key is barred", 2*hop, func() bool { return honest.view.IsBarred(stolen[0]) })
+}
+
+func TestADeskThatIsBehindIsToldSoWhenItAnnounces(t *testing.T) {
+	m, desk, _ := behindALiar(t)
+	desk.take(chain.Bundle{Orders: []chain.Order{m.org.Order([]wire.Key{m.org.Key(laptop(9, 1))}, m.org.Admins[0])}})
+	m.await("it catches up", 200*hop, desk.atHead)
+}
+
 // removeByVotes has five admins vote one at a time at a device, and then seals the entry.
 func (m *mesh) removeByVotes(name string, desk, sealer *device) {
 	n := chaintest.Child(m.org.Head, m.org.Remove(name))
