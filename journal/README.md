@@ -22,6 +22,8 @@ the day, often from a busy machine, and serve to compare options. [Performance](
 | [links](links.md) | Who links to whom, so that no gateway can hide a removal? |
 | [spreading-orders](spreading-orders.md) | Flooding or direct datagrams: which gets an order to the last device sooner? |
 | [spreading-entries](spreading-entries.md) | How do entries, votes and seals reach each device only once? |
+| [slow-gateways](slow-gateways.md) | Why did a gateway hear of a removal 21 s after its laptops? |
+| [bursts](bursts.md) | What does each change cost every device, and what if a hundred come at once? |
 | [pulling-from-bad-peers](pulling-from-bad-peers.md) | Whom does a device ask next, when peers stall or lie? |
 | [disk](disk.md) | How does a removal bite while the disk is slow or full? |
 | **Routes** | |

@@ -1,6 +1,6 @@
 # The baseline
 
-Later versions are measured against commit 80a7b39, tagged `baseline`. It is the first at which the benchmark gave a valid run
+Later versions are measured against commit 80a7b39. It is the first at which the benchmark gave a valid run
 with 1,000 daemons: before it, address searches starved each other, and the stolen packets did not reach everyone. It floods orders over
 the QUIC links, and syncs each to disk at once.
 

@@ -58,8 +58,8 @@ paths are those that its 69 laptops open off site while no quorum can be had for
 
 The last column is the time from the first start to the last lease in three runs of
 `experiments/false-wait/cold-start.yaml`, on 8 cores of a machine whose other load varied a great deal. It shows no
-collapse with the deputy, and no more than that. The losers are patches in the same directory, against f7ac9a9. The deputy has not
-been through the start of 9,800.
+collapse with the deputy, and no more than that. The losers are patches in the same directory, against f7ac9a9. With the deputy, [a loop of
+knocks](links.md) broken and [a cheaper start](loading-the-membership.md), all 9,800 started at one instant and were leased within 9 s.
 
 On real daemons, in `experiments/false-wait/recovery.yaml` with round trips of 100 ms, the last of a site's 69 laptops had
 tunnels again 2.0 and 1.1 s after the uplink returned, in two runs on a shared machine. Without the deputy the median

@@ -98,4 +98,4 @@ shrink if a voucher asked only a quorum, and if a site's devices renewed togethe
 
 Fewer vouchers now hold the scouts' links, so a reachable liar holds more of them. In one of 60 removals in `scenarios/rural.yaml`, an order was complete only at
 the liar for 3.9 s, and the cut-off took 4.3 s. An admin's desk was getting no pushes from its own gateway meanwhile. The likely cause, not confirmed, is that in
-a flat network a scout may follow its off-site voucher, and then waits for a digest if that one withholds.
+a flat network a scout may follow its off-site voucher, and then waits for a digest if that one withholds. It was: see [slow gateways](slow-gateways.md#the-deciding-signature-can-be-the-slow-one).

@@ -59,7 +59,7 @@ Three choices followed from the bytes:
 ## Left alone
 
 The collector is 13% of the same profile, stack growth 6% and Go's monitor thread 12%. Fewer collections would cost memory that small
-devices lack, and the target is met.
+devices lack, and the target is met. That was a wrong guess: see [bursts](bursts.md).
 
 ## An order queued behind a hundred links
 
@@ -71,4 +71,4 @@ machine, has a hundred links waiting for it, so each copy of an order waited for
 socket. Now the reader takes the lock only if it is free, and otherwise hands the order to a goroutine that goes ahead of the links
 (`TestAnOrderOvertakesABacklog`).
 
-The next run passed and lost no probe, but one of those gateways still took 21.5 s. So the lock explained the lost packets, and only part of the delay. The rest is open.
+The next run passed and lost no probe, but one of those gateways still took 21.5 s. So the lock explained the lost packets, and only part of the delay. [Slow gateways](slow-gateways.md) has the rest.

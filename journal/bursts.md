@@ -1,0 +1,49 @@
+# What a burst of changes costs every device
+
+## The problem
+
+An add took 520 to 640 ms to reach 1,000 daemons, against a target of 500. And `scenarios/burst.yaml`, 100 separate removals among 1,000 daemons, had only ever been run at a quarter of its size.
+At full size it failed: the daemons used all 32 cores, each admin's command took 1.4 s, and only about 40 removals were signed in the 66 s allowed.
+
+A laptop's profile had no peak. Signatures were 8% of it, the disk 7%, the collector a quarter, and the scheduler 17%. What cost time was how often a device woke.
+
+## Adds
+
+Every device synced after each of the five votes and again for the seal, and the vouchers' two syncs for the seal queued behind those. A vote that is only passing through a laptop promises nothing: it is on
+the disks of the desk and the vouchers. So it may wait a second, and usually shares the seal's sync. Holding the vote back at the gateway would have saved a wake too, but then an admin at another desk
+would propose on a stale parent, and race.
+
+| `adds`, 32 idle cores, three runs each in turn | median of each run | worst | `approve` |
+|---|---|---|---|
+| sync after every vote (82fa78e) | 524, 641, 622 ms | 757 ms | 160 to 208 ms |
+| sync at leisure, and a cheaper [membership](loading-the-membership.md) (aee87cf) | 302, 295, 291 ms | 461 ms | 47 to 49 ms |
+
+## Bursts
+
+Counting each kind of message showed three loops.
+
+- **Announcements set off pulls, which are announced.** A gateway held votes for 250 ms, but a laptop waited only 100 ms before it pulled from a neighbour. A gateway then heard up to 250 summaries a
+  second. A laptop now waits while its gateway keeps delivering, and does not announce what it pulled from there.
+- **Seals were never batched,** and each meant a sync and a new group secret, flooded on every link. A site now gets one batch a second in a burst, and the secret from its gateway alone. A slower batch would
+  have slowed the admins, so a device that has brought news is taken for a desk, and gets everything at once.
+- **The collector ran all the time.** It had been set to 35% to keep a loaded daemon under 50 MB, which on a 3 MiB heap is a collection for each megabyte.
+
+These runs had 100 removals among 263 daemons on 8 cores, once each. The first two rows shared a machine, and so did the last three.
+
+| build | processor seconds | cut-off: median, worst | idle memory |
+|---|---|---|---|
+| before | 426 | 311, 1,034 ms | 6.6 MiB |
+| [rounds](slow-gateways.md), patient pulls and batches | 323 | 265, 959 ms | 6.6 MiB |
+| the same | 303 | 297, 1,037 ms | 6.6 MiB |
+| and the collector at 100% | 215 | 121, 550 ms | 6.9 MiB |
+| **and at 35% or 4 MiB, whichever is more** | 222 | 154, 700 ms | 6.9 MiB |
+
+I had expected the protocol to matter most, and the collector was worth more than all of it. A flat 100% lets the large heap of a busy tunnel double, which is what 35% was there to stop. With the floor, the
+peak in `TestMemoryFollowsThePeersInUse` went from 43.6–44.5 MB to 44.6–45.0.
+
+At full size that doubled the removals signed in time, from 34–46 to 82–88, and halved their median cut-off. The admins' commands were then waiting for the disk, behind 1,000 laptops that synced each order. So
+a laptop now syncs at most once a second after eight in a row. It bars at once all the same, and reports nothing as saved until it is. [Performance](../docs/performance.md) has where that left the scenario.
+
+## A fault of the lab
+
+One small run failed because the lab's admin waited 30 s for `pending` to list a removal that `approve --all` had already put in the log. It now looks in the log too.
