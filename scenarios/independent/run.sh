@@ -5,12 +5,14 @@
 #
 #   run.sh [NAME...]
 #
+# With no name it also runs the independent tests in e2e/.
 # OUT=DIR holds the records and the daemons' disks. JOBS=N runs N at once. SEED=N
 # replaces every scenario's seed. Those in slow/ run only by name, as slow/NAME.
 set -u
 here=$(cd "$(dirname "$0")" && pwd)
 out=${OUT:-$(mktemp -d)}
 mkdir -p "$out" && go build -C "$here/../.." -o "$out/qmesh-lab" ./cmd/qmesh-lab || exit 2
+named=$#
 [ $# -gt 0 ] || set -- $(cd "$here" && basename -s .yaml -- *.yaml)
 out=$(cd "$out" && pwd) && cd "$out" || exit 2 # scenarios carry files through here
 
@@ -30,4 +32,6 @@ export here out PYTHONDONTWRITEBYTECODE=1
 echo "$(git -C "$here" describe --always --dirty), records in $out"
 printf '%s\n' "$@" | xargs -P "${JOBS:-5}" -n 1 bash -c 'one "$0"'
 status=$?
-python3 "$here/falsify.py" "$out" && exit $status
+python3 "$here/falsify.py" "$out" || status=1
+[ "$named" -gt 0 ] || go test -C "$here/../.." -count 1 ./e2e -run 'TestAdminsRaceWhileTheirDesksFail|TestADaemonRestartsPastACommand' || status=1
+exit $status
