@@ -103,6 +103,10 @@ The first batch with the new rules failed 15 of 1,693 runs. These are the causes
 | A retiring admin adopted a removal without signing its order, which broke `quorum` once | the order is signed first | seeds only |
 | An adopted entry, made in ignorance, landed ahead of a saved change. This broke `in-order` in 4 of 28,084 runs | such an entry is not adopted | `adopting-would-reorder` |
 
+Batches of about 30,000 runs with a reseat went on finding a few new stalls each, 6, 9, 6 and 3, and all were fixed. The next, of 19,585,
+found none. In it 3.7% were excused at [the case below](#why-one-case-cannot-be-solved) or its two relatives, against 7.1% before.
+The tail is long, so a larger batch may find another.
+
 Writing R2 also showed a hole in the first design, which no seed had reached. A reseat behind an unaccepted change that retires admins was
 judged by those who remain, and they may share only a liar with a rival's quorum (`reseat-past-an-unknown-entry`). R2 now counts the earlier admins too.
 
