@@ -9,6 +9,10 @@ import (
 // its packets for lost inside WireGuard, as forged and replayed ones are.
 const stallAfter = 5 * time.Millisecond
 
+// If they come out after all, WireGuard was only short of CPU. Then the next
+// wait, if it comes within starvedFor, is starvedStall.
+const starvedStall, starvedFor = 100 * time.Millisecond, 2 * time.Second
+
 // A window bounds the packets inside wireguard-go in one direction. Its queues
 // take a thousand for each peer, at 64 KiB apiece, so the backlog has to wait
 // outside, where a packet costs its own size.
@@ -17,6 +21,8 @@ type window struct {
 	inside   atomic.Int64
 	drained  chan struct{}
 	progress atomic.Bool
+	// mistaken is when more packets last left than the window thought were inside, or nil.
+	mistaken atomic.Pointer[time.Time]
 }
 
 func newWindow(batch int) *window {
@@ -30,11 +36,16 @@ func (w *window) await() {
 		return
 	}
 	for w.inside.Load() > w.size/2 {
+		wait := stallAfter
+		if at := w.mistaken.Load(); at != nil && time.Since(*at) < starvedFor {
+			wait = starvedStall
+		}
 		w.progress.Store(false)
 		select {
 		case <-w.drained:
-		case <-time.After(stallAfter):
+		case <-time.After(wait):
 			if !w.progress.Load() {
+				w.mistaken.Store(nil)
 				w.inside.Store(0)
 			}
 		}
@@ -47,6 +58,7 @@ func (w *window) leave(packets int) {
 	w.progress.Store(true)
 	left := w.inside.Add(-int64(packets))
 	if left < 0 {
+		w.mistaken.Store(new(time.Now()))
 		w.inside.CompareAndSwap(left, 0)
 	}
 	if left <= w.size/2 {
