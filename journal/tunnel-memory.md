@@ -18,6 +18,17 @@ The first guess was that the 64 KiB buffers mattered only for packets that wait 
 queued packet: wireguard-go queues 1,024 for each peer, and TCP fills whatever queue it finds. wireguard-go has no hook for
 a packet that it discards, so the window cannot count exactly, and resets after 5 ms with no progress.
 
+**Short of CPU.** The test failed once more, at 51.1 MB, at a load average of 2,000. Confining it to four cores beside 24 busy loops
+gave the same. I blamed the window, which took packets that were only late for lost and let more in. That was the smaller part. Go counts
+all that is allocated during a collection as live, so slow collections read 14 MB of live heap for 10, and the next goal was 35% above that.
+
+| on four starved cores | runs | peak |
+|---|---|---|
+| as it was | 8 | 48.1–52.7 MB |
+| a window that waits 500 ms | 4 | 48.0–51.0 MB. Forged packets could stall it that long |
+| a collector that believes a rise of up to 4 MiB only slowly | 6 | 47.7–50.3 MB |
+| that, and a window that waits 100 ms once after it has given up too soon. Kept | 13 | 46.5–48.0 MB |
+
 A peer that is off cost 25 KiB for as long as anything was sent to it. Past 16 of those, a device sends only a check note, and
 the other end, if it is up, starts the handshake. That costs half a round trip and no state.
 

@@ -19,16 +19,40 @@ func growth(live uint64) int {
 	return int(min(max(100*headroom/max(live, 1), leastGrowth), mostGrowth))
 }
 
-// paceCollector applies that to the process, from now on.
-var paceCollector = sync.OnceFunc(func() { repace(0) })
+// A pace is the collector's setting, and the live heap that it goes by.
+type pace struct {
+	percent int
+	usual   uint64
+}
 
-// repace runs again after each collection. A change stops the world, so small ones are skipped.
-func repace(percent int) {
+// spikeGrowth is the least percentage while the live heap is above the usual.
+const spikeGrowth = 10
+
+// after takes in a collection. Whatever is allocated during one counts as live, which is
+// megabytes if the process is short of CPU, so a rise of up to headroom is believed only slowly.
+func (p pace) after(live uint64) pace {
+	live = max(live, 1)
+	usual := live
+	if p.percent != 0 {
+		usual = min(live, max(p.usual+live/32, live-min(live, headroom)))
+	}
+	want := max(int(usual*uint64(100+growth(usual))/live)-100, spikeGrowth)
+	if want < p.percent || want > p.percent+10 || p.percent < leastGrowth { // a change stops the world, so small ones are skipped
+		p.percent = want - want%5
+	}
+	return pace{p.percent, usual}
+}
+
+// paceCollector applies that to the process, from now on.
+var paceCollector = sync.OnceFunc(func() { repace(pace{}) })
+
+// repace runs again after each collection.
+func repace(last pace) {
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	metrics.Read(live)
-	if want := growth(live[0].Value.Uint64()); want < percent || want > percent+10 {
-		percent = want - want%5
-		debug.SetGCPercent(percent)
+	next := last.after(live[0].Value.Uint64())
+	if next.percent != last.percent {
+		debug.SetGCPercent(next.percent)
 	}
-	runtime.AddCleanup(new([32]byte), repace, percent)
+	runtime.AddCleanup(new([32]byte), repace, next)
 }

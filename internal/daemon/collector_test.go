@@ -29,3 +29,17 @@ func TestTheCollectorTightensAsTheHeapGrows(t *testing.T) {
 		t.Error("a small heap got no more room")
 	}
 }
+
+func TestOneLargeCollectionDoesNotRaiseTheGoal(t *testing.T) {
+	const usual, spike = 10 << 20, 14 << 20
+	p := pace{}.after(usual).after(spike)
+	if p.percent != spikeGrowth || p.after(usual).percent != growth(usual) {
+		t.Errorf("%d%% after the spike, and then %d%%", p.percent, p.after(usual).percent)
+	}
+	for range 16 {
+		p = p.after(spike)
+	}
+	if p.percent != leastGrowth {
+		t.Errorf("a heap that stays large may grow by only %d%%", p.percent)
+	}
+}
