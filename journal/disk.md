@@ -47,6 +47,21 @@ The daemon survived every step. `init` did not: from its eighth step it left an 
 Putting genesis in the identity would have mended that, and turned a sole voucher's lost database into a fresh install. So both files
 are made aside, and moved in.
 
+## A read that waited for a write
+
+One sweep in a loaded run hung on `status`, at a daemon held at a write. I had taken bbolt's readers never to wait for its writer. They do: it holds the
+lock that every read needs while it writes a meta page. The core reads under its own lock, so a disk that hung at that one call stopped everything,
+removals too. `TestADiskThatHangsAtAnyStepDelaysNoRemoval` holds each step in turn and sends a removal, and failed at that one.
+
+| option | verdict |
+|---|---|
+| keep all that the core reads in memory | it reads the index of changes and old hashes, which grow with the log |
+| hold a read open across each commit, in bbolt's own map | a commit that must enlarge the map waits for that read for ever |
+| **the same, in a map of 16 GiB from the start** | chosen, and the only one built. Address space costs nothing |
+
+Windows would make the file as long as the map, so it keeps the old behaviour, as does a database past 2 GiB. A read of a page that has left the
+kernel's cache still waits for the disk.
+
 ## Going back a release
 
 The test that an old device skips no entry used a relabelled entry and one build. Running a second build beside the first found four more things.

@@ -31,6 +31,9 @@ var bucket = []byte("qmesh/1")
 // retryPause separates attempts to write to a disk that refused, as a full one does.
 const retryPause = 500 * time.Millisecond
 
+// The file doubles when it is full, by up to maxGrowth at a time.
+const maxGrowth = 1 << 20
+
 // A DB is a Reader on disk. Nothing waits for a sync, so a
 // slow or full disk never holds up a removal.
 type DB struct {
@@ -45,8 +48,10 @@ type DB struct {
 	update   func(func(*bbolt.Tx) error) error
 	doubted  *metaPage
 	pageSize int
-	// readers is held shared during each read of bolt.
-	readers sync.RWMutex
+
+	// readers is held shared during each read of bolt, and guards snapshot.
+	readers  sync.RWMutex
+	snapshot *bbolt.Tx
 
 	mu               sync.Mutex
 	syncing, pending Batch // not durable yet, older and newer
@@ -103,7 +108,7 @@ func create(name string) error {
 
 func (db *DB) open(name string, patience time.Duration) (err error) {
 	db.bolt, err = bbolt.Open(name, 0o600, &bbolt.Options{
-		Timeout: max(patience, 1),
+		Timeout: max(patience, 1), InitialMmapSize: mapBytes(),
 		OpenFile: func(name string, flag int, mode fs.FileMode) (*os.File, error) {
 			f, err := os.OpenFile(name, flag&^os.O_CREATE, mode)
 			db.file = f
@@ -117,7 +122,6 @@ func (db *DB) open(name string, patience time.Duration) (err error) {
 	} else if err != nil {
 		return fmt.Errorf("%w: %w", wire.ErrDamaged, err)
 	}
-	db.bolt.AllocSize = 1 << 20
 	db.update, db.pageSize = db.bolt.Update, db.bolt.Info().PageSize
 	err = db.bolt.View(func(tx *bbolt.Tx) error {
 		if info, err := os.Stat(name); err != nil || info.Size() < tx.Size() {
@@ -163,14 +167,6 @@ func unpack(key, stored []byte) ([]byte, error) {
 		return nil, fmt.Errorf("%w: record %q fails its checksum", wire.ErrDamaged, key)
 	}
 	return bytes.Clone(stored[:n]), nil
-}
-
-func (db *DB) view(f func(*bbolt.Bucket) error) error {
-	db.readers.RLock()
-	defer db.readers.RUnlock()
-	return guard(func() error {
-		return db.bolt.View(func(tx *bbolt.Tx) error { return f(tx.Bucket(bucket)) })
-	})
 }
 
 // Get implements Reader.
@@ -266,10 +262,16 @@ func (db *DB) commit() (uint64, error) {
 	err := guard(func() error {
 		return db.update(func(tx *bbolt.Tx) error {
 			id = tx.ID()
+			db.bolt.AllocSize = int(min(tx.Size(), maxGrowth))
+			if fitsMap(tx, batch) {
+				if err := db.holdSnapshot(); err != nil {
+					return err
+				}
+			}
 			return put(tx.Bucket(bucket), batch)
 		})
 	})
-	if err != nil {
+	if db.dropSnapshot(); err != nil {
 		return seq, errors.Join(err, db.doubt(id))
 	}
 	db.mu.Lock()
