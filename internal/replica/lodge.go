@@ -31,6 +31,14 @@ func (r *Replica) lodge(fresh chain.Bundle) {
 	if p.Empty() {
 		return
 	}
+	// A signature that outran its entry would be passed on alone, and an admin who approved
+	// it before the entry came would propose a rival.
+	for _, record := range fresh.Records {
+		pack(&p, &p.Records, record)
+	}
+	for _, v := range fresh.Votes {
+		pack(&p, &p.Votes, v)
+	}
 	body, roster := r.pushMessage(p.Bundle), r.ledger.Roster()
 	others := slices.DeleteFunc(roster.Anchors(r.self), func(key wire.Key) bool { return key == r.feed || r.isBarred(key) })
 	for _, key := range others[:min(len(others), roster.Authority().M())] {

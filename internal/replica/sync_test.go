@@ -74,6 +74,26 @@ func TestSignaturesMeetPastAWithholdingGateway(t *testing.T) {
 	m.await("the key is barred", 2*hop, func() bool { return honest.view.IsBarred(stolen[0]) })
 }
 
+func TestALodgedSignatureBringsItsEntry(t *testing.T) {
+	m := newMesh(t, 10, 2)
+	gateways, laptops := m.clinics(10, 2)
+	m.run(10*hop, nil)
+	m.tamper = func(from, _ *device, body []byte) []byte {
+		if from == gateways[0] {
+			return nil
+		}
+		return body
+	}
+	name := laptop(9, 1)
+	n := chaintest.Child(m.org.Head, m.org.Remove(name))
+	laptops[0].take(records(m.org.Vote(n.Entry, m.org.Admins[0])))
+	other := gateways[1].Ledger()
+	m.await("the signature arrives", 4*hop, func() bool { return len(other.OrdersFor(m.org.Key(name))) > 0 })
+	if other.Node(n.Hash) == nil {
+		t.Error("it came without its entry")
+	}
+}
+
 func TestADeskThatIsBehindIsToldSoWhenItAnnounces(t *testing.T) {
 	m, desk, _ := behindALiar(t)
 	desk.take(chain.Bundle{Orders: []chain.Order{m.org.Order([]wire.Key{m.org.Key(laptop(9, 1))}, m.org.Admins[0])}})
