@@ -31,6 +31,9 @@ func (b *board) disproofAfter(parent, n *chain.Node, asked []wire.Key, lying sus
 		if own[n] {
 			asked = nil
 		}
+		if len(motions) == 0 && !n.Header.Reseat && b.l.Node(n.Header.Parent).Header.Motion() {
+			return math.MaxInt // of a motion's children, only its confirmation can be saved
+		}
 		a, needs := n.Judges(), n.Needs()
 		deniers, voted := adminKeys(a), []wire.Key(nil)
 		for _, e := range append(slices.Clip(motions), n) {

@@ -162,7 +162,11 @@ func anything(*chain.Node) bool { return true }
 // bestBase returns the entry after which this admin would move to reseat, and its grade.
 func (s *Session) bestBase() (best *chain.Node, grade int, err error) {
 	var top []int
-	for _, n := range s.bases(func(n *chain.Node) bool { return s.adopts(n, plain(s.approvals)) == nil }) {
+	// An entry with no changes needs nobody's approval, but a motion must be able to stand above it (A1).
+	adoptable := func(n *chain.Node) bool {
+		return n.Header.Slot.Term < s.maxTerm() && s.adopts(n, plain(s.approvals)) == nil
+	}
+	for _, n := range s.bases(adoptable) {
 		g := s.gradeBase(n)
 		if g == 0 || s.behind() && !s.extendsSeen(n) {
 			continue
@@ -218,7 +222,11 @@ func (s *Session) move(parent *chain.Node, recall bool) error {
 		p.Lists, p.Omit, p.Term = append(p.Lists, e), append(p.Omit, ids...), max(p.Term, e.Header.Slot.Term+1)
 	}
 	for _, n := range s.nodes {
-		if n.Roster != nil && !s.extends(parent, n) && (recall || !n.Header.Motion()) {
+		if n.Roster == nil || s.extends(parent, n) {
+			continue
+		}
+		// Denying a confirmation is not enough if other admins judge it.
+		if recall || !n.Header.Motion() || !n.Roster.Authority().SameAdmins(s.head.Roster.Authority()) {
 			p.Drops = append(p.Drops, n.Hash)
 		}
 	}

@@ -12,10 +12,10 @@ import (
 	"qmesh/internal/wire"
 )
 
-// puppets returns the keys of admin1 and of forty admins whom it makes up, and the change that would add those.
-func (w *world) puppets() (keys []wire.Signer, add roster.Change) {
+// puppets returns the keys of admin1 and of n admins whom it makes up, and the change that would add those.
+func (w *world) puppets(n int) (keys []wire.Signer, add roster.Change) {
 	keys = []wire.Signer{w.key(1)}
-	for i := range 40 {
+	for i := range n {
 		name := fmt.Sprint("puppet", i)
 		keys, add.AddAdmins = append(keys, w.org.Signer(name)), append(add.AddAdmins, w.org.Admin(name))
 	}
@@ -26,7 +26,7 @@ func (w *world) puppets() (keys []wire.Signer, add roster.Change) {
 func TestARecallAdoptsNothing(t *testing.T) {
 	w := newWorld(t, 9, 0)
 	o, away := w.org, w.mesh.Clone()
-	thief, takeover := w.puppets()
+	thief, takeover := w.puppets(40)
 	packed := chaintest.Child(o.Head, o.Change(takeover))
 	motion := packed.Extend(chain.Header{Slot: chain.Slot{Term: 1}, Reseat: true}, chain.Body{Changes: []roster.Change{o.Change(roster.Change{
 		Quorum: new(25), DropVouchers: o.Head.Roster.Authority().Vouchers, AddVouchers: []wire.Key{o.Key("clinic-1-device-1")},
@@ -69,7 +69,7 @@ func TestARecallAdoptsNothing(t *testing.T) {
 // puppetMotion has admin1 alone draft admins of its own, and carry and confirm a motion with their keys.
 func (w *world) puppetMotion() {
 	o := w.org
-	thief, takeover := w.puppets()
+	thief, takeover := w.puppets(40)
 	packed := chaintest.Child(o.Head, o.Change(takeover))
 	lowered := chaintest.Child(packed, o.Change(roster.Change{Quorum: new(25)}))
 	motion := lowered.Extend(chain.Header{Slot: chain.Slot{Term: 1}, Reseat: true}, chain.Body{Changes: []roster.Change{o.Change(roster.Change{

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"qmesh/internal/chain"
@@ -186,7 +187,7 @@ func (w *world) String() string {
 	for _, n := range w.mesh.Nodes() {
 		var voters []string
 		for _, v := range n.Votes {
-			voters = append(voters, signer.AdminName(n.Judges(), v.Admin)[len("admin"):])
+			voters = append(voters, strings.TrimPrefix(signer.AdminName(n.Judges(), v.Admin), "admin"))
 		}
 		h := n.Header
 		text += fmt.Sprintf("\n%.4s %v on %v saved=%v live=%v votes%v changes%v drops%v lists%v",
