@@ -114,6 +114,22 @@ The planner hides faults in the rules, since it never proposes what it could not
 without it: liars draft every entry and choose what each honest admin sees. In 4,000 games each, with 1 liar of 3, 4 or 5 and 2 of 9, about
 900 saved a reseat and none saved a rival too. With 2 liars of 3, 1,707 did, and with 2 of 5, 299.
 
+### One admin, and admins of its own
+
+Adoption means that devices hold, and tools weigh, entries whose parents nobody else has signed. One admin can draft two that add keys of
+its own and lower the quorum, and from there on sign anything with those. Neither the simulator's cheats nor the game above made up admins or
+skipped terms, and a reading of the code found these.
+
+| what one admin of nine could do | fix | test |
+|---|---|---|
+| Take over. Four others' tools signed its recall unasked, and checkpoints and audits counted those votes as adopting its entries | a recall adopts nothing | `TestARecallAdoptsNothing` |
+| Stop the log with a motion that its own admins carried, and that nobody could deny | only the saved admins' votes make others yield, and a confirmation falls with what it would adopt | `TestOneAdminsPuppetsHoldUpNoChange`, `TestOneAdminsPuppetsHoldUpNoReseat` |
+| Stop it with a motion and a recall in a far term, which the others tried to deny at every sitting | they leave it alone | `TestARecallInAFarTermHoldsUpNoChange` |
+| Stop a reseat with a far, empty entry, or with a motion's child that its own admins judge | neither is followed or feared, and a motion names the rival motions that change admins | `TestOneAdminCannotStopTheLog` |
+
+The last test drafts such entries at random. It found its own row in 52 of 3,000 seeds, and now passes 16,000, of which 1,782 end early in a freeze.
+Its liar acts once and then waits. One who keeps opening terms is not tested.
+
 ## Why one case cannot be solved
 
 Take nine admins. Three voted for X and three for a rival Y, and then the vouchers fell silent. Suppose that all nine answer, and that
