@@ -20,14 +20,17 @@ type probe struct {
 	flow uint32
 	seq  uint64
 	sent record.Time
+	// late means that the sender stood still since the one before.
+	late bool
 }
 
-const probeHeader = 4 + 8 + 8 + 1
+const probeHeader = 4 + 8 + 8 + 1 + 1
 
 func (p probe) appendTo(b []byte, size int) []byte {
 	b = binary.BigEndian.AppendUint32(b, p.flow)
 	b = binary.BigEndian.AppendUint64(b, p.seq)
 	b = binary.BigEndian.AppendUint64(b, uint64(p.sent))
+	b, _ = binary.Append(b, binary.BigEndian, p.late) // a bool always encodes
 	b = append(append(b, byte(len(p.from))), p.from...)
 	return append(b, make([]byte, max(size-len(b), 0))...)
 }
@@ -40,6 +43,7 @@ func parseProbe(b []byte) (probe, bool) {
 		flow: binary.BigEndian.Uint32(b),
 		seq:  binary.BigEndian.Uint64(b[4:]),
 		sent: record.Time(binary.BigEndian.Uint64(b[12:])),
+		late: b[20] != 0,
 		from: string(b[probeHeader:][:b[probeHeader-1]]),
 	}, true
 }
@@ -52,7 +56,7 @@ func (t *traffic) hearProbes() {
 		}
 		now := record.Now()
 		if p, ok := parseProbe(buffer[:n]); ok {
-			t.recorder.probe(record.Heard, p.from, p, now, false)
+			t.recorder.probe(record.Heard, p.from, p, now)
 			t.lastSender.Store(&p.from)
 		}
 	}
@@ -79,8 +83,9 @@ func (t *traffic) sendProbes(ctx context.Context, f scenario.Flow) {
 			continue
 		}
 		p := probe{from: t.recorder.device, flow: id, seq: uint64(n / len(f.To)), sent: record.Now()}
+		p.late = p.sent.Sub(last[i]) > f.Every+slack
 		packet = p.appendTo(packet[:0], int(f.Size))
-		t.recorder.probe(record.Sent, f.To[i], p, p.sent, p.sent.Sub(last[i]) > f.Every+slack)
+		t.recorder.probe(record.Sent, f.To[i], p, p.sent)
 		last[i] = p.sent
 		_, _ = t.probes.WriteTo(packet, net.UDPAddrFromAddrPort(netip.AddrPortFrom(addr, record.ProbePort))) // it shows as lost
 	}

@@ -62,11 +62,11 @@ func (r *recorder) Write(line []byte) (int, error) {
 
 // probe counts one probe. If it is late it starts a new run, because the
 // checker takes the probes of a run to be evenly spaced.
-func (r *recorder) probe(kind record.Kind, peer string, p probe, at record.Time, late bool) {
+func (r *recorder) probe(kind record.Kind, peer string, p probe, at record.Time) {
 	r.update(func() {
 		key := spanKey{kind, peer, p.flow}
 		e := r.open[key]
-		if e != nil && (late || p.seq != e.Span.Last+1) {
+		if e != nil && (p.late || p.seq != e.Span.Last+1) {
 			r.events, e = append(r.events, *e), nil
 		}
 		if e == nil {
