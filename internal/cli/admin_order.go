@@ -72,7 +72,7 @@ func findOrders(ctx context.Context, svc api.Service, device string) (*chain.Led
 			return nil, nil, err
 		}
 		for _, r := range slices.Backward(append(b.Past, l.Head().Record())) {
-			if o := signer.OrderOf(r); slices.ContainsFunc(o.Keys, func(key wire.Key) bool {
+			if o := r.Order(); slices.ContainsFunc(o.Keys, func(key wire.Key) bool {
 				gone, _ := l.Roster().Removed(key)
 				return gone.Name == device || key.Matches(device)
 			}) {

@@ -3,7 +3,6 @@ package signer
 import (
 	"bytes"
 	"fmt"
-	"slices"
 
 	"qmesh/internal/chain"
 	"qmesh/internal/wire"
@@ -55,24 +54,4 @@ func ParseShort(l *chain.Ledger, text string) (chain.Bundle, error) {
 		return chain.Bundle{}, fmt.Errorf("%w: no admin of this log signed that order", wire.ErrForged)
 	}
 	return chain.Bundle{Log: l.Scope().Log, Orders: []chain.Order{order}}, nil
-}
-
-// OrderOf returns the order that the votes on an entry add up to. It has no keys
-// if the entry removes nobody.
-func OrderOf(r chain.Record) (o chain.Order) {
-	if r.Entry.Header.Removes == (wire.Hash{}) {
-		return o
-	}
-	body, _ := r.Entry.Open() // an entry that cannot be read gives no keys
-	for _, c := range body.Changes {
-		o.Keys = append(o.Keys, c.Remove...)
-	}
-	slices.SortFunc(o.Keys, wire.Key.Compare)
-	o.Keys = slices.Compact(o.Keys)
-	for _, v := range r.Votes {
-		if v.Order != nil {
-			o.Sigs = append(o.Sigs, chain.Signature{Admin: v.Admin, Sig: *v.Order})
-		}
-	}
-	return o
 }
