@@ -305,24 +305,29 @@ func (c *Checkpoint) checkAncestor(head Ref) error {
 // jump makes a verified checkpoint the head.
 func (l *Ledger) jump(n *Node, seal *Certificate, trail *Trail, parts []roster.Part) {
 	s := &l.state
+	var next uint64 // the first position that is not held
 	if !l.Empty() {
-		next := l.head.Header.Position + 1
+		next = l.head.Header.Position + 1
+		for _, held := range l.savedIn(trail) {
+			l.archive(held, nil)
+			next++
+		}
 		if s.HashesFrom == 0 {
 			s.HashesBelow = next
-		}
-		if s.Floor == 0 {
-			s.Whole = next
-		}
-		for position := s.Floor; position < next && s.Floor > 0; position++ {
-			l.deleteRecord(position)
 		}
 		l.news.Barred = append(l.news.Barred, l.removedBy(func(key wire.Key) bool {
 			_, removed := n.Roster.Removed(key)
 			return removed && !l.Barred(key)
 		})...)
 	}
-	if s.Floor = n.Header.Position; s.Floor <= s.Whole {
-		s.Floor, s.Whole = 0, 0
+	if next < n.Header.Position {
+		if s.Floor == 0 {
+			s.Whole = next
+		}
+		for position := s.Floor; position < next && s.Floor > 0; position++ {
+			l.deleteRecord(position)
+		}
+		s.Floor = n.Header.Position
 	}
 	l.storeTrail(trail)
 	for _, step := range l.stage.steps {
@@ -335,4 +340,15 @@ func (l *Ledger) jump(n *Node, seal *Certificate, trail *Trail, parts []roster.P
 	l.examine(n, n.Votes, l.nodes)
 	l.news.Jumped = true
 	l.moveHead(n, seal, parts...)
+}
+
+// savedIn returns the saved entries after the head that a verified trail shows to be
+// accepted. A jump keeps them, since their other holders may all be jumping too.
+func (l *Ledger) savedIn(t *Trail) []*Node {
+	for _, n := range slices.Backward(l.nodes) {
+		if at := n.Header.Position; n.Saved && n.live() && t.From <= at && at < t.end() && t.at(at) == n.Hash {
+			return l.path(n)
+		}
+	}
+	return nil
 }

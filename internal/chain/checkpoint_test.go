@@ -76,6 +76,42 @@ func TestCheckpointHolderServesOthers(t *testing.T) {
 	ancient.catchUp(joiner, 1<<20)
 }
 
+// Whoever completed the seal may be barred, so that it can offer a checkpoint and cannot be asked for more.
+func TestAJumpKeepsTheSavedEntriesThatItPasses(t *testing.T) {
+	for name, c := range map[string]struct {
+		skipped, held int
+		floor         uint64
+	}{
+		"all held": {0, 3, 0}, "all but the head": {0, 2, 0}, "one is not held": {0, 1, 3}, "after an earlier jump": {5, 2, 5},
+	} {
+		t.Run(name, func(t *testing.T) {
+			o := cheapOrg()
+			o.Fill(c.skipped, 0)
+			d := emptyDevice(t, o, gateway, chain.Pin{})
+			d.take(o.Checkpoint())
+			d.take(records(o.Vote(chaintest.Child(o.Head, addition(o, "loser")).Entry, o.Admins[8])))
+			for i, change := range []roster.Change{o.Change(roster.Change{AddVouchers: keys(o, phone)}), addition(o, "a"), addition(o, "b")} {
+				if r := o.Append(change); i < c.held {
+					r.Seal = nil
+					d.take(records(r))
+				}
+			}
+			source := newDevice(t, o, "clinic-2-gateway")
+			d.take(chain.Bundle{Checkpoint: source.Export(false).Checkpoint})
+			if d.restart(); d.Floor() != c.floor {
+				t.Errorf("it holds every entry from %d, want %d", d.Floor(), c.floor)
+			}
+			if r, _ := d.Record(uint64(c.skipped) + 1); r.Seal == nil {
+				t.Error("the authority entry that it held is gone, or has no seal")
+			}
+			d.catchUp(source, 1<<20)
+			if _, err := chain.VerifyHistory(d.Export(true), o.Scope.Scheme, nil); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
 func TestOnlyVouchersKeepEverything(t *testing.T) {
 	o := cheapOrg()
 	voucher, other := newDevice(t, o, gateway), newDevice(t, o, laptop)
