@@ -221,10 +221,7 @@ func (l *Ledger) count(n *Node, votes []Vote) {
 	slices.SortFunc(n.Votes, func(a, b Vote) int { return a.Admin.Compare(b.Admin) })
 	l.disk.put(nodeKey(n.Hash), wire.Encode(n.Record()))
 	l.tallyVotes(n, votes)
-	l.examine(n, votes, l.nodes)
-	if !n.live() {
-		l.examine(n, votes, l.rivals(&n.Header))
-	}
+	l.examineHeld(n, votes)
 	// A vote on any entry before a confirmation may be the last that it needs.
 	if !n.Saved && (l.saves(n, n.Votes) || slices.ContainsFunc(l.nodes, func(c *Node) bool { return c.Header.Confirms() })) {
 		l.markSaved()

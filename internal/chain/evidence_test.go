@@ -56,6 +56,25 @@ func TestDoubleSignerFreezesAndThawKeepsBothChanges(t *testing.T) {
 	wantConvicted(t, d, chain.SameSlot, cheat) // the pardon covers only the past
 }
 
+// Otherwise the admins' tools, which weigh all the votes afresh, see a freeze that no device does.
+func TestAPardonUncoversALaterOffence(t *testing.T) {
+	o := newOrg()
+	d, cheat := newDevice(t, o, laptop), o.Admins[8]
+	left, right := chaintest.Child(o.Head, addition(o, "left")), chaintest.Child(o.Head, addition(o, "right"))
+	d.take(records(o.Vote(left.Entry, cheat), o.Vote(right.Entry, cheat)))
+	lists := []chain.Entry{left.Entry, right.Entry}
+	thaw := d.draft(chain.Proposal{Term: 1, Lists: lists, Proofs: d.Proofs()})
+	d.take(records(o.Vote(thaw, o.Admins[:5]...)))
+	for _, name := range []string{"again", "and-again"} {
+		d.take(records(o.Vote(d.draft(chain.Proposal{Term: 2, Lists: lists, Changes: []roster.Change{addition(o, name)}}), cheat)))
+	}
+	news := d.take(chain.Bundle{Seals: []chain.Certificate{*o.Certify(chain.Commit, d.Node(thaw.Header.Hash()))}})
+	wantConvicted(t, d, chain.SameSlot, cheat)
+	if len(news.Urgent.Proofs) != 1 || news.Urgent.Proofs[0].B.Header.Slot.Term != 2 {
+		t.Errorf("it passes on %d proofs, want the later one", len(news.Urgent.Proofs))
+	}
+}
+
 func TestOpenerEvidence(t *testing.T) {
 	o := newOrg()
 	admin, earlier := o.Admins[0], chaintest.Child(o.Head, addition(o, "new"))

@@ -57,12 +57,19 @@ func (l *Ledger) convict(p *Proof) {
 	l.news.Urgent.Proofs = append(l.news.Urgent.Proofs, *p)
 }
 
-// dropProofs forgets the proofs that the accepted log has dealt with.
+// dropProofs forgets the proofs that the accepted log has dealt with. Only one is
+// kept against each admin, so it may have hidden a later offence that no pardon covers.
 func (l *Ledger) dropProofs() {
+	before := len(l.proofs)
 	for admin, p := range l.proofs {
 		if m := l.head.mandate; !m.isAdmin(admin) || m.pardons(p) {
 			delete(l.proofs, admin)
 			l.disk.delete(proofKey(admin))
+		}
+	}
+	if len(l.proofs) < before {
+		for _, n := range l.nodes {
+			l.examineHeld(n, n.Votes)
 		}
 	}
 }
@@ -88,6 +95,14 @@ func accusations(n *Node, votes []Vote, others []*Node) (proofs []*Proof) {
 func (l *Ledger) examine(n *Node, votes []Vote, others []*Node) {
 	for _, p := range accusations(n, votes, others) {
 		l.convict(p)
+	}
+}
+
+// examineHeld compares verified votes on n with all that they can conflict with.
+func (l *Ledger) examineHeld(n *Node, votes []Vote) {
+	l.examine(n, votes, l.nodes)
+	if !n.live() {
+		l.examine(n, votes, l.rivals(&n.Header))
 	}
 }
 
