@@ -32,18 +32,59 @@ func (s *Session) stepReseat(o Options, r *Result) (more bool, err error) {
 		case !s.Record.voted(current.Hash):
 			return true, s.vote(current.Entry)
 		case !s.l.Carried(current) && len(current.Votes) < current.Needs():
-			return false, nil
+			if base = s.detour(current); base == nil {
+				return false, nil
+			}
+			return s.moveOnce(base, o, r)
 		}
 		return false, cmp.Or(s.awaitsOwner(current), s.refusal(s.confirmation(current)), err)
 	}
 	if err = cmp.Or(s.awaitsOwner(current), err); err != nil {
 		return false, err
 	}
+	return s.moveOnce(base, o, r)
+}
+
+func (s *Session) moveOnce(base *chain.Node, o Options, r *Result) (more bool, err error) {
 	if r.Proposed = true; o.FollowOnly || s.moved {
 		return false, nil
 	}
 	s.moved = true
 	return true, s.move(base, false)
+}
+
+// detour returns a parent on which a reseat could finish without those who have not signed
+// a motion, or nil. As in awaitsAnswers, it is left to a later sitting to give up on them.
+func (s *Session) detour(motion *chain.Node) *chain.Node {
+	lying := distrust
+	if s.VouchersDestroyed {
+		lying = trust
+	}
+	for _, base := range s.detours(motion, lying) {
+		if !s.justSigned(motion) && every(s.adopted(base), s.adoptable) && (!s.behind() || s.extendsSeen(base)) {
+			return base
+		}
+	}
+	return nil
+}
+
+// detours returns the parents that would do if a motion stays short of votes. There are any only
+// if it adopts a change of admins, which may ask for more of them than the earlier admins need.
+func (b *board) detours(motion *chain.Node, lying suspicion) []*chain.Node {
+	if motion.Header.Recall || len(motion.Votes) >= motion.Needs() || !slices.ContainsFunc(b.adopted(b.l.Node(motion.Header.Parent)), b.changesAdmins) {
+		return nil
+	}
+	return filter(b.bases(anything), func(base *chain.Node) bool {
+		unasked := without(adminKeys(base.Roster.Authority()), adminKeys(motion.Judges()))
+		return !slices.ContainsFunc(b.adopted(base), b.changesAdmins) && b.slack(base, append(voters(motion), unasked...), lying) > 0
+	})
+}
+
+// givenUp reports whether one of a motion's voters has left it for a detour.
+func (b *board) givenUp(motion *chain.Node) bool {
+	return slices.ContainsFunc(b.motions(), func(n *chain.Node) bool {
+		return above(n.Header.Slot, motion.Header.Slot) && n.Header.Parent != motion.Header.Parent && len(among(voters(n), voters(motion))) > 0
+	}) && len(b.detours(motion, trust)) > 0
 }
 
 // othersWait says so if the owner wants changes that no motion which this admin signed brings along.
@@ -59,8 +100,12 @@ func (s *Session) othersWait() error {
 // awaitsAnswers reports whether a motion may yet be proven by admins who have not had their
 // turn. It is left to a later sitting to give up on them, or they might never catch up.
 func (s *Session) awaitsAnswers(n *chain.Node) bool {
-	fresh := !s.Record.voted(n.Hash) || slices.ContainsFunc(s.out.Records, func(r chain.Record) bool { return r.Votes[0].Entry == n.Hash })
+	fresh := !s.Record.voted(n.Hash) || s.justSigned(n)
 	return fresh && len(n.Votes) >= n.Needs() && s.slack(s.l.Node(n.Header.Parent), append(voters(n), s.maySign(n)...), trust) > 0
+}
+
+func (s *Session) justSigned(n *chain.Node) bool {
+	return slices.ContainsFunc(s.out.Records, func(r chain.Record) bool { return r.Votes[0].Entry == n.Hash })
 }
 
 // refusal says why this admin may not vote for an entry, or nil if it may.
@@ -107,11 +152,11 @@ func (s *Session) awaitsOwner(current *chain.Node) error {
 }
 
 // heard returns the best guess at who is present, which the ledger does not show: the admins
-// after parent, less those who have been silent since a motion got its votes without them.
+// after parent, less those who have been silent since a motion got its votes without them, or was given up.
 func (b *board) heard(parent *chain.Node) []wire.Key {
-	carried := filter(b.motions(), func(n *chain.Node) bool { return len(n.Votes) >= n.Needs() })
+	polls := filter(b.motions(), func(n *chain.Node) bool { return len(n.Votes) >= n.Needs() || b.givenUp(n) })
 	return filter(adminKeys(parent.Roster.Authority()), func(key wire.Key) bool {
-		return len(carried) > 0 && !slices.ContainsFunc(carried, func(n *chain.Node) bool {
+		return len(polls) > 0 && !slices.ContainsFunc(polls, func(n *chain.Node) bool {
 			return n.Judges().IsAdmin(key) && above(n.Header.Slot, b.tops[key])
 		})
 	})
@@ -159,14 +204,16 @@ func (b *board) bases(adoptable func(*chain.Node) bool) []*chain.Node {
 
 func anything(*chain.Node) bool { return true }
 
+// adoptable reports whether this admin would have a motion adopt an entry. One with no
+// changes needs nobody's approval, but the motion must be able to stand above it (A1).
+func (s *Session) adoptable(n *chain.Node) bool {
+	return n.Header.Slot.Term < s.maxTerm() && s.adopts(n, plain(s.approvals)) == nil
+}
+
 // bestBase returns the entry after which this admin would move to reseat, and its grade.
 func (s *Session) bestBase() (best *chain.Node, grade int, err error) {
 	var top []int
-	// An entry with no changes needs nobody's approval, but a motion must be able to stand above it (A1).
-	adoptable := func(n *chain.Node) bool {
-		return n.Header.Slot.Term < s.maxTerm() && s.adopts(n, plain(s.approvals)) == nil
-	}
-	for _, n := range s.bases(adoptable) {
+	for _, n := range s.bases(s.adoptable) {
 		g := s.gradeBase(n)
 		if g == 0 || s.behind() && !s.extendsSeen(n) {
 			continue
