@@ -88,8 +88,9 @@ failed at all four.
 | **a gateway that has lost every other site tells its LAN** | chosen. The slowest cut-off was 9.9 s in `detours` and 8.3 s in `tethers`, on a shared machine |
 
 It costs nothing while the uplink works. When the uplink returns, each device may make one link off site and drop it within 12 s, much as
-behind a dead gateway. A gateway says nothing in its first 15 s, so that a cold start does not set it off. Two cases are left: a gateway that
-withholds the news, and one that still has a link to another site which is cut off with it.
+behind a dead gateway. A gateway says nothing in its first 15 s, so that a cold start does not set it off. The word of two scouts counts as the gateway's, in case it
+withholds: with the gateway's word ignored, the slowest cut-off in `tethers` was 11.6 s. One scout's does not, since it may be an imaging box that is kept off the internet.
+The case that is left is a site that still has links to another which is cut off with it.
 
 ## What remains
 

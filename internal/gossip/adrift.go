@@ -9,8 +9,8 @@ import (
 )
 
 // Most devices leave the world outside to their gateway and scouts. When the uplink fails, any of
-// them may have a way out of its own, such as a mobile network. So a gateway that has lost every
-// other site tells its LAN, whose devices then look off site as they would if it were dead.
+// them may have a way out of its own, such as a mobile network. So a gateway or a scout that has lost
+// every other site tells its LAN, whose devices then look off site as they would if the gateway were dead.
 const (
 	// adriftAfter is how long a gateway tries by itself first, and adriftAtStart how long after a
 	// start, when a whole organisation may be starting and slow to answer.
@@ -19,9 +19,9 @@ const (
 	adriftEvery, adriftFor = 5 * time.Second, 12 * time.Second
 )
 
-// adrift reports whether this device is a voucher that has other sites to link to, and no link to any.
+// adrift reports whether this device is a voucher or a scout that has other sites to link to, and no link to any.
 func (s surroundings) adrift() bool {
-	if !s.view.IsVoucher(s.view.Self) {
+	if _, short := s.lanDemand(); short == 0 && !s.view.IsVoucher(s.view.Self) {
 		return false
 	}
 	remote := slices.DeleteFunc(s.usable(s.view.Roster.Authority().Vouchers), func(key wire.Key) bool { return slices.Contains(s.nearby, key) })
@@ -45,11 +45,18 @@ func (m *Mesh) tellAdrift(s surroundings, started, now, next time.Time) time.Tim
 	return slices.MinFunc([]time.Time{next, m.tellAt}, time.Time.Compare)
 }
 
+// hearAdrift goes by the gateway's word, or by that of two others in case it withholds. One
+// scout may only be a machine that is kept off the internet.
 func (m *Mesh) hearAdrift(peer wire.Key) {
-	if m.cfg.View().IsVoucher(peer) && slices.Contains(m.cfg.Mux.Nearby(), peer) {
-		m.mu.Lock()
-		defer m.mu.Unlock()
-		m.gatewayAdrift = time.Now().Add(adriftFor)
+	v, now := m.cfg.View(), time.Now()
+	if !v.Known(peer) || !slices.Contains(m.cfg.Mux.Nearby(), peer) {
+		return
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if v.IsVoucher(peer) || peer != m.teller && now.Sub(m.toldAt) < adriftFor {
+		m.siteAdrift = now.Add(adriftFor)
 		m.Review()
 	}
+	m.teller, m.toldAt = peer, now
 }

@@ -24,7 +24,7 @@ func TestEveryDeviceLooksOffSiteWhileItsGatewayIsAdrift(t *testing.T) {
 		looking := 0
 		for _, self := range site[1:] {
 			s := at(self)
-			s.gatewayAdrift = at(site[0]).adrift()
+			s.siteAdrift = at(site[0]).adrift()
 			if slices.ContainsFunc(s.demands(), func(d demand) bool {
 				keys, _ := d.wanted(s.standingOf)
 				return slices.ContainsFunc(keys, offSite)
@@ -43,5 +43,27 @@ func TestAGatewayWithNoOtherSiteIsNotAdrift(t *testing.T) {
 	s := surroundings{view: &view.View{Self: p.sites[0][0], Roster: p.roster}, nearby: p.sites[0], standingOf: func(wire.Key) standing { return linked }}
 	if s.adrift() {
 		t.Error("the only voucher takes itself to be adrift")
+	}
+}
+
+func TestOnlyScoutsSpeakForAGatewayThatWithholds(t *testing.T) {
+	p := newPlan(t, []int{12, 1, 1, 1, 1, 1, 1})
+	site := p.sites[0]
+	for uplink, want := range map[standing]int{linked: 0, failing: 3} {
+		adrift := 0
+		for _, self := range site[1:] {
+			s := surroundings{view: &view.View{Self: self, Roster: p.roster}, nearby: site, standingOf: func(key wire.Key) standing {
+				if slices.Contains(site, key) {
+					return linked
+				}
+				return uplink
+			}}
+			if s.adrift() {
+				adrift++
+			}
+		}
+		if adrift != want {
+			t.Errorf("%d laptops are adrift, want %d", adrift, want)
+		}
 	}
 }

@@ -13,7 +13,7 @@ import (
 const (
 	knock byte = iota + 1
 	answer
-	// adrift says that the sender, a gateway, has lost every other site.
+	// adrift says that the sender, a gateway or a scout, has lost every other site.
 	adrift
 )
 

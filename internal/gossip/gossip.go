@@ -67,7 +67,7 @@ type Mesh struct {
 	// These belong to the goroutine that maintains the links.
 	reaches map[wire.Key]path.Reach
 	swept   time.Time
-	tellAt  time.Time // that this gateway is adrift; zero while it is not
+	tellAt  time.Time // that this device is adrift; zero while it is not
 
 	// turn orders the Handler's LinkUp and LinkDown calls. It is taken before mu.
 	turn sync.Mutex
@@ -76,8 +76,11 @@ type Mesh struct {
 	links   map[wire.Key]*link
 	suits   map[wire.Key]*suit
 	invited map[wire.Key]time.Time // peers that the user named, and until when
-	// gatewayAdrift is until when this device takes its gateway to have lost every other site.
-	gatewayAdrift time.Time
+	// siteAdrift is until when this device takes its site to have lost every other site.
+	siteAdrift time.Time
+	// teller last said that it was adrift, at toldAt.
+	teller wire.Key
+	toldAt time.Time
 }
 
 // New prepares a Mesh, which does nothing until Start.

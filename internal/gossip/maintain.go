@@ -168,11 +168,11 @@ func (m *Mesh) choose(nearby []wire.Key, started time.Time) (next time.Time) {
 	m.reaches = m.cfg.Mux.Reaches()
 	starting := now.Sub(started) < late
 	m.mu.Lock()
-	adriftUntil := m.gatewayAdrift
+	adriftUntil := m.siteAdrift
 	m.mu.Unlock()
 	around := surroundings{
 		view: v, nearby: nearby, contacts: m.cfg.Contacts, reaches: m.reaches, starting: starting,
-		standingOf: func(key wire.Key) standing { return standings[key] }, gatewayAdrift: now.Before(adriftUntil),
+		standingOf: func(key wire.Key) standing { return standings[key] }, siteAdrift: now.Before(adriftUntil),
 	}
 	paces, stranded := wishes(around)
 
@@ -189,7 +189,7 @@ func (m *Mesh) choose(nearby []wire.Key, started time.Time) (next time.Time) {
 	if next = m.prune(v, paces, now); starting {
 		next = started.Add(late)
 	}
-	if next = m.tellAdrift(around, started, now, next); around.gatewayAdrift && adriftUntil.Before(next) {
+	if next = m.tellAdrift(around, started, now, next); around.siteAdrift && adriftUntil.Before(next) {
 		next = adriftUntil
 	}
 	for key, p := range paces {

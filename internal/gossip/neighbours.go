@@ -54,9 +54,9 @@ type surroundings struct {
 	reaches  map[wire.Key]path.Reach
 	// starting is set until the LAN has had time to show itself.
 	starting bool
-	// gatewayAdrift is set while the gateway says that it has lost every other site.
-	gatewayAdrift bool
-	standingOf    func(wire.Key) standing
+	// siteAdrift is set while the gateway or the scouts say that they have lost every other site.
+	siteAdrift bool
+	standingOf func(wire.Key) standing
 }
 
 // demands says whom this device dials. The first demand is its way out: the one
@@ -144,6 +144,15 @@ func (s surroundings) linkedNeighbours() []wire.Key {
 	return slices.DeleteFunc(s.neighbours(), func(key wire.Key) bool { return s.standingOf(key) != linked })
 }
 
+// lanDemand asks for neighbours with lower keys. A device that is short of them is a scout.
+func (s surroundings) lanDemand() (lan demand, short int) {
+	self := s.view.Self
+	lower := slices.DeleteFunc(s.neighbours(), func(key wire.Key) bool { return key.Compare(self) > 0 })
+	lan = demand{s.shuffled(self, lower), s.width()}
+	_, short = lan.wanted(s.standingOf)
+	return lan, short
+}
+
 // deviceDemands gives a device routes to M vouchers that no one voucher controls.
 //
 // On a LAN, it links to its gateway and to a few neighbours with lower keys. The
@@ -162,12 +171,10 @@ func (s surroundings) deviceDemands() []demand {
 			remote = append(remote, key)
 		}
 	}
-	lower := slices.DeleteFunc(s.neighbours(), func(key wire.Key) bool { return key.Compare(v.Self) > 0 })
-	lan := demand{s.shuffled(v.Self, lower), width}
-	_, short := lan.wanted(s.standingOf)
+	lan, short := s.lanDemand()
 	anchors := slices.Concat(gateways, s.reachableFirst(remote))
 	switch {
-	case short == 0 && len(gateways) > 0 && s.gatewayAdrift:
+	case short == 0 && len(gateways) > 0 && s.siteAdrift:
 		return []demand{{gateways, 1}, lan, {s.reachableFirst(remote[:min(width, len(remote))]), 1}}
 	case short == 0 && len(gateways) > 0:
 		return []demand{{gateways, 1}, lan}
