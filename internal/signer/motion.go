@@ -27,7 +27,7 @@ func (s *Session) stepReseat(o Options, r *Result) (more bool, err error) {
 		}
 	}
 	base, best, err := s.bestBase()
-	if current != nil && (s.prospects(current) >= best || s.awaitsAnswers(current)) {
+	if current != nil && (s.prospects(current) >= best || s.awaitsAnswers(current) || s.worthWaiting(current, base)) {
 		switch {
 		case !s.Record.voted(current.Hash):
 			return true, s.vote(current.Entry)
@@ -102,6 +102,13 @@ func (s *Session) othersWait() error {
 func (s *Session) awaitsAnswers(n *chain.Node) bool {
 	fresh := !s.Record.voted(n.Hash) || s.justSigned(n)
 	return fresh && len(n.Votes) >= n.Needs() && s.slack(s.l.Node(n.Header.Parent), append(voters(n), s.maySign(n)...), trust) > 0
+}
+
+// worthWaiting reports whether a motion is proven on trust, and would be without trust once the
+// rest had signed it. Moving to another parent then gains nothing, unless those who were heard could prove that.
+func (b *board) worthWaiting(n, other *chain.Node) bool {
+	return b.proven(n, trust) && b.slack(b.l.Node(n.Header.Parent), append(voters(n), b.maySign(n)...), distrust) > 0 &&
+		b.slack(other, b.heard(other), distrust) <= 0
 }
 
 func (s *Session) justSigned(n *chain.Node) bool {
