@@ -79,7 +79,7 @@ half-signed confirmation has none, and the next motion adopts it. A motion does 
 confirmation and a later entry could share only a liar. Recalls undo that. My first idea was to let the ordinary entry carry the denials,
 which brings back the blind vote: that entry and the confirmation could each be half signed.
 
-The first batch with the new rules failed 15 of 1,693 runs. These are the causes, from that and larger ones. Only the last two broke more than `recovers`.
+The first batch with the new rules failed 15 of 1,693 runs. These are the causes, from that and larger ones. Only the two that say so broke more than `recovers`.
 
 | what stopped it | fix | script |
 |---|---|---|
@@ -100,6 +100,8 @@ The first batch with the new rules failed 15 of 1,693 runs. These are the causes
 | The only admin who had seen an entry accepted had forgotten the votes on it, and the others kept passing over it | the record keeps the head's votes | seeds only |
 | Nobody started the recall of a motion that retired its only voter | the voter does | `a-motion-retires-its-proposer` |
 | The entries that would tell whether a loser's change had landed were gone, so a motion could neither carry it nor leave it out | it is left out unless it may be saved | seeds only |
+| A motion that was proven on trust was left, just before its last answer, for a parent that was no better | its voters stay | seeds only |
+| A motion that adopts a change of admins was left one vote short, again and again, though that admin was only late | a parent is not left twice if enough admins have voted since | seeds only |
 | A retiring admin adopted a removal without signing its order, which broke `quorum` once | the order is signed first | seeds only |
 | An adopted entry, made in ignorance, landed ahead of a saved change. This broke `in-order` in 4 of 28,084 runs | such an entry is not adopted | `adopting-would-reorder` |
 

@@ -61,11 +61,19 @@ func (s *Session) detour(motion *chain.Node) *chain.Node {
 		lying = trust
 	}
 	for _, base := range s.detours(motion, lying) {
-		if !s.justSigned(motion) && every(s.adopted(base), s.adoptable) && (!s.behind() || s.extendsSeen(base)) {
+		if !s.justSigned(motion) && !s.onlyLate(motion) && every(s.adopted(base), s.adoptable) && (!s.behind() || s.extendsSeen(base)) {
 			return base
 		}
 	}
 	return nil
+}
+
+// onlyLate reports whether a motion's parent was left once before, and enough admins for it have voted since.
+func (b *board) onlyLate(motion *chain.Node) bool {
+	return slices.ContainsFunc(b.motions(), func(n *chain.Node) bool {
+		since := filter(adminKeys(motion.Judges()), func(key wire.Key) bool { return above(b.tops[key], n.Header.Slot) })
+		return n.Header.Parent == motion.Header.Parent && above(motion.Header.Slot, n.Header.Slot) && len(since) >= motion.Needs()
+	})
 }
 
 // detours returns the parents that would do if a motion stays short of votes. There are any only
