@@ -39,7 +39,7 @@ func (s *Session) stepReseat(o Options, r *Result) (more bool, err error) {
 		}
 		return false, cmp.Or(s.awaitsOwner(current), s.refusal(s.confirmation(current)), err)
 	}
-	if err = cmp.Or(s.awaitsOwner(current), err); err != nil {
+	if err = cmp.Or(s.awaitsOwner(current), err, s.awaitsSeal()); err != nil {
 		return false, err
 	}
 	return s.moveOnce(base, o, r)
@@ -56,12 +56,18 @@ func (s *Session) moveOnce(base *chain.Node, o Options, r *Result) (more bool, e
 // detour returns a parent on which a reseat could finish without those who have not signed
 // a motion, or nil. As in awaitsAnswers, it is left to a later sitting to give up on them.
 func (s *Session) detour(motion *chain.Node) *chain.Node {
+	if s.justSigned(motion) || s.onlyLate(motion) {
+		return nil
+	}
 	lying := distrust
 	if s.VouchersDestroyed {
 		lying = trust
 	}
-	for _, base := range s.detours(motion, lying) {
-		if !s.justSigned(motion) && !s.onlyLate(motion) && every(s.adopted(base), s.adoptable) && (!s.behind() || s.extendsSeen(base)) {
+	for _, base := range s.bases(s.adoptable) {
+		// A change of admins is tried once, or an impatient admin could keep the others going to and fro.
+		tried := slices.ContainsFunc(s.adopted(base), s.changesAdmins) &&
+			slices.ContainsFunc(s.motions(), func(n *chain.Node) bool { return n.Judges().SameAdmins(base.Roster.Authority()) })
+		if !tried && s.bypasses(base, motion, lying) && (!s.behind() || s.extendsSeen(base)) {
 			return base
 		}
 	}
@@ -76,23 +82,21 @@ func (b *board) onlyLate(motion *chain.Node) bool {
 	})
 }
 
-// detours returns the parents that would do if a motion stays short of votes. There are any only
-// if it adopts a change of admins, which may ask for more of them than the earlier admins need.
-func (b *board) detours(motion *chain.Node, lying suspicion) []*chain.Node {
-	if motion.Header.Recall || len(motion.Votes) >= motion.Needs() || !slices.ContainsFunc(b.adopted(b.l.Node(motion.Header.Parent)), b.changesAdmins) {
-		return nil
-	}
-	return filter(b.bases(anything), func(base *chain.Node) bool {
-		unasked := without(adminKeys(base.Roster.Authority()), adminKeys(motion.Judges()))
-		return !slices.ContainsFunc(b.adopted(base), b.changesAdmins) && b.slack(base, append(voters(motion), unasked...), lying) > 0
-	})
+// bypasses reports whether a motion is short of votes, and one after base would not be. That takes
+// other admins, before or after an unaccepted change. Those who could not sign are taken to be present.
+func (b *board) bypasses(base, motion *chain.Node, lying suspicion) bool {
+	a := base.Roster.Authority()
+	unasked := without(adminKeys(a), adminKeys(motion.Judges()))
+	return !motion.Header.Recall && len(motion.Votes) < motion.Needs() && !a.SameAdmins(motion.Judges()) &&
+		b.slack(base, append(voters(motion), unasked...), lying) > 0
 }
 
 // givenUp reports whether one of a motion's voters has left it for a detour.
 func (b *board) givenUp(motion *chain.Node) bool {
 	return slices.ContainsFunc(b.motions(), func(n *chain.Node) bool {
-		return above(n.Header.Slot, motion.Header.Slot) && n.Header.Parent != motion.Header.Parent && len(among(voters(n), voters(motion))) > 0
-	}) && len(b.detours(motion, trust)) > 0
+		return above(n.Header.Slot, motion.Header.Slot) && !n.Header.Recall && len(among(voters(n), voters(motion))) > 0 &&
+			b.bypasses(b.l.Node(n.Header.Parent), motion, trust)
+	})
 }
 
 // othersWait says so if the owner wants changes that no motion which this admin signed brings along.
@@ -161,6 +165,18 @@ func (s *Session) awaitsOwner(current *chain.Node) error {
 			if c := s.held[id]; !s.allowed(c.Change, id) && !s.Record.rejected(c.public) && s.outstanding(c) {
 				return fmt.Errorf("%w: the reseat comes with change %s, so approve or reject that too", ErrUnapproved, c.public.Short())
 			}
+		}
+	}
+	return nil
+}
+
+// awaitsSeal keeps an old approval from starting a second reseat behind one that is saved.
+// The seal would make it needless, and too few admins may be left to finish or recall it.
+func (s *Session) awaitsSeal() error {
+	for _, c := range s.ancestry(s.tip) {
+		followed := slices.ContainsFunc(s.motions(), func(n *chain.Node) bool { return s.extends(n, c) })
+		if c.Saved && c.Header.Confirms() && !followed && !s.insists {
+			return fmt.Errorf("%w: another reseat is saved; if its vouchers are gone too, run 'qmesh reseat' again", ErrReseat)
 		}
 	}
 	return nil

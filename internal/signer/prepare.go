@@ -35,6 +35,7 @@ func (s *Session) Prepare(p Proposal) (Item, error) {
 		// Nobody can sign a reseat that is older than the history in hand, and that history may be gone.
 		same = same && (!item.Reseat || s.l.Fate(other.ID(), other.Base, s.head.Hash) != chain.Unknown)
 		if same && item.Reseat == p.Reseat && !s.overtaken(&other) {
+			item.asked = true
 			return item, nil
 		}
 	}
@@ -53,7 +54,7 @@ func (s *Session) Prepare(p Proposal) (Item, error) {
 		return Item{}, err
 	}
 	item := newItem(before, p.Reseat, name(&c, c.ID()))
-	item.fresh = true
+	item.fresh, item.asked = true, true
 	return item, nil
 }
 

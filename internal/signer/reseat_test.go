@@ -96,6 +96,27 @@ func TestReseatAdoptsWhatNobodyCanVoteFor(t *testing.T) {
 	w.expect("d0")
 }
 
+// With one of three admins lost, a needless motion could be neither finished nor recalled.
+func TestOnlyANewCommandReseatsBehindASavedReseat(t *testing.T) {
+	w := bereft(t, 3)
+	site, apart := w.mesh.Clone(), w.mesh.Clone() // no voucher seals what these hold
+	first, _ := w.tryReseat(1, site, "clinic-1-device-1")
+	w.approve(site, first, 2, 3, 1)
+	second, _ := w.tryReseat(2, apart, "clinic-2-device-1")
+	w.records[2].Votes = w.records[2].Votes[:1] // its owner approved a rival, whose motion never left
+	if err := w.tryApprove(2, site, first); !errors.Is(err, signer.ErrReseat) || len(site.Nodes()) != 2 || !site.Nodes()[1].Saved {
+		t.Fatalf("%d entries wait, and admin2 is held by: %v", len(site.Nodes()), err)
+	}
+	if again, _ := w.tryReseat(2, site, "clinic-2-device-1"); again != second || len(site.Nodes()) != 3 {
+		t.Fatalf("asking again gave %s and %d entries, want %s and 3", again, len(site.Nodes()), second)
+	}
+	w.sync(site)
+	w.persist(1, 2, 3)
+	if !w.mesh.Roster().Authority().IsVoucher(w.org.Key("clinic-2-device-1")) {
+		t.Fatal(w)
+	}
+}
+
 func TestRivalReseatsFinish(t *testing.T) {
 	w := bereft(t, 9)
 	a, b := w.mesh.Clone(), w.mesh.Clone()

@@ -41,6 +41,7 @@ type Session struct {
 	ordered   map[wire.Key]bool      // those that this admin or a quorum has signed against
 	retiring  bool
 	moved     bool // this sitting has proposed a motion
+	insists   bool // this sitting has asked for a reseat by naming its vouchers
 }
 
 // Begin brings the record up to date with a ledger, which it does not change.
@@ -180,6 +181,7 @@ func (s *Session) Approve(items ...Item) error {
 			}
 		}
 		id := c.ID()
+		s.insists = s.insists || item.Reseat && item.asked
 		if item.fresh {
 			s.fresh = append(s.fresh, id)
 		}

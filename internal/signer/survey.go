@@ -61,6 +61,7 @@ type Item struct {
 	changes           []roster.Change // none for a pardon
 	pardon, orderOnly bool
 	fresh             bool // made by Prepare, and so in no entry anywhere
+	asked             bool // returned by Prepare, though it may have been waiting
 }
 
 // An OrderCount is the progress of a removal order.
