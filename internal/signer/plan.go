@@ -270,6 +270,9 @@ func (s *Session) vote(e chain.Entry) error {
 	if e.Header.Confirms() {
 		s.Record.MotionVotes = c.parent.Votes
 	}
+	if e.Header.Motion() {
+		s.Record.keep(s.adopted(c.parent))
+	}
 	s.Record.trace(s.ancestry(c.parent))
 	s.look(s.l)
 	return nil

@@ -43,6 +43,9 @@ type Record struct {
 	HeadVotes []chain.Vote `cbor:"10,keyasint,omitempty"`
 	// MotionVotes does the same for the last motion that the admin confirmed.
 	MotionVotes []chain.Vote `cbor:"11,keyasint,omitempty"`
+	// Adopts holds the unsaved entries that the motions in Votes follow. Without
+	// them no device could place such a motion, nor anyone recall it.
+	Adopts []chain.Record `cbor:"12,keyasint,omitempty"`
 	// Lineage holds the unaccepted ancestors of the entries in Votes. It shows that
 	// the log has passed a vote by, even if no device holds those ancestors any more.
 	Lineage []Link `cbor:"9,keyasint,omitempty"`
@@ -83,7 +86,7 @@ func (r *Record) Clone() *Record {
 	c := *r
 	c.Votes, c.Orders, c.Approved = slices.Clone(r.Votes), slices.Clone(r.Orders), slices.Clone(r.Approved)
 	c.Pardons, c.Rejected = slices.Clone(r.Pardons), slices.Clone(r.Rejected)
-	c.Lineage = slices.Clone(r.Lineage)
+	c.Lineage, c.Adopts = slices.Clone(r.Lineage), slices.Clone(r.Adopts)
 	return &c
 }
 
@@ -112,6 +115,15 @@ func (r *Record) trace(ancestors []*chain.Node) {
 			return
 		}
 		r.Lineage = append(r.Lineage, link)
+	}
+}
+
+// keep adds to Adopts the unsaved entries before a motion, which come newest first.
+func (r *Record) keep(adopted []*chain.Node) {
+	for _, n := range slices.Backward(adopted) {
+		if !slices.ContainsFunc(r.Adopts, func(kept chain.Record) bool { return kept.Entry.Header.Hash() == n.Hash }) {
+			r.Adopts = append(r.Adopts, n.Record())
+		}
 	}
 }
 
@@ -156,6 +168,7 @@ func (r *Record) forget(l *chain.Ledger) {
 		r.MotionVotes = nil
 	}
 	r.Lineage = filter(r.Lineage, func(link Link) bool { return link.Entry.Position > head.Header.Position })
+	r.Adopts = filter(r.Adopts, func(kept chain.Record) bool { return len(r.Votes) > 0 && !r.offChain(l, &kept.Entry.Header) })
 	r.Orders = filter(r.Orders, func(o chain.Order) bool { return !allRemoved(head.Roster, o.Keys) })
 	r.Approved = filter(r.Approved, func(a Approval) bool {
 		c := &a.Change

@@ -52,6 +52,11 @@ func (a Admin) Begin(l *chain.Ledger) *Session {
 	s.Adopted = a.Record.adopt(l, s.self)
 	// The tool may have died between storing a signature and handing it over.
 	// What the ledger refuses here it has already, or cannot place.
+	for _, r := range a.Record.Adopts {
+		if l.Node(r.Entry.Header.Hash()) == nil {
+			_ = s.send(l, chain.Bundle{Records: []chain.Record{r}})
+		}
+	}
 	for _, b := range a.Record.Votes {
 		if n := l.Node(b.Vote.Entry); n == nil || !n.Voted(s.self) {
 			_ = s.send(l, chain.Bundle{Records: []chain.Record{{Entry: b.Entry, Votes: []chain.Vote{b.Vote}}}})
