@@ -58,6 +58,32 @@ One kind had nothing to do with the rules: the survivors never agreed on the hea
 The newcomer had the head from a checkpoint, and had not yet fetched the older hashes, so it could not prove to the others that their heads were
 ancestors. Nobody else could either. A checkpoint now brings the last 64 hashes, which is 2 KiB (`TestANewcomerServesThoseWhoAreBehind`).
 
+## Four stalls in a million
+
+Seeds 5,000,000 to 6,000,000 at cc7e732 broke no check of safety, and in 4 the log stopped. Excused were 9,008 runs with too few admins left, 2,018 in which
+either of two entries may be sealed, 21 in which an entry that may be sealed is lost, and 7 in which it overtakes a change.
+
+| seeds | cause | fix |
+|---|---|---|
+| 5724155, 5190777 | The only voucher to complete a seal had just been barred. It could offer a checkpoint, and nobody could ask it for history. Every device jumped, and threw away the saved entries that the checkpoint accepted. So those were lost for good, and no tool could tell whether a waiting change had landed | a jump keeps them (`TestAJumpKeepsTheSavedEntriesThatItPasses`) |
+| 5806136 | A device keeps one proof against each admin, and that hid a second offence above the thaw's slot. The devices thawed, while the tools, which weigh all votes afresh, saw a freeze | devices look again after a pardon (`TestAPardonUncoversALaterOffence`) |
+| 5238351 | A motion adopted a change of admins, and so needed 5 of 5 where another needed 4. One admin was lost after last being heard. Absence showed only once a motion had its votes, which this one never would | a later sitting takes a detour to a parent that those who signed can finish (`the-new-admins-are-one-short`) |
+
+The log still stops in 5806136, now frozen everywhere and under the old excuse. Of three admins one was lost and one had signed twice again, and a thaw
+needs both of those who are not convicted.
+
+Batches that kept only scenarios with a reseat then found more.
+
+| cause | fix |
+|---|---|
+| The mirror image: a motion was one short before a change of admins, and would not have been after it | the detour goes either way (`the-old-admins-are-one-short`) |
+| The detour itself. An admin who sat twice gave up on one who was only late, whose vote then brought everyone back. With both ways open this stopped 5 of 22,482 runs, and with one way bounded, 1 of 24,876 | a parent is not left again for admins who have voted since, and a change of admins is tried once. Seeds only |
+| An old approval started a second motion behind a saved confirmation. With one of three admins lost it could be neither finished nor recalled. Holding back only in the sitting that confirmed was not enough | that takes a new `reseat` command (`TestOnlyANewCommandReseatsBehindASavedReseat`) |
+| Four of nine signed a motion after a cheat's entry that no device kept. Nobody could place the motion, so nobody could recall it | the vote record keeps what a motion adopts (`motion-after-an-entry-that-no-device-holds`) |
+
+One kind has no fix. With three admins, one who has voted past a half-signed confirmation moves again to finish it, though another could still have completed
+it, and then does. If the third admin is lost, that spare motion binds its voter for good, and one free admin is no quorum. It showed once in 24,876 runs with a reseat.
+
 ## Excuses
 
 A review found that an excused run skipped the checks of the final log. It now skips only `never-lost`. The review also found two excuses
