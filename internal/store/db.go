@@ -14,6 +14,7 @@ import (
 	"runtime/debug"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"go.etcd.io/bbolt"
@@ -117,6 +118,8 @@ func (db *DB) open(name string, patience time.Duration) (err error) {
 	})
 	if _, system := errors.AsType[*fs.PathError](err); system {
 		return err
+	} else if _, system := errors.AsType[syscall.Errno](err); system {
+		return fmt.Errorf("the system would not lock it, or map %d GiB of address space for it (see `ulimit -v`): %w", mapBytes()>>30, err)
 	} else if errors.Is(err, bolterrors.ErrTimeout) {
 		return ErrBusy
 	} else if err != nil {
