@@ -43,6 +43,10 @@ func (p pace) after(live uint64) pace {
 	return pace{p.percent, usual}
 }
 
+// Each tunnel has two goroutines. With more than crowd a device is no small one, and what its
+// heap gains is sessions that will stay, so it may grow by at least crowdGrowth percent.
+const crowd, crowdGrowth = 500, 60
+
 // paceCollector applies that to the process, from now on.
 var paceCollector = sync.OnceFunc(func() { repace(pace{}) })
 
@@ -51,6 +55,9 @@ func repace(last pace) {
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	metrics.Read(live)
 	next := last.after(live[0].Value.Uint64())
+	if runtime.NumGoroutine() > crowd {
+		next.percent = max(next.percent, crowdGrowth)
+	}
 	if next.percent != last.percent {
 		debug.SetGCPercent(next.percent)
 	}

@@ -24,6 +24,17 @@ func TestTheCollectorTightensAsTheHeapGrows(t *testing.T) {
 	if !settles(func(percent uint64) bool { return percent == leastGrowth }) {
 		t.Error("a large heap may still grow by more than the least")
 	}
+	release := make(chan struct{})
+	for range crowd {
+		go func() { <-release }()
+	}
+	if !settles(func(percent uint64) bool { return percent == crowdGrowth }) {
+		t.Error("a device with many tunnels got no more room")
+	}
+	close(release)
+	if !settles(func(percent uint64) bool { return percent == leastGrowth }) {
+		t.Error("it kept that room after they closed")
+	}
 	runtime.KeepAlive(large)
 	if !settles(func(percent uint64) bool { return percent > leastGrowth }) {
 		t.Error("a small heap got no more room")
