@@ -112,3 +112,9 @@ fork: the harness checks that a caught seed passes with the rule in force, and t
 Letting a voucher echo twice in a round forked nothing by itself, since it also takes only one lock a round, and two entries in a slot freeze
 it. The weakening removes all three. Two rules are caught only by their scripted counterexamples: A5's overlap passed the matching scenarios
 among 40,000 seeds, and signing only a reseat's descendants is largely covered by A4.
+
+## A motion that reordered saved changes
+
+A batch of 40,156 runs with a reseat, after a million that had shown nothing, broke `in-order` once with three honest admins (seed 71572445 at 6dabbc0). Two motions with one vote each held
+two saved changes the other way round, and their later slots won. A motion is never saved by itself, so it now yields to every other entry (`TestOpenerKeepsAChainsOrderAgainstAMotion`).
+An unsaved ordinary entry can still outrank a saved one, where the proposer cannot tell which is which.

@@ -142,8 +142,9 @@ func inCarryOrder(entries []Entry) (changes []roster.Change, ids []wire.Hash, er
 // no cycle. An entry's hash stands for all the changes in its chain.
 //
 // A parent's changes precede its child's, and if chains disagree the later slot
-// wins. The order inside an entry counts for less, and there the earlier slot
-// wins, because an opener's proposer may not have seen the chain that it carries.
+// wins, but never a motion's, which is not saved by itself. The order inside an
+// entry counts for less, and there the earlier slot wins,
+// because an opener's proposer may not have seen the chain that it carries.
 func predecessors(listed []*Node) map[wire.Hash][]wire.Hash {
 	listed = slices.SortedFunc(slices.Values(listed), bySlot)
 	follows := map[wire.Hash][]wire.Hash{}
@@ -155,9 +156,13 @@ func predecessors(listed []*Node) map[wire.Hash][]wire.Hash {
 	for _, n := range listed {
 		follows[n.Hash] = append(slices.Clone(n.IDs), n.Header.Parent)
 	}
-	for _, n := range slices.Backward(listed) {
-		for _, id := range n.IDs {
-			put(n.Header.Parent, id)
+	for _, motions := range []bool{false, true} {
+		for _, n := range slices.Backward(listed) {
+			for _, id := range n.IDs {
+				if n.Header.Motion() == motions {
+					put(n.Header.Parent, id)
+				}
+			}
 		}
 	}
 	for _, n := range listed {

@@ -202,3 +202,15 @@ func TestOpenerKeepsAChainsOrderAgainstAStrayHolder(t *testing.T) {
 		t.Errorf("x1 is %s, and the order is %v, %v", x1.ID(), order, err)
 	}
 }
+
+func TestOpenerKeepsAChainsOrderAgainstAMotion(t *testing.T) {
+	o := newOrg()
+	x1, x2 := addition(o, "x1"), addition(o, "x2")
+	first := chaintest.Child(o.Head, x1)
+	rival := o.Head.Extend(chain.Header{Slot: chain.Slot{Term: 1}}, chain.Body{Changes: []roster.Change{x2}})
+	motion := rival.Extend(chain.Header{Slot: chain.Slot{Term: 2}, Reseat: true}, chain.Body{Changes: []roster.Change{x1}})
+	order, err := chain.CarryOrder([]chain.Entry{first.Entry, chaintest.Child(first, x2).Entry, rival.Entry, motion.Entry})
+	if err != nil || !slices.Equal(order, []wire.Hash{x1.ID(), x2.ID()}) {
+		t.Errorf("x1 is %s, and the order is %v, %v", x1.ID(), order, err)
+	}
+}
