@@ -9,6 +9,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // A user runs commands as real processes, in a directory that everyone can write to.
@@ -112,9 +114,14 @@ func TestCommandGivesUpOnAPausedDaemon(t *testing.T) {
 	daemon := u.found()
 	for _, step := range []struct {
 		signal  os.Signal
+		state   int
 		failure string
-	}{{syscall.SIGSTOP, "the daemon does not answer"}, {syscall.SIGCONT, ""}} {
+	}{{syscall.SIGSTOP, unix.WSTOPPED, "the daemon does not answer"}, {syscall.SIGCONT, unix.WCONTINUED, ""}} {
 		if err := daemon.Signal(step.signal); err != nil {
+			t.Fatal(err)
+		}
+		// A signal returns before every thread has obeyed it.
+		if err := unix.Waitid(unix.P_PID, daemon.Pid, new(unix.Siginfo), step.state|unix.WNOWAIT, nil); err != nil {
 			t.Fatal(err)
 		}
 		u.run("status", step.failure)
