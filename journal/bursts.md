@@ -47,3 +47,9 @@ a laptop now syncs at most once a second after eight in a row. It bars at once a
 ## A fault of the lab
 
 One small run failed because the lab's admin waited 30 s for `pending` to list a removal that `approve --all` had already put in the log. It now looks in the log too.
+
+## The collector, twice more
+
+Starved of processors, a collection takes so long that megabytes allocated during it count as live, and the peak passed 50 MB. So a rise in the live heap is believed only slowly. That in turn punished a heap
+that really grows: opening all pairs among 280 daemons, the collector's share of the profile went from 14% to 21%, and the run took 5 to 17% more processor time than at 82fa78e. A device with over 500 goroutines, which
+is about 200 tunnels, now gets 60%. Tried at 100% with 420 daemons, the run still took 5 to 10% more than at 82fa78e, and I did not find where the rest goes.
