@@ -21,6 +21,8 @@ func (s *Session) stepReseat(o Options, r *Result) (more bool, err error) {
 			return false, nil
 		} else if !s.Record.voted(c.Hash) && !s.deserted(c) && s.refusal(c) == nil {
 			return true, s.vote(c.Entry)
+		} else if current == nil && s.leavesToOthers(c) {
+			return false, nil
 		}
 		if current == nil && s.pursues(n) {
 			current = n
@@ -45,6 +47,21 @@ func (s *Session) stepReseat(o Options, r *Result) (more bool, err error) {
 	return s.moveOnce(base, o, r)
 }
 
+// leavesToOthers reports whether this admin has voted past a confirmation that the others can give.
+// Any admins who could carry another motion include a quorum for that confirmation, so moving
+// gains nothing. It would bind this admin, and too few may be left to finish or recall the motion.
+func (s *Session) leavesToOthers(c *chain.Node) bool {
+	motion := s.l.Node(c.Header.Parent)
+	return above(s.Record.top(), c.Header.Slot) && !s.deserted(c) && s.consents(motion) == nil && s.proven(motion, s.suspicion())
+}
+
+func (s *Session) suspicion() suspicion {
+	if s.VouchersDestroyed {
+		return trust
+	}
+	return distrust
+}
+
 func (s *Session) moveOnce(base *chain.Node, o Options, r *Result) (more bool, err error) {
 	if r.Proposed = true; o.FollowOnly || s.moved {
 		return false, nil
@@ -59,15 +76,11 @@ func (s *Session) detour(motion *chain.Node) *chain.Node {
 	if s.justSigned(motion) || s.onlyLate(motion) {
 		return nil
 	}
-	lying := distrust
-	if s.VouchersDestroyed {
-		lying = trust
-	}
 	for _, base := range s.bases(s.adoptable) {
 		// A change of admins is tried once, or an impatient admin could keep the others going to and fro.
 		tried := slices.ContainsFunc(s.adopted(base), s.changesAdmins) &&
 			slices.ContainsFunc(s.motions(), func(n *chain.Node) bool { return n.Judges().SameAdmins(base.Roster.Authority()) })
-		if !tried && s.bypasses(base, motion, lying) && (!s.behind() || s.extendsSeen(base)) {
+		if !tried && s.bypasses(base, motion, s.suspicion()) && (!s.behind() || s.extendsSeen(base)) {
 			return base
 		}
 	}
