@@ -37,6 +37,9 @@ type Change struct {
 	// Secret commits to a fresh group secret. A removal comes with one, and a
 	// change may also hold nothing else.
 	Secret *secret.Envelope `cbor:"15,keyasint,omitzero"`
+	// Reseat has no effect here. It tells admins that the change is meant for a
+	// reseat, which the entries that hold it cannot: any admin can copy it into another.
+	Reseat bool `cbor:"16,keyasint,omitempty"`
 }
 
 // OnlyRemoves reports whether the change removes devices and, apart from

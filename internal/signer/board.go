@@ -41,10 +41,8 @@ type held struct {
 	saved   bool
 }
 
-// reseat reports whether a change was first proposed as a reseat, and not just carried by one.
-func (h *held) reseat() bool {
-	return len(h.AddVouchers)+len(h.DropVouchers) > 0 && h.holders[0].Header.Reseat
-}
+// reseat reports whether a change was proposed as a reseat, and not just carried by one.
+func (h *held) reseat() bool { return h.Reseat && len(h.AddVouchers)+len(h.DropVouchers) > 0 }
 
 func read(l *chain.Ledger, known names) *board {
 	head := l.Head()

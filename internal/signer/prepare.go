@@ -28,6 +28,7 @@ type Proposal struct {
 // waits if it does the same, or else a new one. It refuses a change that would
 // not do what it says.
 func (s *Session) Prepare(p Proposal) (Item, error) {
+	p.Change.Reseat = p.Reseat
 	c, want, asked := p.Change, intent(p.Change), name(&p.Change, wire.Hash{})
 	for _, item := range s.Survey().Waiting {
 		other := item.Change()

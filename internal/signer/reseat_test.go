@@ -239,6 +239,25 @@ func TestARecallFreesAReseatsVoters(t *testing.T) {
 	}
 }
 
+// Whichever kind of entry one admin copies a change into, the others are asked to approve what was proposed.
+func TestACopyDoesNotRelabelAChange(t *testing.T) {
+	for _, reseat := range []bool{false, true} {
+		w := newWorld(t, 9, 0)
+		s := w.begin(2, w.mesh)
+		item, err := s.Prepare(signer.Proposal{Change: s.Reseating([]wire.Key{w.org.Key("clinic-1-device-1")}), Reseat: reseat})
+		w.must(err)
+		for term, isMotion := range []bool{!reseat, reseat} {
+			h := chain.Header{Slot: chain.Slot{Term: uint64(term + 1)}, Reseat: isMotion}
+			n := w.org.Head.Extend(h, chain.Body{Changes: []roster.Change{item.Change()}})
+			_, err = w.mesh.Add(chain.Bundle{Records: []chain.Record{w.org.Vote(n.Entry, w.key(term+1))}})
+			w.must(err)
+		}
+		if got := w.item(item.ID).Reseat; got != reseat {
+			t.Errorf("proposed as a reseat: %v, shown as one: %v", reseat, got)
+		}
+	}
+}
+
 func BenchmarkReseatAfterLongQueues(b *testing.B) {
 	w := newWorld(b, 9, 0)
 	w.stalled = true

@@ -24,6 +24,7 @@ import (
 //	vote ENTRY ADMIN...     they have signed it, whatever their tools would say
 //	follow ENTRY ADMIN      the tool, shown that entry and told to approve it, signs
 //	refuse ENTRY ADMIN      likewise, and it must not
+//	sit ADMIN NODE          they approve all that waits there, and the tool does as it likes
 //	show ENTRY NODE...      they import it and its ancestors
 //	hear NODE NODE...       the first gets the others' latest votes; A+B swap theirs at once
 //	keep NODE...            set their latest votes aside, for: replay NODE FROM
@@ -106,6 +107,8 @@ func (s *stage) do(verb string, args []string) {
 		if signed := s.offer(s.admin(args[1]), s.entries[args[0]]); signed != (verb == "follow") {
 			s.t.Errorf("%s signed %s: %v", args[1], args[0], signed)
 		}
+	case "sit":
+		_ = s.admin(args[0]).sit(s.node(args[1]), s.admin(args[0]).approveAll)
 	case "show":
 		for _, name := range args[1:] {
 			s.node(name).take(s.ancestry(s.entries[args[0]]).Encode())
@@ -174,7 +177,8 @@ func (s *stage) node(name string) *node {
 	return filter(s.nodes, func(n *node) bool { return n.name == name })[0]
 }
 
-func (s *stage) change(name string) roster.Change {
+// change returns the change with some name. One of vouchers is a reseat if its first entry is.
+func (s *stage) change(name string, reseat bool) roster.Change {
 	c, made := s.changes[name]
 	if made {
 		return c
@@ -195,6 +199,7 @@ func (s *stage) change(name string) roster.Change {
 	if strings.HasSuffix(name, "-again") { // the same wish, as another change
 		c.Nonce[0] = 1
 	}
+	c.Reseat = reseat && len(c.AddVouchers) > 0
 	s.changes[name] = c
 	return c
 }
@@ -214,7 +219,7 @@ func (s *stage) entry(name, slot string, parent *chain.Node, words []string) {
 		case word == "denies":
 			h.Drops = h.Lists
 		case word != "lists":
-			body.Changes = append(body.Changes, s.change(word))
+			body.Changes = append(body.Changes, s.change(word, slices.Contains(words, "reseat")))
 		}
 	}
 	slices.SortFunc(h.Lists, wire.Hash.Compare)
