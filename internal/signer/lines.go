@@ -43,6 +43,24 @@ func (s *Session) needless(later, earlier []*chain.Node) bool {
 		len(without(s.publicIDs(later...), s.publicIDs(earlier...))) == 0 && len(without(s.maySign(opener), s.able(earlier))) == 0
 }
 
+// calmTerms is how many terms may wait before the tool stops counting on the highest.
+const calmTerms = 3
+
+// outbid returns the lowest candidate that this admin has yet to sign, once terms have piled up.
+// If all sign what they can on their way up, a quorum's turns save an entry, however many terms one admin opens.
+func (s *Session) outbid() *chain.Node {
+	terms := filter(s.nodes, func(n *chain.Node) bool { return n.Header.Opener() && above(n.Header.Slot, s.bar) })
+	if len(terms) <= calmTerms {
+		return nil
+	}
+	for _, n := range s.signable() {
+		if !s.Record.voted(n.Hash) && len(s.line(n)) == 1 && n.Header.Slot.Term < terms[len(terms)-1].Header.Slot.Term {
+			return n
+		}
+	}
+	return nil
+}
+
 // able returns the admins who have signed all of a line, or still could.
 func (s *Session) able(line []*chain.Node) []wire.Key {
 	admins := adminKeys(line[0].Judges())

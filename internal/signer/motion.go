@@ -24,7 +24,7 @@ func (s *Session) stepReseat(o Options, r *Result) (more bool, err error) {
 		} else if current == nil && s.leavesToOthers(c) {
 			return false, nil
 		}
-		if current == nil && s.pursues(n) {
+		if (current == nil || s.distracts(current, n)) && s.pursues(n) {
 			current = n
 		}
 	}
@@ -45,6 +45,26 @@ func (s *Session) stepReseat(o Options, r *Result) (more bool, err error) {
 		return false, err
 	}
 	return s.moveOnce(base, o, r)
+}
+
+// distracts reports whether one admin alone has moved again, and gains nothing over an earlier motion.
+// Following would let it lead the others from term to term for ever, since a later vote rules out confirming.
+func (s *Session) distracts(later, earlier *chain.Node) bool {
+	if len(later.Votes) > 1 || s.Record.voted(later.Hash) || !later.Judges().SameAdmins(earlier.Judges()) {
+		return false
+	}
+	gain := s.prospects(later) - s.prospects(earlier)
+	if gain < 0 || !earlier.Voted(later.Votes[0].Admin) {
+		return gain < 0
+	}
+	// A vote that denies nothing may have carried the earlier one, and left it a denial short.
+	parent := s.l.Node(earlier.Header.Parent)
+	return gain == 0 || s.mayBeProven(earlier, distrust) && s.gradeBase(parent) >= s.prospects(later)
+}
+
+// mayBeProven reports whether a motion would be, once all who still can had signed it.
+func (b *board) mayBeProven(n *chain.Node, lying suspicion) bool {
+	return b.slack(b.l.Node(n.Header.Parent), append(voters(n), b.maySign(n)...), lying) > 0
 }
 
 // leavesToOthers reports whether this admin has voted past a confirmation that the others can give.
@@ -126,14 +146,13 @@ func (s *Session) othersWait() error {
 // turn. It is left to a later sitting to give up on them, or they might never catch up.
 func (s *Session) awaitsAnswers(n *chain.Node) bool {
 	fresh := !s.Record.voted(n.Hash) || s.justSigned(n)
-	return fresh && len(n.Votes) >= n.Needs() && s.slack(s.l.Node(n.Header.Parent), append(voters(n), s.maySign(n)...), trust) > 0
+	return fresh && len(n.Votes) >= n.Needs() && s.mayBeProven(n, trust)
 }
 
 // worthWaiting reports whether a motion is proven on trust, and would be without trust once the
 // rest had signed it. Moving to another parent then gains nothing, unless those who were heard could prove that.
 func (b *board) worthWaiting(n, other *chain.Node) bool {
-	return b.proven(n, trust) && b.slack(b.l.Node(n.Header.Parent), append(voters(n), b.maySign(n)...), distrust) > 0 &&
-		b.slack(other, b.heard(other), distrust) <= 0
+	return b.proven(n, trust) && b.mayBeProven(n, distrust) && b.slack(other, b.heard(other), distrust) <= 0
 }
 
 func (s *Session) justSigned(n *chain.Node) bool {

@@ -89,6 +89,10 @@ func (s *Session) step(o Options, r *Result) (more bool, err error) {
 		}
 		return more && err == nil, err
 	}
+	if n := s.outbid(); n != nil {
+		err = s.vote(n.Entry)
+		return err == nil, err
+	}
 	if handled, err := s.stepRecall(o, r); handled {
 		return err == nil, err
 	}
