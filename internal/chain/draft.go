@@ -78,7 +78,7 @@ func (l *Ledger) carry(h *Header, p Proposal) ([]roster.Change, error) {
 		h.Lists = append(h.Lists, listed.Hash())
 	}
 	h.Lists = sortedSet(h.Lists)
-	changes, ids, err := inCarryOrder(p.Lists)
+	changes, ids, err := l.inCarryOrder(p.Lists)
 	if err != nil {
 		return nil, err
 	}
@@ -97,19 +97,23 @@ func (l *Ledger) carry(h *Header, p Proposal) ([]roster.Change, error) {
 }
 
 // CarryOrder returns the ids of the changes in some entries, in the order in
-// which an opener that lists those entries must carry them.
-func CarryOrder(listed []Entry) ([]wire.Hash, error) {
-	_, ids, err := inCarryOrder(listed)
+// which an opener that lists those entries must carry them. Two ledgers differ
+// on it only if the entries disagree, and one knows more of them to be saved.
+func (l *Ledger) CarryOrder(listed []Entry) ([]wire.Hash, error) {
+	_, ids, err := l.inCarryOrder(listed)
 	return ids, err
 }
 
 // inCarryOrder keeps the order of every listed chain (A4). Where chains say
 // nothing, it goes by the highest parent slot among a change's holders.
-func inCarryOrder(entries []Entry) (changes []roster.Change, ids []wire.Hash, err error) {
+func (l *Ledger) inCarryOrder(entries []Entry) (changes []roster.Change, ids []wire.Hash, err error) {
 	listed := make([]*Node, len(entries))
 	for i, e := range entries {
 		if listed[i], _, err = openNode(e); err != nil {
 			return nil, nil, err
+		}
+		if held := l.byHash[listed[i].Hash]; held != nil {
+			listed[i].Saved = held.Saved
 		}
 	}
 	slices.SortFunc(listed, func(a, b *Node) int { return cmp.Or(a.Header.ParentSlot.Compare(b.Header.ParentSlot), bySlot(a, b)) })
@@ -141,10 +145,10 @@ func inCarryOrder(entries []Entry) (changes []roster.Change, ids []wire.Hash, er
 // predecessors returns what must come before each change of some entries, with
 // no cycle. An entry's hash stands for all the changes in its chain.
 //
-// A parent's changes precede its child's, and if chains disagree the later slot
-// wins, but never a motion's, which is not saved by itself. The order inside an
-// entry counts for less, and there the earlier slot wins,
-// because an opener's proposer may not have seen the chain that it carries.
+// If entries disagree, saved ones win, since one admin can make any other. Motions,
+// which are never saved by themselves, come last. Among equals, a parent's changes precede
+// its child's, and the later slot wins. The order inside an entry counts for less, and there
+// the earlier slot wins, because an opener's proposer may not have seen the chain that it carries.
 func predecessors(listed []*Node) map[wire.Hash][]wire.Hash {
 	listed = slices.SortedFunc(slices.Values(listed), bySlot)
 	follows := map[wire.Hash][]wire.Hash{}
@@ -156,18 +160,27 @@ func predecessors(listed []*Node) map[wire.Hash][]wire.Hash {
 	for _, n := range listed {
 		follows[n.Hash] = append(slices.Clone(n.IDs), n.Header.Parent)
 	}
-	for _, motions := range []bool{false, true} {
-		for _, n := range slices.Backward(listed) {
-			for _, id := range n.IDs {
-				if n.Header.Motion() == motions {
-					put(n.Header.Parent, id)
-				}
-			}
+	var saved, unsaved, motions []*Node
+	for _, n := range listed {
+		switch {
+		case n.Saved:
+			saved = append(saved, n)
+		case n.Header.Motion():
+			motions = append(motions, n)
+		default:
+			unsaved = append(unsaved, n)
 		}
 	}
-	for _, n := range listed {
-		for i := 1; i < len(n.IDs); i++ {
-			put(n.IDs[i-1], n.IDs[i])
+	for _, equals := range [][]*Node{saved, unsaved, motions} {
+		for _, n := range slices.Backward(equals) {
+			for _, id := range n.IDs {
+				put(n.Header.Parent, id)
+			}
+		}
+		for _, n := range equals {
+			for i := 1; i < len(n.IDs); i++ {
+				put(n.IDs[i-1], n.IDs[i])
+			}
 		}
 	}
 	return follows

@@ -197,7 +197,7 @@ func TestOpenerKeepsAChainsOrderAgainstAStrayHolder(t *testing.T) {
 	x1, x2 := addition(o, "x1"), addition(o, "x2")
 	first := chaintest.Child(o.Head, x1)
 	opener := o.Head.Extend(chain.Header{Slot: chain.Slot{Term: 1}}, chain.Body{})
-	order, err := chain.CarryOrder([]chain.Entry{first.Entry, chaintest.Child(first, x2).Entry, opener.Entry, chaintest.Child(opener, x1).Entry})
+	order, err := o.Ledger().CarryOrder([]chain.Entry{first.Entry, chaintest.Child(first, x2).Entry, opener.Entry, chaintest.Child(opener, x1).Entry})
 	if err != nil || !slices.Equal(order, []wire.Hash{x1.ID(), x2.ID()}) {
 		t.Errorf("x1 is %s, and the order is %v, %v", x1.ID(), order, err)
 	}
@@ -209,7 +209,19 @@ func TestOpenerKeepsAChainsOrderAgainstAMotion(t *testing.T) {
 	first := chaintest.Child(o.Head, x1)
 	rival := o.Head.Extend(chain.Header{Slot: chain.Slot{Term: 1}}, chain.Body{Changes: []roster.Change{x2}})
 	motion := rival.Extend(chain.Header{Slot: chain.Slot{Term: 2}, Reseat: true}, chain.Body{Changes: []roster.Change{x1}})
-	order, err := chain.CarryOrder([]chain.Entry{first.Entry, chaintest.Child(first, x2).Entry, rival.Entry, motion.Entry})
+	order, err := o.Ledger().CarryOrder([]chain.Entry{first.Entry, chaintest.Child(first, x2).Entry, rival.Entry, motion.Entry})
+	if err != nil || !slices.Equal(order, []wire.Hash{x1.ID(), x2.ID()}) {
+		t.Errorf("x1 is %s, and the order is %v, %v", x1.ID(), order, err)
+	}
+}
+
+// Neither entry is known to be saved, but only the ordinary one can be.
+func TestOpenerKeepsAnEntrysOrderAgainstAMotion(t *testing.T) {
+	o := newOrg()
+	x1, x2 := addition(o, "x1"), addition(o, "x2")
+	both := o.Head.Extend(chain.Header{Slot: chain.Slot{Term: 2}}, chain.Body{Changes: []roster.Change{x1, x2}})
+	motion := o.Head.Extend(chain.Header{Slot: chain.Slot{Term: 1}, Reseat: true}, chain.Body{Changes: []roster.Change{x2, x1}})
+	order, err := o.Ledger().CarryOrder([]chain.Entry{both.Entry, motion.Entry})
 	if err != nil || !slices.Equal(order, []wire.Hash{x1.ID(), x2.ID()}) {
 		t.Errorf("x1 is %s, and the order is %v, %v", x1.ID(), order, err)
 	}

@@ -190,7 +190,7 @@ func (s *Session) keepsOrder(c *candidate) error {
 			known = append(known, e)
 		}
 	}
-	order, err := chain.CarryOrder(known)
+	order, err := s.l.CarryOrder(known)
 	if err != nil {
 		return err
 	}
