@@ -149,13 +149,17 @@ func (b *board) explainReseat(item *Item, n *chain.Node) {
 
 func (b *board) explainWaiting(item *Item, n *chain.Node) {
 	line, a := b.line(n), n.Judges()
-	if along := b.publicIDs(line...); len(along) > 1 {
-		others := along[0].Short()
-		if along[0] == item.id {
-			others = along[1].Short()
+	first, along := []wire.Hash(nil), 0
+	for _, e := range line {
+		first, along = append(first, e.IDs[:min(len(e.IDs), 2-len(first))]...), along+len(e.IDs)
+	}
+	if along > 1 {
+		others := b.held[first[0]].public.Short()
+		if b.held[first[0]].public == item.id {
+			others = b.held[first[1]].public.Short()
 		}
-		if len(along) > 2 {
-			others += fmt.Sprintf(" and %d more", len(along)-2)
+		if along > 2 {
+			others += fmt.Sprintf(" and %d more", along-2)
 		}
 		item.say("It goes together with or after %s.", others)
 		item.Next = "qmesh approve --all"

@@ -44,7 +44,7 @@ func (s *Session) opener(base *chain.Node, changes []*named) (p chain.Proposal, 
 		carried[c.id] = true
 	}
 	a := base.Roster.Authority()
-	for _, e := range s.superseded(base) {
+	for _, e := range s.affordable(base, carried) {
 		h := &e.Header
 		p.Lists, p.Term = append(p.Lists, e), max(p.Term, h.Slot.Term+1)
 		held, ids, err := s.contents(e)
@@ -67,6 +67,26 @@ func (s *Session) opener(base *chain.Node, changes []*named) (p chain.Proposal, 
 	}
 	p.Omit = without(p.Omit, p.Drops)
 	return p, passesOver, stuck
+}
+
+// affordable is superseded, less the largest entries if there is no room to drop all their changes.
+// Only their voters cannot sign the opener then, so one admin cannot crowd the others out.
+func (s *Session) affordable(base *chain.Node, carried map[wire.Hash]bool) []chain.Entry {
+	entries, drops := s.superseded(base), map[wire.Hash][]wire.Hash{}
+	if len(s.held) <= chain.MaxListed {
+		return entries
+	}
+	for _, n := range s.nodes {
+		if !n.Saved && !n.Header.Reseat && !s.Record.voted(n.Hash) {
+			drops[n.Hash] = filter(n.IDs, func(id wire.Hash) bool { return !carried[id] && !s.held[id].removal })
+		}
+	}
+	slices.SortStableFunc(entries, func(a, b chain.Entry) int { return len(drops[a.Header.Hash()]) - len(drops[b.Header.Hash()]) })
+	room := chain.MaxListed / 2 // the rest is for this admin's own votes
+	return filter(entries, func(e chain.Entry) bool {
+		room -= len(drops[e.Header.Hash()])
+		return room >= 0
+	})
 }
 
 // superseded returns, once each, the entries that any admin may need an opener after base to list.

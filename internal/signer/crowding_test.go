@@ -1,0 +1,87 @@
+package signer_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"qmesh/internal/chain"
+	"qmesh/internal/chain/chaintest"
+	"qmesh/internal/roster"
+	"qmesh/internal/signer"
+	"qmesh/internal/wire"
+)
+
+// Two saved changes wait for an opener, because the vouchers sealed a rival. Admin1 signs them the other way round.
+func TestOneAdminCannotReorderSavedChanges(t *testing.T) {
+	opener := func(parent *chain.Node, term uint64, reseat bool, changes ...roster.Change) *chain.Node {
+		return parent.Extend(chain.Header{Slot: chain.Slot{Term: term}, Reseat: reseat}, chain.Body{Changes: changes})
+	}
+	type forgery = func(head *chain.Node, x, y roster.Change) []*chain.Node
+	for name, forge := range map[string]forgery{
+		"in a later chain": func(head *chain.Node, x, y roster.Change) []*chain.Node {
+			return []*chain.Node{opener(head, 3, false, y), chaintest.Child(opener(head, 3, false, y), x)}
+		},
+		"in an earlier entry": func(head *chain.Node, x, y roster.Change) []*chain.Node {
+			return []*chain.Node{opener(head, 1, false, y, x)}
+		},
+		"in a motion": func(head *chain.Node, x, y roster.Change) []*chain.Node {
+			return []*chain.Node{opener(head, 3, false, y), opener(opener(head, 3, false, y), 4, true, x)}
+		},
+	} {
+		for _, together := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, "/saved in one entry: ", together), func(t *testing.T) {
+				w := newWorld(t, 9, 0)
+				o, site := w.org, w.mesh.Clone()
+				w.approve(w.mesh, w.propose(2, w.mesh, w.add("sealed")), 3, 4, 5, 6)
+				head, x, y := w.mesh.Head(), w.add("x"), w.add("y")
+				h, body := chain.Header{Slot: chain.Slot{Term: 2}, Lists: []wire.Hash{head.Hash}}, chain.Body{Changes: []roster.Change{head.Changes[0], x}}
+				saved := []*chain.Node{site.Head().Extend(h, body)}
+				if saved = append(saved, chaintest.Child(saved[0], y)); together {
+					saved = []*chain.Node{site.Head().Extend(h, chain.Body{Changes: append(body.Changes, y)})}
+				}
+				var records []chain.Record
+				for _, n := range saved {
+					records = append(records, o.Vote(n.Entry, w.key(5), w.key(6), w.key(7), w.key(8), w.key(9)))
+				}
+				for _, n := range forge(head, x, y) {
+					records = append(records, o.Vote(n.Entry, w.key(1)))
+				}
+				_, err := w.mesh.Add(chain.Bundle{Records: records})
+				w.must(err)
+				w.persist(2, 3, 4, 5, 6)
+				w.expect("x", "y")
+				if ids := w.mesh.Head().IDs; !slices.Equal(ids, []wire.Hash{x.ID(), y.ID()}) {
+					t.Errorf("x is %s, and the order is %v", x.ID(), ids)
+				}
+			})
+		}
+	}
+}
+
+// An opener has room to drop only so many changes, and admin1 proposes more.
+func TestOneAdminCannotCrowdOutAnOpener(t *testing.T) {
+	for _, entries := range []int{1, 4} {
+		t.Run(fmt.Sprint(entries), func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, 9, 0)
+			ids := w.split([]int{2, 3}, []int{4, 5})
+			for n, i := w.mesh.Head(), 0; i < entries; i++ {
+				junk := make([]roster.Change, chain.MaxListed/entries+1)
+				for j := range junk {
+					junk[j].Suffix = fmt.Sprint("junk-", i, "-", j)
+				}
+				n = chaintest.Child(n, junk...)
+				_, err := w.mesh.Add(chain.Bundle{Records: []chain.Record{w.org.Vote(n.Entry, w.key(1))}})
+				w.must(err)
+			}
+			items := []signer.Item{w.item(ids[0]), w.item(ids[1])}
+			for admin := 2; admin <= 6; admin++ {
+				s := w.begin(admin, w.mesh)
+				w.must(s.Approve(items...))
+				w.must(w.finish(s, w.mesh, signer.Options{}))
+			}
+			w.expect("d0", "d1")
+		})
+	}
+}
