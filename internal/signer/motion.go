@@ -11,21 +11,24 @@ import (
 )
 
 // This is the planner for reseats. It confirms a motion that is proven. Otherwise
-// it backs the highest motion, unless another parent has better prospects.
+// it backs the highest motion that is no distraction, unless another parent has better prospects.
 
 // stepReseat casts the next vote for a reseat, and reports whether to look again.
 func (s *Session) stepReseat(o Options, r *Result) (more bool, err error) {
+	motions := filter(s.motions(), func(n *chain.Node) bool { return !n.Header.Recall && !s.confirmation(n).Saved })
 	var current *chain.Node
-	for _, n := range filter(s.motions(), func(n *chain.Node) bool { return !n.Header.Recall && !s.confirmation(n).Saved }) {
-		if c := s.confirmation(n); s.Record.voted(c.Hash) && !s.deserted(c) && s.l.Carried(n) && s.consents(n) == nil {
-			return false, nil
-		} else if !s.Record.voted(c.Hash) && !s.deserted(c) && s.refusal(c) == nil {
-			return true, s.vote(c.Entry)
-		} else if current == nil && s.leavesToOthers(c) {
-			return false, nil
-		}
-		if (current == nil || s.distracts(current, n)) && s.pursues(n) {
+	for _, n := range slices.Backward(motions) {
+		if s.pursues(n) && (current == nil || !s.distracts(n, current, o)) {
 			current = n
+		}
+	}
+	for _, n := range motions {
+		switch c := s.confirmation(n); {
+		case s.deserted(c):
+		case s.Record.voted(c.Hash) && s.l.Carried(n) && s.consents(n) == nil, current == nil && s.leavesToOthers(c):
+			return false, nil
+		case !s.Record.voted(c.Hash) && s.refusal(c) == nil:
+			return true, s.vote(c.Entry)
 		}
 	}
 	base, best, err := s.bestBase()
@@ -49,17 +52,24 @@ func (s *Session) stepReseat(o Options, r *Result) (more bool, err error) {
 
 // distracts reports whether one admin alone has moved again, and gains nothing over an earlier motion.
 // Following would let it lead the others from term to term for ever, since a later vote rules out confirming.
-func (s *Session) distracts(later, earlier *chain.Node) bool {
-	if len(later.Votes) > 1 || s.Record.voted(later.Hash) || !later.Judges().SameAdmins(earlier.Judges()) {
+func (s *Session) distracts(later, earlier *chain.Node, o Options) bool {
+	if len(later.Votes) > 1 || !later.Judges().SameAdmins(earlier.Judges()) {
 		return false
 	}
 	gain := s.prospects(later) - s.prospects(earlier)
-	if gain < 0 || !earlier.Voted(later.Votes[0].Admin) {
-		return gain < 0
+	if repeats := earlier.Voted(later.Votes[0].Admin); gain <= 0 || !repeats {
+		return gain < 0 || repeats
 	}
-	// A vote that denies nothing may have carried the earlier one, and left it a denial short.
-	parent := s.l.Node(earlier.Header.Parent)
-	return gain == 0 || s.mayBeProven(earlier, distrust) && s.gradeBase(parent) >= s.prospects(later)
+	// A vote that denies nothing may have left the earlier one a denial short, and could do so again.
+	// As in awaitsAnswers, it is left to an owner's later sitting to give up on that denial.
+	was, now := s.l.Node(earlier.Header.Parent), s.l.Node(later.Header.Parent)
+	patient := !s.Record.voted(earlier.Hash) || s.justSigned(earlier) || o.FollowOnly
+	return s.gradeBase(was) >= s.gradeBase(now) && (s.margin(was) >= s.margin(now) || patient && s.mayBeProven(earlier, distrust))
+}
+
+// margin is the slack of a motion after parent that every admin signs.
+func (b *board) margin(parent *chain.Node) int {
+	return b.slack(parent, adminKeys(parent.Roster.Authority()), distrust)
 }
 
 // mayBeProven reports whether a motion would be, once all who still can had signed it.
@@ -72,7 +82,7 @@ func (b *board) mayBeProven(n *chain.Node, lying suspicion) bool {
 // gains nothing. It would bind this admin, and too few may be left to finish or recall the motion.
 func (s *Session) leavesToOthers(c *chain.Node) bool {
 	motion := s.l.Node(c.Header.Parent)
-	return above(s.Record.top(), c.Header.Slot) && !s.deserted(c) && s.consents(motion) == nil && s.proven(motion, s.suspicion())
+	return above(s.Record.top(), c.Header.Slot) && s.consents(motion) == nil && s.proven(motion, s.suspicion())
 }
 
 func (s *Session) suspicion() suspicion {
@@ -281,7 +291,7 @@ func (s *Session) bestBase() (best *chain.Node, grade int, err error) {
 		if g == 0 || s.behind() && !s.extendsSeen(n) {
 			continue
 		}
-		rank := []int{g, s.slack(n, adminKeys(n.Roster.Authority()), distrust), int(n.Header.Position)}
+		rank := []int{g, s.margin(n), int(n.Header.Position)}
 		if best == nil || slices.Compare(rank, top) > 0 {
 			best, grade, top = n, g, rank
 		}

@@ -239,6 +239,24 @@ func TestARecallFreesAReseatsVoters(t *testing.T) {
 	}
 }
 
+// Admin1 helps to carry the motion and never confirms it. That must not make anyone wait for it, or move again.
+func TestThoseWhoVotedPastAConfirmationLeaveItToTheOthers(t *testing.T) {
+	w := bereft(t, 9)
+	id := w.reseat(2)
+	motion := w.mesh.Nodes()[0]
+	w.approve(w.mesh, id, 3, 4, 5, 6, 7)
+	w.reject(id, 2, 3)
+	_, err := w.mesh.Add(chain.Bundle{Records: []chain.Record{w.org.Vote(motion.Entry, w.key(1))}})
+	w.must(err)
+	w.approve(w.mesh, id, 4, 5, 6, 7)
+	before := len(w.mesh.Nodes())
+	if w.approve(w.mesh, id, 2, 3); len(w.mesh.Nodes()) != before {
+		t.Fatalf("a spare motion binds its voters\n%s", w)
+	}
+	w.approve(w.mesh, id, 8)
+	w.expectReseated(true)
+}
+
 // Whichever kind of entry one admin copies a change into, the others are asked to approve what was proposed.
 func TestACopyDoesNotRelabelAChange(t *testing.T) {
 	for _, reseat := range []bool{false, true} {

@@ -13,7 +13,7 @@ import (
 	"qmesh/internal/wire"
 )
 
-var harassments = flag.Uint64("harassments", 10, "how many seeds TestAnAdminWhoKeepsOpeningTermsStopsNothing tries for each case")
+var harassments = flag.Uint64("harassments", 10, "how many seeds TestAnAdminWhoKeepsOpeningTermsIsOutrun tries for each case")
 
 // A trick turns a plain proposal to supersede everything into what admin1 signs.
 type trick func(w *world, p *chain.Proposal)
@@ -56,6 +56,14 @@ var tricks = []struct {
 		parent := w.lie(step)
 		p.Parent, p.Term = parent.Header.Hash(), p.Term+1
 	}},
+	{"same parent", func(w *world, p *chain.Proposal) {
+		for _, n := range w.mesh.Nodes() {
+			if n.Header.Motion() && w.stalled {
+				p.Parent = n.Header.Parent
+			}
+		}
+		p.Drops = slices.DeleteFunc(p.Drops, func(drop wire.Hash) bool { return drop == p.Parent })
+	}},
 	{"names nothing", func(_ *world, p *chain.Proposal) { p.Drops = nil }},
 }
 
@@ -88,7 +96,7 @@ func (w *world) harass(play trick) {
 }
 
 // Admin1 acts after every command. The others come in turn, and with odd seeds those who have been keep an agent running.
-func TestAnAdminWhoKeepsOpeningTermsStopsNothing(t *testing.T) {
+func TestAnAdminWhoKeepsOpeningTermsIsOutrun(t *testing.T) {
 	for _, c := range []struct {
 		name              string
 		honest            int
@@ -117,10 +125,12 @@ func TestAnAdminWhoKeepsOpeningTermsStopsNothing(t *testing.T) {
 				if w.stalled = c.reseat; c.reseat {
 					w.sync(site)
 					id = w.reseat(2)
-				} else if id = w.propose(2, w.mesh, w.add("d")); c.all {
+				} else {
+					id = w.propose(2, w.mesh, w.add("d"))
+				}
+				if w.sync(site); c.all {
 					id = ""
 				}
-				w.sync(site)
 				done := func() bool { return w.has("d") || len(w.mesh.Roster().Authority().Vouchers) == 1 }
 				for turn := 1; turn < 3*c.honest && !done(); turn++ {
 					if only < len(tricks) {
@@ -138,5 +148,31 @@ func TestAnAdminWhoKeepsOpeningTermsStopsNothing(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// A bare seven must start again after a waiting change, and admin1 can answer each new motion with its own.
+// They then sign at a device that hears no more from it.
+func TestAdminsWhoSignApartOutlastARestlessOne(t *testing.T) {
+	for _, trick := range tricks {
+		t.Run(trick.name, func(t *testing.T) {
+			t.Parallel()
+			w, honest := bereft(t, 9), []int{2, 3, 4, 5, 6, 7, 8}
+			w.propose(4, w.mesh, w.add("waiting"))
+			w.reseat(2)
+			for turn := 1; turn < 2*len(honest) && w.mesh.Head().Header.Position == 0; turn++ {
+				w.harass(trick.play)
+				_ = w.tryApprove(honest[turn%len(honest)], w.mesh, "")
+			}
+			apart := w.mesh.Clone()
+			for turn := range 4 * len(honest) {
+				if w.mesh.Head().Header.Position == 0 {
+					w.harass(trick.play)
+				}
+				_ = w.tryApprove(honest[turn%len(honest)], apart, "")
+			}
+			w.sync(apart)
+			w.expectReseated(true)
+		})
 	}
 }
