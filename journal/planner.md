@@ -48,6 +48,30 @@ a back-off for each proposer. That left out admins at a keyboard, whose tool kee
 brings no new change and lets no further admin sign, if its only voter has signed the earlier entry too. The per-proposer back-off is
 gone, and so is a flag that forced a new term.
 
+## A restless admin who lies
+
+That rule stopped only an admin who repeats itself exactly. `TestAnAdminWhoKeepsOpeningTermsIsOutrun` has one of nine act after every command, and never sign twice. It varies
+an opener's drops, adds bait for `approve --all`, recalls motions of its own, or copies a reseat's motion. In 86 of the first 192 cases nothing was saved in three turns of every admin.
+
+**Ordinary changes.** No test of an opener's worth holds up, since the liar can always add something. So the tool no longer has to choose: once more than three terms
+wait, it signs every candidate that it can, lowest first. The lowest then collects a quorum whatever comes after it. Doing that from the first race would leave
+more entries that a reseat cannot disprove. With the threshold, `BenchmarkEffort` is unchanged.
+
+**Reseats.** That does not work here, because a later vote rules out confirming. The tool stays with a motion if the only voter of a later one has signed it too, and
+the later one has no better prospects. The liar still gets one lead for each motion that honest admins start, as does an honest admin who had missed theirs.
+That is enough to starve exactly seven who must start again behind a waiting change: the liar's vote makes its own parent look provable, and denies nothing.
+
+| tried against that | result |
+|---|---|
+| No lead for an admin who has signed any earlier motion, until an owner sits again | 7 of that case's 116 runs still starved, against 9 of 56 before. An owner who sits after their own agent looks like one who has waited. Taken out |
+| Follow a repeated motion whenever the last one ended unproven | The others worked through the liar's backlog, one motion a round, even after it had stopped. So the parent must be a better one |
+| The admins sign where the liar cannot answer | Kept as the advice. It needs no rule (`TestAdminsWhoSignApartOutlastARestlessOne`) |
+
+Closing it in the tool would take a leader and a clock, and admins have neither.
+
+**Too much to drop.** An opener listed every waiting entry, and can drop 8,192 changes. One admin who proposed more kept every race and every thaw from ending.
+The largest entries now go unlisted, which shuts out only their voters (`TestOneAdminCannotCrowdOutAnOpener`). Ordering the changes of listed entries still costs their square.
+
 ## Bursts of removals
 
 In a lab run, one admin removed 100 devices and four approved them one by one in no fixed order. Each approval of a removal whose

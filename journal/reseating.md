@@ -130,7 +130,7 @@ skipped terms, and a reading of the code found these.
 | Stop a reseat with a far, empty entry, or with a motion's child that its own admins judge | neither is followed or feared, and a motion names the rival motions that change admins | `TestOneAdminCannotStopTheLog` |
 
 The last test drafts such entries at random. It found its own row in 52 of 3,000 seeds, and now passes 16,000, of which 1,782 end early in a freeze.
-Its liar acts once and then waits. One who keeps opening terms is not tested.
+Its liar acts once and then waits. [The planner](planner.md#a-restless-admin-who-lies) deals with one who keeps opening terms.
 
 ## Why one case cannot be solved
 

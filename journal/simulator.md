@@ -81,8 +81,20 @@ Batches that kept only scenarios with a reseat then found more.
 | An old approval started a second motion behind a saved confirmation. With one of three admins lost it could be neither finished nor recalled. Holding back only in the sitting that confirmed was not enough | that takes a new `reseat` command (`TestOnlyANewCommandReseatsBehindASavedReseat`) |
 | Four of nine signed a motion after a cheat's entry that no device kept. Nobody could place the motion, so nobody could recall it | the vote record keeps what a motion adopts (`motion-after-an-entry-that-no-device-holds`) |
 
-One kind has no fix. With three admins, one who has voted past a half-signed confirmation moves again to finish it, though another could still have completed
-it, and then does. If the third admin is lost, that spare motion binds its voter for good, and one free admin is no quorum. It showed once in 24,876 runs with a reseat.
+## The last two stalls
+
+| seed, at 6dabbc0 | cause | fix |
+|---|---|---|
+| 71163342, and once in 24,876 runs with a reseat before | An admin who had voted past a half-signed confirmation moved again to finish it, though another could still complete it, and then did. The spare motion bound its voter, and too few were left to finish or recall it | that admin waits (`spare-motion-behind-a-confirmation`) |
+| 11237548 | A change counted as a reseat if its lowest holder was a motion. A cheat's motion carried an ordinary change of vouchers, which honest admins then signed in their thaws. It could not be denied, approved while the vouchers answered, or undone | the change itself says whether it is a reseat (`a-change-passed-off-as-a-reseat`) |
+
+I had written that the first has no fix, taking the spare motion for a hedge against the loss of whoever could complete the confirmation. It is none. The admin waits
+only while at most 2 of 9 have voted past, and then any 7 who could carry a new motion include 5 who can confirm the old one. A liar gains nothing, since those who
+had confirmed already waited on the same terms. Counting a convicted admin among the b liars would also have freed that seed's voter. I did not build it: an
+accident would then use up the tolerance for a lie.
+
+The second looked like a tangle of rival reseats and a freeze, and needed neither. One admin of three could stop the log for good without signing twice. Judging the
+label by who voted for the holders fails on paper, since one honest proposer and one cheat look the same either way round.
 
 ## Excuses
 
@@ -111,10 +123,27 @@ fork: the harness checks that a caught seed passes with the rule in force, and t
 
 Letting a voucher echo twice in a round forked nothing by itself, since it also takes only one lock a round, and two entries in a slot freeze
 it. The weakening removes all three. Two rules are caught only by their scripted counterexamples: A5's overlap passed the matching scenarios
-among 40,000 seeds, and signing only a reseat's descendants is largely covered by A4.
+among 40,000 seeds, and signing only a reseat's descendants is largely covered by A4. Later, four that no seed below 12,000 caught got scripts too:
+listing what is saved, V1's one echo a round, R3 and the motion's quorum.
 
 ## A motion that reordered saved changes
 
 A batch of 40,156 runs with a reseat, after a million that had shown nothing, broke `in-order` once with three honest admins (seed 71572445 at 6dabbc0). Two motions with one vote each held
 two saved changes the other way round, and their later slots won. A motion is never saved by itself, so it now yields to every other entry (`TestOpenerKeepsAChainsOrderAgainstAMotion`).
-An unsaved ordinary entry can still outrank a saved one, where the proposer cannot tell which is which.
+A review found that fix incomplete: a motion still outranked the order inside an entry (`TestOpenerKeepsAnEntrysOrderAgainstAMotion`).
+
+## An unsaved entry that outranked a saved one
+
+The order of carried changes went by slots alone, so that every voter worked out the same. One admin could then reverse two saved changes with entries that
+nobody else signed, and leave no evidence. The simulator could not see it, since it checks no order in a run with a cheat. `TestOneAdminCannotReorderSavedChanges` failed in 4 of its 6 cases.
+
+Entries that the voter knows to be saved now come first. Views matter only where entries disagree, and views converge, so this costs a round at worst.
+
+That leaves an entry that is saved where none of the opener's voters has seen it. Say that a voted for x and then y, b for y and then x, and the third admin is silent.
+That one may have completed either chain.
+
+| option, on paper | |
+|---|---|
+| Each voter insists on the order that it voted for | a and b refuse each other's openers for ever. A liar can arrange that, by showing b its own chain first |
+| The chain with more votes wins | It reorders among honest admins, when a saved chain shows one vote and an older, unsaved one four |
+| The later slot wins | Kept. It is right whenever nobody lies |
