@@ -19,14 +19,16 @@ import (
 // NewKey makes a phone's WireGuard key.
 func NewKey() (*ecdh.PrivateKey, error) { return ecdh.X25519().GenerateKey(rand.Reader) }
 
-var hostAndPort = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9.-]{0,252}:([0-9]{1,5})$`)
+var hostAndPort = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9.-]*:([0-9]{1,5})$`)
+
+const maxHost = 253
 
 // CheckEndpoint accepts a HOST:PORT that can stand in a configuration file.
 func CheckEndpoint(endpoint string) error {
 	if a, err := netip.ParseAddrPort(endpoint); err == nil && a.Port() != 0 && a.Addr().Zone() == "" {
 		return nil
 	}
-	if match := hostAndPort.FindStringSubmatch(endpoint); match != nil {
+	if match := hostAndPort.FindStringSubmatch(endpoint); match != nil && len(endpoint) <= maxHost+len(":")+len(match[1]) {
 		if port, err := strconv.ParseUint(match[1], 10, 16); err == nil && port != 0 {
 			return nil
 		}
