@@ -90,7 +90,16 @@ failed at all four.
 It costs nothing while the uplink works. When the uplink returns, each device may make one link off site and drop it within 12 s, much as
 behind a dead gateway. A gateway says nothing in its first 15 s, so that a cold start does not set it off. The word of two scouts counts as the gateway's, in case it
 withholds: with the gateway's word ignored, the slowest cut-off in `tethers` was 11.6 s. One scout's does not, since it may be an imaging box that is kept off the internet.
-The case that is left is a site that still has links to another which is cut off with it.
+
+That left a site which still has links to another that is cut off with it. With seven sites cut off together and one laptop of 70 let through, three seeds of three broke the promise.
+
+| option | outcome |
+|---|---|
+| a gateway with a failing link samples the vouchers, and names silent ones for its LAN to try | on paper: it covers every kind of way out. But the uplink still works, so 70 searches cost it up to 60 kbit/s for as long as the partition lasts, and a slow cold start would set it off everywhere |
+| **a device whose routing table sends it out through another network links as a lone device does** | chosen. It sends nothing until then, and trusts nobody's word |
+
+The lab's hosts have one network each, so that partition still fails there, as a firewall's exception for one host would. On real interfaces the test passed four
+times of four, and failed four of four without the rule. Its first three versions passed either way. In them only one voucher was reachable, so every laptop kept a route out and became a door.
 
 ## What remains
 

@@ -65,9 +65,10 @@ type Mesh struct {
 	spread    spreader
 
 	// These belong to the goroutine that maintains the links.
-	reaches map[wire.Key]path.Reach
-	swept   time.Time
-	tellAt  time.Time // that this device is adrift; zero while it is not
+	reaches   map[wire.Key]path.Reach
+	ownWayOut bool
+	swept     time.Time
+	tellAt    time.Time // that this device is adrift; zero while it is not
 
 	// turn orders the Handler's LinkUp and LinkDown calls. It is taken before mu.
 	turn sync.Mutex

@@ -92,7 +92,7 @@ func (m *Mesh) rest(next time.Time) bool {
 }
 
 // listen reports whether a link has fallen silent, or has stopped being so, or there is
-// news of who is reachable.
+// news of who is reachable, and by which way.
 func (m *Mesh) listen() (changed bool) {
 	now := time.Now()
 	for _, l := range m.allLinks() {
@@ -105,7 +105,7 @@ func (m *Mesh) listen() (changed bool) {
 			l.silent, changed = silent, true
 		}
 	}
-	return changed || !maps.Equal(m.reaches, m.cfg.Mux.Reaches())
+	return changed || !maps.Equal(m.reaches, m.cfg.Mux.Reaches()) || m.ownWayOut != m.cfg.Mux.OwnWayOut()
 }
 
 // hasten returns to the shortest pauses, since the uplink may be back.
@@ -165,13 +165,13 @@ func wishes(s surroundings) (paces map[wire.Key]pace, stranded bool) {
 func (m *Mesh) choose(nearby []wire.Key, started time.Time) (next time.Time) {
 	v, now := m.cfg.View(), time.Now()
 	standings, failures := m.standings(now)
-	m.reaches = m.cfg.Mux.Reaches()
+	m.reaches, m.ownWayOut = m.cfg.Mux.Reaches(), m.cfg.Mux.OwnWayOut()
 	starting := now.Sub(started) < late
 	m.mu.Lock()
 	adriftUntil := m.siteAdrift
 	m.mu.Unlock()
 	around := surroundings{
-		view: v, nearby: nearby, contacts: m.cfg.Contacts, reaches: m.reaches, starting: starting,
+		view: v, nearby: nearby, contacts: m.cfg.Contacts, reaches: m.reaches, starting: starting, ownWayOut: m.ownWayOut,
 		standingOf: func(key wire.Key) standing { return standings[key] }, siteAdrift: now.Before(adriftUntil),
 	}
 	paces, stranded := wishes(around)

@@ -54,6 +54,8 @@ type surroundings struct {
 	reaches  map[wire.Key]path.Reach
 	// starting is set until the LAN has had time to show itself.
 	starting bool
+	// ownWayOut is set if this machine does not use its site's uplink, so the site's links say nothing of its reach.
+	ownWayOut bool
 	// siteAdrift is set while the gateway or the scouts say that they have lost every other site.
 	siteAdrift bool
 	standingOf func(wire.Key) standing
@@ -174,6 +176,8 @@ func (s surroundings) deviceDemands() []demand {
 	lan, short := s.lanDemand()
 	anchors := slices.Concat(gateways, s.reachableFirst(remote))
 	switch {
+	case s.ownWayOut:
+		return []demand{{gateways, 1}, lan, {s.reachableFirst(remote), max(m, 2)}}
 	case short == 0 && len(gateways) > 0 && s.siteAdrift:
 		return []demand{{gateways, 1}, lan, {s.reachableFirst(remote[:min(width, len(remote))]), 1}}
 	case short == 0 && len(gateways) > 0:

@@ -54,6 +54,9 @@ func (*host) Resolve(_ context.Context, name string) ([]netip.Addr, error) {
 	return nil, &net.DNSError{Err: "the lab has no DNS", Name: name, IsNotFound: true}
 }
 
+// Source is never asked, since a host of the lab is on one network.
+func (*host) Source(netip.AddrPort) netip.Addr { return netip.Addr{} }
+
 func (h *host) ListenUDP(addr netip.AddrPort) (path.Socket, error) {
 	conn, err := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(h.table.hosts[h.index].real()))
 	if err != nil {
