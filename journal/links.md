@@ -75,6 +75,12 @@ for every pair of vouchers. After b42f644 that start takes 4 to 12 s. It still m
 **Nearest by exclusive or is not a fair draw.** Of 35 reachable vouchers, the busiest idled at 52 MB and the least at 12. A model of the choice with other keys showed no such skew,
 and I nearly dropped the idea. With a score for each pair (bdef7ed), the same run gave 41 and 17.
 
+## A new device
+
+Among 9,800 daemons one add took 7.3 s where the others took 0.8. The device added just before was still fetching the membership, from its invitation's vouchers, across 100 ms and 2% loss,
+with its own gateway on the same LAN. It holds no log, so it cannot tell which neighbour is a voucher. But beacons already say who is a door, and no waiting device is one. Now it dials one
+door as well. A false door costs one turn of pulling. In `scenarios/newcomers.yaml`, each of ten devices had the log 3.1 to 12.5 s after the first voucher accepted its add, and now has it in 47 to 79 ms.
+
 ## A laptop with a way out of its own
 
 `detours` had passed by luck. With another seed the one laptop that kept an uplink was no scout, so it linked only to its cut-off

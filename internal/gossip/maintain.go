@@ -171,7 +171,7 @@ func (m *Mesh) choose(nearby []wire.Key, started time.Time) (next time.Time) {
 	adriftUntil := m.siteAdrift
 	m.mu.Unlock()
 	around := surroundings{
-		view: v, nearby: nearby, contacts: m.cfg.Contacts, reaches: m.reaches, starting: starting, ownWayOut: m.ownWayOut,
+		view: v, nearby: nearby, doors: m.cfg.Mux.Doors(), contacts: m.cfg.Contacts, reaches: m.reaches, starting: starting, ownWayOut: m.ownWayOut,
 		standingOf: func(key wire.Key) standing { return standings[key] }, siteAdrift: now.Before(adriftUntil),
 	}
 	paces, stranded := wishes(around)

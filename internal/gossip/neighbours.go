@@ -50,6 +50,7 @@ func (d demand) wanted(standingOf func(wire.Key) standing) (keys []wire.Key, sho
 type surroundings struct {
 	view     *view.View
 	nearby   []wire.Key // heard on this LAN
+	doors    []wire.Key // those nearby that a waiting device can fetch the membership from, to spare the uplink
 	contacts []wire.Key // the invitation's vouchers
 	reaches  map[wire.Key]path.Reach
 	// starting is set until the LAN has had time to show itself.
@@ -68,7 +69,7 @@ func (s surroundings) demands() []demand {
 	var all []demand
 	switch _, member := v.Member(v.Self); {
 	case !member:
-		all = []demand{{s.shuffled(v.Self, slices.Concat(s.contacts, v.Roster.Anchors(v.Self))), 2}}
+		all = []demand{{s.shuffled(v.Self, slices.Concat(s.contacts, v.Roster.Anchors(v.Self))), 2}, {s.shuffled(v.Self, s.doors), 1}}
 	case v.IsVoucher(v.Self):
 		all = s.voucherDemands()
 	default:

@@ -2,6 +2,7 @@ package gossip
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -254,5 +255,18 @@ func TestDevicesStayLinkedWithoutAnyVoucher(t *testing.T) {
 	p.settle(false)
 	if reached := p.reach(p.sites[0][1], func(wire.Key) bool { return true }); len(reached) != 29 {
 		t.Errorf("one device reaches %d of 29", len(reached))
+	}
+}
+
+func TestAWaitingDeviceDialsADoorOnItsLANBesideItsContacts(t *testing.T) {
+	sites := newPlan(t, []int{9, 1, 1}).sites
+	gateway, contacts := sites[0][0], []wire.Key{sites[1][0], sites[2][0]}
+	paces, _ := wishes(surroundings{
+		view: &view.View{Roster: roster.Empty()}, nearby: sites[0], doors: []wire.Key{gateway}, contacts: contacts,
+		standingOf: func(wire.Key) standing { return untried },
+	})
+	got, want := slices.SortedFunc(maps.Keys(paces), wire.Key.Compare), slices.SortedFunc(slices.Values(append(contacts, gateway)), wire.Key.Compare)
+	if !slices.Equal(got, want) {
+		t.Errorf("it dials %v, want %v", got, want)
 	}
 }

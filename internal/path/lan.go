@@ -96,12 +96,17 @@ func (l *lan) interval() time.Duration {
 
 // Nearby lists, in order, the keys heard on this LAN that are not barred. Anyone on the
 // LAN can add to it, and it includes strangers.
-func (m *Mux) Nearby() []wire.Key {
+func (m *Mux) Nearby() []wire.Key { return m.nearby(func(*neighbour) bool { return true }) }
+
+// Doors lists those of Nearby that say that they can be reached from outside: the gateway and its scouts.
+func (m *Mux) Doors() []wire.Key { return m.nearby(func(n *neighbour) bool { return n.door }) }
+
+func (m *Mux) nearby(wanted func(*neighbour) bool) []wire.Key {
 	m.lock()
 	defer m.mu.Unlock()
 	var keys []wire.Key
 	for _, n := range m.lan.neighbours {
-		if !m.view.IsBarred(n.key) {
+		if wanted(n) && !m.view.IsBarred(n.key) {
 			keys = append(keys, n.key)
 		}
 	}
