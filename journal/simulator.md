@@ -91,7 +91,8 @@ Batches that kept only scenarios with a reseat then found more.
 I had written that the first has no fix, taking the spare motion for a hedge against the loss of whoever could complete the confirmation. It is none. The admin waits
 only while at most 2 of 9 have voted past, and then any 7 who could carry a new motion include 5 who can confirm the old one. A liar gains nothing, since those who
 had confirmed already waited on the same terms. Counting a convicted admin among the b liars would also have freed that seed's voter. I did not build it: an
-accident would then use up the tolerance for a lie.
+accident would then use up the tolerance for a lie. My first fix let the admin go on if it had a later motion to pursue, and seed 20023691 at 975171b
+stopped that way, once in 100,000 (`spare-motion-after-a-rival-motion`).
 
 The second looked like a tangle of rival reseats and a freeze, and needed neither. One admin of three could stop the log for good without signing twice. Judging the
 label by who voted for the holders fails on paper, since one honest proposer and one cheat look the same either way round.

@@ -25,7 +25,7 @@ func (s *Session) stepReseat(o Options, r *Result) (more bool, err error) {
 	for _, n := range motions {
 		switch c := s.confirmation(n); {
 		case s.deserted(c):
-		case s.Record.voted(c.Hash) && s.l.Carried(n) && s.consents(n) == nil, current == nil && s.leavesToOthers(c):
+		case s.Record.voted(c.Hash) && s.l.Carried(n) && s.consents(n) == nil, s.leavesToOthers(c):
 			return false, nil
 		case !s.Record.voted(c.Hash) && s.refusal(c) == nil:
 			return true, s.vote(c.Entry)
