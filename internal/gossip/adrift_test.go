@@ -3,6 +3,8 @@ package gossip
 import (
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"qmesh/internal/view"
 	"qmesh/internal/wire"
@@ -65,5 +67,53 @@ func TestOnlyScoutsSpeakForAGatewayThatWithholds(t *testing.T) {
 		if adrift != want {
 			t.Errorf("%d laptops are adrift, want %d", adrift, want)
 		}
+	}
+}
+
+func TestWhoseWordThatTheSiteIsAdriftCounts(t *testing.T) {
+	const gateway, scout, otherScout, stranger, offSite = 0, 2, 3, 4, 5
+	for name, c := range map[string]struct {
+		tellers []int
+		gap     time.Duration
+		want    bool
+	}{
+		"the gateway":               {tellers: []int{gateway}, want: true},
+		"one scout, twice":          {tellers: []int{scout, scout}, gap: adriftEvery},
+		"two scouts":                {tellers: []int{scout, otherScout}, gap: adriftEvery, want: true},
+		"two scouts, long apart":    {tellers: []int{scout, otherScout}, gap: adriftFor},
+		"a scout and a stranger":    {tellers: []int{scout, stranger}},
+		"a voucher at another site": {tellers: []int{offSite}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				far := wire.KeyFromSeed([32]byte{1}).Public()
+				l := newLAN(t, 4, far)
+				h, keys := l.hosts[1], []wire.Key{}
+				l.add("stranger").start()
+				for _, other := range l.hosts {
+					keys = append(keys, other.key)
+					other.cancel() // or it would soon speak for itself
+				}
+				keys = append(keys, far)
+				if time.Sleep(time.Second); !slices.Contains(h.cfg.Mux.Nearby(), keys[stranger]) {
+					t.Fatal("the stranger is not on the LAN")
+				}
+				adriftNow := func() bool {
+					h.Mesh.mu.Lock()
+					defer h.Mesh.mu.Unlock()
+					return time.Now().Before(h.siteAdrift)
+				}
+				for _, teller := range c.tellers {
+					time.Sleep(c.gap)
+					h.receiveKnock(keys[teller], []byte{adrift})
+				}
+				if adriftNow() != c.want {
+					t.Errorf("adrift is %v", !c.want)
+				}
+				if time.Sleep(adriftFor); adriftNow() {
+					t.Error("it is still adrift, though nobody has said so again")
+				}
+			})
+		})
 	}
 }

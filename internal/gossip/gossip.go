@@ -137,6 +137,7 @@ func (m *Mesh) Start() error {
 		}
 	})
 	m.cfg.Mux.Handle(path.Urgent, m.receiveUrgent)
+	m.running.Go(m.readBeats)
 	m.running.Go(m.maintain)
 	return nil
 }
@@ -172,6 +173,7 @@ func (m *Mesh) Peers() []wire.Key {
 }
 
 // Send queues a message on the link to a peer, or drops it if there is none. It never blocks.
+// A short message that repeats the one before may arrive once more than it was sent.
 func (m *Mesh) Send(to wire.Key, body []byte) {
 	if l := m.link(to); l != nil {
 		l.send(body)
@@ -182,11 +184,17 @@ func (m *Mesh) Send(to wire.Key, body []byte) {
 func (m *Mesh) serve(conn *quic.Conn, dialled bool) {
 	addr, _ := conn.RemoteAddr().(path.Addr)
 	l := &link{peer: wire.Key(addr), conn: conn, dialled: dialled, since: time.Now(), heard: time.Now()}
+	l.post = func(packet []byte) { _, _ = m.transport.WriteTo(packet, addr) } // as good as lost, if it fails
 	defer l.close("done")
 	err := authenticate(conn, l.peer)
 	if err == nil {
+		err = l.keyFlows()
+	}
+	if err == nil {
 		l.out, err = conn.OpenUniStream()
 	}
+	l.keepAlive = time.AfterFunc(prodAfter, l.prodIfQuiet)
+	defer l.keepAlive.Stop()
 	if err == nil && m.adopt(l) {
 		err = l.read(func() *rate.Limiter {
 			if dialled || m.cfg.View().Known(l.peer) {

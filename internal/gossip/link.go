@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/quic-go/quic-go"
@@ -28,11 +29,16 @@ type link struct {
 	out     *quic.SendStream
 	dialled bool
 	since   time.Time
+	// post sends a packet outside the connection, and pulses counts the beats and echoes that came so.
+	post   func(packet []byte)
+	pulses atomic.Uint64
+	// keepAlive prods the link if its arrivals still stand at counted.
+	keepAlive *time.Timer
+	counted   atomic.Uint64
 
 	// These belong to the goroutine that maintains the links.
-	packets uint64
-	heard   time.Time
-	silent  bool
+	heard  time.Time
+	silent bool
 	// anchor is the peer's first choice among vouchers.
 	anchor   wire.Key
 	vouchers []wire.Key
@@ -40,18 +46,36 @@ type link struct {
 	mu      sync.Mutex
 	backlog []byte
 	writing bool
+	sent    flow
+	sentAt  time.Time
+	// unechoed runs while a beat awaits its echo.
+	unechoed *time.Timer
+
+	// delivering keeps messages in order, whichever way they come.
+	delivering sync.Mutex
+	received   flow
 }
 
 // send never blocks. An idle link holds no buffer and no writing goroutine.
 func (l *link) send(body []byte) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if l.giveUpBeat(); l.repeats(body) {
+		l.beat()
+	} else {
+		l.enqueue(body)
+	}
+	l.sentAt = time.Now()
+}
+
+// enqueue puts a message on the stream. The caller holds mu.
+func (l *link) enqueue(body []byte) {
 	if len(l.backlog)+len(body) > maxBacklog {
 		go l.close("too slow")
 		return
 	}
 	l.backlog = append(binary.AppendUvarint(l.backlog, uint64(len(body))), body...)
-	if !l.writing {
+	if l.sent.stream(body); !l.writing {
 		l.writing = true
 		go l.write()
 	}
@@ -60,6 +84,15 @@ func (l *link) send(body []byte) {
 // prod finds out whether the peer has lost the link by restarting. It would then
 // answer with a stateless reset, but only to a packet longer than QUIC's own pings.
 func (l *link) prod() { l.send(filler) }
+
+// arrivals counts the authentic packets that have come from the peer.
+func (l *link) arrivals() uint64 { return l.conn.ConnectionStats().PacketsReceived + l.pulses.Load() }
+
+func (l *link) prodIfQuiet() {
+	if l.arrivals() == l.counted.Load() {
+		l.prod()
+	}
+}
 
 // filler is the one message that a link does not deliver.
 var filler = make([]byte, 32)
@@ -104,9 +137,11 @@ func (l *link) read(throttle func() *rate.Limiter, deliver func([]byte)) error {
 		if err != nil {
 			return err
 		}
-		if !bytes.Equal(body, filler) {
+		l.delivering.Lock()
+		if l.received.stream(body); !bytes.Equal(body, filler) {
 			deliver(body)
 		}
+		l.delivering.Unlock()
 	}
 }
 

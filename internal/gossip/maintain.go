@@ -16,6 +16,8 @@ const (
 	// listenEvery is how often links are checked for silence, and silence how long
 	// one may carry nothing before a replacement is sought. Digests come every 10 s.
 	listenEvery, silence = 2 * time.Second, 11500 * time.Millisecond
+	// A link that carries nothing is prodded after prodAfter, and ended after deadAfter.
+	prodAfter, deadAfter = 10500 * time.Millisecond, 35 * time.Second
 	// invitedFor is how long a peer that the user named is kept.
 	invitedFor = 5 * time.Minute
 	// A device looks over its links at least this often, and more so while it awaits admission.
@@ -96,11 +98,15 @@ func (m *Mesh) rest(next time.Time) bool {
 func (m *Mesh) listen() (changed bool) {
 	now := time.Now()
 	for _, l := range m.allLinks() {
-		if packets := l.conn.ConnectionStats().PacketsReceived; packets != l.packets {
-			l.packets, l.heard = packets, now
+		if arrivals := l.arrivals(); l.counted.Swap(arrivals) != arrivals {
+			l.heard = now
+			l.keepAlive.Reset(prodAfter)
+		}
+		quiet := now.Sub(l.heard)
+		if quiet > deadAfter {
+			go l.close("silent")
 		}
 		// A route that has stopped answering is quicker to show, if anything has been sent on it.
-		quiet := now.Sub(l.heard)
 		if silent := quiet > silence || quiet > listenEvery && m.cfg.Mux.LostOutside(l.peer); silent != l.silent {
 			l.silent, changed = silent, true
 		}

@@ -10,13 +10,13 @@ import (
 	"qmesh/internal/wire"
 )
 
-// quicConfig keeps an idle link silent but for the replica's digests, which come
-// more often than KeepAlivePeriod.
+// quicConfig keeps an idle connection all but silent. QUIC does not see beats, so it is
+// listen that decides whether a link is alive.
 func quicConfig() *quic.Config {
 	return &quic.Config{
 		HandshakeIdleTimeout:    4 * time.Second,
-		MaxIdleTimeout:          25 * time.Second,
-		KeepAlivePeriod:         12 * time.Second,
+		MaxIdleTimeout:          3 * time.Hour,
+		KeepAlivePeriod:         time.Hour,
 		MaxIncomingStreams:      -1,
 		MaxIncomingUniStreams:   1,
 		InitialPacketSize:       1200,

@@ -9,11 +9,16 @@ import (
 	"qmesh/internal/wire"
 )
 
+// thriftyFor is how long a routine round makes do with a bare quorum.
+const thriftyFor = 10 * time.Second
+
 // A confirmer is a voucher's proof to itself that it is not cut off.
 type confirmer struct {
 	asOf    time.Duration
 	answers tally
 	backlog backlog
+	// askers is when each voucher's last question came. That may be a replay, so it is only for show.
+	askers tally
 
 	due   time.Duration // when the next routine round starts
 	asked time.Duration // when the latest round did. It lasts until asOf has caught up
@@ -23,8 +28,10 @@ type confirmer struct {
 
 	window pace.Window
 	spare  int // how many to ask beyond the quorum
-	rounds int
-	paidAt time.Duration // rounds may run one ahead of their gaps
+	// Until thriftyTill it asks none beyond, unless the round becomes urgent.
+	thriftyTill time.Duration
+	rounds      int
+	paidAt      time.Duration // rounds may run one ahead of their gaps
 }
 
 func (k *Keeper) stepConfirm() time.Duration {
@@ -47,14 +54,17 @@ func (k *Keeper) stepConfirm() time.Duration {
 	if c.urgent {
 		limit = time.Second
 	}
-	missing := a.Q()
+	missing, spare := a.Q(), c.spare
+	if now < c.thriftyTill && !c.urgent {
+		spare = 0
+	}
 	for _, at := range c.answers {
 		if at >= c.asked {
 			missing--
 		}
 	}
 	silent := func(v wire.Key) bool { return c.answers.at(v) < c.asked && !k.facts.Barred(v) }
-	if ask := c.window.Ask(now, limit, missing+c.spare, silent); len(ask) > 0 {
+	if ask := c.window.Ask(now, limit, missing+spare, silent); len(ask) > 0 {
 		nonce := k.mint.nonce(now)
 		for _, v := range ask {
 			k.send(v, Message{Ask: &nonce})
@@ -63,14 +73,35 @@ func (k *Keeper) stepConfirm() time.Duration {
 	return c.window.Next(limit)
 }
 
-// openRound asks at once a quorum of those that answered the last round. The
-// spare questions go round the others, so that each is heard from now and then.
-// When rounds are rare, it asks them all.
 func (k *Keeper) openRound() {
 	c, now, a := &k.confirm, k.now.Boot, k.facts.Roster.Authority()
-	if c.spare = pace.Spare(a.Q()); !c.urgent && k.facts.period() > time.Minute {
+	rare := !c.urgent && k.facts.period() > time.Minute
+	if c.spare, c.thriftyTill = pace.Spare(a.Q()), now; rare {
 		c.spare = len(a.Vouchers)
 	}
+	if rare && now-c.asOf <= k.facts.usualAge() && now >= k.holder.settled {
+		k.openRoutineRound()
+	} else {
+		k.openQuickRound()
+	}
+	c.asked = now
+	k.countAnswer(word{voucher: k.self, made: now})
+}
+
+// openRoutineRound is in no hurry, so it asks a bare quorum, and others only after a
+// silence. It takes the vouchers that follow this one in key order. A quorum is over half, so
+// of any two vouchers one asks the other, and each hears from all in every period.
+func (k *Keeper) openRoutineRound() {
+	c, a := &k.confirm, k.facts.Roster.Authority()
+	i, _ := a.VoucherIndex(k.self)
+	c.thriftyTill = k.now.Boot + thriftyFor
+	c.window.Open(k.now.Boot, slices.Concat(a.Vouchers[i+1:], a.Vouchers[:i]), a.Q())
+}
+
+// openQuickRound asks at once a quorum of those that answered the last round. The
+// spare questions go round the others, so that each is heard from now and then.
+func (k *Keeper) openQuickRound() {
+	c, now, a := &k.confirm, k.now.Boot, k.facts.Roster.Authority()
 	var alive, rest []wire.Key
 	for _, v := range pace.Nearest(k.self, a.Vouchers) {
 		if at := c.answers.at(v); at >= c.asked && at != longAgo && len(alive) < a.Q()+c.spare/2 {
@@ -84,9 +115,14 @@ func (k *Keeper) openRound() {
 		turn := c.rounds * (c.spare / 2) % len(rest)
 		rest = slices.Concat(rest[turn:], rest[:turn])
 	}
-	c.asked = now
 	c.window.Open(now, append(alive, rest...), len(alive)+2*pace.Trickle)
-	k.countAnswer(word{voucher: k.self, made: now})
+}
+
+func (k *Keeper) askedBy(from wire.Key, nonce Nonce) {
+	if k.facts.counts(from) {
+		k.confirm.askers.raise(from, k.now.Boot)
+	}
+	k.cfg.Host.Send(from, Message{Answer: &Answer{Nonce: nonce, Standing: k.facts.Standing}})
 }
 
 func (k *Keeper) answered(from wire.Key, a *Answer) error {

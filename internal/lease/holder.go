@@ -55,6 +55,8 @@ type holder struct {
 	// spareFrom says which spares are asked, until spareTill.
 	spareFrom int
 	spareTill time.Duration
+	// calledAt is when the site last renewed together.
+	calledAt time.Duration
 }
 
 func (h *holder) lapsed() bool { return h.end == longAgo }
@@ -116,6 +118,7 @@ func (k *Keeper) stepRenewal() {
 		if h.lapsed() {
 			h.leftTill += homeWait // everyone may be starting at once
 		}
+		k.callSite()
 	} else if now-h.nonceAt > k.facts.nonceLife() {
 		h.since, h.nonceAt, h.bypass = h.nonceAt, now, false
 		h.appeal.quietTill = now
@@ -287,7 +290,7 @@ func (k *Keeper) countGrant(w word) {
 	h.prompt.raise(w.voucher, w.made)
 	if h.prompt.nth(m) >= h.since && !h.lapsed() {
 		h.settling = false
-		h.renewAt(k.now.Boot + k.jittered(k.facts.period()))
+		h.renewAt(k.now.Boot + k.renewalGap())
 	}
 }
 

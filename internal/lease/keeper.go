@@ -126,8 +126,8 @@ func Open(cfg Config, facts Facts, now clock.Time) (*Keeper, error) {
 	}
 	k.mint = mint(seed[:32])
 	k.rng = rand.New(rand.NewPCG(binary.BigEndian.Uint64(seed[32:]), binary.BigEndian.Uint64(seed[40:])))
-	k.holder = holder{end: longAgo, grants: tally{}, prompt: tally{}, busy: tally{}, backlog: backlog{}}
-	k.confirm = confirmer{asOf: longAgo, asked: longAgo, answers: tally{}, backlog: backlog{}}
+	k.holder = holder{end: longAgo, calledAt: longAgo, grants: tally{}, prompt: tally{}, busy: tally{}, backlog: backlog{}}
+	k.confirm = confirmer{asOf: longAgo, asked: longAgo, answers: tally{}, askers: tally{}, backlog: backlog{}}
 	k.granter = granter{signed: longAgo, requests: map[asker]*request{}}
 	k.relay = relay{left: longAgo, queue: map[wire.Key]*request{}}
 	if err := k.restore(); err != nil {
@@ -144,7 +144,7 @@ func (k *Keeper) Update(now clock.Time, facts Facts) {
 	if k.facts = facts; facts.Roster != before.Roster {
 		k.anchors = nil
 	}
-	for _, t := range []tally{k.holder.grants, k.holder.prompt, k.confirm.answers} {
+	for _, t := range []tally{k.holder.grants, k.holder.prompt, k.confirm.answers, k.confirm.askers} {
 		t.keep(facts.counts)
 	}
 	if was, is := before.Roster.Authority(), facts.Roster.Authority(); was.Lease != is.Lease || !was.SameVouchers(is) {
@@ -178,7 +178,7 @@ func (k *Keeper) Receive(now clock.Time, from wire.Key, m Message) error {
 	k.observe(now)
 	switch {
 	case m.Ask != nil:
-		k.cfg.Host.Send(from, Message{Answer: &Answer{Nonce: *m.Ask, Standing: k.facts.Standing}})
+		k.askedBy(from, *m.Ask)
 	case m.Answer != nil:
 		return k.answered(from, m.Answer)
 	case m.Request != nil:
@@ -189,6 +189,8 @@ func (k *Keeper) Receive(now clock.Time, from wire.Key, m Message) error {
 		k.toldToWait(from, *m.Wait)
 	case m.Refer != nil:
 		k.referred(from, *m.Refer)
+	case m.Call:
+		k.called(from)
 	default:
 		return fmt.Errorf("%w: empty lease message", wire.ErrMalformed)
 	}
@@ -238,8 +240,10 @@ func (k *Keeper) send(to wire.Key, m Message) {
 }
 
 // jittered returns 0.8 to 1.2 times p.
-func (k *Keeper) jittered(p time.Duration) time.Duration {
-	return p*4/5 + time.Duration(k.rng.Int64N(int64(p*2/5)+1))
+func (k *Keeper) jittered(p time.Duration) time.Duration { return p*4/5 + k.upTo(p*2/5) }
+
+func (k *Keeper) upTo(d time.Duration) time.Duration {
+	return time.Duration(k.rng.Int64N(int64(d) + 1))
 }
 
 // vouchers returns the unbarred vouchers in the order in which to turn to them.

@@ -20,6 +20,8 @@ type Message struct {
 	Wait *Nonce `cbor:"5,keyasint,omitempty"`
 	// Refer answers a request to a device that is not its site's deputy, with one that may be.
 	Refer *wire.Key `cbor:"6,keyasint,omitempty"`
+	// Call invites a site's devices to renew now, along with its voucher.
+	Call bool `cbor:"7,keyasint,omitempty"`
 }
 
 // An Answer says what its sender held after it saw a nonce. It convinces only

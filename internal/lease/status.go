@@ -115,8 +115,8 @@ func (s Status) Warnings() (warnings []string) {
 	return warnings
 }
 
-// Heard returns when a voucher last vouched for anything to this device.
+// Heard returns when a voucher last vouched for anything to this device, or asked it to.
 func (k *Keeper) Heard(voucher wire.Key) (at time.Duration, ok bool) {
-	at = max(k.confirm.answers.at(voucher), k.holder.grants.at(voucher))
+	at = max(k.confirm.answers.at(voucher), k.confirm.askers.at(voucher), k.holder.grants.at(voucher))
 	return at, at != longAgo
 }

@@ -27,6 +27,9 @@ const (
 	typeForwarded = 0x16 // the origin's id, then its packet
 )
 
+// TypeBeat starts a packet that is not QUIC's, but travels with them through PacketConn.
+const TypeBeat = 0x17
+
 // The channels that this package uses itself.
 const (
 	channelProbe Channel = iota
@@ -47,7 +50,11 @@ const (
 )
 
 func isTunnel(packet []byte) bool { return len(packet) >= 4 && packet[0] >= 1 && packet[0] <= 4 }
-func isQUIC(packet []byte) bool   { return len(packet) > 0 && packet[0]&0xc0 != 0 }
+
+// isLink reports whether a packet is QUIC's or a beat.
+func isLink(packet []byte) bool {
+	return len(packet) > 0 && (packet[0]&0xc0 != 0 || packet[0] == TypeBeat)
+}
 
 // An id is the start of a key. It keeps relay headers short, and is never what
 // authenticates a packet.

@@ -59,8 +59,8 @@ func (c *packetConn) ReadFrom(b []byte) (int, net.Addr, error) {
 // WriteTo succeeds when there is no route, as UDP does, since QUIC takes an error as final.
 func (c *packetConn) WriteTo(packet []byte, addr net.Addr) (int, error) {
 	to, ok := addr.(Addr)
-	if !ok || !isQUIC(packet) || len(packet) > MaxMessage {
-		return 0, fmt.Errorf("%w: want a QUIC packet for a path.Addr", wire.ErrMalformed)
+	if !ok || !isLink(packet) || len(packet) > MaxMessage {
+		return 0, fmt.Errorf("%w: want a QUIC packet or a beat for a path.Addr", wire.ErrMalformed)
 	}
 	c.m.sendTo(wire.Key(to), packet)
 	return len(packet), nil

@@ -107,7 +107,7 @@ func (m *Mux) dispatch(packet []byte, segment int, from origin) delivery {
 			m.heardFlow(p)
 		}
 		m.enqueueTunnel(packet, segment, (*keyEndpoint)(&p.key))
-	case isQUIC(packet):
+	case isLink(packet):
 		p.heardData()
 		p.replies = true
 		m.stats.Control.received(1, len(packet))

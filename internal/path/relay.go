@@ -204,7 +204,7 @@ func (m *Mux) watchRelay(p *peer, inner []byte, n need) {
 	switch {
 	case isTunnel(inner):
 		withheld = state.data.overdue(m.now, wait+10*time.Second)
-	case isQUIC(inner):
+	case isLink(inner):
 		withheld = state.data.overdue(m.now, wait)
 	case n.channel >= firstChannel && n.channel != Tunnel:
 		// Unless a probe has been answered meanwhile, p may just be off.
