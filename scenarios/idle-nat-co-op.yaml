@@ -1,6 +1,6 @@
-# Idle traffic when 14 of the co-op's 140 gateways can be reached from outside. Three
-# laptops at a site make as many links off site as 69 do. This misses the target.
-# With "lease: 64m", renewals come 45 times as often, and the run measures those too.
+# Target: idle traffic when 14 of the co-op's 140 gateways can be reached from outside.
+# Three laptops at a site make as many links off site as 69 do. No renewal falls in
+# the sample, so it counts the links alone. idle-renewals.yaml adds the renewals.
 version: 1
 name: idle-nat-co-op
 seed: 1

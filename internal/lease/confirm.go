@@ -9,8 +9,12 @@ import (
 	"qmesh/internal/wire"
 )
 
-// thriftyFor is how long a routine round makes do with a bare quorum.
-const thriftyFor = 10 * time.Second
+const (
+	// thriftyFor is how long a routine round makes do with a bare quorum.
+	thriftyFor = 10 * time.Second
+	// Up to manyVouchers, a day's rounds cost a relay less than a few links do.
+	manyVouchers = 32
+)
 
 // A confirmer is a voucher's proof to itself that it is not cut off.
 type confirmer struct {
@@ -73,9 +77,18 @@ func (k *Keeper) stepConfirm() time.Duration {
 	return c.window.Next(limit)
 }
 
+// confirmGap returns the time from one confirmation to the next. Among many vouchers, rounds
+// are most of what renewals cost, so rare ones come as late as keeps the age usual.
+func (k *Keeper) confirmGap() time.Duration {
+	if usual := k.facts.usualAge(); k.facts.rareRounds() && len(k.facts.Roster.Authority().Vouchers) > manyVouchers {
+		return usual*17/20 + k.upTo(usual/10)
+	}
+	return k.jittered(k.facts.confirmPeriod())
+}
+
 func (k *Keeper) openRound() {
 	c, now, a := &k.confirm, k.now.Boot, k.facts.Roster.Authority()
-	rare := !c.urgent && k.facts.period() > time.Minute
+	rare := !c.urgent && k.facts.rareRounds()
 	if c.spare, c.thriftyTill = pace.Spare(a.Q()), now; rare {
 		c.spare = len(a.Vouchers)
 	}
@@ -90,7 +103,7 @@ func (k *Keeper) openRound() {
 
 // openRoutineRound is in no hurry, so it asks a bare quorum, and others only after a
 // silence. It takes the vouchers that follow this one in key order. A quorum is over half, so
-// of any two vouchers one asks the other, and each hears from all in every period.
+// of any two vouchers one asks the other, and each hears from all between two rounds.
 func (k *Keeper) openRoutineRound() {
 	c, a := &k.confirm, k.facts.Roster.Authority()
 	i, _ := a.VoucherIndex(k.self)
@@ -158,7 +171,7 @@ func (k *Keeper) countAnswer(w word) {
 		return
 	}
 	if asOf := c.answers.nth(k.facts.Roster.Authority().Q()); asOf > c.asOf {
-		c.asOf, c.due = asOf, asOf+k.jittered(k.facts.confirmPeriod())
+		c.asOf, c.due = asOf, asOf+k.confirmGap()
 		c.urgent = c.urgent && c.wanted > asOf
 		k.granter.changed = true
 	}

@@ -46,9 +46,13 @@ func TestARoutineRoundAsksABareQuorumAndAllAreHeardFrom(t *testing.T) {
 	w := newWorld(t, sites, 3, long)
 	g := w.gateway(1)
 	q := g.keeper.facts.Roster.Authority().Q()
-	w.Run(day)
+	for range day / time.Minute {
+		if w.Run(time.Minute); w.laptop(1).keeper.Status(w.laptop(1).now()).Left < long*92/100 {
+			t.Fatal("a connected device's lease ran down")
+		}
+	}
 	for site := 2; site <= sites; site++ {
-		if at, _ := g.keeper.Heard(w.gateway(site).key); g.now().Boot-at > long/40*6/5 {
+		if at, _ := g.keeper.Heard(w.gateway(site).key); g.now().Boot-at > long/20 {
 			t.Errorf("site %d was last heard %v ago", site, g.now().Boot-at)
 		}
 	}

@@ -90,6 +90,9 @@ func (f *Facts) confirmPeriod() time.Duration {
 	return min(max(f.period(), affordable), 3*f.period())
 }
 
+// rareRounds reports whether confirmations are so far apart that a few seconds add nothing to an age.
+func (f *Facts) rareRounds() bool { return f.period() > time.Minute }
+
 // nonceLife is how long retries go on with one nonce, so that they don't restart
 // a voucher's work on it.
 func (f *Facts) nonceLife() time.Duration { return min(f.length()/6, longestWait) }
