@@ -99,8 +99,8 @@ func TestWhoseWordThatTheSiteIsAdriftCounts(t *testing.T) {
 					t.Fatal("the stranger is not on the LAN")
 				}
 				adriftNow := func() bool {
-					h.Mesh.mu.Lock()
-					defer h.Mesh.mu.Unlock()
+					h.mu.Lock()
+					defer h.mu.Unlock()
 					return time.Now().Before(h.siteAdrift)
 				}
 				for _, teller := range c.tellers {

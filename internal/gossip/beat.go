@@ -5,6 +5,7 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
+	"sync/atomic"
 	"time"
 
 	"qmesh/internal/path"
@@ -24,18 +25,12 @@ const (
 	echoGrace, echoAtMost = 100 * time.Millisecond, time.Second
 )
 
-// What a MAC stands for.
-const (
-	beat byte = iota
-	echo
-)
-
-// A flow is one direction of a link. Both ends count its messages alike, so
-// a MAC of the counts is good once, and only in its place among them.
+// A flow is one direction of a link.
 type flow struct {
 	key []byte
 	// streamed counts the messages on the stream, and beats those since the last of them.
-	streamed, beats uint64
+	streamed atomic.Uint64
+	beats    uint64
 	// last is that message, if it is short enough to repeat.
 	last []byte
 }
@@ -54,16 +49,22 @@ func (l *link) keyFlows() error {
 }
 
 func (f *flow) stream(body []byte) {
-	if f.streamed, f.beats, f.last = f.streamed+1, 0, nil; len(body) <= maxRepeated {
+	f.streamed.Add(1)
+	if f.beats, f.last = 0, nil; len(body) <= maxRepeated {
 		f.last = bytes.Clone(body)
 	}
 }
 
-// packet returns the flow's next beat, or the echo of that.
-func (f *flow) packet(kind byte) []byte {
+// next returns the flow's next beat and its echo. They cover the counts of both directions, so each
+// is good once, and only when both streams have been read to the end. A relay that passes
+// beats and withholds either stream therefore cannot make a link look alive.
+func (f *flow) next(back *flow) (beat, echo []byte) {
 	mac := hmac.New(sha256.New, f.key)
-	mac.Write(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte{kind}, f.streamed), f.beats))
-	return mac.Sum([]byte{path.TypeBeat})[:1+tagSize]
+	for _, count := range []uint64{f.streamed.Load(), f.beats, back.streamed.Load()} {
+		mac.Write(binary.BigEndian.AppendUint64(nil, count))
+	}
+	sum := mac.Sum(nil)
+	return append([]byte{path.TypeBeat}, sum[:tagSize]...), append([]byte{path.TypeBeat}, sum[tagSize:2*tagSize]...)
 }
 
 // repeats reports whether a beat can stand for body. The caller holds mu.
@@ -73,7 +74,9 @@ func (l *link) repeats(body []byte) bool {
 
 // beat repeats the last message. The caller holds mu.
 func (l *link) beat() {
-	l.post(l.sent.packet(beat))
+	beat, echo := l.sent.next(&l.received)
+	l.post(beat)
+	l.echo = echo
 	l.unechoed = time.AfterFunc(min(2*l.conn.ConnectionStats().SmoothedRTT+echoGrace, echoAtMost), func() {
 		l.mu.Lock()
 		defer l.mu.Unlock()
@@ -93,7 +96,7 @@ func (l *link) giveUpBeat() {
 func (l *link) takeEcho(packet []byte) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.unechoed == nil || !hmac.Equal(packet, l.sent.packet(echo)) {
+	if l.unechoed == nil || !hmac.Equal(packet, l.echo) {
 		return false
 	}
 	l.unechoed.Stop()
@@ -107,10 +110,11 @@ func (l *link) takeBeat(packet []byte, deliver func([]byte)) bool {
 		return false
 	}
 	defer l.delivering.Unlock()
-	if len(l.received.last) == 0 || !hmac.Equal(packet, l.received.packet(beat)) {
+	beat, echo := l.received.next(&l.sent)
+	if len(l.received.last) == 0 || !hmac.Equal(packet, beat) {
 		return false
 	}
-	l.post(l.received.packet(echo))
+	l.post(echo)
 	l.received.beats++
 	deliver(bytes.Clone(l.received.last))
 	return true

@@ -139,6 +139,19 @@ func TestAReplayedEchoHidesNoLoss(t *testing.T) {
 	})
 }
 
+func TestBeatsKeepNoLinkAliveWhoseStreamIsWithheld(t *testing.T) {
+	idlePair(t, func(t *testing.T, l *lan, a, b *host) {
+		l.lose(func(_, _ *host, packet []byte) bool { return packet[0] >= 0x40 })
+		b.Send(a.key, []byte("news"))
+		for range 4 {
+			a.Send(b.key, digest)
+			time.Sleep(digestEvery)
+		}
+		a.wantLinks(t, 0, 1)
+		b.wantLinks(t, 0, 1)
+	})
+}
+
 func TestALinkWithNoDigestsStaysUp(t *testing.T) {
 	idlePair(t, func(t *testing.T, _ *lan, a, _ *host) {
 		time.Sleep(10 * deadAfter)

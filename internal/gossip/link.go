@@ -50,6 +50,7 @@ type link struct {
 	sentAt  time.Time
 	// unechoed runs while a beat awaits its echo.
 	unechoed *time.Timer
+	echo     []byte
 
 	// delivering keeps messages in order, whichever way they come.
 	delivering sync.Mutex

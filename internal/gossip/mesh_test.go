@@ -109,7 +109,7 @@ func (h *host) start() {
 // stop says no goodbyes, since the socket closes first.
 func (h *host) stop() {
 	_ = h.cfg.Mux.Close()
-	_ = h.Mesh.Close()
+	_ = h.Close()
 }
 
 func (h *host) note(f func()) {
