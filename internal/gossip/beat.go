@@ -19,8 +19,8 @@ import (
 const (
 	// maxRepeated is the longest message that a beat stands for, and idleAfter how long after the last.
 	maxRepeated, idleAfter = 16, 5 * time.Second
-	// tagSize leaves a forger one chance in 2^64 for each packet, of hiding one lost message.
-	tagSize = 8
+	// tagSize leaves a forger one chance in 2^48 for each packet, of hiding one lost message.
+	tagSize = 6
 	// An echo may take two round trips and echoGrace, up to echoAtMost.
 	echoGrace, echoAtMost = 100 * time.Millisecond, time.Second
 )

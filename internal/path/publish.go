@@ -48,8 +48,9 @@ type publication struct {
 const (
 	// keepAlive is below the shortest NAT timeout that we know of, 20 s, by choresEvery.
 	keepAlive = 12 * time.Second
-	// republish repairs an anchor that lost its disk.
-	republish = 24 * time.Hour
+	// republish repairs an anchor that lost its disk. A linked one is repaired at once, and
+	// doing so daily for the others would cost a relay as much as all of its sites' renewals.
+	republish = 7 * 24 * time.Hour
 )
 
 // describeSelf signs a new record if anything in it has changed.

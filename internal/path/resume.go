@@ -31,12 +31,18 @@ func (m *Mux) entrance(p *peer) (route, bool) {
 			continue
 		}
 		relay := m.peer(key)
-		usable := relay != nil && relay != p && !relay.lost && relay.route.relay == nil && !p.shuns(relay)
+		usable := relay != nil && relay != p && !relay.lost && m.oneHop(relay) && !p.shuns(relay)
 		if usable && (best.relay == nil || relay == p.route.relay) {
 			best.relay = relay
 		}
 	}
 	return best, best.relay != nil
+}
+
+// oneHop reports whether a message for relay would go straight to it. One that last spoke
+// through this device's own relay is still routed that way, until resume turns it back.
+func (m *Mux) oneHop(relay *peer) bool {
+	return relay.route.relay == nil || relay.open && m.now-relay.heard > fresh && relay.search == nil && m.enterable(relay)
 }
 
 func (m *Mux) enterable(p *peer) bool {

@@ -46,6 +46,22 @@ func TestAMessageAfterASilenceNeedsNoSearch(t *testing.T) {
 	m.settle(a, b, path.Direct)
 }
 
+func TestARelayThatLastSpokeThroughAnotherIsStillAnEntrance(t *testing.T) {
+	m, a, b := hubs(t)
+	relay := m.devices[1]
+	m.once(a, relay)
+	time.Sleep(25 * time.Second)
+	if m.once(relay, a); a.Route(relay.key).Kind != path.Relayed {
+		t.Fatalf("the route to b's relay is %+v", a.Route(relay.key))
+	}
+	time.Sleep(13 * time.Second)
+	before := len(a.tap.history())
+	m.once(a, b)
+	if r := a.Route(b.key); r.Relay != relay.key || r.Addr != m.Endpoint(relay.index) || slices.ContainsFunc(a.tap.history()[before:], func(d datagram) bool { return d.data[0] == 0x15 }) {
+		t.Errorf("it had to search, and found %+v", r)
+	}
+}
+
 func TestAMessageAfterASilenceOutlivesItsRelay(t *testing.T) {
 	m, a, b := hubs(t)
 	m.devices[1].Close()
