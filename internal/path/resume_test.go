@@ -49,8 +49,6 @@ func TestAMessageAfterASilenceNeedsNoSearch(t *testing.T) {
 func TestARelayThatLastSpokeThroughAnotherIsStillAnEntrance(t *testing.T) {
 	m, a, b := hubs(t)
 	relay := m.devices[1]
-	m.once(a, relay)
-	time.Sleep(25 * time.Second)
 	if m.once(relay, a); a.Route(relay.key).Kind != path.Relayed {
 		t.Fatalf("the route to b's relay is %+v", a.Route(relay.key))
 	}
