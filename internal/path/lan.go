@@ -115,7 +115,9 @@ func (m *Mux) nearby(wanted func(*neighbour) bool) []wire.Key {
 }
 
 func (m *Mux) beacon(a ask, want id) []byte {
-	b := beacon{Log: m.lan.log, Key: m.key, Run: m.lan.run, Ask: a, Want: want, Door: m.lan.door}
+	// A door that is seldom heard would come and go in its neighbours' records.
+	door := m.lan.door && (m.announcesDoor() || len(m.lan.neighbours) == 0 || m.lan.interval() < 3*doorEvery)
+	b := beacon{Log: m.lan.log, Key: m.key, Run: m.lan.run, Ask: a, Want: want, Door: door}
 	return append([]byte{typeBeacon}, wire.Encode(b)...)
 }
 
