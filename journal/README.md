@@ -19,6 +19,7 @@ the day, often from a busy machine, and serve to compare options. [Performance](
 | [voucher-memory](voucher-memory.md) | What does an idle voucher hold, and what can it give back? |
 | **Spreading news** | |
 | [baseline](baseline.md) | What are later versions measured against? |
+| [idle-traffic](idle-traffic.md) | How does a site that relays for nine others stay under 50 MB a day? |
 | [links](links.md) | Who links to whom, so that no gateway can hide a removal? |
 | [spreading-orders](spreading-orders.md) | Flooding or direct datagrams: which gets an order to the last device sooner? |
 | [spreading-entries](spreading-entries.md) | How do entries, votes and seals reach each device only once? |

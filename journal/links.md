@@ -109,8 +109,7 @@ times of four, and failed four of four without the rule. Its first three version
 
 ## What remains
 
-At 14 of 140 the target is missed twice over: [networking](../docs/networking.md#idle-traffic) has the figures. Links are half of that. The rest is renewals, which would
-shrink if a voucher asked only a quorum, and if a site's devices renewed together.
+At 14 of 140 this missed the target twice over. [Idle traffic](idle-traffic.md) takes that up.
 
 Fewer vouchers now hold the scouts' links, so a reachable liar holds more of them. In one of 60 removals in `scenarios/rural.yaml`, an order was complete only at
 the liar for 3.9 s, and the cut-off took 4.3 s. An admin's desk was getting no pushes from its own gateway meanwhile. The likely cause, not confirmed, is that in

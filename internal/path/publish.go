@@ -49,7 +49,7 @@ const (
 	// keepAlive is below the shortest NAT timeout that we know of, 20 s, by choresEvery.
 	keepAlive = 12 * time.Second
 	// republish repairs an anchor that lost its disk. A linked one is repaired at once, and
-	// doing so daily for the others would cost a relay as much as all of its sites' renewals.
+	// doing so daily for the others would cost a relay almost as much as all lease renewals.
 	republish = 7 * 24 * time.Hour
 )
 

@@ -1,0 +1,61 @@
+# Idle traffic with one site in ten reachable
+
+## The problem
+
+With 14 of 140 sites reachable and 70 devices at each, the busiest reachable site came to 128 MB a day against a target of 50. I counted packets by
+type and size at those 14 uplinks, with the lease shortened and the result scaled back. All figures are MB a day, the mean of the 14, on a shared machine.
+
+| | before | after |
+|---|---|---|
+| links: about 48 end at each | 56 | 28.5 |
+| confirmations: questions and answers between vouchers | 21 | 6.9 |
+| the probes and lookups that those set off | 7 | 2 |
+| grants for the sites' devices | 23 more at 70 devices, computed | 0.5 at any size |
+| records and their refresh, at 70 devices, computed | 8 | 2.2 |
+| **measured, at 4 devices a site; the busiest** | 86; 105 | 38; 47 and 45 in two runs |
+
+## Links
+
+| option | verdict |
+|---|---|
+| trim QUIC's connection ids and the digest | on paper, 112 bytes against 134, and no stateless resets |
+| one datagram each 10 s, in alternate directions | on paper, half again. But a NAT that closes at 20 s would, and a dead link would show later |
+| scouts punch to each other | on paper, 40% off if most NATs are easy, and nothing if they are hard. Such scouts are no doors |
+| **a bare MAC for "my last message again", echoed, with the stream as fallback** | chosen: 70 bytes |
+
+I had [rejected](links.md#when-most-sites-are-behind-nat) a bare datagram because it needs loss recovery and restart detection. With the stream as fallback
+it needs neither, and the replica and the simulator do not know of it. A lost digest is repeated about a round trip later than QUIC did it.
+QUIC's idle timeout had to go, so gossip now ends a silent link itself.
+
+My first MAC covered only the sender's own count of messages. A relay could then have passed beats, dropped the other end's summary, and kept
+a useless link looking alive for good. It now covers both directions. Eight bytes of MAC left the busiest site at 38.5, and six at 35.9.
+
+## Renewals
+
+| step | renewals at a reachable site |
+|---|---|
+| every voucher asks all 139, and each device renews by itself | 29.6 |
+| ask a bare quorum, and call the site to renew together | 14.6 |
+| confirm every L/22, and use a relay that last spoke through another | 9.2 and 9.7 |
+
+A quorum of the nearest keys would have left half the sites unheard for many hours in `qmesh status`. Asking the next in key order means that
+of any two vouchers one asks the other.
+
+Confirming less often is the one step with a price. A site that is cut off at the worst moment keeps 44.3 hours of a 48-hour lease, where it kept 45.1.
+The most that a lease can last is unchanged, and so is the age that a device takes as usual, and with it what a liar can take away.
+
+Two more ideas stayed on paper. A question that rides on an answer saves a sixth. Signed answers that a relay gathers once for all its
+gateways would cost about 3, but are a second protocol.
+
+## What only a large site showed
+
+Each device sent its record to two far vouchers every day. With that timer shortened, this came to 7 MB at a relay. It is now weekly, so a
+second or third anchor that loses its disk may lack a record for that long.
+
+At a site of 70 with public addresses, a few laptops signed a new record every minute or two, which cost 5 to 15 MB. They did not know that they were
+reachable, and named their reachable neighbours as doors. Those sent a beacon every 280 s, and a door is dropped after 90.
+
+## What remains
+
+The margin is under 3 MB. Links are three quarters of the total, and 56 of their 70 bytes are IP and UDP headers, so only fewer or better spread
+links can gain much there. Behind a hard NAT about one question in ten still sets off a search, for a reason that I did not find.
