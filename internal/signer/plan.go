@@ -114,12 +114,18 @@ func (s *Session) step(o Options, r *Result) (more bool, err error) {
 		needed = true
 	}
 	opens := needed && !queued && !o.FollowOnly
+	// With no rival and nothing to add, a long queue is signed in one go and looked at afterwards.
+	whole := !needed && len(signable) == len(line)
 
 	// A vote is not withdrawn by a later one. So before leaving an entry that
 	// passes over a change, back it too: its proposer may have rejected that.
 	for _, n := range signable {
 		left := opens || (len(line) > 0 && slices.Contains(line[0].Header.Lists, n.Hash))
 		last := len(line) > 0 && n == line[0] && s.saves(n)
+		if last && whole && !s.Record.voted(n.Hash) {
+			err = s.voteAll(line)
+			return err == nil, err
+		}
 		next := len(s.line(n)) == 1 || s.Record.voted(n.Header.Parent) // or A2 would refuse it, every time
 		if !s.Record.voted(n.Hash) && (last || (left && next && s.passesOver(n))) {
 			err = s.vote(n.Entry)
@@ -133,17 +139,25 @@ func (s *Session) step(o Options, r *Result) (more bool, err error) {
 			return err == nil && s.tip.Header.Slot == s.Record.top(), err
 		}
 	}
-	for _, n := range line {
-		if !s.Record.voted(n.Hash) {
-			if err := s.vote(n.Entry); err != nil {
-				return false, err
-			}
-		}
+	if err := s.voteAll(line); err != nil {
+		return false, err
 	}
 	if queued && !o.FollowOnly {
 		err = s.propose(line[len(line)-1], chain.Proposal{Changes: plain(missing)})
 	}
 	return false, err
+}
+
+// voteAll votes for those of a line's entries that lack this admin's vote.
+func (s *Session) voteAll(line []*chain.Node) error {
+	for _, n := range line {
+		if !s.Record.voted(n.Hash) {
+			if err := s.vote(n.Entry); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // wanted returns what this admin would add after an entry: saved changes, then
