@@ -43,10 +43,12 @@ const (
 )
 
 // Encode returns the bundle as `qmesh export` writes it.
-func (b Bundle) Encode() []byte {
-	out := make([]byte, bundlePrefix, b.room())
+func (b Bundle) Encode() []byte { return encodeBundle(b.room(), &b) }
+
+func encodeBundle[T any](room int, b *T) []byte {
+	out := make([]byte, bundlePrefix, room)
 	out[copy(out, bundleMagic)] = bundleVersion
-	out = wire.Append(out, &b)
+	out = wire.Append(out, b)
 	binary.BigEndian.PutUint32(out[len(bundleMagic)+1:], uint32(len(out)-bundlePrefix))
 	return out
 }

@@ -1,6 +1,11 @@
 package chain
 
-import "qmesh/internal/store"
+import (
+	"github.com/fxamacker/cbor/v2"
+
+	"qmesh/internal/store"
+	"qmesh/internal/wire"
+)
 
 // An Archive reads the entries that a ledger had accepted, while that ledger goes on
 // without waiting for it. Such entries never change, though a non-voucher drops old ones.
@@ -17,10 +22,30 @@ func (a *Archive) Record(position uint64) (Record, bool) { return a.l.Record(pos
 // MandateAt is like Ledger.MandateAt.
 func (a *Archive) MandateAt(r Ref) (*Mandate, bool) { return a.l.MandateAt(r) }
 
-// Past returns the entries below the head, and whether they reach back to genesis.
-func (a *Archive) Past() ([]Record, bool) {
-	past := a.l.past(Span{To: a.l.head.Header.Position}, unlimited)
-	return past, uint64(len(past)) == a.l.head.Header.Position
+// EncodeWithPast encodes b with every entry below the head as its Past, or reports that
+// one is not held. Entries are stored in their encoding, so few need decoding.
+func (a *Archive) EncodeWithPast(b Bundle) ([]byte, bool) {
+	sealed := map[uint64]bool{}
+	for _, step := range a.l.steps(0) {
+		sealed[step.Header.Position] = true
+	}
+	b.Past = nil
+	past, room := make([]cbor.RawMessage, a.l.head.Header.Position), b.room()
+	for position := range uint64(len(past)) {
+		data := a.l.disk.get(recordKey(position))
+		if cbor.Wellformed(data) != nil {
+			return nil, false
+		}
+		if sealed[position] {
+			r, _ := a.l.Record(position)
+			data = wire.Encode(r)
+		}
+		past[position], room = data, room+len(data)
+	}
+	return encodeBundle(room, &struct {
+		Bundle
+		Past []cbor.RawMessage `cbor:"9,keyasint,omitempty"`
+	}{b, past}), a.Err() == nil
 }
 
 // Err returns the first failure to read the disk.

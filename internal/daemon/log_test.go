@@ -34,8 +34,8 @@ func TestHistoryReadBesideTheReplicaIsTheReplicas(t *testing.T) {
 	t.Parallel()
 	d := historian(t)
 	want, err := ask(d, func(r *replica.Replica, now clock.Time) ([]byte, error) { return r.Export(now, replica.History) })
-	if b, ok := d.history(); err != nil || !ok || !bytes.Equal(b.Encode(), want) {
-		t.Errorf("%d entries, whole: %v, error: %v", len(b.Past), ok, err)
+	if got, ok := d.history(); err != nil || !ok || !bytes.Equal(got, want) {
+		t.Errorf("%d bytes of %d, whole: %v, error: %v", len(got), len(want), ok, err)
 	}
 }
 

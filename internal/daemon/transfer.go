@@ -19,8 +19,8 @@ import (
 // Export implements api.Service.
 func (d *Daemon) Export(_ context.Context, what api.What) ([]byte, error) {
 	if what == api.History {
-		if b, ok := d.history(); ok {
-			return b.Encode(), nil
+		if data, ok := d.history(); ok {
+			return data, nil
 		}
 	}
 	return ask(d, func(r *replica.Replica, now clock.Time) ([]byte, error) { return r.Export(now, replica.What(what)) })
@@ -28,7 +28,8 @@ func (d *Daemon) Export(_ context.Context, what api.What) ([]byte, error) {
 
 // history reads the whole log beside the replica, since an order must not wait a
 // second for an audit. If anything is amiss, the replica's own Export says what.
-func (d *Daemon) history() (b chain.Bundle, ok bool) {
+func (d *Daemon) history() (data []byte, ok bool) {
+	var b chain.Bundle
 	var archive *chain.Archive
 	d.step(func(r *replica.Replica, _ clock.Time) {
 		if l := r.Ledger(); !l.Empty() && l.Floor() == 0 {
@@ -36,10 +37,9 @@ func (d *Daemon) history() (b chain.Bundle, ok bool) {
 		}
 	})
 	if archive == nil {
-		return b, false
+		return nil, false
 	}
-	b.Past, ok = archive.Past()
-	return b, ok && archive.Err() == nil
+	return archive.EncodeWithPast(b)
 }
 
 // Import implements api.Service.
