@@ -28,13 +28,16 @@ type pace struct {
 // spikeGrowth is the least percentage while the live heap is above the usual.
 const spikeGrowth = 10
 
+// smallHeap is too little to threaten the peak, so any rise up to it is believed at once.
+const smallHeap = 6 << 20
+
 // after takes in a collection. Whatever is allocated during one counts as live, which is
 // megabytes if the process is short of CPU, so a rise of up to headroom is believed only slowly.
 func (p pace) after(live uint64) pace {
 	live = max(live, 1)
 	usual := live
 	if p.percent != 0 {
-		usual = min(live, max(p.usual+live/32, live-min(live, headroom)))
+		usual = min(live, max(p.usual+live/32, live-min(live, headroom), smallHeap))
 	}
 	want := max(int(usual*uint64(100+growth(usual))/live)-100, spikeGrowth)
 	if want < p.percent || want > p.percent+10 || p.percent < leastGrowth { // a change stops the world, so small ones are skipped

@@ -54,3 +54,9 @@ func TestOneLargeCollectionDoesNotRaiseTheGoal(t *testing.T) {
 		t.Errorf("a heap that stays large may grow by only %d%%", p.percent)
 	}
 }
+
+func TestASmallHeapThatGrowsKeepsItsRoom(t *testing.T) {
+	if p := (pace{}).after(3 << 20).after(5 << 20); p.percent != growth(5<<20) {
+		t.Errorf("it may grow by %d%%", p.percent)
+	}
+}
