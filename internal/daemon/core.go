@@ -1,6 +1,8 @@
 package daemon
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"qmesh/internal/clock"
@@ -85,7 +87,10 @@ func (d *Daemon) settle() {
 	if d.owed.view {
 		d.tunnel.ViewChanged()
 		d.mux.ViewChanged()
-		d.mesh.Review()
+		if v := d.View(); bearsOnLinks(d.reviewed, v, d.mesh.Peers()) {
+			d.reviewed = v
+			d.mesh.Review()
+		}
 	}
 	if len(d.owed.log) > 0 {
 		select {
@@ -94,6 +99,16 @@ func (d *Daemon) settle() {
 		}
 	}
 	d.owed = owed{}
+}
+
+// bearsOnLinks reports whether a view may change the choice of neighbours. Most orders do not.
+func bearsOnLinks(was, v *view.View, linked []wire.Key) bool {
+	if was == nil || v.Roster != was.Roster || !maps.Equal(v.Guests, was.Guests) {
+		return true
+	}
+	return slices.ContainsFunc(slices.Concat(linked, v.Roster.Authority().Vouchers, []wire.Key{v.Self}), func(key wire.Key) bool {
+		return v.IsBarred(key) && !was.IsBarred(key)
+	})
 }
 
 // report tells watchers of an event now, and the log soon.

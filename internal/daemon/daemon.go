@@ -59,6 +59,7 @@ type Daemon struct {
 	timer    *time.Timer
 	disk     diskState
 	owed     owed
+	reviewed *view.View // the last that the links were chosen by
 	counters api.Counters
 }
 
