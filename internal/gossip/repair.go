@@ -8,19 +8,18 @@ import (
 	"qmesh/internal/wire"
 )
 
-// waves are the times, from first holding an order, at which a device returns to
-// the neighbours that have not shown that they hold it too. The first wave only
-// names the order. The rest repeat it to far neighbours, and remind near ones in a
-// round. After the last, digests take over.
+// waves are the times, from first holding an order, at which a device returns to the far
+// neighbours that have not shown that they hold it too. The first wave only names the order,
+// and the rest repeat it. Near neighbours hear of it in rounds. After the last, digests take over.
 var waves = [...]time.Duration{
 	60 * time.Millisecond, 180 * time.Millisecond, 350 * time.Millisecond, 700 * time.Millisecond,
 	1200 * time.Millisecond, 2 * time.Second, 3 * time.Second, 5 * time.Second, 8 * time.Second,
 }
 
 const (
-	// roundEvery is the least time between rounds. A near neighbour that is silent is
-	// more often busy than deaf, and a gateway has a whole site to hear this from.
-	roundEvery = 500 * time.Millisecond
+	// The pause between rounds is firstPause, and doubles while each has new orders to name. A near
+	// neighbour that is silent is more often busy than deaf, and a gateway has a whole site to hear this from.
+	firstPause, longestPause = 500 * time.Millisecond, 2 * time.Second
 	// maxNames is how many orders one datagram names.
 	maxNames = 100
 )
@@ -30,35 +29,37 @@ func (m *Mesh) repeat(r *rumour) {
 	v, s := m.cfg.View(), &m.spread
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	waiting, near := false, !r.named
+	waiting := false
 	for _, n := range m.members() {
-		lacks := !r.holders[n.key]
 		switch {
-		case v.IsBarred(n.key):
+		case !n.far || v.IsBarred(n.key):
 			continue
-		case !n.far:
-			near = near || lacks
 		case r.wave == 0:
 			s.name(n.key, have, r.id[:])
-		case lacks:
+		case !r.holders[n.key]:
 			s.send(n.key, r.datagram)
 		}
-		waiting = waiting || lacks
+		waiting = waiting || !r.holders[n.key]
 	}
-	if r.wave++; !waiting && r.wave < len(waves) {
-		r.wave = len(waves) - 1 // stay until the end, to answer neighbours
-	}
-	if r.wave == len(waves) || m.ctx.Err() != nil {
+	if r.wave == len(waves)-1 || m.ctx.Err() != nil {
 		delete(s.rumours, r.id)
 		return
 	}
-	if now := time.Now(); near && !s.roundAt.After(now) {
-		if s.roundAt = s.roundAt.Add(roundEvery); s.roundAt.Before(now) {
-			s.roundAt = now
-		}
-		time.AfterFunc(s.roundAt.Sub(now), m.round)
+	if r.wave == 0 {
+		m.callRound()
+	}
+	if r.wave++; !waiting {
+		r.wave = len(waves) - 1 // stay until the end, to answer neighbours
 	}
 	time.AfterFunc(time.Until(r.began.Add(waves[r.wave])), func() { m.repeat(r) })
+}
+
+// callRound sees to it that a round is due. The caller holds the spreader's mu.
+func (m *Mesh) callRound() {
+	if s := &m.spread; !s.roundDue {
+		s.roundDue = true
+		time.AfterFunc(time.Until(s.roundAt), m.round)
+	}
 }
 
 // round names to each near neighbour, all at once, the orders that are new and
@@ -67,6 +68,7 @@ func (m *Mesh) round() {
 	v, s := m.cfg.View(), &m.spread
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.roundDue = false
 	var fresh []byte
 	var old []*rumour
 	for _, r := range s.rumours {
@@ -76,6 +78,7 @@ func (m *Mesh) round() {
 			r.named, fresh = true, append(fresh, r.id[:]...)
 		}
 	}
+	said := false
 	for _, n := range m.members() {
 		if n.far || v.IsBarred(n.key) {
 			continue
@@ -87,7 +90,17 @@ func (m *Mesh) round() {
 			}
 		}
 		s.name(n.key, kind, ids)
+		said = said || len(ids) > 0
 	}
+	if !said {
+		return
+	}
+	now, pause := time.Now(), firstPause
+	if len(fresh) > 0 && now.Sub(s.roundAt) < firstPause {
+		pause = min(2*s.pause, longestPause)
+	}
+	s.roundAt, s.pause = now.Add(pause), pause
+	m.callRound()
 }
 
 func (s *spreader) name(to wire.Key, kind byte, ids []byte) {

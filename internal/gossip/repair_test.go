@@ -157,3 +157,29 @@ func TestOneWantDrawsEachOrderOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestRoundsSlowDownInABurstAndNotAfterIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		rounds := 0
+		laptop, gateway := newPair(t, false, func(fromLaptop bool, datagram []byte) bool {
+			if fromLaptop && datagram[0] != offer {
+				rounds++
+			}
+			return string(datagram[1:]) == "lost" && rounds == 0
+		})
+		for i := range 100 {
+			laptop.begin(fmt.Sprint("order ", i))
+			time.Sleep(200 * time.Millisecond)
+		}
+		if finish(); rounds > 26 { // its own, and its answers to reminders
+			t.Errorf("100 orders in 20 s were named in %d datagrams", rounds)
+		}
+		rounds = 0
+		laptop.begin("lost")
+		time.Sleep(65 * time.Millisecond)
+		if synctest.Wait(); gateway.held["lost"].IsZero() {
+			t.Error("a later order was not repaired at once")
+		}
+		finish()
+	})
+}

@@ -70,8 +70,10 @@ type spreader struct {
 
 	mu      sync.Mutex
 	rumours map[rumourID]*rumour
-	// roundAt is when the last round was, or the next is due.
-	roundAt time.Time
+	// roundAt is when the pause after the last round ends, and roundDue that a timer waits for that.
+	roundAt  time.Time
+	pause    time.Duration
+	roundDue bool
 }
 
 // Spread passes on an order or a proof that from brought, or that began here if
