@@ -18,7 +18,7 @@ const (
 	grace = 100 * time.Millisecond
 	// A feed that has delivered within busyFeed is at work, and may be batching.
 	// It gets up to busyGrace, or each pull's announcement would set off more pulls.
-	busyFeed, busyGrace = 1500 * time.Millisecond, 3 * time.Second
+	busyFeed, busyGrace = longestHold + 500*time.Millisecond, 3 * time.Second
 
 	maxItems   = 1 << 18
 	maxMissing = 64

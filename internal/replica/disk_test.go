@@ -166,7 +166,7 @@ func TestALaptopSyncsAnAddOnceAndALoneVoteSoon(t *testing.T) {
 	}
 }
 
-func TestALaptopSyncsABurstOfOrdersOnceASecond(t *testing.T) {
+func TestALaptopSyncsABurstOfOrdersEveryFewSeconds(t *testing.T) {
 	m := newMesh(t, 40, 6)
 	gateways, laptops := m.clinics(2, 2)
 	d := laptops[1]
@@ -175,12 +175,12 @@ func TestALaptopSyncsABurstOfOrdersOnceASecond(t *testing.T) {
 	for i := range 100 {
 		gateways[0].take(m.order(laptop(10+i/5, 1+i%5)))
 		m.run(100*hop, nil)
-		if len(d.saw(view.Barred)) != i+1 || len(d.saw(view.Saved)) < i+1-11 || i < 8 && len(d.saw(view.Saved)) != i+1 {
+		if len(d.saw(view.Barred)) != i+1 || len(d.saw(view.Saved)) < i+1-31 || i < 8 && len(d.saw(view.Saved)) != i+1 {
 			t.Fatalf("of %d orders it has obeyed %d and saved %d", i+1, len(d.saw(view.Barred)), len(d.saw(view.Saved)))
 		}
 	}
-	m.await("the last is saved", time.Second+hop, func() bool { return len(d.saw(view.Saved)) == 100 })
-	if len(d.syncs) > 25 {
+	m.await("the last is saved", 3*time.Second+hop, func() bool { return len(d.saw(view.Saved)) == 100 })
+	if len(d.syncs) > 15 {
 		t.Errorf("100 orders in 10 s took %d syncs", len(d.syncs))
 	}
 }

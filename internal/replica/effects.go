@@ -64,6 +64,7 @@ type outbox struct {
 	// syncs paces the writes that are only wanted soon, and soonAt is when the last of them were due.
 	syncs  allowance
 	soonAt time.Duration
+	hold   time.Duration
 
 	drained, synced uint64
 	promises        []promise // by seq
@@ -110,10 +111,10 @@ func (o *outbox) release(seq uint64) {
 type haste int
 
 const (
-	// atLeisure is within a second, so that a device usually syncs an entry once,
-	// with its seal, and not after each vote.
+	// atLeisure is within a second, or with the writes that are being held, so that a
+	// device usually syncs an entry once, with its seal, and not after each vote.
 	atLeisure haste = iota
-	// soon is at once, but after syncBurst in a row only once a second.
+	// soon is at once, but after syncBurst in a row only once in each hold.
 	soon
 	// atOnce is for what a person or another device waits for.
 	atOnce
@@ -126,10 +127,11 @@ func (o *outbox) syncAt(now time.Duration) time.Duration {
 	case o.haste == atOnce:
 		return now
 	case o.haste == atLeisure:
-		return now + time.Second
+		return max(now+time.Second, o.soonAt)
+	case o.syncs.spend(now, syncBurst):
+		return now
 	case o.soonAt <= now:
-		o.soonAt = max(now, time.Duration(o.syncs))
-		o.syncs.spend(o.soonAt, syncBurst)
+		o.soonAt = now + o.hold
 	}
 	return o.soonAt
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"qmesh/internal/chain"
@@ -12,9 +13,12 @@ const (
 	maxPush = 16 << 10
 
 	// Each push wakes a whole site, and a seal makes it write to disk. So after pushBurst
-	// pushes in a row, or sealBurst seals, they go to a voucher's followers together,
-	// once a second.
+	// pushes in a row, or sealBurst seals, a voucher's followers get them together: at
+	// the first lull, or after its hold.
 	pushBurst, sealBurst = 20, 8
+	lull                 = time.Second
+	// maxBatch is maxPush for a batch, which every follower would pull from here anyway.
+	maxBatch = 128 << 10
 	// deskFor is how long a follower that has brought news gets everything at once,
 	// since an admin is at work there.
 	deskFor = time.Minute
@@ -26,17 +30,18 @@ type pusher struct {
 	// batch is for the followers that are not vouchers or desks.
 	batch         chain.Bundle
 	pushes, seals allowance
+	// secretHeld means that a new group secret waits with the batch.
+	secretHeld bool
+	// The batch goes at lullAt or fullAt, whichever is first.
+	lullAt, fullAt time.Duration
 }
 
-// batchAt is when the batch may go.
+// batchAt is when the batch must go.
 func (p *pusher) batchAt() time.Duration {
-	switch {
-	case p.batch.Empty():
+	if p.batch.Empty() {
 		return Never
-	case len(p.batch.Seals) > 0:
-		return time.Duration(min(p.pushes, p.seals))
 	}
-	return time.Duration(p.pushes)
+	return min(p.lullAt, p.fullAt)
 }
 
 // An origin is the way by which news reached this device.
@@ -60,7 +65,7 @@ func (r *Replica) spread(from wire.Key, news chain.News, o origin) {
 	r.spreadWithheld() // parents go before their children
 	if l := r.link(from); l != nil && r.batches(l) {
 		if !r.batch.Empty() {
-			r.push(l, r.pushMessage(r.batch))
+			r.pushBatchTo(l, r.pushMessage(r.batch))
 		}
 		l.deskUntil = r.now.Boot + deskFor
 	}
@@ -76,7 +81,7 @@ func (r *Replica) spread(from wire.Key, news chain.News, o origin) {
 			r.summarise(l, false)
 		case r.batches(l):
 		case l.following || l.followed:
-			r.push(l, body)
+			r.push(l, body, maxPush)
 		case o == imported:
 			r.summarise(l, false)
 		}
@@ -84,14 +89,34 @@ func (r *Replica) spread(from wire.Key, news chain.News, o origin) {
 	if announce {
 		return
 	}
-	if !r.batch.Empty() {
+	if r.batch.Empty() {
+		r.fullAt = r.now.Boot + r.hold
+	} else {
 		from = wire.Key{} // the batch is no longer all one peer's
 	}
-	b, fresh := &r.batch, &news.Fresh
-	b.Records, b.Votes, b.Seals = append(b.Records, fresh.Records...), append(b.Votes, fresh.Votes...), append(b.Seals, fresh.Seals...)
-	b.Orders, b.Proofs = append(b.Orders, fresh.Orders...), append(b.Proofs, fresh.Proofs...)
-	if r.batchAt() <= r.now.Boot {
+	r.lullAt = r.now.Boot + lull
+	gather(&r.batch, &news.Fresh)
+	within := r.pushes.spend(r.now.Boot, pushBurst)
+	if len(news.Fresh.Seals) > 0 && r.seals.spend(r.now.Boot, sealBurst) || within {
 		r.pushBatch(from)
+	}
+}
+
+// gather adds fresh objects to a batch in the form that is cheapest to take in. An entry's
+// votes go with it, to be verified together, and a seal replaces its set's one before.
+func gather(b, fresh *chain.Bundle) {
+	b.Records, b.Orders, b.Proofs = append(b.Records, fresh.Records...), append(b.Orders, fresh.Orders...), append(b.Proofs, fresh.Proofs...)
+	for _, v := range fresh.Votes {
+		i := slices.IndexFunc(b.Records, func(r chain.Record) bool { return len(r.Votes) > 0 && r.Votes[0].Entry == v.Entry })
+		if i < 0 {
+			at, _ := slices.BinarySearchFunc(b.Votes, v.Entry, func(v chain.Vote, entry wire.Hash) int { return v.Entry.Compare(entry) })
+			b.Votes = slices.Insert(b.Votes, at, v)
+		} else if r := &b.Records[i]; !slices.ContainsFunc(r.Votes, func(held chain.Vote) bool { return held.Admin == v.Admin }) {
+			r.Votes = append(slices.Clip(r.Votes), v)
+		}
+	}
+	for _, seal := range fresh.Seals {
+		b.Seals = append(slices.DeleteFunc(b.Seals, func(old chain.Certificate) bool { return old.Ballot.Set == seal.Ballot.Set }), seal)
 	}
 }
 
@@ -108,13 +133,18 @@ func (r *Replica) pushBatch(except wire.Key) {
 			if body == nil {
 				body = r.pushMessage(r.batch)
 			}
-			r.push(l, body)
+			r.pushBatchTo(l, body)
 		}
 	}
-	if r.pushes.spend(r.now.Boot, pushBurst); len(r.batch.Seals) > 0 {
-		r.seals.spend(r.now.Boot, sealBurst)
+	r.batch, r.secretHeld = chain.Bundle{}, false
+}
+
+// pushBatchTo also gives the group secret, which was no use without the batch's seal.
+func (r *Replica) pushBatchTo(l *link, body []byte) {
+	r.push(l, body, maxBatch)
+	if r.secretHeld {
+		r.v.ring.Give(l.peer)
 	}
-	r.batch = chain.Bundle{}
 }
 
 func (r *Replica) pushMessage(b chain.Bundle) []byte {
@@ -122,8 +152,8 @@ func (r *Replica) pushMessage(b chain.Bundle) []byte {
 	return Frame(KindPush, wire.Encode(push{Length: r.length(), Objects: b}))
 }
 
-func (r *Replica) push(l *link, body []byte) {
-	if len(body) <= maxPush {
+func (r *Replica) push(l *link, body []byte, limit int) {
+	if len(body) <= limit {
 		r.send(l.peer, body)
 	} else {
 		r.summarise(l, false)

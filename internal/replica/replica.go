@@ -68,7 +68,7 @@ type Replica struct {
 // to offer it the log, or for an Import.
 func Open(cfg Config, now clock.Time) (*Replica, error) {
 	r := &Replica{cfg: cfg, self: cfg.Self.Public(), now: now}
-	r.disk = cfg.Disk
+	r.disk, r.hold = cfg.Disk, holdOf(r.self)
 	var err error
 	r.ledger, err = chain.Open(chain.Config{Scope: cfg.Scope, Disk: &r.outbox, Pin: cfg.Pin, Self: r.self})
 	if err != nil {

@@ -20,11 +20,14 @@ type secretHost struct {
 func (h *secretHost) Member(key wire.Key) bool { return h.r.v.member(key) }
 func (h *secretHost) Links() []wire.Key        { return h.r.members() }
 
-// Onward leaves a site to its gateway, unless the secret had to come by another way.
+// Onward leaves a site to its gateway, unless the secret had to come by another way. If
+// the gateway is at work, that way was only quicker.
 func (h *secretHost) Onward(from wire.Key) (peers []wire.Key) {
-	usual := h.r.fromGateway(from)
+	usual := h.r.fromGateway(from) || h.r.fromGateway(h.r.feed) && h.r.now.Boot < h.r.fedAt+busyFeed
 	for _, l := range h.r.links {
-		if l.member && (!usual || l.followed) {
+		if len(h.r.batch.Seals) > 0 && h.r.batches(l) {
+			h.r.secretHeld = true
+		} else if l.member && (!usual || l.followed) {
 			peers = append(peers, l.peer)
 		}
 	}

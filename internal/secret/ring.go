@@ -16,6 +16,8 @@ const (
 	maxHeld = 8
 	// maxEarly is how many it keeps that arrived ahead of their entries.
 	maxEarly = 64
+	// patience is how long a new secret has to come unasked. The one before serves meanwhile.
+	patience = 4 * time.Second
 	// askLimit is the longest wait between requests, for a secret that nobody may have.
 	askLimit = time.Hour
 	// overdue is how long a secret may be missing before status mentions it.
@@ -124,7 +126,6 @@ func (r *Ring) Update(now time.Duration, rotations []Rotation) {
 	}
 	r.lacking = now
 	r.retry.Reset()
-	r.retry.Try(now, askLimit) // it usually comes unasked
 	for _, rotation := range slices.Backward(rotations) {
 		if rotation.Epoch <= r.epoch() {
 			break
@@ -158,14 +159,14 @@ func (r *Ring) take(from wire.Key, s Secret) bool {
 	r.cfg.Host.Save(wire.Encode(stored{Version: storedVersion, Held: r.held}))
 	for _, peer := range r.cfg.Host.Onward(from) {
 		if peer != from && epoch == r.epoch() {
-			r.give(peer)
+			r.Give(peer)
 		}
 	}
 	return true
 }
 
-// give is the only place where a secret leaves.
-func (r *Ring) give(to wire.Key) {
+// Give sends the newest secret to a member. It is the only place where one leaves.
+func (r *Ring) Give(to wire.Key) {
 	if len(r.held) > 0 && r.cfg.Host.Member(to) {
 		r.cfg.Host.Send(to, Message{Give: &r.held[0].Secret})
 	}
@@ -174,7 +175,7 @@ func (r *Ring) give(to wire.Key) {
 // Receive handles a message from a peer.
 func (r *Ring) Receive(from wire.Key, m Message) {
 	if m.Want != 0 && m.Want <= r.epoch() {
-		r.give(from)
+		r.Give(from)
 	}
 	if m.Give != nil && !r.take(from, *m.Give) {
 		if len(r.early) == maxEarly {
@@ -211,9 +212,12 @@ func (r *Ring) Step(now time.Duration) time.Duration {
 	if !r.lacks() {
 		return pace.Never
 	}
+	if now < r.lacking+patience {
+		return r.lacking + patience
+	}
 	if r.retry.Try(now, askLimit) {
 		peers := slices.Clone(r.cfg.Host.Links())
-		if r.retry.Tries() > 3 {
+		if r.retry.Tries() > 2 {
 			peers = append(peers, r.retry.Some(r.latest().Envelope.openers(), 1)...)
 		}
 		for _, peer := range peers {
