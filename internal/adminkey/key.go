@@ -149,6 +149,8 @@ type Key struct {
 	file        []byte // the encrypted key; nil if only the public half was given
 	passphrase  func() ([]byte, error)
 	unlocked    wire.Signer
+	// sound means that the key is in memory, and that a signature has shown its halves to match.
+	sound bool
 }
 
 // Open reads a private key file, or the .pub file of a key held in ssh-agent.
@@ -233,8 +235,11 @@ func (k *Key) Sign(message []byte) (wire.Sig, error) {
 		return wire.Sig{}, err
 	}
 	sig, err := k.unlocked.Sign(message)
-	if err == nil && !(wire.Scope{}).Verify(wire.Claim{Key: k.public, Message: message, Sig: sig}) {
-		return wire.Sig{}, fmt.Errorf("%w: %s gave a signature that does not verify", wire.ErrDamaged, k.path)
+	if err == nil && !k.sound {
+		if !(wire.Scope{}).Verify(wire.Claim{Key: k.public, Message: message, Sig: sig}) {
+			return wire.Sig{}, fmt.Errorf("%w: %s gave a signature that does not verify", wire.ErrDamaged, k.path)
+		}
+		_, k.sound = k.unlocked.(wire.PrivateKey)
 	}
 	return sig, err
 }

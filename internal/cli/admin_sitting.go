@@ -166,6 +166,9 @@ func (s *sitting) decide(ctx context.Context, d decision) error {
 	if err := s.key.Unlock(); err != nil {
 		return err
 	}
+	// The device takes a while to report on a long queue, so it is asked during the signing.
+	linked := make(chan bool, 1)
+	go func() { linked <- s.connected() && s.linked(ctx) }()
 	var held error
 	var barred []string
 	var tried wire.Hash
@@ -182,7 +185,7 @@ func (s *sitting) decide(ctx context.Context, d decision) error {
 	if err != nil {
 		return err
 	}
-	return s.conclude(ctx, d, held, barred)
+	return s.conclude(ctx, d, held, barred, <-linked)
 }
 
 func (s *sitting) show(d decision) {
@@ -273,7 +276,7 @@ var heldAdvice = map[wire.Refusal]string{
 	chain.ErrQuota:          "have the other admins run 'qmesh approve --all' first",
 }
 
-func (s *sitting) conclude(ctx context.Context, d decision, held error, barred []string) error {
+func (s *sitting) conclude(ctx context.Context, d decision, held error, barred []string, linked bool) error {
 	if advice, ok := heldAdvice[wire.Reason(held)]; ok {
 		held = withNext(held, "%s", advice)
 	}
@@ -298,7 +301,7 @@ func (s *sitting) conclude(ctx context.Context, d decision, held error, barred [
 	switch {
 	case !s.connected():
 		s.notef("No daemon is running here. Start it, or carry the signatures to another device with 'qmesh export FILE'.")
-	case s.alone(ctx):
+	case !linked && s.ledger.Roster().Len() > 1:
 		s.notef("WARNING: this device reaches no other, so nobody else has these signatures. " +
 			"Run this again at a connected device, or carry them there with 'qmesh export FILE'.")
 	case len(barred) > 0:
@@ -307,10 +310,10 @@ func (s *sitting) conclude(ctx context.Context, d decision, held error, barred [
 	return nil
 }
 
-// alone reports whether the device has no link, as when it was removed itself and never told.
-func (s *sitting) alone(ctx context.Context) bool {
+// linked is false if the device has no link, as when it was removed itself and never told.
+func (s *sitting) linked(ctx context.Context) bool {
 	status, err := s.svc.Status(ctx)
-	return err == nil && len(status.Links) == 0 && s.ledger.Roster().Len() > 1
+	return err != nil || len(status.Links) > 0
 }
 
 // signatures says in one line who has signed an item.

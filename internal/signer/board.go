@@ -48,8 +48,9 @@ func read(l *chain.Ledger, known names) *board {
 	head := l.Head()
 	b := &board{
 		l: l, names: known, head: head, lock: head, bar: head.Header.Slot, frozen: l.Frozen(),
-		tops: map[wire.Key]chain.Slot{}, held: map[wire.Hash]*held{}, undoable: map[[8]byte]*held{},
+		nodes: l.Nodes(), tops: map[wire.Key]chain.Slot{},
 	}
+	b.held, b.undoable = make(map[wire.Hash]*held, len(b.nodes)), make(map[[8]byte]*held, len(b.nodes))
 	b.removals, b.unlogged = sync.OnceValue(l.Removals), sync.OnceValue(l.Unlogged)
 	b.lines, b.hopeful, b.denied = map[*chain.Node][]*chain.Node{}, map[*chain.Node]bool{}, map[wire.Hash][]wire.Key{}
 	if lock := l.Lock(); lock != nil {
@@ -58,7 +59,6 @@ func read(l *chain.Ledger, known names) *board {
 		}
 	}
 	b.tip = b.lock
-	b.nodes = l.Nodes()
 	for _, n := range b.nodes {
 		b.note(n)
 	}

@@ -100,7 +100,7 @@ func (s *Session) listApprovals() {
 // look reads the ledger and the record again, after either has changed.
 func (s *Session) look(l *chain.Ledger) {
 	s.board, s.surveyed = read(l, s.names), nil
-	s.approved, s.doomed = map[wire.Hash]Approval{}, setOf(s.unlogged())
+	s.approved, s.doomed = make(map[wire.Hash]Approval, len(s.approvals)), setOf(s.unlogged())
 	s.ordered = setOf(slices.Concat(s.signedRemovals(), s.unlogged()))
 	s.retiring = s.votedToRetire()
 	for i, c := range s.approvals {
