@@ -53,3 +53,38 @@ One small run failed because the lab's admin waited 30 s for `pending` to list a
 Starved of processors, a collection takes so long that megabytes allocated during it count as live, and the peak passed 50 MB. So a rise in the live heap is believed only slowly. That in turn punished a heap
 that really grows: opening all pairs among 280 daemons, the collector's share of the profile went from 14% to 21%, and the run took 5 to 17% more processor time than at 82fa78e. A device with over 500 goroutines, which
 is about 200 tunnels, now gets 60%. Tried at 100% with 420 daemons, the run still took 5 to 10% more than at 82fa78e, and I did not find where the rest goes.
+
+## The third try: what a second costs, and not what a removal does
+
+On 32 slower cores `burst` still failed, with 78 to 98 removals signed in time. Half of a fast machine (`taskset -c 0-15`) behaves much the same, so I worked there, with `perf` and with counters on every kind of message and timer.
+
+An admin's command used about 20 ms of processor time and took 400. The wait was spread over all its phases: starting, reading the ledger, signing, importing, even exiting. It was the run queue,
+so nothing in the command could mend it. And the load feeds itself. Slow admins sign one or two removals a second, and at that rate "one batch a second" saves almost nothing, which keeps them slow.
+
+| a laptop, in 15 s of the burst | why | now |
+|---|---|---|
+| 16 collections, for 11 MB allocated | its heap grew with new tunnels, which was taken for a spike and given 10% | a rise up to 6 MiB is believed at once: 5 or 6 |
+| 49 messages about the secret | the gateway gave each at once, ahead of the batch that made it usable. The laptop then asked all its links after 300 ms. And a scout that had it from another site flooded its own | it follows the batch, is asked for after 4 s, and is not passed round while the gateway delivers: 13 |
+| 145 datagrams that name orders | two rounds a second, to each of seven neighbours | the pause doubles to 2 s while orders keep coming: 60 |
+| 43 choices of neighbours | one for each new view | none for an order against a bystander: 13 |
+| a sync each second, of about 100 KB | | one in 2 to 3 s: 5 |
+
+I counted those on the left with the 3 s batches and syncs already in, and those on the right are for twice as many removals. Each row below is one run, with other work on the machine, and adds to the row above unless it says otherwise.
+
+| build, on 16 cores | all 100 signed after | cut-off: median, worst |
+|---|---|---|
+| before | 64 s | 113, 2,407 ms |
+| batches of up to 3 s, with one seal, and votes beside their entry | 52 s | 490, 1,749 ms |
+| syncs held for 3 s | 48 s | 461, 1,974 ms |
+| the collector, rounds, choices of neighbours, and allowances that refill half as fast | 32 s | 349, 1,212 ms |
+| the same, with syncs held for 1 s | 31 s; 43 s under `perf` | 393, 1,673 ms |
+| on 14 cores, with no flood of secrets: syncs held for 1 s, and for 3 s | mean command 413 and 355 ms | 526, 2,452 and 321, 1,661 ms |
+
+I wanted to keep the sync at 1 s, since a power cut in the meantime loses the order until the device next meets a peer. With room to spare it costs nothing. But on the slower machine that build
+took 33, 43 and over 66 s, the last while its host was busy, and the one with 3 s and no flood of secrets took 27, 34 and 35 s. Nothing is reported as saved before it is, and the first eight in a row still sync at once.
+
+Two guesses were wrong. I took the disk for the cause, since it was writing 110 MB a second, but a command's own syncs were only a fifth to two fifths of its time. And I suspected that laptops were
+being taken for desks and sent everything at once. Only the three real desks were.
+
+**The cut-off did not improve much.** Its worst stayed between 1.1 and 1.8 s, against 1.2 to 2.5 s and once 7 s, and its median rose. Each admin starts the next command as soon as the last ends, so whatever is saved goes into more removals a second,
+and the processors stay full. A gateway then needs ten times a laptop's share of them and gets the same. What is left is mostly the price of waking: the Go scheduler and its monitor thread are over a quarter of the profile.
