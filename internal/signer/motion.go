@@ -291,7 +291,10 @@ func (s *Session) bestBase() (best *chain.Node, grade int, err error) {
 		if g == 0 || s.behind() && !s.extendsSeen(n) {
 			continue
 		}
-		rank := []int{g, s.margin(n), int(n.Header.Position)}
+		rank := []int{0, g, s.margin(n), int(n.Header.Position)}
+		if n.Roster.Authority().IsAdmin(s.self) {
+			rank[0]++ // a newcomer can move only after the entry that brings it in, and until then counts as absent
+		}
 		if best == nil || slices.Compare(rank, top) > 0 {
 			best, grade, top = n, g, rank
 		}
