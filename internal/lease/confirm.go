@@ -21,8 +21,6 @@ type confirmer struct {
 	asOf    time.Duration
 	answers tally
 	backlog backlog
-	// askers is when each voucher's last question came. That may be a replay, so it is only for show.
-	askers tally
 
 	due   time.Duration // when the next routine round starts
 	asked time.Duration // when the latest round did. It lasts until asOf has caught up
@@ -34,8 +32,10 @@ type confirmer struct {
 	spare  int // how many to ask beyond the quorum
 	// Until thriftyTill it asks none beyond, unless the round becomes urgent.
 	thriftyTill time.Duration
-	rounds      int
-	paidAt      time.Duration // rounds may run one ahead of their gaps
+	// reached is how far round the others the routine rounds have got.
+	reached int
+	rounds  int
+	paidAt  time.Duration // rounds may run one ahead of their gaps
 }
 
 func (k *Keeper) stepConfirm() time.Duration {
@@ -101,14 +101,15 @@ func (k *Keeper) openRound() {
 	k.countAnswer(word{voucher: k.self, made: now})
 }
 
-// openRoutineRound is in no hurry, so it asks a bare quorum, and others only after a
-// silence. It takes the vouchers that follow this one in key order. A quorum is over half, so
-// of any two vouchers one asks the other, and each hears from all between two rounds.
+// openRoutineRound is in no hurry, so it asks a bare quorum, and others only after a silence.
+// Each goes on where the last ended. A quorum is over half, so any two in a row hear from all.
 func (k *Keeper) openRoutineRound() {
 	c, a := &k.confirm, k.facts.Roster.Authority()
 	i, _ := a.VoucherIndex(k.self)
-	c.thriftyTill = k.now.Boot + thriftyFor
-	c.window.Open(k.now.Boot, slices.Concat(a.Vouchers[i+1:], a.Vouchers[:i]), a.Q())
+	others := slices.Concat(a.Vouchers[i+1:], a.Vouchers[:i])
+	first := c.reached % max(len(others), 1)
+	c.reached, c.thriftyTill = first+a.Q()-1, k.now.Boot+thriftyFor
+	c.window.Open(k.now.Boot, slices.Concat(others[first:], others[:first]), a.Q())
 }
 
 // openQuickRound asks at once a quorum of those that answered the last round. The
@@ -129,13 +130,6 @@ func (k *Keeper) openQuickRound() {
 		rest = slices.Concat(rest[turn:], rest[:turn])
 	}
 	c.window.Open(now, append(alive, rest...), len(alive)+2*pace.Trickle)
-}
-
-func (k *Keeper) askedBy(from wire.Key, nonce Nonce) {
-	if k.facts.counts(from) {
-		k.confirm.askers.raise(from, k.now.Boot)
-	}
-	k.cfg.Host.Send(from, Message{Answer: &Answer{Nonce: nonce, Standing: k.facts.Standing}})
 }
 
 func (k *Keeper) answered(from wire.Key, a *Answer) error {

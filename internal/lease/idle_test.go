@@ -46,14 +46,15 @@ func TestARoutineRoundAsksABareQuorumAndAllAreHeardFrom(t *testing.T) {
 	w := newWorld(t, sites, 3, long)
 	g := w.gateway(1)
 	q := g.keeper.facts.Roster.Authority().Q()
+	w.Run(long / 10)
 	for range day / time.Minute {
 		if w.Run(time.Minute); w.laptop(1).keeper.Status(w.laptop(1).now()).Left < long*92/100 {
 			t.Fatal("a connected device's lease ran down")
 		}
-	}
-	for site := 2; site <= sites; site++ {
-		if at, _ := g.keeper.Heard(w.gateway(site).key); g.now().Boot-at > long/20 {
-			t.Errorf("site %d was last heard %v ago", site, g.now().Boot-at)
+		for site := 2; site <= sites; site++ {
+			if at, _ := g.keeper.Heard(w.gateway(site).key); g.now().Boot-at > long/10 {
+				t.Fatalf("site %d last answered %v ago, which is more than two rounds", site, g.now().Boot-at)
+			}
 		}
 	}
 	answered := 0
@@ -74,10 +75,10 @@ func TestARoutineRoundGetsPastTheDead(t *testing.T) {
 		g := w.gateway(1)
 		a := g.keeper.facts.Roster.Authority()
 		i, _ := a.VoucherIndex(g.key)
-		for _, key := range slices.Concat(a.Vouchers[i+1:], a.Vouchers[:i])[:len(a.Vouchers)-a.Q()] {
-			w.byKey[key].keeper = nil
+		c, others := &g.keeper.confirm, slices.Concat(a.Vouchers[i+1:], a.Vouchers[:i])
+		for n := range len(a.Vouchers) - a.Q() {
+			w.byKey[others[(c.reached+n)%len(others)]].keeper = nil
 		}
-		c := &g.keeper.confirm
 		if cutOff {
 			move(1, w.site(1)...)
 			w.Run(a.Lease + time.Minute)
@@ -86,5 +87,17 @@ func TestARoutineRoundGetsPastTheDead(t *testing.T) {
 		} else if due := c.due; !w.Until(due-g.now().Boot+time.Minute, func() bool { return c.asOf >= due }) {
 			t.Error("not confirmed within a minute")
 		}
+	}
+}
+
+// A relay can replay a question, and a voucher whose downlink is dead goes on asking.
+func TestASiteThatOnlyAsksIsNotShownAsHeard(t *testing.T) {
+	w := newWorld(t, 10, 3, long)
+	g, dark := w.gateway(1), w.gateway(2)
+	move(1, w.site(2)...)
+	w.Run(day)
+	g.receive(dark, Message{Ask: &Nonce{}})
+	if at, _ := g.keeper.Heard(dark.key); g.now().Boot-at < day {
+		t.Errorf("a site that has been cut off for a day was last heard %v ago", g.now().Boot-at)
 	}
 }

@@ -130,7 +130,7 @@ func Open(cfg Config, facts Facts, now clock.Time) (*Keeper, error) {
 	k.mint = mint(seed[:32])
 	k.rng = rand.New(rand.NewPCG(binary.BigEndian.Uint64(seed[32:]), binary.BigEndian.Uint64(seed[40:])))
 	k.holder = holder{end: longAgo, calledAt: longAgo, grants: tally{}, prompt: tally{}, busy: tally{}, backlog: backlog{}}
-	k.confirm = confirmer{asOf: longAgo, asked: longAgo, answers: tally{}, askers: tally{}, backlog: backlog{}}
+	k.confirm = confirmer{asOf: longAgo, asked: longAgo, answers: tally{}, backlog: backlog{}}
 	k.granter = granter{signed: longAgo, requests: map[asker]*request{}}
 	k.relay = relay{left: longAgo, queue: map[wire.Key]*request{}}
 	if err := k.restore(); err != nil {
@@ -147,7 +147,7 @@ func (k *Keeper) Update(now clock.Time, facts Facts) {
 	if k.facts = facts; facts.Roster != before.Roster {
 		k.anchors = nil
 	}
-	for _, t := range []tally{k.holder.grants, k.holder.prompt, k.confirm.answers, k.confirm.askers} {
+	for _, t := range []tally{k.holder.grants, k.holder.prompt, k.confirm.answers} {
 		t.keep(facts.counts)
 	}
 	if was, is := before.Roster.Authority(), facts.Roster.Authority(); was.Lease != is.Lease || !was.SameVouchers(is) {
@@ -181,7 +181,7 @@ func (k *Keeper) Receive(now clock.Time, from wire.Key, m Message) error {
 	k.observe(now)
 	switch {
 	case m.Ask != nil:
-		k.askedBy(from, *m.Ask)
+		k.cfg.Host.Send(from, Message{Answer: &Answer{Nonce: *m.Ask, Standing: k.facts.Standing}})
 	case m.Answer != nil:
 		return k.answered(from, m.Answer)
 	case m.Request != nil:

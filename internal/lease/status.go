@@ -115,8 +115,9 @@ func (s Status) Warnings() (warnings []string) {
 	return warnings
 }
 
-// Heard returns when a voucher last vouched for anything to this device, or asked it to.
+// Heard returns when a voucher last vouched for anything to this device. Its questions
+// do not count: they can be replayed, and a voucher that hears nothing still asks them.
 func (k *Keeper) Heard(voucher wire.Key) (at time.Duration, ok bool) {
-	at = max(k.confirm.answers.at(voucher), k.confirm.askers.at(voucher), k.holder.grants.at(voucher))
+	at = max(k.confirm.answers.at(voucher), k.holder.grants.at(voucher))
 	return at, at != longAgo
 }
