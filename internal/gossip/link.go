@@ -82,22 +82,6 @@ func (l *link) enqueue(body []byte) {
 	}
 }
 
-// prod finds out whether the peer has lost the link by restarting. It would then
-// answer with a stateless reset, but only to a packet longer than QUIC's own pings.
-func (l *link) prod() { l.send(filler) }
-
-// arrivals counts the authentic packets that have come from the peer.
-func (l *link) arrivals() uint64 { return l.conn.ConnectionStats().PacketsReceived + l.pulses.Load() }
-
-func (l *link) prodIfQuiet() {
-	if l.arrivals() == l.counted.Load() {
-		l.prod()
-	}
-}
-
-// filler is the one message that a link does not deliver.
-var filler = make([]byte, 32)
-
 func (l *link) write() {
 	for {
 		l.mu.Lock()

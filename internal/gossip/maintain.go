@@ -13,11 +13,6 @@ import (
 const (
 	// settle gathers changes into one review.
 	settle = 50 * time.Millisecond
-	// listenEvery is how often links are checked for silence, and silence how long
-	// one may carry nothing before a replacement is sought. Digests come every 10 s.
-	listenEvery, silence = 2 * time.Second, 11500 * time.Millisecond
-	// A link that carries nothing is prodded after prodAfter, and ended after deadAfter.
-	prodAfter, deadAfter = 10500 * time.Millisecond, 35 * time.Second
 	// invitedFor is how long a peer that the user named is kept.
 	invitedFor = 5 * time.Minute
 	// A device looks over its links at least this often, and more so while it awaits admission.
@@ -98,18 +93,7 @@ func (m *Mesh) rest(next time.Time) bool {
 func (m *Mesh) listen() (changed bool) {
 	now := time.Now()
 	for _, l := range m.allLinks() {
-		if arrivals := l.arrivals(); l.counted.Swap(arrivals) != arrivals {
-			l.heard = now
-			l.keepAlive.Reset(prodAfter)
-		}
-		quiet := now.Sub(l.heard)
-		if quiet > deadAfter {
-			go l.close("silent")
-		}
-		// A route that has stopped answering is quicker to show, if anything has been sent on it.
-		if silent := quiet > silence || quiet > listenEvery && m.cfg.Mux.LostOutside(l.peer); silent != l.silent {
-			l.silent, changed = silent, true
-		}
+		changed = l.listen(now, m.cfg.Mux.LostOutside) || changed
 	}
 	return changed || !maps.Equal(m.reaches, m.cfg.Mux.Reaches()) || m.ownWayOut != m.cfg.Mux.OwnWayOut()
 }

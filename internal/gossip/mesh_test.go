@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -23,6 +24,8 @@ type lan struct {
 	t      *testing.T
 	roster *roster.Roster
 	hosts  []*host
+	// lag is how much longer than a millisecond each packet takes.
+	lag atomic.Int64
 
 	mu sync.Mutex
 	// lost, if set, sees every packet but broadcasts.
@@ -144,7 +147,7 @@ type socket struct {
 
 func (s socket) Serve(r path.Receiver) {
 	for d := range s.arrivals {
-		time.Sleep(time.Millisecond)
+		time.Sleep(time.Millisecond + time.Duration(s.h.lan.lag.Load()))
 		r.Receive(d.data, len(d.data), d.from)
 	}
 }
