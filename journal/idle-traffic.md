@@ -38,8 +38,9 @@ a useless link looking alive for good. It now covers both directions. Eight byte
 | ask a bare quorum, and call the site to renew together | 14.6 |
 | confirm every L/22, and use a relay that last spoke through another | 9.2 and 9.7 |
 
-A quorum of the nearest keys would have left half the sites unheard for many hours in `qmesh status`. Asking the next in key order means that
-of any two vouchers one asks the other.
+A quorum of the nearest keys would have left half the sites unheard for many hours in `qmesh status`. I first asked the next in key order, so that
+of any two vouchers one asks the other, and counted a question as news of its sender. But a question can be replayed, and a voucher with a dead downlink
+still asks (`TestASiteThatOnlyAsksIsNotShownAsHeard`). Rounds now take the others in turn, so each answers within 4.6 hours. Renewals then came to 9.1.
 
 Confirming less often is the one step with a price. A site that is cut off at the worst moment keeps 44.3 hours of a 48-hour lease, where it kept 45.1.
 The most that a lease can last is unchanged, and so is the age that a device takes as usual, and with it what a liar can take away.
