@@ -185,7 +185,7 @@ func TestSearchesForDeadPeersLeaveTheUplinkFree(t *testing.T) {
 	m.deliver(a, b)
 	time.Sleep(3 * time.Second)
 	rate := (searching() - before) / time.Since(start).Seconds()
-	if t.Logf("searches take %.0f bytes a second", rate); rate > 10_000 {
+	if t.Logf("searches take %.0f bytes a second", rate); rate > 6000 {
 		t.Error("that is too much of a thin uplink")
 	}
 }
@@ -203,10 +203,19 @@ func TestHousekeepingForDeadPeersDoesNotStarveALiveOne(t *testing.T) {
 		m.every(200*time.Millisecond, func() { a.Send(d.key, path.Replica, nil) })
 	}
 	time.Sleep(3 * time.Second)
-	before, start := m.UplinkTraffic(1).Out, time.Now()
+	before, seen, start := m.UplinkTraffic(1).Out, len(a.tap.history()), time.Now()
 	m.deliver(a, b)
 	time.Sleep(3 * time.Second)
-	if rate := float64(m.UplinkTraffic(1).Out-before) / time.Since(start).Seconds(); rate > 10_000 {
+	sent := a.tap.history()[seen:]
+	spent := float64(m.UplinkTraffic(1).Out - before)
+	// This test's own messages go to a dead peer's relay once its record is known, and are no part of a search.
+	const emptyRelayed, headers = 9 + 62, 28
+	for _, d := range sent {
+		if len(d.data) == emptyRelayed && d.data[0] == 0x14 {
+			spent -= emptyRelayed + headers
+		}
+	}
+	if rate := spent / time.Since(start).Seconds(); rate > 6000 {
 		t.Errorf("searches take %.0f bytes a second", rate)
 	}
 }
