@@ -81,7 +81,7 @@ Batches that kept only scenarios with a reseat then found more.
 | An old approval started a second motion behind a saved confirmation. With one of three admins lost it could be neither finished nor recalled. Holding back only in the sitting that confirmed was not enough | that takes a new `reseat` command (`TestOnlyANewCommandReseatsBehindASavedReseat`) |
 | Four of nine signed a motion after a cheat's entry that no device kept. Nobody could place the motion, so nobody could recall it | the vote record keeps what a motion adopts (`motion-after-an-entry-that-no-device-holds`) |
 
-## The last two stalls
+## Two stalls behind motions
 
 | seed, at 6dabbc0 | cause | fix |
 |---|---|---|
@@ -96,6 +96,11 @@ stopped that way, once in 100,000 (`spare-motion-after-a-rival-motion`).
 
 The second looked like a tangle of rival reseats and a freeze, and needed neither. One admin of three could stop the log for good without signing twice. Judging the
 label by who voted for the holders fails on paper, since one honest proposer and one cheat look the same either way round.
+
+## A newcomer who never voted
+
+In seed 21157698 at 3b72a00 the only safe reseat followed an unsaved thaw that brought in a new admin. The others gave that motion up before the newcomer's turn. The newcomer's tool
+then chose a parent after which it was no admin, so it never voted and went on counting as absent. It now prefers a parent where it can vote. Only the seed showed this, and it has no script.
 
 ## Excuses
 
