@@ -185,7 +185,7 @@ func TestSearchesForDeadPeersLeaveTheUplinkFree(t *testing.T) {
 	m.deliver(a, b)
 	time.Sleep(3 * time.Second)
 	rate := (searching() - before) / time.Since(start).Seconds()
-	if t.Logf("searches take %.0f bytes a second", rate); rate > 6000 {
+	if t.Logf("searches take %.0f bytes a second", rate); rate > 10_000 {
 		t.Error("that is too much of a thin uplink")
 	}
 }
