@@ -56,7 +56,7 @@ is about 200 tunnels, now gets 60%. Tried at 100% with 420 daemons, the run stil
 
 ## The third try: what a second costs, and not what a removal does
 
-On 32 slower cores `burst` still failed, with 78 to 98 removals signed in time. Half of a fast machine (`taskset -c 0-15`) behaves much the same, so I worked there, with `perf` and with counters on every kind of message and timer.
+On 32 slower cores `burst` still failed, with 55 to 98 removals signed in time, in eight runs of nine. Half of a fast machine (`taskset -c 0-15`) behaves much the same, so I worked there, with `perf` and with counters on every kind of message and timer.
 
 An admin's command used about 20 ms of processor time and took 400. The wait was spread over all its phases: starting, reading the ledger, signing, importing, even exiting. It was the run queue,
 so nothing in the command could mend it. And the load feeds itself. Slow admins sign one or two removals a second, and at that rate "one batch a second" saves almost nothing, which keeps them slow.
@@ -81,10 +81,10 @@ I counted those on the left with the 3 s batches and syncs already in, and those
 | on 14 cores, with no flood of secrets: syncs held for 1 s, and for 3 s | mean command 413 and 355 ms | 526, 2,452 and 321, 1,661 ms |
 
 I wanted to keep the sync at 1 s, since a power cut in the meantime loses the order until the device next meets a peer. With room to spare it costs nothing. But on the slower machine that build
-took 33, 43 and over 66 s, the last while its host was busy, and the one with 3 s and no flood of secrets took 27, 34 and 35 s. Nothing is reported as saved before it is, and the first eight in a row still sync at once.
+took 33, 43 and over 66 s, the last while its host was busy, and the one with 3 s and no flood of secrets took 27, 34 and 35 s, and at cf2fcae 35, 43 and 52 s on a busier host. Nothing is reported as saved before it is, and the first eight in a row still sync at once.
 
 Two guesses were wrong. I took the disk for the cause, since it was writing 110 MB a second, but a command's own syncs were only a fifth to two fifths of its time. And I suspected that laptops were
 being taken for desks and sent everything at once. Only the three real desks were.
 
-**The cut-off did not improve much.** Its worst stayed between 1.1 and 1.8 s, against 1.2 to 2.5 s and once 7 s, and its median rose. Each admin starts the next command as soon as the last ends, so whatever is saved goes into more removals a second,
+**The cut-off did not improve.** Its worst was 1.1 to 2.4 s, against 1.2 to 2.6 s and once 7 s. Its median rose from 130–350 ms to 270–750. Each admin starts the next command as soon as the last ends, so whatever is saved goes into more removals a second,
 and the processors stay full. A gateway then needs ten times a laptop's share of them and gets the same. What is left is mostly the price of waking: the Go scheduler and its monitor thread are over a quarter of the profile.
