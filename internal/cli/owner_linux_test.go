@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -11,6 +12,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"qmesh/internal/api"
 )
 
 // A user runs commands as real processes, in a directory that everyone can write to.
@@ -63,8 +66,11 @@ func (u user) found() *os.Process {
 	}
 	u.t.Cleanup(func() { _ = up.Wait() }) // killed with the test's context
 	for range 3000 {
-		if exists(filepath.Join(u.dir, "state", "api.sock")) {
-			break
+		// The socket's file is there a moment before the daemon listens on it.
+		if client, err := api.Dial(filepath.Join(u.dir, "state")); err == nil {
+			if _, err := client.Status(u.t.Context()); err == nil {
+				break
+			}
 		}
 		time.Sleep(10 * time.Millisecond)
 	}
@@ -96,7 +102,7 @@ func TestOnlyTheOwnerReachesADevice(t *testing.T) {
 	// Each file guards itself too, should somebody open up the directory.
 	chmod(t, filepath.Join(owner.dir, "state"), 0o755)
 	refused(commands...)
-	if err := daemon.Kill(); err != nil {
+	if err := errors.Join(daemon.Kill(), unix.Waitid(unix.P_PID, daemon.Pid, new(unix.Siginfo), unix.WEXITED|unix.WNOWAIT, nil)); err != nil {
 		t.Fatal(err)
 	}
 	refused(append(commands, "up --userspace --listen 127.0.0.1:0")...)
