@@ -40,6 +40,7 @@ func randomHistory(t *testing.T, seed uint64) (rounds int) {
 	sites := []*chain.Ledger{w.mesh, w.mesh.Clone(), w.mesh.Clone()}
 	// saved maps each change that was ever saved to those before it in its chain.
 	saved := map[wire.Hash][]wire.Hash{}
+	removals := map[wire.Hash][]wire.Key{}
 	for step := range 10 + r.IntN(12*n) {
 		admin, at := 1+r.IntN(n), sites[r.IntN(len(sites))]
 		w.stalled = r.IntN(3) > 0
@@ -50,6 +51,11 @@ func randomHistory(t *testing.T, seed uint64) (rounds int) {
 		act(w, r, s, step)
 		_ = w.finish(s, at, signer.Options{Again: r.IntN(25) == 0})
 		for _, node := range at.Nodes() {
+			for _, c := range node.Changes {
+				if c.OnlyRemoves() {
+					removals[c.ID()] = c.Remove
+				}
+			}
 			for p := at.Node(node.Header.Parent); node.Saved && p != nil; p = at.Node(p.Header.Parent) {
 				for _, id := range node.IDs {
 					saved[id] = append(saved[id], p.IDs...)
@@ -71,7 +77,7 @@ func randomHistory(t *testing.T, seed uint64) (rounds int) {
 		}
 	}
 	w.expect()
-	checkLanded(w, saved)
+	checkLanded(w, saved, removals)
 	return rounds
 }
 
@@ -95,9 +101,11 @@ func act(w *world, r *rand.Rand, s *signer.Session, step int) {
 	}
 }
 
-// checkLanded checks that each saved change is in the log once, and in its order.
-func checkLanded(w *world, saved map[wire.Hash][]wire.Hash) {
+// checkLanded checks that each saved change is in the log once, and in its order. A removal
+// that admins set aside (A4) is logged from its order, under another id, so its keys must be there.
+func checkLanded(w *world, saved map[wire.Hash][]wire.Hash, removals map[wire.Hash][]wire.Key) {
 	var log []wire.Hash
+	var gone []wire.Key
 	for position := range w.mesh.Head().Header.Position + 1 {
 		record, _ := w.mesh.Record(position)
 		body, err := record.Entry.Open()
@@ -106,12 +114,16 @@ func checkLanded(w *world, saved map[wire.Hash][]wire.Hash) {
 			if slices.Contains(log, c.ID()) {
 				w.Fatalf("%s landed twice", c.ID().Short())
 			}
-			log = append(log, c.ID())
+			log, gone = append(log, c.ID()), append(gone, c.Remove...)
 		}
+	}
+	relogged := func(id wire.Hash) bool {
+		keys := removals[id]
+		return !slices.Contains(log, id) && len(keys) > 0 && !slices.ContainsFunc(keys, func(key wire.Key) bool { return !slices.Contains(gone, key) })
 	}
 	for id, earlier := range saved {
 		at := slices.Index(log, id)
-		if at < 0 || slices.ContainsFunc(earlier, func(e wire.Hash) bool { return !slices.Contains(log[:at], e) }) {
+		if !relogged(id) && (at < 0 || slices.ContainsFunc(earlier, func(e wire.Hash) bool { return !slices.Contains(log[:at], e) && !relogged(e) })) {
 			w.Fatalf("saved change %s was lost or reordered: it is at %d", id.Short(), at)
 		}
 	}
