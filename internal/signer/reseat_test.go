@@ -3,6 +3,7 @@ package signer_test
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 
 	"qmesh/internal/chain"
@@ -274,6 +275,25 @@ func TestACopyDoesNotRelabelAChange(t *testing.T) {
 			t.Errorf("proposed as a reseat: %v, shown as one: %v", reseat, got)
 		}
 	}
+}
+
+// The others have left a motion after the entry that brings admin10 in. Until admin10 votes, they count it as absent.
+func TestANewcomerMovesWhereItCanVote(t *testing.T) {
+	w := bereft(t, 9)
+	w.propose(1, w.mesh, roster.Change{AddAdmins: []roster.Admin{w.org.Admin("admin10")}})
+	joining, s := w.mesh.Nodes()[0], w.begin(2, w.mesh)
+	item, err := s.Prepare(signer.Proposal{Change: s.Reseating([]wire.Key{w.org.Key("clinic-1-device-1")}), Reseat: true})
+	w.must(err)
+	body := chain.Body{Changes: []roster.Change{item.Change()}}
+	left := joining.Extend(chain.Header{Slot: chain.Slot{Term: 1}, Reseat: true}, body)
+	later := w.org.Head.Extend(chain.Header{Slot: chain.Slot{Term: 2}, Reseat: true}, body)
+	_, err = w.mesh.Add(chain.Bundle{Records: []chain.Record{w.org.Vote(left.Entry, w.key(1)), w.org.Vote(later.Entry, w.key(2), w.key(3), w.key(4), w.key(5))}})
+	w.must(err)
+	if err := w.tryApprove(10, w.mesh, ""); !slices.ContainsFunc(w.mesh.Nodes(), func(n *chain.Node) bool { return n.Voted(w.key(10).Public()) }) {
+		t.Fatalf("admin10 has not voted: %v\n%s", err, w)
+	}
+	w.persist(2, 3, 4, 5, 6, 7, 8, 9, 10)
+	w.expectReseated(true)
 }
 
 func BenchmarkReseatAfterLongQueues(b *testing.B) {
