@@ -24,9 +24,15 @@ type melee struct {
 	mu sync.Mutex
 	// told holds what a command said when it took an edit, or reported a change as saved.
 	told map[string]string
+	// removes holds the devices that an admin was shown for each removal.
+	removes map[string][]string
 }
 
-var reportedSaved = regexp.MustCompile(`(?m)^([0-9a-f]{12}): (?:cut off; its entry is )?(?:saved|accepted).*$`)
+var (
+	reportedSaved = regexp.MustCompile(`(?m)^([0-9a-f]{12}): (?:cut off; its entry is )?(?:saved|accepted).*$`)
+	shownRemoval  = regexp.MustCompile(`(?m)([0-9a-f]{12}):((?:;?\s+remove stock-\d+ for good)+)$`)
+	stockDevice   = regexp.MustCompile(`stock-\d+`)
+)
 
 // hear notes what an admin was told.
 func (m *melee) hear(r lab.Result) {
@@ -34,6 +40,9 @@ func (m *melee) hear(r lab.Result) {
 	defer m.mu.Unlock()
 	if r.Exit == 0 && r.Command.Args[0] == "edit" {
 		m.told[strings.TrimSpace(r.Stdout)] = fmt.Sprintf("%s at %s: %s", r.Command.Admin, r.Command.Device, r.Stderr)
+	}
+	for _, match := range shownRemoval.FindAllStringSubmatch(r.Stderr, -1) {
+		m.removes[match[1]] = stockDevice.FindAllString(match[2], -1)
 	}
 	for _, match := range reportedSaved.FindAllStringSubmatch(r.Stderr, -1) {
 		if m.told[match[1]] == "" {
@@ -81,7 +90,7 @@ func TestAdminsRaceWhileTheirDesksFail(t *testing.T) {
 		authority bool
 	}{{732101, false}, {732202, true}, {732303, true}} {
 		t.Run(fmt.Sprint(c.seed), func(t *testing.T) {
-			m := &melee{told: map[string]string{}, Lab: labtest.Start(t, fmt.Sprintf(`{seed: %d, duration: 42s,
+			m := &melee{told: map[string]string{}, removes: map[string][]string{}, Lab: labtest.Start(t, fmt.Sprintf(`{seed: %d, duration: 42s,
 				sites: [{name: clinic, count: 7, devices: 3}, {name: stock, devices: 20, no_gateway: true}],
 				devices: [{on: stock, off: true}], traffic: [{kind: probes, from: "clinic*", every: 250ms}],
 				random: [
@@ -131,14 +140,20 @@ func (m *melee) judge(t *testing.T) {
 	if err := json.Unmarshal([]byte(m.Run("clinic1-gateway", "log", "--all", "--json")), &entries); err != nil {
 		t.Fatal(err)
 	}
-	logged := map[string]int{}
+	logged, removed := map[string]int{}, map[string]bool{}
 	for _, entry := range entries {
 		for _, change := range entry.Changes {
 			logged[change.ID.String()[:12]]++
+			for _, device := range change.Removed {
+				removed[device] = true
+			}
 		}
 	}
 	for id, told := range m.told {
-		if logged[id] != 1 {
+		// An opener may log a removal's order together with others, under another id (A4).
+		devices := m.removes[id]
+		merged := logged[id] == 0 && len(devices) > 0 && !slices.ContainsFunc(devices, func(d string) bool { return !removed[d] })
+		if logged[id] != 1 && !merged {
 			t.Errorf("the log holds this change %d times: %s", logged[id], told)
 		}
 	}
