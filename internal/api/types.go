@@ -97,7 +97,7 @@ type Site struct {
 	Devices int    `json:"devices"`
 	// Heard is how many seconds ago the voucher last answered, or nil if it has not.
 	Heard *float64 `json:"heard"`
-	// LeaseLeft is the longest, in seconds, that its site's leases can last if it has been cut off since.
+	// LeaseLeft is the longest, in seconds, that its site's leases can last if it is cut off. Only a voucher knows it.
 	LeaseLeft *float64 `json:"lease_left"`
 }
 

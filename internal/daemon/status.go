@@ -8,10 +8,12 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"qmesh/internal/api"
 	"qmesh/internal/chain"
 	"qmesh/internal/clock"
+	"qmesh/internal/lease"
 	"qmesh/internal/replica"
 	"qmesh/internal/roster"
 	"qmesh/internal/signer"
@@ -23,14 +25,14 @@ import (
 // Status implements api.Service.
 func (d *Daemon) Status(context.Context) (api.Status, error) {
 	var v *view.View
-	heard := map[wire.Key]float64{}
+	heard := map[wire.Key]time.Duration{}
 	s, err := ask(d, func(r *replica.Replica, now clock.Time) (api.Status, error) {
 		v = d.View()
 		for _, key := range v.Roster.Authority().Vouchers {
 			if at, ok := r.Heard(key); key == v.Self {
 				heard[key] = 0
 			} else if ok {
-				heard[key] = (now.Boot - at).Seconds()
+				heard[key] = now.Boot - at
 			}
 		}
 		return d.replicaStatus(r, v, now), nil
@@ -92,7 +94,7 @@ func describeLedger(s *api.Status, l *chain.Ledger) {
 	}
 }
 
-func (d *Daemon) describeMembership(s *api.Status, v *view.View, heard map[wire.Key]float64) {
+func (d *Daemon) describeMembership(s *api.Status, v *view.View, heard map[wire.Key]time.Duration) {
 	r, a := v.Roster, v.Roster.Authority()
 	s.Name, s.Key, s.Log, s.Running = d.id.Name, v.Self, d.id.Invitation.Log, d.mesh != nil
 	s.Removed, s.Voucher, s.Barred = v.IsBarred(v.Self), v.IsVoucher(v.Self), names(r, slices.Collect(maps.Keys(v.Barred)))
@@ -122,7 +124,10 @@ func (d *Daemon) describeMembership(s *api.Status, v *view.View, heard map[wire.
 		if m, ok := v.Member(key); ok {
 			site := api.Site{Network: m.Networks[0], Voucher: m.Name, Devices: homes[m.Networks[0]]}
 			if ago, ok := heard[key]; ok {
-				site.Heard, site.LeaseLeft = &ago, new(max(a.Lease.Seconds()-ago, 0))
+				site.Heard = new(ago.Seconds())
+				if s.Voucher { // any other device hears from a voucher only by chance
+					site.LeaseLeft = new(lease.LeftAtMost(a.Lease, ago).Seconds())
+				}
 			}
 			s.Sites = append(s.Sites, site)
 		}

@@ -101,3 +101,20 @@ func TestASiteThatOnlyAsksIsNotShownAsHeard(t *testing.T) {
 		t.Errorf("a site that has been cut off for a day was last heard %v ago", g.now().Boot-at)
 	}
 }
+
+func TestNoLeaseOutlastsWhatAnotherSiteShowsForIt(t *testing.T) {
+	const sites = 40
+	w := newWorld(t, sites, 3, long)
+	here := w.gateway(1)
+	w.Run(long / 4)
+	for range 144 {
+		w.Run(10 * time.Minute)
+		for site := 2; site <= sites; site++ {
+			heard, _ := here.keeper.Heard(w.gateway(site).key)
+			laptop := w.laptop(site)
+			if left, shown := laptop.keeper.Status(laptop.now()).Left, LeftAtMost(long, here.now().Boot-heard); left > shown {
+				t.Fatalf("site %d, if cut off now, has %v left and is shown with %v", site, left, shown)
+			}
+		}
+	}
+}

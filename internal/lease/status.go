@@ -121,3 +121,9 @@ func (k *Keeper) Heard(voucher wire.Key) (at time.Duration, ok bool) {
 	at = max(k.confirm.answers.at(voucher), k.holder.grants.at(voucher))
 	return at, at != longAgo
 }
+
+// LeftAtMost bounds the leases at a site that is cut off, whose voucher was heard ago. Rounds
+// take the vouchers in turn, so it may have gone on renewing for an eighth of a lease after that.
+func LeftAtMost(length, ago time.Duration) time.Duration {
+	return min(max(length+length/8-ago, 0), length)
+}
