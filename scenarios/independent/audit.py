@@ -83,6 +83,10 @@ class Run:
         self.moments = self.replay(events)
         self.removed = {e["peer"] for e in self.of["barred"]} & set(self.devices)
         self.honest = set(self.devices) - self.moments[-1].stolen - self.removed
+        self.orders = collections.defaultdict(list)  # who had each on disk, from when and until when
+        for e in self.of["saved"]:
+            if "peer" in e:
+                self.orders[e["peer"]].append((e["device"], e["at"], self.disk_lasts(e["device"], e["at"])))
         self.final = {e["device"]: e["sample"] for e in self.of["sampled"] if e["sample"].get("label") == "final"}
 
     def follow_log(self):
@@ -210,6 +214,20 @@ def landed(run):
         yield None if any(name.startswith(change) for name in logged) else f"an admin was told that {change} was saved, and the log lacks it"
 
 
+def order(run):
+    """A change that was reported saved is logged before one proposed a second later within reach of that desk. Removals may move (A4)."""
+    place = {name[:12]: i for i, name in enumerate(name for e in run.of["listed"] for name in e.get("names", ()))}
+    changes = {change for change, c in run.proposals.items() if change in place and c["args"][0] != "remove"}
+    ran = [(e, e["command"]) for e in run.of["ran"]]
+    for first in sorted(changes):
+        saved = next((e for e, c in ran if f"{first}: saved" in c.get("stderr", "")), None)
+        for e, c in ran if saved else ():
+            later = c.get("stdout", "").strip()
+            if later in changes and run.proposals[later] is c and c["began"] > saved["at"] + 1 and all(
+                    e["device"] in m.connected([saved["device"]], run.members(m) - m.rogue) for m in run.during(saved["at"], saved["at"] + 1)):
+                yield None if place[first] < place[later] else f"{c['args']} overtook {run.proposals[first]['args']}, which was saved"
+
+
 def quorum(run):
     """Before anyone accepted a change, enough of the admins then in office had approved it."""
     for e in run.of["listed"]:
@@ -284,8 +302,7 @@ def rules(run):
 
 def holders(run, key, moment):
     """The devices that held the order against key on disk, and had kept that disk."""
-    return {e["device"] for e in run.of["saved"] if e.get("peer") == key and e["at"] < moment.until and not any(
-        effect(o) == "disk-lost" and e["at"] < o["at"] < moment.until for o in run.by[e["device"]])}
+    return {device for device, since, lost in run.orders[key] if since < moment.until <= lost}
 
 
 def cut_off(run):
@@ -364,6 +381,16 @@ def reopens(run):
                 since = None
 
 
+def fresh(run):
+    """If L exceeds 40 minutes, a device that has been in touch with Q honest vouchers for 35 s has 92% of it left."""
+    for e in run.of["ran"]:
+        if e["command"]["args"] == ["status", "--json"]:
+            left = float(re.search(r'"lease_left": ?([\d.]+)', e["command"]["stdout"])[1])  # the record cuts long output short
+            lease = run.known(e["device"], e["at"]).lease
+            if lease > 2400 and all(run.vouched(e["device"], m) for m in run.during(e["at"] - REOPEN, e["at"])):
+                yield None if 0.92 * lease <= left <= lease else f"{e['device']} had {left:.0f}s of {lease:.0f}s left at {e['at']:.1f}s"
+
+
 def receipts(run):
     """A receipt is from a device that had saved the order, all in reach give one, and the rest lapse by the time named."""
     for e in run.of["ran"]:
@@ -416,7 +443,7 @@ def read(name):
 
 def main():
     run, failed = Run(*read(sys.argv[1])), False
-    for rule in (chain, landed, quorum, standing, agree, flowing, rules, cut_off, returns, lapse, reopens, receipts, resume):
+    for rule in (chain, landed, order, quorum, standing, agree, flowing, rules, cut_off, returns, lapse, reopens, fresh, receipts, resume):
         cases = list(rule(run))
         breaches = [case for case in cases if case]
         failed |= bool(breaches)

@@ -43,6 +43,12 @@ def retell(events, old, new):
         c["stdout"] = c["stdout"].replace(old, new, 1)
 
 
+def swap_leases(events):
+    ids = tuple(c["stdout"].strip() for c in commands(events, "set"))
+    a, b = (e for e in find(events, kind="listed") if any(name.startswith(ids) for name in e.get("names", ())))
+    a["names"], b["names"] = b["names"], a["names"]
+
+
 def answer_all(events):
     for e in find(events, kind="transferred"):
         e["transfer"]["got"] = "a hash"
@@ -52,6 +58,7 @@ def answer_all(events):
 CASES = [
     ("chain", "reseat", "a device accepts another entry", lambda ev: find(ev, kind="accepted", device="clinic2-4")[-1].update(hash="0")),
     ("landed", "new-guard", "an approved change is not logged", lambda ev: find(ev, kind="listed")[-1].update(names=[])),
+    ("order", "backlog", "two saved changes swap places", swap_leases),
     ("quorum", "new-guard", "a retired admin makes up the number", lambda ev: relabel(ev, "remove", "admin14", "admin1")),
     ("quorum", "reseat", "six admins reseat", lambda ev: relabel(ev, "reseat", "admin3", "admin4")),
     ("standing", "new-guard", "a device keeps an old admin",
@@ -65,10 +72,12 @@ CASES = [
     ("returns", "stampede", "a sleeper hears a thief", lambda ev: hear(ev, "ward1-2", "ward1-17", 41)),
     ("lapse", "reseat", "a probe passes before the reseat", lambda ev: hear(ev, "clinic2-4", "clinic2-5", 40)),
     ("reopens", "deputies", "a false wait holds a device for good", lambda ev: drop(ev, find(ev, kind="leased", device="ward1-1"))),
+    ("fresh", "bare-quorum", "a connected device has 91% left", lambda ev: commands(ev, "status")[-1].update(stdout='{"lease_left": 2240}')),
     ("receipts", "receipts", "a silent device is said to have signed", lambda ev: retell(ev, '"signed":[', '"signed":["silent-2",')),
     ("receipts", "receipts", "a device in reach is left out", lambda ev: retell(ev, '"clinic6-2",', "")),
     ("receipts", "receipts", "a lease outlasts the time named", lambda ev: hear(ev, "silent-1", "silent-2", 75)),
     ("resume", "stampede", "a restart forgets an entry", lambda ev: find(ev, kind="started", device="ward1-4")[-1]["sample"].update(position=0)),
+    ("resume", "mid-burst", "a power cut loses a saved order", lambda ev: hear(ev, "ward1-5", "ward1-11", 36)),
 ]
 
 
