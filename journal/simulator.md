@@ -143,7 +143,9 @@ A review found that fix incomplete: a motion still outranked the order inside an
 The order of carried changes went by slots alone, so that every voter worked out the same. One admin could then reverse two saved changes with entries that
 nobody else signed, and leave no evidence. The simulator could not see it, since it checks no order in a run with a cheat. `TestOneAdminCannotReorderSavedChanges` failed in 4 of its 6 cases.
 
-Entries that the voter knows to be saved now come first. Views matter only where entries disagree, and views converge, so this costs a round at worst.
+Entries that the voter knows to be saved now come first. Views matter only where entries disagree, and views converge, so I expected this to cost a round at worst.
+One run in the next 250,000 (seed 23051153 at f958523) stopped for good. An admin had proposed an opener before hearing that an entry was saved. The other two refused it, and it went on waiting
+for them, since nothing in the ledger showed that they could not sign. An admin now judges the order of its own openers again each time, and gives up one that has proved wrong.
 
 That leaves an entry that is saved where none of the opener's voters has seen it. Say that a voted for x and then y, b for y and then x, and the third admin is silent.
 That one may have completed either chain.

@@ -85,3 +85,41 @@ func TestOneAdminCannotCrowdOutAnOpener(t *testing.T) {
 		})
 	}
 }
+
+// Admin2 opens a term before it hears that the entries were saved, and so follows admin1's order.
+// The others then refuse its opener, and a bare quorum is left.
+func TestAnAdminGivesUpAnOpenerThatProvesOutOfOrder(t *testing.T) {
+	w := newWorld(t, 9, 0)
+	o, site := w.org, w.mesh.Clone()
+	w.approve(w.mesh, w.propose(2, w.mesh, w.add("sealed")), 3, 4, 5, 6)
+	head, x, y := w.mesh.Head(), w.add("x"), w.add("y")
+	saved := site.Head().Extend(chain.Header{Slot: chain.Slot{Term: 2}, Lists: []wire.Hash{head.Hash}}, chain.Body{Changes: []roster.Change{head.Changes[0], x, y}})
+	forged := head.Extend(chain.Header{Slot: chain.Slot{Term: 1}}, chain.Body{Changes: []roster.Change{y, x}})
+	hear := func(l *chain.Ledger, records ...chain.Record) {
+		_, err := l.Add(chain.Bundle{Records: records})
+		w.must(err)
+	}
+	hear(w.mesh, o.Vote(saved.Entry, w.key(7)), o.Vote(forged.Entry, w.key(1)))
+	apart := w.mesh.Clone()
+	hear(w.mesh, o.Vote(saved.Entry, w.key(5), w.key(6), w.key(8), w.key(9)))
+	sign := func(admin int, at *chain.Ledger, options signer.Options) {
+		s := w.begin(admin, at)
+		w.must(s.Approve(s.Survey().Waiting...))
+		w.must(w.finish(s, at, options))
+	}
+	for _, admin := range []int{3, 4, 5, 6} {
+		sign(admin, w.mesh, signer.Options{})
+	}
+	for _, n := range w.mesh.Nodes() {
+		if apart.Node(n.Hash) == nil {
+			hear(apart, chain.Record{Entry: n.Entry, Votes: n.Votes})
+		}
+	}
+	sign(2, apart, signer.Options{})
+	w.sync(apart)
+	w.persist(2, 3, 4, 5, 6)
+	w.expect("x", "y")
+	if ids := w.mesh.Head().IDs; !slices.Equal(ids, []wire.Hash{x.ID(), y.ID()}) {
+		t.Errorf("x is %s, and the order is %v", x.ID(), ids)
+	}
+}
