@@ -56,28 +56,42 @@ func verifyLedger(b chain.Bundle, verified []wire.Hash) (l *chain.Ledger, seen [
 // after running read again with the real scheme, so that read can name the object.
 func checkAside(known func([]wire.Claim) bool, read func(wire.Scheme)) (good bool) {
 	var checks errgroup.Group
-	checks.SetLimit(runtime.GOMAXPROCS(0))
+	batches := make(chan []wire.Claim, batchesAhead)
+	for range runtime.GOMAXPROCS(0) {
+		checks.Go(func() (err error) {
+			for claims := range batches {
+				if err == nil && !(wire.Scope{}).Verify(claims...) {
+					err = wire.ErrForged
+				}
+			}
+			return err
+		})
+	}
+	var batch []wire.Claim
 	reading := true
 	read(func(claims []wire.Claim) bool {
 		if !reading {
 			return wire.Scope{}.Verify(claims...)
 		}
 		if !known(claims) {
-			checks.Go(func() error {
-				if !(wire.Scope{}).Verify(claims...) {
-					return wire.ErrForged
-				}
-				return nil
-			})
+			if batch = append(batch, claims...); len(batch) >= leastBatch {
+				batches <- batch
+				batch = nil
+			}
 		}
 		return true
 	})
 	reading = false
+	batches <- batch
+	close(batches)
 	if good = checks.Wait() == nil; !good {
 		read(nil)
 	}
 	return good
 }
+
+// Among leastBatch others, a signature takes half the time that it would alone.
+const leastBatch, batchesAhead = 32, 64
 
 func digestClaims(claims []wire.Claim) wire.Hash {
 	h := sha256.New()

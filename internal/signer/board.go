@@ -25,10 +25,10 @@ type board struct {
 	// undoable finds a held change by the nonce of the change that would undo it.
 	undoable map[[8]byte]*held
 	frozen   bool
+	unlogged []wire.Key // in order
 
 	// A long queue would make these cost its square if they were not remembered.
 	removals func() []chain.Removal
-	unlogged func() []wire.Key
 	lines    map[*chain.Node][]*chain.Node
 	hopeful  map[*chain.Node]bool
 	denied   map[wire.Hash][]wire.Key
@@ -47,12 +47,10 @@ func (h *held) reseat() bool { return h.Reseat && len(h.AddVouchers)+len(h.DropV
 func read(l *chain.Ledger, known names) *board {
 	head := l.Head()
 	b := &board{
-		l: l, names: known, head: head, lock: head, bar: head.Header.Slot, frozen: l.Frozen(),
+		l: l, names: known, head: head, lock: head, bar: head.Header.Slot,
 		nodes: l.Nodes(), tops: map[wire.Key]chain.Slot{},
 	}
 	b.held, b.undoable = make(map[wire.Hash]*held, len(b.nodes)), make(map[[8]byte]*held, len(b.nodes))
-	b.removals, b.unlogged = sync.OnceValue(l.Removals), sync.OnceValue(l.Unlogged)
-	b.lines, b.hopeful, b.denied = map[*chain.Node][]*chain.Node{}, map[*chain.Node]bool{}, map[wire.Hash][]wire.Key{}
 	if lock := l.Lock(); lock != nil {
 		if n := l.Node(lock.Ballot.Target.Hash); n != nil && n.Roster != nil {
 			b.lock = n
@@ -62,27 +60,39 @@ func read(l *chain.Ledger, known names) *board {
 	for _, n := range b.nodes {
 		b.note(n)
 	}
+	b.count(b.nodes...)
 	return b
 }
 
-func (b *board) note(n *chain.Node) {
-	saved := n.Saved && !n.Void
-	if saved {
+// count takes in the votes on some of the board's entries, which come by slot.
+func (b *board) count(nodes ...*chain.Node) {
+	b.frozen, b.unlogged, b.removals = b.l.Frozen(), b.l.Unlogged(), sync.OnceValue(b.l.Removals)
+	b.lines, b.hopeful, b.denied = map[*chain.Node][]*chain.Node{}, map[*chain.Node]bool{}, map[wire.Hash][]wire.Key{}
+	for _, n := range nodes {
+		for _, v := range n.Votes {
+			b.tops[v.Admin] = higher(b.tops[v.Admin], n.Header.Slot)
+		}
+		if !n.Saved || n.Void {
+			continue
+		}
 		b.bar = higher(b.bar, n.Header.Slot)
-		if n.Roster != nil && b.extends(n, b.lock) && above(n.Header.Slot, b.tip.Header.Slot) {
+		if n.Roster != nil && above(n.Header.Slot, b.tip.Header.Slot) && (b.extends(n, b.tip) || b.extends(n, b.lock)) { // the tip is nearer
 			b.tip = n
 		}
+		for _, id := range n.IDs {
+			b.held[id].saved = true
+		}
 	}
-	for _, v := range n.Votes {
-		b.tops[v.Admin] = higher(b.tops[v.Admin], n.Header.Slot)
-	}
+}
+
+func (b *board) note(n *chain.Node) {
 	for i, id := range n.IDs {
 		h := b.held[id]
 		if h == nil {
 			h = &held{named: b.names.of(&n.Changes[i], id)}
 			b.held[id], b.undoable[h.undo], b.order = h, h, append(b.order, h)
 		}
-		h.holders, h.saved = append(h.holders, n), h.saved || saved
+		h.holders = append(h.holders, n)
 	}
 }
 

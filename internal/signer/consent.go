@@ -100,7 +100,7 @@ func (s *Session) allowed(c *roster.Change, id wire.Hash) bool {
 	if _, ok := s.approved[id]; ok || (s.held[id] != nil && s.held[id].saved) {
 		return true
 	}
-	return s.names.of(c, id).removal && every(c.Remove, func(key wire.Key) bool { return s.doomed[key] || removed(s.head.Roster, key) })
+	return s.names.of(c, id).removal && every(c.Remove, func(key wire.Key) bool { return s.doomed(key) || removed(s.head.Roster, key) })
 }
 
 func (s *Session) reseats(id wire.Hash) bool { return s.approved[id].Reseat }
@@ -120,7 +120,7 @@ func (s *Session) errUndroppable(c *roster.Change) error {
 
 // unsigned reports whether any of some keys has neither this admin's signature nor a quorum's against it.
 func (s *Session) unsigned(keys []wire.Key) bool {
-	return !every(keys, func(key wire.Key) bool { return s.ordered[key] || removed(s.head.Roster, key) })
+	return !every(keys, func(key wire.Key) bool { return s.ordered()[key] || removed(s.head.Roster, key) })
 }
 
 // signedRemovals returns the unlogged keys whose removal this admin has signed.

@@ -72,11 +72,11 @@ func (s *Session) signOrders() error {
 		if err != nil {
 			return errKey{err}
 		}
-		if err := s.send(s.l, chain.Bundle{Orders: []chain.Order{order}}); err != nil {
+		if _, err := s.send(s.l, chain.Bundle{Orders: []chain.Order{order}}); err != nil {
 			return err
 		}
 		s.Record.Orders = append(s.Record.Orders, order)
-		maps.Copy(s.ordered, setOf(order.Keys))
+		maps.Copy(s.ordered(), setOf(order.Keys))
 	}
 	return nil
 }
@@ -198,7 +198,7 @@ func (s *Session) wanted(after *chain.Node) (changes []*named, ordered []wire.Ke
 			want(h.named, false)
 		}
 	}
-	return changes, filter(s.unlogged(), stays)
+	return changes, filter(s.unlogged, stays)
 }
 
 // missing returns the wanted changes that a line lacks, and whether an entry is needed.
@@ -281,7 +281,9 @@ func (s *Session) vote(e chain.Entry) error {
 	if err != nil {
 		return errKey{err}
 	}
-	if err := s.send(s.l, chain.Bundle{Records: []chain.Record{{Entry: e, Votes: []chain.Vote{v}}}}); err != nil {
+	held := s.l.Node(v.Entry)
+	news, err := s.send(s.l, chain.Bundle{Records: []chain.Record{{Entry: e, Votes: []chain.Vote{v}}}})
+	if err != nil {
 		return err
 	}
 	s.Record.Votes = append(s.Record.Votes, Ballot{Entry: e, Vote: v})
@@ -292,6 +294,12 @@ func (s *Session) vote(e chain.Entry) error {
 		s.Record.keep(s.adopted(c.parent))
 	}
 	s.Record.trace(s.ancestry(c.parent))
-	s.look(s.l)
+	// A vote along a queue changes one entry. Reading them all each time would cost the queue's square.
+	if held != nil && above(e.Header.Slot, s.bar) && every(news.Saved, func(n *chain.Node) bool { return n == held }) {
+		s.count(held)
+		s.takeStock()
+	} else {
+		s.look(s.l)
+	}
 	return nil
 }

@@ -134,7 +134,7 @@ func (s *Session) addSecret(c *roster.Change) error {
 	}
 	vouchers := slices.Concat(s.tip.Roster.Authority().Vouchers, c.AddVouchers)
 	vouchers = filter(without(vouchers, slices.Concat(c.Remove, c.DropVouchers)), func(key wire.Key) bool {
-		return !s.doomed[key] && !s.l.Barred(key)
+		return !s.doomed(key) && !s.l.Barred(key)
 	})
 	envelope, err := wrap(s.l.Scope(), fresh, vouchers)
 	c.Secret = &envelope

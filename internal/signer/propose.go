@@ -110,7 +110,7 @@ func (s *Session) propose(parent *chain.Node, p chain.Proposal) error {
 	for _, r := range s.removals() {
 		p.Handover = append(p.Handover, r.Key)
 	}
-	ordered := filter(s.unlogged(), func(key wire.Key) bool { return !removed(parent.Roster, key) })
+	ordered := filter(s.unlogged, func(key wire.Key) bool { return !removed(parent.Roster, key) })
 	for i := range p.Changes {
 		ordered = without(ordered, p.Changes[i].Remove)
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 
 	"qmesh/internal/chain"
 	"qmesh/internal/roster"
@@ -36,9 +37,9 @@ type Session struct {
 	out       chain.Bundle
 	approvals []*named // Record.Approved
 	surveyed  *Situation
-	approved  map[wire.Hash]Approval // those of Record.Approved that may be signed now
-	doomed    map[wire.Key]bool      // the keys whose removal is approved or ordered
-	ordered   map[wire.Key]bool      // those that this admin or a quorum has signed against
+	approved  map[wire.Hash]Approval   // those of Record.Approved that may be signed now
+	unwanted  map[wire.Key]bool        // the keys that those remove
+	ordered   func() map[wire.Key]bool // the keys that this admin or a quorum has signed against
 	retiring  bool
 	moved     bool // this sitting has proposed a motion
 	insists   bool // this sitting has asked for a reseat by naming its vouchers
@@ -54,12 +55,12 @@ func (a Admin) Begin(l *chain.Ledger) *Session {
 	// What the ledger refuses here it has already, or cannot place.
 	for _, r := range a.Record.Adopts {
 		if l.Node(r.Entry.Header.Hash()) == nil {
-			_ = s.send(l, chain.Bundle{Records: []chain.Record{r}})
+			_, _ = s.send(l, chain.Bundle{Records: []chain.Record{r}})
 		}
 	}
 	for _, b := range a.Record.Votes {
 		if n := l.Node(b.Vote.Entry); n == nil || !n.Voted(s.self) {
-			_ = s.send(l, chain.Bundle{Records: []chain.Record{{Entry: b.Entry, Votes: []chain.Vote{b.Vote}}}})
+			_, _ = s.send(l, chain.Bundle{Records: []chain.Record{{Entry: b.Entry, Votes: []chain.Vote{b.Vote}}}})
 		}
 	}
 	for _, votes := range [][]chain.Vote{a.Record.HeadVotes, a.Record.MotionVotes} {
@@ -67,11 +68,11 @@ func (a Admin) Begin(l *chain.Ledger) *Session {
 			continue
 		}
 		if n := l.Node(votes[0].Entry); n != nil && !n.Saved {
-			_ = s.send(l, chain.Bundle{Records: []chain.Record{{Entry: n.Entry, Votes: votes}}})
+			_, _ = s.send(l, chain.Bundle{Records: []chain.Record{{Entry: n.Entry, Votes: votes}}})
 		}
 	}
 	for _, o := range a.Record.Orders {
-		_ = s.send(l, chain.Bundle{Orders: []chain.Order{o}})
+		_, _ = s.send(l, chain.Bundle{Orders: []chain.Order{o}})
 	}
 	s.board = &board{names: names{}}
 	s.listApprovals()
@@ -81,13 +82,13 @@ func (a Admin) Begin(l *chain.Ledger) *Session {
 
 // send adds the admin's signatures to the session's ledger and, if that takes
 // them, to the result.
-func (s *Session) send(l *chain.Ledger, b chain.Bundle) error {
+func (s *Session) send(l *chain.Ledger, b chain.Bundle) (chain.News, error) {
 	b.Log = s.out.Log
-	if _, err := l.Add(b); err != nil {
-		return err
+	news, err := l.Add(b)
+	if err == nil {
+		s.out.Records, s.out.Orders = append(s.out.Records, b.Records...), append(s.out.Orders, b.Orders...)
 	}
-	s.out.Records, s.out.Orders = append(s.out.Records, b.Records...), append(s.out.Orders, b.Orders...)
-	return nil
+	return news, err
 }
 
 func (s *Session) listApprovals() {
@@ -99,19 +100,30 @@ func (s *Session) listApprovals() {
 
 // look reads the ledger and the record again, after either has changed.
 func (s *Session) look(l *chain.Ledger) {
-	s.board, s.surveyed = read(l, s.names), nil
-	s.approved, s.doomed = make(map[wire.Hash]Approval, len(s.approvals)), setOf(s.unlogged())
-	s.ordered = setOf(slices.Concat(s.signedRemovals(), s.unlogged()))
-	s.retiring = s.votedToRetire()
+	s.board = read(l, s.names)
+	s.approved, s.unwanted = make(map[wire.Hash]Approval, len(s.approvals)), map[wire.Key]bool{}
 	for i, c := range s.approvals {
 		// A change older than the history in hand may have landed unseen, and must not land twice.
 		if c.removal || l.Fate(c.id, c.Base, s.head.Hash) == chain.Absent {
 			s.approved[c.id] = s.Record.Approved[i]
 			for _, key := range c.Remove {
-				s.doomed[key] = true
+				s.unwanted[key] = true
 			}
 		}
 	}
+	s.takeStock()
+}
+
+// takeStock works out again what depends on this admin's signatures.
+func (s *Session) takeStock() {
+	s.surveyed, s.retiring = nil, s.votedToRetire()
+	s.ordered = sync.OnceValue(func() map[wire.Key]bool { return setOf(slices.Concat(s.signedRemovals(), s.unlogged)) })
+}
+
+// doomed reports whether a key's removal is approved or ordered.
+func (s *Session) doomed(key wire.Key) bool {
+	_, ordered := slices.BinarySearchFunc(s.unlogged, key, wire.Key.Compare)
+	return ordered || s.unwanted[key]
 }
 
 // Roster returns the membership as it will be once every saved change, and

@@ -201,8 +201,8 @@ func (b *board) moot(h *held) bool {
 		return true
 	}
 	if rotates(h.Change) || slices.ContainsFunc(h.holders, func(n *chain.Node) bool {
-		owed := above(n.Header.Slot, b.head.Header.Slot) && !h.OnlyRemoves() && !n.Header.Reseat && !b.void(&n.Header) && !b.lost(&n.Header)
-		return n.Roster != nil || (n.Saved && !n.Void) || owed
+		return n.Roster != nil || (n.Saved && !n.Void) ||
+			above(n.Header.Slot, b.head.Header.Slot) && !h.OnlyRemoves() && !n.Header.Reseat && !b.void(&n.Header) && !b.lost(&n.Header)
 	}) {
 		return false
 	}
