@@ -3,8 +3,10 @@
 package api
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"io"
 
 	"qmesh/internal/view"
 	"qmesh/internal/wire"
@@ -34,6 +36,8 @@ type Service interface {
 	Invite(ctx context.Context) (string, error)
 	// Export returns signed objects as the contents of a file.
 	Export(ctx context.Context, what What) ([]byte, error)
+	// Stream is Export for a file that is too large to hold. The file is good until take returns.
+	Stream(ctx context.Context, what What, take func(file io.Reader, size int) error) error
 	// Import verifies signed objects, and returns once those it took are on disk.
 	Import(ctx context.Context, data []byte) (Outcome, error)
 
@@ -55,6 +59,17 @@ type Service interface {
 	AddPeer(ctx context.Context, addr string) (wire.Key, error)
 
 	Close() error
+}
+
+// Collect makes a Service's Export out of its Stream.
+func Collect(ctx context.Context, s Service, what What) (data []byte, err error) {
+	err = s.Stream(ctx, what, func(file io.Reader, size int) error {
+		whole := bytes.NewBuffer(make([]byte, 0, min(size, MaxImport)+bytes.MinRead))
+		_, err := whole.ReadFrom(file)
+		data = whole.Bytes()
+		return err
+	})
+	return data, err
 }
 
 // Watching opens every stream of events, so that a script knows that it will miss none.

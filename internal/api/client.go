@@ -163,17 +163,15 @@ func (c *Client) AddPeer(ctx context.Context, addr string) (wire.Key, error) {
 }
 
 // Export implements Service.
-func (c *Client) Export(ctx context.Context, what What) (data []byte, err error) {
+func (c *Client) Export(ctx context.Context, what What) ([]byte, error) { return Collect(ctx, c, what) }
+
+// Stream implements Service.
+func (c *Client) Stream(ctx context.Context, what What, take func(io.Reader, int) error) error {
 	body, err := json.Marshal(what)
-	if err == nil {
-		err = c.post(ctx, "export", body, func(r *http.Response) error {
-			file := bytes.NewBuffer(make([]byte, 0, min(r.ContentLength, MaxImport)+bytes.MinRead))
-			_, err := file.ReadFrom(r.Body)
-			data = file.Bytes()
-			return err
-		})
+	if err != nil {
+		return err
 	}
-	return data, err
+	return c.post(ctx, "export", body, func(r *http.Response) error { return take(r.Body, int(r.ContentLength)) })
 }
 
 // Import implements Service.

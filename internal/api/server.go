@@ -111,13 +111,13 @@ func serveExport(s Service, w http.ResponseWriter, r *http.Request) {
 	if !ok {
 		return
 	}
-	data, err := s.Export(r.Context(), what)
-	if err != nil {
+	if err := s.Stream(r.Context(), what, func(file io.Reader, size int) error {
+		w.Header().Set("Content-Length", strconv.Itoa(size))
+		_, _ = io.Copy(w, file) // the client sees that the file is cut short
+		return nil
+	}); err != nil {
 		fail(w, err)
-		return
 	}
-	w.Header().Set("Content-Length", strconv.Itoa(len(data)))
-	_, _ = w.Write(data)
 }
 
 func serveImport(s Service, w http.ResponseWriter, r *http.Request) {

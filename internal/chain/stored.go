@@ -1,6 +1,11 @@
 package chain
 
 import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"io"
+
 	"github.com/fxamacker/cbor/v2"
 
 	"qmesh/internal/store"
@@ -9,11 +14,14 @@ import (
 
 // An Archive reads the entries that a ledger had accepted, while that ledger goes on
 // without waiting for it. Such entries never change, though a non-voucher drops old ones.
-type Archive struct{ l Ledger }
+type Archive struct {
+	l    Ledger
+	from store.Lender
+}
 
 // Archive reads from a disk that holds all of l's Writes so far.
-func (l *Ledger) Archive(from store.Reader) *Archive {
-	return &Archive{Ledger{head: l.head, state: l.state, disk: disk{store: from, err: l.disk.err}}}
+func (l *Ledger) Archive(from store.Lender) *Archive {
+	return &Archive{Ledger{head: l.head, state: l.state, disk: disk{store: from, err: l.disk.err}}, from}
 }
 
 // Record is like Ledger.Record.
@@ -23,29 +31,61 @@ func (a *Archive) Record(position uint64) (Record, bool) { return a.l.Record(pos
 func (a *Archive) MandateAt(r Ref) (*Mandate, bool) { return a.l.MandateAt(r) }
 
 // EncodeWithPast encodes b with every entry below the head as its Past, or reports that
-// one is not held. Entries are stored in their encoding, so few need decoding.
-func (a *Archive) EncodeWithPast(b Bundle) ([]byte, bool) {
-	sealed := map[uint64]bool{}
+// one is not held. It reads them once to measure them, and again as the file is read.
+func (a *Archive) EncodeWithPast(b Bundle) (file io.Reader, size int, ok bool) {
+	past := pastReader{from: a.from, end: a.l.head.Header.Position, sealed: map[uint64][]byte{}}
 	for _, step := range a.l.steps(0) {
-		sealed[step.Header.Position] = true
-	}
-	b.Past = nil
-	past, room := make([]cbor.RawMessage, a.l.head.Header.Position), b.room()
-	for position := range uint64(len(past)) {
-		data := a.l.disk.get(recordKey(position))
-		if cbor.Wellformed(data) != nil {
-			return nil, false
+		if r, ok := a.l.Record(step.Header.Position); ok && r.Seal != nil {
+			past.sealed[step.Header.Position] = wire.Encode(r)
 		}
-		if sealed[position] {
-			r, _ := a.l.Record(position)
-			data = wire.Encode(r)
-		}
-		past[position], room = data, room+len(data)
 	}
-	return encodeBundle(room, &struct {
-		Bundle
-		Past []cbor.RawMessage `cbor:"9,keyasint,omitempty"`
-	}{b, past}), a.Err() == nil
+	for trial := past; trial.next < trial.end; {
+		if trial.turn(func(record []byte) error { size += len(record); return cbor.Wellformed(record) }) != nil {
+			return nil, 0, false
+		}
+	}
+	start := b.encodeUpToPast(past.end, size)
+	return io.MultiReader(bytes.NewReader(start), &past), len(start) + size, a.Err() == nil
+}
+
+// A pastReader yields entries as they are stored, which is in their encoding.
+type pastReader struct {
+	from      store.Lender
+	next, end uint64
+	sealed    map[uint64][]byte // those whose seals are stored apart
+	page      bytes.Buffer
+}
+
+// pageBytes bounds how long one turn keeps the disk from its other users.
+const pageBytes = 128 << 10
+
+// turn lends each of the next page's records to take.
+func (p *pastReader) turn(take func(record []byte) error) error {
+	return p.from.Lend(func(get func(string) ([]byte, error)) (err error) {
+		for room := pageBytes; room > 0 && p.next < p.end; p.next++ {
+			record, ok := p.sealed[p.next]
+			if !ok {
+				record, err = get(recordKey(p.next))
+			}
+			if record == nil {
+				return cmp.Or(err, fmt.Errorf("entry %d is %w", p.next, errGone))
+			}
+			if err := take(record); err != nil {
+				return err
+			}
+			room -= len(record)
+		}
+		return nil
+	})
+}
+
+func (p *pastReader) Read(into []byte) (int, error) {
+	if p.page.Len() == 0 {
+		if err := p.turn(func(record []byte) error { _, err := p.page.Write(record); return err }); err != nil {
+			return 0, err
+		}
+	}
+	return p.page.Read(into)
 }
 
 // Err returns the first failure to read the disk.

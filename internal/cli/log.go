@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"encoding/csv"
+	"errors"
 	"fmt"
 	"runtime"
 	"slices"
@@ -14,12 +15,14 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"qmesh/internal/api"
+	"qmesh/internal/replica"
 )
 
 const (
 	shownEntries = 20
 	shownLines   = 10 // of one entry
-	// A long history is read in pages, a few at a time.
+	// A history is read in pages, a few at a time, or as one file if it is whole and long.
+	longLog    = 4 * logPage
 	logPage    = 500
 	logReaders = 8
 )
@@ -75,15 +78,21 @@ func readLog(ctx context.Context, svc api.Service, q api.LogQuery) ([]api.Entry,
 		entries, err := svc.Log(ctx, q)
 		return orEmpty(entries), err
 	}
+	last, err := svc.Log(ctx, api.LogQuery{Last: true, Limit: 1})
+	if err != nil || len(last) == 0 {
+		return orEmpty(last), err
+	}
+	end := last[0].Position + 1
+	if q.From == 0 && end > longLog {
+		if entries, err := wholeLog(ctx, svc); !errors.Is(err, replica.ErrPartial) {
+			return entries, err
+		}
+	}
 	first, err := svc.Log(ctx, api.LogQuery{From: q.From, Limit: 1})
 	if err != nil || len(first) == 0 {
 		return orEmpty(first), err
 	}
-	last, err := svc.Log(ctx, api.LogQuery{Last: true, Limit: 1})
-	if err != nil || len(last) == 0 {
-		return first, err
-	}
-	from, end := first[0].Position, last[0].Position+1
+	from := first[0].Position
 	pages := make([][]api.Entry, (end-min(from, end)+logPage-1)/logPage)
 	readers, ctx := errgroup.WithContext(ctx)
 	readers.SetLimit(min(logReaders, runtime.GOMAXPROCS(0)))

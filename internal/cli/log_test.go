@@ -6,9 +6,10 @@ import (
 	"testing"
 
 	"qmesh/internal/api"
+	"qmesh/internal/replica"
 )
 
-// A pruningLog holds the entries from floor up to end. After its first answer it drops some more.
+// A pruningLog holds the entries from floor up to end. Once it has named the oldest, it drops some more.
 type pruningLog struct {
 	api.Service
 	floor, drops, end uint64
@@ -17,7 +18,7 @@ type pruningLog struct {
 
 func (l *pruningLog) Log(_ context.Context, q api.LogQuery) (entries []api.Entry, _ error) {
 	next := max(q.From, l.floor)
-	if l.asked.Swap(true) {
+	if !q.Last && l.asked.Swap(true) {
 		next = max(q.From, l.floor+l.drops)
 	}
 	if q.Last {
@@ -28,6 +29,8 @@ func (l *pruningLog) Log(_ context.Context, q api.LogQuery) (entries []api.Entry
 	}
 	return entries, nil
 }
+
+func (*pruningLog) Export(context.Context, api.What) ([]byte, error) { return nil, replica.ErrPartial }
 
 func TestPagesOfTheLogJoinWithNoGapOrRepeat(t *testing.T) {
 	for _, c := range []struct{ floor, drops, end, from, first uint64 }{

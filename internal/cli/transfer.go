@@ -34,14 +34,13 @@ may be - for standard output. It holds no secret key, but it names every member.
 			if history {
 				what = api.History
 			}
-			data, err := svc.Export(ctx, what)
-			if err == nil {
-				err = a.writeBundle(args[0], data)
-			}
-			if err == nil && args[0] != "-" {
-				a.notef("Wrote %s to %s.", count(len(data), "byte"), args[0])
-			}
-			return err
+			return svc.Stream(ctx, what, func(file io.Reader, size int) error {
+				err := a.writeBundle(args[0], file)
+				if err == nil && args[0] != "-" {
+					a.notef("Wrote %s to %s.", count(size, "byte"), args[0])
+				}
+				return err
+			})
 		}),
 	}
 	cmd.Flags().BoolVar(&history, "history", false, "the whole log from genesis, which vouchers keep")
@@ -50,18 +49,18 @@ may be - for standard output. It holds no secret key, but it names every member.
 
 // writeBundle replaces no file but an earlier export, so that a slip of the
 // hand can't destroy a key.
-func (a *app) writeBundle(name string, data []byte) error {
+func (a *app) writeBundle(name string, file io.Reader) error {
 	if name == "-" {
 		if _, ok := terminal(a.Stdout); ok {
 			return usagef("an export is not text, so give a file or redirect it")
 		}
-		_, err := a.Stdout.Write(data)
+		_, err := io.Copy(a.Stdout, file)
 		return err
 	}
 	if info, err := os.Stat(name); err == nil && (!info.Mode().IsRegular() || !startsLikeBundle(name)) {
 		return withNext(fmt.Errorf("%s exists, and is not an earlier export", name), "choose another name")
 	}
-	err := store.WriteFile(name, data)
+	err := store.CopyToFile(name, file)
 	if cause, ok := errors.AsType[*fs.PathError](err); ok { // which names a temporary file
 		return fmt.Errorf("writing %s: %w", name, cause.Err)
 	}

@@ -60,7 +60,7 @@ make a valid log of their own, so give a file's expected id with --log.`,
 }
 
 func (a *app) audit(data []byte, want wire.Hash) (verdict, error) {
-	b, err := chain.DecodeBundle(data)
+	b, err := decodeHistory(data)
 	if err != nil {
 		return verdict{}, err
 	}

@@ -50,7 +50,7 @@ func (d *Daemon) Log(ctx context.Context, q api.LogQuery) ([]api.Entry, error) {
 		} else if !ok {
 			continue
 		}
-		entry, err := judged{record, mandate}.describe(d.View().Roster)
+		entry, err := Describe(record, mandate, d.View().Roster)
 		if err != nil {
 			return nil, err
 		}
@@ -59,22 +59,17 @@ func (d *Daemon) Log(ctx context.Context, q api.LogQuery) ([]api.Entry, error) {
 	return entries, ctx.Err()
 }
 
-// judged is an entry, and the admins who judged it unless it is genesis.
-type judged struct {
-	chain.Record
-	mandate *chain.Mandate
-}
-
-func (j judged) describe(r *roster.Roster) (api.Entry, error) {
-	h := &j.Entry.Header
+// Describe puts an entry in words, with the names that r gives its devices. Genesis has no judges.
+func Describe(record chain.Record, judges *chain.Mandate, r *roster.Roster) (api.Entry, error) {
+	h := &record.Entry.Header
 	e := api.Entry{Position: h.Position, Hash: h.Hash(), Term: h.Slot.Term, Step: h.Slot.Step, Signers: []string{}, Changes: []api.Change{}}
-	if j.mandate != nil {
-		for _, vote := range j.Votes {
-			e.Signers = append(e.Signers, signer.AdminName(j.mandate.Authority, vote.Admin))
+	if judges != nil {
+		for _, vote := range record.Votes {
+			e.Signers = append(e.Signers, signer.AdminName(judges.Authority, vote.Admin))
 		}
 		slices.Sort(e.Signers)
 	}
-	body, err := j.Entry.Open()
+	body, err := record.Entry.Open()
 	for i := range body.Changes {
 		c := &body.Changes[i]
 		e.Changes = append(e.Changes, api.Change{ID: signer.ID(c), Text: signer.Describe(r, c), Removed: names(r, c.Remove)})

@@ -1,9 +1,9 @@
 package daemon
 
 import (
-	"bytes"
 	"errors"
 	"testing"
+	"testing/iotest"
 
 	"qmesh/internal/api"
 	"qmesh/internal/chain/chaintest"
@@ -34,8 +34,12 @@ func TestHistoryReadBesideTheReplicaIsTheReplicas(t *testing.T) {
 	t.Parallel()
 	d := historian(t)
 	want, err := ask(d, func(r *replica.Replica, now clock.Time) ([]byte, error) { return r.Export(now, replica.History) })
-	if got, ok := d.history(); err != nil || !ok || !bytes.Equal(got, want) {
-		t.Errorf("%d bytes of %d, whole: %v, error: %v", len(got), len(want), ok, err)
+	file, size, ok := d.history()
+	if err != nil || !ok || size != len(want) {
+		t.Fatalf("%d bytes of %d, whole: %v, error: %v", size, len(want), ok, err)
+	}
+	if err := iotest.TestReader(file, want); err != nil {
+		t.Errorf("%.200v", err)
 	}
 }
 

@@ -1,9 +1,11 @@
 package daemon
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"time"
 
@@ -17,18 +19,27 @@ import (
 )
 
 // Export implements api.Service.
-func (d *Daemon) Export(_ context.Context, what api.What) ([]byte, error) {
+func (d *Daemon) Export(ctx context.Context, what api.What) ([]byte, error) {
+	return api.Collect(ctx, d, what)
+}
+
+// Stream implements api.Service.
+func (d *Daemon) Stream(_ context.Context, what api.What, take func(io.Reader, int) error) error {
 	if what == api.History {
-		if data, ok := d.history(); ok {
-			return data, nil
+		if file, size, ok := d.history(); ok {
+			return take(file, size)
 		}
 	}
-	return ask(d, func(r *replica.Replica, now clock.Time) ([]byte, error) { return r.Export(now, replica.What(what)) })
+	data, err := ask(d, func(r *replica.Replica, now clock.Time) ([]byte, error) { return r.Export(now, replica.What(what)) })
+	if err != nil {
+		return err
+	}
+	return take(bytes.NewReader(data), len(data))
 }
 
 // history reads the whole log beside the replica, since an order must not wait a
 // second for an audit. If anything is amiss, the replica's own Export says what.
-func (d *Daemon) history() (data []byte, ok bool) {
+func (d *Daemon) history() (file io.Reader, size int, ok bool) {
 	var b chain.Bundle
 	var archive *chain.Archive
 	d.step(func(r *replica.Replica, _ clock.Time) {
@@ -37,7 +48,7 @@ func (d *Daemon) history() (data []byte, ok bool) {
 		}
 	})
 	if archive == nil {
-		return nil, false
+		return nil, 0, false
 	}
 	return archive.EncodeWithPast(b)
 }

@@ -87,7 +87,7 @@ func Open(name string, patience time.Duration, synced func(seq uint64, err error
 // create gives the file its name only once it is whole. A command and a daemon
 // may both find it missing, and the later must not replace what the earlier has open.
 func create(name string) error {
-	err := publish(name, nil, func(temp, name string) error {
+	err := publish(name, bytes.NewReader(nil), func(temp, name string) error {
 		bolt, err := bbolt.Open(temp, 0o600, nil)
 		if err != nil {
 			return err
@@ -163,33 +163,59 @@ func checksum(key, value []byte) uint32 {
 	return crc32.Update(crc32.ChecksumIEEE(key), crc32.IEEETable, value)
 }
 
-// unpack copies a value out of the memory map.
+// unpack returns a value where it lies in the memory map.
 func unpack(key, stored []byte) ([]byte, error) {
 	n := len(stored) - crc32.Size
 	if n < 0 || binary.BigEndian.Uint32(stored[n:]) != checksum(key, stored[:n]) {
 		return nil, fmt.Errorf("%w: record %q fails its checksum", wire.ErrDamaged, key)
 	}
-	return bytes.Clone(stored[:n]), nil
+	return stored[:n:n], nil
+}
+
+// queued finds a key among the writes that are not durable yet.
+func (db *DB) queued(key string) (value []byte, ok bool) {
+	db.mu.Lock()
+	defer db.mu.Unlock()
+	if value, ok = db.pending[key]; !ok {
+		value, ok = db.syncing[key]
+	}
+	return value, ok
 }
 
 // Get implements Reader.
 func (db *DB) Get(key string) (value []byte, err error) {
-	db.mu.Lock()
-	value, ok := db.pending[key]
-	if !ok {
-		value, ok = db.syncing[key]
-	}
-	db.mu.Unlock()
-	if ok {
+	if value, ok := db.queued(key); ok {
 		return value, nil
 	}
 	err = db.view(func(b *bbolt.Bucket) (err error) {
 		if stored := b.Get([]byte(key)); stored != nil {
-			value, err = unpack([]byte(key), stored)
+			stored, err = unpack([]byte(key), stored)
+			value = bytes.Clone(stored)
 		}
 		return err
 	})
 	return value, err
+}
+
+// Lend implements Lender. A commit that the view lacks cannot leave the queue
+// meanwhile, because it first waits in dropSnapshot.
+func (db *DB) Lend(read func(get func(key string) ([]byte, error)) error) error {
+	return db.view(func(b *bbolt.Bucket) error {
+		c := b.Cursor()
+		return read(func(key string) ([]byte, error) {
+			if value, ok := db.queued(key); ok {
+				return value, nil
+			}
+			found, stored := c.Next() // keys mostly come in order
+			if string(found) != key {
+				found, stored = c.Seek([]byte(key))
+			}
+			if string(found) != key {
+				return nil, nil
+			}
+			return unpack(found, stored)
+		})
+	})
 }
 
 // Scan implements Reader. It reads every match into memory first.
@@ -202,7 +228,8 @@ func (db *DB) Scan(prefix string) iter.Seq2[Pair, error] {
 	err := db.view(func(b *bbolt.Bucket) (err error) {
 		c := b.Cursor()
 		for key, stored := c.Seek([]byte(prefix)); err == nil && key != nil && bytes.HasPrefix(key, []byte(prefix)); key, stored = c.Next() {
-			found[string(key)], err = unpack(key, stored)
+			stored, err = unpack(key, stored)
+			found[string(key)] = bytes.Clone(stored)
 		}
 		return err
 	})

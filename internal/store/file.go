@@ -1,7 +1,9 @@
 package store
 
 import (
+	"bytes"
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -9,10 +11,13 @@ import (
 
 // WriteFile replaces a file that only its owner can read. A crash leaves the
 // old contents or the new, and when it returns nil the new ones are durable.
-func WriteFile(name string, data []byte) error { return publish(name, data, os.Rename) }
+func WriteFile(name string, data []byte) error { return CopyToFile(name, bytes.NewReader(data)) }
+
+// CopyToFile is WriteFile for contents that are still arriving.
+func CopyToFile(name string, data io.Reader) error { return publish(name, data, os.Rename) }
 
 // CreateFile is like WriteFile, but fails with fs.ErrExist instead of replacing a file.
-func CreateFile(name string, data []byte) error { return publish(name, data, claim) }
+func CreateFile(name string, data []byte) error { return publish(name, bytes.NewReader(data), claim) }
 
 // claim renames a file unless the name is taken.
 func claim(temp, name string) error {
@@ -26,13 +31,13 @@ func claim(temp, name string) error {
 	return os.Rename(temp, name)
 }
 
-func publish(name string, data []byte, place func(temp, name string) error) error {
+func publish(name string, data io.Reader, place func(temp, name string) error) error {
 	dir := filepath.Dir(name)
 	f, err := os.CreateTemp(dir, "."+filepath.Base(name)+".*")
 	if err != nil {
 		return err
 	}
-	_, err = f.Write(data)
+	_, err = io.Copy(f, data)
 	if err = errors.Join(err, f.Sync(), f.Close()); err == nil {
 		err = place(f.Name(), name)
 	}

@@ -18,6 +18,14 @@ type Reader interface {
 	Scan(prefix string) iter.Seq2[Pair, error]
 }
 
+// A Lender is a Reader that can also spare its caller the copies.
+type Lender interface {
+	Reader
+	// Lend calls read with a Get whose values are good only until read returns. Writes
+	// wait for it, and other reads for those, so it must be brief and use only get.
+	Lend(read func(get func(key string) ([]byte, error)) error) error
+}
+
 // A Pair is a key and its value.
 type Pair struct {
 	Key   string

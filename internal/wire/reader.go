@@ -98,6 +98,29 @@ func (r *Reader) Text() []byte {
 	return text
 }
 
+// Item reads one value of any type, and returns its encoding.
+func (r *Reader) Item() []byte {
+	start := r.Mark()
+	for left := uint64(1); left > 0 && r.Require(left <= uint64(len(r.rest))); left-- {
+		switch major, n := r.head(); major {
+		case majorBytes, majorText:
+			r.take(n)
+		case majorArray:
+			left += min(n, uint64(len(start)))
+		case majorMap:
+			left += 2 * min(n, uint64(len(start)))
+		}
+	}
+	return r.Since(start)
+}
+
+// ArrayHead returns what stands before the n items of an array.
+func ArrayHead(n uint64) []byte {
+	head := Encode(n)
+	head[0] |= majorArray << 5
+	return head
+}
+
 // Array returns the number of items that follow. It fails if the input is too short
 // for that many of at least size bytes, so it is safe to make room for them.
 func (r *Reader) Array(size int) int { return r.count(majorArray, size) }
