@@ -17,7 +17,7 @@ import (
 // same way on every device, and is reported, so that a tool can refuse the
 // proposal before anyone signs.
 func (r *Roster) Apply(changes ...Change) (next *Roster, problems []error) {
-	d := draft{Roster: *r, authority: *r.Authority()}
+	d := draft{Roster: new(*r), authority: *r.Authority()}
 	d.settings.Pools = slices.Clone(d.settings.Pools)
 	for i := range changes {
 		d.apply(&changes[i], r.Authority())
@@ -29,13 +29,13 @@ func (r *Roster) Apply(changes ...Change) (next *Roster, problems []error) {
 			d.manifest[i] = d.hashPart(i)
 		}
 	}
-	return new(d.Roster), d.problems
+	return d.Roster, d.problems
 }
 
 // A draft is a roster under change. It replaces slices that it shares with
 // its parent, and never writes into them.
 type draft struct {
-	Roster
+	*Roster
 	authority Authority
 	dirty     [Parts]bool
 	problems  []error
