@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
-	"slices"
 
 	"qmesh/internal/wire"
 )
@@ -56,21 +55,6 @@ func stateLength(start []byte, more int) []byte {
 	return start
 }
 
-// pastField is the key of Bundle.Past.
-const pastField = 9
-
-// encodeUpToPast encodes b, whose last field is to be a Past of so many
-// records and bytes, as far as the first of those.
-func (b Bundle) encodeUpToPast(records uint64, bytes int) []byte {
-	b.Past, b.Trail, b.Leases = nil, nil, nil
-	out := b.Encode()
-	if records > 0 {
-		out[bundlePrefix]++ // the number of fields
-		out = append(append(out, pastField), wire.ArrayHead(records)...)
-	}
-	return stateLength(out, bytes)
-}
-
 // room guesses the encoded length from what can be large.
 func (b Bundle) room() int {
 	n := 1 << 10
@@ -90,58 +74,22 @@ func (b Bundle) room() int {
 
 // DecodeBundle is the inverse of Encode.
 func DecodeBundle(data []byte) (Bundle, error) {
-	body, err := bundleBody(data)
-	if err != nil {
-		return Bundle{}, err
-	}
-	return wire.Decode[Bundle](body)
-}
-
-// SplitBundle is DecodeBundle for a long history. It leaves the records of Past encoded,
-// so that the caller can share out the work. The bundle is good if wire.Decode takes each.
-func SplitBundle(data []byte) (b Bundle, past [][]byte, err error) {
-	body, err := bundleBody(data)
-	if err != nil {
-		return Bundle{}, nil, err
-	}
-	r, rest := wire.NewReader(body), body
-	for range r.Map() {
-		if r.Uint() != pastField {
-			r.Item()
-			continue
-		}
-		before := r.Since(body)
-		past = make([][]byte, r.Array(2*hashSize))
-		for i := range past {
-			past[i] = r.Item()
-		}
-		// A stand-in lets Decode judge the field's place among the others.
-		rest = slices.Concat(before, wire.Encode(make([]Record, min(len(past), 1))), r.Mark())
-	}
-	if err = r.Close(); err == nil {
-		b, err = wire.Decode[Bundle](rest)
-	}
-	b.Past = nil
-	return b, past, err
-}
-
-func bundleBody(data []byte) ([]byte, error) {
 	switch {
 	case !bytes.HasPrefix([]byte(bundleMagic), data[:min(len(data), len(bundleMagic))]):
-		return nil, fmt.Errorf("%w: not something that qmesh exported", wire.ErrMalformed)
+		return Bundle{}, fmt.Errorf("%w: not something that qmesh exported", wire.ErrMalformed)
 	case len(data) < bundlePrefix:
-		return nil, fmt.Errorf("%w: only %d bytes", wire.ErrTruncated, len(data))
+		return Bundle{}, fmt.Errorf("%w: only %d bytes", wire.ErrTruncated, len(data))
 	case data[len(bundleMagic)] != bundleVersion:
-		return nil, fmt.Errorf("%w: bundle format %d, and this build reads %d", wire.ErrNeedsUpgrade, data[len(bundleMagic)], bundleVersion)
+		return Bundle{}, fmt.Errorf("%w: bundle format %d, and this build reads %d", wire.ErrNeedsUpgrade, data[len(bundleMagic)], bundleVersion)
 	}
 	body, size := data[bundlePrefix:], int64(binary.BigEndian.Uint32(data[len(bundleMagic)+1:]))
 	switch {
 	case size > MaxBundle:
-		return nil, fmt.Errorf("%w: %d bytes, and the limit is %d", wire.ErrOversized, size, MaxBundle)
+		return Bundle{}, fmt.Errorf("%w: %d bytes, and the limit is %d", wire.ErrOversized, size, MaxBundle)
 	case int64(len(body)) < size:
-		return nil, fmt.Errorf("%w: %d of %d bytes", wire.ErrTruncated, len(body), size)
+		return Bundle{}, fmt.Errorf("%w: %d of %d bytes", wire.ErrTruncated, len(body), size)
 	case int64(len(body)) > size:
-		return nil, fmt.Errorf("%w: %d bytes after the end", wire.ErrMalformed, int64(len(body))-size)
+		return Bundle{}, fmt.Errorf("%w: %d bytes after the end", wire.ErrMalformed, int64(len(body))-size)
 	}
-	return body, nil
+	return wire.Decode[Bundle](body)
 }

@@ -44,7 +44,7 @@ func (a *Archive) EncodeWithPast(b Bundle) (file io.Reader, size int, ok bool) {
 			return nil, 0, false
 		}
 	}
-	start := b.encodeUpToPast(past.end, size)
+	start := b.encodeUpToPast(int(past.end), size)
 	return io.MultiReader(bytes.NewReader(start), &past), len(start) + size, a.Err() == nil
 }
 

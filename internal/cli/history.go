@@ -1,8 +1,10 @@
 package cli
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"io"
 	"runtime"
 
 	"golang.org/x/sync/errgroup"
@@ -14,17 +16,23 @@ import (
 	"qmesh/internal/wire"
 )
 
-// decodeEach decodes records on all processors, and hands each to take with its index.
-func decodeEach(records [][]byte, take func(int, chain.Record) error) error {
+// decodeEach decodes a history's records on all processors, and hands each to take with its index.
+func decodeEach(h *chain.HistoryReader, take func(int, chain.Record) error) (err error) {
 	const share = 128
 	var workers errgroup.Group
 	workers.SetLimit(runtime.GOMAXPROCS(0))
-	for start := 0; start < len(records); start += share {
+	for start := 0; start < h.Count; start += share {
+		records := make([][]byte, min(share, h.Count-start))
+		for i := range records {
+			if records[i], err = h.Next(); err != nil {
+				return cmp.Or(workers.Wait(), err)
+			}
+		}
 		workers.Go(func() error {
-			for i := start; i < min(start+share, len(records)); i++ {
-				r, err := wire.Decode[chain.Record](records[i])
+			for i, data := range records {
+				r, err := wire.Decode[chain.Record](data)
 				if err == nil {
-					err = take(i, r)
+					err = take(start+i, r)
 				}
 				if err != nil {
 					return err
@@ -36,31 +44,33 @@ func decodeEach(records [][]byte, take func(int, chain.Record) error) error {
 	return workers.Wait()
 }
 
-// decodeHistory is chain.DecodeBundle on all processors.
+// decodeHistory is chain.DecodeBundle, on all processors if data is a sound history.
 func decodeHistory(data []byte) (chain.Bundle, error) {
-	b, past, err := chain.SplitBundle(data)
-	if err != nil {
-		return chain.Bundle{}, err
+	if h, err := chain.ReadHistory(bytes.NewReader(data), len(data)); err == nil {
+		b := h.Bundle
+		b.Past = make([]chain.Record, h.Count)
+		if decodeEach(h, func(i int, r chain.Record) error { b.Past[i] = r; return nil }) == nil {
+			return b, nil
+		}
 	}
-	b.Past = make([]chain.Record, len(past))
-	return b, decodeEach(past, func(i int, r chain.Record) error {
-		b.Past[i] = r
-		return nil
-	})
+	return chain.DecodeBundle(data)
 }
 
 // wholeLog returns what svc.Log would, but does the work here. A daemon keeps
 // its heap so small that it would spend most of the time collecting garbage.
-func wholeLog(ctx context.Context, svc api.Service) ([]api.Entry, error) {
-	data, err := svc.Export(ctx, api.History)
-	if err != nil {
-		return nil, err
-	}
-	b, past, err := chain.SplitBundle(data)
-	if err != nil {
-		return nil, err
-	}
-	c := b.Checkpoint
+func wholeLog(ctx context.Context, svc api.Service) (entries []api.Entry, err error) {
+	err = svc.Stream(ctx, api.History, func(file io.Reader, size int) error {
+		h, err := chain.ReadHistory(file, size)
+		if err == nil {
+			entries, err = describeHistory(h)
+		}
+		return err
+	})
+	return entries, err
+}
+
+func describeHistory(h *chain.HistoryReader) ([]api.Entry, error) {
+	c := h.Bundle.Checkpoint
 	assembly := roster.Assemble(c.Manifest, nil)
 	if _, err := assembly.Add(c.Parts...); err != nil {
 		return nil, err
@@ -73,10 +83,10 @@ func wholeLog(ctx context.Context, svc api.Service) ([]api.Entry, error) {
 	for _, s := range c.Steps {
 		judges[chain.Ref{Position: s.Header.Position, Hash: s.Header.Hash()}] = &s.Mandate
 	}
-	entries := make([]api.Entry, len(past)+1)
+	entries := make([]api.Entry, h.Count+1)
 	describe := func(i int, r chain.Record) (err error) {
 		entries[i], err = daemon.Describe(r, judges[r.Entry.Header.Admins], members)
 		return err
 	}
-	return entries, cmp.Or(decodeEach(past, describe), describe(len(past), *c.Head))
+	return entries, cmp.Or(decodeEach(h, describe), describe(h.Count, *c.Head))
 }

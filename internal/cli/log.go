@@ -1,21 +1,22 @@
 package cli
 
 import (
-	"bufio"
+	"bytes"
 	"context"
 	"encoding/csv"
-	"errors"
 	"fmt"
+	"io"
 	"runtime"
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
 	"qmesh/internal/api"
-	"qmesh/internal/replica"
+	"qmesh/internal/wire"
 )
 
 const (
@@ -84,7 +85,7 @@ func readLog(ctx context.Context, svc api.Service, q api.LogQuery) ([]api.Entry,
 	}
 	end := last[0].Position + 1
 	if q.From == 0 && end > longLog {
-		if entries, err := wholeLog(ctx, svc); !errors.Is(err, replica.ErrPartial) {
+		if entries, err := wholeLog(ctx, svc); wire.Reason(err) == "" {
 			return entries, err
 		}
 	}
@@ -149,16 +150,29 @@ func (a *app) printLog(entries []api.Entry, brief bool) {
 	t.flush()
 }
 
+// printLogCSV formats pages on all processors.
 func (a *app) printLogCSV(entries []api.Entry) error {
-	// The writer keeps its first failure for Error.
-	out := csv.NewWriter(bufio.NewWriterSize(a.Stdout, 1<<16))
-	_ = out.Write([]string{"position", "entry", "term", "step", "signers", "change", "action"})
+	pages := []io.Reader{strings.NewReader("position,entry,term,step,signers,change,action\n")}
+	var writers sync.WaitGroup
+	for page := range slices.Chunk(entries, logPage) {
+		text := bytes.NewBuffer(make([]byte, 0, 256*len(page)))
+		pages = append(pages, text)
+		writers.Go(func() { writeRows(text, page) })
+	}
+	writers.Wait()
+	_, err := io.Copy(a.Stdout, io.MultiReader(pages...))
+	return err
+}
+
+func writeRows(text *bytes.Buffer, entries []api.Entry) {
+	out := csv.NewWriter(text)
+	defer out.Flush()
 	number := func(n uint64) string { return strconv.FormatUint(n, 10) }
 	for _, e := range entries {
 		rows := 0
 		row := func(change, action string) {
 			rows++
-			_ = out.Write([]string{
+			_ = out.Write([]string{ // a buffer takes anything
 				number(e.Position), e.Hash.String(), number(e.Term), number(e.Step), inert(strings.Join(e.Signers, " ")), change, inert(action),
 			})
 		}
@@ -171,8 +185,6 @@ func (a *app) printLogCSV(entries []api.Entry) error {
 			row("", "")
 		}
 	}
-	out.Flush()
-	return out.Error()
 }
 
 // inert keeps a spreadsheet from taking a cell for a formula.

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"io"
 	"sync/atomic"
 	"testing"
 
@@ -30,7 +31,9 @@ func (l *pruningLog) Log(_ context.Context, q api.LogQuery) (entries []api.Entry
 	return entries, nil
 }
 
-func (*pruningLog) Export(context.Context, api.What) ([]byte, error) { return nil, replica.ErrPartial }
+func (*pruningLog) Stream(context.Context, api.What, func(io.Reader, int) error) error {
+	return replica.ErrPartial
+}
 
 func TestPagesOfTheLogJoinWithNoGapOrRepeat(t *testing.T) {
 	for _, c := range []struct{ floor, drops, end, from, first uint64 }{

@@ -81,6 +81,9 @@ func (r *Reader) expect(want byte) uint64 {
 	return 0
 }
 
+// Skip passes over bytes that are not CBOR.
+func (r *Reader) Skip(n int) { r.take(uint64(n)) }
+
 // Uint reads a number.
 func (r *Reader) Uint() uint64 { return r.expect(majorUint) }
 
@@ -115,7 +118,7 @@ func (r *Reader) Item() []byte {
 }
 
 // ArrayHead returns what stands before the n items of an array.
-func ArrayHead(n uint64) []byte {
+func ArrayHead(n int) []byte {
 	head := Encode(n)
 	head[0] |= majorArray << 5
 	return head
