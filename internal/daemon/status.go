@@ -85,7 +85,7 @@ func describeLedger(s *api.Status, l *chain.Ledger) {
 			s.Saved = max(s.Saved, n.Header.Position)
 		}
 	}
-	s.Waiting = len(signer.Survey(l).Waiting)
+	s.Waiting = signer.Count(l)
 	for _, key := range l.Convicted() {
 		s.Convicted = append(s.Convicted, signer.AdminName(l.Roster().Authority(), key))
 	}

@@ -31,7 +31,9 @@ type board struct {
 	removals func() []chain.Removal
 	lines    map[*chain.Node][]*chain.Node
 	hopeful  map[*chain.Node]bool
+	signers  map[*chain.Node][]wire.Key // who may sign an opener
 	denied   map[wire.Hash][]wire.Key
+	losses   map[place]bool
 }
 
 // A held change is one that an entry on the board holds.
@@ -67,7 +69,8 @@ func read(l *chain.Ledger, known names) *board {
 // count takes in the votes on some of the board's entries, which come by slot.
 func (b *board) count(nodes ...*chain.Node) {
 	b.frozen, b.unlogged, b.removals = b.l.Frozen(), b.l.Unlogged(), sync.OnceValue(b.l.Removals)
-	b.lines, b.hopeful, b.denied = map[*chain.Node][]*chain.Node{}, map[*chain.Node]bool{}, map[wire.Hash][]wire.Key{}
+	b.lines, b.hopeful, b.signers = map[*chain.Node][]*chain.Node{}, map[*chain.Node]bool{}, map[*chain.Node][]wire.Key{}
+	b.denied, b.losses = map[wire.Hash][]wire.Key{}, map[place]bool{}
 	for _, n := range nodes {
 		for _, v := range n.Votes {
 			b.tops[v.Admin] = higher(b.tops[v.Admin], n.Header.Slot)
@@ -158,6 +161,9 @@ func (b *board) free(a *roster.Authority, slot chain.Slot) []wire.Key {
 // maySign returns the admins who have not voted for a candidate and still could.
 func (b *board) maySign(n *chain.Node) []wire.Key {
 	h := &n.Header
+	if keys, known := b.signers[n]; known {
+		return keys
+	}
 	keys := b.free(n.Judges(), h.Slot)
 	if !h.Opener() {
 		return keys
@@ -168,7 +174,8 @@ func (b *board) maySign(n *chain.Node) []wire.Key {
 			keys = without(keys, voters(other))
 		}
 	}
-	return keys
+	b.signers[n] = slices.Clip(keys)
+	return b.signers[n]
 }
 
 // mayDeny returns those of some admins who are not known to have voted for a
@@ -203,23 +210,34 @@ func (b *board) viable(n *chain.Node) bool {
 // lost reports whether an entry descends from an unsaved one whose slot a saved
 // one holds, which shows that it was never saved (A4).
 func (b *board) lost(h *chain.Header) bool {
-	hash, slot, position := h.Hash(), h.Slot, h.Position
-	for {
-		n := b.l.Node(hash)
-		if (n != nil && n.Saved) || b.l.Accepted(chain.Ref{Position: position, Hash: hash}) {
-			return false
+	return b.lostAt(place{chain.Ref{Position: h.Position, Hash: h.Hash()}, h.Slot}, h)
+}
+
+// A place is where an entry stands, by its own word or its child's.
+type place struct {
+	chain.Ref
+	slot chain.Slot
+}
+
+// lostAt takes the entry's header, if that is known, in case the entry is not held.
+func (b *board) lostAt(at place, h *chain.Header) (lost bool) {
+	n := b.l.Node(at.Hash)
+	if n != nil {
+		if lost, known := b.losses[at]; known {
+			return lost
 		}
-		if b.slotTaken(slot, position) {
-			return true
-		}
-		if n != nil {
-			h = &n.Header
-		}
-		if h == nil || h.Reseat { // a motion needs no saved parent
-			return false
-		}
-		hash, slot, position, h = h.Parent, h.ParentSlot, position-1, nil
+		h = &n.Header
+		defer func() { b.losses[at] = lost }()
 	}
+	switch {
+	case n != nil && n.Saved || b.l.Accepted(at.Ref):
+		return false
+	case b.slotTaken(at.slot, at.Position):
+		return true
+	case h == nil || h.Reseat: // a motion needs no saved parent
+		return false
+	}
+	return b.lostAt(place{chain.Ref{Position: at.Position - 1, Hash: h.Parent}, h.ParentSlot}, nil)
 }
 
 func (b *board) slotTaken(slot chain.Slot, position uint64) bool {

@@ -130,18 +130,22 @@ func (s *Session) Survey() Situation {
 	return sit
 }
 
-func (b *board) survey(extra []*named, approved map[wire.Hash]Approval) Situation {
-	a := b.head.Roster.Authority()
-	sit := Situation{Frozen: b.frozen, Convicted: adminNames(a, b.l.Convicted()), Notes: []string{}, Waiting: []Item{}}
-	var holders [][]*chain.Node
-	index := map[wire.Hash]int{}
+// Count returns how many items a Survey would hold, in a fraction of its time.
+func Count(l *chain.Ledger) int {
+	items, _, _ := read(l, names{}).items(nil, nil)
+	return len(items)
+}
+
+// items returns what waits, unexplained, with the entries that hold each item, and its index by id.
+func (b *board) items(extra []*named, approved map[wire.Hash]Approval) (items []Item, holders [][]*chain.Node, index map[wire.Hash]int) {
+	items, index = []Item{}, map[wire.Hash]int{}
 	put := func(item Item, nodes ...*chain.Node) {
 		if i, ok := index[item.id]; ok {
 			holders[i] = append(holders[i], nodes...)
 			return
 		}
 		index[item.id], holders = len(holders), append(holders, nodes)
-		sit.Waiting = append(sit.Waiting, item)
+		items = append(items, item)
 	}
 	for _, h := range b.order {
 		if b.outstanding(h) {
@@ -153,7 +157,7 @@ func (b *board) survey(extra []*named, approved map[wire.Hash]Approval) Situatio
 			put(newItem(b.tip.Roster, approved[c.id].Reseat, c))
 		}
 	}
-	for _, keys := range b.bareOrders(sit.Waiting) {
+	for _, keys := range b.bareOrders(items) {
 		c := roster.Change{Base: b.head.Header.Position, Remove: keys}
 		item := newItem(b.tip.Roster, false, name(&c, c.ID()))
 		item.orderOnly = true
@@ -166,6 +170,13 @@ func (b *board) survey(extra []*named, approved map[wire.Hash]Approval) Situatio
 			}
 		}
 	}
+	return items, holders, index
+}
+
+func (b *board) survey(extra []*named, approved map[wire.Hash]Approval) Situation {
+	items, holders, index := b.items(extra, approved)
+	a := b.head.Roster.Authority()
+	sit := Situation{Frozen: b.frozen, Convicted: adminNames(a, b.l.Convicted()), Notes: []string{}, Waiting: items}
 	for i := range sit.Waiting {
 		b.explain(&sit.Waiting[i], holders[i])
 	}

@@ -1,0 +1,58 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"qmesh/internal/wire"
+)
+
+// Loans race with the background sync, and ask for keys in runs and at random.
+func TestLendReadsLikeMemory(t *testing.T) {
+	db, err := openDB(filepath.Join(t.TempDir(), DatabaseFile))
+	check(t, err)
+	var model Memory
+	random := rand.New(rand.NewPCG(1, 2))
+	key := func(n int) string { return fmt.Sprintf("%02d", n) }
+	for seq := range uint64(2000) {
+		var b Batch
+		b.Put(key(random.IntN(50)), bytes.Repeat([]byte{byte(seq)}, 1+random.IntN(900)))
+		b.Delete(key(random.IntN(50)))
+		db.Write(b, seq)
+		db.Sync()
+		model.Write(b)
+		check(t, db.Lend(func(get func(string) ([]byte, error)) error {
+			for i := range 100 {
+				k := key(max(i-50, random.IntN(50)*(1-i/50)))
+				want, _ := model.Get(k)
+				if got, err := get(k); err != nil || !bytes.Equal(got, want) {
+					return errors.Join(err, fmt.Errorf("step %d, key %s: got %.4x, want %.4x", seq, k, got, want))
+				}
+			}
+			return nil
+		}))
+	}
+	check(t, db.Close())
+}
+
+func TestLendNamesDamage(t *testing.T) {
+	name := filepath.Join(t.TempDir(), DatabaseFile)
+	db, err := openDB(name)
+	check(t, err)
+	db.Write(Batch{"entry": []byte("marker")}, 1)
+	check(t, db.Close())
+	whole, err := os.ReadFile(name)
+	check(t, err)
+	check(t, os.WriteFile(name, bytes.ReplaceAll(whole, []byte("marker"), []byte("marked")), 0o600))
+	db, err = openDB(name)
+	check(t, err)
+	if err := db.Lend(func(get func(string) ([]byte, error)) error { _, err := get("entry"); return err }); !errors.Is(err, wire.ErrDamaged) {
+		t.Error(err)
+	}
+	check(t, db.Close())
+}
