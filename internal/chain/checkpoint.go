@@ -27,6 +27,17 @@ type Checkpoint struct {
 	Parts    []roster.Part    `cbor:"7,keyasint,omitempty"`
 }
 
+// Mandates returns what each of the steps installs. It checks no signature.
+func (c *Checkpoint) Mandates() map[Ref]*Mandate {
+	mandates := map[Ref]*Mandate{}
+	for _, s := range c.Steps {
+		if s.checkMandate() == nil {
+			mandates[s.ref()] = &s.Mandate
+		}
+	}
+	return mandates
+}
+
 // A Step is an authority entry without its body: a handover from one mandate to the next.
 type Step struct {
 	Header Header `cbor:"1,keyasint"`

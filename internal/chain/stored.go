@@ -35,7 +35,11 @@ func (a *Archive) MandateAt(r Ref) (*Mandate, bool) { return a.l.MandateAt(r) }
 func (a *Archive) EncodeWithPast(b Bundle) (file io.Reader, size int, ok bool) {
 	past := pastReader{from: a.from, end: a.l.head.Header.Position, sealed: map[uint64][]byte{}}
 	for _, step := range a.l.steps(0) {
-		if r, ok := a.l.Record(step.Header.Position); ok && r.Seal != nil {
+		if step.Seal != nil {
+			r, ok := a.l.Record(step.Header.Position)
+			if !ok {
+				return nil, 0, false
+			}
 			past.sealed[step.Header.Position] = wire.Encode(r)
 		}
 	}
@@ -56,31 +60,26 @@ type pastReader struct {
 	page      bytes.Buffer
 }
 
-// pageBytes bounds how long one turn keeps the disk from its other users.
 const pageBytes = 128 << 10
 
 // turn lends each of the next page's records to take.
 func (p *pastReader) turn(take func(record []byte) error) error {
-	return p.from.Lend(func(get func(string) ([]byte, error)) (err error) {
-		for room := pageBytes; room > 0 && p.next < p.end; p.next++ {
-			record, ok := p.sealed[p.next]
-			if !ok {
-				record, err = get(recordKey(p.next))
-			}
-			if record == nil {
-				return cmp.Or(err, fmt.Errorf("entry %d is %w", p.next, errGone))
-			}
-			if err := take(record); err != nil {
-				return err
-			}
-			room -= len(record)
+	room := pageBytes
+	return p.from.Lend(func(get store.Getter) (more bool, err error) {
+		record, ok := p.sealed[p.next]
+		if !ok {
+			record, err = get(recordKey(p.next))
 		}
-		return nil
+		if record == nil {
+			return false, cmp.Or(err, fmt.Errorf("entry %d is %w", p.next, errGone))
+		}
+		p.next, room = p.next+1, room-len(record)
+		return room > 0 && p.next < p.end, take(record)
 	})
 }
 
 func (p *pastReader) Read(into []byte) (int, error) {
-	if p.page.Len() == 0 {
+	if p.page.Len() == 0 && p.next < p.end {
 		if err := p.turn(func(record []byte) error { _, err := p.page.Write(record); return err }); err != nil {
 			return 0, err
 		}

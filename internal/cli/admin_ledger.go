@@ -90,8 +90,12 @@ func checkAside(known func([]wire.Claim) bool, read func(wire.Scheme)) (good boo
 	return good
 }
 
-// Among leastBatch others, a signature takes half the time that it would alone.
-const leastBatch, batchesAhead = 32, 64
+const (
+	// Among leastBatch others, a signature takes about half the time that it would alone.
+	leastBatch = 32
+	// batchesAhead is how far the reading may get ahead of the checks.
+	batchesAhead = 64
+)
 
 func digestClaims(claims []wire.Claim) wire.Hash {
 	h := sha256.New()

@@ -79,11 +79,7 @@ func describeHistory(h *chain.HistoryReader) ([]api.Entry, error) {
 	if err != nil {
 		return nil, err
 	}
-	judges := map[chain.Ref]*chain.Mandate{}
-	for _, s := range c.Steps {
-		judges[chain.Ref{Position: s.Header.Position, Hash: s.Header.Hash()}] = &s.Mandate
-	}
-	entries := make([]api.Entry, h.Count+1)
+	judges, entries := c.Mandates(), make([]api.Entry, h.Count+1)
 	describe := func(i int, r chain.Record) (err error) {
 		entries[i], err = daemon.Describe(r, judges[r.Entry.Header.Admins], members)
 		return err

@@ -197,27 +197,6 @@ func (db *DB) Get(key string) (value []byte, err error) {
 	return value, err
 }
 
-// Lend implements Lender. A commit that the view lacks cannot leave the queue
-// meanwhile, because it first waits in dropSnapshot.
-func (db *DB) Lend(read func(get func(key string) ([]byte, error)) error) error {
-	return db.view(func(b *bbolt.Bucket) error {
-		c := b.Cursor()
-		return read(func(key string) ([]byte, error) {
-			if value, ok := db.queued(key); ok {
-				return value, nil
-			}
-			found, stored := c.Next() // keys mostly come in order
-			if string(found) != key {
-				found, stored = c.Seek([]byte(key))
-			}
-			if string(found) != key {
-				return nil, nil
-			}
-			return unpack(found, stored)
-		})
-	})
-}
-
 // Scan implements Reader. It reads every match into memory first.
 func (db *DB) Scan(prefix string) iter.Seq2[Pair, error] {
 	found, unsynced := Batch{}, Batch{}

@@ -7,7 +7,10 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"qmesh/internal/wire"
 )
@@ -26,17 +29,34 @@ func TestLendReadsLikeMemory(t *testing.T) {
 		db.Write(b, seq)
 		db.Sync()
 		model.Write(b)
-		check(t, db.Lend(func(get func(string) ([]byte, error)) error {
-			for i := range 100 {
-				k := key(max(i-50, random.IntN(50)*(1-i/50)))
-				want, _ := model.Get(k)
-				if got, err := get(k); err != nil || !bytes.Equal(got, want) {
-					return errors.Join(err, fmt.Errorf("step %d, key %s: got %.4x, want %.4x", seq, k, got, want))
-				}
+		i := 0
+		check(t, db.Lend(func(get Getter) (bool, error) {
+			k := key(i)
+			if i++; i > 50 {
+				k = key(random.IntN(50))
 			}
-			return nil
+			want, _ := model.Get(k)
+			if got, err := get(k); err != nil || !bytes.Equal(got, want) {
+				t.Fatalf("step %d, key %s: got %.4x, want %.4x: %v", seq, k, got, want, err)
+			}
+			return i < 100, nil
 		}))
 	}
+	check(t, db.Close())
+}
+
+func TestALongLoanLetsACommitThrough(t *testing.T) {
+	var synced atomic.Bool
+	db, err := Open(filepath.Join(t.TempDir(), DatabaseFile), 0, func(_ uint64, err error) { synced.Store(err == nil) })
+	check(t, err)
+	db.Write(Batch{"entry": {1}}, 1)
+	begin, deadline := sync.OnceFunc(db.Sync), time.Now().Add(time.Minute)
+	check(t, db.Lend(func(Getter) (bool, error) {
+		if begin(); time.Now().After(deadline) {
+			return false, errors.New("the commit still waits")
+		}
+		return !synced.Load(), nil
+	}))
 	check(t, db.Close())
 }
 
@@ -51,7 +71,7 @@ func TestLendNamesDamage(t *testing.T) {
 	check(t, os.WriteFile(name, bytes.ReplaceAll(whole, []byte("marker"), []byte("marked")), 0o600))
 	db, err = openDB(name)
 	check(t, err)
-	if err := db.Lend(func(get func(string) ([]byte, error)) error { _, err := get("entry"); return err }); !errors.Is(err, wire.ErrDamaged) {
+	if err := db.Lend(func(get Getter) (bool, error) { _, err := get("entry"); return false, err }); !errors.Is(err, wire.ErrDamaged) {
 		t.Error(err)
 	}
 	check(t, db.Close())

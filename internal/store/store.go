@@ -21,10 +21,13 @@ type Reader interface {
 // A Lender is a Reader that can also spare its caller the copies.
 type Lender interface {
 	Reader
-	// Lend calls read with a Get whose values are good only until read returns. Writes
-	// wait for it, and other reads for those, so it must be brief and use only get.
-	Lend(read func(get func(key string) ([]byte, error)) error) error
+	// Lend calls step until it fails or wants no more. A value is good only until
+	// that call returns. A write waits for one call, which must be brief and read only by get.
+	Lend(step func(get Getter) (more bool, err error)) error
 }
+
+// A Getter is like Reader.Get.
+type Getter func(key string) ([]byte, error)
 
 // A Pair is a key and its value.
 type Pair struct {
