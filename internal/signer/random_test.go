@@ -38,8 +38,7 @@ func randomHistory(t *testing.T, seed uint64) (rounds int) {
 	k := min(n, n/2+1+r.IntN(4)/3)
 	w := newWorld(t, n, k)
 	sites := []*chain.Ledger{w.mesh, w.mesh.Clone(), w.mesh.Clone()}
-	// saved maps each change that was ever saved to those before it in its chain.
-	saved := map[wire.Hash][]wire.Hash{}
+	saved := savedOrder{after: map[wire.Hash][]wire.Hash{}, precedes: map[[2]wire.Hash]bool{}}
 	removals := map[wire.Hash][]wire.Key{}
 	for step := range 10 + r.IntN(12*n) {
 		admin, at := 1+r.IntN(n), sites[r.IntN(len(sites))]
@@ -56,10 +55,8 @@ func randomHistory(t *testing.T, seed uint64) (rounds int) {
 					removals[c.ID()] = c.Remove
 				}
 			}
-			for p := at.Node(node.Header.Parent); node.Saved && p != nil; p = at.Node(p.Header.Parent) {
-				for _, id := range node.IDs {
-					saved[id] = append(saved[id], p.IDs...)
-				}
+			if node.Saved {
+				saved.note(at, node)
 			}
 		}
 	}
@@ -77,8 +74,38 @@ func randomHistory(t *testing.T, seed uint64) (rounds int) {
 		}
 	}
 	w.expect()
-	checkLanded(w, saved, removals)
+	checkLanded(w, saved.after, removals)
 	return rounds
+}
+
+// A savedOrder is the order that saved entries have given to changes.
+type savedOrder struct {
+	// after maps each change that was ever saved to those that must land before it.
+	after map[wire.Hash][]wire.Hash
+	// precedes holds the pairs in the order that was saved first, inside one entry too.
+	precedes map[[2]wire.Hash]bool
+}
+
+// note takes in a saved entry. It may not turn round a pair that another saved before it.
+func (o savedOrder) note(l *chain.Ledger, node *chain.Node) {
+	first := func(a, b wire.Hash) bool {
+		o.precedes[[2]wire.Hash{a, b}] = !o.precedes[[2]wire.Hash{b, a}]
+		return o.precedes[[2]wire.Hash{a, b}]
+	}
+	for i, id := range node.IDs {
+		for _, earlier := range node.IDs[:i] {
+			first(earlier, id)
+		}
+		after := o.after[id]
+		for p := l.Node(node.Header.Parent); p != nil; p = l.Node(p.Header.Parent) {
+			for _, earlier := range p.IDs {
+				if first(earlier, id) {
+					after = append(after, earlier)
+				}
+			}
+		}
+		o.after[id] = after
+	}
 }
 
 func act(w *world, r *rand.Rand, s *signer.Session, step int) {
