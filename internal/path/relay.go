@@ -185,10 +185,11 @@ func (m *Mux) improve(p *peer, tunnel bool) {
 	if p.route.relay == nil {
 		return
 	}
-	if p.record == nil || p.shuns(p.route.relay) {
+	shunned := p.shuns(p.route.relay) // the lookups that go out below may turn p's route
+	if p.record == nil || shunned {
 		m.lookUp(p, true)
 	}
-	if p.shuns(p.route.relay) {
+	if shunned {
 		m.tryRelays(p)
 	}
 	m.ping(p, p.route, m.punchProbe(p))
