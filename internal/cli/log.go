@@ -83,17 +83,19 @@ func readLog(ctx context.Context, svc api.Service, q api.LogQuery) ([]api.Entry,
 	if err != nil || len(last) == 0 {
 		return orEmpty(last), err
 	}
-	end := last[0].Position + 1
-	if q.From == 0 && end > longLog {
+	from, end := q.From, last[0].Position+1
+	if from == 0 && end > longLog {
 		if entries, err := wholeLog(ctx, svc); wire.Reason(err) == "" {
 			return entries, err
 		}
 	}
-	first, err := svc.Log(ctx, api.LogQuery{From: q.From, Limit: 1})
-	if err != nil || len(first) == 0 {
-		return orEmpty(first), err
+	if end > longLog { // most of its pages may not be held
+		first, err := svc.Log(ctx, api.LogQuery{From: from, Limit: 1})
+		if err != nil || len(first) == 0 {
+			return orEmpty(first), err
+		}
+		from = first[0].Position
 	}
-	from := first[0].Position
 	pages := make([][]api.Entry, (end-min(from, end)+logPage-1)/logPage)
 	readers, ctx := errgroup.WithContext(ctx)
 	readers.SetLimit(min(logReaders, runtime.GOMAXPROCS(0)))
