@@ -103,6 +103,13 @@ func (l *Ledger) Clone() *Ledger {
 	return &c
 }
 
+// Under returns a Clone that checks signatures by another scheme.
+func (l *Ledger) Under(scheme wire.Scheme) *Ledger {
+	c := l.Clone()
+	c.scope.Scheme = scheme
+	return c
+}
+
 // Add verifies the objects in a bundle and takes in those that are good. An
 // object that is refused changes nothing, and does not hold up the others. The
 // error joins the refusals, gravest first; it is wire.ErrReplayed only if every

@@ -90,7 +90,7 @@ every device at which you signed lately has been in touch.`,
 				return err
 			}
 			kept, err := key.Recover(s.ledger.Scope().Log, func(record *signer.Record) error {
-				a.printf("Took back %s from the mesh.", count(s.begin(record).Adopted, "vote"))
+				a.printf("Took back %s from the mesh.", count(s.begin(record, s.ledger).Adopted, "vote"))
 				return nil
 			})
 			if kept != "" {

@@ -97,6 +97,8 @@ const (
 	batchesAhead = 64
 )
 
+func noneKnown([]wire.Claim) bool { return false }
+
 func digestClaims(claims []wire.Claim) wire.Hash {
 	h := sha256.New()
 	for i := range claims {

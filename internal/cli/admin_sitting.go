@@ -55,6 +55,16 @@ type decision struct {
 	proposal bool
 }
 
+func (d decision) carryOut(session *signer.Session, o signer.Options) (signer.Result, error) {
+	for _, item := range d.reject {
+		session.Reject(item)
+	}
+	if err := session.Approve(d.approve...); err != nil {
+		return signer.Result{}, err
+	}
+	return session.Sign(o)
+}
+
 // signing makes cmd a command that signs.
 func (a *app) signing(cmd *cobra.Command, run func(ctx context.Context, s *sitting, args []string) error) *cobra.Command {
 	var keyFile string
@@ -100,12 +110,12 @@ func (s *sitting) refresh(ctx context.Context) error {
 	if err != nil {
 		return recordAdvice(err, s.keyFile)
 	}
-	s.view = s.begin(record)
+	s.view = s.begin(record, s.ledger)
 	return nil
 }
 
-func (s *sitting) begin(record *signer.Record) *signer.Session {
-	return signer.Admin{Key: s.key, Record: record, Rand: rand.Reader, VouchersDestroyed: s.destroyed}.Begin(s.ledger)
+func (s *sitting) begin(record *signer.Record, l *chain.Ledger) *signer.Session {
+	return signer.Admin{Key: s.key, Record: record, Rand: rand.Reader, VouchersDestroyed: s.destroyed}.Begin(l)
 }
 
 // connected reports whether a daemon is running, so that news can come and go.
@@ -234,15 +244,15 @@ func (s *sitting) sign(ctx context.Context, d decision, o signer.Options) (resul
 				return err
 			}
 		}
-		session = s.begin(record)
-		for _, item := range d.reject {
-			session.Reject(item)
-		}
-		if err := session.Approve(d.approve...); err != nil {
-			return err
-		}
 		var err error
-		if result, err = session.Sign(o); err == nil && d.proposal && result.Held != nil && !session.Published(d.approve[0]) {
+		before := *record
+		// No signature has left yet, so a round that met a bad one is forgotten and run again.
+		checkAside(noneKnown, func(scheme wire.Scheme) {
+			*record = *before.Clone()
+			session = s.begin(record, s.ledger.Under(scheme))
+			result, err = d.carryOut(session, o)
+		})
+		if err == nil && d.proposal && result.Held != nil && !session.Published(d.approve[0]) {
 			return errUnpublished // or a later command would surprise its owner by signing it
 		}
 		return err

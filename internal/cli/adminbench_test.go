@@ -35,6 +35,13 @@ func desk(b *testing.B) rig {
 // BenchmarkBacklog has one admin after another approve 100 changes.
 // None has used its key before, so each also checks every past authority entry's seal.
 func BenchmarkBacklog(b *testing.B) {
+	b.Run("adds", func(b *testing.B) {
+		backlog(b, func(i int) string { return "add --network clinic-1 " + joinRequest(b, fmt.Sprint("laptop", i)) })
+	})
+	b.Run("removals", func(b *testing.B) { backlog(b, func(i int) string { return "remove " + stolen(i) }) })
+}
+
+func backlog(b *testing.B, propose func(i int) string) {
 	var r rig
 	var cpu time.Duration
 	for n := 0; b.Loop(); n++ {
@@ -43,7 +50,7 @@ func BenchmarkBacklog(b *testing.B) {
 			b.StopTimer()
 			r = desk(b)
 			for i := range 100 {
-				r.run(b, "add --network clinic-1 --yes --key admin1 "+joinRequest(b, fmt.Sprint("laptop", i)))
+				r.run(b, propose(i)+" --yes --key admin1")
 			}
 			b.StartTimer()
 		}

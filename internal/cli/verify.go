@@ -70,7 +70,7 @@ func (a *app) audit(data []byte, want wire.Hash) (verdict, error) {
 	progress := a.newProgress()
 	defer progress.clear()
 	var v verdict
-	checkAside(func([]wire.Claim) bool { return false }, func(scheme wire.Scheme) {
+	checkAside(noneKnown, func(scheme wire.Scheme) {
 		_, err = chain.VerifyHistory(b, scheme, func(n *chain.Node) {
 			if v.Position, v.Head = n.Header.Position, n.Hash; v.Position == 0 {
 				v.Log = n.Hash
