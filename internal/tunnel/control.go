@@ -130,7 +130,7 @@ func (t *Tunnel) sweep() {
 
 func (p *peer) idle(now time.Duration) bool {
 	unused := now - p.used.get()
-	return !p.phone && (unused > idleAfter || unused > giveUpAfter && p.expires.get() == 0 && !p.awaited(now))
+	return !p.phone && (unused > idleAfter || unused > giveUpAfter && p.current.Load() == nil && !p.awaited(now))
 }
 
 // final reports whether a refusal is worth ending a session for. A lapse is
@@ -142,7 +142,7 @@ func (t *Tunnel) drop(p *peer) {
 	if p.gone {
 		return
 	}
-	p.expires.set(0)
+	p.current.Store(nil)
 	if p.wg != nil {
 		t.wg.RemovePeer(device.NoisePublicKey(p.tunnel))
 	}

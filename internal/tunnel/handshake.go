@@ -127,7 +127,6 @@ func (t *Tunnel) prove(p *peer, s *session) {
 		p.mu.Unlock()
 	}
 	t.counts.handshakes.Add(1)
-	p.expires.set(s.began + usableFor)
 	p.answers()
 	t.gate.release(p)
 }
@@ -262,7 +261,7 @@ func (t *Tunnel) checked(m *roster.Member, n note) {
 		if t.peers.findByIndex(n.Index) == p && (p.usable(now) || p.awaited(now)) {
 			return
 		}
-		if s := p.current.Load(); p.usable(now) {
+		if s := p.live(now); s != nil {
 			p.wg.SendKeepalive() // it may only have missed the first packet of our newer session
 			if s.with == n.Life {
 				return

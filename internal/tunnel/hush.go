@@ -42,10 +42,9 @@ func (p *peer) awaitedFrom(life uint64, now time.Duration) bool {
 	return s != nil && s.with == life && p.awaited(now)
 }
 
-// working reports whether p's session needs no successor: it is young, no packet is
+// working reports whether s, p's session, needs no successor: it is young, no packet is
 // stuck for want of its key, and it has not stayed silent both after a check and for WireGuard's 15 s.
-func (p *peer) working(now time.Duration) bool {
-	s := p.current.Load()
+func (p *peer) working(s *session, now time.Duration) bool {
 	if s == nil || !s.used.Load() && p.staged.get() != 0 || now-s.began >= device.RekeyAfterTime {
 		return false
 	}
@@ -54,15 +53,15 @@ func (p *peer) working(now time.Duration) bool {
 
 // overrule reports whether an initiation from WireGuard's timers should stay unsent.
 func (t *Tunnel) overrule(p *peer) bool {
-	switch now := t.uptime(); {
+	switch s, now := p.current.Load(), t.uptime(); {
 	case p.initiating.Load():
 		return false
 	case p.awaited(now):
 		t.remind(p)
-	case !p.working(now):
+	case !p.working(s, now):
 		return false
 	case p.nextCheck.get() != 0: // its keepalive may only be late, or lost
-		t.doubt(p, p.current.Load().remote)
+		t.doubt(p, s.remote)
 	}
 	time.AfterFunc(device.RekeyTimeout/2, func() {
 		p.hush()

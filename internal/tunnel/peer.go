@@ -34,7 +34,6 @@ type peer struct {
 
 	staged     moment // when WireGuard was given a packet; 0 if it has sent one since
 	used       moment // when the gate last passed a packet
-	expires    moment // when the session stops being usable
 	nextWanted moment // when a held packet may next prompt a handshake
 	nextInvite moment // when it may next be asked for one
 	nextCheck  moment // when to ask whether it has lost the session; 0 if it has answered all we sent
@@ -82,7 +81,15 @@ type session struct {
 	began time.Duration
 }
 
-func (p *peer) usable(now time.Duration) bool { return now < p.expires.get() }
+// live returns the session that packets can be sent on, or nil.
+func (p *peer) live(now time.Duration) *session {
+	if s := p.current.Load(); s != nil && now < s.began+usableFor {
+		return s
+	}
+	return nil
+}
+
+func (p *peer) usable(now time.Duration) bool { return p.live(now) != nil }
 
 // A peerTable is never locked during a call into wireguard-go, whose goroutines use it.
 type peerTable struct {
