@@ -10,6 +10,7 @@ the day, often from a busy machine, and serve to compare options. [Performance](
 | [planner](planner.md) | How does one command from each admin become the right votes, even in a race? |
 | [reseating](reseating.md) | Why could the admins often not replace dead vouchers, and what lets them? |
 | [loading-the-membership](loading-the-membership.md) | What do 9,800 members cost each start and each command? |
+| [long-commands](long-commands.md) | What does a long queue or a long log cost a command? |
 | **Vouchers** | |
 | [collecting-votes](collecting-votes.md) | Should 140 vouchers send votes to each other, or to a collector? |
 | [seal-retries](seal-retries.md) | How does a stalled seal finish with no leader? |

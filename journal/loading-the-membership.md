@@ -67,3 +67,5 @@ Eight readers give less than eight times the speed, and a quarter of the daemon'
 
 `approve --all` with 100 changes waiting **also misses**, at 148 ms. It replays 100 entries, signs and checks 100 votes, and reviews the queue after each. A key's first
 use checks the seals of all past authority entries as well, which was 40% of its processor time.
+
+[Later work](long-commands.md) took these four further.
