@@ -85,6 +85,7 @@ func (g *gate) Read(bufs [][]byte, sizes []int, offset int) (n int, err error) {
 		if n, err = g.t.stack.Read(bufs, sizes, offset); n == 0 {
 			if err != nil {
 				g.t.cancel(fmt.Errorf("the TUN interface failed: %w", err))
+				<-g.events // until Close: on an error WireGuard closes itself, under the control goroutine
 			}
 			return 0, err
 		}
