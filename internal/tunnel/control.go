@@ -51,6 +51,8 @@ func (t *Tunnel) control() {
 			t.read(l)
 		case p := <-t.wanted:
 			t.connect(p)
+		case p := <-t.keepalives:
+			p.wg.SendKeepalive()
 		case <-t.changed:
 			t.term.follow(t.cfg.View(), t.cfg.Clock.Now())
 			if next := t.policy.Layout(t.cfg.View()); next != layout {

@@ -65,7 +65,10 @@ func (t *Tunnel) overrule(p *peer) bool {
 	}
 	time.AfterFunc(device.RekeyTimeout/2, func() {
 		p.hush()
-		p.wg.SendKeepalive() // making the initiation cancelled any that was due
+		select {
+		case t.keepalives <- p: // making the initiation cancelled any that was due
+		case <-t.ctx.Done():
+		}
 	})
 	return true
 }

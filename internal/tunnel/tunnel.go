@@ -102,6 +102,8 @@ type Tunnel struct {
 	// What the control goroutine waits for.
 	changed chan struct{}
 	wanted  chan *peer
+	// keepalives are sent from there because Close waits for it. WireGuard panics if it closes during one.
+	keepalives chan *peer
 	// Letters queue by kind, so that new work cannot crowd out what is half done.
 	replies, initiations, checks chan *letter
 	// tried is the control goroutine's list of peers that it has asked for a session.
@@ -133,7 +135,7 @@ func open(cfg Config, openStack func(*Tunnel) error) (*Tunnel, error) {
 	}
 	t := &Tunnel{
 		cfg: cfg, start: time.Now(), policy: policy.NewGate(),
-		changed: make(chan struct{}, 1), wanted: make(chan *peer, queuedControl),
+		changed: make(chan struct{}, 1), wanted: make(chan *peer, queuedControl), keepalives: make(chan *peer),
 		replies: make(chan *letter, queuedControl), initiations: make(chan *letter, queuedControl), checks: make(chan *letter, queuedControl),
 		warnings: map[string][]string{},
 	}
