@@ -167,25 +167,33 @@ func (t *Tunnel) configure(p *peer) bool {
 		return true
 	}
 	var settings strings.Builder
-	if p.wg == nil && !p.phone {
-		fmt.Fprintf(&settings, "endpoint=%s\n", p.key)
-	}
 	for _, prefix := range fresh {
 		for _, rival := range t.peers.rivals(p, prefix) {
 			t.drop(rival)
 		}
 		fmt.Fprintf(&settings, "allowed_ip=%s\n", prefix)
 	}
-	ok = t.set(p, settings.String())
-	if p.wg == nil {
-		p.wg = t.wg.LookupPeer(device.NoisePublicKey(p.tunnel))
-	}
-	if !ok || p.wg == nil {
+	if !t.introduce(p) || !t.set(p, settings.String()) {
 		t.drop(p)
 		return false
 	}
 	t.peers.claim(p, fresh)
 	return true
+}
+
+// introduce sets p.wg. It comes before p has an address, since from then on a
+// packet that the gate passed earlier can start a handshake.
+func (t *Tunnel) introduce(p *peer) bool {
+	if p.wg != nil {
+		return true
+	}
+	var endpoint string
+	if !p.phone {
+		endpoint = fmt.Sprintf("endpoint=%s\n", p.key)
+	}
+	ok := t.set(p, endpoint)
+	p.wg = t.wg.LookupPeer(device.NoisePublicKey(p.tunnel))
+	return ok && p.wg != nil
 }
 
 func (t *Tunnel) set(p *peer, settings string) bool {

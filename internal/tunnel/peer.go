@@ -40,7 +40,7 @@ type peer struct {
 	// doubted is set from a check until it is next heard.
 	doubted atomic.Bool
 
-	// wg is set once, by the control goroutine, before there is any session.
+	// wg is set once, by the control goroutine, before WireGuard can send anything to it.
 	wg *device.Peer
 
 	// Owned by the control goroutine.
