@@ -42,7 +42,7 @@ func (m *Mesh) tellAdrift(s surroundings, started, now, next time.Time) time.Tim
 			m.cfg.Mux.Send(key, path.Gossip, []byte{adrift})
 		}
 	}
-	return slices.MinFunc([]time.Time{next, m.tellAt}, time.Time.Compare)
+	return earliest(next, m.tellAt)
 }
 
 // hearAdrift goes by the gateway's word, or by that of two others in case it withholds. One

@@ -15,6 +15,8 @@ const (
 	answer
 	// adrift says that the sender, a gateway or a scout, has lost every other site.
 	adrift
+	// split is followed by a few vouchers that the sender, a voucher, cannot reach.
+	split
 )
 
 const (
@@ -108,6 +110,9 @@ func (m *Mesh) receiveKnock(peer wire.Key, body []byte) {
 	}
 	if len(body) == 1 && body[0] == adrift {
 		m.hearAdrift(peer)
+	}
+	if len(body) > 1 && body[0] == split {
+		m.hearSplit(peer, body[1:])
 	}
 	m.Heard(peer)
 }

@@ -10,6 +10,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/quic-go/quic-go"
@@ -63,12 +64,15 @@ type Mesh struct {
 	running   sync.WaitGroup
 	review    chan struct{}
 	spread    spreader
+	// warned is set when another voucher has told of a split.
+	warned atomic.Bool
 
 	// These belong to the goroutine that maintains the links.
 	reaches   map[wire.Key]path.Reach
 	ownWayOut bool
 	swept     time.Time
 	tellAt    time.Time // that this device is adrift; zero while it is not
+	lookout   lookout
 
 	// turn orders the Handler's LinkUp and LinkDown calls. It is taken before mu.
 	turn sync.Mutex
@@ -77,6 +81,7 @@ type Mesh struct {
 	links   map[wire.Key]*link
 	suits   map[wire.Key]*suit
 	invited map[wire.Key]time.Time // peers that the user named, and until when
+	tips    map[wire.Key]*tip
 	// siteAdrift is until when this device takes its site to have lost every other site.
 	siteAdrift time.Time
 	// teller last said that it was adrift, at toldAt.
@@ -105,6 +110,7 @@ func New(cfg Config) (*Mesh, error) {
 		links:     map[wire.Key]*link{},
 		suits:     map[wire.Key]*suit{},
 		invited:   map[wire.Key]time.Time{},
+		tips:      map[wire.Key]*tip{},
 	}
 	m.spread.rumours = map[rumourID]*rumour{}
 	m.spread.send = func(to wire.Key, datagram []byte) { cfg.Mux.Send(to, path.Urgent, datagram) }

@@ -161,13 +161,22 @@ func (m *Mesh) choose(nearby []wire.Key, started time.Time) (next time.Time) {
 	adriftUntil := m.siteAdrift
 	m.mu.Unlock()
 	around := surroundings{
-		view: v, nearby: nearby, doors: m.cfg.Mux.Doors(), contacts: m.cfg.Contacts, reaches: m.reaches, starting: starting, ownWayOut: m.ownWayOut,
+		view: v, nearby: nearby, doors: m.cfg.Mux.Doors, contacts: m.cfg.Contacts, reaches: m.reaches, starting: starting, ownWayOut: m.ownWayOut,
 		standingOf: func(key wire.Key) standing { return standings[key] }, siteAdrift: now.Before(adriftUntil),
 	}
 	paces, stranded := wishes(around)
+	next = now.Add(idleReview)
+	if v.IsVoucher(v.Self) {
+		next = m.lookOut(v, standings, started, now, next)
+	}
 
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	for _, key := range around.usable(m.leads(now)) {
+		if paces[key] != eager {
+			paces[key] = brisk
+		}
+	}
 	for key, until := range m.invited {
 		if paces[key] = eager; now.After(until) || v.IsBarred(key) {
 			delete(m.invited, key)
@@ -176,8 +185,8 @@ func (m *Mesh) choose(nearby []wire.Key, started time.Time) (next time.Time) {
 	if stranded && v.IsVoucher(v.Self) {
 		m.sweep(v, paces, now)
 	}
-	if next = m.prune(v, paces, now); starting {
-		next = started.Add(late)
+	if next = earliest(next, m.prune(v, paces, now)); starting {
+		next = earliest(next, started.Add(late))
 	}
 	if next = m.tellAdrift(around, started, now, next); around.siteAdrift && adriftUntil.Before(next) {
 		next = adriftUntil
@@ -198,6 +207,13 @@ func (m *Mesh) choose(nearby []wire.Key, started time.Time) (next time.Time) {
 		}
 	}
 	return next
+}
+
+func earliest(a, b time.Time) time.Time {
+	if b.Before(a) {
+		return b
+	}
+	return a
 }
 
 // sweep adds every voucher to the wanted peers. Any will do, and trying them two at a time could

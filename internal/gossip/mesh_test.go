@@ -2,6 +2,7 @@ package gossip
 
 import (
 	"bytes"
+	"context"
 	"crypto/sha256"
 	"fmt"
 	"log/slog"
@@ -24,6 +25,8 @@ type lan struct {
 	t      *testing.T
 	roster *roster.Roster
 	hosts  []*host
+	// hints, if set, give the vouchers' addresses, which they advertise.
+	hints []path.Hint
 	// lag is how much longer than a millisecond each packet takes.
 	lag atomic.Int64
 
@@ -97,7 +100,11 @@ func (l *lan) lose(lost func(from, to *host, packet []byte) bool) {
 func (h *host) start() {
 	v := &view.View{Self: h.key, Roster: h.lan.roster}
 	current := func() *view.View { return v }
-	mux, err := path.Open(path.Config{Key: h.private, Listen: h.addr, View: current, Network: h})
+	config := path.Config{Key: h.private, Listen: h.addr, View: current, Network: h, Hints: h.lan.hints}
+	if i := slices.IndexFunc(config.Hints, func(hint path.Hint) bool { return hint.Key == h.key }); i >= 0 {
+		config.Advertise = config.Hints[i].Addrs
+	}
+	mux, err := path.Open(config)
 	if err == nil {
 		h.Mesh, err = New(Config{Key: h.private, Mux: mux, View: current, Handler: h, Logger: slog.New(slog.DiscardHandler)})
 	}
@@ -133,6 +140,8 @@ func (h *host) take() (got [][]byte) {
 }
 
 func (*host) ListenTCP(netip.AddrPort) (net.Listener, error) { return nil, net.ErrClosed }
+
+func (*host) DialTCP(context.Context, netip.AddrPort) (net.Conn, error) { return nil, net.ErrClosed }
 
 func (h *host) ListenUDP(netip.AddrPort) (path.Socket, error) {
 	s := socket{h, make(chan datagram, 1000)}
@@ -178,7 +187,9 @@ func (s socket) SendBatch(packets [][]byte, to netip.AddrPort) {
 func (s socket) Broadcast(packet []byte) {
 	s.h.note(func() {
 		for _, h := range s.h.lan.hosts {
-			h.deliver(s.h, packet)
+			if s.Prefixes()[0].Contains(h.addr.Addr()) {
+				h.deliver(s.h, packet)
+			}
 		}
 	})
 }

@@ -50,9 +50,10 @@ func (d demand) wanted(standingOf func(wire.Key) standing) (keys []wire.Key, sho
 type surroundings struct {
 	view     *view.View
 	nearby   []wire.Key // heard on this LAN
-	doors    []wire.Key // those nearby that a waiting device can fetch the membership from, to spare the uplink
 	contacts []wire.Key // the invitation's vouchers
-	reaches  map[wire.Key]path.Reach
+	// doors lists those nearby that a waiting device can fetch the membership from, to spare the uplink.
+	doors   func() []wire.Key
+	reaches map[wire.Key]path.Reach
 	// starting is set until the LAN has had time to show itself.
 	starting bool
 	// ownWayOut is set if this machine does not use its site's uplink, so the site's links say nothing of its reach.
@@ -69,7 +70,7 @@ func (s surroundings) demands() []demand {
 	var all []demand
 	switch _, member := v.Member(v.Self); {
 	case !member:
-		all = []demand{{s.shuffled(v.Self, slices.Concat(s.contacts, v.Roster.Anchors(v.Self))), 2}, {s.shuffled(v.Self, s.doors), 1}}
+		all = []demand{{s.shuffled(v.Self, slices.Concat(s.contacts, v.Roster.Anchors(v.Self))), 2}, {s.shuffled(v.Self, s.doors()), 1}}
 	case v.IsVoucher(v.Self):
 		all = s.voucherDemands()
 	default:

@@ -262,7 +262,7 @@ func TestAWaitingDeviceDialsADoorOnItsLANBesideItsContacts(t *testing.T) {
 	sites := newPlan(t, []int{9, 1, 1}).sites
 	gateway, contacts := sites[0][0], []wire.Key{sites[1][0], sites[2][0]}
 	paces, _ := wishes(surroundings{
-		view: &view.View{Roster: roster.Empty()}, nearby: sites[0], doors: []wire.Key{gateway}, contacts: contacts,
+		view: &view.View{Roster: roster.Empty()}, nearby: sites[0], doors: func() []wire.Key { return []wire.Key{gateway} }, contacts: contacts,
 		standingOf: func(wire.Key) standing { return untried },
 	})
 	got, want := slices.SortedFunc(maps.Keys(paces), wire.Key.Compare), slices.SortedFunc(slices.Values(append(contacts, gateway)), wire.Key.Compare)

@@ -115,9 +115,7 @@ func (m *Mux) nearby(wanted func(*neighbour) bool) []wire.Key {
 }
 
 func (m *Mux) beacon(a ask, want id) []byte {
-	// A door that is seldom heard would come and go in its neighbours' records.
-	door := m.lan.door && (m.announcesDoor() || len(m.lan.neighbours) == 0 || m.lan.interval() < 3*doorEvery)
-	b := beacon{Log: m.lan.log, Key: m.key, Run: m.lan.run, Ask: a, Want: want, Door: door}
+	b := beacon{Log: m.lan.log, Key: m.key, Run: m.lan.run, Ask: a, Want: want, Door: m.claimsDoor()}
 	return append([]byte{typeBeacon}, wire.Encode(b)...)
 }
 
@@ -160,6 +158,12 @@ func (m *Mux) announce() {
 // everyone is open, nobody needs one.
 func (m *Mux) announcesDoor() bool {
 	return len(m.lan.neighbours) > 0 && (!m.self.open || m.self.voucher)
+}
+
+// claimsDoor reports whether beacons say that this device is a door. One that is seldom
+// heard does not, since it would come and go in its neighbours' records.
+func (m *Mux) claimsDoor() bool {
+	return m.lan.door && (m.announcesDoor() || len(m.lan.neighbours) == 0 || m.lan.interval() < 3*doorEvery)
 }
 
 // gatewayNearby reports whether this device's first anchor is on its LAN.

@@ -33,6 +33,8 @@ type peer struct {
 	rtt    time.Duration
 	// confirmed is when the newest challenge that route answered was made.
 	confirmed time.Duration
+	// answeredUDP is when an answer last came with no relay and no TCP.
+	answeredUDP time.Duration
 	// heard and sent are the times of the last packets. wanted is when someone last
 	// needed the peer, wantedHere when that someone was this device, and wantedSoon
 	// when the need was pressing.

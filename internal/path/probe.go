@@ -148,6 +148,9 @@ func (m *Mux) answered(p *peer, r route, pr probe) {
 		return // the address has changed hands since
 	}
 	m.prove(p, r)
+	if r.addr.IsValid() {
+		p.answeredUDP = m.now
+	}
 	if r != p.route && !m.prefers(p, r, at) || r == p.route && at < p.confirmed {
 		return
 	}
