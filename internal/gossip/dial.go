@@ -17,6 +17,9 @@ const (
 	adrift
 	// split is followed by a few vouchers that the sender, a voucher, cannot reach.
 	split
+	// canCross says that the sender can reach one of those, and cross asks it to link there.
+	canCross
+	cross
 )
 
 const (
@@ -102,17 +105,21 @@ func (m *Mesh) Heard(peer wire.Key) {
 }
 
 func (m *Mesh) receiveKnock(peer wire.Key, body []byte) {
-	if len(body) == 1 && body[0] == knock {
+	switch {
+	case len(body) > 1 && body[0] == split:
+		m.hearSplit(peer, body[1:])
+	case len(body) != 1:
+	case body[0] == knock:
 		if l := m.link(peer); l != nil { // which the peer may have lost by restarting
 			l.prod()
 		}
 		m.cfg.Mux.Send(peer, path.Gossip, []byte{answer})
-	}
-	if len(body) == 1 && body[0] == adrift {
+	case body[0] == adrift:
 		m.hearAdrift(peer)
-	}
-	if len(body) > 1 && body[0] == split {
-		m.hearSplit(peer, body[1:])
+	case body[0] == canCross:
+		m.hearCanCross(peer)
+	case body[0] == cross:
+		m.hearCross(peer)
 	}
 	m.Heard(peer)
 }

@@ -82,6 +82,8 @@ type Mesh struct {
 	suits   map[wire.Key]*suit
 	invited map[wire.Key]time.Time // peers that the user named, and until when
 	tips    map[wire.Key]*tip
+	// sentAcross holds when this voucher last sent each device across a split.
+	sentAcross map[wire.Key]time.Time
 	// siteAdrift is until when this device takes its site to have lost every other site.
 	siteAdrift time.Time
 	// teller last said that it was adrift, at toldAt.
@@ -105,12 +107,13 @@ func New(cfg Config) (*Mesh, error) {
 			// The same key after a restart lets this device end its old links at once.
 			StatelessResetKey: new(quic.StatelessResetKey(wire.Digest("link-reset/1", cfg.Key))),
 		},
-		strangers: rate.NewLimiter(strangerBytesPerSec, MaxMessage),
-		review:    make(chan struct{}, 1),
-		links:     map[wire.Key]*link{},
-		suits:     map[wire.Key]*suit{},
-		invited:   map[wire.Key]time.Time{},
-		tips:      map[wire.Key]*tip{},
+		strangers:  rate.NewLimiter(strangerBytesPerSec, MaxMessage),
+		review:     make(chan struct{}, 1),
+		links:      map[wire.Key]*link{},
+		suits:      map[wire.Key]*suit{},
+		invited:    map[wire.Key]time.Time{},
+		tips:       map[wire.Key]*tip{},
+		sentAcross: map[wire.Key]time.Time{},
 	}
 	m.spread.rumours = map[rumourID]*rumour{}
 	m.spread.send = func(to wire.Key, datagram []byte) { cfg.Mux.Send(to, path.Urgent, datagram) }

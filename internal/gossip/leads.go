@@ -9,8 +9,9 @@ import (
 	"qmesh/internal/wire"
 )
 
-// A device pings the vouchers that a linked voucher says it cannot reach. One that answers, and is then
-// named again, is a lead: this device links to it. Had the split healed, it would not have been named again.
+// A device pings the vouchers that a linked voucher, the teller, says it cannot reach. If one answers
+// and is named again, which after a heal it would not be, the device offers to cross. If the teller
+// agrees, that voucher is a lead, and the device links to it.
 const (
 	// pingEvery takes every second notice.
 	pingEvery = 2*roundEvery - time.Second
@@ -18,12 +19,13 @@ const (
 	leadFor = 5 * time.Minute
 )
 
-// A tip is what this device has done on one voucher's word. Each has its own, so that none can crowd out another's.
+// A tip is what this device has done on one teller's word. Each has its own, so that none can crowd out another's.
 type tip struct {
 	pinged time.Time
 	turn   int
-	// leads holds when each expires.
-	leads map[wire.Key]time.Time
+	// offered are those that the teller has yet to agree to, and leads holds when each of the rest expires.
+	offered []wire.Key
+	leads   map[wire.Key]time.Time
 }
 
 // toPing returns one of the named in turn, if that is due. The first notice of a split has the most haste, and gets them all.
@@ -40,10 +42,10 @@ func (t *tip) toPing(named []path.Target, now time.Time) []path.Target {
 
 // hearSplit takes a notice from a voucher that this device chose or lives beside. A voucher takes any
 // linked fellow's, and also looks for itself, since all its own links may lie on its side of the split.
-func (m *Mesh) hearSplit(peer wire.Key, body []byte) {
-	v, now, l := m.cfg.View(), time.Now(), m.link(peer)
+func (m *Mesh) hearSplit(teller wire.Key, body []byte) {
+	v, now, l := m.cfg.View(), time.Now(), m.link(teller)
 	voucher := v.IsVoucher(v.Self)
-	if l == nil || !v.IsVoucher(peer) || !l.dialled && !voucher && !slices.Contains(m.cfg.Mux.Nearby(), peer) {
+	if l == nil || !v.IsVoucher(teller) || !l.dialled && !voucher && !slices.Contains(m.cfg.Mux.Nearby(), teller) {
 		return
 	}
 	named, err := wire.Decode[[]path.Target](body)
@@ -53,25 +55,24 @@ func (m *Mesh) hearSplit(peer wire.Key, body []byte) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	// The far side sees the split too. Following its leads would bring more, without end.
-	if slices.Contains(m.leads(now), peer) {
+	if slices.Contains(m.leads(now), teller) {
 		return
 	}
-	t := m.tips[peer]
+	t := m.tips[teller]
 	if t == nil {
 		t = &tip{leads: map[wire.Key]time.Time{}}
-		m.tips[peer] = t
+		m.tips[teller] = t
 	}
-	since := now.Sub(t.pinged)
+	t.offered = nil
 	for _, target := range named {
 		_, held := t.leads[target.Key]
-		room := len(t.leads) < maxNamed && m.links[target.Key] == nil && v.IsVoucher(target.Key)
-		if (held || room) && since >= late && since < 2*pingEvery && m.cfg.Mux.Answered(target.Key, since) {
-			if !held {
-				m.cfg.Logger.Info("linking to a voucher that another cannot reach", "voucher", v.Roster.Label(target.Key), "for", v.Roster.Label(peer))
-			}
-			t.leads[target.Key] = now.Add(leadFor)
-			m.Review()
+		answered := now.Sub(t.pinged) >= late && m.cfg.Mux.Answered(target.Key, min(now.Sub(t.pinged), 2*pingEvery))
+		if answered && v.IsVoucher(target.Key) && (held || m.links[target.Key] == nil) {
+			t.offered = append(t.offered, target.Key)
 		}
+	}
+	if t.offered != nil {
+		m.cfg.Mux.Send(teller, path.Gossip, []byte{canCross})
 	}
 	due := t.toPing(named, now)
 	for _, target := range due {
@@ -81,6 +82,27 @@ func (m *Mesh) hearSplit(peer wire.Key, body []byte) {
 		m.warned.Store(true)
 		m.Review()
 	}
+}
+
+func (m *Mesh) hearCross(teller wire.Key) {
+	v := m.cfg.View()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	t := m.tips[teller]
+	if t == nil {
+		return
+	}
+	for _, key := range t.offered {
+		if _, held := t.leads[key]; !held {
+			if len(t.leads) == maxNamed {
+				continue
+			}
+			m.cfg.Logger.Info("linking to a voucher that another cannot reach", "voucher", v.Roster.Label(key), "for", v.Roster.Label(teller))
+			m.Review()
+		}
+		t.leads[key] = time.Now().Add(leadFor)
+	}
+	t.offered = nil
 }
 
 // leads returns those that have not expired. The caller holds mu.

@@ -1,6 +1,7 @@
 package gossip
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -16,68 +17,39 @@ const (
 	sampled, maxNamed = 16, 3
 	// A round of pings is judged after late, and the next begins no sooner than roundEvery.
 	roundEvery = 5 * time.Second
+	// memory is how long an answer counts while the rounds go on, since loss and overload lose most of them.
+	memory = 35 * time.Second
 	// startingUp is how long after a start a voucher that has never answered may only be slow to start too.
 	startingUp = time.Minute
+	// maxSentAcross is how many devices a voucher sends across. When many can cross, the fault is its own.
+	maxSentAcross = 3
 )
 
 // A lookout is a voucher's watch for a split. It belongs to the goroutine that maintains the links.
 type lookout struct {
 	// lost holds the vouchers that were failing at the last look.
 	lost []wire.Key
-	// doubt is set while a round is wanted.
-	doubt bool
-	// sample is what the round under way pinged, at pinged.
-	sample []path.Target
-	pinged time.Time
-	named  []path.Target
-}
-
-// note takes in which vouchers are failing. Only a new one is reason to doubt, so the dead cost nothing.
-func (o *lookout) note(lost []wire.Key) {
-	o.doubt = o.doubt || slices.ContainsFunc(lost, func(key wire.Key) bool { return !slices.Contains(o.lost, key) })
-	o.lost = lost
-}
-
-// judge ends a round. It takes two or more silent vouchers for a split if they are most of the
-// sample or over a quarter of all. It names the same ones for as long as they stay silent, so
-// that one whose answer was merely lost is not named.
-func (o *lookout) judge(vouchers int, answered func(wire.Key) bool) {
-	silent := slices.DeleteFunc(slices.Clone(o.sample), func(t path.Target) bool { return answered(t.Key) })
-	if len(silent) <= max(1, min(len(o.sample)/2, vouchers/4)) {
-		silent = nil
-	}
-	named := slices.DeleteFunc(o.named, func(t path.Target) bool { return !slices.Contains(silent, t) })
-	for _, t := range silent {
-		if len(named) < maxNamed && !slices.Contains(named, t) {
-			named = append(named, t)
-		}
-	}
-	o.sample, o.named, o.doubt = nil, named, o.doubt || len(named) > 0
+	// doubt is set while a round is wanted, and split while the last one found a split.
+	doubt, split bool
+	// sample is what the round under way pinged, at pinged. The first round of this run was at began.
+	sample        []path.Target
+	pinged, began time.Time
 }
 
 // lookOut takes a voucher's next step, and returns when to look again, or next if that is sooner.
 func (m *Mesh) lookOut(v *view.View, standings map[wire.Key]standing, started, now, next time.Time) time.Time {
-	o, vouchers := &m.lookout, v.Roster.Authority().Vouchers
-	o.note(slices.DeleteFunc(slices.Clone(vouchers), func(key wire.Key) bool {
+	o := &m.lookout
+	lost := slices.DeleteFunc(slices.Clone(v.Roster.Authority().Vouchers), func(key wire.Key) bool {
 		return standings[key] != failing || now.Sub(started) < startingUp && m.link(key) == nil
-	}))
-	if o.doubt = m.warned.Swap(false) || o.doubt; o.sample != nil && now.Sub(o.pinged) >= late {
-		was := len(o.named) > 0
-		// An answer to the round before counts if it came too late for that one.
-		o.judge(len(vouchers), func(key wire.Key) bool { return m.cfg.Mux.Answered(key, now.Sub(o.pinged)+roundEvery-late) })
-		m.tellSplit(v, standings, o.named)
-		switch is := len(o.named) > 0; {
-		case is && !was:
-			m.cfg.Logger.Warn("many other sites do not answer, so linked devices are asked to look for a way to them")
-		case was && !is:
-			m.cfg.Logger.Info("enough other sites answer again")
-		}
+	})
+	// Only a new failure is reason to doubt, so the dead cost nothing.
+	news := slices.ContainsFunc(lost, func(key wire.Key) bool { return !slices.Contains(o.lost, key) })
+	o.lost, o.doubt = lost, m.warned.Swap(false) || news || o.doubt
+	if o.sample != nil && now.Sub(o.pinged) >= late {
+		m.judgeRound(v, standings, now)
 	}
 	if o.sample == nil && o.doubt && now.Sub(o.pinged) >= roundEvery {
-		o.sample, o.pinged, o.doubt = m.cfg.Mux.Targets(sampled), now, false
-		for _, t := range o.sample {
-			m.cfg.Mux.Ping(t)
-		}
+		m.beginRound(now)
 	}
 	switch {
 	case o.sample != nil:
@@ -90,14 +62,46 @@ func (m *Mesh) lookOut(v *view.View, standings map[wire.Key]standing, started, n
 	return next
 }
 
-func (m *Mesh) tellSplit(v *view.View, standings map[wire.Key]standing, named []path.Target) {
-	if len(named) == 0 {
+func (m *Mesh) beginRound(now time.Time) {
+	o := &m.lookout
+	if o.sample, o.pinged, o.doubt = m.cfg.Mux.Targets(sampled), now, false; !o.split {
+		o.began = now
+	}
+	for _, t := range o.sample {
+		m.cfg.Mux.Ping(t)
+	}
+}
+
+// judgeRound takes two or more silent vouchers for a split if they are most of the sample, or over a quarter of all.
+func (m *Mesh) judgeRound(v *view.View, standings map[wire.Key]standing, now time.Time) {
+	o := &m.lookout
+	was, tolerated := o.split, max(1, min(len(o.sample)/2, len(v.Roster.Authority().Vouchers)/4))
+	silent := slices.DeleteFunc(o.sample, func(t path.Target) bool { return m.cfg.Mux.Answered(t.Key, min(now.Sub(o.began), memory)) })
+	if o.sample, o.split = nil, len(silent) > tolerated; !o.split {
+		if was {
+			m.cfg.Logger.Info("enough other sites answer again")
+		}
 		return
 	}
-	notice := append([]byte{split}, wire.Encode(named)...)
+	if o.doubt = true; !was {
+		m.cfg.Logger.Warn("many other sites do not answer, so linked devices are asked to look for a way to them", "silent", len(silent))
+	}
+	notice := append([]byte{split}, wire.Encode(silent[:min(len(silent), maxNamed)])...)
 	for key, s := range standings {
 		if s == linked && v.Known(key) {
 			m.cfg.Mux.Send(key, path.Gossip, notice)
 		}
+	}
+}
+
+// hearCanCross sends a linked member across if it is one of the first few to offer, or was sent lately.
+func (m *Mesh) hearCanCross(peer wire.Key) {
+	v, now := m.cfg.View(), time.Now()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	maps.DeleteFunc(m.sentAcross, func(_ wire.Key, at time.Time) bool { return now.Sub(at) > memory })
+	if _, sent := m.sentAcross[peer]; m.links[peer] != nil && v.Known(peer) && (sent || len(m.sentAcross) < maxSentAcross) {
+		m.sentAcross[peer] = now
+		m.cfg.Mux.Send(peer, path.Gossip, []byte{cross})
 	}
 }

@@ -185,6 +185,7 @@ func TestAFalseSplitCostsLittle(t *testing.T) {
 		lie := func(d time.Duration, named func(elapsed time.Duration) []*host) {
 			for elapsed := time.Duration(0); elapsed < d; elapsed += 100 * time.Millisecond {
 				c.plain[0].receiveKnock(c.gateways[0].key, notice(named(elapsed)...))
+				c.plain[0].receiveKnock(c.gateways[0].key, []byte{cross})
 				time.Sleep(100 * time.Millisecond)
 			}
 		}
@@ -238,17 +239,49 @@ func TestWhoseWordOfASplitCounts(t *testing.T) {
 	})
 }
 
-func TestAVoucherWhoseAnswerIsLostDoesNotReplaceOneThatIsNamed(t *testing.T) {
-	var sample []path.Target
-	for i := range sampled {
-		sample = append(sample, path.Target{Key: wire.Key{byte(i)}})
-	}
-	var o lookout
-	for _, answering := range []byte{5, 0} {
-		o.sample = sample
-		o.judge(140, func(key wire.Key) bool { return key[0] < answering })
-		if !slices.Equal(o.named, sample[5:][:maxNamed]) {
-			t.Errorf("with %d answering, it names %v", answering, o.named)
+func TestAGatewayThatAloneIsCutOffSendsOnlyAFewAcross(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCountry(t, 12, 12)
+		time.Sleep(settled)
+		gateway := c.gateways[0]
+		kept := slices.IndexFunc(c.gateways, func(g *host) bool { return gateway.link(g.key) != nil })
+		gateway.note(func() {
+			c.cut = func(a, b *host) bool { return a == gateway && b != c.gateways[kept] && slices.Contains(c.gateways, b) }
+		})
+		time.Sleep(settled)
+		sent := slices.DeleteFunc(slices.Clone(c.hosts), func(h *host) bool {
+			h.mu.Lock()
+			defer h.mu.Unlock()
+			return h.tips[gateway.key] == nil || len(h.tips[gateway.key].leads) == 0
+		})
+		if len(sent) != maxSentAcross {
+			t.Errorf("it sent %d across", len(sent))
 		}
-	}
+	})
+}
+
+func TestVouchersThatAnswerByTurnsAreNoSplit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCountry(t, 17, 17)
+		time.Sleep(settled)
+		gateway, h := c.gateways[0], c.plain[0]
+		gateway.note(func() { // a third of them answer each round
+			c.cut = func(a, b *host) bool {
+				i := int64(slices.Index(c.gateways, b))
+				return a == gateway && i > 0 && i%3 != time.Now().Unix()/5%3
+			}
+		})
+		gateway.warned.Store(true)
+		gateway.Review()
+		told := func() time.Time {
+			h.mu.Lock()
+			defer h.mu.Unlock()
+			return h.tips[gateway.key].pinged
+		}
+		time.Sleep(roundEvery)
+		first := told()
+		if time.Sleep(3 * roundEvery); told() != first {
+			t.Error("its laptops are still pinging")
+		}
+	})
 }
