@@ -12,11 +12,17 @@ const (
 	listenEvery, silence = 2 * time.Second, 11500 * time.Millisecond
 	// A link that carries nothing is prodded after prodAfter, and ended after deadAfter.
 	prodAfter, deadAfter = 10500 * time.Millisecond, 35 * time.Second
+	// QUIC may wait as long again as an outage lasted before it sends into a full window. So a link
+	// that returns after stuckAfter with a write outstanding is ended: a new one is quicker.
+	stuckAfter = 16 * time.Second
 )
 
 // listen ends a link that is dead, and reports whether it has fallen silent or stopped being so.
 func (l *link) listen(now time.Time, routeLost func(wire.Key) bool) (changed bool) {
 	if arrivals := l.arrivals(); l.counted.Swap(arrivals) != arrivals {
+		if now.Sub(l.heard) > stuckAfter && l.busy() {
+			go l.close("stuck")
+		}
 		l.heard = now
 		l.keepAlive.Reset(prodAfter)
 	}
@@ -27,6 +33,12 @@ func (l *link) listen(now time.Time, routeLost func(wire.Key) bool) (changed boo
 	// A route that has stopped answering is quicker to show, if anything has been sent on it.
 	l.silent = quiet > silence || quiet > listenEvery && routeLost(l.peer)
 	return l.silent != was
+}
+
+func (l *link) busy() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.writing
 }
 
 // arrivals counts the authentic packets that have come from the peer.

@@ -11,7 +11,7 @@ import (
 func TestABusyLinkWorksOrEndsSoonAfterAnOutage(t *testing.T) {
 	t.Parallel()
 	const limit = 30*time.Second - digestEvery
-	for _, lag := range []time.Duration{0, 4 * time.Millisecond, 6 * time.Millisecond, 21 * time.Millisecond} {
+	for _, lag := range []time.Duration{0, 4 * time.Millisecond, 6 * time.Millisecond, 7 * time.Millisecond, 21 * time.Millisecond} {
 		for outage := digestEvery; outage < deadAfter+digestEvery; outage += time.Second {
 			synctest.Test(t, func(t *testing.T) {
 				l := newLAN(t, 2)
