@@ -64,9 +64,10 @@ func (m *Mesh) hearSplit(teller wire.Key, body []byte) {
 		m.tips[teller] = t
 	}
 	t.offered = nil
+	since := now.Sub(t.pinged)
 	for _, target := range named {
 		_, held := t.leads[target.Key]
-		answered := now.Sub(t.pinged) >= late && m.cfg.Mux.Answered(target.Key, min(now.Sub(t.pinged), 2*pingEvery))
+		answered := since >= late && since < 2*pingEvery && m.cfg.Mux.Answered(target.Key, since)
 		if answered && v.IsVoucher(target.Key) && (held || m.links[target.Key] == nil) {
 			t.offered = append(t.offered, target.Key)
 		}

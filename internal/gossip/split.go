@@ -48,14 +48,15 @@ func (m *Mesh) lookOut(v *view.View, standings map[wire.Key]standing, started, n
 	if o.sample != nil && now.Sub(o.pinged) >= late {
 		m.judgeRound(v, standings, now)
 	}
-	if o.sample == nil && o.doubt && now.Sub(o.pinged) >= roundEvery {
+	due := slices.MaxFunc([]time.Time{o.pinged.Add(roundEvery), started.Add(adriftAtStart)}, time.Time.Compare)
+	if o.sample == nil && o.doubt && !now.Before(due) {
 		m.beginRound(now)
 	}
 	switch {
 	case o.sample != nil:
 		return earliest(next, o.pinged.Add(late))
 	case o.doubt:
-		return earliest(next, o.pinged.Add(roundEvery))
+		return earliest(next, due)
 	case now.Sub(started) < startingUp:
 		return earliest(next, started.Add(startingUp))
 	}

@@ -85,6 +85,7 @@ func (c *country) linksFrom(n int, h *host) int {
 const settled = 90 * time.Second
 
 func TestALaptopThatIsLetThroughLinksAcrossASplit(t *testing.T) {
+	t.Parallel()
 	for _, near := range []int{7, 11} {
 		synctest.Test(t, func(t *testing.T) {
 			c := newCountry(t, 16, 16)
@@ -106,6 +107,7 @@ func TestALaptopThatIsLetThroughLinksAcrossASplit(t *testing.T) {
 }
 
 func TestAGatewayThatLostNoLinkHearsOfASplit(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		c := newCountry(t, 24, 24)
 		time.Sleep(settled)
@@ -123,6 +125,7 @@ func TestAGatewayThatLostNoLinkHearsOfASplit(t *testing.T) {
 }
 
 func TestASplitCostsALaptopOnePacketIn10sAndItsHealNoLink(t *testing.T) {
+	t.Parallel()
 	for phase := 0; phase < 10; phase += 3 {
 		synctest.Test(t, func(t *testing.T) {
 			c := newCountry(t, 12, 12)
@@ -142,6 +145,7 @@ func TestASplitCostsALaptopOnePacketIn10sAndItsHealNoLink(t *testing.T) {
 }
 
 func TestAFewDeadGatewaysSendNobodyLooking(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		c := newCountry(t, 20, 20)
 		time.Sleep(settled)
@@ -153,6 +157,7 @@ func TestAFewDeadGatewaysSendNobodyLooking(t *testing.T) {
 }
 
 func TestGatewaysThatAreSlowToStartAreASplitOnlyAfterAMinute(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		c := newCountry(t, 16, 7)
 		h := c.plain[0]
@@ -179,6 +184,7 @@ func notice(targets ...*host) []byte {
 }
 
 func TestAFalseSplitCostsLittle(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		c := newCountry(t, 16, 16)
 		time.Sleep(settled)
@@ -208,6 +214,7 @@ func TestAFalseSplitCostsLittle(t *testing.T) {
 }
 
 func TestWhoseWordOfASplitCounts(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		c := newCountry(t, 8, 8)
 		time.Sleep(settled)
@@ -240,6 +247,7 @@ func TestWhoseWordOfASplitCounts(t *testing.T) {
 }
 
 func TestAGatewayThatAloneIsCutOffSendsOnlyAFewAcross(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		c := newCountry(t, 12, 12)
 		time.Sleep(settled)
@@ -261,14 +269,17 @@ func TestAGatewayThatAloneIsCutOffSendsOnlyAFewAcross(t *testing.T) {
 }
 
 func TestVouchersThatAnswerByTurnsAreNoSplit(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		c := newCountry(t, 17, 17)
 		time.Sleep(settled)
 		gateway, h := c.gateways[0], c.plain[0]
-		gateway.note(func() { // a third of them answer each round
+		// A third of them answer each round. Its links are spared, since each loss of one would start a new run of rounds.
+		unlinked := slices.DeleteFunc(slices.Clone(c.gateways[1:]), func(g *host) bool { return gateway.link(g.key) != nil })
+		gateway.note(func() {
 			c.cut = func(a, b *host) bool {
-				i := int64(slices.Index(c.gateways, b))
-				return a == gateway && i > 0 && i%3 != time.Now().Unix()/5%3
+				i := int64(slices.Index(unlinked, b))
+				return a == gateway && i >= 0 && i%3 != time.Now().Unix()/5%3
 			}
 		})
 		gateway.warned.Store(true)
@@ -282,6 +293,25 @@ func TestVouchersThatAnswerByTurnsAreNoSplit(t *testing.T) {
 		first := told()
 		if time.Sleep(3 * roundEvery); told() != first {
 			t.Error("its laptops are still pinging")
+		}
+	})
+}
+
+func TestAnAnswerFromBeforeASplitIsNoWayAcross(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := newCountry(t, 8, 8)
+		time.Sleep(settled)
+		h, teller, named := c.plain[0], c.gateways[0], c.gateways[7]
+		h.cfg.Mux.Ping(path.Target{Key: named.key, Addr: named.addr})
+		time.Sleep(time.Second)
+		c.split(7, nil)
+		h.receiveKnock(teller.key, notice(named))
+		time.Sleep(time.Second)
+		teller.mu.Lock()
+		defer teller.mu.Unlock()
+		if len(teller.sentAcross) > 0 {
+			t.Error("it took one of the few places")
 		}
 	})
 }
