@@ -164,7 +164,10 @@ func (s socket) Serve(r path.Receiver) {
 // deliver needs the lan's lock.
 func (h *host) deliver(from *host, packet []byte) {
 	if h.inbox != nil && from.inbox != nil && h != from {
-		h.inbox <- datagram{from.addr, bytes.Clone(packet)}
+		select {
+		case h.inbox <- datagram{from.addr, bytes.Clone(packet)}:
+		default: // as a socket does when it is full
+		}
 	}
 }
 
