@@ -104,8 +104,39 @@ That left a site which still has links to another that is cut off with it. With 
 | a gateway with a failing link samples the vouchers, and names silent ones for its LAN to try | on paper: it covers every kind of way out. But the uplink still works, so 70 searches cost it up to 60 kbit/s for as long as the partition lasts, and a slow cold start would set it off everywhere |
 | **a device whose routing table sends it out through another network links as a lone device does** | chosen. It sends nothing until then, and trusts nobody's word |
 
-The lab's hosts have one network each, so that partition still fails there, as a firewall's exception for one host would. On real interfaces the test passed four
+The lab's hosts have one network each, so that partition still failed there, as a firewall's exception for one host would: see the next section. On real interfaces the test passed four
 times of four, and failed four of four without the rule. Its first three versions passed either way. In them only one voucher was reachable, so every laptop kept a route out and became a door.
+
+## A way out that no routing table shows
+
+`scenarios/region.yaml` cuts seven sites of 17 off together and lets one laptop through. It broke the promise with seeds 2, 3 and 5 of six: a removal signed inside stayed
+there until the heal. With seed 1 the laptop held a link across from the start. With seeds 4 and 6, and in the failing runs too, a removal made at the cut took 18.5 to 22.7 s to reach it.
+
+I had rejected sampling because 70 searches are costly. A bare ping is not, and the gateway can supply the address, so that a laptop needs no lookup either.
+[Splits](../docs/architecture.md#splits) has the rule. With it seeds 1, 2, 3 and 5 pass, the slowest cut-off in 13.7 s, most of which is noticing that a link is dead.
+
+| choice | instead of | why |
+|---|---|---|
+| the news goes to every link | the LAN alone | a gateway's own links may all lie on its side, and a lone device has no gateway |
+| most of the sample, or over a quarter of all vouchers | a third of the sample | on paper, when 14 of 140 are reachable and a random tenth die, a third is passed about once in 200 times, at every site and for days |
+| only a direct answer counts | any answer | the laptop that had crossed began to relay for its gateway, which then saw no split, and the laptop's links expired. One run in twelve, in virtual time |
+| a device crosses only if the voucher is named again | at the first answer | or at the heal a whole site would dial |
+| the voucher accepts three, and an answer counts for 35 s | whoever is answered crosses | see below |
+
+**Overload looks like a split.** The first version was run with 235 daemons and 140 vouchers on a machine whose load average passed 1,000. During the start every gateway
+saw a split, and 196 devices took 834 links off site, since they got answers that their gateways missed. That is the kind of loop that broke the [cold start](cold-start.md). When many can cross, the
+fault is the gateway's, so it now accepts three. The next such run, at a load of 600, had two false alarms and 12 needless links. Starved further, on one or two cores, 111 to 133
+gateways still raised the alarm and took 5 to 20 links, but there the start failed without the rule too. At 9,800 devices a false alarm everywhere would be 1,000 pings a second, and
+at most nine links for each voucher at a time. That is arithmetic: no run of that size was made.
+
+In that run of 235 with seven sites cut off, the uplink of the site of 70 carried 207 kbit/s without the rule and 219 with it, over 33 s of the split. So what devices already
+spend on searching for anchors and vouchers that they cannot reach is far more than this adds. With two of six reachable gateways dead in `idle-nat`, nobody saw a split, and the busiest
+uplink was at 237 MB a day before and 232 after.
+
+The two older rules stay. A site that is adrift searches in full, so it finds a way out that passes only TCP, and the routing table needs no threshold and no gateway's word.
+
+**A link that outlived an outage could stay blocked.** `TestABusyLinkWorksOrEndsSoonAfterAnOutage` failed now and then on a loaded machine, with and without this work, and with a lag
+of 7 ms it failed on a first try. QUIC's next probe can be as far off as the outage was long. A link that returns after 16 s with a write outstanding is now ended, and twelve more lags pass.
 
 ## What remains
 
