@@ -113,7 +113,7 @@ times of four, and failed four of four without the rule. Its first three version
 there until the heal. With seed 1 the laptop held a link across from the start. With seeds 4 and 6, and in the failing runs too, a removal made at the cut took 18.5 to 22.7 s to reach it.
 
 I had rejected sampling because 70 searches are costly. A bare ping is not, and the gateway can supply the address, so that a laptop needs no lookup either.
-[Splits](../docs/architecture.md#splits) has the rule. With it seeds 1, 2, 3 and 5 pass, the slowest cut-off in 13.7 s, most of which is noticing that a link is dead.
+[Splits](../docs/architecture.md#splits) has the rule. With it all six pass, the slowest cut-off in 17.8 s on an overloaded machine, most of which is noticing that a link is dead.
 
 | choice | instead of | why |
 |---|---|---|
@@ -126,12 +126,15 @@ I had rejected sampling because 70 searches are costly. A bare ping is not, and 
 **Overload looks like a split.** The first version was run with 235 daemons and 140 vouchers on a machine whose load average passed 1,000. During the start every gateway
 saw a split, and 196 devices took 834 links off site, since they got answers that their gateways missed. That is the kind of loop that broke the [cold start](cold-start.md). When many can cross, the
 fault is the gateway's, so it now accepts three. The next such run, at a load of 600, had two false alarms and 12 needless links. Starved further, on one or two cores, 111 to 133
-gateways still raised the alarm and took 5 to 20 links, but there the start failed without the rule too. At 9,800 devices a false alarm everywhere would be 1,000 pings a second, and
+gateways still raised the alarm and took 5 to 20 links, where the first version took 0 to 2, and the start failed without the rule too. So the runs do not show the cap's worth, and only its bound does. At 9,800 devices a false alarm everywhere would be 1,000 pings a second, and
 at most nine links for each voucher at a time. That is arithmetic: no run of that size was made.
 
 In that run of 235 with seven sites cut off, the uplink of the site of 70 carried 207 kbit/s without the rule and 219 with it, over 33 s of the split. So what devices already
 spend on searching for anchors and vouchers that they cannot reach is far more than this adds. With two of six reachable gateways dead in `idle-nat`, nobody saw a split, and the busiest
 uplink was at 237 MB a day before and 232 after.
+
+`idle.yaml` gave 10 to 138 MB a day without the rule and 19 to 85 with it, as the machine's load varied: its window still holds the end of the start. Sampled from 150 s instead, every site's
+figure was the same to the megabyte, with two seeds.
 
 The two older rules stay. A site that is adrift searches in full, so it finds a way out that passes only TCP, and the routing table needs no threshold and no gateway's word.
 
