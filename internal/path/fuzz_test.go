@@ -77,7 +77,7 @@ func FuzzMessage(f *testing.F) {
 	l := location{Key: p.key, Seq: 1, Advertised: []string{"tcp://localhost:1"}, Via: []wire.Key{p.key, m.key}}
 	sig, _ := wire.KeyFromSeed([32]byte{2}).Sign(m.signed(l))
 	f.Add(uint8(channelProbe), wire.Encode(probe{Ask: challenge{At: 1}, Answer: challenge{At: 2}, Size: -1, Punch: []netip.AddrPort{{}}}))
-	f.Add(uint8(channelLookup), wire.Encode([]want{{Key: m.key}, {Key: p.key}}))
+	f.Add(uint8(channelLookup), wire.Encode(lookup{Wants: []want{{Key: m.key}, {Key: p.key}}, At: 1}))
 	f.Add(uint8(channelRecords), wire.Encode(records{List: []record{{location: l, Sig: sig}}, Publish: true}))
 	f.Fuzz(func(t *testing.T, channel uint8, body []byte) {
 		packet := seal(p.pair, p.key, Channel(channel), body)

@@ -14,12 +14,21 @@ type want struct {
 	_    struct{} `cbor:",toarray"`
 }
 
+type lookup struct {
+	Wants []want
+	// At is a reading of the asker's own clock, which the answer echoes.
+	At time.Duration
+	_  struct{} `cbor:",toarray"`
+}
+
 type records struct {
 	List []record `cbor:"1,keyasint,omitempty"`
 	// Publish asks the receiver to keep the sender's record. The reply gives its Seq
 	// as Held, or lists the record that beat it.
 	Publish bool   `cbor:"2,keyasint,omitzero"`
 	Held    uint64 `cbor:"3,keyasint,omitzero"`
+	// Echo is the At of the lookup that this answers.
+	Echo time.Duration `cbor:"4,keyasint,omitzero"`
 }
 
 const (
@@ -92,6 +101,10 @@ func (m *Mux) lookUp(p *peer, wide bool) {
 	for _, q := range asked {
 		m.ask(q, p.key, m.onBehalf(p))
 	}
+	// Asking again before a slow holder could have answered would make every holder slower.
+	if s := p.search; s != nil && !voucher && p.record == nil && len(holders) > 0 {
+		s.next = max(s.next, m.now+3*asked[0].lag.get(m.now))
+	}
 	m.flushLookups()
 }
 
@@ -104,22 +117,27 @@ func (m *Mux) ask(holder *peer, key wire.Key, n need) {
 	if m.directory.pending == nil {
 		m.directory.pending = map[*peer][]want{}
 	}
-	m.directory.pending[holder] = append(m.directory.pending[holder], w)
+	m.directory.pending[holder] = appendNew(m.directory.pending[holder], w)
 	m.demand(holder, n)
 }
 
 func (m *Mux) flushLookups() {
 	d := &m.directory
-	if d.pending == nil || !m.due(d.flushAt) {
+	if len(d.pending) == 0 || !m.due(d.flushAt) {
 		return
 	}
-	pending := d.pending
-	d.pending, d.flushAt = nil, m.now+2*grain
+	pending := d.pending // sending may queue more
+	d.pending, d.flushAt = map[*peer][]want{}, m.now+2*grain
 	for holder, wants := range pending {
+		if !m.due(holder.lag.next(m.now)) {
+			d.pending[holder] = append(wants, d.pending[holder]...)
+			continue
+		}
+		holder.lag.asked = m.now
 		for some := range slices.Chunk(wants, maxWants) {
 			m.stats.Lookups++
 			m.earn(holder, -1)
-			tell(m, holder, channelLookup, some, holder.need())
+			tell(m, holder, channelLookup, lookup{Wants: some, At: m.now}, holder.need())
 		}
 	}
 }
@@ -128,15 +146,15 @@ func (m *Mux) receiveLookup(from *peer, body []byte) error {
 	if !m.view.Known(from.key) {
 		return wire.ErrStranger
 	}
-	wants, err := wire.Decode[[]want](body)
+	asked, err := wire.Decode[lookup](body)
 	if err != nil {
 		return err
 	}
-	if len(wants) > maxWants {
+	if len(asked.Wants) > maxWants {
 		return wire.ErrOversized
 	}
 	var found []record
-	for _, w := range wants {
+	for _, w := range asked.Wants {
 		r := m.self.record
 		if p := m.find(w.Key); p != nil {
 			r = p.record
@@ -146,9 +164,9 @@ func (m *Mux) receiveLookup(from *peer, body []byte) error {
 		}
 	}
 	if len(found) == 0 { // silence would cost the asker a check of its route
-		tell(m, from, channelRecords, records{}, m.own())
+		tell(m, from, channelRecords, records{Echo: asked.At}, m.own())
 	}
-	m.sendRecords(from, found)
+	m.sendRecords(from, found, asked.At)
 	return nil
 }
 
@@ -162,6 +180,10 @@ func (m *Mux) receiveRecords(p *peer, body []byte, from origin) error {
 	}
 	if len(message.List) > maxRecords {
 		return wire.ErrOversized
+	}
+	if message.Echo != 0 {
+		p.lag.answered(message.Echo, m.now)
+		defer m.flushLookups()
 	}
 	for _, r := range message.List {
 		if err := m.takeRecord(p, &r); err != nil {

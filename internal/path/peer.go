@@ -51,6 +51,8 @@ type peer struct {
 	record *record
 	// lookups counts the wide lookups for record, which take its holders in turn.
 	lookups int
+	// lag is how the peer answers this device's lookups.
+	lag lag
 	// hints are addresses from the invitation or from Hail.
 	hints []string
 	// seen is this device's address as the peer last reported it.

@@ -74,7 +74,7 @@ func (s *search) hold(channel Channel, packet []byte, lease *view.View) {
 
 // patience is how long p may take to answer.
 func (m *Mux) patience(p *peer) time.Duration {
-	rtt := p.rtt
+	rtt := max(p.rtt, p.lag.get(m.now))
 	if _, near := m.lan.addr(p.key); rtt == 0 && !near {
 		rtt = m.uplink.rtt
 	}
@@ -179,6 +179,10 @@ func (m *Mux) pingAll(p *peer, addrs []netip.AddrPort) {
 func (m *Mux) learned(p *peer) {
 	if p.search == nil || p.search.lazy || m.enter(p) {
 		return
+	}
+	if s := p.search; s.queued == nil { // it may have been waiting for a slow holder
+		s.next = min(s.next, m.now+max(longestGap, m.patience(p)))
+		m.wake(s.next)
 	}
 	if p.route != (route{}) {
 		m.ping(p, p.route, probe{Opening: true})

@@ -46,13 +46,13 @@ func (m *Mux) flushNews() {
 				list = append(list, *p.record)
 			}
 		}
-		m.sendRecords(fellow, list)
+		m.sendRecords(fellow, list, 0)
 	}
 	d.news = nil
 }
 
 // sendRecords packs records into messages that need no splitting.
-func (m *Mux) sendRecords(to *peer, list []record) {
+func (m *Mux) sendRecords(to *peer, list []record, echo time.Duration) {
 	for len(list) > 0 {
 		n, size := 1, len(wire.Encode(list[0]))
 		for ; n < min(len(list), maxRecords); n++ {
@@ -60,7 +60,7 @@ func (m *Mux) sendRecords(to *peer, list []record) {
 				break
 			}
 		}
-		tell(m, to, channelRecords, records{List: list[:n]}, m.own())
+		tell(m, to, channelRecords, records{List: list[:n], Echo: echo}, m.own())
 		list = list[n:]
 	}
 }
