@@ -260,3 +260,37 @@ func TestARelayCanBeLeftWhileItIsBeingReplaced(t *testing.T) {
 		}
 	})
 }
+
+func TestASlowHolderIsAskedLessOftenAndForMore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const sites, each = 5, 40
+		c := newCrowd(t, 1, sites, each)
+		time.Sleep(time.Minute)
+		asker := c.hosts[sites]
+		c.mu.Lock()
+		for gateway := range sites {
+			c.ailing[[2]int{asker.index, gateway}] = ailment{delay: 2 * time.Second, above: path.MaxMessage}
+		}
+		c.mu.Unlock()
+		var sought []*slowHost
+		asker.Send(c.hosts[sites+1].key, path.Replica, nil)
+		time.Sleep(5 * time.Second) // its answer shows that the holder is slow
+		before := asker.Stats().Lookups
+		for i := 2*sites + 1; i < len(c.hosts); i += sites { // another site's laptops
+			sought = append(sought, c.hosts[i])
+			asker.Send(c.hosts[i].key, path.Replica, nil)
+			time.Sleep(500 * time.Millisecond)
+		}
+		time.Sleep(5 * time.Second)
+		for _, h := range sought {
+			if _, heard := h.heard.Load(asker.key); !heard {
+				t.Errorf("%d was not found", h.index)
+			}
+		}
+		if lookups := asker.Stats().Lookups - before; lookups > uint64(len(sought))/2 {
+			t.Errorf("%d packets of lookups for %d peers", lookups, len(sought))
+		} else {
+			t.Log(lookups)
+		}
+	})
+}
