@@ -36,6 +36,7 @@ the day, often from a busy machine, and serve to compare options. [Performance](
 | [packet-gate](packet-gate.md) | Why a gate on every packet, and how do routes avoid leaking? |
 | [handshakes](handshakes.md) | How do two devices agree on a group secret inside the handshake? |
 | [extra-handshakes](extra-handshakes.md) | Why did busy machines make handshakes that nobody needed? |
+| [crashes-under-overload](crashes-under-overload.md) | Why did one daemon in a thousand end, and only on a starved machine? |
 | [waiting-packets](waiting-packets.md) | May a packet that waited for a session outlive a lapse or a sleep? |
 | [tunnel-memory](tunnel-memory.md) | Where did a busy tunnel's memory go? |
 | [userspace-tcp](userspace-tcp.md) | Why did transfers stall in the userspace stack? |

@@ -64,3 +64,28 @@ and the old test is back beside the new one.
 The test of dead peers later failed at 10,343 bytes a second, and twelve more runs gave 6,500 to 9,900: far more than 20 probes a second can weigh. I blamed
 large lookups, and charging for their size changed nothing. Counting packets showed 75 probes a second. Attempts to replace a relayed route were charged to the budget but never
 waited for it. Now they do, and the test gives 3,200 to 3,700.
+
+## Lookups fed their own overload
+
+Opening all 499,500 tunnels of 1,000 members in 85 s lost a tenth of the first packets on the slower machine, and I had put that down to processors: the profile was flat.
+But a machine that is a tenth short should only be 10 s behind at the end, and a packet may wait 30 s. Every flow that failed twice had a gateway at one end.
+
+Counters showed why. A laptop needed 110 lookups in its first 20 s and sent 524. A search waited as long as other laptops took to answer, which was no time at all, and then asked
+three more holders. So once a gateway was 250 ms behind, its load grew fourfold. The search budget did not stop that, since laptops kept answering and refilled it.
+
+| option | outcome |
+|---|---|
+| go by the holder's round trip from probes | on paper: probes are rare, so the figure is stale just when it matters |
+| back off from any holder that has not answered | on paper: the first lookup after an uplink's return would wait for it |
+| send records that nobody asked for, eight to a packet | on paper: it spares the gateways, but only when a device wants everyone, and doubles the signatures to check |
+| **each answer echoes its lookup's time. A search waits by that, and a holder that takes over a second gets one packet at a time** | chosen. A dead holder is treated as before |
+
+| the opening alone, three runs in turn on the slower machine | probes lost, of 665,000 | processor seconds |
+|---|---|---|
+| before (73f2b34) | 75,256; 41,854; 10 | 3,859; 3,655; 3,339 |
+| after (76b5b42, less the rule for splits) | 0; 0; 1 | 3,284; 3,295; 3,392 |
+
+My first trial nearly made me drop it. On 16 cores, which is a third too few, it halved the lookups and lost as many probes. No pacing helps there.
+
+The price is that a voucher which answers slowly on purpose can delay a first contact with one of its own site's laptops by 12 s. Withholding the record costs 250 ms.
+Vouchers' records are exempt, so no order waits for this.
