@@ -294,3 +294,45 @@ func TestASlowHolderIsAskedLessOftenAndForMore(t *testing.T) {
 		}
 	})
 }
+
+func TestAPeerThatIsGoneCostsLittleAndIsFoundWhenItReturns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCrowd(t, 1, 4, 1)
+		a, gone := c.hosts[0], c.hosts[1]
+		a.SetLinks([]wire.Key{c.hosts[2].key, c.hosts[3].key})
+		// knock stands in for gossip, and returns the packets that it cost.
+		knock := func(times int) uint64 {
+			before := a.Stats().Control.TxPackets
+			for range times {
+				a.Send(gone.key, path.Replica, nil)
+				c.hosts[2].Send(a.key, path.Gossip, nil)
+				time.Sleep(10 * time.Second)
+			}
+			return a.Stats().Control.TxPackets - before
+		}
+		knock(3)
+		c.mu.Lock()
+		for other := range c.hosts {
+			c.ailing[[2]int{other, gone.index}], c.ailing[[2]int{gone.index, other}] = ailment{}, ailment{}
+		}
+		c.mu.Unlock()
+		first := knock(6)
+		knock(6)
+		if later := knock(6); later > first/3 {
+			t.Errorf("the first minute cost %d packets, and the third %d", first, later)
+		}
+
+		// Only a way round comes back, which takes the costly steps to find.
+		c.mu.Lock()
+		clear(c.ailing)
+		c.ailing[[2]int{a.index, gone.index}] = ailment{}
+		c.mu.Unlock()
+		gone.heard.Clear()
+		a.Send(gone.key, path.Urgent, nil)
+		a.Send(gone.key, path.Replica, nil)
+		time.Sleep(4 * time.Second)
+		if _, heard := gone.heard.Load(a.key); !heard {
+			t.Errorf("an order did not start a full search: the route is %+v", a.Route(gone.key))
+		}
+	})
+}

@@ -43,10 +43,10 @@ type peer struct {
 	unanswered int
 	search     *search
 	// wide paces the costly steps of searches, upgrade the tries for a better route, rival the
-	// checks of another that the peer uses, and warm Warm.
-	wide, upgrade, rival, warm backoff
-	mtu                        mtu
-	relaying                   *relaying
+	// checks of another that the peer uses, warm Warm, and absent the costly steps once the peer is gone.
+	wide, upgrade, rival, warm, absent backoff
+	mtu                                mtu
+	relaying                           *relaying
 
 	record *record
 	// lookups counts the wide lookups for record, which take its holders in turn.
@@ -64,8 +64,9 @@ type peer struct {
 	// replies is set by any traffic from the peer but probes and keepalives, and cleared when a check finds
 	// that the route works though none has come.
 	replies bool
-	// lost is set when route has stopped answering.
-	lost bool
+	// lost is set when route has stopped answering, which it did at lostAt.
+	lost   bool
+	lostAt time.Duration
 	// disowned is set when the peer has asked who this device is, until it answers a challenge.
 	disowned bool
 	// open is the peer's claim that anyone can reach it.

@@ -94,7 +94,7 @@ func (m *Mux) tryRelays(p *peer) {
 		return
 	}
 	var keys []wire.Key
-	late := p.search == nil || p.search.attempts >= earlyTries
+	late := m.late(p)
 	if r := p.record; r != nil {
 		if keys = slices.Clone(r.Via); len(keys) == 0 || late {
 			keys = append(keys, r.Doors...)

@@ -19,6 +19,9 @@ const (
 	// lostAfter this long without an answer, a route is no longer reported.
 	lostAfter = 3 * time.Second
 
+	// goneAfter this long in which every search has failed, a peer is likely to stay away for days.
+	goneAfter = time.Minute
+
 	// earlyTries take about a second and a half, after which a search is likely to fail.
 	earlyTries = 4
 
@@ -39,6 +42,8 @@ type search struct {
 	// queued is the budget that the search is waiting for, and granted is set once it has paid.
 	queued  *budget
 	granted bool
+	// spent is when it made the one attempt that a peer gets while it is gone, or 0.
+	spent time.Duration
 	// strayed is set once this attempt has followed a reply from an unexpected address.
 	strayed bool
 	// held has the newest packets, which are sent again if they may have been lost.
@@ -85,8 +90,12 @@ func (m *Mux) patience(p *peer) time.Duration {
 func (m *Mux) seek(p *peer, delay time.Duration) {
 	if s := p.search; s != nil && (delay > 0 || !s.lazy || s.queued != nil) {
 		s.lazy = s.lazy && delay > 0
-		if s.queued == &m.routine && m.pressed(p) {
+		switch {
+		case s.queued == &m.routine && m.pressed(p):
 			s.queued, s.attempts = nil, 0
+			m.attempt(p)
+		case s.queued != nil || s.spent == 0:
+		case !m.gone(p) || p.route == route{} && m.now-s.spent > firstGap: // with a route, the packet itself is a try
 			m.attempt(p)
 		}
 		return
@@ -107,6 +116,16 @@ func (m *Mux) likely(p *peer) bool {
 	return p.reachable() && (p.open || m.now-p.heard < 2*fresh || m.onLink(p.route.addr) || p.route.relay != nil)
 }
 
+// gone reports whether p has long been silent while others answer, and nothing presses.
+func (m *Mux) gone(p *peer) bool {
+	return p.lost && m.now-max(p.lostAt, p.heard, m.uplink.recheckedAt) > goneAfter && m.now-m.uplink.heard < fresh && !m.pressed(p)
+}
+
+// late reports whether the likely ways to p have failed, in this search or for long before it.
+func (m *Mux) late(p *peer) bool {
+	return p.search == nil || p.search.attempts >= earlyTries || p.lost && m.now-p.lostAt > goneAfter
+}
+
 // ends reports whether p's search has no more reason to go on.
 func (m *Mux) ends(p *peer) bool {
 	s := p.search
@@ -118,7 +137,9 @@ func (m *Mux) ends(p *peer) bool {
 func (m *Mux) attempt(p *peer) {
 	s := p.search
 	if m.ends(p) {
-		p.search, p.lost = nil, p.lost || s.attempts > 0 && p.heard < s.began
+		if p.search = nil; !p.lost && s.attempts > 0 && p.heard < s.began {
+			p.lost, p.lostAt = true, m.now
+		}
 		if s.lazy && p.heard > s.began && p.unanswered >= doubtAfter {
 			m.seek(p, m.patience(p))
 		}
@@ -133,6 +154,9 @@ func (m *Mux) attempt(p *peer) {
 	}
 	s.attempts++
 	s.next = m.now + min(m.patience(p)<<min((s.attempts-1)/2, 3), max(longestGap, m.patience(p)))
+	if s.spent = 0; m.gone(p) { // it tries once, and then only waits for news
+		s.spent, s.attempts, s.next = m.now, max(s.attempts, earlyTries), m.now+persistence+2*grain
+	}
 	m.wake(s.next)
 	if m.now-max(s.began, p.heard) > lostAfter {
 		m.lose(p)
@@ -152,6 +176,7 @@ func (m *Mux) attempt(p *peer) {
 	addrs := m.candidates(p)
 	m.pingAll(p, addrs)
 	switch {
+	case s.spent != 0 && !p.absent.take(m.now, goneAfter, goneAfter):
 	case s.attempts == 1 && len(addrs) == 0 && p.route == route{}:
 		m.lookUp(p, false)
 	case s.attempts == 1 && p.open:
@@ -159,7 +184,7 @@ func (m *Mux) attempt(p *peer) {
 	case p.wide.take(m.now, m.patience(p), wideAtMost):
 		m.lookUp(p, true)
 		m.callOut(p, s.attempts < earlyTries)
-		if !p.open || s.attempts >= earlyTries || m.blocked() {
+		if !p.open || m.late(p) || m.blocked() {
 			m.tryRelays(p)
 		}
 		m.dial(p)
@@ -199,7 +224,7 @@ func (m *Mux) lose(p *peer) {
 	if p.lost {
 		return
 	}
-	p.lost = true
+	p.lost, p.lostAt = true, m.now
 	if !m.lostNeighbour(p.key) {
 		m.missedOutside(p)
 	}
