@@ -56,6 +56,24 @@ second or third anchor that loses its disk may lack a record for that long.
 At a site of 70 with public addresses, a few laptops signed a new record every minute or two, which cost 5 to 15 MB. They did not know that they were
 reachable, and named their reachable neighbours as doors. Those sent a beacon every 280 s, and a door is dropped after 90.
 
+## Dead gateways
+
+Every figure above had all gateways alive, though clinics lose their uplinks for days. With a tenth dead, the busiest site carried three to four times the target.
+A voucher knocks at a dead first choice every 10 s, and a search outlasts its need by 8 s, so the search hardly ever stopped. Each relay that it turned to then searched too.
+
+| the busiest site, MB a day | 4 of 40 gateways dead | 2 of the 6 reachable ones dead, among 20 |
+|---|---|---|
+| before | 167, 202 | 224, 214 |
+| after a minute of silence, one attempt for each search, by every way at once | 94 | 151 |
+| **and lookups and relays only once a minute** (ca33ad1) | 69 | 68 |
+
+Knocking less often would close the rest, but the knock is what rejoins a partition, so I left it. To see what this costs the main job, three of nine sites were cut off for
+153 s, on lossy links and mostly behind NAT, with a removal meanwhile. Over eight seeds the last device barred the key 0.4 to 0.6 s after the heal before, and 0.3 to 0.7 s after.
+What does wait longer, by up to a minute, is a peer that comes back by a relay alone while nothing urgent is for it.
+
+My first version delayed an order for such a peer by 4 s as well: its fresh search began with the likely ways, which the endless one had long left behind. A test caught that.
+A search for a peer that has long been lost now tries relays from its second step.
+
 ## What remains
 
 The margin is under 3 MB. Links are three quarters of the total, and 56 of their 70 bytes are IP and UDP headers, so only fewer or better spread

@@ -1,0 +1,14 @@
+# Target: idle traffic while a tenth of the gateways are dead. Half of the sites can be reached from outside.
+version: 1
+name: idle-outage
+seed: 1
+lease: 48h
+sites:
+  - {name: town, count: 20, devices: 4, uplink: {delay: 15ms}}
+  - {name: dsl, count: 14, devices: 4, uplink: {delay: 30ms, nat: easy, nat_timeout: 20s}}
+  - {name: mobile, count: 6, devices: 4, uplink: {delay: 45ms, nat: hard, nat_timeout: 20s}}
+steps:
+  - {at: 10s, do: kill, on: [town1-gateway, town2-gateway, dsl1-gateway, mobile1-gateway]}
+  - {at: 90s, do: sample, label: idle}
+duration: 210s
+expect: [stable]
