@@ -32,7 +32,7 @@ The planner signs what it did before: 6,000 simulator seeds sent the same messag
 
 What is left at 100 changes is spread evenly: fetching and loading the snapshot, applying each change twice, signing, and the daemon's check of each vote.
 Each of those could give less than a tenth. Proposing a displaced queue again still costs its square in `chain.predecessors`, 0.5 s for each admin at 1,000.
-Remembering `misordered` was not built, since it did not appear in a profile of that case.
+Remembering whether an opener is out of order was not built, since it did not appear in a profile of that case.
 
 ## The history
 

@@ -147,7 +147,10 @@ Entries that the voter knows to be saved now come first. Views matter only where
 One run in the next 250,000 (seed 23051153 at f958523) stopped for good. An admin had proposed an opener before hearing that an entry was saved. The other two refused it, and it went on waiting
 for them, since nothing in the ledger showed that they could not sign. An admin now judges the order of its own openers again each time, and gives up one that has proved wrong.
 
-That does not stop a liar from causing it on purpose, by listing entries that it shows only after some have signed. [Promises](../docs/promises.md#membership) has the trial. Admins could refuse an opener
+The same fault had a second form, which a later batch of 30,000 found (seed 90008081 at ca33ad1). An admin drafted a thaw before hearing that a double-signer's other entry was saved, so the thaw did not list it.
+The only two others who were left could not sign that, and it waited for them. An admin now also gives up an opener that omits a saved entry (`TestAnAdminGivesUpAnOpenerThatOmitsASavedEntry`).
+
+That does not stop a liar from causing the first on purpose, by listing entries that it shows only after some have signed. [Promises](../docs/promises.md#membership) has the trial. Admins could refuse an opener
 that lists what they do not hold. That is not built: honest openers do so too, whenever a device has dropped a candidate, and it would need its own large run.
 
 That leaves an entry that is saved where none of the opener's voters has seen it. Say that a voted for x and then y, b for y and then x, and the third admin is silent.

@@ -123,3 +123,38 @@ func TestAnAdminGivesUpAnOpenerThatProvesOutOfOrder(t *testing.T) {
 		t.Errorf("x is %s, and the order is %v", x.ID(), ids)
 	}
 }
+
+// Admin 1 saves two entries in one slot, and admin 5 is gone, so a thaw needs all of 2, 3 and 4.
+// Admin 3 drafts one before it has heard of the second entry, and the others may not sign that.
+func TestAnAdminGivesUpAnOpenerThatOmitsASavedEntry(t *testing.T) {
+	w := newWorld(t, 5, 3)
+	o, genesis := w.org, w.mesh.Head()
+	rival := func(name string) chain.Entry {
+		return genesis.Extend(chain.Header{Slot: chain.Slot{Step: genesis.Header.Slot.Step + 1}}, chain.Body{Changes: []roster.Change{w.add(name)}}).Entry
+	}
+	hear := func(l *chain.Ledger, records ...chain.Record) {
+		_, err := l.Add(chain.Bundle{Records: records})
+		w.must(err)
+	}
+	left, right := rival("left"), rival("right")
+	hear(w.mesh, o.Vote(left, w.key(1), w.key(3), w.key(5)))
+	w.seal()
+	hear(w.mesh, o.Vote(right, w.key(1)))
+	apart := w.mesh.Clone()
+	hear(w.mesh, o.Vote(right, w.key(2), w.key(4)))
+
+	retire := roster.Change{DropAdmins: []wire.Key{w.key(1).Public()}}
+	id := w.propose(2, w.mesh, retire)
+	w.approve(w.mesh, id, 4)
+	for _, n := range w.mesh.Nodes() {
+		if len(n.Header.Convicts) > 0 {
+			hear(apart, chain.Record{Entry: n.Entry, Votes: n.Votes})
+		}
+	}
+	s := w.begin(3, apart)
+	w.must(s.Approve(s.Survey().Waiting...))
+	w.must(w.finish(s, apart, signer.Options{Again: true}))
+	w.sync(apart)
+	w.persist(2, 3, 4)
+	w.expect("left", "right")
+}

@@ -103,7 +103,7 @@ func compareLines(a, b []*chain.Node) int {
 // backs reports whether the admin wants a candidate saved, and has voted for it or may.
 func (s *Session) backs(n *chain.Node) bool {
 	if s.Record.voted(n.Hash) {
-		return !s.misordered(n) && every(n.Changes, func(c roster.Change) bool {
+		return !s.outdated(n) && every(n.Changes, func(c roster.Change) bool {
 			return len(s.Record.Rejected) == 0 || !s.Record.rejected(ID(&c)) ||
 				s.allowed(&c, c.ID()) || s.undone(&c, n.Changes, s.l.Node(n.Header.Parent).Roster)
 		})
@@ -112,14 +112,15 @@ func (s *Session) backs(n *chain.Node) bool {
 	return err == nil && len(n.IDs)+len(n.Header.Convicts) > 0 && s.check(c) == nil
 }
 
-// misordered reports whether an opener reorders entries that may only since have turned out to be
+// outdated reports whether an opener omits or reorders entries that may only since have turned out to be
 // saved. Those who know that will not sign it, so its voters must not wait for them.
-func (s *Session) misordered(n *chain.Node) bool {
-	if len(n.Header.Lists) == 0 || n.Header.Reseat {
+func (s *Session) outdated(n *chain.Node) bool {
+	if !n.Header.Opener() || n.Header.Reseat {
 		return false
 	}
 	c, err := s.open(n.Entry)
-	return err == nil && s.keepsOrder(c) != nil
+	unlisted := func(e chain.Entry) bool { return !slices.Contains(n.Header.Lists, e.Header.Hash()) }
+	return err == nil && (s.keepsOrder(c) != nil || slices.ContainsFunc(s.owed(c.parent), unlisted))
 }
 
 // saves reports whether one more vote may be the last that a candidate needs.

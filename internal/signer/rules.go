@@ -127,9 +127,13 @@ func (s *Session) duties(parent *chain.Node) []chain.Entry {
 			entries = append(entries, b.Entry)
 		}
 	}
+	return append(entries, s.owed(parent)...)
+}
+
+// owed returns the saved entries with changes that have not landed by parent.
+func (s *Session) owed(parent *chain.Node) (entries []chain.Entry) {
 	for _, n := range s.nodes {
-		owed := slices.ContainsFunc(n.IDs, func(id wire.Hash) bool { return s.absent(s.held[id], parent) })
-		if n.Saved && !n.Void && owed {
+		if n.Saved && !n.Void && slices.ContainsFunc(n.IDs, func(id wire.Hash) bool { return s.absent(s.held[id], parent) }) {
 			entries = append(entries, n.Entry)
 		}
 	}
