@@ -20,6 +20,7 @@ SPREAD = 30  # seconds that a removal may take to reach a connected device
 SETTLE = 5  # seconds that a device syncs after a start or a wake
 REOPEN = 35  # seconds that a lapsed device may take to get past a false gateway and a false deputy
 SLACK = 0.3  # for a grant that was on its way when the network was cut
+RECORDED = 4096  # bytes of a command's output that the record keeps
 
 # Effects that change nobody's reach.
 HARMLESS = {"flooding", "disk-lost", "disk-full", "disk-freed", "double-signed", "degraded", "stepped", "disturbed"}
@@ -82,7 +83,8 @@ class Run:
         self.follow_log()
         self.moments = self.replay(events)
         self.removed = {e["peer"] for e in self.of["barred"]} & set(self.devices)
-        self.honest = set(self.devices) - self.moments[-1].stolen - self.removed
+        unused = {d for d in self.devices if all(e["kind"] == "inspected" for e in self.by[d])}  # off throughout: nobody tried to start them
+        self.honest = set(self.devices) - self.moments[-1].stolen - self.removed - unused
         self.orders = collections.defaultdict(list)  # who had each on disk, from when and until when
         for e in self.of["saved"]:
             if "peer" in e:
@@ -115,8 +117,13 @@ class Run:
         return self.terms.get(self.held[device][i - 1][1] if i else 0, self.terms[self.header["position"]])
 
     def approvers(self, change, before=NEVER):
-        return {c["admin"] for c in self.commands
-                if c["began"] < before and (change in c["args"] or change in c.get("stdout", "") + c.get("stderr", ""))}
+        """The admins whose commands named change. A list that the record cut short is taken to name all that was proposed before it."""
+        def names(c):
+            cut_short = c["args"] == ["approve", "--all"] and len(c.get("stderr", "")) >= RECORDED
+            return (change in c["args"] or change in c.get("stdout", "") + c.get("stderr", "")
+                    or cut_short and self.proposals[change]["began"] < c["began"])
+
+        return {c["admin"] for c in self.commands if c["began"] < before and names(c)}
 
     def vouched(self, device, moment):
         """The honest vouchers that honest devices connect device to, if they are a quorum."""
@@ -356,7 +363,9 @@ def lapse(run):
             others = set(run.devices) - known[0].vouchers - known[1].vouchers
             slept = sum(skip for at, skip in sleeps if since <= at <= m.at)
             start, end = max(since + lease + SLACK - slept, m.at + SLACK), min(m.until, run.end) - SLACK
-            tested |= start < end
+            if start >= end:
+                continue
+            tested = True
             for e in run.heard(d, others, start, end) + [e for o in others for e in run.heard(o, {d}, start, end)]:
                 worst = f"{e['device']} heard {e['peer']} at {e['at']:.1f}s, though {d} was cut off from {since:.1f}s"
         if tested:
@@ -435,6 +444,25 @@ def resume(run):
                 yield None if good else f"{d} had accepted {accepted} and barred {barred}, and forgot some of that at {e['at']:.1f}s"
 
 
+def history(run):
+    """A history that verifies ends on the log, no earlier than its gateway had announced. All that print the log as CSV begin alike."""
+    log = {e["position"]: e["hash"] for e in run.of["listed"]}
+    exports, csv = {}, None
+    for e in run.of["ran"]:
+        c = e["command"]
+        if c["args"][:2] == ["export", "--history"]:
+            exports[c["args"][2]] = e
+        elif c["args"] == ["log", "--csv"]:
+            csv = csv or c["stdout"]
+            good = c["stdout"] == csv and csv.split("\n")[1].startswith("0,")
+            yield None if good else f"{e['device']} printed another start of the log at {e['at']:.1f}s"
+        elif c["args"][:3] == ["log", "verify", "--json"]:
+            told, source = json.loads(c["stdout"]), exports.get(c["args"][-1], e)
+            announced = max(p for at, p in run.held[source["device"]] if at < source["command"]["began"])
+            good = told["position"] >= announced and (told["position"] == run.header["position"] or log.get(told["position"]) == told["head"])
+            yield None if good else f"{source['device']} had announced entry {announced}, and its history verified as {told}"
+
+
 def read(name):
     with gzip.open(name, "rt") as file:
         header, *events = map(json.loads, file)
@@ -443,7 +471,7 @@ def read(name):
 
 def main():
     run, failed = Run(*read(sys.argv[1])), False
-    for rule in (chain, landed, order, quorum, standing, agree, flowing, rules, cut_off, returns, lapse, reopens, fresh, receipts, resume):
+    for rule in (chain, landed, order, quorum, standing, agree, flowing, rules, cut_off, returns, lapse, reopens, fresh, receipts, resume, history):
         cases = list(rule(run))
         breaches = [case for case in cases if case]
         failed |= bool(breaches)

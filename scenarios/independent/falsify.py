@@ -54,6 +54,20 @@ def answer_all(events):
         e["transfer"]["got"] = "a hash"
 
 
+def shorten_export(events):
+    before, during, _ = (c for c in commands(events, "log") if c["args"][-1].endswith(".qmesh"))
+    during["stdout"] = before["stdout"]
+
+
+def misreport(events, flag, old, new):
+    c = [c for c in commands(events, "log") if c["args"][-1] == flag][-1]
+    c["stdout"] = c["stdout"].replace(old, new, 1)
+
+
+def sign_queue_twice(events):
+    [c for c in commands(events, "approve") if "--all" in c["args"]][-1]["admin"] = "admin4"
+
+
 # rule, scenario, what goes wrong, how
 CASES = [
     ("chain", "reseat", "a device accepts another entry", lambda ev: find(ev, kind="accepted", device="clinic2-4")[-1].update(hash="0")),
@@ -78,6 +92,13 @@ CASES = [
     ("receipts", "receipts", "a lease outlasts the time named", lambda ev: hear(ev, "silent-1", "silent-2", 75)),
     ("resume", "stampede", "a restart forgets an entry", lambda ev: find(ev, kind="started", device="ward1-4")[-1]["sample"].update(position=0)),
     ("resume", "mid-burst", "a power cut loses a saved order", lambda ev: hear(ev, "ward1-5", "ward1-11", 36)),
+    ("quorum", "auditors", "four admins sign a long queue", sign_queue_twice),
+    ("agree", "auditors", "a device that ran is gone at the end", lambda ev: drop(ev, find(ev, kind="sampled", device="clinic2-2"))),
+    ("history", "auditors", "an export lacks accepted entries", shorten_export),
+    ("history", "auditors", "a history ends on another entry", lambda ev: misreport(ev, "--json", '"head":"', '"head":"0')),
+    ("history", "auditors", "a CSV skips genesis", lambda ev: misreport(ev, "--csv", "\n0,", "\n1,")),
+    ("cut_off", "side-door", "a second laptop carries nothing in", lambda ev: hear(ev, "ward2-5", "ward2-4", 160)),
+    ("cut_off", "late-heal", "a heal of one site goes unnoticed", lambda ev: hear(ev, "north-hill2-1", "north-hill2-3", 175)),
 ]
 
 
