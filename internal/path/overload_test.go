@@ -336,3 +336,29 @@ func TestAPeerThatIsGoneCostsLittleAndIsFoundWhenItReturns(t *testing.T) {
 		}
 	})
 }
+
+func TestASlowHolderIsAskedAgainAfterALostLookup(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const sites = 5
+		c := newCrowd(t, 1, sites, 4)
+		time.Sleep(time.Minute)
+		asker, slow := c.hosts[sites], ailment{delay: 2 * time.Second, above: path.MaxMessage}
+		// seek reports whether one of site 1's laptops is found, with only its gateway to ask.
+		seek := func(laptop int, way ailment) bool {
+			c.mu.Lock()
+			for gateway := range sites {
+				c.ailing[[2]int{asker.index, gateway}] = ailment{}
+			}
+			c.ailing[[2]int{asker.index, 1}] = way
+			c.mu.Unlock()
+			h := c.hosts[laptop*sites+1]
+			asker.Send(h.key, path.Replica, nil)
+			time.Sleep(7 * time.Second)
+			_, heard := h.heard.Load(asker.key)
+			return heard
+		}
+		if first, lost, next := seek(1, slow), seek(2, ailment{}), seek(3, slow); !first || lost || !next {
+			t.Errorf("found before, during and after the loss: %v, %v, %v", first, lost, next)
+		}
+	})
+}

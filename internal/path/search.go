@@ -177,6 +177,7 @@ func (m *Mux) attempt(p *peer) {
 	m.pingAll(p, addrs)
 	switch {
 	case s.spent != 0 && !p.absent.take(m.now, goneAfter, goneAfter):
+		m.dial(p) // where UDP is blocked, that is its address
 	case s.attempts == 1 && len(addrs) == 0 && p.route == route{}:
 		m.lookUp(p, false)
 	case s.attempts == 1 && p.open:
