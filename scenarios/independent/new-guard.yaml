@@ -23,7 +23,7 @@ steps:
   - {at: 12s, do: change, args: [admin, add, admin10, admin11, admin12, admin13], approvals: *rest}
   - {at: 20s, do: change, args: [voucher, add, clinic7-1, clinic8-1, --replace, clinic8-gateway]}
   - {at: 28s, do: change, args: [admin, remove, admin5, admin6, admin7, admin8]}
-  - {at: 36s, do: change, args: [admin, add, admin14, admin15, admin16, admin17]}
+  - {at: 36s, do: change, args: [admin, add, admin14, admin15, admin16, admin17], approvals: [{admin: admin9}, {admin: admin10}, {admin: admin11}, {admin: admin12}, {admin: admin13}]}
   - at: 46s
     do: remove
     on: ["clinic[456]-3", "remote*-3"]
