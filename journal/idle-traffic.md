@@ -74,6 +74,11 @@ What does wait longer, by up to a minute, is a peer that comes back by a relay a
 My first version delayed an order for such a peer by 4 s as well: its fresh search began with the likely ways, which the endless one had long left behind. A test caught that.
 A search for a peer that has long been lost now tries relays from its second step.
 
+It also put TCP among the steps that wait a minute, so a site with no UDP took up to 18.7 s to rejoin, and nothing bounded that. The independent check found it, and such a site now dials in every search.
+
+That check also saw one such site, out of 40, stay apart for 40 s under overload, before any of this (994cea9). I guessed that none of its first choices lay on the healed side, and taught
+the [rule for splits](../docs/architecture.md#splits) to ping over TCP. But 96 heals in layouts made to provoke that took at most 8 s without the change, and 10 s with it, so I took it out. The same seed passed in four more runs. The cause is still unknown.
+
 ## What remains
 
 The margin is under 3 MB. Links are three quarters of the total, and 56 of their 70 bytes are IP and UDP headers, so only fewer or better spread
