@@ -23,20 +23,20 @@ import (
 	"qmesh/internal/wire"
 )
 
-// nextRelease holds the edits to package chain that make a newer release: an entry
-// that adds a device has a field that this one lacks, and so has format 2.
+// nextRelease holds the edits that make a newer release: a change that adds a device
+// also switches to format 3, whose entries have a field that this release lacks.
 var nextRelease = map[string][]string{
-	"entry.go": {
-		"const Format = 1", "const Format = 2",
-		"type Body struct {", "type Body struct {\nLater uint64 `cbor:\"23,keyasint,omitzero\"`",
-	},
-	"node.go": {
-		"child := newNode(", `if n.Header.Format > 1 || slices.ContainsFunc(body.Changes, func(c roster.Change) bool { return len(c.Add) > 0 }) {
+	"roster/format.go": {"const LatestFormat = 2", "const LatestFormat = 3"},
+	"roster/apply.go": {"d.changeFormat(c.Format))", `d.changeFormat(c.Format))
+		if len(c.Add) > 0 && len(parent.Admins) > 0 {
+			d.authority.LaterFormat = 3
+		}`},
+	"chain/entry.go": {"type Body struct {", "type Body struct {\nLater uint64 `cbor:\"23,keyasint,omitzero\"`"},
+	"chain/node.go": {
+		"child := newNode(", `if n.Header.Format > 2 || slices.ContainsFunc(body.Changes, func(c roster.Change) bool { return len(c.Add) > 0 }) {
 			body.Later = 1
 		}
 		child := newNode(`,
-		"= Format, hashBody(child.Body)", "= 1+body.Later, hashBody(child.Body)",
-		"Header{Format: Format,", "Header{Format: 1,",
 	},
 }
 
@@ -44,7 +44,7 @@ var nextRelease = map[string][]string{
 func buildNextRelease(t *testing.T) (program string) {
 	dir, replace := t.TempDir(), map[string]string{}
 	for file, edits := range nextRelease {
-		name, _ := filepath.Abs(filepath.Join("../internal/chain", file))
+		name, _ := filepath.Abs(filepath.Join("../internal", file))
 		source, err := os.ReadFile(name)
 		for edit := range slices.Chunk(edits, 2) {
 			if bytes.Count(source, []byte(edit[0])) != 1 {

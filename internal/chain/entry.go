@@ -15,9 +15,6 @@ import (
 	"qmesh/internal/wire"
 )
 
-// Format is the version of the entry bodies that this build can read.
-const Format = 1
-
 // The refusals that this package adds to those of package wire.
 const (
 	// ErrMissing means that an object builds on one that is not held yet.
@@ -59,9 +56,9 @@ type Ref struct {
 func (r Ref) String() string { return fmt.Sprintf("%d (%s)", r.Position, r.Hash.Short()) }
 
 // A Header is the part of an entry that its hash covers. Its layout is the
-// same for every Format, so that any build can count the votes on any entry.
+// same in every format, so that any build can count the votes on any entry.
 type Header struct {
-	// Format is the version of the body.
+	// Format is the version of the body, and that of the log after the entry.
 	Format     uint64    `cbor:"1,keyasint"`
 	Position   uint64    `cbor:"2,keyasint,omitzero"`
 	Slot       Slot      `cbor:"3,keyasint"`

@@ -43,7 +43,7 @@ func (m *Mandate) vouchers(id wire.Hash) VoucherSet {
 func (m *Mandate) next(h *Header, a *roster.Authority, handover []wire.Key) *Mandate {
 	old := m.Authority
 	if !h.Reseat && len(h.Convicts) == 0 && a.SameAdmins(old) && a.SameVouchers(old) &&
-		a.WantK == old.WantK && a.WantM == old.WantM && a.Lease == old.Lease {
+		a.WantK == old.WantK && a.WantM == old.WantM && a.Lease == old.Lease && a.Format() == old.Format() {
 		return m
 	}
 	next := &Mandate{Authority: a, Handovers: m.Handovers}

@@ -92,6 +92,8 @@ func openNode(e Entry) (*Node, Body, error) {
 		err = fmt.Errorf("%w: entry %d holds one change twice", ErrInvalid, e.Header.Position)
 	case e.Header.Position > 0 && slices.ContainsFunc(n.Changes, func(c roster.Change) bool { return c.Base >= e.Header.Position }):
 		err = fmt.Errorf("%w: entry %d holds a change made after it", ErrInvalid, e.Header.Position)
+	case slices.ContainsFunc(n.Changes, func(c roster.Change) bool { return c.NeedsFormat() > e.Header.Format }):
+		err = fmt.Errorf("%w: entry %d holds a change that needs a later format than its own", ErrInvalid, e.Header.Position)
 	}
 	return n, body, err
 }
@@ -107,7 +109,7 @@ func (n *Node) follow(parent *Node, body Body) {
 		h.Convicts = append(h.Convicts, body.Proofs[i].Admin)
 	}
 	n.Roster, _ = parent.Roster.Apply(n.Changes...)
-	h.Members = n.Roster.Root()
+	h.Format, h.Members = n.Roster.Format(), n.Roster.Root()
 	n.judges = parent.mandate
 	n.mandate = parent.mandate.next(h, n.Roster.Authority(), body.Handover)
 	h.Installs = wire.Hash{}
@@ -135,7 +137,7 @@ func (n *Node) place(earlier frontier) {
 // applies the rules for what an entry may hold.
 func (n *Node) Extend(h Header, body Body) *Node {
 	child := newNode(Entry{Header: h, Body: wire.Encode(body)}, body.Changes)
-	child.Header.Format, child.Header.Body, child.Header.Removes = Format, hashBody(child.Body), RemovalID(child.Removes)
+	child.Header.Body, child.Header.Removes = hashBody(child.Body), RemovalID(child.Removes)
 	child.follow(n, body)
 	return child
 }
@@ -182,7 +184,7 @@ func Genesis(changes ...roster.Change) (Record, error) {
 
 func genesisHeader(body []byte, r *roster.Roster) Header {
 	mandate := Mandate{Authority: r.Authority()}
-	return Header{Format: Format, Members: r.Root(), Installs: mandate.hash(), Body: hashBody(body)}
+	return Header{Format: r.Format(), Members: r.Root(), Installs: mandate.hash(), Body: hashBody(body)}
 }
 
 // Root checks a genesis entry and returns its node.

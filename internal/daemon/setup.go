@@ -42,6 +42,7 @@ func Init(dir string, o InitOptions) (wire.Hash, error) {
 		Quorum:      &o.Quorum,
 		Lease:       o.Lease,
 		Suffix:      o.Suffix,
+		Format:      roster.LatestFormat,
 	}
 	rand.Read(change.Nonce[:])
 	if _, problems := roster.Empty().Apply(change); len(problems) > 0 {

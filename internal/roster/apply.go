@@ -48,6 +48,7 @@ func (d *draft) report(subject string, err error) {
 }
 
 func (d *draft) apply(c *Change, parent *Authority) {
+	d.report("format", d.changeFormat(c.Format))
 	for _, edit := range c.Networks {
 		d.report(fmt.Sprintf("network %.70q", edit.Name), d.editNetwork(edit))
 	}

@@ -36,6 +36,8 @@ type Authority struct {
 	// WantM is the M that the admins chose, or 0 for the default.
 	WantM int           `cbor:"5,keyasint,omitempty"`
 	Lease time.Duration `cbor:"6,keyasint"`
+	// LaterFormat is 0 in format 1, which has no such field: see Format.
+	LaterFormat uint64 `cbor:"7,keyasint,omitempty"`
 }
 
 // M is the number of vouchers whose grants make a lease.

@@ -40,6 +40,10 @@ type Change struct {
 	// Reseat has no effect here. It tells admins that the change is meant for a
 	// reseat, which the entries that hold it cannot: any admin can copy it into another.
 	Reseat bool `cbor:"16,keyasint,omitempty"`
+
+	// Format switches the log to a later format. It takes effect first. This
+	// field and all with higher keys need format 2: see NeedsFormat.
+	Format uint64 `cbor:"17,keyasint,omitempty"`
 }
 
 // OnlyRemoves reports whether the change removes devices and, apart from

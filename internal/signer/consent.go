@@ -111,7 +111,7 @@ func (s *Session) undone(c *roster.Change, later []roster.Change, before *roster
 }
 
 func undoes(before *roster.Roster, u, c *roster.Change) bool {
-	return len(c.Remove) == 0 && u.Base == c.Base && u.Nonce == undoNonce(c.ID()) && intent(*u) == intent(Undo(before, c))
+	return reversible(c) && u.Base == c.Base && u.Nonce == undoNonce(c.ID()) && intent(*u) == intent(Undo(before, c))
 }
 
 func (s *Session) errUndroppable(c *roster.Change) error {

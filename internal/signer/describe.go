@@ -19,6 +19,9 @@ func Describe(r *roster.Roster, c *roster.Change) []string {
 	for _, m := range c.Add {
 		d.added[m.Key] = m.Name
 	}
+	if c.Format != 0 {
+		d.say("switch the log to format %d for good, after which a device that cannot read it stops renewing its lease", c.Format)
+	}
 	for _, edit := range c.Networks {
 		d.network(edit)
 	}

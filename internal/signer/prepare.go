@@ -86,6 +86,10 @@ func (s *Session) overtaken(c *roster.Change) bool {
 
 func (s *Session) vet(p Proposal, before *roster.Roster) error {
 	c := &p.Change
+	// Only an accepted switch counts, since an opener may drop any other and carry c.
+	if err := s.head.Roster.CheckFormat(c); err != nil {
+		return err
+	}
 	after, problems := before.Apply(*c)
 	if p.Stolen {
 		problems = filter(problems, func(err error) bool { return wire.Reason(err) != roster.ErrLockout })
@@ -143,8 +147,8 @@ func (s *Session) addSecret(c *roster.Change) error {
 
 // PrepareUndo returns the item that carries an unwanted change and cancels it.
 func (s *Session) PrepareUndo(item Item) (Item, error) {
-	if len(item.changes) == 0 || len(item.changes[0].Remove) > 0 || item.Reseat {
-		return Item{}, fmt.Errorf("%w: a removal, a pardon or a reseat cannot be undone", roster.ErrInvalid)
+	if len(item.changes) == 0 || !reversible(&item.changes[0]) || item.Reseat {
+		return Item{}, fmt.Errorf("%w: a removal, a pardon, a reseat or a change of format cannot be undone", roster.ErrInvalid)
 	}
 	u := Undo(s.base().Roster, &item.changes[0])
 	if err := s.addSecret(&u); err != nil {

@@ -49,6 +49,9 @@ func Undo(r *roster.Roster, c *roster.Change) roster.Change {
 	return u
 }
 
+// reversible reports whether Undo cancels all that matters of c.
+func reversible(c *roster.Change) bool { return len(c.Remove) == 0 && c.Format == 0 }
+
 func undoEdit(r *roster.Roster, e roster.MemberEdit) roster.MemberEdit {
 	before, ok := r.Member(e.Key)
 	if !ok {

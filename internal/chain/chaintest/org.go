@@ -4,6 +4,7 @@
 package chaintest
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"runtime"
@@ -24,6 +25,8 @@ type Spec struct {
 	// K, M and Lease are 0 for their defaults.
 	K, M  int
 	Lease time.Duration
+	// Format is 0 for the latest.
+	Format uint64
 	// Devices holds at least one voucher, and gateways before their phones.
 	Devices []Device
 	// Extra is applied last, for rules, routes and the like.
@@ -72,6 +75,9 @@ func parallel(n int, f func(i int)) {
 func New(spec Spec) *Org {
 	o := &Org{Spec: spec, signers: map[wire.Key]wire.Signer{}}
 	c := roster.Change{Lease: spec.Lease, Quorum: &spec.K, M: &spec.M, Add: make([]roster.Member, len(spec.Devices))}
+	if spec.Format != 1 {
+		c.Format = cmp.Or(spec.Format, roster.LatestFormat)
+	}
 	for i := range spec.Admins {
 		o.Admins = append(o.Admins, o.Signer(AdminName(i)))
 		c.AddAdmins = append(c.AddAdmins, roster.Admin{Key: o.Admins[i].Public(), Name: AdminName(i)})

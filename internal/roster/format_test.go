@@ -1,0 +1,54 @@
+package roster
+
+import (
+	"reflect"
+	"regexp"
+	"testing"
+)
+
+var omits = regexp.MustCompile(",omit(empty|zero)")
+
+// Every field that format 1 lacks is found, wherever in a change it stands, and is left out when unused.
+func TestEveryLaterFieldNeedsFormat2(t *testing.T) {
+	for kind, last := range format1 {
+		for i := range kind.NumField() {
+			f, v := kind.Field(i), reflect.New(kind).Elem()
+			if !f.IsExported() {
+				continue
+			}
+			fill(v.Field(i))
+			if got, want := usesLaterField(v), cborKey(f) > last; got != want {
+				t.Errorf("%s.%s counts as later: %t", kind.Name(), f.Name, got)
+			}
+			if tag := f.Tag.Get("cbor"); cborKey(f) > last && !omits.MatchString(tag) {
+				t.Errorf("%s.%s would change the bytes of format 1", kind.Name(), f.Name)
+			}
+		}
+	}
+}
+
+func fill(v reflect.Value) {
+	switch {
+	case v.Kind() == reflect.Pointer:
+		v.Set(reflect.New(v.Type().Elem()))
+	case v.Kind() == reflect.Slice:
+		v.Set(reflect.MakeSlice(v.Type(), 1, 1))
+	case v.Kind() == reflect.Array:
+		fill(v.Index(0))
+	case v.Kind() == reflect.Struct:
+		for i := range v.NumField() {
+			if v.Field(i).CanSet() {
+				fill(v.Field(i))
+				return
+			}
+		}
+	case v.Kind() == reflect.String:
+		v.SetString("x")
+	case v.Kind() == reflect.Bool:
+		v.SetBool(true)
+	case v.CanInt():
+		v.SetInt(1)
+	case v.CanUint():
+		v.SetUint(1)
+	}
+}
