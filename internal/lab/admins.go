@@ -3,6 +3,7 @@ package lab
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -18,9 +19,6 @@ const spreadPatience = 30 * time.Second
 // sign has the first admin propose a change and the others approve it, each at
 // their time and in their order.
 func (l *Lab) sign(ctx context.Context, s scenario.Step) error {
-	if l.options.Index != 0 {
-		return nil
-	}
 	began, args := time.Now(), l.proposal(s)
 	if s.InOffice {
 		var err error
@@ -38,9 +36,33 @@ func (l *Lab) sign(ctx context.Context, s scenario.Step) error {
 		}
 		if args[0] != "approve" {
 			args = append([]string{"approve"}, strings.Fields(r.Stdout)...)
+			l.proposed.Store(s.Label, args[1:])
 		}
 	}
 	return nil
+}
+
+// withIDs replaces each reference to an earlier change with its id, once that has been printed.
+func (l *Lab) withIDs(ctx context.Context, args []string) ([]string, error) {
+	var filled []string
+	for _, arg := range args {
+		label, refers := l.Plan.Reference(arg)
+		if !refers {
+			filled = append(filled, arg)
+			continue
+		}
+		err := Poll(ctx, spreadPatience, func() bool {
+			ids, ok := l.proposed.Load(label)
+			if ok {
+				filled = append(filled, ids.([]string)...)
+			}
+			return ok
+		})
+		if err != nil {
+			return nil, fmt.Errorf("%s was not proposed on this machine: %w", arg, err)
+		}
+	}
+	return filled, nil
 }
 
 // inOffice returns just as many of the admins as a desk says that it takes, the lowest numbers first.
@@ -84,9 +106,11 @@ func (l *Lab) proposal(s scenario.Step) []string {
 			args[2+i] = l.KeyFile(admin) + ".pub"
 		}
 		return args
-	default:
-		return []string{"approve", "--all"}
 	}
+	if len(s.Args) > 0 {
+		return append([]string{"approve"}, s.Args...)
+	}
+	return []string{"approve", "--all"}
 }
 
 // approve runs one admin's command. An admin does one thing at a time, and

@@ -54,13 +54,22 @@ func (l *Lab) do(ctx context.Context, s scenario.Step) error {
 	}
 }
 
-func (l *Lab) act(ctx context.Context, s scenario.Step) error {
+func (l *Lab) act(ctx context.Context, s scenario.Step) (err error) {
+	if s.Signs() && l.options.Index != 0 || s.Do == scenario.Command && len(l.local(s.On)) == 0 {
+		return nil
+	}
+	if s.Args, err = l.withIDs(ctx, s.Args); err != nil {
+		return err
+	}
 	switch s.Do {
 	case scenario.DoubleSign:
 		return l.doubleSign(ctx, s.Admin, l.local(s.On))
 	case scenario.BadInput:
 		return each(l.local(s.On), func(n *node) error { return l.offerBadInput(ctx, n) })
 	case scenario.Sample:
+		if s.UplinkKB > 0 && l.options.Index == 0 {
+			l.note(record.Event{Kind: record.Budgeted, Text: s.Label, Bytes: uint64(s.UplinkKB) * 1000})
+		}
 		return l.sample(l.local(s.On), s.Label, device.Query{})
 	case scenario.Command:
 		return each(l.local(s.On), func(n *node) error {
@@ -73,7 +82,7 @@ func (l *Lab) act(ctx context.Context, s scenario.Step) error {
 
 // rewire changes the network. Every machine does so, and the first records it.
 func (l *Lab) rewire(s scenario.Step) error {
-	fault := record.Fault{Verb: string(s.Do), On: s.On}
+	fault := record.Fault{Verb: string(s.Do), On: s.On, Limits: record.Limits(s.Limits)}
 	var err error
 	switch s.Do {
 	case scenario.Partition:
@@ -83,14 +92,11 @@ func (l *Lab) rewire(s scenario.Step) error {
 		fault.Effect = record.Healed
 		l.network.heal(s.On)
 	case scenario.SetUplink:
-		fault.Effect, fault.On = record.Degraded, nil
-		sites := l.Plan.SitesOf(s.On)
-		for _, d := range l.Plan.Devices {
-			if slices.Contains(sites, d.Site) {
-				fault.On = append(fault.On, d.Name)
-			}
-		}
+		fault.Effect, fault.On = record.Degraded, l.wholeSites(s.On)
 		l.network.setUplink(s)
+	case scenario.Renumber:
+		fault.Effect, fault.On = record.Disturbed, l.wholeSites(s.On)
+		l.network.renumber(s.On)
 	default:
 		fault.Effect = record.Disturbed
 		err = l.network.move(s.On)
@@ -101,9 +107,20 @@ func (l *Lab) rewire(s scenario.Step) error {
 	return err
 }
 
+// wholeSites returns every device at the sites of the named ones.
+func (l *Lab) wholeSites(names []string) (all []string) {
+	sites := l.Plan.SitesOf(names)
+	for _, d := range l.Plan.Devices {
+		if slices.Contains(sites, d.Site) {
+			all = append(all, d.Name)
+		}
+	}
+	return all
+}
+
 // fault records what is about to be done to the node.
 func (n *node) fault(s scenario.Step, effect record.Effect) {
-	n.lab.note(record.Event{Kind: record.Faulted, Fault: &record.Fault{Effect: effect, Verb: string(s.Do), On: []string{n.Name}, Skip: s.By}})
+	n.lab.note(record.Event{Kind: record.Faulted, Fault: &record.Fault{Effect: effect, Verb: string(s.Do), On: []string{n.Name}, Skip: s.By, Limits: record.Limits(s.Limits)}})
 }
 
 // suffer carries out a step that concerns one device alone.

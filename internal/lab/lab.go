@@ -59,6 +59,8 @@ type Lab struct {
 
 	// lent is true once a test has an admin's key, with which it may remove any device.
 	lent atomic.Bool
+	// proposed holds the ids that each step's proposal printed, by its label.
+	proposed sync.Map
 
 	mu       sync.Mutex
 	flows    int

@@ -78,8 +78,9 @@ var (
 
 func emulated(u scenario.Uplink) wan.Site {
 	return wan.Site{
-		Delay: u.Delay, Jitter: u.Jitter, Loss: u.Loss, Burst: u.Burst, Rate: int64(u.Kbit) * 1000, Queue: u.Queue, MTU: u.MTU,
-		NAT: nats[u.NAT], NATTimeout: u.NATTimeout, Family: families[u.Family], TCPOnly: u.TCPOnly, TCPPort: u.TCPPort,
+		Delay: u.Delay, Jitter: u.Jitter, Loss: u.Loss, Burst: u.Burst, Queue: u.Queue, MTU: u.MTU,
+		Rate: int64(u.Kbit) * 1000, RateUp: int64(u.KbitUp) * 1000, RateDown: int64(u.KbitDown) * 1000,
+		NAT: nats[u.NAT], Forward: u.Forward, NATTimeout: u.NATTimeout, Family: families[u.Family], TCPOnly: u.TCPOnly, TCPPort: u.TCPPort,
 	}
 }
 
@@ -137,6 +138,12 @@ func (n *network) setUplink(s scenario.Step) {
 			uplink = *s.Uplink
 		}
 		n.SetSite(site, emulated(uplink))
+	}
+}
+
+func (n *network) renumber(on []string) {
+	for _, site := range n.plan.SitesOf(on) {
+		n.Renumber(site)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
@@ -123,10 +124,21 @@ func (l *Lab) writeTemplates(behind int) error {
 
 // endpoints returns what a device advertises: a gateway that anyone can reach, its address.
 func (l *Lab) endpoints(d *scenario.Device) []string {
-	if !d.Voucher || !l.Plan.Sites[d.Site].Uplink.Open() {
+	if !d.Voucher {
 		return nil
 	}
-	return []string{l.Endpoint(d.Name).String()}
+	return l.gatewayEndpoints(d)
+}
+
+func (l *Lab) gatewayEndpoints(d *scenario.Device) []string {
+	site, addr := l.Plan.Sites[d.Site], l.Endpoint(d.Name)
+	switch {
+	case !site.Uplink.Open():
+		return nil
+	case site.TCPEndpoint != 0:
+		return []string{addr.String(), "tcp://" + netip.AddrPortFrom(addr.Addr(), site.TCPEndpoint).String()}
+	}
+	return []string{addr.String()}
 }
 
 // invitation names the device's own gateway and a few others, if they can be reached.
@@ -153,8 +165,10 @@ func (l *Lab) invitation(d *scenario.Device) store.Invitation {
 // join runs `qmesh join`, which can be repeated, and keeps the request that it prints.
 func (l *Lab) join(ctx context.Context, n *node) error {
 	args := []string{"join", l.invitation(n.Device).String(), "--name", n.Name}
-	if site := l.Plan.Sites[n.Site]; n.Name == site.Name+"-gateway" && site.Uplink.Open() {
-		args = append(args, "--endpoint", l.Endpoint(n.Name).String())
+	if n.Name == l.Plan.Sites[n.Site].Name+"-gateway" {
+		for _, endpoint := range l.gatewayEndpoints(n.Device) {
+			args = append(args, "--endpoint", endpoint)
+		}
 	}
 	r := l.Run(ctx, Command{Device: n.Name, Args: args})
 	l.mu.Lock()

@@ -27,6 +27,7 @@ const (
 	Tunnels     Promise = "tunnels"
 	Integrity   Promise = "integrity"
 	Stable      Promise = "stable"
+	Limits      Promise = "limits"
 )
 
 // A judge tests one promise.
@@ -50,6 +51,7 @@ var judges = []judge{
 	{Tunnels, "flows and transfers had no outage without a fault to explain it", tunnels},
 	{Integrity, "transfers arrived with the right hash", integrity},
 	{Stable, "daemons ran without a crash, and every step worked", stable},
+	{Limits, "cut-offs, flows and uplinks kept to the scenario's limits", limits},
 }
 
 // Known reports whether there is such a promise.

@@ -12,7 +12,9 @@ import (
 )
 
 func TestAGoodRunPassesEveryVerdict(t *testing.T) {
-	for _, v := range goodStory().check().Verdicts {
+	s := goodStory()
+	s.Limits = record.Limits{CutOff: time.Second, Flows: 3 * time.Second}
+	for _, v := range s.check().Verdicts {
 		if v.Outcome != Pass {
 			t.Errorf("%s: %s %v", v.Promise, v.Outcome, v.Evidence)
 		}
@@ -175,7 +177,7 @@ func failed(r Report) (promises []Promise) {
 
 func TestEachBreachFailsItsVerdictAlone(t *testing.T) {
 	shown := map[Promise]bool{}
-	for _, b := range breaches {
+	for _, b := range slices.Concat(breaches, breachesOfLimits) {
 		b.failsAlone(t, goodStory())
 		shown[b.promise] = true
 	}

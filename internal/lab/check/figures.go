@@ -29,6 +29,9 @@ type Figures struct {
 	// Losses are the moments, since the start, at which due transfers or runs of due probes were lost.
 	Losses  []time.Duration `json:"-"`
 	Windows []Window        `json:"windows,omitzero"`
+	// Faults holds what followed each, and Overall the worst of the whole run.
+	Faults  []Aftermath `json:"faults,omitzero"`
+	Overall Slowest     `json:"overall,omitzero"`
 	// Floor is filled in by a benchmark that measures it.
 	Floor []time.Duration `json:"floor,omitzero"`
 }
@@ -94,6 +97,7 @@ func (w *world) figures() Figures {
 		}
 	}
 	f.Recoveries = w.recoveries()
+	f.Faults, f.Overall = w.aftermaths(), w.slowest(always)
 	w.countProbes(&f)
 	for _, e := range w.dueTransfers() {
 		if t := e.Transfer; t.Error == "" {

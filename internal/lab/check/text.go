@@ -87,6 +87,7 @@ func (f Figures) write(row row) {
 	if f.Probes.Sent > 0 {
 		row("probes that no fault concerned", "%d sent, %d lost", f.Probes.Sent, f.Probes.Lost)
 	}
+	f.writeFaults(row)
 	f.writeSlowest(row)
 	f.writeCutOff(row)
 }
@@ -127,6 +128,7 @@ func (x Window) write(row row) {
 		x.Length.Seconds(), x.Removals, x.Handshakes, x.Probes.Lost, x.Probes.Sent)
 	row("  memory at its start (PSS)", "median %.1f MiB, worst %.1f MiB, worst voucher %.1f MiB",
 		float64(x.PSS[len(x.PSS)/2])/mib, float64(slices.Max(x.PSS))/mib, float64(x.VoucherPSS)/mib)
+	row("  busiest uplink", "%s, %.0f KB both ways", x.Uplink, float64(x.UplinkBytes)/1000)
 	if x.Removals > 0 {
 		row("  control bytes", "%.0f received for each removal, mean over non-vouchers", x.ControlBytes/float64(x.Removals))
 	}

@@ -91,14 +91,20 @@ func (s *stream) lost() []record.Span {
 
 // due returns when traffic from a to b should have got through.
 func (w *world) due(a, b *device, s service) periods {
+	excuses := slices.Concat(w.excuses(a, b, s), a.upsets, b.upsets)
+	return excuses.widened(inFlight+w.Skew, recovery).gaps(period{w.run.from, w.run.to.Add(-inFlight)})
+}
+
+// excuses returns when traffic from a to b could not get through, however quick the product.
+func (w *world) excuses(a, b *device, s service) periods {
 	denied := denies(a, b, s)
 	if !slices.ContainsFunc(w.regimes, not(denied)) {
-		return nil
+		return periods{always}
 	}
 	needsLease := func(r *regime) bool { return !eitherVouches(a, b)(r) || !r.shares(a, b) }
 	excuses := w.apart(a, b)
 	for _, d := range []*device{a, b} {
-		excuses = slices.Concat(excuses, d.paused, d.upsets, d.rogue, w.mayHold(d, denied), periods{{min(d.stolen, d.leaving), forever}})
+		excuses = slices.Concat(excuses, d.paused, d.rogue, w.mayHold(d, denied), periods{{min(d.stolen, d.leaving), forever}})
 		for _, down := range d.down {
 			if down.to > w.run.from {
 				excuses = append(excuses, down)
@@ -113,7 +119,7 @@ func (w *world) due(a, b *device, s service) periods {
 			excuses = append(excuses, lapses.within(w.mayHold(d, needsLease))...)
 		}
 	}
-	return excuses.widened(inFlight+w.Skew, recovery).gaps(period{w.run.from, w.run.to.Add(-inFlight)})
+	return excuses
 }
 
 // mayLapse returns when d may have lacked a lease. Leases are renewed often, so

@@ -25,6 +25,9 @@ type Window struct {
 	// device that is alone at its site and of a larger site's uplink.
 	LoneDaily   float64 `json:"lone_daily"`
 	UplinkDaily float64 `json:"uplink_daily"`
+	// UplinkBytes is the most that crossed one uplink, and Uplink that site.
+	UplinkBytes uint64 `json:"uplink_bytes"`
+	Uplink      string `json:"uplink"`
 	// PSS is that of each non-voucher at the start, in rising order, and VoucherPSS the largest voucher's.
 	PSS        []uint64 `json:"-"`
 	VoucherPSS uint64   `json:"voucher_pss"`
@@ -65,6 +68,9 @@ func (w *world) window(before, after map[string]*record.Event) (Window, bool) {
 		}
 		x.during = period{min(x.during.from, a.At), min(x.during.to, b.At)}
 		x.Handshakes += b.Sample.Handshakes - a.Sample.Handshakes
+		if crossed := b.Sample.UplinkBytes - a.Sample.UplinkBytes; crossed >= x.UplinkBytes {
+			x.UplinkBytes, x.Uplink = crossed, d.Site
+		}
 		daily := float64(24*time.Hour) / float64(b.At-a.At)
 		if sizes[d.Site] == 1 && !d.Voucher {
 			x.LoneDaily = max(x.LoneDaily, daily*float64(b.Sample.Bytes-a.Sample.Bytes))

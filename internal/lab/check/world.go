@@ -22,6 +22,7 @@ type world struct {
 	// loose holds from when each admin's key may have signed outside the record.
 	loose   map[string]record.Time
 	streams []*stream
+	delays  delays
 	notes   []string
 }
 
@@ -99,6 +100,7 @@ func newWorld(r *record.Record) *world {
 	w.readChanges()
 	w.mapNetwork()
 	w.readStreams()
+	w.readDelays()
 	w.writeNotes()
 	return w
 }

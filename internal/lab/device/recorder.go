@@ -60,21 +60,28 @@ func (r *recorder) Write(line []byte) (int, error) {
 	return len(line), nil
 }
 
-// probe counts one probe. If it is late it starts a new run, because the
+// holdUp is how much longer than the one before a probe must have taken, to count as held up.
+const holdUp = 200 * time.Millisecond
+
+// probe counts one probe. If it was sent late or held up it starts a new run, because the
 // checker takes the probes of a run to be evenly spaced.
 func (r *recorder) probe(kind record.Kind, peer string, p probe, at record.Time) {
 	r.update(func() {
 		key := spanKey{kind, peer, p.flow}
 		e := r.open[key]
-		if e != nil && (p.late || p.seq != e.Span.Last+1) {
+		heldUp := e != nil && at.Sub(e.At)-p.sent.Sub(e.Span.LastSent) > holdUp
+		if e != nil && (p.late || heldUp || p.seq != e.Span.Last+1) {
 			r.events, e = append(r.events, *e), nil
 		}
 		if e == nil {
-			e = &record.Event{Kind: kind, Device: r.device, Peer: peer, Span: &record.Span{Flow: p.flow, First: p.seq, FirstSent: p.sent}}
+			e = &record.Event{At: at, Kind: kind, Device: r.device, Peer: peer, Span: &record.Span{Flow: p.flow, First: p.seq, FirstSent: p.sent}}
 			if r.open == nil {
 				r.open = map[spanKey]*record.Event{}
 			}
 			r.open[key] = e
+		}
+		if kind == record.Heard {
+			e.Span.Lasted += at.Sub(e.At)
 		}
 		e.At, e.Span.Last, e.Span.LastSent = at, p.seq, p.sent
 	})

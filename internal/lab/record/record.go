@@ -51,6 +51,15 @@ type Header struct {
 	Skew time.Duration `json:"skew"`
 	// Missing lists the machines whose records never arrived.
 	Missing []int `json:"missing,omitzero"`
+	// Limits hold for the whole run.
+	Limits Limits `json:"limits,omitzero"`
+}
+
+// Limits are the most that the scenario lets some figures be. A zero sets none.
+type Limits struct {
+	CutOff     time.Duration `json:"cut_off,omitzero"`
+	BusyCutOff time.Duration `json:"busy_cut_off,omitzero"`
+	Flows      time.Duration `json:"flows,omitzero"`
 }
 
 // A Device is one daemon's place in the run.
@@ -105,6 +114,7 @@ const (
 	NotRun    Kind = "not-run"   // Text: a fault that this machine cannot produce
 	Failed    Kind = "failed"    // Text: a step that should have worked
 	Late      Kind = "late"      // Text: a step that began well after its time
+	Budgeted  Kind = "budgeted"  // Text, Bytes: the most that may cross an uplink from the sample with that label to the next
 	// KeyLent says that a test took an admin's key, so that the record no
 	// longer shows all that the admin signed.
 	KeyLent Kind = "key-lent"
@@ -122,6 +132,7 @@ type Event struct {
 	Hash     string   `json:"hash,omitzero"`
 	Text     string   `json:"text,omitzero"`
 	Names    []string `json:"names,omitzero"`
+	Bytes    uint64   `json:"bytes,omitzero"`
 	// Removes holds the devices that each change removes, by its id.
 	Removes  map[string][]string `json:"removes,omitzero"`
 	Span     *Span               `json:"span,omitzero"`
@@ -142,6 +153,8 @@ type Span struct {
 	// FirstSent and LastSent are on the sender's clock.
 	FirstSent Time `json:"first_sent"`
 	LastSent  Time `json:"last_sent"`
+	// Lasted is how long before the last probe the first was heard.
+	Lasted time.Duration `json:"lasted,omitzero"`
 }
 
 // Count returns the number of probes in the span.
@@ -242,6 +255,8 @@ type Fault struct {
 	Machines []int         `json:"machines,omitzero"`
 	OneWay   bool          `json:"one_way,omitzero"`
 	Skip     time.Duration `json:"skip,omitzero"`
+	// Limits hold from this fault until the next.
+	Limits Limits `json:"limits,omitzero"`
 }
 
 // An Effect is what a fault means for the promises.

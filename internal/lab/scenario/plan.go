@@ -26,7 +26,9 @@ type Plan struct {
 	index   map[string]int
 	desks   []string
 	removed map[string]bool
-	random  *rand.Rand
+	// labels holds those of the steps that propose a change.
+	labels map[string]bool
+	random *rand.Rand
 	// reforms is true if a step may change the admins.
 	reforms bool
 }
@@ -87,7 +89,7 @@ func (s Scenario) Plan() (*Plan, error) {
 		return nil, fmt.Errorf("a lease lasts from %v to %v", roster.MinLease, roster.MaxLease)
 	}
 	p := &Plan{Scenario: s, index: map[string]int{}, removed: map[string]bool{}, random: rand.New(rand.NewPCG(s.Seed, 0))}
-	for _, stage := range []func() error{p.appoint, p.layOut, p.setUp, p.schedule, p.connect} {
+	for _, stage := range []func() error{s.Limits.check, p.appoint, p.layOut, p.setUp, p.schedule, p.connect} {
 		if err := stage(); err != nil {
 			return nil, err
 		}
@@ -125,6 +127,10 @@ func (p *Plan) layOut() error {
 			return fmt.Errorf("site %.50q: a name is up to 40 lower-case letters, digits and hyphens", group.Name)
 		case group.Devices < 1 || group.Count < 0 || !(group.Spread >= 0 && group.Spread <= 1):
 			return fmt.Errorf("site %s needs at least 1 device, and a spread from 0 to 1", group.Name)
+		case group.TCPEndpoint != 0 && (group.NoGateway || !group.Uplink.Open()):
+			return fmt.Errorf("site %s: 'tcp_endpoint' needs a gateway that others can reach", group.Name)
+		case group.Uplink.Forward && group.NoGateway:
+			return fmt.Errorf("site %s: 'forward' needs a gateway", group.Name)
 		case group.Devices > (MaxDevices-len(p.Devices))/count:
 			return fmt.Errorf("a scenario has at most %d devices", MaxDevices)
 		}

@@ -51,8 +51,26 @@ type Scenario struct {
 	Random  []Random  `yaml:"random"`
 	// Duration is when the run ends. The default is 5 s after the last step.
 	Duration time.Duration `yaml:"duration"`
+	// Limits hold for the whole run.
+	Limits Limits `yaml:"limits"`
 	// Expect names the verdicts that the run must put to the test.
 	Expect []string `yaml:"expect"`
+}
+
+// Limits are the most that some figures may be. A zero sets none.
+type Limits struct {
+	// CutOff is for every connected device, and BusyCutOff for one that is carrying traffic.
+	CutOff     time.Duration `yaml:"cut_off"`
+	BusyCutOff time.Duration `yaml:"busy_cut_off"`
+	// Flows is the longest that a flow of probes may be silent while the network joins its ends.
+	Flows time.Duration `yaml:"flows"`
+}
+
+func (l Limits) check() error {
+	if min(l.CutOff, l.BusyCutOff, l.Flows) < 0 {
+		return errors.New("limits can't be negative")
+	}
+	return nil
 }
 
 // History is the log that exists before the run.
@@ -80,6 +98,8 @@ type Site struct {
 	// Networks are those of each device. The default is one, named as the site.
 	Networks []string `yaml:"networks"`
 	Uplink   Uplink   `yaml:"uplink"`
+	// TCPEndpoint is one more TCP port that the gateway listens on and advertises, such as 443.
+	TCPEndpoint uint16 `yaml:"tcp_endpoint"`
 }
 
 // A Setup says how some devices start.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -23,6 +24,9 @@ func (p *Plan) schedule() error {
 		}
 	}
 	slices.SortStableFunc(p.Steps, func(a, b Step) int { return cmp.Compare(a.At, b.At) })
+	if err := p.checkLabels(); err != nil {
+		return err
+	}
 	var last time.Duration
 	for _, step := range p.Steps {
 		last = max(last, step.End())
@@ -35,6 +39,36 @@ func (p *Plan) schedule() error {
 		return fmt.Errorf("the run ends at %v, before its last step at %v", p.Duration, last)
 	}
 	return nil
+}
+
+// checkLabels sees that each label names one change, which is proposed before a step refers to it.
+func (p *Plan) checkLabels() error {
+	p.labels = map[string]bool{}
+	for _, step := range p.Steps {
+		if step.Label == "" || !step.Signs() {
+			continue
+		}
+		if p.labels[step.Label] {
+			return fmt.Errorf("two changes have the label %.40q", step.Label)
+		}
+		p.labels[step.Label] = true
+	}
+	proposed := map[string]bool{}
+	for _, step := range p.Steps {
+		for _, arg := range step.Args {
+			if label, ok := p.Reference(arg); ok && !proposed[label] {
+				return fmt.Errorf("%s at %v names %.40s before it is proposed", step.Do, step.At, arg)
+			}
+		}
+		proposed[step.Label] = proposed[step.Label] || step.Signs()
+	}
+	return nil
+}
+
+// Reference returns the label of the change that an argument stands for, if any.
+func (p *Plan) Reference(arg string) (label string, ok bool) {
+	label, ok = strings.CutPrefix(arg, "$")
+	return label, ok && p.labels[label]
 }
 
 // End returns the time of the step, or of its last approval.
@@ -139,7 +173,7 @@ func (p *Plan) addResolved(s Step) error {
 	s.For, s.Stolen = 0, false
 	p.Steps = append(p.Steps, s)
 	if lasts > 0 {
-		p.Steps = append(p.Steps, Step{At: s.At + lasts, Do: undo[s.Do], On: s.On})
+		p.Steps = append(p.Steps, Step{At: s.At + lasts, Do: undo[s.Do], On: s.On, Limits: s.Limits})
 	}
 	return nil
 }

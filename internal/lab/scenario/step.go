@@ -39,8 +39,9 @@ const (
 	Partition Verb = "partition" // On from From, or from everyone else
 	Heal      Verb = "heal"      // the partitions made on On, or all of them
 	SetUplink Verb = "uplink"
-	Move      Verb = "move"  // a new address
-	Clock     Verb = "clock" // step the wall clock By, or to Year; with neither, correct it
+	Move      Verb = "move"     // a new address
+	Renumber  Verb = "renumber" // the site's NAT gets a new outside address, and tells nobody
+	Clock     Verb = "clock"    // step the wall clock By, or to Year; with neither, correct it
 )
 
 // Misbehaviour.
@@ -62,7 +63,7 @@ const (
 const (
 	Remove  Verb = "remove"
 	Add     Verb = "add"
-	Approve Verb = "approve" // all that waits
+	Approve Verb = "approve" // the changes that Args name, or all that waits
 	Change  Verb = "change"  // whatever qmesh proposes with Args, followed by On
 	Command Verb = "command" // qmesh with Args, as Admin if that is set
 	Sample  Verb = "sample"  // state and counters, under Label
@@ -73,10 +74,16 @@ const (
 var undo = map[Verb]Verb{
 	Start: "", Stop: Start, Kill: Start, Restart: "", Pause: Resume, Suspend: Resume, Resume: "", PowerLoss: Start, Reboot: "",
 	SaveDisk: "", OldDisk: Start, EmptyDisk: Start, TornDisk: Start, FillDisk: FreeDisk, FreeDisk: "",
-	Partition: Heal, Heal: "", SetUplink: SetUplink, Move: "", Clock: Clock,
+	Partition: Heal, Heal: "", SetUplink: SetUplink, Move: "", Renumber: "", Clock: Clock,
 	Steal: Behave, Lie: Behave, Withhold: Behave, Flood: Behave, Behave: "", DoubleSign: "", BadInput: "",
 	Stall: Behave, Forge: Behave, Stale: Behave, Replay: Behave, Trace: "",
 	Remove: "", Add: "", Approve: "", Change: "", Command: "", Sample: "",
+}
+
+// timedFaults are the steps that take limits of their own.
+var timedFaults = []Verb{
+	Stop, Kill, Restart, Pause, Suspend, Resume, PowerLoss, Reboot, Partition, Heal, SetUplink, Move, Renumber,
+	Lie, Withhold, Flood, Stall, Forge, Stale, Replay,
 }
 
 // A Step is a fault, a change or an observation.
@@ -112,9 +119,15 @@ type Step struct {
 	// until StolenFor after its last approval.
 	Stolen bool `yaml:"stolen"`
 
-	Admin string   `yaml:"admin"`
+	Admin string `yaml:"admin"`
+	// In Args, $LABEL stands for the id of the change that an earlier step proposed under that Label.
 	Args  []string `yaml:"args"`
 	Label string   `yaml:"label"`
+
+	// Limits hold from a fault until the next, and again from its undoing.
+	Limits Limits `yaml:"limits"`
+	// UplinkKB is the most that may cross a sampled site's uplink until its next sample.
+	UplinkKB int `yaml:"uplink_kb"`
 }
 
 // StolenFor is how long a stolen device sends on each side of its removal.
@@ -155,7 +168,9 @@ func (s Step) Appoints() []string {
 }
 
 // Rewires reports whether the step changes the network.
-func (s Step) Rewires() bool { return slices.Contains([]Verb{Partition, Heal, SetUplink, Move}, s.Do) }
+func (s Step) Rewires() bool {
+	return slices.Contains([]Verb{Partition, Heal, SetUplink, Move, Renumber}, s.Do)
+}
 
 // misplaced names a field that is set and that the step would ignore.
 func (s Step) misplaced() string {
@@ -173,8 +188,10 @@ func (s Step) misplaced() string {
 		{"approvals", len(s.Approvals) > 0, []Verb{Remove, Add, Approve, Change}},
 		{"stolen", s.Stolen, []Verb{Remove}},
 		{"admin", s.Admin != "", []Verb{DoubleSign, Command}},
-		{"args", len(s.Args) > 0, []Verb{Remove, Add, Change, Command}},
-		{"label", s.Label != "", []Verb{Sample}},
+		{"args", len(s.Args) > 0, []Verb{Remove, Add, Approve, Change, Command}},
+		{"label", s.Label != "", []Verb{Sample, Remove, Add, Change}},
+		{"uplink_kb", s.UplinkKB != 0, []Verb{Sample}},
+		{"limits", s.Limits != Limits{}, timedFaults},
 	} {
 		if field.set && !slices.Contains(field.verbs, s.Do) {
 			return field.name
@@ -188,7 +205,7 @@ func (s Step) check() error {
 	switch {
 	case !known:
 		return fmt.Errorf("no step is called %.40q", s.Do)
-	case min(s.At, s.Each, s.For) < 0 || min(s.Pick, s.PickSites, s.Rate) < 0:
+	case min(s.At, s.Each, s.For) < 0 || min(s.Pick, s.PickSites, s.Rate, s.UplinkKB) < 0:
 		return errors.New("times and counts can't be negative")
 	case s.For > 0 && undone == "":
 		return fmt.Errorf("%s can't be undone, so it takes no 'for'", s.Do)
@@ -205,7 +222,7 @@ func (s Step) check() error {
 	case s.Year != 0 && (s.Year < 1970 || s.Year > 2200):
 		return errors.New("'year' lies from 1970 to 2200")
 	case s.Uplink != nil:
-		return s.Uplink.check()
+		return errors.Join(s.Uplink.check(), s.Limits.check())
 	}
-	return nil
+	return s.Limits.check()
 }

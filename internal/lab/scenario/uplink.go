@@ -28,12 +28,17 @@ type Uplink struct {
 	Loss  float64       `yaml:"loss"`
 	Burst time.Duration `yaml:"burst"`
 	// Kbit is the bandwidth in kilobits a second, and Queue the longest wait for it.
-	Kbit  int           `yaml:"kbit"`
-	Queue time.Duration `yaml:"queue"`
-	MTU   int           `yaml:"mtu"`
+	// KbitUp and KbitDown replace it in one direction.
+	Kbit     int           `yaml:"kbit"`
+	KbitUp   int           `yaml:"kbit_up"`
+	KbitDown int           `yaml:"kbit_down"`
+	Queue    time.Duration `yaml:"queue"`
+	MTU      int           `yaml:"mtu"`
 
 	NAT        NAT           `yaml:"nat"`
 	NATTimeout time.Duration `yaml:"nat_timeout"`
+	// Forward has the NAT pass the gateway's ports on to it.
+	Forward bool `yaml:"forward"`
 	// TCPOnly blocks UDP. TCPPort, if set, is the only port that it lets out.
 	TCPOnly bool   `yaml:"tcp_only"`
 	TCPPort uint16 `yaml:"tcp_port"`
@@ -41,20 +46,26 @@ type Uplink struct {
 	Family string `yaml:"family"`
 }
 
-// Open reports whether anyone can send to the site's devices.
-func (u Uplink) Open() bool { return (u.NAT == "" || u.NAT == Public) && !u.TCPOnly }
+// Open reports whether anyone can send to the site's gateway.
+func (u Uplink) Open() bool { return (!u.translates() || u.Forward) && !u.TCPOnly }
+
+func (u Uplink) translates() bool { return u.NAT != "" && u.NAT != Public }
 
 // Lossy reports whether small packets may be lost on the link, or with a relay that it needs.
-func (u Uplink) Lossy() bool { return u.Loss > 0 || u.Kbit > 0 || !u.Open() }
+func (u Uplink) Lossy() bool {
+	return u.Loss > 0 || max(u.Kbit, u.KbitUp, u.KbitDown) > 0 || u.translates() || u.TCPOnly
+}
 
 func (u Uplink) check() error {
 	switch {
-	case min(u.Delay, u.Jitter, u.Burst, u.Queue, u.NATTimeout) < 0 || min(u.Kbit, u.MTU) < 0:
+	case min(u.Delay, u.Jitter, u.Burst, u.Queue, u.NATTimeout) < 0 || min(u.Kbit, u.KbitUp, u.KbitDown, u.MTU) < 0:
 		return errors.New("an uplink's figures can't be negative")
 	case !(u.Loss >= 0 && u.Loss <= 1):
 		return errors.New("'loss' is a fraction from 0 to 1")
 	case u.NAT != "" && u.NAT != Public && u.NAT != EasyNAT && u.NAT != HardNAT:
 		return fmt.Errorf("'nat' is public, easy or hard, not %.40q", u.NAT)
+	case u.Forward && !u.translates():
+		return errors.New("'forward' needs 'nat: easy' or 'nat: hard'")
 	case !slices.Contains([]string{"", "ipv4", "ipv6", "dual"}, u.Family):
 		return fmt.Errorf("'family' is ipv4, ipv6 or dual, not %.40q", u.Family)
 	}

@@ -87,6 +87,14 @@ func (t *table) outside(site uint32) netip.Addr {
 	return newPlace(site, t.sites[site].generation.Load(), natSlot).public4()
 }
 
+// exposed returns the address at which other sites dial a host that has the address own.
+func (t *table) exposed(p place, s *Site, own netip.Addr) netip.Addr {
+	if s.forwards(p) && own.Is4() {
+		return t.outside(p.site())
+	}
+	return own
+}
+
 // holder returns the host that a packet for addr goes to, seen from a place, or -1.
 // Whether that host still has the address is for it to decide.
 func (t *table) holder(from place, addr netip.AddrPort) (host int, onLAN bool) {
@@ -103,6 +111,8 @@ func (t *table) holder(from place, addr netip.AddrPort) (host int, onLAN bool) {
 		return t.seat(p.site(), p.slot()), p.site() == from.site()
 	case p.site() == from.site(): // no hairpin
 		return -1, false
+	case addr.Port() == Listen.Port() && t.settingsOf(p.site()).Forward:
+		return t.seat(p.site(), 0), false
 	}
 	return t.seat(p.site(), uint32(addr.Port())&slotMask), false
 }

@@ -17,11 +17,15 @@ import (
 
 // An invented TCP connection is a real one that starts with the dialler's number and
 // the two invented addresses. It is delayed, queued and counted like UDP. A loss costs it
-// a round trip, a cut stalls it, and a new address at either end stalls it for good.
+// a round trip. A cut, a burst of loss or a new firewall stalls it, and it then backs off as Linux
+// does. A new address at either end stalls it for good.
 const prefaceSize = 2 + 2*packedSize
 
 // tcpHeaders is the overhead counted for each write.
 const tcpHeaders = 52
+
+// The bounds on the wait before a retransmission.
+const leastRTO, longestRTO = 200 * time.Millisecond, 120 * time.Second
 
 type listener struct {
 	host     *host
@@ -63,7 +67,7 @@ func (h *host) greet(conn net.Conn) {
 		conn.Close()
 		return
 	}
-	c := h.newStream(conn, far, from)
+	c := h.newStream(conn, far, from, far, to.Port())
 	select {
 	case l.accepted <- c:
 	case <-l.ctx.Done():
@@ -98,12 +102,16 @@ func (l *listener) Close() error {
 func (h *host) DialTCP(ctx context.Context, to netip.AddrPort) (net.Conn, error) {
 	p, site := h.locate()
 	own, ok := p.addr(site, to.Addr().Is6())
-	target, near := h.table.holder(p, to)
+	target, near := h.table.holder(p, netip.AddrPortFrom(to.Addr(), Listen.Port()))
 	if ok = ok && target >= 0; ok {
 		farPlace := h.table.placeOf(target)
 		far := h.table.settingsOf(farPlace.site())
 		addr, has := farPlace.addr(far, to.Addr().Is6())
-		ok = has && addr == to.Addr() && (near || far.NAT == Public && (site.TCPPort == 0 || site.TCPPort == to.Port()))
+		if !near {
+			addr = h.table.exposed(farPlace, far, addr)
+		}
+		listens := far.NAT == Public || far.forwards(farPlace)
+		ok = has && addr == to.Addr() && (near || listens && site.letsOut(to.Port()))
 	}
 	if !ok || h.cut(target) {
 		return nil, errors.Join(fmt.Errorf("dialling %s: no answer", to), wait.For(ctx, time.Second))
@@ -122,8 +130,10 @@ func (h *host) DialTCP(ctx context.Context, to netip.AddrPort) (net.Conn, error)
 	if _, err := conn.Write(appendAddr(appendAddr(binary.BigEndian.AppendUint16(nil, uint16(h.index)), from), to)); err != nil {
 		return nil, errors.Join(err, conn.Close())
 	}
-	return h.newStream(conn, target, to), nil
+	return h.newStream(conn, target, to, h.index, to.Port()), nil
 }
+
+func (s *Site) letsOut(port uint16) bool { return s.TCPPort == 0 || s.TCPPort == port }
 
 // sites returns this host's site and another's, and whether they differ.
 func (h *host) sites(far int) (own, other *Site, apart bool) {
@@ -149,9 +159,12 @@ type stream struct {
 	far    int
 	remote netip.AddrPort
 	ends   ends
-	flight chan packet
-	ctx    context.Context
-	cancel context.CancelFunc
+	// dialler is the host that dialled, and port what it dialled.
+	dialler int
+	port    uint16
+	flight  chan packet
+	ctx     context.Context
+	cancel  context.CancelFunc
 }
 
 // ends is what a connection's addresses depend on.
@@ -168,8 +181,8 @@ func (h *host) endsWith(far int) (e ends) {
 	return e
 }
 
-func (h *host) newStream(conn net.Conn, far int, remote netip.AddrPort) *stream {
-	s := &stream{Conn: conn, host: h, far: far, remote: remote, ends: h.endsWith(far), flight: make(chan packet, 256)}
+func (h *host) newStream(conn net.Conn, far int, remote netip.AddrPort, dialler int, port uint16) *stream {
+	s := &stream{Conn: conn, host: h, far: far, remote: remote, ends: h.endsWith(far), dialler: dialler, port: port, flight: make(chan packet, 256)}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	go s.deliver()
 	return s
@@ -210,7 +223,7 @@ func (s *stream) Write(b []byte) (int, error) {
 	delay := h.delayTo(s.far)
 	own, other, _ := h.sites(s.far)
 	h.mu.Lock()
-	if h.random.Float64() < own.Loss+other.Loss {
+	if h.random.Float64() < own.randomLoss()+other.randomLoss() {
 		delay *= 3
 	}
 	h.mu.Unlock()
@@ -222,6 +235,31 @@ func (s *stream) Write(b []byte) (int, error) {
 	}
 }
 
+// randomLoss is the loss that does not come in bursts.
+func (s *Site) randomLoss() float64 {
+	if s.Burst > 0 {
+		return 0
+	}
+	return s.Loss
+}
+
+// stalled reports whether a segment sent now would be lost.
+func (s *stream) stalled() bool {
+	h := s.host
+	if h.cut(s.far) || h.endsWith(s.far) != s.ends {
+		return true
+	}
+	if s.ends[0].place.site() == s.ends[1].place.site() {
+		return false
+	}
+	for _, end := range s.ends {
+		if site := h.table.settingsOf(end.place.site()); site.Burst > 0 && h.lost(end.place.site(), site, time.Now()) {
+			return true
+		}
+	}
+	return !h.table.settingsOf(h.table.placeOf(s.dialler).site()).letsOut(s.port)
+}
+
 func (s *stream) deliver() {
 	defer s.Close()
 	for {
@@ -230,8 +268,8 @@ func (s *stream) deliver() {
 			return
 		case pk := <-s.flight:
 			err := wait.Until(s.ctx, pk.due)
-			for err == nil && (s.host.cut(s.far) || s.host.endsWith(s.far) != s.ends) {
-				err = wait.For(s.ctx, 200*time.Millisecond)
+			for rto := leastRTO + 2*s.host.delayTo(s.far); err == nil && s.stalled(); rto = min(2*rto, longestRTO) {
+				err = wait.For(s.ctx, rto)
 			}
 			if err == nil {
 				_, err = s.Conn.Write(pk.data)

@@ -14,7 +14,7 @@ func (h *host) cross(site uint32, d direction, size int) (wait time.Duration, ok
 	if s.Down || s.TCPOnly || s.MTU > 0 && size > s.MTU {
 		return 0, false
 	}
-	if s.Rate > 0 {
+	if s.rate(d) > 0 {
 		if wait, ok = h.table.enqueue(site, d, size, cmp.Or(s.Queue, 100*time.Millisecond)); !ok {
 			return 0, false
 		}
@@ -48,7 +48,7 @@ func (h *host) lost(site uint32, s *Site, now time.Time) bool {
 
 // enqueue takes a place in a site's queue, unless the wait would pass limit.
 func (t *table) enqueue(site uint32, d direction, size int, limit time.Duration) (time.Duration, bool) {
-	free, rate := &t.sites[site].free[d], t.settingsOf(site).Rate
+	free, rate := &t.sites[site].free[d], t.settingsOf(site).rate(d)
 	for rate > 0 {
 		now, was := time.Now().UnixNano(), free.Load()
 		if time.Duration(was-now) > limit {
@@ -96,6 +96,9 @@ func (h *host) translate(p place, s *Site, from, to netip.AddrPort) netip.AddrPo
 	if s.NAT == Public {
 		return from
 	}
+	if s.forwards(p) {
+		return netip.AddrPortFrom(h.table.exposed(p, s, from.Addr()), from.Port())
+	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	n, now := h.currentNAT(p), time.Now()
@@ -121,6 +124,10 @@ func (h *host) translate(p place, s *Site, from, to netip.AddrPort) netip.AddrPo
 func (h *host) letsIn(p place, s *Site, from, to netip.AddrPort, port uint16) (netip.AddrPort, bool) {
 	if s.NAT == Public {
 		return to, true
+	}
+	if s.forwards(p) {
+		own, _ := p.addr(s, to.Addr().Is6())
+		return netip.AddrPortFrom(own, to.Port()), to.Addr() == h.table.exposed(p, s, own)
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()

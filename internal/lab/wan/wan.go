@@ -12,6 +12,7 @@
 package wan
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/bits"
@@ -67,13 +68,15 @@ type Site struct {
 	// length, which hit the whole site.
 	Loss  float64
 	Burst time.Duration
-	// Rate is in bits a second, and zero for no limit. The site's hosts share a
-	// queue that drops what would wait longer than Queue, 100 ms by default.
-	Rate  int64
-	Queue time.Duration
+	// Rate is in bits a second, and zero for no limit. RateUp and RateDown replace it in one direction.
+	// The site's hosts share a queue that drops what would wait longer than Queue, 100 ms by default.
+	Rate, RateUp, RateDown int64
+	Queue                  time.Duration
 	// MTU, if set, silently drops larger IP packets, and fragments too.
 	MTU int
 	NAT NAT
+	// Forward has the NAT pass the ports of the site's first host on to it.
+	Forward bool
 	// NATTimeout closes a mapping that has sent nothing. The default is 30 s.
 	NATTimeout time.Duration
 	Family     Family
@@ -82,6 +85,13 @@ type Site struct {
 	TCPPort uint16
 	Down    bool
 }
+
+func (s *Site) rate(d direction) int64 {
+	return cmp.Or([2]int64{in: s.RateDown, out: s.RateUp}[d], s.Rate)
+}
+
+// forwards reports whether the site's NAT lets anyone reach the host at a place.
+func (s *Site) forwards(p place) bool { return s.Forward && s.NAT != Public && p.slot() == 0 }
 
 // A Host is one daemon.
 type Host struct {
@@ -233,10 +243,12 @@ func (w *WAN) keepBlocks(mask uint64) {
 	}
 }
 
-// Endpoint returns a host's own address. Other sites can reach it only if its site is Public.
+// Endpoint returns a host's own address, or its NAT's if that forwards to it. Other sites can
+// reach it only then, or if its site is Public.
 func (w *WAN) Endpoint(host int) netip.AddrPort {
 	p := w.table.placeOf(host)
-	return netip.AddrPortFrom(p.prefixes(w.table.settingsOf(p.site()))[0].Addr(), Listen.Port())
+	site := w.table.settingsOf(p.site())
+	return netip.AddrPortFrom(w.table.exposed(p, site, p.prefixes(site)[0].Addr()), Listen.Port())
 }
 
 // Traffic returns what a host has sent and received, on its LAN too.
