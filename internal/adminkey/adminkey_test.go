@@ -11,7 +11,7 @@ import (
 
 	"golang.org/x/crypto/ssh/agent"
 
-	"qmesh/internal/signer"
+	"qmesh/internal/signer/safety"
 	"qmesh/internal/wire"
 )
 
@@ -99,7 +99,7 @@ func TestAgent(t *testing.T) {
 	}
 }
 
-func bump(r *signer.Record) error {
+func bump(r *safety.Record) error {
 	r.Seen.Step++
 	return nil
 }
@@ -119,7 +119,7 @@ func TestUpdatesExcludeEachOther(t *testing.T) {
 	}
 	wg.Wait()
 	refused := errors.New("refused")
-	if err := key.Update(wire.Hash{1}, func(r *signer.Record) error { return errors.Join(bump(r), refused) }); !errors.Is(err, refused) {
+	if err := key.Update(wire.Hash{1}, func(r *safety.Record) error { return errors.Join(bump(r), refused) }); !errors.Is(err, refused) {
 		t.Fatal(err)
 	}
 	for log, want := range map[wire.Hash]uint64{{1}: 20, {2}: 0} {
@@ -164,7 +164,7 @@ func TestDamageIsNeverAFreshRecord(t *testing.T) {
 }
 
 func FuzzRecord(f *testing.F) {
-	f.Add(wire.Encode(recordFile{Logs: []signer.Record{{Votes: make([]signer.Ballot, 1), Approved: make([]signer.Approval, 1)}}}))
+	f.Add(wire.Encode(recordFile{Logs: []safety.Record{{Votes: make([]safety.Ballot, 1), Approved: make([]safety.Approval, 1)}}}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		_, _ = decodeRecord(data)
 		if file, err := wire.Decode[recordFile](data); err == nil {

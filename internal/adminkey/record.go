@@ -12,7 +12,7 @@ import (
 
 	"github.com/rogpeppe/go-internal/lockedfile"
 
-	"qmesh/internal/signer"
+	"qmesh/internal/signer/safety"
 	"qmesh/internal/store"
 	"qmesh/internal/wire"
 )
@@ -30,7 +30,7 @@ const (
 type recordFile struct {
 	Admin wire.Key `cbor:"1,keyasint"`
 	// Logs has one record for each organisation that the key has signed in.
-	Logs     []signer.Record `cbor:"2,keyasint,omitempty"`
+	Logs     []safety.Record `cbor:"2,keyasint,omitempty"`
 	Verified []wire.Hash     `cbor:"3,keyasint,omitempty"`
 }
 
@@ -83,16 +83,16 @@ func (k *Key) readRecords() (recordFile, error) {
 	return f, nil
 }
 
-func (f *recordFile) of(log wire.Hash) *signer.Record {
-	i := slices.IndexFunc(f.Logs, func(r signer.Record) bool { return r.Log == log })
+func (f *recordFile) of(log wire.Hash) *safety.Record {
+	i := slices.IndexFunc(f.Logs, func(r safety.Record) bool { return r.Log == log })
 	if i < 0 {
-		i, f.Logs = len(f.Logs), append(f.Logs, signer.Record{Log: log})
+		i, f.Logs = len(f.Logs), append(f.Logs, safety.Record{Log: log})
 	}
 	return &f.Logs[i]
 }
 
 // Record returns a copy of the key's record in one log, for looking only.
-func (k *Key) Record(log wire.Hash) (*signer.Record, error) {
+func (k *Key) Record(log wire.Hash) (*safety.Record, error) {
 	f, err := k.readRecords()
 	if err != nil {
 		return nil, err
@@ -103,13 +103,13 @@ func (k *Key) Record(log wire.Hash) (*signer.Record, error) {
 // Update calls change with the key's record in one log, while no other process
 // can. Signatures made inside it may leave this process only if Update returns
 // nil, which means that the record is durable.
-func (k *Key) Update(log wire.Hash, change func(*signer.Record) error) error {
+func (k *Key) Update(log wire.Hash, change func(*safety.Record) error) error {
 	return k.update(log, k.readRecords, change)
 }
 
 // Recover is Update for a record that may be missing or damaged. It starts an
 // empty one then, and keeps the damaged file under the name that it returns.
-func (k *Key) Recover(log wire.Hash, change func(*signer.Record) error) (kept string, err error) {
+func (k *Key) Recover(log wire.Hash, change func(*safety.Record) error) (kept string, err error) {
 	err = k.update(log, func() (recordFile, error) {
 		f, err := k.readRecords()
 		if errors.Is(err, wire.ErrDamaged) {
@@ -128,7 +128,7 @@ func (k *Key) Recover(log wire.Hash, change func(*signer.Record) error) (kept st
 	return kept, err
 }
 
-func (k *Key) update(log wire.Hash, read func() (recordFile, error), change func(*signer.Record) error) error {
+func (k *Key) update(log wire.Hash, read func() (recordFile, error), change func(*safety.Record) error) error {
 	path := RecordPath(k.path)
 	unlock, err := lockedfile.MutexAt(path + ".lock").Lock()
 	if err != nil {

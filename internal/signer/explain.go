@@ -6,23 +6,25 @@ import (
 	"slices"
 
 	"qmesh/internal/chain"
+	"qmesh/internal/lists"
+	"qmesh/internal/signer/safety"
 	"qmesh/internal/wire"
 )
 
 // explain fills in an item's stage, who has signed, what happened and what to do.
 func (b *board) explain(item *Item, holders []*chain.Node) {
-	a := b.head.Roster.Authority()
+	a := b.Head.Roster.Authority()
 	item.Stage, item.Needs, item.Signed, item.Next = Displaced, a.K, []string{}, "qmesh approve "+item.ID
 	var signers []wire.Key
 	for _, n := range holders {
-		signers = append(signers, without(voters(n), signers)...)
+		signers = append(signers, lists.Without(safety.Voters(n), signers)...)
 	}
 	item.Binding = item.Reseat && b.binding(holders)
 	best := b.bestHolder(holders)
 	if best != nil {
 		a = best.Judges()
-		item.Needs, item.Signed = best.Needs(), adminNames(a, voters(best))
-		signers = without(signers, voters(best))
+		item.Needs, item.Signed = best.Needs(), adminNames(a, safety.Voters(best))
+		signers = lists.Without(signers, safety.Voters(best))
 	}
 	switch {
 	case best == nil:
@@ -46,7 +48,7 @@ func (b *board) explain(item *Item, holders []*chain.Node) {
 	if len(signers) > 0 {
 		item.say("%s signed it before it moved, and must sign again to count.", list(item.Earlier))
 	}
-	if c := item.Change(); !item.pardon && item.Stage != Saved && b.l.Fate(item.id, c.Base, b.head.Hash) == chain.Unknown && !c.OnlyRemoves() {
+	if c := item.Change(); !item.pardon && item.Stage != Saved && b.Ledger.Fate(item.id, c.Base, b.Head.Hash) == chain.Unknown && !c.OnlyRemoves() {
 		item.say("This device cannot tell whether it has landed before. Let it catch up, or propose the change afresh.")
 		item.Next = ""
 	}
@@ -59,22 +61,22 @@ func (i *Item) say(format string, args ...any) {
 
 // bestHolder returns the entry through which a change is likeliest to land, if there is one.
 func (b *board) bestHolder(holders []*chain.Node) *chain.Node {
-	for _, n := range slices.Backward(b.ancestry(b.base())) {
-		if n.Saved && slices.ContainsFunc(holders, func(h *chain.Node) bool { return b.extends(n, h) }) {
+	for _, n := range slices.Backward(b.Ancestry(b.Base())) {
+		if n.Saved && slices.ContainsFunc(holders, func(h *chain.Node) bool { return b.Extends(n, h) }) {
 			return n
 		}
 	}
-	for _, n := range b.motions() {
-		if slices.ContainsFunc(holders, func(h *chain.Node) bool { return holders[0].Header.Motion() && b.extends(n, h) }) && b.stands(n, b.head) {
-			if b.proven(n, trust) {
-				return b.confirmation(n)
+	for _, n := range b.Motions() {
+		if slices.ContainsFunc(holders, func(h *chain.Node) bool { return holders[0].Header.Motion() && b.Extends(n, h) }) && b.Stands(n, b.Head) {
+			if b.Proven(n, safety.Trust) {
+				return b.Confirmation(n)
 			}
 			return n
 		}
 	}
-	live := filter(holders, func(n *chain.Node) bool {
-		line := b.line(n)
-		return line != nil && every(line, b.viable)
+	live := lists.Filter(holders, func(n *chain.Node) bool {
+		line := b.Line(n)
+		return line != nil && lists.Every(line, b.viable)
 	})
 	if live == nil {
 		return nil
@@ -85,9 +87,9 @@ func (b *board) bestHolder(holders []*chain.Node) *chain.Node {
 }
 
 func (b *board) explainDisplaced(item *Item, holders []*chain.Node) {
-	split := slices.ContainsFunc(holders, func(n *chain.Node) bool { return b.line(n) != nil })
+	split := slices.ContainsFunc(holders, func(n *chain.Node) bool { return b.Line(n) != nil })
 	switch {
-	case b.frozen:
+	case b.Frozen:
 		item.say("It can be logged with the thaw, or after it.")
 	case item.Reseat && slices.ContainsFunc(holders, func(n *chain.Node) bool { return n.Roster != nil }):
 		item.say("The admins have called it off. Approving it proposes it again.")
@@ -107,24 +109,24 @@ func (b *board) explainDisplaced(item *Item, holders []*chain.Node) {
 
 // binding reports whether a reseat in some entries is being confirmed, and can be finished or cannot be recalled.
 func (b *board) binding(holders []*chain.Node) bool {
-	return slices.ContainsFunc(b.motions(), func(m *chain.Node) bool {
-		c := b.confirmation(m)
-		if len(c.Votes) == 0 || !b.stands(m, b.head) || !slices.ContainsFunc(holders, func(n *chain.Node) bool { return b.extends(m, n) }) {
+	return slices.ContainsFunc(b.Motions(), func(m *chain.Node) bool {
+		c := b.Confirmation(m)
+		if len(c.Votes) == 0 || !b.Stands(m, b.Head) || !slices.ContainsFunc(holders, func(n *chain.Node) bool { return b.Extends(m, n) }) {
 			return false
 		}
-		all := adminKeys(c.Judges())
-		return b.l.Carried(m) && b.slack(c, all, distrust) > 0 || b.disproof(c, all, distrust) <= 0
+		all := safety.AdminKeys(c.Judges())
+		return b.Ledger.Carried(m) && b.slack(c, all, safety.Distrust) > 0 || b.Disproof(c, all, safety.Distrust) <= 0
 	})
 }
 
 func (b *board) explainReseat(item *Item, n *chain.Node) {
 	a, motion := n.Judges(), n
 	if n.Header.Confirms() {
-		motion = b.l.Node(n.Header.Parent)
+		motion = b.Parent(n)
 	}
-	parent := b.l.Node(motion.Header.Parent)
+	parent := b.Parent(motion)
 	switch {
-	case n.Header.Confirms() && b.proven(motion, distrust):
+	case n.Header.Confirms() && b.Proven(motion, safety.Distrust):
 		item.say("%d admins have agreed to the reseat. Now %d must confirm it, by approving it again.", len(motion.Votes), a.K)
 	case n.Header.Confirms():
 		item.say("%d admins have agreed to the reseat, but if one of them lies, the old vouchers may have sealed an entry that it passes over. "+
@@ -138,7 +140,7 @@ func (b *board) explainReseat(item *Item, n *chain.Node) {
 	if b.recalled(motion) && !item.Binding {
 		item.say("Some admins are calling it off. To join them, run 'qmesh reject %s'.", item.ID)
 	}
-	for _, id := range b.publicIDs(append(b.adopted(parent), motion)...) {
+	for _, id := range b.publicIDs(append(b.Adopts(parent), motion)...) {
 		if id != item.id {
 			item.say("It goes together with or after %s.", id.Short())
 			item.Next = "qmesh approve --all"
@@ -148,7 +150,7 @@ func (b *board) explainReseat(item *Item, n *chain.Node) {
 }
 
 func (b *board) explainWaiting(item *Item, n *chain.Node) {
-	line, a := b.line(n), n.Judges()
+	line, a := b.Line(n), n.Judges()
 	first, along := []wire.Hash(nil), 0
 	for _, e := range line {
 		first, along = append(first, e.IDs[:min(len(e.IDs), 2-len(first))]...), along+len(e.IDs)
@@ -164,8 +166,8 @@ func (b *board) explainWaiting(item *Item, n *chain.Node) {
 		item.say("It goes together with or after %s.", others)
 		item.Next = "qmesh approve --all"
 	}
-	if slices.ContainsFunc(b.nodes, func(o *chain.Node) bool {
-		return o != line[0] && o.Header.Slot == line[0].Header.Slot && b.line(o) != nil
+	if slices.ContainsFunc(b.Nodes, func(o *chain.Node) bool {
+		return o != line[0] && o.Header.Slot == line[0].Header.Slot && b.Line(o) != nil
 	}) {
 		item.say("Admins signed another change at the same time. Nobody is at fault, and approving both joins them.")
 		item.Next = "qmesh approve --all"
@@ -175,7 +177,7 @@ func (b *board) explainWaiting(item *Item, n *chain.Node) {
 		item.say("Only %s can still sign it here. Any other admin who approves it starts a new round.", list(adminNames(a, rest)))
 	}
 	for _, drop := range line[0].Header.Drops {
-		short, deniers := line[0].Shortfall(drop), list(adminNames(a, b.mayDeny(b.maySign(line[0]), drop)))
+		short, deniers := line[0].Shortfall(drop), list(adminNames(a, b.MayDeny(b.maySign(line[0]), drop)))
 		if short > 0 && b.held[drop] != nil {
 			item.say("It passes over %s, so it needs %d more from admins who never signed that: %s. "+
 				"If they cannot, approve that too, or run 'qmesh reject --undo %[1]s'.", drop.Short(), short, deniers)
@@ -185,16 +187,16 @@ func (b *board) explainWaiting(item *Item, n *chain.Node) {
 
 // countOrder reports on the least signed of the keys that an item removes.
 func (b *board) countOrder(item *Item) {
-	keys := setOf(item.Change().Remove)
+	keys := lists.Set(item.Change().Remove)
 	if len(keys) == 0 {
 		return
 	}
-	a := b.head.Roster.Authority()
+	a := b.Head.Roster.Authority()
 	item.Order = &OrderCount{Needs: a.K, Signed: []string{}, Complete: true}
 	for key := range keys {
-		item.Order.Complete = item.Order.Complete && b.l.Barred(key)
+		item.Order.Complete = item.Order.Complete && b.Ledger.Barred(key)
 	}
-	removals := filter(b.removals(), func(r chain.Removal) bool { return keys[r.Key] })
+	removals := lists.Filter(b.Removals(), func(r chain.Removal) bool { return keys[r.Key] })
 	if len(removals) > 0 {
 		least := slices.MinFunc(removals, func(x, y chain.Removal) int { return len(x.Signers) - len(y.Signers) })
 		item.Order.Signed = adminNames(a, least.Signers)

@@ -1,13 +1,15 @@
 package signer
 
-import "reflect"
+import (
+	"reflect"
+
+	"qmesh/internal/signer/safety"
+)
 
 // Current reports whether the session knows all that reading its ledger afresh would tell it.
 func (s *Session) Current() bool {
-	facts := func(s *Session) []any {
-		return []any{s.nodes, s.lock, s.tip, s.bar, s.tops, s.held, s.frozen, s.unlogged, s.removals(), s.ordered(), s.retiring}
+	facts := func(b *board) []any {
+		return []any{b.Nodes, b.Lock, b.Tip, b.Bar, b.tops, b.held, b.Frozen, b.Unlogged, b.Removals()}
 	}
-	afresh := *s
-	afresh.look(s.l)
-	return reflect.DeepEqual(facts(s), facts(&afresh))
+	return reflect.DeepEqual(facts(s.board), facts(read(safety.Read(s.Ledger), s.names)))
 }

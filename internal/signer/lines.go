@@ -5,7 +5,9 @@ import (
 	"slices"
 
 	"qmesh/internal/chain"
+	"qmesh/internal/lists"
 	"qmesh/internal/roster"
+	"qmesh/internal/signer/safety"
 	"qmesh/internal/wire"
 )
 
@@ -13,8 +15,8 @@ import (
 // voted for or may, along with their unsaved ancestors. They come by slot.
 func (s *Session) signable() (nodes []*chain.Node) {
 	ok := map[wire.Hash]bool{}
-	for _, n := range s.nodes {
-		if line := s.line(n); line != nil && (len(line) == 1 || ok[n.Header.Parent] && !n.Header.Opener()) && s.viable(n) && s.backs(n) {
+	for _, n := range s.Nodes {
+		if line := s.Line(n); line != nil && (len(line) == 1 || ok[n.Header.Parent] && !n.Header.Opener()) && s.viable(n) && s.backs(n) {
 			ok[n.Hash], nodes = true, append(nodes, n)
 		}
 	}
@@ -26,7 +28,7 @@ func (s *Session) signable() (nodes []*chain.Node) {
 // then the most votes.
 func (s *Session) bestLine(signable []*chain.Node) (best []*chain.Node) {
 	for _, n := range signable {
-		if line := s.line(n); best == nil || (compareLines(line, best) > 0 && !s.needless(line, best)) {
+		if line := s.Line(n); best == nil || (compareLines(line, best) > 0 && !s.needless(line, best)) {
 			best = line
 		}
 	}
@@ -38,9 +40,9 @@ func (s *Session) bestLine(signable []*chain.Node) (best []*chain.Node) {
 // others from term to term for ever.
 func (s *Session) needless(later, earlier []*chain.Node) bool {
 	opener, end := later[0], earlier[len(earlier)-1]
-	return opener.Header.Slot.Term > end.Header.Slot.Term && len(opener.Votes) == 1 && !s.Record.voted(opener.Hash) &&
+	return opener.Header.Slot.Term > end.Header.Slot.Term && len(opener.Votes) == 1 && !s.Record.Voted(opener.Hash) &&
 		len(opener.Header.Drops) == len(earlier[0].Header.Drops) && end.Voted(opener.Votes[0].Admin) &&
-		len(without(s.publicIDs(later...), s.publicIDs(earlier...))) == 0 && len(without(s.maySign(opener), s.able(earlier))) == 0
+		len(lists.Without(s.publicIDs(later...), s.publicIDs(earlier...))) == 0 && len(lists.Without(s.maySign(opener), s.able(earlier))) == 0
 }
 
 // calmTerms is how many terms may wait before the tool stops counting on the highest.
@@ -49,12 +51,12 @@ const calmTerms = 3
 // outbid returns the lowest candidate that this admin has yet to sign, once terms have piled up.
 // If all sign what they can on their way up, a quorum's turns save an entry, however many terms one admin opens.
 func (s *Session) outbid() *chain.Node {
-	terms := filter(s.nodes, func(n *chain.Node) bool { return n.Header.Opener() && above(n.Header.Slot, s.bar) })
+	terms := lists.Filter(s.Nodes, func(n *chain.Node) bool { return n.Header.Opener() && safety.Above(n.Header.Slot, s.Bar) })
 	if len(terms) <= calmTerms {
 		return nil
 	}
 	for _, n := range s.signable() {
-		if !s.Record.voted(n.Hash) && len(s.line(n)) == 1 && n.Header.Slot.Term < terms[len(terms)-1].Header.Slot.Term {
+		if !s.Record.Voted(n.Hash) && len(s.Line(n)) == 1 && n.Header.Slot.Term < terms[len(terms)-1].Header.Slot.Term {
 			return n
 		}
 	}
@@ -63,9 +65,9 @@ func (s *Session) outbid() *chain.Node {
 
 // able returns the admins who have signed all of a line, or still could.
 func (s *Session) able(line []*chain.Node) []wire.Key {
-	admins := adminKeys(line[0].Judges())
+	admins := safety.AdminKeys(line[0].Judges())
 	for _, n := range line {
-		admins = among(admins, append(voters(n), s.maySign(n)...))
+		admins = lists.Among(admins, append(safety.Voters(n), s.maySign(n)...))
 	}
 	return admins
 }
@@ -79,11 +81,11 @@ func (s *Session) estranged(line []*chain.Node) bool {
 	}
 	able := s.able(line)
 	return slices.ContainsFunc(line, func(mine *chain.Node) bool {
-		backing := len(without(voters(mine), []wire.Key{s.self})) + 1
-		return slices.ContainsFunc(s.nodes, func(n *chain.Node) bool {
-			return n != mine && !n.Saved && len(n.Votes) >= backing && len(without(voters(n), able)) > 0 &&
-				len(among(s.publicIDs(n), s.publicIDs(mine))) > 0 && s.line(n) != nil &&
-				every(n.Changes, func(c roster.Change) bool { return s.allowed(&c, c.ID()) })
+		backing := len(lists.Without(safety.Voters(mine), []wire.Key{s.rules.Self})) + 1
+		return slices.ContainsFunc(s.Nodes, func(n *chain.Node) bool {
+			return n != mine && !n.Saved && len(n.Votes) >= backing && len(lists.Without(safety.Voters(n), able)) > 0 &&
+				len(lists.Among(s.publicIDs(n), s.publicIDs(mine))) > 0 && s.Line(n) != nil &&
+				lists.Every(n.Changes, func(c roster.Change) bool { return s.rules.Allowed(&c, c.ID()) })
 		})
 	})
 }
@@ -102,42 +104,30 @@ func compareLines(a, b []*chain.Node) int {
 
 // backs reports whether the admin wants a candidate saved, and has voted for it or may.
 func (s *Session) backs(n *chain.Node) bool {
-	if s.Record.voted(n.Hash) {
-		return !s.outdated(n) && every(n.Changes, func(c roster.Change) bool {
-			return len(s.Record.Rejected) == 0 || !s.Record.rejected(ID(&c)) ||
-				s.allowed(&c, c.ID()) || s.undone(&c, n.Changes, s.l.Node(n.Header.Parent).Roster)
+	if s.Record.Voted(n.Hash) {
+		return !s.rules.Outdated(n) && lists.Every(n.Changes, func(c roster.Change) bool {
+			return len(s.Record.Rejected) == 0 || !s.Record.Rejects(ID(&c)) ||
+				s.rules.Allowed(&c, c.ID()) || s.rules.Undone(&c, n.Changes, s.Parent(n).Roster)
 		})
 	}
-	c, err := s.open(n.Entry)
-	return err == nil && len(n.IDs)+len(n.Header.Convicts) > 0 && s.check(c) == nil
-}
-
-// outdated reports whether an opener omits or reorders entries that may only since have turned out to be
-// saved. Those who know that will not sign it, so its voters must not wait for them.
-func (s *Session) outdated(n *chain.Node) bool {
-	if !n.Header.Opener() || n.Header.Reseat {
-		return false
-	}
-	c, err := s.open(n.Entry)
-	unlisted := func(e chain.Entry) bool { return !slices.Contains(n.Header.Lists, e.Header.Hash()) }
-	return err == nil && (s.keepsOrder(c) != nil || slices.ContainsFunc(s.owed(c.parent), unlisted))
+	return len(n.IDs)+len(n.Header.Convicts) > 0 && s.rules.Check(n.Entry) == nil
 }
 
 // saves reports whether one more vote may be the last that a candidate needs.
 func (s *Session) saves(n *chain.Node) bool {
-	return len(n.Votes)+1 >= n.Needs() && every(n.Header.Drops, func(id wire.Hash) bool {
-		return n.Shortfall(id) <= len(s.mayDeny([]wire.Key{s.self}, id))
+	return len(n.Votes)+1 >= n.Needs() && lists.Every(n.Header.Drops, func(id wire.Hash) bool {
+		return n.Shortfall(id) <= len(s.MayDeny([]wire.Key{s.rules.Self}, id))
 	})
 }
 
 // passesOver reports whether a candidate was made so as to leave out a change
 // that could still land: as an opener, or by taking a change out of a queue.
 func (s *Session) passesOver(n *chain.Node) bool {
-	own := s.publicIDs(s.line(n)...)
-	return slices.ContainsFunc(s.nodes, func(other *chain.Node) bool {
+	own := s.publicIDs(s.Line(n)...)
+	return slices.ContainsFunc(s.Nodes, func(other *chain.Node) bool {
 		listed := slices.Contains(n.Header.Lists, other.Hash)
-		requeued := other.Header.Slot.Term == n.Header.Slot.Term && len(among(other.IDs, n.IDs)) > 0
-		return (listed || requeued) && len(without(s.publicIDs(s.line(other)...), own)) > 0
+		requeued := other.Header.Slot.Term == n.Header.Slot.Term && len(lists.Among(other.IDs, n.IDs)) > 0
+		return (listed || requeued) && len(lists.Without(s.publicIDs(s.Line(other)...), own)) > 0
 	})
 }
 
@@ -161,7 +151,7 @@ func (s *Session) redoes(line []*chain.Node, missing []*named) bool {
 	first := line[0]
 	return len(first.Votes) >= first.Needs() && slices.ContainsFunc(first.Header.Drops, func(drop wire.Hash) bool {
 		h := s.held[drop]
-		dead := h == nil || s.l.Fate(drop, h.Base, first.Header.Parent) == chain.Landed
+		dead := h == nil || s.Ledger.Fate(drop, h.Base, first.Header.Parent) == chain.Landed
 		return first.Shortfall(drop) > 0 && (dead || slices.ContainsFunc(missing, func(c *named) bool { return c.id == drop }))
 	})
 }

@@ -4,42 +4,43 @@ import (
 	"slices"
 
 	"qmesh/internal/chain"
+	"qmesh/internal/lists"
 	"qmesh/internal/wire"
 )
 
 // move proposes a motion or a recall. It lists and names everything, so that any admin can sign it.
 func (s *Session) move(parent *chain.Node, recall bool) error {
-	p := chain.Proposal{Parent: parent.Hash, Term: max(s.Record.top().Term, s.bar.Term) + 1, Reseat: true, Recall: recall}
-	for _, e := range s.superseded(s.anchor(parent)) {
-		_, ids, err := s.contents(e)
+	p := chain.Proposal{Parent: parent.Hash, Term: max(s.Record.Top().Term, s.Bar.Term) + 1, Reseat: true, Recall: recall}
+	for _, e := range s.superseded(s.Anchor(parent)) {
+		_, ids, err := s.Contents(e)
 		if err != nil {
 			return err
 		}
 		p.Lists, p.Omit, p.Term = append(p.Lists, e), append(p.Omit, ids...), max(p.Term, e.Header.Slot.Term+1)
 	}
-	for _, n := range s.nodes {
-		if n.Roster == nil || s.extends(parent, n) {
+	for _, n := range s.Nodes {
+		if n.Roster == nil || s.Extends(parent, n) {
 			continue
 		}
 		// Denying a confirmation is not enough if other admins judge it.
-		if recall || !n.Header.Motion() || !n.Roster.Authority().SameAdmins(s.head.Roster.Authority()) {
+		if recall || !n.Header.Motion() || !n.Roster.Authority().SameAdmins(s.Head.Roster.Authority()) {
 			p.Drops = append(p.Drops, n.Hash)
 		}
 	}
 	for _, b := range s.Record.Votes {
-		if s.passes(parent, b) && !b.Entry.Header.Motion() {
+		if s.rules.Passes(parent, b) && !b.Entry.Header.Motion() {
 			p.Drops = append(p.Drops, b.Vote.Entry)
 		}
 	}
 	if recall {
-		e, err := s.l.Draft(p)
+		e, err := s.Ledger.Draft(p)
 		if err != nil {
 			return err
 		}
 		return s.vote(e)
 	}
 	for _, c := range s.motionChanges(parent) {
-		p.Changes, p.Omit = append(p.Changes, *c.Change), without(p.Omit, []wire.Hash{c.id})
+		p.Changes, p.Omit = append(p.Changes, *c.Change), lists.Without(p.Omit, []wire.Hash{c.id})
 	}
 	return s.propose(parent, p)
 }
@@ -53,20 +54,12 @@ func (s *Session) motionChanges(parent *chain.Node) []*named {
 	}
 	var owed []wire.Hash
 	for _, b := range s.Record.Votes {
-		if _, ids, _ := s.contents(b.Entry); s.l.Node(b.Vote.Entry) == nil && !b.Entry.Header.Reseat {
+		if _, ids, _ := s.Contents(b.Entry); s.Ledger.Node(b.Vote.Entry) == nil && !b.Entry.Header.Reseat {
 			owed = append(owed, ids...)
 		}
 	}
-	return filter(changes, func(c *named) bool {
+	return lists.Filter(changes, func(c *named) bool {
 		undone := s.target(c.Change)
-		return s.reseats(c.id) || slices.Contains(owed, c.id) || stranded(s.held[c.id]) || stranded(undone) || undone != nil && !s.absent(undone, parent)
+		return s.rules.Reseats(c.id) || slices.Contains(owed, c.id) || stranded(s.held[c.id]) || stranded(undone) || undone != nil && !s.absent(undone, parent)
 	})
-}
-
-// anchor returns the last saved entry up to parent.
-func (b *board) anchor(parent *chain.Node) *chain.Node {
-	if adopted := b.adopted(parent); len(adopted) > 0 {
-		return b.l.Node(adopted[len(adopted)-1].Header.Parent)
-	}
-	return parent
 }

@@ -3,10 +3,11 @@ package signer
 import (
 	"cmp"
 	"errors"
-	"maps"
 	"slices"
 
 	"qmesh/internal/chain"
+	"qmesh/internal/lists"
+	"qmesh/internal/signer/safety"
 	"qmesh/internal/wire"
 )
 
@@ -29,11 +30,6 @@ type Result struct {
 	Proposed bool
 }
 
-// errKey marks a failure of the key, as against a refusal by the rules.
-type errKey struct{ error }
-
-func (e errKey) Unwrap() error { return e.error }
-
 // Sign signs whatever moves the approved changes on: removal orders first, then
 // votes. After an error, discard both the session and its record.
 func (s *Session) Sign(o Options) (Result, error) {
@@ -42,43 +38,16 @@ func (s *Session) Sign(o Options) (Result, error) {
 		return r, err
 	}
 	err := s.signOrders()
-	for more := true; more && !errors.As(err, new(errKey)); o.Again = false {
+	for more := true; more && !errors.As(err, new(safety.KeyError)); o.Again = false {
 		r.Held = cmp.Or(r.Held, err)
 		more, err = s.step(o, &r)
 	}
-	if errors.As(err, new(errKey)) {
+	if errors.As(err, new(safety.KeyError)) {
 		return Result{}, err
 	}
 	r.Held = cmp.Or(r.Held, err)
-	r.Bundle, s.out = s.out, chain.Bundle{Log: s.out.Log}
+	r.Bundle = s.rules.Flush()
 	return r, nil
-}
-
-func (s *Session) signOrders() error {
-	signed := len(s.Record.Orders)
-	defer func() {
-		if len(s.Record.Orders) > signed {
-			s.look(s.l)
-		}
-	}()
-	for _, c := range s.approvals {
-		if _, ok := s.approved[c.id]; !ok || !s.unsigned(c.Remove) {
-			continue
-		}
-		if s.retiring && !s.wantsReseat() { // a motion may have to adopt the removal
-			return errRetiring
-		}
-		order, err := chain.SignOrder(s.l.Scope(), s.Key, c.Remove)
-		if err != nil {
-			return errKey{err}
-		}
-		if _, err := s.send(s.l, chain.Bundle{Orders: []chain.Order{order}}); err != nil {
-			return err
-		}
-		s.Record.Orders = append(s.Record.Orders, order)
-		maps.Copy(s.ordered(), setOf(order.Keys))
-	}
-	return nil
 }
 
 // step casts the next votes, and reports whether to look again afterwards.
@@ -96,9 +65,9 @@ func (s *Session) step(o Options, r *Result) (more bool, err error) {
 	if handled, err := s.stepRecall(o, r); handled {
 		return err == nil, err
 	}
-	if s.behind() {
+	if s.rules.Behind() {
 		if _, needed := s.missing(nil); needed {
-			return false, errBehind
+			return false, safety.ErrOlderView
 		}
 		return false, nil
 	}
@@ -122,21 +91,21 @@ func (s *Session) step(o Options, r *Result) (more bool, err error) {
 	for _, n := range signable {
 		left := opens || (len(line) > 0 && slices.Contains(line[0].Header.Lists, n.Hash))
 		last := len(line) > 0 && n == line[0] && s.saves(n)
-		if last && whole && !s.Record.voted(n.Hash) {
+		if last && whole && !s.Record.Voted(n.Hash) {
 			err = s.voteAll(line)
 			return err == nil, err
 		}
-		next := len(s.line(n)) == 1 || s.Record.voted(n.Header.Parent) // or A2 would refuse it, every time
-		if !s.Record.voted(n.Hash) && (last || (left && next && s.passesOver(n))) {
+		next := len(s.Line(n)) == 1 || s.Record.Voted(n.Header.Parent) // or A2 would refuse it, every time
+		if !s.Record.Voted(n.Hash) && (last || (left && next && s.passesOver(n))) {
 			err = s.vote(n.Entry)
 			return err == nil, err
 		}
 	}
 	r.Proposed = r.Proposed || needed
 	if opens {
-		if err = s.proposeOnBase(o.Again); err == nil || errors.As(err, new(errKey)) {
+		if err = s.proposeOnBase(o.Again); err == nil || errors.As(err, new(safety.KeyError)) {
 			// With a quorum of one the entry is saved already, and more may follow it.
-			return err == nil && s.tip.Header.Slot == s.Record.top(), err
+			return err == nil && s.Tip.Header.Slot == s.Record.Top(), err
 		}
 	}
 	if err := s.voteAll(line); err != nil {
@@ -151,7 +120,7 @@ func (s *Session) step(o Options, r *Result) (more bool, err error) {
 // voteAll votes for those of a line's entries that lack this admin's vote.
 func (s *Session) voteAll(line []*chain.Node) error {
 	for _, n := range line {
-		if !s.Record.voted(n.Hash) {
+		if !s.Record.Voted(n.Hash) {
 			if err := s.vote(n.Entry); err != nil {
 				return err
 			}
@@ -165,14 +134,14 @@ func (s *Session) voteAll(line []*chain.Node) error {
 // change removes come back by themselves.
 func (s *Session) wanted(after *chain.Node) (changes []*named, ordered []wire.Key) {
 	taken, gone := map[wire.Hash]bool{}, map[wire.Key]bool{}
-	stays := func(key wire.Key) bool { return !gone[key] && !removed(after.Roster, key) }
+	stays := func(key wire.Key) bool { return !gone[key] && !safety.Removed(after.Roster, key) }
 	want := func(c *named, saved bool) {
 		if taken[c.id] || (!saved && c.removal && !slices.ContainsFunc(c.Remove, stays)) {
 			return
 		}
-		switch fate := s.l.Fate(c.id, c.Base, after.Hash); {
+		switch fate := s.Ledger.Fate(c.id, c.Base, after.Hash); {
 		case fate == chain.Landed:
-		case !saved && s.retiring && s.unsigned(c.Remove): // the next admins will log it
+		case !saved && s.rules.Retiring() && s.rules.Unsigned(c.Remove): // the next admins will log it
 		case fate == chain.Absent || !saved:
 			taken[c.id], changes = true, append(changes, c)
 			for _, key := range c.Remove {
@@ -181,41 +150,39 @@ func (s *Session) wanted(after *chain.Node) (changes []*named, ordered []wire.Ke
 		}
 	}
 	for _, h := range s.order {
-		if h.saved {
+		if s.IsSaved(h.id) {
 			want(h.named, true)
 		}
 	}
 	for _, c := range s.approvals {
-		if _, ok := s.approved[c.id]; ok {
-			if h := s.target(c.Change); h != nil {
-				want(h.named, false)
-			}
-			want(c, false)
+		if h := s.target(c.Change); h != nil {
+			want(h.named, false)
 		}
+		want(c, false)
 	}
 	for _, h := range s.order {
-		if h.removal && s.allowed(h.Change, h.id) {
+		if h.removal && s.rules.Allowed(h.Change, h.id) {
 			want(h.named, false)
 		}
 	}
-	return changes, filter(s.unlogged, stays)
+	return changes, lists.Filter(s.Unlogged, stays)
 }
 
 // missing returns the wanted changes that a line lacks, and whether an entry is needed.
 func (s *Session) missing(line []*chain.Node) (changes []*named, needed bool) {
-	end := s.base()
+	end := s.Base()
 	if len(line) > 0 {
 		end = line[len(line)-1]
 	}
 	changes, ordered := s.wanted(end)
-	pardon := s.frozen && (end == s.head || !s.thaws(&end.Header)) && slices.ContainsFunc(s.l.Convicted(), func(key wire.Key) bool {
-		return slices.Contains(s.Record.Pardons, s.pardonID(key))
+	pardon := s.Frozen && (end == s.Head || !s.Thaws(&end.Header)) && slices.ContainsFunc(s.Ledger.Convicted(), func(key wire.Key) bool {
+		return slices.Contains(s.Record.Pardons, s.PardonID(key))
 	})
 	parked := s.parked()
 	urgent := slices.ContainsFunc(changes, func(c *named) bool {
-		return !c.removal || !every(c.Remove, func(key wire.Key) bool { return parked[key] })
+		return !c.removal || !lists.Every(c.Remove, func(key wire.Key) bool { return parked[key] })
 	})
-	return changes, urgent || pardon || !every(ordered, func(key wire.Key) bool { return parked[key] })
+	return changes, urgent || pardon || !lists.Every(ordered, func(key wire.Key) bool { return parked[key] })
 }
 
 // parked returns the keys whose removal stands in a queue that this admin will
@@ -224,16 +191,16 @@ func (s *Session) missing(line []*chain.Node) (changes []*named, needed bool) {
 func (s *Session) parked() map[wire.Key]bool {
 	keys, open := map[wire.Key]bool{}, map[wire.Hash]bool{}
 	waits := map[wire.Hash]bool{}
-	for _, n := range s.nodes {
-		line := s.line(n)
+	for _, n := range s.Nodes {
+		line := s.Line(n)
 		if line == nil || (len(line) > 1 && !open[n.Header.Parent]) || !s.viable(n) ||
-			(!s.Record.voted(n.Hash) && !slices.Contains(s.maySign(n), s.self)) {
+			(!s.Record.Voted(n.Hash) && !slices.Contains(s.maySign(n), s.rules.Self)) {
 			continue
 		}
 		open[n.Hash], waits[n.Hash] = true, waits[n.Header.Parent]
 		for _, id := range n.IDs {
-			if c := s.held[id]; !s.allowed(c.Change, id) {
-				open[n.Hash], waits[n.Hash] = open[n.Hash] && c.removal && !s.Record.rejected(c.public), true
+			if c := s.held[id]; !s.rules.Allowed(c.Change, id) {
+				open[n.Hash], waits[n.Hash] = open[n.Hash] && c.removal && !s.Record.Rejects(c.public), true
 			}
 		}
 		for _, key := range n.Removes {
@@ -244,8 +211,8 @@ func (s *Session) parked() map[wire.Key]bool {
 }
 
 func (s *Session) wantsReseat() bool {
-	changes, _ := s.wanted(s.tip)
-	return slices.ContainsFunc(changes, func(c *named) bool { return s.reseats(c.id) }) || s.leftOver()
+	changes, _ := s.wanted(s.Tip)
+	return slices.ContainsFunc(changes, func(c *named) bool { return s.rules.Reseats(c.id) }) || s.LeftOver()
 }
 
 // queues reports whether changes can go into a child of a line. Only new ones
@@ -256,50 +223,27 @@ func (s *Session) queues(line []*chain.Node, changes []*named) bool {
 	}
 	end := line[len(line)-1]
 	slot, a := nextSlot(end), end.Roster.Authority()
-	fresh := every(changes, func(c *named) bool {
+	fresh := lists.Every(changes, func(c *named) bool {
 		// An older approval may be in entries that this device has not seen.
 		return s.held[c.id] == nil && (slices.Contains(s.fresh, c.id) || c.OnlyRemoves())
 	})
-	return fresh && !s.frozen && !s.changesAdmins(end) && above(slot, s.Record.top()) && len(s.free(a, slot)) >= a.K
+	return fresh && !s.Frozen && !s.changesAdmins(end) && safety.Above(slot, s.Record.Top()) && len(s.free(a, slot)) >= a.K
 }
 
 func nextSlot(n *chain.Node) chain.Slot {
 	return chain.Slot{Term: n.Header.Slot.Term, Step: n.Header.Slot.Step + 1}
 }
 
-// vote is the only place where an entry is signed.
+// vote asks for a vote on an entry, and takes in the outcome.
 func (s *Session) vote(e chain.Entry) error {
-	c, err := s.open(e)
-	if err != nil {
+	if err := s.rules.Vote(e); err != nil {
 		return err
 	}
-	denied, err := s.denied(c)
-	if err = cmp.Or(err, s.inOrder(c), s.check(c)); err != nil {
-		return err
+	if s.View != s.rules.View {
+		s.look()
+		return nil
 	}
-	v, err := chain.SignVote(s.l.Scope(), s.Key, e.Header, denied)
-	if err != nil {
-		return errKey{err}
-	}
-	held := s.l.Node(v.Entry)
-	news, err := s.send(s.l, chain.Bundle{Records: []chain.Record{{Entry: e, Votes: []chain.Vote{v}}}})
-	if err != nil {
-		return err
-	}
-	s.Record.Votes = append(s.Record.Votes, Ballot{Entry: e, Vote: v})
-	if e.Header.Confirms() {
-		s.Record.MotionVotes = c.parent.Votes
-	}
-	if e.Header.Motion() {
-		s.Record.keep(s.adopted(c.parent))
-	}
-	s.Record.trace(s.ancestry(c.parent))
-	// A vote along a queue changes one entry. Reading them all each time would cost the queue's square.
-	if held != nil && above(e.Header.Slot, s.bar) && every(news.Saved, func(n *chain.Node) bool { return n == held }) {
-		s.count(held)
-		s.takeStock()
-	} else {
-		s.look(s.l)
-	}
+	s.count(s.Ledger.Node(e.Header.Hash()))
+	s.surveyed = nil
 	return nil
 }

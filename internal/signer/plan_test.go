@@ -12,6 +12,7 @@ import (
 	"qmesh/internal/roster"
 	"qmesh/internal/secret"
 	"qmesh/internal/signer"
+	"qmesh/internal/signer/safety"
 	"qmesh/internal/wire"
 )
 
@@ -154,7 +155,7 @@ func TestUndoRestoresEverySetting(t *testing.T) {
 		Quorum: new(8), M: new(3), Lease: roster.MaxLease, Suffix: "other",
 	}
 	changed, problems := before.Apply(c)
-	after, more := before.Apply(c, signer.Undo(before, &c))
+	after, more := before.Apply(c, safety.Undo(before, &c))
 	if len(problems)+len(more) > 0 || changed.Root() == before.Root() || after.Root() != before.Root() {
 		t.Fatalf("%v %v %+v", problems, more, after.Authority())
 	}

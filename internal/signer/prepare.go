@@ -6,8 +6,10 @@ import (
 	"slices"
 
 	"qmesh/internal/chain"
+	"qmesh/internal/lists"
 	"qmesh/internal/roster"
 	"qmesh/internal/secret"
+	"qmesh/internal/signer/safety"
 	"qmesh/internal/wire"
 )
 
@@ -29,28 +31,28 @@ type Proposal struct {
 // not do what it says.
 func (s *Session) Prepare(p Proposal) (Item, error) {
 	p.Change.Reseat = p.Reseat
-	c, want, asked := p.Change, intent(p.Change), name(&p.Change, wire.Hash{})
+	c, want, asked := p.Change, safety.Intent(p.Change), name(&p.Change, wire.Hash{})
 	for _, item := range s.Survey().Waiting {
 		other := item.Change()
-		same := item.id == asked.public || (!asked.removal && !item.pardon && intent(other) == want)
+		same := item.id == asked.public || (!asked.removal && !item.pardon && safety.Intent(other) == want)
 		// Nobody can sign a reseat that is older than the history in hand, and that history may be gone.
-		same = same && (!item.Reseat || s.l.Fate(other.ID(), other.Base, s.head.Hash) != chain.Unknown)
+		same = same && (!item.Reseat || s.Ledger.Fate(other.ID(), other.Base, s.Head.Hash) != chain.Unknown)
 		if same && item.Reseat == p.Reseat && !s.overtaken(&other) {
 			item.asked = true
 			return item, nil
 		}
 	}
-	before := s.head.Roster // a removal is judged by this, since approving it twice is no mistake
+	before := s.Head.Roster // a removal is judged by this, since approving it twice is no mistake
 	if !asked.removal {
 		before = s.Roster()
 	}
 	if err := s.vet(p, before); err != nil {
 		return Item{}, err
 	}
-	if _, err := io.ReadFull(s.Rand, c.Nonce[:]); err != nil {
+	if _, err := io.ReadFull(s.rand, c.Nonce[:]); err != nil {
 		return Item{}, err
 	}
-	c.Base = s.head.Header.Position
+	c.Base = s.Head.Header.Position
 	if err := s.addSecret(&c); err != nil {
 		return Item{}, err
 	}
@@ -61,7 +63,7 @@ func (s *Session) Prepare(p Proposal) (Item, error) {
 
 // Reseating returns the change after which the vouchers are keys, whichever of the waiting changes land before it.
 func (s *Session) Reseating(keys []wire.Key) roster.Change {
-	known := slices.Clone(s.head.Roster.Authority().Vouchers)
+	known := slices.Clone(s.Head.Roster.Authority().Vouchers)
 	for _, c := range s.approvals {
 		known = append(known, c.AddVouchers...)
 	}
@@ -69,8 +71,8 @@ func (s *Session) Reseating(keys []wire.Key) roster.Change {
 		known = append(known, h.AddVouchers...)
 	}
 	slices.SortFunc(known, wire.Key.Compare)
-	c := roster.Change{AddVouchers: keys, DropVouchers: without(slices.Compact(known), keys)}
-	if s.Roster().Authority().WantM > len(keys) || s.tip.Roster.Authority().WantM > len(keys) {
+	c := roster.Change{AddVouchers: keys, DropVouchers: lists.Without(slices.Compact(known), keys)}
+	if s.Roster().Authority().WantM > len(keys) || s.Tip.Roster.Authority().WantM > len(keys) {
 		c.M = new(0)
 	}
 	return c
@@ -81,21 +83,21 @@ func (s *Session) Reseating(keys []wire.Key) roster.Change {
 func (s *Session) overtaken(c *roster.Change) bool {
 	id := c.ID()
 	i := slices.IndexFunc(s.approvals, func(a *named) bool { return a.id == id })
-	return i >= 0 && i < len(s.Record.Approved)-1 && len(c.Add)+len(c.Remove) == 0
+	return i >= 0 && i < len(s.approvals)-1 && len(c.Add)+len(c.Remove) == 0
 }
 
 func (s *Session) vet(p Proposal, before *roster.Roster) error {
 	c := &p.Change
 	// Only an accepted switch counts, since an opener may drop any other and carry c.
-	if err := s.head.Roster.CheckFormat(c); err != nil {
+	if err := s.Head.Roster.CheckFormat(c); err != nil {
 		return err
 	}
 	after, problems := before.Apply(*c)
 	if p.Stolen {
-		problems = filter(problems, func(err error) bool { return wire.Reason(err) != roster.ErrLockout })
+		problems = lists.Filter(problems, func(err error) bool { return wire.Reason(err) != roster.ErrLockout })
 	}
 	was, now := before.Authority(), after.Authority()
-	left := filter(without(was.Vouchers, c.Remove), func(key wire.Key) bool { return !s.l.Barred(key) })
+	left := lists.Filter(lists.Without(was.Vouchers, c.Remove), func(key wire.Key) bool { return !s.Ledger.Barred(key) })
 	switch {
 	case len(problems) > 0:
 		return problems[0]
@@ -105,7 +107,7 @@ func (s *Session) vet(p Proposal, before *roster.Roster) error {
 		return fmt.Errorf("%w: at most %d KiB of changes may wait at once, which is about 15,000 devices", wire.ErrOversized, maxBacklog>>10)
 	case len(c.DropAdmins) > 0 && now.WantK > len(now.Admins):
 		return fmt.Errorf("%w: this leaves %d admins, and the quorum is %d", roster.ErrLockout, len(now.Admins), now.WantK)
-	case len(among(c.Remove, was.Vouchers)) > 0 && len(left) < was.Q() && !p.Stolen && !p.Reseat:
+	case len(lists.Among(c.Remove, was.Vouchers)) > 0 && len(left) < was.Q() && !p.Stolen && !p.Reseat:
 		return fmt.Errorf("%w: this leaves %d vouchers, and sealing it takes %d", roster.ErrLockout, len(left), was.Q())
 	}
 	return nil
@@ -116,7 +118,7 @@ const maxBacklog = chain.MaxBody / 2
 
 func (s *Session) backlog() (bytes int) {
 	for _, h := range s.order {
-		if above(h.holders[len(h.holders)-1].Header.Slot, s.tip.Header.Slot) {
+		if safety.Above(h.holders[len(h.holders)-1].Header.Slot, s.Tip.Header.Slot) {
 			bytes += len(wire.Encode(h.Change))
 		}
 	}
@@ -129,40 +131,36 @@ func (s *Session) addSecret(c *roster.Change) error {
 		return nil
 	}
 	var fresh secret.Secret
-	if _, err := io.ReadFull(s.Rand, fresh[:]); err != nil {
+	if _, err := io.ReadFull(s.rand, fresh[:]); err != nil {
 		return err
 	}
-	wrap := s.Wrap
-	if wrap == nil {
-		wrap = secret.Wrap
-	}
-	vouchers := slices.Concat(s.tip.Roster.Authority().Vouchers, c.AddVouchers)
-	vouchers = filter(without(vouchers, slices.Concat(c.Remove, c.DropVouchers)), func(key wire.Key) bool {
-		return !s.doomed(key) && !s.l.Barred(key)
+	vouchers := slices.Concat(s.Tip.Roster.Authority().Vouchers, c.AddVouchers)
+	vouchers = lists.Filter(lists.Without(vouchers, slices.Concat(c.Remove, c.DropVouchers)), func(key wire.Key) bool {
+		return !s.rules.Doomed(key) && !s.Ledger.Barred(key)
 	})
-	envelope, err := wrap(s.l.Scope(), fresh, vouchers)
+	envelope, err := s.wrap(s.Ledger.Scope(), fresh, vouchers)
 	c.Secret = &envelope
 	return err
 }
 
 // PrepareUndo returns the item that carries an unwanted change and cancels it.
 func (s *Session) PrepareUndo(item Item) (Item, error) {
-	if len(item.changes) == 0 || !reversible(&item.changes[0]) || item.Reseat {
+	if len(item.changes) == 0 || !safety.Reversible(&item.changes[0]) || item.Reseat {
 		return Item{}, fmt.Errorf("%w: a removal, a pardon, a reseat or a change of format cannot be undone", roster.ErrInvalid)
 	}
-	u := Undo(s.base().Roster, &item.changes[0])
+	u := safety.Undo(s.Base().Roster, &item.changes[0])
 	if err := s.addSecret(&u); err != nil {
 		return Item{}, err
 	}
-	undo := newItem(s.head.Roster, false, name(&u, u.ID()))
-	undo.undo(s.head.Roster, &item.changes[0])
+	undo := newItem(s.Head.Roster, false, name(&u, u.ID()))
+	undo.undo(s.Head.Roster, &item.changes[0])
 	return undo, nil
 }
 
 // PreparePardon returns the item that pardons a convicted admin.
 func (s *Session) PreparePardon(admin wire.Key) (Item, error) {
-	if !slices.Contains(s.l.Convicted(), admin) {
-		return Item{}, fmt.Errorf("%w: there is no proof against %s", ErrNoEffect, AdminName(s.head.Roster.Authority(), admin))
+	if !slices.Contains(s.Ledger.Convicted(), admin) {
+		return Item{}, fmt.Errorf("%w: there is no proof against %s", ErrNoEffect, AdminName(s.Head.Roster.Authority(), admin))
 	}
 	return s.pardonItem(admin), nil
 }

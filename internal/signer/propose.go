@@ -5,20 +5,22 @@ import (
 	"slices"
 
 	"qmesh/internal/chain"
+	"qmesh/internal/lists"
 	"qmesh/internal/roster"
+	"qmesh/internal/signer/safety"
 	"qmesh/internal/wire"
 )
 
 // proposeOnBase drafts and signs an entry on a saved parent, with everything wanted.
 func (s *Session) proposeOnBase(again bool) error {
-	base := s.base()
-	if s.frozen && s.thaws(&base.Header) && base != s.head {
+	base := s.Base()
+	if s.Frozen && s.Thaws(&base.Header) && base != s.Head {
 		return fmt.Errorf("%w: the thaw must be accepted before anything can follow it", ErrUnsealed)
 	}
 	changes, _ := s.wanted(base)
 	p, passesOver, err := s.opener(base, changes)
 	slot, a := nextSlot(base), base.Roster.Authority()
-	needsOpener := again || s.frozen || len(s.duties(base)) > 0 || !above(slot, higher(s.bar, s.Record.top()))
+	needsOpener := again || s.Frozen || len(s.rules.Duties(base)) > 0 || !safety.Above(slot, safety.Higher(s.Bar, s.Record.Top()))
 	// An opener lets every admin sign, but one that passes a change over makes
 	// its backers start again. A rival in the same slot leaves them be.
 	contested := len(p.Lists)+len(p.Drops) > 0 && (!passesOver || len(s.free(a, slot)) < a.K)
@@ -35,9 +37,9 @@ func (s *Session) proposeOnBase(again bool) error {
 // entry, so that any admin can sign it, and reports whether it passes over a
 // change that could otherwise still land. The error is for one it cannot pass.
 func (s *Session) opener(base *chain.Node, changes []*named) (p chain.Proposal, passesOver bool, stuck error) {
-	p = chain.Proposal{Parent: base.Hash, Term: max(s.Record.top().Term, s.bar.Term) + 1, Changes: plain(changes)}
-	if s.frozen {
-		p.Proofs = s.l.Proofs()
+	p = chain.Proposal{Parent: base.Hash, Term: max(s.Record.Top().Term, s.Bar.Term) + 1, Changes: plain(changes)}
+	if s.Frozen {
+		p.Proofs = s.Ledger.Proofs()
 	}
 	carried := map[wire.Hash]bool{}
 	for _, c := range changes {
@@ -47,25 +49,25 @@ func (s *Session) opener(base *chain.Node, changes []*named) (p chain.Proposal, 
 	for _, e := range s.affordable(base, carried) {
 		h := &e.Header
 		p.Lists, p.Term = append(p.Lists, e), max(p.Term, h.Slot.Term+1)
-		held, ids, err := s.contents(e)
+		held, ids, err := s.Contents(e)
 		if err != nil {
 			return p, true, err
 		}
-		dead := s.void(h) || s.lost(h) || h.Reseat
+		dead := s.Void(h) || s.Lost(h) || h.Reseat
 		for i, id := range ids {
 			switch c := &held[i]; {
-			case carried[id] || s.l.Fate(id, c.Base, base.Hash) == chain.Landed:
+			case carried[id] || s.Ledger.Fate(id, c.Base, base.Hash) == chain.Landed:
 			case dead || c.OnlyRemoves():
-				p.Omit, passesOver = append(p.Omit, id), passesOver || (!dead && !s.allowed(c, id))
+				p.Omit, passesOver = append(p.Omit, id), passesOver || (!dead && !s.rules.Allowed(c, id))
 			default:
 				p.Drops, passesOver = append(p.Drops, id), true
-				if !s.droppable(a, id) {
-					stuck = s.errUndroppable(c)
+				if !s.Droppable(a, id) {
+					stuck = safety.Undroppable(c)
 				}
 			}
 		}
 	}
-	p.Omit = without(p.Omit, p.Drops)
+	p.Omit = lists.Without(p.Omit, p.Drops)
 	return p, passesOver, stuck
 }
 
@@ -76,14 +78,14 @@ func (s *Session) affordable(base *chain.Node, carried map[wire.Hash]bool) []cha
 	if len(s.held) <= chain.MaxListed {
 		return entries
 	}
-	for _, n := range s.nodes {
-		if !n.Saved && !n.Header.Reseat && !s.Record.voted(n.Hash) {
-			drops[n.Hash] = filter(n.IDs, func(id wire.Hash) bool { return !carried[id] && !s.held[id].removal })
+	for _, n := range s.Nodes {
+		if !n.Saved && !n.Header.Reseat && !s.Record.Voted(n.Hash) {
+			drops[n.Hash] = lists.Filter(n.IDs, func(id wire.Hash) bool { return !carried[id] && !s.held[id].removal })
 		}
 	}
 	slices.SortStableFunc(entries, func(a, b chain.Entry) int { return len(drops[a.Header.Hash()]) - len(drops[b.Header.Hash()]) })
 	room := chain.MaxListed / 2 // the rest is for this admin's own votes
-	return filter(entries, func(e chain.Entry) bool {
+	return lists.Filter(entries, func(e chain.Entry) bool {
 		room -= len(drops[e.Header.Hash()])
 		return room >= 0
 	})
@@ -91,13 +93,13 @@ func (s *Session) affordable(base *chain.Node, carried map[wire.Hash]bool) []cha
 
 // superseded returns, once each, the entries that any admin may need an opener after base to list.
 func (s *Session) superseded(base *chain.Node) []chain.Entry {
-	entries, listed := s.duties(base), map[wire.Hash]bool{}
-	for _, n := range s.nodes {
-		if above(n.Header.Slot, base.Header.Slot) && n.Header.Slot.Term < s.maxTerm() {
+	entries, listed := s.rules.Duties(base), map[wire.Hash]bool{}
+	for _, n := range s.Nodes {
+		if safety.Above(n.Header.Slot, base.Header.Slot) && n.Header.Slot.Term < s.rules.MaxTerm() {
 			entries = append(entries, n.Entry)
 		}
 	}
-	return filter(entries, func(e chain.Entry) bool {
+	return lists.Filter(entries, func(e chain.Entry) bool {
 		hash := e.Header.Hash()
 		defer func() { listed[hash] = true }()
 		return !listed[hash]
@@ -106,22 +108,22 @@ func (s *Session) superseded(base *chain.Node) []chain.Entry {
 
 // propose completes a proposal with the unlogged removals, and signs it.
 func (s *Session) propose(parent *chain.Node, p chain.Proposal) error {
-	p.Parent, p.Handover = parent.Hash, s.signedRemovals()
-	for _, r := range s.removals() {
+	p.Parent, p.Handover = parent.Hash, s.rules.SignedRemovals()
+	for _, r := range s.Removals() {
 		p.Handover = append(p.Handover, r.Key)
 	}
-	ordered := filter(s.unlogged, func(key wire.Key) bool { return !removed(parent.Roster, key) })
+	ordered := lists.Filter(s.Unlogged, func(key wire.Key) bool { return !safety.Removed(parent.Roster, key) })
 	for i := range p.Changes {
-		ordered = without(ordered, p.Changes[i].Remove)
+		ordered = lists.Without(ordered, p.Changes[i].Remove)
 	}
 	if len(ordered) > 0 {
-		c := roster.Change{Base: s.head.Header.Position, Remove: ordered}
+		c := roster.Change{Base: s.Head.Header.Position, Remove: ordered}
 		if err := s.addSecret(&c); err != nil {
 			return err
 		}
 		p.Changes = append(slices.Clip(p.Changes), c)
 	}
-	e, err := s.l.Draft(p)
+	e, err := s.Ledger.Draft(p)
 	if err != nil {
 		return err
 	}

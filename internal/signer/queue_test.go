@@ -34,13 +34,13 @@ func TestEachVoteAlongAQueueKnowsOfThoseBefore(t *testing.T) {
 	}
 	votes := 0
 	for admin := 2; admin <= 3; admin++ {
-		s := w.begin(admin, w.mesh)
+		var s *signer.Session
 		check := func() {
 			if !s.Current() {
 				t.Fatalf("admin %d is behind its ledger after %d votes", admin, votes)
 			}
 		}
-		s.Key = watchedKey{s.Key, func() { check(); votes++ }}
+		s = signer.Admin{Key: watchedKey{w.key(admin), func() { check(); votes++ }}, Record: &signer.Record{}}.Begin(w.mesh)
 		w.must(s.Approve(s.Survey().Waiting...))
 		w.must(w.finish(s, w.mesh, signer.Options{}))
 		check()

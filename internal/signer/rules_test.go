@@ -6,6 +6,7 @@ import (
 	"qmesh/internal/chain"
 	"qmesh/internal/roster"
 	"qmesh/internal/signer"
+	"qmesh/internal/signer/safety"
 	"qmesh/internal/wire"
 )
 
@@ -97,7 +98,7 @@ func TestAnOpenerMustCarryWhatIsSaved(t *testing.T) {
 func TestAMarkAloneUndoesNothing(t *testing.T) {
 	w := newWorld(t, 9, 0)
 	x, lease := w.add("x"), roster.Change{Lease: roster.MaxLease}
-	lease.Nonce = signer.Undo(w.mesh.Roster(), &x).Nonce
+	lease.Nonce = safety.Undo(w.mesh.Roster(), &x).Nonce
 	e, err := w.mesh.Draft(chain.Proposal{Parent: w.mesh.Head().Hash, Changes: []roster.Change{x, lease}})
 	w.must(err)
 	_, err = w.mesh.Add(chain.Bundle{Records: []chain.Record{w.org.Vote(e, w.key(9))}})

@@ -6,7 +6,9 @@ import (
 	"slices"
 
 	"qmesh/internal/chain"
+	"qmesh/internal/lists"
 	"qmesh/internal/roster"
+	"qmesh/internal/signer/safety"
 	"qmesh/internal/wire"
 )
 
@@ -82,7 +84,7 @@ func (i Item) Change() roster.Change {
 func newItem(r *roster.Roster, reseat bool, change *named) Item {
 	c, id := *change.Change, change.public
 	item := Item{ID: id.Short(), Details: Describe(r, &c), Reseat: reseat, id: id, changes: []roster.Change{c}}
-	if touchesAdmins(&c) {
+	if safety.TouchesAdmins(&c) {
 		after, _ := r.Apply(c)
 		if a := after.Authority(); !a.SameAdmins(r.Authority()) {
 			item.Details = append(item.Details, fmt.Sprintf("a change then needs %d of %d admins", a.K, len(a.Admins)))
@@ -101,28 +103,27 @@ func (i *Item) undo(r *roster.Roster, c *roster.Change) {
 }
 
 func (b *board) pardonItem(admin wire.Key) Item {
-	id := b.pardonID(admin)
-	line := fmt.Sprintf("pardon %s for signing twice, and thaw the log", AdminName(b.head.Roster.Authority(), admin))
+	id := b.PardonID(admin)
+	line := fmt.Sprintf("pardon %s for signing twice, and thaw the log", AdminName(b.Head.Roster.Authority(), admin))
 	return Item{ID: id.Short(), Summary: line, Details: []string{line}, id: id, pardon: true}
 }
 
 // Survey explains what waits in a ledger.
-func Survey(l *chain.Ledger) Situation { return read(l, names{}).survey(nil, nil) }
+func Survey(l *chain.Ledger) Situation { return read(safety.Read(l), names{}).survey(nil, nil) }
 
 // Survey is the package's Survey, with this admin's decisions, and with any
 // approved change that the ledger does not hold.
 func (s *Session) Survey() Situation {
 	if s.surveyed == nil {
-		approved := setOf(s.Record.Pardons)
-		mine := filter(s.approvals, func(c *named) bool {
-			_, ok := s.approved[c.id]
-			approved[c.public] = approved[c.public] || ok
-			return ok
-		})
-		s.surveyed = new(s.survey(mine, s.approved))
+		approved := lists.Set(s.Record.Pardons)
+		reseats := map[wire.Hash]bool{}
+		for _, c := range s.approvals {
+			approved[c.public], reseats[c.id] = true, s.rules.Reseats(c.id)
+		}
+		s.surveyed = new(s.survey(s.approvals, reseats))
 		for i := range s.surveyed.Waiting {
 			item := &s.surveyed.Waiting[i]
-			item.Approved, item.Rejected = approved[item.id], s.Record.rejected(item.id)
+			item.Approved, item.Rejected = approved[item.id], s.Record.Rejects(item.id)
 		}
 	}
 	sit := *s.surveyed
@@ -132,12 +133,12 @@ func (s *Session) Survey() Situation {
 
 // Count returns how many items a Survey would hold, in a fraction of its time.
 func Count(l *chain.Ledger) int {
-	items, _, _ := read(l, names{}).items(nil, nil)
+	items, _, _ := read(safety.Read(l), names{}).items(nil, nil)
 	return len(items)
 }
 
 // items returns what waits, unexplained, with the entries that hold each item, and its index by id.
-func (b *board) items(extra []*named, approved map[wire.Hash]Approval) (items []Item, holders [][]*chain.Node, index map[wire.Hash]int) {
+func (b *board) items(extra []*named, reseats map[wire.Hash]bool) (items []Item, holders [][]*chain.Node, index map[wire.Hash]int) {
 	items, index = []Item{}, map[wire.Hash]int{}
 	put := func(item Item, nodes ...*chain.Node) {
 		if i, ok := index[item.id]; ok {
@@ -149,22 +150,22 @@ func (b *board) items(extra []*named, approved map[wire.Hash]Approval) (items []
 	}
 	for _, h := range b.order {
 		if b.outstanding(h) {
-			put(newItem(b.tip.Roster, h.reseat() || approved[h.id].Reseat, h.named), h.holders...)
+			put(newItem(b.Tip.Roster, h.reseat() || reseats[h.id], h.named), h.holders...)
 		}
 	}
 	for _, c := range extra {
 		if _, shown := index[c.public]; !shown {
-			put(newItem(b.tip.Roster, approved[c.id].Reseat, c))
+			put(newItem(b.Tip.Roster, reseats[c.id], c))
 		}
 	}
 	for _, keys := range b.bareOrders(items) {
-		c := roster.Change{Base: b.head.Header.Position, Remove: keys}
-		item := newItem(b.tip.Roster, false, name(&c, c.ID()))
+		c := roster.Change{Base: b.Head.Header.Position, Remove: keys}
+		item := newItem(b.Tip.Roster, false, name(&c, c.ID()))
 		item.orderOnly = true
 		put(item)
 	}
-	for _, n := range b.nodes {
-		for _, key := range among(n.Header.Convicts, b.l.Convicted()) {
+	for _, n := range b.Nodes {
+		for _, key := range lists.Among(n.Header.Convicts, b.Ledger.Convicted()) {
 			if n.Roster != nil && n.Roster.Authority().IsAdmin(key) {
 				put(b.pardonItem(key), n)
 			}
@@ -173,18 +174,18 @@ func (b *board) items(extra []*named, approved map[wire.Hash]Approval) (items []
 	return items, holders, index
 }
 
-func (b *board) survey(extra []*named, approved map[wire.Hash]Approval) Situation {
-	items, holders, index := b.items(extra, approved)
-	a := b.head.Roster.Authority()
-	sit := Situation{Frozen: b.frozen, Convicted: adminNames(a, b.l.Convicted()), Notes: []string{}, Waiting: items}
+func (b *board) survey(extra []*named, reseats map[wire.Hash]bool) Situation {
+	items, holders, index := b.items(extra, reseats)
+	a := b.Head.Roster.Authority()
+	sit := Situation{Frozen: b.Frozen, Convicted: adminNames(a, b.Ledger.Convicted()), Notes: []string{}, Waiting: items}
 	for i := range sit.Waiting {
 		b.explain(&sit.Waiting[i], holders[i])
 	}
 	b.linkUndos(sit.Waiting, index)
-	if len(b.idleMotions()) > 0 {
+	if len(b.IdleMotions()) > 0 {
 		sit.Notes = append(sit.Notes, "A spare round of a reseat is still open. To close it, each admin runs 'qmesh approve --all'.")
 	}
-	if b.frozen {
+	if b.Frozen {
 		who := sit.Convicted[0]
 		sit.Notes = append(sit.Notes,
 			fmt.Sprintf("The log is frozen, because %s signed twice. Tunnels, leases and removals still work.", list(sit.Convicted)),
@@ -195,7 +196,7 @@ func (b *board) survey(extra []*named, approved map[wire.Hash]Approval) Situatio
 
 // outstanding reports whether a change has yet to take effect.
 func (b *board) outstanding(h *held) bool {
-	switch b.l.Fate(h.id, h.Base, b.head.Hash) {
+	switch b.Ledger.Fate(h.id, h.Base, b.Head.Hash) {
 	case chain.Landed:
 		return false
 	case chain.Unknown:
@@ -208,19 +209,19 @@ func (b *board) outstanding(h *held) bool {
 // moot reports whether another proposal has done all that a loser would do. One
 // that the next opener must carry or deny (A4) is not moot, since denials may be lacking.
 func (b *board) moot(h *held) bool {
-	if h.reseat() && outvoted(b.l, h.Change) && every(h.holders, func(n *chain.Node) bool { return n.Header.Reseat }) {
+	if h.reseat() && safety.Outvoted(b.Ledger, h.Change) && lists.Every(h.holders, func(n *chain.Node) bool { return n.Header.Reseat }) {
 		return true
 	}
 	if rotates(h.Change) || slices.ContainsFunc(h.holders, func(n *chain.Node) bool {
 		return n.Roster != nil || (n.Saved && !n.Void) ||
-			above(n.Header.Slot, b.head.Header.Slot) && !h.OnlyRemoves() && !n.Header.Reseat && !b.void(&n.Header) && !b.lost(&n.Header)
+			safety.Above(n.Header.Slot, b.Head.Header.Slot) && !h.OnlyRemoves() && !n.Header.Reseat && !b.Void(&n.Header) && !b.Lost(&n.Header)
 	}) {
 		return false
 	}
 	c := *h.Change
 	c.Secret = nil
-	after, _ := b.head.Roster.Apply(c)
-	return after.Root() == b.head.Roster.Root()
+	after, _ := b.Head.Roster.Apply(c)
+	return after.Root() == b.Head.Roster.Root()
 }
 
 // bareOrders returns the keys of the orders that no item stands for: those that
@@ -228,12 +229,12 @@ func (b *board) moot(h *held) bool {
 func (b *board) bareOrders(items []Item) (orders [][]wire.Key) {
 	shown := map[wire.Key]bool{}
 	for _, item := range items {
-		maps.Copy(shown, setOf(item.Change().Remove))
+		maps.Copy(shown, lists.Set(item.Change().Remove))
 	}
-	for _, o := range b.l.Orders() {
-		if !every(o.Keys, func(key wire.Key) bool { return shown[key] || removed(b.head.Roster, key) }) {
+	for _, o := range b.Ledger.Orders() {
+		if !lists.Every(o.Keys, func(key wire.Key) bool { return shown[key] || safety.Removed(b.Head.Roster, key) }) {
 			orders = append(orders, o.Keys)
-			maps.Copy(shown, setOf(o.Keys))
+			maps.Copy(shown, lists.Set(o.Keys))
 		}
 	}
 	return orders
@@ -243,7 +244,7 @@ func (b *board) linkUndos(items []Item, index map[wire.Hash]int) {
 	for i := range items {
 		u := items[i].Change()
 		if h := b.target(&u); h != nil {
-			items[i].undo(b.head.Roster, h.Change)
+			items[i].undo(b.Head.Roster, h.Change)
 			if j, ok := index[h.id]; ok {
 				items[j].UndoneBy, items[j].Next = items[i].ID, items[i].Next
 				items[j].Notes = []string{fmt.Sprintf("It is unwanted, and %s cancels it.", items[i].ID)}

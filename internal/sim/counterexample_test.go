@@ -14,6 +14,7 @@ import (
 	"qmesh/internal/replica/liar"
 	"qmesh/internal/roster"
 	"qmesh/internal/signer"
+	"qmesh/internal/signer/safety"
 	"qmesh/internal/store"
 	"qmesh/internal/wire"
 )
@@ -232,20 +233,20 @@ func (s *stage) vote(a *admin, n *chain.Node) {
 	r := a.sign(n.Entry)
 	if !a.cheat {
 		denied := filter(n.Header.Drops, func(drop wire.Hash) bool {
-			return !slices.ContainsFunc(a.Record.Votes, func(b signer.Ballot) bool { return b.Vote.Entry == drop })
+			return !slices.ContainsFunc(a.Record.Votes, func(b safety.Ballot) bool { return b.Vote.Entry == drop })
 		})
 		r.Votes[0] = must(chain.SignVote(s.scope, a.Key, n.Header, denied))
 	}
 	s.oracle.signed(chain.Bundle{Records: []chain.Record{r}}, a.name)
 	s.votes[n.Hash] = append(s.votes[n.Hash], r.Votes...)
-	a.Record.Votes = append(a.Record.Votes, signer.Ballot{Entry: n.Entry, Vote: r.Votes[0]})
+	a.Record.Votes = append(a.Record.Votes, safety.Ballot{Entry: n.Entry, Vote: r.Votes[0]})
 	approve(a, n)
 }
 
 func approve(a *admin, n *chain.Node) {
 	for _, c := range n.Changes {
-		if !slices.ContainsFunc(a.Record.Approved, func(old signer.Approval) bool { return old.Change.ID() == c.ID() }) {
-			a.Record.Approved = append(a.Record.Approved, signer.Approval{Change: c, Reseat: n.Header.Reseat && len(c.AddVouchers) > 0})
+		if !slices.ContainsFunc(a.Record.Approved, func(old safety.Approval) bool { return old.Change.ID() == c.ID() }) {
+			a.Record.Approved = append(a.Record.Approved, safety.Approval{Change: c, Reseat: n.Header.Reseat && len(c.AddVouchers) > 0})
 		}
 	}
 }

@@ -1,4 +1,4 @@
-package signer
+package safety
 
 import (
 	"flag"
@@ -9,6 +9,7 @@ import (
 
 	"qmesh/internal/chain"
 	"qmesh/internal/chain/chaintest"
+	"qmesh/internal/lists"
 	"qmesh/internal/roster"
 	"qmesh/internal/wire"
 )
@@ -94,8 +95,8 @@ func (g *game) draft() *chain.Node {
 func (g *game) offer(admin int, n *chain.Node) {
 	g.records[admin].Approved = slices.Clone(g.changes)
 	view := g.view(n, float64(g.rng.IntN(3))/2, n.Header.Reseat)
-	s := Admin{Key: g.org.Admins[admin], Record: &g.records[admin]}.Begin(view)
-	if s.vote(n.Entry) == nil {
+	s := Open(g.org.Admins[admin], &g.records[admin], view)
+	if s.Vote(n.Entry) == nil {
 		g.votes[n.Hash] = append(g.votes[n.Hash], s.Record.Votes[len(s.Record.Votes)-1].Vote)
 	}
 }
@@ -115,8 +116,8 @@ func (g *game) play() (reseated, forked bool) {
 		}
 	}
 	l := g.view(g.org.Head, 1, true)
-	saved := filter(g.entries[1:], func(n *chain.Node) bool { return l.Node(n.Hash) != nil && l.Node(n.Hash).Saved })
-	for _, c := range filter(saved, func(n *chain.Node) bool { return n.Header.Confirms() }) {
+	saved := lists.Filter(g.entries[1:], func(n *chain.Node) bool { return l.Node(n.Hash) != nil && l.Node(n.Hash).Saved })
+	for _, c := range lists.Filter(saved, func(n *chain.Node) bool { return n.Header.Confirms() }) {
 		reseated, forked = true, forked || slices.ContainsFunc(saved, func(n *chain.Node) bool { return !g.extends(n, c) && !g.extends(c, n) })
 	}
 	return reseated, forked

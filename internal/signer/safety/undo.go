@@ -1,9 +1,11 @@
-package signer
+package safety
 
 import (
 	"slices"
 
+	"qmesh/internal/lists"
 	"qmesh/internal/roster"
+	"qmesh/internal/secret"
 	"qmesh/internal/wire"
 )
 
@@ -12,7 +14,7 @@ import (
 // An added device is removed, so its key never returns. A removal, a new
 // network and an address range stay.
 func Undo(r *roster.Roster, c *roster.Change) roster.Change {
-	u := roster.Change{Nonce: undoNonce(c.ID()), Base: c.Base}
+	u := roster.Change{Nonce: UndoNonce(c.ID()), Base: c.Base}
 	for _, edit := range c.Networks {
 		if before, _ := r.Network(edit.Name); edit.Rules != nil {
 			u.Networks = append(u.Networks, roster.NetworkEdit{Name: edit.Name, Rules: &before.Rules})
@@ -30,13 +32,13 @@ func Undo(r *roster.Roster, c *roster.Change) roster.Change {
 		u.Suffix = r.Suffix()
 	}
 	a := r.Authority()
-	u.DropVouchers, u.AddVouchers = without(c.AddVouchers, a.Vouchers), among(c.DropVouchers, a.Vouchers)
+	u.DropVouchers, u.AddVouchers = lists.Without(c.AddVouchers, a.Vouchers), lists.Among(c.DropVouchers, a.Vouchers)
 	for _, admin := range c.AddAdmins {
 		if !a.IsAdmin(admin.Key) || slices.Contains(c.DropAdmins, admin.Key) {
 			u.DropAdmins = append(u.DropAdmins, admin.Key)
 		}
 	}
-	u.AddAdmins = filter(a.Admins, func(admin roster.Admin) bool { return slices.Contains(c.DropAdmins, admin.Key) })
+	u.AddAdmins = lists.Filter(a.Admins, func(admin roster.Admin) bool { return slices.Contains(c.DropAdmins, admin.Key) })
 	if c.Quorum != nil {
 		u.Quorum = new(a.WantK)
 	}
@@ -49,8 +51,8 @@ func Undo(r *roster.Roster, c *roster.Change) roster.Change {
 	return u
 }
 
-// reversible reports whether Undo cancels all that matters of c.
-func reversible(c *roster.Change) bool { return len(c.Remove) == 0 && c.Format == 0 }
+// Reversible reports whether Undo cancels all that matters of c.
+func Reversible(c *roster.Change) bool { return len(c.Remove) == 0 && c.Format == 0 }
 
 func undoEdit(r *roster.Roster, e roster.MemberEdit) roster.MemberEdit {
 	before, ok := r.Member(e.Key)
@@ -59,9 +61,9 @@ func undoEdit(r *roster.Roster, e roster.MemberEdit) roster.MemberEdit {
 	}
 	u := roster.MemberEdit{
 		Key:   e.Key,
-		Leave: without(e.Join, before.Networks), Join: among(e.Leave, before.Networks),
-		Untag: without(e.Tag, before.Tags), Tag: among(e.Untag, before.Tags),
-		DropRoutes: without(e.AddRoutes, before.Routes), AddRoutes: among(e.DropRoutes, before.Routes),
+		Leave: lists.Without(e.Join, before.Networks), Join: lists.Among(e.Leave, before.Networks),
+		Untag: lists.Without(e.Tag, before.Tags), Tag: lists.Among(e.Untag, before.Tags),
+		DropRoutes: lists.Without(e.AddRoutes, before.Routes), AddRoutes: lists.Among(e.DropRoutes, before.Routes),
 	}
 	if e.Via != (wire.Key{}) {
 		u.Via = before.Via
@@ -69,18 +71,25 @@ func undoEdit(r *roster.Roster, e roster.MemberEdit) roster.MemberEdit {
 	return u
 }
 
-// undoNonce marks a change as the undoing of another. Anyone can write the
+// Undoes reports whether u is the Undo of c.
+func Undoes(before *roster.Roster, u, c *roster.Change) bool {
+	return Reversible(c) && u.Base == c.Base && u.Nonce == UndoNonce(c.ID()) && Intent(*u) == Intent(Undo(before, c))
+}
+
+// UndoNonce marks a change as the undoing of another. Anyone can write the
 // mark, so it only says where to look.
-func undoNonce(id wire.Hash) [8]byte {
+func UndoNonce(id wire.Hash) [8]byte {
 	h := wire.Digest("undo/1", id)
 	return [8]byte(h[:8])
 }
 
-// target returns the change that u undoes, for as long as that is in the way.
-func (b *board) target(u *roster.Change) *held {
-	h, base := b.undoable[u.Nonce], b.base()
-	if h == nil || !above(h.holders[len(h.holders)-1].Header.Slot, base.Header.Slot) || !undoes(base.Roster, u, h.Change) {
-		return nil
+// Intent hashes what a change does, without what tells two proposals of it apart.
+func Intent(c roster.Change) wire.Hash {
+	c.Nonce, c.Base = [8]byte{}, 0
+	if c.Secret != nil && len(c.Remove) == 0 { // a rotation
+		c.Secret = &secret.Envelope{}
+	} else {
+		c.Secret = nil
 	}
-	return h
+	return c.ID()
 }

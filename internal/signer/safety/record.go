@@ -1,20 +1,10 @@
-// Package signer holds an admin's rules, and the planner that turns what the
-// admin approved into signatures. It is pure: the caller stores the record and
-// carries the signatures, so the simulator runs the same code as the commands.
-//
-//	s := signer.Admin{Key: key, Record: record, Rand: rand}.Begin(ledger)
-//	s.Approve(s.Survey().Waiting...)
-//	result, err := s.Sign(signer.Options{})
-//	// Make record durable. Only then hand result.Bundle to a device.
-//
-// Safety rests on the list of checks in rules.go, which every vote passes. The
-// planner only chooses what to put to them. docs/protocol.md states rules A1 to A6.
-package signer
+package safety
 
 import (
 	"slices"
 
 	"qmesh/internal/chain"
+	"qmesh/internal/lists"
 	"qmesh/internal/roster"
 	"qmesh/internal/wire"
 )
@@ -90,21 +80,41 @@ func (r *Record) Clone() *Record {
 	return &c
 }
 
-// top returns the slot that the next vote must be above.
-func (r *Record) top() chain.Slot {
+// Top returns the slot that the next vote must be above.
+func (r *Record) Top() chain.Slot {
 	top := r.Seen
 	for _, b := range r.Votes {
-		top = higher(top, b.Entry.Header.Slot)
+		top = Higher(top, b.Entry.Header.Slot)
 	}
 	return top
 }
 
-func (r *Record) voted(entry wire.Hash) bool {
+// Voted reports whether the record holds a vote on an entry.
+func (r *Record) Voted(entry wire.Hash) bool {
 	return slices.ContainsFunc(r.Votes, func(b Ballot) bool { return b.Vote.Entry == entry })
 }
 
-func (r *Record) rejected(id wire.Hash) bool {
+// Rejects reports whether the owner has rejected a change, by its ID, or a pardon.
+func (r *Record) Rejects(id wire.Hash) bool {
 	return slices.ContainsFunc(r.Rejected, func(no Rejection) bool { return no.ID == id })
+}
+
+// undecide forgets the pardons and rejections with some ids.
+func (r *Record) undecide(ids ...wire.Hash) {
+	r.Pardons = lists.Without(r.Pardons, ids)
+	r.Rejected = lists.Filter(r.Rejected, func(no Rejection) bool { return !slices.Contains(ids, no.ID) })
+}
+
+// note adds a new vote, on a child of parent.
+func (r *Record) note(v *View, b Ballot, parent *chain.Node) {
+	r.Votes = append(r.Votes, b)
+	if b.Entry.Header.Confirms() {
+		r.MotionVotes = parent.Votes
+	}
+	if b.Entry.Header.Motion() {
+		r.keep(v.Adopts(parent))
+	}
+	r.trace(v.Ancestry(parent))
 }
 
 // trace adds to the lineage the entries before a new vote, newest first.
@@ -144,47 +154,51 @@ func (r *Record) offChain(l *chain.Ledger, h *chain.Header) bool {
 	return !l.Accepted(at)
 }
 
-// adopt takes in the votes of this admin that the ledger holds and the record
+// restore takes in the votes of this admin that the ledger holds and the record
 // lacks, as after a restore from a backup (A1), and returns how many.
-func (r *Record) adopt(l *chain.Ledger, admin wire.Key) (adopted int) {
+func (r *Record) restore(l *chain.Ledger, admin wire.Key) (restored int) {
 	for _, n := range l.Nodes() {
 		i := slices.IndexFunc(n.Votes, func(v chain.Vote) bool { return v.Admin == admin })
-		if i >= 0 && above(n.Header.Slot, r.Seen) && !r.voted(n.Hash) {
+		if i >= 0 && Above(n.Header.Slot, r.Seen) && !r.Voted(n.Hash) {
 			r.Votes = append(r.Votes, Ballot{Entry: n.Entry, Vote: n.Votes[i]})
-			adopted++
+			restored++
 		}
 	}
-	return adopted
+	return restored
 }
 
 // forget drops what the accepted log has settled.
 func (r *Record) forget(l *chain.Ledger) {
 	head := l.Head()
-	if !above(r.Seen, head.Header.Slot) {
+	if !Above(r.Seen, head.Header.Slot) {
 		r.Seen, r.Head, r.HeadVotes = head.Header.Slot, head.Hash, head.Votes
 	}
-	r.Votes = filter(r.Votes, func(b Ballot) bool { return above(b.Entry.Header.Slot, r.Seen) })
+	r.Votes = lists.Filter(r.Votes, func(b Ballot) bool { return Above(b.Entry.Header.Slot, r.Seen) })
 	if len(r.Votes) == 0 {
 		r.MotionVotes = nil
 	}
-	r.Lineage = filter(r.Lineage, func(link Link) bool { return link.Entry.Position > head.Header.Position })
-	r.Adopts = filter(r.Adopts, func(kept chain.Record) bool { return len(r.Votes) > 0 && !r.offChain(l, &kept.Entry.Header) })
-	r.Orders = filter(r.Orders, func(o chain.Order) bool { return !allRemoved(head.Roster, o.Keys) })
-	r.Approved = filter(r.Approved, func(a Approval) bool {
+	r.Lineage = lists.Filter(r.Lineage, func(link Link) bool { return link.Entry.Position > head.Header.Position })
+	r.Adopts = lists.Filter(r.Adopts, func(kept chain.Record) bool { return len(r.Votes) > 0 && !r.offChain(l, &kept.Entry.Header) })
+	r.Orders = lists.Filter(r.Orders, func(o chain.Order) bool { return !Removed(head.Roster, o.Keys...) })
+	r.Approved = lists.Filter(r.Approved, func(a Approval) bool {
 		c := &a.Change
-		logged := c.OnlyRemoves() && allRemoved(head.Roster, c.Remove)
+		logged := c.OnlyRemoves() && Removed(head.Roster, c.Remove...)
 		fate := l.Fate(c.ID(), c.Base, head.Hash)
 		untraceable := fate == chain.Unknown && !c.OnlyRemoves() && c.Base+chain.Recent < head.Header.Position
-		return !logged && !untraceable && fate != chain.Landed && (!a.Reseat || !outvoted(l, c))
+		return !logged && !untraceable && fate != chain.Landed && (!a.Reseat || !Outvoted(l, c))
 	})
-	r.Rejected = filter(r.Rejected, func(no Rejection) bool { return no.At+keepRejections > head.Header.Position })
+	r.Rejected = lists.Filter(r.Rejected, func(no Rejection) bool { return no.At+keepRejections > head.Header.Position })
 }
 
-func above(a, b chain.Slot) bool { return a.Compare(b) > 0 }
-
-func higher(a, b chain.Slot) chain.Slot {
-	if above(a, b) {
-		return a
+// Outvoted reports whether another reseat has been accepted since this one was made, and no motion still holds it.
+func Outvoted(l *chain.Ledger, c *roster.Change) bool {
+	if id := c.ID(); slices.ContainsFunc(l.Nodes(), func(n *chain.Node) bool { return n.Roster != nil && slices.Contains(n.IDs, id) }) {
+		return false
 	}
-	return b
+	for position := l.Head().Header.Position; position > c.Base; position-- {
+		if r, ok := l.Record(position); !ok || r.Entry.Header.Reseat {
+			return ok
+		}
+	}
+	return false
 }

@@ -1,0 +1,195 @@
+package safety
+
+import (
+	"cmp"
+	"fmt"
+	"iter"
+	"slices"
+
+	"qmesh/internal/chain"
+	"qmesh/internal/lists"
+	"qmesh/internal/roster"
+	"qmesh/internal/wire"
+)
+
+// consent is what follows from the owner's approvals.
+type consent struct {
+	ids      []wire.Hash             // of the changes in Record.Approved
+	approved map[wire.Hash]*Approval // those that may be signed now
+	unwanted map[wire.Key]bool       // the keys that those remove
+}
+
+// ID returns the id by which admins know a change. A removal is known by its
+// keys, as its order is, so admins who each propose it approve the same thing.
+func ID(c *roster.Change) wire.Hash {
+	if c.OnlyRemoves() {
+		return chain.RemovalID(slices.SortedFunc(slices.Values(c.Remove), wire.Key.Compare))
+	}
+	return c.ID()
+}
+
+// Approve records the owner's approval of some changes and pardons. It signs nothing.
+func (s *Signer) Approve(approvals []Approval, pardons []wire.Hash) {
+	decided := slices.Clone(pardons)
+	for _, a := range approvals {
+		id := a.Change.ID()
+		if i := slices.Index(s.ids, id); i < 0 {
+			s.ids, s.Record.Approved = append(s.ids, id), append(s.Record.Approved, a)
+		} else if a.Reseat {
+			s.Record.Approved[i].Reseat = true
+		}
+		decided = append(decided, ID(&a.Change))
+	}
+	s.Record.undecide(decided...)
+	s.Record.Pardons = append(s.Record.Pardons, pardons...)
+	s.readConsent()
+}
+
+// Reject withholds the owner's approval of a change, by its ID, or of a pardon.
+func (s *Signer) Reject(id wire.Hash) {
+	s.Record.undecide(id)
+	s.Record.Approved = lists.Filter(s.Record.Approved, func(a Approval) bool { return ID(&a.Change) != id })
+	s.Record.Rejected = append(s.Record.Rejected, Rejection{ID: id, At: s.Head.Header.Position})
+	s.listApprovals()
+	s.readConsent()
+}
+
+func (s *Signer) listApprovals() {
+	s.ids = nil
+	for i := range s.Record.Approved {
+		s.ids = append(s.ids, s.Record.Approved[i].Change.ID())
+	}
+}
+
+func (s *Signer) readConsent() {
+	s.approved, s.unwanted = make(map[wire.Hash]*Approval, len(s.ids)), map[wire.Key]bool{}
+	for i, id := range s.ids {
+		// A change older than the history in hand may have landed unseen, and must not land twice.
+		if a := &s.Record.Approved[i]; a.Change.OnlyRemoves() || s.Ledger.Fate(id, a.Change.Base, s.Head.Hash) == chain.Absent {
+			s.approved[id] = a
+			for _, key := range a.Change.Remove {
+				s.unwanted[key] = true
+			}
+		}
+	}
+}
+
+// Approvals yields those that may be signed now, oldest first, each with its change's own id.
+func (s *Signer) Approvals() iter.Seq2[wire.Hash, *Approval] {
+	return func(yield func(wire.Hash, *Approval) bool) {
+		for _, id := range s.ids {
+			if a := s.approved[id]; a != nil && !yield(id, a) {
+				return
+			}
+		}
+	}
+}
+
+// Allowed reports whether the admin may sign a change: its owner approved it, it
+// is saved already, or it removes only keys that are Doomed or gone.
+func (s *Signer) Allowed(c *roster.Change, id wire.Hash) bool {
+	if s.approved[id] != nil || s.IsSaved(id) {
+		return true
+	}
+	return c.OnlyRemoves() && lists.Every(c.Remove, func(key wire.Key) bool { return s.Doomed(key) || Removed(s.Head.Roster, key) })
+}
+
+// Doomed reports whether a key's removal is approved by the owner, or ordered by a quorum.
+func (s *Signer) Doomed(key wire.Key) bool {
+	_, ordered := slices.BinarySearchFunc(s.Unlogged, key, wire.Key.Compare)
+	return ordered || s.unwanted[key]
+}
+
+// Reseats reports whether the owner approved a change as a reseat.
+func (s *Signer) Reseats(id wire.Hash) bool { return s.approved[id] != nil && s.approved[id].Reseat }
+
+// approvedByOwner lets through only what is Allowed.
+func (s *Signer) approvedByOwner(c *candidate) error {
+	if err := s.approves(c.Changes, c.ids, nil, c.parent); err != nil {
+		return err
+	}
+	switch h := &c.Header; {
+	case h.Recall:
+		return nil
+	case h.Confirms():
+		return s.Consents(c.parent)
+	case h.Reseat:
+		return s.consentsToMotion(c.parent, c.Changes, c.ids)
+	}
+	return s.verdicts(c.Header.Convicts, c.parent, c.Changes)
+}
+
+// approves checks the changes of one entry. Later ones, in a motion that adopts it, may undo them.
+func (s *Signer) approves(changes []roster.Change, ids []wire.Hash, later []roster.Change, parent *chain.Node) error {
+	for i, id := range ids {
+		change := &changes[i]
+		if !s.Allowed(change, id) && !s.Undone(change, append(slices.Clip(changes[i+1:]), later...), parent.Roster) {
+			return fmt.Errorf("%w: change %s", ErrUnapproved, ID(change).Short())
+		}
+		// A removal does no harm twice.
+		if fate := s.Ledger.Fate(id, change.Base, parent.Hash); fate == chain.Landed || (fate == chain.Unknown && !change.OnlyRemoves()) {
+			return fmt.Errorf("%w: change %s may be in the log already", wire.ErrReplayed, ID(change).Short())
+		}
+	}
+	return nil
+}
+
+// Undone reports whether one of some later changes cancels c, and is allowed itself.
+func (s *Signer) Undone(c *roster.Change, later []roster.Change, before *roster.Roster) bool {
+	return slices.ContainsFunc(later, func(u roster.Change) bool { return Undoes(before, &u, c) && s.Allowed(&u, u.ID()) })
+}
+
+// Consents checks that the owner wants all that a held motion would bring into the log.
+func (s *Signer) Consents(motion *chain.Node) error {
+	parent := s.Parent(motion)
+	return cmp.Or(s.approves(motion.Changes, motion.IDs, nil, parent), s.consentsToMotion(parent, motion.Changes, motion.IDs))
+}
+
+func (s *Signer) consentsToMotion(parent *chain.Node, changes []roster.Change, ids []wire.Hash) error {
+	approved := slices.ContainsFunc(ids, s.Reseats) ||
+		slices.ContainsFunc(s.Adopts(parent), func(n *chain.Node) bool { return slices.ContainsFunc(n.IDs, s.Reseats) })
+	if after, _ := parent.Roster.Apply(changes...); !approved && (!s.KeepsVouchers(after) || !s.LeftOver()) {
+		return fmt.Errorf("%w: a reseat", ErrUnapproved)
+	}
+	return s.ConsentsToAdopt(parent, changes)
+}
+
+// ConsentsToAdopt checks the unsaved entries up to parent, for which a vote on a motion counts too.
+func (s *Signer) ConsentsToAdopt(parent *chain.Node, later []roster.Change) error {
+	for _, n := range s.Adopts(parent) {
+		if err := s.MayAdopt(n, later); err != nil {
+			return fmt.Errorf("%w: a reseat must follow the entry in slot %v, which may have been sealed (%s)", ErrUndroppable, n.Header.Slot, err.Error())
+		}
+	}
+	return nil
+}
+
+// MayAdopt checks one such entry, whose changes the later ones may undo.
+func (s *Signer) MayAdopt(n *chain.Node, later []roster.Change) error {
+	parent := s.Parent(n)
+	return cmp.Or(s.approves(n.Changes, n.IDs, later, parent), s.verdicts(n.Header.Convicts, parent, n.Changes))
+}
+
+// verdicts checks that each convict is either retired by changes, or pardoned by the owner.
+func (s *Signer) verdicts(convicts []wire.Key, parent *chain.Node, changes []roster.Change) error {
+	if len(convicts) == 0 {
+		return nil
+	}
+	after, _ := parent.Roster.Apply(changes...)
+	for _, key := range convicts {
+		if after.Authority().IsAdmin(key) && !slices.Contains(s.Record.Pardons, s.PardonID(key)) {
+			return s.errFrozen()
+		}
+	}
+	return nil
+}
+
+// PardonID names the pardon of an admin. It changes with every authority entry,
+// such as a thaw, so an approval never outlives the freeze that it was for.
+func (v *View) PardonID(admin wire.Key) wire.Hash {
+	last := v.Head.Header.Authority.Hash
+	if v.Head.Header.IsAuthority() {
+		last = v.Head.Hash
+	}
+	return wire.Digest("pardon/1", [2]wire.Hash{last, wire.Hash(admin)})
+}

@@ -1,0 +1,209 @@
+// Package safety decides whether an admin's key may sign, and alone holds that key.
+//
+// Whatever a caller asks of a [Signer], and in whatever order, an admin who keeps
+// its [Record] leaves no evidence against itself, loses no saved change, forks no
+// reseat, and signs nothing that its owner has not approved. Choosing what to ask
+// for is the job of package signer, which this package never calls.
+// There is no I/O here, and no clock or randomness.
+//
+// The files, in the order in which to read them:
+//
+//	signer.go   the list of rules that every vote passes
+//	record.go   what an admin remembers
+//	view.go     what a ledger shows
+//	votes.go    rules A1 to A6 of docs/protocol.md
+//	consent.go  what the owner approved, with undo.go
+//	orders.go   removal orders
+//	reseat.go   rules R1 to R3, with denials.go
+package safety
+
+import (
+	"fmt"
+
+	"qmesh/internal/chain"
+	"qmesh/internal/wire"
+)
+
+// The reasons why an admin does not sign.
+const (
+	ErrBehind        wire.Refusal = "device-behind"
+	ErrNotUpward     wire.Refusal = "already-voted"
+	ErrOutOfOrder    wire.Refusal = "out-of-order"
+	ErrUnaccounted   wire.Refusal = "unaccounted"
+	ErrUndroppable   wire.Refusal = "undroppable"
+	ErrUnsealed      wire.Refusal = "awaiting-seal"
+	ErrHandover      wire.Refusal = "strands-a-removal"
+	ErrRetiring      wire.Refusal = "retiring"
+	ErrReseat        wire.Refusal = "reseat"
+	ErrTrustsDenials wire.Refusal = "trusts-denials"
+	ErrFrozen        wire.Refusal = "frozen"
+	ErrUnapproved    wire.Refusal = "unapproved"
+)
+
+// A KeyError is a failure of the key, as against a refusal by the rules.
+type KeyError struct{ error }
+
+func (e KeyError) Unwrap() error { return e.error }
+
+// A Signer is one admin's key and record, at its own copy of a ledger.
+type Signer struct {
+	// View is replaced whenever a signature changes more than one entry's votes.
+	*View
+	Record *Record
+	Self   wire.Key
+	// Restored counts the admin's votes that the ledger held and the record lacked.
+	Restored int
+	// VouchersDestroyed is the owner's word that the old vouchers' keys are gone.
+	// It lets the admin confirm a reseat that is safe only if no admin lies (R2).
+	VouchersDestroyed bool
+
+	key wire.Signer
+	out chain.Bundle
+	consent
+	orders
+}
+
+// Open brings a record up to date with a ledger, which it does not change.
+// The Signer changes the record in place.
+func Open(key wire.Signer, record *Record, l *chain.Ledger) *Signer {
+	l = l.Clone()
+	s := &Signer{Record: record, Self: key.Public(), key: key, out: chain.Bundle{Log: l.Scope().Log}}
+	record.forget(l)
+	s.Restored = record.restore(l, s.Self)
+	s.resend(l)
+	s.listApprovals()
+	s.read(l)
+	return s
+}
+
+// resend offers again what the record holds. The tool may have died between storing a
+// signature and handing it over. What the ledger refuses it has already, or cannot place.
+func (s *Signer) resend(l *chain.Ledger) {
+	offer := func(r chain.Record) { _, _ = s.send(l, chain.Bundle{Records: []chain.Record{r}}) }
+	for _, r := range s.Record.Adopts {
+		if l.Node(r.Entry.Header.Hash()) == nil {
+			offer(r)
+		}
+	}
+	for _, b := range s.Record.Votes {
+		if n := l.Node(b.Vote.Entry); n == nil || !n.Voted(s.Self) {
+			offer(chain.Record{Entry: b.Entry, Votes: []chain.Vote{b.Vote}})
+		}
+	}
+	for _, votes := range [][]chain.Vote{s.Record.HeadVotes, s.Record.MotionVotes} {
+		if len(votes) == 0 {
+			continue
+		}
+		if n := l.Node(votes[0].Entry); n != nil && !n.Saved {
+			offer(chain.Record{Entry: n.Entry, Votes: votes})
+		}
+	}
+	for _, o := range s.Record.Orders {
+		_, _ = s.send(l, chain.Bundle{Orders: []chain.Order{o}})
+	}
+}
+
+// send adds the admin's signatures to its ledger and, if that takes them, to the outbox.
+func (s *Signer) send(l *chain.Ledger, b chain.Bundle) (chain.News, error) {
+	b.Log = s.out.Log
+	news, err := l.Add(b)
+	if err == nil {
+		s.out.Records, s.out.Orders = append(s.out.Records, b.Records...), append(s.out.Orders, b.Orders...)
+	}
+	return news, err
+}
+
+// Unsent returns the signatures that no device is known to hold.
+// They must not leave until the record is durable.
+func (s *Signer) Unsent() chain.Bundle { return s.out }
+
+// Flush returns what is Unsent, and empties it.
+func (s *Signer) Flush() chain.Bundle {
+	out := s.out
+	s.out = chain.Bundle{Log: out.Log}
+	return out
+}
+
+// read works out again all that follows from the ledger and the record.
+func (s *Signer) read(l *chain.Ledger) {
+	s.View = Read(l)
+	s.readConsent()
+	s.readOrders()
+}
+
+// A candidate is an entry put to the rules. It need not be in the ledger yet.
+type candidate struct {
+	chain.Entry
+	chain.Body
+	ids    []wire.Hash
+	parent *chain.Node
+}
+
+// A rule returns the reason why the admin may not vote for a candidate, or nil.
+type rule func(*candidate) error
+
+// rules returns all but A2, which depends on the votes cast just before.
+func (s *Signer) rules() []rule {
+	return []rule{
+		s.upward, s.unfrozen, s.settledAdmins, s.accountsForThePast, s.dropsOnlyTheUnsaved, s.keepsOrder,
+		s.handsOver, s.declaresVotes, s.confirmsSafely, s.followsReseat, s.yieldsToReseat, s.approvedByOwner,
+	}
+}
+
+func (s *Signer) apply(e chain.Entry, rules ...rule) (*candidate, error) {
+	body, err := e.Open()
+	if err != nil {
+		return nil, err
+	}
+	c := &candidate{Entry: e, Body: body, parent: s.Ledger.Node(e.Header.Parent)}
+	if c.parent == nil || c.parent.Roster == nil || !s.Extends(c.parent, s.Lock) {
+		return nil, fmt.Errorf("%w: it does not extend what the vouchers have locked", ErrOutOfOrder)
+	}
+	if _, c.ids, err = s.Contents(e); err != nil {
+		return nil, err
+	}
+	for _, rule := range rules {
+		if err := rule(c); err != nil {
+			return nil, err
+		}
+	}
+	return c, nil
+}
+
+// Check says why the admin may not vote for an entry, supposing that it had voted for the parent.
+func (s *Signer) Check(e chain.Entry) error {
+	_, err := s.apply(e, s.rules()...)
+	return err
+}
+
+// Vote signs an entry if every rule allows it. It is the only place where one is signed.
+func (s *Signer) Vote(e chain.Entry) error {
+	c, err := s.apply(e, append([]rule{s.inOrder}, s.rules()...)...)
+	if err != nil {
+		return err
+	}
+	denied, err := s.deniable(c)
+	if err != nil {
+		return err
+	}
+	v, err := chain.SignVote(s.Ledger.Scope(), s.key, e.Header, denied)
+	if err != nil {
+		return KeyError{err}
+	}
+	held := s.Ledger.Node(v.Entry)
+	news, err := s.send(s.Ledger, chain.Bundle{Records: []chain.Record{{Entry: e, Votes: []chain.Vote{v}}}})
+	if err != nil {
+		return err
+	}
+	s.Record.note(s.View, Ballot{Entry: e, Vote: v}, c.parent)
+
+	// A vote along a queue changes one entry. Reading them all each time would cost the queue's square.
+	savedOthers := len(news.Saved) > 1 || len(news.Saved) == 1 && news.Saved[0] != held
+	if held == nil || savedOthers || !Above(e.Header.Slot, s.Bar) {
+		s.read(s.Ledger)
+		return nil
+	}
+	s.count(held)
+	s.readOrders()
+	return nil
+}

@@ -1,0 +1,226 @@
+package safety
+
+import (
+	"slices"
+	"sync"
+
+	"qmesh/internal/chain"
+	"qmesh/internal/lists"
+	"qmesh/internal/roster"
+	"qmesh/internal/wire"
+)
+
+// A View is one reading of a ledger. It is the same for every admin.
+type View struct {
+	Ledger *chain.Ledger
+	Head   *chain.Node
+	Nodes  []*chain.Node // held entries that are not accepted, by slot
+	Lock   *chain.Node   // the target of the highest lock, or else the head
+	Tip    *chain.Node   // the highest saved entry that extends Lock
+	Bar    chain.Slot    // the highest slot of any saved entry
+	Frozen bool
+	// Unlogged holds the keys that are barred and not yet logged, in order.
+	Unlogged []wire.Key
+	Removals func() []chain.Removal
+
+	saved map[wire.Hash]bool // the changes in saved entries
+
+	// A long queue would make these cost its square if they were not remembered.
+	lines  map[*chain.Node][]*chain.Node
+	denied map[wire.Hash][]wire.Key
+	losses map[place]bool
+}
+
+// Read returns the view of a ledger, which is good until that changes.
+func Read(l *chain.Ledger) *View {
+	head := l.Head()
+	v := &View{Ledger: l, Head: head, Lock: head, Bar: head.Header.Slot, Nodes: l.Nodes(), saved: map[wire.Hash]bool{}}
+	if lock := l.Lock(); lock != nil {
+		if n := l.Node(lock.Ballot.Target.Hash); n != nil && n.Roster != nil {
+			v.Lock = n
+		}
+	}
+	v.Tip = v.Lock
+	v.count(v.Nodes...)
+	return v
+}
+
+// count takes in the votes on some of the view's entries, which come by slot.
+func (v *View) count(nodes ...*chain.Node) {
+	v.Frozen, v.Unlogged, v.Removals = v.Ledger.Frozen(), v.Ledger.Unlogged(), sync.OnceValue(v.Ledger.Removals)
+	v.lines, v.denied, v.losses = map[*chain.Node][]*chain.Node{}, map[wire.Hash][]wire.Key{}, map[place]bool{}
+	for _, n := range nodes {
+		if !n.Saved || n.Void {
+			continue
+		}
+		v.Bar = Higher(v.Bar, n.Header.Slot)
+		if n.Roster != nil && Above(n.Header.Slot, v.Tip.Header.Slot) && (v.Extends(n, v.Tip) || v.Extends(n, v.Lock)) { // the tip is nearer
+			v.Tip = n
+		}
+		for _, id := range n.IDs {
+			v.saved[id] = true
+		}
+	}
+}
+
+// IsSaved reports whether a saved entry that is not accepted holds a change.
+func (v *View) IsSaved(change wire.Hash) bool { return v.saved[change] }
+
+// Parent returns the parent of an entry that extends the head.
+func (v *View) Parent(n *chain.Node) *chain.Node { return v.Ledger.Node(n.Header.Parent) }
+
+// Extends reports whether n is known to be ancestor or to descend from it.
+func (v *View) Extends(n, ancestor *chain.Node) bool {
+	return n == ancestor || v.Ledger.Extends(n.Ref(), ancestor.Ref())
+}
+
+// Ancestry returns an entry that extends the head, and then its unaccepted ancestors.
+func (v *View) Ancestry(n *chain.Node) (nodes []*chain.Node) {
+	for ; n != v.Head; n = v.Parent(n) {
+		nodes = append(nodes, n)
+	}
+	return nodes
+}
+
+// Contents returns an entry's changes and their ids.
+func (v *View) Contents(e chain.Entry) ([]roster.Change, []wire.Hash, error) {
+	if n := v.Ledger.Node(e.Header.Hash()); n != nil {
+		return n.Changes, n.IDs, nil
+	}
+	body, err := e.Open()
+	ids := make([]wire.Hash, len(body.Changes))
+	for i := range ids {
+		ids[i] = body.Changes[i].ID()
+	}
+	return body.Changes, ids, err
+}
+
+// Thaws reports whether an entry answers every proof that is held.
+func (v *View) Thaws(h *chain.Header) bool {
+	return len(lists.Without(v.Ledger.Convicted(), h.Convicts)) == 0
+}
+
+// Base returns the saved entry to build on. That is the tip, unless vouchers
+// may never echo it: in a freeze, or once they have seen a higher saved entry.
+// Its changes are then carried from the lock.
+func (v *View) Base() *chain.Node {
+	stopped := v.Frozen && !v.Thaws(&v.Tip.Header) && !v.Tip.Header.Reseat
+	if stopped || Above(v.Bar, v.Tip.Header.Slot) {
+		return v.Lock
+	}
+	return v.Tip
+}
+
+// Line returns the unsaved entries from the base to n, or nil if n is not an
+// ordinary candidate that could be accepted.
+func (v *View) Line(n *chain.Node) []*chain.Node {
+	line, known := v.lines[n]
+	if known || n.Saved || n.Roster == nil {
+		return line
+	}
+	h, parent := &n.Header, v.Parent(n)
+	switch {
+	case h.Reseat || !Above(h.Slot, v.Bar) || (v.Frozen && !v.Thaws(h)):
+	case parent.Saved && v.Extends(parent, v.Base()):
+		line = []*chain.Node{n}
+	case v.Line(parent) != nil:
+		line = append(slices.Clip(v.Line(parent)), n)
+	}
+	v.lines[n] = line
+	return line
+}
+
+// Lost reports whether an entry descends from an unsaved one whose slot a saved
+// one holds, which shows that it was never saved (A4).
+func (v *View) Lost(h *chain.Header) bool {
+	return v.lostAt(place{chain.Ref{Position: h.Position, Hash: h.Hash()}, h.Slot}, h)
+}
+
+// A place is where an entry stands, by its own word or its child's.
+type place struct {
+	chain.Ref
+	slot chain.Slot
+}
+
+// lostAt takes the entry's header, if that is known, in case the entry is not held.
+func (v *View) lostAt(at place, h *chain.Header) (lost bool) {
+	n := v.Ledger.Node(at.Hash)
+	if n != nil {
+		if lost, known := v.losses[at]; known {
+			return lost
+		}
+		h = &n.Header
+		defer func() { v.losses[at] = lost }()
+	}
+	switch {
+	case n != nil && n.Saved || v.Ledger.Accepted(at.Ref):
+		return false
+	case v.slotTaken(at.slot, at.Position):
+		return true
+	case h == nil || h.Reseat: // a motion needs no saved parent
+		return false
+	}
+	return v.lostAt(place{chain.Ref{Position: at.Position - 1, Hash: h.Parent}, h.ParentSlot}, nil)
+}
+
+func (v *View) slotTaken(slot chain.Slot, position uint64) bool {
+	if r, ok := v.Ledger.Record(position); ok && r.Entry.Header.Slot == slot {
+		return true
+	}
+	return slot == v.Head.Header.Slot ||
+		slices.ContainsFunc(v.Nodes, func(n *chain.Node) bool { return n.Saved && n.Header.Slot == slot })
+}
+
+// Void reports whether an entry off the accepted chain was judged by retired admins (A6).
+func (v *View) Void(h *chain.Header) bool {
+	return h.Admins.Position < v.Head.Header.Admins.Position
+}
+
+// Owed returns the saved entries with changes that have not landed by parent.
+func (v *View) Owed(parent *chain.Node) (entries []chain.Entry) {
+	for _, n := range v.Nodes {
+		if n.Saved && !n.Void && v.lacks(parent, n) {
+			entries = append(entries, n.Entry)
+		}
+	}
+	return entries
+}
+
+// lacks reports whether some change of n is known not to be in an entry or its ancestry.
+func (v *View) lacks(entry, n *chain.Node) bool {
+	for i, id := range n.IDs {
+		if v.Ledger.Fate(id, n.Changes[i].Base, entry.Hash) == chain.Absent {
+			return true
+		}
+	}
+	return false
+}
+
+// Voters returns the admins whose votes on an entry are held.
+func Voters(n *chain.Node) []wire.Key {
+	keys := make([]wire.Key, len(n.Votes))
+	for i, v := range n.Votes {
+		keys[i] = v.Admin
+	}
+	return keys
+}
+
+// AdminKeys returns the keys of some admins.
+func AdminKeys(a *roster.Authority) []wire.Key {
+	keys := make([]wire.Key, len(a.Admins))
+	for i, admin := range a.Admins {
+		keys[i] = admin.Key
+	}
+	return keys
+}
+
+// Above reports whether slot a is higher than b.
+func Above(a, b chain.Slot) bool { return a.Compare(b) > 0 }
+
+// Higher returns the higher of two slots.
+func Higher(a, b chain.Slot) chain.Slot {
+	if Above(a, b) {
+		return a
+	}
+	return b
+}

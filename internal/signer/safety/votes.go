@@ -1,0 +1,208 @@
+package safety
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"qmesh/internal/chain"
+	"qmesh/internal/lists"
+	"qmesh/internal/roster"
+	"qmesh/internal/wire"
+)
+
+// maxTermJump keeps one admin from using up the terms (A1).
+const maxTermJump = 1000
+
+// ErrOlderView is the ErrBehind of an admin who is Behind.
+var ErrOlderView = fmt.Errorf("%w: this key has seen a newer log than this device holds", ErrBehind)
+
+// upward is A1. A view that is not behind also keeps the last clause of A5:
+// the entry extends every accepted entry that this admin has built on.
+func (s *Signer) upward(c *candidate) error {
+	switch slot := c.Header.Slot; {
+	case s.Behind() && (!c.Header.Reseat || !s.ExtendsSeen(c.parent)):
+		return ErrOlderView
+	case !Above(slot, s.Record.Top()):
+		return fmt.Errorf("%w: this key has signed slot %v", ErrNotUpward, s.Record.Top())
+	case slot.Term > s.MaxTerm():
+		return fmt.Errorf("%w: term %d is too far ahead", ErrOutOfOrder, slot.Term)
+	}
+	return nil
+}
+
+// Behind reports whether the admin has seen a newer accepted entry than the ledger holds.
+func (s *Signer) Behind() bool { return Above(s.Record.Seen, s.Head.Header.Slot) }
+
+// MaxTerm returns the highest term that the admin would sign.
+func (s *Signer) MaxTerm() uint64 { return max(s.Record.Top().Term, s.Bar.Term) + maxTermJump }
+
+// ExtendsSeen reports whether an entry extends the newest that this admin saw accepted.
+// A reseat must make do with that, since the seal may be gone with the vouchers.
+func (s *Signer) ExtendsSeen(n *chain.Node) bool {
+	seen := s.Ledger.Node(s.Record.Head)
+	return seen != nil && s.Extends(n, seen)
+}
+
+// inOrder is A2.
+func (s *Signer) inOrder(c *candidate) error {
+	if !c.Header.Reseat && !c.parent.Saved && (c.Header.Opener() || !s.Record.Voted(c.parent.Hash)) {
+		return fmt.Errorf("%w: its parent is not saved", ErrOutOfOrder)
+	}
+	return nil
+}
+
+func (s *Signer) unfrozen(c *candidate) error {
+	if s.Frozen && !c.Header.Reseat && !s.Thaws(&c.Header) {
+		return s.errFrozen()
+	}
+	return nil
+}
+
+func (v *View) errFrozen() error {
+	var names []string
+	for _, admin := range v.Head.Roster.Authority().Admins {
+		if slices.Contains(v.Ledger.Convicted(), admin.Key) {
+			names = append(names, admin.Name)
+		}
+	}
+	slices.Sort(names)
+	return fmt.Errorf("%w: %s signed twice, and nothing else is logged until a thaw", ErrFrozen, strings.Join(names, ", "))
+}
+
+// settledAdmins is A5's wait. With the ledger's own checks it also gives A6.
+func (s *Signer) settledAdmins(c *candidate) error {
+	if !c.parent.Roster.Authority().IsAdmin(s.Self) {
+		return fmt.Errorf("%w: key %s", chain.ErrNotAdmin, s.Self.Short())
+	}
+	if !c.Header.Reseat && !s.Ledger.Accepted(c.Header.Admins) {
+		return fmt.Errorf("%w: a change of admins must be accepted before anything can follow it", ErrUnsealed)
+	}
+	return nil
+}
+
+// Duties returns the entries that an opener on parent must list for this admin
+// to sign it: its own later votes, and saved entries with changes left to land.
+func (s *Signer) Duties(parent *chain.Node) []chain.Entry {
+	var entries []chain.Entry
+	for _, b := range s.Record.Votes {
+		if Above(b.Entry.Header.Slot, parent.Header.Slot) && !b.Entry.Header.Reseat {
+			entries = append(entries, b.Entry)
+		}
+	}
+	return append(entries, s.Owed(parent)...)
+}
+
+// accountsForThePast is A3.
+func (s *Signer) accountsForThePast(c *candidate) error {
+	if !c.Header.Opener() {
+		return nil
+	}
+	for _, e := range s.Duties(c.parent) {
+		if !slices.Contains(c.Header.Lists, e.Header.Hash()) {
+			return fmt.Errorf("%w: it does not list the entry in slot %v", ErrUnaccounted, e.Header.Slot)
+		}
+	}
+	return nil
+}
+
+// dropsOnlyTheUnsaved is A4. Each admin answers for the entries that it voted
+// for or knows to be saved, which is enough, because any two quorums meet.
+func (s *Signer) dropsOnlyTheUnsaved(c *candidate) error {
+	if !c.Header.Opener() || c.Header.Recall {
+		return nil
+	}
+	for _, e := range s.Duties(s.Anchor(c.parent)) {
+		h, n := &e.Header, s.Ledger.Node(e.Header.Hash())
+		// R2 and R3 see to it that a reseat and its rivals are not both saved.
+		if s.Void(h) || s.Lost(h) || h.Reseat || c.Header.Reseat && n != nil && n.Roster != nil {
+			continue
+		}
+		changes, ids, err := s.Contents(e)
+		if err != nil {
+			return err
+		}
+		saved := n != nil && n.Saved
+		for i, id := range ids {
+			change := &changes[i]
+			// The entries that would tell a change's fate may be gone with the vouchers. R2 then judges it.
+			fate := s.Ledger.Fate(id, change.Base, c.parent.Hash)
+			kept := slices.Contains(c.ids, id) || fate == chain.Landed || fate == chain.Unknown && c.Header.Motion() && n != nil
+			// Denials by later admins prove nothing about a quorum of earlier ones.
+			denied := slices.Contains(c.Header.Drops, id) && h.Admins == c.Header.Admins
+			if !kept && (saved || (!denied && !change.OnlyRemoves())) {
+				return Undroppable(change)
+			}
+		}
+	}
+	return nil
+}
+
+// Undroppable returns the refusal of an opener that leaves a change out.
+func Undroppable(c *roster.Change) error {
+	return fmt.Errorf("%w: change %s is in the way, and may have been saved somewhere", ErrUndroppable, ID(c).Short())
+}
+
+// keepsOrder is the rest of A4: carried changes stand in their order, ahead of
+// new ones. An admin can judge that only by the listed entries that it holds.
+func (s *Signer) keepsOrder(c *candidate) error {
+	var known []chain.Entry
+	for _, hash := range c.Header.Lists {
+		if e, ok := s.entry(hash); ok {
+			known = append(known, e)
+		}
+	}
+	order, err := s.Ledger.CarryOrder(known)
+	if err != nil {
+		return err
+	}
+	want, got := lists.Among(order, c.ids), lists.Among(c.ids, order)
+	if len(known) == len(c.Header.Lists) {
+		got = c.ids[:len(want)]
+	}
+	if !slices.Equal(want, got) {
+		return fmt.Errorf("%w: it reorders the changes that it carries", ErrOutOfOrder)
+	}
+	return nil
+}
+
+// Outdated reports whether an opener omits or reorders entries that may only since have turned
+// out to be saved. Those who know that will not sign it, so its voters must not wait for them.
+func (s *Signer) Outdated(n *chain.Node) bool {
+	if !n.Header.Opener() || n.Header.Reseat {
+		return false
+	}
+	c, err := s.apply(n.Entry)
+	unlisted := func(e chain.Entry) bool { return !slices.Contains(n.Header.Lists, e.Header.Hash()) }
+	return err == nil && (s.keepsOrder(c) != nil || slices.ContainsFunc(s.Owed(c.parent), unlisted))
+}
+
+func (s *Signer) entry(hash wire.Hash) (chain.Entry, bool) {
+	if n := s.Ledger.Node(hash); n != nil {
+		return n.Entry, true
+	}
+	i := slices.IndexFunc(s.Record.Votes, func(b Ballot) bool { return b.Vote.Entry == hash })
+	if i < 0 {
+		return chain.Entry{}, false
+	}
+	return s.Record.Votes[i].Entry, true
+}
+
+// deniable returns the drops of an opener that this admin never voted for.
+func (s *Signer) deniable(c *candidate) ([]wire.Hash, error) {
+	drops := c.Header.Drops
+	for _, b := range s.Record.Votes {
+		if len(drops) == 0 {
+			break
+		}
+		_, ids, err := s.Contents(b.Entry)
+		if err != nil {
+			return nil, err
+		}
+		if b.Entry.Header.Motion() {
+			ids = nil
+		}
+		drops = lists.Without(drops, append(slices.Clip(ids), b.Vote.Entry))
+	}
+	return drops, nil
+}
