@@ -9,7 +9,7 @@ import (
 // An auditor who reads this package must have read all that decides on a signature.
 func TestImportsNeitherThePlannerNorTheOutsideWorld(t *testing.T) {
 	allowed := []string{
-		"cmp", "errors", "fmt", "iter", "maps", "slices", "strings", "sync",
+		"cmp", "errors", "fmt", "iter", "maps", "math", "slices", "strings", "sync",
 		"qmesh/internal/chain", "qmesh/internal/lists", "qmesh/internal/roster", "qmesh/internal/secret", "qmesh/internal/wire",
 	}
 	p, err := build.ImportDir(".", 0)
