@@ -4,8 +4,6 @@
 package names
 
 import (
-	"errors"
-	"net"
 	"net/netip"
 	"slices"
 	"strings"
@@ -24,6 +22,9 @@ const (
 	// ttl is short so that a removed name soon leaves caches. Its address is never reused.
 	ttl      = 5
 	maxQuery = 4096
+	// ednsSize is the largest query to invite. It fits the tunnel's default MTU.
+	ednsSize             = 1232
+	badVersion dns.RCode = 16
 )
 
 // Answer returns the reply to a query, or nil if it deserves none.
@@ -35,19 +36,45 @@ func Answer(v *view.View, query []byte) []byte {
 	}
 	reply := dns.Message{Header: dns.Header{ID: h.ID, Response: true, OpCode: h.OpCode, RecursionDesired: h.RecursionDesired}}
 	questions, err := p.AllQuestions()
+	opts := options(&p)
 	switch {
 	case h.OpCode != 0:
 		reply.RCode = dns.RCodeNotImplemented
-	case err != nil || len(questions) != 1:
+	case err != nil || len(questions) != 1 || len(opts) > 1:
 		reply.RCode = dns.RCodeFormatError
+	case len(opts) == 1 && ednsVersion(opts[0]) != 0:
+		reply.Questions, reply.RCode = questions, badVersion
 	default:
 		reply.Questions = questions
 		reply.Answers, reply.RCode = resolve(v, questions[0])
 		reply.Authoritative = reply.RCode != dns.RCodeRefused
 	}
+	if len(opts) > 0 {
+		opt := dns.Resource{Body: &dns.OPTResource{}}
+		_ = opt.Header.SetEDNS0(ednsSize, reply.RCode, opts[0].DNSSECAllowed()) // it never fails
+		reply.Additionals, reply.RCode = []dns.Resource{opt}, reply.RCode&0xf
+	}
 	packed, _ := reply.Pack() // nil for a name that parses and cannot be packed
 	return packed
 }
+
+// options returns the headers of a query's OPT records (RFC 6891), of which there should be one or none.
+func options(p *dns.Parser) (opts []dns.ResourceHeader) {
+	if p.SkipAllAnswers() != nil || p.SkipAllAuthorities() != nil {
+		return nil
+	}
+	for {
+		h, err := p.AdditionalHeader()
+		if err != nil || p.SkipAdditional() != nil {
+			return opts
+		}
+		if h.Type == dns.TypeOPT {
+			opts = append(opts, h)
+		}
+	}
+}
+
+func ednsVersion(opt dns.ResourceHeader) uint8 { return uint8(opt.TTL >> 16) }
 
 func resolve(v *view.View, q dns.Question) ([]dns.Resource, dns.RCode) {
 	self, admitted := v.Member(v.Self)
@@ -117,21 +144,4 @@ func reversed(labels []string) (netip.Addr, bool) {
 	}
 	address, err := netip.ParseAddr(labels[3] + "." + labels[2] + "." + labels[1] + "." + labels[0])
 	return address, err == nil
-}
-
-// Serve answers queries from this machine on c, until c is closed.
-func Serve(c net.PacketConn, current func() *view.View) {
-	buf := make([]byte, maxQuery)
-	for {
-		n, from, err := c.ReadFrom(buf)
-		if errors.Is(err, net.ErrClosed) {
-			return
-		}
-		if sender, ok := from.(*net.UDPAddr); err != nil || !ok || !sender.IP.IsLoopback() {
-			continue
-		}
-		if reply := Answer(current(), buf[:n]); reply != nil {
-			_, _ = c.WriteTo(reply, from) // the client asks again
-		}
-	}
 }

@@ -7,8 +7,8 @@ import (
 	"io"
 	"net"
 	"net/netip"
+	"syscall"
 
-	"qmesh/internal/names"
 	"qmesh/internal/policy"
 	"qmesh/internal/tunnel/proxy"
 )
@@ -39,8 +39,18 @@ func (t *Tunnel) Dial(ctx context.Context, proto, address string) (net.Conn, err
 	if err != nil {
 		return nil, fmt.Errorf("dial %.80q: %w", address, err)
 	}
-	return t.user.Dial(ctx, proto, netip.AddrPortFrom(target, port))
+	c, err := t.user.Dial(ctx, proto, netip.AddrPortFrom(target, port))
+	if errors.Is(err, syscall.ECONNREFUSED) {
+		pass := t.pass()
+		if refusal := pass.Opens(t.self(), target, policy.Service{Proto: policy.TCP, Port: port}); refusal != "" {
+			return nil, fmt.Errorf("dial %.80q: %w: %w; see 'qmesh why'", address, proxy.ErrForbidden, refusal)
+		}
+	}
+	return c, err
 }
+
+// pass judges by the view in force now.
+func (t *Tunnel) pass() policy.Pass { return t.policy.Begin(t.cfg.View(), t.cfg.Clock.Now()) }
 
 func (t *Tunnel) resolve(host string) (netip.Addr, error) {
 	v := t.cfg.View()
@@ -85,7 +95,7 @@ func dialOutside(proto, address string) proxy.Dialer {
 
 // relayToSubnet carries a flow that the gate has passed to a host behind this device.
 func (t *Tunnel) relayToSubnet(proto string, target netip.AddrPort, accept func() (net.Conn, error)) {
-	proxy.Relay(t.ctx, proto, accept, dialOutside(proto, target.String()))
+	t.relay.Carry(t.ctx, proto, accept, dialOutside(proto, target.String()))
 }
 
 // openPorts starts what the configuration asks to listen on.
@@ -119,11 +129,9 @@ func (t *Tunnel) openPorts() error {
 		public = appendIfPublic(public, "--socks5", l.Addr().String())
 	}
 	if t.cfg.DNS != "" {
-		c, err := net.ListenPacket("udp", onLoopback(t.cfg.DNS))
-		if err != nil {
+		if err := t.openResolver(onLoopback(t.cfg.DNS)); err != nil {
 			return fmt.Errorf("dns: %w", err)
 		}
-		t.run(c, func() { names.Serve(c, t.cfg.View) })
 	}
 	t.warn("ports", public)
 	return nil

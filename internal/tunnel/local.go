@@ -2,13 +2,13 @@ package tunnel
 
 import (
 	"net/netip"
+	"runtime"
 
 	"golang.zx2c4.com/wireguard/device"
 	"gvisor.dev/gvisor/pkg/tcpip"
 	"gvisor.dev/gvisor/pkg/tcpip/checksum"
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
-	"qmesh/internal/names"
 	"qmesh/internal/policy"
 	"qmesh/internal/view"
 	"qmesh/internal/wire"
@@ -54,29 +54,67 @@ func newReply(request header.IPv4, size int) (buf, body []byte, sum uint16) {
 
 // refuseLocal disposes of a packet from this device's stack that cannot leave.
 func (t *Tunnel) refuseLocal(v *view.View, packet []byte, refusal wire.Refusal) {
-	var reply []byte
+	// The kernel's IPv6 chatter on every new interface is not worth counting.
+	if header.IPVersion(packet) == header.IPv6Version || refusal == policy.ErrNotMember && t.serveNames(v, packet) {
+		return
+	}
+	t.counts.drop(refusal, 1)
+	if reply := t.rejection(v, packet, refusal); reply != nil {
+		t.deliver(reply)
+	}
+}
+
+// deliver gives this device's stack a packet that lies behind headroom.
+func (t *Tunnel) deliver(buf []byte) {
+	_, _ = t.stack.Write([][]byte{buf}, headroom) // as good as lost on the way
+}
+
+// rejection returns the packet that makes the sender fail at once, and not hang, or nil.
+func (t *Tunnel) rejection(v *view.View, packet []byte, refusal wire.Refusal) []byte {
 	switch refusal {
-	case policy.ErrNotMember:
-		reply = answerQuery(v, packet)
-	case policy.ErrEnded, policy.ErrNoRule:
-		reply = reset(packet, refusal)
-	case wire.ErrBarred, policy.ErrNoGateway:
-		if t.cfg.Userspace { // on TUN, where others watch, nothing may seem to come from a removed device
-			reply = reset(packet, refusal)
+	case wire.ErrMalformed, policy.ErrSpoofed, policy.ErrUnrelated, ErrLoop:
+		return nil
+	case policy.ErrLapsed:
+		if !v.Settled(t.cfg.Clock.Now()) { // the lease may be a moment away, and the sender tries again
+			return nil
 		}
 	}
-	// The kernel's IPv6 chatter on every new interface is not worth counting.
-	if (refusal != policy.ErrNotMember || reply == nil) && header.IPVersion(packet) != header.IPv6Version {
-		t.counts.drop(refusal, 1)
+	// Only Linux fails a connection on an ICMP error. There it is the better answer, because
+	// others watch the interface, and nothing may seem to come from a device that is cut off.
+	heedsICMP := !t.cfg.Userspace && runtime.GOOS == "linux"
+	byRule := refusal == policy.ErrEnded || refusal == policy.ErrNoRule
+	if header.IPv4(packet).Protocol() == policy.TCP && (byRule || !heedsICMP) {
+		return reset(packet, refusal)
 	}
-	if reply != nil {
-		_, _ = t.stack.Write([][]byte{reply}, headroom) // as good as lost on the way
+	return prohibition(v, packet)
+}
+
+// prohibition returns an ICMP error from the mesh's own address on this device, the resolver's.
+// An established TCP connection ignores it, and so outlives a short lapse.
+func prohibition(v *view.View, packet []byte) []byte {
+	h := header.IPv4(packet)
+	self, ok := v.Roster.Member(v.Self)
+	if !ok || h.FragmentOffset() != 0 || !ip(h.DestinationAddress()).IsGlobalUnicast() {
+		return nil
 	}
+	if body, ok := payload(packet, policy.ICMP, 1); ok && header.ICMPv4(body).Type() != header.ICMPv4Echo {
+		return nil
+	}
+	quoted := packet[:min(len(packet), header.IPv4MinimumSize+header.TCPMinimumSize)]
+	from := tcpip.AddrFrom4(policy.PoolOf(v.Roster, self).Resolver().As4())
+	buf, body := newPacket(from, h.SourceAddress(), policy.ICMP, header.ICMPv4MinimumSize+len(quoted))
+	message := header.ICMPv4(body)
+	message.SetType(header.ICMPv4DstUnreachable)
+	message.SetCode(header.ICMPv4AdminProhibited)
+	copy(message.Payload(), quoted)
+	message.SetChecksum(^checksum.Checksum(message, 0))
+	return buf
 }
 
 // reset returns the RST that ends a forbidden TCP connection at once, so that
 // the program does not hang. A stray segment of an unknown flow gets none: after
-// a restart its connection lives on, once the end that opened it speaks.
+// a restart its connection lives on, once the end that opened it speaks. Nor does
+// an open connection during a lapse, which a renewal revives.
 func reset(packet []byte, refusal wire.Refusal) []byte {
 	body, ok := payload(packet, policy.TCP, header.TCPMinimumSize)
 	if !ok {
@@ -89,7 +127,7 @@ func reset(packet []byte, refusal wire.Refusal) []byte {
 		return nil
 	case !flags.Contains(header.TCPFlagAck):
 		fields.Flags, fields.AckNum = header.TCPFlagRst|header.TCPFlagAck, segment.SequenceNumber()+1
-	case refusal == policy.ErrNoRule:
+	case refusal == policy.ErrNoRule, refusal == policy.ErrLapsed:
 		return nil
 	default:
 		fields.Flags, fields.SeqNum = header.TCPFlagRst, segment.AckNumber()
@@ -103,13 +141,13 @@ func reset(packet []byte, refusal wire.Refusal) []byte {
 // speak, and so draw a reset. Otherwise a program that is waiting to read would
 // hang. Any stack answers a segment that is out of sequence.
 func (t *Tunnel) endConnections() {
-	pass := t.policy.Begin(t.cfg.View(), t.cfg.Clock.Now())
+	pass := t.pass()
 	for _, c := range pass.Ended() {
 		src, dst := tcpip.AddrFrom4(c.Remote.Addr().As4()), tcpip.AddrFrom4(c.Local.Addr().As4())
 		buf, segment := newPacket(src, dst, policy.TCP, header.TCPMinimumSize)
 		sealTCP(segment, header.PseudoHeaderChecksum(header.TCPProtocolNumber, src, dst, header.TCPMinimumSize),
 			header.TCPFields{SrcPort: c.Remote.Port(), DstPort: c.Local.Port(), Flags: header.TCPFlagAck})
-		_, _ = t.stack.Write([][]byte{buf}, headroom) // as good as lost on the way
+		t.deliver(buf)
 	}
 }
 
@@ -117,28 +155,4 @@ func sealTCP(segment header.TCP, sum uint16, fields header.TCPFields) {
 	fields.DataOffset = header.TCPMinimumSize
 	segment.Encode(&fields)
 	segment.SetChecksum(^checksum.Checksum(segment, sum))
-}
-
-// answerQuery answers a DNS query from this device to the resolver's address.
-// No socket listens there, so nothing outside the device can ask.
-func answerQuery(v *view.View, packet []byte) []byte {
-	body, ok := payload(packet, policy.UDP, header.UDPMinimumSize)
-	self, admitted := v.Member(v.Self)
-	if !ok || !admitted {
-		return nil
-	}
-	h, query := header.IPv4(packet), header.UDP(body)
-	if query.DestinationPort() != names.Port || ip(h.SourceAddress()) != self.Addr ||
-		ip(h.DestinationAddress()) != policy.PoolOf(v.Roster, self).Resolver() {
-		return nil
-	}
-	answer := names.Answer(v, query.Payload())
-	if answer == nil {
-		return nil
-	}
-	buf, reply, sum := newReply(h, header.UDPMinimumSize+len(answer))
-	header.UDP(reply).Encode(&header.UDPFields{SrcPort: names.Port, DstPort: query.SourcePort(), Length: uint16(len(reply))})
-	copy(reply[header.UDPMinimumSize:], answer)
-	header.UDP(reply).SetChecksum(^checksum.Checksum(reply, sum))
-	return buf
 }

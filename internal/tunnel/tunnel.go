@@ -26,6 +26,7 @@ import (
 	"qmesh/internal/path"
 	"qmesh/internal/policy"
 	"qmesh/internal/tunnel/osnet"
+	"qmesh/internal/tunnel/proxy"
 	"qmesh/internal/tunnel/usernet"
 	"qmesh/internal/view"
 	"qmesh/internal/wire"
@@ -98,6 +99,10 @@ type Tunnel struct {
 	lag               lag
 	pings             pingTable
 	counts            counters
+	relay             proxy.Relay
+	resolver          resolver
+	// shrunk is signalled when a device may have been removed.
+	shrunk chan struct{}
 
 	// What the control goroutine waits for.
 	changed chan struct{}
@@ -137,7 +142,7 @@ func open(cfg Config, openStack func(*Tunnel) error) (*Tunnel, error) {
 		cfg: cfg, start: time.Now(), policy: policy.NewGate(),
 		changed: make(chan struct{}, 1), wanted: make(chan *peer, queuedControl), keepalives: make(chan *peer),
 		replies: make(chan *letter, queuedControl), initiations: make(chan *letter, queuedControl), checks: make(chan *letter, queuedControl),
-		warnings: map[string][]string{},
+		warnings: map[string][]string{}, shrunk: make(chan struct{}, 1),
 	}
 	t.peers.byKey, t.peers.byIndex, t.peers.waiting = map[wire.Key]*peer{}, map[uint32]*peer{}, map[*peer]struct{}{}
 	if err := openStack(t); err != nil {
@@ -152,6 +157,7 @@ func open(cfg Config, openStack func(*Tunnel) error) (*Tunnel, error) {
 	}
 	cfg.Mux.Handle(path.Tunnel, t.receiveLetter)
 	t.running.Go(t.control)
+	t.running.Go(t.evict)
 	t.ViewChanged()
 	return t, nil
 }
@@ -192,7 +198,10 @@ func (t *Tunnel) startWireGuard() error {
 }
 
 // ViewChanged prompts the housekeeping that follows a new view. It never blocks.
-func (t *Tunnel) ViewChanged() { signal(t.changed) }
+func (t *Tunnel) ViewChanged() {
+	signal(t.changed)
+	signal(t.shrunk)
+}
 
 func signal(c chan<- struct{}) {
 	select {
@@ -207,6 +216,7 @@ func (t *Tunnel) Close() error {
 	t.closing.Do(func() {
 		t.cancel(nil)
 		t.running.Wait()
+		t.resolver.close()
 		t.wg.Close()
 	})
 	if err := context.Cause(t.ctx); !errors.Is(err, context.Canceled) {

@@ -12,22 +12,14 @@ import (
 )
 
 const (
-	// MaxSenders bounds the UDP flows of one port. A new sender displaces the quietest.
-	MaxSenders  = 1024
 	maxDatagram = 1 << 16
 	flowIdle    = 3 * time.Minute
 )
 
-type flow struct {
-	far  net.Conn
-	used time.Time
-}
-
 // Datagrams carries each sender's datagrams, and the replies, until ctx ends and c is closed.
 func Datagrams(ctx context.Context, c net.PacketConn, dial Dialer, log *slog.Logger) {
 	var (
-		mu      sync.Mutex
-		flows   = map[string]*flow{}
+		flows   flowTable
 		running sync.WaitGroup
 	)
 	defer running.Wait()
@@ -39,47 +31,26 @@ func Datagrams(ctx context.Context, c net.PacketConn, dial Dialer, log *slog.Log
 		} else if err != nil {
 			continue
 		}
-		name := sender.String()
-		mu.Lock()
-		f := flows[name]
-		mu.Unlock()
+		key := flowKey{from: addrPort(sender)}
+		f := flows.find(key)
 		if f == nil {
 			far, err := dial.within(ctx)
 			if err != nil {
 				log.Warn("cannot carry a datagram", "port", c.LocalAddr(), "error", err)
 				continue
 			}
-			f = &flow{far: far}
-			mu.Lock()
-			displace(flows)
-			flows[name] = f
-			mu.Unlock()
+			f = flows.add(key, far)
 			running.Go(func() {
-				copyDatagrams(ctx, far, func(reply []byte) { _, _ = c.WriteTo(reply, sender) })
-				mu.Lock()
-				defer mu.Unlock()
-				if flows[name] == f {
-					delete(flows, name)
-				}
+				defer flows.remove(f)
+				copyDatagrams(ctx, far, func(reply []byte) {
+					f.touch()
+					_, _ = c.WriteTo(reply, sender)
+				})
 			})
 		}
-		f.used = time.Now()
+		f.touch()
 		send(f.far, buf[:n])
 	}
-}
-
-func displace(flows map[string]*flow) {
-	if len(flows) < MaxSenders {
-		return
-	}
-	var quietest string
-	for name, f := range flows {
-		if quietest == "" || f.used.Before(flows[quietest].used) {
-			quietest = name
-		}
-	}
-	flows[quietest].far.Close()
-	delete(flows, quietest)
 }
 
 // send keeps a flow alive, and like UDP itself drops what it cannot deliver.
@@ -93,14 +64,18 @@ func over(err error) bool {
 	return errors.Is(err, net.ErrClosed) || errors.Is(err, io.EOF) || os.IsTimeout(err)
 }
 
+// buffers spares a flow of one query the cost of clearing 64 KiB.
+var buffers = sync.Pool{New: func() any { return new([maxDatagram]byte) }}
+
 // copyDatagrams reads from until it has been idle too long, and closes it.
 func copyDatagrams(ctx context.Context, from net.Conn, deliver func([]byte)) {
 	defer from.Close()
 	defer context.AfterFunc(ctx, func() { from.Close() })()
-	buf := make([]byte, maxDatagram)
+	buf := buffers.Get().(*[maxDatagram]byte)
+	defer buffers.Put(buf)
 	for {
 		_ = from.SetReadDeadline(time.Now().Add(flowIdle)) // Read meets the same failure
-		n, err := from.Read(buf)
+		n, err := from.Read(buf[:])
 		if over(err) {
 			return
 		} else if err == nil {
@@ -109,10 +84,19 @@ func copyDatagrams(ctx context.Context, from net.Conn, deliver func([]byte)) {
 	}
 }
 
-func spliceDatagrams(ctx context.Context, a, b net.Conn) {
+// splice copies both ways until the flow falls idle or is displaced.
+func (t *flowTable) splice(ctx context.Context, near, far net.Conn) {
+	f := t.add(flowKey{addrPort(near.RemoteAddr()), addrPort(near.LocalAddr())}, far)
+	defer t.remove(f)
+	to := func(c net.Conn) func([]byte) {
+		return func(datagram []byte) {
+			f.touch()
+			send(c, datagram)
+		}
+	}
 	var copying sync.WaitGroup
-	copying.Go(func() { copyDatagrams(ctx, a, func(datagram []byte) { send(b, datagram) }) })
-	copyDatagrams(ctx, b, func(datagram []byte) { send(a, datagram) })
-	a.Close()
+	copying.Go(func() { copyDatagrams(ctx, near, to(far)) })
+	copyDatagrams(ctx, far, to(near))
+	near.Close()
 	copying.Wait()
 }

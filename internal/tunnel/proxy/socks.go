@@ -10,6 +10,7 @@ import (
 	"net/netip"
 	"slices"
 	"strconv"
+	"syscall"
 	"time"
 )
 
@@ -19,7 +20,8 @@ const (
 	methodNone, methodUnacceptable              = 0, 0xff
 	commandConnect                              = 1
 	addressIPv4, addressName, addressIPv6       = 1, 3, 4
-	replyOK, replyUnreachable                   = 0, 4
+	replyOK, replyNotAllowed                    = 0, 2
+	replyUnreachable, replyRefused              = 4, 5
 	replyBadCommand, replyBadAddress      uint8 = 7, 8
 )
 
@@ -29,7 +31,7 @@ var errSocks = errors.New("not a SOCKS5 CONNECT request without authentication")
 
 // Socks5 serves CONNECT requests until ctx ends and l is closed.
 func Socks5(ctx context.Context, l net.Listener, dial func(ctx context.Context, proto, address string) (net.Conn, error), log *slog.Logger) {
-	acceptAll(ctx, l, func(near net.Conn) {
+	AcceptAll(ctx, l, func(near net.Conn) {
 		_ = near.SetReadDeadline(time.Now().Add(greetingTimeout)) // Read meets the same failure
 		address, err := readRequest(near)
 		if err != nil {
@@ -39,12 +41,25 @@ func Socks5(ctx context.Context, l net.Listener, dial func(ctx context.Context, 
 		far, err := Dialer(func(ctx context.Context) (net.Conn, error) { return dial(ctx, "tcp", address) }).within(ctx)
 		if err != nil {
 			log.Warn("cannot carry a SOCKS connection", "error", err)
-			reply(near, replyUnreachable)
+			reply(near, replyFor(err))
 			return
 		}
 		reply(near, replyOK)
 		splice(ctx, near, far)
 	})
+}
+
+// ErrForbidden marks a dial that the rules or a lapsed lease refused, and not the other end.
+var ErrForbidden = errors.New("refused by this device")
+
+func replyFor(err error) uint8 {
+	switch {
+	case errors.Is(err, ErrForbidden):
+		return replyNotAllowed
+	case errors.Is(err, syscall.ECONNREFUSED):
+		return replyRefused
+	}
+	return replyUnreachable
 }
 
 func reply(w io.Writer, code uint8) {

@@ -29,7 +29,7 @@ func (d Dialer) within(ctx context.Context) (net.Conn, error) {
 
 // Streams carries each connection to l until ctx ends and l is closed.
 func Streams(ctx context.Context, l net.Listener, dial Dialer, log *slog.Logger) {
-	acceptAll(ctx, l, func(near net.Conn) {
+	AcceptAll(ctx, l, func(near net.Conn) {
 		far, err := dial.within(ctx)
 		if err != nil {
 			log.Warn("cannot carry a connection", "port", l.Addr(), "error", err)
@@ -40,8 +40,11 @@ func Streams(ctx context.Context, l net.Listener, dial Dialer, log *slog.Logger)
 	})
 }
 
-// Relay carries one flow, which it accepts only if it can open the far side.
-func Relay(ctx context.Context, proto string, accept func() (net.Conn, error), dial Dialer) {
+// A Relay carries flows to hosts behind this device.
+type Relay struct{ datagrams flowTable }
+
+// Carry carries one flow, which it accepts only if it can open the far side.
+func (r *Relay) Carry(ctx context.Context, proto string, accept func() (net.Conn, error), dial Dialer) {
 	far, err := dial.within(ctx)
 	if err != nil {
 		return
@@ -52,13 +55,14 @@ func Relay(ctx context.Context, proto string, accept func() (net.Conn, error), d
 		return
 	}
 	if proto == "udp" {
-		spliceDatagrams(ctx, near, far)
+		r.datagrams.splice(ctx, near, far)
 	} else {
 		splice(ctx, near, far)
 	}
 }
 
-func acceptAll(ctx context.Context, l net.Listener, handle func(net.Conn)) {
+// AcceptAll handles each connection to l, and closes it, until ctx ends and l is closed.
+func AcceptAll(ctx context.Context, l net.Listener, handle func(net.Conn)) {
 	var running sync.WaitGroup
 	defer running.Wait()
 	slots := make(chan struct{}, MaxConnections)
@@ -91,6 +95,11 @@ func splice(ctx context.Context, a, b net.Conn) {
 		abort(b)
 	}
 	defer context.AfterFunc(ctx, fail)()
+	for _, c := range []net.Conn{a, b} {
+		if meshed, ok := c.(interface{ Evicted() context.Context }); ok {
+			defer context.AfterFunc(meshed.Evicted(), fail)()
+		}
+	}
 	var copying sync.WaitGroup
 	for _, way := range [][2]net.Conn{{a, b}, {b, a}} {
 		copying.Go(func() {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"sync"
 
 	"gvisor.dev/gvisor/pkg/tcpip/adapters/gonet"
 	"gvisor.dev/gvisor/pkg/tcpip/stack"
@@ -12,20 +13,21 @@ import (
 	"gvisor.dev/gvisor/pkg/waiter"
 )
 
-// maxRelayed bounds the TCP connections being opened to subnet hosts, and the UDP flows to them.
-const maxRelayed = 1024
+// maxOpening bounds the TCP connections being opened to subnet hosts, and the UDP flows
+// that Relay has been given and has not accepted. Relay bounds those that it has.
+const maxOpening = 1024
 
 // newSubnetLayer returns a stack that ends every flow, whatever its address, and hands it to Relay.
 func (s *Stack) newSubnetLayer() *layer {
 	l := s.newLayer()
 	must(l.SetPromiscuousMode(nic, true))
 	must(l.SetSpoofing(nic, true))
-	l.SetTransportProtocolHandler(tcp.ProtocolNumber, tcp.NewForwarder(l.Stack, 0, maxRelayed, func(r *tcp.ForwarderRequest) { s.relayTCP(l, r) }).HandlePacket)
-	flows := make(chan struct{}, maxRelayed)
+	l.SetTransportProtocolHandler(tcp.ProtocolNumber, tcp.NewForwarder(l.Stack, 0, maxOpening, func(r *tcp.ForwarderRequest) { s.relayTCP(l, r) }).HandlePacket)
+	opening := make(chan struct{}, maxOpening)
 	l.SetTransportProtocolHandler(udp.ProtocolNumber, udp.NewForwarder(l.Stack, func(r *udp.ForwarderRequest) {
 		select {
-		case flows <- struct{}{}:
-			s.relayUDP(r, func() { <-flows })
+		case opening <- struct{}{}:
+			s.relayUDP(r, sync.OnceFunc(func() { <-opening }))
 		default:
 		}
 	}).HandlePacket)
@@ -54,17 +56,20 @@ func (s *Stack) relayTCP(l *layer, r *tcp.ForwarderRequest) {
 	}
 }
 
-func (s *Stack) relayUDP(r *udp.ForwarderRequest, done func()) {
+func (s *Stack) relayUDP(r *udp.ForwarderRequest, opened func()) {
 	var queue waiter.Queue
 	endpoint, err := r.CreateEndpoint(&queue)
 	if err != nil {
-		done()
+		opened()
 		return
 	}
 	c, to := gonet.NewUDPConn(&queue, endpoint), target(r.ID())
 	go func() {
-		defer done()
+		defer opened()
 		defer c.Close()
-		s.cfg.Relay("udp", to, func() (net.Conn, error) { return c, nil })
+		s.cfg.Relay("udp", to, func() (net.Conn, error) {
+			opened()
+			return c, nil
+		})
 	}()
 }

@@ -23,7 +23,7 @@ const (
 	backlog    = 1024
 	leastShare = 128 << 10
 	bulkWrite  = 8 << 10
-	// Keepalives end a silent connection whose peer was removed or has gone.
+	// Keepalives end a silent connection whose peer has gone.
 	keepaliveIdle = 10 * time.Minute
 )
 
@@ -32,22 +32,32 @@ type conn struct {
 	*gonet.TCPConn
 	endpoint tcpip.Endpoint
 	queue    *waiter.Queue
-	writers  *census
+	layer    *layer
 	// wrote is the census period of its last Write.
-	wrote *int64
+	wrote   *int64
+	evicted context.Context
 }
 
 func (l *layer) newConn(queue *waiter.Queue, endpoint tcpip.Endpoint) conn {
 	endpoint.SocketOptions().SetKeepAlive(true)
 	_ = endpoint.SetSockOpt(new(tcpip.KeepaliveIdleOption(keepaliveIdle))) // TCP accepts any value
-	return conn{gonet.NewTCPConn(queue, endpoint), endpoint, queue, &l.writers, new(int64)}
+	return conn{gonet.NewTCPConn(queue, endpoint), endpoint, queue, l, new(int64), l.open.add(endpoint)}
+}
+
+// Evicted ends with Stack.Evict, so that whoever copies from c can stop even while blocked on its other side.
+func (c conn) Evicted() context.Context { return c.evicted }
+
+func (c conn) Close() error {
+	c.layer.open.remove(c.endpoint)
+	return c.TCPConn.Close()
 }
 
 // Read never takes a reset for the end of the stream. gVisor reports a reset only once, perhaps to Write.
 func (c conn) Read(b []byte) (int, error) {
 	n, err := c.TCPConn.Read(b)
-	if errors.Is(err, io.EOF) && tcp.EndpointState(c.endpoint.State()) == tcp.StateError {
-		err = &net.OpError{Op: "read", Net: "tcp", Err: syscall.ECONNRESET}
+	cutShort := errors.Is(err, io.EOF) && tcp.EndpointState(c.endpoint.State()) == tcp.StateError
+	if cutShort || c.evicted.Err() != nil {
+		n, err = 0, &net.OpError{Op: "read", Net: "tcp", Err: syscall.ECONNRESET}
 	}
 	return n, err
 }
@@ -77,7 +87,7 @@ func (c *census) count(seen *int64) int64 {
 // half the buffer is free, which on a slow link looks like a stall.
 func (c conn) Write(b []byte) (int, error) {
 	if len(b) >= bulkWrite {
-		c.endpoint.SocketOptions().SetSendBufferSize(max(tcpBuffer/c.writers.count(c.wrote), leastShare), false)
+		c.endpoint.SocketOptions().SetSendBufferSize(max(tcpBuffer/c.layer.writers.count(c.wrote), leastShare), false)
 	}
 	var done atomic.Bool
 	var nudge func()
@@ -99,7 +109,11 @@ func (c conn) SetLinger(seconds int) error {
 }
 
 func failure(op string, address netip.AddrPort, err tcpip.Error) error {
-	return &net.OpError{Op: op, Net: "tcp", Addr: net.TCPAddrFromAddrPort(address), Err: errors.New(err.String())}
+	cause := errors.New(err.String())
+	if _, refused := err.(*tcpip.ErrConnectionRefused); refused {
+		cause = syscall.ECONNREFUSED
+	}
+	return &net.OpError{Op: op, Net: "tcp", Addr: net.TCPAddrFromAddrPort(address), Err: cause}
 }
 
 func full(a netip.AddrPort) tcpip.FullAddress {

@@ -68,6 +68,7 @@ type layer struct {
 	*stack.Stack
 	link    *channel.Endpoint
 	writers census
+	open    register
 }
 
 // New returns a stack.

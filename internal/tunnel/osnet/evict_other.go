@@ -1,0 +1,8 @@
+//go:build !linux
+
+package osnet
+
+import "net/netip"
+
+// Evict does nothing here. A connection to an address that is gone is reset when it next sends.
+func Evict(netip.Addr, func(remote netip.Addr) bool) error { return nil }
