@@ -137,6 +137,8 @@ func TestMistakesAreNamed(t *testing.T) {
 
 func TestShippedScenariosPlanAndShareEvenly(t *testing.T) {
 	files, _ := filepath.Glob("../../../scenarios/*.yaml")
+	reach, _ := filepath.Glob("../../../scenarios/reach/*.yaml")
+	files = append(files, reach...)
 	if len(files) == 0 {
 		t.Fatal("no scenarios")
 	}
