@@ -1,0 +1,244 @@
+package reach
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"qmesh/internal/roster"
+	"qmesh/internal/sim/simnet"
+	"qmesh/internal/wire"
+)
+
+// A Size is a range of organisations.
+type Size string
+
+// The sizes.
+const (
+	Small  Size = "small"  // 4 to 16 sites of up to 9 devices
+	Medium Size = "medium" // 17 to 60 sites of up to 9
+	Wide   Size = "wide"   // 140 sites of up to 7
+	CoOp   Size = "co-op"  // 140 sites of 28 to 112, which makes about 9,800
+)
+
+// Sizes lists them, the smallest first.
+var Sizes = []Size{Small, Medium, Wide, CoOp}
+
+func drawSize(r *rand.Rand, given Size) Size {
+	switch n := r.IntN(1000); {
+	case given != "":
+		return given
+	case n < 750:
+		return Small
+	case n < 950:
+		return Medium
+	case n < 999:
+		return Wide
+	}
+	return CoOp
+}
+
+// A shape says what to lay out.
+type shape struct {
+	sites, fewest, most int
+	// reachable is how many gateways advertise an address, and on443 how many of those offer that port too.
+	reachable, on443 int
+	// lone is how many laptops are away from any site.
+	lone int
+	// These are shares: of sites with no UDP, of sites with a tethered laptop, and of devices that carry traffic.
+	walled, tethered, busy float64
+}
+
+func (w *world) drawShape() shape {
+	r := w.random
+	s := shape{sites: 140, fewest: 28, most: 112}
+	switch w.Result.Size {
+	case Small:
+		s = shape{sites: between(r, 4, 16), fewest: 1, most: 9}
+	case Medium:
+		s = shape{sites: between(r, 17, 60), fewest: 1, most: 9}
+	case Wide:
+		s.fewest, s.most = 1, 7
+	}
+	// The manual asks for at least four reachable vouchers, and one in ten.
+	s.reachable = max(4, int(float64(s.sites)*oneOf(r, 0.1, 0.1, 0.25, 0.5, 1)))
+	s.on443, s.lone = between(r, 1, 4), r.IntN(2+s.sites/5)
+	s.walled, s.tethered, s.busy = oneOf(r, 0, 0.1, 0.3), oneOf(r, 0, 0, 0.15), oneOf(r, 0, 0.1, 0.3)
+	return s
+}
+
+const ms = time.Millisecond
+
+// The uplinks that sites have. The first three can have a reachable gateway.
+var uplinks = []simnet.Uplink{
+	{Delay: 10 * ms, Jitter: 3 * ms, Loss: 0.001, Up: 100e6, Down: 100e6},
+	{Delay: 25 * ms, Jitter: 5 * ms, Loss: 0.01, Up: 10e6, Down: 50e6, Queue: 200 * ms, NAT: simnet.Easy},
+	{Delay: 25 * ms, Jitter: 5 * ms, Loss: 0.01, Up: 4e6, Down: 20e6, Queue: 200 * ms, NAT: simnet.Hard},
+	{Delay: 25 * ms, Jitter: 10 * ms, Loss: 0.01, Up: 1e6, Down: 8e6, Queue: 400 * ms, NAT: simnet.Easy},
+	{Delay: 30 * ms, Jitter: 10 * ms, Loss: 0.01, Up: 1e6, Down: 8e6, Queue: 400 * ms, NAT: simnet.Easy, NATTimeout: 20 * time.Second},
+	mobile,
+	mobile,
+}
+
+var (
+	mobile    = simnet.Uplink{Delay: 45 * ms, Jitter: 20 * ms, Loss: 0.02, Burst: 100 * ms, Up: 2e6, Down: 10e6, Queue: 400 * ms, NAT: simnet.Hard}
+	satellite = simnet.Uplink{Delay: 295 * ms, Jitter: 20 * ms, Loss: 0.01, Burst: 200 * ms, Up: 1e6, Down: 10e6, Queue: 600 * ms, NAT: simnet.Easy}
+)
+
+// A site is a LAN and the devices that are on it at the start, any gateway first.
+type site struct {
+	*simnet.Site
+	name string
+	// altered is true while a fault has changed its uplink.
+	altered bool
+	seats   []*Seat
+}
+
+func (s *site) String() string { return s.name }
+
+// reachable reports whether the site has a gateway that advertises an address.
+func (s *site) reachable() bool { return len(s.seats[0].Advertise) > 0 }
+
+type layout struct {
+	sites []*site
+	seats []*Seat
+	// doors holds the vouchers that advertise an address.
+	doors  []*Seat
+	roster *roster.Roster
+	// stolen holds the keys that the orders remove. They run nowhere.
+	stolen []wire.Key
+}
+
+func (w *world) layOut(s shape) {
+	for i := range s.sites {
+		u := oneOf(w.random, uplinks[3:]...)
+		switch {
+		case i < s.reachable:
+			u = oneOf(w.random, uplinks[:3]...)
+		case w.chance(s.walled):
+			u.NoUDP, u.OnlyPort = true, oneOf[uint16](w.random, 0, 443)
+		case w.chance(0.05):
+			u = satellite
+		}
+		at := w.addSite(fmt.Sprint("s", i), u)
+		gateway := w.addSeat(at, at.name+"-gateway")
+		gateway.Voucher = true
+		if i < s.reachable {
+			w.advertise(gateway, i < s.on443)
+		}
+		for j := range between(w.random, s.fewest, s.most) - 1 {
+			w.addSeat(at, fmt.Sprint(at.name, "-", j+1))
+		}
+		if len(at.seats) > 1 && w.chance(s.tethered) {
+			w.tether(oneOf(w.random, at.seats[1:]...))
+		}
+	}
+	for i := range s.lone {
+		at := w.addSite(fmt.Sprint("away", i), oneOf(w.random, uplinks[3:]...))
+		w.addSeat(at, at.name+"-1")
+	}
+	w.Sites, w.Devices = s.sites, len(w.seats)
+	w.enrol()
+	w.connect(s.busy)
+	for _, at := range w.sites {
+		w.trace("%s: %d devices, advertises %v, %+v", at, len(at.seats), at.seats[0].Advertise, at.Uplink())
+	}
+}
+
+func (w *world) addSite(name string, u simnet.Uplink) *site {
+	w.sites = append(w.sites, &site{Site: w.net.AddSite(u), name: name})
+	return w.sites[len(w.sites)-1]
+}
+
+func (w *world) addSeat(at *site, name string) *Seat {
+	s := &Seat{Name: name, Key: w.key(name), Host: at.AddHost(), Net: w.net, world: w, home: at}
+	w.seats, at.seats = append(w.seats, s), append(at.seats, s)
+	return s
+}
+
+func (w *world) key(name string) wire.Key {
+	if w.Design.Key != nil {
+		return w.Design.Key(name)
+	}
+	return sha256.Sum256(fmt.Append(nil, w.Seed, name))
+}
+
+func (w *world) advertise(gateway *Seat, on443 bool) {
+	gateway.Host.Forward()
+	gateway.Advertise = []string{gateway.Host.Endpoint(simnet.Port).String()}
+	if on443 {
+		gateway.Host.Listen(443)
+		gateway.Advertise = append(gateway.Advertise, "tcp://"+gateway.Host.Endpoint(443).String())
+	}
+	w.doors = append(w.doors, gateway)
+}
+
+// tether sends a laptop's traffic through a phone.
+func (w *world) tether(laptop *Seat) {
+	u := mobile
+	u.Subnet = 1
+	laptop.Host.Tether(w.net.AddSite(u))
+	w.trace("%s is tethered", laptop)
+}
+
+// contacts is how many vouchers an invitation names.
+const contacts = 4
+
+// enrol makes the membership and the invitations. A site that has only port 443 is invited by a voucher that offers it.
+func (w *world) enrol() {
+	genesis := roster.Change{AddAdmins: []roster.Admin{{Key: w.key("admin"), Name: "admin"}}, Lease: roster.DefaultLease}
+	member := func(name, network string) wire.Key {
+		key := w.key(name)
+		genesis.Add = append(genesis.Add, roster.Member{Key: key, Tunnel: sha256.Sum256(key[:]), Name: name, Networks: []string{network}})
+		return key
+	}
+	for i, at := range w.sites {
+		invitation := some(w.random, w.doors, contacts, nil)
+		if at.Uplink().OnlyPort != 0 && !slices.Contains(invitation, w.doors[0]) {
+			invitation[0] = w.doors[0]
+		}
+		for _, s := range at.seats {
+			s.Contacts = slices.DeleteFunc(slices.Clone(invitation), func(o *Seat) bool { return o == s })
+			member(s.Name, w.sites[i%w.Sites].name)
+			if s.Voucher {
+				genesis.AddVouchers = append(genesis.AddVouchers, s.Key)
+			}
+		}
+	}
+	for i := range maxOrders {
+		w.stolen = append(w.stolen, member(fmt.Sprint("stolen-", i), w.sites[w.random.IntN(w.Sites)].name))
+	}
+	var problems []error
+	if w.roster, problems = roster.Empty().Apply(genesis); errors.Join(problems...) != nil {
+		panic(errors.Join(problems...))
+	}
+}
+
+// connect gives a share of the devices a peer to exchange tunnel packets with. One in five is at another site.
+func (w *world) connect(share float64) {
+	for _, s := range w.seats {
+		if !w.chance(share) {
+			continue
+		}
+		if s.peer = oneOf(w.random, s.home.seats...); s.peer == s || w.chance(0.2) {
+			s.peer = oneOf(w.random, w.seats...)
+		}
+	}
+}
+
+// boot starts the gateways in the first 2 s, and the rest in the 8 s after.
+func (w *world) boot() {
+	for _, s := range w.seats {
+		at := between(w.random, 2*time.Second, 10*time.Second)
+		if s.Voucher {
+			at /= 5
+		}
+		w.net.At(at, s.start)
+		if s.peer != nil && s.peer != s {
+			w.net.At(warmUp-at, s.carry)
+		}
+	}
+}

@@ -1,0 +1,233 @@
+package reach
+
+import (
+	"math/bits"
+	"slices"
+	"time"
+
+	"qmesh/internal/sim/simnet"
+)
+
+// promised is the longest that an order may take by any route of the Offered kind.
+const promised = 30 * time.Second
+
+// A Kind says how hard a route is to find. A route is a chain of honest, running devices in
+// which each step crosses a LAN or is opened by one end, and it is as hard as its hardest step.
+// A device is outside if it can reach no more than half of the advertised vouchers.
+type Kind uint8
+
+// The kinds of route.
+const (
+	// Plain steps join devices that are not outside, or cross a LAN.
+	Plain Kind = iota
+	// Searched steps are opened by a device that is outside, to an advertised voucher.
+	Searched
+	// Offered steps are opened by a device that is not outside, to an advertised voucher that is.
+	// The opener has an uplink to itself, or its whole site can take the same step.
+	Offered
+	// Hidden steps are the rest: a hole for one device of a site that lacks nothing, or a
+	// step to a device that advertises no address. They are counted, and have no bound.
+	Hidden
+
+	kinds
+	// unconnected is the kind of no route.
+	unconnected = kinds
+)
+
+func (k Kind) String() string { return [...]string{"plain", "searched", "offered", "hidden", "no"}[k] }
+
+// A debt is an order that a device should get.
+type debt struct {
+	since, limit time.Duration
+	kind         Kind
+	busy, open   bool
+}
+
+type oracle struct {
+	issued Orders
+	// debts holds, for each order, one for each seat.
+	debts [maxOrders][]debt
+	// owed counts the open ones that have a bound.
+	owed int
+}
+
+// sets is a union-find over seats.
+type sets []int
+
+func (s sets) find(i int) int {
+	for s[i] != i {
+		s[i], i = s[s[i]], s[s[i]]
+	}
+	return i
+}
+
+// routes holds, for each kind, who is joined by routes of that kind or an easier one.
+type routes [kinds]sets
+
+func (r *routes) join(a, b *Seat, kind Kind) {
+	for _, s := range r[kind:] {
+		s[s.find(a.Host.Index)] = s.find(b.Host.Index)
+	}
+}
+
+// survey works out the routes that the network offers now.
+func (w *world) survey() *routes {
+	var r routes
+	for kind := range r {
+		for i := range w.seats {
+			r[kind] = append(r[kind], i)
+		}
+	}
+	honest := slices.DeleteFunc(slices.Clone(w.seats), func(s *Seat) bool { return !s.honest() })
+	lans := make([][]*Seat, len(w.net.Sites()))
+	outside := make([]bool, len(w.seats))
+	for _, s := range honest {
+		lans[s.Host.Site().Index] = append(lans[s.Host.Site().Index], s)
+		outside[s.Host.Index] = 2*w.answering(s) <= len(w.doors)
+	}
+	for _, a := range honest {
+		lan := lans[a.Host.Site().Index]
+		for _, b := range lan {
+			if r[Plain].find(a.Host.Index) != r[Plain].find(b.Host.Index) && a.Host.Ways(b.Host).LAN {
+				r.join(a, b, Plain)
+			}
+		}
+		for _, b := range w.doors {
+			if ways := a.Host.Ways(b.Host); b.honest() && (ways.UDP || ways.TCP) {
+				r.join(a, b, kindOfStep(a, b, lan, outside))
+			}
+		}
+	}
+	for _, b := range honest {
+		if b.Host.Site().Uplink().NAT != simnet.Public {
+			continue
+		}
+		for _, a := range honest {
+			if r[Hidden].find(a.Host.Index) != r[Hidden].find(b.Host.Index) && a.Host.Ways(b.Host).Any() {
+				r.join(a, b, Hidden)
+			}
+		}
+	}
+	return &r
+}
+
+// answering counts the advertised vouchers that would answer a device, liars included.
+func (w *world) answering(s *Seat) (n int) {
+	for _, door := range w.doors {
+		if door == s || door.Host.Running() && s.Host.Ways(door.Host).Any() {
+			n++
+		}
+	}
+	return n
+}
+
+func kindOfStep(opener, door *Seat, lan []*Seat, outside []bool) Kind {
+	barred := func(s *Seat) bool { return s.Host.Way() == opener.Host.Way() && !s.Host.Ways(door.Host).Any() }
+	switch {
+	case outside[opener.Host.Index]:
+		return Searched
+	case !outside[door.Host.Index]:
+		return Plain
+	case slices.ContainsFunc(lan, barred):
+		return Hidden
+	}
+	return Offered
+}
+
+// reckon starts the clock afresh for every order that a connected device lacks. Call it after each change.
+func (w *world) reckon() {
+	w.collect()
+	r, c := w.survey(), Case{Vouchers: w.Sites, Reachable: len(w.doors), RTT: w.longestRTT()}
+	w.owed = 0
+	for o := range w.issued.All {
+		var informed [kinds]map[int]bool
+		for kind := range informed {
+			informed[kind] = map[int]bool{}
+			for _, s := range w.seats {
+				if s.honest() && s.held.Has(o) {
+					informed[kind][r[kind].find(s.Host.Index)] = true
+				}
+			}
+		}
+		for i, s := range w.seats {
+			c.Kind, c.Busy, c.Site = Plain, s.busy(), len(s.home.seats)
+			for c.Kind < unconnected && !informed[c.Kind][r[c.Kind].find(i)] {
+				c.Kind++
+			}
+			w.debts[o][i] = debt{}
+			if c.Kind != unconnected && s.honest() && !s.held.Has(o) {
+				w.debts[o][i] = w.newDebt(c)
+			}
+		}
+	}
+}
+
+func (w *world) newDebt(c Case) debt {
+	d := debt{since: w.net.Now(), limit: promised, kind: c.Kind, busy: c.Busy, open: true}
+	if c.Kind <= Searched {
+		d.limit = min(promised, w.Design.Bound(c))
+	}
+	if c.Kind != Hidden {
+		w.owed++
+	}
+	return d
+}
+
+func (w *world) longestRTT() time.Duration {
+	var delays []time.Duration
+	for _, s := range w.net.Sites() {
+		delays = append(delays, s.Uplink().Delay+s.Uplink().Jitter)
+	}
+	slices.Sort(delays)
+	return 2 * (delays[len(delays)-1] + delays[len(delays)-2])
+}
+
+// issue hands a new order to a device.
+func (w *world) issue(at *Seat) {
+	o := Order(bits.OnesCount16(uint16(w.issued)))
+	w.issued, w.debts[o] = w.issued|1<<o, make([]debt, len(w.seats))
+	w.trace("order %d is signed at %s", o, at)
+	at.device.Take(o)
+	w.reckon()
+}
+
+func (w *world) learnt(s *Seat, o Order) {
+	d := &w.debts[o][s.Host.Index]
+	if !d.open {
+		s.Trace("learns order %d, which it was not owed", o)
+		return
+	}
+	if took := w.net.Now() - d.since; took > time.Second || s.watched {
+		w.trace("%s learns order %d after %v, by a %s route", s, o, took.Round(ms), d.kind)
+	}
+	w.settle(s, o, true)
+}
+
+// collect closes the debts that are past their limit.
+func (w *world) collect() {
+	for o := range w.issued.All {
+		for i, d := range w.debts[o] {
+			if d.open && w.net.Now()-d.since > d.limit {
+				w.settle(w.seats[i], o, false)
+			}
+		}
+	}
+}
+
+func (w *world) settle(s *Seat, o Order, paid bool) {
+	d := &w.debts[o][s.Host.Index]
+	took, state := w.net.Now()-d.since, 0
+	if d.busy {
+		state = 1
+	}
+	d.open = false
+	w.Waits[d.kind][state].add(took, paid && took <= d.limit)
+	if d.kind == Hidden {
+		return
+	}
+	w.owed--
+	if took > d.limit {
+		w.miss("%s, %s, %s order %d %v after %.3f s, by a %s route; the bound is %v",
+			s, []string{"idle", "busy"}[state], map[bool]string{true: "got", false: "still lacked"}[paid], o, took.Round(ms), d.since.Seconds(), d.kind, d.limit.Round(ms))
+	}
+}

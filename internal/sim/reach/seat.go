@@ -1,0 +1,134 @@
+package reach
+
+import (
+	"math/rand/v2"
+	"path"
+	"time"
+
+	"qmesh/internal/sim/simnet"
+	"qmesh/internal/view"
+	"qmesh/internal/wire"
+)
+
+// An Order is one removal, numbered from 0.
+type Order uint8
+
+// Orders is a set of them.
+type Orders uint16
+
+const (
+	maxOrders = 16
+	// orderSize is that of a removal with five signatures.
+	orderSize = 560
+	// carryEvery is the time between a busy device's tunnel packets.
+	carryEvery = 500 * time.Millisecond
+)
+
+// Body returns bytes that stand for the order on the wire. The first is its number.
+func (o Order) Body() []byte {
+	body := make([]byte, orderSize)
+	body[0] = byte(o)
+	return body
+}
+
+// Has reports whether o is in the set.
+func (set Orders) Has(o Order) bool { return set&(1<<o) != 0 }
+
+// All yields the orders of the set, the oldest first.
+func (set Orders) All(yield func(Order) bool) {
+	for o := range Order(maxOrders) {
+		if set.Has(o) && !yield(o) {
+			return
+		}
+	}
+}
+
+// A Seat is one member's machine, identity and disk. It outlasts the Devices that run there.
+type Seat struct {
+	Name      string
+	Key       wire.Key
+	Voucher   bool
+	Advertise []string
+	// Contacts are the vouchers that its invitation names.
+	Contacts []*Seat
+	Host     *simnet.Host
+	Net      *simnet.Net
+	// Rand is new for each Device.
+	Rand *rand.Rand
+	// Saved is the Device's to keep across restarts.
+	Saved []byte
+	// Lying asks the Device to look sound, and to pass on no order.
+	Lying bool
+
+	world  *world
+	home   *site
+	device Device
+	starts uint64
+	held   Orders
+	view   *view.View
+	// peer is whom it sends tunnel packets to, if anyone, and carried when it last took one.
+	peer    *Seat
+	carried time.Duration
+	watched bool
+}
+
+func (s *Seat) String() string { return s.Name }
+
+// Held returns the orders that the device has taken.
+func (s *Seat) Held() Orders { return s.held }
+
+// View returns the membership, with the keys of those orders barred.
+func (s *Seat) View() *view.View {
+	if s.view == nil {
+		s.view = &view.View{Self: s.Key, Roster: s.world.roster, Position: 1, LeaseEnd: simnet.Never, Barred: map[wire.Key]struct{}{}}
+		for o := range s.held.All {
+			s.view.Barred[s.world.stolen[o]] = struct{}{}
+		}
+	}
+	return s.view
+}
+
+// Learn bars an order's key, and reports whether that is news. A liar takes no order.
+func (s *Seat) Learn(o Order) bool {
+	if s.held.Has(o) || s.Lying {
+		return false
+	}
+	s.held, s.view = s.held|1<<o, nil
+	s.world.learnt(s, o)
+	return true
+}
+
+// Carried says that the device has taken a tunnel packet.
+func (s *Seat) Carried() { s.carried = s.Net.Now() }
+
+// Watched reports whether Trace writes anything.
+func (s *Seat) Watched() bool { return s.watched }
+
+// Trace writes a line about the device, if it is watched.
+func (s *Seat) Trace(format string, args ...any) {
+	if s.watched {
+		s.world.trace("  "+s.Name+": "+format, args...)
+	}
+}
+
+// Label returns the name of the member with a key.
+func (s *Seat) Label(key wire.Key) string { return s.world.roster.Name(key) }
+
+func (s *Seat) busy() bool { return s.carried > 0 && s.Net.Now()-s.carried <= 2*carryEvery }
+
+func (s *Seat) honest() bool { return s.Host.Running() && !s.Lying }
+
+func (s *Seat) start() {
+	s.starts++
+	s.Rand = rand.New(rand.NewPCG(s.world.Seed, s.starts<<32|uint64(s.Host.Index)))
+	s.watched, _ = path.Match(s.world.Watch, s.Name) // a bad pattern matches nothing
+	s.Host.Stop()
+	s.device = s.world.Design.Start(s)
+}
+
+func (s *Seat) carry() {
+	if s.Host.Running() {
+		s.device.Carry(s.peer)
+	}
+	s.Net.After(carryEvery, s.carry)
+}

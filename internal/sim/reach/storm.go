@@ -1,0 +1,114 @@
+package reach
+
+import (
+	"fmt"
+	"slices"
+	"time"
+)
+
+// troubles holds the faults that are in force.
+type troubles struct {
+	standing []*trouble
+}
+
+// A trouble is one fault.
+type trouble struct {
+	name string
+	// undo ends it, and ease heals a part of it. Either may be nil.
+	undo func()
+	ease func() string
+}
+
+// storm plays a few rounds. In each, something fails or heals, and an order is signed
+// just before or soon after. The last round heals everything.
+func (w *world) storm() {
+	for range between(w.random, 2, 5) {
+		first := w.chance(0.25)
+		if first {
+			w.order()
+			w.pass(between(w.random, 0, 200*ms))
+		}
+		for range oneOf(w.random, 1, 1, 1, 2, 3) {
+			w.change()
+		}
+		if !first {
+			w.pass(oneOf(w.random, 0, 100*ms, between(w.random, 0, 3*time.Second), between(w.random, 0, 15*time.Second)))
+			w.order()
+		}
+		if w.hold(); w.Miss != "" {
+			return
+		}
+	}
+	for len(w.standing) > 0 {
+		w.heal(0)
+	}
+	w.await()
+}
+
+// hold leaves the network alone: mostly until every bound has run out, at times for so
+// long that timers back off, and at times for so short that faults pile up.
+func (w *world) hold() {
+	switch n := w.random.IntN(20); {
+	case n < 3:
+		w.pass(between(w.random, 0, 10*time.Second))
+	case n < 4:
+		w.pass(between(w.random, time.Minute, 6*time.Minute))
+	default:
+		w.pass(promised + between(w.random, ms, 5*time.Second))
+	}
+}
+
+func (w *world) pass(d time.Duration) {
+	w.net.Run(w.net.Now() + d)
+	w.collect()
+}
+
+// await runs until nothing is owed.
+func (w *world) await() {
+	for w.owed > 0 {
+		w.pass(time.Second)
+	}
+}
+
+// order has an order signed at some honest device. Half of the time its site is drawn first, so that small ones get their turn.
+func (w *world) order() {
+	among := w.seats
+	if w.chance(0.5) {
+		among = oneOf(w.random, w.sites...).seats
+	}
+	for _, s := range some(w.random, among, 1, (*Seat).honest) {
+		w.issue(s)
+	}
+}
+
+// change strikes with a new fault, or heals one in whole or in part.
+func (w *world) change() {
+	partial := some(w.random, w.standing, 1, func(t *trouble) bool { return t.ease != nil })
+	switch {
+	case len(partial) > 0 && w.chance(0.6):
+		w.note("heal in part", partial[0].ease())
+	case len(w.standing) > 0 && w.chance(0.3):
+		w.heal(w.random.IntN(len(w.standing)))
+	default:
+		f := oneOf(w.random, faults...)
+		t := f.strike(w)
+		if t.undo != nil {
+			w.standing = append(w.standing, &t)
+		}
+		t.name = fmt.Sprint(f.kind, " ", t.name)
+		w.note(f.kind, t.name)
+	}
+}
+
+func (w *world) heal(i int) {
+	t := w.standing[i]
+	w.standing = slices.Delete(w.standing, i, i+1)
+	t.undo()
+	w.note("heal", "heal: "+t.name)
+}
+
+func (w *world) note(kind, what string) {
+	w.Faults[kind]++
+	w.trace("%s", what)
+	w.reckon()
+}

@@ -1,0 +1,139 @@
+package reach
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"text/tabwriter"
+	"time"
+)
+
+// steps are the times by which Waits counts.
+var steps = [...]time.Duration{500 * ms, time.Second, 2 * time.Second, 5 * time.Second, 10 * time.Second, 15 * time.Second, 20 * time.Second, promised}
+
+// Waits sums up how long some devices waited for orders, from the last change of the network or the last signature.
+type Waits struct {
+	Count, Late uint64
+	// Within counts those that were in time, by the first of steps that they did not exceed.
+	Within [len(steps)]uint64
+	// Worst is the longest that was in time.
+	Worst time.Duration
+}
+
+func (w *Waits) add(took time.Duration, inTime bool) {
+	w.Count++
+	if !inTime {
+		w.Late++
+		return
+	}
+	i, _ := slices.BinarySearch(steps[:], took)
+	w.Within[i]++
+	w.Worst = max(w.Worst, took)
+}
+
+func (w *Waits) merge(o Waits) {
+	w.Count, w.Late, w.Worst = w.Count+o.Count, w.Late+o.Late, max(w.Worst, o.Worst)
+	for i, n := range o.Within {
+		w.Within[i] += n
+	}
+}
+
+// A Summary adds up the results of many seeds.
+type Summary struct {
+	Runs   map[Size]int
+	Faults map[string]int
+	Waits  [kinds][2]Waits
+	// Failed lists the seeds that missed a bound.
+	Failed []uint64
+}
+
+// Summary returns that of this run alone.
+func (r Result) Summary() Summary {
+	s := Summary{Runs: map[Size]int{r.Size: 1}, Faults: r.Faults, Waits: r.Waits}
+	if r.Miss != "" {
+		s.Failed = []uint64{r.Seed}
+	}
+	return s
+}
+
+// Merge adds another summary to s.
+func (s *Summary) Merge(o Summary) {
+	if s.Runs == nil {
+		s.Runs, s.Faults = map[Size]int{}, map[string]int{}
+	}
+	for size, n := range o.Runs {
+		s.Runs[size] += n
+	}
+	for kind, n := range o.Faults {
+		s.Faults[kind] += n
+	}
+	for kind := range s.Waits {
+		for state := range s.Waits[kind] {
+			s.Waits[kind][state].merge(o.Waits[kind][state])
+		}
+	}
+	s.Failed = append(s.Failed, o.Failed...)
+}
+
+// Batch runs the seeds from first up to end on some threads, and calls failed, one call at a time, for each that misses a bound.
+func Batch(first, end uint64, threads int, o Options, failed func(Result)) (s Summary) {
+	var (
+		mu      sync.Mutex
+		next    atomic.Uint64
+		running sync.WaitGroup
+	)
+	next.Store(first)
+	for range threads {
+		running.Go(func() {
+			for seed := next.Add(1) - 1; seed < end; seed = next.Add(1) - 1 {
+				r := Run(seed, o)
+				mu.Lock()
+				if r.Miss != "" {
+					failed(r)
+				}
+				s.Merge(r.Summary())
+				mu.Unlock()
+			}
+		})
+	}
+	running.Wait()
+	slices.Sort(s.Failed)
+	return s
+}
+
+func (s Summary) String() string {
+	var text strings.Builder
+	fmt.Fprintf(&text, "%d seeds missed a bound. Runs:", len(s.Failed))
+	for _, size := range Sizes {
+		fmt.Fprintf(&text, " %d %s", s.Runs[size], size)
+	}
+	text.WriteString("\nChanges:")
+	for _, kind := range slices.Sorted(maps.Keys(s.Faults)) {
+		fmt.Fprintf(&text, " %s %d;", kind, s.Faults[kind])
+	}
+	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', tabwriter.AlignRight)
+	fmt.Fprint(table, "\n\nroute\tdevice\twaits\t")
+	for _, step := range steps {
+		fmt.Fprintf(table, "by %v\t", step)
+	}
+	fmt.Fprint(table, "worst\tlate\t\n")
+	for kind, states := range s.Waits {
+		for state, w := range states {
+			fmt.Fprintf(table, "%s\t%s\t%d\t", Kind(kind), []string{"idle", "busy"}[state], w.Count)
+			for _, n := range w.Within {
+				fmt.Fprintf(table, "%d\t", n)
+			}
+			fmt.Fprintf(table, "%v\t%d\t\n", w.Worst.Round(ms), w.Late)
+		}
+	}
+	_ = table.Flush() // a strings.Builder never fails
+	return text.String()
+}
+
+func (r Result) String() string {
+	return fmt.Sprintf("seed %d (%s, %d sites, %d devices): %s", r.Seed, r.Size, r.Sites, r.Devices, cmp.Or(r.Miss, "within the bounds"))
+}
