@@ -192,8 +192,10 @@ func TestSubnetRoute(t *testing.T) {
 	m.Gateway.Await("a warning", warns("ip_forward"))
 	m.Gateway.Shell("echo 1 >/proc/sys/net/ipv4/ip_forward")
 	mustEcho(t, laptop.Host, "tcp", "192.168.1.9:23", 100_000)
-	mustEcho(t, box, "tcp", laptop.Addr+":104", 100_000)
-	m.Change("rules", "add", "clinic", "any -> 192.168.1.9 tcp/104", "any -> 192.168.1.9 udp/104")
+	mustNotEcho(t, box, "tcp", laptop.Addr+":104")
+	m.Change("rules", "add", "clinic", "any -> 192.168.1.9 tcp/104", "any -> 192.168.1.9 udp/104", "192.168.1.9 -> any tcp/105")
+	laptop.Echo(":105")
+	mustEcho(t, box, "tcp", laptop.Addr+":105", 100_000)
 	mustNotEcho(t, laptop.Host, "tcp", "192.168.1.9:23")
 	mustNotEcho(t, box, "tcp", laptop.Addr+":104")
 

@@ -23,8 +23,11 @@ type Gate struct {
 }
 
 // NewGate returns a gate that knows no flows.
-func NewGate() *Gate {
-	return &Gate{table: flowTable{flows: map[tuple]*flow{}, counts: map[[4]byte]int{}, fragments: map[fragmentKey]fragmented{}}}
+func NewGate() *Gate { return Memory{}.Gate() }
+
+// Gate is NewGate for a device that has run before.
+func (memory Memory) Gate() *Gate {
+	return &Gate{layout: &Layout{Memory: memory}, table: flowTable{flows: map[tuple]*flow{}, counts: map[[4]byte]int{}, fragments: map[fragmentKey]fragmented{}}}
 }
 
 // A Pass judges one batch of packets, by one view at one instant.
@@ -59,8 +62,8 @@ func (g *Gate) Layout(v *view.View) *Layout { return g.Begin(v, clock.Time{}).la
 func (g *Gate) Begin(v *view.View, now clock.Time) Pass {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.layout == nil || g.layout.Roster != v.Roster {
-		g.layout = NewLayout(v.Roster, v.Self)
+	if g.layout.Roster != v.Roster {
+		g.layout = g.layout.Memory.Layout(v.Roster, v.Self)
 		g.generation++
 	}
 	return Pass{gate: g, view: v, now: now, layout: g.layout, generation: g.generation}
@@ -128,10 +131,8 @@ func remote(neighbour *roster.Member) bool { return neighbour != nil && !neighbo
 
 func (p *Pass) place(a [4]byte) (End, *roster.Member, netip.Prefix, wire.Refusal) {
 	end, prefix, ok := p.layout.Locate(addr(a))
-	if !ok && p.layout.retired(addr(a)) {
-		return end, nil, prefix, wire.ErrBarred
-	} else if !ok {
-		return end, nil, prefix, ErrNotMember
+	if !ok {
+		return end, nil, prefix, p.layout.whyNowhere(addr(a))
 	}
 	via, refusal := neighbour(p.view, end)
 	return end, via, prefix, refusal

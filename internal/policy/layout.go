@@ -1,8 +1,6 @@
 package policy
 
 import (
-	"cmp"
-	"fmt"
 	"iter"
 	"maps"
 	"net/netip"
@@ -23,15 +21,23 @@ type Layout struct {
 	Ranges []netip.Prefix
 	// Routes are the subnets that this device serves or has any business with. None overlap.
 	Routes []End
-	// Shadowed describes each route that is left out because it overlaps one in Routes.
-	Shadowed []string
+	// Claims are the routes, and the other subnets of this device's networks and of its past, which are closed.
+	Claims []Claim
+	// Warnings describe each vacancy, and each route that is left out because it overlaps another.
+	Warnings []string
+	// Memory is for the next layout.
+	Memory Memory
 
+	used   []Claim
 	lookup bart.Table[End]
 }
 
-// NewLayout lays r out for the device self.
-func NewLayout(r *roster.Roster, self wire.Key) *Layout {
-	l := &Layout{Roster: r, Self: self}
+// NewLayout lays r out for the device self, as if it remembered nothing.
+func NewLayout(r *roster.Roster, self wire.Key) *Layout { return Memory{}.Layout(r, self) }
+
+// Layout lays r out for the device self.
+func (memory Memory) Layout(r *roster.Roster, self wire.Key) *Layout {
+	l := &Layout{Roster: r, Self: self, Memory: memory}
 	me, ok := r.Member(self)
 	if !ok {
 		return l
@@ -44,16 +50,7 @@ func NewLayout(r *roster.Roster, self wire.Key) *Layout {
 		local = append(local, Own(phone))
 	}
 	l.Ranges = ranges(r, local)
-	routers := slices.Clone(r.Routers())
-	slices.SortStableFunc(routers, func(a, b *roster.Member) int { return cmp.Compare(distance(me, a), distance(me, b)) })
-	for _, router := range routers {
-		for _, route := range router.Routes {
-			far := End{router, route}
-			if router == me || slices.ContainsFunc(local, func(near End) bool { return Touches(r, near, far) }) {
-				l.addRoute(far)
-			}
-		}
-	}
+	l.claim(me, local, memory)
 	return l
 }
 
@@ -100,30 +97,6 @@ func PoolOf(r *roster.Roster, m *roster.Member) roster.Pool {
 	return roster.Pool{Range: single(m.Addr)}
 }
 
-// distance ranks the routers that compete for a subnet.
-func distance(me, router *roster.Member) int {
-	switch {
-	case router == me:
-		return 0
-	case router.In(me.Networks[0]):
-		return 1
-	case router.Shares(me):
-		return 2
-	}
-	return 3
-}
-
-func (l *Layout) addRoute(route End) {
-	if !l.lookup.OverlapsPrefix(route.Hosts) {
-		l.lookup.Insert(route.Hosts, route)
-		l.Routes = append(l.Routes, route)
-		return
-	}
-	rival := l.Routes[slices.IndexFunc(l.Routes, func(e End) bool { return e.Hosts.Overlaps(route.Hosts) })]
-	l.Shadowed = append(l.Shadowed, fmt.Sprintf("the route to %s through %s is not used: it overlaps %s through %s",
-		route.Hosts, route.Member.Name, rival.Hosts, rival.Member.Name))
-}
-
 // Phones returns the stock WireGuard phones behind a gateway, barred or not.
 func (l *Layout) Phones(gateway wire.Key) []*roster.Member { return l.Roster.Phones(gateway) }
 
@@ -149,9 +122,15 @@ func (l *Layout) Locate(addr netip.Addr) (End, netip.Prefix, bool) {
 	return End{route.Member, single(addr)}, route.Hosts, ok
 }
 
-// retired reports whether an address that no member has was once given out.
-func (l *Layout) retired(addr netip.Addr) bool {
-	return slices.ContainsFunc(l.Roster.Pools(), func(p roster.Pool) bool { return p.Resolver().Less(addr) && !p.Last.Less(addr) })
+// whyNowhere gives the refusal for an address that Locate does not find.
+func (l *Layout) whyNowhere(addr netip.Addr) wire.Refusal {
+	if _, vacant := l.Vacancy(addr); vacant {
+		return ErrNoGateway
+	}
+	if slices.ContainsFunc(l.Roster.Pools(), func(p roster.Pool) bool { return p.Resolver().Less(addr) && !p.Last.Less(addr) }) {
+		return wire.ErrBarred // it was given out once
+	}
+	return ErrNotMember
 }
 
 // Sources returns every prefix that the log lets a tunnel neighbour send from.

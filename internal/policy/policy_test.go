@@ -122,6 +122,7 @@ func TestMembership(t *testing.T) {
 	s := newSite(t, "archive")
 	s.want("", "laptop", s.udp("laptop", 1, "archive", 2))
 	s.want("", "gateway", s.udp("phone", 1, "archive", 2))
+	s.want("", "", s.udp("archive", 2, "192.168.7.9", 1))
 	s.want("", "gateway", s.udp("192.168.7.9", 1, "archive", 2))
 	s.want(ErrNoRule, "far-laptop", s.udp("far-laptop", 1, "archive", 2))
 	s.want(ErrNoRule, "", s.udp("archive", 1, "far-laptop", 2))
@@ -266,12 +267,12 @@ func TestOneMemberCannotPushOutAnothersFlows(t *testing.T) {
 
 func TestLayoutPrefersTheHomeRoute(t *testing.T) {
 	s := newSite(t, "far-laptop")
-	if l := s.gate.Layout(&s.view); len(l.Routes) != 1 || len(l.Shadowed) != 0 {
-		t.Errorf("routes %v, shadowed %v", l.Routes, l.Shadowed)
+	if l := s.gate.Layout(&s.view); len(l.Routes) != 1 || len(l.Warnings) != 0 {
+		t.Errorf("routes %v, shadowed %v", l.Routes, l.Warnings)
 	}
 	s.rules("north", "network:south -> 192.168.7.0/24 any")
-	if l := s.gate.Layout(&s.view); len(l.Routes) != 1 || l.Routes[0].Member.Name != "far-gateway" || len(l.Shadowed) != 1 {
-		t.Errorf("routes %v, shadowed %v", l.Routes, l.Shadowed)
+	if l := s.gate.Layout(&s.view); len(l.Routes) != 1 || l.Routes[0].Member.Name != "far-gateway" || len(l.Warnings) != 1 {
+		t.Errorf("routes %v, shadowed %v", l.Routes, l.Warnings)
 	}
 }
 

@@ -65,7 +65,8 @@ func Touches(r *roster.Roster, a, b End) bool {
 func findGrant(r *roster.Roster, from, to End, wanted func(*roster.Rule) bool) (Grant, bool) {
 	for _, name := range to.Member.Networks {
 		network, _ := r.Network(name)
-		if len(network.Rules) == 0 && from.Member.In(name) {
+		// Anyone can plug into a routed subnet, so only a rule lets its machines open a flow.
+		if len(network.Rules) == 0 && from.Member.In(name) && !from.Routed() {
 			return Grant{Network: name}, true
 		}
 		for i := range network.Rules {

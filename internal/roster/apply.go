@@ -226,7 +226,7 @@ func (d *draft) admit(m *Member) error {
 func (d *draft) edit(edit MemberEdit) error {
 	old, ok := d.Member(edit.Key)
 	if !ok {
-		return ErrNotMember
+		return d.release(edit)
 	}
 	m := *old
 	m.Networks = amend(m.Networks, edit.Leave, edit.Join)
@@ -270,6 +270,7 @@ func (d *draft) remove(key wire.Key) error {
 
 // put files next, one member or none, under the keys of old.
 func (d *draft) put(old *Member, next ...*Member) {
+	d.followRoutes(old, next...)
 	if len(old.Routes) > 0 {
 		d.routers = amend(d.routers, []*Member{old}, nil)
 	}

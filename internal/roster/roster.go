@@ -36,6 +36,7 @@ type settings struct {
 	Networks  []Network  `cbor:"4,keyasint"` // sorted by name
 
 	Rotations []secret.Rotation `cbor:"5,keyasint,omitempty"`
+	Vacancies []Vacancy         `cbor:"20,keyasint,omitempty"`
 }
 
 // phone keeps the phones of one gateway together in a table.

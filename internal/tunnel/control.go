@@ -99,7 +99,7 @@ func (t *Tunnel) rearrange(l *policy.Layout) {
 			t.configure(p)
 		}
 	}
-	t.warn("layout", l.Shadowed)
+	t.warn("layout", l.Warnings)
 	t.stack.Refresh()
 	t.endConnections()
 }

@@ -93,6 +93,9 @@ func TestSourceMustBeTheSenders(t *testing.T) {
 		subnet, box := netip.MustParsePrefix("192.168.7.0/24"), netip.MustParseAddr("192.168.7.9")
 		key := w.org.Key
 		w.change(roster.Change{Edit: []roster.MemberEdit{{Key: key("gateway"), AddRoutes: []netip.Prefix{subnet}}}})
+		router, _ := w.org.Head.Roster.Member(key("gateway"))
+		rules := []roster.Rule{{}, {From: roster.Selector{Subnet: subnet}}}
+		w.change(roster.Change{Networks: []roster.NetworkEdit{{Name: router.Networks[0], Rules: &rules}}})
 		gateway, a, liar := w.up("gateway"), w.up("a"), w.up("liar")
 		move := roster.Change{Edit: []roster.MemberEdit{
 			{Key: key("gateway"), DropRoutes: []netip.Prefix{subnet}},
