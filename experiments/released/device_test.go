@@ -80,7 +80,7 @@ func (b *bubble) start(s *reach.Seat) reach.Device {
 	d.view.Store(s.View())
 	d.Moved()
 	config := path.Config{
-		Key: private(s.Name), Listen: netip.AddrPortFrom(netip.Addr{}, simnet.Port), Advertise: s.Advertise,
+		Key: s.Private, Listen: netip.AddrPortFrom(netip.Addr{}, simnet.Port), Advertise: s.Advertise,
 		View: d.view.Load, Network: d, Clock: bubbleClock{time.Now()}, Saved: s.Saved, Logger: slog.New(slog.DiscardHandler),
 		Save: func(saved []byte) { d.do(func() { s.Saved = saved }) },
 	}

@@ -6,7 +6,6 @@
 package released
 
 import (
-	"crypto/sha256"
 	"flag"
 	"fmt"
 	"os"
@@ -16,7 +15,6 @@ import (
 	"time"
 
 	"qmesh/internal/sim/reach"
-	"qmesh/internal/wire"
 )
 
 var (
@@ -24,8 +22,6 @@ var (
 	size  = flag.String("size", "", "only organisations of this size")
 	trace = flag.Bool("trace", false, "print each run's trace")
 )
-
-func private(name string) wire.PrivateKey { return wire.KeyFromSeed(sha256.Sum256([]byte(name))) }
 
 func TestSeeds(t *testing.T) {
 	var first, end uint64
@@ -42,7 +38,6 @@ func TestSeeds(t *testing.T) {
 				b := &bubble{}
 				o := reach.Options{Size: reach.Size(*size), Design: reach.Design{
 					Start: b.start,
-					Key:   func(name string) wire.Key { return private(name).Public() },
 					// The release promises no more than this.
 					Bound: func(reach.Case) time.Duration { return 30 * time.Second },
 				}}

@@ -154,16 +154,14 @@ func (w *world) addSite(name string, u simnet.Uplink) *site {
 }
 
 func (w *world) addSeat(at *site, name string) *Seat {
-	s := &Seat{Name: name, Key: w.key(name), Host: at.AddHost(), Net: w.net, world: w, home: at}
+	s := &Seat{Name: name, Private: w.key(name), Host: at.AddHost(), Net: w.net, world: w, home: at}
+	s.Key = s.Private.Public()
 	w.seats, at.seats = append(w.seats, s), append(at.seats, s)
 	return s
 }
 
-func (w *world) key(name string) wire.Key {
-	if w.Design.Key != nil {
-		return w.Design.Key(name)
-	}
-	return sha256.Sum256(fmt.Append(nil, w.Seed, name))
+func (w *world) key(name string) wire.PrivateKey {
+	return wire.KeyFromSeed(sha256.Sum256(fmt.Append(nil, w.Seed, name)))
 }
 
 func (w *world) advertise(gateway *Seat, on443 bool) {
@@ -189,11 +187,9 @@ const contacts = 4
 
 // enrol makes the membership and the invitations. A site that has only port 443 is invited by a voucher that offers it.
 func (w *world) enrol() {
-	genesis := roster.Change{AddAdmins: []roster.Admin{{Key: w.key("admin"), Name: "admin"}}, Lease: roster.DefaultLease}
-	member := func(name, network string) wire.Key {
-		key := w.key(name)
+	genesis := roster.Change{AddAdmins: []roster.Admin{{Key: w.key("admin").Public(), Name: "admin"}}, Lease: roster.DefaultLease}
+	member := func(key wire.Key, name, network string) {
 		genesis.Add = append(genesis.Add, roster.Member{Key: key, Tunnel: sha256.Sum256(key[:]), Name: name, Networks: []string{network}})
-		return key
 	}
 	for i, at := range w.sites {
 		invitation := some(w.random, w.doors, contacts, nil)
@@ -202,14 +198,16 @@ func (w *world) enrol() {
 		}
 		for _, s := range at.seats {
 			s.Contacts = slices.DeleteFunc(slices.Clone(invitation), func(o *Seat) bool { return o == s })
-			member(s.Name, w.sites[i%w.Sites].name)
+			member(s.Key, s.Name, w.sites[i%w.Sites].name)
 			if s.Voucher {
 				genesis.AddVouchers = append(genesis.AddVouchers, s.Key)
 			}
 		}
 	}
 	for i := range maxOrders {
-		w.stolen = append(w.stolen, member(fmt.Sprint("stolen-", i), w.sites[w.random.IntN(w.Sites)].name))
+		name := fmt.Sprint("stolen-", i)
+		w.stolen = append(w.stolen, w.key(name).Public())
+		member(w.stolen[i], name, w.sites[w.random.IntN(w.Sites)].name)
 	}
 	var problems []error
 	if w.roster, problems = roster.Empty().Apply(genesis); errors.Join(problems...) != nil {

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"qmesh/internal/sim/simnet"
-	"qmesh/internal/wire"
 )
 
 // warmUp is how long the mesh has to form before the first fault.
@@ -34,8 +33,6 @@ type Design struct {
 	Start func(*Seat) Device
 	// Bound is the longest that an order may take by a route of the Searched kind, or better.
 	Bound func(Case) time.Duration
-	// Key, if set, makes a device's key. The default has no private half.
-	Key func(name string) wire.Key
 }
 
 // A Case is what a bound may depend on.

@@ -47,6 +47,7 @@ func (set Orders) All(yield func(Order) bool) {
 type Seat struct {
 	Name      string
 	Key       wire.Key
+	Private   wire.PrivateKey
 	Voucher   bool
 	Advertise []string
 	// Contacts are the vouchers that its invitation names.

@@ -1,0 +1,124 @@
+package reach
+
+import (
+	"net/netip"
+	"strings"
+	"testing"
+	"time"
+
+	"qmesh/internal/sim/simnet"
+)
+
+// A shouter spends whatever it takes: every second it tells its LAN and every advertised
+// address which orders it holds, and is told the same in return. It shares nothing with the
+// product, so it shows that the oracle asks for nothing impossible, and with a habit less that it can fail.
+type shouter struct {
+	*Seat
+	lacks string
+}
+
+// A shout says which orders its sender holds.
+type shout struct {
+	held  Orders
+	reply bool
+}
+
+func (shout) Purpose() string { return "shouts" }
+
+const shoutSize = 100
+
+func shouters(lacks string) Options {
+	return Options{Size: Small, Design: Design{
+		Bound: func(Case) time.Duration { return 20 * time.Second },
+		Start: func(s *Seat) Device {
+			d := &shouter{s, lacks}
+			s.Host.Start(d)
+			s.Host.WakeAt(s.Net.Now())
+			return d
+		},
+	}}
+}
+
+func (d *shouter) shout(reply bool) shout {
+	if d.Lying {
+		return shout{reply: reply}
+	}
+	return shout{d.Held(), reply}
+}
+
+func (d *shouter) Wake() {
+	d.Host.WakeAt(d.Net.Now() + time.Second + time.Duration(d.Rand.Int64N(int64(time.Second))))
+	if d.lacks != "LAN" {
+		d.Host.Broadcast(d.shout(true), shoutSize)
+	}
+	doors := d.world.doors
+	if d.lacks == "addresses" {
+		doors = d.Contacts[:1]
+	}
+	for _, door := range doors {
+		d.Host.Send(door.Host.Endpoint(simnet.Port), d.shout(false), shoutSize)
+		for _, text := range door.Advertise {
+			if to := netip.MustParseAddrPort(strings.TrimPrefix(text, "tcp://")); d.lacks != "TCP" && d.world.net.Now() > warmUp && d.missing(door) {
+				d.Net.After(3*time.Second, d.Host.Dial(to).Close)
+			}
+		}
+	}
+}
+
+// missing peeks, to spare the uplinks: a dial is of use only if the two differ.
+func (d *shouter) missing(door *Seat) bool { return d.Held() != door.Held() && !door.Lying && !d.Lying }
+
+func (d *shouter) Opened(c *simnet.Conn) { c.Send(d.shout(true), shoutSize) }
+
+func (d *shouter) Receive(p simnet.Packet) {
+	heard := p.Body.(shout)
+	for o := range heard.held.All {
+		d.Learn(o)
+	}
+	if !heard.reply {
+		d.Host.Send(p.From, d.shout(true), shoutSize)
+	}
+}
+
+func (d *shouter) Take(o Order)      { d.Learn(o) }
+func (*shouter) Carry(*Seat)         {}
+func (*shouter) Closed(*simnet.Conn) {}
+func (*shouter) Moved()              {}
+
+func TestTheOracleAsksForNothingImpossible(t *testing.T) {
+	t.Parallel()
+	s := Batch(0, 150, 4, shouters(""), func(r Result) { t.Error(r) })
+	for kind := range Hidden {
+		if s.Waits[kind][0].Count == 0 {
+			t.Errorf("no route was %s", kind)
+		}
+	}
+	for _, f := range faults {
+		if s.Faults[f.kind] == 0 {
+			t.Errorf("no seed drew %q", f.kind)
+		}
+	}
+}
+
+func TestTheOracleCatchesADesignThatLacksAHabit(t *testing.T) {
+	for _, lacks := range []string{"LAN", "TCP", "addresses"} {
+		t.Run(lacks, func(t *testing.T) {
+			t.Parallel()
+			for seed := range uint64(150) {
+				if r := Run(seed, shouters(lacks)); strings.Contains(r.Miss, "the bound is") {
+					t.Log(r)
+					return
+				}
+			}
+			t.Error("no seed missed")
+		})
+	}
+}
+
+func TestTheOracleCatchesABoundThatIsTooTight(t *testing.T) {
+	o := shouters("")
+	o.Design.Bound = func(Case) time.Duration { return 100 * ms }
+	if r := Run(1, o); !strings.Contains(r.Miss, "the bound is 100ms") {
+		t.Error(r)
+	}
+}
