@@ -29,8 +29,8 @@ type melee struct {
 }
 
 var (
-	reportedSaved = regexp.MustCompile(`(?m)^([0-9a-f]{12}): (?:cut off; its entry is )?(?:saved|accepted).*$`)
-	shownRemoval  = regexp.MustCompile(`(?m)([0-9a-f]{12}):((?:;?\s+remove stock-\d+ for good)+)$`)
+	reportedSaved = regexp.MustCompile(`(?m)^([0-9a-f]{12}): (?:order complete; its entry is )?(?:saved|accepted).*$`)
+	shownRemoval  = regexp.MustCompile(`(?m)([0-9a-f]{12}):((?:;?\s+remove stock-\d+ for good \(key \w+\))+)$`)
 	stockDevice   = regexp.MustCompile(`stock-\d+`)
 )
 

@@ -148,6 +148,8 @@ type Change struct {
 	Text []string  `json:"text"`
 	// Removed names the devices that it removes.
 	Removed []string `json:"removed,omitempty"`
+	// Keys holds, for each line of Text, the keys of the devices and admins that it names.
+	Keys [][]wire.Key `json:"keys"`
 }
 
 // An Outcome says what an import did.
@@ -196,4 +198,6 @@ type Receipts struct {
 	// LeasesEnd is the latest time, by this device's clock, at which a device that
 	// has not heard of the removal can hold a lease. It is zero until that is known.
 	LeasesEnd time.Time `json:"leases_end,omitzero"`
+	// Signatures holds the receipts themselves, as a CBOR list of receipt.Signed.
+	Signatures []byte `json:"signatures"`
 }

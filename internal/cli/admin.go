@@ -5,13 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/spf13/cobra"
 
 	"qmesh/internal/adminkey"
 	"qmesh/internal/api"
 	"qmesh/internal/chain"
-	"qmesh/internal/policy"
 	"qmesh/internal/roster"
 	"qmesh/internal/wire"
 )
@@ -41,7 +41,7 @@ func family(name, short, long string, members ...*cobra.Command) *cobra.Command 
 // onLedger makes a command that reads the log and signs nothing.
 func (a *app) onLedger(run func(l *chain.Ledger, args []string) error) runFunc {
 	return a.onDevice(func(ctx context.Context, svc api.Service, args []string) error {
-		l, err := peekLedger(ctx, svc)
+		l, err := loadLedger(ctx, svc)
 		if err != nil {
 			return err
 		}
@@ -71,32 +71,16 @@ func recordAdvice(err error, keyFile string) error {
 	return err
 }
 
-// findDevice finds a member by name, address, key or the start of its key.
-func findDevice(r *roster.Roster, text string) (*roster.Member, error) {
-	if m, ok := policy.Identify(r, text); ok {
-		return m, nil
-	}
-	return nil, withNext(fmt.Errorf("%w: no device is called %.70q", roster.ErrNotMember, text), "see 'qmesh devices'")
-}
-
-func findDevices(r *roster.Roster, texts []string) ([]wire.Key, error) {
-	return parseSet(texts, func(text string) (wire.Key, error) {
-		m, err := findDevice(r, text)
-		if err != nil {
-			return wire.Key{}, err
-		}
-		return m.Key, nil
-	})
-}
-
 func findAdmins(a *roster.Authority, names []string) ([]wire.Key, error) {
 	return parseSet(names, func(name string) (wire.Key, error) {
-		for _, admin := range a.Admins {
-			if admin.Name == name || admin.Key.Short() == name {
-				return admin.Key, nil
-			}
+		found := slices.DeleteFunc(slices.Clone(a.Admins), func(admin roster.Admin) bool { return admin.Name != name && !admin.Key.Matches(name) })
+		switch len(found) {
+		case 0:
+			return wire.Key{}, withNext(fmt.Errorf("no admin is called %.70q", name), "see 'qmesh admin list'")
+		case 1:
+			return found[0].Key, nil
 		}
-		return wire.Key{}, withNext(fmt.Errorf("no admin is called %.70q", name), "see 'qmesh admin list'")
+		return wire.Key{}, withNext(fmt.Errorf("%s could be %s or %s", name, found[0].Name, found[1].Name), "give the whole key, from 'qmesh admin list --json'")
 	})
 }
 

@@ -12,10 +12,11 @@ import (
 	"qmesh/internal/api"
 	"qmesh/internal/chain"
 	"qmesh/internal/signer"
+	"qmesh/internal/wire"
 )
 
-// minID is the least of an id that a command takes.
-const minID = 6
+// minID is the least of an id that a command takes, and what commands print.
+const minID = 12
 
 var errNoSuchChange = errors.New("no such change waits on this device")
 
@@ -93,16 +94,18 @@ func (a *app) printSituation(sit signer.Situation, full bool) {
 // findItems returns the items that ids name, in the order in which they wait.
 func findItems(waiting []signer.Item, ids []string) ([]signer.Item, error) {
 	places, err := parseSet(ids, func(id string) (int, error) {
-		if id = strings.ToLower(strings.TrimSpace(id)); len(id) < minID {
-			return 0, usagef("%.40q is too short for a change's id", id)
+		if len(strings.TrimSpace(id)) < minID {
+			return 0, usagef("%.40q is too short for a change's id, which has %d digits", id, minID)
 		}
-		matches := func(item signer.Item) bool { return sameID(item.ID, id) }
+		matches := func(item signer.Item) bool { return startsID(id, item.Hash()) }
 		i := slices.IndexFunc(waiting, matches)
-		switch {
-		case i < 0:
+		if i < 0 {
 			return 0, withNext(fmt.Errorf("%.70q: %w", id, errNoSuchChange), "see 'qmesh pending', or import an export from the proposer's device")
-		case slices.ContainsFunc(waiting[i+1:], matches):
-			return 0, withNext(fmt.Errorf("several changes start with %s", id), "give the whole id")
+		}
+		if j := slices.IndexFunc(waiting[i+1:], matches); j >= 0 {
+			one, other := waiting[i], waiting[i+1+j]
+			return 0, withNext(fmt.Errorf("%s starts the ids of two changes: %s (%.200s) and %s (%.200s)",
+				id, one.Hash(), one.Summary, other.Hash(), other.Summary), "give the whole id")
 		}
 		return i, nil
 	})
@@ -114,7 +117,10 @@ func findItems(waiting []signer.Item, ids []string) ([]signer.Item, error) {
 	return items, err
 }
 
-func sameID(a, b string) bool { return strings.HasPrefix(a, b) || strings.HasPrefix(b, a) }
+// startsID reports whether every digit of text is that of the id.
+func startsID(text string, id wire.Hash) bool {
+	return strings.HasPrefix(id.String(), strings.ToLower(strings.TrimSpace(text)))
+}
 
 // find looks ids up. It allows for a change that is still on its way to this
 // device, and leaves out those that are accepted already.
@@ -124,14 +130,10 @@ func (s *sitting) find(ctx context.Context, ids []string) (items []signer.Item, 
 			return true, nil
 		}
 		entries, failure := s.svc.Log(ctx, api.LogQuery{Last: true, Limit: chain.Recent})
-		for _, e := range entries {
-			for _, c := range e.Changes {
-				if i := slices.IndexFunc(ids, func(id string) bool { return len(id) >= minID && sameID(c.ID.Short(), id) }); i >= 0 {
-					s.notef("%s is in the log already, at position %d.", c.ID.Short(), e.Position)
-					ids = slices.Delete(ids, i, i+1)
-				}
-			}
-		}
+		ids = slices.DeleteFunc(ids, func(id string) bool {
+			_, err := findItems(s.view.Survey().Waiting, []string{id})
+			return errors.Is(err, errNoSuchChange) && s.logged(entries, id)
+		})
 		items, err = findItems(s.view.Survey().Waiting, ids)
 		return err == nil, failure
 	})
@@ -139,6 +141,19 @@ func (s *sitting) find(ctx context.Context, ids []string) (items []signer.Item, 
 		return nil, failure
 	}
 	return items, err
+}
+
+// logged looks for a change among accepted entries, and says what it did.
+func (s *sitting) logged(entries []api.Entry, id string) bool {
+	for _, e := range entries {
+		for _, c := range e.Changes {
+			if startsID(id, c.ID) {
+				s.notef("%s is in the log already, at position %d: %s.", c.ID.Short(), e.Position, someOf(c.Text, 2))
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func (a *app) approveCommand() *cobra.Command {
@@ -161,13 +176,12 @@ is waiting.`,
 		},
 	}, func(ctx context.Context, s *sitting, ids []string) error {
 		s.destroyed = destroyed
-		items, err := s.approvable(ctx, ids, all)
+		items, leftOut, err := s.approvable(ctx, ids, all)
 		if err != nil {
 			return err
 		}
 		if len(items) == 0 && !s.view.Unsent() && !slices.ContainsFunc(s.view.Survey().Waiting, s.view.Owes) {
-			s.notef("Nothing waits for this key.")
-			return nil
+			return s.nothingToApprove(ctx, all, leftOut)
 		}
 		return s.decide(ctx, decision{approve: items})
 	})
@@ -176,12 +190,27 @@ is waiting.`,
 	return cmd
 }
 
-func (s *sitting) approvable(ctx context.Context, ids []string, all bool) (items []signer.Item, err error) {
+// nothingToApprove fails unless this device knows that nothing is wanted of the key.
+func (s *sitting) nothingToApprove(ctx context.Context, all bool, leftOut int) error {
+	if leftOut > 0 {
+		return withNext(errUnpublished, "see above why what waits was left out")
+	}
+	if all && len(s.view.Survey().Waiting) == 0 {
+		if err := s.inTouch(ctx); err != nil {
+			return withNext(fmt.Errorf("nothing waits on this device, but changes may wait elsewhere: %w", err),
+				"run this at a connected device, or import an export from the proposer's")
+		}
+	}
+	s.notef("Nothing waits for this key on this device.")
+	return nil
+}
+
+func (s *sitting) approvable(ctx context.Context, ids []string, all bool) (items []signer.Item, leftOut int, err error) {
 	var candidates []signer.Item
 	if all {
 		candidates = s.allWaiting()
 	} else if candidates, err = s.find(ctx, ids); err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	for _, item := range candidates {
 		switch err := s.checkVouchers(ctx, item, false); {
@@ -189,11 +218,12 @@ func (s *sitting) approvable(ctx context.Context, ids []string, all bool) (items
 			items = append(items, item)
 		case all && ctx.Err() == nil:
 			s.notef("Leaving out %s: %s.", item.ID, failureLine(err))
+			leftOut++
 		default:
-			return nil, err
+			return nil, 0, err
 		}
 	}
-	return items, nil
+	return items, leftOut, nil
 }
 
 // allWaiting returns what "approve --all" covers.

@@ -94,8 +94,8 @@ func (a *app) voucherCommand() *cobra.Command {
 		Args:              operands("DEVICE..."),
 		ValidArgsFunction: a.completeDevices,
 	}, func(r *roster.Roster, args []string) (c roster.Change, err error) {
-		if c.DropVouchers, err = findDevices(r, replace); err == nil {
-			c.AddVouchers, err = findDevices(r, args)
+		if c.DropVouchers, err = a.findDevices(r, replace); err == nil {
+			c.AddVouchers, err = a.findDevices(r, args)
 		}
 		return c, err
 	})
@@ -107,7 +107,7 @@ func (a *app) voucherCommand() *cobra.Command {
 		Args:              operands("DEVICE..."),
 		ValidArgsFunction: a.completeDevices,
 	}, func(r *roster.Roster, args []string) (c roster.Change, err error) {
-		c.DropVouchers, err = findDevices(r, args)
+		c.DropVouchers, err = a.findDevices(r, args)
 		return c, err
 	})
 	list := a.listCommand("voucher", func(r *roster.Roster) (rows []keyRow, footer string) {

@@ -22,13 +22,13 @@ device keeps its address. Networks that are new are created.`,
 		ValidArgsFunction: a.completeDevices,
 	}, func(r *roster.Roster, args []string) (c roster.Change, err error) {
 		if via != "" {
-			gateway, err := findDevice(r, via)
+			gateway, err := a.findDevice(r, via)
 			if err != nil {
 				return c, err
 			}
 			edit.Via = gateway.Key
 		}
-		keys, err := findDevices(r, args)
+		keys, err := a.findDevices(r, args)
 		for _, edit.Key = range keys {
 			c.Edit = append(c.Edit, edit)
 		}
@@ -52,7 +52,7 @@ func (a *app) routeCommand() *cobra.Command {
 			Args:              operands("GATEWAY", "SUBNET..."),
 			ValidArgsFunction: a.completeDevices,
 		}, func(r *roster.Roster, args []string) (roster.Change, error) {
-			gateway, err := findDevice(r, args[0])
+			gateway, err := a.findDevice(r, args[0])
 			if err != nil {
 				return roster.Change{}, err
 			}

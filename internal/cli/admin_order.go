@@ -10,6 +10,7 @@ import (
 
 	"qmesh/internal/api"
 	"qmesh/internal/chain"
+	"qmesh/internal/policy"
 	"qmesh/internal/signer"
 	"qmesh/internal/wire"
 )
@@ -29,7 +30,7 @@ is cut off there once they make a quorum.`,
 		Args:              operands("DEVICE"),
 		ValidArgsFunction: a.completeDevices,
 		RunE: a.onDevice(func(ctx context.Context, svc api.Service, args []string) error {
-			l, orders, err := findOrders(ctx, svc, args[0])
+			l, orders, err := a.findOrders(ctx, svc, args[0])
 			if err == nil && by != "" {
 				orders, err = signedBy(l, orders, by)
 			}
@@ -49,19 +50,39 @@ is cut off there once they make a quorum.`,
 	return cmd
 }
 
-// findOrders returns the signatures against a device. Once the removal is
-// logged, they are those that came with the votes on its entry.
-func findOrders(ctx context.Context, svc api.Service, device string) (*chain.Ledger, []chain.Order, error) {
-	l, err := peekLedger(ctx, svc)
+// findOrders returns the signatures against a device. Of several that have had
+// its name, it takes the only one that has any, and says so.
+func (a *app) findOrders(ctx context.Context, svc api.Service, device string) (*chain.Ledger, []chain.Order, error) {
+	l, err := loadLedger(ctx, svc)
 	if err != nil {
 		return nil, nil, err
 	}
-	if m, err := findDevice(l.Roster(), device); err == nil {
-		if orders := l.OrdersFor(m.Key); orders != nil {
-			return l, orders, nil
-		}
-		return nil, nil, withNext(fmt.Errorf("no admin has signed the removal of %s", m.Name), "run 'qmesh remove %s'", m.Name)
+	found := a.candidates(l.Roster(), device)
+	var key wire.Key
+	if len(found) == 0 && key.UnmarshalText([]byte(device)) == nil {
+		found = []policy.Candidate{{Key: key, Name: key.Short()}}
 	}
+	accused := slices.DeleteFunc(slices.Clone(found), func(c policy.Candidate) bool { return c.Member != nil && l.OrdersFor(c.Key) == nil })
+	switch {
+	case len(found) == 0:
+		return nil, nil, errNoDevice(device)
+	case len(accused) == 0:
+		return nil, nil, withNext(fmt.Errorf("this device holds no signature on the removal of %s", found[0]), "run 'qmesh remove %s'", found[0].Key.Short())
+	case len(accused) > 1:
+		return nil, nil, policy.Ambiguous(device, accused)
+	case len(found) > 1:
+		a.notef("WARNING: this does not remove the present %s, which has key %s.", found[0].Name, found[0].Key.Short())
+	}
+	a.notef("These signatures remove %s.", accused[0])
+	orders := l.OrdersFor(accused[0].Key)
+	if orders == nil {
+		orders, err = loggedOrder(ctx, svc, l, accused[0].Key)
+	}
+	return l, orders, err
+}
+
+// loggedOrder returns the signatures that came with the votes on the entry that removed a key.
+func loggedOrder(ctx context.Context, svc api.Service, l *chain.Ledger, key wire.Key) ([]chain.Order, error) {
 	for _, what := range []api.What{api.Everything, api.History} {
 		data, err := svc.Export(ctx, what)
 		if err != nil {
@@ -69,18 +90,15 @@ func findOrders(ctx context.Context, svc api.Service, device string) (*chain.Led
 		}
 		b, err := chain.DecodeBundle(data)
 		if err != nil {
-			return nil, nil, err
+			return nil, err
 		}
 		for _, r := range slices.Backward(append(b.Past, l.Head().Record())) {
-			if o := r.Order(); slices.ContainsFunc(o.Keys, func(key wire.Key) bool {
-				gone, _ := l.Roster().Removed(key)
-				return gone.Name == device || key.Matches(device)
-			}) {
-				return l, []chain.Order{o}, nil
+			if o := r.Order(); slices.Contains(o.Keys, key) {
+				return []chain.Order{o}, o.Verify(l.Scope())
 			}
 		}
 	}
-	return nil, nil, withNext(fmt.Errorf("this device holds no removal of %.70q", device), "check the name, or ask a voucher")
+	return nil, withNext(fmt.Errorf("this device holds no removal of key %s", key.Short()), "ask a voucher")
 }
 
 func signedBy(l *chain.Ledger, orders []chain.Order, name string) ([]chain.Order, error) {

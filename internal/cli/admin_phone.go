@@ -36,7 +36,7 @@ Once the change is accepted, "qmesh phone show" draws its QR code.`,
 		Example: "  qmesh phone add clinic-a-phone-3 --via clinic-a-gateway --tag reception --key admin1.key",
 		Args:    operands("NAME"),
 	}, func(ctx context.Context, s *sitting, args []string) error {
-		gateway, err := findDevice(s.view.Roster(), via)
+		gateway, err := a.findDevice(s.view.Roster(), via)
 		if err = errors.Join(err, roster.CheckName(args[0])); err != nil {
 			return err
 		}
@@ -122,7 +122,7 @@ unless you want to draw the code again when a route or address range is added.`,
 }
 
 func phoneConfig(ctx context.Context, svc api.Service, key *ecdh.PrivateKey, endpoint string) (string, error) {
-	l, err := peekLedger(ctx, svc)
+	l, err := loadLedger(ctx, svc)
 	if err != nil {
 		return "", err
 	}

@@ -3,11 +3,12 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/spf13/cobra"
 
+	"qmesh/internal/policy"
 	"qmesh/internal/roster"
 	"qmesh/internal/signer"
 	"qmesh/internal/wire"
@@ -21,14 +22,15 @@ func (a *app) removeCommand() *cobra.Command {
 		Long: `Propose and sign the removal of devices, and print its id. They are cut off
 everywhere as soon as a quorum of admins has run this command or approved its id,
 even while the log is frozen or the vouchers are out of reach. A removed key
-never returns. A DEVICE is a name, an address or a key.
+never returns. A DEVICE is a name, an address or a key. A name that more than one
+device has had is refused, with their keys to choose from.
 
 To retire a voucher, run "qmesh voucher remove" first.`,
 		Example:           "  qmesh remove clinic-a-phone-3 --key admin1.key",
 		Args:              operands("DEVICE..."),
 		ValidArgsFunction: a.completeDevices,
 	}, func(ctx context.Context, s *sitting, args []string) error {
-		keys, err := parseSet(args, s.findRemovable)
+		keys, err := parseSet(args, s.findAny)
 		if err != nil {
 			return err
 		}
@@ -37,9 +39,7 @@ To retire a voucher, run "qmesh voucher remove" first.`,
 			return gone
 		})
 		if len(left) == 0 {
-			s.notef("The log has removed %s already.", strings.Join(args, ", "))
-			s.printf("%s", signer.ID(&roster.Change{Remove: keys}).Short())
-			return nil
+			return s.removedAlready(ctx, args, keys)
 		}
 		item, err := s.view.Prepare(signer.Proposal{Change: roster.Change{Remove: left}, Stolen: stolen})
 		if errors.Is(err, roster.ErrLockout) {
@@ -53,23 +53,22 @@ To retire a voucher, run "qmesh voucher remove" first.`,
 	return cmd
 }
 
-// findRemovable also finds a device whose addition is saved, and one that is removed already.
-func (s *sitting) findRemovable(text string) (wire.Key, error) {
-	m, err := findDevice(s.ledger.Roster(), text)
-	if err != nil {
-		m, err = findDevice(s.view.Saved(), text)
+// removedAlready ends a removal that has nothing to sign. A key is removed for
+// good, but a name may have gone to a new device of which this one has not heard.
+func (s *sitting) removedAlready(ctx context.Context, args []string, keys []wire.Key) error {
+	r := s.ledger.Roster()
+	for _, key := range keys {
+		s.notef("The log has removed %s already (key %s).", signer.DeviceName(r, key), key.Short())
 	}
-	if err == nil {
-		return m.Key, nil
-	}
-	for gone := range s.ledger.Roster().AllRemoved() {
-		if gone.Name == text || gone.Key.Matches(text) {
-			return gone.Key, nil
+	if slices.ContainsFunc(args, func(arg string) bool { return policy.Keyed(r, arg) == nil }) {
+		if err := s.upToDate(ctx); err != nil {
+			return withNext(fmt.Errorf("nothing was signed, and a newer device may have taken the name: %w", err),
+				"run this at a connected device, or give the whole key of the device to remove")
+		}
+		if _, err := parseSet(args, s.findAny); err != nil {
+			return err
 		}
 	}
-	var key wire.Key
-	if key.UnmarshalText([]byte(text)) == nil {
-		return key, nil
-	}
-	return key, err
+	s.printf("%s", signer.ID(&roster.Change{Remove: keys}).Short())
+	return nil
 }

@@ -39,8 +39,11 @@ those may have sealed something that this device has not seen.`,
 		var added []roster.Member
 		var keys []wire.Key
 		for _, arg := range args {
-			m, err := findDevice(r, arg)
-			if pastedTokens(arg) != nil {
+			var m *roster.Member
+			var err error
+			if pastedTokens(arg) == nil {
+				m, err = a.findDevice(r, arg)
+			} else {
 				m = new(roster.Member)
 				*m, err = rowMember(s.ledger.Scope(), inventory.Row{Request: arg}, defaults)
 				added = append(added, *m)

@@ -1,13 +1,10 @@
 package cli
 
 import (
-	"bufio"
 	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"slices"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -41,6 +38,8 @@ type sitting struct {
 	view *signer.Session
 	// destroyed is the flag that destroyedFlag adds.
 	destroyed bool
+	// wantLog is the start of the id of the log that the owner means, if they said.
+	wantLog string
 }
 
 func destroyedFlag(cmd *cobra.Command, destroyed *bool) {
@@ -67,13 +66,17 @@ func (d decision) carryOut(session *signer.Session, o signer.Options) (signer.Re
 
 // signing makes cmd a command that signs.
 func (a *app) signing(cmd *cobra.Command, run func(ctx context.Context, s *sitting, args []string) error) *cobra.Command {
-	var keyFile string
+	var keyFile, log string
 	keyFlag(a.withYes(cmd), &keyFile)
+	cmd.Flags().StringVar(&log, "log", "", "sign only if the device serves the log with this `ID`")
 	require(cmd, "key")
 	cmd.RunE = a.onDevice(func(ctx context.Context, svc api.Service, args []string) error {
 		s, err := a.sit(ctx, svc, keyFile)
 		if err != nil {
 			return err
+		}
+		if s.wantLog = log; log != "" && (len(log) < minID || !startsID(log, s.log)) {
+			return fmt.Errorf("%w: this device serves log %s, not %.70s", wire.ErrForeign, s.log.Short(), log)
 		}
 		return run(ctx, s, args)
 	})
@@ -169,6 +172,9 @@ func (s *sitting) decide(ctx context.Context, d decision) error {
 	if err := s.view.IsAdmin(); err != nil {
 		return withNext(err, "see 'qmesh admin list'")
 	}
+	if err := s.checkLog(d); err != nil {
+		return err
+	}
 	s.show(d)
 	if err := s.confirm(ctx, "Sign?"); err != nil {
 		return err
@@ -198,41 +204,6 @@ func (s *sitting) decide(ctx context.Context, d decision) error {
 	return s.conclude(ctx, d, held, barred, <-linked)
 }
 
-func (s *sitting) show(d decision) {
-	out := bufio.NewWriter(s.Stderr)
-	decided := map[string]bool{}
-	r := s.view.Saved()
-	for _, item := range d.reject {
-		decided[item.ID] = true
-		writeLine(out, "Withhold approval of %s: %s", item.ID, item.Summary)
-	}
-	for _, item := range d.approve {
-		decided[item.ID] = true
-		writeLine(out, "Approve %s:", item.ID)
-		for _, line := range item.Details {
-			writeLine(out, "  %s", line)
-		}
-		if item.Stage != "" && item.Stage != signer.Saved { // new changes were vetted
-			r = warnOfProblems(out, r, item)
-		}
-	}
-	for _, item := range s.view.Survey().Waiting {
-		if !decided[item.ID] && s.view.Owes(item) {
-			writeLine(out, "Sign again, as it is approved or saved already, %s: %s", item.ID, item.Summary)
-		}
-	}
-	_ = out.Flush()
-}
-
-// warnOfProblems says where a change would not do what it says, and returns the roster after it.
-func warnOfProblems(out *bufio.Writer, r *roster.Roster, item signer.Item) *roster.Roster {
-	after, problems := r.Apply(item.Change())
-	for _, problem := range problems[:min(len(problems), 5)] {
-		writeLine(out, "  warning: %v", problem)
-	}
-	return after
-}
-
 var errUnpublished = errors.New("nothing was signed")
 
 // sign runs one round under the record's lock, and hands the signatures over once that is durable.
@@ -245,13 +216,8 @@ func (s *sitting) sign(ctx context.Context, d decision, o signer.Options) (resul
 			}
 		}
 		var err error
-		before := *record
-		// No signature has left yet, so a round that met a bad one is forgotten and run again.
-		checkAside(noneKnown, func(scheme wire.Scheme) {
-			*record = *before.Clone()
-			session = s.begin(record, s.ledger.Under(scheme))
-			result, err = d.carryOut(session, o)
-		})
+		session = s.begin(record, s.ledger)
+		result, err = d.carryOut(session, o)
 		if err == nil && d.proposal && result.Held != nil && !session.Published(d.approve[0]) {
 			return errUnpublished // or a later command would surprise its owner by signing it
 		}
@@ -272,74 +238,4 @@ func (s *sitting) sign(ctx context.Context, d decision, o signer.Options) (resul
 		err = nil // the log got there first
 	}
 	return result, outcome, withNext(err, "the signatures are kept, and the next 'qmesh approve' sends them again")
-}
-
-// heldAdvice gives the next step for each reason why an approval is not yet a vote.
-var heldAdvice = map[wire.Refusal]string{
-	signer.ErrBehind:        "let it catch up, or import a newer export, and run this again",
-	signer.ErrUnsealed:      "run this again once 'qmesh pending' no longer lists that",
-	signer.ErrFrozen:        "see 'qmesh pending'",
-	signer.ErrUndroppable:   "approve it too, or run 'qmesh reject --undo' on it",
-	signer.ErrRetiring:      "ask the other admins",
-	signer.ErrTrustsDenials: "if you know that their keys are destroyed, run this again with --vouchers-destroyed",
-	signer.ErrReseat:        "see 'qmesh pending'",
-	chain.ErrQuota:          "have the other admins run 'qmesh approve --all' first",
-}
-
-func (s *sitting) conclude(ctx context.Context, d decision, held error, barred []string, linked bool) error {
-	if advice, ok := heldAdvice[wire.Reason(held)]; ok {
-		held = withNext(held, "%s", advice)
-	}
-	if held != nil && len(d.approve) > 0 && !slices.ContainsFunc(d.approve, s.view.Published) {
-		return held
-	}
-	waiting := s.view.Survey().Waiting
-	for _, asked := range d.approve {
-		if i := slices.IndexFunc(waiting, func(item signer.Item) bool { return item.ID == asked.ID }); i >= 0 {
-			s.notef("%s: %s", asked.ID, signatures(waiting[i]))
-			if waiting[i].Stage != signer.Saved && len(d.approve) == 1 {
-				for _, note := range waiting[i].Notes {
-					s.notef("%s", note)
-				}
-				s.notef("Next, each other admin runs '%s'.", waiting[i].Next)
-			}
-		}
-	}
-	if held != nil {
-		s.notef("Not everything could be signed: %s.", failureLine(held))
-	}
-	switch {
-	case !s.connected():
-		s.notef("No daemon is running here. Start it, or carry the signatures to another device with 'qmesh export FILE'.")
-	case !linked && s.ledger.Roster().Len() > 1:
-		s.notef("WARNING: this device reaches no other, so nobody else has these signatures. " +
-			"Run this again at a connected device, or carry them there with 'qmesh export FILE'.")
-	case len(barred) > 0:
-		s.followReceipts(ctx, s.svc, barred...)
-	}
-	return nil
-}
-
-// linked is false if the device has no link, as when it was removed itself and never told.
-func (s *sitting) linked(ctx context.Context) bool {
-	status, err := s.svc.Status(ctx)
-	return err != nil || len(status.Links) > 0
-}
-
-// signatures says in one line who has signed an item.
-func signatures(item signer.Item) string {
-	signed := func(names []string, needs int) string {
-		if len(names) == 0 {
-			return fmt.Sprintf("0 of %d", needs)
-		}
-		return fmt.Sprintf("%d of %d (%s)", len(names), needs, strings.Join(names, ", "))
-	}
-	line := fmt.Sprintf("%s, signed by %s", item.Stage, signed(item.Signed, item.Needs))
-	switch o := item.Order; {
-	case o != nil && o.Complete:
-		return "cut off; its entry is " + line
-	case o != nil && !slices.Equal(o.Signed, item.Signed):
-		return "not cut off yet, order signed by " + signed(o.Signed, o.Needs)
-	}
-	return line
 }

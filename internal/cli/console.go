@@ -29,7 +29,7 @@ of the machine can't read the page.`,
 				return err
 			}
 			token := rand.Text()
-			defer serveHTTP(l, console.Handler(surveyor{svc}, token))()
+			defer serveHTTP(l, console.Handler(surveyor{&receiptChecker{Service: svc}}, token))()
 			a.printf("http://%s/#token=%s", l.Addr(), token)
 			a.notef("Open that link in a browser. Ctrl-C stops the console.")
 			if addr, ok := l.Addr().(*net.TCPAddr); ok && !addr.IP.IsLoopback() {

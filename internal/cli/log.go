@@ -154,7 +154,7 @@ func (a *app) printLog(entries []api.Entry, brief bool) {
 
 // printLogCSV formats pages on all processors.
 func (a *app) printLogCSV(entries []api.Entry) error {
-	pages := []io.Reader{strings.NewReader("position,entry,term,step,signers,change,action\n")}
+	pages := []io.Reader{strings.NewReader("position,entry,term,step,signers,change,action,keys\n")}
 	var writers sync.WaitGroup
 	for page := range slices.Chunk(entries, logPage) {
 		text := bytes.NewBuffer(make([]byte, 0, 256*len(page)))
@@ -172,15 +172,20 @@ func writeRows(text *bytes.Buffer, entries []api.Entry) {
 	number := func(n uint64) string { return strconv.FormatUint(n, 10) }
 	for _, e := range entries {
 		rows := 0
-		row := func(change, action string) {
+		row := func(change, action string, keys ...wire.Key) {
 			rows++
 			_ = out.Write([]string{ // a buffer takes anything
 				number(e.Position), e.Hash.String(), number(e.Term), number(e.Step), inert(strings.Join(e.Signers, " ")), change, inert(action),
+				strings.Trim(fmt.Sprint(keys), "[]"),
 			})
 		}
 		for _, change := range e.Changes {
-			for _, line := range change.Text {
-				row(change.ID.String(), line)
+			for i, line := range change.Text {
+				var keys []wire.Key
+				if i < len(change.Keys) { // a daemon of an earlier version gives none
+					keys = change.Keys[i]
+				}
+				row(change.ID.String(), line, keys...)
 			}
 		}
 		if rows == 0 {

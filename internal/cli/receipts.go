@@ -49,6 +49,7 @@ end. It stops when everyone has signed, or when nothing new has come for --wait.
 // gatherReceipts polls until all have signed or none has for patience, and shows
 // the count on a terminal meanwhile. An interrupt only ends the waiting.
 func (a *app) gatherReceipts(ctx context.Context, svc api.Service, device string, patience time.Duration) (api.Receipts, error) {
+	svc = &receiptChecker{Service: svc}
 	r, err := svc.Receipts(ctx, device)
 	progress := a.newProgress()
 	defer progress.clear()
@@ -58,28 +59,11 @@ func (a *app) gatherReceipts(ctx context.Context, svc api.Service, device string
 			break
 		}
 		had := len(r.Signed)
-		if r, err = svc.Receipts(context.WithoutCancel(ctx), device); len(r.Signed) > had {
+		if r, err = svc.Receipts(context.WithoutCancel(ctx), r.Key.String()); len(r.Signed) > had {
 			news = time.Now()
 		}
 	}
 	return r, err
-}
-
-// followReceipts shows an admin at a terminal how their removals are spreading.
-// The removals stand whatever happens here, so it cannot fail.
-func (a *app) followReceipts(ctx context.Context, svc api.Service, devices ...string) {
-	const followed = 3
-	_, live := terminal(a.Stderr)
-	for _, device := range devices[:min(len(devices), followed)] {
-		if live {
-			if r, err := a.gatherReceipts(ctx, svc, device, receiptPatience); err == nil {
-				if a.notef("%s", tally(r)); len(r.Missing) == 0 {
-					continue
-				}
-			}
-		}
-		a.notef("Follow the cut-off with 'qmesh receipts %s'.", device)
-	}
 }
 
 func tally(r api.Receipts) string {
@@ -93,6 +77,7 @@ func (a *app) printReceipts(r api.Receipts, all bool) {
 	}
 	a.printf("%s", tally(r))
 	t := newTable(a.Stdout)
+	t.row("key", r.Key.String())
 	for _, list := range []struct {
 		title string
 		names []string

@@ -10,6 +10,7 @@ import (
 	"qmesh/internal/replica"
 	"qmesh/internal/roster"
 	"qmesh/internal/signer"
+	"qmesh/internal/wire"
 )
 
 // Log implements api.Service. It reads the entries beside the replica, which never waits for them.
@@ -72,7 +73,11 @@ func Describe(record chain.Record, judges *chain.Mandate, r *roster.Roster) (api
 	body, err := record.Entry.Open()
 	for i := range body.Changes {
 		c := &body.Changes[i]
-		e.Changes = append(e.Changes, api.Change{ID: signer.ID(c), Text: signer.Describe(r, c), Removed: names(r, c.Remove)})
+		change := api.Change{ID: signer.ID(c), Removed: names(r, c.Remove)}
+		for _, line := range signer.Lines(r, c) {
+			change.Text, change.Keys = append(change.Text, line.Text), append(change.Keys, append([]wire.Key{}, line.Keys...))
+		}
+		e.Changes = append(e.Changes, change)
 	}
 	return e, err
 }

@@ -3,39 +3,30 @@ package daemon
 import (
 	"context"
 	"fmt"
-	"strings"
 
 	"qmesh/internal/api"
 	"qmesh/internal/clock"
+	"qmesh/internal/policy"
 	"qmesh/internal/replica"
 	"qmesh/internal/wire"
 )
 
-// barredKey finds a removed device, even if a member has taken its name since.
+// barredKey finds a removed device.
 func (d *Daemon) barredKey(device string) (wire.Key, error) {
 	v := d.View()
-	m, err := member(v.Roster, device)
-	if err == nil && v.IsBarred(m.Key) {
-		return m.Key, nil
+	switch found := policy.Candidates(v.Roster, device); {
+	case len(found) > 1:
+		return wire.Key{}, policy.Ambiguous(device, found)
+	case len(found) == 1 && v.IsBarred(found[0].Key):
+		return found[0].Key, nil
+	case len(found) == 1:
+		return wire.Key{}, fmt.Errorf("%s has not been removed; see 'qmesh pending'", found[0].Name)
 	}
-	var found []wire.Key
-	for gone := range v.Roster.AllRemoved() {
-		if gone.Name == device || gone.Key.Matches(device) {
-			found = append(found, gone.Key)
-		}
+	var key wire.Key
+	if key.UnmarshalText([]byte(device)) == nil && v.IsBarred(key) { // its addition may not be accepted here
+		return key, nil
 	}
-	switch {
-	case len(found) == 1 && err != nil:
-		return found[0], nil
-	case len(found) > 0:
-		keys := make([]string, len(found))
-		for i, key := range found {
-			keys[i] = key.Short()
-		}
-		return wire.Key{}, fmt.Errorf("more than one device has been called %s; name a removed one by its key: %s", device, strings.Join(keys, ", "))
-	case err == nil:
-		err = fmt.Errorf("%s has not been removed; see 'qmesh pending'", m.Name)
-	}
+	_, err := member(v.Roster, device)
 	return wire.Key{}, err
 }
 
@@ -53,6 +44,7 @@ func (d *Daemon) Receipts(_ context.Context, device string) (api.Receipts, error
 		return api.Receipts{
 			Device: d.View().Roster.Label(key), Key: key,
 			Signed: report.Signed, Missing: report.Missing, Unheard: report.Unheard, LeasesEnd: report.LeasesEnd,
+			Signatures: wire.Encode(report.Receipts),
 		}, err
 	})
 }

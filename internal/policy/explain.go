@@ -91,10 +91,8 @@ func (e *Explanation) member(v *view.View, name, other string) (End, bool) {
 	const topic = "membership"
 	end, ok := locate(v, name, other)
 	if !ok {
-		for gone := range v.Roster.AllRemoved() {
-			if name != "" && (gone.Name == name || gone.Key.Matches(name)) {
-				return end, e.add(topic, false, "%s was removed", name)
-			}
+		if found := Candidates(v.Roster, name); len(found) > 0 && found[0].Member == nil {
+			return end, e.add(topic, false, "%s was removed", name)
 		}
 		return end, e.add(topic, false, "%.80q is neither a member nor in a subnet route, as of entry %d", name, v.Position)
 	}

@@ -23,7 +23,7 @@ const (
 // An inquiry is the gathering of receipts for one key.
 type inquiry struct {
 	barred wire.Key
-	signed map[wire.Key]struct{}
+	signed map[wire.Key]Signed
 	// held says by when each voucher had the order, on this device's clock.
 	held  map[wire.Key]time.Duration
 	until time.Duration
@@ -39,6 +39,8 @@ type Report struct {
 	Signed, Missing []string
 	// Unheard names the home networks from which no receipt has come.
 	Unheard []string
+	// Receipts holds the receipt of each member in Signed, in the roster's order.
+	Receipts []Signed
 	// Contained is true once a quorum of vouchers is known to have held the order,
 	// by the time Since. No voucher can be confirmed without it after that, so a
 	// device that lacks it has no lease beyond Since + L.
@@ -50,25 +52,34 @@ type Report struct {
 func (c *Clerk) Inquire(now time.Duration, barred wire.Key) Report {
 	q := c.inquiry(barred)
 	if q == nil {
-		q = &inquiry{barred: barred, signed: map[wire.Key]struct{}{}, held: map[wire.Key]time.Duration{}}
+		q = &inquiry{barred: barred, signed: map[wire.Key]Signed{}, held: map[wire.Key]time.Duration{}}
 		c.inquiries = append(c.inquiries[max(0, len(c.inquiries)-maxInquiries+1):], q)
 	}
 	if now >= q.until {
 		q.retry.Reset()
 	}
 	q.until = now + interest
-	if _, held := c.heldSince(barred); held {
-		q.signed[c.self.Public()] = struct{}{}
+	self := c.self.Public()
+	if _, held := c.heldSince(barred); held && q.signed[self].Key != self {
+		if sig, err := c.self.Sign(statement(c.scope, barred)); err == nil { // or else this device is missing
+			q.signed[self] = Signed{Key: self, Sig: sig}
+		}
 	}
-	var r Report
+	r := c.facts.Tally(q.signed)
+	r.Since, r.Contained = c.contained(q)
+	return r
+}
+
+// Tally sorts the members by whether they are among the signers of some verified receipts.
+func (f Facts) Tally(verified map[wire.Key]Signed) (r Report) {
 	heard := map[string]bool{}
-	for m := range c.facts.Roster.Members() {
-		if !c.owes(m) {
+	for m := range f.Roster.Members() {
+		if !f.owes(m) {
 			continue
 		}
-		_, signed := q.signed[m.Key]
+		receipt, signed := verified[m.Key]
 		if heard[m.Networks[0]] = heard[m.Networks[0]] || signed; signed {
-			r.Signed = append(r.Signed, m.Name)
+			r.Signed, r.Receipts = append(r.Signed, m.Name), append(r.Receipts, receipt)
 		} else {
 			r.Missing = append(r.Missing, m.Name)
 		}
@@ -77,8 +88,23 @@ func (c *Clerk) Inquire(now time.Duration, barred wire.Key) Report {
 	r.Unheard = slices.Sorted(maps.Keys(heard))
 	slices.Sort(r.Signed)
 	slices.Sort(r.Missing)
-	r.Since, r.Contained = c.contained(q)
 	return r
+}
+
+// Verify returns those of some receipts for a barred key whose signatures are good.
+func Verify(scope wire.Scope, barred wire.Key, receipts []Signed) (good []Signed) {
+	message, claims := statement(scope, barred), make([]wire.Claim, len(receipts))
+	for i, s := range receipts {
+		claims[i] = wire.Claim{Key: s.Key, Message: message, Sig: s.Sig}
+	}
+	// One device's bad receipt must not hide those of its whole site.
+	allGood := scope.Verify(claims...)
+	for i, s := range receipts {
+		if allGood || scope.Verify(claims[i]) {
+			good = append(good, s)
+		}
+	}
+	return good
 }
 
 func (c *Clerk) inquiry(barred wire.Key) *inquiry {
@@ -89,7 +115,7 @@ func (c *Clerk) inquiry(barred wire.Key) *inquiry {
 }
 
 // owes reports whether a member can sign a receipt. A phone's gateway answers for it.
-func (c *Clerk) owes(m *roster.Member) bool { return !m.Phone() && !c.facts.Barred(m.Key) }
+func (f Facts) owes(m *roster.Member) bool { return !m.Phone() && !f.Barred(m.Key) }
 
 // contained returns when Q vouchers had all held the order. Even if f of them
 // lie about it, every other quorum includes one that does not.
@@ -144,7 +170,7 @@ func (c *Clerk) canvass(now time.Duration, q *inquiry) error {
 	round := q.retry.Tries()
 	collectors, missing := newCollectors(c.facts), map[wire.Key][]wire.Key{}
 	for m := range c.facts.Roster.Members() {
-		if _, signed := q.signed[m.Key]; !signed && c.owes(m) {
+		if _, signed := q.signed[m.Key]; !signed && c.facts.owes(m) {
 			to, _ := collectors.of(m, 0)
 			if _, answered := q.held[to]; !answered || round%4 != 1 {
 				to, _ = collectors.of(m, round)
@@ -177,22 +203,16 @@ func (c *Clerk) gathered(now time.Duration, from wire.Key, b *Batch) error {
 	if at, ok := q.held[from]; !ok || now-b.Held < at {
 		q.held[from] = now - b.Held
 	}
-	message := statement(c.scope, b.Barred)
-	var claims []wire.Claim
-	for _, s := range b.Receipts {
+	fresh := slices.DeleteFunc(slices.Clone(b.Receipts), func(s Signed) bool {
 		_, member := c.facts.Roster.Member(s.Key)
-		if _, signed := q.signed[s.Key]; member && !signed {
-			claims = append(claims, wire.Claim{Key: s.Key, Message: message, Sig: s.Sig})
-		}
+		_, signed := q.signed[s.Key]
+		return !member || signed
+	})
+	good := Verify(c.scope, b.Barred, fresh)
+	for _, s := range good {
+		q.signed[s.Key] = s
 	}
-	// One device's bad receipt must not hide those of its whole site.
-	allGood := c.scope.Verify(claims...)
-	for _, claim := range claims {
-		if allGood || c.scope.Verify(claim) {
-			q.signed[claim.Key] = struct{}{}
-		}
-	}
-	if !allGood {
+	if len(good) < len(fresh) {
 		return fmt.Errorf("%w: a receipt passed on by %s", wire.ErrForged, from.Short())
 	}
 	return nil

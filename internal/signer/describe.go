@@ -11,10 +11,29 @@ import (
 	"qmesh/internal/wire"
 )
 
-// Describe says in plain words everything that c does, a line for each part.
+// A Line is one part of a change in plain words, with the devices and admins that it names.
+type Line struct {
+	Text string
+	Keys []wire.Key
+}
+
+// Describe is the text of Lines.
+func Describe(r *roster.Roster, c *roster.Change) []string {
+	lines := Lines(r, c)
+	text := make([]string, len(lines))
+	for i := range lines {
+		text[i] = lines[i].Text
+	}
+	return text
+}
+
+// Hash returns the whole of the item's id.
+func (i Item) Hash() wire.Hash { return i.id }
+
+// Lines says everything that c does, a line for each part, with the key behind each name.
 // It takes the names of keys from r, which may be from before or after c.
 // Names come from the proposer, so escape the lines before showing them.
-func Describe(r *roster.Roster, c *roster.Change) []string {
+func Lines(r *roster.Roster, c *roster.Change) []Line {
 	d := describer{r: r, added: map[wire.Key]string{}}
 	for _, m := range c.Add {
 		d.added[m.Key] = m.Name
@@ -60,18 +79,47 @@ func summarise(parts []string) string {
 type describer struct {
 	r     *roster.Roster
 	added map[wire.Key]string
-	lines []string
+	lines []Line
+	// named holds the keys that the next line names.
+	named []wire.Key
 }
 
+// say ends a line with the keys that it names and does not show.
 func (d *describer) say(format string, args ...any) {
-	d.lines = append(d.lines, fmt.Sprintf(format, args...))
+	line := Line{Text: fmt.Sprintf(format, args...), Keys: d.named}
+	var unshown []string
+	for _, key := range d.named {
+		if short := key.Short(); !strings.Contains(line.Text, "key "+short) {
+			unshown = append(unshown, "key "+short)
+		}
+	}
+	if unshown != nil {
+		line.Text += " (" + strings.Join(unshown, ", ") + ")"
+	}
+	d.lines, d.named = append(d.lines, line), nil
+}
+
+// key notes that the next line names a key, and returns its start.
+func (d *describer) key(key wire.Key) string {
+	d.named = append(d.named, key)
+	return key.Short()
 }
 
 func (d *describer) device(key wire.Key) string {
+	d.key(key)
 	if _, member := d.r.Member(key); !member && d.added[key] != "" {
 		return d.added[key]
 	}
 	return DeviceName(d.r, key)
+}
+
+func (d *describer) rule(rule roster.Rule) string {
+	for _, key := range []wire.Key{rule.From.Device, rule.To.Device} {
+		if key != (wire.Key{}) {
+			d.key(key)
+		}
+	}
+	return policy.FormatRule(d.r, rule)
 }
 
 // DeviceName returns the name of a member or a removed device, or else says which key it has.
@@ -96,13 +144,13 @@ func (d *describer) network(edit roster.NetworkEdit) {
 	default:
 		d.say("replace the rules of %s", where)
 		for _, rule := range *edit.Rules {
-			d.say("allow into %s: %s", edit.Name, policy.FormatRule(d.r, rule))
+			d.say("allow into %s: %s", edit.Name, d.rule(rule))
 		}
 	}
 }
 
 func (d *describer) add(m roster.Member) {
-	line := fmt.Sprintf("add %s (key %s) to %s", m.Name, m.Key.Short(), list(m.Networks))
+	line := fmt.Sprintf("add %s (key %s) to %s", m.Name, d.key(m.Key), list(m.Networks))
 	if m.Phone() {
 		line += ", as a WireGuard phone behind " + d.device(m.Via)
 	}
@@ -112,7 +160,7 @@ func (d *describer) add(m roster.Member) {
 	if len(m.Routes) > 0 {
 		line += ", routing " + list(m.Routes)
 	}
-	d.lines = append(d.lines, line)
+	d.say("%s", line)
 }
 
 func (d *describer) edit(e roster.MemberEdit) {
@@ -141,10 +189,10 @@ func (d *describer) authority(c *roster.Change) {
 		d.say("retire %s as a voucher", d.device(key))
 	}
 	for _, key := range c.DropAdmins {
-		d.say("retire admin %s", AdminName(d.r.Authority(), key))
+		d.say("retire admin %s (key %s)", AdminName(d.r.Authority(), key), d.key(key))
 	}
 	for _, admin := range c.AddAdmins {
-		d.say("make %s (key %s) an admin", admin.Name, admin.Key.Short())
+		d.say("make %s (key %s) an admin", admin.Name, d.key(admin.Key))
 	}
 	d.threshold(c.Quorum, "need %d admins for a change", "need a majority of the admins for a change")
 	d.threshold(c.M, "need %d vouchers for a lease", "need the default number of vouchers for a lease")
@@ -155,7 +203,7 @@ func (d *describer) authority(c *roster.Change) {
 
 func (d *describer) threshold(n *int, format, automatic string) {
 	if n != nil && *n == 0 {
-		d.lines = append(d.lines, automatic)
+		d.say("%s", automatic)
 	} else if n != nil {
 		d.say(format, *n)
 	}

@@ -1,0 +1,70 @@
+package cli
+
+import (
+	"fmt"
+	"slices"
+
+	"qmesh/internal/policy"
+	"qmesh/internal/roster"
+	"qmesh/internal/wire"
+)
+
+func errNoDevice(text string) error {
+	return withNext(fmt.Errorf("%w: no device is called %.70q", roster.ErrNotMember, text), "see 'qmesh devices'")
+}
+
+// candidates returns the devices that text may mean, and says so if it passes over a name.
+func (a *app) candidates(r *roster.Roster, text string) []policy.Candidate {
+	found := policy.Candidates(r, text)
+	if m, ok := policy.Find(r, text); ok && !slices.ContainsFunc(found, func(c policy.Candidate) bool { return c.Key == m.Key }) {
+		a.notef("WARNING: %s is taken as the key of %s. Another device is named so: if you mean that one, give its key, %s.", text, found[0].Name, m.Key.Short())
+	}
+	return found
+}
+
+// findDevice finds a member for a change that no removed device could be meant by.
+func (a *app) findDevice(r *roster.Roster, text string) (*roster.Member, error) {
+	found := a.candidates(r, text)
+	switch {
+	case len(found) == 0:
+		return nil, errNoDevice(text)
+	case found[0].Member == nil:
+		return nil, withNext(fmt.Errorf("%w: %s", roster.ErrNotMember, found[0]), "see 'qmesh devices'")
+	case len(found) > 1 && found[1].Member != nil:
+		return nil, policy.Ambiguous(text, found)
+	case len(found) > 1:
+		a.notef("%s now means the member with key %s. It once meant the removed key %s.", text, found[0].Key.Short(), found[1].Key.Short())
+	}
+	return found[0].Member, nil
+}
+
+func (a *app) findDevices(r *roster.Roster, texts []string) ([]wire.Key, error) {
+	return parseSet(texts, func(text string) (wire.Key, error) {
+		m, err := a.findDevice(r, text)
+		if err != nil {
+			return wire.Key{}, err
+		}
+		return m.Key, nil
+	})
+}
+
+// findAny finds the one device that text has ever meant: a member, one that is
+// removed already, or one that a saved change adds. A whole key needs to be none of them.
+func (s *sitting) findAny(text string) (wire.Key, error) {
+	found := s.candidates(s.ledger.Roster(), text)
+	for _, c := range policy.Candidates(s.view.Saved(), text) {
+		if !slices.ContainsFunc(found, func(o policy.Candidate) bool { return o.Key == c.Key }) {
+			found = append(found, c)
+		}
+	}
+	var key wire.Key
+	switch {
+	case len(found) > 1:
+		return key, policy.Ambiguous(text, found)
+	case len(found) == 1:
+		return found[0].Key, nil
+	case key.UnmarshalText([]byte(text)) != nil:
+		return key, errNoDevice(text)
+	}
+	return key, nil
+}
