@@ -21,6 +21,9 @@ var ErrNotRunning = errors.New("the daemon is not running; start it with 'qmesh 
 // ErrSilent means that a daemon exists but does not run. It may act on the call when it resumes.
 var ErrSilent = errors.New("the daemon does not answer, as if paused, and may yet do what was asked; resume or restart it, and run this again")
 
+// ErrUnsaved means that the device holds what was imported, and its disk does not.
+const ErrUnsaved wire.Refusal = "unsaved"
+
 // A Service is one device. An error that wraps a wire.Refusal still does after
 // crossing the socket. Calls that need the network fail with ErrNotRunning when
 // the state directory was opened without a daemon.
@@ -40,6 +43,8 @@ type Service interface {
 	Stream(ctx context.Context, what What, take func(file io.Reader, size int) error) error
 	// Import verifies signed objects, and returns once those it took are on disk.
 	Import(ctx context.Context, data []byte) (Outcome, error)
+	// ImportFrom is Import for a file that is too large to hold.
+	ImportFrom(ctx context.Context, file io.Reader) (Outcome, error)
 
 	// Watch calls each for every event until ctx ends, each fails, or the caller
 	// falls too far behind. The first event is Watching.

@@ -48,7 +48,7 @@ func Dial(dir string) (*Client, error) {
 func (c *Client) Close() error { return nil }
 
 // post is send, but fails with ErrSilent if the daemon stops running meanwhile.
-func (c *Client) post(ctx context.Context, name string, body []byte, read func(*http.Response) error) error {
+func (c *Client) post(ctx context.Context, name string, body io.Reader, read func(*http.Response) error) error {
 	return c.attend(ctx, func(ctx context.Context, _ func()) error { return c.send(ctx, name, body, read) })
 }
 
@@ -84,8 +84,8 @@ func (c *Client) fallsSilent(ctx context.Context) bool {
 }
 
 // send sends one request and hands its answer to read.
-func (c *Client) send(ctx context.Context, name string, body []byte, read func(*http.Response) error) error {
-	req, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://qmesh"+version+name, bytes.NewReader(body))
+func (c *Client) send(ctx context.Context, name string, body io.Reader, read func(*http.Response) error) error {
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://qmesh"+version+name, body)
 	if err != nil {
 		return err
 	}
@@ -107,7 +107,7 @@ func (c *Client) send(ctx context.Context, name string, body []byte, read func(*
 func call[Out, In any](ctx context.Context, c *Client, name string, in In) (out Out, err error) {
 	body, err := json.Marshal(in)
 	if err == nil {
-		err = c.post(ctx, name, body, func(r *http.Response) error { return json.NewDecoder(r.Body).Decode(&out) })
+		err = c.post(ctx, name, bytes.NewReader(body), func(r *http.Response) error { return json.NewDecoder(r.Body).Decode(&out) })
 	}
 	return out, err
 }
@@ -171,15 +171,17 @@ func (c *Client) Stream(ctx context.Context, what What, take func(io.Reader, int
 	if err != nil {
 		return err
 	}
-	return c.post(ctx, "export", body, func(r *http.Response) error { return take(r.Body, int(r.ContentLength)) })
+	return c.post(ctx, "export", bytes.NewReader(body), func(r *http.Response) error { return take(r.Body, int(r.ContentLength)) })
 }
 
 // Import implements Service.
-func (c *Client) Import(ctx context.Context, data []byte) (out Outcome, err error) {
-	if len(data) > MaxImport {
-		return out, errOversized
-	}
-	err = c.post(ctx, "import", data, func(r *http.Response) error { return json.NewDecoder(r.Body).Decode(&out) })
+func (c *Client) Import(ctx context.Context, data []byte) (Outcome, error) {
+	return c.ImportFrom(ctx, bytes.NewReader(data))
+}
+
+// ImportFrom implements Service.
+func (c *Client) ImportFrom(ctx context.Context, file io.Reader) (out Outcome, err error) {
+	err = c.post(ctx, "import", file, func(r *http.Response) error { return json.NewDecoder(r.Body).Decode(&out) })
 	return out, err
 }
 

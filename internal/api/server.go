@@ -121,18 +121,9 @@ func serveExport(s Service, w http.ResponseWriter, r *http.Request) {
 }
 
 func serveImport(s Service, w http.ResponseWriter, r *http.Request) {
-	data, err := io.ReadAll(http.MaxBytesReader(w, r.Body, MaxImport))
-	if _, big := errors.AsType[*http.MaxBytesError](err); big {
-		err = errOversized
-	}
-	var out Outcome
-	if err == nil {
-		out, err = s.Import(r.Context(), data)
-	}
+	out, err := s.ImportFrom(r.Context(), r.Body)
 	reply(w, out, err)
 }
-
-var errOversized = fmt.Errorf("%w: an import holds at most %d MiB", wire.ErrOversized, MaxImport>>20)
 
 func serveWatch(s Service, w http.ResponseWriter, r *http.Request) {
 	out, control := json.NewEncoder(w), http.NewResponseController(w)

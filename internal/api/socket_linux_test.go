@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -21,7 +22,8 @@ type slowDevice struct {
 	delay time.Duration
 }
 
-func (d slowDevice) Import(_ context.Context, data []byte) (Outcome, error) {
+func (d slowDevice) ImportFrom(_ context.Context, file io.Reader) (Outcome, error) {
+	data, _ := io.ReadAll(file)
 	time.Sleep(d.delay)
 	return Outcome{}, fmt.Errorf("%w: %s", wire.ErrForged, data)
 }

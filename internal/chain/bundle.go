@@ -74,22 +74,39 @@ func (b Bundle) room() int {
 
 // DecodeBundle is the inverse of Encode.
 func DecodeBundle(data []byte) (Bundle, error) {
+	size, err := bundleSize(data)
+	if err == nil {
+		err = checkLength(int64(len(data)-bundlePrefix), size)
+	}
+	if err != nil {
+		return Bundle{}, err
+	}
+	return wire.Decode[Bundle](data[bundlePrefix:])
+}
+
+// bundleSize reads the length of what follows the prefix.
+func bundleSize(data []byte) (int64, error) {
 	switch {
 	case !bytes.HasPrefix([]byte(bundleMagic), data[:min(len(data), len(bundleMagic))]):
-		return Bundle{}, fmt.Errorf("%w: not something that qmesh exported", wire.ErrMalformed)
+		return 0, fmt.Errorf("%w: not something that qmesh exported", wire.ErrMalformed)
 	case len(data) < bundlePrefix:
-		return Bundle{}, fmt.Errorf("%w: only %d bytes", wire.ErrTruncated, len(data))
+		return 0, fmt.Errorf("%w: only %d bytes", wire.ErrTruncated, len(data))
 	case data[len(bundleMagic)] != bundleVersion:
-		return Bundle{}, fmt.Errorf("%w: bundle format %d, and this build reads %d", wire.ErrNeedsUpgrade, data[len(bundleMagic)], bundleVersion)
+		return 0, fmt.Errorf("%w: bundle format %d, and this build reads %d", wire.ErrNeedsUpgrade, data[len(bundleMagic)], bundleVersion)
 	}
-	body, size := data[bundlePrefix:], int64(binary.BigEndian.Uint32(data[len(bundleMagic)+1:]))
+	size := int64(binary.BigEndian.Uint32(data[len(bundleMagic)+1:]))
+	if size > MaxBundle {
+		return 0, fmt.Errorf("%w: %d bytes, and the limit is %d", wire.ErrOversized, size, MaxBundle)
+	}
+	return size, nil
+}
+
+func checkLength(length, stated int64) error {
 	switch {
-	case size > MaxBundle:
-		return Bundle{}, fmt.Errorf("%w: %d bytes, and the limit is %d", wire.ErrOversized, size, MaxBundle)
-	case int64(len(body)) < size:
-		return Bundle{}, fmt.Errorf("%w: %d of %d bytes", wire.ErrTruncated, len(body), size)
-	case int64(len(body)) > size:
-		return Bundle{}, fmt.Errorf("%w: %d bytes after the end", wire.ErrMalformed, int64(len(body))-size)
+	case length < stated:
+		return fmt.Errorf("%w: %d of %d bytes", wire.ErrTruncated, length, stated)
+	case length > stated:
+		return fmt.Errorf("%w: it goes on past its end", wire.ErrMalformed)
 	}
-	return wire.Decode[Bundle](body)
+	return nil
 }

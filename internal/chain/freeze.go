@@ -135,7 +135,10 @@ func (l *Ledger) rivals(h *Header) (nodes []*Node) {
 // examineLate looks for evidence in unverified votes on an accepted entry. They
 // are of no other use, so it checks their signatures only if they would convict.
 func (l *Ledger) examineLate(position uint64, votes []Vote) {
-	if !slices.ContainsFunc(l.nodes, func(n *Node) bool { return !n.live() }) {
+	votedElsewhere := func(v Vote) bool {
+		return slices.ContainsFunc(l.nodes, func(n *Node) bool { return !n.live() && n.Voted(v.Admin) })
+	}
+	if !slices.ContainsFunc(votes, votedElsewhere) {
 		return
 	}
 	if n := l.acceptedNode(position); n != nil && len(votes) <= len(l.head.mandate.Authority.Admins) {

@@ -2,11 +2,11 @@ package chain
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"qmesh/internal/roster"
 	"qmesh/internal/store"
@@ -53,6 +53,7 @@ type Ledger struct {
 	proofs map[wire.Key]*Proof
 
 	stage      stage
+	lately     loggedOrders
 	unreadable uint64
 	news       News // of the call to Add under way
 }
@@ -71,6 +72,8 @@ type News struct {
 	Jumped bool
 	// Verified counts the entries whose votes were checked, apart from Bundle.Past.
 	Verified int
+	// Wasted is the processor time that went on objects which were not taken, if a Budget measured it.
+	Wasted time.Duration
 }
 
 // Load returns a ledger in memory that holds what a self-contained bundle
@@ -114,12 +117,15 @@ func (l *Ledger) Under(scheme wire.Scheme) *Ledger {
 // object that is refused changes nothing, and does not hold up the others. The
 // error joins the refusals, gravest first; it is wire.ErrReplayed only if every
 // object was held already. The ledger keeps parts of b, which must not change.
-func (l *Ledger) Add(b Bundle) (News, error) {
+func (l *Ledger) Add(b Bundle) (News, error) { return l.AddWithin(b, Budget{}) }
+
+// AddWithin is Add, and gives up on the rest of a bundle once it has wasted a budget.
+func (l *Ledger) AddWithin(b Bundle, budget Budget) (News, error) {
 	if b.Log != (wire.Hash{}) && b.Log != l.scope.Log {
 		return News{}, fmt.Errorf("%w: this is from log %s, not %s", wire.ErrForeign, b.Log.Short(), l.scope.Log.Short())
 	}
 	l.news = News{Fresh: l.bundle(), Urgent: l.bundle()}
-	var v verdict
+	v := newVerdict(budget)
 	if b.Checkpoint != nil {
 		v.note(l.addCheckpoint(b.Checkpoint))
 	}
@@ -129,12 +135,12 @@ func (l *Ledger) Add(b Bundle) (News, error) {
 		}
 	}
 	if !l.Empty() {
-		l.addRest(&b, &v)
+		l.addRest(&b, v)
 	} else if b.Checkpoint == nil && len(b.Records) == 0 && !b.Empty() {
 		v.note(errNoLog)
 	}
 	news := l.news
-	l.news = News{}
+	l.news, news.Wasted = News{}, v.wasted
 	v.taken = v.taken || len(news.Convicted) > 0
 	return news, cmp.Or(l.disk.err, v.err())
 }
@@ -167,44 +173,6 @@ func each[T any](v *verdict, objects []T, add func(T) error) {
 		v.note(add(objects[i]))
 	}
 }
-
-// A verdict gathers the outcomes for the objects of one bundle.
-type verdict struct {
-	taken, replayed bool
-	// grave refusals are of objects that no honest party sends; mild ones come of delay.
-	grave, mild []error
-}
-
-const maxRefusals = 8
-
-func (v *verdict) note(err error) {
-	switch wire.Reason(err) {
-	case "":
-		v.taken = true
-	case wire.ErrReplayed:
-		v.replayed = true
-	case wire.ErrOlder, ErrRetired, ErrNotAdmin, ErrQuota:
-		v.mild = append(v.mild[:min(len(v.mild), maxRefusals-1)], err)
-	case ErrMissing, wire.ErrNeedsUpgrade:
-		if !slices.ContainsFunc(v.mild, func(e error) bool { return errors.Is(e, wire.Reason(err)) }) {
-			v.mild = slices.Insert(v.mild, 0, err)
-		}
-	default:
-		v.grave = append(v.grave, err)
-	}
-}
-
-// hopeless bounds the work that one bundle of forgeries can cause.
-func (v *verdict) hopeless() bool { return len(v.grave) >= maxRefusals }
-
-func (v *verdict) err() error {
-	if len(v.grave)+len(v.mild) == 0 && v.replayed && !v.taken {
-		return errReplayed
-	}
-	return errors.Join(append(v.grave, v.mild...)...)
-}
-
-var errReplayed = fmt.Errorf("%w: all of this is held already", wire.ErrReplayed)
 
 func (l *Ledger) bundle() Bundle { return Bundle{Log: l.scope.Log} }
 

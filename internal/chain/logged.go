@@ -26,17 +26,28 @@ func (r Record) Order() Order {
 // accepted entries, down to a position. They let a device that is behind bar those keys
 // before it has fetched anything. Older removals come first in a checkpoint.
 func (l *Ledger) LoggedOrders(from uint64) (orders []Order) {
-	for position := range l.newest(l.orderDepth(from)) {
-		if position < from {
-			break
+	depth := l.orderDepth(from)
+	if c := &l.lately; c.head != l.head.Hash || c.floor != l.state.Floor || c.depth < depth {
+		*c = loggedOrders{head: l.head.Hash, floor: l.state.Floor, depth: depth}
+		for position := range l.newest(depth) {
+			r, _ := l.Record(position)
+			if o := r.Order(); len(o.Sigs) > 0 {
+				c.positions, c.orders = append(c.positions, position), append(c.orders, o)
+			}
 		}
-		n := l.acceptedNode(position)
-		if n == nil || len(n.Removes) == 0 {
-			continue
-		}
-		if o := orderIn(n.Removes, n.Votes); len(o.Sigs) > 0 {
-			orders = append(orders, o)
+	}
+	for i, position := range l.lately.positions {
+		if position >= from && l.head.Header.Position-position < depth {
+			orders = append(orders, l.lately.orders[i])
 		}
 	}
 	return orders
+}
+
+// loggedOrders keeps the orders in the newest entries, so that a peer cannot have them read again and again.
+type loggedOrders struct {
+	head         wire.Hash
+	floor, depth uint64
+	positions    []uint64 // newest first
+	orders       []Order
 }

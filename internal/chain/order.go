@@ -155,8 +155,8 @@ func (l *Ledger) counts(admin wire.Key, keys []wire.Key) bool {
 // addOrder is the hot path of a removal. It refuses a repeat before any
 // signature is checked, and checks all new ones in one batch.
 func (l *Ledger) addOrder(o Order) error {
-	if len(o.Keys) == 0 || len(o.Sigs) == 0 || len(o.Sigs) > maxOrderSigs || !ascending(o.Keys) {
-		return fmt.Errorf("%w: a removal order holds keys, in order, and 1 to %d signatures", wire.ErrMalformed, maxOrderSigs)
+	if err := o.checkShape(); err != nil {
+		return err
 	}
 	if !slices.ContainsFunc(o.Keys, func(key wire.Key) bool { return !l.logged(key) }) {
 		return wire.ErrReplayed

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
@@ -97,11 +98,7 @@ form, - for standard input, or such a short form itself.`,
   qmesh import message.txt`,
 		Args: operands("FILE..."),
 		RunE: a.onDevice(func(ctx context.Context, svc api.Service, args []string) error {
-			data, err := a.readImport(ctx, svc, args)
-			if err != nil {
-				return err
-			}
-			o, err := svc.Import(ctx, data)
+			o, err := a.importArgs(ctx, svc, args)
 			if err != nil {
 				return err
 			}
@@ -111,23 +108,50 @@ form, - for standard input, or such a short form itself.`,
 	})
 }
 
-// readImport takes several arguments because a shell splits a wrapped line.
-func (a *app) readImport(ctx context.Context, svc api.Service, args []string) ([]byte, error) {
+// importArgs takes several arguments because a shell splits a wrapped line.
+func (a *app) importArgs(ctx context.Context, svc api.Service, args []string) (api.Outcome, error) {
 	if tokens := pastedTokens(strings.Join(args, " ")); len(tokens) > 0 {
-		return bundleOrders(ctx, svc, tokens)
+		return importOrders(ctx, svc, tokens)
 	}
 	if len(args) > 1 {
-		return nil, usagef("import one file at a time")
+		return api.Outcome{}, usagef("import one file at a time")
 	}
-	data, err := a.readFile(args[0], api.MaxImport)
-	if err != nil || isBundle(data) || len(data) > maxText {
-		return data, err
+	source := a.Stdin
+	if args[0] != "-" {
+		f, err := os.Open(args[0])
+		if err != nil {
+			return api.Outcome{}, err
+		}
+		defer f.Close()
+		source = f
+	}
+	file := bufio.NewReader(source)
+	if start, _ := file.Peek(4); isBundle(start) && len(start) > 0 { // a failure to read comes again
+		return svc.ImportFrom(ctx, file)
+	}
+	data, err := io.ReadAll(io.LimitReader(file, maxMessageText))
+	if err != nil {
+		return api.Outcome{}, err
 	}
 	text, err := decodeText(data)
-	if tokens := pastedTokens(text); len(tokens) > 0 {
-		return bundleOrders(ctx, svc, tokens)
+	if err != nil {
+		return api.Outcome{}, err
 	}
-	return data, err // for the device to refuse
+	if tokens := pastedTokens(text); len(tokens) > 0 && len(data) < maxMessageText {
+		return importOrders(ctx, svc, tokens)
+	}
+	return svc.Import(ctx, data) // for the device to refuse
+}
+
+// maxMessageText bounds text that holds orders.
+const maxMessageText = 16 << 20
+
+func importOrders(ctx context.Context, svc api.Service, tokens []string) (api.Outcome, error) {
+	data, err := bundleOrders(ctx, svc, tokens)
+	if err != nil {
+		return api.Outcome{}, err
+	}
+	return svc.Import(ctx, data)
 }
 
 func bundleOrders(ctx context.Context, svc api.Service, tokens []string) ([]byte, error) {
@@ -166,7 +190,7 @@ func loadLedger(ctx context.Context, svc api.Service) (*chain.Ledger, error) {
 func (a *app) printOutcome(o api.Outcome) {
 	a.printf("took %s and held %d already; the log is at position %d", count(o.Taken, "new object"), o.Known, o.Position)
 	if len(o.Barred) > 0 {
-		a.printf("cut off %s", someOf(o.Barred, 20))
+		a.printf("cut off %s on this device", someOf(o.Barred, 20))
 	}
 	for _, note := range o.Notes {
 		a.printf("%s", note)

@@ -38,7 +38,7 @@ type Config struct {
 }
 
 // Tamper stands between the replica and everything else. Any field may be nil.
-// None may block or call the Daemon, but for Inject.
+// None may block or call the Daemon, but for Inject and View. View may run beside the others.
 type Tamper struct {
 	// Incoming returns what the replica is to see of a message, or nil for nothing.
 	Incoming func(from wire.Key, body []byte) []byte

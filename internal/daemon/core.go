@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"qmesh/internal/clock"
-	"qmesh/internal/path"
 	"qmesh/internal/replica"
 	"qmesh/internal/view"
 	"qmesh/internal/wire"
@@ -42,12 +41,7 @@ func (d *Daemon) stepLocked(event func(r *replica.Replica, now clock.Time)) (ran
 // close the gate, pass the order on, and only then write it down.
 func (d *Daemon) apply(now clock.Time) {
 	effects := d.replica.Drain()
-	if v := effects.View; v != nil {
-		if tamper := d.cfg.Tamper.View; tamper != nil {
-			v = tamper(v)
-		}
-		d.view.Store(v)
-	}
+	d.lane.Publish(&effects)
 	var stamp time.Time
 	if len(effects.Events) > 0 {
 		stamp = d.cfg.Clock.Now().Wall
@@ -119,9 +113,7 @@ func (d *Daemon) report(e view.Event) {
 
 func (d *Daemon) transmit(effects *replica.Effects) {
 	for _, u := range effects.Urgent {
-		if body := d.outgoing(wire.Key{}, u.Body); body != nil {
-			d.mesh.Spread(body, u.From, u.Old)
-		}
+		d.spread(u)
 	}
 	for _, s := range effects.Sends {
 		if body := d.outgoing(s.To, s.Body); body != nil {
@@ -131,85 +123,4 @@ func (d *Daemon) transmit(effects *replica.Effects) {
 	d.owed.view = d.owed.view || effects.View != nil
 }
 
-func (d *Daemon) outgoing(to wire.Key, body []byte) []byte {
-	if tamper := d.cfg.Tamper.Outgoing; tamper != nil {
-		body = tamper(to, body)
-	}
-	d.counters.ControlBytesOut += uint64(len(body))
-	return body
-}
-
-// Inject sends a message as the replica's, over a link or directly. It never blocks.
-func (d *Daemon) Inject(to wire.Key, body []byte, direct bool) {
-	if direct {
-		d.mux.Send(to, path.Replica, body)
-	} else {
-		d.mesh.Send(to, body)
-	}
-}
-
 func (d *Daemon) tick() { d.step((*replica.Replica).Tick) }
-
-// neighbours is the daemon as its links see it.
-type neighbours struct{ *Daemon }
-
-func (d neighbours) LinkUp(peer wire.Key) {
-	d.step(func(r *replica.Replica, now clock.Time) { r.LinkUp(now, peer) })
-}
-
-func (d neighbours) LinkDown(peer wire.Key) {
-	d.step(func(r *replica.Replica, now clock.Time) { r.LinkDown(now, peer) })
-}
-
-func (d neighbours) Receive(from wire.Key, body []byte) { d.step(d.receiving(from, body)) }
-
-// ReceiveOrder runs on the port's reader, which tunnels share, so it never waits for the replica.
-func (d neighbours) ReceiveOrder(from wire.Key, body []byte) (taken bool) {
-	if d.mu.TryLock() {
-		defer d.mu.Unlock()
-		return d.stepLocked(d.receiving(from, body))
-	}
-	select {
-	case d.orders <- &message{from, body}:
-		return true
-	default:
-		return false
-	}
-}
-
-// serveOrders takes the orders that found the replica busy, ahead of all other work.
-func (d *Daemon) serveOrders() {
-	for {
-		select {
-		case m := <-d.orders:
-			d.mu.Lock()
-			d.stepLocked(d.receiving(m.from, m.body))
-			for range len(d.orders) {
-				m = <-d.orders
-				d.stepLocked(d.receiving(m.from, m.body))
-			}
-			d.mu.Unlock()
-		case <-d.done:
-			return
-		}
-	}
-}
-
-func (d *Daemon) receiving(from wire.Key, body []byte) func(*replica.Replica, clock.Time) {
-	return func(r *replica.Replica, now clock.Time) {
-		if tamper := d.cfg.Tamper.Incoming; tamper != nil {
-			if body = tamper(from, body); body == nil {
-				return
-			}
-		}
-		d.counters.ControlBytesIn += uint64(len(body))
-		d.count(r.Receive(now, from, body))
-	}
-}
-
-func (d *Daemon) count(refusal error) {
-	if refusal != nil {
-		d.counters.Refusals[string(wire.Reason(refusal))]++
-		d.cfg.Logger.Debug("message refused", "cause", refusal)
-	}
-}

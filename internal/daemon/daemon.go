@@ -29,11 +29,14 @@ import (
 // A Daemon is one device. Start returns one that is on the network. Connect may
 // return one that has only opened the state directory.
 type Daemon struct {
-	cfg    Config
-	id     store.Identity
-	db     *store.DB
-	view   atomic.Pointer[view.View]
-	events hub
+	cfg      Config
+	id       store.Identity
+	db       *store.DB
+	bars     *store.Bars
+	lane     *replica.Lane
+	view     atomic.Pointer[view.View]
+	events   hub
+	counters counters
 	// unlogged holds the events that wait to be written to the log.
 	unlogged chan []view.Event
 
@@ -48,10 +51,10 @@ type Daemon struct {
 	done    chan struct{}
 	err     error // of closing
 
-	// Everything but an order takes queue before mu, so an order waits for at most
+	// Everything but an order takes queue before mu, so the replica obeys the lane after at most
 	// two other events, however many links have something to say.
 	queue  sync.Mutex
-	orders chan *message
+	direct chan *message
 
 	// mu is never held while waiting for the disk or the network.
 	mu       sync.Mutex
@@ -60,7 +63,6 @@ type Daemon struct {
 	disk     diskState
 	owed     owed
 	reviewed *view.View // the last that the links were chosen by
-	counters api.Counters
 }
 
 var _ api.Service = (*Daemon)(nil)
@@ -143,9 +145,9 @@ func open(cfg Config, patience time.Duration) (*Daemon, error) {
 		cfg.Clock = clock.System{}
 	}
 	d := &Daemon{cfg: cfg, id: id, done: make(chan struct{}), unlogged: make(chan []view.Event, logBacklog)}
-	d.orders = make(chan *message, directBacklog)
+	d.direct = make(chan *message, directBacklog)
 	d.disk.changed = make(chan struct{})
-	d.counters.Refusals = map[string]uint64{}
+	d.counters.totals.Refusals = map[string]uint64{}
 	if err = d.openDisk(patience); err == nil {
 		if err = d.openReplica(); err != nil {
 			err = errors.Join(fmt.Errorf("%s: %w", filepath.Join(cfg.Dir, store.DatabaseFile), err), d.Close())
@@ -159,14 +161,23 @@ func open(cfg Config, patience time.Duration) (*Daemon, error) {
 
 func (d *Daemon) openReplica() (err error) {
 	key, invitation := d.id.Key(), d.id.Invitation
+	var barred []wire.Key
+	if d.bars, barred, err = store.OpenBars(filepath.Join(d.cfg.Dir, store.BarsFile), invitation.Log); err != nil {
+		return err
+	}
+	d.closers = append(d.closers, d.bars)
+	scope := chain.RememberOrders(wire.Scope{Log: invitation.Log})
+	d.lane = replica.NewLane(scope, d.publish)
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	now := d.cfg.Clock.Now()
 	d.replica, err = replica.Open(replica.Config{
-		Scope:    wire.Scope{Log: invitation.Log},
+		Scope:    scope,
 		Self:     key,
 		Exchange: key.Exchange(),
 		Disk:     d.db,
+		Barred:   barred,
+		Spent:    clock.ThreadTime,
 		Rand:     rand.Reader,
 		Machine:  d.cfg.Clock.Machine(),
 		Pin:      chain.Pin{Position: invitation.Position, Authority: chain.Ref{Position: invitation.AuthorityPosition, Hash: invitation.Authority}},

@@ -58,7 +58,7 @@ func (d *Daemon) synced(seq uint64, err error) {
 }
 
 func diskWarning(err error) string {
-	return fmt.Sprintf("nothing can be saved (%v); removals still take effect until a restart; free some space or replace the disk", err)
+	return fmt.Sprintf("nothing can be saved (%v); removals still take effect; free some space or replace the disk", err)
 }
 
 // flush waits until everything that the replica has written so far is durable.

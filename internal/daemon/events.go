@@ -56,6 +56,9 @@ var levels = map[view.Kind]slog.Level{
 }
 
 func (d *Daemon) announce(e view.Event) {
+	if e.Kind == view.Barred {
+		d.bars.Add(e.Key)
+	}
 	if d.cfg.OnEvent != nil {
 		d.cfg.OnEvent(e)
 	}

@@ -24,17 +24,14 @@ import (
 // addressesFile is where the path layer remembers other devices' addresses.
 const addressesFile = "addresses"
 
-// directBacklog is how many direct messages may wait for the replica. Their senders retry.
-const directBacklog = 1024
-
 // goOnline opens the port, the tunnels, the links and the local socket.
 func (d *Daemon) goOnline() error {
+	d.bars.Start()
 	if err := d.openNetwork(); err != nil {
 		return err
 	}
 	go d.writeLog()
 	go d.sweep()
-	go d.serveOrders()
 	d.serveDirect()
 	if err := d.mesh.Start(); err != nil {
 		return err
@@ -131,32 +128,4 @@ func defaultListen(endpoints []string) netip.AddrPort {
 		}
 	}
 	return netip.AddrPortFrom(netip.Addr{}, path.DefaultPort)
-}
-
-type message struct {
-	from wire.Key
-	body []byte
-}
-
-// serveDirect queues direct messages, so that checking a seal vote never keeps
-// the port's reader from an order or a tunnel's packet.
-func (d *Daemon) serveDirect() {
-	queue := make(chan *message, directBacklog)
-	d.mux.Handle(path.Replica, func(from wire.Key, body []byte) {
-		select {
-		case queue <- &message{from, body}:
-		default:
-		}
-	})
-	go func() {
-		for {
-			select {
-			case m := <-queue:
-				d.mesh.Heard(m.from)
-				neighbours{d}.Receive(m.from, m.body)
-			case <-d.done:
-				return
-			}
-		}
-	}()
 }

@@ -52,11 +52,11 @@ func (d *Daemon) replicaStatus(r *replica.Replica, v *view.View, now clock.Time)
 	stats, lease := r.Stats(), r.Lease(now)
 	s := api.Status{
 		Position: v.Position, Head: v.Head, Saved: v.Position, Durable: stats.Durable, Heard: stats.Heard,
-		Frozen: v.Frozen, Convicted: []string{}, Links: []api.Link{}, Warnings: []string{}, Counters: d.counters,
+		Frozen: v.Frozen, Convicted: []string{}, Links: []api.Link{}, Warnings: []string{}, Counters: d.counters.read(),
 		Lease: lease.State, LeaseLeft: lease.Left.Seconds(), LeaseLength: lease.Length.Seconds(),
 	}
 	s.Thresholds.Liars = lease.Tolerates
-	s.Counters.Refusals, s.Counters.EntriesVerified = maps.Clone(d.counters.Refusals), stats.Verified
+	s.Counters.EntriesVerified = stats.Verified
 	describeLedger(&s, r.Ledger())
 	if d.disk.err != nil {
 		s.Warnings = append(s.Warnings, diskWarning(d.disk.err))

@@ -4,18 +4,14 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"slices"
-	"time"
 
 	"qmesh/internal/api"
 	"qmesh/internal/chain"
 	"qmesh/internal/clock"
 	"qmesh/internal/replica"
 	"qmesh/internal/store"
-	"qmesh/internal/view"
-	"qmesh/internal/wire"
 )
 
 // Export implements api.Service.
@@ -51,26 +47,6 @@ func (d *Daemon) history() (file io.Reader, size int, ok bool) {
 		return nil, 0, false
 	}
 	return archive.EncodeWithPast(b)
-}
-
-// Import implements api.Service.
-func (d *Daemon) Import(ctx context.Context, data []byte) (api.Outcome, error) {
-	d.announce(view.Event{Time: d.cfg.Clock.Now().Wall, Kind: view.Received})
-	out, err := ask(d, func(r *replica.Replica, now clock.Time) (replica.Outcome, error) {
-		out, err := r.Import(now, data)
-		d.count(err)
-		return out, err
-	})
-	if err == nil && d.mesh != nil {
-		// A file from a cut-off site asks for leases, which the next export is to hold.
-		err = d.poll(ctx, 5*time.Second, func(r *replica.Replica, _ clock.Time) bool { return !r.Procuring() })
-	}
-	if out.Taken > 0 || err == nil || errors.Is(err, wire.ErrReplayed) {
-		if unsaved := d.flush(ctx); unsaved != nil {
-			err = fmt.Errorf("not saved: %w", unsaved)
-		}
-	}
-	return api.Outcome(out), err
 }
 
 // invitedVouchers is how many vouchers an invitation names.

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"qmesh/internal/chain"
 	"qmesh/internal/store"
 	"qmesh/internal/view"
 	"qmesh/internal/wire"
@@ -15,6 +16,8 @@ import (
 type Effects struct {
 	// View is nil unless it has changed.
 	View *view.View
+	// Mandate comes with View once the log is held, for a Lane to judge orders by.
+	Mandate *chain.Mandate
 	// Urgent holds new removal orders and proofs, to be spread to every member
 	// by the fastest means, without waiting for the disk.
 	Urgent []Urgent
@@ -42,6 +45,8 @@ type Urgent struct {
 	From wire.Key
 	// Old means that From is ahead of this device, so the vouchers have had the news.
 	Old bool
+	// Bars holds the keys that it bars, unless it also carries a proof.
+	Bars []wire.Key
 }
 
 // A Send is a message for one peer's Receive. Several may share a Body.

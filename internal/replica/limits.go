@@ -9,9 +9,9 @@ import (
 	"qmesh/internal/wire"
 )
 
-// Peers are limited by the processor time that they cost, as estimated from
-// the size and fate of their messages. Honest traffic is cheap by this measure
-// even in a burst, because a signature that verifies is charged to nobody.
+// Peers are limited by the processor time that they cost: what was measured, and at least an
+// estimate from the size and fate of the message. Honest traffic is cheap by this measure
+// even in a burst, because the work on news that admins have signed is charged to nobody.
 const (
 	costOfMessage = 50 * time.Microsecond
 	costOfByte    = 20 * time.Nanosecond
@@ -25,53 +25,97 @@ const (
 	memberShare   = 10
 	strangerShare = 100
 	maxDebt       = 20 * time.Second
+
+	// maxWaste is how long one message may spend on objects that are not taken. A piece of a file is larger.
+	maxWaste, maxImportWaste = 500 * time.Millisecond, 5 * time.Second
 )
 
-// limits holds the time by which each peer will have paid for what it has used.
+// limits holds the time by which each account will have paid for what it has used.
 type limits struct {
-	paidAt map[wire.Key]time.Duration
+	paidAt map[account]time.Duration
 }
 
-// account returns the key that pays for a message. Keys are free, so strangers
+// An account pays for a peer's messages. Its orders have their own, so that nothing else can use up their share.
+type account struct {
+	key    wire.Key
+	orders bool
+}
+
+// accountFor returns who pays for a message. Keys are free, so strangers
 // share one account for the offers that nobody asked for.
-func (r *Replica) account(from wire.Key, kind Kind) wire.Key {
+func (r *Replica) accountFor(from wire.Key, kind Kind) account {
 	if kind == KindPush && !r.known(from) {
-		return wire.Key{}
+		return account{}
 	}
-	return from
+	return account{key: from, orders: kind == KindUrgent}
 }
 
 func (r *Replica) limited(from wire.Key, kind Kind) bool {
-	return r.paidAt[r.account(from, kind)] > r.now.Boot+maxDebt
+	return r.overdrawn(r.now.Boot, r.accountFor(from, kind))
+}
+
+func (l *limits) overdrawn(now time.Duration, a account) bool { return l.paidAt[a] > now+maxDebt }
+
+// A meter follows the processor time of one message.
+type meter struct {
+	began, wasted time.Duration
+	// useful means that the message changed the ledger.
+	useful bool
+}
+
+func (r *Replica) spent() time.Duration {
+	if r.cfg.Spent == nil {
+		return 0
+	}
+	return r.cfg.Spent()
+}
+
+func (r *Replica) startMeter() { r.meter = meter{began: r.spent()} }
+
+func (r *Replica) budget(from wire.Key) chain.Budget {
+	if from == r.self {
+		return chain.Budget{Spent: r.cfg.Spent, Waste: maxImportWaste}
+	}
+	return chain.Budget{Spent: r.cfg.Spent, Waste: maxWaste}
 }
 
 func (r *Replica) charge(from wire.Key, kind Kind, size int, err error) {
-	cost := costOfMessage + time.Duration(size)*costOfByte
+	measured := r.meter.wasted
+	if !r.meter.useful && (err != nil || kind != KindAnswer) {
+		measured = r.spent() - r.meter.began
+	}
+	estimate := costOfMessage + time.Duration(size)*costOfByte
 	switch {
 	case err == nil && kind == KindAnswer:
-		return
+		estimate = 0
 	case err != nil && !errors.Is(err, wire.ErrReplayed) && !errors.Is(err, chain.ErrMissing):
-		cost += costOfRefusal + time.Duration(size)*costOfRefusedByte
+		estimate += costOfRefusal + time.Duration(size)*costOfRefusedByte
 	}
-	r.bill(r.account(from, kind), cost)
+	r.debit(r.accountFor(from, kind), max(measured, estimate))
 }
 
-func (r *Replica) bill(account wire.Key, cost time.Duration) {
-	if r.known(account) {
-		cost *= memberShare
+// bill charges a peer for what it has been sent.
+func (r *Replica) bill(peer wire.Key, cost time.Duration) { r.debit(account{key: peer}, cost) }
+
+func (r *Replica) debit(a account, cost time.Duration) {
+	if r.known(a.key) {
+		r.owe(r.now.Boot, a, cost*memberShare)
 	} else {
-		cost *= strangerShare
+		r.owe(r.now.Boot, a, cost*strangerShare)
 	}
-	if r.paidAt == nil {
-		r.paidAt = map[wire.Key]time.Duration{}
+}
+
+func (l *limits) owe(now time.Duration, a account, debt time.Duration) {
+	if l.paidAt == nil {
+		l.paidAt = map[account]time.Duration{}
 	}
 	// The debt is capped, so that one bad message cannot silence a peer for long.
-	r.paidAt[account] = min(max(r.paidAt[account], r.now.Boot)+cost, r.now.Boot+2*maxDebt)
+	l.paidAt[a] = min(max(l.paidAt[a], now)+debt, now+2*maxDebt)
 }
 
 // forgive drops the accounts that are paid up.
 func (l *limits) forgive(now time.Duration) {
-	maps.DeleteFunc(l.paidAt, func(_ wire.Key, at time.Duration) bool { return at <= now })
+	maps.DeleteFunc(l.paidAt, func(_ account, at time.Duration) bool { return at <= now })
 	if len(l.paidAt) == 0 {
 		l.paidAt = nil
 	}

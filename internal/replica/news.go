@@ -6,25 +6,39 @@ import (
 	"slices"
 
 	"qmesh/internal/chain"
+	"qmesh/internal/roster"
 	"qmesh/internal/view"
 	"qmesh/internal/wire"
 )
 
-// add is the only way into the ledger. It stores what is new, publishes the
+// add is the way into the ledger. It stores what is new, publishes the
 // view, spreads what is urgent and reports the events. Part of a bundle may be
 // taken although the rest is refused.
 func (r *Replica) add(from wire.Key, b chain.Bundle) (chain.News, error) {
 	length, frozen := r.length(), r.ledger.Frozen()
-	news, err := r.ledger.Add(b)
+	news, err := r.ledger.AddWithin(b, r.budget(from))
 	r.stats.Verified += uint64(news.Verified)
-	writes := r.ledger.Writes()
+	r.meter.wasted += news.Wasted
 	if errors.Is(err, wire.ErrDamaged) {
 		r.problem(err)
 	}
 	r.reportProgress()
+	r.follow(from, news, length, frozen)
+	return news, err
+}
+
+// bar shuts out keys that a lane has barred, if their orders have not done so.
+func (r *Replica) bar(keys []wire.Key) {
+	r.follow(r.self, r.ledger.Bar(keys), r.length(), r.ledger.Frozen())
+}
+
+// follow draws the consequences of news, given the ledger's length and freeze before it.
+func (r *Replica) follow(from wire.Key, news chain.News, length uint64, frozen bool) {
+	writes := r.ledger.Writes()
 	if len(writes) == 0 {
-		return news, err
+		return
 	}
+	r.meter.useful = true
 	r.next.Writes.Merge(writes)
 	moved := r.length() != length
 	r.held.valid, r.stepAt = false, r.now.Boot
@@ -39,7 +53,11 @@ func (r *Replica) add(from wire.Key, b chain.Bundle) (chain.News, error) {
 		payload := wire.Encode(news.Urgent)
 		r.urgent.add(payload)
 		l := r.link(from)
-		r.next.Urgent = append(r.next.Urgent, Urgent{Body: Frame(KindUrgent, payload), From: from, Old: l != nil && l.length > length})
+		u := Urgent{Body: Frame(KindUrgent, payload), From: from, Old: l != nil && l.length > length}
+		if len(news.Urgent.Proofs) == 0 {
+			u.Bars = news.Barred
+		}
+		r.next.Urgent = append(r.next.Urgent, u)
 		r.beginQuiet()
 	}
 	if moved || len(news.Barred)+len(news.Saved) > 0 || frozen != r.ledger.Frozen() {
@@ -50,14 +68,17 @@ func (r *Replica) add(from wire.Key, b chain.Bundle) (chain.News, error) {
 		}
 	}
 	for _, key := range news.Barred {
-		e := view.Event{Kind: view.Barred, Key: key, Device: r.ledger.Roster().Label(key)}
+		e := barredEvent(r.ledger.Roster(), key)
 		r.emit(e)
 		e.Kind = view.Saved
 		r.emitDurable(e)
 	}
 	r.reportEntries(news, moved)
 	r.reportFreeze(news, frozen)
-	return news, err
+}
+
+func barredEvent(members *roster.Roster, key wire.Key) view.Event {
+	return view.Event{Kind: view.Barred, Key: key, Device: members.Label(key)}
 }
 
 // absorb adds objects that r.v has made or received, such as a seal, and passes them on.

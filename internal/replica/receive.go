@@ -42,6 +42,7 @@ func (r *Replica) Receive(now clock.Time, from wire.Key, body []byte) error {
 	if refusal := r.admit(from, kind); refusal != nil {
 		return refusal
 	}
+	r.startMeter()
 	if err == nil {
 		err = r.dispatch(from, kind, payload)
 	}

@@ -35,6 +35,11 @@ type Config struct {
 	Machine clock.Machine
 	// Pin is the invitation's. A device with no log takes only one that passes through it.
 	Pin chain.Pin
+	// Barred holds keys that were barred in an earlier run, and that Disk may have lost.
+	Barred []wire.Key
+	// Spent reads the processor time used so far, to charge it to the peer that causes it.
+	// If it is nil, peers are charged by estimate alone.
+	Spent func() time.Duration
 }
 
 // A Replica is not safe for concurrent use.
@@ -55,6 +60,8 @@ type Replica struct {
 	guests map[wire.Key]struct{} // likewise
 	urgent recent
 	stats  Stats
+	// meter is that of the message in hand.
+	meter meter
 	// progress is the last that was reported.
 	progress progress
 
@@ -74,6 +81,8 @@ func Open(cfg Config, now clock.Time) (*Replica, error) {
 	if err != nil {
 		return nil, fmt.Errorf("reading the log: %w", err)
 	}
+	r.ledger.Bar(cfg.Barred)
+	r.next.Writes.Merge(r.ledger.Writes())
 	r.stats.Durable = r.position()
 	r.refreshMembers()
 	// Devices that start together compare at different moments.
@@ -138,6 +147,9 @@ func (r *Replica) Drain() Effects {
 	if r.stale {
 		r.stale = false
 		e.View = r.view()
+		if !r.ledger.Empty() {
+			e.Mandate = r.ledger.Head().Mandate()
+		}
 	}
 	e.Wake = min(r.stepAt, r.digestAt, r.fetchAt, r.pushAt())
 	return e

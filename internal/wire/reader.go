@@ -20,6 +20,8 @@ const (
 type Reader struct {
 	rest   []byte
 	failed bool
+	// short means that it failed for want of more input.
+	short bool
 }
 
 // NewReader reads data. What it returns points into data.
@@ -31,6 +33,13 @@ func (r *Reader) Require(ok bool) bool {
 		r.rest, r.failed = nil, true
 	}
 	return ok
+}
+
+// need is Require for the input being long enough.
+func (r *Reader) need(bytes uint64) bool {
+	enough := bytes <= uint64(len(r.rest))
+	r.short = r.short || !enough && !r.failed
+	return r.Require(enough)
 }
 
 // Close reports whether all the input was read, and all was as required.
@@ -48,7 +57,7 @@ func (r *Reader) Mark() []byte { return r.rest }
 func (r *Reader) Since(mark []byte) []byte { return mark[:len(mark)-len(r.rest)] }
 
 func (r *Reader) take(n uint64) (taken []byte) {
-	if r.Require(n <= uint64(len(r.rest))) {
+	if r.need(n) {
 		taken, r.rest = r.rest[:n:n], r.rest[n:]
 	}
 	return taken
@@ -56,7 +65,7 @@ func (r *Reader) take(n uint64) (taken []byte) {
 
 // head reads an item's type and its argument, which must be in its shortest form.
 func (r *Reader) head() (major byte, n uint64) {
-	if !r.Require(len(r.rest) > 0) {
+	if !r.need(1) {
 		return 0, 0
 	}
 	major, n, r.rest = r.rest[0]>>5, uint64(r.rest[0]&31), r.rest[1:]
@@ -104,7 +113,7 @@ func (r *Reader) Text() []byte {
 // Item reads one value of any type, and returns its encoding.
 func (r *Reader) Item() []byte {
 	start := r.Mark()
-	for left := uint64(1); left > 0 && r.Require(left <= uint64(len(r.rest))); left-- {
+	for left := uint64(1); left > 0 && r.need(left); left-- {
 		switch major, n := r.head(); major {
 		case majorBytes, majorText:
 			r.take(n)
@@ -118,11 +127,19 @@ func (r *Reader) Item() []byte {
 }
 
 // ArrayHead returns what stands before the n items of an array.
-func ArrayHead(n int) []byte {
+func ArrayHead(n int) []byte { return encodeHead(majorArray, n) }
+
+// MapHead returns what stands before the n pairs of a map.
+func MapHead(n int) []byte { return encodeHead(majorMap, n) }
+
+func encodeHead(major byte, n int) []byte {
 	head := Encode(n)
-	head[0] |= majorArray << 5
+	head[0] |= major << 5
 	return head
 }
+
+// AtArray reports whether the next value is an array.
+func (r *Reader) AtArray() bool { return r.need(1) && r.rest[0]>>5 == majorArray }
 
 // Array returns the number of items that follow. It fails if the input is too short
 // for that many of at least size bytes, so it is safe to make room for them.
@@ -132,7 +149,7 @@ func (r *Reader) Array(size int) int { return r.count(majorArray, size) }
 func (r *Reader) Map() int { return r.count(majorMap, 2) }
 
 func (r *Reader) count(major byte, size int) int {
-	if n := r.expect(major); r.Require(n <= MaxElements && int(n)*size <= len(r.rest)) {
+	if n := r.expect(major); r.Require(n <= MaxElements) && r.need(n*uint64(size)) {
 		return int(n)
 	}
 	return 0
