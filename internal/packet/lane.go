@@ -1,0 +1,54 @@
+package packet
+
+// A Lane is a packet's place in every queue: the lowest goes first.
+type Lane uint8
+
+// The lanes.
+const (
+	// OrderLane carries removal orders.
+	OrderLane Lane = iota
+	// LeaseLane carries leases, votes and questions, and the probes that find routes for them.
+	LeaseLane
+	// SetupLane carries handshakes, records, beacons and links.
+	SetupLane
+	// DataLane carries tunnels.
+	DataLane
+
+	// Lanes is their number.
+	Lanes
+)
+
+// A message's channel is encrypted, so the byte at MarkOffset, the first of its nonce, tells
+// relays and the kernel its lane: Mark plus the lane. A sender that draws the whole nonce at
+// random is thus in SetupLane, but for one message in 128.
+const (
+	MarkOffset = 1 + keySize
+	Mark       = 0xa0
+)
+
+// Lane returns the packet's lane.
+func (p *Packet) Lane() Lane {
+	switch p.Type {
+	case Tunnel:
+		return DataLane
+	case Sealed:
+		return min(Lane(p.Body[MarkOffset]-Mark), SetupLane)
+	case Message:
+		switch p.Channel {
+		case Urgent:
+			return OrderLane
+		case Replica, Gossip, Probes:
+			return LeaseLane
+		}
+	}
+	return SetupLane
+}
+
+// LaneOf returns the lane of a datagram.
+func LaneOf(data []byte) Lane {
+	if IsPiece(data) {
+		return Lane(data[1] % byte(Lanes))
+	}
+	p := Parse(data, make([]Header, 0, MaxRelays))
+	return p.Lane()
+}
