@@ -143,7 +143,7 @@ func (k *Keeper) answered(from wire.Key, a *Answer) error {
 	if _, asked := k.roll[from]; asked {
 		k.roll.raise(from, made)
 	}
-	if !k.facts.counts(from) || !k.facts.counts(k.self) {
+	if !k.facts.counts(from) {
 		return nil
 	}
 	if w := (word{voucher: from, made: made, standing: a.Standing}); k.facts.holds(w.standing) {
@@ -157,6 +157,9 @@ func (k *Keeper) answered(from wire.Key, a *Answer) error {
 
 func (k *Keeper) countAnswer(w word) {
 	c := &k.confirm
+	if k.witness(w); !k.facts.counts(k.self) {
+		return
+	}
 	if c.answers.at(w.voucher) < c.asked && w.made >= c.asked {
 		c.window.Heard(k.now.Boot, w.voucher)
 	}

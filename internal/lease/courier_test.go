@@ -110,7 +110,7 @@ func FuzzDecoders(f *testing.F) {
 			_ = d.keeper.Procure(d.now(), r.Petition)
 		}
 		cfg := d.keeper.cfg
-		cfg.Stored = data
+		cfg.Stored = Stored{Record: data}
 		_, _ = Open(cfg, d.facts(), d.now())
 		if d.step(); d.leased() {
 			t.Fatal("leased")

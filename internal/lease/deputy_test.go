@@ -58,7 +58,7 @@ func TestADeviceGetsPastAGatewayAndADeputyThatBothStall(t *testing.T) {
 func coldStart(t testing.TB) (paths, messages int) {
 	w := sizedWorld(t, 1, 20, 70, 3, short)
 	for _, d := range w.devices {
-		d.keeper, d.stored, d.offSite = nil, nil, 0
+		d.keeper, d.stored, d.offSite = nil, Stored{}, 0
 	}
 	clear(w.paths)
 	for site := range 20 {

@@ -48,6 +48,9 @@ func (k *Keeper) requested(from wire.Key, r Request) {
 	if k.deputise(from, r); !k.facts.counts(k.self) || r.Purpose > ForSite {
 		return
 	}
+	if r.Purpose != ForFile {
+		k.tellTime(from, r.Nonce)
+	}
 	g, c, who := &k.granter, &k.confirm, asker{from, r.Purpose}
 	arrived, earlier := k.now.Boot, g.requests[who]
 	repeated := earlier != nil && earlier.Nonce == r.Nonce

@@ -10,9 +10,6 @@ import (
 )
 
 const (
-	// Settle is how long a device tries to renew after a start or a wake, before
-	// it falls back on the lease that it had.
-	Settle = 5 * time.Second
 	// lapsedRetry is the longest that a lapsed device waits between tries.
 	lapsedRetry = 2 * time.Second
 	// spares is how many vouchers past its first M a device asks when those fail it.
@@ -31,10 +28,8 @@ type holder struct {
 	grants  tally
 	backlog backlog
 
-	settling bool
-	settled  time.Duration // when settling gives up
-	slept    time.Duration
-	phase    phase
+	settler
+	phase phase
 
 	// A renewal is in progress from due until M vouchers have answered promptly:
 	// with a usual age, for a nonce made at since or later. A liar can therefore
@@ -73,18 +68,6 @@ func (h *holder) renewAt(at time.Duration) {
 	clear(h.prompt)
 	clear(h.busy)
 	h.retry.Reset()
-}
-
-// settle holds the lease back until a renewal has brought the device up to date.
-// Syncing with just any peer would not do: that peer may be the stolen one.
-func (k *Keeper) settle() {
-	h := &k.holder
-	h.settling, h.settled, h.slept = true, k.now.Boot+Settle, k.now.Slept
-	h.renewAt(k.now.Boot)
-	k.confirm.due = k.now.Boot
-	if k.facts.Roster.Authority().Q() == 1 && k.facts.Roster.Len() > 1 {
-		k.granter.heldTill = k.now.Boot + soleWait
-	}
 }
 
 // retryLimit keeps a device that is cut off quiet while its lease has long to run.
@@ -265,6 +248,7 @@ func (k *Keeper) replied(from wire.Key, r *Reply) error {
 // countGrant takes in a grant from an unbarred voucher whose standing the device holds.
 func (k *Keeper) countGrant(w word) {
 	h, length, m := &k.holder, k.facts.length(), k.facts.Roster.Authority().M()
+	k.witness(w)
 	// An aged grant may come from a voucher that is cut off and has missed a
 	// removal. That may prolong a lease, within L, but must not reopen a tunnel.
 	if w.age >= length || w.age > 0 && h.lapsed() {
@@ -273,7 +257,7 @@ func (k *Keeper) countGrant(w word) {
 	h.grants.raise(w.voucher, w.made-w.age)
 	// After L is shortened, the old lease stands until a sound one can replace it.
 	if end := h.grants.nth(m) + length; end > max(h.end, k.now.Boot) || end > k.now.Boot+length/2 && h.end > k.now.Boot+length {
-		h.end = end
+		h.end, k.timekeeper.inherited = end, nil
 	}
 	if !h.asking || w.age > k.facts.usualAge() {
 		k.wait(w.voucher, w.made) // it grants again once it is confirmed
@@ -289,7 +273,7 @@ func (k *Keeper) countGrant(w word) {
 	}
 	h.prompt.raise(w.voucher, w.made)
 	if h.prompt.nth(m) >= h.since && !h.lapsed() {
-		h.settling = false
+		h.renewed = true
 		h.renewAt(k.now.Boot + k.renewalGap())
 	}
 }

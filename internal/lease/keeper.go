@@ -32,9 +32,9 @@ type Host interface {
 	Fetch(from wire.Key)
 	// Links returns the members to which this device has a standing link, in a new slice.
 	Links() []wire.Key
-	// Save stores the record that Config.Stored brings back. It must reach the
-	// disk no sooner than the entries and orders in the current Facts.
-	Save(record []byte)
+	// Save stores what Config.Stored brings back. It must reach the disk whole,
+	// and no sooner than the entries and orders in the current Facts.
+	Save(Stored)
 	Emit(view.Event)
 }
 
@@ -45,9 +45,12 @@ type Config struct {
 	Machine clock.Machine
 	Rand    io.Reader
 	Host    Host
-	// Stored is the last record saved, or nil.
-	Stored []byte
+	// Stored is the last that was saved, if any.
+	Stored Stored
 }
+
+// Stored is what a Keeper has on disk. Marks may be missing.
+type Stored struct{ Record, Marks []byte }
 
 // Facts is what the device knows of the log.
 type Facts struct {
@@ -110,14 +113,15 @@ type Keeper struct {
 	mint  mint
 	rng   *rand.Rand
 
-	holder  holder
-	confirm confirmer
-	granter granter
-	relay   relay
-	courier courier
-	saved   record
-	anchors []wire.Key // nil until needed
-	roll    tally      // when the devices that Answering asked about last answered
+	holder     holder
+	confirm    confirmer
+	granter    granter
+	relay      relay
+	courier    courier
+	saved      record
+	timekeeper timekeeper
+	anchors    []wire.Key // nil until needed
+	roll       tally      // when the devices that Answering asked about last answered
 }
 
 // Open restores what the stored record is still worth, and starts to settle.
@@ -194,6 +198,8 @@ func (k *Keeper) Receive(now clock.Time, from wire.Key, m Message) error {
 		k.referred(from, *m.Refer)
 	case m.Call:
 		k.called(from)
+	case m.Reading != nil:
+		k.toldTime(from, m.Reading)
 	default:
 		return fmt.Errorf("%w: empty lease message", wire.ErrMalformed)
 	}

@@ -192,6 +192,65 @@ func TestAClockThatShowsLessThanTheUptimeIsNotTrusted(t *testing.T) {
 	}
 }
 
+func TestAGrantorAgesALeaseFromABackup(t *testing.T) {
+	for name, c := range map[string]struct {
+		age       time.Duration // of the backup
+		meanwhile func(gateway *device)
+		// lasts is for how long after the boot.
+		lasts time.Duration
+	}{
+		"lapsed":                  {age: long + time.Hour, meanwhile: func(*device) {}},
+		"half used":               {age: long / 2, meanwhile: func(*device) {}, lasts: long / 2},
+		"the gateway rebooted":    {age: long + time.Hour, meanwhile: (*device).boot},
+		"its clock stepped ahead": {age: long / 2, meanwhile: func(g *device) { g.skew = 99 * day }, lasts: long / 2},
+		"it lost its clock":       {age: long / 2, meanwhile: func(g *device) { g.machine.Battery = false; g.boot() }, lasts: long},
+		"it is silent":            {age: long + time.Hour, meanwhile: func(g *device) { g.keeper = nil }, lasts: long},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 7, 3, long)
+			d := w.laptop(1)
+			move(1, w.site(1)...)
+			w.Run(time.Second)
+			d.keeper, d.skew = nil, time.Minute-c.age
+			w.Run(c.age)
+			c.meanwhile(w.gateway(1))
+			d.boot()
+			d.restart() // the marks outlive that too
+			w.Run(Settle)
+			if lasts := w.lasts(d, 2*long); lasts > c.lasts || lasts < c.lasts-2*time.Minute {
+				t.Errorf("it lasted %v, want %v", lasts, c.lasts)
+			}
+		})
+	}
+}
+
+// With three vouchers, one grant is a lease. The one that grants it may have been stolen.
+func TestOneVouchersWordDoesNotEndTheWait(t *testing.T) {
+	for _, name := range []string{"laptop", "gateway"} {
+		w := newWorld(t, 3, 1, long)
+		d, stolen := w.laptop(1), w.gateway(1)
+		if name == "gateway" {
+			d = w.gateway(2)
+		}
+		stolen.lying = true
+		move(1, d)
+		d.sleep(time.Hour, func() {
+			for _, other := range w.devices {
+				if other.up() {
+					other.learn(map[wire.Key]bool{stolen.key: true})
+				}
+			}
+		})
+		if w.Until(2*time.Second, d.leased) {
+			t.Errorf("the %s opened on the stolen gateway's word", name)
+		}
+		move(0, d)
+		if w.wantLeases(t, 2*time.Second, d); !d.orders[stolen.key] {
+			t.Errorf("the %s opened before it held the order", name)
+		}
+	}
+}
+
 func TestALapseOutlivesAClockSetBack(t *testing.T) {
 	w := newWorld(t, 4, 2, long)
 	d := w.laptop(1)
@@ -332,7 +391,7 @@ func randomFaults(t *testing.T, seed byte) {
 	w := seededWorld(t, seed, 7, 3, short)
 	w.gateway(6).lying, w.gateway(7).lying, w.loss = true, true, 0.1
 	removed := map[wire.Key]time.Duration{}
-	disks := map[*device][]byte{}
+	disks := map[*device]Stored{}
 	for range 400 {
 		d := w.devices[w.rng.IntN(15)]
 		switch w.rng.IntN(20) {

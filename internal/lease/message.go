@@ -22,6 +22,8 @@ type Message struct {
 	Refer *wire.Key `cbor:"6,keyasint,omitempty"`
 	// Call invites a site's devices to renew now, along with its voucher.
 	Call bool `cbor:"7,keyasint,omitempty"`
+	// Reading answers a Request, whether or not a grant can.
+	Reading *Reading `cbor:"8,keyasint,omitempty"`
 }
 
 // An Answer says what its sender held after it saw a nonce. It convinces only

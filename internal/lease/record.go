@@ -42,10 +42,10 @@ func (r *record) elapsed(m clock.Machine, now clock.Time) (time.Duration, bool) 
 }
 
 func (k *Keeper) restore() error {
-	if k.cfg.Stored == nil {
+	if k.cfg.Stored.Record == nil {
 		return nil
 	}
-	r, err := wire.DecodeStored[record]("the lease", k.cfg.Stored, recordVersion)
+	r, err := wire.DecodeStored[record]("the lease", k.cfg.Stored.Record, recordVersion)
 	if err != nil {
 		return err
 	}
@@ -55,7 +55,14 @@ func (k *Keeper) restore() error {
 	if elapsed, ok := r.elapsed(k.cfg.Machine, k.now); ok && elapsed < r.Left {
 		k.holder.end = k.now.Boot + r.Left - elapsed
 	}
-	return nil
+	if k.cfg.Stored.Marks == nil {
+		return nil
+	}
+	m, err := wire.DecodeStored[storedMarks]("the lease's marks", k.cfg.Stored.Marks, marksVersion)
+	if m.Wall == r.Wall { // or an older release has rewritten the record since
+		k.timekeeper.inherited = m.Marks
+	}
+	return err
 }
 
 func (k *Keeper) stepRecord() time.Duration {
@@ -65,9 +72,11 @@ func (k *Keeper) stepRecord() time.Duration {
 	every := max(2*k.facts.period(), time.Second)
 	stale := was.Version == 0 || left != max(was.Left-ran, 0) ||
 		was.Left > 0 && (left == 0 || ran >= every || (was.wallElapsed(now)-ran).Abs() > wallSlack)
-	if stale {
+	marks := k.marks()
+	if stale || len(marks) > k.timekeeper.saved { // a reading may come after its grant
+		k.timekeeper.saved = len(marks)
 		*was = record{Version: recordVersion, BootID: k.cfg.Machine.BootID, Mint: k.mint, Boot: now.Boot, Wall: now.Wall.UnixMilli(), Left: left}
-		k.cfg.Host.Save(wire.Encode(*was))
+		k.cfg.Host.Save(Stored{Record: wire.Encode(*was), Marks: wire.Encode(storedMarks{marksVersion, was.Wall, marks})})
 	}
 	if left == 0 {
 		return pace.Never

@@ -17,13 +17,12 @@ type phase = view.Kind
 // of the lease for mending the uplink or carrying a file.
 func (k *Keeper) warnAt() time.Duration { return k.facts.length() * 3 / 4 }
 
-// stepPhase ends the settling, and announces each change of phase once.
+// stepPhase announces each change of phase once.
 func (k *Keeper) stepPhase() time.Duration {
 	h, now := &k.holder, k.now.Boot
-	if h.settling && now < h.settled {
-		return h.settled
+	if wake := k.stepSettle(); h.settling {
+		return wake
 	}
-	h.settling = false
 	is, until := view.Leased, h.end-k.warnAt()
 	if h.lapsed() {
 		is, until = view.Lapsed, pace.Never

@@ -41,7 +41,7 @@ type device struct {
 	key                  wire.Key
 	keeper               *Keeper // nil while it is off
 	alarm                timeline.Alarm
-	stored               []byte
+	stored               Stored
 	orders               map[wire.Key]bool
 	links                []*device
 	events               []view.Kind
@@ -278,5 +278,5 @@ func (d *device) Links() (keys []wire.Key) {
 	return keys
 }
 
-func (d *device) Save(record []byte) { d.stored = record }
-func (d *device) Emit(e view.Event)  { d.events = append(d.events, e.Kind) }
+func (d *device) Save(s Stored)     { d.stored = s }
+func (d *device) Emit(e view.Event) { d.events = append(d.events, e.Kind) }

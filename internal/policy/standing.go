@@ -41,10 +41,10 @@ func Tunnel(v *view.View, now clock.Time, peer wire.Key) wire.Refusal {
 }
 
 // outlastsLease reports whether the tunnel to other stays open with no lease.
-// A voucher that has yet to sync after a start or a wake may be about to learn
-// of a removal, so until then it treats its members as any device would.
+// A device that has yet to sync after a start or a wake may be about to learn
+// of a removal, a voucher's too, so until then none does.
 func outlastsLease(v *view.View, now clock.Time, self, other *roster.Member) bool {
-	return self.Shares(other) && (v.IsVoucher(other.Key) || v.Settled(now) && v.IsVoucher(self.Key))
+	return v.Settled(now) && self.Shares(other) && (v.IsVoucher(other.Key) || v.IsVoucher(self.Key))
 }
 
 // carrier returns the daemon that sends and receives for an end.

@@ -11,7 +11,7 @@ import (
 	"qmesh/internal/wire"
 )
 
-const leaseKey = "lease/record"
+const leaseKey, marksKey = "lease/record", "lease/marks"
 
 // leaseHost is a lease.Host. Everything goes direct, because after an outage a
 // link may take seconds to notice that it works again.
@@ -25,15 +25,21 @@ func (h leaseHost) Send(to wire.Key, m lease.Message) {
 
 func (h leaseHost) Fetch(from wire.Key) { h.r.pull(from) }
 func (h leaseHost) Links() []wire.Key   { return h.r.members() }
-func (h leaseHost) Save(record []byte)  { h.r.put(leaseKey, record) }
 func (h leaseHost) Emit(e view.Event)   { h.r.emit(e) }
+
+func (h leaseHost) Save(s lease.Stored) {
+	h.r.put(leaseKey, s.Record)
+	h.r.put(marksKey, s.Marks)
+}
 
 func (v *vouching) openKeeper(facts lease.Facts) (*lease.Keeper, error) {
 	r := v.r
-	stored, err := r.Get(leaseKey)
-	if err != nil {
+	record, recordErr := r.Get(leaseKey)
+	marks, marksErr := r.Get(marksKey)
+	if err := errors.Join(recordErr, marksErr); err != nil {
 		return nil, fmt.Errorf("reading the lease: %w", err)
 	}
+	stored := lease.Stored{Record: record, Marks: marks}
 	cfg := lease.Config{Scope: r.cfg.Scope, Self: r.cfg.Self, Machine: r.cfg.Machine, Rand: r.cfg.Rand, Host: leaseHost{r}, Stored: stored}
 	return lease.Open(cfg, facts, r.now)
 }

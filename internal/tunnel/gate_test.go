@@ -80,7 +80,7 @@ func TestLapseAndWake(t *testing.T) {
 		synced := func(v *view.View) { v.Slept = time.Minute }
 		b.quietly(synced)
 		gateway.quietly(synced)
-		expect("just woken", false, true)
+		expect("just woken", false, false)
 		a.quietly(synced)
 		expect("woken and synced", true, true)
 	})

@@ -30,7 +30,7 @@ type View struct {
 	// 0 while the device has none, or has yet to sync after a start or a wake.
 	LeaseEnd time.Duration
 	// Syncing is true from a start or a wake until the device has synced, or has
-	// waited long enough. Meanwhile even a voucher has tunnels only to vouchers.
+	// waited long enough. Meanwhile it has no tunnels.
 	Syncing bool
 	// Slept is the reading of clock.Time.Slept when the device last synced.
 	Slept time.Duration
@@ -82,7 +82,7 @@ func (v *View) IsVoucher(key wire.Key) bool {
 }
 
 // Settled reports whether the device has tried to sync since it last started or
-// woke. Until then even a voucher uses tunnels only to vouchers.
+// woke. Until then it uses no tunnel.
 func (v *View) Settled(now clock.Time) bool {
 	return !v.Syncing && now.Slept-v.Slept < WakeGap
 }
