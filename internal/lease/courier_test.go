@@ -100,7 +100,7 @@ func FuzzDecoders(f *testing.F) {
 		f.Add(wire.Encode(m))
 	}
 	f.Add(wire.Encode(renewal))
-	f.Add(d.stored)
+	f.Add(d.stored.Record)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if m, err := wire.Decode[Message](data); err == nil {
 			d.receive(w.gateway(2), m)

@@ -405,7 +405,7 @@ func randomFaults(t *testing.T, seed byte) {
 		case 3:
 			d.skew = time.Duration(w.rng.Int64N(int64(4 * short)))
 			d.step()
-			disks[d] = nil // an old disk with a clock set back to match is beyond any rule
+			disks[d] = Stored{} // an old disk with a clock set back to match is beyond any rule
 		case 4:
 			disks[d] = d.stored
 		case 5:
