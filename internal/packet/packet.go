@@ -10,10 +10,10 @@ import (
 // A packet's first byte gives its type. WireGuard uses 1 to 4, and QUIC always sets one of
 // the top two bits. Version 1 of these formats uses 0x10 to 0x1f.
 const (
-	firstSealed = 0x10 // sender's key, nonce, then a channel and body under the pair's key
+	FirstSealed = 0x10 // sender's key, nonce, then a channel and body under the pair's key
 	firstBeacon = 0x11
 	firstWho    = 0x12
-	firstPiece  = 0x13 // serial, index, count, then part of a larger packet
+	FirstPiece  = 0x13 // serial, index, count, then part of a larger packet
 
 	// Forward asks a relay to pass a packet to the target, whose ID follows.
 	Forward = 0x14
@@ -160,7 +160,7 @@ func TypeOf(data []byte) Type {
 		return Tunnel
 	case data[0]&0xc0 != 0 || data[0] == Beat:
 		return Link
-	case data[0] == firstSealed && len(data) >= Overhead && len(data) <= Overhead+MaxMessage:
+	case data[0] == FirstSealed && len(data) >= Overhead && len(data) <= Overhead+MaxMessage:
 		return Sealed
 	case data[0] == firstBeacon:
 		return Beacon

@@ -47,7 +47,7 @@ func NewPair(own *ecdh.PrivateKey, self, other wire.Key, log wire.Hash) (Pair, e
 // lost disks. The sender's key is authenticated, so a packet cannot be reflected to its sender.
 func (k Pair) seal(b []byte, p *Packet) []byte {
 	start := len(b)
-	b = append(append(slices.Grow(b, Overhead+len(p.Body)), firstSealed), p.From[:]...)[:start+sealedHeader]
+	b = append(append(slices.Grow(b, Overhead+len(p.Body)), FirstSealed), p.From[:]...)[:start+sealedHeader]
 	nonce := b[start+MarkOffset:]
 	_, _ = rand.Read(nonce) // never fails
 	nonce[0] = Mark + byte(p.Lane())

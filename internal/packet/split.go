@@ -17,14 +17,14 @@ const (
 
 // IsPiece reports whether a datagram is a well-formed part of a larger packet.
 func IsPiece(data []byte) bool {
-	return len(data) > pieceHeader && data[0] == firstPiece && data[5] < data[6]
+	return len(data) > pieceHeader && data[0] == FirstPiece && data[5] < data[6]
 }
 
 // Split cuts a packet into even pieces that each fit limit. IP fragments would do the same job, but
 // the networks that have small MTUs often drop those. The serial's first byte shows the packet's lane.
 func Split(data []byte, limit int, serial uint32) [][]byte {
 	count := (len(data)-1)/(limit-pieceHeader) + 1
-	header := binary.BigEndian.AppendUint32([]byte{firstPiece}, serial)
+	header := binary.BigEndian.AppendUint32([]byte{FirstPiece}, serial)
 	header[1] += byte(LaneOf(data)) - header[1]%byte(Lanes)
 	var pieces [][]byte
 	for part := range slices.Chunk(data, (len(data)-1)/count+1) {

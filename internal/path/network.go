@@ -4,6 +4,8 @@ import (
 	"context"
 	"net"
 	"net/netip"
+
+	"qmesh/internal/transport"
 )
 
 // A Network is what a Mux needs from the machine. The lab supplies one with
@@ -20,26 +22,5 @@ type Network interface {
 	Source(addr netip.AddrPort) netip.Addr
 }
 
-// A Socket sends and receives datagrams. Its methods are safe for concurrent
-// use, keep no reference to their arguments, and drop what they cannot send at once.
-type Socket interface {
-	// Serve feeds r until the socket is closed.
-	Serve(r Receiver)
-	Send(packet []byte, to netip.AddrPort)
-	SendBatch(packets [][]byte, to netip.AddrPort)
-	// Broadcast reaches every Socket on the local networks, whatever its port.
-	Broadcast(packet []byte)
-	// Prefixes returns this machine's addresses, each with its subnet's length.
-	Prefixes() []netip.Prefix
-	Port() uint16
-	Close() error
-}
-
-// A Receiver takes what a Socket hears. Its methods may be called concurrently.
-type Receiver interface {
-	// Receive takes datagrams from one source, laid end to end. Each is segment
-	// bytes long, except that the last may be shorter. It keeps no reference to data.
-	Receive(data []byte, segment int, from netip.AddrPort)
-	// Moved says that Prefixes may have changed.
-	Moved()
-}
+type Socket = transport.Socket
+type Receiver = transport.Receiver

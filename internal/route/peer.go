@@ -164,6 +164,7 @@ func (n *Node) sorted(match func(*peer) bool) (list []*peer) {
 // sweep forgets barred keys, idle strangers, and idle members unless an order might have to reach them at once.
 func (n *Node) sweep(strangersAfter time.Duration) {
 	n.swept = n.now
+	clear(n.hails)
 	voucher := n.view.IsVoucher(n.cfg.Key)
 	for _, p := range n.sorted(func(p *peer) bool {
 		switch idle := n.now - max(p.Heard, p.wanted); {

@@ -87,9 +87,6 @@ func (n *Node) Disconnected(now time.Duration, hop Hop) {
 	n.forgetStream(hop)
 }
 
-// Claimed reports whether a key has answered a challenge on a hop.
-func (n *Node) Claimed(hop Hop) bool { return n.sources[hop] != nil }
-
 func (n *Node) hangUp(hop Hop) {
 	n.out.Hangups = append(n.out.Hangups, hop)
 	n.forgetStream(hop)

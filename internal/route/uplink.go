@@ -195,21 +195,18 @@ func (n *Node) watchDownload() {
 }
 
 // Hail finds which device of this log is at one of some UDP addresses, and opens a path to it. Call it again and
-// again: it returns no key until that has answered a challenge made since a time. Then call it with no addresses.
+// again: it returns no key until that has answered a challenge made since a time.
 func (n *Node) Hail(now, since time.Duration, endpoint string, addrs []netip.AddrPort) (wire.Key, error) {
 	n.begin(now)
-	if len(addrs) == 0 {
-		clear(n.hails)
-	}
 	addrs = slices.DeleteFunc(slices.Clone(addrs), func(addr netip.AddrPort) bool { return !n.worthTrying(addr) })
 	if len(addrs) == 0 {
 		return wire.Key{}, fmt.Errorf("%w: not a UDP address that this device can send to", ErrNoRoute)
 	}
 	for _, addr := range addrs {
 		b := n.hails[Hop{Addr: addr}]
+		n.hails[Hop{Addr: addr}] = nil
+		n.sendWhole(Hop{Addr: addr}, n.site.Beacon(lan.AskAddress, 0))
 		if b == nil {
-			n.hails[Hop{Addr: addr}] = nil
-			n.sendWhole(Hop{Addr: addr}, n.site.Beacon(lan.AskAddress, 0))
 			continue
 		}
 		if n.site.Foreign(*b) {

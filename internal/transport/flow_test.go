@@ -1,0 +1,149 @@
+package transport_test
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.zx2c4.com/wireguard/conn"
+
+	"qmesh/internal/lab/wan"
+	"qmesh/internal/route"
+	"qmesh/internal/transport"
+)
+
+// echo makes d return every packet on its PacketConn.
+func (m *mesh) echo(d *device) {
+	c := d.PacketConn()
+	go func() {
+		for buf := make([]byte, 2000); ; {
+			n, from, err := c.ReadFrom(buf)
+			if err != nil {
+				return
+			}
+			_, _ = c.WriteTo(buf[:n], from)
+		}
+	}()
+}
+
+// echoes sends what looks like QUIC to an echo, and counts the packets that return whole.
+func (m *mesh) echoes(from, to *device, size int) *atomic.Int64 {
+	c, heard := from.PacketConn(), new(atomic.Int64)
+	data := append([]byte("\x40echo"), make([]byte, size-5)...)
+	m.every(20*time.Millisecond, func() { _, _ = c.WriteTo(data, transport.Addr(to.key)) })
+	go func() {
+		for buf := make([]byte, 2000); ; {
+			n, addr, err := c.ReadFrom(buf)
+			if err != nil {
+				return
+			}
+			if n == size && addr == transport.Addr(to.key) {
+				heard.Add(1)
+			}
+		}
+	}()
+	return heard
+}
+
+// A download is a one-way stream of what looks like WireGuard, which the receiver never answers.
+type download struct{ last, gap atomic.Int64 }
+
+func (m *mesh) download(from, to *device) *download {
+	receivers, _, err := to.Bind().Open(0)
+	if err != nil {
+		m.t.Fatal(err)
+	}
+	data, bind, d := append([]byte{4, 0, 0, 0}, make([]byte, 1308)...), from.Bind(), new(download)
+	m.every(10*time.Millisecond, func() { _ = bind.Send([][]byte{data}, transport.Endpoint(to.key)) })
+	go func() {
+		bufs, sizes, sources := [][]byte{make([]byte, 2000)}, make([]int, 1), make([]conn.Endpoint, 1)
+		for {
+			if _, err := receivers[0](bufs, sizes, sources); err != nil {
+				return
+			}
+			now := time.Now().UnixNano()
+			if last := d.last.Swap(now); last != 0 {
+				d.gap.Store(max(d.gap.Load(), now-last))
+			}
+		}
+	}()
+	m.flowing(d)
+	return d
+}
+
+func (m *mesh) flowing(d *download) {
+	m.t.Helper()
+	since := time.Now().Add(200 * time.Millisecond).UnixNano()
+	m.until("the download flows", func() bool { return d.last.Load() > since })
+}
+
+func TestAnAddressChangeLeavesAGapUnderThreeSeconds(t *testing.T) {
+	t.Parallel()
+	move := func(site int) func(*mesh) error { return func(m *mesh) error { return m.Move(2, site) } }
+	renumber := func(m *mesh) error { m.Renumber(2); return nil }
+	for name, c := range map[string]struct {
+		far, near wan.Site
+		change    func(*mesh) error
+	}{
+		"new public address":         {public, public, move(2)},
+		"new lease behind NAT":       {easy, easy, move(2)},
+		"new lease when relayed":     {hard, hard, move(2)},
+		"onto the sender's LAN":      {hard, easy, move(1)},
+		"NAT renumbered in silence":  {public, hard, renumber},
+		"punched NAT renumbered":     {easy, easy, renumber},
+		"relayed NAT renumbered":     {hard, hard, renumber},
+		"onto the voucher's network": {hard, hard, move(0)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m, _, a, b := trio(t, c.far, c.near)
+			d := m.download(a, b)
+			time.Sleep(time.Second)
+			if err := c.change(m); err != nil {
+				t.Fatal(err)
+			}
+			m.flowing(d)
+			gap := time.Duration(d.gap.Load())
+			if t.Log(gap); gap >= 3*time.Second {
+				t.Errorf("the gap was %v", gap)
+			}
+		})
+	}
+}
+
+func TestLargePacketsCrossASmallMTU(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		far wan.Site
+		mtu int
+	}{"direct": {public, 1100}, "relayed": {hard, 1100}, "tiny": {public, 576}} {
+		t.Run(name, func(t *testing.T) {
+			m, _, a, b := trio(t, hard, c.far)
+			m.echo(b)
+			heard := m.echoes(a, b, 1312)
+			m.until("whole packets are measured to fit", func() bool { return a.Route(b.key).MaxPacket >= 1312 })
+
+			small := hard
+			small.MTU = c.mtu
+			m.SetSite(1, small)
+			time.Sleep(100 * time.Millisecond)
+			before := heard.Load()
+			m.until("packets pass again", func() bool { return heard.Load() > before+20 })
+			if r := a.Route(b.key); r.MaxPacket > c.mtu-28 {
+				t.Errorf("the route %+v does not show the small MTU", r)
+			}
+			m.deliverSized(b, a, 20_000)
+		})
+	}
+}
+
+func TestIdlePairsExchangeNothing(t *testing.T) {
+	m := newMesh(t, []wan.Site{public, public, public}, spec{voucher: true}, spec{site: 1}, spec{site: 2})
+	a, b := m.devices[1], m.devices[2]
+	m.settle(a, b, route.Direct)
+	time.Sleep(5 * time.Second)
+	before := len(a.tap.history()) + len(b.tap.history())
+	time.Sleep(6 * time.Second)
+	if sent := len(a.tap.history()) + len(b.tap.history()) - before; sent > 0 {
+		t.Errorf("%d packets were sent", sent)
+	}
+}

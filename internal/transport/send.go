@@ -1,0 +1,144 @@
+package transport
+
+import (
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"qmesh/internal/packet"
+	"qmesh/internal/route"
+	"qmesh/internal/wire"
+)
+
+// send sends a tunnel's or a link's packets, which carry no header of ours but for relays.
+func (m *Mux) send(to wire.Key, kind packet.Type, bodies ...[]byte) {
+	e := m.table.byID.get(packet.IDOf(to))
+	next, headers := m.table.way(m.config.View(), e, nil)
+	if next == nil || e.Key != to {
+		m.step(func(now time.Duration) {
+			for _, body := range bodies {
+				m.node.SendPacket(now, to, packet.Packet{Type: kind, Body: body})
+			}
+		})
+		return
+	}
+	largest := packet.Packet{Type: kind, Sample: true, Body: slices.MaxFunc(bodies, func(a, b []byte) int { return len(a) - len(b) })}
+	split := m.writeAll(next, headers, bodies, m.counts.of(&largest, false))
+	m.sample(&e.sent, split, func(now time.Duration) { m.node.SendPacket(now, to, largest) })
+}
+
+var scratch = sync.Pool{New: func() any { return new([]byte) }}
+
+// writeAll sends packets under the same headers, in one batch if it can, and reports whether it had to split any.
+func (m *Mux) writeAll(next *entry, headers []packet.Header, packets [][]byte, count *traffic) (split bool) {
+	if len(headers) > 0 {
+		buf, bodies := scratch.Get().(*[]byte), packets
+		defer scratch.Put(buf)
+		*buf, packets = (*buf)[:0], make([][]byte, len(bodies))
+		for i, body := range bodies {
+			start := len(*buf)
+			*buf = (&packet.Packet{Type: packet.Tunnel, Relays: headers, Body: body}).Append(*buf, packet.Pair{})
+			packets[i] = (*buf)[start:]
+		}
+	}
+	total := 0
+	for _, data := range packets {
+		total, split = total+len(data), split || len(data) > next.Limit
+	}
+	count.sent(len(packets), total)
+	if !split && next.Hop.Stream == 0 {
+		m.socket.SendBatch(packets, next.Hop.Addr)
+		return false
+	}
+	for _, data := range packets {
+		m.write(next.Hop, next.Limit, data)
+	}
+	return split
+}
+
+// emit seals and sends what the node has decided to.
+func (m *Mux) emit(s *route.Send) {
+	var pair packet.Pair
+	if s.Packet.Type == packet.Message {
+		p := m.pair(s.Packet.To)
+		if p == nil {
+			return
+		}
+		pair = p.Pair
+	}
+	data := s.Packet.Append(make([]byte, 0, s.Packet.Size()), pair)
+	m.counts.of(&s.Packet, s.Relayed).sent(1, len(data))
+	m.write(s.Hop, s.Limit, data)
+}
+
+func (m *Mux) write(to route.Hop, limit int, data []byte) {
+	switch {
+	case to.Stream != 0:
+		m.streams.send(to, data)
+	case !m.mayContact(to.Addr):
+	case len(data) > limit:
+		m.counts.split.Add(1)
+		for _, piece := range packet.Split(data, limit, rand.Uint32()) {
+			m.socket.Send(piece, to.Addr)
+		}
+	default:
+		m.socket.Send(data, to.Addr)
+	}
+}
+
+type counters struct {
+	control, tunnel, relayed traffic
+	split                    atomic.Uint64
+
+	mu    sync.Mutex
+	drops map[wire.Refusal]uint64
+}
+
+type traffic struct{ rxPackets, rxBytes, txPackets, txBytes atomic.Uint64 }
+
+func (c *counters) of(pkt *packet.Packet, relayed bool) *traffic {
+	switch {
+	case relayed:
+		return &c.relayed
+	case pkt.Type == packet.Tunnel:
+		return &c.tunnel
+	}
+	return &c.control
+}
+
+func (c *counters) drop(reason wire.Refusal) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.drops == nil {
+		c.drops = map[wire.Refusal]uint64{}
+	}
+	c.drops[reason]++
+}
+
+func (t *traffic) sent(packets, bytes int) {
+	t.txPackets.Add(uint64(packets))
+	t.txBytes.Add(uint64(bytes))
+}
+
+func (t *traffic) received(packets, bytes int) {
+	t.rxPackets.Add(uint64(packets))
+	t.rxBytes.Add(uint64(bytes))
+}
+
+func (t *traffic) read() Traffic {
+	return Traffic{t.rxPackets.Load(), t.rxBytes.Load(), t.txPackets.Load(), t.txBytes.Load()}
+}
+
+// Stats returns the counters.
+func (m *Mux) Stats() Stats {
+	c := &m.counts
+	s := Stats{Stats: ask(m, (*route.Node).Stats), Control: c.control.read(), Tunnel: c.tunnel.read(), Relayed: c.relayed.read(), Split: c.split.Load()}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for reason, count := range c.drops {
+		s.Drops[reason] += count
+	}
+	return s
+}

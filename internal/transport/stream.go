@@ -1,0 +1,213 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"net"
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"qmesh/internal/directory"
+	"qmesh/internal/packet"
+	"qmesh/internal/route"
+	"qmesh/internal/timing"
+)
+
+const (
+	maxAccepted = 2048
+	// Each lane of a connection queues maxQueued packets, and drops the rest as a router would.
+	maxQueued = 256
+	// unsent is about the most that is written at once, and that the kernel then holds back. An order waits for both.
+	unsent = 8 << 10
+)
+
+// A stream carries packets in TLS over TCP where UDP is blocked, each after a 16-bit length.
+// The listener proves its key in the handshake, and the dialler by answering a challenge.
+type stream struct {
+	conn *tls.Conn
+	// ready has a token while lanes may hold a frame.
+	ready chan struct{}
+	mu    sync.Mutex
+	lanes [packet.Lanes][][]byte
+}
+
+type streams struct {
+	open     concurrent[uint64, *stream]
+	serial   atomic.Uint64
+	accepted atomic.Int64
+}
+
+func (all *streams) send(to route.Hop, data []byte) {
+	s := all.open.get(to.Stream)
+	if s == nil {
+		return
+	}
+	s.mu.Lock()
+	if lane := &s.lanes[packet.LaneOf(data)]; len(*lane) < maxQueued {
+		*lane = append(*lane, slices.Clone(data))
+	}
+	s.mu.Unlock()
+	select {
+	case s.ready <- struct{}{}:
+	default:
+	}
+}
+
+// close skips TLS's goodbye, which would wait on a connection that may have stalled.
+func (all *streams) close(hop route.Hop) {
+	if s := all.open.get(hop.Stream); s != nil {
+		s.conn.NetConn().Close()
+	}
+}
+
+// next appends the frames that go first.
+func (s *stream) next(b []byte) []byte {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for i := range s.lanes {
+		for lane := &s.lanes[i]; len(*lane) > 0 && len(b) < unsent; (*lane)[0], *lane = nil, (*lane)[1:] {
+			b = append(binary.BigEndian.AppendUint16(b, uint16(len((*lane)[0]))), (*lane)[0]...)
+		}
+	}
+	return b
+}
+
+func (s *stream) write(ctx context.Context) {
+	defer s.conn.NetConn().Close()
+	for frames := []byte(nil); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.ready:
+		}
+		for frames = s.next(frames[:0]); len(frames) > 0; frames = s.next(frames[:0]) {
+			if _, err := s.conn.Write(frames); err != nil {
+				return
+			}
+			awaitRoom(s.conn.NetConn())
+		}
+	}
+}
+
+// listenTCP listens on the UDP port's number if it can, and must on any port that
+// is advertised for TCP. UDP is never blocked on loopback.
+func (m *Mux) listenTCP() (err error) {
+	if m.loopback() {
+		return nil
+	}
+	if m.tls, err = TLSConfig(m.config.Key); err != nil {
+		return err
+	}
+	required := map[uint16]bool{m.socket.Port(): false}
+	for _, s := range m.config.Advertise {
+		if e, _ := directory.ParseEndpoint(s); e.TCPOnly {
+			required[e.Port] = true
+		}
+	}
+	for port, needed := range required {
+		l, err := m.config.Network.ListenTCP(netip.AddrPortFrom(m.config.Listen.Addr(), port))
+		switch {
+		case err == nil:
+			context.AfterFunc(m.ctx, func() { l.Close() })
+			m.workers.Go(func() { m.accept(l) })
+		case needed:
+			return fmt.Errorf("listening on the advertised TCP port: %w", err)
+		default:
+			m.config.Logger.Warn("cannot relay over TCP", "error", err)
+		}
+	}
+	return nil
+}
+
+func (m *Mux) accept(l net.Listener) {
+	for m.ctx.Err() == nil {
+		conn, err := l.Accept()
+		if err != nil { // closed, or out of descriptors for now
+			select {
+			case <-m.ctx.Done():
+			case <-time.After(timing.MinTimeout):
+			}
+			continue
+		}
+		remote, _ := netip.ParseAddrPort(conn.RemoteAddr().String())
+		remote = netip.AddrPortFrom(remote.Addr().Unmap(), remote.Port())
+		if m.streams.accepted.Load() >= maxAccepted || !m.admit(route.Hop{Addr: remote}, false) {
+			conn.Close()
+			continue
+		}
+		m.streams.accepted.Add(1)
+		m.workers.Go(func() {
+			defer m.streams.accepted.Add(-1)
+			m.serve(tls.Server(conn, m.tls), remote, func(route.Hop) {})
+		})
+	}
+}
+
+func (m *Mux) dial(d route.Dial) {
+	conn, err := m.handshake(d)
+	if err != nil {
+		m.config.Logger.Debug("cannot connect over TCP", "peer", d.Key.Short(), "address", d.Addr, "error", err)
+		m.step(func(now time.Duration) { m.node.Disconnected(now, route.Hop{Addr: d.Addr}) })
+		return
+	}
+	m.serve(conn, d.Addr, func(hop route.Hop) { m.step(func(now time.Duration) { m.node.Connected(now, d.Key, hop) }) })
+}
+
+func (m *Mux) handshake(d route.Dial) (*tls.Conn, error) {
+	ctx, cancel := context.WithTimeout(m.ctx, timing.Dial)
+	defer cancel()
+	raw, err := m.config.Network.DialTCP(ctx, d.Addr)
+	if err != nil {
+		return nil, err
+	}
+	conf := m.tls.Clone()
+	conf.ServerName = d.Name
+	conf.VerifyConnection = func(state tls.ConnectionState) error { return Authenticate(state, d.Key) }
+	conn := tls.Client(raw, conf)
+	ctx, cancel = context.WithTimeout(m.ctx, timing.Claim)
+	defer cancel()
+	if err := conn.HandshakeContext(ctx); err != nil {
+		raw.Close()
+		return nil, err
+	}
+	return conn, nil
+}
+
+// serve runs a connection to its end.
+func (m *Mux) serve(conn *tls.Conn, remote netip.AddrPort, opened func(route.Hop)) {
+	hop, s := route.Hop{Addr: remote, Stream: m.streams.serial.Add(1)}, &stream{conn: conn, ready: make(chan struct{}, 1)}
+	m.streams.open.Store(hop.Stream, s)
+	ctx, cancel := context.WithCancel(m.ctx)
+	context.AfterFunc(ctx, func() { conn.NetConn().Close() })
+	unclaimed := time.AfterFunc(timing.Claim, func() {
+		if m.table.byHop.get(hop) == nil {
+			cancel()
+		}
+	})
+	m.workers.Go(func() { s.write(ctx) })
+	opened(hop)
+
+	for buf := make([]byte, 2, smallBuffer); conn.SetReadDeadline(time.Now().Add(timing.StreamIdle)) == nil; {
+		_, err := io.ReadFull(conn, buf[:2])
+		size := int(binary.BigEndian.Uint16(buf))
+		if err != nil || size == 0 || size > packet.MaxSize {
+			break
+		}
+		buf = slices.Grow(buf, size-len(buf)+2)
+		if _, err := io.ReadFull(conn, buf[:size]); err != nil {
+			break
+		}
+		m.receive(buf[:size], size, hop)
+	}
+
+	cancel()
+	unclaimed.Stop()
+	m.streams.open.Delete(hop.Stream)
+	m.step(func(now time.Duration) { m.node.Disconnected(now, hop) })
+}
