@@ -84,7 +84,8 @@ func (n *Node) receive(arrival early, first bool) {
 
 func (n *Node) deliver(p *peer, pkt packet.Packet) {
 	if !pkt.Sample {
-		pkt.From, n.out.Delivered = p.key, append(n.out.Delivered, pkt)
+		pkt.From = p.key
+		n.out.Delivered = append(n.out.Delivered, pkt)
 	}
 }
 

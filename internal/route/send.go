@@ -68,7 +68,7 @@ func forTunnel(pkt *packet.Packet) bool {
 }
 
 // Try sends a message once, and starts no search: on the peer's path, and to its published addresses unless
-// that is known to work. With tcp, it also goes over a connection, which is opened for it if need be.
+// that is known to work. With tcp, or where UDP is blocked, it also goes over a connection, opened if need be.
 func (n *Node) Try(now time.Duration, to wire.Key, channel packet.Channel, body []byte, tcp bool) {
 	n.begin(now)
 	p := n.peer(to)
@@ -85,7 +85,7 @@ func (n *Node) Try(now time.Duration, to wire.Key, channel packet.Channel, body 
 	case !p.routed() || stale && p.path.relay == nil:
 		paths = append(paths, n.candidates(p, false)...)
 	}
-	if tcp {
+	if tcp || n.blocked() && !p.routed() {
 		paths = append(paths, n.dial(p, &message)...)
 	}
 	for i, r := range paths {
