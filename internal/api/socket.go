@@ -10,6 +10,8 @@ import (
 	"path/filepath"
 	"runtime"
 	"syscall"
+
+	"qmesh/internal/store"
 )
 
 const socketFile = "api.sock"
@@ -32,7 +34,7 @@ func atSocket(dir string, f func(name string) error) error {
 // already there is a dead daemon's.
 func Listen(dir string) (net.Listener, error) {
 	var l *net.UnixListener
-	err := errors.Join(os.Chmod(dir, 0o700), os.RemoveAll(filepath.Join(dir, socketFile)))
+	err := errors.Join(store.Seclude(dir), os.RemoveAll(filepath.Join(dir, socketFile)))
 	if err == nil {
 		err = atSocket(dir, func(name string) (err error) {
 			if l, err = net.ListenUnix("unix", &net.UnixAddr{Name: name, Net: "unix"}); err != nil {

@@ -16,10 +16,25 @@ const serviceState = "/var/lib/qmesh"
 func defaultState() string {
 	config, err := os.UserConfigDir()
 	own := filepath.Join(config, "qmesh", "state")
+	if local, localErr := os.UserCacheDir(); runtime.GOOS == "windows" && localErr == nil { // %LocalAppData%
+		return stopRoaming(own, filepath.Join(local, "qmesh", "state"))
+	}
 	if err != nil || runtime.GOOS == "linux" && (os.Geteuid() == 0 || !exists(own) && exists(serviceState)) {
 		return serviceState
 	}
 	return own
+}
+
+// stopRoaming moves a device out of a Windows profile's roaming part, which would copy its
+// key to each machine that the user signs in to. It stays there while a daemon has it open.
+func stopRoaming(roaming, local string) string {
+	if exists(local) || !exists(roaming) {
+		return local
+	}
+	if os.MkdirAll(filepath.Dir(local), 0o700) != nil || os.Rename(roaming, local) != nil {
+		return roaming
+	}
+	return local
 }
 
 func exists(name string) bool {

@@ -6,7 +6,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"runtime"
 )
 
 // WriteFile replaces a file that only its owner can read. A crash leaves the
@@ -14,26 +13,14 @@ import (
 func WriteFile(name string, data []byte) error { return CopyToFile(name, bytes.NewReader(data)) }
 
 // CopyToFile is WriteFile for contents that are still arriving.
-func CopyToFile(name string, data io.Reader) error { return publish(name, data, os.Rename) }
+func CopyToFile(name string, data io.Reader) error { return publish(name, data, rename) }
 
 // CreateFile is like WriteFile, but fails with fs.ErrExist instead of replacing a file.
 func CreateFile(name string, data []byte) error { return publish(name, bytes.NewReader(data), claim) }
 
-// claim renames a file unless the name is taken.
-func claim(temp, name string) error {
-	if os.Link(temp, name) == nil {
-		return os.Remove(temp)
-	}
-	// The FAT of a USB stick has no hard links, so there two callers can race.
-	if _, err := os.Lstat(name); err == nil {
-		return &os.PathError{Op: "create", Path: name, Err: os.ErrExist}
-	}
-	return os.Rename(temp, name)
-}
-
 func publish(name string, data io.Reader, place func(temp, name string) error) error {
 	dir := filepath.Dir(name)
-	f, err := os.CreateTemp(dir, "."+filepath.Base(name)+".*")
+	f, err := createPrivate(dir, "."+filepath.Base(name)+".")
 	if err != nil {
 		return err
 	}
@@ -45,16 +32,4 @@ func publish(name string, data io.Reader, place func(temp, name string) error) e
 		return errors.Join(err, os.Remove(f.Name()))
 	}
 	return SyncDir(dir)
-}
-
-// SyncDir makes the names in a directory durable.
-func SyncDir(dir string) error {
-	if runtime.GOOS == "windows" { // a directory opened for reading cannot be flushed there
-		return nil
-	}
-	f, err := os.Open(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(f.Sync(), f.Close())
 }

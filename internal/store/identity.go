@@ -76,7 +76,7 @@ func makeRoom(dir string) error {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
-	return errors.Join(os.Chmod(dir, 0o700), SyncDir(filepath.Dir(filepath.Clean(dir))))
+	return errors.Join(Seclude(dir), SyncDir(filepath.Dir(filepath.Clean(dir))))
 }
 
 // LoadIdentity reads the identity in a state directory.

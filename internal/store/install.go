@@ -42,7 +42,7 @@ func (id *Identity) finishInstall(dir string) error {
 	if err := SyncDir(dir); err != nil {
 		return err
 	}
-	err := os.Rename(filepath.Join(id.stage(dir), DatabaseFile), filepath.Join(dir, DatabaseFile))
+	err := rename(filepath.Join(id.stage(dir), DatabaseFile), filepath.Join(dir, DatabaseFile))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
