@@ -17,6 +17,7 @@ import (
 
 	"qmesh/internal/lab/record"
 	"qmesh/internal/lab/scenario"
+	"qmesh/internal/policy"
 	"qmesh/internal/wait"
 )
 
@@ -130,7 +131,7 @@ func (t *traffic) exchange(ctx context.Context, to string, patience time.Duratio
 	}
 	dialing, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	conn, err := t.mesh.Dial(dialing, "tcp", netip.AddrPortFrom(addr, record.TransferPort).String())
+	conn, err := t.dial(dialing, netip.AddrPortFrom(addr, record.TransferPort))
 	if err != nil {
 		return err
 	}
@@ -154,6 +155,16 @@ func (t *traffic) exchange(ctx context.Context, to string, patience time.Duratio
 	}
 	result.Want, result.Got = hex.EncodeToString(hash.Sum(nil)), hex.EncodeToString(got[:])
 	return nil
+}
+
+// dial tries until ctx ends while this device has lapsed, which refuses each try at once.
+func (t *traffic) dial(ctx context.Context, to netip.AddrPort) (net.Conn, error) {
+	for {
+		conn, err := t.mesh.Dial(ctx, "tcp", to.String())
+		if !errors.Is(err, policy.ErrLapsed) || wait.For(ctx, time.Second/4) != nil {
+			return conn, err
+		}
+	}
 }
 
 // answer is the other end of exchange. A failure shows in the sender's record.
