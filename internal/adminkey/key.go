@@ -9,7 +9,6 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -17,12 +16,10 @@ import (
 
 	"golang.org/x/crypto/ssh"
 
+	"qmesh/internal/paste"
 	"qmesh/internal/store"
 	"qmesh/internal/wire"
 )
-
-// maxKeyFile bounds a key file. An Ed25519 one is under 1 KiB.
-const maxKeyFile = 64 << 10
 
 // ErrPassphrase reports a passphrase that does not open the key.
 const ErrPassphrase wire.Refusal = "wrong passphrase"
@@ -91,50 +88,10 @@ func sshKey(k wire.Key) ssh.PublicKey {
 
 func wireKey(key ssh.PublicKey) (wire.Key, error) {
 	if key.Type() != ssh.KeyAlgoED25519 {
-		return wire.Key{}, fmt.Errorf("the key is %s, and an admin key must be ssh-ed25519: make one with 'qmesh keygen'", key.Type())
+		return wire.Key{}, wrongType(key.Type())
 	}
 	k := wire.Key(key.(ssh.CryptoPublicKey).CryptoPublicKey().(ed25519.PublicKey))
 	return k, k.Check()
-}
-
-func readKeyFile(path string) ([]byte, error) {
-	f, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer f.Close()
-	data, err := io.ReadAll(io.LimitReader(f, maxKeyFile+1))
-	if len(data) > maxKeyFile {
-		return nil, fmt.Errorf("%w: %s is too large to be a key", wire.ErrOversized, path)
-	}
-	return data, err
-}
-
-// ReadPublic reads a .pub file.
-func ReadPublic(path string) (Public, error) {
-	data, err := readKeyFile(path)
-	if err != nil {
-		return Public{}, err
-	}
-	if block, _ := pem.Decode(data); block != nil {
-		return Public{}, fmt.Errorf("%s is a private key: give its public half, %s.pub", path, path)
-	}
-	return parsePublic(path, data)
-}
-
-func parsePublic(path string, data []byte) (Public, error) {
-	key, comment, _, rest, err := ssh.ParseAuthorizedKey(data)
-	if err != nil {
-		return Public{}, fmt.Errorf("%w: %s is not an OpenSSH key: make one with 'qmesh keygen'", wire.ErrMalformed, path)
-	}
-	if _, _, _, _, err := ssh.ParseAuthorizedKey(rest); err == nil {
-		return Public{}, fmt.Errorf("%w: %s holds more than one key: give each admin's in a file of its own", wire.ErrMalformed, path)
-	}
-	k, err := wireKey(key)
-	if err != nil {
-		return Public{}, fmt.Errorf("%s: %w", path, err)
-	}
-	return Public{Key: k, Name: comment}, nil
 }
 
 // A Key is an admin's key. It is a wire.Signer that unlocks on first use, so a
@@ -146,7 +103,7 @@ type Key struct {
 
 	path, agent string
 	public      wire.Key
-	file        []byte // the encrypted key; nil if only the public half was given
+	file        *pem.Block // the encrypted key; nil if only the public half was given
 	passphrase  func() ([]byte, error)
 	unlocked    wire.Signer
 	// sound means that the key is in memory, and that a signature has shown its halves to match.
@@ -167,19 +124,24 @@ func Open(path, agent string, passphrase func() ([]byte, error)) (*Key, error) {
 }
 
 func open(path, agent string, passphrase func() ([]byte, error)) (*Key, error) {
-	data, err := readKeyFile(path)
+	text, err := readKeyFile(path)
 	if err != nil {
 		return nil, err
 	}
 	k := &Key{path: path, agent: agent, passphrase: passphrase}
-	if block, _ := pem.Decode(data); block == nil {
-		pub, err := parsePublic(path, data)
+	block := paste.PrivateKey(text)
+	if block == nil {
+		pub, err := parsePublic(path, text)
 		k.public = pub.Key
 		return k, err
 	}
+	if block.Type != openSSHKey {
+		return nil, notOpenSSH(path)
+	}
+	data := pem.EncodeToMemory(block)
 	raw, err := ssh.ParseRawPrivateKey(data)
 	if locked, ok := errors.AsType[*ssh.PassphraseMissingError](err); ok && locked.PublicKey != nil {
-		k.file = data
+		k.file = block
 		k.public, err = wireKey(locked.PublicKey)
 		return k, err
 	}
@@ -199,7 +161,7 @@ func private(path string, raw crypto.PrivateKey, err error) (wire.Signer, error)
 	}
 	key, ok := raw.(*ed25519.PrivateKey)
 	if !ok {
-		return nil, fmt.Errorf("%s is not an OpenSSH Ed25519 key: make one with 'qmesh keygen'", path)
+		return nil, notOpenSSH(path)
 	}
 	return wire.PrivateKey(*key), nil
 }
@@ -220,11 +182,17 @@ func (k *Key) Unlock() error {
 	case k.file == nil:
 		return fmt.Errorf("%s is only a public key, and %w", k.path, err)
 	}
+	if err := checkCipher(k.path, k.file); err != nil {
+		return err
+	}
 	passphrase, err := k.passphrase()
 	if err != nil {
 		return err
 	}
-	raw, err := ssh.ParseRawPrivateKeyWithPassphrase(k.file, passphrase)
+	if len(passphrase) == 0 {
+		return fmt.Errorf("%w for %s: it has one, and none was typed", ErrPassphrase, k.path)
+	}
+	raw, err := ssh.ParseRawPrivateKeyWithPassphrase(pem.EncodeToMemory(k.file), passphrase)
 	k.unlocked, err = private(k.path, raw, err)
 	return err
 }

@@ -81,10 +81,10 @@ func (a *app) readInventory(csv string, args []string) (table inventory.Table, e
 		return table, nil
 	}
 	for _, arg := range args {
-		tokens := pastedTokens(arg)
+		tokens := pastedRequests(arg)
 		if tokens == nil {
 			text, err := a.readText(arg)
-			if tokens = pastedTokens(text); tokens == nil {
+			if tokens = pastedRequests(text); tokens == nil {
 				err = cmp.Or(err, errors.New("it holds none"))
 				return table, withNext(fmt.Errorf("%.60q is neither a request nor a file of them: %.200w", arg, err),
 					"give the line that 'qmesh join' printed")
@@ -144,7 +144,7 @@ func indices(n int) []int {
 }
 
 func rowMember(scope wire.Scope, row, defaults inventory.Row) (roster.Member, error) {
-	if tokens := pastedTokens(row.Request); len(tokens) == 1 {
+	if tokens := pastedRequests(row.Request); len(tokens) == 1 {
 		row.Request = tokens[0]
 	}
 	request, err := roster.ParseRequest(scope, row.Request)

@@ -9,9 +9,8 @@ import (
 	"strings"
 
 	"golang.org/x/term"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 
+	"qmesh/internal/paste"
 	"qmesh/internal/wire"
 )
 
@@ -44,12 +43,7 @@ func (a *app) readText(name string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	return decodeText(data)
-}
-
-func decodeText(data []byte) (string, error) {
-	text, _, err := transform.Bytes(unicode.BOMOverride(unicode.UTF8.NewDecoder()), data)
-	return string(text), err
+	return paste.Decode(data)
 }
 
 // confirm returns nil if --yes was given or the user answers yes.

@@ -120,6 +120,9 @@ func mangleFile(ts *testscript.TestScript, _ bool, args []string) {
 	switch args[0] {
 	case "mail":
 		text = "Here it is:\r\n\r\n" + regexp.MustCompile(`.{1,50}`).ReplaceAllString(strings.TrimSpace(text), "> $0\r\n") + "\r\nThanks\r\n"
+	case "reply": // above whatever TO holds
+		earlier, _ := os.ReadFile(ts.MkAbs(args[2]))
+		text = "[02:10] Ann: " + text + "Thanks, Ann\n-- \nAnn\n> " + strings.ReplaceAll(string(earlier), "\n", "\n> ")
 	case "utf16":
 		var err error
 		text, err = unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(text)

@@ -155,13 +155,13 @@ standard input.`,
 
 // readInvitation takes several arguments because a shell splits a wrapped line.
 func (a *app) readInvitation(args []string) (string, error) {
-	tokens := pastedTokens(strings.Join(args, " "))
+	tokens := pastedInvitations(strings.Join(args, " "))
 	if len(tokens) == 0 && len(args) == 1 {
 		text, err := a.readText(args[0])
 		if err != nil {
 			return "", withNext(err, "give the line from 'qmesh invite', or a file that holds it")
 		}
-		tokens = pastedTokens(text)
+		tokens = pastedInvitations(text)
 	}
 	if len(tokens) != 1 {
 		return "", withNext(fmt.Errorf("found %s", count(len(tokens), "invitation")), "give one line from 'qmesh invite'")

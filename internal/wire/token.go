@@ -19,6 +19,19 @@ func Token[T any](prefix string, v T) string {
 	return prefix + ":" + base64.RawURLEncoding.EncodeToString(data)
 }
 
+// TrimToken returns the start of some base64url digits that is a token's body, or all of them if none is.
+func TrimToken(digits string) string {
+	data, _ := base64.RawURLEncoding.DecodeString(digits + "AAA"[:-len(digits)&3])
+	var sum uint32
+	for n := 1; n+crc32.Size <= len(digits)*6/8 && n+crc32.Size <= len(data); n++ {
+		sum = crc32.Update(sum, crc32.IEEETable, data[n-1:n])
+		if binary.BigEndian.Uint32(data[n:]) == sum {
+			return base64.RawURLEncoding.EncodeToString(data[:n+crc32.Size])
+		}
+	}
+	return digits
+}
+
 // ParseToken is the inverse of Token. It ignores the white space that mail and
 // text messages put into long lines.
 func ParseToken[T any](prefix, text string) (v T, err error) {
