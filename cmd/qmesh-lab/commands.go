@@ -27,7 +27,7 @@ func rootCommand() *cobra.Command {
 	root.PersistentFlags().StringVar(&out.dir, "out", "", "keep the record, report, plots and logs in `DIR` (default: a new temporary one)")
 	root.PersistentFlags().StringVar(&out.state, "state", "", "keep the daemons' state in `DIR` (default: a temporary one, removed after a run that passes)")
 	root.PersistentFlags().BoolVar(&out.json, "json", false, "print the report as JSON")
-	root.AddCommand(runCommand(out), cutOffCommand(out), checkCommand(out))
+	root.AddCommand(runCommand(out), cutOffCommand(out), checkCommand(out), reachCommand(out))
 	return root
 }
 

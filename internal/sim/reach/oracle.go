@@ -20,8 +20,10 @@ type Kind uint8
 const (
 	// Plain steps join devices that are not outside, or cross a LAN.
 	Plain Kind = iota
-	// Searched steps are opened by a device that is outside, to an advertised voucher.
+	// Searched steps are opened by a device that is outside, to an advertised voucher. Its whole LAN can take them.
 	Searched
+	// Private steps are those that only some of its LAN can take, as through a tether or a hole in a firewall.
+	Private
 	// Offered steps are opened by a device that is not outside, to an advertised voucher that is.
 	// The opener has an uplink to itself, or its whole site can take the same step.
 	Offered
@@ -34,7 +36,9 @@ const (
 	unconnected = kinds
 )
 
-func (k Kind) String() string { return [...]string{"plain", "searched", "offered", "hidden", "no"}[k] }
+func (k Kind) String() string {
+	return [...]string{"plain", "searched", "private", "offered", "hidden", "no"}[k]
+}
 
 // A debt is an order that a device should get.
 type debt struct {
@@ -121,17 +125,23 @@ func (w *world) answering(s *Seat) (n int) {
 	return n
 }
 
+// kindOfStep takes the opener's neighbours, itself among them.
 func kindOfStep(opener, door *Seat, lan []*Seat, outside []bool) Kind {
-	barred := func(s *Seat) bool { return s.Host.Way() == opener.Host.Way() && !s.Host.Ways(door.Host).Any() }
+	cutOff := func(s *Seat) bool { return outside[s.Host.Index] }
+	barred := func(s *Seat) bool { return !s.Host.Ways(door.Host).Any() }
 	switch {
-	case outside[opener.Host.Index]:
+	case cutOff(opener) && slices.ContainsFunc(lan, func(s *Seat) bool { return barred(s) && !s.tethered() }):
+		return Private
+	case cutOff(opener):
 		return Searched
-	case !outside[door.Host.Index]:
-		return Plain
-	case slices.ContainsFunc(lan, barred):
+	case cutOff(door) && slices.ContainsFunc(lan, func(s *Seat) bool { return barred(s) && s.Host.Way() == opener.Host.Way() }):
 		return Hidden
+	case cutOff(door):
+		return Offered
+	case opener.tethered() && slices.ContainsFunc(lan, func(s *Seat) bool { return cutOff(s) && !s.tethered() }):
+		return Private
 	}
-	return Offered
+	return Plain
 }
 
 // reckon starts the clock afresh for every order that a connected device lacks. Call it after each change.
@@ -164,7 +174,7 @@ func (w *world) reckon() {
 
 func (w *world) newDebt(c Case) debt {
 	d := debt{since: w.net.Now(), limit: promised, kind: c.Kind, busy: c.Busy, open: true}
-	if c.Kind <= Searched {
+	if c.Kind <= Private {
 		d.limit = min(promised, w.Design.Bound(c))
 	}
 	if c.Kind != Hidden {

@@ -31,7 +31,7 @@ type Device interface {
 type Design struct {
 	// Start makes a device, and starts it on the seat's Host.
 	Start func(*Seat) Device
-	// Bound is the longest that an order may take by a route of the Searched kind, or better.
+	// Bound is the longest that an order may take by a route of the Private kind, or an easier one.
 	Bound func(Case) time.Duration
 }
 

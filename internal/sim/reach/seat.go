@@ -117,6 +117,8 @@ func (s *Seat) Label(key wire.Key) string { return s.world.roster.Name(key) }
 
 func (s *Seat) busy() bool { return s.carried > 0 && s.Net.Now()-s.carried <= 2*carryEvery }
 
+func (s *Seat) tethered() bool { return s.Host.Way() != s.Host.Site() }
+
 func (s *Seat) honest() bool { return s.Host.Running() && !s.Lying }
 
 func (s *Seat) start() {

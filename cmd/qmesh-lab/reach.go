@@ -1,0 +1,90 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"runtime"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"qmesh/internal/sim/reach"
+)
+
+func reachCommand(out *output) *cobra.Command {
+	var (
+		o       = reach.Options{Design: reach.Shipped}
+		seeds   string
+		threads int
+		trace   bool
+	)
+	cmd := &cobra.Command{
+		Use:   "reach",
+		Short: "Simulate partitions and heals, and check that orders reach every connected device in time",
+		Example: `  qmesh-lab reach --seeds 0:1000
+  qmesh-lab reach --seeds 35:36 --trace --watch 's4-*'`,
+		Args: cobra.NoArgs,
+	}
+	cmd.Flags().StringVar(&seeds, "seeds", "0:100", "run the seeds from `FIRST:END`, without the end")
+	cmd.Flags().IntVar(&threads, "threads", runtime.GOMAXPROCS(0), "how many seeds to run at once")
+	cmd.Flags().BoolVar(&trace, "trace", false, "print the layout, the faults and the late arrivals")
+	cmd.Flags().StringVar(&o.Watch, "watch", "", "with --trace, also print the packets of the devices that match `PATTERN`")
+	cmd.PersistentFlags().StringVar((*string)(&o.Size), "size", "", "small, medium, wide or co-op (default: drawn by the seed)")
+	cmd.PersistentPreRunE = func(*cobra.Command, []string) error {
+		if o.Size != "" && !slices.Contains(reach.Sizes, o.Size) {
+			return fmt.Errorf("--size is one of %v, not %.40q", reach.Sizes, o.Size)
+		}
+		return nil
+	}
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		var first, end uint64
+		if _, err := fmt.Sscanf(seeds, "%d:%d", &first, &end); err != nil || first >= end || threads < 1 {
+			return fmt.Errorf("give a range such as --seeds 0:1000, and at least one thread")
+		}
+		if trace {
+			o.Trace, threads = cmd.OutOrStdout(), 1
+		}
+		summary := reach.Batch(first, end, threads, o, func(r reach.Result) { cmd.PrintErrln(r) })
+		if err := out.print(cmd, summary); err != nil || len(summary.Failed) == 0 {
+			return err
+		}
+		return fmt.Errorf("%d seeds missed a bound", len(summary.Failed))
+	}
+	cmd.AddCommand(trafficCommand(out, &o))
+	return cmd
+}
+
+func trafficCommand(out *output, o *reach.Options) *cobra.Command {
+	var (
+		load reach.Load
+		seed uint64
+	)
+	cmd := &cobra.Command{
+		Use:   "traffic",
+		Short: "Count the control bytes on each simulated uplink of 140 sites",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			shares := []float64{load.Reachable, load.Dead, load.Walled}
+			if !(slices.Min(shares) >= 0 && slices.Max(shares) <= 1) || load.For <= 0 {
+				return fmt.Errorf("shares lie from 0 to 1, and --for is a time such as 10m")
+			}
+			return out.print(cmd, reach.Measure(seed, *o, load))
+		},
+	}
+	cmd.Flags().Float64Var(&load.Reachable, "reachable", 0.1, "the share of gateways that advertise an address")
+	cmd.Flags().Float64Var(&load.Dead, "dead", 0, "the share of gateways that have stopped")
+	cmd.Flags().Float64Var(&load.Walled, "walled", 0, "the share of the sites behind NAT that have no UDP")
+	cmd.Flags().BoolVar(&load.Busy, "busy", false, "every device carries tunnel traffic")
+	cmd.Flags().DurationVar(&load.For, "for", 10*time.Minute, "how long to count, after as long to settle")
+	cmd.Flags().Uint64Var(&seed, "seed", 1, "decides the keys and the uplinks")
+	return cmd
+}
+
+func (out *output) print(cmd *cobra.Command, result fmt.Stringer) error {
+	if out.json {
+		return json.NewEncoder(cmd.OutOrStdout()).Encode(result)
+	}
+	_, err := fmt.Fprint(cmd.OutOrStdout(), result)
+	return err
+}

@@ -1,0 +1,243 @@
+package reach
+
+import (
+	"cmp"
+	"net/netip"
+	"time"
+
+	"qmesh/internal/directory"
+	"qmesh/internal/overlay"
+	"qmesh/internal/packet"
+	"qmesh/internal/route"
+	"qmesh/internal/sim/simnet"
+	"qmesh/internal/timing"
+	"qmesh/internal/wire"
+)
+
+// A Core is an overlay.Node, or a rival of it.
+type Core interface {
+	Tick(now time.Duration)
+	Review(now time.Duration)
+	Survey(now time.Duration, s overlay.Surroundings)
+	Carrying(now time.Duration)
+	Receive(now time.Duration, from wire.Key, m overlay.Message)
+	Spread(now time.Duration, body []byte, from wire.Key, old bool)
+	LinkUp(now time.Duration, key wire.Key, dialled bool, rtt time.Duration)
+	LinkDown(now time.Duration, key wire.Key)
+	Heard(now time.Duration, key wire.Key)
+	Drain() overlay.Effects
+}
+
+// Shipped is the daemon's own design.
+var Shipped = Design{
+	Start: Over(func(c overlay.Config, now time.Duration) Core { return overlay.New(c, now) }),
+	Bound: bound,
+}
+
+func bound(c Case) time.Duration {
+	limit := overlay.Bound(overlay.Case{
+		RTT: c.RTT, Busy: c.Busy, Split: c.Kind != Plain, Private: c.Kind == Private, Reachable: c.Reachable, Site: c.Site,
+	})
+	if c.Kind == Plain {
+		limit += timing.FirstPass
+	}
+	return limit
+}
+
+// A stack is a route.Node and a Core. It stands in for what the daemon puts round them: sockets, QUIC and the replica.
+type stack struct {
+	*Seat
+	routes *route.Node
+	core   Core
+	// coreAt is when the core wants a Tick, and surveyAt when it is next told of its surroundings.
+	coreAt, surveyAt, surveyed time.Duration
+	streams
+	links
+	// claimed holds the digest that each peer last gave a liar.
+	claimed map[wire.Key]overlay.Digest
+}
+
+// Over returns a Design's Start for a core over the shipped routes. Signatures are not checked, since no device forges.
+func Over(newCore func(overlay.Config, time.Duration) Core) func(*Seat) Device {
+	return func(s *Seat) Device {
+		d := &stack{Seat: s, surveyed: -time.Hour, claimed: map[wire.Key]overlay.Digest{}}
+		routes := route.Config{
+			Config: directory.Config{
+				Key: s.Key, Rand: s.Rand, Saved: s.Saved,
+				Sign: func([]byte) wire.Sig { return wire.Sig{1} }, Verify: func(wire.Claim) bool { return true },
+			},
+			Listen: netip.AddrPortFrom(netip.Addr{}, simnet.Port), Advertise: s.Advertise, View: s.View,
+		}
+		core := overlay.Config{View: s.View, Rand: s.Rand}
+		for _, c := range s.Contacts {
+			routes.Hints, core.Contacts = append(routes.Hints, directory.Hint{Key: c.Key, Addrs: c.Advertise}), append(core.Contacts, c.Key)
+		}
+		d.routes, d.core, d.surveyAt = route.New(routes, d.now()), newCore(core, d.now()), d.now()
+		s.Host.Start(d)
+		d.Moved()
+		return d
+	}
+}
+
+func (d *stack) now() time.Duration { return d.Net.Now() }
+
+func (d *stack) Moved() {
+	d.routes.SetPrefixes(d.now(), d.Host.Prefixes())
+	d.settle()
+}
+
+func (d *stack) Wake() {
+	now := d.now()
+	if d.routes.Deadline() <= now {
+		d.routes.Tick(now)
+		d.settle()
+	}
+	if d.surveyAt <= now {
+		d.survey()
+	}
+	if d.coreAt <= now {
+		d.core.Tick(now)
+	}
+	d.tendLinks()
+	d.tendStreams()
+	d.settle()
+}
+
+func (d *stack) survey() {
+	now := d.now()
+	d.surveyAt, d.surveyed = simnet.Never, now
+	s := overlay.Surroundings{Nearby: d.routes.At(now).Nearby(), Doors: d.routes.Borders()}
+	s.Reachable, s.BehindNAT = d.routes.Vouchers()
+	d.core.Survey(now, s)
+	if d.Voucher {
+		d.routes.Warm(now, d.View().Roster.Authority().Vouchers...)
+	}
+}
+
+func (d *stack) resurvey() { d.surveyAt = min(d.surveyAt, d.surveyed+timing.Rechoose) }
+
+// settle carries out effects until there are none, and sets the alarm.
+func (d *stack) settle() {
+	for d.serveCore(d.core.Drain()); d.serveRoutes(d.routes.Flush()); {
+		d.serveCore(d.core.Drain())
+	}
+	d.Host.WakeAt(min(d.routes.Deadline(), d.coreAt, d.surveyAt, d.linksAt, d.streamsAt))
+}
+
+func (d *stack) serveCore(e overlay.Effects) {
+	d.coreAt = e.Wake
+	for _, key := range e.HangUp {
+		d.hangUp(key)
+	}
+	for _, key := range e.Dial {
+		d.dial(key)
+	}
+	for _, s := range e.Sends {
+		if d.Lying && !d.falsify(&s) {
+			continue
+		}
+		if d.watched {
+			d.Trace("overlay sends %s to %s, way %d", describe(s.Message), d.Label(s.To), s.Way)
+		}
+		if s.Way == overlay.Routed {
+			d.routes.Send(d.now(), s.To, packet.Urgent, s.Message.Encode())
+		} else {
+			d.routes.Try(d.now(), s.To, packet.Urgent, s.Message.Encode(), s.Way == overlay.Race)
+		}
+		if s.Way == overlay.Seek {
+			d.routes.Send(d.now(), s.To, packet.Gossip, []byte{knock})
+		}
+	}
+}
+
+// A knock is a message that only asks for an answer.
+const knock, knockAnswer = 1, 2
+
+// falsify makes a liar say that all is well, and that it holds just what its peer does. It returns false to say nothing.
+func (d *stack) falsify(s *overlay.Send) bool {
+	m := &s.Message
+	m.Digest, m.Silent, m.Flags = cmp.Or(d.claimed[s.To], m.Digest), nil, m.Flags&^overlay.Lost
+	return m.Kind == overlay.Ask || m.Kind == overlay.Answer
+}
+
+// serveRoutes reports whether it has given either node more to do.
+func (d *stack) serveRoutes(e route.Effects) bool {
+	for _, s := range e.Sends {
+		if withheld := d.Lying && carriesOrder(s.Packet); !withheld {
+			d.transmit(s.Hop, s.Packet)
+		}
+	}
+	for _, p := range e.Broadcasts {
+		d.Host.Broadcast(&datagram{p}, p.Size())
+	}
+	for _, hop := range e.Hangups {
+		d.closeStream(hop.Stream)
+	}
+	for _, dial := range e.Dials {
+		d.openStream(dial)
+	}
+	for _, s := range e.Snapshots {
+		d.claim(s.Hops)
+	}
+	if e.Changed {
+		d.resurvey()
+	}
+	if e.Save != nil {
+		d.Saved = e.Save
+	}
+	for _, p := range e.Delivered {
+		d.deliver(p)
+	}
+	return len(e.Delivered) > 0
+}
+
+func (d *stack) deliver(p packet.Packet) {
+	switch {
+	case p.Type == packet.Link:
+		d.receiveOnLink(p.From, p.Body)
+	case p.Type == packet.Tunnel:
+		d.Carried()
+		d.core.Carrying(d.now())
+		if p.Body[1] == request {
+			d.routes.SendPacket(d.now(), p.From, packet.Packet{Type: packet.Tunnel, Body: tunnelPackets[response]})
+		}
+	case p.Channel == packet.Gossip && p.Body[0] == knock:
+		d.routes.Send(d.now(), p.From, packet.Gossip, []byte{knockAnswer})
+	case p.Channel == packet.Gossip:
+		d.core.Heard(d.now(), p.From)
+	case p.Channel == packet.Urgent:
+		m, err := overlay.Decode(p.Body)
+		if err != nil {
+			panic(err)
+		}
+		if m.Order != nil {
+			d.learn(Order(m.Order[0]), p.From)
+		}
+		if m.Digest != 0 && d.Lying {
+			d.claimed[p.From] = m.Digest
+		}
+		d.core.Receive(d.now(), p.From, m)
+	}
+}
+
+func (d *stack) Take(o Order) {
+	d.learn(o, d.Key)
+	d.settle()
+}
+
+func (d *stack) learn(o Order, from wire.Key) {
+	if d.Learn(o) {
+		d.core.Spread(d.now(), o.Body(), from, false)
+		d.routes.ViewChanged(d.now())
+	}
+}
+
+// A tunnel packet is answered with one other.
+const request, response = 0, 1
+
+var tunnelPackets = [...][]byte{request: append([]byte{4, request}, make([]byte, 126)...), response: append([]byte{4, response}, make([]byte, 126)...)}
+
+func (d *stack) Carry(to *Seat) {
+	d.routes.SendPacket(d.now(), to.Key, packet.Packet{Type: packet.Tunnel, Body: tunnelPackets[request]})
+	d.settle()
+}
