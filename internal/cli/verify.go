@@ -8,6 +8,7 @@ import (
 
 	"qmesh/internal/api"
 	"qmesh/internal/chain"
+	"qmesh/internal/signer"
 	"qmesh/internal/wire"
 )
 
@@ -70,7 +71,7 @@ func (a *app) audit(data []byte, want wire.Hash) (verdict, error) {
 	progress := a.newProgress()
 	defer progress.clear()
 	var v verdict
-	checkAside(noneKnown, func(scheme wire.Scheme) {
+	signer.CheckAside(nil, func(scheme wire.Scheme) {
 		_, err = chain.VerifyHistory(b, scheme, func(n *chain.Node) {
 			if v.Position, v.Head = n.Header.Position, n.Hash; v.Position == 0 {
 				v.Log = n.Hash

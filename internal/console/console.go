@@ -36,12 +36,17 @@ type Device interface {
 	Waiting(ctx context.Context) (signer.Situation, error)
 }
 
-// Handler serves the page and its data. The token must be too long to guess.
-func Handler(d Device, token string) http.Handler {
+// Assets returns the page's files, whose styles and elements other pages use too.
+func Assets() fs.FS {
 	web, err := fs.Sub(embedded, "web")
 	if err != nil {
 		panic(err) // the name is a constant
 	}
+	return web
+}
+
+// Handler serves the page and its data. The token must be too long to guess.
+func Handler(d Device, token string) http.Handler {
 	data := http.NewServeMux()
 	data.Handle("/data/status", answer(func(r *http.Request) (api.Status, error) { return d.Status(r.Context()) }))
 	data.Handle("/data/devices", answer(func(r *http.Request) ([]api.Device, error) { return d.Devices(r.Context()) }))
@@ -58,7 +63,7 @@ func Handler(d Device, token string) http.Handler {
 	}))
 
 	mux := http.NewServeMux()
-	mux.Handle("GET /", http.FileServerFS(web))
+	mux.Handle("GET /", http.FileServerFS(Assets()))
 	mux.Handle("GET /data/", needToken(token, data))
 	return guard(mux)
 }

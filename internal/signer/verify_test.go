@@ -1,4 +1,4 @@
-package cli
+package signer
 
 import (
 	"errors"
@@ -15,7 +15,7 @@ func TestABadSignatureIsFoundInAnyBatch(t *testing.T) {
 	const claims = 3*leastBatch + 1
 	for bad := 0; bad <= claims; bad++ {
 		refused := 0
-		good := checkAside(func([]wire.Claim) bool { return false }, func(scheme wire.Scheme) {
+		good := CheckAside(func([]wire.Claim) bool { return false }, func(scheme wire.Scheme) {
 			for i := range claims {
 				claim := wire.Claim{Key: key.Public(), Sig: sig}
 				if i == bad {
@@ -37,7 +37,7 @@ func TestADaemonCannotInventASavedChange(t *testing.T) {
 	org.Fill(10, 2)
 	b := org.Ledger().Snapshot()
 	b.Records = []chain.Record{org.Vote(chaintest.Child(org.Head, org.Remove("clinic-1-device-1")).Entry, org.Admins...)}
-	l, verified, err := verifyLedger(b, nil)
+	l, verified, err := Verify(b, nil)
 	if err != nil || !l.Nodes()[0].Saved {
 		t.Fatal(err)
 	}
@@ -46,7 +46,7 @@ func TestADaemonCannotInventASavedChange(t *testing.T) {
 	}
 	b.Records[0].Votes[1].Sig[0] ^= 1
 	for _, remembered := range [][]wire.Hash{nil, verified} {
-		if _, kept, err := verifyLedger(b, remembered); !errors.Is(err, wire.ErrForged) || kept != nil {
+		if _, kept, err := Verify(b, remembered); !errors.Is(err, wire.ErrForged) || kept != nil {
 			t.Fatal(err)
 		}
 	}
