@@ -2,6 +2,7 @@ package api
 
 import (
 	"net/netip"
+	"slices"
 	"time"
 
 	"qmesh/internal/wire"
@@ -139,7 +140,18 @@ type Entry struct {
 	Step     uint64    `json:"step"`
 	// Signers names the admins whose votes this device holds.
 	Signers []string `json:"signers"`
+	// Changes also holds any pardon.
 	Changes []Change `json:"changes"`
+	// Notes says what else the signers decided, such as a thaw or a reseat. Its ID is the entry's hash.
+	Notes *Change `json:"notes,omitempty"`
+}
+
+// Parts returns the changes, and then the notes.
+func (e Entry) Parts() []Change {
+	if e.Notes == nil {
+		return e.Changes
+	}
+	return append(slices.Clip(e.Changes), *e.Notes)
 }
 
 // A Change is one change in words, a line for each thing that it does.

@@ -148,6 +148,9 @@ type Body struct {
 	Handover []wire.Key `cbor:"2,keyasint,omitempty"`
 	// Proofs is the evidence that a thaw answers, in the order of Header.Convicts.
 	Proofs []Proof `cbor:"3,keyasint,omitempty"`
+	// Notes records which parts of the changes did not take effect as written, so that
+	// the history can say so without the roster of the time. Format 1 has none.
+	Notes []roster.Note `cbor:"8,keyasint,omitempty"`
 }
 
 func hashBody(body []byte) wire.Hash { return wire.Digest("body/1", body) }

@@ -100,6 +100,7 @@ func openNode(e Entry) (*Node, Body, error) {
 
 // follow derives the log after n from its parent's, and fills in the header's
 // commitments. Making an entry and checking one both go through here.
+// So does the body, whose notes depend on the parent.
 func (n *Node) follow(parent *Node, body Body) {
 	h := &n.Header
 	h.Position, h.Parent, h.ParentSlot = parent.Header.Position+1, parent.Hash, parent.Header.Slot
@@ -108,7 +109,15 @@ func (n *Node) follow(parent *Node, body Body) {
 	for i := range body.Proofs {
 		h.Convicts = append(h.Convicts, body.Proofs[i].Admin)
 	}
-	n.Roster, _ = parent.Roster.Apply(n.Changes...)
+	var problems []error
+	if n.Roster, problems = parent.Roster.Apply(n.Changes...); n.Roster.Format() < 2 {
+		problems = nil
+	}
+	if len(problems)+len(body.Notes) > 0 {
+		body.Notes = roster.Notes(problems)
+		n.Body = wire.Encode(body)
+		h.Body = hashBody(n.Body)
+	}
 	h.Format, h.Members = n.Roster.Format(), n.Roster.Root()
 	n.judges = parent.mandate
 	n.mandate = parent.mandate.next(h, n.Roster.Authority(), body.Handover)

@@ -31,12 +31,22 @@ changes in full. With --key, also show your own approvals and rejections.`,
 		Example: "  qmesh pending\n  qmesh pending 4be1c07a92d3",
 		Args:    operands("[ID...]"),
 		RunE: a.onDevice(func(ctx context.Context, svc api.Service, ids []string) error {
-			sit, err := a.survey(ctx, svc, keyFile)
+			sit, l, err := a.survey(ctx, svc, keyFile)
+			waiting := sit.Waiting
 			if err == nil && len(ids) > 0 {
-				sit.Waiting, err = findItems(sit.Waiting, ids)
+				sit.Waiting, err = findItems(waiting, ids)
 			}
 			if err != nil {
 				return err
+			}
+			conflicts := signer.Conflicts(l, waiting, sit.Waiting)
+			for i := range sit.Waiting {
+				item := &sit.Waiting[i]
+				if len(ids) > 0 && item.Stage != signer.Saved {
+					effects, _ := signer.Preview(l.Roster(), item.Change())
+					item.Notes = slices.Concat(effects, item.Notes)
+				}
+				item.Notes = slices.Concat(item.Notes, conflictLines(conflicts[item.Hash()]))
 			}
 			return report(a, sit, func() { a.printSituation(sit, len(ids) > 0) })
 		}),
@@ -45,19 +55,19 @@ changes in full. With --key, also show your own approvals and rejections.`,
 	return cmd
 }
 
-func (a *app) survey(ctx context.Context, svc api.Service, keyFile string) (signer.Situation, error) {
+func (a *app) survey(ctx context.Context, svc api.Service, keyFile string) (signer.Situation, *chain.Ledger, error) {
 	if keyFile != "" {
 		s, err := a.sit(ctx, svc, keyFile)
 		if err != nil {
-			return signer.Situation{}, err
+			return signer.Situation{}, nil, err
 		}
-		return s.view.Survey(), nil
+		return s.view.Survey(), s.ledger, nil
 	}
 	l, err := peekLedger(ctx, svc)
 	if err != nil {
-		return signer.Situation{}, err
+		return signer.Situation{}, nil, err
 	}
-	return signer.Survey(l), nil
+	return signer.Survey(l), l, nil
 }
 
 func (a *app) printSituation(sit signer.Situation, full bool) {
@@ -212,8 +222,13 @@ func (s *sitting) approvable(ctx context.Context, ids []string, all bool) (items
 	} else if candidates, err = s.find(ctx, ids); err != nil {
 		return nil, 0, err
 	}
+	conflicts := signer.Conflicts(s.ledger, s.view.Survey().Waiting, candidates)
 	for _, item := range candidates {
-		switch err := s.checkVouchers(ctx, item, false); {
+		err := s.checkVouchers(ctx, item, false)
+		if i := slices.IndexFunc(conflicts[item.Hash()], func(c signer.Conflict) bool { return c.Restores }); i >= 0 && all && !item.Approved {
+			err = withNext(errors.New(conflicts[item.Hash()][i].Text), "approve it by id if you mean that, and otherwise reject it")
+		}
+		switch {
 		case err == nil:
 			items = append(items, item)
 		case all && ctx.Err() == nil:

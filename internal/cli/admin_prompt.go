@@ -11,25 +11,34 @@ import (
 	"qmesh/internal/wire"
 )
 
+// show prints what a decision signs, how access will differ, and what it conflicts with.
 func (s *sitting) show(d decision) {
 	out := bufio.NewWriter(s.Stderr)
 	decided := map[wire.Hash]bool{}
-	r := s.view.Saved()
 	for _, item := range d.reject {
 		decided[item.Hash()] = true
 		writeLine(out, "Withhold approval of %s: %s", item.ID, item.Summary)
 	}
+	r, waiting := s.view.Saved(), s.view.Survey().Waiting
+	if d.proposal && !new(d.approve[0].Change()).OnlyRemoves() && d.approve[0].Stage == "" {
+		r = s.view.Roster() // which it was made for
+	}
+	conflicts := signer.Conflicts(s.ledger, waiting, d.approve)
 	for _, item := range d.approve {
 		decided[item.Hash()] = true
 		writeLine(out, "Approve %s:", item.ID)
 		for _, line := range item.Details {
 			writeLine(out, "  %s", line)
 		}
-		if item.Stage != "" && item.Stage != signer.Saved { // new changes were vetted
-			r = warnOfProblems(out, r, item)
+		var effects []string
+		if item.Stage != signer.Saved && len(d.reject) == 0 {
+			effects, r = signer.Preview(r, item.Change())
+		}
+		for _, line := range append(effects, conflictLines(conflicts[item.Hash()])...) {
+			writeLine(out, "    %s", line)
 		}
 	}
-	for _, item := range s.view.Survey().Waiting {
+	for _, item := range waiting {
 		if !decided[item.Hash()] && s.view.Owes(item) {
 			writeLine(out, "Sign again, as it is approved or saved already, %s: %s", item.ID, item.Summary)
 		}
@@ -37,13 +46,40 @@ func (s *sitting) show(d decision) {
 	_ = out.Flush()
 }
 
-// warnOfProblems says where a change would not do what it says, and returns the roster after it.
-func warnOfProblems(out *bufio.Writer, r *roster.Roster, item signer.Item) *roster.Roster {
-	after, problems := r.Apply(item.Change())
-	for _, problem := range problems[:min(len(problems), 5)] {
-		writeLine(out, "  warning: %v", problem)
+func conflictLines(conflicts []signer.Conflict) (lines []string) {
+	const most = 10
+	for _, c := range conflicts[:min(len(conflicts), most)] {
+		lines = append(lines, "CONFLICT: "+c.Text)
 	}
-	return after
+	if len(conflicts) > most {
+		lines = append(lines, fmt.Sprintf("CONFLICT: and %d more", len(conflicts)-most))
+	}
+	return lines
+}
+
+// checkMerges refuses to propose a change that, in format 1, would undo one that waits or be
+// undone by it. It was made on top of those that the owner has approved, so they are excused.
+func (s *sitting) checkMerges(item signer.Item) error {
+	if item.Stage != "" || s.ledger.Roster().Format() >= 2 {
+		return nil
+	}
+	waiting, c := s.view.Survey().Waiting, item.Change()
+	for _, other := range waiting {
+		if other.Approved || other.Rejected || other.Stage == signer.Saved {
+			continue
+		}
+		rewrites := func(e roster.NetworkEdit) bool {
+			return e.Rules != nil && slices.ContainsFunc(other.Change().Networks, func(o roster.NetworkEdit) bool { return o.Name == e.Name && o.Rules != nil })
+		}
+		undoes := slices.ContainsFunc(s.view.Saved().Conflicts([]roster.Change{other.Change(), c}, 1), func(c roster.Conflict) bool {
+			return c.First == 0 && c.Reason == roster.ErrOverruled
+		})
+		if undoes || slices.ContainsFunc(c.Networks, rewrites) {
+			return withNext(fmt.Errorf("%w: in format 1 of the log this would undo %s, which waits: %.200s", roster.ErrOldFormat, other.ID, other.Summary),
+				"approve or reject that first, and run this again")
+		}
+	}
+	return nil
 }
 
 // checkLog guards against a device that serves another organisation's log, with the same admins and names.

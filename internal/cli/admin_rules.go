@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"regexp"
@@ -12,6 +13,7 @@ import (
 	"qmesh/internal/chain"
 	"qmesh/internal/policy"
 	"qmesh/internal/roster"
+	"qmesh/internal/signer"
 )
 
 // A rulesEdit returns a network's new rules, given its present ones.
@@ -20,20 +22,11 @@ type rulesEdit func(r *roster.Roster, old []roster.Rule, args []string) ([]roste
 func (a *app) rulesCommand() *cobra.Command {
 	member := func(use, short, example string, edit rulesEdit) *cobra.Command {
 		words := strings.Fields(use)
-		return a.proposing(&cobra.Command{
+		return a.signing(&cobra.Command{
 			Use: use, Short: short, Args: operands(words[1:]...),
 			Example: fmt.Sprintf("  qmesh rules %s clinic-a %s--key admin1.key", words[0], example),
-		}, func(r *roster.Roster, args []string) (roster.Change, error) {
-			network, err := findNetwork(r, args[0])
-			if err != nil {
-				return roster.Change{}, err
-			}
-			rules, err := edit(r, slices.Clone(network.Rules), args[1:])
-			if err == nil && len(rules) == 0 && words[0] != "clear" {
-				err = withNext(fmt.Errorf("with no rule left, the members of %s would reach each other freely", network.Name),
-					"run 'qmesh rules clear %s' if you mean that", network.Name)
-			}
-			return roster.Change{Networks: []roster.NetworkEdit{{Name: network.Name, Rules: &rules}}}, err
+		}, func(ctx context.Context, s *sitting, args []string) error {
+			return s.proposeRules(ctx, words[0], edit, args)
 		})
 	}
 	quoted := "'" + policy.RuleExample + "' "
@@ -51,6 +44,27 @@ tcp and udp may add ports. Check a flow with "qmesh why".`,
 		member("set NETWORK FILE", "Propose the rules in a file, one to a line, in place of all others", "clinic-a.rules ", a.readRules),
 		member("clear NETWORK", "Propose that a network's members reach each other freely", "",
 			func(*roster.Roster, []roster.Rule, []string) ([]roster.Rule, error) { return []roster.Rule{}, nil }))
+}
+
+func (s *sitting) proposeRules(ctx context.Context, verb string, edit rulesEdit, args []string) error {
+	r := s.view.Roster()
+	network, err := findNetwork(r, args[0])
+	if err != nil {
+		return err
+	}
+	rules, err := edit(r, slices.Clone(network.Rules), args[1:])
+	if err != nil {
+		return err
+	}
+	if len(rules) == 0 && verb != "clear" {
+		return withNext(fmt.Errorf("with no rule left, the members of %s would reach each other freely", network.Name),
+			"run 'qmesh rules clear %s' if you mean that", network.Name)
+	}
+	change := roster.NetworkEdit{Name: network.Name, Rules: &rules}
+	if s.ledger.Roster().Format() >= 2 {
+		change = network.Edit(rules, verb == "set")
+	}
+	return s.propose(ctx, signer.Proposal{Change: roster.Change{Networks: []roster.NetworkEdit{change}}})
 }
 
 func findNetwork(r *roster.Roster, name string) (roster.Network, error) {
@@ -128,6 +142,7 @@ func (a *app) rulesShowCommand() *cobra.Command {
 	type shown struct {
 		Network string   `json:"network"`
 		Rules   []string `json:"rules"`
+		Closed  bool     `json:"closed,omitempty"`
 	}
 	return a.withJSON(&cobra.Command{
 		Use:     "show [NETWORK]",
@@ -146,14 +161,16 @@ func (a *app) rulesShowCommand() *cobra.Command {
 			}
 			all := make([]shown, len(networks))
 			for i, network := range networks {
-				all[i] = shown{network.Name, []string{}}
+				all[i] = shown{network.Name, []string{}, network.Closed}
 				for _, rule := range network.Rules {
 					all[i].Rules = append(all[i].Rules, policy.FormatRule(r, rule))
 				}
 			}
 			return report(a, all, func() {
 				for _, n := range all {
-					if a.printf("# %s", n.Network); len(n.Rules) == 0 {
+					if a.printf("# %s", n.Network); n.Closed {
+						a.printf("# closed: no rule is left, and nothing gets in")
+					} else if len(n.Rules) == 0 {
 						a.printf("# no rules: its members reach each other freely")
 					}
 					for _, rule := range n.Rules {

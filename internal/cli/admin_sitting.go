@@ -146,6 +146,9 @@ func (s *sitting) propose(ctx context.Context, p signer.Proposal) error {
 	if err != nil {
 		return withNext(err, "nothing was signed")
 	}
+	if err := s.checkMerges(item); err != nil {
+		return err
+	}
 	if err := s.checkVouchers(ctx, item, true); err != nil {
 		return err
 	}

@@ -139,7 +139,7 @@ func (a *app) printLog(entries []api.Entry, brief bool) {
 		}
 		t.row(fmt.Sprint(e.Position), e.Hash.Short()+"  "+signed)
 		var lines []string
-		for _, change := range e.Changes {
+		for _, change := range e.Parts() {
 			lines = append(lines, change.Text...)
 		}
 		if brief && len(lines) > shownLines {
@@ -179,7 +179,7 @@ func writeRows(text *bytes.Buffer, entries []api.Entry) {
 				strings.Trim(fmt.Sprint(keys), "[]"),
 			})
 		}
-		for _, change := range e.Changes {
+		for _, change := range e.Parts() {
 			for i, line := range change.Text {
 				var keys []wire.Key
 				if i < len(change.Keys) { // a daemon of an earlier version gives none

@@ -64,20 +64,28 @@ func (d *Daemon) Log(ctx context.Context, q api.LogQuery) ([]api.Entry, error) {
 func Describe(record chain.Record, judges *chain.Mandate, r *roster.Roster) (api.Entry, error) {
 	h := &record.Entry.Header
 	e := api.Entry{Position: h.Position, Hash: h.Hash(), Term: h.Slot.Term, Step: h.Slot.Step, Signers: []string{}, Changes: []api.Change{}}
+	admins := new(roster.Authority)
 	if judges != nil {
+		admins = judges.Authority
 		for _, vote := range record.Votes {
-			e.Signers = append(e.Signers, signer.AdminName(judges.Authority, vote.Admin))
+			e.Signers = append(e.Signers, signer.AdminName(admins, vote.Admin))
 		}
 		slices.Sort(e.Signers)
 	}
-	body, err := record.Entry.Open()
-	for i := range body.Changes {
-		c := &body.Changes[i]
-		change := api.Change{ID: signer.ID(c), Removed: names(r, c.Remove)}
-		for _, line := range signer.Lines(r, c) {
-			change.Text, change.Keys = append(change.Text, line.Text), append(change.Keys, append([]wire.Key{}, line.Keys...))
-		}
-		e.Changes = append(e.Changes, change)
+	deeds, notes, err := signer.Recount(&record.Entry, admins, r)
+	for _, deed := range deeds {
+		e.Changes = append(e.Changes, inWords(deed.ID, deed.Lines, names(r, deed.Change.Remove)))
+	}
+	if notes != nil {
+		e.Notes = new(inWords(e.Hash, notes, nil))
 	}
 	return e, err
+}
+
+func inWords(id wire.Hash, lines []signer.Line, removed []string) api.Change {
+	all := api.Change{ID: id, Removed: removed}
+	for _, line := range lines {
+		all.Text, all.Keys = append(all.Text, line.Text), append(all.Keys, append([]wire.Key{}, line.Keys...))
+	}
+	return all
 }

@@ -66,7 +66,7 @@ func findGrant(r *roster.Roster, from, to End, wanted func(*roster.Rule) bool) (
 	for _, name := range to.Member.Networks {
 		network, _ := r.Network(name)
 		// Anyone can plug into a routed subnet, so only a rule lets its machines open a flow.
-		if len(network.Rules) == 0 && from.Member.In(name) && !from.Routed() {
+		if network.Open() && from.Member.In(name) && !from.Routed() {
 			return Grant{Network: name}, true
 		}
 		for i := range network.Rules {
@@ -86,6 +86,12 @@ func serves(rule *roster.Rule, s Service) bool {
 	return len(rule.Ports) == 0 || s.Port != 0 && slices.ContainsFunc(rule.Ports, func(p roster.PortRange) bool {
 		return p.First <= s.Port && s.Port <= p.Last
 	})
+}
+
+// Selects reports whether one side of a rule of a network matches a member, or any host behind it.
+func Selects(s roster.Selector, network string, m *roster.Member) bool {
+	behind := func(route netip.Prefix) bool { return selects(&s, network, End{m, route}) }
+	return selects(&s, network, Own(m)) || slices.ContainsFunc(m.Routes, behind)
 }
 
 func selects(s *roster.Selector, network string, e End) bool {

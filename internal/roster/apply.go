@@ -1,7 +1,6 @@
 package roster
 
 import (
-	"cmp"
 	"fmt"
 	"net/netip"
 	"reflect"
@@ -9,18 +8,22 @@ import (
 	"strings"
 
 	"qmesh/internal/secret"
-	"qmesh/internal/wire"
 )
 
 // Apply returns the roster after one entry's changes. It never fails: each
 // part of a change that cannot take effect as written is skipped or settled the
 // same way on every device, and is reported, so that a tool can refuse the
-// proposal before anyone signs.
+// proposal before anyone signs. Each problem is a [*Problem].
 func (r *Roster) Apply(changes ...Change) (next *Roster, problems []error) {
-	d := draft{Roster: new(*r), authority: *r.Authority()}
+	d := draft{Roster: new(*r), authority: *r.Authority(), work: mergeBudget}
 	d.settings.Pools = slices.Clone(d.settings.Pools)
-	for i := range changes {
-		d.apply(&changes[i], r.Authority())
+	skipped := cancelled(changes)
+	for d.change = range changes {
+		if skipped[d.change] {
+			d.report("the whole change", ErrCancelled)
+		} else {
+			d.apply(&changes[d.change], r.Authority())
+		}
 	}
 	d.settings.Authority = new(d.authority)
 	d.dirty[SettingsPart] = !reflect.DeepEqual(&d.settings, &r.settings) // at once, where they share a slice
@@ -39,32 +42,35 @@ type draft struct {
 	authority Authority
 	dirty     [Parts]bool
 	problems  []error
-}
-
-func (d *draft) report(subject string, err error) {
-	if err != nil {
-		d.problems = append(d.problems, fmt.Errorf("%s: %w", subject, err))
-	}
+	// change is the place of the change in hand.
+	change int
+	work   budget
 }
 
 func (d *draft) apply(c *Change, parent *Authority) {
-	d.report("format", d.changeFormat(c.Format))
+	d.note("format", Change{Format: c.Format}, d.changeFormat(c.Format))
+	c = d.merge(c)
 	for _, edit := range c.Networks {
-		d.report(fmt.Sprintf("network %.70q", edit.Name), d.editNetwork(edit))
+		part := NetworkEdit{Name: edit.Name, Range: edit.Range, Rules: edit.Rules}
+		d.note(fmt.Sprintf("network %.70q", edit.Name), Change{Networks: []NetworkEdit{part}}, d.editNetwork(edit))
 	}
-	for _, key := range c.Remove {
-		d.report("device "+key.Short(), d.remove(key))
+	for i, key := range c.Remove {
+		d.note("device "+key.Short(), Change{Remove: c.Remove[i : i+1]}, d.remove(key))
 	}
-	for _, m := range c.Add {
-		d.report(fmt.Sprintf("device %.70q", m.Name), d.add(m))
+	for i, m := range c.Add {
+		d.note(fmt.Sprintf("device %.70q", m.Name), Change{Add: c.Add[i : i+1]}, d.add(m))
 	}
-	for _, edit := range c.Edit {
-		d.report("device "+edit.Key.Short(), d.edit(edit))
+	edit := d.edit
+	if c.Seen > 0 {
+		edit = d.editMember
 	}
-	d.report("vouchers", d.changeVouchers(c))
-	d.report("admins", d.changeAdmins(c, parent))
-	d.report("lease", d.changeLease(c.Lease))
-	d.report("suffix", d.changeSuffix(c.Suffix))
+	for i, e := range c.Edit {
+		d.note("device "+e.Key.Short(), Change{Edit: c.Edit[i : i+1]}, edit(e))
+	}
+	d.note("vouchers", Change{AddVouchers: c.AddVouchers, DropVouchers: c.DropVouchers, M: c.M}, d.changeVouchers(c))
+	d.note("admins", Change{AddAdmins: c.AddAdmins, DropAdmins: c.DropAdmins, Quorum: c.Quorum}, d.changeAdmins(c, parent))
+	d.note("lease", Change{Lease: c.Lease}, d.changeLease(c.Lease))
+	d.note("suffix", Change{Suffix: c.Suffix}, d.changeSuffix(c.Suffix))
 	d.report("group secret", d.rotate(c.Secret))
 }
 
@@ -108,7 +114,7 @@ func (d *draft) editNetwork(edit NetworkEdit) error {
 	}
 	if i, ok := d.networkIndex(edit.Name); ok && edit.Rules != nil {
 		d.settings.Networks = slices.Clone(d.settings.Networks)
-		d.settings.Networks[i].Rules = *edit.Rules
+		d.settings.Networks[i] = Network{Name: edit.Name, Rules: *edit.Rules}
 	}
 	if edit.Range == (netip.Prefix{}) {
 		return nil
@@ -153,7 +159,7 @@ func (d *draft) createNetworks(names ...string) error {
 		if len(d.settings.Networks) >= MaxNetworks {
 			return fmt.Errorf("%w: more than %d networks", ErrLimit, MaxNetworks)
 		}
-		d.settings.Networks = slices.Insert(slices.Clip(d.settings.Networks), i, Network{Name: name})
+		d.settings.Networks = slices.Insert(slices.Clip(d.settings.Networks), i, Network{Name: name, Closed: name == Nowhere && d.Format() >= 2})
 	}
 	return nil
 }
@@ -177,119 +183,4 @@ func (d *draft) allocate(network string) (netip.Addr, error) {
 		return netip.Addr{}, err
 	}
 	return d.allocate("")
-}
-
-func (d *draft) add(m Member) error {
-	switch {
-	case removedByKey.has(&d.removed, m.Key):
-		return fmt.Errorf("%w: a removed key never returns; join again with new keys", ErrRemoved)
-	case byKey.has(&d.members, m.Key), byTunnel.has(&d.tunnels, m.Tunnel):
-		return fmt.Errorf("%w: a member already has this key", ErrTaken)
-	case d.Len() >= MaxMembers:
-		return fmt.Errorf("%w: more than %d members", ErrLimit, MaxMembers)
-	}
-	if err := d.admit(&m); err != nil {
-		return err
-	}
-	var err error
-	if m.Addr, err = d.allocate(m.Networks[0]); err != nil {
-		return err
-	}
-	wanted := m.Name
-	for n := 2; byName.has(&d.names, m.Name); n++ {
-		tail := fmt.Sprintf("-%d", n)
-		m.Name = wanted[:min(len(wanted), MaxName-len(tail))] + tail
-	}
-	d.put(&m, &m)
-	if m.Name != wanted {
-		return fmt.Errorf("%w: another device has this name, so this one would be %s", ErrTaken, m.Name)
-	}
-	return nil
-}
-
-// admit checks a new or edited member against the roster, and creates its networks.
-func (d *draft) admit(m *Member) error {
-	if err := m.check(); err != nil {
-		return err
-	}
-	if gateway, ok := d.Member(m.Via); m.Phone() && (!ok || gateway.Phone()) {
-		return fmt.Errorf("%w: the phone's gateway", ErrNotMember)
-	}
-	for _, route := range m.Routes {
-		if err := d.checkFree(route, func(o *Member) bool { return o.Key != m.Key && o.Shares(m) }); err != nil {
-			return err
-		}
-	}
-	return d.createNetworks(m.Networks...)
-}
-
-func (d *draft) edit(edit MemberEdit) error {
-	old, ok := d.Member(edit.Key)
-	if !ok {
-		return d.release(edit)
-	}
-	m := *old
-	m.Networks = amend(m.Networks, edit.Leave, edit.Join)
-	m.Tags = amend(m.Tags, edit.Untag, edit.Tag)
-	m.Routes = amend(m.Routes, edit.DropRoutes, edit.AddRoutes)
-	m.Via = cmp.Or(edit.Via, m.Via)
-	if err := d.admit(&m); err != nil {
-		return err
-	}
-	d.put(old, &m)
-	return nil
-}
-
-func amend[T comparable](have, drop, add []T) []T {
-	have = slices.DeleteFunc(slices.Clone(have), func(v T) bool { return slices.Contains(drop, v) })
-	for _, v := range add {
-		if !slices.Contains(have, v) {
-			have = append(have, v)
-		}
-	}
-	return have
-}
-
-// remove bars a key even if it is no member, because its addition may be waiting.
-func (d *draft) remove(key wire.Key) error {
-	if removedByKey.has(&d.removed, key) {
-		return ErrRemoved
-	}
-	gone := Removed{Key: key}
-	if m, ok := d.Member(key); ok {
-		gone.Name = m.Name
-		d.put(m)
-	}
-	removedByKey.set(&d.removed, key, gone)
-	d.dirty[key[0]%shards] = true
-	if d.authority.IsVoucher(key) {
-		return d.setVouchers(amend(d.authority.Vouchers, []wire.Key{key}, nil))
-	}
-	return nil
-}
-
-// put files next, one member or none, under the keys of old.
-func (d *draft) put(old *Member, next ...*Member) {
-	d.followRoutes(old, next...)
-	if len(old.Routes) > 0 {
-		d.routers = amend(d.routers, []*Member{old}, nil)
-	}
-	if old.Phone() {
-		byGateway.set(&d.phones, phoneOf(old))
-	}
-	for _, m := range next {
-		m.seal()
-		if m.Phone() {
-			byGateway.set(&d.phones, phoneOf(m), m)
-		}
-		if len(m.Routes) > 0 {
-			i, _ := slices.BinarySearchFunc(d.routers, m.Key, byKey.compare)
-			d.routers = slices.Concat(d.routers[:i], next, d.routers[i:])
-		}
-	}
-	byKey.set(&d.members, old.Key, next...)
-	byName.set(&d.names, old.Name, next...)
-	byAddr.set(&d.addrs, old.Addr, next...)
-	byTunnel.set(&d.tunnels, old.Tunnel, next...)
-	d.dirty[SettingsPart+1+old.Key[0]%shards] = true
 }

@@ -44,6 +44,16 @@ type Change struct {
 	// Format switches the log to a later format. It takes effect first. This
 	// field and all with higher keys need format 2: see NeedsFormat.
 	Format uint64 `cbor:"17,keyasint,omitempty"`
+	// Seen is the Stamp of the accepted roster when the change was made. It tells which
+	// changes are concurrent with this one. With 0 the change takes effect as written.
+	Seen uint64 `cbor:"20,keyasint,omitempty"`
+	// Reason is the proposer's own words, for the other admins and the history.
+	Reason string `cbor:"21,keyasint,omitempty"`
+	// Made is when the change was proposed, in Unix milliseconds by the proposer's clock.
+	Made int64 `cbor:"30,keyasint,omitempty"`
+	// Cancels is the id of a change earlier in the same entry, which then has no
+	// effect, unless it removes a device or switches the format.
+	Cancels wire.Hash `cbor:"31,keyasint,omitzero"`
 }
 
 // OnlyRemoves reports whether the change removes devices and, apart from
@@ -51,6 +61,7 @@ type Change struct {
 func (c *Change) OnlyRemoves() bool {
 	rest := *c
 	rest.Nonce, rest.Base, rest.Remove, rest.Secret = [8]byte{}, 0, nil, nil
+	rest.Reason, rest.Made = "", 0
 	return len(c.Remove) > 0 && reflect.ValueOf(&rest).Elem().IsZero()
 }
 
@@ -65,6 +76,16 @@ type NetworkEdit struct {
 	Range netip.Prefix `cbor:"2,keyasint,omitzero"`
 	// Rules, if not nil, replaces the network's rules.
 	Rules *[]Rule `cbor:"3,keyasint,omitempty"`
+
+	// Revoke and Allow change the rules by their difference instead: see Network.Edit.
+	Revoke []Rule `cbor:"4,keyasint,omitempty"`
+	Allow  []Rule `cbor:"5,keyasint,omitempty"`
+	// Keep holds the rules that stay though they overlap one in Revoke. What they allow is not taken away.
+	Keep []Rule `cbor:"6,keyasint,omitempty"`
+	// Only takes away all that an open network allows, apart from Allow.
+	Only bool `cbor:"7,keyasint,omitempty"`
+	// Open clears the rules, so that the members reach each other freely.
+	Open bool `cbor:"8,keyasint,omitempty"`
 }
 
 // A MemberEdit says what to take from a member and then what to give it, so

@@ -34,10 +34,14 @@ func (p Pool) Resolver() netip.Addr { return p.Range.Addr().Next() }
 // A Network is a set of members that may talk to each other.
 type Network struct {
 	Name string `cbor:"1,keyasint"`
-	// Rules say what may reach this network's members. With none, its members
-	// reach each other freely and nothing else does.
+	// Rules say what may reach this network's members.
 	Rules []Rule `cbor:"2,keyasint,omitempty"`
+	// Closed marks a network that lets nothing in, as when concurrent changes have each withdrawn a last rule but one.
+	Closed bool `cbor:"3,keyasint,omitempty"`
 }
+
+// Open reports whether the network's members reach each other freely. Nothing else gets in then.
+func (n Network) Open() bool { return len(n.Rules) == 0 && !n.Closed }
 
 // A Rule allows flows to members of the network that holds it. Replies pass too.
 type Rule struct {

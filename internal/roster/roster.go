@@ -36,7 +36,12 @@ type settings struct {
 	Networks  []Network  `cbor:"4,keyasint"` // sorted by name
 
 	Rotations []secret.Rotation `cbor:"5,keyasint,omitempty"`
-	Vacancies []Vacancy         `cbor:"20,keyasint,omitempty"`
+	// Format is 0 in format 1, which has no such field.
+	Format uint64 `cbor:"6,keyasint,omitempty"`
+	// Revision counts the changes that have left a precedent, of which Precedents holds the latest.
+	Revision   uint64    `cbor:"10,keyasint,omitempty"`
+	Precedents []*Change `cbor:"11,keyasint,omitempty"`
+	Vacancies  []Vacancy `cbor:"20,keyasint,omitempty"`
 }
 
 // phone keeps the phones of one gateway together in a table.
@@ -156,8 +161,20 @@ func (r *Roster) ByTunnel(key wire.TunnelKey) (*Member, bool) { return byTunnel.
 // Removed finds a removed key.
 func (r *Roster) Removed(key wire.Key) (Removed, bool) { return removedByKey.get(&r.removed, key) }
 
-// AllRemoved yields every removed key.
-func (r *Roster) AllRemoved() iter.Seq[Removed] { return r.removed.all() }
+// tunnelPrefix starts the name under which format 2 keeps the PhoneKey of a
+// removed daemon's WireGuard key, so that this never returns either.
+const tunnelPrefix = "wg:"
+
+// AllRemoved yields every key that a change has removed.
+func (r *Roster) AllRemoved() iter.Seq[Removed] {
+	return func(yield func(Removed) bool) {
+		for gone := range r.removed.all() {
+			if !strings.HasPrefix(gone.Name, tunnelPrefix) && !yield(gone) {
+				return
+			}
+		}
+	}
+}
 
 // Anchors returns the vouchers other than key, in the order in which that
 // device should turn to them: those of its home network, those of its other

@@ -3,6 +3,7 @@ package signer
 import (
 	"cmp"
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 
@@ -27,14 +28,48 @@ func Describe(r *roster.Roster, c *roster.Change) []string {
 	return text
 }
 
+// asDifference turns lists of rules into what they would change after r, unless r is from after c.
+func asDifference(r *roster.Roster, c roster.Change) *roster.Change {
+	diff := r.Difference(c)
+	for i := range diff.Networks {
+		if !diff.Networks[i].EditsRules() {
+			diff.Networks[i] = c.Networks[i]
+		}
+	}
+	return &diff
+}
+
+// DescribeNote says what became of part of a change that did not take effect as written.
+func DescribeNote(r *roster.Roster, note roster.Note) []Line {
+	verdict := fmt.Sprintf("not done as written (%s)", note.Reason)
+	switch note.Reason {
+	case roster.ErrOverruled:
+		verdict = "not done, as a concurrent change is stricter"
+	case roster.ErrCancelled:
+		return []Line{{Text: "none of this was done, as a later change in the entry cancels it"}}
+	case roster.ErrOverrules:
+		verdict = "cancel part of a concurrent change"
+	}
+	if reflect.ValueOf(note.Part).IsZero() {
+		return []Line{{Text: verdict + ": a part that is not recorded"}}
+	}
+	lines := Lines(r, &note.Part)
+	for i := range lines {
+		lines[i].Text = verdict + ": " + lines[i].Text
+	}
+	return lines
+}
+
 // Hash returns the whole of the item's id.
 func (i Item) Hash() wire.Hash { return i.id }
 
 // Lines says everything that c does, a line for each part, with the key behind each name.
 // It takes the names of keys from r, which may be from before or after c.
 // Names come from the proposer, so escape the lines before showing them.
-func Lines(r *roster.Roster, c *roster.Change) []Line {
-	d := describer{r: r, added: map[wire.Key]string{}}
+func Lines(r *roster.Roster, c *roster.Change) []Line { return describe(r, r.Authority(), c) }
+
+func describe(r *roster.Roster, admins *roster.Authority, c *roster.Change) []Line {
+	d := describer{r: r, admins: admins, added: map[wire.Key]string{}}
 	for _, m := range c.Add {
 		d.added[m.Key] = m.Name
 	}
@@ -60,6 +95,9 @@ func Lines(r *roster.Roster, c *roster.Change) []Line {
 	if rotates(c) {
 		d.say("make a fresh group secret")
 	}
+	if c.Cancels != (wire.Hash{}) {
+		d.say("cancel change %s, which its signers withdrew", c.Cancels.Short())
+	}
 	if d.lines == nil {
 		d.say("change nothing")
 	}
@@ -77,9 +115,10 @@ func summarise(parts []string) string {
 }
 
 type describer struct {
-	r     *roster.Roster
-	added map[wire.Key]string
-	lines []Line
+	r      *roster.Roster
+	admins *roster.Authority
+	added  map[wire.Key]string
+	lines  []Line
 	// named holds the keys that the next line names.
 	named []wire.Key
 }
@@ -113,6 +152,11 @@ func (d *describer) device(key wire.Key) string {
 	return DeviceName(d.r, key)
 }
 
+func (d *describer) admin(key wire.Key) string {
+	d.key(key)
+	return AdminName(d.admins, key)
+}
+
 func (d *describer) rule(rule roster.Rule) string {
 	for _, key := range []wire.Key{rule.From.Device, rule.To.Device} {
 		if key != (wire.Key{}) {
@@ -135,12 +179,21 @@ func (d *describer) network(edit roster.NetworkEdit) {
 	if edit.Range.IsValid() {
 		d.say("give new devices in %s addresses from %s", where, edit.Range)
 	}
+	for _, rule := range edit.Revoke {
+		d.say("stop allowing into %s: %s", edit.Name, d.rule(rule))
+	}
+	for _, rule := range edit.Allow {
+		d.say("allow into %s: %s", edit.Name, d.rule(rule))
+	}
 	switch {
+	case edit.Open, edit.Rules != nil && len(*edit.Rules) == 0:
+		d.say("clear the rules of %s, so that its members reach each other freely", where)
+	case edit.Only:
+		d.say("allow nothing else into %s", edit.Name)
+	case edit.EditsRules():
 	case edit.Rules == nil && !edit.Range.IsValid() && edit.Name != "":
 		d.say("create %s", where)
 	case edit.Rules == nil:
-	case len(*edit.Rules) == 0:
-		d.say("clear the rules of %s, so that its members reach each other freely", where)
 	default:
 		d.say("replace the rules of %s", where)
 		for _, rule := range *edit.Rules {
@@ -189,7 +242,7 @@ func (d *describer) authority(c *roster.Change) {
 		d.say("retire %s as a voucher", d.device(key))
 	}
 	for _, key := range c.DropAdmins {
-		d.say("retire admin %s (key %s)", AdminName(d.r.Authority(), key), d.key(key))
+		d.say("retire admin %s", d.admin(key))
 	}
 	for _, admin := range c.AddAdmins {
 		d.say("make %s (key %s) an admin", admin.Name, d.key(admin.Key))

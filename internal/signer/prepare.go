@@ -31,13 +31,16 @@ type Proposal struct {
 // not do what it says.
 func (s *Session) Prepare(p Proposal) (Item, error) {
 	p.Change.Reseat = p.Reseat
+	if !p.Reseat && p.Change.Merges() { // a reseat names its vouchers whatever else waits
+		p.Change.Seen = s.Head.Roster.Stamp()
+	}
 	c, want, asked := p.Change, safety.Intent(p.Change), name(&p.Change, wire.Hash{})
 	for _, item := range s.Survey().Waiting {
 		other := item.Change()
 		same := item.id == asked.public || (!asked.removal && !item.pardon && safety.Intent(other) == want)
 		// Nobody can sign a reseat that is older than the history in hand, and that history may be gone.
 		same = same && (!item.Reseat || s.Ledger.Fate(other.ID(), other.Base, s.Head.Hash) != chain.Unknown)
-		if same && item.Reseat == p.Reseat && !s.overtaken(&other) {
+		if same && item.Reseat == p.Reseat && !s.overtaken(&other) && !s.overruled(other) {
 			item.asked = true
 			return item, nil
 		}
@@ -86,6 +89,19 @@ func (s *Session) overtaken(c *roster.Change) bool {
 	return i >= 0 && i < len(s.approvals)-1 && len(c.Add)+len(c.Remove) == 0
 }
 
+// overruled reports whether an accepted change has spoilt one that waits, so that only a new one would do the same.
+func (s *Session) overruled(c roster.Change) bool {
+	_, problems := s.Head.Roster.Apply(c)
+	return slices.ContainsFunc(problems, func(err error) bool { return wire.Reason(err) == roster.ErrOverruled })
+}
+
+// changesNothing reports whether r is already as a change would make it. The precedent that a stamp leaves does not count.
+func changesNothing(r *roster.Roster, c roster.Change) bool {
+	c.Seen = 0
+	after, _ := r.Apply(c)
+	return after.Root() == r.Root()
+}
+
 func (s *Session) vet(p Proposal, before *roster.Roster) error {
 	c := &p.Change
 	// Only an accepted switch counts, since an opener may drop any other and carry c.
@@ -101,7 +117,7 @@ func (s *Session) vet(p Proposal, before *roster.Roster) error {
 	switch {
 	case len(problems) > 0:
 		return problems[0]
-	case after.Root() == before.Root() && !p.Reseat: // an ordinary entry may have carried the same change
+	case !p.Reseat && len(c.Add)+len(c.Remove) == 0 && changesNothing(before, *c): // an ordinary entry may have carried the same change
 		return fmt.Errorf("%w: that is already so", ErrNoEffect)
 	case !c.OnlyRemoves() && s.backlog()+len(wire.Encode(c)) > maxBacklog:
 		return fmt.Errorf("%w: at most %d KiB of changes may wait at once, which is about 15,000 devices", wire.ErrOversized, maxBacklog>>10)

@@ -83,7 +83,7 @@ func (i Item) Change() roster.Change {
 
 func newItem(r *roster.Roster, reseat bool, change *named) Item {
 	c, id := *change.Change, change.public
-	item := Item{ID: id.Short(), Details: Describe(r, &c), Reseat: reseat, id: id, changes: []roster.Change{c}}
+	item := Item{ID: id.Short(), Details: Describe(r, asDifference(r, c)), Reseat: reseat, id: id, changes: []roster.Change{c}}
 	if safety.TouchesAdmins(&c) {
 		after, _ := r.Apply(c)
 		if a := after.Authority(); !a.SameAdmins(r.Authority()) {
@@ -220,8 +220,7 @@ func (b *board) moot(h *held) bool {
 	}
 	c := *h.Change
 	c.Secret = nil
-	after, _ := b.Head.Roster.Apply(c)
-	return after.Root() == b.Head.Roster.Root()
+	return changesNothing(b.Head.Roster, c)
 }
 
 // bareOrders returns the keys of the orders that no item stands for: those that

@@ -191,5 +191,10 @@ func (v *View) PardonID(admin wire.Key) wire.Hash {
 	if v.Head.Header.IsAuthority() {
 		last = v.Head.Hash
 	}
+	return PardonAfter(last, admin)
+}
+
+// PardonAfter is the PardonID while the entry with some hash is the last authority entry.
+func PardonAfter(last wire.Hash, admin wire.Key) wire.Hash {
 	return wire.Digest("pardon/1", [2]wire.Hash{last, wire.Hash(admin)})
 }

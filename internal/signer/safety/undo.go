@@ -14,10 +14,14 @@ import (
 // An added device is removed, so its key never returns. A removal, a new
 // network and an address range stay.
 func Undo(r *roster.Roster, c *roster.Change) roster.Change {
-	u := roster.Change{Nonce: UndoNonce(c.ID()), Base: c.Base}
+	u := roster.Change{Nonce: UndoNonce(c.ID()), Base: c.Base, Seen: c.Seen}
 	for _, edit := range c.Networks {
 		if before, _ := r.Network(edit.Name); edit.Rules != nil {
 			u.Networks = append(u.Networks, roster.NetworkEdit{Name: edit.Name, Rules: &before.Rules})
+		} else if edit.EditsRules() {
+			next, _ := r.Apply(*c)
+			after, _ := next.Network(edit.Name)
+			u.Networks = append(u.Networks, after.Revert(before))
 		}
 	}
 	for _, m := range c.Add {
@@ -73,19 +77,17 @@ func undoEdit(r *roster.Roster, e roster.MemberEdit) roster.MemberEdit {
 
 // Undoes reports whether u is the Undo of c.
 func Undoes(before *roster.Roster, u, c *roster.Change) bool {
-	return Reversible(c) && u.Base == c.Base && u.Nonce == UndoNonce(c.ID()) && Intent(*u) == Intent(Undo(before, c))
+	return Reversible(c) && u.Base == c.Base && u.Seen == c.Seen && u.Nonce == UndoNonce(c.ID()) && Intent(*u) == Intent(Undo(before, c))
 }
 
 // UndoNonce marks a change as the undoing of another. Anyone can write the
 // mark, so it only says where to look.
-func UndoNonce(id wire.Hash) [8]byte {
-	h := wire.Digest("undo/1", id)
-	return [8]byte(h[:8])
-}
+func UndoNonce(id wire.Hash) [8]byte { return roster.UndoNonce(id) }
 
 // Intent hashes what a change does, without what tells two proposals of it apart.
 func Intent(c roster.Change) wire.Hash {
-	c.Nonce, c.Base = [8]byte{}, 0
+	c.Nonce, c.Base, c.Seen = [8]byte{}, 0, 0
+	c.Reason, c.Made = "", 0
 	if c.Secret != nil && len(c.Remove) == 0 { // a rotation
 		c.Secret = &secret.Envelope{}
 	} else {

@@ -1,0 +1,98 @@
+package roster
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+)
+
+// editRules applies an edit of a network's rules, and returns its precedent.
+// That of an edit which opens the network holds in Allow the rules that it cleared.
+func (m *merge) editRules(e *NetworkEdit) NetworkEdit {
+	if err := cmp.Or(e.checkRules(), m.createNetworks(e.Name)); err != nil {
+		m.noteRules(e.Name, *e, err)
+		return NetworkEdit{}
+	}
+	precedent := NetworkEdit{Name: e.Name, Revoke: e.Revoke, Only: e.Only, Open: e.Open}
+	if len(e.Revoke) > 0 || e.Only {
+		precedent.Keep = slices.Concat(e.Keep, e.Allow)
+	}
+	i, _ := m.networkIndex(e.Name)
+	n := m.settings.Networks[i]
+	open := n.Open()
+	if !e.Open {
+		n.Rules, open = m.reinstate(n), false
+	}
+	kept := slices.DeleteFunc(slices.Clone(n.Rules), func(rule Rule) bool { return precedent.forbids(rule, &m.work) })
+	m.noteRules(e.Name, NetworkEdit{Allow: missingFrom(e.Revoke, missingFrom(kept, n.Rules))}, errOverrules)
+	n.Rules = m.allow(e.Name, kept, e.Allow)
+	switch {
+	case e.Open && m.anyRival(func(p *Change) bool { return editsRules(p, e.Name, func(o *NetworkEdit) bool { return !o.Open }) }):
+		m.noteRules(e.Name, NetworkEdit{Open: true}, errOverruled)
+	case e.Open:
+		precedent.Allow, n.Rules, open = n.Rules, nil, true
+	}
+	n.Closed = !open && len(n.Rules) == 0
+	m.settings.Networks = slices.Clone(m.settings.Networks)
+	m.settings.Networks[i] = n
+	m.work.spend(len(m.settings.Networks) + len(n.Rules)*len(n.Rules))
+	return precedent
+}
+
+func (e *NetworkEdit) checkRules() error {
+	if e.Rules != nil || e.Open && len(e.Allow)+len(e.Keep) > 0 {
+		return fmt.Errorf("%w: an edit replaces, changes or clears the rules, and only one of those", ErrInvalid)
+	}
+	return cmp.Or(checkRules(e.Allow), checkRules(e.Revoke), checkRules(e.Keep))
+}
+
+func (m *merge) noteRules(network string, part NetworkEdit, err error) {
+	if part.Name = network; part.EditsRules() {
+		m.note(fmt.Sprintf("network %.70q", network), Change{Networks: []NetworkEdit{part}}, err)
+	}
+}
+
+// editsRules reports whether a precedent holds an edit of a network that is as described.
+func editsRules(p *Change, network string, is func(*NetworkEdit) bool) bool {
+	for i := range p.Networks {
+		if p.Networks[i].Name == network && is(&p.Networks[i]) {
+			return true
+		}
+	}
+	return false
+}
+
+// unforbidden splits rules by whether a concurrent change leaves all that they allow.
+func (m *merge) unforbidden(network string, rules []Rule) (kept, lost []Rule) {
+	return granted(m, rules, func(p *Change, rule Rule) bool {
+		return editsRules(p, network, func(o *NetworkEdit) bool { return o.forbids(rule, &m.work) })
+	})
+}
+
+func (m *merge) allow(network string, rules, more []Rule) []Rule {
+	more, lost := m.unforbidden(network, missingFrom(rules, more))
+	m.noteRules(network, NetworkEdit{Allow: lost}, errOverruled)
+	room := min(len(more), max(MaxRules-len(rules), 0))
+	m.noteRules(network, NetworkEdit{Allow: more[room:]}, fmt.Errorf("%w: more than %d rules in one network", ErrLimit, MaxRules))
+	return slices.Concat(rules, more[:room])
+}
+
+// reinstate returns a network's rules as if no concurrent change had cleared them,
+// since any other edit means that the network is to have rules.
+func (m *merge) reinstate(n Network) []Rule {
+	rules := n.Rules
+	for i, p := range m.rivals {
+		for _, e := range p.Networks {
+			if e.Name != n.Name || !e.Open {
+				continue
+			}
+			if n.Open() {
+				m.noteRules(n.Name, NetworkEdit{Open: true}, errOverrules)
+			}
+			since := merge{draft: m.draft, rivals: m.rivals[i+1:], forgotten: m.forgotten}
+			back, _ := since.unforbidden(n.Name, missingFrom(rules, e.Allow))
+			rules = slices.Concat(rules, back)
+		}
+	}
+	return rules
+}

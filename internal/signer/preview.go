@@ -1,0 +1,169 @@
+package signer
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"qmesh/internal/policy"
+	"qmesh/internal/roster"
+	"qmesh/internal/wire"
+)
+
+// previewed is how many devices or rules a preview names in one place.
+const previewed = 10
+
+// Preview says how access would differ if c landed after r, beyond what
+// Describe says, and where c would not do as it says. It also returns the roster after c.
+func Preview(r *roster.Roster, c roster.Change) (lines []string, after *roster.Roster) {
+	after, problems := r.Apply(c)
+	p := previewer{before: r, after: after}
+	for _, edit := range c.Networks {
+		p.network(edit.Name)
+	}
+	previewEach(&p, c.Remove, p.removal)
+	previewEach(&p, c.Add, func(m roster.Member) { p.member(m.Key) })
+	previewEach(&p, c.Edit, func(e roster.MemberEdit) { p.member(e.Key) })
+	for _, problem := range problems[:min(len(problems), previewed)] {
+		for _, line := range problemLines(after, problem) {
+			p.say("WARNING: %s", line)
+		}
+	}
+	if len(problems) > previewed {
+		p.say("WARNING: %d more parts would not be done as written", len(problems)-previewed)
+	}
+	return p.lines, after
+}
+
+// problemLines puts in words a problem that Apply returned.
+func problemLines(r *roster.Roster, problem error) (lines []string) {
+	if reason := wire.Reason(problem); reason != roster.ErrOverruled && reason != roster.ErrOverrules {
+		return []string{problem.Error()}
+	}
+	for _, line := range DescribeNote(r, roster.Notes([]error{problem})[0]) {
+		lines = append(lines, line.Text)
+	}
+	return lines
+}
+
+type previewer struct {
+	before, after *roster.Roster
+	lines         []string
+}
+
+func (p *previewer) say(format string, args ...any) {
+	p.lines = append(p.lines, fmt.Sprintf(format, args...))
+}
+
+// previewEach stops saying once a screen is full, and counts the rest.
+func previewEach[T any](p *previewer, parts []T, preview func(T)) {
+	const screen = 4 * previewed
+	for i, part := range parts {
+		if len(p.lines) >= screen {
+			p.say("and likewise for %d more devices", len(parts)-i)
+			return
+		}
+		preview(part)
+	}
+}
+
+func some(names []string) string {
+	slices.Sort(names)
+	if len(names) > previewed {
+		return fmt.Sprintf("%s and %d more", strings.Join(names[:previewed], ", "), len(names)-previewed)
+	}
+	return strings.Join(names, ", ")
+}
+
+func (p *previewer) network(name string) {
+	was, _ := p.before.Network(name)
+	now, _ := p.after.Network(name)
+	for _, rule := range was.Rules {
+		if wider, ok := now.Covers(rule); ok && !slices.ContainsFunc(now.Rules, rule.Equal) {
+			p.say("%s stays allowed, by the rule %s", policy.FormatRule(p.before, rule), policy.FormatRule(p.after, wider))
+		}
+	}
+	if now.Open() || slices.EqualFunc(was.Rules, now.Rules, roster.Rule.Equal) && was.Closed == now.Closed {
+		return
+	}
+	var members int
+	var unreachable []string
+	for m := range p.after.Members() {
+		if !m.In(name) {
+			continue
+		}
+		if members++; admits(was, m) && !admits(now, m) {
+			unreachable = append(unreachable, m.Name)
+		}
+	}
+	if was.Open() && members > 0 {
+		p.say("WARNING: %s has no rules now, so its %d members reach each other freely. This blocks all other traffic between them, ping included", name, members)
+	}
+	if unreachable != nil {
+		p.say("no rule of %s then lets anything reach %s", name, some(unreachable))
+	}
+}
+
+func admits(n roster.Network, m *roster.Member) bool {
+	return n.Open() || slices.ContainsFunc(n.Rules, func(rule roster.Rule) bool { return policy.Selects(rule.To, n.Name, m) })
+}
+
+func (p *previewer) removal(key wire.Key) {
+	m, ok := p.before.Member(key)
+	if !ok {
+		return
+	}
+	p.say("%s is %s in %s", m.Name, m.Addr, some(slices.Clone(m.Networks)))
+	var phones []string
+	for _, phone := range p.after.Phones(key) {
+		phones = append(phones, phone.Name)
+	}
+	if phones != nil {
+		p.say("WARNING: the phones behind %s lose all access until they are moved: %s", m.Name, some(phones))
+	}
+	if len(m.Routes) > 0 {
+		p.say("WARNING: the routes through %s end: %s", m.Name, list(m.Routes))
+	}
+	if p.before.Authority().IsVoucher(key) {
+		p.say("WARNING: %s is one of the %d vouchers", m.Name, len(p.before.Authority().Vouchers))
+	}
+}
+
+// member says which open networks and which rules a device starts or ceases to have a part in.
+func (p *previewer) member(key wire.Key) {
+	was, now := parts(p.before, key), parts(p.after, key)
+	for _, side := range []struct {
+		verb       string
+		from, less []string
+	}{{"gains", now, was}, {"loses", was, now}} {
+		changed := slices.DeleteFunc(slices.Clone(side.from), func(part string) bool { return slices.Contains(side.less, part) })
+		for _, part := range changed[:min(len(changed), previewed)] {
+			p.say("%s %s %s", p.after.Label(key), side.verb, part)
+		}
+		if len(changed) > previewed {
+			p.say("%s %s %d more kinds of access", p.after.Label(key), side.verb, len(changed)-previewed)
+		}
+	}
+}
+
+// parts lists the access that a member has or gives.
+func parts(r *roster.Roster, key wire.Key) (all []string) {
+	m, ok := r.Member(key)
+	if !ok {
+		return nil
+	}
+	for _, n := range r.Networks() {
+		if n.Open() && m.In(n.Name) {
+			all = append(all, "free access to and from every member of "+n.Name)
+		}
+		for _, rule := range n.Rules {
+			if policy.Selects(rule.From, n.Name, m) {
+				all = append(all, fmt.Sprintf("a way into %s: %s", n.Name, policy.FormatRule(r, rule)))
+			}
+			if policy.Selects(rule.To, n.Name, m) {
+				all = append(all, fmt.Sprintf("a way to be reached in %s: %s", n.Name, policy.FormatRule(r, rule)))
+			}
+		}
+	}
+	return all
+}
