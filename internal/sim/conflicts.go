@@ -113,3 +113,6 @@ func (o *oracle) checkMerges() {
 		}
 	}
 }
+
+// Merged promises that concurrent changes all take effect, but for grants of what one of them took away.
+const Merged Promise = "merged"
