@@ -196,7 +196,7 @@ func (d *Directory) stock() (next time.Duration) {
 		holders = near
 	}
 	keys, first := slices.DeleteFunc(slices.Clone(d.anchors), func(key wire.Key) bool { return d.Location(key) != nil }), timing.PublishFirst
-	if len(keys) == 0 {
+	if len(keys) == 0 || d.fetch.Gap >= timing.RefreshFirst {
 		first = timing.RefreshFirst
 		if justFetched := d.fetch.Gap > 0 && d.fetch.Gap < first; !justFetched {
 			keys = d.anchors

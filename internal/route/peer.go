@@ -45,8 +45,9 @@ type peer struct {
 	wanted, wantedHere, wantedSoon time.Duration
 	// unanswered counts the packets sent since Heard.
 	unanswered int
-	// wide paces the costly steps of searches, and upgrade the tries for a better path.
-	wide, upgrade timing.Backoff
+	// wide paces the costly steps of searches, upgrade the tries for a better path,
+	// and rival the checks of another that the peer uses.
+	wide, upgrade, rival timing.Backoff
 	// spent counts the probes that searches have sent since the last answer.
 	spent    int
 	mtu      mtu
@@ -224,7 +225,7 @@ func (n *Node) adopt(p *peer, r path) {
 		return
 	}
 	if r.udp() || p.path.udp() {
-		p.upgrade = timing.Backoff{}
+		p.upgrade, p.rival = timing.Backoff{}, timing.Backoff{}
 	}
 	n.prove(p, r)
 	p.path, p.mtu, p.seen = r, mtu{limit: initialLimit(r)}, netip.AddrPort{}

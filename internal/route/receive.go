@@ -96,7 +96,7 @@ func (n *Node) receiveEarly(arrival early, from origin) {
 	if pkt.Type == packet.Who && len(pkt.Relays) == 0 {
 		return
 	}
-	if !pkt.Sample && n.allowSource(from.path) {
+	if !pkt.Sample {
 		if len(n.early) == maxEarly {
 			n.early = slices.Delete(n.early, 0, 1)
 			n.drop(ErrUnknownSource)
@@ -206,7 +206,7 @@ func (n *Node) hear(p *peer, r path, pkt *packet.Packet) {
 	// of a relayed pair may simply be using the other's relay.
 	crossed := p.path.relay != nil && n.isHome(r.relay)
 	doubtful := r != p.path && !crossed && n.now-p.confirmed > timing.BusyUpgrade && p.search == nil
-	if doubtful && p.wide.Take(n.now, timing.BusyUpgrade, timing.IdleUpgrade) {
+	if doubtful && p.rival.Take(n.now, timing.BusyUpgrade, timing.IdleUpgrade) {
 		n.challenge(p, r, probe{})
 	}
 }

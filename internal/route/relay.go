@@ -76,7 +76,9 @@ func (n *Node) homeOf(p *peer) (home *peer) {
 		if relay == nil || relay == p || relay.State == timing.Down || p.avoids(relay) {
 			continue
 		}
-		n.resume(relay)
+		if n.dir.Open(key) {
+			n.resume(relay)
+		}
 		if relay.path.relay == nil && (home == nil || relay == p.path.relay) {
 			home = relay
 		}
@@ -97,10 +99,7 @@ func (n *Node) resume(p *peer) {
 	direct := slices.IndexFunc(p.proven, path.udp)
 	switch {
 	case !n.dir.Open(p.key):
-		p.search = &search{} // two records that name each other must not go round for ever
-		home := n.homeOf(p)
-		p.search = nil
-		if home != nil {
+		if home := n.homeOf(p); home != nil {
 			n.adopt(p, path{relay: home})
 		}
 	case p.path.relay != nil && direct >= 0 && !n.blocked():

@@ -95,8 +95,8 @@ func (n *Node) seek(p *peer) {
 	switch s := p.search; {
 	case s.waiting:
 		s.waiting, s.next = false, n.now
-	case !n.gone(p): // it may have been, until this need came
-		s.next = min(s.next, n.now+timing.MaxTimeout)
+	case s.next > n.now+timing.MaxTimeout && !n.gone(p): // it was, until this need came
+		s.next = n.now
 	}
 	n.wake(p.search.next)
 }
@@ -147,8 +147,13 @@ func (n *Node) continues(p *peer) bool {
 	switch settled := s.waiting && p.Heard > s.began && p.routed(); {
 	case settled && p.unanswered >= doubtAfter:
 		s.began, s.next, s.held = n.now, n.now+n.timeout(p), nil
-	case settled, n.view.IsBarred(p.key), n.now-p.wanted > timing.Persist && p.State != timing.Suspect:
+	case settled, n.view.IsBarred(p.key):
 		p.search = nil
+	case n.now-p.wanted <= timing.Persist:
+	case p.State != timing.Suspect:
+		p.search = nil
+	case n.now-p.Since > timing.Persist: // it is heard, but hears nothing
+		p.search, p.State = nil, timing.Down
 	}
 	return p.search != nil
 }

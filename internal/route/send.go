@@ -82,7 +82,10 @@ func (n *Node) Try(now time.Duration, to wire.Key, channel packet.Channel, body 
 	switch stale := n.now-p.Heard > timing.Fresh; {
 	case n.mayReplyBack(p, &message):
 		paths = append(paths, p.back)
-	case !p.routed() || stale && p.path.relay == nil:
+	case p.routed() && (!stale || p.path.relay != nil):
+	case n.site.Near(p.key):
+		paths = append(paths, path{Hop: Hop{Addr: n.site.Addr(p.key)}})
+	default:
 		paths = append(paths, n.candidates(p, false)...)
 	}
 	if tcp || n.blocked() && !p.routed() {

@@ -1,6 +1,7 @@
 package route
 
 import (
+	"net/netip"
 	"slices"
 	"time"
 
@@ -17,8 +18,8 @@ type dial struct {
 	key wire.Key
 	// hop has no Stream until it is connected.
 	hop Hop
-	// at is when dialling began, and then when it ended.
-	at time.Duration
+	// asked is when it was opened, or first turned to since the peer was last heard.
+	asked time.Duration
 	// first is the message that it was opened for, if any.
 	first *packet.Packet
 }
@@ -28,57 +29,60 @@ func (n *Node) blocked() bool {
 	return len(n.dials) > 0 && n.uplink.heard-n.uplink.heardUDP > timing.Blocked
 }
 
-// dial returns the connections to an open peer, and opens those that are missing or have gone silent.
+// dial returns the connections to an open peer, and opens another beside each that is missing or silent.
 func (n *Node) dial(p *peer, first *packet.Packet) (connected []path) {
 	if n.loopback || !n.dir.Open(p.key) {
 		return nil
 	}
 	for _, place := range n.places(p, true) {
-		i := slices.IndexFunc(n.dials, func(d *dial) bool { return d.hop.Addr == place.Addr })
-		switch {
-		case n.site.OnLink(place.Addr), i < 0 && len(n.dials) == maxDialled:
-			continue
-		case i < 0:
-		case n.dials[i].hop.Stream == 0:
-			n.dials[i].first = clone(first, n.dials[i].first)
-			continue
-		case n.now-max(n.dials[i].at, p.Heard) < timing.DownAfter+n.timeout(p):
-			connected = append(connected, path{Hop: n.dials[i].hop})
-			continue
-		default:
-			n.hangUp(n.dials[i].hop)
+		if d := n.findDial(p.key, place.Addr, true); d != nil {
+			connected = append(connected, path{Hop: d.hop})
+			if d.asked <= p.Heard {
+				d.asked = n.now
+			}
+			if n.now-d.asked < 2*n.timeout(p) {
+				continue
+			}
 		}
-		n.dials = append(n.dials, &dial{key: p.key, hop: Hop{Addr: place.Addr}, at: n.now, first: clone(first, nil)})
-		n.out.Dials = append(n.out.Dials, Dial{Key: p.key, Addr: place.Addr, Name: place.Name})
+		d := n.findDial(p.key, place.Addr, false)
+		if d == nil && len(n.dials) < maxDialled && !n.site.OnLink(place.Addr) {
+			d = &dial{key: p.key, hop: Hop{Addr: place.Addr}, asked: n.now}
+			n.dials, n.out.Dials = append(n.dials, d), append(n.out.Dials, Dial{Key: p.key, Addr: place.Addr, Name: place.Name})
+		}
+		if d != nil && first != nil {
+			d.first = new(*first)
+			d.first.Body = slices.Clone(first.Body)
+		}
 	}
 	return connected
 }
 
-// clone copies a packet, or returns otherwise if there is none.
-func clone(pkt, otherwise *packet.Packet) *packet.Packet {
-	if pkt == nil {
-		return otherwise
+func (n *Node) findDial(key wire.Key, addr netip.AddrPort, connected bool) *dial {
+	for _, d := range n.dials {
+		if d.hop.Addr == addr && d.key == key && (d.hop.Stream != 0) == connected {
+			return d
+		}
 	}
-	c := *pkt
-	c.Body = slices.Clone(c.Body)
-	return &c
+	return nil
 }
 
 // Connected says that a Dial has succeeded, and that the other end holds its key.
 func (n *Node) Connected(now time.Duration, key wire.Key, hop Hop) {
 	n.begin(now)
-	p, i := n.peer(key), slices.IndexFunc(n.dials, func(d *dial) bool { return d.key == key && d.hop == Hop{Addr: hop.Addr} })
-	if p == nil || i < 0 {
-		n.Disconnected(now, Hop{Addr: hop.Addr})
+	p, d, old := n.peer(key), n.findDial(key, hop.Addr, false), n.findDial(key, hop.Addr, true)
+	if p == nil || d == nil || old != nil && p.Heard > d.asked { // the old one has answered after all
+		n.forgetStream(Hop{Addr: hop.Addr})
 		n.hangUp(hop)
 		return
 	}
-	d := n.dials[i]
+	if old != nil {
+		n.hangUp(old.hop)
+	}
 	n.challenge(p, path{Hop: hop}, probe{Opening: true})
 	if d.first != nil {
 		n.sendWhole(hop, *d.first)
 	}
-	d.hop, d.at, d.first = hop, n.now, nil
+	d.hop, d.asked, d.first = hop, n.now, nil
 }
 
 // Disconnected says that a connection has ended, or with no Stream that a Dial has failed.

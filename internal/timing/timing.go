@@ -58,7 +58,7 @@ const (
 // TCP.
 const (
 	// Blocked is how long only TCP must have been heard for UDP to count as blocked.
-	Blocked = 6 * time.Second
+	Blocked = Fresh
 	// A connection is opened within Dial, claimed by a key within Claim, and closed after StreamIdle.
 	Dial, Claim, StreamIdle = 6 * time.Second, 10 * time.Second, 90 * time.Second
 )

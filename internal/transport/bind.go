@@ -46,8 +46,6 @@ type bind struct {
 	// phones holds those addresses, and is emptied after maxPhones have been added.
 	phones concurrent[netip.AddrPort, bool]
 	added  atomic.Uint64
-	// stray is when the node was last shown a packet from an unknown address.
-	stray atomic.Int64
 
 	mu sync.Mutex
 	// closed is nil while the bind is not open.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"net/netip"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"qmesh/internal/packet"
@@ -35,7 +36,7 @@ func (m *Mux) receive(data []byte, segment int, from route.Hop) {
 	pkt := packet.Parse(data[:segment], nil)
 	run := arrival{data: data, segment: segment, skip: segment - len(pkt.Body)}
 	switch {
-	case run.isTunnel() && m.pass(pkt, run, from):
+	case pkt.Type == packet.Tunnel && run.isTunnel() && m.pass(pkt, run, from):
 	case len(data) > segment:
 		for one := range slices.Chunk(data, segment) {
 			m.receive(one, len(one), from)
@@ -72,7 +73,7 @@ func (m *Mux) pass(first packet.Packet, run arrival, hop route.Hop) bool {
 		// It is a stock phone's, or from a peer whose address has changed. WireGuard can tell.
 		m.enqueue(first.Type, run, addrEndpoint(hop.Addr))
 		if first.Body[0] == tunnelData && !m.bind.isPhone(hop.Addr) {
-			m.sample(&m.bind.stray, false, show)
+			m.sample(new(atomic.Int64), true, show)
 		}
 	case from == nil:
 		return false

@@ -1,0 +1,68 @@
+package lan
+
+import (
+	"math/rand/v2"
+	"net/netip"
+	"testing"
+	"time"
+
+	"qmesh/internal/roster"
+	"qmesh/internal/view"
+	"qmesh/internal/wire"
+)
+
+var nobody = &view.View{Roster: roster.Empty()}
+
+func addr(i int) netip.AddrPort {
+	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 0, byte(i >> 8), byte(i)}), 1)
+}
+
+func key(i int) wire.Key { return wire.Key{1, byte(i >> 8), byte(i)} }
+
+func siteOf(self, neighbours int) *Site {
+	s := New(key(self), wire.Hash{}, rand.New(rand.NewPCG(uint64(self), 0)))
+	s.Prefixes = []netip.Prefix{netip.PrefixFrom(addr(self).Addr(), 16)}
+	for i := range neighbours {
+		s.Saw(0, nobody, key(1000+i), addr(1000+i))
+	}
+	return s
+}
+
+func TestADeviceClaimsToBeABorderOnlyIfItWillKeepSayingSo(t *testing.T) {
+	for _, c := range []struct {
+		neighbours   int
+		needed, want bool
+	}{{0, false, true}, {4, false, true}, {69, false, false}, {69, true, true}} {
+		s := siteOf(1, c.neighbours)
+		s.SetBorder(0, true, c.needed)
+		if b, err := wire.Decode[Beacon](s.Beacon(AskNobody, 0).Body); err != nil || b.Border != c.want {
+			t.Errorf("%+v: border is %v, error %v", c, b.Border, err)
+		}
+	}
+}
+
+func TestALANSendsABeaconEveryFewSecondsWhateverItsSize(t *testing.T) {
+	for _, size := range []int{10, 70, 500} {
+		s, sent := siteOf(1, size-1), 0
+		for s.Deadline() < 24*time.Hour {
+			if _, ok := s.Announce(s.Deadline()); ok {
+				sent++
+			}
+		}
+		if gap := 24 * time.Hour / time.Duration(sent*size); gap < 3*time.Second || gap > 5*time.Second {
+			t.Errorf("%d devices send one every %v", size, gap)
+		}
+	}
+}
+
+func TestOnlyBeaconsFromTheLANMakeNeighboursAndStrangersAreBounded(t *testing.T) {
+	s := siteOf(1, 0)
+	s.Hear(0, nobody, Beacon{Log: s.log, Key: key(2)}, netip.MustParseAddrPort("192.0.2.1:1"))
+	s.Hear(0, nobody, Beacon{Log: s.log + 1, Key: key(3)}, addr(3))
+	if got := s.Nearby(nobody); len(got) > 0 {
+		t.Errorf("these are nearby: %v", got)
+	}
+	if got := len(siteOf(1, 2*maxStrangers).Nearby(nobody)); got != maxStrangers {
+		t.Errorf("%d strangers are nearby", got)
+	}
+}
