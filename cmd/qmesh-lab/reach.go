@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"time"
 
@@ -32,6 +33,7 @@ func reachCommand(out *output) *cobra.Command {
 	cmd.Flags().StringVar(&o.Watch, "watch", "", "with --trace, also print the packets of the devices that match `PATTERN`")
 	cmd.PersistentFlags().StringVar((*string)(&o.Size), "size", "", "small, medium, wide or co-op (default: drawn by the seed)")
 	cmd.PersistentPreRunE = func(*cobra.Command, []string) error {
+		debug.SetGCPercent(400) // a run makes much garbage and keeps little
 		if o.Size != "" && !slices.Contains(reach.Sizes, o.Size) {
 			return fmt.Errorf("--size is one of %v, not %.40q", reach.Sizes, o.Size)
 		}

@@ -5,9 +5,9 @@ seed: 1
 lease: 48h
 sites:
   - {name: desk, devices: 5, networks: [net], uplink: &open {delay: 25ms, loss: 0.01}}
-  - {name: town, count: 2, devices: 2, networks: [net], uplink: *open}
+  - {name: town, count: 1, devices: 2, networks: [net], uplink: *open}
   - {name: lost, count: 8, devices: 2, networks: [net], uplink: *open}
-  - {name: mobile, count: 12, devices: 4, networks: [net], uplink: {delay: 25ms, loss: 0.01, nat: hard}}
+  - {name: mobile, count: 16, devices: 4, networks: [net], uplink: {delay: 25ms, loss: 0.01, nat: hard}}
 traffic:
   - {kind: probes, from: "mobile*", to: "mobile*", every: 200ms}
 steps:

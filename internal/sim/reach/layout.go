@@ -27,18 +27,17 @@ const (
 // Sizes lists them, the smallest first.
 var Sizes = []Size{Small, Medium, Wide, CoOp}
 
+// drawSize favours the small, since each size costs about seven times the one before. CoOp is run only when asked for.
 func drawSize(r *rand.Rand, given Size) Size {
-	switch n := r.IntN(1000); {
+	switch n := r.IntN(100); {
 	case given != "":
 		return given
-	case n < 750:
+	case n < 95:
 		return Small
-	case n < 950:
+	case n < 99:
 		return Medium
-	case n < 999:
-		return Wide
 	}
-	return CoOp
+	return Wide
 }
 
 // A shape says what to lay out.

@@ -45,16 +45,19 @@ func (w *world) storm() {
 	w.await()
 }
 
-// hold leaves the network alone: mostly until every bound has run out, at times for so
-// long that timers back off, and at times for so short that faults pile up.
+// hold leaves the network alone: mostly until nothing is owed or every bound has run out, at
+// times for so long that timers back off, and at times for so short that faults pile up.
 func (w *world) hold() {
 	switch n := w.random.IntN(20); {
 	case n < 3:
 		w.pass(between(w.random, 0, 10*time.Second))
 	case n < 4:
 		w.pass(between(w.random, time.Minute, 6*time.Minute))
-	default:
+	case n < 8:
 		w.pass(promised + between(w.random, ms, 5*time.Second))
+	default:
+		w.await()
+		w.pass(between(w.random, ms, 5*time.Second))
 	}
 }
 
