@@ -15,7 +15,8 @@ type Vote struct {
 	// that a saved removal always yields an order.
 	Order *wire.Sig `cbor:"4,keyasint,omitzero"`
 	// Denied holds those of an opener's drops for which the admin states that
-	// it never voted for an entry holding them (A4), in order.
+	// it never voted for an entry holding them (A4), in order. In format 2 it may
+	// start with a TimeMark, which a reader of format 1 can decode as a new field it could not.
 	Denied []wire.Hash `cbor:"5,keyasint,omitempty"`
 }
 
@@ -61,7 +62,7 @@ func checkVotes(scope wire.Scope, h *Header, hash wire.Hash, judges *Mandate, vo
 			return fmt.Errorf("%w: entry %d comes with a vote on another", wire.ErrForged, h.Position)
 		case removes != (v.Order != nil):
 			return fmt.Errorf("%w: a vote signs an order exactly if its entry removes a device", wire.ErrMalformed)
-		case !ascending(v.Denied) || !subset(v.Denied, h.Drops):
+		case !ascending(v.Denied) || !subset(v.denials(h), h.Drops):
 			return fmt.Errorf("%w: a vote denies what its entry does not drop", wire.ErrMalformed)
 		}
 		claims = append(claims, wire.Claim{Key: v.Admin, Message: voteMessage(scope, hash, v.Denied), Sig: v.Sig})

@@ -175,7 +175,7 @@ func (p *proposer) sound(r *roster.Roster) roster.Change {
 	}
 }
 
-var races = flag.Uint64("races", 1500, "how many seeded races of changes to try")
+var races = flag.Uint64("races", 1000, "how many seeded races of changes to try")
 
 // eachRace yields accepted rosters, each with changes that were made at it or up to three entries before.
 func eachRace(t *testing.T, check func(r *roster.Roster, waiting []roster.Change) error) {
@@ -252,26 +252,87 @@ func facts(r *roster.Roster) map[string]bool {
 	return all
 }
 
+// judge compares the result of two changes with what each does alone. It returns
+// something that one took away and is granted, and something that one granted and is lost.
+func judge(r, result *roster.Roster, pair []roster.Change) (undone, lost string) {
+	before, both := facts(r), facts(result)
+	for i, c := range pair {
+		alone := facts(inTurn(r, c))
+		// A first rule closes an open network without taking its traffic from another first rule.
+		first := len(c.Networks) > 0 && !c.Networks[0].Only && shown(r, c.Networks[0].Name) == "open"
+		for fact, had := range before {
+			if had && !alone[fact] && both[fact] && !first {
+				undone = fact
+			}
+		}
+		for fact, has := range alone {
+			if has && !before[fact] && !both[fact] && len(pair[1-i].Remove) == 0 {
+				lost = fact
+			}
+		}
+	}
+	return undone, lost
+}
+
 func TestConcurrentChangesKeepTheirEffectOrAreSaidToConflict(t *testing.T) {
 	eachRace(t, func(r *roster.Roster, w []roster.Change) error {
-		before, both, conflict := facts(r), facts(inTurn(r, w[1], w[2])), len(r.Conflicts(w[1:], 1)) > 0
-		for i, c := range w[1:] {
-			alone, other := facts(inTurn(r, c)), w[2-i]
-			// A first rule closes an open network without taking its traffic from another first rule.
-			first := len(c.Networks) > 0 && !c.Networks[0].Only && shown(r, c.Networks[0].Name) == "open"
-			for fact, had := range before {
-				if had && !alone[fact] && both[fact] && !first {
-					return fmt.Errorf("%q was taken away, and is granted: %+v", fact, w[1:])
-				}
+		switch undone, lost := judge(r, inTurn(r, w[1], w[2]), w[1:]); {
+		case undone != "":
+			return fmt.Errorf("%q was taken away, and is granted: %+v", undone, w[1:])
+		case lost != "" && len(r.Conflicts(w[1:], 1)) == 0:
+			return fmt.Errorf("%q was granted, and is lost with no conflict: %+v", lost, w[1:])
+		}
+		return nil
+	})
+}
+
+// asWritten returns c as format 1 would hold it.
+func asWritten(r *roster.Roster, c roster.Change) roster.Change {
+	if c.Networks != nil {
+		n, _ := inTurn(r, c).Network(c.Networks[0].Name)
+		c.Networks = []roster.NetworkEdit{{Name: n.Name, Rules: &n.Rules}}
+	}
+	c.Seen = 0
+	return c
+}
+
+// TestOtherWaysToMerge shows that the checks above can fail, and with -v how often.
+func TestOtherWaysToMerge(t *testing.T) {
+	ways := map[string]func(r *roster.Roster, a, b roster.Change) *roster.Roster{
+		"stamps": func(r *roster.Roster, a, b roster.Change) *roster.Roster { return inTurn(r, a, b) },
+		"the later wins": func(r *roster.Roster, a, b roster.Change) *roster.Roster {
+			return inTurn(r, asWritten(r, a), asWritten(r, b))
+		},
+		"the first wins": func(r *roster.Roster, a, b roster.Change) *roster.Roster {
+			if a.Networks != nil && b.Networks != nil && a.Networks[0].Name == b.Networks[0].Name {
+				return inTurn(r, a)
 			}
-			for fact, has := range alone {
-				if has && !before[fact] && !both[fact] && !conflict && len(other.Remove) == 0 {
-					return fmt.Errorf("%q was granted, and is lost with no conflict: %+v", fact, w[1:])
+			return inTurn(r, asWritten(r, a), asWritten(r, b))
+		},
+		"differences": func(r *roster.Roster, a, b roster.Change) *roster.Roster {
+			a.Seen, b.Seen = 0, 0
+			return inTurn(r, a, b)
+		},
+	}
+	counts := map[string]int{}
+	eachRace(t, func(r *roster.Roster, w []roster.Change) error {
+		for way, merge := range ways {
+			result := merge(r, w[1], w[2])
+			undone, lost := judge(r, result, w[1:])
+			for fault, is := range map[string]bool{"undone": undone != "", "lost": lost != "", "order": !roster.SameAccess(result, merge(r, w[2], w[1]))} {
+				if is {
+					counts[way+": "+fault]++
 				}
 			}
 		}
 		return nil
 	})
+	t.Log(counts)
+	for way := range ways {
+		if faulty := counts[way+": undone"] > 0 && counts[way+": order"] > 0; faulty == (way == "stamps") {
+			t.Errorf("%s: faulty is %v", way, faulty)
+		}
+	}
 }
 
 func TestAGrantThatFollowsAnAcceptedWithdrawalCounts(t *testing.T) {

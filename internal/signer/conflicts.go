@@ -16,7 +16,7 @@ type Conflict struct {
 	With wire.Hash
 	Text string
 	// Restores means that the item would give back what the other takes away, and
-	// that the log would let it. Only a change that was made in format 1 can.
+	// that the log would let it. Only a change with no true stamp can.
 	Restores bool
 }
 
@@ -40,7 +40,9 @@ func Conflicts(l *chain.Ledger, waiting, items []Item) map[wire.Hash][]Conflict 
 	}
 	changes, found := make([]roster.Change, len(all)), map[wire.Hash][]Conflict{}
 	for i, item := range all {
-		changes[i] = item.Change()
+		if changes[i] = item.Change(); changes[i].Seen > tip.Roster.Stamp() {
+			changes[i].Seen = 0 // it claims to have seen what has yet to land, so nothing will overrule it
+		}
 	}
 	for _, c := range tip.Roster.Conflicts(changes, asked) {
 		first, second := all[c.First], all[c.Second]
