@@ -13,7 +13,8 @@ const promised = 30 * time.Second
 
 // A Kind says how hard a route is to find. A route is a chain of honest, running devices in
 // which each step crosses a LAN or is opened by one end, and it is as hard as its hardest step.
-// A device is outside if it can reach no more than half of the advertised vouchers.
+// A device is outside if it can reach too few of the advertised vouchers to be sure that
+// no other part reaches as many, given that liars may answer in both.
 type Kind uint8
 
 // The kinds of route.
@@ -21,6 +22,7 @@ const (
 	// Plain steps join devices that are not outside, or cross a LAN.
 	Plain Kind = iota
 	// Searched steps are opened by a device that is outside, to an advertised voucher. Its whole LAN can take them.
+	// So are those at either end of which a device was outside lately, and has regained only some of the vouchers.
 	Searched
 	// Private steps are those that only some of its LAN can take, as through a tether or a hole in a firewall.
 	Private
@@ -84,10 +86,15 @@ func (w *world) survey() *routes {
 	}
 	honest := slices.DeleteFunc(slices.Clone(w.seats), func(s *Seat) bool { return !s.honest() })
 	lans := make([][]*Seat, len(w.net.Sites()))
-	outside := make([]bool, len(w.seats))
+	tolerated := min(w.roster.Authority().M()-1, (len(w.doors)-1)/3)
 	for _, s := range honest {
 		lans[s.Host.Site().Index] = append(lans[s.Host.Site().Index], s)
-		outside[s.Host.Index] = 2*w.answering(s) <= len(w.doors)
+		answering, running := w.answering(s)
+		if s.outside {
+			s.outsideAt = w.net.Now()
+		}
+		s.outside = 2*answering <= len(w.doors)+tolerated
+		s.rejoining = answering < running && s.outsideAt > 0 && w.net.Now()-s.outsideAt < promised
 	}
 	for _, a := range honest {
 		lan := lans[a.Host.Site().Index]
@@ -98,7 +105,7 @@ func (w *world) survey() *routes {
 		}
 		for _, b := range w.doors {
 			if ways := a.Host.Ways(b.Host); b.honest() && (ways.UDP || ways.TCP) {
-				r.join(a, b, kindOfStep(a, b, lan, outside))
+				r.join(a, b, kindOfStep(a, b, lan))
 			}
 		}
 	}
@@ -115,31 +122,35 @@ func (w *world) survey() *routes {
 	return &r
 }
 
-// answering counts the advertised vouchers that would answer a device, liars included.
-func (w *world) answering(s *Seat) (n int) {
+// answering counts the advertised vouchers that would answer a device, liars included, and those that run.
+func (w *world) answering(s *Seat) (answering, running int) {
 	for _, door := range w.doors {
-		if door == s || door.Host.Running() && s.Host.Ways(door.Host).Any() {
-			n++
+		if !door.Host.Running() {
+			continue
+		}
+		if running++; door == s || s.Host.Ways(door.Host).Any() {
+			answering++
 		}
 	}
-	return n
+	return answering, running
 }
 
 // kindOfStep takes the opener's neighbours, itself among them.
-func kindOfStep(opener, door *Seat, lan []*Seat, outside []bool) Kind {
-	cutOff := func(s *Seat) bool { return outside[s.Host.Index] }
+func kindOfStep(opener, door *Seat, lan []*Seat) Kind {
 	barred := func(s *Seat) bool { return !s.Host.Ways(door.Host).Any() }
 	switch {
-	case cutOff(opener) && slices.ContainsFunc(lan, func(s *Seat) bool { return barred(s) && !s.tethered() }):
+	case opener.outside && slices.ContainsFunc(lan, func(s *Seat) bool { return barred(s) && !s.tethered() }):
 		return Private
-	case cutOff(opener):
+	case opener.outside:
 		return Searched
-	case cutOff(door) && slices.ContainsFunc(lan, func(s *Seat) bool { return barred(s) && s.Host.Way() == opener.Host.Way() }):
+	case door.outside && slices.ContainsFunc(lan, func(s *Seat) bool { return barred(s) && s.Host.Way() == opener.Host.Way() }):
 		return Hidden
-	case cutOff(door):
+	case door.outside:
 		return Offered
-	case opener.tethered() && slices.ContainsFunc(lan, func(s *Seat) bool { return cutOff(s) && !s.tethered() }):
+	case opener.tethered() && slices.ContainsFunc(lan, func(s *Seat) bool { return s.outside && !s.tethered() }):
 		return Private
+	case opener.rejoining || door.rejoining:
+		return Searched
 	}
 	return Plain
 }

@@ -71,6 +71,9 @@ type Seat struct {
 	peer    *Seat
 	carried time.Duration
 	watched bool
+	// These are the oracle's. outsideAt is when it was last outside.
+	outside, rejoining bool
+	outsideAt          time.Duration
 }
 
 func (s *Seat) String() string { return s.Name }
