@@ -187,6 +187,9 @@ func (n *Node) broadcast(beacon packet.Packet, ok bool) {
 func (n *Node) chores() {
 	n.dir.Review()
 	n.describe()
+	if own := n.findOwnWayOut(); own != n.self.ownWayOut {
+		n.self.ownWayOut, n.out.Changed = own, true
+	}
 	n.choresAt = n.dir.Chores(n.choresAt)
 	n.site.Expire(n.now)
 	if n.now-n.swept > timing.Sweep {

@@ -30,6 +30,8 @@ type Config struct {
 	Advertise []string
 	// View never returns nil. It is read once for each event.
 	View func() *view.View
+	// Source returns the address that a datagram to addr would leave from, or none. It may be nil.
+	Source func(addr netip.AddrPort) netip.Addr
 	// Leased reports whether a view's lease holds now. It may be nil.
 	Leased func(*view.View) bool
 }
@@ -81,7 +83,7 @@ type Effects struct {
 	Delivered []packet.Packet
 	// Snapshots replace the earlier ones of the same keys.
 	Snapshots []Snapshot
-	// Changed is set when Nearby, Vouchers or this device's address changes, or its uplink returns.
+	// Changed is set when Nearby, Vouchers, OwnWayOut or this device's address changes, or its uplink returns.
 	Changed bool
 	// Save is the cache to pass as Saved next time, if it has changed.
 	Save []byte

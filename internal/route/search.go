@@ -187,10 +187,12 @@ func (n *Node) round(p *peer) {
 	n.pingAll(p, n.candidates(p, false))
 	open, late := n.dir.Open(p.key), s.rounds >= earlyRounds || p.State == timing.Down
 	switch {
+	case p.State == timing.Down && n.needOf(p).relayed: // whoever wants it makes the costly search
+		return
 	case first && !open:
 		n.tryRelays(p, false)
 	case !first && p.wide.Take(n.now, timeout, most):
-		n.lookUp(p, true)
+		n.lookUp(p, !n.gone(p) || !n.view.IsVoucher(p.key)) // a voucher that returns tells all the others
 		if n.needOf(p).pressing || !late && n.onLAN(p.path) {
 			n.broadcast(n.site.Call(n.now, p.key))
 		}
@@ -227,7 +229,7 @@ func (n *Node) candidates(p *peer, fixed bool) (paths []path) {
 	if near := n.site.Addr(p.key); near.IsValid() {
 		paths = append(paths, path{Hop: Hop{Addr: near}})
 	}
-	for _, place := range n.places(p, fixed) {
+	for _, place := range n.places(p.key, fixed) {
 		if !place.TCPOnly {
 			paths = directory.AppendNew(paths, path{Hop: Hop{Addr: place.Addr}})
 		}
@@ -235,8 +237,8 @@ func (n *Node) candidates(p *peer, fixed bool) (paths []path) {
 	return paths
 }
 
-func (n *Node) places(p *peer, fixed bool) []directory.Place {
-	places := slices.DeleteFunc(n.dir.Places(p.key), func(place directory.Place) bool { return !n.worthTrying(place.Addr) })
+func (n *Node) places(key wire.Key, fixed bool) []directory.Place {
+	places := slices.DeleteFunc(n.dir.Places(key), func(place directory.Place) bool { return !n.worthTrying(place.Addr) })
 	if fixed && len(places) > 0 && places[0].Fixed {
 		return slices.DeleteFunc(places, func(place directory.Place) bool { return !place.Fixed })
 	}

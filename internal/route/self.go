@@ -21,6 +21,7 @@ type self struct {
 	// its NAT open. borders are the neighbours that stand in for them.
 	homes, borders []wire.Key
 	described      bool
+	ownWayOut      bool
 }
 
 func (n *Node) isHome(p *peer) bool { return p != nil && slices.Contains(n.self.homes, p.key) }

@@ -34,7 +34,7 @@ func (n *Node) dial(p *peer, first *packet.Packet) (connected []path) {
 	if n.loopback || !n.dir.Open(p.key) {
 		return nil
 	}
-	for _, place := range n.places(p, true) {
+	for _, place := range n.places(p.key, true) {
 		if d := n.findDial(p.key, place.Addr, true); d != nil {
 			connected = append(connected, path{Hop: d.hop})
 			if d.asked <= p.Heard {

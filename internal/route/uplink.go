@@ -103,6 +103,32 @@ func (n *Node) recheck() {
 	}
 }
 
+// OwnWayOut reports whether this machine reaches other sites by another IPv4 network
+// than the one that it shares with its gateway, such as a mobile network.
+func (n *Node) OwnWayOut() bool { return n.self.ownWayOut }
+
+func (n *Node) findOwnWayOut() bool {
+	subnets := slices.DeleteFunc(slices.Clone(n.site.Prefixes), func(p netip.Prefix) bool { return !p.Addr().Is4() })
+	if len(subnets) < 2 || n.cfg.Source == nil {
+		return false
+	}
+	elsewhere := slices.DeleteFunc(slices.Clone(subnets), func(subnet netip.Prefix) bool {
+		return slices.ContainsFunc(n.view.Roster.Authority().Vouchers, func(key wire.Key) bool { return subnet.Contains(n.site.Addr(key).Addr()) })
+	})
+	if len(elsewhere) == len(subnets) {
+		return false
+	}
+	for _, key := range n.dir.Reachable() {
+		for _, place := range n.places(key, false) {
+			if place.Addr.Addr().Is4() && !n.site.OnLink(place.Addr) {
+				source := n.cfg.Source(place.Addr)
+				return slices.ContainsFunc(elsewhere, func(p netip.Prefix) bool { return p.Addr() == source })
+			}
+		}
+	}
+	return false
+}
+
 // whereabouts lists the addresses to give a peer for punching.
 func (n *Node) whereabouts() []netip.AddrPort {
 	return slices.DeleteFunc(directory.AppendNew(n.localAddrs(), n.uplink.seen[:]...), func(a netip.AddrPort) bool { return !a.IsValid() })

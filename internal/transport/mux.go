@@ -80,7 +80,7 @@ func Open(config Config) (*Mux, error) {
 			Sign:   func(message []byte) wire.Sig { sig, _ := m.config.Key.Sign(message); return sig }, // never fails
 			Verify: func(claim wire.Claim) bool { return wire.Scope{}.Verify(claim) },
 		},
-		Listen: m.LocalAddr(), Advertise: config.Advertise, View: config.View,
+		Listen: m.LocalAddr(), Advertise: config.Advertise, View: config.View, Source: config.Network.Source,
 		Leased: func(v *view.View) bool { return v.Leased(m.config.Clock.Now()) },
 	}, 0)
 	m.timer, m.timerAt = time.AfterFunc(time.Hour, m.tick), time.Hour
@@ -229,7 +229,7 @@ func (m *Mux) Warm(peers ...wire.Key) { m.step(func(now time.Duration) { m.node.
 // ViewChanged is route.Node's.
 func (m *Mux) ViewChanged() { m.step(m.node.ViewChanged) }
 
-// Changed fires when Nearby, Vouchers or this device's address changes, or its uplink returns.
+// Changed fires when Nearby, Vouchers, OwnWayOut or this device's address changes, or its uplink returns.
 func (m *Mux) Changed() <-chan struct{} { return m.changed }
 
 // Nearby is route.Node's.
@@ -237,6 +237,9 @@ func (m *Mux) Nearby() []wire.Key { return ask(m, (*route.Node).Nearby) }
 
 // Borders is route.Node's.
 func (m *Mux) Borders() []wire.Key { return ask(m, (*route.Node).Borders) }
+
+// OwnWayOut is route.Node's.
+func (m *Mux) OwnWayOut() bool { return ask(m, (*route.Node).OwnWayOut) }
 
 // Vouchers is route.Node's.
 func (m *Mux) Vouchers() (reachable, behindNAT []wire.Key) {

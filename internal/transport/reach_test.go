@@ -120,3 +120,16 @@ func TestPacketsFlowWhileInterfacesAreListed(t *testing.T) {
 	m.settle(d, voucher, route.Direct)
 	m.download(voucher, d)
 }
+
+func TestARaceLeavesARelayForAnOpenPeer(t *testing.T) {
+	m, _, a, b := trio(t, public, public)
+	if _, err := m.Block([]int{a.index}, []int{b.index}); err != nil {
+		t.Fatal(err)
+	}
+	m.settle(a, b, route.Relayed)
+	ask := m.answers(b, a)
+	time.Sleep(2 * time.Second) // for its own tries to end
+	m.Heal()
+	ask(true)
+	m.until("both ends go direct", func() bool { return a.Route(b.key).Kind == route.Direct && b.Route(a.key).Kind == route.Direct })
+}

@@ -58,6 +58,8 @@ type Network interface {
 	DialTCP(ctx context.Context, addr netip.AddrPort) (net.Conn, error)
 	// Resolve looks up a host name, never a literal address.
 	Resolve(ctx context.Context, host string) ([]netip.Addr, error)
+	// Source returns the address that a datagram to addr would leave from, or none.
+	Source(addr netip.AddrPort) netip.Addr
 }
 
 // A Socket sends and receives datagrams. Its methods are safe for concurrent
