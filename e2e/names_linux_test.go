@@ -64,44 +64,112 @@ func TestNamesLeaveTheResolverFileAlone(t *testing.T) {
 		laptop.Write("resolv.conf", file+"\n")
 		resolves(t, laptop.Host, fmt.Sprint("192.0.2.", i), "www.example")
 		laptop.Up()
-		resolves(t, laptop.Host, spare.Addr, "@100.96.0.1", name)
+		resolves(t, laptop.Host, spare.Addr, "@10.52.0.1", name)
 		resolves(t, laptop.Host, fmt.Sprint("192.0.2.", i), "www.example")
 		if got := laptop.Run("cat", "/etc/resolv.conf"); got != file {
 			t.Errorf("the resolver file became %q", got)
 		}
 	}
-	laptop.Await("the advice", warns("send qmesh.internal to 100.96.0.1"))
-	resolves(t, laptop.Host, name+".", "@100.96.0.1", "-x", spare.Addr)
+	laptop.Await("the advice", warns("send qmesh.internal to 10.52.0.1"))
+	resolves(t, laptop.Host, name+".", "@10.52.0.1", "-x", spare.Addr)
 	resolves(t, spare.Host, laptop.Addr, "@127.0.0.1", "-p5353", "laptop.clinic.qmesh.internal")
 
 	stranger := m.NewHost("stranger")
-	stranger.Shell("ip route add 100.96.0.0/12 via 10.0.0.2")
+	stranger.Shell("ip route add 10.52.0.0/14 via 10.0.0.2")
 	laptop.Shell("echo 1 >/proc/sys/net/ipv4/ip_forward")
-	if got, err := stranger.Try("dig", "+short", "+tries=1", "+time=1", "@100.96.0.1", name); err == nil {
+	if got, err := stranger.Try("dig", "+short", "+tries=1", "+time=1", "@10.52.0.1", name); err == nil {
 		t.Errorf("a stranger on the LAN was told %q", got)
 	}
 	m.Forget(spare)
 	m.Change("remove", "spare")
-	resolves(t, laptop.Host, "", "@100.96.0.1", name)
+	resolves(t, laptop.Host, "", "@10.52.0.1", name)
 }
 
 const openBus = `<busconfig><listen>unix:path=/run/dbus/system_bus_socket</listen><auth>EXTERNAL</auth>
 <policy context="default"><allow user="*"/><allow own="*"/><allow send_destination="*"/><allow receive_sender="*"/></policy></busconfig>`
 
-// Set QMESH_RESOLVED to the program if it is not installed, and have resolvectl on PATH.
-func TestNamesThroughSystemdResolved(t *testing.T) {
-	t.Parallel()
+// startResolved runs systemd-resolved with some settings. Set QMESH_RESOLVED to the
+// program if it is not installed, and have resolvectl on PATH.
+func startResolved(t *testing.T, h *ns.Host, settings string) {
 	resolved := cmp.Or(os.Getenv("QMESH_RESOLVED"), "/lib/systemd/systemd-resolved")
 	ns.Need(t, "dig", "dbus-daemon", "setpriv", "resolvectl", resolved)
+	h.Shell("mkdir -p /run/dbus /run/systemd/resolve /run/systemd/resolved.conf.d; chown nobody /run/systemd/resolve")
+	h.Run("cp", h.Write("resolved.conf", "[Resolve]\nFallbackDNS=\n"+settings), "/run/systemd/resolved.conf.d/test.conf")
+	h.Write("resolv.conf", "nameserver 127.0.0.53\n")
+	h.Start("dbus-daemon", "--nofork", "--config-file", h.Write("bus.conf", openBus))
+	h.Shell("until [ -S /run/dbus/system_bus_socket ]; do sleep 0.05; done")
+	const powers = "+net_bind_service,+net_raw,+setpcap" // as its unit grants
+	h.Start("setpriv", "--reuid=nobody", "--inh-caps="+powers, "--ambient-caps="+powers, "--pdeathsig=keep", resolved)
+	ns.Eventually(t, "resolvectl", func() error {
+		_, err := h.Try("resolvectl", "dns")
+		return err
+	})
+}
+
+// Under DNSOverTLS the packet filter cannot read a query, so only systemd-resolved can keep the name in.
+func TestNamesUnderDNSOverTLS(t *testing.T) {
+	t.Parallel()
+	ns.Need(t, "nft")
+	m := ns.NewMesh(t, 1)
+	gateway, lan := m.Gateway, m.NewHost("resolver")
+	gateway.Daemon.Stop(os.Kill)
+	startResolved(t, gateway.Host, "DNSOverTLS=yes\nDNSSEC=yes\n")
+	gateway.Run("resolvectl", "dns", "eth0", "10.0.0.2")
+	asked := counter(lan, "input", "th dport { 53, 853 }")
+	gateway.Up()
+	const name = "gateway.clinic.qmesh.internal"
+	resolves(t, gateway.Host, gateway.Addr, name)
+	if out := gateway.Run("dig", "+tries=1", "+time=2", "nobody.clinic.qmesh.internal"); !strings.Contains(out, "NXDOMAIN") {
+		t.Errorf("a name that does not exist:\n%s", out)
+	}
+	gateway.Daemon.Stop(os.Kill)
+	before := asked()
+	if out := gateway.Run("dig", "+tries=1", "+time=2", "archive.clinic.qmesh.internal"); !strings.Contains(out, "SERVFAIL") || asked() != before {
+		t.Errorf("with no daemon the LAN's resolver got %d packets:\n%s", asked()-before, out)
+	}
+	gateway.Qmesh("guard", "--remove")
+	if _, _ = gateway.Try("dig", "+tries=1", "+time=1", "laptop.clinic.qmesh.internal"); asked() == before {
+		t.Error("with no guard it was not asked either, so the test shows nothing")
+	}
+}
+
+func TestMeshNamesAreNeverAskedOfTheLANsResolver(t *testing.T) {
+	t.Parallel()
+	ns.Need(t, "dig", "nft")
+	m := ns.NewMesh(t, 1)
+	gateway, lan := m.Gateway, m.NewHost("resolver")
+	gateway.Write("resolv.conf", "nameserver 10.0.0.2\n")
+	lan.Echo(":53")
+	heard := counter(lan, "input", "udp dport 53")
+	heardByTCP := counter(lan, "input", "tcp dport 53 tcp flags & psh == psh")
+	long := strings.Repeat("x", 63)
+	ask := func() int {
+		before := heard() + heardByTCP()
+		for _, name := range []string{"a.b.qmesh.internal", "QMESH.internal", "archive.clinic.qmesh.INTERNAL.lan", long + "." + long + ".qmesh.internal"} {
+			_, _ = gateway.Try("timeout", "0.3", "dig", "+tries=1", name)
+			_, _ = gateway.Try("timeout", "0.3", "dig", "+tries=1", "+tcp", name)
+		}
+		return heard() + heardByTCP() - before
+	}
+	running := ask()
+	gateway.Daemon.Stop(os.Kill)
+	if stopped := ask(); running+stopped != 0 {
+		t.Errorf("the LAN heard %d queries while the daemon ran, and %d afterwards", running, stopped)
+	}
+	if _, _ = gateway.Try("dig", "+tries=1", "+time=1", "notqmesh.internal"); heard() == 0 {
+		t.Error("another name was kept in too")
+	}
+	if gateway.Qmesh("guard", "--remove"); ask() == 0 {
+		t.Error("with no guard the LAN heard nothing, so the test shows nothing")
+	}
+}
+
+func TestNamesThroughSystemdResolved(t *testing.T) {
+	t.Parallel()
 	m := ns.NewMesh(t, 1)
 	laptop := m.Join("laptop", "clinic")
 	laptop.Daemon.Stop(os.Kill)
-	laptop.Shell("mkdir -p /run/dbus /run/systemd/resolve; chown nobody /run/systemd/resolve")
-	laptop.Write("resolv.conf", "nameserver 127.0.0.53\n")
-	laptop.Start("dbus-daemon", "--nofork", "--config-file", laptop.Write("bus.conf", openBus))
-	laptop.Shell("until [ -S /run/dbus/system_bus_socket ]; do sleep 0.05; done")
-	const powers = "+net_bind_service,+net_raw,+setpcap" // as its unit grants
-	laptop.Start("setpriv", "--reuid=nobody", "--inh-caps="+powers, "--ambient-caps="+powers, "--pdeathsig=keep", resolved)
+	startResolved(t, laptop.Host, "")
 	for i := range byte(2) {
 		server := lanResolver(t, m, i)
 		ns.Eventually(t, "resolvectl", func() error {
@@ -114,7 +182,7 @@ func TestNamesThroughSystemdResolved(t *testing.T) {
 		resolves(t, laptop.Host, fmt.Sprint("192.0.2.", i), "www.example")
 		laptop.Daemon.Stop(os.Kill)
 		resolves(t, laptop.Host, fmt.Sprint("192.0.2.", i), "www.example")
-		if left := laptop.Run("resolvectl", "dns"); strings.Contains(left, "100.96.0.1") {
+		if left := laptop.Run("resolvectl", "dns"); strings.Contains(left, "10.52.0.1") {
 			t.Errorf("a dead name server remains:\n%s", left)
 		}
 	}

@@ -97,7 +97,7 @@ func TestTUNRules(t *testing.T) {
 	}
 
 	// The kernel's connection outlives both daemons, and nothing leaves in the clear meanwhile.
-	leaks := counter(laptop.Host, "postrouting", "oif eth0 ip daddr 100.96.0.0/12")
+	leaks := counter(laptop.Host, "postrouting", "oif eth0 ip daddr 10.52.0.0/14")
 	laptop.Shell("ip route add default via 10.0.0.1")
 	for _, d := range []*ns.Device{archive, laptop} {
 		d.Daemon.Stop(os.Kill)
@@ -207,13 +207,14 @@ func TestSubnetRoute(t *testing.T) {
 	mustNotEcho(t, laptop.Host, "tcp", "192.168.1.9:23")
 	images := startTransfer(t, laptop.Host, "192.168.1.9:104")
 
-	// The laptop joins another LAN with that range: the LAN works, and the open connection does not leak onto it.
+	// The laptop joins another LAN with that range: neither the open connection nor a new one leaks onto it.
 	home := ns.NewSwitch(t)
 	ns.NewHost(t, "printer").Plug(home, "192.168.1.9/24").Echo(":631")
-	leaks := counter(laptop.Host, "postrouting", "oifname != qmesh0 ip saddr "+laptop.Addr)
+	leaks := counter(laptop.Host, "postrouting", "oifname != qmesh0 ip daddr 192.168.1.9")
 	laptop.Plug(home, "192.168.1.50/24")
 	laptop.Await("the clash", warns("192.168.1.0/24 through gateway clashes with 192.168.1.0/24 on eth1"))
-	mustEcho(t, laptop.Host, "tcp", "192.168.1.9:631", 100)
+	mustNotEcho(t, laptop.Host, "tcp", "192.168.1.9:631")
+	mustEcho(t, laptop.Host, "tcp", "192.168.1.9:104", 100)
 	if images.advances(t); leaks() != 0 {
 		t.Errorf("%d packets left in the clear", leaks())
 	}
@@ -259,7 +260,7 @@ func routedToMesh(t *testing.T, h *ns.Host, address string) {
 func TestUplinkInsideTheOverlayRange(t *testing.T) {
 	t.Parallel()
 	ns.Need(t, "nft")
-	m := ns.NewMesh(t, 1)
+	m := ns.NewMesh(t, 1, "--range", "100.96.0.0/12")
 	laptop := m.Join("laptop", "clinic")
 	laptop.Echo(":104")
 	m.Gateway.Daemon.Stop(syscall.SIGTERM)

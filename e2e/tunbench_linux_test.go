@@ -160,7 +160,7 @@ func BenchmarkAccessAt9800Members(b *testing.B) {
 	}{
 		{"an empty command", func() { laptop.Run("true") }},
 		{"why", func() { laptop.Qmesh("why", "device7", "gateway:104") }},
-		{"dig", func() { laptop.Run("dig", "@100.96.0.1", "device7.clinic.qmesh.internal") }},
+		{"dig", func() { laptop.Run("dig", "@10.52.0.1", "device7.clinic.qmesh.internal") }},
 		{"restart to first ping", func() { laptop.Daemon.Stop(os.Kill); laptop.Up(); ping() }},
 		{"signing a route to using it", func() {
 			m.Sign(0, "route", "add", "gateway", "192.168.1.0/24")

@@ -4,27 +4,11 @@ import (
 	"fmt"
 	"net"
 	"os"
-	"strings"
 	"testing"
 	"time"
 
-	"qmesh/internal/api"
 	ns "qmesh/internal/netnstest"
 )
-
-// The daemon must not run on with no tunnel: its service manager can restart it.
-func TestTUNDeletedStopsTheDaemon(t *testing.T) {
-	t.Parallel()
-	gateway := ns.NewMesh(t, 1).Gateway
-	gateway.Shell("ip link del qmesh0")
-	gateway.Await("the daemon to stop", func(s api.Status) bool { return !s.Running })
-	ns.Eventually(t, "the cause", func() error {
-		if !strings.Contains(gateway.Daemon.Output(), "the TUN interface failed") {
-			return os.ErrNotExist
-		}
-		return nil
-	})
-}
 
 // A host on the LAN sends plain UDP from the gateway's mesh address, to both of a laptop's addresses.
 func TestTUNRefusesCleartextFromTheLAN(t *testing.T) {
@@ -59,15 +43,15 @@ func TestTUNRefusesCleartextFromTheLAN(t *testing.T) {
 	if n := delivered(); n != 0 {
 		t.Errorf("%d forged packets were delivered", n)
 	}
+	// The firewall is reloaded while the daemon cannot react.
 	laptop.Shell(fmt.Sprintf("kill -STOP %d; nft flush ruleset", laptop.Daemon.PID))
+	if n := delivered(); n != 0 {
+		t.Errorf("%d forged packets were delivered after a flush", n)
+	}
+	laptop.Daemon.Stop(os.Kill)
+	laptop.Qmesh("guard", "--remove")
+	laptop.Shell("ip addr add " + laptop.Addr + "/32 dev lo")
 	if n := delivered(); n != 3 {
 		t.Errorf("with no guard %d of 3 were delivered, so the test shows nothing", n)
 	}
-	laptop.Shell(fmt.Sprint("kill -CONT ", laptop.Daemon.PID))
-	ns.Eventually(t, "the guard to come back", func() error {
-		if n := delivered(); n != 0 {
-			return fmt.Errorf("%d forged packets were delivered", n)
-		}
-		return nil
-	})
 }

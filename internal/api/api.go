@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"net/netip"
 
 	"qmesh/internal/view"
 	"qmesh/internal/wire"
@@ -62,6 +63,8 @@ type Service interface {
 	Endpoints(ctx context.Context, device string) ([]string, error)
 	// AddPeer syncs with whichever device of this log is at HOST:PORT.
 	AddPeer(ctx context.Context, addr string) (wire.Key, error)
+	// SignIn returns the host that it opened.
+	SignIn(ctx context.Context, s SignIn) (netip.Addr, error)
 
 	Close() error
 }

@@ -55,6 +55,7 @@ func Handler(s Service) http.Handler {
 		"answering": answer(s.Answering),
 		"endpoints": answer(s.Endpoints),
 		"peer":      answer(s.AddPeer),
+		"sign-in":   answer(s.SignIn),
 		"export":    func(w http.ResponseWriter, r *http.Request) { serveExport(s, w, r) },
 		"import":    func(w http.ResponseWriter, r *http.Request) { serveImport(s, w, r) },
 		"watch":     func(w http.ResponseWriter, r *http.Request) { serveWatch(s, w, r) },

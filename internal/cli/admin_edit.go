@@ -1,11 +1,14 @@
 package cli
 
 import (
+	"fmt"
 	"net/netip"
+	"slices"
 
 	"github.com/spf13/cobra"
 
 	"qmesh/internal/roster"
+	"qmesh/internal/wire"
 )
 
 func (a *app) editCommand() *cobra.Command {
@@ -43,6 +46,32 @@ device keeps its address. Networks that are new are created.`,
 	return cmd
 }
 
+// findRouter is findDevice, except that routes can be taken from a removed gateway too, whose name a member may have by now.
+func (a *app) findRouter(r *roster.Roster, text string, dropped []netip.Prefix) (wire.Key, error) {
+	var gone []wire.Key
+	for removed := range r.AllRemoved() {
+		if dropped != nil && (removed.Name == text || removed.Key.Matches(text)) {
+			gone = append(gone, removed.Key)
+		}
+	}
+	m, err := a.findDevice(r, text)
+	if err == nil && (gone == nil || slices.Contains(m.Routes, dropped[0])) {
+		return m.Key, nil
+	}
+	for _, v := range r.Vacancies() {
+		if slices.Contains(gone, v.Gateway) && !v.Released && v.Subnet == dropped[0] {
+			return v.Gateway, nil
+		}
+	}
+	switch len(gone) {
+	case 0:
+		return wire.Key{}, err
+	case 1:
+		return gone[0], nil
+	}
+	return wire.Key{}, withNext(fmt.Errorf("%d removed devices were called %.70q", len(gone), text), "give the key, which 'qmesh log' shows")
+}
+
 func (a *app) routeCommand() *cobra.Command {
 	member := func(verb, short string, set func(*roster.MemberEdit, []netip.Prefix)) *cobra.Command {
 		return a.proposing(&cobra.Command{
@@ -52,13 +81,13 @@ func (a *app) routeCommand() *cobra.Command {
 			Args:              operands("GATEWAY", "SUBNET..."),
 			ValidArgsFunction: a.completeDevices,
 		}, func(r *roster.Roster, args []string) (roster.Change, error) {
-			gateway, err := a.findDevice(r, args[0])
+			subnets, err := parseSet(args[1:], parseSubnet)
 			if err != nil {
 				return roster.Change{}, err
 			}
-			subnets, err := parseSet(args[1:], parseSubnet)
-			edit := roster.MemberEdit{Key: gateway.Key}
+			var edit roster.MemberEdit
 			set(&edit, subnets)
+			edit.Key, err = a.findRouter(r, args[0], edit.DropRoutes)
 			return roster.Change{Edit: []roster.MemberEdit{edit}}, err
 		})
 	}
@@ -66,5 +95,5 @@ func (a *app) routeCommand() *cobra.Command {
 		`Let the members of a gateway's networks reach machines behind it, such as imaging
 boxes. "qmesh devices --json" lists the routes in force.`,
 		member("add", "Propose routing subnets through a gateway", func(e *roster.MemberEdit, p []netip.Prefix) { e.AddRoutes = p }),
-		member("remove", "Propose withdrawing routes", func(e *roster.MemberEdit, p []netip.Prefix) { e.DropRoutes = p }))
+		member("remove", "Propose withdrawing routes, or releasing a removed gateway's", func(e *roster.MemberEdit, p []netip.Prefix) { e.DropRoutes = p }))
 }

@@ -38,7 +38,11 @@ type Env struct {
 // Main runs the command that the process was started with. The first
 // interrupt asks it to stop, and a second one ends the process.
 func Main() int {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
+	signals := []os.Signal{os.Interrupt, syscall.SIGTERM}
+	if !signal.Ignored(syscall.SIGHUP) { // as it is under nohup, and asking for it would undo that
+		signals = append(signals, syscall.SIGHUP)
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), signals...)
 	defer stop()
 	context.AfterFunc(ctx, stop)
 	return Run(ctx, Env{Stdin: os.Stdin, Stdout: os.Stdout, Stderr: os.Stderr, Getenv: os.Getenv}, os.Args[1:]...)
@@ -108,7 +112,8 @@ To see it work, run "qmesh demo". To start a real one, see "qmesh init --help".`
 		"this device's state `DIR`, also set by QMESH_STATE")
 	_ = root.MarkPersistentFlagDirname("state") // fails only for an unknown flag
 
-	addGroup(root, "Set up", a.demoCommand(), a.initCommand(), a.inviteCommand(), a.joinCommand(), a.upCommand())
+	addGroup(root, "Set up", a.demoCommand(), a.initCommand(), a.inviteCommand(), a.joinCommand(), a.upCommand(),
+		a.guardCommand(), a.signInCommand())
 	addGroup(root, "Look", a.statusCommand(), a.devicesCommand(), a.logCommand(), a.pingCommand(), a.whyCommand(),
 		a.watchCommand(), a.receiptsCommand(), a.consoleCommand(), a.metricsCommand())
 	addGroup(root, "Admins", a.adminCommands()...)

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/netip"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -113,11 +114,11 @@ func (a *app) up(ctx context.Context, u *upFlags) (err error) {
 	}
 	defer func() { err = errors.Join(err, d.Close()) }()
 	if u.metrics != "" {
-		l, err := listenHTTP(ctx, u.metrics)
+		stop, err := serveMetrics(ctx, u, metrics.Handler(d, currentVersion()), config.Logger)
 		if err != nil {
 			return err
 		}
-		defer serveHTTP(l, metrics.Handler(d, currentVersion()))()
+		defer stop()
 	}
 	if s, err := d.Status(ctx); err == nil {
 		config.Logger.Info("running", "device", s.Name, "standing", standing(&s), "listen", s.Listen, "version", currentVersion())
@@ -128,6 +129,28 @@ func (a *app) up(ctx context.Context, u *upFlags) (err error) {
 	case <-d.Done():
 		return d.Err()
 	}
+}
+
+// serveMetrics waits for an address that the machine does not have yet, as its mesh address is until it is admitted.
+func serveMetrics(ctx context.Context, u *upFlags, h http.Handler, logger *slog.Logger) (stop func(), err error) {
+	l, err := listenHTTP(ctx, u.metrics)
+	if err == nil {
+		return serveHTTP(l, h), nil
+	}
+	if !errors.Is(err, syscall.EADDRNOTAVAIL) || u.config.Tunnel.Userspace {
+		return nil, err
+	}
+	logger.Warn("metrics wait until this machine has their address", "address", u.metrics)
+	ctx, stop = context.WithCancel(ctx)
+	go func() {
+		for ; ctx.Err() == nil; time.Sleep(time.Second) {
+			if l, err := listenHTTP(ctx, u.metrics); err == nil {
+				context.AfterFunc(ctx, serveHTTP(l, h))
+				return
+			}
+		}
+	}()
+	return stop, nil
 }
 
 // listenHTTP takes an address with no host to mean loopback, not every interface.

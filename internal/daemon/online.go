@@ -55,6 +55,7 @@ func (d *Daemon) openNetwork() error {
 	d.closers = append(d.closers, mux)
 
 	cfg := d.cfg.Tunnel
+	cfg.Dir = d.cfg.Dir
 	cfg.Key, cfg.Mux, cfg.View, cfg.Clock, cfg.Logger = d.id.TunnelKey(), mux, d.View, d.cfg.Clock, d.cfg.Logger
 	cfg.WantSecret = func(peer wire.Key) {
 		go d.step(func(r *replica.Replica, now clock.Time) { r.WantSecret(now, peer) })

@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -27,6 +28,10 @@ type InitOptions struct {
 	Suffix        string
 }
 
+// newLogsRange keeps clear of 100.64.0.0/10, which carriers and most other mesh VPNs use, and of the usual
+// ranges of home routers and containers. Genesis names it, since roster.DefaultRange is fixed by the logs that name none.
+var newLogsRange = netip.MustParsePrefix("10.52.0.0/14")
+
 // Init starts a log whose first voucher is a new device in dir, and returns the log's id.
 func Init(dir string, o InitOptions) (wire.Hash, error) {
 	if err := path.CheckAddrs(o.Endpoints); err != nil {
@@ -35,7 +40,7 @@ func Init(dir string, o InitOptions) (wire.Hash, error) {
 	id := store.NewIdentity(o.Name, o.Endpoints)
 	key := id.Key().Public()
 	change := roster.Change{
-		Networks:    []roster.NetworkEdit{{Range: o.Range}},
+		Networks:    []roster.NetworkEdit{{Range: cmp.Or(o.Range, newLogsRange)}},
 		Add:         []roster.Member{{Key: key, Tunnel: id.TunnelPublic(), Name: o.Name, Networks: []string{o.Network}}},
 		AddVouchers: []wire.Key{key},
 		AddAdmins:   o.Admins,

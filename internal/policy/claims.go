@@ -87,12 +87,20 @@ func (l *Layout) claim(me *roster.Member, local []End, memory Memory) {
 	}
 }
 
-// use gives a claim its addresses, unless a nearer one overlaps it. A vacancy keeps out
-// other clinics' routes, but not one that the admins gave to a gateway of its own network.
-func (l *Layout) use(c Claim) {
-	at := slices.IndexFunc(l.used, func(nearer Claim) bool {
+// Shadowed reports whether any of a claim's addresses stand for another gateway's machines.
+func (l *Layout) Shadowed(c Claim) bool { return !slices.Contains(l.Routes, c.End) && l.rival(c) >= 0 }
+
+// rival finds a claim in use that overlaps c. A vacancy keeps out other clinics'
+// routes, but not one that the admins gave to a gateway of its own network.
+func (l *Layout) rival(c Claim) int {
+	return slices.IndexFunc(l.used, func(nearer Claim) bool {
 		return nearer.Hosts.Overlaps(c.Hosts) && (!nearer.Vacant || !nearer.Member.Shares(c.Member))
 	})
+}
+
+// use gives a claim its addresses, unless it has a rival.
+func (l *Layout) use(c Claim) {
+	at := l.rival(c)
 	switch {
 	case c.Vacant:
 		l.used = append(l.used, c)

@@ -32,6 +32,8 @@ const (
 	// A check names a session that the sender has heard nothing on lately, or none.
 	// A receiver that lacks it starts a handshake.
 	check
+	// A proof holds a gateway's answer to a question that it heard on its subnet.
+	proof
 )
 
 // A note is what two daemons tell each other on path.Tunnel. It wraps each
@@ -76,7 +78,7 @@ func decodeNote(body []byte) (note, error) {
 		ok = is(n.Packet, device.MessageInitiationType, device.MessageInitiationSize) && len(n.Epochs) <= maxEpochs
 	case response:
 		ok = is(n.Packet, device.MessageResponseType, device.MessageResponseSize) && len(n.Epochs) <= 1
-	case challenge, check:
+	case challenge, check, proof:
 		ok = true
 	}
 	if !ok {
@@ -105,10 +107,16 @@ func (t *Tunnel) queueLetter(from wire.Key, body []byte) wire.Refusal {
 	if len(body) > maxNoteBytes {
 		return wire.ErrOversized
 	}
+	n, err := decodeNote(body)
+	if err == nil && n.Kind == proof { // it needs no lease, so that a lapse does not take the LAN away
+		if t.host != nil {
+			t.host.Heard(from, n.Nonce)
+		}
+		return ""
+	}
 	if refusal := t.refuses(from); refusal != "" {
 		return refusal
 	}
-	n, err := decodeNote(body)
 	if err != nil {
 		return wire.ErrMalformed
 	}

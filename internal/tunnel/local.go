@@ -93,15 +93,17 @@ func (t *Tunnel) rejection(v *view.View, packet []byte, refusal wire.Refusal) []
 // An established TCP connection ignores it, and so outlives a short lapse.
 func prohibition(v *view.View, packet []byte) []byte {
 	h := header.IPv4(packet)
-	self, ok := v.Roster.Member(v.Self)
-	if !ok || h.FragmentOffset() != 0 || !ip(h.DestinationAddress()).IsGlobalUnicast() {
+	if h.FragmentOffset() != 0 || !ip(h.DestinationAddress()).IsGlobalUnicast() {
 		return nil
 	}
 	if body, ok := payload(packet, policy.ICMP, 1); ok && header.ICMPv4(body).Type() != header.ICMPv4Echo {
 		return nil
 	}
 	quoted := packet[:min(len(packet), header.IPv4MinimumSize+header.TCPMinimumSize)]
-	from := tcpip.AddrFrom4(policy.PoolOf(v.Roster, self).Resolver().As4())
+	from := h.DestinationAddress() // for a device that has been removed, or has lost its log
+	if self, ok := v.Roster.Member(v.Self); ok {
+		from = tcpip.AddrFrom4(policy.PoolOf(v.Roster, self).Resolver().As4())
+	}
 	buf, body := newPacket(from, h.SourceAddress(), policy.ICMP, header.ICMPv4MinimumSize+len(quoted))
 	message := header.ICMPv4(body)
 	message.SetType(header.ICMPv4DstUnreachable)

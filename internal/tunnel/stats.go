@@ -75,6 +75,9 @@ func (t *Tunnel) Stats() Stats {
 
 // Warnings lists what a user should put right, such as an address clash.
 func (t *Tunnel) Warnings() []string {
+	if t.host != nil {
+		t.host.Inspect()
+	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return slices.Sorted(slices.Values(slices.Concat(slices.Collect(maps.Values(t.warnings))...)))

@@ -36,7 +36,7 @@ import (
 const (
 	MinMTU     = 576
 	DefaultMTU = 1280
-	MaxMTU     = 9000
+	MaxMTU     = min(9000, device.MaxContentSize&^(device.PaddingMultiple-1)) // WireGuard's buffers are small on Windows
 )
 
 // A Mux is what a tunnel needs of a *path.Mux.
@@ -56,6 +56,8 @@ type Config struct {
 	// WantSecret is told of a peer that holds a newer group secret. It must not block.
 	WantSecret func(peer wire.Key)
 	Logger     *slog.Logger
+	// Dir is where the fence is saved, unless it is empty.
+	Dir string
 
 	// Userspace keeps the network stack in this process, in place of a TUN interface.
 	Userspace bool
@@ -84,11 +86,15 @@ type stack interface {
 
 // A Tunnel is one device's end of all its tunnels.
 type Tunnel struct {
-	cfg               Config
-	start             time.Time
-	policy            *policy.Gate
-	stack             stack
-	user              *usernet.Stack // nil on TUN
+	cfg    Config
+	start  time.Time
+	policy *policy.Gate
+	stack  stack
+	user   *usernet.Stack   // nil on TUN
+	host   *osnet.Interface // nil in userspace
+	// saved is followHost's, and moved wakes it.
+	saved             savedFence
+	moved             chan struct{}
 	gate              *gate
 	bind              *bind
 	wg                *device.Device
@@ -126,7 +132,17 @@ type Tunnel struct {
 }
 
 // Open starts a tunnel. It passes nothing until the view admits this device.
-func Open(cfg Config) (*Tunnel, error) { return open(cfg, (*Tunnel).openStack) }
+func Open(cfg Config) (*Tunnel, error) {
+	t, err := open(cfg, (*Tunnel).openStack)
+	if err != nil {
+		return nil, err
+	}
+	if t.host != nil {
+		t.host.Start()
+	}
+	t.running.Go(t.followHost)
+	return t, nil
+}
 
 func open(cfg Config, openStack func(*Tunnel) error) (*Tunnel, error) {
 	cfg.MTU = cmp.Or(cfg.MTU, DefaultMTU)
@@ -138,8 +154,12 @@ func open(cfg Config, openStack func(*Tunnel) error) (*Tunnel, error) {
 	if !cfg.Userspace && (len(cfg.Forwards)+len(cfg.Exposes) > 0 || cfg.Socks5 != "") {
 		return nil, errors.New("--forward, --expose and --socks5 need --userspace: on TUN, programs use mesh addresses directly")
 	}
+	saved, err := loadFence(cfg.Dir)
+	if err != nil {
+		cfg.Logger.Warn("the saved fence is lost, and is made afresh from the log", "cause", err)
+	}
 	t := &Tunnel{
-		cfg: cfg, start: time.Now(), policy: policy.NewGate(),
+		cfg: cfg, start: time.Now(), policy: saved.Memory.Gate(), saved: saved, moved: make(chan struct{}, 1),
 		changed: make(chan struct{}, 1), wanted: make(chan *peer, queuedControl), keepalives: make(chan *peer),
 		replies: make(chan *letter, queuedControl), initiations: make(chan *letter, queuedControl), checks: make(chan *letter, queuedControl),
 		warnings: map[string][]string{}, shrunk: make(chan struct{}, 1),
@@ -162,19 +182,13 @@ func open(cfg Config, openStack func(*Tunnel) error) (*Tunnel, error) {
 	return t, nil
 }
 
-func (t *Tunnel) openStack() (err error) {
+func (t *Tunnel) openStack() error {
 	if t.cfg.Userspace {
 		t.user = usernet.New(usernet.Config{MTU: t.cfg.MTU, Self: t.self, Relay: t.relayToSubnet})
 		t.stack = t.user
 		return nil
 	}
-	t.stack, err = osnet.Open(osnet.Config{
-		Name: t.cfg.Interface, MTU: t.cfg.MTU,
-		Layout: func() *policy.Layout { return t.policy.Layout(t.cfg.View()) },
-		Port:   t.ownPort,
-		Warn:   func(warnings []string) { t.warn("routes", warnings) },
-	})
-	return err
+	return t.openHost()
 }
 
 func (t *Tunnel) startWireGuard() error {
@@ -201,6 +215,7 @@ func (t *Tunnel) startWireGuard() error {
 func (t *Tunnel) ViewChanged() {
 	signal(t.changed)
 	signal(t.shrunk)
+	signal(t.moved)
 }
 
 func signal(c chan<- struct{}) {

@@ -1,60 +1,77 @@
 package osnet
 
 import (
-	"encoding/binary"
-	"fmt"
-	"net/netip"
+	"context"
+	"errors"
 	"slices"
+	"strings"
+	"time"
 
 	"github.com/google/nftables"
-	"github.com/google/nftables/expr"
+	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 )
 
-// guard stops cleartext from posing as mesh traffic. Linux accepts a packet for any
-// of its addresses on any interface, so without it a removed device on the LAN could
-// go round the gate, under any member's address (CVE-2019-14899). It amounts to:
-//
-//	table ip qmesh { chain guard {
-//		type filter hook prerouting priority raw
-//		iifname != { lo, qmesh0 } ip daddr ADDRESS drop
-//		iifname != { lo, qmesh0 } udp dport != PORT fib saddr oifname qmesh0 drop
-//	} }
-//
-// TCP from a forged mesh address needs no rule: its replies enter the tunnel.
-func (i *Interface) guard(address netip.Addr) error {
-	c, table := new(nftables.Conn), &nftables.Table{Family: nftables.TableFamilyIPv4, Name: "qmesh"}
-	state := guardState{address, i.cfg.Port()}
-	if rules, err := c.GetRules(table, &nftables.Chain{Name: "guard"}); err == nil && len(rules) == 2 && state == i.guarded {
-		return nil
+// Guard puts up both guards with no daemon, as at boot. It leaves a running daemon's alone.
+func Guard(f Fence) error {
+	h := &host{filter: &filter{live: standInTable}}
+	_, problems := h.standIn(f)
+	if err := h.close(); len(problems) == 0 {
+		return err
 	}
-	c.DelTable(c.AddTable(table)) // all of this is one transaction
-	if address.IsValid() {
-		chain := c.AddChain(&nftables.Chain{
-			Table: c.AddTable(table), Name: "guard",
-			Type: nftables.ChainTypeFilter, Hooknum: nftables.ChainHookPrerouting, Priority: nftables.ChainPriorityRaw,
-		})
-		drop := func(conditions ...expr.Any) {
-			outside := []expr.Any{&expr.Meta{Key: expr.MetaKeyIIFNAME, Register: 1}, isNot(interfaceName(i.name)), isNot(interfaceName("lo"))}
-			c.AddRule(&nftables.Rule{Table: table, Chain: chain, Exprs: append(slices.Concat(outside, conditions), &expr.Verdict{Kind: expr.VerdictDrop})})
-		}
-		drop(&expr.Payload{Base: expr.PayloadBaseNetworkHeader, Offset: 16, Len: 4, DestRegister: 1}, is(address.AsSlice()))
-		drop(&expr.Meta{Key: expr.MetaKeyL4PROTO, Register: 1}, is([]byte{unix.IPPROTO_UDP}),
-			&expr.Payload{Base: expr.PayloadBaseTransportHeader, Offset: 2, Len: 2, DestRegister: 1}, isNot(binary.BigEndian.AppendUint16(nil, state.port)),
-			&expr.Fib{FlagSADDR: true, ResultOIFNAME: true, Register: 1}, is(interfaceName(i.name)))
-	}
-	if err := c.Flush(); err != nil {
-		return fmt.Errorf("add the nftables guard against forged mesh addresses: %w", err)
-	}
-	i.guarded = state
-	return nil
+	return errors.New(strings.Join(problems, "; "))
 }
 
-func is(value []byte) expr.Any    { return &expr.Cmp{Op: expr.CmpOpEq, Register: 1, Data: value} }
-func isNot(value []byte) expr.Any { return &expr.Cmp{Op: expr.CmpOpNeq, Register: 1, Data: value} }
+// KeepGuard does what Guard does until ctx ends, whenever no daemon runs. So
+// even then the guards are repaired, and a LAN that clashes keeps its resolver.
+func KeepGuard(ctx context.Context, fence func() Fence, warn func(warnings []string)) error {
+	changed := make(signal, 1)
+	h, err := openHost(nil, changed.send)
+	if err != nil {
+		return err
+	}
+	names := newNames("", func([]string) {})
+	go names.keep(ctx)
+	repeat(ctx, changed, 0, func() time.Duration {
+		plan, problems := h.standIn(fence())
+		names.follow(plan, 0)
+		warn(problems)
+		return surveyOften
+	})
+	return h.close()
+}
 
-func interfaceName(name string) []byte {
-	padded := make([]byte, unix.IFNAMSIZ)
-	copy(padded, name)
-	return padded
+func (h *host) standIn(f Fence) (Plan, []string) {
+	if !f.Address.IsValid() || daemonRuns() || tunnelIsRouted() {
+		_ = h.filter.close() // nothing is lost with it
+		return Plan{}, nil
+	}
+	local, _ := survey("") // whatever it misses stays closed
+	plan := NewPlan(f, local, Situation{})
+	plan.Served = nil
+	return plan, h.apply(plan)
+}
+
+// tunnelIsRouted finds a daemon whose kernel is too old for daemonRuns.
+func tunnelIsRouted() bool {
+	routes, _ := allRoutes() // without them, standing in is the safe choice
+	return slices.ContainsFunc(routes, func(r netlink.Route) bool {
+		return r.Protocol == ours && r.Table == insideTable && r.LinkIndex != 0 && r.Flags&unix.RTNH_F_LINKDOWN == 0
+	})
+}
+
+// RemoveGuard takes down all that outlives the daemon.
+func RemoveGuard() error {
+	if daemonRuns() || tunnelIsRouted() {
+		return errors.New("the daemon is running, and would put the guards back: stop it first")
+	}
+	rules, _, err := listRules()
+	c := new(nftables.Conn)
+	for _, name := range []string{lastingTable, daemonTable} {
+		c.DelTable(c.AddTable(table(name)))
+	}
+	if link, missing := netlink.LinkByName(namesLink); missing == nil {
+		err = errors.Join(err, netlink.LinkDel(link))
+	}
+	return errors.Join(err, deleteRules(rules), setRoutes(Plan{}, 0), c.Flush())
 }

@@ -1,5 +1,6 @@
-// Package osnet is the TUN interface, with its address, routes and name server.
-// It never writes the machine's resolver file.
+// Package osnet is the TUN interface, with its address, routes and name server, and the
+// guards that keep the mesh's traffic from leaving any other way. It never writes the
+// machine's resolver file.
 package osnet
 
 import (
@@ -8,190 +9,175 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"net/netip"
 	"os"
 	"os/exec"
-	"reflect"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
-	"golang.zx2c4.com/wireguard/tun"
-
+	"qmesh/internal/clock"
 	"qmesh/internal/policy"
+	"qmesh/internal/tunnel/onlink"
+	"qmesh/internal/view"
+	"qmesh/internal/wire"
 )
 
 const (
-	// surveyEvery bounds how long a new local network goes unnoticed where the system does not announce it.
-	surveyEvery    = 10 * time.Second
+	// Some changes are not announced, such as a new name server. They matter most while something clashes.
+	surveyEvery, surveyOften = 10 * time.Second, time.Second
+	// rest keeps a storm of changes from taking more than half a core.
+	rest           = 5 * time.Millisecond
 	commandTimeout = 10 * time.Second
 )
 
 // Config is what Open needs.
 type Config struct {
 	// Name is empty for the system's default.
-	Name   string
-	MTU    int
+	Name  string
+	MTU   int
+	Clock clock.Clock
+	// Fence is the one that was last saved.
+	Fence  Fence
+	View   func() *view.View
 	Layout func() *policy.Layout
-	// Port returns the daemon's own UDP port, or 0 while it has none.
+	// Port returns the daemon's own UDP port.
 	Port func() uint16
-	// Warn is given every current problem. It hears of a clash before any route changes.
-	Warn func(warnings []string)
+	// Warn is given every current problem of one source.
+	Warn func(source string, warnings []string)
 }
 
 // An Interface keeps the system's configuration in step with the layout and the local networks.
 type Interface struct {
-	reader
+	*device
 	cfg     Config
-	name    string
-	changed chan struct{}
-	closed  chan struct{}
+	host    *host
+	names   *names
+	asker   *onlink.Asker
+	signIn  signIn
+	changed signal
+	stop    context.CancelFunc
 	running sync.WaitGroup
+	// obstacles is set by Start.
+	obstacles atomic.Pointer[[]Obstacle]
 
-	// What the system was last told, and what came of it.
-	applied     Plan
-	problems    []string
-	resolverErr error
-	resolverSet time.Time
-	guarded     guardState
+	// updating guards the rest.
+	updating sync.Mutex
+	fence    Fence
+	local    Neighbourhood
+	plan     Plan
 }
 
-// A guardState is what the firewall rules depend on.
-type guardState struct {
-	address netip.Addr
-	port    uint16
+// A signal coalesces the calls of send.
+type signal chan struct{}
+
+func (s signal) send() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
 }
 
 // Open creates the interface, with no address.
 func Open(cfg Config) (*Interface, error) {
-	device, err := tun.CreateTUN(cmp.Or(cfg.Name, defaultName), cfg.MTU)
+	d, err := openDevice(cmp.Or(cfg.Name, defaultName), cfg.MTU)
 	if errors.Is(err, os.ErrPermission) {
 		return nil, fmt.Errorf("create the TUN interface: %w; run as root, or use --userspace", err)
 	} else if err != nil {
 		return nil, fmt.Errorf("create the TUN interface: %w; choose another --interface, or use --userspace", err)
 	}
-	name, err := device.Name()
-	if err != nil {
-		device.Close()
-		return nil, fmt.Errorf("name the TUN interface: %w", err)
+	i := &Interface{device: d, cfg: cfg, fence: cfg.Fence, changed: make(signal, 1), stop: func() {}}
+	if i.host, err = openHost(d, i.Refresh); err != nil {
+		d.close()
+		return nil, err
 	}
-	i := &Interface{cfg: cfg, name: name, changed: make(chan struct{}, 1), closed: make(chan struct{})}
-	i.reader = newReader(device)
-	i.running.Go(func() {
-		for range device.Events() { // its sender blocks unless they are read
-		}
-	})
-	i.running.Go(i.maintain)
+	i.asker = onlink.NewAsker(cfg.Clock, i.Refresh)
+	i.names = newNames(d.name, func(warnings []string) { cfg.Warn("names", warnings) })
 	return i, nil
 }
 
-// Refresh prompts a new look at the layout. It never blocks.
-func (i *Interface) Refresh() {
-	select {
-	case i.changed <- struct{}{}:
-	default:
-	}
+// Start configures the system, and keeps it so until Close.
+func (i *Interface) Start() {
+	ctx, stop := context.WithCancel(context.Background())
+	i.stop = stop
+	wait := i.update()
+	i.running.Go(func() { i.names.keep(ctx) })
+	i.running.Go(func() { repeat(ctx, i.changed, wait, i.update) })
 }
 
-// Close removes the interface.
+// Refresh prompts a new look at the layout and the machine. It never blocks.
+func (i *Interface) Refresh() { i.changed.send() }
+
+// Heard takes a gateway's answer to a question about a link. It never blocks.
+func (i *Interface) Heard(gateway wire.Key, answer onlink.Answer) { i.asker.Heard(gateway, answer) }
+
+// Inspect warns of what the machine's firewall has been seen to drop.
+func (i *Interface) Inspect() { i.cfg.Warn("firewall", i.host.inspect()) }
+
+// Close removes the interface. The guards stay.
 func (i *Interface) Close() error {
-	close(i.closed)
-	err := i.reader.Close()
+	i.stop()
 	i.running.Wait()
-	return errors.Join(err, i.forgetResolver())
+	i.asker.Test(nil)
+	return errors.Join(i.close(), i.host.close(), i.names.forget())
 }
 
-func (i *Interface) maintain() {
-	i.watch()
-	tick := time.NewTicker(surveyEvery)
-	defer tick.Stop()
+// repeat calls update after each signal, and when the wait that it last returned is over.
+func repeat(ctx context.Context, changed signal, wait time.Duration, update func() time.Duration) {
 	for {
 		select {
-		case <-i.closed:
+		case <-ctx.Done():
 			return
-		case <-i.changed:
-		case <-tick.C:
+		case <-changed:
+		case <-time.After(wait):
 		}
-		i.update()
+		began := time.Now()
+		wait = update()
+		time.Sleep(min(time.Since(began), 20*rest) + rest)
 	}
 }
 
-func (i *Interface) update() {
-	local, err := i.survey()
-	if err != nil {
-		i.cfg.Warn([]string{fmt.Sprintf("cannot list the local networks, so no route was changed: %v", err)})
-		return
+func (i *Interface) update() (wait time.Duration) {
+	i.updating.Lock()
+	defer i.updating.Unlock()
+	var problems []string
+	if local, err := survey(i.name); err != nil {
+		problems = append(problems, fmt.Sprintf("cannot list the local networks: %v", err))
+	} else {
+		i.local = local
 	}
-	plan := NewPlan(i.cfg.Layout(), local)
-	if !plan.Address.IsValid() && !i.applied.Address.IsValid() {
-		i.cfg.Warn(plan.Clashes)
-		return
+	layout := i.cfg.Layout()
+	i.fence = i.fence.Follow(layout)
+	i.plan = NewPlan(i.fence, i.local, Situation{
+		Port:     i.cfg.Port(),
+		Verdicts: i.asker.Test(guesses(layout, i.cfg.View(), i.local)),
+		SignIn:   i.signIn.current(i.cfg.Clock.Now(), i.local),
+	})
+	obstacles, warnings := slices.Clone(i.plan.Obstacles), slices.Concat(problems, i.plan.Warnings, i.signIn.warnings())
+	for _, text := range i.host.apply(i.plan) {
+		obstacles = append(obstacles, Obstacle{Text: text})
 	}
-	if !reflect.DeepEqual(plan, i.applied) {
-		i.cfg.Warn(slices.Concat(plan.Clashes, i.problems))
+	i.names.follow(i.plan, i.generation())
+	i.obstacles.Store(&obstacles)
+	for _, o := range obstacles {
+		warnings = append(warnings, o.Text)
 	}
-	i.problems = nil
-	if err := i.guard(plan.Address); err != nil {
-		i.problems = append(i.problems, fmt.Sprintf("%v; so %s stays unconfigured: load the nf_tables and nft_fib_ipv4 modules, or use --userspace", err, i.name))
-		plan = Plan{Clashes: plan.Clashes}
-	} else if err := i.setRoutes(plan); err != nil {
-		i.problems = append(i.problems, fmt.Sprintf("cannot configure %s: %v", i.name, err))
+	i.cfg.Warn("routes", slices.Concat(warnings, forwardingProblems(i.plan)))
+	if len(warnings) > 0 {
+		return surveyOften
 	}
-	if err := i.updateResolver(plan); err != nil {
-		i.problems = append(i.problems, fmt.Sprintf("mesh names are not set up (%v): have this machine's resolver send %s to %s", err, plan.Suffix, plan.Resolver))
-	}
-	i.applied = plan
-	i.cfg.Warn(slices.Concat(plan.Clashes, i.problems, forwardingProblems(plan)))
+	return surveyEvery
 }
 
-// updateResolver runs the system's tool after a change, and now and then after a
-// failure, since the system's resolver may start later than the daemon.
-func (i *Interface) updateResolver(plan Plan) error {
-	if plan.Resolver != i.applied.Resolver || plan.Suffix != i.applied.Suffix || i.resolverErr != nil && time.Since(i.resolverSet) > time.Minute {
-		i.resolverSet = time.Now()
-		if i.resolverErr = i.forgetResolver(); plan.Resolver.IsValid() {
-			i.resolverErr = i.setResolver(plan)
+// Obstacles says what on this machine is in the way of a host, with the line to change where there is one.
+func (i *Interface) Obstacles(host netip.Addr) (texts []string) {
+	for _, o := range *i.obstacles.Load() {
+		if !o.Hosts.IsValid() || o.Hosts.Contains(host) {
+			texts = append(texts, o.Text)
 		}
 	}
-	return i.resolverErr
-}
-
-// survey describes the other interfaces.
-func (i *Interface) survey() (Neighbourhood, error) {
-	var n Neighbourhood
-	interfaces, err := net.Interfaces()
-	if err != nil {
-		return n, err
-	}
-	for _, other := range interfaces {
-		addresses, err := other.Addrs()
-		if err != nil || other.Name == i.name || other.Flags&net.FlagUp == 0 {
-			continue // an interface that cannot be read has just gone
-		}
-		for _, address := range addresses {
-			if p, err := netip.ParsePrefix(address.String()); err == nil && p.Addr().Is4() {
-				n.Networks = append(n.Networks, Network{p.Masked(), other.Name, true})
-				n.Vital = append(n.Vital, p.Addr())
-			}
-		}
-	}
-	n.NameServers = nameServers()
-	return n, i.surveyRoutes(&n, interfaces)
-}
-
-func nameServers() (servers []netip.Addr) {
-	for _, file := range []string{"/etc/resolv.conf", "/run/systemd/resolve/resolv.conf"} {
-		text, _ := os.ReadFile(file) // a system may have neither
-		for line := range bytes.Lines(text) {
-			if words := bytes.Fields(line); len(words) >= 2 && string(words[0]) == "nameserver" {
-				if a, err := netip.ParseAddr(string(words[1])); err == nil && a.Is4() {
-					servers = append(servers, a)
-				}
-			}
-		}
-	}
-	return servers
+	return append(texts, i.host.inspect()...)
 }
 
 func run(name string, args ...string) error {

@@ -4,137 +4,221 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"strings"
+
+	"go4.org/netipx"
 
 	"qmesh/internal/policy"
 	"qmesh/internal/roster"
+	"qmesh/internal/tunnel/onlink"
+	"qmesh/internal/view"
 )
 
-// A Neighbourhood is what this machine's other interfaces use.
-type Neighbourhood struct {
-	Networks []Network
-	// Vital are the addresses that the uplink cannot do without: the machine's
-	// own and its routers'.
-	Vital []netip.Addr
-	// NameServers are vital too, unless they are meant to be reached through the mesh.
-	NameServers []netip.Addr
-}
-
-// A Network is a subnet that another interface leads to.
-type Network struct {
-	Prefix    netip.Prefix
-	Interface string
-	// Attached is false if it lies beyond a router.
-	Attached bool
-}
-
-// A Plan is the interface's whole configuration.
+// A Plan is the machine's whole configuration. A packet for a fenced address
+// leaves by the tunnel, by a way that the plan lists, or not at all.
 type Plan struct {
-	// Address is zero if the interface must have none.
 	Address netip.Addr
-	Routes  []netip.Prefix
+	// Off is true if the uplink needs Address, so that the tunnel cannot have it.
+	Off    bool
+	Fenced []netip.Prefix
+	// Uplink keeps the router and the resolver of a LAN that clashes, even with no daemon.
+	Uplink []Opening
+	// Daemon and Proved last only while the daemon runs: its own ports and a
+	// sign-in, and the subnets whose gateways have proved themselves on a link.
+	Daemon []Opening
+	Port   uint16
+	Proved []Network
+	// Neighbours are the attached networks that clash.
+	Neighbours []Network
 	// Resolver answers for Suffix, unless it is zero.
 	Resolver netip.Addr
 	Suffix   string
-	// Served are the subnets behind this device.
-	Served  []netip.Prefix
-	Clashes []string
+	// Spare is the mesh address before the resolver's, which nobody has.
+	Spare  netip.Addr
+	Served []Served
+	// Warnings are about clashes that the mesh wins, and Obstacles about what stops it.
+	Warnings  []string
+	Obstacles []Obstacle
 }
 
-func single(a netip.Addr) netip.Prefix { return netip.PrefixFrom(a, a.BitLen()) }
+// An Obstacle is something on this machine that keeps packets from some hosts, or with none from all.
+type Obstacle struct {
+	Hosts netip.Prefix
+	Text  string
+}
 
-// NewPlan routes the mesh around the local networks. Within a local network it
-// takes over only the addresses of members, whose packets would otherwise leave
-// in the clear, and never a vital one.
-func NewPlan(l *policy.Layout, n Neighbourhood) Plan {
-	self, ok := l.Roster.Member(l.Self)
-	if !ok {
+// An Opening lets one service cross the fence, in both directions. A zero field matches anything.
+type Opening struct {
+	Host          netip.Addr
+	Proto         uint8
+	OwnPort, Port uint16
+}
+
+// Served is a subnet behind this device, and the links that lead to it.
+type Served struct {
+	Hosts netip.Prefix
+	Links []int
+}
+
+// A Situation is what only a running daemon knows.
+type Situation struct {
+	// Port is its own UDP port.
+	Port     uint16
+	Verdicts map[onlink.Guess]onlink.Verdict
+	SignIn   []Opening
+}
+
+var dhcp = Opening{Proto: policy.UDP, OwnPort: 68, Port: 67}
+
+// NewPlan fits a fence to the local networks.
+func NewPlan(f Fence, n Neighbourhood, s Situation) Plan {
+	if !f.Address.IsValid() {
 		return Plan{}
 	}
-	resolver := policy.PoolOf(l.Roster, self).Resolver()
-	for _, server := range n.NameServers {
-		_, _, meshed := l.Locate(server)
-		attached := slices.ContainsFunc(n.Networks, func(local Network) bool { return local.Attached && local.Prefix.Contains(server) })
-		if attached || !meshed && server != resolver {
-			n.Vital = append(slices.Clip(n.Vital), server)
+	fenced := f.enclose(n)
+	p := Plan{Address: f.Address, Off: n.uses(f.Address), Fenced: fenced.Prefixes(), Resolver: f.Resolver, Suffix: f.Suffix, Spare: f.Resolver.Prev(), Daemon: s.SignIn, Port: s.Port}
+	if s.Port != 0 {
+		p.Daemon = append([]Opening{{Proto: policy.UDP, OwnPort: s.Port}, {Proto: policy.UDP, OwnPort: onlink.Port}}, s.SignIn...)
+	}
+	if p.Off {
+		p.Resolver = netip.Addr{}
+		p.obstruct(netip.Prefix{}, "this device's mesh address %s is in use on the local network, so the tunnel is off: "+
+			"move to another network, or give the mesh another range and add this device again", f.Address)
+	} else if n.uses(f.Resolver) && n.onLink(f.Resolver) {
+		p.Resolver = netip.Addr{}
+		p.warn("the mesh's name server is out of reach: the uplink needs its address, %s", f.Resolver)
+	}
+	for _, local := range n.Networks {
+		given := func(pool roster.Pool) bool { return pool.Range.Contains(local.Own) && fenced.Contains(local.Own) }
+		if local.Own != f.Address && slices.ContainsFunc(f.Pools, given) {
+			p.obstruct(single(local.Own), "the member at %s is out of reach: %s has that address here", local.Own, local.Link.Name)
 		}
 	}
-	if slices.Contains(n.Vital, self.Addr) {
-		return Plan{Clashes: []string{fmt.Sprintf("this device's mesh address %s is in use on the local network, so the tunnel is off: "+
-			"move to another network, or give the mesh another range and add this device again", self.Addr)}}
-	}
-	p := Plan{Address: self.Addr, Suffix: l.Roster.Suffix(), Served: self.Routes}
-	var holes []netip.Prefix
-	for _, prefix := range l.Ranges {
-		holes = append(holes, p.route(n, prefix, "the mesh range "+prefix.String(), "only members' own addresses there go to the mesh")...)
-	}
-	for _, route := range l.Routes {
-		if route.Member != self {
-			p.route(n, route.Hosts, fmt.Sprintf("the route to %s through %s", route.Hosts, route.Member.Name), "those addresses stay local")
+	p.keepUplink(n, fenced)
+	for _, pool := range f.Pools {
+		for _, local := range oncePerLink(n.rivals(pool.Range)) {
+			p.warn("the mesh range %s clashes with %s on %s: addresses that members have had go only to the mesh", pool.Range, local.Prefix, local.Link.Name)
 		}
 	}
-	if p.reclaim(n, holes, resolver, "the mesh's name server") {
-		p.Resolver = resolver
+	p.warnOfTailscale(f, n)
+	for _, subnet := range f.Subnets {
+		p.judge(subnet, n, fenced, s.Verdicts)
 	}
-	if len(holes) == 0 {
-		return p
-	}
-	for m := range l.Roster.Members() {
-		if m != self && slices.ContainsFunc(holes, single(m.Addr).Overlaps) && related(l, self, m) {
-			p.reclaim(n, holes, m.Addr, m.Name)
-		}
+	for _, hosts := range f.Served {
+		p.serve(hosts, n)
 	}
 	return p
 }
 
-func related(l *policy.Layout, self, m *roster.Member) bool {
-	touches := func(hosts netip.Prefix) bool {
-		return policy.Touches(l.Roster, policy.End{Member: self, Hosts: hosts}, policy.Own(m))
-	}
-	return self.Shares(m) || touches(single(self.Addr)) || slices.ContainsFunc(self.Routes, touches)
+func (p *Plan) warn(format string, args ...any) {
+	p.Warnings = append(p.Warnings, fmt.Sprintf(format, args...))
 }
 
-// route adds what is left of prefix without the local networks, and returns the parts left out.
-func (p *Plan) route(n Neighbourhood, prefix netip.Prefix, what, outcome string) (holes []netip.Prefix) {
+func (p *Plan) obstruct(hosts netip.Prefix, format string, args ...any) {
+	p.Obstacles = append(p.Obstacles, Obstacle{hosts, fmt.Sprintf(format, args...)})
+}
+
+var tailscaleRange = netip.MustParsePrefix("100.64.0.0/10")
+
+func (p *Plan) warnOfTailscale(f Fence, n Neighbourhood) {
+	beside := slices.ContainsFunc(n.Networks, func(local Network) bool { return strings.HasPrefix(local.Link.Name, "tailscale") })
+	if beside && tailscaleRange.Contains(f.Address) {
+		p.obstruct(netip.Prefix{}, "Tailscale's firewall rules drop packets from %s that arrive on other interfaces, and this mesh's addresses lie there: "+
+			"accept the mesh's interface ahead of them, as in 'iptables -I ts-input -i qmesh0 -j ACCEPT'", tailscaleRange)
+	}
+}
+
+// oncePerLink keeps another VPN's hundred routes from making a hundred warnings.
+func oncePerLink(networks []Network) []Network {
+	seen := map[Link]bool{}
+	return slices.DeleteFunc(networks, func(n Network) bool {
+		defer func() { seen[n.Link] = true }()
+		return seen[n.Link]
+	})
+}
+
+// keepUplink opens no more than DNS and DHCP, since a LAN can name any address as its router or resolver.
+func (p *Plan) keepUplink(n Neighbourhood, fenced *netipx.IPSet) {
+	p.Uplink = []Opening{dhcp}
+	hosts := slices.Concat(n.Routers, n.NameServers)
+	slices.SortFunc(hosts, netip.Addr.Compare)
+	for _, host := range slices.Compact(hosts) {
+		if fenced.Contains(host) && n.uses(host) && host != p.Resolver {
+			p.Uplink = append(p.Uplink, Opening{host, policy.UDP, 0, 53}, Opening{host, policy.TCP, 0, 53}, Opening{host, policy.TCP, 0, 853})
+		}
+	}
 	for _, local := range n.Networks {
-		// A wider route through a router is a default of sorts, and no clash.
-		if local.Prefix.Overlaps(prefix) && (local.Attached || local.Prefix.Bits() >= prefix.Bits()) {
-			holes = append(holes, local.Prefix)
-			p.Clashes = append(p.Clashes, fmt.Sprintf("%s clashes with %s on %s: %s", what, local.Prefix, local.Interface, outcome))
+		if local.attached() && fenced.OverlapsPrefix(local.Prefix) {
+			p.Neighbours = append(p.Neighbours, local)
 		}
 	}
-	for _, vital := range n.Vital {
-		if prefix.Contains(vital) && !slices.ContainsFunc(holes, single(vital).Overlaps) {
-			holes = append(holes, single(vital))
-			p.Clashes = append(p.Clashes, fmt.Sprintf("%s clashes with %s, which the uplink needs: that address stays local", what, vital))
+}
+
+// judge decides which of the local networks that overlap a subnet are that subnet.
+func (p *Plan) judge(subnet Subnet, n Neighbourhood, fenced *netipx.IPSet, verdicts map[onlink.Guess]onlink.Verdict) {
+	var unproved []Network
+	for _, local := range n.rivals(subnet.Hosts) {
+		hosts := common(local.Prefix, subnet.Hosts)
+		switch verdict := verdictOn(verdicts, hosts, local); {
+		case !fenced.OverlapsPrefix(hosts): // this device serves it
+		case !guarded && local.attached():
+			p.warn("the route to %s through %s clashes with %s on %s: those addresses stay local", subnet.Hosts, subnet.Gateway, local.Prefix, local.Link.Name)
+			fallthrough
+		case verdict == onlink.Proved:
+			p.Proved = append(p.Proved, Network{hosts, local.Link, local.Own})
+		case verdict == onlink.Unproved:
+			unproved = append(unproved, local)
 		}
 	}
-	p.Routes = append(p.Routes, subtract(prefix, holes)...)
-	return holes
+	for _, local := range oncePerLink(unproved) {
+		p.warn("the route to %s through %s clashes with %s on %s, where that gateway has not proved itself: those addresses go only to the mesh. "+
+			"To open a sign-in page there, run 'qmesh sign-in'", subnet.Hosts, subnet.Gateway, local.Prefix, local.Link.Name)
+	}
 }
 
-// reclaim routes one mesh address even if it lies in a hole, and reports whether it leads to the mesh.
-func (p *Plan) reclaim(n Neighbourhood, holes []netip.Prefix, address netip.Addr, name string) bool {
-	if slices.Contains(n.Vital, address) {
-		p.Clashes = append(p.Clashes, fmt.Sprintf("%s is out of reach: the uplink needs its address, %s", name, address))
-		return false
+// verdictOn returns the best verdict, since two gateways may claim the same hosts.
+func verdictOn(verdicts map[onlink.Guess]onlink.Verdict, hosts netip.Prefix, local Network) (best onlink.Verdict) {
+	for g, verdict := range verdicts {
+		if g.Hosts == hosts && g.Link == local.Link.Index && g.From == local.Own {
+			best = max(best, verdict)
+		}
 	}
-	if slices.ContainsFunc(holes, single(address).Overlaps) {
-		p.Routes = append(p.Routes, single(address))
-	}
-	return true
+	return best
 }
 
-// subtract returns the fewest prefixes that cover prefix less the holes.
-func subtract(prefix netip.Prefix, holes []netip.Prefix) []netip.Prefix {
-	switch {
-	case !slices.ContainsFunc(holes, prefix.Overlaps):
-		return []netip.Prefix{prefix}
-	case slices.ContainsFunc(holes, func(hole netip.Prefix) bool { return hole.Bits() <= prefix.Bits() && hole.Overlaps(prefix) }):
+// serve keeps what comes out of the tunnel off the default route when the subnet's own link is down.
+func (p *Plan) serve(hosts netip.Prefix, n Neighbourhood) {
+	served := Served{Hosts: hosts}
+	for _, local := range n.Networks {
+		if local.Prefix.Bits() >= 8 && local.Prefix.Overlaps(hosts) && !slices.Contains(served.Links, local.Link.Index) {
+			served.Links = append(served.Links, local.Link.Index)
+		}
+	}
+	p.Served = append(p.Served, served)
+	if served.Links == nil && guarded {
+		p.obstruct(hosts, "this device routes %s, but only a default route leads there, so nothing is passed on: plug that network in, or run 'ip route add %[1]s via ROUTER'", hosts)
+	}
+}
+
+// guesses pairs each subnet of a current gateway with the attached networks that might be it.
+// A subnet that the layout gives to another gateway has none.
+func guesses(l *policy.Layout, v *view.View, n Neighbourhood) (all []onlink.Guess) {
+	self, admitted := v.Member(v.Self)
+	if !admitted || !guarded {
 		return nil
 	}
-	upper := prefix.Addr().As4()
-	upper[prefix.Bits()/8] |= 0x80 >> (prefix.Bits() % 8)
-	return append(
-		subtract(netip.PrefixFrom(prefix.Addr(), prefix.Bits()+1), holes),
-		subtract(netip.PrefixFrom(netip.AddrFrom4(upper), prefix.Bits()+1), holes)...)
+	for _, c := range l.Claims {
+		if c.Member.Key == v.Self || v.IsBarred(c.Member.Key) || l.Shadowed(c) {
+			continue
+		}
+		for _, local := range n.rivals(c.Hosts) {
+			if local.attached() {
+				all = append(all, onlink.Guess{
+					Gateway: c.Member.Key, Self: self.Addr, GatewayAddr: c.Member.Addr,
+					Hosts: common(local.Prefix, c.Hosts), Link: local.Link.Index, From: local.Own, Epoch: local.Link.Epoch,
+				})
+			}
+		}
+	}
+	return all
 }

@@ -1,6 +1,7 @@
 package osnet
 
 import (
+	"errors"
 	"net/netip"
 	"slices"
 	"testing"
@@ -8,57 +9,111 @@ import (
 	"qmesh/internal/chain/chaintest"
 	"qmesh/internal/policy"
 	"qmesh/internal/roster"
+	"qmesh/internal/tunnel/onlink"
 )
 
-// layout is seen from 100.96.0.3. The gateway is 100.96.0.2, and routes 192.168.1.0/24.
-func layout(sites, size int) *policy.Layout {
+// fence is seen from 100.96.0.3. The gateway is 100.96.0.2, and routes 192.168.1.0/24.
+func fence(sites, size int) Fence {
 	org := chaintest.New(chaintest.Spec{Seed: 1, Admins: 1, Cheap: true, Devices: chaintest.Clinics(sites, size)})
 	org.Append(org.Change(roster.Change{Edit: []roster.MemberEdit{{Key: org.Key("clinic-1-gateway"), AddRoutes: []netip.Prefix{netip.MustParsePrefix("192.168.1.0/24")}}}}))
-	return policy.NewLayout(org.Head.Roster, org.Key("clinic-1-device-1"))
+	return Fence{}.Follow(policy.NewLayout(org.Head.Roster, org.Key("clinic-1-device-1")))
 }
 
-func lan(own, router string) Neighbourhood {
-	p := netip.MustParsePrefix(own)
-	return Neighbourhood{
-		Networks: []Network{{p.Masked(), "eth0", true}, {netip.MustParsePrefix("0.0.0.0/0"), "eth0", false}},
-		Vital:    []netip.Addr{p.Addr(), netip.MustParseAddr(router)},
+func lan(own, router string, nameServers ...string) Neighbourhood {
+	p, eth0 := netip.MustParsePrefix(own), Link{Name: "eth0", Index: 2}
+	n := Neighbourhood{
+		Networks: []Network{{p.Masked(), eth0, p.Addr()}, {Prefix: netip.MustParsePrefix("0.0.0.0/0"), Link: eth0}},
+		Routers:  []netip.Addr{netip.MustParseAddr(router)},
 	}
+	for _, server := range nameServers {
+		n.NameServers = append(n.NameServers, netip.MustParseAddr(server))
+	}
+	return n
+}
+
+func covers(prefixes []netip.Prefix, address string) bool {
+	return slices.ContainsFunc(prefixes, single(netip.MustParseAddr(address)).Overlaps)
 }
 
 func TestPlan(t *testing.T) {
-	l := layout(2, 4)
-	withDNS := lan("10.0.0.5/24", "10.0.0.1")
-	for _, server := range []string{"100.100.2.136", "100.96.0.1", "192.168.1.53"} {
-		withDNS.NameServers = append(withDNS.NameServers, netip.MustParseAddr(server))
-	}
+	f := fence(2, 4)
 	for name, c := range map[string]struct {
-		local       Neighbourhood
-		clashes     int
-		mesh, stays []string
+		local             Neighbourhood
+		warnings          int
+		fenced, free, dns []string
 	}{
-		"no clash":                  {lan("10.0.0.5/24", "10.0.0.1"), 0, []string{"100.96.0.1", "100.111.255.255", "192.168.1.9"}, []string{"10.0.0.1"}},
-		"on the routed subnet":      {lan("192.168.1.5/24", "192.168.1.1"), 1, []string{"100.96.0.2"}, []string{"192.168.1.9"}},
-		"on part of it":             {lan("192.168.1.5/25", "192.168.1.1"), 1, []string{"192.168.1.200"}, []string{"192.168.1.9"}},
-		"uplink in the range":       {lan("100.96.0.200/24", "100.96.0.4"), 2, []string{"100.96.0.1", "100.96.0.2", "100.96.1.1"}, []string{"100.96.0.4", "100.96.0.6", "100.96.0.99"}},
-		"uplink round the range":    {lan("100.64.9.9/10", "100.64.0.1"), 1, []string{"100.96.0.2"}, []string{"100.64.0.1", "100.100.0.1"}},
-		"own address is the router": {lan("100.96.0.200/24", "100.96.0.3"), 1, nil, []string{"100.96.0.3", "100.96.0.2"}},
-		"name server in the range":  {withDNS, 1, []string{"100.96.0.1", "100.100.2.137", "192.168.1.53"}, []string{"100.100.2.136"}},
+		"no clash":               {lan("10.0.0.5/24", "10.0.0.1"), 0, []string{"100.96.0.1", "100.111.255.255", "192.168.1.9"}, []string{"10.0.0.1"}, nil},
+		"the subnet's numbers":   {lan("192.168.1.5/24", "192.168.1.1", "192.168.1.53"), 1, []string{"192.168.1.1", "192.168.1.9"}, nil, []string{"192.168.1.1", "192.168.1.53"}},
+		"uplink in the range":    {lan("100.96.0.200/24", "100.96.0.4"), 1, []string{"100.96.0.2", "100.96.0.4", "100.96.1.1"}, []string{"100.96.0.99"}, []string{"100.96.0.4"}},
+		"uplink round the range": {lan("100.64.9.9/10", "100.64.0.1"), 1, []string{"100.96.0.2"}, []string{"100.64.0.1", "100.100.0.1"}, nil},
+		"router at own address":  {lan("100.96.0.200/24", "100.96.0.3"), 2, []string{"100.96.0.2"}, []string{"100.96.0.99"}, []string{"100.96.0.3"}},
+		"far name servers": {
+			lan("10.0.0.5/24", "10.0.0.1", "100.100.2.136", "100.96.0.1", "192.168.1.53"), 0,
+			[]string{"100.96.0.1", "100.100.2.137", "192.168.1.53"}, []string{"100.100.2.136"}, nil,
+		},
 	} {
-		p := NewPlan(l, c.local)
-		if len(p.Clashes) != c.clashes || p.Address.IsValid() != (c.mesh != nil) {
-			t.Errorf("%s: address %v, clashes %q", name, p.Address, p.Clashes)
+		p := NewPlan(f, c.local, Situation{})
+		var dns []string
+		for _, o := range p.Uplink[1:] {
+			dns = append(dns, o.Host.String())
 		}
-		for _, address := range slices.Concat(c.mesh, c.stays) {
-			if routed := slices.ContainsFunc(p.Routes, single(netip.MustParseAddr(address)).Overlaps); routed != slices.Contains(c.mesh, address) {
-				t.Errorf("%s: %s goes to the mesh: %v", name, address, routed)
+		if len(p.Warnings)+len(p.Obstacles) != c.warnings || p.Off != (name == "router at own address") || p.Proved != nil || !slices.Equal(slices.Compact(dns), c.dns) {
+			t.Errorf("%s: %+v", name, p)
+		}
+		for _, address := range slices.Concat(c.fenced, c.free) {
+			if covers(p.Fenced, address) != slices.Contains(c.fenced, address) {
+				t.Errorf("%s: %s is on the wrong side of the fence", name, address)
 			}
 		}
 	}
 }
 
+func TestOnlyTheLinkThatWasProvedIsLocal(t *testing.T) {
+	n := lan("192.168.1.5/25", "192.168.1.1")
+	clinic := n.Networks[0]
+	n.Networks = append(n.Networks, Network{clinic.Prefix, Link{Name: "wlan0", Index: 3}, clinic.Own})
+	p := NewPlan(fence(2, 4), n, Situation{Verdicts: map[onlink.Guess]onlink.Verdict{{Hosts: clinic.Prefix, Link: 2, From: clinic.Own}: onlink.Proved}})
+	if !slices.Equal(p.Proved, []Network{clinic}) || len(p.Warnings) != 1 {
+		t.Errorf("%+v", p)
+	}
+}
+
+// The tool fails, then claims to succeed as Apple's does, then works, and later a route vanishes.
+func TestARouteCountsOnlyOnceItIsReadBack(t *testing.T) {
+	plan := NewPlan(fence(2, 4), lan("10.0.0.5/24", "10.0.0.1"), Situation{})
+	var held []netip.Prefix
+	var tool string
+	in := installer{
+		setAddress: func(_, _ netip.Addr) error { return nil },
+		route: func(_ string, prefix netip.Prefix) error {
+			if tool == "works" || prefix != plan.Fenced[1] {
+				held = append(held, prefix)
+			} else if tool == "fails" {
+				return errors.New("exit status 1")
+			}
+			return nil
+		},
+		source: func(host netip.Addr) netip.Addr {
+			if covers(held, host.String()) {
+				return plan.Address
+			}
+			return netip.MustParseAddr("10.0.0.5")
+		},
+	}
+	for _, tool = range []string{"fails", "fails", "lies", "works", "lies", "works"} {
+		if err := in.apply(plan); (err == nil) != (tool == "works") {
+			t.Errorf("with a tool that %s: %v", tool, err)
+		}
+		held = held[:1]
+	}
+	if loopback := netip.MustParseAddr("127.0.0.1"); sourceFor(loopback) != loopback {
+		t.Error("the system's choice of source cannot be read")
+	}
+}
+
 func BenchmarkPlanWithAClashAt9800Members(b *testing.B) {
-	l, local := layout(140, 70), lan("100.64.9.9/10", "100.64.0.1")
+	f, local := fence(140, 70), lan("100.64.9.9/10", "100.64.0.1")
 	for b.Loop() {
-		NewPlan(l, local)
+		NewPlan(f, local, Situation{})
 	}
 }

@@ -36,7 +36,9 @@ func (r reader) Read(bufs [][]byte, sizes []int, offset int) (int, error) {
 		if !ok {
 			return 0, os.ErrClosed
 		}
-		sizes[0] = copy(bufs[0][offset:], packet)
+		if sizes[0] = copy(bufs[0][offset:], packet); sizes[0] < len(packet) {
+			return 0, nil // it exceeds the MTU, and must not go on cut short
+		}
 		return 1, nil
 	case <-r.wake:
 		return 0, nil

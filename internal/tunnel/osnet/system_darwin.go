@@ -15,29 +15,34 @@ const (
 	resolverDir = "/etc/resolver"
 )
 
-func (i *Interface) setAddress(plan Plan) error {
-	if !plan.Address.IsValid() {
-		return run("ifconfig", i.name, "inet", i.applied.Address.String(), "-alias")
+func explainTUN(err error) error { return err }
+
+func (d *device) setAddress(old, next netip.Addr) error {
+	if !next.IsValid() {
+		return run("ifconfig", d.name, "inet", old.String(), "-alias")
 	}
-	return run("ifconfig", i.name, "inet", single(plan.Address).String(), plan.Address.String(), "up")
+	return run("ifconfig", d.name, "inet", single(next).String(), next.String(), "up")
 }
 
-func (i *Interface) route(verb string, prefix netip.Prefix) error {
-	return run("route", "-q", "-n", verb, "-inet", prefix.String(), "-interface", i.name)
+func (d *device) route(verb string, prefix netip.Prefix) error {
+	return run("route", "-q", "-n", verb, "-inet", prefix.String(), "-interface", d.name)
 }
 
-func (i *Interface) setResolver(plan Plan) error {
+func (n *names) set(z zone) error {
+	if err := n.forget(); err != nil || !z.Server.IsValid() {
+		return err
+	}
 	if err := os.MkdirAll(resolverDir, 0o755); err != nil {
 		return err
 	}
-	return os.WriteFile(filepath.Join(resolverDir, plan.Suffix), fmt.Appendf(nil, "nameserver %s\n", plan.Resolver), 0o644)
+	return os.WriteFile(filepath.Join(resolverDir, z.Suffix), fmt.Appendf(nil, "nameserver %s\n", z.Server), 0o644)
 }
 
-func (i *Interface) forgetResolver() error {
-	if !i.applied.Resolver.IsValid() {
+func (n *names) forget() error {
+	if !n.applied.Server.IsValid() {
 		return nil
 	}
-	if err := os.Remove(filepath.Join(resolverDir, i.applied.Suffix)); !errors.Is(err, fs.ErrNotExist) {
+	if err := os.Remove(filepath.Join(resolverDir, n.applied.Suffix)); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return nil

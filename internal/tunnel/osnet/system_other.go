@@ -3,42 +3,79 @@
 package osnet
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"net"
 	"net/netip"
-	"slices"
+
+	"golang.zx2c4.com/wireguard/tun"
 )
 
-func (i *Interface) watch() {}
+// These systems have no guards, and take an attached network on trust.
+const guarded = false
 
-// guard has nothing to do on Windows, which accepts a packet only on the interface
-// that has its address. On macOS it is missing.
-func (i *Interface) guard(netip.Addr) error { return nil }
+type host struct {
+	device    *device
+	installer installer
+}
 
-// surveyRoutes protects the first host of each network, where its router usually is.
-func (i *Interface) surveyRoutes(n *Neighbourhood, _ []net.Interface) error {
-	for _, local := range n.Networks {
-		n.Vital = append(n.Vital, local.Prefix.Addr().Next())
+func createTUN(name string, mtu int) (tun.Device, string, error) {
+	t, err := tun.CreateTUN(name, mtu)
+	if err != nil {
+		return nil, "", explainTUN(err)
+	}
+	if name, err = t.Name(); err != nil {
+		return nil, "", errors.Join(err, t.Close())
+	}
+	go func() {
+		for range t.Events() { // its sender blocks unless they are read
+		}
+	}()
+	return t, name, nil
+}
+
+func openHost(d *device, _ func()) (*host, error) {
+	d.off.Store(true)
+	return &host{d, installer{setAddress: d.setAddress, route: d.route, source: sourceFor}}, nil
+}
+
+func (h *host) close() error      { return nil }
+func (h *host) inspect() []string { return nil }
+func (n *names) intact() bool     { return true }
+
+// apply keeps the tunnel off unless every route is in force. Routes go with the interface.
+func (h *host) apply(plan Plan) []string {
+	var err error
+	if h.device.failed() {
+		h.installer.address, err = netip.Addr{}, h.device.remake()
+	}
+	if err == nil {
+		err = h.installer.apply(plan)
+	}
+	if h.device.off.Store(err != nil || plan.Off); err != nil {
+		return []string{fmt.Sprintf("the tunnel is off until its routes are in force, and mesh traffic may leave in the clear: %v", err)}
 	}
 	return nil
 }
 
-// setRoutes applies the difference from the last plan. Routes go with the interface.
-func (i *Interface) setRoutes(plan Plan) (err error) {
-	if plan.Address != i.applied.Address {
-		err = i.setAddress(plan)
-	}
-	for _, prefix := range plan.Routes {
-		if !slices.Contains(i.applied.Routes, prefix) {
-			err = errors.Join(err, i.route("add", prefix))
+// survey takes the first host of each network for its router, which it usually is.
+func survey(tunnel string) (Neighbourhood, error) {
+	n := Neighbourhood{NameServers: nameServers()}
+	interfaces, err := net.Interfaces()
+	for _, other := range interfaces {
+		addresses, err := other.Addrs()
+		if err != nil || other.Name == tunnel || other.Flags&net.FlagUp == 0 {
+			continue // an interface that cannot be read has just gone
+		}
+		for _, address := range addresses {
+			if p, err := netip.ParsePrefix(address.String()); err == nil && p.Addr().Is4() {
+				n.Networks = append(n.Networks, Network{p.Masked(), Link{Name: other.Name, Index: other.Index}, p.Addr()})
+				n.Routers = append(n.Routers, p.Masked().Addr().Next())
+			}
 		}
 	}
-	for _, prefix := range i.applied.Routes {
-		if !slices.Contains(plan.Routes, prefix) {
-			err = errors.Join(err, i.route("delete", prefix))
-		}
-	}
-	return err
+	return n, err
 }
 
 func forwardingProblems(plan Plan) []string {
@@ -47,3 +84,14 @@ func forwardingProblems(plan Plan) []string {
 	}
 	return []string{"this device has subnet routes: make sure that IP forwarding is on, or use --userspace"}
 }
+
+var errNoGuard = errors.New("only Linux has guards")
+
+// Guard fails here.
+func Guard(Fence) error { return errNoGuard }
+
+// KeepGuard fails here.
+func KeepGuard(context.Context, func() Fence, func([]string)) error { return errNoGuard }
+
+// RemoveGuard fails here.
+func RemoveGuard() error { return errNoGuard }

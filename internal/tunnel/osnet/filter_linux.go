@@ -1,0 +1,218 @@
+package osnet
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net/netip"
+	"reflect"
+	"slices"
+	"sync/atomic"
+
+	"github.com/google/nftables"
+	"github.com/google/nftables/binaryutil"
+	mdl "github.com/mdlayher/netlink"
+	"go4.org/netipx"
+	"golang.org/x/sys/unix"
+)
+
+// The filter is two nftables tables with much the same rules. The lasting one outlives every
+// process. The live one belongs to a process, so "flush ruleset" leaves it, and it goes with that process.
+const (
+	lastingTable = "qmesh"
+	daemonTable  = "daemon-qmesh"
+	standInTable = "guard-qmesh"
+
+	tableHasOwner = 2 // NFT_TABLE_F_OWNER, since Linux 5.13
+	socketBuffer  = 8 << 20
+	// Batches of this many rules fit the socket of a container, which cannot enlarge it.
+	rulesPerBatch      = 20
+	elementsPerMessage = 1000
+)
+
+type filter struct {
+	live   string
+	tunnel string
+	mtu    int
+	// socket is the port id in announcements of our own changes.
+	socket atomic.Uint32
+	// touched is set when another program may have changed a table of ours.
+	touched atomic.Bool
+
+	conn          *nftables.Conn
+	owned         bool
+	lasting, held *Plan
+}
+
+func table(name string) *nftables.Table {
+	return &nftables.Table{Family: nftables.TableFamilyIPv4, Name: name}
+}
+
+// daemonRuns reports whether a daemon holds its live table.
+func daemonRuns() bool {
+	t, err := new(nftables.Conn).ListTable(daemonTable)
+	return err == nil && t.Flags != 0
+}
+
+func (f *filter) close() error {
+	if f.conn == nil {
+		return nil
+	}
+	if !f.owned {
+		f.conn.DelTable(table(f.live))
+		_ = f.conn.Flush() // it may have been flushed
+	}
+	defer func() { f.conn, f.lasting, f.held = nil, nil, nil }()
+	return f.conn.CloseLasting()
+}
+
+// apply reports whether the live table is in force, whatever became of the other.
+func (f *filter) apply(plan Plan) (filtered bool, err error) {
+	plan.Warnings, plan.Obstacles, plan.Neighbours = nil, nil, nil
+	lasting := Plan{Address: plan.Address, Off: plan.Off, Fenced: plan.Fenced, Uplink: plan.Uplink, Suffix: plan.Suffix}
+	if f.touched.Swap(false) {
+		if f.lasting = nil; !f.owned {
+			_ = f.close() // to start afresh
+		}
+	}
+	if f.conn == nil {
+		if err := f.open(); err != nil {
+			return false, err
+		}
+	}
+	if !reflect.DeepEqual(f.lasting, &lasting) {
+		if f.lasting, err = &lasting, f.write(lastingTable, lasting, nil); err != nil {
+			f.lasting = nil
+		}
+	}
+	if !reflect.DeepEqual(f.held, &plan) {
+		if err := f.write(f.live, plan, f.held); err != nil {
+			return false, cmp.Or(err, f.close())
+		}
+		f.held = &plan
+	}
+	return true, err
+}
+
+// open makes the live table, empty. Where the kernel knows no owners it is an ordinary one.
+func (f *filter) open() error {
+	var socket *mdl.Conn
+	conn, err := nftables.New(nftables.AsLasting(), nftables.WithSockOptions(func(c *mdl.Conn) error {
+		socket = c
+		return errors.Join(c.SetReadBuffer(socketBuffer), c.SetWriteBuffer(socketBuffer))
+	}))
+	if err != nil {
+		return err
+	}
+	port, err := portID(socket)
+	f.socket.Store(port)
+	conn.DelTable(conn.AddTable(table(f.live))) // a saved ruleset may have brought a copy
+	if err = cmp.Or(err, conn.Flush()); err == nil {
+		if f.owned = createOwned(socket, f.live) == nil; !f.owned {
+			conn.AddTable(table(f.live))
+			err = conn.Flush()
+		}
+	}
+	if err != nil {
+		return errors.Join(err, conn.CloseLasting())
+	}
+	f.conn = conn
+	return nil
+}
+
+func portID(c *mdl.Conn) (port uint32, err error) {
+	raw, err := c.SyscallConn()
+	if err != nil {
+		return 0, err
+	}
+	err = raw.Control(func(fd uintptr) {
+		if address, err := unix.Getsockname(int(fd)); err == nil {
+			port = address.(*unix.SockaddrNetlink).Pid
+		}
+	})
+	return port, err
+}
+
+// createOwned writes the transaction by hand, because the library cannot set a table's flags.
+func createOwned(c *mdl.Conn, name string) error {
+	attributes, err := mdl.MarshalAttributes([]mdl.Attribute{
+		{Type: unix.NFTA_TABLE_NAME, Data: []byte(name + "\x00")},
+		{Type: unix.NFTA_TABLE_FLAGS, Data: binaryutil.BigEndian.PutUint32(tableHasOwner)},
+	})
+	if err != nil {
+		return err
+	}
+	subsystem := []byte{0, 0, 0, unix.NFNL_SUBSYS_NFTABLES}
+	if _, err = c.SendMessages([]mdl.Message{
+		{Header: mdl.Header{Type: unix.NFNL_MSG_BATCH_BEGIN, Flags: mdl.Request}, Data: subsystem},
+		{
+			Header: mdl.Header{Type: unix.NFNL_SUBSYS_NFTABLES<<8 | unix.NFT_MSG_NEWTABLE, Flags: mdl.Request | mdl.Acknowledge | mdl.Create},
+			Data:   append([]byte{unix.NFPROTO_IPV4, 0, 0, 0}, attributes...),
+		},
+		{Header: mdl.Header{Type: unix.NFNL_MSG_BATCH_END, Flags: mdl.Request}, Data: subsystem},
+	}); err == nil {
+		_, err = c.Receive()
+	}
+	return err
+}
+
+// write replaces a table's rules in one transaction. The rules for names, which are many, follow if
+// they have changed since old. The other table's cover for them meanwhile.
+func (f *filter) write(name string, plan Plan, old *Plan) error {
+	c, t := f.conn, table(name)
+	if name == lastingTable {
+		c.DelTable(c.AddTable(t))
+		c.AddTable(t)
+	}
+	names := c.AddChain(&nftables.Chain{Table: t, Name: namesChain})
+	chains := ruleset{Plan: plan, tunnel: f.tunnel, mtu: f.mtu, live: name != lastingTable}.chains()
+	for _, chain := range chains {
+		chain.Table = t
+		c.FlushChain(c.AddChain(&chain.Chain))
+	}
+	if name == daemonTable && old == nil {
+		addCounters(c, t)
+	}
+	if err := fillSet(c, t, plan.Fenced); err != nil {
+		return err
+	}
+	for _, chain := range chains {
+		for _, r := range chain.rules {
+			c.AddRule(&nftables.Rule{Table: t, Chain: &chain.Chain, Exprs: r})
+		}
+	}
+	if old == nil || old.Suffix != plan.Suffix {
+		c.FlushChain(names)
+		for batch := range slices.Chunk(nameRules(plan.Suffix), rulesPerBatch) {
+			if err := c.Flush(); err != nil {
+				return fmt.Errorf("table %s: %.200w", name, err)
+			}
+			for _, r := range batch {
+				c.AddRule(&nftables.Rule{Table: t, Chain: names, Exprs: r})
+			}
+		}
+	}
+	if err := c.Flush(); err != nil {
+		return fmt.Errorf("table %s: %.200w", name, err)
+	}
+	return nil
+}
+
+func fillSet(c *nftables.Conn, t *nftables.Table, prefixes []netip.Prefix) error {
+	var elements []nftables.SetElement
+	for _, p := range prefixes {
+		start, end := p.Addr().AsSlice(), nftables.SetElement{Key: netipx.PrefixLastIP(p).Next().AsSlice(), IntervalEnd: true}
+		if last := len(elements) - 1; last > 0 && slices.Equal(elements[last].Key, start) {
+			elements[last] = end
+		} else {
+			elements = append(elements, nftables.SetElement{Key: start}, end)
+		}
+	}
+	set := &nftables.Set{Table: t, Name: fencedSet, KeyType: nftables.TypeIPAddr, Interval: true}
+	err := c.AddSet(set, nil)
+	c.FlushSet(set)
+	for some := range slices.Chunk(elements, elementsPerMessage) {
+		err = cmp.Or(err, c.SetAddElements(set, some))
+	}
+	return err
+}

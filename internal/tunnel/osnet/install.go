@@ -1,0 +1,91 @@
+package osnet
+
+import (
+	"fmt"
+	"net"
+	"net/netip"
+	"slices"
+
+	"go4.org/netipx"
+)
+
+// An installer sets routes through the tools of macOS and Windows. It believes
+// none of them, since Apple's route exits with 0 when it fails, and reads each route back.
+type installer struct {
+	setAddress func(old, next netip.Addr) error
+	route      func(verb string, prefix netip.Prefix) error
+	// source returns the address that the system would send from, to reach a host.
+	source func(host netip.Addr) netip.Addr
+
+	address netip.Addr
+	routes  []netip.Prefix
+}
+
+// sourceFor sends nothing.
+func sourceFor(host netip.Addr) netip.Addr {
+	c, err := net.DialUDP("udp4", nil, net.UDPAddrFromAddrPort(netip.AddrPortFrom(host, 9)))
+	if err != nil {
+		return netip.Addr{}
+	}
+	defer c.Close()
+	return c.LocalAddr().(*net.UDPAddr).AddrPort().Addr().Unmap()
+}
+
+// wholeHostRoutes is the plan for a system that cannot tell one port from another.
+func wholeHostRoutes(plan Plan) []netip.Prefix {
+	var b netipx.IPSetBuilder
+	for _, p := range plan.Fenced {
+		b.AddPrefix(p)
+	}
+	for _, local := range plan.Proved {
+		b.RemovePrefix(local.Prefix)
+	}
+	for _, o := range slices.Concat(plan.Uplink, plan.Daemon) {
+		b.Remove(o.Host)
+	}
+	set, _ := b.IPSet() // it leaves out a host that is zero
+	return set.Prefixes()
+}
+
+// apply returns nil only if every route of the plan is in force. Each call tries again those that are not.
+func (in *installer) apply(plan Plan) (err error) {
+	address, wanted := plan.Address, wholeHostRoutes(plan)
+	if plan.Off {
+		address, wanted = netip.Addr{}, nil
+	}
+	if address != in.address {
+		if err := in.setAddress(in.address, address); err != nil {
+			return err
+		}
+		in.address = address
+	}
+	for _, prefix := range in.routes {
+		if !slices.Contains(wanted, prefix) {
+			_ = in.route("delete", prefix) // one that stays leads to the gate, which refuses
+		}
+	}
+	in.routes = wanted
+	for _, prefix := range wanted {
+		if in.holds(prefix) {
+			continue
+		}
+		if failed := in.route("add", prefix); failed != nil {
+			err = fmt.Errorf("the route to %s: %w", prefix, failed)
+		} else if !in.holds(prefix) {
+			err = fmt.Errorf("the route to %s was added, but packets would still leave another way", prefix)
+		}
+	}
+	if err != nil && !slices.ContainsFunc(wanted, in.holds) {
+		in.address = netip.Addr{} // it may be the address that did not take
+	}
+	return err
+}
+
+// holds tries both ends of a prefix, so that a narrower route of ours does not pass for it.
+func (in *installer) holds(prefix netip.Prefix) bool {
+	first, last := prefix.Addr(), netipx.PrefixLastIP(prefix)
+	if prefix.Bits() < 31 {
+		first, last = first.Next(), last.Prev()
+	}
+	return in.source(first) == in.address && in.source(last) == in.address
+}

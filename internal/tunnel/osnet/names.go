@@ -1,0 +1,59 @@
+package osnet
+
+import (
+	"context"
+	"fmt"
+	"net/netip"
+	"sync/atomic"
+	"time"
+)
+
+// A zone is what the system's resolver is told. With no Server it only keeps the suffix from other resolvers.
+type zone struct {
+	Server netip.Addr
+	Suffix string
+	// Spare is a mesh address that nobody has.
+	Spare netip.Addr
+	// generation is the interface's, with which the system forgets.
+	generation int
+}
+
+// names runs the system's tools apart from the guards, which must never wait for them.
+type names struct {
+	link    string
+	warn    func([]string)
+	wanted  atomic.Pointer[zone]
+	changed signal
+	applied zone
+}
+
+func newNames(link string, warn func([]string)) *names {
+	n := &names{link: link, warn: warn, changed: make(signal, 1)}
+	n.wanted.Store(&zone{})
+	return n
+}
+
+func (n *names) follow(p Plan, generation int) {
+	z := zone{p.Resolver, p.Suffix, p.Spare, generation}
+	if *n.wanted.Swap(&z) != z {
+		n.changed.send()
+	}
+}
+
+// keep tries again after a failure, since the system's resolver may start later than the daemon.
+func (n *names) keep(ctx context.Context) {
+	var err error
+	repeat(ctx, n.changed, surveyEvery, func() time.Duration {
+		z := *n.wanted.Load()
+		if z.Suffix == "" || err == nil && z == n.applied && n.intact() {
+			return surveyEvery
+		}
+		var warnings []string
+		if err = n.set(z); err != nil && z.Server.IsValid() {
+			warnings = []string{fmt.Sprintf("mesh names are not set up (%v): have this machine's resolver send %s to %s", err, z.Suffix, z.Server)}
+		}
+		n.applied = z
+		n.warn(warnings)
+		return surveyEvery
+	})
+}

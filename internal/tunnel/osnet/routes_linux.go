@@ -1,0 +1,112 @@
+package osnet
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"slices"
+
+	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// ours marks every route and rule that we add.
+	ours = 113
+	// insideTable serves whatever comes from the mesh address, so that a connection
+	// stays in the tunnel when its subnet is proved to be local.
+	insideTable = 113
+	// fenceTable leads each fenced prefix into the tunnel. Under that route lies
+	// an unreachable one, which outlives the interface.
+	fenceTable = 115
+	// provedTable leads each proved subnet to its link.
+	provedTable = 116
+
+	tunnelMetric, backstopMetric = 1, 2
+)
+
+// A routeID is what tells two routes of ours apart.
+type routeID struct {
+	prefix                    netip.Prefix
+	table, metric, link, kind int
+	source                    string
+}
+
+func identify(r *netlink.Route) routeID {
+	return routeID{prefixOf(r.Dst), r.Table, r.Priority, r.LinkIndex, r.Type, r.Src.String()}
+}
+
+// wantedRoutes lists each route before its backstop. They have the widest scope, which the
+// kernel skips when it checks a next hop, so DHCP can still set a router that is fenced.
+func wantedRoutes(plan Plan, tunnel int) (wanted []netlink.Route) {
+	want := func(prefix netip.Prefix, table, metric, link int, source netip.Addr) {
+		r := netlink.Route{Dst: ipNet(prefix), Table: table, Priority: metric, Protocol: ours, Type: unix.RTN_UNICAST, LinkIndex: link, Src: source.AsSlice()}
+		if link == 0 {
+			r.Type = unix.RTN_UNREACHABLE
+		}
+		wanted = append(wanted, r)
+	}
+	for _, local := range plan.Proved {
+		want(local.Prefix, provedTable, local.Link.Index, local.Link.Index, local.Own)
+	}
+	source := plan.Address
+	if plan.Off {
+		source = netip.Addr{}
+	} else if tunnel != 0 {
+		want(everywhere, insideTable, tunnelMetric, tunnel, source)
+	}
+	for _, prefix := range plan.Fenced {
+		if tunnel != 0 {
+			want(prefix, fenceTable, tunnelMetric, tunnel, source)
+		}
+		want(prefix, fenceTable, backstopMetric, 0, netip.Addr{})
+	}
+	return wanted
+}
+
+// setRoutes closes what was open, adds, and only then removes, so that no address is unfenced in between.
+func setRoutes(plan Plan, tunnel int) error {
+	held, err := allRoutes()
+	if err != nil {
+		return err
+	}
+	wanted, missing := wantedRoutes(plan, tunnel), map[routeID]bool{}
+	for _, r := range wanted {
+		missing[identify(&r)] = true
+	}
+	var open, stale []netlink.Route
+	for _, r := range held {
+		switch id := identify(&r); {
+		case r.Protocol == ours && missing[id]:
+			delete(missing, id)
+		case r.Table == provedTable && r.Protocol == ours:
+			open = append(open, r)
+		case r.Protocol == ours:
+			stale = append(stale, r)
+		}
+	}
+	err = deleteRoutes(open)
+	for _, r := range wanted {
+		if !missing[identify(&r)] {
+			continue
+		}
+		if failed := netlink.RouteReplace(&r); failed != nil {
+			err = fmt.Errorf("route %s: %w", r.Dst, failed)
+		}
+		stale = slices.DeleteFunc(stale, func(old netlink.Route) bool {
+			return old.Table == r.Table && old.Priority == r.Priority && prefixOf(old.Dst) == prefixOf(r.Dst)
+		})
+	}
+	slices.Reverse(stale)
+	return errors.Join(err, deleteRoutes(stale))
+}
+
+func deleteRoutes(routes []netlink.Route) (err error) {
+	for _, r := range routes {
+		r.Flags = 0
+		if failed := netlink.RouteDel(&r); failed != nil && !errors.Is(failed, unix.ESRCH) {
+			err = fmt.Errorf("remove route %s: %w", r.Dst, failed)
+		}
+	}
+	return err
+}
