@@ -52,6 +52,7 @@ func TestCatchUpWhenEveryKeyAndPeerHasChanged(t *testing.T) {
 		successor := fmt.Sprint("admin", i+9)
 		l.Run(desk, "keygen", l.KeyFile(successor), "--name", successor, "--no-passphrase")
 		enact(l, desk, adminRange(i, i+8), "admin", "add", l.KeyFile(successor)+".pub", "--replace", fmt.Sprint("admin", i))
+		enact(l, desk, adminRange(i+1, i+8), "set", "quorum", "default") // which seats the successor
 	}
 	enact(l, desk, adminRange(10, 18), "voucher", "add", "clinic1-1", "clinic2-1", "clinic3-1", "clinic4-1",
 		"--replace", "clinic1-gateway,clinic2-gateway,clinic3-gateway,clinic4-gateway")

@@ -64,8 +64,7 @@ func TestEveryAdminIsReplaced(t *testing.T) {
 	genesis := c.load("clinic1-1")
 	admins := []int{1, 2, 3, 4, 5, 6, 7, 8, 9}
 	for old := 1; old <= 9; old++ {
-		k := c.Status("clinic1-1").Thresholds.K
-		c.change(admins[9-k:], "clinic1-1", "admin", "add", c.newAdmin(old+10), "--replace", fmt.Sprint("admin", old))
+		c.replace(admins[4:], "clinic1-1", old, old+10)
 		admins = append(admins[1:], old+10)
 	}
 

@@ -29,7 +29,7 @@ var nextRelease = map[string][]string{
 	"roster/format.go": {"const LatestFormat = 2", "const LatestFormat = 3"},
 	"roster/apply.go": {"d.changeFormat(c.Format))", `d.changeFormat(c.Format))
 		if len(c.Add) > 0 && len(parent.Admins) > 0 {
-			d.authority.LaterFormat = 3
+			d.settings.Format = 3
 		}`},
 	"chain/entry.go": {"type Body struct {", "type Body struct {\nLater uint64 `cbor:\"23,keyasint,omitzero\"`"},
 	"chain/node.go": {

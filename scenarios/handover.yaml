@@ -24,7 +24,7 @@ steps:
   - {at: 7s, do: change, args: [edit, --tag, archive], on: clinic5-1}
   - {at: 9s, do: change, args: [rules, add, clinic5, "device:clinic5-2 -> tag:archive any", "network:clinic6 -> tag:archive udp/7"]}
   - {at: 12s, do: remove, on: clinic4-gateway, stolen: true}
-  - {at: 14s, do: change, args: [set, quorum, default]}
+  - {at: 14s, do: change, args: [set, quorum, "5"]}
   - {at: 17s, do: change, args: [rules, clear, clinic5]}
   - {at: 33s, do: partition, on: remote, for: 18s}
   - {at: 34s, do: steal, on: remote-4}

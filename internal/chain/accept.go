@@ -141,6 +141,7 @@ func (l *Ledger) moveHead(n *Node, seal *Certificate, encoded ...roster.Part) {
 		l.unreadable = 0
 	}
 	l.stage.trim(n.Header.Position)
+	l.reviewWords()
 	l.review()
 	l.reviewOrders()
 	l.dropProofs()

@@ -79,6 +79,9 @@ func (o Order) checkShape() error {
 	if !counted || len(o.Keys) == 0 || !ascending(o.Keys) {
 		return fmt.Errorf("%w: a removal order holds keys, in order, and 1 to %d signatures", wire.ErrMalformed, maxOrderSigs)
 	}
+	if len(o.Keys) > MaxOrderList {
+		return fmt.Errorf("%w: a removal order names at most %d keys, so that it fits a message", wire.ErrOversized, MaxOrderList)
+	}
 	return nil
 }
 
@@ -86,9 +89,7 @@ func (o Order) checkShape() error {
 // if those orders were lost with the power, or the admins have changed since.
 func (l *Ledger) Bar(keys []wire.Key) News {
 	l.bar(keys)
-	news := l.news
-	l.news = News{}
-	return news
+	return l.takeNews()
 }
 
 // RememberOrders returns a scope that does not check again a signature on a removal order which it

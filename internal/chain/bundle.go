@@ -11,6 +11,9 @@ import (
 // A Bundle is any set of signed objects from one log. It is trusted for nothing,
 // so it may travel by any path.
 type Bundle struct {
+	// Withdrawals come first, so that they are heard before the signatures that they take back.
+	Withdrawals []Withdrawal `cbor:"0,keyasint,omitempty"`
+
 	Log        wire.Hash   `cbor:"1,keyasint,omitzero"`
 	Checkpoint *Checkpoint `cbor:"2,keyasint,omitzero"`
 	// Records holds parents before their children.
@@ -32,7 +35,7 @@ type Bundle struct {
 // Empty reports whether the bundle holds no object for a ledger.
 func (b Bundle) Empty() bool {
 	return b.Checkpoint == nil && b.Trail == nil &&
-		len(b.Records)+len(b.Votes)+len(b.Seals)+len(b.Locks)+len(b.Orders)+len(b.Proofs)+len(b.Past) == 0
+		len(b.Withdrawals)+len(b.Records)+len(b.Votes)+len(b.Seals)+len(b.Locks)+len(b.Orders)+len(b.Proofs)+len(b.Past) == 0
 }
 
 // An encoded bundle starts with these bytes, a version byte and a 32-bit length.

@@ -35,6 +35,11 @@ func (l *Ledger) addRecord(r *Record) error {
 	if err != nil {
 		return err
 	}
+	if len(fresh) > 0 && r.Seal == nil {
+		if fresh = l.keepVotes(n, r.Votes, fresh); len(fresh) == 0 {
+			return fmt.Errorf("%w: a vote on entry %d was taken back", ErrWithdrawn, h.Position)
+		}
+	}
 	saved := n.Saved || l.saves(n, slices.Concat(n.Votes, fresh))
 	if r.Seal != nil {
 		if !saved && l.parentSaved(n) && !n.Void {
@@ -220,7 +225,8 @@ func (l *Ledger) count(n *Node, votes []Vote) {
 	n.Votes = slices.Concat(n.Votes, votes)
 	slices.SortFunc(n.Votes, func(a, b Vote) int { return a.Admin.Compare(b.Admin) })
 	l.disk.put(nodeKey(n.Hash), wire.Encode(n.Record()))
-	l.tallyVotes(n, votes)
+	l.markWithdrawn(n)
+	l.tallyVotes(n)
 	l.examineHeld(n, votes)
 	// A vote on any entry before a confirmation may be the last that it needs.
 	if !n.Saved && (l.saves(n, n.Votes) || slices.ContainsFunc(l.nodes, func(c *Node) bool { return c.Header.Confirms() })) {
@@ -232,7 +238,7 @@ func (l *Ledger) count(n *Node, votes []Vote) {
 func (l *Ledger) markSaved() {
 	for _, n := range l.nodes {
 		if !n.Saved && l.saves(n, n.Votes) {
-			n.Saved = true
+			n.Saved, n.Withdrawn = true, nil
 			l.bar(n.Removes)
 			l.news.Saved = append(l.news.Saved, n)
 		}

@@ -21,6 +21,7 @@ const (
 	orderPrefix = "co"
 	barPrefix   = "cb"
 	proofPrefix = "ce"
+	wordPrefix  = "cw"
 
 	diskVersion = 1
 )
@@ -36,6 +37,7 @@ func partKey(part int) string          { return numbered("cp", uint64(part)) }
 func indexKey(id wire.Hash) string     { return "ci" + string(id[:]) }
 func nodeKey(hash wire.Hash) string    { return nodePrefix + string(hash[:]) }
 func orderKey(id wire.Hash) string     { return orderPrefix + string(id[:]) }
+func wordKey(id wire.Hash) string      { return wordPrefix + string(id[:]) }
 func barKey(key wire.Key) string       { return barPrefix + string(key[:]) }
 func proofKey(admin wire.Key) string   { return proofPrefix + string(admin[:]) }
 
@@ -166,7 +168,7 @@ func (l *Ledger) part(i int) roster.Part {
 func Open(c Config) (*Ledger, error) {
 	l := &Ledger{
 		scope: c.Scope, pin: c.Pin, self: c.Self, disk: disk{store: c.Disk},
-		byHash: map[wire.Hash]*Node{}, book: newOrderBook(), proofs: map[wire.Key]*Proof{},
+		byHash: map[wire.Hash]*Node{}, book: newOrderBook(), words: newWordBook(), proofs: map[wire.Key]*Proof{},
 	}
 	switch stored := l.disk.get(stateKey); {
 	case stored == nil && (l.disk.get(stepKey(0)) != nil):
@@ -235,6 +237,9 @@ func (l *Ledger) openPending() error {
 	for _, o := range readAll[Order](&l.disk, orderPrefix) {
 		l.file(RemovalID(o.Keys), o)
 	}
+	for _, w := range readAll[Withdrawal](&l.disk, wordPrefix) {
+		l.fileWord(&word{w, w.ID()})
+	}
 	for _, p := range readAll[Proof](&l.disk, proofPrefix) {
 		l.proofs[p.Admin] = &p
 	}
@@ -262,5 +267,6 @@ func (l *Ledger) openPending() error {
 	}
 	l.markSaved()
 	l.enforce(sortedKeys(l.book.naming))
+	l.markWithdrawn(l.nodes...)
 	return nil
 }

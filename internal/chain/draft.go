@@ -24,8 +24,10 @@ type Proposal struct {
 	Omit []wire.Hash
 	// Changes follow those carried.
 	Changes []roster.Change
-	// Handover names the unlogged removals. It is used only if the admins change.
+	// Handover names the unlogged removals, and Signed holds the signatures on them.
+	// They are used only if the admins change.
 	Handover []wire.Key
+	Signed   []Order
 	// Proofs makes an opener a thaw.
 	Proofs []Proof
 	// Reseat makes an opener a motion, and any other entry its parent's confirmation.
@@ -58,7 +60,7 @@ func (l *Ledger) Draft(p Proposal) (Entry, error) {
 	slices.SortStableFunc(body.Proofs, func(a, b Proof) int { return a.Admin.Compare(b.Admin) })
 	n := parent.Extend(h, body)
 	if n.admins != parent.admins && len(p.Handover) > 0 {
-		body.Handover = sortedSet(p.Handover)
+		body.Handover, body.Signed = sortedSet(p.Handover), retirees(n, p.Signed)
 		n = parent.Extend(h, body)
 	}
 	if err := n.Header.checkShape(); err != nil {

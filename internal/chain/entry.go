@@ -143,14 +143,16 @@ type Entry struct {
 // A Body holds what an entry does.
 type Body struct {
 	Changes []roster.Change `cbor:"1,keyasint,omitempty"`
-	// Handover names the unlogged removals for which the outgoing admins'
-	// signatures stay valid after this entry changes the admins.
+	// Handover names the unlogged removals that the outgoing admins may have
+	// completed, in an entry that changes the admins.
 	Handover []wire.Key `cbor:"2,keyasint,omitempty"`
 	// Proofs is the evidence that a thaw answers, in the order of Header.Convicts.
 	Proofs []Proof `cbor:"3,keyasint,omitempty"`
 	// Notes records which parts of the changes did not take effect as written, so that
 	// the history can say so without the roster of the time. Format 1 has none.
 	Notes []roster.Note `cbor:"8,keyasint,omitempty"`
+	// Signed shows which of those removals the admins who retire have signed. It needs format 2.
+	Signed []Order `cbor:"4,keyasint,omitempty"`
 }
 
 func hashBody(body []byte) wire.Hash { return wire.Digest("body/1", body) }

@@ -50,6 +50,7 @@ type Ledger struct {
 	byHash map[wire.Hash]*Node
 	lock   *Certificate
 	book   orderBook
+	words  wordBook
 	proofs map[wire.Key]*Proof
 
 	stage      stage
@@ -66,6 +67,10 @@ type News struct {
 	Urgent    Bundle
 	Barred    []wire.Key
 	Convicted []wire.Key
+	// Overruled holds the removals that turn out to have been completed in spite of withdrawals.
+	Overruled []Overruling
+	// Uncounted means that some signatures in earlier news may no longer count, and must not be passed on with these.
+	Uncounted bool
 	// Saved and Accepted hold parents before their children.
 	Saved, Accepted []*Node
 	// Jumped means that Accepted has a checkpoint in it, which skipped entries.
@@ -98,6 +103,7 @@ func (l *Ledger) Clone() *Ledger {
 	c := *l
 	c.disk.pending = maps.Clone(l.disk.pending)
 	c.book, c.proofs, c.stage = l.book.clone(), maps.Clone(l.proofs), stage{}
+	c.words = wordBook{maps.Clone(l.words.byID), maps.Clone(l.words.last)}
 	c.nodes, c.byHash = nil, make(map[wire.Hash]*Node, len(l.nodes))
 	for _, n := range l.nodes {
 		c.nodes = append(c.nodes, new(*n))
@@ -129,6 +135,9 @@ func (l *Ledger) AddWithin(b Bundle, budget Budget) (News, error) {
 	if b.Checkpoint != nil {
 		v.note(l.addCheckpoint(b.Checkpoint))
 	}
+	if !l.Empty() {
+		each(v, b.unwrapped(), l.addWithdrawal)
+	}
 	for i := range b.Records {
 		if !v.hopeless() {
 			v.note(l.addRecord(&b.Records[i]))
@@ -139,15 +148,29 @@ func (l *Ledger) AddWithin(b Bundle, budget Budget) (News, error) {
 	} else if b.Checkpoint == nil && len(b.Records) == 0 && !b.Empty() {
 		v.note(errNoLog)
 	}
-	news := l.news
-	l.news, news.Wasted = News{}, v.wasted
+	news := l.takeNews()
+	news.Wasted = v.wasted
 	v.taken = v.taken || len(news.Convicted) > 0
 	return news, cmp.Or(l.disk.err, v.err())
+}
+
+// takeNews ends a call that may have changed the ledger.
+func (l *Ledger) takeNews() News {
+	if len(l.news.Barred)+len(l.news.Saved)+len(l.news.Accepted) > 0 {
+		l.markWithdrawn(l.nodes...)
+		l.noteOverruled(l.news.Barred)
+	}
+	news := l.news
+	l.news = News{}
+	return news
 }
 
 var errNoLog = fmt.Errorf("%w: this device has yet to fetch the log", ErrMissing)
 
 func (l *Ledger) addRest(b *Bundle, v *verdict) {
+	if l.addComplete(b.Orders) {
+		v.note(nil)
+	}
 	each(v, b.Orders, l.addOrder)
 	if b.Trail != nil {
 		v.note(l.addTrail(b.Trail))
@@ -242,7 +265,7 @@ func (l *Ledger) path(n *Node) (path []*Node) {
 	return path
 }
 
-// Pending returns everything that waits: entries with their votes, orders and proofs.
+// Pending returns everything that waits: entries with their votes, orders, proofs and withdrawals.
 func (l *Ledger) Pending() Bundle {
 	b := l.bundle()
 	for _, n := range l.nodes {
@@ -250,6 +273,6 @@ func (l *Ledger) Pending() Bundle {
 			b.Records = append(b.Records, n.Record())
 		}
 	}
-	b.Orders, b.Proofs = l.Orders(), l.Proofs()
+	b.Orders, b.Proofs, b.Withdrawals = l.Orders(), l.Proofs(), l.Withdrawals()
 	return b
 }

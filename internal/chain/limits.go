@@ -15,7 +15,9 @@ const (
 	// spareOpeners may exceed that quota, so that a full queue can still be superseded.
 	spareOpeners = 64
 
-	// MaxOrders and MaxOrderKeys bound one admin's signatures on incomplete removal orders.
+	// MaxOrderList lets an order fit a 4 MiB message. No entry can remove more keys.
+	MaxOrderList = 110_000
+	// MaxOrders and MaxOrderKeys bound one admin's signatures on incomplete removal orders, and its withdrawals.
 	MaxOrders    = 4096
 	MaxOrderKeys = 400_000
 

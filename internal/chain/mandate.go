@@ -13,7 +13,10 @@ import (
 type Mandate struct {
 	Authority *roster.Authority `cbor:"1,keyasint"`
 	Pardons   []Pardon          `cbor:"2,keyasint,omitempty"`
-	Handovers []Handover        `cbor:"3,keyasint,omitempty"`
+	// Handovers belongs to format 1, in which retired admins go on signing against the keys named.
+	Handovers []Handover `cbor:"3,keyasint,omitempty"`
+	// Outgoing takes its place in format 2. A retired admin is in it only for what it signed in office.
+	Outgoing []Handover `cbor:"4,keyasint,omitempty"`
 }
 
 // A Pardon covers every proof against an admin whose votes lie below a thaw's slot.
@@ -21,14 +24,6 @@ type Pardon struct {
 	_     struct{} `cbor:",toarray"`
 	Admin wire.Key
 	Below Slot
-}
-
-// A Handover keeps outgoing admins' signatures valid on the removal of some keys.
-type Handover struct {
-	_      struct{} `cbor:",toarray"`
-	Keys   []wire.Key
-	Admins []wire.Key
-	K      int
 }
 
 func (m *Mandate) hash() wire.Hash { return wire.Digest("mandate/1", m) }
@@ -40,36 +35,27 @@ func (m *Mandate) vouchers(id wire.Hash) VoucherSet {
 }
 
 // next returns the mandate after an entry: m itself, unless it is an authority entry.
-func (m *Mandate) next(h *Header, a *roster.Authority, handover []wire.Key) *Mandate {
+func (m *Mandate) next(h, parent *Header, a *roster.Authority, body *Body) *Mandate {
 	old := m.Authority
-	if !h.Reseat && len(h.Convicts) == 0 && a.SameAdmins(old) && a.SameVouchers(old) &&
-		a.WantK == old.WantK && a.WantM == old.WantM && a.Lease == old.Lease && a.Format() == old.Format() {
+	sameNumbers := a.WantK == old.WantK && a.WantM == old.WantM && a.Lease == old.Lease
+	ordinary := !h.Reseat && len(h.Convicts) == 0 && h.Format == parent.Format
+	if ordinary && sameNumbers && a.SameAdmins(old) && a.SameVouchers(old) {
 		return m
 	}
-	next := &Mandate{Authority: a, Handovers: m.Handovers}
+	next := &Mandate{Authority: a, Outgoing: m.Outgoing}
 	next.Pardons = slices.DeleteFunc(slices.Clone(m.Pardons), func(p Pardon) bool { return has(h.Convicts, p.Admin) })
 	for _, admin := range h.Convicts {
 		next.Pardons = append(next.Pardons, Pardon{Admin: admin, Below: h.Slot})
 	}
-	if !a.SameAdmins(old) {
-		next.Handovers = m.handOver(handover)
+	switch same := a.SameAdmins(old); {
+	case h.Format == 1 && same:
+		next.Handovers = m.Handovers
+	case h.Format == 1:
+		next.Handovers = m.handOver(m.Handovers, body.Handover)
+	case !same:
+		next.Outgoing = m.narrow(m.handOver(m.Outgoing, body.Handover), a, body.Signed)
 	}
 	return next
-}
-
-// handOver keeps earlier admins' standing only for the keys that are named again.
-func (m *Mandate) handOver(named []wire.Key) (kept []Handover) {
-	outgoing := Handover{Keys: named, K: m.Authority.K}
-	for _, admin := range m.Authority.Admins {
-		outgoing.Admins = append(outgoing.Admins, admin.Key)
-	}
-	for _, h := range append(slices.Clone(m.Handovers), outgoing) {
-		h.Keys = slices.DeleteFunc(slices.Clone(h.Keys), func(key wire.Key) bool { return !has(named, key) })
-		if len(h.Keys) > 0 {
-			kept = append(kept, h)
-		}
-	}
-	return kept
 }
 
 // pardons reports whether a thaw has dealt with a proof.
@@ -79,16 +65,42 @@ func (m *Mandate) pardons(p *Proof) bool {
 	})
 }
 
-// mayRemove reports whether an admin's signature counts towards removing a key.
-func (m *Mandate) mayRemove(admin, key wire.Key) bool {
-	return m.isAdmin(admin) ||
-		slices.ContainsFunc(m.Handovers, func(h Handover) bool { return has(h.Admins, admin) && has(h.Keys, key) })
+// adds reports whether a device adds an admin's signature against a key to the others that it holds.
+func (m *Mandate) adds(admin, key wire.Key) bool {
+	return m.isAdmin(admin) || handsOver(m.Handovers, admin, key)
 }
 
-// removes reports whether distinct signers, all of whom mayRemove key, are a quorum.
+// mayRemove reports whether an admin's signature can be part of a complete order against a key.
+func (m *Mandate) mayRemove(admin, key wire.Key) bool {
+	return m.adds(admin, key) || handsOver(m.Outgoing, admin, key)
+}
+
+// Signers returns every admin whose signature can be part of some complete order, in order.
+func (m *Mandate) Signers() (admins []wire.Key) {
+	for _, admin := range m.Authority.Admins {
+		admins = append(admins, admin.Key)
+	}
+	for _, h := range slices.Concat(m.Handovers, m.Outgoing) {
+		admins = append(admins, h.Admins...)
+	}
+	return sortedSet(admins)
+}
+
+// removes reports whether distinct signers are a quorum against a key. Retired admins alone never are.
 func (m *Mandate) removes(signers []wire.Key, key wire.Key) bool {
-	return len(signers) >= m.Authority.K || slices.ContainsFunc(m.Handovers, func(h Handover) bool {
-		outgoing := slices.DeleteFunc(slices.Clone(signers), func(s wire.Key) bool { return !has(h.Admins, s) })
-		return len(outgoing) >= h.K && has(h.Keys, key)
-	})
+	quorum := func(h Handover) bool {
+		return has(h.Keys, key) && countFunc(signers, func(s wire.Key) bool { return has(h.Admins, s) }) >= h.K
+	}
+	enough := countFunc(signers, func(s wire.Key) bool { return m.adds(s, key) }) >= m.Authority.K ||
+		slices.ContainsFunc(m.Handovers, quorum) || slices.ContainsFunc(m.Outgoing, quorum)
+	return enough && slices.ContainsFunc(signers, m.isAdmin)
+}
+
+func countFunc[T any](xs []T, match func(T) bool) (n int) {
+	for _, x := range xs {
+		if match(x) {
+			n++
+		}
+	}
+	return n
 }

@@ -20,6 +20,8 @@ type Node struct {
 	Removes []wire.Key
 	// Votes is in order of admin key.
 	Votes []Vote
+	// Withdrawn holds those of the voters who have taken their votes back, in order.
+	Withdrawn []wire.Key
 	// Saved means that the entry has its quorum, and that its parent is saved or is a
 	// carried motion which it confirms.
 	Saved bool
@@ -58,6 +60,9 @@ func (n *Node) Shortfall(change wire.Hash) int {
 
 // Mandate returns what judges the entries after n, which must have a Roster.
 func (n *Node) Mandate() *Mandate { return n.mandate }
+
+// AdminsEntry names the entry that installed the admins after n, which must have a Roster.
+func (n *Node) AdminsEntry() Ref { return n.admins }
 
 // Vouchers returns the set that seals the entries after n, which must have a Roster.
 func (n *Node) Vouchers() VoucherSet { return n.mandate.vouchers(n.authority.Hash) }
@@ -120,7 +125,7 @@ func (n *Node) follow(parent *Node, body Body) {
 	}
 	h.Format, h.Members = n.Roster.Format(), n.Roster.Root()
 	n.judges = parent.mandate
-	n.mandate = parent.mandate.next(h, n.Roster.Authority(), body.Handover)
+	n.mandate = parent.mandate.next(h, &parent.Header, n.Roster.Authority(), &body)
 	h.Installs = wire.Hash{}
 	if n.mandate != parent.mandate {
 		h.Installs = n.mandate.hash()
@@ -164,8 +169,8 @@ func (n *Node) check(scope wire.Scope, e Entry) (*Node, error) {
 	if err := checkReseat(&child.Header, &n.Header); err != nil {
 		return nil, err
 	}
-	if !ascending(body.Handover) {
-		return nil, fmt.Errorf("%w: entry %d names removals out of order", wire.ErrMalformed, e.Header.Position)
+	if err := checkHandover(scope, &child.Header, &body); err != nil {
+		return nil, err
 	}
 	for i := range body.Proofs {
 		p := &body.Proofs[i]

@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -61,7 +62,8 @@ func verifyOrder(scope wire.Scope, id wire.Hash, sigs []Signature) error {
 	return nil
 }
 
-func (o Order) signedBy(admin wire.Key) bool {
+// SignedBy reports whether the order holds an admin's signature.
+func (o Order) SignedBy(admin wire.Key) bool {
 	return slices.ContainsFunc(o.Sigs, func(s Signature) bool { return s.Admin == admin })
 }
 
@@ -147,7 +149,7 @@ func (l *Ledger) signers(key wire.Key, extra []Signature) (admins []wire.Key) {
 	return sortedSet(admins)
 }
 
-// counts reports whether an admin's signature counts against any unlogged one of some keys.
+// counts reports whether an admin's signature can be part of an order against any unlogged one of some keys.
 func (l *Ledger) counts(admin wire.Key, keys []wire.Key) bool {
 	return slices.ContainsFunc(keys, func(key wire.Key) bool { return l.head.mandate.mayRemove(admin, key) && !l.logged(key) })
 }
@@ -163,16 +165,17 @@ func (l *Ledger) addOrder(o Order) error {
 	}
 	id := RemovalID(o.Keys)
 	held, refusal := l.book.orders[id], error(wire.ErrReplayed)
+	unsettled := slices.ContainsFunc(o.Keys, func(key wire.Key) bool { return !has(l.book.unlogged, key) && !l.logged(key) })
 	var fresh []Signature
 	for i, s := range o.Sigs {
 		switch {
-		case Order{Sigs: o.Sigs[:i]}.signedBy(s.Admin):
+		case Order{Sigs: o.Sigs[:i]}.SignedBy(s.Admin):
 			return fmt.Errorf("%w: %s is counted twice on a removal order", wire.ErrDuplicateSigner, s.Admin.Short())
-		case held.signedBy(s.Admin):
-		case !l.counts(s.Admin, o.Keys): // the others may be a quorum without a retired admin
-			refusal = fmt.Errorf("%w: %s cannot sign a removal order", ErrNotAdmin, s.Admin.Short())
-		default:
+		case held.SignedBy(s.Admin):
+		case l.standing(s.Admin, o.Keys) == nil:
 			fresh = append(fresh, s)
+		case unsettled: // the others may be a quorum without this one
+			refusal = l.standing(s.Admin, o.Keys)
 		}
 	}
 	if len(fresh) == 0 {
@@ -188,15 +191,22 @@ func (l *Ledger) addOrder(o Order) error {
 	return nil
 }
 
-// tallyVotes counts the order signatures that came with verified votes.
-func (l *Ledger) tallyVotes(n *Node, votes []Vote) {
-	var sigs []Signature
-	for _, v := range votes {
-		if v.Order != nil && !l.book.orders[n.Header.Removes].signedBy(v.Admin) && l.counts(v.Admin, n.Removes) {
-			sigs = append(sigs, Signature{Admin: v.Admin, Sig: *v.Order})
+// tallyVotes counts the order signatures that came with the votes on some entries.
+func (l *Ledger) tallyVotes(nodes ...*Node) {
+	for _, n := range nodes {
+		if len(n.Removes) == 0 {
+			continue
 		}
+		o := orderIn(n.Removes, n.Votes)
+		if quorate(&n.Header, n.judges, n.Votes) {
+			fresh := l.news.Fresh.Orders // they travel with the votes
+			l.addComplete([]Order{o})
+			l.news.Fresh.Orders = fresh
+		}
+		l.tally(n.Header.Removes, n.Removes, slices.DeleteFunc(o.Sigs, func(s Signature) bool {
+			return l.book.orders[n.Header.Removes].SignedBy(s.Admin) || l.standing(s.Admin, n.Removes) != nil
+		}))
 	}
-	l.tally(n.Header.Removes, n.Removes, sigs)
 }
 
 // tally takes new, verified signatures, and returns those that were within quota.
@@ -210,18 +220,41 @@ func (l *Ledger) tally(id wire.Hash, keys []wire.Key, sigs []Signature) []Signat
 			return nil
 		}
 	}
-	o := Order{Keys: keys, Sigs: slices.Concat(l.book.orders[id].Sigs, sigs)}
-	slices.SortFunc(o.Sigs, func(a, b Signature) int { return a.Admin.Compare(b.Admin) })
-	l.file(id, o)
-	l.disk.put(orderKey(id), wire.Encode(o))
+	l.join(id, Order{Keys: keys, Sigs: sigs})
+	l.shedSignatures(keys) // one that was kept for a barred key may be needed no longer
 	l.enforce(keys)
 	return sigs
+}
+
+// join adds new, verified signatures to those held on the same keys.
+func (l *Ledger) join(id wire.Hash, o Order) {
+	o.Sigs = slices.Concat(l.book.orders[id].Sigs, o.Sigs)
+	slices.SortFunc(o.Sigs, func(a, b Signature) int { return a.Admin.Compare(b.Admin) })
+	l.store(id, o)
+}
+
+// store files an order and writes it down, or forgets it if it has no signature left.
+func (l *Ledger) store(id wire.Hash, o Order) {
+	if len(o.Sigs) > 0 {
+		l.file(id, o)
+		l.disk.put(orderKey(id), wire.Encode(o))
+		return
+	}
+	for _, key := range o.Keys {
+		if ids := slices.DeleteFunc(slices.Clone(l.book.naming[key]), func(other wire.Hash) bool { return other == id }); len(ids) > 0 {
+			l.book.naming[key] = ids
+		} else {
+			delete(l.book.naming, key)
+		}
+	}
+	delete(l.book.orders, id)
+	l.disk.delete(orderKey(id))
 }
 
 func (l *Ledger) overQuota(admin wire.Key, keys int) bool {
 	orders := 1
 	for _, o := range l.book.orders {
-		if o.signedBy(admin) {
+		if o.SignedBy(admin) {
 			orders, keys = orders+1, keys+len(o.Keys)
 		}
 	}
@@ -253,12 +286,15 @@ func (l *Ledger) enforce(keys []wire.Key) {
 	l.bar(keys)
 }
 
-// OrdersFor returns few held orders that together show what is signed against some keys.
+// OrdersFor returns few and short held orders that together show what is signed against some keys.
 func (l *Ledger) OrdersFor(keys ...wire.Key) (orders []Order) {
 	chosen := map[wire.Hash]struct{}{}
 	for _, key := range keys {
 		ids := slices.Clone(l.book.naming[key])
-		slices.SortStableFunc(ids, func(a, b wire.Hash) int { return len(l.book.orders[b].Sigs) - len(l.book.orders[a].Sigs) })
+		slices.SortStableFunc(ids, func(a, b wire.Hash) int {
+			x, y := l.book.orders[a], l.book.orders[b]
+			return cmp.Or(cmp.Compare(len(x.Keys)*len(y.Sigs), len(y.Keys)*len(x.Sigs)), a.Compare(b))
+		})
 		var signers []wire.Key
 		for _, id := range ids {
 			for _, s := range l.book.orders[id].Sigs {
@@ -304,17 +340,14 @@ func (l *Ledger) reviewOrders() {
 	for _, id := range sortedKeys(old.orders) {
 		o := old.orders[id]
 		o.Sigs = slices.DeleteFunc(slices.Clone(o.Sigs), func(s Signature) bool { return !l.counts(s.Admin, o.Keys) })
-		if len(o.Sigs) == 0 {
-			l.disk.delete(orderKey(id))
-			continue
-		}
-		if l.file(id, o); len(o.Sigs) < len(old.orders[id].Sigs) {
-			l.disk.put(orderKey(id), wire.Encode(o))
+		if len(o.Sigs) < len(old.orders[id].Sigs) {
+			l.store(id, o)
+		} else {
+			l.file(id, o)
 		}
 	}
+	l.shedSignatures(sortedKeys(l.book.naming))
 	// Votes by incoming admins start to count, and a lower quorum may complete an order.
-	for _, n := range l.nodes {
-		l.tallyVotes(n, n.Votes)
-	}
 	l.enforce(sortedKeys(l.book.naming))
+	l.tallyVotes(l.nodes...)
 }

@@ -39,8 +39,8 @@ func TestRacingSignaturesAddUpForEachKey(t *testing.T) {
 	}
 }
 
-func TestHandover(t *testing.T) {
-	o := newOrg()
+func TestHandoverInFormat1(t *testing.T) {
+	o := chaintest.New(chaintest.Spec{Admins: 9, Format: 1, Devices: chaintest.Clinics(4, 3)})
 	holder := newDevice(t, o, laptop)
 	named, omitted := o.Order(keys(o, phone), o.Admins[:5]...), o.Order(keys(o, tablet), o.Admins[:5]...)
 	holder.take(orders(omitted))

@@ -140,12 +140,17 @@ func (l *Ledger) steps(from uint64) (steps []Step) {
 // checkpoint returns the next piece of a checkpoint at the head, or nil if the
 // ledger cannot show that it extends the asker's.
 func (l *Ledger) checkpoint(w Want, budget int) *Checkpoint {
-	top, fresh := l.head.Header.Position, w.Head == Ref{}
+	top, fresh, inPieces := l.head.Header.Position, w.Head == Ref{}, budget != unlimited
 	if !fresh && w.Head.Position < l.state.HashesFrom {
 		return nil
 	}
 	c := &Checkpoint{Steps: l.steps(w.Steps)}
+	switched := l.switchIn(c.Steps)
 	for i := range c.Steps {
+		if i == switched && inPieces {
+			c.Steps = c.Steps[:i+1]
+			return c
+		}
 		if budget -= len(wire.Encode(&c.Steps[i])); budget < 0 && i > 0 && c.Steps[i-1].sealed() {
 			c.Steps = c.Steps[:i]
 			return c
@@ -217,6 +222,9 @@ func (l *Ledger) Export(history bool) Bundle {
 	b := l.Snapshot()
 	if history {
 		b.Past = l.past(Span{To: l.head.Header.Position}, unlimited)
+	}
+	if l.Roster().Format() == 1 {
+		b.wrap()
 	}
 	b.Checkpoint.Trail = l.trail(0, l.head.Header.Position)
 	// A device at an earlier head may hold other parts than an empty one does.

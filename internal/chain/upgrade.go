@@ -2,6 +2,7 @@ package chain
 
 import (
 	"fmt"
+	"slices"
 
 	"qmesh/internal/roster"
 	"qmesh/internal/wire"
@@ -32,4 +33,35 @@ func (l *Ledger) orderDepth(lacks uint64) uint64 {
 		}
 	}
 	return near
+}
+
+// switchIn finds the first of some steps that switches the format, or returns -1. A piece
+// of a checkpoint ends there, so that a device which can decode nothing later learns that it needs an upgrade.
+func (l *Ledger) switchIn(steps []Step) int {
+	if len(steps) == 0 {
+		return -1
+	}
+	before, _ := l.step(steps[0].Header.Authority.Position)
+	return slices.IndexFunc(steps, func(s Step) bool { return s.Header.Format > before.Header.Format && s.sealed() })
+}
+
+// wrap hides each withdrawal in a lock of no voucher set. A release that reads
+// only format 1 passes over such a lock, and would refuse a file with a field that it lacks.
+func (b *Bundle) wrap() {
+	for _, w := range b.Withdrawals {
+		b.Locks = append(b.Locks, Certificate{Signers: wire.Encode(w)})
+	}
+	b.Withdrawals = nil
+}
+
+// unwrapped returns the bundle's withdrawals, with any that wrap has hidden.
+func (b *Bundle) unwrapped() []Withdrawal {
+	all := slices.Clip(b.Withdrawals)
+	for _, c := range b.Locks {
+		if c.Ballot == (Ballot{}) {
+			w, _ := wire.Decode[Withdrawal](c.Signers) // an empty one is refused as malformed
+			all = append(all, w)
+		}
+	}
+	return all
 }

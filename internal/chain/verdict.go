@@ -20,7 +20,9 @@ type Budget struct {
 // A verdict gathers the outcomes for the objects of one bundle.
 type verdict struct {
 	taken, replayed bool
-	grave, mild     []error
+	// withdrawn is as routine as a repeat, and so is reported only if nothing was taken.
+	withdrawn   error
+	grave, mild []error
 
 	budget       Budget
 	mark, wasted time.Duration
@@ -53,6 +55,8 @@ func (v *verdict) note(err error) {
 		v.taken = true
 	case reason == wire.ErrReplayed:
 		v.replayed = true
+	case reason == ErrWithdrawn:
+		v.withdrawn = err
 	case Grave(err):
 		v.grave = append(v.grave, err)
 	case reason != ErrMissing && reason != wire.ErrNeedsUpgrade:
@@ -65,7 +69,7 @@ func (v *verdict) note(err error) {
 // Grave reports whether a refusal is of something that no honest party sends. The others come of delay.
 func Grave(refusal error) bool {
 	switch wire.Reason(refusal) {
-	case "", wire.ErrReplayed, wire.ErrOlder, ErrRetired, ErrNotAdmin, ErrQuota, ErrMissing, wire.ErrNeedsUpgrade:
+	case "", wire.ErrReplayed, wire.ErrOlder, ErrRetired, ErrNotAdmin, ErrQuota, ErrWithdrawn, ErrMissing, wire.ErrNeedsUpgrade:
 		return false
 	}
 	return true
@@ -78,6 +82,8 @@ func (v *verdict) err() error {
 	switch {
 	case v.wasted > v.budget.Waste:
 		return errors.Join(append(v.grave, errWasteful)...)
+	case len(v.grave)+len(v.mild) == 0 && v.withdrawn != nil && !v.taken:
+		return v.withdrawn
 	case len(v.grave)+len(v.mild) == 0 && v.replayed && !v.taken:
 		return errReplayed
 	}

@@ -11,6 +11,7 @@ import (
 
 	"qmesh/internal/api"
 	"qmesh/internal/chain"
+	"qmesh/internal/roster"
 	"qmesh/internal/signer"
 	"qmesh/internal/wire"
 )
@@ -136,15 +137,17 @@ func startsID(text string, id wire.Hash) bool {
 // device, and leaves out those that are accepted already.
 func (s *sitting) find(ctx context.Context, ids []string) (items []signer.Item, err error) {
 	failure := s.await(ctx, func() (bool, error) {
-		if items, err = findItems(s.view.Survey().Waiting, ids); !errors.Is(err, errNoSuchChange) {
+		sit := s.view.Survey()
+		known := append(sit.Waiting, sit.Abandoned...)
+		if items, err = findItems(known, ids); !errors.Is(err, errNoSuchChange) {
 			return true, nil
 		}
 		entries, failure := s.svc.Log(ctx, api.LogQuery{Last: true, Limit: chain.Recent})
 		ids = slices.DeleteFunc(ids, func(id string) bool {
-			_, err := findItems(s.view.Survey().Waiting, []string{id})
+			_, err := findItems(known, []string{id})
 			return errors.Is(err, errNoSuchChange) && s.logged(entries, id)
 		})
-		items, err = findItems(s.view.Survey().Waiting, ids)
+		items, err = findItems(known, ids)
 		return err == nil, failure
 	})
 	if failure != nil {
@@ -250,18 +253,34 @@ func (s *sitting) allWaiting() []signer.Item {
 			s.notef("Leaving out %s, which only a convicted admin has signed. Approve it by id if you want it.", item.ID)
 			return true
 		}
+		if keys := item.Change().Remove; item.Order != nil && !item.Order.Complete && slices.ContainsFunc(keys, s.unheardOf) {
+			s.notef("Leaving out %s, which removes a key that no device has. Approve it by id if you want it.", item.ID)
+			return true
+		}
 		return item.Rejected || item.UndoneBy != "" || item.Stage == signer.Saved
 	})
+}
+
+// unheardOf reports whether a key is no device's, and is not about to be.
+func (s *sitting) unheardOf(key wire.Key) bool {
+	adds := func(item signer.Item) bool {
+		return slices.ContainsFunc(item.Change().Add, func(m roster.Member) bool { return m.Key == key })
+	}
+	sit := s.view.Survey()
+	return s.view.Saved().Name(key) == "" && !slices.ContainsFunc(append(sit.Waiting, sit.Abandoned...), adds)
 }
 
 func (a *app) rejectCommand() *cobra.Command {
 	var undo bool
 	cmd := a.signing(&cobra.Command{
 		Use:   "reject ID...",
-		Short: "Withhold your approval of a change",
-		Long: `Withhold your approval of a change, now and from "approve --all". Changes that
-you approved and that were queued behind it are proposed again without it. A
-signature that you have already given still counts.
+		Short: "Take back or withhold your approval of a change",
+		Long: `Sign that you are against a change. No device that hears of it counts your
+signature again, and "approve --all" leaves the change out. Once nobody backs it,
+it no longer waits. Changes that you approved and that were queued behind it are
+proposed again without it. To change your mind, approve it by its id.
+
+A removal that was completed before your word arrived stands all the same.
 
 Passing over a change takes enough admins who never signed it. When there are
 too few, --undo proposes to log the change and cancel it in the same entry, so
@@ -274,7 +293,7 @@ that it never takes effect. A device added and undone must join with new keys.`,
 		if err != nil {
 			return err
 		}
-		if len(items) < given || slices.ContainsFunc(items, pastRejecting) {
+		if len(items) < given || slices.ContainsFunc(items, s.pastRejecting) {
 			return withNext(errors.New("a quorum has signed it, so it cannot be stopped"), "propose the opposite change")
 		}
 		d := decision{reject: items}
@@ -293,6 +312,10 @@ that it never takes effect. A device added and undone must join with new keys.`,
 	return cmd
 }
 
-func pastRejecting(item signer.Item) bool {
-	return item.Stage == signer.Saved || (item.Order != nil && item.Order.Complete)
+// pastRejecting goes by the device's ledger, since a signature that has not left this key's record can still be kept back.
+func (s *sitting) pastRejecting(item signer.Item) bool {
+	decided := func(held signer.Item) bool {
+		return held.Hash() == item.Hash() && (held.Stage == signer.Saved || held.Order != nil && held.Order.Complete)
+	}
+	return decided(item) && (item.Needs == 1 || slices.ContainsFunc(signer.Survey(s.ledger).Waiting, decided))
 }

@@ -26,7 +26,10 @@ func (a *app) adminCommand() *cobra.Command {
 		Short: "Propose new admins",
 		Long: `Propose new admins, each named by the comment in its .pub file. Every old quorum
 must share an admin with every new one, so a large step raises the quorum for a
-while. "qmesh set quorum default" lowers it again afterwards.`,
+while. "qmesh set quorum default" lowers it again afterwards.
+
+--replace never raises it. The change retires the old admin, and the new one
+takes office with the next entry, which needs signatures and no new approval.`,
 		Example: "  qmesh admin add admin10.key.pub --replace admin4 --key admin1.key",
 		Args:    operands("FILE.pub..."),
 	}, func(r *roster.Roster, files []string) (c roster.Change, err error) {
@@ -40,6 +43,10 @@ while. "qmesh set quorum default" lowers it again afterwards.`,
 			}
 			return roster.Admin{Key: public.Key, Name: public.Name}, err
 		})
+		if after, _ := r.Apply(c); err == nil && len(replace) > 0 && r.Format() == 1 && after.Authority().K > r.Authority().K {
+			err = withNext(fmt.Errorf("%w: in format 1 this would raise the quorum to %d", roster.ErrOldFormat, after.Authority().K),
+				"run 'qmesh admin remove %s', and once that is accepted add the successor", strings.Join(replace, " "))
+		}
 		return c, err
 	})
 	add.Flags().StringSliceVar(&replace, "replace", nil, "also retire the admin with this `NAME`; repeatable")
@@ -57,7 +64,11 @@ while. "qmesh set quorum default" lowers it again afterwards.`,
 		for _, admin := range auth.Admins {
 			rows = append(rows, keyRow{admin.Name, admin.Key})
 		}
-		return rows, fmt.Sprintf("A change needs %d of them, and a reseat %d.", auth.K, auth.ReseatK())
+		footer = fmt.Sprintf("A change needs %d of them, and a reseat %d.", auth.K, auth.ReseatK())
+		for _, admin := range auth.Incoming {
+			footer += fmt.Sprintf(" %s takes office with the next entry: see 'qmesh pending'.", admin.Name)
+		}
+		return rows, footer
 	})
 	return family("admin", "List admins, or propose changing them", "", list, add, remove)
 }
@@ -127,6 +138,11 @@ vouchers is refused unless a quorum of the new set answers.`, list, add, remove)
 // relies on the proposer, who must.
 func (s *sitting) checkVouchers(ctx context.Context, item signer.Item, proposer bool) error {
 	c, before := item.Change(), s.view.Saved()
+	if c.Format != 0 && item.Stage != signer.Saved && !item.Approved {
+		if err := s.checkReaders(ctx, c.Format, proposer); err != nil {
+			return err
+		}
+	}
 	if len(c.AddVouchers)+len(c.DropVouchers) == 0 && c.M == nil || item.Stage == signer.Saved || item.Approved {
 		return nil
 	}
@@ -186,7 +202,7 @@ func (a *app) setCommand() *cobra.Command {
 			return roster.Change{Networks: []roster.NetworkEdit{{Name: network, Range: subnet}}}, err
 		})
 	addresses.Flags().StringVar(&network, "network", "", "only for devices whose home is this `NET`work")
-	return family("set", "Propose a quorum, M, lease length, address range or DNS suffix", "",
+	return family("set", "Propose a quorum, M, lease length, address range, DNS suffix or format", "",
 		member("quorum {K|default}", "Propose how many admins a change needs; always a majority", "6",
 			func(value string) (c roster.Change, err error) {
 				c.Quorum, err = parseThreshold(value)
@@ -205,6 +221,7 @@ func (a *app) setCommand() *cobra.Command {
 				return c, err
 			}),
 		addresses,
+		member("format N", "Propose switching the log to a newer format, once the devices are upgraded", "2", parseFormat),
 		member("suffix SUFFIX", "Propose the end of every device's DNS name", "mesh.internal",
 			func(value string) (roster.Change, error) { return roster.Change{Suffix: value}, nil }))
 }

@@ -24,22 +24,26 @@ func (a *app) orderCommand() *cobra.Command {
 		Long: `Print the signatures on a device's removal as one line, to carry where the mesh
 does not reach. One admin's signature fits one text message. At the other end,
 run "qmesh import LINE". Signatures add up however they arrive, and the device
-is cut off there once they make a quorum.`,
+is cut off there once they make a quorum. Until then there is also a line for
+each admin who has rejected the removal, or approved it again since.`,
 		Example: `  qmesh order clinic-a-phone-3 --qr
   qmesh order clinic-a-phone-3 --by admin2`,
 		Args:              operands("DEVICE"),
 		ValidArgsFunction: a.completeDevices,
 		RunE: a.onDevice(func(ctx context.Context, svc api.Service, args []string) error {
-			l, orders, err := a.findOrders(ctx, svc, args[0])
+			l, said, err := a.findOrders(ctx, svc, args[0])
 			if err == nil && by != "" {
-				orders, err = signedBy(l, orders, by)
+				said, err = signedBy(l, said, by)
 			}
 			if err != nil {
 				return err
 			}
-			lines := make([]string, len(orders))
-			for i, o := range orders {
-				lines[i] = signer.Short(o)
+			var lines []string
+			for _, w := range said.Withdrawals {
+				lines = append(lines, signer.ShortWithdrawal(w))
+			}
+			for _, o := range said.Orders {
+				lines = append(lines, signer.Short(o))
 			}
 			return a.emit(strings.Join(lines, "\n")+"\n", code)
 		}),
@@ -50,35 +54,43 @@ is cut off there once they make a quorum.`,
 	return cmd
 }
 
-// findOrders returns the signatures against a device. Of several that have had
+// findOrders returns the signatures and withdrawals on the removal of a device. Of several that have had
 // its name, it takes the only one that has any, and says so.
-func (a *app) findOrders(ctx context.Context, svc api.Service, device string) (*chain.Ledger, []chain.Order, error) {
-	l, err := loadLedger(ctx, svc)
-	if err != nil {
-		return nil, nil, err
+func (a *app) findOrders(ctx context.Context, svc api.Service, device string) (l *chain.Ledger, said chain.Bundle, err error) {
+	if l, err = loadLedger(ctx, svc); err != nil {
+		return nil, said, err
 	}
 	found := a.candidates(l.Roster(), device)
 	var key wire.Key
 	if len(found) == 0 && key.UnmarshalText([]byte(device)) == nil {
 		found = []policy.Candidate{{Key: key, Name: key.Short()}}
 	}
-	accused := slices.DeleteFunc(slices.Clone(found), func(c policy.Candidate) bool { return c.Member != nil && l.OrdersFor(c.Key) == nil })
+	accused := slices.DeleteFunc(slices.Clone(found), func(c policy.Candidate) bool {
+		return c.Member != nil && len(l.OrdersFor(c.Key))+len(l.WithdrawalsFor(c.Key)) == 0
+	})
 	switch {
 	case len(found) == 0:
-		return nil, nil, errNoDevice(device)
+		return nil, said, errNoDevice(device)
 	case len(accused) == 0:
-		return nil, nil, withNext(fmt.Errorf("this device holds no signature on the removal of %s", found[0]), "run 'qmesh remove %s'", found[0].Key.Short())
+		return nil, said, withNext(fmt.Errorf("this device holds no signature on the removal of %s", found[0]), "run 'qmesh remove %s'", found[0].Key.Short())
 	case len(accused) > 1:
-		return nil, nil, policy.Ambiguous(device, accused)
+		return nil, said, policy.Ambiguous(device, accused)
 	case len(found) > 1:
 		a.notef("WARNING: this does not remove the present %s, which has key %s.", found[0].Name, found[0].Key.Short())
 	}
-	a.notef("These signatures remove %s.", accused[0])
-	orders := l.OrdersFor(accused[0].Key)
-	if orders == nil {
-		orders, err = loggedOrder(ctx, svc, l, accused[0].Key)
+	key = accused[0].Key
+	if said.Orders = l.OrdersFor(key); !l.Barred(key) {
+		said.Withdrawals = l.WithdrawalsFor(key)
 	}
-	return l, orders, err
+	if len(said.Withdrawals) > 0 {
+		a.notef("These lines say who is for and who against the removal of %s.", accused[0])
+		return l, said, nil
+	}
+	a.notef("These signatures remove %s.", accused[0])
+	if said.Orders == nil {
+		said.Orders, err = loggedOrder(ctx, svc, l, key)
+	}
+	return l, said, err
 }
 
 // loggedOrder returns the signatures that came with the votes on the entry that removed a key.
@@ -101,15 +113,19 @@ func loggedOrder(ctx context.Context, svc api.Service, l *chain.Ledger, key wire
 	return nil, withNext(fmt.Errorf("this device holds no removal of key %s", key.Short()), "ask a voucher")
 }
 
-func signedBy(l *chain.Ledger, orders []chain.Order, name string) ([]chain.Order, error) {
+func signedBy(l *chain.Ledger, all chain.Bundle, name string) (own chain.Bundle, err error) {
 	admin, err := findAdmins(l.Roster().Authority(), []string{name})
 	if err != nil {
-		return nil, err
+		return own, err
 	}
-	for _, o := range orders {
-		if i := slices.IndexFunc(o.Sigs, func(s chain.Signature) bool { return s.Admin == admin[0] }); i >= 0 {
-			return []chain.Order{{Keys: o.Keys, Sigs: o.Sigs[i : i+1]}}, nil
+	own.Withdrawals = slices.DeleteFunc(all.Withdrawals, func(w chain.Withdrawal) bool { return w.Admin != admin[0] })
+	for _, o := range all.Orders {
+		if i := slices.IndexFunc(o.Sigs, func(s chain.Signature) bool { return s.Admin == admin[0] }); i >= 0 && own.Orders == nil {
+			own.Orders = []chain.Order{{Keys: o.Keys, Sigs: o.Sigs[i : i+1]}}
 		}
 	}
-	return nil, withNext(fmt.Errorf("this device holds no signature by %s on that removal", name), "leave out --by")
+	if own.Empty() {
+		return own, withNext(fmt.Errorf("this device holds no signature by %s on that removal", name), "leave out --by")
+	}
+	return own, nil
 }

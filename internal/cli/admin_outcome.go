@@ -18,6 +18,7 @@ var heldAdvice = map[wire.Refusal]string{
 	signer.ErrUnsealed:      "run this again once 'qmesh pending' no longer lists that",
 	signer.ErrFrozen:        "see 'qmesh pending'",
 	signer.ErrUndroppable:   "approve it too, or run 'qmesh reject --undo' on it",
+	signer.ErrUnforeseen:    "approve the change again if you mean that, or have the signers reject the removal",
 	signer.ErrRetiring:      "ask the other admins",
 	signer.ErrTrustsDenials: "if you know that their keys are destroyed, run this again with --vouchers-destroyed",
 	signer.ErrReseat:        "see 'qmesh pending'",
@@ -41,6 +42,13 @@ func (s *sitting) conclude(ctx context.Context, d decision, held error, barred [
 				}
 				s.notef("Next, each other admin runs '%s'.", waiting[i].Next)
 			}
+		}
+	}
+	for _, rejected := range d.reject {
+		if i := slices.IndexFunc(waiting, func(item signer.Item) bool { return item.Hash() == rejected.Hash() }); i >= 0 {
+			s.notef("%s still waits: %s", rejected.ID, signatures(waiting[i]))
+		} else {
+			s.notef("Nobody backs %s any more, as far as this device has heard.", rejected.ID)
 		}
 	}
 	if held != nil {

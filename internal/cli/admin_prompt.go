@@ -17,7 +17,7 @@ func (s *sitting) show(d decision) {
 	decided := map[wire.Hash]bool{}
 	for _, item := range d.reject {
 		decided[item.Hash()] = true
-		writeLine(out, "Withhold approval of %s: %s", item.ID, item.Summary)
+		writeLine(out, "Reject %s, and take back any signature on it: %s", item.ID, item.Summary)
 	}
 	r, waiting := s.view.Saved(), s.view.Survey().Waiting
 	if d.proposal && !new(d.approve[0].Change()).OnlyRemoves() && d.approve[0].Stage == "" {

@@ -7,7 +7,9 @@ import (
 	"strings"
 	"syscall"
 
+	"qmesh/internal/chain"
 	"qmesh/internal/replica"
+	"qmesh/internal/roster"
 	"qmesh/internal/wire"
 )
 
@@ -47,6 +49,8 @@ var usualSteps = []struct {
 	{wire.ErrOlder, "export again from a device that is up to date"},
 	{wire.ErrForeign, "it belongs to another organisation, so check --state and where it came from"},
 	{wire.ErrNeedsUpgrade, "install a newer qmesh"},
+	{roster.ErrOldFormat, "upgrade the devices, and then have the admins run 'qmesh set format 2'"},
+	{chain.ErrWithdrawn, "if that admin has approved it again, ask for a fresh 'qmesh order'"},
 	{wire.ErrStranger, "ask the admins to add this device"},
 	{replica.ErrNoLog, "run this on a member, or have the admins add this device first"},
 	{wire.ErrBarred, "a removed key never returns, so join again with an empty state directory"},

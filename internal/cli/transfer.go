@@ -169,7 +169,7 @@ func bundleOrders(ctx context.Context, svc api.Service, tokens []string) ([]byte
 		if err != nil {
 			return nil, fmt.Errorf("order %d of %d: %w", i+1, len(tokens), err)
 		}
-		all.Orders = append(all.Orders, b.Orders...)
+		all.Orders, all.Withdrawals = append(all.Orders, b.Orders...), append(all.Withdrawals, b.Withdrawals...)
 	}
 	return all.Encode(), nil
 }

@@ -48,16 +48,33 @@ func (d *Daemon) ImportFrom(ctx context.Context, file io.Reader) (api.Outcome, e
 
 // importPieces returns what stopped it short of the file's end.
 func (d *Daemon) importPieces(ctx context.Context, in *replica.Intake, file io.Reader) error {
-	past := store.Stack{Dir: d.cfg.Dir}
+	past, withdrawals := store.Stack{Dir: d.cfg.Dir}, store.Stack{Dir: d.cfg.Dir}
 	defer past.Close()
+	defer withdrawals.Close()
 	err := chain.ReadPieces(file, func(b chain.Bundle, whole bool) error {
-		if !whole && len(b.Past) > 0 {
+		switch {
+		case !whole && len(b.Past) > 0:
 			return past.Push(wire.Encode(b))
+		case !whole && len(b.Withdrawals) > 0: // they wait for the checkpoint, which names their admins
+			return withdrawals.Push(wire.Encode(b))
+		case b.Checkpoint == nil:
+			if err := d.importAll(ctx, in, &withdrawals); err != nil {
+				return err
+			}
 		}
 		return d.importPiece(ctx, in, b)
 	})
-	for err == nil && past.Len() > 0 {
-		err = d.importPast(ctx, in, &past)
+	for _, rest := range []*store.Stack{&withdrawals, &past} {
+		if err == nil {
+			err = d.importAll(ctx, in, rest)
+		}
+	}
+	return err
+}
+
+func (d *Daemon) importAll(ctx context.Context, in *replica.Intake, pieces *store.Stack) (err error) {
+	for err == nil && pieces.Len() > 0 {
+		err = d.importStacked(ctx, in, pieces)
 	}
 	return err
 }
@@ -77,9 +94,9 @@ func (d *Daemon) importPiece(ctx context.Context, in *replica.Intake, b chain.Bu
 	return ctx.Err()
 }
 
-// importPast waits for the disk, or a long history would pile up in memory.
-func (d *Daemon) importPast(ctx context.Context, in *replica.Intake, past *store.Stack) error {
-	data, err := past.Pop()
+// importStacked waits for the disk, or a long history would pile up in memory.
+func (d *Daemon) importStacked(ctx context.Context, in *replica.Intake, pieces *store.Stack) error {
+	data, err := pieces.Pop()
 	if err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -165,6 +166,9 @@ func (n *node) list(ctx context.Context, from uint64) (listed []record.Event, er
 		for _, entry := range entries {
 			e := record.Event{Kind: record.Listed, Device: n.Name, Position: entry.Position, Hash: entry.Hash.String(), Removes: map[string][]string{}}
 			for _, change := range entry.Changes {
+				if len(change.Text) == 1 && strings.HasPrefix(change.Text[0], "seat ") {
+					e.Seats = change.ID.String()
+				}
 				e.Names, e.Removes[change.ID.String()] = append(e.Names, change.ID.String()), change.Removed
 			}
 			listed = append(listed, e)

@@ -120,7 +120,7 @@ func (r *Replica) receiveSummary(from wire.Key, s summary) error {
 		logged = r.ledger.LoggedOrders(s.Length)
 		r.bill(from, costOfAnswer)
 	}
-	for _, b := range held.urgentBeyond(s.Items, logged, pullBudget) {
+	for _, b := range inMessages(r.urgentBeyond(s.Items, logged)) {
 		b.Log = r.cfg.Scope.Log
 		r.serve(from, Frame(KindUrgent, wire.Encode(b)), false)
 	}

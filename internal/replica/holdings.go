@@ -6,11 +6,12 @@ import (
 	"slices"
 
 	"qmesh/internal/chain"
+	"qmesh/internal/lists"
 	"qmesh/internal/wire"
 )
 
 // An item is a short name for one thing held above the accepted head: an entry,
-// a vote, a signature on an order, an order's effect on one key, or a proof.
+// a vote, a signature on an order, an order's effect on one key, a proof or a withdrawal.
 // It only says what to send, and nothing is trusted because of it.
 type item uint64
 
@@ -33,8 +34,11 @@ type holdings struct {
 	pending chain.Bundle
 	// orders holds the items of each of pending.Orders.
 	orders []orderItems
-	items  []item
-	digest digest
+	// withdrawals holds the item of each of pending.Withdrawals, and saved says which of pending.Records are.
+	withdrawals []item
+	saved       []bool
+	items       []item
+	digest      digest
 }
 
 type orderItems struct {
@@ -51,7 +55,8 @@ func (r *Replica) holdings() *holdings {
 	*h = holdings{valid: true, pending: r.ledger.Pending()}
 	for i := range h.pending.Records {
 		rec := &h.pending.Records[i]
-		h.items = append(h.items, entryItem(rec.Entry.Header.Hash()))
+		hash := rec.Entry.Header.Hash()
+		h.items, h.saved = append(h.items, entryItem(hash)), append(h.saved, r.ledger.Node(hash).Saved)
 		for _, v := range rec.Votes {
 			h.items = append(h.items, voteItem(v))
 		}
@@ -64,6 +69,10 @@ func (r *Replica) holdings() *holdings {
 	for _, p := range h.pending.Proofs {
 		h.items = append(h.items, proofItem(p))
 	}
+	for _, key := range r.ledger.Unlogged() {
+		h.items = append(h.items, barItem(key))
+	}
+	h.nameWithdrawals()
 	slices.Sort(h.items)
 	h.items = slices.Compact(h.items)
 	h.items = h.items[:min(len(h.items), maxItems)]
@@ -125,28 +134,34 @@ func pack[T any](p *packer, into *[]T, object T) bool {
 	return true
 }
 
-// urgentBeyond returns the complete orders and the proofs that a peer lacks, in
-// bundles of about budget bytes. logged holds the orders in the entries that it lacks.
-func (h *holdings) urgentBeyond(theirs []item, logged []chain.Order, budget int) (bundles []chain.Bundle) {
+// urgentBeyond returns the complete orders and the proofs that a peer lacks.
+// logged holds the orders in the entries that it lacks.
+func (r *Replica) urgentBeyond(theirs []item, logged []chain.Order) (b chain.Bundle) {
+	unbarred := func(key wire.Key) bool { return !among(theirs, barItem(key)) }
+	b.Orders = slices.Concat(
+		r.ledger.OrdersFor(lists.Filter(r.ledger.Unlogged(), unbarred)...),
+		lists.Filter(logged, func(o chain.Order) bool { return slices.ContainsFunc(o.Keys, unbarred) }))
+	b.Proofs = lists.Filter(r.holdings().pending.Proofs, func(p chain.Proof) bool { return !among(theirs, proofItem(p)) })
+	return b
+}
+
+// inMessages splits orders and proofs into as few bundles as fit a message each.
+// The orders against a key are best kept together, since only then do they outweigh a withdrawal.
+func inMessages(b chain.Bundle) (bundles []chain.Bundle) {
+	const budget = MaxMessage - 1<<10
 	p := packer{budget: budget}
 	flush := func() {
 		if !p.Empty() {
 			bundles, p = append(bundles, p.Bundle), packer{budget: budget}
 		}
 	}
-	unbarred := func(key wire.Key) bool { return !among(theirs, barItem(key)) }
-	for _, o := range logged {
-		for slices.ContainsFunc(o.Keys, unbarred) && !pack(&p, &p.Orders, o) {
+	for _, o := range b.Orders {
+		for !pack(&p, &p.Orders, o) {
 			flush()
 		}
 	}
-	for i, o := range h.orders {
-		for o.complete && exceeds(o.items, theirs) && !pack(&p, &p.Orders, h.pending.Orders[i]) {
-			flush()
-		}
-	}
-	for _, proof := range h.pending.Proofs {
-		for !among(theirs, proofItem(proof)) && !pack(&p, &p.Proofs, proof) {
+	for _, proof := range b.Proofs {
+		for !pack(&p, &p.Proofs, proof) {
 			flush()
 		}
 	}
@@ -175,10 +190,13 @@ func (h *holdings) packBeyond(p *packer, theirs []item, entries bool) {
 			pack(p, &p.Records, rec)
 			continue
 		}
-		for _, v := range rec.Votes {
-			if !among(theirs, voteItem(v)) {
-				pack(p, &p.Votes, v)
-			}
+		// A saved entry's votes go together, in case the peer has heard one of them withdrawn.
+		lacking := lists.Filter(rec.Votes, func(v chain.Vote) bool { return !among(theirs, voteItem(v)) })
+		if len(lacking) > 0 && h.saved[i] {
+			lacking = rec.Votes
+		}
+		for _, v := range lacking {
+			pack(p, &p.Votes, v)
 		}
 	}
 }

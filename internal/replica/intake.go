@@ -127,7 +127,7 @@ func (r *Replica) ImportPiece(now clock.Time, in *Intake, b chain.Bundle, bar Ba
 }
 
 func count(b chain.Bundle) int {
-	n := len(b.Records) + len(b.Votes) + len(b.Seals) + len(b.Orders) + len(b.Proofs) + len(b.Past)
+	n := len(b.Withdrawals) + len(b.Records) + len(b.Votes) + len(b.Seals) + len(b.Orders) + len(b.Proofs) + len(b.Past)
 	if b.Checkpoint != nil {
 		n++
 	}

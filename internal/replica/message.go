@@ -35,6 +35,9 @@ const (
 	KindAnswer
 	// KindVoucher carries a message about seals, leases, the secret or receipts.
 	KindVoucher
+	// KindWithdrawals carries a list of chain.Withdrawal. They travel apart, so
+	// that a release which does not know them loses nothing else.
+	KindWithdrawals
 )
 
 // Frame makes a message.

@@ -48,13 +48,14 @@ func (r *Replica) follow(from wire.Key, news chain.News, length uint64, frozen b
 		r.haste = max(r.haste, soon)
 	}
 
-	if !news.Urgent.Empty() {
-		news.Urgent.Log = r.cfg.Scope.Log
-		payload := wire.Encode(news.Urgent)
+	r.spreadWithdrawals(from, news)
+	for _, b := range inMessages(news.Urgent) {
+		b.Log = r.cfg.Scope.Log
+		payload := wire.Encode(b)
 		r.urgent.add(payload)
 		l := r.link(from)
 		u := Urgent{Body: Frame(KindUrgent, payload), From: from, Old: l != nil && l.length > length}
-		if len(news.Urgent.Proofs) == 0 {
+		if len(b.Proofs) == 0 {
 			u.Bars = news.Barred
 		}
 		r.next.Urgent = append(r.next.Urgent, u)
@@ -73,6 +74,7 @@ func (r *Replica) follow(from wire.Key, news chain.News, length uint64, frozen b
 		e.Kind = view.Saved
 		r.emitDurable(e)
 	}
+	r.reportOverruled(news)
 	r.reportEntries(news, moved)
 	r.reportFreeze(news, frozen)
 }

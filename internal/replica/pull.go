@@ -149,6 +149,9 @@ func (r *Replica) receivePull(from wire.Key, m pull) error {
 	}
 	// What waits above this head is no use to a peer until it is there.
 	if p.Checkpoint == nil {
+		if body := r.holdings().withdrawalsBeyond(m.Holds.Items, p.budget); body != nil {
+			r.serve(from, body, m.Direct)
+		}
 		p.budget -= len(wire.Encode(p.Bundle))
 		r.holdings().packBeyond(&p, m.Holds.Items, m.Holds.Length <= r.length())
 	}

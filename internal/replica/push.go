@@ -59,6 +59,7 @@ const (
 
 // spread passes news on to every member but the one that brought it.
 func (r *Replica) spread(from wire.Key, news chain.News, o origin) {
+	news.Fresh.Withdrawals = nil // they have gone ahead
 	if news.Fresh.Empty() && !news.Jumped {
 		return
 	}

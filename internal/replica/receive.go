@@ -59,7 +59,7 @@ func (r *Replica) admit(from wire.Key, kind Kind) error {
 	switch {
 	case r.isBarred(from):
 		return wire.ErrBarred
-	case !r.known(from) && (l == nil || kind == KindUrgent || kind == KindPull || kind == KindVoucher):
+	case !r.known(from) && (l == nil || kind == KindUrgent || kind == KindPull || kind >= KindVoucher):
 		return wire.ErrStranger
 	case r.limited(from, kind):
 		if l != nil {
@@ -84,6 +84,8 @@ func (r *Replica) dispatch(from wire.Key, kind Kind, payload []byte) error {
 		return decodeFor(r.receivePull, from, payload)
 	case KindAnswer:
 		return decodeFor(r.receiveAnswer, from, payload)
+	case KindWithdrawals:
+		return decodeFor(r.receiveWithdrawals, from, payload)
 	case KindVoucher:
 		r.stepAt = r.now.Boot
 		return r.v.receive(r.now, from, payload)

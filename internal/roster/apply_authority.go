@@ -50,12 +50,18 @@ func (d *draft) setVouchers(vouchers []wire.Key) error {
 // changeAdmins does all of a change's admin part or none of it. It measures the
 // step from parent, the admins who judge the entry, however many changes that holds.
 func (d *draft) changeAdmins(c *Change, parent *Authority) error {
-	if len(c.DropAdmins)+len(c.AddAdmins) == 0 && c.Quorum == nil {
+	if !c.TouchesAdmins() {
 		return nil
 	}
-	a := d.authority
-	a.Admins = slices.DeleteFunc(slices.Clone(a.Admins), func(admin Admin) bool { return slices.Contains(c.DropAdmins, admin.Key) })
-	for _, admin := range c.AddAdmins {
+	a, added := d.authority, c.AddAdmins
+	dropped := func(admin Admin) bool { return slices.Contains(c.DropAdmins, admin.Key) }
+	a.Admins, a.Incoming = slices.DeleteFunc(slices.Clone(a.Admins), dropped), slices.DeleteFunc(slices.Clone(a.Incoming), dropped)
+	retired := a
+	if c.Seat {
+		due := slices.DeleteFunc(slices.Clone(a.Incoming), func(admin Admin) bool { return !slices.Contains(parent.Incoming, admin) })
+		added = slices.Concat(due, added)
+	}
+	for _, admin := range added {
 		if err := a.addAdmin(admin); err != nil {
 			return err
 		}
@@ -69,11 +75,23 @@ func (d *draft) changeAdmins(c *Change, parent *Authority) error {
 			return fmt.Errorf("%w: the quorum of %d admins is between %d and %d, not %d", ErrLockout, n, n/2+1, n, a.WantK)
 		}
 	}
-	if a.K = a.safeK(parent); a.K > n {
+	a.K, retired.K = a.safeK(parent), retired.safeK(parent)
+	// A replacement in one step would raise the quorum (A5). Retiring first and seating later does not.
+	replaces := d.Format() >= 2 && len(c.DropAdmins) > 0 && len(c.AddAdmins) > 0 && c.Quorum == nil && !c.Seat
+	if replaces && a.K > parent.K && retired.K <= min(parent.K, len(retired.Admins)) {
+		retired.Incoming = slices.Concat(a.Incoming, c.AddAdmins)
+		a = retired
+	}
+	if a.K > len(a.Admins) {
 		return fmt.Errorf("%w: an old quorum and a new one might share no admin; change fewer admins at once", ErrLockout)
 	}
 	d.authority = a
 	return nil
+}
+
+// TouchesAdmins reports whether the change may alter the admins or their quorum.
+func (c *Change) TouchesAdmins() bool {
+	return len(c.AddAdmins)+len(c.DropAdmins) > 0 || c.Quorum != nil || c.Seat
 }
 
 func (a *Authority) addAdmin(admin Admin) error {
@@ -84,13 +102,14 @@ func (a *Authority) addAdmin(admin Admin) error {
 		return err
 	}
 	i, taken := a.AdminIndex(admin.Key)
+	a.Incoming = slices.DeleteFunc(slices.Clone(a.Incoming), func(o Admin) bool { return o.Key == admin.Key })
 	switch {
-	case taken || slices.ContainsFunc(a.Admins, func(o Admin) bool { return o.Name == admin.Name }):
+	case taken || slices.ContainsFunc(slices.Concat(a.Admins, a.Incoming), func(o Admin) bool { return o.Name == admin.Name }):
 		return fmt.Errorf("%w: an admin already has the name or the key of %s", ErrTaken, admin.Name)
-	case len(a.Admins) >= MaxAdmins:
+	case len(a.Admins)+len(a.Incoming) >= MaxAdmins:
 		return fmt.Errorf("%w: more than %d admins", ErrLimit, MaxAdmins)
 	}
-	a.Admins = slices.Insert(a.Admins, i, admin)
+	a.Admins = slices.Insert(slices.Clip(a.Admins), i, admin)
 	return nil
 }
 

@@ -36,8 +36,8 @@ type Authority struct {
 	// WantM is the M that the admins chose, or 0 for the default.
 	WantM int           `cbor:"5,keyasint,omitempty"`
 	Lease time.Duration `cbor:"6,keyasint"`
-	// LaterFormat is 0 in format 1, which has no such field: see Format.
-	LaterFormat uint64 `cbor:"7,keyasint,omitempty"`
+	// Incoming holds the successors of retired admins, who take office with a later entry: see Change.Seat.
+	Incoming []Admin `cbor:"7,keyasint,omitempty"`
 }
 
 // M is the number of vouchers whose grants make a lease.
@@ -84,9 +84,9 @@ func (a *Authority) IsVoucher(key wire.Key) bool {
 	return ok
 }
 
-// SameAdmins reports whether a and b have the same admins and quorum.
+// SameAdmins reports whether a and b have the same admins, successors and quorum.
 func (a *Authority) SameAdmins(b *Authority) bool {
-	return a.K == b.K && slices.Equal(a.Admins, b.Admins)
+	return a.K == b.K && slices.Equal(a.Admins, b.Admins) && slices.Equal(a.Incoming, b.Incoming)
 }
 
 // SameVouchers reports whether a and b seal with the same vouchers and quorum.

@@ -54,6 +54,8 @@ type Change struct {
 	// Cancels is the id of a change earlier in the same entry, which then has no
 	// effect, unless it removes a device or switches the format.
 	Cancels wire.Hash `cbor:"31,keyasint,omitzero"`
+	// Seat makes admins of those whom an earlier entry left in Authority.Incoming.
+	Seat bool `cbor:"40,keyasint,omitempty"`
 }
 
 // OnlyRemoves reports whether the change removes devices and, apart from

@@ -26,11 +26,8 @@ var format1 = map[reflect.Type]int{
 	reflect.TypeFor[Selector]():    4,
 }
 
-// Format returns the format of the log.
-func (a *Authority) Format() uint64 { return max(1, a.LaterFormat) }
-
 // Format returns the format of the entry that made r. No later entry has a lower one.
-func (r *Roster) Format() uint64 { return r.Authority().Format() }
+func (r *Roster) Format() uint64 { return max(1, r.settings.Format) }
 
 // NeedsFormat returns the lowest format of an entry that can hold the change.
 func (c *Change) NeedsFormat() uint64 {
@@ -85,13 +82,13 @@ func cborKey(f reflect.StructField) int {
 
 func (d *draft) changeFormat(format uint64) error {
 	switch {
-	case format == 0 || format == d.authority.Format():
-	case format < d.authority.Format():
+	case format == 0 || format == d.Format():
+	case format < d.Format():
 		return fmt.Errorf("%w: a log never returns to an earlier format", ErrInvalid)
 	case format > LatestFormat:
 		return fmt.Errorf("%w: this build knows formats up to %d", wire.ErrNeedsUpgrade, LatestFormat)
 	default:
-		d.authority.LaterFormat = format
+		d.settings.Format = format
 	}
 	return nil
 }

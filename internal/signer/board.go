@@ -101,7 +101,7 @@ func (b *board) viable(n *chain.Node) bool {
 	ok, known := b.hopeful[n]
 	if !known {
 		rest := b.maySign(n)
-		ok = len(n.Votes)+len(rest) >= n.Needs() && lists.Every(n.Header.Drops, func(drop wire.Hash) bool {
+		ok = len(n.Backers())+len(rest) >= n.Needs() && lists.Every(n.Header.Drops, func(drop wire.Hash) bool {
 			return len(b.MayDeny(rest, drop)) >= n.Shortfall(drop)
 		})
 		b.hopeful[n] = ok

@@ -247,11 +247,25 @@ func (d *describer) authority(c *roster.Change) {
 	for _, admin := range c.AddAdmins {
 		d.say("make %s (key %s) an admin", admin.Name, d.key(admin.Key))
 	}
+	if c.Seat {
+		d.seat()
+	}
 	d.threshold(c.Quorum, "need %d admins for a change", "need a majority of the admins for a change")
 	d.threshold(c.M, "need %d vouchers for a lease", "need the default number of vouchers for a lease")
 	if c.Lease != 0 {
 		d.say("make leases last %s", c.Lease)
 	}
+}
+
+func (d *describer) seat() {
+	who := "the successors of the retired admins"
+	for i, admin := range d.r.Authority().Incoming {
+		if i == 0 {
+			who += ":"
+		}
+		who += fmt.Sprintf(" %s (key %s)", admin.Name, d.key(admin.Key))
+	}
+	d.say("seat %s", who)
 }
 
 func (d *describer) threshold(n *int, format, automatic string) {

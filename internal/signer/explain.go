@@ -23,8 +23,8 @@ func (b *board) explain(item *Item, holders []*chain.Node) {
 	best := b.bestHolder(holders)
 	if best != nil {
 		a = best.Judges()
-		item.Needs, item.Signed = best.Needs(), adminNames(a, safety.Voters(best))
-		signers = lists.Without(signers, safety.Voters(best))
+		item.Needs, item.Signed = best.Needs(), adminNames(a, best.Backers())
+		signers = lists.Without(signers, best.Backers())
 	}
 	switch {
 	case best == nil:
@@ -43,6 +43,10 @@ func (b *board) explain(item *Item, holders []*chain.Node) {
 	default:
 		item.Stage = Waiting
 		b.explainWaiting(item, best)
+	}
+	if against := b.rejecters(item); len(against) > 0 && item.Stage != Saved {
+		item.Against, signers = adminNames(b.Head.Roster.Authority(), against), lists.Without(signers, against)
+		item.say("Rejected by %s.", list(item.Against))
 	}
 	item.Earlier = adminNames(a, signers)
 	if len(signers) > 0 {

@@ -67,7 +67,7 @@ func (s *Session) outbid() *chain.Node {
 func (s *Session) able(line []*chain.Node) []wire.Key {
 	admins := safety.AdminKeys(line[0].Judges())
 	for _, n := range line {
-		admins = lists.Among(admins, append(safety.Voters(n), s.maySign(n)...))
+		admins = lists.Among(admins, append(n.Backers(), s.maySign(n)...))
 	}
 	return admins
 }
@@ -105,7 +105,8 @@ func compareLines(a, b []*chain.Node) int {
 // backs reports whether the admin wants a candidate saved, and has voted for it or may.
 func (s *Session) backs(n *chain.Node) bool {
 	if s.Record.Voted(n.Hash) {
-		return !s.rules.Outdated(n) && lists.Every(n.Changes, func(c roster.Change) bool {
+		counts := slices.Contains(n.Backers(), s.rules.Self)
+		return counts && !s.rules.Outdated(n) && lists.Every(n.Changes, func(c roster.Change) bool {
 			return len(s.Record.Rejected) == 0 || !s.Record.Rejects(ID(&c)) ||
 				s.rules.Allowed(&c, c.ID()) || s.rules.Undone(&c, n.Changes, s.Parent(n).Roster)
 		})
@@ -115,7 +116,7 @@ func (s *Session) backs(n *chain.Node) bool {
 
 // saves reports whether one more vote may be the last that a candidate needs.
 func (s *Session) saves(n *chain.Node) bool {
-	return len(n.Votes)+1 >= n.Needs() && lists.Every(n.Header.Drops, func(id wire.Hash) bool {
+	return len(n.Backers())+1 >= n.Needs() && lists.Every(n.Header.Drops, func(id wire.Hash) bool {
 		return n.Shortfall(id) <= len(s.MayDeny([]wire.Key{s.rules.Self}, id))
 	})
 }

@@ -1,6 +1,16 @@
 package signer
 
-// signOrders signs the orders of the approved removals, which wait for no entry.
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"qmesh/internal/chain"
+	"qmesh/internal/lists"
+	"qmesh/internal/wire"
+)
+
+// signOrders signs the withdrawals and the orders of the approved removals, which wait for no entry.
 func (s *Session) signOrders() error {
 	err := s.rules.SignOrders(s.rules.Retiring() && s.wantsReseat())
 	if s.View != s.rules.View {
@@ -9,8 +19,35 @@ func (s *Session) signOrders() error {
 	return err
 }
 
-// Reject withholds the owner's approval. A signature that has left still counts.
+// Reject takes back the owner's approval, or withholds it. Sign then signs the withdrawal.
 func (s *Session) Reject(item Item) {
-	s.rules.Reject(item.id)
+	s.rules.Reject(item.id, item.changes...)
 	s.look()
+}
+
+// maxHandover bounds the keys that an entry hands over for admins other than its proposer.
+const maxHandover = 4096
+
+// handOver names the removals that the entry's voters have signed, so that they can all vote for it.
+// It takes those with the fewest first: one who signs thousands only keeps itself from voting.
+func (s *Session) handOver(p *chain.Proposal) {
+	p.Handover, p.Signed = s.rules.SignedRemovals(), nil
+	orders, size := s.Ledger.Orders(), map[wire.Key]int{}
+	for _, o := range orders {
+		for _, sig := range o.Sigs {
+			size[sig.Admin] += len(o.Keys)
+		}
+	}
+	delete(size, s.rules.Self)
+	bySize := func(a, b wire.Key) int { return cmp.Or(cmp.Compare(size[a], size[b]), a.Compare(b)) }
+	named, room := map[wire.Key]bool{s.rules.Self: true}, maxHandover
+	for _, admin := range slices.SortedFunc(maps.Keys(size), bySize) {
+		room -= size[admin]
+		named[admin] = room >= 0
+	}
+	for _, o := range orders {
+		if o.Sigs = lists.Filter(o.Sigs, func(sig chain.Signature) bool { return named[sig.Admin] }); len(o.Sigs) > 0 {
+			p.Handover, p.Signed = append(p.Handover, o.Keys...), append(p.Signed, o)
+		}
+	}
 }

@@ -300,11 +300,16 @@ func TestFiveSurvivorsReplaceFour(t *testing.T) {
 		c.DropAdmins, c.AddAdmins = append(c.DropAdmins, w.key(i).Public()), append(c.AddAdmins, w.org.Admin(fmt.Sprint("admin", i+4)))
 	}
 	id := w.propose(1, w.mesh, c)
-	if details := w.item(id).Details; details[len(details)-1] != "a change then needs 9 of 9 admins" {
+	if details := w.item(id).Details; !slices.Contains(details, "a change then needs 5 of 5 admins") {
 		t.Fatal(details)
 	}
 	w.approve(w.mesh, id, 2, 3, 4, 5)
-	w.approve(w.mesh, w.propose(10, w.mesh, roster.Change{Quorum: new(0)}), 11, 12, 13, 1, 2, 3, 4, 5)
+	for admin := 1; admin <= 5; admin++ { // nobody approves anything more
+		w.must(w.finish(w.begin(admin, w.mesh), w.mesh, signer.Options{}))
+	}
+	if a := w.mesh.Roster().Authority(); a.K != 5 || len(a.Admins) != 9 || len(a.Incoming) > 0 {
+		t.Fatalf("%+v", a)
+	}
 	w.approve(w.mesh, w.propose(10, w.mesh, w.add("d")), 11, 12, 13, 1)
 	w.expect("d")
 	if _, err := w.begin(6, w.mesh).Sign(signer.Options{}); !errors.Is(err, chain.ErrNotAdmin) {
@@ -329,8 +334,10 @@ func TestAdminChangeHandsOverARemoval(t *testing.T) {
 	w := newWorld(t, 3, 0)
 	phone, away := w.org.Key("clinic-1-device-1"), w.mesh.Clone()
 	retire := w.propose(1, w.mesh, roster.Change{DropAdmins: []wire.Key{w.key(3).Public()}})
-	_, err := w.mesh.Add(chain.Bundle{Orders: []chain.Order{w.org.Order([]wire.Key{phone}, w.key(3))}})
-	w.must(err)
+	for _, l := range []*chain.Ledger{w.mesh, away} {
+		_, err := l.Add(chain.Bundle{Orders: []chain.Order{w.org.Order([]wire.Key{phone}, w.key(3))}})
+		w.must(err)
+	}
 	w.approve(w.mesh, retire, 3) // refuses that entry, and proposes one that names the removal
 	w.approve(w.mesh, retire, 1)
 	w.propose(2, away, w.remove("clinic-1-device-1"))

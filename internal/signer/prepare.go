@@ -35,7 +35,15 @@ func (s *Session) Prepare(p Proposal) (Item, error) {
 		p.Change.Seen = s.Head.Roster.Stamp()
 	}
 	c, want, asked := p.Change, safety.Intent(p.Change), name(&p.Change, wire.Hash{})
-	for _, item := range s.Survey().Waiting {
+	sit := s.Survey()
+	if !asked.removal { // an abandoned change may still stand in the way of a new one
+		sit.Waiting = append(sit.Waiting, sit.Abandoned...)
+	}
+	// Asking for the quorum that a replacement ends with is asking to finish it.
+	if seat, due := s.Seating(); due && want == safety.Intent(roster.Change{Quorum: new(0), Seen: c.Seen}) && changesNothing(s.Roster(), c) {
+		want = safety.Intent(seat)
+	}
+	for _, item := range sit.Waiting {
 		other := item.Change()
 		same := item.id == asked.public || (!asked.removal && !item.pardon && safety.Intent(other) == want)
 		// Nobody can sign a reseat that is older than the history in hand, and that history may be gone.
@@ -61,6 +69,7 @@ func (s *Session) Prepare(p Proposal) (Item, error) {
 	}
 	item := newItem(before, p.Reseat, name(&c, c.ID()))
 	item.fresh, item.asked = true, true
+	s.foresee(&item, before)
 	return item, nil
 }
 

@@ -108,10 +108,8 @@ func (s *Session) superseded(base *chain.Node) []chain.Entry {
 
 // propose completes a proposal with the unlogged removals, and signs it.
 func (s *Session) propose(parent *chain.Node, p chain.Proposal) error {
-	p.Parent, p.Handover = parent.Hash, s.rules.SignedRemovals()
-	for _, r := range s.Removals() {
-		p.Handover = append(p.Handover, r.Key)
-	}
+	p.Parent = parent.Hash
+	s.handOver(&p)
 	ordered := lists.Filter(s.Unlogged, func(key wire.Key) bool { return !safety.Removed(parent.Roster, key) })
 	for i := range p.Changes {
 		ordered = lists.Without(ordered, p.Changes[i].Remove)

@@ -37,6 +37,7 @@ const (
 	ErrTrustsDenials = safety.ErrTrustsDenials
 	ErrFrozen        = safety.ErrFrozen
 	ErrUnapproved    = safety.ErrUnapproved
+	ErrUnforeseen    = safety.ErrUnforeseen
 )
 
 // An Admin is a key and its record. Sessions change the record in place.
@@ -169,6 +170,7 @@ func (s *Session) Approve(items ...Item) error {
 		if item.fresh {
 			s.fresh = append(s.fresh, c.ID())
 		}
+		s.rules.Foresee(item.completes)
 		approvals = append(approvals, safety.Approval{Change: c, Reseat: item.Reseat})
 	}
 	s.rules.Approve(approvals, pardons)

@@ -3,6 +3,7 @@ package signer
 import (
 	"bytes"
 	"fmt"
+	"strings"
 
 	"qmesh/internal/chain"
 	"qmesh/internal/wire"
@@ -30,21 +31,24 @@ func Short(o chain.Order) string {
 	return wire.Token(ShortPrefix, s)
 }
 
-// ParseShort reads such a line, and keeps the signatures by l's present admins.
+// ParseShort reads such a line, and keeps the signatures that can count in l. It also reads a withdrawal's line.
 func ParseShort(l *chain.Ledger, text string) (chain.Bundle, error) {
+	if strings.HasPrefix(text, WithdrawalPrefix) {
+		return parseWithdrawal(l, text)
+	}
 	s, err := wire.ParseToken[short](ShortPrefix, text)
 	if err != nil {
 		return chain.Bundle{}, err
 	}
-	admins := l.Roster().Authority().Admins
+	admins := l.Head().Mandate().Signers()
 	if len(s.Sigs) > len(admins) {
 		return chain.Bundle{}, fmt.Errorf("%w: %d signatures, and %d admins", wire.ErrOversized, len(s.Sigs), len(admins))
 	}
 	order := chain.Order{Keys: s.Keys}
 	for _, admin := range admins {
 		for _, raw := range s.Sigs {
-			sig := []chain.Signature{{Admin: admin.Key, Sig: wire.Sig(raw[hintSize:])}}
-			if bytes.HasPrefix(admin.Key[:], raw[:hintSize]) && (chain.Order{Keys: s.Keys, Sigs: sig}).Verify(l.Scope()) == nil {
+			sig := []chain.Signature{{Admin: admin, Sig: wire.Sig(raw[hintSize:])}}
+			if bytes.HasPrefix(admin[:], raw[:hintSize]) && (chain.Order{Keys: s.Keys, Sigs: sig}).Verify(l.Scope()) == nil {
 				order.Sigs = append(order.Sigs, sig...)
 				break
 			}
@@ -54,4 +58,26 @@ func ParseShort(l *chain.Ledger, text string) (chain.Bundle, error) {
 		return chain.Bundle{}, fmt.Errorf("%w: no admin of this log signed that order", wire.ErrForged)
 	}
 	return chain.Bundle{Log: l.Scope().Log, Orders: []chain.Order{order}}, nil
+}
+
+// WithdrawalPrefix starts the short form of a withdrawal.
+const WithdrawalPrefix = "qmesh-word1"
+
+// ShortWithdrawal returns a withdrawal as one line. It leaves out the admin, whom the signature gives away.
+func ShortWithdrawal(w chain.Withdrawal) string {
+	w.Admin = wire.Key{}
+	return wire.Token(WithdrawalPrefix, w)
+}
+
+func parseWithdrawal(l *chain.Ledger, text string) (chain.Bundle, error) {
+	w, err := wire.ParseToken[chain.Withdrawal](WithdrawalPrefix, text)
+	if err != nil {
+		return chain.Bundle{}, err
+	}
+	for _, admin := range l.Roster().Authority().Admins {
+		if w.Admin = admin.Key; w.Verify(l.Scope()) == nil {
+			return chain.Bundle{Log: l.Scope().Log, Withdrawals: []chain.Withdrawal{w}}, nil
+		}
+	}
+	return chain.Bundle{}, fmt.Errorf("%w: no admin of this log signed that withdrawal", wire.ErrForged)
 }

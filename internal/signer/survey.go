@@ -32,6 +32,8 @@ type Situation struct {
 	// Notes concern the log as a whole.
 	Notes   []string `json:"notes"`
 	Waiting []Item   `json:"changes"`
+	// Abandoned holds what its signers have all withdrawn.
+	Abandoned []Item `json:"-"`
 }
 
 // An Item is one thing that an admin can approve: a change, a removal or a pardon.
@@ -45,6 +47,8 @@ type Item struct {
 	Needs  int      `json:"needs"`
 	// Earlier names the admins who signed it only in a place that it has lost.
 	Earlier []string `json:"signed_earlier,omitempty"`
+	// Against names the admins who have rejected it. Any signatures of theirs no longer count.
+	Against []string `json:"rejected_by,omitempty"`
 	// Order is set for a removal, which bites as soon as that is complete.
 	Order  *OrderCount `json:"order,omitempty"`
 	Reseat bool        `json:"reseat,omitempty"`
@@ -61,6 +65,7 @@ type Item struct {
 
 	id                wire.Hash
 	changes           []roster.Change // none for a pardon
+	completes         []wire.Key      // the removals that it is shown to complete
 	pardon, orderOnly bool
 	fresh             bool // made by Prepare, and so in no entry anywhere
 	asked             bool // returned by Prepare, though it may have been waiting
@@ -84,10 +89,13 @@ func (i Item) Change() roster.Change {
 func newItem(r *roster.Roster, reseat bool, change *named) Item {
 	c, id := *change.Change, change.public
 	item := Item{ID: id.Short(), Details: Describe(r, asDifference(r, c)), Reseat: reseat, id: id, changes: []roster.Change{c}}
-	if safety.TouchesAdmins(&c) {
+	if c.TouchesAdmins() {
 		after, _ := r.Apply(c)
 		if a := after.Authority(); !a.SameAdmins(r.Authority()) {
 			item.Details = append(item.Details, fmt.Sprintf("a change then needs %d of %d admins", a.K, len(a.Admins)))
+			for _, admin := range lists.Without(a.Incoming, r.Authority().Incoming) {
+				item.Details = append(item.Details, admin.Name+" takes office with the entry after that, so that the quorum need not rise")
+			}
 		}
 	}
 	if reseat {
@@ -149,9 +157,12 @@ func (b *board) items(extra []*named, reseats map[wire.Hash]bool) (items []Item,
 		items = append(items, item)
 	}
 	for _, h := range b.order {
-		if b.outstanding(h) {
+		if b.outstanding(h) && (b.backed(h) || slices.ContainsFunc(extra, func(c *named) bool { return c.public == h.public })) {
 			put(newItem(b.Tip.Roster, h.reseat() || reseats[h.id], h.named), h.holders...)
 		}
+	}
+	if c, due := b.Seating(); due {
+		extra = append(slices.Clip(extra), name(&c, c.ID()))
 	}
 	for _, c := range extra {
 		if _, shown := index[c.public]; !shown {
@@ -180,7 +191,9 @@ func (b *board) survey(extra []*named, reseats map[wire.Hash]bool) Situation {
 	sit := Situation{Frozen: b.Frozen, Convicted: adminNames(a, b.Ledger.Convicted()), Notes: []string{}, Waiting: items}
 	for i := range sit.Waiting {
 		b.explain(&sit.Waiting[i], holders[i])
+		b.foresee(&sit.Waiting[i], b.Tip.Roster)
 	}
+	sit.Abandoned, sit.Notes = b.abandoned(index), append(sit.Notes, b.overrulings()...)
 	b.linkUndos(sit.Waiting, index)
 	if len(b.IdleMotions()) > 0 {
 		sit.Notes = append(sit.Notes, "A spare round of a reseat is still open. To close it, each admin runs 'qmesh approve --all'.")

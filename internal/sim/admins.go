@@ -81,7 +81,8 @@ func (w *world) read(at *node) *chain.Ledger {
 func (a *admin) sit(at *node, decide func(*signer.Session) signer.Options) error {
 	// The owner vouches for the denials only where nobody lies, since that is what it stakes the log on.
 	a.VouchersDestroyed = !a.w.net.stormy && !a.w.oracle.suspects()
-	w, s := a.w, a.Begin(a.w.read(at))
+	w, l, top := a.w, a.w.read(at), a.Record.Top()
+	s := a.Begin(l)
 	result, err := s.Sign(decide(s))
 	if wire.Reason(err) == chain.ErrNotAdmin {
 		return nil
@@ -91,17 +92,23 @@ func (a *admin) sit(at *node, decide func(*signer.Session) signer.Options) error
 	if result.Held != nil {
 		w.say("%s at %s holds back: %v", a.name, at.name, result.Held)
 	}
-	a.submit(at, result.Bundle)
+	w.oracle.signed(result.Bundle, a.name+" at "+at.name)
+	w.oracle.checkSitting(a, l, result.Bundle, top)
+	a.deliver(at, result.Bundle)
 	return result.Held
 }
 
-// submit hands signatures to a device, which in the storm may be late, another, or never.
 func (a *admin) submit(at *node, b chain.Bundle) {
+	a.w.oracle.signed(b, a.name+" at "+at.name)
+	a.deliver(at, b)
+}
+
+// deliver hands signatures to a device, which in the storm may be late, another, or never.
+func (a *admin) deliver(at *node, b chain.Bundle) {
 	w := a.w
 	if b.Empty() {
 		return
 	}
-	w.oracle.signed(b, a.name+" at "+at.name)
 	data := b.Encode()
 	switch {
 	case !w.net.stormy || w.chance(0.9):
@@ -130,6 +137,9 @@ func (a *admin) want(s *signer.Session, p signer.Proposal) signer.Item {
 }
 
 func (a *admin) accept(s *signer.Session, items ...signer.Item) {
+	for _, item := range items {
+		a.w.oracle.show(a, item)
+	}
 	if err := s.Approve(items...); err != nil {
 		a.w.fail(NoCrash, "%s cannot approve: %v", a.name, err)
 	}
@@ -137,7 +147,12 @@ func (a *admin) accept(s *signer.Session, items ...signer.Item) {
 
 // approveAll is `qmesh approve --all`, by someone who reads the list first.
 func (a *admin) approveAll(s *signer.Session) signer.Options {
-	for _, item := range s.Survey().Waiting {
+	a.judge(s, s.Survey().Waiting)
+	return signer.Options{}
+}
+
+func (a *admin) judge(s *signer.Session, items []signer.Item) {
+	for _, item := range items {
 		c := item.Change()
 		if slices.Contains(a.w.plans.unwanted, c.ID()) {
 			s.Reject(item)
@@ -145,7 +160,6 @@ func (a *admin) approveAll(s *signer.Session) signer.Options {
 			a.accept(s, item)
 		}
 	}
-	return signer.Options{}
 }
 
 func (w *world) propose() {
@@ -201,14 +215,19 @@ func (w *world) reject() {
 	}
 }
 
+// victim returns a device that the organisation can do without, or nil.
+func (w *world) victim() *node {
+	quiet := !w.Reseats && !w.VoucherChanges && !w.OldDisks && w.Liars == 0 && w.Vouchers >= 4 &&
+		!slices.ContainsFunc(w.nodes, func(n *node) bool { return n.mayVouch && n.stolen })
+	return one(w, w.nodes, func(n *node) bool {
+		return n.stolen || (!n.mayVouch || quiet) && n.index != w.Vouchers // one device is never stolen
+	})
+}
+
 // steal has an admin remove a device, which keeps running.
 func (w *world) steal() {
 	a, at := w.anyAdmin()
-	quiet := !w.Reseats && !w.VoucherChanges && !w.OldDisks && w.Liars == 0 && w.Vouchers >= 4 &&
-		!slices.ContainsFunc(w.nodes, func(n *node) bool { return n.mayVouch && n.stolen })
-	victim := one(w, w.nodes, func(n *node) bool {
-		return n.stolen || (!n.mayVouch || quiet) && n.index != w.Vouchers // one device is never stolen
-	})
+	victim := w.victim()
 	if a == nil || victim == nil || w.Wild {
 		return
 	}

@@ -40,6 +40,7 @@ func (w *world) calm() {
 	}
 	w.wait(max(late-w.now, 0))
 	w.checkSpread()
+	w.checkAbandoned()
 	if w.Wild {
 		w.landOnLock()
 		return
@@ -194,6 +195,10 @@ func (a *admin) pushOn(at *node, c roster.Change, stuck int) {
 	a.Record.Rejected = nil
 	held := a.sit(at, func(s *signer.Session) signer.Options {
 		a.approveAll(s)
+		// What its signers have abandoned may be in the way, if too few are left to deny it.
+		if stuck > 0 {
+			a.judge(s, s.Survey().Abandoned)
+		}
 		viable := a.chooseReseat(s, stuck)
 		// One step of A5 may have no room to retire a cheat beside a saved change of admins.
 		a.thaw(s, 1, stuck > 1)
@@ -209,7 +214,7 @@ func (a *admin) pushOn(at *node, c roster.Change, stuck int) {
 		return
 	}
 	_ = a.sit(at, func(s *signer.Session) signer.Options {
-		for _, item := range s.Survey().Waiting {
+		for _, item := range slices.Concat(s.Survey().Waiting, s.Survey().Abandoned) {
 			if id := new(item.Change()).ID(); slices.Contains(w.plans.unwanted, id) && item.UndoneBy == "" {
 				if undo, err := s.PrepareUndo(item); err == nil {
 					w.plans.undone = append(w.plans.undone, id)

@@ -25,6 +25,8 @@ func (w *world) storm() {
 		{honest, 3, w.rally},
 		{honest && w.Removals, 2, w.steal},
 		{honest && w.Rejections, 2, w.reject},
+		{honest && w.Rejections, 2, w.secondThoughts},
+		{honest && w.Removals && (w.Rejections || w.AdminChanges), 1, w.collude},
 		{honest && w.Rejections && w.Partitions, 1, w.outpost},
 		{honest && w.AdminChanges, 1, w.haunt},
 		{honest && w.LostAdmins, 1, w.loseAdmin},

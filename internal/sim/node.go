@@ -131,6 +131,7 @@ func (n *node) drain() {
 		n.visible.Write(e.Writes)
 		n.unsynced = append(n.unsynced, write{e.Writes, e.Seq})
 		n.sync()
+		w.oracle.checkCounts(n)
 	}
 	if before := n.view; e.View != nil {
 		n.view = e.View

@@ -30,6 +30,7 @@ type oracle struct {
 	commits   map[chain.Ballot][]wire.Key
 	// secrets holds the keys removed by the change that commits to each secret.
 	secrets map[wire.Hash][]wire.Key
+	intentions
 }
 
 // An entry is one that an admin has signed.
@@ -62,6 +63,7 @@ func (o *oracle) start(w *world) {
 	*o = oracle{
 		w: w, entries: map[wire.Hash]*entry{}, changes: map[wire.Hash]*change{}, condemned: map[wire.Key][]wire.Key{},
 		removedAt: map[wire.Key]time.Duration{}, commits: map[chain.Ballot][]wire.Key{}, secrets: map[wire.Hash][]wire.Key{},
+		intentions: newIntentions(),
 	}
 	for i, n := range w.past {
 		e := &entry{Node: n, name: fmt.Sprint("E", i), roster: n.Roster}
@@ -80,9 +82,12 @@ func (o *oracle) accepted(e *entry) bool {
 
 // signed records signatures as they leave an admin.
 func (o *oracle) signed(b chain.Bundle, who string) {
+	o.spoke(b.Withdrawals, who)
 	for _, order := range b.Orders {
 		o.w.say("%s signs the order against %v", who, o.w.nameAll(order.Keys))
-		o.condemn(order.Keys, order.Sigs[0].Admin)
+		for _, sig := range order.Sigs {
+			o.condemn(order.Keys, sig.Admin)
+		}
 	}
 	for _, r := range b.Records {
 		e := o.entries[r.Entry.Header.Hash()]

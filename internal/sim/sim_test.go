@@ -71,6 +71,7 @@ func TestSeeds(t *testing.T) {
 	for _, what := range []string{
 		"accepted openers", "accepted drops", "accepted thaws", "accepted reseats", "accepted removals", "accepted admin changes",
 		"accepted voucher changes", "retried commits", "lapsed", "catching-up", "secrets spread", "old disks", "restored admins",
+		"withdrawals", "overruled",
 	} {
 		if seen[what] == 0 {
 			t.Errorf("no %s in %d runs", what, seen["runs"])

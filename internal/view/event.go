@@ -15,6 +15,8 @@ const (
 	Received Kind = "received"
 	// Barred: the packet gate has closed to Device. The order may not be on disk yet.
 	Barred Kind = "barred"
+	// Overruled: Device is barred by an order that needed signatures which their admins have withdrawn.
+	Overruled Kind = "overruled"
 	// Saved: an entry at Position, or the order against Device, is on disk.
 	Saved    Kind = "saved"
 	Accepted Kind = "accepted"

@@ -176,6 +176,14 @@ func (o *Org) Order(keys []wire.Key, admins ...wire.Signer) (order chain.Order) 
 	return order
 }
 
+// Withdrawal returns w as an admin's, signed at the head.
+func (o *Org) Withdrawal(admin wire.Signer, w chain.Withdrawal) chain.Withdrawal {
+	w.Position = o.Head.Header.Position
+	w, err := chain.SignWithdrawal(o.Scope, admin, w)
+	check(err)
+	return w
+}
+
 // Certify returns a lock or a seal on n, at its own slot.
 func (o *Org) Certify(phase chain.Phase, n *chain.Node) *chain.Certificate {
 	set := n.Sealers()

@@ -23,6 +23,8 @@ type change struct {
 	// possible holds every command that may have approved it, in the order in which
 	// they began, and certain each admin's first that did.
 	possible, certain []*record.Event
+	// rejections holds the commands by which admins took their approvals back.
+	rejections []*record.Event
 	// effort counts each admin's commands that did.
 	effort map[string]int
 	// approved is the earliest that a quorum can have approved it.

@@ -111,7 +111,10 @@ func (w *world) enact(c *change, p *proposal, r, parent *regime) {
 			r.statedK = 0
 		}
 		r.setAdmins(retired, parent)
+	case verb == "admin" && len(p.replace) > 0 && w.Format > 1:
+		r.replace(p.replace, p.from(2), parent)
 	case verb == "admin":
+		r.incoming = without(r.incoming, p.from(2)...)
 		r.setAdmins(p.amend(r.admins), parent)
 	case verb == "voucher":
 		r.setVouchers(p.amend(r.vouchers))

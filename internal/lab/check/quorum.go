@@ -10,6 +10,13 @@ import (
 
 // consider notes whether a command approved the change, or may have.
 func (c *change) consider(e *record.Event, p *proposal) {
+	byAdmin := func(other *record.Event) bool { return other.Command.Admin == p.Admin }
+	if p.word(0) == "reject" && slices.ContainsFunc(p.from(1), c.is) {
+		if c.certain = slices.DeleteFunc(c.certain, byAdmin); p.Exit == 0 {
+			c.rejections = append(c.rejections, e)
+		}
+		return
+	}
 	approves := p.word(0) == "approve"
 	named := slices.Contains(c.proposals, p) || slices.ContainsFunc(p.ids, c.is) || approves && slices.ContainsFunc(p.from(1), c.is)
 	if !named && (!approves || !p.all) || e.At < c.proposed {
@@ -18,7 +25,7 @@ func (c *change) consider(e *record.Event, p *proposal) {
 	c.possible = append(c.possible, e)
 	shown := slices.ContainsFunc(c.ids, func(id string) bool { return strings.Contains(p.Stdout+p.Stderr, id) })
 	if p.Exit == 0 && (named || shown) {
-		if c.effort[p.Admin]++; c.effort[p.Admin] == 1 {
+		if c.effort[p.Admin]++; !slices.ContainsFunc(c.certain, byAdmin) {
 			c.certain = append(c.certain, e)
 		}
 	}
@@ -49,10 +56,34 @@ func (w *world) quorumAt(c *change) record.Time {
 			}
 		}
 		if k := c.needs(r); 0 < k && k <= len(times) {
-			earliest = min(earliest, max(slices.Sorted(maps.Values(times))[k-1], r.live.from, c.proposed))
+			earliest = min(earliest, w.meantFrom(c, k, max(slices.Sorted(maps.Values(times))[k-1], r.live.from, c.proposed)))
 		}
 	}
 	return earliest
+}
+
+// meantFrom returns the first time, from t on, at which k admins had approved a change and not long since
+// taken that back. After any fault, or with a key on the loose, a withdrawal may not have been heard.
+func (w *world) meantFrom(c *change, k int, t record.Time) record.Time {
+	hinders := func(e *record.Event) bool { return e.Fault.Effect != record.Stolen }
+	if len(c.rejections) == 0 || len(w.loose) > 0 || slices.ContainsFunc(w.events[record.Faulted], hinders) {
+		return t
+	}
+	for _, last := range c.possible {
+		at, meant := max(t, last.Command.Began), []string(nil)
+		for _, e := range c.possible {
+			withdrawn := slices.ContainsFunc(c.rejections, func(no *record.Event) bool {
+				return no.Command.Admin == e.Command.Admin && no.Command.Began > e.At && no.At.Add(inFlight+w.Skew) < at
+			})
+			if e.Command.Began <= at && !withdrawn {
+				meant = with(meant, e.Command.Admin)
+			}
+		}
+		if len(meant) >= k {
+			return at
+		}
+	}
+	return forever
 }
 
 // mayHaveSigned reports whether a loose key counts for a change. The lab's double-signer signs only its own rivals.

@@ -22,6 +22,8 @@ type regime struct {
 type terms struct {
 	admins, vouchers []string
 	k                int
+	// incoming holds the successors of replaced admins, until an entry seats them.
+	incoming []string
 	// statedK and statedM are 0 unless admins have set them.
 	statedK, statedM int
 	lease            time.Duration
@@ -46,6 +48,19 @@ func (r *regime) setAdmins(admins []string, parent *regime) {
 	n := len(admins)
 	if k := max(n/2+1, min(r.statedK, n), len(with(admins, parent.admins...))-parent.k+1); k <= n {
 		r.admins, r.k = admins, k
+	}
+}
+
+// replace retires some admins and leaves their successors for a later entry, if doing both at once would raise the quorum.
+func (r *regime) replace(old, successors []string, parent *regime) {
+	stay, all := *r, *r
+	stay.k, all.k = len(r.admins)+1, len(r.admins)+len(successors)+1 // if setAdmins does nothing
+	stay.setAdmins(without(r.admins, old...), parent)
+	all.setAdmins(with(without(r.admins, old...), successors...), parent)
+	if all.k > parent.k && stay.k <= parent.k {
+		r.admins, r.k, r.incoming = stay.admins, stay.k, with(r.incoming, successors...)
+	} else {
+		r.setAdmins(with(without(r.admins, old...), successors...), parent)
 	}
 }
 
@@ -87,6 +102,11 @@ func (w *world) readLog() {
 		parent := w.regimes[len(w.regimes)-1]
 		next, approved := &regime{terms: parent.terms, position: entry.Position}, record.Time(0)
 		for _, c := range w.loggedIn(entry) {
+			if entry.Seats != "" && c.is(entry.Seats) { // the replacement's own approvals cover it
+				next.setAdmins(with(next.admins, parent.incoming...), parent)
+				next.incoming, c.approved, approved = nil, parent.live.from, max(approved, parent.live.from)
+				continue
+			}
 			c.approved = w.quorumAt(c)
 			if p := c.proposalIn(entry); p != nil && !c.undone {
 				w.enact(c, p, next, parent)

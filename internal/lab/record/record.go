@@ -43,6 +43,8 @@ type Header struct {
 	// StatedQuorum is 0 unless the history has set the quorum.
 	StatedQuorum int           `json:"stated_quorum,omitzero"`
 	Lease        time.Duration `json:"lease"`
+	// Format is that of the log, or 0 in a record from before there were two.
+	Format uint64 `json:"format,omitzero"`
 	// Position is the length of the history that the run began with.
 	Position uint64   `json:"position"`
 	Devices  []Device `json:"devices"`
@@ -133,6 +135,8 @@ type Event struct {
 	Text     string   `json:"text,omitzero"`
 	Names    []string `json:"names,omitzero"`
 	Bytes    uint64   `json:"bytes,omitzero"`
+	// Seats is the id of an entry's change that seats the successors of replaced admins, if it has one.
+	Seats string `json:"seats,omitzero"`
 	// Removes holds the devices that each change removes, by its id.
 	Removes  map[string][]string `json:"removes,omitzero"`
 	Span     *Span               `json:"span,omitzero"`

@@ -17,6 +17,7 @@ type consent struct {
 	ids      []wire.Hash             // of the changes in Record.Approved
 	approved map[wire.Hash]*Approval // those that may be signed now
 	unwanted map[wire.Key]bool       // the keys that those remove
+	seating  []wire.Hash             // the id of the Seating, if that is approved without being asked for
 }
 
 // ID returns the id by which admins know a change. A removal is known by its
@@ -39,18 +40,10 @@ func (s *Signer) Approve(approvals []Approval, pardons []wire.Hash) {
 			s.Record.Approved[i].Reseat = true
 		}
 		decided = append(decided, ID(&a.Change))
+		s.renew(&a.Change, id)
 	}
 	s.Record.undecide(decided...)
 	s.Record.Pardons = append(s.Record.Pardons, pardons...)
-	s.readConsent()
-}
-
-// Reject withholds the owner's approval of a change, by its ID, or of a pardon.
-func (s *Signer) Reject(id wire.Hash) {
-	s.Record.undecide(id)
-	s.Record.Approved = lists.Filter(s.Record.Approved, func(a Approval) bool { return ID(&a.Change) != id })
-	s.Record.Rejected = append(s.Record.Rejected, Rejection{ID: id, At: s.Head.Header.Position})
-	s.listApprovals()
 	s.readConsent()
 }
 
@@ -72,12 +65,22 @@ func (s *Signer) readConsent() {
 			}
 		}
 	}
+	s.seating = nil
+	if c, due := s.Seating(); due && s.approved[c.ID()] == nil && !s.Record.Rejects(c.ID()) {
+		s.approved[c.ID()], s.seating = &Approval{Change: c}, []wire.Hash{c.ID()}
+	}
+}
+
+// Seating returns the change that finishes a replacement of admins, if one is due.
+// A quorum has decided that already, so it needs nobody's approval.
+func (v *View) Seating() (c roster.Change, due bool) {
+	return roster.Change{Base: v.Head.AdminsEntry().Position, Seat: true}, len(v.Head.Roster.Authority().Incoming) > 0
 }
 
 // Approvals yields those that may be signed now, oldest first, each with its change's own id.
 func (s *Signer) Approvals() iter.Seq2[wire.Hash, *Approval] {
 	return func(yield func(wire.Hash, *Approval) bool) {
-		for _, id := range s.ids {
+		for _, id := range slices.Concat(s.seating, s.ids) {
 			if a := s.approved[id]; a != nil && !yield(id, a) {
 				return
 			}

@@ -1,6 +1,7 @@
 package safety
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -32,9 +33,12 @@ func (s *Signer) readOrders() {
 // Retiring reports whether the admin has voted for its own retirement, in an entry that could be accepted.
 func (s *Signer) Retiring() bool { return s.retiring }
 
-// SignOrders signs the order for each approved removal that lacks this admin's signature.
+// SignOrders signs any withdrawal that is due, and then the order for each approved removal that lacks this admin's signature.
 // An admin who is Retiring does so only for a reseat, whose motion may have to adopt the removal.
 func (s *Signer) SignOrders(reseating bool) error {
+	if err := s.signWords(); err != nil {
+		return err
+	}
 	signed := len(s.Record.Orders)
 	defer func() {
 		if len(s.Record.Orders) > signed {
@@ -48,16 +52,23 @@ func (s *Signer) SignOrders(reseating bool) error {
 		if s.retiring && !reseating {
 			return ErrOwnRetirement
 		}
-		order, err := chain.SignOrder(s.Ledger.Scope(), s.key, a.Change.Remove)
-		if err != nil {
-			return KeyError{err}
-		}
-		if _, err := s.send(s.Ledger, chain.Bundle{Orders: []chain.Order{order}}); err != nil {
+		if err := s.signOrder(a.Change.Remove); err != nil {
 			return err
 		}
-		s.Record.Orders = append(s.Record.Orders, order)
-		maps.Copy(s.ordered(), lists.Set(order.Keys))
+		maps.Copy(s.ordered(), lists.Set(a.Change.Remove))
 	}
+	return nil
+}
+
+func (s *Signer) signOrder(keys []wire.Key) error {
+	order, err := chain.SignOrder(s.Ledger.Scope(), s.key, keys)
+	if err != nil {
+		return KeyError{err}
+	}
+	if _, err := s.send(s.Ledger, chain.Bundle{Orders: []chain.Order{order}}); err != nil && !errors.Is(err, wire.ErrReplayed) {
+		return err
+	}
+	s.Record.Orders = append(s.Record.Orders, order)
 	return nil
 }
 
@@ -85,7 +96,7 @@ func (s *Signer) handsOver(c *candidate) error {
 	var removes []wire.Key
 	admins := false
 	for i := range c.Changes {
-		removes, admins = append(removes, c.Changes[i].Remove...), admins || TouchesAdmins(&c.Changes[i])
+		removes, admins = append(removes, c.Changes[i].Remove...), admins || c.Changes[i].TouchesAdmins()
 	}
 	// An opener may need this vote to get the retirement itself saved. At worst
 	// its order ends up outdated, and the next admins complete it.
@@ -99,16 +110,49 @@ func (s *Signer) handsOver(c *candidate) error {
 		return nil
 	}
 	after, _ := c.parent.Roster.Apply(c.Changes...)
-	left := lists.Filter(lists.Without(s.SignedRemovals(), c.Handover), func(key wire.Key) bool { return !Removed(after, key) })
+	named := c.Handover
+	if after.Format() > 1 && !after.Authority().IsAdmin(s.Self) {
+		named = lists.Among(named, signedBy(c.Signed, s.Self))
+	}
+	left := lists.Filter(lists.Without(s.SignedRemovals(), named), func(key wire.Key) bool { return !Removed(after, key) })
 	if len(left) > 0 && !after.Authority().SameAdmins(c.parent.Roster.Authority()) {
 		return fmt.Errorf("%w: it omits the removal of %s", ErrHandover, left[0].Short())
 	}
 	return nil
 }
 
-// TouchesAdmins reports whether a change may alter the admins or their quorum.
-func TouchesAdmins(c *roster.Change) bool {
-	return len(c.AddAdmins)+len(c.DropAdmins) > 0 || c.Quorum != nil
+func signedBy(orders []chain.Order, admin wire.Key) (keys []wire.Key) {
+	for _, o := range orders {
+		if o.SignedBy(admin) {
+			keys = append(keys, o.Keys...)
+		}
+	}
+	return keys
+}
+
+// Foresee records that the owner has been shown that a change of admins completes the removal of some keys.
+func (s *Signer) Foresee(keys []wire.Key) {
+	s.Record.Foreseen = append(s.Record.Foreseen, lists.Without(keys, s.Record.Foreseen)...)
+}
+
+// completesNothingUnseen keeps a lower quorum from cutting off a device that the owner has not been
+// told of. A change that is saved will land anyway, and a confirmation adds nothing to its motion.
+func (s *Signer) completesNothingUnseen(c *candidate) error {
+	undecided := false
+	for i, id := range c.ids {
+		undecided = undecided || c.Changes[i].TouchesAdmins() && !s.IsSaved(id)
+	}
+	if !undecided {
+		return nil
+	}
+	after, _ := c.parent.Roster.Apply(c.Changes...)
+	for _, key := range lists.Without(s.Ledger.CompletedUnder(after.Authority()), s.Record.Foreseen) {
+		if !s.Doomed(key) && !Removed(after, key) {
+			return fmt.Errorf("%w: with a quorum of %d, the signatures against %s would cut it off for good",
+				ErrUnforeseen, after.Authority().K, after.Label(key))
+		}
+	}
+	return nil
 }
 
 // Removed reports whether a roster has removed all of some keys.

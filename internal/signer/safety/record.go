@@ -39,6 +39,11 @@ type Record struct {
 	// Lineage holds the unaccepted ancestors of the entries in Votes. It shows that
 	// the log has passed a vote by, even if no device holds those ancestors any more.
 	Lineage []Link `cbor:"9,keyasint,omitempty"`
+	// Withdrawals holds the admin's last words on what it has rejected, and Serial is the highest that it has used.
+	Withdrawals []chain.Withdrawal `cbor:"13,keyasint,omitempty"`
+	Serial      uint64             `cbor:"14,keyasint,omitempty"`
+	// Foreseen holds the keys whose removal, as the owner was shown, an approved change of admins completes.
+	Foreseen []wire.Key `cbor:"15,keyasint,omitempty"`
 }
 
 // A Link names an entry and its parent.
@@ -77,6 +82,7 @@ func (r *Record) Clone() *Record {
 	c.Votes, c.Orders, c.Approved = slices.Clone(r.Votes), slices.Clone(r.Orders), slices.Clone(r.Approved)
 	c.Pardons, c.Rejected = slices.Clone(r.Pardons), slices.Clone(r.Rejected)
 	c.Lineage, c.Adopts = slices.Clone(r.Lineage), slices.Clone(r.Adopts)
+	c.Withdrawals, c.Foreseen = slices.Clone(r.Withdrawals), slices.Clone(r.Foreseen)
 	return &c
 }
 
@@ -187,6 +193,9 @@ func (r *Record) forget(l *chain.Ledger) {
 		untraceable := fate == chain.Unknown && !c.OnlyRemoves() && c.Base+chain.Recent < head.Header.Position
 		return !logged && !untraceable && fate != chain.Landed && (!a.Reseat || !Outvoted(l, c))
 	})
+	if !slices.ContainsFunc(r.Approved, func(a Approval) bool { return a.Change.TouchesAdmins() }) {
+		r.Foreseen = nil
+	}
 	r.Rejected = lists.Filter(r.Rejected, func(no Rejection) bool { return no.At+keepRejections > head.Header.Position })
 }
 

@@ -14,11 +14,13 @@
 //	votes.go    rules A1 to A6 of docs/protocol.md
 //	consent.go  what the owner approved, with undo.go
 //	orders.go   removal orders
+//	withdraw.go taking an approval back
 //	reseat.go   rules R1 to R3, with denials.go
 package safety
 
 import (
 	"fmt"
+	"slices"
 
 	"qmesh/internal/chain"
 	"qmesh/internal/wire"
@@ -38,6 +40,7 @@ const (
 	ErrTrustsDenials wire.Refusal = "trusts-denials"
 	ErrFrozen        wire.Refusal = "frozen"
 	ErrUnapproved    wire.Refusal = "unapproved"
+	ErrUnforeseen    wire.Refusal = "completes-a-removal"
 )
 
 // A KeyError is a failure of the key, as against a refusal by the rules.
@@ -57,23 +60,37 @@ type Signer struct {
 	// It lets the admin confirm a reseat that is safe only if no admin lies (R2).
 	VouchersDestroyed bool
 
-	key wire.Signer
-	out chain.Bundle
+	key    wire.Signer
+	device *chain.Ledger // as it was given
+	out    chain.Bundle
 	consent
 	orders
+	words
 }
 
 // Open brings a record up to date with a ledger, which it does not change.
 // The Signer changes the record in place.
 func Open(key wire.Signer, record *Record, l *chain.Ledger) *Signer {
-	l = l.Clone()
-	s := &Signer{Record: record, Self: key.Public(), key: key, out: chain.Bundle{Log: l.Scope().Log}}
+	s := &Signer{Record: record, Self: key.Public(), key: key, device: l}
 	record.forget(l)
 	s.Restored = record.restore(l, s.Self)
+	l = s.afresh()
+	if len(record.Rejected) > 0 {
+		s.read(l)
+		s.retractUnannounced()
+	}
 	s.resend(l)
-	s.listApprovals()
 	s.read(l)
 	return s
+}
+
+// afresh empties the outbox, and returns a copy of the device's ledger with only the admin's withdrawals added.
+func (s *Signer) afresh() *chain.Ledger {
+	l := s.device.Clone()
+	s.out = chain.Bundle{Log: l.Scope().Log}
+	s.restoreWords(l)
+	s.listApprovals()
+	return l
 }
 
 // resend offers again what the record holds. The tool may have died between storing a
@@ -86,7 +103,7 @@ func (s *Signer) resend(l *chain.Ledger) {
 		}
 	}
 	for _, b := range s.Record.Votes {
-		if n := l.Node(b.Vote.Entry); n == nil || !n.Voted(s.Self) {
+		if n := l.Node(b.Vote.Entry); (n == nil || !n.Voted(s.Self)) && !s.withholdsVote(l, b.Entry) {
 			offer(chain.Record{Entry: b.Entry, Votes: []chain.Vote{b.Vote}})
 		}
 	}
@@ -99,7 +116,9 @@ func (s *Signer) resend(l *chain.Ledger) {
 		}
 	}
 	for _, o := range s.Record.Orders {
-		_, _ = s.send(l, chain.Bundle{Orders: []chain.Order{o}})
+		if !s.withheld(l, o.Keys) {
+			_, _ = s.send(l, chain.Bundle{Orders: []chain.Order{o}})
+		}
 	}
 }
 
@@ -109,6 +128,12 @@ func (s *Signer) send(l *chain.Ledger, b chain.Bundle) (chain.News, error) {
 	news, err := l.Add(b)
 	if err == nil {
 		s.out.Records, s.out.Orders = append(s.out.Records, b.Records...), append(s.out.Orders, b.Orders...)
+		// A device obeys a whole order without waiting for any other work.
+		for _, whole := range news.Urgent.Orders {
+			part := func(o chain.Order) bool { return slices.Equal(o.Keys, whole.Keys) }
+			s.out.Orders = append(slices.DeleteFunc(s.out.Orders, part), whole)
+		}
+		s.out.Withdrawals = append(s.out.Withdrawals, b.Withdrawals...)
 	}
 	return news, err
 }
@@ -146,7 +171,7 @@ type rule func(*candidate) error
 func (s *Signer) rules() []rule {
 	return []rule{
 		s.upward, s.unfrozen, s.settledAdmins, s.accountsForThePast, s.dropsOnlyTheUnsaved, s.keepsOrder,
-		s.handsOver, s.declaresVotes, s.confirmsSafely, s.followsReseat, s.yieldsToReseat, s.approvedByOwner,
+		s.handsOver, s.completesNothingUnseen, s.declaresVotes, s.confirmsSafely, s.followsReseat, s.yieldsToReseat, s.approvedByOwner,
 	}
 }
 

@@ -1,0 +1,76 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"qmesh/internal/chain"
+	"qmesh/internal/view"
+	"qmesh/internal/wire"
+)
+
+// spreadWithdrawals sends new withdrawals over every link at once, and so ahead of any later
+// signature. They are rare, and each one that is late may cost somebody a device.
+func (r *Replica) spreadWithdrawals(from wire.Key, news chain.News) {
+	if fresh := news.Fresh.Withdrawals; len(fresh) > 0 {
+		body := Frame(KindWithdrawals, wire.Encode(fresh))
+		for _, l := range r.links {
+			if l.member && l.peer != from {
+				r.push(l, body, maxPush)
+			}
+		}
+	}
+	// A batch that gathered signatures from before and after could add up to a quorum.
+	if news.Uncounted {
+		r.spreadWithheld()
+		if !r.batch.Empty() {
+			r.pushBatch(wire.Key{})
+		}
+	}
+}
+
+func (r *Replica) receiveWithdrawals(from wire.Key, list []chain.Withdrawal) error {
+	_, err := r.add(from, chain.Bundle{Withdrawals: list})
+	return err
+}
+
+// nameWithdrawals puts the shortest first, so that one admin's long ones keep no others waiting.
+func (h *holdings) nameWithdrawals() {
+	slices.SortStableFunc(h.pending.Withdrawals, func(a, b chain.Withdrawal) int {
+		return cmp.Compare(len(a.Keys)+len(a.Changes), len(b.Keys)+len(b.Changes))
+	})
+	for _, w := range h.pending.Withdrawals {
+		h.withdrawals = append(h.withdrawals, itemOf('w', w.ID(), wire.Hash{}))
+	}
+	h.items = append(h.items, h.withdrawals...)
+}
+
+// withdrawalsBeyond returns a message with about budget bytes of the withdrawals that a peer lacks, or nil.
+func (h *holdings) withdrawalsBeyond(theirs []item, budget int) []byte {
+	p := packer{budget: budget}
+	for i, it := range h.withdrawals {
+		if !among(theirs, it) {
+			pack(&p, &p.Withdrawals, h.pending.Withdrawals[i])
+		}
+	}
+	if p.Empty() {
+		return nil
+	}
+	return Frame(KindWithdrawals, wire.Encode(p.Withdrawals))
+}
+
+func (r *Replica) reportOverruled(news chain.News) {
+	members := r.ledger.Roster()
+	for _, o := range news.Overruled {
+		var names []string
+		for _, admin := range members.Authority().Admins {
+			if slices.Contains(o.Admins, admin.Key) {
+				names = append(names, admin.Name)
+			}
+		}
+		slices.Sort(names)
+		detail := "its order was completed although " + strings.Join(names, ", ") + " withdrew, and stands"
+		r.emit(view.Event{Kind: view.Overruled, Key: o.Key, Device: members.Label(o.Key), Detail: detail})
+	}
+}

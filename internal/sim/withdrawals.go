@@ -1,0 +1,273 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+
+	"qmesh/internal/chain"
+	"qmesh/internal/roster"
+	"qmesh/internal/signer"
+	"qmesh/internal/wire"
+)
+
+// The promises on what a signature counts for.
+const (
+	// StillMeant: no device or tool makes up a quorum with a signature that it has heard withdrawn, or with a retired admin's.
+	StillMeant Promise = "still-meant"
+	// Abandoned: withdrawals reach every device, and what nobody backs then waits on none.
+	Abandoned Promise = "abandoned"
+	// Foreseen: no admin votes for a lower quorum without being shown the removals that it completes.
+	Foreseen Promise = "foreseen"
+)
+
+// intentions is what the admins have taken back, by the oracle's own account.
+type intentions struct {
+	// no holds the withdrawal that is an admin's last word on a key or a change, if that is no.
+	no map[opinion]chain.Withdrawal
+	// takenBack holds the withdrawal of an admin's vote on an entry.
+	takenBack map[opinion]chain.Withdrawal
+	// whole holds the keys and entries for which some party has had a quorum.
+	whole map[[32]byte]bool
+	// shown holds the keys that an admin was told a change would cut off.
+	shown map[opinion]bool
+}
+
+type opinion struct {
+	admin   wire.Key
+	subject [32]byte
+}
+
+func newIntentions() intentions {
+	return intentions{map[opinion]chain.Withdrawal{}, map[opinion]chain.Withdrawal{}, map[[32]byte]bool{}, map[opinion]bool{}}
+}
+
+// secondThoughts has some admins start a removal or a change and then take it back, and one more sign it after all.
+func (w *world) secondThoughts() {
+	c := w.plainChange()
+	if victim := w.victim(); victim != nil && w.Removals && w.chance(0.7) {
+		victim.stolen, c = true, roster.Change{Remove: []wire.Key{victim.key}}
+	}
+	p, admins := signer.Proposal{Change: c, Stolen: true}, some(w, w.admins, (*admin).present)
+	visit := func(a *admin, decide func(*signer.Session)) {
+		if at := a.desk(); at != nil && a.serves(at) {
+			_ = a.sit(at, func(s *signer.Session) signer.Options { decide(s); return signer.Options{} })
+			w.wait(w.span(w.Pace))
+		}
+	}
+	early := admins[:min(len(admins), w.oracle.head().roster.Authority().K-1)]
+	for _, a := range early {
+		visit(a, func(s *signer.Session) { a.want(s, p) })
+	}
+	for _, a := range filter(early, func(*admin) bool { return w.chance(0.8) }) {
+		visit(a, func(s *signer.Session) {
+			if item, err := s.Prepare(p); err == nil {
+				w.say("%s takes back %s", a.name, item.Summary)
+				s.Reject(item)
+			}
+		})
+	}
+	for _, a := range filter(admins, func(*admin) bool { return w.chance(0.3) }) {
+		visit(a, func(s *signer.Session) { a.want(s, p) })
+	}
+}
+
+// collude hands a device every signature that was ever given against a key, withdrawn or
+// not, and new ones by the admins whom that device knows to be retired.
+func (w *world) collude() {
+	o := &w.oracle
+	victim := one(w, w.nodes, func(n *node) bool { return len(o.condemned[n.key]) > 0 })
+	at := one(w, w.nodes, func(n *node) bool { return n.usable() && n.view.Head == o.head().Hash })
+	if victim == nil || at == nil {
+		return
+	}
+	order := chain.Order{Keys: []wire.Key{victim.key}}
+	for _, a := range w.admins {
+		served := slices.ContainsFunc(o.chain, func(e *entry) bool { return e.roster.Authority().IsAdmin(a.key()) })
+		retired := served && !o.head().roster.Authority().IsAdmin(a.key())
+		if retired || slices.Contains(o.condemned[victim.key], a.key()) {
+			order.Sigs = append(order.Sigs, must(chain.SignOrder(w.scope, a.Key, order.Keys)).Sigs...)
+		}
+	}
+	w.say("someone gives %s %d signatures against %s", at.name, len(order.Sigs), victim.name)
+	o.whole[victim.key] = o.whole[victim.key] || len(o.condemned[victim.key]) >= o.leastQuorum()
+	at.take(chain.Bundle{Orders: []chain.Order{order}}.Encode())
+}
+
+// spoke records an admin's withdrawals as they leave it.
+func (o *oracle) spoke(words []chain.Withdrawal, who string) {
+	for _, word := range words {
+		o.w.say("%s says %d (renews: %v) on %v and %d changes", who, word.Serial, word.Renews, o.w.nameAll(word.Keys), len(word.Changes))
+		o.w.seen["withdrawals"]++
+		for _, key := range word.Keys {
+			o.note(word, key, func(e *entry) bool { return slices.Contains(e.Removes, key) })
+		}
+		for _, id := range word.Changes {
+			o.note(word, id, func(e *entry) bool { return slices.Contains(e.IDs, id) })
+		}
+	}
+}
+
+func (o *oracle) note(word chain.Withdrawal, subject [32]byte, holds func(*entry) bool) {
+	if last, ok := o.no[opinion{word.Admin, subject}]; ok && last.Serial >= word.Serial {
+		return // it is being sent again
+	}
+	o.no[opinion{word.Admin, subject}] = word
+	for _, e := range o.order {
+		if holds(e) && slices.Contains(e.voters, word.Admin) && e.Header.Slot.Compare(word.Through) <= 0 {
+			o.takenBack[opinion{word.Admin, e.Hash}] = word
+		}
+	}
+}
+
+// heardNo reports whether a ledger holds an admin's newest word in some table, and that word is no.
+// An admin whose record was restored may have said two things, and is not held to either.
+func (o *oracle) heardNo(l *chain.Ledger, table map[opinion]chain.Withdrawal, admin wire.Key, subject [32]byte) bool {
+	word, ok := table[opinion{admin, subject}]
+	restored := o.w.Backups && admin == o.w.admins[o.w.Admins-1].key()
+	return ok && !word.Renews && !restored && slices.ContainsFunc(l.Withdrawals(), func(held chain.Withdrawal) bool { return held.Sig == word.Sig })
+}
+
+// checkBar judges the first party to have a quorum against a key. Any other may have had it from that one.
+func (o *oracle) checkBar(l *chain.Ledger, key wire.Key, who string) {
+	if o.whole[key] {
+		return
+	}
+	o.whole[key] = true
+	m := l.Head().Mandate()
+	needs := m.Authority.K
+	for _, h := range m.Outgoing {
+		needs = min(needs, h.K)
+	}
+	// A signature on several keys stands whole if it is part of a complete order against one. A reseat has its own rules.
+	_, logged := l.Roster().Removed(key)
+	entangled := slices.ContainsFunc(l.OrdersFor(key), func(order chain.Order) bool {
+		return slices.ContainsFunc(order.Keys, func(other wire.Key) bool { return other != key && o.whole[other] })
+	})
+	meant := filter(o.condemned[key], func(admin wire.Key) bool { return m.Authority.IsAdmin(admin) && !o.heardNo(l, o.no, admin, key) })
+	if len(meant) < needs && slices.Contains(l.Unlogged(), key) && !logged && !entangled && !o.w.plans.disaster {
+		o.w.fail(StillMeant, "%s bars %s, and knows that only %v mean it", who, o.w.names[key], o.w.nameAll(meant))
+	}
+}
+
+// checkCounts judges what a device has made of the signatures that it holds.
+func (o *oracle) checkCounts(n *node) {
+	l := n.ledger()
+	for _, key := range l.BarredKeys() {
+		o.checkBar(l, key, n.name)
+	}
+	for _, held := range l.Nodes() {
+		h := &held.Header
+		plain := len(h.Drops)+len(h.Convicts) == 0 && !h.Reseat
+		if !plain || !held.Saved || held.Needs() == 1 || o.whole[held.Hash] {
+			continue
+		}
+		o.whole[held.Hash] = true
+		meant := filter(held.Votes, func(v chain.Vote) bool { return !o.heardNo(l, o.takenBack, v.Admin, held.Hash) })
+		if len(meant) < held.Needs() && !o.decided(o.entries[held.Hash]) {
+			o.w.fail(StillMeant, "%s saves %s, and knows that only %d mean it", n.name, o.entries[held.Hash].name, len(meant))
+		}
+	}
+}
+
+// decided reports whether an entry was saved before, or holds a removal or a change that had a quorum elsewhere.
+func (o *oracle) decided(e *entry) bool {
+	return e.saved || o.accepted(e) || slices.ContainsFunc(e.Removes, func(key wire.Key) bool { return o.whole[key] }) ||
+		slices.ContainsFunc(o.order, func(other *entry) bool {
+			shares := slices.ContainsFunc(other.IDs, func(id wire.Hash) bool { return slices.Contains(e.IDs, id) })
+			return other != e && shares && len(other.voters) >= other.Needs()
+		})
+}
+
+// checkSitting judges what an honest admin's tool has signed, given the ledger that it read.
+// before is the slot of its last vote until then.
+func (o *oracle) checkSitting(a *admin, read *chain.Ledger, b chain.Bundle, before chain.Slot) {
+	if len(read.Orders())+len(b.Orders) == 0 {
+		return
+	}
+	l := read.Clone()
+	_, _ = l.Add(b) // the device judges it
+	for _, key := range l.BarredKeys() {
+		o.checkBar(l, key, a.name+"'s tool")
+	}
+	for _, order := range b.Orders {
+		for _, key := range order.Keys {
+			if order.SignedBy(a.key()) && !l.Barred(key) && o.heardNo(l, o.no, a.key(), key) {
+				o.w.fail(StillMeant, "%s sends a signature against %s that it has taken back", a.name, o.w.names[key])
+			}
+		}
+	}
+	for _, r := range b.Records {
+		if e := o.entries[r.Entry.Header.Hash()]; len(r.Votes) == 1 && r.Votes[0].Admin == a.key() && e.Header.Slot.Compare(before) > 0 {
+			o.checkForeseen(a, read, e)
+		}
+	}
+}
+
+func (o *oracle) checkForeseen(a *admin, l *chain.Ledger, e *entry) {
+	after := e.roster.Authority()
+	if after.K >= e.Judges().K || o.decided(e) || e.Header.Reseat || a.backup != nil {
+		return
+	}
+	for _, r := range l.Removals() {
+		known := o.shown[opinion{a.key(), r.Key}] || slices.Contains(o.condemned[r.Key], a.key()) || l.Barred(r.Key)
+		if !known && len(filter(r.Signers, after.IsAdmin)) >= after.K {
+			o.w.fail(Foreseen, "%s votes for %s, unaware that it cuts off %s", a.name, e.name, o.w.names[r.Key])
+		}
+	}
+}
+
+// show notes the devices that an admin's prompt says will be cut off.
+func (o *oracle) show(a *admin, item signer.Item) {
+	for _, n := range o.w.nodes {
+		if slices.ContainsFunc(item.Details, func(line string) bool {
+			return strings.HasPrefix(line, "cut off ") && strings.Contains(line, n.key.Short())
+		}) {
+			o.shown[opinion{a.key(), n.key}] = true
+			o.w.seen["removals foreseen"]++
+		}
+	}
+}
+
+// checkAbandoned checks, after healing, that the devices at one head come to hold the
+// same withdrawals, and then list no change that all its signers have taken back.
+func (w *world) checkAbandoned() {
+	if len(w.oracle.no) == 0 {
+		return
+	}
+	var odd *node
+	var linked []*node
+	same := func() bool {
+		linked = filter(w.members(), func(n *node) bool { return n.view.Known(n.key) && n.view.Head == w.oracle.head().Hash })
+		for _, odd = range linked {
+			if !slices.EqualFunc(odd.ledger().Withdrawals(), linked[0].ledger().Withdrawals(), func(x, y chain.Withdrawal) bool { return x.Sig == y.Sig }) {
+				return false
+			}
+		}
+		return true
+	}
+	if !w.waitFor(2*cutOffLimit, same) {
+		w.fail(Abandoned, "%s and %s hold different withdrawals", odd.name, linked[0].name)
+	}
+	for _, n := range linked {
+		for _, item := range signer.Survey(n.ledger()).Waiting {
+			if c := item.Change(); !item.Reseat && w.oracle.disowned(n.ledger(), &c) {
+				w.fail(Abandoned, "%s lists %q, which nobody backs", n.name, item.Summary)
+			}
+		}
+	}
+}
+
+// disowned reports whether a ledger has heard every admin who ever signed a change take it back.
+func (o *oracle) disowned(l *chain.Ledger, c *roster.Change) bool {
+	if c.OnlyRemoves() {
+		key := c.Remove[0]
+		return len(c.Remove) == 1 && !o.whole[key] && !o.w.plans.disaster &&
+			!slices.ContainsFunc(o.condemned[key], func(admin wire.Key) bool { return !o.heardNo(l, o.no, admin, key) })
+	}
+	id := c.ID()
+	holders := filter(o.order, func(e *entry) bool { return slices.Contains(e.IDs, id) })
+	return len(holders) > 0 && !slices.ContainsFunc(holders, func(e *entry) bool {
+		backs := func(admin wire.Key) bool { return !o.heardNo(l, o.no, admin, id) }
+		return e.Header.Reseat || len(e.voters) >= e.Needs() || slices.ContainsFunc(e.voters, backs)
+	})
+}
