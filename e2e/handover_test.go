@@ -111,7 +111,8 @@ func TestAnOrderOutlivesItsSignersRetirement(t *testing.T) {
 	c := startCoop(t, "")
 	const desk, dark, phone = "clinic1-1", "clinic2-1", "clinic4-1"
 	c.Fault(scenario.Partition, "clinic2")
-	c.each([]int{9, 1, 2, 3, 4}, dark, "remove", phone)
+	c.must(c.signedBy(dark, c.keyOf(phone), 1, 2, 3, 4).Err())
+	c.as(9, dark, "remove", phone)
 	c.carry([]int{9, 5, 6, 7, 8, 1}, desk, "admin", "remove", "admin9")
 	c.Fault(scenario.Heal, "clinic2")
 	c.goes(phone, "vouchers")
