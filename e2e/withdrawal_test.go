@@ -68,7 +68,9 @@ func madeUpKeys(n int) []wire.Key {
 	return keys
 }
 
-func (c coop) lists(at, device string) bool { return strings.Contains(c.Run(at, "devices"), device+" ") }
+func (c coop) lists(at, device string) bool {
+	return strings.Contains(c.Run(at, "devices"), device+" ")
+}
 
 // stays checks, after time for any order to spread, that no gateway has cut a device off.
 func (c coop) stays(device string) {
@@ -223,4 +225,3 @@ func TestAWithdrawalGoesByText(t *testing.T) {
 	c.Run(dark, "import", c.Run(desk, "order", laptop, "--by", "admin1"))
 	c.goes(laptop, "clinic2")
 }
-

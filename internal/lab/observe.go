@@ -156,7 +156,7 @@ func (l *Lab) Record() (*record.Record, error) {
 	r := &record.Record{Header: record.Header{
 		Version: record.Version, Scenario: l.Plan.Name, Seed: l.Plan.Seed, Lease: l.Plan.Lease,
 		Admins: l.Plan.AdminNames[:l.Plan.Admins], Quorum: l.Plan.Quorum, StatedQuorum: l.org.Head.Roster.Authority().WantK,
-		Format: l.org.Head.Roster.Format(),
+		Format:   l.org.Head.Roster.Format(),
 		Position: l.org.position, Machines: max(len(l.options.Machines), 1), Limits: record.Limits(l.Plan.Limits),
 	}}
 	for _, d := range l.Plan.Devices {
