@@ -31,7 +31,7 @@ func reachCommand(out *output) *cobra.Command {
 	cmd.Flags().IntVar(&threads, "threads", runtime.GOMAXPROCS(0), "how many seeds to run at once")
 	cmd.Flags().BoolVar(&trace, "trace", false, "print the layout, the faults and the late arrivals")
 	cmd.Flags().StringVar(&o.Watch, "watch", "", "with --trace, also print the packets of the devices that match `PATTERN`")
-	cmd.PersistentFlags().StringVar((*string)(&o.Size), "size", "", "small, medium, wide or co-op (default: drawn by the seed)")
+	cmd.PersistentFlags().StringVar((*string)(&o.Size), "size", "", "tiny, small, medium, wide or co-op (default: drawn by the seed)")
 	cmd.PersistentPreRunE = func(*cobra.Command, []string) error {
 		debug.SetGCPercent(400) // a run makes much garbage and keeps little
 		if o.Size != "" && !slices.Contains(reach.Sizes, o.Size) {

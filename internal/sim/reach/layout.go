@@ -18,6 +18,7 @@ type Size string
 
 // The sizes.
 const (
+	Tiny   Size = "tiny"   // 4 to 8 sites of up to 4 devices
 	Small  Size = "small"  // 4 to 16 sites of up to 9 devices
 	Medium Size = "medium" // 17 to 60 sites of up to 9
 	Wide   Size = "wide"   // 140 sites of up to 7
@@ -25,16 +26,18 @@ const (
 )
 
 // Sizes lists them, the smallest first.
-var Sizes = []Size{Small, Medium, Wide, CoOp}
+var Sizes = []Size{Tiny, Small, Medium, Wide, CoOp}
 
-// drawSize favours the small, since each size costs about seven times the one before. CoOp is run only when asked for.
+// drawSize favours the small, since each size costs about six times the one before. CoOp is run only when asked for.
 func drawSize(r *rand.Rand, given Size) Size {
-	switch n := r.IntN(100); {
+	switch n := r.IntN(1000); {
 	case given != "":
 		return given
-	case n < 95:
+	case n < 900:
+		return Tiny
+	case n < 990:
 		return Small
-	case n < 99:
+	case n < 999:
 		return Medium
 	}
 	return Wide
@@ -55,6 +58,8 @@ func (w *world) drawShape() shape {
 	r := w.random
 	s := shape{sites: 140, fewest: 28, most: 112}
 	switch w.Result.Size {
+	case Tiny:
+		s = shape{sites: between(r, 4, 8), fewest: 1, most: 4}
 	case Small:
 		s = shape{sites: between(r, 4, 16), fewest: 1, most: 9}
 	case Medium:
