@@ -144,6 +144,13 @@ func TestASubnetIsLocalOnlyWhereItsGatewayHasProvedItself(t *testing.T) {
 				t.Errorf("the clinic's own LAN is not local: %q", laptop.Status().Warnings)
 			}
 
+			laptop.Shell("ip addr add 192.168.1.51/24 dev eth1")
+			ns.Eventually(t, "the routes to come to rest", func() error {
+				_, err := laptop.Try("sh", "-c", "! timeout 1 ip -4 monitor route rule | grep .")
+				return err
+			})
+			laptop.Shell("ip addr del 192.168.1.51/24 dev eth1")
+
 			// The proof goes with the daemon.
 			laptop.Daemon.Stop(os.Kill)
 			mustBeRefused(t, laptop.Host, "192.168.1.9:104")

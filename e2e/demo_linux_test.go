@@ -216,8 +216,10 @@ func TestDemoRunsFromTheDeb(t *testing.T) {
 	out := shell(t, clone, `dpkg-deb -x dist/qmesh_amd64.deb "$ROOT"; cd "$ROOT"; chmod 755 .
 		usr/bin/qmesh version; bash -n usr/share/bash-completion/completions/qmesh
 		if command -v systemd-analyze; then
-			sed "s#/usr/bin/#$ROOT&#" lib/systemd/system/qmesh.service > qmesh.service
-			systemd-analyze verify ./qmesh.service
+			for unit in lib/systemd/system/*.service; do sed "s#/usr/bin/#$ROOT&#" $unit > $(basename $unit); done
+			systemd-analyze verify ./*.service
+			grep -x Before=network-pre.target lib/systemd/system/sysinit.target.wants/qmesh-guard.service
+			test -f lib/systemd/system/multi-user.target.wants/qmesh-guard-watch.service
 			systemd-analyze security --offline=true --threshold=21 ./qmesh.service
 		fi
 		if command -v lintian; then lintian --fail-on error,warning "$OLDPWD/dist/qmesh_amd64.deb"; fi`, "ROOT="+root)

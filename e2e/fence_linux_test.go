@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -178,9 +179,13 @@ func TestTheGuardsStandFromBootUntilTheyAreRemoved(t *testing.T) {
 	if _, err := laptop.TryQmesh("guard", "--remove"); err == nil {
 		t.Error("the guards were removed under a running daemon")
 	}
+	prerm, _ := filepath.Abs("../packaging/deb/prerm")
+	path := laptop.Shell(fmt.Sprintf("echo PATH=$(dirname $(readlink /proc/%d/exe)):$PATH", watch.PID))
 	watch.Stop(syscall.SIGTERM)
 	laptop.Daemon.Stop(syscall.SIGTERM)
-	laptop.Qmesh("guard", "--remove")
+	laptop.Run(path, prerm, "upgrade")
+	closed("during an upgrade")
+	laptop.Run(path, prerm, "remove")
 	if left := laptop.Shell("ip rule; ip route show table all; nft list ruleset; ip link"); strings.Contains(left, "proto 113") || strings.Contains(left, "qmesh") {
 		t.Errorf("traces remain:\n%s", left)
 	}

@@ -34,8 +34,8 @@ func allClaims(r *roster.Roster, me *roster.Member, memory Memory) (claims []Cla
 	}
 	vacancies := slices.Clip(r.Vacancies())
 	for _, v := range memory.Subnets {
-		_, removed := r.Removed(v.Gateway)
-		if removed && !slices.ContainsFunc(vacancies, v.Same) && !slices.ContainsFunc(r.Routers(), v.FilledBy) {
+		_, present := r.Member(v.Gateway)
+		if !present && !slices.ContainsFunc(vacancies, v.Same) && !slices.ContainsFunc(r.Routers(), v.FilledBy) {
 			vacancies = append(vacancies, v)
 		}
 	}

@@ -11,7 +11,6 @@ description: |
   qmesh connects devices over WireGuard with no coordination server. A quorum of
   admins signs each change of membership, and every device verifies it.
 depends: [adduser, init-system-helpers (>= 1.54)]
-recommends: [iproute2, nftables] # for a purge to clear up with
 suggests: [systemd-resolved, polkitd]
 umask: 0o022
 contents:
@@ -20,6 +19,11 @@ contents:
   - {src: "${STAGE}/qmesh.zsh", dst: /usr/share/zsh/vendor-completions/_qmesh, expand: true}
   - {src: "${STAGE}/qmesh.fish", dst: /usr/share/fish/vendor_completions.d/qmesh.fish, expand: true}
   - {src: packaging/deb/qmesh.service, dst: /lib/systemd/system/qmesh.service}
+  - {src: packaging/deb/qmesh-guard.service, dst: /lib/systemd/system/qmesh-guard.service}
+  - {src: packaging/deb/qmesh-guard-watch.service, dst: /lib/systemd/system/qmesh-guard-watch.service}
+  # The guards stand for as long as the package is installed, even if the daemon is disabled.
+  - {src: ../qmesh-guard.service, dst: /lib/systemd/system/sysinit.target.wants/qmesh-guard.service, type: symlink}
+  - {src: ../qmesh-guard-watch.service, dst: /lib/systemd/system/multi-user.target.wants/qmesh-guard-watch.service, type: symlink}
   - {src: packaging/deb/qmesh.default, dst: /etc/default/qmesh, type: config|noreplace}
   - {src: packaging/deb/qmesh.rules, dst: /usr/share/polkit-1/rules.d/60-qmesh.rules}
   - {src: packaging/deb/networkd.conf, dst: /usr/lib/systemd/networkd.conf.d/60-qmesh.conf}

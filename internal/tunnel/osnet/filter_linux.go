@@ -48,10 +48,15 @@ func table(name string) *nftables.Table {
 	return &nftables.Table{Family: nftables.TableFamilyIPv4, Name: name}
 }
 
-// daemonRuns reports whether a daemon holds its live table.
-func daemonRuns() bool {
-	t, err := new(nftables.Conn).ListTable(daemonTable)
-	return err == nil && t.Flags != 0
+// owned reports whether a process holds a live table, and has filled it.
+func owned(name string) bool {
+	c := new(nftables.Conn)
+	t, err := c.ListTable(name)
+	if err != nil || t.Flags == 0 {
+		return false
+	}
+	_, err = c.ListChain(t, readyChain)
+	return err == nil
 }
 
 func (f *filter) close() error {
@@ -71,7 +76,8 @@ func (f *filter) apply(plan Plan) (filtered bool, err error) {
 	plan.Warnings, plan.Obstacles, plan.Neighbours = nil, nil, nil
 	lasting := Plan{Address: plan.Address, Off: plan.Off, Fenced: plan.Fenced, Uplink: plan.Uplink, Suffix: plan.Suffix}
 	if f.touched.Swap(false) {
-		if f.lasting = nil; !f.owned {
+		f.lasting = nil
+		if !f.owned {
 			_ = f.close() // to start afresh
 		}
 	}
@@ -80,16 +86,19 @@ func (f *filter) apply(plan Plan) (filtered bool, err error) {
 			return false, err
 		}
 	}
-	if !reflect.DeepEqual(f.lasting, &lasting) {
-		if f.lasting, err = &lasting, f.write(lastingTable, lasting, nil); err != nil {
-			f.lasting = nil
-		}
-	}
+	// The live table comes first, and covers for the other while that is made afresh.
 	if !reflect.DeepEqual(f.held, &plan) {
 		if err := f.write(f.live, plan, f.held); err != nil {
 			return false, cmp.Or(err, f.close())
 		}
 		f.held = &plan
+	}
+	if !reflect.DeepEqual(f.lasting, &lasting) {
+		err = f.write(lastingTable, lasting, f.lasting)
+		f.lasting = &lasting
+	}
+	if err != nil {
+		f.lasting = nil
 	}
 	return true, err
 }
@@ -160,7 +169,7 @@ func createOwned(c *mdl.Conn, name string) error {
 // they have changed since old. The other table's cover for them meanwhile.
 func (f *filter) write(name string, plan Plan, old *Plan) error {
 	c, t := f.conn, table(name)
-	if name == lastingTable {
+	if name == lastingTable && old == nil {
 		c.DelTable(c.AddTable(t))
 		c.AddTable(t)
 	}
@@ -192,6 +201,7 @@ func (f *filter) write(name string, plan Plan, old *Plan) error {
 			}
 		}
 	}
+	c.AddChain(&nftables.Chain{Table: t, Name: readyChain})
 	if err := c.Flush(); err != nil {
 		return fmt.Errorf("table %s: %.200w", name, err)
 	}

@@ -3,6 +3,7 @@ package osnet
 import (
 	"fmt"
 	"math"
+	"net/netip"
 	"slices"
 	"strings"
 	"sync"
@@ -61,9 +62,16 @@ func (r ruleset) probeChains() (chains []*chain) {
 // A firewall is what has been seen of other programs' rules.
 type firewall struct {
 	mu      sync.Mutex
+	self    netip.Addr
 	port    uint16
 	dropped [len(probes)]int64
 	last    [len(probes)]time.Time
+}
+
+func (w *firewall) follow(plan Plan) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.self, w.port = plan.Address, plan.Port
 }
 
 // forget follows a change of the rules, which may have been the remedy.
@@ -100,20 +108,25 @@ func (h *host) inspect() (warnings []string) {
 			}
 		}
 		if time.Since(w.last[i]) < dropsMatterFor {
-			text := fmt.Sprintf("this machine's firewall has dropped %s: unless it is meant to, run '%s'", p.what, p.remedy())
+			text := fmt.Sprintf("this machine's firewall has dropped %s: unless it is meant to, run '%s'", p.what, p.remedy(w.self))
 			warnings = append(warnings, strings.NewReplacer("IF", h.device.name, "PORT", fmt.Sprint(w.port)).Replace(text))
 		}
 	}
 	return warnings
 }
 
+// Tailscale drops packets from its range that arrive on other interfaces.
+var tailscaleRange = netip.MustParsePrefix("100.64.0.0/10")
+
 // remedy is the line for whichever firewall the machine seems to have.
-func (p probe) remedy() string {
+func (p probe) remedy(self netip.Addr) string {
 	chains, _ := new(nftables.Conn).ListChains() // with none, iptables is the best guess
 	has := func(name string) bool {
 		return slices.ContainsFunc(chains, func(c *nftables.Chain) bool { return c.Name == name || c.Table.Name == name })
 	}
 	switch {
+	case has("ts-input") && p.name == "in" && tailscaleRange.Contains(self):
+		return "iptables -I ts-input -i IF -j ACCEPT" // each time that Tailscale starts
 	case has("ufw-before-input"):
 		return "ufw " + p.ufw
 	case has("firewalld"):

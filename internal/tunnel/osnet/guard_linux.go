@@ -14,6 +14,9 @@ import (
 
 // Guard puts up both guards with no daemon, as at boot. It leaves a running daemon's alone.
 func Guard(f Fence) error {
+	if owned(standInTable) {
+		return nil
+	}
 	h := &host{filter: &filter{live: standInTable}}
 	_, problems := h.standIn(f)
 	if err := h.close(); len(problems) == 0 {
@@ -42,7 +45,7 @@ func KeepGuard(ctx context.Context, fence func() Fence, warn func(warnings []str
 }
 
 func (h *host) standIn(f Fence) (Plan, []string) {
-	if !f.Address.IsValid() || daemonRuns() || tunnelIsRouted() {
+	if !f.Address.IsValid() || daemonRuns() {
 		_ = h.filter.close() // nothing is lost with it
 		return Plan{}, nil
 	}
@@ -52,8 +55,11 @@ func (h *host) standIn(f Fence) (Plan, []string) {
 	return plan, h.apply(plan)
 }
 
-// tunnelIsRouted finds a daemon whose kernel is too old for daemonRuns.
-func tunnelIsRouted() bool {
+func daemonRuns() bool {
+	if owned(daemonTable) {
+		return true
+	}
+	// The kernel may be too old for tables to have owners.
 	routes, _ := allRoutes() // without them, standing in is the safe choice
 	return slices.ContainsFunc(routes, func(r netlink.Route) bool {
 		return r.Protocol == ours && r.Table == insideTable && r.LinkIndex != 0 && r.Flags&unix.RTNH_F_LINKDOWN == 0
@@ -62,8 +68,8 @@ func tunnelIsRouted() bool {
 
 // RemoveGuard takes down all that outlives the daemon.
 func RemoveGuard() error {
-	if daemonRuns() || tunnelIsRouted() {
-		return errors.New("the daemon is running, and would put the guards back: stop it first")
+	if daemonRuns() || owned(standInTable) {
+		return errors.New("'qmesh up' or 'qmesh guard --watch' is running, and would put the guards back: stop both first")
 	}
 	rules, _, err := listRules()
 	c := new(nftables.Conn)

@@ -54,7 +54,7 @@ func openHost(d *device, changed func()) (*host, error) {
 	h := &host{device: d, filter: &filter{live: standInTable}}
 	if d != nil {
 		h.filter = &filter{live: daemonTable, tunnel: d.name, mtu: d.mtu}
-		if daemonRuns() {
+		if owned(daemonTable) {
 			return nil, errors.New("another qmesh daemon has a TUN interface on this machine: stop it, or use --userspace")
 		}
 	}
@@ -114,9 +114,7 @@ func (h *host) apply(plan Plan) (problems []string) {
 			problems = append(problems, fmt.Sprintf(format, err))
 		}
 	}
-	h.firewall.mu.Lock()
-	h.firewall.port = plan.Port
-	h.firewall.mu.Unlock()
+	h.firewall.follow(plan)
 	filtered, err := h.filter.apply(plan)
 	if !filtered {
 		plan.Off = true

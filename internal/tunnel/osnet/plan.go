@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
-	"strings"
 
 	"go4.org/netipx"
 
@@ -100,7 +99,6 @@ func NewPlan(f Fence, n Neighbourhood, s Situation) Plan {
 			p.warn("the mesh range %s clashes with %s on %s: addresses that members have had go only to the mesh", pool.Range, local.Prefix, local.Link.Name)
 		}
 	}
-	p.warnOfTailscale(f, n)
 	for _, subnet := range f.Subnets {
 		p.judge(subnet, n, fenced, s.Verdicts)
 	}
@@ -116,16 +114,6 @@ func (p *Plan) warn(format string, args ...any) {
 
 func (p *Plan) obstruct(hosts netip.Prefix, format string, args ...any) {
 	p.Obstacles = append(p.Obstacles, Obstacle{hosts, fmt.Sprintf(format, args...)})
-}
-
-var tailscaleRange = netip.MustParsePrefix("100.64.0.0/10")
-
-func (p *Plan) warnOfTailscale(f Fence, n Neighbourhood) {
-	beside := slices.ContainsFunc(n.Networks, func(local Network) bool { return strings.HasPrefix(local.Link.Name, "tailscale") })
-	if beside && tailscaleRange.Contains(f.Address) {
-		p.obstruct(netip.Prefix{}, "Tailscale's firewall rules drop packets from %s that arrive on other interfaces, and this mesh's addresses lie there: "+
-			"accept the mesh's interface ahead of them, as in 'iptables -I ts-input -i qmesh0 -j ACCEPT'", tailscaleRange)
-	}
 }
 
 // oncePerLink keeps another VPN's hundred routes from making a hundred warnings.
@@ -165,7 +153,9 @@ func (p *Plan) judge(subnet Subnet, n Neighbourhood, fenced *netipx.IPSet, verdi
 			p.warn("the route to %s through %s clashes with %s on %s: those addresses stay local", subnet.Hosts, subnet.Gateway, local.Prefix, local.Link.Name)
 			fallthrough
 		case verdict == onlink.Proved:
-			p.Proved = append(p.Proved, Network{hosts, local.Link, local.Own})
+			if !slices.ContainsFunc(p.Proved, func(n Network) bool { return n.Prefix == hosts && n.Link == local.Link }) {
+				p.Proved = append(p.Proved, Network{hosts, local.Link, local.Own})
+			}
 		case verdict == onlink.Unproved:
 			unproved = append(unproved, local)
 		}

@@ -3,6 +3,7 @@ package osnet
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/vishvananda/netlink"
@@ -31,10 +32,15 @@ func wantedRules(plan Plan, middle int) (wanted []netlink.Rule) {
 		r := netlink.NewRule()
 		r.Family, r.Priority, r.Protocol = netlink.FAMILY_V4, priority, ours
 		set(r)
-		wanted = append(wanted, *r)
+		if !slices.ContainsFunc(wanted, func(other netlink.Rule) bool { return sameRule(*r, other) }) {
+			wanted = append(wanted, *r)
+		}
 	}
 	open := func(priority int, openings []Opening) {
 		for _, o := range openings {
+			if o.OwnPort == math.MaxUint16 { // which no rule can name
+				continue
+			}
 			add(priority, func(r *netlink.Rule) {
 				r.Goto, r.IPProto, r.Sport, r.Dport = last, int(o.Proto), onePort(o.OwnPort), onePort(o.Port)
 				if o.Host.IsValid() {

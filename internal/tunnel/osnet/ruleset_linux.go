@@ -17,6 +17,8 @@ const (
 	fencedSet  = "fenced"
 	namesChain = "names"
 	leaveChain = "may-leave"
+	// readyChain is empty, and is added last.
+	readyChain = "ready"
 	// passMark tells the lasting table that the live one, which runs just before it, has let a packet through the fence.
 	passMark = 0x71000000
 	// The guards see packets before connection tracking on the way in, and after NAT on the way out.
