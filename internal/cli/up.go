@@ -18,8 +18,8 @@ import (
 	"qmesh/internal/api"
 	"qmesh/internal/daemon"
 	"qmesh/internal/metrics"
-	"qmesh/internal/path"
 	"qmesh/internal/quiet"
+	"qmesh/internal/transport"
 	"qmesh/internal/tunnel"
 )
 
@@ -52,7 +52,7 @@ needs neither, and programs use --forward, --expose and --socks5 instead.`,
 		},
 	}
 	f, t := cmd.Flags(), &u.config.Tunnel
-	f.StringVar(&u.listen, "listen", "", fmt.Sprintf("listen on `ADDR:PORT` (default: the endpoint's port, or %d)", path.DefaultPort))
+	f.StringVar(&u.listen, "listen", "", fmt.Sprintf("listen on `ADDR:PORT` (default: the endpoint's port, or %d)", transport.DefaultPort))
 	f.StringArrayVar(&u.config.Endpoints, "endpoint", nil, endpointHelp+"; replaces those given to init or join")
 	f.BoolVar(&t.Userspace, "userspace", false, "use no TUN interface, and need no root")
 	f.StringArrayVar(&u.forwards, "forward", nil, "carry a local port into the mesh: `PROTO/LOCAL:PORT=DEVICE:PORT`; repeatable")
@@ -73,7 +73,7 @@ func (u *upFlags) parse() (err error) {
 			u.listen = "[::]" + u.listen
 		}
 		if u.config.Listen, err = netip.ParseAddrPort(u.listen); err != nil {
-			return fmt.Errorf("cannot read --listen %.80q: write it like 0.0.0.0:%d", u.listen, path.DefaultPort)
+			return fmt.Errorf("cannot read --listen %.80q: write it like 0.0.0.0:%d", u.listen, transport.DefaultPort)
 		}
 	}
 	if u.config.Tunnel.Forwards, err = parseAll(u.forwards, tunnel.ParseForward); err != nil {

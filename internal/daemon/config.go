@@ -7,7 +7,7 @@ import (
 	"net/netip"
 
 	"qmesh/internal/clock"
-	"qmesh/internal/path"
+	"qmesh/internal/transport"
 	"qmesh/internal/tunnel"
 	"qmesh/internal/view"
 	"qmesh/internal/wire"
@@ -17,7 +17,7 @@ import (
 type Config struct {
 	// Dir is the state directory.
 	Dir string
-	// Listen defaults to the port of the device's first endpoint, or else path.DefaultPort,
+	// Listen defaults to the port of the device's first endpoint, or else transport.DefaultPort,
 	// on every address. If that endpoint is a loopback address, on that alone.
 	Listen netip.AddrPort
 	// Endpoints, if any, replace those given when the device was made.
@@ -30,7 +30,7 @@ type Config struct {
 
 	// Clock and Network default to the machine's own.
 	Clock   clock.Clock
-	Network path.Network
+	Network transport.Network
 	// OnEvent sees every event from the start. It must not block or call the Daemon.
 	OnEvent func(view.Event)
 	// Tamper lets the lab make a device misbehave.

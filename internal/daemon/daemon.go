@@ -17,10 +17,11 @@ import (
 	"qmesh/internal/api"
 	"qmesh/internal/chain"
 	"qmesh/internal/clock"
-	"qmesh/internal/gossip"
-	"qmesh/internal/path"
+	"qmesh/internal/directory"
+	"qmesh/internal/links"
 	"qmesh/internal/replica"
 	"qmesh/internal/store"
+	"qmesh/internal/transport"
 	"qmesh/internal/tunnel"
 	"qmesh/internal/view"
 	"qmesh/internal/wire"
@@ -42,8 +43,8 @@ type Daemon struct {
 
 	// These are nil off the network. They are set under mu before any goroutine
 	// that reads them without it begins.
-	mux    *path.Mux
-	mesh   *gossip.Mesh
+	mux    *transport.Mux
+	mesh   *links.Mesh
 	tunnel *tunnel.Tunnel
 
 	closers []io.Closer // in the order of opening
@@ -72,7 +73,7 @@ const diskPatience = 3 * time.Second
 
 // Start runs a device until Close.
 func Start(cfg Config) (*Daemon, error) {
-	if err := path.CheckAddrs(cfg.Endpoints); err != nil {
+	if err := directory.CheckAddrs(cfg.Endpoints); err != nil {
 		return nil, err
 	}
 	d, err := openAlone(cfg)
@@ -221,4 +222,4 @@ func (d *Daemon) View() *view.View { return d.view.Load() }
 func (d *Daemon) Tunnel() *tunnel.Tunnel { return d.tunnel }
 
 // Mux returns the device's port.
-func (d *Daemon) Mux() *path.Mux { return d.mux }
+func (d *Daemon) Mux() *transport.Mux { return d.mux }

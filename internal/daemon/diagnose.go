@@ -7,20 +7,20 @@ import (
 
 	"qmesh/internal/api"
 	"qmesh/internal/clock"
-	"qmesh/internal/path"
 	"qmesh/internal/policy"
 	"qmesh/internal/replica"
+	"qmesh/internal/route"
 	"qmesh/internal/wire"
 )
 
 func (d *Daemon) describeRoute(peer wire.Key) string {
-	switch route := d.mux.Route(peer); route.Kind {
-	case path.Relayed:
-		return "relayed by " + d.View().Roster.Label(route.Relay)
-	case path.None, "":
+	switch r := d.mux.Route(peer); r.Kind {
+	case route.Relayed:
+		return "relayed by " + d.View().Roster.Label(r.Relay)
+	case route.None, "":
 		return "no path at present"
 	default:
-		return fmt.Sprintf("%s %s", route.Kind, route.Addr)
+		return fmt.Sprintf("%s %s", r.Kind, r.Addr)
 	}
 }
 

@@ -7,7 +7,7 @@ import (
 
 	"qmesh/internal/api"
 	"qmesh/internal/clock"
-	"qmesh/internal/path"
+	"qmesh/internal/packet"
 	"qmesh/internal/replica"
 	"qmesh/internal/wire"
 )
@@ -66,7 +66,7 @@ func (d *Daemon) enqueue(from wire.Key, body []byte) {
 }
 
 func (d *Daemon) serveDirect() {
-	d.mux.Handle(path.Replica, func(from wire.Key, body []byte) {
+	d.mux.Handle(packet.Replica, func(from wire.Key, body []byte) {
 		if body = d.incoming(from, body); body != nil {
 			d.takeRepairs(from, body)
 			d.enqueue(from, body)
@@ -76,7 +76,6 @@ func (d *Daemon) serveDirect() {
 		for {
 			select {
 			case m := <-d.direct:
-				d.mesh.Heard(m.from)
 				d.deliver(m.from, m.body)
 			case <-d.done:
 				return
@@ -88,7 +87,7 @@ func (d *Daemon) serveDirect() {
 // Inject sends a message as the replica's, over a link or directly. It never blocks.
 func (d *Daemon) Inject(to wire.Key, body []byte, direct bool) {
 	if direct {
-		d.mux.Send(to, path.Replica, body)
+		d.mux.Send(to, packet.Replica, body)
 	} else {
 		d.mesh.Send(to, body)
 	}

@@ -13,10 +13,11 @@ import (
 
 	"qmesh/internal/api"
 	"qmesh/internal/clock"
-	"qmesh/internal/gossip"
-	"qmesh/internal/path"
+	"qmesh/internal/directory"
+	"qmesh/internal/links"
 	"qmesh/internal/replica"
 	"qmesh/internal/store"
+	"qmesh/internal/transport"
 	"qmesh/internal/tunnel"
 	"qmesh/internal/wire"
 )
@@ -70,8 +71,8 @@ func (d *Daemon) openNetwork() error {
 	for _, c := range d.id.Invitation.Vouchers {
 		contacts = append(contacts, c.Key)
 	}
-	mesh, err := gossip.New(gossip.Config{
-		Key: d.id.Key(), Log: d.id.Invitation.Log, Mux: mux, View: d.View,
+	mesh, err := links.New(links.Config{
+		Key: d.id.Key(), Log: d.id.Invitation.Log, Port: mux, View: d.View, Packets: tun.Packets,
 		Contacts: contacts, Handler: neighbours{d}, Logger: d.cfg.Logger,
 	})
 	if err != nil {
@@ -92,21 +93,21 @@ func (d *Daemon) endpoints() []string {
 	return d.id.Endpoints
 }
 
-func (d *Daemon) openPort() (*path.Mux, error) {
+func (d *Daemon) openPort() (*transport.Mux, error) {
 	name := filepath.Join(d.cfg.Dir, addressesFile)
 	saved, err := os.ReadFile(name)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	var hints []path.Hint
+	var hints []directory.Hint
 	for _, c := range d.id.Invitation.Vouchers {
-		hints = append(hints, path.Hint{Key: c.Key, Addrs: c.Addrs})
+		hints = append(hints, directory.Hint{Key: c.Key, Addrs: c.Addrs})
 	}
 	listen := d.cfg.Listen
 	if listen == (netip.AddrPort{}) {
 		listen = defaultListen(d.endpoints())
 	}
-	return path.Open(path.Config{
+	return transport.Open(transport.Config{
 		Key: d.id.Key(), Log: d.id.Invitation.Log, Listen: listen, Advertise: d.endpoints(), Hints: hints,
 		View: d.View, Network: d.cfg.Network, Clock: d.cfg.Clock, Batch: !d.cfg.Tunnel.Userspace, Logger: d.cfg.Logger,
 		Saved: saved,
@@ -128,5 +129,5 @@ func defaultListen(endpoints []string) netip.AddrPort {
 			return netip.AddrPortFrom(netip.Addr{}, uint16(port))
 		}
 	}
-	return netip.AddrPortFrom(netip.Addr{}, path.DefaultPort)
+	return netip.AddrPortFrom(netip.Addr{}, transport.DefaultPort)
 }

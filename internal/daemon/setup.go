@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"qmesh/internal/chain"
-	"qmesh/internal/path"
+	"qmesh/internal/directory"
 	"qmesh/internal/roster"
 	"qmesh/internal/store"
 	"qmesh/internal/wire"
@@ -34,7 +34,7 @@ var newLogsRange = netip.MustParsePrefix("10.52.0.0/14")
 
 // Init starts a log whose first voucher is a new device in dir, and returns the log's id.
 func Init(dir string, o InitOptions) (wire.Hash, error) {
-	if err := path.CheckAddrs(o.Endpoints); err != nil {
+	if err := directory.CheckAddrs(o.Endpoints); err != nil {
 		return wire.Hash{}, err
 	}
 	id := store.NewIdentity(o.Name, o.Endpoints)
@@ -65,7 +65,7 @@ func Init(dir string, o InitOptions) (wire.Hash, error) {
 // it gives the same request.
 func Join(dir, invitation, name string, endpoints []string) (roster.Request, error) {
 	in, err := store.ParseInvitation(invitation)
-	if err = errors.Join(err, roster.CheckName(name), path.CheckAddrs(endpoints)); err != nil {
+	if err = errors.Join(err, roster.CheckName(name), directory.CheckAddrs(endpoints)); err != nil {
 		return roster.Request{}, err
 	}
 	id, err := store.LoadIdentity(dir)

@@ -46,6 +46,8 @@ func (n *Node) nextAsk(p *peer) time.Duration {
 		at = p.askedAt + n.retryAfter(p)
 	case engaged && n.busy() && p == n.first():
 		at = max(p.Heard, p.askedAt) + timing.BusyCheck
+	case p.linked() && p.role < lead: // the other end minds this link
+		at = max(p.Heard, p.askedAt) + 2*timing.IdleCheck
 	case engaged:
 		at = max(p.Heard, p.askedAt) + timing.IdleCheck
 		if !p.linked() && p.Heard == longAgo {
@@ -54,7 +56,7 @@ func (n *Node) nextAsk(p *peer) time.Duration {
 	case n.watches(p) && p.tries == 1:
 		at = p.askedAt + timing.RetryFirst
 	case n.watches(p):
-		at = p.askedAt + timing.Watch
+		at = p.askedAt + n.watchAfter(p)
 	}
 	return min(at, p.due)
 }
@@ -73,7 +75,7 @@ func (n *Node) retryAfter(p *peer) time.Duration {
 	case p.best && (n.lost || !n.member() || among(n.around.Nearby, p.key)):
 		longest = timing.RetryEager
 	case n.watches(p):
-		longest = timing.Watch
+		longest = n.watchAfter(p)
 	}
 	return min(max(n.unanswered(p)/2, timing.RetryFirst), longest)
 }
@@ -85,7 +87,7 @@ func (n *Node) wayTo(p *peer) Way {
 		return Seek
 	case !n.reachable[p.key]:
 		return Routed
-	case n.isolated || p.down() && n.now-n.recoveredAt > timing.DownAfter:
+	case n.isolated || n.stuck(p) || p.down() && n.now-n.recoveredAt > timing.DownAfter:
 		return Race
 	case engaged:
 		return Routed
@@ -140,7 +142,7 @@ func (n *Node) report(kind Kind, to wire.Key, nonce uint32) Message {
 	if len(n.sources) > 0 && n.sources[0] != p {
 		m.Flags |= Spare
 	}
-	if kind == Answer && n.view.IsVoucher(to) {
+	if kind == Answer && m.Flags&Linked != 0 && !among(n.around.Nearby, to) {
 		m.Silent = n.silentSet
 	}
 	return m
@@ -160,6 +162,9 @@ func (n *Node) asked(from wire.Key, m Message) {
 	p.digest, p.flags = m.Digest, p.flags&^Spare|m.Flags&Spare
 	if p.down() || m.Flags&Changed != 0 && p.askedAt < n.now-p.RTT || p.linked() && m.Flags&Linked == 0 {
 		n.prompt(p)
+	} else if p.role >= lead && m.Digest != 0 && n.digest().fewer(m.Digest) && p.due == pace.Never {
+		p.due, p.repeats = n.now+timing.Round, 1 // in case the order does not follow
+		n.wake(p.due)
 	}
 }
 

@@ -17,10 +17,11 @@ type choice struct {
 	plan
 	// sources are the peers that it counts on for news, the first of them before the others.
 	sources []*peer
-	// short is set if a source has failed and no other has answered in its place.
-	short bool
-	// border is set if its links leave the site.
-	border bool
+	// required are those of them that lead off site. short is set if there were too few candidates for that.
+	required []*peer
+	short    bool
+	// border is set if its links leave the site, and watcher if it is the one device that speaks for its uplink.
+	border, watcher bool
 	// planned and chosen are cleared when the plan or the choice must be made again.
 	planned, chosen bool
 	chosenAt        time.Duration
@@ -36,7 +37,8 @@ type plan struct {
 	// reachable holds the keys of targets, and this device's if it is on the ring.
 	reachable map[wire.Key]bool
 	targets   []wire.Key
-	behindNAT map[wire.Key]bool
+	// mixed is set once a voucher is known to be behind NAT. Until then there is no reason to prefer those heard of first.
+	mixed bool
 	// others are the devices to fall back on, worked out when first needed.
 	others []wire.Key
 }
@@ -52,12 +54,14 @@ func (n *Node) member() bool {
 // onRing reports whether this device is a reachable voucher.
 func (n *Node) onRing() bool { return n.reachable[n.view.Self] }
 
+func (n *Node) behindNAT(key wire.Key) bool { return n.mixed && !n.reachable[key] }
+
 // width is how many border nodes a site has, beside its gateway.
 func (n *Node) width() int { return max(n.view.Roster.Authority().M(), 3) }
 
 func (n *Node) makePlan() {
 	v := n.view
-	n.plan = plan{voucher: v.IsVoucher(v.Self), reachable: map[wire.Key]bool{}, behindNAT: map[wire.Key]bool{}}
+	n.plan = plan{voucher: v.IsVoucher(v.Self), reachable: map[wire.Key]bool{}}
 	for _, key := range n.usable(v.Roster.Anchors(v.Self)) {
 		if among(n.around.Nearby, key) {
 			n.gateways = append(n.gateways, key)
@@ -73,18 +77,15 @@ func (n *Node) makePlan() {
 		}
 	}
 	n.lower = n.shuffled(v.Self, n.lower)
-	reachable := n.around.Reachable
+	isNoVoucher := func(key wire.Key) bool { return !v.IsVoucher(key) }
+	reachable := slices.DeleteFunc(slices.Clone(n.around.Reachable), isNoVoucher)
 	if len(reachable) == 0 { // as on one LAN
-		reachable = v.Roster.Authority().Vouchers
-	} else {
-		for _, key := range n.around.BehindNAT {
-			n.behindNAT[key] = true
-		}
+		reachable = slices.DeleteFunc(slices.Clone(v.Roster.Authority().Vouchers), isNoVoucher)
 	}
-	reachable = slices.DeleteFunc(slices.Clone(reachable), func(key wire.Key) bool { return !v.IsVoucher(key) })
 	for _, key := range reachable {
 		n.reachable[key] = true
 	}
+	n.mixed = slices.ContainsFunc(n.around.BehindNAT, v.IsVoucher)
 	n.targets = n.usable(reachable)
 }
 
@@ -114,11 +115,12 @@ func (n *Node) choose() {
 			n.prompt(n.peer(key))
 		}
 	}
-	n.planned, n.chosen, n.chosenAt, n.sources, n.short, n.border = true, true, n.now, nil, false, true
+	n.planned, n.chosen, n.chosenAt = true, true, n.now
+	n.sources, n.required, n.short, n.border, n.watcher = nil, nil, false, true, n.voucher
 	switch v := n.view; {
 	case !n.member():
 		n.demand(source, n.shuffled(v.Self, slices.Concat(n.cfg.Contacts, n.gateways, n.remote)), 2)
-		n.demand(guest, n.shuffled(v.Self, n.around.Doors), 1) // to spare the uplink the membership
+		n.demand(guest, n.shuffled(v.Self, n.around.Borders), 1) // to spare the uplink the membership
 	case n.voucher:
 		n.chooseAsVoucher()
 	default:
@@ -158,10 +160,9 @@ func (n *Node) demand(r role, candidates []wire.Key, count int) (lacking int) {
 
 // require is a demand for routes to vouchers, without which the device is short.
 func (n *Node) require(candidates []wire.Key, count int) {
-	count, had := min(count, len(candidates)), len(n.sources)
-	lacking := n.demand(source, candidates, count)
-	unproven := slices.ContainsFunc(n.sources[had:], func(p *peer) bool { return !p.best && !n.alive(p) })
-	n.short = n.short || lacking > 0 || unproven
+	had := len(n.sources)
+	n.short = n.demand(source, candidates, min(count, len(candidates))) > 0 || n.short
+	n.required = append(n.required, n.sources[had:]...)
 }
 
 // chooseAsVoucher joins the reachable vouchers in a ring that no M-1 of them can cut, with a chord
@@ -171,7 +172,7 @@ func (n *Node) chooseAsVoucher() {
 	order := n.shuffled(v.Self, n.remote)
 	best := n.unhindered(order)
 	switch {
-	case !n.behindNAT[v.Self]:
+	case !n.behindNAT(v.Self):
 		vouchers := v.Roster.Authority().Vouchers
 		i, _ := v.Roster.Authority().VoucherIndex(v.Self)
 		n.require(best, 1)
@@ -182,7 +183,12 @@ func (n *Node) chooseAsVoucher() {
 		for rank := range n.width() {
 			theirs = append(theirs, n.share(order, rank)[0])
 		}
-		n.require(append(slices.DeleteFunc(best, func(key wire.Key) bool { return slices.Contains(theirs, key) }), theirs...), 1)
+		spare := slices.DeleteFunc(slices.Clone(best), func(key wire.Key) bool { return slices.Contains(theirs, key) || !n.reachable[key] })
+		if slices.ContainsFunc(spare, func(key wire.Key) bool { return n.byKey[key] == nil || !n.byKey[key].failing() }) {
+			n.require(spare, 1)
+			break
+		}
+		fallthrough
 	default:
 		n.require(best, n.width())
 	}
@@ -199,10 +205,12 @@ func (n *Node) chooseAsDevice() {
 	lan := slices.Clone(n.sources[here:])
 	n.sources = n.sources[:here]
 	switch m := max(n.view.Roster.Authority().M(), 2); {
+	case n.around.OwnWayOut:
+		n.require(n.unhindered(n.remote), m)
 	case rank < 0:
 		n.border = false
 	case n.now-n.started < timing.Meet: // or after a power cut every device would dial off site, for a moment
-		n.require(n.unhindered(n.remote), 1-here)
+		n.require(n.remote, 1-here)
 		n.chosen = false
 		n.wake(n.started + timing.Meet)
 	case noGateway || n.linkedHere() < n.width()-1:
@@ -210,7 +218,7 @@ func (n *Node) chooseAsDevice() {
 	default:
 		n.require(n.share(n.shuffled(n.gateways[0], n.remote), rank%max(len(n.remote), 1)), 1)
 	}
-	n.sources = append(n.sources, lan...)
+	n.sources, n.watcher = append(n.sources, lan...), n.around.OwnWayOut || noGateway && rank == n.width()-1
 }
 
 // linkedHere counts the live links to members on this LAN that are no vouchers.
@@ -232,13 +240,18 @@ func (n *Node) share(order []wire.Key, rank int) (keys []wire.Key) {
 	return n.unhindered(keys)
 }
 
-// unhindered leaves out the vouchers behind NAT, unless there are no others. A link to a reachable one
+// unhindered puts the vouchers behind NAT last, and keeps only a few of them. A link to a reachable one
 // needs no relay, and keeps this device's NAT open so that the voucher can relay for it.
-func (n *Node) unhindered(keys []wire.Key) []wire.Key {
-	if !slices.ContainsFunc(keys, func(key wire.Key) bool { return n.reachable[key] }) {
-		return slices.Clone(keys)
+func (n *Node) unhindered(keys []wire.Key) (ranked []wire.Key) {
+	var last []wire.Key
+	for _, key := range keys {
+		if !n.behindNAT(key) {
+			ranked = append(ranked, key)
+		} else if len(last) < 2*n.width() {
+			last = append(last, key)
+		}
 	}
-	return slices.DeleteFunc(slices.Clone(keys), func(key wire.Key) bool { return n.behindNAT[key] })
+	return append(ranked, last...)
 }
 
 // maxOthers bounds the devices that one with no voucher in reach keeps trying.

@@ -188,16 +188,30 @@ func (n *Node) compare(p *peer, theirs Digest) {
 		p.repeats = min(p.repeats, 1)
 	}
 	if p.digest = theirs; theirs == 0 || theirs == n.digest() {
+		if n.stuck(p) {
+			n.wake(n.now)
+		}
+		p.stuckAt = longAgo
 		return
 	}
 	n.trade(p.key, theirs)
 	if p.repeats++; p.repeats <= visitAfter {
 		p.due = min(p.due, n.now+timing.Round<<(p.repeats-1)/2)
-	} else if p.repeats == visitAfter+1 && !p.linked() && n.now >= n.visitAt {
-		p.visitUntil, n.visitAt = n.now+timing.Forget, n.now+timing.DownAfter
+	} else if p.repeats == visitAfter+1 {
+		p.stuckAt = n.now
+		if !p.linked() && n.now >= n.visitAt {
+			p.visitUntil, n.visitAt = n.now+timing.Forget, n.now+timing.DownAfter
+		}
 		n.rechoose()
 	}
 }
+
+// stuck reports whether orders do not pass between this device and a peer that answers, as when a relay drops them.
+// It does not last, since two honest devices can differ for good.
+func (n *Node) stuck(p *peer) bool { return n.now-p.stuckAt < timing.Forget }
+
+// unsound reports whether a peer that answers is no way to the rest of the mesh.
+func (n *Node) unsound(p *peer) bool { return p.flags&Lost != 0 || n.stuck(p) }
 
 // offered takes an Offer, a Handoff, a Have or a Want.
 func (n *Node) offered(from wire.Key, m Message) {

@@ -27,11 +27,13 @@ type Config struct {
 
 // Surroundings is what the layer below knows of other devices. All of it is hearsay.
 type Surroundings struct {
-	// Nearby lists, in order, the keys heard on this LAN, and Doors those of them that link off site.
-	Nearby, Doors []wire.Key
+	// Nearby lists, in order, the keys heard on this LAN, and Borders those of them that link off site.
+	Nearby, Borders []wire.Key
 	// Reachable lists the vouchers that anyone can reach, in the order in which to ask them, and
 	// BehindNAT those that are known not to be so. Either may hold this device.
 	Reachable, BehindNAT []wire.Key
+	// OwnWayOut is set if this machine does not use its site's uplink, so the site's links say nothing of its reach.
+	OwnWayOut bool
 }
 
 // A Way says how hard to try to deliver a datagram.
@@ -90,7 +92,7 @@ type Node struct {
 func New(cfg Config, now time.Duration) *Node {
 	n := &Node{cfg: cfg, now: now, started: now, view: cfg.View(), byKey: map[wire.Key]*peer{}}
 	n.out.Wake, n.touchedAt, n.owedSince = now, now, pace.Never
-	n.changedAt, n.recoveredAt, n.chosenAt, n.spreadAt = longAgo, longAgo, longAgo, longAgo
+	n.changedAt, n.recoveredAt, n.chosenAt, n.spreadAt, n.needyAt = longAgo, longAgo, longAgo, longAgo, longAgo
 	return n
 }
 

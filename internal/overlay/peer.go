@@ -67,6 +67,8 @@ type peer struct {
 	digest  Digest
 	hints   []byte
 	repeats int
+	// stuckAt is when trading had last failed to make the digests equal.
+	stuckAt time.Duration
 }
 
 func (p *peer) linked() bool { return p.link >= outbound }
@@ -97,7 +99,7 @@ func (n *Node) far(p *peer) bool { return p.leastRTT > timing.Far && !among(n.ar
 func (n *Node) peer(key wire.Key) *peer {
 	p := n.byKey[key]
 	if p == nil {
-		p = &peer{key: key, salt: n.cfg.Rand.Uint32(), due: pace.Never, askedAt: longAgo, answerTo: longAgo}
+		p = &peer{key: key, salt: n.cfg.Rand.Uint32(), due: pace.Never, askedAt: longAgo, stuckAt: longAgo, answerTo: longAgo}
 		p.Heard = longAgo
 		i, _ := slices.BinarySearchFunc(n.peers, key, func(p *peer, key wire.Key) int { return p.key.Compare(key) })
 		n.peers, n.byKey[key] = slices.Insert(n.peers, i, p), p

@@ -13,7 +13,7 @@ import (
 // that it is lost, and asks them all in turn until it has found M that are not.
 
 // A device is isolated after so many timeouts.
-const busyTimeouts, idleTimeouts = 2, 6
+const busyTimeouts, idleTimeouts = 2, 4
 
 // A search is how a device stands towards the rest of the mesh.
 type search struct {
@@ -64,12 +64,9 @@ func (n *Node) judge() {
 	}
 	outvoted := n.countSilent()
 	n.isolated = n.findIsolated()
-	needy := n.short || n.isolated || outvoted
+	needy := n.short || n.isolated || outvoted || slices.ContainsFunc(n.required, n.unproven)
 	for _, p := range n.peers {
-		needy = needy || n.informs(p) && p.role != lead && !p.down() && p.flags&Lost != 0
-	}
-	if needy {
-		n.needyAt = n.now
+		needy = needy || n.informs(p) && p.role != lead && !p.down() && n.unsound(p)
 	}
 	sound := n.chooseLeads(needy)
 	wanting := needy && sound < n.view.Roster.Authority().M()
@@ -85,7 +82,13 @@ func (n *Node) judge() {
 	n.looking = wanting || outvoted || n.isolated
 }
 
-// findIsolated reports whether no source has answered for two timeouts, or six if this device is idle. After one, it asks them all.
+// unproven reports whether a source is not yet, or not really, what the device needs.
+func (n *Node) unproven(p *peer) bool {
+	late := n.unanswered(p) >= p.Timeout() && n.now > n.started+timing.Startup
+	return !n.alive(p) && (late || !p.best) || !p.best && n.behindNAT(p.key)
+}
+
+// findIsolated reports whether no source has answered for two timeouts, or four if this device is idle. After one, it asks them all.
 func (n *Node) findIsolated() bool {
 	counted := func(p *peer) bool { return p.role >= lead && !p.down() }
 	if slices.ContainsFunc(n.peers, func(p *peer) bool { return counted(p) && p.Heard >= min(n.owedSince, n.now) }) {
@@ -111,21 +114,31 @@ func (n *Node) findIsolated() bool {
 // It returns how many peers that inform this device are not lost.
 func (n *Node) chooseLeads(needy bool) (sound int) {
 	isSound := func(p *peer) bool {
-		return n.alive(p) && p.flags&Lost == 0 && p.answerTo != longAgo && !n.view.IsBarred(p.key)
+		return n.alive(p) && !n.unsound(p) && p.answerTo != longAgo && !n.view.IsBarred(p.key)
+	}
+	m := n.view.Roster.Authority().M()
+	count := func(leads bool) {
+		for _, p := range n.peers {
+			counts := n.informs(p) && (!n.border || n.view.IsVoucher(p.key))
+			if (p.role == lead) == leads && counts && isSound(p) && !n.isolated {
+				sound, n.touchedAt = sound+1, max(n.touchedAt, p.Heard)
+			}
+		}
+	}
+	if count(false); needy && sound < m {
+		n.needyAt = n.now
 	}
 	for _, p := range n.peers {
-		kept := needy || p.linked() && n.now-n.needyAt < timing.Linger
+		kept := n.needyAt == n.now || p.linked() && n.now-n.needyAt < timing.Linger
 		if p.role == lead && !(kept && isSound(p)) {
 			p.role = unwanted
 			n.rechoose()
 		}
-		if n.informs(p) && isSound(p) && !n.isolated {
-			sound, n.touchedAt = sound+1, max(n.touchedAt, p.Heard)
-		}
 	}
+	count(true)
 	for _, p := range n.peers {
 		fresh := n.now-p.Heard < timing.Meet && p.tries == 0
-		if needy && sound < n.view.Roster.Authority().M() && fresh && n.reachable[p.key] && !n.informs(p) && isSound(p) {
+		if needy && sound < m && fresh && n.reachable[p.key] && !n.informs(p) && isSound(p) {
 			p.role, p.best, p.chosenAt, sound = lead, false, n.now+timing.LeadDial, sound+1
 			n.wake(n.now)
 		}
@@ -159,7 +172,7 @@ func (n *Node) countSilent() (outvoted bool) {
 func (n *Node) takeHints() {
 	var hints [][]byte
 	for _, p := range n.peers {
-		if p.hinted = false; p.linked() && len(p.hints) > 0 && n.voucher && n.reachable[p.key] {
+		if p.hinted = false; p.linked() && len(p.hints) > 0 && n.watcher && n.reachable[p.key] {
 			hints = append(hints, p.hints)
 		}
 	}
@@ -174,6 +187,11 @@ func (n *Node) takeHints() {
 // watches reports whether a voucher keeps asking another that is silent, to itself or to a linked one.
 func (n *Node) watches(p *peer) bool {
 	return p.hinted || p.tries > 0 && n.onRing() && n.reachable[p.key]
+}
+
+// watchAfter spaces the asks to a watched voucher. A cut is mostly short, and a dead gateway's uplink hears from every site.
+func (n *Node) watchAfter(p *peer) time.Duration {
+	return min(max(n.unanswered(p)/timing.WatchSlowing, timing.Watch), timing.RetryLongest)
 }
 
 // announce has the neighbours ask for this device's new answer.
@@ -207,7 +225,7 @@ func (n *Node) sweep() {
 	}
 	for ; n.sweepAt <= n.now; n.turn++ {
 		p := n.peer(n.targets[n.turn%len(n.targets)])
-		if !p.neighbour() || p.down() || n.isolated {
+		if !p.neighbour() || p.down() || n.isolated || n.stuck(p) {
 			n.ask(p, max(n.wayTo(p), Direct))
 		}
 		n.sweepAt += n.sweepGap()

@@ -12,7 +12,7 @@ import (
 	"reflect"
 	"time"
 
-	"qmesh/internal/path"
+	"qmesh/internal/packet"
 	"qmesh/internal/policy"
 	"qmesh/internal/store"
 	"qmesh/internal/tunnel/onlink"
@@ -149,7 +149,7 @@ func (j *job) stop() {
 
 func (t *Tunnel) witness(ctx context.Context) {
 	err := onlink.Witness(ctx, t.cfg.View, func(to wire.Key, answer onlink.Answer) {
-		t.cfg.Mux.Send(to, path.Tunnel, wire.Encode(note{Version: noteVersion, Kind: proof, Nonce: answer}))
+		t.cfg.Mux.Send(to, packet.Handshakes, wire.Encode(note{Version: noteVersion, Kind: proof, Nonce: answer}))
 	})
 	if err != nil {
 		t.warn("witness", []string{fmt.Sprintf("members in this device's subnets will reach them only through the tunnel, since it cannot listen on UDP port %d: %v", onlink.Port, err)})

@@ -9,7 +9,7 @@ import (
 
 	"golang.zx2c4.com/wireguard/device"
 
-	"qmesh/internal/path"
+	"qmesh/internal/packet"
 	"qmesh/internal/view"
 	"qmesh/internal/wire"
 )
@@ -36,7 +36,7 @@ const (
 	proof
 )
 
-// A note is what two daemons tell each other on path.Tunnel. It wraps each
+// A note is what two daemons tell each other on packet.Handshakes. It wraps each
 // WireGuard handshake message. WireGuard mixes the preshared key in only at the
 // response, so the pair agrees on a secret in the handshake's own round trip.
 type note struct {
@@ -93,7 +93,7 @@ func is(packet []byte, kind uint32, size int) bool {
 
 func (t *Tunnel) post(to *peer, n note) {
 	n.Version, n.Life, n.Reopened = noteVersion, to.life, t.reopened(to.key)
-	t.cfg.Mux.Send(to.key, path.Tunnel, wire.Encode(n))
+	t.cfg.Mux.Send(to.key, packet.Handshakes, wire.Encode(n))
 }
 
 // receiveLetter runs on the Mux's reader, so it only queues.

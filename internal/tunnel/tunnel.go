@@ -1,6 +1,6 @@
 // Package tunnel carries members' IP packets through wireguard-go.
 //
-//	network stack <-> gate <-> wireguard-go <-> bind <-> path.Mux
+//	network stack <-> gate <-> wireguard-go <-> bind <-> transport.Mux
 //
 // The gate asks package policy about every packet in both directions, so that
 // publishing a view is all it takes to cut a device off. Everything else here,
@@ -23,7 +23,7 @@ import (
 	"golang.zx2c4.com/wireguard/device"
 
 	"qmesh/internal/clock"
-	"qmesh/internal/path"
+	"qmesh/internal/packet"
 	"qmesh/internal/policy"
 	"qmesh/internal/tunnel/osnet"
 	"qmesh/internal/tunnel/proxy"
@@ -39,10 +39,10 @@ const (
 	MaxMTU     = min(9000, device.MaxContentSize&^(device.PaddingMultiple-1)) // WireGuard's buffers are small on Windows
 )
 
-// A Mux is what a tunnel needs of a *path.Mux.
+// A Mux is what a tunnel needs of a *transport.Mux.
 type Mux interface {
-	Send(to wire.Key, channel path.Channel, body []byte)
-	Handle(channel path.Channel, f func(from wire.Key, body []byte))
+	Send(to wire.Key, channel packet.Channel, body []byte)
+	Handle(channel packet.Channel, f func(from wire.Key, body []byte))
 	Bind() conn.Bind
 }
 
@@ -175,7 +175,7 @@ func open(cfg Config, openStack func(*Tunnel) error) (*Tunnel, error) {
 		t.Close()
 		return nil, err
 	}
-	cfg.Mux.Handle(path.Tunnel, t.receiveLetter)
+	cfg.Mux.Handle(packet.Handshakes, t.receiveLetter)
 	t.running.Go(t.control)
 	t.running.Go(t.evict)
 	t.ViewChanged()

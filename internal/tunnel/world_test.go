@@ -18,7 +18,7 @@ import (
 
 	"qmesh/internal/chain/chaintest"
 	"qmesh/internal/clock"
-	"qmesh/internal/path"
+	"qmesh/internal/packet"
 	"qmesh/internal/policy"
 	"qmesh/internal/roster"
 	"qmesh/internal/view"
@@ -197,14 +197,14 @@ func (n *node) fly(to wire.Key, body []byte, note bool) {
 	}
 }
 
-func (n *node) Send(to wire.Key, _ path.Channel, body []byte) {
+func (n *node) Send(to wire.Key, _ packet.Channel, body []byte) {
 	n.w.notes.Add(1)
 	n.fly(to, body, true)
 	time.Sleep(time.Duration(n.stall.Load()))
 }
 
-func (n *node) Handle(_ path.Channel, f func(wire.Key, []byte)) { n.handler.Store(&f) }
-func (n *node) Bind() conn.Bind                                 { return &memoryBind{n: n} }
+func (n *node) Handle(_ packet.Channel, f func(wire.Key, []byte)) { n.handler.Store(&f) }
+func (n *node) Bind() conn.Bind                                   { return &memoryBind{n: n} }
 
 type memoryBind struct {
 	conn.Bind

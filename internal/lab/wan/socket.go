@@ -15,7 +15,7 @@ import (
 	"syscall"
 	"time"
 
-	"qmesh/internal/path"
+	"qmesh/internal/transport"
 )
 
 // A host is one daemon's side of the network.
@@ -33,7 +33,7 @@ type host struct {
 }
 
 // Attach returns the network for one host of the WAN that was created in dir.
-func Attach(dir string, index int) (path.Network, error) {
+func Attach(dir string, index int) (transport.Network, error) {
 	t, err := mapTable(dir, false)
 	if err != nil {
 		return nil, err
@@ -57,7 +57,7 @@ func (*host) Resolve(_ context.Context, name string) ([]netip.Addr, error) {
 // Source is never asked, since a host of the lab is on one network.
 func (*host) Source(netip.AddrPort) netip.Addr { return netip.Addr{} }
 
-func (h *host) ListenUDP(addr netip.AddrPort) (path.Socket, error) {
+func (h *host) ListenUDP(addr netip.AddrPort) (transport.Socket, error) {
 	conn, err := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(h.table.hosts[h.index].real()))
 	if err != nil {
 		return nil, err
@@ -157,7 +157,7 @@ func (s *socket) transmit(target int, pk packet, wait time.Duration) {
 }
 
 // Serve holds delayed packets itself, so an undelayed one meets no other goroutine.
-func (s *socket) Serve(r path.Receiver) {
+func (s *socket) Serve(r transport.Receiver) {
 	var deadline time.Time
 	for buf := make([]byte, 64<<10); ; {
 		n, err := s.conn.Read(buf)
@@ -188,7 +188,7 @@ func (s *socket) Serve(r path.Receiver) {
 }
 
 // advance takes a packet through its stages, once it has waited.
-func (s *socket) advance(pk packet, wait time.Duration, r path.Receiver) {
+func (s *socket) advance(pk packet, wait time.Duration, r transport.Receiver) {
 	if wait > 0 {
 		if pk.due.IsZero() {
 			pk.data, pk.due = bytes.Clone(pk.data), time.Now()

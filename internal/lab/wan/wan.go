@@ -1,7 +1,7 @@
 // Package wan is the lab's network: sites with a LAN each, joined by uplinks that
 // can be slow, lossy, small, behind NAT or cut. It needs no root and no router process.
 //
-// Each daemon gets a path.Network whose addresses are invented. Underneath, it sends
+// Each daemon gets a transport.Network whose addresses are invented. Underneath, it sends
 // a real datagram straight to the real socket of whoever holds the invented address.
 // The sender plays its own site's uplink on the way out, and the receiver plays its
 // own on the way in. They share settings, queues and counters through a file that
@@ -22,7 +22,7 @@ import (
 	"sync"
 	"time"
 
-	"qmesh/internal/path"
+	"qmesh/internal/transport"
 )
 
 // Limits on a network.
@@ -33,8 +33,8 @@ const (
 	MaxBlocks      = 64
 )
 
-// Listen is the path.Config.Listen that Endpoint assumes.
-var Listen = netip.AddrPortFrom(netip.Addr{}, path.DefaultPort)
+// Listen is the transport.Config.Listen that Endpoint assumes.
+var Listen = netip.AddrPortFrom(netip.Addr{}, transport.DefaultPort)
 
 // A NAT is how a site's hosts appear from outside. None lets a host reach its own
 // site's outside address. Over IPv6, Easy and Hard are firewalls that translate nothing.

@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"qmesh/internal/path"
+	"qmesh/internal/transport"
 )
 
 type arrival struct {
@@ -19,8 +19,8 @@ type arrival struct {
 }
 
 type end struct {
-	path.Socket
-	network path.Network
+	transport.Socket
+	network transport.Network
 	arrived chan arrival
 	moved   chan struct{}
 }

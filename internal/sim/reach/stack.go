@@ -106,7 +106,7 @@ func (d *stack) Wake() {
 func (d *stack) survey() {
 	now := d.now()
 	d.surveyAt, d.surveyed = simnet.Never, now
-	s := overlay.Surroundings{Nearby: d.routes.At(now).Nearby(), Doors: d.routes.Borders()}
+	s := overlay.Surroundings{Nearby: d.routes.At(now).Nearby(), Borders: d.routes.Borders(), OwnWayOut: d.routes.OwnWayOut()}
 	s.Reachable, s.BehindNAT = d.routes.Vouchers()
 	d.core.Survey(now, s)
 	if d.Voucher {

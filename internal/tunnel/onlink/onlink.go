@@ -14,12 +14,12 @@ import (
 	"golang.org/x/net/ipv4"
 
 	"qmesh/internal/clock"
-	"qmesh/internal/path"
+	"qmesh/internal/transport"
 	"qmesh/internal/wire"
 )
 
 // Port is the one that LANs already open for beacons.
-const Port = path.BeaconPort
+const Port = transport.BeaconPort
 
 const (
 	// A proof is renewed every round, and lasts long enough for a gateway to restart.

@@ -1,0 +1,292 @@
+// Package links runs an overlay.Node on real sockets and timers. It carries the replica's messages
+// over QUIC, and verifies nothing in them: it only says which key sent each.
+package links
+
+import (
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/quic-go/quic-go"
+	"golang.org/x/time/rate"
+
+	"qmesh/internal/overlay"
+	"qmesh/internal/packet"
+	"qmesh/internal/timing"
+	"qmesh/internal/view"
+	"qmesh/internal/wire"
+)
+
+// A Handler hears from neighbours. Calls for one peer come in order, but for
+// ReceiveOrder. None may call Close.
+type Handler interface {
+	LinkUp(peer wire.Key)
+	LinkDown(peer wire.Key)
+	Receive(from wire.Key, body []byte)
+	// ReceiveOrder must not block. An order that it drops is sent again, since the next check shows that it is missing.
+	ReceiveOrder(from wire.Key, body []byte) (held bool)
+}
+
+// A Port carries packets to other devices, by key.
+type Port interface {
+	Send(to wire.Key, channel packet.Channel, body []byte)
+	Try(to wire.Key, channel packet.Channel, body []byte, tcp bool)
+	Handle(channel packet.Channel, f func(from wire.Key, body []byte))
+	PacketConn() net.PacketConn
+	SetLinks(peers []wire.Key)
+	Warm(peers ...wire.Key)
+	Nearby() []wire.Key
+	Borders() []wire.Key
+	Vouchers() (reachable, behindNAT []wire.Key)
+	OwnWayOut() bool
+	Changed() <-chan struct{}
+}
+
+// Config is what New needs.
+type Config struct {
+	Key  wire.PrivateKey
+	Log  wire.Hash
+	Port Port
+	View func() *view.View
+	// Contacts are the vouchers that the invitation names.
+	Contacts []wire.Key
+	// Packets counts the tunnel packets so far.
+	Packets func() uint64
+	Handler Handler
+	Logger  *slog.Logger
+}
+
+// A Mesh is one device's links.
+type Mesh struct {
+	cfg       Config
+	tls       *tls.Config
+	transport *quic.Transport
+	strangers *rate.Limiter
+	ctx       context.Context
+	cancel    context.CancelFunc
+	running   sync.WaitGroup
+	started   time.Time
+	// reviewed and relinked say that the view or the links have changed.
+	reviewed, relinked chan struct{}
+
+	// turn orders the Handler's LinkUp and LinkDown calls. It is taken before mu.
+	turn sync.Mutex
+
+	mu    sync.Mutex
+	node  *overlay.Node
+	timer *time.Timer
+	links map[wire.Key]*link
+}
+
+// New prepares a Mesh, which does nothing until Start.
+func New(cfg Config) (*Mesh, error) {
+	tlsConf, err := tlsConfig(cfg.Key, cfg.Log)
+	if err != nil {
+		return nil, err
+	}
+	m := &Mesh{
+		cfg: cfg, tls: tlsConf, started: time.Now(), links: map[wire.Key]*link{},
+		transport: &quic.Transport{
+			Conn: cfg.Port.PacketConn(),
+			// With ids this long, a digest is big enough to draw a stateless reset.
+			ConnectionIDLength: 8,
+			// The same key after a restart lets this device end its old links at once.
+			StatelessResetKey: new(quic.StatelessResetKey(wire.Digest("link-reset/1", cfg.Key))),
+		},
+		strangers: rate.NewLimiter(strangerBytesPerSec, MaxMessage),
+		reviewed:  make(chan struct{}, 1), relinked: make(chan struct{}, 1),
+		node: overlay.New(overlay.Config{View: cfg.View, Contacts: cfg.Contacts, Rand: rand.New(rand.NewPCG(rand.Uint64(), 0))}, 0),
+	}
+	m.ctx, m.cancel = context.WithCancel(context.Background())
+	return m, nil
+}
+
+// Start accepts and dials links.
+func (m *Mesh) Start() error {
+	if err := m.listen(); err != nil {
+		return err
+	}
+	m.cfg.Port.Handle(packet.Gossip, m.receiveKnock)
+	m.cfg.Port.Handle(packet.Urgent, m.receive)
+	m.running.Go(m.readBeats)
+	m.survey()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.timer = time.AfterFunc(0, func() { m.step((*overlay.Node).Tick) })
+	m.running.Go(m.watch)
+	m.Review()
+	return nil
+}
+
+// Close tells each neighbour that this device is going.
+func (m *Mesh) Close() error {
+	m.mu.Lock()
+	m.cancel()
+	m.mu.Unlock()
+	for _, l := range m.allLinks() {
+		l.close("shutting down")
+	}
+	err := m.transport.Close()
+	m.running.Wait()
+	return err
+}
+
+// step gives the node one event and carries out what follows.
+func (m *Mesh) step(event func(n *overlay.Node, now time.Duration)) {
+	m.mu.Lock()
+	if m.ctx.Err() != nil {
+		m.mu.Unlock()
+		return
+	}
+	now := time.Since(m.started)
+	event(m.node, now)
+	effects := m.node.Drain()
+	if m.timer != nil {
+		m.timer.Reset(effects.Wake - now)
+	}
+	for _, key := range effects.HangUp {
+		if l := m.links[key]; l != nil {
+			l.dropped = true
+			go l.close("not wanted")
+		}
+	}
+	for _, key := range effects.Dial {
+		m.running.Go(func() { m.dial(key) })
+	}
+	m.mu.Unlock()
+	for _, s := range effects.Sends {
+		m.transmit(s)
+	}
+}
+
+// Release 1 knocks with one byte before it dials, and answers a stranger in no other way.
+const knock, knockAnswer = 1, 2
+
+func (m *Mesh) transmit(s overlay.Send) {
+	if s.Way == overlay.Routed {
+		m.cfg.Port.Send(s.To, packet.Urgent, s.Message.Encode())
+	} else {
+		m.cfg.Port.Try(s.To, packet.Urgent, s.Message.Encode(), s.Way == overlay.Race)
+	}
+	v := m.cfg.View()
+	if strangers := !v.Known(v.Self) || !v.Known(s.To); s.Way == overlay.Seek || s.Message.Kind == overlay.Ask && strangers {
+		m.cfg.Port.Send(s.To, packet.Gossip, []byte{knock})
+	}
+}
+
+func (m *Mesh) receiveKnock(from wire.Key, body []byte) {
+	switch {
+	case slices.Equal(body, []byte{knock}):
+		m.cfg.Port.Send(from, packet.Gossip, []byte{knockAnswer})
+	case slices.Equal(body, []byte{knockAnswer}):
+		m.heard(from)
+	}
+}
+
+func (m *Mesh) heard(peer wire.Key) {
+	m.step(func(n *overlay.Node, now time.Duration) { n.Heard(now, peer) })
+}
+
+// receive runs on the port's reader, so that an order waits in no queue.
+func (m *Mesh) receive(from wire.Key, datagram []byte) {
+	message, err := overlay.Decode(datagram)
+	if err != nil {
+		return
+	}
+	if message.Order != nil && m.cfg.View().Known(from) {
+		m.cfg.Handler.ReceiveOrder(from, message.Order)
+	}
+	m.step(func(n *overlay.Node, now time.Duration) { n.Receive(now, from, message) })
+}
+
+// watch tells the node and the port of each other's changes, and the node of tunnel traffic.
+func (m *Mesh) watch() {
+	glance := time.NewTicker(timing.BusyFor / 2)
+	defer glance.Stop()
+	for packets := uint64(0); ; {
+		select {
+		case <-m.ctx.Done():
+			return
+		case <-glance.C:
+			if count := m.cfg.Packets(); count != packets {
+				packets = count
+				m.step((*overlay.Node).Carrying)
+			}
+			continue
+		case <-m.relinked:
+			m.cfg.Port.SetLinks(m.Peers())
+		case <-m.cfg.Port.Changed():
+			m.survey()
+		case <-m.reviewed:
+			m.step((*overlay.Node).Review)
+			m.survey()
+		}
+		time.Sleep(timing.Rechoose)
+	}
+}
+
+func (m *Mesh) survey() {
+	port := m.cfg.Port
+	s := overlay.Surroundings{Nearby: port.Nearby(), Borders: port.Borders(), OwnWayOut: port.OwnWayOut()}
+	s.Reachable, s.BehindNAT = port.Vouchers()
+	m.step(func(n *overlay.Node, now time.Duration) { n.Survey(now, s) })
+	if v := m.cfg.View(); v.IsVoucher(v.Self) { // so that a fan-out leaves at once
+		port.Warm(v.Roster.Authority().Vouchers...)
+	}
+}
+
+func signal(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+// Review has the choice of neighbours made again soon. Call it when the view changes.
+func (m *Mesh) Review() { signal(m.reviewed) }
+
+// Invite links to a peer for a while, whether or not it is a known member.
+func (m *Mesh) Invite(peer wire.Key) {
+	m.step(func(n *overlay.Node, now time.Duration) { n.Invite(now, peer) })
+}
+
+// Spread is overlay.Node.Spread. An order that is too large for a datagram goes over the links. It never blocks.
+func (m *Mesh) Spread(body []byte, from wire.Key, old bool) {
+	if len(body) < packet.MaxMessage {
+		m.step(func(n *overlay.Node, now time.Duration) { n.Spread(now, body, from, old) })
+		return
+	}
+	for _, l := range m.allLinks() {
+		if m.cfg.View().Known(l.peer) {
+			l.send(body)
+		}
+	}
+}
+
+// Unheard is overlay.Node.Unheard.
+func (m *Mesh) Unheard() time.Duration {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.node.Unheard(time.Since(m.started))
+}
+
+// Peers returns the keys at the other ends of the links, sorted.
+func (m *Mesh) Peers() []wire.Key {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return slices.SortedFunc(maps.Keys(m.links), wire.Key.Compare)
+}
+
+// Send queues a message on the link to a peer, or drops it if there is none. It never blocks.
+// A short message that repeats the one before may arrive once more than it was sent.
+func (m *Mesh) Send(to wire.Key, body []byte) {
+	if l := m.link(to); l != nil {
+		l.send(body)
+	}
+}

@@ -1,0 +1,218 @@
+package overlay
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"qmesh/internal/timing"
+)
+
+// coOp has 14 reachable sites of 40. Site 20 is a large one.
+func coOp(t *testing.T) *world {
+	t.Parallel()
+	sizes := slices.Repeat([]int{5}, 40)
+	sizes[20] = 70
+	return settled(t, 14, sizes...)
+}
+
+// inRegion picks a minority: 5 of the 14 reachable sites, and 6 others.
+func inRegion(d *device) bool { return d.site < 5 || d.site >= 20 && d.site < 26 }
+
+func splitRegion(from, to *device, _ Send) bool { return inRegion(from) != inRegion(to) }
+
+func TestASettledMeshSendsNoDatagram(t *testing.T) {
+	w := coOp(t)
+	dials := w.dials
+	if n := w.count(10*time.Minute, anything); n > 0 || w.dials > dials {
+		t.Errorf("%d datagrams and %d new links", n, w.dials-dials)
+	}
+}
+
+func TestABusySiteChecksOffSiteOnceForAll(t *testing.T) {
+	w := coOp(t)
+	for _, d := range w.sites[20] {
+		d.keepBusy()
+	}
+	if n, most := w.count(time.Minute, offSite), 2*int(time.Minute/timing.BusyCheck); n < most/2 || n > most {
+		t.Errorf("%d datagrams crossed an uplink in a minute, want up to %d", n, most)
+	}
+}
+
+func TestADeviceHearsInTimeWhateverFailsAtTheSignature(t *testing.T) {
+	for name, fault := range map[string]func(w *world, d *device){
+		"its gateway dies": func(w *world, d *device) { w.sites[d.site][0].off = true },
+		"its gateway lies": func(w *world, d *device) { w.sites[d.site][0].lying = true },
+		"it loses its LAN": func(w *world, d *device) {
+			w.drops = func(from, to *device, _ Send) bool { return from.site == to.site && (from == d || to == d) }
+		},
+		"its site can only open TCP, to one voucher": func(w *world, d *device) {
+			opened := map[*device]bool{}
+			w.drops = func(from, to *device, s Send) bool {
+				if (from.site == d.site) == (to.site == d.site) {
+					return false
+				}
+				opened[from] = opened[from] || s.Way == Race && to == w.sites[0][0]
+				return !(opened[from] && to == w.sites[0][0] || opened[to] && from == w.sites[0][0])
+			}
+		},
+	} {
+		for _, busy := range []bool{false, true} {
+			t.Run(name, func(t *testing.T) {
+				w := coOp(t)
+				d := w.plain(20)
+				if busy {
+					d.keepBusy()
+				}
+				w.pass(3 * time.Second)
+				fault(w, d)
+				w.wantBarred(w.sites[30][1].sign(), Bound(Case{RTT: rtt, Busy: busy}), d)
+			})
+		}
+	}
+}
+
+func TestAPartWithNoQuorumFindsAnyOneWayOut(t *testing.T) {
+	for name, private := range map[string]bool{"a site's": false, "a laptop's": true} {
+		for _, far := range []int{5, 9, 13} {
+			t.Run(name, func(t *testing.T) {
+				w := coOp(t)
+				through := func(a, b *device) bool { return b == w.sites[far][0] && (a == w.plain(20) || !private && a.site == 20) }
+				w.drops = func(from, to *device, s Send) bool {
+					return splitRegion(from, to, s) && !through(from, to) && !through(to, from)
+				}
+				limit := Bound(Case{RTT: rtt, Split: true, Private: private, Reachable: 14, Site: 70})
+				inside := w.sites[22][1].sign()
+				w.wantBarred(w.sites[30][1].sign(), limit)
+				w.wantBarred(inside, 0)
+				w.pass(10 * time.Second)
+				w.wantBarred(w.sites[30][1].sign(), 2*time.Second) // since there is a link now
+			})
+		}
+	}
+}
+
+func TestLiarsWhoAnswerBothSidesGiveNoSecondQuorum(t *testing.T) {
+	w := coOp(t)
+	side := func(d *device) bool { return d.site%2 == 0 }
+	w.sites[0][0].lying, w.sites[1][0].lying = true, true
+	laptop := w.plain(22)
+	w.drops = func(from, to *device, _ Send) bool {
+		return side(from) != side(to) && !from.lying && !to.lying && from != laptop && to != laptop
+	}
+	w.wantBarred(w.sites[31][1].sign(), Bound(Case{RTT: rtt, Split: true, Private: true, Reachable: 14, Site: 5}))
+}
+
+// The voucher cannot open the site's NAT, and the site lacks nothing.
+func TestASiteOfTheMajorityFindsAVoucherThatOnlyItCanReach(t *testing.T) {
+	w := coOp(t)
+	lone := w.sites[slices.IndexFunc(w.sites, func(s []*device) bool { return !slices.Contains(linksOffSite(w.sites[30]...), s[0]) })][0]
+	healed, opened := false, map[*device]bool{}
+	w.drops = func(from, to *device, _ Send) bool {
+		opened[from] = opened[from] || healed && from.site == 30 && to == lone
+		return (from.site == lone.site) != (to.site == lone.site) && !(opened[from] && to == lone || opened[to] && from == lone)
+	}
+	order := lone.sign()
+	w.pass(time.Minute)
+	healed = true
+	w.wantBarred(order, timing.Watch+time.Second)
+}
+
+func TestASiteReturnsThroughAFew(t *testing.T) {
+	w := coOp(t)
+	w.drops = func(from, to *device, _ Send) bool { return (from.site == 20) != (to.site == 20) }
+	order := w.sites[30][1].sign()
+	w.pass(time.Minute)
+	if unheard := w.plain(20).Unheard(w.Now()); unheard < 40*time.Second || w.plain(21).Unheard(w.Now()) != 0 {
+		t.Errorf("a laptop of the site has not heard for %v", unheard)
+	}
+	dials := w.dials
+	w.drops = nil
+	w.wantBarred(order, time.Second)
+	w.pass(settling)
+	if n := w.dials - dials; n > 8 || w.plain(20).Unheard(w.Now()) != 0 {
+		t.Errorf("%d new links, or a laptop is still lost", n)
+	}
+	if n := w.count(time.Minute, anything); n > 0 {
+		t.Errorf("%d datagrams after it had settled", n)
+	}
+}
+
+func TestAFewDeadGatewaysCostOnlyTheirWatch(t *testing.T) {
+	w := coOp(t)
+	for _, site := range []int{1, 2, 25, 26} {
+		w.sites[site][0].off = true
+	}
+	w.pass(10 * time.Minute)
+	const while = 10 * time.Minute
+	most := 2*int(while/timing.Watch) + 4*2*int(while/timing.RetryLongest)
+	if n := w.count(while, func(from, to *device, _ Send) bool { return from.site == 20 && to.site != 20 }); n > most {
+		t.Errorf("a site sent %d datagrams, want at most %d", n, most)
+	}
+	if i := slices.IndexFunc(w.devices, func(d *device) bool { return !d.off && d.looking }); i >= 0 {
+		t.Errorf("%s is looking", w.devices[i].name)
+	}
+}
+
+func TestASplitCostsASiteABoundedRate(t *testing.T) {
+	w := coOp(t)
+	w.drops = splitRegion
+	w.pass(time.Minute)
+	const while = time.Minute
+	most := int(while/timing.SiteGap + 14*while/timing.Pass + 3*14*while/timing.SharedPass + 4*while/timing.RetryFirst)
+	if n := w.count(while, func(from, to *device, _ Send) bool { return from.site == 20 && to.site != 20 }); n > most {
+		t.Errorf("the site sent %d datagrams, want at most %d", n, most)
+	}
+	if i := slices.IndexFunc(w.devices, func(d *device) bool { return d.lost != inRegion(d) }); i >= 0 {
+		t.Errorf("%s is wrong about being lost", w.devices[i].name)
+	}
+}
+
+func TestAGatewayThatFalselySaysItIsLostSendsOnlyAFewLooking(t *testing.T) {
+	w := coOp(t)
+	gateway := w.sites[20][0]
+	w.drops = func(from, to *device, _ Send) bool { return from.site != to.site && (from == gateway || to == gateway) }
+	w.pass(2 * time.Minute)
+	if n := w.count(time.Minute, func(from, to *device, s Send) bool { return from.site == 20 && from != gateway && to.site != 20 }); !gateway.lost || n > 0 {
+		t.Errorf("its LAN still sends %d datagrams a minute off site", n)
+	}
+	if n := len(linksOffSite(w.sites[20]...)); n > 9 {
+		t.Errorf("%d links leave the site", n)
+	}
+}
+
+func TestADeviceThatStoodStillBlamesNobody(t *testing.T) {
+	w := coOp(t)
+	d := w.plain(20)
+	d.keepBusy()
+	w.drops = func(from, _ *device, s Send) bool { d.off = d.off || from == d && s.Message.Kind == Ask; return false }
+	w.pass(5 * time.Second)
+	w.drops, d.off = nil, false
+	d.do(d.Tick)
+	if n := w.count(10*time.Second, func(from, to *device, _ Send) bool { return from == d && to.site != 20 }); n > 0 {
+		t.Errorf("it sent %d datagrams off site", n)
+	}
+}
+
+func TestAReplayedAnswerKeepsNoPeerAlive(t *testing.T) {
+	w := settled(t, 1, 2)
+	gateway, d := w.sites[0][0], w.sites[0][1]
+	d.keepBusy()
+	var tape []Message
+	w.count(2*time.Second, func(from, _ *device, s Send) bool {
+		if from == gateway {
+			tape = append(tape, s.Message)
+		}
+		return false
+	})
+	gateway.off = true
+	for range 2 * timing.HangUp / time.Second {
+		for _, m := range tape {
+			d.do(func(now time.Duration) { d.Receive(now, gateway.key, m) })
+		}
+		w.pass(time.Second)
+	}
+	if len(tape) == 0 || d.links[gateway.key] || d.Unheard(w.Now()) == 0 {
+		t.Errorf("after replays of %d answers it still counts on the gateway", len(tape))
+	}
+}
