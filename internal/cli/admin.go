@@ -20,7 +20,7 @@ import (
 func (a *app) adminCommands() []*cobra.Command {
 	return []*cobra.Command{
 		a.keygenCommand(), a.recoverCommand(),
-		a.pendingCommand(), a.approveCommand(), a.rejectCommand(), a.agentCommand(),
+		a.pendingCommand(), a.approveCommand(), a.rejectCommand(), a.agentCommand(), a.deskCommand(),
 		a.addCommand(), a.phoneCommand(), a.removeCommand(), a.orderCommand(),
 		a.editCommand(), a.routeCommand(), a.rulesCommand(),
 		a.adminCommand(), a.voucherCommand(), a.setCommand(), a.rotateCommand(),

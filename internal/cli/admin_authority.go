@@ -13,6 +13,7 @@ import (
 
 	"qmesh/internal/adminkey"
 	"qmesh/internal/chain"
+	"qmesh/internal/desk"
 	"qmesh/internal/roster"
 	"qmesh/internal/secret"
 	"qmesh/internal/signer"
@@ -21,33 +22,32 @@ import (
 
 func (a *app) adminCommand() *cobra.Command {
 	var replace []string
-	add := a.proposing(&cobra.Command{
-		Use:   "add FILE.pub...",
+	add := a.signing(&cobra.Command{
+		Use:   "add {FILE.pub | REQUEST}...",
 		Short: "Propose new admins",
-		Long: `Propose new admins, each named by the comment in its .pub file. Every old quorum
-must share an admin with every new one, so a large step raises the quorum for a
+		Long: `Propose new admins, each named by the comment in its .pub file, or by the line that
+their phone showed (see "qmesh desk"). Every old quorum must
+share an admin with every new one, so a large step raises the quorum for a
 while. "qmesh set quorum default" lowers it again afterwards.
 
 --replace never raises it. The change retires the old admin, and the new one
 takes office with the next entry, which needs signatures and no new approval.`,
 		Example: "  qmesh admin add admin10.key.pub --replace admin4 --key admin1.key",
 		Args:    operands("FILE.pub..."),
-	}, func(r *roster.Roster, files []string) (c roster.Change, err error) {
-		if c.DropAdmins, err = findAdmins(r.Authority(), replace); err != nil {
-			return c, err
+	}, func(ctx context.Context, s *sitting, args []string) error {
+		r := s.view.Roster()
+		c, err := s.readAdmins(args)
+		if err == nil {
+			c.DropAdmins, err = findAdmins(r.Authority(), replace)
 		}
-		c.AddAdmins, err = parseSet(files, func(file string) (roster.Admin, error) {
-			public, err := adminkey.ReadPublic(file)
-			if err == nil {
-				err = withNext(roster.CheckName(public.Name), "put the admin's name after the key in %s", file)
-			}
-			return roster.Admin{Key: public.Key, Name: public.Name}, err
-		})
 		if after, _ := r.Apply(c); err == nil && len(replace) > 0 && r.Format() == 1 && after.Authority().K > r.Authority().K {
 			err = withNext(fmt.Errorf("%w: in format 1 this would raise the quorum to %d", roster.ErrOldFormat, after.Authority().K),
 				"run 'qmesh admin remove %s', and once that is accepted add the successor", strings.Join(replace, " "))
 		}
-		return c, err
+		if err != nil {
+			return err
+		}
+		return s.propose(ctx, signer.Proposal{Change: c})
 	})
 	add.Flags().StringSliceVar(&replace, "replace", nil, "also retire the admin with this `NAME`; repeatable")
 	remove := a.proposing(&cobra.Command{
@@ -71,6 +71,40 @@ takes office with the next entry, which needs signatures and no new approval.`,
 		return rows, footer
 	})
 	return family("admin", "List admins, or propose changing them", "", list, add, remove)
+}
+
+// readAdmins returns the change that adds admins, each given as a .pub file, a browser's request, or a file that holds one.
+func (s *sitting) readAdmins(args []string) (c roster.Change, err error) {
+	for _, arg := range args {
+		requests := pastedAdmins(arg)
+		if requests == nil {
+			text, _ := s.readText(arg) // ReadPublic says what is wrong with the file
+			requests = pastedAdmins(text)
+		}
+		for _, token := range requests {
+			r, err := wire.ParseToken[desk.Request](desk.RequestPrefix, token)
+			if err != nil {
+				return c, err
+			} else if r.Log != s.log {
+				return c, fmt.Errorf("%w: the key of %.70q was made for log %s", wire.ErrForeign, r.Name, r.Log.Short())
+			}
+			c.AddAdmins, c.Desks = append(c.AddAdmins, roster.Admin{Key: r.Desk.Admin, Name: r.Name}), append(c.Desks, r.Desk)
+		}
+		if requests != nil {
+			continue
+		}
+		public, err := adminkey.ReadPublic(arg)
+		if err == nil {
+			err = withNext(roster.CheckName(public.Name), "put the admin's name after the key in %s", arg)
+		}
+		if err != nil {
+			return c, err
+		}
+		if admin := (roster.Admin{Key: public.Key, Name: public.Name}); !slices.Contains(c.AddAdmins, admin) {
+			c.AddAdmins = append(c.AddAdmins, admin)
+		}
+	}
+	return c, nil
 }
 
 type keyRow struct {

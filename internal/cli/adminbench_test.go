@@ -21,8 +21,8 @@ func joinRequest(b *testing.B, name string) string {
 	return r.String()
 }
 
-// desk is a running gateway with the admins' keys beside it.
-func desk(b *testing.B) rig {
+// benchDesk is a running gateway with the admins' keys beside it.
+func benchDesk(b *testing.B) rig {
 	r := newRig(b, largeGateway)
 	for i := range largeOrg().Admins {
 		name := chaintest.AdminName(i)
@@ -48,7 +48,7 @@ func backlog(b *testing.B, propose func(i int) string) {
 		const approvers = 4 // the last saves them all
 		if n%approvers == 0 {
 			b.StopTimer()
-			r = desk(b)
+			r = benchDesk(b)
 			for i := range 100 {
 				r.run(b, propose(i)+" --yes --key admin1")
 			}
@@ -62,7 +62,7 @@ func backlog(b *testing.B, propose func(i int) string) {
 // BenchmarkAdminCommands times whole processes at 9,800 members. Each change
 // stays waiting, so later commands also have a longer queue to go through.
 func BenchmarkAdminCommands(b *testing.B) {
-	r := desk(b)
+	r := benchDesk(b)
 	work, request := r.work, func(name string) string { return joinRequest(b, name) }
 	inventory := func(prefix string, rows int) string {
 		lines := []string{"network,request"}

@@ -1,6 +1,10 @@
 package cli
 
-import "qmesh/internal/paste"
+import (
+	"slices"
+
+	"qmesh/internal/paste"
+)
 
 // A message may hold several kinds of token, as a reply quotes what it answers.
 
@@ -12,9 +16,13 @@ func pastedRequests(text string) []string {
 	return paste.OfKind(text, func(kind string) bool { return kind == "request" })
 }
 
+func pastedAdmins(text string) []string {
+	return paste.OfKind(text, func(kind string) bool { return kind == "admin" })
+}
+
 // pastedTokens finds what import takes.
 func pastedTokens(text string) []string {
-	return paste.OfKind(text, func(kind string) bool { return kind != "invite" && kind != "request" })
+	return paste.OfKind(text, func(kind string) bool { return !slices.Contains([]string{"invite", "request", "admin"}, kind) })
 }
 
 func decodeText(data []byte) (string, error) { return paste.Decode(data) }

@@ -91,7 +91,7 @@ func needToken(token string, next http.Handler) http.HandlerFunc {
 }
 
 // guard refuses a request made to a DNS name, since whoever owns a name can point
-// it at this port. It also keeps the page from loading or showing in any other.
+// it at this port.
 func guard(next http.Handler) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		host := (&url.URL{Host: r.Host}).Hostname()
@@ -99,14 +99,17 @@ func guard(next http.Handler) http.HandlerFunc {
 			http.Error(w, "open the console by its IP address", http.StatusMisdirectedRequest)
 			return
 		}
-		h := w.Header()
-		h.Set("Content-Security-Policy", "default-src 'self'; base-uri 'none'; form-action 'none'; "+
-			"frame-ancestors 'none'; require-trusted-types-for 'script'")
-		h.Set("Cross-Origin-Opener-Policy", "same-origin")
-		h.Set("Cross-Origin-Resource-Policy", "same-origin")
-		h.Set("X-Content-Type-Options", "nosniff")
-		h.Set("Referrer-Policy", "no-referrer")
-		h.Set("Cache-Control", "no-store")
+		Isolate(w.Header(), "require-trusted-types-for 'script'")
+		w.Header().Set("Cache-Control", "no-store")
 		next.ServeHTTP(w, r)
 	}
+}
+
+// Isolate keeps a page from loading or showing in any other. scripts is its policy on those.
+func Isolate(h http.Header, scripts string) {
+	h.Set("Content-Security-Policy", "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; "+scripts)
+	h.Set("Cross-Origin-Opener-Policy", "same-origin")
+	h.Set("Cross-Origin-Resource-Policy", "same-origin")
+	h.Set("X-Content-Type-Options", "nosniff")
+	h.Set("Referrer-Policy", "no-referrer")
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -24,6 +25,8 @@ type Command struct {
 	Admin string
 	Args  []string
 	Stdin string
+	// Stdout, if not nil, gets the output as it comes.
+	Stdout io.Writer
 }
 
 // A Result is what a command printed, and how it ended.
@@ -57,6 +60,9 @@ func (l *Lab) Run(ctx context.Context, c Command) Result {
 	}
 	cmd.Env = append(cmd.Env, "QMESH_STATE="+n.state())
 	cmd.Stdin, cmd.Stdout, cmd.Stderr = strings.NewReader(c.Stdin), &stdout, &stderr
+	if c.Stdout != nil {
+		cmd.Stdout = io.MultiWriter(&stdout, c.Stdout)
+	}
 	detach(cmd)
 	ran := l.describe(c)
 	if err := n.launch(cmd); err != nil {

@@ -69,6 +69,9 @@ func (d *draft) apply(c *Change, parent *Authority) {
 	}
 	d.note("vouchers", Change{AddVouchers: c.AddVouchers, DropVouchers: c.DropVouchers, M: c.M}, d.changeVouchers(c))
 	d.note("admins", Change{AddAdmins: c.AddAdmins, DropAdmins: c.DropAdmins, Quorum: c.Quorum}, d.changeAdmins(c, parent))
+	for _, desk := range c.Desks {
+		d.report("desk", d.addDesk(desk))
+	}
 	d.note("lease", Change{Lease: c.Lease}, d.changeLease(c.Lease))
 	d.note("suffix", Change{Suffix: c.Suffix}, d.changeSuffix(c.Suffix))
 	d.report("group secret", d.rotate(c.Secret))

@@ -49,6 +49,9 @@ type Change struct {
 	Seen uint64 `cbor:"20,keyasint,omitempty"`
 	// Reason is the proposer's own words, for the other admins and the history.
 	Reason string `cbor:"21,keyasint,omitempty"`
+
+	// Desks says where those of AddAdmins whose keys are in a browser get their page.
+	Desks []Desk `cbor:"60,keyasint,omitempty"`
 	// Made is when the change was proposed, in Unix milliseconds by the proposer's clock.
 	Made int64 `cbor:"30,keyasint,omitempty"`
 	// Cancels is the id of a change earlier in the same entry, which then has no

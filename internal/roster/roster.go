@@ -42,6 +42,7 @@ type settings struct {
 	Revision   uint64    `cbor:"10,keyasint,omitempty"`
 	Precedents []*Change `cbor:"11,keyasint,omitempty"`
 	Vacancies  []Vacancy `cbor:"20,keyasint,omitempty"`
+	Desks      []Desk    `cbor:"30,keyasint,omitempty"`
 }
 
 // phone keeps the phones of one gateway together in a table.

@@ -250,6 +250,9 @@ func (d *describer) authority(c *roster.Change) {
 	if c.Seat {
 		d.seat()
 	}
+	for _, desk := range c.Desks {
+		d.say("keep key %s in a browser, with its page served by %s under %s", desk.Admin.Short(), d.device(desk.Device), cmp.Or(desk.Domain, "localhost"))
+	}
 	d.threshold(c.Quorum, "need %d admins for a change", "need a majority of the admins for a change")
 	d.threshold(c.M, "need %d vouchers for a lease", "need the default number of vouchers for a lease")
 	if c.Lease != 0 {

@@ -1,8 +1,9 @@
-// Package browser lets tests drive the console in headless Chromium.
+// Package browser lets tests drive the console and the approval page in headless Chromium.
 package browser
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -11,17 +12,19 @@ import (
 	"testing"
 	"time"
 
+	"github.com/chromedp/cdproto/webauthn"
 	"github.com/chromedp/chromedp"
 )
 
 // A Tab is one page. Its methods fail the test on any error.
 type Tab struct {
-	t   testing.TB
-	ctx context.Context
+	t             testing.TB
+	ctx           context.Context
+	authenticator webauthn.AuthenticatorID
 }
 
 // Open starts a browser that can reach only loopback, or skips the test if there is none.
-func Open(t testing.TB) *Tab {
+func Open(t testing.TB, more ...chromedp.ExecAllocatorOption) *Tab {
 	path, err := exec.LookPath("chromium")
 	if err != nil {
 		t.Skip("chromium is not installed")
@@ -29,11 +32,46 @@ func Open(t testing.TB) *Tab {
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(path), chromedp.WindowSize(1200, 960),
 		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"),
 		chromedp.Flag("disable-component-update", true), chromedp.Flag("disable-quic", true), chromedp.Flag("no-proxy-server", true))
-	ctx, stopTimer := context.WithTimeout(context.Background(), 2*time.Minute)
-	ctx, stopBrowser := chromedp.NewExecAllocator(ctx, options...)
+	ctx, stopTimer := context.WithTimeout(context.Background(), 4*time.Minute)
+	ctx, stopBrowser := chromedp.NewExecAllocator(ctx, append(options, more...)...)
 	ctx, closeTab := chromedp.NewContext(ctx)
 	t.Cleanup(func() { closeTab(); stopBrowser(); stopTimer() })
-	return &Tab{t, ctx}
+	return &Tab{t: t, ctx: ctx}
+}
+
+// OpenPhone is Open at a phone's size, with an authenticator that holds passkeys. Names under .test
+// lead to loopback, and it trusts the certificates whose keys have the given base64 SHA-256 hashes.
+func OpenPhone(t testing.TB, trusted ...string) *Tab {
+	b := Open(t, chromedp.Flag("host-resolver-rules", "MAP *.test 127.0.0.1, MAP localhost 127.0.0.1, MAP * ~NOTFOUND"),
+		chromedp.Flag("ignore-certificate-errors-spki-list", strings.Join(trusted, ",")))
+	b.Do(chromedp.EmulateViewport(390, 844, chromedp.EmulateScale(2)))
+	_, enabling := chromedp.Call(b.ctx, webauthn.Enable, webauthn.EnableParams{})
+	added, adding := chromedp.Call(b.ctx, webauthn.AddVirtualAuthenticator, webauthn.AddVirtualAuthenticatorParams{Options: &webauthn.VirtualAuthenticatorOptions{
+		Protocol: webauthn.AuthenticatorProtocolCtap2, Ctap2version: webauthn.Ctap2versionCtap21, Transport: webauthn.AuthenticatorTransportInternal,
+		HasResidentKey: true, HasUserVerification: true, HasPrf: true, AutomaticPresenceSimulation: true, IsUserVerified: true,
+	}})
+	if err := errors.Join(enabling, adding); err != nil {
+		t.Fatal(err)
+	}
+	b.authenticator = added.AuthenticatorID
+	return b
+}
+
+// Recognise says whether a phone's authenticator takes the next fingers for its owner's.
+func (b *Tab) Recognise(owner bool) {
+	b.t.Helper()
+	if _, err := chromedp.Call(b.ctx, webauthn.SetUserVerified, webauthn.SetUserVerifiedParams{AuthenticatorID: b.authenticator, IsUserVerified: owner}); err != nil {
+		b.t.Fatal(err)
+	}
+}
+
+// Type fills in the field with the given placeholder.
+func (b *Tab) Type(placeholder, text string) {
+	b.t.Helper()
+	field := fmt.Sprintf(`input[placeholder=%q]`, placeholder)
+	b.Do(chromedp.Focus(field))
+	Read(b, chromedp.Evaluate[string](`document.activeElement.value = ""`))
+	b.Do(chromedp.SendKeys(field, text))
 }
 
 // Do runs actions in order.
@@ -60,7 +98,7 @@ func (b *Tab) Go(url string) { b.t.Helper(); b.Do(chromedp.Navigate(url)) }
 // Click presses the link or button with the given text.
 func (b *Tab) Click(text string) {
 	b.t.Helper()
-	b.Do(chromedp.Click(fmt.Sprintf(`//*[self::a or self::button][.=%q][not(ancestor::*[@hidden])]`, text)))
+	b.Do(chromedp.Click(fmt.Sprintf(`//*[self::a or self::button][.=%q][not(@disabled)][not(ancestor::*[@hidden])]`, text)))
 }
 
 // See waits until the page shows each of the texts.

@@ -125,9 +125,16 @@ func (l *Lab) Sign(admin, device string, args ...string) string {
 
 // Background starts a command that runs until stop interrupts it, or the test ends. admin may be empty.
 func (l *Lab) Background(admin, device string, args ...string) (stop func() lab.Result) {
+	return l.start(lab.Command{Device: device, Admin: admin, Args: args}, func() {})
+}
+
+func (l *Lab) start(c lab.Command, ended func()) (stop func() lab.Result) {
 	ctx, cancel := context.WithCancel(l.t.Context())
 	result := make(chan lab.Result, 1)
-	go func() { result <- l.lab.Run(ctx, lab.Command{Device: device, Admin: admin, Args: args}) }()
+	go func() {
+		result <- l.lab.Run(ctx, c)
+		ended()
+	}()
 	stop = sync.OnceValue(func() lab.Result {
 		cancel()
 		return <-result

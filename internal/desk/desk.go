@@ -1,0 +1,173 @@
+// Package desk serves the page on which one admin approves changes, from a phone or any browser.
+//
+// The key is made in the browser and never leaves it, and package wallet runs there to verify the
+// log and sign. A desk only carries signed objects to and from a daemon. But it also serves the
+// page's code, so whoever controls a desk could capture that admin's key.
+package desk
+
+import (
+	"context"
+	"embed"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"qmesh/internal/api"
+	"qmesh/internal/chain"
+	"qmesh/internal/console"
+	"qmesh/internal/roster"
+	"qmesh/internal/wire"
+)
+
+//go:embed web
+var embedded embed.FS
+
+// A Device is the daemon behind a desk.
+type Device interface {
+	api.Service
+	// Ledger returns what the device holds now.
+	Ledger(ctx context.Context) (*chain.Ledger, error)
+	// Holds says, by their ids, why some of the waiting changes should not be approved.
+	Holds(ctx context.Context) (map[string]string, error)
+}
+
+// Config is what New needs.
+type Config struct {
+	// Admin is the name of the one admin whom the desk serves.
+	Admin  string
+	Site   *Site
+	Device Device
+	// Dir is the device's state directory, and Signer the one that packaging/signer.sh made.
+	Dir, Signer string
+	// Afresh forgets the paired browser, as when it is lost.
+	Afresh bool
+	// Paired is told when a browser has made its key.
+	Paired func(Request)
+}
+
+// A Desk is an http.Handler.
+type Desk struct {
+	cfg    Config
+	door   *door
+	log    wire.Hash
+	device wire.Key
+	mux    *http.ServeMux
+}
+
+const signerFile, loaderFile = "signer.wasm.gz", "wasm_exec.js"
+
+// HasSigner reports whether a directory holds the browser's signer.
+func HasSigner(dir string) bool {
+	_, err := os.Stat(filepath.Join(dir, signerFile))
+	return err == nil
+}
+
+// New refuses a desk that would share a part with another admin's.
+func New(ctx context.Context, cfg Config) (*Desk, error) {
+	if err := roster.CheckName(cfg.Admin); err != nil {
+		return nil, err
+	}
+	status, err := cfg.Device.Status(ctx)
+	if err != nil {
+		return nil, err
+	}
+	d := &Desk{cfg: cfg, log: status.Log, device: status.Key}
+	if err := d.checkAlone(ctx); err != nil {
+		return nil, err
+	}
+	if d.door, err = openDoor(cfg.Dir, cfg.Afresh); err != nil {
+		return nil, err
+	}
+	if p := d.door.paired; p != nil && p.Request.Name != cfg.Admin {
+		return nil, fmt.Errorf("%w: this machine is paired with the browser of %s", roster.ErrSharedDesk, p.Request.Name)
+	}
+	d.route()
+	return d, nil
+}
+
+// checkAlone leaves out the admin's own earlier key, which a new one is to replace.
+func (d *Desk) checkAlone(ctx context.Context) error {
+	l, err := d.cfg.Device.Ledger(ctx)
+	if err != nil {
+		return err
+	}
+	r := l.Roster()
+	if r.Format() < 2 {
+		return fmt.Errorf("%w: the log records desks from format 2; see 'qmesh set format'", roster.ErrOldFormat)
+	}
+	var own wire.Key
+	admins := slices.Concat(r.Authority().Admins, r.Authority().Incoming)
+	if i := slices.IndexFunc(admins, func(a roster.Admin) bool { return a.Name == d.cfg.Admin }); i >= 0 {
+		own = admins[i].Key
+	}
+	here, err := d.cfg.Site.describe(own, d.device)
+	if err != nil {
+		return err
+	}
+	return r.CheckDesk(here)
+}
+
+// Link returns the address to open in the admin's browser. Until one is paired, it holds a secret.
+func (d *Desk) Link() string {
+	d.door.mu.Lock()
+	defer d.door.mu.Unlock()
+	if d.door.paired != nil {
+		return d.cfg.Site.URL.String() + "/"
+	}
+	return d.cfg.Site.URL.String() + "/#pair=" + d.door.invitation
+}
+
+var errNotEnrolled = errors.New("your key is not an admin's at this desk")
+
+// serves refuses a key that is not an admin's, or that was enrolled at another desk. The
+// membership is for admins only, and a desk that has moved might now be beside another.
+func (d *Desk) serves(ctx context.Context, key wire.Key) error {
+	l, err := d.cfg.Device.Ledger(ctx)
+	if err != nil {
+		return err
+	}
+	r := l.Roster()
+	here, err := d.cfg.Site.describe(key, d.device)
+	if err != nil {
+		return err
+	}
+	enrolled, _ := r.Desk(key)
+	if !r.Authority().IsAdmin(key) || enrolled.Device != here.Device || enrolled.Domain != here.Domain {
+		return errNotEnrolled
+	}
+	return r.CheckDesk(here)
+}
+
+func (d *Desk) route() {
+	web, err := fs.Sub(embedded, "web")
+	if err != nil {
+		panic(err) // the name is a constant
+	}
+	d.mux = http.NewServeMux()
+	d.mux.Handle("GET /", http.FileServerFS(web))
+	d.mux.Handle("GET /common/", http.StripPrefix("/common", http.FileServerFS(console.Assets())))
+	d.mux.HandleFunc("GET /wasm_exec.js", func(w http.ResponseWriter, r *http.Request) {
+		http.ServeFile(w, r, filepath.Join(d.cfg.Signer, loaderFile))
+	})
+	d.mux.HandleFunc("GET /signer.wasm", func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Type", "application/wasm")
+		w.Header().Set("Content-Encoding", "gzip")
+		http.ServeFile(w, r, filepath.Join(d.cfg.Signer, signerFile))
+	})
+	d.routeCalls()
+}
+
+// ServeHTTP answers only under the desk's own name, since a key belongs to the name that it was made under.
+func (d *Desk) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if !d.cfg.Site.serves(r.Host) {
+		http.Error(w, "open this page at "+d.cfg.Site.URL.String(), http.StatusMisdirectedRequest)
+		return
+	}
+	console.Isolate(w.Header(), "script-src 'self' 'wasm-unsafe-eval'")
+	w.Header().Set("Cache-Control", "no-cache")
+	d.mux.ServeHTTP(w, r)
+}

@@ -1,0 +1,48 @@
+// Making the key, and asking the admins to enrol it.
+import { el } from "./common/dom.js";
+import * as passkey from "./passkey.js";
+import { get, put } from "./storage.js";
+import { action, display, field } from "./ui.js";
+import { desk, signer } from "./wallet.js";
+
+// enrol returns once this browser holds a new key, and is the one that the desk serves.
+export async function enrol(invitation) {
+  const { admin, log } = await desk("hello", { token: invitation });
+  const words = field("Passphrase, 12+ characters", { type: "password", autocomplete: "new-password" });
+  const again = field("The same again", { type: "password", autocomplete: "new-password" });
+  const earlier = await get("key");
+  await new Promise((done) => {
+    async function create(lock, id) {
+      const { key, record } = await signer("create", { log, lock });
+      const token = crypto.randomUUID();
+      await put({ key, record, token, passkey: id, verified: [], unsent: null });
+      navigator.storage.persist();
+      done(await desk("pair", { token: invitation, body: JSON.stringify({ key: key.public, token }) }));
+    }
+    display(
+      el("div.card",
+        el("h3", `Make the key of ${admin}`),
+        el("p", "The key is made here and stays here. It signs only when you unlock it."),
+        earlier && el("p.card.alert.warn", `This replaces the key ${earlier.public.slice(0, 12)} that this browser holds, for good.`),
+        action("button.good", "Lock it with a passkey", async () => {
+          const { id, lock } = await passkey.create(admin);
+          await create(lock, id);
+        })),
+      el("div.card", el("p.muted", "Or, if this phone has no passkeys:"), words, again,
+        action("button", "Lock it with a passphrase", async () => {
+          if (words.value !== again.value) throw new Error("the two passphrases differ");
+          await create({ passphrase: words.value.normalize() }, null);
+        })),
+      el("p.muted", `Whoever controls ${location.hostname}, or the machine behind it, could capture this key. It must serve no other admin.`));
+  });
+}
+
+export function showRequest(request, key) {
+  display(el("div.card",
+    el("h3", "Your key is not an admin's"),
+    el("p", "To enrol it, send this line to another admin. If it was retired, it signs nothing any more."),
+    el("code.request", request),
+    action("button.good", "Copy the line", () => navigator.clipboard.writeText(request)),
+    el("p", "Then phone each admin who approves it, and read them your key:"),
+    el("p.fingerprint", key.public.slice(0, 12))));
+}
