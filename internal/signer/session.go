@@ -119,7 +119,7 @@ func (s *Session) IsAdmin() error {
 // that the ledger lacked, or a vote on a motion that is left over from a reseat.
 func (s *Session) Unsent() bool {
 	unsent := s.rules.Unsent()
-	return !unsent.Empty() || s.LeftOver() || len(lists.Among(s.toRecall(), s.IdleMotions())) > 0
+	return !unsent.Empty() || s.rules.OwesWords() || s.LeftOver() || len(lists.Among(s.toRecall(), s.IdleMotions())) > 0
 }
 
 // Owes reports whether a surveyed item lacks this admin's vote, and needs no new approval.

@@ -154,11 +154,16 @@ func (s *Signer) withholdsVote(l *chain.Ledger, e chain.Entry) bool {
 	})
 }
 
+// OwesWords reports whether a withdrawal is due to be signed.
+func (s *Signer) OwesWords() bool {
+	return len(s.no.Keys)+len(s.no.Changes)+len(s.yes.Keys)+len(s.yes.Changes) > 0
+}
+
 // signWords signs the withdrawals that are due. A signature is taken back whole, so it
 // also signs again for the other keys in the orders that are affected.
 func (s *Signer) signWords() error {
 	no, yes := s.no, s.yes
-	if len(no.Keys)+len(no.Changes)+len(yes.Keys)+len(yes.Changes) == 0 {
+	if !s.OwesWords() {
 		return nil
 	}
 	var rest []wire.Key
