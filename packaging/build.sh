@@ -21,6 +21,8 @@ for shell in bash zsh fish; do
 	"$STAGE/host" completion $shell >"$STAGE/qmesh.$shell"
 done
 
+packaging/signer.sh "$STAGE/signer"
+
 pack() { gzip -9n >"$STAGE/$1.gz"; }
 pack NEWS <CHANGELOG.md
 pack qmesh.1 <packaging/deb/qmesh.1

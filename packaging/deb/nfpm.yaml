@@ -24,6 +24,8 @@ contents:
   # The guards stand for as long as the package is installed, even if the daemon is disabled.
   - {src: ../qmesh-guard.service, dst: /lib/systemd/system/sysinit.target.wants/qmesh-guard.service, type: symlink}
   - {src: ../qmesh-guard-watch.service, dst: /lib/systemd/system/multi-user.target.wants/qmesh-guard-watch.service, type: symlink}
+  - {src: packaging/deb/qmesh-desk.service, dst: /lib/systemd/system/qmesh-desk.service}
+  - {src: "${STAGE}/signer/*", dst: /usr/share/qmesh/signer/, expand: true}
   - {src: packaging/deb/qmesh.default, dst: /etc/default/qmesh, type: config|noreplace}
   - {src: packaging/deb/qmesh.rules, dst: /usr/share/polkit-1/rules.d/60-qmesh.rules}
   - {src: packaging/deb/networkd.conf, dst: /usr/lib/systemd/networkd.conf.d/60-qmesh.conf}
