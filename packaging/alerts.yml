@@ -2,6 +2,17 @@
 groups:
   - name: qmesh
     rules:
+      - alert: QmeshRemovalWaiting
+        expr: qmesh_reported_devices > 0 or qmesh_waiting_removals > 0
+        labels: {severity: critical}
+        annotations: {summary: "A device is reported stolen or is being removed, and keeps its access until enough admins sign. Run qmesh pending."}
+
+      - alert: QmeshChangeWaiting
+        expr: qmesh_waiting_changes > 0
+        for: 30m
+        labels: {severity: info}
+        annotations: {summary: "A change waits for admins. Run qmesh pending."}
+
       - alert: QmeshDown
         expr: up{job="qmesh"} == 0 or qmesh_running == 0
         for: 5m
@@ -18,7 +29,7 @@ groups:
         expr: qmesh_lease_valid == 0 and qmesh_member == 1
         for: 1m
         labels: {severity: critical}
-        annotations: {summary: "The lease has lapsed, so only vouchers are reachable."}
+        annotations: {summary: "The lease has lapsed, so the device refuses all but its own vouchers."}
 
       - alert: QmeshLogFrozen
         expr: qmesh_log_frozen == 1

@@ -62,6 +62,9 @@ func Handler(s Service) http.Handler {
 	} {
 		mux.Handle("POST "+version+name, h)
 	}
+	for name, h := range incidentHandlers(s) {
+		mux.Handle("POST "+version+name, h)
+	}
 	mux.HandleFunc("/", func(w http.ResponseWriter, _ *http.Request) {
 		fail(w, fmt.Errorf("%w: the daemon is another version of qmesh; restart it", wire.ErrNeedsUpgrade))
 	})

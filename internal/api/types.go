@@ -20,6 +20,8 @@ type Status struct {
 	Key     wire.Key  `json:"key"`
 	Log     wire.Hash `json:"log"`
 	Running bool      `json:"running"`
+	// Version is the running daemon's, or empty.
+	Version string `json:"version"`
 	// Member is false before admission and after removal.
 	Member   bool       `json:"member"`
 	Removed  bool       `json:"removed"`
@@ -39,6 +41,9 @@ type Status struct {
 	Waiting   int      `json:"waiting"`
 	Frozen    bool     `json:"frozen"`
 	Convicted []string `json:"convicted"`
+	// Reported names the devices with an open report, and Removing those whose removal waits for more admins.
+	Reported []string `json:"reported"`
+	Removing []string `json:"removing"`
 	// Barred names the devices that an order has cut off and the accepted log still lists.
 	Barred  []string `json:"barred"`
 	CatchUp *CatchUp `json:"catch_up,omitempty"`
@@ -91,7 +96,7 @@ type Link struct {
 	Path string `json:"path"`
 }
 
-// A Site is a voucher and its home network.
+// A Site is a home network and a voucher of it. Voucher is empty if it has none.
 type Site struct {
 	Network string `json:"network"`
 	Voucher string `json:"voucher"`
@@ -182,19 +187,6 @@ type Pong struct {
 	Address netip.Addr    `json:"address"`
 	Time    time.Duration `json:"time_ns"`
 	Path    string        `json:"path"`
-}
-
-// An Explanation lists the checks that decide a flow, in order.
-type Explanation struct {
-	Allowed bool   `json:"allowed"`
-	Steps   []Step `json:"steps"`
-}
-
-// A Step is one check: membership, rule, lease or path.
-type Step struct {
-	Topic string `json:"topic"`
-	OK    bool   `json:"ok"`
-	Text  string `json:"text"`
 }
 
 // Receipts is the proof so far that a key is cut off.

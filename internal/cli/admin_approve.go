@@ -33,9 +33,15 @@ changes in full. With --key, also show your own approvals and rejections.`,
 		Args:    operands("[ID...]"),
 		RunE: a.onDevice(func(ctx context.Context, svc api.Service, ids []string) error {
 			sit, l, err := a.survey(ctx, svc, keyFile)
+			if err != nil {
+				return err
+			}
 			waiting := sit.Waiting
-			if err == nil && len(ids) > 0 {
-				sit.Waiting, err = findItems(waiting, ids)
+			open, changes, err := findReports(ctx, svc, ids)
+			if len(ids) == 0 {
+				open, err = openReports(ctx, svc)
+			} else if err == nil {
+				sit.Waiting, err = findItems(waiting, changes)
 			}
 			if err != nil {
 				return err
@@ -49,7 +55,14 @@ changes in full. With --key, also show your own approvals and rejections.`,
 				}
 				item.Notes = slices.Concat(item.Notes, conflictLines(conflicts[item.Hash()]))
 			}
-			return report(a, sit, func() { a.printSituation(sit, len(ids) > 0) })
+			all := struct {
+				signer.Situation
+				Reports []api.Report `json:"reports"`
+			}{removalsFirst(sit), orEmpty(open)}
+			return report(a, all, func() {
+				a.printReports(open)
+				a.printSituation(all.Situation, len(ids) > 0)
+			})
 		}),
 	})
 	keyFlag(cmd, &keyFile)
@@ -179,7 +192,8 @@ own way after a race or a split vote. It also signs again whatever you approved
 earlier that has lost its place. --all leaves out what you have rejected.
 
 A removal takes effect the moment enough admins have approved it, whatever else
-is waiting.`,
+is waiting. The id of a report signs the removal that it asks for. --all covers no
+report.`,
 		Example: "  qmesh approve 4be1c07a92d3 --key admin2.key\n  qmesh approve --all --key admin2.key",
 		Args: func(_ *cobra.Command, ids []string) error {
 			if all == (len(ids) > 0) {
@@ -189,6 +203,10 @@ is waiting.`,
 		},
 	}, func(ctx context.Context, s *sitting, ids []string) error {
 		s.destroyed = destroyed
+		ids, err := s.approveReports(ctx, ids)
+		if err != nil || len(ids) == 0 && !all {
+			return err
+		}
 		items, leftOut, err := s.approvable(ctx, ids, all)
 		if err != nil {
 			return err
@@ -284,10 +302,17 @@ A removal that was completed before your word arrived stands all the same.
 
 Passing over a change takes enough admins who never signed it. When there are
 too few, --undo proposes to log the change and cancel it in the same entry, so
-that it never takes effect. A device added and undone must join with new keys.`,
+that it never takes effect. A device added and undone must join with new keys.
+
+The id of a report dismisses it as a false alarm, for every admin. So does
+rejecting the removal that it asked for.`,
 		Example: "  qmesh reject 4be1c07a92d3 --key admin2.key",
 		Args:    operands("ID..."),
 	}, func(ctx context.Context, s *sitting, ids []string) error {
+		ids, err := s.rejectReports(ctx, ids)
+		if err != nil || len(ids) == 0 {
+			return err
+		}
 		given := len(ids)
 		items, err := s.find(ctx, ids)
 		if err != nil {
@@ -306,7 +331,10 @@ that it never takes effect. A device added and undone must join with new keys.`,
 				d.approve = append(d.approve, u)
 			}
 		}
-		return s.decideAndName(ctx, d)
+		if err := s.decideAndName(ctx, d); err != nil {
+			return err
+		}
+		return s.dismissBehind(ctx, items)
 	})
 	cmd.Flags().BoolVar(&undo, "undo", false, "log the change and cancel it at once; prints the id for the others to approve")
 	return cmd

@@ -51,5 +51,5 @@ func (s surveyor) Waiting(ctx context.Context) (signer.Situation, error) {
 	if err != nil {
 		return signer.Situation{}, err
 	}
-	return signer.Survey(l), nil
+	return removalsFirst(signer.Survey(l)), nil
 }

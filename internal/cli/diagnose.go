@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"net"
 	"strconv"
 	"strings"
@@ -80,33 +81,57 @@ func (a *app) whyCommand() *cobra.Command {
 	return a.withJSON(&cobra.Command{
 		Use:   "why [A] B[:PORT[/PROTO]]",
 		Short: "Explain why one device can or can't reach another",
-		Long: `Goes through what decides whether A reaches B: membership, rules, the lease and
-the path. A is this device unless given. PROTO is tcp, the default, or udp.
-Either answer exits with 0; scripts read "allowed" from --json.`,
+		Long: `Goes through what decides whether A reaches B: membership, rules, leases, the path,
+and what the daemons at both ends know of their machines. A is this device unless
+given. PROTO is tcp, the default, or udp.
+
+It says "can reach" only once it has seen that. So from this device it opens and
+closes a connection to a TCP port, or with no port sends an echo. Every answer
+exits with 0; scripts read "allowed" and "reach" from --json.`,
 		Example: `  qmesh why clinic-a-archive
   qmesh why reception-phone clinic-a-archive:104
   qmesh why clinic-a-laptop 192.168.7.20:161/udp`,
 		Args:              operands("B", "[B]"),
 		ValidArgsFunction: a.completeDevices,
-		RunE: a.onDevice(func(ctx context.Context, svc api.Service, args []string) error {
-			q, err := parseFlow(args[len(args)-1])
+		RunE: func(cmd *cobra.Command, args []string) error {
+			target := args[len(args)-1]
+			q, err := parseFlow(target)
 			if err != nil {
 				return err
 			}
-			if q.From = args[0]; len(args) == 1 {
-				s, err := svc.Status(ctx)
+			err = a.onDevice(func(ctx context.Context, svc api.Service, _ []string) error {
+				if q.From = args[0]; len(args) == 1 {
+					s, err := svc.Status(ctx)
+					if err != nil {
+						return err
+					}
+					q.From = s.Name
+				}
+				e, err := svc.Why(ctx, q)
 				if err != nil {
 					return err
 				}
-				q.From = s.Name
-			}
-			e, err := svc.Why(ctx, q)
-			if err != nil {
+				return report(a, e, func() { a.printExplanation(q.From, target, e) })
+			})(cmd, args)
+			n, told := a.noticeInstead(cmd.Context(), err, q)
+			if !told || !n.Blocked || len(args) > 1 {
 				return err
 			}
-			return report(a, e, func() { a.printExplanation(q.From, args[len(args)-1], e) })
-		}),
+			e := api.Explanation{Reach: api.ReachBlocked, Steps: []api.Step{{Topic: "lease", Text: n.Warnings[0]}}}
+			if !n.Member {
+				e.Steps[0].Topic = "membership"
+			}
+			return report(a, e, func() { a.printExplanation(n.Name, target, e) })
+		},
 	})
+}
+
+// noticeInstead returns what the daemon tells a user who was refused its socket, if it has anything to tell.
+func (a *app) noticeInstead(ctx context.Context, refusal error, q api.WhyQuery) (api.Notice, bool) {
+	if !errors.Is(refusal, fs.ErrPermission) {
+		return api.Notice{}, false
+	}
+	return api.ReadNotice(ctx, a.state, q)
 }
 
 func parseFlow(text string) (api.WhyQuery, error) {
@@ -126,16 +151,23 @@ func parseFlow(text string) (api.WhyQuery, error) {
 }
 
 func (a *app) printExplanation(from, to string, e api.Explanation) {
-	verb := "cannot"
-	if e.Allowed {
-		verb = "can"
+	switch {
+	case !e.Allowed:
+		a.printf("%s cannot reach %s", from, to)
+	case e.Reach == api.ReachSeen:
+		a.printf("%s can reach %s", from, to)
+	case e.Reach == api.ReachClosed:
+		a.printf("%s gets through to %s, but the port is closed", from, to)
+	default:
+		a.printf("%s is allowed to connect to %s, but whether that works is not known", from, to)
 	}
-	a.printf("%s %s reach %s", from, verb, to)
 	t := newTable(a.Stdout)
 	for _, step := range e.Steps {
-		mark := "  NO"
-		if step.OK {
-			mark = "  ok"
+		mark := "  ok"
+		if !step.OK {
+			mark = "  NO"
+		} else if step.Unknown {
+			mark = "  ?"
 		}
 		t.row(mark, step.Topic, step.Text)
 	}
@@ -161,16 +193,9 @@ after it is missed: if the daemon stops or the reader falls behind, watch fails.
 	})
 }
 
-// eventTime is RFC 3339 that keeps its trailing zeros, so times sort as text.
-const eventTime = "2006-01-02T15:04:05.000000000Z07:00"
-
 func (a *app) printEvent(e view.Event) error {
-	stamped := struct {
-		Time string `json:"time"`
-		view.Event
-	}{e.Time.UTC().Format(eventTime), e}
-	return report(a, stamped, func() {
-		words := []string{e.Time.Local().Format("2006-01-02 15:04:05.000"), string(e.Kind), e.Device}
+	return report(a, e.Line(), func() {
+		words := []string{e.Time.Local().Format("2006-01-02 15:04:05.000"), string(e.Kind), e.ID, e.Device}
 		if e.Position > 0 {
 			words = append(words, fmt.Sprint("position ", e.Position))
 		}

@@ -21,19 +21,29 @@ func (a *app) receiptsCommand() *cobra.Command {
 	var (
 		patience time.Duration
 		all      bool
+		record   string
 	)
 	cmd := &cobra.Command{
 		Use:   "receipts DEVICE",
 		Short: "Show which devices have signed that they cut a device off",
 		Long: `Gathers signed receipts for a removal. It lists who has barred the key, which
 sites have not been heard from, and the latest time at which their leases can
-end. It stops when everyone has signed, or when nothing new has come for --wait.`,
+end. It stops when everyone has signed, or when nothing new has come for --wait.
+A device that was added after the removal owes no receipt.
+
+--report also writes one file that an auditor can read, and check offline: the
+report, the reason, who signed and when, and each device's receipt, with when it
+last accepted a packet from the removed one.`,
 		Example: `  qmesh receipts reception-phone
   qmesh receipts reception-phone --wait 10m
+  qmesh receipts reception-phone --report theft.txt
   qmesh receipts reception-phone --json`,
 		Args: operands("DEVICE"),
 		RunE: a.onDaemon(func(ctx context.Context, svc api.Service, args []string) error {
 			r, err := a.gatherReceipts(ctx, svc, args[0], patience)
+			if err == nil && record != "" {
+				err = a.writeRecord(context.WithoutCancel(ctx), svc, r.Key, record)
+			}
 			if err != nil {
 				return err
 			}
@@ -43,6 +53,8 @@ end. It stops when everyone has signed, or when nothing new has come for --wait.
 	}
 	cmd.Flags().DurationVar(&patience, "wait", receiptPatience, "give up after this long with no new receipt")
 	cmd.Flags().BoolVar(&all, "all", false, "list every name, however many")
+	cmd.Flags().StringVar(&record, "report", "", "write the signed record of the removal to `FILE`")
+	cmd.AddCommand(a.verifyRecordCommand())
 	return a.withJSON(cmd)
 }
 

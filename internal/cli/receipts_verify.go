@@ -8,6 +8,7 @@ import (
 
 	"qmesh/internal/api"
 	"qmesh/internal/chain"
+	"qmesh/internal/incident"
 	"qmesh/internal/receipt"
 	"qmesh/internal/wire"
 )
@@ -19,6 +20,7 @@ type receiptChecker struct {
 	mu     sync.Mutex
 	ledger *chain.Ledger
 	owing  int
+	joined map[wire.Key]bool
 	// verified holds the good receipts for the key that was last asked about.
 	barred   wire.Key
 	verified map[wire.Key]receipt.Signed
@@ -44,16 +46,28 @@ func (c *receiptChecker) Receipts(ctx context.Context, device string) (api.Recei
 	}
 	// The log is read again when the daemon counts another number of members.
 	if owing := len(r.Signed) + len(r.Missing); c.ledger == nil || c.owing != owing {
-		if c.ledger, err = loadLedger(ctx, c.Service); err != nil {
+		if c.ledger, err = loadSince(ctx, c.Service, r.Key); err != nil {
 			return api.Receipts{}, err
 		}
-		c.owing = owing
+		c.owing, c.joined = owing, incident.Follow(c.ledger, r.Key).Joined
 	}
 	c.verify(slices.DeleteFunc(claimed, func(s receipt.Signed) bool { return c.verified[s.Key] == s }))
-	t := receipt.Facts{Roster: c.ledger.Roster(), Barred: c.ledger.Barred}.Tally(c.verified)
+	t := receipt.Facts{Roster: c.ledger.Roster(), Barred: c.ledger.Barred, Excused: c.joined}.Tally(c.verified)
 	r.Device, r.Signed, r.Missing, r.Unheard = c.ledger.Roster().Label(r.Key), t.Signed, t.Missing, t.Unheard
 	r.Signatures = wire.Encode(t.Receipts)
 	return r, nil
+}
+
+func loadSince(ctx context.Context, svc api.Service, removed wire.Key) (*chain.Ledger, error) {
+	data, err := svc.Export(ctx, api.Since(removed))
+	if err != nil {
+		return nil, err
+	}
+	b, err := chain.DecodeBundle(data)
+	if err != nil {
+		return nil, err
+	}
+	return chain.Load(b, nil)
 }
 
 func (c *receiptChecker) verify(fresh []receipt.Signed) {

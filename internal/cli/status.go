@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -18,27 +19,45 @@ func (a *app) statusCommand() *cobra.Command {
 		Use:   "status",
 		Short: "Show this device's membership, lease and links",
 		Long: `Shows this device's view: its address, the accepted entry, the time left on its
-lease, and anything that needs a person. It also works while the daemon is down.`,
+lease, and anything that needs a person. It also works while the daemon is down.
+Other users of a Linux machine see only why their connections are refused, if they are.`,
 		Example: `  qmesh status
   qmesh status --sites
   qmesh status --json`,
 		Args: operands(),
-		RunE: a.onDevice(func(ctx context.Context, svc api.Service, _ []string) error {
-			s, err := svc.Status(ctx)
-			if err != nil {
-				return err
-			}
-			s.Convicted = orEmpty(s.Convicted)
-			return report(a, s, func() {
-				a.printStatus(&s)
-				if sites {
-					a.printSites(s.Sites)
+		RunE: func(cmd *cobra.Command, args []string) error {
+			err := a.onDevice(func(ctx context.Context, svc api.Service, _ []string) error {
+				s, err := svc.Status(ctx)
+				if err != nil {
+					return err
 				}
-			})
-		}),
+				s.Convicted = orEmpty(s.Convicted)
+				return report(a, s, func() {
+					a.printStatus(&s)
+					if sites {
+						a.printSites(s.Sites)
+					}
+				})
+			})(cmd, args)
+			if n, told := a.noticeInstead(cmd.Context(), err, api.WhyQuery{}); told {
+				return report(a, n, func() { a.printNotice(n) })
+			}
+			return err
+		},
 	}
 	cmd.Flags().BoolVar(&sites, "sites", false, "also list each site, and when its voucher last answered")
 	return a.withJSON(cmd)
+}
+
+func (a *app) printNotice(n api.Notice) {
+	t := newTable(a.Stdout)
+	t.row("device", n.Name)
+	if n.Member {
+		t.row("lease", strings.ToUpper(n.Lease))
+	}
+	t.row("warning", n.Warnings[0])
+	t.flush()
+	a.notef("The daemon's owner sees more, as with sudo.")
 }
 
 func (a *app) printStatus(s *api.Status) {
@@ -56,6 +75,9 @@ func (a *app) printStatus(s *api.Status) {
 		t.row("log", s.Log.Short()+", not held yet")
 	} else {
 		printLogStatus(t, s)
+	}
+	if s.Running && len(s.Links) == 0 {
+		t.row("link", "none")
 	}
 	for _, link := range s.Links[:min(len(s.Links), shownLinks)] {
 		t.row("link", link.Device+", "+link.Path)
@@ -83,6 +105,12 @@ func printLogStatus(t *table, s *api.Status) {
 	if s.Saved > s.Position {
 		t.row("saved", fmt.Sprintf("up to position %d, waiting for the vouchers' seal", s.Saved))
 	}
+	if len(s.Reported) > 0 {
+		t.row("REPORTED", someOf(s.Reported, 5)+", to be removed; see 'qmesh pending'")
+	}
+	if len(s.Removing) > 0 {
+		t.row("REMOVAL", someOf(s.Removing, 5)+", waiting for more admins; see 'qmesh pending'")
+	}
 	if s.Waiting > 0 {
 		t.row("waiting", count(s.Waiting, "change")+"; see 'qmesh pending'")
 	}
@@ -106,8 +134,10 @@ func standing(s *api.Status) string {
 		return "voucher"
 	case s.Member:
 		return "member"
-	default:
+	case len(s.Links) > 0:
 		return "waiting for the admins to add it"
+	default:
+		return "not known to be added, as it is in touch with no other device"
 	}
 }
 
@@ -118,9 +148,9 @@ func leaseInWords(s *api.Status) string {
 	case !s.Running:
 		return "lapsed, as the daemon is not running"
 	case s.Voucher:
-		return "LAPSED: members reach this device, but nothing through it"
+		return "LAPSED: it lets its own members in, and forwards nothing"
 	default:
-		return "LAPSED: only vouchers are reachable until it renews"
+		return "LAPSED: it refuses every connection but those with its own networks' vouchers, until it renews"
 	}
 }
 
@@ -135,7 +165,7 @@ func (a *app) printSites(sites []api.Site) {
 		if site.LeaseLeft != nil {
 			left = span(*site.LeaseLeft)
 		}
-		t.row(site.Network, site.Voucher, fmt.Sprint(site.Devices), heard, left)
+		t.row(site.Network, cmp.Or(site.Voucher, "none"), fmt.Sprint(site.Devices), heard, left)
 	}
 	t.flush()
 }

@@ -18,6 +18,7 @@ import (
 	"qmesh/internal/api"
 	"qmesh/internal/daemon"
 	"qmesh/internal/metrics"
+	"qmesh/internal/notify"
 	"qmesh/internal/quiet"
 	"qmesh/internal/transport"
 	"qmesh/internal/tunnel"
@@ -27,6 +28,7 @@ type upFlags struct {
 	config            daemon.Config
 	listen, metrics   string
 	forwards, exposes []string
+	hooks, links      []string
 	level             slog.Level
 }
 
@@ -62,6 +64,9 @@ needs neither, and programs use --forward, --expose and --socks5 instead.`,
 	f.StringVar(&t.Interface, "interface", "", "call the TUN interface `NAME` (default qmesh0)")
 	f.IntVar(&t.MTU, "mtu", 0, "the tunnels' MTU in `BYTES` (default 1280)")
 	f.StringVar(&u.metrics, "metrics", "", "serve Prometheus metrics on `ADDR:PORT`")
+	f.StringArrayVar(&u.hooks, "notify", nil, "POST what needs an admin to `URL`, until it is settled; repeatable")
+	f.StringArrayVar(&u.links, "notify-link", nil, "have notifications open the page at `URL`; one for each --notify, in order")
+	f.DurationVar(&u.config.NotifyEvery, "notify-every", notify.DefaultEvery, "time before a report or a removal is first posted again")
 	f.TextVar(&u.level, "log-level", slog.LevelInfo, "log at `LEVEL` and above: debug, info, warn or error")
 	f.BoolVar(&a.json, "json", false, "log in JSON")
 	return cmd
@@ -76,11 +81,33 @@ func (u *upFlags) parse() (err error) {
 			return fmt.Errorf("cannot read --listen %.80q: write it like 0.0.0.0:%d", u.listen, transport.DefaultPort)
 		}
 	}
+	if u.config.Hooks, err = u.webhooks(); err != nil {
+		return err
+	}
 	if u.config.Tunnel.Forwards, err = parseAll(u.forwards, tunnel.ParseForward); err != nil {
 		return err
 	}
 	u.config.Tunnel.Exposes, err = parseAll(u.exposes, tunnel.ParseExpose)
 	return err
+}
+
+func (u *upFlags) webhooks() (hooks []notify.Hook, err error) {
+	switch {
+	case u.config.NotifyEvery <= 0:
+		return nil, errors.New("--notify-every must be more than 0")
+	case len(u.links) == 0:
+		u.links = make([]string, len(u.hooks))
+	case len(u.links) != len(u.hooks):
+		return nil, errors.New(`give one --notify-link for each --notify, or "" for one that has no page`)
+	}
+	for i, target := range u.hooks {
+		hook, err := notify.NewHook(target, u.links[i])
+		if err != nil {
+			return nil, err
+		}
+		hooks = append(hooks, hook)
+	}
+	return hooks, nil
 }
 
 func parseAll[T any](texts []string, parse func(string) (T, error)) (all []T, err error) {
@@ -105,6 +132,7 @@ func (a *app) up(ctx context.Context, u *upFlags) (err error) {
 
 	config := u.config
 	config.Dir, config.Logger, config.Abandon = a.state, slog.New(logs), ctx.Done()
+	config.Version = currentVersion()
 	if a.Configure != nil {
 		a.Configure(&config)
 	}
@@ -114,7 +142,7 @@ func (a *app) up(ctx context.Context, u *upFlags) (err error) {
 	}
 	defer func() { err = errors.Join(err, d.Close()) }()
 	if u.metrics != "" {
-		stop, err := serveMetrics(ctx, u, metrics.Handler(d, currentVersion()), config.Logger)
+		stop, err := serveMetrics(ctx, u, metrics.Handler(d), config.Logger)
 		if err != nil {
 			return err
 		}
@@ -180,7 +208,7 @@ func (a *app) metricsCommand() *cobra.Command {
 		RunE: a.onDevice(func(ctx context.Context, svc api.Service, _ []string) error {
 			s, err := svc.Status(ctx)
 			if err == nil {
-				_, err = a.Stdout.Write(metrics.Format(&s, currentVersion()))
+				_, err = a.Stdout.Write(metrics.Format(&s))
 			}
 			return err
 		}),

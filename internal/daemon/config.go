@@ -5,8 +5,10 @@ package daemon
 import (
 	"log/slog"
 	"net/netip"
+	"time"
 
 	"qmesh/internal/clock"
+	"qmesh/internal/notify"
 	"qmesh/internal/transport"
 	"qmesh/internal/tunnel"
 	"qmesh/internal/view"
@@ -25,6 +27,11 @@ type Config struct {
 	// Tunnel holds the user's choices. Start fills in what ties it to this device.
 	Tunnel tunnel.Config
 	Logger *slog.Logger
+	// Hooks are told of what needs an admin, and again after NotifyEvery, which has a default.
+	Hooks       []notify.Hook
+	NotifyEvery time.Duration
+	// Version is the program's, for Status.
+	Version string
 	// Abandon, once closed, ends Start's wait for a directory that a command has open.
 	Abandon <-chan struct{}
 

@@ -49,6 +49,7 @@ func (d *Daemon) apply(now clock.Time) {
 	if len(effects.Writes) > 0 {
 		d.disk.written, d.disk.syncAt = effects.Seq, min(d.disk.syncAt, effects.SyncAt)
 		d.db.Write(effects.Writes, effects.Seq)
+		d.owed.survey = true
 	}
 	if d.mesh != nil {
 		d.transmit(&effects)
@@ -73,8 +74,8 @@ func (d *Daemon) apply(now clock.Time) {
 
 // owed is the work that follows from effects but that no gate waits for.
 type owed struct {
-	view bool
-	log  []view.Event
+	view, survey bool
+	log          []view.Event
 }
 
 func (d *Daemon) settle() {
@@ -85,6 +86,9 @@ func (d *Daemon) settle() {
 			d.reviewed = v
 			d.mesh.Review()
 		}
+	}
+	if d.owed.survey {
+		d.attention.stir()
 	}
 	if len(d.owed.log) > 0 {
 		select {

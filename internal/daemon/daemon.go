@@ -30,14 +30,16 @@ import (
 // A Daemon is one device. Start returns one that is on the network. Connect may
 // return one that has only opened the state directory.
 type Daemon struct {
-	cfg      Config
-	id       store.Identity
-	db       *store.DB
-	bars     *store.Bars
-	lane     *replica.Lane
-	view     atomic.Pointer[view.View]
-	events   hub
-	counters counters
+	cfg       Config
+	id        store.Identity
+	db        *store.DB
+	bars      *store.Bars
+	lane      *replica.Lane
+	view      atomic.Pointer[view.View]
+	events    hub
+	counters  counters
+	started   clock.Time
+	attention attention
 	// unlogged holds the events that wait to be written to the log.
 	unlogged chan []view.Event
 
@@ -147,6 +149,7 @@ func open(cfg Config, patience time.Duration) (*Daemon, error) {
 	}
 	d := &Daemon{cfg: cfg, id: id, done: make(chan struct{}), unlogged: make(chan []view.Event, logBacklog)}
 	d.direct = make(chan *message, directBacklog)
+	d.started, d.attention = cfg.Clock.Now(), newAttention(cfg)
 	d.disk.changed = make(chan struct{})
 	d.counters.totals.Refusals = map[string]uint64{}
 	if err = d.openDisk(patience); err == nil {
@@ -179,6 +182,7 @@ func (d *Daemon) openReplica() (err error) {
 		Disk:     d.db,
 		Barred:   barred,
 		Spent:    clock.ThreadTime,
+		Witness:  d.witness,
 		Rand:     rand.Reader,
 		Machine:  d.cfg.Clock.Machine(),
 		Pin:      chain.Pin{Position: invitation.Position, Authority: chain.Ref{Position: invitation.AuthorityPosition, Hash: invitation.Authority}},

@@ -7,7 +7,6 @@ import (
 
 	"qmesh/internal/api"
 	"qmesh/internal/clock"
-	"qmesh/internal/policy"
 	"qmesh/internal/replica"
 	"qmesh/internal/route"
 	"qmesh/internal/wire"
@@ -41,28 +40,6 @@ func (d *Daemon) Ping(ctx context.Context, device string) (api.Pong, error) {
 		pong.Path = "through " + d.View().Roster.Label(m.Via)
 	}
 	return pong, err
-}
-
-// Why implements api.Service.
-func (d *Daemon) Why(ctx context.Context, q api.WhyQuery) (api.Explanation, error) {
-	why := policy.Explain(d.View(), d.cfg.Clock.Now(), q.From, q.To, q.Proto, q.Port)
-	out := api.Explanation{Allowed: why.Allowed}
-	for _, step := range why.Steps {
-		out.Steps = append(out.Steps, api.Step(step))
-	}
-	if !why.Allowed || why.Peer == (wire.Key{}) {
-		return out, nil
-	}
-	step, name := api.Step{Topic: "path"}, d.View().Roster.Label(why.Peer)
-	switch answered, err := d.Answering(ctx, []wire.Key{why.Peer}); {
-	case err != nil:
-		step.Text = err.Error()
-	case len(answered) == 0:
-		step.Text = name + " does not answer by any path; it may be off, or cut off"
-	default:
-		step.OK, step.Text = true, name+" answers: "+d.describeRoute(why.Peer)
-	}
-	return api.Explanation{Allowed: step.OK, Steps: append(out.Steps, step)}, nil
 }
 
 // answerPatience allows for a lookup and an answer over a satellite link.

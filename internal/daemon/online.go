@@ -44,6 +44,8 @@ func (d *Daemon) goOnline() error {
 	server := &http.Server{Handler: api.Handler(d), ReadHeaderTimeout: 10 * time.Second}
 	d.closers = append(d.closers, server)
 	go server.Serve(listener) //nolint:errcheck // it ends only when closed
+	d.postNotices()
+	go d.attend()
 	d.tick()
 	return nil
 }

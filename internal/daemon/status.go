@@ -52,12 +52,14 @@ func (d *Daemon) replicaStatus(r *replica.Replica, v *view.View, now clock.Time)
 	stats, lease := r.Stats(), r.Lease(now)
 	s := api.Status{
 		Position: v.Position, Head: v.Head, Saved: v.Position, Durable: stats.Durable, Heard: stats.Heard,
-		Frozen: v.Frozen, Convicted: []string{}, Links: []api.Link{}, Warnings: []string{}, Counters: d.counters.read(),
+		Frozen: v.Frozen, Convicted: []string{}, Removing: []string{}, Links: []api.Link{}, Warnings: []string{}, Counters: d.counters.read(),
 		Lease: lease.State, LeaseLeft: lease.Left.Seconds(), LeaseLength: lease.Length.Seconds(),
 	}
 	s.Thresholds.Liars = lease.Tolerates
 	s.Counters.EntriesVerified = stats.Verified
 	describeLedger(&s, r.Ledger())
+	s.Reported = reported(r)
+	s.Warnings = append(s.Warnings, d.attention.webhookWarnings(d.cfg.Hooks)...)
 	if d.disk.err != nil {
 		s.Warnings = append(s.Warnings, diskWarning(d.disk.err))
 	}
@@ -85,7 +87,7 @@ func describeLedger(s *api.Status, l *chain.Ledger) {
 			s.Saved = max(s.Saved, n.Header.Position)
 		}
 	}
-	s.Waiting = signer.Count(l)
+	s.Waiting, s.Removing = signer.Count(l), beingRemoved(l)
 	for _, key := range l.Convicted() {
 		s.Convicted = append(s.Convicted, signer.AdminName(l.Roster().Authority(), key))
 	}
@@ -132,6 +134,12 @@ func (d *Daemon) describeMembership(s *api.Status, v *view.View, heard map[wire.
 			s.Sites = append(s.Sites, site)
 		}
 	}
+	for _, site := range s.Sites {
+		delete(homes, site.Network)
+	}
+	for network, devices := range homes {
+		s.Sites = append(s.Sites, api.Site{Network: network, Devices: devices})
+	}
 	slices.SortFunc(s.Sites, func(a, b api.Site) int {
 		return cmp.Or(cmp.Compare(a.Network, b.Network), cmp.Compare(a.Voucher, b.Voucher))
 	})
@@ -160,10 +168,27 @@ func limitWarnings(r *roster.Roster) (warnings []string) {
 	return warnings
 }
 
+// lonelyAfter is how long a daemon has to make its first link.
+const lonelyAfter = 10 * time.Second
+
+// hasCompany reports whether there is some other daemon to link to.
+func hasCompany(v *view.View) bool {
+	for m := range v.Roster.Members() {
+		if m.Key != v.Self && !m.Phone() && !v.IsBarred(m.Key) {
+			return !v.IsBarred(v.Self)
+		}
+	}
+	return v.Roster.Len() == 0
+}
+
 func (d *Daemon) describeNetwork(s *api.Status, v *view.View) {
-	s.Listen = d.mux.LocalAddr()
+	s.Listen, s.Version = d.mux.LocalAddr(), d.cfg.Version
 	for _, key := range d.mesh.Peers() {
 		s.Links = append(s.Links, api.Link{Device: v.Roster.Label(key), Key: key, Voucher: v.IsVoucher(key), Path: d.describeRoute(key)})
+	}
+	if len(s.Links) == 0 && hasCompany(v) && d.cfg.Clock.Now().Boot-d.started.Boot > lonelyAfter {
+		s.Warnings = append(s.Warnings, "this device is in touch with no other device, so it hears of no change; "+
+			"check its internet connection and firewall, or give it an address with 'qmesh peer'")
 	}
 	t, c := d.tunnel.Stats(), &s.Counters
 	c.Tunnels, c.Handshakes, c.Drops = t.Peers, t.Handshakes, t.Drops

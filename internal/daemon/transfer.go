@@ -26,11 +26,18 @@ func (d *Daemon) Stream(_ context.Context, what api.What, take func(io.Reader, i
 			return take(file, size)
 		}
 	}
-	data, err := ask(d, func(r *replica.Replica, now clock.Time) ([]byte, error) { return r.Export(now, replica.What(what)) })
+	data, err := d.export(what)
 	if err != nil {
 		return err
 	}
 	return take(bytes.NewReader(data), len(data))
+}
+
+func (d *Daemon) export(what api.What) ([]byte, error) {
+	if key, ok := what.Removed(); ok {
+		return d.exportSince(key)
+	}
+	return ask(d, func(r *replica.Replica, now clock.Time) ([]byte, error) { return r.Export(now, replica.What(what)) })
 }
 
 // history reads the whole log beside the replica, since an order must not wait a

@@ -16,7 +16,7 @@ import (
 )
 
 // Handler serves GET /metrics. The page holds counts, and no name or key.
-func Handler(svc api.Service, version string) http.Handler {
+func Handler(svc api.Service) http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /metrics", func(w http.ResponseWriter, r *http.Request) {
 		s, err := svc.Status(r.Context())
@@ -25,16 +25,16 @@ func Handler(svc api.Service, version string) http.Handler {
 			return
 		}
 		w.Header().Set("Content-Type", "text/plain; version=0.0.4; charset=utf-8")
-		_, _ = w.Write(Format(&s, version)) // a scraper that has gone needs no answer
+		_, _ = w.Write(Format(&s)) // a scraper that has gone needs no answer
 	})
 	return mux
 }
 
 // Format returns the metrics of one status.
-func Format(s *api.Status, version string) []byte {
+func Format(s *api.Status) []byte {
 	var p page
-	p.family("build_info", "gauge", "Always 1.")
-	p.labelled("build_info", "version", version, 1)
+	p.family("build_info", "gauge", "Always 1. The version is the daemon's, and empty if none is running.")
+	p.labelled("build_info", "version", s.Version, 1)
 	p.gauge("running", "1 if the daemon is running.", flag(s.Running))
 	p.gauge("member", "1 if this device is a current member.", flag(s.Member))
 	p.gauge("removed", "1 if this device has learnt of its own removal.", flag(s.Removed))
@@ -47,6 +47,8 @@ func Format(s *api.Status, version string) []byte {
 	p.gauge("log_unsynced_entries", "Accepted entries that are not on disk yet.", ahead(s.Position, s.Durable))
 	p.gauge("log_frozen", "1 while proof of double-signing freezes the log.", flag(s.Frozen))
 	p.gauge("waiting_changes", "Changes that wait for admins.", float64(s.Waiting))
+	p.gauge("waiting_removals", "Devices whose removal waits for more admins.", float64(len(s.Removing)))
+	p.gauge("reported_devices", "Devices that a member has asked the admins to remove.", float64(len(s.Reported)))
 	p.gauge("unlogged_removals", "Devices cut off by an order and still in the accepted log.", float64(len(s.Barred)))
 	p.gauge("members", "Current members.", float64(s.Members))
 	p.gauge("secret_epoch", "The position at which the newest group secret held was made.", float64(s.SecretEpoch))

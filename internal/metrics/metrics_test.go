@@ -19,7 +19,7 @@ const awkward = "a \"quoted\\\" reason\nqmesh_member 7"
 func scrape(t *testing.T, s *api.Status) map[string]float64 {
 	t.Helper()
 	parser := expfmt.NewTextParser(model.LegacyValidation)
-	families, err := parser.TextToMetricFamilies(bytes.NewReader(Format(s, "1.2")))
+	families, err := parser.TextToMetricFamilies(bytes.NewReader(Format(s)))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -38,7 +38,7 @@ func scrape(t *testing.T, s *api.Status) map[string]float64 {
 
 func TestPrometheusReadsTheStatus(t *testing.T) {
 	got := scrape(t, &api.Status{
-		Member: true, Position: 25_000, Durable: 24_999, Heard: 25_007, Frozen: true,
+		Version: "1.2", Member: true, Position: 25_000, Durable: 24_999, Heard: 25_007, Frozen: true,
 		Lease: api.LeaseValid, LeaseLeft: 90.5,
 		Counters: api.Counters{BytesOut: 1 << 40, Refusals: map[string]uint64{awkward: 3}},
 	})
@@ -54,7 +54,7 @@ func TestPrometheusReadsTheStatus(t *testing.T) {
 }
 
 func TestTheAlertsAndTheManualNameOnlyRealMetrics(t *testing.T) {
-	page := Format(&api.Status{}, "")
+	page := Format(&api.Status{})
 	for _, file := range []string{"../../packaging/alerts.yml", "../../docs/monitoring.md"} {
 		text, err := os.ReadFile(file)
 		if err != nil {

@@ -17,9 +17,15 @@ type Explanation struct {
 	Allowed bool
 	// Steps ends at the first that fails.
 	Steps []Step
-	// Peer is the tunnel neighbour that the flow uses, or zero if it does not cross this device.
-	Peer wire.Key
+	// From, To and Service are the flow, as far as it was understood. A zero Service is any traffic.
+	From, To End
+	Service  Service
+	// Carriers are the one or two daemons that an allowed flow crosses, From's first.
+	Carriers []wire.Key
 }
+
+// Crosses reports whether a daemon carries the flow.
+func (e *Explanation) Crosses(daemon wire.Key) bool { return slices.Contains(e.Carriers, daemon) }
 
 // A Step is one check, in plain words.
 type Step struct {
@@ -39,7 +45,7 @@ func (e *Explanation) add(topic string, ok bool, format string, args ...any) boo
 func Explain(v *view.View, now clock.Time, from, to, proto string, port uint16) Explanation {
 	var e Explanation
 	if v.Roster.Len() == 0 {
-		e.add("membership", false, "this device is waiting for the admins to add it, and holds no log yet")
+		e.add("membership", false, "this device holds no log yet: the admins have not added it, or it is in touch with no other device")
 		return e
 	}
 	a, ok := e.member(v, from, to)
@@ -47,6 +53,7 @@ func Explain(v *view.View, now clock.Time, from, to, proto string, port uint16) 
 		return e
 	}
 	b, ok := e.member(v, to, from)
+	e.From, e.To = a, b
 	if ok && e.rule(v.Roster, a, b, proto, port) {
 		e.lease(v, now, a, b)
 	}
@@ -125,6 +132,7 @@ func (e *Explanation) rule(r *roster.Roster, from, to End, proto string, port ui
 			return e.add(topic, false, "%v", err)
 		}
 		s := Service{number, port}
+		e.Service = s
 		what, wanted = s.String(), func(rule *roster.Rule) bool { return serves(rule, s) }
 	}
 	grant, ok := findGrant(r, from, to, wanted)
@@ -142,18 +150,13 @@ func (e *Explanation) rule(r *roster.Roster, from, to End, proto string, port ui
 
 func (e *Explanation) lease(v *view.View, now clock.Time, from, to End) {
 	const topic = "lease"
-	near, _ := neighbour(v, from)
-	far, _ := neighbour(v, to)
-	if remote(near) && remote(far) {
-		e.add(topic, true, "not known here: each device holds its own lease, so ask on %s", near.Name)
-		return
-	}
-	for _, m := range []*roster.Member{near, far} {
-		if remote(m) {
-			e.Peer = m.Key
-		}
-	}
+	near, _ := carrier(v, from)
+	far, _ := carrier(v, to)
+	e.Carriers = slices.Compact([]wire.Key{near.Key, far.Key})
 	switch {
+	case !e.Crosses(v.Self): // each device holds its own lease
+	case !v.Settled(now):
+		e.add(topic, false, "this device has just started or woken, and opens no tunnel until it has synced")
 	case v.Leased(now):
 		e.add(topic, true, "this device's lease is valid")
 	case lapseAllows(v, now, from, to):

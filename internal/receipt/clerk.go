@@ -22,14 +22,6 @@ const (
 	maxRemembered = 1024
 )
 
-// A Signed pairs a signature with a key: the barred one in an Offer, and the
-// signer's in a Batch.
-type Signed struct {
-	_   struct{} `cbor:",toarray"`
-	Key wire.Key
-	Sig wire.Sig
-}
-
 // A Message is what one Clerk sends another. Exactly one field is set. The
 // transport authenticates its sender, and may lose, delay or repeat it.
 type Message struct {
@@ -57,14 +49,14 @@ type Batch struct {
 	Receipts []Signed
 }
 
-func statement(scope wire.Scope, barred wire.Key) []byte {
-	return wire.Message(scope, "receipt/1", barred)
-}
-
 // Facts is what the device knows of the log.
 type Facts struct {
 	Roster *roster.Roster
 	Barred func(wire.Key) bool
+	// Times gives what this device saw of a barred key. It may be nil.
+	Times func(wire.Key) Times
+	// Excused holds the members that Tally does not count as missing.
+	Excused map[wire.Key]bool
 }
 
 // A Clerk is one device's part in receipts. Call Step after any other method,
@@ -170,11 +162,11 @@ func (c *Clerk) offer(now time.Duration, to wire.Key, keys []wire.Key) error {
 	var offer []Signed
 	for _, key := range keys {
 		if _, held := c.heldSince(key); held {
-			sig, err := c.self.Sign(statement(c.scope, key))
+			s, err := c.sign(key)
 			if err != nil {
 				return fmt.Errorf("sign a receipt: %w", err)
 			}
-			offer = append(offer, Signed{Key: key, Sig: sig})
+			offer = append(offer, s)
 		}
 	}
 	if len(offer) == 0 {

@@ -16,23 +16,23 @@ const (
 
 // A drawer is a voucher's file of receipts. It checks none: whoever asks does.
 type drawer struct {
-	sigs   map[wire.Key]map[wire.Key]wire.Sig // by barred key, then by device
-	barred []wire.Key                         // oldest first
+	sigs   map[wire.Key]map[wire.Key]Signed // by barred key, then by device
+	barred []wire.Key                       // oldest first
 	count  int
 
 	second  time.Duration
 	demands int
 }
 
-func (d *drawer) file(barred, device wire.Key, sig wire.Sig) {
+func (d *drawer) file(barred wire.Key, s Signed) {
 	if d.sigs == nil {
-		d.sigs = map[wire.Key]map[wire.Key]wire.Sig{}
+		d.sigs = map[wire.Key]map[wire.Key]Signed{}
 	}
 	if d.sigs[barred] == nil {
-		d.sigs[barred], d.barred = map[wire.Key]wire.Sig{}, append(d.barred, barred)
+		d.sigs[barred], d.barred = map[wire.Key]Signed{}, append(d.barred, barred)
 	}
 	d.count -= len(d.sigs[barred])
-	d.sigs[barred][device] = sig
+	d.sigs[barred][s.Key] = s
 	d.count += len(d.sigs[barred])
 	for len(d.barred) > 1 && (d.count > maxFiled || len(d.barred) > maxRemembered) {
 		d.count -= len(d.sigs[d.barred[0]])
@@ -54,7 +54,7 @@ func (c *Clerk) isVoucher() bool { return c.facts.Roster.Authority().IsVoucher(c
 func (c *Clerk) offered(from wire.Key, offer []Signed) {
 	for _, s := range offer {
 		if c.isVoucher() && c.facts.Barred(s.Key) {
-			c.drawer.file(s.Key, from, s.Sig)
+			c.drawer.file(s.Key, s.under(from))
 		}
 	}
 }
@@ -73,8 +73,8 @@ func (c *Clerk) canvassed(now time.Duration, from wire.Key, q *Canvass) error {
 				return err
 			}
 		}
-		if sig, filed := c.drawer.sigs[q.Barred][device]; filed {
-			batch.Receipts = append(batch.Receipts, Signed{Key: device, Sig: sig})
+		if s, filed := c.drawer.sigs[q.Barred][device]; filed {
+			batch.Receipts = append(batch.Receipts, s)
 		}
 	}
 	return c.deliver(now, from, Message{Batch: &batch})

@@ -61,8 +61,8 @@ func (c *Clerk) Inquire(now time.Duration, barred wire.Key) Report {
 	q.until = now + interest
 	self := c.self.Public()
 	if _, held := c.heldSince(barred); held && q.signed[self].Key != self {
-		if sig, err := c.self.Sign(statement(c.scope, barred)); err == nil { // or else this device is missing
-			q.signed[self] = Signed{Key: self, Sig: sig}
+		if s, err := c.sign(barred); err == nil { // or else this device is missing
+			q.signed[self] = s.under(self)
 		}
 	}
 	r := c.facts.Tally(q.signed)
@@ -74,10 +74,10 @@ func (c *Clerk) Inquire(now time.Duration, barred wire.Key) Report {
 func (f Facts) Tally(verified map[wire.Key]Signed) (r Report) {
 	heard := map[string]bool{}
 	for m := range f.Roster.Members() {
-		if !f.owes(m) {
+		receipt, signed := verified[m.Key]
+		if !f.owes(m) || !signed && f.Excused[m.Key] {
 			continue
 		}
-		receipt, signed := verified[m.Key]
 		if heard[m.Networks[0]] = heard[m.Networks[0]] || signed; signed {
 			r.Signed, r.Receipts = append(r.Signed, m.Name), append(r.Receipts, receipt)
 		} else {
@@ -93,9 +93,9 @@ func (f Facts) Tally(verified map[wire.Key]Signed) (r Report) {
 
 // Verify returns those of some receipts for a barred key whose signatures are good.
 func Verify(scope wire.Scope, barred wire.Key, receipts []Signed) (good []Signed) {
-	message, claims := statement(scope, barred), make([]wire.Claim, len(receipts))
+	claims := make([]wire.Claim, len(receipts))
 	for i, s := range receipts {
-		claims[i] = wire.Claim{Key: s.Key, Message: message, Sig: s.Sig}
+		claims[i] = wire.Claim{Key: s.Key, Message: statement(scope, barred, s.Times), Sig: s.Sig}
 	}
 	// One device's bad receipt must not hide those of its whole site.
 	allGood := scope.Verify(claims...)

@@ -15,7 +15,7 @@ const ErrNotBarred wire.Refusal = "not-removed"
 
 func (v *vouching) receiptFacts() receipt.Facts {
 	l := v.r.ledger
-	return receipt.Facts{Roster: l.Roster(), Barred: func(key wire.Key) bool { return l.Barred(key) || key == receipt.ReadsFormat }}
+	return receipt.Facts{Times: v.r.witnessed, Roster: l.Roster(), Barred: func(key wire.Key) bool { return l.Barred(key) || key == receipt.ReadsFormat }}
 }
 
 func (v *vouching) newClerk() *receipt.Clerk {
@@ -33,7 +33,11 @@ func (v *vouching) tellClerk(before, after []wire.Key) {
 		return old
 	})
 	v.clerk.Update(v.receiptFacts(), fresh)
-	v.r.afterSync(func() { v.clerk.Synced(v.r.now.Boot) })
+	barred := v.r.now.Wall
+	v.r.afterSync(func() {
+		v.r.witness(fresh, barred)
+		v.clerk.Synced(v.r.now.Boot)
+	})
 }
 
 // Receipts is the proof so far that a key is cut off.

@@ -40,6 +40,8 @@ type Config struct {
 	// Spent reads the processor time used so far, to charge it to the peer that causes it.
 	// If it is nil, peers are charged by estimate alone.
 	Spent func() time.Duration
+	// Witness gives the times in this device's receipts. If it is nil they have none.
+	Witness Witness
 }
 
 // A Replica is not safe for concurrent use.

@@ -8,6 +8,7 @@ import (
 	"qmesh/internal/clock"
 	"qmesh/internal/lease"
 	"qmesh/internal/receipt"
+	"qmesh/internal/reports"
 	"qmesh/internal/seal"
 	"qmesh/internal/secret"
 	"qmesh/internal/view"
@@ -21,19 +22,21 @@ type VoucherMessage struct {
 	Secret  *secret.Message  `cbor:"3,keyasint,omitempty"`
 	Receipt *receipt.Message `cbor:"4,keyasint,omitempty"`
 	// Ahead answers a poll for a voucher set that the sender's log has left behind.
-	Ahead bool `cbor:"5,keyasint,omitempty"`
+	Ahead   bool             `cbor:"5,keyasint,omitempty"`
+	Reports *reports.Message `cbor:"10,keyasint,omitempty"`
 }
 
 // Frame returns the message for a peer's Receive.
 func (m VoucherMessage) Frame() []byte { return Frame(KindVoucher, wire.Encode(m)) }
 
-// vouching joins seals, leases, the group secret and receipts to the replica.
+// vouching joins seals, leases, the group secret, receipts and reports to the replica.
 // Each is a pure machine in its own package, and starts once the log is held.
 type vouching struct {
 	r      *Replica
 	keeper *lease.Keeper
 	ring   *secret.Ring
 	clerk  *receipt.Clerk
+	book   *reports.Book
 	seats  []*seat
 
 	// told is what the machines were last told of the ledger.
@@ -78,6 +81,7 @@ func (v *vouching) refresh() error {
 	if moved {
 		v.ring.Update(v.r.now.Boot, l.Roster().Rotations())
 		v.tellClerk(told.barred, barred)
+		v.book.Update(v.reportFacts())
 	}
 	v.keeper.Update(v.r.now, facts)
 	told.head, told.barred, told.unlogged, told.recovered, told.stuck = l.Head().Hash, barred, unlogged, v.recovered, stuck
@@ -86,6 +90,9 @@ func (v *vouching) refresh() error {
 
 func (v *vouching) start(facts lease.Facts) (err error) {
 	if v.ring, err = v.openRing(); err != nil {
+		return err
+	}
+	if v.book, err = v.openBook(); err != nil {
 		return err
 	}
 	v.clerk = v.newClerk()
@@ -117,6 +124,8 @@ func (v *vouching) receive(now clock.Time, from wire.Key, payload []byte) error 
 		v.ring.Receive(from, *m.Secret)
 	case m.Receipt != nil:
 		return v.clerk.Receive(now.Boot, from, *m.Receipt)
+	case m.Reports != nil:
+		return v.book.Receive(from, *m.Reports)
 	default:
 		return fmt.Errorf("%w: an empty voucher's message", wire.ErrMalformed)
 	}
@@ -134,6 +143,7 @@ func (v *vouching) linkUp(_ clock.Time, peer wire.Key) {
 	}
 	v.keeper.LinkUp(peer)
 	v.ring.LinkUp(peer)
+	v.book.LinkUp(peer)
 	for _, s := range v.seats {
 		s.voucher.LinkUp()
 	}
@@ -153,7 +163,7 @@ func (v *vouching) step(now clock.Time) time.Duration {
 		if err != nil {
 			v.r.problem(err)
 		}
-		wake = min(wake, receipts, v.ring.Step(now.Boot))
+		wake = min(wake, receipts, v.ring.Step(now.Boot), v.book.Step(now.Boot))
 	}
 	wake = min(wake, v.keeper.Step(now))
 	var is view.View

@@ -158,7 +158,9 @@ func (g *gate) hold(to *roster.Member, c parcel, now time.Duration) {
 func (g *gate) Write(bufs [][]byte, offset int) (int, error) {
 	t := g.t
 	defer t.inbound.leave(len(bufs))
-	pass := t.policy.Begin(t.cfg.View(), t.cfg.Clock.Now())
+	v := t.cfg.View()
+	pass := t.policy.Begin(v, t.cfg.Clock.Now())
+	var last policy.Verdict
 	var sender *peer
 	origin := func(from *roster.Member, source netip.Prefix) bool {
 		if from == nil {
@@ -183,6 +185,10 @@ func (g *gate) Write(bufs [][]byte, offset int) (int, error) {
 			g.resubmit(newParcel(&pass, packet))
 		case !t.pings.answer(packet):
 			local = append(local, buf)
+		}
+		if verdict != last {
+			last = verdict
+			t.accepted.note(v.Roster, verdict, pass.Now().Wall)
 		}
 		packets, total = packets+1, total+uint64(len(packet))
 	}

@@ -156,14 +156,6 @@ func (t *Tunnel) witness(ctx context.Context) {
 	}
 }
 
-// Obstacles is osnet.Interface's. In userspace the machine has none.
-func (t *Tunnel) Obstacles(host netip.Addr) []string {
-	if t.host == nil {
-		return nil
-	}
-	return t.host.Obstacles(host)
-}
-
 // SignIn is osnet.Interface's.
 func (t *Tunnel) SignIn(host netip.Addr, ports []uint16, d time.Duration) (netip.Addr, error) {
 	if t.host == nil {

@@ -34,6 +34,9 @@ const (
 	check
 	// A proof holds a gateway's answer to a question that it heard on its subnet.
 	proof
+	// An inquiry asks what the receiver knows against a flow, and a finding with the same nonce says.
+	inquiry
+	finding
 )
 
 // A note is what two daemons tell each other on packet.Handshakes. It wraps each
@@ -56,6 +59,9 @@ type note struct {
 	Life uint64 `cbor:"10,keyasint,omitempty"`
 	// Sent is the initiator's uptime when it sent this copy of an initiation. The response echoes it.
 	Sent time.Duration `cbor:"11,keyasint,omitempty"`
+
+	Flow    Flow    `cbor:"12,keyasint,omitzero"`
+	Finding Finding `cbor:"13,keyasint,omitzero"`
 }
 
 // A letter is a note as it arrived: from a known sender, but perhaps replayed.
@@ -78,7 +84,7 @@ func decodeNote(body []byte) (note, error) {
 		ok = is(n.Packet, device.MessageInitiationType, device.MessageInitiationSize) && len(n.Epochs) <= maxEpochs
 	case response:
 		ok = is(n.Packet, device.MessageResponseType, device.MessageResponseSize) && len(n.Epochs) <= 1
-	case challenge, check, proof:
+	case challenge, check, proof, inquiry, finding:
 		ok = true
 	}
 	if !ok {
@@ -114,7 +120,11 @@ func (t *Tunnel) queueLetter(from wire.Key, body []byte) wire.Refusal {
 		}
 		return ""
 	}
-	if refusal := t.refuses(from); refusal != "" {
+	refusal := t.refuses(from)
+	if err == nil && (n.Kind == inquiry || n.Kind == finding) && !final(refusal) {
+		return t.readInquiry(from, n)
+	}
+	if refusal != "" {
 		return refusal
 	}
 	if err != nil {

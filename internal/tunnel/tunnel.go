@@ -105,6 +105,8 @@ type Tunnel struct {
 	lag               lag
 	pings             pingTable
 	counts            counters
+	inquiries         *inquiries
+	accepted          arrivals
 	relay             proxy.Relay
 	resolver          resolver
 	// shrunk is signalled when a device may have been removed.
@@ -162,7 +164,7 @@ func open(cfg Config, openStack func(*Tunnel) error) (*Tunnel, error) {
 		cfg: cfg, start: time.Now(), policy: saved.Memory.Gate(), saved: saved, moved: make(chan struct{}, 1),
 		changed: make(chan struct{}, 1), wanted: make(chan *peer, queuedControl), keepalives: make(chan *peer),
 		replies: make(chan *letter, queuedControl), initiations: make(chan *letter, queuedControl), checks: make(chan *letter, queuedControl),
-		warnings: map[string][]string{}, shrunk: make(chan struct{}, 1),
+		warnings: map[string][]string{}, shrunk: make(chan struct{}, 1), inquiries: newInquiries(),
 	}
 	t.peers.byKey, t.peers.byIndex, t.peers.waiting = map[wire.Key]*peer{}, map[uint32]*peer{}, map[*peer]struct{}{}
 	if err := openStack(t); err != nil {

@@ -38,6 +38,7 @@ type Event struct {
 	// Time is stamped by the daemon, after it has published the view that the event describes.
 	Time     time.Time    `json:"time"`
 	Kind     Kind         `json:"event"`
+	ID       string       `json:"id,omitempty"`
 	Device   string       `json:"device,omitempty"`
 	Key      wire.Key     `json:"key,omitzero"`
 	Position uint64       `json:"position,omitempty"`

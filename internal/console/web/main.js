@@ -12,7 +12,10 @@ function alerts(s) {
   return [
     s.frozen && notice("bad", el("strong", "The log is frozen. "), `There is proof against ${s.convicted.join(", ")}.`),
     s.removed && notice("bad", "This device has been removed."),
-    !s.member && !s.removed && notice("warn", "This device is waiting for the admins to add it."),
+    !s.member && !s.removed && notice("warn", s.links?.length > 0 ? "This device is waiting for the admins to add it."
+      : "This device is in touch with no other, so it cannot tell whether the admins have added it."),
+    s.reported?.length > 0 && notice("bad", el("strong", "Reported, to be removed: "), `${s.reported.join(", ")}. Run qmesh pending.`),
+    s.removing?.length > 0 && notice("bad", el("strong", "A removal waits for more admins: "), `${s.removing.join(", ")}.`),
     s.catch_up && notice("warn", `Catching up to position ${number(s.catch_up.target)}: ${s.catch_up.stage}, ${s.catch_up.done} of ${s.catch_up.total}.`),
     (s.warnings ?? []).map((text) => notice("warn", text)),
   ];

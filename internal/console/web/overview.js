@@ -47,7 +47,7 @@ function sites(s) {
     : left(site) <= 0 ? pill("lapsed, if cut off", "bad")
     : el("div.gauge", span(left(site)), bar(Math.round((100 * left(site)) / s.lease_length), 100, leaseTone(left(site), s.lease_length)));
   return table(["Site", "Voucher", "Devices", "Last heard", "Leases end within"], s.sites.toSorted(order).map((site) => [
-    site.network, site.voucher, number(site.devices),
+    site.network, site.voucher || "none", number(site.devices),
     site.heard === null ? el("span.muted", "not yet") : `${span(site.heard)} ago`,
     lease(site),
   ]));

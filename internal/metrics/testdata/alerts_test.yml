@@ -18,6 +18,9 @@ tests:
       - {series: 'qmesh_log_lag_entries{instance="behind"}', values: 0x5 3 0x4 3x60}
       - {series: 'qmesh_log_unsynced_entries{instance="full"}', values: 0x10 1x60}
       - {series: 'qmesh_warnings{instance="warned"}', values: 0x10 1x60}
+      - {series: 'qmesh_reported_devices{instance="reported"}', values: 0x10 1x60}
+      - {series: 'qmesh_waiting_removals{instance="removing"}', values: 0x10 1x60}
+      - {series: 'qmesh_waiting_changes{instance="waiting"}', values: 0x10 1x60}
     promql_expr_test:
       - {expr: 'ALERTS{alertstate="firing"}', eval_time: 10m, exp_samples: []}
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
@@ -31,3 +34,6 @@ tests:
           - {labels: '{alertname="QmeshLogLag",instance="behind"}', value: 1}
           - {labels: '{alertname="QmeshDiskStuck",instance="full"}', value: 1}
           - {labels: '{alertname="QmeshWarning",instance="warned"}', value: 1}
+          - {labels: '{alertname="QmeshRemovalWaiting",instance="reported"}', value: 1}
+          - {labels: '{alertname="QmeshRemovalWaiting",instance="removing"}', value: 1}
+          - {labels: '{alertname="QmeshChangeWaiting",instance="waiting"}', value: 1}

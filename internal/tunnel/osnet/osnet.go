@@ -171,13 +171,18 @@ func (i *Interface) update() (wait time.Duration) {
 }
 
 // Obstacles says what on this machine is in the way of a host, with the line to change where there is one.
-func (i *Interface) Obstacles(host netip.Addr) (texts []string) {
+// A firewall that has dropped some packets lately is only suspected, since it may be meant to.
+func (i *Interface) Obstacles(host netip.Addr) (texts, suspected []string) {
 	for _, o := range *i.obstacles.Load() {
 		if !o.Hosts.IsValid() || o.Hosts.Contains(host) {
 			texts = append(texts, o.Text)
 		}
 	}
-	return append(texts, i.host.inspect()...)
+	layout := i.cfg.Layout()
+	if end, subnet, ok := layout.Locate(host); ok && end.Routed() && end.Member.Key == layout.Self {
+		texts = append(texts, forwardingProblems(Plan{Served: []Served{{Hosts: subnet}}})...)
+	}
+	return texts, i.host.inspect()
 }
 
 func run(name string, args ...string) error {

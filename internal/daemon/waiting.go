@@ -1,0 +1,184 @@
+package daemon
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"qmesh/internal/api"
+	"qmesh/internal/chain"
+	"qmesh/internal/clock"
+	"qmesh/internal/notify"
+	"qmesh/internal/replica"
+	"qmesh/internal/reports"
+	"qmesh/internal/signer"
+	"qmesh/internal/view"
+	"qmesh/internal/wait"
+	"qmesh/internal/wire"
+)
+
+const (
+	// gatherFor lets the rest of a command's objects arrive, and a removal's order spread, before a survey.
+	gatherFor = 100 * time.Millisecond
+	// surveyShare keeps the surveys of a long queue to one part in so many of the replica's time.
+	surveyShare = 20
+)
+
+// attention follows what needs an admin.
+type attention struct {
+	// stirred is signalled when the replica has stored something.
+	stirred   chan struct{}
+	notifiers []*notify.Notifier
+}
+
+func newAttention(cfg Config) attention {
+	a := attention{stirred: make(chan struct{}, 1)}
+	for _, hook := range cfg.Hooks {
+		a.notifiers = append(a.notifiers, notify.New(hook, cfg.NotifyEvery, cfg.Logger))
+	}
+	return a
+}
+
+// pass tells the admins what none of them must be able to do unseen: dismiss a report, or complete a removal that others had withdrawn from.
+func (a *attention) pass(e view.Event) {
+	if e.Kind == view.Dismissed || e.Kind == view.Overruled {
+		for _, n := range a.notifiers {
+			n.Tell(e)
+		}
+	}
+}
+
+func (a *attention) stir() {
+	select {
+	case a.stirred <- struct{}{}:
+	default:
+	}
+}
+
+// attend announces each matter when it first waits here, and keeps the webhooks up to date.
+func (d *Daemon) attend() {
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	for _, n := range d.attention.notifiers {
+		go n.Run(ctx)
+	}
+	since := map[string]time.Time{}
+	for pause := gatherFor; wait.For(ctx, pause) == nil; {
+		var matters []notify.Matter
+		d.step(func(r *replica.Replica, now clock.Time) {
+			began := time.Now()
+			matters = waitingMatters(r.Ledger(), r.OpenReports())
+			since = d.announceNew(matters, since, now.Wall)
+			pause = max(gatherFor, surveyShare*time.Since(began))
+		})
+		for _, n := range d.attention.notifiers {
+			n.Update(matters)
+		}
+		select {
+		case <-d.attention.stirred:
+		case <-d.done:
+			return
+		}
+	}
+}
+
+// announceNew stamps each matter with when it began to wait, and returns those times.
+func (d *Daemon) announceNew(matters []notify.Matter, since map[string]time.Time, now time.Time) map[string]time.Time {
+	next := make(map[string]time.Time, len(matters))
+	for i := range matters {
+		m := &matters[i]
+		began, known := since[m.Name]
+		if !known {
+			began = now
+		}
+		m.Event.Time, next[m.Name] = began, began
+		if !known && m.Event.Kind == view.Waiting {
+			d.report(m.Event)
+		}
+	}
+	return next
+}
+
+// waitingMatters lists what needs an admin: removals, then reports, then the rest.
+func waitingMatters(l *chain.Ledger, open []reports.Report) []notify.Matter {
+	if l.Empty() {
+		return nil
+	}
+	var removals, rest []notify.Matter
+	proposed := map[wire.Key]bool{}
+	for _, item := range signer.Survey(l).Waiting {
+		keys := slices.DeleteFunc(slices.Clone(item.Change().Remove), l.Barred)
+		m := notify.Matter{Name: item.ID, Event: view.Event{Kind: view.Waiting, ID: item.ID, Detail: describeWaiting(item)}}
+		switch {
+		case item.Stage == signer.Saved || item.UndoneBy != "":
+		case len(keys) == 0:
+			rest = append(rest, m)
+		case slices.ContainsFunc(keys, func(key wire.Key) bool { return !proposed[key] }):
+			// An order's id changes with the head, and when an entry takes it up.
+			m.Name, m.Urgent = wire.Digest("matter/1", keys).String(), true
+			m.Event.Device, m.Event.Key = l.Roster().Label(keys[0]), keys[0]
+			removals = append(removals, m)
+			for _, key := range keys {
+				proposed[key] = true
+			}
+		}
+	}
+	for _, report := range open {
+		r := describeReport(l.Roster(), report.Claim)
+		e := view.Event{Kind: view.Waiting, ID: r.ID, Device: r.Device, Key: r.Key, Detail: describeRequest(r)}
+		removals = append(removals, notify.Matter{Name: r.ID, Event: e, Urgent: true, Once: proposed[r.Key]})
+	}
+	if l.Frozen() {
+		e := view.Event{Kind: view.Frozen, Detail: "the log is frozen because an admin signed twice; see 'qmesh pending'"}
+		removals = append(removals, notify.Matter{Name: "frozen", Event: e, Urgent: true})
+	}
+	return append(removals, rest...)
+}
+
+func describeWaiting(item signer.Item) string {
+	signed, needs := item.Signed, item.Needs
+	if item.Order != nil && !item.Order.Complete {
+		signed, needs = item.Order.Signed, item.Order.Needs
+	}
+	return fmt.Sprintf("%s: signed by %d of %d; run 'qmesh approve %s'", item.Summary, len(signed), needs, item.ID)
+}
+
+func describeRequest(r api.Report) string {
+	reason := ""
+	if r.Reason != "" {
+		reason = fmt.Sprintf(", saying %q", strings.ReplaceAll(r.Reason, `"`, "'"))
+	}
+	return fmt.Sprintf("%s asks the admins to remove %s%s; run 'qmesh approve %s'", r.Reporter, r.Device, reason, r.ID)
+}
+
+// webhookWarnings names each webhook that is failing.
+func (a *attention) webhookWarnings(hooks []notify.Hook) (warnings []string) {
+	for i, n := range a.notifiers {
+		if err := n.Failure(); err != nil {
+			warnings = append(warnings, fmt.Sprintf("the webhook at %s is failing, so an admin has not heard of what waits: %v", hooks[i].Host(), err))
+		}
+	}
+	return warnings
+}
+
+// reported names the devices with open reports.
+func reported(r *replica.Replica) []string {
+	var keys []wire.Key
+	for _, report := range r.OpenReports() {
+		keys = append(keys, report.Claim.Device)
+	}
+	return slices.Compact(names(r.Ledger().Roster(), keys))
+}
+
+// beingRemoved names the devices whose removal some admin has signed, and too few.
+func beingRemoved(l *chain.Ledger) []string {
+	var keys []wire.Key
+	for _, removal := range l.Removals() {
+		if len(removal.Signers) > 0 && !l.Barred(removal.Key) {
+			keys = append(keys, removal.Key)
+		}
+	}
+	return names(l.Roster(), keys)
+}

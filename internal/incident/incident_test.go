@@ -1,0 +1,134 @@
+package incident
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"qmesh/internal/chain"
+	"qmesh/internal/chain/chaintest"
+	"qmesh/internal/receipt"
+	"qmesh/internal/reports"
+	"qmesh/internal/wire"
+)
+
+const stolen, gatherer = "clinic-1-device-1", "clinic-1-gateway"
+
+// gather returns the evidence of a ledger, with a receipt from each of some devices.
+func gather(t testing.TB, org *chaintest.Org, l *chain.Ledger, devices ...string) Evidence {
+	key := org.Key(stolen)
+	report, err := reports.Sign(org.Scope, org.Signer("clinic-2-device-1"), reports.Claim{Device: key, Reason: "left on the bus", Time: 1e12})
+	if err != nil {
+		t.Fatal(err)
+	}
+	e := Evidence{Device: key, Log: l.Export(true).Encode(), Reports: []reports.Report{report}, Time: 1e12 + 9000}
+	facts := receipt.Facts{
+		Roster: l.Roster(), Barred: func(k wire.Key) bool { return k == key },
+		Times: func(wire.Key) receipt.Times { return receipt.Times{Barred: 1e12 + 5000, Last: 1e12 + 4990, Started: 1} },
+	}
+	for _, name := range devices {
+		e.Receipts = append(e.Receipts, receipt.New(org.Scope, org.Signer(name), facts, 0, nil).Inquire(0, key).Receipts...)
+	}
+	return e
+}
+
+func examine(t testing.TB, org *chaintest.Org, e Evidence, by string) (*Account, []byte, error) {
+	sealed, err := e.Seal(org.Scope, org.Signer(by))
+	if err != nil {
+		t.Fatal(err)
+	}
+	a, err := Examine(sealed, org.Scope.Log)
+	return a, sealed, err
+}
+
+// theft removes a device, and then the membership changes.
+func theft() *chaintest.Org {
+	org := chaintest.New(chaintest.Spec{Seed: 1, Admins: 3, Devices: chaintest.Clinics(2, 3)})
+	org.Append(org.Add(chaintest.Device{Name: "early", Networks: []string{"clinic-1"}}))
+	removal := org.Remove(stolen)
+	removal.Reason = "stolen\nReceipts"
+	org.Append(removal)
+	org.Append(org.Add(chaintest.Device{Name: "spare", Networks: []string{"clinic-1"}}))
+	org.Append(org.Remove("clinic-2-device-1"))
+	return org
+}
+
+var others = []string{gatherer, "clinic-1-device-2", "clinic-2-gateway", "clinic-2-device-2"}
+
+func TestOnlyThoseWhoWereMembersOweAReceipt(t *testing.T) {
+	org := theft()
+	a, _, err := examine(t, org, gather(t, org, org.Ledger(), others...), gatherer)
+	if err != nil || a.Complete || !slices.Equal(a.Missing, []string{"early"}) || !strings.Contains(a.Text(), "INCOMPLETE") {
+		t.Fatalf("%+v, %v", a, err)
+	}
+	whole, _, err := examine(t, org, gather(t, org, org.Ledger(), append(others, "early")...), gatherer)
+	if err != nil || !whole.Complete || whole.Entry != 2 || len(whole.Signers) != 2 || fmt.Sprint(whole.Joined, whole.Left) != "[spare] [clinic-2-device-1]" {
+		t.Fatalf("%+v, %v", whole, err)
+	}
+	for _, want := range []string{`"stolen\nReceipts"`, `from clinic-2-device-1  "left on the bus"`, "01:46:45.000  2001-09-09 01:46:44.990"} {
+		if !strings.Contains(whole.Text(), want) {
+			t.Errorf("it lacks %s:\n%s", want, whole.Text())
+		}
+	}
+	if !whole.Supersedes(a) || a.Supersedes(whole) {
+		t.Error("a record may replace a fuller one")
+	}
+}
+
+func TestARemovalThatIsNotLoggedHasARecord(t *testing.T) {
+	org := chaintest.New(chaintest.Spec{Seed: 1, Admins: 3, Devices: chaintest.Clinics(2, 3)})
+	l := org.Ledger()
+	for signers, want := range []error{wire.ErrUnderSigned, nil} {
+		if _, err := l.Add(chain.Bundle{Orders: []chain.Order{org.Order([]wire.Key{org.Key(stolen)}, org.Admins[signers])}}); err != nil {
+			t.Fatal(err)
+		}
+		if a, _, err := examine(t, org, gather(t, org, l, gatherer), gatherer); !errors.Is(err, want) || err == nil && (a.Entry != 0 || len(a.Signers) != 2) {
+			t.Errorf("with %d signers: %+v, %v", signers+1, a, err)
+		}
+	}
+}
+
+func TestAGathererCanInventNothing(t *testing.T) {
+	org := theft()
+	for name, forge := range map[string]func(*Evidence){
+		"a time":    func(e *Evidence) { e.Receipts[1].Times.Last-- },
+		"a receipt": func(e *Evidence) { e.Receipts[0].Key = org.Key("early") },
+		"a report":  func(e *Evidence) { e.Reports[0].Claim.Reason = "sold" },
+		"a reason":  func(e *Evidence) { e.Log = []byte(strings.Replace(string(e.Log), "stolen\n", "broken\n", 1)) },
+		"a removal": func(e *Evidence) { e.Device, e.Receipts, e.Reports = org.Key("early"), nil, nil },
+	} {
+		e := gather(t, org, org.Ledger(), others...)
+		forge(&e)
+		if _, _, err := examine(t, org, e, gatherer); err == nil {
+			t.Errorf("it invented %s", name)
+		}
+	}
+	for _, by := range []string{stolen, "admin1"} {
+		if _, _, err := examine(t, org, gather(t, org, org.Ledger(), others...), by); !errors.Is(err, wire.ErrForged) {
+			t.Errorf("gathered by %s: %v", by, err)
+		}
+	}
+}
+
+func TestAnyChangeToTheFileIsCaught(t *testing.T) {
+	org := theft()
+	a, sealed, err := examine(t, org, gather(t, org, org.Ledger(), others...), gatherer)
+	if err != nil {
+		t.Fatal(err)
+	}
+	file := string(Write(a, sealed))
+	if _, err := Read(strings.ReplaceAll(file, "\n", "\r\n"), org.Scope.Log); err != nil {
+		t.Fatalf("as mail delivers it: %v", err)
+	}
+	random := rand.New(rand.NewPCG(1, 1))
+	for try := range 300 {
+		at := random.IntN([]int{len(a.Text()), len(file)}[try%2])
+		altered := []string{file[:at] + string(file[at]^1) + file[at+1:], file[:at] + file[at+1:], file[:at] + "x" + file[at:], file[:at], file + "x"}[try%5]
+		if _, err := Read(altered, wire.Hash{}); err == nil {
+			t.Fatalf("a change of kind %d at byte %d passed", try%5, at)
+		}
+	}
+}

@@ -1,0 +1,114 @@
+package incident
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+	"time"
+)
+
+// Every record that exists is checked against these words, so to change one, add a version.
+
+func when(t time.Time) string {
+	if t.IsZero() {
+		return "not stated"
+	}
+	return t.Format("2006-01-02 15:04:05.000")
+}
+
+// quoted keeps a reason on its line, by rules that no new version of Unicode changes.
+func quoted(reason string) string {
+	if reason == "" {
+		return "none given"
+	}
+	var out strings.Builder
+	for _, r := range reason {
+		control := r < ' ' || 0x7f <= r && r < 0xa0
+		reorders := 0x2028 <= r && r <= 0x202e || 0x2066 <= r && r <= 0x2069
+		if control || reorders {
+			out.WriteString(strings.Trim(strconv.QuoteRuneToASCII(r), "'"))
+		} else {
+			out.WriteRune(r)
+		}
+	}
+	return `"` + out.String() + `"`
+}
+
+// Outcome says in a sentence how far the removal is proved to have reached.
+func (a *Account) Outcome() string {
+	if a.Complete {
+		return fmt.Sprintf("%s is cut off at every device that was a member then and still is: %d of %[2]d.", a.Device, len(a.Receipts))
+	}
+	return fmt.Sprintf("INCOMPLETE: %s is cut off at %d of %d devices, and the rest have given no receipt.", a.Device, len(a.Receipts), len(a.Receipts)+len(a.Missing))
+}
+
+// Text is the account for an auditor to read.
+func (a *Account) Text() string {
+	var out strings.Builder
+	w := tabwriter.NewWriter(&out, 0, 0, 2, ' ', 0)
+	line := func(format string, args ...any) { _, _ = fmt.Fprintf(w, format+"\n", args...) } // a Builder takes anything
+	line("Record of the removal of %s\n\n%s\n", a.Device, a.Outcome())
+	line("device's key\t%s", a.Key)
+	line("log\t%s", a.Log)
+	line("gathered\t%s by %s, at entry %d of the log", when(a.Time), a.Gatherer, a.Position)
+	line("\nTimes are in UTC, each by the clock of whoever signed it.")
+	line("To check this file, offline: qmesh receipts verify FILE --log ID, with the id of your own log.")
+
+	line("\nReports\n")
+	for _, r := range a.Reports {
+		line("%s\tfrom %s\t%s", when(r.Time), r.Reporter, quoted(r.Reason))
+	}
+	if len(a.Reports) == 0 {
+		line("%s holds none.", a.Gatherer)
+	}
+
+	line("\nDecision\n")
+	line("reason\t%s", quoted(a.Reason))
+	line("proposed\t%s", when(a.Proposed))
+	if a.Entry == 0 {
+		line("logged\tnot yet, but the order is complete")
+	} else {
+		line("logged\tas entry %d", a.Entry)
+	}
+	line("\nADMIN\tKEY\tSIGNED")
+	for _, s := range a.Signers {
+		line("%s\t%s\t%s", s.Admin, s.Key.Short(), when(s.Time))
+	}
+
+	line("\nReceipts\n")
+	line("Each device signed that it holds the order on its disk. A gateway answers for its phones.\n")
+	line("SITE\tDEVICE\tCUT IT OFF BY\tLAST ACCEPTED A PACKET FROM IT")
+	for _, r := range a.Receipts {
+		line("%s\t%s\t%s\t%s", r.Site, r.Device, when(r.Barred), r.lastPacket())
+	}
+	a.listOthers(line)
+	_ = w.Flush()
+	return out.String()
+}
+
+func (r Receipt) lastPacket() string {
+	if r.LastPacket.IsZero() && !r.Started.IsZero() {
+		return "not since it started, at " + when(r.Started)
+	}
+	return when(r.LastPacket)
+}
+
+func (a *Account) listOthers(line func(format string, args ...any)) {
+	leases := "Their leases have no known end"
+	if !a.LeasesEnd.IsZero() {
+		leases = fmt.Sprintf("%s reckons that, unless they have heard, their leases end by %s", a.Gatherer, when(a.LeasesEnd))
+	}
+	for _, list := range []struct {
+		title string
+		names []string
+	}{
+		{"These gave no receipt. " + leases, a.Missing},
+		{"These were added afterwards, so they never knew the key as a member's", a.Joined},
+		{"These were removed with it or afterwards", a.Left},
+	} {
+		if len(list.names) > 0 {
+			line("\n%s:\n\n%s", list.title, strings.Join(list.names, "\n"))
+		}
+	}
+}

@@ -1,0 +1,106 @@
+package notify
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"qmesh/internal/view"
+	"qmesh/internal/wire"
+)
+
+const (
+	postTimeout = 10 * time.Second
+	// textField in a URL stands for the event in words, for a gateway that takes no JSON.
+	textField = "{text}"
+)
+
+// A Hook is where to post, and the page that a notification opens.
+type Hook struct {
+	url, link string
+	transport http.RoundTripper // nil for the network
+}
+
+// NewHook checks a webhook's URL, and that of its page, which may be empty.
+// Its errors leave the first out, since it often holds a secret.
+func NewHook(target, link string) (Hook, error) {
+	if !isWeb(strings.ReplaceAll(target, textField, "")) {
+		return Hook{}, errors.New("--notify takes a URL that starts with https:// or http://")
+	}
+	if link != "" && (!isWeb(link) || strings.Contains(link, "#")) {
+		return Hook{}, fmt.Errorf("--notify-link %.80q is not the address of a web page", link)
+	}
+	return Hook{url: target, link: link}, nil
+}
+
+func isWeb(text string) bool {
+	u, err := url.Parse(text)
+	return err == nil && (u.Scheme == "https" || u.Scheme == "http") && u.Hostname() != ""
+}
+
+// Host is the part of the URL that is safe to show.
+func (h Hook) Host() string {
+	u, _ := url.Parse(strings.ReplaceAll(h.url, textField, "")) // NewHook has checked it
+	return u.Host
+}
+
+// linkTo puts what the page is to show in the fragment, which a browser sends to no server.
+func (h Hook) linkTo(e view.Event) string {
+	if h.link == "" || e.Kind != view.Waiting {
+		return ""
+	}
+	link := strings.TrimSuffix(h.link, "/") + "/#id=" + e.ID
+	if e.Key != (wire.Key{}) {
+		link += "&device=" + e.Key.String()
+	}
+	return link
+}
+
+// stayPut follows no redirect, which would turn a POST into a GET that tells nobody anything.
+func stayPut(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
+
+func (h Hook) post(ctx context.Context, m Matter) error {
+	line := m.Event.Line()
+	line.Link = h.linkTo(m.Event)
+	body, err := json.Marshal(line)
+	if err != nil {
+		return err
+	}
+	words := m.Event.Detail
+	if !strings.Contains(words, m.Event.Device) {
+		words = m.Event.Device + ": " + words
+	}
+	text := strings.TrimSpace("qmesh: " + words + " " + line.Link)
+	target := strings.ReplaceAll(h.url, textField, strings.ReplaceAll(url.QueryEscape(text), "+", "%20"))
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, target, bytes.NewReader(body))
+	if err != nil {
+		return errors.Unwrap(err) // without the URL
+	}
+	req.Header.Set("Content-Type", "application/json")
+	// With these, ntfy shows a sentence in place of the JSON. Other servers ignore them.
+	req.Header.Set("X-Template", "yes")
+	req.Header.Set("X-Message", "{{.detail}}")
+	req.Header.Set("X-Title", strings.TrimSpace(fmt.Sprint("qmesh: ", m.Event.Kind, " ", m.Event.Device)))
+	if m.Urgent && m.Event.Kind != view.Dismissed {
+		req.Header.Set("X-Priority", "urgent")
+	}
+	if line.Link != "" {
+		req.Header.Set("X-Click", line.Link)
+	}
+	client := http.Client{Transport: h.transport, Timeout: postTimeout, CheckRedirect: stayPut}
+	resp, err := client.Do(req)
+	if err != nil {
+		return errors.Unwrap(err) // without the URL
+	}
+	defer resp.Body.Close()
+	if resp.StatusCode/100 != 2 {
+		return fmt.Errorf("it answered %d %s", resp.StatusCode, http.StatusText(resp.StatusCode))
+	}
+	return nil
+}

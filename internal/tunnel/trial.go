@@ -1,0 +1,147 @@
+package tunnel
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	mathrand "math/rand/v2"
+	"net"
+	"net/netip"
+	"syscall"
+	"time"
+
+	"golang.org/x/net/icmp"
+	"golang.org/x/net/ipv4"
+)
+
+// A Trial is what came of trying a flow from this machine, as one of its programs would.
+type Trial uint8
+
+const (
+	// Silence: the packets entered the tunnel, and nothing came back.
+	Silence Trial = iota
+	// Answered: the other end accepted the connection, or answered the echo.
+	Answered
+	// Refused: the other end answered that the port is closed.
+	Refused
+	// Rejected: an error came back, as from a firewall, or from a gateway that cannot find the host.
+	Rejected
+	// Diverted: this machine's routes lead elsewhere than into the tunnel.
+	Diverted
+	// Stopped: this machine lost the packets before the tunnel, or the answer after it.
+	Stopped
+	// Unproven: the tunnel carries an echo, but the daemon may not send one through this machine's firewall.
+	Unproven
+)
+
+// TryConnect opens a TCP connection, and closes it with nothing sent.
+func (t *Tunnel) TryConnect(ctx context.Context, to netip.AddrPort) Trial {
+	if t.user != nil {
+		return outcome(t.user.Dial(ctx, "tcp", to))
+	}
+	if trial, ok := t.checkRoute(to.Addr()); !ok {
+		return trial
+	}
+	for {
+		// The gate knows a connection by its port, which the kernel reveals only if it succeeds.
+		from := netip.AddrPortFrom(t.self(), uint16(49152+mathrand.N(16384)))
+		c, err := (&net.Dialer{LocalAddr: net.TCPAddrFromAddrPort(from)}).DialContext(ctx, "tcp4", to.String())
+		if errors.Is(err, syscall.EADDRINUSE) && ctx.Err() == nil {
+			continue
+		}
+		trial := outcome(c, err)
+		switch sent, answered := t.policy.Progress(from, to); {
+		case trial == Answered && !answered:
+			return Diverted // as by a NAT rule
+		case !sent, trial == Silence && answered:
+			return Stopped
+		}
+		return trial
+	}
+}
+
+func outcome(c net.Conn, err error) Trial {
+	timeout, _ := errors.AsType[net.Error](err)
+	switch {
+	case err == nil:
+		c.Close()
+		return Answered
+	case errors.Is(err, syscall.ECONNREFUSED):
+		return Refused
+	case errors.Is(err, context.Canceled), timeout != nil && timeout.Timeout():
+		return Silence
+	}
+	return Rejected
+}
+
+// checkRoute asks the kernel which of its addresses it would send from. That sends nothing.
+func (t *Tunnel) checkRoute(to netip.Addr) (trial Trial, ok bool) {
+	c, err := net.DialUDP("udp4", nil, net.UDPAddrFromAddrPort(netip.AddrPortFrom(to, 9)))
+	if err != nil {
+		return Stopped, false
+	}
+	defer c.Close()
+	return Diverted, c.LocalAddr().(*net.UDPAddr).AddrPort().Addr().Unmap() == t.self()
+}
+
+// TryEcho sends an echo from the daemon and, on TUN, another through the kernel.
+func (t *Tunnel) TryEcho(ctx context.Context, to netip.Addr) Trial {
+	if t.user == nil {
+		if trial, ok := t.checkRoute(to); !ok {
+			return trial
+		}
+	}
+	if repeat(ctx, func(ctx context.Context) error { _, err := t.Ping(ctx, to); return err }) != nil {
+		return Silence
+	}
+	if t.user != nil {
+		return Answered
+	}
+	// The first kind of socket needs CAP_NET_RAW, and the second leave from ping_group_range.
+	var target net.Addr = &net.IPAddr{IP: to.AsSlice()}
+	c, err := icmp.ListenPacket("ip4:icmp", t.self().String())
+	if err != nil {
+		target = &net.UDPAddr{IP: to.AsSlice()}
+		c, err = icmp.ListenPacket("udp4", t.self().String())
+	}
+	if err != nil {
+		return Unproven
+	}
+	defer c.Close()
+	token := []byte(rand.Text())
+	request, _ := (&icmp.Message{Type: ipv4.ICMPTypeEcho, Body: &icmp.Echo{Data: token}}).Marshal(nil) // an echo always encodes
+	if repeat(ctx, func(context.Context) error {
+		_, _ = c.WriteTo(request, target) // a firewall's refusal shows as no reply
+		for reply := make([]byte, 128); ; {
+			n, _, err := c.ReadFrom(reply)
+			if err != nil || n > 0 && reply[0] == byte(ipv4.ICMPTypeEchoReply) && bytes.HasSuffix(reply[:n], token) {
+				return err
+			}
+		}
+	}) != nil {
+		return Stopped
+	}
+	return Answered
+}
+
+// repeat starts try again every so often, beside the earlier tries, until one succeeds or ctx ends.
+func repeat(ctx context.Context, try func(context.Context) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	succeeded := make(chan struct{}, 1)
+	for {
+		go func() {
+			if try(ctx) == nil {
+				signal(succeeded)
+			}
+		}()
+		select {
+		case <-succeeded:
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(inquireEvery):
+		}
+	}
+}
