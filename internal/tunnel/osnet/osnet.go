@@ -179,7 +179,9 @@ func (i *Interface) Obstacles(host netip.Addr) (texts, suspected []string) {
 		}
 	}
 	layout := i.cfg.Layout()
-	if end, subnet, ok := layout.Locate(host); ok && end.Routed() && end.Member.Key == layout.Self {
+	end, subnet, ok := layout.Locate(host)
+	served := ok && end.Routed() && end.Member.Key == layout.Self
+	if served && guarded { // only Linux reads the setting
 		texts = append(texts, forwardingProblems(Plan{Served: []Served{{Hosts: subnet}}})...)
 	}
 	return texts, i.host.inspect()
