@@ -72,6 +72,7 @@ func (d *deployment) machine(name string) *netnstest.Host {
 		address := fmt.Sprintf("192.0.2.%d/24", cmp.Or(gatewayAddresses[name], 100+len(d.machines)))
 		d.machines[name] = netnstest.NewHost(d.t, name).Plug(d.lan, address)
 		d.machines[name].Shell("mount -t tmpfs none /var/lib")
+		d.machines[name].Echo(":22") // where the manual's machines have an SSH server
 	}
 	return d.machines[name]
 }

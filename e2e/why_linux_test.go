@@ -161,6 +161,8 @@ func TestWhyKnowsWhatStatusKnowsOfASubnet(t *testing.T) {
 	wantWhy(t, laptop, "192.168.1.9:104", api.ReachSeen, "")
 	wantWhy(t, laptop, "192.168.1.8:104", api.ReachBlocked, "it is off")
 
+	wantWhy(t, laptop, "192.168.1.9 laptop:104", api.ReachBlocked, "only answers")
+
 	// At home the box's address is the router's, which stays local and answers in its place.
 	ns.NewHost(t, "router").Plug(home, "192.168.1.9/24").Echo(":104")
 	laptop.Plug(home, "192.168.1.50/24").Shell("ip route add default via 192.168.1.9")
@@ -172,4 +174,16 @@ func TestWhyKnowsWhatStatusKnowsOfASubnet(t *testing.T) {
 	if out := laptop.Qmesh("why", "192.168.1.9:104"); strings.Contains(out, "can reach") {
 		t.Errorf("another machine was taken for the box:\n%s", out)
 	}
+}
+
+func TestWhyKnowsThatARemovedGatewaysSubnetIsClosed(t *testing.T) {
+	t.Parallel()
+	m := ns.NewMesh(t, 1)
+	laptop, router := m.Join("laptop", "clinic"), m.Join("router", "clinic", "--userspace")
+	m.Join("elsewhere", "other", "--userspace")
+	m.Change("route", "add", "router", "192.168.1.0/24")
+	m.Change("route", "add", "elsewhere", "192.168.1.0/24")
+	m.Forget(router)
+	m.Change("remove", "router")
+	wantWhy(t, laptop, "192.168.1.9:104", api.ReachBlocked, "its gateway, router, was removed")
 }

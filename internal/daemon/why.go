@@ -41,9 +41,17 @@ func (g *diagnosis) fail(topic, format string, args ...any) {
 	g.Allowed, g.Reach = false, api.ReachBlocked
 }
 
+// gate returns the tunnel's, or a new one if the daemon is not running.
+func (d *Daemon) gate() *policy.Gate {
+	if d.tunnel == nil {
+		return policy.NewGate()
+	}
+	return d.tunnel.Gate()
+}
+
 // explain checks a flow against the log and this device's lease.
 func (d *Daemon) explain(q api.WhyQuery) *diagnosis {
-	g := &diagnosis{Daemon: d, why: policy.Explain(d.View(), d.cfg.Clock.Now(), q.From, q.To, q.Proto, q.Port)}
+	g := &diagnosis{Daemon: d, why: d.gate().Explain(d.View(), d.cfg.Clock.Now(), q.From, q.To, q.Proto, q.Port)}
 	g.Allowed, g.Reach = true, api.ReachUnknown
 	for _, step := range g.why.Steps {
 		switch {
@@ -77,7 +85,11 @@ func (d *Daemon) Why(ctx context.Context, q api.WhyQuery) (api.Explanation, erro
 }
 
 func (g *diagnosis) investigate(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, trialPatience)
+	patience := answerPatience
+	if g.fromHere() {
+		patience = trialPatience
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	findings := make([]*tunnel.Finding, len(g.why.Carriers))
 	answering := make([]bool, len(g.why.Carriers))

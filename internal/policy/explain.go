@@ -22,6 +22,9 @@ type Explanation struct {
 	Service  Service
 	// Carriers are the one or two daemons that an allowed flow crosses, From's first.
 	Carriers []wire.Key
+
+	// own is this device's layout, which remembers the subnets of removed gateways.
+	own *Layout
 }
 
 // Crosses reports whether a daemon carries the flow.
@@ -42,8 +45,8 @@ func (e *Explanation) add(topic string, ok bool, format string, args ...any) boo
 
 // Explain checks a flow as the gate would. The ends are names, keys or addresses.
 // With no proto it asks about TCP if there is a port, and otherwise about any traffic.
-func Explain(v *view.View, now clock.Time, from, to, proto string, port uint16) Explanation {
-	var e Explanation
+func (g *Gate) Explain(v *view.View, now clock.Time, from, to, proto string, port uint16) Explanation {
+	e := Explanation{own: g.Layout(v)}
 	if v.Roster.Len() == 0 {
 		e.add("membership", false, "this device holds no log yet: the admins have not added it, or it is in touch with no other device")
 		return e
@@ -60,8 +63,9 @@ func Explain(v *view.View, now clock.Time, from, to, proto string, port uint16) 
 	return e
 }
 
-// locate finds an end as the device at the other end would.
-func locate(v *view.View, name, other string) (End, bool) {
+// locate finds an end as the device at the other end would. If it lies in the
+// subnet of a removed gateway, it is not found, and the end is that gateway's.
+func (e *Explanation) locate(v *view.View, name, other string) (End, bool) {
 	address, err := netip.ParseAddr(name)
 	if err != nil {
 		m, ok := Identify(v.Roster, name)
@@ -70,16 +74,19 @@ func locate(v *view.View, name, other string) (End, bool) {
 		}
 		return Own(m), true
 	}
-	viewpoint := v.Self
+	layout := e.own
 	if other != "" {
-		if e, ok := locate(v, other, ""); ok {
-			viewpoint = e.Member.Key
+		if viewpoint, ok := e.locate(v, other, ""); ok && viewpoint.Member.Key != v.Self {
+			layout = e.own.Memory.Layout(v.Roster, viewpoint.Member.Key)
 		}
 	}
-	if e, _, ok := NewLayout(v.Roster, viewpoint).Locate(address); ok {
-		return e, true
+	if end, _, ok := layout.Locate(address); ok {
+		return end, true
 	}
-	for _, router := range v.Roster.Routers() {
+	if end, closed := layout.Vacancy(address); closed {
+		return end, false
+	}
+	for _, router := range v.Roster.Routers() { // for the rules to refuse by name
 		if slices.ContainsFunc(router.Routes, single(address).Overlaps) {
 			return End{router, single(address)}, true
 		}
@@ -96,7 +103,10 @@ func (e End) String() string {
 
 func (e *Explanation) member(v *view.View, name, other string) (End, bool) {
 	const topic = "membership"
-	end, ok := locate(v, name, other)
+	end, ok := e.locate(v, name, other)
+	if !ok && end.Member != nil {
+		return end, e.add(topic, false, "%s is closed, because its gateway, %s, was removed", end.Hosts, end.Member.Name)
+	}
 	if !ok {
 		if found := Candidates(v.Roster, name); len(found) > 0 && found[0].Member == nil {
 			return end, e.add(topic, false, "%s was removed", name)
@@ -139,6 +149,8 @@ func (e *Explanation) rule(r *roster.Roster, from, to End, proto string, port ui
 	switch {
 	case !ok && !from.Member.Shares(to.Member):
 		return e.add(topic, false, "they share no network, and no rule of %s lets %s in from %s", strings.Join(to.Member.Networks, " or "), what, from)
+	case !ok && from.Routed():
+		return e.add(topic, false, "no rule of %s allows %s from %s to %s, and without one a routed machine only answers", strings.Join(to.Member.Networks, " or "), what, from, to)
 	case !ok:
 		return e.add(topic, false, "no rule of %s allows %s from %s to %s", strings.Join(to.Member.Networks, " or "), what, from, to)
 	case grant.Rule == 0:

@@ -293,7 +293,7 @@ func TestExplainAgreesWithTheGate(t *testing.T) {
 				for _, pair := range [][2]string{{self, other}, {other, self}} {
 					pass := s.gate.Begin(&s.view, s.now)
 					verdict := pass.Check(s.tcp(pair[0], 5000, pair[1], 104, flagSYN), func(*roster.Member, netip.Prefix) bool { return true })
-					why := Explain(&s.view, s.now, pair[0], pair[1], "", 104)
+					why := NewGate().Explain(&s.view, s.now, pair[0], pair[1], "", 104)
 					if outcomes[why.Allowed]++; why.Allowed != (verdict.Refusal == "") {
 						t.Errorf("on %s, %v: the gate says %q, but why says %+v", self, pair, verdict.Refusal, why)
 					}
@@ -318,7 +318,7 @@ func TestExplainNamesTheCause(t *testing.T) {
 		{s.key("phone").Short(), s.key("archive").String(), "no rule of north allows tcp/104 from phone to archive"},
 		{"laptop", "nobody", "neither a member nor"},
 	} {
-		why := Explain(&s.view, s.now, c[0], c[1], "", 104)
+		why := NewGate().Explain(&s.view, s.now, c[0], c[1], "", 104)
 		if !slices.ContainsFunc(why.Steps, func(step Step) bool { return strings.Contains(step.Text, c[2]) }) {
 			t.Errorf("%v: %+v", c, why)
 		}
@@ -375,7 +375,7 @@ func BenchmarkAt9800Members(b *testing.B) {
 		"packet alone":    func() { _ = s.check("laptop", packet) },
 		"new flow":        func() { _ = s.check("laptop", opening) },
 		"new roster":      func() { NewLayout(s.view.Roster, s.view.Self) },
-		"why":             func() { Explain(&s.view, s.now, "laptop", "192.168.7.9", "", 104) },
+		"why":             func() { NewGate().Explain(&s.view, s.now, "laptop", "192.168.7.9", "", 104) },
 	} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {

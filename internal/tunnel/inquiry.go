@@ -11,7 +11,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"qmesh/internal/lists"
-	"qmesh/internal/path"
+	"qmesh/internal/packet"
 	"qmesh/internal/policy"
 	"qmesh/internal/wire"
 )
@@ -43,6 +43,9 @@ type Finding struct {
 	Suspected []string `cbor:"6,keyasint,omitempty"`
 	Userspace bool     `cbor:"5,keyasint,omitempty"`
 }
+
+// Gate returns what judges this device's packets.
+func (t *Tunnel) Gate() *policy.Gate { return t.policy }
 
 // Inspect gives this device's finding.
 func (t *Tunnel) Inspect(f Flow) Finding {
@@ -86,7 +89,7 @@ func (t *Tunnel) Inquire(ctx context.Context, peer wire.Key, f Flow) (Finding, e
 	t.inquiries.waiting.Store(key, answer)
 	defer t.inquiries.waiting.Delete(key)
 	for {
-		t.cfg.Mux.Send(peer, path.Tunnel, wire.Encode(note{Version: noteVersion, Kind: inquiry, Nonce: key.nonce, Flow: f}))
+		t.cfg.Mux.Send(peer, packet.Handshakes, wire.Encode(note{Version: noteVersion, Kind: inquiry, Nonce: key.nonce, Flow: f}))
 		select {
 		case found := <-answer:
 			return found, nil
@@ -125,7 +128,7 @@ func (t *Tunnel) answerInquiry(from wire.Key, n note) {
 	}
 	found.Obstacles = shorten(found.Obstacles, maxObstacles)
 	found.Suspected = shorten(found.Suspected, maxObstacles-len(found.Obstacles))
-	t.cfg.Mux.Send(from, path.Tunnel, wire.Encode(note{Version: noteVersion, Kind: finding, Nonce: n.Nonce, Finding: found}))
+	t.cfg.Mux.Send(from, packet.Handshakes, wire.Encode(note{Version: noteVersion, Kind: finding, Nonce: n.Nonce, Finding: found}))
 }
 
 func shorten(texts []string, most int) (short []string) {
