@@ -8,6 +8,8 @@ the day, often from a busy machine, and serve to compare options. [Performance](
 | **The log** | |
 | [ledger](ledger.md) | What does an entry commit to, and which entries need a seal of their own? |
 | [planner](planner.md) | How does one command from each admin become the right votes, even in a race? |
+| [concurrent-changes](concurrent-changes.md) | How do changes that wait together all keep their effect, in either order? |
+| [what-the-tool-claims](what-the-tool-claims.md) | When may a command say "cut off", and which device does a name mean? |
 | [reseating](reseating.md) | Why could the admins often not replace dead vouchers, and what lets them? |
 | [loading-the-membership](loading-the-membership.md) | What do 9,800 members cost each start and each command? |
 | [long-commands](long-commands.md) | What does a long queue or a long log cost a command? |

@@ -24,9 +24,10 @@ const shownProblems = 20
 
 func (a *app) addCommand() *cobra.Command {
 	var defaults inventory.Row
-	var csv string
-	cmd := a.signing(&cobra.Command{
-		Use:   "add {REQUEST... | --csv FILE} --network NET",
+	var csv, replace string
+	var cmd *cobra.Command
+	cmd = a.signing(&cobra.Command{
+		Use:   "add {REQUEST... | --csv FILE} {--network NET | --replace DEVICE}",
 		Short: "Propose adding devices",
 		Long: `Propose and sign the addition of devices, as one change, and print its id. A
 REQUEST is the line that "qmesh join" printed, or a file of such lines. Networks
@@ -34,14 +35,18 @@ that are new are created.
 
 An inventory is a CSV file with a "request" column, and optionally name,
 network, tags, routes and voucher. Part several values in a cell with ";". The
-flags fill in empty cells. If any row is bad, nothing is proposed.`,
+flags fill in empty cells. If any row is bad, nothing is proposed.
+
+With --replace, one new device takes the place of an old one, as a voucher too
+unless you pass --voucher=false. The other flags add to what it takes over.`,
 		Example: `  qmesh add qmesh-request1:hVgg... --network clinic-a --key admin1.key
+  qmesh add new-laptop.request --replace clinic-a-laptop --key admin1.key
   qmesh add --csv inventory.csv --key admin1.key`,
 		Args: func(_ *cobra.Command, args []string) error {
 			switch {
 			case (csv == "") == (len(args) == 0):
 				return errors.New("give either requests or --csv")
-			case csv == "" && len(defaults.Networks) == 0:
+			case csv == "" && replace == "" && len(defaults.Networks) == 0:
 				return errors.New("--network is missing")
 			}
 			return nil
@@ -55,13 +60,24 @@ flags fill in empty cells. If any row is bad, nothing is proposed.`,
 		if err != nil {
 			return err
 		}
+		if replace != "" {
+			place, err := s.replacing(&c, replace)
+			if err != nil {
+				return err
+			}
+			if place.Voucher && !cmd.Flags().Changed("voucher") {
+				c.AddVouchers = []wire.Key{c.Add[0].Key}
+			}
+		}
 		return s.propose(ctx, signer.Proposal{Change: c})
 	})
+	cmd.Flags().StringVar(&replace, "replace", "", replaceHelp)
 	cmd.Flags().StringSliceVar(&defaults.Networks, "network", nil, "the devices' `NET`work, home network first; repeatable")
 	cmd.Flags().StringSliceVar(&defaults.Tags, "tag", nil, "a `TAG` for access rules; repeatable")
 	cmd.Flags().StringVar(&defaults.Name, "name", "", "a `NAME` in place of the one in the request")
 	cmd.Flags().BoolVar(&defaults.Voucher, "voucher", false, "also make them vouchers")
 	cmd.Flags().StringVar(&csv, "csv", "", "read the devices from an inventory `FILE`")
+	cmd.MarkFlagsMutuallyExclusive("csv", "replace")
 	return cmd
 }
 

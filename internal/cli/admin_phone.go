@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"qmesh/internal/api"
+	"qmesh/internal/policy"
 	"qmesh/internal/roster"
 	"qmesh/internal/signer"
 	"qmesh/internal/store"
@@ -26,7 +27,7 @@ one gateway, and relies on that gateway to verify the log.`, a.phoneAddCommand()
 }
 
 func (a *app) phoneAddCommand() *cobra.Command {
-	var via, file string
+	var via, file, replace string
 	var m roster.Member
 	cmd := a.signing(&cobra.Command{
 		Use:   "add NAME --via GATEWAY",
@@ -52,10 +53,16 @@ Once the change is accepted, "qmesh phone show" draws its QR code.`,
 			return err
 		}
 		m.Name, m.Via, m.Tunnel = args[0], gateway.Key, wire.TunnelKey(key.PublicKey().Bytes())
-		if m.Key = roster.PhoneKey(m.Tunnel); len(m.Networks) == 0 {
+		if m.Key = roster.PhoneKey(m.Tunnel); len(m.Networks) == 0 && replace == "" {
 			m.Networks = gateway.Networks[:1]
 		}
-		item, err := s.view.Prepare(signer.Proposal{Change: roster.Change{Add: []roster.Member{m}}})
+		c := roster.Change{Add: []roster.Member{m}}
+		if replace != "" {
+			if _, err := s.replacing(&c, replace); err != nil {
+				return err
+			}
+		}
+		item, err := s.view.Prepare(signer.Proposal{Change: c})
 		if err == nil && fresh {
 			err = store.CreateFile(file, []byte(base64.StdEncoding.EncodeToString(key.Bytes())+"\n"))
 			giveToCaller(file, a.Getenv)
@@ -72,6 +79,7 @@ Once the change is accepted, "qmesh phone show" draws its QR code.`,
 	cmd.Flags().StringSliceVar(&m.Networks, "network", nil, "the phone's `NET`work; repeatable (default: the gateway's home network)")
 	cmd.Flags().StringSliceVar(&m.Tags, "tag", nil, "a `TAG` for access rules; repeatable")
 	cmd.Flags().StringVar(&file, "out", "", "the `FILE` for the phone's key, used as it is if it exists (default NAME.phone)")
+	cmd.Flags().StringVar(&replace, "replace", "", replaceHelp)
 	require(cmd, "via")
 	return cmd
 }
@@ -95,21 +103,23 @@ func (a *app) phoneShowCommand() *cobra.Command {
 	var text bool
 	var code qrOptions
 	cmd := &cobra.Command{
-		Use:   "show FILE",
+		Use:   "show {FILE | DEVICE}",
 		Short: "Draw the QR code of an enrolled phone",
 		Long: `Draw the configuration of an enrolled phone as a QR code for the WireGuard app.
-The code holds the phone's private key, as FILE does. Delete FILE after the scan,
-unless you want to draw the code again when a route or address range is added.`,
+The code holds the phone's private key, as FILE does. Delete FILE after the scan.
+
+Given a phone's name instead, print the settings to change in the app after the
+phone has moved to another gateway, or a route or an address range is added.`,
 		Example: "  qmesh phone show clinic-a-phone-3.phone\n  qmesh phone show clinic-a-phone-3.phone --text > wg0.conf",
 		Args:    operands("FILE"),
 		RunE: a.onDevice(func(ctx context.Context, svc api.Service, args []string) error {
-			key, err := a.readPhoneKey(args[0])
+			config, whole, err := a.phoneConfig(ctx, svc, args[0], endpoint)
 			if err != nil {
 				return err
 			}
-			config, err := phoneConfig(ctx, svc, key, endpoint)
-			if err != nil {
-				return err
+			if !whole {
+				a.notef("Without the phone's key there is no QR code. Edit the tunnel in the app, and give its peer these settings.")
+				return a.emit(config, qrOptions{})
 			}
 			code.draw = !text
 			return a.emit(config, code)
@@ -121,21 +131,39 @@ unless you want to draw the code again when a route or address range is added.`,
 	return cmd
 }
 
-func phoneConfig(ctx context.Context, svc api.Service, key *ecdh.PrivateKey, endpoint string) (string, error) {
+// phoneConfig returns the whole configuration of the phone whose key is in a file, or else that of a named phone's peer.
+func (a *app) phoneConfig(ctx context.Context, svc api.Service, arg, endpoint string) (config string, whole bool, err error) {
 	l, err := loadLedger(ctx, svc)
 	if err != nil {
-		return "", err
+		return "", false, err
 	}
-	m, ok := l.Roster().ByTunnel(wire.TunnelKey(key.PublicKey().Bytes()))
-	if !ok || l.Barred(m.Key) {
-		return "", withNext(errors.New("this phone is not a member: it still waits for approval, or was removed"), "see 'qmesh pending'")
+	r := l.Roster()
+	var m *roster.Member
+	key, err := a.readPhoneKey(arg)
+	if device := strings.TrimSuffix(arg, ".phone"); errors.Is(err, fs.ErrNotExist) && policy.Candidates(r, device) != nil {
+		m, err = a.findDevice(r, device)
+	} else if err == nil {
+		m, _ = r.ByTunnel(wire.TunnelKey(key.PublicKey().Bytes()))
+	}
+	switch {
+	case err != nil:
+		return "", false, err
+	case m == nil || l.Barred(m.Key):
+		return "", false, withNext(errors.New("this phone is not a member: it still waits for approval, or was removed"), "see 'qmesh pending'")
+	case !m.Phone():
+		return "", false, fmt.Errorf("%s runs qmesh, and needs no settings", m.Name)
 	}
 	if endpoint == "" {
 		endpoints, err := svc.Endpoints(ctx, m.Via.String())
 		if len(endpoints) == 0 {
-			return "", withNext(errors.Join(errors.New("the gateway's address is not known here"), err), "pass --endpoint HOST:PORT")
+			return "", false, withNext(errors.Join(errors.New("the gateway's address is not known here"), err), "pass --endpoint HOST:PORT")
 		}
 		endpoint = endpoints[0]
 	}
-	return phone.Config(l.Roster(), key, endpoint)
+	if key == nil {
+		config, err = phone.Peer(r, m, endpoint)
+	} else {
+		config, err = phone.Config(r, key, endpoint)
+	}
+	return config, key != nil, err
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,6 +17,7 @@ import (
 
 func (a *app) removeCommand() *cobra.Command {
 	var stolen bool
+	var reason string
 	cmd := a.signing(&cobra.Command{
 		Use:   "remove DEVICE...",
 		Short: "Propose cutting devices off for good",
@@ -26,12 +28,12 @@ never returns. A DEVICE is a name, an address or a key. A name that more than on
 device has had is refused, with their keys to choose from.
 
 To retire a voucher, run "qmesh voucher remove" first.`,
-		Example:           "  qmesh remove clinic-a-phone-3 --key admin1.key",
+		Example:           "  qmesh remove clinic-a-phone-3 --reason 'left on a bus' --key admin1.key",
 		Args:              operands("DEVICE..."),
 		ValidArgsFunction: a.completeDevices,
 	}, func(ctx context.Context, s *sitting, args []string) error {
 		keys, err := parseSet(args, s.findAny)
-		if err != nil {
+		if err = cmp.Or(roster.CheckReason(reason), err); err != nil {
 			return err
 		}
 		left := slices.DeleteFunc(slices.Clone(keys), func(key wire.Key) bool {
@@ -41,15 +43,24 @@ To retire a voucher, run "qmesh voucher remove" first.`,
 		if len(left) == 0 {
 			return s.removedAlready(ctx, args, keys)
 		}
-		item, err := s.view.Prepare(signer.Proposal{Change: roster.Change{Remove: left}, Stolen: stolen})
+		c := roster.Change{Remove: left, Reason: reason}
+		if reason != "" && s.ledger.Roster().Format() < 2 { // which must not hold up a removal
+			s.notef("WARNING: the reason is not logged, because that needs format 2 of the log.")
+			c.Reason = ""
+		}
+		item, err := s.view.Prepare(signer.Proposal{Change: c, Stolen: stolen})
 		if errors.Is(err, roster.ErrLockout) {
 			return withNext(err, "retire it first with 'qmesh voucher remove', or if it is stolen pass --stolen and then run 'qmesh reseat'")
 		} else if err != nil {
 			return err
 		}
+		if c.Reason != "" && !item.Explain(c.Reason) {
+			s.notef("Another admin has proposed this removal. The log keeps the proposer's reason, so yours is not logged.")
+		}
 		return s.publish(ctx, item)
 	})
 	cmd.Flags().BoolVar(&stolen, "stolen", false, "remove a voucher even if that stops the log and the leases until a reseat")
+	cmd.Flags().StringVar(&reason, "reason", "", "say why, in `TEXT` that is signed and logged")
 	return cmd
 }
 

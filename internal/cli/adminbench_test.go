@@ -80,9 +80,9 @@ func BenchmarkAdminCommands(b *testing.B) {
 	measure("remove", func() string { return fmt.Sprintf("remove clinic-%d-device-%d", 1+n%140, 1+n/140) + sign })
 	measure("add", func() string { return "add --network clinic-1 " + request(fmt.Sprint("laptop", n)) + sign })
 	measure("edit", func() string {
-		return fmt.Sprint("edit clinic-1-gateway --tag t", n%60, " --untag t", (n+59)%60) + sign
+		return fmt.Sprint("edit clinic-1-gateway --tag t", n, " --untag t", n-1) + sign
 	})
-	measure("rules set", func() string { return fmt.Sprint("rules set clinic-1 ", rules(b, work, n)) + sign })
+	measure("rules set", func() string { return fmt.Sprintf("rules set clinic-%d %s", 1+n%140, rules(b, work, n)) + sign })
 	measure("phone add", func() string { return fmt.Sprint("phone add --via clinic-1-gateway phone", n) + sign })
 	measure("pending", func() string { return "pending" })
 	measure("order", func() string { return "order clinic-2-device-1" })

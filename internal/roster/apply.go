@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"qmesh/internal/secret"
+	"qmesh/internal/wire"
 )
 
 // Apply returns the roster after one entry's changes. It never fails: each
@@ -57,8 +58,12 @@ func (d *draft) apply(c *Change, parent *Authority) {
 	for i, key := range c.Remove {
 		d.note("device "+key.Short(), Change{Remove: c.Remove[i : i+1]}, d.remove(key))
 	}
+	add := d.add
+	if c.Replaces != (wire.Key{}) {
+		add = func(m Member) error { return d.replace(c.Replaces, m) }
+	}
 	for i, m := range c.Add {
-		d.note(fmt.Sprintf("device %.70q", m.Name), Change{Add: c.Add[i : i+1]}, d.add(m))
+		d.note(fmt.Sprintf("device %.70q", m.Name), Change{Add: c.Add[i : i+1], Replaces: c.Replaces}, add(m))
 	}
 	edit := d.edit
 	if c.Seen > 0 {

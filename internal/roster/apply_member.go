@@ -91,6 +91,9 @@ func (d *draft) remove(key wire.Key) error {
 	gone := Removed{Key: key}
 	if m, ok := d.Member(key); ok {
 		gone.Name = m.Name
+		if place, _ := d.Place(key); d.Format() >= 2 {
+			d.keepPlace(place)
+		}
 		d.put(m)
 		if d.Format() >= 2 && !m.Phone() {
 			d.bar(Removed{Key: PhoneKey(m.Tunnel), Name: tunnelPrefix + m.Name})

@@ -1,9 +1,11 @@
 package roster
 
 import (
+	"fmt"
 	"net/netip"
 	"reflect"
 	"time"
+	"unicode/utf8"
 
 	"qmesh/internal/secret"
 	"qmesh/internal/wire"
@@ -49,9 +51,9 @@ type Change struct {
 	Seen uint64 `cbor:"20,keyasint,omitempty"`
 	// Reason is the proposer's own words, for the other admins and the history.
 	Reason string `cbor:"21,keyasint,omitempty"`
-
-	// Desks says where those of AddAdmins whose keys are in a browser get their page.
-	Desks []Desk `cbor:"60,keyasint,omitempty"`
+	// Replaces is a removed device, perhaps by this change. The one device in Add
+	// takes over its networks, tags, rules, routes and phones.
+	Replaces wire.Key `cbor:"22,keyasint,omitzero"`
 	// Made is when the change was proposed, in Unix milliseconds by the proposer's clock.
 	Made int64 `cbor:"30,keyasint,omitempty"`
 	// Cancels is the id of a change earlier in the same entry, which then has no
@@ -59,6 +61,9 @@ type Change struct {
 	Cancels wire.Hash `cbor:"31,keyasint,omitzero"`
 	// Seat makes admins of those whom an earlier entry left in Authority.Incoming.
 	Seat bool `cbor:"40,keyasint,omitempty"`
+
+	// Desks says where those of AddAdmins whose keys are in a browser get their page.
+	Desks []Desk `cbor:"60,keyasint,omitempty"`
 }
 
 // OnlyRemoves reports whether the change removes devices and, apart from
@@ -106,3 +111,20 @@ type MemberEdit struct {
 	// Via moves a phone to another gateway.
 	Via wire.Key `cbor:"8,keyasint,omitzero"`
 }
+
+// MaxReason is the most bytes that the tool signs as a reason, and that it shows of one.
+const MaxReason = 500
+
+// CheckReason accepts a reason that everyone will see whole.
+func CheckReason(reason string) error {
+	switch {
+	case len(reason) > MaxReason:
+		return fmt.Errorf("%w: a reason has at most %d bytes", ErrLimit, MaxReason)
+	case !utf8.ValidString(reason):
+		return fmt.Errorf("%w: the reason is not UTF-8", ErrInvalid)
+	}
+	return nil
+}
+
+// ShownReason returns the reason, cut short if its proposer did not check it. It still needs escaping.
+func (c *Change) ShownReason() string { return fmt.Sprintf("%.*s", MaxReason, c.Reason) }

@@ -118,6 +118,7 @@ func (r *Roster) claims(c *Change) map[string]bool {
 		claim(true, "device", key)
 		only(r.Authority().IsVoucher(key), true, "vouchers")
 	}
+	only(c.Replaces != wire.Key{}, true, "device", c.Replaces)
 	for _, m := range c.Add {
 		claim(true, "device", m.Key)
 		claim(true, "name", m.Name)

@@ -30,7 +30,7 @@ const (
 )
 
 var (
-	errOverruled = fmt.Errorf("%w: a change that waited at the same time is stricter; once that is accepted or rejected, propose this afresh", ErrOverruled)
+	errOverruled = fmt.Errorf("%w: a change that waited at the same time is stricter; wait until that is accepted, or reject it, and propose this afresh", ErrOverruled)
 	errOverrules = fmt.Errorf("%w: it cancels what a change that waited at the same time allowed", ErrOverrules)
 )
 
@@ -58,7 +58,8 @@ func (r *Roster) Stamp() uint64 {
 // Merges reports whether a stamp makes any difference to the change.
 func (c *Change) Merges() bool {
 	editsRules := slices.ContainsFunc(c.Networks, func(e NetworkEdit) bool { return e.EditsRules() })
-	return editsRules || len(c.Edit)+len(c.AddVouchers)+len(c.AddAdmins) > 0 || precedentOf(c).items() > 0
+	addsPhone := slices.ContainsFunc(c.Add, func(m Member) bool { return m.Phone() }) // whose gateway may be replaced
+	return editsRules || addsPhone || len(c.Edit)+len(c.AddVouchers)+len(c.AddAdmins) > 0 || precedentOf(c).items() > 0
 }
 
 // UndoNonce is the nonce of the change that undoes the one with an id.
@@ -80,10 +81,12 @@ type merge struct {
 // merge returns what is left of c beside the concurrent changes that landed
 // first, with its edits to rules done, and makes it a precedent for those to come.
 func (d *draft) merge(c *Change) *Change {
-	m, rest, precedent := merge{draft: d, seen: c.Seen}, *c, precedentOf(c)
+	m, written := merge{draft: d, seen: c.Seen}, c
 	if c.Seen > 0 {
 		m.findRivals(c)
+		c = d.forward(c)
 	}
+	rest, precedent := *c, precedentOf(c)
 	for i, edit := range c.Networks {
 		if edit.EditsRules() {
 			precedent.Networks = append(precedent.Networks, m.editRules(&c.Networks[i]))
@@ -98,7 +101,7 @@ func (d *draft) merge(c *Change) *Change {
 	}
 	m.authority(&rest)
 	if precedent.items() > 0 {
-		precedent.Nonce = UndoNonce(c.ID())
+		precedent.Nonce = UndoNonce(written.ID())
 		d.remember(precedent)
 	}
 	return &rest
@@ -203,7 +206,7 @@ func (m *merge) member(e *MemberEdit) {
 	e.AddRoutes, lost.AddRoutes = granted(m, e.AddRoutes, func(p *Change, route netip.Prefix) bool {
 		return slices.ContainsFunc(p.Edit, func(o MemberEdit) bool { return o.Key == e.Key && slices.Contains(o.DropRoutes, route) })
 	})
-	e.Via, lost.Via = strictest(m, e.Via, wire.Key.Compare, func(p *Change) wire.Key {
+	e.Via, lost.Via = strictest(m, e.Via, m.compareGateways, func(p *Change) wire.Key {
 		if i := slices.IndexFunc(p.Edit, func(o MemberEdit) bool { return o.Key == e.Key }); i >= 0 {
 			return p.Edit[i].Via
 		}
@@ -259,6 +262,7 @@ func strictest[T comparable](m *merge, own T, order func(T, T) int, of func(*Cha
 func (d *draft) editMember(edit MemberEdit) error {
 	old, ok := d.Member(edit.Key)
 	if !ok {
+		d.editPlace(edit)
 		return d.edit(edit)
 	}
 	err := d.edit(somewhere(old, edit))

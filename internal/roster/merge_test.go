@@ -92,8 +92,9 @@ func TestConcurrentRules(t *testing.T) {
 // A proposer makes any kind of change, from few enough subjects that changes often meet.
 type proposer struct {
 	*rand.Rand
-	pool  []roster.Rule
-	added int
+	pool     []roster.Rule
+	added    int
+	replaced map[string]bool
 }
 
 func oneOf[T any](p *proposer, items ...T) T { return items[p.IntN(len(items))] }
@@ -124,7 +125,7 @@ func (p *proposer) change(r *roster.Roster) roster.Change {
 	c := roster.Change{Seen: r.Stamp()}
 	phone := roster.PhoneKey(wire.TunnelKey{1})
 	e := roster.MemberEdit{Key: oneOf(p, key("laptop"), key("gw0"), phone)}
-	switch kind := p.IntN(20); kind {
+	switch kind := p.IntN(21); kind {
 	case 0, 1, 2, 3, 4:
 		c.Networks = []roster.NetworkEdit{p.rules(r)}
 	case 5, 6:
@@ -156,6 +157,13 @@ func (p *proposer) change(r *roster.Roster) roster.Change {
 		c.M = new(p.IntN(5))
 	case 18:
 		c.Lease = time.Duration(1+p.IntN(3)) * time.Hour
+	case 19:
+		old := oneOf(p, "laptop", "gw0", "archive")
+		if _, member := r.Member(key(old)); !member || p.replaced[old] { // of two replacements, the first lands
+			return p.change(r)
+		}
+		p.replaced[old] = true
+		c.Remove, c.Replaces, c.Add = []wire.Key{key(old)}, key(old), []roster.Member{member(old + "-2")}
 	default:
 		c.Suffix = oneOf(p, "one.test", "two.test")
 	}
@@ -183,7 +191,7 @@ func eachRace(t *testing.T, check func(r *roster.Roster, waiting []roster.Change
 	start := coop(t)
 	pool := parseRules(t, start, someRules...)
 	for seed := range *races {
-		p := &proposer{Rand: rand.New(rand.NewPCG(seed, 0)), pool: pool}
+		p := &proposer{Rand: rand.New(rand.NewPCG(seed, 0)), pool: pool, replaced: map[string]bool{}}
 		r := start
 		var waiting []roster.Change
 		for range p.IntN(4) {
@@ -227,12 +235,17 @@ func TestConcurrentChangesGiveTheSameAccessInEveryOrder(t *testing.T) {
 // facts lists each piece of access that a roster gives, without reference to how changes merge.
 func facts(r *roster.Roster) map[string]bool {
 	all := map[string]bool{}
+	archive := key("archive")
 	for m := range r.Members() {
+		name := strings.TrimSuffix(m.Name, "-2") // a replacement is held to what was said of the old device
+		if name == "archive" {
+			archive = m.Key
+		}
 		for _, what := range slices.Concat([]string{"member"}, m.Networks, strings.Fields(strings.Trim(fmt.Sprint(m.Routes), "[]"))) {
-			all[m.Name+" in "+what] = what != roster.Nowhere
+			all[name+" in "+what] = what != roster.Nowhere
 		}
 		for _, tag := range m.Tags {
-			all[m.Name+" tagged "+tag] = true
+			all[name+" tagged "+tag] = true
 		}
 	}
 	for _, v := range r.Authority().Vouchers {
@@ -244,13 +257,16 @@ func facts(r *roster.Roster) map[string]bool {
 	for _, name := range []string{"a", "b"} {
 		// The two ends are the same in every roster, so that only the rules decide.
 		from := roster.Member{Networks: []string{name}, Addr: netip.MustParseAddr("100.96.9.1")}
-		to := roster.Member{Key: key("archive"), Networks: []string{name}, Addr: netip.MustParseAddr("100.96.9.2")}
+		to := roster.Member{Key: archive, Networks: []string{name}, Addr: netip.MustParseAddr("100.96.9.2")}
 		for _, s := range []policy.Service{{Proto: policy.ICMP}, {Proto: policy.TCP, Port: 22}, {Proto: policy.TCP, Port: 104}, {Proto: policy.TCP, Port: 80}} {
 			_, all[fmt.Sprint("flow ", name, " ", s)] = policy.Allows(r, policy.Own(&from), policy.Own(&to), s)
 		}
 	}
 	return all
 }
+
+// succeeds reports whether one change replaces the device that another removes, which is no undoing.
+func succeeds(c, removal roster.Change) bool { return slices.Contains(removal.Remove, c.Replaces) }
 
 // judge compares the result of two changes with what each does alone. It returns
 // something that one took away and is granted, and something that one granted and is lost.
@@ -261,7 +277,7 @@ func judge(r, result *roster.Roster, pair []roster.Change) (undone, lost string)
 		// A first rule closes an open network without taking its traffic from another first rule.
 		first := len(c.Networks) > 0 && !c.Networks[0].Only && shown(r, c.Networks[0].Name) == "open"
 		for fact, had := range before {
-			if had && !alone[fact] && both[fact] && !first {
+			if had && !alone[fact] && both[fact] && !first && !succeeds(pair[1-i], c) {
 				undone = fact
 			}
 		}
@@ -363,6 +379,28 @@ func TestARemovedWireGuardKeyNeverReturns(t *testing.T) {
 		if after, problems := r.Apply(roster.Change{Add: []roster.Member{m}}); !errors.Is(errors.Join(problems...), roster.ErrRemoved) || after.Len() != r.Len() {
 			t.Errorf("%s: %v", m.Name, problems)
 		}
+	}
+}
+
+func TestAReplacementInheritsOnlyWhatIsLeft(t *testing.T) {
+	route := []netip.Prefix{netip.MustParsePrefix("10.0.0.0/24")}
+	r := apply(t, coop(t), roster.Change{Edit: []roster.MemberEdit{{Key: key("gw0"), Tag: []string{"x", "y"}, AddRoutes: route}}})
+	r = apply(t, r, setRules(t, r, "a", true, "device:gw0 -> any udp", "any -> device:gw0 tcp"))
+	remove := roster.Change{Remove: []wire.Key{key("gw0")}}
+	untag := roster.Change{Seen: r.Stamp(), Edit: []roster.MemberEdit{{Key: key("gw0"), Untag: []string{"y"}}}}
+	revoke := setRules(t, r, "a", false, "any -> device:gw0 tcp")
+	replace := roster.Change{Replaces: key("gw0"), Add: []roster.Member{member("heir")}}
+	for _, order := range [][]roster.Change{{untag, revoke, remove, replace}, {remove, untag, revoke, replace}, {remove, replace, untag, revoke}} {
+		after := inTurn(r, order...)
+		m, ok := after.Member(key("heir"))
+		if !ok || fmt.Sprint(m.Networks, m.Tags, m.Routes) != "[a b] [x] [10.0.0.0/24]" || len(after.Phones(m.Key)) != 1 || shown(after, "a") != "device:heir tcp" {
+			t.Errorf("%+v, with rules %s", m, shown(after, "a"))
+		}
+		replace.Add = []roster.Member{member("pretender")}
+		if again, problems := after.Apply(replace); again.Len() != after.Len() || !errors.Is(errors.Join(problems...), roster.ErrTaken) {
+			t.Errorf("a second replacement: %v", problems)
+		}
+		replace.Add = []roster.Member{member("heir")}
 	}
 }
 

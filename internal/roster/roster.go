@@ -41,6 +41,7 @@ type settings struct {
 	// Revision counts the changes that have left a precedent, of which Precedents holds the latest.
 	Revision   uint64    `cbor:"10,keyasint,omitempty"`
 	Precedents []*Change `cbor:"11,keyasint,omitempty"`
+	Places     []*Place  `cbor:"12,keyasint,omitempty"`
 	Vacancies  []Vacancy `cbor:"20,keyasint,omitempty"`
 	Desks      []Desk    `cbor:"30,keyasint,omitempty"`
 }

@@ -18,12 +18,15 @@ type Line struct {
 	Keys []wire.Key
 }
 
-// Describe is the text of Lines.
+// Describe is the text of Lines, and then the proposer's reason.
 func Describe(r *roster.Roster, c *roster.Change) []string {
 	lines := Lines(r, c)
 	text := make([]string, len(lines))
 	for i := range lines {
 		text[i] = lines[i].Text
+	}
+	if c.Reason != "" {
+		text = append(text, "reason: "+c.ShownReason())
 	}
 	return text
 }
@@ -60,6 +63,15 @@ func DescribeNote(r *roster.Roster, note roster.Note) []Line {
 	return lines
 }
 
+// Explain gives a reason to a removal that no entry holds yet. It reports whether the item then has that reason.
+func (i *Item) Explain(reason string) bool {
+	if c := i.Change(); i.orderOnly && c.Reason == "" {
+		c.Reason = reason
+		i.changes, i.Details = []roster.Change{c}, append(slices.Clip(i.Details), "reason: "+c.ShownReason())
+	}
+	return i.Change().Reason == reason
+}
+
 // Hash returns the whole of the item's id.
 func (i Item) Hash() wire.Hash { return i.id }
 
@@ -83,7 +95,7 @@ func describe(r *roster.Roster, admins *roster.Authority, c *roster.Change) []Li
 		d.say("remove %s for good", d.device(key))
 	}
 	for _, m := range c.Add {
-		d.add(m)
+		d.add(m, c.Replaces)
 	}
 	for _, edit := range c.Edit {
 		d.edit(edit)
@@ -202,8 +214,14 @@ func (d *describer) network(edit roster.NetworkEdit) {
 	}
 }
 
-func (d *describer) add(m roster.Member) {
-	line := fmt.Sprintf("add %s (key %s) to %s", m.Name, d.key(m.Key), list(m.Networks))
+func (d *describer) add(m roster.Member, replaces wire.Key) {
+	line := fmt.Sprintf("add %s (key %s)", m.Name, d.key(m.Key))
+	if len(m.Networks) > 0 {
+		line += " to " + list(m.Networks)
+	}
+	if replaces != (wire.Key{}) {
+		line += fmt.Sprintf(" in place of %s, with its networks, tags, rules, routes and phones", d.device(replaces))
+	}
 	if m.Phone() {
 		line += ", as a WireGuard phone behind " + d.device(m.Via)
 	}

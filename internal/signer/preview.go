@@ -22,6 +22,9 @@ func Preview(r *roster.Roster, c roster.Change) (lines []string, after *roster.R
 		p.network(edit.Name)
 	}
 	previewEach(&p, c.Remove, p.removal)
+	if c.Replaces != (wire.Key{}) {
+		previewEach(&p, c.Add, p.replacement)
+	}
 	previewEach(&p, c.Add, func(m roster.Member) { p.member(m.Key) })
 	previewEach(&p, c.Edit, func(e roster.MemberEdit) { p.member(e.Key) })
 	for _, problem := range problems[:min(len(problems), previewed)] {
@@ -114,19 +117,40 @@ func (p *previewer) removal(key wire.Key) {
 		return
 	}
 	p.say("%s is %s in %s", m.Name, m.Addr, some(slices.Clone(m.Networks)))
-	var phones []string
-	for _, phone := range p.after.Phones(key) {
-		phones = append(phones, phone.Name)
+	if phones := p.phones(key); phones != "" {
+		p.say("WARNING: the phones behind %s lose all access until they are moved: %s", m.Name, phones)
 	}
-	if phones != nil {
-		p.say("WARNING: the phones behind %s lose all access until they are moved: %s", m.Name, some(phones))
-	}
-	if len(m.Routes) > 0 {
+	if place, _ := p.after.Place(key); len(m.Routes) > 0 && place.Successor == (wire.Key{}) {
 		p.say("WARNING: the routes through %s end: %s", m.Name, list(m.Routes))
 	}
 	if p.before.Authority().IsVoucher(key) {
 		p.say("WARNING: %s is one of the %d vouchers", m.Name, len(p.before.Authority().Vouchers))
 	}
+}
+
+func (p *previewer) replacement(added roster.Member) {
+	m, ok := p.after.Member(added.Key)
+	if !ok {
+		return
+	}
+	p.say("%s gets a new address, and is in %s", m.Name, some(slices.Clone(m.Networks)))
+	if len(m.Tags) > 0 {
+		p.say("%s is tagged %s", m.Name, list(m.Tags))
+	}
+	if len(m.Routes) > 0 {
+		p.say("%s routes %s", m.Name, list(m.Routes))
+	}
+	if phones := p.phones(m.Key); phones != "" {
+		p.say("these phones move behind %s, and each needs the settings from 'qmesh phone show': %s", m.Name, phones)
+	}
+}
+
+func (p *previewer) phones(gateway wire.Key) string {
+	var names []string
+	for _, phone := range p.after.Phones(gateway) {
+		names = append(names, phone.Name)
+	}
+	return some(names)
 }
 
 // member says which open networks and which rules a device starts or ceases to have a part in.

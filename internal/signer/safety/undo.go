@@ -56,7 +56,9 @@ func Undo(r *roster.Roster, c *roster.Change) roster.Change {
 }
 
 // Reversible reports whether Undo cancels all that matters of c.
-func Reversible(c *roster.Change) bool { return len(c.Remove) == 0 && c.Format == 0 }
+func Reversible(c *roster.Change) bool {
+	return len(c.Remove) == 0 && c.Replaces == wire.Key{} && c.Format == 0
+}
 
 func undoEdit(r *roster.Roster, e roster.MemberEdit) roster.MemberEdit {
 	before, ok := r.Member(e.Key)

@@ -47,6 +47,20 @@ func Config(r *roster.Roster, key *ecdh.PrivateKey, endpoint string) (string, er
 	if !ok || !m.Phone() {
 		return "", fmt.Errorf("%w: no phone in the log has this key", roster.ErrNotMember)
 	}
+	peer, err := Peer(r, m, endpoint)
+	if err != nil {
+		return "", err
+	}
+	return fmt.Sprintf(`[Interface]
+PrivateKey = %s
+Address = %s/32
+MTU = 1280
+
+%s`, base64.StdEncoding.EncodeToString(key.Bytes()), m.Addr, peer), nil
+}
+
+// Peer returns the part of a phone's configuration that can change, which holds no secret.
+func Peer(r *roster.Roster, m *roster.Member, endpoint string) (string, error) {
 	gateway, ok := r.Member(m.Via)
 	if !ok {
 		return "", fmt.Errorf("%w: the gateway of %s", roster.ErrNotMember, m.Name)
@@ -62,16 +76,10 @@ func Config(r *roster.Roster, key *ecdh.PrivateKey, endpoint string) (string, er
 	for _, route := range layout.Routes {
 		allowed = append(allowed, route.Hosts.String())
 	}
-	return fmt.Sprintf(`[Interface]
-PrivateKey = %s
-Address = %s/32
-MTU = 1280
-
-[Peer]
+	return fmt.Sprintf(`[Peer]
 PublicKey = %s
 Endpoint = %s
 AllowedIPs = %s
 PersistentKeepalive = 25
-`, base64.StdEncoding.EncodeToString(key.Bytes()), m.Addr,
-		base64.StdEncoding.EncodeToString(gateway.Tunnel[:]), endpoint, strings.Join(allowed, ", ")), nil
+`, base64.StdEncoding.EncodeToString(gateway.Tunnel[:]), endpoint, strings.Join(allowed, ", ")), nil
 }

@@ -1,0 +1,53 @@
+# Changes that wait together
+
+## The problem
+
+One admin withdrew a rule while another added one. Each change held the network's whole list, so whichever landed second undid
+the other, while `pending` said that approving both "joins them". Tags, networks and routes were differences already, but `--tag x`
+and `--untag x` still came out by order, and order is decided by a race. An edit that failed in one part lost its withdrawals too:
+taking a device out of network a, beside a change that took it out of b, left it in one of them.
+
+The aim was that concurrent changes all keep their effect, give the same access in either order, and never grant what one took away.
+
+## Options
+
+`TestOtherWaysToMerge` holds all four. It makes random pairs of changes of every kind, on few enough subjects that they often meet,
+and compares the result with what each change does alone. These are from `-races 10000 -v`.
+
+| option | a withdrawal undone | a grant lost | differs by order |
+|---|---|---|---|
+| the later wins, as in format 1 | 77 | 77 | 454 |
+| the first wins: a stale list of rules is skipped | 72 | 76 | 454 |
+| rules as differences, applied in order | 55 | 47 | 355 |
+| differences, with stamps | 0 | 97, each announced as a conflict | 0 |
+
+Skipping the stale change was the first idea, as it needs no history. It fails because the stale one is as often the revocation. Differences alone
+look like the fix, and do mend the reported case. They leave a wide new rule beside a narrow withdrawn one, and two withdrawals that empty the list, which
+opens the network to everything.
+
+## What was chosen
+
+A change carries the number of withdrawals that its proposer had seen accepted, and the roster keeps the last 256. A withdrawal is then a filter: it applies
+to what is there when it lands, and to each grant that lands later without having seen it. That is why order makes no difference, and why no rule needs a birth date.
+
+- The stamp is a counter in the roster, not the entry's position. `Apply` knows no position, and a roster that counted entries would change its root with each.
+- A change with no stamp applies as written. So format 1, changes that wait across the switch, and reseats need no second code path.
+- A rule that overlaps what was withdrawn is dropped whole. Trimming it would log a rule that nobody read.
+- Two different tags count as not overlapping. Asking the roster who has both would make the result depend on the order of tag edits.
+- A number cannot just keep "the stricter of the old and the new": with one stale and one fresh change that differs by order. It takes the
+  strictest of the values that nobody has knowingly replaced.
+- `rules clear` beside another edit first left the network closed with only the new rule, which is order-free and stops care. Now the
+  clear keeps what it cleared, and a concurrent edit puts that back.
+- A first rule does not count as taking away what another first rule allows, or two of them would close the network. `rules set` does.
+
+## What it costs
+
+An admin can't take something away and give it back in one queue: the second is refused until the first is accepted. Letting a change name the
+waiting ones that it overrides would allow that, and would make order matter again.
+
+Names, subnets and addresses still go to whoever lands first. Making those order-free would mean renaming a device that is already in use.
+
+## The history
+
+A device holds neither the roster of the time nor, unless it is a voucher, the entries to rebuild it. So what was overruled is written into the
+entry, as the part itself and a reason's name. Text would have made every later change of wording a change of format.
