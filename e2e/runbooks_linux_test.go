@@ -1,6 +1,9 @@
 package e2e
 
 import (
+	"cmp"
+	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -19,6 +22,26 @@ func (d *deployment) gettingStarted(headings ...string) (out string) {
 		out += d.follow(manualBlocks(d.t, "docs/getting-started.md", heading)...)
 	}
 	return out
+}
+
+// The machines of a deployment share a directory, so this checks that none needs a key that another made.
+func TestGettingStartedKeepsEachKeyOnItsMachine(t *testing.T) {
+	page, err := os.ReadFile("../docs/getting-started.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	home, machine := map[string]string{}, ""
+	for _, m := range regexp.MustCompile(`(?m)^# on ([a-z0-9-]+)|keygen (\S+)|--key (\S+)`).FindAllStringSubmatch(string(page), -1) {
+		switch machine = cmp.Or(m[1], machine); {
+		case m[2] != "":
+			home[m[2]] = machine
+		case m[3] != "" && (home[m[3]] != machine || machine == gatewayA):
+			t.Errorf("%s is made on %s, and used on %s", m[3], home[m[3]], machine)
+		}
+	}
+	if len(home) < 3 {
+		t.Errorf("found only the keys %v", home)
+	}
 }
 
 func wantText(t *testing.T, out string, texts ...string) {

@@ -67,8 +67,20 @@ type Service interface {
 	AddPeer(ctx context.Context, addr string) (wire.Key, error)
 	// SignIn returns the host that it opened.
 	SignIn(ctx context.Context, s SignIn) (netip.Addr, error)
+	// Introduce has a device that awaits admission show an admin's encoded replica.Pass, and
+	// waits a while for a neighbour to honour it. Given none, it reports on the last.
+	Introduce(ctx context.Context, pass []byte) (Welcome, error)
 
 	Close() error
+}
+
+// A Welcome says whether a device can serve as an admin's desk.
+type Welcome struct {
+	Log wire.Hash `json:"log"`
+	Key wire.Key  `json:"key"`
+	// Waiting means that the device awaits admission, and Syncs that a member shares the log with it all the same.
+	Waiting bool `json:"waiting"`
+	Syncs   bool `json:"syncs"`
 }
 
 // Collect makes a Service's Export out of its Stream.

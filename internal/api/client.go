@@ -162,6 +162,11 @@ func (c *Client) AddPeer(ctx context.Context, addr string) (wire.Key, error) {
 	return call[wire.Key](ctx, c, "peer", addr)
 }
 
+// Introduce implements Service.
+func (c *Client) Introduce(ctx context.Context, pass []byte) (Welcome, error) {
+	return call[Welcome](ctx, c, "introduce", pass)
+}
+
 // Export implements Service.
 func (c *Client) Export(ctx context.Context, what What) ([]byte, error) { return Collect(ctx, c, what) }
 

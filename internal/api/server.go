@@ -54,6 +54,7 @@ func Handler(s Service) http.Handler {
 		"receipts":  answer(s.Receipts),
 		"answering": answer(s.Answering),
 		"endpoints": answer(s.Endpoints),
+		"introduce": answer(s.Introduce),
 		"peer":      answer(s.AddPeer),
 		"sign-in":   answer(s.SignIn),
 		"export":    func(w http.ResponseWriter, r *http.Request) { serveExport(s, w, r) },

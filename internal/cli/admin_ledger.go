@@ -30,6 +30,11 @@ func peekLedger(ctx context.Context, svc api.Service) (*chain.Ledger, error) {
 
 // load reads the device's ledger, for signing.
 func (s *sitting) load(ctx context.Context) error {
+	if s.ledger == nil {
+		if err := s.introduce(ctx); err != nil {
+			return err
+		}
+	}
 	b, err := snapshot(ctx, s.svc)
 	if err == nil {
 		s.ledger, s.key.Verified, err = signer.Verify(b, s.key.Verified)

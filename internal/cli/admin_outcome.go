@@ -56,7 +56,7 @@ func (s *sitting) conclude(ctx context.Context, d decision, held error, barred [
 	}
 	switch {
 	case !s.connected():
-		s.notef("No daemon is running here. Start it, or carry the signatures to another device with 'qmesh export FILE'.")
+		s.notef("No daemon is running here. Start it and run this again, or carry the signatures to another device with 'qmesh export FILE'.")
 	case !linked && s.ledger.Roster().Len() > 1:
 		s.notef("WARNING: this device reaches no other, so nobody else has these signatures. %s", carryThem)
 	default:

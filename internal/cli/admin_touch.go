@@ -14,7 +14,11 @@ import (
 const linkPatience = 1500 * time.Millisecond
 
 // linked is false if the device has no link, as when it was removed itself and never told.
+// The links of a device that awaits admission count only if they honour its pass.
 func (s *sitting) linked(ctx context.Context) bool {
+	if w, err := s.svc.Introduce(ctx, nil); err == nil && w.Waiting {
+		return w.Syncs
+	}
 	status, err := s.svc.Status(ctx)
 	return err != nil || len(status.Links) > 0
 }
@@ -24,6 +28,9 @@ func (s *sitting) anyLinkAnswers(ctx context.Context) bool {
 	status, err := s.svc.Status(ctx)
 	if err != nil {
 		return false
+	}
+	if !status.Member && !status.Removed { // nobody answers it, whatever they think of its pass
+		return s.linked(ctx)
 	}
 	keys := make([]wire.Key, len(status.Links))
 	for i, link := range status.Links {

@@ -11,8 +11,10 @@ import (
 // A link is what the replica knows of one neighbour.
 type link struct {
 	peer wire.Key
-	// member records that the peer was known when last looked at, and so has had our summary.
-	member bool
+	// member records that the peer could sync when last looked at, and so has had our summary.
+	// admitted records that it was known, and needed no pass from its sponsor for that.
+	member, admitted bool
+	sponsor          wire.Key
 	// News is pushed both ways over a link that either end follows.
 	following, followed bool
 	// deskUntil is when a follower that has brought news goes back to getting batches.
@@ -29,6 +31,8 @@ type neighbours struct {
 	feed wire.Key
 	// fedAt is when the feed last delivered.
 	fedAt time.Duration
+	// pass is what this device shows its neighbours while it awaits admission.
+	pass *Pass
 }
 
 func (n *neighbours) find(peer wire.Key) (int, bool) {
@@ -46,7 +50,7 @@ func (n *neighbours) link(peer wire.Key) *link {
 // members returns the linked peers that are not strangers.
 func (n *neighbours) members() (peers []wire.Key) {
 	for _, l := range n.links {
-		if l.member {
+		if l.admitted {
 			peers = append(peers, l.peer)
 		}
 	}
@@ -59,6 +63,7 @@ func (r *Replica) LinkUp(now clock.Time, peer wire.Key) {
 	r.unlink(peer)
 	i, _ := r.find(peer)
 	r.links = slices.Insert(r.links, i, &link{peer: peer, request: request{queued: now.Boot, patience: turn}})
+	r.showPass(r.links[i])
 	r.reviewLinks()
 	r.finish()
 }
@@ -80,13 +85,16 @@ func (r *Replica) unlink(peer wire.Key) {
 // reviewLinks follows a change of links or of members. A peer that has just
 // become known gets a summary, which is how a waiting device learns of its admission.
 func (r *Replica) reviewLinks() {
-	var gained []*link
+	var gained, admitted []*link
 	for _, l := range r.links {
-		known := r.known(l.peer)
-		if known && !l.member {
+		known, syncs := r.known(l.peer), r.syncs(l.peer)
+		if known && !l.admitted {
+			admitted = append(admitted, l)
+		}
+		if syncs && !l.member || known && !l.admitted {
 			gained = append(gained, l)
 		}
-		l.member = known
+		l.member, l.admitted = syncs, known
 	}
 	follows := r.chooseFeed()
 	for _, l := range r.links {
@@ -95,7 +103,7 @@ func (r *Replica) reviewLinks() {
 			r.summarise(l, true)
 		}
 	}
-	for _, l := range gained {
+	for _, l := range admitted {
 		r.v.linkUp(r.now, l.peer)
 		r.stepAt = r.now.Boot
 	}

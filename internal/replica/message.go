@@ -38,6 +38,8 @@ const (
 	// KindWithdrawals carries a list of chain.Withdrawal. They travel apart, so
 	// that a release which does not know them loses nothing else.
 	KindWithdrawals
+	// KindPass carries the Pass of a device that awaits admission.
+	KindPass
 )
 
 // Frame makes a message.

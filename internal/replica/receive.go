@@ -59,7 +59,7 @@ func (r *Replica) admit(from wire.Key, kind Kind) error {
 	switch {
 	case r.isBarred(from):
 		return wire.ErrBarred
-	case !r.known(from) && (l == nil || kind == KindUrgent || kind == KindPull || kind >= KindVoucher):
+	case !r.known(from) && (l == nil || !kind.fromStranger(r.syncs(from))):
 		return wire.ErrStranger
 	case r.limited(from, kind):
 		if l != nil {
@@ -68,6 +68,18 @@ func (r *Replica) admit(from wire.Key, kind Kind) error {
 		return wire.ErrRateLimited
 	}
 	return nil
+}
+
+// fromStranger reports whether a linked stranger, with or without a pass, may send a message of this kind.
+func (k Kind) fromStranger(pass bool) bool {
+	switch k {
+	case KindDigest, KindSummary, KindPush, KindAnswer, KindPass:
+		return true
+	case KindUrgent, KindPull, KindWithdrawals:
+		return pass
+	default:
+		return false
+	}
 }
 
 func (r *Replica) dispatch(from wire.Key, kind Kind, payload []byte) error {
@@ -86,6 +98,8 @@ func (r *Replica) dispatch(from wire.Key, kind Kind, payload []byte) error {
 		return decodeFor(r.receiveAnswer, from, payload)
 	case KindWithdrawals:
 		return decodeFor(r.receiveWithdrawals, from, payload)
+	case KindPass:
+		return decodeFor(r.receivePass, from, payload)
 	case KindVoucher:
 		r.stepAt = r.now.Boot
 		return r.v.receive(r.now, from, payload)
@@ -136,7 +150,7 @@ func (r *Replica) receivePush(from wire.Key, m push) error {
 
 // offered adds what a peer sent. A stranger may only advance the head.
 func (r *Replica) offered(from wire.Key, b chain.Bundle) (chain.News, error) {
-	if !r.known(from) {
+	if !r.syncs(from) {
 		b = chain.Bundle{Log: b.Log, Checkpoint: b.Checkpoint, Records: b.Records, Seals: b.Seals}
 		sealed := func(rec chain.Record) bool { return rec.Seal != nil || rec.Entry.Header.Position == 0 }
 		if b.Checkpoint == nil && len(b.Seals) == 0 && !slices.ContainsFunc(b.Records, sealed) {
