@@ -78,7 +78,10 @@ func (w *firewall) follow(plan Plan) {
 func (w *firewall) forget() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.last = [len(probes)]time.Time{}
+	counts := readCounters()
+	for i, p := range probes {
+		w.dropped[i], w.last[i] = max(w.dropped[i], counts[p.name+"-before"]-counts[p.name+"-after"]), time.Time{}
+	}
 }
 
 func readCounters() map[string]int64 {
@@ -102,6 +105,7 @@ func (h *host) inspect() (warnings []string) {
 	})
 	for i, p := range probes {
 		entered := before[p.name+"-before"]
+		w.dropped[i] = min(w.dropped[i], entered) // the counters start again if the table does
 		if entered-before[p.name+"-after"] > w.dropped[i] {
 			if passed, ok := after()[p.name+"-after"]; ok && entered-passed > w.dropped[i] {
 				w.dropped[i], w.last[i] = entered-passed, time.Now()

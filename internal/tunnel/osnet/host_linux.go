@@ -68,7 +68,7 @@ func openHost(d *device, changed func()) (*host, error) {
 			h.filter.touched.Store(true)
 			changed()
 		}
-		if slices.ContainsFunc(messages, foreign) {
+		if slices.ContainsFunc(messages, func(m mdl.Message) bool { return foreign(m) && isGeneration(m) }) {
 			h.firewall.forget()
 		}
 	})
