@@ -31,6 +31,12 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "The lease has lapsed, so the device refuses all but its own vouchers."}
 
+      - alert: QmeshNoNews
+        expr: qmesh_unheard_seconds > 30
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "The device is cut off from most other sites, so it may have missed a removal. Check its uplink."}
+
       - alert: QmeshLogFrozen
         expr: qmesh_log_frozen == 1
         labels: {severity: critical}

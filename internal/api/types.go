@@ -61,6 +61,8 @@ type Status struct {
 
 	Listen netip.AddrPort `json:"listen"`
 	Links  []Link         `json:"links"`
+	// Unheard is for how many seconds the device has been cut off from the main part of the mesh, or 0 if it is in touch.
+	Unheard float64 `json:"unheard"`
 	// Sites is what this device knows of each voucher.
 	Sites []Site `json:"sites"`
 	// Warnings say in plain words what needs a person, and the next step.

@@ -14,6 +14,7 @@ import (
 	"qmesh/internal/chain"
 	"qmesh/internal/clock"
 	"qmesh/internal/lease"
+	"qmesh/internal/overlay"
 	"qmesh/internal/replica"
 	"qmesh/internal/roster"
 	"qmesh/internal/signer"
@@ -186,9 +187,14 @@ func (d *Daemon) describeNetwork(s *api.Status, v *view.View) {
 	for _, key := range d.mesh.Peers() {
 		s.Links = append(s.Links, api.Link{Device: v.Roster.Label(key), Key: key, Voucher: v.IsVoucher(key), Path: d.describeRoute(key)})
 	}
+	unheard := d.mesh.Unheard()
+	s.Unheard = unheard.Seconds()
 	if len(s.Links) == 0 && hasCompany(v) && d.cfg.Clock.Now().Boot-d.started.Boot > lonelyAfter {
 		s.Warnings = append(s.Warnings, "this device is in touch with no other device, so it hears of no change; "+
 			"check its internet connection and firewall, or give it an address with 'qmesh peer'")
+	} else if unheard > overlay.Promise {
+		s.Warnings = append(s.Warnings, fmt.Sprintf("this device has had no news from most other sites for %v, so it may have missed a removal; "+
+			"check its site's internet connection and firewall", unheard.Round(time.Second)))
 	}
 	t, c := d.tunnel.Stats(), &s.Counters
 	c.Tunnels, c.Handshakes, c.Drops = t.Peers, t.Handshakes, t.Drops

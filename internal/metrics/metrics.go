@@ -60,6 +60,7 @@ func Format(s *api.Status) []byte {
 	p.gauge("voucher_quorum", "Vouchers that a seal needs.", float64(s.Thresholds.Q))
 
 	c := &s.Counters
+	p.gauge("unheard_seconds", "How long the device has been cut off from news of removals, or 0 if it is in touch.", s.Unheard)
 	p.gauge("links", "Standing links to neighbours.", float64(len(s.Links)))
 	p.gauge("tunnels", "Tunnels in use.", float64(c.Tunnels))
 	p.counter("handshakes_total", "WireGuard handshakes.", c.Handshakes)

@@ -6,6 +6,9 @@ import (
 	"qmesh/internal/timing"
 )
 
+// Promise is the longest that an order may take to a connected device. One that is cut off for longer says so.
+const Promise = 30 * time.Second
+
 // A Case is what the worst case depends on.
 type Case struct {
 	// RTT is the longest round trip.

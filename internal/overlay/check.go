@@ -162,7 +162,7 @@ func (n *Node) asked(from wire.Key, m Message) {
 	p.digest, p.flags = m.Digest, p.flags&^Spare|m.Flags&Spare
 	if p.down() || m.Flags&Changed != 0 && p.askedAt < n.now-p.RTT || p.linked() && m.Flags&Linked == 0 {
 		n.prompt(p)
-	} else if p.role >= lead && m.Digest != 0 && n.digest().fewer(m.Digest) && p.due == pace.Never {
+	} else if p.role >= lead && m.Digest != 0 && m.Digest.beyond(n.digest()) > 0 && p.due == pace.Never {
 		p.due, p.repeats = n.now+timing.Round, 1 // in case the order does not follow
 		n.wake(p.due)
 	}

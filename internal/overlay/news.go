@@ -34,8 +34,8 @@ func (d Digest) add(key wire.Key) Digest {
 	return 1<<63 | (d>>sumBits+1)<<sumBits | (d+Digest(binary.BigEndian.Uint64(key[8:])))&mask
 }
 
-// fewer reports whether d stands for fewer keys than other.
-func (d Digest) fewer(other Digest) bool { return int16(d>>sumBits-other>>sumBits) < 0 }
+// beyond returns how many more keys d stands for than other.
+func (d Digest) beyond(other Digest) int { return int(int16(d>>sumBits - other>>sumBits)) }
 
 type order struct {
 	name   Name
@@ -155,7 +155,7 @@ func (n *Node) resend(p *peer) {
 
 // trade tells a member whose digest differs of the recent orders, unless it has barred more.
 func (n *Node) trade(to wire.Key, theirs Digest) {
-	if len(n.orders) == 0 || theirs == 0 || theirs == n.digest() || n.digest().fewer(theirs) || !n.view.Known(to) {
+	if len(n.orders) == 0 || theirs == 0 || theirs == n.digest() || theirs.beyond(n.digest()) > 0 || !n.view.Known(to) {
 		return
 	}
 	orders := n.orders
@@ -163,13 +163,14 @@ func (n *Node) trade(to wire.Key, theirs Digest) {
 		n.send(to, Message{Kind: Offer, Order: orders[len(orders)-1].body}, Routed)
 		orders = orders[:len(orders)-1]
 	}
-	n.nameRecent(to, orders)
+	n.nameRecent(to, orders, n.digest().beyond(theirs)+1)
 }
 
-func (n *Node) nameRecent(to wire.Key, orders []*order) {
+// nameRecent names the recent orders, and at least so many of the newest.
+func (n *Node) nameRecent(to wire.Key, orders []*order, least int) {
 	var names []Name
-	for _, o := range orders {
-		if n.now-o.at < timing.Recent {
+	for i, o := range orders {
+		if n.now-o.at < timing.Recent || i >= len(orders)-least {
 			names = append(names, o.name)
 		}
 	}
@@ -182,7 +183,7 @@ func (n *Node) nameRecent(to wire.Key, orders []*order) {
 // replicas trade what is too old for datagrams, or signed by admins that one of them has not heard of.
 func (n *Node) compare(p *peer, theirs Digest) {
 	if theirs == 0 && n.now-n.spreadAt < timing.HangUp {
-		n.nameRecent(p.key, n.orders)
+		n.nameRecent(p.key, n.orders, 0)
 	}
 	if theirs != p.digest {
 		p.repeats = min(p.repeats, 1)
