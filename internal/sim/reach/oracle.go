@@ -55,6 +55,9 @@ type oracle struct {
 	debts [maxOrders][]debt
 	// owed counts the open ones that have a bound.
 	owed int
+	// liedAt is when a liar was last seen, and changedAt when anything last changed but for one starting to lie.
+	liedAt, changedAt time.Duration
+	lying             bool
 }
 
 // sets is a union-find over seats.
@@ -159,7 +162,8 @@ func kindOfStep(opener, door *Seat, lan []*Seat) Kind {
 func (w *world) reckon() {
 	w.collect()
 	r, c := w.survey(), Case{Vouchers: w.Sites, Reachable: len(w.doors), RTT: w.longestRTT()}
-	w.owed = 0
+	w.reckonFlows()
+	w.owed, c.Compound = 0, w.compound()
 	for o := range w.issued.All {
 		var informed [kinds]map[int]bool
 		for kind := range informed {
@@ -181,6 +185,17 @@ func (w *world) reckon() {
 			}
 		}
 	}
+}
+
+// compound reports whether a liar has lately been at work together with any other change.
+func (w *world) compound() bool {
+	lying := slices.ContainsFunc(w.seats, func(s *Seat) bool { return s.Lying })
+	if lying || w.lying {
+		w.liedAt = w.net.Now()
+	}
+	w.lying = lying
+	lately := func(t time.Duration) bool { return t > 0 && w.net.Now()-t < promised }
+	return lately(w.liedAt) && lately(w.changedAt)
 }
 
 func (w *world) newDebt(c Case) debt {

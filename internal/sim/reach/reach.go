@@ -40,6 +40,8 @@ type Case struct {
 	Kind Kind
 	// Busy is true if the device is taking tunnel packets.
 	Busy bool
+	// Compound is true if gateways lie and something else has just changed, which is more than one fault.
+	Compound bool
 	// Vouchers counts them all, and Reachable those that advertise an address.
 	Vouchers, Reachable int
 	// Site counts the devices on the device's LAN.
@@ -68,6 +70,8 @@ type Result struct {
 	Faults map[string]int
 	// Waits holds how long orders took.
 	Waits [kinds][2]Waits
+	// Flows holds the longest silence of each flow of tunnel packets, from one change to the next.
+	Flows Waits
 	// Miss is the first broken bound, or empty.
 	Miss string
 	// Events and Digest are the network's, by which a replay can be told from another run.

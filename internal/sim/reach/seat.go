@@ -70,6 +70,7 @@ type Seat struct {
 	// peer is whom it sends tunnel packets to, if anyone, and carried when it last took one.
 	peer    *Seat
 	carried time.Duration
+	flow    flow
 	watched bool
 	// These are the oracle's. outsideAt is when it was last outside.
 	outside, rejoining bool

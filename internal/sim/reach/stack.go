@@ -36,7 +36,7 @@ var Shipped = Design{
 
 func bound(c Case) time.Duration {
 	limit := overlay.Bound(overlay.Case{
-		RTT: c.RTT, Busy: c.Busy, Split: c.Kind != Plain, Private: c.Kind == Private, Reachable: c.Reachable, Site: c.Site,
+		RTT: c.RTT, Busy: c.Busy && !c.Compound, Split: c.Kind != Plain, Private: c.Kind == Private, Reachable: c.Reachable, Site: c.Site,
 	})
 	if c.Kind == Plain {
 		limit += timing.FirstPass
@@ -200,6 +200,8 @@ func (d *stack) deliver(p packet.Packet) {
 		d.core.Carrying(d.now())
 		if p.Body[1] == request {
 			d.routes.SendPacket(d.now(), p.From, packet.Packet{Type: packet.Tunnel, Body: tunnelPackets[response]})
+		} else {
+			d.Answered()
 		}
 	case p.Channel == packet.Gossip && p.Body[0] == knock:
 		d.routes.Send(d.now(), p.From, packet.Gossip, []byte{knockAnswer})

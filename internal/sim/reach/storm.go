@@ -43,6 +43,7 @@ func (w *world) storm() {
 		w.heal(0)
 	}
 	w.await()
+	w.reckonFlows()
 }
 
 // hold leaves the network alone: mostly until nothing is owed or every bound has run out, at
@@ -111,7 +112,9 @@ func (w *world) heal(i int) {
 }
 
 func (w *world) note(kind, what string) {
-	w.Faults[kind]++
+	if w.Faults[kind]++; kind != "gateways lie" {
+		w.changedAt = w.net.Now()
+	}
 	w.trace("%s", what)
 	w.reckon()
 }

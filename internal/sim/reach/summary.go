@@ -3,6 +3,7 @@ package reach
 import (
 	"cmp"
 	"fmt"
+	"io"
 	"maps"
 	"slices"
 	"strings"
@@ -42,18 +43,27 @@ func (w *Waits) merge(o Waits) {
 	}
 }
 
+func (w Waits) write(table io.Writer, route, device string) {
+	fmt.Fprintf(table, "%s\t%s\t%d\t", route, device, w.Count)
+	for _, n := range w.Within {
+		fmt.Fprintf(table, "%d\t", n)
+	}
+	fmt.Fprintf(table, "%v\t%d\t\n", w.Worst.Round(ms), w.Late)
+}
+
 // A Summary adds up the results of many seeds.
 type Summary struct {
 	Runs   map[Size]int
 	Faults map[string]int
 	Waits  [kinds][2]Waits
+	Flows  Waits
 	// Failed lists the seeds that missed a bound.
 	Failed []uint64
 }
 
 // Summary returns that of this run alone.
 func (r Result) Summary() Summary {
-	s := Summary{Runs: map[Size]int{r.Size: 1}, Faults: r.Faults, Waits: r.Waits}
+	s := Summary{Runs: map[Size]int{r.Size: 1}, Faults: r.Faults, Waits: r.Waits, Flows: r.Flows}
 	if r.Miss != "" {
 		s.Failed = []uint64{r.Seed}
 	}
@@ -76,6 +86,7 @@ func (s *Summary) Merge(o Summary) {
 			s.Waits[kind][state].merge(o.Waits[kind][state])
 		}
 	}
+	s.Flows.merge(o.Flows)
 	s.Failed = append(s.Failed, o.Failed...)
 }
 
@@ -123,13 +134,10 @@ func (s Summary) String() string {
 	fmt.Fprint(table, "worst\tlate\t\n")
 	for kind, states := range s.Waits {
 		for state, w := range states {
-			fmt.Fprintf(table, "%s\t%s\t%d\t", Kind(kind), []string{"idle", "busy"}[state], w.Count)
-			for _, n := range w.Within {
-				fmt.Fprintf(table, "%d\t", n)
-			}
-			fmt.Fprintf(table, "%v\t%d\t\n", w.Worst.Round(ms), w.Late)
+			w.write(table, Kind(kind).String(), []string{"idle", "busy"}[state])
 		}
 	}
+	s.Flows.write(table, "tunnels", "")
 	_ = table.Flush() // a strings.Builder never fails
 	return text.String()
 }
