@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -36,12 +35,13 @@ To retire a voucher, run "qmesh voucher remove" first.`,
 		if err = cmp.Or(roster.CheckReason(reason), err); err != nil {
 			return err
 		}
-		left := slices.DeleteFunc(slices.Clone(keys), func(key wire.Key) bool {
-			_, gone := s.ledger.Roster().Removed(key)
-			return gone
-		})
+		left, done := s.skipRemoved(args, keys)
 		if len(left) == 0 {
-			return s.removedAlready(ctx, args, keys)
+			if err := s.confirmRemoved(ctx, done); err != nil {
+				return err
+			}
+			s.printf("%s", signer.ID(&roster.Change{Remove: keys}).Short())
+			return nil
 		}
 		c := roster.Change{Remove: left, Reason: reason}
 		if reason != "" && s.ledger.Roster().Format() < 2 { // which must not hold up a removal
@@ -57,29 +57,47 @@ To retire a voucher, run "qmesh voucher remove" first.`,
 		if c.Reason != "" && !item.Explain(c.Reason) {
 			s.notef("Another admin has proposed this removal. The log keeps the proposer's reason, so yours is not logged.")
 		}
-		return s.publish(ctx, item)
+		if err := s.publish(ctx, item); err != nil {
+			return err
+		}
+		return s.confirmRemoved(ctx, done)
 	})
 	cmd.Flags().BoolVar(&stolen, "stolen", false, "remove a voucher even if that stops the log and the leases until a reseat")
 	cmd.Flags().StringVar(&reason, "reason", "", "say why, in `TEXT` that is signed and logged")
 	return cmd
 }
 
-// removedAlready ends a removal that has nothing to sign. A key is removed for
-// good, but a name may have gone to a new device of which this one has not heard.
-func (s *sitting) removedAlready(ctx context.Context, args []string, keys []wire.Key) error {
+// skipRemoved returns the keys that the log has yet to remove, and the names that were given for the others.
+func (s *sitting) skipRemoved(args []string, keys []wire.Key) (left []wire.Key, names []string) {
 	r := s.ledger.Roster()
 	for _, key := range keys {
-		s.notef("The log has removed %s already (key %s).", signer.DeviceName(r, key), key.Short())
-	}
-	if slices.ContainsFunc(args, func(arg string) bool { return policy.Keyed(r, arg) == nil }) {
-		if err := s.upToDate(ctx); err != nil {
-			return withNext(fmt.Errorf("nothing was signed, and a newer device may have taken the name: %w", err),
-				"run this at a connected device, or give the whole key of the device to remove")
-		}
-		if _, err := parseSet(args, s.findAny); err != nil {
-			return err
+		if _, gone := r.Removed(key); gone {
+			s.notef("The log has removed %s already (key %s).", signer.DeviceName(r, key), key.Short())
+		} else {
+			left = append(left, key)
 		}
 	}
-	s.printf("%s", signer.ID(&roster.Change{Remove: keys}).Short())
-	return nil
+	if len(left) == len(keys) {
+		return left, nil
+	}
+	for _, arg := range args {
+		if found := policy.Candidates(r, arg); len(found) == 1 && found[0].Member == nil && policy.Keyed(r, arg) == nil {
+			names = append(names, arg)
+		}
+	}
+	return left, names
+}
+
+// confirmRemoved fails unless some names still mean only removed devices. A key is
+// removed for good, but its name may have gone to a new device of which this one has not heard.
+func (s *sitting) confirmRemoved(ctx context.Context, names []string) error {
+	if len(names) == 0 {
+		return nil
+	}
+	if err := s.upToDate(ctx); err != nil {
+		return withNext(fmt.Errorf("nothing was signed for %s, and a newer device may have taken the name: %w", someOf(names, 3), err),
+			"run this at a connected device, or give the whole key of the device to remove")
+	}
+	_, err := parseSet(names, s.findAny)
+	return err
 }
