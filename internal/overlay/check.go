@@ -56,7 +56,7 @@ func (n *Node) nextAsk(p *peer) time.Duration {
 	case n.watches(p) && p.tries == 1:
 		at = p.askedAt + timing.RetryFirst
 	case n.watches(p):
-		at = p.askedAt + n.watchAfter(p)
+		at = p.askedAt + watchGap(n.unanswered(p))
 	}
 	return min(at, p.due)
 }
@@ -75,7 +75,7 @@ func (n *Node) retryAfter(p *peer) time.Duration {
 	case p.best && (n.lost || !n.member() || among(n.around.Nearby, p.key)):
 		longest = timing.RetryEager
 	case n.watches(p):
-		longest = n.watchAfter(p)
+		longest = watchGap(n.unanswered(p))
 	}
 	return min(max(n.unanswered(p)/2, timing.RetryFirst), longest)
 }

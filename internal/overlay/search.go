@@ -189,9 +189,9 @@ func (n *Node) watches(p *peer) bool {
 	return p.hinted || p.tries > 0 && n.onRing() && n.reachable[p.key]
 }
 
-// watchAfter spaces the asks to a watched voucher. A cut is mostly short, and a dead gateway's uplink hears from every site.
-func (n *Node) watchAfter(p *peer) time.Duration {
-	return min(max(n.unanswered(p)/timing.WatchSlowing, timing.Watch), timing.RetryLongest)
+// watchGap spaces the asks to a watched voucher. A cut is mostly short, and a dead gateway's uplink hears from every site.
+func watchGap(downFor time.Duration) time.Duration {
+	return min(max(downFor/timing.WatchSlowing, timing.Watch), timing.WatchLongest)
 }
 
 // announce has the neighbours ask for this device's new answer.

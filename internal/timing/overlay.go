@@ -12,8 +12,8 @@ const (
 	Prompt = 100 * time.Millisecond
 	// A peer that is down is asked after between RetryFirst and RetryLongest, or RetryEager if much depends on it.
 	RetryFirst, RetryEager, RetryLongest = time.Second, 8 * time.Second, 2 * time.Minute
-	// A reachable voucher that is down is asked every Watch, or WatchSlowing times in as long as it has been down.
-	Watch, WatchSlowing = 12 * time.Second, 12
+	// A reachable voucher that is down is asked every Watch, or WatchSlowing times in as long as it has been down, up to WatchLongest.
+	Watch, WatchSlowing, WatchLongest = 12 * time.Second, 12, 5 * time.Minute
 	// Stall is how late a timer must fire for the device to blame itself.
 	Stall = 100 * time.Millisecond
 )
