@@ -67,6 +67,7 @@ func Over(newCore func(overlay.Config, time.Duration) Core) func(*Seat) Device {
 				Sign: func([]byte) wire.Sig { return wire.Sig{1} }, Verify: func(wire.Claim) bool { return true },
 			},
 			Listen: netip.AddrPortFrom(netip.Addr{}, simnet.Port), Advertise: s.Advertise, View: s.View,
+			Source: func(to netip.AddrPort) netip.Addr { return s.Host.Source(to.Addr()) },
 		}
 		core := overlay.Config{View: s.View, Rand: s.Rand}
 		for _, c := range s.Contacts {
