@@ -165,7 +165,7 @@ func BenchmarkCommands(b *testing.B) {
 	_, err := daemon.Import(b.Context(), orderAgainst(stolen(0)))
 	needed(b, err)
 	measure("", "version", "status", "status --json", "devices", "devices --json", "log", "invite", "metrics", "pending",
-		"why clinic-2-device-1 clinic-2-device-2:443", "receipts --wait 0 "+stolen(0), "admin list", "rules show", "export usb",
+		"why clinic-2-device-1 clinic-2-device-2:443", "receipts --wait 0 "+stolen(0), "receipts --wait 0 --report theft "+stolen(0), "report "+stolen(1), "admin list", "rules show", "export usb",
 		"export --history audit", "log --csv", "log --json", "log verify")
 
 	console := r.command(b.Context(), "console")

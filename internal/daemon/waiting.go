@@ -23,7 +23,7 @@ const (
 	// gatherFor lets the rest of a command's objects arrive, and a removal's order spread, before a survey.
 	gatherFor = 100 * time.Millisecond
 	// surveyShare keeps the surveys of a long queue to one part in so many of the replica's time.
-	surveyShare = 20
+	surveyShare = 10
 )
 
 // attention follows what needs an admin.
@@ -64,24 +64,46 @@ func (d *Daemon) attend() {
 	for _, n := range d.attention.notifiers {
 		go n.Run(ctx)
 	}
+	var last survey
 	since := map[string]time.Time{}
-	for pause := gatherFor; wait.For(ctx, pause) == nil; {
+	for wait.For(ctx, gatherFor) == nil {
 		var matters []notify.Matter
-		d.step(func(r *replica.Replica, now clock.Time) {
-			began := time.Now()
-			matters = waitingMatters(r.Ledger(), r.OpenReports())
+		var again <-chan time.Time
+		d.metered(func(r *replica.Replica, now clock.Time) {
+			if !last.refresh(r, now) {
+				again = time.After(last.restUntil - now.Boot)
+			}
+			matters = waitingMatters(r.Ledger(), last.items, r.OpenReports())
 			since = d.announceNew(matters, since, now.Wall)
-			pause = max(gatherFor, surveyShare*time.Since(began))
 		})
 		for _, n := range d.attention.notifiers {
 			n.Update(matters)
 		}
 		select {
 		case <-d.attention.stirred:
+		case <-again:
 		case <-d.done:
 			return
 		}
 	}
+}
+
+// A survey is the changes that wait. A long queue makes it costly, so it may lag, and a report never waits for it.
+type survey struct {
+	items     []signer.Item
+	of        replica.Fingerprint
+	restUntil time.Duration
+}
+
+// refresh reports whether the survey is up to date.
+func (s *survey) refresh(r *replica.Replica, now clock.Time) bool {
+	held := r.Fingerprint()
+	if held != s.of && now.Boot >= s.restUntil {
+		began := clock.ThreadTime()
+		s.items, s.of = signer.Survey(r.Ledger()).Waiting, held
+		s.restUntil = now.Boot + surveyShare*(clock.ThreadTime()-began)
+	}
+	return held == s.of
 }
 
 // announceNew stamps each matter with when it began to wait, and returns those times.
@@ -102,13 +124,13 @@ func (d *Daemon) announceNew(matters []notify.Matter, since map[string]time.Time
 }
 
 // waitingMatters lists what needs an admin: removals, then reports, then the rest.
-func waitingMatters(l *chain.Ledger, open []reports.Report) []notify.Matter {
+func waitingMatters(l *chain.Ledger, items []signer.Item, open []reports.Report) []notify.Matter {
 	if l.Empty() {
 		return nil
 	}
 	var removals, rest []notify.Matter
 	proposed := map[wire.Key]bool{}
-	for _, item := range signer.Survey(l).Waiting {
+	for _, item := range items {
 		keys := slices.DeleteFunc(slices.Clone(item.Change().Remove), l.Barred)
 		m := notify.Matter{Name: item.ID, Event: view.Event{Kind: view.Waiting, ID: item.ID, Detail: describeWaiting(item)}}
 		switch {

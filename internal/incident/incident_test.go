@@ -25,12 +25,12 @@ func gather(t testing.TB, org *chaintest.Org, l *chain.Ledger, devices ...string
 		t.Fatal(err)
 	}
 	e := Evidence{Device: key, Log: l.Export(true).Encode(), Reports: []reports.Report{report}, Time: 1e12 + 9000}
-	facts := receipt.Facts{
-		Roster: l.Roster(), Barred: func(k wire.Key) bool { return k == key },
-		Times: func(wire.Key) receipt.Times { return receipt.Times{Barred: 1e12 + 5000, Last: 1e12 + 4990, Started: 1} },
-	}
 	for _, name := range devices {
-		e.Receipts = append(e.Receipts, receipt.New(org.Scope, org.Signer(name), facts, 0, nil).Inquire(0, key).Receipts...)
+		s, err := receipt.Sign(org.Scope, org.Signer(name), key, receipt.Times{Barred: 1e12 + 5000, Last: 1e12 + 4990, Started: 1})
+		if err != nil {
+			t.Fatal(err)
+		}
+		e.Receipts = append(e.Receipts, s)
 	}
 	return e
 }
@@ -131,4 +131,29 @@ func TestAnyChangeToTheFileIsCaught(t *testing.T) {
 			t.Fatalf("a change of kind %d at byte %d passed", try%5, at)
 		}
 	}
+}
+
+// BenchmarkRead verifies the record of a whole co-op, with every device's receipt.
+func BenchmarkRead(b *testing.B) {
+	devices := chaintest.Clinics(140, 70)
+	org := chaintest.New(chaintest.Spec{Seed: 1, Admins: 9, Devices: devices})
+	org.Append(org.Remove(stolen))
+	var names []string
+	for _, d := range devices {
+		if d.Name != stolen {
+			names = append(names, d.Name)
+		}
+	}
+	e := gather(b, org, org.Ledger(), names...)
+	a, sealed, err := examine(b, org, e, gatherer)
+	if err != nil || !a.Complete {
+		b.Fatal(err)
+	}
+	file := string(Write(a, sealed))
+	for b.Loop() {
+		if _, err := Read(file, org.Scope.Log); err != nil {
+			b.Fatal(err)
+		}
+	}
+	b.ReportMetric(float64(len(file))/1e6, "file-MB")
 }

@@ -166,7 +166,7 @@ func (c *Clerk) offer(now time.Duration, to wire.Key, keys []wire.Key) error {
 			if err != nil {
 				return fmt.Errorf("sign a receipt: %w", err)
 			}
-			offer = append(offer, s)
+			offer = append(offer, s.under(key))
 		}
 	}
 	if len(offer) == 0 {

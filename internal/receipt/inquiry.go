@@ -62,7 +62,7 @@ func (c *Clerk) Inquire(now time.Duration, barred wire.Key) Report {
 	self := c.self.Public()
 	if _, held := c.heldSince(barred); held && q.signed[self].Key != self {
 		if s, err := c.sign(barred); err == nil { // or else this device is missing
-			q.signed[self] = s.under(self)
+			q.signed[self] = s
 		}
 	}
 	r := c.facts.Tally(q.signed)

@@ -66,14 +66,18 @@ func statement(scope wire.Scope, barred wire.Key, times Times) []byte {
 	return wire.Message(scope, "receipt/2", timed{Key: barred, Times: times})
 }
 
-// sign makes this device's receipt for a key.
-func (c *Clerk) sign(barred wire.Key) (s Signed, err error) {
+// Sign makes a device's receipt for a barred key, under the device's own key.
+func Sign(scope wire.Scope, device wire.Signer, barred wire.Key, times Times) (Signed, error) {
+	sig, err := device.Sign(statement(scope, barred, times))
+	return Signed{device.Public(), sig, times}, err
+}
+
+func (c *Clerk) sign(barred wire.Key) (Signed, error) {
+	var times Times
 	if c.facts.Times != nil && c.facts.Roster.Format() >= 2 {
-		s.Times = c.facts.Times(barred)
+		times = c.facts.Times(barred)
 	}
-	s.Key = barred
-	s.Sig, err = c.self.Sign(statement(c.scope, barred, s.Times))
-	return s, err
+	return Sign(c.scope, c.self, barred, times)
 }
 
 // under returns the same receipt under the other of its two keys.

@@ -80,3 +80,9 @@ func (r *Replica) OpenReports() []reports.Report {
 	r.v.book.Update(r.v.reportFacts()) // an order's effects on r.v wait for the quiet to end
 	return r.v.book.Waiting()
 }
+
+// A Fingerprint changes with the head, and with anything that is held above it. It is zero with no log.
+type Fingerprint digest
+
+// Fingerprint returns the ledger's.
+func (r *Replica) Fingerprint() Fingerprint { return Fingerprint(r.holdings().digest) }
