@@ -116,7 +116,7 @@ func TestFromAReportToAVerifiedRecord(t *testing.T) {
 		t.Errorf("the post is %+v", post)
 	}
 	wantText(t, desk.Qmesh("metrics"), "qmesh_waiting_removals 1")
-	if pending := desk.Qmesh("pending"); !(strings.Index(pending, id) == 0 && strings.Index(pending, removal) < strings.Index(pending, "imaging")) {
+	if pending := desk.Qmesh("pending"); !strings.HasPrefix(pending, id) || strings.Index(pending, removal) > strings.Index(pending, "imaging") {
 		t.Errorf("the report and the removal do not come first:\n%s", pending)
 	}
 	m.Forget(stolen)

@@ -45,6 +45,9 @@ the day, often from a busy machine, and serve to compare options. [Performance](
 | [tunnel-memory](tunnel-memory.md) | Where did a busy tunnel's memory go? |
 | [userspace-tcp](userspace-tcp.md) | Why did transfers stall in the userspace stack? |
 | **Tools and tests** | |
+| [telling-the-truth](telling-the-truth.md) | When may `why` say "can reach", and how is a connection refused at once? |
+| [reports](reports.md) | How does any member reach the admins, without being able to flood them? |
+| [incident-record](incident-record.md) | What proves a cut-off to an auditor, after the membership has changed? |
 | [demo](demo.md) | What must the demo show to prove a cut-off? |
 | [monitoring](monitoring.md) | How do metrics and a console cost an idle daemon nothing? |
 | [simulator](simulator.md) | What makes the simulator able to fail, and what did it find? |

@@ -39,4 +39,10 @@ posted to the other admins, with the name, and the member can report again. `app
 - A redirect counts as a failure. Go's client turns the POST into a GET, and a sign-in page then answers 200.
 - No post says "settled". It would double the messages, and the repeats simply stop.
 
-FIGURES
+## Figures
+
+With 202 daemons at 36 sites, 100 ms round trips, 2% loss and two dead gateways, the last device announced a report 0.4 s after its command began, and at worst 1.6 s in 20.
+The machine's load was about 600 on 32 cores. A tenth of a second of that is a deliberate pause, so that a removal's order is never in a race with a survey of what waits.
+
+That survey first ran after every write to the disk, a lease's included, and then rested for twenty times as long as it took. On a starved machine the rest
+could have outlasted the 2 s target. It now runs only when the ledger has changed, is charged by processor time, and no report waits for it.

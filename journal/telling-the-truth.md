@@ -18,6 +18,8 @@ leads into the tunnel. The gate's table shows whether the first packet got that 
 At first every obstacle that a host reported made the verdict "cannot". But a firewall that has dropped something lately is usually doing its job,
 and would have condemned every flow to that machine that could not be tried. It is now a doubt, and the try decides.
 
+An accepted connection is not quite proof either. A port that `--expose` carries accepts first and tries its service afterwards, so the try waits a round trip for a reset.
+
 Every answer still exits with 0, as the first release promised. A closed port is `allowed`, since the mesh did its part.
 
 ## Refusing at once
@@ -29,7 +31,7 @@ aborted through `SOCK_DESTROY`. ICMP has a second merit: an open connection igno
 Nothing is refused while a device syncs after a start or a wake, because a dropped SYN is sent again and succeeds. The lab's own client had come to rely on
 hanging through a lapse until the renewal. It now tries again, within the same deadline.
 
-In userspace, aborting gVisor's endpoint was not enough. The copy to a slow service is blocked on its other side, and does not notice. So each
+In userspace, aborting gVisor's endpoint is not enough. The copy to a slow service is blocked on its other side, and does not notice. So each
 connection carries a context that the removal cancels.
 
 ## Other users

@@ -24,5 +24,3 @@ func pastedAdmins(text string) []string {
 func pastedTokens(text string) []string {
 	return paste.OfKind(text, func(kind string) bool { return !slices.Contains([]string{"invite", "request", "admin"}, kind) })
 }
-
-func decodeText(data []byte) (string, error) { return paste.Decode(data) }

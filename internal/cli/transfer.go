@@ -14,6 +14,7 @@ import (
 
 	"qmesh/internal/api"
 	"qmesh/internal/chain"
+	"qmesh/internal/paste"
 	"qmesh/internal/signer"
 	"qmesh/internal/store"
 	"qmesh/internal/wire"
@@ -133,7 +134,7 @@ func (a *app) importArgs(ctx context.Context, svc api.Service, args []string) (a
 	if err != nil {
 		return api.Outcome{}, err
 	}
-	text, err := decodeText(data)
+	text, err := paste.Decode(data)
 	if err != nil {
 		return api.Outcome{}, err
 	}

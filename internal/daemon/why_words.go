@@ -64,9 +64,11 @@ func (g *diagnosis) describeTrial(trial tunnel.Trial, userspace bool) {
 	case trial == tunnel.Answered:
 		g.Reach = api.ReachSeen
 		g.pass(topic, "%s answered an echo", to)
-	case trial == tunnel.Refused && userspace && !to.Routed() && !to.Member.Phone():
+	case trial == tunnel.Refused && userspace && to.Routed(): // such a gateway answers in the machine's name
+		g.fail(topic, "%s could not connect to %s: it is off, or nothing listens on %s", to.Member.Name, to.Hosts.Addr(), service)
+	case trial == tunnel.Refused && userspace && !to.Member.Phone():
 		g.Reach = api.ReachClosed
-		g.pass(topic, "%s runs with --userspace, and has no --expose for %s", to, service)
+		g.pass(topic, "%s runs with --userspace, and has no --expose for %s, or the service behind that is down", to, service)
 	case trial == tunnel.Refused:
 		g.Reach = api.ReachClosed
 		g.pass(topic, "%s refused the connection: nothing listens on %s, or its firewall rejects it", to, service)

@@ -5,9 +5,11 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"io"
 	mathrand "math/rand/v2"
 	"net"
 	"net/netip"
+	"os"
 	"syscall"
 	"time"
 
@@ -38,7 +40,7 @@ const (
 // TryConnect opens a TCP connection, and closes it with nothing sent.
 func (t *Tunnel) TryConnect(ctx context.Context, to netip.AddrPort) Trial {
 	if t.user != nil {
-		return outcome(t.user.Dial(ctx, "tcp", to))
+		return connect(func() (net.Conn, error) { return t.user.Dial(ctx, "tcp", to) })
 	}
 	if trial, ok := t.checkRoute(to.Addr()); !ok {
 		return trial
@@ -46,11 +48,14 @@ func (t *Tunnel) TryConnect(ctx context.Context, to netip.AddrPort) Trial {
 	for {
 		// The gate knows a connection by its port, which the kernel reveals only if it succeeds.
 		from := netip.AddrPortFrom(t.self(), uint16(49152+mathrand.N(16384)))
-		c, err := (&net.Dialer{LocalAddr: net.TCPAddrFromAddrPort(from)}).DialContext(ctx, "tcp4", to.String())
+		var err error
+		trial := connect(func() (c net.Conn, _ error) {
+			c, err = (&net.Dialer{LocalAddr: net.TCPAddrFromAddrPort(from)}).DialContext(ctx, "tcp4", to.String())
+			return c, err
+		})
 		if errors.Is(err, syscall.EADDRINUSE) && ctx.Err() == nil {
 			continue
 		}
-		trial := outcome(c, err)
 		switch sent, answered := t.policy.Progress(from, to); {
 		case trial == Answered && !answered:
 			return Diverted // as by a NAT rule
@@ -61,15 +66,23 @@ func (t *Tunnel) TryConnect(ctx context.Context, to netip.AddrPort) Trial {
 	}
 }
 
-func outcome(c net.Conn, err error) Trial {
-	timeout, _ := errors.AsType[net.Error](err)
+// connect waits a round trip more for a reset, since an exposed port accepts a connection before it has tried its service.
+func connect(dial func() (net.Conn, error)) Trial {
+	const spare, longest = 50 * time.Millisecond, time.Second
+	const refusedOnWindows = syscall.Errno(10061)
+	began := time.Now()
+	c, err := dial()
 	switch {
 	case err == nil:
-		c.Close()
-		return Answered
-	case errors.Is(err, syscall.ECONNREFUSED):
+		defer c.Close()
+		_ = c.SetReadDeadline(time.Now().Add(min(2*time.Since(began)+spare, longest))) // Read meets the same failure
+		if _, err := c.Read(make([]byte, 1)); err == nil || errors.Is(err, io.EOF) || os.IsTimeout(err) {
+			return Answered
+		}
 		return Refused
-	case errors.Is(err, context.Canceled), timeout != nil && timeout.Timeout():
+	case errors.Is(err, syscall.ECONNREFUSED), errors.Is(err, syscall.ECONNRESET), errors.Is(err, refusedOnWindows):
+		return Refused
+	case errors.Is(err, context.Canceled), os.IsTimeout(err):
 		return Silence
 	}
 	return Rejected
