@@ -144,6 +144,12 @@ func TestASubnetIsLocalOnlyWhereItsGatewayHasProvedItself(t *testing.T) {
 				t.Errorf("the clinic's own LAN is not local: %q", laptop.Status().Warnings)
 			}
 
+			// People save their firewall with "nft list ruleset", and load it again later, or before the links exist.
+			for _, d := range []*ns.Device{laptop, m.Gateway} {
+				saved := d.Write("saved", "flush ruleset\n"+d.Run("nft", "list", "ruleset")+"\n")
+				ns.NewHost(t, "rebooted").Shell("ip link add eth0 type veth; nft -f " + saved)
+			}
+
 			laptop.Shell("ip addr add 192.168.1.51/24 dev eth1")
 			ns.Eventually(t, "the routes to come to rest", func() error {
 				_, err := laptop.Try("sh", "-c", "! timeout 1 ip -4 monitor route rule | grep .")
@@ -155,6 +161,7 @@ func TestASubnetIsLocalOnlyWhereItsGatewayHasProvedItself(t *testing.T) {
 			laptop.Daemon.Stop(os.Kill)
 			mustBeRefused(t, laptop.Host, "192.168.1.9:104")
 			laptop.Up()
+			laptop.Run("nft", "-f", "saved")
 			awaitGreeter(t, box, "192.168.1.50:104", "laptop")
 
 			// And with the carrier, though the interface, its address and its router stay the same.

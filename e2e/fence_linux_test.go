@@ -169,7 +169,7 @@ func TestTheGuardsStandFromBootUntilTheyAreRemoved(t *testing.T) {
 	closed("stopped")
 
 	watch := laptop.Background(bootCommand(t, "qmesh-guard-watch.service")...)
-	laptop.Shell("until nft list tables | grep -q guard-qmesh; do sleep 0.05; done")
+	laptop.Shell("until nft list tables | grep -q guard-; do sleep 0.05; done")
 	laptop.Shell("nft flush ruleset; ip rule flush proto 113; ip route flush table all proto 113")
 	closed("stopped, and both guards flushed")
 	m.Gateway.Up()

@@ -188,7 +188,7 @@ func (r *leakRig) play(moves []string, toDaemon ...func()) {
 }
 
 func (r *leakRig) awaitTable(name string) {
-	r.laptop.Shell("until nft list chain ip " + name + " ready; do sleep 0.02; done")
+	r.laptop.Shell("until nft list chain ip $(nft list tables | grep -o ' " + name + "') ready; do sleep 0.02; done")
 }
 
 // QMESH_SEED chooses other moves.
@@ -215,7 +215,7 @@ func TestNothingLeavesInTheClear(t *testing.T) {
 				r.do("nft delete table ip qmesh")
 				r.awaitTable("qmesh")
 				r.laptop.Daemon.Stop(os.Kill)
-				r.awaitTable("guard-qmesh")
+				r.awaitTable("guard-.*")
 				for range 4 {
 					r.do(everything[r.random.IntN(len(everything))])
 				}

@@ -38,12 +38,16 @@ Three kernel details shaped the rest:
 
 ## The filter
 
-Repairing a flushed table leaves a gap, however short: a fresh one takes about 20 transactions. A table with an owner cannot be flushed, but goes with
+Repairing a flushed table leaves a gap, however short. A table with an owner cannot be flushed, but goes with
 its process, and the flag that would keep it needs Linux 6.9. So there are two, and a packet must pass both. The live one tells the lasting one of
 an opening through the top byte of the mark, which again makes the opening die with the daemon.
 
 My first version marked a packet only if its address was fenced. When a route was added, the two tables disagreed for 40 ms, and an existing test
 lost two pings. Openings now ignore the fence.
+
+People save their firewall with `nft list ruleset`. My first tables broke that twice: the file could not be loaded while the daemon owned a table of that name,
+nor at boot if a rule named a link that was absent, and then the owner's whole firewall failed with it. Links' numbers are now disguised, so that `nft` prints no name.
+Live tables have a random name, which I expected to cure the rest. It does only once the daemon has restarted.
 
 For names I rejected iptables' string match. It is one rule, but `nft` cannot load back what it prints for such a match. There are 155 plain rules in its
 place, one for each offset, which only packets to port 53 meet.
@@ -78,3 +82,6 @@ typing what `status` printed made the mesh work in two rounds. That run also sho
 `TestNothingLeavesInTheClear` makes 60 moves while a laptop sends every millisecond. With no guard, seed 1 gave 2,999 packets in the clear, 740 names and 1,495
 strays in 2,996 tries. Its first run with the guards leaked 6 names: the watch let go as soon as the daemon's table existed, before it was full. A table now
 ends with an empty chain, `ready`, and the live table is written before the lasting one is remade.
+
+Seed 19 of 25 then leaked 865 names. I had written the rules for names in batches, to fit a container's socket, and the daemon was killed between two of them.
+A table is now one transaction wherever the socket can hold it.

@@ -23,7 +23,7 @@ server's next packet would belong to no flow. An ended flow stays on file, or it
 nothing left to send, and was waiting to read. The gate keeps no sequence numbers, so it gives that end a segment out of sequence, and
 resets the answer. On TUN it does neither for a removed device, so that a capture never shows a packet from that address.
 
-**Routes.** Three leaks or lock-outs, each now a test in namespaces:
+**Routes.** [Failing closed](failing-closed.md) replaces this design. Three leaks or lock-outs, each now a test in namespaces:
 
 | case | what would happen | answer |
 |---|---|---|

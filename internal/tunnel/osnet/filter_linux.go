@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/netip"
 	"reflect"
 	"slices"
+	"strings"
 	"sync/atomic"
 
 	"github.com/google/nftables"
@@ -20,27 +22,29 @@ import (
 // process. The live one belongs to a process, so "flush ruleset" leaves it, and it goes with that process.
 const (
 	lastingTable = "qmesh"
-	daemonTable  = "daemon-qmesh"
-	standInTable = "guard-qmesh"
+	// A live table is called ROLE-RANDOM-qmesh. With a fixed name, a saved ruleset that held it could never be loaded again.
+	daemonRole, standInRole = "daemon", "guard"
 
 	tableHasOwner = 2 // NFT_TABLE_F_OWNER, since Linux 5.13
 	socketBuffer  = 8 << 20
-	// Batches of this many rules fit the socket of a container, which cannot enlarge it.
-	rulesPerBatch      = 20
+	// This many rules fit the socket of a container, which cannot enlarge it.
+	smallBatch         = 20
 	elementsPerMessage = 1000
 )
 
 type filter struct {
-	live   string
-	tunnel string
-	mtu    int
+	role, live string
+	tunnel     string
+	mtu        int
 	// socket is the port id in announcements of our own changes.
 	socket atomic.Uint32
 	// touched is set when another program may have changed a table of ours.
 	touched atomic.Bool
 
-	conn          *nftables.Conn
-	owned         bool
+	conn  *nftables.Conn
+	owned bool
+	// cramped is true if the socket cannot hold a whole table.
+	cramped       bool
 	lasting, held *Plan
 }
 
@@ -48,15 +52,44 @@ func table(name string) *nftables.Table {
 	return &nftables.Table{Family: nftables.TableFamilyIPv4, Name: name}
 }
 
-// owned reports whether a process holds a live table, and has filled it.
-func owned(name string) bool {
-	c := new(nftables.Conn)
-	t, err := c.ListTable(name)
-	if err != nil || t.Flags == 0 {
-		return false
+func newFilter(role string) *filter {
+	return &filter{role: role, live: fmt.Sprintf("%s-%08x-%s", role, rand.Uint32(), lastingTable)}
+}
+
+// liveTables returns a role's tables: those that a process holds, and those that an old kernel has kept after a crash.
+func liveTables(role string) (held, left []*nftables.Table) {
+	tables, _ := new(nftables.Conn).ListTablesOfFamily(nftables.TableFamilyIPv4) // with no nftables there are none
+	for _, t := range tables {
+		switch {
+		case !strings.HasPrefix(t.Name, role+"-") || !strings.HasSuffix(t.Name, "-"+lastingTable):
+		case t.Flags == 0:
+			left = append(left, t)
+		default:
+			held = append(held, t)
+		}
 	}
-	_, err = c.ListChain(t, readyChain)
-	return err == nil
+	return held, left
+}
+
+// holder returns the live table of a running process in that role, once it is full, or "".
+func holder(role string) string {
+	held, _ := liveTables(role)
+	for _, t := range held {
+		if _, err := new(nftables.Conn).ListChain(t, readyChain); err == nil {
+			return t.Name
+		}
+	}
+	return ""
+}
+
+// deleteLeftovers queues the deletion of live tables that have no owner.
+func deleteLeftovers(c *nftables.Conn, roles ...string) {
+	for _, role := range roles {
+		_, left := liveTables(role)
+		for _, t := range left {
+			c.DelTable(t)
+		}
+	}
 }
 
 func (f *filter) close() error {
@@ -113,9 +146,10 @@ func (f *filter) open() error {
 	if err != nil {
 		return err
 	}
-	port, err := portID(socket)
+	port, room, err := describeSocket(socket)
 	f.socket.Store(port)
-	conn.DelTable(conn.AddTable(table(f.live))) // a saved ruleset may have brought a copy
+	f.cramped = room < socketBuffer
+	deleteLeftovers(conn, daemonRole, standInRole)
 	if err = cmp.Or(err, conn.Flush()); err == nil {
 		if f.owned = createOwned(socket, f.live) == nil; !f.owned {
 			conn.AddTable(table(f.live))
@@ -129,17 +163,18 @@ func (f *filter) open() error {
 	return nil
 }
 
-func portID(c *mdl.Conn) (port uint32, err error) {
+func describeSocket(c *mdl.Conn) (port uint32, room int, err error) {
 	raw, err := c.SyscallConn()
 	if err != nil {
-		return 0, err
+		return 0, 0, err
 	}
 	err = raw.Control(func(fd uintptr) {
 		if address, err := unix.Getsockname(int(fd)); err == nil {
 			port = address.(*unix.SockaddrNetlink).Pid
 		}
+		room, _ = unix.GetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVBUF)
 	})
-	return port, err
+	return port, room, err
 }
 
 // createOwned writes the transaction by hand, because the library cannot set a table's flags.
@@ -165,8 +200,8 @@ func createOwned(c *mdl.Conn, name string) error {
 	return err
 }
 
-// write replaces a table's rules in one transaction. The rules for names, which are many, follow if
-// they have changed since old. The other table's cover for them meanwhile.
+// write replaces a table's rules in one transaction. Through a cramped socket the rules for names,
+// which are many, follow in batches, and the other table's cover for them meanwhile.
 func (f *filter) write(name string, plan Plan, old *Plan) error {
 	c, t := f.conn, table(name)
 	if name == lastingTable && old == nil {
@@ -179,7 +214,7 @@ func (f *filter) write(name string, plan Plan, old *Plan) error {
 		chain.Table = t
 		c.FlushChain(c.AddChain(&chain.Chain))
 	}
-	if name == daemonTable && old == nil {
+	if name == f.live && f.role == daemonRole && old == nil {
 		addCounters(c, t)
 	}
 	if err := fillSet(c, t, plan.Fenced); err != nil {
@@ -192,13 +227,13 @@ func (f *filter) write(name string, plan Plan, old *Plan) error {
 	}
 	if old == nil || old.Suffix != plan.Suffix {
 		c.FlushChain(names)
-		for batch := range slices.Chunk(nameRules(plan.Suffix), rulesPerBatch) {
-			if err := c.Flush(); err != nil {
-				return fmt.Errorf("table %s: %.200w", name, err)
+		for i, r := range nameRules(plan.Suffix) {
+			if f.cramped && i%smallBatch == 0 {
+				if err := c.Flush(); err != nil {
+					return fmt.Errorf("table %s: %.200w", name, err)
+				}
 			}
-			for _, r := range batch {
-				c.AddRule(&nftables.Rule{Table: t, Chain: names, Exprs: r})
-			}
+			c.AddRule(&nftables.Rule{Table: t, Chain: names, Exprs: r})
 		}
 	}
 	c.AddChain(&nftables.Chain{Table: t, Name: readyChain})

@@ -61,6 +61,9 @@ func (r ruleset) probeChains() (chains []*chain) {
 
 // A firewall is what has been seen of other programs' rules.
 type firewall struct {
+	// table holds the counters.
+	table string
+
 	mu      sync.Mutex
 	self    netip.Addr
 	port    uint16
@@ -78,15 +81,15 @@ func (w *firewall) follow(plan Plan) {
 func (w *firewall) forget() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	counts := readCounters()
+	counts := w.readCounters()
 	for i, p := range probes {
 		w.dropped[i], w.last[i] = max(w.dropped[i], counts[p.name+"-before"]-counts[p.name+"-after"]), time.Time{}
 	}
 }
 
-func readCounters() map[string]int64 {
+func (w *firewall) readCounters() map[string]int64 {
 	counts := map[string]int64{}
-	objects, _ := new(nftables.Conn).GetObjects(table(daemonTable)) // there are none before the device is admitted
+	objects, _ := new(nftables.Conn).GetObjects(table(w.table)) // there are none before the device is admitted
 	for _, o := range objects {
 		if c, ok := o.(*nftables.CounterObj); ok {
 			counts[c.Name] = int64(c.Packets)
@@ -99,9 +102,9 @@ func (h *host) inspect() (warnings []string) {
 	w := &h.firewall
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	before, after := readCounters(), sync.OnceValue(func() map[string]int64 {
+	before, after := w.readCounters(), sync.OnceValue(func() map[string]int64 {
 		time.Sleep(inFlight)
-		return readCounters()
+		return w.readCounters()
 	})
 	for i, p := range probes {
 		entered := before[p.name+"-before"]

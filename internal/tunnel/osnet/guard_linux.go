@@ -14,10 +14,10 @@ import (
 
 // Guard puts up both guards with no daemon, as at boot. It leaves a running daemon's alone.
 func Guard(f Fence) error {
-	if owned(standInTable) {
+	if holder(standInRole) != "" {
 		return nil
 	}
-	h := &host{filter: &filter{live: standInTable}}
+	h := &host{filter: newFilter(standInRole)}
 	_, problems := h.standIn(f)
 	if err := h.close(); len(problems) == 0 {
 		return err
@@ -56,7 +56,7 @@ func (h *host) standIn(f Fence) (Plan, []string) {
 }
 
 func daemonRuns() bool {
-	if owned(daemonTable) {
+	if holder(daemonRole) != "" {
 		return true
 	}
 	// The kernel may be too old for tables to have owners.
@@ -68,14 +68,13 @@ func daemonRuns() bool {
 
 // RemoveGuard takes down all that outlives the daemon.
 func RemoveGuard() error {
-	if daemonRuns() || owned(standInTable) {
+	if daemonRuns() || holder(standInRole) != "" {
 		return errors.New("'qmesh up' or 'qmesh guard --watch' is running, and would put the guards back: stop both first")
 	}
 	rules, _, err := listRules()
 	c := new(nftables.Conn)
-	for _, name := range []string{lastingTable, daemonTable} {
-		c.DelTable(c.AddTable(table(name)))
-	}
+	c.DelTable(c.AddTable(table(lastingTable)))
+	deleteLeftovers(c, daemonRole, standInRole)
 	if link, missing := netlink.LinkByName(namesLink); missing == nil {
 		err = errors.Join(err, netlink.LinkDel(link))
 	}

@@ -21,6 +21,8 @@ const (
 	guarded     = true
 )
 
+var errSecondDaemon = errors.New("another qmesh daemon has a TUN interface on this machine: stop it, or use --userspace")
+
 // A host is this machine's two guards, each of which is enough alone: routing, and the packet filter.
 type host struct {
 	// device is nil where no daemon runs.
@@ -51,11 +53,12 @@ func createTUN(name string, _ int) (tun.Device, string, error) {
 
 // openHost calls changed whenever another program may have changed what the guards depend on.
 func openHost(d *device, changed func()) (*host, error) {
-	h := &host{device: d, filter: &filter{live: standInTable}}
+	h := &host{device: d, filter: newFilter(standInRole)}
 	if d != nil {
-		h.filter = &filter{live: daemonTable, tunnel: d.name, mtu: d.mtu}
-		if owned(daemonTable) {
-			return nil, errors.New("another qmesh daemon has a TUN interface on this machine: stop it, or use --userspace")
+		h.filter = newFilter(daemonRole)
+		h.filter.tunnel, h.filter.mtu, h.firewall.table = d.name, d.mtu, h.filter.live
+		if holder(daemonRole) != "" {
+			return nil, errSecondDaemon
 		}
 	}
 	h.watch(unix.NETLINK_ROUTE, unix.RTMGRP_LINK|unix.RTMGRP_IPV4_IFADDR|unix.RTMGRP_IPV4_ROUTE|unix.RTMGRP_IPV4_RULE, func([]mdl.Message) { changed() })
@@ -108,6 +111,9 @@ func (h *host) close() error {
 func (h *host) apply(plan Plan) (problems []string) {
 	if !plan.Address.IsValid() {
 		return nil // whatever stands is left standing
+	}
+	if h.device != nil && h.filter.conn == nil && holder(daemonRole) != "" {
+		return []string{errSecondDaemon.Error()}
 	}
 	report := func(err error, format string) {
 		if err != nil {

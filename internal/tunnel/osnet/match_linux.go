@@ -84,14 +84,25 @@ func (s side) link(name string) phrase {
 	return rule(meta(s.linkName), is(padded...))
 }
 
-func (s side) linkAt(index int) phrase { return rule(meta(s.linkIndex), is(number(index)...)) }
+// index loads a link's number in disguise. Otherwise "nft list" prints its name, and a ruleset that was
+// saved fails to load, the owner's firewall with it, whenever that link is absent.
+func (s side) index() phrase {
+	return append(meta(s.linkIndex), &expr.Bitwise{SourceRegister: 1, DestRegister: 1, Len: 4, Mask: number(^uint32(disguise)), Xor: number(disguise)})
+}
+
+const disguise = 1 << 30
+
+func (s side) linkAt(index int) phrase { return rule(s.index(), is(number(index|disguise)...)) }
 
 func (s side) noLinkOf(indexes []int) (p phrase) {
 	for _, index := range indexes {
-		p = rule(p, meta(s.linkIndex), isNot(number(index)...))
+		p = rule(p, s.index(), isNot(number(index|disguise)...))
 	}
 	return p
 }
+
+func (s side) loopback() phrase    { return rule(meta(s.linkIndex), is(number(loopback)...)) }
+func (s side) notLoopback() phrase { return rule(meta(s.linkIndex), isNot(number(loopback)...)) }
 
 func (s side) address() phrase {
 	return phrase{&expr.Payload{Base: expr.PayloadBaseNetworkHeader, Offset: uint32(s.addressOffset), Len: 4, DestRegister: 1}}

@@ -85,8 +85,8 @@ func (r ruleset) openings(s side) (rules []phrase) {
 		rules = append(rules, rule(s.opening(o), setMark(passMark), accept))
 	}
 	for _, local := range r.Proved {
-		for _, link := range []int{local.Link.Index, loopback} {
-			rules = append(rules, rule(s.hosts(local.Prefix), s.linkAt(link), setMark(passMark), accept))
+		for _, link := range []phrase{s.linkAt(local.Link.Index), s.loopback()} {
+			rules = append(rules, rule(s.hosts(local.Prefix), link, setMark(passMark), accept))
 		}
 	}
 	return rules
@@ -95,10 +95,10 @@ func (r ruleset) openings(s side) (rules []phrase) {
 // mayLeave accepts, or returns to a chain that refuses.
 func (r ruleset) mayLeave() []phrase {
 	rules := append(r.throughTunnel(to),
-		rule(to.linkAt(loopback), to.host(r.Address), accept),
-		rule(to.linkAt(loopback), tcpFlags(rst, rst), accept),
-		rule(to.linkAt(loopback), proto(unix.IPPROTO_ICMP), transport(0, 1), is(icmpUnreachable), accept))
-	elsewhere := to.noLinkOf([]int{loopback})
+		rule(to.loopback(), to.host(r.Address), accept),
+		rule(to.loopback(), tcpFlags(rst, rst), accept),
+		rule(to.loopback(), proto(unix.IPPROTO_ICMP), transport(0, 1), is(icmpUnreachable), accept))
+	elsewhere := to.notLoopback()
 	for _, p := range []uint8{unix.IPPROTO_UDP, unix.IPPROTO_TCP} {
 		rules = append(rules, rule(proto(p), to.port(53), elsewhere, jump(namesChain)))
 	}
@@ -113,7 +113,7 @@ const icmpUnreachable = 3
 // arrive stops cleartext from posing as mesh traffic. Linux accepts a packet for any of its addresses on any
 // interface, so a removed device on the LAN could go round the gate, under any member's address (CVE-2019-14899).
 func (r ruleset) arrive() []phrase {
-	rules := append(r.throughTunnel(from), rule(from.linkAt(loopback), accept))
+	rules := append(r.throughTunnel(from), rule(from.loopback(), accept))
 	if !r.Off {
 		rules = append(rules, rule(to.host(r.Address), drop))
 	}
@@ -130,7 +130,7 @@ func (r ruleset) acceptOwn() []phrase {
 		return nil
 	}
 	reply := rule(phrase{&expr.Ct{Key: expr.CtKeySTATE, Register: 1}}, masked(number(expr.CtStateBitESTABLISHED|expr.CtStateBitRELATED)...), isNot(number(0)...))
-	return slices.Concat([]phrase{rule(from.linkAt(loopback), accept), rule(reply, accept)}, r.openings(from), []phrase{rule(to.host(r.Address), drop)})
+	return slices.Concat([]phrase{rule(from.loopback(), accept), rule(reply, accept)}, r.openings(from), []phrase{rule(to.host(r.Address), drop)})
 }
 
 // passOn keeps a subnet's packets off other links. It also lowers the segment size that a
