@@ -147,10 +147,21 @@ type Entry struct {
 	Step     uint64    `json:"step"`
 	// Signers names the admins whose votes this device holds.
 	Signers []string `json:"signers"`
+	// Signatures holds the same votes, and Time is when the quorum's last was made, if it says.
+	Signatures []Signature `json:"signatures"`
+	Time       time.Time   `json:"time,omitzero"`
 	// Changes also holds any pardon.
 	Changes []Change `json:"changes"`
 	// Notes says what else the signers decided, such as a thaw or a reseat. Its ID is the entry's hash.
 	Notes *Change `json:"notes,omitempty"`
+}
+
+// A Signature is one admin's vote on an entry.
+type Signature struct {
+	Admin string   `json:"admin"`
+	Key   wire.Key `json:"key"`
+	// Time is signed, and by the admin's own clock. A vote in format 1 of the log has none.
+	Time time.Time `json:"time,omitzero"`
 }
 
 // Parts returns the changes, and then the notes.
@@ -169,6 +180,11 @@ type Change struct {
 	Removed []string `json:"removed,omitempty"`
 	// Keys holds, for each line of Text, the keys of the devices and admins that it names.
 	Keys [][]wire.Key `json:"keys"`
+	// Reason and Proposed are the proposer's own word.
+	Reason   string    `json:"reason,omitempty"`
+	Proposed time.Time `json:"proposed,omitzero"`
+	// Amended means that some of it was not done as written. Text says what.
+	Amended bool `json:"amended,omitempty"`
 }
 
 // An Outcome says what an import did.

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -157,8 +158,12 @@ func (s *sitting) find(ctx context.Context, ids []string) (items []signer.Item, 
 		}
 		entries, failure := s.svc.Log(ctx, api.LogQuery{Last: true, Limit: chain.Recent})
 		ids = slices.DeleteFunc(ids, func(id string) bool {
-			_, err := findItems(known, []string{id})
-			return errors.Is(err, errNoSuchChange) && s.logged(entries, id)
+			if _, err := findItems(known, []string{id}); !errors.Is(err, errNoSuchChange) {
+				return false
+			}
+			found, amended := s.logged(entries, id)
+			failure = cmp.Or(failure, amended)
+			return found
 		})
 		items, err = findItems(known, ids)
 		return err == nil, failure
@@ -169,17 +174,20 @@ func (s *sitting) find(ctx context.Context, ids []string) (items []signer.Item, 
 	return items, err
 }
 
-// logged looks for a change among accepted entries, and says what it did.
-func (s *sitting) logged(entries []api.Entry, id string) bool {
+// logged looks for a change among accepted entries, and says what it did. It fails if that was not all that it asked for.
+func (s *sitting) logged(entries []api.Entry, id string) (found bool, err error) {
 	for _, e := range entries {
 		for _, c := range e.Changes {
 			if startsID(id, c.ID) {
 				s.notef("%s is in the log already, at position %d: %s.", c.ID.Short(), e.Position, someOf(c.Text, 2))
-				return true
+				if c.Amended {
+					err = withNext(fmt.Errorf("%s was logged, but not done as written", c.ID.Short()), "see 'qmesh log --from %d'", e.Position)
+				}
+				return true, err
 			}
 		}
 	}
-	return false
+	return false, nil
 }
 
 func (a *app) approveCommand() *cobra.Command {

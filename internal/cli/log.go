@@ -1,16 +1,11 @@
 package cli
 
 import (
-	"bytes"
 	"context"
-	"encoding/csv"
 	"fmt"
-	"io"
 	"runtime"
 	"slices"
-	"strconv"
 	"strings"
-	"sync"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
@@ -137,10 +132,15 @@ func (a *app) printLog(entries []api.Entry, brief bool) {
 		if e.Position == 0 {
 			signed = "genesis"
 		}
+		if !e.Time.IsZero() {
+			signed += ", at " + stamp(e.Time)
+		}
 		t.row(fmt.Sprint(e.Position), e.Hash.Short()+"  "+signed)
 		var lines []string
 		for _, change := range e.Parts() {
-			lines = append(lines, change.Text...)
+			if lines = append(lines, change.Text...); change.Reason != "" {
+				lines = append(lines, "reason: "+change.Reason)
+			}
 		}
 		if brief && len(lines) > shownLines {
 			lines = append(lines[:shownLines-1], fmt.Sprintf("and %d more; see --from %d", len(lines)-shownLines+1, e.Position))
@@ -150,54 +150,4 @@ func (a *app) printLog(entries []api.Entry, brief bool) {
 		}
 	}
 	t.flush()
-}
-
-// printLogCSV formats pages on all processors.
-func (a *app) printLogCSV(entries []api.Entry) error {
-	pages := []io.Reader{strings.NewReader("position,entry,term,step,signers,change,action,keys\n")}
-	var writers sync.WaitGroup
-	for page := range slices.Chunk(entries, logPage) {
-		text := bytes.NewBuffer(make([]byte, 0, 256*len(page)))
-		pages = append(pages, text)
-		writers.Go(func() { writeRows(text, page) })
-	}
-	writers.Wait()
-	_, err := io.Copy(a.Stdout, io.MultiReader(pages...))
-	return err
-}
-
-func writeRows(text *bytes.Buffer, entries []api.Entry) {
-	out := csv.NewWriter(text)
-	defer out.Flush()
-	number := func(n uint64) string { return strconv.FormatUint(n, 10) }
-	for _, e := range entries {
-		rows := 0
-		row := func(change, action string, keys ...wire.Key) {
-			rows++
-			_ = out.Write([]string{ // a buffer takes anything
-				number(e.Position), e.Hash.String(), number(e.Term), number(e.Step), inert(strings.Join(e.Signers, " ")), change, inert(action),
-				strings.Trim(fmt.Sprint(keys), "[]"),
-			})
-		}
-		for _, change := range e.Parts() {
-			for i, line := range change.Text {
-				var keys []wire.Key
-				if i < len(change.Keys) { // a daemon of an earlier version gives none
-					keys = change.Keys[i]
-				}
-				row(change.ID.String(), line, keys...)
-			}
-		}
-		if rows == 0 {
-			row("", "")
-		}
-	}
-}
-
-// inert keeps a spreadsheet from taking a cell for a formula.
-func inert(cell string) string {
-	if cell = safe(cell); strings.IndexAny(strings.TrimSpace(cell), "=+-@") == 0 {
-		return "'" + cell
-	}
-	return cell
 }

@@ -3,6 +3,8 @@ package daemon
 import (
 	"context"
 	"slices"
+	"strings"
+	"time"
 
 	"qmesh/internal/api"
 	"qmesh/internal/chain"
@@ -63,23 +65,38 @@ func (d *Daemon) Log(ctx context.Context, q api.LogQuery) ([]api.Entry, error) {
 // Describe puts an entry in words, with the names that r gives its devices. Genesis has no judges.
 func Describe(record chain.Record, judges *chain.Mandate, r *roster.Roster) (api.Entry, error) {
 	h := &record.Entry.Header
-	e := api.Entry{Position: h.Position, Hash: h.Hash(), Term: h.Slot.Term, Step: h.Slot.Step, Signers: []string{}, Changes: []api.Change{}}
+	e := api.Entry{Position: h.Position, Hash: h.Hash(), Term: h.Slot.Term, Step: h.Slot.Step, Signers: []string{}, Signatures: []api.Signature{}, Changes: []api.Change{}}
 	admins := new(roster.Authority)
 	if judges != nil {
 		admins = judges.Authority
-		for _, vote := range record.Votes {
-			e.Signers = append(e.Signers, signer.AdminName(admins, vote.Admin))
-		}
-		slices.Sort(e.Signers)
+		e.Signatures, e.Time = signatures(record.Votes, admins)
+	}
+	for _, s := range e.Signatures {
+		e.Signers = append(e.Signers, s.Admin)
 	}
 	deeds, notes, err := signer.Recount(&record.Entry, admins, r)
 	for _, deed := range deeds {
-		e.Changes = append(e.Changes, inWords(deed.ID, deed.Lines, names(r, deed.Change.Remove)))
+		c := inWords(deed.ID, deed.Lines, names(r, deed.Change.Remove))
+		c.Reason, c.Proposed, c.Amended = deed.Change.ShownReason(), deed.Change.Proposed(), deed.Amended
+		e.Changes = append(e.Changes, c)
 	}
 	if notes != nil {
 		e.Notes = new(inWords(e.Hash, notes, nil))
 	}
 	return e, err
+}
+
+// signatures lists votes by their admins' names, and says when they first made a quorum.
+func signatures(votes []chain.Vote, admins *roster.Authority) (all []api.Signature, quorate time.Time) {
+	all = make([]api.Signature, len(votes))
+	for i, vote := range votes {
+		all[i] = api.Signature{Admin: signer.AdminName(admins, vote.Admin), Key: vote.Admin, Time: vote.Time()}
+	}
+	if slices.SortFunc(all, func(a, b api.Signature) int { return a.Time.Compare(b.Time) }); len(all) > 0 {
+		quorate = all[min(admins.K, len(all))-1].Time
+	}
+	slices.SortFunc(all, func(a, b api.Signature) int { return strings.Compare(a.Admin, b.Admin) })
+	return all, quorate
 }
 
 func inWords(id wire.Hash, lines []signer.Line, removed []string) api.Change {

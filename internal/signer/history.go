@@ -15,6 +15,8 @@ type Deed struct {
 	ID     wire.Hash
 	Change roster.Change
 	Lines  []Line
+	// Amended means that some of it was not done as written.
+	Amended bool
 }
 
 // Recount says everything that an accepted entry did: its deeds, and in notes what
@@ -24,7 +26,7 @@ func Recount(e *chain.Entry, judges *roster.Authority, r *roster.Roster) (deeds 
 	var retired []wire.Key
 	for i := range body.Changes {
 		c := &body.Changes[i]
-		deeds = append(deeds, Deed{ID(c), *c, describe(r, judges, c)})
+		deeds = append(deeds, Deed{ID: ID(c), Change: *c, Lines: describe(r, judges, c)})
 		retired = append(retired, c.DropAdmins...)
 	}
 	for _, note := range body.Notes {
@@ -33,6 +35,8 @@ func Recount(e *chain.Entry, judges *roster.Authority, r *roster.Roster) (deeds 
 		}
 		deed := &deeds[note.Change]
 		deed.Lines = append(deed.Lines, DescribeNote(r, note)...)
+		removedTwice := len(note.Part.Remove) > 0 && note.Reason == roster.ErrRemoved
+		deed.Amended = deed.Amended || !removedTwice && note.Reason != roster.ErrOverrules
 		if note.Reason == roster.ErrCancelled || len(note.Part.DropAdmins) > 0 {
 			retired = slices.DeleteFunc(retired, func(key wire.Key) bool { return slices.Contains(deed.Change.DropAdmins, key) })
 		}

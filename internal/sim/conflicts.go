@@ -2,11 +2,11 @@ package sim
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"qmesh/internal/roster"
 	"qmesh/internal/signer"
-	"qmesh/internal/wire"
 )
 
 // The admins quarrel over two tags of the device that is never stolen, and two rules of its network.
@@ -19,7 +19,7 @@ func (w *world) disputed() *roster.Member { return &w.parts[w.Vouchers].member }
 
 // disputes returns whether a roster grants each thing that is quarrelled over.
 func (w *world) disputes(r *roster.Roster) map[string]bool {
-	m, _ := r.Member(w.disputed().Key)
+	m, _ := r.Place(w.disputed().Key) // which outlasts a cheat's removal of it
 	network, _ := r.Network(m.Networks[0])
 	all := map[string]bool{}
 	for _, tag := range disputedTags {
@@ -81,35 +81,32 @@ func stances(c *roster.Change) (grants, takes []string) {
 	return grants, takes
 }
 
-// checkMerges checks that after every accepted entry, a thing is granted exactly if some
+// checkMerges checks that after a newly accepted entry, a thing is granted exactly if some
 // grant was proposed with every withdrawal of it accepted. It goes by positions, as the roster does not.
-func (o *oracle) checkMerges() {
-	granted, takenAt := map[string]bool{}, map[string]uint64{}
-	for _, e := range o.chain[len(o.w.past):] {
-		var cancelled []wire.Hash
-		for i := range e.Changes {
-			cancelled = append(cancelled, e.Changes[i].Cancels)
+func (o *oracle) checkMerges(e *entry) {
+	if o.granted == nil {
+		o.granted, o.takenAt = map[string]bool{}, map[string]uint64{}
+	}
+	for i := range e.Changes {
+		if slices.ContainsFunc(e.Changes[i+1:], func(later roster.Change) bool { return later.Cancels == e.IDs[i] }) {
+			continue
 		}
-		for i := range e.Changes {
-			if slices.Contains(cancelled, e.IDs[i]) {
-				continue
-			}
-			grants, takes := stances(&e.Changes[i])
-			for _, thing := range takes {
-				granted[thing], takenAt[thing] = false, e.Header.Position
-			}
-			for _, thing := range grants {
-				if e.Changes[i].Base >= takenAt[thing] {
-					granted[thing] = true
-				} else {
-					o.w.seen["overruled grants"]++
-				}
+		grants, takes := stances(&e.Changes[i])
+		for _, thing := range takes {
+			o.granted[thing], o.takenAt[thing] = false, e.Header.Position
+		}
+		for _, thing := range grants {
+			if e.Changes[i].Base >= o.takenAt[thing] {
+				o.granted[thing] = true
+			} else {
+				o.w.seen["overruled grants"]++
 			}
 		}
-		for thing, has := range o.w.disputes(e.roster) {
-			if has != granted[thing] {
-				o.w.fail(Merged, "after %s, %s is granted: %v", e.name, thing, has)
-			}
+	}
+	has := o.w.disputes(e.roster)
+	for _, thing := range slices.Sorted(maps.Keys(has)) {
+		if has[thing] != o.granted[thing] {
+			o.w.fail(Merged, "after %s, %s is granted: %v", e.name, thing, has[thing])
 		}
 	}
 }

@@ -23,6 +23,7 @@ func (w *world) storm() {
 		{honest, 5, w.propose},
 		{honest, 8, w.approve},
 		{honest, 3, w.rally},
+		{honest && w.Acts%2 == 0, 3, w.quarrel}, // in half of the runs
 		{honest && w.Removals, 2, w.steal},
 		{honest && w.Rejections, 2, w.reject},
 		{honest && w.Rejections, 2, w.secondThoughts},

@@ -30,6 +30,9 @@ type oracle struct {
 	commits   map[chain.Ballot][]wire.Key
 	// secrets holds the keys removed by the change that commits to each secret.
 	secrets map[wire.Hash][]wire.Key
+	// granted says which disputed things the accepted log should grant, and takenAt where it last took each away.
+	granted map[string]bool
+	takenAt map[string]uint64
 	intentions
 }
 
@@ -154,6 +157,7 @@ func (o *oracle) adopt(e *entry, who string, movers []wire.Key) {
 	o.adopt(e.parent, who, movers)
 	o.w.say("%s is accepted: %s it", e.name, who)
 	o.chain = append(o.chain, e)
+	o.checkMerges(e)
 	for _, key := range e.Removes {
 		if _, ok := o.removedAt[key]; !ok {
 			o.removedAt[key] = o.w.now

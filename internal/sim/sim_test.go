@@ -70,7 +70,7 @@ func TestSeeds(t *testing.T) {
 	// A batch in which these never happen has checked little.
 	for _, what := range []string{
 		"accepted openers", "accepted drops", "accepted thaws", "accepted reseats", "accepted removals", "accepted admin changes",
-		"accepted voucher changes", "retried commits", "lapsed", "catching-up", "secrets spread", "old disks", "restored admins",
+		"accepted voucher changes", "retried commits", "lapsed", "catching-up", "secrets spread", "old disks", "restored admins", "overruled grants",
 		"withdrawals", "overruled",
 	} {
 		if seen[what] == 0 {
