@@ -126,9 +126,7 @@ func (n *Node) LinkUp(now time.Duration, key wire.Key, dialled bool, rtt time.Du
 	}
 	p.measure(rtt)
 	n.hear(p)
-	if p.answerTo == longAgo || p.answerTo < n.changedAt || p.flags&Lost != 0 {
-		n.prompt(p)
-	}
+	n.prompt(p)
 	n.rechoose()
 }
 

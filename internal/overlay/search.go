@@ -151,11 +151,16 @@ func (n *Node) countSilent() (outvoted bool) {
 	var set []byte
 	answering := len(n.reachable)
 	for _, p := range n.peers {
-		if n.onRing() && p.down() && n.reachable[p.key] {
+		if !n.onRing() || !n.reachable[p.key] {
+			continue
+		}
+		if p.down() {
+			answering--
+		}
+		if p.down() || n.stuck(p) {
 			i, _ := n.view.Roster.Authority().VoucherIndex(p.key)
 			set = append(set, make([]byte, max(0, i/8+1-len(set)))...)
 			set[i/8] |= 1 << (i % 8)
-			answering--
 		}
 	}
 	if outvoted = n.onRing() && answering < n.quorum(); outvoted {
@@ -172,7 +177,7 @@ func (n *Node) countSilent() (outvoted bool) {
 func (n *Node) takeHints() {
 	var hints [][]byte
 	for _, p := range n.peers {
-		if p.hinted = false; p.linked() && len(p.hints) > 0 && n.watcher && n.reachable[p.key] {
+		if p.hinted = false; p.linked() && len(p.hints) > 0 && (n.watcher || p.role == lead) && n.reachable[p.key] {
 			hints = append(hints, p.hints)
 		}
 	}
