@@ -28,7 +28,7 @@ func TestUpgradeFromTheFirstRelease(t *testing.T) {
 		}
 	}
 	params := scriptParams()
-	params.Files = []string{"testdata/upgrade.txtar"}
+	params.Files = []string{"testdata/upgrade.txtar", "testdata/mixed-links.txtar"}
 	params.Setup = func(env *testscript.Env) error {
 		env.Setenv("PATH", dir+string(os.PathListSeparator)+env.Getenv("PATH"))
 		return setUpScript(env)
