@@ -118,7 +118,7 @@ func (s *sitting) refresh(ctx context.Context) error {
 }
 
 func (s *sitting) begin(record *signer.Record, l *chain.Ledger) *signer.Session {
-	return signer.Admin{Key: s.key, Record: record, Rand: rand.Reader, VouchersDestroyed: s.destroyed}.Begin(l)
+	return signer.Admin{Key: s.key, Record: record, Rand: rand.Reader, Now: time.Now(), VouchersDestroyed: s.destroyed}.Begin(l)
 }
 
 // connected reports whether a daemon is running, so that news can come and go.

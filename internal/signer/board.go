@@ -14,16 +14,19 @@ import (
 // vote where, and which entries hold each change. It is the same for every admin.
 type board struct {
 	*safety.View
-	names names
-	tops  map[wire.Key]chain.Slot
-	held  map[wire.Hash]*held
-	order []*held // by first appearance
+	names   names
+	tops    map[wire.Key]chain.Slot
+	held    map[wire.Hash]*held
+	order   []*held            // by first appearance
+	parents map[wire.Hash]bool // the entries that have a child
 	// undoable finds a held change by the nonce of the change that would undo it.
 	undoable map[[8]byte]*held
+	marked   map[[8]byte]*held // by their own nonces
 
 	// A long queue would make these cost its square if they were not remembered.
 	hopeful map[*chain.Node]bool
 	signers map[*chain.Node][]wire.Key // who may sign an opener
+	queues  map[wire.Key]map[*chain.Node]bool
 }
 
 // A held change is one that an entry on the board holds.
@@ -36,7 +39,7 @@ type held struct {
 func (h *held) reseat() bool { return h.Reseat && len(h.AddVouchers)+len(h.DropVouchers) > 0 }
 
 func read(v *safety.View, known names) *board {
-	b := &board{View: v, names: known, tops: map[wire.Key]chain.Slot{}}
+	b := &board{View: v, names: known, tops: map[wire.Key]chain.Slot{}, marked: map[[8]byte]*held{}, parents: map[wire.Hash]bool{}}
 	b.held, b.undoable = make(map[wire.Hash]*held, len(b.Nodes)), make(map[[8]byte]*held, len(b.Nodes))
 	for _, n := range b.Nodes {
 		b.note(n)
@@ -47,7 +50,7 @@ func read(v *safety.View, known names) *board {
 
 // count takes in the votes on some of the board's entries.
 func (b *board) count(nodes ...*chain.Node) {
-	b.hopeful, b.signers = map[*chain.Node]bool{}, map[*chain.Node][]wire.Key{}
+	b.hopeful, b.signers, b.queues = map[*chain.Node]bool{}, map[*chain.Node][]wire.Key{}, map[wire.Key]map[*chain.Node]bool{}
 	for _, n := range nodes {
 		for _, v := range n.Votes {
 			b.tops[v.Admin] = safety.Higher(b.tops[v.Admin], n.Header.Slot)
@@ -56,11 +59,12 @@ func (b *board) count(nodes ...*chain.Node) {
 }
 
 func (b *board) note(n *chain.Node) {
+	b.parents[n.Header.Parent] = true
 	for i, id := range n.IDs {
 		h := b.held[id]
 		if h == nil {
 			h = &held{named: b.names.of(&n.Changes[i], id)}
-			b.held[id], b.undoable[h.undo], b.order = h, h, append(b.order, h)
+			b.held[id], b.undoable[h.undo], b.marked[h.Nonce], b.order = h, h, h, append(b.order, h)
 		}
 		h.holders = append(h.holders, n)
 	}
@@ -81,7 +85,9 @@ func (b *board) maySign(n *chain.Node) []wire.Key {
 	if keys, known := b.signers[n]; known {
 		return keys
 	}
-	keys := b.free(n.Judges(), h.Slot)
+	keys := lists.Filter(safety.AdminKeys(n.Judges()), func(key wire.Key) bool {
+		return safety.Above(h.Slot, b.tops[key]) || !n.Voted(key) && b.behind(key)[n]
+	})
 	if !h.Opener() {
 		return keys
 	}
@@ -95,18 +101,60 @@ func (b *board) maySign(n *chain.Node) []wire.Key {
 	return b.signers[n]
 }
 
+// behind returns the entries of an admin's own queue to which it may go back (A1).
+func (b *board) behind(admin wire.Key) map[*chain.Node]bool {
+	queue, known := b.queues[admin]
+	if known {
+		return queue
+	}
+	queue = map[*chain.Node]bool{}
+	b.queues[admin] = queue
+	var last *chain.Node // the lowest entry of the queue so far
+	for _, n := range slices.Backward(b.Nodes) {
+		switch voted := n.Voted(admin); {
+		case last == nil && voted:
+			last = n
+		case last != nil && n.Hash == last.Header.Parent && !last.Header.Opener() && !n.Header.Reseat:
+			last, queue[n] = n, true
+		case voted:
+			if last.Header.Slot == n.Header.Slot {
+				delete(queue, last)
+			}
+			return queue
+		}
+	}
+	return queue
+}
+
 // viable reports whether enough admins are left to save a candidate. Whether
 // they still have their keys is something that only people know.
 func (b *board) viable(n *chain.Node) bool {
 	ok, known := b.hopeful[n]
 	if !known {
-		rest := b.maySign(n)
+		rest := lists.Without(b.maySign(n), b.opponents(n))
 		ok = len(n.Backers())+len(rest) >= n.Needs() && lists.Every(n.Header.Drops, func(drop wire.Hash) bool {
 			return len(b.MayDeny(rest, drop)) >= n.Shortfall(drop)
 		})
 		b.hopeful[n] = ok
 	}
 	return ok
+}
+
+// opponents returns the admins who have rejected some change in an entry, unless that is past rejecting.
+func (b *board) opponents(n *chain.Node) (admins []wire.Key) {
+	for _, id := range n.IDs {
+		h := b.held[id]
+		if !b.IsSaved(id) && !b.Decided(id) && !b.undoneIn(n, h) {
+			admins = append(admins, lists.Without(b.Rejecters(h.Change, id), admins)...)
+		}
+	}
+	return admins
+}
+
+// undoneIn reports whether an entry holds something that is marked as undoing a change.
+func (b *board) undoneIn(n *chain.Node, h *held) bool {
+	undo := b.marked[h.undo]
+	return undo != nil && slices.Contains(undo.holders, n)
 }
 
 // absent reports whether a change is known not to be in an entry or its ancestry.

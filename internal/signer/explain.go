@@ -155,20 +155,18 @@ func (b *board) explainReseat(item *Item, n *chain.Node) {
 
 func (b *board) explainWaiting(item *Item, n *chain.Node) {
 	line, a := b.Line(n), n.Judges()
-	first, along := []wire.Hash(nil), 0
-	for _, e := range line {
-		first, along = append(first, e.IDs[:min(len(e.IDs), 2-len(first))]...), along+len(e.IDs)
-	}
-	if along > 1 {
-		others := b.held[first[0]].public.Short()
-		if b.held[first[0]].public == item.id {
-			others = b.held[first[1]].public.Short()
-		}
-		if along > 2 {
-			others += fmt.Sprintf(" and %d more", along-2)
-		}
-		item.say("It goes together with or after %s.", others)
+	if ahead := line[:len(line)-1]; len(ahead) > 0 {
+		item.say("It is queued behind %s.", b.someOf(item, 0, ahead...))
 		item.Next = "qmesh approve --all"
+	}
+	if others := b.someOf(item, 1, n); others != "" {
+		item.say("One signature covers it together with %s. To go without, reject that, or approve only this and then once more.", others)
+		item.Next = "qmesh approve --all"
+	}
+	item.queued = len(n.Backers()) >= n.Needs() && len(line) > 1
+	if item.queued {
+		item.say("It has its signatures, and lands as soon as what is ahead of it does. "+
+			"To go ahead instead, %d admins approve it again, and what it passes must be signed again too.", n.Needs())
 	}
 	if slices.ContainsFunc(b.Nodes, func(o *chain.Node) bool {
 		return o != line[0] && o.Header.Slot == line[0].Header.Slot && b.Line(o) != nil
@@ -184,9 +182,26 @@ func (b *board) explainWaiting(item *Item, n *chain.Node) {
 		short, deniers := line[0].Shortfall(drop), list(adminNames(a, b.MayDeny(b.maySign(line[0]), drop)))
 		if short > 0 && b.held[drop] != nil {
 			item.say("It passes over %s, so it needs %d more from admins who never signed that: %s. "+
-				"If they cannot, approve that too, or run 'qmesh reject --undo %[1]s'.", drop.Short(), short, deniers)
+				"If they cannot, approve that too, have its signers or a quorum reject it, or run 'qmesh reject --undo %[1]s'.", drop.Short(), short, deniers)
 		}
 	}
+}
+
+// someOf names the first change in some entries that is not an item's own, and counts the rest. Own is how many are the item's.
+func (b *board) someOf(item *Item, own int, nodes ...*chain.Node) string {
+	first, count := "", -own
+	for _, n := range nodes {
+		count += len(n.IDs)
+		for i := 0; first == "" && i < len(n.IDs); i++ {
+			if id := b.held[n.IDs[i]].public; id != item.id {
+				first = id.Short()
+			}
+		}
+	}
+	if count > 1 {
+		return fmt.Sprintf("%s and %d more", first, count-1)
+	}
+	return first
 }
 
 // countOrder reports on the least signed of the keys that an item removes.

@@ -3,6 +3,7 @@ package signer
 import (
 	"cmp"
 	"slices"
+	"sync"
 
 	"qmesh/internal/chain"
 	"qmesh/internal/lists"
@@ -11,28 +12,44 @@ import (
 	"qmesh/internal/wire"
 )
 
-// signable returns the candidates that could be saved, and that this admin has
-// voted for or may, along with their unsaved ancestors. They come by slot.
-func (s *Session) signable() (nodes []*chain.Node) {
-	ok := map[wire.Hash]bool{}
-	for _, n := range s.Nodes {
-		if line := s.Line(n); line != nil && (len(line) == 1 || ok[n.Header.Parent] && !n.Header.Opener()) && s.viable(n) && s.backs(n) {
-			ok[n.Hash], nodes = true, append(nodes, n)
-		}
-	}
-	return nodes
+// hopes holds the candidates that one admin counts on.
+type hopes struct {
+	// nodes holds, by slot, those that could be saved and that the admin backs or awaits, as it does all before them.
+	nodes  []*chain.Node
+	backed map[*chain.Node]bool
 }
 
-// bestLine returns the candidates to back. Admins converge because each takes
-// the highest term that it can sign, and there the line with the most changes,
-// then the most votes.
-func (s *Session) bestLine(signable []*chain.Node) (best []*chain.Node) {
-	for _, n := range signable {
-		if line := s.Line(n); best == nil || (compareLines(line, best) > 0 && !s.needless(line, best)) {
+func (s *Session) countsOn(o Options) hopes {
+	p, ok := hopes{backed: map[*chain.Node]bool{}}, map[wire.Hash]bool{}
+	for _, n := range s.Nodes {
+		line := s.Line(n)
+		reachable := len(line) == 1 || line != nil && ok[n.Header.Parent] && !n.Header.Opener()
+		if !reachable {
+			continue
+		}
+		p.backed[n] = s.viable(n) && (!s.outvoted(n) || slices.ContainsFunc(n.IDs, s.asks)) && s.backs(n)
+		if p.backed[n] || s.awaits(n, o) {
+			ok[n.Hash], p.nodes = true, append(p.nodes, n)
+		}
+	}
+	return p
+}
+
+// bestLine returns the candidates to follow. Admins converge because each takes the
+// highest term that it can, and there the line with the most changes, then the most votes.
+// A line that the admin backs all through comes before one that it must wait for.
+func (s *Session) bestLine(p hopes) (best []*chain.Node) {
+	for _, n := range p.nodes {
+		if line := s.Line(n); best == nil || compareLines(line, best) > 0 && !s.needless(line, best) && !p.diverts(line, best) {
 			best = line
 		}
 	}
 	return best
+}
+
+// diverts reports whether a line would lead the admin away from one that it backs, to wait for an entry that it does not.
+func (p hopes) diverts(line, from []*chain.Node) bool {
+	return !p.backed[line[0]] && p.backed[from[0]]
 }
 
 // needless reports whether a line in a later term brings neither a change nor a
@@ -40,27 +57,10 @@ func (s *Session) bestLine(signable []*chain.Node) (best []*chain.Node) {
 // others from term to term for ever.
 func (s *Session) needless(later, earlier []*chain.Node) bool {
 	opener, end := later[0], earlier[len(earlier)-1]
+	signed := func(n *chain.Node) bool { return n.Voted(opener.Votes[0].Admin) }
 	return opener.Header.Slot.Term > end.Header.Slot.Term && len(opener.Votes) == 1 && !s.Record.Voted(opener.Hash) &&
-		len(opener.Header.Drops) == len(earlier[0].Header.Drops) && end.Voted(opener.Votes[0].Admin) &&
+		len(opener.Header.Drops) == len(earlier[0].Header.Drops) && lists.Every(earlier, signed) &&
 		len(lists.Without(s.publicIDs(later...), s.publicIDs(earlier...))) == 0 && len(lists.Without(s.maySign(opener), s.able(earlier))) == 0
-}
-
-// calmTerms is how many terms may wait before the tool stops counting on the highest.
-const calmTerms = 3
-
-// outbid returns the lowest candidate that this admin has yet to sign, once terms have piled up.
-// If all sign what they can on their way up, a quorum's turns save an entry, however many terms one admin opens.
-func (s *Session) outbid() *chain.Node {
-	terms := lists.Filter(s.Nodes, func(n *chain.Node) bool { return n.Header.Opener() && safety.Above(n.Header.Slot, s.Bar) })
-	if len(terms) <= calmTerms {
-		return nil
-	}
-	for _, n := range s.signable() {
-		if !s.Record.Voted(n.Hash) && len(s.Line(n)) == 1 && n.Header.Slot.Term < terms[len(terms)-1].Header.Slot.Term {
-			return n
-		}
-	}
-	return nil
 }
 
 // able returns the admins who have signed all of a line, or still could.
@@ -145,14 +145,18 @@ func (b *board) publicIDs(nodes ...*chain.Node) (ids []wire.Hash) {
 // redoes reports whether to propose a line again, because it waits for denials that
 // a new one would not need: of a change that this admin wants or that has landed, or
 // that nobody holds any more. Those who could deny them may be gone.
-func (s *Session) redoes(line []*chain.Node, missing []*named) bool {
+func (s *Session) redoes(line []*chain.Node) bool {
 	if len(line) == 0 {
 		return false
 	}
 	first := line[0]
+	wanted := sync.OnceValue(func() []*named {
+		changes, _ := s.due(line[len(line)-1])
+		return changes
+	})
 	return len(first.Votes) >= first.Needs() && slices.ContainsFunc(first.Header.Drops, func(drop wire.Hash) bool {
 		h := s.held[drop]
-		dead := h == nil || s.Ledger.Fate(drop, h.Base, first.Header.Parent) == chain.Landed
-		return first.Shortfall(drop) > 0 && (dead || slices.ContainsFunc(missing, func(c *named) bool { return c.id == drop }))
+		dead := h == nil || s.cancels(h.Change, drop) || s.Ledger.Fate(drop, h.Base, first.Header.Parent) == chain.Landed
+		return first.Shortfall(drop) > 0 && (dead || slices.ContainsFunc(wanted(), func(c *named) bool { return c.id == drop }))
 	})
 }

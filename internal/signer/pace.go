@@ -20,7 +20,7 @@ func (p *Pace) Options(position uint64) Options {
 		*p = Pace{position: position}
 	}
 	p.proposing, p.left = p.needed && p.left == 0, max(p.left-1, 0)
-	return Options{FollowOnly: !p.proposing}
+	return Options{FollowOnly: !p.proposing, Unattended: true}
 }
 
 // Note ends a round.

@@ -17,6 +17,8 @@ type Options struct {
 	Again bool
 	// FollowOnly signs other admins' entries and proposes none.
 	FollowOnly bool
+	// Unattended passes over a change that a quorum has skipped, which otherwise takes the owner's word.
+	Unattended bool
 }
 
 // A Result is what one round of signing did.
@@ -58,7 +60,8 @@ func (s *Session) step(o Options, r *Result) (more bool, err error) {
 		}
 		return more && err == nil, err
 	}
-	if n := s.outbid(); n != nil {
+	p := s.countsOn(o)
+	if n := s.outbid(p); n != nil {
 		err = s.vote(n.Entry)
 		return err == nil, err
 	}
@@ -71,62 +74,81 @@ func (s *Session) step(o Options, r *Result) (more bool, err error) {
 		}
 		return false, nil
 	}
-	signable := s.signable()
-	line := s.bestLine(signable)
+	return s.stepQueue(p, o, r)
+}
+
+// stepQueue signs what it can of the best line, and then queues what that lacks behind it.
+// It opens a term only if nothing can be queued, or the line cannot be counted on.
+func (s *Session) stepQueue(p hopes, o Options, r *Result) (more bool, err error) {
+	line := s.bestLine(p)
 	if o.Again {
 		line = nil
 	}
 	missing, needed := s.missing(line)
-	queued := needed && s.queues(line, missing)
-	redo := s.redoes(line, missing)
-	if queued = queued && !redo; !needed && (redo || s.estranged(line)) {
-		needed = true
+	unsound := s.redoes(line) || !needed && (s.estranged(line) || s.leaderless(p))
+	var end *chain.Node
+	if needed && !unsound {
+		end, missing = s.queueEnd(line, missing)
 	}
-	opens := needed && !queued && !o.FollowOnly
-	// With no rival and nothing to add, a long queue is signed in one go and looked at afterwards.
-	whole := !needed && len(signable) == len(line)
-
-	// A vote is not withdrawn by a later one. So before leaving an entry that
-	// passes over a change, back it too: its proposer may have rejected that.
-	for _, n := range signable {
-		left := opens || (len(line) > 0 && slices.Contains(line[0].Header.Lists, n.Hash))
-		last := len(line) > 0 && n == line[0] && s.saves(n)
-		if last && whole && !s.Record.Voted(n.Hash) {
-			err = s.voteAll(line)
-			return err == nil, err
-		}
-		next := len(s.Line(n)) == 1 || s.Record.Voted(n.Header.Parent) // or A2 would refuse it, every time
-		if !s.Record.Voted(n.Hash) && (last || (left && next && s.passesOver(n))) {
-			err = s.vote(n.Entry)
-			return err == nil, err
-		}
+	opens := (needed || unsound) && end == nil && !o.FollowOnly
+	if n := s.onTheWay(p, line, opens); n != nil {
+		err = s.vote(n.Entry)
+		return err == nil, err
 	}
-	r.Proposed = r.Proposed || needed
+	r.Proposed = r.Proposed || needed || unsound
 	if opens {
 		if err = s.proposeOnBase(o.Again); err == nil || errors.As(err, new(safety.KeyError)) {
 			// With a quorum of one the entry is saved already, and more may follow it.
 			return err == nil && s.Tip.Header.Slot == s.Record.Top(), err
 		}
 	}
-	if err := s.voteAll(line); err != nil {
-		return false, err
+	// A long queue is signed in one go, and looked at afterwards.
+	unsigned := lists.Filter(line, func(n *chain.Node) bool { return p.backed[n] && !s.Record.Voted(n.Hash) && !s.spares(n) })
+	for _, n := range unsigned {
+		if err := s.vote(n.Entry); err != nil {
+			return false, err
+		}
 	}
-	if queued && !o.FollowOnly {
-		err = s.propose(line[len(line)-1], chain.Proposal{Changes: plain(missing)})
+	if len(unsigned) > 0 {
+		return true, nil
+	}
+	if end != nil && !o.FollowOnly {
+		err = s.propose(end, chain.Proposal{Changes: plain(missing)})
 	}
 	return false, err
 }
 
-// voteAll votes for those of a line's entries that lack this admin's vote.
-func (s *Session) voteAll(line []*chain.Node) error {
-	for _, n := range line {
-		if !s.Record.Voted(n.Hash) {
-			if err := s.vote(n.Entry); err != nil {
-				return err
-			}
+// onTheWay returns a candidate to sign before this admin opens a term or signs a line, or nil.
+// A vote is not withdrawn by a later one, so that costs nothing, and may spare the others a round.
+func (s *Session) onTheWay(p hopes, line []*chain.Node, opens bool) *chain.Node {
+	for _, n := range p.nodes {
+		if !p.backed[n] || s.Record.Voted(n.Hash) {
+			continue
+		}
+		// With no term to follow, a vote that saves an entry moves the base for what comes next.
+		first := len(s.Line(n)) == 1
+		if opens && first && n == firstOf(line) && s.saves(n) {
+			return n
+		}
+		left := opens || len(line) > 0 && slices.Contains(line[0].Header.Lists, n.Hash)
+		instead := len(line) > 0 && !p.backed[line[0]] // the admin cannot sign the opener that has n's changes
+		if left && (instead || s.passesOver(n) || first && s.saves(n)) {
+			return n
 		}
 	}
 	return nil
+}
+
+// spares reports whether a candidate has its quorum, so that only an admin whose owner has just asked for it signs it.
+func (s *Session) spares(n *chain.Node) bool {
+	return len(n.Backers()) >= n.Needs() && len(n.Header.Drops)+len(n.Header.Convicts) == 0 && !slices.ContainsFunc(n.IDs, s.asks)
+}
+
+func firstOf(line []*chain.Node) *chain.Node {
+	if len(line) == 0 {
+		return nil
+	}
+	return line[0]
 }
 
 // wanted returns what this admin would add after an entry: saved changes, then
@@ -136,7 +158,7 @@ func (s *Session) wanted(after *chain.Node) (changes []*named, ordered []wire.Ke
 	taken, gone := map[wire.Hash]bool{}, map[wire.Key]bool{}
 	stays := func(key wire.Key) bool { return !gone[key] && !safety.Removed(after.Roster, key) }
 	want := func(c *named, saved bool) {
-		if taken[c.id] || (!saved && c.removal && !slices.ContainsFunc(c.Remove, stays)) {
+		if taken[c.id] || (c.removal && !slices.ContainsFunc(c.Remove, stays)) {
 			return
 		}
 		switch fate := s.Ledger.Fate(c.id, c.Base, after.Hash); {
@@ -149,20 +171,23 @@ func (s *Session) wanted(after *chain.Node) (changes []*named, ordered []wire.Ke
 			}
 		}
 	}
-	for _, h := range s.order {
-		if s.IsSaved(h.id) {
-			want(h.named, true)
-		}
-	}
-	for _, c := range s.approvals {
+	wantWithTarget := func(c *named) {
 		if h := s.target(c.Change); h != nil {
 			want(h.named, false)
 		}
 		want(c, false)
 	}
 	for _, h := range s.order {
-		if h.removal && s.rules.Allowed(h.Change, h.id) {
-			want(h.named, false)
+		if s.IsSaved(h.id) {
+			want(h.named, true)
+		}
+	}
+	for _, c := range s.approvals {
+		wantWithTarget(c)
+	}
+	for _, h := range s.order {
+		if s.Decided(h.id) || h.removal && s.rules.Allowed(h.Change, h.id) {
+			wantWithTarget(h.named)
 		}
 	}
 	return changes, lists.Filter(s.Unlogged, stays)
@@ -174,60 +199,42 @@ func (s *Session) missing(line []*chain.Node) (changes []*named, needed bool) {
 	if len(line) > 0 {
 		end = line[len(line)-1]
 	}
-	changes, ordered := s.wanted(end)
+	changes, ordered := s.due(end)
+	if len(line) > 0 {
+		changes = lists.Filter(changes, s.pressing)
+	}
 	pardon := s.Frozen && (end == s.Head || !s.Thaws(&end.Header)) && slices.ContainsFunc(s.Ledger.Convicted(), func(key wire.Key) bool {
 		return slices.Contains(s.Record.Pardons, s.PardonID(key))
 	})
-	parked := s.parked()
-	urgent := slices.ContainsFunc(changes, func(c *named) bool {
-		return !c.removal || !lists.Every(c.Remove, func(key wire.Key) bool { return parked[key] })
-	})
-	return changes, urgent || pardon || !lists.Every(ordered, func(key wire.Key) bool { return parked[key] })
+	return changes, len(changes)+len(ordered) > 0 || pardon
 }
 
-// parked returns the keys whose removal stands in a queue that this admin will
-// be able to sign once its owner has approved the removals ahead. Their orders
-// do not wait, so a new term for each would only slow a burst of them down.
-func (s *Session) parked() map[wire.Key]bool {
-	keys, open := map[wire.Key]bool{}, map[wire.Hash]bool{}
-	waits := map[wire.Hash]bool{}
-	for _, n := range s.Nodes {
-		line := s.Line(n)
-		if line == nil || (len(line) > 1 && !open[n.Header.Parent]) || !s.viable(n) ||
-			(!s.Record.Voted(n.Hash) && !slices.Contains(s.maySign(n), s.rules.Self)) {
-			continue
-		}
-		open[n.Hash], waits[n.Hash] = true, waits[n.Header.Parent]
-		for _, id := range n.IDs {
-			if c := s.held[id]; !s.rules.Allowed(c.Change, id) {
-				open[n.Hash], waits[n.Hash] = open[n.Hash] && c.removal && !s.Record.Rejects(c.public), true
-			}
-		}
-		for _, key := range n.Removes {
-			keys[key] = keys[key] || (open[n.Hash] && waits[n.Hash])
-		}
+// queueEnd returns the entry of a line behind which some changes can go, or nil. Only new ones
+// can: the loser of a race goes on a saved parent, or A4's order could be wrong.
+func (s *Session) queueEnd(line []*chain.Node, changes []*named) (*chain.Node, []*named) {
+	// Nothing can follow a change of admins until it is accepted (A5), so this goes beside it.
+	if last := len(line) - 1; last > 0 && s.changesAdmins(line[last]) {
+		line = line[:last]
+		changes, _ = s.missing(line)
 	}
-	return keys
+	if len(line) == 0 || s.Frozen {
+		return nil, nil
+	}
+	end := line[len(line)-1]
+	slot, a := nextSlot(end), end.Roster.Authority()
+	fresh := lists.Every(changes, func(c *named) bool {
+		// An older approval may be in entries that this device has not seen. A removal has no order to keep.
+		return s.held[c.id] == nil && slices.Contains(s.fresh, c.id) || c.removal
+	})
+	if !fresh || s.changesAdmins(end) || !safety.Above(slot, s.Record.Top()) || len(s.free(a, slot)) < a.K {
+		return nil, nil
+	}
+	return end, changes
 }
 
 func (s *Session) wantsReseat() bool {
 	changes, _ := s.wanted(s.Tip)
 	return slices.ContainsFunc(changes, func(c *named) bool { return s.rules.Reseats(c.id) }) || s.LeftOver()
-}
-
-// queues reports whether changes can go into a child of a line. Only new ones
-// can: the loser of a race goes on a saved parent, or A4's order could be wrong.
-func (s *Session) queues(line []*chain.Node, changes []*named) bool {
-	if len(line) == 0 {
-		return false
-	}
-	end := line[len(line)-1]
-	slot, a := nextSlot(end), end.Roster.Authority()
-	fresh := lists.Every(changes, func(c *named) bool {
-		// An older approval may be in entries that this device has not seen.
-		return s.held[c.id] == nil && (slices.Contains(s.fresh, c.id) || c.OnlyRemoves())
-	})
-	return fresh && !s.Frozen && !s.changesAdmins(end) && safety.Above(slot, s.Record.Top()) && len(s.free(a, slot)) >= a.K
 }
 
 func nextSlot(n *chain.Node) chain.Slot {

@@ -128,7 +128,7 @@ func TestRejectedChangeIsPassedOver(t *testing.T) {
 func TestUndoGetsPastWhatTooFewCanDeny(t *testing.T) {
 	w := newWorld(t, 9, 0)
 	ids := w.split([]int{1, 2, 3, 4}, []int{5, 6, 7, 8})
-	w.reject(ids[1], 1, 2, 3, 4, 5)
+	w.reject(ids[1], 1, 2, 3, 4) // one more would cancel it
 	w.approve(w.mesh, ids[0], 5, 1, 2, 3, 4)
 	w.expect("-d0") // four can deny d1, and the ninth key is lost
 

@@ -64,6 +64,9 @@ func (s *Session) Prepare(p Proposal) (Item, error) {
 		return Item{}, err
 	}
 	c.Base = s.Head.Header.Position
+	if !s.now.IsZero() && s.Head.Roster.Format() >= 2 {
+		c.Made = s.now.UnixMilli()
+	}
 	if err := s.addSecret(&c); err != nil {
 		return Item{}, err
 	}

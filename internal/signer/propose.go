@@ -17,7 +17,7 @@ func (s *Session) proposeOnBase(again bool) error {
 	if s.Frozen && s.Thaws(&base.Header) && base != s.Head {
 		return fmt.Errorf("%w: the thaw must be accepted before anything can follow it", ErrUnsealed)
 	}
-	changes, _ := s.wanted(base)
+	changes, _ := s.due(base)
 	p, passesOver, err := s.opener(base, changes)
 	slot, a := nextSlot(base), base.Roster.Authority()
 	needsOpener := again || s.Frozen || len(s.rules.Duties(base)) > 0 || !safety.Above(slot, safety.Higher(s.Bar, s.Record.Top()))
@@ -45,7 +45,7 @@ func (s *Session) opener(base *chain.Node, changes []*named) (p chain.Proposal, 
 	for _, c := range changes {
 		carried[c.id] = true
 	}
-	a := base.Roster.Authority()
+	a, room := base.Roster.Authority(), maxCancelled
 	for _, e := range s.affordable(base, carried) {
 		h := &e.Header
 		p.Lists, p.Term = append(p.Lists, e), max(p.Term, h.Slot.Term+1)
@@ -53,22 +53,50 @@ func (s *Session) opener(base *chain.Node, changes []*named) (p chain.Proposal, 
 		if err != nil {
 			return p, true, err
 		}
-		dead := s.Void(h) || s.Lost(h) || h.Reseat
+		dead := s.Void(h) || h.Reseat
 		for i, id := range ids {
 			switch c := &held[i]; {
 			case carried[id] || s.Ledger.Fate(id, c.Base, base.Hash) == chain.Landed:
 			case dead || c.OnlyRemoves():
-				p.Omit, passesOver = append(p.Omit, id), passesOver || (!dead && !s.rules.Allowed(c, id))
+				p.Omit, passesOver = append(p.Omit, id), passesOver || !dead && s.mayLand(c, id)
+			case s.cancels(c, id) && len(wire.Encode(c)) <= room:
+				cancel := safety.Cancel(c.Base, id)
+				carried[id], carried[cancel.ID()], room = true, true, room-len(wire.Encode(c))
+				p.Changes = append(p.Changes, cancel)
+			case !s.Droppable(a, id) && s.rules.Allowed(c, id):
+				carried[id] = true
 			default:
-				p.Drops, passesOver = append(p.Drops, id), true
+				p.Drops, passesOver = append(p.Drops, id), passesOver || s.mayLand(c, id)
 				if !s.Droppable(a, id) {
 					stuck = safety.Undroppable(c)
 				}
 			}
 		}
 	}
-	p.Omit = lists.Without(p.Omit, p.Drops)
+	p.Omit = lists.Filter(lists.Without(p.Omit, p.Drops), func(id wire.Hash) bool { return !carried[id] })
 	return p, passesOver, stuck
+}
+
+// mayLand reports whether a change that this admin leaves out is one that the others may yet save.
+func (s *Session) mayLand(c *roster.Change, id wire.Hash) bool {
+	return !s.rules.Allowed(c, id) && len(s.Rejecters(c, id)) < 2
+}
+
+// maxCancelled bounds the bytes that an opener carries only to cancel them. The rest needs denials.
+const maxCancelled = 64 << 10
+
+// cancels reports whether this admin would log a change and cancel it, rather than count on denials.
+// It would if a signer regrets the change, since that admin cannot deny it, or if denials have fallen short before.
+func (s *Session) cancels(c *roster.Change, id wire.Hash) bool {
+	cancel, h := safety.Cancel(c.Base, id), s.held[id]
+	possible := h != nil && safety.Reversible(c) && c.Cancels == wire.Hash{} && s.Head.Roster.CheckFormat(&cancel) == nil
+	if !possible || !s.rules.Allowed(&cancel, cancel.ID()) {
+		return false
+	}
+	rejecters := s.Rejecters(c, id)
+	return len(s.MayDeny(rejecters, id)) < len(rejecters) || slices.ContainsFunc(s.Nodes, func(n *chain.Node) bool {
+		return len(n.Votes) >= n.Needs() && slices.Contains(n.Header.Drops, id)
+	})
 }
 
 // affordable is superseded, less the largest entries if there is no room to drop all their changes.

@@ -69,8 +69,7 @@ func randomHistory(t *testing.T, seed uint64) (rounds int) {
 		}
 		for _, admin := range survivors {
 			s := w.begin(admin+1, w.mesh)
-			// What was abandoned may be in the way, since so few are left to deny it.
-			w.must(s.Approve(slices.Concat(s.Survey().Waiting, s.Survey().Abandoned)...))
+			w.must(s.Approve(s.Survey().Waiting...))
 			_ = w.finish(s, w.mesh, signer.Options{})
 		}
 	}

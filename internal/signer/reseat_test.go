@@ -160,7 +160,7 @@ func TestNoWordSettlesTwoSavedRivals(t *testing.T) {
 	site, rival := w.mesh.Clone(), w.mesh.Clone()
 	w.approve(site, w.propose(1, site, w.add("d0")), 2)
 	w.propose(3, rival, w.add("d1"))
-	w.approve(rival, "", 2, 3)
+	w.approve(rival, "", 1, 3) // admin2 would remember that d0 is saved
 	w.sync(site, rival)
 	if _, held := w.tryReseat(1, w.mesh, "clinic-1-device-1"); !errors.Is(held, signer.ErrReseat) {
 		t.Fatalf("%v\n%s", held, w)

@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"qmesh/internal/chain"
 	"qmesh/internal/lists"
@@ -46,6 +47,8 @@ type Admin struct {
 	Record *Record
 	// Rand supplies nonces and group secrets.
 	Rand io.Reader
+	// Now dates new changes, so that rivals land in the order in which they were made. It may be zero.
+	Now time.Time
 	// Wrap is nil for secret.Wrap, whose output the simulator could not replay.
 	Wrap func(wire.Scope, secret.Secret, []wire.Key) (secret.Envelope, error)
 	// VouchersDestroyed is the owner's word that the old vouchers' keys are gone. Where
@@ -62,19 +65,20 @@ type Session struct {
 	Adopted int
 
 	rules *safety.Signer
+	now   time.Time
 	rand  io.Reader
 	wrap  func(wire.Scope, secret.Secret, []wire.Key) (secret.Envelope, error)
 
-	approvals []*named    // those that may be signed now, oldest first
-	fresh     []wire.Hash // the changes made in this sitting
-	surveyed  *Situation
-	moved     bool // this sitting has proposed a motion
-	insists   bool // this sitting has asked for a reseat by naming its vouchers
+	approvals []*named // those that may be signed now, oldest first
+	request
+	surveyed *Situation
+	moved    bool // this sitting has proposed a motion
+	insists  bool // this sitting has asked for a reseat by naming its vouchers
 }
 
 // Begin brings the record up to date with a ledger, which it does not change.
 func (a Admin) Begin(l *chain.Ledger) *Session {
-	s := &Session{board: &board{names: names{}}, Record: a.Record, rules: safety.Open(a.Key, a.Record, l), rand: a.Rand, wrap: a.Wrap}
+	s := &Session{board: &board{names: names{}}, Record: a.Record, rules: safety.Open(a.Key, a.Record, l), now: a.Now, rand: a.Rand, wrap: a.Wrap}
 	s.Adopted, s.rules.VouchersDestroyed = s.rules.Restored, a.VouchersDestroyed
 	if s.wrap == nil {
 		s.wrap = secret.Wrap
@@ -122,11 +126,11 @@ func (s *Session) Unsent() bool {
 	return !unsent.Empty() || s.rules.OwesWords() || s.LeftOver() || len(lists.Among(s.toRecall(), s.IdleMotions())) > 0
 }
 
-// Owes reports whether a surveyed item lacks this admin's vote, and needs no new approval.
+// Owes reports whether a surveyed item waits for this admin's vote, and needs no new approval.
 func (s *Session) Owes(item Item) bool {
 	c := item.Change()
-	return item.Stage != Saved && !slices.Contains(item.Signed, AdminName(s.Head.Roster.Authority(), s.rules.Self)) &&
-		(item.Approved || s.rules.Allowed(&c, c.ID()))
+	signed := slices.Contains(item.Signed, AdminName(s.Head.Roster.Authority(), s.rules.Self))
+	return item.Stage != Saved && !item.queued && !signed && (item.Approved || s.rules.Allowed(&c, c.ID()))
 }
 
 // Published reports whether the other admins can see an item with this one's
@@ -167,6 +171,11 @@ func (s *Session) Approve(items ...Item) error {
 			}
 		}
 		s.insists = s.insists || item.Reseat && item.asked
+		if item.Approved {
+			s.repeated = append(s.repeated, c.ID())
+		} else {
+			s.approved = append(s.approved, c.ID())
+		}
 		if item.fresh {
 			s.fresh = append(s.fresh, c.ID())
 		}

@@ -67,6 +67,7 @@ type Item struct {
 	changes           []roster.Change // none for a pardon
 	completes         []wire.Key      // the removals that it is shown to complete
 	pardon, orderOnly bool
+	queued            bool // it has its quorum, and waits only for what is ahead
 	fresh             bool // made by Prepare, and so in no entry anywhere
 	asked             bool // returned by Prepare, though it may have been waiting
 }
@@ -227,7 +228,7 @@ func (b *board) moot(h *held) bool {
 	}
 	if rotates(h.Change) || slices.ContainsFunc(h.holders, func(n *chain.Node) bool {
 		return n.Roster != nil || (n.Saved && !n.Void) ||
-			safety.Above(n.Header.Slot, b.Head.Header.Slot) && !h.OnlyRemoves() && !n.Header.Reseat && !b.Void(&n.Header) && !b.Lost(&n.Header)
+			safety.Above(n.Header.Slot, b.Head.Header.Slot) && !h.OnlyRemoves() && !n.Header.Reseat && !b.Void(&n.Header)
 	}) {
 		return false
 	}

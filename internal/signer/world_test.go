@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"qmesh/internal/chain"
 	"qmesh/internal/chain/chaintest"
@@ -25,12 +26,14 @@ type world struct {
 	rand    *rand.ChaCha8
 	// stalled stops the vouchers from sealing anything but a reseat.
 	stalled bool
-	held    error // by the last round of signing
+	// The admins' clock moves by tick at each command.
+	now, tick int64
+	held      error // by the last round of signing
 }
 
 func newWorld(t testing.TB, admins, k int) *world {
 	org := chaintest.New(chaintest.Spec{Admins: admins, K: k, Devices: chaintest.Clinics(4, 4), Cheap: true})
-	return &world{TB: t, org: org, mesh: org.Ledger(), records: map[int]*signer.Record{}, rand: rand.NewChaCha8([32]byte{})}
+	return &world{TB: t, org: org, mesh: org.Ledger(), records: map[int]*signer.Record{}, tick: 1, rand: rand.NewChaCha8([32]byte{})}
 }
 
 func (w *world) must(err error) {
@@ -48,7 +51,8 @@ func (w *world) begin(admin int, at *chain.Ledger) *signer.Session {
 	wrap := func(_ wire.Scope, s secret.Secret, _ []wire.Key) (secret.Envelope, error) {
 		return secret.Envelope{Commitment: s.Commitment()}, nil
 	}
-	return signer.Admin{Key: w.key(admin), Record: w.records[admin], Rand: w.rand, Wrap: wrap, VouchersDestroyed: w.destroyed}.Begin(at)
+	w.now += w.tick
+	return signer.Admin{Now: time.UnixMilli(1e6 + w.now), Key: w.key(admin), Record: w.records[admin], Rand: w.rand, Wrap: wrap, VouchersDestroyed: w.destroyed}.Begin(at)
 }
 
 // finish signs, hands the result to a device, and returns what held the admin up.

@@ -20,6 +20,7 @@ type admin struct {
 	name   string
 	home   *node
 	backup *signer.Record
+	skew   time.Duration // of its clock
 	// A cheat signs whatever it likes. A suspect may have signed twice, perhaps by accident.
 	cheat, suspect, gone bool
 }
@@ -82,6 +83,7 @@ func (a *admin) sit(at *node, decide func(*signer.Session) signer.Options) error
 	// The owner vouches for the denials only where nobody lies, since that is what it stakes the log on.
 	a.VouchersDestroyed = !a.w.net.stormy && !a.w.oracle.suspects()
 	w, l, top := a.w, a.w.read(at), a.Record.Top()
+	a.Now = time.Unix(1e9, 0).Add(w.now + a.skew)
 	s := a.Begin(l)
 	result, err := s.Sign(decide(s))
 	if wire.Reason(err) == chain.ErrNotAdmin {
@@ -94,6 +96,7 @@ func (a *admin) sit(at *node, decide func(*signer.Session) signer.Options) error
 	}
 	w.oracle.signed(result.Bundle, a.name+" at "+at.name)
 	w.oracle.checkSitting(a, l, result.Bundle, top)
+	w.oracle.checkVotes(s.Ledger, a.name+"'s tool")
 	a.deliver(at, result.Bundle)
 	return result.Held
 }

@@ -195,10 +195,6 @@ func (a *admin) pushOn(at *node, c roster.Change, stuck int) {
 	a.Record.Rejected = nil
 	held := a.sit(at, func(s *signer.Session) signer.Options {
 		a.approveAll(s)
-		// What its signers have abandoned may be in the way, if too few are left to deny it.
-		if stuck > 0 {
-			a.judge(s, s.Survey().Abandoned)
-		}
 		viable := a.chooseReseat(s, stuck)
 		// One step of A5 may have no room to retire a cheat beside a saved change of admins.
 		a.thaw(s, 1, stuck > 1)

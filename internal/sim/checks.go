@@ -242,15 +242,19 @@ func (o *oracle) checkLog(recovered bool) {
 			}
 			landed[id] = place{position, i}
 		}
+		if position >= len(w.past) {
+			o.checkRemovalsOnce(e)
+		}
 	}
 	for _, id := range w.plans.unwanted {
-		if _, ok := landed[id]; ok && !slices.Contains(w.plans.undone, id) {
+		if at, ok := landed[id]; ok && !slices.Contains(w.plans.undone, id) && !cancelled(o.chain[at.position], id) {
 			w.fail(Approved, "change %s landed, and no honest admin approved it", id.Short())
 		}
 	}
 	if e, id := o.owed(); e != nil && recovered {
 		w.fail(NeverLost, "%s was saved, and change %s is not in the log", e.name, id.Short())
 	}
+	o.checkSameEitherWay(landed)
 	if !o.suspects() { // signing twice can reorder, which is why it freezes the log
 		o.checkOrder(landed)
 	}

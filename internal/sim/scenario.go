@@ -41,7 +41,7 @@ type scenario struct {
 
 	Partitions, Ambushes, Crashes, OldDisks, Stalls, Files bool
 	Removals, AdminChanges, VoucherChanges, Rejections     bool
-	LostAdmins, Backups, Reseats                           bool
+	LostAdmins, Backups, Reseats, WrongClocks              bool
 }
 
 const (
@@ -83,6 +83,7 @@ func drawScenario(rng *rand.Rand) scenario {
 	if s.Reseats && s.Admins < 5 { // a reseat tolerates no bad admin among so few
 		s.Cheats, s.Backups = 0, false
 	}
+	s.WrongClocks = chance(0.5)
 	return s
 }
 
@@ -168,6 +169,9 @@ func (w *world) populate(s scenario) {
 	}
 	for i, key := range w.adminKeys {
 		a := &admin{w: w, name: chaintest.AdminName(i), home: w.nodes[w.rng.IntN(s.Vouchers+devices)]}
+		if w.WrongClocks {
+			a.skew = w.upTo(time.Hour)
+		}
 		a.Admin = signer.Admin{Key: key, Record: &signer.Record{Log: w.scope.Log}, Rand: w.stream(), Wrap: w.wrapper.wrap}
 		a.cheat = i < s.Cheats || s.Wild
 		a.suspect = a.cheat

@@ -155,6 +155,11 @@ func (o *oracle) checkCounts(n *node) {
 	for _, key := range l.BarredKeys() {
 		o.checkBar(l, key, n.name)
 	}
+	o.checkVotes(l, n.name)
+}
+
+// checkVotes judges the first party to have a quorum on an entry.
+func (o *oracle) checkVotes(l *chain.Ledger, who string) {
 	for _, held := range l.Nodes() {
 		h := &held.Header
 		plain := len(h.Drops)+len(h.Convicts) == 0 && !h.Reseat
@@ -164,7 +169,7 @@ func (o *oracle) checkCounts(n *node) {
 		o.whole[held.Hash] = true
 		meant := filter(held.Votes, func(v chain.Vote) bool { return !o.heardNo(l, o.takenBack, v.Admin, held.Hash) })
 		if len(meant) < held.Needs() && !o.decided(o.entries[held.Hash]) {
-			o.w.fail(StillMeant, "%s saves %s, and knows that only %d mean it", n.name, o.entries[held.Hash].name, len(meant))
+			o.w.fail(StillMeant, "%s saves %s, and knows that only %d mean it", who, o.entries[held.Hash].name, len(meant))
 		}
 	}
 }

@@ -88,11 +88,14 @@ func (s *Signer) Approvals() iter.Seq2[wire.Hash, *Approval] {
 	}
 }
 
-// Allowed reports whether the admin may sign a change: its owner approved it, it
-// is saved already, or it removes only keys that are Doomed or gone.
+// Allowed reports whether the admin may sign a change: its owner approved it, a quorum has, it
+// cancels one that is Disowned and that the owner does not want, or it removes only keys that are Doomed or gone.
 func (s *Signer) Allowed(c *roster.Change, id wire.Hash) bool {
-	if s.approved[id] != nil || s.IsSaved(id) {
+	if s.approved[id] != nil || s.IsSaved(id) || s.Decided(id) {
 		return true
+	}
+	if c.Cancels != (wire.Hash{}) {
+		return id == new(Cancel(c.Base, c.Cancels)).ID() && s.approved[c.Cancels] == nil && s.Disowned(c.Cancels)
 	}
 	return c.OnlyRemoves() && lists.Every(c.Remove, func(key wire.Key) bool { return s.Doomed(key) || Removed(s.Head.Roster, key) })
 }
@@ -170,6 +173,7 @@ func (s *Signer) ConsentsToAdopt(parent *chain.Node, later []roster.Change) erro
 // MayAdopt checks one such entry, whose changes the later ones may undo.
 func (s *Signer) MayAdopt(n *chain.Node, later []roster.Change) error {
 	parent := s.Parent(n)
+	later = lists.Filter(later, func(c roster.Change) bool { return c.Cancels == wire.Hash{} }) // that works only inside one entry
 	return cmp.Or(s.approves(n.Changes, n.IDs, later, parent), s.verdicts(n.Header.Convicts, parent, n.Changes))
 }
 

@@ -44,6 +44,9 @@ type Record struct {
 	Serial      uint64             `cbor:"14,keyasint,omitempty"`
 	// Foreseen holds the keys whose removal, as the owner was shown, an approved change of admins completes.
 	Foreseen []wire.Key `cbor:"15,keyasint,omitempty"`
+	// Witnessed holds the votes that the admin has seen on entries above Seen: those that were saved, and those
+	// in Votes, of which it keeps only the header. So what one desk knew is never forgotten at the next.
+	Witnessed []chain.Record `cbor:"20,keyasint,omitempty"`
 }
 
 // A Link names an entry and its parent.
@@ -83,6 +86,7 @@ func (r *Record) Clone() *Record {
 	c.Pardons, c.Rejected = slices.Clone(r.Pardons), slices.Clone(r.Rejected)
 	c.Lineage, c.Adopts = slices.Clone(r.Lineage), slices.Clone(r.Adopts)
 	c.Withdrawals, c.Foreseen = slices.Clone(r.Withdrawals), slices.Clone(r.Foreseen)
+	c.Witnessed = slices.Clone(r.Witnessed)
 	return &c
 }
 
@@ -180,6 +184,7 @@ func (r *Record) forget(l *chain.Ledger) {
 		r.Seen, r.Head, r.HeadVotes = head.Header.Slot, head.Hash, head.Votes
 	}
 	r.Votes = lists.Filter(r.Votes, func(b Ballot) bool { return Above(b.Entry.Header.Slot, r.Seen) })
+	r.Witnessed = lists.Filter(r.Witnessed, func(w chain.Record) bool { return len(w.Votes) > 0 && Above(w.Entry.Header.Slot, r.Seen) })
 	if len(r.Votes) == 0 {
 		r.MotionVotes = nil
 	}

@@ -9,10 +9,10 @@
 // The files, in the order in which to read them:
 //
 //	signer.go   the list of rules that every vote passes
-//	record.go   what an admin remembers
+//	record.go   what an admin remembers, with witness.go
 //	view.go     what a ledger shows
 //	votes.go    rules A1 to A6 of docs/protocol.md
-//	consent.go  what the owner approved, with undo.go
+//	consent.go  what the owner approved, with undo.go and cancel.go
 //	orders.go   removal orders
 //	withdraw.go taking an approval back
 //	reseat.go   rules R1 to R3, with denials.go
@@ -107,6 +107,7 @@ func (s *Signer) resend(l *chain.Ledger) {
 			offer(chain.Record{Entry: b.Entry, Votes: []chain.Vote{b.Vote}})
 		}
 	}
+	s.testify(l)
 	for _, votes := range [][]chain.Vote{s.Record.HeadVotes, s.Record.MotionVotes} {
 		if len(votes) == 0 {
 			continue
@@ -144,6 +145,7 @@ func (s *Signer) Unsent() chain.Bundle { return s.out }
 
 // Flush returns what is Unsent, and empties it.
 func (s *Signer) Flush() chain.Bundle {
+	s.witness()
 	out := s.out
 	s.out = chain.Bundle{Log: out.Log}
 	return out
@@ -164,13 +166,20 @@ type candidate struct {
 	parent *chain.Node
 }
 
+func (c *candidate) removes() (keys []wire.Key) {
+	for i := range c.Changes {
+		keys = append(keys, c.Changes[i].Remove...)
+	}
+	return keys
+}
+
 // A rule returns the reason why the admin may not vote for a candidate, or nil.
 type rule func(*candidate) error
 
-// rules returns all but A2, which depends on the votes cast just before.
 func (s *Signer) rules() []rule {
 	return []rule{
-		s.upward, s.unfrozen, s.settledAdmins, s.accountsForThePast, s.dropsOnlyTheUnsaved, s.keepsOrder,
+		s.upward, s.opensOnASavedEntry, s.unfrozen, s.settledAdmins,
+		s.accountsForThePast, s.dropsOnlyTheUnsaved, s.keepsOrder, s.logsRemovalsOnce,
 		s.handsOver, s.completesNothingUnseen, s.declaresVotes, s.confirmsSafely, s.followsReseat, s.yieldsToReseat, s.approvedByOwner,
 	}
 }
@@ -195,7 +204,7 @@ func (s *Signer) apply(e chain.Entry, rules ...rule) (*candidate, error) {
 	return c, nil
 }
 
-// Check says why the admin may not vote for an entry, supposing that it had voted for the parent.
+// Check says why the admin may not vote for an entry, or nil if it may.
 func (s *Signer) Check(e chain.Entry) error {
 	_, err := s.apply(e, s.rules()...)
 	return err
@@ -203,7 +212,7 @@ func (s *Signer) Check(e chain.Entry) error {
 
 // Vote signs an entry if every rule allows it. It is the only place where one is signed.
 func (s *Signer) Vote(e chain.Entry) error {
-	c, err := s.apply(e, append([]rule{s.inOrder}, s.rules()...)...)
+	c, err := s.apply(e, s.rules()...)
 	if err != nil {
 		return err
 	}

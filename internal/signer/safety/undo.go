@@ -79,7 +79,8 @@ func undoEdit(r *roster.Roster, e roster.MemberEdit) roster.MemberEdit {
 
 // Undoes reports whether u is the Undo of c.
 func Undoes(before *roster.Roster, u, c *roster.Change) bool {
-	return Reversible(c) && u.Base == c.Base && u.Seen == c.Seen && u.Nonce == UndoNonce(c.ID()) && Intent(*u) == Intent(Undo(before, c))
+	marked := Reversible(c) && u.Base == c.Base && u.Nonce == UndoNonce(c.ID())
+	return marked && (u.ID() == new(Cancel(c.Base, c.ID())).ID() || u.Seen == c.Seen && Intent(*u) == Intent(Undo(before, c)))
 }
 
 // UndoNonce marks a change as the undoing of another. Anyone can write the

@@ -23,18 +23,19 @@ type View struct {
 	Unlogged []wire.Key
 	Removals func() []chain.Removal
 
-	saved map[wire.Hash]bool // the changes in saved entries
+	saved   map[wire.Hash]bool // the changes in saved entries
+	decided map[wire.Hash]bool
 
 	// A long queue would make these cost its square if they were not remembered.
 	lines  map[*chain.Node][]*chain.Node
 	denied map[wire.Hash][]wire.Key
-	losses map[place]bool
 }
 
 // Read returns the view of a ledger, which is good until that changes.
 func Read(l *chain.Ledger) *View {
 	head := l.Head()
-	v := &View{Ledger: l, Head: head, Lock: head, Bar: head.Header.Slot, Nodes: l.Nodes(), saved: map[wire.Hash]bool{}}
+	v := &View{Ledger: l, Head: head, Lock: head, Bar: head.Header.Slot, Nodes: l.Nodes()}
+	v.saved, v.decided = map[wire.Hash]bool{}, map[wire.Hash]bool{}
 	if lock := l.Lock(); lock != nil {
 		if n := l.Node(lock.Ballot.Target.Hash); n != nil && n.Roster != nil {
 			v.Lock = n
@@ -48,8 +49,9 @@ func Read(l *chain.Ledger) *View {
 // count takes in the votes on some of the view's entries, which come by slot.
 func (v *View) count(nodes ...*chain.Node) {
 	v.Frozen, v.Unlogged, v.Removals = v.Ledger.Frozen(), v.Ledger.Unlogged(), sync.OnceValue(v.Ledger.Removals)
-	v.lines, v.denied, v.losses = map[*chain.Node][]*chain.Node{}, map[wire.Hash][]wire.Key{}, map[place]bool{}
+	v.lines, v.denied = map[*chain.Node][]*chain.Node{}, map[wire.Hash][]wire.Key{}
 	for _, n := range nodes {
+		v.noteDecided(n)
 		if !n.Saved || n.Void {
 			continue
 		}
@@ -65,6 +67,28 @@ func (v *View) count(nodes ...*chain.Node) {
 
 // IsSaved reports whether a saved entry that is not accepted holds a change.
 func (v *View) IsSaved(change wire.Hash) bool { return v.saved[change] }
+
+// Decided reports whether a quorum backs a change in one entry, which may yet wait for
+// its parent or for denials. Too few admins are left to deny the change, so it will land.
+func (v *View) Decided(change wire.Hash) bool { return v.decided[change] }
+
+func (v *View) noteDecided(n *chain.Node) {
+	h := &n.Header
+	// Judges that the log has not accepted may be keys that one admin has made up.
+	inOffice := !n.Void && v.Ledger.Accepted(h.Admins)
+	if len(n.Votes)-len(n.Withdrawn) < n.Needs() || h.Reseat || !inOffice || !Above(h.Slot, v.Head.Header.Slot) {
+		return
+	}
+	nonces := map[[8]byte]bool{}
+	for i := range n.Changes {
+		nonces[n.Changes[i].Nonce] = true
+	}
+	for _, id := range n.IDs {
+		if !nonces[UndoNonce(id)] { // or its voters may have wanted only the two together
+			v.decided[id] = true
+		}
+	}
+}
 
 // Parent returns the parent of an entry that extends the head.
 func (v *View) Parent(n *chain.Node) *chain.Node { return v.Ledger.Node(n.Header.Parent) }
@@ -130,47 +154,6 @@ func (v *View) Line(n *chain.Node) []*chain.Node {
 	return line
 }
 
-// Lost reports whether an entry descends from an unsaved one whose slot a saved
-// one holds, which shows that it was never saved (A4).
-func (v *View) Lost(h *chain.Header) bool {
-	return v.lostAt(place{chain.Ref{Position: h.Position, Hash: h.Hash()}, h.Slot}, h)
-}
-
-// A place is where an entry stands, by its own word or its child's.
-type place struct {
-	chain.Ref
-	slot chain.Slot
-}
-
-// lostAt takes the entry's header, if that is known, in case the entry is not held.
-func (v *View) lostAt(at place, h *chain.Header) (lost bool) {
-	n := v.Ledger.Node(at.Hash)
-	if n != nil {
-		if lost, known := v.losses[at]; known {
-			return lost
-		}
-		h = &n.Header
-		defer func() { v.losses[at] = lost }()
-	}
-	switch {
-	case n != nil && n.Saved || v.Ledger.Accepted(at.Ref):
-		return false
-	case v.slotTaken(at.slot, at.Position):
-		return true
-	case h == nil || h.Reseat: // a motion needs no saved parent
-		return false
-	}
-	return v.lostAt(place{chain.Ref{Position: at.Position - 1, Hash: h.Parent}, h.ParentSlot}, nil)
-}
-
-func (v *View) slotTaken(slot chain.Slot, position uint64) bool {
-	if r, ok := v.Ledger.Record(position); ok && r.Entry.Header.Slot == slot {
-		return true
-	}
-	return slot == v.Head.Header.Slot ||
-		slices.ContainsFunc(v.Nodes, func(n *chain.Node) bool { return n.Saved && n.Header.Slot == slot })
-}
-
 // Void reports whether an entry off the accepted chain was judged by retired admins (A6).
 func (v *View) Void(h *chain.Header) bool {
 	return h.Admins.Position < v.Head.Header.Admins.Position
@@ -189,11 +172,16 @@ func (v *View) Owed(parent *chain.Node) (entries []chain.Entry) {
 // lacks reports whether some change of n is known not to be in an entry or its ancestry.
 func (v *View) lacks(entry, n *chain.Node) bool {
 	for i, id := range n.IDs {
-		if v.Ledger.Fate(id, n.Changes[i].Base, entry.Hash) == chain.Absent {
+		if c := &n.Changes[i]; v.Ledger.Fate(id, c.Base, entry.Hash) == chain.Absent && !Repeats(entry.Roster, c) {
 			return true
 		}
 	}
 	return false
+}
+
+// Repeats reports whether c only removes keys that a roster has removed already, by another change.
+func Repeats(r *roster.Roster, c *roster.Change) bool {
+	return c.OnlyRemoves() && Removed(r, c.Remove...)
 }
 
 // Voters returns the admins whose votes on an entry are held.

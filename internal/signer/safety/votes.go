@@ -23,12 +23,29 @@ func (s *Signer) upward(c *candidate) error {
 	switch slot := c.Header.Slot; {
 	case s.Behind() && (!c.Header.Reseat || !s.ExtendsSeen(c.parent)):
 		return ErrOlderView
-	case !Above(slot, s.Record.Top()):
+	case !Above(slot, s.Record.Top()) && !s.goesBackAlongItsQueue(c):
 		return fmt.Errorf("%w: this key has signed slot %v", ErrNotUpward, s.Record.Top())
 	case slot.Term > s.MaxTerm():
 		return fmt.Errorf("%w: term %d is too far ahead", ErrOutOfOrder, slot.Term)
 	}
 	return nil
+}
+
+// goesBackAlongItsQueue reports whether all this admin's votes at or above a candidate's
+// slot are for its descendants in the same term. No such pair of votes is evidence, and none
+// of them was for an opener or a reseat, which would have declared that the admin had no such vote.
+func (s *Signer) goesBackAlongItsQueue(c *candidate) bool {
+	slot := c.Header.Slot
+	later := lists.Filter(s.Record.Votes, func(b Ballot) bool { return !Above(slot, b.Entry.Header.Slot) })
+	if len(later) == 0 || c.Header.Reseat || !Above(slot, s.Record.Seen) || s.Record.Top().Term != slot.Term {
+		return false
+	}
+	last := slices.MaxFunc(later, func(a, b Ballot) int { return a.Entry.Header.Slot.Compare(b.Entry.Header.Slot) })
+	queue, n := map[wire.Hash]bool{}, s.Ledger.Node(last.Vote.Entry)
+	for ; n != nil && Above(n.Header.Slot, slot); n = s.Parent(n) {
+		queue[n.Hash] = true
+	}
+	return n != nil && n.Hash == c.Header.Hash() && lists.Every(later, func(b Ballot) bool { return queue[b.Vote.Entry] })
 }
 
 // Behind reports whether the admin has seen a newer accepted entry than the ledger holds.
@@ -44,9 +61,9 @@ func (s *Signer) ExtendsSeen(n *chain.Node) bool {
 	return seen != nil && s.Extends(n, seen)
 }
 
-// inOrder is A2.
-func (s *Signer) inOrder(c *candidate) error {
-	if !c.Header.Reseat && !c.parent.Saved && (c.Header.Opener() || !s.Record.Voted(c.parent.Hash)) {
+// opensOnASavedEntry is A2. Any other entry may be signed before its parent is.
+func (s *Signer) opensOnASavedEntry(c *candidate) error {
+	if c.Header.Opener() && !c.Header.Reseat && !c.parent.Saved {
 		return fmt.Errorf("%w: its parent is not saved", ErrOutOfOrder)
 	}
 	return nil
@@ -93,12 +110,19 @@ func (s *Signer) Duties(parent *chain.Node) []chain.Entry {
 	return append(entries, s.Owed(parent)...)
 }
 
+// dutiesBelow leaves out the admin's votes in an opener's own term, which by A1 descend from it.
+func (s *Signer) dutiesBelow(opener *candidate, parent *chain.Node) []chain.Entry {
+	return lists.Filter(s.Duties(parent), func(e chain.Entry) bool {
+		return e.Header.Slot.Term != opener.Header.Slot.Term || !s.Record.Voted(e.Header.Hash())
+	})
+}
+
 // accountsForThePast is A3.
 func (s *Signer) accountsForThePast(c *candidate) error {
 	if !c.Header.Opener() {
 		return nil
 	}
-	for _, e := range s.Duties(c.parent) {
+	for _, e := range s.dutiesBelow(c, c.parent) {
 		if !slices.Contains(c.Header.Lists, e.Header.Hash()) {
 			return fmt.Errorf("%w: it does not list the entry in slot %v", ErrUnaccounted, e.Header.Slot)
 		}
@@ -112,10 +136,12 @@ func (s *Signer) dropsOnlyTheUnsaved(c *candidate) error {
 	if !c.Header.Opener() || c.Header.Recall {
 		return nil
 	}
-	for _, e := range s.Duties(s.Anchor(c.parent)) {
+	removes := lists.Set(c.removes())
+	gone := func(key wire.Key) bool { return removes[key] || Removed(c.parent.Roster, key) }
+	for _, e := range s.dutiesBelow(c, s.Anchor(c.parent)) {
 		h, n := &e.Header, s.Ledger.Node(e.Header.Hash())
 		// R2 and R3 see to it that a reseat and its rivals are not both saved.
-		if s.Void(h) || s.Lost(h) || h.Reseat || c.Header.Reseat && n != nil && n.Roster != nil {
+		if s.Void(h) || h.Reseat || c.Header.Reseat && n != nil && n.Roster != nil {
 			continue
 		}
 		changes, ids, err := s.Contents(e)
@@ -130,7 +156,9 @@ func (s *Signer) dropsOnlyTheUnsaved(c *candidate) error {
 			kept := slices.Contains(c.ids, id) || fate == chain.Landed || fate == chain.Unknown && c.Header.Motion() && n != nil
 			// Denials by later admins prove nothing about a quorum of earlier ones.
 			denied := slices.Contains(c.Header.Drops, id) && h.Admins == c.Header.Admins
-			if !kept && (saved || (!denied && !change.OnlyRemoves())) {
+			// A removal's order bites anyway, and is logged next.
+			ordered := change.OnlyRemoves() && (!saved || lists.Every(change.Remove, gone))
+			if !kept && !ordered && (saved || !denied) {
 				return Undroppable(change)
 			}
 		}
@@ -148,11 +176,11 @@ func Undroppable(c *roster.Change) error {
 func (s *Signer) keepsOrder(c *candidate) error {
 	var known []chain.Entry
 	for _, hash := range c.Header.Lists {
-		if e, ok := s.entry(hash); ok {
+		if e, ok := s.Entry(hash); ok {
 			known = append(known, e)
 		}
 	}
-	order, err := s.Ledger.CarryOrder(known)
+	order, err := s.Ledger.CarryOrder(known, c.ids...)
 	if err != nil {
 		return err
 	}
@@ -162,6 +190,19 @@ func (s *Signer) keepsOrder(c *candidate) error {
 	}
 	if !slices.Equal(want, got) {
 		return fmt.Errorf("%w: it reorders the changes that it carries", ErrOutOfOrder)
+	}
+	return nil
+}
+
+// logsRemovalsOnce refuses a removal that another change has made, earlier or in the same entry.
+func (s *Signer) logsRemovalsOnce(c *candidate) error {
+	seen := map[wire.Hash]bool{}
+	for _, change := range lists.Filter(c.Changes, func(c roster.Change) bool { return c.OnlyRemoves() }) {
+		id := ID(&change)
+		if seen[id] || Repeats(c.parent.Roster, &change) {
+			return fmt.Errorf("%w: removal %s is in the log already", wire.ErrReplayed, id.Short())
+		}
+		seen[id] = true
 	}
 	return nil
 }
@@ -177,7 +218,8 @@ func (s *Signer) Outdated(n *chain.Node) bool {
 	return err == nil && (s.keepsOrder(c) != nil || slices.ContainsFunc(s.Owed(c.parent), unlisted))
 }
 
-func (s *Signer) entry(hash wire.Hash) (chain.Entry, bool) {
+// Entry finds an entry in the ledger or the record.
+func (s *Signer) Entry(hash wire.Hash) (chain.Entry, bool) {
 	if n := s.Ledger.Node(hash); n != nil {
 		return n.Entry, true
 	}

@@ -1,0 +1,105 @@
+package signer_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"qmesh/internal/chain"
+	"qmesh/internal/roster"
+	"qmesh/internal/signer"
+	"qmesh/internal/wire"
+)
+
+// logged returns the accepted changes, in order.
+func (w *world) logged() (changes []roster.Change) {
+	for position := range w.mesh.Head().Header.Position {
+		record, _ := w.mesh.Record(position + 1)
+		body, err := record.Entry.Open()
+		w.must(err)
+		changes = append(changes, body.Changes...)
+	}
+	return changes
+}
+
+func (w *world) expectAdded(names ...string) {
+	w.Helper()
+	var got []string
+	for _, c := range w.logged() {
+		for _, m := range c.Add {
+			got = append(got, m.Name)
+		}
+	}
+	if !slices.Equal(got, names) {
+		w.Fatalf("the log adds %v, want %v\n%s", got, names, w)
+	}
+}
+
+// Admins 1 and 2 of three save a change at a laptop that is offline. Admin3 proposes another afterwards.
+func TestAChangeSavedOutOfSightLandsFirst(t *testing.T) {
+	for name, c := range map[string]struct {
+		helper int
+		tick   int64
+	}{
+		"by the clock, if no signer knows":    {helper: 1, tick: 1},
+		"whatever the clocks, if one of them": {helper: 2, tick: -1},
+	} {
+		for trial := range 16 { // the entries' hashes differ
+			t.Run(fmt.Sprint(name, "/", trial), func(t *testing.T) {
+				w := newWorld(t, 3, 0)
+				w.tick = c.tick
+				laptop, older, newer := w.mesh.Clone(), fmt.Sprint("older", trial), fmt.Sprint("newer", trial)
+				w.approve(laptop, w.propose(1, laptop, w.add(older)), 2)
+				w.propose(3, w.mesh, w.add(newer))
+				w.approve(w.mesh, "", c.helper, 3)
+				w.sync(laptop)
+				w.expectAdded(older, newer)
+			})
+		}
+	}
+}
+
+// x is saved, and so is an opener that guessed y came first. Then a chain is saved with y after x,
+// and one of its signers meets a quorum that knows only of the opener.
+func TestASavedChainOutranksASavedGuess(t *testing.T) {
+	w := newWorld(t, 3, 0)
+	w.stalled = true
+	o, genesis, x, y := w.org, w.mesh.Head(), w.add("x"), w.add("y")
+	site := w.mesh.Clone()
+	first := genesis.Extend(chain.Header{Slot: chain.Slot{Step: 1}}, chain.Body{Changes: []roster.Change{x}})
+	guess := genesis.Extend(chain.Header{Slot: chain.Slot{Term: 1}, Lists: []wire.Hash{first.Hash}}, chain.Body{Changes: []roster.Change{y, x}})
+	_, err := site.Add(chain.Bundle{Records: []chain.Record{o.Vote(first.Entry, w.key(1), w.key(2)), o.Vote(guess.Entry, w.key(3))}})
+	w.must(err)
+	w.approve(site, "", 2)
+	_, err = w.mesh.Add(chain.Bundle{Records: []chain.Record{o.Vote(guess.Entry, w.key(1), w.key(3))}})
+	w.must(err)
+	w.begin(2, w.mesh)
+	order, err := w.begin(2, w.mesh).Ledger.CarryOrder([]chain.Entry{first.Entry, guess.Entry})
+	if w.must(err); !slices.Equal(order, []wire.Hash{x.ID(), y.ID()}) {
+		t.Fatalf("x is %s, and the order is %v", x.ID(), order)
+	}
+}
+
+// One removal is saved at two desks that cannot seal, under two ids.
+func TestARemovalSavedTwiceLandsOnce(t *testing.T) {
+	w := newWorld(t, 3, 0)
+	o, genesis := w.org, w.mesh.Head()
+	remove := func(nonce byte) chain.Body {
+		c := w.remove("clinic-1-device-1")
+		c.Nonce[0] = nonce
+		return chain.Body{Changes: []roster.Change{c}}
+	}
+	first := genesis.Extend(chain.Header{Slot: chain.Slot{Step: 1}}, remove(1))
+	second := genesis.Extend(chain.Header{Slot: chain.Slot{Term: 1}, Lists: []wire.Hash{first.Hash}}, remove(2))
+	for _, r := range []chain.Record{o.Vote(first.Entry, w.key(1), w.key(2)), o.Vote(second.Entry, w.key(2), w.key(3))} {
+		_, err := w.mesh.Add(chain.Bundle{Records: []chain.Record{r}})
+		w.must(err)
+		w.seal()
+	}
+	w.propose(1, w.mesh, w.add("d"))
+	w.persist(1, 2, 3)
+	removals := slices.DeleteFunc(w.logged(), func(c roster.Change) bool { return len(c.Remove) == 0 })
+	if w.expect("d", "-clinic-1-device-1"); len(removals) != 1 || len(signer.Survey(w.mesh).Waiting) > 0 {
+		t.Fatalf("%d removals\n%s", len(removals), w)
+	}
+}

@@ -1,0 +1,52 @@
+package safety
+
+import (
+	"slices"
+
+	"qmesh/internal/chain"
+	"qmesh/internal/lists"
+)
+
+// witness brings Record.Witnessed up to date. Any quorum includes a voter of each saved entry.
+// If that admin saw it saved, it then says so at every desk, and refuses an opener that reorders it.
+func (s *Signer) witness() {
+	r := s.Record
+	r.Witnessed = lists.Filter(r.Witnessed, func(old chain.Record) bool { return s.Ledger.Node(old.Votes[0].Entry) == nil })
+	for _, n := range s.Nodes {
+		if votes := s.worthKeeping(n); len(votes) > 0 && Above(n.Header.Slot, r.Seen) {
+			seen := chain.Record{Entry: n.Entry, Votes: votes}
+			if n.Voted(s.Self) && r.Voted(n.Hash) {
+				seen.Entry.Body = nil
+			}
+			r.Witnessed = append(r.Witnessed, seen)
+		}
+	}
+	slices.SortStableFunc(r.Witnessed, func(a, b chain.Record) int { return a.Entry.Header.Slot.Compare(b.Entry.Header.Slot) })
+}
+
+// worthKeeping returns all the votes on a saved entry. On an unsaved one that this admin signed, it returns
+// others' votes, but never a quorum or any on a removal: those would count even if withdrawn since.
+func (s *Signer) worthKeeping(n *chain.Node) []chain.Vote {
+	switch {
+	case n.Saved:
+		return n.Votes
+	case !n.Voted(s.Self) || len(n.Removes) > 0:
+		return nil
+	}
+	others := lists.Filter(n.Votes, func(v chain.Vote) bool { return v.Admin != s.Self })
+	return others[:min(len(others), n.Needs()-1)]
+}
+
+// testify offers the witnessed votes that a ledger lacks.
+func (s *Signer) testify(l *chain.Ledger) {
+	for _, r := range s.Record.Witnessed {
+		n := l.Node(r.Votes[0].Entry)
+		if n != nil {
+			r.Entry = n.Entry
+		}
+		known := n != nil && (n.Saved || lists.Every(r.Votes, func(v chain.Vote) bool { return n.Voted(v.Admin) }))
+		if !known && r.Entry.Body != nil {
+			_, _ = s.send(l, chain.Bundle{Records: []chain.Record{r}})
+		}
+	}
+}

@@ -1,0 +1,184 @@
+package signer_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"qmesh/internal/chain"
+	"qmesh/internal/signer"
+)
+
+func (w *world) expectSigned(id string, admins int) {
+	w.Helper()
+	if signed := w.item(id).Signed; len(signed) != admins {
+		w.Fatalf("%s is signed by %v, want %d\n%s", id, signed, admins, w)
+	}
+}
+
+func (w *world) expectNoTerm() {
+	w.Helper()
+	opens := func(n *chain.Node) bool { return n.Header.Opener() }
+	if w.mesh.Head().Header.Slot.Term > 0 || slices.ContainsFunc(w.mesh.Nodes(), opens) {
+		w.Fatalf("somebody had to sign again\n%s", w)
+	}
+}
+
+// agents has each admin's agent take two rounds, the second of which may propose.
+func (w *world) agents(admins ...int) {
+	for _, followOnly := range []bool{true, false, true} {
+		for _, admin := range admins {
+			_ = w.finish(w.begin(admin, w.mesh), w.mesh, signer.Options{FollowOnly: followOnly, Unattended: true})
+		}
+	}
+}
+
+func TestANewProposalCostsNoVote(t *testing.T) {
+	w := newWorld(t, 9, 0)
+	x := w.propose(1, w.mesh, w.add("x"))
+	w.approve(w.mesh, x, 2, 3)
+	y := w.propose(4, w.mesh, w.add("y"))
+	w.approve(w.mesh, "", 5)
+	w.expectSigned(x, 4)
+	w.expectSigned(y, 2)
+	w.approve(w.mesh, x, 4) // behind its own vote
+	w.expect("x", "-y")
+	w.approve(w.mesh, y, 1, 6, 7)
+	w.expect("y")
+	w.expectNoTerm()
+}
+
+func TestAnOpenerCanBeSignedAfterItsChild(t *testing.T) {
+	w := newWorld(t, 9, 0)
+	ids := w.split([]int{1}, []int{2})
+	w.approve(w.mesh, "", 1, 2, 3, 4)
+	y := w.propose(5, w.mesh, w.add("y"))
+	w.approve(w.mesh, y, 6)
+	w.approve(w.mesh, ids[0], 5)
+	w.approve(w.mesh, ids[1], 5)
+	w.expect("d0", "d1")
+	if w.expectSigned(y, 2); w.mesh.Head().Header.Slot.Term != 1 {
+		t.Fatal(w)
+	}
+}
+
+// Each change gets five approvals, one command each, in any order among the proposals and each other.
+func TestApprovalsInAnyOrderAreGivenOnce(t *testing.T) {
+	for seed := range uint64(40) {
+		w, rng := newWorld(t, 9, 0), rand.New(rand.NewPCG(seed, 3))
+		type approval struct {
+			admin int
+			id    string
+		}
+		var due []approval
+		for made := 0; made < 8 || len(due) > 0; {
+			if i := rng.IntN(len(due) + 4); i < len(due) {
+				w.approve(w.mesh, due[i].id, due[i].admin)
+				due = slices.Delete(due, i, i+1)
+			} else if made < 8 {
+				admins, c := rng.Perm(9), w.add(fmt.Sprint("d", made))
+				if made%4 == 3 {
+					c = w.remove(fmt.Sprintf("clinic-1-device-%d", 1+made/4))
+				}
+				id := w.propose(1+admins[0], w.mesh, c)
+				for _, admin := range admins[1:5] {
+					due = append(due, approval{1 + admin, id})
+				}
+				made++
+			}
+		}
+		if w.expectNoTerm(); w.mesh.Head().Header.Position != 8 {
+			t.Fatalf("seed %d: %s", seed, w)
+		}
+	}
+}
+
+func TestAChangeThatItsSignersRejectBlocksNoOther(t *testing.T) {
+	for signers := 1; signers <= 4; signers++ {
+		for _, queuedFirst := range []bool{false, true} {
+			w, regretful := newWorld(t, 9, 0), []int{1, 2, 3, 4}[:signers]
+			x := w.propose(1, w.mesh, w.add("x"))
+			w.approve(w.mesh, x, regretful[1:]...)
+			if !queuedFirst {
+				w.reject(x, regretful...)
+			}
+			y := w.propose(5, w.mesh, w.add("y"))
+			if queuedFirst {
+				w.reject(x, regretful...)
+				w.approve(w.mesh, y, 5)
+			}
+			w.approve(w.mesh, y, 1, 2, 3, 4)
+			w.expect("y", "-x")
+			// It had no effect, so its device can still be added.
+			w.approve(w.mesh, w.propose(1, w.mesh, w.add("x")), 2, 3, 4, 5)
+			w.expect("x")
+		}
+	}
+}
+
+// Four back x, and a fifth key is lost, so too few can deny it.
+func TestAChangeThatAQuorumRejectsBlocksNoOther(t *testing.T) {
+	w := newWorld(t, 9, 0)
+	x := w.propose(1, w.mesh, w.add("x"))
+	w.approve(w.mesh, x, 2, 3, 4)
+	w.reject(x, 5, 6, 7, 8, 9)
+	y := w.propose(5, w.mesh, w.add("y"))
+	w.approve(w.mesh, y, 6, 7, 8)
+	w.reject(x, 1)
+	w.approve(w.mesh, y, 1)
+	w.agents(1, 5, 6, 7, 8)
+	w.expect("y", "-x")
+}
+
+// Admin1 signed x with four others at a site that is cut off, and one of those is among the others' quorum.
+func TestOneRegretCancelsNothingThatAnotherSignerBacks(t *testing.T) {
+	w := newWorld(t, 9, 0)
+	x := w.propose(1, w.mesh, w.add("x"))
+	site := w.mesh.Clone()
+	w.approve(site, x, 2, 3, 4, 5)
+	w.reject(x, 1)
+	y := w.propose(6, w.mesh, w.add("y"))
+	w.approve(w.mesh, y, 7, 8, 9, 2)
+	_ = w.tryApprove(1, w.mesh, y)
+	w.expect("-y")
+	w.sync(site)
+	w.persist(1, 2, 6, 7, 8)
+	w.expect("x", "y")
+}
+
+func TestAnAbandonedChangeIsPassedOver(t *testing.T) {
+	for name, nudge := range map[string]func(w *world, x, y string){
+		"by approving again": func(w *world, _, y string) { w.approve(w.mesh, y, 2, 3, 4, 5, 6) },
+		"by agents":          func(w *world, _, _ string) { w.agents(2, 3, 4, 5, 6) },
+		"by one rejection, and any admin's next command": func(w *world, x, _ string) {
+			w.reject(x, 2)
+			for _, admin := range []int{6, 7, 8, 9} {
+				w.must(w.finish(w.begin(admin, w.mesh), w.mesh, signer.Options{}))
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 9, 0)
+			x, y := w.propose(1, w.mesh, w.add("x")), w.propose(2, w.mesh, w.add("y"))
+			w.approve(w.mesh, y, 3, 4, 5, 6)
+			w.expect("-y") // x may only be slow
+			w.expectNoTerm()
+			nudge(w, x, y)
+			w.expect("y", "-x")
+		})
+	}
+}
+
+func TestAWithdrawalCountsWhileAChangeWaitsForItsParent(t *testing.T) {
+	w := newWorld(t, 9, 0)
+	x, y := w.propose(1, w.mesh, w.add("x")), w.propose(2, w.mesh, w.add("y"))
+	w.approve(w.mesh, y, 3, 4, 5, 6)
+	unaware := w.mesh.Clone()
+	w.reject(y, 6)
+	pull(w.mesh, unaware)
+	w.approve(w.mesh, x, 2, 3, 4, 5)
+	w.expect("x", "-y")
+	w.approve(w.mesh, y, 7)
+	w.expect("y")
+}
