@@ -27,12 +27,12 @@ import (
 // desks sets admins up to approve from phones.
 type desks struct {
 	*labtest.Lab
-	t      *testing.T
+	t      testing.TB
 	signer string
 	key    *ecdsa.PrivateKey // of the last certificate
 }
 
-func newDesks(t *testing.T, l *labtest.Lab) *desks {
+func newDesks(t testing.TB, l *labtest.Lab) *desks {
 	if _, err := exec.LookPath("chromium"); err != nil {
 		t.Skip("chromium is not installed")
 	}
