@@ -17,8 +17,18 @@ import (
 
 const deskOrg = `{seed: 60, admins: 3, sites: [{name: clinic, count: 4, devices: 4}]}`
 
+type labDesks struct {
+	*labtest.Lab
+	*desks
+}
+
+func startDesks(t testing.TB, scenario string) labDesks {
+	l := labtest.Start(t, scenario)
+	return labDesks{l, newDesks(t, l.Serve)}
+}
+
 // enrol has the admins with key files add a phone's key, which they do with a majority to spare.
-func (d *desks) enrol(p *phone, name string, more ...string) {
+func (d labDesks) enrol(p *phone, name string, more ...string) {
 	d.t.Helper()
 	id := d.Sign("admin1", "clinic1-1", append([]string{"admin", "add", p.request}, more...)...)
 	d.Wait(name+" is an admin", 30*time.Second, func() bool {
@@ -32,22 +42,22 @@ func (d *desks) enrol(p *phone, name string, more ...string) {
 	}
 }
 
-func (d *desks) signers(id string) []string {
+func (d labDesks) signers(id string) []string {
 	var sit signer.Situation
 	d.must(json.Unmarshal([]byte(d.Run("clinic1-1", "pending", id, "--json")), &sit))
 	return sit.Waiting[0].Signed
 }
 
 func TestAnAdminApprovesRejectsAndProposesFromAPhone(t *testing.T) {
-	d := newDesks(t, labtest.Start(t, deskOrg))
+	d := startDesks(t, deskOrg)
 	p := d.pair("admin4", "clinic2-1", d.site("approve.admin4.test"), "")
 	d.enrol(p, "admin4") // a change now needs three
 
 	tag := d.Sign("admin1", "clinic1-1", "edit", "clinic3-1", "--tag", "imaging")
-	removal := d.Sign("admin1", "clinic1-1", "remove", "clinic3-2")
+	removal := d.Sign("admin1", "clinic1-1", "remove", "clinic3-2", "--reason", "left in a taxi")
 	p.See("More is waiting")
 	p.open(p.url + "/#id=" + removal)
-	p.See("Remove clinic3-2", d.DeviceKey("clinic3-2").Public().Short(), "Signed by 1 of the 3", "imaging", "Approve all 2 above")
+	p.See("Remove clinic3-2", d.DeviceKey("clinic3-2").Public().Short(), "left in a taxi", "Signed by 1 of the 3", "imaging", "Approve all 2 above")
 	p.Shoot("waiting")
 
 	p.Click("Approve the removal")
@@ -72,7 +82,7 @@ func TestAnAdminApprovesRejectsAndProposesFromAPhone(t *testing.T) {
 	p.Type("Why (optional)", "<b>stolen</b> from the car park")
 	p.Shoot("search")
 	p.Do(chromedp.Click("button.device"))
-	p.See("Remove clinic4-3")
+	p.See("Remove clinic4-3", "<b>stolen</b> from the car park")
 	p.Click("Approve the removal")
 	p.See("Signed by 1 of the 3 admins that it needs: admin4")
 	d.Wait("the proposal spreads", 10*time.Second, func() bool { return strings.Contains(d.Run("clinic1-1", "pending"), "remove clinic4-3") })
@@ -95,7 +105,7 @@ func TestAnAdminApprovesRejectsAndProposesFromAPhone(t *testing.T) {
 }
 
 func TestALostPhoneIsReplacedByOneWithAPassphrase(t *testing.T) {
-	d := newDesks(t, labtest.Start(t, deskOrg))
+	d := startDesks(t, deskOrg)
 	s := d.site("approve.admin4.test")
 	lost := d.pair("admin4", "clinic2-1", s, "")
 	d.enrol(lost, "admin4")
@@ -123,7 +133,7 @@ func TestALostPhoneIsReplacedByOneWithAPassphrase(t *testing.T) {
 }
 
 func TestNoMachineDomainOrCertificateServesTwoAdmins(t *testing.T) {
-	d := newDesks(t, labtest.Start(t, deskOrg))
+	d := startDesks(t, deskOrg)
 	first := d.pair("admin4", "clinic2-1", d.site("approve.admin4.test"), "")
 	key := d.key
 	// This one is made before the log knows of the first, so only the admins' tool can refuse it.

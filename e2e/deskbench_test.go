@@ -4,16 +4,14 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"qmesh/internal/lab/labtest"
 )
 
 // BenchmarkPhone times the two taps of an approval: from the link to the change, and from the button to the signature at the desk.
 func BenchmarkPhone(b *testing.B) {
 	for _, members := range []int{140, 9800} {
 		b.Run(fmt.Sprint(members, " members"), func(b *testing.B) {
-			d := newDesks(b, labtest.Start(b, fmt.Sprintf(`{seed: 61, admins: 3, lease: 48h, devices: [{on: "spare*", off: true}],
-				sites: [{name: clinic, count: 4, devices: 2}, {name: spare, count: %d, devices: 70, no_gateway: true}]}`, members/70)))
+			d := startDesks(b, fmt.Sprintf(`{seed: 61, admins: 3, lease: 48h, devices: [{on: "spare*", off: true}],
+				sites: [{name: clinic, count: 4, devices: 2}, {name: spare, count: %d, devices: 70, no_gateway: true}]}`, members/70))
 			p := d.pair("admin4", "clinic2-1", d.site("approve.admin4.test"), "")
 			d.enrol(p, "admin4")
 			var shown, signed time.Duration

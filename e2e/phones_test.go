@@ -20,23 +20,22 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"qmesh/internal/console/browser"
-	"qmesh/internal/lab"
-	"qmesh/internal/lab/labtest"
 )
 
 // desks sets admins up to approve from phones.
 type desks struct {
-	*labtest.Lab
+	// serve runs a command until it is stopped, and returns the first line that it prints.
+	serve  func(device string, args ...string) (line string, stop func())
 	t      testing.TB
 	signer string
 	key    *ecdsa.PrivateKey // of the last certificate
 }
 
-func newDesks(t testing.TB, l *labtest.Lab) *desks {
+func newDesks(t testing.TB, serve func(string, ...string) (string, func())) *desks {
 	if _, err := exec.LookPath("chromium"); err != nil {
 		t.Skip("chromium is not installed")
 	}
-	d := &desks{Lab: l, t: t, signer: t.TempDir()}
+	d := &desks{serve: serve, t: t, signer: t.TempDir()}
 	if out, err := exec.Command("../packaging/signer.sh", d.signer).CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}
@@ -86,7 +85,7 @@ func (d *desks) siteWith(key *ecdsa.PrivateKey, names ...string) site {
 type phone struct {
 	*browser.Tab
 	site
-	stop    func() lab.Result
+	stop    func()
 	link    string
 	request string
 }
@@ -95,7 +94,7 @@ type phone struct {
 func (d *desks) pair(admin, device string, s site, passphrase string, more ...string) *phone {
 	d.t.Helper()
 	p := &phone{Tab: browser.OpenPhone(d.t, s.trust), site: s}
-	p.link, p.stop = d.Serve(device, append(append([]string{"desk", admin}, s.flags...), more...)...)
+	p.link, p.stop = d.serve(device, append(append([]string{"desk", admin}, s.flags...), more...)...)
 	p.Go(p.link)
 	p.See("Make the key of " + admin)
 	if p.Shoot("enrol"); passphrase == "" {

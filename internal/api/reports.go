@@ -41,6 +41,11 @@ type Report struct {
 	Time time.Time `json:"time"`
 }
 
+// Grounds is the reason to log for the removal that a report asks for.
+func (r Report) Grounds() string {
+	return strings.TrimSuffix("reported by "+r.Reporter+": "+r.Reason, ": ")
+}
+
 func incidentHandlers(s Service) map[string]http.HandlerFunc {
 	return map[string]http.HandlerFunc{
 		"report":   answer(s.Report),

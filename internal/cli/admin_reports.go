@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"strings"
 
 	"qmesh/internal/api"
 	"qmesh/internal/reports"
@@ -52,7 +51,7 @@ func (s *sitting) approveReports(ctx context.Context, ids []string) (others []st
 	for _, r := range named {
 		c := roster.Change{Remove: []wire.Key{r.Key}}
 		if s.ledger.Roster().Format() >= 2 {
-			c.Reason = strings.TrimSuffix("reported by "+r.Reporter+": "+r.Reason, ": ")
+			c.Reason = r.Grounds()
 		}
 		item, err := s.view.Prepare(signer.Proposal{Change: c})
 		if err == nil {

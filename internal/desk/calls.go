@@ -6,19 +6,21 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"strings"
 	"time"
 
 	"qmesh/internal/api"
+	"qmesh/internal/reports"
 	"qmesh/internal/signer"
 	"qmesh/internal/wire"
 )
 
 // Limits on what a browser sends.
 const (
-	maxPairing = 4 << 10
-	maxSigned  = 32 << 20
+	maxSmall  = 4 << 10
+	maxSigned = 32 << 20
 )
 
 // A call answers a browser that has shown its token.
@@ -28,7 +30,7 @@ func (d *Desk) routeCalls() {
 	d.mux.Handle("GET /api/hello", d.handle(d.hello))
 	d.mux.Handle("POST /api/pair", d.handle(d.pair))
 	for pattern, c := range map[string]call{
-		"GET /api/snapshot": d.snapshot, "POST /api/import": d.take,
+		"GET /api/snapshot": d.snapshot, "POST /api/import": d.take, "POST /api/dismiss": d.dismiss,
 		"GET /api/progress": d.progress, "GET /api/holds": d.holds, "GET /api/receipts": d.receipts,
 	} {
 		d.mux.Handle(pattern, d.handle(d.forAdmin(c)))
@@ -101,7 +103,7 @@ func (d *Desk) pair(w http.ResponseWriter, r *http.Request) error {
 		Key   wire.Key `json:"key"`
 		Token string   `json:"token"`
 	}
-	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxPairing)).Decode(&in); err != nil {
+	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxSmall)).Decode(&in); err != nil {
 		return err
 	}
 	here, err := d.cfg.Site.describe(in.Key, d.device)
@@ -135,9 +137,27 @@ func (d *Desk) take(w http.ResponseWriter, r *http.Request) error {
 	return answer(w, outcome, err)
 }
 
+func (d *Desk) dismiss(w http.ResponseWriter, r *http.Request) error {
+	data, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxSmall))
+	if err != nil {
+		return err
+	}
+	dismissal, err := wire.Decode[reports.Dismissal](data)
+	if err != nil {
+		return err
+	}
+	return d.cfg.Device.Dismiss(r.Context(), dismissal)
+}
+
+type report struct {
+	api.Report
+	Grounds string `json:"grounds"`
+}
+
 // progress is for showing only. The page signs nothing on its say-so.
 type progress struct {
 	signer.Situation
+	Reports []report `json:"reports"`
 	// Linked is false if the desk reaches no other device.
 	Linked bool `json:"linked"`
 }
@@ -148,7 +168,15 @@ func (d *Desk) progress(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	status, err := d.cfg.Device.Status(r.Context())
-	return answer(w, progress{Situation: signer.Survey(l), Linked: len(status.Links) > 0 || status.Members == 1}, err)
+	if err != nil {
+		return err
+	}
+	p := progress{Situation: signer.Survey(l), Linked: len(status.Links) > 0 || status.Members == 1}
+	open, err := d.cfg.Device.Reports(r.Context())
+	for _, each := range open {
+		p.Reports = append(p.Reports, report{each, each.Grounds()})
+	}
+	return answer(w, p, err)
 }
 
 func (d *Desk) holds(w http.ResponseWriter, r *http.Request) error {

@@ -45,6 +45,9 @@ func Main() {
 	os.Exit(0)
 }
 
+// Qmesh prepares this program to run as the qmesh command.
+func Qmesh(args ...string) *exec.Cmd { return self(commandRole, args...) }
+
 // self prepares this program in another role. Two threads each keep a thousand
 // of them within the machine's process ids.
 func self(r role, args ...string) *exec.Cmd {

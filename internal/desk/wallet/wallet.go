@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"qmesh/internal/chain"
+	"qmesh/internal/reports"
 	"qmesh/internal/roster"
 	"qmesh/internal/signer"
 	"qmesh/internal/wire"
@@ -160,6 +161,9 @@ func (w *Wallet) Removal(record []byte, key wire.Key, reason string) (Item, erro
 	if err != nil {
 		return Item{}, err
 	}
+	if err := roster.CheckReason(reason); err != nil {
+		return Item{}, err
+	}
 	item, err := s.Prepare(signer.Proposal{Change: roster.Change{Remove: []wire.Key{key}, Reason: reason}})
 	if err != nil {
 		return Item{}, err
@@ -171,12 +175,15 @@ func (w *Wallet) Removal(record []byte, key wire.Key, reason string) (Item, erro
 type Decision struct {
 	Approve []wire.Hash `json:"approve"`
 	Reject  []wire.Hash `json:"reject"`
+	// Dismiss names reports that were false alarms.
+	Dismiss []wire.Hash `json:"dismiss"`
 }
 
 // Signed is the result of signing. Bundle may leave the browser only once Record is durable.
 type Signed struct {
-	Record []byte `json:"record"`
-	Bundle []byte `json:"bundle"`
+	Record     []byte   `json:"record"`
+	Bundle     []byte   `json:"bundle"`
+	Dismissals [][]byte `json:"dismissals"`
 	// Held says why something approved could not be signed yet.
 	Held string `json:"held"`
 }
@@ -212,6 +219,13 @@ func (w *Wallet) Sign(lock Lock, record []byte, d Decision) (Signed, error) {
 	signed := Signed{Record: w.Key.encodeRecord(s.Record)}
 	if !result.Bundle.Empty() {
 		signed.Bundle = result.Bundle.Encode()
+	}
+	for _, report := range d.Dismiss {
+		dismissal, err := reports.Dismiss(w.ledger.Scope(), key, report)
+		if err != nil {
+			return Signed{}, err
+		}
+		signed.Dismissals = append(signed.Dismissals, wire.Encode(dismissal))
 	}
 	if result.Held != nil {
 		signed.Held = result.Held.Error()

@@ -44,7 +44,7 @@ export class Card {
       item.rejected && el("p.muted", "You rejected it."),
       item.approved && !item.wanted && el("p.muted", "You approved it."),
       (item.wanted || item.rejected) && approve,
-      item.stage && !item.rejected && !item.order?.complete && action("button.quiet", item.approved ? "Take my approval back" : "Reject", () => this.decide({ reject: [this] })),
+      (item.stage || item.report) && !item.rejected && !item.order?.complete && action("button.quiet", item.approved ? "Take my approval back" : item.stage ? "Reject" : "It is a false alarm", () => this.decide({ reject: [this] })),
     ]));
   }
 

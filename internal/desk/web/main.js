@@ -6,11 +6,15 @@ import { get } from "./storage.js";
 import { action, alert, display, field, pause } from "./ui.js";
 import { desk, load, look, removal, send, sign, signer } from "./wallet.js";
 
+const maxReports = 20;
 const link = () => new URLSearchParams(location.hash.slice(1));
 const passphrase = field("Your passphrase", { type: "password", autocomplete: "current-password" });
 // What is on the page changes only when its owner asks, so that a tap signs what was read.
 const news = el("div.stack");
 let cards = [];
+let reports = [];
+// known holds the ids of what waited when the page was drawn.
+let known = new Set();
 let passkeyID;
 
 async function decide({ approve = [], reject = [] }) {
@@ -20,12 +24,16 @@ async function decide({ approve = [], reject = [] }) {
   }
   const lock = passkeyID ? await passkey.unlock(passkeyID) : { passphrase: passphrase.value.normalize() };
   const hashes = (some) => some.map((card) => card.item.hash);
-  const held = await sign(lock, { approve: hashes(approve), reject: hashes(reject) });
+  // A report that is left open would ask again.
+  const refused = reject.flatMap((card) => card.item.removes ?? []).map((device) => device.key);
+  const dismiss = reports.filter((report) => refused.includes(report.key)).map((report) => report.hash);
+  const held = await sign(lock, { approve: hashes(approve), reject: hashes(reject.filter((card) => card.item.stage)), dismiss });
   passphrase.value = "";
   alert("action", "warn", held && `not everything could be signed yet: ${held}`);
   for (const card of [...approve, ...reject]) {
     const approved = approve.includes(card);
-    Object.assign(card.item, { approved, rejected: !approved, wanted: approved && Boolean(held), stage: card.item.stage || "waiting" });
+    Object.assign(card.item, { approved, rejected: !approved, wanted: approved && Boolean(held) });
+    if (approved) card.item.stage ||= "waiting";
     card.offer();
   }
   offerAll();
@@ -68,18 +76,22 @@ function search() {
 async function showWaiting() {
   await load();
   const { items, notes } = await look();
-  const { reports } = await desk("progress");
+  reports = (await desk("progress")).reports ?? [];
   const [id, device] = [link().get("id"), link().get("device")];
   const shown = items ?? [];
-  for (const report of reports ?? []) {
-    const waits = shown.some((item) => item.removes?.some((d) => d.key === report.key));
-    if (!waits) shown.unshift({ ...(await removal(report.key, report.reason)), report });
+  const named = (item) => Number(item.id === id || item.removes?.some((d) => d.key === device) === true);
+  for (const report of reports.toSorted((a, b) => (b.key === device) - (a.key === device)).slice(0, maxReports)) {
+    if (shown.some((item) => item.removes?.some((d) => d.key === report.key))) continue;
+    try {
+      shown.unshift({ ...(await removal(report.key, report.grounds)), report });
+    } catch (error) {
+      alert(report.id, "bad", `${report.reporter} has reported ${report.device}, which this page cannot remove: ${error.message}`);
+    }
   }
-  const named = (item) => Number(item.id === id || item.report?.id === id || item.removes?.some((d) => d.key === device) === true);
   shown.sort((a, b) => named(b) - named(a));
   alert("log", "warn", notes?.join(" "));
   showCards(shown, shown.length === 0 && nothing("Nothing waits for you."), search());
-  known = new Set([...shown.map((item) => item.id), ...(reports ?? []).map((report) => report.id)]);
+  known = new Set([...shown.map((item) => item.id), ...reports.map((report) => report.id)]);
   const listed = cards;
   if (listed.some((card) => card.hold === undefined)) {
     const holds = await desk("holds");
@@ -88,12 +100,11 @@ async function showWaiting() {
   }
 }
 
-let known = new Set();
-
 async function follow() {
-  const { changes, reports, linked } = await desk("progress");
+  const { changes, linked, ...more } = await desk("progress");
   warnIfAlone(linked);
-  const fresh = [...changes, ...(reports ?? [])].filter((c) => !known.has(c.id) && !cards.some((card) => card.item.id === c.id));
+  reports = more.reports ?? [];
+  const fresh = [...changes, ...reports].filter((c) => !known.has(c.id) && !cards.some((card) => card.item.id === c.id));
   if (fresh.length > 0 && !news.hasChildNodes()) news.append(action("button", "More is waiting: show it", showWaiting));
   await Promise.all(cards.map((card) => card.follow(changes.find((c) => c.id === card.item.id))));
 }

@@ -16,6 +16,8 @@ async function request(path, { token, body, headers } = {}) {
   return response;
 }
 
+const bytes = (base64) => Uint8Array.from(atob(base64), (c) => c.charCodeAt(0));
+
 export const desk = async (path, options) => (await request(path, options)).json();
 
 let loaded = '""';
@@ -41,6 +43,7 @@ export async function sign(lock, decision) {
     return signed;
   });
   await send();
+  for (const dismissal of signed.dismissals ?? []) await request("dismiss", { body: bytes(dismissal) });
   return signed.held;
 }
 
@@ -50,7 +53,7 @@ export async function send() {
     const unsent = await get("unsent");
     if (!unsent) return;
     try {
-      await request("import", { body: Uint8Array.from(atob(unsent), (c) => c.charCodeAt(0)) });
+      await request("import", { body: bytes(unsent) });
     } catch (error) {
       if (error.status === 422) await put({ unsent: null }); // the record offers them again at the next signing
       throw new Error(`your signature is kept, but the desk has not taken it (${error.message})`);
