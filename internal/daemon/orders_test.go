@@ -178,7 +178,7 @@ func TestCostlyMessagesHoldUpNeitherOrdersNorTheLog(t *testing.T) {
 		go s.lay(ctx, s.thief, body)
 	}
 	go s.lay(ctx, s.stranger, s.messages["old headers with votes"])
-	s.await("the thief has used up its share", func() bool { return s.laptop.counters.read().Refusals[string(wire.ErrRateLimited)] > 0 })
+	s.await("the laptop has taken in some of the large ones", func() bool { return s.laptop.counters.read().ControlBytesIn > 2*replica.MaxMessage })
 
 	s.cutOff(wire.Key{1})
 	s.org.Fill(1, 0)
