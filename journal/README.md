@@ -13,11 +13,13 @@ the day, often from a busy machine, and serve to compare options. [Performance](
 | [reseating](reseating.md) | Why could the admins often not replace dead vouchers, and what lets them? |
 | [loading-the-membership](loading-the-membership.md) | What do 9,800 members cost each start and each command? |
 | [long-commands](long-commands.md) | What does a long queue or a long log cost a command? |
+| [approving-in-a-browser](approving-in-a-browser.md) | Where does the key of an admin with only a phone live? |
 | **Vouchers** | |
 | [collecting-votes](collecting-votes.md) | Should 140 vouchers send votes to each other, or to a collector? |
 | [seal-retries](seal-retries.md) | How does a stalled seal finish with no leader? |
 | [leases](leases.md) | Which holes did the lease rules have? |
 | [cold-start](cold-start.md) | Why did a whole mesh that started at once drown in its own retries? |
+| [hearing-first](hearing-first.md) | What may a device trust when it starts, wakes or comes from a backup? |
 | [receipts](receipts.md) | How can every device prove a cut-off without a storm of messages? |
 | [voucher-memory](voucher-memory.md) | What does an idle voucher hold, and what can it give back? |
 | **Spreading news** | |
@@ -30,6 +32,7 @@ the day, often from a busy machine, and serve to compare options. [Performance](
 | [bursts](bursts.md) | What does each change cost every device, and what if a hundred come at once? |
 | [pulling-from-bad-peers](pulling-from-bad-peers.md) | Whom does a device ask next, when peers stall or lie? |
 | [disk](disk.md) | How does a removal bite while the disk is slow or full? |
+| [order-lane](order-lane.md) | How does an order get past costly messages, large imports and a full disk? |
 | **Routes** | |
 | [one-socket](one-socket.md) | How do tunnels, links and orders share one port without waiting for each other? |
 | [relays](relays.md) | How is a device behind NAT reached, with no server and few keepalives? |
