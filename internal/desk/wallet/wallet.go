@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"qmesh/internal/chain"
 	"qmesh/internal/reports"
@@ -49,7 +50,7 @@ func (w *Wallet) begin(key wire.Signer, record []byte) (*signer.Session, error) 
 	} else if w.ledger == nil {
 		return nil, errors.New("the log has not been read yet")
 	}
-	return signer.Admin{Key: key, Record: r, Rand: rand.Reader}.Begin(w.ledger), nil
+	return signer.Admin{Key: key, Record: r, Rand: rand.Reader, Now: time.Now()}.Begin(w.ledger), nil
 }
 
 // An Item is a signer's, with what the page needs to offer it.

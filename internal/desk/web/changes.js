@@ -13,7 +13,7 @@ const title = ({ removes }) => (removes?.length === 1 ? `Remove ${removes[0].nam
 export class Card {
   constructor(item, decide) {
     this.item = item;
-    this.progress = el("div.stack");
+    this.progress = el("div.stack.progress");
     this.buttons = el("div.stack");
     this.decide = decide;
     this.seen = false;
@@ -34,7 +34,7 @@ export class Card {
   offer(hold = this.hold) {
     const { item } = this;
     this.hold = hold;
-    const open = item.stage !== "saved" && !this.settled;
+    const open = item.stage !== "saved" && !this.settled && (item.wanted || !item.order?.complete);
     const urgent = item.removes && !item.order?.complete;
     const label = item.approved ? "Sign again" : urgent ? "Approve the removal" : item.removes ? "Sign it into the log" : "Approve";
     const approve = action(urgent ? "button.bad" : "button.good", label, () => this.decide({ approve: [this] }));
@@ -64,6 +64,8 @@ export class Card {
 
   // follow takes the desk's word of the item, which is missing once it no longer waits.
   async follow(now) {
+    // A card that shrank would slide another's button under a finger.
+    this.node.style.minHeight = `${this.node.offsetHeight}px`;
     if (now && !now.order?.complete) {
       this.seen = true;
       return this.showSignatures(now);

@@ -10,7 +10,7 @@ const maxReports = 20;
 const link = () => new URLSearchParams(location.hash.slice(1));
 const passphrase = field("Your passphrase", { type: "password", autocomplete: "current-password" });
 // What is on the page changes only when its owner asks, so that a tap signs what was read.
-const news = el("div.stack");
+const news = el("div.news");
 let cards = [];
 let reports = [];
 // known holds the ids of what waited when the page was drawn.
