@@ -228,6 +228,30 @@ func TestALapsedDeviceRefusesAtOnce(t *testing.T) {
 	}
 }
 
+// The archive sleeps through its lease, and wakes just after the only voucher has gone.
+func TestALapsedDeviceRefusesOneThatIsLeased(t *testing.T) {
+	t.Parallel()
+	const lease = 25 * time.Second
+	m := ns.NewMesh(t, 1, "--lease", lease.String())
+	archive, laptop := m.Join("archive", "clinic"), m.Join("laptop", "clinic")
+	archive.Echo(":104")
+	archive.Daemon.Stop(syscall.SIGTERM)
+	time.Sleep(lease)
+	laptop.Await("a fresh lease", func(s api.Status) bool { return s.LeaseLeft > 0.8*s.LeaseLength })
+	m.Gateway.Daemon.Stop(syscall.SIGTERM)
+	archive.Up()
+	ns.Eventually(t, "a refusal", func() error {
+		if err := echoes(laptop.Host, "tcp", archive.Addr+":104", 100); !errors.Is(err, syscall.EHOSTUNREACH) {
+			return fmt.Errorf("got %w", err)
+		}
+		return nil
+	})
+	if laptop.Status().Lease != api.LeaseValid {
+		t.Fatal("nothing was refused until the laptop had lapsed too")
+	}
+	wantWhy(t, laptop, "archive:104", api.ReachBlocked, "archive has no lease")
+}
+
 func TestNamesOverTCPAndEDNS(t *testing.T) {
 	t.Parallel()
 	ns.Need(t, "dig")

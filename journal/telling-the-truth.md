@@ -28,6 +28,9 @@ A forged reset is the portable way to fail a connection. But on TUN it is a pack
 packets to check a cut-off. So on Linux the refusal is an ICMP error from the name server's address, and a removed device's sockets are
 aborted through `SOCK_DESTROY`. ICMP has a second merit: an open connection ignores it, and outlives a short lapse.
 
+Refusing only a device's own programs left half the problem. The leases at a site that is cut off end up to a fifth of their length apart, so for hours a leased laptop
+would hang on a lapsed archive. The archive may send nothing through the tunnel, so it says so in a handshake note, and the laptop's daemon refuses on its behalf.
+
 Nothing is refused while a device syncs after a start or a wake, because a dropped SYN is sent again and succeeds. The lab's own client had come to rely on
 hanging through a lapse until the renewal. It now tries again, within the same deadline.
 

@@ -45,6 +45,9 @@ func (t *Tunnel) Dial(ctx context.Context, proto, address string) (net.Conn, err
 		if refusal := pass.Opens(t.self(), target, policy.Service{Proto: policy.TCP, Port: port}); refusal != "" {
 			return nil, fmt.Errorf("dial %.80q: %w: %w; see 'qmesh why'", address, proxy.ErrForbidden, refusal)
 		}
+		if t.declinedBy(target) {
+			return nil, fmt.Errorf("dial %.80q: %w: the other end has no lease: %w", address, syscall.ECONNREFUSED, policy.ErrLapsed)
+		}
 	}
 	return c, err
 }

@@ -180,6 +180,9 @@ func (g *gate) Write(bufs [][]byte, offset int) (int, error) {
 		switch {
 		case verdict.Refusal != "":
 			t.counts.drop(verdict.Refusal, 1)
+			if verdict.Refusal == policy.ErrLapsed && !verdict.From.Phone() && opensConnection(packet) {
+				t.decline(v, verdict.From.Key, packet)
+			}
 			continue
 		case verdict.To != nil:
 			g.resubmit(newParcel(&pass, packet))

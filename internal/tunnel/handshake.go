@@ -147,6 +147,8 @@ func (t *Tunnel) read(l *letter) {
 		t.answer(v, m, n)
 	case check:
 		t.checked(m, n)
+	case declined:
+		t.readDeclined(l)
 	default:
 		t.replied(v, m, n)
 	}

@@ -10,6 +10,7 @@ import (
 	"golang.zx2c4.com/wireguard/device"
 
 	"qmesh/internal/packet"
+	"qmesh/internal/policy"
 	"qmesh/internal/view"
 	"qmesh/internal/wire"
 )
@@ -37,6 +38,8 @@ const (
 	// An inquiry asks what the receiver knows against a flow, and a finding with the same nonce says.
 	inquiry
 	finding
+	// A declined note says that the sender has lapsed, and so refuses the SYN that it holds, or any session.
+	declined
 )
 
 // A note is what two daemons tell each other on packet.Handshakes. It wraps each
@@ -84,7 +87,7 @@ func decodeNote(body []byte) (note, error) {
 		ok = is(n.Packet, device.MessageInitiationType, device.MessageInitiationSize) && len(n.Epochs) <= maxEpochs
 	case response:
 		ok = is(n.Packet, device.MessageResponseType, device.MessageResponseSize) && len(n.Epochs) <= 1
-	case challenge, check, proof, inquiry, finding:
+	case challenge, check, proof, inquiry, finding, declined:
 		ok = true
 	}
 	if !ok {
@@ -124,6 +127,9 @@ func (t *Tunnel) queueLetter(from wire.Key, body []byte) wire.Refusal {
 	if err == nil && (n.Kind == inquiry || n.Kind == finding) && !final(refusal) {
 		return t.readInquiry(from, n)
 	}
+	if refusal == policy.ErrLapsed && (n.Kind == initiation || n.Kind == check) {
+		t.decline(t.cfg.View(), from, nil)
+	}
 	if refusal != "" {
 		return refusal
 	}
@@ -134,7 +140,7 @@ func (t *Tunnel) queueLetter(from wire.Key, body []byte) wire.Refusal {
 	switch n.Kind {
 	case initiation:
 		queue = t.initiations
-	case check:
+	case check, declined:
 		queue = t.checks
 	}
 	select {

@@ -32,11 +32,12 @@ type peer struct {
 	phone  bool
 	life   uint64 // random, for notes
 
-	staged     moment // when WireGuard was given a packet; 0 if it has sent one since
-	used       moment // when the gate last passed a packet
-	nextWanted moment // when a held packet may next prompt a handshake
-	nextInvite moment // when it may next be asked for one
-	nextCheck  moment // when to ask whether it has lost the session; 0 if it has answered all we sent
+	staged        moment // when WireGuard was given a packet; 0 if it has sent one since
+	used          moment // when the gate last passed a packet
+	nextWanted    moment // when a held packet may next prompt a handshake
+	nextInvite    moment // when it may next be asked for one
+	nextCheck     moment // when to ask whether it has lost the session; 0 if it has answered all we sent
+	declinedUntil moment // until when it is taken to have lapsed
 	// doubted is set from a check until it is next heard.
 	doubted atomic.Bool
 

@@ -19,6 +19,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
 	"golang.zx2c4.com/wireguard/conn"
 	"golang.zx2c4.com/wireguard/device"
 
@@ -105,6 +106,7 @@ type Tunnel struct {
 	lag               lag
 	pings             pingTable
 	counts            counters
+	declines          *rate.Limiter
 	inquiries         *inquiries
 	accepted          arrivals
 	relay             proxy.Relay
@@ -165,6 +167,7 @@ func open(cfg Config, openStack func(*Tunnel) error) (*Tunnel, error) {
 		changed: make(chan struct{}, 1), wanted: make(chan *peer, queuedControl), keepalives: make(chan *peer),
 		replies: make(chan *letter, queuedControl), initiations: make(chan *letter, queuedControl), checks: make(chan *letter, queuedControl),
 		warnings: map[string][]string{}, shrunk: make(chan struct{}, 1), inquiries: newInquiries(),
+		declines: rate.NewLimiter(100, 100),
 	}
 	t.peers.byKey, t.peers.byIndex, t.peers.waiting = map[wire.Key]*peer{}, map[uint32]*peer{}, map[*peer]struct{}{}
 	if err := openStack(t); err != nil {
