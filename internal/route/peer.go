@@ -28,8 +28,10 @@ type peer struct {
 	search *search
 
 	// path is where packets go. Only an answered challenge changes it, unless it is idle: see resume.
-	// prior is what it was before the newest round of challenges.
-	path, prior path
+	path path
+	// prior is what it was until another answered first, in the round of challenges made at priorAt.
+	prior   path
+	priorAt time.Duration
 	// proven lists the paths that packets are taken from, oldest first.
 	proven []path
 	// confirmed is when the newest challenge that path answered was made.
@@ -52,6 +54,8 @@ type peer struct {
 	spent    int
 	mtu      mtu
 	relaying *relaying
+	// linkedAt is when a link was last seen to pass through the peer.
+	linkedAt time.Duration
 	// seen is this device's address as the peer last reported it.
 	seen      netip.AddrPort
 	allowance *rate.Limiter

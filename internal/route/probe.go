@@ -138,11 +138,14 @@ func (n *Node) answered(p *peer, r path, pr probe) {
 		return // the address has changed hands since
 	}
 	n.prove(p, r)
-	if at < p.confirmed || r != was && !n.prefers(p, r, at) {
+	// Whoever carries challenges faster than the network does holds the path only until the old one answers.
+	switch incumbent := r == p.prior && at >= p.priorAt && (n.contested(p) || at == p.confirmed); {
+	case incumbent && n.cost(p, r) <= n.cost(p, was):
+		p.prior, p.priorAt = path{}, 0
+	case at < p.confirmed, r != was && !n.prefers(p, r, at):
 		return
-	}
-	if at > p.confirmed {
-		p.prior = was
+	case r != was && at > p.confirmed && !n.contested(p):
+		p.prior, p.priorAt = was, at
 	}
 	if at > p.confirmed || r != was {
 		p.RTT = n.now - at
@@ -154,7 +157,7 @@ func (n *Node) answered(p *peer, r path, pr probe) {
 	n.refund(p)
 	n.dir.SetOpen(p.key, pr.Open)
 	p.Answer(n.now)
-	p.confirmed, p.wide = at, timing.Backoff{}
+	p.confirmed, p.wide = max(at, p.confirmed), timing.Backoff{}
 	p.mtu.crossed(pr.Size, at)
 	n.touch(p)
 	n.hear(p, r, nil)
@@ -167,12 +170,15 @@ func (n *Node) answered(p *peer, r path, pr probe) {
 	}
 }
 
+// contested reports whether p's prior path may yet answer.
+func (n *Node) contested(p *peer) bool {
+	return p.prior != path{} && n.now-p.priorAt < timing.DownAfter
+}
+
 // prefers reports whether r, which answered a challenge made at a time, should replace p's path.
 func (n *Node) prefers(p *peer, r path, at time.Duration) bool {
-	cost, current := n.cost(p, r), n.cost(p, p.path)
 	if at > p.confirmed {
-		return cost < costLoop
+		return n.cost(p, r) < costLoop
 	}
-	// Both answered in one round.
-	return cost < current || cost == current && r == p.prior
+	return n.cost(p, r) < n.cost(p, p.path) // both answered in one round
 }

@@ -148,6 +148,9 @@ func (n *Node) receiveMessage(pkt packet.Packet, from origin) {
 	case from.peer != p:
 		from.peer = nil
 	}
+	if from.path.udp() { // UDP has won any race
+		n.hangUpAll(func(d *dial) bool { return d.key == p.key && d.hop.Stream == 0 && d.first != nil })
+	}
 	if pkt.Channel != packet.Probes && n.follow(p, from.path) {
 		from.peer = p
 	}

@@ -195,8 +195,12 @@ func (n *Node) improve(p *peer, tunnel bool) {
 	state, first, most := p.relayState(), n.timeout(p), timing.IdleUpgrade
 	avoided := p.path.relay != nil && p.avoids(p.path.relay)
 	switch state.carried++; {
-	case p.path.relay == nil:
+	case p.path.relay == nil && !n.dir.Open(p.key): // it is for the end that dialled to try
+		return
+	case p.path.relay == nil && tunnel:
 		most = timing.LeaveTCP
+	case p.path.relay == nil:
+		most = timing.BusyUpgrade
 	case tunnel || state.carried > worthMany:
 		most = timing.BusyUpgrade
 	case state.carried < worthPunching && !avoided:

@@ -76,7 +76,8 @@ type Effects struct {
 	Sends      []Send
 	Broadcasts []packet.Packet
 	Dials      []Dial
-	Hangups    []Hop
+	// Hangups lists connections to close, and with no Stream the dials to abandon.
+	Hangups []Hop
 	// Resolves lists host names, for Resolved.
 	Resolves []string
 	// Delivered holds the messages, and the tunnel and link packets, that are for this device.

@@ -68,10 +68,13 @@ func (n *Node) hold(p *peer, pkt packet.Packet, left path) {
 
 // timeout is how long p may take to answer. Other outsiders stand in for one that has not yet.
 func (n *Node) timeout(p *peer) time.Duration {
-	if p.RTT == 0 && !n.site.Near(p.key) {
-		return timing.Presence{RTT: n.uplink.rtt}.Timeout()
+	switch {
+	case p.RTT != 0 || n.site.Near(p.key):
+		return p.Timeout()
+	case p.path.relay != nil:
+		return timing.Presence{RTT: 2 * n.uplink.rtt}.Timeout()
 	}
-	return p.Timeout()
+	return timing.Presence{RTT: n.uplink.rtt}.Timeout()
 }
 
 func (n *Node) setBusy(p *peer, until time.Duration) {
@@ -82,16 +85,16 @@ func (n *Node) setBusy(p *peer, until time.Duration) {
 }
 
 // check starts a search for p, unless it is heard from in time.
-func (n *Node) check(p *peer) {
+func (n *Node) check(p *peer, within time.Duration) {
 	if p.search == nil {
-		p.search = &search{began: n.now, next: n.now + n.timeout(p), waiting: true}
+		p.search = &search{began: n.now, next: n.now + within, waiting: true}
 		n.setBusy(p, p.search.next)
 	}
 }
 
 // seek starts a search for p at the next tick, so that the rest of a fan-out leaves first.
 func (n *Node) seek(p *peer) {
-	n.check(p)
+	n.check(p, 0)
 	switch s := p.search; {
 	case s.waiting:
 		s.waiting, s.next = false, n.now
@@ -149,6 +152,8 @@ func (n *Node) continues(p *peer) bool {
 		s.began, s.next, s.held = n.now, n.now+n.timeout(p), nil
 	case settled, n.view.IsBarred(p.key):
 		p.search = nil
+	case s.waiting && p.path.relay.sought() && !n.needOf(p).pressing: // nothing has left yet
+		s.next = n.now + n.timeout(p)
 	case n.now-p.wanted <= timing.Persist:
 	case p.State != timing.Suspect:
 		p.search = nil
@@ -156,6 +161,11 @@ func (n *Node) continues(p *peer) bool {
 		p.search, p.State = nil, timing.Down
 	}
 	return p.search != nil
+}
+
+// sought reports whether a first path to p, which may be nil, is being looked for.
+func (p *peer) sought() bool {
+	return p != nil && p.search != nil && p.path == path{} && p.State != timing.Down
 }
 
 // round takes a search's next step.

@@ -59,7 +59,7 @@ func (n *Node) describe() {
 	l := directory.Location{Open: s.open, Advertised: n.cfg.Advertise, Addrs: n.localAddrs()}
 	for _, key := range s.homes {
 		p := n.find(key)
-		if p.routed() {
+		if p.Heard != 0 {
 			l.Homes = append(l.Homes, key)
 		}
 		// A hard NAT shows each of them another port, and none is of use to others.
@@ -140,12 +140,13 @@ func (n *Node) chooseHomes(voucher bool) {
 	var hops []wire.Key
 	for _, key := range s.links {
 		if p := n.find(key); p != nil && p.firstHop().routed() && n.outside(p.path) {
-			hops = append(hops, p.firstHop().key)
+			hops, p.firstHop().linkedAt = append(hops, p.firstHop().key), n.now
 		}
 	}
-	// The old ones keep their places, since a change is a new record.
+	// A change is a new record, here and at each neighbour. So the old ones keep their places,
+	// while a link is being dialled again and through an outage.
 	for _, key := range slices.Concat(old, hops) {
-		if len(s.homes) < directory.MaxHomes && slices.Contains(hops, key) && suits(key) {
+		if n.holdsOpen(n.find(key)) && suits(key) && len(s.homes) < directory.MaxHomes {
 			s.homes = append(s.homes, key)
 		}
 	}
@@ -163,6 +164,17 @@ func (n *Node) chooseHomes(voucher bool) {
 			}
 		}
 	}
+}
+
+// holdsOpen reports whether a link has lately passed through p, or an outage has made it no worse than any other.
+func (n *Node) holdsOpen(p *peer) bool {
+	switch {
+	case p == nil || p.Heard == 0:
+		return false
+	case n.uplink.down, n.now-n.uplink.returned < timing.Keepalive, p.State == timing.Suspect:
+		return true
+	}
+	return p.State != timing.Down && n.now-p.linkedAt < timing.Keepalive
 }
 
 // keepHome makes p a home relay, unless it has lately failed, and sends a keepalive if one is due.

@@ -126,18 +126,21 @@ func (n *Node) send(p *peer, pkt packet.Packet, why need) {
 	if !pkt.Keepalive() && (!p.oneWay || silence > n.oneWayQuiet()) {
 		p.unanswered++
 	}
+	back := n.mayReplyBack(p, &pkt) && p.back != p.path
 	switch challenged := n.now-p.backAt < n.timeout(p) && p.confirmed < p.backAt; {
+	case back: // it has most likely arrived, even if the challenge is slow
+		n.check(p, timing.MaxTimeout)
 	case challenged:
-		n.check(p)
+		n.check(p, n.timeout(p))
 	case !p.routed(), stale && !n.likely(p):
 		n.seek(p)
-	case stale, p.unanswered >= doubtAfter:
-		n.check(p)
+	case stale && pkt.Channel != packet.Records, p.unanswered >= doubtAfter: // a lost record is asked for or published again
+		n.check(p, n.timeout(p))
 	}
 
 	left := p.path
 	n.sendOn(p, p.path, pkt, why)
-	if n.mayReplyBack(p, &pkt) && p.back != p.path {
+	if back {
 		left = p.back
 		n.sendOn(p, p.back, pkt, why)
 	}

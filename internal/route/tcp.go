@@ -1,7 +1,6 @@
 package route
 
 import (
-	"net/netip"
 	"slices"
 	"time"
 
@@ -18,38 +17,36 @@ type dial struct {
 	key wire.Key
 	// hop has no Stream until it is connected.
 	hop Hop
-	// asked is when it was opened, or first turned to since the peer was last heard.
+	// asked is when dialling began, and once it has opened, when it was first turned to since the peer was last heard.
 	asked time.Duration
 	// first is the message that it was opened for, if any.
 	first *packet.Packet
 }
 
 // blocked reports whether UDP is already known not to get out.
-func (n *Node) blocked() bool {
-	return len(n.dials) > 0 && n.uplink.heard-n.uplink.heardUDP > timing.Blocked
-}
+func (n *Node) blocked() bool { return n.uplink.heardTCP-n.uplink.heardUDP > timing.Blocked }
 
-// dial returns the connections to an open peer, and opens another beside each that is missing or silent.
+// dial returns the connection to an open peer, if there is one. If not, or if it is silent, it races all the peer's ports.
 func (n *Node) dial(p *peer, first *packet.Packet) (connected []path) {
 	if n.loopback || !n.dir.Open(p.key) {
 		return nil
 	}
-	for _, place := range n.places(p.key, true) {
-		if d := n.findDial(p.key, place.Addr, true); d != nil {
-			connected = append(connected, path{Hop: d.hop})
-			if d.asked <= p.Heard {
-				d.asked = n.now
-			}
-			if n.now-d.asked < 2*n.timeout(p) {
-				continue
-			}
+	if d := n.connection(p.key); d != nil {
+		connected = []path{{Hop: d.hop}}
+		if d.asked <= p.Heard {
+			d.asked = n.now
 		}
-		d := n.findDial(p.key, place.Addr, false)
+		if n.now-d.asked < 2*n.timeout(p) {
+			return connected
+		}
+	}
+	for _, place := range n.places(p.key, true) {
+		d := n.findDial(Hop{Addr: place.Addr})
 		if d == nil && len(n.dials) < maxDialled && !n.site.OnLink(place.Addr) {
 			d = &dial{key: p.key, hop: Hop{Addr: place.Addr}, asked: n.now}
 			n.dials, n.out.Dials = append(n.dials, d), append(n.out.Dials, Dial{Key: p.key, Addr: place.Addr, Name: place.Name})
 		}
-		if d != nil && first != nil {
+		if d != nil && d.key == p.key && first != nil {
 			d.first = new(*first)
 			d.first.Body = slices.Clone(first.Body)
 		}
@@ -57,27 +54,32 @@ func (n *Node) dial(p *peer, first *packet.Packet) (connected []path) {
 	return connected
 }
 
-func (n *Node) findDial(key wire.Key, addr netip.AddrPort, connected bool) *dial {
-	for _, d := range n.dials {
-		if d.hop.Addr == addr && d.key == key && (d.hop.Stream != 0) == connected {
-			return d
-		}
+func (n *Node) firstDial(match func(*dial) bool) *dial {
+	if i := slices.IndexFunc(n.dials, match); i >= 0 {
+		return n.dials[i]
 	}
 	return nil
+}
+
+func (n *Node) findDial(hop Hop) *dial {
+	return n.firstDial(func(d *dial) bool { return d.hop == hop })
+}
+
+func (n *Node) connection(key wire.Key) *dial {
+	return n.firstDial(func(d *dial) bool { return d.key == key && d.hop.Stream != 0 })
 }
 
 // Connected says that a Dial has succeeded, and that the other end holds its key.
 func (n *Node) Connected(now time.Duration, key wire.Key, hop Hop) {
 	n.begin(now)
-	p, d, old := n.peer(key), n.findDial(key, hop.Addr, false), n.findDial(key, hop.Addr, true)
-	if p == nil || d == nil || old != nil && p.Heard > d.asked { // the old one has answered after all
+	p, d, old := n.peer(key), n.findDial(Hop{Addr: hop.Addr}), n.connection(key)
+	wanted := p != nil && d != nil && d.key == key
+	if !wanted || old != nil && p.Heard > d.asked { // the old one has answered after all
 		n.forgetStream(Hop{Addr: hop.Addr})
 		n.hangUp(hop)
 		return
 	}
-	if old != nil {
-		n.hangUp(old.hop)
-	}
+	n.hangUpAll(func(other *dial) bool { return other.key == key && other != d })
 	n.challenge(p, path{Hop: hop}, probe{Opening: true})
 	if d.first != nil {
 		n.sendWhole(hop, *d.first)
@@ -88,12 +90,25 @@ func (n *Node) Connected(now time.Duration, key wire.Key, hop Hop) {
 // Disconnected says that a connection has ended, or with no Stream that a Dial has failed.
 func (n *Node) Disconnected(now time.Duration, hop Hop) {
 	n.begin(now)
+	p := n.sources[hop]
 	n.forgetStream(hop)
+	if p != nil && !p.routed() && n.standing(p) && n.dir.Open(p.key) {
+		p.want(n.own())
+		n.seek(p)
+	}
 }
 
 func (n *Node) hangUp(hop Hop) {
 	n.out.Hangups = append(n.out.Hangups, hop)
 	n.forgetStream(hop)
+}
+
+func (n *Node) hangUpAll(match func(*dial) bool) {
+	for _, d := range slices.Clone(n.dials) {
+		if match(d) {
+			n.hangUp(d.hop)
+		}
+	}
 }
 
 func (n *Node) forgetStream(hop Hop) {

@@ -16,10 +16,13 @@ import (
 
 // uplink is what this device knows of its way out of the LAN.
 type uplink struct {
-	// heard is when a packet last came from outside, and heardUDP when one did over UDP.
-	heard, heardUDP time.Duration
+	// heard is when a packet last came from outside, heardUDP when one did over UDP,
+	// and heardTCP when one did on a connection that this device dialled.
+	heard, heardUDP, heardTCP time.Duration
 	// down is set when a peer went down while nothing came from outside.
-	down bool
+	// returned is when that last ended.
+	down     bool
+	returned time.Duration
 	// seen holds the last two addresses that outsiders saw this device at, newest first.
 	// Two, so that one liar cannot prevent punching. seen4 is the last IPv4 one.
 	seen   [2]netip.AddrPort
@@ -63,12 +66,7 @@ func (n *Node) Moved(now time.Duration) {
 	n.begin(now)
 	n.uplink = uplink{down: n.uplink.down}
 	n.site.Leave()
-	for _, d := range slices.Clone(n.dials) {
-		if d.hop.Stream != 0 {
-			n.hangUp(d.hop)
-		}
-	}
-	n.dials = nil
+	n.hangUpAll(func(*dial) bool { return true })
 	n.gained()
 }
 
@@ -139,13 +137,19 @@ func (n *Node) heardOutside(r path) {
 	u.heard = n.now
 	if r.udp() {
 		u.heardUDP = n.now
+	} else if n.findDial(r.Hop) != nil {
+		u.heardTCP = n.now
 	}
 	// What searches have spent so far told them nothing, if the uplink was down or they went by UDP.
 	if !u.down && blocked == n.blocked() {
 		return
 	}
-	if u.down && n.view.IsVoucher(n.cfg.Key) {
-		n.broadcast(n.site.Beacon(lan.UplinkBack, 0), true)
+	if u.down {
+		u.returned = n.now
+		n.broadcast(n.site.Beacon(lan.UplinkBack, 0), n.view.IsVoucher(n.cfg.Key))
+	}
+	if r.udp() { // or they would all connect at once
+		n.hangUpAll(func(d *dial) bool { return d.hop.Stream == 0 })
 	}
 	u.down, n.out.Changed = false, true
 	n.dir.Retry()

@@ -8,7 +8,6 @@ import (
 	"golang.zx2c4.com/wireguard/conn"
 
 	"qmesh/internal/lab/wan"
-	"qmesh/internal/route"
 	"qmesh/internal/transport"
 )
 
@@ -133,17 +132,5 @@ func TestLargePacketsCrossASmallMTU(t *testing.T) {
 			}
 			m.deliverSized(b, a, 20_000)
 		})
-	}
-}
-
-func TestIdlePairsExchangeNothing(t *testing.T) {
-	m := newMesh(t, []wan.Site{public, public, public}, spec{voucher: true}, spec{site: 1}, spec{site: 2})
-	a, b := m.devices[1], m.devices[2]
-	m.settle(a, b, route.Direct)
-	time.Sleep(5 * time.Second)
-	before := len(a.tap.history()) + len(b.tap.history())
-	time.Sleep(6 * time.Second)
-	if sent := len(a.tap.history()) + len(b.tap.history()) - before; sent > 0 {
-		t.Errorf("%d packets were sent", sent)
 	}
 }

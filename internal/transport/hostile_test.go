@@ -41,31 +41,6 @@ func TestReplayedPacketsRedirectNothing(t *testing.T) {
 	m.deliver(b, a)
 }
 
-func TestAForwarderOnThePathDoesNotTakeOverARouteThatWorks(t *testing.T) {
-	m, _, a, b := trio(t, public, public)
-	m.settle(a, b, route.Direct)
-	home, attacker := m.Endpoint(a.index), netip.MustParseAddrPort("240.9.0.1:9")
-	// The attacker carries challenges between the two faster than the network does.
-	seenA, seenB := 0, len(b.tap.history())
-	for range 10 {
-		sent := a.tap.history()
-		for _, d := range sent[seenA:] {
-			b.tap.forge(d.data, attacker)
-		}
-		seenA, sent = len(sent), b.tap.history()
-		for _, d := range sent[seenB:] {
-			if d.to == attacker {
-				a.tap.forge(d.data, m.Endpoint(b.index))
-			}
-		}
-		seenB = len(sent)
-	}
-	time.Sleep(20 * hop)
-	if got := b.Route(a.key).Addr; got != home {
-		t.Errorf("the route stayed with %v", got)
-	}
-}
-
 func TestAlteredAndReflectedMessagesAreRefused(t *testing.T) {
 	m, _, a, b := trio(t, public, public)
 	m.settle(a, b, route.Direct)

@@ -131,8 +131,12 @@ func (m *Mux) stepAndUnlock(event func(now time.Duration)) {
 		m.timerAt = at
 		m.timer.Reset(at - now)
 	}
+	for _, hop := range effects.Hangups {
+		m.streams.close(hop)
+	}
 	for _, dial := range effects.Dials {
-		m.workers.Go(func() { m.dial(dial) })
+		ctx, end := m.streams.start(m.ctx, route.Hop{Addr: dial.Addr})
+		m.workers.Go(func() { m.dial(ctx, dial, end) })
 	}
 	for _, host := range effects.Resolves {
 		m.workers.Go(func() { m.resolve(host) })
@@ -149,9 +153,6 @@ func (m *Mux) stepAndUnlock(event func(now time.Duration)) {
 	for _, beacon := range effects.Broadcasts {
 		m.counts.control.sent(1, beacon.Size())
 		m.socket.Broadcast(beacon.Append(nil, packet.Pair{}))
-	}
-	for _, hop := range effects.Hangups {
-		m.streams.close(hop)
 	}
 	for i := range effects.Delivered {
 		m.deliver(&effects.Delivered[i])

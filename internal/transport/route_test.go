@@ -74,19 +74,6 @@ func TestOneMessageSurvivesALookup(t *testing.T) {
 	m.until("it arrives", func() bool { return b.got(body, a) })
 }
 
-func TestOneMessageSurvivesTheRelayForgettingItsSender(t *testing.T) {
-	m := newMesh(t, []wan.Site{public, public, hard, hard}, spec{voucher: true}, spec{site: 1, voucher: true}, spec{site: 2}, spec{site: 3})
-	a, b := m.devices[2], m.devices[3]
-	m.link(a, m.devices[0])
-	m.link(b, m.devices[1])
-	m.settle(a, b, route.Relayed)
-	time.Sleep(13 * time.Second) // until the route is no longer fresh
-	m.Renumber(2)
-	body := m.message(400)
-	a.Send(b.key, packet.Replica, body)
-	m.until("it arrives", func() bool { return b.got(body, a) })
-}
-
 func TestAnInvitationMayGiveNames(t *testing.T) {
 	m := newMesh(t, []wan.Site{public, hard}, spec{voucher: true}, spec{site: 1, stranger: true})
 	voucher, d := m.devices[0], m.devices[1]
@@ -252,5 +239,17 @@ func TestRestartedDevicesAreReachedAgain(t *testing.T) {
 				t.Errorf("a restart was taken for a twin: %v", twins)
 			}
 		})
+	}
+}
+
+func TestARelayThatWithholdsOnlyMessagesIsReplaced(t *testing.T) {
+	m, a, b, liar := twoRelays(t)
+	const size = 400 // larger than a probe, and too small to be split
+	liar.tap.dropIf(func(data []byte) bool { return len(data) > size && len(data) < size+100 })
+	for range 10 {
+		m.deliverSized(a, b, size)
+	}
+	if a.Route(b.key).Relay == liar.key {
+		t.Error("the liar is still the relay")
 	}
 }

@@ -38,7 +38,9 @@ type stream struct {
 }
 
 type streams struct {
-	open     concurrent[uint64, *stream]
+	open concurrent[uint64, *stream]
+	// cancels ends each connection, and each dial.
+	cancels  concurrent[route.Hop, *context.CancelFunc]
 	serial   atomic.Uint64
 	accepted atomic.Int64
 }
@@ -59,10 +61,19 @@ func (all *streams) send(to route.Hop, data []byte) {
 	}
 }
 
-// close skips TLS's goodbye, which would wait on a connection that may have stalled.
+// start returns the context of a connection or a dial, and a function to call at its end.
+func (all *streams) start(ctx context.Context, hop route.Hop) (_ context.Context, end func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	all.cancels.Store(hop, &cancel)
+	return ctx, func() {
+		cancel()
+		all.cancels.CompareAndDelete(hop, &cancel)
+	}
+}
+
 func (all *streams) close(hop route.Hop) {
-	if s := all.open.get(hop.Stream); s != nil {
-		s.conn.NetConn().Close()
+	if cancel := all.cancels.get(hop); cancel != nil {
+		(*cancel)()
 	}
 }
 
@@ -90,6 +101,7 @@ func (s *stream) write(ctx context.Context) {
 			if _, err := s.conn.Write(frames); err != nil {
 				return
 			}
+			_ = s.conn.SetReadDeadline(time.Now().Add(timing.StreamIdle)) // the replies may come another way
 			awaitRoom(s.conn.NetConn())
 		}
 	}
@@ -149,18 +161,21 @@ func (m *Mux) accept(l net.Listener) {
 	}
 }
 
-func (m *Mux) dial(d route.Dial) {
-	conn, err := m.handshake(d)
-	if err != nil {
+func (m *Mux) dial(ctx context.Context, d route.Dial, end func()) {
+	conn, err := m.handshake(ctx, d)
+	abandoned := ctx.Err() != nil
+	end()
+	switch {
+	case err == nil:
+		m.serve(conn, d.Addr, func(hop route.Hop) { m.step(func(now time.Duration) { m.node.Connected(now, d.Key, hop) }) })
+	case !abandoned:
 		m.config.Logger.Debug("cannot connect over TCP", "peer", d.Key.Short(), "address", d.Addr, "error", err)
 		m.step(func(now time.Duration) { m.node.Disconnected(now, route.Hop{Addr: d.Addr}) })
-		return
 	}
-	m.serve(conn, d.Addr, func(hop route.Hop) { m.step(func(now time.Duration) { m.node.Connected(now, d.Key, hop) }) })
 }
 
-func (m *Mux) handshake(d route.Dial) (*tls.Conn, error) {
-	ctx, cancel := context.WithTimeout(m.ctx, timing.Dial)
+func (m *Mux) handshake(dialling context.Context, d route.Dial) (*tls.Conn, error) {
+	ctx, cancel := context.WithTimeout(dialling, timing.Dial)
 	defer cancel()
 	raw, err := m.config.Network.DialTCP(ctx, d.Addr)
 	if err != nil {
@@ -170,7 +185,7 @@ func (m *Mux) handshake(d route.Dial) (*tls.Conn, error) {
 	conf.ServerName = d.Name
 	conf.VerifyConnection = func(state tls.ConnectionState) error { return Authenticate(state, d.Key) }
 	conn := tls.Client(raw, conf)
-	ctx, cancel = context.WithTimeout(m.ctx, timing.Claim)
+	ctx, cancel = context.WithTimeout(dialling, timing.Claim)
 	defer cancel()
 	if err := conn.HandshakeContext(ctx); err != nil {
 		raw.Close()
@@ -183,7 +198,8 @@ func (m *Mux) handshake(d route.Dial) (*tls.Conn, error) {
 func (m *Mux) serve(conn *tls.Conn, remote netip.AddrPort, opened func(route.Hop)) {
 	hop, s := route.Hop{Addr: remote, Stream: m.streams.serial.Add(1)}, &stream{conn: conn, ready: make(chan struct{}, 1)}
 	m.streams.open.Store(hop.Stream, s)
-	ctx, cancel := context.WithCancel(m.ctx)
+	ctx, cancel := m.streams.start(m.ctx, hop)
+	// TLS's own Close would wait to say goodbye on a connection that may have stalled.
 	context.AfterFunc(ctx, func() { conn.NetConn().Close() })
 	unclaimed := time.AfterFunc(timing.Claim, func() {
 		if m.table.byHop.get(hop) == nil {

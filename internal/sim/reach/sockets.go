@@ -115,6 +115,9 @@ func (d *stack) transmit(hop route.Hop, p packet.Packet) {
 		d.Host.Send(hop.Addr, body, p.Size())
 	} else if s := d.byNumber(hop.Stream); s != nil {
 		s.conn.Send(body, lengthPrefix+p.Size())
+		if s.claimed {
+			s.until = d.now() + timing.StreamIdle
+		}
 	}
 }
 
@@ -153,8 +156,8 @@ func (d *stack) claim(hops []route.Hop) {
 	}
 }
 
-func (d *stack) closeStream(number uint64) {
-	if s := d.byNumber(number); s != nil && number != 0 {
+func (d *stack) closeStream(hop route.Hop) {
+	if s := d.find(func(o *stream) bool { return o.hop == hop }); s != nil {
 		d.remove(s)
 	}
 }

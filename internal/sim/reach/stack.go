@@ -172,7 +172,7 @@ func (d *stack) serveRoutes(e route.Effects) bool {
 		d.Host.Broadcast(&datagram{p}, p.Size())
 	}
 	for _, hop := range e.Hangups {
-		d.closeStream(hop.Stream)
+		d.closeStream(hop)
 	}
 	for _, dial := range e.Dials {
 		d.openStream(dial)
