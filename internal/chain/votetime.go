@@ -10,9 +10,9 @@ import (
 // A time mark is a hash of zeros that ends in a count of seconds, so it sorts before any real one.
 const markZeros = len(wire.Hash{}) - 5
 
-// TimeMark returns what to put among a vote's denials so that it says when it was made.
-func TimeMark(t time.Time) (mark wire.Hash) {
-	seconds := binary.BigEndian.AppendUint64(nil, uint64(max(t.Unix(), 0)))
+// TimeMark returns what to put among a vote's denials so that it says when it was made, in Unix seconds.
+func TimeMark(unix int64) (mark wire.Hash) {
+	seconds := binary.BigEndian.AppendUint64(nil, uint64(unix))
 	copy(mark[markZeros:], seconds[3:])
 	return mark
 }

@@ -62,7 +62,7 @@ Once the change is accepted, "qmesh phone show" draws its QR code.`,
 				return err
 			}
 		}
-		item, err := s.view.Prepare(signer.Proposal{Change: c})
+		item, err := s.prepare(signer.Proposal{Change: c})
 		if err == nil && fresh {
 			err = store.CreateFile(file, []byte(base64.StdEncoding.EncodeToString(key.Bytes())+"\n"))
 			giveToCaller(file, a.Getenv)

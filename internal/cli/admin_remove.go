@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,7 +15,6 @@ import (
 
 func (a *app) removeCommand() *cobra.Command {
 	var stolen bool
-	var reason string
 	cmd := a.signing(&cobra.Command{
 		Use:   "remove DEVICE...",
 		Short: "Propose cutting devices off for good",
@@ -32,7 +30,7 @@ To retire a voucher, run "qmesh voucher remove" first.`,
 		ValidArgsFunction: a.completeDevices,
 	}, func(ctx context.Context, s *sitting, args []string) error {
 		keys, err := parseSet(args, s.findAny)
-		if err = cmp.Or(roster.CheckReason(reason), err); err != nil {
+		if err != nil {
 			return err
 		}
 		left, done := s.skipRemoved(args, keys)
@@ -43,19 +41,11 @@ To retire a voucher, run "qmesh voucher remove" first.`,
 			s.printf("%s", signer.ID(&roster.Change{Remove: keys}).Short())
 			return nil
 		}
-		c := roster.Change{Remove: left, Reason: reason}
-		if reason != "" && s.ledger.Roster().Format() < 2 { // which must not hold up a removal
-			s.notef("WARNING: the reason is not logged, because that needs format 2 of the log.")
-			c.Reason = ""
-		}
-		item, err := s.view.Prepare(signer.Proposal{Change: c, Stolen: stolen})
+		item, err := s.prepare(signer.Proposal{Change: roster.Change{Remove: left}, Stolen: stolen})
 		if errors.Is(err, roster.ErrLockout) {
 			return withNext(err, "retire it first with 'qmesh voucher remove', or if it is stolen pass --stolen and then run 'qmesh reseat'")
 		} else if err != nil {
 			return err
-		}
-		if c.Reason != "" && !item.Explain(c.Reason) {
-			s.notef("Another admin has proposed this removal. The log keeps the proposer's reason, so yours is not logged.")
 		}
 		if err := s.publish(ctx, item); err != nil {
 			return err
@@ -63,7 +53,6 @@ To retire a voucher, run "qmesh voucher remove" first.`,
 		return s.confirmRemoved(ctx, done)
 	})
 	cmd.Flags().BoolVar(&stolen, "stolen", false, "remove a voucher even if that stops the log and the leases until a reseat")
-	cmd.Flags().StringVar(&reason, "reason", "", "say why, in `TEXT` that is signed and logged")
 	return cmd
 }
 

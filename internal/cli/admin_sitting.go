@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -40,6 +41,8 @@ type sitting struct {
 	destroyed bool
 	// wantLog is the start of the id of the log that the owner means, if they said.
 	wantLog string
+	// reason goes into the change that the sitting proposes.
+	reason string
 }
 
 func destroyedFlag(cmd *cobra.Command, destroyed *bool) {
@@ -66,16 +69,23 @@ func (d decision) carryOut(session *signer.Session, o signer.Options) (signer.Re
 
 // signing makes cmd a command that signs.
 func (a *app) signing(cmd *cobra.Command, run func(ctx context.Context, s *sitting, args []string) error) *cobra.Command {
-	var keyFile, log string
+	var keyFile, log, reason string
 	keyFlag(a.withYes(cmd), &keyFile)
 	cmd.Flags().StringVar(&log, "log", "", "sign only if the device serves the log with this `ID`")
+	if proposes := !slices.Contains([]string{"approve", "reject", "thaw", "pardon"}, cmd.Name()); proposes {
+		cmd.Flags().StringVar(&reason, "reason", "", "say why, in `TEXT` that is signed and logged")
+	}
 	require(cmd, "key")
 	cmd.RunE = a.onDevice(func(ctx context.Context, svc api.Service, args []string) error {
+		if err := roster.CheckReason(reason); err != nil {
+			return err
+		}
 		s, err := a.sit(ctx, svc, keyFile)
 		if err != nil {
 			return err
 		}
-		if s.wantLog = log; log != "" && (len(log) < minID || !startsID(log, s.log)) {
+		s.wantLog, s.reason = log, reason
+		if log != "" && (len(log) < minID || !startsID(log, s.log)) {
 			return fmt.Errorf("%w: this device serves log %s, not %.70s", wire.ErrForeign, s.log.Short(), log)
 		}
 		return run(ctx, s, args)
@@ -140,9 +150,22 @@ func (s *sitting) await(ctx context.Context, done func() (bool, error)) error {
 	}
 }
 
+// prepare returns the item that makes a change, with the owner's reason if it can have that.
+func (s *sitting) prepare(p signer.Proposal) (signer.Item, error) {
+	if p.Change.Reason = s.reason; s.reason != "" && s.ledger.Roster().Format() < 2 { // which must not hold up a removal
+		s.notef("WARNING: the reason is not logged, because that needs format 2 of the log.")
+		p.Change.Reason = ""
+	}
+	item, err := s.view.Prepare(p)
+	if err == nil && p.Change.Reason != "" && !item.Explain(p.Change.Reason) {
+		s.notef("This has been proposed already. The log keeps the proposer's reason, so yours is not logged.")
+	}
+	return item, err
+}
+
 // propose vets a change, signs it, and prints its id.
 func (s *sitting) propose(ctx context.Context, p signer.Proposal) error {
-	item, err := s.view.Prepare(p)
+	item, err := s.prepare(p)
 	if err != nil {
 		return withNext(err, "nothing was signed")
 	}

@@ -133,7 +133,7 @@ func (a *app) printLog(entries []api.Entry, brief bool) {
 			signed = "genesis"
 		}
 		if !e.Time.IsZero() {
-			signed += ", at " + stamp(e.Time)
+			signed = stamp(e.Time) + "  " + signed
 		}
 		t.row(fmt.Sprint(e.Position), e.Hash.Short()+"  "+signed)
 		var lines []string

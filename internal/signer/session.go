@@ -79,7 +79,7 @@ type Session struct {
 // Begin brings the record up to date with a ledger, which it does not change.
 func (a Admin) Begin(l *chain.Ledger) *Session {
 	s := &Session{board: &board{names: names{}}, Record: a.Record, rules: safety.Open(a.Key, a.Record, l), now: a.Now, rand: a.Rand, wrap: a.Wrap}
-	s.Adopted, s.rules.VouchersDestroyed = s.rules.Restored, a.VouchersDestroyed
+	s.Adopted, s.rules.VouchersDestroyed, s.rules.Now = s.rules.Restored, a.VouchersDestroyed, a.Now.Unix()
 	if s.wrap == nil {
 		s.wrap = secret.Wrap
 	}

@@ -59,6 +59,8 @@ type Signer struct {
 	// VouchersDestroyed is the owner's word that the old vouchers' keys are gone.
 	// It lets the admin confirm a reseat that is safe only if no admin lies (R2).
 	VouchersDestroyed bool
+	// Now is the time that votes state, in Unix seconds, if it is above 0. No rule reads it.
+	Now int64
 
 	key    wire.Signer
 	device *chain.Ledger // as it was given
@@ -219,6 +221,9 @@ func (s *Signer) Vote(e chain.Entry) error {
 	denied, err := s.deniable(c)
 	if err != nil {
 		return err
+	}
+	if s.Now > 0 && c.parent.Header.Format >= 2 { // a device that reads only format 1 must be able to count the votes on the switch
+		denied = append(slices.Clip(denied), chain.TimeMark(s.Now))
 	}
 	v, err := chain.SignVote(s.Ledger.Scope(), s.key, e.Header, denied)
 	if err != nil {
