@@ -77,7 +77,7 @@ func (n *Node) judge() {
 	}
 	if lost != n.lost {
 		n.lost = lost
-		n.announce()
+		n.announce(true)
 	}
 	n.looking = wanting || outvoted || n.isolated
 }
@@ -163,14 +163,11 @@ func (n *Node) countSilent() (outvoted bool) {
 			set[i/8] |= 1 << (i % 8)
 		}
 	}
-	if outvoted = n.onRing() && answering < n.quorum(); outvoted {
-		set = nil // those that hear of this look for all
-	}
 	if !bytes.Equal(set, n.silentSet) {
 		n.silentSet = set
-		n.announce()
+		n.announce(false)
 	}
-	return outvoted
+	return n.onRing() && answering < n.quorum()
 }
 
 // takeHints marks the vouchers that a linked one cannot reach. Those cannot open this site's NAT, so it must ask them.
@@ -200,10 +197,10 @@ func watchGap(downFor time.Duration) time.Duration {
 }
 
 // announce has the neighbours ask for this device's new answer.
-func (n *Node) announce() {
+func (n *Node) announce(onLAN bool) {
 	n.changedAt = n.now
 	for _, p := range n.peers {
-		if p.linked() && !p.down() {
+		if p.linked() && !p.down() && (onLAN || !among(n.around.Nearby, p.key)) {
 			n.prompt(p)
 		}
 	}

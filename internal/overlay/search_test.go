@@ -181,6 +181,7 @@ func TestAGatewayThatFalselySaysItIsLostSendsOnlyAFewLooking(t *testing.T) {
 	}
 }
 
+// Its gateway's answer waits in the socket while the device stands still.
 func TestADeviceThatStoodStillBlamesNobody(t *testing.T) {
 	w := coOp(t)
 	d := w.plain(20)
@@ -188,9 +189,9 @@ func TestADeviceThatStoodStillBlamesNobody(t *testing.T) {
 	w.drops = func(from, _ *device, s Send) bool { d.off = d.off || from == d && s.Message.Kind == Ask; return false }
 	w.pass(5 * time.Second)
 	w.drops, d.off = nil, false
-	d.do(d.Tick)
-	if n := w.count(10*time.Second, func(from, to *device, _ Send) bool { return from == d && to.site != 20 }); n > 0 {
-		t.Errorf("it sent %d datagrams off site", n)
+	w.After(0, func() { d.do(d.Carrying); d.do(d.Tick) })
+	if n := w.count(10*time.Second, func(from, to *device, _ Send) bool { return from == d && !d.links[to.key] }); n > 0 {
+		t.Errorf("it sent %d datagrams to others than its neighbours", n)
 	}
 }
 
@@ -215,4 +216,14 @@ func TestAReplayedAnswerKeepsNoPeerAlive(t *testing.T) {
 	if len(tape) == 0 || d.links[gateway.key] || d.Unheard(w.Now()) == 0 {
 		t.Errorf("after replays of %d answers it still counts on the gateway", len(tape))
 	}
+}
+
+// Its sources answer, and show that it is behind, but whatever relays for them drops every order.
+func TestADeviceThatOrdersDoNotReachLooksElsewhere(t *testing.T) {
+	w := coOp(t)
+	d := w.plain(20)
+	w.drops = func(from, to *device, s Send) bool {
+		return to == d && from.site == 20 && (s.Message.Order != nil || s.Message.Kind == 0)
+	}
+	w.wantBarred(w.sites[30][1].sign(), 5*time.Second)
 }
