@@ -142,7 +142,7 @@ func (n *Node) report(kind Kind, to wire.Key, nonce uint32) Message {
 	if len(n.sources) > 0 && n.sources[0] != p {
 		m.Flags |= Spare
 	}
-	if kind == Answer && m.Flags&Linked != 0 && !among(n.around.Nearby, to) {
+	if kind == Answer && m.Flags&Linked != 0 {
 		m.Silent = n.silentSet
 	}
 	return m
@@ -160,7 +160,7 @@ func (n *Node) asked(from wire.Key, m Message) {
 		return
 	}
 	p.digest, p.flags = m.Digest, p.flags&^Spare|m.Flags&Spare
-	if p.down() || m.Flags&Changed != 0 && p.askedAt < n.now-p.RTT || p.linked() && m.Flags&Linked == 0 {
+	if p.down() || m.Flags&Changed != 0 || p.linked() && m.Flags&Linked == 0 {
 		n.prompt(p)
 	} else if p.role >= lead && m.Digest != 0 && m.Digest.beyond(n.digest()) > 0 && p.due == pace.Never {
 		p.due, p.repeats = n.now+timing.Round, 1 // in case the order does not follow

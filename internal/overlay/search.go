@@ -200,7 +200,7 @@ func watchGap(downFor time.Duration) time.Duration {
 func (n *Node) announce(onLAN bool) {
 	n.changedAt = n.now
 	for _, p := range n.peers {
-		if p.linked() && !p.down() && (onLAN || !among(n.around.Nearby, p.key)) {
+		if p.linked() && !p.down() && (onLAN || p.RTT > timing.Far || !among(n.around.Nearby, p.key)) {
 			n.prompt(p)
 		}
 	}
