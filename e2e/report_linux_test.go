@@ -17,6 +17,7 @@ import (
 	"qmesh/internal/api"
 	"qmesh/internal/incident"
 	ns "qmesh/internal/netnstest"
+	"qmesh/internal/reports"
 	"qmesh/internal/view"
 )
 
@@ -144,6 +145,11 @@ func TestFromAReportToAVerifiedRecord(t *testing.T) {
 		!strings.Contains(a.Reason, "front desk") || !slices.Equal(a.Joined, []string{"spare"}) {
 		t.Errorf("the record says %+v", a)
 	}
+	for _, at := range []time.Time{a.Reports[0].Time, a.Proposed, a.Signers[0].Time, a.Signers[1].Time} {
+		if at.Before(began.Truncate(time.Second)) || at.After(time.Now()) {
+			t.Errorf("the night began at %v, and the record has the time %v", began, at)
+		}
+	}
 	for _, r := range a.Receipts {
 		heard := r.LastPacket.After(before.Add(-time.Second)) && r.LastPacket.Before(after)
 		if heard != (r.Device == "archive") || r.Barred.Before(before.Truncate(time.Millisecond)) || r.Barred.Before(r.LastPacket) {
@@ -208,5 +214,7 @@ func TestAReportThatIsAFalseAlarm(t *testing.T) {
 	}
 	hook.fallsSilent(t)
 	nurse.Await("the dismissals", func(s api.Status) bool { return len(s.Reported) == 0 })
-	hook.await(t, view.Waiting, nurse.Qmesh("report", "phone0", "--reason", "now it is gone"), 1)
+	id = nurse.Qmesh("report", "phone0", "--reason", strings.Repeat("é", reports.MaxReason/2))
+	hook.await(t, view.Waiting, id, 1)
+	m.Sign(0, "approve", id) // the longest report fits in the log
 }

@@ -73,7 +73,7 @@ func (a *Account) Text() string {
 	}
 	line("\nADMIN\tKEY\tSIGNED")
 	for _, s := range a.Signers {
-		line("%s\t%s\t%s", s.Admin, s.Key.Short(), when(s.Time))
+		line("%s\t%s\t%s", s.Admin, s.Key.Short(), strings.TrimSuffix(when(s.Time), ".000")) // a vote gives only the second
 	}
 
 	line("\nReceipts\n")
