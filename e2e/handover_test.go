@@ -8,7 +8,9 @@ import (
 	"qmesh/internal/api"
 	"qmesh/internal/chain"
 	"qmesh/internal/lab/check"
+	"qmesh/internal/lab/labtest"
 	"qmesh/internal/lab/scenario"
+	"qmesh/internal/signer"
 )
 
 func TestALowerQuorumCompletesNoRemovalUnseen(t *testing.T) {
@@ -17,13 +19,17 @@ func TestALowerQuorumCompletesNoRemovalUnseen(t *testing.T) {
 	// One admin approves before any signature has come, at a desk from which nothing leaves.
 	id := c.as(1, "clinic3-1", "set", "quorum", "5")
 	c.must(c.signedBy(desk, c.keyOf(laptop), 5, 6, 7, 8, 9).Err())
-	wantText(t, c.TrySign("admin2", desk, "set", "quorum", "default").Stderr, warning)
+	proposed := c.TrySign("admin2", desk, "set", "quorum", "default")
+	wantText(t, proposed.Stderr, warning)
 	wantText(t, c.Run(desk, "pending"), warning)
 
 	// That approval is not signed again until its owner has been shown what it would do.
-	c.as(2, desk, "reject", c.pending(desk).Waiting[0].ID)
+	c.as(2, desk, "reject", strings.TrimSpace(proposed.Stdout))
 	c.carry([]int{2, 3, 4, 5, 6, 7}, desk, "set", "lease", "3m")
-	wantText(t, c.TrySign("admin1", desk, "reject", c.as(3, desk, "set", "lease", "4m")).Stderr, "completes-a-removal", laptop)
+	wantText(t, c.TrySign("admin1", desk, "reject", c.as(3, desk, "set", "lease", "4m")).Stderr, warning)
+	if item := c.pending(desk).Waiting; slices.ContainsFunc(item, func(i signer.Item) bool { return i.ID == id && len(i.Signed) > 0 }) {
+		t.Errorf("it was signed again: %+v", item)
+	}
 	wantText(t, c.TrySign("admin1", desk, "approve", id).Stderr, warning)
 	c.stays(laptop)
 	c.each([]int{4, 5, 6, 7, 8, 9}, desk, "approve", id)
@@ -51,8 +57,13 @@ func TestRetiredAdminsRemoveNothing(t *testing.T) {
 	c.goes(archive, "vouchers")
 }
 
+// startSmallCoop is for tests in which every device must work through many thousands of keys.
+func startSmallCoop(t *testing.T) coop {
+	return coop{labtest.Start(t, `{seed: 1, sites: [{name: clinic, count: 4, devices: 2, networks: [flat]}]}`), t}
+}
+
 func TestNoAdminCanBlockItsRetirement(t *testing.T) {
-	c := startCoop(t, "")
+	c := startSmallCoop(t)
 	const phone, desk = "clinic4-1", "clinic1-1"
 	for range 2 {
 		c.must(c.signedBy("clinic3-gateway", madeUpKeys(60_000), 9).Err())
@@ -70,7 +81,7 @@ func TestNoAdminCanBlockItsRetirement(t *testing.T) {
 }
 
 func TestEveryCompleteOrderCanBeSent(t *testing.T) {
-	c := startCoop(t, "")
+	c := startSmallCoop(t)
 	const phone, desk = "clinic4-1", "clinic2-gateway"
 	padded := func(admin, keys int) string {
 		return c.signedBy(desk, append(madeUpKeys(keys-1), c.keyOf(phone)...), admin).Stderr

@@ -45,8 +45,10 @@ type Status struct {
 	Reported []string `json:"reported"`
 	Removing []string `json:"removing"`
 	// Barred names the devices that an order has cut off and the accepted log still lists.
-	Barred  []string `json:"barred"`
-	CatchUp *CatchUp `json:"catch_up,omitempty"`
+	Barred []string `json:"barred"`
+	// Quarantined names the devices that are suspended while their removals wait.
+	Quarantined []string `json:"quarantined,omitempty"`
+	CatchUp     *CatchUp `json:"catch_up,omitempty"`
 
 	Lease string `json:"lease"`
 	// LeaseLeft and LeaseLength are in seconds.
@@ -135,6 +137,8 @@ type Device struct {
 	Key      wire.Key       `json:"key"`
 	Tags     []string       `json:"tags,omitempty"`
 	Routes   []netip.Prefix `json:"routes,omitempty"`
+	// Quarantined means that it has no tunnels while its removal waits.
+	Quarantined bool `json:"quarantined,omitempty"`
 	// Via names the gateway of a stock WireGuard phone.
 	Via string `json:"via,omitempty"`
 }

@@ -14,11 +14,20 @@ import (
 // barred already, and the orders that show it. It needs no ledger, so any goroutine may call it.
 // It checks no signature until it has counted a quorum, and stops at the first bad one.
 func (m *Mandate) Bars(scope wire.Scope, orders []Order, barred func(wire.Key) bool) (keys []wire.Key, proof []Order, err error) {
-	naming := map[wire.Key][]int{}
-	for i, o := range orders {
+	signers := map[wire.Key]bool{}
+	for _, o := range orders {
 		if err := o.checkShape(); err != nil {
 			return nil, nil, err
 		}
+		for _, s := range o.Sigs {
+			signers[s.Admin] = true
+		}
+	}
+	if len(signers) < m.leastQuorum() {
+		return nil, nil, nil
+	}
+	naming := map[wire.Key][]int{}
+	for i, o := range orders {
 		for _, key := range o.Keys {
 			if !barred(key) {
 				naming[key] = append(naming[key], i)

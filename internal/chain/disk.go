@@ -268,5 +268,6 @@ func (l *Ledger) openPending() error {
 	l.markSaved()
 	l.enforce(sortedKeys(l.book.naming))
 	l.markWithdrawn(l.nodes...)
+	l.reviewQuarantine()
 	return nil
 }

@@ -44,14 +44,15 @@ type Ledger struct {
 	self  wire.Key
 	disk  disk
 
-	head   *Node // nil until the log's start is known
-	state  state
-	nodes  []*Node // the held entries that are not accepted, by slot and then hash
-	byHash map[wire.Hash]*Node
-	lock   *Certificate
-	book   orderBook
-	words  wordBook
-	proofs map[wire.Key]*Proof
+	head      *Node // nil until the log's start is known
+	state     state
+	nodes     []*Node // the held entries that are not accepted, by slot and then hash
+	byHash    map[wire.Hash]*Node
+	lock      *Certificate
+	book      orderBook
+	words     wordBook
+	suspended []wire.Key // in order
+	proofs    map[wire.Key]*Proof
 
 	stage      stage
 	lately     loggedOrders
@@ -63,10 +64,12 @@ type Ledger struct {
 type News struct {
 	// Fresh holds the entries, votes, seals and order signatures that were new, to pass on.
 	Fresh Bundle
-	// Urgent holds the orders that barred a key and the proofs that convicted an admin.
+	// Urgent holds the orders that barred or suspended a key and the proofs that convicted an admin.
 	Urgent    Bundle
 	Barred    []wire.Key
 	Convicted []wire.Key
+	// Suspended and Released hold the keys whose quarantine has begun, and ended otherwise than by a bar.
+	Suspended, Released []wire.Key
 	// Overruled holds the removals that turn out to have been completed in spite of withdrawals.
 	Overruled []Overruling
 	// Uncounted means that some signatures in earlier news may no longer count, and must not be passed on with these.
@@ -88,7 +91,9 @@ func Load(b Bundle, scheme wire.Scheme) (*Ledger, error) {
 	if err != nil {
 		return nil, err
 	}
-	if _, err := l.Add(b); err != nil && wire.Reason(err) != wire.ErrOlder {
+	// What the log has passed by, or its signers have left, may look different to a ledger that takes it in another order.
+	_, err = l.Add(b)
+	if err != nil && !slices.Contains([]wire.Refusal{wire.ErrOlder, ErrRetired, ErrWithdrawn}, wire.Reason(err)) {
 		return nil, err
 	}
 	if l.Empty() {
@@ -160,6 +165,7 @@ func (l *Ledger) takeNews() News {
 		l.markWithdrawn(l.nodes...)
 		l.noteOverruled(l.news.Barred)
 	}
+	l.reviewQuarantine()
 	news := l.news
 	l.news = News{}
 	return news

@@ -86,6 +86,17 @@ func (m *Mandate) Signers() (admins []wire.Key) {
 	return sortedSet(admins)
 }
 
+// leastQuorum returns the fewest signatures that any complete order has.
+func (m *Mandate) leastQuorum() int {
+	k := m.Authority.K
+	for _, handovers := range [][]Handover{m.Handovers, m.Outgoing} {
+		for _, h := range handovers {
+			k = min(k, h.K)
+		}
+	}
+	return k
+}
+
 // removes reports whether distinct signers are a quorum against a key. Retired admins alone never are.
 func (m *Mandate) removes(signers []wire.Key, key wire.Key) bool {
 	quorum := func(h Handover) bool {

@@ -87,10 +87,12 @@ type orderBook struct {
 	barred []wire.Key               // in order
 	// unlogged holds those of barred whose orders are complete at this head, in order.
 	unlogged []wire.Key
+	// changed means that who is suspended must be worked out again.
+	changed bool
 }
 
 func newOrderBook() orderBook {
-	return orderBook{orders: map[wire.Hash]Order{}, naming: map[wire.Key][]wire.Hash{}}
+	return orderBook{orders: map[wire.Hash]Order{}, naming: map[wire.Key][]wire.Hash{}, changed: true}
 }
 
 func (b orderBook) clone() orderBook {
@@ -124,13 +126,29 @@ func (l *Ledger) Orders() (orders []Order) {
 
 // Removals returns every unlogged key that is barred or has a signature against it, in order.
 func (l *Ledger) Removals() (removals []Removal) {
-	for _, key := range sortedSet(append(sortedKeys(l.book.naming), l.book.barred...)) {
-		r := Removal{Key: key, Signers: l.signers(key, nil), Complete: has(l.book.unlogged, key)}
-		if r.Outdated = !r.Complete && has(l.book.barred, key); r.Outdated || len(r.Signers) > 0 {
+	for _, key := range sortedSet(slices.AppendSeq(slices.Clone(l.book.barred), maps.Keys(l.book.naming))) {
+		if r, waits := l.Removal(key); waits {
 			removals = append(removals, r)
 		}
 	}
 	return removals
+}
+
+// Removal is Removals for one key.
+func (l *Ledger) Removal(key wire.Key) (r Removal, waits bool) {
+	r = Removal{Key: key, Signers: l.signers(key, nil), Complete: has(l.book.unlogged, key)}
+	r.Outdated = !r.Complete && has(l.book.barred, key)
+	return r, r.Outdated || len(r.Signers) > 0
+}
+
+// completes reports whether the signatures against a key, held or among extra, are a quorum.
+// It counts before it looks at them, since one admin may have signed against many thousands.
+func (l *Ledger) completes(key wire.Key, extra []Signature) bool {
+	count := len(extra)
+	for _, id := range l.book.naming[key] {
+		count += len(l.book.orders[id].Sigs)
+	}
+	return count >= l.head.mandate.leastQuorum() && l.head.mandate.removes(l.signers(key, extra), key)
 }
 
 // signers returns the admins whose signatures, held or among extra, count against a key.
@@ -214,8 +232,7 @@ func (l *Ledger) tally(id wire.Hash, keys []wire.Key, sigs []Signature) []Signat
 	if len(sigs) == 0 {
 		return nil
 	}
-	completes := func(key wire.Key) bool { return !l.logged(key) && l.head.mandate.removes(l.signers(key, sigs), key) }
-	if !slices.ContainsFunc(keys, func(key wire.Key) bool { return !l.Barred(key) && completes(key) }) {
+	if !slices.ContainsFunc(keys, func(key wire.Key) bool { return l.completes(key, sigs) && !l.Barred(key) }) {
 		if sigs = slices.DeleteFunc(sigs, func(s Signature) bool { return l.overQuota(s.Admin, len(keys)) }); len(sigs) == 0 {
 			return nil
 		}
@@ -235,6 +252,7 @@ func (l *Ledger) join(id wire.Hash, o Order) {
 
 // store files an order and writes it down, or forgets it if it has no signature left.
 func (l *Ledger) store(id wire.Hash, o Order) {
+	l.book.changed = true
 	if len(o.Sigs) > 0 {
 		l.file(id, o)
 		l.disk.put(orderKey(id), wire.Encode(o))
@@ -275,7 +293,7 @@ func (l *Ledger) file(id wire.Hash, o Order) {
 // enforce bars those of some keys whose orders are complete, and queues the orders to pass on.
 func (l *Ledger) enforce(keys []wire.Key) {
 	keys = slices.DeleteFunc(slices.Clone(keys), func(key wire.Key) bool {
-		return has(l.book.unlogged, key) || !l.head.mandate.removes(l.signers(key, nil), key)
+		return has(l.book.unlogged, key) || !l.completes(key, nil)
 	})
 	if len(keys) == 0 {
 		return
@@ -319,7 +337,7 @@ func (l *Ledger) bar(keys []wire.Key) {
 	if len(keys) == 0 {
 		return
 	}
-	l.book.barred = sortedSet(slices.Concat(l.book.barred, keys))
+	l.book.barred, l.book.changed = sortedSet(slices.Concat(l.book.barred, keys)), true
 	l.news.Barred = append(l.news.Barred, keys...)
 	for _, key := range keys {
 		l.disk.put(barKey(key), key[:])

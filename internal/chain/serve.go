@@ -223,9 +223,7 @@ func (l *Ledger) Export(history bool) Bundle {
 	if history {
 		b.Past = l.past(Span{To: l.head.Header.Position}, unlimited)
 	}
-	if l.Roster().Format() == 1 {
-		b.wrap()
-	}
+	b.wrap()
 	b.Checkpoint.Trail = l.trail(0, l.head.Header.Position)
 	// A device at an earlier head may hold other parts than an empty one does.
 	b.Checkpoint.Parts = nil

@@ -23,7 +23,12 @@ func ascending[T ordered[T]](xs []T) bool {
 
 // sortedSet returns a sorted copy of xs with no repeats.
 func sortedSet[T ordered[T]](xs []T) []T {
-	return slices.Compact(slices.SortedFunc(slices.Values(xs), T.Compare))
+	if len(xs) == 0 {
+		return nil
+	}
+	xs = slices.Clone(xs)
+	slices.SortFunc(xs, T.Compare)
+	return slices.Compact(xs)
 }
 
 // sortedKeys keeps map order from reaching any output, so that runs replay exactly.

@@ -174,7 +174,7 @@ func (l *Ledger) shedSignatures(keys []wire.Key) {
 
 func (l *Ledger) dropUnlessNeeded(id wire.Hash, s Signature) {
 	o := l.book.orders[id]
-	incomplete := func(key wire.Key) bool { return !l.head.mandate.removes(l.signers(key, nil), key) }
+	incomplete := func(key wire.Key) bool { return !l.completes(key, nil) }
 	proven := slices.DeleteFunc(slices.Clone(o.Keys), func(key wire.Key) bool { return !has(l.book.barred, key) || incomplete(key) })
 	l.book.orders[id] = Order{Keys: o.Keys, Sigs: slices.DeleteFunc(slices.Clone(o.Sigs), func(other Signature) bool { return other == s })}
 	if slices.ContainsFunc(proven, incomplete) {

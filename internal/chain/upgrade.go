@@ -46,7 +46,7 @@ func (l *Ledger) switchIn(steps []Step) int {
 }
 
 // wrap hides each withdrawal in a lock of no voucher set. A release that reads
-// only format 1 passes over such a lock, and would refuse a file with a field that it lacks.
+// only format 1 passes over such a lock and obeys the file's orders. It would refuse a field that it lacks.
 func (b *Bundle) wrap() {
 	for _, w := range b.Withdrawals {
 		b.Locks = append(b.Locks, Certificate{Signers: wire.Encode(w)})

@@ -26,11 +26,13 @@ type Withdrawal struct {
 	// Position is that of the accepted head. A word on a change is kept for Recent entries after it.
 	Position uint64   `cbor:"7,keyasint"`
 	Sig      wire.Sig `cbor:"8,keyasint,omitzero"`
+	// Opposes holds the admins whose signatures against Keys this one has rejected, now or before, in order.
+	Opposes []wire.Key `cbor:"9,keyasint,omitempty"`
 }
 
 // SignWithdrawal completes a withdrawal with the admin's key and signature.
 func SignWithdrawal(scope wire.Scope, admin wire.Signer, w Withdrawal) (_ Withdrawal, err error) {
-	w.Admin, w.Keys, w.Changes = admin.Public(), sortedSet(w.Keys), sortedSet(w.Changes)
+	w.Admin, w.Keys, w.Changes, w.Opposes = admin.Public(), sortedSet(w.Keys), sortedSet(w.Changes), sortedSet(w.Opposes)
 	if w.Sig, err = admin.Sign(wire.Message(scope, "withdrawal/1", w.ID())); err != nil {
 		return Withdrawal{}, fmt.Errorf("signing a withdrawal: %w", err)
 	}
@@ -54,8 +56,9 @@ func (w Withdrawal) Verify(scope wire.Scope) error {
 func (w Withdrawal) size() int { return len(w.Keys) + len(w.Changes) }
 
 func (w Withdrawal) checkShape() error {
+	inOrder := ascending(w.Keys) && ascending(w.Changes) && ascending(w.Opposes)
 	switch {
-	case w.size() == 0 || !ascending(w.Keys) || !ascending(w.Changes) || w.Position > maxPosition || w.Serial > maxPosition:
+	case w.size() == 0 || !inOrder || max(w.Position, w.Serial) > maxPosition || len(w.Opposes) > maxOrderSigs:
 		return fmt.Errorf("%w: a withdrawal holds keys or changes, in order", wire.ErrMalformed)
 	case w.size() > MaxOrderList:
 		return fmt.Errorf("%w: a withdrawal names at most %d keys and changes", wire.ErrOversized, MaxOrderList)
@@ -189,7 +192,7 @@ func (b wordBook) overQuota(w *word) bool {
 // fileWord enters w wherever it is the last word, and forgets the words that are then the last on nothing.
 func (l *Ledger) fileWord(w *word) {
 	b, doubtful := l.words, map[*word]bool{w: true}
-	b.byID[w.id] = w
+	b.byID[w.id], l.book.changed = w, true
 	for _, m := range l.matters(&w.Withdrawal) {
 		if b.yields(m, w) {
 			doubtful[b.last[m]], b.last[m] = true, w

@@ -73,7 +73,7 @@ func recordAdvice(err error, keyFile string) error {
 
 func findAdmins(a *roster.Authority, names []string) ([]wire.Key, error) {
 	return parseSet(names, func(name string) (wire.Key, error) {
-		found := slices.DeleteFunc(slices.Clone(a.Admins), func(admin roster.Admin) bool { return admin.Name != name && !admin.Key.Matches(name) })
+		found := slices.DeleteFunc(slices.Concat(a.Admins, a.Incoming), func(admin roster.Admin) bool { return admin.Name != name && !admin.Key.Matches(name) })
 		switch len(found) {
 		case 0:
 			return wire.Key{}, withNext(fmt.Errorf("no admin is called %.70q", name), "see 'qmesh admin list'")

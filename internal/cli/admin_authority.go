@@ -236,7 +236,7 @@ func (a *app) setCommand() *cobra.Command {
 			return roster.Change{Networks: []roster.NetworkEdit{{Name: network, Range: subnet}}}, err
 		})
 	addresses.Flags().StringVar(&network, "network", "", "only for devices whose home is this `NET`work")
-	return family("set", "Propose a quorum, M, lease length, address range, DNS suffix or format", "",
+	return family("set", "Propose a quorum, M, lease length, quarantine, address range, DNS suffix or format", "",
 		member("quorum {K|default}", "Propose how many admins a change needs; always a majority", "6",
 			func(value string) (c roster.Change, err error) {
 				c.Quorum, err = parseThreshold(value)
@@ -254,7 +254,7 @@ func (a *app) setCommand() *cobra.Command {
 				}
 				return c, err
 			}),
-		addresses,
+		addresses, a.quarantineCommand(),
 		member("format N", "Propose switching the log to a newer format, once the devices are upgraded", "2", parseFormat),
 		member("suffix SUFFIX", "Propose the end of every device's DNS name", "mesh.internal",
 			func(value string) (roster.Change, error) { return roster.Change{Suffix: value}, nil }))

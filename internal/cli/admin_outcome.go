@@ -47,6 +47,9 @@ func (s *sitting) conclude(ctx context.Context, d decision, held error, barred [
 	for _, rejected := range d.reject {
 		if i := slices.IndexFunc(waiting, func(item signer.Item) bool { return item.Hash() == rejected.Hash() }); i >= 0 {
 			s.notef("%s still waits: %s", rejected.ID, signatures(waiting[i]))
+			if names := waiting[i].Suspended; len(names) > 0 {
+				s.notef("Still in quarantine: %s.", someOf(names, 5))
+			}
 		} else {
 			s.notef("Nobody backs %s any more, as far as this device has heard.", rejected.ID)
 		}

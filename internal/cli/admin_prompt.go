@@ -38,6 +38,9 @@ func (s *sitting) show(d decision) {
 			writeLine(out, "    %s", line)
 		}
 	}
+	for _, line := range s.view.Suspensions(d.approve) {
+		writeLine(out, "%s", line)
+	}
 	for _, item := range waiting {
 		if !decided[item.Hash()] && s.view.Owes(item) {
 			writeLine(out, "Sign again, as it is approved or saved already, %s: %s", item.ID, item.Summary)

@@ -114,6 +114,9 @@ func printLogStatus(t *table, s *api.Status) {
 	if s.Waiting > 0 {
 		t.row("waiting", count(s.Waiting, "change")+"; see 'qmesh pending'")
 	}
+	if len(s.Quarantined) > 0 {
+		t.row("quarantine", someOf(s.Quarantined, 5)+"; see 'qmesh pending'")
+	}
 	if len(s.Barred) > 0 {
 		t.row("cut off", someOf(s.Barred, 5)+", ahead of the log")
 	}
@@ -214,6 +217,9 @@ func (a *app) printDevices(devices []api.Device) {
 	t := newTable(a.Stdout, "NAME", "ADDRESS", "KEY", "NETWORKS", "NOTES")
 	for _, d := range devices {
 		var notes []string
+		if d.Quarantined {
+			notes = append(notes, "in quarantine")
+		}
 		if d.Voucher {
 			notes = append(notes, "voucher")
 		}

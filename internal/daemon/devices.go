@@ -45,7 +45,7 @@ func (d *Daemon) Devices(context.Context) ([]api.Device, error) {
 		}
 		device := api.Device{
 			Name: m.Name, Address: m.Addr, Networks: m.Networks, Key: m.Key, Tags: m.Tags, Routes: m.Routes,
-			Voucher: v.Roster.Authority().IsVoucher(m.Key),
+			Voucher: v.Roster.Authority().IsVoucher(m.Key), Quarantined: v.IsSuspended(m.Key),
 		}
 		if m.Phone() {
 			device.Via = v.Roster.Label(m.Via)

@@ -6,6 +6,8 @@ import (
 	"qmesh/internal/api"
 )
 
+const quarantineNotice = "this device is in quarantine, and has no tunnels, because an admin has signed its removal; if that is a mistake, tell the admins"
+
 // postNotices lets any user of this machine learn why connections are refused.
 func (d *Daemon) postNotices() {
 	l, err := api.ListenForNotices(d.cfg.Dir)
@@ -30,6 +32,9 @@ func (d *Daemon) notice(q api.WhyQuery) api.Notice {
 		cause = "the admins have removed this device from the mesh; ask them"
 	case !member:
 		cause = "this device is not known to be in the mesh yet: the admins have not added it, or it has reached no other device"
+	case v.IsSuspended(v.Self):
+		n.Member, n.Warnings = true, []string{quarantineNotice}
+		return n
 	case v.Leased(now):
 		return api.Notice{}
 	case !v.Settled(now):

@@ -101,6 +101,12 @@ func (d *Daemon) describeMembership(s *api.Status, v *view.View, heard map[wire.
 	r, a := v.Roster, v.Roster.Authority()
 	s.Name, s.Key, s.Log, s.Running = d.id.Name, v.Self, d.id.Invitation.Log, d.mesh != nil
 	s.Removed, s.Voucher, s.Barred = v.IsBarred(v.Self), v.IsVoucher(v.Self), names(r, slices.Collect(maps.Keys(v.Barred)))
+	if len(v.Suspended) > 0 {
+		s.Quarantined = names(r, slices.Collect(maps.Keys(v.Suspended)))
+	}
+	if v.IsSuspended(v.Self) {
+		s.Warnings = append(s.Warnings, quarantineNotice)
+	}
 	if m, ok := v.Member(v.Self); ok {
 		s.Member, s.Name, s.Address, s.Networks = true, m.Name, m.Addr, m.Networks
 	}

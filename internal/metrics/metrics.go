@@ -49,6 +49,7 @@ func Format(s *api.Status) []byte {
 	p.gauge("waiting_changes", "Changes that wait for admins.", float64(s.Waiting))
 	p.gauge("waiting_removals", "Devices whose removal waits for more admins.", float64(len(s.Removing)))
 	p.gauge("reported_devices", "Devices that a member has asked the admins to remove.", float64(len(s.Reported)))
+	p.gauge("quarantined_devices", "Devices suspended while their removals wait for a quorum.", float64(len(s.Quarantined)))
 	p.gauge("unlogged_removals", "Devices cut off by an order and still in the accepted log.", float64(len(s.Barred)))
 	p.gauge("members", "Current members.", float64(s.Members))
 	p.gauge("secret_epoch", "The position at which the newest group secret held was made.", float64(s.SecretEpoch))

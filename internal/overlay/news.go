@@ -37,6 +37,12 @@ func (d Digest) add(key wire.Key) Digest {
 // beyond returns how many more keys d stands for than other.
 func (d Digest) beyond(other Digest) int { return int(int16(d>>sumBits - other>>sumBits)) }
 
+// mix alters the sum and not the number, so that suspensions never make a device seem to have barred more.
+func (d Digest) mix(key wire.Key) Digest {
+	const mask = 1<<sumBits - 1
+	return d&^mask | (d+Digest(binary.BigEndian.Uint64(key[16:])))&mask
+}
+
 type order struct {
 	name   Name
 	body   []byte
@@ -75,6 +81,9 @@ func (n *Node) digest() Digest {
 			if _, logged := v.Roster.Removed(key); !logged {
 				n.ofView = n.ofView.add(key)
 			}
+		}
+		for key := range v.Suspended {
+			n.ofView = n.ofView.mix(key)
 		}
 		if v.Frozen { // so that a proof is repaired as an order is
 			n.ofView = n.ofView.add(wire.Key{})

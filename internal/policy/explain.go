@@ -115,6 +115,8 @@ func (e *Explanation) member(v *view.View, name, other string) (End, bool) {
 	}
 	via, refusal := carrier(v, end)
 	switch {
+	case refusal == ErrQuarantined:
+		return end, e.add(topic, false, "%s is in quarantine while its removal waits", end.Member.Name)
 	case refusal == ErrNoGateway:
 		return end, e.add(topic, false, "%s is a phone whose gateway was removed", end)
 	case refusal != "":

@@ -12,6 +12,7 @@ const (
 	ErrNotAdmitted wire.Refusal = "not-admitted"
 	ErrNotMember                = roster.ErrNotMember
 	ErrNoGateway   wire.Refusal = "gateway-removed"
+	ErrQuarantined wire.Refusal = "quarantined"
 	ErrSpoofed     wire.Refusal = "wrong-source"
 	ErrTransit     wire.Refusal = "not-for-this-device"
 	ErrLapsed      wire.Refusal = "lease-lapsed"
@@ -34,6 +35,8 @@ func Tunnel(v *view.View, now clock.Time, peer wire.Key) wire.Refusal {
 		return ErrNotMember
 	case m == self, m.Phone() && m.Via != self.Key:
 		return ErrTransit
+	case v.IsSuspended(peer), v.IsSuspended(v.Self):
+		return ErrQuarantined
 	case !v.Leased(now) && !outlastsLease(v, now, self, m):
 		return ErrLapsed
 	}
@@ -51,6 +54,9 @@ func outlastsLease(v *view.View, now clock.Time, self, other *roster.Member) boo
 func carrier(v *view.View, e End) (*roster.Member, wire.Refusal) {
 	if _, barred := v.Barred[e.Member.Key]; barred {
 		return nil, wire.ErrBarred
+	}
+	if v.IsSuspended(e.Member.Key) {
+		return nil, ErrQuarantined
 	}
 	if !e.Member.Phone() {
 		return e.Member, ""

@@ -134,13 +134,18 @@ func pack[T any](p *packer, into *[]T, object T) bool {
 	return true
 }
 
-// urgentBeyond returns the complete orders and the proofs that a peer lacks.
+// urgentBeyond returns the orders that bar or suspend a key, and the proofs, that a peer lacks.
 // logged holds the orders in the entries that it lacks.
 func (r *Replica) urgentBeyond(theirs []item, logged []chain.Order) (b chain.Bundle) {
 	unbarred := func(key wire.Key) bool { return !among(theirs, barItem(key)) }
 	b.Orders = slices.Concat(
 		r.ledger.OrdersFor(lists.Filter(r.ledger.Unlogged(), unbarred)...),
 		lists.Filter(logged, func(o chain.Order) bool { return slices.ContainsFunc(o.Keys, unbarred) }))
+	for _, o := range r.ledger.SuspendingOrders(r.ledger.Suspended()) {
+		if exceeds(r.nameOrder(o, nil).items, theirs) {
+			b.Orders = append(b.Orders, o)
+		}
+	}
 	b.Proofs = lists.Filter(r.holdings().pending.Proofs, func(p chain.Proof) bool { return !among(theirs, proofItem(p)) })
 	return b
 }

@@ -44,7 +44,7 @@ func (r *Replica) follow(from wire.Key, news chain.News, length uint64, frozen b
 	r.held.valid, r.stepAt = false, r.now.Boot
 	if from == r.self || len(r.v.seats) > 0 {
 		r.haste = atOnce
-	} else if moved || len(news.Barred)+len(news.Convicted) > 0 {
+	} else if moved || len(news.Barred)+len(news.Convicted)+len(news.Suspended)+len(news.Released) > 0 {
 		r.haste = max(r.haste, soon)
 	}
 
@@ -55,13 +55,13 @@ func (r *Replica) follow(from wire.Key, news chain.News, length uint64, frozen b
 		r.urgent.add(payload)
 		l := r.link(from)
 		u := Urgent{Body: Frame(KindUrgent, payload), From: from, Old: l != nil && l.length > length}
-		if len(b.Proofs) == 0 {
+		if len(b.Proofs)+len(news.Suspended) == 0 {
 			u.Bars = news.Barred
 		}
 		r.next.Urgent = append(r.next.Urgent, u)
 		r.beginQuiet()
 	}
-	if moved || len(news.Barred)+len(news.Saved) > 0 || frozen != r.ledger.Frozen() {
+	if moved || len(news.Barred)+len(news.Saved)+len(news.Suspended)+len(news.Released) > 0 || frozen != r.ledger.Frozen() {
 		r.refreshMembers()
 		r.republish()
 		if moved || len(news.Saved) > 0 || slices.ContainsFunc(news.Barred, func(k wire.Key) bool { return r.link(k) != nil }) {
@@ -74,6 +74,7 @@ func (r *Replica) follow(from wire.Key, news chain.News, length uint64, frozen b
 		e.Kind = view.Saved
 		r.emitDurable(e)
 	}
+	r.reportQuarantine(news)
 	r.reportOverruled(news)
 	r.reportEntries(news, moved)
 	r.reportFreeze(news, frozen)
@@ -155,7 +156,7 @@ func (r *Replica) problem(err error) {
 
 // refreshMembers works out the parts of the view that the roster does not hold.
 func (r *Replica) refreshMembers() {
-	r.barred = setOf(r.ledger.BarredKeys())
+	r.barred, r.suspended = setOf(r.ledger.BarredKeys()), setOf(r.ledger.Suspended())
 	var guests []wire.Key
 	if sets := r.ledger.Sets(); len(sets) > 1 {
 		for _, set := range sets[1:] {
@@ -171,7 +172,7 @@ func (r *Replica) refreshMembers() {
 
 // standing is the view without what r.v adds to it.
 func (r *Replica) standing() view.View {
-	return view.View{Self: r.self, Roster: r.ledger.Roster(), Barred: r.barred, Guests: r.guests}
+	return view.View{Self: r.self, Roster: r.ledger.Roster(), Barred: r.barred, Suspended: r.suspended, Guests: r.guests}
 }
 
 func (r *Replica) isBarred(key wire.Key) bool {

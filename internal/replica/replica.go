@@ -57,11 +57,11 @@ type Replica struct {
 	pusher
 	puller
 	limits
-	held   holdings
-	barred map[wire.Key]struct{} // shared with the view, so replaced and never changed
-	guests map[wire.Key]struct{} // likewise
-	urgent recent
-	stats  Stats
+	held              holdings
+	barred            map[wire.Key]struct{} // shared with the view, so replaced and never changed
+	guests, suspended map[wire.Key]struct{} // likewise
+	urgent            recent
+	stats             Stats
 	// meter is that of the message in hand.
 	meter meter
 	// progress is the last that was reported.

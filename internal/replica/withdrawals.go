@@ -60,6 +60,15 @@ func (h *holdings) withdrawalsBeyond(theirs []item, budget int) []byte {
 	return Frame(KindWithdrawals, wire.Encode(p.Withdrawals))
 }
 
+func (r *Replica) reportQuarantine(news chain.News) {
+	for _, key := range news.Suspended {
+		r.emit(view.Event{Kind: view.Quarantined, Key: key, Device: r.ledger.Roster().Label(key)})
+	}
+	for _, key := range news.Released {
+		r.emit(view.Event{Kind: view.Released, Key: key, Device: r.ledger.Roster().Label(key)})
+	}
+}
+
 func (r *Replica) reportOverruled(news chain.News) {
 	members := r.ledger.Roster()
 	for _, o := range news.Overruled {

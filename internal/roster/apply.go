@@ -78,6 +78,7 @@ func (d *draft) apply(c *Change, parent *Authority) {
 		d.report("desk", d.addDesk(desk))
 	}
 	d.note("lease", Change{Lease: c.Lease}, d.changeLease(c.Lease))
+	d.note("quarantine", Change{Quarantine: c.Quarantine}, d.changeQuarantine(c.Quarantine))
 	d.note("suffix", Change{Suffix: c.Suffix}, d.changeSuffix(c.Suffix))
 	d.report("group secret", d.rotate(c.Secret))
 }

@@ -61,6 +61,8 @@ type Change struct {
 	Cancels wire.Hash `cbor:"31,keyasint,omitzero"`
 	// Seat makes admins of those whom an earlier entry left in Authority.Incoming.
 	Seat bool `cbor:"40,keyasint,omitempty"`
+	// Quarantine replaces the setting of that name.
+	Quarantine *Quarantine `cbor:"41,keyasint,omitempty"`
 
 	// Desks says where those of AddAdmins whose keys are in a browser get their page.
 	Desks []Desk `cbor:"60,keyasint,omitempty"`

@@ -144,6 +144,7 @@ func (r *Roster) claims(c *Change) map[string]bool {
 	only(len(c.AddVouchers)+len(c.DropVouchers) > 0 || c.M != nil, true, "vouchers")
 	only(len(c.AddAdmins)+len(c.DropAdmins) > 0 || c.Quorum != nil, true, "admins")
 	only(c.Lease != 0, true, "lease")
+	only(c.Quarantine != nil, true, "quarantine")
 	only(c.Suffix != "", true, "suffix")
 	return all
 }
@@ -154,7 +155,8 @@ func SameAccess(a, b *Roster) bool {
 	x, y := a.Authority(), b.Authority()
 	sameAuthority := slices.Equal(x.Admins, y.Admins) && slices.Equal(x.Vouchers, y.Vouchers) &&
 		[...]int{x.WantK, x.WantM} == [...]int{y.WantK, y.WantM} && x.Lease == y.Lease
-	return sameAuthority && a.Suffix() == b.Suffix() && a.Len() == b.Len() && a.grantsAll(b) && b.grantsAll(a)
+	sameSettings := a.Suffix() == b.Suffix() && a.Quarantine().Compare(b.Quarantine()) == 0
+	return sameAuthority && sameSettings && a.Len() == b.Len() && a.grantsAll(b) && b.grantsAll(a)
 }
 
 func (r *Roster) grantsAll(o *Roster) bool {

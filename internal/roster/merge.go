@@ -120,7 +120,7 @@ func (m *merge) findRivals(c *Change) {
 // precedentOf returns what c takes away or sets, apart from rules.
 func precedentOf(c *Change) *Change {
 	p := &Change{
-		Seen: c.Seen, Lease: c.Lease, M: c.M, Quorum: c.Quorum, Suffix: c.Suffix,
+		Seen: c.Seen, Lease: c.Lease, M: c.M, Quorum: c.Quorum, Suffix: c.Suffix, Quarantine: c.Quarantine,
 		DropVouchers: amend(c.DropVouchers, c.AddVouchers, nil), DropAdmins: c.DropAdmins,
 	}
 	for _, admin := range c.AddAdmins {
@@ -144,7 +144,7 @@ func (e *MemberEdit) items() int {
 
 // items measures a precedent.
 func (c *Change) items() int {
-	n := len(c.DropVouchers) + len(c.DropAdmins) + countTrue(c.Lease != 0, c.M != nil, c.Quorum != nil, c.Suffix != "")
+	n := len(c.DropVouchers) + len(c.DropAdmins) + countTrue(c.Lease != 0, c.M != nil, c.Quorum != nil, c.Suffix != "", c.Quarantine != nil)
 	for i := range c.Edit {
 		n += c.Edit[i].items()
 	}
@@ -223,6 +223,7 @@ func (m *merge) authority(c *Change) {
 	c.AddAdmins, lost.AddAdmins = granted(m, c.AddAdmins, func(p *Change, a Admin) bool { return slices.Contains(p.DropAdmins, a.Key) })
 	c.Lease, lost.Lease = strictest(m, c.Lease, cmp.Compare, func(p *Change) time.Duration { return p.Lease })
 	c.Suffix, lost.Suffix = strictest(m, c.Suffix, strings.Compare, func(p *Change) string { return p.Suffix })
+	c.Quarantine, lost.Quarantine = strictest(m, c.Quarantine, func(a, b *Quarantine) int { return a.Compare(*b) }, func(p *Change) *Quarantine { return p.Quarantine })
 	c.M, lost.M = strictest(m, c.M, func(a, b *int) int { return rankM(*b) - rankM(*a) }, func(p *Change) *int { return p.M })
 	c.Quorum, lost.Quorum = strictest(m, c.Quorum, func(a, b *int) int { return cmp.Compare(*b, *a) }, func(p *Change) *int { return p.Quorum })
 	if lost.Quorum != nil && c.Quorum != nil && *c.Quorum == m.draft.authority.WantK {

@@ -37,7 +37,8 @@ type settings struct {
 
 	Rotations []secret.Rotation `cbor:"5,keyasint,omitempty"`
 	// Format is 0 in format 1, which has no such field.
-	Format uint64 `cbor:"6,keyasint,omitempty"`
+	Format     uint64     `cbor:"6,keyasint,omitempty"`
+	Quarantine Quarantine `cbor:"7,keyasint,omitzero"`
 	// Revision counts the changes that have left a precedent, of which Precedents holds the latest.
 	Revision   uint64    `cbor:"10,keyasint,omitempty"`
 	Precedents []*Change `cbor:"11,keyasint,omitempty"`

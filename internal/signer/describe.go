@@ -101,6 +101,12 @@ func describe(r *roster.Roster, admins *roster.Authority, c *roster.Change) []Li
 		d.edit(edit)
 	}
 	d.authority(c)
+	if q := c.Quarantine; q != nil && q.On() {
+		d.say("let the signatures of %d of the admins suspend a device tagged %s while its removal waits, at most %d at once for each admin",
+			q.Signatures, strings.Join(q.Tags, " or "), q.Most)
+	} else if q != nil {
+		d.say("turn the quarantine off, so that only a quorum cuts a device off")
+	}
 	if c.Suffix != "" {
 		d.say("end device names with .%s", c.Suffix)
 	}

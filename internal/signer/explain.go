@@ -206,16 +206,19 @@ func (b *board) someOf(item *Item, own int, nodes ...*chain.Node) string {
 
 // countOrder reports on the least signed of the keys that an item removes.
 func (b *board) countOrder(item *Item) {
-	keys := lists.Set(item.Change().Remove)
+	keys := item.Change().Remove
 	if len(keys) == 0 {
 		return
 	}
 	a := b.Head.Roster.Authority()
 	item.Order = &OrderCount{Needs: a.K, Signed: []string{}, Complete: true}
-	for key := range keys {
+	var removals []chain.Removal
+	for _, key := range keys {
 		item.Order.Complete = item.Order.Complete && b.Ledger.Barred(key)
+		if r, waits := b.Ledger.Removal(key); waits {
+			removals = append(removals, r)
+		}
 	}
-	removals := lists.Filter(b.Removals(), func(r chain.Removal) bool { return keys[r.Key] })
 	if len(removals) > 0 {
 		least := slices.MinFunc(removals, func(x, y chain.Removal) int { return len(x.Signers) - len(y.Signers) })
 		item.Order.Signed = adminNames(a, least.Signers)

@@ -9,7 +9,7 @@ import (
 // Current reports whether the session knows all that reading its ledger afresh would tell it.
 func (s *Session) Current() bool {
 	facts := func(b *board) []any {
-		return []any{b.Nodes, b.Lock, b.Tip, b.Bar, b.tops, b.held, b.Frozen, b.Unlogged, b.Removals()}
+		return []any{b.Nodes, b.Lock, b.Tip, b.Bar, b.tops, b.held, b.Frozen, b.Unlogged}
 	}
 	return reflect.DeepEqual(facts(s.board), facts(read(safety.Read(s.Ledger), s.names)))
 }

@@ -49,6 +49,8 @@ type Item struct {
 	Earlier []string `json:"signed_earlier,omitempty"`
 	// Against names the admins who have rejected it. Any signatures of theirs no longer count.
 	Against []string `json:"rejected_by,omitempty"`
+	// Suspended names the devices in a removal that are in quarantine while it waits.
+	Suspended []string `json:"suspended,omitempty"`
 	// Order is set for a removal, which bites as soon as that is complete.
 	Order  *OrderCount `json:"order,omitempty"`
 	Reseat bool        `json:"reseat,omitempty"`
@@ -193,6 +195,7 @@ func (b *board) survey(extra []*named, reseats map[wire.Hash]bool) Situation {
 	for i := range sit.Waiting {
 		b.explain(&sit.Waiting[i], holders[i])
 		b.foresee(&sit.Waiting[i], b.Tip.Roster)
+		b.explainQuarantine(&sit.Waiting[i])
 	}
 	sit.Abandoned, sit.Notes = b.abandoned(index), append(sit.Notes, b.overrulings()...)
 	b.linkUndos(sit.Waiting, index)

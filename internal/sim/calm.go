@@ -41,6 +41,7 @@ func (w *world) calm() {
 	w.wait(max(late-w.now, 0))
 	w.checkSpread()
 	w.checkAbandoned()
+	w.checkQuarantine()
 	if w.Wild {
 		w.landOnLock()
 		return

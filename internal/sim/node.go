@@ -140,6 +140,9 @@ func (n *node) drain() {
 			w.net.review()
 		}
 	}
+	if len(e.Writes) > 0 || e.View != nil {
+		w.oracle.checkSuspended(n)
+	}
 	for _, u := range e.Urgent {
 		w.net.flood(n, u)
 	}

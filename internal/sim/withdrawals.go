@@ -255,7 +255,7 @@ func (w *world) checkAbandoned() {
 	}
 	for _, n := range linked {
 		for _, item := range signer.Survey(n.ledger()).Waiting {
-			if c := item.Change(); !item.Reseat && w.oracle.disowned(n.ledger(), &c) {
+			if c := item.Change(); !item.Reseat && !c.Seat && w.oracle.disowned(n.ledger(), &c) {
 				w.fail(Abandoned, "%s lists %q, which nobody backs", n.name, item.Summary)
 			}
 		}

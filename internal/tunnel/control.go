@@ -135,9 +135,11 @@ func (p *peer) idle(now time.Duration) bool {
 	return !p.phone && (unused > idleAfter || unused > giveUpAfter && p.current.Load() == nil && !p.awaited(now))
 }
 
-// final reports whether a refusal is worth ending a session for. A lapse is
-// not: the gate already holds the packets back, and a renewal may be near.
-func final(refusal wire.Refusal) bool { return refusal != "" && refusal != policy.ErrLapsed }
+// final reports whether a refusal is worth ending a session for. A lapse or a
+// quarantine is not: the gate already holds the packets back, and its end may be near.
+func final(refusal wire.Refusal) bool {
+	return refusal != "" && refusal != policy.ErrLapsed && refusal != policy.ErrQuarantined
+}
 
 // drop returns once WireGuard has delivered the last of p's packets.
 func (t *Tunnel) drop(p *peer) {

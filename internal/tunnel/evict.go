@@ -9,7 +9,7 @@ import (
 	"qmesh/internal/wait"
 )
 
-// evict ends the connections of each device that is removed. The gate has stopped their
+// evict ends the connections of each device that is removed or suspended. The gate has stopped their
 // packets already, but they would hold a service's slots, and feed it what they had buffered.
 func (t *Tunnel) evict() {
 	for last := t.cfg.View(); ; {
@@ -19,7 +19,7 @@ func (t *Tunnel) evict() {
 		case <-t.shrunk:
 		}
 		v := t.cfg.View()
-		if v.Roster == last.Roster && maps.Equal(v.Barred, last.Barred) {
+		if v.Roster == last.Roster && maps.Equal(v.Barred, last.Barred) && maps.Equal(v.Suspended, last.Suspended) {
 			continue
 		}
 		last = v

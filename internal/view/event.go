@@ -17,6 +17,9 @@ const (
 	Barred Kind = "barred"
 	// Overruled: Device is barred by an order that needed signatures which their admins have withdrawn.
 	Overruled Kind = "overruled"
+	// Quarantined: the gate has closed to Device before a quorum has decided. Released: it has opened again.
+	Quarantined Kind = "quarantined"
+	Released    Kind = "released"
 	// Saved: an entry at Position, or the order against Device, is on disk.
 	Saved    Kind = "saved"
 	Accepted Kind = "accepted"

@@ -21,6 +21,8 @@ type View struct {
 	Head     wire.Hash
 	// Barred holds the barred keys that Roster may not list as removed yet.
 	Barred map[wire.Key]struct{}
+	// Suspended holds the members in quarantine. They sync as usual, and have no tunnels.
+	Suspended map[wire.Key]struct{}
 	// Guests are members under a saved reseat that are not in Roster yet. They
 	// may sync and vote, and get no tunnel.
 	Guests map[wire.Key]struct{}
@@ -56,6 +58,12 @@ func (v *View) IsBarred(key wire.Key) bool {
 	}
 	_, removed := v.Roster.Removed(key)
 	return removed
+}
+
+// IsSuspended reports whether key is in quarantine.
+func (v *View) IsSuspended(key wire.Key) bool {
+	_, suspended := v.Suspended[key]
+	return suspended
 }
 
 // Member finds a current member: one at the accepted head that is not barred.

@@ -22,6 +22,7 @@ const (
 	Freeze      Promise = "freeze"
 	MembersOnly Promise = "members-only"
 	CutOff      Promise = "cut-off"
+	Quarantine  Promise = "quarantine"
 	Lapse       Promise = "lapse"
 	Resume      Promise = "resume"
 	Tunnels     Promise = "tunnels"
@@ -46,6 +47,7 @@ var judges = []judge{
 	{Freeze, "devices froze after a double signature, and blamed only its signer", freeze},
 	{MembersOnly, "packets or connections outside the membership got nowhere", membersOnly},
 	{CutOff, "connected devices barred a removed key within 30 s", cutOff},
+	{Quarantine, "suspensions were allowed, held, and ended as the admins said", quarantine},
 	{Lapse, "packets or connections between non-vouchers got nowhere past the lease", lapse},
 	{Resume, "restarts resumed from the last entry on disk", resume},
 	{Tunnels, "flows and transfers had no outage without a fault to explain it", tunnels},

@@ -14,8 +14,11 @@ import (
 func TestAGoodRunPassesEveryVerdict(t *testing.T) {
 	s := goodStory()
 	s.Limits = record.Limits{CutOff: time.Second, Flows: 3 * time.Second}
+	if problems := falseAlarm().check().Problems(Quarantine, Tunnels); len(problems) > 0 {
+		t.Error(problems)
+	}
 	for _, v := range s.check().Verdicts {
-		if v.Outcome != Pass {
+		if v.Outcome != Pass && v.Promise != Quarantine {
 			t.Errorf("%s: %s %v", v.Promise, v.Outcome, v.Evidence)
 		}
 	}
@@ -179,6 +182,10 @@ func TestEachBreachFailsItsVerdictAlone(t *testing.T) {
 	shown := map[Promise]bool{}
 	for _, b := range slices.Concat(breaches, breachesOfLimits) {
 		b.failsAlone(t, goodStory())
+		shown[b.promise] = true
+	}
+	for _, b := range breachesOfQuarantine {
+		b.failsAlone(t, falseAlarm())
 		shown[b.promise] = true
 	}
 	for _, j := range judges {

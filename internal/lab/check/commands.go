@@ -23,6 +23,7 @@ type proposal struct {
 
 	replace, networks, join, leave, tag, untag, pardon []string
 	csv                                                string
+	most                                               int
 	voucher, undo, all                                 bool
 }
 
@@ -43,6 +44,7 @@ func readCommand(c *record.Command) *proposal {
 	for name, on := range map[string]*bool{"voucher": &p.voucher, "undo": &p.undo, "all": &p.all, "yes": new(bool), "stolen": new(bool), "vouchers-destroyed": new(bool)} {
 		flags.BoolVar(on, name, false, "")
 	}
+	flags.IntVar(&p.most, "most", 3, "")
 	flags.StringVar(&p.csv, "csv", "", "")
 	_ = flags.Parse(c.Args) // qmesh has refused such a command too
 	p.words = flags.Args()
@@ -103,6 +105,9 @@ func (w *world) enact(c *change, p *proposal, r, parent *regime) {
 		}
 	case verb == "rules":
 		r.setRules(p)
+	case verb == "set" && p.word(1) == "quarantine":
+		n, _ := strconv.Atoi(p.word(2)) // "off" is 0
+		r.quarantine = policy{n, p.most, p.tag}
 	case verb == "set":
 		r.set(p.word(1), p.word(2), parent)
 	case verb == "thaw":

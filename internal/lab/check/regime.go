@@ -27,6 +27,7 @@ type terms struct {
 	// statedK and statedM are 0 unless admins have set them.
 	statedK, statedM int
 	lease            time.Duration
+	quarantine       policy
 	// profiles holds the devices that are not as the scenario describes them.
 	profiles map[*device]profile
 	rules    map[string][]string

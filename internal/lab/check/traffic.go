@@ -104,7 +104,7 @@ func (w *world) excuses(a, b *device, s service) periods {
 	needsLease := func(r *regime) bool { return !eitherVouches(a, b)(r) || !r.shares(a, b) }
 	excuses := w.apart(a, b)
 	for _, d := range []*device{a, b} {
-		excuses = slices.Concat(excuses, d.paused, d.rogue, w.mayHold(d, denied), periods{{min(d.stolen, d.leaving), forever}})
+		excuses = slices.Concat(excuses, d.paused, d.rogue, w.suspected(d), w.mayHold(d, denied), periods{{min(d.stolen, d.leaving), forever}})
 		for _, down := range d.down {
 			if down.to > w.run.from {
 				excuses = append(excuses, down)

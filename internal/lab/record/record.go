@@ -82,14 +82,16 @@ type Kind string
 
 // What a daemon announces.
 const (
-	Received Kind = "received"
-	Barred   Kind = "barred"   // Peer
-	Saved    Kind = "saved"    // Position and Hash, or for an order Peer
-	Accepted Kind = "accepted" // Position, Hash
-	Frozen   Kind = "frozen"
-	Thawed   Kind = "thawed"
-	Lapsed   Kind = "lapsed"
-	Leased   Kind = "leased"
+	Received    Kind = "received"
+	Barred      Kind = "barred"   // Peer
+	Saved       Kind = "saved"    // Position and Hash, or for an order Peer
+	Accepted    Kind = "accepted" // Position, Hash
+	Frozen      Kind = "frozen"
+	Thawed      Kind = "thawed"
+	Quarantined Kind = "quarantined" // Peer
+	Released    Kind = "released"    // Peer
+	Lapsed      Kind = "lapsed"
+	Leased      Kind = "leased"
 )
 
 // What clients see.

@@ -83,10 +83,8 @@ func (s *Signer) SignedRemovals() []wire.Key {
 	for _, o := range s.Record.Orders {
 		keys = append(keys, o.Keys...)
 	}
-	for _, r := range s.Removals() {
-		if slices.Contains(r.Signers, s.Self) {
-			keys = append(keys, r.Key)
-		}
+	for _, o := range s.ownOrders() {
+		keys = append(keys, lists.Filter(o.Keys, func(key wire.Key) bool { return !Removed(s.Head.Roster, key) })...)
 	}
 	return keys
 }

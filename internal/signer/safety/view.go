@@ -2,7 +2,6 @@ package safety
 
 import (
 	"slices"
-	"sync"
 
 	"qmesh/internal/chain"
 	"qmesh/internal/lists"
@@ -21,7 +20,6 @@ type View struct {
 	Frozen bool
 	// Unlogged holds the keys that are barred and not yet logged, in order.
 	Unlogged []wire.Key
-	Removals func() []chain.Removal
 
 	saved   map[wire.Hash]bool // the changes in saved entries
 	decided map[wire.Hash]bool
@@ -48,7 +46,7 @@ func Read(l *chain.Ledger) *View {
 
 // count takes in the votes on some of the view's entries, which come by slot.
 func (v *View) count(nodes ...*chain.Node) {
-	v.Frozen, v.Unlogged, v.Removals = v.Ledger.Frozen(), v.Ledger.Unlogged(), sync.OnceValue(v.Ledger.Removals)
+	v.Frozen, v.Unlogged = v.Ledger.Frozen(), v.Ledger.Unlogged()
 	v.lines, v.denied = map[*chain.Node][]*chain.Node{}, map[wire.Hash][]wire.Key{}
 	for _, n := range nodes {
 		v.noteDecided(n)

@@ -46,7 +46,12 @@ func (s *Signer) retract(c *roster.Change) {
 	// Saying no twice would also take back the votes cast in between, which undo the change.
 	id := c.ID()
 	s.yes.Keys, s.yes.Changes = lists.Without(s.yes.Keys, keys), lists.Without(s.yes.Changes, []wire.Hash{id})
-	s.no.Keys = append(s.no.Keys, lists.Filter(keys, func(key wire.Key) bool { return !s.withdrew(key) })...)
+	for _, key := range keys {
+		accusers := s.Ledger.Accusers(key)
+		if !s.withdrew(key) || len(lists.Without(accusers, s.opposed(key))) > 0 {
+			s.no.Keys, s.no.Opposes = append(s.no.Keys, key), append(s.no.Opposes, lists.Without(accusers, s.no.Opposes)...)
+		}
+	}
 	if !c.OnlyRemoves() && !s.withdrewChange(id) {
 		s.no.Changes = append(s.no.Changes, id)
 	}
@@ -83,6 +88,16 @@ func (s *Signer) withdrew(key wire.Key) bool {
 
 func (s *Signer) withdrewChange(id wire.Hash) bool {
 	return s.Ledger.Rejects(s.Self, &roster.Change{}, id)
+}
+
+// opposed returns the admins whose signatures against a key this one has rejected.
+func (s *Signer) opposed(key wire.Key) []wire.Key {
+	for _, w := range s.Ledger.WithdrawalsFor(key) {
+		if w.Admin == s.Self {
+			return w.Opposes
+		}
+	}
+	return nil
 }
 
 // restoreWords puts the admin's last words into both the ledger and the record, whichever
@@ -194,6 +209,9 @@ func (s *Signer) signWord(w chain.Withdrawal) error {
 	w.Serial, w.Through, w.Position = s.Record.Serial+1, s.Record.Top(), s.Head.Header.Position
 	for _, earlier := range s.Record.Withdrawals {
 		w.Serial, w.Position = max(w.Serial, earlier.Serial+1), max(w.Position, earlier.Position)
+	}
+	for _, key := range w.Keys { // a release from quarantine outlasts a change of mind
+		w.Opposes = append(w.Opposes, lists.Without(s.opposed(key), w.Opposes)...)
 	}
 	w, err := chain.SignWithdrawal(s.Ledger.Scope(), s.key, w)
 	if err != nil {

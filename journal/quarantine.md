@@ -1,0 +1,38 @@
+# Suspending a phone on one signature
+
+## The problem
+
+The mesh cuts a device off in a tenth of a second, and five admins take hours to wake. The thief has all that time. But whatever one admin can do
+alone, one bad admin can do to a clinic. And devices must agree on who is suspended, though they hear signatures in different orders.
+
+## No new signed object
+
+A suspension could have been an order of its own, with an expiry. That needs a clock, a second text message and a second thing to approve.
+Instead it is a function of what a device holds anyway: the accepted head, the signatures on removals, and the withdrawals. Nothing about it is stored.
+
+## The cap
+
+| which of an admin's signatures count | |
+|---|---|
+| The first few to arrive | Devices disagree |
+| The first few signed | An order has no number, and its bytes must stay |
+| None, once it is over the cap | An honest admin's fourth signature frees three stolen phones |
+| Those against the lowest keys | Kept. A fourth may free one, and the prompt says which |
+
+## Release by a quorum
+
+| a device is released | |
+|---|---|
+| while five admins' last word is no | The accuser can be one of the five, and then sign again |
+| for good, once five have ever rejected it | One admin proposes removing every phone, the others reject that, and quarantine is off for ever. A phone that is really stolen next year gets none either |
+| from the admins whom five rejections name | Kept |
+
+So a withdrawal names the signers that it opposes, and an admin's later words on that key repeat the names. Another admin can still suspend the device, once.
+If one of exactly five releasers retires, the suspension returns until another rejects it. The prompt for that retirement says so.
+
+## The path
+
+The signature travels in an order's datagrams. It does not take the lane that bars without the replica, because who is suspended depends on the
+withdrawals and on the admin's other signatures, which only the replica holds. It is taken ahead of other messages.
+
+Only the packet gate knows of a suspension. Links, routes and leases treat the device as a member, so it hears of its release like anyone else, and sessions are kept for that moment.
