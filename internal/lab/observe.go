@@ -12,6 +12,7 @@ import (
 
 	"qmesh/internal/lab/device"
 	"qmesh/internal/lab/record"
+	"qmesh/internal/lab/scenario"
 )
 
 // StateDir returns a device's state directory.
@@ -175,7 +176,23 @@ func (l *Lab) Record() (*record.Record, error) {
 		return err
 	})
 	own, ownErr := record.ReadJournal(l.path(journalFile))
-	r.Events = append(r.Events, own...)
+	r.Events = slices.Concat(r.Events, own, l.blackouts())
 	r.Sort()
 	return r, errors.Join(err, ownErr)
+}
+
+// blackouts returns the bursts of loss of a second or more, at this machine's sites that no step gives another uplink.
+func (l *Lab) blackouts() (events []record.Event) {
+	for i, site := range l.Plan.Sites {
+		alters := func(s scenario.Step) bool {
+			return s.Do == scenario.SetUplink && slices.Contains(l.Plan.SitesOf(s.On), i)
+		}
+		if site.Uplink.Burst < time.Second || l.machine[i] != l.options.Index || slices.ContainsFunc(l.Plan.Steps, alters) {
+			continue
+		}
+		for _, at := range l.network.Bursts(i) {
+			events = append(events, record.Event{At: record.Time(at.UnixNano()), Kind: record.Blackout, Text: site.Name, Span: &record.Span{Lasted: site.Uplink.Burst}})
+		}
+	}
+	return events
 }

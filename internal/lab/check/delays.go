@@ -18,7 +18,11 @@ type delay struct {
 	at, other *device
 	// busy is true if at was carrying traffic when the wait for an order began.
 	busy bool
+	// dark is how much of that wait its site, or the site where the order was signed, spent in a blackout.
+	dark time.Duration
 }
+
+func (d delay) time() time.Duration { return d.length() - d.dark }
 
 // delays holds all of a run's.
 type delays struct {
@@ -35,21 +39,33 @@ func (w *world) readDelays() {
 // cutOffDelays returns, for each removal and device, the longest that the device went
 // without cutting the key off while it was connected to one that held the order.
 func (w *world) cutOffDelays() (delays []delay) {
-	traffic := w.carrying()
+	traffic, blackouts := w.carrying(), map[string]periods{}
+	for _, e := range w.events[record.Blackout] {
+		blackouts[e.Text] = append(blackouts[e.Text], period{e.At, e.At.Add(e.Span.Lasted)})
+	}
 	for _, c := range w.changes {
 		if !c.removal {
 			continue
 		}
-		claims := w.claims(c)
+		claims, signedAt := w.claims(c), ""
 		if first := w.firstBarred(c.device); first != nil {
 			if command := w.deciding(c, first.At.Add(w.Skew)); command != nil {
 				claims = append(claims, claim{w.handed(command), w.named([]string{command.Device})})
+				for _, desk := range w.named([]string{command.Device}) {
+					signedAt = desk.Site
+				}
 			}
 		}
 		for _, d := range w.devices {
 			if p := w.longestWait(d, c.device, claims); p.length() > 0 && d != c.device {
 				busy := traffic[d.Name].touch(period{p.from.Add(-beforehand), p.from})
-				delays = append(delays, delay{period: p, at: d, other: c.device, busy: busy})
+				wait := delay{period: p, at: d, other: c.device, busy: busy}
+				if d.Site != signedAt {
+					for _, dark := range slices.Concat(blackouts[d.Site], blackouts[signedAt]).within(periods{p}) {
+						wait.dark += dark.length()
+					}
+				}
+				delays = append(delays, wait)
 			}
 		}
 	}

@@ -82,8 +82,8 @@ func (w *world) slowest(during period) Slowest {
 	worst := func(delays []delay, onlyBusy bool) (worst Worst) {
 		for _, d := range delays {
 			counts := d.from < during.to && d.to >= during.from && (d.busy || !onlyBusy)
-			if counts && d.length() >= worst.Time {
-				worst = Worst{Time: d.length(), Device: d.at.Name, Peer: d.other.Name, From: d.from.Sub(w.run.from)}
+			if counts && d.time() >= worst.Time {
+				worst = Worst{Time: d.time(), Device: d.at.Name, Peer: d.other.Name, From: d.from.Sub(w.run.from)}
 			}
 		}
 		return worst

@@ -83,3 +83,14 @@ func TestADeviceThatWasCutOffIsTimedFromTheHeal(t *testing.T) {
 		t.Errorf("the cut is charged with %v", during)
 	}
 }
+
+func TestOnlyTheBlackoutItselfIsTakenOffAWait(t *testing.T) {
+	s := goodStory()
+	s.barredAt("c-gateway", 15)
+	for site, seconds := range map[string]float64{"a": 10.5, "c": 11, "d": 13} {
+		s.add(seconds, record.Blackout, "", record.Event{Text: site, Span: &record.Span{Lasted: time.Second}})
+	}
+	if got := s.check().Overall.CutOff.Time.Round(100 * time.Millisecond); got != 3500*time.Millisecond {
+		t.Errorf("a wait of 5 s with 1.5 s of blackouts counts as %v", got)
+	}
+}

@@ -119,6 +119,7 @@ const (
 	Failed    Kind = "failed"    // Text: a step that should have worked
 	Late      Kind = "late"      // Text: a step that began well after its time
 	Budgeted  Kind = "budgeted"  // Text, Bytes: the most that may cross an uplink from the sample with that label to the next
+	Blackout  Kind = "blackout"  // Text, Span: that site's uplink lost everything, for as long as the span Lasted
 	// KeyLent says that a test took an admin's key, so that the record no
 	// longer shows all that the admin signed.
 	KeyLent Kind = "key-lent"

@@ -42,8 +42,23 @@ func (h *host) lost(site uint32, s *Site, now time.Time) bool {
 	if s.Burst == 0 {
 		return h.random.Float64() < s.Loss
 	}
-	period := uint64(now.UnixNano()-h.table.began) / uint64(s.Burst)
-	return rand.New(rand.NewPCG(h.table.seed^period*0x9e3779b97f4a7c15, uint64(site))).Float64() < s.Loss
+	return h.table.inBurst(site, s, now)
+}
+
+func (t *table) inBurst(site uint32, s *Site, now time.Time) bool {
+	period := uint64(now.UnixNano()-t.began) / uint64(s.Burst)
+	return rand.New(rand.NewPCG(t.seed^period*0x9e3779b97f4a7c15, uint64(site))).Float64() < s.Loss
+}
+
+// Bursts returns when each burst of loss so far began, at a site whose settings have not changed.
+func (w *WAN) Bursts(site int) (starts []time.Time) {
+	s := w.table.settingsOf(uint32(site))
+	for at := time.Unix(0, w.table.began); s.Burst > 0 && time.Until(at) < 0; at = at.Add(s.Burst) {
+		if w.table.inBurst(uint32(site), s, at) {
+			starts = append(starts, at)
+		}
+	}
+	return starts
 }
 
 // enqueue takes a place in a site's queue, unless the wait would pass limit.
