@@ -7,7 +7,7 @@ import (
 	"qmesh/internal/lab/record"
 )
 
-// syncLimit is how long a device with room on its disk may take to make an order durable.
+// syncLimit is how long a device may take to make an order durable.
 const syncLimit = 5 * time.Second
 
 // lapseSlack allows for a lease that was being granted as the network was cut.
@@ -54,7 +54,7 @@ func membersOnly(w *world, v *Verdict) {
 // vouchers must not fall back on its stored lease, less a second for packets in queues.
 const syncFirst = 4 * time.Second
 
-// syncing returns those first seconds of to's, if by then every voucher had barred from.
+// syncing returns those first seconds of to's, if by then every other voucher had barred from.
 func (w *world) syncing(from, to *device, _ service) periods {
 	if from.leaving == forever {
 		return nil
@@ -63,8 +63,13 @@ func (w *world) syncing(from, to *device, _ service) periods {
 	for _, p := range to.absent() {
 		slept := slices.ContainsFunc(to.sleeps, func(e *record.Event) bool { return e.At == p.from && p.length()+e.Fault.Skip > 2*time.Second })
 		first := period{p.to, min(p.to.Add(syncFirst), to.stolen)}
-		known := w.known(from, p.to.Add(-w.Skew), func(*regime) int { return 1 })
-		if known && (slept || slices.Contains(to.down, p)) && !w.doubtful[to.group].touch(first) && !w.mayHold(to, eitherVouches(from, to)).touch(first) {
+		known := w.known(from, p.to.Add(-w.Skew), func(r *regime) int {
+			if eitherVouches(to, to)(r) && len(r.vouchers) > 2 {
+				return 2
+			}
+			return 1
+		})
+		if known && (slept || slices.Contains(to.down, p)) && !w.doubtful[to.group].touch(first) {
 			starts = append(starts, first)
 		}
 	}
@@ -81,9 +86,6 @@ func (w *world) shut(d, key *device) periods {
 			p.from = at.Add(w.Skew)
 		}
 		durable := at.Add(syncLimit)
-		if d.diskFull.touch(period{at, durable}) {
-			durable = forever
-		}
 		if e := d.first(record.Saved, at, func(e *record.Event) bool { return e.Peer == key.Name }); e != nil {
 			durable = min(durable, e.At)
 		}
