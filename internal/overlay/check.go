@@ -83,7 +83,7 @@ func (n *Node) retryAfter(p *peer) time.Duration {
 func (n *Node) wayTo(p *peer) Way {
 	engaged := p.linked() || p.role != unwanted
 	switch {
-	case engaged && p.down() && (!n.reachable[p.key] || p.tries%seekEvery == 0):
+	case engaged && p.down() && (!n.reachable[p.key] || p.best && p.tries%seekEvery == 0):
 		return Seek
 	case !n.reachable[p.key]:
 		return Routed
@@ -183,6 +183,9 @@ func (n *Node) answered(from wire.Key, m Message) {
 	if m.Flags&^p.flags&Lost != 0 && n.onRing() && n.reachable[from] && p.linked() {
 		n.census()
 	}
+	if p.flags&^m.Flags&Lost != 0 && p.role == source {
+		n.recover()
+	}
 	n.hear(p)
 	p.tries, p.answerTo, p.flags, p.hints = 0, askedAt, m.Flags, m.Silent
 	if p.linked() && askedAt < max(n.changedAt, n.spreadAt) {
@@ -195,22 +198,31 @@ func (n *Node) answered(from wire.Key, m Message) {
 	n.wake(n.nextAsk(p))
 }
 
-// hear notes a sign of life. When a silent peer off site gives one, the uplink may be back, so the best are asked again.
+// hear notes a sign of life.
 func (n *Node) hear(p *peer) {
 	if !n.alive(p) {
 		n.rechoose()
 	}
 	if p.down() && n.reachable[p.key] {
-		if n.now-n.recoveredAt > timing.DownAfter {
-			for _, other := range n.peers {
-				if other.best && other.down() && other != p {
-					n.prompt(other)
-				}
-			}
-		}
-		n.recoveredAt = n.now
+		n.recover()
 	}
 	p.Answer(n.now)
+}
+
+// recover follows a sign that the uplink is back. The best are asked again, and a device that is no border node waits for those that are.
+func (n *Node) recover() {
+	if n.now-n.recoveredAt < timing.DownAfter {
+		return
+	}
+	for _, p := range n.peers {
+		if p.best && p.down() {
+			n.prompt(p)
+		}
+	}
+	if !n.border && !n.isolated && n.now-n.recoveredAt > timing.SharedPass {
+		n.sweepAt = max(n.sweepAt, n.now+timing.Meet)
+	}
+	n.recoveredAt = n.now
 }
 
 // meet follows a key's arrival on the LAN. A voucher that has just started asks each, which ends

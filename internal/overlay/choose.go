@@ -251,6 +251,10 @@ func (n *Node) unhindered(keys []wire.Key) (ranked []wire.Key) {
 			last = append(last, key)
 		}
 	}
+	relayable := slices.ContainsFunc(n.peers, func(p *peer) bool { return n.alive(p) && n.view.IsVoucher(p.key) && !among(n.around.Nearby, p.key) })
+	if !relayable && len(ranked) > 0 {
+		return ranked
+	}
 	return append(ranked, last...)
 }
 

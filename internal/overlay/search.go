@@ -228,12 +228,24 @@ func (n *Node) sweep() {
 	for ; n.sweepAt <= n.now; n.turn++ {
 		p := n.peer(n.targets[n.turn%len(n.targets)])
 		if !p.neighbour() || p.down() || n.isolated || n.stuck(p) {
-			n.ask(p, max(n.wayTo(p), Direct))
+			n.ask(p, n.sweepWay(p))
 		}
 		n.sweepAt += n.sweepGap()
 	}
 	n.wake(n.sweepAt)
 }
+
+func (n *Node) sweepWay(p *peer) Way {
+	pass := n.turn / len(n.targets)
+	inTurn := (n.turn%len(n.targets)+pass)%privateRace(n.neighbours+1) == 0
+	if !n.border && !n.isolated && !n.stuck(p) && !inTurn {
+		return Direct
+	}
+	return max(n.wayTo(p), Direct)
+}
+
+// privateRace is in how many passes such a device tries TCP once. A large site's dials would all succeed together when its uplink returned.
+func privateRace(site int) int { return 1 + site/16 }
 
 func (n *Node) sweepGap() time.Duration {
 	all := time.Duration(len(n.targets))
