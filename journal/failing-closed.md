@@ -52,10 +52,13 @@ Live tables have a random name, which I expected to cure the rest. It does only 
 For names I rejected iptables' string match. It is one rule, but `nft` cannot load back what it prints for such a match. There are 155 plain rules in its
 place, one for each offset, which only packets to port 53 meet.
 
+The rules are not free. A 64-byte datagram to a neighbour over a veth took 5.9 to 6.1 µs of CPU with no daemon, and 7.1 to 7.9 with one
+(the best of 15 batches of 20,000, twice, on a machine with a load of 170). `qmesh guard` took 107 to 198 ms, and 316 to 363 with 1,400 subnets.
+
 ## The watch
 
 A one-shot unit at boot was the first plan. But with the daemon stopped, one firewall reload and one VPN, days apart, would undo both guards, and a clashing
-LAN would have no DNS. `qmesh guard --watch` is the daemon's own loop with no interface. It costs a process.
+LAN would have no DNS. `qmesh guard --watch` is the daemon's own loop with no interface. It costs a process, of 21 MiB when no daemon shares its pages.
 
 ## Proving a link
 
@@ -83,5 +86,6 @@ typing what `status` printed made the mesh work in two rounds. That run also sho
 strays in 2,996 tries. Its first run with the guards leaked 6 names: the watch let go as soon as the daemon's table existed, before it was full. A table now
 ends with an empty chain, `ready`, and the live table is written before the lasting one is remade.
 
-Seed 19 of 25 then leaked 865 names. I had written the rules for names in batches, to fit a container's socket, and the daemon was killed between two of them.
+Seed 19 then leaked 865 names. I had written the rules for names in batches, to fit a container's socket, and the daemon was killed between two of them.
 A table is now one transaction wherever the socket can hold it.
+Seeds 2 to 41 then passed: nothing leaked in 707,296 tries with one guard or both, and every run with none leaked.

@@ -121,7 +121,7 @@ func (p *previewer) removal(key wire.Key) {
 		p.say("WARNING: the phones behind %s lose all access until they are moved: %s", m.Name, phones)
 	}
 	if place, _ := p.after.Place(key); len(m.Routes) > 0 && place.Successor == (wire.Key{}) {
-		p.say("WARNING: the routes through %s end: %s", m.Name, list(m.Routes))
+		p.say("WARNING: the routes through %s end: %s, which stay closed until they are reassigned or released", m.Name, list(m.Routes))
 	}
 	if p.before.Authority().IsVoucher(key) {
 		p.say("WARNING: %s is one of the %d vouchers", m.Name, len(p.before.Authority().Vouchers))

@@ -119,6 +119,8 @@ func (i *Interface) Inspect() { i.cfg.Warn("firewall", i.host.inspect()) }
 func (i *Interface) Close() error {
 	i.stop()
 	i.running.Wait()
+	i.updating.Lock()
+	defer i.updating.Unlock()
 	i.asker.Test(nil)
 	return errors.Join(i.close(), i.host.close(), i.names.forget())
 }
@@ -141,6 +143,11 @@ func repeat(ctx context.Context, changed signal, wait time.Duration, update func
 func (i *Interface) update() (wait time.Duration) {
 	i.updating.Lock()
 	defer i.updating.Unlock()
+	select {
+	case <-i.closed: // a sign-in came too late
+		return surveyEvery
+	default:
+	}
 	var problems []string
 	if local, err := survey(i.name); err != nil {
 		problems = append(problems, fmt.Sprintf("cannot list the local networks: %v", err))

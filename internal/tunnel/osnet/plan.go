@@ -87,12 +87,7 @@ func NewPlan(f Fence, n Neighbourhood, s Situation) Plan {
 		p.Resolver = netip.Addr{}
 		p.warn("the mesh's name server is out of reach: the uplink needs its address, %s", f.Resolver)
 	}
-	for _, local := range n.Networks {
-		given := func(pool roster.Pool) bool { return pool.Range.Contains(local.Own) && fenced.Contains(local.Own) }
-		if local.Own != f.Address && slices.ContainsFunc(f.Pools, given) {
-			p.obstruct(single(local.Own), "the member at %s is out of reach: %s has that address here", local.Own, local.Link.Name)
-		}
-	}
+	p.warnOfMembers(f, n)
 	p.keepUplink(n, fenced)
 	for _, pool := range f.Pools {
 		for _, local := range oncePerLink(n.rivals(pool.Range)) {
@@ -114,6 +109,23 @@ func (p *Plan) warn(format string, args ...any) {
 
 func (p *Plan) obstruct(hosts netip.Prefix, format string, args ...any) {
 	p.Obstacles = append(p.Obstacles, Obstacle{hosts, fmt.Sprintf(format, args...)})
+}
+
+// warnOfMembers names each address that both the uplink and another member have.
+func (p *Plan) warnOfMembers(f Fence, n Neighbourhood) {
+	given := func(a netip.Addr) bool {
+		return a != f.Address && slices.ContainsFunc(f.Pools, func(pool roster.Pool) bool { return pool.Resolver().Less(a) && !pool.Last.Less(a) })
+	}
+	for _, local := range n.Networks {
+		if given(local.Own) {
+			p.obstruct(single(local.Own), "the member at %s is out of reach: %s has that address here", local.Own, local.Link.Name)
+		}
+	}
+	for _, router := range n.Routers {
+		if given(router) && guarded {
+			p.warn("the router at %s is out of reach, apart from its DNS and DHCP: that address leads to a member", router)
+		}
+	}
 }
 
 // oncePerLink keeps another VPN's hundred routes from making a hundred warnings.
