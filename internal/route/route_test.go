@@ -204,3 +204,36 @@ func TestASeedReplaysExactly(t *testing.T) {
 		t.Error("a run does not depend on its seed alone")
 	}
 }
+
+func TestADownloadResumesSoonAfterItsReceiversUplinkReturnsAtANewAddress(t *testing.T) {
+	specs := []spec{{0, true}, {1, true}, {site: 1}, {site: 2}}
+	eachSeed(t, []simnet.Uplink{public, easy, public}, specs, func(t *testing.T, w *world) {
+		voucher, gateway, box, sender := w.devices[0], w.devices[1], w.devices[2], w.devices[3]
+		w.link(gateway, voucher)
+		w.link(box, gateway)
+		w.link(sender, voucher)
+		data := append([]byte{4}, make([]byte, 99)...)
+		var send func()
+		send = func() {
+			sender.SendPacket(w.Now(), box.key, packet.Packet{Type: packet.Tunnel, Body: data})
+			sender.flush()
+			w.After(100*time.Millisecond, send)
+		}
+		send()
+		w.wait(time.Minute)
+
+		off := easy
+		off.Off = true
+		for i := range time.Duration(8) {
+			box.host.Site().Set(off)
+			box.host.Site().Renumber()
+			w.wait(35*time.Second + i*time.Second/2)
+			clear(box.inbox)
+			box.host.Site().Set(easy)
+			if w.wait(1500 * time.Millisecond); box.inbox[string(data)] != sender.key {
+				t.Errorf("after outage %d the sender's route is %+v", i, sender.routeTo(box))
+			}
+			w.wait(30 * time.Second)
+		}
+	})
+}

@@ -140,16 +140,16 @@ func (n *Node) chooseHomes(voucher bool) {
 	var hops []wire.Key
 	for _, key := range s.links {
 		if p := n.find(key); p != nil && p.firstHop().routed() && n.outside(p.path) {
-			hops, p.firstHop().linkedAt = append(hops, p.firstHop().key), n.now
+			hops, p.firstHop().linkedAt = directory.AppendNew(hops, p.firstHop().key), n.now
 		}
 	}
 	// A change is a new record, here and at each neighbour. So the old ones keep their places,
 	// while a link is being dialled again and through an outage.
-	for _, key := range slices.Concat(old, hops) {
-		if n.holdsOpen(n.find(key)) && suits(key) && len(s.homes) < directory.MaxHomes {
-			s.homes = append(s.homes, key)
-		}
+	all := slices.DeleteFunc(directory.AppendNew(slices.Clone(old), hops...), func(key wire.Key) bool { return !suits(key) || !n.holdsOpen(n.find(key)) })
+	if len(all) > directory.MaxHomes {
+		all = slices.DeleteFunc(all, func(key wire.Key) bool { return !slices.Contains(hops, key) })
 	}
+	s.homes = all[:min(len(all), directory.MaxHomes)]
 	want := 1
 	switch bordered := len(s.borders) > 0; {
 	case s.open, !voucher && (bordered || n.uplink.down):

@@ -87,11 +87,8 @@ func (n *Node) recheck() {
 	n.uplink.rechecked = n.now
 	n.limits.refill()
 	n.wake(n.now)
-	for _, p := range n.sorted(func(p *peer) bool { return p.search != nil || n.now-max(p.Heard, p.wantedHere) < timing.Idle }) {
+	for _, p := range n.sorted(func(p *peer) bool { return p.search != nil || n.inUse(p) || n.interrupted(p) }) {
 		p.wide, p.upgrade = timing.Backoff{}, timing.Backoff{}
-		if p.search == nil && !p.routed() {
-			continue
-		}
 		if p.search == nil {
 			p.want(n.own())
 		}
@@ -99,6 +96,15 @@ func (n *Node) recheck() {
 		// Relays go first, since they must learn the new address before they forward anything.
 		p.search.rounds, p.search.next = 0, n.now-costLoop+time.Duration(n.cost(p, p.path))
 	}
+}
+
+func (n *Node) inUse(p *peer) bool {
+	return p.routed() && n.now-max(p.Heard, p.wantedHere) < timing.Idle
+}
+
+// interrupted reports whether p went down in the middle of a tunnel's traffic, and may still be sending to the old address.
+func (n *Node) interrupted(p *peer) bool {
+	return p.State == timing.Down && p.Since-p.wantedSoon < timing.Persist && n.now-p.Since < timing.Interrupted
 }
 
 // OwnWayOut reports whether this machine reaches other sites by another IPv4 network
