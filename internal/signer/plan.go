@@ -90,7 +90,7 @@ func (s *Session) stepQueue(p hopes, o Options, r *Result) (more bool, err error
 	if needed && !unsound {
 		end, missing = s.queueEnd(line, missing)
 	}
-	opens := (needed || unsound) && end == nil && !o.FollowOnly
+	opens := (needed || unsound) && end == nil && !o.FollowOnly && !s.leavesToAnother(line, o)
 	if n := s.onTheWay(p, line, opens); n != nil {
 		err = s.vote(n.Entry)
 		return err == nil, err
