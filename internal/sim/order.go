@@ -44,6 +44,9 @@ func (o *oracle) checkSameEitherWay(landed map[wire.Hash]place) {
 	for _, e := range o.order[len(o.w.past):] {
 		switch {
 		case o.accepted(e):
+			if !o.w.WrongClocks && !o.suspects() {
+				o.checkOrderWithin(e)
+			}
 			o.compareOrders(e.parent, o.asProposed(e), landed, e)
 		case e.saved && !o.void(e):
 			var ids []wire.Hash
@@ -52,6 +55,19 @@ func (o *oracle) checkSameEitherWay(landed map[wire.Hash]place) {
 				ids = slices.Concat(fork.IDs, ids)
 			}
 			o.compareOrders(fork, ids, landed, e)
+		}
+	}
+}
+
+// checkOrderWithin checks that even inside one entry, no change precedes one that was saved before it was proposed.
+func (o *oracle) checkOrderWithin(e *entry) {
+	for i, id := range e.IDs {
+		for _, earlier := range o.changes[id].after {
+			for j := i + 1; j < len(e.IDs); j++ {
+				if !e.Changes[i].OnlyRemoves() && !e.Changes[j].OnlyRemoves() && slices.Contains(earlier.IDs, e.IDs[j]) {
+					o.w.fail(InOrder, "change %s was saved in %s before %s was proposed, and follows it in %s", e.IDs[j].Short(), earlier.name, id.Short(), e.name)
+				}
+			}
 		}
 	}
 }
