@@ -86,11 +86,15 @@ func (s *Session) stepQueue(p hopes, o Options, r *Result) (more bool, err error
 	}
 	missing, needed := s.missing(line)
 	unsound := s.redoes(line) || !needed && (s.estranged(line) || s.leaderless(p))
+	if (len(missing) > 0 || unsound) && s.leavesToAnother(line, o) {
+		missing = lists.Filter(missing, s.queueable)
+		needed, unsound = len(missing) > 0, false
+	}
 	var end *chain.Node
 	if needed && !unsound {
 		end, missing = s.queueEnd(line, missing)
 	}
-	opens := (needed || unsound) && end == nil && !o.FollowOnly && !s.leavesToAnother(line, o)
+	opens := (needed || unsound) && end == nil && !o.FollowOnly
 	if n := s.onTheWay(p, line, opens); n != nil {
 		err = s.vote(n.Entry)
 		return err == nil, err
@@ -209,8 +213,7 @@ func (s *Session) missing(line []*chain.Node) (changes []*named, needed bool) {
 	return changes, len(changes)+len(ordered) > 0 || pardon
 }
 
-// queueEnd returns the entry of a line behind which some changes can go, or nil. Only new ones
-// can: the loser of a race goes on a saved parent, or A4's order could be wrong.
+// queueEnd returns the entry of a line behind which some changes can go, or nil.
 func (s *Session) queueEnd(line []*chain.Node, changes []*named) (*chain.Node, []*named) {
 	// Nothing can follow a change of admins until it is accepted (A5), so this goes beside it.
 	if last := len(line) - 1; last > 0 && s.changesAdmins(line[last]) {
@@ -221,15 +224,24 @@ func (s *Session) queueEnd(line []*chain.Node, changes []*named) (*chain.Node, [
 		return nil, nil
 	}
 	end := line[len(line)-1]
+	// The admin's own vote on a hopeless entry may take up the next slot.
+	if n := len(s.Record.Votes); n > 0 && s.Record.Votes[n-1].Entry.Header.Parent == end.Hash {
+		if own := s.Ledger.Node(s.Record.Votes[n-1].Vote.Entry); own != nil && len(s.Line(own)) > 1 {
+			end = own
+		}
+	}
 	slot, a := nextSlot(end), end.Roster.Authority()
-	fresh := lists.Every(changes, func(c *named) bool {
-		// An older approval may be in entries that this device has not seen. A removal has no order to keep.
-		return s.held[c.id] == nil && slices.Contains(s.fresh, c.id) || c.removal
-	})
-	if !fresh || s.changesAdmins(end) || !safety.Above(slot, s.Record.Top()) || len(s.free(a, slot)) < a.K {
+	open := !s.changesAdmins(end) && safety.Above(slot, s.Record.Top()) && len(s.free(a, slot)) >= a.K
+	if !open || !lists.Every(changes, s.queueable) {
 		return nil, nil
 	}
 	return end, changes
+}
+
+// queueable reports whether a change may follow an unsaved entry. An older approval may be in entries that this
+// device has not seen, so it goes on a saved parent, or A4's order could be wrong. A removal has no order to keep.
+func (s *Session) queueable(c *named) bool {
+	return s.held[c.id] == nil && slices.Contains(s.fresh, c.id) || c.removal
 }
 
 func (s *Session) wantsReseat() bool {

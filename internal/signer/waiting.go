@@ -101,8 +101,8 @@ func (s *Session) unapproved(n *chain.Node) []wire.Hash {
 func (s *Session) rejects(id wire.Hash) bool { return s.Record.Rejects(s.held[id].public) }
 
 // leavesToAnother reports whether a term that this admin opened would drop part of a line which others
-// may want, so that it is better opened by one who has approved more. A new change cannot wait for that.
+// may want, so that it is better opened by one who has approved more.
 func (s *Session) leavesToAnother(line []*chain.Node, o Options) bool {
-	urged := o.Unattended || len(s.fresh)+len(s.repeated) > 0
+	urged := o.Unattended || len(s.repeated) > 0
 	return len(line) > 0 && !urged && !s.couldCarry(line)
 }
