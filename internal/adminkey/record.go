@@ -1,6 +1,7 @@
 package adminkey
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -21,10 +22,11 @@ import (
 // for a key that has not voted: that is how an honest admin would sign twice.
 const ErrNoRecord wire.Refusal = "no vote record"
 
-// A record file is this line, a recordFile, and the SHA-256 of both.
+// A record file is one of these lines, a recordFile, and the SHA-256 of both. The second marks
+// fields that the first release lacks, which would take the file for damaged and advise rebuilding it.
 const (
-	recordKind    = "qmesh vote record "
-	recordVersion = "1\n"
+	firstVersion  = "qmesh vote record 1\n"
+	secondVersion = "qmesh vote record 2\n"
 )
 
 type recordFile struct {
@@ -44,9 +46,22 @@ func RecordPath(keyPath string) string {
 }
 
 func (f recordFile) encode() []byte {
-	data := append([]byte(recordKind+recordVersion), wire.Encode(f)...)
+	version := firstVersion
+	if slices.ContainsFunc(f.Logs, usesLaterFields) {
+		version = secondVersion
+	}
+	data := append([]byte(version), wire.Encode(f)...)
 	sum := sha256.Sum256(data)
 	return append(data, sum[:]...)
+}
+
+func usesLaterFields(r safety.Record) bool {
+	first := safety.Record{
+		Log: r.Log, Seen: r.Seen, Votes: r.Votes, Orders: r.Orders, Approved: r.Approved, Pardons: r.Pardons, Rejected: r.Rejected,
+		Head: r.Head, HeadVotes: r.HeadVotes, MotionVotes: r.MotionVotes, Adopts: r.Adopts, Lineage: r.Lineage,
+	}
+	return !bytes.Equal(wire.Encode(&first), wire.Encode(&r)) ||
+		slices.ContainsFunc(r.Approved, func(a safety.Approval) bool { return a.Change.NeedsFormat() > 1 })
 }
 
 func decodeRecord(data []byte) (recordFile, error) {
@@ -54,7 +69,10 @@ func decodeRecord(data []byte) (recordFile, error) {
 	if n < 0 || sha256.Sum256(data[:n]) != [sha256.Size]byte(data[n:]) {
 		return recordFile{}, fmt.Errorf("%w: its %d bytes do not match their checksum", wire.ErrDamaged, len(data))
 	}
-	body, ok := strings.CutPrefix(string(data[:n]), recordKind+recordVersion)
+	body, ok := strings.CutPrefix(string(data[:n]), firstVersion)
+	if !ok {
+		body, ok = strings.CutPrefix(body, secondVersion)
+	}
 	if !ok {
 		return recordFile{}, fmt.Errorf("%w: written by another version", wire.ErrNeedsUpgrade)
 	}

@@ -156,7 +156,7 @@ func (s *Session) redoes(line []*chain.Node) bool {
 	})
 	return len(first.Votes) >= first.Needs() && slices.ContainsFunc(first.Header.Drops, func(drop wire.Hash) bool {
 		h := s.held[drop]
-		dead := h == nil || s.cancels(h.Change, drop) || s.Ledger.Fate(drop, h.Base, first.Header.Parent) == chain.Landed
+		dead := h == nil || s.cancels(h.Change, drop) || h.Cancels != wire.Hash{} && s.rules.Allowed(h.Change, drop) || s.Ledger.Fate(drop, h.Base, first.Header.Parent) == chain.Landed
 		return first.Shortfall(drop) > 0 && (dead || slices.ContainsFunc(wanted(), func(c *named) bool { return c.id == drop }))
 	})
 }

@@ -168,10 +168,16 @@ func (s *Session) refusal(n *chain.Node) error {
 	motion := s.Parent(n)
 	onTrust := n.Header.Confirms() && (err == nil || errors.Is(err, ErrTrustsDenials)) && !s.Proven(motion, safety.Distrust)
 	provable := func(base *chain.Node) bool { return s.slack(base, safety.Voters(motion), safety.Distrust) > 0 }
-	if onTrust && slices.ContainsFunc(s.bases(anything), provable) {
-		return fmt.Errorf("%w: it passes over an entry that a reseat could follow instead", ErrReseat)
+	if !onTrust {
+		return err
 	}
-	return err
+	better := lists.Filter(s.bases(anything), provable)
+	if len(better) == 0 {
+		return err
+	}
+	// The owner may have to be told of a change that nobody backs, and that is therefore not listed.
+	return cmp.Or(s.rules.ConsentsToAdopt(better[0], plain(s.approvals)),
+		fmt.Errorf("%w: it passes over an entry that a reseat could follow instead", ErrReseat))
 }
 
 // deserted reports whether so many have voted past a confirmation that those who are present may be too few for it.

@@ -178,6 +178,8 @@ func (s *Session) wanted(after *chain.Node) (changes []*named, ordered []wire.Ke
 	wantWithTarget := func(c *named) {
 		if h := s.target(c.Change); h != nil {
 			want(h.named, false)
+		} else if c.Cancels != (wire.Hash{}) && !s.Decided(c.id) {
+			return // alone it would do nothing, and could not be used again
 		}
 		want(c, false)
 	}

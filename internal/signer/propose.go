@@ -63,7 +63,7 @@ func (s *Session) opener(base *chain.Node, changes []*named) (p chain.Proposal, 
 				cancel := safety.Cancel(c.Base, id)
 				carried[id], carried[cancel.ID()], room = true, true, room-len(wire.Encode(c))
 				p.Changes = append(p.Changes, cancel)
-			case !s.Droppable(a, id) && s.rules.Allowed(c, id):
+			case s.rules.Allowed(c, id) && (!s.Droppable(a, id) || c.Cancels != wire.Hash{}):
 				carried[id] = true
 			default:
 				p.Drops, passesOver = append(p.Drops, id), passesOver || s.mayLand(c, id)
@@ -86,15 +86,15 @@ func (s *Session) mayLand(c *roster.Change, id wire.Hash) bool {
 const maxCancelled = 64 << 10
 
 // cancels reports whether this admin would log a change and cancel it, rather than count on denials.
-// It would if a signer regrets the change, since that admin cannot deny it, or if denials have fallen short before.
+// It would if a signer regrets the change, since that admin cannot deny it, if another has begun to cancel it, or if denials have fallen short.
 func (s *Session) cancels(c *roster.Change, id wire.Hash) bool {
 	cancel, h := safety.Cancel(c.Base, id), s.held[id]
 	possible := h != nil && safety.Reversible(c) && c.Cancels == wire.Hash{} && s.Head.Roster.CheckFormat(&cancel) == nil
-	if !possible || !s.rules.Allowed(&cancel, cancel.ID()) {
+	if !possible || !s.rules.Allowed(&cancel, cancel.ID()) || s.Ledger.Fate(cancel.ID(), c.Base, s.Base().Hash) != chain.Absent {
 		return false
 	}
 	rejecters := s.Rejecters(c, id)
-	return len(s.MayDeny(rejecters, id)) < len(rejecters) || slices.ContainsFunc(s.Nodes, func(n *chain.Node) bool {
+	return len(s.MayDeny(rejecters, id)) < len(rejecters) || s.held[cancel.ID()] != nil || slices.ContainsFunc(s.Nodes, func(n *chain.Node) bool {
 		return len(n.Votes) >= n.Needs() && slices.Contains(n.Header.Drops, id)
 	})
 }

@@ -1,6 +1,7 @@
 package signer_test
 
 import (
+	"errors"
 	"testing"
 
 	"qmesh/internal/chain"
@@ -59,6 +60,34 @@ func TestCrookedEntriesGetNoVote(t *testing.T) {
 			}
 			w.expect()
 		})
+	}
+}
+
+// Admin1 has voted for the third entry of a queue, and may go back along that queue only.
+func TestAnAdminGoesBackOnlyAlongItsQueue(t *testing.T) {
+	w := newWorld(t, 9, 0)
+	for _, name := range []string{"x", "y", "z"} {
+		w.propose(2, w.mesh, w.add(name))
+	}
+	queue, site := w.mesh.Nodes(), w.org.Ledger()
+	w.propose(3, site, w.add("rival"))
+	rival := site.Nodes()[0]
+	w.sync(site)
+	record := &safety.Record{}
+	for _, n := range append(queue, rival) {
+		record.Approved = append(record.Approved, safety.Approval{Change: n.Changes[0]})
+	}
+	s := safety.Open(w.key(1), record, w.mesh)
+	w.must(s.Vote(queue[2].Entry))
+	if err := s.Vote(rival.Entry); !errors.Is(err, safety.ErrNotUpward) {
+		t.Fatalf("for a rival: %v", err)
+	}
+	w.must(s.Vote(queue[0].Entry))
+	opener, err := s.Ledger.Draft(chain.Proposal{Parent: w.mesh.Head().Hash, Term: 1, Lists: entriesOf(queue)})
+	w.must(err)
+	w.must(s.Vote(opener))
+	if err := s.Vote(queue[1].Entry); !errors.Is(err, safety.ErrNotUpward) {
+		t.Fatalf("below an opener: %v", err)
 	}
 }
 

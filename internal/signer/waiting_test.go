@@ -1,13 +1,16 @@
 package signer_test
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
 	"qmesh/internal/chain"
+	"qmesh/internal/roster"
 	"qmesh/internal/signer"
+	"qmesh/internal/signer/safety"
 )
 
 func (w *world) expectSigned(id string, admins int) {
@@ -145,6 +148,21 @@ func TestOneRegretCancelsNothingThatAnotherSignerBacks(t *testing.T) {
 	w.sync(site)
 	w.persist(1, 2, 6, 7, 8)
 	w.expect("x", "y")
+}
+
+func TestNobodySignsACancellationOfWhatASignerBacks(t *testing.T) {
+	w := newWorld(t, 9, 0)
+	w.approve(w.mesh, w.propose(1, w.mesh, w.add("x")), 2)
+	x := w.mesh.Nodes()[0]
+	w.reject(signer.ID(&x.Changes[0]).Short(), 1)
+	cancel := safety.Cancel(x.Changes[0].Base, x.IDs[0])
+	e, err := w.mesh.Draft(chain.Proposal{Parent: w.mesh.Head().Hash, Term: 1, Lists: []chain.Entry{x.Entry}, Changes: []roster.Change{cancel}})
+	w.must(err)
+	if err := safety.Open(w.key(3), &safety.Record{}, w.mesh).Vote(e); !errors.Is(err, safety.ErrUnapproved) {
+		t.Fatal(err)
+	}
+	w.reject(signer.ID(&x.Changes[0]).Short(), 2)
+	w.must(safety.Open(w.key(3), &safety.Record{}, w.mesh).Vote(e))
 }
 
 func TestAnAbandonedChangeIsPassedOver(t *testing.T) {

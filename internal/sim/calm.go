@@ -196,6 +196,10 @@ func (a *admin) pushOn(at *node, c roster.Change, stuck int) {
 	a.Record.Rejected = nil
 	held := a.sit(at, func(s *signer.Session) signer.Options {
 		a.approveAll(s)
+		// A reseat cannot cancel an entry that may be sealed, so the tool asks for it by name.
+		if stuck > 0 && w.leaderless() {
+			a.judge(s, s.Survey().Abandoned)
+		}
 		viable := a.chooseReseat(s, stuck)
 		// One step of A5 may have no room to retire a cheat beside a saved change of admins.
 		a.thaw(s, 1, stuck > 1)

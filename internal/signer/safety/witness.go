@@ -28,6 +28,8 @@ func (s *Signer) witness() {
 // others' votes, but never a quorum or any on a removal: those would count even if withdrawn since.
 func (s *Signer) worthKeeping(n *chain.Node) []chain.Vote {
 	switch {
+	case n.Needs() == 1 && n.Voted(s.Self): // its own vote says it all
+		return nil
 	case n.Saved:
 		return n.Votes
 	case !n.Voted(s.Self) || len(n.Removes) > 0:
