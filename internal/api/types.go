@@ -184,6 +184,8 @@ type Change struct {
 	Removed []string `json:"removed,omitempty"`
 	// Keys holds, for each line of Text, the keys of the devices and admins that it names.
 	Keys [][]wire.Key `json:"keys"`
+	// Base is the position that was accepted at the proposer's device. The change is concurrent with those logged above it.
+	Base uint64 `json:"base"`
 	// Reason and Proposed are the proposer's own word.
 	Reason   string    `json:"reason,omitempty"`
 	Proposed time.Time `json:"proposed,omitzero"`

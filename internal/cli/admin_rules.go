@@ -94,8 +94,8 @@ func addRules(r *roster.Roster, rules []roster.Rule, texts []string) ([]roster.R
 		switch {
 		case err != nil:
 			return nil, err
-		case len(rules) > roster.MaxRules:
-			return nil, fmt.Errorf("%w: a network holds at most %d rules", roster.ErrLimit, roster.MaxRules)
+		case i < 0 && len(rules) >= roster.MaxRules:
+			return nil, fmt.Errorf("%w: more than %d rules in one network", roster.ErrLimit, roster.MaxRules)
 		case i < 0:
 			rules = append(rules, rule)
 		}

@@ -26,7 +26,11 @@ func Recount(e *chain.Entry, judges *roster.Authority, r *roster.Roster) (deeds 
 	var retired []wire.Key
 	for i := range body.Changes {
 		c := &body.Changes[i]
-		deeds = append(deeds, Deed{ID: ID(c), Change: *c, Lines: describe(r, judges, c)})
+		shown := *c
+		if e.Header.Position == 0 { // a log starts in its format, and switches nothing
+			shown.Format = 0
+		}
+		deeds = append(deeds, Deed{ID: ID(c), Change: *c, Lines: describe(r, judges, &shown)})
 		retired = append(retired, c.DropAdmins...)
 	}
 	for _, note := range body.Notes {

@@ -61,7 +61,9 @@ func (r *regime) setRules(p *proposal) {
 	case "add":
 		rules[network] = with(rules[network], given...)
 	case "remove":
-		rules[network] = without(rules[network], given...)
+		if rules[network] = without(rules[network], given...); len(rules[network]) == 0 {
+			rules[network] = []string{"none -> none any"} // concurrent changes have closed it
+		}
 	default:
 		rules[network] = given
 	}

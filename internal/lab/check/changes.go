@@ -90,6 +90,11 @@ func (w *world) propose(p *proposal) {
 			changes = append(changes, w.changeOf(d, verb == "remove", p.Began))
 		}
 	}
+	for _, d := range w.named(p.replace) {
+		if verb == "add" && (w.change(d, true) == nil || strings.Contains(p.Stderr, "remove "+d.Name+" ")) {
+			changes = append(changes, w.changeOf(d, true, p.Began))
+		}
+	}
 	if len(p.ids) > 0 && len(changes) == 0 {
 		if changes = w.withID(p.ids[0]); len(changes) == 0 {
 			changes = append(changes, w.newChange(change{proposed: p.Began}))

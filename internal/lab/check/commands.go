@@ -84,12 +84,13 @@ func without(set []string, gone ...string) []string {
 }
 
 // enact changes r as the proposal says. Parent is the regime before its entry.
-func (w *world) enact(c *change, p *proposal, r, parent *regime) {
+func (w *world) enact(c *change, p *proposal, rivals landings, r, parent *regime) {
 	switch verb := p.word(0); {
 	case c.removal:
 		r.setVouchers(without(r.vouchers, c.device.Name))
 	case c.device != nil:
 		r.setProfile(c.device, p.profileOf(c.device))
+		w.succeed(r, p, c.device)
 		if p.voucher {
 			r.setVouchers(with(r.vouchers, c.device.Name))
 		}
@@ -100,8 +101,7 @@ func (w *world) enact(c *change, p *proposal, r, parent *regime) {
 		r.reseat(p.seats(r, parent))
 	case verb == "edit":
 		for _, d := range w.named(p.from(1)) {
-			old := r.profile(d)
-			r.setProfile(d, profile{with(without(old.networks, p.leave...), p.join...), with(without(old.tags, p.untag...), p.tag...)})
+			r.setProfile(d, rivals.edit(p, d.Name, r.profile(d)))
 		}
 	case verb == "rules":
 		r.setRules(p)

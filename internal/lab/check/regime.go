@@ -99,6 +99,7 @@ func (r *regime) q() int {
 // readLog goes through the final log, and works out when each change had a quorum and what it did.
 func (w *world) readLog() {
 	w.regimes = []*regime{w.firstRegime()}
+	var landed landings
 	for _, entry := range w.log {
 		parent := w.regimes[len(w.regimes)-1]
 		next, approved := &regime{terms: parent.terms, position: entry.Position}, record.Time(0)
@@ -110,7 +111,8 @@ func (w *world) readLog() {
 			}
 			c.approved = w.quorumAt(c)
 			if p := c.proposalIn(entry); p != nil && !c.undone {
-				w.enact(c, p, next, parent)
+				own, rivals := landed.land(p, entry, w.Format > 1)
+				w.enact(c, rivals.settle(own), rivals, next, parent)
 				approved = max(approved, c.approved)
 			}
 		}

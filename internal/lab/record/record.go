@@ -140,6 +140,8 @@ type Event struct {
 	Bytes    uint64   `json:"bytes,omitzero"`
 	// Seats is the id of an entry's change that seats the successors of replaced admins, if it has one.
 	Seats string `json:"seats,omitzero"`
+	// Bases holds the position that was accepted where each change was proposed, by its id.
+	Bases map[string]uint64 `json:"bases,omitzero"`
 	// Removes holds the devices that each change removes, by its id.
 	Removes  map[string][]string `json:"removes,omitzero"`
 	Span     *Span               `json:"span,omitzero"`
