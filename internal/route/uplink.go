@@ -87,7 +87,7 @@ func (n *Node) recheck() {
 	n.uplink.rechecked = n.now
 	n.limits.refill()
 	n.wake(n.now)
-	for _, p := range n.sorted(func(p *peer) bool { return p.search != nil || n.inUse(p) || n.interrupted(p) }) {
+	for _, p := range n.sorted(func(p *peer) bool { return p.search != nil || n.inUse(p) }) {
 		p.wide, p.upgrade = timing.Backoff{}, timing.Backoff{}
 		if p.search == nil {
 			p.want(n.own())
@@ -100,11 +100,6 @@ func (n *Node) recheck() {
 
 func (n *Node) inUse(p *peer) bool {
 	return p.routed() && n.now-max(p.Heard, p.wantedHere) < timing.Idle
-}
-
-// interrupted reports whether p went down in the middle of a tunnel's traffic, and may still be sending to the old address.
-func (n *Node) interrupted(p *peer) bool {
-	return p.State == timing.Down && p.Since-p.wantedSoon < timing.Persist && n.now-p.Since < timing.Interrupted
 }
 
 // OwnWayOut reports whether this machine reaches other sites by another IPv4 network

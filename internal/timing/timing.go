@@ -47,8 +47,6 @@ const (
 	IdleUpgrade, BusyUpgrade, LeaveTCP = 30 * time.Minute, time.Minute, 20 * time.Second
 	// Avoid is how long an idle pair remembers a relay that withheld packets.
 	Avoid = 6 * time.Hour
-	// Interrupted is the longest outage after which a device seeks those that were sending to it. TCP gives up by then.
-	Interrupted = 15 * time.Minute
 	// Keepalive is below the shortest NAT timeout that we know of, 20 s, by more than Chores.
 	Keepalive = 12 * time.Second
 	// While large packets flow, the MTU is checked every MTUCheck, and a larger one tried every MTURaise.
