@@ -5,6 +5,7 @@ package netnstest
 import (
 	"encoding/json"
 	"fmt"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -52,7 +53,14 @@ type Device struct {
 // NewMesh starts a log and its gateway, on TUN. Options go to `qmesh init`.
 func NewMesh(tb testing.TB, admins int, options ...string) *Mesh {
 	tb.Helper()
-	m := &Mesh{tb: tb, Switch: NewSwitch(tb), program: Build(tb, "qmesh/cmd/qmesh")}
+	Need(tb)
+	return NewMeshOf(tb, Build(tb, "qmesh/cmd/qmesh"), admins, options...)
+}
+
+// NewMeshOf is NewMesh for a program that is built already.
+func NewMeshOf(tb testing.TB, program string, admins int, options ...string) *Mesh {
+	tb.Helper()
+	m := &Mesh{tb: tb, Switch: NewSwitch(tb), program: program}
 	m.Gateway = m.NewDevice("gateway")
 	for i := range admins {
 		name := fmt.Sprint("admin", i+1)
@@ -149,6 +157,14 @@ func (d *Device) Up(options ...string) {
 		}
 		return client.Close()
 	})
+}
+
+// Upgrade restarts the daemon as another program.
+func (d *Device) Upgrade(program string) {
+	d.tb.Helper()
+	d.Daemon.Stop(os.Interrupt)
+	d.program = program
+	d.Up()
 }
 
 // Status runs `qmesh status`.
