@@ -122,7 +122,7 @@ func (l *link) takeBeat(packet []byte, deliver func([]byte)) bool {
 
 // readBeats serves every link until the Mesh closes. Strangers are left to the stream, which limits them.
 func (m *Mesh) readBeats() {
-	for buf := make([]byte, 2+tagSize); ; {
+	for buf := make([]byte, pingSize+1); ; {
 		n, from, err := m.transport.ReadNonQUICPacket(m.ctx, buf)
 		if err != nil {
 			return
@@ -133,7 +133,7 @@ func (m *Mesh) readBeats() {
 			continue
 		}
 		deliver := func(body []byte) { m.cfg.Handler.Receive(l.peer, body) }
-		if l.takeEcho(buf[:n]) || m.cfg.View().Known(l.peer) && l.takeBeat(buf[:n], deliver) {
+		if l.answerPing(buf[:n]); l.takePong(buf[:n]) || l.takeEcho(buf[:n]) || m.cfg.View().Known(l.peer) && l.takeBeat(buf[:n], deliver) {
 			l.pulses.Add(1)
 			m.heard(l.peer)
 		}

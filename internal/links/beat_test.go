@@ -176,3 +176,28 @@ func TestTheNextDigestFindsThatAPeerHasRestarted(t *testing.T) {
 		})
 	})
 }
+
+func TestOnlyThePeerAnswersAPingAndOnlyOnce(t *testing.T) {
+	idlePair(t, func(t *testing.T, l *lan, a, b *host) {
+		var pong []byte
+		l.lose(func(from, _ *host, data []byte) bool {
+			if from == b && data[0] == packet.Beat {
+				pong = bytes.Clone(data)
+			}
+			return false
+		})
+		link := a.link(b.key)
+		wantPulses := func(what string, want uint64, do func()) {
+			before := link.pulses.Load()
+			do()
+			time.Sleep(10 * time.Millisecond)
+			if got := link.pulses.Load() - before; got != want {
+				t.Errorf("%s gave %d signs of life", what, got)
+			}
+		}
+		wantPulses("a ping", 1, link.ping)
+		l.lose(func(from, _ *host, data []byte) bool { a.deliver(b, data); a.deliver(b, pong); return from == a })
+		wantPulses("a reflected ping and a replayed pong", 0, link.ping)
+		b.want(t)
+	})
+}

@@ -44,6 +44,9 @@ type link struct {
 	// unechoed runs while a beat awaits its echo.
 	unechoed *time.Timer
 	echo     []byte
+	// pings counts those sent, and pong is the reply that the last one awaits.
+	pings uint32
+	pong  []byte
 
 	// delivering keeps messages in order, whichever way they come.
 	delivering sync.Mutex

@@ -156,12 +156,21 @@ func (m *Mesh) step(event func(n *overlay.Node, now time.Duration)) {
 			go l.close("not wanted")
 		}
 	}
+	var pinged []*link
+	for _, key := range effects.Ping {
+		if l := m.links[key]; l != nil {
+			pinged = append(pinged, l)
+		}
+	}
 	for _, key := range effects.Dial {
 		m.running.Go(func() { m.dial(key) })
 	}
 	m.mu.Unlock()
 	for _, s := range effects.Sends {
 		m.transmit(s)
+	}
+	for _, l := range pinged {
+		l.ping()
 	}
 }
 

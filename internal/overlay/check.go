@@ -29,7 +29,14 @@ func (n *Node) check(p *peer) {
 	if p.due <= n.now && p.repeats > 0 && upToDate {
 		p.due = pace.Never
 	}
-	if n.nextAsk(p) <= n.now {
+	// While nothing is amiss it is enough that an order could get through, and a ping costs a third of a check.
+	routine := upToDate && p.due > n.now && p.tries == 0 && p.State == timing.Up && p.linked() && n.busy() && !among(n.around.Nearby, p.key)
+	switch {
+	case n.nextAsk(p) > n.now:
+	case routine:
+		n.await(p)
+		n.out.Ping = append(n.out.Ping, p.key)
+	default:
 		n.ask(p, n.wayTo(p))
 	}
 	n.wake(n.nextAsk(p))
@@ -42,6 +49,8 @@ func (n *Node) check(p *peer) {
 func (n *Node) nextAsk(p *peer) time.Duration {
 	at := pace.Never
 	switch engaged := p.linked() || p.role != unwanted; {
+	case engaged && p.tries == 0 && p.State == timing.Suspect: // after a ping
+		at = p.askedAt + p.Timeout()
 	case engaged && p.tries > 0:
 		at = p.askedAt + n.retryAfter(p)
 	case engaged && n.busy() && p == n.first():
@@ -108,12 +117,8 @@ func (n *Node) ask(p *peer, way Way) {
 	if p.tries > 0 && !p.down() && n.far(p) && n.owes(p) {
 		n.resend(p)
 	}
-	if p.role >= lead && n.owedSince == pace.Never {
-		n.owedSince, n.owedTimeout = n.now, p.Timeout()
-		n.wake(n.now + n.owedTimeout)
-	}
-	p.Probe(n.now)
-	p.tries, p.askedAt, p.due = p.tries+1, n.now, pace.Never
+	n.await(p)
+	p.tries, p.due = p.tries+1, pace.Never
 	m := n.report(Ask, p.key, p.nonceAt(n.now))
 	if p.answerTo < n.changedAt && p.linked() {
 		m.Flags |= Changed
@@ -122,6 +127,16 @@ func (n *Node) ask(p *peer, way Way) {
 		m.Flags |= Busy
 	}
 	n.send(p.key, m, way)
+}
+
+// await starts the wait for a sign of life.
+func (n *Node) await(p *peer) {
+	if p.role >= lead && n.owedSince == pace.Never {
+		n.owedSince, n.owedTimeout = n.now, p.Timeout()
+		n.wake(n.now + n.owedTimeout)
+	}
+	p.Probe(n.now)
+	p.askedAt = n.now
 }
 
 // nonceAt lets an answer show which ask it is for, so that a replay of it proves nothing.

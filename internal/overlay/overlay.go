@@ -61,8 +61,8 @@ type Send struct {
 // Effects is what the caller must do for a Node.
 type Effects struct {
 	Sends []Send
-	// Each Dial must end in LinkUp or LinkDown.
-	Dial, HangUp []wire.Key
+	// Each Dial must end in LinkUp or LinkDown. A Ping crosses the link, and its echo is Heard.
+	Dial, HangUp, Ping []wire.Key
 	// Wake is when to call Tick.
 	Wake time.Duration
 }

@@ -15,7 +15,9 @@ import (
 )
 
 const (
-	rtt = 100 * time.Millisecond
+	// ping marks a link's ping or its echo, for drops.
+	ping Kind = 99
+	rtt       = 100 * time.Millisecond
 	// settling is long enough for every first choice to be made.
 	settling = 40 * time.Second
 )
@@ -149,6 +151,11 @@ func (d *device) do(call func(now time.Duration)) {
 		w.carry(d, w.byKey[key], Send{}, func(to *device) {
 			delete(to.links, d.key)
 			to.do(func(now time.Duration) { to.LinkDown(now, d.key) })
+		})
+	}
+	for _, key := range e.Ping {
+		w.carry(d, w.byKey[key], Send{Message: Message{Kind: ping}}, func(to *device) {
+			w.carry(to, d, Send{Message: Message{Kind: ping}}, func(*device) { d.do(func(now time.Duration) { d.Heard(now, key) }) })
 		})
 	}
 	for _, key := range e.Dial {

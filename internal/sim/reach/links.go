@@ -27,6 +27,8 @@ const (
 	echoFrame
 	orderFrame
 	closeFrame
+	pingFrame
+	pongFrame
 )
 
 const (
@@ -154,11 +156,16 @@ func (d *stack) receiveOnLink(from wire.Key, body []byte) {
 	case l == nil && kind == helloFrame:
 		d.post(d.begin(from, number, false), welcomeFrame, 0, welcomeSize)
 	case l == nil:
-		if kind != closeFrame {
+		if kind < closeFrame {
 			d.post(&link{peer: from, number: number}, closeFrame, 0, 0)
 		}
 	case kind == closeFrame:
 		d.drop(l)
+	case kind == pingFrame:
+		d.post(l, pongFrame, 0, 0)
+	case kind == pongFrame:
+		l.heard = d.now()
+		d.core.Heard(d.now(), l.peer)
 	case kind == helloFrame:
 		d.post(l, welcomeFrame, 0, 0)
 	case kind == welcomeFrame:

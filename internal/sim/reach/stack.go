@@ -130,6 +130,11 @@ func (d *stack) serveCore(e overlay.Effects) {
 	for _, key := range e.HangUp {
 		d.hangUp(key)
 	}
+	for _, key := range e.Ping {
+		if l := d.upTo(key); l != nil {
+			d.post(l, pingFrame, 0, 0)
+		}
+	}
 	for _, key := range e.Dial {
 		d.dial(key)
 	}
