@@ -47,6 +47,9 @@ func (n *Node) quorum() int {
 	return (all+min(n.view.Roster.Authority().M()-1, (all-1)/3))/2 + 1
 }
 
+// enough is how many peers must say that they are not lost, for one of them to be honest.
+func (n *Node) enough() int { return min(n.view.Roster.Authority().M(), len(n.targets)) }
+
 // informs reports whether a peer's word on being lost counts. Word flows from the ring to the vouchers that
 // hang from it, and on to devices in key order, so it never comes back round.
 func (n *Node) informs(p *peer) bool {
@@ -69,7 +72,7 @@ func (n *Node) judge() {
 		needy = needy || n.informs(p) && p.role != lead && !p.down() && n.unsound(p)
 	}
 	sound := n.chooseLeads(needy)
-	wanting := needy && sound < n.view.Roster.Authority().M()
+	wanting := needy && sound < n.enough()
 	lost := wanting && !n.onRing() || outvoted
 	if lost && n.now < n.started+timing.Startup { // a whole organisation may be starting, and slow to answer
 		lost = false
@@ -116,10 +119,10 @@ func (n *Node) chooseLeads(needy bool) (sound int) {
 	isSound := func(p *peer) bool {
 		return n.alive(p) && !n.unsound(p) && p.answerTo != longAgo && !n.view.IsBarred(p.key)
 	}
-	m := n.view.Roster.Authority().M()
+	m := n.enough()
 	count := func(leads bool) {
 		for _, p := range n.peers {
-			counts := n.informs(p) && (!n.border || n.view.IsVoucher(p.key))
+			counts := n.informs(p) && (!n.border || n.reachable[p.key])
 			if (p.role == lead) == leads && counts && isSound(p) && !n.isolated {
 				sound, n.touchedAt = sound+1, max(n.touchedAt, p.Heard)
 			}
