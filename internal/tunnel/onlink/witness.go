@@ -59,7 +59,7 @@ func fromTheLink(arrival *ipv4.ControlMessage) bool {
 func (q question) concerns(v *view.View) (asker wire.Key, ok bool) {
 	self, admitted := v.Member(v.Self)
 	m, known := v.Roster.ByAddr(q.Asker)
-	if !admitted || !known || v.IsBarred(m.Key) {
+	if !admitted || !known || v.IsBarred(m.Key) || v.IsSuspended(m.Key) {
 		return asker, false
 	}
 	return m.Key, self.Addr == q.Gateway && slices.ContainsFunc(self.Routes, q.Hosts.Overlaps)
