@@ -128,7 +128,8 @@ func (o *oracle) heardNo(l *chain.Ledger, table map[opinion]chain.Withdrawal, ad
 }
 
 // checkBar judges the first party to have a quorum against a key. Any other may have had it from that one.
-func (o *oracle) checkBar(l *chain.Ledger, key wire.Key, who string) {
+// began is the party's head when its step began: one step can complete an order, and then accept a signer's retirement.
+func (o *oracle) checkBar(l *chain.Ledger, began wire.Hash, key wire.Key, who string) {
 	if o.whole[key] {
 		return
 	}
@@ -143,7 +144,11 @@ func (o *oracle) checkBar(l *chain.Ledger, key wire.Key, who string) {
 	entangled := slices.ContainsFunc(l.OrdersFor(key), func(order chain.Order) bool {
 		return slices.ContainsFunc(order.Keys, func(other wire.Key) bool { return other != key && o.whole[other] })
 	})
-	meant := filter(o.condemned[key], func(admin wire.Key) bool { return m.Authority.IsAdmin(admin) && !o.heardNo(l, o.no, admin, key) })
+	willing := filter(o.condemned[key], func(admin wire.Key) bool { return !o.heardNo(l, o.no, admin, key) })
+	if e := o.entries[began]; e != nil && len(filter(willing, e.roster.Authority().IsAdmin)) >= e.roster.Authority().K {
+		return
+	}
+	meant := filter(willing, m.Authority.IsAdmin)
 	if len(meant) < needs && slices.Contains(l.Unlogged(), key) && !logged && !entangled && !o.w.plans.disaster {
 		o.w.fail(StillMeant, "%s bars %s, and knows that only %v mean it", who, o.w.names[key], o.w.nameAll(meant))
 	}
@@ -152,8 +157,12 @@ func (o *oracle) checkBar(l *chain.Ledger, key wire.Key, who string) {
 // checkCounts judges what a device has made of the signatures that it holds.
 func (o *oracle) checkCounts(n *node) {
 	l := n.ledger()
+	began := l.Head().Hash
+	if n.view != nil {
+		began = n.view.Head
+	}
 	for _, key := range l.BarredKeys() {
-		o.checkBar(l, key, n.name)
+		o.checkBar(l, began, key, n.name)
 	}
 	o.checkVotes(l, n.name)
 }
@@ -192,7 +201,7 @@ func (o *oracle) checkSitting(a *admin, read *chain.Ledger, b chain.Bundle, befo
 	l := read.Clone()
 	_, _ = l.Add(b) // the device judges it
 	for _, key := range l.BarredKeys() {
-		o.checkBar(l, key, a.name+"'s tool")
+		o.checkBar(l, read.Head().Hash, key, a.name+"'s tool")
 	}
 	for _, order := range b.Orders {
 		for _, key := range order.Keys {
