@@ -30,6 +30,9 @@ func TestFixtures(t *testing.T) {
 			t.Parallel()
 			params := scriptParams()
 			params.Files = []string{filepath.Join(fixtures, "use.txtar")}
+			if filepath.Base(dir) != "v1" {
+				params.Files = append(params.Files, filepath.Join(fixtures, "use-withdrawal.txtar"))
+			}
 			params.Setup = func(env *testscript.Env) error {
 				if err := copyPrivately(env.WorkDir, dir); err != nil {
 					return err
