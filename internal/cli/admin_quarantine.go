@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"fmt"
 	"slices"
 	"strconv"
 
@@ -33,6 +34,9 @@ device again.`,
 		}
 		if q.Signatures, err = strconv.Atoi(args[0]); err != nil || q.Signatures < 1 {
 			return c, usagef("%.40q is neither a number from 1 up nor \"off\"", args[0])
+		}
+		if k := r.Authority().K; q.Signatures >= k {
+			return c, fmt.Errorf("%w: a quarantine takes fewer than the quorum's %d signatures", roster.ErrInvalid, k)
 		}
 		if len(q.Tags) == 0 {
 			return c, usagef("name the devices that may be suspended, with --tag")

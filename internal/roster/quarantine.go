@@ -16,7 +16,7 @@ const (
 
 // A Quarantine lets fewer signatures than a quorum's suspend a device, while its removal waits. The zero value is off.
 type Quarantine struct {
-	// Signatures is how many admins it takes.
+	// Signatures is how many admins it takes. As many as the quorum suspend nothing, since they remove.
 	Signatures int `cbor:"1,keyasint,omitempty"`
 	// Tags says which devices it applies to: those with any of these.
 	Tags []string `cbor:"2,keyasint,omitempty"`
@@ -54,8 +54,8 @@ func (d *draft) changeQuarantine(q *Quarantine) error {
 	case q.Compare(Quarantine{}) == 0:
 		d.settings.Quarantine = Quarantine{}
 		return nil
-	case q.Signatures < 1 || q.Signatures >= d.authority.K:
-		return fmt.Errorf("%w: a quarantine takes at least 1 signature, and fewer than the quorum's %d", ErrInvalid, d.authority.K)
+	case q.Signatures < 1 || q.Signatures >= MaxAdmins: // not K, which a change that waits at the same time may lower
+		return fmt.Errorf("%w: a quarantine takes between 1 and %d signatures", ErrInvalid, MaxAdmins-1)
 	case q.Most < 1 || q.Most > MaxSuspensions:
 		return fmt.Errorf("%w: one admin may suspend between 1 and %d devices at once", ErrInvalid, MaxSuspensions)
 	case len(q.Tags) == 0:
