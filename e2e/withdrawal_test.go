@@ -204,7 +204,7 @@ func TestAnOrderCompletedAcrossAPartitionStands(t *testing.T) {
 	c.goes(laptop, "all")
 	for _, at := range []string{desk, dark} {
 		c.Wait(at+" tells the admins", adminPatience, func() bool {
-			return strings.Contains(c.Run(at, "pending"), "although admin1, admin2 withdrew") && strings.Contains(c.Log(at), "overruled")
+			return strings.Contains(c.Run(at, "pending"), "although admin1, admin2 withdrew") && strings.Contains(c.Log(at), "too-late")
 		})
 	}
 	c.Finish(check.CutOff)

@@ -70,8 +70,8 @@ type News struct {
 	Convicted []wire.Key
 	// Suspended and Released hold the keys whose quarantine has begun, and ended otherwise than by a bar.
 	Suspended, Released []wire.Key
-	// Overruled holds the removals that turn out to have been completed in spite of withdrawals.
-	Overruled []Overruling
+	// TooLate holds the removals that turn out to have been completed in spite of withdrawals.
+	TooLate []LateWithdrawal
 	// Uncounted means that some signatures in earlier news may no longer count, and must not be passed on with these.
 	Uncounted bool
 	// Saved and Accepted hold parents before their children.
@@ -163,7 +163,7 @@ func (l *Ledger) AddWithin(b Bundle, budget Budget) (News, error) {
 func (l *Ledger) takeNews() News {
 	if len(l.news.Barred)+len(l.news.Saved)+len(l.news.Accepted) > 0 {
 		l.markWithdrawn(l.nodes...)
-		l.noteOverruled(l.news.Barred)
+		l.noteTooLate(l.news.Barred)
 	}
 	l.reviewQuarantine()
 	news := l.news

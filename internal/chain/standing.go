@@ -182,31 +182,31 @@ func (l *Ledger) dropUnlessNeeded(id wire.Hash, s Signature) {
 	}
 }
 
-// An Overruling is a removal that was completed with signatures which their admins have withdrawn.
-type Overruling struct {
+// A LateWithdrawal names the admins who have withdrawn signatures with which a removal was completed all the same.
+type LateWithdrawal struct {
 	Key    wire.Key
 	Admins []wire.Key
 }
 
-// Overruled returns such removals: those that wait to be logged, and those in the newest accepted entries.
-func (l *Ledger) Overruled() []Overruling {
+// TooLate returns such removals: those that wait to be logged, and those in the newest accepted entries.
+func (l *Ledger) TooLate() []LateWithdrawal {
 	var keys []wire.Key
 	for _, w := range l.words.byID {
 		keys = append(keys, w.Keys...)
 	}
-	return l.overruled(sortedSet(keys))
+	return l.tooLate(sortedSet(keys))
 }
 
-// noteOverruled reports the overrulings of some keys, in which the given admin, if any, has a part.
-func (l *Ledger) noteOverruled(keys []wire.Key, admin ...wire.Key) {
-	for _, o := range l.overruled(keys) {
+// noteTooLate reports the late withdrawals for some keys, in which the given admin, if any, has a part.
+func (l *Ledger) noteTooLate(keys []wire.Key, admin ...wire.Key) {
+	for _, o := range l.tooLate(keys) {
 		if len(admin) == 0 || has(o.Admins, admin[0]) {
-			l.news.Overruled = append(l.news.Overruled, o)
+			l.news.TooLate = append(l.news.TooLate, o)
 		}
 	}
 }
 
-func (l *Ledger) overruled(keys []wire.Key) (found []Overruling) {
+func (l *Ledger) tooLate(keys []wire.Key) (found []LateWithdrawal) {
 	if len(l.words.byID) == 0 {
 		return nil
 	}
@@ -228,7 +228,7 @@ func (l *Ledger) overruled(keys []wire.Key) (found []Overruling) {
 		withdrew := func(admin wire.Key) bool { return l.Withdrew(admin, key) }
 		willing := slices.DeleteFunc(slices.Clone(signers), withdrew)
 		if len(willing) < len(signers) && !l.head.mandate.removes(willing, key) {
-			found = append(found, Overruling{Key: key, Admins: slices.DeleteFunc(signers, func(a wire.Key) bool { return !withdrew(a) })})
+			found = append(found, LateWithdrawal{Key: key, Admins: slices.DeleteFunc(signers, func(a wire.Key) bool { return !withdrew(a) })})
 		}
 	}
 	return found

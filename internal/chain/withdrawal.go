@@ -171,7 +171,7 @@ func (l *Ledger) addWithdrawal(in Withdrawal) error {
 		l.tallyVotes(l.nodes...)
 	} else {
 		l.shedSignatures(w.Keys)
-		l.noteOverruled(w.Keys, w.Admin)
+		l.noteTooLate(w.Keys, w.Admin)
 	}
 	return nil
 }

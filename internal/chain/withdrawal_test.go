@@ -52,7 +52,7 @@ func TestAWithdrawalOutlastsEveryReplay(t *testing.T) {
 
 	d.take(words(o, chain.Withdrawal{Serial: 2, Keys: keys(o, phone), Renews: true}, o.Admins[:4]...))
 	d.refuse(no(o, phone, o.Admins[:4]...), wire.ErrReplayed)
-	if news := d.take(four); len(news.Barred) != 1 || len(news.Overruled) > 0 {
+	if news := d.take(four); len(news.Barred) != 1 || len(news.TooLate) > 0 {
 		t.Errorf("after approving again: %+v", news)
 	}
 }
@@ -69,11 +69,11 @@ func TestACompleteOrderStandsAndIsReported(t *testing.T) {
 		for _, arrivals := range [][]chain.Bundle{{withdrawn, complete}, {complete, withdrawn}} {
 			d, told := newDevice(t, o, laptop), false
 			for _, b := range arrivals {
-				told = len(d.take(b).Overruled) > 0 || told
+				told = len(d.take(b).TooLate) > 0 || told
 			}
 			d.restart()
 			tool, err := chain.Load(d.Snapshot(), nil)
-			if err != nil || !told || !tool.Barred(o.Key(phone)) || len(tool.Overruled()) != 1 || d.Barred(o.Key(tablet)) {
+			if err != nil || !told || !tool.Barred(o.Key(phone)) || len(tool.TooLate()) != 1 || d.Barred(o.Key(tablet)) {
 				t.Errorf("%s: told %t, barred %v, %v", what, told, d.BarredKeys(), err)
 			}
 		}

@@ -43,7 +43,7 @@ func newAttention(cfg Config) attention {
 
 // pass tells the admins what none of them must be able to do unseen: dismiss a report, suspend or release a device, or complete a removal that others had withdrawn from.
 func (a *attention) pass(e view.Event) {
-	if slices.Contains([]view.Kind{view.Dismissed, view.Overruled, view.Quarantined, view.Released}, e.Kind) {
+	if slices.Contains([]view.Kind{view.Dismissed, view.TooLate, view.Quarantined, view.Released}, e.Kind) {
 		for _, n := range a.notifiers {
 			n.Tell(e)
 		}

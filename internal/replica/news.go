@@ -75,7 +75,7 @@ func (r *Replica) follow(from wire.Key, news chain.News, length uint64, frozen b
 		r.emitDurable(e)
 	}
 	r.reportQuarantine(news)
-	r.reportOverruled(news)
+	r.reportTooLate(news)
 	r.reportEntries(news, moved)
 	r.reportFreeze(news, frozen)
 }

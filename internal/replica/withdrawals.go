@@ -69,9 +69,9 @@ func (r *Replica) reportQuarantine(news chain.News) {
 	}
 }
 
-func (r *Replica) reportOverruled(news chain.News) {
+func (r *Replica) reportTooLate(news chain.News) {
 	members := r.ledger.Roster()
-	for _, o := range news.Overruled {
+	for _, o := range news.TooLate {
 		var names []string
 		for _, admin := range members.Authority().Admins {
 			if slices.Contains(o.Admins, admin.Key) {
@@ -80,6 +80,6 @@ func (r *Replica) reportOverruled(news chain.News) {
 		}
 		slices.Sort(names)
 		detail := "its order was completed although " + strings.Join(names, ", ") + " withdrew, and stands"
-		r.emit(view.Event{Kind: view.Overruled, Key: o.Key, Device: members.Label(o.Key), Detail: detail})
+		r.emit(view.Event{Kind: view.TooLate, Key: o.Key, Device: members.Label(o.Key), Detail: detail})
 	}
 }

@@ -72,9 +72,9 @@ func (b *board) foresee(item *Item, r *roster.Roster) {
 	item.Summary = summarise(item.Details)
 }
 
-// overrulings tells of each removal that was completed with withdrawn signatures.
-func (b *board) overrulings() (notes []string) {
-	for _, o := range b.Ledger.Overruled() {
+// lateWithdrawals tells of each removal that was completed with withdrawn signatures.
+func (b *board) lateWithdrawals() (notes []string) {
+	for _, o := range b.Ledger.TooLate() {
 		names := adminNames(b.Head.Roster.Authority(), o.Admins)
 		notes = append(notes, fmt.Sprintf("%s (key %s) is cut off, although %s withdrew. Its order was completed where that had not been heard, "+
 			"or by someone who ignored it. A completed order always stands, so the device must join again with new keys.",

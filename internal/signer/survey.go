@@ -197,7 +197,7 @@ func (b *board) survey(extra []*named, reseats map[wire.Hash]bool) Situation {
 		b.foresee(&sit.Waiting[i], b.Tip.Roster)
 		b.explainQuarantine(&sit.Waiting[i])
 	}
-	sit.Abandoned, sit.Notes = b.abandoned(index), append(sit.Notes, b.overrulings()...)
+	sit.Abandoned, sit.Notes = b.abandoned(index), append(sit.Notes, b.lateWithdrawals()...)
 	b.linkUndos(sit.Waiting, index)
 	if len(b.IdleMotions()) > 0 {
 		sit.Notes = append(sit.Notes, "A spare round of a reseat is still open. To close it, each admin runs 'qmesh approve --all'.")

@@ -131,7 +131,7 @@ func (o *oracle) reported(n *node, e view.Event) {
 		}
 	case view.Problem:
 		w.fail(NoCrash, "%s reports: %s", n.name, e.Detail)
-	case view.Barred, view.Overruled, view.Quarantined, view.Released, view.Frozen, view.Thawed, view.Lapsed, view.CatchingUp:
+	case view.Barred, view.TooLate, view.Quarantined, view.Released, view.Frozen, view.Thawed, view.Lapsed, view.CatchingUp:
 		w.seen[string(e.Kind)]++
 		w.say("%s: %s %s", n.name, e.Kind, w.names[e.Key])
 	}

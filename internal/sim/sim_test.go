@@ -71,7 +71,7 @@ func TestSeeds(t *testing.T) {
 	for _, what := range []string{
 		"accepted openers", "accepted drops", "accepted thaws", "accepted reseats", "accepted removals", "accepted admin changes",
 		"accepted voucher changes", "retried commits", "lapsed", "catching-up", "secrets spread", "old disks", "restored admins", "overruled grants",
-		"withdrawals", "overruled", "quarantined", "released", "releases by a quorum", "agreed quarantines",
+		"withdrawals", "too-late", "quarantined", "released", "releases by a quorum", "agreed quarantines",
 	} {
 		if seen[what] == 0 {
 			t.Errorf("no %s in %d runs", what, seen["runs"])

@@ -15,8 +15,8 @@ const (
 	Received Kind = "received"
 	// Barred: the packet gate has closed to Device. The order may not be on disk yet.
 	Barred Kind = "barred"
-	// Overruled: Device is barred by an order that needed signatures which their admins have withdrawn.
-	Overruled Kind = "overruled"
+	// TooLate: Device is barred by an order that needed signatures which their admins have withdrawn.
+	TooLate Kind = "too-late"
 	// Quarantined: the gate has closed to Device before a quorum has decided. Released: it has opened again.
 	Quarantined Kind = "quarantined"
 	Released    Kind = "released"
