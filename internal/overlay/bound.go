@@ -13,7 +13,7 @@ const Promise = 30 * time.Second
 type Case struct {
 	// RTT is the longest round trip.
 	RTT time.Duration
-	// Busy is set if the device is carrying tunnel traffic.
+	// Busy is set if the device is carrying tunnel traffic, and does not suffer a lie and a fault at once.
 	Busy bool
 	// Split is set if the device's part has no quorum of the reachable vouchers, and unset if the device or its site alone is at fault.
 	Split bool
@@ -40,7 +40,8 @@ func Bound(c Case) time.Duration {
 	notice := timing.IdleCheck + timing.DownAfter + timing.FirstPass + timing.DownAfter
 	pass := timing.Pass
 	if c.Private {
-		pass = 2 * time.Duration(c.Reachable) * privateGap(c.Reachable, c.Site) // by UDP, and then by TCP too
+		passes := 1 + privateRace(c.Site) // by UDP, and then by TCP too
+		pass = time.Duration(passes*c.Reachable) * privateGap(c.Reachable, c.Site)
 	}
 	return notice + pass + fetch
 }

@@ -9,7 +9,7 @@ import (
 	"qmesh/internal/wire"
 )
 
-// A Kind is a datagram's first byte. The values are released: see docs/formats.md.
+// A Kind is a datagram's first byte. The first release reads the first five.
 type Kind uint8
 
 // The kinds of datagram.

@@ -117,7 +117,8 @@ func (n *Node) Spread(now time.Duration, body []byte, from wire.Key, old bool) {
 			continue
 		}
 		voucher, far := v.IsVoucher(p.key), n.far(p)
-		fed := n.voucher && (far || !voucher && p.flags&Spare == 0) && !(voucher && o.fanned)
+		ward, served := !voucher && p.flags&Spare == 0, voucher && o.fanned
+		fed := n.voucher && (far || ward) && !served
 		if (flood || fed) && p.key != from {
 			n.send(p.key, Message{Kind: Offer, Order: body}, Routed)
 		}
@@ -167,8 +168,11 @@ func (n *Node) trade(to wire.Key, theirs Digest) {
 	if len(n.orders) == 0 || theirs == 0 || theirs == n.digest() || theirs.beyond(n.digest()) > 0 || !n.view.Known(to) {
 		return
 	}
-	orders := n.orders
-	if p := n.byKey[to]; p == nil || !p.linked() || n.far(p) {
+	p, orders := n.peer(to), n.orders
+	if n.now-p.tradedAt < timing.Prompt { // or a replayed ask would draw fifteen times its size
+		return
+	}
+	if p.tradedAt = n.now; !p.linked() || n.far(p) {
 		n.send(to, Message{Kind: Offer, Order: orders[len(orders)-1].body}, Routed)
 		orders = orders[:len(orders)-1]
 	}

@@ -130,3 +130,16 @@ func FuzzReceive(f *testing.F) {
 		w.wantBarred(w.devices[1].sign(), rtt)
 	})
 }
+
+func TestAReplayedAskDrawsOrdersOnlyNowAndThen(t *testing.T) {
+	w := settled(t, 2, 1, 1)
+	d, asker := w.devices[0], w.devices[1]
+	d.sign()
+	w.pass(time.Second)
+	for range 100 {
+		d.Receive(w.Now(), asker.key, Message{Kind: Ask, Flags: Linked, Digest: 1 << 63})
+	}
+	if n := len(slices.DeleteFunc(d.Drain().Sends, func(s Send) bool { return s.Message.Kind == Answer })); n != 1 {
+		t.Errorf("%d datagrams beside the answers", n)
+	}
+}

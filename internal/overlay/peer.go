@@ -67,8 +67,8 @@ type peer struct {
 	digest  Digest
 	hints   []byte
 	repeats int
-	// stuckAt is when trading had last failed to make the digests equal.
-	stuckAt time.Duration
+	// tradedAt is when it was last told of orders, and stuckAt when that had last failed to make the digests equal.
+	stuckAt, tradedAt time.Duration
 }
 
 func (p *peer) linked() bool { return p.link >= outbound }
@@ -99,7 +99,7 @@ func (n *Node) far(p *peer) bool { return p.leastRTT > timing.Far && !among(n.ar
 func (n *Node) peer(key wire.Key) *peer {
 	p := n.byKey[key]
 	if p == nil {
-		p = &peer{key: key, salt: n.cfg.Rand.Uint32(), due: pace.Never, askedAt: longAgo, stuckAt: longAgo, answerTo: longAgo}
+		p = &peer{key: key, salt: n.cfg.Rand.Uint32(), due: pace.Never, askedAt: longAgo, stuckAt: longAgo, tradedAt: longAgo, answerTo: longAgo}
 		p.Heard = longAgo
 		i, _ := slices.BinarySearchFunc(n.peers, key, func(p *peer, key wire.Key) int { return p.key.Compare(key) })
 		n.peers, n.byKey[key] = slices.Insert(n.peers, i, p), p
@@ -109,7 +109,7 @@ func (n *Node) peer(key wire.Key) *peer {
 
 // forget drops a peer that nothing has had to do with for a while.
 func (n *Node) forget(p *peer) bool {
-	inUse := p.link != unlinked || p.role != unwanted || p.hinted || n.looking || n.now-p.askedAt < timing.Forget
+	inUse := p.link != unlinked || p.role != unwanted || p.hinted || n.looking || n.now-max(p.askedAt, p.tradedAt) < timing.Forget
 	if inUse || n.now < p.visitUntil {
 		return false
 	}

@@ -100,7 +100,7 @@ func (n *Node) findIsolated() bool {
 	if n.owedSince == pace.Never {
 		return n.short && !slices.ContainsFunc(n.peers, counted)
 	}
-	timeouts := (n.now - n.owedSince) / n.owedTimeout
+	timeouts := int((n.now - n.owedSince) / n.owedTimeout)
 	for _, p := range n.peers {
 		if timeouts > 0 && counted(p) && p.tries == 0 {
 			n.prompt(p)
@@ -109,7 +109,7 @@ func (n *Node) findIsolated() bool {
 	if timeouts >= idleTimeouts || n.busy() && timeouts >= busyTimeouts {
 		return true
 	}
-	n.wake(n.owedSince + (timeouts+1)*n.owedTimeout)
+	n.wake(n.owedSince + time.Duration(timeouts+1)*n.owedTimeout)
 	return false
 }
 
@@ -132,8 +132,8 @@ func (n *Node) chooseLeads(needy bool) (sound int) {
 		n.needyAt = n.now
 	}
 	for _, p := range n.peers {
-		kept := n.needyAt == n.now || p.linked() && n.now-n.needyAt < timing.Linger
-		if p.role == lead && !(kept && isSound(p)) {
+		needed := n.needyAt == n.now || p.linked() && n.now-n.needyAt < timing.Linger
+		if kept := needed && isSound(p); p.role == lead && !kept {
 			p.role = unwanted
 			n.rechoose()
 		}

@@ -53,7 +53,8 @@ func TestADeviceHearsInTimeWhateverFailsAtTheSignature(t *testing.T) {
 					return false
 				}
 				opened[from] = opened[from] || s.Way == Race && to == w.sites[0][0]
-				return !(opened[from] && to == w.sites[0][0] || opened[to] && from == w.sites[0][0])
+				open := opened[from] && to == w.sites[0][0] || opened[to] && from == w.sites[0][0]
+				return !open
 			}
 		},
 	} {
@@ -110,7 +111,8 @@ func TestASiteOfTheMajorityFindsAVoucherThatOnlyItCanReach(t *testing.T) {
 	healed, opened := false, map[*device]bool{}
 	w.drops = func(from, to *device, _ Send) bool {
 		opened[from] = opened[from] || healed && from.site == 30 && to == lone
-		return (from.site == lone.site) != (to.site == lone.site) && !(opened[from] && to == lone || opened[to] && from == lone)
+		open := opened[from] && to == lone || opened[to] && from == lone
+		return (from.site == lone.site) != (to.site == lone.site) && !open
 	}
 	order := lone.sign()
 	w.pass(time.Minute)
