@@ -47,9 +47,9 @@ func (s *Session) bestLine(p hopes) (best []*chain.Node) {
 	return best
 }
 
-// diverts reports whether a line would lead the admin away from one that it backs, to wait for an entry that it does not.
+// diverts reports whether one other admin would lead this one away from a line that it backs, to wait for an entry that it does not.
 func (p hopes) diverts(line, from []*chain.Node) bool {
-	return !p.backed[line[0]] && p.backed[from[0]]
+	return !p.backed[line[0]] && len(line[0].Votes) == 1 && p.backed[from[0]]
 }
 
 // needless reports whether a line in a later term brings neither a change nor a

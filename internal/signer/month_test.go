@@ -191,7 +191,7 @@ func BenchmarkMonth(b *testing.B) {
 		answers []time.Duration
 	}{{"prompt", promptAdmins}, {"slow", slowAdmins}} {
 		for _, choosy := range []float64{0.2, 1} {
-			for _, mistaken := range []float64{0, 0.002, 0.01} {
+			for _, mistaken := range []float64{0, 0.01} {
 				b.Run(fmt.Sprintf("%s/choosy=%v/mistaken=%v", c.name, choosy, mistaken), func(b *testing.B) {
 					var waits []time.Duration
 					var seed uint64

@@ -129,14 +129,10 @@ func (s *Session) onTheWay(p hopes, line []*chain.Node, opens bool) *chain.Node 
 		if !p.backed[n] || s.Record.Voted(n.Hash) {
 			continue
 		}
-		// With no term to follow, a vote that saves an entry moves the base for what comes next.
-		first := len(s.Line(n)) == 1
-		if opens && first && n == firstOf(line) && s.saves(n) {
-			return n
-		}
 		left := opens || len(line) > 0 && slices.Contains(line[0].Header.Lists, n.Hash)
 		instead := len(line) > 0 && !p.backed[line[0]] // the admin cannot sign the opener that has n's changes
-		if left && (instead || s.passesOver(n) || first && s.saves(n)) {
+		completes := len(s.Line(n)) == 1 && s.saves(n)
+		if left && (instead || completes || s.passesOver(n)) {
 			return n
 		}
 	}
@@ -146,13 +142,6 @@ func (s *Session) onTheWay(p hopes, line []*chain.Node, opens bool) *chain.Node 
 // spares reports whether a candidate has its quorum, so that only an admin whose owner has just asked for it signs it.
 func (s *Session) spares(n *chain.Node) bool {
 	return len(n.Backers()) >= n.Needs() && len(n.Header.Drops)+len(n.Header.Convicts) == 0 && !slices.ContainsFunc(n.IDs, s.asks)
-}
-
-func firstOf(line []*chain.Node) *chain.Node {
-	if len(line) == 0 {
-		return nil
-	}
-	return line[0]
 }
 
 // wanted returns what this admin would add after an entry: saved changes, then
@@ -227,9 +216,9 @@ func (s *Session) queueEnd(line []*chain.Node, changes []*named) (*chain.Node, [
 	}
 	end := line[len(line)-1]
 	// The admin's own vote on a hopeless entry may take up the next slot.
-	if n := len(s.Record.Votes); n > 0 && s.Record.Votes[n-1].Entry.Header.Parent == end.Hash {
-		if own := s.Ledger.Node(s.Record.Votes[n-1].Vote.Entry); own != nil && len(s.Line(own)) > 1 {
-			end = own
+	for _, n := range s.Nodes {
+		if n.Header.Parent == end.Hash && !n.Header.Opener() && n.Voted(s.rules.Self) && s.Line(n) != nil {
+			end = n
 		}
 	}
 	slot, a := nextSlot(end), end.Roster.Authority()

@@ -24,7 +24,8 @@ func (s *Session) awaits(n *chain.Node, o Options) bool {
 		return s.followed(n) || !s.hopeless(n)
 	}
 	queue := lists.Filter(s.Nodes, func(m *chain.Node) bool { return s.Line(m) != nil && s.Line(m)[0] == n })
-	return !s.insistsOn(queue, o) && !(s.obstructs(queue) && s.couldCarry(queue))
+	passes := s.insistsOn(queue, o) || s.obstructs(queue) && s.couldCarry(queue)
+	return !passes
 }
 
 func (b *board) followed(n *chain.Node) bool { return b.parents[n.Hash] }

@@ -64,7 +64,10 @@ func (o *oracle) checkOrderWithin(e *entry) {
 	for i, id := range e.IDs {
 		for _, earlier := range o.changes[id].after {
 			for j := i + 1; j < len(e.IDs); j++ {
-				if !e.Changes[i].OnlyRemoves() && !e.Changes[j].OnlyRemoves() && slices.Contains(earlier.IDs, e.IDs[j]) {
+				first, second := &e.Changes[i], &e.Changes[j]
+				// A change may be made long before a tool can first sign it.
+				later := first.Made > second.Made && !first.OnlyRemoves() && !second.OnlyRemoves()
+				if later && slices.Contains(earlier.IDs, e.IDs[j]) {
 					o.w.fail(InOrder, "change %s was saved in %s before %s was proposed, and follows it in %s", e.IDs[j].Short(), earlier.name, id.Short(), e.name)
 				}
 			}
@@ -113,6 +116,7 @@ func (o *oracle) compareOrders(after *entry, ids []wire.Hash, landed map[wire.Ha
 	case lockout:
 		o.w.seen["first come, at a lockout"]++
 	default:
+		o.w.say("as saved: %+v %v; as logged: %+v %v", saved.Authority(), refused, final.Authority(), refusedToo)
 		o.w.fail(SameEitherWay, "the changes up to %s give other access in the log's order", e.name)
 	}
 }
