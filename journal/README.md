@@ -8,6 +8,9 @@ the day, often from a busy machine, and serve to compare options. [Performance](
 | **The log** | |
 | [ledger](ledger.md) | What does an entry commit to, and which entries need a seal of their own? |
 | [planner](planner.md) | How does one command from each admin become the right votes, even in a race? |
+| [approving-once](approving-once.md) | How can proposals and approvals interleave over days without anyone signing twice? |
+| [order-of-saved-changes](order-of-saved-changes.md) | What keeps saved changes in order, and which case cannot be solved at 5 of 9? |
+| [safety-rules](safety-rules.md) | What must an auditor read to trust a signature? |
 | [concurrent-changes](concurrent-changes.md) | How do changes that wait together all keep their effect, in either order? |
 | [what-the-tool-claims](what-the-tool-claims.md) | When may a command say "cut off", and which device does a name mean? |
 | [reseating](reseating.md) | Why could the admins often not replace dead vouchers, and what lets them? |

@@ -11,6 +11,8 @@ and never evidence.
 
 ## When another change is waiting: a rival, or a new term?
 
+This was the choice while A2 forbade signing a child alone. It still decides how crossing proposals are joined, and [the rest now queue](approving-once.md).
+
 An admin proposes Y while X waits, and has no opinion on X. A2 forbids queueing behind X. And when a third admin approves both, should
 they vote for what is there, or open a term that holds both at once?
 

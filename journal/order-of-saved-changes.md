@@ -1,0 +1,71 @@
+# Keeping saved changes in order
+
+## The problem
+
+A saved change must never be reordered. At 044c252 honest admins reordered them in three ways, and a liar could use the rule that was meant to stop it.
+
+| how we knew | what happened |
+|---|---|
+| Two of three admins save a change at a laptop that is offline. The third proposes another, and one of the two helps | The opener held both in the order of two hashes. The older one landed last in 53 of 96 trials, and in 17 of 48 when the helper had been told "saved" |
+| Simulator seed 90037592 | A chain was saved with x before y. So was an opener that had guessed y before x. The next opener knew of the second only, and followed it |
+| One removal, saved at two desks under two ids | It was logged twice |
+| One admin who lists entries and shows them late | It held off five, six or seven honest admins for good |
+
+## What changed
+
+**The record remembers.** An admin who had been told "saved" kept only its own vote, so at the next desk the entry looked like any other candidate.
+The record now keeps the votes on every saved entry above the accepted head, and each command offers them to its desk. Any quorum includes a voter of
+each saved entry. The voters of a chain that was built on a saved parent all saw that parent saved, so one of them is in every later quorum.
+
+**Saved changes come first, as they were first saved.** Before, a saved entry ordered only its own changes, and a saved opener's guess outranked an unsaved chain.
+Now the lowest slot in which a change is known to be saved places it. Seed 90037592 needs both this and the record.
+
+**Other rivals go by the time of their proposal.** A change that was saved before another was proposed was also proposed before it. So with clocks that are
+right, ordering by `Made` is right whichever rival was saved. Voters check only the order that the entries force. They take any way of settling a tie, so a wrong
+clock costs nothing else, and an opener that 044c252 drafted is still signed.
+
+**A removal that removes nothing new is left out,** even if it was saved, and the rules refuse to sign one.
+
+## The case that cannot be solved
+
+Four admins signed X, four signed its rival Y, and the ninth is away. Each of the eight saw only the votes of their own side.
+
+1. In one world the ninth completed X on Monday, at a laptop that is now shut. Y was proposed on Tuesday.
+2. In the other, the ninth completed Y on Monday, and X was proposed on Tuesday.
+
+The eight hold the same signatures in both, and five of them must be able to go on. Whichever change they put first, one world has a saved change landing after
+a later one. Only a clock tells the worlds apart, and a clock may be wrong. If the two were proposed at about the same time, not even a clock says which was saved.
+Waiting for the ninth would make the quorum nine. Agreeing in one round with any admin as proposer takes 7 of 9, as in Fast Paxos, and the quorum is 5.
+
+So the opener's order of two rivals is a guess, and the vouchers may yet seal the saved rival beneath it. Both changes land. Neither proposer had seen the other's
+accepted, so they are concurrent, and [concurrent changes give the same access in either order](../docs/admins.md#changes-that-wait-together).
+
+The simulator keeps `in-order`, which now also looks inside an entry when the clocks are right. Beside it, `same-either-way` applies every saved chain in its own order and in the
+log's, double-signers included, and compares the access. In 2,500 runs the two orders differed 332 times. The access differed 3 times, each where two changes together
+would have left no admin or voucher, so that the first wins.
+
+| option, on paper | |
+|---|---|
+| One fixed order of all changes, by a logical clock, that every chain must respect | The order check would need no lists at all. But the loser of a race could not follow the winner until that was sealed, which stops a desk that is offline, and chains from 044c252 respect no such order |
+| Build on a saved entry only once it is sealed, if a rival opener may be saved | It stops the second order from being saved, and it also stops every race while the vouchers are down |
+| The rival with more votes first | A saved entry may show one vote, and a later, unsaved one four |
+
+## An admin who hides what it lists
+
+Its opener lists a chain that has two changes the other way round, and it shows that chain when one more vote would do. The rest then refuse the opener.
+`TestAnAdminWhoHidesWhatItListsIsOutrun` gives five to eight honest admins four turns each, against that trick and three others.
+
+| planner | stuck |
+|---|---|
+| 044c252 | 48 of 144 cases. It has no withdrawals, so three tricks |
+| Sign everything on the way up, and open a term unless some opener's lists are all held | 2 of 192 |
+| The same, with a lead (kept) | 0 of 480, after 13 commands at most |
+
+Refusing an opener whose lists are not held was the obvious rule. But an honest admin may hold a vote on an entry that no device keeps, and then only that admin can
+draft an opener which it may sign. So such openers are still signed, and only not counted on.
+
+That was not enough. The liar offered each admin an opener that left out the next admin's votes, and signing it kept that admin from signing an honest one.
+Once terms have piled up, each admin now picks a **lead**: the opener that the most admins can still sign, among those whose lists it holds. It signs nothing
+that would bar it from the lead. An opener that lists everything can be signed by all, and nothing that the liar shows later changes that. One that shuts out a single
+admin still reaches a quorum with the liar's own vote, and if the liar takes that back it counts as shut out too. If the lead shuts out two, the admin opens a term.
+This is an argument and a test, not a proof: admins have no leader and no timeouts, and a liar who also controls what each desk hears can delay them.
