@@ -14,7 +14,7 @@ import (
 
 // Searches share budgets, counted in probes. An answer refunds what its search spent, as an acknowledgement
 // opens TCP's window. So a thousand live peers are found in seconds, and a thousand dead ones cannot fill
-// a clinic's uplink. Housekeeping for peers that are down has a far slower budget of its own: it fails for
+// a clinic's uplink. Housekeeping that does not succeed at once has a far slower budget of its own: it fails for
 // days on end in a clinic that is cut off, on every device at once.
 const (
 	fastPerSecond, slowPerSecond, budgetBurst = 20, 1, 100
@@ -39,14 +39,14 @@ func newLimits(seed uint64) limits {
 }
 
 func (l *limits) refill() {
-	l.fast, l.slow = rate.NewLimiter(fastPerSecond, budgetBurst), rate.NewLimiter(slowPerSecond, budgetBurst/2)
+	l.fast, l.slow = rate.NewLimiter(fastPerSecond, budgetBurst), rate.NewLimiter(slowPerSecond, budgetBurst/5)
 }
 
 func (n *Node) clock() time.Time { return time.Unix(0, int64(n.now)) }
 
 // budgetFor returns the budget that pays for reaching p. All of a voucher's work is pressing.
 func (n *Node) budgetFor(p *peer) *rate.Limiter {
-	failing := p.State == timing.Down || n.uplink.down
+	failing := p.State == timing.Down || n.uplink.down || p.search != nil && p.search.rounds > 1
 	if failing && !n.needOf(p).pressing && !n.view.IsVoucher(n.cfg.Key) {
 		return n.limits.slow
 	}
@@ -60,7 +60,7 @@ func (n *Node) affords(p *peer) bool {
 	cheap := n.likely(p) || n.site.Near(p.key) || n.dir.Open(p.key) || !n.dir.Located(p.key)
 	lack := 1 - b.TokensAt(n.clock())
 	if s.rounds >= earlyRounds {
-		lack += reserve
+		lack += float64(b.Burst()) * reserve / budgetBurst
 	}
 	if lack <= 0 || n.standing(p) || cheap && s.rounds == 0 && b == n.limits.fast && p.State != timing.Down {
 		return true

@@ -155,12 +155,16 @@ func (n *Node) tryRelays(p *peer, late bool) {
 		relay := n.peer(key)
 		return relay == nil || relay == p || relay.routed() && n.cost(p, path{relay: relay}) >= costLoop
 	})
-	// Vouchers seek each other all at once, for a message or two. Those that go on talking punch later.
+	// Most searches are for a message or two. A pair that goes on talking punches later.
 	state, pr := p.relayState(), probe{Opening: true}
-	if !n.view.IsVoucher(n.cfg.Key) || n.needOf(p).pressing || len(state.avoid) > 0 {
+	if n.needOf(p).pressing && !n.blocked() || len(state.avoid) > 0 {
 		pr = n.punchProbe(p)
 	}
-	for _, key := range directory.Pick(keys, n.routed, directory.MaxHomes, min(1+state.turn, 2), state.turn) {
+	ready, sought := 1, 1
+	if n.needOf(p).pressing {
+		ready, sought = directory.MaxHomes, min(1+state.turn, 2)
+	}
+	for _, key := range directory.Pick(keys, n.routed, ready, sought, state.turn) {
 		n.ping(p, path{relay: n.find(key)}, pr)
 	}
 	state.turn++

@@ -83,9 +83,8 @@ func (n *Node) Try(now time.Duration, to wire.Key, channel packet.Channel, body 
 	case n.mayReplyBack(p, &message):
 		paths = append(paths, p.back)
 	case tcp && p.path.relay != nil && n.dir.Open(p.key): // the relay may be why it is not answering
-		n.ping(p, p.path, probe{})
-		n.pingAll(p, n.candidates(p, true))
 		paths = append(paths, n.candidates(p, true)...)
+		n.pingAll(p, paths)
 	case p.routed() && (!stale || p.path.relay != nil):
 	case n.site.Near(p.key):
 		paths = append(paths, path{Hop: Hop{Addr: n.site.Addr(p.key)}})

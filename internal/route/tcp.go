@@ -17,8 +17,8 @@ type dial struct {
 	key wire.Key
 	// hop has no Stream until it is connected.
 	hop Hop
-	// asked is when dialling began, and once it has opened, when it was first turned to since the peer was last heard.
-	asked time.Duration
+	// asked is when dialling began, and once it has opened, when it was first turned to since a packet came on it, at heard.
+	asked, heard time.Duration
 	// first is the message that it was opened for, if any.
 	first *packet.Packet
 }
@@ -33,7 +33,7 @@ func (n *Node) dial(p *peer, first *packet.Packet) (connected []path) {
 	}
 	if d := n.connection(p.key); d != nil {
 		connected = []path{{Hop: d.hop}}
-		if d.asked <= p.Heard {
+		if d.asked <= d.heard {
 			d.asked = n.now
 		}
 		if n.now-d.asked < 2*n.timeout(p) {
@@ -74,7 +74,7 @@ func (n *Node) Connected(now time.Duration, key wire.Key, hop Hop) {
 	n.begin(now)
 	p, d, old := n.peer(key), n.findDial(Hop{Addr: hop.Addr}), n.connection(key)
 	wanted := p != nil && d != nil && d.key == key
-	if !wanted || old != nil && p.Heard > d.asked { // the old one has answered after all
+	if !wanted || old != nil && old.heard > d.asked { // the old one has answered after all
 		n.forgetStream(Hop{Addr: hop.Addr})
 		n.hangUp(hop)
 		return

@@ -87,9 +87,13 @@ func (n *Node) recheck() {
 	n.uplink.rechecked = n.now
 	n.limits.refill()
 	n.wake(n.now)
-	for _, p := range n.sorted(func(p *peer) bool { return p.search != nil || n.inUse(p) }) {
+	for _, p := range n.sorted(func(p *peer) bool { return p.search != nil || p.State == timing.Down || n.inUse(p) }) {
 		p.wide, p.upgrade = timing.Backoff{}, timing.Backoff{}
-		if p.search == nil {
+		switch excused := p.State == timing.Down && !n.needOf(p).pressing && !slices.Contains(n.self.links, p.key); {
+		case excused: // the fault was probably here, so the next message can go the cheap way
+			p.search, p.State, p.unanswered = nil, timing.Unknown, 0
+			continue
+		case p.search == nil:
 			p.want(n.own())
 		}
 		n.seek(p)
@@ -138,8 +142,8 @@ func (n *Node) heardOutside(r path) {
 	u.heard = n.now
 	if r.udp() {
 		u.heardUDP = n.now
-	} else if n.findDial(r.Hop) != nil {
-		u.heardTCP = n.now
+	} else if d := n.findDial(r.Hop); d != nil {
+		u.heardTCP, d.heard = n.now, n.now
 	}
 	// What searches have spent so far told them nothing, if the uplink was down or they went by UDP.
 	if !u.down && blocked == n.blocked() {

@@ -59,6 +59,8 @@ const (
 const (
 	// Blocked is how long only TCP must have been heard for UDP to count as blocked.
 	Blocked = Fresh
+	// Queued is how long a packet may wait to enter a connection.
+	Queued = MaxTimeout
 	// A connection is opened within Dial, claimed by a key within Claim, and closed after StreamIdle.
 	Dial, Claim, StreamIdle = 6 * time.Second, 10 * time.Second, 90 * time.Second
 )

@@ -34,7 +34,12 @@ type stream struct {
 	// ready has a token while lanes may hold a frame.
 	ready chan struct{}
 	mu    sync.Mutex
-	lanes [packet.Lanes][][]byte
+	lanes [packet.Lanes][]frame
+}
+
+type frame struct {
+	data   []byte
+	queued time.Time
 }
 
 type streams struct {
@@ -52,7 +57,7 @@ func (all *streams) send(to route.Hop, data []byte) {
 	}
 	s.mu.Lock()
 	if lane := &s.lanes[packet.LaneOf(data)]; len(*lane) < maxQueued {
-		*lane = append(*lane, slices.Clone(data))
+		*lane = append(*lane, frame{slices.Clone(data), time.Now()})
 	}
 	s.mu.Unlock()
 	select {
@@ -77,13 +82,18 @@ func (all *streams) close(hop route.Hop) {
 	}
 }
 
-// next appends the frames that go first.
+// next appends the frames that go first. It drops those that have waited so long that they have been sent again, but for orders.
 func (s *stream) next(b []byte) []byte {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	now := time.Now()
 	for i := range s.lanes {
-		for lane := &s.lanes[i]; len(*lane) > 0 && len(b) < unsent; (*lane)[0], *lane = nil, (*lane)[1:] {
-			b = append(binary.BigEndian.AppendUint16(b, uint16(len((*lane)[0]))), (*lane)[0]...)
+		for lane := &s.lanes[i]; len(*lane) > 0 && len(b) < unsent; {
+			f := (*lane)[0]
+			(*lane)[0], *lane = frame{}, (*lane)[1:]
+			if packet.Lane(i) == packet.OrderLane || now.Sub(f.queued) < timing.Queued {
+				b = append(binary.BigEndian.AppendUint16(b, uint16(len(f.data))), f.data...)
+			}
 		}
 	}
 	return b

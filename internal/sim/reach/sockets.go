@@ -106,6 +106,9 @@ func (s *streams) remove(o *stream) {
 // lengthPrefix comes before each packet on a connection.
 const lengthPrefix = 2
 
+// maxQueued stands in for the daemon's limits on a connection's queue: it is about 2 s of a lossy one.
+const maxQueued = 32 << 10
+
 func (d *stack) transmit(hop route.Hop, p packet.Packet) {
 	body := &datagram{p}
 	if d.watched {
@@ -113,7 +116,7 @@ func (d *stack) transmit(hop route.Hop, p packet.Packet) {
 	}
 	if hop.Stream == 0 {
 		d.Host.Send(hop.Addr, body, p.Size())
-	} else if s := d.byNumber(hop.Stream); s != nil {
+	} else if s := d.byNumber(hop.Stream); s != nil && (s.conn.Queued() < maxQueued || carriesOrder(p)) {
 		s.conn.Send(body, lengthPrefix+p.Size())
 		if s.claimed {
 			s.until = d.now() + timing.StreamIdle
