@@ -45,6 +45,10 @@ to what is there when it lands, and to each grant that lands later without havin
 An admin can't take something away and give it back in one queue: the second is refused until the first is accepted. Letting a change name the
 waiting ones that it overrides would allow that, and would make order matter again.
 
+The roster forgets old withdrawals, and a change from before them then grants nothing. The first limit, 4,096 items, was too low: of five long lists of
+rules that waited together, for five different networks, the last two took their old rules away and added none. It is now 16,384. The first bound on work
+did the like, by treating every rule as forbidden once an entry had used it up. Now an edit that does not fit is refused whole.
+
 Names, subnets and addresses still go to whoever lands first. Making those order-free would mean renaming a device that is already in use.
 
 ## The history

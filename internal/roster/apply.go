@@ -16,7 +16,7 @@ import (
 // same way on every device, and is reported, so that a tool can refuse the
 // proposal before anyone signs. Each problem is a [*Problem].
 func (r *Roster) Apply(changes ...Change) (next *Roster, problems []error) {
-	d := draft{Roster: new(*r), authority: *r.Authority(), work: mergeBudget}
+	d := draft{Roster: new(*r), authority: *r.Authority(), work: entryBudget}
 	d.settings.Pools = slices.Clone(d.settings.Pools)
 	skipped := cancelled(changes)
 	for d.change = range changes {

@@ -73,11 +73,23 @@ func (d *draft) edit(edit MemberEdit) error {
 	return nil
 }
 
+// amend returns a list without some values and then with others. It takes linear time, since a proposer chooses the lists.
 func amend[T comparable](have, drop, add []T) []T {
-	have = slices.DeleteFunc(slices.Clone(have), func(v T) bool { return slices.Contains(drop, v) })
+	set := make(map[T]bool)
+	for _, v := range drop {
+		set[v] = true
+	}
+	have = slices.DeleteFunc(slices.Clone(have), func(v T) bool { return set[v] })
+	if len(add) == 0 {
+		return have
+	}
+	clear(set)
+	for _, v := range have {
+		set[v] = true
+	}
 	for _, v := range add {
-		if !slices.Contains(have, v) {
-			have = append(have, v)
+		if !set[v] {
+			set[v], have = true, append(have, v)
 		}
 	}
 	return have

@@ -19,7 +19,7 @@ import (
 // Limits on the precedents, in changes and in the items that they list.
 const (
 	MaxPrecedents     = 256
-	maxPrecedentItems = 4096
+	maxPrecedentItems = 16384
 )
 
 // The reasons why a change does not do as it says, because of a concurrent one.
@@ -31,16 +31,19 @@ const (
 
 var (
 	errOverruled = fmt.Errorf("%w: a change that waited at the same time is stricter; wait until that is accepted, or reject it, and propose this afresh", ErrOverruled)
+	errForgotten = fmt.Errorf("%w: too much has been taken away since this was proposed to tell what it would give back; propose it afresh once what waits is accepted", ErrOverruled)
 	errOverrules = fmt.Errorf("%w: it cancels what a change that waited at the same time allowed", ErrOverrules)
 )
 
 // Nowhere is the network of a device that concurrent changes took out of all others. It starts closed.
 const Nowhere = "no-network"
 
-// A budget bounds the comparisons that merging one entry may take. Past it, nothing more is granted.
+// A budget bounds the comparisons that merging may take. Past an edit's, it takes away whatever
+// it has yet to compare. Past an entry's, nothing more is granted and no more rules are edited.
 type budget int
 
-const mergeBudget budget = 1 << 25
+// Replacing the longest list of rules with another takes about 2 million.
+const entryBudget, editBudget budget = 1 << 26, 1 << 23
 
 func (b *budget) spend(n int) (spent bool) {
 	*b -= budget(n)
@@ -123,9 +126,11 @@ func precedentOf(c *Change) *Change {
 		Seen: c.Seen, Lease: c.Lease, M: c.M, Quorum: c.Quorum, Suffix: c.Suffix, Quarantine: c.Quarantine,
 		DropVouchers: amend(c.DropVouchers, c.AddVouchers, nil), DropAdmins: c.DropAdmins,
 	}
-	for _, admin := range c.AddAdmins {
-		p.DropAdmins = amend(p.DropAdmins, []wire.Key{admin.Key}, nil)
+	added := make([]wire.Key, len(c.AddAdmins))
+	for i, admin := range c.AddAdmins {
+		added[i] = admin.Key
 	}
+	p.DropAdmins = amend(p.DropAdmins, added, nil)
 	for _, e := range c.Edit {
 		e = MemberEdit{
 			Key: e.Key, Via: e.Via,
@@ -175,9 +180,17 @@ func (d *draft) remember(precedent *Change) {
 	d.settings.Precedents, d.settings.Revision = all[first:], d.settings.Revision+1
 }
 
+// overruled says why part of the change is not done.
+func (m *merge) overruled() error {
+	if m.forgotten {
+		return errForgotten
+	}
+	return errOverruled
+}
+
 // anyRival reports whether a concurrent change is as described, or may have been.
 func (m *merge) anyRival(is func(*Change) bool) bool {
-	return m.forgotten || slices.ContainsFunc(m.rivals, func(p *Change) bool { return m.work.spend(1+len(p.Edit)+len(p.Networks)) || is(p) })
+	return m.forgotten || slices.ContainsFunc(m.rivals, func(p *Change) bool { return m.work.spend(1+p.items()) || is(p) })
 }
 
 // granted returns those of some grants that no concurrent change took away, and the others.
@@ -213,7 +226,7 @@ func (m *merge) member(e *MemberEdit) {
 		return wire.Key{}
 	})
 	if len(lost.Join)+len(lost.Tag)+len(lost.AddRoutes)+lost.items() > 0 {
-		m.note("device "+m.Label(e.Key), Change{Edit: []MemberEdit{lost}}, errOverruled)
+		m.note("device "+m.Label(e.Key), Change{Edit: []MemberEdit{lost}}, m.overruled())
 	}
 }
 
@@ -230,7 +243,7 @@ func (m *merge) authority(c *Change) {
 		c.Quorum = nil // so that it cannot stop the change's own retirements
 	}
 	if len(lost.AddVouchers)+len(lost.AddAdmins)+lost.items() > 0 {
-		m.note("settings", lost, errOverruled)
+		m.note("settings", lost, m.overruled())
 	}
 }
 

@@ -9,6 +9,13 @@ import (
 // editRules applies an edit of a network's rules, and returns its precedent.
 // That of an edit which opens the network holds in Allow the rules that it cleared.
 func (m *merge) editRules(e *NetworkEdit) NetworkEdit {
+	spare := m.work - editBudget
+	if spare < 0 {
+		m.noteRules(e.Name, *e, fmt.Errorf("%w: too many changes of rules in one entry", ErrLimit))
+		return NetworkEdit{}
+	}
+	m.work = editBudget
+	defer func() { m.work = spare + max(m.work, 0) }()
 	if err := cmp.Or(e.checkRules(), m.createNetworks(e.Name)); err != nil {
 		m.noteRules(e.Name, *e, err)
 		return NetworkEdit{}
@@ -23,19 +30,26 @@ func (m *merge) editRules(e *NetworkEdit) NetworkEdit {
 	if !e.Open {
 		n.Rules, open = m.reinstate(n), false
 	}
-	kept := slices.DeleteFunc(slices.Clone(n.Rules), func(rule Rule) bool { return precedent.forbids(rule, &m.work) })
-	m.noteRules(e.Name, NetworkEdit{Allow: missingFrom(e.Revoke, missingFrom(kept, n.Rules))}, errOverrules)
+	var kept, unlisted []Rule
+	for _, rule := range n.Rules {
+		if !precedent.forbids(rule, &m.work) {
+			kept = append(kept, rule)
+		} else if !slices.ContainsFunc(e.Revoke, rule.Equal) {
+			unlisted = append(unlisted, rule)
+		}
+	}
+	m.noteRules(e.Name, NetworkEdit{Allow: unlisted}, errOverrules)
 	n.Rules = m.allow(e.Name, kept, e.Allow)
 	switch {
 	case e.Open && m.anyRival(func(p *Change) bool { return editsRules(p, e.Name, func(o *NetworkEdit) bool { return !o.Open }) }):
-		m.noteRules(e.Name, NetworkEdit{Open: true}, errOverruled)
+		m.noteRules(e.Name, NetworkEdit{Open: true}, m.overruled())
 	case e.Open:
 		precedent.Allow, n.Rules, open = n.Rules, nil, true
 	}
 	n.Closed = !open && len(n.Rules) == 0
 	m.settings.Networks = slices.Clone(m.settings.Networks)
 	m.settings.Networks[i] = n
-	m.work.spend(len(m.settings.Networks) + len(n.Rules)*len(n.Rules))
+	m.work.spend(len(m.settings.Networks) + len(n.Rules)*(1+len(e.Allow)))
 	return precedent
 }
 
@@ -64,14 +78,16 @@ func editsRules(p *Change, network string, is func(*NetworkEdit) bool) bool {
 
 // unforbidden splits rules by whether a concurrent change leaves all that they allow.
 func (m *merge) unforbidden(network string, rules []Rule) (kept, lost []Rule) {
-	return granted(m, rules, func(p *Change, rule Rule) bool {
+	elsewhere := func(p *Change) bool { return !editsRules(p, network, func(*NetworkEdit) bool { return true }) }
+	here := merge{draft: m.draft, rivals: slices.DeleteFunc(slices.Clone(m.rivals), elsewhere), forgotten: m.forgotten}
+	return granted(&here, rules, func(p *Change, rule Rule) bool {
 		return editsRules(p, network, func(o *NetworkEdit) bool { return o.forbids(rule, &m.work) })
 	})
 }
 
 func (m *merge) allow(network string, rules, more []Rule) []Rule {
 	more, lost := m.unforbidden(network, missingFrom(rules, more))
-	m.noteRules(network, NetworkEdit{Allow: lost}, errOverruled)
+	m.noteRules(network, NetworkEdit{Allow: lost}, m.overruled())
 	room := min(len(more), max(MaxRules-len(rules), 0))
 	m.noteRules(network, NetworkEdit{Allow: more[room:]}, fmt.Errorf("%w: more than %d rules in one network", ErrLimit, MaxRules))
 	return slices.Concat(rules, more[:room])
@@ -89,6 +105,7 @@ func (m *merge) reinstate(n Network) []Rule {
 			if n.Open() {
 				m.noteRules(n.Name, NetworkEdit{Open: true}, errOverrules)
 			}
+			m.work.spend(len(rules) * len(e.Allow))
 			since := merge{draft: m.draft, rivals: m.rivals[i+1:], forgotten: m.forgotten}
 			back, _ := since.unforbidden(n.Name, missingFrom(rules, e.Allow))
 			rules = slices.Concat(rules, back)
