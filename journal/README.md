@@ -31,6 +31,7 @@ the day, often from a busy machine, and serve to compare options. [Performance](
 | **Spreading news** | |
 | [baseline](baseline.md) | What are later versions measured against? |
 | [idle-traffic](idle-traffic.md) | How does a site that relays for nine others stay under 50 MB a day? |
+| [reaching-the-last-device](reaching-the-last-device.md) | Links and checks, a push to everyone, or polling: which bounds how late the last device hears? |
 | [links](links.md) | Who links to whom, so that no gateway can hide a removal? |
 | [spreading-orders](spreading-orders.md) | Flooding or direct datagrams: which gets an order to the last device sooner? |
 | [spreading-entries](spreading-entries.md) | How do entries, votes and seals reach each device only once? |

@@ -77,7 +77,7 @@ A search for a peer that has long been lost now tries relays from its second ste
 It also put TCP among the steps that wait a minute, so a site with no UDP took up to 18.7 s to rejoin, and nothing bounded that. The independent check found it, and such a site now dials in every search.
 
 That check also saw one such site, out of 40, stay apart for 40 s under overload, before any of this (994cea9). I guessed that none of its first choices lay on the healed side, and taught
-the [rule for splits](../docs/architecture.md#splits) to ping over TCP. But 96 heals in layouts made to provoke that took at most 8 s without the change, and 10 s with it, so I took it out. The same seed passed in 54 more runs, 16 of them starved of processors, and the slowest rejoined in 16 s. The cause is still unknown.
+the rule for splits to ping over TCP. But 96 heals in layouts made to provoke that took at most 8 s without the change, and 10 s with it, so I took it out. The same seed passed in 54 more runs, 16 of them starved of processors, and the slowest rejoined in 16 s. The cause is still unknown.
 
 ## What remains
 

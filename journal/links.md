@@ -113,7 +113,7 @@ times of four, and failed four of four without the rule. Its first three version
 there until the heal. With seed 1 the laptop held a link across from the start. With seeds 4 and 6, and in the failing runs too, a removal made at the cut took 18.5 to 22.7 s to reach it.
 
 I had rejected sampling because 70 searches are costly. A bare ping is not, and the gateway can supply the address, so that a laptop needs no lookup either.
-[Splits](../docs/architecture.md#splits) has the rule. With it all six pass, the slowest cut-off in 17.8 s on an overloaded machine, most of which is noticing that a link is dead.
+The rule has [since been replaced](reaching-the-last-device.md). With it all six pass, the slowest cut-off in 17.8 s on an overloaded machine, most of which is noticing that a link is dead.
 
 | choice | instead of | why |
 |---|---|---|
