@@ -21,14 +21,22 @@ func Filter[T any](items []T, keep func(T) bool) []T {
 
 // Among returns the items that are in set.
 func Among[T comparable](items, set []T) []T {
-	in := Set(set)
-	return Filter(items, func(item T) bool { return in[item] })
+	return Filter(items, in(set))
 }
 
 // Without returns the items that are not in set.
 func Without[T comparable](items, set []T) []T {
-	in := Set(set)
-	return Filter(items, func(item T) bool { return !in[item] })
+	isIn := in(set)
+	return Filter(items, func(item T) bool { return !isIn(item) })
+}
+
+// in returns a test of membership. A short list, such as one of admins, is quicker to search than to index.
+func in[T comparable](set []T) func(T) bool {
+	if len(set) <= 32 {
+		return func(item T) bool { return slices.Contains(set, item) }
+	}
+	index := Set(set)
+	return func(item T) bool { return index[item] }
 }
 
 // Set returns a map that is true for each item.

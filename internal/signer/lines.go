@@ -79,15 +79,21 @@ func (s *Session) estranged(line []*chain.Node) bool {
 	if len(line) == 0 {
 		return false
 	}
-	able := s.able(line)
-	return slices.ContainsFunc(line, func(mine *chain.Node) bool {
-		backing := len(lists.Without(safety.Voters(mine), []wire.Key{s.rules.Self})) + 1
-		return slices.ContainsFunc(s.Nodes, func(n *chain.Node) bool {
-			return n != mine && !n.Saved && len(n.Votes) >= backing && len(lists.Without(safety.Voters(n), able)) > 0 &&
-				len(lists.Among(s.publicIDs(n), s.publicIDs(mine))) > 0 && s.Line(n) != nil &&
-				lists.Every(n.Changes, func(c roster.Change) bool { return s.rules.Allowed(&c, c.ID()) })
+	able, own := s.able(line), lists.Set(line)
+	rivals := lists.Filter(s.Nodes, func(n *chain.Node) bool {
+		return !own[n] && s.Line(n) != nil && len(lists.Without(safety.Voters(n), able)) > 0 && s.allows(n)
+	})
+	return slices.ContainsFunc(rivals, func(n *chain.Node) bool {
+		ids := s.publicIDs(n)
+		return slices.ContainsFunc(line, func(mine *chain.Node) bool {
+			return len(lists.Among(s.publicIDs(mine), ids)) > 0 && len(n.Votes) > len(lists.Without(safety.Voters(mine), []wire.Key{s.rules.Self}))
 		})
 	})
+}
+
+// allows reports whether this admin may sign each change in an entry.
+func (s *Session) allows(n *chain.Node) bool {
+	return lists.Every(n.IDs, func(id wire.Hash) bool { return s.rules.Allowed(s.held[id].Change, id) })
 }
 
 func compareLines(a, b []*chain.Node) int {
@@ -111,7 +117,7 @@ func (s *Session) backs(n *chain.Node) bool {
 				s.rules.Allowed(&c, c.ID()) || s.rules.Undone(&c, n.Changes, s.Parent(n).Roster)
 		})
 	}
-	return len(n.IDs)+len(n.Header.Convicts) > 0 && s.rules.Check(n.Entry) == nil
+	return len(n.IDs)+len(n.Header.Convicts) > 0 && len(s.unapproved(n)) == 0 && s.rules.Check(n.Entry) == nil
 }
 
 // saves reports whether one more vote may be the last that a candidate needs.

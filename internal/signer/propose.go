@@ -89,7 +89,7 @@ const maxCancelled = 64 << 10
 // It would if a signer regrets the change, since that admin cannot deny it, if another has begun to cancel it, or if denials have fallen short.
 func (s *Session) cancels(c *roster.Change, id wire.Hash) bool {
 	cancel, h := safety.Cancel(c.Base, id), s.held[id]
-	possible := h != nil && safety.Reversible(c) && c.Cancels == wire.Hash{} && s.Head.Roster.CheckFormat(&cancel) == nil
+	possible := h != nil && safety.Reversible(c) && s.Head.Roster.CheckFormat(&cancel) == nil
 	if !possible || !s.rules.Allowed(&cancel, cancel.ID()) || s.Ledger.Fate(cancel.ID(), c.Base, s.Base().Hash) != chain.Absent {
 		return false
 	}

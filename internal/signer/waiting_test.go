@@ -11,6 +11,7 @@ import (
 	"qmesh/internal/roster"
 	"qmesh/internal/signer"
 	"qmesh/internal/signer/safety"
+	"qmesh/internal/wire"
 )
 
 func (w *world) expectSigned(id string, admins int) {
@@ -163,6 +164,31 @@ func TestNobodySignsACancellationOfWhatASignerBacks(t *testing.T) {
 	}
 	w.reject(signer.ID(&x.Changes[0]).Short(), 2)
 	w.must(safety.Open(w.key(3), &safety.Record{}, w.mesh).Vote(e))
+}
+
+// Admin9 signs a change and its cancellation, rejects both, and offers an entry that cancels each.
+func TestACancelledCancellationSmugglesNothingIn(t *testing.T) {
+	w := newWorld(t, 9, 0)
+	x := w.add("x")
+	cancel := safety.Cancel(x.Base, x.ID())
+	var earlier []chain.Entry
+	offer := func(changes ...roster.Change) chain.Entry {
+		e, err := w.mesh.Draft(chain.Proposal{Parent: w.mesh.Head().Hash, Term: uint64(len(earlier) + 1), Lists: earlier, Changes: changes})
+		w.must(err)
+		_, err = w.mesh.Add(chain.Bundle{Records: []chain.Record{w.org.Vote(e, w.key(9))}})
+		w.must(err)
+		earlier = append(earlier, e)
+		return e
+	}
+	offer(x, cancel)
+	word, err := chain.SignWithdrawal(w.org.Scope, w.key(9), chain.Withdrawal{Serial: 1, Changes: []wire.Hash{x.ID(), cancel.ID()}})
+	w.must(err)
+	_, err = w.mesh.Add(chain.Bundle{Withdrawals: []chain.Withdrawal{word}})
+	w.must(err)
+	smuggler := offer(safety.Cancel(x.Base, cancel.ID()))
+	if err := safety.Open(w.key(1), &safety.Record{}, w.mesh).Vote(smuggler); !errors.Is(err, safety.ErrUnapproved) {
+		t.Fatal(err)
+	}
 }
 
 func TestAnAbandonedChangeIsPassedOver(t *testing.T) {

@@ -88,7 +88,7 @@ func (o *oracle) checkMerges(e *entry) {
 		o.granted, o.takenAt = map[string]bool{}, map[string]uint64{}
 	}
 	for i := range e.Changes {
-		if slices.ContainsFunc(e.Changes[i+1:], func(later roster.Change) bool { return later.Cancels == e.IDs[i] }) {
+		if cancelled(e, e.IDs[i]) {
 			continue
 		}
 		grants, takes := stances(&e.Changes[i])

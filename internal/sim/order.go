@@ -11,7 +11,12 @@ import (
 
 // cancelled reports whether a later change in an entry keeps one from taking effect.
 func cancelled(e *entry, id wire.Hash) bool {
-	return slices.ContainsFunc(e.Changes[slices.Index(e.IDs, id):], func(c roster.Change) bool { return c.Cancels == id })
+	for i := slices.Index(e.IDs, id) + 1; i < len(e.IDs); i++ {
+		if e.Changes[i].Cancels == id && !cancelled(e, e.IDs[i]) {
+			return true
+		}
+	}
+	return false
 }
 
 // checkRemovalsOnce checks that no change in an entry only repeats removals, under another id.

@@ -140,9 +140,15 @@ func (s *Signer) approves(changes []roster.Change, ids []wire.Hash, later []rost
 	return nil
 }
 
-// Undone reports whether one of some later changes cancels c, and is allowed itself.
+// Undone reports whether one of some later changes cancels c, and is allowed and not cancelled itself.
 func (s *Signer) Undone(c *roster.Change, later []roster.Change, before *roster.Roster) bool {
-	return slices.ContainsFunc(later, func(u roster.Change) bool { return Undoes(before, &u, c) && s.Allowed(&u, u.ID()) })
+	return slices.ContainsFunc(later, func(u roster.Change) bool {
+		if !Undoes(before, &u, c) {
+			return false
+		}
+		id := u.ID()
+		return s.Allowed(&u, id) && !slices.ContainsFunc(later, func(other roster.Change) bool { return other.Cancels == id })
+	})
 }
 
 // Consents checks that the owner wants all that a held motion would bring into the log.
@@ -173,8 +179,12 @@ func (s *Signer) ConsentsToAdopt(parent *chain.Node, later []roster.Change) erro
 // MayAdopt checks one such entry, whose changes the later ones may undo.
 func (s *Signer) MayAdopt(n *chain.Node, later []roster.Change) error {
 	parent := s.Parent(n)
-	later = lists.Filter(later, func(c roster.Change) bool { return c.Cancels == wire.Hash{} }) // that works only inside one entry
-	return cmp.Or(s.approves(n.Changes, n.IDs, later, parent), s.verdicts(n.Header.Convicts, parent, n.Changes))
+	// A cancellation works only inside one entry.
+	cancels := func(u roster.Change) bool {
+		return slices.ContainsFunc(later, func(c roster.Change) bool { return c.Cancels != wire.Hash{} && c.Cancels == u.ID() })
+	}
+	undoing := lists.Filter(later, func(u roster.Change) bool { return u.Cancels == wire.Hash{} && !cancels(u) })
+	return cmp.Or(s.approves(n.Changes, n.IDs, undoing, parent), s.verdicts(n.Header.Convicts, parent, n.Changes))
 }
 
 // verdicts checks that each convict is either retired by changes, or pardoned by the owner.
