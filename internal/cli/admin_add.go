@@ -13,7 +13,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"qmesh/internal/inventory"
-	"qmesh/internal/policy"
 	"qmesh/internal/roster"
 	"qmesh/internal/signer"
 	"qmesh/internal/wire"
@@ -130,9 +129,7 @@ func (s *sitting) enrolment(table inventory.Table, defaults inventory.Row, csv s
 	var lines []int
 	for i, row := range table.Rows {
 		m, voucher := members[i], row.Voucher || defaults.Voucher
-		if keyed := policy.Keyed(r, m.Name); errs[i] == nil && keyed != nil {
-			errs[i] = fmt.Errorf("%w: %s is the start of the key of %s; choose another name", roster.ErrTaken, m.Name, keyed[0].Name)
-		}
+		errs[i] = cmp.Or(errs[i], checkUnlikeKeys(r, m.Name))
 		if errs[i] != nil {
 			problems = append(problems, inventory.Problem{Line: row.Line, Err: errs[i]})
 			continue

@@ -13,6 +13,14 @@ func errNoDevice(text string) error {
 	return withNext(fmt.Errorf("%w: no device is called %.70q", roster.ErrNotMember, text), "see 'qmesh devices'")
 }
 
+// checkUnlikeKeys refuses a name for a new device that would be taken for another's key.
+func checkUnlikeKeys(r *roster.Roster, name string) error {
+	if keyed := policy.Keyed(r, name); keyed != nil {
+		return fmt.Errorf("%w: %s is the start of the key of %s; choose another name", roster.ErrTaken, name, keyed[0].Name)
+	}
+	return nil
+}
+
 // candidates returns the devices that text may mean, and says so if it passes over a name.
 func (a *app) candidates(r *roster.Roster, text string) []policy.Candidate {
 	found := policy.Candidates(r, text)

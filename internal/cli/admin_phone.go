@@ -38,7 +38,7 @@ Once the change is accepted, "qmesh phone show" draws its QR code.`,
 		Args:    operands("NAME"),
 	}, func(ctx context.Context, s *sitting, args []string) error {
 		gateway, err := a.findDevice(s.view.Roster(), via)
-		if err = errors.Join(err, roster.CheckName(args[0])); err != nil {
+		if err = errors.Join(err, roster.CheckName(args[0]), checkUnlikeKeys(s.view.Roster(), args[0])); err != nil {
 			return err
 		}
 		if file == "" {
