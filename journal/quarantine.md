@@ -36,3 +36,11 @@ The signature travels in an order's datagrams. It does not take the lane that ba
 withdrawals and on the admin's other signatures, which only the replica holds. It is taken ahead of other messages.
 
 Only the packet gate knows of a suspension. Links, routes and leases treat the device as a member, so it hears of its release like anyone else, and sessions are kept for that moment.
+
+In one run of `scenarios/false-alarms.yaml`, with 48 daemons on loopback at a load of about 40, three suspensions and two releases each reached every running
+device within 45 ms of the start of the admin's command, and the median device in 35 ms. Three devices were killed or paused at that moment. They followed within 73 ms of their return.
+
+## A rule that looked at the quorum
+
+At first the roster refused a quarantine of as many signatures as the quorum. The simulator found that a change which lowered the quorum at the same time
+then refused it in one order and kept it in the other. Such a setting is harmless, since that many signatures remove. So only the command refuses it now.
