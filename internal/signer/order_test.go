@@ -80,6 +80,20 @@ func TestASavedChainOutranksASavedGuess(t *testing.T) {
 	}
 }
 
+// Admin2 has seen a chain saved, and signed only its middle entry. It then sits at a desk that holds none of it.
+func TestAnAdminBringsAllThatItSawSaved(t *testing.T) {
+	w := newWorld(t, 3, 0)
+	site := w.mesh.Clone()
+	w.approve(site, w.propose(1, site, w.add("a")), 3)
+	w.approve(site, w.propose(2, site, w.add("b")), 3)
+	w.approve(site, w.propose(1, site, w.add("c")), 3)
+	w.propose(2, site, w.add("d"))
+	w.approve(w.mesh, "", 2)
+	if w.expectAdded("a", "b", "c"); w.mesh.Head().Header.Slot.Term > 0 {
+		t.Fatal(w)
+	}
+}
+
 // One removal is saved at two desks that cannot seal, under two ids.
 func TestARemovalSavedTwiceLandsOnce(t *testing.T) {
 	w := newWorld(t, 3, 0)

@@ -23,6 +23,7 @@ import (
 	"slices"
 
 	"qmesh/internal/chain"
+	"qmesh/internal/lists"
 	"qmesh/internal/wire"
 )
 
@@ -99,17 +100,19 @@ func (s *Signer) afresh() *chain.Ledger {
 // signature and handing it over. What the ledger refuses it has already, or cannot place.
 func (s *Signer) resend(l *chain.Ledger) {
 	offer := func(r chain.Record) { _, _ = s.send(l, chain.Bundle{Records: []chain.Record{r}}) }
-	for _, r := range s.Record.Adopts {
-		if l.Node(r.Entry.Header.Hash()) == nil {
-			offer(r)
-		}
-	}
+	unplaced := func(r chain.Record) bool { return l.Node(r.Entry.Header.Hash()) == nil }
+	records := lists.Filter(s.Record.Adopts, unplaced)
 	for _, b := range s.Record.Votes {
 		if n := l.Node(b.Vote.Entry); (n == nil || !n.Voted(s.Self)) && !s.withholdsVote(l, b.Entry) {
-			offer(chain.Record{Entry: b.Entry, Votes: []chain.Vote{b.Vote}})
+			records = append(records, chain.Record{Entry: b.Entry, Votes: []chain.Vote{b.Vote}})
 		}
 	}
-	s.testify(l)
+	records = append(records, s.testimony(l)...)
+	// A parent must come before its child.
+	slices.SortStableFunc(records, func(a, b chain.Record) int { return a.Entry.Header.Slot.Compare(b.Entry.Header.Slot) })
+	for _, r := range records {
+		offer(r)
+	}
 	for _, votes := range [][]chain.Vote{s.Record.HeadVotes, s.Record.MotionVotes} {
 		if len(votes) == 0 {
 			continue

@@ -21,7 +21,6 @@ func (s *Signer) witness() {
 			r.Witnessed = append(r.Witnessed, seen)
 		}
 	}
-	slices.SortStableFunc(r.Witnessed, func(a, b chain.Record) int { return a.Entry.Header.Slot.Compare(b.Entry.Header.Slot) })
 }
 
 // worthKeeping returns all the votes on a saved entry. On an unsaved one that this admin signed, it returns
@@ -39,16 +38,17 @@ func (s *Signer) worthKeeping(n *chain.Node) []chain.Vote {
 	return others[:min(len(others), n.Needs()-1)]
 }
 
-// testify offers the witnessed votes that a ledger lacks.
-func (s *Signer) testify(l *chain.Ledger) {
+// testimony returns the witnessed votes that a ledger lacks, with their entries.
+func (s *Signer) testimony(l *chain.Ledger) (records []chain.Record) {
 	for _, r := range s.Record.Witnessed {
-		n := l.Node(r.Votes[0].Entry)
-		if n != nil {
-			r.Entry = n.Entry
+		hash := r.Votes[0].Entry
+		if n := l.Node(hash); n != nil && (n.Saved || lists.Every(r.Votes, func(v chain.Vote) bool { return n.Voted(v.Admin) })) {
+			continue
 		}
-		known := n != nil && (n.Saved || lists.Every(r.Votes, func(v chain.Vote) bool { return n.Voted(v.Admin) }))
-		if !known && r.Entry.Body != nil {
-			_, _ = s.send(l, chain.Bundle{Records: []chain.Record{r}})
+		if i := slices.IndexFunc(s.Record.Votes, func(b Ballot) bool { return b.Vote.Entry == hash }); i >= 0 {
+			r.Entry = s.Record.Votes[i].Entry
 		}
+		records = append(records, r)
 	}
+	return records
 }
