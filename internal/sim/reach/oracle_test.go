@@ -1,6 +1,7 @@
 package reach
 
 import (
+	"math"
 	"net/netip"
 	"strings"
 	"testing"
@@ -120,5 +121,16 @@ func TestTheOracleCatchesABoundThatIsTooTight(t *testing.T) {
 	o.Design.Bound = func(Case) time.Duration { return 100 * ms }
 	if r := Run(1, o); !strings.Contains(r.Miss, "the bound is 100ms") {
 		t.Error(r)
+	}
+}
+
+func TestMeasureCountsWhatArithmeticGives(t *testing.T) {
+	t.Parallel()
+	// A shouter asks each of 4 vouchers every 1.5 s on average, and is answered.
+	const want = 4 * 2 * (shoutSize + 28) * 86400 / 1.5
+	all := Measure(1, shouters(""), Load{For: 20 * time.Second})
+	lone := all[len(all)-1]
+	if lone.Class != "lone laptop" || math.Abs(lone.Mean/want-1) > 0.05 || math.Abs(lone.Purposes["shouts"]-lone.Mean) > 1 {
+		t.Errorf("want %.1f MB a day for a lone laptop:\n%v", want/1e6, all)
 	}
 }
