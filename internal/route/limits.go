@@ -14,7 +14,7 @@ import (
 
 // Searches share budgets, counted in probes. An answer refunds what its search spent, as an acknowledgement
 // opens TCP's window. So a thousand live peers are found in seconds, and a thousand dead ones cannot fill
-// a clinic's uplink. Housekeeping that does not succeed at once has a far slower budget of its own: it fails for
+// a clinic's uplink. Housekeeping for peers that are down has a far slower budget of its own: it fails for
 // days on end in a clinic that is cut off, on every device at once.
 const (
 	fastPerSecond, slowPerSecond, budgetBurst = 20, 1, 100
@@ -39,14 +39,14 @@ func newLimits(seed uint64) limits {
 }
 
 func (l *limits) refill() {
-	l.fast, l.slow = rate.NewLimiter(fastPerSecond, budgetBurst), rate.NewLimiter(slowPerSecond, budgetBurst/5)
+	l.fast, l.slow = rate.NewLimiter(fastPerSecond, budgetBurst), rate.NewLimiter(slowPerSecond, budgetBurst/2)
 }
 
 func (n *Node) clock() time.Time { return time.Unix(0, int64(n.now)) }
 
 // budgetFor returns the budget that pays for reaching p. All of a voucher's work is pressing.
 func (n *Node) budgetFor(p *peer) *rate.Limiter {
-	failing := p.State == timing.Down || n.uplink.down || p.search != nil && p.search.rounds > 1
+	failing := p.State == timing.Down || n.uplink.down
 	if failing && !n.needOf(p).pressing && !n.view.IsVoucher(n.cfg.Key) {
 		return n.limits.slow
 	}
@@ -62,7 +62,7 @@ func (n *Node) affords(p *peer) bool {
 	if s.rounds >= earlyRounds {
 		lack += float64(b.Burst()) * reserve / budgetBurst
 	}
-	if lack <= 0 || n.standing(p) || cheap && s.rounds == 0 && b == n.limits.fast && p.State != timing.Down {
+	if lack <= 0 || n.standing(p) || cheap && s.rounds == 0 && p.State != timing.Down {
 		return true
 	}
 	n.wake(n.now + min(max(time.Duration(lack/float64(b.Limit())*float64(time.Second)), timing.Who), time.Second))

@@ -199,6 +199,8 @@ func (n *Node) round(p *peer) {
 	switch {
 	case p.State == timing.Down && n.needOf(p).relayed: // whoever wants it makes the costly search
 		return
+	case p.State == timing.Down && n.uplink.down: // every relay and holder is behind that too
+		n.refreshOutside()
 	case first && !open:
 		n.tryRelays(p, false)
 	case !first && p.wide.Take(n.now, timeout, most):
@@ -220,7 +222,7 @@ func (n *Node) round(p *peer) {
 func (n *Node) lookUp(p *peer, wide bool) {
 	for _, key := range n.dir.LookUp(p.key, wide) {
 		if holder := n.peer(key); holder != nil {
-			holder.want(need{at: p.wanted, pressing: n.needOf(p).pressing})
+			holder.want(need{at: p.wanted, pressing: n.needOf(p).pressing && holder.State != timing.Down})
 		}
 	}
 }
@@ -288,13 +290,21 @@ func (n *Node) learned(key wire.Key) {
 	// Messages need only its home relay.
 	messages := len(s.held) > 0 && !slices.ContainsFunc(s.held, func(h held) bool { return h.packet.Type != packet.Message || h.packet.Relays != nil })
 	if home := n.homeOf(p); home != nil && messages && p.path == (path{}) {
-		p.search, p.State, p.unanswered = nil, timing.Unknown, 0
-		for _, h := range s.held {
-			n.send(p, h.packet, n.needOf(p))
-		}
+		n.startOver(p, len(s.held))
 		return
 	}
 	n.wake(s.next)
+}
+
+// startOver treats p as if it had never been tried, and sends again the newest of the messages that were held for it.
+func (n *Node) startOver(p *peer, newest int) {
+	s := cmp.Or(p.search, &search{})
+	p.search, p.State, p.unanswered = nil, timing.Unknown, 0
+	for _, h := range s.held[max(0, len(s.held)-newest):] {
+		if h.packet.Type != packet.Tunnel {
+			n.send(p, h.packet, n.needOf(p))
+		}
+	}
 }
 
 // lose notes that p is down. Packets still go by its path, since nothing better is known.

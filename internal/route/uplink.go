@@ -90,8 +90,8 @@ func (n *Node) recheck() {
 	for _, p := range n.sorted(func(p *peer) bool { return p.search != nil || p.State == timing.Down || n.inUse(p) }) {
 		p.wide, p.upgrade = timing.Backoff{}, timing.Backoff{}
 		switch excused := p.State == timing.Down && !n.needOf(p).pressing && !slices.Contains(n.self.links, p.key); {
-		case excused: // the fault was probably here, so the next message can go the cheap way
-			p.search, p.State, p.unanswered = nil, timing.Unknown, 0
+		case excused: // the fault was probably here, so messages can go the cheap way again
+			n.startOver(p, 1)
 			continue
 		case p.search == nil:
 			p.want(n.own())
