@@ -42,8 +42,12 @@ to what is there when it lands, and to each grant that lands later without havin
 
 ## What it costs
 
-An admin can't take something away and give it back in one queue: the second is refused until the first is accepted. Letting a change name the
+An admin can't take something away and give it back while the first still waits for approvals: the second is refused. Letting a change name
 waiting ones that it overrides would allow that, and would make order matter again.
+
+At first the same held until the first was accepted. A scenario that sets the lease twice while the vouchers are away then failed, and rightly: a saved change
+lands before any that is proposed after it, so there is no race to settle. Taking the stamp from the saved entry would be wrong, since a rival entry may take
+those counts. So a change names by id the saved ones that it reverses.
 
 The roster forgets old withdrawals, and a change from before them then grants nothing. The first limit, 4,096 items, was too low: of five long lists of
 rules that waited together, for five different networks, the last two took their old rules away and added none. It is now 16,384. The first bound on work

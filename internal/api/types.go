@@ -186,6 +186,8 @@ type Change struct {
 	Keys [][]wire.Key `json:"keys"`
 	// Base is the position that was accepted at the proposer's device. The change is concurrent with those logged above it.
 	Base uint64 `json:"base"`
+	// Follows holds the ids of those among them that it knowingly overrides.
+	Follows []wire.Hash `json:"follows,omitempty"`
 	// Reason and Proposed are the proposer's own word.
 	Reason   string    `json:"reason,omitempty"`
 	Proposed time.Time `json:"proposed,omitzero"`

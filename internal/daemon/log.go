@@ -77,6 +77,7 @@ func Describe(record chain.Record, judges *chain.Mandate, r *roster.Roster) (api
 	deeds, notes, err := signer.Recount(&record.Entry, admins, r)
 	for _, deed := range deeds {
 		c := inWords(deed.ID, deed.Lines, names(r, deed.Change.Remove))
+		c.Follows = deed.Change.Follows
 		c.Base, c.Reason, c.Proposed, c.Amended = deed.Change.Base, deed.Change.ShownReason(), deed.Change.Proposed(), deed.Amended
 		e.Changes = append(e.Changes, c)
 	}

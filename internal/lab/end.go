@@ -165,9 +165,12 @@ func (n *node) list(ctx context.Context, from uint64) (listed []record.Event, er
 		entries, err := service.Log(ctx, api.LogQuery{From: from})
 		for _, entry := range entries {
 			e := record.Event{Kind: record.Listed, Device: n.Name, Position: entry.Position, Hash: entry.Hash.String(), Removes: map[string][]string{}}
-			e.Bases = map[string]uint64{}
+			e.Bases, e.Follows = map[string]uint64{}, map[string][]string{}
 			for _, change := range entry.Changes {
 				e.Bases[change.ID.String()] = change.Base
+				for _, id := range change.Follows {
+					e.Follows[change.ID.String()] = append(e.Follows[change.ID.String()], id.String())
+				}
 				if len(change.Text) == 1 && strings.HasPrefix(change.Text[0], "seat ") {
 					e.Seats = change.ID.String()
 				}

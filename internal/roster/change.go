@@ -54,6 +54,9 @@ type Change struct {
 	// Replaces is a removed device, perhaps by this change. The one device in Add
 	// takes over its networks, tags, rules, routes and phones.
 	Replaces wire.Key `cbor:"22,keyasint,omitzero"`
+	// Follows holds the ids of changes that were saved, though not accepted, when this one
+	// was made. They land first, so it is not concurrent with them and may reverse them.
+	Follows []wire.Hash `cbor:"23,keyasint,omitempty"`
 	// Made is when the change was proposed, in Unix milliseconds by the proposer's clock.
 	Made int64 `cbor:"30,keyasint,omitempty"`
 	// Cancels is the id of a change earlier in the same entry, which then has no

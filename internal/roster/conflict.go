@@ -43,6 +43,17 @@ func (r *Roster) Conflicts(changes []Change, n int) (found []Conflict) {
 	return found
 }
 
+// Related reports whether two changes have a subject in common, over which they might conflict.
+func (r *Roster) Related(a, b *Change) bool {
+	theirs := r.claims(b)
+	for subject := range r.claims(a) {
+		if _, ok := theirs[subject]; ok {
+			return true
+		}
+	}
+	return false
+}
+
 func undoes(u, c *Change) bool { return u.Nonce == UndoNonce(c.ID()) }
 
 // conflict prefers the order in which a grant is overruled, since that says what the result is.

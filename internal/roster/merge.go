@@ -3,6 +3,7 @@ package roster
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"net/netip"
 	"slices"
 	"strings"
@@ -11,7 +12,7 @@ import (
 	"qmesh/internal/wire"
 )
 
-// Two changes are concurrent if neither's proposer had seen the other accepted.
+// Two changes are concurrent if neither's proposer had seen the other saved.
 // They give the same access in either order: what one takes away the other does
 // not grant, and of two values for one setting the stricter holds. For that the
 // roster keeps the latest changes' precedents: what each took away or set.
@@ -30,7 +31,7 @@ const (
 )
 
 var (
-	errOverruled = fmt.Errorf("%w: a change that waited at the same time is stricter; wait until that is accepted, or reject it, and propose this afresh", ErrOverruled)
+	errOverruled = fmt.Errorf("%w: a change that waited at the same time is stricter; wait until that is saved, or reject it, and propose this afresh", ErrOverruled)
 	errForgotten = fmt.Errorf("%w: too much has been taken away since this was proposed to tell what it would give back; propose it afresh once what waits is accepted", ErrOverruled)
 	errOverrules = fmt.Errorf("%w: it cancels what a change that waited at the same time allowed", ErrOverrules)
 )
@@ -104,7 +105,7 @@ func (d *draft) merge(c *Change) *Change {
 	}
 	m.authority(&rest)
 	if precedent.items() > 0 {
-		precedent.Nonce = UndoNonce(written.ID())
+		precedent.Nonce, precedent.Follows = UndoNonce(written.ID()), c.Follows
 		d.remember(precedent)
 	}
 	return &rest
@@ -118,6 +119,23 @@ func (m *merge) findRivals(c *Change) {
 	}
 	unseen, held := s.Revision-min(c.Seen-1, s.Revision), uint64(len(s.Precedents))
 	m.rivals, m.forgotten = s.Precedents[held-min(unseen, held):], unseen > held
+	if followed := nonces(c.Follows); len(followed) > 0 {
+		m.rivals = slices.Clone(m.rivals)
+		for i, p := range m.rivals {
+			if followed[p.Nonce] {
+				m.rivals[i] = &Change{}
+			}
+		}
+	}
+}
+
+// nonces returns the nonces that the precedents of some changes have.
+func nonces(ids []wire.Hash) map[[8]byte]bool {
+	all := map[[8]byte]bool{}
+	for _, id := range ids {
+		all[UndoNonce(id)] = true
+	}
+	return all
 }
 
 // precedentOf returns what c takes away or sets, apart from rules.
@@ -149,7 +167,7 @@ func (e *MemberEdit) items() int {
 
 // items measures a precedent.
 func (c *Change) items() int {
-	n := len(c.DropVouchers) + len(c.DropAdmins) + countTrue(c.Lease != 0, c.M != nil, c.Quorum != nil, c.Suffix != "", c.Quarantine != nil)
+	n := len(c.Follows) + len(c.DropVouchers) + len(c.DropAdmins) + countTrue(c.Lease != 0, c.M != nil, c.Quorum != nil, c.Suffix != "", c.Quarantine != nil)
 	for i := range c.Edit {
 		n += c.Edit[i].items()
 	}
@@ -259,12 +277,15 @@ func strictest[T comparable](m *merge, own T, order func(T, T) int, of func(*Cha
 		return unset, own
 	}
 	value, replaced, revision := own, m.seen, m.settings.Revision
+	followed := map[[8]byte]bool{}
 	for _, p := range slices.Backward(m.rivals) {
 		if rival := of(p); rival != unset {
-			if revision >= replaced && order(rival, value) < 0 {
+			if revision >= replaced && !followed[p.Nonce] && order(rival, value) < 0 {
 				value, lost = rival, own
 			}
 			replaced = max(replaced, p.Seen)
+			maps.Copy(followed, nonces(p.Follows))
+			m.work.spend(len(p.Follows))
 		}
 		revision--
 	}

@@ -369,6 +369,19 @@ func TestAGrantThatFollowsAnAcceptedWithdrawalCounts(t *testing.T) {
 	}
 }
 
+func TestAChangeMayReverseTheSavedOnesThatItNames(t *testing.T) {
+	r := coop(t)
+	saved := roster.Change{Seen: r.Stamp(), Lease: time.Hour, Edit: []roster.MemberEdit{{Key: key("laptop"), Untag: []string{"x", "y"}}}}
+	rival := roster.Change{Seen: r.Stamp(), Lease: 2 * time.Hour, Edit: []roster.MemberEdit{{Key: key("laptop"), Untag: []string{"y"}}}}
+	next := roster.Change{Seen: r.Stamp(), Follows: []wire.Hash{saved.ID()}, Lease: 3 * time.Hour, Edit: []roster.MemberEdit{{Key: key("laptop"), Tag: []string{"x", "y"}}}}
+	for _, order := range [][]roster.Change{{rival, saved, next}, {saved, rival, next}, {saved, next, rival}} {
+		after := inTurn(r, order...)
+		if m, _ := after.Member(key("laptop")); !slices.Equal(m.Tags, []string{"x"}) || after.Authority().Lease != rival.Lease {
+			t.Errorf("tags %v, and a lease of %v", m.Tags, after.Authority().Lease)
+		}
+	}
+}
+
 func TestARemovedWireGuardKeyNeverReturns(t *testing.T) {
 	laptop := member("laptop", "a")
 	r := apply(t, coop(t), roster.Change{Remove: []wire.Key{laptop.Key, roster.PhoneKey(wire.TunnelKey{1})}})

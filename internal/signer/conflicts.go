@@ -40,8 +40,10 @@ func Conflicts(l *chain.Ledger, waiting, items []Item) map[wire.Hash][]Conflict 
 	}
 	changes, found := make([]roster.Change, len(all)), map[wire.Hash][]Conflict{}
 	for i, item := range all {
-		if changes[i] = item.Change(); changes[i].Seen > tip.Roster.Stamp() {
-			changes[i].Seen = 0 // it claims to have seen what has yet to land, so nothing will overrule it
+		changes[i] = item.Change()
+		followsUnsaved := slices.ContainsFunc(all, func(o Item) bool { return slices.Contains(changes[i].Follows, o.id) })
+		if followsUnsaved || changes[i].Seen > tip.Roster.Stamp() { // so that nothing will overrule it
+			changes[i].Seen, changes[i].Follows = 0, nil
 		}
 	}
 	for _, c := range tip.Roster.Conflicts(changes, asked) {

@@ -113,6 +113,9 @@ func describe(r *roster.Roster, admins *roster.Authority, c *roster.Change) []Li
 	if rotates(c) {
 		d.say("make a fresh group secret")
 	}
+	for _, id := range c.Follows {
+		d.say("override change %s where the two differ", id.Short())
+	}
 	if c.Cancels != (wire.Hash{}) {
 		d.say("cancel change %s, which its signers withdrew", c.Cancels.Short())
 	}

@@ -1,6 +1,7 @@
 package signer
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -33,6 +34,7 @@ func (s *Session) Prepare(p Proposal) (Item, error) {
 	p.Change.Reseat = p.Reseat
 	if !p.Reseat && p.Change.Merges() { // a reseat names its vouchers whatever else waits
 		p.Change.Seen = s.Head.Roster.Stamp()
+		p.Change.Follows = s.overridden(p.Change)
 	}
 	c, want, asked := p.Change, safety.Intent(p.Change), name(&p.Change, wire.Hash{})
 	sit := s.Survey()
@@ -101,9 +103,28 @@ func (s *Session) overtaken(c *roster.Change) bool {
 	return i >= 0 && i < len(s.approvals)-1 && len(c.Add)+len(c.Remove) == 0
 }
 
-// overruled reports whether an accepted change has spoilt one that waits, so that only a new one would do the same.
+// overridden returns the saved changes that a new one must name, because it is meant to reverse them.
+func (s *Session) overridden(c roster.Change) (ids []wire.Hash) {
+	if s.Tip == s.Head || c.Seen == 0 {
+		return nil
+	}
+	_, problems := s.Tip.Roster.Apply(c)
+	if err := errors.Join(problems...); !errors.Is(err, roster.ErrOverruled) && !errors.Is(err, roster.ErrOverrules) {
+		return nil
+	}
+	for n := s.Tip; n != nil && n != s.Head; n = s.Ledger.Node(n.Header.Parent) {
+		for i := range n.Changes {
+			if n.Changes[i].Seen > 0 && s.Tip.Roster.Related(&c, &n.Changes[i]) {
+				ids = append(ids, n.IDs[i])
+			}
+		}
+	}
+	return ids
+}
+
+// overruled reports whether a saved change has spoilt one that waits, so that only a new one would do the same.
 func (s *Session) overruled(c roster.Change) bool {
-	_, problems := s.Head.Roster.Apply(c)
+	_, problems := s.Tip.Roster.Apply(c)
 	return slices.ContainsFunc(problems, func(err error) bool { return wire.Reason(err) == roster.ErrOverruled })
 }
 

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"qmesh/internal/chain"
 	"qmesh/internal/roster"
 	"qmesh/internal/signer"
 )
@@ -82,10 +83,10 @@ func stances(c *roster.Change) (grants, takes []string) {
 }
 
 // checkMerges checks that after a newly accepted entry, a thing is granted exactly if some
-// grant was proposed with every withdrawal of it accepted. It goes by positions, as the roster does not.
+// grant was proposed with every withdrawal of it accepted, or named as saved. It goes by positions, as the roster does not.
 func (o *oracle) checkMerges(e *entry) {
 	if o.granted == nil {
-		o.granted, o.takenAt = map[string]bool{}, map[string]uint64{}
+		o.granted, o.taken = map[string]bool{}, map[string][]chain.Ref{}
 	}
 	for i := range e.Changes {
 		if cancelled(e, e.IDs[i]) {
@@ -93,10 +94,13 @@ func (o *oracle) checkMerges(e *entry) {
 		}
 		grants, takes := stances(&e.Changes[i])
 		for _, thing := range takes {
-			o.granted[thing], o.takenAt[thing] = false, e.Header.Position
+			o.granted[thing], o.taken[thing] = false, append(o.taken[thing], chain.Ref{Position: e.Header.Position, Hash: e.IDs[i]})
+		}
+		unseen := func(w chain.Ref) bool {
+			return w.Position > e.Changes[i].Base && !slices.Contains(e.Changes[i].Follows, w.Hash)
 		}
 		for _, thing := range grants {
-			if e.Changes[i].Base >= o.takenAt[thing] {
+			if !slices.ContainsFunc(o.taken[thing], unseen) {
 				o.granted[thing] = true
 			} else {
 				o.w.seen["overruled grants"]++

@@ -30,9 +30,9 @@ type oracle struct {
 	commits   map[chain.Ballot][]wire.Key
 	// secrets holds the keys removed by the change that commits to each secret.
 	secrets map[wire.Hash][]wire.Key
-	// granted says which disputed things the accepted log should grant, and takenAt where it last took each away.
+	// granted says which disputed things the accepted log should grant, and taken the places and ids of their withdrawals.
 	granted map[string]bool
-	takenAt map[string]uint64
+	taken   map[string][]chain.Ref
 	intentions
 }
 

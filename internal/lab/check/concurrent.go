@@ -15,20 +15,25 @@ import (
 type landing struct {
 	*proposal
 	base, position uint64
+	id             string
+	follows        []string
 }
+
+// saw reports whether the proposer knew that another proposal would land first.
+func (l landing) saw(o landing) bool { return o.position <= l.base || slices.Contains(l.follows, o.id) }
 
 // landings follows the manual's rules for concurrent changes. It goes by positions, as the product does not.
 type landings []landing
 
 // land notes a proposal, and returns it with those that landed before it and that its proposer had not seen.
 func (all *landings) land(p *proposal, entry *record.Event, merges bool) (own landing, rivals landings) {
-	own = landing{p, entry.Position, entry.Position}
+	own = landing{proposal: p, base: entry.Position, position: entry.Position}
 	for id, base := range entry.Bases {
 		if merges && slices.ContainsFunc(p.ids, func(printed string) bool { return sameID(printed, id) }) {
-			own.base = base
+			own.base, own.id, own.follows = base, id, entry.Follows[id]
 		}
 	}
-	rivals = slices.DeleteFunc(slices.Clone(*all), func(o landing) bool { return o.position <= own.base })
+	rivals = slices.DeleteFunc(slices.Clone(*all), own.saw)
 	*all = append(*all, own)
 	return own, rivals
 }
@@ -84,8 +89,9 @@ func (all landings) settle(own landing) *proposal {
 // strictest returns the strictest of the concurrent values for a setting that no proposer had seen and replaced.
 func (all landings) strictest(own landing) string {
 	same := append(slices.DeleteFunc(slices.Clone(all), func(o landing) bool { return o.word(0) != "set" || o.word(1) != own.word(1) }), own)
-	seen := slices.MaxFunc(same, func(a, b landing) int { return cmp.Compare(a.base, b.base) }).base
-	same = slices.DeleteFunc(same, func(o landing) bool { return o.position <= seen && o != own })
+	same = slices.DeleteFunc(slices.Clone(same), func(o landing) bool {
+		return o.proposal != own.proposal && slices.ContainsFunc(same, func(later landing) bool { return later.saw(o) })
+	})
 	return slices.MaxFunc(same, func(a, b landing) int { return cmp.Compare(a.strictness(), b.strictness()) }).word(2)
 }
 

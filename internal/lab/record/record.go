@@ -142,6 +142,8 @@ type Event struct {
 	Seats string `json:"seats,omitzero"`
 	// Bases holds the position that was accepted where each change was proposed, by its id.
 	Bases map[string]uint64 `json:"bases,omitzero"`
+	// Follows holds the saved changes above that which each names, to override them.
+	Follows map[string][]string `json:"follows,omitzero"`
 	// Removes holds the devices that each change removes, by its id.
 	Removes  map[string][]string `json:"removes,omitzero"`
 	Span     *Span               `json:"span,omitzero"`

@@ -14,7 +14,7 @@ import (
 // An added device is removed, so its key never returns. A removal, a new
 // network and an address range stay.
 func Undo(r *roster.Roster, c *roster.Change) roster.Change {
-	u := roster.Change{Nonce: UndoNonce(c.ID()), Base: c.Base, Seen: c.Seen}
+	u := roster.Change{Nonce: UndoNonce(c.ID()), Base: c.Base, Seen: c.Seen, Follows: c.Follows}
 	for _, edit := range c.Networks {
 		if before, _ := r.Network(edit.Name); edit.Rules != nil {
 			u.Networks = append(u.Networks, roster.NetworkEdit{Name: edit.Name, Rules: &before.Rules})
@@ -90,7 +90,7 @@ func UndoNonce(id wire.Hash) [8]byte { return roster.UndoNonce(id) }
 // Intent hashes what a change does, without what tells two proposals of it apart.
 func Intent(c roster.Change) wire.Hash {
 	c.Nonce, c.Base, c.Seen = [8]byte{}, 0, 0
-	c.Reason, c.Made = "", 0
+	c.Reason, c.Made, c.Follows = "", 0, nil
 	if c.Secret != nil && len(c.Remove) == 0 { // a rotation
 		c.Secret = &secret.Envelope{}
 	} else {
