@@ -126,8 +126,9 @@ func New(cfg Config, peers Peers, now time.Duration, v *view.View) *Directory {
 	d := &Directory{
 		cfg: cfg, peers: peers, now: now, view: v,
 		entries: map[wire.Key]*entry{}, names: map[string]*resolution{}, twins: map[wire.Key]time.Duration{},
-		own: own{run: cfg.Rand.Uint64() | 1, staggered: now + time.Duration(cfg.Rand.Int64N(int64(timing.Stagger)))},
+		own: own{run: cfg.Rand.Uint64() | 1},
 	}
+	d.stagger()
 	for _, h := range cfg.Hints {
 		if h.Key != cfg.Key && len(h.Addrs) > 0 && CheckAddrs(h.Addrs) == nil {
 			d.AddHints(h.Key, h.Addrs...)

@@ -20,7 +20,7 @@ type own struct {
 	// signing slows a run of changes. While a twin is about, nothing is signed before quiet.
 	signing timing.Backoff
 	quiet   time.Duration
-	// staggered is a random time soon after the start.
+	// staggered is a random time soon after the start, or the uplink's return.
 	staggered time.Duration
 	// published has an entry for each voucher that should hold record.
 	published map[wire.Key]*publication
@@ -71,13 +71,13 @@ func (d *Directory) publish() (next time.Duration) {
 		}
 		targets = slices.DeleteFunc(targets, func(key wire.Key) bool { return !d.view.IsVoucher(key) })
 	}
-	// After a power cut, a site's devices do not all seek their other anchors at once.
+	// After a power cut or an outage, a site's devices do not all seek their other anchors at once.
 	early := d.now < o.staggered && !d.voucher && !waiting && d.peers.Near(d.anchors[0])
 	published, next := map[wire.Key]*publication{}, pace.Never
 	for _, key := range targets {
 		pub := cmp.Or(published[key], o.published[key], &publication{})
 		published[key] = pub
-		if early && !d.peers.Near(key) && !d.peers.Routed(key) {
+		if early && !d.peers.Near(key) && !slices.Contains(d.peers.Links(), key) {
 			continue
 		}
 		limit := most
@@ -100,8 +100,9 @@ func (d *Directory) acknowledged(holder wire.Key, seq uint64) {
 	}
 }
 
-// Retry has the record sent again at once to those that lack it, as the uplink is back.
+// Retry has the record sent again soon to those that lack it, as the uplink is back.
 func (d *Directory) Retry() {
+	d.stagger()
 	for _, pub := range d.own.published {
 		if !pub.held {
 			pub.retry = timing.Backoff{}
@@ -111,6 +112,10 @@ func (d *Directory) Retry() {
 
 // Moved has it sent to every holder, and lets a new one be signed at once.
 func (d *Directory) Moved() { d.own.published, d.own.signing = nil, timing.Backoff{} }
+
+func (d *Directory) stagger() {
+	d.own.staggered = d.now + time.Duration(d.cfg.Rand.Int64N(int64(timing.Stagger)))
+}
 
 // takeOwn handles a holder's copy of this device's record.
 func (d *Directory) takeOwn(r *record) error {

@@ -222,7 +222,8 @@ func (n *Node) round(p *peer) {
 func (n *Node) lookUp(p *peer, wide bool) {
 	for _, key := range n.dir.LookUp(p.key, wide) {
 		if holder := n.peer(key); holder != nil {
-			holder.want(need{at: p.wanted, pressing: n.needOf(p).pressing && holder.State != timing.Down})
+			// A newer record is a long shot, and not worth a pressing search for its holder.
+			holder.want(need{at: p.wanted, pressing: n.needOf(p).pressing && !n.dir.Located(p.key)})
 		}
 	}
 }

@@ -86,6 +86,7 @@ func (n *Node) recheck() {
 	}
 	n.uplink.rechecked = n.now
 	n.limits.refill()
+	n.dir.Retry()
 	n.wake(n.now)
 	for _, p := range n.sorted(func(p *peer) bool { return p.search != nil || p.State == timing.Down || n.inUse(p) }) {
 		p.wide, p.upgrade = timing.Backoff{}, timing.Backoff{}
@@ -157,7 +158,6 @@ func (n *Node) heardOutside(r path) {
 		n.hangUpAll(func(d *dial) bool { return d.hop.Stream == 0 })
 	}
 	u.down, n.out.Changed = false, true
-	n.dir.Retry()
 	n.recheck()
 	n.review(timing.Settle)
 }
