@@ -83,10 +83,10 @@ func TestOnlyOldPiecesAreForgotten(t *testing.T) {
 	var j Joiner[int]
 	abandoned := Split(make([]byte, 2000), SafeSize, 0)
 	j.Add(0, 0, abandoned[0])
-	for second := range time.Duration(300) { // one is always half done
-		pieces := Split(make([]byte, 2000), SafeSize, uint32(second+1))
-		if j.Add(second*time.Second, 0, pieces[0]); j.Add((second+1)*time.Second, 0, pieces[1]) == nil {
-			t.Fatalf("a packet was lost at %d s", second)
+	for now := time.Duration(0); now < 300*time.Second; now += time.Second { // one is always half done
+		pieces := Split(make([]byte, 2000), SafeSize, uint32(now/time.Second+1))
+		if j.Add(now, 0, pieces[0]); j.Add(now+time.Second, 0, pieces[1]) == nil {
+			t.Fatalf("a packet was lost at %v", now)
 		}
 	}
 	if j.Add(300*time.Second, 0, abandoned[1]) != nil {

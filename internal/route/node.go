@@ -209,15 +209,6 @@ func (n *Node) ViewChanged(now time.Duration) {
 // Unsaved returns the cache if it has changed since it was last in Effects.
 func (n *Node) Unsaved() []byte { return n.dir.Unsaved() }
 
-// Presence says whether a peer is there.
-func (n *Node) Presence(key wire.Key) (presence timing.Presence) {
-	if p := n.find(key); p != nil {
-		presence = p.Presence
-	}
-	presence.Heard, presence.Since = presence.Heard-epoch, presence.Since-epoch
-	return presence
-}
-
 // Route says how a peer is reached.
 func (n *Node) Route(key wire.Key) Route {
 	p := n.find(key)
@@ -225,7 +216,7 @@ func (n *Node) Route(key wire.Key) Route {
 		return Route{Kind: None}
 	}
 	first := p.firstHop()
-	r := Route{Kind: n.kind(p), Addr: first.path.Addr, RTT: p.RTT, MaxPacket: first.mtu.limit, Confirmed: n.now - p.confirmed}
+	r := Route{Kind: n.kind(p), Addr: first.path.Addr, RTT: p.RTT, MaxPacket: first.mtu.limit}
 	if p.path.relay != nil {
 		r.Relay = p.path.relay.key
 	}

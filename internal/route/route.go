@@ -112,8 +112,6 @@ type Route struct {
 	RTT   time.Duration `json:"rtt,omitempty"`
 	// MaxPacket is the largest UDP payload known to cross the first hop whole.
 	MaxPacket int `json:"max_packet,omitempty"`
-	// Confirmed is the age of the newest challenge that the peer has answered.
-	Confirmed time.Duration `json:"-"`
 }
 
 // Stats counts what a Node has done.

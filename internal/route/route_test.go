@@ -224,10 +224,10 @@ func TestADownloadResumesSoonAfterItsReceiversUplinkReturnsAtANewAddress(t *test
 
 		off := easy
 		off.Off = true
-		for i := range time.Duration(8) {
+		for i := range 8 {
 			box.host.Site().Set(off)
 			box.host.Site().Renumber()
-			w.wait(35*time.Second + i*time.Second/2)
+			w.wait(35*time.Second + time.Duration(i)*time.Second/2)
 			clear(box.inbox)
 			box.host.Site().Set(easy)
 			if w.wait(1500 * time.Millisecond); box.inbox[string(data)] != sender.key {

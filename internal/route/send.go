@@ -173,15 +173,6 @@ func (n *Node) sendOn(p *peer, r path, pkt packet.Packet, why need) {
 	}
 }
 
-// Check challenges a peer's path now, or seeks one.
-func (n *Node) Check(now time.Duration, key wire.Key) {
-	n.begin(now)
-	if p := n.peer(key); p != nil {
-		p.want(need{at: n.now, pressing: true})
-		n.seek(p)
-	}
-}
-
 // Warm finds paths to those peers that have none, so that a later Send leaves at once.
 // It may be called often: a peer that stays silent is tried less and less.
 func (n *Node) Warm(now time.Duration, keys ...wire.Key) {

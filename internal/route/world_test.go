@@ -141,7 +141,7 @@ func (p program) Receive(in simnet.Packet) {
 // take gives the device a packet, unless it is a message that it could not have opened.
 func (d *device) take(from route.Hop, pkt packet.Packet) {
 	if pkt.Type != packet.Message || !pkt.Arrived() || pkt.To == d.key {
-		d.Node.Receive(d.w.Now(), from, pkt)
+		d.Receive(d.w.Now(), from, pkt)
 		d.flush()
 	}
 }
