@@ -20,6 +20,7 @@ type admin struct {
 	name   string
 	home   *node
 	backup *signer.Record
+	texts  bool          // it hands over only its signatures on orders
 	skew   time.Duration // of its clock
 	// A cheat signs whatever it likes. A suspect may have signed twice, perhaps by accident.
 	cheat, suspect, gone bool
@@ -111,6 +112,10 @@ func (a *admin) deliver(at *node, b chain.Bundle) {
 	w := a.w
 	if b.Empty() {
 		return
+	}
+	if a.texts {
+		w.say("  of which only the orders go, by text")
+		b.Records = nil
 	}
 	data := b.Encode()
 	switch {
@@ -239,6 +244,24 @@ func (w *world) steal() {
 		a.want(s, signer.Proposal{Change: roster.Change{Remove: []wire.Key{victim.key}}, Stolen: true})
 		return signer.Options{}
 	})
+}
+
+// stealByText has a quorum remove a device with no vote handed over, so that no entry can spread the order.
+func (w *world) stealByText() {
+	victim, at := w.victim(), one(w, w.nodes, (*node).usable)
+	if victim == nil || at == nil {
+		return
+	}
+	victim.stolen = true
+	admins := some(w, w.admins, func(a *admin) bool { return a.present() && a.serves(at) })
+	for _, a := range admins[:min(len(admins), at.view.Roster.Authority().K)] {
+		a.texts = true
+		_ = a.sit(at, func(s *signer.Session) signer.Options {
+			a.want(s, signer.Proposal{Change: roster.Change{Remove: []wire.Key{victim.key}}, Stolen: true})
+			return signer.Options{}
+		})
+		a.texts = false
+	}
 }
 
 // plainChange returns a change that is unlike any other, and always has an effect.

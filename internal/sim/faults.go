@@ -25,6 +25,7 @@ func (w *world) storm() {
 		{honest, 3, w.rally},
 		{honest && w.Acts%2 == 0, 3, w.quarrel}, // in half of the runs
 		{honest && w.Removals, 2, w.steal},
+		{honest && w.Removals, 1, w.stealByText},
 		{honest && w.Rejections, 2, w.reject},
 		{honest && w.Rejections, 2, w.secondThoughts},
 		{honest && w.Removals && w.Rejections, 3, w.allowQuarantine},

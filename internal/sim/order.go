@@ -70,8 +70,8 @@ func (o *oracle) checkOrderWithin(e *entry) {
 		for _, earlier := range o.changes[id].after {
 			for j := i + 1; j < len(e.IDs); j++ {
 				first, second := &e.Changes[i], &e.Changes[j]
-				// A change may be made long before a tool can first sign it.
-				later := first.Made > second.Made && !first.OnlyRemoves() && !second.OnlyRemoves()
+				// A change may be made long before a tool can first sign it. One that any tool makes unasked has no time.
+				later := first.Made > second.Made && second.Made > 0 && !first.OnlyRemoves() && !second.OnlyRemoves()
 				if later && slices.Contains(earlier.IDs, e.IDs[j]) {
 					o.w.fail(InOrder, "change %s was saved in %s before %s was proposed, and follows it in %s", e.IDs[j].Short(), earlier.name, id.Short(), e.name)
 				}
