@@ -25,7 +25,8 @@ func (a *app) orderCommand() *cobra.Command {
 does not reach. One admin's signature fits one text message. At the other end,
 run "qmesh import LINE". Signatures add up however they arrive, and the device
 is cut off there once they make a quorum. Until then there is also a line for
-each admin who has rejected the removal, or approved it again since.`,
+each admin who has rejected the removal. There is always one for each who has
+approved it again since.`,
 		Example: `  qmesh order clinic-a-phone-3 --qr
   qmesh order clinic-a-phone-3 --by admin2`,
 		Args:              operands("DEVICE"),
@@ -79,10 +80,10 @@ func (a *app) findOrders(ctx context.Context, svc api.Service, device string) (l
 		a.notef("WARNING: this does not remove the present %s, which has key %s.", found[0].Name, found[0].Key.Short())
 	}
 	key = accused[0].Key
-	if said.Orders = l.OrdersFor(key); !l.Barred(key) {
-		said.Withdrawals = l.WithdrawalsFor(key)
-	}
-	if len(said.Withdrawals) > 0 {
+	said.Orders, said.Withdrawals = l.OrdersFor(key), l.WithdrawalsFor(key)
+	if l.Barred(key) { // a site that has heard only the rejection needs the word that ended it
+		said.Withdrawals = slices.DeleteFunc(said.Withdrawals, func(w chain.Withdrawal) bool { return !w.Renews })
+	} else if len(said.Withdrawals) > 0 {
 		a.notef("These lines say who is for and who against the removal of %s.", accused[0])
 		return l, said, nil
 	}

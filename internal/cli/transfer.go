@@ -15,7 +15,6 @@ import (
 	"qmesh/internal/api"
 	"qmesh/internal/chain"
 	"qmesh/internal/paste"
-	"qmesh/internal/signer"
 	"qmesh/internal/store"
 	"qmesh/internal/wire"
 )
@@ -146,34 +145,6 @@ func (a *app) importArgs(ctx context.Context, svc api.Service, args []string) (a
 
 // maxMessageText bounds text that holds orders.
 const maxMessageText = 16 << 20
-
-func importOrders(ctx context.Context, svc api.Service, tokens []string) (api.Outcome, error) {
-	data, err := bundleOrders(ctx, svc, tokens)
-	if err != nil {
-		return api.Outcome{}, err
-	}
-	return svc.Import(ctx, data)
-}
-
-func bundleOrders(ctx context.Context, svc api.Service, tokens []string) ([]byte, error) {
-	const most = 1000
-	if len(tokens) > most {
-		return nil, fmt.Errorf("%w: more than %d orders", wire.ErrOversized, most)
-	}
-	l, err := loadLedger(ctx, svc)
-	if err != nil {
-		return nil, err
-	}
-	all := chain.Bundle{Log: l.Scope().Log}
-	for i, token := range tokens {
-		b, err := signer.ParseShort(l, token)
-		if err != nil {
-			return nil, fmt.Errorf("order %d of %d: %w", i+1, len(tokens), err)
-		}
-		all.Orders, all.Withdrawals = append(all.Orders, b.Orders...), append(all.Withdrawals, b.Withdrawals...)
-	}
-	return all.Encode(), nil
-}
 
 // loadLedger verifies for itself what a device holds above its accepted entry.
 func loadLedger(ctx context.Context, svc api.Service) (*chain.Ledger, error) {
