@@ -123,6 +123,9 @@ func TestDemoCutsThePhoneOffAndStaysUp(t *testing.T) {
 	if n := strings.Count(story, "nothing changes"); n != 4 || len(r.daemons()) != 12 {
 		t.Errorf("%d signatures changed nothing, among %d daemons:\n%s", n, len(r.daemons()), story)
 	}
+	wantText(t, story, "all 11 devices have suspended it")
+	wantText(t, story, "verified: nothing in theft.txt was altered")
+	wantText(t, story, "still is: 11 of 11")
 	var suggested []string
 	for line := range strings.Lines(r.readUntil("keys are there")) {
 		if strings.HasPrefix(line, "  ") && !strings.Contains(line, "console") {
@@ -141,6 +144,9 @@ func TestDemoCutsThePhoneOffAndStaysUp(t *testing.T) {
 	}
 	if got.CutOff <= 0 || got.CutOff > 30*time.Second || got.StolenSent == 0 || got.StolenAccepted != 0 || got.OtherSent == 0 || got.OtherLost != 0 {
 		t.Errorf("got %+v", got)
+	}
+	if got.Suspension <= 0 || got.Suspension > 30*time.Second {
+		t.Errorf("the suspension took %v", got.Suspension)
 	}
 }
 

@@ -23,7 +23,9 @@ func (a *app) demoCommand() *cobra.Command {
 		Short: "Start a small co-op, steal a phone and cut it off",
 		Long: `Starts clinics of real daemons on loopback, with nine admins and traffic flowing.
 A phone is stolen and keeps sending. Four signatures change nothing, and the
-fifth cuts it off everywhere. It needs no root, and leaves nothing behind.`,
+fifth cuts it off everywhere. The admins then allow quarantine, and its replacement
+is stolen: a report, one signature that suspends it, four more that remove it, and
+a verified record. It needs no root, and leaves nothing behind.`,
 		Example: `  qmesh demo
   qmesh demo --keep
   qmesh demo --clinics 20 --devices 50`,
@@ -59,6 +61,7 @@ func (a *app) printDemo(r demo.Result) {
 	t.row("Cut-off time:", fmt.Sprintf("%s from the fifth signature to the last of %d devices (median device %s)", ms(r.CutOff), r.Daemons-1, ms(r.Median)))
 	t.row("Stolen phone:", fmt.Sprintf("sent %d more packets, and %d were accepted", r.StolenSent, r.StolenAccepted))
 	t.row("Other tunnels:", fmt.Sprintf("%d of %d packets lost, on %s", r.OtherLost, r.OtherSent, count(r.OtherTunnels, "stream")))
+	t.row("With quarantine:", fmt.Sprintf("%s from the first signature to the last device", ms(r.Suspension)))
 	t.flush()
 }
 
@@ -72,6 +75,7 @@ func (a *app) suggestExploring(binary string, r demo.Result) {
 		"  qmesh receipts " + r.Phone,
 		"  qmesh why " + r.Phone + " " + r.Gateway,
 		"  qmesh log",
+		"  head -n 45 " + r.Record,
 		"  qmesh console",
 		"The admins' keys are there too, for --key admin1 to admin9.",
 	} {

@@ -1,4 +1,5 @@
 // Package demo starts a small co-op on loopback, steals a phone and cuts it off.
+// It then plays a second theft, with quarantine allowed, from the report to the record.
 // Every device is a "qmesh up --userspace" process, and every change is made by
 // the commands that admins run. The demo only sends packets and watches.
 package demo
@@ -57,6 +58,11 @@ type Result struct {
 	OtherSent    int `json:"other_sent"`
 	OtherLost    int `json:"other_lost"`
 
+	// Suspension runs from the first signature against the second phone until the last device had suspended it.
+	Suspension time.Duration `json:"suspension_ns"`
+	// Record is the file in Dir that proves the second removal.
+	Record string `json:"record"`
+
 	// Dir holds the admins' keys, and a state directory named for each device.
 	Dir     string `json:"dir"`
 	Gateway string `json:"gateway"`
@@ -70,9 +76,12 @@ type coop struct {
 	devices  []*device
 	gateways []*device
 	phone    *device
+	// spare replaces the phone, and is not among devices.
+	spare *device
 
 	traffic        traffic
 	stolen, others []*flow
+	spared         []*flow // from the spare to each gateway
 	background     sync.WaitGroup
 }
 
@@ -86,6 +95,7 @@ func Run(ctx context.Context, o Options, done func(Result) error) (err error) {
 	if c.dir, err = os.MkdirTemp("", "qmesh-demo-"); err != nil {
 		return err
 	}
+	c.spare = c.newDevice("clinic-1", "phone-2")
 	running, stop := context.WithCancelCause(ctx)
 	defer func() {
 		stop(nil)
@@ -93,7 +103,7 @@ func Run(ctx context.Context, o Options, done func(Result) error) (err error) {
 	}()
 	if err = c.found(running); err == nil {
 		var r Result
-		if r, err = c.steal(running, stop); err == nil {
+		if r, err = c.play(running, stop); err == nil {
 			return done(r)
 		}
 	}
@@ -101,4 +111,18 @@ func Run(ctx context.Context, o Options, done func(Result) error) (err error) {
 		return ctx.Err()
 	}
 	return cmp.Or(context.Cause(running), err) // a daemon's death kills the command under way
+}
+
+// play runs both thefts. It calls fail if a daemon stops meanwhile.
+func (c *coop) play(ctx context.Context, fail func(error)) (Result, error) {
+	watching, stopWatching := context.WithCancel(ctx)
+	defer stopWatching()
+	if err := c.watch(watching, fail); err != nil {
+		return Result{}, err
+	}
+	r, err := c.steal(ctx)
+	if err == nil {
+		err = c.night(ctx, &r)
+	}
+	return r, err
 }

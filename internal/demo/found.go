@@ -23,8 +23,8 @@ func (c *coop) found(ctx context.Context) error {
 	return nil
 }
 
-// plan names the devices and their flows: a ring in each clinic, and one from
-// the phone to every other device.
+// plan names the devices and their flows: a ring in each clinic, one from
+// the phone to every other device, and one from its spare to every gateway.
 func (c *coop) plan(context.Context) error {
 	for i := 1; i <= c.Clinics; i++ {
 		clinic := make([]*device, c.Devices)
@@ -39,6 +39,11 @@ func (c *coop) plan(context.Context) error {
 		if err := c.planFlows(slices.DeleteFunc(clinic, func(d *device) bool { return d == c.phone })); err != nil {
 			return err
 		}
+		f, err := c.traffic.add(c.spare, c.gateways[i-1])
+		if err != nil {
+			return err
+		}
+		c.spared = append(c.spared, f)
 	}
 	return nil
 }
@@ -98,15 +103,18 @@ func (c *coop) join(ctx context.Context) error {
 	joins, joining := errgroup.WithContext(ctx)
 	joins.SetLimit(runtime.NumCPU())
 	for _, d := range c.devices[1:] {
-		joins.Go(func() error {
-			endpoint, err := d.reserve()
-			if err == nil {
-				d.request, err = c.qmesh(joining, d, "join", invitation, "--name", d.name, "--endpoint", endpoint.String())
-			}
-			return err
-		})
+		joins.Go(func() error { return c.ask(joining, d, invitation) })
 	}
 	return joins.Wait()
+}
+
+// ask makes a device's keys and its request to join.
+func (c *coop) ask(ctx context.Context, d *device, invitation string) error {
+	endpoint, err := d.reserve()
+	if err == nil {
+		d.request, err = c.qmesh(ctx, d, "join", invitation, "--name", d.name, "--endpoint", endpoint.String())
+	}
+	return err
 }
 
 // enrol adds every device in one change. The gateways then start, and become
@@ -134,15 +142,16 @@ func (c *coop) enrol(ctx context.Context) error {
 }
 
 func (c *coop) inventory() []byte {
-	csv := []byte("request,networks\n")
+	csv := []byte("request,networks,tags\n")
 	for _, d := range c.devices[1:] {
-		networks := []string{d.network}
+		networks, tags := []string{d.network}, ""
 		if d == c.phone {
+			tags = phoneTag
 			for _, gateway := range c.gateways[1:] {
 				networks = append(networks, gateway.network)
 			}
 		}
-		csv = fmt.Appendf(csv, "%s,%s\n", d.request, strings.Join(networks, ";"))
+		csv = fmt.Appendf(csv, "%s,%s,%s\n", d.request, strings.Join(networks, ";"), tags)
 	}
 	return csv
 }
@@ -197,11 +206,12 @@ func (c *coop) startTraffic(ctx context.Context) error {
 	if err := c.traffic.start(ctx, &c.background); err != nil {
 		return err
 	}
+	flows := slices.Concat(c.stolen, c.others)
 	for range 2 { // the second time, no packet is still waiting for a handshake
-		if err := markOf(c.traffic.flows).awaitFlowing(ctx); err != nil {
+		if err := markOf(flows).awaitFlowing(ctx); err != nil {
 			return err
 		}
 	}
-	c.Say("All are enrolled, and %d streams of packets flow through WireGuard tunnels.", len(c.traffic.flows))
+	c.Say("All are enrolled, and %d streams of packets flow through WireGuard tunnels.", len(flows))
 	return nil
 }

@@ -29,7 +29,7 @@ type device struct {
 	process *exec.Cmd
 	service *api.Client
 
-	received, barred moment // the first such events since the theft
+	received, barred, suspended moment // the first such events since the theft
 }
 
 func (c *coop) command(ctx context.Context, d *device, args ...string) *exec.Cmd {
@@ -140,18 +140,24 @@ func (d *device) reserve() (addr netip.AddrPort, err error) {
 	return addr, fmt.Errorf("finding a free port: %w", err)
 }
 
-// cleanUp ends every daemon and deletes every file.
-func (c *coop) cleanUp() error {
-	for _, d := range c.devices {
+// end kills the daemons of some devices.
+func end(devices ...*device) {
+	for _, d := range devices {
 		if d.release(); d.process != nil {
 			_ = d.process.Process.Kill() // it may have ended already
 		}
 	}
-	for _, d := range c.devices {
+	for _, d := range devices {
 		if d.process != nil {
 			_ = d.process.Wait() // which reports the kill
+			d.process = nil
 		}
 	}
+}
+
+// cleanUp ends every daemon and deletes every file.
+func (c *coop) cleanUp() error {
+	end(append(c.devices, c.spare)...)
 	c.traffic.close()
 	c.background.Wait()
 	return os.RemoveAll(c.dir)

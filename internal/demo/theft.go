@@ -13,13 +13,7 @@ import (
 )
 
 // steal removes the phone, one signature at a time, and measures the effect.
-// It calls fail if a daemon stops meanwhile.
-func (c *coop) steal(ctx context.Context, fail func(error)) (Result, error) {
-	watching, stopWatching := context.WithCancel(ctx)
-	defer stopWatching()
-	if err := c.watch(watching, fail); err != nil {
-		return Result{}, err
-	}
+func (c *coop) steal(ctx context.Context) (Result, error) {
 	before := markOf(c.others)
 	c.Say("")
 	c.Say("%s is stolen. It keeps sending to all %d other devices.", c.phone.name, len(c.stolen))
@@ -44,7 +38,7 @@ func (c *coop) steal(ctx context.Context, fail func(error)) (Result, error) {
 	return r, nil
 }
 
-// watch records when each device gets a signature and when it bars the phone.
+// watch records when each device gets a signature and when it shuts a phone out.
 func (c *coop) watch(ctx context.Context, fail func(error)) error {
 	for _, f := range c.stolen {
 		d, open := f.to, make(chan struct{})
@@ -57,6 +51,8 @@ func (c *coop) watch(ctx context.Context, fail func(error)) error {
 					d.received.setOnce(e.Time)
 				case e.Kind == view.Barred && e.Device == c.phone.name:
 					d.barred.setOnce(e.Time)
+				case e.Kind == view.Quarantined && e.Device == c.spare.name:
+					d.suspended.setOnce(e.Time)
 				}
 				return nil
 			})
