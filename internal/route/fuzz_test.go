@@ -144,3 +144,17 @@ func FuzzSaved(f *testing.F) {
 		}
 	})
 }
+
+// A handler that ran inside Send could wait for a lock that its caller holds.
+func TestAnEarlyPacketIsDeliveredOnceProvenButNeverBySend(t *testing.T) {
+	n := pairNode(t, nil)
+	n.Receive(0, source, packet.Packet{Type: packet.Link, Body: []byte{0x40}})
+	early := n.Flush().Delivered
+	n.Send(0, otherKey, packet.Replica, nil)
+	n.prove(n.peer(otherKey), path{Hop: source})
+	early = append(early, n.Flush().Delivered...)
+	n.Tick(n.Deadline())
+	if late := n.Flush().Delivered; len(early) != 0 || len(late) != 1 || late[0].From != otherKey {
+		t.Errorf("it delivered %v, and then %v", early, late)
+	}
+}

@@ -84,9 +84,11 @@ func (n *Node) begin(now time.Duration) {
 // Flush ends an event, and returns its effects.
 func (n *Node) Flush() Effects {
 	for again := true; again; {
-		n.replayEarly()
 		n.wake(n.dir.Flush())
 		again = n.serveDirectory(path{})
+	}
+	if n.proved && len(n.early) > 0 {
+		n.wake(n.now)
 	}
 	if n.dir.Outranked() || n.site.BordersChanged && !n.self.open {
 		n.review(timing.Settle)
@@ -170,6 +172,7 @@ func (n *Node) Tick(now time.Duration) {
 		n.chores()
 		n.wake(n.choresAt)
 	}
+	n.replayEarly()
 	n.watchDownload()
 	n.serveBusy()
 	if !n.loopback && n.due(n.site.Deadline()) {

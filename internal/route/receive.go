@@ -35,6 +35,7 @@ func (n *Node) Receive(now time.Duration, from Hop, pkt packet.Packet) {
 	n.begin(now)
 	if !n.loopback || from.Addr.Addr().IsLoopback() {
 		n.receive(early{n.now, from, pkt}, true)
+		n.replayEarly()
 	}
 }
 

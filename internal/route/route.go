@@ -81,6 +81,7 @@ type Effects struct {
 	// Resolves lists host names, for Resolved.
 	Resolves []string
 	// Delivered holds the messages, and the tunnel and link packets, that are for this device.
+	// Only Receive and Tick deliver any.
 	Delivered []packet.Packet
 	// Snapshots replace the earlier ones of the same keys.
 	Snapshots []Snapshot

@@ -46,6 +46,9 @@ type Mux struct {
 	unsaved atomic.Pointer[[]byte]
 	saving  sync.Mutex
 
+	// ticking lets Close wait for the timer's goroutines.
+	ticking sync.RWMutex
+
 	joining sync.Mutex
 	pieces  packet.Joiner[route.Hop]
 
@@ -103,6 +106,8 @@ func (m *Mux) Close() error {
 	m.mu.Unlock()
 	err := m.socket.Close()
 	m.workers.Wait()
+	m.ticking.Lock()
+	defer m.ticking.Unlock()
 	m.save()
 	if errors.Is(err, net.ErrClosed) {
 		err = nil
@@ -166,6 +171,8 @@ func (m *Mux) stepAndUnlock(event func(now time.Duration)) {
 }
 
 func (m *Mux) tick() {
+	m.ticking.RLock()
+	defer m.ticking.RUnlock()
 	m.step(func(now time.Duration) {
 		if slept := m.config.Clock.Now().Slept; slept-m.slept >= view.WakeGap {
 			m.slept = slept
@@ -202,7 +209,7 @@ func ask[T any](m *Mux, question func(*route.Node) T) T {
 	return question(m.node.At(m.now()))
 }
 
-// Handle sets a channel's handler. It runs on a reading goroutine, perhaps on several at once, so it must
+// Handle sets a channel's handler. It runs on one of the Mux's goroutines, perhaps on several at once, so it must
 // not block. It owns body. The sender is authenticated and not barred, but may be a stranger, and the
 // message may be a duplicate or a replay.
 func (m *Mux) Handle(channel packet.Channel, f func(from wire.Key, body []byte)) {
