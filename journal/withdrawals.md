@@ -54,3 +54,9 @@ nothing unless it opposes a new signer. And a batch of pushes could add up four 
 It refuses any message with a field that it does not know. A withdrawal inside an answer would have stopped its sync for good, so withdrawals
 are a message of their own, sent first. In a file they are wrapped as locks of no voucher set, which that release passes over in silence.
 Disguising them as orders against made-up keys would have made old devices relay them, and old tools offer them for approval, so that was dropped.
+
+## Reading a bundle
+
+Words were first read in the order in which they came. In one of 20,388 simulator runs with removals and second thoughts, a device got an admin's
+renewal and its later withdrawal in one message. The renewal revived a held vote and completed the removal before the next word was read.
+So a ledger now reads every no in a bundle before any yes. The words of an admin whom the bundle's own entries bring in are read after those entries, and before its orders.

@@ -140,15 +140,15 @@ func (l *Ledger) AddWithin(b Bundle, budget Budget) (News, error) {
 	if b.Checkpoint != nil {
 		v.note(l.addCheckpoint(b.Checkpoint))
 	}
-	if !l.Empty() {
-		each(v, b.unwrapped(), l.addWithdrawal)
-	}
+	early, late := l.inReadingOrder(b.unwrapped())
+	each(v, early, l.addWithdrawal)
 	for i := range b.Records {
 		if !v.hopeless() {
 			v.note(l.addRecord(&b.Records[i]))
 		}
 	}
 	if !l.Empty() {
+		each(v, late, l.addWithdrawal)
 		l.addRest(&b, v)
 	} else if b.Checkpoint == nil && len(b.Records) == 0 && !b.Empty() {
 		v.note(errNoLog)

@@ -3,6 +3,7 @@ package chain
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 
 	"qmesh/internal/wire"
@@ -144,6 +145,25 @@ func (l *Ledger) against(admin wire.Key, subject [32]byte) *word {
 
 // Withdrew reports whether an admin's last word on the removal of a key is no.
 func (l *Ledger) Withdrew(admin, key wire.Key) bool { return l.against(admin, key) != nil }
+
+// inReadingOrder parts a bundle's words into the present admins', and those that must wait for its entries.
+// A yes can complete a removal at once, so it comes after every no, and after any later yes.
+func (l *Ledger) inReadingOrder(words []Withdrawal) (early, late []Withdrawal) {
+	rank := func(w Withdrawal) uint64 {
+		if w.Renews {
+			return w.Serial
+		}
+		return math.MaxUint64
+	}
+	for _, w := range slices.SortedStableFunc(slices.Values(words), func(a, b Withdrawal) int { return cmp.Compare(rank(b), rank(a)) }) {
+		if !l.Empty() && l.head.mandate.isAdmin(w.Admin) {
+			early = append(early, w)
+		} else {
+			late = append(late, w)
+		}
+	}
+	return early, late
+}
 
 func (l *Ledger) addWithdrawal(in Withdrawal) error {
 	if err := in.checkShape(); err != nil {

@@ -228,3 +228,29 @@ func TestRetiredAdminsAloneRemoveNothingInFormat1(t *testing.T) {
 		t.Error("their signatures outlived the switch")
 	}
 }
+
+// A renewal revives a held vote, which must not complete a removal before the rest of its bundle is read.
+func TestEveryNoInABundleIsReadBeforeAYes(t *testing.T) {
+	o := newOrg()
+	say := func(admin int, serial uint64, renews bool) chain.Withdrawal {
+		return o.Withdrawal(o.Admins[admin], chain.Withdrawal{Serial: serial, Keys: keys(o, phone), Through: always, Renews: renews})
+	}
+	for who, last := range map[string]chain.Withdrawal{"the same admin": say(0, 3, false), "another": say(8, 1, false)} {
+		d := newDevice(t, o, laptop)
+		d.take(no(o, phone, o.Admins[0]))
+		d.take(records(o.Vote(chaintest.Child(o.Head, o.Remove(phone)).Entry, o.Admins[0])))
+		d.take(orders(o.Order(keys(o, phone), o.Admins[5:]...)))
+		if d.take(chain.Bundle{Withdrawals: []chain.Withdrawal{say(0, 2, true), last}}); d.Barred(o.Key(phone)) {
+			t.Errorf("a withdrawal by %s came too late", who)
+		}
+	}
+}
+
+func TestAFileBringsANewAdminAndItsWithdrawal(t *testing.T) {
+	o := newOrg()
+	d := newDevice(t, o, laptop)
+	b := no(o, phone, o.Signer("newcomer"))
+	b.Records = append(b.Records, o.Append(o.Change(roster.Change{AddAdmins: []roster.Admin{o.Admin("newcomer")}})))
+	d.take(b)
+	d.refuse(orders(o.Order(keys(o, phone), o.Signer("newcomer"))), chain.ErrWithdrawn)
+}
