@@ -72,7 +72,9 @@ func (o *oracle) checkOrderWithin(e *entry) {
 				first, second := &e.Changes[i], &e.Changes[j]
 				// A change may be made long before a tool can first sign it. One that any tool makes unasked has no time.
 				later := first.Made > second.Made && second.Made > 0 && !first.OnlyRemoves() && !second.OnlyRemoves()
-				if later && slices.Contains(earlier.IDs, e.IDs[j]) {
+				// A cancellation works backwards, so it has the same effect anywhere behind its change.
+				cancels := slices.Contains(e.IDs[:j], second.Cancels)
+				if later && !cancels && slices.Contains(earlier.IDs, e.IDs[j]) {
 					o.w.fail(InOrder, "change %s was saved in %s before %s was proposed, and follows it in %s", e.IDs[j].Short(), earlier.name, id.Short(), e.name)
 				}
 			}
