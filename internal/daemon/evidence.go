@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"qmesh/internal/api"
@@ -38,7 +39,7 @@ func (d *Daemon) exportSince(key wire.Key) ([]byte, error) {
 		return nil, err
 	}
 	if logged {
-		entries := incident.Since(key, b.Checkpoint.Head.Entry.Header.Position, archive.Record)
+		entries := slices.Concat(incident.Since(key, b.Checkpoint.Head.Entry.Header.Position, archive.Record))
 		if below := len(entries) - 1; below > len(b.Past) {
 			b.Past = entries[:below]
 		}

@@ -78,6 +78,21 @@ func TestOnlyThoseWhoWereMembersOweAReceipt(t *testing.T) {
 	}
 }
 
+func TestOnlyTheFirstOfTwoChangesThatWaitedTogetherCounts(t *testing.T) {
+	org := chaintest.New(chaintest.Spec{Seed: 1, Admins: 3, Devices: chaintest.Clinics(2, 3)})
+	add, addAgain := org.Add(chaintest.Device{Name: "early", Networks: []string{"clinic-1"}}), org.Add(chaintest.Device{Name: "early", Networks: []string{"clinic-2"}})
+	org.Append(add)
+	remove, removeAgain := org.Remove(stolen), org.Remove(stolen)
+	remove.Reason, removeAgain.Reason = "stolen", "replaced"
+	org.Append(remove)
+	org.Append(removeAgain)
+	org.Append(addAgain)
+	a, _, err := examine(t, org, gather(t, org, org.Ledger(), append(others, "clinic-2-device-1")...), gatherer)
+	if err != nil || a.Entry != 2 || a.Reason != "stolen" || a.Complete || !slices.Equal(a.Missing, []string{"early"}) {
+		t.Errorf("%+v, %v", a, err)
+	}
+}
+
 func TestARemovalThatIsNotLoggedHasARecord(t *testing.T) {
 	org := chaintest.New(chaintest.Spec{Seed: 1, Admins: 3, Devices: chaintest.Clinics(2, 3)})
 	l := org.Ledger()

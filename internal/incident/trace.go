@@ -15,29 +15,53 @@ func Removal(e chain.Entry, key wire.Key) *roster.Change {
 	if e.Header.Removes == (wire.Hash{}) {
 		return nil
 	}
-	body, _ := e.Open() // a ledger holds no entry that does not open
-	for i := range body.Changes {
-		if slices.Contains(body.Changes[i].Remove, key) {
-			return &body.Changes[i]
+	for _, c := range changes(e) {
+		if slices.Contains(c.Remove, key) {
+			return &c
 		}
 	}
 	return nil
 }
 
-// Since returns the accepted entries from the one that removes a key up to head, or nil if they are not all held.
-func Since(key wire.Key, head uint64, record func(position uint64) (chain.Record, bool)) (entries []chain.Record) {
-	for position := head; position > 0; position-- {
+// Since returns the accepted entries from the first that removes a key up to head, or nil if they are not
+// all held. Changes that waited together may remove or add the same key, and only the first does anything.
+// So before holds the earlier entries back to where such a change was proposed, as far as they are held.
+func Since(key wire.Key, head uint64, record func(position uint64) (chain.Record, bool)) (before, entries []chain.Record) {
+	var all []chain.Record
+	since, proposed := 0, head
+	for position := head; position > 0 && (since == 0 || position > proposed); position-- {
 		r, held := record(position)
 		if !held {
 			break
 		}
-		entries = append(entries, r)
-		if Removal(r.Entry, key) != nil {
-			slices.Reverse(entries)
-			return entries
+		all = append(all, r)
+		removes := Removal(r.Entry, key) != nil
+		if since == 0 || removes {
+			proposed = min(proposed, earliestBase(r.Entry))
+		}
+		if removes {
+			since = len(all)
 		}
 	}
-	return nil
+	if since == 0 {
+		return nil, nil
+	}
+	slices.Reverse(all)
+	return all[:len(all)-since], all[len(all)-since:]
+}
+
+func changes(e chain.Entry) []roster.Change {
+	body, _ := e.Open() // a ledger holds no entry that does not open
+	return body.Changes
+}
+
+// earliestBase returns the position at which the oldest of an entry's changes was proposed.
+func earliestBase(e chain.Entry) uint64 {
+	base := e.Header.Position
+	for _, c := range changes(e) {
+		base = min(base, c.Base)
+	}
+	return base
 }
 
 // A Trace is what the log says from a removal on.
@@ -52,14 +76,24 @@ type Trace struct {
 // Follow traces a key's removal in a ledger.
 func Follow(l *chain.Ledger, key wire.Key) Trace {
 	t := Trace{Joined: map[wire.Key]bool{}, Left: map[wire.Key]bool{}}
+	var before []chain.Record
 	if _, logged := l.Roster().Removed(key); logged {
-		t.Entries = Since(key, l.Head().Header.Position, l.Record)
+		before, t.Entries = Since(key, l.Head().Header.Position, l.Record)
+	}
+	older := map[wire.Key]bool{}
+	for _, r := range before {
+		for _, c := range changes(r.Entry) {
+			for _, m := range c.Add {
+				older[m.Key] = true
+			}
+		}
 	}
 	for _, r := range t.Entries {
-		body, _ := r.Entry.Open() // a ledger holds no entry that does not open
-		for _, c := range body.Changes {
+		for _, c := range changes(r.Entry) {
 			for _, m := range c.Add {
-				t.Joined[m.Key] = true
+				if !older[m.Key] {
+					t.Joined[m.Key] = true
+				}
 			}
 			for _, other := range c.Remove {
 				if other != key && !t.Joined[other] {
