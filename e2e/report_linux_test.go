@@ -218,3 +218,16 @@ func TestAReportThatIsAFalseAlarm(t *testing.T) {
 	hook.await(t, view.Waiting, id, 1)
 	m.Sign(0, "approve", id) // the longest report fits in the log
 }
+
+// A text message or ntfy shows only the detail.
+func TestAWebhookSaysWhatAQuarantineDid(t *testing.T) {
+	t.Parallel()
+	m := ns.NewMesh(t, 3)
+	hook := listenForPosts(t, m.Join("desk", "office", notifying...).Host)
+	m.Change("phone", "add", "phone", "--via", "gateway", "--tag", "phone")
+	m.Change("set", "quarantine", "1", "--tag", "phone")
+	id := m.Sign(0, "remove", "phone")
+	wantText(t, hook.await(t, view.Quarantined, "", 1).Detail, "phone is suspended")
+	m.Sign(0, "reject", id)
+	wantText(t, hook.await(t, view.Released, "", 1).Detail, "phone is no longer suspended")
+}

@@ -61,12 +61,14 @@ func (h *holdings) withdrawalsBeyond(theirs []item, budget int) []byte {
 }
 
 func (r *Replica) reportQuarantine(news chain.News) {
-	for _, key := range news.Suspended {
-		r.emit(view.Event{Kind: view.Quarantined, Key: key, Device: r.ledger.Roster().Label(key)})
+	report := func(kind view.Kind, keys []wire.Key, what string) {
+		for _, key := range keys {
+			name := r.ledger.Roster().Label(key)
+			r.emit(view.Event{Kind: kind, Key: key, Device: name, Detail: name + what})
+		}
 	}
-	for _, key := range news.Released {
-		r.emit(view.Event{Kind: view.Released, Key: key, Device: r.ledger.Roster().Label(key)})
-	}
+	report(view.Quarantined, news.Suspended, " is suspended while its removal waits")
+	report(view.Released, news.Released, " is no longer suspended")
 }
 
 func (r *Replica) reportTooLate(news chain.News) {
