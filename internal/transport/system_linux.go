@@ -109,7 +109,13 @@ func (s *systemSocket) write(packets [][]byte, to netip.AddrPort) (err error) {
 		addr = &unix.SockaddrInet4{Addr: to.Addr().As4(), Port: int(to.Port())}
 	}
 	raw := s.raws[min(int(packet.LaneOf(packets[0])), len(s.raws)-1)]
-	_ = raw.Control(func(fd uintptr) { _, err = unix.SendmsgBuffers(int(fd), packets, control, addr, 0) })
+	_ = raw.Control(func(fd uintptr) {
+		if control == nil {
+			err = unix.Sendto(int(fd), packets[0], 0, addr)
+		} else {
+			_, err = unix.SendmsgBuffers(int(fd), packets, control, addr, 0)
+		}
+	})
 	switch {
 	case errors.Is(err, unix.EAGAIN):
 		return nil
