@@ -111,7 +111,8 @@ func (n *Node) Spread(now time.Duration, body []byte, from wire.Key, old bool) {
 		n.fanOut(o, 0, from)
 	}
 	// Unless it comes from a device's own voucher, the usual way has not reached here.
-	flood := !n.voucher && (!fromVoucher || sender == nil || n.far(sender))
+	usual := fromVoucher && sender != nil && sender == n.first() && !n.far(sender) && (n.neighbours == 0 || among(n.around.Nearby, from))
+	flood := !n.voucher && !usual
 	for _, p := range n.peers {
 		if !p.neighbour() || !v.Known(p.key) {
 			continue
@@ -124,7 +125,7 @@ func (n *Node) Spread(now time.Duration, body []byte, from wire.Key, old bool) {
 		}
 		at := now + timing.Quiet
 		if !far { // a near one that is silent is more often busy than deaf
-			at = max(at, p.askedAt+timing.Round)
+			at = max(now+timing.Round/2, p.askedAt+timing.Round)
 		}
 		p.due, p.repeats = min(p.due, at), 1
 		n.wake(p.due)

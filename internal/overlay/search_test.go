@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 	"time"
@@ -228,4 +229,42 @@ func TestADeviceThatOrdersDoNotReachLooksElsewhere(t *testing.T) {
 		return to == d && from.site == 20 && (s.Message.Order != nil || s.Message.Kind == 0)
 	}
 	w.wantBarred(w.sites[30][1].sign(), 5*time.Second)
+}
+
+// The liar says that it has changed, and names half of the live vouchers by turns, ten times a second.
+func TestFalseHintsCostOneAskOfEachInAWatch(t *testing.T) {
+	w := coOp(t)
+	gateway := w.sites[20][0]
+	liar, half := linksOffSite(gateway)[0], byte(0x55)
+	var lie func()
+	lie = func() {
+		half = ^half
+		w.forge = func(from *device, m *Message) {
+			if from == liar && m.Kind == Answer {
+				m.Silent = bytes.Repeat([]byte{half}, 5)
+			}
+		}
+		gateway.do(func(now time.Duration) { gateway.Receive(now, liar.key, Message{Kind: Ask, Flags: Linked | Changed}) })
+		w.After(timing.Prompt, lie)
+	}
+	lie()
+	dials := w.dials
+	const while = 10 * time.Minute
+	n := w.count(while, func(from, to *device, _ Send) bool { return from.site == 20 && to.site != 20 && to != liar })
+	if most := 2 * 13 * int(while/timing.Watch+1); n == 0 || n > most || w.dials > dials {
+		t.Errorf("the site sent %d datagrams to others, want 1 to %d, and %d links were made", n, most, w.dials-dials)
+	}
+}
+
+func TestOnlyALinkedReachableVouchersHintsCount(t *testing.T) {
+	w := coOp(t)
+	w.forge = func(from *device, m *Message) {
+		if m.Kind == Answer && (!from.isGateway() || from.site >= 14) {
+			m.Silent = bytes.Repeat([]byte{0xff}, 5)
+		}
+	}
+	w.wantBarred(w.sites[30][1].sign(), settling) // after which every neighbour has answered
+	if n := w.count(time.Minute, anything); n > 0 {
+		t.Errorf("%d datagrams", n)
+	}
 }

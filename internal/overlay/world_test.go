@@ -32,6 +32,8 @@ type world struct {
 	byKey   map[wire.Key]*device
 	// drops sees every datagram. For what crosses a link, the Send is empty.
 	drops func(from, to *device, s Send) bool
+	// forge may change a message that is about to be sent.
+	forge func(from *device, m *Message)
 	// dials counts the links made.
 	dials int
 }
@@ -135,6 +137,9 @@ func (d *device) do(call func(now time.Duration)) {
 	call(w.Now())
 	e := d.Drain()
 	for _, s := range e.Sends {
+		if w.forge != nil {
+			w.forge(d, &s.Message)
+		}
 		w.carry(d, w.byKey[s.To], s, func(to *device) {
 			m, err := Decode(s.Message.Encode())
 			if err != nil {

@@ -47,7 +47,7 @@ const (
 const (
 	// Far is the round trip above which a link is a wide-area one.
 	Far = 10 * time.Millisecond
-	// Neighbours are checked Quiet after an order: near ones at most every Round, and far ones again after Resend.
+	// A far neighbour is checked Quiet after an order, and again after Resend. A near one is checked after half a Round, and at most every Round.
 	Quiet, Round, Resend = 60 * time.Millisecond, 500 * time.Millisecond, 120 * time.Millisecond
 	// Recent is how long an order is named to a peer whose digest differs.
 	Recent = 30 * time.Second
