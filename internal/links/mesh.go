@@ -78,10 +78,11 @@ type Mesh struct {
 	// turn orders the Handler's LinkUp and LinkDown calls. It is taken before mu.
 	turn sync.Mutex
 
-	mu    sync.Mutex
-	node  *overlay.Node
-	timer *time.Timer
-	links map[wire.Key]*link
+	mu     sync.Mutex
+	node   *overlay.Node
+	timer  *time.Timer
+	wakeAt time.Duration
+	links  map[wire.Key]*link
 }
 
 // New prepares a Mesh, which does nothing until Start.
@@ -118,7 +119,12 @@ func (m *Mesh) Start() error {
 	m.survey()
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.timer = time.AfterFunc(0, func() { m.step((*overlay.Node).Tick) })
+	m.timer = time.AfterFunc(0, func() {
+		m.step(func(n *overlay.Node, now time.Duration) {
+			m.wakeAt = -1 // the timer has to be set again, even for the same time
+			n.Tick(now)
+		})
+	})
 	m.running.Go(m.watch)
 	m.Review()
 	return nil
@@ -147,7 +153,8 @@ func (m *Mesh) step(event func(n *overlay.Node, now time.Duration)) {
 	now := time.Since(m.started)
 	event(m.node, now)
 	effects := m.node.Drain()
-	if m.timer != nil {
+	if m.timer != nil && effects.Wake != m.wakeAt {
+		m.wakeAt = effects.Wake
 		m.timer.Reset(effects.Wake - now)
 	}
 	for _, key := range effects.HangUp {
@@ -211,7 +218,9 @@ func (m *Mesh) receive(from wire.Key, datagram []byte) {
 	if message.Order != nil && m.cfg.View().Known(from) {
 		m.cfg.Handler.ReceiveOrder(from, message.Order)
 	}
-	m.step(func(n *overlay.Node, now time.Duration) { n.Receive(now, from, message) })
+	if message.Kind != overlay.Offer { // which needs no more than the replica's Spread
+		m.step(func(n *overlay.Node, now time.Duration) { n.Receive(now, from, message) })
+	}
 }
 
 // watch tells the node and the port of each other's changes, and the node of tunnel traffic.
