@@ -80,12 +80,15 @@ func (r *Roster) Spoils(first, second Change) (problems []*Problem) {
 	for _, err := range after {
 		p, _ := errors.AsType[*Problem](err)
 		known := slices.ContainsFunc(alone, func(o error) bool { return o.Error() == err.Error() })
-		if removedTwice := len(p.Part.Remove) > 0 && p.Reason == ErrRemoved; !known && !removedTwice {
+		if !known && !p.RemovedTwice() {
 			problems = append(problems, p)
 		}
 	}
 	return problems
 }
+
+// RemovedTwice reports whether a note says only that an earlier change had removed a key, so that nothing is lost.
+func (n Note) RemovedTwice() bool { return len(n.Part.Remove) > 0 && n.Reason == ErrRemoved }
 
 // stamped returns c as the tool would have made it in format 2, with r accepted.
 func (r *Roster) stamped(c Change) Change {

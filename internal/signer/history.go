@@ -39,8 +39,7 @@ func Recount(e *chain.Entry, judges *roster.Authority, r *roster.Roster) (deeds 
 		}
 		deed := &deeds[note.Change]
 		deed.Lines = append(deed.Lines, DescribeNote(r, note)...)
-		removedTwice := len(note.Part.Remove) > 0 && note.Reason == roster.ErrRemoved
-		deed.Amended = deed.Amended || !removedTwice && note.Reason != roster.ErrOverrules
+		deed.Amended = deed.Amended || !note.RemovedTwice() && note.Reason != roster.ErrOverrules
 		if note.Reason == roster.ErrCancelled || len(note.Part.DropAdmins) > 0 {
 			retired = slices.DeleteFunc(retired, func(key wire.Key) bool { return slices.Contains(deed.Change.DropAdmins, key) })
 		}

@@ -145,6 +145,9 @@ func (s *Session) vet(p Proposal, before *roster.Roster) error {
 	if p.Stolen {
 		problems = lists.Filter(problems, func(err error) bool { return wire.Reason(err) != roster.ErrLockout })
 	}
+	if c.Replaces != (wire.Key{}) { // the old device's removal may be waiting too
+		problems = slices.DeleteFunc(problems, removedTwice)
+	}
 	was, now := before.Authority(), after.Authority()
 	left := lists.Filter(lists.Without(was.Vouchers, c.Remove), func(key wire.Key) bool { return !s.Ledger.Barred(key) })
 	switch {
@@ -160,6 +163,11 @@ func (s *Session) vet(p Proposal, before *roster.Roster) error {
 		return fmt.Errorf("%w: this leaves %d vouchers, and sealing it takes %d", roster.ErrLockout, len(left), was.Q())
 	}
 	return nil
+}
+
+func removedTwice(err error) bool {
+	p, ok := errors.AsType[*roster.Problem](err)
+	return ok && p.RemovedTwice()
 }
 
 // maxBacklog leaves one opener room to carry all that waits, also after a race.

@@ -24,6 +24,7 @@ func Preview(r *roster.Roster, c roster.Change) (lines []string, after *roster.R
 	previewEach(&p, c.Remove, p.removal)
 	if c.Replaces != (wire.Key{}) {
 		previewEach(&p, c.Add, p.replacement)
+		problems = slices.DeleteFunc(problems, removedTwice)
 	}
 	previewEach(&p, c.Add, func(m roster.Member) { p.member(m.Key) })
 	previewEach(&p, c.Edit, func(e roster.MemberEdit) { p.member(e.Key) })
