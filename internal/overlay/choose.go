@@ -20,7 +20,7 @@ type choice struct {
 	// required are those of them that lead off site. short is set if there were too few candidates for that.
 	required []*peer
 	short    bool
-	// border is set if its links leave the site, and watcher if it is one of the two that look after its uplink.
+	// border is set if its links leave the site, and watcher if it is one of the few that look after its uplink.
 	border, watcher bool
 	// planned and chosen are cleared when the plan or the choice must be made again.
 	planned, chosen bool
@@ -218,7 +218,7 @@ func (n *Node) chooseAsDevice() {
 	default:
 		n.require(n.share(n.shuffled(n.gateways[0], n.remote), rank%max(len(n.remote), 1)), 1)
 	}
-	n.sources, n.watcher = append(n.sources, lan...), n.around.OwnWayOut || rank == n.width()-1
+	n.sources, n.watcher = append(n.sources, lan...), n.around.OwnWayOut || rank == n.width()-1 || noGateway && n.border
 }
 
 // linkedHere counts the live links to members on this LAN that are no vouchers.
