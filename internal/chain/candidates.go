@@ -169,11 +169,16 @@ func (l *Ledger) place(e Entry, judges *Mandate) (*Node, error) {
 // void applies A6 to an entry that does not extend the head.
 func (l *Ledger) void(h *Header) bool { return h.Admins.Position < l.head.Header.Admins.Position }
 
-// parentSaved gives an entry whose parent is no longer held the benefit of the
-// doubt: under A2, each honest voter saw the parent saved or voted for it.
+// parentSaved gives an entry whose parent is no longer held the benefit of the doubt, if its voters must
+// have seen the parent saved (A2), or if the log has passed its slot. A queued entry may have a quorum
+// that its parent never got. Until the log passes it, it needs no such help: too few admins can deny its changes.
 func (l *Ledger) parentSaved(n *Node) bool {
-	parent := l.byHash[n.Header.Parent]
-	return parent == nil || parent.Saved || n.Header.Confirms() && l.Carried(parent)
+	h := &n.Header
+	if parent := l.byHash[h.Parent]; parent != nil {
+		return parent.Saved || h.Confirms() && l.Carried(parent)
+	}
+	queued := !h.Opener() && !h.Reseat && h.Slot.Compare(l.head.Header.Slot) > 0
+	return !queued || l.Accepted(Ref{Position: h.Position - 1, Hash: h.Parent})
 }
 
 func (l *Ledger) saves(n *Node, votes []Vote) bool {

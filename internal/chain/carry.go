@@ -94,7 +94,7 @@ func rank(listed []*Node, changes map[wire.Hash]*roster.Change, preferred []wire
 // predecessors returns what must come before each change of some entries, which come
 // by slot, with no cycle. An entry's hash stands for all the changes in its chain.
 //
-// Motions, which are never saved by themselves, yield to other entries. Among equals, a parent's
+// A change precedes what undoes it. Motions, which are never saved by themselves, yield to other entries. Among equals, a parent's
 // changes precede its child's, and the later slot wins. The order inside an entry counts for less, and
 // there the earlier slot wins, because an opener's proposer may not have seen the chain that it carries.
 func predecessors(listed []*Node) map[wire.Hash][]wire.Hash {
@@ -115,6 +115,9 @@ func predecessors(listed []*Node) map[wire.Hash][]wire.Hash {
 			ordinary = append(ordinary, n)
 		}
 	}
+	for _, n := range listed {
+		undoings(n, put)
+	}
 	for _, equals := range [][]*Node{ordinary, motions} {
 		for _, n := range slices.Backward(equals) {
 			for _, id := range n.IDs {
@@ -128,6 +131,17 @@ func predecessors(listed []*Node) map[wire.Hash][]wire.Hash {
 		}
 	}
 	return follows
+}
+
+// undoings calls found with each change of an entry that is marked as undone there, and with what undoes it.
+func undoings(n *Node, found func(change, undo wire.Hash)) {
+	marks := map[[8]byte]wire.Hash{}
+	for i := 1; i < len(n.IDs); i++ {
+		marks[roster.UndoNonce(n.IDs[i-1])] = n.IDs[i-1]
+		if change, ok := marks[n.Changes[i].Nonce]; ok {
+			found(change, n.IDs[i])
+		}
+	}
 }
 
 func reaches(edges map[wire.Hash][]wire.Hash, from, to wire.Hash) bool {

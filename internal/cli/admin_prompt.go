@@ -43,7 +43,11 @@ func (s *sitting) show(d decision) {
 	}
 	for _, item := range waiting {
 		if !decided[item.Hash()] && s.view.Owes(item) {
-			writeLine(out, "Sign again, as it is approved or saved already, %s: %s", item.ID, item.Summary)
+			why := "Sign again, as it is approved or saved already,"
+			if item.Change().Cancels != (wire.Hash{}) {
+				why = "Also sign"
+			}
+			writeLine(out, "%s %s: %s", why, item.ID, item.Summary)
 		}
 	}
 	_ = out.Flush()

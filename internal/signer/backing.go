@@ -16,7 +16,8 @@ import (
 func (b *board) backed(h *held) bool {
 	means := func(v chain.Vote) bool { return !b.Ledger.Rejects(v.Admin, h.Change, h.id) }
 	return b.IsSaved(h.id) || slices.ContainsFunc(h.holders, func(n *chain.Node) bool {
-		return n.Header.Reseat || slices.ContainsFunc(n.Votes, means)
+		cancels := slices.ContainsFunc(n.Changes, func(c roster.Change) bool { return c.Cancels == h.id })
+		return n.Header.Reseat || !cancels && slices.ContainsFunc(n.Votes, means)
 	})
 }
 

@@ -191,10 +191,13 @@ func (b *board) explainWaiting(item *Item, n *chain.Node) {
 func (b *board) someOf(item *Item, own int, nodes ...*chain.Node) string {
 	first, count := "", -own
 	for _, n := range nodes {
-		count += len(n.IDs)
-		for i := 0; first == "" && i < len(n.IDs); i++ {
-			if id := b.held[n.IDs[i]].public; id != item.id {
-				first = id.Short()
+		for _, id := range n.IDs {
+			h := b.held[id]
+			if cancelled := h.Cancels != (wire.Hash{}) || b.undoneIn(n, h); cancelled && h.public != item.id {
+				continue // it needs nobody's approval
+			}
+			if count++; first == "" && h.public != item.id {
+				first = h.public.Short()
 			}
 		}
 	}

@@ -27,7 +27,7 @@ func (s *Session) countsOn(o Options) hopes {
 		if !reachable {
 			continue
 		}
-		p.backed[n] = s.viable(n) && (!s.outvoted(n) || slices.ContainsFunc(n.IDs, s.asks)) && s.backs(n)
+		p.backed[n] = s.viable(n) && (!s.outvoted(n) || slices.ContainsFunc(s.publicIDs(n), s.asks)) && s.backs(n)
 		if p.backed[n] || s.awaits(n, o) {
 			ok[n.Hash], p.nodes = true, append(p.nodes, n)
 		}
@@ -162,7 +162,7 @@ func (s *Session) redoes(line []*chain.Node) bool {
 	})
 	return len(first.Votes) >= first.Needs() && slices.ContainsFunc(first.Header.Drops, func(drop wire.Hash) bool {
 		h := s.held[drop]
-		dead := h == nil || s.cancels(h.Change, drop) || h.Cancels != wire.Hash{} && s.rules.Allowed(h.Change, drop) || s.Ledger.Fate(drop, h.Base, first.Header.Parent) == chain.Landed
+		dead := h == nil || s.cancels(h.Change, drop) || s.rules.Abandons(h.Change, drop) || h.Cancels != wire.Hash{} && s.rules.Allowed(h.Change, drop) || s.Ledger.Fate(drop, h.Base, first.Header.Parent) == chain.Landed
 		return first.Shortfall(drop) > 0 && (dead || slices.ContainsFunc(wanted(), func(c *named) bool { return c.id == drop }))
 	})
 }

@@ -39,7 +39,7 @@ func (s *Session) move(parent *chain.Node, recall bool) error {
 		}
 		return s.vote(e)
 	}
-	for _, c := range s.motionChanges(parent) {
+	for _, c := range s.consented(parent, s.motionChanges(parent)) {
 		p.Changes, p.Omit = append(p.Changes, *c.Change), lists.Without(p.Omit, []wire.Hash{c.id})
 	}
 	return s.propose(parent, p)

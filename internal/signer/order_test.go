@@ -94,6 +94,24 @@ func TestAnAdminBringsAllThatItSawSaved(t *testing.T) {
 	}
 }
 
+// Y has a quorum behind x, which has none. A device that has accepted x's rival never hears of x.
+func TestAnEntryIsNotSavedWithoutItsParent(t *testing.T) {
+	w := newWorld(t, 5, 0)
+	site := w.mesh.Clone()
+	w.propose(1, site, w.add("x"))
+	w.approve(site, w.propose(2, site, w.add("y")), 1, 3)
+	rival := w.mesh.Head().Extend(chain.Header{Slot: chain.Slot{Step: 1}}, chain.Body{Changes: []roster.Change{w.add("rival")}})
+	_, err := w.mesh.Add(chain.Bundle{Records: []chain.Record{w.org.Vote(rival.Entry, w.key(3), w.key(4), w.key(5))}})
+	w.must(err)
+	w.seal()
+	news, err := w.mesh.Add(chain.Bundle{Records: []chain.Record{site.Nodes()[1].Record()}})
+	if w.must(err); len(news.Saved) > 0 {
+		t.Fatal(w)
+	}
+	w.persist(3, 4, 5)
+	w.expect("rival", "y")
+}
+
 // One removal is saved at two desks that cannot seal, under two ids.
 func TestARemovalSavedTwiceLandsOnce(t *testing.T) {
 	w := newWorld(t, 3, 0)

@@ -141,7 +141,7 @@ func (s *Session) onTheWay(p hopes, line []*chain.Node, opens bool) *chain.Node 
 
 // spares reports whether a candidate has its quorum, so that only an admin whose owner has just asked for it signs it.
 func (s *Session) spares(n *chain.Node) bool {
-	return len(n.Backers()) >= n.Needs() && len(n.Header.Drops)+len(n.Header.Convicts) == 0 && !slices.ContainsFunc(n.IDs, s.asks)
+	return len(n.Backers()) >= n.Needs() && len(n.Header.Drops)+len(n.Header.Convicts) == 0 && !slices.ContainsFunc(s.publicIDs(n), s.asks)
 }
 
 // wanted returns what this admin would add after an entry: saved changes, then

@@ -57,9 +57,11 @@ func (s *Session) opener(base *chain.Node, changes []*named) (p chain.Proposal, 
 		for i, id := range ids {
 			switch c := &held[i]; {
 			case carried[id] || s.Ledger.Fate(id, c.Base, base.Hash) == chain.Landed:
+			case s.rules.Abandons(c, id):
+				p.Omit = append(p.Omit, id)
 			case dead || c.OnlyRemoves():
 				p.Omit, passesOver = append(p.Omit, id), passesOver || !dead && s.mayLand(c, id)
-			case s.cancels(c, id) && len(wire.Encode(c)) <= room:
+			case s.cancels(c, id) && !carried[revoked(c, id)] && len(wire.Encode(c)) <= room:
 				cancel := safety.Cancel(c.Base, id)
 				carried[id], carried[cancel.ID()], room = true, true, room-len(wire.Encode(c))
 				p.Changes = append(p.Changes, cancel)
@@ -77,6 +79,13 @@ func (s *Session) opener(base *chain.Node, changes []*named) (p chain.Proposal, 
 	return p, passesOver, stuck
 }
 
+// revoked returns the id of the change that would cancel the cancellation of another.
+func revoked(c *roster.Change, id wire.Hash) wire.Hash {
+	cancel := safety.Cancel(c.Base, id)
+	again := safety.Cancel(c.Base, cancel.ID())
+	return again.ID()
+}
+
 // mayLand reports whether a change that this admin leaves out is one that the others may yet save.
 func (s *Session) mayLand(c *roster.Change, id wire.Hash) bool {
 	return !s.rules.Allowed(c, id) && len(s.Rejecters(c, id)) < 2
@@ -90,6 +99,7 @@ const maxCancelled = 64 << 10
 func (s *Session) cancels(c *roster.Change, id wire.Hash) bool {
 	cancel, h := safety.Cancel(c.Base, id), s.held[id]
 	possible := h != nil && safety.Reversible(c) && s.Head.Roster.CheckFormat(&cancel) == nil
+	possible = possible && (c.Cancels == wire.Hash{} || !s.rules.Allowed(c, id)) // that one is carried as it is
 	if !possible || !s.rules.Allowed(&cancel, cancel.ID()) || s.Ledger.Fate(cancel.ID(), c.Base, s.Base().Hash) != chain.Absent {
 		return false
 	}

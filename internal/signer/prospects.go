@@ -81,15 +81,38 @@ func (b *board) mayBeProven(n *chain.Node, lying safety.Suspicion) bool {
 }
 
 // bases returns the entries that a motion might follow, adopting only what is adoptable.
-// It is never worse to follow an entry's child, unless that changes the admins or overtakes a change.
+// It is never worse to follow an entry's child, unless that changes the admins or overtakes a change,
+// or is forked: passing over the child may then disprove all that is behind it at once.
 func (b *board) bases(adoptable func(*chain.Node) bool) []*chain.Node {
 	nodes, ok, bettered := []*chain.Node{b.Head}, map[wire.Hash]bool{b.Head.Hash: true}, map[wire.Hash]bool{}
+	forked := b.forked()
 	for _, n := range b.Nodes {
-		if ok[n.Hash] = n.Roster != nil && (n.Saved || ok[n.Header.Parent] && adoptable(n)); ok[n.Hash] && !n.Header.Motion() {
-			nodes, bettered[n.Header.Parent] = append(nodes, n), bettered[n.Header.Parent] || !b.changesAdmins(n) && !b.Overtakes(n, nil)
+		ok[n.Hash] = n.Roster != nil && (n.Saved || ok[n.Header.Parent] && adoptable(n))
+		if !ok[n.Hash] || n.Header.Motion() {
+			continue
+		}
+		nodes = append(nodes, n)
+		if !bettered[n.Header.Parent] {
+			bettered[n.Header.Parent] = !forked[n.Hash] && !b.changesAdmins(n) && !b.Overtakes(n, nil)
 		}
 	}
 	return lists.Filter(nodes, func(n *chain.Node) bool { return !bettered[n.Hash] && b.Extends(n, b.Lock) })
+}
+
+// forked returns the unsaved entries whose descendants no one motion can simply follow: rivals, or a change of admins.
+func (b *board) forked() map[wire.Hash]bool {
+	children, forked := map[wire.Hash]int{}, map[wire.Hash]bool{}
+	for _, n := range slices.Backward(b.Nodes) {
+		if n.Roster == nil || n.Header.Motion() {
+			continue
+		}
+		children[n.Header.Parent]++
+		forked[n.Hash] = children[n.Hash] > 1 && !n.Saved
+		if children[n.Hash] > 1 || b.changesAdmins(n) {
+			children[n.Header.Parent]++
+		}
+	}
+	return forked
 }
 
 func anything(*chain.Node) bool { return true }

@@ -3,9 +3,11 @@ package signer
 import (
 	"maps"
 	"slices"
+	"sync"
 
 	"qmesh/internal/chain"
 	"qmesh/internal/lists"
+	"qmesh/internal/roster"
 	"qmesh/internal/signer/safety"
 	"qmesh/internal/wire"
 )
@@ -13,8 +15,8 @@ import (
 // A request is what the owner has asked for in one sitting, as against approvals that stand from before.
 type request struct {
 	fresh    []wire.Hash // made in this sitting
-	approved []wire.Hash // approved for the first time, the fresh ones among them
-	repeated []wire.Hash // approved again
+	approved []wire.Hash // approved for the first time, the fresh ones among them, by the ids that admins know
+	repeated []wire.Hash // approved again, likewise
 }
 
 // asks reports whether the sitting is about a change. Approving all that waits is about what is new, if anything is.
@@ -25,7 +27,7 @@ func (r *request) asks(id wire.Hash) bool {
 // standing reports whether only an approval from before makes this admin want a change.
 func (s *Session) standing(c *named) bool {
 	ordered := c.removal && lists.Every(c.Remove, s.Ledger.Barred)
-	return !s.IsSaved(c.id) && !s.Decided(c.id) && !ordered && !s.asks(c.id) && s.rules.Allowed(c.Change, c.id)
+	return !s.IsSaved(c.id) && !s.Decided(c.id) && !ordered && !s.asks(c.public) && s.rules.Allowed(c.Change, c.id)
 }
 
 // contested reports whether more admins have rejected a change than are known to want it, this one among them.
@@ -41,7 +43,15 @@ func (s *Session) contested(c *named) bool {
 // Proposing one again would put it in the way again.
 func (s *Session) due(after *chain.Node) (changes []*named, ordered []wire.Key) {
 	changes, ordered = s.wanted(after)
-	return lists.Filter(changes, func(c *named) bool { return !s.standing(c) || !s.contested(c) }), ordered
+	return s.consented(after, lists.Filter(changes, func(c *named) bool { return !s.standing(c) || !s.contested(c) })), ordered
+}
+
+// consented leaves out each change that was there only to be undone, if nothing is left among the others that undoes it.
+func (s *Session) consented(after *chain.Node, changes []*named) []*named {
+	all := sync.OnceValue(func() []roster.Change { return plain(changes) })
+	return lists.Filter(changes, func(c *named) bool {
+		return s.rules.Allowed(c.Change, c.id) || s.rules.Undone(c.Change, all(), after.Roster)
+	})
 }
 
 // pressing reports whether a change that a line lacks is worth a new term. One that has
@@ -50,7 +60,7 @@ func (s *Session) pressing(c *named) bool {
 	rival := s.held[c.id] != nil && slices.ContainsFunc(s.held[c.id].holders, func(n *chain.Node) bool {
 		return s.Line(n) != nil && !s.passedOver(c.id)
 	})
-	return c.removal || rival || !s.standing(c) || slices.Contains(s.repeated, c.id)
+	return c.removal || rival || !s.standing(c) || slices.Contains(s.repeated, c.public)
 }
 
 // passedOver reports whether an opener that could be saved drops a change.

@@ -172,9 +172,9 @@ func (s *Session) Approve(items ...Item) error {
 		}
 		s.insists = s.insists || item.Reseat && item.asked
 		if item.Approved {
-			s.repeated = append(s.repeated, c.ID())
+			s.repeated = append(s.repeated, item.id)
 		} else {
-			s.approved = append(s.approved, c.ID())
+			s.approved = append(s.approved, item.id)
 		}
 		if item.fresh {
 			s.fresh = append(s.fresh, c.ID())

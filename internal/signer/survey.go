@@ -110,6 +110,9 @@ func newItem(r *roster.Roster, reseat bool, change *named) Item {
 
 func (i *Item) undo(r *roster.Roster, c *roster.Change) {
 	line := fmt.Sprintf("log %s (%s) and undo it at once", ID(c).Short(), Summary(r, c))
+	if i.Change().Cancels != (wire.Hash{}) {
+		line = fmt.Sprintf("log %s (%s) as cancelled, with no effect, because it was rejected", ID(c).Short(), Summary(r, c))
+	}
 	i.Details, i.Summary = slices.Insert(i.Details, 0, line), line
 }
 
@@ -172,7 +175,7 @@ func (b *board) items(extra []*named, reseats map[wire.Hash]bool) (items []Item,
 			put(newItem(b.Tip.Roster, reseats[c.id], c))
 		}
 	}
-	for _, keys := range b.bareOrders(items) {
+	for _, keys := range b.bareOrders(items, holders) {
 		c := roster.Change{Base: b.Head.Header.Position, Remove: keys}
 		item := newItem(b.Tip.Roster, false, name(&c, c.ID()))
 		item.orderOnly = true
@@ -240,17 +243,31 @@ func (b *board) moot(h *held) bool {
 	return changesNothing(b.Head.Roster, c)
 }
 
-// bareOrders returns the keys of the orders that no item stands for: those that
-// came by text message, or were signed when no entry could be.
-func (b *board) bareOrders(items []Item) (orders [][]wire.Key) {
-	shown := map[wire.Key]bool{}
-	for _, item := range items {
-		maps.Copy(shown, lists.Set(item.Change().Remove))
+// bareOrders returns the keys of the orders that no item stands for: those that came by text message, or were
+// signed when no entry could be. An item that does more than an order stands only for its own voters' signatures.
+func (b *board) bareOrders(items []Item, holders [][]*chain.Node) (orders [][]wire.Key) {
+	type signature struct{ admin, key wire.Key }
+	alone, shown, voted := map[wire.Key]bool{}, map[wire.Key]bool{}, map[signature]bool{}
+	for i, item := range items {
+		c := item.Change()
+		for _, key := range c.Remove {
+			shown[key] = true
+			alone[key] = alone[key] || c.OnlyRemoves() && (len(c.Remove) == 1 || lists.Every(c.Remove, b.Ledger.Barred))
+			for _, n := range holders[i] {
+				for _, v := range n.Votes {
+					voted[signature{v.Admin, key}] = true
+				}
+			}
+		}
 	}
 	for _, o := range b.Ledger.Orders() {
-		if !lists.Every(o.Keys, func(key wire.Key) bool { return shown[key] || safety.Removed(b.Head.Roster, key) }) {
+		covered := func(key wire.Key) bool {
+			voters := shown[key] && lists.Every(o.Sigs, func(sig chain.Signature) bool { return voted[signature{sig.Admin, key}] })
+			return alone[key] || voters || safety.Removed(b.Head.Roster, key)
+		}
+		if !lists.Every(o.Keys, covered) {
 			orders = append(orders, o.Keys)
-			maps.Copy(shown, lists.Set(o.Keys))
+			maps.Copy(alone, lists.Set(o.Keys))
 		}
 	}
 	return orders
@@ -261,8 +278,12 @@ func (b *board) linkUndos(items []Item, index map[wire.Hash]int) {
 		u := items[i].Change()
 		if h := b.target(&u); h != nil {
 			items[i].undo(b.Head.Roster, h.Change)
-			if j, ok := index[h.id]; ok {
+			revoked := u.Cancels != wire.Hash{} && b.held[revoked(h.Change, h.id)] != nil
+			if j, ok := index[h.id]; ok && !revoked {
 				items[j].UndoneBy, items[j].Next = items[i].ID, items[i].Next
+				if u.Cancels != (wire.Hash{}) { // those who signed the two together never approved it
+					items[j].Signed, items[j].Earlier = []string{}, nil
+				}
 				items[j].Notes = []string{fmt.Sprintf("It is unwanted, and %s cancels it.", items[i].ID)}
 			}
 		}

@@ -48,7 +48,7 @@ func (s *Session) obstructs(queue []*chain.Node) bool {
 		err := s.rules.Check(n.Entry)
 		shutOut := errors.Is(err, safety.ErrNotUpward) || errors.Is(err, safety.ErrUnaccounted)
 		return !shutOut || len(queue) == 1
-	case len(unapproved) < len(n.IDs) && (rejected || s.lone(n)):
+	case (len(unapproved) < len(n.IDs) || slices.ContainsFunc(n.Removes, s.rules.Doomed)) && (rejected || s.lone(n)):
 		return true
 	}
 	disputed := rejected || len(s.opponents(n)) > 0
@@ -76,12 +76,18 @@ func (s *Session) couldCarry(queue []*chain.Node) bool {
 // An owner says so by approving it again, once it lacks nothing else. An agent waits until a quorum has skipped the entry.
 func (s *Session) insistsOn(queue []*chain.Node, o Options) bool {
 	first := queue[0]
+	repeated := func(id wire.Hash) bool { return slices.Contains(s.repeated, s.held[id].public) }
 	for _, n := range queue {
 		ready := n.IDs
 		if n != first {
 			ready = lists.Filter(n.IDs, s.Decided)
 		}
-		if len(lists.Among(ready, s.repeated)) > 0 {
+		// A removal that is asked for may stand there as part of another change.
+		ordered := lists.Filter(n.Removes, s.Ledger.Barred)
+		removes := func(c *named) bool {
+			return slices.Contains(s.repeated, c.public) && len(lists.Among(c.Remove, ordered)) > 0
+		}
+		if slices.ContainsFunc(ready, repeated) || len(ordered) > 0 && slices.ContainsFunc(s.approvals, removes) {
 			return true
 		}
 	}
@@ -92,7 +98,10 @@ func (s *Session) insistsOn(queue []*chain.Node, o Options) bool {
 	return o.Unattended && (len(s.unapproved(first)) == 0 || slices.ContainsFunc(queue, skips))
 }
 
-func (b *board) holdsDecided(n *chain.Node) bool { return slices.ContainsFunc(n.IDs, b.Decided) }
+// holdsDecided reports whether a quorum has signed something that an entry does.
+func (b *board) holdsDecided(n *chain.Node) bool {
+	return slices.ContainsFunc(n.IDs, b.Decided) || slices.ContainsFunc(n.Removes, b.Ledger.Barred)
+}
 
 // unapproved returns the changes in an entry that this admin may not sign, and that nothing in it undoes.
 func (s *Session) unapproved(n *chain.Node) []wire.Hash {

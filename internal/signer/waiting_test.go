@@ -191,6 +191,34 @@ func TestACancelledCancellationSmugglesNothingIn(t *testing.T) {
 	}
 }
 
+func TestAReplacementThatItsSignersRejectBlocksNoOther(t *testing.T) {
+	w := newWorld(t, 9, 0)
+	replace := w.add("new")
+	replace.Remove = w.remove("clinic-1-device-1").Remove
+	x := w.propose(1, w.mesh, replace)
+	w.approve(w.mesh, x, 2, 3, 4)
+	w.reject(x, 1, 2, 3, 4)
+	w.approve(w.mesh, w.propose(5, w.mesh, w.add("y")), 1, 2, 3, 4)
+	w.expect("y", "-new", "clinic-1-device-1")
+}
+
+// A removal of two devices waits, and a quorum wants only one of them gone.
+func TestARemovalIsNotHiddenByAWiderOne(t *testing.T) {
+	for _, backers := range [][]int{{1}, {1, 9}} {
+		w := newWorld(t, 9, 0)
+		wider := w.remove("clinic-1-device-1")
+		wider.Remove = append(wider.Remove, w.org.Key("clinic-1-device-2"))
+		w.approve(w.mesh, w.propose(1, w.mesh, wider), backers[1:]...)
+		id := w.propose(2, w.mesh, w.remove("clinic-1-device-1"))
+		w.item(id)
+		w.approve(w.mesh, id, 3, 4, 5, 6)
+		if len(backers) > 1 { // it may only be slow, so passing it takes a second approval
+			w.approve(w.mesh, id, 2, 3, 4, 5, 6)
+		}
+		w.expect("-clinic-1-device-1", "clinic-1-device-2")
+	}
+}
+
 func TestAnAbandonedChangeIsPassedOver(t *testing.T) {
 	for name, nudge := range map[string]func(w *world, x, y string){
 		"by approving again": func(w *world, _, y string) { w.approve(w.mesh, y, 2, 3, 4, 5, 6) },

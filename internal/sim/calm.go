@@ -215,6 +215,10 @@ func (a *admin) pushOn(at *node, c roster.Change, stuck int) {
 		return
 	}
 	_ = a.sit(at, func(s *signer.Session) signer.Options {
+		// The tool names a change that nobody backs, if it can neither cancel it nor pass it over.
+		if wire.Reason(held) == signer.ErrUndroppable {
+			a.judge(s, s.Survey().Abandoned)
+		}
 		for _, item := range slices.Concat(s.Survey().Waiting, s.Survey().Abandoned) {
 			if id := new(item.Change()).ID(); slices.Contains(w.plans.unwanted, id) && item.UndoneBy == "" {
 				if undo, err := s.PrepareUndo(item); err == nil {

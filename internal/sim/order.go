@@ -52,7 +52,9 @@ func (o *oracle) checkSameEitherWay(landed map[wire.Hash]place) {
 			if !o.w.WrongClocks && !o.suspects() {
 				o.checkOrderWithin(e)
 			}
-			o.compareOrders(e.parent, o.asProposed(e), landed, e)
+			if !e.Header.Motion() { // a reseat names its vouchers whatever else waits, so the later of two wins
+				o.compareOrders(e.parent, o.asProposed(e), landed, e)
+			}
 		case e.saved && !o.void(e):
 			var ids []wire.Hash
 			fork := e

@@ -35,6 +35,12 @@ func (v *View) Disowned(id wire.Hash) bool {
 	return len(rejecters) >= v.Head.Roster.Authority().K || len(rejecters) > 0 && len(lists.Without(signers, rejecters)) == 0
 }
 
+// Abandons reports whether the admin may leave out a Disowned replacement of a device with no denials. It cannot be
+// cancelled, since a vote for it would sign its order. If it was saved after all, that bites, and the next opener carries it.
+func (s *Signer) Abandons(c *roster.Change, id wire.Hash) bool {
+	return len(c.Remove) > 0 && len(c.Add) > 0 && s.approved[id] == nil && !slices.ContainsFunc(c.Remove, s.Ledger.Barred) && s.Disowned(id)
+}
+
 // Rejecters returns the admins whose last word is against a change.
 func (v *View) Rejecters(c *roster.Change, id wire.Hash) []wire.Key {
 	return lists.Filter(AdminKeys(v.Head.Roster.Authority()), func(admin wire.Key) bool { return v.Ledger.Rejects(admin, c, id) })

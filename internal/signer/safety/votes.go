@@ -158,7 +158,7 @@ func (s *Signer) dropsOnlyTheUnsaved(c *candidate) error {
 			denied := slices.Contains(c.Header.Drops, id) && h.Admins == c.Header.Admins
 			// A removal's order bites anyway, and is logged next.
 			ordered := change.OnlyRemoves() && (!saved || lists.Every(change.Remove, gone))
-			if !kept && !ordered && (saved || !denied) {
+			if !kept && !ordered && (saved || !denied) && !s.Abandons(change, id) {
 				return Undroppable(change)
 			}
 		}
