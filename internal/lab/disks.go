@@ -101,6 +101,10 @@ func (n *node) loseDisk(how scenario.Verb) error {
 	case scenario.TornDisk:
 		return os.Truncate(n.database(), 9000) // two whole pages, and part of a third
 	case scenario.OldDisk:
+		// The database holds the bars of its own time, and this file would bring back the later ones.
+		if err := os.RemoveAll(filepath.Join(n.state(), store.BarsFile)); err != nil {
+			return err
+		}
 		if err := copyFile(n.database(), n.backup()); !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
