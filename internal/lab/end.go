@@ -166,7 +166,11 @@ func (n *node) list(ctx context.Context, from uint64) (listed []record.Event, er
 		for _, entry := range entries {
 			e := record.Event{Kind: record.Listed, Device: n.Name, Position: entry.Position, Hash: entry.Hash.String(), Removes: map[string][]string{}}
 			e.Bases, e.Follows = map[string]uint64{}, map[string][]string{}
+			e.Cancels = map[string]string{}
 			for _, change := range entry.Changes {
+				if id, ok := strings.CutPrefix(strings.Join(change.Text, ""), "cancel change "); ok {
+					e.Cancels[change.ID.String()], _, _ = strings.Cut(id, ",")
+				}
 				e.Bases[change.ID.String()] = change.Base
 				for _, id := range change.Follows {
 					e.Follows[change.ID.String()] = append(e.Follows[change.ID.String()], id.String())

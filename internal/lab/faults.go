@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"qmesh/internal/lab/device"
@@ -73,7 +74,14 @@ func (l *Lab) act(ctx context.Context, s scenario.Step) (err error) {
 		return l.sample(l.local(s.On), s.Label, device.Query{})
 	case scenario.Command:
 		return each(l.local(s.On), func(n *node) error {
-			return l.Run(ctx, Command{Device: n.Name, Admin: s.Admin, Args: s.Args}).Err()
+			r := l.Run(ctx, Command{Device: n.Name, Admin: s.Admin, Args: s.Args})
+			if s.Refused == "" {
+				return r.Err()
+			}
+			if r.Exit == 0 || !strings.Contains(r.Stderr, "qmesh: "+s.Refused+":") {
+				return fmt.Errorf("%v was not refused as %s: %s", s.Args, s.Refused, r.Stderr)
+			}
+			return nil
 		})
 	default:
 		return l.sign(ctx, s)

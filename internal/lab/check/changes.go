@@ -151,6 +151,9 @@ func (w *world) matchLog() {
 	}
 	for _, entry := range w.log {
 		for _, id := range entry.Names {
+			if w.cancel(entry.Cancels[id]) {
+				continue
+			}
 			// An order may be logged under an id of its own, and undoing an add removes the device.
 			for _, d := range w.named(entry.Removes[id]) {
 				c := w.changeOf(d, true, loose)
@@ -168,6 +171,21 @@ func (w *world) matchLog() {
 			}
 		}
 	}
+}
+
+// cancel marks a change as undone, if an admin has rejected it. No command proposes a cancellation.
+func (w *world) cancel(id string) bool {
+	rejects := func(e *record.Event) bool {
+		p := readCommand(e.Command)
+		return p.word(0) == "reject" && slices.ContainsFunc(p.from(1), func(named string) bool { return sameID(named, id) })
+	}
+	if id == "" || !slices.ContainsFunc(w.events[record.Ran], rejects) {
+		return false
+	}
+	for _, c := range w.withID(id) {
+		c.undone = true
+	}
+	return true
 }
 
 func (w *world) markUndone(undoing *change, entry *record.Event) {

@@ -140,6 +140,8 @@ type Event struct {
 	Bytes    uint64   `json:"bytes,omitzero"`
 	// Seats is the id of an entry's change that seats the successors of replaced admins, if it has one.
 	Seats string `json:"seats,omitzero"`
+	// Cancels holds, for each change of an entry that cancels another, the start of that one's id.
+	Cancels map[string]string `json:"cancels,omitzero"`
 	// Bases holds the position that was accepted where each change was proposed, by its id.
 	Bases map[string]uint64 `json:"bases,omitzero"`
 	// Follows holds the saved changes above that which each names, to override them.

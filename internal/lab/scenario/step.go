@@ -123,6 +123,8 @@ type Step struct {
 	// In Args, $LABEL stands for the id of the change that an earlier step proposed under that Label.
 	Args  []string `yaml:"args"`
 	Label string   `yaml:"label"`
+	// Refused is the reason with which a command must fail.
+	Refused string `yaml:"refused"`
 
 	// Limits hold from a fault until the next, and again from its undoing.
 	Limits Limits `yaml:"limits"`
@@ -190,6 +192,7 @@ func (s Step) misplaced() string {
 		{"admin", s.Admin != "", []Verb{DoubleSign, Command}},
 		{"args", len(s.Args) > 0, []Verb{Remove, Add, Approve, Change, Command}},
 		{"label", s.Label != "", []Verb{Sample, Remove, Add, Change}},
+		{"refused", s.Refused != "", []Verb{Command}},
 		{"uplink_kb", s.UplinkKB != 0, []Verb{Sample}},
 		{"limits", s.Limits != Limits{}, timedFaults},
 	} {
