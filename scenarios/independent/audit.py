@@ -20,6 +20,9 @@ SPREAD = 30  # seconds that a removal may take to reach a connected device
 SETTLE = 5  # seconds that a device syncs after a start or a wake
 REOPEN = 35  # seconds that a lapsed device may take to get past a false gateway and a false deputy
 SLACK = 0.3  # for a grant that was on its way when the network was cut
+WORD = 2  # seconds that a withdrawal, or a signature that suspends, may take to reach a busy device
+MOST = 3  # devices that one admin can suspend
+NOTED = 1  # seconds that a device may take to note a bar on its disk
 RECORDED = 4096  # bytes of a command's output that the record keeps
 
 # Effects that change nobody's reach.
@@ -79,9 +82,12 @@ class Run:
         self.end = self.of["ended"][0]["at"]
         self.devices = {d["name"]: d for d in self.header["devices"]}
         self.commands = [e["command"] for e in self.of["ran"] if e["command"].get("admin")]
+        for e in self.of["ran"]:
+            e["command"].update(desk=e["device"], ended=e["at"])
         self.proposals = {c["stdout"].strip(): c for c in reversed(self.commands) if c["args"][0] in PROPOSING and c.get("stdout")}
         self.follow_log()
         self.moments = self.replay(events)
+        self.spread = self.header.get("limits", {}).get("cut_off", SPREAD * 1e9) / 1e9
         self.removed = {e["peer"] for e in self.of["barred"]} & set(self.devices)
         unused = {d for d in self.devices if all(e["kind"] == "inspected" for e in self.by[d])}  # off throughout: nobody tried to start them
         self.honest = set(self.devices) - self.moments[-1].stolen - self.removed - unused
@@ -94,36 +100,52 @@ class Run:
     def follow_log(self):
         """Finds the terms at each position, when each was first accepted, and when each device held it."""
         self.terms = {self.header["position"]: Terms(self.header)}
+        self.held = {d: [(e["at"], e.get("sample", e).get("position", 0)) for e in self.by[d] if e["kind"] in ("accepted", "started")]
+                     for d in self.devices}
+        self.logged = {}  # the position of each change
         for e in sorted(self.of["listed"], key=lambda e: e["position"]):
             terms = parent = self.terms[max(self.terms)]
             for name in e.get("names", ()):
                 if name[:12] in self.proposals:
-                    terms = terms.after(self.proposals[name[:12]], parent)
+                    c = self.proposals[name[:12]]
+                    seen = max(self.holds(c["desk"], c["began"]), 0, *(
+                        o.get("position", 0) for o in self.by[c["desk"]] if o["kind"] == "saved" and o["at"] < c["began"]))
+                    rivals = [self.proposals[other] for other, position in self.logged.items() if position > seen]
+                    if c["args"][0] == "remove" or len(self.approvers(name[:12])) >= parent.needs(c["args"]) or not self.rejected(name[:12]):
+                        terms = terms.after(c, parent, rivals)  # otherwise it may be logged only as cancelled
+                    self.logged[name[:12]] = e["position"]
             if e["position"] > self.header["position"]:
                 self.terms[e["position"]] = terms
         self.sealed = {p: min((e["at"] for e in self.of["accepted"] if e.get("position", 0) >= p), default=NEVER) for p in self.terms}
         self.sealed[self.header["position"]] = -NEVER
         self.vouchers = set().union(*(t.vouchers for t in self.terms.values()))  # at any time
-        self.held = {d: [(e["at"], e.get("sample", e).get("position", 0)) for e in self.by[d] if e["kind"] in ("accepted", "started")]
-                     for d in self.devices}
 
     def position(self, at):
         """The newest position that any device had accepted at some time."""
         return max(p for p, sealed in self.sealed.items() if sealed <= at)
 
+    def holds(self, device, at):
+        """The position that device had accepted just before some time."""
+        i = bisect.bisect(self.held[device], (at,))
+        return self.held[device][i - 1][1] if i else 0
+
     def known(self, device, at):
         """The terms that device went by just before some time."""
-        i = bisect.bisect(self.held[device], (at,))
-        return self.terms.get(self.held[device][i - 1][1] if i else 0, self.terms[self.header["position"]])
+        return self.terms.get(self.holds(device, at), self.terms[self.header["position"]])
+
+    def rejected(self, change):
+        """The commands that rejected change."""
+        return [c for c in self.commands if c["args"][0] == "reject" and change in c["args"] and not c.get("exit")]
 
     def approvers(self, change, before=NEVER):
-        """The admins whose commands named change. A list that the record cut short is taken to name all that was proposed before it."""
+        """The admins whose last word was for change. A list that the record cut short is taken to name all that was proposed before it."""
         def names(c):
-            cut_short = c["args"] == ["approve", "--all"] and len(c.get("stderr", "")) >= RECORDED
-            return (change in c["args"] or change in c.get("stdout", "") + c.get("stderr", "")
-                    or cut_short and self.proposals[change]["began"] < c["began"])
+            listed = c["args"] == ["approve", "--all"] and (
+                change in c.get("stderr", "") or len(c.get("stderr", "")) >= RECORDED and self.proposals[change]["began"] < c["began"])
+            return listed or c["args"][0] != "reject" and change in c["args"] or change in c.get("stdout", "")
 
-        return {c["admin"] for c in self.commands if c["began"] < before and names(c)}
+        withdrawn = {c["admin"]: c["began"] for c in self.rejected(change) if c["ended"] + WORD < before}
+        return {c["admin"] for c in self.commands if withdrawn.get(c["admin"], -NEVER) < c["began"] < before and names(c)}
 
     def vouched(self, device, moment):
         """The honest vouchers that honest devices connect device to, if they are a quorum."""
@@ -215,9 +237,10 @@ def landed(run):
     for change, c in run.proposals.items():
         admins = run.approvers(change)
         wanted = int(len(admins) >= run.terms[run.position(c["began"])].needs(c["args"]))
+        wanted = min(times[change], 1) if not wanted and run.rejected(change) else wanted  # as cancelled, which the other rules hold it to
         lost_race = c["args"][0] == "reseat" and reseated and not times[change]
         yield None if times[change] == wanted or lost_race else f"{c['args']}, approved by {len(admins)}, is in the log {times[change]} times"
-    for change in sorted({c for o in commands for c in re.findall(r"^(\w{12}): (?:cut off; its entry is )?saved", o.get("stderr", ""), re.M)}):
+    for change in sorted({c for o in commands for c in re.findall(r"^(\w{12}): (?:order complete; its entry is )?saved", o.get("stderr", ""), re.M)}):
         yield None if any(name.startswith(change) for name in logged) else f"an admin was told that {change} was saved, and the log lacks it"
 
 
@@ -240,9 +263,25 @@ def quorum(run):
     for e in run.of["listed"]:
         for change in [name[:12] for name in e.get("names", ()) if name[:12] in run.proposals]:
             c, admins = run.proposals[change], run.approvers(change, run.sealed[e["position"]])
+            if run.rejected(change) and len(admins) < run.terms[e["position"]].k and not e["removes"].get(next(n for n in e["names"] if n.startswith(change))):
+                continue  # cancelled, so that follow_log gives it no effect
             judges = [run.terms[p] for p in range(run.position(c["began"]), e["position"])]
             good = any(len(admins & t.admins) >= t.needs(c["args"]) for t in judges)
             yield None if good else f"{c['args']} was accepted on the word of {sorted(admins)}"
+
+
+def meant(run):
+    """When a key was first barred, a quorum had signed against it and not taken that back."""
+    for key in sorted({d for c in run.proposals.values() if c["args"][0] == "remove" for d in c["args"] if d in run.devices}):
+        changes = [change for change, c in run.proposals.items() if c["args"][0] == "remove" and key in c["args"]]
+        at = min(run.first(d, "barred", key) for d in run.devices)
+        admins = set().union(*(run.approvers(change, at) for change in changes))
+        asked = min(run.proposals[change]["began"] for change in changes)
+        enough = any(len(admins & run.terms[p].admins) >= run.terms[p].k for p in range(run.position(asked), run.position(at) + 1))
+        if at < NEVER:
+            yield None if enough else f"{key} was barred at {at:.1f}s on the word of {sorted(admins)}"
+        else:
+            yield f"{key} was never barred, though {sorted(admins)} meant it" if enough else None
 
 
 def standing(run):
@@ -313,7 +352,7 @@ def holders(run, key, moment):
 
 
 def cut_off(run):
-    """Connected for 30 s to any holder of the order, by any honest route, a device has dropped the key."""
+    """Connected for 30 s, or for the scenario's limit, to any holder of the order, by any honest route, a device has dropped the key."""
     for key in sorted(run.removed & set(run.final)):
         since, late = {}, {}
         signed = min((e["at"] for e in run.of["saved"] if e.get("peer") == key), default=NEVER)
@@ -321,11 +360,11 @@ def cut_off(run):
             if m.until > signed:
                 near = m.connected(holders(run, key, m), run.members(m) - m.rogue)
                 since = {d: since.get(d, max(m.at, signed)) for d in near}
-                late.update((d, t) for d, t in since.items() if t + SPREAD < min(m.until, run.end) and d not in late)
+                late.update((d, t) for d, t in since.items() if t + run.spread < min(m.until, run.end) and d not in late)
         logged = removal_position(run, key)
         for d, t in sorted(late.items()):
             knew = min([run.first(d, "barred", key)] + [e["at"] for e in run.by[d] if e["kind"] == "accepted" and e.get("position", 0) >= logged])
-            bad = knew > t + SPREAD or run.heard(d, {key}, t + SPREAD)
+            bad = knew > t + run.spread or run.heard(d, {key}, t + run.spread)
             yield f"{d} was connected from {t:.1f}s, and barred {key} at {knew:.1f}s" if bad else None
 
 
@@ -341,11 +380,57 @@ def returns(run):
         for at in run.comebacks(d):
             syncing, q = run.during(at, at + SETTLE), run.terms[run.position(at)].q
             near = [run.vouched(d, m) for m in syncing]
-            for key in sorted(run.removed - run.vouchers):
+            for key in sorted(run.removed):
                 knowing = {v for v in holders(run, key, syncing[-1]) if run.first(v, "saved", key) < at - 1}
                 if all(len(vouchers & knowing) >= q for vouchers in near) and run.heard(d, {key}, -NEVER):
                     through = run.heard(d, {key}, at, run.disk_lasts(d, at))
                     yield f"{d} came back at {at:.1f}s, and heard {key} until {through[-1]['at']:.1f}s" if through else None
+
+
+def remembers(run):
+    """A device that has barred a key for a second never hears it again, whatever its power does and however full its disk."""
+    for d in sorted(run.honest):
+        for e in [e for e in run.by[d] if e["kind"] == "barred"]:
+            if not any(effect(o) == "down" and e["at"] < o["at"] < e["at"] + NOTED for o in run.by[d]) and e["peer"] in run.moments[-1].stolen:
+                through = run.heard(d, {e["peer"]}, e["at"], run.disk_lasts(d, e["at"]))
+                yield f"{d} barred {e['peer']} at {e['at']:.1f}s, and heard it at {through[-1]['at']:.1f}s" if through else None
+
+
+def suspensions(run):
+    """For each removal that had a signature under a quarantine: its devices, who may be suspended, and from when until when."""
+    for change, c in run.proposals.items():
+        terms = run.terms[run.position(c["began"])]
+        if c["args"][0] == "remove" and terms.quarantine:
+            named, noes = {d for d in c["args"] if d in run.devices}, run.rejected(change)
+            ends = [no for i, no in enumerate(noes) if no["admin"] == c["admin"] or i + 1 >= terms.k]
+            eligible = {d for d in named - terms.vouchers if terms.tags[d] & terms.quarantine}
+            yield named, eligible, c, ends[0] if ends else {"began": NEVER, "ended": NEVER}
+
+
+def suspends(run):
+    """One signature stops the tagged laptops that it names, three at most and no other device, until it is withdrawn or a quorum rejects it."""
+    allowed = collections.defaultdict(list)
+    for named, eligible, c, end in suspensions(run):
+        stopped = {e["peer"] for e in run.of["quarantined"] if e["peer"] in named}
+        good = stopped <= eligible and len(stopped) == min(len(eligible), MOST)
+        yield None if good else f"{c['args']} suspended {sorted(stopped)}"
+        for key in sorted(stopped & eligible):
+            allowed[key].append(c["began"])
+            for d in sorted(run.honest - {key}):
+                through = run.heard(d, {key}, c["ended"] + WORD, min(end["began"], run.end) - SLACK)
+                yield f"{d} heard {key} at {through[0]['at']:.1f}s, though it was suspended at {c['ended']:.1f}s" if through else None
+    for e in run.of["quarantined"]:
+        if not any(since < e["at"] for since in allowed[e["peer"]]):
+            yield f"{e['device']} suspended {e['peer']} at {e['at']:.1f}s, on nobody's word"
+
+
+def releases(run):
+    """Within 5 s of a release, or of its own return, each device that used to hear the suspended one hears it again."""
+    for named, _, c, end in suspensions(run):
+        for key in sorted(named - run.removed) if end["ended"] < NEVER else ():
+            for d in sorted(d for d in run.honest if run.heard(d, {key}, -NEVER, c["began"])):
+                since = max([end["ended"]] + [m.until for m in run.during(end["ended"], end["ended"] + SETTLE) if {d, key} & m.away])
+                yield None if run.heard(d, {key}, since, since + SETTLE) else f"{d} did not hear {key}, which was released at {end['ended']:.1f}s"
 
 
 def lapse(run):
@@ -400,16 +485,22 @@ def fresh(run):
                 yield None if 0.92 * lease <= left <= lease else f"{e['device']} had {left:.0f}s of {lease:.0f}s left at {e['at']:.1f}s"
 
 
+def on_disk(run, device, key):
+    """When device first had the removal of key on its disk: as an order, or as an entry."""
+    logged = removal_position(run, key)
+    return min((e["at"] for e in run.by[device] if e["kind"] == "saved" and (e.get("peer") == key or e.get("position", 0) == logged)), default=NEVER)
+
+
 def receipts(run):
     """A receipt is from a device that had saved the order, all in reach give one, and the rest lapse by the time named."""
     for e in run.of["ran"]:
         c = e["command"]
         if c["args"][0] != "receipts":
             continue
-        key, told = c["args"][1], json.loads(c["stdout"])
+        key, told = c["args"][1], json.loads(c["stdout"].partition(',"signatures":')[0] + "}")  # which the record cuts short
         asked = f"{e['device']} was told at {e['at']:.1f}s"
         for d in told["signed"]:
-            yield None if run.first(d, "saved", key) < e["at"] else f"{asked} that {d} had signed, before it had saved the order"
+            yield None if on_disk(run, d, key) < e["at"] else f"{asked} that {d} had signed, before it had saved the order"
         if "--wait" in c["args"]:
             near = set.intersection(*(m.connected([e["device"]], run.members(m) - m.rogue) for m in run.during(c["began"] - SETTLE, e["at"])))
             for d in sorted(d for d in near if run.first(d, "saved", key) < c["began"]):
@@ -471,12 +562,13 @@ def read(name):
 
 def main():
     run, failed = Run(*read(sys.argv[1])), False
-    for rule in (chain, landed, order, quorum, standing, agree, flowing, rules, cut_off, returns, lapse, reopens, fresh, receipts, resume, history):
+    for rule in (chain, landed, order, quorum, meant, standing, agree, flowing, rules, cut_off, returns, remembers, suspends, releases,
+                 lapse, reopens, fresh, receipts, resume, history):
         cases = list(rule(run))
         breaches = [case for case in cases if case]
         failed |= bool(breaches)
         verdict = "FAIL" if breaches else "pass" if cases else "untested"
-        print(f"{verdict:9}{rule.__name__:9}{len(cases)} cases, {len(breaches)} breaches", *breaches[:8], sep="\n    ")
+        print(f"{verdict:9}{rule.__name__:10}{len(cases)} cases, {len(breaches)} breaches", *breaches[:8], sep="\n    ")
     sys.exit(failed)
 
 

@@ -68,6 +68,25 @@ def sign_queue_twice(events):
     [c for c in commands(events, "approve") if "--all" in c["args"]][-1]["admin"] = "admin4"
 
 
+def announce(events, kind, device, peer, at):
+    events.append({"at": find(events, kind="began")[0]["at"] + at * SECOND, "kind": kind, "device": device, "peer": peer})
+
+
+def bar_late(events, device, peer, by):
+    find(events, kind="barred", device=device, peer=peer)[0]["at"] += by * SECOND
+    drop(events, find(events, kind="accepted", device=device))
+
+
+def suspend_a_fourth(events):
+    for phone in ("ward-9", "ward-10", "ward-11", "ward-12"):
+        announce(events, "quarantined", "ward-1", phone, 63)
+
+
+def never_release(events):
+    end = commands(events, "reject")[0]["began"]
+    drop(events, [e for e in find(events, kind="heard", device="ward-2", peer="ward-6") if e["at"] > end])
+
+
 # rule, scenario, what goes wrong, how
 CASES = [
     ("chain", "reseat", "a device accepts another entry", lambda ev: find(ev, kind="accepted", device="clinic2-4")[-1].update(hash="0")),
@@ -99,6 +118,21 @@ CASES = [
     ("history", "auditors", "a CSV skips genesis", lambda ev: misreport(ev, "--csv", "\n0,", "\n1,")),
     ("cut_off", "side-door", "a second laptop carries nothing in", lambda ev: hear(ev, "ward2-5", "ward2-4", 160)),
     ("cut_off", "late-heal", "a heal of one site goes unnoticed", lambda ev: hear(ev, "north-hill2-1", "north-hill2-3", 175)),
+    ("meant", "taken-back", "withdrawn signatures bar a device", lambda ev: announce(ev, "barred", "ward-2", "ward-3", 51)),
+    ("meant", "taken-back", "a signature given again does not count", lambda ev: drop(ev, find(ev, kind="barred", peer="ward-5"))),
+    ("remembers", "kept-bars", "a full disk forgets a bar", lambda ev: hear(ev, "ward1-2", "ward1-3", 45)),
+    ("returns", "first-word", "a laptop starts on a thief's word", lambda ev: hear(ev, "hill-2", "hill-gateway", 36)),
+    ("returns", "first-word", "a gateway wakes on a thief's word", lambda ev: hear(ev, "town9-gateway", "ward1-gateway", 29)),
+    ("suspends", "suspects", "a sleeper hears a suspended phone", lambda ev: hear(ev, "ward-1", "ward-6", 23)),
+    ("suspends", "suspects", "a gateway is suspended", lambda ev: announce(ev, "quarantined", "ward-1", "ward-gateway", 63)),
+    ("suspends", "suspects", "one admin suspends four phones", suspend_a_fourth),
+    ("suspends", "suspects", "four admins release a phone", lambda ev: hear(ev, "ward-2", "ward-7", 48)),
+    ("releases", "suspects", "a withdrawal releases nothing", never_release),
+    ("rules", "crossed", "a tag that was taken is given", lambda ev: hear(ev, "ward-1", "ward-4", 85)),
+    ("rules", "crossed", "a rule outlives its rival's withdrawal", lambda ev: hear(ev, "ward-2", "ward-8", 85)),
+    ("flowing", "crossed", "a merge drops a harmless grant", lambda ev: drop(ev, find(ev, kind="heard", device="ward-1", peer="ward-6"))),
+    ("cut_off", "quick-heals", "a heal takes 8 s more", lambda ev: bar_late(ev, "wall-2", "wall-3", 8)),
+    ("cut_off", "one-fault", "a dead gateway costs 2 s more", lambda ev: bar_late(ev, "ward2-2", "ward2-3", 2)),
 ]
 
 
@@ -112,7 +146,7 @@ def main():
             events.sort(key=lambda e: e["at"])
             caught = any(getattr(audit, rule)(audit.Run(header, events)))
             missed |= not caught
-            print(f"{'caught' if caught else 'MISSED':9}{rule:9}{what}")
+            print(f"{'caught' if caught else 'MISSED':9}{rule:10}{what}")
     sys.exit(missed)
 
 
