@@ -38,6 +38,8 @@ type Config struct {
 type Peers interface {
 	// Routed reports whether a message for key would leave at once.
 	Routed(key wire.Key) bool
+	// Down reports whether key has stopped answering while others answer.
+	Down(key wire.Key) bool
 	// Near reports whether key is on the LAN.
 	Near(key wire.Key) bool
 	// Links and Homes list the devices that this one hears from anyway.

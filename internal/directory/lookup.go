@@ -26,8 +26,8 @@ type lookup struct {
 }
 
 const (
-	// anchors is how many vouchers hold each device's record.
-	anchors = 3
+	// anchors is how many vouchers hold each device's record, and maxAnchors how many are tried to find them.
+	anchors, maxAnchors = 3, 12
 	// maxWants keeps a lookup to about a datagram.
 	maxWants = 24
 )
@@ -88,14 +88,27 @@ func (d *Directory) holdersOf(key wire.Key, newest bool) (holders, others []wire
 	if voucher && !newest {
 		return holders, others
 	}
-	keys := d.view.Roster.Anchors(key)
-	for _, q := range keys[:min(len(keys), anchors)] {
+	for _, q := range d.holding(d.view.Roster.Anchors(key)) {
 		findable := !voucher || d.Located(q)
 		if findable && q != d.cfg.Key && d.view.Known(q) {
 			holders = AppendNew(holders, q)
 		}
 	}
 	return holders, others
+}
+
+// holding returns those of a device's anchors that should hold its record: the first few, and one more for each that is down.
+func (d *Directory) holding(all []wire.Key) (keys []wire.Key) {
+	for i, live := 0, 0; i < min(len(all), maxAnchors) && live < anchors; i++ {
+		down := d.peers.Down(all[i])
+		if !down {
+			live++
+		}
+		if !down || i < anchors {
+			keys = append(keys, all[i])
+		}
+	}
+	return keys
 }
 
 func (d *Directory) holder(key wire.Key) *holder {

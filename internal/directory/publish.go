@@ -65,7 +65,7 @@ func (d *Directory) publish() (next time.Duration) {
 	}
 	targets, most := d.hinted, timing.PublishWaiting
 	if !waiting {
-		targets, most = slices.Concat(d.anchors[:min(len(d.anchors), anchors)], d.peers.Links()), timing.PublishMost
+		targets, most = slices.Concat(d.holding(d.anchors), d.peers.Links()), timing.PublishMost
 		if d.voucher {
 			targets = append(targets, d.hinted...)
 		}

@@ -75,6 +75,12 @@ func (v peers) Near(key wire.Key) bool   { return v.n.site.Near(key) }
 func (v peers) Links() []wire.Key        { return v.n.self.links }
 func (v peers) Homes() []wire.Key        { return v.n.self.homes }
 
+// A neighbour's silence cannot be the uplink's fault.
+func (v peers) Down(key wire.Key) bool {
+	p := v.n.find(key)
+	return p != nil && p.State == timing.Down && (!v.n.uplink.down || v.n.onLAN(p.path))
+}
+
 // begin starts an event.
 func (n *Node) begin(now time.Duration) {
 	n.now, n.view = epoch+now, n.cfg.View()

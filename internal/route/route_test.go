@@ -237,3 +237,27 @@ func TestADownloadResumesSoonAfterItsReceiversUplinkReturnsAtANewAddress(t *test
 		}
 	})
 }
+
+func TestALaptopWhoseAnchorsHaveAllDiedIsFound(t *testing.T) {
+	uplinks, specs := slices.Repeat([]simnet.Uplink{public}, 8), []spec{{site: 0}, {site: 7}}
+	for site := range 7 {
+		specs = append(specs, spec{site, true})
+	}
+	eachSeed(t, uplinks, specs, func(t *testing.T, w *world) {
+		laptop, visitor, gateway := w.devices[0], w.devices[1], w.devices[2]
+		w.link(laptop, gateway)
+		w.wait(time.Minute)
+		for _, d := range w.devices {
+			if slices.Contains(w.members.Anchors(laptop.key)[:3], d.key) {
+				d.host.Stop()
+			}
+		}
+		died := w.Now()
+		for ; laptop.inbox["hello"] != visitor.key; w.wait(time.Second) {
+			if visitor.send(laptop, packet.Handshakes, []byte("hello")); w.Now()-died > 30*time.Second {
+				t.Fatal("it was not found")
+			}
+		}
+		t.Log(w.Now() - died)
+	})
+}

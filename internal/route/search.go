@@ -315,7 +315,7 @@ func (n *Node) lose(p *peer) {
 		n.uplink.down = true
 	}
 	n.site.Lose(p.key)
-	if n.isHome(p) || slices.Contains(n.self.borders, p.key) {
+	if n.isHome(p) || n.view.IsVoucher(p.key) || slices.Contains(n.self.borders, p.key) {
 		n.review(0)
 	}
 }

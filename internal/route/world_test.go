@@ -30,6 +30,7 @@ type world struct {
 	*simnet.Net
 	t       *testing.T
 	devices []*device
+	members *roster.Roster
 	serial  int
 }
 
@@ -88,6 +89,7 @@ func newWorld(t *testing.T, seed uint64, uplinks []simnet.Uplink, specs []spec) 
 	if len(problems) > 0 {
 		t.Fatal(problems)
 	}
+	w.members = members
 	for i, d := range w.devices {
 		v := &view.View{Self: d.key, Roster: members}
 		d.Node = route.New(route.Config{
