@@ -232,6 +232,9 @@ func (o *oracle) checkForeseen(a *admin, l *chain.Ledger, e *entry) {
 
 // show notes the devices that an admin's prompt says will be cut off.
 func (o *oracle) show(a *admin, item signer.Item) {
+	for _, key := range item.Change().Remove { // an admin who is retiring approves a removal without signing it
+		o.shown[opinion{a.key(), key}] = true
+	}
 	for _, n := range o.w.nodes {
 		if slices.ContainsFunc(item.Details, func(line string) bool {
 			return strings.HasPrefix(line, "cut off ") && strings.Contains(line, n.key.Short())
