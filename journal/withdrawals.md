@@ -60,3 +60,9 @@ Disguising them as orders against made-up keys would have made old devices relay
 Words were first read in the order in which they came. In one of 20,388 simulator runs with removals and second thoughts, a device got an admin's
 renewal and its later withdrawal in one message. The renewal revived a held vote and completed the removal before the next word was read.
 So a ledger now reads every no in a bundle before any yes. The words of an admin whom the bundle's own entries bring in are read after those entries, and before its orders.
+
+## What is left
+
+Seed 47041 at 8f1bad7 still breaks `still-meant`, in one of 14,135 such runs. Two votes, a quorum, left a device together while the entry's parent was unsaved.
+They arrived after the parent was saved and one voter had withdrawn. The receiver cannot tell that from an entry saved elsewhere, which it must never lose, so it saved it.
+The fix is for a sender never to put a quorum on an unsaved entry into one message or file. That is not built, and the check is left as strict as it was.
