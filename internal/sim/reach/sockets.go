@@ -70,6 +70,38 @@ type stream struct {
 	// until is when it is given up: for a slow dial, for want of a claim, or for silence.
 	until   time.Duration
 	claimed bool
+	// lanes holds what the kernel has no room for yet, and pumping is true while any does.
+	lanes   [packet.Lanes][]waiting
+	pumping bool
+}
+
+type waiting struct {
+	*datagram
+	since time.Duration
+}
+
+// These are the transport's: how many packets wait in a lane, and how many bytes the kernel holds back.
+const maxQueued, maxUnsent = 256, 8 << 10
+
+// pump writes the lowest lanes first, and drops what has waited too long unless it is an order.
+func (d *stack) pump(s *stream) {
+	for i := range s.lanes {
+		for lane := &s.lanes[i]; len(*lane) > 0; *lane = (*lane)[1:] {
+			if s.conn.Unsent() >= maxUnsent {
+				s.pumping = true
+				d.Net.After(timing.Settle, func() {
+					s.pumping = false
+					if d.device == Device(d) && d.byConn(s.conn) != nil {
+						d.pump(s)
+					}
+				})
+				return
+			}
+			if p := (*lane)[0]; packet.Lane(i) == packet.OrderLane || d.now()-p.since < timing.Queued {
+				s.conn.Send(p.datagram, lengthPrefix+p.Size())
+			}
+		}
+	}
 }
 
 // streams is a device's TCP connections, the oldest first.
@@ -106,9 +138,6 @@ func (s *streams) remove(o *stream) {
 // lengthPrefix comes before each packet on a connection.
 const lengthPrefix = 2
 
-// maxQueued stands in for the daemon's limits on a connection's queue: it is about 2 s of a lossy one.
-const maxQueued = 32 << 10
-
 func (d *stack) transmit(hop route.Hop, p packet.Packet) {
 	body := &datagram{p}
 	if d.watched {
@@ -116,8 +145,13 @@ func (d *stack) transmit(hop route.Hop, p packet.Packet) {
 	}
 	if hop.Stream == 0 {
 		d.Host.Send(hop.Addr, body, p.Size())
-	} else if s := d.byNumber(hop.Stream); s != nil && (s.conn.Queued() < maxQueued || carriesOrder(p)) {
-		s.conn.Send(body, lengthPrefix+p.Size())
+	} else if s := d.byNumber(hop.Stream); s != nil {
+		if lane := &s.lanes[p.Lane()]; len(*lane) < maxQueued {
+			*lane = append(*lane, waiting{body, d.now()})
+		}
+		if !s.pumping {
+			d.pump(s)
+		}
 		if s.claimed {
 			s.until = d.now() + timing.StreamIdle
 		}

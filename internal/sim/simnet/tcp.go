@@ -10,7 +10,7 @@ import (
 const (
 	tcpHeaders = 52
 	mss        = 1448
-	window     = 10
+	window     = 10 * mss
 	firstRTO   = time.Second
 	leastRTO   = 200 * time.Millisecond
 	longestRTO = 120 * time.Second
@@ -120,9 +120,11 @@ func (c *Conn) Send(body any, size int) {
 	}
 }
 
-// Queued returns how many bytes the far end has yet to acknowledge.
-func (c *Conn) Queued() (bytes int) {
-	for _, p := range c.unacked {
+// Unsent returns how many bytes wait for room in the window.
+func (c *Conn) Unsent() int { return length(c.unacked[min(c.inFlight, len(c.unacked)):]) }
+
+func length(segments []pending) (bytes int) {
+	for _, p := range segments {
 		bytes += p.length
 	}
 	return bytes
@@ -165,12 +167,17 @@ func (c *Conn) write(k kind, body any, size int) {
 	c.flush()
 }
 
+// flush sends what the window allows. After a timeout that is one segment, until it is acknowledged.
 func (c *Conn) flush() {
+	if c.timeouts > 0 && c.inFlight > 0 {
+		return
+	}
 	if c.inFlight == 0 && len(c.unacked) > 0 {
 		c.arm()
 	}
-	for ; c.inFlight < min(window, len(c.unacked)); c.inFlight++ {
+	for room := window - length(c.unacked[:c.inFlight]); c.inFlight < len(c.unacked) && room > 0; c.inFlight++ {
 		p := &c.unacked[c.inFlight]
+		room -= p.length
 		p.seq = c.acked + c.inFlight
 		if p.sent == 0 {
 			p.sent = c.nic.host.net.now + 1
