@@ -54,6 +54,10 @@ that one bound grows.
 **Pings.** A check is 214 bytes with its headers. With every site busy and 14 of 140 reachable, a reachable site carried 377 MB a day, and the busiest 662. A ping
 over the link is 71 bytes, and brought that to 160 and 254. Checking all sources in turn would also cover a lie and a fault at once, and would cost four times as much.
 
+**When to check a neighbour.** I first checked every neighbour 60 ms after an order, as the old code named it then. With 250 daemons on 8 cores and a slow disk, the order was
+still on its way at 60 ms, and the checks competed with it: the median cut-off was 102 ms, and 58 ms with the checks at 400 ms, in one run of ten removals each. A LAN seldom loses
+a packet, so near neighbours now wait 250 ms.
+
 ## What the simulator found in it
 
 The first version passed the lab's scenarios that I tried, and missed a bound in 14 of 200 seeds.

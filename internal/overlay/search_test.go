@@ -171,7 +171,7 @@ func TestASplitCostsASiteABoundedRate(t *testing.T) {
 	}
 }
 
-func TestAGatewayThatFalselySaysItIsLostSendsOnlyAFewLooking(t *testing.T) {
+func TestAGatewayThatAloneIsLostSendsOnlyAFewLooking(t *testing.T) {
 	w := coOp(t)
 	gateway := w.sites[20][0]
 	w.drops = func(from, to *device, _ Send) bool { return from.site != to.site && (from == gateway || to == gateway) }
