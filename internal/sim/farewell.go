@@ -7,7 +7,7 @@ import (
 	"qmesh/internal/wire"
 )
 
-// farewell replaces an admin while a removal is one signature short. The retired key, and others, may then sign it.
+// farewell replaces or retires an admin while a removal is one signature short. The retired key, and others, may then sign it.
 func (w *world) farewell() {
 	at, victim := one(w, w.nodes, (*node).usable), w.victim()
 	if at == nil || victim == nil || w.plans.newAdmins == spareAdmins {
@@ -28,6 +28,9 @@ func (w *world) farewell() {
 	next, old := w.admins[w.Admins+w.plans.newAdmins], pick(w.rng, admins...)
 	w.plans.newAdmins++
 	c := roster.Change{DropAdmins: []wire.Key{old.key()}, AddAdmins: []roster.Admin{{Key: next.key(), Name: next.name}}}
+	if lowers := len(a.Admins)%2 == 0; lowers && old == admins[a.K] {
+		c.AddAdmins = nil // the signatures are then a quorum
+	}
 	for _, admin := range admins {
 		_ = admin.sit(at, func(s *signer.Session) signer.Options {
 			admin.want(s, signer.Proposal{Change: c})
