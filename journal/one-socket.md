@@ -11,7 +11,7 @@ takes 24 MiB of buffers, where an idle daemon has 15 MiB in all.
 Our reader takes each datagram, or a run that the kernel has joined, and copies WireGuard's into a queue that drops when
 full. I expected the extra copy and goroutine to cost a few per cent. Sends hand the kernel a list of buffers to segment.
 
-`go test ./internal/path -run - -bench 'WireGuard|UnderLoad|FanOut'` runs wireguard-go on both, over loopback, with
+`go test ./internal/transport -run - -bench 'WireGuard|UnderLoad|FanOut'` runs wireguard-go on both, over loopback, with
 memory in place of a TUN. Two sets of three runs, on a busy 32-core machine:
 
 | | first set | second set |
@@ -22,7 +22,7 @@ memory in place of a TUN. Two sets of three runs, on a busy 32-core machine:
 
 Ours came out faster. It makes a sixth of the allocations, does not copy when it sends, and reads in parallel with
 WireGuard's own work; I did not measure which matters most. So a second socket for control packets, steered by a
-kernel filter, was not needed. Throughput through a real TUN is in [performance.md](../docs/performance.md).
+kernel filter, was not needed for that. A full relay [needed one after all](pure-routes.md#lanes). Throughput through a real TUN is in [performance.md](../docs/performance.md).
 
 One order to 339 devices takes 4.2 to 5.8 ms in one process. Three quarters of the sender's time is the kernel's
 `sendto`, and a tenth is encryption.
