@@ -59,3 +59,14 @@ file of their own, written whole when it is made and then overwritten in place: 
 
 It is a ring, so nothing has to tell it what the database has synced. It holds keys and not orders, which are 15 times the size: a device that restarts with
 only the key keeps its gate shut, and gets the order again from the first peer that it meets.
+
+I first synced it at once, expecting so small a write to be free. Among 1,000 daemons on one machine it was not. Each row is one run of four removals at 14d4efe, on an idle machine whose floor was 25 to 30 ms.
+
+| the key is | median cut-off |
+|---|---|
+| written and synced at once | 126 ms |
+| written, and never synced | 47 ms |
+| not written | 43 ms |
+
+The syncs of the first devices slow the last, since they share a disk and its processors. So the key is written at once, which outlasts a crash of the daemon, and synced after the 60 ms in which
+an order spreads. On separate machines that wait buys nothing, and leaves 60 ms in which a power cut loses the bar. Such a device waits for news when it starts, and can be told again by any peer.

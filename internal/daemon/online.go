@@ -17,6 +17,7 @@ import (
 	"qmesh/internal/links"
 	"qmesh/internal/replica"
 	"qmesh/internal/store"
+	"qmesh/internal/timing"
 	"qmesh/internal/transport"
 	"qmesh/internal/tunnel"
 	"qmesh/internal/wire"
@@ -27,7 +28,7 @@ const addressesFile = "addresses"
 
 // goOnline opens the port, the tunnels, the links and the local socket.
 func (d *Daemon) goOnline() error {
-	d.bars.Start()
+	d.bars.Start(timing.Quiet)
 	if err := d.openNetwork(); err != nil {
 		return err
 	}

@@ -260,5 +260,14 @@ func (k *Keeper) vouchers() []wire.Key {
 	if k.anchors == nil {
 		k.anchors = append([]wire.Key{k.self}, k.facts.Roster.Anchors(k.self)...)
 	}
-	return slices.DeleteFunc(slices.Clone(k.anchors), func(v wire.Key) bool { return !k.facts.counts(v) })
+	all := slices.DeleteFunc(slices.Clone(k.anchors), func(v wire.Key) bool { return !k.facts.counts(v) })
+	if len(all) < 2 || all[0] == k.self || !k.nearby(all[1]) {
+		return all
+	}
+	// A network that spans sites has several vouchers, and the log does not say which is on this LAN. Its links do.
+	links := k.cfg.Host.Links()
+	if i := slices.IndexFunc(all, func(v wire.Key) bool { return slices.Contains(links, v) }); i > 0 && k.nearby(all[i]) {
+		all[0], all[i] = all[i], all[0]
+	}
+	return all
 }

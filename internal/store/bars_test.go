@@ -17,7 +17,7 @@ func TestBarsKeepTheNewestKeysPastTearsAndRestarts(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		bars.Start()
+		bars.Start(0)
 		for range more {
 			all = append(all, wire.Key(wire.Digest("test/1", len(all))))
 			bars.Add(all[len(all)-1])

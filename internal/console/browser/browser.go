@@ -98,6 +98,7 @@ func (b *Tab) Go(url string) { b.t.Helper(); b.Do(chromedp.Navigate(url)) }
 // Click presses the link or button with the given text.
 func (b *Tab) Click(text string) {
 	b.t.Helper()
+	b.See(text)
 	b.Do(chromedp.Click(fmt.Sprintf(`//*[self::a or self::button][.=%q][not(@disabled)][not(ancestor::*[@hidden])]`, text)))
 }
 

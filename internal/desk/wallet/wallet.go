@@ -122,6 +122,7 @@ func (w *Wallet) offer(s *signer.Session, item signer.Item) Item {
 	}
 	if open {
 		offered.Effects, _ = signer.Preview(s.Saved(), c)
+		offered.Effects = append(offered.Effects, s.Suspensions([]signer.Item{item})...)
 	}
 	return offered
 }
