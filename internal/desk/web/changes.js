@@ -16,7 +16,8 @@ export class Card {
     this.progress = el("div.stack.progress");
     this.buttons = el("div.stack");
     this.decide = decide;
-    this.seen = false;
+    // publishedAt is since when the desk should know of the item.
+    this.publishedAt = item.stage ? 0 : Infinity;
     const [shown, more] = [item.details.slice(0, 12), item.details.slice(12)];
     const list = (lines) => el("ul", lines.map((line) => el("li", line)));
     this.node = el(item.removes ? "div.card.alert.bad" : "div.card",
@@ -62,15 +63,18 @@ export class Card {
     if (suspended?.length) this.progress.append(el("p", el("b", "Suspended at this desk, until the quorum decides.")));
   }
 
-  // follow takes the desk's word of the item, which is missing once it no longer waits.
-  async follow(now) {
+  // follow takes the desk's word of the item as of askedAt. That is missing once it no longer waits.
+  async follow(now, askedAt) {
     // A card that shrank would slide another's button under a finger.
     this.node.style.minHeight = `${this.node.offsetHeight}px`;
     if (now && !now.order?.complete) {
-      this.seen = true;
+      if (this.settled) {
+        this.settled = false;
+        this.offer();
+      }
       return this.showSignatures(now);
     }
-    if (!this.seen && !this.item.stage) return;
+    if (!now && askedAt < this.publishedAt) return;
     const owed = now && now.stage !== "saved" && this.item.wanted && this.item.order?.complete;
     if (!this.settled && !owed) {
       this.settled = true;

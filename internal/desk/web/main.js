@@ -33,7 +33,10 @@ async function decide({ approve = [], reject = [] }) {
   for (const card of [...approve, ...reject]) {
     const approved = approve.includes(card);
     Object.assign(card.item, { approved, rejected: !approved, wanted: approved && Boolean(held) });
-    if (approved) card.item.stage ||= "waiting";
+    if (approved) {
+      card.item.stage ||= "waiting";
+      card.publishedAt = performance.now();
+    }
     card.offer();
   }
   offerAll();
@@ -101,12 +104,13 @@ async function showWaiting() {
 }
 
 async function follow() {
+  const askedAt = performance.now();
   const { changes, linked, ...more } = await desk("progress");
   warnIfAlone(linked);
   reports = more.reports ?? [];
   const fresh = [...changes, ...reports].filter((c) => !known.has(c.id) && !cards.some((card) => card.item.id === c.id));
   if (fresh.length > 0 && !news.hasChildNodes()) news.append(action("button", "More is waiting: show it", showWaiting));
-  await Promise.all(cards.map((card) => card.follow(changes.find((c) => c.id === card.item.id))));
+  await Promise.all(cards.map((card) => card.follow(changes.find((c) => c.id === card.item.id), askedAt)));
 }
 
 // admitted waits until the admins have enrolled the key.
