@@ -34,6 +34,21 @@ reorder that change. So the opener carries X and cancels it, by a quorum's signa
 regret is a typing mistake in an addition. A tool signs a cancellation unasked only if all the known signers of X have rejected it, or a quorum has, and its own owner does not want X.
 The price is that a change which was completed out of sight is cancelled, if the only signers whom the others meet have all rejected it.
 
+A cancellation can itself be regretted, and so cancelled. Writing that showed a hole: one admin could offer X, its cancellation and the cancellation of that, and tools took X for
+undone and signed. `TestACancelledCancellationSmugglesNothingIn` failed before the fix. The simulator's cheats draft no cancellations, so only reading could have found it.
+
+## What the simulator found
+
+The model checker had the rules right, and missed what rested on the old A2 elsewhere. The first 110,000 seeds with the queue had 20 failures, from these causes among others.
+
+| what had relied on every voter signing the parent | fix |
+|---|---|
+| A device that lacked an entry's parent took its quorum for saved. I had argued that this was harmless, since such changes land anyway. They do, but `in-order` then found the parent's changes behind them | Only for an opener, or once the log has passed the slot and the history is at hand |
+| A voter's record held the parent, so its vote could always be placed. Now two admins could each hold a vote that no device would take, and neither could sign the other's opener | The record keeps the ancestors of its votes, and offers everything parents first |
+| A reseat was never worse off following an entry's child. Now a weak entry can have strong rivals behind it, which only passing over it disproves | Its parent stays a candidate |
+
+The rest were cancellations that got apart from their changes: one landed alone, one was ordered ahead of its change, and one was filtered out of a draft.
+
 ## A month of changes
 
 `go test ./internal/signer -run none -bench Month -benchtime 5x` makes 600 proposals, 20 a day, a quarter of them removals. Two admins never answer. The others answer each notice after a

@@ -170,15 +170,18 @@ func (l *Ledger) place(e Entry, judges *Mandate) (*Node, error) {
 func (l *Ledger) void(h *Header) bool { return h.Admins.Position < l.head.Header.Admins.Position }
 
 // parentSaved gives an entry whose parent is no longer held the benefit of the doubt, if its voters must
-// have seen the parent saved (A2), or if the log has passed its slot. A queued entry may have a quorum
-// that its parent never got. Until the log passes it, it needs no such help: too few admins can deny its changes.
+// have seen the parent saved (A2), or if the log has passed its slot and the history shows whether its
+// changes landed. A queued entry may have a quorum that its parent never got, and an opener then carries it anyway.
 func (l *Ledger) parentSaved(n *Node) bool {
 	h := &n.Header
 	if parent := l.byHash[h.Parent]; parent != nil {
 		return parent.Saved || h.Confirms() && l.Carried(parent)
 	}
-	queued := !h.Opener() && !h.Reseat && h.Slot.Compare(l.head.Header.Slot) > 0
-	return !queued || l.Accepted(Ref{Position: h.Position - 1, Hash: h.Parent})
+	if h.Opener() || h.Reseat || l.Accepted(Ref{Position: h.Position - 1, Hash: h.Parent}) {
+		return true
+	}
+	untraceable := func(c roster.Change) bool { return c.Base+1 < l.state.Floor }
+	return h.Slot.Compare(l.head.Header.Slot) <= 0 && !slices.ContainsFunc(n.Changes, untraceable)
 }
 
 func (l *Ledger) saves(n *Node, votes []Vote) bool {

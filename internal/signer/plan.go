@@ -117,7 +117,7 @@ func (s *Session) stepQueue(p hopes, o Options, r *Result) (more bool, err error
 		return true, nil
 	}
 	if end != nil && !o.FollowOnly {
-		err = s.propose(end, chain.Proposal{Changes: plain(missing)})
+		err = s.enqueue(end, missing)
 	}
 	return false, err
 }
@@ -230,7 +230,7 @@ func (s *Session) queueEnd(line []*chain.Node, changes []*named) (*chain.Node, [
 }
 
 // queueable reports whether a change may follow an unsaved entry. An older approval may be in entries that this
-// device has not seen, so it goes on a saved parent, or A4's order could be wrong. A removal has no order to keep.
+// device has not seen, so it goes on a saved parent, or A4's order could be wrong. A removal can be made anew.
 func (s *Session) queueable(c *named) bool {
 	return s.held[c.id] == nil && slices.Contains(s.fresh, c.id) || c.removal
 }

@@ -1,7 +1,10 @@
 package signer
 
 import (
+	"cmp"
 	"fmt"
+	"io"
+	"math"
 	"slices"
 
 	"qmesh/internal/chain"
@@ -18,6 +21,9 @@ func (s *Session) proposeOnBase(again bool) error {
 		return fmt.Errorf("%w: the thaw must be accepted before anything can follow it", ErrUnsealed)
 	}
 	changes, _ := s.due(base)
+	// Rivals may follow this order. An undoing has no time, and so stays behind its change.
+	made := func(c *named) int64 { return cmp.Or(c.Made, math.MaxInt64) }
+	slices.SortStableFunc(changes, func(a, b *named) int { return cmp.Compare(made(a), made(b)) })
 	p, passesOver, err := s.opener(base, changes)
 	slot, a := nextSlot(base), base.Roster.Authority()
 	needsOpener := again || s.Frozen || len(s.rules.Duties(base)) > 0 || !safety.Above(slot, safety.Higher(s.Bar, s.Record.Top()))
@@ -31,6 +37,21 @@ func (s *Session) proposeOnBase(again bool) error {
 		return err
 	}
 	return s.propose(base, p)
+}
+
+// enqueue drafts and signs an entry at the end of a queue. A removal from before goes there as a new change
+// with the same keys, or two chains could order it both ways round, and with it the changes beside it.
+func (s *Session) enqueue(end *chain.Node, missing []*named) error {
+	changes := plain(missing)
+	for i, c := range missing {
+		if slices.Contains(s.fresh, c.id) {
+			continue
+		}
+		if _, err := io.ReadFull(s.rand, changes[i].Nonce[:]); err != nil {
+			return err
+		}
+	}
+	return s.propose(end, chain.Proposal{Changes: changes})
 }
 
 // opener plans an entry that starts a term after base. It lists every later

@@ -5,6 +5,7 @@ import (
 
 	"qmesh/internal/chain"
 	"qmesh/internal/lists"
+	"qmesh/internal/wire"
 )
 
 // witness brings Record.Witnessed up to date. Any quorum includes a voter of each saved entry.
@@ -12,8 +13,16 @@ import (
 func (s *Signer) witness() {
 	r := s.Record
 	r.Witnessed = lists.Filter(r.Witnessed, func(old chain.Record) bool { return s.Ledger.Node(old.Votes[0].Entry) == nil })
+	ancestors := map[wire.Hash]bool{}
+	for _, link := range r.Lineage {
+		ancestors[link.Entry.Hash] = true
+	}
 	for _, n := range s.Nodes {
-		if votes := s.worthKeeping(n); len(votes) > 0 && Above(n.Header.Slot, r.Seen) {
+		votes := s.worthKeeping(n)
+		if len(votes) == 0 && ancestors[n.Hash] && !n.Voted(s.Self) {
+			votes = n.Votes[:1] // or no device could hold this admin's vote behind it, nor another admin list that
+		}
+		if len(votes) > 0 && Above(n.Header.Slot, r.Seen) {
 			seen := chain.Record{Entry: n.Entry, Votes: votes}
 			if n.Voted(s.Self) && r.Voted(n.Hash) {
 				seen.Entry.Body = nil
