@@ -331,6 +331,9 @@ rejecting the removal that it asked for.`,
 		}
 		d := decision{reject: items}
 		for _, item := range items {
+			if err := item.Rejectable(); err != nil {
+				return withNext(err, "to have that change after all, propose it again")
+			}
 			if undo {
 				u, err := s.view.PrepareUndo(item)
 				if err != nil {

@@ -2,6 +2,7 @@ package signer
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -17,6 +18,14 @@ func (s *Session) signOrders() error {
 		s.look()
 	}
 	return err
+}
+
+// Rejectable refuses a cancellation. No entry can follow a rejected change without it, so rejecting both would stop the log.
+func (i Item) Rejectable() error {
+	if i.Change().Cancels != (wire.Hash{}) {
+		return fmt.Errorf("%w: %s changes nothing, and only clears a rejected change out of the way", ErrNoEffect, i.ID)
+	}
+	return nil
 }
 
 // Reject takes back the owner's approval, or withholds it. Sign then signs the withdrawal.

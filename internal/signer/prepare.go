@@ -202,7 +202,7 @@ func (s *Session) addSecret(c *roster.Change) error {
 
 // PrepareUndo returns the item that carries an unwanted change and cancels it.
 func (s *Session) PrepareUndo(item Item) (Item, error) {
-	if len(item.changes) == 0 || !safety.Reversible(&item.changes[0]) || item.Reseat {
+	if len(item.changes) == 0 || !safety.Undoable(&item.changes[0]) || item.Reseat {
 		return Item{}, fmt.Errorf("%w: a removal, a pardon, a reseat or a change of format cannot be undone", roster.ErrInvalid)
 	}
 	u := safety.Undo(s.Base().Roster, &item.changes[0])

@@ -209,6 +209,9 @@ func (w *Wallet) Sign(lock Lock, record []byte, d Decision) (Signed, error) {
 		items = append(items, item)
 	}
 	for _, item := range items[len(d.Approve):] {
+		if err := item.Rejectable(); err != nil {
+			return Signed{}, err
+		}
 		s.Reject(item)
 	}
 	if err := s.Approve(items[:len(d.Approve)]...); err != nil {

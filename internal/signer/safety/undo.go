@@ -55,10 +55,11 @@ func Undo(r *roster.Roster, c *roster.Change) roster.Change {
 	return u
 }
 
-// Reversible reports whether Undo cancels all that matters of c.
-func Reversible(c *roster.Change) bool {
-	return len(c.Remove) == 0 && c.Replaces == wire.Key{} && c.Format == 0
-}
+// Reversible reports whether c can be logged and have no effect, by Cancel.
+func Reversible(c *roster.Change) bool { return len(c.Remove) == 0 && c.Format == 0 }
+
+// Undoable reports whether Undo too cancels all that matters of c.
+func Undoable(c *roster.Change) bool { return Reversible(c) && c.Replaces == wire.Key{} }
 
 func undoEdit(r *roster.Roster, e roster.MemberEdit) roster.MemberEdit {
 	before, ok := r.Member(e.Key)
@@ -80,7 +81,7 @@ func undoEdit(r *roster.Roster, e roster.MemberEdit) roster.MemberEdit {
 // Undoes reports whether u is the Undo of c.
 func Undoes(before *roster.Roster, u, c *roster.Change) bool {
 	marked := Reversible(c) && u.Base == c.Base && u.Nonce == UndoNonce(c.ID())
-	return marked && (u.ID() == new(Cancel(c.Base, c.ID())).ID() || u.Seen == c.Seen && Intent(*u) == Intent(Undo(before, c)))
+	return marked && (u.ID() == new(Cancel(c.Base, c.ID())).ID() || Undoable(c) && u.Seen == c.Seen && Intent(*u) == Intent(Undo(before, c)))
 }
 
 // UndoNonce marks a change as the undoing of another. Anyone can write the
