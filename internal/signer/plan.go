@@ -7,6 +7,7 @@ import (
 
 	"qmesh/internal/chain"
 	"qmesh/internal/lists"
+	"qmesh/internal/roster"
 	"qmesh/internal/signer/safety"
 	"qmesh/internal/wire"
 )
@@ -223,10 +224,17 @@ func (s *Session) queueEnd(line []*chain.Node, changes []*named) (*chain.Node, [
 	}
 	slot, a := nextSlot(end), end.Roster.Authority()
 	open := !s.changesAdmins(end) && safety.Above(slot, s.Record.Top()) && len(s.free(a, slot)) >= a.K
-	if !open || !lists.Every(changes, s.queueable) {
+	if !open || !lists.Every(changes, s.queueable) || lacksADevice(end, changes) {
 		return nil, nil
 	}
 	return end, changes
+}
+
+// lacksADevice reports whether some changes name a device that is no member after an entry.
+// Its addition has then lost its place, and must go ahead of them.
+func lacksADevice(after *chain.Node, changes []*named) bool {
+	_, problems := after.Roster.Apply(plain(lists.Filter(changes, func(c *named) bool { return !c.removal }))...)
+	return slices.ContainsFunc(problems, func(err error) bool { return wire.Reason(err) == roster.ErrNotMember })
 }
 
 // queueable reports whether a change may follow an unsaved entry. An older approval may be in entries that this

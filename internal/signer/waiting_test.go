@@ -219,6 +219,17 @@ func TestARemovalIsNotHiddenByAWiderOne(t *testing.T) {
 	}
 }
 
+func TestAnEditDoesNotQueueAheadOfItsDevice(t *testing.T) {
+	w := newWorld(t, 9, 0)
+	w.split([]int{1, 2, 3, 4, 5}, []int{6})
+	w.propose(1, w.mesh, w.add("waiting"))
+	w.propose(6, w.mesh, roster.Change{Edit: []roster.MemberEdit{{Key: w.org.Key("d1"), Tag: []string{"x"}}}})
+	w.persist(1, 2, 3, 4, 6)
+	if m, _ := w.mesh.Roster().ByName("d1"); m == nil || !slices.Contains(m.Tags, "x") {
+		t.Fatal(w)
+	}
+}
+
 func TestAnAbandonedChangeIsPassedOver(t *testing.T) {
 	for name, nudge := range map[string]func(w *world, x, y string){
 		"by approving again": func(w *world, _, y string) { w.approve(w.mesh, y, 2, 3, 4, 5, 6) },
