@@ -14,6 +14,7 @@ import (
 	"qmesh/internal/chain/chaintest"
 	"qmesh/internal/replica"
 	"qmesh/internal/store"
+	"qmesh/internal/view"
 	"qmesh/internal/wire"
 )
 
@@ -95,9 +96,19 @@ func TestABarOutlivesADatabaseThatLostIt(t *testing.T) {
 	m.must(m.importAt(d, bytes.NewReader(m.order(stolen).Encode())))
 	m.must(d.Close())
 	m.must(os.WriteFile(filepath.Join(dir, store.DatabaseFile), before, 0o600))
-	if !m.start(dir).View().IsBarred(stolen) {
+	if d = m.start(dir); !d.View().IsBarred(stolen) {
 		t.Error("the bar was forgotten")
 	}
+	events, cancel := d.events.subscribe()
+	defer cancel()
+	m.must(m.importAt(d, bytes.NewReader(m.order(stolen).Encode())))
+	m.await("it says that the order is saved", func() bool {
+		if len(events) == 0 {
+			return false
+		}
+		e := <-events
+		return e.Kind == view.Saved && e.Key == stolen
+	})
 }
 
 // A siege is a laptop at which a member or a stranger aims messages that are cheap to send and costly to judge.

@@ -76,8 +76,22 @@ func (r *Replica) follow(from wire.Key, news chain.News, length uint64, frozen b
 	}
 	r.reportQuarantine(news)
 	r.reportTooLate(news)
+	r.reportProven()
 	r.reportEntries(news, moved)
 	r.reportFreeze(news, frozen)
+}
+
+// reportProven says "saved" of each restored bar whose order has come again.
+func (r *Replica) reportProven() {
+	members := r.ledger.Roster()
+	r.unproven = slices.DeleteFunc(r.unproven, func(key wire.Key) bool {
+		_, logged := members.Removed(key)
+		proven := logged || slices.Contains(r.ledger.Unlogged(), key)
+		if proven {
+			r.emitDurable(view.Event{Kind: view.Saved, Key: key, Device: members.Label(key)})
+		}
+		return proven
+	})
 }
 
 func barredEvent(members *roster.Roster, key wire.Key) view.Event {

@@ -62,6 +62,8 @@ type Replica struct {
 	guests, suspended map[wire.Key]struct{} // likewise
 	urgent            recent
 	stats             Stats
+	// unproven holds the keys whose bars outlasted a power cut and whose orders did not.
+	unproven []wire.Key
 	// meter is that of the message in hand.
 	meter meter
 	// progress is the last that was reported.
@@ -83,7 +85,9 @@ func Open(cfg Config, now clock.Time) (*Replica, error) {
 	if err != nil {
 		return nil, fmt.Errorf("reading the log: %w", err)
 	}
-	r.ledger.Bar(cfg.Barred)
+	if restored := r.ledger.Bar(cfg.Barred).Barred; !r.ledger.Empty() {
+		r.unproven = restored
+	}
 	r.next.Writes.Merge(r.ledger.Writes())
 	r.stats.Durable = r.position()
 	r.refreshMembers()
