@@ -105,6 +105,10 @@ func TestAChangeThatNobodyWantsBlocksNoOther(t *testing.T) {
 	c.each([]int{6, 7, 8, 9}, desk, "reject", regretted)
 	c.change([]int{1, 2, 7, 8, 9}, desk, "edit", laptop, "--tag", "next")
 
+	// So it is after a false alarm.
+	c.as(5, desk, "reject", c.as(5, desk, "remove", laptop))
+	c.change([]int{1, 2, 3, 4, 5}, desk, "edit", laptop, "--tag", "found")
+
 	// Its proposer is never heard of again, and the others' agents pass it over.
 	c.as(9, desk, "edit", laptop, "--tag", "abandoned")
 	last := c.as(1, desk, "edit", laptop, "--tag", "last")

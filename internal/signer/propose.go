@@ -109,7 +109,8 @@ func revoked(c *roster.Change, id wire.Hash) wire.Hash {
 
 // mayLand reports whether a change that this admin leaves out is one that the others may yet save.
 func (s *Session) mayLand(c *roster.Change, id wire.Hash) bool {
-	return !s.rules.Allowed(c, id) && len(s.Rejecters(c, id)) < 2
+	backed := s.held[id] == nil || s.backed(s.held[id])
+	return backed && !s.rules.Allowed(c, id) && len(s.Rejecters(c, id)) < 2
 }
 
 // maxCancelled bounds the bytes that an opener carries only to cancel them. The rest needs denials.

@@ -230,6 +230,18 @@ func TestAnEditDoesNotQueueAheadOfItsDevice(t *testing.T) {
 	}
 }
 
+// The admin who took its signature back is the last of the next change's five.
+func TestAFalseAlarmCostsTheNextChangeNothing(t *testing.T) {
+	for _, signers := range [][]int{{5}, {5, 4}} {
+		w := newWorld(t, 9, 0)
+		alarm := w.propose(5, w.mesh, w.remove("clinic-1-device-1"))
+		w.approve(w.mesh, alarm, signers[1:]...)
+		w.reject(alarm, signers...)
+		w.approve(w.mesh, w.propose(1, w.mesh, w.add("y")), 2, 3, 4, 5)
+		w.expect("y", "clinic-1-device-1")
+	}
+}
+
 func TestAnAbandonedChangeIsPassedOver(t *testing.T) {
 	for name, nudge := range map[string]func(w *world, x, y string){
 		"by approving again": func(w *world, _, y string) { w.approve(w.mesh, y, 2, 3, 4, 5, 6) },
