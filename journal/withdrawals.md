@@ -61,6 +61,16 @@ Words were first read in the order in which they came. In one of 20,388 simulato
 renewal and its later withdrawal in one message. The renewal revived a held vote and completed the removal before the next word was read.
 So a ledger now reads every no in a bundle before any yes. The words of an admin whom the bundle's own entries bring in are read after those entries, and before its orders.
 
+## The sitting that rejects
+
+A tool hands over again whatever its record holds and the device lacks. At first `reject` held back only the admin's own vote or order, and two simulator runs showed that to be too little.
+In one, the record held other admins' votes, which made a quorum with the admin's own on the device. In the other, an earlier renewal revived the admin's vote, and its order
+left together with the withdrawal. A test built on that showed worse: with the renewal one signature from a quorum, rejecting the removal completed it.
+Holding back each kind of object in turn would have missed the next. So the tool now signs the withdrawal first, starts again from the device's ledger, and only then resends anything.
+
+A third run was the check's fault. The scenario had a sole admin sign anew, past its tool, against a key that it had withdrawn. One signature is then a whole order, and stands.
+The check now allows that for such a signature alone, and only at a quorum of one.
+
 ## What is left
 
 Seed 47041 at 8f1bad7 still breaks `still-meant`, in one of 14,135 such runs. Two votes, a quorum, left a device together while the entry's parent was unsaved.

@@ -140,7 +140,7 @@ func (l *Ledger) AddWithin(b Bundle, budget Budget) (News, error) {
 	if b.Checkpoint != nil {
 		v.note(l.addCheckpoint(b.Checkpoint))
 	}
-	early, late := l.inReadingOrder(b.unwrapped())
+	early, late := l.partWords(b.unwrapped())
 	each(v, early, l.addWithdrawal)
 	for i := range b.Records {
 		if !v.hopeless() {

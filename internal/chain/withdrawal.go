@@ -146,16 +146,21 @@ func (l *Ledger) against(admin wire.Key, subject [32]byte) *word {
 // Withdrew reports whether an admin's last word on the removal of a key is no.
 func (l *Ledger) Withdrew(admin, key wire.Key) bool { return l.against(admin, key) != nil }
 
-// inReadingOrder parts a bundle's words into the present admins', and those that must wait for its entries.
+// InReadingOrder returns words in the order in which to give them to a ledger.
 // A yes can complete a removal at once, so it comes after every no, and after any later yes.
-func (l *Ledger) inReadingOrder(words []Withdrawal) (early, late []Withdrawal) {
+func InReadingOrder(words []Withdrawal) []Withdrawal {
 	rank := func(w Withdrawal) uint64 {
 		if w.Renews {
 			return w.Serial
 		}
 		return math.MaxUint64
 	}
-	for _, w := range slices.SortedStableFunc(slices.Values(words), func(a, b Withdrawal) int { return cmp.Compare(rank(b), rank(a)) }) {
+	return slices.SortedStableFunc(slices.Values(words), func(a, b Withdrawal) int { return cmp.Compare(rank(b), rank(a)) })
+}
+
+// partWords parts a bundle's words into the present admins', and those that must wait for its entries.
+func (l *Ledger) partWords(words []Withdrawal) (early, late []Withdrawal) {
+	for _, w := range InReadingOrder(words) {
 		if !l.Empty() && l.head.mandate.isAdmin(w.Admin) {
 			early = append(early, w)
 		} else {

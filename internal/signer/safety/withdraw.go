@@ -11,7 +11,11 @@ import (
 )
 
 // words holds the withdrawals that the owner's decisions call for, until they are signed.
-type words struct{ no, yes chain.Withdrawal }
+type words struct {
+	no, yes chain.Withdrawal
+	// ahead means that what the record has yet to hand over waits behind them.
+	ahead bool
+}
 
 // Reject takes back the owner's approval of some changes that share an ID, or of a pardon.
 // The next SignOrders signs the withdrawal.
@@ -28,16 +32,16 @@ func (s *Signer) Reject(id wire.Hash, changes ...roster.Change) {
 		s.retract(&changes[i])
 	}
 	s.listApprovals()
-	if s.readConsent(); unsent {
-		s.resend(s.Ledger)
-		s.read(s.Ledger)
-	}
+	// Any of it, even another admin's vote, could complete a quorum with a signature that the device holds.
+	s.ahead = s.ahead || unsent
+	s.readConsent()
+	s.readOrders()
 }
 
 // retract spares a key that the owner has approved removing without the others in c.
 // An approval that goes further than c loses c's keys.
 func (s *Signer) retract(c *roster.Change) {
-	keys := lists.Filter(c.Remove, func(key wire.Key) bool { return !s.Ledger.Barred(key) })
+	keys := lists.Filter(c.Remove, func(key wire.Key) bool { return !s.device.Barred(key) })
 	for _, a := range s.Record.Approved {
 		if a.Change.OnlyRemoves() && len(lists.Without(c.Remove, a.Change.Remove)) > 0 {
 			keys = lists.Without(keys, a.Change.Remove)
@@ -104,7 +108,7 @@ func (s *Signer) opposed(key wire.Key) []wire.Key {
 // lacks them. A record from a backup then loses the approvals that were withdrawn since.
 func (s *Signer) restoreWords(l *chain.Ledger) {
 	r := s.Record
-	r.Withdrawals = lists.Filter(r.Withdrawals, func(w chain.Withdrawal) bool {
+	r.Withdrawals = lists.Filter(chain.InReadingOrder(r.Withdrawals), func(w chain.Withdrawal) bool {
 		_, err := s.send(l, chain.Bundle{Withdrawals: []chain.Withdrawal{w}})
 		return errors.Is(err, chain.ErrNotAdmin) && l.Outstanding(w) // the device may be behind the admin's appointment
 	})
@@ -169,15 +173,15 @@ func (s *Signer) withholdsVote(l *chain.Ledger, e chain.Entry) bool {
 	})
 }
 
-// OwesWords reports whether a withdrawal is due to be signed.
+// OwesWords reports whether a withdrawal is due to be signed, or anything waits behind one.
 func (s *Signer) OwesWords() bool {
-	return len(s.no.Keys)+len(s.no.Changes)+len(s.yes.Keys)+len(s.yes.Changes) > 0
+	return s.ahead || len(s.no.Keys)+len(s.no.Changes)+len(s.yes.Keys)+len(s.yes.Changes) > 0
 }
 
 // signWords signs the withdrawals that are due. A signature is taken back whole, so it
 // also signs again for the other keys in the orders that are affected.
 func (s *Signer) signWords() error {
-	no, yes := s.no, s.yes
+	no, yes, ahead := s.no, s.yes, s.ahead
 	if !s.OwesWords() {
 		return nil
 	}
@@ -190,6 +194,9 @@ func (s *Signer) signWords() error {
 	s.Record.Orders = lists.Filter(s.Record.Orders, func(o chain.Order) bool { return len(lists.Among(no.Keys, o.Keys)) == 0 })
 	s.words, yes.Renews = words{}, true
 	err := errors.Join(s.signWord(no), s.signWord(yes))
+	if err == nil && ahead { // an earlier renewal may have revived the very signature that is now taken back
+		s.read(s.afresh())
+	}
 	if rest = lists.Filter(rest, func(key wire.Key) bool { return !s.withdrew(key) && !Removed(s.Head.Roster, key) }); err == nil && len(rest) > 0 {
 		err = s.signOrder(rest)
 	}
