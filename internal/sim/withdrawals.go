@@ -30,6 +30,8 @@ type intentions struct {
 	whole map[[32]byte]bool
 	// shown holds the keys that an admin was told a change would cut off.
 	shown map[opinion]bool
+	// byHand holds the keys that an admin has signed against past its tool.
+	byHand map[opinion]bool
 }
 
 type opinion struct {
@@ -38,7 +40,7 @@ type opinion struct {
 }
 
 func newIntentions() intentions {
-	return intentions{map[opinion]chain.Withdrawal{}, map[opinion]chain.Withdrawal{}, map[[32]byte]bool{}, map[opinion]bool{}}
+	return intentions{map[opinion]chain.Withdrawal{}, map[opinion]chain.Withdrawal{}, map[[32]byte]bool{}, map[opinion]bool{}, map[opinion]bool{}}
 }
 
 // secondThoughts has some admins start a removal or a change and then take it back, and one more sign it after all.
@@ -146,6 +148,10 @@ func (o *oracle) checkBar(l *chain.Ledger, began wire.Hash, key wire.Key, who st
 	})
 	willing := filter(o.condemned[key], func(admin wire.Key) bool { return !o.heardNo(l, o.no, admin, key) })
 	if e := o.entries[began]; e != nil && len(filter(willing, e.roster.Authority().IsAdmin)) >= e.roster.Authority().K {
+		return
+	}
+	// Where one signature is a quorum, one made past the tool is an order that arrives whole.
+	if m.Authority.K == 1 && slices.ContainsFunc(m.Authority.Admins, func(a roster.Admin) bool { return o.byHand[opinion{a.Key, key}] }) {
 		return
 	}
 	meant := filter(willing, m.Authority.IsAdmin)
