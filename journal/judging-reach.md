@@ -47,6 +47,9 @@ routes in every run, so that the gap stays in sight.
 
 Of the first 600 small seeds, 22 missed. After one round of fixes, 16 of 8,000 tiny ones did, and after another, 4 of 8,000 new ones of mixed sizes.
 
+A run of 100,000 still [missed 56 times](../docs/simulator.md#results), and one seed in 36 did at 140 sites. I blamed my own TCP, whose window held ten small messages and which had no lanes.
+Mending both cured two of eight seeds, so the rest are the design's: sites with only TCP keep searching for every voucher through their one way out. That is not fixed.
+
 ## Where the judge was wrong
 
 Each of these loosened a check after it had failed.
@@ -71,12 +74,12 @@ than idling: every voucher finds a route to every other, and every device publis
 | small | about 50 | 0.6 s |
 | medium | about 200 | 4 s |
 | wide, 140 sites | about 570 | 30 s |
-| co-op | 9,800 | over 5 minutes, and 6 GB |
+| co-op | 9,800 | about 10 minutes, and over 6 GB |
 
-Ending a round once nothing is owed saved nearly half. The rest came from the mix. Most causes showed with four to eight sites, since liars and holes
-matter most where routes are few. What depends on size is the length of a sweep and the load on a thin uplink, and only the wide seeds test that.
+Ending a round once nothing is owed saved nearly half. The rest came from the mix of sizes. Most causes showed with four to eight sites, since liars and holes
+matter most where routes are few, but the rate of misses is a hundred times higher at 140. What depends on size is the length of a sweep and the load on a thin uplink, and only the wide seeds test that.
 
 ## The lab's limits
 
 A lost probe is not the only way to be silent: TCP and the wait for a session deliver late. So a flow is timed by the gaps between arrivals, and the recorder starts a new run at a probe that
-was held up. The lab's TCP used to retry every 200 ms through a cut, which made every heal look quick. It now backs off as Linux does.
+was held up. With the dark time taken off, the first release passes the 20% case too, so its 4.4 s was the network's floor. The lab's TCP used to retry every 200 ms through a cut, which made every heal look quick. It now backs off as Linux does.
