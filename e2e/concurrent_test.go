@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"qmesh/internal/api"
 	"qmesh/internal/lab/check"
 	"qmesh/internal/lab/labtest"
 	"qmesh/internal/lab/scenario"
@@ -39,6 +40,7 @@ func TestAStaleGrantFromADarkSiteUndoesNothing(t *testing.T) {
 		t.Errorf("the tag is back, or a latecomer is told that all was done:\n%s", r.Stderr)
 	}
 	change("add", l.Request("clinic1-3"), "--replace", "clinic1-1")
+	l.WaitStatus("it hears that it is in", 30*time.Second, func(s api.Status) bool { return s.Member }, "clinic1-3")
 	wantTunnel(t, l, "clinic1-3", desk)
 	l.Finish(check.OneChain, check.CutOff)
 }

@@ -158,13 +158,17 @@ func newSiege(t testing.TB, enrolled int) *siege {
 	return s
 }
 
-// lay sends a message over and over, by link and by datagram.
+// lay sends a message over and over, by link and by datagram, as fast as it arrives. Any faster would end the link.
 func (s *siege) lay(ctx context.Context, from *testDevice, body []byte) {
-	pause := max(time.Millisecond, time.Duration(len(body))*time.Second/(8<<20))
-	for ; ctx.Err() == nil; time.Sleep(pause) {
+	arrived := func() uint64 { return s.laptop.counters.read().ControlBytesIn }
+	for ctx.Err() == nil {
+		due, patience := arrived()+uint64(len(body)), time.Now().Add(5*time.Second)
 		from.Inject(s.laptop.key(), body, false)
 		if len(body) <= replica.MaxDirect {
 			from.Inject(s.laptop.key(), body, true)
+		}
+		for waiting := true; waiting; waiting = arrived() < due && time.Now().Before(patience) && ctx.Err() == nil {
+			time.Sleep(max(time.Millisecond, time.Duration(len(body))*time.Second/(64<<20)))
 		}
 	}
 }
