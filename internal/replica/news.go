@@ -44,7 +44,7 @@ func (r *Replica) follow(from wire.Key, news chain.News, length uint64, frozen b
 	r.held.valid, r.stepAt = false, r.now.Boot
 	if from == r.self || len(r.v.seats) > 0 {
 		r.haste = atOnce
-	} else if moved || len(news.Barred)+len(news.Convicted)+len(news.Suspended)+len(news.Released) > 0 {
+	} else if moved || len(news.Barred)+len(news.Convicted)+len(news.Suspended)+len(news.Released)+len(news.Fresh.Withdrawals) > 0 {
 		r.haste = max(r.haste, soon)
 	}
 
