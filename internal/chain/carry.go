@@ -125,8 +125,13 @@ func predecessors(listed []*Node) map[wire.Hash][]wire.Hash {
 			}
 		}
 		for _, n := range equals {
-			for i := 1; i < len(n.IDs); i++ {
-				put(n.IDs[i-1], n.IDs[i])
+			// Several admins may make one cancellation, each in another place, so it orders nothing.
+			var last wire.Hash
+			for i, id := range n.IDs {
+				if n.Changes[i].Cancels == (wire.Hash{}) {
+					put(last, id)
+					last = id
+				}
 			}
 		}
 	}

@@ -18,6 +18,8 @@ type Proposal struct {
 	// Lists holds the entries that an opener supersedes. It carries their changes,
 	// apart from those in its ancestry, Drops and Omit.
 	Lists []Entry
+	// Unheld names more entries to list, of which nothing is carried.
+	Unheld []wire.Hash
 	// Drops holds the changes that are left out if enough voters deny them.
 	Drops []wire.Hash
 	// Omit holds the changes that each voter can see for itself may be left out.
@@ -79,7 +81,7 @@ func (l *Ledger) carry(h *Header, p Proposal) ([]roster.Change, error) {
 		}
 		h.Lists = append(h.Lists, listed.Hash())
 	}
-	h.Lists = sortedSet(h.Lists)
+	h.Lists = sortedSet(append(h.Lists, p.Unheld...))
 	changes, ids, err := l.inCarryOrder(p.Lists, nil)
 	if err != nil {
 		return nil, err

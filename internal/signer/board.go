@@ -144,7 +144,8 @@ func (b *board) viable(n *chain.Node) bool {
 func (b *board) opponents(n *chain.Node) (admins []wire.Key) {
 	for _, id := range n.IDs {
 		h := b.held[id]
-		if !b.IsSaved(id) && !b.Decided(id) && !b.undoneIn(n, h) {
+		unasked := h.Cancels != wire.Hash{} && b.Disowned(h.Cancels) // every tool signs it, whatever its owner says
+		if !b.IsSaved(id) && !b.Decided(id) && !b.undoneIn(n, h) && !unasked {
 			admins = append(admins, lists.Without(b.Rejecters(h.Change, id), admins)...)
 		}
 	}

@@ -96,8 +96,28 @@ func (s *Session) opener(base *chain.Node, changes []*named) (p chain.Proposal, 
 			}
 		}
 	}
+	p.Unheld = s.othersUnheld(p.Lists)
 	p.Omit = lists.Filter(lists.Without(p.Omit, p.Drops), func(id wire.Hash) bool { return !carried[id] })
 	return p, passesOver, stuck
+}
+
+// maxUnheld bounds the entries that an opener lists on other admins' word.
+const maxUnheld = 64
+
+// othersUnheld returns what some openers list and this admin does not hold, if it must itself list a vote that no
+// device holds. Two such admins could otherwise never sign each other's openers. Anyone else lists only what it can see.
+func (s *Session) othersUnheld(listed []chain.Entry) (hashes []wire.Hash) {
+	if lists.Every(listed, func(e chain.Entry) bool { return s.Ledger.Node(e.Header.Hash()) != nil }) {
+		return nil
+	}
+	for _, e := range slices.Backward(listed) {
+		for _, hash := range e.Header.Lists {
+			if _, held := s.rules.Entry(hash); !held && len(hashes) < maxUnheld && !slices.Contains(hashes, hash) {
+				hashes = append(hashes, hash)
+			}
+		}
+	}
+	return hashes
 }
 
 // revoked returns the id of the change that would cancel the cancellation of another.

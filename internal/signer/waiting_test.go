@@ -242,6 +242,22 @@ func TestAFalseAlarmCostsTheNextChangeNothing(t *testing.T) {
 	}
 }
 
+// Two of a bare quorum each took back a removal whose vote no device has, and which their tools therefore keep to themselves.
+func TestAdminsWithUnpublishedVotesSignTogether(t *testing.T) {
+	w := newWorld(t, 5, 0)
+	for admin := 1; admin <= 2; admin++ {
+		w.propose(admin, w.mesh.Clone(), w.remove(fmt.Sprint("clinic-1-device-", admin)))
+		s := w.begin(admin, w.mesh)
+		for _, item := range s.Survey().Waiting {
+			s.Reject(item)
+		}
+		_ = w.finish(s, w.mesh, signer.Options{})
+	}
+	w.propose(3, w.mesh, w.add("y"))
+	w.persist(1, 2, 3)
+	w.expect("y")
+}
+
 func TestAnAbandonedChangeIsPassedOver(t *testing.T) {
 	for name, nudge := range map[string]func(w *world, x, y string){
 		"by approving again": func(w *world, _, y string) { w.approve(w.mesh, y, 2, 3, 4, 5, 6) },
