@@ -17,6 +17,15 @@ import (
 	"qmesh/internal/store"
 )
 
+// fillDisk also uses up the free pages inside the database, in a lab with one admin and four clinics.
+func fillDisk(l *labtest.Lab, device string) {
+	l.Fault(scenario.FillDisk, device)
+	l.Wait("a write fails", time.Minute, func() bool {
+		l.Sign("admin1", "clinic2-1", "edit", "clinic4-1", "clinic3-1", "--join", fmt.Sprint("filler-", l.Status("clinic2-1").Position))
+		return hasWarning(l.Status(device), "nothing can be saved")
+	})
+}
+
 // The power fails as soon as the last key of a burst is in the file of bars, when the database
 // has yet to sync it, or cannot. The device then starts with nobody to remind it.
 func TestABarOutlivesAPowerCut(t *testing.T) {
@@ -28,11 +37,7 @@ func TestABarOutlivesAPowerCut(t *testing.T) {
 			const device = "clinic1-1"
 			log := l.Status(device).Log
 			if disk == "full" {
-				l.Fault(scenario.FillDisk, device)
-				l.Wait("a write fails", time.Minute, func() bool {
-					l.Sign("admin1", "clinic2-1", "edit", "clinic4-1", "clinic3-1", "--join", fmt.Sprint("filler-", l.Status("clinic2-1").Position))
-					return hasWarning(l.Status(device), "nothing can be saved")
-				})
+				fillDisk(l, device)
 			}
 			spares := l.Select("spare")
 			for _, spare := range spares {
@@ -57,11 +62,7 @@ func TestABarOutlivesAPowerCut(t *testing.T) {
 func TestAFullDiskNamesWhatItCannotSave(t *testing.T) {
 	l := labtest.Start(t, `{seed: 56, admins: 1, quorum: 1, sites: [{name: clinic, count: 4, devices: 2}], devices: [{on: clinic1-1, own_disk: true}]}`)
 	const device = "clinic1-1"
-	l.Fault(scenario.FillDisk, device)
-	l.Wait("a write fails", time.Minute, func() bool {
-		l.Sign("admin1", "clinic2-1", "edit", "clinic4-1", "clinic3-1", "--join", fmt.Sprint("filler-", l.Status("clinic2-1").Position))
-		return hasWarning(l.Status(device), "nothing can be saved")
-	})
+	fillDisk(l, device)
 	l.Settle()
 	file := filepath.Join(t.TempDir(), "export")
 	l.Run("clinic2-1", "export", file)

@@ -95,7 +95,7 @@ func sizedWorld(t testing.TB, seed byte, sites, size, m int, length time.Duratio
 	return w
 }
 
-// wire links each laptop of a site to three with lower keys, as package gossip does.
+// wire links each laptop of a site to three with lower keys, as package overlay does.
 func (w *world) wire(site []*device) {
 	laptops := slices.SortedFunc(slices.Values(site[1:]), func(a, b *device) int { return a.key.Compare(b.key) })
 	for i, d := range laptops {
