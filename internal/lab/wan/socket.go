@@ -147,11 +147,15 @@ func (s *socket) Broadcast(data []byte) {
 	}
 }
 
+// frames keeps the emulation from making garbage for each packet, which would count as the daemon's memory.
+var frames = sync.Pool{New: func() any { return new([1536]byte) }}
+
 func (s *socket) transmit(target int, pk packet, wait time.Duration) {
 	if s.table.blocked(s.index, target) {
 		return
 	}
-	var small [1536]byte
+	small := frames.Get().(*[1536]byte)
+	defer frames.Put(small)
 	b := appendAddr(appendAddr(append(small[:0], byte(pk.stage)), pk.from), pk.to)
 	s.sendTo(target, append(binary.BigEndian.AppendUint32(b, uint32(wait.Microseconds())), pk.data...))
 }
