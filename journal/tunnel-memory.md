@@ -36,3 +36,18 @@ the other end, if it is up, starts the handshake. That costs half a round trip a
 Setting a pair up took about 5 ms of CPU over both ends, the emulated network included, with no one hot spot: X25519 was 27%.
 That puts 499,500 pairs at about 80 s of 32 cores. The one attempt at that size here shared its machine with other large runs, fell
 behind, and was stopped at 56 GiB. Afterwards the handshakes that a device starts on request were bounded at 128 at a time.
+
+## Paying for a larger program
+
+The guards, the new routes and the admins' features made the program 4 MB larger, and about 3 MB of that is resident. `TestMemoryFollowsThePeersInUse` then failed its 50 MB whenever the machine was busy.
+These are its peaks with five or six copies sharing four cores.
+
+| build | peak |
+|---|---|
+| 044c252 | 47.2 to 49.6 MB |
+| the larger program | 51.0 to 51.7 MB |
+| and no garbage from the lab's emulated network | 50.3 to 50.9 MB |
+| that, and TCP buffers of 256 KiB in place of 512 | 47.4 to 49.1 MB |
+| that, and **20% growth for a heap over 8 MiB**, in place of 35% or 4 MiB | 47.8 to 48.5 MB |
+
+Smaller buffers would halve a transfer's speed over a long link, so the collector pays. Its cost in processor time was not measured. An idle heap is under 8 MiB, and a device with hundreds of tunnels keeps its 60%.
