@@ -109,11 +109,14 @@ func gather(b, fresh *chain.Bundle) {
 	b.Records, b.Orders, b.Proofs = append(b.Records, fresh.Records...), append(b.Orders, fresh.Orders...), append(b.Proofs, fresh.Proofs...)
 	for _, v := range fresh.Votes {
 		i := slices.IndexFunc(b.Records, func(r chain.Record) bool { return len(r.Votes) > 0 && r.Votes[0].Entry == v.Entry })
-		if i < 0 {
+		// A withdrawn vote is fresh a second time if the ledger sheds it and hears it again.
+		same := func(held chain.Vote) bool { return held.Entry == v.Entry && held.Admin == v.Admin }
+		switch {
+		case i < 0 && !slices.ContainsFunc(b.Votes, same):
 			at, _ := slices.BinarySearchFunc(b.Votes, v.Entry, func(v chain.Vote, entry wire.Hash) int { return v.Entry.Compare(entry) })
 			b.Votes = slices.Insert(b.Votes, at, v)
-		} else if r := &b.Records[i]; !slices.ContainsFunc(r.Votes, func(held chain.Vote) bool { return held.Admin == v.Admin }) {
-			r.Votes = append(slices.Clip(r.Votes), v)
+		case i >= 0 && !slices.ContainsFunc(b.Records[i].Votes, same):
+			b.Records[i].Votes = append(slices.Clip(b.Records[i].Votes), v)
 		}
 	}
 	for _, seal := range fresh.Seals {
