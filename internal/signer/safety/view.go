@@ -77,6 +77,10 @@ func (v *View) noteDecided(n *chain.Node) {
 	if len(n.Votes)-len(n.Withdrawn) < n.Needs() || h.Reseat || !inOffice || !Above(h.Slot, v.Head.Header.Slot) {
 		return
 	}
+	// Convicted admins only make up the numbers on their own thaw.
+	if len(lists.Without(n.Backers(), h.Convicts)) < min(n.Judges().K, len(n.Judges().Admins)-len(h.Convicts)) {
+		return
+	}
 	nonces := map[[8]byte]bool{}
 	for i := range n.Changes {
 		nonces[n.Changes[i].Nonce] = true
