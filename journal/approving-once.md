@@ -49,6 +49,12 @@ The model checker had the rules right, and missed what rested on the old A2 else
 
 The rest were cancellations that got apart from their changes: one landed alone, one was ordered ahead of its change, and one was filtered out of a draft.
 
+Later runs, with second thoughts among the faults, found two more that are worth remembering.
+
+- A tool follows k votes on one entry without asking its owner, since that change will land. It counted a convict's vote on the convict's own thaw among the k.
+  So an admin who had rejected a removal signed it (seed 3023006 at 1049880). `TestAConvictsVoteDecidesNothing` failed before the fix.
+- A withdrawn vote that a device shed and then heard again went into one batch twice, and the receiver refused the entry's votes (seed 3066774).
+
 ## A month of changes
 
 `go test ./internal/signer -run none -bench Month -benchtime 5x` makes 600 proposals, 20 a day, a quarter of them removals. Two admins never answer. The others answer each notice after a
@@ -61,7 +67,7 @@ A *mistake* is a proposal that every admin rejects on seeing it. Nobody runs an 
 | slow, at 044c252, 100 proposals | 20% | none | 97% | 363 | 7.0 h |
 | prompt; slow | 20% | none | 0; 0 | 0; 0 | 1.6 h; 4.3 h |
 | prompt; slow | all | none | 0; 0 | 0; 0 | 6.3 h; 39 h |
-| prompt; slow | 20% | 1% | 0.4%; 2.5% | 1.1; 2.0 | 1.6 h; 4.4 h |
+| prompt; slow | 20% | 1% | 0.4%; 2.3% | 1.1; 2.0 | 1.6 h; 4.4 h |
 | prompt; slow | all | 1% | 1.2%; 25% | 1.0; 2.8 | 6.5 h; 51 h |
 
 The slow and wholly choosy rows are two months, and the others five. The target of 1% is met wherever nothing is passed over, and with mistakes only if they are rejected promptly.

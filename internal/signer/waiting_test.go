@@ -293,3 +293,21 @@ func TestAWithdrawalCountsWhileAChangeWaitsForItsParent(t *testing.T) {
 	w.approve(w.mesh, y, 7)
 	w.expect("y")
 }
+
+// Four admins and a convict are no quorum, so a fifth admin's tool must not follow them unasked.
+func TestAConvictsVoteDecidesNothing(t *testing.T) {
+	w := newWorld(t, 9, 0)
+	doubleSign(w)
+	retire := roster.Change{DropAdmins: []wire.Key{w.key(5).Public()}}
+	w.approve(w.mesh, w.propose(1, w.mesh, retire), 2, 6, 7)
+	nodes := w.mesh.Nodes()
+	thaw := nodes[len(nodes)-1]
+	_, err := w.mesh.Add(chain.Bundle{Records: []chain.Record{w.org.Vote(thaw.Entry, w.key(5))}})
+	w.must(err)
+	if len(thaw.Header.Convicts) != 1 || len(thaw.Votes) != 5 || thaw.Saved {
+		t.Fatalf("the thaw has %d votes and %d convicts", len(thaw.Votes), len(thaw.Header.Convicts))
+	}
+	if err := safety.Open(w.key(9), &safety.Record{}, w.mesh).Vote(thaw.Entry); !errors.Is(err, safety.ErrUnapproved) {
+		t.Fatal(err)
+	}
+}
