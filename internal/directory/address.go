@@ -176,6 +176,21 @@ func (d *Directory) Hints(self Location, limit int) []Hint {
 			closed = append(closed, h)
 		}
 	}
-	all := append(open, closed...)
+	all := append(LeadWithTCP(open), closed...)
 	return all[:min(len(all), limit)]
+}
+
+// LeadWithTCP moves the first hint that has a TCP endpoint to the front. A device that may only
+// use port 443 has nobody to ask for more addresses, unless its invitation names such a voucher.
+func LeadWithTCP(hints []Hint) []Hint {
+	i := slices.IndexFunc(hints, func(h Hint) bool { return OffersTCP(h.Addrs) })
+	if i < 0 {
+		return hints
+	}
+	return slices.Concat(hints[i:i+1], hints[:i], hints[i+1:])
+}
+
+// OffersTCP reports whether any of a device's endpoints is for TCP alone.
+func OffersTCP(endpoints []string) bool {
+	return slices.ContainsFunc(endpoints, func(s string) bool { return strings.HasPrefix(s, "tcp://") })
 }

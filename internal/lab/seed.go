@@ -14,6 +14,7 @@ import (
 	"qmesh/internal/adminkey"
 	"qmesh/internal/chain"
 	"qmesh/internal/chain/chaintest"
+	"qmesh/internal/directory"
 	"qmesh/internal/lab/record"
 	"qmesh/internal/lab/scenario"
 	"qmesh/internal/store"
@@ -145,21 +146,25 @@ func (l *Lab) gatewayEndpoints(d *scenario.Device) []string {
 func (l *Lab) invitation(d *scenario.Device) store.Invitation {
 	pin := l.org.pins[d.Behind]
 	in := store.Invitation{Log: l.org.Scope.Log, Position: pin.Position, AuthorityPosition: pin.Authority.Position, Authority: pin.Authority.Hash}
-	var own, others []*scenario.Device
+	var own, others []directory.Hint
 	for i := range l.Plan.Devices {
 		switch gateway := &l.Plan.Devices[i]; {
 		case gateway == d || l.endpoints(gateway) == nil:
 		case gateway.Site == d.Site:
-			own = append(own, gateway)
+			own = append(own, l.hint(gateway))
 		default:
-			others = append(others, gateway)
+			others = append(others, l.hint(gateway))
 		}
 	}
 	rand.New(rand.NewPCG(l.Plan.Seed, uint64(d.Site))).Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
-	for _, gateway := range append(own, others[:min(contacts, len(others))]...) {
-		in.Vouchers = append(in.Vouchers, store.Contact{Key: l.DeviceKey(gateway.Name).Public(), Addrs: l.endpoints(gateway)})
+	for _, h := range append(own, directory.LeadWithTCP(others)[:min(contacts, len(others))]...) {
+		in.Vouchers = append(in.Vouchers, store.Contact{Key: h.Key, Addrs: h.Addrs})
 	}
 	return in
+}
+
+func (l *Lab) hint(gateway *scenario.Device) directory.Hint {
+	return directory.Hint{Key: l.DeviceKey(gateway.Name).Public(), Addrs: l.endpoints(gateway)}
 }
 
 // join runs `qmesh join`, which can be repeated, and keeps the request that it prints.

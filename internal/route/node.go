@@ -5,7 +5,6 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"qmesh/internal/directory"
@@ -252,7 +251,7 @@ func (n *Node) Vouchers() (reachable, behindNAT []wire.Key) {
 		}
 		switch {
 		case n.view.IsBarred(key):
-		case open && slices.ContainsFunc(endpoints, func(s string) bool { return strings.HasPrefix(s, "tcp://") }):
+		case open && directory.OffersTCP(endpoints):
 			reachable = append(reachable, key)
 		case open:
 			rest = append(rest, key)
