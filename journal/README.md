@@ -46,6 +46,7 @@ the day, often from a busy machine, and serve to compare options. [Performance](
 | [bursty-loss](bursty-loss.md) | Why did a cut-off take 4.4 s at 20% loss? |
 | [relays](relays.md) | How is a device behind NAT reached, with no server and few keepalives? |
 | [pacing-searches](pacing-searches.md) | How fast may a device look for 999 routes? |
+| [search-storms](search-storms.md) | Why can a mesh with few reachable gateways collapse as it starts? Not solved |
 | **Tunnels** | |
 | [packet-gate](packet-gate.md) | Why a gate on every packet, and how do routes avoid leaking? |
 | [failing-closed](failing-closed.md) | How does nothing leave in the clear, whatever DHCP, other VPNs and firewalls do? |
