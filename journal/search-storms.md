@@ -16,7 +16,7 @@ used differ much in speed, and most variants ran once. So trust only "it started
 | code | all 420 laptops were leased within the lab's 116 s |
 |---|---|
 | the first release, 044c252 | 4 runs of 4. Whole runs, with 20 s of traffic, took 68, 69, 74 and 169 s, and the last lost probes |
-| 1049880 | 0 of 4, with 45 to 151 left in the three that ran to the end or to a cut-off at 200 s |
+| 1049880 | 0 of 4, with 45 to 151 left. Two were stopped a few seconds early |
 | 1049880 with `MinTimeout`, `MaxTimeout` and `DownAfter` four times as long | 2 of 2, in 56 and 60 s. Once more with variants P and T, in about 105 s |
 
 ## Where it goes
@@ -40,13 +40,13 @@ The letters are switches in `$ZV`, in `variants.patch` against 1049880. Runs wer
 |---|---|
 | A, T: dial TCP less, or only when no UDP is heard | no. T about halved the memory |
 | C: a late answer refunds nothing. D: no relays to an open peer. E: a relayed peer's timeout is at least its relay's. W: no warming | no, each alone or with T |
-| P: checks are not pressing. F: connections take turns at the lock. B: vouchers use the slow budget too | no |
+| P: checks are not pressing. F: connections take turns at the lock. B, with those and T: vouchers use the slow budget too | no |
 | L: a lapsed laptop leaves it to its gateway for 30 s more | not cleanly. With P, T and F, once, on the fastest machine |
-| spares never change; `recheck` once a minute; no refunds (not in the patch) | no, with 36 to 74 left |
-| ask only reachable anchors for a voucher's newest record (`reachable-anchors.patch`) | 1 run of 4, on the fastest machine |
+| S: spares never change. R: `recheck` once a minute. N: no refunds, with both | no, with 36 to 74 left |
+| ask only reachable anchors for a voucher's newest record (`reachable-anchors.patch`) | 1 run of 4, on the fastest machine. On the others 4, 69 and 55 were left, against 54, 151 and 45 without it |
 
 The last ends a real chain, and its test shows that: a search for a voucher asks its anchors, and one behind NAT needs a search of its own.
-It was left out because it did not measurably help. The first guess, that laptops asking far vouchers for leases are the cause, did not hold either.
+It may help, but those runs are too few and too noisy to say, so it was left out. The first guess, that laptops asking far vouchers for leases are the cause, did not hold either.
 
 ## The missing rule
 
@@ -60,4 +60,4 @@ that late answers show. An answer already carries its challenge's time. A limit 
 ## A second reason for not starting
 
 In `walled-start.yaml` two gateways that may only use port 443 never got a lease, on an idle machine, and the first release did the same. An invitation names
-four vouchers, and nothing saw to it that one offered that port. Now the first does, in the daemon's invitations and in the lab's.
+four vouchers, and nothing saw to it that one offered that port. Now the first does, in the daemon's invitations and in the lab's, and that scenario starts.
