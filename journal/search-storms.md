@@ -6,7 +6,8 @@ The first release does better.
 ## The problem
 
 `scenarios/co-op-rural.yaml` never starts on 20 machines. After 5 minutes most laptops have no lease, and each of the 28 reachable gateways
-burns a core and holds 170 MB to 1 GB. Also, `qmesh-lab reach --size wide` misses its bound in 14 of 500 seeds, where searches flood a thin gateway.
+burns a core and holds 170 MB to 1 GB. The first release had 18 of the 20 machines leased in 59 to 98 s, with at most 220 MB.
+Also, `qmesh-lab reach --size wide` misses its bound in 14 of 500 seeds, where searches flood a thin gateway.
 Those seeds were not studied here, so that the two have one cause is still a guess.
 
 `experiments/search-storms/storm.yaml` collapses on one machine of 8 cores: 140 sites of 4 devices, and 6 reachable gateways. It differs from the
