@@ -65,5 +65,6 @@ the day, often from a busy machine, and serve to compare options. [Performance](
 | [monitoring](monitoring.md) | How do metrics and a console cost an idle daemon nothing? |
 | [simulator](simulator.md) | What makes the simulator able to fail, and what did it find? |
 | [judging-reach](judging-reach.md) | How do we know that an order reaches every connected device, whatever has failed? |
+| [figures](figures.md) | What did the first release measure, and what has become slower since? |
 | [lab](lab.md) | How does the lab measure without disturbing, and judge without trusting? |
 | [reading-the-sources](reading-the-sources.md) | Where did the code disagree with the libraries and systems under it? |

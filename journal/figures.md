@@ -1,0 +1,161 @@
+# Past figures
+
+[Performance](../docs/performance.md) has the current figures. This file keeps the runs that they are compared with, and the runs that went wrong.
+
+## What the new network layer cost
+
+`qmesh-lab cutoff`, on an idle machine of 32 cores. The two commits ran in turn, three times each, and each under its own lab.
+
+| | 044c252 | b478acd |
+|---|---|---|
+| 70 daemons: median | 3.7, 3.7, 3.7 ms | 4.2, 4.1, 3.9 ms |
+| worst | 4.9, 4.3, 5.4 ms | 5.8, 5.6, 4.9 ms |
+| 1,000 daemons: median | 37, 37, 36 ms | 46, 48, 48 ms |
+| worst | 43, 44, 45 ms | 57, 113, 187 ms |
+| median over the floor | 1.5, 1.6, 1.5 | 2.0, 2.0, 2.1 |
+| the median device's memory (PSS) | 7.8, 7.6, 7.9 MiB | 8.8, 8.9, 8.4 MiB |
+| the worst voucher's | 18.7, 16.1, 22.7 MiB | 24.6, 28.9, 17.7 MiB |
+| processor time for both sizes, floors included | 1,106, 1,047, 1,088 s | 1,389, 1,432, 1,385 s |
+| time that the processors waited for their host | 6, 7, 9 s | 19, 28, 22 s |
+
+The floors were alike, so the host does not explain it. The cause was not traced. [The fan-out is slower](pure-routes.md#lanes), by too little to account for all of it,
+and the lab's emulated network changed too. The new layer is [much better under faults](../docs/lab.md#targets-for-the-last-device), and this is part of its price.
+
+## The whole co-op
+
+On 20 machines of 8 cores, one run each. The first release is 044c252 under the lab of 3a65b99. Times count from the lab's start, and memory is the largest gateway's RSS in a few samples.
+
+| | first release | 3a65b99 |
+|---|---|---|
+| `co-op`: a machine's daemons are all leased | after 22 to 38 s | 15 machines after 85 to 101 s, and one after 168 s. Four were at 85 to 94% when last sampled, with load averages over 1,100, and the run was stopped at 190 s |
+| a gateway's memory meanwhile | 53 MiB | 410 MiB |
+| cut-off, 20 removals | median 269 ms, worst 327 ms. Every verdict that it tests passed | none |
+| `co-op-rural`: leased | 18 machines after 59 to 98 s; stopped at 220 s | no machine in 5 minutes |
+| a gateway's memory meanwhile | 217 MiB | 1 GiB |
+
+The first guess was that 490 daemons are too many for 8 cores. They are many, but the first release starts on the same machines. And on a machine that had started no laptop,
+with a load average under 6, a reachable gateway used a whole core and over 300 MiB. [Search storms](search-storms.md) follows that up for the rural case, and finds that the lab overstates the memory.
+`co-op` has no NAT and every gateway is reachable, so too few relays cannot be the whole cause. That run was not profiled, and it might have finished starting if left.
+
+In both rural runs, two gateways that may only use port 443 never got a lease, so their machines started no laptops. That has [its own cause](search-storms.md#a-second-reason-for-not-starting), since fixed.
+
+## The first release
+
+This is the manual's page of figures as it stood for 044c252, with the targets of that time.
+Runs are of commit 6bcc9aa, unless they name another.
+
+`cutoff N` stands for `go run ./cmd/qmesh-lab cutoff --daemons N`, and a name such as `rural` for
+`go run ./cmd/qmesh-lab run scenarios/rural.yaml`. All machines are AMD EPYC virtual machines.
+
+| name | hardware |
+|---|---|
+| large | 32 cores, 128 GiB, idle otherwise, on a host with other tenants |
+| fast | the same on another host, which is markedly faster. Lighter work ran beside the runs on it |
+| cluster | 69 machines of 4 cores and one of 8, with about two sites on each. Between machines: MTU 1500, 100 ms round trips, 2% loss. Their speeds differ by up to a factor of two |
+
+### Cut-off on one machine
+
+Large, at a389074. Three runs of 20 removals, alternating with the [baseline](baseline.md). The floor is the time for as many
+bare processes to receive one datagram and verify five signatures, in the same run. The target is a median within 2.5 times of it.
+
+| command | median of each run | worst of each run | floor | over the floor | baseline over its floor |
+|---|---|---|---|---|---|
+| `cutoff 70` | 4.0, 3.9, 3.7 ms | 5.0, 4.7, 4.2 ms | 3.5, 3.6, 3.3 ms | 1.1, 1.1, 1.1 | 2.5, 2.0, 2.1 |
+| `cutoff 1000` | 41, 39, 40 ms | 59, 57, 48 ms | 26, 25, 24 ms | 1.6, 1.5, 1.7 | 8.4, 7.2, 7.9 |
+
+The first four signatures have usually spread by then, so a device verifies one where the floor verifies five. A busy host can break the target:
+one run at b2937d1, in which the machine's processors waited 670 s for the host, had a median of **204 ms**, or 4.1 times its floor, and a worst of 579 ms.
+
+### Cut-off across networks
+
+| scenario | machine | median | worst | target for the worst |
+|---|---|---|---|---|
+| `co-op`: 9,800 daemons, 140 uneven sites, 25,000 entries, 20 removals; one run at 9751a75 | cluster | 129 ms | 166 ms | 500 ms |
+| `co-op-faults`: the same with 14 gateways dead, two lying, constant crashes, 15 machines cut off for 35 s and three losing power; two runs, at 5a3e4b1 and e63052c | cluster | 134, 148 ms | 2.9, 2.1 s | 30 s |
+| `rural`: satellite, NAT, full uplinks, a tenth of the gateways dead and two lying; three seeds of 20 removals | fast | 389, 406, 434 ms | 409, 582, 595 ms | 5 s |
+| `burst-together`: 100 keys in one order, among 1,000 daemons; three runs at f958523 | fast | | 303, 411, 415 ms | 30 s |
+| `burst`: 100 separate removals among 1,000; three runs at f958523 | fast | 168, 302, 183 ms | 1.0, 1.2, 0.9 s | 30 s |
+| the same, which [keeps every processor busy](bursts.md); three runs at a389074 | large | 646, 475, 494 ms | 1.6, 1.5, 1.9 s | 30 s |
+| `restarts`: 200 of 1,000 daemons restart at that moment; one removal in each of three runs at a389074 | large | | 336, 204, 171 ms | 30 s |
+
+On the cluster, half the devices had barred a key 59 ms after the signature. Its clocks are aligned by heartbeats, which is exact only if the two
+directions take equally long. [The lab](../docs/lab.md#many-machines) says how to span machines.
+
+Each `co-op-faults` run counts 17 of its 20 removals. Two were void, and one thief's machine was down; in the second run that removal took 2.5 s. The slow ones all ended on
+a machine that was restarting 140 daemons, and every other took at most 165 ms. All three cluster runs had `cold_start: true`, and the 9,800 daemons were leased within 12 s of starting together.
+
+![Share of 9,800 devices that had cut the key off, by time](../docs/plots/first-co-op.svg)
+
+![The same on rural links, in the worst of the three runs](../docs/plots/first-rural.svg)
+
+### Other tunnels
+
+`all-pairs` opens all 499,500 tunnels of 1,000 members in 85 s, and keeps them live through 20 removals and WireGuard's rekey. `all-pairs-control` has no
+removal. The counts run from 100 s to 330 s, in which each pair must rekey once: 499,500 handshakes, and about 1,351,000 probes.
+
+| large, three runs of each in turn, at ca33ad1 | handshakes | probes lost | lost outside that time |
+|---|---|---|---|
+| 20 removals | 499,500; 499,500; 508,295 | 0; 0; 0 | 2; 0; **16,610** |
+| no removal | 511,860; 499,500; 499,500 | 0; 0; 0 | **20,527**; 0; 0 |
+
+So the removals cost [no handshake](extra-handshakes.md) and no packet. A daemon held about 58 MiB by the end.
+
+Opening 5,900 tunnels a second is at the limit of the large machine, and the two bad runs are those with the busiest host. When openings fall behind, first packets expire after their 30 s, and the late
+handshakes run into the count. A quarter of that work is X25519, and no other part stands out. [Pacing lookups](pacing-searches.md#lookups-fed-their-own-overload) keeps it from feeding on itself.
+
+TCP through TUN with 100 rules, medians of nine rounds in one run (`go test ./e2e -run '^$' -bench 'TUN$' -benchtime 9x`, fast, at 6dabbc0):
+
+| | Gbit/s | range | CPU seconds for a GB | ping | qmesh over this |
+|---|---|---|---|---|---|
+| qmesh, MTU 1280 | 8.74 | 8.13 to 9.13 | 6.0 | 226 µs | |
+| wireguard-go, MTU 1420 | 9.17 | 8.69 to 9.93 | 5.8 | 219 µs | 0.95; target 0.95 |
+| wireguard-go, MTU 1280 | 8.97 | 8.53 to 9.16 | 6.1 | 219 µs | 0.97 |
+| Debian's nebula, defaults | 1.10 | 1.07 to 1.15 | 19.4 | 169 µs | 8.0; target 2 |
+
+That target is met with no margin: a busy machine has given 0.92.
+
+### The other targets
+
+| measure | scenario, machine | result | target |
+|---|---|---|---|
+| control bytes for each removal, mean over non-vouchers | `cutoff 70` and `cutoff 1000`, large; `co-op`, cluster | 4.3 to 4.6 KB; 8.3 KB | 12 KB |
+| an add, accepted by 1,000 daemons | `adds`, large, three runs of 10 at a389074 | medians 368, 407 and 408 ms; worst 482, 466 and 462. One add took **509** at b2937d1 | 500 ms |
+| the same by 9,800 | `co-op`, cluster, five adds | median 751 ms, worst 779 | |
+| catch-up from 5,000 and from 50,000 entries behind | `catch-up`, fast, three seeds | 78 to 88 ms, and 77 to 83 ms; 20 entries verified | 500 ms, 50 entries |
+| tunnels after the uplink returns from a lapse | `lapse` and `lease`, fast | medians 226 and 348 ms; worst 1.7 s | 5 s |
+| memory (PSS) at 1,000 members | the `adds` runs, 10 s after the start | median 7.5 MiB, worst 10.0; the worst voucher 14.4, 14.1 and 14.1, and once **15.2** at b2937d1 | 15 MiB |
+| memory at 9,800 | `co-op`, cluster | median 12.2 MiB, worst 15.9; the worst voucher 23.9, and **28.3** just after 20 removals | 25 MiB |
+| idle traffic a day | `idle`, fast | 1.9 MB for a lone device, 7.9 MB for a site. More at sites that relay for others, and while gateways are dead | 10 and 50 MB |
+| `status`, `log`, `invite`, `metrics`, `receipts` at 9,800 members | `go test ./internal/cli -run - -bench 'Commands\|Backlog' -benchtime 10x`, three runs at ca33ad1; fast, on a busy host | 10 to 26 ms | 100 ms |
+| `export`, `devices`, `pending`, `add`, `remove`, `edit`, `phone add`, `approve --all` | the same | 36 to 96 ms | 100 ms |
+| `add --csv` of 70; `approve` of 100 additions, and of 100 removals | the same | **100 to 124 ms; 126 to 134, and 147 to 185** | 100 ms |
+| `export --history`, `log --csv`, `log --json` and `log verify` of 25,000 entries | the same | **128 to 165 ms, 240 to 277, 297 to 323, and 1.8 to 2.1 s** | 100 ms |
+
+PSS shares the program's text among all the daemons on a machine, so a daemon that runs alone shows more.
+
+#### Misses
+
+- **Vouchers** pass the memory target after a burst of work: 3 s after its start, `cutoff 1000` finds one at 15.6 to 16.5 MiB. Once calm they [give it back](voucher-memory.md),
+  and at 1,000 members end just under or over 15 MiB. Most of the rest is a link to each device at the site.
+- **Commands over the whole history** take time in proportion to it, and [don't hold up an order](loading-the-membership.md). `export --history` writes and syncs 30 MB.
+  `log --csv` and `--json` spend their time decoding. `log verify` checks 125,000 signatures, which is 3 s of processor time, and its replay is serial. [What was tried](long-commands.md).
+- **Signing 70 or 100 changes at once** has no part that stands out: loading the membership, applying each change, signing, and the daemon's checks.
+  The machine's own speed moves these figures by a third or more.
+- **Idle traffic** at the sites that can be reached from outside only just meets the target when one site in ten can, and misses it with fewer.
+  [Three quarters of it is links](idle-traffic.md), and most of a link is packet headers.
+  It also misses it while a tenth of the gateways are dead, since their peers keep asking so that a partition heals within seconds.
+
+### Growth, simulated
+
+From `go test ./internal/sim -run - -bench Growth -benchtime 10x`, with sites of 70. One gateway and one device are the real core, and the
+other vouchers are a script. Bytes are payloads. The cut-off is arithmetic: three checks of the order, 50 ms on the wire, and a copy for
+each voucher through a 10 Mbit/s uplink, with no loss and no help.
+
+| devices (vouchers) | 1,000 (14) | 10,000 (142) | 100,000 (1,428) |
+|---|---|---|---|
+| cut-off | 57 ms | 116 ms | 715 ms |
+| a device receives | 3.5 KB | 7.8 KB | 52 KB |
+| a voucher receives | 9 KB | 78 KB | 773 KB |
+
+Cost is flat in members and linear in vouchers, because a seal holds a quorum's signatures. It passes 12 KB at about 270 vouchers, so a
+larger organisation should make only some of its gateways vouchers.
