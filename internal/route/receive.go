@@ -209,7 +209,9 @@ func (n *Node) hear(p *peer, r path, pkt *packet.Packet) {
 	// A peer that keeps using another path may know that ours is dead. But each end
 	// of a relayed pair may simply be using the other's relay.
 	crossed := p.path.relay != nil && n.isHome(r.relay)
-	doubtful := r != p.path && !crossed && n.now-p.confirmed > timing.BusyUpgrade && p.search == nil
+	// A peer that is heard over UDP has no more need of its connection, which may not last.
+	leftTCP := r.udp() && p.path.Stream != 0
+	doubtful := r != p.path && !crossed && (leftTCP || n.now-p.confirmed > timing.BusyUpgrade) && p.search == nil
 	if doubtful && p.rival.Take(n.now, timing.BusyUpgrade, timing.IdleUpgrade) {
 		n.challenge(p, r, probe{})
 	}

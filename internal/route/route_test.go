@@ -261,3 +261,26 @@ func TestALaptopWhoseAnchorsHaveAllDiedIsFound(t *testing.T) {
 		t.Log(w.Now() - died)
 	})
 }
+
+// UDP is lost for a moment while a connection opens, so the connection may win at one end only.
+func TestAVoucherLeavesAConnectionThatItsPeerDoesNotUse(t *testing.T) {
+	t.Parallel()
+	walled := easy
+	walled.NoUDP = true
+	for after := time.Duration(0); after < 20*hop; after += hop / 2 {
+		w := newWorld(t, 0, []simnet.Uplink{public, easy}, []spec{{0, true}, {site: 1}})
+		voucher, d := w.devices[0], w.devices[1]
+		w.link(d, voucher)
+		w.settle(d, voucher, route.Direct)
+		w.wait(10 * time.Second)
+		d.Try(w.Now(), voucher.key, packet.Replica, []byte("hello"), true)
+		d.flush()
+		w.wait(after)
+		d.host.Site().Set(walled)
+		w.wait(2 * hop)
+		d.host.Site().Set(easy)
+		if w.wait(3 * time.Second); d.routeTo(voucher).Kind == route.Direct && voucher.routeTo(d).Kind != route.Direct {
+			t.Errorf("with a loss after %v the voucher's route is %+v", after, voucher.routeTo(d))
+		}
+	}
+}
