@@ -42,6 +42,7 @@ the day, often from a busy machine, and serve to compare options. [Performance](
 | [order-lane](order-lane.md) | How does an order get past costly messages, large imports and a full disk? |
 | **Routes** | |
 | [one-socket](one-socket.md) | How do tunnels, links and orders share one port without waiting for each other? |
+| [leaving-tcp](leaving-tcp.md) | Why did a tunnel run over TCP in one direction only? |
 | [pure-routes](pure-routes.md) | How can the simulator run the choice of routes, and how does an order go first in every queue? |
 | [bursty-loss](bursty-loss.md) | Why did a cut-off take 4.4 s at 20% loss? |
 | [relays](relays.md) | How is a device behind NAT reached, with no server and few keepalives? |
