@@ -3,6 +3,7 @@ package e2e
 import (
 	"fmt"
 	"os"
+	"os/signal"
 	"regexp"
 	"strings"
 	"syscall"
@@ -51,6 +52,9 @@ func TestTheDaemonSurvivesWhatTheHostDoesToItsInterfaces(t *testing.T) {
 func TestTheDaemonUnderNohupWithMetricsOnItsMeshAddress(t *testing.T) {
 	t.Parallel()
 	ns.Need(t, "nohup")
+	if signal.Ignored(syscall.SIGHUP) { // the tests run under nohup. A child inherits that, but not a handler
+		signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP)
+	}
 	m := ns.NewMesh(t, 1)
 	laptop := m.Join("laptop", "clinic", "--metrics", "10.52.0.3:9747") // which it does not have until it is admitted
 	scrape := func() {
