@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"io"
 	"net"
 	"os"
@@ -14,12 +15,14 @@ import (
 func quietConnection(t *testing.T, from, to *ns.Device) (near, far net.Conn) {
 	t.Helper()
 	config := net.ListenConfig{KeepAlive: -1}
-	listener, err := ns.Inside(to.Host, func() (net.Listener, error) { return config.Listen(t.Context(), "tcp4", ":104") })
+	listener, err := ns.Inside(to.Host, func() (net.Listener, error) { return config.Listen(t.Context(), "tcp4", ":0") })
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer listener.Close()
-	if near, err = from.Dial("tcp", to.Addr+":104", 30*time.Second); err != nil {
+	// Each takes a fresh port, since another test's fork can keep a closed listener bound for a moment.
+	address := fmt.Sprintf("%s:%d", to.Addr, listener.Addr().(*net.TCPAddr).Port)
+	if near, err = from.Dial("tcp", address, 30*time.Second); err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { near.Close() })
