@@ -245,7 +245,8 @@ func (n *Node) recover() {
 func (n *Node) meet(key wire.Key) {
 	p := n.byKey[key]
 	greets := n.view.IsVoucher(n.view.Self) && n.now-n.started < timing.Startup && n.view.Known(key)
-	if p != nil && p.down() || p == nil && greets && key != n.view.Self {
+	returned, newcomer := p != nil && p.down(), p == nil && key != n.view.Self
+	if returned || newcomer && greets {
 		n.prompt(n.peer(key))
 	}
 }

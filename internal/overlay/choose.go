@@ -224,7 +224,7 @@ func (n *Node) chooseAsDevice() {
 // linkedHere counts the live links to members on this LAN that are no vouchers.
 func (n *Node) linkedHere() (count int) {
 	for _, p := range n.peers {
-		if p.linked() && !p.down() && among(n.around.Nearby, p.key) && n.view.Known(p.key) && !n.view.IsVoucher(p.key) {
+		if p.liveLink() && among(n.around.Nearby, p.key) && n.view.Known(p.key) && !n.view.IsVoucher(p.key) {
 			count++
 		}
 	}

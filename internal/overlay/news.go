@@ -138,7 +138,7 @@ func (n *Node) fanOut(o *order, helpers int, from wire.Key) {
 	o.fanned = true
 	sent := []wire.Key{n.view.Self, from}
 	for _, p := range n.peers {
-		if helpers > 0 && p.linked() && !p.down() && n.view.IsVoucher(p.key) && n.far(p) {
+		if helpers > 0 && p.liveLink() && n.view.IsVoucher(p.key) && n.far(p) {
 			n.send(p.key, Message{Kind: Handoff, Order: o.body}, Routed)
 			sent, helpers = append(sent, p.key), helpers-1
 		}

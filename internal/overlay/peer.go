@@ -81,6 +81,9 @@ func (p *peer) failing() bool { return p.down() || !p.linked() && p.dials.Tries(
 
 func (p *peer) down() bool { return p.State == timing.Down }
 
+// liveLink reports whether p is linked, and not known to be down.
+func (p *peer) liveLink() bool { return p.linked() && !p.down() }
+
 // unanswered returns for how long the peer has owed an answer and given no sign of life.
 func (n *Node) unanswered(p *peer) time.Duration {
 	if p.State < timing.Suspect {

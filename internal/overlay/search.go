@@ -203,7 +203,7 @@ func watchGap(downFor time.Duration) time.Duration {
 func (n *Node) announce(onLAN bool) {
 	n.changedAt = n.now
 	for _, p := range n.peers {
-		if p.linked() && !p.down() && (onLAN || p.RTT > timing.Far || !among(n.around.Nearby, p.key)) {
+		if p.liveLink() && (onLAN || p.RTT > timing.Far || !among(n.around.Nearby, p.key)) {
 			n.prompt(p)
 		}
 	}
