@@ -38,6 +38,8 @@ type vouching struct {
 	clerk  *receipt.Clerk
 	book   *reports.Book
 	seats  []*seat
+	// around is nil until the first Survey.
+	around *lease.Surroundings
 
 	// told is what the machines were last told of the ledger.
 	told struct {
@@ -147,6 +149,14 @@ func (v *vouching) linkUp(_ clock.Time, peer wire.Key) {
 	for _, s := range v.seats {
 		s.voucher.LinkUp()
 	}
+}
+
+// Survey reports a change in the device's surroundings. The replica keeps the slices.
+func (r *Replica) Survey(now clock.Time, s lease.Surroundings) {
+	r.begin(now)
+	r.v.around = &s
+	r.v.soon()
+	r.finish()
 }
 
 // step returns when it should next be called.
