@@ -33,9 +33,8 @@ posted to the other admins, with the name, and the member can report again. `app
 
 ## The webhook
 
-- Each URL has two queues. With one, a theft would wait for a slow post of an enrolment, and for the limit on their rate.
-- The body had to be a line of `watch --json`, which ntfy would show raw. Its template headers pick the sentence out, and other servers ignore them. They follow ntfy's
-  documented headers, and have been run only against a stand-in server. SMS gateways share no body format, but most take text in the URL.
+- [One budget](notifying-within-a-budget.md) decides what is posted when.
+- The body had to be a line of `watch --json`, which ntfy would show raw. Its template headers pick the sentence out, and other servers ignore them. SMS gateways share no body format, but most take text in the URL.
 - A redirect counts as a failure. Go's client turns the POST into a GET, and a sign-in page then answers 200.
 - No post says "settled". It would double the messages, and the repeats simply stop.
 

@@ -7,12 +7,12 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"strconv"
 	"strings"
-	"unicode"
 	"unicode/utf8"
 
 	"golang.org/x/term"
+
+	"qmesh/internal/view"
 )
 
 // printf writes one line of the result.
@@ -25,22 +25,8 @@ func writeLine(w io.Writer, format string, args ...any) {
 	_, _ = fmt.Fprintln(w, safe(fmt.Sprintf(format, args...)))
 }
 
-// safe escapes whatever could move the cursor, start a line or reorder text,
-// so that nothing another person wrote can pose as the tool's own output.
-func safe(s string) string {
-	if utf8.ValidString(s) && !strings.ContainsFunc(s, func(r rune) bool { return !unicode.IsGraphic(r) }) {
-		return s
-	}
-	var b strings.Builder
-	for _, r := range s {
-		if unicode.IsGraphic(r) {
-			b.WriteRune(r)
-		} else {
-			b.WriteString(strings.Trim(strconv.QuoteRune(r), "'"))
-		}
-	}
-	return b.String()
-}
+// safe is applied to everything that is printed.
+var safe = view.Escape
 
 // report prints v as JSON under --json, and calls text otherwise.
 func report[T any](a *app, v T, text func()) error {

@@ -34,11 +34,7 @@ type attention struct {
 }
 
 func newAttention(cfg Config) attention {
-	a := attention{stirred: make(chan struct{}, 1)}
-	for _, hook := range cfg.Hooks {
-		a.notifiers = append(a.notifiers, notify.New(hook, cfg.NotifyEvery, cfg.Logger))
-	}
-	return a
+	return attention{stirred: make(chan struct{}, 1), notifiers: notify.New(cfg.Hooks, cfg.NotifyEvery, cfg.Logger)}
 }
 
 // pass tells the admins what none of them must be able to do unseen: dismiss a report, suspend or release a device, or complete a removal that others had withdrawn from.
@@ -147,7 +143,7 @@ func waitingMatters(l *chain.Ledger, items []signer.Item, open []reports.Report)
 			}
 		}
 	}
-	for _, report := range open {
+	for _, report := range slices.Backward(open) {
 		r := describeReport(l.Roster(), report.Claim)
 		e := view.Event{Kind: view.Waiting, ID: r.ID, Device: r.Device, Key: r.Key, Detail: describeRequest(r)}
 		removals = append(removals, notify.Matter{Name: r.ID, Event: e, Urgent: true, Once: proposed[r.Key]})

@@ -65,18 +65,49 @@ func (h Hook) linkTo(e view.Event) string {
 // stayPut follows no redirect, which would turn a POST into a GET that tells nobody anything.
 func stayPut(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
 
-func (h Hook) post(ctx context.Context, m Matter) error {
-	line := m.Event.Line()
+// One post spells out mostSpelt matters, names the devices of mostNamed more, and lists mostListed for programs.
+// That keeps it within what ntfy takes: 4 KiB of text, and 32 KiB of JSON.
+const mostSpelt, mostNamed, mostListed = 3, 10, 200
+
+// words puts an event into a sentence that is safe to show, whoever wrote its parts.
+func words(e view.Event) string {
+	if !strings.Contains(e.Detail, e.Device) {
+		e.Detail = e.Device + ": " + e.Detail
+	}
+	const mostBytes = 800
+	text := view.Escape(e.Detail)
+	return strings.ToValidUTF8(text[:min(len(text), mostBytes)], "")
+}
+
+// merge returns the first matter's line, with the others added to it.
+func merge(matters []Matter) view.Line {
+	line := matters[0].Event.Line()
+	var sentences, names []string
+	for i, m := range matters[:min(len(matters), 1+mostListed)] {
+		if i > 0 {
+			line.More = append(line.More, view.Mention{Kind: m.Event.Kind, ID: m.Event.ID, Device: m.Event.Device})
+		}
+		if i < mostSpelt {
+			sentences = append(sentences, words(m.Event))
+		} else if m.Event.Device != "" && len(names) < mostNamed {
+			names = append(names, m.Event.Device)
+		}
+	}
+	if rest := len(matters) - mostSpelt; rest > 0 {
+		sentences = append(sentences, strings.TrimSuffix(fmt.Sprintf("and %d more, among them %s", rest, strings.Join(names, ", ")), ", among them "))
+	}
+	line.Count, line.Detail = len(matters), strings.Join(sentences, " | ")
+	return line
+}
+
+func (h Hook) post(ctx context.Context, matters []Matter) error {
+	m, line := matters[0], merge(matters)
 	line.Link = h.linkTo(m.Event)
 	body, err := json.Marshal(line)
 	if err != nil {
 		return err
 	}
-	words := m.Event.Detail
-	if !strings.Contains(words, m.Event.Device) {
-		words = m.Event.Device + ": " + words
-	}
-	text := strings.TrimSpace("qmesh: " + words + " " + line.Link)
+	text := strings.TrimSpace("qmesh: " + line.Detail + " " + line.Link)
 	target := strings.ReplaceAll(h.url, textField, strings.ReplaceAll(url.QueryEscape(text), "+", "%20"))
 	req, err := http.NewRequestWithContext(ctx, http.MethodPost, target, bytes.NewReader(body))
 	if err != nil {

@@ -1,15 +1,17 @@
 // Package notify tells an admin, by webhook, of what waits for them, and repeats it until it is settled.
+//
+// A hook has one budget, of which the last part is kept for thefts. A post covers every
+// matter of its rank, so the length of the queue decides neither its cost nor its delay.
 package notify
 
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"log/slog"
 	"slices"
 	"sync"
 	"time"
-
-	"golang.org/x/time/rate"
 
 	"qmesh/internal/lists"
 	"qmesh/internal/view"
@@ -23,6 +25,8 @@ const (
 	longest, longestRoutine = 12, 288
 	// A post that fails is tried again after firstRetry, and then twice as late each time.
 	firstRetry, lastRetry = time.Second, time.Minute
+	// mostPassing bounds the events that are kept for a hook that is down. The oldest go first.
+	mostPassing = 4096
 )
 
 // A Matter is something that needs an admin.
@@ -38,156 +42,211 @@ type Matter struct {
 
 type pending struct {
 	Matter
-	due  time.Time
-	wait time.Duration // 0 until it has been posted
-	// passing is set for news, which no Update settles.
-	passing bool
+	// arrival counts the calls before the one that brought it.
+	arrival int
+	// told is when it was first posted, and due when it is to be next.
+	told, due time.Time
 }
 
-// A lane posts the urgent matters, or the others, so that a thousand enrolments cannot bury a theft.
-type lane struct {
-	urgent bool
-	// limit is there because a text message costs money.
-	limit   *rate.Limiter
-	changed chan struct{}
+func (p *pending) untold() bool { return p.told.IsZero() }
+
+func (p *pending) rank() rank {
+	switch {
+	case !p.Urgent:
+		return routine
+	case !p.untold():
+		return reminder
+	case p.Event.Kind == view.Waiting:
+		return alarm
+	}
+	return news
 }
 
 // A Notifier serves one webhook, so that a slow one delays no other.
 type Notifier struct {
-	hook            Hook
-	every           time.Duration
-	log             *slog.Logger
-	urgent, routine lane
+	hook  Hook
+	every time.Duration
+	log   *slog.Logger
+	// Alarms have a lane of their own, where they never wait for a slow post of anything else.
+	alarms, others chan struct{}
 
-	mu      sync.Mutex
-	matters []*pending
-	failure error
+	mu     sync.Mutex
+	budget budget
+	// waiting is what Update gave, and passing what Tell gave and no post has carried yet.
+	waiting, passing []*pending
+	arrivals         int
+	failure          error
 }
 
-// New returns a notifier that does nothing until Run.
-func New(hook Hook, every time.Duration, log *slog.Logger) *Notifier {
-	return &Notifier{
-		hook: hook, every: cmp.Or(every, DefaultEvery), log: log,
-		urgent:  lane{true, rate.NewLimiter(1, 30), make(chan struct{}, 1)},
-		routine: lane{false, rate.NewLimiter(rate.Every(time.Minute), 10), make(chan struct{}, 1)},
+// New returns a notifier for each hook, which does nothing until Run. Those with one server share its limits equally.
+func New(hooks []Hook, every time.Duration, log *slog.Logger) (notifiers []*Notifier) {
+	for _, hook := range hooks {
+		sharers := lists.Filter(hooks, func(other Hook) bool { return other.Host() == hook.Host() })
+		notifiers = append(notifiers, &Notifier{
+			hook: hook, every: cmp.Or(every, DefaultEvery), log: log, budget: newBudget(len(sharers)),
+			alarms: make(chan struct{}, 1), others: make(chan struct{}, 1),
+		})
 	}
+	return notifiers
 }
 
-// Update replaces the list of all that waits. It never blocks.
+// Update replaces the list of all that waits, with the most pressing first. It never blocks.
 func (n *Notifier) Update(matters []Matter) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	known := map[string]*pending{}
-	for _, p := range n.matters {
+	for _, p := range n.waiting {
 		known[p.Name] = p
 	}
-	n.matters = slices.DeleteFunc(n.matters, func(p *pending) bool { return !p.passing })
+	n.waiting = nil
+	n.arrivals++
 	for _, m := range matters {
-		p := cmp.Or(known[m.Name], &pending{due: time.Now()})
-		p.Matter, n.matters = m, append(n.matters, p)
+		p := cmp.Or(known[m.Name], &pending{arrival: n.arrivals})
+		p.Matter, n.waiting = m, append(n.waiting, p)
 	}
 	n.wake()
 }
 
 // Tell posts one event, once. It never blocks.
 func (n *Notifier) Tell(e view.Event) {
-	const mostPassing = 64
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if len(lists.Filter(n.matters, func(p *pending) bool { return p.passing })) < mostPassing {
-		n.matters = append(n.matters, &pending{Matter: Matter{Event: e, Urgent: true, Once: true}, due: time.Now(), passing: true})
-	}
+	n.arrivals++
+	kept := n.passing[max(len(n.passing)+1-mostPassing, 0):]
+	n.passing = append(kept, &pending{Matter: Matter{Event: e, Urgent: true, Once: true}, arrival: n.arrivals})
 	n.wake()
 }
 
 func (n *Notifier) wake() {
-	for _, l := range []lane{n.urgent, n.routine} {
+	for _, lane := range []chan struct{}{n.alarms, n.others} {
 		select {
-		case l.changed <- struct{}{}:
+		case lane <- struct{}{}:
 		default:
 		}
 	}
 }
 
-// Failure returns why the last post failed, if it did and something is still to be posted.
+// Failure returns why something that is new has not been posted, if there is a reason.
 func (n *Notifier) Failure() error {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if len(n.matters) == 0 {
-		return nil
+	for r := range ranks {
+		queue, wait := n.queue(r), n.budget.wait(r, 1)
+		switch {
+		case len(queue) > 0 && n.failure != nil:
+			return n.failure
+		case slices.ContainsFunc(queue, (*pending).untold) && wait > lastRetry:
+			return fmt.Errorf("its share of the server's limits is spent for the next %v; give it a machine or a server that posts less", wait.Round(time.Minute))
+		}
 	}
-	return n.failure
+	return nil
 }
 
 // Run posts until ctx ends.
 func (n *Notifier) Run(ctx context.Context) {
-	go n.serve(ctx, n.routine)
-	n.serve(ctx, n.urgent)
+	go n.serve(ctx, n.others, news, reminder, routine)
+	n.serve(ctx, n.alarms, alarm)
 }
 
-func (n *Notifier) serve(ctx context.Context, l lane) {
+func (n *Notifier) serve(ctx context.Context, changed <-chan struct{}, lane ...rank) {
 	for retry := firstRetry; ctx.Err() == nil; {
-		p, m, at := n.next(l.urgent)
-		var due <-chan time.Time
-		if p != nil {
-			due = time.After(max(time.Until(at), shortOf(l.limit)))
-		}
-		select {
-		case <-ctx.Done():
-		case <-l.changed:
-		case <-due:
-			l.limit.Reserve()
-			err := n.hook.post(ctx, m)
-			n.posted(p, err, retry)
-			if err == nil {
-				retry = firstRetry
-			} else if ctx.Err() == nil {
-				retry = min(2*retry, lastRetry)
-				n.log.Warn("cannot post to a webhook", "host", n.hook.Host(), "cause", err)
+		batch, matters, wait := n.next(lane)
+		if len(batch) == 0 {
+			select {
+			case <-ctx.Done():
+			case <-changed:
+			case <-time.After(wait):
 			}
-		}
-	}
-}
-
-// shortOf returns how long it is until limit allows a post.
-func shortOf(limit *rate.Limiter) time.Duration {
-	return time.Duration(max(1-limit.Tokens(), 0) / float64(limit.Limit()) * float64(time.Second))
-}
-
-// next chooses what to post. News that is due goes before any repeat.
-func (n *Notifier) next(urgent bool) (first *pending, m Matter, at time.Time) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	now := time.Now()
-	for _, p := range n.matters {
-		fresh := p.wait == 0
-		if p.Urgent != urgent || p.Once && !fresh {
 			continue
 		}
-		if fresh && !p.due.After(now) {
-			return p, p.Matter, p.due
-		}
-		if first == nil || p.due.Before(at) {
-			first, m, at = p, p.Matter, p.due
+		err := n.hook.post(ctx, matters)
+		if err == nil {
+			n.posted(batch)
+			retry = firstRetry
+		} else if ctx.Err() == nil {
+			n.log.Warn("cannot post to a webhook", "host", n.hook.Host(), "cause", err)
+			n.failed(lane, err, retry)
+			retry = min(2*retry, lastRetry)
 		}
 	}
-	return first, m, at
 }
 
-func (n *Notifier) posted(p *pending, err error, retry time.Duration) {
+// queue returns what is still to be posted at a rank.
+func (n *Notifier) queue(r rank) []*pending {
+	return lists.Filter(slices.Concat(n.passing, n.waiting), func(p *pending) bool { return p.rank() == r && (p.untold() || !p.Once) })
+}
+
+// next returns what a lane is to post now, with a copy of it, or else how long to wait.
+func (n *Notifier) next(lane []rank) (batch []*pending, matters []Matter, wait time.Duration) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	wait = time.Hour
+	for _, r := range lane {
+		queue := n.queue(r)
+		if len(queue) == 0 {
+			continue
+		}
+		first := slices.MinFunc(queue, func(a, b *pending) int { return a.due.Compare(b.due) })
+		if left := max(time.Until(first.due), n.budget.wait(r, 1)); left > 0 {
+			wait = min(wait, left)
+			continue
+		}
+		n.budget.requests.Reserve()
+		batch = n.compose(r, queue)
+		for _, p := range batch {
+			matters = append(matters, p.Matter)
+		}
+		return batch, matters, 0
+	}
+	return nil, nil, wait
+}
+
+// compose chooses the matters of one post from a rank's queue. The first leads it.
+func (n *Notifier) compose(r rank, queue []*pending) []*pending {
+	slices.SortStableFunc(queue, func(a, b *pending) int { return b.arrival - a.arrival })
+	untold := lists.Filter(queue, (*pending).untold)
+	switch {
+	case r == reminder: // reminders must not keep the budget from routine changes, so they carry those
+		return append(queue, n.queue(routine)...)
+	case len(untold) == 0:
+		return queue
+	case n.budget.wait(routine, len(untold)-1) > 0: // too little to spare for a post each
+		return untold
+	case r == alarm:
+		return untold[:1]
+	}
+	// Events go in their order, so that the last word on a device is the true one.
+	return []*pending{slices.MinFunc(untold, func(a, b *pending) int { return a.arrival - b.arrival })}
+}
+
+func (n *Notifier) posted(batch []*pending) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.budget.messages.Reserve()
+	now := time.Now()
+	for _, p := range batch {
+		if p.untold() {
+			p.told = now
+		}
+		least, most := n.every, longest*n.every
+		if !p.Urgent {
+			least, most = most, longestRoutine*n.every
+		}
+		p.due = now.Add(min(now.Sub(p.told)+least, most))
+	}
+	n.failure, n.passing = nil, lists.Filter(n.passing, (*pending).untold)
+	n.wake()
+}
+
+// failed holds back everything in a lane, since the fault is the server's. What comes later is tried at once.
+func (n *Notifier) failed(lane []rank, err error, retry time.Duration) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.failure = err
-	switch {
-	case err != nil:
-		p.due = time.Now().Add(retry)
-		return
-	case p.passing:
-		n.matters = slices.DeleteFunc(n.matters, func(other *pending) bool { return other == p })
-	case p.Urgent:
-		p.wait = min(max(2*p.wait, n.every), longest*n.every)
-	default:
-		p.wait = min(max(2*p.wait, longest*n.every), longestRoutine*n.every)
+	again := time.Now().Add(retry)
+	for _, p := range slices.Concat(n.passing, n.waiting) {
+		if slices.Contains(lane, p.rank()) && p.due.Before(again) {
+			p.due = again
+		}
 	}
-	p.due = time.Now().Add(p.wait)
 }

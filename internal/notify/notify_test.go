@@ -23,7 +23,9 @@ type server struct {
 	status int
 	delay  time.Duration
 	last   *http.Request
-	times  map[string][]time.Duration // of the posts that it took, by id
+	times  map[string][]time.Duration // of the posts that it took, by the ids in them
+	taken  []view.Line
+	asked  int
 }
 
 func (s *server) RoundTrip(r *http.Request) (*http.Response, error) {
@@ -33,8 +35,12 @@ func (s *server) RoundTrip(r *http.Request) (*http.Response, error) {
 	}
 	s.mu.Lock()
 	status, delay := s.status, s.delay
-	if s.last = r; status == http.StatusOK {
-		s.times[line.ID] = append(s.times[line.ID], time.Since(s.began))
+	s.last, s.asked = r, s.asked+1
+	if status == http.StatusOK {
+		s.taken = append(s.taken, line)
+		for _, m := range append(line.More, view.Mention{ID: line.ID}) {
+			s.times[m.ID] = append(s.times[m.ID], time.Since(s.began))
+		}
 	}
 	s.mu.Unlock()
 	select {
@@ -67,7 +73,7 @@ func simulate(t *testing.T, target string, test func(t *testing.T, n *Notifier, 
 		}
 		s := &server{began: time.Now(), status: http.StatusOK, times: map[string][]time.Duration{}}
 		hook.transport = s
-		n := New(hook, 0, slog.New(slog.DiscardHandler))
+		n := New([]Hook{hook}, 0, slog.New(slog.DiscardHandler))[0]
 		go n.Run(t.Context())
 		test(t, n, s)
 	})
@@ -92,8 +98,15 @@ func TestRepeatsUntilSettled(t *testing.T) {
 		time.Sleep(100 * h)
 		s.want(t, "removal", 0, 5*m, 15*m, 35*m, 75*m, 135*m, 195*m)
 		s.want(t, "report", 0)
-		s.want(t, "add", 0, h, 3*h)
+		s.want(t, "add", 0, 5*m, 15*m, 35*m, 75*m, 135*m, 195*m)
 		s.want(t, "news", 200*m)
+		if s.asked != 10 {
+			t.Errorf("that took %d posts, so the add was not repeated within the removal's", s.asked)
+		}
+		start := time.Since(s.began)
+		n.Update([]Matter{matter("alone", false)})
+		time.Sleep(4 * h)
+		s.want(t, "alone", start, start+h, start+3*h)
 	})
 }
 
@@ -109,7 +122,7 @@ func TestARemovalWaitsForNoOtherChange(t *testing.T) {
 		n.Update(append(matters, matter("removal", true)))
 		time.Sleep(4 * time.Minute)
 		s.want(t, "removal", time.Second)
-		s.want(t, "20")
+		s.want(t, "20", 0)
 	})
 }
 

@@ -1,5 +1,11 @@
 package view
 
+import (
+	"strconv"
+	"strings"
+	"unicode"
+)
+
 // The kinds of event that ask for an admin, or stop asking.
 const (
 	// Waiting: the change or report ID needs approval. For a report or a removal it has Device.
@@ -15,9 +21,33 @@ type Line struct {
 	Event
 	// Link is the page that a webhook's notification opens, if it has one.
 	Link string `json:"link,omitempty"`
+	// Count is how many events a webhook's post stands for, and More lists those after the first.
+	Count int       `json:"count,omitempty"`
+	More  []Mention `json:"more,omitempty"`
+}
+
+// A Mention is an event that shares a post with another.
+type Mention struct {
+	Kind   Kind   `json:"event"`
+	ID     string `json:"id,omitempty"`
+	Device string `json:"device,omitempty"`
 }
 
 // Line returns e for JSON.
 func (e Event) Line() Line {
 	return Line{Time: e.Time.UTC().Format("2006-01-02T15:04:05.000000000Z07:00"), Event: e}
+}
+
+// Escape spells out whatever could move the cursor, start a line or reorder text,
+// so that nothing another person wrote can pose as qmesh's own words.
+func Escape(s string) string {
+	var b strings.Builder
+	for _, r := range s {
+		if unicode.IsGraphic(r) {
+			b.WriteRune(r)
+		} else {
+			b.WriteString(strings.Trim(strconv.QuoteRune(r), "'"))
+		}
+	}
+	return b.String()
 }

@@ -1,11 +1,14 @@
 // The pieces that pages are built from. Strings only ever become text nodes.
 
+// plain spells out whatever could start a line or reorder text, so that nobody's words can pose as the page's.
+const plain = (text) => text.replace(/[\p{Cc}\p{Cf}\p{Zl}\p{Zp}]/gu, (c) => `\\u${c.codePointAt(0).toString(16).padStart(4, "0")}`);
+
 // el makes an element from "tag.class.class". Empty children are left out.
 export function el(spec, ...children) {
   const [tag, ...classes] = spec.split(".");
   const node = document.createElement(tag);
   node.className = classes.join(" ");
-  for (const child of children.flat(Infinity)) if (child || child === 0) node.append(child);
+  for (const child of children.flat(Infinity)) if (child || child === 0) node.append(typeof child === "string" ? plain(child) : child);
   return node;
 }
 
