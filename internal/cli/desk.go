@@ -3,40 +3,33 @@ package cli
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
-	"log/slog"
 	"net"
-	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/net/netutil"
+	"golang.org/x/crypto/acme"
 
 	"qmesh/internal/api"
 	"qmesh/internal/chain"
 	"qmesh/internal/desk"
 	"qmesh/internal/signer"
+	"qmesh/internal/wait"
 	"qmesh/internal/wire"
 )
 
 // packagedSigner is where the Debian package puts the browser's signer.
 const packagedSigner = "/usr/share/qmesh/signer"
 
-// Limits on a desk's server, which anyone on the internet can reach.
-const (
-	maxDeskConnections = 4096
-	slowestPhone       = 5 * time.Minute
-)
-
 type deskOptions struct {
-	url, listen, cert, certKey, signer string
-	afresh                             bool
+	url, listen, cert, certKey, acme, signer string
+	afresh                                   bool
 }
 
 func (a *app) deskCommand() *cobra.Command {
@@ -49,79 +42,121 @@ the browser that opens it makes the admin's key, which never leaves that browser
 
 Whoever controls this machine, the page's domain or its certificate could capture
 that key. So none of them may serve a second admin, and that is refused.`,
-		Example: `  qmesh desk admin3 --url https://approve.example.org --cert fullchain.pem --cert-key privkey.pem
+		Example: `  qmesh desk admin3 --url https://approve.example.org --acme
   qmesh desk admin3 --url http://localhost:8700`,
 		Args: operands("ADMIN"),
-		RunE: a.onDaemon(func(ctx context.Context, svc api.Service, args []string) error {
-			return a.serveDesk(ctx, svc, args[0], o)
-		}),
+		RunE: func(cmd *cobra.Command, args []string) error { return a.openDesk(cmd, args[0], o) },
 	}
 	cmd.Flags().StringVar(&o.url, "url", "", "the page's `ADDRESS`: https and a name, or http://localhost:PORT")
 	cmd.Flags().StringVar(&o.listen, "listen", "", "serve on `ADDR:PORT` (default: the port of --url)")
+	cmd.Flags().StringVar(&o.acme, "acme", "", "get and renew the certificate from the authority at `URL`, and accept its terms")
+	cmd.Flags().Lookup("acme").NoOptDefVal = acme.LetsEncryptURL
 	cmd.Flags().StringVar(&o.cert, "cert", "", "the certificate chain's PEM `FILE`")
 	cmd.Flags().StringVar(&o.certKey, "cert-key", "", "the PEM `FILE` of the certificate's key")
 	cmd.Flags().StringVar(&o.signer, "signer", "", "the `DIR` that packaging/signer.sh made, if it is not installed")
 	cmd.Flags().BoolVar(&o.afresh, "new-browser", false, "shut out the paired browser, and print a link for another")
 	require(cmd, "url")
+	cmd.MarkFlagsMutuallyExclusive("acme", "cert")
 	return cmd
 }
 
-func (a *app) serveDesk(ctx context.Context, svc api.Service, admin string, o deskOptions) error {
-	site, err := desk.NewSite(o.url, o.cert, o.certKey)
+// openDesk does what must not wait for the daemon, and what needs root, which it then gives up.
+func (a *app) openDesk(cmd *cobra.Command, admin string, o deskOptions) error {
+	site, err := desk.NewSite(o.url)
 	if err != nil {
-		return withNext(err, "check --url, --cert and --cert-key")
+		return withNext(err, "check --url")
 	}
-	program, _ := os.Executable() // without it, only the other places are tried
-	places := []string{o.signer}
-	if o.signer == "" {
-		places = []string{filepath.Join(filepath.Dir(program), "qmesh-signer"), packagedSigner}
+	l, listening := listenDesk(cmd.Context(), site, o.listen)
+	if listening == nil {
+		defer l.Close()
 	}
-	found := slices.IndexFunc(places, desk.HasSigner)
-	if found < 0 {
-		return withNext(errors.New("the browser's signer is not installed"), "run 'packaging/signer.sh %s' in qmesh's source", places[0])
-	}
-	l, err := listenDesk(ctx, site, o.listen)
-	if err != nil {
+	if err := becomeOwner(a.state); err != nil {
 		return err
 	}
-	defer l.Close()
-	d, err := desk.New(ctx, desk.Config{
-		Admin: admin, Site: site, Device: &deskDevice{Service: &receiptChecker{Service: svc}, app: a, daemon: svc},
-		Dir: a.state, Signer: places[found], Afresh: o.afresh,
-		Paired: func(r desk.Request) {
-			a.notef("A browser has made the key %s. Another admin enrols it by giving this line to 'qmesh admin add':", r.Desk.Admin.Short())
-			a.printf("%s", r)
-		},
-	})
-	if err != nil {
-		return err
-	}
-	server := &http.Server{
-		Handler: d, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: time.Minute, MaxHeaderBytes: 32 << 10,
-		ReadTimeout: slowestPhone, WriteTimeout: slowestPhone, ErrorLog: slog.NewLogLogger(slog.DiscardHandler, slog.LevelInfo),
-	}
-	go server.Serve(netutil.LimitListener(l, maxDeskConnections)) //nolint:errcheck // it ends only when closed
-	defer server.Close()
-	a.printf("%s", d.Link())
-	if _, shown := terminal(a.Stdout); shown && strings.Contains(d.Link(), "#") {
-		a.notef("Open that link on the phone of %s, and nowhere else. It works once.", admin)
-		if err := a.emit(d.Link(), qrOptions{draw: true}); err != nil {
+	if o.afresh {
+		if err := desk.ShutOut(a.state, admin); err != nil {
 			return err
 		}
+		if errors.Is(listening, syscall.EADDRINUSE) && !desk.Paired(a.state) {
+			a.notef("The port is in use, so this starts no desk. The one that runs has taken up the link below.")
+			return a.showLink(site, admin)
+		}
 	}
-	<-ctx.Done()
-	return nil
+	if listening != nil {
+		return withNext(listening, "give a free address with --listen")
+	}
+	switch {
+	case site.Local():
+	case o.acme != "":
+		site.UseACME(o.acme, a.state)
+	case o.cert == "" || o.certKey == "":
+		return usagef("https needs --acme, or --cert and --cert-key")
+	default:
+		site.UseFiles(o.cert, o.certKey)
+	}
+	return a.onDaemon(func(ctx context.Context, svc api.Service, _ []string) error {
+		return a.serveDesk(ctx, svc, l, desk.Config{Admin: admin, Site: site, Dir: a.state, Signer: o.signer, Afresh: o.afresh})
+	})(cmd, nil)
 }
 
 func listenDesk(ctx context.Context, site *desk.Site, addr string) (net.Listener, error) {
 	if site.Local() {
 		return listenHTTP(ctx, cmp.Or(addr, ":"+cmp.Or(site.URL.Port(), "80")))
 	}
-	l, err := new(net.ListenConfig).Listen(ctx, "tcp", cmp.Or(addr, ":"+cmp.Or(site.URL.Port(), "443")))
-	if err != nil {
-		return nil, withNext(err, "give a free address with --listen")
+	return new(net.ListenConfig).Listen(ctx, "tcp", cmp.Or(addr, ":"+cmp.Or(site.URL.Port(), "443")))
+}
+
+func findSigner(given string) (string, error) {
+	program, _ := os.Executable() // without it, only the other places are tried
+	places := []string{given}
+	if given == "" {
+		places = []string{filepath.Join(filepath.Dir(program), "qmesh-signer"), packagedSigner}
 	}
-	return tls.NewListener(l, site.TLS()), nil
+	if found := slices.IndexFunc(places, desk.HasSigner); found >= 0 {
+		return places[found], nil
+	}
+	return "", withNext(errors.New("the browser's signer is not installed"), "run 'packaging/signer.sh %s' in qmesh's source", places[0])
+}
+
+func (a *app) serveDesk(ctx context.Context, svc api.Service, l net.Listener, cfg desk.Config) (err error) {
+	if cfg.Signer, err = findSigner(cfg.Signer); err != nil {
+		return err
+	}
+	cfg.Device = &deskDevice{Service: &receiptChecker{Service: svc}, app: a, daemon: svc}
+	cfg.Paired = func(r desk.Request) {
+		a.notef("A browser has made the key %s. Another admin enrols it by giving this line to 'qmesh admin add':", r.Desk.Admin.Short())
+		a.printf("%s", r)
+	}
+	d, err := desk.Serve(ctx, l, cfg)
+	if errors.Is(err, desk.ErrCertificate) {
+		return withNext(err, "use --acme with port 443 open, or give --cert and --cert-key current files that the owner of %s can read", a.state)
+	} else if err != nil {
+		return err
+	}
+	defer d.Close()
+	if err := a.showLink(cfg.Site, cfg.Admin); err != nil {
+		return err
+	}
+	for said := ""; wait.For(ctx, time.Second) == nil; {
+		if trouble := cfg.Site.Trouble(); trouble != nil && trouble.Error() != said {
+			said = trouble.Error()
+			a.notef("Warning: %s.", said)
+		}
+	}
+	return nil
+}
+
+func (a *app) showLink(site *desk.Site, admin string) error {
+	link, err := desk.Link(a.state, site)
+	if err != nil {
+		return err
+	}
+	a.printf("%s", link)
+	if _, shown := terminal(a.Stdout); !shown || !strings.Contains(link, "#") {
+		return nil
+	}
+	a.notef("Open that link on the phone of %s, and nowhere else. It works once.", admin)
+	return a.emit(link, qrOptions{draw: true})
 }
 
 // A deskDevice is a daemon as a desk sees it.

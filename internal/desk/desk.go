@@ -7,10 +7,13 @@ package desk
 
 import (
 	"context"
+	"crypto/tls"
 	"embed"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -35,7 +38,7 @@ type Device interface {
 	Holds(ctx context.Context) (map[string]string, error)
 }
 
-// Config is what New needs.
+// Config is what Serve needs.
 type Config struct {
 	// Admin is the name of the one admin whom the desk serves.
 	Admin  string
@@ -43,7 +46,7 @@ type Config struct {
 	Device Device
 	// Dir is the device's state directory, and Signer the one that packaging/signer.sh made.
 	Dir, Signer string
-	// Afresh forgets the paired browser, as when it is lost.
+	// Afresh forgets a browser that was paired for another admin.
 	Afresh bool
 	// Paired is told when a browser has made its key.
 	Paired func(Request)
@@ -52,7 +55,7 @@ type Config struct {
 // A Desk is an http.Handler.
 type Desk struct {
 	cfg    Config
-	door   *door
+	door   door
 	log    wire.Hash
 	device wire.Key
 	mux    *http.ServeMux
@@ -66,8 +69,8 @@ func HasSigner(dir string) bool {
 	return err == nil
 }
 
-// New refuses a desk that would share a part with another admin's.
-func New(ctx context.Context, cfg Config) (*Desk, error) {
+// Serve starts a desk, unless it would share a part with another admin's.
+func Serve(ctx context.Context, l net.Listener, cfg Config) (io.Closer, error) {
 	if err := roster.CheckName(cfg.Admin); err != nil {
 		return nil, err
 	}
@@ -75,18 +78,32 @@ func New(ctx context.Context, cfg Config) (*Desk, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := &Desk{cfg: cfg, log: status.Log, device: status.Key}
-	if err := d.checkAlone(ctx); err != nil {
-		return nil, err
-	}
-	if d.door, err = openDoor(cfg.Dir, cfg.Afresh); err != nil {
-		return nil, err
-	}
-	if p := d.door.paired; p != nil && p.Request.Name != cfg.Admin {
-		return nil, fmt.Errorf("%w: this machine is paired with the browser of %s", roster.ErrSharedDesk, p.Request.Name)
-	}
+	d := &Desk{cfg: cfg, door: door(cfg.Dir), log: status.Log, device: status.Key}
 	d.route()
-	return d, nil
+	if !cfg.Site.Local() {
+		l = tls.NewListener(l, cfg.Site.TLS())
+	}
+	// It listens first, since an authority calls back before it issues a certificate. Each call makes its own checks.
+	server := newServer(d)
+	go server.Serve(l) //nolint:errcheck // it ends only when closed
+	if err := d.open(ctx); err != nil {
+		return nil, errors.Join(err, server.Close())
+	}
+	return server, nil
+}
+
+func (d *Desk) open(ctx context.Context) error {
+	if err := d.checkAlone(ctx); err != nil {
+		return err
+	}
+	switch p, err := d.door.paired(); {
+	case err != nil || p.Request.Name == d.cfg.Admin:
+		return nil
+	case d.cfg.Afresh:
+		return d.door.forget()
+	default:
+		return fmt.Errorf("%w: this machine is paired with the browser of %s", roster.ErrSharedDesk, p.Request.Name)
+	}
 }
 
 // checkAlone leaves out the admin's own earlier key, which a new one is to replace.
@@ -109,16 +126,6 @@ func (d *Desk) checkAlone(ctx context.Context) error {
 		return err
 	}
 	return r.CheckDesk(here)
-}
-
-// Link returns the address to open in the admin's browser. Until one is paired, it holds a secret.
-func (d *Desk) Link() string {
-	d.door.mu.Lock()
-	defer d.door.mu.Unlock()
-	if d.door.paired != nil {
-		return d.cfg.Site.URL.String() + "/"
-	}
-	return d.cfg.Site.URL.String() + "/#pair=" + d.door.invitation
 }
 
 var errNotEnrolled = errors.New("your key is not an admin's at this desk")

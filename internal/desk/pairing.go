@@ -9,7 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"sync"
+	"strings"
 
 	"qmesh/internal/roster"
 	"qmesh/internal/store"
@@ -28,9 +28,10 @@ type Request struct {
 
 func (r Request) String() string { return wire.Token(RequestPrefix, r) }
 
-// pairingFile is in the device's state directory, so a machine has one.
+// These files are in the device's state directory, so a machine has one desk.
 const (
 	pairingFile    = "desk"
+	invitationFile = "desk-invitation"
 	pairingVersion = 1
 )
 
@@ -42,33 +43,63 @@ type pairing struct {
 	Token wire.Hash `cbor:"3,keyasint"`
 }
 
-// A door lets in the paired browser, or until there is one whoever has the link.
-type door struct {
-	file string
+// A door lets in the paired browser, or until there is one whoever has the link. It is the state
+// directory and remembers nothing, so another process can shut a browser out while a desk runs.
+type door string
 
-	mu     sync.Mutex
-	paired *pairing
-	// invitation is the secret in the link. Pairing uses it up.
-	invitation string
-}
+func (d door) file(name string) string { return filepath.Join(string(d), name) }
 
-func openDoor(dir string, afresh bool) (*door, error) {
-	d := &door{file: filepath.Join(dir, pairingFile)}
-	if afresh {
-		if err := os.Remove(d.file); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return nil, err
+func (d door) remove(names ...string) error {
+	for _, name := range names {
+		if err := os.Remove(d.file(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
 		}
 	}
-	data, err := os.ReadFile(d.file)
-	if errors.Is(err, fs.ErrNotExist) {
-		d.invitation = rand.Text()
-		return d, nil
-	} else if err != nil {
-		return nil, err
+	return store.SyncDir(string(d))
+}
+
+// paired fails with fs.ErrNotExist if no browser is.
+func (d door) paired() (pairing, error) {
+	data, err := os.ReadFile(d.file(pairingFile))
+	if err != nil {
+		return pairing{}, err
 	}
-	p, err := wire.DecodeStored[pairing]("this desk's browser", data, pairingVersion)
-	d.paired = &p
-	return d, err
+	return wire.DecodeStored[pairing]("this desk's browser", data, pairingVersion)
+}
+
+// ShutOut has the desk in a state directory forget an admin's browser at once, whether or not it runs.
+func ShutOut(dir, admin string) error {
+	if p, err := door(dir).paired(); err == nil && p.Request.Name != admin {
+		return nil // Serve decides whether this admin may take the desk over
+	}
+	return door(dir).forget()
+}
+
+// Paired reports whether the desk in a state directory has a browser.
+func Paired(dir string) bool {
+	_, err := door(dir).paired()
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+func (d door) forget() error { return d.remove(pairingFile, invitationFile) }
+
+// invitation returns the secret for the link, or nothing if a browser is paired.
+func (d door) invitation() (string, error) {
+	if _, err := d.paired(); !errors.Is(err, fs.ErrNotExist) {
+		return "", err
+	}
+	secret, err := os.ReadFile(d.file(invitationFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		secret = []byte(rand.Text())
+		err = store.CreateFile(d.file(invitationFile), secret)
+	}
+	return string(secret), err
+}
+
+// Link returns the address to open in the admin's browser. Until one is paired, it holds a secret.
+func Link(dir string, site *Site) (string, error) {
+	secret, err := door(dir).invitation()
+	return strings.TrimSuffix(site.URL.String()+"/#pair="+secret, "#pair="), err
 }
 
 func hashOf(token string) wire.Hash { return sha256.Sum256([]byte(token)) }
@@ -78,34 +109,26 @@ func matches(token string, want wire.Hash) bool {
 	return subtle.ConstantTimeCompare(got[:], want[:]) == 1
 }
 
-func (d *door) invited(token string) bool {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return d.paired == nil && matches(token, hashOf(d.invitation))
+func (d door) invited(token string) bool {
+	secret, err := os.ReadFile(d.file(invitationFile))
+	return err == nil && !Paired(string(d)) && matches(token, hashOf(string(secret)))
 }
 
 // admits returns the request of the browser that has a token.
-func (d *door) admits(token string) (Request, bool) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if d.paired == nil || !matches(token, d.paired.Token) {
-		return Request{}, false
-	}
-	return d.paired.Request, true
+func (d door) admits(token string) (Request, bool) {
+	p, err := d.paired()
+	return p.Request, err == nil && matches(token, p.Token)
 }
 
 // pair lets in the browser that chose token, and no other from then on.
-func (d *door) pair(r Request, token string) error {
+func (d door) pair(r Request, token string) error {
 	const minToken = 26
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if d.paired != nil || len(token) < minToken {
-		return fmt.Errorf("%w: this link has been used", wire.ErrReplayed)
+	if len(token) < minToken {
+		return fmt.Errorf("%w: a token has at least %d characters", wire.ErrMalformed, minToken)
 	}
-	p := pairing{Version: pairingVersion, Request: r, Token: hashOf(token)}
-	if err := store.CreateFile(d.file, wire.Encode(p)); err != nil {
+	err := store.CreateFile(d.file(pairingFile), wire.Encode(pairing{Version: pairingVersion, Request: r, Token: hashOf(token)}))
+	if err != nil {
 		return err
 	}
-	d.paired = &p
-	return nil
+	return d.remove(invitationFile)
 }
