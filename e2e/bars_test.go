@@ -11,6 +11,7 @@ import (
 
 	"qmesh/internal/api"
 	"qmesh/internal/chain"
+	"qmesh/internal/lab/disk"
 	"qmesh/internal/lab/labtest"
 	"qmesh/internal/lab/record"
 	"qmesh/internal/lab/scenario"
@@ -95,4 +96,37 @@ func TestAFileThatAsksForLeasesHoldsUpNoSigning(t *testing.T) {
 	if out := <-imported; !strings.Contains(out, "asking vouchers") {
 		t.Errorf("the file asked for nothing: %s", out)
 	}
+}
+
+// No timer may come between the write of a bar and its sync. A busy machine can stall
+// the daemon there, so one removal that goes straight on is proof.
+func TestABarsSyncFollowsItsWriteAtOnce(t *testing.T) {
+	const device, prompt = "clinic1-1", 20 * time.Millisecond
+	l := labtest.Start(t, `{seed: 58, lease: 48h, admins: 1, quorum: 1, devices: [{on: spare, off: true}],
+		sites: [{name: clinic, count: 3, devices: 2}, {name: spare, devices: 12, no_gateway: true}]}`)
+	trap, bars := l.Trap(device), filepath.Join(filepath.Base(l.StateDir(device)), store.BarsFile)
+	l.Fault(scenario.Restart, device)
+	l.WaitStatus("it is back", 30*time.Second, leaseValid, device)
+	for _, spare := range l.Select("spare") {
+		trap.Set(0)
+		gap := make(chan time.Duration, 1)
+		go func() {
+			var wrote time.Time
+			for ; t.Context().Err() == nil; time.Sleep(time.Millisecond) {
+				steps, _ := trap.Release()
+				if !slices.Contains(steps, disk.WriteStep{Call: "write", File: bars}) {
+					wrote = time.Now()
+				} else if slices.Contains(steps, disk.WriteStep{Call: "sync", File: bars}) {
+					gap <- time.Since(wrote)
+					return
+				}
+			}
+		}()
+		l.Do(scenario.Step{Do: scenario.Remove, On: scenario.Selector{spare}, Approvals: []scenario.Approval{{Admin: "admin1", Place: "clinic2-1"}}})
+		l.Wait("it syncs the bar", 30*time.Second, func() bool { return len(gap) > 0 })
+		if <-gap < prompt {
+			return
+		}
+	}
+	t.Errorf("every bar waited over %v for its sync", prompt)
 }

@@ -62,6 +62,22 @@ removals too. `TestADiskThatHangsAtAnyStepDelaysNoRemoval` holds each step in tu
 Windows would make the file as long as the map, so it keeps the old behaviour, as does a database past 2 GiB. A read of a page that has left the
 kernel's cache still waits for the disk.
 
+## A restored backup
+
+The runbook called an old copy of the state directory safe, since a device waits for news when it starts. With the uplink down no news comes, and after 5 s the copy's
+lease was still good: an archive served a thief that it had barred. Nothing inside the files can tell, so the answer has to be something that a copy loses.
+
+| option | misses | false alarms |
+|---|---|---|
+| no stored lease ever counts | nothing | every restart in a cut-off clinic stops care |
+| the database's own inode and time of birth | any restore in place: `cp` over the file, `rsync --inplace` | none |
+| the time of the last change to its inode, against that of its last commit | little | a power cut in mid-commit, `chown`, relabelling |
+| **the inode and time of birth of an empty file that is replaced when membership changes** | a restore in place that forgets no change | none |
+
+Only the last was built. The others fell on paper. It costs one more sync, of the directory, in each commit that holds a new head or order, and none on the path that closes the gate.
+The inode alone is not enough, as ext4 hands a freed one to the next file. The new stamp is synced before the commit that names it and the old one removed after,
+so a power cut at any step leaves the lease standing. The lease package knows nothing of this: the daemon drops the stored record.
+
 ## Going back a release
 
 The test that an old device skips no entry used a relabelled entry and one build. Running a second build beside the first found four more things.

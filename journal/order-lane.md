@@ -68,5 +68,5 @@ I first synced it at once, expecting so small a write to be free. Among 1,000 da
 | written, and never synced | 47 ms |
 | not written | 43 ms |
 
-The syncs of the first devices slow the last, since they share a disk and its processors. So the key is written at once, which outlasts a crash of the daemon, and synced after the 60 ms in which
-an order spreads. On separate machines that wait buys nothing, and leaves 60 ms in which a power cut loses the bar. Such a device waits for news when it starts, and can be told again by any peer.
+The syncs of the first devices slow the last, since they share a disk and its processors. So I put the sync off for the 60 ms in which an order spreads, and that was a mistake.
+On separate machines the wait buys nothing, and a power cut 10 ms after `barred` made a removed phone a member again. The sync now starts at once, and a benchmark on one shared disk pays for it.

@@ -51,6 +51,9 @@ func (d *Daemon) apply(now clock.Time) {
 		d.db.Write(effects.Writes, effects.Seq)
 		d.owed.survey = true
 	}
+	if effects.View != nil {
+		d.restamp(effects.View)
+	}
 	if d.mesh != nil {
 		d.transmit(&effects)
 	}

@@ -23,6 +23,9 @@ type diskState struct {
 	err             error         // of the last attempt
 	changed         chan struct{} // closed and replaced after each attempt
 	lost            bool          // the database was missing at the start
+	origin          store.Origin  // at the start
+	copied          bool          // it was a copy at the start, and no lease has come since
+	stamped         *view.View    // the replica's, as of the last Restamp
 }
 
 func (d *Daemon) openDisk(patience time.Duration) (err error) {
@@ -31,10 +34,28 @@ func (d *Daemon) openDisk(patience time.Duration) (err error) {
 		d.disk.lost = true
 	}
 	d.disk.syncAt = replica.Never
-	if d.db, err = store.Open(name, patience, d.synced); err == nil {
-		d.closers = append(d.closers, d.db)
+	if d.db, err = store.Open(name, patience, d.synced); err != nil {
+		return err
 	}
-	return err
+	d.closers = append(d.closers, d.db)
+	if d.disk.origin, err = d.db.Origin(); err != nil {
+		return errors.Join(fmt.Errorf("%s: %w", name, err), d.Close())
+	}
+	d.disk.copied = d.disk.origin == store.Copy && !d.disk.lost
+	if d.disk.copied { // it may have forgotten removals since its lease was granted
+		d.db.Write(store.Batch{replica.LeaseKey: nil}, 0)
+	}
+	return nil
+}
+
+const copiedWarning = "the state directory was copied or restored, so this device has no lease until it renews; with no uplink, carry 'qmesh export' out and back"
+
+// restamp outdates every copy of the database from before a change in who belongs. It needs mu.
+func (d *Daemon) restamp(v *view.View) {
+	if was := d.disk.stamped; was != nil && (was.Position != v.Position || len(was.Barred) != len(v.Barred)) {
+		d.db.Restamp()
+	}
+	d.disk.stamped, d.disk.copied = v, d.disk.copied && v.LeaseEnd == 0
 }
 
 // startSync needs mu.

@@ -17,7 +17,6 @@ import (
 	"qmesh/internal/links"
 	"qmesh/internal/replica"
 	"qmesh/internal/store"
-	"qmesh/internal/timing"
 	"qmesh/internal/transport"
 	"qmesh/internal/tunnel"
 	"qmesh/internal/wire"
@@ -28,7 +27,10 @@ const addressesFile = "addresses"
 
 // goOnline opens the port, the tunnels, the links and the local socket.
 func (d *Daemon) goOnline() error {
-	d.bars.Start(timing.Quiet)
+	d.bars.Start()
+	if d.disk.origin != store.Original {
+		d.db.Restamp()
+	}
 	if err := d.openNetwork(); err != nil {
 		return err
 	}

@@ -11,7 +11,10 @@ import (
 	"qmesh/internal/wire"
 )
 
-const leaseKey, marksKey = "lease/record", "lease/marks"
+// LeaseKey is where the lease is stored. A device that starts without that record is lapsed until it renews.
+const LeaseKey = "lease/record"
+
+const marksKey = "lease/marks"
 
 // leaseHost is a lease.Host. Everything goes direct, because after an outage a
 // link may take seconds to notice that it works again.
@@ -28,13 +31,13 @@ func (h leaseHost) Links() []wire.Key   { return h.r.members() }
 func (h leaseHost) Emit(e view.Event)   { h.r.emit(e) }
 
 func (h leaseHost) Save(s lease.Stored) {
-	h.r.put(leaseKey, s.Record)
+	h.r.put(LeaseKey, s.Record)
 	h.r.put(marksKey, s.Marks)
 }
 
 func (v *vouching) openKeeper(facts lease.Facts) (*lease.Keeper, error) {
 	r := v.r
-	record, recordErr := r.Get(leaseKey)
+	record, recordErr := r.Get(LeaseKey)
 	marks, marksErr := r.Get(marksKey)
 	if err := errors.Join(recordErr, marksErr); err != nil {
 		return nil, fmt.Errorf("reading the lease: %w", err)

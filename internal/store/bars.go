@@ -30,7 +30,6 @@ const (
 // Bars makes barred keys durable without waiting for the database, or for room on the disk.
 type Bars struct {
 	name string
-	lull time.Duration
 	log  wire.Hash
 	wake chan struct{}
 	stop chan struct{}
@@ -82,9 +81,9 @@ func OpenBars(name string, log wire.Hash) (*Bars, []wire.Key, error) {
 }
 
 // Start makes the file if need be, and begins to write. If the disk refuses, it keeps trying.
-// Each key is written at once, which outlasts a crash, and synced after a lull, which lets its order go ahead.
-func (b *Bars) Start(lull time.Duration) {
-	b.done, b.lull = make(chan error, 1), lull
+// Each key is written and synced at once.
+func (b *Bars) Start() {
+	b.done = make(chan error, 1)
 	go b.run(b.write())
 }
 
@@ -149,7 +148,6 @@ func (b *Bars) write() error {
 			return err
 		}
 	}
-	time.Sleep(b.lull)
 	if err := syncData(b.file); err != nil {
 		return err
 	}

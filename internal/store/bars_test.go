@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"testing/synctest"
 
 	"qmesh/internal/wire"
 )
@@ -17,7 +18,7 @@ func TestBarsKeepTheNewestKeysPastTearsAndRestarts(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		bars.Start(0)
+		bars.Start()
 		for range more {
 			all = append(all, wire.Key(wire.Digest("test/1", len(all))))
 			bars.Add(all[len(all)-1])
@@ -44,4 +45,19 @@ func TestBarsKeepTheNewestKeysPastTearsAndRestarts(t *testing.T) {
 	if torn, foreign := run(log, 0), run(wire.Hash{2}, 0); len(torn) != KeptBars-1 || len(foreign) > 0 {
 		t.Errorf("it found %d keys after one was torn, and %d for another log", len(torn), len(foreign))
 	}
+}
+
+// The bubble's clock stands still, so a key that waited for any timer would still be waiting.
+func TestABarIsSyncedAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		bars, _, err := OpenBars(filepath.Join(t.TempDir(), BarsFile), wire.Hash{1})
+		check(t, err)
+		bars.Start()
+		bars.Add(wire.Key{1})
+		synctest.Wait()
+		if bars.count != 1 {
+			t.Error("the key is not synced")
+		}
+		check(t, bars.Close())
+	})
 }

@@ -16,6 +16,7 @@ import (
 	"runtime/debug"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -40,6 +41,7 @@ const maxGrowth = 1 << 20
 // A DB is a Reader on disk. Nothing waits for a sync, so a
 // slow or full disk never holds up a removal.
 type DB struct {
+	dir    string
 	bolt   *bbolt.DB
 	synced func(seq uint64, err error)
 	wake   chan struct{}
@@ -51,6 +53,9 @@ type DB struct {
 	update   func(func(*bbolt.Tx) error) error
 	doubted  *metaPage
 	pageSize int
+	fresh    string // the stamp that the next commit names
+
+	restamp atomic.Bool
 
 	// readers is held shared during each read of bolt, and guards snapshot.
 	readers  sync.RWMutex
@@ -72,7 +77,7 @@ func Open(name string, patience time.Duration, synced func(seq uint64, err error
 	case err == nil && info.Size() == 0: // bbolt would take it for a new database
 		err = fmt.Errorf("%w: the file is empty", wire.ErrDamaged)
 	}
-	db := &DB{synced: synced, wake: make(chan struct{}, 1), stop: make(chan struct{}), done: make(chan error, 1)}
+	db := &DB{dir: filepath.Dir(name), synced: synced, wake: make(chan struct{}, 1), stop: make(chan struct{}), done: make(chan error, 1)}
 	if err == nil {
 		err = guard(func() error { return db.open(name, patience) })
 	}
@@ -258,6 +263,7 @@ func (db *DB) run() {
 
 // commit writes everything queued as one transaction.
 func (db *DB) commit() (uint64, error) {
+	db.newStamp()
 	db.mu.Lock()
 	db.syncing.Merge(db.pending)
 	db.pending = nil
@@ -288,6 +294,7 @@ func (db *DB) commit() (uint64, error) {
 	db.mu.Lock()
 	db.syncing = nil
 	db.mu.Unlock()
+	db.dropOldStamps()
 	return seq, nil
 }
 

@@ -1,0 +1,78 @@
+package store
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+)
+
+// overwrite copies files in place, so that those which exist keep their inodes.
+func overwrite(t *testing.T, to, from, pattern string) {
+	names, err := filepath.Glob(filepath.Join(from, pattern))
+	check(t, err)
+	for _, name := range names {
+		data, err := os.ReadFile(name)
+		check(t, err)
+		check(t, os.WriteFile(filepath.Join(to, filepath.Base(name)), data, 0o600))
+	}
+}
+
+func TestAStampTellsADatabaseFromItsCopies(t *testing.T) {
+	for name, c := range map[string]struct {
+		copied bool
+		do     func(t *testing.T, dir, backup string) (opened string)
+	}{
+		"left alone": {false, func(_ *testing.T, dir, _ string) string { return dir }},
+		"renamed": {false, func(t *testing.T, dir, _ string) string {
+			check(t, os.Rename(dir, dir+"2"))
+			return dir + "2"
+		}},
+		"a crash left a new stamp unnamed": {false, func(t *testing.T, dir, _ string) string {
+			check(t, os.WriteFile(filepath.Join(dir, stampPrefix+"2"), nil, 0o600))
+			return dir
+		}},
+		"the backup is opened": {true, func(_ *testing.T, _, backup string) string { return backup }},
+		"the newest state is copied": {true, func(t *testing.T, dir, _ string) string {
+			check(t, os.CopyFS(dir+"2", os.DirFS(dir)))
+			return dir + "2"
+		}},
+		"removed and restored": {true, func(t *testing.T, dir, backup string) string {
+			check(t, os.RemoveAll(dir))
+			check(t, os.CopyFS(dir, os.DirFS(backup)))
+			return dir
+		}},
+		"restored in place": {true, func(t *testing.T, dir, backup string) string {
+			overwrite(t, dir, backup, "*")
+			return dir
+		}},
+		"the database alone is restored in place": {true, func(t *testing.T, dir, backup string) string {
+			overwrite(t, dir, backup, DatabaseFile)
+			return dir
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			dir, backup := t.TempDir(), t.TempDir()
+			run := func(dir string) (copied bool) {
+				db, err := openDB(filepath.Join(dir, DatabaseFile))
+				check(t, err)
+				origin, err := db.Origin()
+				check(t, err)
+				db.Restamp()
+				check(t, db.Close())
+				return origin == Copy
+			}
+			if run(dir) {
+				t.Error("a database that was never stamped passes for a copy")
+			}
+			overwrite(t, backup, dir, "*")
+			run(dir)
+			opened := c.do(t, dir, backup)
+			if got := run(opened); got != c.copied {
+				t.Errorf("taken for a copy: %t", got)
+			}
+			if files, _ := os.ReadDir(opened); run(opened) || len(files) != 2 {
+				t.Errorf("once stamped again it is still a copy, or has old stamps: %v", files)
+			}
+		})
+	}
+}
