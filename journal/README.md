@@ -45,6 +45,7 @@ the day, often from a busy machine, and serve to compare options. [Performance](
 | [leaving-tcp](leaving-tcp.md) | Why did a tunnel run over TCP in one direction only? |
 | [pure-routes](pure-routes.md) | How can the simulator run the choice of routes, and how does an order go first in every queue? |
 | [bursty-loss](bursty-loss.md) | Why did a cut-off take 4.4 s at 20% loss? |
+| [following-the-host](following-the-host.md) | Which address and port does a packet leave from, and which changes on the machine matter? |
 | [relays](relays.md) | How is a device behind NAT reached, with no server and few keepalives? |
 | [pacing-searches](pacing-searches.md) | How fast may a device look for 999 routes? |
 | [search-storms](search-storms.md) | Why can a mesh with few reachable gateways collapse as it starts? Not solved |

@@ -46,6 +46,8 @@ type Device struct {
 	Addr string
 	// Daemon is the last that Up started.
 	Daemon *Process
+	// Env holds NAME=VALUE settings for qmesh.
+	Env []string
 
 	program string
 }
@@ -134,7 +136,7 @@ func (m *Mesh) Settle() {
 }
 
 func (d *Device) qmesh(args []string) []string {
-	return append([]string{"QMESH_STATE=state", d.program}, args...)
+	return slices.Concat(d.Env, []string{"QMESH_STATE=state", d.program}, args)
 }
 
 // Qmesh runs a command that must succeed.

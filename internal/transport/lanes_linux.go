@@ -15,22 +15,22 @@ import (
 // addLanes opens a socket on the same port for each further lane, and has the kernel sort packets among them,
 // so that no lane waits in another's buffer. The first was bound alone, so a second daemon cannot share the port.
 // Every socket takes any packet, so failing here only loses the priority.
-func (s *systemSocket) addLanes() {
+func (p *systemPort) addLanes() {
 	share := func(_, _ string, raw syscall.RawConn) error {
 		setOption(raw, unix.SOL_SOCKET, unix.SO_REUSEPORT, 1)
 		return nil
 	}
-	first, err := s.conns[0].SyscallConn()
+	first, err := p.conns[0].SyscallConn()
 	if err != nil {
 		return
 	}
 	_ = share("", "", first)
 	for range packet.Lanes - 1 {
-		conn, err := (&net.ListenConfig{Control: share}).ListenPacket(context.Background(), "udp", s.local.String())
+		conn, err := (&net.ListenConfig{Control: share}).ListenPacket(context.Background(), "udp", p.local.String())
 		if err != nil {
 			return
 		}
-		s.conns = append(s.conns, conn.(*net.UDPConn))
+		p.conns = append(p.conns, conn.(*net.UDPConn))
 	}
 	program, _ := bpf.Assemble(laneProgram()) // a test runs it
 	_ = first.Control(func(fd uintptr) {

@@ -62,9 +62,9 @@ type Mux struct {
 
 // Open starts a Mux.
 func Open(config Config) (*Mux, error) {
-	config.Network = cmp.Or[Network](config.Network, &system{offload: config.Batch, endpoint: len(config.Advertise) > 0})
 	config.Clock = cmp.Or[clock.Clock](config.Clock, clock.System{})
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	config.Network = cmp.Or[Network](config.Network, newSystem(config.Batch, len(config.Advertise) > 0, config.Logger))
 	if err := directory.CheckAddrs(config.Advertise); err != nil {
 		return nil, err
 	}

@@ -9,29 +9,52 @@ import (
 	"syscall"
 )
 
-type platform struct{}
-
-func (*systemSocket) tune() error { return nil }
-
-func growBuffers(conn *net.UDPConn) {
-	_, _ = conn.SetReadBuffer(socketBuffer), conn.SetWriteBuffer(socketBuffer)
+func (p *systemPort) tune(bool) error {
+	_, _ = p.conns[0].SetReadBuffer(socketBuffer), p.conns[0].SetWriteBuffer(socketBuffer) // smaller ones only cost packets in a burst
+	return nil
 }
 
-func (s *systemSocket) write(packets [][]byte, to netip.AddrPort) error {
-	_, err := s.conns[0].WriteToUDPAddrPort(packets[0], to)
+func tuneBeacons(*net.UDPConn) {}
+
+func tuneTCP(string, string, syscall.RawConn) error { return nil }
+
+func runLength([][]byte) int { return 1 }
+
+func (p *systemPort) write(packets [][]byte, _ netip.Addr, to netip.AddrPort) error {
+	_, err := p.conns[0].WriteToUDPAddrPort(packets[0], to)
 	return err
 }
 
-func (s *systemSocket) SendBatch(packets [][]byte, to netip.AddrPort) {
-	for _, data := range packets {
-		s.Send(data, to)
-	}
-}
-
-func (*systemSocket) readControl(_ []byte, n int, _ netip.AddrPort) int { return n }
-
-func limitUnsent(string, string, syscall.RawConn) error { return nil }
+func (*datagram) readControl([]byte) {}
 
 func awaitRoom(net.Conn) {}
 
-func watchAddrs(ctx context.Context, moved func()) { pollAddrs(ctx, moved) }
+func watchHost(ctx context.Context, survey func()) { pollHost(ctx, survey) }
+
+// routeTo connects a socket and sends nothing. It cannot tell the link, so every link has the index zero.
+func routeTo(to, _ netip.Addr) hostRoute {
+	conn, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(netip.AddrPortFrom(to, DefaultPort)))
+	if err != nil {
+		return hostRoute{}
+	}
+	defer conn.Close()
+	return hostRoute{source: conn.LocalAddr().(*net.UDPAddr).AddrPort().Addr().Unmap()}
+}
+
+func listLinks() (links []hostLink, err error) {
+	interfaces, err := net.Interfaces()
+	for _, ifc := range interfaces {
+		if ifc.Flags&(net.FlagRunning|net.FlagLoopback) != net.FlagRunning {
+			continue
+		}
+		l := hostLink{name: ifc.Name, broadcast: ifc.Flags&net.FlagBroadcast != 0}
+		addrs, _ := ifc.Addrs() // it has just gone
+		for _, addr := range addrs {
+			if p, err := netip.ParsePrefix(addr.String()); err == nil {
+				l.prefixes = append(l.prefixes, p)
+			}
+		}
+		links = append(links, l)
+	}
+	return links, err
+}

@@ -71,7 +71,7 @@ type Socket interface {
 	SendBatch(packets [][]byte, to netip.AddrPort)
 	// Broadcast reaches every Socket on the local networks, whatever its port.
 	Broadcast(packet []byte)
-	// Prefixes returns this machine's addresses, each with its subnet's length. It may be slow.
+	// Prefixes returns this machine's addresses, each with its subnet's length. The caller must not change them.
 	Prefixes() []netip.Prefix
 	Port() uint16
 	Close() error
@@ -82,7 +82,7 @@ type Receiver interface {
 	// Receive takes datagrams from one source, laid end to end. Each is segment
 	// bytes long, except that the last may be shorter. It keeps no reference to data.
 	Receive(data []byte, segment int, from netip.AddrPort)
-	// Moved says that Prefixes may have changed.
+	// Moved says that Prefixes may have changed, or the route by which packets leave.
 	Moved()
 }
 

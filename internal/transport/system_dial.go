@@ -1,0 +1,126 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"os"
+	"sync"
+	"time"
+)
+
+const (
+	// Dials leave from the ports that every system treats as ephemeral.
+	firstDialPort, lastDialPort = 49152, 60999
+	// A port is given up after redialFor, in case the fault is a router's stale entry for it.
+	redialFor = 2 * time.Minute
+)
+
+var errRerouted = errors.New("the host's way out changed")
+
+// A dialler makes TCP connections that follow the host's routes.
+type dialler struct {
+	mu      sync.Mutex
+	pending map[*context.CancelCauseFunc]bool
+	conns   map[*dialledConn]bool
+	// failed holds the port of the last dial to each address, if it failed. The next one
+	// leaves from there too, so that an outage costs a NAT one entry and not one for each try.
+	failed map[string]dialPort
+}
+
+type dialPort struct {
+	number int
+	until  time.Time
+}
+
+// A dialledConn is closed once the host would no longer send from its address, and for no other change.
+type dialledConn struct {
+	*net.TCPConn
+	dialler *dialler
+}
+
+func (c *dialledConn) Close() error {
+	c.dialler.mu.Lock()
+	delete(c.dialler.conns, c)
+	c.dialler.mu.Unlock()
+	return c.TCPConn.Close()
+}
+
+func newDialler() *dialler {
+	return &dialler{pending: map[*context.CancelCauseFunc]bool{}, conns: map[*dialledConn]bool{}, failed: map[string]dialPort{}}
+}
+
+func (d *dialler) dial(ctx context.Context, address string) (net.Conn, error) {
+	for {
+		try, cancel := context.WithCancelCause(ctx)
+		port := d.begin(address, &cancel)
+		conn, err := dialFrom(try, port.number, address)
+		cancel(nil)
+		if c := d.end(address, &cancel, port, conn); c != nil {
+			return c, nil
+		}
+		if !errors.Is(context.Cause(try), errRerouted) {
+			return nil, err
+		}
+	}
+}
+
+func (d *dialler) begin(address string, cancel *context.CancelCauseFunc) dialPort {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	now := time.Now()
+	maps.DeleteFunc(d.failed, func(_ string, p dialPort) bool { return now.After(p.until) })
+	port, again := d.failed[address]
+	if !again {
+		port = dialPort{firstDialPort + rand.IntN(lastDialPort-firstDialPort), now.Add(redialFor)}
+	}
+	delete(d.failed, address)
+	d.pending[cancel] = true
+	return port
+}
+
+// end takes a nil conn for a failure.
+func (d *dialler) end(address string, cancel *context.CancelCauseFunc, port dialPort, conn net.Conn) *dialledConn {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	delete(d.pending, cancel)
+	if conn == nil {
+		d.failed[address] = port
+		return nil
+	}
+	c := &dialledConn{conn.(*net.TCPConn), d}
+	d.conns[c] = true
+	return c
+}
+
+// dialFrom takes any port if another program has that one.
+func dialFrom(ctx context.Context, port int, address string) (net.Conn, error) {
+	conn, err := (&net.Dialer{KeepAlive: -1, Control: tuneTCP, LocalAddr: &net.TCPAddr{Port: port}}).DialContext(ctx, "tcp", address)
+	if call, ok := errors.AsType[*os.SyscallError](err); ok && call.Syscall == "bind" && port != 0 {
+		return dialFrom(ctx, 0, address)
+	}
+	return conn, err
+}
+
+// follow hangs up the connections that a change of routes has stranded. If the way out is new, dials under way start again.
+func (d *dialler) follow(newWayOut bool) {
+	d.mu.Lock()
+	if newWayOut {
+		for cancel := range d.pending {
+			(*cancel)(errRerouted)
+		}
+	}
+	conns := maps.Clone(d.conns)
+	d.mu.Unlock()
+	ip := func(a net.Addr) netip.Addr { return a.(*net.TCPAddr).AddrPort().Addr().Unmap().WithZone("") }
+	for c := range conns {
+		// With no route at all it may yet carry on, and there is nothing better to dial by.
+		if source := routeTo(ip(c.RemoteAddr()), netip.Addr{}).source; source.IsValid() && source != ip(c.LocalAddr()) {
+			_ = c.SetLinger(0) // or the kernel would go on sending from the old address
+			c.Close()
+		}
+	}
+}

@@ -1,0 +1,150 @@
+package transport
+
+import (
+	"context"
+	"net"
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// farAway has an address of each family that only a default route leads to. Nothing is sent to them.
+var farAway = [2]netip.Addr{netip.MustParseAddr("192.88.99.1"), netip.MustParseAddr("2000::")}
+
+// A hostLink is an interface that is running, and is neither the loopback nor a bridge's port.
+type hostLink struct {
+	index     int
+	name      string
+	prefixes  []netip.Prefix
+	broadcast bool
+	// virtual is set if it is of a kind that usually ends on this machine: at containers, guests or a VPN.
+	virtual bool
+}
+
+// A hostRoute is how the host would send a packet now. It is zero if there is no way.
+type hostRoute struct {
+	link           int
+	source, router netip.Addr
+}
+
+// A hostState is the host's network at one moment. It never changes.
+type hostState struct {
+	// links holds every link, and says whether it is ours. prefixes holds the addresses of those that are.
+	links    map[int]bool
+	prefixes []netip.Prefix
+	waysOut  [2]hostRoute
+	// own and everyone cover every link, so that a device is found on one that is not ours yet.
+	own      map[netip.Addr]bool
+	everyone []netip.Addr
+}
+
+func (h *hostState) isLocal(addr netip.Addr) bool {
+	return !addr.IsGlobalUnicast() || slices.ContainsFunc(h.prefixes, func(p netip.Prefix) bool { return p.Contains(addr) })
+}
+
+// A hostWatch follows the host's links and routes, and passes on only the changes to links that are ours.
+// A physical link is ours. A virtual one becomes so when it is a way out, or when a device is heard on it.
+type hostWatch struct {
+	state atomic.Pointer[hostState]
+	dials *dialler
+
+	// mu keeps surveys, and the news of them, in order.
+	mu       sync.Mutex
+	listen   netip.Addr
+	surveyed func([]netip.Prefix)
+	carrying map[int]bool
+}
+
+func (w *hostWatch) now() *hostState { return w.state.Load() }
+
+func (w *hostWatch) start(listen netip.Addr, surveyed func([]netip.Prefix)) {
+	w.listen, w.surveyed, w.carrying = listen, surveyed, map[int]bool{}
+	w.state.Store(new(hostState))
+	if !listen.IsLoopback() {
+		w.survey(func() {})
+	}
+}
+
+// heardOn makes a link ours, before the packet that came by it is judged.
+func (w *hostWatch) heardOn(link int, moved func()) {
+	if ours, known := w.now().links[link]; known && !ours {
+		w.mu.Lock()
+		w.carrying[link] = true
+		w.mu.Unlock()
+		w.survey(moved)
+	}
+}
+
+// survey looks at the host again, and calls moved if our addresses or its ways out have changed.
+func (w *hostWatch) survey(moved func()) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	links, err := listLinks()
+	if err != nil { // a listing fails when a change cuts across it, and that change prompts another
+		return
+	}
+	old, next := w.now(), w.describe(links)
+	w.state.Store(next)
+	w.dials.follow(next.waysOut != old.waysOut)
+	if next.waysOut != old.waysOut || !slices.Equal(next.prefixes, old.prefixes) {
+		w.surveyed(next.prefixes)
+		moved()
+	}
+}
+
+func (w *hostWatch) describe(links []hostLink) *hostState {
+	h := &hostState{links: map[int]bool{}, own: map[netip.Addr]bool{}}
+	for i, addr := range farAway {
+		h.waysOut[i] = routeTo(addr, netip.Addr{})
+		w.carrying[h.waysOut[i].link] = true
+	}
+	bound := w.listen.IsValid() && !w.listen.IsUnspecified()
+	ours := func(l hostLink) bool { return len(l.prefixes) > 0 && (bound || !l.virtual || w.carrying[l.index]) }
+	if !slices.ContainsFunc(links, ours) { // such as in a container on a LAN with no router
+		ours = func(l hostLink) bool { return len(l.prefixes) > 0 && l.broadcast }
+	}
+	for _, l := range links {
+		l.prefixes = slices.DeleteFunc(l.prefixes, func(p netip.Prefix) bool { return bound && p.Addr() != w.listen })
+		if len(l.prefixes) == 0 {
+			continue
+		}
+		for _, p := range l.prefixes {
+			h.own[p.Addr()] = true
+		}
+		if l.broadcast {
+			h.everyone = append(h.everyone, l.everyone())
+		}
+		h.links[l.index] = ours(l)
+		if ours(l) {
+			h.prefixes = append(h.prefixes, l.prefixes...)
+		}
+	}
+	return h
+}
+
+// everyone returns the link's broadcast address. One family is enough.
+func (l hostLink) everyone() netip.Addr {
+	for _, p := range l.prefixes {
+		if p.Addr().Is4() && p.Bits() < 31 {
+			last := p.Addr().As4()
+			for i, mask := range net.CIDRMask(p.Bits(), 32) {
+				last[i] |= ^mask
+			}
+			return netip.AddrFrom4(last)
+		}
+	}
+	return netip.IPv6LinkLocalAllNodes().WithZone(l.name)
+}
+
+// pollHost is for systems that do not announce changes.
+func pollHost(ctx context.Context, survey func()) {
+	for ctx.Err() == nil {
+		survey()
+		select {
+		case <-ctx.Done():
+		case <-time.After(time.Second):
+		}
+	}
+}

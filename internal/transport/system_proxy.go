@@ -1,0 +1,162 @@
+package transport
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"strconv"
+	"sync"
+	"time"
+
+	"golang.org/x/net/http/httpproxy"
+	"golang.org/x/time/rate"
+)
+
+const (
+	maxProxyReply = 16 << 10
+	maxProxyNames = 1 << 14
+	// proxyLookup bounds the wait for a name that the proxy can look up instead.
+	proxyLookup = 4 * time.Second
+)
+
+// standIns is a reserved range. Its addresses stand for names that only the proxy can resolve, and never leave this machine.
+var standIns = netip.MustParsePrefix("240.0.0.0/16")
+
+type (
+	dialFunc   func(ctx context.Context, address string) (net.Conn, error)
+	lookupFunc func(ctx context.Context, network, host string) ([]netip.Addr, error)
+)
+
+// A webProxy dials through HTTPS_PROXY, for the addresses and names that NO_PROXY leaves to it.
+type webProxy struct {
+	// choose is nil if no proxy is set.
+	choose   func(*url.URL) (*url.URL, error)
+	logger   *slog.Logger
+	warnings rate.Sometimes
+
+	mu sync.Mutex
+	// names holds the name that each address was found by, since a proxy's rules go by name.
+	names   map[netip.Addr]string
+	standIn map[string]netip.Addr
+	last    netip.Addr
+}
+
+// newWebProxy returns one that dials directly, along with any error.
+func newWebProxy(config *httpproxy.Config, logger *slog.Logger) (*webProxy, error) {
+	p := &webProxy{logger: logger, warnings: rate.Sometimes{Interval: time.Minute}}
+	if config.HTTPSProxy == "" {
+		return p, nil
+	}
+	// Package httpproxy takes a setting that it cannot read for none. The error leaves it out, as it may hold a password.
+	proxy, _ := (&httpproxy.Config{HTTPSProxy: config.HTTPSProxy}).ProxyFunc()(&url.URL{Scheme: "https", Host: "example"})
+	if proxy == nil || proxy.Scheme != "http" || proxy.Hostname() == "" || len(proxy.Path) > 1 {
+		return p, errors.New("HTTPS_PROXY must be http://[USER:PASSWORD@]HOST[:PORT], with any special characters percent-encoded")
+	}
+	p.choose, p.names, p.standIn, p.last = config.ProxyFunc(), map[netip.Addr]string{}, map[string]netip.Addr{}, standIns.Addr()
+	return p, nil
+}
+
+func (p *webProxy) standsIn(addr netip.Addr) bool { return p.choose != nil && standIns.Contains(addr) }
+
+// resolve gives a name that has no address here a stand-in. A network that has only a proxy seldom resolves outside names.
+func (p *webProxy) resolve(ctx context.Context, host string, lookup lookupFunc) ([]netip.Addr, error) {
+	if p.choose == nil {
+		return lookup(ctx, "ip", host)
+	}
+	proxy, _ := p.choose(&url.URL{Scheme: "https", Host: host}) // dial reports any error
+	if proxy != nil {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, proxyLookup)
+		defer cancel()
+	}
+	addrs, err := lookup(ctx, "ip", host)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if len(p.names) >= maxProxyNames {
+		clear(p.names)
+		clear(p.standIn)
+		p.last = standIns.Addr()
+	}
+	if err != nil && proxy != nil {
+		if !p.standIn[host].IsValid() {
+			p.last = p.last.Next()
+			p.standIn[host] = p.last
+		}
+		addrs, err = []netip.Addr{p.standIn[host]}, nil
+	}
+	for _, addr := range addrs {
+		p.names[addr.Unmap()] = host
+	}
+	return addrs, err
+}
+
+func (p *webProxy) dial(ctx context.Context, addr netip.AddrPort, dial dialFunc) (net.Conn, error) {
+	if p.choose == nil {
+		return dial(ctx, addr.String())
+	}
+	p.mu.Lock()
+	target := net.JoinHostPort(cmp.Or(p.names[addr.Addr()], addr.Addr().String()), strconv.Itoa(int(addr.Port())))
+	p.mu.Unlock()
+	proxy, err := p.choose(&url.URL{Scheme: "https", Host: target})
+	switch {
+	case err != nil:
+		return nil, err
+	case proxy == nil && p.standsIn(addr.Addr()):
+		return nil, fmt.Errorf("%s has no address", target)
+	case proxy == nil:
+		return dial(ctx, addr.String())
+	}
+	conn, err := dialThrough(ctx, proxy, target, dial)
+	if err != nil && !errors.Is(ctx.Err(), context.Canceled) {
+		p.warnings.Do(func() {
+			p.logger.Warn("cannot connect through HTTPS_PROXY", "proxy", proxy.Host, "to", target, "cause", err)
+		})
+	}
+	return conn, err
+}
+
+func dialThrough(ctx context.Context, proxy *url.URL, target string, dial dialFunc) (net.Conn, error) {
+	conn, err := dial(ctx, net.JoinHostPort(proxy.Hostname(), cmp.Or(proxy.Port(), "80")))
+	if err != nil {
+		return nil, err
+	}
+	stop := context.AfterFunc(ctx, func() { conn.Close() })
+	err = requestTunnel(conn, target, proxy.User)
+	if !stop() {
+		err = ctx.Err()
+	}
+	if err != nil {
+		conn.Close()
+		return nil, err
+	}
+	return conn, nil
+}
+
+// requestTunnel may read ahead, since the far end is a TLS server, and says nothing until it is spoken to.
+func requestTunnel(conn net.Conn, target string, user *url.Userinfo) error {
+	request := &http.Request{Method: http.MethodConnect, URL: &url.URL{Opaque: target}, Host: target, Header: http.Header{}}
+	if user != nil {
+		password, _ := user.Password()
+		request.Header.Set("Proxy-Authorization", "Basic "+base64.StdEncoding.EncodeToString([]byte(user.Username()+":"+password)))
+	}
+	if err := request.Write(conn); err != nil {
+		return err
+	}
+	reply, err := http.ReadResponse(bufio.NewReader(io.LimitReader(conn, maxProxyReply)), request)
+	if err != nil {
+		return fmt.Errorf("reading the proxy's answer: %w", err)
+	}
+	if reply.StatusCode/100 != 2 {
+		return fmt.Errorf("the proxy answered %d %s", reply.StatusCode, http.StatusText(reply.StatusCode))
+	}
+	return nil
+}

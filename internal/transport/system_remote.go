@@ -1,0 +1,156 @@
+package transport
+
+import (
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"qmesh/internal/packet"
+)
+
+const (
+	maxRemotes = 1 << 16
+	// A remote is silent once packets of three different seconds have had no answer.
+	silentAfter = 3
+	// Each copy makes an entry in the NAT's table, so all of a device's come out of one budget.
+	copyEvery, copyBurst = 2 * time.Second, 8
+)
+
+// A remote is an address that datagrams are exchanged with. It settles the port and the address that they leave from.
+//
+// The port is the one that the remote was last heard on. While it is silent, an occasional packet is copied from another
+// port, and if only the copy is answered, that port takes over. So nothing that works is ever given up.
+//
+// The address is the host's choice, but for a remote that called first. That is answered from the address that it dialled,
+// for as long as the host's route from there leaves by the link that the call came by.
+type remote struct {
+	mu   sync.Mutex
+	port *systemPort
+	// misses counts the rounds of packets since it was last heard. The next begins at due.
+	misses int
+	due    time.Time
+
+	at     ingress
+	called bool
+	// source is what routedBy made of at.
+	source   netip.Addr
+	routedBy *hostState
+}
+
+// remotes is emptied when it is full, since anyone can add to it.
+type remotes struct {
+	all   concurrent[netip.AddrPort, *remote]
+	added atomic.Uint64
+}
+
+func (rs *remotes) get(addr netip.AddrPort) *remote {
+	if r := rs.all.get(addr); r != nil {
+		return r
+	}
+	if rs.added.Add(1)%maxRemotes == 0 {
+		rs.all.Clear()
+	}
+	r, _ := rs.all.LoadOrStore(addr, new(remote))
+	return r.(*remote)
+}
+
+// miss notes a packet that is leaving, and reports whether to copy it. Copies are 1, 2, 4 and then 8 s apart.
+func (r *remote) miss(now time.Time) bool {
+	if now.Before(r.due) {
+		return false
+	}
+	r.misses++
+	r.due = now.Add(time.Second << min(max(r.misses-silentAfter, 0), 3))
+	return r.misses >= silentAfter
+}
+
+func (r *remote) sourceFor(to netip.Addr, host *hostState) netip.Addr {
+	if r.called && r.routedBy != host {
+		r.source, r.routedBy = netip.Addr{}, host
+		if routeTo(to, r.at.addr).link == r.at.link {
+			r.source = r.at.addr
+		}
+	}
+	return r.source
+}
+
+func (r *remote) forgetCall() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.at, r.called, r.source = ingress{}, false, netip.Addr{}
+}
+
+func (s *systemSocket) heard(p *systemPort, d datagram) {
+	r := s.remotes.get(d.from)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.misses >= silentAfter {
+		p.proved.Store(true)
+	}
+	if !p.proved.Load() { // it answers a copy, but the original was answered too
+		return
+	}
+	if d.at != r.at {
+		r.at, r.called, r.source, r.routedBy = d.at, s.isCall(p, d, r.misses > 0), netip.Addr{}, nil
+	}
+	r.port, r.misses, r.due = p, 0, time.Time{}
+	if p != s.main {
+		p.used.Store(true)
+	}
+	if p != s.latest.Load() && !s.host.now().isLocal(d.from.Addr()) {
+		s.latest.Store(p)
+	}
+}
+
+// isCall reports whether d's sender chose the address that it sent to, and is not just answering what came from there.
+func (s *systemSocket) isCall(p *systemPort, d datagram, awaited bool) bool {
+	if !s.endpoint || p != s.main || !d.at.addr.IsGlobalUnicast() {
+		return false
+	}
+	return !awaited || routeTo(d.from.Addr(), netip.Addr{}).source != d.at.addr
+}
+
+func (s *systemSocket) write(packets [][]byte, to netip.AddrPort) error {
+	if s.proxy.standsIn(to.Addr()) {
+		return nil
+	}
+	host, r := s.host.now(), s.remotes.get(to)
+	r.mu.Lock()
+	p, source := r.port, r.sourceFor(to.Addr(), host)
+	again := !packet.IsPiece(packets[0]) && r.miss(time.Now()) // one piece draws no answer
+	first := r.misses == silentAfter
+	r.mu.Unlock()
+	if !p.isOpen() {
+		p = s.usualPort(to.Addr(), host)
+	}
+	err := p.write(packets, source, to)
+	switch {
+	case err == nil && again && !host.isLocal(to.Addr()):
+		s.sendCopy(packets[0], to, p, first)
+	case err != nil && source.IsValid() && len(packets) == 1: // the machine may have lost that address
+		r.forgetCall()
+	}
+	return err
+}
+
+func (s *systemSocket) usualPort(to netip.Addr, host *hostState) *systemPort {
+	if s.endpoint || host.isLocal(to) {
+		return s.main
+	}
+	return s.latest.Load()
+}
+
+// sendCopy first tries the port that works for others, so that a device keeps to one port where it can.
+func (s *systemSocket) sendCopy(data []byte, to netip.AddrPort, failing *systemPort, first bool) {
+	if !s.copies.Allow() || !s.host.now().links[routeTo(to.Addr(), netip.Addr{}).link] { // never into the tunnel itself
+		return
+	}
+	p := s.latest.Load()
+	if p == failing || !first {
+		p = s.freshPort(failing)
+	}
+	if p != nil {
+		_ = p.write([][]byte{data}, netip.Addr{}, to) // any error is a lost datagram
+	}
+}
