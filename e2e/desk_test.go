@@ -2,12 +2,12 @@ package e2e
 
 import (
 	"encoding/json"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/chromedp/chromedp"
 
 	"qmesh/internal/api"
 	"qmesh/internal/console/browser"
@@ -55,7 +55,7 @@ func TestAnAdminApprovesRejectsAndProposesFromAPhone(t *testing.T) {
 
 	tag := d.Sign("admin1", "clinic1-1", "edit", "clinic3-1", "--tag", "imaging")
 	removal := d.Sign("admin1", "clinic1-1", "remove", "clinic3-2", "--reason", "left in a taxi")
-	p.See("More is waiting")
+	p.See("Remove clinic3-2")
 	p.open(p.url + "/#id=" + removal)
 	p.See("Remove clinic3-2", d.DeviceKey("clinic3-2").Public().Short(), "left in a taxi", "Signed by 1 of the 3", "imaging", "Approve all 2 above")
 	p.Shoot("waiting")
@@ -81,7 +81,7 @@ func TestAnAdminApprovesRejectsAndProposesFromAPhone(t *testing.T) {
 	p.See("clinic4-3")
 	p.Type("Why (optional)", "<b>stolen</b> from the car park")
 	p.Shoot("search")
-	p.Do(chromedp.Click("button.device"))
+	p.Click("clinic4-3")
 	p.See("Remove clinic4-3", "<b>stolen</b> from the car park")
 	p.Click("Approve the removal")
 	p.See("Signed by 1 of the 3 admins that it needs: admin4")
@@ -90,15 +90,16 @@ func TestAnAdminApprovesRejectsAndProposesFromAPhone(t *testing.T) {
 	p.open(p.url)
 	p.Recognise(false)
 	p.Click("Approve")
-	p.See("nothing was signed")
+	p.See("Nothing was signed")
 	if slices.Contains(d.signers(tag), "admin4") {
 		t.Error("it signed for a stranger's finger")
 	}
 
-	// A browser that has lost the record of its votes could sign twice.
-	browser.Read(p.Tab, chromedp.Evaluate[bool](`(import("./storage.js").then((s) => s.put({record: null})).then(() => location.reload()), true)`))
-	time.Sleep(time.Second)
-	p.See("has lost the record of what your key has signed")
+	// A key whose record of votes is lost could sign twice.
+	p.store(`{deposit: {revision: 0, record: null}}`)
+	d.must(os.Remove(filepath.Join(d.StateDir("clinic2-1"), "desk-vault")))
+	p.open(p.url)
+	p.See("record of what your key has signed is lost")
 	if p.shows("Approve") && p.shows("Remove a device") {
 		t.Error("it still offers to sign")
 	}
@@ -124,11 +125,13 @@ func TestALostPhoneIsReplacedByOneWithAPassphrase(t *testing.T) {
 	d.Sign("admin2", "clinic1-1", "approve", id)
 	d.WaitStatus("the desk has it", 10*time.Second, func(s api.Status) bool { return s.Waiting == 1 }, "clinic2-1")
 	p.open(s.url + "/#id=" + id)
+	p.Click("Approve the removal")
 	p.Type("Your passphrase", "not the right passphrase")
+	p.Shoot("passphrase")
+	p.Click("Sign")
+	p.See("Nothing was signed: that does not unlock this key")
 	p.Click("Approve the removal")
-	p.See("does not unlock this key")
-	p.Type("Your passphrase", passphrase)
-	p.Click("Approve the removal")
+	p.Type("Your passphrase", passphrase+"\r")
 	p.See("clinic3-2 is cut off at 15 of 15 devices")
 }
 

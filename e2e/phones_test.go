@@ -116,6 +116,17 @@ func (p *phone) open(link string) {
 	p.Go(link)
 }
 
-func (p *phone) shows(text string) bool {
-	return strings.Contains(browser.Read(p.Tab, chromedp.Evaluate[string]("document.body.innerText")), text)
+func (p *phone) shows(text string) bool { return strings.Contains(p.Text(), text) }
+
+// evaluate runs the body of an async function in the page, to its end.
+func (p *phone) evaluate(script string) {
+	browser.Read(p.Tab, chromedp.Evaluate[bool](`(window.done = false, (async () => {`+script+`})().then(() => window.done = true), true)`))
+	for !browser.Read(p.Tab, chromedp.Evaluate[bool]("window.done")) {
+		time.Sleep(10 * time.Millisecond)
+	}
+}
+
+// store puts values into the page's storage.
+func (p *phone) store(values string) {
+	p.evaluate(`await (await import("./storage.js")).put(` + values + `)`)
 }

@@ -29,8 +29,32 @@ and take the whole quorum. The rule is therefore on the registered domain. The l
 
 Two enrolments that race both land, and then neither desk serves. Letting the first win would make the membership depend on their order.
 
-## What the page trusts
+## Who draws the cards
 
-The signer in the browser verifies the log and writes every line that is signed. The desk supplies only counts of signatures and receipts, which it has verified itself.
-The list never changes under the admin's finger: news brings a button that shows it. A signature leaves only after IndexedDB has stored the vote record with strict
-durability, under a lock that other tabs share.
+At first the browser verified the log and wrote every card, and the desk supplied only counts. So that no card moved under a finger, the list was drawn once and then
+patched: by a poll, by the last tap, and by guesses about what a missing item meant. Trials beside nine daemons found ten ways in which the patches lied, such as
+"4 of 5" on a device that was removed, and "not cut off" after one failed request. They had one cause, which was state in the page.
+
+Now the desk lays out every card from the ledger, the reports and the vote record, and the page keeps nothing between two answers. That gave up no safety that was real, since
+the desk serves the code anyway. The browser still verifies the log before it signs, and each button carries a digest of the words above it, which the browser works out again.
+
+| | the browser draws | the desk draws |
+|---|---|---|
+| link to card at 9,800 members | 5.4 s | 0.4 s |
+| the same with 300 changes waiting | 5 s | 0.5 s |
+| tap to signature with 300 waiting | 10 s | 1.4 s |
+
+Cards do move now. A button that is new or has moved ignores taps for 0.6 s, which replaces the button that said "More is waiting".
+
+My first check for a desk that is cut off asked only the vouchers that it was linked to. A screenshot from another test showed it blaming itself when the one clinic
+that it was linked to went dark. It now asks a few others before it says so.
+
+## Where the vote record lives
+
+A notification on an iPhone opens a browser with empty storage, so the record can't live only in a browser. Two browsers with a copy each would be an honest admin signing twice.
+
+The desk holds the record with a revision, and takes a signature only together with a later revision than it has. A browser that signed from an old record is refused, and its signatures go nowhere.
+The browser stores its signing before it sends it, and sends it until it is answered, which is also how a tap outlives a lost signal. I planned a second outbox at the desk for a daemon that is down, and
+dropped it: the browser has just fetched the log from that daemon, and its own retry covers the moment between.
+
+The locked key is at the desk only under a passkey, whose secret can't be guessed. Under a passphrase, anyone on the internet could have tried guesses, where before they needed the phone as well.

@@ -15,14 +15,12 @@ import (
 
 // arguments holds those of every method.
 type arguments struct {
-	Key      wallet.Locked   `json:"key"`
-	Log      wire.Hash       `json:"log"`
-	Lock     wallet.Lock     `json:"lock"`
-	Record   []byte          `json:"record"`
-	Verified []wire.Hash     `json:"verified"`
-	Text     string          `json:"text"`
-	Device   wire.Key        `json:"device"`
-	Decision wallet.Decision `json:"decision"`
+	Key      wallet.Locked `json:"key"`
+	Log      wire.Hash     `json:"log"`
+	Lock     wallet.Lock   `json:"lock"`
+	Record   []byte        `json:"record"`
+	Verified []wire.Hash   `json:"verified"`
+	Taps     []wallet.Tap  `json:"taps"`
 }
 
 func call(w *wallet.Wallet, method string, a arguments, snapshot js.Value) string {
@@ -38,14 +36,8 @@ func call(w *wallet.Wallet, method string, a arguments, snapshot js.Value) strin
 		js.CopyBytesToGo(data, snapshot)
 		w.Key = a.Key
 		return reply(w.Load(data, a.Verified))
-	case "look":
-		return reply(w.Look(a.Record))
-	case "find":
-		return reply(w.Find(a.Text), nil)
-	case "removal":
-		return reply(w.Removal(a.Record, a.Device, a.Text))
 	case "sign":
-		return reply(w.Sign(a.Lock, a.Record, a.Decision))
+		return reply(w.Sign(a.Lock, a.Record, a.Taps))
 	}
 	return reply("", fmt.Errorf("no method %q", method))
 }

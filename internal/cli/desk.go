@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 	"syscall"
 	"time"
 
@@ -122,7 +121,7 @@ func (a *app) serveDesk(ctx context.Context, svc api.Service, l net.Listener, cf
 	if cfg.Signer, err = findSigner(cfg.Signer); err != nil {
 		return err
 	}
-	cfg.Device = &deskDevice{Service: &receiptChecker{Service: svc}, app: a, daemon: svc}
+	cfg.Device = deskDevice{svc, a}
 	cfg.Paired = func(r desk.Request) {
 		a.notef("A browser has made the key %s. Another admin enrols it by giving this line to 'qmesh admin add':", r.Desk.Admin.Short())
 		a.printf("%s", r)
@@ -162,39 +161,18 @@ func (a *app) showLink(site *desk.Site, admin string) error {
 // A deskDevice is a daemon as a desk sees it.
 type deskDevice struct {
 	api.Service
-	app    *app
-	daemon api.Service
-
-	mu     sync.Mutex
-	ledger *chain.Ledger
-	read   time.Time
+	app *app
 }
 
-// ledgerLife lets the calls of one page load share a reading of the membership.
-const ledgerLife = 200 * time.Millisecond
-
-func (d *deskDevice) Ledger(ctx context.Context) (_ *chain.Ledger, err error) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if time.Since(d.read) > ledgerLife {
-		if d.ledger, err = peekLedger(ctx, d); err != nil {
-			return nil, err
-		}
-		d.read = time.Now()
-	}
-	return d.ledger.Clone(), nil
-}
+func (d deskDevice) Verifier() api.Service { return &receiptChecker{Service: d.Service} }
 
 // Holds runs the checks that "qmesh approve" does, for an admin who has signed nothing.
-func (d *deskDevice) Holds(ctx context.Context) (map[string]string, error) {
-	l, err := d.Ledger(ctx)
-	if err != nil {
-		return nil, err
-	}
-	s := &sitting{app: d.app, svc: d.daemon, ledger: l, log: l.Scope().Log}
+func (d deskDevice) Holds(ctx context.Context, l *chain.Ledger) (map[string]string, error) {
+	s := &sitting{app: d.app, svc: d.Service, ledger: l, log: l.Scope().Log}
 	s.view = signer.Admin{Key: wire.KeyFromSeed([32]byte{}), Record: &signer.Record{Log: s.log}}.Begin(l)
 	holds := map[string]string{}
 	for _, item := range s.view.Survey().Waiting {
+		holds[item.ID] = ""
 		if err := s.checkVouchers(ctx, item, false); err != nil {
 			holds[item.ID] = failureLine(err)
 		}

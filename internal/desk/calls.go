@@ -6,14 +6,11 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"strings"
 	"time"
 
 	"qmesh/internal/api"
-	"qmesh/internal/reports"
-	"qmesh/internal/signer"
 	"qmesh/internal/wire"
 )
 
@@ -23,17 +20,19 @@ const (
 	maxSigned = 32 << 20
 )
 
-// A call answers a browser that has shown its token.
-type call func(w http.ResponseWriter, r *http.Request) error
+type (
+	call func(w http.ResponseWriter, r *http.Request) error
+	// An adminCall answers a browser that has shown the token of a key.
+	adminCall func(w http.ResponseWriter, r *http.Request, admin wire.Key) error
+)
 
 func (d *Desk) routeCalls() {
 	d.mux.Handle("GET /api/hello", d.handle(d.hello))
 	d.mux.Handle("POST /api/pair", d.handle(d.pair))
-	for pattern, c := range map[string]call{
-		"GET /api/snapshot": d.snapshot, "POST /api/import": d.take, "POST /api/dismiss": d.dismiss,
-		"GET /api/progress": d.progress, "GET /api/holds": d.holds, "GET /api/receipts": d.receipts,
-	} {
-		d.mux.Handle(pattern, d.handle(d.forAdmin(c)))
+	d.mux.Handle("GET /api/vault", d.handle(d.forBrowser(d.openVault)))
+	d.mux.Handle("POST /api/vault", d.handle(d.forBrowser(d.keep)))
+	for pattern, c := range map[string]adminCall{"GET /api/state": d.state, "GET /api/snapshot": d.snapshot} {
+		d.mux.Handle(pattern, d.handle(d.forBrowser(d.ifEnrolled(c))))
 	}
 }
 
@@ -51,23 +50,43 @@ func (d *Desk) handle(c call) http.HandlerFunc {
 			http.Error(w, err.Error(), http.StatusUnauthorized)
 		case errors.Is(err, errNotEnrolled):
 			http.Error(w, err.Error(), http.StatusForbidden)
+		case errors.Is(err, errOvertaken), errors.Is(err, errRefused):
+			http.Error(w, err.Error(), http.StatusConflict)
+		case errors.Is(err, api.ErrNotRunning), errors.Is(err, api.ErrSilent):
+			http.Error(w, "the mesh is not running on your desk's machine; tell your IT lead", http.StatusServiceUnavailable)
 		case err != nil:
 			http.Error(w, err.Error(), http.StatusUnprocessableEntity)
 		}
 	}
 }
 
-func (d *Desk) forAdmin(c call) call {
+func (d *Desk) forBrowser(c adminCall) call {
 	return func(w http.ResponseWriter, r *http.Request) error {
 		request, ok := d.door.admits(tokenOf(r))
 		if !ok {
 			return errUnknown
 		}
-		if err := d.serves(r.Context(), request.Desk.Admin); err != nil {
+		return c(w, r, request.Desk.Admin)
+	}
+}
+
+func (d *Desk) ifEnrolled(c adminCall) adminCall {
+	return func(w http.ResponseWriter, r *http.Request, admin wire.Key) error {
+		if err := d.serves(r.Context(), admin); err != nil {
 			return err
 		}
-		return c(w, r)
+		return c(w, r, admin)
 	}
+}
+
+// unlessHeld sends data, unless the browser has it.
+func unlessHeld(w http.ResponseWriter, r *http.Request, data []byte, err error) error {
+	if err == nil {
+		w.Header().Set("ETag", fmt.Sprintf(`"%x"`, sha256.Sum256(data)))
+		w.Header().Set("Content-Type", "application/octet-stream")
+		http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(data))
+	}
+	return err
 }
 
 func answer[T any](w http.ResponseWriter, v T, err error) error {
@@ -118,80 +137,7 @@ func (d *Desk) pair(w http.ResponseWriter, r *http.Request) error {
 	return answer(w, request.String(), nil)
 }
 
-// snapshot is not sent again if the browser has it, since it holds the whole membership.
-func (d *Desk) snapshot(w http.ResponseWriter, r *http.Request) error {
+func (d *Desk) snapshot(w http.ResponseWriter, r *http.Request, _ wire.Key) error {
 	data, err := d.cfg.Device.Export(r.Context(), api.Signing)
-	if err != nil {
-		return err
-	}
-	w.Header().Set("ETag", fmt.Sprintf(`"%x"`, sha256.Sum256(data)))
-	http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(data))
-	return nil
-}
-
-func (d *Desk) take(w http.ResponseWriter, r *http.Request) error {
-	outcome, err := d.cfg.Device.ImportFrom(r.Context(), http.MaxBytesReader(w, r.Body, maxSigned))
-	if errors.Is(err, wire.ErrReplayed) || errors.Is(err, wire.ErrOlder) {
-		err = nil // the log got there first
-	}
-	return answer(w, outcome, err)
-}
-
-func (d *Desk) dismiss(w http.ResponseWriter, r *http.Request) error {
-	data, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxSmall))
-	if err != nil {
-		return err
-	}
-	dismissal, err := wire.Decode[reports.Dismissal](data)
-	if err != nil {
-		return err
-	}
-	return d.cfg.Device.Dismiss(r.Context(), dismissal)
-}
-
-type report struct {
-	api.Report
-	Grounds string `json:"grounds"`
-}
-
-// progress is for showing only. The page signs nothing on its say-so.
-type progress struct {
-	signer.Situation
-	Reports []report `json:"reports"`
-	// Linked is false if the desk reaches no other device.
-	Linked bool `json:"linked"`
-}
-
-func (d *Desk) progress(w http.ResponseWriter, r *http.Request) error {
-	l, err := d.cfg.Device.Ledger(r.Context())
-	if err != nil {
-		return err
-	}
-	status, err := d.cfg.Device.Status(r.Context())
-	if err != nil {
-		return err
-	}
-	p := progress{Situation: signer.Survey(l), Linked: len(status.Links) > 0 || status.Members == 1}
-	open, err := d.cfg.Device.Reports(r.Context())
-	for _, each := range open {
-		p.Reports = append(p.Reports, report{each, each.Grounds()})
-	}
-	return answer(w, p, err)
-}
-
-func (d *Desk) holds(w http.ResponseWriter, r *http.Request) error {
-	holds, err := d.cfg.Device.Holds(r.Context())
-	return answer(w, holds, err)
-}
-
-// A cutOff counts the receipts for a removal.
-type cutOff struct {
-	Signed  int      `json:"signed"`
-	Total   int      `json:"total"`
-	Unheard []string `json:"unheard"`
-}
-
-func (d *Desk) receipts(w http.ResponseWriter, r *http.Request) error {
-	got, err := d.cfg.Device.Receipts(r.Context(), r.FormValue("key"))
-	return answer(w, cutOff{Signed: len(got.Signed), Total: len(got.Signed) + len(got.Missing), Unheard: got.Unheard}, err)
+	return unlessHeld(w, r, data, err)
 }

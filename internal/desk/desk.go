@@ -1,8 +1,8 @@
 // Package desk serves the page on which one admin approves changes, from a phone or any browser.
 //
-// The key is made in the browser and never leaves it, and package wallet runs there to verify the
-// log and sign. A desk only carries signed objects to and from a daemon. But it also serves the
-// page's code, so whoever controls a desk could capture that admin's key.
+// The key is made and unlocked only in the browser, where package wallet verifies the log and signs.
+// A desk says what waits, keeps the locked key's vote record, and carries signatures to a daemon. But it
+// also serves the page's code, so whoever controls a desk could capture that admin's key.
 package desk
 
 import (
@@ -18,6 +18,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 
 	"qmesh/internal/api"
 	"qmesh/internal/chain"
@@ -32,10 +33,10 @@ var embedded embed.FS
 // A Device is the daemon behind a desk.
 type Device interface {
 	api.Service
-	// Ledger returns what the device holds now.
-	Ledger(ctx context.Context) (*chain.Ledger, error)
-	// Holds says, by their ids, why some of the waiting changes should not be approved.
-	Holds(ctx context.Context) (map[string]string, error)
+	// Holds says for each waiting change, by its id, why it should not be approved. Most have no reason.
+	Holds(ctx context.Context, l *chain.Ledger) (map[string]string, error)
+	// Verifier returns the daemon behind a check of every receipt, for one removal.
+	Verifier() api.Service
 }
 
 // Config is what Serve needs.
@@ -59,6 +60,11 @@ type Desk struct {
 	log    wire.Hash
 	device wire.Key
 	mux    *http.ServeMux
+
+	// keeping is held while the vault changes.
+	keeping sync.Mutex
+	memo    memo
+	probes  probes
 }
 
 const signerFile, loaderFile = "signer.wasm.gz", "wasm_exec.js"
@@ -79,6 +85,7 @@ func Serve(ctx context.Context, l net.Listener, cfg Config) (io.Closer, error) {
 		return nil, err
 	}
 	d := &Desk{cfg: cfg, door: door(cfg.Dir), log: status.Log, device: status.Key}
+	d.probes.removals = map[wire.Key]*removal{}
 	d.route()
 	if !cfg.Site.Local() {
 		l = tls.NewListener(l, cfg.Site.TLS())
@@ -108,7 +115,7 @@ func (d *Desk) open(ctx context.Context) error {
 
 // checkAlone leaves out the admin's own earlier key, which a new one is to replace.
 func (d *Desk) checkAlone(ctx context.Context) error {
-	l, err := d.cfg.Device.Ledger(ctx)
+	l, err := d.ledger(ctx)
 	if err != nil {
 		return err
 	}
@@ -133,7 +140,7 @@ var errNotEnrolled = errors.New("your key is not an admin's at this desk")
 // serves refuses a key that is not an admin's, or that was enrolled at another desk. The
 // membership is for admins only, and a desk that has moved might now be beside another.
 func (d *Desk) serves(ctx context.Context, key wire.Key) error {
-	l, err := d.cfg.Device.Ledger(ctx)
+	l, err := d.ledger(ctx)
 	if err != nil {
 		return err
 	}

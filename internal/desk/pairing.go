@@ -32,6 +32,7 @@ func (r Request) String() string { return wire.Token(RequestPrefix, r) }
 const (
 	pairingFile    = "desk"
 	invitationFile = "desk-invitation"
+	vaultFile      = "desk-vault"
 	pairingVersion = 1
 )
 
@@ -81,7 +82,7 @@ func Paired(dir string) bool {
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
-func (d door) forget() error { return d.remove(pairingFile, invitationFile) }
+func (d door) forget() error { return d.remove(pairingFile, invitationFile, vaultFile) }
 
 // invitation returns the secret for the link, or nothing if a browser is paired.
 func (d door) invitation() (string, error) {
@@ -114,10 +115,14 @@ func (d door) invited(token string) bool {
 	return err == nil && !Paired(string(d)) && matches(token, hashOf(string(secret)))
 }
 
-// admits returns the request of the browser that has a token.
+// admits returns the pairing's request to a browser that has its token, or the one that its passkey gives.
 func (d door) admits(token string) (Request, bool) {
 	p, err := d.paired()
-	return p.Request, err == nil && matches(token, p.Token)
+	if err != nil || matches(token, p.Token) {
+		return p.Request, err == nil
+	}
+	v, err := d.vault(p.Request.Desk.Admin)
+	return p.Request, err == nil && matches(token, v.Token)
 }
 
 // pair lets in the browser that chose token, and no other from then on.

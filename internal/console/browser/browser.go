@@ -95,24 +95,47 @@ func Read[T any](b *Tab, action chromedp.Action[T]) T {
 // Go follows a link.
 func (b *Tab) Go(url string) { b.t.Helper(); b.Do(chromedp.Navigate(url)) }
 
-// Click presses the link or button with the given text.
+// Click presses the first link or button whose text is the given one, or for a device starts with it, as soon as a finger could.
 func (b *Tab) Click(text string) {
 	b.t.Helper()
-	b.See(text)
-	b.Do(chromedp.Click(fmt.Sprintf(`//*[self::a or self::button][.=%q][not(@disabled)][not(ancestor::*[@hidden])]`, text)))
+	b.until("let "+text+" be pressed", func() bool {
+		return Read(b, chromedp.Evaluate[bool](fmt.Sprintf(`[...document.querySelectorAll("a, button")].some((button) => {
+			if (button.disabled || (button.matches(".device") ? button.firstChild : button).textContent !== %q) return false;
+			button.scrollIntoView({block: "center"});
+			const {x, y, width, height} = button.getBoundingClientRect();
+			return button.contains(document.elementFromPoint(x + width / 2, y + height / 2)) && (button.click(), true);
+		})`, text)))
+	})
+}
+
+// Text returns what the page shows.
+func (b *Tab) Text() string {
+	b.t.Helper()
+	return Read(b, chromedp.Evaluate[string]("document.body.innerText"))
+}
+
+func (b *Tab) until(what string, so func() bool) {
+	b.t.Helper()
+	for deadline := time.Now().Add(20 * time.Second); !so(); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			b.t.Fatalf("the page does not %s:\n%.2000s", what, b.Text())
+		}
+	}
 }
 
 // See waits until the page shows each of the texts.
 func (b *Tab) See(texts ...string) {
 	b.t.Helper()
-	deadline := time.Now().Add(20 * time.Second)
 	for _, text := range texts {
-		for shown := ""; !strings.Contains(shown, text); time.Sleep(2 * time.Millisecond) {
-			if time.Now().After(deadline) {
-				b.t.Fatalf("the page does not show %q:\n%.2000s", text, shown)
-			}
-			shown = Read(b, chromedp.Evaluate[string]("document.body.innerText"))
-		}
+		b.until(fmt.Sprintf("show %q", text), func() bool { return strings.Contains(b.Text(), text) })
+	}
+}
+
+// Miss waits until the page shows none of the texts.
+func (b *Tab) Miss(texts ...string) {
+	b.t.Helper()
+	for _, text := range texts {
+		b.until(fmt.Sprintf("lose %q", text), func() bool { return !strings.Contains(b.Text(), text) })
 	}
 }
 

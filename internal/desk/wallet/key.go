@@ -95,7 +95,7 @@ func (s shut) Public() wire.Key            { return wire.Key(s) }
 func (shut) Sign([]byte) (wire.Sig, error) { return wire.Sig{}, ErrLocked }
 
 // ErrNoRecord is never taken for a key that has not voted: that is how an honest admin would sign twice.
-var ErrNoRecord = errors.New("this browser has lost the record of what your key has signed, so it signs nothing; have the other admins replace your key")
+var ErrNoRecord = errors.New("the record of what your key has signed is lost, so it signs nothing; have the other admins replace your key")
 
 const recordVersion = 1
 
@@ -109,11 +109,11 @@ func (k *Locked) encodeRecord(r *signer.Record) []byte {
 	return wire.Encode(storedRecord{Version: recordVersion, Admin: k.Public, Record: *r})
 }
 
-func (k *Locked) decodeRecord(data []byte) (*signer.Record, error) {
+func decodeRecord(admin wire.Key, log wire.Hash, data []byte) (*signer.Record, error) {
 	stored, err := wire.DecodeStored[storedRecord]("this key's votes", data, recordVersion)
 	if errors.Is(err, wire.ErrNeedsUpgrade) {
 		return nil, err
-	} else if err != nil || stored.Admin != k.Public || stored.Record.Log != k.Log {
+	} else if err != nil || stored.Admin != admin || stored.Record.Log != log {
 		return nil, ErrNoRecord
 	}
 	return &stored.Record, nil

@@ -1,6 +1,5 @@
-// Package wallet is the admin's tool as it runs in a browser. It keeps the key locked, verifies
-// the log for itself, and signs through package signer. It does no I/O: the page stores the key
-// and its vote record, and talks to the desk.
+// Package wallet is the admin's tool as a phone has it. The desk lays out the cards, and the browser,
+// which alone can unlock the key, verifies the log for itself and signs what a card said. It does no I/O.
 package wallet
 
 import (
@@ -8,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"qmesh/internal/chain"
@@ -20,11 +18,8 @@ import (
 
 // A Wallet is one page's use of one key. Call Load first.
 type Wallet struct {
-	Key Locked
-
+	Key    Locked
 	ledger *chain.Ledger
-	// shown holds what the page was given to show. Nothing else can be signed.
-	shown map[wire.Hash]signer.Item
 }
 
 // Load verifies a device's snapshot. It skips the signatures that an earlier call returned as verified.
@@ -43,145 +38,57 @@ func (w *Wallet) Load(snapshot []byte, verified []wire.Hash) ([]wire.Hash, error
 	return verified, err
 }
 
-func (w *Wallet) begin(key wire.Signer, record []byte) (*signer.Session, error) {
-	r, err := w.Key.decodeRecord(record)
-	if err != nil {
-		return nil, err
-	} else if w.ledger == nil {
+func begin(l *chain.Ledger, key wire.Signer, record []byte) (*signer.Session, error) {
+	if l == nil {
 		return nil, errors.New("the log has not been read yet")
 	}
-	return signer.Admin{Key: key, Record: r, Rand: rand.Reader, Now: time.Now()}.Begin(w.ledger), nil
-}
-
-// An Item is a signer's, with what the page needs to offer it.
-type Item struct {
-	signer.Item
-	Hash wire.Hash `json:"hash"`
-	// Removes lists the devices that it cuts off.
-	Removes []Device `json:"removes"`
-	// Wanted means that it lacks this admin's signature.
-	Wanted bool `json:"wanted"`
-	// Effects say how access would differ, and Conflicts what it would undo or be undone by.
-	Effects   []string `json:"effects"`
-	Conflicts []string `json:"conflicts"`
-}
-
-// A Device is a member, as an admin would recognise it.
-type Device struct {
-	Name     string   `json:"name"`
-	Key      wire.Key `json:"key"`
-	Networks []string `json:"networks"`
-	Tags     []string `json:"tags"`
-}
-
-func device(r *roster.Roster, key wire.Key) Device {
-	d := Device{Name: signer.DeviceName(r, key), Key: key}
-	if m, ok := r.Member(key); ok {
-		d.Networks, d.Tags = m.Networks, m.Tags
-	}
-	return d
-}
-
-// A View is what waits, removals first.
-type View struct {
-	// Admin is false until the key has been enrolled, and after it is retired.
-	Admin bool     `json:"admin"`
-	Notes []string `json:"notes"`
-	Items []Item   `json:"items"`
-}
-
-// Look returns what waits for this key.
-func (w *Wallet) Look(record []byte) (View, error) {
-	s, err := w.begin(shut(w.Key.Public), record)
+	r, err := decodeRecord(key.Public(), l.Scope().Log, record)
 	if err != nil {
-		return View{}, err
+		return nil, err
 	}
-	sit := s.Survey()
-	v := View{Admin: s.IsAdmin() == nil, Notes: sit.Notes}
-	conflicts := signer.Conflicts(w.ledger, sit.Waiting, sit.Waiting)
-	for _, item := range sit.Waiting {
-		offered := w.offer(s, item)
-		for _, c := range conflicts[item.Hash()] {
-			offered.Conflicts = append(offered.Conflicts, c.Text)
+	return signer.Admin{Key: key, Record: r, Rand: rand.Reader, Now: time.Now()}.Begin(l), nil
+}
+
+// A Tap is what one button does.
+type Tap struct {
+	Label   string `json:"label"`
+	Rejects bool   `json:"rejects,omitempty"`
+	// Item is a change that waits. Without one, the tap is about removing Device.
+	Item   wire.Hash `json:"item,omitzero"`
+	Device wire.Key  `json:"device,omitzero"`
+	Reason string    `json:"reason,omitempty"`
+	// Read is the digest of the words that an approval is of.
+	Read wire.Hash `json:"read,omitzero"`
+	// Dismiss names the reports that a rejection closes, which would otherwise ask again.
+	Dismiss []wire.Hash `json:"dismiss,omitempty"`
+}
+
+// read covers whether the item was approved, since approving again is a request to pass what is ahead of it.
+func read(item signer.Item) wire.Hash {
+	return wire.Digest("read/1", append([]string{fmt.Sprint(item.Approved)}, item.Details...))
+}
+
+// ErrChanged refuses a tap on a card that the log has overtaken.
+var ErrChanged = errors.New("it changed while you were reading, so look at it again")
+
+// find returns the item that a tap means, as the browser's own ledger has it.
+func (t Tap) find(s *signer.Session, waiting []signer.Item) (signer.Item, error) {
+	if t.Item != (wire.Hash{}) {
+		i := slices.IndexFunc(waiting, func(item signer.Item) bool { return item.Hash() == t.Item })
+		if i < 0 {
+			return signer.Item{}, ErrChanged
 		}
-		v.Items = append(v.Items, offered)
+		return waiting[i], nil
 	}
-	slices.SortStableFunc(v.Items, func(a, b Item) int { return min(len(b.Removes), 1) - min(len(a.Removes), 1) })
-	return v, nil
+	if err := roster.CheckReason(t.Reason); err != nil {
+		return signer.Item{}, err
+	}
+	item, err := s.Prepare(signer.Proposal{Change: roster.Change{Remove: []wire.Key{t.Device}, Reason: t.Reason}})
+	item.Explain(t.Reason)
+	return item, err
 }
 
-func (w *Wallet) offer(s *signer.Session, item signer.Item) Item {
-	if w.shown == nil {
-		w.shown = map[wire.Hash]signer.Item{}
-	}
-	w.shown[item.Hash()] = item
-	c, open := item.Change(), item.Stage != signer.Saved && item.UndoneBy == ""
-	offered := Item{Item: item, Hash: item.Hash(), Wanted: open && !item.Rejected && (!item.Approved || s.Owes(item))}
-	for _, key := range c.Remove {
-		offered.Removes = append(offered.Removes, device(s.Saved(), key))
-	}
-	if open {
-		offered.Effects, _ = signer.Preview(s.Saved(), c)
-		offered.Effects = append(offered.Effects, s.Suspensions([]signer.Item{item})...)
-	}
-	return offered
-}
-
-// maxFound is how many devices a search returns.
-const maxFound = 30
-
-// Found is the first of the devices that match a search, by name.
-type Found struct {
-	Devices []Device `json:"devices"`
-	Total   int      `json:"total"`
-}
-
-// Find returns the members that have each word of a query in their name, key, a network or a tag.
-func (w *Wallet) Find(query string) (found Found) {
-	words := strings.Fields(strings.ToLower(query))
-	if w.ledger == nil || len(words) == 0 {
-		return found
-	}
-	r := w.ledger.Roster()
-	for m := range r.Members() {
-		text := strings.Join(slices.Concat([]string{m.Name}, m.Networks, m.Tags), " ")
-		lacks := func(word string) bool {
-			return !strings.Contains(text, word) && (len(word) < len(m.Key.Short()) || !strings.HasPrefix(m.Key.String(), word))
-		}
-		if !slices.ContainsFunc(words, lacks) && !w.ledger.Barred(m.Key) {
-			found.Devices = append(found.Devices, device(r, m.Key))
-		}
-	}
-	slices.SortFunc(found.Devices, func(a, b Device) int { return strings.Compare(a.Name, b.Name) })
-	found.Total, found.Devices = len(found.Devices), found.Devices[:min(len(found.Devices), maxFound)]
-	return found
-}
-
-// Removal returns the item that removes a device: the one that waits, or else a new one.
-func (w *Wallet) Removal(record []byte, key wire.Key, reason string) (Item, error) {
-	s, err := w.begin(shut(w.Key.Public), record)
-	if err != nil {
-		return Item{}, err
-	}
-	if err := roster.CheckReason(reason); err != nil {
-		return Item{}, err
-	}
-	item, err := s.Prepare(signer.Proposal{Change: roster.Change{Remove: []wire.Key{key}, Reason: reason}})
-	if err != nil {
-		return Item{}, err
-	}
-	return w.offer(s, item), nil
-}
-
-// A Decision names items that the page has shown.
-type Decision struct {
-	Approve []wire.Hash `json:"approve"`
-	Reject  []wire.Hash `json:"reject"`
-	// Dismiss names reports that were false alarms.
-	Dismiss []wire.Hash `json:"dismiss"`
-}
-
-// Signed is the result of signing. Bundle may leave the browser only once Record is durable.
+// Signed is the result of signing. Nothing else in it may reach a daemon until Record is durable.
 type Signed struct {
 	Record     []byte   `json:"record"`
 	Bundle     []byte   `json:"bundle"`
@@ -190,31 +97,51 @@ type Signed struct {
 	Held string `json:"held"`
 }
 
-// Sign unlocks the key for one decision. The caller holds the record's lock.
-func (w *Wallet) Sign(lock Lock, record []byte, d Decision) (Signed, error) {
+// decide records what some taps ask for, or refuses them all.
+func decide(s *signer.Session, taps []Tap) error {
+	waiting := s.Survey().Waiting
+	var approved []signer.Item
+	for _, tap := range taps {
+		if tap.Rejects && tap.Item == (wire.Hash{}) {
+			continue
+		}
+		item, err := tap.find(s, waiting)
+		switch {
+		case err != nil:
+			return err
+		case tap.Rejects && decided(item), !tap.Rejects && read(item) != tap.Read:
+			return ErrChanged
+		case tap.Rejects:
+			s.Reject(item)
+		default:
+			approved = append(approved, item)
+		}
+	}
+	return s.Approve(approved...)
+}
+
+// decided reports whether it is too late to reject an item.
+func decided(item signer.Item) bool {
+	switch {
+	case item.Stage == signer.Saved || item.Rejectable() != nil:
+		return true
+	case item.Order != nil:
+		return item.Order.Complete
+	}
+	return len(item.Signed) >= item.Needs && !item.Reseat
+}
+
+// Sign unlocks the key for one decision.
+func (w *Wallet) Sign(lock Lock, record []byte, taps []Tap) (Signed, error) {
 	key, err := w.Key.unlock(lock)
 	if err != nil {
 		return Signed{}, err
 	}
-	s, err := w.begin(key, record)
+	s, err := begin(w.ledger, key, record)
 	if err != nil {
 		return Signed{}, err
 	}
-	var items []signer.Item
-	for _, id := range slices.Concat(d.Approve, d.Reject) {
-		item, ok := w.shown[id]
-		if !ok {
-			return Signed{}, fmt.Errorf("change %s was never shown", id.Short())
-		}
-		items = append(items, item)
-	}
-	for _, item := range items[len(d.Approve):] {
-		if err := item.Rejectable(); err != nil {
-			return Signed{}, err
-		}
-		s.Reject(item)
-	}
-	if err := s.Approve(items[:len(d.Approve)]...); err != nil {
+	if err := decide(s, taps); err != nil {
 		return Signed{}, err
 	}
 	result, err := s.Sign(signer.Options{})
@@ -225,12 +152,14 @@ func (w *Wallet) Sign(lock Lock, record []byte, d Decision) (Signed, error) {
 	if !result.Bundle.Empty() {
 		signed.Bundle = result.Bundle.Encode()
 	}
-	for _, report := range d.Dismiss {
-		dismissal, err := reports.Dismiss(w.ledger.Scope(), key, report)
-		if err != nil {
-			return Signed{}, err
+	for _, tap := range taps {
+		for _, report := range tap.Dismiss {
+			dismissal, err := reports.Dismiss(w.ledger.Scope(), key, report)
+			if err != nil {
+				return Signed{}, err
+			}
+			signed.Dismissals = append(signed.Dismissals, wire.Encode(dismissal))
 		}
-		signed.Dismissals = append(signed.Dismissals, wire.Encode(dismissal))
 	}
 	if result.Held != nil {
 		signed.Held = result.Held.Error()

@@ -3,38 +3,44 @@ import { el } from "./common/dom.js";
 import * as passkey from "./passkey.js";
 import { get, put } from "./storage.js";
 import { action, display, field } from "./ui.js";
-import { desk, signer } from "./wallet.js";
+import { desk, forPasskey, recover, signer } from "./wallet.js";
 
-// enrol returns once this browser holds a new key, and is the one that the desk serves.
-export async function enrol(invitation) {
-  const { admin, log } = await desk("hello", { token: invitation });
+// enrol calls done once this browser holds a new key, and is the one that the desk serves.
+export async function enrol(invitation, { admin, log }, done) {
   const words = field("Passphrase, 12+ characters", { type: "password", autocomplete: "new-password" });
   const again = field("The same again", { type: "password", autocomplete: "new-password" });
   const earlier = await get("key");
-  await new Promise((done) => {
-    async function create(lock, id) {
-      const { key, record } = await signer("create", { log, lock });
-      const token = crypto.randomUUID();
-      await put({ key, record, token, passkey: id, verified: [], unsent: null });
-      navigator.storage.persist();
-      done(await desk("pair", { token: invitation, body: JSON.stringify({ key: key.public, token }) }));
-    }
-    display(
-      el("div.card",
-        el("h3", `Make the key of ${admin}`),
-        el("p", "The key is made here and stays here. It signs only when you unlock it."),
-        earlier && el("p.card.alert.warn", `This replaces the key ${earlier.public.slice(0, 12)} that this browser holds, for good.`),
-        action("button.good", "Lock it with a passkey", async () => {
-          const { id, lock } = await passkey.create(admin);
-          await create(lock, id);
-        })),
-      el("div.card", el("p.muted", "Or, if this phone has no passkeys:"), words, again,
-        action("button", "Lock it with a passphrase", async () => {
-          if (words.value !== again.value) throw new Error("the two passphrases differ");
-          await create({ passphrase: words.value.normalize() }, null);
-        })),
-      el("p.muted", `Whoever controls ${location.hostname}, or the machine behind it, could capture this key. It must serve no other admin.`));
-  });
+  async function create(lock, id) {
+    const { key, record } = await signer("create", { log, lock });
+    const token = crypto.randomUUID();
+    await put({ key, token, passkey: id, verified: [], deposit: { revision: 1, record, unsent: true, ...(await forPasskey(key, lock)) } });
+    navigator.storage.persist();
+    await desk("pair", { token: invitation, body: { key: key.public, token } });
+    done();
+  }
+  display(
+    el("div.card",
+      el("h3", `Make the key of ${admin}`),
+      el("p", "The key is made here, and signs only when you unlock it."),
+      earlier && el("p.warning", `This replaces the key ${earlier.public.slice(0, 12)} that this browser holds, for good.`),
+      action("button.good", "Lock it with a passkey", async () => {
+        const { id, lock } = await passkey.create(admin);
+        await create(lock, id);
+      })),
+    el("form.card", el("p.muted", "Or, if this phone has no passkeys. The key then works only in this browser."), words, again,
+      action("button", "Lock it with a passphrase", async () => {
+        if (words.value !== again.value) throw new Error("the two passphrases differ");
+        await create({ passphrase: words.value.normalize() }, null);
+      })),
+    el("p.muted", `Whoever controls ${location.hostname}, or the machine behind it, could capture this key. It must serve no other admin.`));
+}
+
+export function showLocked(done) {
+  display(el("div.card",
+    el("h3", "Unlock your approvals"),
+    el("p", "This browser is not paired with this desk. If you locked your key with a passkey, that opens it here too."),
+    action("button.good", "Unlock with my passkey", () => recover().then(done)),
+    el("p.muted", "Otherwise use the browser in which you made your key, or ask your IT lead for a new link.")));
 }
 
 export function showRequest(request, key) {

@@ -8,7 +8,7 @@ onmessage = async ({ data: { method, args, snapshot }, ports: [reply] }) => {
   try {
     await ready;
     reply.postMessage(JSON.parse(qmesh(method, JSON.stringify(args), snapshot)));
-  } catch (error) {
-    reply.postMessage({ error: `the signer did not run: ${error.message}` });
+  } catch {
+    reply.postMessage({ broken: true });
   }
 };
