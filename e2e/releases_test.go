@@ -24,16 +24,16 @@ import (
 )
 
 // nextRelease holds the edits that make a newer release: a change that adds a device
-// also switches to format 3, whose entries have a field that this release lacks.
+// also switches to format 4, whose entries have a field that this release lacks.
 var nextRelease = map[string][]string{
-	"roster/format.go": {"const LatestFormat = 2", "const LatestFormat = 3"},
+	"roster/format.go": {"const LatestFormat = 3", "const LatestFormat = 4"},
 	"roster/apply.go": {"d.changeFormat(c.Format))", `d.changeFormat(c.Format))
 		if len(c.Add) > 0 && len(parent.Admins) > 0 {
-			d.settings.Format = 3
+			d.settings.Format = 4
 		}`},
 	"chain/entry.go": {"type Body struct {", "type Body struct {\nLater uint64 `cbor:\"23,keyasint,omitzero\"`"},
 	"chain/node.go": {
-		"child := newNode(", `if n.Header.Format > 2 || slices.ContainsFunc(body.Changes, func(c roster.Change) bool { return len(c.Add) > 0 }) {
+		"child := newNode(", `if n.Header.Format > 3 || slices.ContainsFunc(body.Changes, func(c roster.Change) bool { return len(c.Add) > 0 }) {
 			body.Later = 1
 		}
 		child := newNode(`,

@@ -18,7 +18,7 @@ So both do. Format 2 keeps a vacancy in the roster, and every device keeps its l
 That is why a released vacancy stays in the roster, and why an ordinary `route remove` writes one too: without it, a device that slept through
 the withdrawal and the removal would close a subnet that the admins had already let go.
 
-A vacancy competes for its addresses as its gateway did, so a laptop whose home is another clinic keeps that clinic's route. Only a gateway that shares one of
+A vacancy [competes for its addresses](same-numbers.md) as its gateway did, so a laptop whose home is another clinic keeps that clinic's route. Only a gateway that shares one of
 its networks can fill it. The log already forbids two such gateways to overlap, so such a route must be new and meant.
 
 The same memory keeps a subnet fenced when the rule that allowed it goes. It is dropped when the device leaves a network, or a laptop that moved

@@ -137,10 +137,17 @@ type Device struct {
 	Key      wire.Key       `json:"key"`
 	Tags     []string       `json:"tags,omitempty"`
 	Routes   []netip.Prefix `json:"routes,omitempty"`
+	Aliases  []Alias        `json:"aliases,omitempty"`
 	// Quarantined means that it has no tunnels while its removal waits.
 	Quarantined bool `json:"quarantined,omitempty"`
 	// Via names the gateway of a stock WireGuard phone.
 	Via string `json:"via,omitempty"`
+}
+
+// An Alias gives the range by which the whole mesh knows a routed subnet.
+type Alias struct {
+	Subnet netip.Prefix `json:"subnet"`
+	Range  netip.Prefix `json:"range"`
 }
 
 // An Entry is one accepted entry, for people to read.

@@ -93,7 +93,9 @@ func (a *app) routeCommand() *cobra.Command {
 	}
 	return family("route", "Propose subnet routes, for machines that can run nothing",
 		`Let the members of a gateway's networks reach machines behind it, such as imaging
-boxes. "qmesh devices --json" lists the routes in force.`,
+boxes. Clinics may use the same numbers: each subnet also gets a range that is unique
+in the mesh, and each machine a name such as 192-168-10-9.clinic-a.qmesh.internal.
+"qmesh devices" lists the routes in force, with their unique ranges.`,
 		member("add", "Propose routing subnets through a gateway", func(e *roster.MemberEdit, p []netip.Prefix) { e.AddRoutes = p }),
 		member("remove", "Propose withdrawing routes, or releasing a removed gateway's", func(e *roster.MemberEdit, p []netip.Prefix) { e.DropRoutes = p }))
 }

@@ -30,7 +30,7 @@ func (s *sitting) checkReaders(ctx context.Context, format uint64, proposer bool
 		s.notef("With no daemon running, nothing here can check which devices read format %d.", format)
 		return nil
 	}
-	r, err := s.gatherReceipts(ctx, s.svc, receipt.ReadsFormat.String(), receiptPatience)
+	r, err := s.gatherReceipts(ctx, s.svc, receipt.ReadsFormat(format).String(), receiptPatience)
 	if err != nil {
 		return err
 	}

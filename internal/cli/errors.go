@@ -49,7 +49,7 @@ var usualSteps = []struct {
 	{wire.ErrOlder, "export again from a device that is up to date"},
 	{wire.ErrForeign, "it belongs to another organisation, so check --state and where it came from"},
 	{wire.ErrNeedsUpgrade, "install a newer qmesh"},
-	{roster.ErrOldFormat, "upgrade the devices, and then have the admins run 'qmesh set format 2'"},
+	{roster.ErrOldFormat, fmt.Sprintf("upgrade the devices, and then have the admins run 'qmesh set format %d'", roster.LatestFormat)},
 	{chain.ErrWithdrawn, "if that admin has approved it again, ask for a fresh 'qmesh order'"},
 	{wire.ErrStranger, "ask the admins to add this device"},
 	{replica.ErrNoLog, "run this on a member, or have the admins add this device first"},

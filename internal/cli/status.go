@@ -230,7 +230,11 @@ func (a *app) printDevices(devices []api.Device) {
 			notes = append(notes, "tag:"+tag)
 		}
 		for _, route := range d.Routes {
-			notes = append(notes, "routes "+route.String())
+			note := "routes " + route.String()
+			if i := slices.IndexFunc(d.Aliases, func(a api.Alias) bool { return a.Subnet == route }); i >= 0 {
+				note += " as " + d.Aliases[i].Range.String()
+			}
+			notes = append(notes, note)
 		}
 		t.row(d.Name, d.Address.String(), d.Key.Short(), someOf(d.Networks, 3), strings.Join(notes, ", "))
 	}

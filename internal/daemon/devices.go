@@ -47,6 +47,11 @@ func (d *Daemon) Devices(context.Context) ([]api.Device, error) {
 			Name: m.Name, Address: m.Addr, Networks: m.Networks, Key: m.Key, Tags: m.Tags, Routes: m.Routes,
 			Voucher: v.Roster.Authority().IsVoucher(m.Key), Quarantined: v.IsSuspended(m.Key),
 		}
+		for _, route := range m.Routes {
+			if alias, ok := v.Roster.Alias(m, route); ok {
+				device.Aliases = append(device.Aliases, api.Alias{Subnet: route, Range: alias.Range})
+			}
+		}
 		if m.Phone() {
 			device.Via = v.Roster.Label(m.Via)
 		}

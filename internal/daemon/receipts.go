@@ -24,7 +24,7 @@ func (d *Daemon) barredKey(device string) (wire.Key, error) {
 		return wire.Key{}, fmt.Errorf("%s has not been removed; see 'qmesh pending'", found[0].Name)
 	}
 	var key wire.Key
-	if key.UnmarshalText([]byte(device)) == nil && (v.IsBarred(key) || key == receipt.ReadsFormat) { // its addition may not be accepted here
+	if key.UnmarshalText([]byte(device)) == nil && (v.IsBarred(key) || receipt.KnownFormat(key)) { // its addition may not be accepted here
 		return key, nil
 	}
 	_, err := member(v.Roster, device)

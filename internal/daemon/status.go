@@ -3,7 +3,6 @@ package daemon
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"fmt"
 	"maps"
 	"slices"
@@ -171,8 +170,7 @@ func limitWarnings(r *roster.Roster) (warnings []string) {
 	for _, pool := range slices.Backward(r.Pools()) {
 		if !newest[pool.Network] {
 			newest[pool.Network] = true
-			first, last := pool.Range.Addr().As4(), pool.Last.As4()
-			warn("addresses of "+pool.Range.String(), int(binary.BigEndian.Uint32(last[:])-binary.BigEndian.Uint32(first[:])), 1<<(32-pool.Range.Bits()))
+			warn("addresses of "+pool.Range.String(), pool.Used(), 1<<(32-pool.Range.Bits()))
 		}
 	}
 	return warnings

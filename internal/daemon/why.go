@@ -121,7 +121,7 @@ func (g *diagnosis) investigate(ctx context.Context) {
 
 // consult returns a daemon's finding, or nil. One of an earlier release answers only a ping.
 func (g *diagnosis) consult(ctx context.Context, key wire.Key) (found *tunnel.Finding, answering bool) {
-	flow := tunnel.Flow{From: g.why.From.Hosts.Addr().As4(), To: g.why.To.Hosts.Addr().As4(), Proto: g.why.Service.Proto, Port: g.why.Service.Port}
+	flow := tunnel.Flow{From: g.why.Source.As4(), To: g.why.Target.As4(), Proto: g.why.Service.Proto, Port: g.why.Service.Port}
 	if key == g.View().Self {
 		return new(g.tunnel.Inspect(flow)), true
 	}
@@ -144,7 +144,7 @@ func (g *diagnosis) fromHere() bool {
 
 // try opens the flow if it starts here and draws an answer: TCP to a port, or else an echo, if the rules allow one.
 func (g *diagnosis) try(ctx context.Context) (trial tunnel.Trial, tried bool) {
-	to, service := g.why.To.Hosts.Addr(), g.why.Service
+	to, service := g.why.Target, g.why.Service
 	_, echoes := policy.Allows(g.View().Roster, g.why.From, g.why.To, policy.Service{Proto: policy.ICMP})
 	switch {
 	case !g.fromHere():

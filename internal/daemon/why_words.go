@@ -73,7 +73,7 @@ func (g *diagnosis) describeTrial(trial tunnel.Trial, userspace bool) {
 		g.Reach = api.ReachClosed
 		g.pass(topic, "%s refused the connection: nothing listens on %s, or its firewall rejects it", to, service)
 	case trial == tunnel.Diverted && to.Routed():
-		g.doubt(topic, "this machine sends packets for %s to a local network, not through the mesh, so whatever has that address there answers", to.Hosts.Addr())
+		g.doubt(topic, "this machine sends packets for %s to a local network, not through the mesh, so whatever has that address there answers", g.why.Target)
 	case trial == tunnel.Diverted:
 		g.fail("host", "this machine sends packets for %s elsewhere than into the tunnel; see 'qmesh status' and 'ip route get %[1]s'", to.Hosts.Addr())
 	case trial == tunnel.Stopped:

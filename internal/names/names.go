@@ -1,4 +1,4 @@
-// Package names answers DNS queries for DEVICE.NETWORK.SUFFIX from the current
+// Package names answers DNS queries for DEVICE.NETWORK.SUFFIX, and for routed machines, from the current
 // view. It is authoritative for that suffix, refuses every other name, and
 // forwards nothing, so ordinary DNS never depends on the daemon.
 package names
@@ -93,11 +93,11 @@ func resolve(v *view.View, q dns.Question) ([]dns.Resource, dns.RCode) {
 	record := dns.Resource{Header: dns.ResourceHeader{Name: q.Name, Class: q.Class, TTL: ttl}}
 
 	if address, ok := reversed(labels); ok && slices.ContainsFunc(v.Roster.Pools(), func(p roster.Pool) bool { return p.Range.Contains(address) }) {
-		m, ok := v.Roster.ByAddr(address)
-		if !ok || !visible(v, self, m) {
+		name, ok := nameAt(v, self, address)
+		if !ok {
 			return nil, dns.RCodeNameError
 		}
-		record.Body = &dns.PTRResource{PTR: dns.MustNewName(Of(v.Roster, m) + ".")}
+		record.Body = &dns.PTRResource{PTR: dns.MustNewName(name + ".")}
 		return only(q, dns.TypePTR, record), dns.RCodeSuccess
 	}
 	depth := len(labels) - len(suffix)
@@ -112,12 +112,36 @@ func resolve(v *view.View, q dns.Question) ([]dns.Resource, dns.RCode) {
 			return nil, dns.RCodeSuccess
 		}
 	case 2:
-		if m, ok := v.Roster.ByName(labels[0]); ok && m.In(labels[1]) && visible(v, self, m) {
-			record.Body = &dns.AResource{A: m.Addr.As4()}
+		if address, ok := addressOf(v, self, labels[0], labels[1]); ok {
+			record.Body = &dns.AResource{A: address.As4()}
 			return only(q, dns.TypeA, record), dns.RCodeSuccess
 		}
 	}
 	return nil, dns.RCodeNameError
+}
+
+// addressOf tries a routed machine first, since a device chooses its own name.
+func addressOf(v *view.View, self *roster.Member, label, network string) (netip.Addr, bool) {
+	if host, ok := policy.FindHost(v.Roster, label+"."+network); ok && host.Member == self {
+		return host.Hosts.Addr(), true // a gateway reaches its own subnet with no tunnel
+	} else if ok {
+		return host.Unique(), visible(v, self, host.End)
+	}
+	m, ok := v.Roster.ByName(label)
+	if !ok || !m.In(network) {
+		return netip.Addr{}, false
+	}
+	return m.Addr, visible(v, self, policy.Own(m))
+}
+
+func nameAt(v *view.View, self *roster.Member, address netip.Addr) (string, bool) {
+	if m, ok := v.Roster.ByAddr(address); ok {
+		return Of(v.Roster, m), visible(v, self, policy.Own(m))
+	}
+	if host, ok := policy.HostAt(v.Roster, address); ok {
+		return policy.HostName(v.Roster, host.End), visible(v, self, host.End)
+	}
+	return "", false
 }
 
 // Of returns a member's name in its home network.
@@ -125,10 +149,10 @@ func Of(r *roster.Roster, m *roster.Member) string {
 	return m.Name + "." + m.Networks[0] + "." + r.Suffix()
 }
 
-// visible hides the members that this device could exchange nothing with: it may
+// visible hides the machines that this device could exchange nothing with: it may
 // have no route for their addresses, so packets for them could leave in the clear.
-func visible(v *view.View, self, m *roster.Member) bool {
-	return !v.IsBarred(m.Key) && (self.Shares(m) || policy.Touches(v.Roster, policy.Own(self), policy.Own(m)))
+func visible(v *view.View, self *roster.Member, e policy.End) bool {
+	return !v.IsBarred(e.Member.Key) && (self.Shares(e.Member) || policy.Touches(v.Roster, policy.Own(self), e))
 }
 
 func only(q dns.Question, kind dns.Type, record dns.Resource) []dns.Resource {

@@ -114,6 +114,17 @@ func (m *Mesh) Change(args ...string) {
 	m.Settle()
 }
 
+// Prompt is Change for a quorum of one, and returns what that admin is shown.
+func (m *Mesh) Prompt(args ...string) string {
+	m.tb.Helper()
+	before := m.Gateway.Status().Position
+	command := m.Gateway.qmesh(append(args, "--yes", "--key", m.Admins[0]))
+	prompt := m.Gateway.Run(append([]string{"sh", "-c", `env "$@" 2>&1`, "sh"}, command...)...)
+	m.Gateway.Await("the change to be accepted", func(s api.Status) bool { return s.Position > before })
+	m.Settle()
+	return prompt
+}
+
 // Sign runs a command as one admin.
 func (m *Mesh) Sign(admin int, args ...string) string {
 	m.tb.Helper()

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"qmesh/internal/clock"
+	"qmesh/internal/lists"
 	"qmesh/internal/roster"
 	"qmesh/internal/view"
 	"qmesh/internal/wire"
@@ -20,6 +21,8 @@ type Explanation struct {
 	// From, To and Service are the flow, as far as it was understood. A zero Service is any traffic.
 	From, To End
 	Service  Service
+	// Source and Target are the addresses that its packets have in the tunnel.
+	Source, Target netip.Addr
 	// Carriers are the one or two daemons that an allowed flow crosses, From's first.
 	Carriers []wire.Key
 
@@ -57,41 +60,64 @@ func (g *Gate) Explain(v *view.View, now clock.Time, from, to, proto string, por
 	}
 	b, ok := e.member(v, to, from)
 	e.From, e.To = a, b
+	if ok {
+		e.Source, e.Target = UniqueAddress(v.Roster, a), b.Hosts.Addr()
+		if to != e.Target.String() {
+			e.Target = UniqueAddress(v.Roster, b)
+		}
+	}
 	if ok && e.rule(v.Roster, a, b, proto, port) {
 		e.lease(v, now, a, b)
 	}
 	return e
 }
 
-// locate finds an end as the device at the other end would. If it lies in the
-// subnet of a removed gateway, it is not found, and the end is that gateway's.
-func (e *Explanation) locate(v *view.View, name, other string) (End, bool) {
+// locate finds an end as the device at the other end would. If that device refuses the address, it says why.
+func (e *Explanation) locate(v *view.View, name, other string) (end End, refusal string) {
+	if host, ok := FindHost(v.Roster, name); ok {
+		return host.End, ""
+	}
 	address, err := netip.ParseAddr(name)
 	if err != nil {
-		m, ok := Identify(v.Roster, name)
-		if !ok {
-			return End{}, false
+		if m, ok := Identify(v.Roster, name); ok {
+			return Own(m), ""
 		}
-		return Own(m), true
+		return End{}, unknown(v, name)
 	}
 	layout := e.own
 	if other != "" {
-		if viewpoint, ok := e.locate(v, other, ""); ok && viewpoint.Member.Key != v.Self {
-			layout = e.own.Memory.Layout(v.Roster, viewpoint.Member.Key)
+		if far, refusal := e.locate(v, other, ""); refusal == "" {
+			layout = e.own.Memory.Layout(v.Roster, viewpoint(v.Roster, far.Member).Key)
 		}
 	}
 	if end, _, ok := layout.Locate(address); ok {
-		return end, true
+		return end, ""
 	}
 	if end, closed := layout.Vacancy(address); closed {
-		return end, false
+		return end, fmt.Sprintf("%s is closed, because its gateway, %s, was removed", end.Hosts, end.Member.Name)
 	}
-	for _, router := range v.Roster.Routers() { // for the rules to refuse by name
-		if slices.ContainsFunc(router.Routes, single(address).Overlaps) {
-			return End{router, single(address)}, true
-		}
+	if text := layout.Ambiguity(address); text != "" {
+		return End{}, text
 	}
-	return End{}, false
+	// The device has no business with it, and the rules will refuse it by name.
+	if host, ok := HostAt(v.Roster, address); ok {
+		return host.End, ""
+	}
+	holders := lists.Filter(allClaims(v.Roster, Memory{}), func(c Claim) bool { return !c.Vacant && c.Hosts.Contains(address) })
+	switch len(holders) {
+	case 0:
+		return End{}, unknown(v, name)
+	case 1:
+		return End{holders[0].Member, single(address)}, ""
+	}
+	return End{}, fmt.Sprintf("%s could be in the subnet of %s, and no rule allows any of them", address, either(holders))
+}
+
+func unknown(v *view.View, name string) string {
+	if found := Candidates(v.Roster, name); len(found) > 0 && found[0].Member == nil {
+		return name + " was removed"
+	}
+	return fmt.Sprintf("%.80q is neither a member nor in a subnet route, as of entry %d", name, v.Position)
 }
 
 func (e End) String() string {
@@ -103,15 +129,9 @@ func (e End) String() string {
 
 func (e *Explanation) member(v *view.View, name, other string) (End, bool) {
 	const topic = "membership"
-	end, ok := e.locate(v, name, other)
-	if !ok && end.Member != nil {
-		return end, e.add(topic, false, "%s is closed, because its gateway, %s, was removed", end.Hosts, end.Member.Name)
-	}
-	if !ok {
-		if found := Candidates(v.Roster, name); len(found) > 0 && found[0].Member == nil {
-			return end, e.add(topic, false, "%s was removed", name)
-		}
-		return end, e.add(topic, false, "%.80q is neither a member nor in a subnet route, as of entry %d", name, v.Position)
+	end, nowhere := e.locate(v, name, other)
+	if nowhere != "" {
+		return end, e.add(topic, false, "%s", nowhere)
 	}
 	via, refusal := carrier(v, end)
 	switch {

@@ -92,7 +92,7 @@ func Identify(r *roster.Roster, text string) (*roster.Member, bool) {
 	return members[0].Member, true
 }
 
-// ErrAmbiguous refuses a DEVICE that could mean more than one.
+// ErrAmbiguous refuses a DEVICE, or a packet's address, that could mean more than one.
 const ErrAmbiguous wire.Refusal = "ambiguous"
 
 // Ambiguous returns the error that lists what text could mean.

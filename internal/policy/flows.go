@@ -28,6 +28,8 @@ type flow struct {
 	expires time.Duration
 	layout  uint32  // the generation of the layout that last judged it
 	opener  [4]byte // the address of the member that it counts against
+	other   [4]byte // that of the member at its other end
+	alias   [4]byte // as in a header
 	allowed bool
 	// certain is set if the gate saw the TCP SYN, and so knows which end opened it.
 	certain, answered bool
@@ -37,6 +39,11 @@ type flow struct {
 
 func (f *flow) touch(h *header, reply bool, now time.Duration) {
 	f.answered = f.answered || reply
+	// A routed machine answers under the address that it was called by.
+	if h.outOfSubnet && (reply || h.proto == TCP) {
+		h.alias = f.alias
+	}
+	f.alias = h.alias
 	switch {
 	case h.role == resetting:
 		f.closed = [2]bool{true, true}
@@ -87,7 +94,10 @@ func (p *Pass) track(h *header, from, to End) wire.Refusal {
 	if refusal := p.byRule(h, from, to); refusal != "" {
 		return refusal
 	}
-	f := &flow{layout: p.generation, opener: from.Member.Addr.As4(), allowed: true, certain: h.role == opening && h.proto == TCP}
+	f := &flow{
+		layout: p.generation, opener: holder(from), other: holder(to), alias: h.alias,
+		allowed: true, certain: h.role == opening && h.proto == TCP,
+	}
 	f.touch(h, false, now)
 	t.insert(h.tuple, f, now)
 	return ""
@@ -119,9 +129,14 @@ func (p *Pass) flow(key tuple, opener, other End) *flow {
 	if f.layout != p.generation {
 		f.layout = p.generation
 		_, f.allowed = Allows(p.layout.Roster, opener, other, key.service())
+		// What is left of a connection must not follow its address to another gateway.
+		moved := f.opener != holder(opener) || f.other != holder(other)
+		f.allowed = f.allowed && (!f.certain || !moved)
 	}
 	return f
 }
+
+func holder(e End) [4]byte { return e.Member.Addr.As4() }
 
 // A Connection is a TCP flow with one end on this device or in its subnets.
 type Connection struct{ Local, Remote netip.AddrPort }

@@ -53,6 +53,8 @@ type Verdict struct {
 	// Source and Target are the prefixes by which From and To hold the packet's addresses.
 	// The caller must know that the packet did come through From's tunnel.
 	Source, Target netip.Prefix
+
+	translation translation
 }
 
 // Layout returns where addresses lie under v.
@@ -121,7 +123,9 @@ func (p *Pass) judge(h header, packet []byte, origin Origin) (verdict Verdict) {
 	case !p.view.Leased(p.now) && !lapseAllows(p.view, p.now, from, to):
 		verdict.Refusal = ErrLapsed
 	default:
+		p.untranslate(&h, verdict, from, to)
 		verdict.Refusal = p.filter(&h, packet, from, to)
+		verdict.translation = h.translation()
 	}
 	return verdict
 }
@@ -158,15 +162,19 @@ func (p *Pass) filter(h *header, packet []byte, from, to End) wire.Refusal {
 // in a live flow, from that packet's destination or the gateway in front of it.
 func (p *Pass) related(h *header, packet []byte, from, to End) wire.Refusal {
 	quoted, ok := parseQuoted(packet[ipHeader+8:])
-	if !ok || h.first || quoted.src != h.dst {
+	if !ok || h.first || quoted.src != [4]byte(packet[dstOffset:]) {
 		return ErrUnrelated
 	}
+	quoted.src = h.dst
 	target, _, _, refusal := p.place(quoted.dst)
 	if refusal != "" || target.Member != from.Member && (target.Member.Via != from.Member.Key || from.Routed()) {
 		return ErrUnrelated
 	}
 	for _, f := range []*flow{p.flow(quoted.tuple, to, target), p.flow(quoted.reverse(), target, to)} {
 		if f != nil && f.allowed {
+			if !h.intoSubnet {
+				h.alias = f.alias
+			}
 			return ""
 		}
 	}

@@ -19,17 +19,23 @@ type Layout struct {
 	Self   wire.Key
 	// Ranges are the overlay ranges that hold this device or a member that it has any business with.
 	Ranges []netip.Prefix
-	// Routes are the subnets that this device serves or has any business with. None overlap.
+	// Routes are the subnets that this device serves or reaches by their plain addresses. No two gateways' overlap.
 	Routes []End
 	// Claims are the routes, and the other subnets of this device's networks and of its past, which are closed.
 	Claims []Claim
-	// Warnings describe each vacancy, and each route that is left out because it overlaps another.
+	// Warnings describe each vacancy, and each subnet whose plain addresses could mean more than one gateway's.
 	Warnings []string
 	// Memory is for the next layout.
 	Memory Memory
 
-	used   []Claim
-	lookup bart.Table[End]
+	contest *contest
+	lookup  bart.Table[entrance]
+}
+
+// An entrance is a range of addresses that leads to a gateway's subnet: its alias, or the subnet itself.
+type entrance struct {
+	gateway *roster.Member
+	roster.Alias
 }
 
 // NewLayout lays r out for the device self, as if it remembered nothing.
@@ -37,42 +43,65 @@ func NewLayout(r *roster.Roster, self wire.Key) *Layout { return Memory{}.Layout
 
 // Layout lays r out for the device self.
 func (memory Memory) Layout(r *roster.Roster, self wire.Key) *Layout {
-	l := &Layout{Roster: r, Self: self, Memory: memory}
-	me, ok := r.Member(self)
-	if !ok {
-		return l
+	l := &Layout{Roster: r, Self: self, Memory: memory, contest: &contest{}}
+	if me, ok := r.Member(self); ok {
+		o := newOutlook(r, me)
+		l.Ranges = o.ranges()
+		l.claim(o, memory)
 	}
-	local := []End{Own(me)}
-	for _, route := range me.Routes {
-		local = append(local, End{me, route})
-	}
-	for _, phone := range r.Phones(self) {
-		local = append(local, Own(phone))
-	}
-	l.Ranges = ranges(r, local)
-	l.claim(me, local, memory)
 	return l
 }
 
-// ranges judges by network, not by member, so that it is quick and seldom changes.
-func ranges(r *roster.Roster, local []End) []netip.Prefix {
+// An outlook is whom one device may have business with.
+type outlook struct {
+	r  *roster.Roster
+	me *roster.Member
+	// local holds the device, its subnets and its phones.
+	local []End
+	// near holds their networks, and those that a rule connects with one.
+	near map[string]bool
+}
+
+func newOutlook(r *roster.Roster, me *roster.Member) outlook {
+	o := outlook{r: r, me: me, local: []End{Own(me)}}
+	for _, route := range me.Routes {
+		o.local = append(o.local, End{me, route})
+	}
+	for _, phone := range r.Phones(me.Key) {
+		o.local = append(o.local, Own(phone))
+	}
 	mine := map[string]bool{}
-	for _, e := range local {
+	for _, e := range o.local {
 		for _, name := range e.Member.Networks {
 			mine[name] = true
 		}
 	}
-	near := maps.Clone(mine)
+	o.near = maps.Clone(mine)
 	for _, network := range r.Networks() {
 		for i := range network.Rules {
 			if from := network.Rules[i].From.Network; mine[from] || mine[network.Name] {
-				near[from], near[network.Name] = true, true
+				o.near[from], o.near[network.Name] = true, true
 			}
 		}
 	}
+	return o
+}
+
+func (o outlook) isNear(m *roster.Member) bool {
+	return slices.ContainsFunc(m.Networks, func(name string) bool { return o.near[name] })
+}
+
+// touches reports whether the device serves a subnet, or a rule allows some flow with it.
+func (o outlook) touches(subnet End) bool {
+	return subnet.Member == o.me || o.isNear(subnet.Member) && slices.ContainsFunc(o.local, func(e End) bool { return Touches(o.r, e, subnet) })
+}
+
+// ranges judges by network, not by member, so that it is quick and seldom changes.
+func (o outlook) ranges() []netip.Prefix {
+	r := o.r
 	var found []netip.Prefix
 	for _, pool := range r.Pools() {
-		if pool.Network == "" || near[pool.Network] {
+		if pool.Network == "" || o.near[pool.Network] {
 			found = append(found, pool.Range)
 		}
 	}
@@ -80,7 +109,7 @@ func ranges(r *roster.Roster, local []End) []netip.Prefix {
 		return found
 	}
 	for m := range r.Members() { // a member keeps its address when it changes networks
-		if slices.ContainsFunc(m.Networks, func(name string) bool { return near[name] }) && !slices.ContainsFunc(found, single(m.Addr).Overlaps) {
+		if o.isNear(m) && !slices.ContainsFunc(found, single(m.Addr).Overlaps) {
 			found = append(found, PoolOf(r, m).Range)
 		}
 	}
@@ -103,8 +132,8 @@ func (l *Layout) Phones(gateway wire.Key) []*roster.Member { return l.Roster.Pho
 // Carriers yields the members that other addresses than their own lie behind, some of them twice.
 func (l *Layout) Carriers() iter.Seq[wire.Key] {
 	return func(yield func(wire.Key) bool) {
-		for _, route := range l.Routes {
-			if !yield(route.Member.Key) {
+		for _, c := range l.Claims {
+			if !c.Vacant && !yield(c.Member.Key) {
 				return
 			}
 		}
@@ -113,13 +142,16 @@ func (l *Layout) Carriers() iter.Seq[wire.Key] {
 }
 
 // Locate finds the member that an address belongs to, barred or not, and the
-// prefix by which it does.
+// prefix by which it does. The end holds a routed machine's plain address.
 func (l *Layout) Locate(addr netip.Addr) (End, netip.Prefix, bool) {
 	if m, ok := l.Roster.ByAddr(addr); ok {
 		return Own(m), single(addr), true
 	}
-	route, ok := l.lookup.Lookup(addr)
-	return End{route.Member, single(addr)}, route.Hosts, ok
+	e, ok := l.lookup.Lookup(addr)
+	if !ok {
+		return End{}, netip.Prefix{}, false
+	}
+	return End{e.gateway, single(e.Plain(addr))}, e.Range, true
 }
 
 // whyNowhere gives the refusal for an address that Locate does not find.
@@ -127,8 +159,14 @@ func (l *Layout) whyNowhere(addr netip.Addr) wire.Refusal {
 	if _, vacant := l.Vacancy(addr); vacant {
 		return ErrNoGateway
 	}
+	if l.contest.claims.Contains(addr) {
+		return ErrAmbiguous
+	}
 	if slices.ContainsFunc(l.Roster.Pools(), func(p roster.Pool) bool { return p.Resolver().Less(addr) && !p.Last.Less(addr) }) {
 		return wire.ErrBarred // it was given out once
+	}
+	if _, routed := HostAt(l.Roster, addr); routed {
+		return ErrNoRule
 	}
 	return ErrNotMember
 }
@@ -140,8 +178,10 @@ func (l *Layout) Sources(m *roster.Member) []netip.Prefix {
 		sources = append(sources, single(phone.Addr))
 	}
 	for _, route := range m.Routes {
-		if e, ok := l.lookup.Get(route); ok && e.Member.Key == m.Key {
-			sources = append(sources, route)
+		for _, prefix := range []netip.Prefix{route, aliasRange(l.Roster, End{m, route})} {
+			if e, ok := l.lookup.Get(prefix); ok && e.gateway.Key == m.Key {
+				sources = append(sources, prefix)
+			}
 		}
 	}
 	return sources

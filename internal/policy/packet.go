@@ -9,6 +9,8 @@ const (
 	ipHeader  = 20
 	tcpHeader = 20
 
+	srcOffset, dstOffset = 12, 16
+
 	flagFIN, flagSYN, flagRST, flagACK = 0x01, 0x02, 0x04, 0x10
 
 	icmpEchoReply, icmpUnreachable, icmpEcho, icmpTimeExceeded, icmpBadParameter = 0, 3, 8, 11, 12
@@ -49,6 +51,11 @@ type header struct {
 	// A fragment is the first of several, or a later one, which shows no ports.
 	first, later bool
 	id           uint16
+
+	// The rest is set if one end lies in a subnet behind this device. The tuple then holds that
+	// machine's plain address, and alias its unique one, if the other end knows it by that.
+	intoSubnet, outOfSubnet bool
+	alias                   [4]byte
 }
 
 // parse reads an IPv4 packet. It refuses options, because source routing would
@@ -85,7 +92,7 @@ func parseQuoted(packet []byte) (h header, ok bool) {
 	if len(packet) < ipHeader || packet[0] != 0x45 {
 		return h, false
 	}
-	h.src, h.dst, h.proto = [4]byte(packet[12:]), [4]byte(packet[16:]), packet[9]
+	h.src, h.dst, h.proto = [4]byte(packet[srcOffset:]), [4]byte(packet[dstOffset:]), packet[9]
 	h.later = fragmentOffset(packet) != 0
 	h.first = !h.later && packet[6]&0x20 != 0
 	if h.first || h.later {

@@ -62,6 +62,9 @@ func parseSelector(r *roster.Roster, text string) (s roster.Selector, err error)
 		default:
 			kind = "subnet"
 			s.Subnet, err = parseSubnet(part)
+			if host, ok := HostAt(r, s.Subnet.Addr()); ok && err == nil && s.Subnet.Bits() >= host.Alias.Range.Bits() {
+				err = fmt.Errorf("%s is a unique address, and a rule names a machine as its own network does: %s", part, host.Hosts.Addr())
+			}
 		}
 		if err != nil {
 			return s, err

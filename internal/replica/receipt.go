@@ -15,7 +15,7 @@ const ErrNotBarred wire.Refusal = "not-removed"
 
 func (v *vouching) receiptFacts() receipt.Facts {
 	l := v.r.ledger
-	return receipt.Facts{Times: v.r.witnessed, Roster: l.Roster(), Barred: func(key wire.Key) bool { return l.Barred(key) || key == receipt.ReadsFormat }}
+	return receipt.Facts{Times: v.r.witnessed, Roster: l.Roster(), Barred: func(key wire.Key) bool { return l.Barred(key) || receipt.KnownFormat(key) }}
 }
 
 func (v *vouching) newClerk() *receipt.Clerk {
@@ -52,7 +52,7 @@ type Receipts struct {
 func (r *Replica) Receipts(now clock.Time, key wire.Key) (Receipts, error) {
 	r.begin(now)
 	defer r.finish()
-	if !r.isBarred(key) && key != receipt.ReadsFormat {
+	if !r.isBarred(key) && !receipt.KnownFormat(key) {
 		return Receipts{}, fmt.Errorf("%w: this device holds no complete order to remove %s", ErrNotBarred, r.ledger.Roster().Label(key))
 	}
 	if err := r.v.refresh(); err != nil {

@@ -26,6 +26,7 @@ func (r *Roster) Apply(changes ...Change) (next *Roster, problems []error) {
 			d.apply(&changes[d.change], r.Authority())
 		}
 	}
+	d.giveAliases(r)
 	d.settings.Authority = new(d.authority)
 	d.dirty[SettingsPart] = !reflect.DeepEqual(&d.settings, &r.settings) // at once, where they share a slice
 	for i, dirty := range d.dirty {
@@ -181,7 +182,7 @@ func (d *draft) allocate(network string) (netip.Addr, error) {
 			if pool.Network != owner {
 				continue
 			}
-			if !pool.Range.Contains(pool.Last.Next().Next()) {
+			if !pool.Range.Contains(pool.Last.Next().Next()) || pool.Last.Next() == pool.Floor {
 				return netip.Addr{}, fmt.Errorf("%w: every address in %s is used; set a new range", ErrLimit, pool.Range)
 			}
 			pool.Last = pool.Last.Next()

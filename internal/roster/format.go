@@ -3,6 +3,7 @@ package roster
 import (
 	"fmt"
 	"reflect"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -10,32 +11,27 @@ import (
 )
 
 // LatestFormat is the newest format of the log that this build reads, and the one in which a new log starts.
-const LatestFormat = 2
+const LatestFormat = 3
 
 // ErrOldFormat refuses a change that the log's format cannot hold.
 const ErrOldFormat wire.Refusal = "old-format"
 
-// format1 holds the highest CBOR key that format 1 gave each type in a change.
-// Any field with a higher key belongs to format 2.
-var format1 = map[reflect.Type]int{
-	reflect.TypeFor[Change]():      16,
-	reflect.TypeFor[NetworkEdit](): 3,
-	reflect.TypeFor[Member]():      8,
-	reflect.TypeFor[MemberEdit]():  8,
-	reflect.TypeFor[Rule]():        4,
-	reflect.TypeFor[Selector]():    4,
+// lastKeys holds the highest CBOR key that formats 1 and 2 gave each type in a change.
+// Any field with a higher key belongs to a later format.
+var lastKeys = map[reflect.Type][2]int{
+	reflect.TypeFor[Change]():      {16, 60},
+	reflect.TypeFor[NetworkEdit](): {3, 8},
+	reflect.TypeFor[Member]():      {8, 8},
+	reflect.TypeFor[MemberEdit]():  {8, 8},
+	reflect.TypeFor[Rule]():        {4, 4},
+	reflect.TypeFor[Selector]():    {4, 4},
 }
 
 // Format returns the format of the entry that made r. No later entry has a lower one.
 func (r *Roster) Format() uint64 { return max(1, r.settings.Format) }
 
 // NeedsFormat returns the lowest format of an entry that can hold the change.
-func (c *Change) NeedsFormat() uint64 {
-	if usesLaterField(reflect.ValueOf(c)) {
-		return max(2, c.Format)
-	}
-	return 1
-}
+func (c *Change) NeedsFormat() uint64 { return max(formatOf(reflect.ValueOf(c)), c.Format) }
 
 // CheckFormat refuses a change that needs a later format than r's, unless it is the switch to that format.
 func (r *Roster) CheckFormat(c *Change) error {
@@ -45,30 +41,27 @@ func (r *Roster) CheckFormat(c *Change) error {
 	return nil
 }
 
-func usesLaterField(v reflect.Value) bool {
+// formatOf returns the first format that has every field which v uses.
+func formatOf(v reflect.Value) uint64 {
+	format := uint64(1)
 	switch v.Kind() {
 	case reflect.Pointer:
-		return !v.IsNil() && usesLaterField(v.Elem())
+		return formatOf(v.Elem())
 	case reflect.Slice:
 		for i := range v.Len() {
-			if usesLaterField(v.Index(i)) {
-				return true
-			}
+			format = max(format, formatOf(v.Index(i)))
 		}
 	case reflect.Struct:
-		last, known := format1[v.Type()]
+		last, known := lastKeys[v.Type()]
 		for i := 0; known && i < v.NumField(); i++ {
-			field := v.Field(i)
-			if omitted(field) {
-				continue
-			}
-			if cborKey(v.Type().Field(i)) > last || usesLaterField(field) {
-				return true
+			if field := v.Field(i); !omitted(field) {
+				earlier, _ := slices.BinarySearch(last[:], cborKey(v.Type().Field(i)))
+				format = max(format, uint64(earlier)+1, formatOf(field))
 			}
 		}
 	default:
 	}
-	return false
+	return format
 }
 
 func omitted(v reflect.Value) bool { return v.IsZero() || v.Kind() == reflect.Slice && v.Len() == 0 }

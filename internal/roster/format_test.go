@@ -8,19 +8,19 @@ import (
 
 var omits = regexp.MustCompile(",omit(empty|zero)")
 
-// Every field that format 1 lacks is found, wherever in a change it stands, and is left out when unused.
-func TestEveryLaterFieldNeedsFormat2(t *testing.T) {
-	for kind, last := range format1 {
+// Every field that an earlier format lacks is found, wherever in a change it stands, and is left out when unused.
+func TestEveryLaterFieldNeedsItsFormat(t *testing.T) {
+	for kind, last := range lastKeys {
 		for i := range kind.NumField() {
 			f, v := kind.Field(i), reflect.New(kind).Elem()
 			if !f.IsExported() {
 				continue
 			}
 			fill(v.Field(i))
-			if got, want := usesLaterField(v), cborKey(f) > last; got != want {
-				t.Errorf("%s.%s counts as later: %t", kind.Name(), f.Name, got)
+			if got, want := formatOf(v), 1+countTrue(cborKey(f) > last[0], cborKey(f) > last[1]); got != uint64(want) {
+				t.Errorf("%s.%s needs format %d, want %d", kind.Name(), f.Name, got, want)
 			}
-			if tag := f.Tag.Get("cbor"); cborKey(f) > last && !omits.MatchString(tag) {
+			if tag := f.Tag.Get("cbor"); cborKey(f) > last[0] && !omits.MatchString(tag) {
 				t.Errorf("%s.%s would change the bytes of format 1", kind.Name(), f.Name)
 			}
 		}

@@ -1,9 +1,12 @@
 package roster
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"net/netip"
+
+	"go4.org/netipx"
 
 	"qmesh/internal/wire"
 )
@@ -22,10 +25,27 @@ type Pool struct {
 	// Last is the newest address given out. It starts at the range's second
 	// address, which is kept for the name server.
 	Last netip.Addr `cbor:"3,keyasint"`
+	// Floor is the lowest address of any Alias. They are cut from the top of the range, downwards.
+	Floor netip.Addr `cbor:"4,keyasint,omitzero" json:",omitzero"`
+}
+
+// Aliased returns the part of the range that routed subnets have taken. It is not valid if they have taken none.
+func (p Pool) Aliased() netipx.IPRange {
+	return netipx.IPRangeFrom(p.Floor, netipx.PrefixLastIP(p.Range))
 }
 
 func newPool(r netip.Prefix, network string) Pool {
 	return Pool{Range: r, Network: network, Last: r.Addr().Next()}
+}
+
+// Used counts the addresses that members and aliases have had.
+func (p Pool) Used() int {
+	number := func(a netip.Addr) int { return int(binary.BigEndian.Uint32(a.AsSlice())) }
+	used := number(p.Last) - number(p.Range.Addr())
+	if aliased := p.Aliased(); aliased.IsValid() {
+		used += number(aliased.To()) - number(aliased.From()) + 1
+	}
+	return used
 }
 
 // Resolver returns the address in the pool that no member ever gets.

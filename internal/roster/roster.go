@@ -45,6 +45,7 @@ type settings struct {
 	Places     []*Place  `cbor:"12,keyasint,omitempty"`
 	Vacancies  []Vacancy `cbor:"20,keyasint,omitempty"`
 	Desks      []Desk    `cbor:"30,keyasint,omitempty"`
+	Aliases    []Alias   `cbor:"40,keyasint,omitempty"` // sorted by network and subnet
 }
 
 // phone keeps the phones of one gateway together in a table.

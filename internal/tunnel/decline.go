@@ -53,6 +53,7 @@ func (t *Tunnel) readDeclined(l *letter) {
 		if !opensConnection(syn) {
 			continue
 		}
+		pass.Recall(syn)
 		if verdict := pass.Check(syn, policy.Local); verdict.Refusal == "" && verdict.To != nil && verdict.To.Key == l.from {
 			t.refuseLocal(v, syn, policy.ErrLapsed)
 		}

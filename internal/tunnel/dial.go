@@ -26,7 +26,7 @@ func (t *Tunnel) self() netip.Addr {
 }
 
 // Dial connects over "tcp" or "udp" to HOST:PORT in the mesh, where HOST is a
-// member's name or an address. It never leaves the mesh and never asks DNS.
+// member's or a routed machine's name, or an address. It never leaves the mesh and never asks DNS.
 func (t *Tunnel) Dial(ctx context.Context, proto, address string) (net.Conn, error) {
 	if t.user == nil {
 		return nil, ErrNotUserspace
@@ -62,11 +62,17 @@ func (t *Tunnel) resolve(host string) (netip.Addr, error) {
 		return netip.Addr{}, policy.ErrNotAdmitted
 	}
 	target, _ := netip.ParseAddr(host)
-	if m, ok := policy.Find(v.Roster, host); ok {
+	if routed, ok := policy.FindHost(v.Roster, host); ok {
+		target = routed.Unique()
+	} else if m, ok := policy.Find(v.Roster, host); ok {
 		target = m.Addr
 	}
-	end, _, ok := t.policy.Layout(v).Locate(target)
-	switch {
+	layout := t.policy.Layout(v)
+	end, _, ok := layout.Locate(target)
+	switch why := layout.Ambiguity(target); {
+	case why != "":
+		t.counts.drop(policy.ErrAmbiguous, 1)
+		return target, fmt.Errorf("%w: %s", proxy.ErrForbidden, why)
 	case !ok || v.IsBarred(end.Member.Key):
 		return target, policy.ErrNotMember
 	case end.Member == self:

@@ -128,6 +128,7 @@ func (g *gate) Read(bufs [][]byte, sizes []int, offset int) (n int, err error) {
 			}
 			continue
 		}
+		verdict.Translate(packet)
 		packets, total = packets+1, total+uint64(size)
 	}
 	t.outbound.enter(int(packets))
@@ -187,6 +188,7 @@ func (g *gate) Write(bufs [][]byte, offset int) (int, error) {
 		case verdict.To != nil:
 			g.resubmit(newParcel(&pass, packet))
 		case !t.pings.answer(packet):
+			verdict.Translate(packet)
 			local = append(local, buf)
 		}
 		if verdict != last {

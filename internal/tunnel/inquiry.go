@@ -62,6 +62,9 @@ func (t *Tunnel) Inspect(f Flow) Finding {
 			}
 		}
 		if t.host != nil {
+			if end, _, ok := t.layout().Locate(address); ok && end.Member.Key == v.Self {
+				address = end.Hosts.Addr() // as this machine knows it
+			}
 			obstacles, suspected := t.host.Obstacles(address)
 			found.Obstacles, found.Suspected = append(found.Obstacles, lists.Without(obstacles, found.Obstacles)...), suspected
 		}

@@ -82,7 +82,7 @@ func (t *Tunnel) rejection(v *view.View, packet []byte, refusal wire.Refusal) []
 	// Only Linux fails a connection on an ICMP error. There it is the better answer, because
 	// others watch the interface, and nothing may seem to come from a device that is cut off.
 	heedsICMP := !t.cfg.Userspace && runtime.GOOS == "linux"
-	byRule := refusal == policy.ErrEnded || refusal == policy.ErrNoRule
+	byRule := refusal == policy.ErrEnded || refusal == policy.ErrNoRule || refusal == policy.ErrAmbiguous
 	if header.IPv4(packet).Protocol() == policy.TCP && (byRule || !heedsICMP) {
 		return reset(packet, refusal)
 	}

@@ -25,6 +25,8 @@ type echo struct {
 type pingTable struct {
 	count   atomic.Int32
 	waiting sync.Map // echo to chan struct{}
+	// relayed counts the echoes that wait for a machine in a subnet.
+	relayed atomic.Int32
 }
 
 // Ping sends one ICMP echo through the gate and times the reply, a handshake included.

@@ -111,13 +111,7 @@ func (t *Tunnel) TryEcho(ctx context.Context, to netip.Addr) Trial {
 	if t.user != nil {
 		return Answered
 	}
-	// The first kind of socket needs CAP_NET_RAW, and the second leave from ping_group_range.
-	var target net.Addr = &net.IPAddr{IP: to.AsSlice()}
-	c, err := icmp.ListenPacket("ip4:icmp", t.self().String())
-	if err != nil {
-		target = &net.UDPAddr{IP: to.AsSlice()}
-		c, err = icmp.ListenPacket("udp4", t.self().String())
-	}
+	c, target, err := listenICMP(t.self(), to)
 	if err != nil {
 		return Unproven
 	}

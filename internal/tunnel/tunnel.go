@@ -189,7 +189,7 @@ func open(cfg Config, openStack func(*Tunnel) error) (*Tunnel, error) {
 
 func (t *Tunnel) openStack() error {
 	if t.cfg.Userspace {
-		t.user = usernet.New(usernet.Config{MTU: t.cfg.MTU, Self: t.self, Relay: t.relayToSubnet})
+		t.user = usernet.New(usernet.Config{MTU: t.cfg.MTU, Self: t.self, Relay: t.relayToSubnet, Echo: t.relayEcho})
 		t.stack = t.user
 		return nil
 	}

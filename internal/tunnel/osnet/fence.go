@@ -62,6 +62,9 @@ func (f Fence) enclose(n Neighbourhood) *netipx.IPSet {
 	}
 	for _, pool := range f.Pools {
 		b.AddRange(netipx.IPRangeFrom(pool.Range.Addr(), pool.Last))
+		if aliased := pool.Aliased(); aliased.IsValid() {
+			b.AddRange(aliased)
+		}
 	}
 	for _, subnet := range f.Subnets {
 		b.AddPrefix(subnet.Hosts)

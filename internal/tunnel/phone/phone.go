@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net/netip"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -70,11 +71,8 @@ func Peer(r *roster.Roster, m *roster.Member, endpoint string) (string, error) {
 	}
 	layout := policy.NewLayout(r, m.Key)
 	var allowed []string
-	for _, p := range layout.Ranges {
+	for _, p := range slices.Concat(layout.Ranges, layout.Subnets()) {
 		allowed = append(allowed, p.String())
-	}
-	for _, route := range layout.Routes {
-		allowed = append(allowed, route.Hosts.String())
 	}
 	return fmt.Sprintf(`[Peer]
 PublicKey = %s

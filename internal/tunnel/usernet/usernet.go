@@ -43,6 +43,8 @@ type Config struct {
 	// Relay is given each flow to another address, on a goroutine of its own. It
 	// calls accept if it can carry the flow, and returns when the flow has ended.
 	Relay func(proto string, target netip.AddrPort, accept func() (net.Conn, error))
+	// Echo is lent each ICMP packet for another address. It must not block.
+	Echo func(packet []byte)
 }
 
 // A Stack costs almost nothing until its first use.
@@ -230,6 +232,7 @@ func (s *Stack) Write(bufs [][]byte, offset int) (int, error) {
 		if netip.AddrFrom4(h.DestinationAddress().As4()) != b.self {
 			// gVisor would answer an echo in the host's name, whether or not the host is there.
 			if h.TransportProtocol() == header.ICMPv4ProtocolNumber {
+				s.cfg.Echo(h)
 				continue
 			}
 			if b, err = s.ready(true); err != nil {

@@ -1,0 +1,100 @@
+package roster
+
+import (
+	"cmp"
+	"net/netip"
+	"slices"
+	"strings"
+
+	"go4.org/netipx"
+)
+
+// MaxAliases is how many aliases a log gives out.
+const MaxAliases = 16_384
+
+// An Alias is the range by which the whole mesh knows one network's routed subnet, whose own
+// numbers other networks may use too. Format 3 gives each route one. It is cut from the
+// organisation's pool, belongs to the network and not to its gateway, and is never given out again.
+type Alias struct {
+	_       struct{} `cbor:",toarray"`
+	Network string
+	Subnet  netip.Prefix
+	Range   netip.Prefix
+}
+
+// Unique returns the address in Range of a host in Subnet.
+func (a Alias) Unique(host netip.Addr) netip.Addr { return rebase(host, a.Range) }
+
+// Plain returns the address in Subnet of a host in Range.
+func (a Alias) Plain(host netip.Addr) netip.Addr { return rebase(host, a.Subnet) }
+
+func rebase(host netip.Addr, into netip.Prefix) netip.Addr {
+	address, base := host.As4(), into.Addr().As4()
+	for i := range address {
+		hostBits := byte(0xff) >> max(into.Bits()-8*i, 0)
+		address[i] = base[i] | address[i]&hostBits
+	}
+	return netip.AddrFrom4(address)
+}
+
+// Aliases returns every alias that has been given out, whether or not its subnet is still routed.
+func (r *Roster) Aliases() []Alias { return r.settings.Aliases }
+
+// Alias returns that of one of m's routes: the first that one of m's networks has for the subnet.
+// No two gateways get the same one, because a network's routes never overlap.
+func (r *Roster) Alias(m *Member, route netip.Prefix) (Alias, bool) {
+	for _, network := range m.Networks {
+		if i, ok := r.aliasIndex(network, route); ok {
+			return r.settings.Aliases[i], true
+		}
+	}
+	return Alias{}, false
+}
+
+func (r *Roster) aliasIndex(network string, subnet netip.Prefix) (int, bool) {
+	return slices.BinarySearchFunc(r.settings.Aliases, subnet, func(a Alias, subnet netip.Prefix) int {
+		return cmp.Or(strings.Compare(a.Network, network), a.Subnet.Addr().Compare(subnet.Addr()), a.Subnet.Bits()-subnet.Bits())
+	})
+}
+
+// giveAliases serves each route that has none, whether the route, the room for it or the format is new.
+func (d *draft) giveAliases(parent *Roster) {
+	unchanged := slices.Equal(d.routers, parent.routers) && len(d.Pools()) == len(parent.Pools()) && d.Format() == parent.Format()
+	if unchanged || d.Format() < 3 {
+		return
+	}
+	d.settings.Aliases = slices.Clone(d.settings.Aliases)
+	for _, m := range d.routers {
+		for _, route := range m.Routes {
+			if _, has := d.Alias(m, route); !has && len(d.settings.Aliases) < MaxAliases {
+				d.giveAlias(m.Networks[0], route)
+			}
+		}
+	}
+}
+
+func (d *draft) giveAlias(network string, subnet netip.Prefix) {
+	for i, pool := range slices.Backward(d.settings.Pools) {
+		if pool.Network != "" {
+			continue
+		}
+		if block, ok := pool.nextBlock(subnet.Bits()); ok {
+			at, _ := d.aliasIndex(network, subnet)
+			d.settings.Aliases = slices.Insert(d.settings.Aliases, at, Alias{Network: network, Subnet: subnet, Range: block})
+			d.settings.Pools[i].Floor = block.Addr()
+		}
+		return
+	}
+}
+
+// nextBlock finds the highest free prefix of a length. So that routes never keep a
+// device from being added, one takes at most 1/16 of the pool, and none its first quarter.
+func (p Pool) nextBlock(bits int) (netip.Prefix, bool) {
+	top := netipx.PrefixLastIP(p.Range)
+	if p.Floor.IsValid() {
+		top = netip.PrefixFrom(p.Floor, bits).Masked().Addr().Prev()
+	}
+	block, firstQuarter := netip.PrefixFrom(top, bits).Masked(), netip.PrefixFrom(p.Range.Addr(), p.Range.Bits()+2)
+	small, free := bits >= p.Range.Bits()+4, p.Last.Less(block.Addr())
+	return block, small && free && !firstQuarter.Overlaps(block)
+}
