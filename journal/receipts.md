@@ -34,3 +34,9 @@ gives the same time, and no clocks need agree.
 Two more cases would make that bound false. A device that was cut off before L was shortened keeps the old L,
 so the longest L in the log is used. An order that a change of admins has outdated is never needed for a
 lease, so no time is given for it.
+
+## Devices that are off
+
+A voucher sent at most 2,000 demands a second, and dropped the rest of a canvass. The asker lists the missing devices in the same order each time, so with 5,000 off,
+the same 2,000 were asked for ever and most of eight online devices never. A shuffle would have made that a matter of luck, and asking linked devices first helps only those on the voucher's
+own LAN. Demands now wait in one queue, at the same rate, so each device is asked within 2.5 s there and within 5 s at 9,800.

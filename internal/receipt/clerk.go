@@ -141,6 +141,7 @@ func (c *Clerk) Receive(now time.Duration, from wire.Key, m Message) error {
 // Step does whatever is due, and returns when it next has work.
 func (c *Clerk) Step(now time.Duration) (time.Duration, error) {
 	wake, err := c.stepInquiries(now)
+	wake = min(wake, c.stepDemands(now))
 	if len(c.owed) == 0 || err != nil {
 		return wake, err
 	}

@@ -3,6 +3,7 @@ package receipt
 import (
 	"time"
 
+	"qmesh/internal/pace"
 	"qmesh/internal/wire"
 )
 
@@ -10,8 +11,9 @@ const (
 	// maxFiled bounds the receipts that a voucher keeps. Those that it has
 	// dropped, or lost in a restart, are signed again on demand.
 	maxFiled = 1 << 14
-	// demandsPerSecond bounds what canvasses can make a voucher send.
-	demandsPerSecond = 2000
+	// A voucher sends up to demandsAtOnce demands in each demandGap, whatever it is asked. Up to maxDemands wait their turn.
+	demandsAtOnce, demandGap = 200, 100 * time.Millisecond
+	maxDemands               = 1 << 17
 )
 
 // A drawer is a voucher's file of receipts. It checks none: whoever asks does.
@@ -20,9 +22,13 @@ type drawer struct {
 	barred []wire.Key                       // oldest first
 	count  int
 
-	second  time.Duration
-	demands int
+	// demands is first come, first served, so that devices which are off keep none from being asked.
+	demands  []demand
+	demanded map[demand]bool
+	demandAt time.Duration
 }
+
+type demand struct{ barred, device wire.Key }
 
 func (d *drawer) file(barred wire.Key, s Signed) {
 	if d.sigs == nil {
@@ -41,12 +47,31 @@ func (d *drawer) file(barred wire.Key, s Signed) {
 	}
 }
 
-func (d *drawer) mayDemand(now time.Duration) bool {
-	if now-d.second >= time.Second {
-		d.second, d.demands = now, 0
+func (d *drawer) want(next demand) {
+	if d.demanded == nil {
+		d.demanded = map[demand]bool{}
 	}
-	d.demands++
-	return d.demands <= demandsPerSecond
+	if !d.demanded[next] && len(d.demands) < maxDemands {
+		d.demands, d.demanded[next] = append(d.demands, next), true
+	}
+}
+
+// stepDemands returns when it next has work.
+func (c *Clerk) stepDemands(now time.Duration) time.Duration {
+	d := &c.drawer
+	if len(d.demands) > 0 && now >= d.demandAt {
+		due := d.demands[:min(len(d.demands), demandsAtOnce)]
+		d.demands, d.demandAt = d.demands[len(due):], now+demandGap
+		for _, next := range due {
+			delete(d.demanded, next)
+			c.send(next.device, Message{Demand: &next.barred})
+		}
+	}
+	if len(d.demands) == 0 {
+		d.demands, d.demanded = nil, nil
+		return pace.Never
+	}
+	return d.demandAt
 }
 
 func (c *Clerk) isVoucher() bool { return c.facts.Roster.Authority().IsVoucher(c.self.Public()) }
@@ -68,13 +93,18 @@ func (c *Clerk) canvassed(now time.Duration, from wire.Key, q *Canvass) error {
 	batch := Batch{Barred: q.Barred, Held: now - since}
 	for _, device := range q.Devices {
 		_, member := c.facts.Roster.Member(device)
-		if _, filed := c.drawer.sigs[q.Barred][device]; member && !filed && c.drawer.mayDemand(now) {
-			if err := c.deliver(now, device, Message{Demand: &q.Barred}); err != nil {
+		switch s, filed := c.drawer.sigs[q.Barred][device]; {
+		case filed:
+			batch.Receipts = append(batch.Receipts, s)
+		case device == c.self.Public():
+			own, err := c.sign(q.Barred)
+			if err != nil {
 				return err
 			}
-		}
-		if s, filed := c.drawer.sigs[q.Barred][device]; filed {
-			batch.Receipts = append(batch.Receipts, s)
+			c.drawer.file(q.Barred, own)
+			batch.Receipts = append(batch.Receipts, own)
+		case member:
+			c.drawer.want(demand{q.Barred, device})
 		}
 	}
 	return c.deliver(now, from, Message{Batch: &batch})
