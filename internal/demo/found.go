@@ -86,10 +86,7 @@ func (c *coop) startLog(ctx context.Context) error {
 	if _, err := c.qmesh(ctx, first, args...); err != nil {
 		return err
 	}
-	if err := c.start(first); err != nil {
-		return err
-	}
-	return first.await(ctx, "start", leased)
+	return c.admit(ctx, []*device{first}, 1)
 }
 
 func leased(s api.Status) bool { return s.Member && s.Lease == api.LeaseValid }
@@ -156,8 +153,12 @@ func (c *coop) inventory() []byte {
 	return csv
 }
 
-// admit starts those of the devices that are not running, and waits for their leases.
+// admit starts those of the devices that are not running, and waits for their leases. It frees all their ports
+// before it starts any: a child that has forked holds every reserved port until it gets to run, which may be after its successor.
 func (c *coop) admit(ctx context.Context, devices []*device, vouchers int) error {
+	for _, d := range devices {
+		d.release()
+	}
 	for _, d := range devices {
 		if d.process == nil && ctx.Err() == nil {
 			if err := c.start(d); err != nil {

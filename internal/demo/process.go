@@ -60,15 +60,13 @@ func lastLine(text []byte) string {
 
 func (d *device) logFile() string { return d.dir + ".log" }
 
-// start runs d's daemon. Call it from one goroutine, while no other command is
-// starting: a child that has forked still holds the reserved ports.
+// start runs d's daemon.
 func (c *coop) start(d *device) error {
 	log, err := os.Create(d.logFile())
 	if err != nil {
 		return err
 	}
 	defer log.Close()
-	d.release()
 	cmd := c.command(context.Background(), d, append([]string{"up", "--userspace"}, d.flags...)...)
 	cmd.Stdout, cmd.Stderr = log, log
 	if err := cmd.Start(); err != nil {
