@@ -125,9 +125,15 @@ func serveExport(s Service, w http.ResponseWriter, r *http.Request) {
 	}
 }
 
+// serveImport reads on after it has refused a file, until the client has the answer. One that
+// could not finish sending would report only that.
 func serveImport(s Service, w http.ResponseWriter, r *http.Request) {
+	control := http.NewResponseController(w)
+	_ = control.EnableFullDuplex()
 	out, err := s.ImportFrom(r.Context(), r.Body)
-	reply(w, out, err)
+	if reply(w, out, err); control.Flush() == nil {
+		_, _ = io.Copy(io.Discard, r.Body)
+	}
 }
 
 func serveWatch(s Service, w http.ResponseWriter, r *http.Request) {
