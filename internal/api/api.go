@@ -108,6 +108,8 @@ const (
 	Signing What = "signing"
 	// History is the whole log from genesis, which vouchers keep.
 	History What = "history"
+	// Notes is what the device has noted beside the log, for account.Import. No other device takes it.
+	Notes What = "notes"
 )
 
 // A LogQuery selects up to Limit entries from position From, or with Last the newest Limit. 0 is no limit.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"qmesh/internal/account"
 	"qmesh/internal/wire"
 )
 
@@ -159,20 +160,14 @@ type Entry struct {
 	// Signers names the admins whose votes this device holds.
 	Signers []string `json:"signers"`
 	// Signatures holds the same votes, and Time is when the quorum's last was made, if it says.
-	Signatures []Signature `json:"signatures"`
-	Time       time.Time   `json:"time,omitzero"`
+	Signatures []account.Signature `json:"signatures"`
+	Time       time.Time           `json:"time,omitzero"`
 	// Changes also holds any pardon.
 	Changes []Change `json:"changes"`
 	// Notes says what else the signers decided, such as a thaw or a reseat. Its ID is the entry's hash.
 	Notes *Change `json:"notes,omitempty"`
-}
-
-// A Signature is one admin's vote on an entry.
-type Signature struct {
-	Admin string   `json:"admin"`
-	Key   wire.Key `json:"key"`
-	// Time is signed, and by the admin's own clock. A vote in format 1 of the log has none.
-	Time time.Time `json:"time,omitzero"`
+	// Suspensions holds those that this device saw begin while the entry was its newest.
+	Suspensions []account.Suspension `json:"suspensions,omitempty"`
 }
 
 // Parts returns the changes, and then the notes.
@@ -189,6 +184,8 @@ type Change struct {
 	Text []string  `json:"text"`
 	// Removed names the devices that it removes.
 	Removed []string `json:"removed,omitempty"`
+	// Removals holds the account of each.
+	Removals []account.Removal `json:"removals,omitempty"`
 	// Keys holds, for each line of Text, the keys of the devices and admins that it names.
 	Keys [][]wire.Key `json:"keys"`
 	// Base is the position that was accepted at the proposer's device. The change is concurrent with those logged above it.

@@ -44,15 +44,16 @@ type Ledger struct {
 	self  wire.Key
 	disk  disk
 
-	head      *Node // nil until the log's start is known
-	state     state
-	nodes     []*Node // the held entries that are not accepted, by slot and then hash
-	byHash    map[wire.Hash]*Node
-	lock      *Certificate
-	book      orderBook
-	words     wordBook
-	suspended []wire.Key // in order
-	proofs    map[wire.Key]*Proof
+	head       *Node // nil until the log's start is known
+	state      state
+	nodes      []*Node // the held entries that are not accepted, by slot and then hash
+	byHash     map[wire.Hash]*Node
+	lock       *Certificate
+	book       orderBook
+	words      wordBook
+	suspended  []wire.Key // in order
+	suspenders map[wire.Key][]wire.Key
+	proofs     map[wire.Key]*Proof
 
 	stage      stage
 	lately     loggedOrders

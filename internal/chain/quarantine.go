@@ -14,11 +14,18 @@ const urgentList = 64
 // The ledger never changes the slice, and the caller must not.
 func (l *Ledger) Suspended() []wire.Key { return l.suspended }
 
+// Suspenders returns the admins whose signatures suspend a key, in order, or nil if it is not suspended.
+func (l *Ledger) Suspenders(key wire.Key) []wire.Key { return l.suspenders[key] }
+
 // SuspendedUnder returns what Suspended would under a roster, with one more order's signatures, which need not be real.
 //
 // It depends on nothing but that roster and the signatures and withdrawals held. So an admin
 // who has signed against more devices than it may suspend counts for those with the lowest keys.
-func (l *Ledger) SuspendedUnder(r *roster.Roster, more Order) (suspended []wire.Key) {
+func (l *Ledger) SuspendedUnder(r *roster.Roster, more Order) []wire.Key {
+	return sortedKeys(l.suspendersUnder(r, more))
+}
+
+func (l *Ledger) suspendersUnder(r *roster.Roster, more Order) map[wire.Key][]wire.Key {
 	q := r.Quarantine()
 	if !q.On() {
 		return nil
@@ -29,7 +36,7 @@ func (l *Ledger) SuspendedUnder(r *roster.Roster, more Order) (suspended []wire.
 			eligible = append(eligible, key)
 		}
 	}
-	used := map[wire.Key]int{}
+	used, suspended := map[wire.Key]int{}, map[wire.Key][]wire.Key{}
 	for _, key := range sortedSet(eligible) {
 		if !r.MaySuspend(key) || l.Barred(key) {
 			continue
@@ -38,15 +45,15 @@ func (l *Ledger) SuspendedUnder(r *roster.Roster, more Order) (suspended []wire.
 		for i := 0; i < len(more.Sigs) && has(more.Keys, key); i++ {
 			signers = append(signers, more.Sigs[i].Admin)
 		}
-		counted := 0
+		var counted []wire.Key
 		for _, admin := range sortedSet(signers) {
 			if r.Authority().IsAdmin(admin) && used[admin] < q.Most && !l.released(r.Authority(), key, admin) {
 				used[admin]++
-				counted++
+				counted = append(counted, admin)
 			}
 		}
-		if counted >= q.Signatures {
-			suspended = append(suspended, key)
+		if len(counted) >= q.Signatures {
+			suspended[key] = counted
 		}
 	}
 	return suspended
@@ -82,7 +89,8 @@ func (l *Ledger) reviewQuarantine() {
 	if !l.book.changed {
 		return
 	}
-	was, now := l.suspended, l.SuspendedUnder(l.Roster(), Order{})
+	l.suspenders = l.suspendersUnder(l.Roster(), Order{})
+	was, now := l.suspended, sortedKeys(l.suspenders)
 	l.suspended, l.book.changed = now, false
 	l.news.Suspended = slices.DeleteFunc(slices.Clone(now), func(key wire.Key) bool { return has(was, key) })
 	l.news.Released = slices.DeleteFunc(slices.Clone(was), func(key wire.Key) bool { return has(now, key) || l.Barred(key) })

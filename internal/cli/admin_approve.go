@@ -312,8 +312,8 @@ Passing over a change takes enough admins who never signed it. When there are
 too few, --undo proposes to log the change and cancel it in the same entry, so
 that it never takes effect. A device added and undone must join with new keys.
 
-The id of a report dismisses it as a false alarm, for every admin. So does
-rejecting the removal that it asked for.`,
+The id of a report dismisses it as a false alarm, for every admin, and takes back
+your own signature on the removal that it asked for. So does rejecting that removal.`,
 		Example: "  qmesh reject 4be1c07a92d3 --key admin2.key",
 		Args:    operands("ID..."),
 	}, func(ctx context.Context, s *sitting, ids []string) error {

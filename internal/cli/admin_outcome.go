@@ -48,7 +48,7 @@ func (s *sitting) conclude(ctx context.Context, d decision, held error, barred [
 		if i := slices.IndexFunc(waiting, func(item signer.Item) bool { return item.Hash() == rejected.Hash() }); i >= 0 {
 			s.notef("%s still waits: %s", rejected.ID, signatures(waiting[i]))
 			if names := waiting[i].Suspended; len(names) > 0 {
-				s.notef("Still in quarantine: %s.", someOf(names, 5))
+				s.notef("Still in quarantine: %s, by the signature of %s.", someOf(names, 5), strings.Join(waiting[i].SuspendedBy, ", "))
 			}
 		} else {
 			s.notef("Nobody backs %s any more, as far as this device has heard.", rejected.ID)

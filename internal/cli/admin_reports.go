@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 
+	"qmesh/internal/account"
 	"qmesh/internal/api"
 	"qmesh/internal/reports"
 	"qmesh/internal/roster"
@@ -40,6 +41,9 @@ func (s *sitting) dismiss(ctx context.Context, open []api.Report) error {
 			return err
 		}
 		s.notef("Dismissed report %s, on %s.", r.ID, r.Device)
+		if left := account.Now(s.view.Ledger, r.Key).Standing(); left != "" {
+			s.notef("But %s.", left)
+		}
 	}
 	return nil
 }
@@ -64,19 +68,25 @@ func (s *sitting) approveReports(ctx context.Context, ids []string) (others []st
 	return others, err
 }
 
-// rejectReports dismisses each report among ids. It returns the other ids.
+// rejectReports dismisses each report among ids, once it has taken back this admin's signature on the removal. It returns the other ids.
 func (s *sitting) rejectReports(ctx context.Context, ids []string) (others []string, err error) {
 	named, others, err := findReports(ctx, s.svc, ids)
 	if len(named) == 0 {
 		return others, err
 	}
+	var d decision
 	for _, r := range named {
 		s.notef("Dismiss as a false alarm, for every admin: the report by %s on %s (key %s)", r.Reporter, r.Device, r.Key.Short())
-		if len(s.ledger.OrdersFor(r.Key)) > 0 {
-			s.notef("  Signatures on its removal still count. To take yours back, reject the id that 'qmesh pending' gives that.")
+		if item, signed := s.view.FalseAlarm(r.Key); signed && !slices.ContainsFunc(d.reject, func(o signer.Item) bool { return o.ID == item.ID }) {
+			d.reject = append(d.reject, item)
 		}
 	}
-	if err := s.confirm(ctx, "Sign?"); err != nil {
+	if d.reject == nil {
+		err = s.confirm(ctx, "Sign?")
+	} else {
+		err = s.decide(ctx, d)
+	}
+	if err != nil {
 		return nil, err
 	}
 	return others, s.dismiss(ctx, named)

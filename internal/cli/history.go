@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"qmesh/internal/account"
 	"qmesh/internal/api"
 	"qmesh/internal/chain"
 	"qmesh/internal/daemon"
@@ -62,14 +63,14 @@ func wholeLog(ctx context.Context, svc api.Service) (entries []api.Entry, err er
 	err = svc.Stream(ctx, api.History, func(file io.Reader, size int) error {
 		h, err := chain.ReadHistory(file, size)
 		if err == nil {
-			entries, err = describeHistory(h)
+			entries, err = describeHistory(ctx, svc, h)
 		}
 		return err
 	})
 	return entries, err
 }
 
-func describeHistory(h *chain.HistoryReader) ([]api.Entry, error) {
+func describeHistory(ctx context.Context, svc api.Service, h *chain.HistoryReader) ([]api.Entry, error) {
 	c := h.Bundle.Checkpoint
 	assembly := roster.Assemble(c.Manifest, nil)
 	if _, err := assembly.Add(c.Parts...); err != nil {
@@ -79,10 +80,26 @@ func describeHistory(h *chain.HistoryReader) ([]api.Entry, error) {
 	if err != nil {
 		return nil, err
 	}
+	narrator, err := loadNarrator(ctx, svc, members)
+	if err != nil {
+		return nil, err
+	}
 	judges, entries := c.Mandates(), make([]api.Entry, h.Count+1)
 	describe := func(i int, r chain.Record) (err error) {
-		entries[i], err = daemon.Describe(r, judges[r.Entry.Header.Admins], members)
+		entries[i], err = narrator.Describe(r, judges[r.Entry.Header.Admins])
 		return err
 	}
 	return entries, cmp.Or(decodeEach(h, describe), describe(h.Count, *c.Head))
+}
+
+func loadNarrator(ctx context.Context, svc api.Service, members *roster.Roster) (daemon.Narrator, error) {
+	data, err := svc.Export(ctx, api.Notes)
+	if err != nil {
+		return daemon.Narrator{}, err
+	}
+	notes, err := account.Import(data)
+	if err != nil {
+		return daemon.Narrator{}, err
+	}
+	return daemon.NewNarrator(members, notes)
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
+	"qmesh/internal/account"
 	"qmesh/internal/api"
 	"qmesh/internal/wire"
 )
@@ -141,6 +142,12 @@ func (a *app) printLog(entries []api.Entry, brief bool) {
 			if lines = append(lines, change.Text...); change.Reason != "" {
 				lines = append(lines, "reason: "+change.Reason)
 			}
+			for _, r := range change.Removals {
+				lines = append(lines, accountLines(r, e.Signers)...)
+			}
+		}
+		for _, s := range e.Suspensions {
+			lines = append(lines, "later, at "+stamp(s.From.Time())+", "+s.String())
 		}
 		if brief && len(lines) > shownLines {
 			lines = append(lines[:shownLines-1], fmt.Sprintf("and %d more; see --from %d", len(lines)-shownLines+1, e.Position))
@@ -150,4 +157,18 @@ func (a *app) printLog(entries []api.Entry, brief bool) {
 		}
 	}
 	t.flush()
+}
+
+// accountLines gives what the votes on a removal's entry do not say.
+func accountLines(r account.Removal, voters []string) (lines []string) {
+	if !r.CutOff.IsZero() {
+		lines = append(lines, "cut off here at "+stamp(r.CutOff))
+	}
+	if signers := r.Names(); !slices.Equal(signers, voters) {
+		lines = append(lines, "decided by "+strings.Join(signers, ", "))
+	}
+	if lines = append(lines, r.Notes()...); len(lines) == 0 {
+		return nil
+	}
+	return []string{r.Device + ": " + strings.Join(lines, "; ")}
 }

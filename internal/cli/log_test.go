@@ -35,6 +35,16 @@ func (*pruningLog) Stream(context.Context, api.What, func(io.Reader, int) error)
 	return replica.ErrPartial
 }
 
+func TestNoPartOfACellStartsAFormula(t *testing.T) {
+	for cell, want := range map[string]string{
+		"=1+1": "'=1+1", " @x": "' @x", "x;=1+1": "x;'=1+1", `x; "-1;+2`: `x;' "-1;'+2`, "a -> b; c=1": "a -> b; c=1",
+	} {
+		if got := inert(cell); got != want {
+			t.Errorf("%q became %q", cell, got)
+		}
+	}
+}
+
 func TestPagesOfTheLogJoinWithNoGapOrRepeat(t *testing.T) {
 	for _, c := range []struct{ floor, drops, end, from, first uint64 }{
 		{end: 1}, {end: logPage}, {end: 3*logPage + 1}, {end: 2000, from: 777, first: 777}, {end: 10, from: 99, first: 10},

@@ -72,7 +72,7 @@ func (a *app) printStatus(s *api.Status) {
 		t.row("daemon", "not running; start it with 'qmesh up'")
 	}
 	if len(s.Admins) == 0 {
-		t.row("log", s.Log.Short()+", not held yet")
+		t.row("log", s.Log.String()+", not held yet")
 	} else {
 		printLogStatus(t, s)
 	}
@@ -94,7 +94,7 @@ func (a *app) printStatus(s *api.Status) {
 const shownLinks = 8
 
 func printLogStatus(t *table, s *api.Status) {
-	head := fmt.Sprintf("%s at position %d, head %s", s.Log.Short(), s.Position, s.Head.Short())
+	head := fmt.Sprintf("%s at position %d, head %s", s.Log, s.Position, s.Head.Short())
 	if s.Frozen {
 		head += ", FROZEN" // a warning says why
 	}

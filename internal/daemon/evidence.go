@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"qmesh/internal/account"
 	"qmesh/internal/api"
 	"qmesh/internal/chain"
 	"qmesh/internal/clock"
@@ -65,8 +66,15 @@ func (d *Daemon) Evidence(_ context.Context, device string) ([]byte, error) {
 		if !receipts.LeasesEnd.IsZero() {
 			e.LeasesEnd = receipts.LeasesEnd.UnixMilli()
 		}
+		if e.Decision, err = account.ReadDecision(d.db, key); err != nil {
+			return e, err
+		}
+		e.Decision = e.Decision.With(r.Ledger(), key)
+		if e.Suspensions, err = account.SuspensionsOf(d.db, key); err != nil {
+			return e, err
+		}
 		err = r.Reports(now, func(b *reports.Book) error {
-			e.Reports = b.About(key)
+			e.Reports, e.Dismissals = b.About(key)
 			return nil
 		})
 		return e, err

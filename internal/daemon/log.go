@@ -6,12 +6,14 @@ import (
 	"strings"
 	"time"
 
+	"qmesh/internal/account"
 	"qmesh/internal/api"
 	"qmesh/internal/chain"
 	"qmesh/internal/clock"
 	"qmesh/internal/replica"
 	"qmesh/internal/roster"
 	"qmesh/internal/signer"
+	"qmesh/internal/store"
 	"qmesh/internal/wire"
 )
 
@@ -35,6 +37,10 @@ func (d *Daemon) Log(ctx context.Context, q api.LogQuery) ([]api.Entry, error) {
 			end = next + limit
 		}
 	}
+	narrator, err := NewNarrator(d.View().Roster, d.db)
+	if err != nil {
+		return nil, err
+	}
 	entries := []api.Entry{}
 	var installer chain.Ref
 	var mandate *chain.Mandate
@@ -53,7 +59,7 @@ func (d *Daemon) Log(ctx context.Context, q api.LogQuery) ([]api.Entry, error) {
 		} else if !ok {
 			continue
 		}
-		entry, err := Describe(record, mandate, d.View().Roster)
+		entry, err := narrator.Describe(record, mandate)
 		if err != nil {
 			return nil, err
 		}
@@ -62,23 +68,44 @@ func (d *Daemon) Log(ctx context.Context, q api.LogQuery) ([]api.Entry, error) {
 	return entries, ctx.Err()
 }
 
-// Describe puts an entry in words, with the names that r gives its devices. Genesis has no judges.
-func Describe(record chain.Record, judges *chain.Mandate, r *roster.Roster) (api.Entry, error) {
-	h := &record.Entry.Header
-	e := api.Entry{Position: h.Position, Hash: h.Hash(), Term: h.Slot.Term, Step: h.Slot.Step, Signers: []string{}, Signatures: []api.Signature{}, Changes: []api.Change{}}
-	admins := new(roster.Authority)
-	if judges != nil {
-		admins = judges.Authority
-		e.Signatures, e.Time = signatures(record.Votes, admins)
+// A Narrator puts entries in words. Any number of goroutines may use one.
+type Narrator struct {
+	names       *roster.Roster
+	notes       store.Reader
+	suspensions map[uint64][]account.Suspension
+}
+
+// NewNarrator takes devices' names from a roster, and the rest of the account from a device's notes.
+func NewNarrator(names *roster.Roster, notes store.Reader) (Narrator, error) {
+	suspensions, err := account.Suspensions(notes)
+	return Narrator{names, notes, suspensions}, err
+}
+
+// Describe puts one entry in words. Genesis has no judges.
+func (n Narrator) Describe(record chain.Record, judges *chain.Mandate) (api.Entry, error) {
+	h, r := &record.Entry.Header, n.names
+	e := api.Entry{Position: h.Position, Hash: h.Hash(), Term: h.Slot.Term, Step: h.Slot.Step, Signers: []string{}, Signatures: []account.Signature{}, Changes: []api.Change{}}
+	e.Suspensions = n.suspensions[h.Position]
+	if judges == nil {
+		judges = &chain.Mandate{Authority: new(roster.Authority)}
+	} else {
+		e.Signatures, e.Time = signatures(record.Votes, judges.Authority)
 	}
 	for _, s := range e.Signatures {
 		e.Signers = append(e.Signers, s.Admin)
 	}
-	deeds, notes, err := signer.Recount(&record.Entry, admins, r)
+	deeds, notes, err := signer.Recount(&record.Entry, judges.Authority, r)
 	for _, deed := range deeds {
 		c := inWords(deed.ID, deed.Lines, names(r, deed.Change.Remove))
 		c.Follows = deed.Change.Follows
 		c.Base, c.Reason, c.Proposed, c.Amended = deed.Change.Base, deed.Change.ShownReason(), deed.Change.Proposed(), deed.Amended
+		for _, key := range deed.Change.Remove {
+			decision, unread := account.ReadDecision(n.notes, key)
+			if unread != nil {
+				return e, unread
+			}
+			c.Removals = append(c.Removals, account.Logged(&deed.Change, record.Votes, judges, r, key, decision))
+		}
 		e.Changes = append(e.Changes, c)
 	}
 	if notes != nil {
@@ -88,15 +115,15 @@ func Describe(record chain.Record, judges *chain.Mandate, r *roster.Roster) (api
 }
 
 // signatures lists votes by their admins' names, and says when they first made a quorum.
-func signatures(votes []chain.Vote, admins *roster.Authority) (all []api.Signature, quorate time.Time) {
-	all = make([]api.Signature, len(votes))
+func signatures(votes []chain.Vote, admins *roster.Authority) (all []account.Signature, quorate time.Time) {
+	all = make([]account.Signature, len(votes))
 	for i, vote := range votes {
-		all[i] = api.Signature{Admin: signer.AdminName(admins, vote.Admin), Key: vote.Admin, Time: vote.Time()}
+		all[i] = account.Signature{Admin: signer.AdminName(admins, vote.Admin), Key: vote.Admin, Time: vote.Time()}
 	}
-	if slices.SortFunc(all, func(a, b api.Signature) int { return a.Time.Compare(b.Time) }); len(all) > 0 {
+	if slices.SortFunc(all, func(a, b account.Signature) int { return a.Time.Compare(b.Time) }); len(all) > 0 {
 		quorate = all[min(admins.K, len(all))-1].Time
 	}
-	slices.SortFunc(all, func(a, b api.Signature) int { return strings.Compare(a.Admin, b.Admin) })
+	slices.SortFunc(all, func(a, b account.Signature) int { return strings.Compare(a.Admin, b.Admin) })
 	return all, quorate
 }
 

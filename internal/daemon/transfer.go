@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 
+	"qmesh/internal/account"
 	"qmesh/internal/api"
 	"qmesh/internal/chain"
 	"qmesh/internal/clock"
@@ -34,6 +35,9 @@ func (d *Daemon) Stream(_ context.Context, what api.What, take func(io.Reader, i
 }
 
 func (d *Daemon) export(what api.What) ([]byte, error) {
+	if what == api.Notes {
+		return account.Export(d.db)
+	}
 	if key, ok := what.Removed(); ok {
 		return d.exportSince(key)
 	}

@@ -131,6 +131,7 @@ func waitingMatters(l *chain.Ledger, items []signer.Item, open []reports.Report)
 		m := notify.Matter{Name: item.ID, Event: view.Event{Kind: view.Waiting, ID: item.ID, Detail: describeWaiting(item)}}
 		switch {
 		case item.Stage == signer.Saved || item.UndoneBy != "":
+		case len(keys) == 0 && item.Order != nil && !item.Order.Complete: // the survey is older than the order, and comes again
 		case len(keys) == 0:
 			rest = append(rest, m)
 		case slices.ContainsFunc(keys, func(key wire.Key) bool { return !proposed[key] }):
@@ -156,11 +157,13 @@ func waitingMatters(l *chain.Ledger, items []signer.Item, open []reports.Report)
 }
 
 func describeWaiting(item signer.Item) string {
-	signed, needs := item.Signed, item.Needs
-	if item.Order != nil && !item.Order.Complete {
-		signed, needs = item.Order.Signed, item.Order.Needs
+	progress := fmt.Sprintf("signed by %d of %d", len(item.Signed), item.Needs)
+	if o := item.Order; o != nil && o.Complete {
+		progress = "in force by the order of " + strings.Join(o.Signed, ", ") + ", and waiting to be logged"
+	} else if o != nil {
+		progress = fmt.Sprintf("signed by %d of %d", len(o.Signed), o.Needs)
 	}
-	return fmt.Sprintf("%s: signed by %d of %d; run 'qmesh approve %s'", item.Summary, len(signed), needs, item.ID)
+	return fmt.Sprintf("%s: %s; run 'qmesh approve %s'", item.Summary, progress, item.ID)
 }
 
 func describeRequest(r api.Report) string {

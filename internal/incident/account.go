@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"qmesh/internal/account"
 	"qmesh/internal/chain"
 	"qmesh/internal/receipt"
 	"qmesh/internal/roster"
@@ -14,20 +15,18 @@ import (
 
 // An Account is what some evidence proves. Each time is its signer's own word, and is absent if it gave none.
 type Account struct {
+	account.Removal
 	Log      wire.Hash `json:"log"`
 	Position uint64    `json:"position"`
 	Head     wire.Hash `json:"head"`
-	Device   string    `json:"device"`
-	Key      wire.Key  `json:"key"`
 	Gatherer string    `json:"gatherer"`
 	Time     time.Time `json:"time"`
 
 	Reports []Report `json:"reports"`
 	// Entry is the position of the removal, or 0 while only its order is complete.
-	Entry    uint64      `json:"entry"`
-	Reason   string      `json:"reason"`
-	Proposed time.Time   `json:"proposed,omitzero"`
-	Signers  []Signature `json:"signers"`
+	Entry uint64 `json:"entry"`
+	// Suspensions are the gatherer's word.
+	Suspensions []account.Suspension `json:"suspensions,omitempty"`
 
 	// Complete is true if no device that owes a receipt is Missing.
 	Complete bool      `json:"complete"`
@@ -45,13 +44,8 @@ type Report struct {
 	Reporter string    `json:"reporter"`
 	Reason   string    `json:"reason"`
 	Time     time.Time `json:"time,omitzero"`
-}
-
-// A Signature is one admin's on the removal.
-type Signature struct {
-	Admin string    `json:"admin"`
-	Key   wire.Key  `json:"key"`
-	Time  time.Time `json:"time,omitzero"`
+	// DismissedBy names the admin who called it a false alarm, unless that one has retired.
+	DismissedBy string `json:"dismissed_by,omitempty"`
 }
 
 // A Receipt is one device's word that it has barred the key. See receipt.Times.
@@ -63,37 +57,53 @@ type Receipt struct {
 	Started    time.Time `json:"started,omitzero"`
 }
 
-// instant reads a signed time, which may be absent or absurd.
-func instant(milliseconds int64) time.Time {
-	if t := time.UnixMilli(milliseconds).UTC(); milliseconds > 0 && t.Year() <= 9999 {
-		return t
-	}
-	return time.Time{}
-}
-
 func newAccount(e Evidence, l *chain.Ledger) (*Account, error) {
 	r, trace := l.Roster(), Follow(l, e.Device)
 	a := &Account{
-		Log: l.Scope().Log, Position: l.Head().Header.Position, Head: l.Head().Hash, Device: r.Label(e.Device), Key: e.Device,
-		Gatherer: r.Label(e.Gatherer), Time: instant(e.Time), LeasesEnd: instant(e.LeasesEnd),
+		Log: l.Scope().Log, Position: l.Head().Header.Position, Head: l.Head().Hash, Suspensions: e.Suspensions,
+		Gatherer: r.Label(e.Gatherer), Time: account.Instant(e.Time), LeasesEnd: account.Instant(e.LeasesEnd),
 		Reports: []Report{}, Receipts: []Receipt{}, Joined: labels(r, trace.Joined), Left: labels(r, trace.Left),
 	}
 	switch _, logged := r.Removed(e.Device); {
 	case trace.Entries != nil:
-		a.readEntry(l, trace.Entries[0])
+		first := trace.Entries[0]
+		judges, _ := l.MandateAt(first.Entry.Header.Admins) // the ledger has checked the votes against it
+		a.Entry, a.Removal = first.Entry.Header.Position, account.Logged(Removal(first.Entry, e.Device), first.Votes, judges, r, e.Device, e.Decision)
 	case logged:
-		return nil, fmt.Errorf("%w: the entry that removed %s is too old for this device to hold; make the record at a voucher", chain.ErrMissing, a.Device)
-	case l.Barred(e.Device):
-		a.readOrder(l)
+		return nil, fmt.Errorf("%w: the entry that removed %s is too old for this device to hold; make the record at a voucher", chain.ErrMissing, r.Label(e.Device))
+	case !l.Barred(e.Device):
+		return nil, fmt.Errorf("%w: no quorum has signed the removal of %s", wire.ErrUnderSigned, r.Label(e.Device))
 	default:
-		return nil, fmt.Errorf("%w: no quorum has signed the removal of %s", wire.ErrUnderSigned, a.Device)
+		a.Removal = account.Waiting(l, e.Device, e.Decision)
 	}
-	slices.SortFunc(a.Signers, func(x, y Signature) int { return cmp.Or(x.Time.Compare(y.Time), cmp.Compare(x.Admin, y.Admin)) })
+	if e.Version == 1 {
+		a.asInVersion1(l, trace.Entries)
+	}
+	dismissers := map[wire.Hash]string{}
+	for _, d := range e.Dismissals {
+		if r.Authority().IsAdmin(d.Admin) {
+			dismissers[d.Report] = account.AdminName(r.Authority(), d.Admin)
+		}
+	}
 	for _, report := range e.Reports {
-		a.Reports = append(a.Reports, Report{r.Label(report.Claim.Reporter), report.Claim.Reason, instant(report.Claim.Time)})
+		a.Reports = append(a.Reports, Report{r.Label(report.Claim.Reporter), report.Claim.Reason, account.Instant(report.Claim.Time), dismissers[report.Claim.ID()]})
 	}
 	a.readReceipts(l, trace, e.Receipts)
 	return a, nil
+}
+
+// asInVersion1 gives the words that such a record has: the whole reason, from the last entry to propose the removal while none is logged.
+func (a *Account) asInVersion1(l *chain.Ledger, logged []chain.Record) {
+	if logged != nil {
+		a.Reason = Removal(logged[0].Entry, a.Key).Reason
+		return
+	}
+	a.Removal = account.Waiting(l, a.Key, account.Decision{Orders: l.OrdersFor(a.Key)})
+	for _, n := range l.Nodes() {
+		if change := Removal(n.Record().Entry, a.Key); change != nil {
+			a.Reason, a.Proposed = change.Reason, account.Instant(change.Made)
+		}
+	}
 }
 
 func labels(r *roster.Roster, keys map[wire.Key]bool) []string {
@@ -103,45 +113,6 @@ func labels(r *roster.Roster, keys map[wire.Key]bool) []string {
 	}
 	slices.Sort(names)
 	return names
-}
-
-func (a *Account) readEntry(l *chain.Ledger, record chain.Record) {
-	change := Removal(record.Entry, a.Key)
-	a.Entry, a.Reason, a.Proposed = record.Entry.Header.Position, change.Reason, instant(change.Made)
-	judges, _ := l.MandateAt(record.Entry.Header.Admins) // the ledger has checked the votes against it
-	for _, v := range record.Votes {
-		a.addSigner(judges.Authority, v.Admin, instant(v.Time().UnixMilli()))
-	}
-}
-
-// readOrder describes a removal that is not logged. Its reason and times are those of an entry that waits, if one does.
-func (a *Account) readOrder(l *chain.Ledger) {
-	times := map[wire.Key]time.Time{}
-	for _, n := range l.Nodes() {
-		if change := Removal(n.Record().Entry, a.Key); change != nil {
-			a.Reason, a.Proposed = change.Reason, instant(change.Made)
-			for _, v := range n.Votes {
-				times[v.Admin] = instant(v.Time().UnixMilli())
-			}
-		}
-	}
-	for _, order := range l.OrdersFor(a.Key) {
-		for _, s := range order.Sigs {
-			a.addSigner(l.Roster().Authority(), s.Admin, times[s.Admin])
-		}
-	}
-}
-
-func (a *Account) addSigner(admins *roster.Authority, key wire.Key, at time.Time) {
-	s := Signature{Admin: key.Short(), Key: key, Time: at}
-	for _, admin := range admins.Admins {
-		if admin.Key == key {
-			s.Admin = admin.Name
-		}
-	}
-	if !slices.Contains(a.Signers, s) {
-		a.Signers = append(a.Signers, s)
-	}
 }
 
 func (a *Account) readReceipts(l *chain.Ledger, trace Trace, receipts []receipt.Signed) {
@@ -154,17 +125,18 @@ func (a *Account) readReceipts(l *chain.Ledger, trace Trace, receipts []receipt.
 	tally := receipt.Facts{Roster: l.Roster(), Barred: l.Barred, Excused: trace.Joined}.Tally(signed)
 	for _, s := range tally.Receipts {
 		m, _ := l.Roster().Member(s.Key)
-		a.Receipts = append(a.Receipts, Receipt{m.Name, m.Networks[0], instant(s.Times.Barred), instant(s.Times.Last), instant(s.Times.Started)})
+		a.Receipts = append(a.Receipts, Receipt{m.Name, m.Networks[0], account.Instant(s.Times.Barred), account.Instant(s.Times.Last), account.Instant(s.Times.Started)})
 	}
 	slices.SortFunc(a.Receipts, func(x, y Receipt) int { return cmp.Or(cmp.Compare(x.Site, y.Site), cmp.Compare(x.Device, y.Device)) })
 	a.Missing, a.Complete = append([]string{}, tally.Missing...), len(tally.Missing) == 0
 }
 
-// Supersedes reports whether a is of the same removal as old, and has every report and receipt that old does.
+// Supersedes reports whether a is of the same removal as old, and has every report, suspension and receipt that old does.
 func (a *Account) Supersedes(old *Account) bool {
 	signed := map[string]bool{}
 	for _, r := range a.Receipts {
 		signed[r.Device] = true
 	}
-	return a.Key == old.Key && len(a.Reports) >= len(old.Reports) && !slices.ContainsFunc(old.Receipts, func(r Receipt) bool { return !signed[r.Device] })
+	asFull := len(a.Reports) >= len(old.Reports) && len(a.Suspensions) >= len(old.Suspensions) && len(a.Withdrew) >= len(old.Withdrew)
+	return a.Key == old.Key && asFull && !slices.ContainsFunc(old.Receipts, func(r Receipt) bool { return !signed[r.Device] })
 }

@@ -3,9 +3,11 @@ package incident
 import (
 	"bytes"
 	"encoding/pem"
+	"errors"
 	"fmt"
 	"strings"
 
+	"qmesh/internal/account"
 	"qmesh/internal/chain"
 	"qmesh/internal/receipt"
 	"qmesh/internal/reports"
@@ -13,7 +15,8 @@ import (
 )
 
 // version covers the evidence and, to the byte, the words that Account.Text makes of it.
-const version = 1
+// Version 1 has none of the fields after Sig.
+const version = 2
 
 // Evidence is all that one device holds about a removal.
 type Evidence struct {
@@ -26,9 +29,13 @@ type Evidence struct {
 	// Time is when it was gathered, and LeasesEnd that of api.Receipts or 0, in Unix milliseconds by the gatherer's clock.
 	Time      int64 `cbor:"6,keyasint"`
 	LeasesEnd int64 `cbor:"7,keyasint,omitzero"`
-	// Gatherer signs all the rest, so that nobody else can leave a part out.
+	// Gatherer signs all the other fields, so that nobody else can leave a part out.
 	Gatherer wire.Key `cbor:"8,keyasint"`
 	Sig      wire.Sig `cbor:"9,keyasint"`
+
+	Decision    account.Decision     `cbor:"10,keyasint,omitzero"`
+	Suspensions []account.Suspension `cbor:"11,keyasint,omitempty"`
+	Dismissals  []reports.Dismissal  `cbor:"12,keyasint,omitempty"`
 }
 
 func (e Evidence) message(scope wire.Scope) []byte {
@@ -45,7 +52,10 @@ func (e Evidence) Seal(scope wire.Scope, gatherer wire.Signer) (_ []byte, err er
 
 // Examine checks every signature in sealed evidence, and says what it proves. Log may be zero, for any log.
 func Examine(sealed []byte, log wire.Hash) (*Account, error) {
-	e, err := wire.DecodeStored[Evidence]("an incident", sealed, version)
+	e, err := wire.DecodeStored[Evidence]("an incident", sealed, 1)
+	if errors.Is(err, wire.ErrNeedsUpgrade) {
+		e, err = wire.DecodeStored[Evidence]("an incident", sealed, version)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -85,7 +95,17 @@ func (e Evidence) verify(l *chain.Ledger) error {
 			return fmt.Errorf("%w: a report in the record is on another device, or by a stranger", wire.ErrForged)
 		}
 	}
-	return nil
+	for _, d := range e.Dismissals {
+		if err := d.Verify(scope); err != nil {
+			return err
+		}
+	}
+	for _, s := range e.Suspensions {
+		if err := s.Check(e.Device); err != nil {
+			return err
+		}
+	}
+	return e.Decision.Verify(scope, e.Device)
 }
 
 const blockType = "QMESH EVIDENCE"

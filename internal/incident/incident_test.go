@@ -4,10 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"strings"
 	"testing"
 
+	"qmesh/internal/account"
 	"qmesh/internal/chain"
 	"qmesh/internal/chain/chaintest"
 	"qmesh/internal/receipt"
@@ -113,7 +115,19 @@ func TestAGathererCanInventNothing(t *testing.T) {
 		"a receipt": func(e *Evidence) { e.Receipts[0].Key = org.Key("early") },
 		"a report":  func(e *Evidence) { e.Reports[0].Claim.Reason = "sold" },
 		"a reason":  func(e *Evidence) { e.Log = []byte(strings.Replace(string(e.Log), "stolen\n", "broken\n", 1)) },
-		"a removal": func(e *Evidence) { e.Device, e.Receipts, e.Reports = org.Key("early"), nil, nil },
+		"a signer": func(e *Evidence) {
+			e.Decision.Orders = []chain.Order{org.Order([]wire.Key{e.Device}, org.Admins[:2]...)}
+			e.Decision.Orders[0].Sigs[1].Admin = org.Admins[2].Public()
+		},
+		"an order, out of one on another device": func(e *Evidence) {
+			e.Decision.Orders = []chain.Order{org.Order([]wire.Key{org.Key("early")}, org.Admins[1:]...)}
+		},
+		"a withdrawal": func(e *Evidence) {
+			e.Decision.Withdrawals = []chain.Withdrawal{org.Withdrawal(org.Admins[0], chain.Withdrawal{Serial: 1, Keys: []wire.Key{e.Device}})}
+			e.Decision.Withdrawals[0].Admin = org.Admins[1].Public()
+		},
+		"a line, in a suspension": func(e *Evidence) { e.Suspensions = []account.Suspension{{Key: e.Device, By: []string{"a\nDecision"}}} },
+		"a removal":               func(e *Evidence) { e.Device, e.Receipts, e.Reports = org.Key("early"), nil, nil },
 	} {
 		e := gather(t, org, org.Ledger(), others...)
 		forge(&e)
@@ -144,6 +158,18 @@ func TestAnyChangeToTheFileIsCaught(t *testing.T) {
 		altered := []string{file[:at] + string(file[at]^1) + file[at+1:], file[:at] + file[at+1:], file[:at] + "x" + file[at:], file[:at], file + "x"}[try%5]
 		if _, err := Read(altered, wire.Hash{}); err == nil {
 			t.Fatalf("a change of kind %d at byte %d passed", try%5, at)
+		}
+	}
+}
+
+func TestRecordsOfTheFirstVersionStillVerify(t *testing.T) {
+	for name, reason := range map[string]string{"v1-logged.txt": "stolen\nReceipts", "v1-unlogged.txt": "second"} {
+		file, err := os.ReadFile("testdata/" + name)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if a, err := Read(string(file), wire.Hash{}); err != nil || a.Reason != reason {
+			t.Errorf("%s: %+v, %v", name, a, err)
 		}
 	}
 }

@@ -57,11 +57,17 @@ func (a *Account) Text() string {
 
 	line("\nReports\n")
 	for _, r := range a.Reports {
-		line("%s\tfrom %s\t%s", when(r.Time), r.Reporter, quoted(r.Reason))
+		said := quoted(r.Reason)
+		if r.DismissedBy != "" {
+			said += ", which " + r.DismissedBy + " dismissed"
+		}
+		line("%s\tfrom %s\t%s", when(r.Time), r.Reporter, said)
 	}
 	if len(a.Reports) == 0 {
 		line("%s holds none.", a.Gatherer)
 	}
+
+	a.listSuspensions(line)
 
 	line("\nDecision\n")
 	line("reason\t%s", quoted(a.Reason))
@@ -71,6 +77,7 @@ func (a *Account) Text() string {
 	} else {
 		line("logged\tas entry %d", a.Entry)
 	}
+	a.listOpponents(line)
 	line("\nADMIN\tKEY\tSIGNED")
 	for _, s := range a.Signers {
 		line("%s\t%s\t%s", s.Admin, s.Key.Short(), strings.TrimSuffix(when(s.Time), ".000")) // a vote gives only the second
@@ -85,6 +92,35 @@ func (a *Account) Text() string {
 	a.listOthers(line)
 	_ = w.Flush()
 	return out.String()
+}
+
+func (a *Account) listSuspensions(line func(format string, args ...any)) {
+	if len(a.Suspensions) > 0 {
+		line("\nSuspensions, as %s saw them\n", a.Gatherer)
+		line("FROM\tUNTIL\tBY\tREASON\tTHEN")
+	}
+	for _, s := range a.Suspensions {
+		then := string(s.End)
+		if len(s.Withdrew) > 0 {
+			then += "; withdrawn by " + strings.Join(s.Withdrew, ", ")
+		}
+		if len(s.Rejected) > 0 {
+			then += "; rejected by " + strings.Join(s.Rejected, ", ")
+		}
+		line("%s\t%s\t%s\t%s\t%s", when(s.From.Time()), when(s.Until.Time()), strings.Join(s.By, ", "), quoted(s.Reason), then)
+	}
+}
+
+func (a *Account) listOpponents(line func(format string, args ...any)) {
+	if len(a.Withdrew) > 0 {
+		line("withdrawn\tby %s, who had signed", strings.Join(a.Withdrew, ", "))
+	}
+	if len(a.TooLate) > 0 {
+		line("too late\tthe order was completed with the signatures of %s, and stands", strings.Join(a.TooLate, ", "))
+	}
+	if len(a.Rejected) > 0 {
+		line("rejected\tby %s", strings.Join(a.Rejected, ", "))
+	}
 }
 
 func (r Receipt) lastPacket() string {

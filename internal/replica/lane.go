@@ -122,7 +122,7 @@ func (l *Lane) Receive(now clock.Time, from wire.Key, body []byte, arrival Arriv
 			cost += costOfRefusal
 		}
 		l.limits.forgive(now.Boot)
-		l.limits.owe(now.Boot, account{key: from}, laneShare*cost)
+		l.limits.owe(now.Boot, payer{key: from}, laneShare*cost)
 	}
 	open := func(o chain.Order) bool {
 		return slices.ContainsFunc(o.Keys, func(key wire.Key) bool { return !l.view.IsBarred(key) })
@@ -133,7 +133,7 @@ func (l *Lane) Receive(now clock.Time, from wire.Key, body []byte, arrival Arriv
 func (l *Lane) admits(now clock.Time, from wire.Key) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.view.Known(from) && !l.limits.overdrawn(now.Boot, account{key: from})
+	return l.view.Known(from) && !l.limits.overdrawn(now.Boot, payer{key: from})
 }
 
 // Take bars the keys against which a bundle's orders are complete by themselves.

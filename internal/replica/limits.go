@@ -30,31 +30,31 @@ const (
 	maxWaste, maxImportWaste = 500 * time.Millisecond, 5 * time.Second
 )
 
-// limits holds the time by which each account will have paid for what it has used.
+// limits holds the time by which each payer will have paid for what it has used.
 type limits struct {
-	paidAt map[account]time.Duration
+	paidAt map[payer]time.Duration
 }
 
-// An account pays for a peer's messages. Its orders have their own, so that nothing else can use up their share.
-type account struct {
+// A payer pays for a peer's messages. Its orders have their own, so that nothing else can use up their share.
+type payer struct {
 	key    wire.Key
 	orders bool
 }
 
 // accountFor returns who pays for a message. Keys are free, so strangers
 // share one account for the offers that nobody asked for.
-func (r *Replica) accountFor(from wire.Key, kind Kind) account {
+func (r *Replica) accountFor(from wire.Key, kind Kind) payer {
 	if kind == KindPush && !r.known(from) {
-		return account{}
+		return payer{}
 	}
-	return account{key: from, orders: kind == KindUrgent}
+	return payer{key: from, orders: kind == KindUrgent}
 }
 
 func (r *Replica) limited(from wire.Key, kind Kind) bool {
 	return r.overdrawn(r.now.Boot, r.accountFor(from, kind))
 }
 
-func (l *limits) overdrawn(now time.Duration, a account) bool { return l.paidAt[a] > now+maxDebt }
+func (l *limits) overdrawn(now time.Duration, a payer) bool { return l.paidAt[a] > now+maxDebt }
 
 // A meter follows the processor time of one message.
 type meter struct {
@@ -95,9 +95,9 @@ func (r *Replica) charge(from wire.Key, kind Kind, size int, err error) {
 }
 
 // bill charges a peer for what it has been sent.
-func (r *Replica) bill(peer wire.Key, cost time.Duration) { r.debit(account{key: peer}, cost) }
+func (r *Replica) bill(peer wire.Key, cost time.Duration) { r.debit(payer{key: peer}, cost) }
 
-func (r *Replica) debit(a account, cost time.Duration) {
+func (r *Replica) debit(a payer, cost time.Duration) {
 	if r.known(a.key) {
 		r.owe(r.now.Boot, a, cost*memberShare)
 	} else {
@@ -105,9 +105,9 @@ func (r *Replica) debit(a account, cost time.Duration) {
 	}
 }
 
-func (l *limits) owe(now time.Duration, a account, debt time.Duration) {
+func (l *limits) owe(now time.Duration, a payer, debt time.Duration) {
 	if l.paidAt == nil {
-		l.paidAt = map[account]time.Duration{}
+		l.paidAt = map[payer]time.Duration{}
 	}
 	// The debt is capped, so that one bad message cannot silence a peer for long.
 	l.paidAt[a] = min(max(l.paidAt[a], now)+debt, now+2*maxDebt)
@@ -115,7 +115,7 @@ func (l *limits) owe(now time.Duration, a account, debt time.Duration) {
 
 // forgive drops the accounts that are paid up.
 func (l *limits) forgive(now time.Duration) {
-	maps.DeleteFunc(l.paidAt, func(_ account, at time.Duration) bool { return at <= now })
+	maps.DeleteFunc(l.paidAt, func(_ payer, at time.Duration) bool { return at <= now })
 	if len(l.paidAt) == 0 {
 		l.paidAt = nil
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"qmesh/internal/account"
 	"qmesh/internal/chain"
 	"qmesh/internal/roster"
 	"qmesh/internal/view"
@@ -40,6 +41,10 @@ func (r *Replica) follow(from wire.Key, news chain.News, length uint64, frozen b
 	}
 	r.meter.useful = true
 	r.next.Writes.Merge(writes)
+	notes, err := account.Note(r, r.ledger, news, r.now.Wall)
+	if r.next.Writes.Merge(notes); err != nil {
+		r.problem(err)
+	}
 	moved := r.length() != length
 	r.held.valid, r.stepAt = false, r.now.Boot
 	if from == r.self || len(r.v.seats) > 0 {

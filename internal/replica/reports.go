@@ -3,6 +3,7 @@ package replica
 import (
 	"fmt"
 
+	"qmesh/internal/account"
 	"qmesh/internal/clock"
 	"qmesh/internal/reports"
 	"qmesh/internal/view"
@@ -35,6 +36,9 @@ func (h reportHost) Dismissed(e reports.Entry) {
 		if admin.Key == e.Dismissal.Admin {
 			event.Detail = fmt.Sprintf("%s dismissed the report on %s as a false alarm", admin.Name, event.Device)
 		}
+	}
+	if left := account.Now(h.r.ledger, claim.Device).Standing(); left != "" {
+		event.Detail += ", but " + left
 	}
 	h.r.emit(event)
 }

@@ -69,8 +69,8 @@ func TestAReportOutlastsAPartitionAndACrash(t *testing.T) {
 	gateways[1].crash()
 	gateways[1].boot()
 	_ = gateways[1].Reports(gateways[1].time(), func(b *reports.Book) error {
-		if len(b.About(stolen.key)) != 1 || len(b.Waiting()) != 0 {
-			t.Errorf("after a restart it holds %v, and %v are open", b.About(stolen.key), b.Waiting())
+		if held, _ := b.About(stolen.key); len(held) != 1 || len(b.Waiting()) != 0 {
+			t.Errorf("after a restart it holds %v, and %v are open", held, b.Waiting())
 		}
 		return nil
 	})

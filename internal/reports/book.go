@@ -109,14 +109,18 @@ func (b *Book) Waiting() (open []Report) {
 	return open
 }
 
-// About returns the reports on a device that were not dismissed, open or not.
-func (b *Book) About(device wire.Key) (found []Report) {
+// About returns the reports on a device, open or not, and the dismissals of any.
+func (b *Book) About(device wire.Key) (found []Report, dismissals []Dismissal) {
 	for _, e := range slices.Concat(b.closed, b.open) {
-		if e.Report.Claim.Device == device && e.Dismissal == nil {
-			found = append(found, e.Report)
+		if e.Report.Claim.Device != device {
+			continue
+		}
+		found = append(found, e.Report)
+		if e.Dismissal != nil {
+			dismissals = append(dismissals, *e.Dismissal)
 		}
 	}
-	return found
+	return found, dismissals
 }
 
 // File signs and spreads this device's report. If it has one open on that device, it returns that.
@@ -163,7 +167,7 @@ func (b *Book) dismiss(e *Entry, d Dismissal) error {
 	if !b.facts.Roster.Authority().IsAdmin(d.Admin) {
 		return fmt.Errorf("%w: %s is not an admin, so it cannot dismiss a report", wire.ErrForged, d.Admin.Short())
 	}
-	if err := d.verify(b.scope); err != nil {
+	if err := d.Verify(b.scope); err != nil {
 		return err
 	}
 	e.Dismissal = &d

@@ -83,7 +83,8 @@ func Dismiss(scope wire.Scope, admin wire.Signer, report wire.Hash) (Dismissal, 
 	return Dismissal{Report: report, Admin: admin.Public(), Sig: sig}, err
 }
 
-func (d Dismissal) verify(scope wire.Scope) error {
+// Verify checks the signature, and not whether the signer is an admin.
+func (d Dismissal) Verify(scope wire.Scope) error {
 	if !scope.Verify(wire.Claim{Key: d.Admin, Message: wire.Message(scope, "dismissal/1", d.Report), Sig: d.Sig}) {
 		return fmt.Errorf("%w: a dismissal in the name of %s", wire.ErrForged, d.Admin.Short())
 	}

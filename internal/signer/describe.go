@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"qmesh/internal/account"
 	"qmesh/internal/policy"
 	"qmesh/internal/roster"
 	"qmesh/internal/wire"
@@ -307,12 +308,7 @@ func (d *describer) threshold(n *int, format, automatic string) {
 }
 
 // AdminName returns an admin's name, or the start of the key if it is not one of a's.
-func AdminName(a *roster.Authority, key wire.Key) string {
-	if i, ok := a.AdminIndex(key); ok {
-		return a.Admins[i].Name
-	}
-	return key.Short()
-}
+func AdminName(a *roster.Authority, key wire.Key) string { return account.AdminName(a, key) }
 
 func adminNames(a *roster.Authority, keys []wire.Key) []string {
 	names := make([]string, len(keys))

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"qmesh/internal/account"
 	"qmesh/internal/chain"
 	"qmesh/internal/lists"
 	"qmesh/internal/signer/safety"
@@ -224,7 +225,10 @@ func (b *board) countOrder(item *Item) {
 	}
 	if len(removals) > 0 {
 		least := slices.MinFunc(removals, func(x, y chain.Removal) int { return len(x.Signers) - len(y.Signers) })
-		item.Order.Signed = adminNames(a, least.Signers)
+		told := account.Now(b.Ledger, least.Key)
+		if item.Order.Signed, item.Order.Withdrew = told.Names(), told.Withdrew; len(told.Withdrew) > 0 {
+			item.say("%s had signed its order, and withdrew.", list(told.Withdrew))
+		}
 	}
 	switch {
 	case slices.ContainsFunc(removals, func(r chain.Removal) bool { return r.Outdated }):

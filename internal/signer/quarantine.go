@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"qmesh/internal/account"
 	"qmesh/internal/chain"
 	"qmesh/internal/lists"
 	"qmesh/internal/roster"
@@ -50,9 +51,10 @@ func (s *Session) Suspensions(items []Item) (lines []string) {
 func (b *board) explainQuarantine(item *Item) {
 	for _, key := range lists.Among(b.Ledger.Suspended(), item.Change().Remove) {
 		item.Suspended = append(item.Suspended, DeviceName(b.Head.Roster, key))
+		item.SuspendedBy = append(item.SuspendedBy, lists.Without(account.Now(b.Ledger, key).SuspendedBy, item.SuspendedBy)...)
 	}
 	if len(item.Suspended) > 0 {
-		item.say("In quarantine meanwhile: %s. That ends if its signers run 'qmesh reject %s', or if %d admins do.",
-			list(item.Suspended), item.ID, b.Head.Roster.Authority().K)
+		item.say("In quarantine meanwhile: %s, by the signature of %s. That ends if its signers run 'qmesh reject %s', or if %d admins do.",
+			list(item.Suspended), list(item.SuspendedBy), item.ID, b.Head.Roster.Authority().K)
 	}
 }

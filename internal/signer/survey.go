@@ -51,6 +51,8 @@ type Item struct {
 	Against []string `json:"rejected_by,omitempty"`
 	// Suspended names the devices in a removal that are in quarantine while it waits.
 	Suspended []string `json:"suspended,omitempty"`
+	// SuspendedBy names the admins whose signatures do that.
+	SuspendedBy []string `json:"suspended_by,omitempty"`
 	// Order is set for a removal, which bites as soon as that is complete.
 	Order  *OrderCount `json:"order,omitempty"`
 	Reseat bool        `json:"reseat,omitempty"`
@@ -79,6 +81,8 @@ type OrderCount struct {
 	Signed   []string `json:"signed"`
 	Needs    int      `json:"needs"`
 	Complete bool     `json:"complete"`
+	// Withdrew names the admins who signed it and took that back.
+	Withdrew []string `json:"withdrew,omitempty"`
 }
 
 // Change returns what the item does, which for a pardon is nothing.
