@@ -27,8 +27,8 @@ import (
 const packagedSigner = "/usr/share/qmesh/signer"
 
 type deskOptions struct {
-	url, listen, cert, certKey, acme, signer string
-	afresh                                   bool
+	url, listen, cert, certKey, acme, signer, notify string
+	afresh, install                                  bool
 }
 
 func (a *app) deskCommand() *cobra.Command {
@@ -41,7 +41,7 @@ the browser that opens it makes the admin's key, which never leaves that browser
 
 Whoever controls this machine, the page's domain or its certificate could capture
 that key. So none of them may serve a second admin, and that is refused.`,
-		Example: `  qmesh desk admin3 --url https://approve.example.org --acme
+		Example: `  qmesh desk admin3 --url https://approve.example.org --acme --install --notify https://ntfy.sh
   qmesh desk admin3 --url http://localhost:8700`,
 		Args: operands("ADMIN"),
 		RunE: func(cmd *cobra.Command, args []string) error { return a.openDesk(cmd, args[0], o) },
@@ -54,6 +54,8 @@ that key. So none of them may serve a second admin, and that is refused.`,
 	cmd.Flags().StringVar(&o.certKey, "cert-key", "", "the PEM `FILE` of the certificate's key")
 	cmd.Flags().StringVar(&o.signer, "signer", "", "the `DIR` that packaging/signer.sh made, if it is not installed")
 	cmd.Flags().BoolVar(&o.afresh, "new-browser", false, "shut out the paired browser, and print a link for another")
+	cmd.Flags().BoolVar(&o.install, "install", false, "have the packaged service run this desk, from now on")
+	cmd.Flags().StringVar(&o.notify, "notify", "", "with --install, notify the admin by a new secret topic at the ntfy server `URL`")
 	require(cmd, "url")
 	cmd.MarkFlagsMutuallyExclusive("acme", "cert")
 	return cmd
@@ -64,6 +66,11 @@ func (a *app) openDesk(cmd *cobra.Command, admin string, o deskOptions) error {
 	site, err := desk.NewSite(o.url)
 	if err != nil {
 		return withNext(err, "check --url")
+	}
+	if o.install {
+		return a.installDesk(cmd.Context(), site, admin, o)
+	} else if o.notify != "" {
+		return usagef("--notify needs --install; without the service, give 'qmesh up' --notify and --notify-link")
 	}
 	l, listening := listenDesk(cmd.Context(), site, o.listen)
 	if listening == nil {
@@ -76,7 +83,7 @@ func (a *app) openDesk(cmd *cobra.Command, admin string, o deskOptions) error {
 		if err := desk.ShutOut(a.state, admin); err != nil {
 			return err
 		}
-		if errors.Is(listening, syscall.EADDRINUSE) && !desk.Paired(a.state) {
+		if errors.Is(listening, syscall.EADDRINUSE) && desk.Admin(a.state) == "" {
 			a.notef("The port is in use, so this starts no desk. The one that runs has taken up the link below.")
 			return a.showLink(site, admin)
 		}
@@ -84,6 +91,15 @@ func (a *app) openDesk(cmd *cobra.Command, admin string, o deskOptions) error {
 	if listening != nil {
 		return withNext(listening, "give a free address with --listen")
 	}
+	if err := a.useCertificate(site, o); err != nil {
+		return err
+	}
+	return a.onDaemon(func(ctx context.Context, svc api.Service, _ []string) error {
+		return a.serveDesk(ctx, svc, l, desk.Config{Admin: admin, Site: site, Dir: a.state, Signer: o.signer, Afresh: o.afresh})
+	})(cmd, nil)
+}
+
+func (a *app) useCertificate(site *desk.Site, o deskOptions) error {
 	switch {
 	case site.Local():
 	case o.acme != "":
@@ -93,16 +109,18 @@ func (a *app) openDesk(cmd *cobra.Command, admin string, o deskOptions) error {
 	default:
 		site.UseFiles(o.cert, o.certKey)
 	}
-	return a.onDaemon(func(ctx context.Context, svc api.Service, _ []string) error {
-		return a.serveDesk(ctx, svc, l, desk.Config{Admin: admin, Site: site, Dir: a.state, Signer: o.signer, Afresh: o.afresh})
-	})(cmd, nil)
+	return nil
 }
 
-func listenDesk(ctx context.Context, site *desk.Site, addr string) (net.Listener, error) {
+func deskAddress(site *desk.Site, listen string) string {
+	return cmp.Or(listen, ":"+cmp.Or(site.URL.Port(), site.URL.Scheme))
+}
+
+func listenDesk(ctx context.Context, site *desk.Site, listen string) (net.Listener, error) {
 	if site.Local() {
-		return listenHTTP(ctx, cmp.Or(addr, ":"+cmp.Or(site.URL.Port(), "80")))
+		return listenHTTP(ctx, deskAddress(site, listen))
 	}
-	return new(net.ListenConfig).Listen(ctx, "tcp", cmp.Or(addr, ":"+cmp.Or(site.URL.Port(), "443")))
+	return new(net.ListenConfig).Listen(ctx, "tcp", deskAddress(site, listen))
 }
 
 func findSigner(given string) (string, error) {

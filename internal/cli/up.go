@@ -133,6 +133,10 @@ func (a *app) up(ctx context.Context, u *upFlags) (err error) {
 	config := u.config
 	config.Dir, config.Logger, config.Abandon = a.state, slog.New(logs), ctx.Done()
 	config.Version = currentVersion()
+	hooks, err := deskHooks(a.state)
+	if config.Hooks = append(config.Hooks, hooks...); err != nil { // care must not stop for this
+		config.Logger.Error("the desk's admin will not be notified", "cause", failureLine(err))
+	}
 	if a.Configure != nil {
 		a.Configure(&config)
 	}

@@ -70,16 +70,16 @@ func (d door) paired() (pairing, error) {
 
 // ShutOut has the desk in a state directory forget an admin's browser at once, whether or not it runs.
 func ShutOut(dir, admin string) error {
-	if p, err := door(dir).paired(); err == nil && p.Request.Name != admin {
+	if other := Admin(dir); other != "" && other != admin {
 		return nil // Serve decides whether this admin may take the desk over
 	}
 	return door(dir).forget()
 }
 
-// Paired reports whether the desk in a state directory has a browser.
-func Paired(dir string) bool {
-	_, err := door(dir).paired()
-	return !errors.Is(err, fs.ErrNotExist)
+// Admin names the admin whose browser the desk in a state directory is paired with, if any.
+func Admin(dir string) string {
+	p, _ := door(dir).paired() // a damaged file names nobody, and admits nobody
+	return p.Request.Name
 }
 
 func (d door) forget() error { return d.remove(pairingFile, invitationFile, vaultFile) }
@@ -89,11 +89,10 @@ func (d door) invitation() (string, error) {
 	if _, err := d.paired(); !errors.Is(err, fs.ErrNotExist) {
 		return "", err
 	}
-	secret, err := os.ReadFile(d.file(invitationFile))
-	if errors.Is(err, fs.ErrNotExist) {
-		secret = []byte(rand.Text())
-		err = store.CreateFile(d.file(invitationFile), secret)
+	if err := store.CreateFile(d.file(invitationFile), []byte(rand.Text())); err != nil && !errors.Is(err, fs.ErrExist) {
+		return "", err
 	}
+	secret, err := os.ReadFile(d.file(invitationFile))
 	return string(secret), err
 }
 
@@ -112,7 +111,7 @@ func matches(token string, want wire.Hash) bool {
 
 func (d door) invited(token string) bool {
 	secret, err := os.ReadFile(d.file(invitationFile))
-	return err == nil && !Paired(string(d)) && matches(token, hashOf(string(secret)))
+	return err == nil && Admin(string(d)) == "" && matches(token, hashOf(string(secret)))
 }
 
 // admits returns the pairing's request to a browser that has its token, or the one that its passkey gives.
