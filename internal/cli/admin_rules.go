@@ -36,8 +36,9 @@ Once it has rules, only what they allow gets in, and replies get out.
 
 A rule is "FROM -> TO SERVICE", such as `+quoted+`.
 FROM and TO are "any", or conditions joined by commas: tag:NAME, device:NAME, a
-routed subnet, and in FROM network:NAME. SERVICE is any, icmp, tcp or udp, and
-tcp and udp may add ports. Check a flow with "qmesh why".`,
+routed subnet, and in FROM network:NAME, or network:* for every network. SERVICE is
+any, icmp, tcp or udp, and tcp and udp may add ports.
+Check a flow with "qmesh why".`,
 		a.rulesShowCommand(),
 		member("add NETWORK RULE...", "Propose further rules", quoted, addRules),
 		member("remove NETWORK RULE...", "Propose withdrawing rules", quoted, removeRules),

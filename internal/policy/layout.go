@@ -77,11 +77,19 @@ func newOutlook(r *roster.Roster, me *roster.Member) outlook {
 		}
 	}
 	o.near = maps.Clone(mine)
+	everyone := false
 	for _, network := range r.Networks() {
 		for i := range network.Rules {
-			if from := network.Rules[i].From.Network; mine[from] || mine[network.Name] {
-				o.near[from], o.near[network.Name] = true, true
+			from := &network.Rules[i].From
+			if from.AnyNetwork || mine[from.Network] || mine[network.Name] {
+				o.near[from.Network], o.near[network.Name] = true, true
 			}
+			everyone = everyone || from.AnyNetwork && mine[network.Name]
+		}
+	}
+	if everyone {
+		for _, network := range r.Networks() {
+			o.near[network.Name] = true
 		}
 	}
 	return o

@@ -104,5 +104,9 @@ func selects(s *roster.Selector, network string, e End) bool {
 	case s.Device != [32]byte{} && s.Device != e.Member.Key:
 		return false
 	}
-	return e.Member.In(network) && (s.Tag == "" || slices.Contains(e.Member.Tags, s.Tag))
+	inNetwork := e.Member.In(network)
+	if s.AnyNetwork {
+		inNetwork = !e.Member.In(roster.Nowhere)
+	}
+	return inNetwork && (s.Tag == "" || slices.Contains(e.Member.Tags, s.Tag))
 }

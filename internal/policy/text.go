@@ -19,7 +19,7 @@ const maxRuleText = 4096
 var protoNames = map[uint8]string{0: "any", ICMP: "icmp", TCP: "tcp", UDP: "udp"}
 
 // ParseRule reads "FROM -> TO SERVICE". FROM and TO are "any", or conditions
-// joined by commas that must all hold: network:NAME, tag:NAME, device:NAME and
+// joined by commas that must all hold: network:NAME or network:*, tag:NAME, device:NAME and
 // a routed subnet or address. SERVICE is any, icmp, tcp, udp or a protocol
 // number, and tcp and udp may add /PORT,FIRST-LAST.
 func ParseRule(r *roster.Roster, text string) (roster.Rule, error) {
@@ -30,7 +30,7 @@ func ParseRule(r *roster.Roster, text string) (roster.Rule, error) {
 	from, errFrom := parseSelector(r, words[0])
 	to, errTo := parseSelector(r, words[2])
 	proto, ports, errService := parseService(words[3])
-	if to.Network != "" {
+	if to.Network != "" || to.AnyNetwork {
 		errTo = errors.New("the destination is always in the rule's own network, so it takes no network")
 	}
 	for _, err := range []error{errFrom, errTo, errService} {
@@ -50,7 +50,9 @@ func parseSelector(r *roster.Roster, text string) (s roster.Selector, err error)
 		kind, name, _ := strings.Cut(part, ":")
 		switch kind {
 		case "network":
-			s.Network, err = name, roster.CheckName(name)
+			if s.AnyNetwork = name == "*"; !s.AnyNetwork {
+				s.Network, err = name, roster.CheckName(name)
+			}
 		case "tag":
 			s.Tag, err = name, roster.CheckName(name)
 		case "device":
@@ -158,6 +160,9 @@ func formatSelector(r *roster.Roster, s roster.Selector) string {
 	var parts []string
 	if s.Network != "" {
 		parts = append(parts, "network:"+s.Network)
+	}
+	if s.AnyNetwork {
+		parts = append(parts, "network:*")
 	}
 	if s.Tag != "" {
 		parts = append(parts, "tag:"+s.Tag)

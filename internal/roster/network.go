@@ -82,6 +82,8 @@ type Selector struct {
 	Device  wire.Key `cbor:"3,keyasint,omitzero"`
 	// Subnet matches routed addresses behind a member instead of the member's own.
 	Subnet netip.Prefix `cbor:"4,keyasint,omitzero"`
+	// AnyNetwork, in place of Network, matches the members of every network but Nowhere.
+	AnyNetwork bool `cbor:"5,keyasint,omitempty" json:",omitempty"`
 }
 
 // A PortRange includes both its ends.
@@ -105,7 +107,7 @@ func checkRules(rules []Rule) error {
 }
 
 func (r Rule) check() error {
-	if r.To.Network != "" {
+	if r.To.Network != "" || r.To.AnyNetwork {
 		return fmt.Errorf("%w: a rule belongs to the network that it lets traffic into", ErrInvalid)
 	}
 	if len(r.Ports) > maxPortRanges {
@@ -120,6 +122,9 @@ func (r Rule) check() error {
 }
 
 func (s Selector) check() error {
+	if s.AnyNetwork && s.Network != "" {
+		return fmt.Errorf("%w: a rule lets in one network or all", ErrInvalid)
+	}
 	for _, name := range []string{s.Network, s.Tag} {
 		if err := CheckName(name); err != nil && name != "" {
 			return err

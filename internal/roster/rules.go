@@ -13,7 +13,9 @@ func (r Rule) Equal(o Rule) bool {
 
 // in returns the rule as one of a network, with the network that it lets in spelt out.
 func (r Rule) in(network string) Rule {
-	r.From.Network = cmp.Or(r.From.Network, network)
+	if !r.From.AnyNetwork {
+		r.From.Network = cmp.Or(r.From.Network, network)
+	}
 	return r
 }
 
@@ -46,6 +48,7 @@ func (r Rule) shared(o Rule) (both Rule, ok bool) {
 func (s Selector) shared(o Selector) (both Selector, ok bool) {
 	var network, tag, device bool
 	both.Network, network = narrower(s.Network, o.Network)
+	both.AnyNetwork = s.AnyNetwork && o.AnyNetwork
 	both.Tag, tag = narrower(s.Tag, o.Tag)
 	both.Device, device = narrower(s.Device, o.Device)
 	if both.Subnet = s.Subnet; o.Subnet.Bits() > s.Subnet.Bits() {

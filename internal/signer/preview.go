@@ -88,6 +88,12 @@ func (p *previewer) network(name string) {
 			p.say("%s stays allowed, by the rule %s", policy.FormatRule(p.before, rule), policy.FormatRule(p.after, wider))
 		}
 	}
+	for _, rule := range now.Rules {
+		if rule.From.AnyNetwork && !slices.ContainsFunc(was.Rules, rule.Equal) {
+			p.say("network:* lets in members of all %d networks, and of every network that is added later", len(p.after.Networks()))
+			break
+		}
+	}
 	if now.Open() || slices.EqualFunc(was.Rules, now.Rules, roster.Rule.Equal) && was.Closed == now.Closed {
 		return
 	}
