@@ -22,11 +22,12 @@ import (
 // for a key that has not voted: that is how an honest admin would sign twice.
 const ErrNoRecord wire.Refusal = "no vote record"
 
-// A record file is one of these lines, a recordFile, and the SHA-256 of both. The second marks
-// fields that the first release lacks, which would take the file for damaged and advise rebuilding it.
+// A record file is one of these lines, a recordFile, and the SHA-256 of both. Each marks
+// fields that an earlier release lacks, which would take the file for damaged and advise rebuilding it.
 const (
 	firstVersion  = "qmesh vote record 1\n"
 	secondVersion = "qmesh vote record 2\n"
+	thirdVersion  = "qmesh vote record 3\n"
 )
 
 type recordFile struct {
@@ -47,7 +48,9 @@ func RecordPath(keyPath string) string {
 
 func (f recordFile) encode() []byte {
 	version := firstVersion
-	if slices.ContainsFunc(f.Logs, usesLaterFields) {
+	if slices.ContainsFunc(f.Logs, func(r safety.Record) bool { return r.Format > 0 }) {
+		version = thirdVersion
+	} else if slices.ContainsFunc(f.Logs, usesLaterFields) {
 		version = secondVersion
 	}
 	data := append([]byte(version), wire.Encode(f)...)
@@ -69,11 +72,8 @@ func decodeRecord(data []byte) (recordFile, error) {
 	if n < 0 || sha256.Sum256(data[:n]) != [sha256.Size]byte(data[n:]) {
 		return recordFile{}, fmt.Errorf("%w: its %d bytes do not match their checksum", wire.ErrDamaged, len(data))
 	}
-	body, ok := strings.CutPrefix(string(data[:n]), firstVersion)
-	if !ok {
-		body, ok = strings.CutPrefix(body, secondVersion)
-	}
-	if !ok {
+	version, body, _ := strings.Cut(string(data[:n]), "\n")
+	if !slices.Contains([]string{firstVersion, secondVersion, thirdVersion}, version+"\n") {
 		return recordFile{}, fmt.Errorf("%w: written by another version", wire.ErrNeedsUpgrade)
 	}
 	f, err := wire.Decode[recordFile]([]byte(body))

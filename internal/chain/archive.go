@@ -85,6 +85,12 @@ func (l *Ledger) MandateAt(r Ref) (*Mandate, bool) {
 	return m, m != nil
 }
 
+// FirstFormat returns the format in which the log began.
+func (l *Ledger) FirstFormat() uint64 {
+	genesis, _ := l.step(0)
+	return genesis.Header.Format
+}
+
 // LongestLease returns the longest lease that any accepted entry has set. A
 // device that was cut off before the lease was shortened keeps the longer one.
 func (l *Ledger) LongestLease() (longest time.Duration) {

@@ -3,7 +3,6 @@ package chain
 import (
 	"bytes"
 	"crypto/sha256"
-	"fmt"
 	"slices"
 	"sync"
 
@@ -36,9 +35,11 @@ func (m *Mandate) Bars(scope wire.Scope, orders []Order, barred func(wire.Key) b
 	}
 	verified := make([][]Signature, len(orders))
 	for _, key := range sortedKeys(naming) {
-		quorum := m.quorumAgainst(key, orders, naming[key])
-		for _, part := range quorum {
-			fresh := slices.DeleteFunc(part.sigs, func(s Signature) bool { return slices.Contains(verified[part.order], s) })
+		shares := m.sharesAgainst(key, orders, naming[key])
+		var sigs []Signature
+		for _, part := range shares {
+			sigs = append(sigs, part.sigs...)
+			fresh := slices.DeleteFunc(part.sigs, func(s Signature) bool { return slices.ContainsFunc(verified[part.order], s.equal) })
 			if len(fresh) == 0 {
 				continue
 			}
@@ -47,12 +48,12 @@ func (m *Mandate) Bars(scope wire.Scope, orders []Order, barred func(wire.Key) b
 			}
 			verified[part.order] = append(verified[part.order], fresh...)
 		}
-		if len(quorum) > 0 {
+		if m.quorum(sigs, key) != nil {
 			keys = append(keys, key)
 		}
 	}
 	for i, sigs := range verified {
-		if len(sigs) > 0 {
+		if len(sigs) > 0 && slices.ContainsFunc(orders[i].Keys, func(key wire.Key) bool { return has(keys, key) }) {
 			proof = append(proof, Order{Keys: orders[i].Keys, Sigs: sigs})
 		}
 	}
@@ -65,33 +66,35 @@ type share struct {
 	sigs  []Signature
 }
 
-// quorumAgainst picks one signature for each admin from the orders that name a key,
-// or none if they are too few.
-func (m *Mandate) quorumAgainst(key wire.Key, orders []Order, naming []int) (quorum []share) {
-	var signers []wire.Key
+// maxVersions bounds how many of one admin's signatures against a key are tried.
+const maxVersions = 8
+
+// sharesAgainst picks signatures from the orders that name a key, or none if their admins are too few.
+// What the signatures say of withdrawals is weighed only once they are verified.
+func (m *Mandate) sharesAgainst(key wire.Key, orders []Order, naming []int) (shares []share) {
+	var signers, plain []Signature
+	versions := map[wire.Key]int{}
 	for _, i := range naming {
 		part := share{order: i}
 		for _, s := range orders[i].Sigs {
-			if m.mayRemove(s.Admin, key) && !slices.Contains(signers, s.Admin) {
-				signers, part.sigs = append(signers, s.Admin), append(part.sigs, s)
+			repeats := s.plain() && Order{Sigs: plain}.SignedBy(s.Admin)
+			if repeats || versions[s.Admin] == maxVersions || !m.mayRemove(s.Admin, key) {
+				continue
+			}
+			versions[s.Admin]++
+			part.sigs, signers = append(part.sigs, s), append(signers, Signature{Admin: s.Admin})
+			if s.plain() {
+				plain = append(plain, s)
 			}
 		}
-		if quorum = append(quorum, part); m.removes(signers, key) {
-			return quorum
+		if shares = append(shares, part); len(part.sigs) > 0 && m.quorum(plain, key) != nil {
+			return shares
 		}
 	}
-	return nil
-}
-
-func (o Order) checkShape() error {
-	counted := len(o.Sigs) > 0 && len(o.Sigs) <= maxOrderSigs
-	if !counted || len(o.Keys) == 0 || !ascending(o.Keys) {
-		return fmt.Errorf("%w: a removal order holds keys, in order, and 1 to %d signatures", wire.ErrMalformed, maxOrderSigs)
+	if m.quorum(signers, key) == nil {
+		return nil
 	}
-	if len(o.Keys) > MaxOrderList {
-		return fmt.Errorf("%w: a removal order names at most %d keys, so that it fits a message", wire.ErrOversized, MaxOrderList)
-	}
-	return nil
+	return shares
 }
 
 // Bar shuts out keys whose orders the caller has seen complete. They stay barred even
@@ -104,7 +107,7 @@ func (l *Ledger) Bar(keys []wire.Key) News {
 // RememberOrders returns a scope that does not check again a signature on a removal order which it
 // has lately found good. Those who share it pay once for each, and at the deciding moment only for the last.
 func RememberOrders(scope wire.Scope) wire.Scope {
-	m := &orderMemo{scope: scope, prefix: orderMessage(scope, wire.Hash{})}
+	m := &orderMemo{scope: scope, prefix: orderMessage(scope, wire.Hash{}, nil)}
 	m.prefix = m.prefix[:len(m.prefix)-hashSize]
 	return wire.Scope{Log: scope.Log, Scheme: m.verify}
 }

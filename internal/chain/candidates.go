@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"qmesh/internal/lists"
 	"qmesh/internal/roster"
 	"qmesh/internal/wire"
 )
@@ -40,10 +41,10 @@ func (l *Ledger) addRecord(r *Record) error {
 			return fmt.Errorf("%w: a vote on entry %d was taken back", ErrWithdrawn, h.Position)
 		}
 	}
-	saved := n.Saved || l.saves(n, slices.Concat(n.Votes, fresh))
+	saved := n.Saved || l.saves(n, merged(n.Votes, fresh))
 	if r.Seal != nil {
 		if !saved && l.parentSaved(n) && !n.Void {
-			return underSigned(h, n.judges, slices.Concat(n.Votes, fresh))
+			return underSigned(h, n.judges, merged(n.Votes, fresh))
 		}
 		if err := l.checkSeal(n, saved, r.Seal); err != nil {
 			return err
@@ -55,7 +56,8 @@ func (l *Ledger) addRecord(r *Record) error {
 			return err
 		}
 	case len(fresh) > 0:
-		l.news.Fresh.Votes = append(l.news.Fresh.Votes, fresh...)
+		replaced := func(v Vote) bool { return v.Entry == n.Hash && voted(fresh, v.Admin) }
+		l.news.Fresh.Votes = append(slices.DeleteFunc(l.news.Fresh.Votes, replaced), fresh...)
 		l.count(n, fresh)
 	case r.Seal == nil:
 		return wire.ErrReplayed
@@ -99,9 +101,23 @@ func (l *Ledger) addVotes(votes []Vote) error {
 	return l.addRecord(&Record{Entry: n.Entry, Votes: votes})
 }
 
-// checkNewVotes verifies and returns the votes that n lacks.
+// checkNewVotes verifies and returns the votes that n lacks. Until it has a
+// quorum, an admin's vote gives way to one that supersedes it or that arrives in one.
 func (l *Ledger) checkNewVotes(n *Node, votes []Vote) ([]Vote, error) {
-	fresh := slices.DeleteFunc(slices.Clone(votes), func(v Vote) bool { return n.Voted(v.Admin) })
+	differs := func(v Vote) bool {
+		held := voteOf(n.Votes, v.Admin)
+		return held != nil && !slices.Equal(held.Heard, v.Heard)
+	}
+	fresh := lists.Filter(votes, func(v Vote) bool { return !n.Voted(v.Admin) })
+	if others := lists.Filter(votes, differs); len(others) > 0 && !n.Quorate() {
+		if err := checkVotes(l.scope, &n.Header, n.Hash, n.judges, votes); err != nil {
+			return nil, err
+		}
+		if !quorate(&n.Header, n.judges, votes) {
+			others = lists.Filter(others, func(v Vote) bool { return v.signature().supersedes(voteOf(n.Votes, v.Admin).signature()) })
+		}
+		return append(fresh, others...), nil
+	}
 	if len(fresh) == 0 {
 		return nil, nil
 	}
@@ -230,8 +246,11 @@ func (l *Ledger) forget(n *Node) {
 
 // count adds new, verified votes to a held entry, and draws every consequence.
 func (l *Ledger) count(n *Node, votes []Vote) {
-	n.Votes = slices.Concat(n.Votes, votes)
-	slices.SortFunc(n.Votes, func(a, b Vote) int { return a.Admin.Compare(b.Admin) })
+	short := !n.Quorate()
+	n.Votes = merged(n.Votes, votes)
+	if short && len(l.words.byID) > 0 && n.Quorate() {
+		l.noteTooLate(l.lateIn(n, sortedSet(n.IDs)))
+	}
 	l.disk.put(nodeKey(n.Hash), wire.Encode(n.Record()))
 	l.markWithdrawn(n)
 	l.tallyVotes(n)
@@ -246,7 +265,7 @@ func (l *Ledger) count(n *Node, votes []Vote) {
 func (l *Ledger) markSaved() {
 	for _, n := range l.nodes {
 		if !n.Saved && l.saves(n, n.Votes) {
-			n.Saved, n.Withdrawn = true, nil
+			n.Saved = true
 			l.bar(n.Removes)
 			l.news.Saved = append(l.news.Saved, n)
 		}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"qmesh/internal/lists"
 	"qmesh/internal/roster"
 	"qmesh/internal/wire"
 )
@@ -31,9 +32,9 @@ func (l *Ledger) inCarryOrder(entries []Entry, preferred []wire.Hash) (changes [
 			delete(waiting, id)
 		}
 	}
-	for _, n := range listed {
-		for i := 0; n.Saved && i < len(n.IDs); i++ {
-			take(n.IDs[i])
+	for _, n := range asSaved(listed) {
+		for _, id := range n.IDs {
+			take(id)
 		}
 	}
 	follows := predecessors(listed)
@@ -49,6 +50,29 @@ func (l *Ledger) inCarryOrder(entries []Entry, preferred []wire.Hash) (changes [
 		ranked = slices.Delete(ranked, i, i+1)
 	}
 	return changes, ids, nil
+}
+
+// asSaved returns the saved ones of some entries, which come by slot, in the order in which they were saved. Slots tell that,
+// until an admin signs twice. Its term then holds rival chains, and each entry goes by the newest change in its own.
+func asSaved(listed []*Node) []*Node {
+	saved := lists.Filter(listed, func(n *Node) bool { return n.Saved })
+	forked, newest := map[uint64]bool{}, map[wire.Hash]int64{}
+	for i, n := range saved {
+		if i > 0 && n.Header.Slot == saved[i-1].Header.Slot {
+			forked[n.Header.Slot.Term] = true
+		}
+		newest[n.Hash] = newest[n.Header.Parent]
+		for _, c := range n.Changes {
+			newest[n.Hash] = max(newest[n.Hash], c.Made)
+		}
+	}
+	slices.SortStableFunc(saved, func(a, b *Node) int {
+		if term := a.Header.Slot.Term; term != b.Header.Slot.Term || !forked[term] {
+			return a.Header.Slot.Compare(b.Header.Slot)
+		}
+		return cmp.Compare(newest[a.Hash], newest[b.Hash])
+	})
+	return saved
 }
 
 // openListed returns the nodes of some entries, by slot. Those that a saved one follows count as saved.

@@ -168,7 +168,7 @@ func (l *Ledger) part(i int) roster.Part {
 func Open(c Config) (*Ledger, error) {
 	l := &Ledger{
 		scope: c.Scope, pin: c.Pin, self: c.Self, disk: disk{store: c.Disk},
-		byHash: map[wire.Hash]*Node{}, book: newOrderBook(), words: newWordBook(), proofs: map[wire.Key]*Proof{},
+		byHash: map[wire.Hash]*Node{}, book: newOrderBook(), words: newWordBook(), dates: newWordBook(), proofs: map[wire.Key]*Proof{},
 	}
 	switch stored := l.disk.get(stateKey); {
 	case stored == nil && (l.disk.get(stepKey(0)) != nil):
@@ -240,6 +240,7 @@ func (l *Ledger) openPending() error {
 	for _, w := range readAll[Withdrawal](&l.disk, wordPrefix) {
 		l.fileWord(&word{w, w.ID()})
 	}
+	l.reviewDates()
 	for _, p := range readAll[Proof](&l.disk, proofPrefix) {
 		l.proofs[p.Admin] = &p
 	}

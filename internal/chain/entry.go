@@ -182,6 +182,9 @@ type Record struct {
 func (r *Record) size() int {
 	h := &r.Entry.Header
 	n := 400 + len(r.Entry.Body) + 34*(len(h.Lists)+len(h.Drops)+len(h.Convicts)) + len(r.Votes)*(210+34*len(h.Drops))
+	for i := range r.Votes {
+		n += 44 * len(r.Votes[i].Heard)
+	}
 	if r.Seal != nil {
 		n += 120 + 67*len(r.Seal.Sigs) + len(r.Seal.Signers)
 	}

@@ -41,7 +41,8 @@ type Testimony struct {
 	Sig    wire.Sig    `cbor:"2,keyasint"`
 	Denied []wire.Hash `cbor:"3,keyasint,omitempty"`
 	// Body is there only to show that the entry holds a change denied later.
-	Body []byte `cbor:"4,keyasint,omitempty"`
+	Body  []byte `cbor:"4,keyasint,omitempty"`
+	Heard Heard  `cbor:"5,keyasint,omitempty"`
 }
 
 // A Proof shows that an admin double-signed. It needs only the log's id to check.
@@ -56,6 +57,9 @@ type Proof struct {
 func (p *Proof) Offence() Offence {
 	a, b := &p.A.Header, &p.B.Header
 	if a.Slot.Compare(b.Slot) > 0 || len(p.B.Body) > 0 {
+		return ""
+	}
+	if !p.A.readable() || !p.B.readable() {
 		return ""
 	}
 	if len(p.A.Body) == 0 {
@@ -86,8 +90,11 @@ func (p *Proof) Verify(scope wire.Scope) error {
 	return nil
 }
 
+// readable reports whether every release that reads the entry can read the vote.
+func (t *Testimony) readable() bool { return len(t.Heard) == 0 || t.Header.Format >= HeardFormat }
+
 func (t *Testimony) claim(scope wire.Scope, admin wire.Key) wire.Claim {
-	return wire.Claim{Key: admin, Message: voteMessage(scope, t.Header.Hash(), t.Denied), Sig: t.Sig}
+	return wire.Claim{Key: admin, Message: voteMessage(scope, t.Header.Hash(), t.Denied, t.Heard), Sig: t.Sig}
 }
 
 // accuse returns a proof if one admin's votes on two entries conflict.
@@ -104,7 +111,7 @@ func accuse(a *Node, va *Vote, b *Node, vb *Vote) *Proof {
 	}
 	return &Proof{
 		Admin: va.Admin,
-		A:     Testimony{Header: a.Header, Sig: va.Sig, Denied: va.Denied, Body: body},
-		B:     Testimony{Header: b.Header, Sig: vb.Sig, Denied: vb.Denied},
+		A:     Testimony{Header: a.Header, Sig: va.Sig, Denied: va.Denied, Body: body, Heard: va.Heard},
+		B:     Testimony{Header: b.Header, Sig: vb.Sig, Denied: vb.Denied, Heard: vb.Heard},
 	}
 }

@@ -17,8 +17,8 @@ type Handover struct {
 	K      int
 }
 
-func handsOver(handovers []Handover, admin, key wire.Key) bool {
-	return slices.ContainsFunc(handovers, func(h Handover) bool { return has(h.Admins, admin) && has(h.Keys, key) })
+func handsOver(all []Handover, admin, key wire.Key) bool {
+	return slices.ContainsFunc(all, func(h Handover) bool { return has(h.Admins, admin) && has(h.Keys, key) })
 }
 
 // handOver adds m's admins to some earlier ones, and keeps them all only for the keys that are named.
@@ -38,35 +38,53 @@ func (m *Mandate) handOver(earlier []Handover, named []wire.Key) (kept []Handove
 
 // narrow takes an admin who now retires out of the handover of each key that it is not
 // shown to have signed against. It keeps only the quorums that the next admins' own does not cover.
-func (m *Mandate) narrow(handovers []Handover, next *roster.Authority, shown []Order) (kept []Handover) {
+func (m *Mandate) narrow(all []Handover, next *roster.Authority, shown []Order) []Handover {
 	signers := map[wire.Key][]Signature{}
 	for _, o := range shown {
 		for _, key := range o.Keys {
 			signers[key] = append(signers[key], o.Sigs...)
 		}
 	}
-	place := map[string]int{}
-	for _, h := range handovers {
+	var out handovers
+	for _, h := range all {
 		for _, key := range h.Keys {
 			admins := slices.DeleteFunc(slices.Clone(h.Admins), func(admin wire.Key) bool {
 				return m.isAdmin(admin) && !next.IsAdmin(admin) && !Order{Sigs: signers[key]}.SignedBy(admin)
 			})
-			covered := h.K >= next.K && countFunc(admins, next.IsAdmin) == len(admins)
-			if covered || len(admins) < h.K {
-				continue
-			}
-			quorum := Handover{Admins: admins, K: h.K}
-			id := string(wire.Encode(quorum))
-			if _, ok := place[id]; !ok {
-				place[id], kept = len(kept), append(kept, quorum)
-			}
-			kept[place[id]].Keys = append(kept[place[id]].Keys, key)
+			out.add(key, Handover{Admins: admins, K: h.K}, next)
 		}
 	}
-	for i := range kept {
-		kept[i].Keys = sortedSet(kept[i].Keys)
+	return out.sorted()
+}
+
+// handovers gathers keys by the earlier quorum that may remove them.
+type handovers struct {
+	kept  []Handover
+	place map[string]int
+}
+
+// add leaves out a quorum that cannot be met, or that the present admins' own covers.
+func (hs *handovers) add(key wire.Key, quorum Handover, present *roster.Authority) {
+	covered := quorum.K >= present.K && countFunc(quorum.Admins, present.IsAdmin) == len(quorum.Admins)
+	if covered || len(quorum.Admins) < quorum.K {
+		return
 	}
-	return kept
+	if hs.place == nil {
+		hs.place = map[string]int{}
+	}
+	id := string(wire.Encode(quorum))
+	if _, ok := hs.place[id]; !ok {
+		hs.place[id], hs.kept = len(hs.kept), append(hs.kept, quorum)
+	}
+	h := &hs.kept[hs.place[id]]
+	h.Keys = append(h.Keys, key)
+}
+
+func (hs *handovers) sorted() []Handover {
+	for i := range hs.kept {
+		hs.kept[i].Keys = sortedSet(hs.kept[i].Keys)
+	}
+	return hs.kept
 }
 
 // checkHandover verifies what an entry says of the removals that wait.
@@ -82,6 +100,9 @@ func checkHandover(scope wire.Scope, h *Header, body *Body) error {
 	for _, o := range body.Signed {
 		if len(o.Sigs) > maxOrderSigs {
 			return fmt.Errorf("%w: an order has at most %d signatures", wire.ErrOversized, maxOrderSigs)
+		}
+		if !o.Plain() && h.Format < HeardFormat {
+			return fmt.Errorf("%w: entry %d holds signatures that need a later format", ErrInvalid, h.Position)
 		}
 		if err := o.Verify(scope); err != nil {
 			return err

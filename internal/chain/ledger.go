@@ -44,13 +44,16 @@ type Ledger struct {
 	self  wire.Key
 	disk  disk
 
-	head       *Node // nil until the log's start is known
-	state      state
-	nodes      []*Node // the held entries that are not accepted, by slot and then hash
-	byHash     map[wire.Hash]*Node
-	lock       *Certificate
-	book       orderBook
-	words      wordBook
+	head   *Node // nil until the log's start is known
+	state  state
+	nodes  []*Node // the held entries that are not accepted, by slot and then hash
+	byHash map[wire.Hash]*Node
+	lock   *Certificate
+	book   orderBook
+	words  wordBook
+	dates  wordBook
+	// judge is the head's mandate, with the earlier quorums that the dates keep in force.
+	judge      *Mandate
 	suspended  []wire.Key // in order
 	suspenders map[wire.Key][]wire.Key
 	proofs     map[wire.Key]*Proof
@@ -71,7 +74,7 @@ type News struct {
 	Convicted []wire.Key
 	// Suspended and Released hold the keys whose quarantine has begun, and ended otherwise than by a bar.
 	Suspended, Released []wire.Key
-	// TooLate holds the removals that turn out to have been completed in spite of withdrawals.
+	// TooLate holds the removals and changes that turn out to have been completed in spite of withdrawals.
 	TooLate []LateWithdrawal
 	// Uncounted means that some signatures in earlier news may no longer count, and must not be passed on with these.
 	Uncounted bool
@@ -94,7 +97,7 @@ func Load(b Bundle, scheme wire.Scheme) (*Ledger, error) {
 	}
 	// What the log has passed by, or its signers have left, may look different to a ledger that takes it in another order.
 	_, err = l.Add(b)
-	if err != nil && !slices.Contains([]wire.Refusal{wire.ErrOlder, ErrRetired, ErrWithdrawn}, wire.Reason(err)) {
+	if err != nil && !slices.Contains([]wire.Refusal{wire.ErrOlder, ErrRetired, ErrNotAdmin, ErrWithdrawn}, wire.Reason(err)) {
 		return nil, err
 	}
 	if l.Empty() {
@@ -109,7 +112,7 @@ func (l *Ledger) Clone() *Ledger {
 	c := *l
 	c.disk.pending = maps.Clone(l.disk.pending)
 	c.book, c.proofs, c.stage = l.book.clone(), maps.Clone(l.proofs), stage{}
-	c.words = wordBook{maps.Clone(l.words.byID), maps.Clone(l.words.last)}
+	c.words, c.dates = l.words.clone(), l.dates.clone()
 	c.nodes, c.byHash = nil, make(map[wire.Hash]*Node, len(l.nodes))
 	for _, n := range l.nodes {
 		c.nodes = append(c.nodes, new(*n))
@@ -164,7 +167,7 @@ func (l *Ledger) AddWithin(b Bundle, budget Budget) (News, error) {
 func (l *Ledger) takeNews() News {
 	if len(l.news.Barred)+len(l.news.Saved)+len(l.news.Accepted) > 0 {
 		l.markWithdrawn(l.nodes...)
-		l.noteTooLate(l.news.Barred)
+		l.noteTooLate(l.tooLate(l.news.Barred))
 	}
 	l.reviewQuarantine()
 	news := l.news
@@ -280,6 +283,6 @@ func (l *Ledger) Pending() Bundle {
 			b.Records = append(b.Records, n.Record())
 		}
 	}
-	b.Orders, b.Proofs, b.Withdrawals = l.Orders(), l.Proofs(), l.Withdrawals()
+	b.Orders, b.Proofs, b.Withdrawals = l.Orders(), l.Proofs(), append(l.Withdrawals(), l.current(l.dates)...)
 	return b
 }

@@ -1,5 +1,7 @@
 package chain
 
+import "qmesh/internal/roster"
+
 // Limits on what a ledger takes in. None of them holds up a complete removal order.
 const (
 	// MaxBody lets one entry, with its votes and seal, fit a 4 MiB message.
@@ -35,4 +37,5 @@ const (
 
 	maxPosition  = 1 << 40
 	maxOrderSigs = 400
+	maxHeard     = roster.MaxAdmins
 )

@@ -7,7 +7,7 @@ func orderIn(keys []wire.Key, votes []Vote) Order {
 	o := Order{Keys: keys}
 	for _, v := range votes {
 		if v.Order != nil {
-			o.Sigs = append(o.Sigs, Signature{Admin: v.Admin, Sig: *v.Order})
+			o.Sigs = append(o.Sigs, Signature{Admin: v.Admin, Sig: *v.Order, Heard: v.Heard})
 		}
 	}
 	return o

@@ -3,6 +3,7 @@ package chain
 import (
 	"slices"
 
+	"qmesh/internal/lists"
 	"qmesh/internal/roster"
 	"qmesh/internal/wire"
 )
@@ -89,22 +90,33 @@ func (m *Mandate) Signers() (admins []wire.Key) {
 // leastQuorum returns the fewest signatures that any complete order has.
 func (m *Mandate) leastQuorum() int {
 	k := m.Authority.K
-	for _, handovers := range [][]Handover{m.Handovers, m.Outgoing} {
-		for _, h := range handovers {
+	for _, earlier := range [][]Handover{m.Handovers, m.Outgoing} {
+		for _, h := range earlier {
 			k = min(k, h.K)
 		}
 	}
 	return k
 }
 
-// removes reports whether distinct signers are a quorum against a key. Retired admins alone never are.
-func (m *Mandate) removes(signers []wire.Key, key wire.Key) bool {
-	quorum := func(h Handover) bool {
-		return has(h.Keys, key) && countFunc(signers, func(s wire.Key) bool { return has(h.Admins, s) }) >= h.K
+// quorum returns those of some signatures that remove a key, or nil if they are too few. Retired admins alone always are.
+func (m *Mandate) quorum(sigs []Signature, key wire.Key) []Signature {
+	among := func(k int, counts func(admin wire.Key) bool) []Signature {
+		if len(sigs) < k {
+			return nil
+		}
+		standing := Standing(lists.Filter(sigs, func(s Signature) bool { return counts(s.Admin) }))
+		if len(standing) < k || !slices.ContainsFunc(standing, func(s Signature) bool { return m.isAdmin(s.Admin) }) {
+			return nil
+		}
+		return standing
 	}
-	enough := countFunc(signers, func(s wire.Key) bool { return m.adds(s, key) }) >= m.Authority.K ||
-		slices.ContainsFunc(m.Handovers, quorum) || slices.ContainsFunc(m.Outgoing, quorum)
-	return enough && slices.ContainsFunc(signers, m.isAdmin)
+	found := among(m.Authority.K, func(admin wire.Key) bool { return m.adds(admin, key) })
+	for _, h := range slices.Concat(m.Handovers, m.Outgoing) {
+		if found == nil && has(h.Keys, key) {
+			found = among(h.K, func(admin wire.Key) bool { return has(h.Admins, admin) })
+		}
+	}
+	return found
 }
 
 func countFunc[T any](xs []T, match func(T) bool) (n int) {

@@ -20,7 +20,8 @@ type Node struct {
 	Removes []wire.Key
 	// Votes is in order of admin key.
 	Votes []Vote
-	// Withdrawn holds those of the voters who have taken their votes back, in order.
+	// Withdrawn holds those of the voters whose votes do not count, in order: they
+	// have taken them back, or do not fit the others. It leaves a quorum whole.
 	Withdrawn []wire.Key
 	// Saved means that the entry has its quorum, and that its parent is saved or is a
 	// carried motion which it confirms.
@@ -52,6 +53,9 @@ func (n *Node) Judges() *roster.Authority { return n.judges.Authority }
 
 // Needs returns how many votes save the entry.
 func (n *Node) Needs() int { return needs(&n.Header, n.judges) }
+
+// Quorate reports whether the entry has all the votes that it needs. No withdrawal undoes that.
+func (n *Node) Quorate() bool { return quorate(&n.Header, n.judges, n.Votes) }
 
 // Shortfall returns how many more voters must deny one of Header.Drops.
 func (n *Node) Shortfall(change wire.Hash) int {

@@ -1,11 +1,10 @@
 package chain
 
 import (
-	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 
+	"qmesh/internal/lists"
 	"qmesh/internal/wire"
 )
 
@@ -21,9 +20,9 @@ type Order struct {
 
 // A Signature is one admin's part of an order.
 type Signature struct {
-	_     struct{} `cbor:",toarray"`
 	Admin wire.Key
 	Sig   wire.Sig
+	Heard Heard
 }
 
 // RemovalID identifies a sorted set of keys. It is zero for none.
@@ -34,27 +33,36 @@ func RemovalID(keys []wire.Key) wire.Hash {
 	return wire.Digest("removal/1", keys)
 }
 
-func orderMessage(scope wire.Scope, removal wire.Hash) []byte {
+type heardStatement struct {
+	_       struct{} `cbor:",toarray"`
+	Removal wire.Hash
+	Heard   Heard
+}
+
+func orderMessage(scope wire.Scope, removal wire.Hash, heard Heard) []byte {
+	if len(heard) > 0 {
+		return wire.Message(scope, "order/2", heardStatement{Removal: removal, Heard: heard})
+	}
 	return wire.Message(scope, "order/1", removal)
 }
 
 // SignOrder returns an order with one signature.
-func SignOrder(scope wire.Scope, admin wire.Signer, keys []wire.Key) (Order, error) {
+func SignOrder(scope wire.Scope, admin wire.Signer, keys []wire.Key, heard ...Serial) (Order, error) {
 	keys = sortedSet(keys)
-	sig, err := admin.Sign(orderMessage(scope, RemovalID(keys)))
+	sig, err := admin.Sign(orderMessage(scope, RemovalID(keys), heard))
 	if err != nil {
 		return Order{}, fmt.Errorf("signing a removal order: %w", err)
 	}
-	return Order{Keys: keys, Sigs: []Signature{{Admin: admin.Public(), Sig: sig}}}, nil
+	return Order{Keys: keys, Sigs: []Signature{{Admin: admin.Public(), Sig: sig, Heard: heard}}}, nil
 }
 
 // Verify checks the signatures, and not whether the signers are admins.
 func (o Order) Verify(scope wire.Scope) error { return verifyOrder(scope, RemovalID(o.Keys), o.Sigs) }
 
 func verifyOrder(scope wire.Scope, id wire.Hash, sigs []Signature) error {
-	message, claims := orderMessage(scope, id), make([]wire.Claim, len(sigs))
+	claims := make([]wire.Claim, len(sigs))
 	for i, s := range sigs {
-		claims[i] = wire.Claim{Key: s.Admin, Message: message, Sig: s.Sig}
+		claims[i] = wire.Claim{Key: s.Admin, Message: orderMessage(scope, id, s.Heard), Sig: s.Sig}
 	}
 	if !scope.Verify(claims...) {
 		return fmt.Errorf("%w: a signature on a removal order is bad", wire.ErrForged)
@@ -67,305 +75,38 @@ func (o Order) SignedBy(admin wire.Key) bool {
 	return slices.ContainsFunc(o.Sigs, func(s Signature) bool { return s.Admin == admin })
 }
 
-// A Removal is where the removal of one key stands before it is logged.
-type Removal struct {
-	Key wire.Key
-	// Signers holds the admins whose signatures count, in order.
-	Signers []wire.Key
-	// Complete means that they are a quorum.
-	Complete bool
-	// Outdated means that the key is barred here by an order that no longer
-	// counts elsewhere, because the admins have changed.
-	Outdated bool
+// with returns the order with some signatures in place of their admins' others, in order of admin.
+func (o Order) with(sigs []Signature) Order {
+	o.Sigs = slices.Concat(sigs, o.Sigs)
+	slices.SortStableFunc(o.Sigs, func(a, b Signature) int { return a.Admin.Compare(b.Admin) })
+	o.Sigs = slices.CompactFunc(o.Sigs, func(a, b Signature) bool { return a.Admin == b.Admin })
+	return o
 }
 
-// orderBook holds the signatures on removals that are not logged yet. Its
-// slices are replaced and never changed, so a shallow copy is independent.
-type orderBook struct {
-	orders map[wire.Hash]Order      // by RemovalID; Sigs in order of admin key
-	naming map[wire.Key][]wire.Hash // the orders that name each unlogged key
-	barred []wire.Key               // in order
-	// unlogged holds those of barred whose orders are complete at this head, in order.
-	unlogged []wire.Key
-	// changed means that who is suspended must be worked out again.
-	changed bool
+func (o Order) without(admin wire.Key) Order {
+	o.Sigs = lists.Filter(o.Sigs, func(s Signature) bool { return s.Admin != admin })
+	return o
 }
 
-func newOrderBook() orderBook {
-	return orderBook{orders: map[wire.Hash]Order{}, naming: map[wire.Key][]wire.Hash{}, changed: true}
-}
+// Plain reports whether every release can read the order.
+func (o Order) Plain() bool { return lists.Every(o.Sigs, Signature.plain) }
 
-func (b orderBook) clone() orderBook {
-	b.orders, b.naming = maps.Clone(b.orders), maps.Clone(b.naming)
-	return b
-}
-
-// Barred reports whether key has been removed, by an order or in the log.
-func (l *Ledger) Barred(key wire.Key) bool { return has(l.book.barred, key) || l.logged(key) }
-
-func (l *Ledger) logged(key wire.Key) bool {
-	_, removed := l.Roster().Removed(key)
-	return removed
-}
-
-// BarredKeys returns the barred keys that the accepted log has yet to remove,
-// in order. The ledger never changes the slice, and the caller must not.
-func (l *Ledger) BarredKeys() []wire.Key { return l.book.barred }
-
-// Unlogged returns those of BarredKeys whose orders any device at this head
-// would obey. The caller must not change the slice.
-func (l *Ledger) Unlogged() []wire.Key { return slices.Clip(l.book.unlogged) }
-
-// Orders returns every signature that counts towards an unlogged removal.
-func (l *Ledger) Orders() (orders []Order) {
-	for _, id := range sortedKeys(l.book.orders) {
-		orders = append(orders, l.book.orders[id])
-	}
-	return orders
-}
-
-// Removals returns every unlogged key that is barred or has a signature against it, in order.
-func (l *Ledger) Removals() (removals []Removal) {
-	for _, key := range sortedSet(slices.AppendSeq(slices.Clone(l.book.barred), maps.Keys(l.book.naming))) {
-		if r, waits := l.Removal(key); waits {
-			removals = append(removals, r)
-		}
-	}
-	return removals
-}
-
-// Removal is Removals for one key.
-func (l *Ledger) Removal(key wire.Key) (r Removal, waits bool) {
-	r = Removal{Key: key, Signers: l.signers(key, nil), Complete: has(l.book.unlogged, key)}
-	r.Outdated = !r.Complete && has(l.book.barred, key)
-	return r, r.Outdated || len(r.Signers) > 0
-}
-
-// completes reports whether the signatures against a key, held or among extra, are a quorum.
-// It counts before it looks at them, since one admin may have signed against many thousands.
-func (l *Ledger) completes(key wire.Key, extra []Signature) bool {
-	count := len(extra)
-	for _, id := range l.book.naming[key] {
-		count += len(l.book.orders[id].Sigs)
-	}
-	return count >= l.head.mandate.leastQuorum() && l.head.mandate.removes(l.signers(key, extra), key)
-}
-
-// signers returns the admins whose signatures, held or among extra, count against a key.
-func (l *Ledger) signers(key wire.Key, extra []Signature) (admins []wire.Key) {
-	count := func(sigs []Signature) {
-		for _, s := range sigs {
-			if l.head.mandate.mayRemove(s.Admin, key) {
-				admins = append(admins, s.Admin)
-			}
-		}
-	}
-	count(extra)
-	for _, id := range l.book.naming[key] {
-		count(l.book.orders[id].Sigs)
+// signersOf returns the admins of some signatures, in order.
+func signersOf(sigs []Signature) []wire.Key {
+	admins := make([]wire.Key, len(sigs))
+	for i, s := range sigs {
+		admins[i] = s.Admin
 	}
 	return sortedSet(admins)
 }
 
-// counts reports whether an admin's signature can be part of an order against any unlogged one of some keys.
-func (l *Ledger) counts(admin wire.Key, keys []wire.Key) bool {
-	return slices.ContainsFunc(keys, func(key wire.Key) bool { return l.head.mandate.mayRemove(admin, key) && !l.logged(key) })
-}
-
-// addOrder is the hot path of a removal. It refuses a repeat before any
-// signature is checked, and checks all new ones in one batch.
-func (l *Ledger) addOrder(o Order) error {
-	if err := o.checkShape(); err != nil {
-		return err
+func (o Order) checkShape() error {
+	counted := len(o.Sigs) > 0 && len(o.Sigs) <= maxOrderSigs
+	if !counted || len(o.Keys) == 0 || !ascending(o.Keys) {
+		return fmt.Errorf("%w: a removal order holds keys, in order, and 1 to %d signatures", wire.ErrMalformed, maxOrderSigs)
 	}
-	if !slices.ContainsFunc(o.Keys, func(key wire.Key) bool { return !l.logged(key) }) {
-		return wire.ErrReplayed
+	if len(o.Keys) > MaxOrderList {
+		return fmt.Errorf("%w: a removal order names at most %d keys, so that it fits a message", wire.ErrOversized, MaxOrderList)
 	}
-	id := RemovalID(o.Keys)
-	held, refusal := l.book.orders[id], error(wire.ErrReplayed)
-	unsettled := slices.ContainsFunc(o.Keys, func(key wire.Key) bool { return !has(l.book.unlogged, key) && !l.logged(key) })
-	var fresh []Signature
-	for i, s := range o.Sigs {
-		switch {
-		case Order{Sigs: o.Sigs[:i]}.SignedBy(s.Admin):
-			return fmt.Errorf("%w: %s is counted twice on a removal order", wire.ErrDuplicateSigner, s.Admin.Short())
-		case held.SignedBy(s.Admin):
-		case l.standing(s.Admin, o.Keys) == nil:
-			fresh = append(fresh, s)
-		case unsettled: // the others may be a quorum without this one
-			refusal = l.standing(s.Admin, o.Keys)
-		}
-	}
-	if len(fresh) == 0 {
-		return refusal
-	}
-	if err := verifyOrder(l.scope, id, fresh); err != nil {
-		return err
-	}
-	if fresh = l.tally(id, o.Keys, fresh); len(fresh) == 0 {
-		return fmt.Errorf("%w: an admin has signed over %d removals that still wait", ErrQuota, MaxOrders)
-	}
-	l.news.Fresh.Orders = append(l.news.Fresh.Orders, Order{Keys: o.Keys, Sigs: fresh})
 	return nil
-}
-
-// tallyVotes counts the order signatures that came with the votes on some entries.
-func (l *Ledger) tallyVotes(nodes ...*Node) {
-	for _, n := range nodes {
-		if len(n.Removes) == 0 {
-			continue
-		}
-		o := orderIn(n.Removes, n.Votes)
-		if quorate(&n.Header, n.judges, n.Votes) {
-			fresh := l.news.Fresh.Orders // they travel with the votes
-			l.addComplete([]Order{o})
-			l.news.Fresh.Orders = fresh
-		}
-		l.tally(n.Header.Removes, n.Removes, slices.DeleteFunc(o.Sigs, func(s Signature) bool {
-			return l.book.orders[n.Header.Removes].SignedBy(s.Admin) || l.standing(s.Admin, n.Removes) != nil
-		}))
-	}
-}
-
-// tally takes new, verified signatures, and returns those that were within quota.
-func (l *Ledger) tally(id wire.Hash, keys []wire.Key, sigs []Signature) []Signature {
-	if len(sigs) == 0 {
-		return nil
-	}
-	if !slices.ContainsFunc(keys, func(key wire.Key) bool { return l.completes(key, sigs) && !l.Barred(key) }) {
-		if sigs = slices.DeleteFunc(sigs, func(s Signature) bool { return l.overQuota(s.Admin, len(keys)) }); len(sigs) == 0 {
-			return nil
-		}
-	}
-	l.join(id, Order{Keys: keys, Sigs: sigs})
-	l.shedSignatures(keys) // one that was kept for a barred key may be needed no longer
-	l.enforce(keys)
-	return sigs
-}
-
-// join adds new, verified signatures to those held on the same keys.
-func (l *Ledger) join(id wire.Hash, o Order) {
-	o.Sigs = slices.Concat(l.book.orders[id].Sigs, o.Sigs)
-	slices.SortFunc(o.Sigs, func(a, b Signature) int { return a.Admin.Compare(b.Admin) })
-	l.store(id, o)
-}
-
-// store files an order and writes it down, or forgets it if it has no signature left.
-func (l *Ledger) store(id wire.Hash, o Order) {
-	l.book.changed = true
-	if len(o.Sigs) > 0 {
-		l.file(id, o)
-		l.disk.put(orderKey(id), wire.Encode(o))
-		return
-	}
-	for _, key := range o.Keys {
-		if ids := slices.DeleteFunc(slices.Clone(l.book.naming[key]), func(other wire.Hash) bool { return other == id }); len(ids) > 0 {
-			l.book.naming[key] = ids
-		} else {
-			delete(l.book.naming, key)
-		}
-	}
-	delete(l.book.orders, id)
-	l.disk.delete(orderKey(id))
-}
-
-func (l *Ledger) overQuota(admin wire.Key, keys int) bool {
-	orders := 1
-	for _, o := range l.book.orders {
-		if o.SignedBy(admin) {
-			orders, keys = orders+1, keys+len(o.Keys)
-		}
-	}
-	return orders > MaxOrders || keys > MaxOrderKeys
-}
-
-func (l *Ledger) file(id wire.Hash, o Order) {
-	if _, held := l.book.orders[id]; !held {
-		for _, key := range o.Keys {
-			if !l.logged(key) {
-				l.book.naming[key] = append(slices.Clip(l.book.naming[key]), id)
-			}
-		}
-	}
-	l.book.orders[id] = o
-}
-
-// enforce bars those of some keys whose orders are complete, and queues the orders to pass on.
-func (l *Ledger) enforce(keys []wire.Key) {
-	keys = slices.DeleteFunc(slices.Clone(keys), func(key wire.Key) bool {
-		return has(l.book.unlogged, key) || !l.completes(key, nil)
-	})
-	if len(keys) == 0 {
-		return
-	}
-	l.book.unlogged = sortedSet(slices.Concat(l.book.unlogged, keys))
-	keys = slices.DeleteFunc(keys, l.Barred)
-	l.news.Urgent.Orders = append(l.news.Urgent.Orders, l.OrdersFor(keys...)...)
-	l.bar(keys)
-}
-
-// OrdersFor returns few and short held orders that together show what is signed against some keys.
-func (l *Ledger) OrdersFor(keys ...wire.Key) (orders []Order) {
-	chosen := map[wire.Hash]struct{}{}
-	for _, key := range keys {
-		ids := slices.Clone(l.book.naming[key])
-		slices.SortStableFunc(ids, func(a, b wire.Hash) int {
-			x, y := l.book.orders[a], l.book.orders[b]
-			return cmp.Or(cmp.Compare(len(x.Keys)*len(y.Sigs), len(y.Keys)*len(x.Sigs)), a.Compare(b))
-		})
-		var signers []wire.Key
-		for _, id := range ids {
-			for _, s := range l.book.orders[id].Sigs {
-				if l.head.mandate.mayRemove(s.Admin, key) && !slices.Contains(signers, s.Admin) {
-					signers, chosen[id] = append(signers, s.Admin), struct{}{}
-				}
-			}
-			if l.head.mandate.removes(signers, key) {
-				break
-			}
-		}
-	}
-	for _, id := range sortedKeys(chosen) {
-		orders = append(orders, l.book.orders[id])
-	}
-	return orders
-}
-
-// bar shuts keys out for good.
-func (l *Ledger) bar(keys []wire.Key) {
-	keys = slices.DeleteFunc(slices.Clone(keys), l.Barred)
-	if len(keys) == 0 {
-		return
-	}
-	l.book.barred, l.book.changed = sortedSet(slices.Concat(l.book.barred, keys)), true
-	l.news.Barred = append(l.news.Barred, keys...)
-	for _, key := range keys {
-		l.disk.put(barKey(key), key[:])
-	}
-}
-
-// reviewOrders brings the book up to date with a new accepted head.
-func (l *Ledger) reviewOrders() {
-	old := l.book
-	l.book = newOrderBook()
-	for _, key := range old.barred {
-		if l.logged(key) {
-			l.disk.delete(barKey(key))
-		} else {
-			l.book.barred = append(l.book.barred, key)
-		}
-	}
-	for _, id := range sortedKeys(old.orders) {
-		o := old.orders[id]
-		o.Sigs = slices.DeleteFunc(slices.Clone(o.Sigs), func(s Signature) bool { return !l.counts(s.Admin, o.Keys) })
-		if len(o.Sigs) < len(old.orders[id].Sigs) {
-			l.store(id, o)
-		} else {
-			l.file(id, o)
-		}
-	}
-	l.shedSignatures(sortedKeys(l.book.naming))
-	// Votes by incoming admins start to count, and a lower quorum may complete an order.
-	l.enforce(sortedKeys(l.book.naming))
-	l.tallyVotes(l.nodes...)
 }

@@ -41,7 +41,7 @@ func (l *Ledger) suspendersUnder(r *roster.Roster, more Order) map[wire.Key][]wi
 		if !r.MaySuspend(key) || l.Barred(key) {
 			continue
 		}
-		signers := slices.DeleteFunc(l.signers(key, nil), func(admin wire.Key) bool { return l.Withdrew(admin, key) })
+		signers := slices.DeleteFunc(signersOf(l.against(key, nil)), func(admin wire.Key) bool { return l.Withdrew(admin, key) })
 		for i := 0; i < len(more.Sigs) && has(more.Keys, key); i++ {
 			signers = append(signers, more.Sigs[i].Admin)
 		}
@@ -70,7 +70,7 @@ func (l *Ledger) released(a *roster.Authority, key, signer wire.Key) bool {
 
 // Accusers returns the admins who are known to have signed against a key, whether or not they still mean it, in order.
 func (l *Ledger) Accusers(key wire.Key) []wire.Key {
-	admins := l.signers(key, nil)
+	admins := signersOf(l.against(key, nil))
 	for _, n := range l.nodes {
 		for i := 0; i < len(n.Votes) && has(n.Removes, key); i++ {
 			admins = append(admins, n.Votes[i].Admin)

@@ -2,7 +2,9 @@ package chain
 
 import (
 	"fmt"
+	"slices"
 
+	"qmesh/internal/lists"
 	"qmesh/internal/wire"
 )
 
@@ -18,6 +20,8 @@ type Vote struct {
 	// it never voted for an entry holding them (A4), in order. In format 2 it may
 	// start with a TimeMark, which a reader of format 1 can decode as a new field it could not.
 	Denied []wire.Hash `cbor:"5,keyasint,omitempty"`
+	// Heard covers the entry's changes and the keys that it removes. Both signatures sign it.
+	Heard Heard `cbor:"6,keyasint,omitempty"`
 }
 
 type voteStatement struct {
@@ -26,19 +30,29 @@ type voteStatement struct {
 	Denied []wire.Hash
 }
 
-func voteMessage(scope wire.Scope, entry wire.Hash, denied []wire.Hash) []byte {
-	return wire.Message(scope, "vote/1", voteStatement{Entry: entry, Denied: denied})
+type heardVote struct {
+	_     struct{} `cbor:",toarray"`
+	Vote  voteStatement
+	Heard Heard
+}
+
+func voteMessage(scope wire.Scope, entry wire.Hash, denied []wire.Hash, heard Heard) []byte {
+	statement := voteStatement{Entry: entry, Denied: denied}
+	if len(heard) > 0 {
+		return wire.Message(scope, "vote/2", heardVote{Vote: statement, Heard: heard})
+	}
+	return wire.Message(scope, "vote/1", statement)
 }
 
 // SignVote signs an entry. Whether the admin may is for package signer to decide.
-func SignVote(scope wire.Scope, admin wire.Signer, h Header, denied []wire.Hash) (Vote, error) {
-	v := Vote{Entry: h.Hash(), Admin: admin.Public(), Denied: sortedSet(denied)}
+func SignVote(scope wire.Scope, admin wire.Signer, h Header, denied []wire.Hash, heard ...Serial) (Vote, error) {
+	v := Vote{Entry: h.Hash(), Admin: admin.Public(), Denied: sortedSet(denied), Heard: heard}
 	var err error
-	if v.Sig, err = admin.Sign(voteMessage(scope, v.Entry, v.Denied)); err != nil {
+	if v.Sig, err = admin.Sign(voteMessage(scope, v.Entry, v.Denied, heard)); err != nil {
 		return Vote{}, fmt.Errorf("signing a vote: %w", err)
 	}
 	if h.Removes != (wire.Hash{}) {
-		sig, err := admin.Sign(orderMessage(scope, h.Removes))
+		sig, err := admin.Sign(orderMessage(scope, h.Removes, heard))
 		if err != nil {
 			return Vote{}, fmt.Errorf("signing a vote's removal order: %w", err)
 		}
@@ -64,10 +78,15 @@ func checkVotes(scope wire.Scope, h *Header, hash wire.Hash, judges *Mandate, vo
 			return fmt.Errorf("%w: a vote signs an order exactly if its entry removes a device", wire.ErrMalformed)
 		case !ascending(v.Denied) || !subset(v.denials(h), h.Drops):
 			return fmt.Errorf("%w: a vote denies what its entry does not drop", wire.ErrMalformed)
+		case len(v.Heard) > 0 && h.Format < HeardFormat:
+			return fmt.Errorf("%w: a vote names withdrawals, which its entry's format cannot", wire.ErrMalformed)
 		}
-		claims = append(claims, wire.Claim{Key: v.Admin, Message: voteMessage(scope, hash, v.Denied), Sig: v.Sig})
+		if err := v.Heard.checkShape(); err != nil {
+			return err
+		}
+		claims = append(claims, wire.Claim{Key: v.Admin, Message: voteMessage(scope, hash, v.Denied, v.Heard), Sig: v.Sig})
 		if removes {
-			claims = append(claims, wire.Claim{Key: v.Admin, Message: orderMessage(scope, h.Removes), Sig: *v.Order})
+			claims = append(claims, wire.Claim{Key: v.Admin, Message: orderMessage(scope, h.Removes, v.Heard), Sig: *v.Order})
 		}
 	}
 	if !scope.Verify(claims...) {
@@ -115,10 +134,25 @@ func shortfall(judges *Mandate, votes []Vote, change wire.Hash) int {
 	return max(missing, 0)
 }
 
+// counted returns the votes that count together. A reseat is called off by its own rules, and not by withdrawals.
+func counted(h *Header, votes []Vote) []Vote {
+	if h.Reseat {
+		return votes
+	}
+	return StandingVotes(votes)
+}
+
+// merged returns some votes with others in place of their admins' earlier ones, in order of admin.
+func merged(held, fresh []Vote) []Vote {
+	all := slices.Concat(fresh, held)
+	slices.SortStableFunc(all, func(a, b Vote) int { return a.Admin.Compare(b.Admin) })
+	return slices.CompactFunc(all, func(a, b Vote) bool { return a.Admin == b.Admin })
+}
+
 // quorate reports whether an entry has all the verified votes that it needs. The
 // denials that a motion collects are for those who confirm it to judge.
 func quorate(h *Header, judges *Mandate, votes []Vote) bool {
-	if len(votes) < needs(h, judges) {
+	if len(votes) < needs(h, judges) || len(counted(h, votes)) < needs(h, judges) {
 		return false
 	}
 	for _, change := range h.Drops {
@@ -127,12 +161,7 @@ func quorate(h *Header, judges *Mandate, votes []Vote) bool {
 		}
 	}
 	// Convicted admins only make up the numbers on their own thaw.
-	clean := 0
-	for _, v := range votes {
-		if !has(h.Convicts, v.Admin) {
-			clean++
-		}
-	}
+	clean := len(counted(h, lists.Filter(votes, func(v Vote) bool { return !has(h.Convicts, v.Admin) })))
 	return clean >= min(judges.Authority.K, len(judges.Authority.Admins)-len(h.Convicts))
 }
 
@@ -148,5 +177,5 @@ func checkQuorum(scope wire.Scope, h *Header, hash wire.Hash, judges *Mandate, v
 }
 
 func underSigned(h *Header, judges *Mandate, votes []Vote) error {
-	return fmt.Errorf("%w: entry %d has %d votes and needs %d", wire.ErrUnderSigned, h.Position, len(votes), needs(h, judges))
+	return fmt.Errorf("%w: entry %d has %d votes and needs %d", wire.ErrUnderSigned, h.Position, len(counted(h, votes)), needs(h, judges))
 }

@@ -3,6 +3,7 @@ package chain
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 
@@ -73,12 +74,13 @@ type word struct {
 	id wire.Hash
 }
 
-// after orders one admin's words. Two share a serial only if its record was restored, and then no beats yes.
+// after orders one admin's words. Two share a serial only if its record was restored,
+// and then no beats yes, or if they are dates, and then the earliest stands.
 func (w *word) after(o *word) bool {
 	if w.Serial == o.Serial && w.Renews != o.Renews {
 		return o.Renews
 	}
-	return cmp.Or(cmp.Compare(w.Serial, o.Serial), w.Through.Compare(o.Through), w.id.Compare(o.id)) > 0
+	return cmp.Or(cmp.Compare(w.Serial, o.Serial), w.Through.Compare(o.Through), cmp.Compare(o.Position, w.Position), w.id.Compare(o.id)) > 0
 }
 
 // A matter is what one admin has a word on: a device's key or a change's id.
@@ -97,10 +99,19 @@ func newWordBook() wordBook {
 	return wordBook{byID: map[wire.Hash]*word{}, last: map[matter]*word{}}
 }
 
+func (b wordBook) clone() wordBook { return wordBook{maps.Clone(b.byID), maps.Clone(b.last)} }
+
+func (l *Ledger) bookFor(w *Withdrawal) wordBook {
+	if w.IsDate() {
+		return l.dates
+	}
+	return l.words
+}
+
 // matters returns those of a withdrawal's that are still open. A signature on a removal
 // is good for ever, so the word against it stays until the key is logged.
 func (l *Ledger) matters(w *Withdrawal) (open []matter) {
-	recent := w.Position+Recent > l.head.Header.Position
+	recent := !w.IsDate() && w.Position+Recent > l.head.Header.Position
 	for _, key := range w.Keys {
 		if recent || !l.logged(key) {
 			open = append(open, matter{w.Admin, key})
@@ -116,9 +127,11 @@ func (l *Ledger) matters(w *Withdrawal) (open []matter) {
 func (l *Ledger) Outstanding(w Withdrawal) bool { return len(l.matters(&w)) > 0 }
 
 // Withdrawals returns the last words of the current admins, in order of id.
-func (l *Ledger) Withdrawals() (all []Withdrawal) {
-	for _, id := range sortedKeys(l.words.byID) {
-		if w := l.words.byID[id]; l.head.mandate.isAdmin(w.Admin) {
+func (l *Ledger) Withdrawals() []Withdrawal { return l.current(l.words) }
+
+func (l *Ledger) current(b wordBook) (all []Withdrawal) {
+	for _, id := range sortedKeys(b.byID) {
+		if w := b.byID[id]; l.head.mandate.isAdmin(w.Admin) {
 			all = append(all, w.Withdrawal)
 		}
 	}
@@ -135,8 +148,8 @@ func (l *Ledger) WithdrawalsFor(key wire.Key) (all []Withdrawal) {
 	return all
 }
 
-// against returns an admin's last word on a key or a change, if that is no.
-func (l *Ledger) against(admin wire.Key, subject [32]byte) *word {
+// lastNo returns an admin's last word on a key or a change, if that is no.
+func (l *Ledger) lastNo(admin wire.Key, subject [32]byte) *word {
 	if w := l.words.last[matter{admin, subject}]; w != nil && !w.Renews {
 		return w
 	}
@@ -144,7 +157,7 @@ func (l *Ledger) against(admin wire.Key, subject [32]byte) *word {
 }
 
 // Withdrew reports whether an admin's last word on the removal of a key is no.
-func (l *Ledger) Withdrew(admin, key wire.Key) bool { return l.against(admin, key) != nil }
+func (l *Ledger) Withdrew(admin, key wire.Key) bool { return l.lastNo(admin, key) != nil }
 
 // InReadingOrder returns words in the order in which to give them to a ledger.
 // A yes can complete a removal at once, so it comes after every no, and after any later yes.
@@ -177,26 +190,30 @@ func (l *Ledger) addWithdrawal(in Withdrawal) error {
 	if !l.head.mandate.isAdmin(in.Admin) {
 		return fmt.Errorf("%w: a withdrawal by %s", ErrNotAdmin, in.Admin.Short())
 	}
-	w := &word{Withdrawal: in, id: in.ID()}
-	if !slices.ContainsFunc(l.matters(&in), func(m matter) bool { return l.words.yields(m, w) }) {
+	w, book := &word{Withdrawal: in, id: in.ID()}, l.bookFor(&in)
+	if !slices.ContainsFunc(l.matters(&in), func(m matter) bool { return book.yields(m, w) }) {
 		return wire.ErrReplayed
 	}
 	if err := in.Verify(l.scope); err != nil {
 		return err
 	}
-	if l.words.overQuota(w) {
+	if book.overQuota(w) {
 		return fmt.Errorf("%w: an admin has over %d withdrawals, or %d keys in them", ErrQuota, MaxOrders, MaxOrderKeys)
 	}
 	l.disk.put(wordKey(w.id), wire.Encode(in))
 	l.fileWord(w)
-	l.news.Fresh.Withdrawals, l.news.Uncounted = append(l.news.Fresh.Withdrawals, in), true
-	l.shedHeldVotes()
+	l.news.Fresh.Withdrawals = append(l.news.Fresh.Withdrawals, in)
+	if w.IsDate() {
+		l.weighDate(w)
+		return nil
+	}
+	l.news.Uncounted = true
 	l.markWithdrawn(l.nodes...)
 	if w.Renews {
 		l.tallyVotes(l.nodes...)
 	} else {
 		l.shedSignatures(w.Keys)
-		l.noteTooLate(w.Keys, w.Admin)
+		l.noteTooLate(append(l.tooLate(w.Keys), l.lateAmong(w.Changes)...), w.Admin)
 	}
 	return nil
 }
@@ -216,7 +233,7 @@ func (b wordBook) overQuota(w *word) bool {
 
 // fileWord enters w wherever it is the last word, and forgets the words that are then the last on nothing.
 func (l *Ledger) fileWord(w *word) {
-	b, doubtful := l.words, map[*word]bool{w: true}
+	b, doubtful := l.bookFor(&w.Withdrawal), map[*word]bool{w: true}
 	b.byID[w.id], l.book.changed = w, true
 	for _, m := range l.matters(&w.Withdrawal) {
 		if b.yields(m, w) {
@@ -235,13 +252,14 @@ func (l *Ledger) fileWord(w *word) {
 // admin's words on members, in case that key is made an admin's again.
 func (l *Ledger) reviewWords() {
 	old := l.words.byID
+	maps.Copy(old, l.dates.byID)
 	if len(old) == 0 {
 		return
 	}
 	member := func(key wire.Key) bool { _, ok := l.Roster().Member(key); return ok }
-	l.words = newWordBook()
+	l.words, l.dates = newWordBook(), newWordBook()
 	for id, w := range old {
-		if l.head.mandate.isAdmin(w.Admin) || slices.ContainsFunc(w.Keys, member) {
+		if l.head.mandate.isAdmin(w.Admin) || !w.IsDate() && slices.ContainsFunc(w.Keys, member) {
 			l.fileWord(w)
 		} else {
 			l.disk.delete(wordKey(id))

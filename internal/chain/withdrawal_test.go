@@ -101,10 +101,10 @@ func TestAWithdrawnVoteSavesNothing(t *testing.T) {
 	d, away := newDevice(t, o, laptop), newDevice(t, o, gateway)
 	first := chaintest.Child(o.Head, addition(o, "one"))
 	second := chaintest.Child(first, addition(o, "two"))
-	d.take(records(o.Vote(first.Entry, o.Admins[:4]...), o.Vote(second.Entry, o.Admins[:5]...)))
+	d.take(records(o.Vote(first.Entry, o.Admins[:4]...), o.Vote(second.Entry, o.Admins[:4]...)))
 	away.take(d.Pending())
 	d.take(words(o, chain.Withdrawal{Serial: 1, Changes: slices.Concat(first.IDs, second.IDs), Through: always}, o.Admins[0]))
-	fifth := records(o.Vote(first.Entry, o.Admins[8]))
+	fifth := records(o.Vote(first.Entry, o.Admins[8]), o.Vote(second.Entry, o.Admins[8]))
 	if news := d.take(fifth); len(news.Saved) > 0 {
 		t.Fatal("a withdrawn vote saved an entry")
 	}
@@ -112,8 +112,23 @@ func TestAWithdrawnVoteSavesNothing(t *testing.T) {
 		t.Fatal("five votes that stand should save the first entry, and not the one behind it")
 	}
 	away.take(fifth)
-	if len(d.take(away.Pending()).Saved) != 1 {
-		t.Error("what was saved where the withdrawal had not been heard is not saved here")
+	if news := d.take(away.Pending()); len(news.Saved) != 1 || len(news.TooLate) != 1 || news.TooLate[0].Change != second.IDs[0] {
+		t.Errorf("what was saved where the withdrawal had not been heard gave %+v", news)
+	}
+}
+
+// A queued entry's quorum may be in any file, so no device undoes it.
+func TestAQuorumOutlastsAWithdrawalWhileItWaitsForItsParent(t *testing.T) {
+	o := newOrg()
+	d := newDevice(t, o, laptop)
+	first := chaintest.Child(o.Head, addition(o, "one"))
+	second := chaintest.Child(first, addition(o, "two"))
+	d.take(records(o.Vote(first.Entry, o.Admins[:4]...), o.Vote(second.Entry, o.Admins[:5]...)))
+	if news := d.take(words(o, chain.Withdrawal{Serial: 1, Changes: second.IDs, Through: always}, o.Admins[0])); len(news.TooLate) != 1 {
+		t.Errorf("nobody is told: %+v", news)
+	}
+	if d.restart(); len(d.take(records(o.Vote(first.Entry, o.Admins[8]))).Saved) != 2 {
+		t.Error("the entry lost its quorum")
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 	"qmesh/internal/chain"
 	"qmesh/internal/roster"
 	"qmesh/internal/signer"
+	"qmesh/internal/signer/safety"
 	"qmesh/internal/wire"
 )
 
@@ -279,7 +280,8 @@ func (s *sitting) allWaiting() []signer.Item {
 			s.notef("Leaving out %s, which only a convicted admin has signed. Approve it by id if you want it.", item.ID)
 			return true
 		}
-		if keys := item.Change().Remove; item.Order != nil && !item.Order.Complete && slices.ContainsFunc(keys, s.unheardOf) {
+		c, unsigned := item.Change(), item.Order != nil && !item.Order.Complete
+		if unsigned && c.Format == 0 && slices.ContainsFunc(c.Remove, s.unheardOf) { // a switch of format bars old WireGuard keys
 			s.notef("Leaving out %s, which removes a key that no device has. Approve it by id if you want it.", item.ID)
 			return true
 		}
@@ -355,6 +357,9 @@ your own signature on the removal that it asked for. So does rejecting that remo
 func (s *sitting) pastRejecting(item signer.Item) bool {
 	decided := func(held signer.Item) bool {
 		return held.Hash() == item.Hash() && (held.Stage == signer.Saved || held.Order != nil && held.Order.Complete)
+	}
+	if c := item.Change(); item.Needs > 1 && safety.Read(s.ledger).Decided(c.ID()) {
+		return true
 	}
 	return decided(item) && (item.Needs == 1 || slices.ContainsFunc(signer.Survey(s.ledger).Waiting, decided))
 }

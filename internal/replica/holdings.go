@@ -21,9 +21,18 @@ func itemOf(kind byte, a, b [32]byte) item {
 }
 
 func entryItem(entry wire.Hash) item { return itemOf('e', entry, wire.Hash{}) }
-func voteItem(v chain.Vote) item     { return itemOf('v', v.Entry, v.Admin) }
 func barItem(key wire.Key) item      { return itemOf('b', key, wire.Hash{}) }
 func proofItem(p chain.Proof) item   { return itemOf('p', p.Admin, wire.Hash{}) }
+
+func voteItem(v chain.Vote) item { return signatureItem('v', v.Entry, v.Admin, v.Heard) }
+
+// signatureItem tells apart an admin's signatures on one thing, since one may fit a quorum that another does not.
+func signatureItem(kind byte, on wire.Hash, admin wire.Key, heard chain.Heard) item {
+	if len(heard) > 0 {
+		on = wire.Digest("holdings/1", []wire.Hash{on, wire.Digest("heard/1", heard)})
+	}
+	return itemOf(kind, on, admin)
+}
 
 // A digest stands for a head and its items.
 type digest [12]byte
@@ -34,9 +43,9 @@ type holdings struct {
 	pending chain.Bundle
 	// orders holds the items of each of pending.Orders.
 	orders []orderItems
-	// withdrawals holds the item of each of pending.Withdrawals, and saved says which of pending.Records are.
+	// withdrawals holds the item of each of pending.Withdrawals, and quorate says which of pending.Records are.
 	withdrawals []item
-	saved       []bool
+	quorate     []bool
 	items       []item
 	digest      digest
 }
@@ -56,7 +65,7 @@ func (r *Replica) holdings() *holdings {
 	for i := range h.pending.Records {
 		rec := &h.pending.Records[i]
 		hash := rec.Entry.Header.Hash()
-		h.items, h.saved = append(h.items, entryItem(hash)), append(h.saved, r.ledger.Node(hash).Saved)
+		h.items, h.quorate = append(h.items, entryItem(hash)), append(h.quorate, r.ledger.Node(hash).Quorate())
 		for _, v := range rec.Votes {
 			h.items = append(h.items, voteItem(v))
 		}
@@ -72,6 +81,7 @@ func (r *Replica) holdings() *holdings {
 	for _, key := range r.ledger.Unlogged() {
 		h.items = append(h.items, barItem(key))
 	}
+	h.pending.Withdrawals = slices.DeleteFunc(h.pending.Withdrawals, r.ledger.Idle)
 	h.nameWithdrawals()
 	slices.Sort(h.items)
 	h.items = slices.Compact(h.items)
@@ -101,7 +111,7 @@ func (r *Replica) nameOrder(o chain.Order, unlogged map[wire.Key]struct{}) order
 	}
 	keys := wire.Digest("holdings/1", o.Keys)
 	for _, s := range o.Sigs {
-		items = append(items, itemOf('s', keys, s.Admin))
+		items = append(items, signatureItem('s', keys, s.Admin, s.Heard))
 	}
 	return orderItems{items: items}
 }
@@ -160,6 +170,10 @@ func inMessages(b chain.Bundle) (bundles []chain.Bundle) {
 			bundles, p = append(bundles, p.Bundle), packer{budget: budget}
 		}
 	}
+	// An earlier release refuses a whole message for one signature that names withdrawals.
+	if plain := lists.Filter(b.Orders, chain.Order.Plain); len(plain) < len(b.Orders) {
+		bundles = inMessages(chain.Bundle{Orders: plain})
+	}
 	for _, o := range b.Orders {
 		for !pack(&p, &p.Orders, o) {
 			flush()
@@ -195,9 +209,9 @@ func (h *holdings) packBeyond(p *packer, theirs []item, entries bool) {
 			pack(p, &p.Records, rec)
 			continue
 		}
-		// A saved entry's votes go together, in case the peer has heard one of them withdrawn.
+		// A quorum's votes go together, in case the peer has heard one of them withdrawn.
 		lacking := lists.Filter(rec.Votes, func(v chain.Vote) bool { return !among(theirs, voteItem(v)) })
-		if len(lacking) > 0 && h.saved[i] {
+		if len(lacking) > 0 && h.quorate[i] {
 			lacking = rec.Votes
 		}
 		for _, v := range lacking {

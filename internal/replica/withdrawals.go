@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"qmesh/internal/chain"
+	"qmesh/internal/lists"
 	"qmesh/internal/view"
 	"qmesh/internal/wire"
 )
@@ -13,13 +14,21 @@ import (
 // spreadWithdrawals sends new withdrawals over every link at once, and so ahead of any later
 // signature. They are rare, and each one that is late may cost somebody a device.
 func (r *Replica) spreadWithdrawals(from wire.Key, news chain.News) {
-	if fresh := news.Fresh.Withdrawals; len(fresh) > 0 {
-		body := Frame(KindWithdrawals, wire.Encode(fresh))
+	tell := func(words []chain.Withdrawal, hears func(*link) bool) {
+		if len(words) == 0 {
+			return
+		}
+		body := Frame(KindWithdrawals, wire.Encode(words))
 		for _, l := range r.links {
-			if l.member && l.peer != from {
+			if l.member && hears(l) {
 				r.push(l, body, maxPush)
 			}
 		}
+	}
+	fresh := news.Fresh.Withdrawals
+	tell(slices.DeleteFunc(slices.Clone(fresh), r.ledger.Idle), func(l *link) bool { return l.peer != from })
+	if from == r.self { // an idle date goes one step, so that it is not lost with an admin's laptop
+		tell(lists.Filter(fresh, r.ledger.Idle), func(l *link) bool { return l.following || r.ledger.Roster().Authority().IsVoucher(l.peer) })
 	}
 	// A batch that gathered signatures from before and after could add up to a quorum.
 	if news.Uncounted {
@@ -81,7 +90,11 @@ func (r *Replica) reportTooLate(news chain.News) {
 			}
 		}
 		slices.Sort(names)
-		detail := "its order was completed although " + strings.Join(names, ", ") + " withdrew, and stands"
-		r.emit(view.Event{Kind: view.TooLate, Key: o.Key, Device: members.Label(o.Key), Detail: detail})
+		e := view.Event{Kind: view.TooLate, Hash: o.Change, Detail: "change " + o.Change.Short() + " got its quorum"}
+		if o.Key != (wire.Key{}) {
+			e.Key, e.Device, e.Detail = o.Key, members.Label(o.Key), "its order was completed"
+		}
+		e.Detail += " although " + strings.Join(names, ", ") + " withdrew, and stands"
+		r.emit(e)
 	}
 }

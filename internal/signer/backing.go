@@ -73,13 +73,17 @@ func (b *board) foresee(item *Item, r *roster.Roster) {
 	item.Summary = summarise(item.Details)
 }
 
-// lateWithdrawals tells of each removal that was completed with withdrawn signatures.
+// lateWithdrawals tells of each removal or change that was completed with withdrawn signatures.
 func (b *board) lateWithdrawals() (notes []string) {
 	for _, o := range b.Ledger.TooLate() {
 		names := adminNames(b.Head.Roster.Authority(), o.Admins)
 		notes = append(notes, fmt.Sprintf("%s (key %s) is cut off, although %s withdrew. Its order was completed where that had not been heard, "+
 			"or by someone who ignored it. A completed order always stands, so the device must join again with new keys.",
 			DeviceName(b.Head.Roster, o.Key), o.Key.Short(), strings.Join(names, ", ")))
+	}
+	for _, o := range b.Ledger.LateChanges() {
+		notes = append(notes, fmt.Sprintf("Change %s got its quorum, although %s withdrew. The admin who decided it had not heard that, "+
+			"so it stands. To undo it, propose the opposite change.", o.Change.Short(), strings.Join(adminNames(b.Head.Roster.Authority(), o.Admins), ", ")))
 	}
 	return notes
 }

@@ -22,13 +22,39 @@ type short struct {
 
 const hintSize = 2
 
+// HeardPrefix starts the short form of an order whose signatures name withdrawals.
+const HeardPrefix = "qmesh-order2"
+
+// heardShort adds to a short order what each signature has heard.
+type heardShort struct {
+	_     struct{} `cbor:",toarray"`
+	Order short
+	Heard []chain.Heard
+}
+
 // Short returns an order, complete or not, as one line.
 func Short(o chain.Order) string {
-	s := short{Keys: o.Keys}
+	s := heardShort{Order: short{Keys: o.Keys}}
 	for _, sig := range o.Sigs {
-		s.Sigs = append(s.Sigs, [hintSize + len(wire.Sig{})]byte(append(sig.Admin[:hintSize:hintSize], sig.Sig[:]...)))
+		s.Order.Sigs = append(s.Order.Sigs, [hintSize + len(wire.Sig{})]byte(append(sig.Admin[:hintSize:hintSize], sig.Sig[:]...)))
+		s.Heard = append(s.Heard, sig.Heard)
 	}
-	return wire.Token(ShortPrefix, s)
+	if o.Plain() {
+		return wire.Token(ShortPrefix, s.Order)
+	}
+	return wire.Token(HeardPrefix, s)
+}
+
+func parseShort(text string) (short, []chain.Heard, error) {
+	if !strings.HasPrefix(text, HeardPrefix) {
+		s, err := wire.ParseToken[short](ShortPrefix, text)
+		return s, make([]chain.Heard, len(s.Sigs)), err
+	}
+	s, err := wire.ParseToken[heardShort](HeardPrefix, text)
+	if err == nil && len(s.Heard) != len(s.Order.Sigs) {
+		err = fmt.Errorf("%w: each signature says what it has heard", wire.ErrMalformed)
+	}
+	return s.Order, s.Heard, err
 }
 
 // ParseShort reads such a line, and keeps the signatures that can count in l. It also reads a withdrawal's line.
@@ -36,18 +62,18 @@ func ParseShort(l *chain.Ledger, text string) (chain.Bundle, error) {
 	if strings.HasPrefix(text, WithdrawalPrefix) {
 		return parseWithdrawal(l, text)
 	}
-	s, err := wire.ParseToken[short](ShortPrefix, text)
+	s, heard, err := parseShort(text)
 	if err != nil {
 		return chain.Bundle{}, err
 	}
-	admins := l.Head().Mandate().Signers()
+	admins := l.Judge().Signers()
 	if len(s.Sigs) > len(admins) {
 		return chain.Bundle{}, fmt.Errorf("%w: %d signatures, and %d admins", wire.ErrOversized, len(s.Sigs), len(admins))
 	}
 	order := chain.Order{Keys: s.Keys}
 	for _, admin := range admins {
-		for _, raw := range s.Sigs {
-			sig := []chain.Signature{{Admin: admin, Sig: wire.Sig(raw[hintSize:])}}
+		for i, raw := range s.Sigs {
+			sig := []chain.Signature{{Admin: admin, Sig: wire.Sig(raw[hintSize:]), Heard: heard[i]}}
 			if bytes.HasPrefix(admin[:], raw[:hintSize]) && (chain.Order{Keys: s.Keys, Sigs: sig}).Verify(l.Scope()) == nil {
 				order.Sigs = append(order.Sigs, sig...)
 				break

@@ -284,9 +284,11 @@ func TestAnAbandonedChangeIsPassedOver(t *testing.T) {
 func TestAWithdrawalCountsWhileAChangeWaitsForItsParent(t *testing.T) {
 	w := newWorld(t, 9, 0)
 	x, y := w.propose(1, w.mesh, w.add("x")), w.propose(2, w.mesh, w.add("y"))
-	w.approve(w.mesh, y, 3, 4, 5, 6)
+	w.approve(w.mesh, y, 3, 4, 6)
 	unaware := w.mesh.Clone()
 	w.reject(y, 6)
+	w.approve(w.mesh, y, 5)
+	pull(unaware, w.mesh)
 	pull(w.mesh, unaware)
 	w.approve(w.mesh, x, 2, 3, 4, 5)
 	w.expect("x", "-y")

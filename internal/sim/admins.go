@@ -95,6 +95,7 @@ func (a *admin) sit(at *node, decide func(*signer.Session) signer.Options) error
 	if result.Held != nil {
 		w.say("%s at %s holds back: %v", a.name, at.name, result.Held)
 	}
+	w.oracle.knew(a, l, result.Bundle)
 	w.oracle.signed(result.Bundle, a.name+" at "+at.name)
 	w.oracle.checkSitting(a, l, result.Bundle, top)
 	w.oracle.checkVotes(s.Ledger, a.name+"'s tool")
@@ -118,6 +119,7 @@ func (a *admin) deliver(at *node, b chain.Bundle) {
 		b.Records = nil
 	}
 	data := b.Encode()
+	w.files = append(w.files, &file{from: a.name, data: data})
 	switch {
 	case !w.net.stormy || w.chance(0.9):
 		at.take(data)

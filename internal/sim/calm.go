@@ -70,6 +70,9 @@ func (w *world) checkSpread() {
 		if n.view.Position+1 == uint64(len(w.oracle.chain)) {
 			keys, admins = append(keys, n.ledger().Unlogged()...), append(admins, n.ledger().Convicted()...)
 		}
+		for _, c := range filter(n.orders, func(c completion) bool { return w.outlasts(c, linked) }) {
+			keys = append(keys, c.key)
+		}
 		for gone := range n.view.Roster.AllRemoved() {
 			keys = append(keys, gone.Key)
 		}

@@ -15,6 +15,7 @@ type claims struct {
 	position uint64
 	entries  []*entry
 	barred   []wire.Key
+	orders   []completion
 	// heardAt is when a message last came from each node. contact is the latest
 	// moment at which some voucher that it has heard of was in touch with a quorum.
 	heardAt map[*node]time.Duration
@@ -46,6 +47,8 @@ func (o *oracle) published(n *node, before *view.View) {
 			w.fail(NoRollback, "%s lets %s back in", n.name, other.name)
 		case barred && len(o.condemned[other.key]) < o.leastQuorum():
 			w.fail(Quorum, "%s bars %s on %d signatures", n.name, other.name, len(o.condemned[other.key]))
+		case barred && !w.plans.disaster && !o.unaware(other.key, o.leastQuorum()):
+			w.fail(Withdrawn, "%s bars %s, though every quorum has a signer who had heard another withdraw", n.name, other.name)
 		}
 	}
 	for _, a := range w.admins {
@@ -126,6 +129,7 @@ func (o *oracle) reported(n *node, e view.Event) {
 	case view.Saved:
 		if e.Hash == (wire.Hash{}) {
 			n.barred = append(n.barred, e.Key)
+			n.noteCompletion(e.Key)
 		} else {
 			o.saved(n, o.entries[e.Hash])
 		}

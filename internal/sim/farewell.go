@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"slices"
+
 	"qmesh/internal/chain"
 	"qmesh/internal/roster"
 	"qmesh/internal/signer"
@@ -42,4 +44,97 @@ func (w *world) farewell() {
 		sign(last)
 	}
 	w.collude()
+}
+
+// darkRemoval has a bare quorum remove a device at a desk that is cut off, while one of its signers is replaced or retired.
+// Some may have voted for that already.
+func (w *world) darkRemoval() {
+	far, victim := one(w, w.nodes, func(n *node) bool { return n.usable() && !n.stolen }), w.victim()
+	near := one(w, w.nodes, func(n *node) bool { return n.usable() && n != far })
+	if far == nil || near == nil || victim == nil || w.plans.newAdmins == spareAdmins {
+		return
+	}
+	a := far.view.Roster.Authority()
+	admins := some(w, w.admins, func(admin *admin) bool { return admin.present() && a.IsAdmin(admin.key()) })
+	if len(admins) <= a.K {
+		return
+	}
+	w.say("%s is cut off", far.name)
+	w.net.split([]*node{far}, false)
+	all := func(admins []*admin, at *node, p signer.Proposal) {
+		for _, admin := range filter(admins, func(admin *admin) bool { return admin.serves(at) }) {
+			_ = admin.sit(at, func(s *signer.Session) signer.Options {
+				admin.want(s, p)
+				return signer.Options{}
+			})
+		}
+	}
+	next := w.admins[w.Admins+w.plans.newAdmins]
+	w.plans.newAdmins++
+	replace := roster.Change{DropAdmins: []wire.Key{admins[0].key()}, AddAdmins: []roster.Admin{{Key: next.key(), Name: next.name}}}
+	voters := admins[max(1, min(a.K-1, len(admins)-a.K)):]
+	early := w.rng.IntN(min(a.K, len(voters)))
+	victim.stolen = true
+	all(voters[:early], near, signer.Proposal{Change: replace})
+	all(admins[:a.K], far, signer.Proposal{Change: roster.Change{Remove: []wire.Key{victim.key}}, Stolen: true})
+	all(voters[early:], near, signer.Proposal{Change: replace})
+}
+
+// lastInOffice returns the last accepted entry after which a key was an admin's, or nil.
+func (o *oracle) lastInOffice(admin wire.Key) *entry {
+	for _, e := range slices.Backward(o.chain) {
+		if e.roster.Authority().IsAdmin(admin) {
+			return e
+		}
+	}
+	return nil
+}
+
+// begunUnder reports whether most of a quorum had signed against a key, at their tools, when they had seen no later
+// entry than last. Only then can a retired key's new signature not be told from one that it made in office.
+func (o *oracle) begunUnder(last *entry, key wire.Key) bool {
+	early := map[wire.Key]bool{}
+	for _, s := range o.signatures[key] {
+		if s.byTool && s.position <= last.Header.Position {
+			early[s.admin] = true
+		}
+	}
+	return 2*len(early) > o.leastQuorum()
+}
+
+// A completion is an order that a device has reported saved, with the signers that it had then among the admins of its head.
+type completion struct {
+	key     wire.Key
+	signers []wire.Key
+	under   *entry
+}
+
+func (n *node) noteCompletion(key wire.Key) {
+	r, _ := n.ledger().Removal(key)
+	under := n.w.oracle.entries[n.ledger().Head().Hash]
+	if a := under.roster.Authority(); len(filter(r.Signers, a.IsAdmin)) >= a.K {
+		n.orders = append(n.orders, completion{key, filter(r.Signers, a.IsAdmin), under})
+	}
+}
+
+// outlasts reports whether an order must stand although the admins have changed: most
+// of any quorum of its signers still serve, and the dates of those have reached some devices.
+func (w *world) outlasts(c completion, devices []*node) bool {
+	then, now := c.under.roster.Authority(), w.oracle.head().roster.Authority()
+	serving := filter(c.signers, now.IsAdmin)
+	undated := func(admin wire.Key) bool {
+		return !slices.ContainsFunc(devices, func(n *node) bool {
+			return slices.ContainsFunc(n.ledger().Pending().Withdrawals, func(d chain.Withdrawal) bool {
+				return d.IsDate() && d.Admin == admin && slices.Contains(d.Keys, c.key) && d.Position <= c.under.Header.Position
+			})
+		})
+	}
+	retired := len(c.signers) - len(serving)
+	if then.SameAdmins(now) || 2*retired >= then.K || slices.ContainsFunc(serving, undated) {
+		return false
+	}
+	if retired > 0 {
+		w.seen["orders that outlast a retirement"]++
+	}
+	return true
 }

@@ -34,6 +34,7 @@ func (w *world) storm() {
 		{honest && w.Rejections && w.Partitions, 1, w.outpost},
 		{honest && w.AdminChanges, 1, w.haunt},
 		{honest && w.AdminChanges && w.Removals, 2, w.farewell},
+		{honest && w.AdminChanges && w.Removals, 2, w.darkRemoval},
 		{honest && w.LostAdmins, 1, w.loseAdmin},
 		{honest && w.Backups, 2, w.restoreAdmin},
 		{w.Reseats, 1, w.disaster},
@@ -47,6 +48,7 @@ func (w *world) storm() {
 		{w.OldDisks, 2, w.oldDisk},
 		{w.Stalls, 3, w.stall},
 		{w.Files, 3, w.carryFile},
+		{w.Files, 3, w.replayFile},
 	} {
 		for i := 0; i < a.weight && a.allowed; i++ {
 			deck = append(deck, a.do)
@@ -154,14 +156,18 @@ func (w *world) oldDisk() {
 	case n.backup == nil && w.chance(0.7):
 		n.backup = n.durable.Backup()
 	default:
-		w.crashOne(n)
-		w.say("%s loses its disk (backup: %v)", n.name, n.backup != nil)
-		w.seen["old disks"]++
-		if n.durable = (&store.Memory{}); n.backup != nil {
-			n.durable = n.backup.Backup()
-		}
-		n.forgot, n.claims = n.mayVouch, claims{contact: n.contact}
+		w.loseDisk(n)
 	}
+}
+
+func (w *world) loseDisk(n *node) {
+	w.crashOne(n)
+	w.say("%s loses its disk (backup: %v)", n.name, n.backup != nil)
+	w.seen["old disks"]++
+	if n.durable = (&store.Memory{}); n.backup != nil {
+		n.durable = n.backup.Backup()
+	}
+	n.forgot, n.claims = n.mayVouch, claims{contact: n.contact}
 }
 
 // stall pauses a process, suspends a machine, fills its disk or steps its clock.
@@ -200,13 +206,36 @@ func (w *world) carryFile() {
 	if from == nil || from == to {
 		return
 	}
+	f := w.keepExport(from)
+	to.later(w.span(2*w.Pace), func() { to.open(f) })
+}
+
+// A file is an export, or what one admin's command handed over. It is kept for the rest of the run.
+type file struct {
+	from    string
+	data    []byte
+	contact time.Duration
+}
+
+func (w *world) keepExport(from *node) *file {
 	w.oracle.touch(from, from.view)
-	data, contact := from.export(replica.Everything), from.contact
-	to.later(w.span(2*w.Pace), func() {
-		w.say("%s imports a file from %s", to.name, from.name)
-		to.contact = max(to.contact, contact)
-		to.take(data)
-	})
+	w.files = append(w.files, &file{from.name, from.export(replica.Everything), from.contact})
+	return w.files[len(w.files)-1]
+}
+
+func (n *node) open(f *file) {
+	n.w.say("%s imports a file from %s", n.name, f.from)
+	n.contact = max(n.contact, f.contact)
+	n.take(f.data)
+}
+
+// replayFile has a device import a few files of any age.
+func (w *world) replayFile() {
+	to := one(w, w.nodes, (*node).awake)
+	for i := w.rng.IntN(4); i >= 0 && to != nil && len(w.files) > 0; i-- {
+		w.seen["replayed files"]++
+		to.open(pick(w.rng, w.files...))
+	}
 }
 
 // disaster destroys a quorum of vouchers, or only makes the admins believe so.

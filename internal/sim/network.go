@@ -145,11 +145,37 @@ func (net *network) redial() {
 			b.drain()
 		}
 	})
+	net.pairs(func(a, b *node, _ **link) {
+		net.trade(a, b)
+		net.trade(b, a)
+	})
+}
+
+// recentOrders is how many urgent messages a daemon keeps to offer again.
+const recentOrders = 16
+
+// trade offers a node's recent orders to a peer that shuts out other keys, with or without a link.
+// They are the bytes that it once passed on, whatever its replica has heard since, and they outrun any link.
+func (net *network) trade(from, to *node) {
+	if len(from.recent) == 0 || !net.reaches(from, to) || !from.awake() || !from.view.Known(to.key) {
+		return
+	}
+	differs := func(n *node) bool {
+		return from.view.IsBarred(n.key) != to.view.IsBarred(n.key) || from.view.IsSuspended(n.key) != to.view.IsSuspended(n.key)
+	}
+	if !slices.ContainsFunc(net.w.nodes, differs) {
+		return
+	}
+	for _, body := range from.recent {
+		net.w.seen["orders offered again"]++
+		net.send(from, to, body, true)
+	}
 }
 
 // flood spreads an order or a proof as datagrams: over every link, and from a
 // voucher to every other.
 func (net *network) flood(from *node, u replica.Urgent) {
+	from.recent = append(from.recent[max(0, len(from.recent)-recentOrders+1):], u.Body)
 	for _, to := range net.w.nodes {
 		linked := *net.link(from, to) != nil && from.view.Known(to.key)
 		if to != from && to.key != u.From && (linked || from.view.IsVoucher(from.key) && from.view.IsVoucher(to.key)) {

@@ -29,6 +29,9 @@ type node struct {
 	// stalledUntil defers everything while the process is paused or the machine sleeps.
 	stalledUntil time.Duration
 
+	// recent holds the urgent messages that the process has passed on.
+	recent [][]byte
+
 	boots           int
 	bootedAt, slept time.Duration
 	wall            time.Time // the wall clock's reading when the run began
@@ -104,7 +107,7 @@ func (n *node) crash() {
 		}
 	}
 	n.durable.Sync()
-	n.r, n.view, n.unsynced, n.syncing = nil, nil, nil, false
+	n.r, n.view, n.recent, n.unsynced, n.syncing = nil, nil, nil, nil, false
 	n.life++
 	n.w.net.review()
 }
@@ -136,7 +139,7 @@ func (n *node) drain() {
 	if before := n.view; e.View != nil {
 		n.view = e.View
 		w.oracle.published(n, before)
-		if before == nil || before.Head != e.View.Head || len(before.Barred) != len(e.View.Barred) || len(before.Guests) != len(e.View.Guests) {
+		if before == nil || outline(before) != outline(e.View) {
 			w.net.review()
 		}
 	}
@@ -162,6 +165,16 @@ func (n *node) drain() {
 			}
 		})
 	}
+}
+
+// A viewOutline is what the network reacts to in a view.
+type viewOutline struct {
+	head                      wire.Hash
+	barred, suspended, guests int
+}
+
+func outline(v *view.View) viewOutline {
+	return viewOutline{v.Head, len(v.Barred), len(v.Suspended), len(v.Guests)}
 }
 
 func (n *node) sync() {

@@ -34,6 +34,8 @@ type oracle struct {
 	granted map[string]bool
 	taken   map[string][]chain.Ref
 	intentions
+	// signatures holds all that were ever made against each key and on each entry.
+	signatures map[[32]byte][]*signature
 }
 
 // An entry is one that an admin has signed.
@@ -66,7 +68,7 @@ func (o *oracle) start(w *world) {
 	*o = oracle{
 		w: w, entries: map[wire.Hash]*entry{}, changes: map[wire.Hash]*change{}, condemned: map[wire.Key][]wire.Key{},
 		removedAt: map[wire.Key]time.Duration{}, commits: map[chain.Ballot][]wire.Key{}, secrets: map[wire.Hash][]wire.Key{},
-		intentions: newIntentions(),
+		intentions: newIntentions(), signatures: map[[32]byte][]*signature{},
 	}
 	for i, n := range w.past {
 		e := &entry{Node: n, name: fmt.Sprint("E", i), roster: n.Roster}
@@ -85,7 +87,8 @@ func (o *oracle) accepted(e *entry) bool {
 
 // signed records signatures as they leave an admin.
 func (o *oracle) signed(b chain.Bundle, who string) {
-	o.spoke(b.Withdrawals, who)
+	o.spoke(filter(b.Withdrawals, func(w chain.Withdrawal) bool { return !w.IsDate() }), who)
+	o.record(b, signature{})
 	for _, order := range b.Orders {
 		o.w.say("%s signs the order against %v", who, o.w.nameAll(order.Keys))
 		for _, sig := range order.Sigs {
@@ -184,6 +187,9 @@ func (o *oracle) checkQuorum(e *entry, who string, movers []wire.Key) {
 	}))
 	if votes < a.K || 2*votes <= len(a.Admins) {
 		o.w.fail(Quorum, "%s %s, which has %d votes of %d", who, e.name, votes, len(a.Admins))
+	}
+	if movers == nil && !e.Header.Reseat && !o.unaware(e.Hash, a.K) && !o.savedElsewhere(e) {
+		o.w.fail(Withdrawn, "%s %s, though every quorum on it has a voter who had heard another withdraw", who, e.name)
 	}
 	if motion := e.parent; e.Header.Confirms() && movers == nil && len(motion.voters) < motion.Judges().ReseatK() {
 		o.w.fail(Quorum, "%s %s, whose motion has %d votes", who, e.name, len(motion.voters))

@@ -95,6 +95,7 @@ type world struct {
 	net    network
 	oracle oracle
 	plans  plans
+	files  []*file
 }
 
 var crcTable = crc64.MakeTable(crc64.ISO)

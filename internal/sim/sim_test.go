@@ -72,6 +72,7 @@ func TestSeeds(t *testing.T) {
 		"accepted openers", "accepted drops", "accepted thaws", "accepted reseats", "accepted removals", "accepted admin changes",
 		"accepted voucher changes", "retried commits", "lapsed", "catching-up", "secrets spread", "old disks", "restored admins", "overruled grants",
 		"withdrawals", "too-late", "quarantined", "released", "releases by a quorum", "agreed quarantines",
+		"signatures that name withdrawals", "orders offered again", "replayed files", "orders that outlast a retirement",
 	} {
 		if seen[what] == 0 {
 			t.Errorf("no %s in %d runs", what, seen["runs"])

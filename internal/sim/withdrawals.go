@@ -60,6 +60,7 @@ func (w *world) secondThoughts() {
 	for _, a := range early {
 		visit(a, func(s *signer.Session) { a.want(s, p) })
 	}
+	revive := w.keepStale()
 	for _, a := range filter(early, func(*admin) bool { return w.chance(0.8) }) {
 		visit(a, func(s *signer.Session) {
 			if item, err := s.Prepare(p); err == nil {
@@ -71,6 +72,34 @@ func (w *world) secondThoughts() {
 	for _, a := range filter(admins, func(*admin) bool { return w.chance(0.3) }) {
 		visit(a, func(s *signer.Session) { a.want(s, p) })
 	}
+	revive()
+}
+
+// keepStale puts aside what one device holds now: switched off, as a backup or as a file. It returns what brings that back.
+func (w *world) keepStale() (revive func()) {
+	n := one(w, w.nodes, func(n *node) bool { return n.usable() && !n.mayVouch })
+	switch way := w.rng.IntN(4); {
+	case n == nil:
+	case way == 0:
+		w.say("%s is switched off", n.name)
+		n.crash()
+		return n.start
+	case way == 1 && w.OldDisks:
+		n.backup = n.durable.Backup()
+		return func() {
+			if n.up() && !n.mayVouch {
+				w.loseDisk(n)
+			}
+		}
+	case way == 2:
+		f := w.keepExport(n)
+		return func() {
+			if to := one(w, w.nodes, (*node).awake); to != nil {
+				to.open(f)
+			}
+		}
+	}
+	return func() {}
 }
 
 // collude hands a device every signature that was ever given against a key, withdrawn or
@@ -82,17 +111,25 @@ func (w *world) collude() {
 	if victim == nil || at == nil {
 		return
 	}
-	order := chain.Order{Keys: []wire.Key{victim.key}}
+	var orders []chain.Order
+	for _, s := range some(w, o.signatures[victim.key], func(*signature) bool { return true }) {
+		orders = append(orders, s.order)
+	}
 	for _, a := range w.admins {
-		served := slices.ContainsFunc(o.chain, func(e *entry) bool { return e.roster.Authority().IsAdmin(a.key()) })
-		retired := served && !o.head().roster.Authority().IsAdmin(a.key())
-		if retired || slices.Contains(o.condemned[victim.key], a.key()) {
-			order.Sigs = append(order.Sigs, must(chain.SignOrder(w.scope, a.Key, order.Keys)).Sigs...)
+		if last := o.lastInOffice(a.key()); last != nil && last != o.head() {
+			late := chain.Bundle{Orders: []chain.Order{must(chain.SignOrder(w.scope, a.Key, []wire.Key{victim.key}))}}
+			if orders = append(orders, late.Orders...); o.begunUnder(last, victim.key) {
+				o.signed(late, "the retired "+a.name)
+			}
 		}
 	}
-	w.say("someone gives %s %d signatures against %s", at.name, len(order.Sigs), victim.name)
-	o.whole[victim.key] = o.whole[victim.key] || len(o.condemned[victim.key]) >= o.leastQuorum()
-	at.take(chain.Bundle{Orders: []chain.Order{order}}.Encode())
+	w.say("someone gives %s %d signatures against %s", at.name, len(orders), victim.name)
+	for _, order := range orders {
+		for _, key := range order.Keys {
+			o.whole[key] = o.whole[key] || len(o.condemned[key]) >= o.leastQuorum()
+		}
+	}
+	at.take(chain.Bundle{Orders: orders}.Encode())
 }
 
 // spoke records an admin's withdrawals as they leave it.
@@ -136,7 +173,7 @@ func (o *oracle) checkBar(l *chain.Ledger, began wire.Hash, key wire.Key, who st
 		return
 	}
 	o.whole[key] = true
-	m := l.Head().Mandate()
+	m := l.Judge()
 	needs := m.Authority.K
 	for _, h := range m.Outgoing {
 		needs = min(needs, h.K)
@@ -178,13 +215,13 @@ func (o *oracle) checkVotes(l *chain.Ledger, who string) {
 	for _, held := range l.Nodes() {
 		h := &held.Header
 		plain := len(h.Drops)+len(h.Convicts) == 0 && !h.Reseat
-		if !plain || !held.Saved || held.Needs() == 1 || o.whole[held.Hash] {
+		if !plain || !held.Quorate() || held.Needs() == 1 || o.whole[held.Hash] {
 			continue
 		}
 		o.whole[held.Hash] = true
 		meant := filter(held.Votes, func(v chain.Vote) bool { return !o.heardNo(l, o.takenBack, v.Admin, held.Hash) })
 		if len(meant) < held.Needs() && !o.decided(o.entries[held.Hash]) {
-			o.w.fail(StillMeant, "%s saves %s, and knows that only %d mean it", who, o.entries[held.Hash].name, len(meant))
+			o.w.fail(StillMeant, "%s has a quorum on %s, and knows that only %d mean it", who, o.entries[held.Hash].name, len(meant))
 		}
 	}
 }

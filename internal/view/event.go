@@ -15,7 +15,7 @@ const (
 	Received Kind = "received"
 	// Barred: the packet gate has closed to Device. The order may not be on disk yet.
 	Barred Kind = "barred"
-	// TooLate: Device is barred by an order that needed signatures which their admins have withdrawn.
+	// TooLate: Device is barred, or the change with id Hash has its quorum, by signatures which their admins have withdrawn.
 	TooLate Kind = "too-late"
 	// Quarantined: the gate has closed to Device before a quorum has decided. Released: it has opened again.
 	Quarantined Kind = "quarantined"

@@ -39,6 +39,9 @@ func (s *Signer) SignOrders(reseating bool) error {
 	if err := s.signWords(); err != nil {
 		return err
 	}
+	if err := s.voteAgain(); err != nil {
+		return err
+	}
 	signed := len(s.Record.Orders)
 	defer func() {
 		if len(s.Record.Orders) > signed {
@@ -60,15 +63,34 @@ func (s *Signer) SignOrders(reseating bool) error {
 	return nil
 }
 
+// signOrder signs against some keys, and dates the signature. What a signature says of withdrawals
+// holds for all its keys, so those on which the admin has heard different things are signed apart.
 func (s *Signer) signOrder(keys []wire.Key) error {
-	order, err := chain.SignOrder(s.Ledger.Scope(), s.key, keys)
+	l := s.Ledger
+	groups := map[string][]wire.Key{}
+	for _, key := range keys {
+		heard := string(wire.Encode(l.HeardOn(s.Self, []wire.Key{key}, nil)))
+		groups[heard] = append(groups[heard], key)
+	}
+	for _, heard := range slices.Sorted(maps.Keys(groups)) {
+		order, err := chain.SignOrder(l.Scope(), s.key, groups[heard], l.HeardOn(s.Self, groups[heard], nil)...)
+		if err != nil {
+			return KeyError{err}
+		}
+		if _, err := s.send(l, chain.Bundle{Orders: []chain.Order{order}}); err != nil && !errors.Is(err, wire.ErrReplayed) {
+			return err
+		}
+		s.Record.Orders = append(s.Record.Orders, order)
+	}
+	if s.Head.Header.Format < chain.HeardFormat {
+		return nil
+	}
+	date, err := chain.SignWithdrawal(l.Scope(), s.key, l.Date(keys))
 	if err != nil {
 		return KeyError{err}
 	}
-	if _, err := s.send(s.Ledger, chain.Bundle{Orders: []chain.Order{order}}); err != nil && !errors.Is(err, wire.ErrReplayed) {
-		return err
-	}
-	s.Record.Orders = append(s.Record.Orders, order)
+	_, _ = s.send(l, chain.Bundle{Withdrawals: []chain.Withdrawal{date}}) // an earlier date stands, and a removal needs none
+	s.Record.Dates = append(s.Record.Dates, date)
 	return nil
 }
 

@@ -44,6 +44,10 @@ type Record struct {
 	Serial      uint64             `cbor:"14,keyasint,omitempty"`
 	// Foreseen holds the keys whose removal, as the owner was shown, an approved change of admins completes.
 	Foreseen []wire.Key `cbor:"15,keyasint,omitempty"`
+	// Dates holds the dates of the signatures in Orders.
+	Dates []chain.Withdrawal `cbor:"16,keyasint,omitempty"`
+	// Format is that of the log, from chain.HeardFormat on. It keeps an earlier release from reading the record.
+	Format uint64 `cbor:"17,keyasint,omitempty"`
 	// Witnessed holds the votes that the admin has seen on entries above Seen: those that were saved, and those
 	// in Votes, of which it keeps only the header. So what one desk knew is never forgotten at the next.
 	Witnessed []chain.Record `cbor:"20,keyasint,omitempty"`
@@ -86,7 +90,7 @@ func (r *Record) Clone() *Record {
 	c.Pardons, c.Rejected = slices.Clone(r.Pardons), slices.Clone(r.Rejected)
 	c.Lineage, c.Adopts = slices.Clone(r.Lineage), slices.Clone(r.Adopts)
 	c.Withdrawals, c.Foreseen = slices.Clone(r.Withdrawals), slices.Clone(r.Foreseen)
-	c.Witnessed = slices.Clone(r.Witnessed)
+	c.Witnessed, c.Dates = slices.Clone(r.Witnessed), slices.Clone(r.Dates)
 	return &c
 }
 
@@ -191,6 +195,10 @@ func (r *Record) forget(l *chain.Ledger) {
 	r.Lineage = lists.Filter(r.Lineage, func(link Link) bool { return link.Entry.Position > head.Header.Position })
 	r.Adopts = lists.Filter(r.Adopts, func(kept chain.Record) bool { return len(r.Votes) > 0 && !r.offChain(l, &kept.Entry.Header) })
 	r.Orders = lists.Filter(r.Orders, func(o chain.Order) bool { return !Removed(head.Roster, o.Keys...) })
+	r.Dates = lists.Filter(r.Dates, l.Outstanding)
+	if head.Header.Format >= chain.HeardFormat {
+		r.Format = max(r.Format, head.Header.Format)
+	}
 	r.Approved = lists.Filter(r.Approved, func(a Approval) bool {
 		c := &a.Change
 		logged := c.OnlyRemoves() && Removed(head.Roster, c.Remove...)

@@ -103,7 +103,7 @@ func (s *Signer) resend(l *chain.Ledger) {
 	unplaced := func(r chain.Record) bool { return l.Node(r.Entry.Header.Hash()) == nil }
 	records := lists.Filter(s.Record.Adopts, unplaced)
 	for _, b := range s.Record.Votes {
-		if n := l.Node(b.Vote.Entry); (n == nil || !n.Voted(s.Self)) && !s.withholdsVote(l, b.Entry) {
+		if n := l.Node(b.Vote.Entry); (n == nil || !n.Voted(s.Self) || len(b.Vote.Heard) > 0) && !s.withholdsVote(l, b.Entry) {
 			records = append(records, chain.Record{Entry: b.Entry, Votes: []chain.Vote{b.Vote}})
 		}
 	}
@@ -125,6 +125,9 @@ func (s *Signer) resend(l *chain.Ledger) {
 		if !s.withheld(l, o.Keys) {
 			_, _ = s.send(l, chain.Bundle{Orders: []chain.Order{o}})
 		}
+	}
+	for _, date := range s.Record.Dates {
+		_, _ = s.send(l, chain.Bundle{Withdrawals: []chain.Withdrawal{date}})
 	}
 }
 
@@ -215,7 +218,7 @@ func (s *Signer) Check(e chain.Entry) error {
 	return err
 }
 
-// Vote signs an entry if every rule allows it. It is the only place where one is signed.
+// Vote signs an entry if every rule allows it. It is the only place where one is first signed.
 func (s *Signer) Vote(e chain.Entry) error {
 	c, err := s.apply(e, s.rules()...)
 	if err != nil {
@@ -228,7 +231,7 @@ func (s *Signer) Vote(e chain.Entry) error {
 	if s.Now > 0 && c.parent.Header.Format >= 2 { // a device that reads only format 1 must be able to count the votes on the switch
 		denied = append(slices.Clip(denied), chain.TimeMark(s.Now))
 	}
-	v, err := chain.SignVote(s.Ledger.Scope(), s.key, e.Header, denied)
+	v, err := chain.SignVote(s.Ledger.Scope(), s.key, e.Header, denied, s.heard(c.parent, c.removes(), c.ids)...)
 	if err != nil {
 		return KeyError{err}
 	}

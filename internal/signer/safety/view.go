@@ -74,11 +74,16 @@ func (v *View) noteDecided(n *chain.Node) {
 	h := &n.Header
 	// Judges that the log has not accepted may be keys that one admin has made up.
 	inOffice := !n.Void && v.Ledger.Accepted(h.Admins)
-	if len(n.Votes)-len(n.Withdrawn) < n.Needs() || h.Reseat || !inOffice || !Above(h.Slot, v.Head.Header.Slot) {
+	if len(n.Votes) < n.Needs() || h.Reseat || !inOffice || !Above(h.Slot, v.Head.Header.Slot) {
+		return
+	}
+	// A retired key may have voted at any time, so it decides nothing that is not saved.
+	backers := lists.Filter(n.Backers(), v.Head.Roster.Authority().IsAdmin)
+	if len(backers) < n.Needs() {
 		return
 	}
 	// Convicted admins only make up the numbers on their own thaw.
-	if len(lists.Without(n.Backers(), h.Convicts)) < min(n.Judges().K, len(n.Judges().Admins)-len(h.Convicts)) {
+	if len(lists.Without(backers, h.Convicts)) < min(n.Judges().K, len(n.Judges().Admins)-len(h.Convicts)) {
 		return
 	}
 	nonces := map[[8]byte]bool{}

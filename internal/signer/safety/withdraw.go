@@ -20,6 +20,10 @@ type words struct {
 // Reject takes back the owner's approval of some changes that share an ID, or of a pardon.
 // The next SignOrders signs the withdrawal.
 func (s *Signer) Reject(id wire.Hash, changes ...roster.Change) {
+	// No entry can follow a rejected change without its cancellation, so rejecting both would stop the log.
+	if slices.ContainsFunc(changes, func(c roster.Change) bool { return c.Cancels != wire.Hash{} }) {
+		return
+	}
 	// What the record has yet to hand over may be just what the owner now takes back.
 	unsent := len(s.out.Records)+len(s.out.Orders) > 0
 	if unsent {
@@ -56,7 +60,9 @@ func (s *Signer) retract(c *roster.Change) {
 			s.no.Keys, s.no.Opposes = append(s.no.Keys, key), append(s.no.Opposes, lists.Without(accusers, s.no.Opposes)...)
 		}
 	}
-	if !c.OnlyRemoves() && !s.withdrewChange(id) {
+	// Naming a removal's own id keeps the vote withdrawn, with its reason, if the device is removed after all.
+	voted := func(n *chain.Node) bool { return s.Record.Voted(n.Hash) && slices.Contains(n.IDs, id) }
+	if (!c.OnlyRemoves() || len(keys) > 0 && slices.ContainsFunc(s.Nodes, voted)) && !s.withdrewChange(id) {
 		s.no.Changes = append(s.no.Changes, id)
 	}
 	s.Record.disown(lists.Set(keys))
@@ -197,12 +203,51 @@ func (s *Signer) signWords() error {
 	if err == nil && ahead { // an earlier renewal may have revived the very signature that is now taken back
 		s.read(s.afresh())
 	}
+	// Others may say that its earlier signatures were withdrawn, so a renewal takes new ones.
+	if s.Head.Header.Format >= chain.HeardFormat && !s.retiring {
+		rest = append(rest, yes.Keys...)
+	}
 	if rest = lists.Filter(rest, func(key wire.Key) bool { return !s.withdrew(key) && !Removed(s.Head.Roster, key) }); err == nil && len(rest) > 0 {
 		err = s.signOrder(rest)
 	}
 	s.resend(s.Ledger)
 	s.read(s.Ledger)
 	return err
+}
+
+// heard returns what a vote on a child of parent says of withdrawals. The votes on the
+// switch to a format that allows it say nothing, since an earlier release must count them.
+func (s *Signer) heard(parent *chain.Node, removes []wire.Key, changes []wire.Hash) chain.Heard {
+	if parent.Header.Format < chain.HeardFormat {
+		return nil
+	}
+	return s.Ledger.HeardOn(s.Self, removes, changes)
+}
+
+// voteAgain signs anew each vote that the admin took back and now means again, since others may say that
+// it was withdrawn. The entry and the denials are the same, so no rule on votes has anything to add.
+func (s *Signer) voteAgain() error {
+	again := false
+	for i, b := range s.Record.Votes {
+		n := s.Ledger.Node(b.Vote.Entry)
+		if n == nil || n.Roster == nil || n.Header.Reseat || n.Quorate() || s.Ledger.TookBack(n, s.Self) {
+			continue
+		}
+		heard := s.heard(s.Parent(n), n.Removes, n.IDs)
+		if heard.Of(s.Self) <= b.Vote.Heard.Of(s.Self) {
+			continue
+		}
+		v, err := chain.SignVote(s.Ledger.Scope(), s.key, n.Header, b.Vote.Denied, heard...)
+		if err != nil {
+			return KeyError{err}
+		}
+		_, _ = s.send(s.Ledger, chain.Bundle{Records: []chain.Record{{Entry: n.Entry, Votes: []chain.Vote{v}}}}) // the record offers it again
+		s.Record.Votes[i].Vote, again = v, true
+	}
+	if again {
+		s.read(s.Ledger)
+	}
+	return nil
 }
 
 func (s *Signer) ownOrders() []chain.Order {

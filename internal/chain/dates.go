@@ -1,0 +1,96 @@
+package chain
+
+import (
+	"slices"
+
+	"qmesh/internal/wire"
+)
+
+// An order names no time, so one that was completed out of sight before an admin retired looks just like one
+// that the retired key completed afterwards. The admins who still serve tell them apart: with each signature on
+// an order, an admin signs a date, which says how far the log had come. It travels as a word that withdraws nothing.
+
+// Date returns the word that dates a signature against some keys, to be signed.
+func (l *Ledger) Date(keys []wire.Key) Withdrawal {
+	return Withdrawal{Keys: keys, Renews: true, Position: l.head.Header.Position}
+}
+
+// IsDate reports whether the word only dates a signature.
+func (w Withdrawal) IsDate() bool { return w.Renews && w.Serial == 0 }
+
+// Idle reports whether a word is a date that decides nothing, because the admins have not changed since.
+// Devices do not spread those.
+func (l *Ledger) Idle(w Withdrawal) bool { return w.IsDate() && w.Position >= l.head.admins.Position }
+
+// Judge returns what judges removal orders here: the head's mandate, and the earlier quorums that dates keep in force.
+func (l *Ledger) Judge() *Mandate { return l.judge }
+
+// reviewDates works out the judge. Against each key, an earlier quorum stands if most of it can be made up of admins
+// who still serve and signed in its time. Only they count in it, beside those who have retired.
+func (l *Ledger) reviewDates() {
+	present := l.head.mandate
+	l.judge = present
+	var keys []wire.Key
+	oldest := l.head.admins.Position
+	for m, w := range l.dates.last {
+		if !l.Idle(w.Withdrawal) {
+			keys, oldest = append(keys, m.subject), min(oldest, w.Position)
+		}
+	}
+	keys = sortedSet(keys)
+	var dated handovers
+	for end := l.head.admins; end.Position > oldest; {
+		successor, _ := l.step(end.Position)
+		earlier := l.mandateOf(successor.Header.Admins)
+		if earlier == nil {
+			break
+		}
+		for _, key := range keys {
+			if quorum, stands := l.datedQuorum(key, earlier, end.Position); stands {
+				dated.add(key, quorum, present.Authority)
+			}
+		}
+		end = successor.Header.Admins
+	}
+	if found := dated.sorted(); len(found) > 0 {
+		l.judge = new(*present)
+		l.judge.Outgoing = slices.Concat(present.Outgoing, found)
+	}
+}
+
+// datedQuorum returns who counts against a key among some admins whose time ended at a position.
+func (l *Ledger) datedQuorum(key wire.Key, earlier *Mandate, end uint64) (quorum Handover, stands bool) {
+	quorum.K = earlier.Authority.K
+	serving := 0
+	for _, admin := range earlier.Authority.Admins {
+		switch date := l.dates.last[matter{admin.Key, key}]; {
+		case !l.head.mandate.isAdmin(admin.Key):
+		case date != nil && date.Position < end:
+			serving++
+		default:
+			continue
+		}
+		quorum.Admins = append(quorum.Admins, admin.Key)
+	}
+	return quorum, 2*serving > quorum.K
+}
+
+// weighDate draws the consequences of a new date.
+func (l *Ledger) weighDate(w *word) {
+	if !l.Idle(w.Withdrawal) {
+		l.reviewDates()
+		l.enforce(w.Keys)
+	}
+}
+
+// releaseDates passes on the dates that were idle at an earlier head, and are no longer.
+func (l *Ledger) releaseDates(before *Node) {
+	if before == nil || before.admins == l.head.admins {
+		return
+	}
+	for _, w := range l.current(l.dates) {
+		if w.Position >= before.admins.Position && !l.Idle(w) {
+			l.news.Fresh.Withdrawals = append(l.news.Fresh.Withdrawals, w)
+		}
+	}
+}
