@@ -255,7 +255,7 @@ func (a *app) setCommand() *cobra.Command {
 				return c, err
 			}),
 		addresses, a.quarantineCommand(),
-		member("format N", "Propose switching the log to a newer format, once the devices are upgraded", "2", parseFormat),
+		a.formatCommand(),
 		member("suffix SUFFIX", "Propose the end of every device's DNS name", "mesh.internal",
 			func(value string) (roster.Change, error) { return roster.Change{Suffix: value}, nil }))
 }

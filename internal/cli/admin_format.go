@@ -8,17 +8,66 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/spf13/cobra"
+
+	"qmesh/internal/api"
+	"qmesh/internal/chain"
 	"qmesh/internal/receipt"
 	"qmesh/internal/roster"
+	"qmesh/internal/signer"
 	"qmesh/internal/wire"
 )
 
-func parseFormat(value string) (roster.Change, error) {
-	format, err := strconv.ParseUint(value, 10, 64)
-	if err != nil || format == 0 {
-		return roster.Change{}, usagef("%.40q is not the number of a format, such as %d", value, roster.LatestFormat)
+func (a *app) formatCommand() *cobra.Command {
+	return a.signing(&cobra.Command{
+		Use:     "format N",
+		Short:   "Propose switching the log to a newer format, once the devices are upgraded",
+		Example: fmt.Sprintf("  qmesh set format %d --key admin1.key", roster.LatestFormat),
+		Args:    operands("N"),
+	}, func(ctx context.Context, s *sitting, args []string) error {
+		format, err := strconv.ParseUint(args[0], 10, 64)
+		if err != nil || format == 0 {
+			return usagef("%.40q is not the number of a format, such as %d", args[0], roster.LatestFormat)
+		}
+		c := roster.Change{Format: format}
+		if format > s.view.Roster().Format() {
+			c.Remove, err = s.forgottenTunnels(ctx)
+		}
+		if err != nil {
+			return err
+		}
+		return s.propose(ctx, signer.Proposal{Change: c})
+	})
+}
+
+// forgottenTunnels returns what the switch must remove so that no WireGuard key returns. Format 1
+// kept only the device key of a removed daemon, and the other is in the entry that added it.
+func (s *sitting) forgottenTunnels(ctx context.Context) (keys []wire.Key, err error) {
+	r := s.view.Roster()
+	if s.ledger.FirstFormat() > 1 || len(slices.Collect(r.AllRemoved())) == 0 {
+		return nil, nil
 	}
-	return roster.Change{Format: format}, nil
+	data, err := s.svc.Export(ctx, api.History)
+	if err != nil {
+		return nil, withNext(fmt.Errorf("the switch bars the WireGuard keys of removed devices, which are in the whole history: %w", err), "propose it at a voucher")
+	}
+	history, err := chain.DecodeBundle(data)
+	if err != nil {
+		return nil, err
+	}
+	_, err = chain.VerifyHistory(history, nil, func(n *chain.Node) {
+		for _, c := range n.Changes {
+			for _, m := range c.Add {
+				_, gone := r.Removed(m.Key)
+				_, barred := r.Removed(roster.PhoneKey(m.Tunnel))
+				if _, inUse := r.ByTunnel(m.Tunnel); gone && !barred && !inUse {
+					keys = append(keys, roster.PhoneKey(m.Tunnel))
+				}
+			}
+		}
+	})
+	slices.SortFunc(keys, wire.Key.Compare)
+	return slices.Compact(keys), err
 }
 
 // checkReaders refuses a switch of format that too few vouchers could follow, and lists the

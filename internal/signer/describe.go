@@ -92,8 +92,16 @@ func describe(r *roster.Roster, admins *roster.Authority, c *roster.Change) []Li
 	for _, edit := range c.Networks {
 		d.network(edit)
 	}
+	tunnels := 0
 	for _, key := range c.Remove {
-		d.say("remove %s for good", d.device(key))
+		if c.Format != 0 && r.Name(key) == "" {
+			tunnels++
+		} else {
+			d.say("remove %s for good", d.device(key))
+		}
+	}
+	if tunnels > 0 {
+		d.say("bar the WireGuard keys of devices that were removed in format 1: %d", tunnels)
 	}
 	for _, m := range c.Add {
 		d.add(m, c.Replaces)

@@ -38,7 +38,7 @@ func (v *View) Disowned(id wire.Hash) bool {
 // Abandons reports whether the admin may leave out a Disowned replacement of a device with no denials. It cannot be
 // cancelled, since a vote for it would sign its order. If it was saved after all, that bites, and the next opener carries it.
 func (s *Signer) Abandons(c *roster.Change, id wire.Hash) bool {
-	return len(c.Remove) > 0 && len(c.Add) > 0 && s.approved[id] == nil && !slices.ContainsFunc(c.Remove, s.Ledger.Barred) && s.Disowned(id)
+	return len(c.Remove) > 0 && (len(c.Add) > 0 || c.Format > 0) && s.approved[id] == nil && !slices.ContainsFunc(c.Remove, s.Ledger.Barred) && s.Disowned(id)
 }
 
 // Rejecters returns the admins whose last word is against a change.
