@@ -137,7 +137,7 @@ func (d *Daemon) describeMembership(s *api.Status, v *view.View, heard map[wire.
 			if ago, ok := heard[key]; ok {
 				site.Heard = new(ago.Seconds())
 				if s.Voucher { // any other device hears from a voucher only by chance
-					site.LeaseLeft = new(lease.LeftAtMost(a.Lease, ago).Seconds())
+					site.LeaseLeft = new(lease.LeftAtMost(a, ago).Seconds())
 				}
 			}
 			s.Sites = append(s.Sites, site)

@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -9,127 +10,92 @@ import (
 	"qmesh/internal/wire"
 )
 
-const (
-	// thriftyFor is how long a routine round makes do with a bare quorum.
-	thriftyFor = 10 * time.Second
-	// Up to manyVouchers, a day's rounds cost a relay less than a few links do.
-	manyVouchers = 32
-)
-
-// A confirmer is a voucher's proof to itself that it is not cut off.
+// A confirmer is a voucher's proof to itself that it is not cut off. It seeks one only to grant.
 type confirmer struct {
 	asOf    time.Duration
 	answers tally
 	backlog backlog
 
-	due   time.Duration // when the next routine round starts
-	asked time.Duration // when the latest round did. It lasts until asOf has caught up
-	// wanted is the arrival of the latest request that needs a later confirmation.
-	wanted time.Duration
-	urgent bool // a lapsed device is waiting
+	// wanted is the confirmation that the requests on file need, until wantedTill.
+	wanted, wantedTill time.Duration
+	asked              time.Duration // when the latest round began. It lasts until asOf has caught up
+	window             pace.Window
+	spare              int           // how many to ask beyond the quorum
+	paidAt             time.Duration // rounds may run one ahead of their gaps
 
-	window pace.Window
-	spare  int // how many to ask beyond the quorum
-	// Until thriftyTill it asks none beyond, unless the round becomes urgent.
-	thriftyTill time.Duration
-	// reached is how far round the others the routine rounds have got.
-	reached int
-	rounds  int
-	paidAt  time.Duration // rounds may run one ahead of their gaps
+	// swept counts the questions of the sweep, and sweepAt is when the next is due.
+	swept   int
+	sweepAt time.Duration
 }
+
+// Granting reports whether this voucher has lately been asked for its own grant.
+func (k *Keeper) Granting() bool { return k.now.Boot < k.confirm.wantedTill }
 
 func (k *Keeper) stepConfirm() time.Duration {
 	c, now, a := &k.confirm, k.now.Boot, k.facts.Roster.Authority()
+	if c.asOf >= c.wanted || !k.Granting() {
+		c.asked = min(c.asked, c.asOf)
+		return pace.Never
+	}
 	if c.asOf >= c.asked {
-		next := c.due
-		if c.urgent {
-			next = c.wanted
-		}
 		// The gap caps what lapsed devices, or a member that poses as one, can make a voucher send.
 		gap := pace.SendTime * time.Duration(len(a.Vouchers))
-		if next = max(next, c.paidAt-gap, c.asked+1); now < next {
+		if next := max(c.paidAt-gap, c.asked+1); now < next {
 			return next
 		}
 		c.paidAt = max(c.paidAt, now) + gap
 		k.openRound()
 		return k.stepConfirm()
 	}
-	limit := min(k.facts.period(), 30*time.Second)
-	if c.urgent {
-		limit = time.Second
-	}
-	missing, spare := a.Q(), c.spare
-	if now < c.thriftyTill && !c.urgent {
-		spare = 0
-	}
+	silent := func(v wire.Key) bool { return c.answers.at(v) < c.asked && !k.facts.Barred(v) }
+	missing := a.Q()
 	for _, at := range c.answers {
 		if at >= c.asked {
 			missing--
 		}
 	}
-	silent := func(v wire.Key) bool { return c.answers.at(v) < c.asked && !k.facts.Barred(v) }
-	if ask := c.window.Ask(now, limit, missing+spare, silent); len(ask) > 0 {
+	if ask := c.window.Ask(now, time.Second, missing+c.spare, silent); len(ask) > 0 {
 		nonce := k.mint.nonce(now)
 		for _, v := range ask {
 			k.send(v, Message{Ask: &nonce})
 		}
 	}
-	return c.window.Next(limit)
+	return c.window.Next(time.Second)
 }
 
-// confirmGap returns the time from one confirmation to the next. Among many vouchers, rounds
-// are most of what renewals cost, so rare ones come as late as keeps the age usual.
-func (k *Keeper) confirmGap() time.Duration {
-	if usual := k.facts.usualAge(); k.facts.rareRounds() && len(k.facts.Roster.Authority().Vouchers) > manyVouchers {
-		return usual*17/20 + k.upTo(usual/10)
-	}
-	return k.jittered(k.facts.confirmPeriod())
-}
-
+// openRound asks at once a little over a quorum of those last heard from, or everyone if it is long since.
 func (k *Keeper) openRound() {
 	c, now, a := &k.confirm, k.now.Boot, k.facts.Roster.Authority()
-	rare := !c.urgent && k.facts.rareRounds()
-	if c.spare, c.thriftyTill = pace.Spare(a.Q()), now; rare {
-		c.spare = len(a.Vouchers)
+	others := pace.Nearest(k.self, a.Vouchers)
+	slices.SortStableFunc(others, func(v, w wire.Key) int { return cmp.Compare(c.answers.at(w), c.answers.at(v)) })
+	if c.spare = pace.Spare(a.Q()); now-c.asOf > k.facts.usualAge() {
+		c.spare = len(others)
 	}
-	if rare && now-c.asOf <= k.facts.usualAge() && now >= k.holder.settled {
-		k.openRoutineRound()
-	} else {
-		k.openQuickRound()
-	}
+	c.window.Open(now, others, a.Q()+c.spare)
 	c.asked = now
 	k.countAnswer(word{voucher: k.self, made: now})
 }
 
-// openRoutineRound is in no hurry, so it asks a bare quorum, and others only after a silence.
-// Each goes on where the last ended. A quorum is over half, so any two in a row hear from all.
-func (k *Keeper) openRoutineRound() {
-	c, a := &k.confirm, k.facts.Roster.Authority()
-	i, _ := a.VoucherIndex(k.self)
-	others := slices.Concat(a.Vouchers[i+1:], a.Vouchers[:i])
-	first := c.reached % max(len(others), 1)
-	c.reached, c.thriftyTill = first+a.Q()-1, k.now.Boot+thriftyFor
-	c.window.Open(k.now.Boot, slices.Concat(others[first:], others[:first]), a.Q())
-}
+// sweepGap is the least time between the questions of a sweep. The whole mesh asks under 70 a second.
+func sweepGap(vouchers int) time.Duration { return 3 * pace.SendTime * time.Duration(vouchers) }
 
-// openQuickRound asks at once a quorum of those that answered the last round. The
-// spare questions go round the others, so that each is heard from now and then.
-func (k *Keeper) openQuickRound() {
+// stepSweep asks the other vouchers in turn, so that status can say when each was last heard.
+// Among a few, rounds do that.
+func (k *Keeper) stepSweep() time.Duration {
 	c, now, a := &k.confirm, k.now.Boot, k.facts.Roster.Authority()
-	var alive, rest []wire.Key
-	for _, v := range pace.Nearest(k.self, a.Vouchers) {
-		if at := c.answers.at(v); at >= c.asked && at != longAgo && len(alive) < a.Q()+c.spare/2 {
-			alive = append(alive, v)
-		} else {
-			rest = append(rest, v)
+	n := len(a.Vouchers)
+	if n <= fewVouchers {
+		return pace.Never
+	}
+	if now >= c.sweepAt {
+		i, _ := a.VoucherIndex(k.self)
+		k.send(a.Vouchers[(i+1+c.swept%(n-1))%n], Message{Ask: new(k.mint.nonce(now))})
+		c.swept++
+		if c.sweepAt = now + sweepGap(n); c.swept >= n {
+			c.sweepAt = max(c.sweepAt, now+k.facts.length()/11/time.Duration(n))
 		}
 	}
-	if !c.urgent && len(alive) > 0 && len(rest) > 0 {
-		c.rounds++
-		turn := c.rounds * (c.spare / 2) % len(rest)
-		rest = slices.Concat(rest[turn:], rest[:turn])
-	}
-	c.window.Open(now, append(alive, rest...), len(alive)+2*pace.Trickle)
+	return c.sweepAt
 }
 
 func (k *Keeper) answered(from wire.Key, a *Answer) error {
@@ -157,7 +123,8 @@ func (k *Keeper) answered(from wire.Key, a *Answer) error {
 
 func (k *Keeper) countAnswer(w word) {
 	c := &k.confirm
-	if k.witness(w); !k.facts.counts(k.self) {
+	k.witness(w)
+	if !k.facts.counts(k.self) {
 		return
 	}
 	if c.answers.at(w.voucher) < c.asked && w.made >= c.asked {
@@ -168,9 +135,7 @@ func (k *Keeper) countAnswer(w word) {
 		return
 	}
 	if asOf := c.answers.nth(k.facts.Roster.Authority().Q()); asOf > c.asOf {
-		c.asOf, c.due = asOf, asOf+k.confirmGap()
-		c.urgent = c.urgent && c.wanted > asOf
-		k.granter.changed = true
+		c.asOf, k.granter.changed = asOf, true
 	}
 }
 

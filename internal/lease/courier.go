@@ -2,6 +2,7 @@ package lease
 
 import (
 	"fmt"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -75,7 +76,7 @@ const (
 // Petition returns this device's nonce and, on a voucher, those of its site. It
 // returns nil while the device renews in the ordinary way.
 func (k *Keeper) Petition(now clock.Time) Petition {
-	if k.holder.retry.Tries() <= 1 && k.holder.end-now.Boot > k.facts.length()-k.facts.usualAge()-2*k.facts.period() {
+	if k.holder.failures() == 0 && k.holder.end-now.Boot > k.facts.length()-k.facts.usualAge()-2*k.facts.period() {
 		return nil
 	}
 	return append(Petition{{Device: k.self, Nonce: k.mint.nonce(now.Boot)}}, k.tickets()...)
@@ -96,9 +97,9 @@ func (k *Keeper) Procure(now clock.Time, p Petition) error {
 // Procuring reports whether a petition awaits grants that may come at any
 // moment, because this device is not known to be cut off itself.
 func (k *Keeper) Procuring() bool {
-	const patience = 5 // tries, which take about 5 s
+	const tries = 5 // which take about 5 s
 	e := k.courier.errand
-	return e != nil && e.retry.Tries() <= patience && k.holder.retry.Tries() <= patience
+	return e != nil && e.retry.Tries() <= tries && k.holder.failures() < tries
 }
 
 // Renewals returns the petitions granted within the last lease. This device
@@ -114,8 +115,8 @@ func (k *Keeper) Renewals(now clock.Time) (renewals []Renewal) {
 
 func (k *Keeper) stepErrand() {
 	if e := k.courier.errand; e != nil && e.retry.Try(k.now.Boot, errandRetry) {
-		for _, v := range k.turnTo(spares*(e.retry.Tries()-1), spares) {
-			k.send(v, Message{Request: &Request{Nonce: e.root, Fresh: true, Purpose: ForFile}})
+		for _, v := range k.relays() {
+			k.send(v, Message{Request: &Request{Nonce: e.root, Fresh: true, Purpose: ForFile, Relay: true}})
 		}
 	}
 }
@@ -145,14 +146,14 @@ func (k *Keeper) errandReplied(from wire.Key, r *Reply) error {
 		return err
 	}
 	// A path that is too long once the site's own is added would spoil the file.
-	if from != r.Grant.Voucher || !k.facts.counts(from) || r.Grant.Age > 0 || len(r.Path) > maxPath/2 {
+	e, voucher := k.courier.errand, r.Grant.Voucher
+	if !k.facts.counts(voucher) || r.Grant.Age > 0 || len(r.Path)+bits.Len(uint(len(e.petition))) > maxPath {
 		return nil
 	}
 	if !k.facts.holds(r.Grant.Standing) {
 		k.cfg.Host.Fetch(from)
 	}
-	e := k.courier.errand
-	e.replies = append(slices.DeleteFunc(e.replies, func(old Reply) bool { return old.Grant.Voucher == from }), *r)
+	e.replies = append(slices.DeleteFunc(e.replies, func(old Reply) bool { return old.Grant.Voucher == voucher }), *r)
 	return nil
 }
 

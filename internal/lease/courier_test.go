@@ -28,6 +28,7 @@ func (w *world) errandFor(t testing.TB, gateway, courier *device) *Renewal {
 }
 
 func TestAFileRenewsAWholeSite(t *testing.T) {
+	t.Parallel()
 	for _, cutFor := range []time.Duration{30 * time.Hour, long + time.Hour} {
 		w := newWorld(t, 7, 3, long)
 		gateway, courier, sleeper := w.gateway(1), w.laptop(2), w.laptop(1)
@@ -61,6 +62,7 @@ func TestAFileRenewsAWholeSite(t *testing.T) {
 }
 
 func TestASpoiltFileIsRefused(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 7, 3, long)
 	gateway := w.gateway(1)
 	if p := gateway.keeper.Petition(gateway.now()); p != nil {

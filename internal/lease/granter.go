@@ -2,7 +2,6 @@ package lease
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"time"
 
@@ -26,14 +25,17 @@ type asker struct {
 
 type request struct {
 	Request
-	device  wire.Key
+	asker
 	arrived time.Duration
 	// answered is true once a grant has gone out, and done once one of a usual age has.
 	answered, done bool
-	relaying       bool
 }
 
-// A granter holds the latest request of each device that has asked this voucher.
+func byAsker(a, b *request) int {
+	return cmp.Or(a.device.Compare(b.device), cmp.Compare(a.purpose, b.purpose))
+}
+
+// A granter holds the latest request of each device that has asked this voucher for its own grant.
 type granter struct {
 	requests map[asker]*request
 	changed  bool // some request may be ready
@@ -41,33 +43,42 @@ type granter struct {
 	heldTill time.Duration
 }
 
-func (k *Keeper) requested(from wire.Key, r Request) {
-	if k.redeliver(from); k.facts.Stuck {
+func (k *Keeper) requested(from wire.Key, m Request) {
+	k.redeliver(from)
+	if k.facts.Stuck || m.Purpose > ForSite {
 		return // silence sends the asker to those who can help, or who show it that it is stuck too
 	}
-	if k.deputise(from, r); !k.facts.counts(k.self) || r.Purpose > ForSite {
-		return
+	r := &request{Request: m, asker: asker{from, m.Purpose}, arrived: k.now.Boot}
+	voucher := k.facts.counts(k.self)
+	if voucher && m.Purpose != ForFile {
+		k.tellTime(from, m.Nonce)
 	}
-	if r.Purpose != ForFile {
-		k.tellTime(from, r.Nonce)
+	switch {
+	case m.Relay:
+		k.enqueue(r)
+	case voucher:
+		k.file(r)
 	}
-	g, c, who := &k.granter, &k.confirm, asker{from, r.Purpose}
-	arrived, earlier := k.now.Boot, g.requests[who]
+}
+
+// file takes a request for this voucher's own grant, and says what confirmation it needs.
+func (k *Keeper) file(r *request) {
+	g, c := &k.granter, &k.confirm
+	earlier := g.requests[r.asker]
 	repeated := earlier != nil && earlier.Nonce == r.Nonce
 	if repeated {
-		arrived = earlier.arrived
+		r.arrived = earlier.arrived
 	}
-	outOfTouch := arrived-c.asOf > k.facts.usualAge() || !k.facts.Recovered
-	if r.Purpose == Own && (outOfTouch || repeated && (!earlier.done || earlier.relaying)) {
-		k.send(from, Message{Wait: &r.Nonce})
+	overdue := c.asOf < c.asked && k.now.Boot-c.asked > relayPatience
+	if repeated && !earlier.done || overdue {
+		k.send(r.device, Message{Wait: &r.Nonce})
 	}
-	if repeated && earlier.relaying {
-		return
+	g.requests[r.asker], g.changed = r, true
+	wanted := r.arrived
+	if !r.Fresh {
+		wanted = max(wanted-k.facts.confirmPeriod(), k.holder.woke())
 	}
-	g.requests[who], g.changed = &request{Request: r, device: from, arrived: arrived}, true
-	if r.Fresh && arrived > c.asOf {
-		c.wanted, c.urgent = max(c.wanted, arrived), true
-	}
+	c.wanted, c.wantedTill = max(c.wanted, wanted), k.now.Boot+k.facts.onFile()
 }
 
 func (k *Keeper) stepGrants() time.Duration {
@@ -76,7 +87,7 @@ func (k *Keeper) stepGrants() time.Duration {
 		return pace.Never
 	}
 	next := max(g.signed+batchGap, g.heldTill)
-	if h := &k.holder; k.confirm.asOf < h.settled-Settle {
+	if h := &k.holder; k.confirm.asOf < h.woke() {
 		next = max(next, h.settled) // an age from before a sleep must not end anyone's settling
 	}
 	if now < next {
@@ -86,9 +97,6 @@ func (k *Keeper) stepGrants() time.Duration {
 	var fresh, aged []*request
 	for who, r := range g.requests {
 		age := r.arrived - k.confirm.asOf
-		if r.Relay && age <= k.facts.usualAge() {
-			k.enqueue(r)
-		}
 		switch {
 		case now-r.arrived > k.facts.length() || k.facts.Barred(r.device):
 			delete(g.requests, who)
@@ -108,9 +116,7 @@ func (k *Keeper) grant(batch []*request) {
 	if len(batch) == 0 {
 		return
 	}
-	slices.SortFunc(batch, func(a, b *request) int {
-		return cmp.Or(a.device.Compare(b.device), wire.Hash(a.Nonce).Compare(wire.Hash(b.Nonce)))
-	})
+	slices.SortFunc(batch, byAsker)
 	var age time.Duration
 	nonces := make([]Nonce, len(batch))
 	for i, r := range batch {
@@ -126,15 +132,4 @@ func (k *Keeper) grant(batch []*request) {
 		r.answered, r.done = true, age <= k.facts.usualAge()
 		k.send(r.device, Message{Reply: &replies[i]})
 	}
-}
-
-// tickets returns the latest nonce of each other device at this voucher's site.
-func (k *Keeper) tickets() (tickets []Ticket) {
-	byDevice := func(a, b asker) int { return a.device.Compare(b.device) }
-	for _, who := range slices.SortedFunc(maps.Keys(k.granter.requests), byDevice) {
-		if who.purpose == Own && who.device != k.self && k.nearby(who.device) && !k.facts.Barred(who.device) {
-			tickets = append(tickets, Ticket{Device: who.device, Nonce: k.granter.requests[who].Nonce})
-		}
-	}
-	return tickets
 }

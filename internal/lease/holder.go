@@ -9,18 +9,8 @@ import (
 	"qmesh/internal/wire"
 )
 
-const (
-	// lapsedRetry is the longest that a lapsed device waits between tries.
-	lapsedRetry = 2 * time.Second
-	// spares is how many vouchers past its first M a device asks when those fail it.
-	spares = 3
-	// homeWait is how long a device gives its site's voucher to say anything,
-	// before it asks the others itself. It turns to spares at twice that.
-	homeWait = 800 * time.Millisecond
-	// longestWait is the longest that it stays with the same spares, the same nonce
-	// or a voucher's word to wait.
-	longestWait = 30 * time.Second
-)
+// patience is the least that a device waits for its best relay, before it asks the others too.
+const patience = time.Second
 
 // A holder is the state of a device's own lease.
 type holder struct {
@@ -35,26 +25,23 @@ type holder struct {
 	// with a usual age, for a nonce made at since or later. A liar can therefore
 	// not end it with a grant that is true to form and nearly worthless.
 	due     time.Duration
-	asking  bool
-	began   time.Duration
+	canvass canvass
 	since   time.Duration
 	nonceAt time.Duration
 	prompt  tally
-	busy    tally // until when not to ask again a voucher that has the nonce on file
-	retry   pace.Retry
-	// The device leaves the renewal to its site's voucher until leftTill, but tries
-	// one other at probeAt in case that one lies. If so, bypass is set for the renewal.
-	leftTill, probeAt time.Duration
-	bypass            bool
-	appeal            appeal
-	// spareFrom says which spares are asked, until spareTill.
-	spareFrom int
-	spareTill time.Duration
 	// calledAt is when the site last renewed together.
 	calledAt time.Duration
 }
 
 func (h *holder) lapsed() bool { return h.end == longAgo }
+
+// failures counts the tries of the present renewal that have come to nothing.
+func (h *holder) failures() int {
+	if !h.canvass.open {
+		return 0
+	}
+	return h.canvass.tries - 1
+}
 
 // lapse forgets every grant, so that reopening takes M new ones.
 func (h *holder) lapse(now time.Duration) {
@@ -64,10 +51,8 @@ func (h *holder) lapse(now time.Duration) {
 }
 
 func (h *holder) renewAt(at time.Duration) {
-	h.due, h.asking, h.appeal = at, false, appeal{}
+	h.due, h.canvass.open = at, false
 	clear(h.prompt)
-	clear(h.busy)
-	h.retry.Reset()
 }
 
 // retryLimit keeps a device that is cut off quiet while its lease has long to run.
@@ -82,8 +67,8 @@ func (k *Keeper) nextRenewal() time.Duration {
 	switch h := &k.holder; {
 	case k.facts.Stuck:
 		return pace.Never
-	case h.asking:
-		return h.retry.Next(k.retryLimit())
+	case h.canvass.open:
+		return h.canvass.next()
 	default:
 		return h.due
 	}
@@ -91,122 +76,33 @@ func (k *Keeper) nextRenewal() time.Duration {
 
 func (k *Keeper) stepRenewal() {
 	h, now := &k.holder, k.now.Boot
-	if k.facts.Stuck || !h.asking && now < h.due || !h.retry.Try(now, k.retryLimit()) {
+	if now < k.nextRenewal() {
 		return
 	}
-	if !h.asking {
-		h.asking, h.began, h.since, h.nonceAt = true, now, now, now
-		h.spareFrom, h.spareTill = 0, pace.Never
-		h.leftTill, h.probeAt, h.bypass = now+homeWait, k.nextProbe(), false
-		if h.lapsed() {
-			h.leftTill += homeWait // everyone may be starting at once
-		}
-		k.callSite()
+	relays := k.relays()
+	deserted := h.failures() > 1 && h.canvass.waiting() < k.facts.Roster.Authority().M()
+	if deserted {
+		relays = union(relays, k.downhill(new(k.cfg.Host.Surroundings())))
+	}
+	if !h.canvass.open {
+		h.canvass.start(now)
+		h.since, h.nonceAt = now, now
+		k.callClients()
 	} else if now-h.nonceAt > k.facts.nonceLife() {
-		h.since, h.nonceAt, h.bypass = h.nonceAt, now, false
-		h.appeal.quietTill = now
-		clear(h.busy)
+		h.since, h.nonceAt = h.nonceAt, now
+		clear(h.canvass.quiet)
 	}
-	home, hasHome := k.home()
-	if hasHome {
-		k.appeal()
+	request := Request{Nonce: k.mint.nonce(h.nonceAt), Fresh: h.lapsed(), Relay: true}
+	for _, relay := range h.canvass.ask(now, relays, 1, min(patience, k.facts.nonceLife()), k.retryLimit()) {
+		k.send(relay, Message{Request: &request})
 	}
-	for _, v := range k.askees() {
-		request := Request{Nonce: k.mint.nonce(h.nonceAt), Fresh: h.lapsed(), Relay: hasHome && v == home}
-		if (request.Relay || h.prompt.at(v) < h.nonceAt) && h.busy.at(v) <= now && !h.backlog.has(v, h.nonceAt) {
-			k.send(v, Message{Request: &request})
-		}
-	}
-}
-
-// home returns the voucher of this device's site, which may be the device itself.
-func (k *Keeper) home() (wire.Key, bool) {
-	if all := k.vouchers(); len(all) > 0 && k.nearby(all[0]) {
-		return all[0], true
-	}
-	return wire.Key{}, false
-}
-
-// askees returns the vouchers to ask on one try. While the site's voucher is at
-// work, or is cut off, asking others would only open paths in vain.
-func (k *Keeper) askees() []wire.Key {
-	h, now := &k.holder, k.now.Boot
-	_, hasHome := k.home()
-	// Before it falls back on a stored lease, a device tries for itself.
-	lastChance := h.settling && !h.lapsed() && now-h.began > 2*homeWait
-	if !hasHome || h.bypass || lastChance || now >= h.leftTill {
-		return k.turnTo(k.spares())
-	}
-	if now < h.probeAt {
-		return pick(k.vouchers(), 1, 0, 0)
-	}
-	h.probeAt = k.nextProbe()
-	h.spareFrom++
-	return pick(k.vouchers(), 1, h.spareFrom, 1)
-}
-
-func (k *Keeper) nextProbe() time.Duration {
-	if k.holder.lapsed() {
-		return k.now.Boot + k.jittered(longestWait*5/6)
-	}
-	return k.now.Boot + k.jittered(k.facts.nonceLife())
-}
-
-// spares says which vouchers past the first M to ask. It changes them ever more
-// slowly, because each new one costs a path, and the cause may be congestion.
-func (k *Keeper) spares() (from, count int) {
-	h, now := &k.holder, k.now.Boot
-	waited := now - h.began
-	if waited < 2*homeWait {
-		return 0, min(h.retry.Tries()-1, 1)
-	}
-	count = max(spares, k.facts.Roster.Authority().M()/2)
-	if now >= h.spareTill {
-		h.spareFrom += count
-	}
-	if now >= h.spareTill || h.spareTill == pace.Never {
-		h.spareTill = now + min(max(waited, lapsedRetry), longestWait)
-	}
-	return h.spareFrom, count
-}
-
-// turnTo returns the device's first M vouchers, and some of the rest.
-func (k *Keeper) turnTo(from, count int) []wire.Key {
-	return pick(k.vouchers(), k.facts.Roster.Authority().M(), from, count)
-}
-
-// pick returns the first few of keys, and count of the rest, starting at from and going round.
-func pick(keys []wire.Key, first, from, count int) []wire.Key {
-	first = min(first, len(keys))
-	picked, rest := slices.Clone(keys[:first]), keys[first:]
-	for i := range min(count, len(rest)) {
-		picked = append(picked, rest[(from+i)%len(rest)])
-	}
-	return picked
 }
 
 func (k *Keeper) toldToWait(from wire.Key, nonce Nonce) {
-	switch made, ok := k.mint.madeAt(nonce); {
-	case ok && k.facts.counts(from):
-		k.wait(from, made)
-	case ok && from == k.holder.appeal.to:
-		k.holder.appeal.heard, k.holder.appeal.quietTill = true, k.patience()
-	}
-}
-
-// patience returns when to ask again one that has said to wait: later, the longer the renewal has taken.
-func (k *Keeper) patience() time.Duration {
-	return k.now.Boot + min(max((k.now.Boot-k.holder.began)/2, time.Second), longestWait)
-}
-
-func (k *Keeper) wait(voucher wire.Key, made time.Duration) {
-	h := &k.holder
-	if !h.asking || made != h.nonceAt {
-		return
-	}
-	h.busy[voucher] = k.patience()
-	if home, ok := k.home(); ok && home == voucher {
-		h.leftTill = h.busy[voucher] + 3*lapsedRetry // time to ask it twice more
+	if f := k.relay.flight; f != nil && f.request.Nonce == nonce {
+		k.relay.canvass.wait(k.now.Boot, from)
+	} else if made, ok := k.mint.madeAt(nonce); ok && made == k.holder.nonceAt {
+		k.holder.canvass.wait(k.now.Boot, from)
 	}
 }
 
@@ -218,6 +114,9 @@ func (k *Keeper) replied(from wire.Key, r *Reply) error {
 		return k.relayReplied(from, r)
 	}
 	made, ok := k.mint.madeAt(r.Nonce)
+	if !ok && slices.Contains(k.relay.flown[:], r.Nonce) {
+		return nil // a spare
+	}
 	if !ok {
 		return fmt.Errorf("%w: lease grant for a nonce that this device has not made since it booted", wire.ErrReplayed)
 	}
@@ -228,18 +127,13 @@ func (k *Keeper) replied(from wire.Key, r *Reply) error {
 	if err := r.verify(k.cfg.Scope); err != nil {
 		return err
 	}
-	if from == k.holder.appeal.to {
-		k.holder.appeal.quietTill = k.now.Boot // the rest may have been lost
-	}
+	k.holder.canvass.granted(k.now.Boot, from)
 	if !k.facts.holds(w.standing) {
 		k.cfg.Host.Fetch(from)
 		if k.facts.counts(w.voucher) {
 			k.holder.backlog.add(w)
 		}
 	} else if k.facts.counts(w.voucher) {
-		if from == w.voucher && !k.nearby(from) && made == k.holder.nonceAt && w.age <= k.facts.usualAge() {
-			k.holder.bypass = true
-		}
 		k.countGrant(w)
 	}
 	return nil
@@ -259,28 +153,17 @@ func (k *Keeper) countGrant(w word) {
 	if end := h.grants.nth(m) + length; end > max(h.end, k.now.Boot) || end > k.now.Boot+length/2 && h.end > k.now.Boot+length {
 		h.end, k.timekeeper.inherited = end, nil
 	}
-	if !h.asking || w.age > k.facts.usualAge() {
-		k.wait(w.voucher, w.made) // it grants again once it is confirmed
-		return
-	}
-	delete(h.busy, w.voucher)
-	if h.prompt.at(w.voucher) == longAgo || w.made > h.prompt.at(w.voucher) && w.age == 0 && k.nearby(w.voucher) {
-		// The uplink may have come back. If so, it is time to leave dead spares.
-		h.retry.Hurry()
-		if h.spareTill != pace.Never {
-			h.spareTill = min(h.spareTill, k.now.Boot+lapsedRetry)
-		}
-	}
-	h.prompt.raise(w.voucher, w.made)
-	if h.prompt.nth(m) >= h.since && !h.lapsed() {
-		h.renewed = true
-		h.renewAt(k.now.Boot + k.renewalGap())
+	if h.canvass.open && w.age <= k.facts.usualAge() {
+		h.prompt.raise(w.voucher, w.made)
 	}
 }
 
-// nearby reports whether key is this device or shares a network with it.
-func (k *Keeper) nearby(key wire.Key) bool {
-	self, ok := k.facts.Roster.Member(k.self)
-	other, known := k.facts.Roster.Member(key)
-	return ok && known && self.Shares(other)
+// finishRenewal ends a renewal that has its grants, and the settling that waited for it.
+func (k *Keeper) finishRenewal() {
+	h := &k.holder
+	renewed := h.canvass.open && !h.lapsed() && h.prompt.nth(k.facts.Roster.Authority().M()) >= h.since
+	if renewed && (!h.settling || len(h.witnesses) >= k.witnessesNeeded()) {
+		h.settling = false
+		h.renewAt(k.now.Boot + k.renewalGap())
+	}
 }

@@ -1,16 +1,15 @@
 package lease
 
 import (
-	"slices"
 	"testing"
 	"time"
 )
 
 func TestASiteRenewsTogether(t *testing.T) {
+	t.Parallel()
 	offSite := func(size int) int {
-		w := sizedWorld(t, 1, 10, size, 3, long)
+		w := build(t, plan{seed: 1, sites: 10, size: size, m: 3, length: long})
 		gateway := w.gateway(1)
-		gateway.links = w.site(1)[1:]
 		w.Run(3 * time.Hour)
 		gateway.offSite = 0
 		w.Run(5 * day)
@@ -27,6 +26,7 @@ func TestASiteRenewsTogether(t *testing.T) {
 }
 
 func TestCallsCannotWearADeviceOut(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 10, 3, long)
 	d := w.laptop(1)
 	for caller, most := range map[*device]int{w.gateway(1): 2*20 + 1, w.gateway(2): 25} {
@@ -41,11 +41,11 @@ func TestCallsCannotWearADeviceOut(t *testing.T) {
 	}
 }
 
-func TestARoutineRoundAsksABareQuorumAndAllAreHeardFrom(t *testing.T) {
+func TestLeasesStayFullAndEveryVoucherIsHeardFrom(t *testing.T) {
+	t.Parallel()
 	const sites = 40
 	w := newWorld(t, sites, 3, long)
 	g := w.gateway(1)
-	q := g.keeper.facts.Roster.Authority().Q()
 	w.Run(long / 10)
 	for range day / time.Minute {
 		if w.Run(time.Minute); w.laptop(1).keeper.Status(w.laptop(1).now()).Left < long*92/100 {
@@ -57,41 +57,35 @@ func TestARoutineRoundAsksABareQuorumAndAllAreHeardFrom(t *testing.T) {
 			}
 		}
 	}
-	answered := 0
-	for _, at := range g.keeper.confirm.answers {
-		if at >= g.keeper.confirm.asked {
-			answered++
-		}
-	}
-	if answered != q {
-		t.Errorf("%d answered the last round, and a quorum is %d", answered, q)
-	}
 }
 
-// The dead are the very vouchers that a routine round asks first.
-func TestARoutineRoundGetsPastTheDead(t *testing.T) {
+// The dead are the whole panel and those next in line, and nobody has been told.
+func TestLeasesGetPastTheDead(t *testing.T) {
+	t.Parallel()
 	for _, cutOff := range []bool{false, true} {
-		w := newWorld(t, 40, 3, 41*time.Minute) // the shortest lease with routine rounds
-		g := w.gateway(1)
-		a := g.keeper.facts.Roster.Authority()
-		i, _ := a.VoucherIndex(g.key)
-		c, others := &g.keeper.confirm, slices.Concat(a.Vouchers[i+1:], a.Vouchers[:i])
-		for n := range len(a.Vouchers) - a.Q() {
-			w.byKey[others[(c.reached+n)%len(others)]].keeper = nil
+		w := newWorld(t, 40, 3, 41*time.Minute)
+		a := w.org.Head.Roster.Authority()
+		for _, key := range a.Vouchers[:len(a.Vouchers)-a.Q()] {
+			w.byKey[key].keeper = nil
 		}
+		site := w.site(w.byKey[a.Vouchers[len(a.Vouchers)-1]].site)
 		if cutOff {
-			move(1, w.site(1)...)
+			move(1, site...)
 			w.Run(a.Lease + time.Minute)
-			move(0, w.site(1)...)
-			w.wantLeases(t, 5*time.Second, w.site(1)...)
-		} else if due := c.due; !w.Until(due-g.now().Boot+time.Minute, func() bool { return c.asOf >= due }) {
-			t.Error("not confirmed within a minute")
+			move(0, site...)
+			w.survey((*device).up)
+			w.wantLeases(t, 5*time.Second, site...)
+		} else if h := &site[0].keeper.holder; !w.Until(h.due-w.Now+time.Minute, func(was time.Duration) func() bool {
+			return func() bool { return h.end > was }
+		}(h.end)) {
+			t.Error("not renewed within a minute")
 		}
 	}
 }
 
 // A relay can replay a question, and a voucher whose downlink is dead goes on asking.
 func TestASiteThatOnlyAsksIsNotShownAsHeard(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 10, 3, long)
 	g, dark := w.gateway(1), w.gateway(2)
 	move(1, w.site(2)...)
@@ -103,6 +97,7 @@ func TestASiteThatOnlyAsksIsNotShownAsHeard(t *testing.T) {
 }
 
 func TestNoLeaseOutlastsWhatAnotherSiteShowsForIt(t *testing.T) {
+	t.Parallel()
 	const sites = 40
 	w := newWorld(t, sites, 3, long)
 	here := w.gateway(1)
@@ -112,7 +107,7 @@ func TestNoLeaseOutlastsWhatAnotherSiteShowsForIt(t *testing.T) {
 		for site := 2; site <= sites; site++ {
 			heard, _ := here.keeper.Heard(w.gateway(site).key)
 			laptop := w.laptop(site)
-			if left, shown := laptop.keeper.Status(laptop.now()).Left, LeftAtMost(long, here.now().Boot-heard); left > shown {
+			if left, shown := laptop.keeper.Status(laptop.now()).Left, LeftAtMost(w.org.Head.Roster.Authority(), here.now().Boot-heard); left > shown {
 				t.Fatalf("site %d, if cut off now, has %v left and is shown with %v", site, left, shown)
 			}
 		}

@@ -30,8 +30,8 @@ type Host interface {
 	Send(to wire.Key, m Message)
 	// Fetch says that a peer holds entries or orders that this device lacks.
 	Fetch(from wire.Key)
-	// Links returns the members to which this device has a standing link, in a new slice.
-	Links() []wire.Key
+	// Surroundings returns slices that must not be changed. Call Moved when they change.
+	Surroundings() Surroundings
 	// Save stores what Config.Stored brings back. It must reach the disk whole,
 	// and no sooner than the entries and orders in the current Facts.
 	Save(Stored)
@@ -93,12 +93,12 @@ func (f *Facts) confirmPeriod() time.Duration {
 	return min(max(f.period(), affordable), 3*f.period())
 }
 
-// rareRounds reports whether confirmations are so far apart that a few seconds add nothing to an age.
-func (f *Facts) rareRounds() bool { return f.period() > time.Minute }
-
 // nonceLife is how long retries go on with one nonce, so that they don't restart
 // a voucher's work on it.
-func (f *Facts) nonceLife() time.Duration { return min(f.length()/6, longestWait) }
+func (f *Facts) nonceLife() time.Duration { return min(f.length()/6, 30*time.Second) }
+
+// onFile is how long a request is worked on. Its sender repeats or replaces it sooner.
+func (f *Facts) onFile() time.Duration { return f.nonceLife() + 2*lapsedRetry }
 
 // usualAge is the most that a connected voucher's age should be.
 func (f *Facts) usualAge() time.Duration { return 2 * f.confirmPeriod() }
@@ -120,23 +120,24 @@ type Keeper struct {
 	courier    courier
 	saved      record
 	timekeeper timekeeper
-	anchors    []wire.Key // nil until needed
-	roll       tally      // when the devices that Answering asked about last answered
+	clients    map[wire.Key]client
+	roll       tally // when the devices that Answering asked about last answered
 }
 
 // Open restores what the stored record is still worth, and starts to settle.
 func Open(cfg Config, facts Facts, now clock.Time) (*Keeper, error) {
-	k := &Keeper{cfg: cfg, self: cfg.Self.Public(), facts: facts, now: now, roll: tally{}}
+	k := &Keeper{cfg: cfg, self: cfg.Self.Public(), facts: facts, now: now, roll: tally{}, clients: map[wire.Key]client{}}
 	var seed [48]byte
 	if _, err := io.ReadFull(cfg.Rand, seed[:]); err != nil {
 		return nil, fmt.Errorf("seed lease nonces: %w", err)
 	}
 	k.mint = mint(seed[:32])
 	k.rng = rand.New(rand.NewPCG(binary.BigEndian.Uint64(seed[32:]), binary.BigEndian.Uint64(seed[40:])))
-	k.holder = holder{end: longAgo, calledAt: longAgo, grants: tally{}, prompt: tally{}, busy: tally{}, backlog: backlog{}}
-	k.confirm = confirmer{asOf: longAgo, asked: longAgo, answers: tally{}, backlog: backlog{}}
+	k.holder = holder{end: longAgo, calledAt: longAgo, grants: tally{}, prompt: tally{}, backlog: backlog{}}
+	k.confirm = confirmer{asOf: longAgo, asked: longAgo, wanted: longAgo, answers: tally{}, backlog: backlog{}}
 	k.granter = granter{signed: longAgo, requests: map[asker]*request{}}
-	k.relay = relay{left: longAgo, queue: map[wire.Key]*request{}}
+	k.relay = relay{queue: map[asker]*request{}}
+	k.confirm.sweepAt = now.Boot + Settle + k.upTo(Settle)
 	if err := k.restore(); err != nil {
 		return nil, err
 	}
@@ -148,15 +149,13 @@ func Open(cfg Config, facts Facts, now clock.Time) (*Keeper, error) {
 func (k *Keeper) Update(now clock.Time, facts Facts) {
 	k.observe(now)
 	before := k.facts
-	if k.facts = facts; facts.Roster != before.Roster {
-		k.anchors = nil
-	}
-	for _, t := range []tally{k.holder.grants, k.holder.prompt, k.confirm.answers} {
+	k.facts = facts
+	for _, t := range []tally{k.holder.grants, k.holder.prompt, k.holder.witnesses, k.confirm.answers} {
 		t.keep(facts.counts)
 	}
 	if was, is := before.Roster.Authority(), facts.Roster.Authority(); was.Lease != is.Lease || !was.SameVouchers(is) {
-		k.holder.due, k.confirm.due = now.Boot, now.Boot
-		k.holder.retry.Reset()
+		k.holder.renewAt(now.Boot)
+		k.confirm.sweepAt = min(k.confirm.sweepAt, now.Boot+Settle)
 		k.confirm.asked = min(k.confirm.asked, k.confirm.asOf) // a round under way has the wrong vouchers
 	}
 	for _, w := range k.holder.backlog.release(&facts) {
@@ -165,15 +164,18 @@ func (k *Keeper) Update(now clock.Time, facts Facts) {
 	for _, w := range k.confirm.backlog.release(&facts) {
 		k.countAnswer(w)
 	}
+	k.releaseEarly()
 	k.granter.changed = true
 }
 
+// Moved says that the surroundings have changed, so that a new source is asked at once.
+func (k *Keeper) Moved() { k.holder.canvass.moved, k.relay.canvass.moved = true, true }
+
 // LinkUp hints that the network has come back, so that overdue work is tried soon.
 func (k *Keeper) LinkUp(peer wire.Key) {
-	if k.facts.counts(peer) && !k.nearby(peer) {
-		k.holder.probeAt = k.now.Boot
-	}
-	k.holder.retry.Hurry()
+	k.holder.canvass.meet(peer)
+	k.holder.canvass.meet(k.self)
+	k.relay.canvass.meet(peer)
 	k.confirm.window.Hurry()
 	if e := k.courier.errand; e != nil {
 		e.retry.Hurry()
@@ -195,7 +197,6 @@ func (k *Keeper) Receive(now clock.Time, from wire.Key, m Message) error {
 	case m.Wait != nil:
 		k.toldToWait(from, *m.Wait)
 	case m.Refer != nil:
-		k.referred(from, *m.Refer)
 	case m.Call:
 		k.called(from)
 	case m.Reading != nil:
@@ -209,14 +210,16 @@ func (k *Keeper) Receive(now clock.Time, from wire.Key, m Message) error {
 // Step does whatever is due, and returns when it next has work.
 func (k *Keeper) Step(now clock.Time) time.Duration {
 	k.observe(now)
-	wake := pace.Never
+	k.finishRenewal()
 	k.stepRenewal()
 	k.stepErrand()
+	k.stepRelay()
+	wake := pace.Never
 	if k.facts.counts(k.self) {
-		wake = k.stepConfirm()
-		wake = min(wake, k.stepGrants())
+		wake = min(k.stepConfirm(), k.stepGrants(), k.stepSweep())
 	}
-	return min(wake, k.stepRelay(), k.nextRenewal(), k.nextErrand(), k.stepPhase(), k.stepRecord())
+	k.finishRenewal() // a voucher's own grant may have been the last
+	return min(wake, k.nextFlight(), k.nextRenewal(), k.nextErrand(), k.stepPhase(), k.stepRecord())
 }
 
 // observe applies the passing of time, which must come before any input is judged.
@@ -225,6 +228,7 @@ func (k *Keeper) observe(now clock.Time) {
 	if now.Slept-k.holder.slept >= view.WakeGap {
 		k.settle()
 	}
+	k.holder.settling = k.holder.settling && now.Boot < k.holder.settled
 	if k.holder.end != longAgo && now.Boot >= k.holder.end {
 		k.holder.lapse(now.Boot)
 	}
@@ -248,26 +252,6 @@ func (k *Keeper) send(to wire.Key, m Message) {
 	_ = k.Receive(k.now, to, m) // a refusal of our own message leaves nobody to tell
 }
 
-// jittered returns 0.8 to 1.2 times p.
-func (k *Keeper) jittered(p time.Duration) time.Duration { return p*4/5 + k.upTo(p*2/5) }
-
 func (k *Keeper) upTo(d time.Duration) time.Duration {
 	return time.Duration(k.rng.Int64N(int64(d) + 1))
-}
-
-// vouchers returns the unbarred vouchers in the order in which to turn to them.
-func (k *Keeper) vouchers() []wire.Key {
-	if k.anchors == nil {
-		k.anchors = append([]wire.Key{k.self}, k.facts.Roster.Anchors(k.self)...)
-	}
-	all := slices.DeleteFunc(slices.Clone(k.anchors), func(v wire.Key) bool { return !k.facts.counts(v) })
-	if len(all) < 2 || all[0] == k.self || !k.nearby(all[1]) {
-		return all
-	}
-	// A network that spans sites has several vouchers, and the log does not say which is on this LAN. Its links do.
-	links := k.cfg.Host.Links()
-	if i := slices.IndexFunc(all, func(v wire.Key) bool { return slices.Contains(links, v) }); i > 0 && k.nearby(all[i]) {
-		all[0], all[i] = all[i], all[0]
-	}
-	return all
 }

@@ -16,6 +16,7 @@ const (
 )
 
 func TestACutOffSiteLastsWarnsLapsesAndRecovers(t *testing.T) {
+	t.Parallel()
 	for _, length := range []time.Duration{short, long} {
 		w := newWorld(t, 7, 3, length)
 		w.loss = 0.02
@@ -38,6 +39,7 @@ func TestACutOffSiteLastsWarnsLapsesAndRecovers(t *testing.T) {
 }
 
 func TestLiarsBesideAnHonestGatewayCannotProlongALease(t *testing.T) {
+	t.Parallel()
 	for liars, lapses := range map[int]bool{2: true, 3: false} {
 		w := newWorld(t, 7, 3, short)
 		for i := range liars {
@@ -52,9 +54,10 @@ func TestLiarsBesideAnHonestGatewayCannotProlongALease(t *testing.T) {
 }
 
 func TestLiarsCannotShortenALeaseWithOldGrants(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 7, 3, long)
 	d := w.laptop(1)
-	for _, key := range d.keeper.vouchers()[:2] {
+	for _, key := range w.org.Head.Roster.Anchors(d.key)[:2] {
 		w.byKey[key].lying, w.byKey[key].lieAge = true, long-time.Hour
 	}
 	w.Run(2 * long)
@@ -64,6 +67,7 @@ func TestLiarsCannotShortenALeaseWithOldGrants(t *testing.T) {
 }
 
 func TestReplayedGrantsAreWorthNothing(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 7, 3, short)
 	d := w.laptop(1)
 	d.recorded = true
@@ -85,6 +89,7 @@ func TestReplayedGrantsAreWorthNothing(t *testing.T) {
 
 // The gateway's age is still under L, but it has missed the removal.
 func TestAnAgedGrantDoesNotReopenALapsedDevice(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 7, 3, long)
 	w.gateway(2).lying, w.gateway(3).lying = true, true
 	d := w.laptop(1)
@@ -104,6 +109,7 @@ func TestAnAgedGrantDoesNotReopenALapsedDevice(t *testing.T) {
 }
 
 func TestAWakeClosesTheGateUntilTheDeviceHasSynced(t *testing.T) {
+	t.Parallel()
 	for _, length := range []time.Duration{time.Minute, 2 * long} {
 		w := newWorld(t, 7, 3, long)
 		d := w.laptop(1)
@@ -117,6 +123,7 @@ func TestAWakeClosesTheGateUntilTheDeviceHasSynced(t *testing.T) {
 
 // With M = 1 a gateway's own grant is a whole renewal, and a short sleep leaves its age usual.
 func TestAGatewayThatWakesGrantsNothingUntilItHasSynced(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 3, 1, long)
 	g, d := w.gateway(1), w.laptop(1)
 	var stolen wire.Key
@@ -131,6 +138,7 @@ func TestAGatewayThatWakesGrantsNothingUntilItHasSynced(t *testing.T) {
 }
 
 func TestWhatAStoredLeaseIsWorth(t *testing.T) {
+	t.Parallel()
 	const off = 10 * time.Hour
 	for name, c := range map[string]struct {
 		before, during func(*device)
@@ -180,6 +188,7 @@ func TestWhatAStoredLeaseIsWorth(t *testing.T) {
 
 // The clock starts from one date at each boot, and this time the daemon starts later.
 func TestAClockThatShowsLessThanTheUptimeIsNotTrusted(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 4, 2, long)
 	d := w.laptop(1)
 	move(1, d)
@@ -193,6 +202,7 @@ func TestAClockThatShowsLessThanTheUptimeIsNotTrusted(t *testing.T) {
 }
 
 func TestAGrantorAgesALeaseFromABackup(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		age       time.Duration // of the backup
 		meanwhile func(gateway *device)
@@ -226,6 +236,7 @@ func TestAGrantorAgesALeaseFromABackup(t *testing.T) {
 
 // With three vouchers, one grant is a lease. The one that grants it may have been stolen.
 func TestOneVouchersWordDoesNotEndTheWait(t *testing.T) {
+	t.Parallel()
 	for _, name := range []string{"laptop", "gateway"} {
 		w := newWorld(t, 3, 1, long)
 		d, stolen := w.laptop(1), w.gateway(1)
@@ -252,6 +263,7 @@ func TestOneVouchersWordDoesNotEndTheWait(t *testing.T) {
 }
 
 func TestALapseOutlivesAClockSetBack(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 4, 2, long)
 	d := w.laptop(1)
 	move(1, d)
@@ -266,6 +278,7 @@ func TestALapseOutlivesAClockSetBack(t *testing.T) {
 }
 
 func TestEverythingComesBackFromAColdStart(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 140, 3, short)
 	for _, d := range w.devices {
 		d.keeper = nil
@@ -279,24 +292,31 @@ func TestEverythingComesBackFromAColdStart(t *testing.T) {
 }
 
 func TestADeviceLeavesTheUplinkToItsGateway(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 10, 3, short)
-	deputy := w.deputy(1)
-	d := deputy.links[0]
-	if w.Run(2 * short); d.offSite+deputy.offSite > 0 {
-		t.Errorf("while connected they sent %d messages off site", d.offSite+deputy.offSite)
+	site, d := w.site(1), w.laptop(1)
+	offSite := func() (n int) {
+		for _, d := range site[1:] {
+			n, d.offSite = n+d.offSite, 0
+		}
+		return n
 	}
-	move(1, w.site(1)...)
+	if w.Run(2 * short); offSite() > 0 {
+		t.Error("while connected its laptops sent messages off site")
+	}
+	move(1, site...)
 	w.Run(short)
-	d.sent, d.offSite, deputy.offSite = 0, 0, 0
-	if w.Run(10 * time.Minute); d.sent > 90 || d.offSite > 30 {
-		t.Errorf("in ten lapsed minutes it sent %d messages, %d of them off site", d.sent, d.offSite)
+	d.requests, _ = 0, offSite()
+	if w.Run(10 * time.Minute); d.requests > 90 {
+		t.Errorf("in ten lapsed minutes it asked its neighbours %d times", d.requests)
 	}
-	if deputy.offSite > 800 {
-		t.Errorf("in ten lapsed minutes the deputy sent %d messages off site", deputy.offSite)
+	if n := offSite(); n > 830 {
+		t.Errorf("in ten lapsed minutes its laptops sent %d messages off site", n)
 	}
 }
 
 func TestADeviceGetsRoundItsGateway(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		fault  func(*device)
 		within time.Duration
@@ -324,6 +344,7 @@ func TestADeviceGetsRoundItsGateway(t *testing.T) {
 }
 
 func TestASoleVoucherWaitsForItsDevicesBeforeItOpens(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 1, 1, long)
 	g := w.gateway(1)
 	if g.restart(); w.Until(soleWait-time.Millisecond, g.leased) {
@@ -333,6 +354,7 @@ func TestASoleVoucherWaitsForItsDevicesBeforeItOpens(t *testing.T) {
 }
 
 func TestFiveYearsPassWithNoLapse(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 1, 1, long)
 	w.loss = 0.02
 	if w.Run(5 * 365 * day); !w.laptop(1).leased() || len(w.laptop(1).events) != 1 {
@@ -341,6 +363,7 @@ func TestFiveYearsPassWithNoLapse(t *testing.T) {
 }
 
 func TestWithoutAQuorumEveryDeviceLapses(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 4, 2, short)
 	move(1, slices.Concat(w.site(1), w.site(2))...)
 	w.Run(short)
@@ -350,6 +373,7 @@ func TestWithoutAQuorumEveryDeviceLapses(t *testing.T) {
 }
 
 func TestABarredVouchersGrantsStopCountingAndTheLeaseStands(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 4, 1, short)
 	d, stolen := w.laptop(1), w.gateway(1)
 	stolen.lying = true
@@ -362,6 +386,7 @@ func TestABarredVouchersGrantsStopCountingAndTheLeaseStands(t *testing.T) {
 }
 
 func TestAnswering(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 4, 2, long)
 	d, up, down := w.laptop(1), w.laptop(2), w.gateway(3)
 	keys := []wire.Key{d.key, up.key, down.key}
@@ -378,6 +403,7 @@ func TestAnswering(t *testing.T) {
 
 // Whatever happens, a device that lacks an order is not leased L after a quorum held it.
 func TestNoFaultOutlastsALease(t *testing.T) {
+	t.Parallel()
 	for seed := range byte(12) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()

@@ -9,7 +9,7 @@ import (
 )
 
 // A device that boots from a backup may have the backup's time on its clock too, and so find its
-// stored lease young. Its grantors know better. Each answers a request with a reading of its own
+// stored lease young. The vouchers that it asks know better. Each answers a request with a reading of its own
 // clocks, and the device stores how much lease it had left at that reading.
 
 // A Reading is a voucher's clocks, read after it saw a nonce.
@@ -95,7 +95,7 @@ type timekeeper struct {
 func (k *Keeper) toldTime(from wire.Key, r *Reading) {
 	made, ok := k.mint.madeAt(r.Nonce)
 	if f := k.relay.flight; f != nil && f.request.Nonce == r.Nonce {
-		made, ok = k.relay.left, true
+		made, ok = f.left, true
 	}
 	if !ok || !k.facts.counts(from) {
 		return
@@ -113,7 +113,7 @@ func (k *Keeper) toldTime(from wire.Key, r *Reading) {
 	t.sightings = t.sightings[:min(len(t.sightings), maxMarks)]
 }
 
-// age shortens an inherited lease to what a grantor's clock allows. It never lengthens one.
+// age shortens an inherited lease to what a voucher's clock allows. It never lengthens one.
 func (k *Keeper) age(voucher wire.Key, c Clock) {
 	h, now := &k.holder, k.now.Boot
 	for _, m := range k.timekeeper.inherited {
@@ -137,9 +137,7 @@ func (k *Keeper) marks() (marks []mark) {
 		return t.inherited
 	}
 	for _, s := range t.sightings {
-		if h.grants.at(s.voucher) != longAgo {
-			marks = append(marks, mark{Voucher: s.voucher, Clock: s.clock, Left: h.end - s.at})
-		}
+		marks = append(marks, mark{Voucher: s.voucher, Clock: s.clock, Left: h.end - s.at})
 	}
 	return marks
 }

@@ -18,9 +18,9 @@ type Message struct {
 	Reply   *Reply   `cbor:"4,keyasint,omitempty"`
 	// Wait says that a request is on file, and that grants will follow unasked.
 	Wait *Nonce `cbor:"5,keyasint,omitempty"`
-	// Refer answers a request to a device that is not its site's deputy, with one that may be.
+	// Refer comes only from earlier releases, and is ignored.
 	Refer *wire.Key `cbor:"6,keyasint,omitempty"`
-	// Call invites a site's devices to renew now, along with its voucher.
+	// Call invites a relay's clients to renew now, along with it.
 	Call bool `cbor:"7,keyasint,omitempty"`
 	// Reading answers a Request, whether or not a grant can.
 	Reading *Reading `cbor:"8,keyasint,omitempty"`
@@ -34,13 +34,13 @@ type Answer struct {
 	Standing Standing
 }
 
-// A Request asks a voucher for a grant.
+// A Request asks for grants.
 type Request struct {
 	Nonce Nonce `cbor:"1,keyasint"`
 	// Fresh asks for age 0: the voucher confirms itself first.
 	Fresh   bool    `cbor:"2,keyasint,omitempty"`
 	Purpose Purpose `cbor:"3,keyasint,omitempty"`
-	// Relay asks the site's voucher, or its deputy, to fetch the other grants too.
+	// Relay asks for M grants from whoever has them, in place of the receiver's own.
 	Relay bool `cbor:"4,keyasint,omitempty"`
 }
 

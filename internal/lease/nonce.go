@@ -36,7 +36,8 @@ func (m *mint) madeAt(n Nonce) (time.Duration, bool) {
 // batched as a nonce, and the two paths then join end to end.
 type Path []wire.Hash
 
-const maxPath = 48
+// A nonce is batched by its site, by a hub and by its grantor, each of which adds up to maxDepth.
+const maxDepth, maxPath = 16, 3 * 16
 
 func (p Path) root(n Nonce) wire.Hash {
 	node := wire.Hash(n)

@@ -9,125 +9,223 @@ import (
 	"qmesh/internal/wire"
 )
 
-// relayGap is the least time between flights. Requests that arrive meanwhile share one.
-const relayGap = 200 * time.Millisecond
+const (
+	// relayGap is the least time between flights. Requests that arrive meanwhile share one.
+	relayGap = 200 * time.Millisecond
+	// relayPatience is the least that a flight waits for its first choice.
+	relayPatience = 500 * time.Millisecond
+	// A flight goes beyond its list from try widenFrom if it has reason, and on each widenEvery-th if not.
+	widenFrom, widenEvery = 4, 16
+)
 
-// A relay is a voucher's fetching of the other M-1 grants for its site's devices,
-// so that they need no paths of their own beyond the site. It asks for a batch
-// of their nonces at a time, by its Merkle root. A deputy fetches all M.
+// A relay fetches grants for those who ask it, one batch of their nonces at a time, by its
+// Merkle root. A site's relay asks a hub, which is a relay in turn, and a hub asks the panel.
 type relay struct {
-	queue  map[wire.Key]*request
-	flight *flight
-	left   time.Duration // when the last flight did
-	// good lists the vouchers that served the last flight.
-	good []wire.Key
+	queue     map[asker]*request
+	flight    *flight
+	canvass   canvass
+	notBefore time.Duration
+	// hubTill is until when others are known to take this voucher for a hub.
+	hubTill time.Duration
+	// turn is how far down the vouchers a search beyond the list has got.
+	turn int
+	// flown holds the roots of the last few flights, newest first.
+	flown [4]Nonce
 }
 
 type flight struct {
 	batch   []*request
 	request Request
 	paths   []Path
-	served  []wire.Key
-	retry   pace.Retry
+	left    time.Duration
+	// served lists the vouchers whose grants will do, and passed those whose grants have gone on.
+	served, passed []wire.Key
+	// early holds grants that name what this device does not hold yet.
+	early map[wire.Key]*Reply
 }
 
-// enqueue relays a request once.
 func (k *Keeper) enqueue(r *request) {
-	if r.Relay = false; r.Purpose == Own && k.facts.Roster.Authority().M() > 1 && k.nearby(r.device) {
-		k.relay.queue[r.device], r.relaying = r, true
+	rl := &k.relay
+	if r.Purpose == Own && r.device != k.self {
+		k.clients[r.device] = client{nonce: r.Nonce}
 	}
+	if r.Purpose == ForSite && k.facts.counts(k.self) {
+		rl.hubTill = r.arrived + k.facts.onFile()
+	}
+	if rl.flight != nil && rl.canvass.tries != 1 {
+		k.send(r.device, Message{Wait: &r.Nonce})
+	}
+	if rl.flight != nil {
+		same := func(flying *request) bool { return flying.asker == r.asker && flying.Request == r.Request }
+		if i := slices.IndexFunc(rl.flight.batch, same); i >= 0 {
+			rl.flight.batch[i].arrived = r.arrived
+			return
+		}
+	}
+	rl.queue[r.asker] = r
 }
 
-func (k *Keeper) stepRelay() time.Duration {
+func (k *Keeper) stepRelay() {
 	rl, now := &k.relay, k.now.Boot
-	if f := rl.flight; f != nil && (now-rl.left > k.facts.nonceLife() || len(f.served) >= k.toFetch()) {
-		for _, r := range f.batch {
-			r.relaying = false
-		}
-		rl.good, rl.flight = f.served, nil
+	if f := rl.flight; f != nil && k.landed(f) {
+		rl.flight, rl.canvass.open, rl.turn = nil, false, 0
+	} else if f != nil && now >= rl.canvass.next() && now-f.left > k.facts.nonceLife() {
+		k.recall(f)
 	}
-	if rl.flight == nil {
-		if len(rl.queue) == 0 {
-			return pace.Never
-		}
-		if now < rl.left+relayGap {
-			return rl.left + relayGap
-		}
-		rl.flight, rl.left = newFlight(rl.queue, k.self), now
-		clear(rl.queue)
+	if rl.flight == nil && len(rl.queue) > 0 && now >= rl.notBefore {
+		k.takeOff()
 	}
-	f := rl.flight
-	if f.retry.Try(now, lapsedRetry) {
-		for _, v := range k.relayTo(f) {
-			if !slices.Contains(f.served, v) {
-				k.send(v, Message{Request: new(f.request)})
-			}
-		}
+	if rl.flight != nil && now >= rl.canvass.next() {
+		k.fetch(rl.flight)
 	}
-	return f.retry.Next(lapsedRetry)
 }
 
-func newFlight(queue map[wire.Key]*request, self wire.Key) *flight {
-	f := &flight{request: Request{Purpose: ForSite}}
-	var nonces []Nonce
-	for _, device := range slices.SortedFunc(maps.Keys(queue), wire.Key.Compare) {
-		r := queue[device]
-		f.batch, nonces = append(f.batch, r), append(nonces, r.Nonce)
-		f.request.Fresh = f.request.Fresh || r.Fresh
+// nextFlight returns when stepRelay has work.
+func (k *Keeper) nextFlight() time.Duration {
+	switch rl := &k.relay; {
+	case rl.flight != nil && k.landed(rl.flight):
+		return 0
+	case rl.flight != nil:
+		return rl.canvass.next()
+	case len(rl.queue) > 0:
+		return rl.notBefore
 	}
-	if queue[self] != nil && len(queue) == 1 {
-		nonces = append(nonces, Nonce{}) // or the root would be the device's own nonce
+	return pace.Never
+}
+
+// landed reports whether a flight has M grants. Unless another is waiting to leave, it also
+// stays out for as many others' grants as a device needs to settle.
+func (k *Keeper) landed(f *flight) bool {
+	others := keep(f.served, func(v wire.Key) bool { return v != k.self })
+	witnessed := len(others) >= k.witnessesNeeded()
+	return len(f.served) >= k.facts.Roster.Authority().M() && (witnessed || len(k.relay.queue) > 0)
+}
+
+// recall gives up an old flight, so that the next can take the newer nonces.
+func (k *Keeper) recall(f *flight) {
+	rl := &k.relay
+	for _, r := range f.batch {
+		if rl.queue[r.asker] == nil && len(f.served) < k.facts.Roster.Authority().M() {
+			rl.queue[r.asker] = r
+		}
+	}
+	maps.DeleteFunc(rl.queue, func(_ asker, r *request) bool { return k.now.Boot-r.arrived > k.facts.onFile() })
+	rl.flight, rl.canvass.open = nil, len(rl.queue) > 0
+	clear(rl.canvass.quiet)
+}
+
+func (k *Keeper) takeOff() {
+	rl, now := &k.relay, k.now.Boot
+	f := &flight{batch: slices.SortedFunc(maps.Values(rl.queue), byAsker), left: now, early: map[wire.Key]*Reply{}}
+	var nonces []Nonce
+	for _, r := range f.batch {
+		nonces, f.request.Fresh = append(nonces, r.Nonce), f.request.Fresh || r.Fresh
+	}
+	if len(nonces) == 1 {
+		nonces = append(nonces, k.mint.nonce(now)) // or a reply to the flight would look like one to its asker
 	}
 	root, paths := merkle(nonces)
-	f.request.Nonce, f.paths = Nonce(root), paths
-	return f
+	f.request.Nonce, f.request.Purpose, f.paths = Nonce(root), ForSite, paths
+	rl.flight, rl.notBefore = f, now+relayGap
+	rl.flown = [4]Nonce(append([]Nonce{f.request.Nonce}, rl.flown[:]...))
+	if clear(rl.queue); !rl.canvass.open {
+		rl.canvass.start(now)
+	}
 }
 
-// toFetch is how many grants a flight needs.
-func (k *Keeper) toFetch() int {
-	if k.facts.counts(k.self) {
-		return k.facts.Roster.Authority().M() - 1
-	}
-	return k.facts.Roster.Authority().M()
+// central reports whether this device asks the panel itself.
+func (k *Keeper) central(around *Surroundings, panel []wire.Key) bool {
+	hub := around.isHub(k.self) || k.now.Boot < k.relay.hubTill || len(around.Hubs) == 0
+	return k.facts.counts(k.self) && (hub || slices.Contains(panel, k.self))
 }
 
-// relayTo returns as many vouchers as a flight needs, those that served last time
-// first, and from the third try some spares, which change every other try.
-func (k *Keeper) relayTo(f *flight) []wire.Key {
-	home, _ := k.home()
-	good := slices.DeleteFunc(slices.Clone(k.relay.good), func(v wire.Key) bool { return !k.facts.counts(v) })
-	rest := slices.DeleteFunc(k.vouchers(), func(v wire.Key) bool { return v == home || slices.Contains(good, v) })
-	if home != k.self && len(f.served) == 0 && (len(good) == 0 || f.retry.Tries() > 1) {
-		return k.lookouts(slices.Concat(good, rest))
+// fetch makes one try.
+func (k *Keeper) fetch(f *flight) {
+	c, now, m := &k.relay.canvass, k.now.Boot, k.facts.Roster.Authority().M()
+	around, before := k.cfg.Host.Surroundings(), c.tries
+	panel, rest := k.panel(&around)
+	unserved := func(v wire.Key) bool { return !slices.Contains(f.served, v) }
+	request := f.request
+	var list, beyond []wire.Key
+	var first int
+	var reason bool
+	if k.central(&around, panel) {
+		list, beyond, first = keep(panel, unserved), rest, max(m, leastWitnesses+1)-len(f.served)
+		if f.request.Fresh {
+			first += m - 1 // somebody is waiting, so liars must cost no time
+		}
+		reason = c.waiting()+len(f.served) < 2*m-1 // the panel may be out of reach
+	} else {
+		list, beyond, first, request.Relay = k.uplinks(&around), panel, 1, true
+		reason = len(f.served) > 0 // leases can be had, and its hubs don't relay
+		if len(list) == 0 && k.plain(k.self) {
+			list, beyond = k.downhill(&around), nil
+		}
 	}
-	m, try, count := k.facts.Roster.Authority().M(), f.retry.Tries(), 0
-	if try >= 3 {
-		count = max(spares, m/2)
+	for _, v := range c.ask(now, list, max(first, 0), relayPatience, lapsedRetry) {
+		k.send(v, Message{Request: &request})
 	}
-	return pick(slices.Concat(good, rest), k.toFetch(), (try-3)/2*count, count)
+	widen := c.tries >= widenFrom && reason || c.tries%widenEvery == 0
+	if beyond = keep(beyond, unserved); !widen || c.tries == before || len(list) == 0 {
+		return
+	}
+	for range min(2*m, len(beyond)) {
+		k.send(beyond[k.relay.turn%len(beyond)], Message{Request: &f.request})
+		k.relay.turn++
+	}
 }
 
 func (k *Keeper) relayReplied(from wire.Key, r *Reply) error {
-	f := k.relay.flight
-	if from != r.Grant.Voucher || from == k.self || !k.facts.counts(from) || slices.Contains(f.served, from) {
+	f, voucher := k.relay.flight, r.Grant.Voucher
+	// A grant that the next device would refuse must not count here.
+	room := maxPath - maxDepth
+	if k.now.Boot < k.relay.hubTill {
+		room -= maxDepth
+	}
+	if !k.facts.counts(voucher) || slices.Contains(f.served, voucher) || len(r.Path) > room {
 		return nil
 	}
 	if err := r.verify(k.cfg.Scope); err != nil {
 		return err
 	}
-	if !k.facts.holds(r.Grant.Standing) {
-		k.cfg.Host.Fetch(from) // the next try asks again
+	if from != k.self {
+		k.relay.canvass.granted(k.now.Boot, from)
+	}
+	if k.facts.holds(r.Grant.Standing) {
+		k.passOn(f, r)
 		return nil
 	}
-	if r.Grant.Age > k.facts.usualAge() || r.Grant.Age > 0 && f.request.Fresh || len(r.Path) > maxPath/2 {
-		return nil
-	}
-	if f.served = append(f.served, from); len(f.served) == 1 && !k.facts.counts(k.self) {
-		f.retry.Reset() // leases can be had, so a deputy asks the rest at once
-	}
-	for i, request := range f.batch {
-		reply := &Reply{Nonce: request.Nonce, Path: slices.Concat(f.paths[i], r.Path), Grant: r.Grant}
-		k.send(request.device, Message{Reply: reply})
+	if k.cfg.Host.Fetch(from); f.early[voucher] == nil {
+		f.early[voucher] = r
 	}
 	return nil
+}
+
+// releaseEarly passes on the grants whose standing the device has come to hold.
+func (k *Keeper) releaseEarly() {
+	f := k.relay.flight
+	if f == nil {
+		return
+	}
+	f.served = keep(f.served, k.facts.counts)
+	for _, voucher := range slices.SortedFunc(maps.Keys(f.early), wire.Key.Compare) {
+		if r := f.early[voucher]; k.facts.counts(voucher) && k.facts.holds(r.Grant.Standing) {
+			k.passOn(f, r)
+		}
+	}
+}
+
+// passOn hands a grant to each asker. An old one may still prolong a lease, so it goes on too, once.
+func (k *Keeper) passOn(f *flight, r *Reply) {
+	voucher := r.Grant.Voucher
+	delete(f.early, voucher)
+	if r.Grant.Age == 0 || !f.request.Fresh && r.Grant.Age <= k.facts.usualAge() {
+		f.served = append(f.served, voucher)
+	} else if slices.Contains(f.passed, voucher) {
+		return
+	}
+	f.passed = append(f.passed, voucher)
+	for i, request := range f.batch {
+		k.send(request.device, Message{Reply: &Reply{Nonce: request.Nonce, Path: slices.Concat(f.paths[i], r.Path), Grant: r.Grant}})
+	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"qmesh/internal/clock"
 	"qmesh/internal/pace"
+	"qmesh/internal/roster"
 	"qmesh/internal/view"
 	"qmesh/internal/wire"
 )
@@ -20,8 +21,8 @@ func (k *Keeper) warnAt() time.Duration { return k.facts.length() * 3 / 4 }
 // stepPhase announces each change of phase once.
 func (k *Keeper) stepPhase() time.Duration {
 	h, now := &k.holder, k.now.Boot
-	if wake := k.stepSettle(); h.settling {
-		return wake
+	if h.settling {
+		return h.settled
 	}
 	is, until := view.Leased, h.end-k.warnAt()
 	if h.lapsed() {
@@ -60,7 +61,7 @@ type Status struct {
 	Vouchers  int `json:"vouchers"`
 
 	Voucher bool `json:"voucher"`
-	// Confirmed is true if this voucher heard from a quorum less than a lease ago, at Age.
+	// Confirmed is true if this voucher or its grantors heard from a quorum less than a lease ago, at Age.
 	Confirmed bool          `json:"confirmed"`
 	Age       time.Duration `json:"age_ns"`
 }
@@ -77,7 +78,7 @@ func (k *Keeper) Status(now clock.Time) Status {
 	if v.Leased(now) {
 		s.State, s.Ending = Valid, s.Left <= k.warnAt()
 	}
-	if age := now.Boot - k.confirm.asOf; s.Voucher && age < a.Lease {
+	if age := now.Boot - max(k.confirm.asOf, k.holder.end-a.Lease); s.Voucher && age < a.Lease {
 		s.Confirmed, s.Age = true, age
 	}
 	return s
@@ -121,8 +122,12 @@ func (k *Keeper) Heard(voucher wire.Key) (at time.Duration, ok bool) {
 	return at, at != longAgo
 }
 
-// LeftAtMost bounds the leases at a site that is cut off, whose voucher was heard ago. Rounds
-// take the vouchers in turn, so it may have gone on renewing for an eighth of a lease after that.
-func LeftAtMost(length, ago time.Duration) time.Duration {
-	return min(max(length+length/8-ago, 0), length)
+// LeftAtMost bounds the leases at a site that is cut off, whose voucher was heard ago. The
+// vouchers are asked in turn, so it may have gone on renewing for a whole sweep after that.
+func LeftAtMost(a *roster.Authority, ago time.Duration) time.Duration {
+	sweep := a.Lease / 8
+	if n := len(a.Vouchers); n > fewVouchers {
+		sweep = max(sweep, sweepGap(n)*time.Duration(n))
+	}
+	return min(max(a.Lease+sweep-ago, 0), a.Lease)
 }

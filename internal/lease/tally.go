@@ -61,12 +61,6 @@ func (b backlog) add(w word) {
 	b[w.voucher] = pair
 }
 
-// has reports whether a word for a nonce no older than made is waiting.
-func (b backlog) has(voucher wire.Key, made time.Duration) bool {
-	pair, ok := b[voucher]
-	return ok && pair[1].made >= made
-}
-
 // release removes and returns the words that count now.
 func (b backlog) release(f *Facts) (words []word) {
 	for _, voucher := range slices.SortedFunc(maps.Keys(b), wire.Key.Compare) {

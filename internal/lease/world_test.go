@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -28,6 +29,8 @@ type world struct {
 	byKey   map[wire.Key]*device
 	loss    float64
 	size    int // of the first site
+	// hubs is how many sites, counting from the last, have a reachable gateway.
+	hubs int
 	// paths holds who has sent to whom at another site.
 	paths map[[2]*device]bool
 	// tape holds every grant sent to a device while it records.
@@ -36,15 +39,20 @@ type world struct {
 
 // A device is a keeper's machine, clocks and disk.
 type device struct {
-	w                    *world
-	name                 string
-	key                  wire.Key
-	keeper               *Keeper // nil while it is off
-	alarm                timeline.Alarm
-	stored               Stored
-	orders               map[wire.Key]bool
-	links                []*device
-	events               []view.Kind
+	w      *world
+	name   string
+	key    wire.Key
+	site   int
+	keeper *Keeper // nil while it is off
+	alarm  timeline.Alarm
+	stored Stored
+	orders map[wire.Key]bool
+	around Surroundings
+	events []view.Kind
+	// uplink counts the bytes to and from other sites.
+	uplink int
+	// requests counts those for its own lease.
+	requests             int
 	bytes, sent, offSite int
 	// stalling makes a liar answer every request with a word to wait.
 	stalling bool
@@ -64,15 +72,22 @@ func newWorld(t testing.TB, sites, m int, length time.Duration) *world {
 
 func seededWorld(t testing.TB, seed byte, sites, m int, length time.Duration) *world {
 	t.Helper()
-	return sizedWorld(t, seed, sites, 3, m, length)
+	return build(t, plan{seed: seed, sites: sites, m: m, length: length})
 }
 
-// sizedWorld has size devices at its first site, and three at each other.
-func sizedWorld(t testing.TB, seed byte, sites, size, m int, length time.Duration) *world {
+// A plan has size devices at its first site, and three at each other. With no hubs, every gateway is one.
+type plan struct {
+	seed                 byte
+	sites, size, hubs, m int
+	length               time.Duration
+}
+
+func build(t testing.TB, p plan) *world {
 	t.Helper()
+	seed, sites, size, m, length := p.seed, p.sites, cmp.Or(p.size, 3), p.m, p.length
 	specs := append(chaintest.Clinics(1, size), chaintest.Clinics(sites, 3)[3:]...)
 	w := &world{
-		size: size, paths: map[[2]*device]bool{},
+		size: size, hubs: cmp.Or(p.hubs, sites), paths: map[[2]*device]bool{},
 		org:    chaintest.New(chaintest.Spec{Seed: 1, Admins: 1, M: m, Lease: length, Devices: specs, Cheap: true}),
 		source: rand.NewChaCha8([32]byte{seed}), byKey: map[wire.Key]*device{},
 	}
@@ -83,31 +98,68 @@ func sizedWorld(t testing.TB, seed byte, sites, size, m int, length time.Duratio
 		w.devices, w.byKey[d.key] = append(w.devices, d), d
 	}
 	for site := range sites {
-		w.wire(w.site(site + 1))
+		for _, d := range w.site(site + 1) {
+			d.site = site + 1
+		}
 	}
+	w.survey(func(*device) bool { return true })
 	for _, d := range w.devices {
 		d.boot()
 	}
 	if sites == 1 {
 		w.Run(soleWait)
 	}
-	w.wantLeases(t, time.Second, w.devices...)
+	within := time.Second
+	if p.hubs > 0 {
+		within = 3 * time.Second // grants cross a hub as well
+	}
+	w.wantLeases(t, within, w.devices...)
 	return w
 }
 
-// wire links each laptop of a site to three with lower keys, as package overlay does.
-func (w *world) wire(site []*device) {
-	laptops := slices.SortedFunc(slices.Values(site[1:]), func(a, b *device) int { return a.key.Compare(b.key) })
-	for i, d := range laptops {
-		for _, j := range w.rng.Perm(i)[:min(i, 3)] {
-			d.links, laptops[j].links = append(d.links, laptops[j]), append(laptops[j].links, d)
+// survey gives each device the surroundings that the network layer would, once it knows who is
+// answering. Tests that don't call it after a fault leave every device's view stale.
+func (w *world) survey(answering func(*device) bool) {
+	a, byKey := w.org.Head.Roster.Authority(), func(a, b *device) int { return a.key.Compare(b.key) }
+	sites, m := len(a.Vouchers), a.M()
+	var hubs []wire.Key
+	for site := sites - w.hubs + 1; site <= sites; site++ {
+		if g := w.gateway(site); answering(g) {
+			hubs = append(hubs, g.key)
 		}
 	}
-}
-
-// deputy returns the laptop with the lowest key at a site.
-func (w *world) deputy(site int) *device {
-	return slices.MinFunc(w.site(site)[1:], func(a, b *device) int { return a.key.Compare(b.key) })
+	slices.SortFunc(hubs, wire.Key.Compare)
+	for site := 1; site <= sites; site++ {
+		g := w.gateway(site)
+		lan := slices.DeleteFunc(slices.SortedFunc(slices.Values(w.site(site)), byKey), func(d *device) bool { return !answering(d) })
+		turn := site * m % max(len(hubs), 1)
+		ways := keep(slices.Concat(hubs[turn:], hubs[:turn]), func(hub wire.Key) bool { return hub != g.key })
+		var nearby, gateway []wire.Key
+		for _, d := range lan {
+			nearby = append(nearby, d.key)
+		}
+		borders := m + 1
+		if g.around = (Surroundings{Sources: ways[:min(m, len(ways))], Nearby: nearby, Hubs: hubs}); answering(g) {
+			gateway, borders = []wire.Key{g.key}, max(m-1, 1)
+		}
+		others := keep(nearby, func(key wire.Key) bool { return key != g.key })
+		for i, key := range others {
+			d := w.byKey[key]
+			d.around = Surroundings{Sources: slices.Clone(gateway), Nearby: nearby, Hubs: hubs}
+			if i < borders && len(ways) > 0 {
+				d.around.Sources = append(d.around.Sources, ways[(m+i)%len(ways)])
+			}
+			for _, j := range rand.New(rand.NewPCG(uint64(i), 0)).Perm(i)[:min(i, max(borders, 2))] {
+				d.around.Sources = append(d.around.Sources, others[j])
+			}
+		}
+	}
+	for _, d := range w.devices {
+		if d.up() {
+			d.keeper.Moved()
+			d.step()
+		}
+	}
 }
 
 func (w *world) gateway(site int) *device {
@@ -220,8 +272,9 @@ func (d *device) learn(orders map[wire.Key]bool) {
 
 // carry runs deliver at a peer after a one-way trip. Liars sit on every side at once.
 func (d *device) carry(to *device, deliver func()) {
+	delay := time.Duration(30+d.w.rng.IntN(40)) * time.Millisecond
 	if (d.side == to.side || d.lying || to.lying) && d.w.rng.Float64() >= d.w.loss {
-		d.w.After(time.Duration(30+d.w.rng.IntN(40))*time.Millisecond, func() {
+		d.w.After(delay, func() {
 			if to.up() {
 				deliver()
 			}
@@ -247,12 +300,16 @@ func (d *device) receive(from *device, m Message) {
 func (d *device) Send(key wire.Key, m Message) {
 	const overhead = 100 // IP, UDP and the path's header
 	to, size := d.w.byKey[key], len(wire.Encode(m))+overhead
-	if !d.keeper.nearby(key) {
+	if d.site != to.site {
+		d.uplink, to.uplink = d.uplink+size, to.uplink+size
 		d.offSite++
 		d.w.paths[[2]*device{d, to}] = true
 	}
 	d.bytes += size
 	d.sent++
+	if m.Request != nil && m.Request.Purpose == Own {
+		d.requests++
+	}
 	deliver := func() {
 		to.bytes += size
 		to.receive(d, m)
@@ -269,14 +326,7 @@ func (d *device) Fetch(key wire.Key) {
 	}
 }
 
-func (d *device) Links() (keys []wire.Key) {
-	for _, peer := range d.links {
-		if peer.up() && peer.side == d.side {
-			keys = append(keys, peer.key)
-		}
-	}
-	return keys
-}
+func (d *device) Surroundings() Surroundings { return d.around }
 
 func (d *device) Save(s Stored)     { d.stored = s }
 func (d *device) Emit(e view.Event) { d.events = append(d.events, e.Kind) }

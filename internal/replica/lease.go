@@ -27,8 +27,9 @@ func (h leaseHost) Send(to wire.Key, m lease.Message) {
 }
 
 func (h leaseHost) Fetch(from wire.Key) { h.r.pull(from) }
-func (h leaseHost) Links() []wire.Key   { return h.r.members() }
 func (h leaseHost) Emit(e view.Event)   { h.r.emit(e) }
+
+func (h leaseHost) Surroundings() lease.Surroundings { return h.r.v.surroundings() }
 
 func (h leaseHost) Save(s lease.Stored) {
 	h.r.put(LeaseKey, s.Record)

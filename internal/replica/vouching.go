@@ -154,9 +154,31 @@ func (v *vouching) linkUp(_ clock.Time, peer wire.Key) {
 // Survey reports a change in the device's surroundings. The replica keeps the slices.
 func (r *Replica) Survey(now clock.Time, s lease.Surroundings) {
 	r.begin(now)
-	r.v.around = &s
+	if r.v.around = &s; r.v.keeper != nil {
+		r.v.keeper.Moved()
+	}
 	r.v.soon()
 	r.finish()
+}
+
+// surroundings returns the last survey. With none, it takes every voucher for a hub, and
+// for sources its first anchor, those that it is linked to, and then a few more.
+func (v *vouching) surroundings() lease.Surroundings {
+	if v.around != nil {
+		return *v.around
+	}
+	ros := v.r.ledger.Roster()
+	s := lease.Surroundings{Hubs: ros.Authority().Vouchers}
+	var spares []wire.Key
+	for i, key := range ros.Anchors(v.r.self) {
+		if i == 0 || v.r.link(key) != nil {
+			s.Sources = append(s.Sources, key)
+		} else if i <= ros.Authority().M() {
+			spares = append(spares, key)
+		}
+	}
+	s.Sources = append(s.Sources, spares...)
+	return s
 }
 
 // step returns when it should next be called.
