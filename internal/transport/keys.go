@@ -3,8 +3,6 @@ package transport
 import (
 	"crypto/ecdh"
 	"encoding/binary"
-	"slices"
-	"sync"
 	"sync/atomic"
 
 	"qmesh/internal/packet"
@@ -14,8 +12,6 @@ import (
 
 const (
 	errReplayed wire.Refusal = "replayed"
-	// maxRemembered is how many of each sender's messages cannot be replayed. That is days of leases and votes.
-	maxRemembered = 512
 	// maxStrangerKeys is how many keys are derived between sweeps of the strangers' ones.
 	maxStrangerKeys = 10_000
 )
@@ -29,9 +25,7 @@ type keyring struct {
 
 type pair struct {
 	packet.Pair
-	mu sync.Mutex
-	// tags holds the ends of the newest messages on packet.Replica.
-	tags []uint64
+	seen seen // on packet.Replica
 }
 
 // pair returns the key shared with a device, or nil if its own is unusable.
@@ -76,21 +70,10 @@ func (m *Mux) open(pkt *packet.Packet, from route.Hop) bool {
 		if newcomer {
 			m.keys.pairs.Delete(pkt.From)
 		}
-	case pkt.Channel == packet.Replica && !p.remember(tag): // the replica would bill it to its sender
+	case pkt.Channel == packet.Replica && !p.seen.add(m.now(), tag, v.Known(pkt.From)): // the replica would bill it to its sender
 		m.counts.drop(errReplayed)
 	default:
 		return true
 	}
 	return false
-}
-
-// remember reports whether a message is new.
-func (p *pair) remember(tag uint64) bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if slices.Contains(p.tags, tag) {
-		return false
-	}
-	p.tags = append(p.tags[max(0, len(p.tags)-maxRemembered+1):], tag)
-	return true
 }
