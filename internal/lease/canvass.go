@@ -16,17 +16,17 @@ type canvass struct {
 	// began is the time of the first request, and due that of the next try.
 	began, due time.Duration
 	tries      int
-	// quiet holds until when each peer is left alone.
-	quiet tally
+	// asked holds when each peer was first asked, and quiet until when it is left alone.
+	asked, quiet tally
 	// moved means that the list may have changed since the last try.
 	moved bool
-	// took is how long the first grant took last time.
+	// took is how long the peer that brought the first grant needed last time.
 	took     time.Duration
 	measured bool
 }
 
 func (c *canvass) start(now time.Duration) {
-	*c = canvass{open: true, began: now, due: now, quiet: tally{}, took: c.took}
+	*c = canvass{open: true, began: now, due: now, asked: tally{}, quiet: tally{}, took: c.took}
 }
 
 // next returns when ask has work.
@@ -55,7 +55,9 @@ func (c *canvass) ask(now time.Duration, peers []wire.Key, first int, least, lim
 	}
 	peers = keep(peers, func(peer wire.Key) bool { return c.quiet.at(peer) <= now })
 	for _, peer := range peers {
-		c.quiet[peer] = c.due
+		if c.quiet[peer] = c.due; c.asked.at(peer) == longAgo {
+			c.asked[peer] = now
+		}
 	}
 	return peers
 }
@@ -83,8 +85,8 @@ func (c *canvass) granted(now time.Duration, peer wire.Key) {
 	if _, asked := c.quiet[peer]; asked {
 		c.quiet[peer] = c.due
 	}
-	if !c.measured {
-		c.took, c.measured = now-c.began, true
+	if at, asked := c.asked[peer]; asked && !c.measured {
+		c.took, c.measured = now-at, true
 	}
 }
 

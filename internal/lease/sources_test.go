@@ -237,3 +237,14 @@ func TestADeviceGetsPastBordersThatAreLongDead(t *testing.T) {
 	w.powerUp(alive...)
 	w.wantLeases(t, 10*time.Second, alive...)
 }
+
+func TestTimeLostToALiarIsNotTakenForASlowNetwork(t *testing.T) {
+	t.Parallel()
+	w := build(t, plan{seed: 1, sites: 10, m: 3, length: long})
+	w.gateway(1).lying, w.gateway(1).stalling = true, true
+	d := w.borders(1)[1]
+	for range 4 {
+		d.sleep(time.Minute, func() {})
+		w.wantLeases(t, 2*patience, d)
+	}
+}
