@@ -63,6 +63,7 @@ the day, often from a busy machine, and serve to compare options. [Performance](
 | **Tools and tests** | |
 | [telling-the-truth](telling-the-truth.md) | When may `why` say "can reach", and how is a connection refused at once? |
 | [reports](reports.md) | How does any member reach the admins, without being able to flood them? |
+| [without-root](without-root.md) | How can a nurse report a theft, and gain nothing else? |
 | [notifying-within-a-budget](notifying-within-a-budget.md) | How does a theft reach the admins through a service that takes 250 messages a day? |
 | [one-account](one-account.md) | Where do the log, the CSV and the record learn who really decided a removal? |
 | [incident-record](incident-record.md) | What proves a cut-off to an auditor, after the membership has changed? |

@@ -40,7 +40,7 @@ connection carries a context that the removal cancels.
 ## Other users
 
 A world-readable status file would need a directory from the package, and would go stale in a crash. An abstract socket needs neither, though anyone can take its name,
-so the client checks who listens. It answers from the view alone, and only when the device is refusing connections. Otherwise other users learn nothing, as before.
+so the client checks who listens. A notice comes from the view alone, and only when the device is refusing connections. The same socket [takes reports and orders](without-root.md).
 
 ## Tokens in messages
 

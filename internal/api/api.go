@@ -1,5 +1,5 @@
 // Package api is what a local program can ask of a device, and the socket that
-// carries it. Only the owner of the state directory can reach that socket.
+// carries it. Only the owner of the state directory can reach that socket. Other users have a Reception.
 package api
 
 import (

@@ -37,11 +37,15 @@ func Dial(dir string) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
+	return newClient(func(ctx context.Context) (net.Conn, error) { return dial(ctx, dir) }), conn.Close()
+}
+
+func newClient(dial func(context.Context) (net.Conn, error)) *Client {
 	return &Client{http.Client{Transport: &http.Transport{
-		DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) { return dial(ctx, dir) },
+		DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) { return dial(ctx) },
 		// A new connection costs little here, and a kept one may be to a daemon that has gone.
 		DisableKeepAlives: true,
-	}}, patience}, conn.Close()
+	}}, patience}
 }
 
 // Close implements Service.

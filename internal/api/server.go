@@ -42,9 +42,7 @@ type line struct {
 
 // Handler serves s to a Client.
 func Handler(s Service) http.Handler {
-	mux := http.NewServeMux()
-	for name, h := range map[string]http.HandlerFunc{
-		"alive":     func(http.ResponseWriter, *http.Request) {},
+	return route(incidentHandlers(s), map[string]http.HandlerFunc{
 		"status":    ask(s.Status),
 		"devices":   ask(s.Devices),
 		"invite":    ask(s.Invite),
@@ -60,11 +58,17 @@ func Handler(s Service) http.Handler {
 		"export":    func(w http.ResponseWriter, r *http.Request) { serveExport(s, w, r) },
 		"import":    func(w http.ResponseWriter, r *http.Request) { serveImport(s, w, r) },
 		"watch":     func(w http.ResponseWriter, r *http.Request) { serveWatch(s, w, r) },
-	} {
-		mux.Handle("POST "+version+name, h)
-	}
-	for name, h := range incidentHandlers(s) {
-		mux.Handle("POST "+version+name, h)
+	})
+}
+
+// route serves each call under its name.
+func route(sets ...map[string]http.HandlerFunc) http.Handler {
+	mux := http.NewServeMux()
+	mux.HandleFunc("POST "+version+"alive", func(http.ResponseWriter, *http.Request) {})
+	for _, calls := range sets {
+		for name, h := range calls {
+			mux.Handle("POST "+version+name, h)
+		}
 	}
 	mux.HandleFunc("/", func(w http.ResponseWriter, _ *http.Request) {
 		fail(w, fmt.Errorf("%w: the daemon is another version of qmesh; restart it", wire.ErrNeedsUpgrade))

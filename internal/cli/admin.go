@@ -12,6 +12,7 @@ import (
 	"qmesh/internal/adminkey"
 	"qmesh/internal/api"
 	"qmesh/internal/chain"
+	"qmesh/internal/daemon"
 	"qmesh/internal/roster"
 	"qmesh/internal/wire"
 )
@@ -41,7 +42,7 @@ func family(name, short, long string, members ...*cobra.Command) *cobra.Command 
 // onLedger makes a command that reads the log and signs nothing.
 func (a *app) onLedger(run func(l *chain.Ledger, args []string) error) runFunc {
 	return a.onDevice(func(ctx context.Context, svc api.Service, args []string) error {
-		l, err := loadLedger(ctx, svc)
+		l, err := daemon.LoadLedger(ctx, svc)
 		if err != nil {
 			return err
 		}

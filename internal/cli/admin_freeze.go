@@ -10,6 +10,7 @@ import (
 
 	"qmesh/internal/api"
 	"qmesh/internal/chain"
+	"qmesh/internal/daemon"
 	"qmesh/internal/roster"
 	"qmesh/internal/signer"
 	"qmesh/internal/wire"
@@ -101,7 +102,7 @@ file's signatures from the start of the log whose id it prints.`,
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if len(args) == 0 {
 				return a.onDevice(func(ctx context.Context, svc api.Service, _ []string) error {
-					l, err := loadLedger(ctx, svc)
+					l, err := daemon.LoadLedger(ctx, svc)
 					if err != nil {
 						return err
 					}

@@ -10,6 +10,7 @@ import (
 
 	"qmesh/internal/api"
 	"qmesh/internal/chain"
+	"qmesh/internal/daemon"
 	"qmesh/internal/policy"
 	"qmesh/internal/signer"
 	"qmesh/internal/wire"
@@ -58,7 +59,7 @@ approved it again since.`,
 // findOrders returns the signatures and withdrawals on the removal of a device. Of several that have had
 // its name, it takes the only one that has any, and says so.
 func (a *app) findOrders(ctx context.Context, svc api.Service, device string) (l *chain.Ledger, said chain.Bundle, err error) {
-	if l, err = loadLedger(ctx, svc); err != nil {
+	if l, err = daemon.LoadLedger(ctx, svc); err != nil {
 		return nil, said, err
 	}
 	found := a.candidates(l.Roster(), device)

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"qmesh/internal/api"
+	"qmesh/internal/daemon"
 	"qmesh/internal/policy"
 	"qmesh/internal/roster"
 	"qmesh/internal/signer"
@@ -133,7 +134,7 @@ phone has moved to another gateway, or a route or an address range is added.`,
 
 // phoneConfig returns the whole configuration of the phone whose key is in a file, or else that of a named phone's peer.
 func (a *app) phoneConfig(ctx context.Context, svc api.Service, arg, endpoint string) (config string, whole bool, err error) {
-	l, err := loadLedger(ctx, svc)
+	l, err := daemon.LoadLedger(ctx, svc)
 	if err != nil {
 		return "", false, err
 	}

@@ -127,11 +127,12 @@ exits with 0; scripts read "allowed" and "reach" from --json.`,
 }
 
 // noticeInstead returns what the daemon tells a user who was refused its socket, if it has anything to tell.
-func (a *app) noticeInstead(ctx context.Context, refusal error, q api.WhyQuery) (api.Notice, bool) {
+func (a *app) noticeInstead(ctx context.Context, refusal error, q api.WhyQuery) (api.NoticeFor, bool) {
 	if !errors.Is(refusal, fs.ErrPermission) {
-		return api.Notice{}, false
+		return api.NoticeFor{}, false
 	}
-	return api.ReadNotice(ctx, a.state, q)
+	n, err := api.Visit(a.state).Notice(ctx, q)
+	return n, err == nil && len(n.Warnings) > 0
 }
 
 func parseFlow(text string) (api.WhyQuery, error) {

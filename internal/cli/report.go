@@ -22,13 +22,13 @@ func (a *app) reportCommand() *cobra.Command {
 		Use:   "report DEVICE",
 		Short: "Ask the admins to remove a device that is lost or stolen",
 		Long: fmt.Sprintf(`Asks the admins to remove a device, and prints the report's id. Any member can run
-it, with no admin key. It blocks nothing by itself. It stays open, and the admins'
-webhooks repeat it, until the device is removed or an admin dismisses it. A member
-may have %d open at once.`, reports.Quota),
+it, with no admin key, and on Linux without sudo. It blocks nothing by itself. It
+stays open, and the admins' webhooks repeat it, until the device is removed or an
+admin dismisses it. A member may have %d open at once.`, reports.Quota),
 		Example:           `  qmesh report reception-phone --reason "taken from the front desk"`,
 		Args:              operands("DEVICE"),
 		ValidArgsFunction: a.completeDevices,
-		RunE: a.onDevice(func(ctx context.Context, svc api.Service, args []string) error {
+		RunE: a.onDeviceOrAsGuest(func(ctx context.Context, svc api.Service, args []string) error {
 			r, err := svc.Report(ctx, api.ReportQuery{Device: args[0], Reason: reason})
 			if err != nil {
 				return err
@@ -37,24 +37,34 @@ may have %d open at once.`, reports.Quota),
 			if err != nil {
 				return err
 			}
-			a.notef("Reported %s (key %s). It keeps its access until the admins act.", r.Device, r.Key.Short())
-			a.notef("%s", reportAdvice(&s))
-			return report(a, r, func() { a.printf("%s", r.ID) })
+			return a.showFiled(api.Filed{Report: r, Linked: len(s.Links) > 0}, s.Running)
+		}, func(ctx context.Context, r api.Reception, args []string) error {
+			filed, err := r.Report(ctx, api.ReportQuery{Device: args[0], Reason: reason})
+			if err != nil {
+				return err
+			}
+			return a.showFiled(filed, true)
 		}),
 	}
 	cmd.Flags().StringVar(&reason, "reason", "", fmt.Sprintf("what happened, as `TEXT` of up to %d bytes", reports.MaxReason))
 	return a.withJSON(cmd)
 }
 
+func (a *app) showFiled(f api.Filed, running bool) error {
+	a.notef("Reported %s (key %s). It keeps its access until the admins act.", f.Report.Device, f.Report.Key.Short())
+	a.notef("%s", reportAdvice(running, f.Linked))
+	return report(a, f.Report, func() { a.printf("%s", f.Report.ID) })
+}
+
 // reportAdvice never says that an admin has heard, since no device can know that.
-func reportAdvice(s *api.Status) string {
+func reportAdvice(running, linked bool) string {
 	switch {
-	case !s.Running:
+	case !running:
 		return "WARNING: no daemon is running here, so the report goes nowhere until one does. Phone an admin."
-	case len(s.Links) == 0:
+	case !linked:
 		return "WARNING: this device is in touch with no other, so the report goes nowhere until it is. Phone an admin."
 	}
-	return "It is on its way to the admins. If 'qmesh pending' shows no signature soon, or this site's internet is down, phone one."
+	return "It is on its way to the admins. Phone one as well if you hear nothing soon, or if this site's internet is down."
 }
 
 func (a *app) printReports(open []api.Report) {

@@ -40,7 +40,7 @@ Other users of a Linux machine see only why their connections are refused, if th
 				})
 			})(cmd, args)
 			if n, told := a.noticeInstead(cmd.Context(), err, api.WhyQuery{}); told {
-				return report(a, n, func() { a.printNotice(n) })
+				return report(a, n.Notice, func() { a.printNotice(n.Notice) })
 			}
 			return err
 		},

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 
 	"qmesh/internal/api"
 	"qmesh/internal/chain"
+	"qmesh/internal/daemon"
 	"qmesh/internal/paste"
 	"qmesh/internal/store"
 	"qmesh/internal/wire"
@@ -93,25 +95,36 @@ func (a *app) importCommand() *cobra.Command {
 		Short: "Take in signed objects from a file or a text message",
 		Long: `Verifies signed objects and takes in those that are new, so it doesn't matter who
 carried them. FILE is an export, text that holds removal orders in their short
-form, - for standard input, or such a short form itself.`,
+form, - for standard input, or such a short form itself. On Linux any user of the
+machine may import such a text. An export needs the daemon's owner, or sudo.`,
 		Example: `  qmesh import /media/usb/clinic-a.qmesh
   qmesh import message.txt`,
 		Args: operands("FILE..."),
-		RunE: a.onDevice(func(ctx context.Context, svc api.Service, args []string) error {
-			o, err := a.importArgs(ctx, svc, args)
-			if err != nil {
-				return err
-			}
-			o.Barred, o.Notes = orEmpty(o.Barred), orEmpty(o.Notes)
-			return report(a, o, func() { a.printOutcome(o) })
+		RunE: a.onDeviceOrAsGuest(func(ctx context.Context, svc api.Service, args []string) error {
+			orders := func(lines []string) (api.Outcome, error) { return daemon.ImportOrders(ctx, svc, lines) }
+			return a.showImport(a.importArgs(args, orders, func(file io.Reader) (api.Outcome, error) { return svc.ImportFrom(ctx, file) }))
+		}, func(ctx context.Context, r api.Reception, args []string) error {
+			orders := func(lines []string) (api.Outcome, error) { return r.ImportOrders(ctx, lines) }
+			return a.showImport(a.importArgs(args, orders, func(io.Reader) (api.Outcome, error) { return api.Outcome{}, errNoOrder }))
 		}),
 	})
 }
 
-// importArgs takes several arguments because a shell splits a wrapped line.
-func (a *app) importArgs(ctx context.Context, svc api.Service, args []string) (api.Outcome, error) {
+var errNoOrder = withNext(fmt.Errorf("%w: this holds no line that starts with qmesh-order", fs.ErrPermission),
+	"copy the whole message, or use sudo for an export")
+
+func (a *app) showImport(o api.Outcome, err error) error {
+	if err != nil {
+		return err
+	}
+	o.Barred, o.Notes = orEmpty(o.Barred), orEmpty(o.Notes)
+	return report(a, o, func() { a.printOutcome(o) })
+}
+
+// importArgs hands over the orders in a text, or else a file. It takes several arguments because a shell splits a wrapped line.
+func (a *app) importArgs(args []string, orders func([]string) (api.Outcome, error), other func(io.Reader) (api.Outcome, error)) (api.Outcome, error) {
 	if tokens := pastedTokens(strings.Join(args, " ")); len(tokens) > 0 {
-		return importOrders(ctx, svc, tokens)
+		return orders(tokens)
 	}
 	if len(args) > 1 {
 		return api.Outcome{}, usagef("import one file at a time")
@@ -127,7 +140,7 @@ func (a *app) importArgs(ctx context.Context, svc api.Service, args []string) (a
 	}
 	file := bufio.NewReader(source)
 	if start, _ := file.Peek(4); isBundle(start) && len(start) > 0 { // a failure to read comes again
-		return svc.ImportFrom(ctx, file)
+		return other(file)
 	}
 	data, err := io.ReadAll(io.LimitReader(file, maxMessageText))
 	if err != nil {
@@ -138,26 +151,13 @@ func (a *app) importArgs(ctx context.Context, svc api.Service, args []string) (a
 		return api.Outcome{}, err
 	}
 	if tokens := pastedTokens(text); len(tokens) > 0 && len(data) < maxMessageText {
-		return importOrders(ctx, svc, tokens)
+		return orders(tokens)
 	}
-	return svc.Import(ctx, data) // for the device to refuse
+	return other(bytes.NewReader(data)) // for the device to refuse
 }
 
 // maxMessageText bounds text that holds orders.
 const maxMessageText = 16 << 20
-
-// loadLedger verifies for itself what a device holds above its accepted entry.
-func loadLedger(ctx context.Context, svc api.Service) (*chain.Ledger, error) {
-	data, err := svc.Export(ctx, api.Signing)
-	if err != nil {
-		return nil, err
-	}
-	b, err := chain.DecodeBundle(data)
-	if err != nil {
-		return nil, err
-	}
-	return chain.Load(b, nil)
-}
 
 func (a *app) printOutcome(o api.Outcome) {
 	a.printf("took %s and held %d already; the log is at position %d", count(o.Taken, "new object"), o.Known, o.Position)

@@ -47,7 +47,7 @@ func (d *Daemon) goOnline() error {
 	server := &http.Server{Handler: api.Handler(d), ReadHeaderTimeout: 10 * time.Second}
 	d.closers = append(d.closers, server)
 	go server.Serve(listener) //nolint:errcheck // it ends only when closed
-	d.postNotices()
+	d.receiveGuests()
 	go d.attend()
 	d.tick()
 	return nil

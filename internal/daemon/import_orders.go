@@ -1,4 +1,4 @@
-package cli
+package daemon
 
 import (
 	"context"
@@ -12,8 +12,8 @@ import (
 	"qmesh/internal/wire"
 )
 
-// importOrders takes in the lines of a text. Like one import, it fails for a replay only if nothing was new.
-func importOrders(ctx context.Context, svc api.Service, tokens []string) (all api.Outcome, err error) {
+// ImportOrders takes in the lines of a text. Like one import, it fails for a replay only if nothing was new.
+func ImportOrders(ctx context.Context, svc api.Service, tokens []string) (all api.Outcome, err error) {
 	bundles, err := bundleOrders(ctx, svc, tokens)
 	if err != nil {
 		return all, err
@@ -48,7 +48,7 @@ func bundleOrders(ctx context.Context, svc api.Service, tokens []string) ([]chai
 	if len(tokens) > most {
 		return nil, fmt.Errorf("%w: more than %d orders", wire.ErrOversized, most)
 	}
-	l, err := loadLedger(ctx, svc)
+	l, err := LoadLedger(ctx, svc)
 	if err != nil {
 		return nil, err
 	}
@@ -77,4 +77,17 @@ func bundleOrders(ctx context.Context, svc api.Service, tokens []string) ([]chai
 		return apart, nil
 	}
 	return slices.Insert(apart, 0, joined), nil
+}
+
+// LoadLedger verifies for itself what a device holds above its accepted entry.
+func LoadLedger(ctx context.Context, svc api.Service) (*chain.Ledger, error) {
+	data, err := svc.Export(ctx, api.Signing)
+	if err != nil {
+		return nil, err
+	}
+	b, err := chain.DecodeBundle(data)
+	if err != nil {
+		return nil, err
+	}
+	return chain.Load(b, nil)
 }

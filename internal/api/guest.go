@@ -1,0 +1,85 @@
+package api
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"time"
+
+	"golang.org/x/net/netutil"
+)
+
+// Limits on the socket for guests.
+const (
+	guestPatience  = 2 * time.Second
+	maxGuests      = 16
+	maxGuestHeader = 4 << 10
+	// MaxGuestOrders is how many lines a guest may import at once.
+	MaxGuestOrders = 64
+)
+
+// A Reception is all that a daemon does for its guests, who are the other users of its machine. None of it gives or
+// takes away access on a guest's word: a report only asks, and an order carries the admins' signatures.
+type Reception interface {
+	Notice(ctx context.Context, q WhyQuery) (NoticeFor, error)
+	Report(ctx context.Context, q ReportQuery) (Filed, error)
+	// ImportOrders takes orders and withdrawals in their short form.
+	ImportOrders(ctx context.Context, lines []string) (Outcome, error)
+}
+
+// A Notice tells a guest why the device refuses connections. It is empty while the device is a member with a lease.
+type Notice struct {
+	Name    string `json:"name"`
+	Running bool   `json:"running"`
+	Member  bool   `json:"member"`
+	Removed bool   `json:"removed"`
+	Voucher bool   `json:"voucher"`
+	Lease   string `json:"lease"`
+	// Warnings is Status.Warnings, with the one cause and what to do.
+	Warnings []string `json:"warnings"`
+}
+
+// A NoticeFor also says whether the destination that was asked about is among those refused.
+type NoticeFor struct {
+	Notice
+	Blocked bool `json:"blocked"`
+}
+
+// Filed is a guest's report, and whether the device had a link to send it on.
+type Filed struct {
+	Report Report `json:"report"`
+	Linked bool   `json:"linked"`
+}
+
+// ServeGuests answers on l until the server that it returns is closed.
+func ServeGuests(l net.Listener, r Reception) *http.Server {
+	server := &http.Server{ReadTimeout: guestPatience, MaxHeaderBytes: maxGuestHeader, Handler: route(map[string]http.HandlerFunc{
+		"notice": answer(r.Notice),
+		"report": answer(r.Report),
+		"orders": answer(r.ImportOrders),
+	})}
+	server.SetKeepAlivesEnabled(false)
+	go server.Serve(netutil.LimitListener(l, maxGuests)) //nolint:errcheck // it ends only when closed
+	return server
+}
+
+type guest struct{ client *Client }
+
+// Visit returns the Reception of the daemon in another user's state directory.
+func Visit(dir string) Reception {
+	return guest{newClient(func(ctx context.Context) (net.Conn, error) { return dialAsGuest(ctx, dir) })}
+}
+
+func (g guest) Notice(ctx context.Context, q WhyQuery) (NoticeFor, error) {
+	ctx, cancel := context.WithTimeout(ctx, guestPatience)
+	defer cancel()
+	return call[NoticeFor](ctx, g.client, "notice", q)
+}
+
+func (g guest) Report(ctx context.Context, q ReportQuery) (Filed, error) {
+	return call[Filed](ctx, g.client, "report", q)
+}
+
+func (g guest) ImportOrders(ctx context.Context, lines []string) (Outcome, error) {
+	return call[Outcome](ctx, g.client, "orders", lines)
+}

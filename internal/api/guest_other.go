@@ -1,0 +1,15 @@
+//go:build !linux
+
+package api
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"net"
+)
+
+// ListenForGuests needs Linux's abstract sockets.
+func ListenForGuests(string) (net.Listener, error) { return nil, errors.ErrUnsupported }
+
+func dialAsGuest(context.Context, string) (net.Conn, error) { return nil, fs.ErrPermission }
