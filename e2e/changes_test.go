@@ -34,7 +34,7 @@ func scanQR(t *testing.T, image, want string) string {
 		t.Log("zbarimg is not installed, so the QR code was not scanned")
 		return want
 	}
-	out, err := exec.CommandContext(t.Context(), "zbarimg", "--quiet", "--raw", "--nodbus", image).Output()
+	out, err := exec.CommandContext(t.Context(), "zbarimg", "--quiet", "-Sdisable", "-Sqrcode.enable", "--raw", "--nodbus", image).Output()
 	if got := string(bytes.TrimSpace(out)); err != nil || got != want {
 		t.Fatalf("scanned %q, want %q: %v", got, want, err)
 	}
