@@ -18,6 +18,7 @@ import (
 	"qmesh/internal/chain"
 	"qmesh/internal/clock"
 	"qmesh/internal/directory"
+	"qmesh/internal/lease"
 	"qmesh/internal/links"
 	"qmesh/internal/replica"
 	"qmesh/internal/store"
@@ -188,6 +189,7 @@ func (d *Daemon) openReplica() (err error) {
 		Pin:      chain.Pin{Position: invitation.Position, Authority: chain.Ref{Position: invitation.AuthorityPosition, Hash: invitation.Authority}},
 	}, now)
 	if err == nil {
+		d.replica.Survey(now, lease.Surroundings{}) // so that it asks nobody before it has links
 		d.apply(now)
 	}
 	return err

@@ -7,6 +7,7 @@ import (
 
 	"qmesh/internal/api"
 	"qmesh/internal/clock"
+	"qmesh/internal/lease"
 	"qmesh/internal/packet"
 	"qmesh/internal/replica"
 	"qmesh/internal/wire"
@@ -21,6 +22,12 @@ func (d neighbours) LinkUp(peer wire.Key) {
 
 func (d neighbours) LinkDown(peer wire.Key) {
 	d.step(func(r *replica.Replica, now clock.Time) { r.LinkDown(now, peer) })
+}
+
+func (d neighbours) Survey(sources, nearby, hubs []wire.Key) {
+	d.step(func(r *replica.Replica, now clock.Time) {
+		r.Survey(now, lease.Surroundings{Sources: sources, Nearby: nearby, Hubs: hubs})
+	})
 }
 
 // Receive waits for the replica, so each link has at most one message in the queue.

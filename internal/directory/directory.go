@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"qmesh/internal/lists"
 	"qmesh/internal/packet"
 	"qmesh/internal/roster"
 	"qmesh/internal/timing"
@@ -34,17 +35,33 @@ type Config struct {
 	Logger *slog.Logger
 }
 
-// Peers is what a Directory reads of the routes.
-type Peers interface {
-	// Routed reports whether a message for key would leave at once.
-	Routed(key wire.Key) bool
-	// Down reports whether key has stopped answering while others answer.
-	Down(key wire.Key) bool
-	// Near reports whether key is on the LAN.
+// Links is how a device stands to the peers that it hears from anyway.
+type Links struct {
+	// Sources are those that it turns to and that answer, the best first. Followers turn to it.
+	Sources, Followers []wire.Key
+	// Silent are the hubs and sources that do not answer.
+	Silent []wire.Key
+	// Border is set if it is one of those that link their site to the hubs.
+	Border bool
+}
+
+// Surroundings is what a device knows of the others before it has any link. All of it is hearsay.
+type Surroundings struct {
+	// Nearby lists, in order, the keys heard on this LAN, and Borders those of them that link off site.
+	Nearby, Borders []wire.Key
+	// Hubs lists the vouchers that anyone can reach, in the order in which to look for them. It may hold this device.
+	Hubs []wire.Key
+	// OwnWayOut is set if this machine does not use its site's uplink, so the site's links say nothing of its reach.
+	OwnWayOut bool
+	// Moves counts the changes of this machine's address.
+	Moves int
+}
+
+// A Site is what a Directory reads of the LAN.
+type Site interface {
 	Near(key wire.Key) bool
-	// Links and Homes list the devices that this one hears from anyway.
-	Links() []wire.Key
-	Homes() []wire.Key
+	// Size counts the neighbours.
+	Size() int
 }
 
 // A Message is for another device's Directory.
@@ -77,7 +94,7 @@ type Outbox struct {
 	Resolve []string
 	// Save is the cache, to be written to disk.
 	Save []byte
-	// Changed is set when a voucher's Reach changes.
+	// Changed is set when the hubs may have changed.
 	Changed bool
 }
 
@@ -88,9 +105,6 @@ type entry struct {
 	hints []string
 	// open is the device's claim that anyone can reach it.
 	open bool
-	// turn takes the record's holders in turn, and the next is not asked before askAt.
-	turn  int
-	askAt time.Duration
 }
 
 // A Directory is one device's.
@@ -98,7 +112,8 @@ type Directory struct {
 	Out Outbox
 
 	cfg   Config
-	peers Peers
+	site  Site
+	links Links
 	now   time.Duration
 	view  *view.View
 	// anchors lists every other voucher in this device's order. It and voucher derive from roster.
@@ -112,25 +127,24 @@ type Directory struct {
 	names             map[string]*resolution
 	twins             map[wire.Key]time.Duration
 
-	own     own
-	holders []*holder
-	// news holds the vouchers whose records have changed, until newsAt.
-	news   []news
-	newsAt time.Duration
-	// turn rotates news and fetching over the links.
-	turn          int
-	fetch, saving timing.Backoff
-	unsaved       bool
+	own own
+	// wants holds the lookups to make, and news the vouchers whose records to pass on. Each waits for its time.
+	wants           []lookupAt
+	news            []news
+	wantsAt, newsAt time.Duration
+	// turn takes the sources in turn, at the times that refresh gives.
+	turn            int
+	refresh, saving timing.Backoff
+	unsaved         bool
 }
 
 // New returns a Directory. Every later event starts with a call to At.
-func New(cfg Config, peers Peers, now time.Duration, v *view.View) *Directory {
+func New(cfg Config, site Site, now time.Duration, v *view.View) *Directory {
 	d := &Directory{
-		cfg: cfg, peers: peers, now: now, view: v,
+		cfg: cfg, site: site, now: now, view: v,
 		entries: map[wire.Key]*entry{}, names: map[string]*resolution{}, twins: map[wire.Key]time.Duration{},
-		own: own{run: cfg.Rand.Uint64() | 1},
+		own: own{run: cfg.Rand.Uint64() | 1, eager: true},
 	}
-	d.stagger()
 	for _, h := range cfg.Hints {
 		if h.Key != cfg.Key && len(h.Addrs) > 0 && CheckAddrs(h.Addrs) == nil {
 			d.AddHints(h.Key, h.Addrs...)
@@ -155,7 +169,7 @@ func (d *Directory) Review() {
 	}
 	anchors, voucher := d.view.Roster.Anchors(d.cfg.Key), d.view.IsVoucher(d.cfg.Key)
 	if !slices.Equal(anchors, d.anchors) || voucher != d.voucher {
-		d.fetch, d.reachable, d.Out.Changed = timing.Backoff{}, nil, true
+		d.refresh, d.reachable, d.Out.Changed = timing.Backoff{}, nil, true
 	}
 	if len(d.anchors) == 0 {
 		d.own.published = nil // what was ignored while it waited is worth sending again at once
@@ -165,7 +179,7 @@ func (d *Directory) Review() {
 
 // Chores does what is due now and then, and returns when it is next worth calling, if that is before by.
 func (d *Directory) Chores(by time.Duration) time.Duration {
-	by = min(by, d.publish(), d.stock())
+	by = min(by, d.publish(), d.compare())
 	if d.unsaved && d.saving.Take(d.now, timing.PublishFirst, timing.Save) {
 		d.Out.Save = d.Unsaved()
 	}
@@ -177,7 +191,7 @@ func (d *Directory) Sweep(inUse func(wire.Key) bool) {
 	maps.DeleteFunc(d.entries, func(key wire.Key, e *entry) bool {
 		// Before the replica has opened, saved records look like strangers'.
 		unopened := e.record != nil && d.view.Roster.Len() == 0
-		held := d.view.IsVoucher(key) || d.voucher && d.view.Known(key)
+		held := d.vouches(key) || d.voucher && d.view.Known(key)
 		return !held && !unopened && e.hints == nil && !inUse(key)
 	})
 	maps.DeleteFunc(d.names, func(_ string, r *resolution) bool { return d.now-r.at > timing.MemberIdle })
@@ -219,7 +233,7 @@ func (d *Directory) SetOpen(key wire.Key, open bool) {
 		return
 	}
 	d.entry(key).open = open
-	if d.view.IsVoucher(key) || d.Hinted(key) {
+	if d.vouches(key) || d.Hinted(key) {
 		d.reachable, d.Out.Changed = nil, true
 	}
 }
@@ -242,16 +256,19 @@ func (d *Directory) Twins() []wire.Key {
 	return slices.SortedFunc(maps.Keys(d.twins), wire.Key.Compare)
 }
 
-// Pick chooses helpers: up to ready that have a route, and up to sought that would need
-// a search of their own. Each turn takes the next of each.
-func Pick(keys []wire.Key, routed func(wire.Key) bool, ready, sought, turn int) (chosen []wire.Key) {
-	for i, count := range []int{ready, sought} {
-		group := slices.DeleteFunc(slices.Clone(keys), func(key wire.Key) bool { return routed(key) != (i == 0) })
-		for j := range min(count, len(group)) {
-			chosen = append(chosen, group[(turn*count+j)%len(group)])
-		}
+// SetLinks follows a change of links. A new source may have restarted, and may know more.
+func (d *Directory) SetLinks(l Links) {
+	for _, key := range lists.Without(l.Sources, d.links.Sources) {
+		delete(d.own.published, key)
+		d.refresh = timing.Backoff{At: min(d.refresh.At, d.refresh.At-d.refresh.Gap+timing.PublishFirst)}
 	}
-	return chosen
+	d.links = l
+}
+
+// vouches reports whether key is a voucher, or will be one under a saved reseat.
+func (d *Directory) vouches(key wire.Key) bool {
+	_, guest := d.view.Guests[key]
+	return guest || d.view.IsVoucher(key)
 }
 
 // AppendNew appends those values that the list lacks.

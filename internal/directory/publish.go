@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"qmesh/internal/lists"
 	"qmesh/internal/pace"
 	"qmesh/internal/timing"
 	"qmesh/internal/wire"
@@ -20,8 +21,9 @@ type own struct {
 	// signing slows a run of changes. While a twin is about, nothing is signed before quiet.
 	signing timing.Backoff
 	quiet   time.Duration
-	// staggered is a random time soon after the start, or the uplink's return.
-	staggered time.Duration
+	// turn is this device's place in the time over which its site publishes. The first holder of an eager device need not wait for it.
+	turn  time.Duration
+	eager bool
 	// published has an entry for each voucher that should hold record.
 	published map[wire.Key]*publication
 }
@@ -52,32 +54,63 @@ func (d *Directory) Describe(l Location) time.Duration {
 	l.Seq = o.seq
 	o.record, o.outranked, o.published = &record{Location: l, Sig: d.cfg.Sign(d.signed(l))}, false, nil
 	d.unsaved = true
+	d.takeTurn()
 	return pace.Never
 }
 
-// publish sends this device's record to each voucher that should hold it and has not said that it does.
-// Vouchers also tell those in their invitation, so that a new organisation has somewhere to meet. So does a device
-// that holds no log yet: it is ignored until its key is admitted, which shows if a clone was admitted in its place.
+// takeTurn spreads a site's publishing, so that its rate does not grow with the site.
+func (d *Directory) takeTurn() {
+	if d.own.turn <= d.now {
+		d.own.turn = d.now + time.Duration(d.cfg.Rand.Int64N(1+int64(d.site.Size())*int64(timing.Stagger)))
+	}
+}
+
+// audience lists those that should hold this device's record. A voucher's spreads from its sources, and it also tells
+// those in its invitation, so that a new organisation has somewhere to meet. So does a device that holds no log
+// yet: it is ignored until its key is admitted, which shows if a clone was admitted in its place.
+func (d *Directory) audience() []wire.Key {
+	sources := lists.Filter(d.links.Sources, d.view.Known)
+	switch {
+	case len(d.anchors) == 0 && !d.voucher:
+		return d.hinted
+	case !d.view.Known(d.cfg.Key):
+		return nil
+	case d.vouches(d.cfg.Key):
+		return AppendNew(sources, lists.Filter(d.hinted, d.view.IsVoucher)...)
+	}
+	var keys []wire.Key
+	answering := 0
+	for _, key := range d.holders(d.cfg.Key) {
+		if answering == copies {
+			break
+		}
+		keys = append(keys, key)
+		if pub := d.own.published[key]; pub == nil || pub.retry.Gap < unanswered {
+			answering++
+		}
+	}
+	return AppendNew(keys, lists.Filter(sources, d.view.IsVoucher)...)
+}
+
+// unanswered is the wait between retries at which one more holder is taken.
+const unanswered = 4 * timing.PublishFirst
+
+// publish sends this device's record to each of its audience that has not said that it holds it.
 func (d *Directory) publish() (next time.Duration) {
-	o, waiting := &d.own, len(d.anchors) == 0 && !d.voucher
-	if o.record == nil || !waiting && !d.view.Known(d.cfg.Key) {
+	o, most := &d.own, timing.PublishMost
+	if !d.view.Known(d.cfg.Key) {
+		most = timing.PublishWaiting
+	}
+	if o.record == nil || len(d.links.Sources) == 0 && most != timing.PublishWaiting {
 		return pace.Never
 	}
-	targets, most := d.hinted, timing.PublishWaiting
-	if !waiting {
-		targets, most = slices.Concat(d.holding(d.anchors), d.peers.Links()), timing.PublishMost
-		if d.voucher {
-			targets = append(targets, d.hinted...)
-		}
-		targets = slices.DeleteFunc(targets, func(key wire.Key) bool { return !d.view.IsVoucher(key) })
-	}
-	// After a power cut or an outage, a site's devices do not all seek their other anchors at once.
-	early := d.now < o.staggered && !d.voucher && !waiting && d.peers.Near(d.anchors[0])
 	published, next := map[wire.Key]*publication{}, pace.Never
-	for _, key := range targets {
-		pub := cmp.Or(published[key], o.published[key], &publication{})
+	for i, key := range d.audience() {
+		pub := cmp.Or(o.published[key], &publication{})
 		published[key] = pub
-		if early && !d.peers.Near(key) && !slices.Contains(d.peers.Links(), key) {
+		free := d.site.Near(key) || slices.Contains(d.links.Sources, key) || d.voucher
+		if first := i == 0 && o.eager; !free && !first && d.now < o.turn {
+			next = min(next, o.turn)
 			continue
 		}
 		limit := most
@@ -91,6 +124,7 @@ func (d *Directory) publish() (next time.Duration) {
 		next = min(next, pub.retry.At)
 	}
 	o.published = published
+	o.eager = o.eager && (d.now < o.turn || len(o.record.Homes)+len(o.record.Borders) == 0)
 	return next
 }
 
@@ -102,7 +136,7 @@ func (d *Directory) acknowledged(holder wire.Key, seq uint64) {
 
 // Retry has the record sent again soon to those that lack it, as the uplink is back.
 func (d *Directory) Retry() {
-	d.stagger()
+	d.takeTurn()
 	for _, pub := range d.own.published {
 		if !pub.held {
 			pub.retry = timing.Backoff{}
@@ -111,10 +145,8 @@ func (d *Directory) Retry() {
 }
 
 // Moved has it sent to every holder, and lets a new one be signed at once.
-func (d *Directory) Moved() { d.own.published, d.own.signing = nil, timing.Backoff{} }
-
-func (d *Directory) stagger() {
-	d.own.staggered = d.now + time.Duration(d.cfg.Rand.Int64N(int64(timing.Stagger)))
+func (d *Directory) Moved() {
+	d.own.published, d.own.signing, d.own.eager = nil, timing.Backoff{}, true
 }
 
 // takeOwn handles a holder's copy of this device's record.

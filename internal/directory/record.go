@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"qmesh/internal/packet"
-	"qmesh/internal/timing"
 	"qmesh/internal/wire"
 )
 
@@ -28,8 +27,8 @@ type Location struct {
 	Open       bool             `cbor:"5,keyasint,omitzero"`
 	Advertised []string         `cbor:"6,keyasint,omitempty"`
 	Addrs      []netip.AddrPort `cbor:"7,keyasint,omitempty"`
-	// Homes lists its home relays: open members that can reach it at any time.
-	// Borders lists its neighbours that have some, for a device that has too few.
+	// Homes lists the hubs that it links to, which can reach it at any time.
+	// Borders lists the neighbours that have some.
 	Homes   []wire.Key `cbor:"8,keyasint,omitempty"`
 	Borders []wire.Key `cbor:"9,keyasint,omitempty"`
 }
@@ -49,6 +48,8 @@ type records struct {
 	Held    uint64 `cbor:"3,keyasint,omitzero"`
 	// Echo is the At of the lookup that this answers.
 	Echo time.Duration `cbor:"4,keyasint,omitzero"`
+	// Compare asks for the vouchers' records that the sender lacks.
+	Compare *comparison `cbor:"5,keyasint,omitempty"`
 }
 
 // maxRecords keeps a message to about a datagram.
@@ -99,8 +100,8 @@ func (d *Directory) ReceiveRecords(from wire.Key, body []byte) error {
 	if len(message.List) > maxRecords {
 		return wire.ErrOversized
 	}
-	if message.Echo != 0 {
-		d.answered(from, message.Echo)
+	if message.Compare != nil {
+		d.sendRecords(from, d.beyond(message.Compare), 0)
 	}
 	for _, r := range message.List {
 		if err := d.take(from, &r); err != nil {
@@ -124,7 +125,7 @@ func (d *Directory) take(from wire.Key, r *record) error {
 	if r.Key == d.cfg.Key {
 		return d.takeOwn(r)
 	}
-	old, voucher := d.get(r.Key).record, d.view.IsVoucher(r.Key)
+	old, voucher, wasOpen := d.get(r.Key).record, d.vouches(r.Key), d.Open(r.Key)
 	wanted := voucher || r.Key == from || d.entries[r.Key] != nil
 	if !wanted || old != nil && r.Seq <= old.Seq {
 		return nil
@@ -137,8 +138,8 @@ func (d *Directory) take(from wire.Key, r *record) error {
 	d.Out.Learned = append(d.Out.Learned, r.Key)
 	d.Out.Changed = d.Out.Changed || voucher && old == nil
 	d.unsaved = d.unsaved || voucher || r.Key == from
-	if voucher && d.voucher {
-		d.passOn(r.Key, from)
+	if voucher {
+		d.passOn(news{key: r.Key, from: from, ofHub: r.Open || wasOpen})
 	}
 	// After a restart nobody hears this. A second daemon with the same key answers back.
 	if old != nil && old.Run != r.Run {
@@ -155,85 +156,4 @@ func (d *Directory) noteTwin(key wire.Key) {
 		d.cfg.Logger.Warn("two daemons are running with one key: remove the device, and enrol each machine with its own", "key", key.Short())
 	}
 	d.twins[key] = d.now
-}
-
-// news is a voucher whose record has changed, and who said so.
-type news struct{ key, from wire.Key }
-
-func (d *Directory) passOn(key, from wire.Key) {
-	if d.news == nil {
-		d.newsAt = d.now + timing.News
-	}
-	d.news = append(slices.DeleteFunc(d.news, func(n news) bool { return n.key == key }), news{key, from})
-}
-
-// flushNews has a voucher tell a few of those that it links to, and if it is open,
-// all that are behind NAT. Whoever that misses asks when it has need.
-func (d *Directory) flushNews() {
-	var fellows, hanging []wire.Key
-	for _, key := range d.peers.Links() {
-		switch {
-		case !d.view.IsVoucher(key):
-		case d.own.record != nil && d.own.record.Open && !d.Open(key):
-			hanging = append(hanging, key)
-		default:
-			fellows = append(fellows, key)
-		}
-	}
-	d.turn++
-	for _, to := range append(Pick(fellows, d.peers.Routed, 3, 0, d.turn), hanging...) {
-		var list []record
-		for _, n := range d.news {
-			if r := d.get(n.key).record; r != nil && to != n.key && to != n.from {
-				list = append(list, *r)
-			}
-		}
-		d.sendRecords(to, list, 0)
-	}
-	d.news = nil
-}
-
-// saved is the cache that survives a restart.
-type saved struct {
-	Version int      `cbor:"1,keyasint"`
-	Seq     uint64   `cbor:"2,keyasint"`
-	Records []record `cbor:"3,keyasint,omitempty"`
-}
-
-const savedVersion = 1
-
-func (d *Directory) restore(data []byte) {
-	if len(data) == 0 {
-		return
-	}
-	s, err := wire.Decode[saved](data)
-	if err != nil || s.Version != savedVersion {
-		d.cfg.Logger.Warn("the cache of peers' addresses is unreadable, so they will be looked up again", "version", s.Version, "error", err)
-		return
-	}
-	d.own.seq = s.Seq
-	for _, r := range s.Records {
-		if r.Key != d.cfg.Key {
-			d.entry(r.Key).record = &r
-			d.SetOpen(r.Key, r.Open)
-		}
-	}
-}
-
-// Unsaved encodes the cache, or returns nil if there is nothing new to save. Every device keeps
-// the vouchers' records. A voucher keeps all that it holds, since it is those devices' anchor.
-func (d *Directory) Unsaved() []byte {
-	if !d.unsaved {
-		return nil
-	}
-	d.unsaved = false
-	s, all := saved{Version: savedVersion, Seq: d.own.seq}, d.voucher || len(d.anchors) == 0
-	for key, e := range d.entries {
-		kept := d.view.IsVoucher(key) || all && !d.view.IsBarred(key)
-		if kept && e.record != nil {
-			s.Records = append(s.Records, *e.record)
-		}
-	}
-	slices.SortFunc(s.Records, func(a, b record) int { return a.Key.Compare(b.Key) })
-	return wire.Encode(s)
 }

@@ -165,6 +165,7 @@ func (l *Lab) Record() (*record.Record, error) {
 		r.Devices = append(r.Devices, record.Device{
 			Name: d.Name, Site: site.Name, Networks: d.Networks, Machine: l.machine[d.Site],
 			Voucher: d.Voucher, Joining: d.Joining, Behind: d.Behind, Lossy: site.Uplink.Lossy(),
+			Delay: site.Uplink.Delay, Open: site.Uplink.Open() && !site.NoGateway,
 		})
 	}
 	var mu sync.Mutex

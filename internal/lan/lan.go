@@ -72,8 +72,8 @@ type Site struct {
 	log, run   uint64
 	rand       *rand.Rand
 	neighbours map[wire.Key]*neighbour
-	// border says that this device is a border node, and needed that its neighbours may want one.
-	border, needed bool
+	// border says that this device is one, and said whether its last broadcast said so.
+	border, said bool
 	// greeted counts the beacons of this run that asked everyone.
 	greeted int
 	// next is when this device's beacon is due, and called when any device last called for another.
@@ -113,6 +113,9 @@ func (s *Site) Addr(key wire.Key) netip.AddrPort {
 // Near reports whether key is a neighbour's.
 func (s *Site) Near(key wire.Key) bool { return s.neighbours[key] != nil }
 
+// Size counts the neighbours.
+func (s *Site) Size() int { return len(s.neighbours) }
+
 // Nearby lists, in order, the neighbours that are not barred. Anyone on the LAN can add to it.
 func (s *Site) Nearby(v *view.View) []wire.Key {
 	return s.list(v, func(*neighbour) bool { return true })
@@ -141,10 +144,9 @@ func (s *Site) interval() time.Duration {
 	return max(timing.BorderBeacon, time.Duration(len(s.neighbours))*timing.Beacon)
 }
 
-// SetBorder says whether this device is a border node, and whether its neighbours may need one.
-func (s *Site) SetBorder(now time.Duration, border, needed bool) {
-	s.needed = needed && len(s.neighbours) > 0
-	if border != s.border && s.needed {
+// SetBorder says whether this device is a border.
+func (s *Site) SetBorder(now time.Duration, border bool) {
+	if border != s.border && len(s.neighbours) > 0 {
 		s.next = min(s.next, now+timing.Settle)
 	}
 	s.border = border
@@ -152,9 +154,7 @@ func (s *Site) SetBorder(now time.Duration, border, needed bool) {
 
 // Beacon returns this device's.
 func (s *Site) Beacon(ask Ask, want packet.ID) packet.Packet {
-	// A border node that is seldom heard would come and go in its neighbours' records.
-	steady := s.needed || len(s.neighbours) == 0 || s.interval() < 3*timing.BorderBeacon
-	return encode(Beacon{Log: s.log, Key: s.self, Run: s.run, Ask: ask, Want: want, Border: s.border && steady})
+	return encode(Beacon{Log: s.log, Key: s.self, Run: s.run, Ask: ask, Want: want, Border: s.border})
 }
 
 func encode(b Beacon) packet.Packet { return packet.Packet{Type: packet.Beacon, Body: wire.Encode(b)} }
@@ -164,7 +164,7 @@ func (s *Site) Deadline() time.Duration { return s.next }
 
 // Announce returns the beacon to broadcast at Deadline, if there is one.
 func (s *Site) Announce(now time.Duration) (_ packet.Packet, ok bool) {
-	wait, ask, claims := s.interval(), AskNobody, s.border && s.needed
+	wait, ask, claims := s.interval(), AskNobody, s.border && len(s.neighbours) > 0
 	if claims {
 		wait = timing.BorderBeacon
 	}
@@ -179,7 +179,9 @@ func (s *Site) Announce(now time.Duration) (_ packet.Packet, ok bool) {
 		wait = time.Duration(s.greeted) * timing.Call
 	}
 	s.next = now + wait - time.Duration(s.rand.Int64N(int64(wait/4)))
-	return s.Beacon(ask, 0), claims || !answered
+	news := s.border != s.said
+	s.said = s.border
+	return s.Beacon(ask, 0), claims || news || !answered
 }
 
 // Call returns a beacon that asks for one device. Every device holds back after any calls,

@@ -28,15 +28,21 @@ func siteOf(self, neighbours int) *Site {
 	return s
 }
 
-func TestADeviceClaimsToBeABorderOnlyIfItWillKeepSayingSo(t *testing.T) {
-	for _, c := range []struct {
-		neighbours   int
-		needed, want bool
-	}{{0, false, true}, {4, false, true}, {69, false, false}, {69, true, true}} {
-		s := siteOf(1, c.neighbours)
-		s.SetBorder(0, true, c.needed)
-		if b, err := wire.Decode[Beacon](s.Beacon(AskNobody, 0).Body); err != nil || b.Border != c.want {
-			t.Errorf("%+v: border is %v, error %v", c, b.Border, err)
+func TestNeighboursAlwaysKnowWhetherADeviceIsABorder(t *testing.T) {
+	for _, size := range []int{1, 4, 69, 500} {
+		s, neighbour := siteOf(1, size), siteOf(2, 0)
+		for now := time.Duration(0); now < 4*time.Hour; now += time.Second {
+			border := now/time.Hour%2 == 1
+			s.SetBorder(now, border)
+			for s.Deadline() < now+time.Second {
+				if beacon, ok := s.Announce(s.Deadline()); ok {
+					b, _ := wire.Decode[Beacon](beacon.Body)
+					neighbour.Hear(now, nobody, b, addr(1))
+				}
+			}
+			if listed := len(neighbour.Borders(now, nobody)) > 0; listed != border {
+				t.Fatalf("with %d neighbours, after %v it is listed: %v", size, now, listed)
+			}
 		}
 	}
 }

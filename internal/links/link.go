@@ -7,13 +7,11 @@ import (
 	"fmt"
 	"io"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/quic-go/quic-go"
 	"golang.org/x/time/rate"
 
-	"qmesh/internal/timing"
 	"qmesh/internal/wire"
 )
 
@@ -30,49 +28,24 @@ type link struct {
 	out     *quic.SendStream
 	dialled bool
 	since   time.Time
-	// post sends a packet outside the connection, and pulses counts the beats and echoes that came so.
-	post   func(packet []byte)
-	pulses atomic.Uint64
 	// dropped is set, under the Mesh's lock, once the node has hung up.
 	dropped bool
 
 	mu      sync.Mutex
 	backlog []byte
 	writing bool
-	sent    flow
-	sentAt  time.Time
-	// unechoed runs while a beat awaits its echo.
-	unechoed *time.Timer
-	echo     []byte
-	// pings counts those sent, and pong is the reply that the last one awaits.
-	pings uint32
-	pong  []byte
-
-	// delivering keeps messages in order, whichever way they come.
-	delivering sync.Mutex
-	received   flow
 }
 
 // send never blocks. An idle link holds no buffer and no writing goroutine.
 func (l *link) send(body []byte) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.giveUpBeat(); l.repeats(body) {
-		l.beat()
-	} else {
-		l.enqueue(body)
-	}
-	l.sentAt = time.Now()
-}
-
-// enqueue puts a message on the stream. The caller holds mu.
-func (l *link) enqueue(body []byte) {
 	if len(l.backlog)+len(body) > maxBacklog {
 		go l.close("too slow")
 		return
 	}
 	l.backlog = append(binary.AppendUvarint(l.backlog, uint64(len(body))), body...)
-	if l.sent.stream(body); !l.writing {
+	if !l.writing {
 		l.writing = true
 		go l.write()
 	}
@@ -118,10 +91,7 @@ func (l *link) read(throttle func() *rate.Limiter, deliver func([]byte)) error {
 		if err != nil {
 			return err
 		}
-		l.delivering.Lock()
-		l.received.stream(body)
 		deliver(body)
-		l.delivering.Unlock()
 	}
 }
 
@@ -130,23 +100,6 @@ func readN(r io.Reader, n int) ([]byte, error) {
 	body := bytes.NewBuffer(make([]byte, 0, min(n, 64<<10)+bytes.MinRead))
 	_, err := io.CopyN(body, r, int64(n))
 	return body.Bytes(), err
-}
-
-// filler is the one message that a link does not deliver. It is long enough to draw a stateless reset.
-var filler = make([]byte, 32)
-
-// watch ends a link on which nothing arrives, as when a relay passes checks and withholds the rest. It prods it first.
-func (l *link) watch(before uint64, prodded bool) {
-	arrivals := l.conn.ConnectionStats().PacketsReceived + l.pulses.Load()
-	quiet := arrivals == before
-	switch {
-	case l.conn.Context().Err() != nil || quiet && prodded:
-		l.close("silent")
-		return
-	case quiet:
-		l.send(filler)
-	}
-	time.AfterFunc(timing.LinkQuiet, func() { l.watch(arrivals, quiet) })
 }
 
 func (l *link) close(reason string) {

@@ -16,6 +16,8 @@ import (
 	"github.com/quic-go/quic-go"
 	"golang.org/x/time/rate"
 
+	"qmesh/internal/directory"
+	"qmesh/internal/lists"
 	"qmesh/internal/overlay"
 	"qmesh/internal/packet"
 	"qmesh/internal/timing"
@@ -28,6 +30,8 @@ import (
 type Handler interface {
 	LinkUp(peer wire.Key)
 	LinkDown(peer wire.Key)
+	// Survey follows a change of sources, of neighbours on the LAN, or of the hubs that answer.
+	Survey(sources, nearby, hubs []wire.Key)
 	Receive(from wire.Key, body []byte)
 	// ReceiveOrder must not block. An order that it drops is sent again, since the next check shows that it is missing.
 	ReceiveOrder(from wire.Key, body []byte) (held bool)
@@ -36,15 +40,11 @@ type Handler interface {
 // A Port carries packets to other devices, by key.
 type Port interface {
 	Send(to wire.Key, channel packet.Channel, body []byte)
-	Try(to wire.Key, channel packet.Channel, body []byte, tcp bool)
+	Try(to wire.Key, channel packet.Channel, body []byte, wide bool)
 	Handle(channel packet.Channel, f func(from wire.Key, body []byte))
 	PacketConn() net.PacketConn
-	SetLinks(peers []wire.Key)
-	Warm(peers ...wire.Key)
-	Nearby() []wire.Key
-	Borders() []wire.Key
-	Vouchers() (reachable, behindNAT []wire.Key)
-	OwnWayOut() bool
+	SetLinks(directory.Links)
+	Surroundings() overlay.Surroundings
 	Changed() <-chan struct{}
 }
 
@@ -75,6 +75,9 @@ type Mesh struct {
 	// reviewed and relinked say that the view or the links have changed.
 	reviewed, relinked chan struct{}
 
+	// around belongs to watch, once that runs.
+	around overlay.Surroundings
+
 	// turn orders the Handler's LinkUp and LinkDown calls. It is taken before mu.
 	turn sync.Mutex
 
@@ -83,6 +86,8 @@ type Mesh struct {
 	timer  *time.Timer
 	wakeAt time.Duration
 	links  map[wire.Key]*link
+	// chosen is the node's last word on its links.
+	chosen directory.Links
 }
 
 // New prepares a Mesh, which does nothing until Start.
@@ -115,7 +120,6 @@ func (m *Mesh) Start() error {
 	}
 	m.cfg.Port.Handle(packet.Gossip, m.receiveKnock)
 	m.cfg.Port.Handle(packet.Urgent, m.receive)
-	m.running.Go(m.readBeats)
 	m.survey()
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -163,11 +167,9 @@ func (m *Mesh) step(event func(n *overlay.Node, now time.Duration)) {
 			go l.close("not wanted")
 		}
 	}
-	var pinged []*link
-	for _, key := range effects.Ping {
-		if l := m.links[key]; l != nil {
-			pinged = append(pinged, l)
-		}
+	if effects.Links != nil {
+		m.chosen = *effects.Links
+		signal(m.relinked)
 	}
 	for _, key := range effects.Dial {
 		m.running.Go(func() { m.dial(key) })
@@ -176,37 +178,22 @@ func (m *Mesh) step(event func(n *overlay.Node, now time.Duration)) {
 	for _, s := range effects.Sends {
 		m.transmit(s)
 	}
-	for _, l := range pinged {
-		l.ping()
-	}
 }
-
-// Release 1 knocks with one byte before it dials, and answers a stranger in no other way.
-const knock, knockAnswer = 1, 2
 
 func (m *Mesh) transmit(s overlay.Send) {
 	if s.Way == overlay.Routed {
 		m.cfg.Port.Send(s.To, packet.Urgent, s.Message.Encode())
 	} else {
-		m.cfg.Port.Try(s.To, packet.Urgent, s.Message.Encode(), s.Way == overlay.Race)
-	}
-	v := m.cfg.View()
-	if strangers := !v.Known(v.Self) || !v.Known(s.To); s.Way == overlay.Seek || s.Message.Kind == overlay.Ask && strangers {
-		m.cfg.Port.Send(s.To, packet.Gossip, []byte{knock})
+		m.cfg.Port.Try(s.To, packet.Urgent, s.Message.Encode(), s.Way == overlay.Wide)
 	}
 }
 
+// receiveKnock answers the first release, which links only to a peer that does.
 func (m *Mesh) receiveKnock(from wire.Key, body []byte) {
-	switch {
-	case slices.Equal(body, []byte{knock}):
-		m.cfg.Port.Send(from, packet.Gossip, []byte{knockAnswer})
-	case slices.Equal(body, []byte{knockAnswer}):
-		m.heard(from)
+	const knock, answer = 1, 2
+	if slices.Equal(body, []byte{knock}) {
+		m.cfg.Port.Send(from, packet.Gossip, []byte{answer})
 	}
-}
-
-func (m *Mesh) heard(peer wire.Key) {
-	m.step(func(n *overlay.Node, now time.Duration) { n.Heard(now, peer) })
 }
 
 // receive runs on the port's reader, so that an order waits in no queue.
@@ -238,25 +225,30 @@ func (m *Mesh) watch() {
 			}
 			continue
 		case <-m.relinked:
-			m.cfg.Port.SetLinks(m.Peers())
 		case <-m.cfg.Port.Changed():
 			m.survey()
 		case <-m.reviewed:
-			m.step((*overlay.Node).Review)
 			m.survey()
 		}
-		time.Sleep(timing.Rechoose)
+		m.tell()
+		time.Sleep(timing.Grain)
 	}
 }
 
 func (m *Mesh) survey() {
-	port := m.cfg.Port
-	s := overlay.Surroundings{Nearby: port.Nearby(), Borders: port.Borders(), OwnWayOut: port.OwnWayOut()}
-	s.Reachable, s.BehindNAT = port.Vouchers()
-	m.step(func(n *overlay.Node, now time.Duration) { n.Survey(now, s) })
-	if v := m.cfg.View(); v.IsVoucher(v.Self) { // so that a fan-out leaves at once
-		port.Warm(v.Roster.Authority().Vouchers...)
-	}
+	m.around = m.cfg.Port.Surroundings()
+	m.step(func(n *overlay.Node, now time.Duration) { n.Survey(now, m.around) })
+}
+
+// tell gives the port and the handler the node's choice.
+func (m *Mesh) tell() {
+	m.mu.Lock()
+	chosen := m.chosen
+	m.mu.Unlock()
+	m.cfg.Port.SetLinks(chosen)
+	hubs := lists.Without(m.around.Hubs, chosen.Silent)
+	slices.SortFunc(hubs, wire.Key.Compare)
+	m.cfg.Handler.Survey(chosen.Sources, lists.Without(m.around.Nearby, chosen.Silent), hubs)
 }
 
 func signal(c chan struct{}) {

@@ -78,17 +78,12 @@ func (m *Mesh) dial(peer wire.Key) {
 func (m *Mesh) serve(conn *quic.Conn, dialled bool) (adopted bool) {
 	addr, _ := conn.RemoteAddr().(transport.Addr)
 	l := &link{peer: wire.Key(addr), conn: conn, dialled: dialled, since: time.Now()}
-	l.post = func(packet []byte) { _, _ = m.transport.WriteTo(packet, addr) } // as good as lost, if it fails
 	defer l.close("done")
 	err := authenticate(conn, l.peer)
-	if err == nil {
-		err = l.keyFlows()
-	}
 	if err == nil {
 		l.out, err = conn.OpenUniStream()
 	}
 	if adopted = err == nil && m.adopt(l); adopted {
-		l.watch(0, false)
 		err = l.read(func() *rate.Limiter {
 			if dialled || m.cfg.View().Known(l.peer) {
 				return nil
@@ -102,9 +97,8 @@ func (m *Mesh) serve(conn *quic.Conn, dialled bool) (adopted bool) {
 }
 
 func (m *Mesh) deliver(l *link, body []byte) {
-	if m.heard(l.peer); !slices.Equal(body, filler) {
-		m.cfg.Handler.Receive(l.peer, body)
-	}
+	m.step(func(n *overlay.Node, now time.Duration) { n.Heard(now, l.peer) })
+	m.cfg.Handler.Receive(l.peer, body)
 }
 
 // adopt makes l the link to its peer, unless another has a better claim.
@@ -115,7 +109,7 @@ func (m *Mesh) adopt(l *link) bool {
 	old := m.link(l.peer)
 	// Of two links that crossed, both ends keep the one that the lower key dialled.
 	// Otherwise a second link means that the peer has lost the first.
-	crossed := old != nil && old.dialled != l.dialled && l.since.Sub(old.since) < timing.Meet && old.conn.Context().Err() == nil
+	crossed := old != nil && old.dialled != l.dialled && l.since.Sub(old.since) < timing.Early && old.conn.Context().Err() == nil
 	if crossed && old.dialled == (v.Self.Compare(l.peer) < 0) || v.IsBarred(l.peer) || m.ctx.Err() != nil {
 		return false
 	}
@@ -127,10 +121,9 @@ func (m *Mesh) adopt(l *link) bool {
 	}
 	m.step(func(n *overlay.Node, now time.Duration) {
 		m.links[l.peer] = l
-		n.LinkUp(now, l.peer, l.dialled, l.conn.ConnectionStats().MinRTT)
+		n.LinkUp(now, l.peer, l.dialled)
 	})
 	m.cfg.Handler.LinkUp(l.peer)
-	signal(m.relinked)
 	return true
 }
 
@@ -159,5 +152,4 @@ func (m *Mesh) release(l *link) {
 		}
 	})
 	m.cfg.Handler.LinkDown(l.peer)
-	signal(m.relinked)
 }

@@ -10,6 +10,8 @@ import (
 // stays blocked for a while after it. That and one comparison must fit the 30 s of a removal.
 func TestABusyLinkWorksOrEndsSoonAfterAnOutage(t *testing.T) {
 	t.Parallel()
+	const digestEvery, deadAfter = 10 * time.Second, 34 * time.Second
+	digest := []byte("a digest")
 	const limit = 30*time.Second - digestEvery
 	for _, lag := range []time.Duration{0, 4 * time.Millisecond, 6 * time.Millisecond, 7 * time.Millisecond, 21 * time.Millisecond} {
 		for outage := digestEvery; outage < deadAfter+digestEvery; outage += time.Second {

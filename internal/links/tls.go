@@ -11,8 +11,8 @@ import (
 	"qmesh/internal/wire"
 )
 
-// quicConfig keeps an idle connection all but silent. QUIC does not see beats, so it is
-// the overlay that decides whether a link is alive.
+// quicConfig keeps an idle connection all but silent. It is the overlay's checks
+// that decide whether a link is alive.
 func quicConfig() *quic.Config {
 	return &quic.Config{
 		HandshakeIdleTimeout:    timing.Handshake,

@@ -1,7 +1,9 @@
 package links
 
 import (
+	"bytes"
 	"crypto/sha256"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -21,7 +23,7 @@ func TestALinkNeedsThePeersOwnKey(t *testing.T) {
 				good.note(func() { good.ups = 0 })
 				bad.start()
 				for range 60 {
-					bad.Send(good.key, digest)
+					bad.Send(good.key, []byte("a message"))
 					time.Sleep(time.Second)
 				}
 				good.want(t)
@@ -32,5 +34,11 @@ func TestALinkNeedsThePeersOwnKey(t *testing.T) {
 				})
 			})
 		})
+	}
+}
+func (h *host) want(t *testing.T, want ...[]byte) {
+	t.Helper()
+	if got := h.take(); !slices.EqualFunc(got, want, bytes.Equal) {
+		t.Fatalf("got %q, want %q", got, want)
 	}
 }

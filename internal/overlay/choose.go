@@ -8,20 +8,24 @@ import (
 	"slices"
 	"time"
 
+	"qmesh/internal/directory"
+	"qmesh/internal/lists"
 	"qmesh/internal/timing"
 	"qmesh/internal/wire"
 )
 
-// A choice is whom a device links to.
+// A choice is whom a device turns to.
 type choice struct {
 	plan
-	// sources are the peers that it counts on for news, the first of them before the others.
-	sources []*peer
-	// required are those of them that lead off site. short is set if there were too few candidates for that.
-	required []*peer
-	short    bool
-	// border is set if its links leave the site, and watcher if it is one of the few that look after its uplink.
-	border, watcher bool
+	// sources are the peers that it counts on for news, the first of them before the others. far holds the hubs among them.
+	sources, far []*peer
+	// lacking is set if too few hubs answer to fill far.
+	lacking bool
+	// border is set if it is one of those that link the site to the hubs. rank counts the neighbours before it, up to the last border.
+	border bool
+	rank   int
+	// told is the last Effects.Links.
+	told directory.Links
 	// planned and chosen are cleared when the plan or the choice must be made again.
 	planned, chosen bool
 	chosenAt        time.Duration
@@ -30,17 +34,15 @@ type choice struct {
 // A plan ranks the candidates. It depends on the view and the surroundings, and not on who answers.
 type plan struct {
 	voucher bool
-	// gateways and remote are the vouchers on this LAN and elsewhere, and lower the other members here with lower keys.
-	gateways, remote, lower []wire.Key
+	// gateways are the vouchers on this LAN, and lower the other members here with lower keys, in an order of this device's own.
+	gateways, lower []wire.Key
 	// neighbours counts the members on this LAN that are no vouchers.
 	neighbours int
-	// reachable holds the keys of targets, and this device's if it is on the ring.
-	reachable map[wire.Key]bool
-	targets   []wire.Key
-	// mixed is set once a voucher is known to be behind NAT. Until then there is no reason to prefer those heard of first.
-	mixed bool
-	// others are the devices to fall back on, worked out when first needed.
-	others []wire.Key
+	// isHub may hold this device. targets holds the others in the order in which to look for them, and order
+	// those off site in the order in which the site links to them.
+	isHub   map[wire.Key]bool
+	targets []*peer
+	order   []wire.Key
 }
 
 func (n *Node) replan()   { n.planned = false; n.rechoose() }
@@ -51,239 +53,198 @@ func (n *Node) member() bool {
 	return member
 }
 
-// onRing reports whether this device is a reachable voucher.
-func (n *Node) onRing() bool { return n.reachable[n.view.Self] }
+// hub reports whether this device is one.
+func (n *Node) hub() bool { return n.isHub[n.view.Self] }
 
-func (n *Node) behindNAT(key wire.Key) bool { return n.mixed && !n.reachable[key] }
-
-// width is how many border nodes a site has, beside its gateway.
-func (n *Node) width() int { return max(n.view.Roster.Authority().M(), 3) }
+// m is one more than the number of lying vouchers that links must get round.
+func (n *Node) m() int { return max(n.view.Roster.Authority().M(), 2) }
 
 func (n *Node) makePlan() {
 	v := n.view
-	n.plan = plan{voucher: v.IsVoucher(v.Self), reachable: map[wire.Key]bool{}}
-	for _, key := range n.usable(v.Roster.Anchors(v.Self)) {
-		if among(n.around.Nearby, key) {
-			n.gateways = append(n.gateways, key)
-		} else {
-			n.remote = append(n.remote, key)
-		}
-	}
+	n.plan = plan{voucher: v.IsVoucher(v.Self)}
+	site := v.Self
 	for _, key := range n.usable(n.around.Nearby) {
-		if _, member := v.Member(key); member && !v.IsVoucher(key) {
-			if n.neighbours++; key.Compare(v.Self) < 0 {
-				n.lower = append(n.lower, key)
-			}
+		_, member := v.Member(key)
+		switch {
+		case v.IsVoucher(key):
+			n.gateways = append(n.gateways, key)
+		case member && key.Compare(v.Self) < 0:
+			n.lower = append(n.lower, key)
+			fallthrough
+		case member:
+			n.neighbours++
 		}
 	}
-	n.lower = n.shuffled(v.Self, n.lower)
-	isNoVoucher := func(key wire.Key) bool { return !v.IsVoucher(key) }
-	reachable := slices.DeleteFunc(slices.Clone(n.around.Reachable), isNoVoucher)
-	if len(reachable) == 0 { // as on one LAN
-		reachable = slices.DeleteFunc(slices.Clone(v.Roster.Authority().Vouchers), isNoVoucher)
+	if others := slices.Concat(n.gateways, n.lower); len(others) > 0 && !n.voucher && !n.around.OwnWayOut {
+		site = others[0]
 	}
-	for _, key := range reachable {
-		n.reachable[key] = true
+	n.lower, n.gateways = n.shuffled(v.Self, n.lower), n.shuffled(v.Self, n.gateways)
+	hubs := lists.Filter(n.around.Hubs, v.IsVoucher)
+	switch {
+	case !n.member():
+		hubs = slices.Concat(hubs, lists.Without(n.cfg.Contacts, hubs))
+	case len(hubs) == 0: // as on one LAN
+		hubs = lists.Filter(v.Roster.Authority().Vouchers, v.IsVoucher)
 	}
-	n.mixed = slices.ContainsFunc(n.around.BehindNAT, v.IsVoucher)
-	n.targets = n.usable(reachable)
+	n.isHub = lists.Set(hubs)
+	for _, key := range n.usable(hubs) {
+		n.targets = append(n.targets, n.peer(key))
+	}
+	n.order = n.shuffled(site, lists.Without(hubs, n.gateways))
 }
 
 // choose gives each peer its role.
 func (n *Node) choose() {
-	if n.chosen && n.now < n.chosenAt+timing.Forget {
-		return
-	}
-	if n.now < n.chosenAt+timing.Rechoose {
-		n.rechoose()
+	if n.chosen && n.now < n.chosenAt+timing.IdleCheck || !n.due(n.chosenAt+timing.Rechoose) {
 		return
 	}
 	if !n.planned {
 		n.makePlan()
 	}
-	first := n.first()
 	for _, p := range n.peers {
-		if p.role <= passedOver {
-			p.chosenAt = n.now
+		if !p.linkable {
+			p.wantedAt = n.now
 		}
-		if p.best = false; p.role != lead {
-			p.role = unwanted
-		}
+		p.role, p.best, p.linkable = unwanted, false, false
 	}
-	if n.chosenAt == longAgo && n.voucher { // those that hang from it still believe in their links
-		for _, key := range n.remote {
-			n.prompt(n.peer(key))
-		}
-	}
+	was := n.sources
 	n.planned, n.chosen, n.chosenAt = true, true, n.now
-	n.sources, n.required, n.short, n.border, n.watcher = nil, nil, false, true, n.voucher
-	switch v := n.view; {
+	n.sources, n.far, n.lacking, n.border, n.rank = nil, nil, false, true, 0
+	switch {
 	case !n.member():
-		n.demand(source, n.shuffled(v.Self, slices.Concat(n.cfg.Contacts, n.gateways, n.remote)), 2)
-		n.demand(guest, n.shuffled(v.Self, n.around.Borders), 1) // to spare the uplink the membership
+		n.takeHubs(n.order, 2)
+		n.take(guest, slices.Concat(n.gateways, n.shuffled(n.view.Self, n.around.Borders)), 1) // to spare the uplink the membership
+	case n.hub():
+		n.chooseAsHub()
 	case n.voucher:
-		n.chooseAsVoucher()
+		n.takeHubs(n.order, n.m())
+		n.take(guest, n.gateways, 1)
 	default:
 		n.chooseAsDevice()
 	}
-	// With no voucher in reach, whoever can be found may hold the entries that introduce new ones.
-	if n.border && len(n.sources) == 0 {
-		n.demand(guest, n.fallback(), 3)
+	if n.lost { // a hub that is not leads back to the rest
+		n.far = append(n.far, n.take(source, n.shuffled(n.view.Self, keysOf(n.targets, n.sound)), n.m())...)
 	}
-	for _, p := range n.peers {
-		if n.now < p.visitUntil {
-			n.demand(guest, n.usable([]wire.Key{p.key}), 1)
-		}
+	if n.lacking && len(n.far) == 0 || len(n.targets) == 0 && len(n.sources) == 0 {
+		n.take(guest, n.fallback(), 3)
 	}
-	if p := n.first(); p != nil && first != nil && p != first {
-		n.prompt(p) // which tells it that it is no longer spare
+	n.take(guest, keysOf(n.peers, func(p *peer) bool { return n.now < p.visitUntil && !n.view.IsBarred(p.key) }), len(n.peers))
+	for _, p := range lists.Without(n.sources, was) {
+		n.prompt(p) // which tells it that it is a source
 	}
-	n.takeHints()
+	n.markNamed()
+	n.tellLinks()
 }
 
-// demand gives a role to the first count candidates that are not failing, and returns how many it lacks.
-func (n *Node) demand(r role, candidates []wire.Key, count int) (lacking int) {
-	lacking = count
-	for i := 0; i < len(candidates) && lacking > 0; i++ {
+// take gives a role to the first count candidates that are not silent, and returns those that it has made sources.
+func (n *Node) take(r role, candidates []wire.Key, count int) (taken []*peer) {
+	for i, left := 0, count; i < len(candidates) && left > 0; i++ {
 		p := n.peer(candidates[i])
-		if p.best = p.best || i < count; p.failing() {
+		p.best = p.best || i < count
+		if p.silent {
 			p.role = max(p.role, passedOver)
 			continue
 		}
 		if r == source && p.role != source {
-			n.sources = append(n.sources, p)
+			n.sources, taken = append(n.sources, p), append(taken, p)
 		}
-		p.role, lacking = max(p.role, r), lacking-1
+		p.role, p.linkable, left = max(p.role, r), true, left-1
 	}
-	return lacking
+	return taken
 }
 
-// require is a demand for routes to vouchers, without which the device is short.
-func (n *Node) require(candidates []wire.Key, count int) {
-	had := len(n.sources)
-	n.short = n.demand(source, candidates, min(count, len(candidates))) > 0 || n.short
-	n.required = append(n.required, n.sources[had:]...)
+// takeHubs takes hubs as sources. The device is lacking if too few of them answer.
+func (n *Node) takeHubs(candidates []wire.Key, count int) {
+	n.far = append(n.far, n.take(source, candidates, count)...)
+	chosen := lists.Filter(candidates, func(key wire.Key) bool { return n.peer(key).role == source })
+	n.lacking = n.lacking || len(chosen) < min(count, len(candidates))
 }
 
-// chooseAsVoucher joins the reachable vouchers in a ring that no M-1 of them can cut, with a chord
-// each to keep paths short. The others hang from it.
-func (n *Node) chooseAsVoucher() {
-	v := n.view
-	order := n.shuffled(v.Self, n.remote)
-	best := n.unhindered(order)
-	switch {
-	case !n.behindNAT(v.Self):
-		vouchers := v.Roster.Authority().Vouchers
-		i, _ := v.Roster.Authority().VoucherIndex(v.Self)
-		n.require(best, 1)
-		n.require(n.unhindered(n.usable(slices.Concat(vouchers[i:], vouchers[:i]))), (n.width()+1)/2)
-	case n.linkedHere() >= n.width() && len(best) > n.width():
-		// Its border nodes already join it to M vouchers, so one more that is not theirs will do.
-		var theirs []wire.Key
-		for rank := range n.width() {
-			theirs = append(theirs, n.share(order, rank)[0])
-		}
-		spare := slices.DeleteFunc(slices.Clone(best), func(key wire.Key) bool { return slices.Contains(theirs, key) || !n.reachable[key] })
-		if slices.ContainsFunc(spare, func(key wire.Key) bool { return n.byKey[key] == nil || !n.byKey[key].failing() }) {
-			n.require(spare, 1)
-			break
-		}
-		fallthrough
-	default:
-		n.require(best, n.width())
-	}
-	n.demand(guest, n.gateways, 1)
+// chooseAsHub joins the hubs in a ring that no M-1 of them can cut, with a chord each to keep paths short.
+func (n *Node) chooseAsHub() {
+	ring := slices.SortedFunc(maps.Keys(n.isHub), wire.Key.Compare)
+	i := slices.Index(ring, n.view.Self)
+	n.takeHubs(n.order, 1)
+	n.takeHubs(n.usable(slices.Concat(ring[i:], ring[:i])), max((n.m()+1)/2, 2))
+	n.take(guest, n.gateways, 1)
 }
 
-// chooseAsDevice gives a device routes to M vouchers that share no voucher. It links to its gateway,
-// and to a few neighbours with lower keys. Those that find too few are the site's border nodes, and link
-// off site. When one goes, the next lowest key finds itself short and takes over, so there is no election.
+// chooseAsDevice takes the gateway, and a few neighbours with lower keys. Those that find too few are the site's borders,
+// and share its links to the hubs. When one goes, the next lowest key finds itself short and takes over, so there is no election.
 func (n *Node) chooseAsDevice() {
-	noGateway := n.demand(source, n.gateways, 1) > 0
+	// The gateway links to the first M hubs of the site's order. If it lies, M-1 more links are enough.
+	skip, links := n.m(), max(n.m()-1, 2)
+	if len(n.take(source, n.gateways, 1)) == 0 {
+		skip, links = 0, n.m()+1
+	}
 	here := len(n.sources)
-	rank := n.demand(source, n.lower, n.width()) - 1
-	lan := slices.Clone(n.sources[here:])
-	n.sources = n.sources[:here]
-	switch m := max(n.view.Roster.Authority().M(), 2); {
+	lower := n.take(source, n.lower, links)
+	for _, p := range lower[min(2-here, len(lower)):] {
+		p.linkable = false // two links on the LAN carry the log, and checks carry orders
+	}
+	n.sources, n.rank = n.sources[:here], len(lower)
+	switch {
 	case n.around.OwnWayOut:
-		n.require(n.unhindered(n.remote), m)
-	case rank < 0:
+		n.takeHubs(n.order, n.m()+1)
+	case n.rank == links:
 		n.border = false
-	case n.now-n.started < timing.Meet: // or after a power cut every device would dial off site, for a moment
-		n.require(n.remote, 1-here)
+	case !n.due(n.movedAt + timing.Meet):
 		n.chosen = false
-		n.wake(n.started + timing.Meet)
-	case noGateway || n.linkedHere() < n.width()-1:
-		n.require(n.unhindered(n.remote), m-here)
 	default:
-		n.require(n.share(n.shuffled(n.gateways[0], n.remote), rank%max(len(n.remote), 1)), 1)
+		n.takeShare(skip, links)
 	}
-	n.sources, n.watcher = append(n.sources, lan...), n.around.OwnWayOut || rank == n.width()-1 || noGateway && n.border
+	n.sources = append(n.sources, lower...)
 }
 
-// linkedHere counts the live links to members on this LAN that are no vouchers.
-func (n *Node) linkedHere() (count int) {
-	for _, p := range n.peers {
-		if p.liveLink() && among(n.around.Nearby, p.key) && n.view.Known(p.key) && !n.view.IsVoucher(p.key) {
-			count++
+// takeShare takes a border's part of its site's links. Each has a place of its own in the site's order, so that they
+// lead to different hubs. One that has had to leave its place may have met another's, so it takes enough by itself.
+func (n *Node) takeShare(skip, links int) {
+	higher := keysOf(n.peers, func(p *peer) bool { return n.follows(p) && n.near(p.key) && !n.view.IsVoucher(p.key) })
+	count := 0
+	for place := n.rank; place < links && len(n.order) > 0; place += n.rank + 1 + len(higher) {
+		i := (skip + place) % len(n.order)
+		n.takeHubs(n.order[i:i+1], 1)
+		count++
+	}
+	if n.lacking {
+		n.lacking = false
+		n.takeHubs(n.shuffled(n.view.Self, n.order), max(count, min(links, n.m())))
+		for _, p := range n.targets {
+			p.best = p.best && p.role != source || n.lately(p)
 		}
 	}
-	return count
 }
 
-// share returns the vouchers that one border node chooses from. Each takes every width-th of an order
-// that the log alone fixes, so no lie about who is reachable can lead two of them to one liar.
-func (n *Node) share(order []wire.Key, rank int) (keys []wire.Key) {
-	for i := rank; i < len(order); i += n.width() {
-		keys = append(keys, order[i])
-	}
-	return n.unhindered(keys)
-}
-
-// unhindered puts the vouchers behind NAT last, and keeps only a few of them. A link to a reachable one
-// needs no relay, and keeps this device's NAT open so that the voucher can relay for it.
-func (n *Node) unhindered(keys []wire.Key) (ranked []wire.Key) {
-	var last []wire.Key
-	for _, key := range keys {
-		if !n.behindNAT(key) {
-			ranked = append(ranked, key)
-		} else if len(last) < 2*n.width() {
-			last = append(last, key)
-		}
-	}
-	relayable := slices.ContainsFunc(n.peers, func(p *peer) bool { return n.alive(p) && n.view.IsVoucher(p.key) && !among(n.around.Nearby, p.key) })
-	if !relayable && len(ranked) > 0 {
-		return ranked
-	}
-	return append(ranked, last...)
-}
-
-// maxOthers bounds the devices that one with no voucher in reach keeps trying.
-const maxOthers = 200
-
-// fallback lists the devices that are no vouchers, the likeliest to answer first.
-func (n *Node) fallback() []wire.Key {
-	if n.others != nil {
-		return n.others
-	}
+// fallback lists whom to try with no hub in reach, since they may hold the entries that introduce new ones.
+func (n *Node) fallback() (keys []wire.Key) {
 	v := n.view
-	var fellows []wire.Key
-	if self, ok := v.Member(v.Self); ok {
-		for m := range v.Roster.Members() {
-			if !m.Phone() && m.Shares(self) {
-				fellows = append(fellows, m.Key)
-			}
-		}
+	strangers := lists.Filter(n.around.Nearby, func(key wire.Key) bool { return !v.Known(key) })
+	groups := [][]wire.Key{slices.Collect(maps.Keys(v.Guests)), strangers, n.cfg.Contacts}
+	if len(n.sources) == 0 {
+		groups = append(groups, n.around.Nearby)
 	}
-	n.others = []wire.Key{}
-	for _, group := range [][]wire.Key{slices.Collect(maps.Keys(v.Guests)), n.around.Nearby, n.cfg.Contacts, fellows} {
-		for _, key := range n.shuffled(v.Self, group) {
-			if len(n.others) < maxOthers && !v.IsVoucher(key) && !slices.Contains(n.others, key) {
-				n.others = append(n.others, key)
-			}
-		}
+	for _, group := range groups {
+		keys = directory.AppendNew(keys, n.shuffled(v.Self, group)[:min(len(n.usable(group)), maxFallback)]...)
 	}
-	return n.others
+	return lists.Filter(keys, func(key wire.Key) bool { return !n.isHub[key] })
+}
+
+// maxFallback bounds each group of those.
+const maxFallback = 16
+
+// tellLinks passes a change of links on to the routes.
+func (n *Node) tellLinks() {
+	guests := keysOf(n.peers, func(p *peer) bool { return p.role == guest && p.answering() })
+	l := directory.Links{
+		Sources:   append(keysOf(n.sources, (*peer).answering), guests...),
+		Followers: keysOf(n.peers, n.follows),
+		Silent:    keysOf(n.peers, func(p *peer) bool { return p.silent && (p.role != unwanted || n.hub() && n.isHub[p.key]) }),
+		Border:    n.border || len(n.far) > 0,
+	}
+	same := slices.Equal(l.Sources, n.told.Sources) && slices.Equal(l.Followers, n.told.Followers)
+	if !same || !slices.Equal(l.Silent, n.told.Silent) || l.Border != n.told.Border {
+		n.told, n.out.Links = l, &l
+	}
 }
 
 // first returns the source that a busy device checks, or nil.
@@ -294,9 +255,9 @@ func (n *Node) first() *peer {
 	return n.sources[0]
 }
 
-// settled reports whether every source is linked, so that an older link may go.
+// settled reports whether every link that is wanted is up, so that an older one may go.
 func (n *Node) settled() bool {
-	return !slices.ContainsFunc(n.sources, func(p *peer) bool { return !p.linked() })
+	return !n.lacking && lists.Every(n.sources, func(p *peer) bool { return !p.linkable || p.linked() })
 }
 
 // usable drops this device and barred keys.

@@ -6,16 +6,17 @@ import (
 	"testing"
 	"time"
 
+	"qmesh/internal/lists"
 	"qmesh/internal/roster"
 	"qmesh/internal/timing"
 	"qmesh/internal/wire"
 )
 
-// reach returns the devices that a message from one reaches over links, through those that pass it on.
+// reach returns the devices that a message from one reaches over links and checks, through those that pass it on.
 func (w *world) reach(from *device, passes func(*device) bool) map[*device]bool {
 	seen := map[*device]bool{from: true}
 	for queue := []*device{from}; len(queue) > 0; queue = queue[1:] {
-		for key := range queue[0].links {
+		for _, key := range keysOf(queue[0].peers, queue[0].tells) {
 			d := w.byKey[key]
 			if !seen[d] && passes(d) {
 				queue = append(queue, d)
@@ -25,6 +26,9 @@ func (w *world) reach(from *device, passes func(*device) bool) map[*device]bool 
 	}
 	return seen
 }
+
+// tells reports whether d passes orders to a peer, and is heard.
+func (d *device) tells(p *peer) bool { return d.neighbour(p) && !d.w.byKey[p.key].off }
 
 func (d *device) isGateway() bool { return d == d.w.sites[d.site][0] }
 
@@ -53,9 +57,12 @@ func wantRoutesToMVouchers(t *testing.T, seed uint64, story func([]int, *rand.Ra
 	for _, d := range w.devices {
 		d.off = !d.isGateway() && random.IntN(3) == 0 || d.isGateway() && d.site < 2
 	}
-	common := random.Perm(12)[:random.IntN(12)]
+	common := append(lists.Without(random.Perm(12)[:random.IntN(12)], []int{2}), 2)
+	certain := firstN(12)
 	w.startAll(func(d *device) Surroundings {
-		s := w.around(d, story(common, random))
+		hubs := story(common, random)
+		s := w.around(d, hubs)
+		certain = lists.Among(certain, hubs)
 		if seed%3 == 0 {
 			s.Nearby = nil
 		}
@@ -63,13 +70,14 @@ func wantRoutesToMVouchers(t *testing.T, seed uint64, story func([]int, *rand.Ra
 	})
 	live := slices.DeleteFunc(slices.Clone(w.devices), func(d *device) bool { return d.off })
 	for _, d := range live {
-		vouchers := 0
+		// It can count only on those that all were told are hubs. Sites 0 and 1 have no gateway that runs.
+		vouchers, want := 0, min(w.roster.Authority().M(), len(lists.Filter(certain, func(site int) bool { return site >= 2 })))
 		for other := range w.reach(d, func(other *device) bool { return !other.isGateway() }) {
 			if other.isGateway() {
 				vouchers++
 			}
 		}
-		if vouchers < w.roster.Authority().M() {
+		if vouchers < want {
 			t.Fatalf("seed %d: %s reaches %d vouchers without passing through one", seed, d.name, vouchers)
 		}
 		if reached := w.reach(d, func(*device) bool { return true }); len(reached) != len(live) {
@@ -81,26 +89,26 @@ func wantRoutesToMVouchers(t *testing.T, seed uint64, story func([]int, *rand.Ra
 func TestFewLinksLeaveASite(t *testing.T) {
 	t.Parallel()
 	for _, site := range settled(t, 20, slices.Repeat([]int{70}, 20)...).sites {
-		if dialled := len(linksOffSite(site[1:]...)); dialled != 3 {
-			t.Errorf("a site's laptops hold %d links off site, want 3", dialled)
+		if dialled := len(linksOffSite(site[1:]...)); dialled != borders {
+			t.Errorf("a site's laptops hold %d links off site, want %d", dialled, borders)
 		}
 	}
 }
 
-func TestASiteBehindNATLinksToFourReachableVouchers(t *testing.T) {
+func TestASiteBehindNATLinksToFiveHubs(t *testing.T) {
 	t.Parallel()
 	const reachable = 35
 	for i, site := range settled(t, reachable, slices.Repeat([]int{6}, 140)...).sites[reachable:] {
 		peers := linksOffSite(site...)
-		distinct := slices.Compact(keysOf(peers))
-		if len(peers) != 4 || len(distinct) != 4 || slices.ContainsFunc(peers, func(d *device) bool { return d.site >= reachable }) {
-			t.Errorf("site %d has %d links to %d vouchers, or one to a voucher behind NAT", reachable+i, len(peers), len(distinct))
+		distinct := slices.Compact(sortedKeys(peers))
+		if len(peers) != siteLinks || len(distinct) != siteLinks || slices.ContainsFunc(peers, func(d *device) bool { return d.site >= reachable }) {
+			t.Fatalf("site %d has %d links to %d vouchers, or one to a voucher behind NAT", reachable+i, len(peers), len(distinct))
 		}
 	}
 }
 
-// Whichever M-1 vouchers lie and whichever laptop is stolen, the rest of a site still hears.
-func TestLiarsAndAThiefTogetherCannotCutASiteOff(t *testing.T) {
+// Whichever two withhold an order, of the vouchers and a stolen laptop, the rest of a site still hears.
+func TestTwoLiarsOrALiarAndAThiefCannotCutASiteOff(t *testing.T) {
 	t.Parallel()
 	for _, reachable := range []int{3, 4, 6, 12} {
 		w := settled(t, reachable, 1, 2, 4, 5, 4, 4, 1, 2, 3, 4, 5, 6)
@@ -109,6 +117,9 @@ func TestLiarsAndAThiefTogetherCannotCutASiteOff(t *testing.T) {
 			for _, thief := range append(slices.Clone(site[1:]), nil) {
 				for i := range n * n {
 					bad := []*device{w.sites[i/n][0], w.sites[i%n][0], thief}
+					if thief != nil && bad[0] != bad[1] {
+						continue
+					}
 					honest := func(d *device) bool { return !slices.Contains(bad, d) }
 					reached := w.reach(w.sites[slices.IndexFunc(w.sites, func(s []*device) bool { return honest(s[0]) })][0], honest)
 					if slices.ContainsFunc(site, func(d *device) bool { return honest(d) && !reached[d] }) {
@@ -120,23 +131,25 @@ func TestLiarsAndAThiefTogetherCannotCutASiteOff(t *testing.T) {
 	}
 }
 
-func TestAStartingLaptopAsksOnlyItsGateway(t *testing.T) {
-	w := newWorld(t, slices.Repeat([]int{5}, 12)...)
-	laptop, gateway := w.sites[5][1], w.sites[5][0]
+func TestAStartingLaptopWaitsForItsLANAndAsksNoHub(t *testing.T) {
+	w := newWorld(t, slices.Repeat([]int{6}, 12)...)
+	laptop, gateway := w.plain(5), w.sites[5][0]
 	for _, d := range w.devices {
 		s := w.around(d, firstN(3))
-		s.Nearby = nil // the LAN has yet to show itself
-		d.start(w.roster, s)
+		w.After(timing.Meet/2, func() { d.do(func(now time.Duration) { d.Survey(now, s) }) })
+		d.start(w.roster, Surroundings{Hubs: s.Hubs}) // the LAN has yet to show itself
 	}
-	if n := w.count(timing.Meet-time.Millisecond, func(from, to *device, _ Send) bool { return from == laptop && to != gateway }); n > 0 || !laptop.links[gateway.key] {
-		t.Errorf("it sent %d datagrams to others, and has %d links", n, len(laptop.links))
+	early := w.count(timing.Meet, func(from, to *device, _ Send) bool { return from == laptop && to.site != 5 })
+	linked := laptop.links[gateway.key]
+	if late := w.count(settling, func(from, to *device, _ Send) bool { return from == laptop && to.site != 5 }); early+late > 0 || !linked {
+		t.Errorf("it sent %d datagrams off site, and linked to its gateway at once: %v", early+late, linked)
 	}
 }
 
-func TestDevicesStayLinkedWithoutAnyVoucher(t *testing.T) {
+func TestALANStaysLinkedWithoutAnyVoucher(t *testing.T) {
 	w := newWorld(t, 30)
 	w.sites[0][0].off = true
-	w.startAll(func(*device) Surroundings { return Surroundings{} })
+	w.startAll(func(d *device) Surroundings { return w.around(d, nil) })
 	if reached := w.reach(w.sites[0][1], func(*device) bool { return true }); len(reached) != 29 {
 		t.Errorf("one device reaches %d of 29", len(reached))
 	}

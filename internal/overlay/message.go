@@ -16,9 +16,8 @@ type Kind uint8
 const (
 	// Offer carries an order or a proof.
 	Offer Kind = iota + 1
-	// Handoff is an Offer that also asks a voucher to send it to all the others,
-	// in case the sender's uplink is too thin to do so quickly.
-	Handoff
+	// handoff is read as an Offer.
+	handoff
 	// Have names orders that the sender holds, and Want some that it lacks.
 	Have
 	Want
@@ -38,10 +37,10 @@ const (
 	Lost
 	// Busy: the sender is carrying tunnel traffic, or checks for a device that is.
 	Busy
-	// Spare: the sender turns to another device before the receiver.
-	Spare
-	// Changed: the sender's answer is not what it was, so the receiver should ask for it.
-	Changed
+	_
+	_
+	// Source: the sender counts on the receiver for news.
+	Source
 )
 
 // A Name stands for an order's bytes.
@@ -58,14 +57,14 @@ const maxNames = 100
 // A Message is one datagram, which the caller authenticates.
 type Message struct {
 	Kind Kind
-	// Order is set in an Offer or a Handoff, and Names in a Have or a Want.
+	// Order is set in an Offer, and Names in a Have or a Want.
 	Order []byte
 	Names []Name
 	// An Answer repeats its Ask's Nonce.
 	Nonce  uint32
 	Flags  Flags
 	Digest Digest
-	// Silent, in an Answer, has a bit for each voucher of the log, set if it is reachable and does not answer.
+	// Silent has a bit for each voucher of the log, set if it is a hub that does not answer the sender.
 	Silent []byte
 }
 
@@ -102,8 +101,8 @@ func Decode(b []byte) (Message, error) {
 	m, rest := Message{Kind: Kind(b[0])}, b[1:]
 	isCheck := len(b) >= checkSize && [3]byte(rest) == [3]byte{}
 	switch {
-	case m.Kind <= Handoff:
-		m.Order = rest
+	case m.Kind <= handoff:
+		m.Kind, m.Order = Offer, rest
 	case len(rest) > maxNames*len(Name{}):
 		return Message{}, fmt.Errorf("%w: a datagram names at most %d orders", wire.ErrOversized, maxNames)
 	case isCheck && m.Kind == Want:

@@ -18,12 +18,18 @@ func TestAnOrderCrossesTheWideAreaOnce(t *testing.T) {
 	w.wantBarred(w.plain(7).sign(), rtt/2+5*time.Millisecond)
 }
 
-func TestHelpersFinishAFanOutThatAThinUplinkDrops(t *testing.T) {
+func TestChecksFinishAFanOutThatAThinUplinkDrops(t *testing.T) {
 	t.Parallel()
 	w := settled(t, 60, slices.Repeat([]int{1}, 60)...)
-	first := w.sites[7][0]
-	w.drops = func(from, _ *device, s Send) bool { return from == first && s.Message.Kind == Offer }
-	w.wantBarred(first.sign(), rtt)
+	first, room := w.sites[7][0], 1
+	w.drops = func(from, _ *device, s Send) bool {
+		if from != first || s.Message.Kind != Offer {
+			return false
+		}
+		room--
+		return room < 0
+	}
+	w.wantBarred(first.sign(), time.Second)
 }
 
 func TestALostOrderIsRepaired(t *testing.T) {
@@ -115,7 +121,7 @@ func TestReleaseOnesEchoIsAnAnswer(t *testing.T) {
 }
 
 func FuzzReceive(f *testing.F) {
-	for _, m := range []Message{{Kind: Handoff, Order: []byte("x")}, {Kind: Have, Names: []Name{{1}}}, {Kind: Answer, Silent: []byte{255, 255}}} {
+	for _, m := range []Message{{Kind: handoff, Order: []byte("x")}, {Kind: Have, Names: []Name{{1}}}, {Kind: Answer, Silent: []byte{255, 255}}} {
 		if len(m.Encode()) != m.Size() {
 			f.Errorf("Size is wrong for %+v", m)
 		}

@@ -3,7 +3,7 @@
 //
 // It does no I/O, reads no clock and starts no goroutine, so the simulator runs the same code
 // as the daemon. The caller makes one call at a time, and after each carries out what
-// [Node.Drain] returns. docs/architecture.md gives the rules.
+// [Node.Drain] returns. docs/links.md gives the rules.
 package overlay
 
 import (
@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"qmesh/internal/directory"
 	"qmesh/internal/pace"
 	"qmesh/internal/timing"
 	"qmesh/internal/view"
@@ -25,30 +26,20 @@ type Config struct {
 	Rand     *rand.Rand
 }
 
-// Surroundings is what the layer below knows of other devices. All of it is hearsay.
-type Surroundings struct {
-	// Nearby lists, in order, the keys heard on this LAN, and Borders those of them that link off site.
-	Nearby, Borders []wire.Key
-	// Reachable lists the vouchers that anyone can reach, in the order in which to ask them, and
-	// BehindNAT those that are known not to be so. Either may hold this device.
-	Reachable, BehindNAT []wire.Key
-	// OwnWayOut is set if this machine does not use its site's uplink, so the site's links say nothing of its reach.
-	OwnWayOut bool
-}
+// Surroundings is what the layer below knows of other devices.
+type Surroundings = directory.Surroundings
 
-// A Way says how hard to try to deliver a datagram.
+// A Way says how to deliver a datagram.
 type Way uint8
 
 // The ways.
 const (
-	// Routed seeks a route if there is none.
+	// Routed is as any control traffic goes.
 	Routed Way = iota
-	// Direct is one try, on the route in use or else to the peer's published addresses.
+	// Direct is straight to the peer, and through no relay.
 	Direct
-	// Race is Direct, and by TCP too.
-	Race
-	// Seek is Direct, and seeks a route too, at leisure.
-	Seek
+	// Wide is Direct, to each of its addresses and by TCP too.
+	Wide
 )
 
 // A Send is a datagram for a peer's Receive.
@@ -60,39 +51,41 @@ type Send struct {
 
 // Effects is what the caller must do for a Node.
 type Effects struct {
+	// Links is nil unless they have changed.
+	Links *directory.Links
 	Sends []Send
-	// Each Dial must end in LinkUp or LinkDown. A Ping crosses the link, and its echo is Heard.
-	Dial, HangUp, Ping []wire.Key
+	// Each Dial must end in LinkUp or LinkDown.
+	Dial, HangUp []wire.Key
 	// Wake is when to call Tick.
 	Wake time.Duration
 }
 
 // A Node is one device's part in the overlay. It is not safe for concurrent use.
 type Node struct {
-	cfg          Config
-	now, started time.Duration
-	view         *view.View // of the call in progress
-	around       Surroundings
-	out          Effects
+	cfg    Config
+	now    time.Duration
+	view   *view.View // of the call in progress
+	around Surroundings
+	out    Effects
 
 	// peers is in key order, so that a simulation replays exactly.
 	peers []*peer
 	byKey map[wire.Key]*peer
 
 	choice
-	search
+	looking
 	news
-	// busyUntil is when checks go back to the idle pace.
-	busyUntil time.Duration
-	// changedAt is when this device's answer last changed in more than its digest.
-	changedAt time.Duration
+	// nearRTT and farRTT stand in for the round trip to a peer that has not answered yet.
+	nearRTT, farRTT timing.RTT
+	// movedAt is when the device started or last moved, and busyUntil when checks go back to the idle pace.
+	movedAt, busyUntil time.Duration
 }
 
 // New returns a Node with no links.
 func New(cfg Config, now time.Duration) *Node {
-	n := &Node{cfg: cfg, now: now, started: now, view: cfg.View(), byKey: map[wire.Key]*peer{}}
-	n.out.Wake, n.touchedAt, n.owedSince = now, now, pace.Never
-	n.changedAt, n.recoveredAt, n.chosenAt, n.spreadAt, n.needyAt = longAgo, longAgo, longAgo, longAgo, longAgo
+	n := &Node{cfg: cfg, now: now, movedAt: now, view: cfg.View(), byKey: map[wire.Key]*peer{}, farRTT: timing.RTT(timing.Settle)}
+	n.out.Wake, n.touchedAt = now, now
+	n.chosenAt, n.spreadAt, n.lookedAt, n.doubtedAt, n.announcedAt = longAgo, longAgo, longAgo, longAgo, longAgo
 	return n
 }
 
@@ -107,15 +100,22 @@ func (n *Node) Drain() Effects {
 func (n *Node) begin(now time.Duration) {
 	if stalled := now - max(n.out.Wake, n.now); stalled > timing.Stall {
 		for _, p := range n.peers {
-			p.Since = min(p.Since+stalled, now)
+			p.owedSince = min(p.owedSince+stalled, now)
 		}
-		n.owedSince = pace.Never
 	}
 	n.now, n.view = now, n.cfg.View()
 }
 
 // wake asks for a Tick. One that is due at once waits a moment, to serve all that come together.
 func (n *Node) wake(at time.Duration) { n.out.Wake = min(n.out.Wake, max(at, n.now+timing.Grain)) }
+
+// due reports whether a time has come, and otherwise arranges to wake for it.
+func (n *Node) due(at time.Duration) bool {
+	if at > n.now {
+		n.wake(at)
+	}
+	return at <= n.now
+}
 
 // Tick runs whatever is due. Calling it early does no harm.
 func (n *Node) Tick(now time.Duration) {
@@ -126,7 +126,7 @@ func (n *Node) Tick(now time.Duration) {
 	}
 	n.choose()
 	n.judge()
-	n.sweep()
+	n.look()
 	n.peers = slices.DeleteFunc(n.peers, n.forget)
 	for _, p := range n.peers {
 		n.tend(p)
@@ -135,24 +135,19 @@ func (n *Node) Tick(now time.Duration) {
 	n.wake(now + timing.Forget)
 }
 
-// Review follows a change of view.
-func (n *Node) Review(now time.Duration) {
-	n.begin(now)
-	n.replan()
-}
-
-// Survey follows a change of surroundings, or of this device's own address. The Node keeps the slices.
+// Survey follows a change of view or of surroundings. The Node keeps the slices.
 func (n *Node) Survey(now time.Duration, s Surroundings) {
 	n.begin(now)
 	was := n.around
 	n.around = s
-	for _, key := range s.Nearby {
-		if !among(was.Nearby, key) {
-			n.meet(key)
-		}
+	moved := s.Moves != was.Moves
+	if moved {
+		n.movedAt = now
 	}
-	if p := n.first(); p != nil && now-p.Heard > timing.Meet {
-		n.prompt(p)
+	for _, p := range n.peers {
+		if arrived := n.near(p.key) && !among(was.Nearby, p.key); p.role != unwanted && (moved || arrived) {
+			n.prompt(p)
+		}
 	}
 	n.replan()
 }
@@ -192,6 +187,8 @@ func (n *Node) send(to wire.Key, m Message, way Way) {
 		n.out.Sends = append(n.out.Sends, Send{to, m, way})
 	}
 }
+
+func (n *Node) near(key wire.Key) bool { return among(n.around.Nearby, key) }
 
 func among(sorted []wire.Key, key wire.Key) bool {
 	_, found := slices.BinarySearchFunc(sorted, key, wire.Key.Compare)

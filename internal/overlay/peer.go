@@ -31,79 +31,88 @@ const (
 	passedOver
 	// guest is linked to for the sake of what it may hold, and is not counted on.
 	guest
-	// lead stands in while a source is missing.
-	lead
-	// source is one of this device's routes to the vouchers.
+	// source is checked, and passes orders on to this device.
 	source
 )
 
 // A peer is what a Node knows of another key.
+//
+//	answering --asked--> owing --2 timeouts--> late --4 timeouts--> silent
+//	    ^------------------+---------------------+--------------------+   any answer
 type peer struct {
 	key  wire.Key
 	role role
-	// best is set if no other candidate would be preferred. chosenAt is when role last rose above passedOver.
-	best     bool
-	chosenAt time.Duration
-	// hinted is set while a linked voucher says that this one is silent.
-	hinted bool
+	// best is set if no other candidate would be preferred, and linkable if a link to it is wanted, since wantedAt.
+	best, linkable bool
+	wantedAt       time.Duration
 	// visitUntil ends a link that the user or a lasting difference called for.
 	visitUntil time.Duration
+	// followedAt is when it last said that this device is one of its sources.
+	followedAt time.Duration
 
 	link     linkState
 	linkedAt time.Duration
-	dials    pace.Retry
+	dials    timing.Backoff
 
-	timing.Presence
-	leastRTT time.Duration
-	// tries counts the asks since the last answer. The newest left at askedAt, and the newest that was answered at answerTo.
-	tries             int
-	askedAt, answerTo time.Duration
-	salt              uint32
-	// due is when to ask outside the usual pace, or pace.Never.
-	due time.Duration
+	rtt    timing.RTT
+	heard  time.Duration
+	silent bool
+	// tries counts the asks since it was heard. The first left at owedSince and the newest at askedAt.
+	tries              int
+	owedSince, askedAt time.Duration
+	// answerTo is when the newest ask that it has answered left.
+	answerTo time.Duration
+	salt     uint32
+	// due is when to ask outside the usual pace, or pace.Never. With unlessEqual, equal digests call that off.
+	due         time.Duration
+	unlessEqual bool
+	// doubted is set on a hub that is to be asked once, and named while another hub says that it is silent.
+	doubted, named bool
 
 	// These are from its checks. repeats counts the answers in a row with one digest that is not this device's.
-	flags   Flags
-	digest  Digest
-	hints   []byte
-	repeats int
-	// tradedAt is when it was last told of orders, and stuckAt when that had last failed to make the digests equal.
-	stuckAt, tradedAt time.Duration
+	lost     bool
+	digest   Digest
+	names    []byte
+	repeats  int
+	tradedAt time.Duration
 }
+
+const lateAfter, silentAfter = 2, 4
 
 func (p *peer) linked() bool { return p.link >= outbound }
 
+// answering reports whether the peer has been heard, and has not fallen silent since.
+func (p *peer) answering() bool { return p.heard != longAgo && !p.silent }
+
+// follows reports whether the peer counts on this device for news.
+func (n *Node) follows(p *peer) bool {
+	return !p.silent && (p.link == inbound || n.now-p.followedAt < timing.Idle)
+}
+
 // neighbour reports whether orders are pushed to the peer.
-func (p *peer) neighbour() bool { return p.linked() || p.role == lead }
+func (n *Node) neighbour(p *peer) bool { return p.linked() || p.role >= guest || n.follows(p) }
 
-// failing reports whether to look for another: it is silent, or answers and takes no link.
-func (p *peer) failing() bool { return p.down() || !p.linked() && p.dials.Tries() > 2 }
-
-func (p *peer) down() bool { return p.State == timing.Down }
-
-// liveLink reports whether p is linked, and not known to be down.
-func (p *peer) liveLink() bool { return p.linked() && !p.down() }
-
-// unanswered returns for how long the peer has owed an answer and given no sign of life.
-func (n *Node) unanswered(p *peer) time.Duration {
-	if p.State < timing.Suspect {
-		return 0
+func (n *Node) timeout(p *peer) time.Duration {
+	switch {
+	case p.rtt != 0:
+		return p.rtt.Timeout()
+	case n.near(p.key):
+		return n.nearRTT.Timeout()
 	}
-	return n.now - p.Since
+	return n.farRTT.Timeout()
 }
 
-func (n *Node) alive(p *peer) bool {
-	return !p.down() && (p.linked() || n.now-p.Heard < timing.IdleCheck)
+// owes reports whether the peer has left an ask unanswered for so many timeouts, and if it may yet, wakes then.
+func (n *Node) owes(p *peer, timeouts int) bool {
+	return p.tries > 0 && n.due(p.owedSince+time.Duration(timeouts)*n.timeout(p))
 }
-
-func (n *Node) far(p *peer) bool { return p.leastRTT > timing.Far && !among(n.around.Nearby, p.key) }
 
 // peer returns the peer with a key, made if need be.
 func (n *Node) peer(key wire.Key) *peer {
 	p := n.byKey[key]
 	if p == nil {
-		p = &peer{key: key, salt: n.cfg.Rand.Uint32(), due: pace.Never, askedAt: longAgo, stuckAt: longAgo, tradedAt: longAgo, answerTo: longAgo}
-		p.Heard = longAgo
+		p = &peer{key: key, salt: n.cfg.Rand.Uint32(), due: pace.Never}
+		p.heard, p.askedAt, p.answerTo, p.tradedAt, p.followedAt, p.visitUntil = longAgo, longAgo, longAgo, longAgo, longAgo, longAgo
 		i, _ := slices.BinarySearchFunc(n.peers, key, func(p *peer, key wire.Key) int { return p.key.Compare(key) })
 		n.peers, n.byKey[key] = slices.Insert(n.peers, i, p), p
 	}
@@ -112,24 +121,23 @@ func (n *Node) peer(key wire.Key) *peer {
 
 // forget drops a peer that nothing has had to do with for a while.
 func (n *Node) forget(p *peer) bool {
-	inUse := p.link != unlinked || p.role != unwanted || p.hinted || n.looking || n.now-max(p.askedAt, p.tradedAt) < timing.Forget
-	if inUse || n.now < p.visitUntil {
+	lately := n.now-max(p.askedAt, p.tradedAt, p.followedAt, p.visitUntil) < timing.Forget
+	if lately || p.link != unlinked || p.role != unwanted || n.isHub[p.key] {
 		return false
 	}
 	delete(n.byKey, p.key)
 	return true
 }
 
-// LinkUp reports a new link, which replaces any other to that peer. Its handshake measured rtt.
-func (n *Node) LinkUp(now time.Duration, key wire.Key, dialled bool, rtt time.Duration) {
+// LinkUp reports a new link, which replaces any other to that peer.
+func (n *Node) LinkUp(now time.Duration, key wire.Key, dialled bool) {
 	n.begin(now)
 	p := n.peer(key)
-	if p.link, p.linkedAt = inbound, now; dialled {
+	p.link, p.linkedAt = inbound, now
+	if dialled {
 		p.link = outbound
 	}
-	p.measure(rtt)
 	n.hear(p)
-	n.prompt(p)
 	n.rechoose()
 }
 
@@ -143,13 +151,16 @@ func (n *Node) LinkDown(now time.Duration, key wire.Key) {
 
 func (n *Node) unlink(p *peer) {
 	if p.linked() && n.now-p.linkedAt > timing.IdleCheck {
-		p.dials.Reset()
+		p.dials = timing.Backoff{}
 	}
-	p.link, p.Heard = unlinked, longAgo // so that it is asked before it is dialled
+	p.link, p.followedAt = unlinked, longAgo
+	if p.role >= guest && !p.silent { // it is asked before it is dialled again
+		n.ask(p, Direct)
+	}
 	n.rechoose()
 }
 
-// Heard reports a sign of life that is not a check, such as a message on the peer's link.
+// Heard reports a message on the peer's link.
 func (n *Node) Heard(now time.Duration, key wire.Key) {
 	n.begin(now)
 	if p := n.byKey[key]; p != nil {
@@ -166,38 +177,34 @@ func (n *Node) Invite(now time.Duration, key wire.Key) {
 	n.rechoose()
 }
 
-// tend dials a peer that is wanted and answers, and hangs up on one that is dead or has been replaced.
+// tend dials a peer that is wanted and answers. It hangs up on one that has long been silent, or has been replaced.
 func (n *Node) tend(p *peer) {
-	wanted := p.role > passedOver
-	switch {
+	// A device that waits to be admitted may be ignored until it has a link.
+	switch there := p.answering() && p.tries == 0 || !n.member() && n.isHub[p.key]; {
 	case p.linked():
-		replaced := p.link == outbound && p.role == unwanted && n.settled()
-		if replaced || n.view.IsBarred(p.key) || n.unanswered(p) > timing.HangUp {
+		replaced := p.link == outbound && !p.linkable && !p.silent && n.settled()
+		dead := p.silent && n.due(p.owedSince+timing.HangUp+silentAfter*n.timeout(p))
+		if replaced || dead || n.view.IsBarred(p.key) {
 			n.hangUp(p)
 		}
-	case wanted && p.link == unlinked && n.alive(p):
-		// A better one may be about to answer, as when an uplink returns.
-		at := p.chosenAt
-		if !p.best {
-			at += timing.SecondBest
-		}
-		if n.now >= at && p.dials.Try(n.now, timing.Forget) {
+	case p.linkable && p.link == unlinked && there:
+		if n.due(max(p.wantedAt+n.steadyAfter(p), p.dials.At)) && p.dials.Take(n.now, timing.Round, timing.Forget) {
 			p.link, n.out.Dial = dialling, append(n.out.Dial, p.key)
-		} else {
-			n.wake(max(at, p.dials.Next(timing.Forget)))
 		}
 	}
+}
+
+// steadyAfter is how long a choice must stand before it is worth a handshake. Checks carry orders meanwhile.
+// Whatever depends on a device's rank on its LAN changes as its neighbours start.
+func (n *Node) steadyAfter(p *peer) time.Duration {
+	byRank := !n.voucher && n.neighbours > 0 && !slices.Contains(n.gateways, p.key)
+	if p.role == guest || p.best && !byRank {
+		return 0
+	}
+	return timing.Steady
 }
 
 func (n *Node) hangUp(p *peer) {
 	n.out.HangUp = append(n.out.HangUp, p.key)
 	n.unlink(p)
-}
-
-func (p *peer) measure(rtt time.Duration) {
-	rtt = max(rtt, time.Microsecond)
-	if p.leastRTT == 0 || rtt < p.leastRTT {
-		p.leastRTT = rtt
-	}
-	p.RTT = max(rtt, p.RTT-(p.RTT-rtt)/4) // quick to rise, so that a queue is not taken for a fault
 }

@@ -15,9 +15,7 @@ import (
 )
 
 const (
-	// ping marks a link's ping or its echo, for drops.
-	ping Kind = 99
-	rtt       = 100 * time.Millisecond
+	rtt = 100 * time.Millisecond
 	// settling is long enough for every first choice to be made.
 	settling = 40 * time.Second
 )
@@ -77,7 +75,7 @@ func (w *world) add(site int, name string) *device {
 	return d
 }
 
-func keysOf(devices []*device) (keys []wire.Key) {
+func sortedKeys(devices []*device) (keys []wire.Key) {
 	for _, d := range devices {
 		keys = append(keys, d.key)
 	}
@@ -86,12 +84,10 @@ func keysOf(devices []*device) (keys []wire.Key) {
 
 // around says that the gateways of some sites are reachable, and the rest are not.
 func (w *world) around(d *device, reachable []int) Surroundings {
-	s := Surroundings{Nearby: slices.DeleteFunc(keysOf(w.sites[d.site]), func(key wire.Key) bool { return key == d.key })}
+	s := Surroundings{Nearby: slices.DeleteFunc(sortedKeys(w.sites[d.site]), func(key wire.Key) bool { return key == d.key })}
 	for i, site := range w.sites {
 		if slices.Contains(reachable, i) {
-			s.Reachable = append(s.Reachable, site[0].key)
-		} else {
-			s.BehindNAT = append(s.BehindNAT, site[0].key)
+			s.Hubs = append(s.Hubs, site[0].key)
 		}
 	}
 	return s
@@ -158,11 +154,6 @@ func (d *device) do(call func(now time.Duration)) {
 			to.do(func(now time.Duration) { to.LinkDown(now, d.key) })
 		})
 	}
-	for _, key := range e.Ping {
-		w.carry(d, w.byKey[key], Send{Message: Message{Kind: ping}}, func(to *device) {
-			w.carry(to, d, Send{Message: Message{Kind: ping}}, func(*device) { d.do(func(now time.Duration) { d.Heard(now, key) }) })
-		})
-	}
 	for _, key := range e.Dial {
 		w.After(2*w.delay(d, w.byKey[key]), func() { d.dial(w.byKey[key]) })
 	}
@@ -207,13 +198,13 @@ func (d *device) dial(to *device) {
 	for _, ends := range [][2]*device{{d, to}, {to, d}} {
 		a, b := ends[0], ends[1]
 		a.links[b.key] = true
-		a.do(func(now time.Duration) { a.LinkUp(now, b.key, a == d, 2*w.delay(a, b)) })
+		a.do(func(now time.Duration) { a.LinkUp(now, b.key, a == d) })
 	}
-	d.beat(to)
+	d.sync(to)
 }
 
-// beat stands for the replicas, which trade orders on a new link and every 10 s after.
-func (d *device) beat(to *device) {
+// sync stands for the replicas, which trade orders on a new link and every 10 s after.
+func (d *device) sync(to *device) {
 	if !d.links[to.key] || !to.links[d.key] {
 		return
 	}
@@ -226,7 +217,7 @@ func (d *device) beat(to *device) {
 			}
 		})
 	}
-	d.w.After(10*time.Second, func() { d.beat(to) })
+	d.w.After(10*time.Second, func() { d.sync(to) })
 }
 
 // take bars the key that an order's body is, and passes it on.
@@ -284,8 +275,22 @@ func (w *world) count(while time.Duration, matches func(from, to *device, s Send
 	return n
 }
 
-func anything(_, _ *device, _ Send) bool    { return true }
-func offSite(from, to *device, _ Send) bool { return from.site != to.site }
+// crossing matches what crosses a site's uplink.
+func crossing(site int) func(from, to *device, _ Send) bool {
+	return func(from, to *device, _ Send) bool { return (from.site == site) != (to.site == site) }
+}
+
+// looksFrom matches what a site sends off site, but for the checks of its links.
+func looksFrom(site int) func(from, to *device, _ Send) bool {
+	return func(from, to *device, s Send) bool {
+		return from.site == site && to.site != site && beyondLinks(from, to, s)
+	}
+}
+
+// beyondLinks matches what is not a check between linked devices, or between neighbours.
+func beyondLinks(from, to *device, s Send) bool {
+	return s.Message.Kind < Ask || from.site != to.site && !from.links[to.key]
+}
 
 // plain returns a device of a site that is neither its gateway nor a border node.
 func (w *world) plain(site int) *device {

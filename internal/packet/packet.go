@@ -21,8 +21,6 @@ const (
 	Introduce = 0x15
 	// Forwarded comes from a relay, with the origin's ID.
 	Forwarded = 0x16
-	// Beat starts a packet that is not QUIC's, but travels with them.
-	Beat = 0x17
 )
 
 // Limits.
@@ -70,7 +68,7 @@ type Type uint8
 // The types.
 const (
 	Malformed Type = iota
-	// Tunnel is WireGuard's, and Link is QUIC's or a beat. Neither has a header of ours.
+	// Tunnel is WireGuard's, and Link is QUIC's. Neither has a header of ours.
 	Tunnel
 	Link
 	// Message is one in the clear: yet to be sealed, or opened. Sealed is one for another device.
@@ -123,15 +121,27 @@ func (p Packet) Wrap(kind byte, key wire.Key) Packet {
 	return p
 }
 
-// Arrived reports whether the packet has no further relay to cross.
-func (p *Packet) Arrived() bool {
-	for _, h := range p.Relays {
-		if h.Kind != Forwarded {
-			return false
-		}
+// Through returns the headers that take a packet through some relays, and then to a key.
+func Through(relays []ID, to wire.Key) []Header {
+	headers := make([]Header, len(relays)+1)
+	for i, id := range relays {
+		headers[i].Kind = Forward
+		binary.BigEndian.PutUint64(headers[i].Key[:], uint64(id))
 	}
-	return true
+	headers[len(relays)] = Header{Kind: Forward, Key: to}
+	return headers
 }
+
+// Crossed counts the headers at the front that name where the packet has been.
+func (p *Packet) Crossed() (count int) {
+	for count < len(p.Relays) && p.Relays[count].Kind == Forwarded {
+		count++
+	}
+	return count
+}
+
+// Arrived reports whether the packet has no further relay to cross.
+func (p *Packet) Arrived() bool { return p.Crossed() == len(p.Relays) }
 
 // Size is the packet's length on the wire.
 func (p *Packet) Size() int {
@@ -158,7 +168,7 @@ func TypeOf(data []byte) Type {
 		return Malformed
 	case data[0] >= 1 && data[0] <= 4 && len(data) >= 4:
 		return Tunnel
-	case data[0]&0xc0 != 0 || data[0] == Beat:
+	case data[0]&0xc0 != 0:
 		return Link
 	case data[0] == FirstSealed && len(data) >= Overhead && len(data) <= Overhead+MaxMessage:
 		return Sealed

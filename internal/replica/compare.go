@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// DigestEvery is how often an idle link compares what its ends hold.
-	DigestEvery = 10 * time.Second
+	// A link compares what its ends hold within DigestEvery of a change, and otherwise every idleDigest.
+	DigestEvery, idleDigest = 10 * time.Second, 2 * time.Minute
 	// resettle is how long two ends that cannot agree wait before they try again.
 	resettle = 5 * time.Minute
 	// grace is how long a device waits for its feed before it pulls from elsewhere.
@@ -26,8 +26,9 @@ const (
 
 // A comparison is the state of a link's check that both ends hold the same.
 type comparison struct {
-	// heardAt is when the peer's last digest or summary arrived.
-	heardAt time.Duration
+	// told is the last digest that was sent, at toldAt.
+	told    digest
+	toldAt  time.Duration
 	settled settlement
 	// summarised means that the peer has sent a summary over this link.
 	summarised bool
@@ -41,13 +42,12 @@ type settlement struct {
 	until        time.Duration
 }
 
-// compare sends the periodic digests. The end with the lower key sends, and
-// silence means equal. The other end takes over if it hears nothing, because a
-// peer that is behind may take it for a stranger.
+// compare sends a digest to each peer that has not had it. Silence means equal.
 func (r *Replica) compare() {
+	d := r.holdings().digest
 	for _, l := range r.links {
-		if l.member && (r.self.Compare(l.peer) < 0 || r.now.Boot-l.heardAt > DigestEvery*3/2) {
-			d := r.holdings().digest
+		if l.member && (l.told != d || r.now.Boot-l.toldAt >= idleDigest) {
+			l.told, l.toldAt = d, r.now.Boot
 			r.send(l.peer, Frame(KindDigest, d[:]))
 		}
 	}
@@ -56,7 +56,7 @@ func (r *Replica) compare() {
 // recheck compares every link at once, after a suspend.
 func (r *Replica) recheck() {
 	for _, l := range r.links {
-		l.heardAt, l.settled = r.now.Boot, settlement{}
+		l.settled = settlement{}
 		r.summarise(l, true)
 	}
 }
@@ -69,7 +69,6 @@ func (r *Replica) receiveDigest(from wire.Key, payload []byte) error {
 	if l == nil {
 		return nil
 	}
-	l.heardAt = r.now.Boot
 	s := settlement{ours: r.holdings().digest, theirs: digest(payload), until: r.now.Boot + resettle}
 	if s.ours == s.theirs || s.ours == l.settled.ours && s.theirs == l.settled.theirs && r.now.Boot < l.settled.until {
 		return nil
@@ -132,7 +131,7 @@ func (r *Replica) note(l *link, s summary) error {
 	if err := s.check(); err != nil {
 		return err
 	}
-	l.heardAt, l.followed = r.now.Boot, s.Follow
+	l.followed = s.Follow
 	wasAhead, held := r.ahead(l), r.holdings()
 	l.length, l.missing = s.Length, nil
 	for _, it := range s.Items {

@@ -77,7 +77,7 @@ func TestTheCacheOfVersion1Opens(t *testing.T) {
 	n := pairNode(t, released(t))
 	n.Try(0, otherKey, packet.Urgent, nil, true)
 	out := n.Flush()
-	if len(out.Sends) != 2 || out.Sends[0].Hop.Addr.String() != "192.0.2.1:41820" || len(out.Dials) != 2 || out.Dials[1].Addr.Port() != 443 {
+	if len(out.Sends) != 1 || out.Sends[0].Hop.Addr.String() != "192.0.2.1:41820" || len(out.Dials) != 2 || out.Dials[1].Addr.Port() != 443 {
 		t.Errorf("it tried %+v", out)
 	}
 }
@@ -87,6 +87,19 @@ func TestARecordOfVersion1VerifiesAndIsSavedAlike(t *testing.T) {
 	n.Receive(0, source, packet.Packet{Type: packet.Message, From: otherKey, Channel: packet.Records, Body: releasedRecords(t)})
 	if saved := n.Unsaved(); !bytes.HasSuffix(saved, released(t)[5:]) {
 		t.Errorf("it saved %x, and dropped %v", saved, n.Stats().Drops)
+	}
+}
+
+func TestAnAlteredRecordIsRefused(t *testing.T) {
+	for name, alter := range map[string]func([]byte) []byte{
+		"address":   func(b []byte) []byte { return bytes.Replace(b, []byte(":41820"), []byte(":41821"), 1) },
+		"signature": func(b []byte) []byte { b[len(b)-3] ^= 1; return b },
+	} {
+		n := routedNode(t)
+		n.Receive(0, source, packet.Packet{Type: packet.Message, From: otherKey, Channel: packet.Records, Body: alter(releasedRecords(t))})
+		if l, drops := n.dir.Location(otherKey), n.Stats().Drops; l != nil || drops[wire.ErrForged] != 1 {
+			t.Errorf("with another %s it kept %+v, and dropped %v", name, l, drops)
+		}
 	}
 }
 
@@ -151,7 +164,7 @@ func TestAnEarlyPacketIsDeliveredOnceProvenButNeverBySend(t *testing.T) {
 	n.Receive(0, source, packet.Packet{Type: packet.Link, Body: []byte{0x40}})
 	early := n.Flush().Delivered
 	n.Send(0, otherKey, packet.Replica, nil)
-	n.prove(n.peer(otherKey), path{Hop: source})
+	n.prove(n.peer(otherKey), source)
 	early = append(early, n.Flush().Delivered...)
 	n.Tick(n.Deadline())
 	if late := n.Flush().Delivered; len(early) != 0 || len(late) != 1 || late[0].From != otherKey {

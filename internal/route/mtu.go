@@ -29,7 +29,7 @@ type mtu struct {
 	began, deadline time.Duration
 }
 
-func initialLimit(r path) int {
+func initialLimit(r Hop) int {
 	if r.Stream != 0 || r.Addr.Addr().IsLoopback() {
 		return packet.MaxSize
 	}
@@ -60,6 +60,15 @@ func (n *Node) remeasure(p *peer) {
 	}
 }
 
+// doubtMTU takes the size of a padded probe from p. One of packet.SafeSize says that its larger
+// ones are being lost, and what narrows a path one way mostly does so both ways.
+func (n *Node) doubtMTU(p *peer, size int) {
+	if u := &p.mtu; size == packet.SafeSize && u.limit > size && u.limit <= jumbo && u.deadline == 0 && p.path.udp() {
+		u.asked = u.limit
+		n.measure(p)
+	}
+}
+
 func (n *Node) measure(p *peer) {
 	u := &p.mtu
 	u.began, u.deadline, u.best = n.now, n.now+n.timeout(p), 0
@@ -78,7 +87,7 @@ func (n *Node) measure(p *peer) {
 
 func (n *Node) pingPadded(p *peer, size int) {
 	// From 256 bytes up, the padding's own length takes a fixed three bytes.
-	pr := probe{Ask: n.newChallenge(p, p.path, n.now), Open: n.self.open, Padding: make([]byte, 256)}
+	pr := probe{Ask: n.newChallenge(p, p.path.Hop, n.now), Open: n.self.open, Padding: make([]byte, 256)}
 	pr.Padding = make([]byte, 256+size-packet.Overhead-len(wire.Encode(pr)))
 	n.sendProbe(p, p.path, pr)
 }

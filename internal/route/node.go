@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"log/slog"
 	"maps"
-	"slices"
 	"time"
 
 	"qmesh/internal/directory"
@@ -36,8 +35,8 @@ type Node struct {
 	stats Stats
 
 	peers map[packet.ID]*peer
-	// sources says who answered a challenge at each hop.
-	sources map[Hop]*peer
+	// owners says who answered a challenge at each hop, and presumed who was lately sent to at one where nobody has.
+	owners, presumed map[Hop]*peer
 	// busy holds the peers with a search or a measurement under way, and changed those with a new Snapshot.
 	busy, changed []*peer
 	// early holds packets that came from a source before it had proved itself, and proved is set when one has.
@@ -46,9 +45,12 @@ type Node struct {
 	dials  []*dial
 	hails  map[Hop]*lan.Beacon
 
+	// links is the last that was set, and silent its Silent.
+	links  Links
+	silent map[wire.Key]bool
 	self   self
-	uplink uplink
 	limits limits
+	moves  int
 
 	started, deadline, ticked, choresAt, swept time.Duration
 }
@@ -59,25 +61,11 @@ func New(cfg Config, now time.Duration) *Node {
 	n := &Node{
 		cfg: cfg, loopback: cfg.Listen.Addr().IsLoopback(), secret: randomBytes(cfg.Rand), site: lan.New(cfg.Key, cfg.Log, cfg.Rand),
 		now: epoch + now, view: cfg.View(), stats: Stats{Drops: map[wire.Refusal]uint64{}},
-		peers: map[packet.ID]*peer{}, sources: map[Hop]*peer{}, hails: map[Hop]*lan.Beacon{},
+		peers: map[packet.ID]*peer{}, owners: map[Hop]*peer{}, presumed: map[Hop]*peer{}, hails: map[Hop]*lan.Beacon{},
 		limits: newLimits(cfg.Rand.Uint64()), started: epoch + now, deadline: epoch + now,
 	}
-	n.dir, n.cfg.Saved = directory.New(cfg.Config, peers{n}, n.now, n.view), nil
+	n.dir, n.cfg.Saved = directory.New(cfg.Config, n.site, n.now, n.view), nil
 	return n
-}
-
-// peers is a Node as its directory reads it.
-type peers struct{ n *Node }
-
-func (v peers) Routed(key wire.Key) bool { return v.n.routed(key) }
-func (v peers) Near(key wire.Key) bool   { return v.n.site.Near(key) }
-func (v peers) Links() []wire.Key        { return v.n.self.links }
-func (v peers) Homes() []wire.Key        { return v.n.self.homes }
-
-// A neighbour's silence cannot be the uplink's fault.
-func (v peers) Down(key wire.Key) bool {
-	p := v.n.find(key)
-	return p != nil && p.State == timing.Down && (!v.n.uplink.down || v.n.onLAN(p.path))
 }
 
 // begin starts an event.
@@ -95,11 +83,11 @@ func (n *Node) Flush() Effects {
 	if n.proved && len(n.early) > 0 {
 		n.wake(n.now)
 	}
-	if n.dir.Outranked() || n.site.BordersChanged && !n.self.open {
+	if n.dir.Outranked() || n.site.BordersChanged {
 		n.review(timing.Settle)
 	}
 	for _, p := range n.changed {
-		p.changed, n.out.Snapshots = false, append(n.out.Snapshots, p.snapshot())
+		p.changed, n.out.Snapshots = false, append(n.out.Snapshots, n.snapshot(p))
 	}
 	out := n.out
 	out.Changed = out.Changed || n.site.Changed
@@ -118,19 +106,21 @@ func (n *Node) serveDirectory(back path) bool {
 			continue
 		}
 		message := n.message(p, m.Channel, m.Body)
-		switch {
-		case m.Channel == packet.Lookups && n.now-p.wanted < timing.Persist: // on behalf of a search
+		if m.Channel == packet.Lookups {
 			n.stats.Lookups++
-			n.send(p, message, need{})
-		case m.Way == directory.ByRoute:
-			n.send(p, message, n.own())
+		}
+		switch {
+		case m.Way == directory.ByRoute && n.view.Known(n.cfg.Key):
+			n.sendControl(p, message)
+		case m.Way == directory.ByRoute: // no relay serves a stranger
+			n.try(p, message, false)
 		case m.Way == directory.ToPublisher:
-			n.sendOn(p, p.publisher, message, n.own())
-		case slices.Contains(p.proven, back):
-			n.sendOn(p, back, message, n.own())
-			if m.Way == directory.Accept {
-				p.publisher = back
-			}
+			n.sendOn(p, p.publisher, message)
+		default:
+			n.sendOn(p, back, message)
+		}
+		if m.Way == directory.Accept {
+			p.publisher = back
 		}
 	}
 	for _, key := range out.Learned {
@@ -178,7 +168,6 @@ func (n *Node) Tick(now time.Duration) {
 		n.wake(n.choresAt)
 	}
 	n.replayEarly()
-	n.watchDownload()
 	n.serveBusy()
 	if !n.loopback && n.due(n.site.Deadline()) {
 		n.broadcast(n.site.Announce(n.now))
@@ -205,7 +194,7 @@ func (n *Node) chores() {
 	}
 }
 
-// ViewChanged prompts the Node to publish its address to any new anchors. Barring
+// ViewChanged prompts the Node to publish its address to any new holders. Barring
 // a key needs no call: every packet is checked against the view.
 func (n *Node) ViewChanged(now time.Duration) {
 	n.begin(now)
@@ -223,26 +212,27 @@ func (n *Node) Route(key wire.Key) Route {
 	if p == nil || n.kind(p) == None {
 		return Route{Kind: None}
 	}
-	first := p.firstHop()
-	r := Route{Kind: n.kind(p), Addr: first.path.Addr, RTT: p.RTT, MaxPacket: first.mtu.limit}
-	if p.path.relay != nil {
-		r.Relay = p.path.relay.key
+	first, r := n.firstHop(p), Route{Kind: n.kind(p), RTT: time.Duration(p.rtt)}
+	if first != p {
+		r.Relay = first.key
 	}
+	r.Addr, r.MaxPacket = first.path.Addr, first.mtu.limit
 	return r
 }
 
 // At gives the time and reads the view again, ahead of a question.
 func (n *Node) At(now time.Duration) *Node { n.begin(now); return n }
 
-// Nearby lists, in order, the keys heard on this LAN that are not barred. It includes strangers.
-func (n *Node) Nearby() []wire.Key { return n.site.Nearby(n.view) }
+// Surroundings says what links can be chosen from. Nearby includes strangers, and no barred key.
+func (n *Node) Surroundings() directory.Surroundings {
+	return directory.Surroundings{
+		Nearby: n.site.Nearby(n.view), Borders: n.site.Borders(n.now, n.view), Hubs: n.hubs(), OwnWayOut: n.self.ownWayOut, Moves: n.moves,
+	}
+}
 
-// Borders lists those of Nearby that say that they can be reached from outside.
-func (n *Node) Borders() []wire.Key { return n.site.Borders(n.now, n.view) }
-
-// Vouchers lists those that say that anyone can reach them, and those that say otherwise, this device
-// included. The order is the log's, but that those with a TCP endpoint come first.
-func (n *Node) Vouchers() (reachable, behindNAT []wire.Key) {
+// hubs lists the vouchers that say that anyone can reach them, this device included.
+// The order is the log's, but that those with a TCP endpoint come first.
+func (n *Node) hubs() (hubs []wire.Key) {
 	var rest []wire.Key
 	for _, key := range n.view.Roster.Authority().Vouchers {
 		open, endpoints := n.dir.Open(key), n.dir.Endpoints(key)
@@ -250,16 +240,14 @@ func (n *Node) Vouchers() (reachable, behindNAT []wire.Key) {
 			open, endpoints = n.isOpen(), n.cfg.Advertise
 		}
 		switch {
-		case n.view.IsBarred(key):
-		case open && directory.OffersTCP(endpoints):
-			reachable = append(reachable, key)
-		case open:
+		case !open || n.view.IsBarred(key):
+		case directory.OffersTCP(endpoints):
+			hubs = append(hubs, key)
+		default:
 			rest = append(rest, key)
-		case key == n.cfg.Key || n.dir.Located(key):
-			behindNAT = append(behindNAT, key)
 		}
 	}
-	return append(reachable, rest...), behindNAT
+	return append(hubs, rest...)
 }
 
 // Hints returns addresses for up to limit vouchers, for an invitation.

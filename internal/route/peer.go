@@ -12,56 +12,36 @@ import (
 	"qmesh/internal/wire"
 )
 
-// A path is one way to a peer: a hop, or a relay.
-type path struct {
-	Hop
-	relay *peer
-}
-
-func (r path) udp() bool { return r.Addr.IsValid() && r.Stream == 0 }
-
 // A peer is what a Node knows of another key. It causes no traffic unless something is sent to it.
 type peer struct {
 	key wire.Key
-	// Presence is its state. A search runs while it is Suspect, and while it is Down and wanted.
-	timing.Presence
-	search *search
-
-	// path is where packets go. Only an answered challenge changes it, unless it is idle: see resume.
-	path path
-	// prior is what it was until another answered first, in the round of challenges made at priorAt.
-	prior   path
-	priorAt time.Duration
-	// proven lists the paths that packets are taken from, oldest first.
-	proven []path
-	// confirmed is when the newest challenge that path answered was made.
-	confirmed time.Duration
-	// back is an unproven path by which the peer was last heard, and challenged, at backAt.
-	back   path
-	backAt time.Duration
-	// publisher is where the peer last published its record from.
+	// path is where packets go, and heard when one last came by it or by a proven hop.
+	path  path
+	heard time.Duration
+	rtt   timing.RTT
+	// confirmed is when the newest challenge that path answered was made. prior was the path until one made at priorAt.
+	confirmed, priorAt time.Duration
+	prior              path
+	// proven lists the hops at which the peer has answered a challenge, oldest first.
+	proven []Hop
+	// back is the way by which its last message came, at backAt. That may have been a replay.
+	back                 path
+	backAt, challengedAt time.Duration
+	// publisher is where it last published its record from.
 	publisher path
 
-	// wanted is when someone last needed the peer, wantedHere when that someone was
-	// this device, and wantedSoon when a tunnel, an order or a person was waiting.
-	wanted, wantedHere, wantedSoon time.Duration
-	// unanswered counts the packets sent since Heard.
-	unanswered int
-	// wide paces the costly steps of searches, upgrade the tries for a better path,
-	// and rival the checks of another that the peer uses.
-	wide, upgrade, rival timing.Backoff
-	// spent counts the probes that searches have sent since the last answer.
-	spent    int
-	mtu      mtu
-	relaying *relaying
-	// linkedAt is when a link was last seen to pass through the peer.
-	linkedAt time.Duration
+	// sentAt is when anything was last sent to it. owed is when the first of the messages left that it has not answered, or 0.
+	sentAt, owed time.Duration
+	// turn picks the way to try next.
+	turn int
+	// held waits for a path, or for the peer's record.
+	held []held
+	tunnel
+	mtu mtu
 	// seen is this device's address as the peer last reported it.
 	seen      netip.AddrPort
 	allowance *rate.Limiter
 
-	// oneWay is set when a check finds that the path works though nothing came back on it.
-	oneWay bool
 	// invited is set if this device asked for the peer before it was heard from.
 	invited bool
 	// busy and changed say that it is in the Node's lists of those names.
@@ -74,21 +54,6 @@ const (
 	maxStrangers = 10_000
 )
 
-func (p *peer) routed() bool { return p.path != path{} && p.State != timing.Down }
-
-func (n *Node) routed(key wire.Key) bool {
-	p := n.find(key)
-	return p != nil && p.routed()
-}
-
-// firstHop returns the peer that p's packets are handed to: p itself, or a relay.
-func (p *peer) firstHop() *peer {
-	for depth := 0; p.path.relay != nil && depth < packet.MaxRelays; depth++ {
-		p = p.path.relay
-	}
-	return p
-}
-
 // touch has p's Snapshot published again.
 func (n *Node) touch(p *peer) {
 	if !p.changed {
@@ -96,21 +61,10 @@ func (n *Node) touch(p *peer) {
 	}
 }
 
-func (p *peer) snapshot() Snapshot {
-	s := Snapshot{Key: p.key, Limit: p.mtu.limit}
-	switch {
-	case p.State != timing.Up:
-	case p.path.relay != nil:
-		s.Relay = packet.IDOf(p.path.relay.key)
-	default:
-		s.Hop = p.path.Hop
-	}
-	for _, r := range p.proven {
-		if r.relay != nil {
-			s.Relays = append(s.Relays, packet.IDOf(r.relay.key))
-		} else {
-			s.Hops = append(s.Hops, r.Hop)
-		}
+func (n *Node) snapshot(p *peer) Snapshot {
+	s := Snapshot{Key: p.key, Limit: p.mtu.limit, Hops: slices.Clone(p.proven), Gone: n.find(p.key) != p}
+	if !p.searching() {
+		s.Hop, s.Relays = p.path.Hop, slices.Clone(p.path.through())
 	}
 	return s
 }
@@ -150,7 +104,7 @@ func (n *Node) insert(key wire.Key, invited bool) *peer {
 	if full() {
 		return nil
 	}
-	p := &peer{key: key, invited: invited || n.dir.Hinted(key), wanted: n.now}
+	p := &peer{key: key, invited: invited || n.dir.Hinted(key), sentAt: n.now}
 	n.peers[packet.IDOf(key)] = p
 	return p
 }
@@ -170,17 +124,17 @@ func (n *Node) sorted(match func(*peer) bool) (list []*peer) {
 func (n *Node) sweep(strangersAfter time.Duration) {
 	n.swept = n.now
 	clear(n.hails)
-	voucher := n.view.IsVoucher(n.cfg.Key)
+	clear(n.presumed)
 	for _, p := range n.sorted(func(p *peer) bool {
-		switch idle := n.now - max(p.Heard, p.wanted); {
+		switch idle := n.now - max(p.heard, p.backAt, p.sentAt); {
 		case n.view.IsBarred(p.key):
 			return true
-		case n.dir.Hinted(p.key) || slices.Contains(n.self.links, p.key):
+		case n.dir.Hinted(p.key):
 			return false
 		case !n.view.Known(p.key):
 			return idle >= strangersAfter
 		default:
-			return idle >= timing.MemberIdle && !voucher && !n.view.IsVoucher(p.key)
+			return idle >= timing.MemberIdle && !n.view.IsVoucher(p.key)
 		}
 	}) {
 		n.remove(p)
@@ -194,31 +148,32 @@ func (n *Node) remove(p *peer) {
 	}
 	delete(n.peers, packet.IDOf(p.key))
 	p.search = nil
-}
-
-// prove records that p's packets may come by r.
-func (n *Node) prove(p *peer, r path) {
-	if slices.Contains(p.proven, r) {
-		return
-	}
-	if len(p.proven) == maxProven {
-		n.disprove(p, p.proven[slices.IndexFunc(p.proven, func(o path) bool { return o != p.path })])
-	}
-	if r.relay == nil {
-		if other := n.sources[r.Hop]; other != nil {
-			n.disprove(other, r)
-		}
-		n.sources[r.Hop] = p
-	}
-	p.proven, n.proved = append(p.proven, r), true
 	n.touch(p)
 }
 
-func (n *Node) disprove(p *peer, r path) {
-	p.proven = slices.DeleteFunc(p.proven, func(o path) bool { return o == r })
-	delete(n.sources, r.Hop)
-	if p.path == r {
+// prove records that p's packets may come from a hop.
+func (n *Node) prove(p *peer, hop Hop) {
+	if slices.Contains(p.proven, hop) {
+		return
+	}
+	if len(p.proven) == maxProven {
+		n.disprove(p, p.proven[slices.IndexFunc(p.proven, func(o Hop) bool { return o != p.path.Hop })])
+	}
+	if other := n.owners[hop]; other != nil {
+		n.disprove(other, hop)
+	}
+	n.owners[hop], p.proven, n.proved = p, append(p.proven, hop), true
+	n.touch(p)
+}
+
+func (n *Node) disprove(p *peer, hop Hop) {
+	p.proven = slices.DeleteFunc(p.proven, func(o Hop) bool { return o == hop })
+	delete(n.owners, hop)
+	if p.path.Hop == hop {
 		p.path = path{}
+	}
+	if p.back.Hop == hop {
+		p.back = path{}
 	}
 	n.touch(p)
 }
@@ -229,63 +184,8 @@ func (n *Node) adopt(p *peer, r path) {
 		return
 	}
 	if r.udp() || p.path.udp() {
-		p.upgrade, p.rival = timing.Backoff{}, timing.Backoff{}
+		p.upgrade = timing.Backoff{}
 	}
-	n.prove(p, r)
-	p.path, p.mtu, p.seen = r, mtu{limit: initialLimit(r)}, netip.AddrPort{}
+	p.path, p.mtu, p.seen = r, mtu{limit: initialLimit(r.Hop)}, netip.AddrPort{}
 	n.touch(p)
-	if n.standing(p) {
-		n.review(timing.Settle)
-	}
-}
-
-// onLAN reports whether r goes straight to a neighbour.
-func (n *Node) onLAN(r path) bool { return r.udp() && n.site.OnLink(r.Addr) }
-
-// outside reports whether r's first hop lies beyond the LAN.
-func (n *Node) outside(r path) bool {
-	if r.relay != nil {
-		r = r.relay.firstHop().path
-	}
-	return r.Addr.IsValid() && !n.onLAN(r)
-}
-
-func (n *Node) kind(p *peer) Kind {
-	if !p.routed() || n.view.IsBarred(p.key) {
-		return None
-	}
-	return []Kind{LAN, Direct, TCP, Relayed}[min(n.cost(p, p.path), costRelay)]
-}
-
-// The costs of paths. Each further relay adds one.
-const (
-	costLAN = iota
-	costDirect
-	costTCP
-	costRelay
-	costAvoided = 10
-	costLoop    = 100
-)
-
-// cost ranks a path to p.
-func (n *Node) cost(p *peer, r path) int {
-	switch {
-	case r == path{}:
-		return costLoop
-	case n.onLAN(r):
-		return costLAN
-	case r.udp():
-		return costDirect
-	}
-	cost := costTCP
-	if r.relay != nil && p.avoids(r.relay) {
-		cost += costAvoided
-	}
-	for depth := 0; r.relay != nil; depth++ {
-		if r.relay == p || depth == packet.MaxRelays {
-			return costLoop
-		}
-		cost, r = cost+1, r.relay.path
-	}
-	return cost
 }

@@ -25,13 +25,13 @@ type probe struct {
 	Open bool `cbor:"6,keyasint,omitzero"`
 	// Punch, in a relayed probe, lists addresses that the receiver should probe now.
 	Punch []netip.AddrPort `cbor:"7,keyasint,omitempty"`
-	// Avoid lists relays that the sender has stopped trusting with this pair.
+	// Avoid names the relayed paths that the sender has stopped trusting with this pair.
 	Avoid   []packet.ID `cbor:"8,keyasint,omitempty"`
 	Padding []byte      `cbor:"9,keyasint,omitempty"`
 }
 
-// A challenge can be answered only by the peer that it was sent to, and only on
-// the path that it was sent on. The asker keeps no state for it.
+// A challenge can be answered only by the peer that it was sent to, and only from
+// the hop that it was sent to, or through relays if it went that way. The asker keeps no state for it.
 type challenge struct {
 	// At is a reading of the asker's own monotonic clock.
 	At  time.Duration
@@ -39,20 +39,17 @@ type challenge struct {
 	_   struct{} `cbor:",toarray"`
 }
 
-func (n *Node) newChallenge(p *peer, r path, at time.Duration) challenge {
+func (n *Node) newChallenge(p *peer, hop Hop, at time.Duration) challenge {
 	b := binary.BigEndian.AppendUint64(make([]byte, 0, 128), uint64(at))
-	b = binary.BigEndian.AppendUint64(append(b, p.key[:]...), r.Stream)
-	if r.relay != nil {
-		b = append(append(b, 'r'), r.relay.key[:]...)
-	}
+	b = binary.BigEndian.AppendUint64(append(b, p.key[:]...), hop.Stream)
 	mac := hmac.New(sha256.New, n.secret[:])
-	mac.Write(r.Addr.AppendTo(b))
+	mac.Write(hop.Addr.AppendTo(b))
 	return challenge{At: at, Tag: binary.BigEndian.Uint64(mac.Sum(b[:0]))}
 }
 
 // ping sends a probe with a fresh challenge.
 func (n *Node) ping(p *peer, r path, pr probe) {
-	pr.Ask = n.newChallenge(p, r, n.now)
+	pr.Ask = n.newChallenge(p, r.Hop, n.now)
 	n.sendProbe(p, r, pr)
 }
 
@@ -62,7 +59,7 @@ func (n *Node) challenge(p *peer, r path, pr probe) {
 	if p.path != r {
 		n.ping(p, p.path, probe{})
 	}
-	p.back, p.backAt = r, n.now
+	p.challengedAt = n.now
 	n.ping(p, r, pr)
 }
 
@@ -72,38 +69,34 @@ func (n *Node) sendProbe(p *peer, r path, pr probe) {
 	}
 	n.stats.Probes++
 	pr.Open = n.self.open
-	message, why := n.message(p, packet.Probes, wire.Encode(pr)), n.needOf(p)
-	why.relayed = false
-	if pr.Answer != (challenge{}) {
-		why = n.own()
-	}
-	if r.relay == nil {
+	message := n.message(p, packet.Probes, wire.Encode(pr))
+	if r.direct() {
 		n.sendWhole(r.Hop, message)
 	} else {
-		n.send(r.relay, message.Wrap(packet.Introduce, p.key), why)
+		n.sendOn(p, r, message)
 	}
 }
 
-func (n *Node) receiveProbe(p *peer, body []byte, from origin) error {
+func (n *Node) receiveProbe(p *peer, body []byte, r path) error {
 	pr, err := wire.Decode[probe](body)
 	if err != nil {
 		return err
 	}
-	r, answers := from.path, pr.Answer != challenge{}
-	current := answers && n.now-pr.Answer.At < timing.AnswerWithin && pr.Answer == n.newChallenge(p, r, pr.Answer.At)
-	if !current && from.peer == nil && !n.allowSource(r) {
+	answers, familiar := pr.Answer != challenge{}, r.relayed() || n.owners[r.Hop] == p
+	current := answers && n.now-pr.Answer.At < timing.AnswerWithin && pr.Answer == n.newChallenge(p, r.Hop, pr.Answer.At)
+	if !current && !familiar && !n.allowSource(r) {
 		return nil
 	}
-	if r.relay != nil && len(pr.Punch) > 0 {
+	if r.relayed() && len(pr.Punch) > 0 {
 		n.joinPunch(p, pr)
 	}
 	if pr.Ask != (challenge{}) {
-		n.answer(p, pr, from, len(body))
+		n.answer(p, pr, r, len(body))
 	}
 	switch strayed := answers && p.search != nil && r.udp(); {
 	case current:
 		n.answered(p, r, pr)
-	case strayed && n.mayChallenge(p, from): // a host with several addresses may reply from another than the one asked
+	case strayed && n.mayChallenge(p): // a host with several addresses may reply from another than the one asked
 		n.challenge(p, r, probe{Opening: true})
 	}
 	return nil
@@ -111,18 +104,20 @@ func (n *Node) receiveProbe(p *peer, body []byte, from origin) error {
 
 // answer replies to a challenge. Anyone can replay one from anywhere, so it changes
 // no path. It only prompts a challenge in return.
-func (n *Node) answer(p *peer, pr probe, from origin, size int) {
-	r, reply, opening := from.path, probe{Answer: pr.Ask}, pr.Answer == challenge{}
+func (n *Node) answer(p *peer, pr probe, r path, size int) {
+	reply, opening := probe{Answer: pr.Ask}, pr.Answer == challenge{}
 	if r.udp() {
 		reply.Seen = r.Addr
 	}
 	if len(pr.Padding) > 0 {
 		reply.Size = packet.Overhead + size
+		n.doubtMTU(p, reply.Size)
 	}
-	if opening && r.relay != nil && len(pr.Punch) > 0 {
+	if opening && r.relayed() && len(pr.Punch) > 0 {
 		reply.Punch = n.whereabouts()
 	}
-	unsure := from.peer == nil || !p.routed() || pr.Opening && r != p.path
+	unproven := r.direct() && n.owners[r.Hop] != p
+	unsure := unproven || n.kind(p) == None || pr.Opening && r != p.path
 	if opening && unsure {
 		n.challenge(p, r, reply)
 	} else {
@@ -134,51 +129,37 @@ func (n *Node) answer(p *peer, pr probe, from origin, size int) {
 // Hearing the same proof again changes nothing.
 func (n *Node) answered(p *peer, r path, pr probe) {
 	at, was := pr.Answer.At, p.path
-	if holder := n.sources[r.Hop]; holder != nil && holder != p && holder.confirmed > at {
-		return // the address has changed hands since
+	if r.direct() {
+		if owner := n.owners[r.Hop]; owner != nil && owner != p && owner.confirmed > at {
+			return // the address has changed hands since
+		}
+		n.prove(p, r.Hop)
 	}
-	n.prove(p, r)
-	// Whoever carries challenges faster than the network does holds the path only until the old one answers.
-	switch incumbent := r == p.prior && at >= p.priorAt && (n.contested(p) || at == p.confirmed); {
-	case incumbent && n.cost(p, r) <= n.cost(p, was):
-		p.prior, p.priorAt = path{}, 0
-	case at < p.confirmed, r != was && !n.prefers(p, r, at):
+	// The newest answer wins, and of those to one round the cheapest. But whoever carries
+	// challenges faster than the network does holds the path only until the old one answers.
+	gain, contested := n.cost(p, was)-n.cost(p, r), p.prior != path{} && n.now-p.priorAt < timing.MaxTimeout
+	switch {
+	case contested && r == p.prior && at >= p.priorAt && gain >= 0:
+		p.prior = path{}
+	case at < p.confirmed, at == p.confirmed && r != was && gain <= 0:
 		return
-	case r != was && at > p.confirmed && !n.contested(p):
+	case r != was && !contested:
 		p.prior, p.priorAt = was, at
 	}
-	if at > p.confirmed || r != was {
-		p.RTT = n.now - at
+	if at > p.confirmed {
+		p.rtt.Measure(n.now - at)
 	}
-	if r == was && p.search != nil && p.search.rounds == 1 {
-		p.oneWay = true
-	}
+	p.oneWay = p.oneWay || r == was && p.search != nil && p.search.rounds == 1
 	n.adopt(p, r)
-	n.refund(p)
 	n.dir.SetOpen(p.key, pr.Open)
-	p.Answer(n.now)
-	p.confirmed, p.wide = max(at, p.confirmed), timing.Backoff{}
+	p.confirmed, p.heard, p.unanswered = max(at, p.confirmed), n.now, 0
 	p.mtu.crossed(pr.Size, at)
 	n.touch(p)
-	n.hear(p, r, nil)
 	n.found(p)
 	switch {
 	case n.onLAN(r):
 		n.site.Saw(n.now, n.view, p.key, r.Addr)
-	case r.relay == nil:
+	case r.direct():
 		n.reachedOutside(p, pr.Seen)
 	}
-}
-
-// contested reports whether p's prior path may yet answer.
-func (n *Node) contested(p *peer) bool {
-	return p.prior != path{} && n.now-p.priorAt < timing.DownAfter
-}
-
-// prefers reports whether r, which answered a challenge made at a time, should replace p's path.
-func (n *Node) prefers(p *peer, r path, at time.Duration) bool {
-	if at > p.confirmed {
-		return n.cost(p, r) < costLoop
-	}
-	return n.cost(p, r) < n.cost(p, p.path) // both answered in one round
 }

@@ -11,24 +11,14 @@ import (
 	"qmesh/internal/wire"
 )
 
-// An origin is where a packet came from.
-type origin struct {
-	path path
-	// peer has proved itself on path, and is nil if nobody has. An address can be forged,
-	// so that only decides where to deliver what authenticates itself.
-	peer *peer
-	// claimed is the key that the relay gave, of which only the ID is known.
-	claimed wire.Key
-}
-
-// An early packet waits for its source to answer a challenge.
+// An early packet waits for its hop to answer a challenge.
 type early struct {
 	at     time.Duration
 	from   Hop
 	packet packet.Packet
 }
 
-const maxEarly = 32
+const maxEarly = 128
 
 // Receive takes a packet. A Message must have been authenticated, and then owns its body.
 func (n *Node) Receive(now time.Duration, from Hop, pkt packet.Packet) {
@@ -41,45 +31,59 @@ func (n *Node) Receive(now time.Duration, from Hop, pkt packet.Packet) {
 
 // receive takes off the headers of the relays that a packet has crossed, and acts on what is left.
 func (n *Node) receive(arrival early, first bool) {
-	pkt, from := arrival.packet, origin{path: path{Hop: arrival.from}, peer: n.sources[arrival.from]}
-	for len(pkt.Relays) > 0 && pkt.Relays[0].Kind == packet.Forwarded && from.peer != nil {
-		relay := from.peer
-		if !n.admit(relay) {
-			return
-		}
-		if !relay.invited && !n.view.Known(relay.key) {
-			n.drop(wire.ErrStranger)
-			return
-		}
-		n.hear(relay, from.path, &pkt)
-		from, pkt.Relays = origin{path: path{relay: relay}, claimed: pkt.Relays[0].Key}, pkt.Relays[1:]
-		if p := n.peers[packet.IDOf(from.claimed)]; p != nil && slices.Contains(p.proven, from.path) {
-			from.peer = p
-		}
-	}
-	here := len(pkt.Relays) == 0
-	switch p := from.peer; {
+	pkt, owner := arrival.packet, n.owners[arrival.from]
+	trail := pkt.Relays[:pkt.Crossed()]
+	pkt.Relays = pkt.Relays[len(trail):]
+	here, from := len(pkt.Relays) == 0, path{Hop: arrival.from}
+	switch selfNamed := pkt.Type == packet.Message || pkt.Type == packet.Beacon; {
 	case pkt.Type == packet.Malformed:
 		n.drop(wire.ErrMalformed)
-	case here && pkt.Type == packet.Message: // these two name their sender, who need not be the address's last holder
-		n.receiveMessage(pkt, from)
-	case here && pkt.Type == packet.Beacon:
-		n.receiveBeacon(pkt.Body, from)
-	case p == nil && first:
-		n.receiveEarly(arrival, from)
-	case p == nil:
-		n.early = append(n.early, arrival)
-	case !n.admit(p):
+	case selfNamed && here && len(trail) == 0: // the sender need not be the address's last owner
+		n.arrive(pkt, from, owner)
+	case owner == nil && here && pkt.Type == packet.Who && len(trail) == 0: // neither end knows the other
+		n.arrive(pkt, from, n.presumed[arrival.from])
+	case owner == nil:
+		n.wait(arrival, first)
+	case !n.admit(owner):
 	case !here:
-		n.hear(p, from.path, nil)
-		n.forward(pkt, p)
-	case pkt.Type == packet.Who:
-		if n.allowSource(from.path) {
-			n.ping(p, from.path, probe{Opening: true})
+		n.hear(owner, nil)
+		n.forward(pkt, owner, trail)
+	case len(trail) == 0:
+		n.arrive(pkt, from, owner)
+	case !owner.invited && !n.view.Known(owner.key):
+		n.drop(wire.ErrStranger)
+	default:
+		n.hear(owner, nil)
+		from = path{relays: [packet.MaxRelays]packet.ID{packet.IDOf(owner.key)}}
+		for i, h := range trail[:len(trail)-1] {
+			from.relays[i+1] = packet.IDOf(h.Key)
 		}
-	case pkt.Type != packet.Sealed:
-		n.hear(p, from.path, &pkt)
-		n.deliver(p, pkt)
+		origin := trail[len(trail)-1].Key
+		sender := n.peers[packet.IDOf(origin)]
+		if sender == nil && !selfNamed {
+			n.askWho(from, origin, &pkt)
+			return
+		}
+		n.arrive(pkt, from, sender)
+	}
+}
+
+// arrive takes a packet that is for this device. Its sender is only where it seems to come from, so that decides
+// no more than where to deliver what authenticates itself.
+func (n *Node) arrive(pkt packet.Packet, from path, sender *peer) {
+	switch {
+	case pkt.Type == packet.Message:
+		n.receiveMessage(pkt, from)
+	case pkt.Type == packet.Beacon:
+		n.receiveBeacon(pkt.Body, from)
+	case pkt.Type == packet.Sealed || sender == nil || !n.admit(sender):
+	case pkt.Type == packet.Who:
+		if n.allowSource(from) {
+			n.ping(sender, from, probe{Opening: true})
+		}
+	default:
+		n.hear(sender, &pkt)
+		n.deliver(sender, pkt)
 	}
 }
 
@@ -90,33 +94,34 @@ func (n *Node) deliver(p *peer, pkt packet.Packet) {
 	}
 }
 
-// receiveEarly takes a packet from where no peer is known to be: a peer whose address has changed,
+// wait holds a packet from where no peer is known to be: one whose address has changed,
 // one that this device forgot by restarting, or one whose proof is just behind.
-func (n *Node) receiveEarly(arrival early, from origin) {
+func (n *Node) wait(arrival early, first bool) {
 	pkt := &arrival.packet
-	if pkt.Type == packet.Who && len(pkt.Relays) == 0 {
+	if first {
+		n.askWho(path{Hop: arrival.from}, wire.Key{}, pkt)
+		pkt.Body, pkt.Relays = bytes.Clone(pkt.Body), slices.Clone(pkt.Relays)
+	}
+	if pkt.Sample {
 		return
 	}
-	if !pkt.Sample {
-		if len(n.early) == maxEarly {
-			n.early = slices.Delete(n.early, 0, 1)
-			n.drop(ErrUnknownSource)
-		}
-		pkt.Body, pkt.Relays = bytes.Clone(pkt.Body), slices.Clone(pkt.Relays)
-		n.early = append(n.early, arrival)
+	if len(n.early) == maxEarly {
+		n.early = slices.Delete(n.early, 0, 1)
+		n.drop(ErrUnknownSource)
 	}
-	switch who := (packet.Packet{Type: packet.Who}); {
-	case pkt.Type == packet.Who || !n.mayAskWho(from):
-	case from.path.relay != nil:
-		n.send(from.path.relay, who.Wrap(packet.Forward, from.claimed), n.own())
-	default:
-		n.sendWhole(from.path.Hop, who)
+	n.early = append(n.early, arrival)
+}
+
+// askWho asks the source of a packet to probe this device. If it came through relays, origin is the ID that they gave.
+func (n *Node) askWho(from path, origin wire.Key, pkt *packet.Packet) {
+	if pkt.Type != packet.Who && n.mayAskWho(from, packet.IDOf(origin)) {
+		n.sendOn(&peer{key: origin}, from, packet.Packet{Type: packet.Who})
 	}
 }
 
-// replayEarly passes on the early packets whose sources have proved themselves, and drops the old.
+// replayEarly passes on the early packets whose hops have proved themselves, and drops the old.
 func (n *Node) replayEarly() {
-	overdue := func(e early) bool { return n.now-e.at > timing.DownAfter }
+	overdue := func(e early) bool { return n.now-e.at > timing.Early }
 	for n.proved || len(n.early) > 0 && overdue(n.early[0]) {
 		waiting := n.early
 		n.early, n.proved = nil, false
@@ -135,7 +140,7 @@ func (n *Node) sendWhole(to Hop, pkt packet.Packet) {
 	n.out.Sends = append(n.out.Sends, Send{Hop: to, Limit: packet.MaxSize, Packet: pkt})
 }
 
-func (n *Node) receiveMessage(pkt packet.Packet, from origin) {
+func (n *Node) receiveMessage(pkt packet.Packet, from path) {
 	p := n.insert(pkt.From, false)
 	switch {
 	case n.view.IsBarred(pkt.From):
@@ -146,21 +151,15 @@ func (n *Node) receiveMessage(pkt packet.Packet, from origin) {
 		return
 	case !n.admit(p):
 		return
-	case from.peer != p:
-		from.peer = nil
 	}
-	if from.path.udp() { // UDP has won any race
-		n.hangUpAll(func(d *dial) bool { return d.key == p.key && d.hop.Stream == 0 && d.first != nil })
+	if from.udp() { // UDP has won any race
+		n.hangUpAll(func(d *dial) bool { return d.key == p.key && d.hop.Stream == 0 })
 	}
-	if pkt.Channel != packet.Probes && n.follow(p, from.path) {
-		from.peer = p
+	if d := n.findDial(from.Hop); d != nil && from.Stream != 0 {
+		d.heard = n.now
 	}
-	if from.peer != nil {
-		n.hear(p, from.path, &pkt)
-	}
-	// Any reply will need a path.
-	if pkt.Channel != packet.Probes && (from.peer == nil || !p.routed()) && n.mayChallenge(p, from) {
-		n.challenge(p, from.path, probe{})
+	if pkt.Channel != packet.Probes {
+		n.follow(p, from, &pkt)
 	}
 	var err error
 	switch member := n.view.Known(p.key); {
@@ -170,7 +169,7 @@ func (n *Node) receiveMessage(pkt packet.Packet, from origin) {
 		err = n.dir.ReceiveLookup(p.key, pkt.Body)
 	case pkt.Channel == packet.Records && (member || p.invited):
 		err = n.dir.ReceiveRecords(p.key, pkt.Body)
-		n.serveDirectory(from.path)
+		n.serveDirectory(from)
 	case pkt.Channel <= packet.Records:
 		err = wire.ErrStranger
 	case pkt.Channel < packet.Channels:
@@ -183,64 +182,59 @@ func (n *Node) receiveMessage(pkt packet.Packet, from origin) {
 	}
 }
 
-// mayChallenge keeps a run of messages by one path from drawing a challenge each.
-func (n *Node) mayChallenge(p *peer, from origin) bool {
-	asked := from.path == p.back && n.now-p.backAt < timing.MinTimeout
-	return !asked && n.mayAskWho(from)
-}
-
-// hear notes a packet from p on a proven path. pkt is nil if it answers nothing that was sent to p.
-func (n *Node) hear(p *peer, r path, pkt *packet.Packet) {
-	if p.State == timing.Unknown {
-		n.touch(p)
-	}
-	p.Hear(n.now)
-	p.unanswered = 0
-	if r.relay == nil && n.outside(r) {
-		n.heardOutside(r)
-	}
-	if pkt != nil && !pkt.Keepalive() && (pkt.Type != packet.Message || pkt.Channel != packet.Probes) {
-		p.oneWay = false
-	}
-	if pkt != nil {
-		p.relaying.heard(pkt)
-		n.heardDownload(p, pkt)
-	}
-	// A peer that keeps using another path may know that ours is dead. But each end
-	// of a relayed pair may simply be using the other's relay.
-	crossed := p.path.relay != nil && n.isHome(r.relay)
-	// A peer that is heard over UDP has no more need of its connection, which may not last.
-	leftTCP := r.udp() && p.path.Stream != 0
-	doubtful := r != p.path && !crossed && (leftTCP || n.now-p.confirmed > timing.BusyUpgrade) && p.search == nil
-	if doubtful && p.rival.Take(n.now, timing.BusyUpgrade, timing.IdleUpgrade) {
-		n.challenge(p, r, probe{})
+// follow notes the way by which a message came. If that is not the peer's path it is only
+// challenged, since the message may be a replay. Control traffic needs no relayed path.
+func (n *Node) follow(p *peer, from path, pkt *packet.Packet) {
+	p.back, p.backAt, p.owed = from, n.now, 0
+	switch {
+	case from == p.path:
+		n.hear(p, pkt)
+	case (from.direct() || forTunnel(pkt)) && n.mayChallenge(p):
+		n.challenge(p, from, probe{})
 	}
 }
 
-func (n *Node) receiveBeacon(body []byte, from origin) {
+// mayChallenge keeps a run of messages from drawing a challenge each.
+func (n *Node) mayChallenge(p *peer) bool { return n.now-p.challengedAt >= timing.MinTimeout }
+
+// hear notes a packet from p. pkt is nil if it is only passing through.
+func (n *Node) hear(p *peer, pkt *packet.Packet) {
+	p.heard, p.unanswered = n.now, 0
+	if d := n.findDial(p.path.Hop); d != nil {
+		d.heard = n.now
+	}
+	if p.search != nil && p.search.rounds == 0 && p.path != (path{}) && !p.lost {
+		p.search, p.held = nil, nil
+	}
+	if pkt != nil && forTunnel(pkt) {
+		p.usedAt, p.starving, p.oneWay = n.now, 0, p.oneWay && pkt.Keepalive()
+	}
+}
+
+func (n *Node) receiveBeacon(body []byte, from path) {
 	b, err := wire.Decode[lan.Beacon](body)
-	if err != nil || !from.path.udp() {
+	if err != nil || !from.udp() {
 		n.drop(wire.ErrMalformed)
 		return
 	}
-	if b.Key == n.cfg.Key || n.view.IsBarred(b.Key) || !n.allowSource(from.path) {
+	if b.Key == n.cfg.Key || n.view.IsBarred(b.Key) || !n.allowSource(from) {
 		return
 	}
-	if _, hailed := n.hails[from.path.Hop]; hailed {
-		n.hails[from.path.Hop] = new(b)
+	if _, hailed := n.hails[from.Hop]; hailed {
+		n.hails[from.Hop] = new(b)
 	}
-	if reply, ok := n.site.Hear(n.now, n.view, b, from.path.Addr); ok {
-		n.sendWhole(from.path.Hop, reply)
+	if reply, ok := n.site.Hear(n.now, n.view, b, from.Addr); ok {
+		n.sendWhole(from.Hop, reply)
 	}
-	if n.site.Foreign(b) || !n.onLAN(from.path) {
+	if n.site.Foreign(b) || !n.onLAN(from) {
 		return
 	}
 	n.wake(n.site.Deadline())
-	if b.Ask == lan.UplinkBack && n.uplink.down {
+	if b.Ask == lan.UplinkBack {
 		n.recheck()
 	}
 	// A peer that is in use, and is now on the LAN, should leave the uplink at once.
-	if p := n.find(b.Key); p != nil && (p.State >= timing.Suspect && p.search != nil || p.path != path{} && !n.onLAN(p.path)) {
-		n.challenge(p, from.path, probe{Opening: true})
+	if p := n.find(b.Key); p != nil && (p.searching() || p.path != path{} && p.path != from) {
+		n.challenge(p, from, probe{Opening: true})
 	}
 }

@@ -36,6 +36,9 @@ type Config struct {
 	Leased func(*view.View) bool
 }
 
+// Links is how a device stands to the peers that it hears from anyway.
+type Links = directory.Links
+
 // A Hop is the next machine: a UDP address, or the far end of a numbered TCP connection.
 type Hop struct {
 	Addr   netip.AddrPort
@@ -62,13 +65,14 @@ type Dial struct {
 // A Snapshot is all that is needed to pass one peer's tunnel and link packets without the Node.
 type Snapshot struct {
 	Key wire.Key
-	// Packets go to Hop, or else through the peer Relay. Neither is set while the route is in doubt.
-	Hop   Hop
-	Relay packet.ID
-	Limit int
-	// Packets are taken from these hops, and through these relays.
-	Hops   []Hop
+	// Packets go to Hop, or else through Relays, the nearest first. Neither is set while the route is in doubt.
+	Hop    Hop
 	Relays []packet.ID
+	Limit  int
+	// Hops lists where the peer has proved to be.
+	Hops []Hop
+	// Gone is set once the peer is forgotten.
+	Gone bool
 }
 
 // Effects is what a Node wants done.
@@ -85,7 +89,7 @@ type Effects struct {
 	Delivered []packet.Packet
 	// Snapshots replace the earlier ones of the same keys.
 	Snapshots []Snapshot
-	// Changed is set when Nearby, Vouchers, OwnWayOut or this device's address changes, or its uplink returns.
+	// Changed is set when Surroundings may have changed.
 	Changed bool
 	// Save is the cache to pass as Saved next time, if it has changed.
 	Save []byte
@@ -108,7 +112,7 @@ type Route struct {
 	Kind Kind `json:"kind"`
 	// Addr is the first hop's address: the peer's own, or a relay's.
 	Addr netip.AddrPort `json:"address,omitzero"`
-	// Relay is the member that passes packets to the peer, if Kind is Relayed.
+	// Relay is the first member that passes packets on, if Kind is Relayed.
 	Relay wire.Key      `json:"relay,omitzero"`
 	RTT   time.Duration `json:"rtt,omitempty"`
 	// MaxPacket is the largest UDP payload known to cross the first hop whole.

@@ -1,6 +1,7 @@
 package route_test
 
 import (
+	"fmt"
 	"net/netip"
 	"slices"
 	"testing"
@@ -9,20 +10,21 @@ import (
 	"qmesh/internal/packet"
 	"qmesh/internal/route"
 	"qmesh/internal/sim/simnet"
+	"qmesh/internal/timing"
 )
 
-// hubs has two reachable vouchers, and two behind NAT that each link to one of them.
+// hubs has two reachable vouchers, and two behind NAT that link to both.
 // The last two have exchanged messages, and then been silent until their NATs closed.
 func hubs(t *testing.T, test func(t *testing.T, w *world, a, b *device)) {
 	brief := easy
 	brief.NATTimeout = 5 * time.Second
-	specs := []spec{{0, true}, {1, true}, {2, true}, {3, true}, {site: 2}, {site: 3}}
+	specs := []spec{{0, true}, {1, true}, {2, true}, {3, true}}
 	eachSeed(t, []simnet.Uplink{public, public, brief, brief}, specs, func(t *testing.T, w *world) {
 		a, b := w.devices[2], w.devices[3]
 		w.link(w.devices[0], w.devices[1])
 		for i, d := range []*device{a, b} {
 			w.link(d, w.devices[i])
-			w.link(w.devices[4+i], w.devices[1-i]) // a border node
+			w.link(d, w.devices[1-i])
 		}
 		w.settle(a, b, route.Direct)
 		w.wait(25 * time.Second)
@@ -41,42 +43,27 @@ func trio(t *testing.T, test func(t *testing.T, w *world, a, b *device)) {
 	})
 }
 
-func relayedProbe(s route.Send) bool {
-	return len(s.Packet.Relays) > 0 && s.Packet.Relays[0].Kind == packet.Introduce
-}
-
-func TestAMessageAfterASilenceNeedsNoSearch(t *testing.T) {
+func TestAControlMessageAfterASilenceNeedsNoSearch(t *testing.T) {
 	hubs(t, func(t *testing.T, w *world, a, b *device) {
-		a.sent = nil
-		w.once(a, b)
-		w.once(b, a)
-		if w.wait(5 * time.Second); slices.ContainsFunc(a.sent, relayedProbe) {
-			t.Error("it probed through a relay")
+		a.sent, b.sent = nil, nil
+		w.once(a, b, packet.Replica)
+		w.once(b, a, packet.Replica)
+		if w.wait(5 * time.Second); a.count(packet.Probes)+b.count(packet.Probes) > 0 {
+			t.Error("they probed")
 		}
 		w.settle(a, b, route.Direct)
 	})
 }
 
-func TestARelayThatLastSpokeThroughAnotherIsStillAnEntrance(t *testing.T) {
-	hubs(t, func(t *testing.T, w *world, a, b *device) {
-		relay := w.devices[1]
-		if w.once(relay, a); a.routeTo(relay).Kind != route.Relayed {
-			t.Fatalf("the route to b's relay is %+v", a.routeTo(relay))
-		}
-		w.wait(13 * time.Second)
-		a.sent = nil
-		w.once(a, b)
-		if r := a.routeTo(b); r.Relay != relay.key || r.Addr != relay.host.Endpoint(simnet.Port) || slices.ContainsFunc(a.sent, relayedProbe) {
-			t.Errorf("it had to search, and found %+v", r)
-		}
-	})
-}
-
-func TestAMessageAfterASilenceOutlivesItsRelay(t *testing.T) {
-	hubs(t, func(_ *testing.T, w *world, a, b *device) {
-		w.devices[1].host.Stop()
-		w.once(a, b)
-	})
+func TestAHandshakeAfterASilenceOutlivesEitherRelay(t *testing.T) {
+	for hub := range 2 {
+		t.Run(fmt.Sprint(hub), func(t *testing.T) {
+			hubs(t, func(_ *testing.T, w *world, a, b *device) {
+				w.devices[hub].host.Stop()
+				w.once(a, b, packet.Handshakes)
+			})
+		})
+	}
 }
 
 func TestOneMessageSurvivesTheRelayForgettingItsSender(t *testing.T) {
@@ -87,7 +74,7 @@ func TestOneMessageSurvivesTheRelayForgettingItsSender(t *testing.T) {
 		w.settle(a, b, route.Relayed)
 		w.wait(13 * time.Second) // until the route is no longer fresh
 		a.host.Site().Renumber()
-		w.once(a, b)
+		w.once(a, b, packet.Handshakes)
 	})
 }
 
@@ -137,13 +124,18 @@ func TestAForwarderOnThePathDoesNotTakeOverARouteThatWorks(t *testing.T) {
 }
 
 func TestIdlePairsExchangeNothing(t *testing.T) {
-	eachSeed(t, []simnet.Uplink{public, public, public}, []spec{{0, true}, {site: 1}, {site: 2}}, func(t *testing.T, w *world) {
-		a, b := w.devices[1], w.devices[2]
-		w.settle(a, b, route.Direct)
+	trio(t, func(t *testing.T, w *world, a, b *device) {
 		w.wait(5 * time.Second)
 		a.sent, b.sent = nil, nil
-		if w.wait(50 * time.Minute); len(a.sent)+len(b.sent) > 0 {
-			t.Errorf("%d packets were sent", len(a.sent)+len(b.sent))
+		w.wait(50 * time.Minute)
+		for _, s := range slices.Concat(a.sent, b.sent) {
+			// What is left is the checks, and the comparing of hubs' records, which grows rare.
+			if s.Packet.To != w.devices[0].key || s.Packet.Channel != packet.Gossip && s.Packet.Channel != packet.Records {
+				t.Fatalf("this was sent: %+v", s)
+			}
+		}
+		if compared := a.count(packet.Records); compared > 12 {
+			t.Errorf("it sent %d messages about records", compared)
 		}
 	})
 }
@@ -168,9 +160,9 @@ func TestASiteSignsNoRecordForARedialledLinkOrAnOutage(t *testing.T) {
 		w.link(box, gateway)
 		w.wait(time.Minute)
 		before := border.signed + box.signed
-		border.setLinks(nil)
+		border.SetLinks(w.Now(), route.Links{Border: true})
+		border.flush()
 		w.wait(2 * time.Second)
-		border.setLinks(border.links)
 
 		off := easy
 		off.Off, off.NATTimeout = true, time.Hour
@@ -212,14 +204,8 @@ func TestADownloadResumesSoonAfterItsReceiversUplinkReturnsAtANewAddress(t *test
 		w.link(gateway, voucher)
 		w.link(box, gateway)
 		w.link(sender, voucher)
-		data := append([]byte{4}, make([]byte, 99)...)
-		var send func()
-		send = func() {
-			sender.SendPacket(w.Now(), box.key, packet.Packet{Type: packet.Tunnel, Body: data})
-			sender.flush()
-			w.After(100*time.Millisecond, send)
-		}
-		send()
+		var data string
+		w.every(100*time.Millisecond, func() { data = sender.tunnel(box, 100) })
 		w.wait(time.Minute)
 
 		off := easy
@@ -230,7 +216,7 @@ func TestADownloadResumesSoonAfterItsReceiversUplinkReturnsAtANewAddress(t *test
 			w.wait(35*time.Second + time.Duration(i)*time.Second/2)
 			clear(box.inbox)
 			box.host.Site().Set(easy)
-			if w.wait(1500 * time.Millisecond); box.inbox[string(data)] != sender.key {
+			if w.wait(1500 * time.Millisecond); box.inbox[data] != sender.key {
 				t.Errorf("after outage %d the sender's route is %+v", i, sender.routeTo(box))
 			}
 			w.wait(30 * time.Second)
@@ -245,14 +231,16 @@ func TestALaptopWhoseAnchorsHaveAllDiedIsFound(t *testing.T) {
 	}
 	eachSeed(t, uplinks, specs, func(t *testing.T, w *world) {
 		laptop, visitor, gateway := w.devices[0], w.devices[1], w.devices[2]
+		anchors := w.members.Anchors(laptop.key)
 		w.link(laptop, gateway)
+		w.link(visitor, w.device(anchors[5]))
 		w.wait(time.Minute)
-		for _, d := range w.devices {
-			if slices.Contains(w.members.Anchors(laptop.key)[:3], d.key) {
-				d.host.Stop()
-			}
+		for _, key := range anchors[:3] {
+			w.device(key).host.Stop()
 		}
 		died := w.Now()
+		w.wait(5 * time.Second)
+		w.link(laptop, w.device(anchors[6])) // where nobody would look
 		for ; laptop.inbox["hello"] != visitor.key; w.wait(time.Second) {
 			if visitor.send(laptop, packet.Handshakes, []byte("hello")); w.Now()-died > 30*time.Second {
 				t.Fatal("it was not found")
@@ -283,4 +271,63 @@ func TestAVoucherLeavesAConnectionThatItsPeerDoesNotUse(t *testing.T) {
 			t.Errorf("with a loss after %v the voucher's route is %+v", after, voucher.routeTo(d))
 		}
 	}
+}
+
+func TestARelayThatPassesOnlyProbesIsReplaced(t *testing.T) {
+	eachSeed(t, []simnet.Uplink{public, public, hard, hard}, []spec{{0, true}, {1, true}, {site: 2}, {site: 3}}, func(_ *testing.T, w *world) {
+		a, b := w.devices[2], w.devices[3]
+		w.link(a, w.devices[0])
+		w.link(b, w.devices[0])
+		w.settle(a, b, route.Relayed)
+		w.link(b, w.devices[1]) // which a's copy of its record lacks
+		w.devices[0].deaf = func(_ route.Hop, pkt packet.Packet) bool { return pkt.Type == packet.Tunnel }
+		var data string
+		w.every(100*time.Millisecond, func() { data = a.tunnel(b, 100) })
+		w.wait(timing.TunnelReply) // until then silence is usual
+		w.until("packets pass", func() bool { return b.inbox[data] == a.key })
+	})
+}
+
+func TestATunnelToAHubGoesRoundACut(t *testing.T) {
+	for name, uplink := range map[string]simnet.Uplink{"public": public, "behind NAT": hard} {
+		t.Run(name, func(t *testing.T) {
+			eachSeed(t, []simnet.Uplink{public, public, uplink}, []spec{{0, true}, {1, true}, {site: 2}}, func(t *testing.T, w *world) {
+				home, hub, d := w.devices[0], w.devices[1], w.devices[2]
+				w.link(hub, home)
+				w.link(d, home)
+				w.settle(d, hub, route.Direct)
+				hub.deaf = func(from route.Hop, _ packet.Packet) bool { return from.Addr != home.host.Endpoint(simnet.Port) }
+				var data string
+				w.every(100*time.Millisecond, func() { data = d.tunnel(hub, 100) })
+				if w.wait(2 * time.Second); hub.inbox[data] != d.key {
+					t.Errorf("the route is %+v", d.routeTo(hub))
+				}
+			})
+		})
+	}
+}
+
+// TCP falls quiet when its packets are lost, so neither end can wait for more of them.
+func TestAnMTUThatShrinksIsNoticedBothWaysThroughARelay(t *testing.T) {
+	eachSeed(t, []simnet.Uplink{public, hard, hard}, []spec{{0, true}, {site: 1}, {site: 2}}, func(t *testing.T, w *world) {
+		relay, a, b := w.devices[0], w.devices[1], w.devices[2]
+		w.link(a, relay)
+		w.link(b, relay)
+		w.settle(a, b, route.Relayed)
+		const size, mtu = 1312, 1100
+		limits := func() []int { return []int{a.routeTo(relay).MaxPacket, relay.routeTo(a).MaxPacket} }
+		w.until("whole packets fit", func() bool { a.tunnel(b, size); b.tunnel(a, size); return slices.Min(limits()) > size })
+		w.wait(timing.MinTimeout)
+
+		a.deaf = func(_ route.Hop, pkt packet.Packet) bool { return pkt.Size() > mtu }
+		relay.deaf = func(from route.Hop, pkt packet.Packet) bool {
+			return from.Addr == relay.routeTo(a).Addr && pkt.Size() > mtu
+		}
+		for range 4 {
+			a.tunnel(b, size)
+		}
+		if w.wait(2 * time.Second); slices.Max(limits()) > mtu {
+			t.Error(limits())
+		}
+	})
 }

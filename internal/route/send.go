@@ -9,43 +9,14 @@ import (
 	"qmesh/internal/wire"
 )
 
-// doubtAfter unanswered packets, a path is checked. An idle link sends at most two in a row.
-const doubtAfter = 3
-
-// A need says on whose behalf a packet is sent.
-type need struct {
-	// at is when the need arose. A search passes its own on to the relays and anchors
-	// that it turns to, so that two searches cannot keep each other alive.
-	at time.Duration
-	// relayed is set for another member's packet, for which no further relay is sought.
-	relayed bool
-	// pressing is set if a tunnel, an order or a person is waiting.
-	pressing bool
-}
-
-func (n *Node) own() need { return need{at: n.now} }
-
-// needOf is the need that p's search passes on.
-func (n *Node) needOf(p *peer) need {
-	return need{at: p.wanted, relayed: p.wanted-p.wantedHere > timing.Persist, pressing: n.now-p.wantedSoon < timing.Persist}
-}
-
-func (p *peer) want(why need) {
-	p.wanted = max(p.wanted, why.at)
-	if why.pressing {
-		p.wantedSoon = max(p.wantedSoon, why.at)
-	}
-	if !why.relayed {
-		p.wantedHere = max(p.wantedHere, why.at)
-	}
-}
+// Control traffic uses only what already stands: the LAN, links, and the paths between hubs. Sending
+// it probes nothing and dials nothing, so its cost is the same whatever has failed.
 
 func (n *Node) message(p *peer, channel packet.Channel, body []byte) packet.Packet {
 	return packet.Packet{Type: packet.Message, From: n.cfg.Key, To: p.key, Channel: channel, Body: body}
 }
 
-// Send sends a message. Delivery is not assured. On a known path it leaves at once. Otherwise,
-// or if that path turns out to be dead, it is held while another is sought.
+// Send sends a message. Delivery is not assured.
 func (n *Node) Send(now time.Duration, to wire.Key, channel packet.Channel, body []byte) {
 	n.SendPacket(now, to, packet.Packet{Type: packet.Message, From: n.cfg.Key, To: to, Channel: channel, Body: body})
 }
@@ -58,8 +29,12 @@ func (n *Node) SendPacket(now time.Duration, to wire.Key, pkt packet.Packet) {
 		n.drop(wire.ErrOversized)
 	case p == nil:
 		n.drop(ErrNoRoute)
+	case forTunnel(&pkt):
+		n.sendTunnel(p, pkt)
+	case pkt.Type == packet.Link && p.path.direct():
+		n.write(p, p.path.Hop, pkt)
 	default:
-		n.send(p, pkt, need{at: n.now, pressing: pkt.Channel == packet.Urgent || forTunnel(&pkt)})
+		n.sendControl(p, pkt)
 	}
 }
 
@@ -67,124 +42,169 @@ func forTunnel(pkt *packet.Packet) bool {
 	return pkt.Type == packet.Tunnel || pkt.Channel == packet.Handshakes
 }
 
-// Try sends a message once, and starts no search: on the peer's path, and to its published addresses unless
-// that is known to work. With tcp, or where UDP is blocked, it also goes over a connection, opened if need be.
-func (n *Node) Try(now time.Duration, to wire.Key, channel packet.Channel, body []byte, tcp bool) {
+// sendControl goes straight to a peer that is at hand. To any other it goes back the way that the peer's last message
+// came, for as long as that brings answers, and otherwise by each of the peer's ways in turn.
+func (n *Node) sendControl(p *peer, pkt packet.Packet) {
+	p.sentAt = n.now
+	if p.owed != 0 && n.now-p.owed > 2*n.timeout(p) {
+		p.owed, p.turn = 0, p.turn+1
+		if p.back.relayed() {
+			p.back = path{}
+		}
+	}
+	if p.owed == 0 {
+		p.owed = n.now
+	}
+	roaming := p.back.relayed() && n.now-p.backAt < timing.Idle && p.backAt-p.heard > timing.IdleCheck
+	switch {
+	case roaming:
+		n.sendOn(p, p.back, pkt)
+	case n.hand(p, pkt):
+	case p.path.relayed() && n.now-p.heard < timing.IdleCheck:
+		n.sendOn(p, p.path, pkt)
+	case n.view.IsVoucher(p.key) && !n.loopback:
+		n.sendVia(p, nil, pkt)
+	case !n.tryWay(p, pkt):
+		n.hold(p, pkt, path{})
+		n.locate(p)
+	}
+}
+
+// locate is lookUp for control traffic, which asks ever less often for a record that nobody has.
+func (n *Node) locate(p *peer) {
+	if n.now-p.lookedUp >= min(time.Duration(p.lookups)*n.timeout(p), timing.Persist) {
+		n.lookUp(p)
+	}
+}
+
+// tryWay sends by the way whose turn it is, and reports whether there was one.
+func (n *Node) tryWay(p *peer, pkt packet.Packet) bool {
+	ways, _ := n.ways(p.key)
+	if len(ways) > 0 && !n.loopback {
+		n.sendVia(p, ways[p.turn%len(ways)], pkt)
+	}
+	return len(ways) > 0 && !n.loopback
+}
+
+// lookUp asks for p's record, and for those of its borders, at most once in a timeout.
+func (n *Node) lookUp(p *peer) {
+	if n.now-p.lookedUp < n.timeout(p) {
+		return
+	}
+	n.dir.LookUp(p.key, p.lookups)
+	_, borders := n.ways(p.key)
+	for _, key := range borders {
+		n.dir.LookUp(key, p.lookups)
+	}
+	p.lookedUp, p.lookups = n.now, p.lookups+1
+}
+
+// hand gives a packet straight to p if p is at hand, and reports whether it was. A peer is at hand if it has been heard
+// directly since a NAT could have closed, if it is on the LAN, or if both ends can be reached by anyone. With no hubs, all are taken to be.
+func (n *Node) hand(p *peer, pkt packet.Packet) bool {
+	// An address that has not answered a challenge may be forged, so nothing large goes there unless this device chose the peer.
+	harmless := pkt.Size() <= packet.SafeSize || pkt.Type == packet.Link || slices.Contains(n.links.Sources, p.key)
+	moved := p.back.direct() && p.back != p.path && p.backAt > p.confirmed && n.now-p.backAt < timing.Idle
+	if moved && harmless {
+		n.write(p, p.back.Hop, pkt)
+	}
+	near, bothOpen := n.site.Addr(p.key), n.self.open && n.dir.Open(p.key) || len(n.dir.Reachable()) == 0 && !n.isHub()
+	switch {
+	case n.silent[p.key] && n.now-p.heard > timing.MinTimeout && !n.loopback:
+	case p.path.direct() && (n.now-p.heard < timing.Idle || bothOpen && p.path.udp() && !near.IsValid()):
+		n.write(p, p.path.Hop, pkt)
+		return true
+	case moved && harmless:
+	case near.IsValid():
+		n.write(p, Hop{Addr: near}, pkt)
+		return true
+	case bothOpen:
+		paths := n.candidates(p, true)
+		for _, r := range paths {
+			n.write(p, r.Hop, pkt)
+		}
+		return len(paths) > 0
+	}
+	return moved && harmless
+}
+
+// write puts a packet on the wire, for a hop that is or may be p's.
+func (n *Node) write(p *peer, hop Hop, pkt packet.Packet) {
+	limit := initialLimit(hop)
+	if hop == p.path.Hop {
+		limit = n.sizeUp(p, pkt.Size())
+	}
+	if anonymous := pkt.Type != packet.Message || len(pkt.Relays) > 0; anonymous && n.owners[hop] == nil {
+		n.presumed[hop] = p
+	}
+	if !pkt.Sample {
+		relayed := slices.ContainsFunc(pkt.Relays, func(h packet.Header) bool { return h.Kind == packet.Forwarded })
+		n.out.Sends = append(n.out.Sends, Send{Hop: hop, Limit: limit, Packet: pkt, Relayed: relayed})
+	}
+}
+
+// sendOn puts a packet on a path that has been seen to work.
+func (n *Node) sendOn(p *peer, r path, pkt packet.Packet) {
+	if r.direct() {
+		n.write(p, r.Hop, pkt)
+		return
+	}
+	first := n.peers[r.relays[0]]
+	if first == nil || !first.path.direct() || n.view.IsBarred(first.key) {
+		return
+	}
+	pkt.Relays = packet.Through(r.through()[1:], p.key)
+	n.write(first, first.path.Hop, pkt)
+}
+
+// sendVia sends by some relays, and leaves it to pass how to reach the first.
+func (n *Node) sendVia(p *peer, relays []wire.Key, pkt packet.Packet) {
+	pkt = pkt.Wrap(packet.Introduce, p.key)
+	for _, key := range slices.Backward(relays) {
+		pkt = pkt.Wrap(packet.Forward, key)
+	}
+	n.pass(pkt, nil, p.turn)
+}
+
+// Try sends a message straight to a peer, once: on its path, or else to the addresses that it
+// publishes. With wide it goes to all of those, and over a TCP connection that is opened if need be.
+func (n *Node) Try(now time.Duration, to wire.Key, channel packet.Channel, body []byte, wide bool) {
 	n.begin(now)
 	p := n.peer(to)
 	if p == nil || len(body) > packet.MaxMessage {
 		n.drop(ErrNoRoute)
 		return
 	}
-	message := n.message(p, channel, body)
-	n.resume(p)
-	paths := []path{p.path}
-	switch stale := n.now-p.Heard > timing.Fresh; {
-	case n.mayReplyBack(p, &message):
-		paths = append(paths, p.back)
-	case tcp && p.path.relay != nil && n.dir.Open(p.key): // the relay may be why it is not answering
-		paths = append(paths, n.candidates(p, true)...)
-		n.pingAll(p, paths)
-	case p.routed() && (!stale || p.path.relay != nil):
-	case n.site.Near(p.key):
-		paths = append(paths, path{Hop: Hop{Addr: n.site.Addr(p.key)}})
-	default:
-		paths = append(paths, n.candidates(p, false)...)
+	n.try(p, n.message(p, channel, body), wide)
+}
+
+func (n *Node) try(p *peer, message packet.Packet, wide bool) {
+	p.sentAt = n.now
+	if p.path.Stream != 0 {
+		n.await(p)
 	}
-	if tcp || n.blocked() && !p.routed() {
+	var paths []path
+	if p.path.direct() {
+		paths = append(paths, p.path)
+	}
+	if p.back.direct() && p.backAt > p.confirmed && n.now-p.backAt < timing.Idle {
+		paths = append(paths, p.back)
+	}
+	if wide || len(paths) == 0 {
+		paths = append(paths, n.candidates(p, true)...)
+	}
+	if wide {
 		paths = append(paths, n.dial(p, &message)...)
 	}
 	for i, r := range paths {
 		if !slices.Contains(paths[:i], r) {
-			n.sendOn(p, r, message, n.own())
+			n.write(p, r.Hop, message)
 		}
 	}
-}
-
-// mayReplyBack reports whether a message may go the way that p was just heard, before that is proven.
-// The address may be forged, so nothing large does.
-func (n *Node) mayReplyBack(p *peer, pkt *packet.Packet) bool {
-	small := pkt.Type == packet.Message && pkt.Relays == nil && pkt.Size() <= packet.SafeSize
-	return small && n.now-p.backAt < timing.MinTimeout && p.confirmed < p.backAt && n.view.Known(p.key)
-}
-
-// send puts a packet on p's path, and starts a search if that is in doubt.
-func (n *Node) send(p *peer, pkt packet.Packet, why need) {
-	if len(pkt.Relays) > packet.MaxRelays || n.find(p.key) != p || n.view.IsBarred(p.key) {
-		n.drop(ErrNoRoute)
-		return
+	if len(paths) == 0 && !n.dir.Located(p.key) {
+		n.locate(p)
 	}
-	p.want(why)
-	message := pkt.Type == packet.Message || pkt.Type == packet.Sealed
-	if message && pkt.Relays == nil {
-		n.resume(p)
-	}
-	// A peer that moves tells those that it has heard from lately.
-	silence := n.now - p.Heard
-	stale := message && silence > timing.Fresh || silence > timing.Idle && !pkt.Keepalive()
-	if !pkt.Keepalive() && (!p.oneWay || silence > n.oneWayQuiet()) {
-		p.unanswered++
-	}
-	back := n.mayReplyBack(p, &pkt) && p.back != p.path
-	switch challenged := n.now-p.backAt < n.timeout(p) && p.confirmed < p.backAt; {
-	case back: // it has most likely arrived, even if the challenge is slow
-		n.check(p, timing.MaxTimeout)
-	case challenged:
-		n.check(p, n.timeout(p))
-	case !p.routed(), stale && !n.likely(p):
-		n.seek(p)
-	case stale && pkt.Channel != packet.Records, p.unanswered >= doubtAfter: // a lost record is asked for or published again
-		n.check(p, n.timeout(p))
-	}
-
-	left := p.path
-	n.sendOn(p, p.path, pkt, why)
-	if back {
-		left = p.back
-		n.sendOn(p, p.back, pkt, why)
-	}
-	if p.search != nil && (message || stale || p.State != timing.Up || !p.routed()) {
-		n.hold(p, pkt, left)
-	}
-	if p.routed() && !p.path.udp() && !why.relayed && p.State != timing.Suspect {
-		n.watchRelay(p, &pkt)
-		n.improve(p, forTunnel(&pkt))
-	}
-}
-
-// oneWayQuiet is how long a path is trusted after a check, if nothing but probes is
-// answered on it. With many peers, WireGuard's own answer comes first.
-func (n *Node) oneWayQuiet() time.Duration {
-	return min(time.Second+time.Duration(len(n.peers))*2*timing.Grain, timing.Fresh)
-}
-
-// sendOn puts a packet on any path to p.
-func (n *Node) sendOn(p *peer, r path, pkt packet.Packet, why need) {
-	if r.relay != nil {
-		n.send(r.relay, pkt.Wrap(packet.Forward, p.key), why)
-		return
-	}
-	limit := initialLimit(r)
-	if r == p.path {
-		limit = n.sizeUp(p, pkt.Size())
-	}
-	if r.Addr.IsValid() && !pkt.Sample {
-		n.out.Sends = append(n.out.Sends, Send{Hop: r.Hop, Limit: limit, Packet: pkt, Relayed: why.relayed})
-	}
-}
-
-// Warm finds paths to those peers that have none, so that a later Send leaves at once.
-// It may be called often: a peer that stays silent is tried less and less.
-func (n *Node) Warm(now time.Duration, keys ...wire.Key) {
-	n.begin(now)
-	for _, key := range keys {
-		p := n.peer(key)
-		if p == nil || p.routed() || n.homeOf(p) != nil {
-			continue
-		}
-		if p.State != timing.Down || n.now-p.wanted > min(p.wanted-p.Since+timing.Persist, timing.MemberIdle) {
-			p.want(n.own())
-			n.seek(p)
-		}
+	if leavable := p.path.Stream != 0 && n.dir.Open(p.key); leavable && p.upgrade.Take(n.now, timing.IdleCheck, timing.Upgrade) {
+		n.pingAll(p, n.candidates(p, true))
 	}
 }

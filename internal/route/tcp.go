@@ -5,11 +5,10 @@ import (
 	"time"
 
 	"qmesh/internal/packet"
-	"qmesh/internal/timing"
 	"qmesh/internal/wire"
 )
 
-// maxDialled leaves room for two ports at each of a few hundred vouchers.
+// maxDialled leaves room for two ports at each of a few hundred hubs.
 const maxDialled = 512
 
 // A dial is a TCP connection that this device asked for.
@@ -23,20 +22,15 @@ type dial struct {
 	first *packet.Packet
 }
 
-// blocked reports whether UDP is already known not to get out.
-func (n *Node) blocked() bool { return n.uplink.heardTCP-n.uplink.heardUDP > timing.Blocked }
-
 // dial returns the connection to an open peer, if there is one. If not, or if it is silent, it races all the peer's ports.
 func (n *Node) dial(p *peer, first *packet.Packet) (connected []path) {
 	if n.loopback || !n.dir.Open(p.key) {
 		return nil
 	}
+	n.await(p)
 	if d := n.connection(p.key); d != nil {
 		connected = []path{{Hop: d.hop}}
-		if d.asked <= d.heard {
-			d.asked = n.now
-		}
-		if n.now-d.asked < 2*n.timeout(p) {
+		if n.now-d.asked < n.timeout(p) {
 			return connected
 		}
 	}
@@ -52,6 +46,13 @@ func (n *Node) dial(p *peer, first *packet.Packet) (connected []path) {
 		}
 	}
 	return connected
+}
+
+// await notes that an answer is due on p's connection, if it has one.
+func (n *Node) await(p *peer) {
+	if d := n.connection(p.key); d != nil && d.asked <= d.heard {
+		d.asked = n.now
+	}
 }
 
 func (n *Node) firstDial(match func(*dial) bool) *dial {
@@ -90,12 +91,7 @@ func (n *Node) Connected(now time.Duration, key wire.Key, hop Hop) {
 // Disconnected says that a connection has ended, or with no Stream that a Dial has failed.
 func (n *Node) Disconnected(now time.Duration, hop Hop) {
 	n.begin(now)
-	p := n.sources[hop]
 	n.forgetStream(hop)
-	if p != nil && !p.routed() && n.standing(p) && n.dir.Open(p.key) {
-		p.want(n.own())
-		n.seek(p)
-	}
 }
 
 func (n *Node) hangUp(hop Hop) {
@@ -113,7 +109,7 @@ func (n *Node) hangUpAll(match func(*dial) bool) {
 
 func (n *Node) forgetStream(hop Hop) {
 	n.dials = slices.DeleteFunc(n.dials, func(d *dial) bool { return d.hop == hop })
-	if p := n.sources[hop]; p != nil && hop.Stream != 0 {
-		n.disprove(p, path{Hop: hop})
+	if p := n.owners[hop]; p != nil && hop.Stream != 0 {
+		n.disprove(p, hop)
 	}
 }

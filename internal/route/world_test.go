@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
 	"qmesh/internal/directory"
+	"qmesh/internal/lists"
 	"qmesh/internal/packet"
 	"qmesh/internal/roster"
 	"qmesh/internal/route"
@@ -44,9 +46,14 @@ type device struct {
 	host  *simnet.Host
 	w     *world
 	key   wire.Key
-	links []wire.Key
-	inbox map[string]wire.Key
-	sent  []route.Send
+	links route.Links
+	// missed counts the checks that each source has left unanswered.
+	missed map[wire.Key]int
+	inbox  map[string]wire.Key
+	sent   []route.Send
+	// deaf says which packets it loses, and may be nil. dials counts the connections that it has asked for.
+	deaf  func(route.Hop, packet.Packet) bool
+	dials int
 	// signed counts its records.
 	signed int
 	// conns holds its TCP connections, at one less than their numbers.
@@ -73,7 +80,7 @@ func newWorld(t *testing.T, seed uint64, uplinks []simnet.Uplink, specs []spec) 
 	var hints []directory.Hint
 	advertise := map[int][]string{}
 	for i, s := range specs {
-		d := &device{host: w.Sites()[s.site].AddHost(), w: w, key: keyOf(i), inbox: map[string]wire.Key{}, dialled: map[*simnet.Conn]wire.Key{}}
+		d := &device{host: w.Sites()[s.site].AddHost(), w: w, key: keyOf(i), inbox: map[string]wire.Key{}, missed: map[wire.Key]int{}, dialled: map[*simnet.Conn]wire.Key{}}
 		w.devices = append(w.devices, d)
 		change.Add = append(change.Add, roster.Member{Key: d.key, Tunnel: wire.TunnelKey(d.key), Name: fmt.Sprint("device", i), Networks: []string{fmt.Sprint("site", s.site)}})
 		if s.voucher {
@@ -137,7 +144,9 @@ func (p program) Receive(in simnet.Packet) {
 	if in.Conn != nil {
 		from = p.hopOf(in.Conn)
 	}
-	p.take(from, in.Body.(packet.Packet))
+	if pkt := in.Body.(packet.Packet); p.deaf == nil || !p.deaf(from, pkt) {
+		p.take(from, pkt)
+	}
 }
 
 // take gives the device a packet, unless it is a message that it could not have opened.
@@ -169,13 +178,30 @@ func (d *device) flush() {
 			}
 		}
 	}
+	d.dials += len(out.Dials)
 	for _, dial := range out.Dials {
 		d.dialled[d.host.Dial(dial.Addr)] = dial.Key
 	}
 	for _, p := range out.Delivered {
 		d.inbox[string(p.Body)] = p.From
+		switch string(p.Body) {
+		case "ask":
+			d.Send(d.w.Now(), p.From, packet.Gossip, []byte("answer"))
+			d.flush()
+		case "answer":
+			d.missed[p.From] = 0
+			d.tellLinks()
+		}
 	}
 	d.host.WakeAt(d.Deadline())
+}
+
+// tunnel sends what looks like WireGuard's data, and returns it.
+func (d *device) tunnel(to *device, size int) string {
+	data := append([]byte{4}, make([]byte, size-1)...)
+	d.SendPacket(d.w.Now(), to.key, packet.Packet{Type: packet.Tunnel, Body: data})
+	d.flush()
+	return string(data)
 }
 
 func (d *device) send(to *device, channel packet.Channel, body []byte) {
@@ -185,12 +211,31 @@ func (d *device) send(to *device, channel packet.Channel, body []byte) {
 	}
 }
 
-func (d *device) setLinks(keys []wire.Key) {
-	d.SetLinks(d.w.Now(), keys)
+// tellLinks says which of its sources answer.
+func (d *device) tellLinks() {
+	l := d.links
+	l.Silent = lists.Filter(l.Sources, func(key wire.Key) bool { return d.missed[key] > 2 })
+	l.Sources = lists.Without(l.Sources, l.Silent)
+	d.SetLinks(d.w.Now(), l)
 	d.flush()
 }
 
 func (d *device) routeTo(to *device) route.Route { return d.At(d.w.Now()).Route(to.key) }
+
+// count returns how many of the messages in sent are on a channel.
+func (d *device) count(channel packet.Channel) int {
+	return len(lists.Filter(d.sent, func(s route.Send) bool { return s.Packet.Type == packet.Message && s.Packet.Channel == channel }))
+}
+
+func (w *world) device(key wire.Key) *device {
+	return w.devices[slices.IndexFunc(w.devices, func(d *device) bool { return d.key == key })]
+}
+
+// every calls f now, and then periodically.
+func (w *world) every(period time.Duration, f func()) {
+	f()
+	w.After(period, func() { w.every(period, f) })
+}
 
 func (w *world) wait(d time.Duration) { w.Run(w.Now() + d) }
 
@@ -203,37 +248,38 @@ func (w *world) until(what string, done func() bool) {
 	}
 }
 
-// link stands in for a link, with a message each way every second.
-func (w *world) link(a, b *device) {
-	for _, pair := range [][2]*device{{a, b}, {b, a}} {
-		from, to := pair[0], pair[1]
-		w.once(from, to)
-		from.links = append(from.links, to.key)
-		from.setLinks(from.links)
-		var beat func()
-		beat = func() {
-			from.send(to, packet.Gossip, nil)
-			w.After(time.Second, beat)
+// link stands in for the overlay: a device checks its source every second, in every way once an answer is late.
+func (w *world) link(d, source *device) {
+	w.t.Helper()
+	d.links.Sources, source.links.Followers = append(d.links.Sources, source.key), append(source.links.Followers, d.key)
+	d.links.Border = d.links.Border || d.host.Site() != source.host.Site()
+	source.tellLinks()
+	w.every(time.Second, func() {
+		if d.host.Running() {
+			d.Try(w.Now(), source.key, packet.Gossip, []byte("ask"), d.missed[source.key] > 0)
+			d.missed[source.key]++
+			d.tellLinks()
 		}
-		w.After(time.Second, beat)
-	}
+	})
+	w.until("the source answers", func() bool { return d.missed[source.key] == 0 })
+	w.wait(time.Second / 2) // for its record to be published
 }
 
 // once sends one message, which must arrive.
-func (w *world) once(from, to *device) {
+func (w *world) once(from, to *device, channel packet.Channel) {
 	w.t.Helper()
 	w.serial++
 	body := fmt.Appendf(nil, "%400d", w.serial)
-	from.send(to, packet.Replica, body)
+	from.send(to, channel, body)
 	w.until("one message arrives", func() bool { return to.inbox[string(body)] == from.key })
 }
 
-// settle keeps two devices talking until both use a kind of route.
+// settle keeps a tunnel between two devices busy until both use a kind of route.
 func (w *world) settle(a, b *device, kind route.Kind) {
 	w.t.Helper()
 	w.until(fmt.Sprint("the route is ", kind), func() bool {
-		w.once(a, b)
-		w.once(b, a)
+		w.once(a, b, packet.Handshakes)
+		w.once(b, a, packet.Handshakes)
 		return a.routeTo(b).Kind == kind && b.routeTo(a).Kind == kind
 	})
 }

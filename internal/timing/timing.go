@@ -1,5 +1,5 @@
-// Package timing holds the timers of routes and links, and the one estimator of whether a
-// peer is there. It is pure: every time is a reading of a monotonic clock, passed in.
+// Package timing holds the timers of routes and links, and the one estimate of how long a peer may
+// take to answer. It is pure: every time is a reading of a monotonic clock, passed in.
 package timing
 
 import "time"
@@ -20,35 +20,61 @@ const (
 // Whether a peer is there.
 const (
 	// A peer may take between MinTimeout and MaxTimeout to answer, by its round trip.
-	MinTimeout, MaxTimeout = 250 * time.Millisecond, 2 * time.Second
-	// DownAfter this long without an answer, a peer is down, and GoneAfter this long it is likely to stay away for days.
-	DownAfter, GoneAfter = 3 * time.Second, time.Minute
-	// Fresh is how long after hearing a peer one message is trusted to reach it. Links are heard more often.
-	Fresh = 12 * time.Second
-	// Idle is when a NAT has probably closed a hole. A peer that moves tells those that it has heard since.
-	Idle = 2 * Fresh
-	// Stalled is how long a download may pause before its route is checked.
-	Stalled = 1100 * time.Millisecond
-	// TunnelReply is how long WireGuard may take to answer data.
-	TunnelReply = 10 * time.Second
+	MinTimeout, MaxTimeout = 250 * time.Millisecond, 4 * time.Second
+	// AnswerWithin bounds the age of a question. It allows for a satellite link with a full queue.
+	AnswerWithin = 15 * time.Second
+	// Idle is when a NAT may have closed on a peer that has not been heard. Links are heard twice as often.
+	Idle = 24 * time.Second
 )
 
-// Finding a route.
+// Checks for news.
 const (
-	// Persist is how long a search outlasts the need for it.
+	// A device checks its first source every BusyCheck for BusyFor after it took tunnel packets.
+	BusyCheck, BusyFor = 600 * time.Millisecond, 2 * time.Second
+	// IdleCheck is how often it checks every source. That also holds its NAT open.
+	IdleCheck = 10 * time.Second
+	// Prompt is the shortest pause between two checks of one peer.
+	Prompt = 100 * time.Millisecond
+	// A neighbour is checked AfterOrder once it has been sent one, or after Round if it is on the LAN.
+	AfterOrder, Round = 60 * time.Millisecond, 500 * time.Millisecond
+	// Recent is how long an order is named to a peer whose digest differs.
+	Recent = 30 * time.Second
+	// Stall is how late a timer must fire for the device to blame itself.
+	Stall = 100 * time.Millisecond
+)
+
+// Looking for hubs.
+const (
+	// A device that lacks hubs tries each one once in Pass. Any other tries a silent one once in SlowPass.
+	Pass, SlowPass = 12 * time.Second, 20 * time.Second
+	// Tries are at most LookGap apart, and close enough to get round all the hubs in FirstPass.
+	FirstPass, LookGap = 3 * time.Second, 50 * time.Millisecond
+)
+
+// Links.
+const (
+	// Rechoose is the shortest pause between two choices of links.
+	Rechoose = 50 * time.Millisecond
+	// For Meet a device waits for its LAN to show itself. A choice that may yet change is dialled after Steady.
+	Meet, Steady = 300 * time.Millisecond, 1500 * time.Millisecond
+	// A dial fails after Handshake. A link ends after HangUp without an answer, since QUIC might wait as long again.
+	Handshake, HangUp = 10 * time.Second, 10 * time.Second
+	// A peer that is not wanted is remembered for Forget. One that the user named is kept for Linger.
+	Forget, Linger = 30 * time.Second, 5 * time.Minute
+)
+
+// Finding a tunnel's route.
+const (
+	// Persist is how long a search outlasts the need for it, and the longest pause between its rounds.
 	Persist = 8 * time.Second
-	// Wide is the longest pause between the lookups and relays of one search.
-	Wide = MaxTimeout
-	// AnswerWithin bounds the age of a challenge. It allows for a satellite link with a full queue.
-	AnswerWithin = 15 * time.Second
-	// Who is how often one unknown source is asked who it is.
-	Who = 100 * time.Millisecond
-	// The longest waits between tries for a cheaper route: a try through NATs costs as much as a link sends in a minute.
-	IdleUpgrade, BusyUpgrade, LeaveTCP = 30 * time.Minute, time.Minute, 20 * time.Second
-	// Avoid is how long an idle pair remembers a relay that withheld packets.
-	Avoid = 6 * time.Hour
-	// Keepalive is below the shortest NAT timeout that we know of, 20 s, by more than Chores.
-	Keepalive = 12 * time.Second
+	// Lately is how long after its last packet a tunnel's route is checked when this device moves.
+	Lately = 2 * time.Minute
+	// TunnelReply is how long WireGuard may take to answer data.
+	TunnelReply = 10 * time.Second
+	// Who is how often one unknown source is asked who it is, and Early how long its packets wait for the answer.
+	Who, Early = 100 * time.Millisecond, 3 * time.Second
+	// Upgrade is the longest wait between tries for a cheaper route.
+	Upgrade = time.Minute
 	// While large packets flow, the MTU is checked every MTUCheck, and a larger one tried every MTURaise.
 	MTUCheck, MTURaise = 2 * time.Second, 5 * time.Second
 	// Sample is how often a busy route's traffic is shown to the code that chooses routes.
@@ -57,10 +83,8 @@ const (
 
 // TCP.
 const (
-	// Blocked is how long only TCP must have been heard for UDP to count as blocked.
-	Blocked = Fresh
 	// Queued is how long a packet may wait to enter a connection.
-	Queued = MaxTimeout
+	Queued = 2 * time.Second
 	// A connection is opened within Dial, claimed by a key within Claim, and closed after StreamIdle.
 	Dial, Claim, StreamIdle = 6 * time.Second, 10 * time.Second, 90 * time.Second
 )
@@ -69,7 +93,7 @@ const (
 const (
 	// Beacon is how often a whole LAN sends one, and LoneBeacon how often a device with no neighbours does.
 	Beacon, LoneBeacon = 4 * time.Second, 2 * time.Minute
-	// BorderBeacon is how often a border node says so. Three misses end the claim.
+	// BorderBeacon is how often a border says so. Three misses end the claim.
 	BorderBeacon = 30 * time.Second
 	// Call is how often a whole LAN calls for a missing device, and how soon a newcomer asks again.
 	Call = time.Second
@@ -77,18 +101,16 @@ const (
 
 // Records.
 const (
-	// News gathers vouchers' changed records, so that only the newest of each is passed on.
-	News = 300 * time.Millisecond
+	// News gathers vouchers' changed records, and Gather lookups, so that they share datagrams.
+	News, Gather = 100 * time.Millisecond, 20 * time.Millisecond
 	// Publishing is retried after between PublishFirst and PublishMost, or PublishWaiting while a device awaits admission.
 	PublishFirst, PublishMost, PublishWaiting = time.Second, 30 * time.Minute, 10 * time.Second
-	// Stagger spreads a site's publishing after a power cut.
-	Stagger = 20 * time.Second
-	// Republish repairs an anchor that lost its disk. Daily would cost a relay almost as much as all lease renewals.
+	// Stagger is each device's share of the time over which a site publishes beyond its LAN.
+	Stagger = 300 * time.Millisecond
+	// Republish repairs a holder that lost its disk. Daily would cost a hub almost as much as all lease renewals.
 	Republish = 7 * 24 * time.Hour
-	// Vouchers' records are refreshed after between RefreshFirst and RefreshMost.
-	RefreshFirst, RefreshMost = time.Hour, 4 * time.Hour
-	// A holder's last delay in answering counts for up to MaxLag, and for LagFor.
-	MaxLag, LagFor = 4 * time.Second, 20 * time.Second
+	// Refresh is the longest wait between two comparisons of the hubs' records.
+	Refresh = 4 * time.Hour
 	// Resolve is how often a name may be looked up.
 	Resolve = 10 * time.Second
 	// Save is the longest that the cache waits to be written.
@@ -96,6 +118,17 @@ const (
 	// A key with two daemons is reported for Twins, and each signs at most every TwinQuiet.
 	Twins, TwinQuiet = 10 * time.Minute, time.Minute
 )
+
+// An RTT estimates a round trip. It is quick to rise, so that a queue is not taken for a fault.
+type RTT time.Duration
+
+// Measure takes in one round trip.
+func (r *RTT) Measure(sample time.Duration) { *r = max(RTT(sample), (*r+RTT(sample))/2, 1) }
+
+// Timeout is how long an answer may take.
+func (r RTT) Timeout() time.Duration {
+	return min(max(10*Grain+2*time.Duration(r), MinTimeout), MaxTimeout)
+}
 
 // A Backoff spaces out something that may keep failing. Its zero value is due.
 type Backoff struct {

@@ -11,36 +11,39 @@ import (
 	"qmesh/internal/transport"
 )
 
-// echo makes d return every packet on its PacketConn.
-func (m *mesh) echo(d *device) {
-	c := d.PacketConn()
+// listen calls f for each tunnel packet that d receives.
+func (m *mesh) listen(d *device, f func(data []byte, from conn.Endpoint)) {
+	receivers, _, err := d.Bind().Open(0)
+	if err != nil {
+		m.t.Fatal(err)
+	}
 	go func() {
-		for buf := make([]byte, 2000); ; {
-			n, from, err := c.ReadFrom(buf)
-			if err != nil {
+		bufs, sizes, sources := [][]byte{make([]byte, 2000)}, make([]int, 1), make([]conn.Endpoint, 1)
+		for {
+			if _, err := receivers[0](bufs, sizes, sources); err != nil {
 				return
 			}
-			_, _ = c.WriteTo(buf[:n], from)
+			f(bufs[0][:sizes[0]], sources[0])
 		}
 	}()
 }
 
-// echoes sends what looks like QUIC to an echo, and counts the packets that return whole.
+// stream sends what looks like WireGuard's data until the test ends.
+func (m *mesh) stream(from, to *device, size int, period time.Duration) {
+	data, bind := append([]byte{4}, make([]byte, size-1)...), from.Bind()
+	m.every(period, func() { _ = bind.Send([][]byte{data}, transport.Endpoint(to.key)) })
+}
+
+// echoes has one device return another's tunnel packets, and counts those that come back whole.
 func (m *mesh) echoes(from, to *device, size int) *atomic.Int64 {
-	c, heard := from.PacketConn(), new(atomic.Int64)
-	data := append([]byte("\x40echo"), make([]byte, size-5)...)
-	m.every(20*time.Millisecond, func() { _, _ = c.WriteTo(data, transport.Addr(to.key)) })
-	go func() {
-		for buf := make([]byte, 2000); ; {
-			n, addr, err := c.ReadFrom(buf)
-			if err != nil {
-				return
-			}
-			if n == size && addr == transport.Addr(to.key) {
-				heard.Add(1)
-			}
+	heard, bind := new(atomic.Int64), to.Bind()
+	m.listen(to, func(data []byte, source conn.Endpoint) { _ = bind.Send([][]byte{data}, source) })
+	m.listen(from, func(data []byte, source conn.Endpoint) {
+		if len(data) == size && source.DstToString() == transport.Endpoint(to.key).DstToString() {
+			heard.Add(1)
 		}
-	}()
+	})
+	m.stream(from, to, size, 20*time.Millisecond)
 	return heard
 }
 
@@ -48,24 +51,14 @@ func (m *mesh) echoes(from, to *device, size int) *atomic.Int64 {
 type download struct{ last, gap atomic.Int64 }
 
 func (m *mesh) download(from, to *device) *download {
-	receivers, _, err := to.Bind().Open(0)
-	if err != nil {
-		m.t.Fatal(err)
-	}
-	data, bind, d := append([]byte{4, 0, 0, 0}, make([]byte, 1308)...), from.Bind(), new(download)
-	m.every(10*time.Millisecond, func() { _ = bind.Send([][]byte{data}, transport.Endpoint(to.key)) })
-	go func() {
-		bufs, sizes, sources := [][]byte{make([]byte, 2000)}, make([]int, 1), make([]conn.Endpoint, 1)
-		for {
-			if _, err := receivers[0](bufs, sizes, sources); err != nil {
-				return
-			}
-			now := time.Now().UnixNano()
-			if last := d.last.Swap(now); last != 0 {
-				d.gap.Store(max(d.gap.Load(), now-last))
-			}
+	d := new(download)
+	m.listen(to, func([]byte, conn.Endpoint) {
+		now := time.Now().UnixNano()
+		if last := d.last.Swap(now); last != 0 {
+			d.gap.Store(max(d.gap.Load(), now-last))
 		}
-	}()
+	})
+	m.stream(from, to, 1312, 10*time.Millisecond)
 	m.flowing(d)
 	return d
 }
@@ -117,7 +110,6 @@ func TestLargePacketsCrossASmallMTU(t *testing.T) {
 	}{"direct": {public, 1100}, "relayed": {hard, 1100}, "tiny": {public, 576}} {
 		t.Run(name, func(t *testing.T) {
 			m, _, a, b := trio(t, hard, c.far)
-			m.echo(b)
 			heard := m.echoes(a, b, 1312)
 			m.until("whole packets are measured to fit", func() bool { return a.Route(b.key).MaxPacket >= 1312 })
 
@@ -130,7 +122,7 @@ func TestLargePacketsCrossASmallMTU(t *testing.T) {
 			if r := a.Route(b.key); r.MaxPacket > c.mtu-28 {
 				t.Errorf("the route %+v does not show the small MTU", r)
 			}
-			m.deliverSized(b, a, 20_000)
+			m.shake(b, a, 20_000)
 		})
 	}
 }

@@ -18,7 +18,7 @@ import (
 	"qmesh/internal/wire"
 )
 
-// onLoopback opens Muxes on the operating system's sockets. Vouchers come first.
+// onLoopback opens Muxes on the operating system's sockets. Vouchers come first, and the first is every member's source.
 func onLoopback(tb testing.TB, host string, batch bool, specs []spec) (muxes []*transport.Mux, keys []wire.Key) {
 	v := &view.View{Roster: rosterOf(tb, specs)}
 	var hints []directory.Hint
@@ -32,6 +32,9 @@ func onLoopback(tb testing.TB, host string, batch bool, specs []spec) (muxes []*
 		}
 		tb.Cleanup(func() { mux.Close() })
 		muxes, keys = append(muxes, mux), append(keys, keyOf(i).Public())
+		if i > 0 && !s.stranger {
+			mux.SetLinks(route.Links{Sources: keys[:1], Border: true})
+		}
 		if s.voucher && len(hints) < 3 {
 			hints = append(hints, directory.Hint{Key: keys[i], Addrs: []string{mux.LocalAddr().String()}})
 		}

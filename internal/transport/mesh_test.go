@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -37,15 +39,15 @@ type spec struct {
 
 type device struct {
 	*transport.Mux
-	index  int
-	key    wire.Key
-	config transport.Config
-	view   atomic.Pointer[view.View]
-	tap    *tap
+	index, site int
+	key         wire.Key
+	config      transport.Config
+	view        atomic.Pointer[view.View]
+	tap         *tap
+	overlay     *overlay
 
 	mu    sync.Mutex
 	inbox map[string]wire.Key
-	links []*device
 	saved []byte
 }
 
@@ -97,7 +99,7 @@ func newMesh(t *testing.T, sites []wan.Site, specs ...spec) *mesh {
 		if err != nil {
 			t.Fatal(err)
 		}
-		d := &device{index: i, key: keyOf(i).Public(), inbox: map[string]wire.Key{}, tap: &tap{Network: network}}
+		d := &device{index: i, site: s.site, key: keyOf(i).Public(), inbox: map[string]wire.Key{}, tap: &tap{Network: network}}
 		d.view.Store(&view.View{Self: d.key, Roster: members})
 		d.config = transport.Config{Key: keyOf(i), Log: testLog, Listen: wan.Listen, View: d.view.Load, Network: d.tap, Save: d.save}
 		if s.voucher && sites[s.site].NAT == wan.Public {
@@ -124,43 +126,44 @@ func (d *device) save(data []byte) {
 
 func (m *mesh) start(d *device) {
 	d.config.Saved = d.saved
-	mux, err := transport.Open(d.config)
+	var mux *transport.Mux
+	var err error
+	// A program that another test is starting holds a copy of the old socket until it runs.
+	retry(m.t, patience, func() bool { mux, err = transport.Open(d.config); return !errors.Is(err, syscall.EADDRINUSE) })
 	if err != nil {
 		m.t.Fatal(err)
 	}
 	m.t.Cleanup(func() { mux.Close() })
-	mux.Handle(packet.Replica, func(from wire.Key, body []byte) {
+	keep := func(from wire.Key, body []byte) {
 		d.mu.Lock()
 		defer d.mu.Unlock()
 		d.inbox[string(body)] = from
-	})
-	d.Mux = mux
+	}
+	mux.Handle(packet.Replica, keep)
+	mux.Handle(packet.Handshakes, keep)
+	d.Mux, d.overlay = mux, newOverlay(mux, d.config.Key.Public())
 }
 
-// link stands in for gossip, with a message each way every second.
-func (m *mesh) link(a, b *device) {
-	for _, pair := range [][2]*device{{a, b}, {b, a}} {
-		from, to := pair[0], pair[1]
-		m.deliver(from, to)
-		from.links = append(from.links, to)
-		var keys []wire.Key
-		for _, l := range from.links {
-			keys = append(keys, l.key)
-		}
-		mux := from.Mux
-		mux.SetLinks(keys)
-		m.every(time.Second, func() { mux.Send(to.key, packet.Gossip, nil) })
-	}
+// link makes one device a source of another, which then checks it every second.
+func (m *mesh) link(d, source *device) {
+	m.t.Helper()
+	o := d.overlay
+	o.follow(source.overlay, d.site != source.site)
+	o.check(source.key)
+	m.every(time.Second, func() { o.check(source.key) })
+	m.until(fmt.Sprintf("device %d hears its source %d", d.index, source.index), func() bool { return o.answers(source.key) })
 }
 
 // every calls f periodically until the test ends.
-func (m *mesh) every(period time.Duration, f func()) {
+func (m *mesh) every(period time.Duration, f func()) { every(m.t, period, f) }
+
+func every(t *testing.T, period time.Duration, f func()) {
 	go func() {
 		ticker := time.NewTicker(period)
 		defer ticker.Stop()
 		for {
 			select {
-			case <-m.t.Context().Done():
+			case <-t.Context().Done():
 				return
 			case <-ticker.C:
 				f()
@@ -191,28 +194,34 @@ func (d *device) got(body []byte, from *device) bool {
 	return d.inbox[string(body)] == from.key
 }
 
-// deliver sends a message again and again until it arrives.
-func (m *mesh) deliver(from, to *device) { m.t.Helper(); m.deliverSized(from, to, 100) }
+// deliver sends a control message again and again until it arrives.
+func (m *mesh) deliver(from, to *device) { m.t.Helper(); m.deliverOn(packet.Replica, from, to, 100) }
 
-func (m *mesh) deliverSized(from, to *device, size int) {
+// shake is deliver for a tunnel's handshake, which searches for a route.
+func (m *mesh) shake(from, to *device, size int) {
+	m.t.Helper()
+	m.deliverOn(packet.Handshakes, from, to, size)
+}
+
+func (m *mesh) deliverOn(channel packet.Channel, from, to *device, size int) {
 	m.t.Helper()
 	body := m.message(size)
 	var sent time.Time
 	m.until(fmt.Sprintf("device %d reaches %d", from.index, to.index), func() bool {
 		if time.Since(sent) > 100*time.Millisecond {
 			sent = time.Now()
-			from.Send(to.key, packet.Replica, body)
+			from.Send(to.key, channel, body)
 		}
 		return to.got(body, from)
 	})
 }
 
-// settle keeps two devices talking until both use a kind of route.
+// settle keeps a tunnel between two devices busy until both use a kind of route.
 func (m *mesh) settle(a, b *device, kind route.Kind) {
 	m.t.Helper()
 	m.until(fmt.Sprintf("the route between %d and %d is %s", a.index, b.index, kind), func() bool {
-		m.deliver(a, b)
-		m.deliver(b, a)
+		m.shake(a, b, 100)
+		m.shake(b, a, 100)
 		return a.Route(b.key).Kind == kind && b.Route(a.key).Kind == kind
 	})
 }

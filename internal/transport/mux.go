@@ -222,39 +222,23 @@ func (m *Mux) Send(to wire.Key, channel packet.Channel, body []byte) {
 }
 
 // Try is route.Node's.
-func (m *Mux) Try(to wire.Key, channel packet.Channel, body []byte, tcp bool) {
-	m.step(func(now time.Duration) { m.node.Try(now, to, channel, body, tcp) })
+func (m *Mux) Try(to wire.Key, channel packet.Channel, body []byte, wide bool) {
+	m.step(func(now time.Duration) { m.node.Try(now, to, channel, body, wide) })
 }
 
 // SetLinks is route.Node's.
-func (m *Mux) SetLinks(peers []wire.Key) {
-	m.step(func(now time.Duration) { m.node.SetLinks(now, peers) })
+func (m *Mux) SetLinks(links route.Links) {
+	m.step(func(now time.Duration) { m.node.SetLinks(now, links) })
 }
-
-// Warm is route.Node's.
-func (m *Mux) Warm(peers ...wire.Key) { m.step(func(now time.Duration) { m.node.Warm(now, peers...) }) }
 
 // ViewChanged is route.Node's.
 func (m *Mux) ViewChanged() { m.step(m.node.ViewChanged) }
 
-// Changed fires when Nearby, Vouchers, OwnWayOut or this device's address changes, or its uplink returns.
+// Changed fires when Surroundings may have changed.
 func (m *Mux) Changed() <-chan struct{} { return m.changed }
 
-// Nearby is route.Node's.
-func (m *Mux) Nearby() []wire.Key { return ask(m, (*route.Node).Nearby) }
-
-// Borders is route.Node's.
-func (m *Mux) Borders() []wire.Key { return ask(m, (*route.Node).Borders) }
-
-// OwnWayOut is route.Node's.
-func (m *Mux) OwnWayOut() bool { return ask(m, (*route.Node).OwnWayOut) }
-
-// Vouchers is route.Node's.
-func (m *Mux) Vouchers() (reachable, behindNAT []wire.Key) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	return m.node.At(m.now()).Vouchers()
-}
+// Surroundings is route.Node's.
+func (m *Mux) Surroundings() directory.Surroundings { return ask(m, (*route.Node).Surroundings) }
 
 // Route is route.Node's.
 func (m *Mux) Route(peer wire.Key) route.Route {

@@ -48,6 +48,7 @@ type slowHost struct {
 	key      wire.Key
 	addr     netip.AddrPort
 	links    []*slowHost
+	overlay  *overlay
 	receiver atomic.Pointer[transport.Receiver]
 	closed   chan struct{}
 	heard    sync.Map
@@ -136,10 +137,21 @@ func newCrowd(t *testing.T, seed uint64, sites, each int) *crowd {
 			t.Fatal(err)
 		}
 		t.Cleanup(func() { h.Close() })
-		h.Handle(packet.Replica, func(from wire.Key, _ []byte) { h.heard.Store(from, true) })
+		h.overlay = newOverlay(h.Mux, h.key)
+		for _, channel := range []packet.Channel{packet.Replica, packet.Handshakes} {
+			h.Handle(channel, func(from wire.Key, body []byte) {
+				if string(body) == "hello" {
+					h.heard.Store(from, true)
+				}
+			})
+		}
+	}
+	for i, h := range c.hosts {
 		for _, gateway := range []*slowHost{c.hosts[i%sites], c.hosts[(i+1)%sites]} {
 			if gateway != h {
 				h.links, gateway.links = append(h.links, gateway), append(gateway.links, h)
+				h.overlay.follow(gateway.overlay, true)
+				every(t, time.Second, func() { h.overlay.check(gateway.key) })
 			}
 		}
 	}
@@ -171,13 +183,7 @@ func (c *crowd) chatter(rng *rand.Rand) {
 		to, size := c.hosts[rng.IntN(len(c.hosts))], []int{32, 96, 300, 1300}[rng.IntN(4)]
 		switch rng.IntN(8) {
 		case 0:
-			var links []wire.Key
-			for _, l := range h.links {
-				if rng.IntN(10) > 0 {
-					links = append(links, l.key)
-				}
-			}
-			h.SetLinks(links)
+			h.Send(to.key, packet.Replica, make([]byte, size))
 		case 1, 2:
 			h.Send(to.key, packet.Handshakes, make([]byte, size))
 		case 3:
@@ -190,7 +196,30 @@ func (c *crowd) chatter(rng *rand.Rand) {
 	}
 }
 
-// Late answers make searches turn to relays, relays get relays of their own, and each is shunned in turn.
+// connectAll has every host send to every other for 20 s, and be heard.
+func (c *crowd) connectAll(t *testing.T, channel packet.Channel) {
+	time.Sleep(time.Second)
+	for _, h := range c.hosts {
+		h.heard.Clear()
+	}
+	for range 20 {
+		for _, from := range c.hosts {
+			for _, to := range c.hosts {
+				from.Send(to.key, channel, []byte("hello"))
+			}
+		}
+		time.Sleep(time.Second)
+	}
+	for _, from := range c.hosts {
+		for _, to := range c.hosts {
+			if _, heard := to.heard.Load(from.key); !heard && from != to {
+				t.Errorf("on channel %d, %d never heard %d, whose route to it is %+v", channel, to.index, from.index, from.Route(to.key))
+			}
+		}
+	}
+}
+
+// Late answers make searches turn to relays, and each is shunned in turn.
 func TestEveryPairConnectsAfterAnOverload(t *testing.T) {
 	const sites, each = 5, 3
 	for seed := range uint64(*overloadSeeds) {
@@ -209,21 +238,8 @@ func TestEveryPairConnectsAfterAnOverload(t *testing.T) {
 				c.mu.Lock()
 				clear(c.ailing)
 				c.mu.Unlock()
-				for range 20 {
-					time.Sleep(time.Second)
-					for _, from := range c.hosts {
-						for _, to := range c.hosts {
-							from.Send(to.key, packet.Replica, nil)
-						}
-					}
-				}
-				for _, from := range c.hosts {
-					for _, to := range c.hosts {
-						if _, heard := to.heard.Load(from.key); !heard && from != to {
-							t.Errorf("%d never heard %d, whose route to it is %+v", to.index, from.index, from.Route(to.key))
-						}
-					}
-				}
+				c.connectAll(t, packet.Replica)
+				c.connectAll(t, packet.Handshakes)
 			})
 		})
 	}
@@ -233,38 +249,31 @@ func TestEveryPairConnectsAfterAnOverload(t *testing.T) {
 func TestARelayCanBeLeftWhileItIsBeingReplaced(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCrowd(t, 1, 8, 2)
-		a, b, relay := c.hosts[0], c.hosts[1], c.hosts[2]
+		a, b := c.hosts[0], c.hosts[2]
 		tunnel := func() { _ = a.Bind().Send([][]byte{append([]byte{4}, make([]byte, 95)...)}, transport.Endpoint(b.key)) }
-		a.SetLinks([]wire.Key{b.key, relay.key})
-		for _, h := range c.hosts[8:] {
-			h.SetLinks([]wire.Key{c.hosts[h.index%8].key})
-		}
 		time.Sleep(30 * time.Second)
 		c.mu.Lock()
 		c.ailing[[2]int{a.index, b.index}] = ailment{}
 		c.mu.Unlock()
-		for a.Route(b.key).Kind != route.Relayed {
-			tunnel()
-			time.Sleep(time.Second)
-		}
+		retry(t, patience, func() bool { tunnel(); return a.Route(b.key).Kind == route.Relayed })
 		for range 4 {
 			tunnel()
 			time.Sleep(time.Second)
 		}
 		time.Sleep(15 * time.Second)
 
-		a.Send(c.hosts[11].key, packet.Replica, nil) // a lookup elsewhere
-		a.Send(c.hosts[9].key, packet.Replica, nil)  // one at b, which waits for others to join it
+		a.Send(c.hosts[11].key, packet.Replica, []byte("hello")) // a lookup elsewhere
+		a.Send(c.hosts[10].key, packet.Replica, []byte("hello")) // one at b, which waits for others to join it
 		time.Sleep(15 * time.Millisecond)
 		tunnel()
 		time.Sleep(10 * time.Second)
-		if _, heard := c.hosts[9].heard.Load(a.key); !heard {
+		if _, heard := c.hosts[10].heard.Load(a.key); !heard {
 			t.Error("the message that waited for the lookup never came")
 		}
 	})
 }
 
-func TestASlowHolderIsAskedLessOftenAndForMore(t *testing.T) {
+func TestASlowHolderIsAskedOnlyOnceForEachPeer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const sites, each = 5, 40
 		c := newCrowd(t, 1, sites, each)
@@ -276,12 +285,12 @@ func TestASlowHolderIsAskedLessOftenAndForMore(t *testing.T) {
 		}
 		c.mu.Unlock()
 		var sought []*slowHost
-		asker.Send(c.hosts[sites+1].key, packet.Replica, nil)
+		asker.Send(c.hosts[sites+1].key, packet.Replica, []byte("hello"))
 		time.Sleep(5 * time.Second) // its answer shows that the holder is slow
 		before := asker.Stats().Lookups
 		for i := 2*sites + 1; i < len(c.hosts); i += sites { // another site's laptops
 			sought = append(sought, c.hosts[i])
-			asker.Send(c.hosts[i].key, packet.Replica, nil)
+			asker.Send(c.hosts[i].key, packet.Replica, []byte("hello"))
 			time.Sleep(500 * time.Millisecond)
 		}
 		time.Sleep(5 * time.Second)
@@ -290,7 +299,7 @@ func TestASlowHolderIsAskedLessOftenAndForMore(t *testing.T) {
 				t.Errorf("%d was not found", h.index)
 			}
 		}
-		if lookups := asker.Stats().Lookups - before; lookups > uint64(len(sought))/2 {
+		if lookups := asker.Stats().Lookups - before; lookups > uint64(len(sought)) {
 			t.Errorf("%d packets of lookups for %d peers", lookups, len(sought))
 		} else {
 			t.Log(lookups)
@@ -301,17 +310,15 @@ func TestASlowHolderIsAskedLessOftenAndForMore(t *testing.T) {
 func TestAPeerThatIsGoneCostsLittleAndIsFoundWhenItReturns(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCrowd(t, 1, 4, 1)
-		a, gone := c.hosts[0], c.hosts[1]
-		a.SetLinks([]wire.Key{c.hosts[2].key, c.hosts[3].key})
-		// knock stands in for gossip, and returns the packets that it cost.
+		a, gone := c.hosts[0], c.hosts[2]
+		// knock stands in for WireGuard's handshakes, and returns the probes that they cost.
 		knock := func(times int) uint64 {
-			before := a.Stats().Control.TxPackets
+			before := a.Stats().Probes
 			for range times {
-				a.Send(gone.key, packet.Replica, nil)
-				c.hosts[2].Send(a.key, packet.Gossip, nil)
-				time.Sleep(10 * time.Second)
+				a.Send(gone.key, packet.Handshakes, []byte("hello"))
+				time.Sleep(5 * time.Second)
 			}
-			return a.Stats().Control.TxPackets - before
+			return a.Stats().Probes - before
 		}
 		knock(3)
 		c.mu.Lock()
@@ -319,23 +326,21 @@ func TestAPeerThatIsGoneCostsLittleAndIsFoundWhenItReturns(t *testing.T) {
 			c.ailing[[2]int{other, gone.index}], c.ailing[[2]int{gone.index, other}] = ailment{}, ailment{}
 		}
 		c.mu.Unlock()
-		first := knock(6)
-		knock(6)
-		if later := knock(6); later > first/3 {
-			t.Errorf("the first minute cost %d packets, and the third %d", first, later)
+		first := knock(12)
+		knock(12)
+		if later := knock(12); later > first/3 {
+			t.Errorf("the first minute cost %d probes, and the third %d", first, later)
 		}
 
-		// Only a way round comes back, which takes the costly steps to find.
+		// Only a way round comes back.
 		c.mu.Lock()
 		clear(c.ailing)
 		c.ailing[[2]int{a.index, gone.index}] = ailment{}
 		c.mu.Unlock()
 		gone.heard.Clear()
-		a.Send(gone.key, packet.Urgent, nil)
-		a.Send(gone.key, packet.Replica, nil)
-		time.Sleep(4 * time.Second)
+		knock(2)
 		if _, heard := gone.heard.Load(a.key); !heard {
-			t.Errorf("an order did not start a full search: the route is %+v", a.Route(gone.key))
+			t.Errorf("the route is %+v", a.Route(gone.key))
 		}
 	})
 }
@@ -355,7 +360,7 @@ func TestASlowHolderIsAskedAgainAfterALostLookup(t *testing.T) {
 			c.ailing[[2]int{asker.index, 1}] = way
 			c.mu.Unlock()
 			h := c.hosts[laptop*sites+1]
-			asker.Send(h.key, packet.Replica, nil)
+			asker.Send(h.key, packet.Handshakes, []byte("hello"))
 			time.Sleep(7 * time.Second)
 			_, heard := h.heard.Load(asker.key)
 			return heard

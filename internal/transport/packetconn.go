@@ -69,7 +69,7 @@ func (c *packetConn) ReadFrom(b []byte) (int, net.Addr, error) {
 func (c *packetConn) WriteTo(data []byte, addr net.Addr) (int, error) {
 	to, ok := addr.(Addr)
 	if !ok || packet.TypeOf(data) != packet.Link || len(data) > packet.MaxMessage {
-		return 0, fmt.Errorf("%w: want a QUIC packet or a beat for a transport.Addr", wire.ErrMalformed)
+		return 0, fmt.Errorf("%w: want a QUIC packet for a transport.Addr", wire.ErrMalformed)
 	}
 	c.m.send(wire.Key(to), packet.Link, data)
 	return len(data), nil

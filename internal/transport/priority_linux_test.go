@@ -21,7 +21,7 @@ func TestTheKernelSortsPacketsAsLaneOfDoes(t *testing.T) {
 	}
 	rapid.Check(t, func(t *rapid.T) {
 		var data []byte
-		first := rapid.SampledFrom([]byte{1, 4, packet.FirstSealed, 0x11, 0x12, packet.FirstPiece, packet.Beat, 0x40, 0xff}).Draw(t, "first")
+		first := rapid.SampledFrom([]byte{1, 4, packet.FirstSealed, 0x11, 0x12, packet.FirstPiece, 0x40, 0xff}).Draw(t, "first")
 		for _, kind := range rapid.SliceOfN(rapid.ByteRange(packet.Forward, packet.Forwarded), 0, packet.MaxRelays).Draw(t, "relays") {
 			if first != packet.FirstPiece {
 				data = packet.Header{Kind: kind}.Append(data)

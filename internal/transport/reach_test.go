@@ -32,16 +32,19 @@ func TestEveryReachableVoucherIsKeptAndOneQuestionReachesItOnPort443(t *testing.
 	specs := append(slices.Repeat([]spec{{voucher: true}}, vouchers-1), spec{voucher: true, advertise: "tcp://%s:443"}, spec{site: 1})
 	m := newMesh(t, []wan.Site{public, hard}, specs...)
 	first, last, d := m.devices[0], m.devices[vouchers-1], m.devices[vouchers]
+	for _, voucher := range m.devices[1:vouchers] {
+		m.link(voucher, first)
+	}
 	d.Close()
 	d.config.Hints, d.saved = d.config.Hints[:1], nil
 	m.start(d)
 	m.link(d, first)
-	m.until("it knows them all", func() bool { reachable, _ := d.Vouchers(); return len(reachable) == vouchers })
+	m.until("it knows them all", func() bool { return len(d.Surroundings().Hubs) == vouchers })
 	d.Close()
 
 	m.SetSite(1, wan.Site{Delay: hop, NAT: wan.Hard, TCPOnly: true, TCPPort: 443})
 	m.start(d)
-	if reachable, _ := d.Vouchers(); len(reachable) != vouchers || reachable[0] != last.key {
+	if reachable := d.Surroundings().Hubs; len(reachable) != vouchers || reachable[0] != last.key {
 		t.Fatalf("after a restart it knows %d", len(reachable))
 	}
 	m.answers(last, d)(true)
@@ -64,6 +67,7 @@ func TestOneQuestionIsAnsweredAfterANATChangesAndWhenUDPStops(t *testing.T) {
 func TestAReplayedMessageIsNotDeliveredAgain(t *testing.T) {
 	m, _, a, b := trio(t, public, public)
 	m.settle(a, b, route.Direct)
+	m.deliver(a, b)
 	recorded := a.tap.history()
 	a.Close()
 	time.Sleep(20 * hop) // for those that were on their way

@@ -64,7 +64,8 @@ func (a *arrival) isTunnel() bool {
 // pass delivers or relays a run of packets by the table, and reports whether it could. first is the first of them.
 func (m *Mux) pass(first packet.Packet, run arrival, hop route.Hop) bool {
 	v := m.config.View()
-	from, rest := m.table.sender(v, hop, first.Relays)
+	from := member(v, m.table.byHop.get(hop))
+	trail, rest := first.Relays[:first.Crossed()], first.Relays[first.Crossed():]
 	plain := first.Type == packet.Tunnel && first.Relays == nil && hop.Stream == 0
 	first.Sample = true
 	show := func(now time.Duration) { m.node.Receive(now, hop, first) }
@@ -78,20 +79,26 @@ func (m *Mux) pass(first packet.Packet, run arrival, hop route.Hop) bool {
 	case from == nil:
 		return false
 	case len(rest) == 0:
+		if len(trail) > 0 {
+			from = member(v, m.table.byID.get(packet.IDOf(trail[len(trail)-1].Key)))
+		}
+		if from == nil {
+			return false
+		}
 		m.enqueue(first.Type, run, (*keyEndpoint)(&from.Key))
 		m.sample(&from.heard, false, show)
 	default:
-		to := m.table.byID.get(packet.IDOf(rest[0].Key))
-		next, headers := m.table.way(v, to, slices.Concat([]packet.Header{{Kind: packet.Forwarded, Key: from.Key}}, rest[1:]))
-		if next == nil || to == from {
+		to := member(v, m.table.byID.get(packet.IDOf(rest[0].Key)))
+		if to == nil || to == from || !to.Hop.Addr.IsValid() {
 			return false
 		}
+		headers := slices.Concat([]packet.Header{{Kind: packet.Forwarded, Key: from.Key}}, trail, rest[1:])
 		var bodies [][]byte
 		for one := range slices.Chunk(run.data, run.segment) {
 			bodies = append(bodies, one[run.skip:])
 		}
 		m.counts.relayed.received(len(bodies), len(run.data))
-		split := m.writeAll(next, headers, bodies, &m.counts.relayed)
+		split := m.writeAll(to, headers, bodies, &m.counts.relayed)
 		m.sample(&from.heard, split, show)
 		m.sample(&to.sent, false, show)
 		return true

@@ -68,10 +68,18 @@ func TestTheBestRouteIsFound(t *testing.T) {
 }
 
 func TestOneMessageSurvivesALookup(t *testing.T) {
-	m, _, a, b := trio(t, hard, hard)
-	body := m.message(packet.MaxMessage - 100)
-	a.Send(b.key, packet.Replica, body)
-	m.until("it arrives", func() bool { return b.got(body, a) })
+	t.Parallel()
+	for name, channel := range map[string]packet.Channel{"control": packet.Replica, "handshake": packet.Handshakes} {
+		t.Run(name, func(t *testing.T) {
+			m, _, a, b := trio(t, hard, hard)
+			if channel != packet.Handshakes { // only a search asks again by itself
+				time.Sleep(2 * time.Second)
+			}
+			body := m.message(packet.MaxMessage - 100)
+			a.Send(b.key, channel, body)
+			m.until("it arrives", func() bool { return b.got(body, a) })
+		})
+	}
 }
 
 func TestAnInvitationMayGiveNames(t *testing.T) {
@@ -110,7 +118,9 @@ func TestNeighboursMeetWithNoUplinkAndNewAddresses(t *testing.T) {
 	}
 	m.start(a)
 	m.start(b)
-	m.until("they are nearby", func() bool { return slices.Contains(a.Nearby(), b.key) && slices.Contains(b.Nearby(), a.key) })
+	m.until("they are nearby", func() bool {
+		return slices.Contains(a.Surroundings().Nearby, b.key) && slices.Contains(b.Surroundings().Nearby, a.key)
+	})
 	m.settle(a, b, route.LAN)
 }
 
@@ -123,7 +133,7 @@ func TestAPeerThatArrivesOnTheLANLeavesTheUplink(t *testing.T) {
 	m.settle(a, b, route.LAN)
 	before := m.UplinkTraffic(1)
 	for range 20 {
-		m.deliverSized(a, b, 30_000)
+		m.shake(a, b, 30_000)
 	}
 	if after := m.UplinkTraffic(1); after.Out-before.Out > 20_000 {
 		t.Errorf("%d bytes crossed the uplink", after.Out-before.Out)
@@ -167,17 +177,6 @@ func twoRelays(t *testing.T) (m *mesh, a, b, relay *device) {
 	return m, a, b, m.devices[slices.IndexFunc(m.devices, func(d *device) bool { return d.key == a.Route(b.key).Relay })]
 }
 
-func TestARelayThatPassesOnlyProbesIsReplaced(t *testing.T) {
-	m, a, b, liar := twoRelays(t)
-	liar.tap.dropIf(func(data []byte) bool { return bytes.Contains(data, []byte("\x40echo")) })
-	m.echo(b)
-	heard := m.echoes(a, b, 100)
-	m.until("packets pass", func() bool { return heard.Load() > 0 })
-	if a.Route(b.key).Relay == liar.key {
-		t.Error("the liar is still the relay")
-	}
-}
-
 func TestTCPIsLeftWhenUDPReturns(t *testing.T) {
 	m, voucher, a, _ := trio(t, wan.Site{NAT: wan.Hard, TCPOnly: true, TCPPort: 443}, public)
 	m.settle(a, voucher, route.TCP)
@@ -185,27 +184,6 @@ func TestTCPIsLeftWhenUDPReturns(t *testing.T) {
 	m.settle(a, voucher, route.Direct)
 	m.SetSite(1, wan.Site{NAT: wan.Hard, TCPOnly: true})
 	m.settle(a, voucher, route.TCP)
-}
-
-func TestAnUplinkWithNoUDPIsFoundAfterTheBudgetIsSpent(t *testing.T) {
-	const vouchers = 30
-	wall := wan.Site{Delay: hop, NAT: wan.Hard, TCPOnly: true, Down: true}
-	m := newMesh(t, []wan.Site{public, wall}, append(slices.Repeat([]spec{{voucher: true}}, vouchers), spec{site: 1})...)
-	d := m.devices[vouchers]
-	d.Close()
-	d.config.Hints = d.config.Hints[:3]
-	m.start(d)
-	m.every(time.Second, func() {
-		for _, voucher := range m.devices[:vouchers] {
-			d.Send(voucher.key, packet.Replica, nil)
-		}
-	})
-	time.Sleep(6 * time.Second)
-	wall.Down = false
-	m.SetSite(1, wall)
-	back := time.Now()
-	m.until("every voucher is reached", func() bool { return d.Stats().Routes[route.TCP]+d.Stats().Routes[route.Relayed] == vouchers })
-	t.Log(time.Since(back))
 }
 
 func TestAOneWayCutIsRelayedRound(t *testing.T) {
@@ -230,7 +208,6 @@ func TestRestartedDevicesAreReachedAgain(t *testing.T) {
 				if !keepDisk {
 					d.saved = nil
 				}
-				d.links = nil
 				m.start(d)
 			}
 			m.link(b, voucher)
@@ -247,7 +224,7 @@ func TestARelayThatWithholdsOnlyMessagesIsReplaced(t *testing.T) {
 	const size = 400 // larger than a probe, and too small to be split
 	liar.tap.dropIf(func(data []byte) bool { return len(data) > size && len(data) < size+100 })
 	for range 10 {
-		m.deliverSized(a, b, size)
+		m.shake(a, b, size)
 	}
 	if a.Route(b.key).Relay == liar.key {
 		t.Error("the liar is still the relay")

@@ -15,7 +15,7 @@ import (
 // send sends a tunnel's or a link's packets, which carry no header of ours but for relays.
 func (m *Mux) send(to wire.Key, kind packet.Type, bodies ...[]byte) {
 	e := m.table.byID.get(packet.IDOf(to))
-	next, headers := m.table.way(m.config.View(), e, nil)
+	next, headers := m.table.way(m.config.View(), e)
 	if next == nil || e.Key != to {
 		m.step(func(now time.Duration) {
 			for _, body := range bodies {

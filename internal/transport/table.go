@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -40,49 +39,39 @@ func (t *table) update(snapshots []route.Snapshot) {
 		for _, hop := range s.Hops {
 			t.byHop.Store(hop, e)
 		}
-		if old := t.byID.get(id); old != nil && old.Key == s.Key {
+		old := t.byID.get(id)
+		switch {
+		case !s.Gone:
 			t.byID.Store(id, e)
+		case old != nil && old.Key == s.Key:
+			t.byID.Delete(id)
+		}
+		if old != nil && old.Key == s.Key {
 			for _, hop := range old.Hops {
 				t.byHop.CompareAndDelete(hop, old)
 			}
-			if s.Hops == nil && s.Relays == nil {
-				t.byID.Delete(id)
-			}
-		} else if s.Hops != nil || s.Relays != nil {
-			t.byID.Store(id, e)
 		}
 	}
 }
 
-// sender returns the member that a packet came from, and the headers that are left for further
-// relays. It returns nil if the node must decide.
-func (t *table) sender(v *view.View, hop route.Hop, headers []packet.Header) (*entry, []packet.Header) {
-	for e := t.byHop.get(hop); e != nil && v.Known(e.Key); headers = headers[1:] {
-		if len(headers) == 0 || headers[0].Kind != packet.Forwarded {
-			return e, headers
-		}
-		relay := packet.IDOf(e.Key)
-		e = t.byID.get(packet.IDOf(headers[0].Key))
-		if e != nil && !slices.Contains(e.Relays, relay) {
-			break
-		}
+// member returns e if it is a member's, and otherwise nil.
+func member(v *view.View, e *entry) *entry {
+	if e == nil || !v.Known(e.Key) {
+		return nil
 	}
-	return nil, nil
+	return e
 }
 
-// way returns the first hop towards a member, and puts the headers for its relays in front
-// of the given ones. It returns nil if the node must decide.
-func (t *table) way(v *view.View, e *entry, headers []packet.Header) (*entry, []packet.Header) {
-	for ; e != nil && v.Known(e.Key) && len(headers) <= packet.MaxRelays; e = t.byID.get(e.Relay) {
-		if e.Hop.Addr.IsValid() {
-			return e, headers
-		}
-		if e.Relay == 0 {
-			break
-		}
-		headers = slices.Insert(headers, 0, packet.Header{Kind: packet.Forward, Key: e.Key})
+// way returns the first hop towards a member, and the headers for its relays. It returns nil if the node must decide.
+func (t *table) way(v *view.View, e *entry) (first *entry, headers []packet.Header) {
+	first = member(v, e)
+	if first != nil && len(e.Relays) > 0 {
+		first, headers = member(v, t.byID.get(e.Relays[0])), packet.Through(e.Relays[1:], e.Key)
 	}
-	return nil, nil
+	if first == nil || !first.Hop.Addr.IsValid() {
+		return nil, nil
+	}
+	return first, headers
 }
 
 // sample shows the node a packet that has gone by the table, if it has not seen one lately and is free.

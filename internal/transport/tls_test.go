@@ -44,7 +44,7 @@ func TestTCPNamesItsHostAndAcceptsOnlyThePeersKey(t *testing.T) {
 		}}
 		m.start(d)
 		m.until("a handshake ends", func() bool {
-			d.Send(voucher.key, packet.Urgent, nil)
+			d.Try(voucher.key, packet.Urgent, nil, true)
 			return len(ended) > 0
 		})
 		d.Close()

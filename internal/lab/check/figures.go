@@ -12,6 +12,7 @@ const beforehand = 2 * time.Second
 
 // Figures are the measurements that a run gives.
 type Figures struct {
+	Start    Start     `json:"start,omitzero"`
 	Removals []Removal `json:"removals,omitzero"`
 	// Adds run from the k-th signature until the last connected device has accepted.
 	Adds []time.Duration `json:"adds,omitzero"`
@@ -45,6 +46,9 @@ type Removal struct {
 	// accepted its last packet. Last is that device.
 	Time time.Duration `json:"time"`
 	Last string        `json:"last"`
+	// Light is the least that Time could be. Lag is the longest that any device took beyond its own light.
+	Light time.Duration `json:"light,omitzero"`
+	Lag   time.Duration `json:"lag,omitzero"`
 	// Stragglers are the last few devices, the very last first.
 	Stragglers []Straggler `json:"stragglers,omitzero"`
 	// Each holds the time of each connected device, in rising order.
@@ -77,7 +81,7 @@ type Probes struct {
 }
 
 func (w *world) figures() Figures {
-	f := Figures{Commands: map[string][]time.Duration{}, Transfers: map[int64][]time.Duration{}, Windows: w.windows()}
+	f := Figures{Commands: map[string][]time.Duration{}, Transfers: map[int64][]time.Duration{}, Windows: w.windows(), Start: w.start()}
 	for _, c := range w.changes {
 		for _, n := range c.effort {
 			f.Effort = max(f.Effort, n)
@@ -142,6 +146,7 @@ func (w *world) removal(c *change) []Removal {
 	r := Removal{Device: thief.Name, At: start.Sub(w.run.from), Stolen: !thief.honest(start)}
 	var rough bool
 	var all []Straggler
+	light := w.light(origin)
 	for _, d := range w.devices {
 		connected := w.connected(d, origin, start)
 		if d == thief || connected.length() == 0 {
@@ -154,6 +159,7 @@ func (w *world) removal(c *change) []Removal {
 			r.Unfinished++
 		}
 		took := min(done, connected.to).Sub(start)
+		r.Light, r.Lag = max(r.Light, light[d.Site]), max(r.Lag, took-light[d.Site])
 		all = append(all, Straggler{Device: d.Name, Time: took})
 		if r.Each = append(r.Each, took); took >= r.Time {
 			r.Time, r.Last = took, d.Name

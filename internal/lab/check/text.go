@@ -63,6 +63,9 @@ func (r Report) String() string {
 type row func(name, format string, args ...any)
 
 func (f Figures) write(row row) {
+	if s := f.Start; len(s.Waits) > 0 {
+		row("start", "last daemon at %.1f s, last lease at %.1f s; each waited %s", s.LastDaemon.Seconds(), s.LastLease.Seconds(), spread(s.Waits))
+	}
 	for _, name := range slices.Sorted(maps.Keys(f.Commands)) {
 		row("qmesh "+name, "%s", spread(f.Commands[name]))
 	}
@@ -93,13 +96,15 @@ func (f Figures) write(row row) {
 }
 
 func (f Figures) writeCutOff(row row) {
-	var void, obedient []time.Duration
+	var void, obedient, light, lag []time.Duration
 	var unfinished int
 	for _, r := range f.Removals {
 		if unfinished += r.Unfinished; !r.Stolen {
 			obedient = append(obedient, r.Time)
 		} else if r.Void {
 			void = append(void, r.Time)
+		} else if r.Light > 0 {
+			light, lag = append(light, r.Light), append(lag, r.Lag)
 		}
 	}
 	if len(obedient) > 0 {
@@ -113,6 +118,10 @@ func (f Figures) writeCutOff(row row) {
 	}
 	if len(f.Floor) > 0 {
 		row("floor", "%s", spread(f.Floor))
+	}
+	if len(light) > 0 {
+		row("light", "%s", spread(light))
+		row("beyond a device's own light", "%s", spread(lag))
 	}
 	if times := f.CutOffs(); len(times) > 0 {
 		row("cut-off", "%s", spread(times))

@@ -75,6 +75,9 @@ type Device struct {
 	Behind   int      `json:"behind,omitzero"`
 	// Lossy is true if the site's uplink may drop packets by itself.
 	Lossy bool `json:"lossy,omitzero"`
+	// Delay is that of the site's uplink, one way, and Open is true if anyone can send to the site's gateway.
+	Delay time.Duration `json:"delay,omitzero"`
+	Open  bool          `json:"open,omitzero"`
 }
 
 // A Kind names what an event is.

@@ -27,8 +27,6 @@ const (
 	echoFrame
 	orderFrame
 	closeFrame
-	pingFrame
-	pongFrame
 )
 
 const (
@@ -48,16 +46,14 @@ type link struct {
 	up, confirmed bool
 	// began is when the handshake did. It is repeated at due, after gap. Later, due is when orders are compared.
 	began, due, gap time.Duration
-	// greeted is when its first frame last left, raised when it came up, and heard when a frame last came.
-	greeted, raised, heard time.Duration
+	// raised is when it came up.
+	raised time.Duration
 }
 
 // links holds a device's, with those being made.
 type links struct {
 	all     []*link
 	linksAt time.Duration
-	// relink is set when the routes must be told which are up.
-	relink bool
 }
 
 func (d *stack) upTo(peer wire.Key) *link {
@@ -75,9 +71,6 @@ func (d *stack) post(l *link, kind frameKind, held Orders, pad int) {
 	for ; pad > 0; pad -= fullPacket {
 		d.routes.SendPacket(d.now(), l.peer, packet.Packet{Type: packet.Link, Body: paddings[:min(pad, fullPacket)]})
 	}
-	if kind == helloFrame || kind == welcomeFrame {
-		l.greeted = d.now()
-	}
 	body := binary.BigEndian.AppendUint32(append(make([]byte, 0, frameSize), byte(kind)), l.number)
 	body = binary.BigEndian.AppendUint16(body, uint16(held))
 	if kind == orderFrame {
@@ -94,7 +87,7 @@ func (d *stack) schedule(l *link, after time.Duration) {
 }
 
 func (d *stack) begin(peer wire.Key, number uint32, dialled bool) *link {
-	l := &link{peer: peer, number: number, dialled: dialled, began: d.now(), heard: d.now(), gap: firstRepeat}
+	l := &link{peer: peer, number: number, dialled: dialled, began: d.now(), gap: firstRepeat}
 	d.all = append(d.all, l)
 	d.schedule(l, timing.Handshake)
 	return l
@@ -117,7 +110,6 @@ func (d *stack) hangUp(peer wire.Key) {
 
 func (d *stack) forget(l *link) {
 	d.all = slices.DeleteFunc(d.all, func(o *link) bool { return o == l })
-	d.relink, d.linksAt = true, d.now()
 }
 
 // drop ends a link or a handshake, and tells the core unless another link remains.
@@ -132,7 +124,7 @@ func (d *stack) drop(l *link) {
 // raise reports whether a new link is kept. Of two that cross, both ends keep the one that the lower key dialled.
 func (d *stack) raise(l *link) bool {
 	if old := d.upTo(l.peer); old != nil {
-		crossed := old.dialled != l.dialled && d.now()-old.raised < timing.Meet
+		crossed := old.dialled != l.dialled && d.now()-old.raised < timing.Early
 		if crossed && old.dialled == (d.Key.Compare(l.peer) < 0) {
 			d.forget(l)
 			return false
@@ -140,8 +132,8 @@ func (d *stack) raise(l *link) bool {
 		d.forget(old)
 	}
 	d.Trace("has a link to %s", d.Label(l.peer))
-	l.up, l.raised, d.relink, d.linksAt = true, d.now(), true, d.now()
-	d.core.LinkUp(d.now(), l.peer, l.dialled, d.now()-l.greeted)
+	l.up, l.raised = true, d.now()
+	d.core.LinkUp(d.now(), l.peer, l.dialled)
 	return true
 }
 
@@ -161,11 +153,6 @@ func (d *stack) receiveOnLink(from wire.Key, body []byte) {
 		}
 	case kind == closeFrame:
 		d.drop(l)
-	case kind == pingFrame:
-		d.post(l, pongFrame, 0, 0)
-	case kind == pongFrame:
-		l.heard = d.now()
-		d.core.Heard(d.now(), l.peer)
 	case kind == helloFrame:
 		d.post(l, welcomeFrame, 0, 0)
 	case kind == welcomeFrame:
@@ -184,7 +171,6 @@ func (d *stack) exchange(l *link, kind frameKind, theirs Orders) {
 		l.confirmed = true
 		d.schedule(l, compareEvery)
 	}
-	l.heard = d.now()
 	d.core.Heard(d.now(), l.peer)
 	switch {
 	case kind == orderFrame:
@@ -213,7 +199,7 @@ func (d *stack) tendLinks() {
 		switch {
 		case l.due > now:
 			d.linksAt = min(d.linksAt, l.due)
-		case !l.up && now-l.began >= timing.Handshake, now-l.heard > 2*timing.LinkQuiet:
+		case !l.up && now-l.began >= timing.Handshake:
 			d.drop(l)
 		case !l.confirmed:
 			l.gap *= 2
@@ -230,16 +216,5 @@ func (d *stack) tendLinks() {
 			}
 			d.schedule(l, compareEvery)
 		}
-	}
-	if d.relink {
-		var peers []wire.Key
-		for _, l := range d.all {
-			if l.up {
-				peers = append(peers, l.peer)
-			}
-		}
-		slices.SortFunc(peers, wire.Key.Compare)
-		d.relink = false
-		d.routes.SetLinks(now, peers)
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"reflect"
 	"strings"
 	"testing"
-	"time"
 
 	"qmesh/internal/overlay"
 )
@@ -25,25 +24,6 @@ func TestASeedReplaysExactly(t *testing.T) {
 	}
 }
 
-// A weakened core has one rule of the shipped one taken away, from outside.
-type weakened struct {
-	Core
-	// spoil changes what the core sends, or returns false to drop it.
-	spoil func(*overlay.Send) bool
-}
-
-func (w weakened) Drain() overlay.Effects {
-	e := w.Core.Drain()
-	var kept []overlay.Send
-	for _, s := range e.Sends {
-		if w.spoil(&s) {
-			kept = append(kept, s)
-		}
-	}
-	e.Sends = kept
-	return e
-}
-
 func TestEachRuleIsNeeded(t *testing.T) {
 	for rule, spoil := range map[string]func(*overlay.Send) bool{
 		"asking needs no link": func(s *overlay.Send) bool { return s.Way == overlay.Routed },
@@ -59,7 +39,7 @@ func TestEachRuleIsNeeded(t *testing.T) {
 		t.Run(rule, func(t *testing.T) {
 			t.Parallel()
 			o := Options{Size: Tiny, Design: Shipped}
-			o.Design.Start = Over(func(c overlay.Config, now time.Duration) Core { return weakened{overlay.New(c, now), spoil} })
+			o.Design.Start = func(s *Seat) Device { return start(s, spoil) }
 			for seed := range uint64(300) {
 				r := Run(seed, o)
 				if strings.Contains(r.Miss, "the bound is") && Run(seed, Options{Size: Tiny, Design: Shipped}).Miss == "" {

@@ -35,7 +35,7 @@ func carriesOrder(p packet.Packet) bool {
 	if p.Type == packet.Link {
 		return frameKind(p.Body[0]) == orderFrame
 	}
-	return p.Type == packet.Message && p.Channel == packet.Urgent && overlay.Kind(p.Body[0]) <= overlay.Handoff
+	return p.Type == packet.Message && p.Channel == packet.Urgent && overlay.Kind(p.Body[0]) == overlay.Offer
 }
 
 func describe(m overlay.Message) string {

@@ -14,70 +14,57 @@ import (
 	"qmesh/internal/wire"
 )
 
-// A Core is an overlay.Node, or a rival of it.
-type Core interface {
-	Tick(now time.Duration)
-	Review(now time.Duration)
-	Survey(now time.Duration, s overlay.Surroundings)
-	Carrying(now time.Duration)
-	Receive(now time.Duration, from wire.Key, m overlay.Message)
-	Spread(now time.Duration, body []byte, from wire.Key, old bool)
-	LinkUp(now time.Duration, key wire.Key, dialled bool, rtt time.Duration)
-	LinkDown(now time.Duration, key wire.Key)
-	Heard(now time.Duration, key wire.Key)
-	Drain() overlay.Effects
-}
-
 // Shipped is the daemon's own design.
 var Shipped = Design{
-	Start: Over(func(c overlay.Config, now time.Duration) Core { return overlay.New(c, now) }),
+	Start: func(s *Seat) Device { return start(s, nil) },
 	Bound: bound,
 }
 
 func bound(c Case) time.Duration {
-	limit := overlay.Bound(overlay.Case{
-		RTT: c.RTT, Busy: c.Busy && !c.Compound, Split: c.Kind != Plain, Private: c.Kind == Private, Reachable: c.Reachable, Site: c.Site,
-	})
-	if c.Kind == Plain {
+	limit := overlay.Bound(overlay.Case{RTT: c.RTT, Busy: c.Busy && !c.Compound, Split: c.Kind != Plain})
+	switch c.Kind {
+	case Plain:
 		limit += timing.FirstPass
+	case Private:
+		limit = promised
 	}
 	return limit
 }
 
-// A stack is a route.Node and a Core. It stands in for what the daemon puts round them: sockets, QUIC and the replica.
+// A stack is a route.Node and an overlay.Node. It stands in for what the daemon puts round them: sockets, QUIC and the replica.
 type stack struct {
 	*Seat
 	routes *route.Node
-	core   Core
+	core   *overlay.Node
 	// coreAt is when the core wants a Tick, and surveyAt when it is next told of its surroundings.
 	coreAt, surveyAt, surveyed time.Duration
 	streams
 	links
+	// spoil, if set, takes a rule away: it changes what the core sends, or returns false to drop it.
+	spoil func(*overlay.Send) bool
 	// claimed holds the digest that each peer last gave a liar.
 	claimed map[wire.Key]overlay.Digest
 }
 
-// Over returns a Design's Start for a core over the shipped routes. Signatures are not checked, since no device forges.
-func Over(newCore func(overlay.Config, time.Duration) Core) func(*Seat) Device {
-	return func(s *Seat) Device {
-		d := &stack{Seat: s, surveyed: -time.Hour, claimed: map[wire.Key]overlay.Digest{}}
-		routes := route.Config{
-			Config: directory.Config{
-				Key: s.Key, Rand: s.Rand, Saved: s.Saved,
-				Sign: func([]byte) wire.Sig { return wire.Sig{1} }, Verify: func(wire.Claim) bool { return true },
-			},
-			Listen: netip.AddrPortFrom(netip.Addr{}, simnet.Port), Advertise: s.Advertise, View: s.View,
-			Source: func(to netip.AddrPort) netip.Addr { return s.Host.Source(to.Addr()) },
-		}
-		core := overlay.Config{View: s.View, Rand: s.Rand}
-		for _, c := range s.Contacts {
-			routes.Hints, core.Contacts = append(routes.Hints, directory.Hint{Key: c.Key, Addrs: c.Advertise}), append(core.Contacts, c.Key)
-		}
-		d.routes, d.core, d.surveyAt = route.New(routes, d.now()), newCore(core, d.now()), d.now()
-		s.Host.Start(d)
-		d.Moved()
-		return d
+// start runs them on a seat. Signatures are not checked, since no device forges.
+func start(s *Seat, spoil func(*overlay.Send) bool) Device {
+	d := &stack{Seat: s, spoil: spoil, surveyed: -time.Hour, claimed: map[wire.Key]overlay.Digest{}}
+	routes := route.Config{
+		Config: directory.Config{
+			Key: s.Key, Rand: s.Rand, Saved: s.Saved,
+			Sign: func([]byte) wire.Sig { return wire.Sig{1} }, Verify: func(wire.Claim) bool { return true },
+		},
+		Listen: netip.AddrPortFrom(netip.Addr{}, simnet.Port), Advertise: s.Advertise, View: s.View,
+		Source: func(to netip.AddrPort) netip.Addr { return s.Host.Source(to.Addr()) },
 	}
+	core := overlay.Config{View: s.View, Rand: s.Rand}
+	for _, c := range s.Contacts {
+		routes.Hints, core.Contacts = append(routes.Hints, directory.Hint{Key: c.Key, Addrs: c.Advertise}), append(core.Contacts, c.Key)
+	}
+	d.routes, d.core, d.surveyAt = route.New(routes, d.now()), overlay.New(core, d.now()), d.now()
+	s.Host.Start(d)
+	d.Moved()
+	return d
 }
 
 func (d *stack) now() time.Duration { return d.Net.Now() }
@@ -107,12 +94,7 @@ func (d *stack) Wake() {
 func (d *stack) survey() {
 	now := d.now()
 	d.surveyAt, d.surveyed = simnet.Never, now
-	s := overlay.Surroundings{Nearby: d.routes.At(now).Nearby(), Borders: d.routes.Borders(), OwnWayOut: d.routes.OwnWayOut()}
-	s.Reachable, s.BehindNAT = d.routes.Vouchers()
-	d.core.Survey(now, s)
-	if d.Voucher {
-		d.routes.Warm(now, d.View().Roster.Authority().Vouchers...)
-	}
+	d.core.Survey(now, d.routes.At(now).Surroundings())
 }
 
 func (d *stack) resurvey() { d.surveyAt = min(d.surveyAt, d.surveyed+timing.Rechoose) }
@@ -130,16 +112,15 @@ func (d *stack) serveCore(e overlay.Effects) {
 	for _, key := range e.HangUp {
 		d.hangUp(key)
 	}
-	for _, key := range e.Ping {
-		if l := d.upTo(key); l != nil {
-			d.post(l, pingFrame, 0, 0)
-		}
+	if e.Links != nil {
+		d.Trace("sources %v, silent %v, border %v", d.labels(e.Links.Sources), d.labels(e.Links.Silent), e.Links.Border)
+		d.routes.SetLinks(d.now(), *e.Links)
 	}
 	for _, key := range e.Dial {
 		d.dial(key)
 	}
 	for _, s := range e.Sends {
-		if d.Lying && !d.falsify(&s) {
+		if d.Lying && !d.falsify(&s) || d.spoil != nil && !d.spoil(&s) {
 			continue
 		}
 		if d.watched {
@@ -148,16 +129,17 @@ func (d *stack) serveCore(e overlay.Effects) {
 		if s.Way == overlay.Routed {
 			d.routes.Send(d.now(), s.To, packet.Urgent, s.Message.Encode())
 		} else {
-			d.routes.Try(d.now(), s.To, packet.Urgent, s.Message.Encode(), s.Way == overlay.Race)
-		}
-		if s.Way == overlay.Seek {
-			d.routes.Send(d.now(), s.To, packet.Gossip, []byte{knock})
+			d.routes.Try(d.now(), s.To, packet.Urgent, s.Message.Encode(), s.Way == overlay.Wide)
 		}
 	}
 }
 
-// A knock is a message that only asks for an answer.
-const knock, knockAnswer = 1, 2
+func (d *stack) labels(keys []wire.Key) (names []string) {
+	for i := 0; d.watched && i < len(keys); i++ {
+		names = append(names, d.Label(keys[i]))
+	}
+	return names
+}
 
 // falsify makes a liar say that all is well, and that it holds just what its peer does. It returns false to say nothing.
 func (d *stack) falsify(s *overlay.Send) bool {
@@ -209,10 +191,6 @@ func (d *stack) deliver(p packet.Packet) {
 		} else {
 			d.Answered()
 		}
-	case p.Channel == packet.Gossip && p.Body[0] == knock:
-		d.routes.Send(d.now(), p.From, packet.Gossip, []byte{knockAnswer})
-	case p.Channel == packet.Gossip:
-		d.core.Heard(d.now(), p.From)
 	case p.Channel == packet.Urgent:
 		m, err := overlay.Decode(p.Body)
 		if err != nil {

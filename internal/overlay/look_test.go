@@ -17,16 +17,22 @@ func coOp(t *testing.T) *world {
 	return settled(t, 14, sizes...)
 }
 
+// siteLinks is how many links leave a site behind NAT: three from its gateway, and one from each border.
+const siteLinks, borders = 5, 2
+
 // inRegion picks a minority: 5 of the 14 reachable sites, and 6 others.
 func inRegion(d *device) bool { return d.site < 5 || d.site >= 20 && d.site < 26 }
 
 func splitRegion(from, to *device, _ Send) bool { return inRegion(from) != inRegion(to) }
 
-func TestASettledMeshSendsNoDatagram(t *testing.T) {
+func TestASettledMeshOnlyChecksItsLinks(t *testing.T) {
 	w := coOp(t)
 	dials := w.dials
-	if n := w.count(10*time.Minute, anything); n > 0 || w.dials > dials {
+	if n := w.count(10*time.Minute, beyondLinks); n > 0 || w.dials > dials {
 		t.Errorf("%d datagrams and %d new links", n, w.dials-dials)
+	}
+	if n, most := w.count(time.Minute, crossing(20)), 2*siteLinks*int(time.Minute/timing.IdleCheck); n != most {
+		t.Errorf("%d datagrams crossed an uplink in a minute, want %d", n, most)
 	}
 }
 
@@ -35,7 +41,7 @@ func TestABusySiteChecksOffSiteOnceForAll(t *testing.T) {
 	for _, d := range w.sites[20] {
 		d.keepBusy()
 	}
-	if n, most := w.count(time.Minute, offSite), 2*int(time.Minute/timing.BusyCheck); n < most/2 || n > most {
+	if n, most := w.count(time.Minute, crossing(20)), 2*int(time.Minute/timing.BusyCheck+(siteLinks-1)*time.Minute/timing.IdleCheck); n < most/2 || n > most {
 		t.Errorf("%d datagrams crossed an uplink in a minute, want up to %d", n, most)
 	}
 }
@@ -53,7 +59,7 @@ func TestADeviceHearsInTimeWhateverFailsAtTheSignature(t *testing.T) {
 				if (from.site == d.site) == (to.site == d.site) {
 					return false
 				}
-				opened[from] = opened[from] || s.Way == Race && to == w.sites[0][0]
+				opened[from] = opened[from] || s.Way == Wide && to == w.sites[0][0]
 				open := opened[from] && to == w.sites[0][0] || opened[to] && from == w.sites[0][0]
 				return !open
 			}
@@ -75,15 +81,17 @@ func TestADeviceHearsInTimeWhateverFailsAtTheSignature(t *testing.T) {
 }
 
 func TestAPartWithNoQuorumFindsAnyOneWayOut(t *testing.T) {
-	for name, private := range map[string]bool{"a site's": false, "a laptop's": true} {
+	for name, private := range map[string]bool{"a site's": false, "a laptop's at a small site": true} {
 		for _, far := range []int{5, 9, 13} {
 			t.Run(name, func(t *testing.T) {
 				w := coOp(t)
-				through := func(a, b *device) bool { return b == w.sites[far][0] && (a == w.plain(20) || !private && a.site == 20) }
+				through := func(a, b *device) bool {
+					return b == w.sites[far][0] && (private && a == w.plain(21) || !private && a.site == 20)
+				}
 				w.drops = func(from, to *device, s Send) bool {
 					return splitRegion(from, to, s) && !through(from, to) && !through(to, from)
 				}
-				limit := Bound(Case{RTT: rtt, Split: true, Private: private, Reachable: 14, Site: 70})
+				limit := Bound(Case{RTT: rtt, Split: true})
 				inside := w.sites[22][1].sign()
 				w.wantBarred(w.sites[30][1].sign(), limit)
 				w.wantBarred(inside, 0)
@@ -102,7 +110,7 @@ func TestLiarsWhoAnswerBothSidesGiveNoSecondQuorum(t *testing.T) {
 	w.drops = func(from, to *device, _ Send) bool {
 		return side(from) != side(to) && !from.lying && !to.lying && from != laptop && to != laptop
 	}
-	w.wantBarred(w.sites[31][1].sign(), Bound(Case{RTT: rtt, Split: true, Private: true, Reachable: 14, Site: 5}))
+	w.wantBarred(w.sites[31][1].sign(), Bound(Case{RTT: rtt, Split: true}))
 }
 
 // The voucher cannot open the site's NAT, and the site lacks nothing.
@@ -118,7 +126,7 @@ func TestASiteOfTheMajorityFindsAVoucherThatOnlyItCanReach(t *testing.T) {
 	order := lone.sign()
 	w.pass(time.Minute)
 	healed = true
-	w.wantBarred(order, timing.Watch+time.Second)
+	w.wantBarred(order, timing.SlowPass+time.Second)
 }
 
 func TestASiteReturnsThroughAFew(t *testing.T) {
@@ -136,23 +144,23 @@ func TestASiteReturnsThroughAFew(t *testing.T) {
 	if n := w.dials - dials; n > 8 || w.plain(20).Unheard(w.Now()) != 0 {
 		t.Errorf("%d new links, or a laptop is still lost", n)
 	}
-	if n := w.count(time.Minute, anything); n > 0 {
+	if n := w.count(time.Minute, beyondLinks); n > 0 {
 		t.Errorf("%d datagrams after it had settled", n)
 	}
 }
 
-func TestAFewDeadGatewaysCostOnlyTheirWatch(t *testing.T) {
+func TestAFewDeadGatewaysCostOnlyALookEachPass(t *testing.T) {
 	w := coOp(t)
 	for _, site := range []int{1, 2, 25, 26} {
 		w.sites[site][0].off = true
 	}
 	w.pass(10 * time.Minute)
 	const while = 10 * time.Minute
-	most := 2*int(while/timing.Watch) + 4*2*int(while/timing.RetryLongest)
-	if n := w.count(while, func(from, to *device, _ Send) bool { return from.site == 20 && to.site != 20 }); n > most {
+	most := (1 + borders) * 2 * int(while/timing.SlowPass+1) // for the two that are hubs
+	if n := w.count(while, looksFrom(20)); n > most {
 		t.Errorf("a site sent %d datagrams, want at most %d", n, most)
 	}
-	if i := slices.IndexFunc(w.devices, func(d *device) bool { return !d.off && d.looking }); i >= 0 {
+	if i := slices.IndexFunc(w.devices, func(d *device) bool { return !d.off && (d.short || d.lost) }); i >= 0 {
 		t.Errorf("%s is looking", w.devices[i].name)
 	}
 }
@@ -162,8 +170,8 @@ func TestASplitCostsASiteABoundedRate(t *testing.T) {
 	w.drops = splitRegion
 	w.pass(time.Minute)
 	const while = time.Minute
-	most := int(while/timing.SiteGap + 14*while/timing.Pass + 3*14*while/timing.SharedPass + 4*while/timing.RetryFirst)
-	if n := w.count(while, func(from, to *device, _ Send) bool { return from.site == 20 && to.site != 20 }); n > most {
+	most := int(crowd*while/timing.SlowPass + 14*while/timing.Pass + borders*14*while/timing.SlowPass)
+	if n := w.count(while, looksFrom(20)); n > most {
 		t.Errorf("the site sent %d datagrams, want at most %d", n, most)
 	}
 	if i := slices.IndexFunc(w.devices, func(d *device) bool { return d.lost != inRegion(d) }); i >= 0 {
@@ -176,7 +184,7 @@ func TestAGatewayThatAloneIsLostSendsOnlyAFewLooking(t *testing.T) {
 	gateway := w.sites[20][0]
 	w.drops = func(from, to *device, _ Send) bool { return from.site != to.site && (from == gateway || to == gateway) }
 	w.pass(2 * time.Minute)
-	if n := w.count(time.Minute, func(from, to *device, s Send) bool { return from.site == 20 && from != gateway && to.site != 20 }); !gateway.lost || n > 0 {
+	if n := w.count(time.Minute, func(from, to *device, s Send) bool { return from != gateway && looksFrom(20)(from, to, s) }); !gateway.lost || n > 0 {
 		t.Errorf("its LAN still sends %d datagrams a minute off site", n)
 	}
 	if n := len(linksOffSite(w.sites[20]...)); n > 9 {
@@ -193,8 +201,8 @@ func TestADeviceThatStoodStillBlamesNobody(t *testing.T) {
 	w.pass(5 * time.Second)
 	w.drops, d.off = nil, false
 	w.After(0, func() { d.do(d.Carrying); d.do(d.Tick) })
-	if n := w.count(10*time.Second, func(from, to *device, _ Send) bool { return from == d && !d.links[to.key] }); n > 0 {
-		t.Errorf("it sent %d datagrams to others than its neighbours", n)
+	if n := w.count(10*time.Second, func(from, to *device, s Send) bool { return from == d && (to.site != 20 || s.Way == Wide) }); n > 0 {
+		t.Errorf("it sent %d datagrams off its LAN", n)
 	}
 }
 
@@ -221,18 +229,8 @@ func TestAReplayedAnswerKeepsNoPeerAlive(t *testing.T) {
 	}
 }
 
-// Its sources answer, and show that it is behind, but whatever relays for them drops every order.
-func TestADeviceThatOrdersDoNotReachLooksElsewhere(t *testing.T) {
-	w := coOp(t)
-	d := w.plain(20)
-	w.drops = func(from, to *device, s Send) bool {
-		return to == d && from.site == 20 && (s.Message.Order != nil || s.Message.Kind == 0)
-	}
-	w.wantBarred(w.sites[30][1].sign(), 5*time.Second)
-}
-
 // The liar says that it has changed, and names half of the live vouchers by turns, ten times a second.
-func TestFalseHintsCostOneAskOfEachInAWatch(t *testing.T) {
+func TestFalseHintsCostOneAskOfEachInAPass(t *testing.T) {
 	w := coOp(t)
 	gateway := w.sites[20][0]
 	liar, half := linksOffSite(gateway)[0], byte(0x55)
@@ -244,14 +242,14 @@ func TestFalseHintsCostOneAskOfEachInAWatch(t *testing.T) {
 				m.Silent = bytes.Repeat([]byte{half}, 5)
 			}
 		}
-		gateway.do(func(now time.Duration) { gateway.Receive(now, liar.key, Message{Kind: Ask, Flags: Linked | Changed}) })
+		gateway.do(func(now time.Duration) { gateway.Receive(now, liar.key, Message{Kind: Ask, Flags: Linked | Lost}) })
 		w.After(timing.Prompt, lie)
 	}
 	lie()
 	dials := w.dials
 	const while = 10 * time.Minute
-	n := w.count(while, func(from, to *device, _ Send) bool { return from.site == 20 && to.site != 20 && to != liar })
-	if most := 2 * 13 * int(while/timing.Watch+1); n == 0 || n > most || w.dials > dials {
+	n := w.count(while, looksFrom(20))
+	if most := 2 * 13 * int(while/timing.SlowPass+1); n == 0 || n > most || w.dials > dials {
 		t.Errorf("the site sent %d datagrams to others, want 1 to %d, and %d links were made", n, most, w.dials-dials)
 	}
 }
@@ -264,7 +262,17 @@ func TestOnlyALinkedReachableVouchersHintsCount(t *testing.T) {
 		}
 	}
 	w.wantBarred(w.sites[30][1].sign(), settling) // after which every neighbour has answered
-	if n := w.count(time.Minute, anything); n > 0 {
+	if n := w.count(time.Minute, beyondLinks); n > 0 {
 		t.Errorf("%d datagrams", n)
 	}
+}
+
+// Each of a large site's devices tries one hub now and then, so this takes longer than the promise.
+func TestALargeSiteFindsAWayOutThatOnlyOneLaptopHas(t *testing.T) {
+	w := coOp(t)
+	through := func(a, b *device) bool { return a == w.plain(20) && b == w.sites[9][0] }
+	w.drops = func(from, to *device, s Send) bool {
+		return splitRegion(from, to, s) && !through(from, to) && !through(to, from)
+	}
+	w.wantBarred(w.sites[30][1].sign(), Promise+14*70*timing.SlowPass/crowd)
 }

@@ -1,0 +1,32 @@
+package check
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"qmesh/internal/lab/record"
+)
+
+func TestLightGoesByTheNearestOpenSite(t *testing.T) {
+	for open, want := range map[string]int64{"ab": 50, "d": 120, "bc": 90, "c": 110, "": 50} {
+		s := goodStory()
+		for i := range s.Devices {
+			d := &s.Devices[i]
+			d.Delay, d.Open = time.Duration(d.Site[0]-'a'+1)*10*time.Millisecond, strings.Contains(open, d.Site)
+		}
+		if got := s.check().Removals[0].Light; got.Milliseconds() != want {
+			t.Errorf("with %q open, light is %v, want %d ms", open, got, want)
+		}
+	}
+}
+
+func TestAStartEndsWithTheLastLease(t *testing.T) {
+	s := beginStory()
+	s.add(-0.75, record.Leased, "a-1", record.Event{})
+	s.add(-0.5, record.Leased, "b-1", record.Event{})
+	s.add(9, record.Leased, "b-1", record.Event{})
+	if got := s.check().Start; got.LastLease != 500*time.Millisecond || len(got.Waits) != 2 {
+		t.Errorf("%+v", got)
+	}
+}
