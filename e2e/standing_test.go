@@ -68,11 +68,20 @@ func TestARemovalStandsWhoeverRetiresAfterwards(t *testing.T) {
 	c.each([]int{9, 6, 7, 8, 1}, dark, "remove", phone)
 	c.each([]int{2, 3, 4, 5}, desk, "approve", id)
 	c.lands(desk, id)
-	c.each([]int{1, 2, 3, 4}, desk, "remove", tablet)
 	c.Fault(scenario.Heal)
 	c.goes(phone, "all")
 
+	for range 2 { // before it is logged, and after
+		record, _ := c.recordOf(desk, phone)
+		c.same("the record's signers", slices.Sorted(slices.Values(record.Names())), "[admin1 admin6 admin7 admin8 admin9]")
+		c.logs([]int{1, 2, 3, 4, 5}, desk, phone)
+	}
+	if row := fmt.Sprint(c.rowsOn(desk, "remove "+phone+" ")); !strings.Contains(row, "admin9") {
+		t.Errorf("the CSV omits the retired signer: %s", row)
+	}
+
 	// The retired key completes nothing that was begun without it.
+	c.each([]int{1, 2, 3, 4}, desk, "remove", tablet)
 	c.signedBy(desk, c.keyOf(tablet), 1, 2, 3, 4, 9)
 	c.stays(tablet)
 	c.Finish(check.CutOff)

@@ -79,7 +79,7 @@ func (r Removal) Standing() string {
 
 // Waiting accounts for a removal that is not logged, whether or not its order is complete.
 func Waiting(l *chain.Ledger, key wire.Key, d Decision) Removal {
-	judges, a := l.Head().Mandate(), Removal{Device: l.Roster().Label(key), Key: key}
+	judges, a := d.Judges(l.Predecessors(), l.Head().Mandate(), key), Removal{Device: l.Roster().Label(key), Key: key}
 	var votes []chain.Vote
 	most := 0
 	for _, n := range l.Nodes() {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"qmesh/internal/chain"
+	"qmesh/internal/lists"
 	"qmesh/internal/store"
 	"qmesh/internal/wire"
 )
@@ -51,14 +52,28 @@ func (d Decision) signers(judges *chain.Mandate, key wire.Key) (admins []wire.Ke
 		return nil
 	}
 	entitled := judges.Signers()
+	var sigs []chain.Signature
 	for _, o := range d.Orders {
-		for _, s := range o.Sigs {
-			if slices.Contains(entitled, s.Admin) && !slices.Contains(admins, s.Admin) {
-				admins = append(admins, s.Admin)
-			}
-		}
+		sigs = append(sigs, lists.Filter(o.Sigs, func(s chain.Signature) bool { return slices.Contains(entitled, s.Admin) })...)
+	}
+	for _, s := range chain.Standing(sigs) {
+		admins = append(admins, s.Admin)
 	}
 	return admins
+}
+
+// Judges returns the admins among whom the orders are a quorum against key: those given, or
+// earlier ones if the removal has outlasted a retirement, which takes most of its signers to be among those given.
+func (d Decision) Judges(past chain.Succession, given *chain.Mandate, key wire.Key) *chain.Mandate {
+	if len(d.Orders) == 0 || d.signers(given, key) != nil {
+		return given
+	}
+	for _, earlier := range past {
+		if serving := lists.Filter(d.signers(earlier, key), given.Authority.IsAdmin); 2*len(serving) > earlier.Authority.K {
+			return earlier
+		}
+	}
+	return given
 }
 
 // ReadDecision returns the zero Decision for a key of which none was noted.

@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"iter"
 	"slices"
 
 	"qmesh/internal/wire"
@@ -39,22 +40,57 @@ func (l *Ledger) reviewDates() {
 	}
 	keys = sortedSet(keys)
 	var dated handovers
-	for end := l.head.admins; end.Position > oldest; {
-		successor, _ := l.step(end.Position)
-		earlier := l.mandateOf(successor.Header.Admins)
-		if earlier == nil {
+	for end, earlier := range l.Predecessors() {
+		if end <= oldest {
 			break
 		}
 		for _, key := range keys {
-			if quorum, stands := l.datedQuorum(key, earlier, end.Position); stands {
+			if quorum, stands := l.datedQuorum(key, earlier, end); stands {
 				dated.add(key, quorum, present.Authority)
 			}
 		}
-		end = successor.Header.Admins
 	}
 	if found := dated.sorted(); len(found) > 0 {
 		l.judge = new(*present)
 		l.judge.Outgoing = slices.Concat(present.Outgoing, found)
+	}
+}
+
+// A Succession yields each earlier set of admins, newest first, with the position at which its time ended.
+type Succession = iter.Seq2[uint64, *Mandate]
+
+// Predecessors returns the admins before the present ones.
+func (l *Ledger) Predecessors() Succession {
+	if l.Empty() {
+		return succession(Ref{}, l.step)
+	}
+	return succession(l.head.admins, l.step)
+}
+
+// Predecessors is the ledger's.
+func (a *Archive) Predecessors() Succession { return a.l.Predecessors() }
+
+// Predecessors returns the admins before those who judged the head of a checkpoint that starts at genesis.
+func (c *Checkpoint) Predecessors() Succession {
+	return succession(c.Head.Entry.Header.Admins, func(position uint64) (Step, bool) {
+		i := slices.IndexFunc(c.Steps, func(s Step) bool { return s.Header.Position == position })
+		if i < 0 {
+			return Step{}, false
+		}
+		return c.Steps[i], true
+	})
+}
+
+func succession(present Ref, stepAt func(position uint64) (Step, bool)) Succession {
+	return func(yield func(uint64, *Mandate) bool) {
+		for end := present.Position; end > 0; {
+			successor, _ := stepAt(end)
+			earlier, ok := stepAt(successor.Header.Admins.Position)
+			if !ok || earlier.checkMandate() != nil || !yield(end, &earlier.Mandate) {
+				return
+			}
+			end = min(earlier.Header.Position, end-1)
+		}
 	}
 }
 

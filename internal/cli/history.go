@@ -80,7 +80,7 @@ func describeHistory(ctx context.Context, svc api.Service, h *chain.HistoryReade
 	if err != nil {
 		return nil, err
 	}
-	narrator, err := loadNarrator(ctx, svc, members)
+	narrator, err := loadNarrator(ctx, svc, members, c.Predecessors())
 	if err != nil {
 		return nil, err
 	}
@@ -92,7 +92,7 @@ func describeHistory(ctx context.Context, svc api.Service, h *chain.HistoryReade
 	return entries, cmp.Or(decodeEach(h, describe), describe(h.Count, *c.Head))
 }
 
-func loadNarrator(ctx context.Context, svc api.Service, members *roster.Roster) (daemon.Narrator, error) {
+func loadNarrator(ctx context.Context, svc api.Service, members *roster.Roster, past chain.Succession) (daemon.Narrator, error) {
 	data, err := svc.Export(ctx, api.Notes)
 	if err != nil {
 		return daemon.Narrator{}, err
@@ -101,5 +101,5 @@ func loadNarrator(ctx context.Context, svc api.Service, members *roster.Roster) 
 	if err != nil {
 		return daemon.Narrator{}, err
 	}
-	return daemon.NewNarrator(members, notes)
+	return daemon.NewNarrator(members, past, notes)
 }

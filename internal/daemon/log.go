@@ -37,7 +37,7 @@ func (d *Daemon) Log(ctx context.Context, q api.LogQuery) ([]api.Entry, error) {
 			end = next + limit
 		}
 	}
-	narrator, err := NewNarrator(d.View().Roster, d.db)
+	narrator, err := NewNarrator(d.View().Roster, archive.Predecessors(), d.db)
 	if err != nil {
 		return nil, err
 	}
@@ -71,14 +71,15 @@ func (d *Daemon) Log(ctx context.Context, q api.LogQuery) ([]api.Entry, error) {
 // A Narrator puts entries in words. Any number of goroutines may use one.
 type Narrator struct {
 	names       *roster.Roster
+	past        chain.Succession
 	notes       store.Reader
 	suspensions map[uint64][]account.Suspension
 }
 
 // NewNarrator takes devices' names from a roster, and the rest of the account from a device's notes.
-func NewNarrator(names *roster.Roster, notes store.Reader) (Narrator, error) {
+func NewNarrator(names *roster.Roster, past chain.Succession, notes store.Reader) (Narrator, error) {
 	suspensions, err := account.Suspensions(notes)
-	return Narrator{names, notes, suspensions}, err
+	return Narrator{names, past, notes, suspensions}, err
 }
 
 // Describe puts one entry in words. Genesis has no judges.
@@ -104,7 +105,7 @@ func (n Narrator) Describe(record chain.Record, judges *chain.Mandate) (api.Entr
 			if unread != nil {
 				return e, unread
 			}
-			c.Removals = append(c.Removals, account.Logged(&deed.Change, record.Votes, judges, r, key, decision))
+			c.Removals = append(c.Removals, account.Logged(&deed.Change, record.Votes, decision.Judges(n.past, judges, key), r, key, decision))
 		}
 		e.Changes = append(e.Changes, c)
 	}

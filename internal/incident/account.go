@@ -68,6 +68,7 @@ func newAccount(e Evidence, l *chain.Ledger) (*Account, error) {
 	case trace.Entries != nil:
 		first := trace.Entries[0]
 		judges, _ := l.MandateAt(first.Entry.Header.Admins) // the ledger has checked the votes against it
+		judges = e.Decision.Judges(l.Predecessors(), judges, e.Device)
 		a.Entry, a.Removal = first.Entry.Header.Position, account.Logged(Removal(first.Entry, e.Device), first.Votes, judges, r, e.Device, e.Decision)
 	case logged:
 		return nil, fmt.Errorf("%w: the entry that removed %s is too old for this device to hold; make the record at a voucher", chain.ErrMissing, r.Label(e.Device))
