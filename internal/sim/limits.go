@@ -141,7 +141,19 @@ func (w *world) reseatQuorum(base *entry) bool {
 		if e == w.oracle.known() {
 			return true
 		}
+		if !saved && !w.mayAdopt(e, signers) {
+			return false
+		}
 	}
+}
+
+// mayAdopt reports whether an entry can still get its votes, from its own or those on a motion.
+// An admin whom it retires cannot sign the motion, and cannot go back to it after a vote in a later term.
+func (w *world) mayAdopt(e *entry, signers []*admin) bool {
+	helps := func(a *admin) bool {
+		return !e.voted(a) && (slices.Contains(signers, a) || a.Record.Top().Term <= e.Header.Slot.Term)
+	}
+	return len(e.voters)+len(filter(w.present(e.Judges()), helps)) >= e.Judges().K
 }
 
 // passedBy returns the entries that may be saved, and that conflict with the accepted log.
