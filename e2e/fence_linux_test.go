@@ -94,6 +94,11 @@ func reboot(d *ns.Device) {
 	d.Shell("ip rule flush proto 113; ip route flush table all proto 113; nft flush ruleset")
 }
 
+// whilePaused lets a flush finish. ip gives up half-way if a repair replaces a rule that it has listed.
+func whilePaused(p *ns.Process, script string) string {
+	return fmt.Sprintf("kill -STOP %d; until grep -q stopped /proc/%[1]d/status; do :; done; %s; kill -CONT %[1]d", p.PID, script)
+}
+
 // bootCommand is the arguments that a unit of the package gives qmesh.
 func bootCommand(t *testing.T, unit string) []string {
 	return strings.Fields(shell(t, "..", `sed -n 's#^ExecStart=/usr/bin/qmesh\(.*\)/var/lib/qmesh#\1state#p' packaging/deb/`+unit))
@@ -126,7 +131,11 @@ func TestMembersStayReachableWhateverTheLANSets(t *testing.T) {
 	} {
 		t.Log(c.do)
 		fill := strings.NewReplacer("ARCHIVE", archive.Addr, "SELF", laptop.Addr).Replace
-		laptop.Shell("ip " + fill(c.do))
+		if do := "ip " + fill(c.do); strings.Contains(do, "flush") {
+			laptop.Shell(whilePaused(laptop.Daemon, do))
+		} else {
+			laptop.Shell(do)
+		}
 		if c.want == aRefusal {
 			laptop.Await("a warning", func(s api.Status) bool { return hasWarning(s, "priority 0") || hasWarning(s, "clashes with") })
 		}
@@ -170,7 +179,7 @@ func TestTheGuardsStandFromBootUntilTheyAreRemoved(t *testing.T) {
 
 	watch := laptop.Background(bootCommand(t, "qmesh-guard-watch.service")...)
 	laptop.Shell("until nft list tables | grep -q guard-; do sleep 0.05; done")
-	laptop.Shell("nft flush ruleset; ip rule flush proto 113; ip route flush table all proto 113")
+	laptop.Shell(whilePaused(watch, "nft flush ruleset; ip rule flush proto 113; ip route flush table all proto 113"))
 	closed("stopped, and both guards flushed")
 	m.Gateway.Up()
 	laptop.Up()

@@ -1,15 +1,16 @@
 package e2e
 
 import (
-	"cmp"
 	"fmt"
 	"net"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
 	dns "golang.org/x/net/dns/dnsmessage"
 
+	"qmesh/internal/api"
 	ns "qmesh/internal/netnstest"
 )
 
@@ -88,18 +89,42 @@ func TestNamesLeaveTheResolverFileAlone(t *testing.T) {
 const openBus = `<busconfig><listen>unix:path=/run/dbus/system_bus_socket</listen><auth>EXTERNAL</auth>
 <policy context="default"><allow user="*"/><allow own="*"/><allow send_destination="*"/><allow receive_sender="*"/></policy></busconfig>`
 
-// startResolved runs systemd-resolved with some settings. Set QMESH_RESOLVED to the
-// program if it is not installed, and have resolvectl on PATH.
+// unpacked is where .ci/run puts systemd-resolved and udev, which would take over the machine if they were installed.
+var unpacked, _ = filepath.Abs("../bin/debian")
+
+func init() { os.Setenv("PATH", os.Getenv("PATH")+":"+unpacked+"/usr/bin:"+unpacked+"/bin") }
+
+// systemFile prefers the unpacked copy.
+func systemFile(name string) string {
+	if _, err := os.Stat(unpacked + name); err == nil {
+		return unpacked + name
+	}
+	return name
+}
+
+// startUdev runs the real udev with its default policy for links, which gives each new one a MAC.
+func startUdev(t *testing.T, h *ns.Host) {
+	ns.Need(t, "udevadm")
+	h.Shell(fmt.Sprintf("mount -t sysfs none /sys; mkdir -p /run/systemd/network /run/udev/rules.d; cp %s /run/systemd/network; cp %s /run/udev/rules.d; ln -s $(command -v udevadm) systemd-udevd",
+		systemFile("/lib/systemd/network/99-default.link"), systemFile("/lib/udev/rules.d/80-net-setup-link.rules")))
+	h.Shell("mount -t tmpfs none /lib/udev/rules.d; mount -t tmpfs none /dev; mkdir /dev/net; mknod /dev/null c 1 3; mknod /dev/urandom c 1 9; mknod /dev/net/tun c 10 200") // so that it leaves the machine's devices alone
+	h.Shell("chmod 666 /dev/null /dev/urandom; echo 0123456789abcdef0123456789abcdef >machine-id; mount --bind machine-id /etc/machine-id")
+	h.Start("./systemd-udevd")
+	h.Shell("until udevadm control --ping; do sleep 0.05; done")
+}
+
+// startResolved runs systemd-resolved with some settings.
 func startResolved(t *testing.T, h *ns.Host, settings string) {
-	resolved := cmp.Or(os.Getenv("QMESH_RESOLVED"), "/lib/systemd/systemd-resolved")
+	resolved := systemFile("/lib/systemd/systemd-resolved")
 	ns.Need(t, "dig", "dbus-daemon", "setpriv", "resolvectl", resolved)
+	h.Run("cp", resolved, "/run/resolved") // where nobody can read it
 	h.Shell("mkdir -p /run/dbus /run/systemd/resolve /run/systemd/resolved.conf.d; chown nobody /run/systemd/resolve")
 	h.Run("cp", h.Write("resolved.conf", "[Resolve]\nFallbackDNS=\n"+settings), "/run/systemd/resolved.conf.d/test.conf")
 	h.Write("resolv.conf", "nameserver 127.0.0.53\n")
 	h.Start("dbus-daemon", "--nofork", "--config-file", h.Write("bus.conf", openBus))
 	h.Shell("until [ -S /run/dbus/system_bus_socket ]; do sleep 0.05; done")
 	const powers = "+net_bind_service,+net_raw,+setpcap" // as its unit grants
-	h.Start("setpriv", "--reuid=nobody", "--inh-caps="+powers, "--ambient-caps="+powers, "--pdeathsig=keep", resolved)
+	h.Start("setpriv", "--reuid=nobody", "--inh-caps="+powers, "--ambient-caps="+powers, "--pdeathsig=keep", "/run/resolved")
 	ns.Eventually(t, "resolvectl", func() error {
 		_, err := h.Try("resolvectl", "dns")
 		return err
@@ -113,6 +138,7 @@ func TestNamesUnderDNSOverTLS(t *testing.T) {
 	m := ns.NewMesh(t, 1)
 	gateway, lan := m.Gateway, m.NewHost("resolver")
 	gateway.Daemon.Stop(os.Kill)
+	startUdev(t, gateway.Host)
 	startResolved(t, gateway.Host, "DNSOverTLS=yes\nDNSSEC=yes\n")
 	gateway.Run("resolvectl", "dns", "eth0", "10.0.0.2")
 	asked := counter(lan, "input", "th dport { 53, 853 }")
@@ -122,7 +148,12 @@ func TestNamesUnderDNSOverTLS(t *testing.T) {
 	if out := gateway.Run("dig", "+tries=1", "+time=2", "nobody.clinic.qmesh.internal"); !strings.Contains(out, "NXDOMAIN") {
 		t.Errorf("a name that does not exist:\n%s", out)
 	}
+	ns.Eventually(t, "udev to set the MAC of the link that holds the suffix", func() error {
+		_, err := gateway.Try("grep", "-x", "3", "/sys/class/net/qmesh-names/addr_assign_type")
+		return err
+	})
 	gateway.Daemon.Stop(os.Kill)
+	gateway.Shell("udevadm settle; sleep 1.5; ip link show qmesh-names | grep LOWER_UP") // the kernel reports a lost carrier up to a second late
 	before := asked()
 	if out := gateway.Run("dig", "+tries=1", "+time=2", "archive.clinic.qmesh.internal"); !strings.Contains(out, "SERVFAIL") || asked() != before {
 		t.Errorf("with no daemon the LAN's resolver got %d packets:\n%s", asked()-before, out)
@@ -136,31 +167,44 @@ func TestNamesUnderDNSOverTLS(t *testing.T) {
 func TestMeshNamesAreNeverAskedOfTheLANsResolver(t *testing.T) {
 	t.Parallel()
 	ns.Need(t, "dig", "nft")
-	m := ns.NewMesh(t, 1)
-	gateway, lan := m.Gateway, m.NewHost("resolver")
-	gateway.Write("resolv.conf", "nameserver 10.0.0.2\n")
-	lan.Echo(":53")
-	heard := counter(lan, "input", "udp dport 53")
-	heardByTCP := counter(lan, "input", "tcp dport 53 tcp flags & psh == psh")
-	long := strings.Repeat("x", 63)
-	ask := func() int {
-		before := heard() + heardByTCP()
-		for _, name := range []string{"a.b.qmesh.internal", "QMESH.internal", "archive.clinic.qmesh.INTERNAL.lan", long + "." + long + ".qmesh.internal"} {
-			_, _ = gateway.Try("timeout", "0.3", "dig", "+tries=1", name)
-			_, _ = gateway.Try("timeout", "0.3", "dig", "+tries=1", "+tcp", name)
-		}
-		return heard() + heardByTCP() - before
-	}
-	running := ask()
-	gateway.Daemon.Stop(os.Kill)
-	if stopped := ask(); running+stopped != 0 {
-		t.Errorf("the LAN heard %d queries while the daemon ran, and %d afterwards", running, stopped)
-	}
-	if _, _ = gateway.Try("dig", "+tries=1", "+time=1", "notqmesh.internal"); heard() == 0 {
-		t.Error("another name was kept in too")
-	}
-	if gateway.Qmesh("guard", "--remove"); ask() == 0 {
-		t.Error("with no guard the LAN heard nothing, so the test shows nothing")
+	for _, server := range []string{"10.0.0.2", "fd00::2"} {
+		t.Run(server, func(t *testing.T) {
+			t.Parallel()
+			m := ns.NewMesh(t, 1)
+			gateway, lan := m.Gateway, m.NewHost("resolver")
+			gateway.Shell("ip addr add fd00::1/64 dev eth0 nodad; echo nameserver " + server + " >resolv.conf")
+			lan.Shell("ip addr add fd00::2/64 dev eth0 nodad")
+			listener, err := ns.Inside(lan, func() (net.Listener, error) { return net.Listen("tcp", net.JoinHostPort(server, "53")) })
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer listener.Close()
+			heard, heardByTCP := counterOf("inet", lan, "input", "udp dport 53"), counterOf("inet", lan, "input", "tcp dport 53 tcp flags & psh == psh")
+			long := strings.Repeat("x", 63)
+			ask := func() int {
+				before := heard() + heardByTCP()
+				for _, name := range []string{"a.b.qmesh.internal", "QMESH.internal", "archive.clinic.qmesh.INTERNAL.lan", long + "." + long + ".qmesh.internal"} {
+					_, _ = gateway.Try("timeout", "0.3", "dig", "+tries=1", name)
+					_, _ = gateway.Try("timeout", "0.3", "dig", "+tries=1", "+tcp", name)
+				}
+				return heard() + heardByTCP() - before
+			}
+			running := ask()
+			_, _ = gateway.Try("dig", "+tries=1", "+time=1", "a.b.qmesh.internal")
+			gateway.Await("word of the drops", func(s api.Status) bool {
+				return hasWarning(s, "DNS queries for mesh names") && hasWarning(s, " to "+server)
+			})
+			gateway.Daemon.Stop(os.Kill)
+			if stopped := ask(); running+stopped+heard() != 0 {
+				t.Errorf("the LAN heard %d queries while the daemon ran, and %d afterwards", running, stopped)
+			}
+			if _, _ = gateway.Try("dig", "+tries=1", "+time=1", "notqmesh.internal"); heard() == 0 {
+				t.Error("another name was kept in too")
+			}
+			if gateway.Qmesh("guard", "--remove"); ask() == 0 {
+				t.Error("with no guard the LAN heard nothing, so the test shows nothing")
+			}
+		})
 	}
 }
 

@@ -154,11 +154,13 @@ func (p pinger) lostNothing(t *testing.T) {
 }
 
 // counter counts the packets that match an nftables expression, on their way into or out of a host.
-func counter(h *ns.Host, hook, match string) func() int {
+func counter(h *ns.Host, hook, match string) func() int { return counterOf("ip", h, hook, match) }
+
+func counterOf(family string, h *ns.Host, hook, match string) func() int {
 	table := "t" + rand.Text()
-	h.Run("nft", fmt.Sprintf("table ip %s { chain c { type filter hook %s priority 0; %s counter; }; }", table, hook, match))
+	h.Run("nft", fmt.Sprintf("table %s %s { chain c { type filter hook %s priority 0; %s counter; }; }", family, table, hook, match))
 	return func() int {
-		n, _ := strconv.Atoi(regexp.MustCompile(`packets (\d+)`).FindStringSubmatch(h.Run("nft", "list", "table", "ip", table))[1])
+		n, _ := strconv.Atoi(regexp.MustCompile(`packets (\d+)`).FindStringSubmatch(h.Run("nft", "list", "table", family, table))[1])
 		return n
 	}
 }

@@ -64,7 +64,7 @@ func (t *Tunnel) layout() *policy.Layout { return t.policy.Layout(t.cfg.View()) 
 func (t *Tunnel) openHost() (err error) {
 	t.host, err = osnet.Open(osnet.Config{
 		Name: t.cfg.Interface, MTU: t.cfg.MTU, Clock: t.cfg.Clock, Fence: t.saved.Fence,
-		View: t.cfg.View, Layout: t.layout, Port: t.ownPort, Warn: t.warn,
+		View: t.cfg.View, Layout: t.layout, Port: t.ownPort, Warn: t.warn, ProofsChanged: func() { signal(t.moved) },
 	})
 	if err == nil {
 		t.stack = t.host
@@ -110,6 +110,7 @@ func (t *Tunnel) saveFence(l *policy.Layout) error {
 	}
 	if t.host != nil {
 		next.Fence = t.saved.Fence.Follow(l)
+		next.Fence.Proofs = t.host.Proofs()
 	}
 	if t.cfg.Dir == "" || reflect.DeepEqual(next, t.saved) {
 		return nil

@@ -4,6 +4,7 @@
 package onlink
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"net"
@@ -13,7 +14,6 @@ import (
 
 	"golang.org/x/net/ipv4"
 
-	"qmesh/internal/clock"
 	"qmesh/internal/transport"
 	"qmesh/internal/wire"
 )
@@ -22,12 +22,11 @@ import (
 const Port = transport.BeaconPort
 
 const (
-	// A proof is renewed every round, and lasts long enough for a gateway to restart.
+	// An answer counts only for the latest question, which is replaced this often.
 	round = 5 * time.Second
-	lasts = 3 * round
 	// patience is how long a gateway may take before its silence is worth a warning.
-	patience              = time.Second
-	firstRetry, lastRetry = 50 * time.Millisecond, 2 * time.Second
+	patience   = time.Second
+	firstRetry = 50 * time.Millisecond
 	// unrouted is the TTL of a packet that has crossed no router (RFC 5082).
 	unrouted = 255
 	magic    = "qmesh-lan?"
@@ -73,9 +72,8 @@ const (
 	Proved
 )
 
-// An Asker keeps a set of guesses under test.
+// An Asker asks about each of a set of guesses until it is answered.
 type Asker struct {
-	clock   clock.Clock
 	changed func()
 
 	mu     sync.Mutex
@@ -85,44 +83,33 @@ type Asker struct {
 type trial struct {
 	stop     context.CancelFunc
 	expected Answer
-	answered chan struct{}
-	// These are readings of clock.Time.Boot, which runs on through a suspend.
-	began, asked, until time.Duration
-}
-
-func (t *trial) verdict(now time.Duration) Verdict {
-	switch {
-	case now < t.until:
-		return Proved
-	case now < t.began+patience:
-		return Pending
-	}
-	return Unproved
+	verdict  Verdict
 }
 
 // NewAsker returns an Asker that calls changed when a verdict has changed.
-func NewAsker(c clock.Clock, changed func()) *Asker { return &Asker{clock: c, changed: changed} }
+func NewAsker(changed func()) *Asker { return &Asker{changed: changed} }
 
-// Test replaces the guesses, and says how each stands.
+// Test replaces the guesses, and says how each stands. It gives Proved once, and then forgets that guess.
 func (a *Asker) Test(guesses []Guess) map[Guess]Verdict {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	now, verdicts, next := a.clock.Now().Boot, map[Guess]Verdict{}, map[Guess]*trial{}
+	verdicts, next := map[Guess]Verdict{}, map[Guess]*trial{}
 	for _, g := range guesses {
-		if next[g] != nil {
-			continue
-		}
-		t := a.trials[g]
+		t := cmp.Or(next[g], a.trials[g])
 		if t == nil {
 			ctx, stop := context.WithCancel(context.Background())
-			t = &trial{stop: stop, began: now, answered: make(chan struct{}, 1)}
+			t = &trial{stop: stop, verdict: Pending}
+			rand.Read(t.expected[:]) // so that nothing matches before it has asked
 			go a.ask(ctx, g, t)
 		}
-		delete(a.trials, g)
-		next[g], verdicts[g] = t, t.verdict(now)
+		if verdicts[g] = t.verdict; t.verdict != Proved {
+			next[g] = t
+		}
 	}
-	for _, t := range a.trials {
-		t.stop()
+	for g, t := range a.trials {
+		if next[g] == nil {
+			t.stop()
+		}
 	}
 	a.trials = next
 	return verdicts
@@ -133,44 +120,29 @@ func (a *Asker) Heard(gateway wire.Key, answer Answer) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for g, t := range a.trials {
-		if g.Gateway == gateway && t.expected == answer && t.until != t.asked+lasts {
-			t.until = t.asked + lasts
-			select {
-			case t.answered <- struct{}{}:
-			default:
-			}
+		if g.Gateway == gateway && t.expected == answer {
+			t.verdict = Proved
+			a.changed()
 		}
 	}
 }
 
 func (a *Asker) ask(ctx context.Context, g Guess, t *trial) {
-	var q question
-	for told, retry := Pending, firstRetry; ; {
+	var asked time.Time
+	q := question{Asker: g.Self, Gateway: g.GatewayAddr, Hosts: g.Hosts}
+	for retry := firstRetry; ctx.Err() == nil; retry = min(2*retry, round) {
 		a.mu.Lock()
-		now := a.clock.Now().Boot
-		if q.Nonce == [16]byte{} || now >= t.asked+round {
-			q = question{Asker: g.Self, Gateway: g.GatewayAddr, Hosts: g.Hosts}
+		if time.Since(asked) >= round {
 			rand.Read(q.Nonce[:])
-			t.expected, t.asked = q.answer(), now
+			t.expected, asked = q.answer(), time.Now()
 		}
-		verdict, answered, wait := t.verdict(now), t.until == t.asked+lasts, t.asked+round-now
-		a.mu.Unlock()
-		if verdict != told {
-			told = verdict
+		if t.verdict == Pending && retry > patience {
+			t.verdict = Unproved
 			a.changed()
 		}
-		if answered {
-			retry = firstRetry
-		} else {
-			broadcast(g, q)
-			wait, retry = min(wait, retry), min(2*retry, lastRetry)
-		}
-		select {
-		case <-ctx.Done():
-			return
-		case <-t.answered:
-		case <-time.After(wait):
-		}
+		a.mu.Unlock()
+		broadcast(g, q)
+		time.Sleep(retry)
 	}
 }
 

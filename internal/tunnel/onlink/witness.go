@@ -15,7 +15,7 @@ import (
 	"qmesh/internal/wire"
 )
 
-// maxAnswers a second serve a LAN of 2,500 devices.
+// maxAnswers a second serve a large LAN that starts all at once.
 const maxAnswers = 500
 
 // Witness answers, until ctx ends, the questions that reach this gateway on the links of its subnets.

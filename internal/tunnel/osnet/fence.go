@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"slices"
 
+	"github.com/gaissmai/bart"
 	"go4.org/netipx"
 
 	"qmesh/internal/policy"
@@ -21,6 +22,8 @@ type Fence struct {
 	// Subnets are behind other devices, and Served behind this one.
 	Subnets []Subnet       `json:"subnets,omitempty"`
 	Served  []netip.Prefix `json:"served,omitempty"`
+	// Proofs pass from the daemon to the watch, and to the next daemon.
+	Proofs []Proof `json:"proofs,omitempty"`
 }
 
 // A Subnet lies behind a gateway, present or removed.
@@ -39,20 +42,39 @@ func (f Fence) Follow(l *policy.Layout) Fence {
 		Address: self.Addr, Resolver: policy.PoolOf(l.Roster, self).Resolver(), Suffix: l.Roster.Suffix(),
 		Pools: l.Roster.Pools(), Served: self.Routes,
 	}
+	seen := map[netip.Prefix]bool{}
 	for _, c := range l.Claims {
-		if c.Member != self {
+		if c.Member != self && !seen[c.Hosts] {
+			seen[c.Hosts] = true
 			f.Subnets = append(f.Subnets, Subnet{c.Hosts, c.Member.Name})
 		}
 	}
 	return f
 }
 
-// enclose returns the addresses whose packets go through the tunnel or nowhere. Of the mesh's
-// ranges it yields to a local network only addresses that no member has ever had.
-func (f Fence) enclose(n Neighbourhood) *netipx.IPSet {
+// extent holds every address that the guards could have an opinion on.
+func (f Fence) extent() *bart.Lite {
+	extent := new(bart.Lite)
+	for _, pool := range f.Pools {
+		extent.Insert(pool.Range)
+	}
+	for _, subnet := range f.Subnets {
+		extent.Insert(subnet.Hosts)
+	}
+	for _, served := range f.Served {
+		extent.Insert(served)
+	}
+	return extent
+}
+
+// enclose returns the fenced addresses, and those of them that lie in the mesh's own ranges.
+// Of these ranges it yields to a local network only addresses that the log has never given out.
+func (f Fence) enclose(n Neighbourhood) (fenced, ranges *netipx.IPSet) {
 	var b netipx.IPSetBuilder
 	for _, pool := range f.Pools {
 		b.AddPrefix(pool.Range)
+	}
+	for _, pool := range f.Pools {
 		for _, local := range n.rivals(pool.Range) {
 			b.RemovePrefix(common(local.Prefix, pool.Range))
 		}
@@ -66,17 +88,22 @@ func (f Fence) enclose(n Neighbourhood) *netipx.IPSet {
 			b.AddRange(aliased)
 		}
 	}
+	ranges, _ = b.IPSet() // it leaves out a prefix that is not valid
 	for _, subnet := range f.Subnets {
 		b.AddPrefix(subnet.Hosts)
 	}
 	for _, served := range f.Served {
 		b.RemovePrefix(served)
 	}
-	set, _ := b.IPSet() // it leaves out a prefix that is not valid
-	return set
+	fenced, _ = b.IPSet()
+	return fenced, ranges
 }
 
 func single(a netip.Addr) netip.Prefix { return netip.PrefixFrom(a, a.BitLen()) }
+
+func holds(outer, inner netip.Prefix) bool {
+	return outer.Bits() <= inner.Bits() && outer.Overlaps(inner)
+}
 
 // common returns the narrower of two prefixes that overlap.
 func common(a, b netip.Prefix) netip.Prefix {

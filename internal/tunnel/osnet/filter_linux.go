@@ -5,16 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"net/netip"
+	"os"
 	"reflect"
-	"slices"
 	"strings"
 	"sync/atomic"
 
 	"github.com/google/nftables"
 	"github.com/google/nftables/binaryutil"
 	mdl "github.com/mdlayher/netlink"
-	"go4.org/netipx"
 	"golang.org/x/sys/unix"
 )
 
@@ -27,9 +25,6 @@ const (
 
 	tableHasOwner = 2 // NFT_TABLE_F_OWNER, since Linux 5.13
 	socketBuffer  = 8 << 20
-	// This many rules fit the socket of a container, which cannot enlarge it.
-	smallBatch         = 20
-	elementsPerMessage = 1000
 )
 
 type filter struct {
@@ -52,14 +47,22 @@ func table(name string) *nftables.Table {
 	return &nftables.Table{Family: nftables.TableFamilyIPv4, Name: name}
 }
 
+// tables returns a table and, where the kernel has IPv6, its twin for that.
+func tables(name string) []*nftables.Table {
+	if _, err := os.Stat("/proc/net/if_inet6"); err != nil {
+		return []*nftables.Table{table(name)}
+	}
+	return []*nftables.Table{{Family: nftables.TableFamilyIPv6, Name: name}, table(name)}
+}
+
 func newFilter(role string) *filter {
 	return &filter{role: role, live: fmt.Sprintf("%s-%08x-%s", role, rand.Uint32(), lastingTable)}
 }
 
 // liveTables returns a role's tables: those that a process holds, and those that an old kernel has kept after a crash.
 func liveTables(role string) (held, left []*nftables.Table) {
-	tables, _ := new(nftables.Conn).ListTablesOfFamily(nftables.TableFamilyIPv4) // with no nftables there are none
-	for _, t := range tables {
+	all, _ := new(nftables.Conn).ListTables() // with no nftables there are none
+	for _, t := range all {
 		switch {
 		case !strings.HasPrefix(t.Name, role+"-") || !strings.HasSuffix(t.Name, "-"+lastingTable):
 		case t.Flags == 0:
@@ -75,7 +78,7 @@ func liveTables(role string) (held, left []*nftables.Table) {
 func holder(role string) string {
 	held, _ := liveTables(role)
 	for _, t := range held {
-		if _, err := new(nftables.Conn).ListChain(t, readyChain); err == nil {
+		if _, err := new(nftables.Conn).ListChain(table(t.Name), readyChain); err == nil {
 			return t.Name
 		}
 	}
@@ -97,7 +100,9 @@ func (f *filter) close() error {
 		return nil
 	}
 	if !f.owned {
-		f.conn.DelTable(table(f.live))
+		for _, t := range tables(f.live) {
+			f.conn.DelTable(t)
+		}
 		_ = f.conn.Flush() // it may have been flushed
 	}
 	defer func() { f.conn, f.lasting, f.held = nil, nil, nil }()
@@ -106,8 +111,9 @@ func (f *filter) close() error {
 
 // apply reports whether the live table is in force, whatever became of the other.
 func (f *filter) apply(plan Plan) (filtered bool, err error) {
-	plan.Warnings, plan.Obstacles, plan.Neighbours = nil, nil, nil
-	lasting := Plan{Address: plan.Address, Off: plan.Off, Fenced: plan.Fenced, Uplink: plan.Uplink, Suffix: plan.Suffix}
+	plan.Warnings, plan.Obstacles = nil, nil
+	lasting := plan
+	lasting.Daemon, lasting.Port, lasting.Proved = nil, 0, nil
 	if f.touched.Swap(false) {
 		f.lasting = nil
 		if !f.owned {
@@ -150,10 +156,11 @@ func (f *filter) open() error {
 	f.socket.Store(port)
 	f.cramped = room < socketBuffer
 	deleteLeftovers(conn, daemonRole, standInRole)
-	if err = cmp.Or(err, conn.Flush()); err == nil {
-		if f.owned = createOwned(socket, f.live) == nil; !f.owned {
-			conn.AddTable(table(f.live))
-			err = conn.Flush()
+	err = cmp.Or(err, conn.Flush())
+	for _, t := range tables(f.live) {
+		if f.owned = createOwned(socket, t) == nil; !f.owned {
+			conn.AddTable(t)
+			err = cmp.Or(err, conn.Flush())
 		}
 	}
 	if err != nil {
@@ -178,9 +185,9 @@ func describeSocket(c *mdl.Conn) (port uint32, room int, err error) {
 }
 
 // createOwned writes the transaction by hand, because the library cannot set a table's flags.
-func createOwned(c *mdl.Conn, name string) error {
+func createOwned(c *mdl.Conn, t *nftables.Table) error {
 	attributes, err := mdl.MarshalAttributes([]mdl.Attribute{
-		{Type: unix.NFTA_TABLE_NAME, Data: []byte(name + "\x00")},
+		{Type: unix.NFTA_TABLE_NAME, Data: []byte(t.Name + "\x00")},
 		{Type: unix.NFTA_TABLE_FLAGS, Data: binaryutil.BigEndian.PutUint32(tableHasOwner)},
 	})
 	if err != nil {
@@ -191,73 +198,11 @@ func createOwned(c *mdl.Conn, name string) error {
 		{Header: mdl.Header{Type: unix.NFNL_MSG_BATCH_BEGIN, Flags: mdl.Request}, Data: subsystem},
 		{
 			Header: mdl.Header{Type: unix.NFNL_SUBSYS_NFTABLES<<8 | unix.NFT_MSG_NEWTABLE, Flags: mdl.Request | mdl.Acknowledge | mdl.Create},
-			Data:   append([]byte{unix.NFPROTO_IPV4, 0, 0, 0}, attributes...),
+			Data:   append([]byte{byte(t.Family), 0, 0, 0}, attributes...),
 		},
 		{Header: mdl.Header{Type: unix.NFNL_MSG_BATCH_END, Flags: mdl.Request}, Data: subsystem},
 	}); err == nil {
 		_, err = c.Receive()
-	}
-	return err
-}
-
-// write replaces a table's rules in one transaction. Through a cramped socket the rules for names,
-// which are many, follow in batches, and the other table's cover for them meanwhile.
-func (f *filter) write(name string, plan Plan, old *Plan) error {
-	c, t := f.conn, table(name)
-	if name == lastingTable && old == nil {
-		c.DelTable(c.AddTable(t))
-		c.AddTable(t)
-	}
-	names := c.AddChain(&nftables.Chain{Table: t, Name: namesChain})
-	chains := ruleset{Plan: plan, tunnel: f.tunnel, mtu: f.mtu, live: name != lastingTable}.chains()
-	for _, chain := range chains {
-		chain.Table = t
-		c.FlushChain(c.AddChain(&chain.Chain))
-	}
-	if name == f.live && f.role == daemonRole && old == nil {
-		addCounters(c, t)
-	}
-	if err := fillSet(c, t, plan.Fenced); err != nil {
-		return err
-	}
-	for _, chain := range chains {
-		for _, r := range chain.rules {
-			c.AddRule(&nftables.Rule{Table: t, Chain: &chain.Chain, Exprs: r})
-		}
-	}
-	if old == nil || old.Suffix != plan.Suffix {
-		c.FlushChain(names)
-		for i, r := range nameRules(plan.Suffix) {
-			if f.cramped && i%smallBatch == 0 {
-				if err := c.Flush(); err != nil {
-					return fmt.Errorf("table %s: %.200w", name, err)
-				}
-			}
-			c.AddRule(&nftables.Rule{Table: t, Chain: names, Exprs: r})
-		}
-	}
-	c.AddChain(&nftables.Chain{Table: t, Name: readyChain})
-	if err := c.Flush(); err != nil {
-		return fmt.Errorf("table %s: %.200w", name, err)
-	}
-	return nil
-}
-
-func fillSet(c *nftables.Conn, t *nftables.Table, prefixes []netip.Prefix) error {
-	var elements []nftables.SetElement
-	for _, p := range prefixes {
-		start, end := p.Addr().AsSlice(), nftables.SetElement{Key: netipx.PrefixLastIP(p).Next().AsSlice(), IntervalEnd: true}
-		if last := len(elements) - 1; last > 0 && slices.Equal(elements[last].Key, start) {
-			elements[last] = end
-		} else {
-			elements = append(elements, nftables.SetElement{Key: start}, end)
-		}
-	}
-	set := &nftables.Set{Table: t, Name: fencedSet, KeyType: nftables.TypeIPAddr, Interval: true}
-	err := c.AddSet(set, nil)
-	c.FlushSet(set)
-	for some := range slices.Chunk(elements, elementsPerMessage) {
-		err = cmp.Or(err, c.SetAddElements(set, some))
 	}
 	return err
 }

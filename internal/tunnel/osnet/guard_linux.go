@@ -14,56 +14,69 @@ import (
 
 // Guard puts up both guards with no daemon, as at boot. It leaves a running daemon's alone.
 func Guard(f Fence) error {
-	if holder(standInRole) != "" {
+	if !f.Address.IsValid() || holder(standInRole) != "" || daemonRuns() {
 		return nil
 	}
-	h := &host{filter: newFilter(standInRole)}
-	_, problems := h.standIn(f)
-	if err := h.close(); len(problems) == 0 {
+	k := keeper{host: &host{filter: newFilter(standInRole)}, names: newNames("", nil)}
+	k.follow(f)
+	k.look()
+	k.enforce(Situation{})
+	if err := k.host.close(); len(k.problems) == 0 {
 		return err
 	}
-	return errors.New(strings.Join(problems, "; "))
+	return errors.New(strings.Join(k.problems, "; "))
 }
 
-// KeepGuard does what Guard does until ctx ends, whenever no daemon runs. So
-// even then the guards are repaired, and a LAN that clashes keeps its resolver.
+// KeepGuard does what Guard does until ctx ends, whenever no daemon runs. So even then
+// the guards are repaired, a LAN that clashes keeps its resolver, and a proved one stays local.
 func KeepGuard(ctx context.Context, fence func() Fence, warn func(warnings []string)) error {
 	changed := make(signal, 1)
 	h, err := openHost(nil, changed.send)
 	if err != nil {
 		return err
 	}
-	names := newNames("", func([]string) {})
-	go names.keep(ctx)
+	k := keeper{host: h, names: newNames("", func([]string) {})}
+	go k.names.keep(ctx)
+	var proofs []Proof
 	repeat(ctx, changed, 0, func() time.Duration {
-		plan, problems := h.standIn(fence())
-		names.follow(plan, 0)
-		warn(problems)
-		return surveyOften
+		if daemonRuns() {
+			k.standDown()
+			return k.pause()
+		}
+		f := fence()
+		if !k.fence.Address.IsValid() { // it takes over
+			proofs = f.Proofs
+		}
+		k.follow(f)
+		k.look()
+		proofs = keepProofs(proofs, k.local)
+		k.enforce(Situation{Proofs: proofs})
+		warn(k.problems)
+		return k.pause()
 	})
+	if proofs != nil && !daemonRuns() { // nobody will watch their links
+		k.enforce(Situation{})
+	}
 	return h.close()
 }
 
-func (h *host) standIn(f Fence) (Plan, []string) {
-	if !f.Address.IsValid() || daemonRuns() {
-		_ = h.filter.close() // nothing is lost with it
-		return Plan{}, nil
+// standDown leaves the guards to the daemon, and listens only for signs of its end.
+func (k *keeper) standDown() {
+	if k.host.stirred() {
+		k.stirred = time.Now()
 	}
-	local, _ := survey("") // whatever it misses stays closed
-	plan := NewPlan(f, local, Situation{})
-	plan.Served = nil
-	return plan, h.apply(plan)
+	k.host.interest.Store(nil)
+	k.fence = Fence{}
+	_ = k.host.filter.close() // nothing is lost with it
 }
 
 func daemonRuns() bool {
 	if holder(daemonRole) != "" {
 		return true
 	}
-	// The kernel may be too old for tables to have owners.
-	routes, _ := allRoutes() // without them, standing in is the safe choice
-	return slices.ContainsFunc(routes, func(r netlink.Route) bool {
-		return r.Protocol == ours && r.Table == insideTable && r.LinkIndex != 0 && r.Flags&unix.RTNH_F_LINKDOWN == 0
-	})
+	// The kernel may be too old for tables to have owners. Only a running daemon's interface can hold this route.
+	routes, _ := netlink.RouteListFiltered(netlink.FAMILY_V4, &netlink.Route{Table: insideTable}, netlink.RT_FILTER_TABLE) // in doubt, stand in
+	return slices.ContainsFunc(routes, func(r netlink.Route) bool { return r.Protocol == ours && r.Flags&unix.RTNH_F_LINKDOWN == 0 })
 }
 
 // RemoveGuard takes down all that outlives the daemon.
@@ -73,10 +86,9 @@ func RemoveGuard() error {
 	}
 	rules, _, err := listRules()
 	c := new(nftables.Conn)
-	c.DelTable(c.AddTable(table(lastingTable)))
-	deleteLeftovers(c, daemonRole, standInRole)
-	if link, missing := netlink.LinkByName(namesLink); missing == nil {
-		err = errors.Join(err, netlink.LinkDel(link))
+	for _, t := range tables(lastingTable) {
+		c.DelTable(c.AddTable(t))
 	}
-	return errors.Join(err, deleteRules(rules), setRoutes(Plan{}, 0), c.Flush())
+	deleteLeftovers(c, daemonRole, standInRole)
+	return errors.Join(err, removeNamesLink(), deleteRules(rules), setRoutes(Plan{}, 0), c.Flush())
 }

@@ -1,17 +1,17 @@
 package osnet
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
 	"net"
 	"os"
-	"slices"
 	"strings"
+	"sync/atomic"
 
 	mdl "github.com/mdlayher/netlink"
 	"github.com/vishvananda/netlink"
+	"github.com/vishvananda/netlink/nl"
 	"golang.org/x/sys/unix"
 	"golang.zx2c4.com/wireguard/tun"
 )
@@ -31,6 +31,9 @@ type host struct {
 	filter   *filter
 	firewall firewall
 	watchers []*mdl.Conn
+	interest atomic.Pointer[interest]
+	// news is set by each announcement that is of interest.
+	news atomic.Bool
 }
 
 // createTUN does without wireguard-go's watch on link events, which fails when they overflow.
@@ -61,43 +64,14 @@ func openHost(d *device, changed func()) (*host, error) {
 			return nil, errSecondDaemon
 		}
 	}
-	h.watch(unix.NETLINK_ROUTE, unix.RTMGRP_LINK|unix.RTMGRP_IPV4_IFADDR|unix.RTMGRP_IPV4_ROUTE|unix.RTMGRP_IPV4_RULE, func([]mdl.Message) { changed() })
-	h.watch(unix.NETLINK_NETFILTER, 1<<(unix.NFNLGRP_NFTABLES-1), func(messages []mdl.Message) {
-		foreign := func(m mdl.Message) bool { return m.Header.PID != h.filter.socket.Load() }
-		ofOurs := func(m mdl.Message) bool {
-			return foreign(m) && bytes.Contains(m.Data, []byte(lastingTable+"\x00")) && !isGeneration(m)
-		}
-		if messages == nil || slices.ContainsFunc(messages, ofOurs) {
-			h.filter.touched.Store(true)
-			changed()
-		}
-		if slices.ContainsFunc(messages, func(m mdl.Message) bool { return foreign(m) && isGeneration(m) }) {
-			h.firewall.forget()
-		}
-	})
-	return h, nil
+	return h, h.listen(changed)
 }
 
-// isGeneration reports whether a message only ends a transaction, and names the program that made it.
-func isGeneration(m mdl.Message) bool { return m.Header.Type&0xff == unix.NFT_MSG_NEWGEN }
-
-// watch passes on the kernel's announcements, or nil when some were lost. Without it the periodic survey remains.
-func (h *host) watch(family int, groups uint32, heard func([]mdl.Message)) {
-	c, err := mdl.Dial(family, &mdl.Config{Groups: groups})
-	if err != nil {
-		return
+func (h *host) generation() int {
+	if h.device == nil {
+		return 0
 	}
-	_ = c.SetReadBuffer(socketBuffer)
-	h.watchers = append(h.watchers, c)
-	go func() {
-		for {
-			messages, err := c.Receive()
-			if err != nil && !errors.Is(err, unix.ENOBUFS) {
-				return
-			}
-			heard(messages)
-		}
-	}()
+	return h.device.generation()
 }
 
 func (h *host) close() error {
@@ -131,7 +105,8 @@ func (h *host) apply(plan Plan) (problems []string) {
 	if h.device != nil {
 		report(h.setLink(plan), "cannot configure the tunnel's interface: %v")
 	}
-	report(setRules(plan), "routing rules: %v")
+	report(checkSourcesByMark(plan), "cannot set src_valid_mark: %v")
+	report(setRules(plan, h.device != nil), "routing rules: %v")
 	report(setRoutes(plan, h.index), "cannot set the mesh's routes: %v")
 	return problems
 }
@@ -171,9 +146,34 @@ func (h *host) setLink(plan Plan) error {
 	return cmp.Or(err, listErr)
 }
 
+// checkSourcesByMark sets src_valid_mark on each uplink that clashes. Without it, rp_filter finds that the
+// way back to that LAN leads to the mesh, and drops what the LAN sends to a container or through this machine.
+func checkSourcesByMark(plan Plan) (err error) {
+	const inetSettings, srcValidMark = 1, 24 // IFLA_INET_CONF, IPV4_DEVCONF_SRC_VMARK
+	for _, n := range plan.Neighbours {
+		if n.Downstream || isOn("conf/"+n.Link.Name+"/src_valid_mark") { // setting it again would be announced as a change
+			continue
+		}
+		link, settings := nl.NewIfInfomsg(unix.AF_UNSPEC), nl.NewRtAttr(unix.IFLA_AF_SPEC, nil)
+		link.Index = int32(n.Link.Index)
+		settings.AddRtAttr(unix.AF_INET, nil).AddRtAttr(inetSettings, nil).AddRtAttr(srcValidMark, nl.Uint32Attr(1))
+		request := nl.NewNetlinkRequest(unix.RTM_SETLINK, unix.NLM_F_ACK) // the service cannot write /proc/sys
+		request.AddData(link)
+		request.AddData(settings)
+		_, failed := request.Execute(unix.NETLINK_ROUTE, 0)
+		err = cmp.Or(err, failed)
+	}
+	return err
+}
+
+func isOn(setting string) bool {
+	value, _ := os.ReadFile("/proc/sys/net/ipv4/" + setting) // one that cannot be read counts as off
+	return strings.HasPrefix(string(value), "1")
+}
+
 // forwardingProblems leaves the choice of making this machine a router to its owner.
-func forwardingProblems(plan Plan) []string {
-	if setting, _ := os.ReadFile("/proc/sys/net/ipv4/ip_forward"); len(plan.Served) == 0 || strings.HasPrefix(string(setting), "1") {
+func forwardingProblems(serves bool) []string {
+	if !serves || isOn("ip_forward") {
 		return nil
 	}
 	return []string{"this device has subnet routes, but the kernel does not forward: run sysctl -w net.ipv4.ip_forward=1"}

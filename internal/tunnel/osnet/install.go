@@ -40,7 +40,7 @@ func wholeHostRoutes(plan Plan) []netip.Prefix {
 	for _, local := range plan.Proved {
 		b.RemovePrefix(local.Prefix)
 	}
-	for _, o := range slices.Concat(plan.Uplink, plan.Daemon) {
+	for _, o := range slices.Concat(plan.NameServers, plan.Daemon) {
 		b.Remove(o.Host)
 	}
 	set, _ := b.IPSet() // it leaves out a host that is zero

@@ -47,8 +47,16 @@ func tcpFlags(mask, want byte) phrase {
 	return rule(proto(unix.IPPROTO_TCP), transport(13, 1), masked(mask), is(want))
 }
 
-// The top byte of a packet's mark is borrowed between the two tables. Other programs use the rest.
-const markMask = 0xff000000
+// The guards borrow the top byte of a packet's mark. Other programs use the rest.
+const (
+	markMask = 0xff000000
+	// passMark tells the lasting table that the live one, which runs just before it, has let a packet through the fence.
+	passMark = 0x72000000
+	// routeMark has a packet routed as if qmesh were absent.
+	routeMark = 0x73000000
+	// othersMark is on a packet that this machine only passes on for others, until it has left.
+	othersMark = 0x74000000
+)
 
 func hasMark(mark uint32) phrase {
 	return rule(meta(expr.MetaKeyMARK), masked(number(uint32(markMask))...), is(number(mark)...))
@@ -59,6 +67,34 @@ func setMark(mark uint32) phrase {
 		&expr.Bitwise{SourceRegister: 1, DestRegister: 1, Len: 4, Mask: number(^uint32(markMask)), Xor: number(mark)},
 		&expr.Meta{Key: expr.MetaKeyMARK, SourceRegister: true, Register: 1})
 }
+
+func lookup(set string, invert bool) phrase {
+	return phrase{&expr.Lookup{SourceRegister: 1, SetName: set, Invert: invert}}
+}
+
+func conntrack(key expr.CtKey) phrase { return phrase{&expr.Ct{Key: key, Register: 1}} }
+
+// The bits of a flow's status that say how it is translated.
+const sourceNAT, destinationNAT = 1 << 4, 1 << 5
+
+func translated(mask, want int) phrase {
+	return rule(conntrack(expr.CtKeySTATUS), masked(number(mask)...), is(number(want)...))
+}
+
+var (
+	original = rule(conntrack(expr.CtKeyDIRECTION), is(0))
+	reply    = rule(conntrack(expr.CtKeyDIRECTION), is(1))
+	// published matches a flow to a port that this machine passes on, as to a container.
+	published = translated(destinationNAT, destinationNAT)
+	// masqueraded matches what another has sent, and will leave as this machine's own.
+	masqueraded = rule(original, translated(sourceNAT|destinationNAT, sourceNAT))
+	// underWay matches every TCP segment but the first.
+	underWay    = tcpFlags(ack, ack)
+	opensTCP    = tcpFlags(syn|ack, syn)
+	unreachable = rule(proto(unix.IPPROTO_ICMP), transport(0, 1), is(icmpUnreachable))
+)
+
+const icmpUnreachable = 3
 
 // A side is where a packet comes from, or where it goes.
 type side struct {
@@ -115,19 +151,30 @@ func (s side) host(a netip.Addr) phrase {
 	return rule(s.address(), is(a.AsSlice()...))
 }
 
+func (s side) notHost(a netip.Addr) phrase {
+	if !a.IsValid() {
+		return nil
+	}
+	return rule(s.address(), isNot(a.AsSlice()...))
+}
+
 func (s side) hosts(p netip.Prefix) phrase {
 	return rule(s.address(), masked(net.CIDRMask(p.Bits(), 32)...), is(p.Addr().AsSlice()...))
 }
 
-func (s side) fenced(want bool) phrase {
-	return append(s.address(), &expr.Lookup{SourceRegister: 1, SetName: fencedSet, Invert: !want})
-}
+func (s side) in(set string) phrase    { return rule(s.address(), lookup(set, false)) }
+func (s side) notIn(set string) phrase { return rule(s.address(), lookup(set, true)) }
 
 func (s side) port(port uint16) phrase {
 	if port == 0 {
 		return nil
 	}
 	return rule(transport(s.portOffset, 2), is(binaryutil.BigEndian.PutUint16(port)...))
+}
+
+// neighbour leaves out the mesh's own ranges, which no LAN can claim.
+func (s side) neighbour(n Neighbour) phrase {
+	return rule(s.linkAt(n.Link.Index), s.hosts(n.Prefix), s.notIn(rangesSet))
 }
 
 // opening matches the packets of an opening whose far end is on this side.

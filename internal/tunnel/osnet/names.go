@@ -3,6 +3,7 @@ package osnet
 import (
 	"context"
 	"fmt"
+	"math"
 	"net/netip"
 	"sync/atomic"
 	"time"
@@ -33,20 +34,20 @@ func newNames(link string, warn func([]string)) *names {
 	return n
 }
 
+// follow also has the claim checked, and made again if need be.
 func (n *names) follow(p Plan, generation int) {
-	z := zone{p.Resolver, p.Suffix, p.Spare, generation}
-	if *n.wanted.Swap(&z) != z {
-		n.changed.send()
-	}
+	n.wanted.Store(&zone{p.Resolver, p.Suffix, p.Spare, generation})
+	n.changed.send()
 }
 
 // keep tries again after a failure, since the system's resolver may start later than the daemon.
 func (n *names) keep(ctx context.Context) {
+	const retry, never = 10 * time.Second, math.MaxInt64
 	var err error
-	repeat(ctx, n.changed, surveyEvery, func() time.Duration {
+	repeat(ctx, n.changed, never, func() time.Duration {
 		z := *n.wanted.Load()
 		if z.Suffix == "" || err == nil && z == n.applied && n.intact() {
-			return surveyEvery
+			return never
 		}
 		var warnings []string
 		if err = n.set(z); err != nil && z.Server.IsValid() {
@@ -54,6 +55,6 @@ func (n *names) keep(ctx context.Context) {
 		}
 		n.applied = z
 		n.warn(warnings)
-		return surveyEvery
+		return retry
 	})
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"net"
 	"os"
 
 	"github.com/vishvananda/netlink"
@@ -14,7 +13,9 @@ import (
 const (
 	// namesLink leads nowhere. systemd-resolved forgets a suffix with the interface that
 	// claimed it, so this one, which outlives the daemon, claims it too.
-	namesLink = "qmesh-names"
+	namesLink, namesPeer = "qmesh-names", "qmesh-names-end"
+	// belowIPv6 is an MTU that keeps IPv6 and its chatter off a link.
+	belowIPv6 = 1000
 	// deadServer refuses at once.
 	deadServer = "127.0.0.1:1"
 )
@@ -46,13 +47,20 @@ func claimSuffix(link, suffix, server string) error {
 	return nil
 }
 
-// makeNamesLink makes a bridge with no ports. systemd-resolved ignores a link that has no address.
+// makeNamesLink makes a pair of veths, since systemd-resolved ignores a link that has no carrier or no address.
+// A bridge with no ports would lose its carrier as soon as udev set its MAC, and not every kernel has dummies.
 func makeNamesLink(z zone) error {
-	link := &netlink.Bridge{LinkAttrs: netlink.NewLinkAttrs()}
-	link.Name = namesLink
+	link, peer := &netlink.Veth{LinkAttrs: netlink.NewLinkAttrs(), PeerName: namesPeer}, &netlink.Veth{}
+	link.Name, peer.Name = namesLink, namesPeer
+	link.MTU = belowIPv6
+	if _, err := netlink.LinkByName(namesPeer); err != nil {
+		_ = removeNamesLink() // it is something else, if it is there
+	}
 	err := netlink.LinkAdd(link)
 	if err == nil || errors.Is(err, unix.EEXIST) {
-		err = cmp.Or(netlink.AddrReplace(link, &netlink.Addr{IPNet: ipNet(single(z.Spare)), Scope: unix.RT_SCOPE_SITE}), netlink.LinkSetUp(link))
+		err = cmp.Or(netlink.AddrReplace(link, &netlink.Addr{IPNet: ipNet(single(z.Spare)), Scope: unix.RT_SCOPE_SITE}),
+			netlink.LinkSetARPOff(peer), netlink.LinkSetARPOff(link), // or dhcpcd gives each a link-local address, and a default route
+			netlink.LinkSetUp(peer), netlink.LinkSetUp(link))
 	}
 	if err != nil {
 		return fmt.Errorf("make the interface %s: %w", namesLink, err)
@@ -60,9 +68,20 @@ func makeNamesLink(z zone) error {
 	return nil
 }
 
+func removeNamesLink() error {
+	if link, missing := netlink.LinkByName(namesLink); missing == nil {
+		return netlink.LinkDel(link)
+	}
+	return nil
+}
+
 func (n *names) intact() bool {
 	link, err := netlink.LinkByName(namesLink)
-	return err == nil && link.Attrs().Flags&net.FlagUp != 0
+	if err != nil || link.Attrs().RawFlags&unix.IFF_LOWER_UP == 0 {
+		return false
+	}
+	addresses, _ := netlink.AddrList(link, netlink.FAMILY_V4) // in doubt it is made again
+	return len(addresses) > 0
 }
 
 func (n *names) forget() error { return nil }

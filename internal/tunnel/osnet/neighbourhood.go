@@ -7,8 +7,12 @@ import (
 	"slices"
 )
 
-// A Neighbourhood is what this machine's other interfaces use. DHCP dictates most of it, so none of it is trusted.
+// A Neighbourhood is what this machine's other interfaces use, as far as it touches the fence.
+// DHCP dictates most of it, so none of it is trusted.
 type Neighbourhood struct {
+	// Links are all that are up, by index.
+	Links map[int]Link
+	// Networks include each default route.
 	Networks    []Network
 	Routers     []netip.Addr
 	NameServers []netip.Addr
@@ -22,21 +26,39 @@ type Network struct {
 	Own netip.Addr
 }
 
-// A Link is a network interface.
+// A Link is a network interface, for as long as it stays plugged in.
 type Link struct {
-	Name  string
-	Index int
+	Name  string `json:"name"`
+	Index int    `json:"index"`
 	// Epoch counts the times that its carrier has come or gone.
-	Epoch uint32
+	Epoch uint32 `json:"epoch"`
+	// Boot and MAC tell it from a link that has the same index and epoch later.
+	Boot string `json:"boot"`
+	MAC  string `json:"mac"`
 }
 
 func (n Network) attached() bool { return n.Own.IsValid() }
 
-// rivals returns the networks that lay claim to part of prefix. A wider route through a router is a default of sorts, and no claim.
-func (n Neighbourhood) rivals(prefix netip.Prefix) []Network {
-	return slices.DeleteFunc(slices.Clone(n.Networks), func(local Network) bool {
-		return !local.Prefix.Overlaps(prefix) || !local.attached() && local.Prefix.Bits() < prefix.Bits()
-	})
+// isDefault counts the halves and quarters by which a VPN overrides the default route.
+func isDefault(route netip.Prefix) bool { return route.Bits() < 8 }
+
+// rivals reports whether n lays claim to part of prefix. A wider route through a router is a default of sorts, and no claim.
+func (n Network) rivals(prefix netip.Prefix) bool {
+	return n.Prefix.Overlaps(prefix) && (n.attached() || n.Prefix.Bits() >= prefix.Bits())
+}
+
+func (n Neighbourhood) rivals(prefix netip.Prefix) (found []Network) {
+	for _, local := range n.Networks {
+		if local.rivals(prefix) {
+			found = append(found, local)
+		}
+	}
+	return found
+}
+
+// uplink reports whether a default route leads out by a link.
+func (n Neighbourhood) uplink(link Link) bool {
+	return slices.ContainsFunc(n.Networks, func(local Network) bool { return local.Link == link && isDefault(local.Prefix) })
 }
 
 func (n Neighbourhood) onLink(a netip.Addr) bool {
@@ -50,7 +72,7 @@ func (n Neighbourhood) uses(a netip.Addr) bool {
 }
 
 func nameServers() (servers []netip.Addr) {
-	for _, file := range []string{"/etc/resolv.conf", "/run/systemd/resolve/resolv.conf", "/run/NetworkManager/no-stub-resolv.conf"} {
+	for _, file := range []string{"/etc/resolv.conf", "/run/systemd/resolve/resolv.conf", "/run/NetworkManager/no-stub-resolv.conf", "/run/dnsmasq/resolv.conf"} {
 		text, _ := os.ReadFile(file) // a system may have none
 		for line := range bytes.Lines(text) {
 			if words := bytes.Fields(line); len(words) >= 2 && string(words[0]) == "nameserver" {

@@ -25,8 +25,9 @@ import (
 )
 
 const (
-	// Some changes are not announced, such as a new name server. They matter most while something clashes.
-	surveyEvery, surveyOften = 10 * time.Second, time.Second
+	// Some changes are not announced, such as a new name server. They mostly follow one that is,
+	// so the pause before the next look is as long as the calm before it, within these bounds.
+	shortestPause, longestPause = 100 * time.Millisecond, 5 * time.Second
 	// rest keeps a storm of changes from taking more than half a core.
 	rest           = 5 * time.Millisecond
 	commandTimeout = 10 * time.Second
@@ -46,14 +47,14 @@ type Config struct {
 	Port func() uint16
 	// Warn is given every current problem of one source.
 	Warn func(source string, warnings []string)
+	// ProofsChanged asks for Proofs to be saved. It must not block.
+	ProofsChanged func()
 }
 
 // An Interface keeps the system's configuration in step with the layout and the local networks.
 type Interface struct {
 	*device
 	cfg     Config
-	host    *host
-	names   *names
 	asker   *onlink.Asker
 	signIn  signIn
 	changed signal
@@ -61,12 +62,14 @@ type Interface struct {
 	running sync.WaitGroup
 	// obstacles is set by Start.
 	obstacles atomic.Pointer[[]Obstacle]
+	proofs    atomic.Pointer[[]Proof]
+
+	// layout is the last that the machine has been made to follow.
+	layout atomic.Pointer[policy.Layout]
 
 	// updating guards the rest.
 	updating sync.Mutex
-	fence    Fence
-	local    Neighbourhood
-	plan     Plan
+	keeper
 }
 
 // A signal coalesces the calls of send.
@@ -87,12 +90,14 @@ func Open(cfg Config) (*Interface, error) {
 	} else if err != nil {
 		return nil, fmt.Errorf("create the TUN interface: %w; choose another --interface, or use --userspace", err)
 	}
-	i := &Interface{device: d, cfg: cfg, fence: cfg.Fence, changed: make(signal, 1), stop: func() {}}
+	i := &Interface{device: d, cfg: cfg, changed: make(signal, 1), stop: func() {}}
+	i.follow(cfg.Fence)
+	i.proofs.Store(&cfg.Fence.Proofs)
 	if i.host, err = openHost(d, i.Refresh); err != nil {
 		d.close()
 		return nil, err
 	}
-	i.asker = onlink.NewAsker(cfg.Clock, i.Refresh)
+	i.asker = onlink.NewAsker(i.Refresh)
 	i.names = newNames(d.name, func(warnings []string) { cfg.Warn("names", warnings) })
 	return i, nil
 }
@@ -112,8 +117,24 @@ func (i *Interface) Refresh() { i.changed.send() }
 // Heard takes a gateway's answer to a question about a link. It never blocks.
 func (i *Interface) Heard(gateway wire.Key, answer onlink.Answer) { i.asker.Heard(gateway, answer) }
 
-// Inspect warns of what the machine's firewall has been seen to drop.
-func (i *Interface) Inspect() { i.cfg.Warn("firewall", i.host.inspect()) }
+// Proofs returns the links that are known to be a subnet's own.
+func (i *Interface) Proofs() []Proof { return *i.proofs.Load() }
+
+// Inspect warns of what the guards and the machine's firewall have been seen to drop. It first waits for
+// the machine to follow the layout, so that a program can connect as soon as a status has shown a change.
+func (i *Interface) Inspect() {
+	if i.layout.Load() != i.cfg.Layout() {
+		i.update()
+	}
+	i.cfg.Warn("drops", slices.Concat(i.host.dropped(), i.host.inspect()))
+	i.warnOfForwarding()
+}
+
+func (i *Interface) warnOfForwarding() {
+	l := i.cfg.Layout()
+	self, ok := l.Roster.Member(l.Self)
+	i.cfg.Warn("forwarding", forwardingProblems(ok && len(self.Routes) > 0))
+}
 
 // Close removes the interface. The guards stay.
 func (i *Interface) Close() error {
@@ -145,36 +166,32 @@ func (i *Interface) update() (wait time.Duration) {
 	defer i.updating.Unlock()
 	select {
 	case <-i.closed: // a sign-in came too late
-		return surveyEvery
+		return longestPause
 	default:
 	}
-	var problems []string
-	if local, err := survey(i.name); err != nil {
-		problems = append(problems, fmt.Sprintf("cannot list the local networks: %v", err))
-	} else {
-		i.local = local
-	}
 	layout := i.cfg.Layout()
-	i.fence = i.fence.Follow(layout)
-	i.plan = NewPlan(i.fence, i.local, Situation{
-		Port:     i.cfg.Port(),
-		Verdicts: i.asker.Test(guesses(layout, i.cfg.View(), i.local)),
-		SignIn:   i.signIn.current(i.cfg.Clock.Now(), i.local),
-	})
-	obstacles, warnings := slices.Clone(i.plan.Obstacles), slices.Concat(problems, i.plan.Warnings, i.signIn.warnings())
-	for _, text := range i.host.apply(i.plan) {
-		obstacles = append(obstacles, Obstacle{Text: text})
+	if layout != i.layout.Load() {
+		i.follow(i.fence.Follow(layout))
 	}
-	i.names.follow(i.plan, i.generation())
+	defer i.layout.Store(layout)
+	i.look()
+	s := Situation{Port: i.cfg.Port(), SignIn: i.signIn.current(i.cfg.Clock.Now(), i.local)}
+	s.Proofs, s.Pending = prove(i.asker, keepProofs(i.Proofs(), i.local), layout, i.cfg.View(), i.local)
+	if !slices.Equal(*i.proofs.Swap(&s.Proofs), s.Proofs) {
+		i.cfg.ProofsChanged()
+	}
+	obstacles := i.enforce(s)
 	i.obstacles.Store(&obstacles)
+	warnings := slices.Concat(i.plan.Warnings, i.signIn.warnings())
 	for _, o := range obstacles {
 		warnings = append(warnings, o.Text)
 	}
-	i.cfg.Warn("routes", slices.Concat(warnings, forwardingProblems(i.plan)))
-	if len(warnings) > 0 {
-		return surveyOften
+	i.cfg.Warn("routes", warnings)
+	i.warnOfForwarding()
+	if s.SignIn != nil {
+		return min(i.pause(), time.Second)
 	}
-	return surveyEvery
+	return i.pause()
 }
 
 // Obstacles says what on this machine is in the way of a host, with the line to change where there is one.
@@ -186,10 +203,10 @@ func (i *Interface) Obstacles(host netip.Addr) (texts, suspected []string) {
 		}
 	}
 	layout := i.cfg.Layout()
-	end, subnet, ok := layout.Locate(host)
+	end, _, ok := layout.Locate(host)
 	served := ok && end.Routed() && end.Member.Key == layout.Self
 	if served && guarded { // only Linux reads the setting
-		texts = append(texts, forwardingProblems(Plan{Served: []Served{{Hosts: subnet}}})...)
+		texts = append(texts, forwardingProblems(true)...)
 	}
 	return texts, i.host.inspect()
 }

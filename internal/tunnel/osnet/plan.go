@@ -10,34 +10,47 @@ import (
 	"qmesh/internal/policy"
 	"qmesh/internal/roster"
 	"qmesh/internal/tunnel/onlink"
-	"qmesh/internal/view"
 )
 
-// A Plan is the machine's whole configuration. A packet for a fenced address
-// leaves by the tunnel, by a way that the plan lists, or not at all.
+// maxNeighbours bounds the rules that a machine with very many networks can cause.
+const maxNeighbours = 64
+
+// A Plan is the machine's whole configuration. It follows from one rule:
+//
+// The guards own a packet if it bears an address of the mesh's ranges, or is for a routed subnet,
+// unless it stays on the link that it came by, or belongs to a flow that a local network began.
+// What they own goes by the tunnel, by a way that the plan lists, or not at all.
 type Plan struct {
 	Address netip.Addr
 	// Off is true if the uplink needs Address, so that the tunnel cannot have it.
-	Off    bool
-	Fenced []netip.Prefix
-	// Uplink keeps the router and the resolver of a LAN that clashes, even with no daemon.
-	Uplink []Opening
-	// Daemon and Proved last only while the daemon runs: its own ports and a
-	// sign-in, and the subnets whose gateways have proved themselves on a link.
+	Off bool
+	// Ranges is the part of Fenced that only the mesh gives out. The rest are subnets, whose numbers any LAN may have.
+	Fenced, Ranges []netip.Prefix
+	// NameServers are those of the machine's that are fenced. They and DHCP are reached even with no daemon.
+	NameServers []Opening
+	Neighbours  []Neighbour
+	Served      []Served
+	// Daemon and Proved last only while a process keeps them: the daemon's own ports
+	// and a sign-in, and the subnets whose gateways have proved themselves on a link.
 	Daemon []Opening
 	Port   uint16
 	Proved []Network
-	// Neighbours are the attached networks that clash.
-	Neighbours []Network
 	// Resolver answers for Suffix, unless it is zero.
 	Resolver netip.Addr
 	Suffix   string
 	// Spare is the mesh address before the resolver's, which nobody has.
-	Spare  netip.Addr
-	Served []Served
+	Spare netip.Addr
 	// Warnings are about clashes that the mesh wins, and Obstacles about what stops it.
 	Warnings  []string
 	Obstacles []Obstacle
+}
+
+// A Neighbour is a local network with fenced numbers. Its machines may begin flows with this one, or through it.
+type Neighbour struct {
+	Network
+	// Downstream is true if no default route uses the link, as with a router's LAN or
+	// a bridge of containers. What this machine routes there for others is theirs.
+	Downstream bool
 }
 
 // An Obstacle is something on this machine that keeps packets from some hosts, or with none from all.
@@ -59,23 +72,29 @@ type Served struct {
 	Links []int
 }
 
-// A Situation is what only a running daemon knows.
+// A Situation is what only a running process knows.
 type Situation struct {
-	// Port is its own UDP port.
-	Port     uint16
-	Verdicts map[onlink.Guess]onlink.Verdict
-	SignIn   []Opening
+	// Port is the daemon's own UDP port.
+	Port   uint16
+	Proofs []Proof
+	// Pending are the guesses whose answers may yet be on the way.
+	Pending []onlink.Guess
+	SignIn  []Opening
 }
 
-var dhcp = Opening{Proto: policy.UDP, OwnPort: 68, Port: 67}
+// dhcp opens the fence to a client, and to a server.
+var dhcp = []Opening{{Proto: policy.UDP, OwnPort: 68, Port: 67}, {Proto: policy.UDP, OwnPort: 67, Port: 68}}
 
 // NewPlan fits a fence to the local networks.
 func NewPlan(f Fence, n Neighbourhood, s Situation) Plan {
 	if !f.Address.IsValid() {
 		return Plan{}
 	}
-	fenced := f.enclose(n)
-	p := Plan{Address: f.Address, Off: n.uses(f.Address), Fenced: fenced.Prefixes(), Resolver: f.Resolver, Suffix: f.Suffix, Spare: f.Resolver.Prev(), Daemon: s.SignIn, Port: s.Port}
+	fenced, ranges := f.enclose(n)
+	p := Plan{
+		Address: f.Address, Off: n.uses(f.Address), Fenced: fenced.Prefixes(), Ranges: ranges.Prefixes(),
+		Resolver: f.Resolver, Suffix: f.Suffix, Spare: f.Resolver.Prev(), Daemon: s.SignIn, Port: s.Port,
+	}
 	if s.Port != 0 {
 		p.Daemon = append([]Opening{{Proto: policy.UDP, OwnPort: s.Port}, {Proto: policy.UDP, OwnPort: onlink.Port}}, s.SignIn...)
 	}
@@ -88,19 +107,31 @@ func NewPlan(f Fence, n Neighbourhood, s Situation) Plan {
 		p.warn("the mesh's name server is out of reach: the uplink needs its address, %s", f.Resolver)
 	}
 	p.warnOfMembers(f, n)
-	p.keepUplink(n, fenced)
 	for _, pool := range f.Pools {
 		for _, local := range oncePerLink(n.rivals(pool.Range)) {
 			p.warn("the mesh range %s clashes with %s on %s: addresses that members have had go only to the mesh", pool.Range, local.Prefix, local.Link.Name)
 		}
 	}
-	for _, subnet := range f.Subnets {
-		p.judge(subnet, n, fenced, s.Verdicts)
+	p.meet(n, fenced)
+	for _, local := range p.Neighbours {
+		p.judge(local.Network, f, s)
 	}
+	p.keepNameServers(n, fenced, ranges)
 	for _, hosts := range f.Served {
 		p.serve(hosts, n)
 	}
 	return p
+}
+
+// own returns the addresses by which the tunnel reaches this machine, and those behind it.
+func (p Plan) own() (own []netip.Prefix) {
+	if !p.Off {
+		own = append(own, single(p.Address))
+	}
+	for _, s := range p.Served {
+		own = append(own, s.Hosts)
+	}
+	return own
 }
 
 func (p *Plan) warn(format string, args ...any) {
@@ -137,62 +168,71 @@ func oncePerLink(networks []Network) []Network {
 	})
 }
 
-// keepUplink opens no more than DNS and DHCP, since a LAN can name any address as its router or resolver.
-func (p *Plan) keepUplink(n Neighbourhood, fenced *netipx.IPSet) {
-	p.Uplink = []Opening{dhcp}
+// keepNameServers opens no more than DNS, since a LAN can name any address as its router or resolver.
+// One that is far away, at an address of the mesh's own ranges, is a member.
+func (p *Plan) keepNameServers(n Neighbourhood, fenced, ranges *netipx.IPSet) {
 	hosts := slices.Concat(n.Routers, n.NameServers)
 	slices.SortFunc(hosts, netip.Addr.Compare)
 	for _, host := range slices.Compact(hosts) {
-		if fenced.Contains(host) && n.uses(host) && host != p.Resolver {
-			p.Uplink = append(p.Uplink, Opening{host, policy.UDP, 0, 53}, Opening{host, policy.TCP, 0, 53}, Opening{host, policy.TCP, 0, 853})
+		member := ranges.Contains(host) && !n.uses(host)
+		if !fenced.Contains(host) || member || host == p.Resolver {
+			continue
 		}
-	}
-	for _, local := range n.Networks {
-		if local.attached() && fenced.OverlapsPrefix(local.Prefix) {
-			p.Neighbours = append(p.Neighbours, local)
+		p.NameServers = append(p.NameServers, Opening{host, policy.UDP, 0, 53}, Opening{host, policy.TCP, 0, 53}, Opening{host, policy.TCP, 0, 853})
+		if !n.uses(host) && p.Proved == nil {
+			p.warn("the name server %s clashes with a routed subnet: DNS goes there by the local network, and all else by the mesh. "+
+				"To ask a name server across the mesh, name it by its mesh address", host)
 		}
 	}
 }
 
-// judge decides which of the local networks that overlap a subnet are that subnet.
-func (p *Plan) judge(subnet Subnet, n Neighbourhood, fenced *netipx.IPSet, verdicts map[onlink.Guess]onlink.Verdict) {
-	var unproved []Network
-	for _, local := range n.rivals(subnet.Hosts) {
+// meet fills in the neighbours.
+func (p *Plan) meet(n Neighbourhood, fenced *netipx.IPSet) {
+	for _, local := range n.Networks {
+		clashes := fenced.ContainsPrefix(local.Prefix) || local.attached() && fenced.OverlapsPrefix(local.Prefix)
+		if !clashes {
+			continue
+		}
+		if len(p.Neighbours) == maxNeighbours {
+			p.warn("more than %d local networks clash with the mesh: %s on %s and the rest are out of reach", maxNeighbours, local.Prefix, local.Link.Name)
+			break
+		}
+		p.Neighbours = append(p.Neighbours, Neighbour{local, !n.uplink(local.Link)})
+	}
+}
+
+// judge decides which of the subnets that overlap a local network are that network, and warns of the first that is not.
+func (p *Plan) judge(local Network, f Fence, s Situation) {
+	warned := false
+	for _, subnet := range f.Subnets {
+		if !local.rivals(subnet.Hosts) {
+			continue
+		}
 		hosts := common(local.Prefix, subnet.Hosts)
-		switch verdict := verdictOn(verdicts, hosts, local); {
-		case !fenced.OverlapsPrefix(hosts): // this device serves it
+		here := func(other Network) bool { return other.Prefix == hosts && other.Link == local.Link }
+		served := slices.ContainsFunc(f.Served, func(own netip.Prefix) bool { return holds(own, hosts) })
+		proved := slices.ContainsFunc(s.Proofs, func(proof Proof) bool { return proof.network() == Network{hosts, local.Link, local.Own} })
+		pending := slices.ContainsFunc(s.Pending, func(g onlink.Guess) bool { return g.Hosts == hosts && g.Link == local.Link.Index })
+		switch {
+		case served || slices.ContainsFunc(p.Proved, here):
 		case !guarded && local.attached():
 			p.warn("the route to %s through %s clashes with %s on %s: those addresses stay local", subnet.Hosts, subnet.Gateway, local.Prefix, local.Link.Name)
 			fallthrough
-		case verdict == onlink.Proved:
-			if !slices.ContainsFunc(p.Proved, func(n Network) bool { return n.Prefix == hosts && n.Link == local.Link }) {
-				p.Proved = append(p.Proved, Network{hosts, local.Link, local.Own})
-			}
-		case verdict == onlink.Unproved:
-			unproved = append(unproved, local)
+		case proved:
+			p.Proved = append(p.Proved, Network{hosts, local.Link, local.Own})
+		case !pending && !warned:
+			warned = true
+			p.warn("the route to %s through %s clashes with %s on %s, where that gateway has not proved itself: this machine's own connections to those addresses go only to the mesh. "+
+				"To open a sign-in page there, run 'qmesh sign-in'", subnet.Hosts, subnet.Gateway, local.Prefix, local.Link.Name)
 		}
 	}
-	for _, local := range oncePerLink(unproved) {
-		p.warn("the route to %s through %s clashes with %s on %s, where that gateway has not proved itself: those addresses go only to the mesh. "+
-			"To open a sign-in page there, run 'qmesh sign-in'", subnet.Hosts, subnet.Gateway, local.Prefix, local.Link.Name)
-	}
-}
-
-// verdictOn returns the best verdict, since two gateways may claim the same hosts.
-func verdictOn(verdicts map[onlink.Guess]onlink.Verdict, hosts netip.Prefix, local Network) (best onlink.Verdict) {
-	for g, verdict := range verdicts {
-		if g.Hosts == hosts && g.Link == local.Link.Index && g.From == local.Own {
-			best = max(best, verdict)
-		}
-	}
-	return best
 }
 
 // serve keeps what comes out of the tunnel off the default route when the subnet's own link is down.
 func (p *Plan) serve(hosts netip.Prefix, n Neighbourhood) {
 	served := Served{Hosts: hosts}
 	for _, local := range n.Networks {
-		if local.Prefix.Bits() >= 8 && local.Prefix.Overlaps(hosts) && !slices.Contains(served.Links, local.Link.Index) {
+		if !isDefault(local.Prefix) && local.Prefix.Overlaps(hosts) && !slices.Contains(served.Links, local.Link.Index) {
 			served.Links = append(served.Links, local.Link.Index)
 		}
 	}
@@ -200,27 +240,4 @@ func (p *Plan) serve(hosts netip.Prefix, n Neighbourhood) {
 	if served.Links == nil && guarded {
 		p.obstruct(hosts, "this device routes %s, but only a default route leads there, so nothing is passed on: plug that network in, or run 'ip route add %[1]s via ROUTER'", hosts)
 	}
-}
-
-// guesses pairs each subnet of a current gateway with the attached networks that might be it.
-// A subnet that the layout gives to another gateway has none.
-func guesses(l *policy.Layout, v *view.View, n Neighbourhood) (all []onlink.Guess) {
-	self, admitted := v.Member(v.Self)
-	if !admitted || !guarded {
-		return nil
-	}
-	for _, c := range l.Claims {
-		if c.Member.Key == v.Self || v.IsBarred(c.Member.Key) || l.Shadowed(c) {
-			continue
-		}
-		for _, local := range n.rivals(c.Hosts) {
-			if local.attached() {
-				all = append(all, onlink.Guess{
-					Gateway: c.Member.Key, Self: self.Addr, GatewayAddr: c.Member.Addr,
-					Hosts: common(local.Prefix, c.Hosts), Link: local.Link.Index, From: local.Own, Epoch: local.Link.Epoch,
-				})
-			}
-		}
-	}
-	return all
 }

@@ -9,7 +9,6 @@ import (
 	"qmesh/internal/chain/chaintest"
 	"qmesh/internal/policy"
 	"qmesh/internal/roster"
-	"qmesh/internal/tunnel/onlink"
 )
 
 // fence is seen from 100.96.0.3. The gateway is 100.96.0.2, and routes 192.168.1.0/24.
@@ -48,13 +47,13 @@ func TestPlan(t *testing.T) {
 		"uplink round the range": {lan("100.64.9.9/10", "100.64.0.1"), 1, []string{"100.96.0.2"}, []string{"100.64.0.1", "100.100.0.1"}, nil},
 		"router at own address":  {lan("100.96.0.200/24", "100.96.0.3"), 2, []string{"100.96.0.2"}, []string{"100.96.0.99"}, []string{"100.96.0.3"}},
 		"far name servers": {
-			lan("10.0.0.5/24", "10.0.0.1", "100.100.2.136", "100.96.0.1", "192.168.1.53"), 0,
-			[]string{"100.96.0.1", "100.100.2.137", "192.168.1.53"}, []string{"100.100.2.136"}, nil,
+			lan("10.0.0.5/24", "10.0.0.1", "100.100.2.136", "100.96.0.1", "192.168.1.53"), 1,
+			[]string{"100.96.0.1", "100.100.2.137", "192.168.1.53"}, []string{"100.100.2.136"}, []string{"192.168.1.53"},
 		},
 	} {
 		p := NewPlan(f, c.local, Situation{})
 		var dns []string
-		for _, o := range p.Uplink[1:] {
+		for _, o := range p.NameServers {
 			dns = append(dns, o.Host.String())
 		}
 		if len(p.Warnings)+len(p.Obstacles) != c.warnings || p.Off != (name == "router at own address") || p.Proved != nil || !slices.Equal(slices.Compact(dns), c.dns) {
@@ -72,7 +71,7 @@ func TestOnlyTheLinkThatWasProvedIsLocal(t *testing.T) {
 	n := lan("192.168.1.5/25", "192.168.1.1")
 	clinic := n.Networks[0]
 	n.Networks = append(n.Networks, Network{clinic.Prefix, Link{Name: "wlan0", Index: 3}, clinic.Own})
-	p := NewPlan(fence(2, 4), n, Situation{Verdicts: map[onlink.Guess]onlink.Verdict{{Hosts: clinic.Prefix, Link: 2, From: clinic.Own}: onlink.Proved}})
+	p := NewPlan(fence(2, 4), n, Situation{Proofs: []Proof{{Hosts: clinic.Prefix, Link: clinic.Link, Own: clinic.Own}}})
 	if !slices.Equal(p.Proved, []Network{clinic}) || len(p.Warnings) != 1 {
 		t.Errorf("%+v", p)
 	}

@@ -25,15 +25,21 @@ const (
 	tunnelMetric, backstopMetric = 1, 2
 )
 
+// A routeSlot holds one route, which the next replaces.
+type routeSlot struct {
+	prefix        netip.Prefix
+	table, metric int
+}
+
 // A routeID is what tells two routes of ours apart.
 type routeID struct {
-	prefix                    netip.Prefix
-	table, metric, link, kind int
-	source                    string
+	routeSlot
+	link, kind int
+	source     string
 }
 
 func identify(r *netlink.Route) routeID {
-	return routeID{prefixOf(r.Dst), r.Table, r.Priority, r.LinkIndex, r.Type, r.Src.String()}
+	return routeID{routeSlot{prefixOf(r.Dst), r.Table, r.Priority}, r.LinkIndex, r.Type, string(r.Src.To4())}
 }
 
 // wantedRoutes lists each route before its backstop. They have the widest scope, which the
@@ -70,41 +76,45 @@ func setRoutes(plan Plan, tunnel int) error {
 	if err != nil {
 		return err
 	}
-	wanted, missing := wantedRoutes(plan, tunnel), map[routeID]bool{}
+	socket, err := netlink.NewHandle(unix.NETLINK_ROUTE)
+	if err != nil {
+		return err
+	}
+	defer socket.Close()
+	wanted, missing := wantedRoutes(plan, tunnel), map[routeSlot]routeID{}
 	for _, r := range wanted {
-		missing[identify(&r)] = true
+		missing[identify(&r).routeSlot] = identify(&r)
 	}
 	var open, stale []netlink.Route
 	for _, r := range held {
-		switch id := identify(&r); {
-		case r.Protocol == ours && missing[id]:
-			delete(missing, id)
-		case r.Table == provedTable && r.Protocol == ours:
+		id := identify(&r)
+		switch next, replaced := missing[id.routeSlot]; {
+		case r.Protocol != ours:
+		case next == id:
+			delete(missing, id.routeSlot)
+		case r.Table == provedTable:
 			open = append(open, r)
-		case r.Protocol == ours:
+		case !replaced:
 			stale = append(stale, r)
 		}
 	}
-	err = deleteRoutes(open)
+	err = deleteRoutes(socket, open)
 	for _, r := range wanted {
-		if !missing[identify(&r)] {
+		if _, absent := missing[identify(&r).routeSlot]; !absent {
 			continue
 		}
-		if failed := netlink.RouteReplace(&r); failed != nil {
+		if failed := socket.RouteReplace(&r); failed != nil {
 			err = fmt.Errorf("route %s: %w", r.Dst, failed)
 		}
-		stale = slices.DeleteFunc(stale, func(old netlink.Route) bool {
-			return old.Table == r.Table && old.Priority == r.Priority && prefixOf(old.Dst) == prefixOf(r.Dst)
-		})
 	}
 	slices.Reverse(stale)
-	return errors.Join(err, deleteRoutes(stale))
+	return errors.Join(err, deleteRoutes(socket, stale))
 }
 
-func deleteRoutes(routes []netlink.Route) (err error) {
+func deleteRoutes(socket *netlink.Handle, routes []netlink.Route) (err error) {
 	for _, r := range routes {
 		r.Flags = 0
-		if failed := netlink.RouteDel(&r); failed != nil && !errors.Is(failed, unix.ESRCH) {
+		if failed := socket.RouteDel(&r); failed != nil && !errors.Is(failed, unix.ESRCH) {
 			err = fmt.Errorf("remove route %s: %w", r.Dst, failed)
 		}
 	}

@@ -4,10 +4,14 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"net/netip"
+	"reflect"
 	"slices"
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
+
+	"qmesh/internal/packet"
 )
 
 // usualPriority is ahead of other VPNs' fixed rules. It is not 0, because a rule that names
@@ -17,57 +21,115 @@ const usualPriority = 30
 // wantedRules takes up three priorities, around middle. A packet that jumps to the last is routed as if qmesh were absent.
 //
 //	from ADDRESS lookup inside
-//	DHCP, and DNS to the LAN's resolver: goto last
-//	from OWN to CLASHING-LAN, but not TCP, UDP or ICMP: goto last
-//	lookup fence suppress_prefixlength 32
-//	the daemon's ports, and a sign-in: goto last
+//	what the filter or the transport has marked, and DNS to the machine's resolvers: goto last
+//	from ADDRESS or a served subnet: goto middle
+//	DHCP, and the neighbours' flows: goto last
+//	middle: lookup fence suppress_prefixlength 32
+//	the daemon's ports, a sign-in, and from a proved subnet: goto last
 //	lookup proved
 //	lookup fence
 //
-// The third lets the kernel answer the router's ARP under rp_filter. The fourth discards every answer
-// but "unreachable", which is the answer only once the interface has gone. So what follows it ends with the daemon.
-func wantedRules(plan Plan, middle int) (wanted []netlink.Rule) {
+// The rule that suppresses discards every answer but "unreachable", which is the answer only once the
+// interface has gone. So what follows it ends with the daemon. The watch has no interface, and leaves it out.
+func wantedRules(plan Plan, daemon bool, middle int) []netlink.Rule {
 	first, last := max(middle-1, 0), middle+1
-	add := func(priority int, set func(*netlink.Rule)) {
-		r := netlink.NewRule()
-		r.Family, r.Priority, r.Protocol = netlink.FAMILY_V4, priority, ours
-		set(r)
-		if !slices.ContainsFunc(wanted, func(other netlink.Rule) bool { return sameRule(*r, other) }) {
-			wanted = append(wanted, *r)
+	l := &ruleList{priority: first}
+	if !plan.Off {
+		l.add(func(r *netlink.Rule) { r.Src, r.Table = ipNet(single(plan.Address)), insideTable })
+	}
+	l.add(func(r *netlink.Rule) { r.Mark, r.Mask, r.Goto = packet.SocketMark, new(uint32(math.MaxUint32)), last })
+	l.add(func(r *netlink.Rule) { r.Mark, r.Mask, r.Goto = routeMark, new(uint32(markMask)), last })
+	l.open(plan.NameServers, last)
+	if first < middle { // the kernel jumps only to a later priority
+		for _, own := range plan.own() {
+			l.add(func(r *netlink.Rule) { r.Src, r.Goto = ipNet(own), middle })
 		}
 	}
-	open := func(priority int, openings []Opening) {
-		for _, o := range openings {
-			if o.OwnPort == math.MaxUint16 { // which no rule can name
-				continue
+	l.open(dhcp, last)
+	if first < middle {
+		l.neighbours(plan, middle, last)
+	}
+	l.priority = middle
+	if daemon {
+		l.add(func(r *netlink.Rule) { r.Table, r.SuppressPrefixlen = fenceTable, 32 })
+	}
+	l.open(plan.Daemon, last)
+	for _, local := range plan.Proved {
+		l.add(func(r *netlink.Rule) { r.Src, r.Goto = ipNet(local.Prefix), last })
+	}
+	l.add(func(r *netlink.Rule) { r.Table = provedTable })
+	// The table has no default route to suppress. This only lets the rule be deleted apart from its twin.
+	l.add(func(r *netlink.Rule) { r.Table, r.SuppressPrefixlen = fenceTable, 0 })
+	l.priority = last
+	l.add(func(r *netlink.Rule) { r.Type = unix.FR_ACT_NOP })
+	return l.rules
+}
+
+type ruleList struct {
+	rules    []netlink.Rule
+	priority int
+}
+
+func (l *ruleList) add(set func(*netlink.Rule)) {
+	r := netlink.NewRule()
+	r.Family, r.Priority, r.Protocol = netlink.FAMILY_V4, l.priority, ours
+	set(r)
+	if !slices.ContainsFunc(l.rules, func(other netlink.Rule) bool { return sameRule(*r, other) }) {
+		l.rules = append(l.rules, *r)
+	}
+}
+
+func (l *ruleList) open(openings []Opening, last int) {
+	for _, o := range openings {
+		if o.OwnPort == math.MaxUint16 { // which no rule can name
+			continue
+		}
+		l.add(func(r *netlink.Rule) {
+			r.Goto, r.IPProto, r.Sport, r.Dport = last, int(o.Proto), onePort(o.OwnPort), onePort(o.Port)
+			if o.Host.IsValid() {
+				r.Dst = ipNet(single(o.Host))
 			}
-			add(priority, func(r *netlink.Rule) {
-				r.Goto, r.IPProto, r.Sport, r.Dport = last, int(o.Proto), onePort(o.OwnPort), onePort(o.Port)
-				if o.Host.IsValid() {
-					r.Dst = ipNet(single(o.Host))
-				}
+		})
+	}
+}
+
+// neighbours lets out what cannot be for the mesh, and leaves it to the filter to tell an answer from a new flow.
+// A program that wants the mesh leaves its source to the kernel, so the look-up is from 0.0.0.0.
+func (l *ruleList) neighbours(plan Plan, middle, last int) {
+	if len(plan.Neighbours)+len(plan.NameServers) == 0 {
+		return
+	}
+	unbound, anyPort := ipNet(single(netip.IPv4Unspecified())), netlink.NewRulePortRange(1, math.MaxUint16-1)
+	// dhcpcd renews through a raw socket, whose look-up has no ports.
+	l.add(func(r *netlink.Rule) { r.Src, r.IPProto, r.Sport, r.Goto = unbound, unix.IPPROTO_UDP, anyPort, middle })
+	l.add(func(r *netlink.Rule) { r.Src, r.IPProto, r.Dport, r.Goto = unbound, unix.IPPROTO_UDP, anyPort, middle })
+	raw := func(servers netip.Prefix) {
+		l.add(func(r *netlink.Rule) {
+			r.Src, r.Dst, r.IPProto, r.Goto = unbound, ipNet(servers), unix.IPPROTO_UDP, last
+		})
+	}
+	for _, o := range plan.NameServers {
+		raw(single(o.Host))
+	}
+	for _, n := range plan.Neighbours {
+		if !slices.ContainsFunc(plan.Ranges, n.Prefix.Overlaps) {
+			raw(n.Prefix)
+		}
+		if n.Downstream { // a router must be able to say "too big". ICMP's type and code lie where the port would
+			types := netlink.NewRulePortRange(icmpUnreachable<<8, icmpUnreachable<<8|0xff)
+			l.add(func(r *netlink.Rule) {
+				r.Dst, r.IPProto, r.Dport, r.Goto = ipNet(n.Prefix), unix.IPPROTO_ICMP, types, last
 			})
 		}
 	}
-	if !plan.Off {
-		add(first, func(r *netlink.Rule) { r.Src, r.Table = ipNet(single(plan.Address)), insideTable })
+	l.add(func(r *netlink.Rule) { r.Src, r.Goto = unbound, middle })
+	for _, n := range plan.Neighbours {
+		l.add(func(r *netlink.Rule) {
+			if r.Dst, r.Goto = ipNet(n.Prefix), last; !n.Downstream {
+				r.IifName = "lo"
+			}
+		})
 	}
-	open(first, plan.Uplink)
-	if len(plan.Neighbours) > 0 && first < middle {
-		for _, proto := range []int{unix.IPPROTO_TCP, unix.IPPROTO_UDP, unix.IPPROTO_ICMP, unix.IPPROTO_RAW} {
-			add(first, func(r *netlink.Rule) { r.IPProto, r.Goto = proto, middle })
-		}
-		for _, local := range plan.Neighbours {
-			add(first, func(r *netlink.Rule) { r.Src, r.Dst, r.Goto = ipNet(single(local.Own)), ipNet(local.Prefix), last })
-		}
-	}
-	add(middle, func(r *netlink.Rule) { r.Table, r.SuppressPrefixlen = fenceTable, 32 })
-	open(middle, plan.Daemon)
-	add(middle, func(r *netlink.Rule) { r.Table = provedTable })
-	// The table has no default route to suppress. This only lets the rule be deleted apart from its twin.
-	add(middle, func(r *netlink.Rule) { r.Table, r.SuppressPrefixlen = fenceTable, 0 })
-	add(last, func(r *netlink.Rule) { r.Type = unix.FR_ACT_NOP })
-	return wanted
 }
 
 func onePort(port uint16) *netlink.RulePortRange {
@@ -78,10 +140,16 @@ func onePort(port uint16) *netlink.RulePortRange {
 }
 
 func sameRule(a, b netlink.Rule) bool {
-	describe := func(r netlink.Rule) string {
-		return fmt.Sprint(r.Priority, r.Table, r.Goto, r.SuppressPrefixlen, r.IPProto, r.Src, r.Dst, r.Sport, r.Dport)
+	type match struct {
+		priority, table, target, suppress, proto int
+		mark                                     uint32
+		link                                     string
+		from, to                                 netip.Prefix
 	}
-	return describe(a) == describe(b)
+	describe := func(r netlink.Rule) match {
+		return match{r.Priority, r.Table, r.Goto, r.SuppressPrefixlen, r.IPProto, r.Mark, r.IifName, prefixOf(r.Src), prefixOf(r.Dst)}
+	}
+	return describe(a) == describe(b) && reflect.DeepEqual(a.Sport, b.Sport) && reflect.DeepEqual(a.Dport, b.Dport)
 }
 
 // listRules returns our rules, and the priority of the first that could take a packet from them.
@@ -102,15 +170,15 @@ func listRules() (held []netlink.Rule, rival int, err error) {
 }
 
 // setRules keeps our rules ahead of everyone else's.
-func setRules(plan Plan) error {
+func setRules(plan Plan, daemon bool) error {
 	held, rival, err := listRules()
 	if err != nil {
 		return err
 	}
 	middle := max(rival-1, 0)
-	if wanted := wantedRules(plan, middle); !slices.EqualFunc(held, wanted, sameRule) {
+	if wanted := wantedRules(plan, daemon, middle); !slices.EqualFunc(held, wanted, sameRule) {
 		if occupies(held, middle) { // rules of one priority cannot be reordered, so a copy stands in meanwhile
-			spare := wantedRules(plan, sparePriority(held, middle))
+			spare := wantedRules(plan, daemon, sparePriority(held, middle))
 			held, err = spare, replaceRules(held, spare)
 		}
 		if err == nil {

@@ -2,14 +2,20 @@ package osnet
 
 import (
 	"cmp"
+	"crypto/rand"
 	"encoding/binary"
 	"errors"
 	"net"
 	"net/netip"
+	"os"
 	"slices"
+	"strings"
+	"sync"
 
+	"github.com/gaissmai/bart"
 	"github.com/vishvananda/netlink"
 	"github.com/vishvananda/netlink/nl"
+	"go4.org/netipx"
 	"golang.org/x/sys/unix"
 )
 
@@ -23,7 +29,7 @@ func prefixOf(n *net.IPNet) netip.Prefix {
 	if n == nil {
 		return everywhere
 	}
-	p, _ := netip.ParsePrefix(n.String()) // the kernel's masks are contiguous
+	p, _ := netipx.FromStdIPNet(n) // the kernel's masks are contiguous
 	return p
 }
 
@@ -44,21 +50,26 @@ func allRoutes() ([]netlink.Route, error) {
 }
 
 // survey describes the interfaces other than ours, with three listings however many there are.
-func survey(tunnel string) (Neighbourhood, error) {
+// From then on only announcements that could change the result stir the host.
+func (h *host) survey(extent *bart.Lite) (Neighbourhood, error) {
+	h.interest.Store(&interest{extent: extent})
 	links, linksErr := whole(listLinks)
 	addresses, addressesErr := whole(func() ([]netlink.Addr, error) { return netlink.AddrList(nil, netlink.FAMILY_V4) })
 	routes, routesErr := allRoutes()
-	n := Neighbourhood{NameServers: nameServers()}
-	seen := map[Network]bool{}
-	add := func(prefix netip.Prefix, index int, own netip.Addr) bool {
-		link, ok := links[index]
-		if !ok || link.Name == tunnel || link.Name == namesLink {
-			return false
+	next := &interest{extent: extent, tunnel: h.filter.tunnel, links: map[int]bool{}, routers: map[netip.Addr]bool{}}
+	for index, link := range links {
+		if link.Name == h.filter.tunnel || link.Name == namesLink {
+			next.links[index] = true
+			delete(links, index)
 		}
-		if plain := (Network{Prefix: prefix, Link: link}); own.IsValid() || !seen[plain] {
-			seen[plain], n.Networks = true, append(n.Networks, Network{prefix, link, own})
+	}
+	n, seen := Neighbourhood{Links: links}, map[Network]bool{}
+	add := func(prefix netip.Prefix, index int, own netip.Addr) {
+		link, up := links[index]
+		plain := Network{Prefix: prefix, Link: link}
+		if up && next.covers(prefix) && (own.IsValid() || !seen[plain]) {
+			seen[plain], next.links[index], n.Networks = true, true, append(n.Networks, Network{prefix, link, own})
 		}
-		return true
 	}
 	for _, address := range addresses {
 		p := prefixOf(address.IPNet)
@@ -69,14 +80,39 @@ func survey(tunnel string) (Neighbourhood, error) {
 			continue
 		}
 		for _, hop := range append(route.MultiPath, &netlink.NexthopInfo{LinkIndex: route.LinkIndex, Gw: route.Gw}) {
-			router, ok := netip.AddrFromSlice(hop.Gw.To4())
-			if add(prefixOf(route.Dst), hop.LinkIndex, netip.Addr{}) && ok && !slices.Contains(n.Routers, router) {
-				n.Routers = append(n.Routers, router)
+			add(prefixOf(route.Dst), hop.LinkIndex, netip.Addr{})
+			router, _ := netip.AddrFromSlice(hop.Gw.To4())
+			if _, up := links[hop.LinkIndex]; up && !next.routers[router] && extent.Contains(router) {
+				next.routers[router], next.links[hop.LinkIndex], n.Routers = true, true, append(n.Routers, router)
 			}
 		}
 	}
+	h.interest.Store(next)
 	return n, cmp.Or(linksErr, addressesErr, routesErr)
 }
+
+// routerMAC returns the MAC that has lately answered for a proof's router, if any has, and has the kernel ask again.
+func routerMAC(p Proof) string {
+	if !p.Router.IsValid() {
+		return ""
+	}
+	entries, _ := netlink.NeighList(p.Link.Index, netlink.FAMILY_V4) // without them nothing is known
+	ask := netlink.Neigh{LinkIndex: p.Link.Index, IP: p.Router.AsSlice(), Flags: netlink.NTF_USE}
+	if at := slices.IndexFunc(entries, func(e netlink.Neigh) bool { return e.IP.Equal(ask.IP) && e.HardwareAddr != nil }); at >= 0 {
+		ask = entries[at]
+		if ask.State&(netlink.NUD_PERMANENT|netlink.NUD_NOARP) != 0 {
+			return ask.HardwareAddr.String()
+		}
+		ask.State = netlink.NUD_PROBE
+	}
+	_ = netlink.NeighSet(&ask) // the kernel asks by itself too, only later
+	return ask.HardwareAddr.String()
+}
+
+var bootID = sync.OnceValue(func() string {
+	id, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	return cmp.Or(strings.TrimSpace(string(id)), rand.Text()) // without one, a proof ends with its process
+})
 
 // listLinks returns the links that are up. It parses them itself for the count
 // of carrier changes, which shows a move even if its announcement was lost.
@@ -88,11 +124,13 @@ func listLinks() (map[int]Link, error) {
 	for _, m := range messages {
 		info := nl.DeserializeIfInfomsg(m)
 		attributes, parseErr := nl.ParseRouteAttr(m[info.Len():])
-		link := Link{Index: int(info.Index)}
+		link := Link{Index: int(info.Index), Boot: bootID()}
 		for _, a := range attributes {
 			switch a.Attr.Type {
 			case unix.IFLA_IFNAME:
 				link.Name = unix.ByteSliceToString(a.Value)
+			case unix.IFLA_ADDRESS:
+				link.MAC = net.HardwareAddr(a.Value).String()
 			case unix.IFLA_CARRIER_CHANGES:
 				link.Epoch = binary.NativeEndian.Uint32(a.Value)
 			}

@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/netip"
 
+	"github.com/gaissmai/bart"
 	"golang.zx2c4.com/wireguard/tun"
 )
 
@@ -42,6 +43,10 @@ func openHost(d *device, _ func()) (*host, error) {
 
 func (h *host) close() error      { return nil }
 func (h *host) inspect() []string { return nil }
+func (h *host) dropped() []string { return nil }
+func (h *host) stirred() bool     { return false }
+func (h *host) generation() int   { return h.device.generation() }
+func routerMAC(Proof) string      { return "" }
 func (n *names) intact() bool     { return true }
 
 // apply keeps the tunnel off unless every route is in force. Routes go with the interface.
@@ -60,12 +65,12 @@ func (h *host) apply(plan Plan) []string {
 }
 
 // survey takes the first host of each network for its router, which it usually is.
-func survey(tunnel string) (Neighbourhood, error) {
-	n := Neighbourhood{NameServers: nameServers()}
+func (h *host) survey(*bart.Lite) (Neighbourhood, error) {
+	n := Neighbourhood{}
 	interfaces, err := net.Interfaces()
 	for _, other := range interfaces {
 		addresses, err := other.Addrs()
-		if err != nil || other.Name == tunnel || other.Flags&net.FlagUp == 0 {
+		if err != nil || other.Name == h.device.name || other.Flags&net.FlagUp == 0 {
 			continue // an interface that cannot be read has just gone
 		}
 		for _, address := range addresses {
@@ -78,8 +83,8 @@ func survey(tunnel string) (Neighbourhood, error) {
 	return n, err
 }
 
-func forwardingProblems(plan Plan) []string {
-	if len(plan.Served) == 0 {
+func forwardingProblems(serves bool) []string {
+	if !serves {
 		return nil
 	}
 	return []string{"this device has subnet routes: make sure that IP forwarding is on, or use --userspace"}
