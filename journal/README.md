@@ -53,6 +53,7 @@ the day, often from a busy machine, and serve to compare options. [Performance](
 | [packet-gate](packet-gate.md) | Why a gate on every packet, and how do routes avoid leaking? |
 | [failing-closed](failing-closed.md) | How does nothing leave in the clear, whatever DHCP, other VPNs and firewalls do? |
 | [removed-gateways](removed-gateways.md) | Who remembers a removed gateway's subnets, and what may a subnet do? |
+| [guarding-only-the-mesh](guarding-only-the-mesh.md) | Which packets do the guards own, and how long does a LAN stay proved? |
 | [same-numbers](same-numbers.md) | How does one server reach 192.168.1.50 at 140 clinics, and never the wrong one? |
 | [handshakes](handshakes.md) | How do two devices agree on a group secret inside the handshake? |
 | [extra-handshakes](extra-handshakes.md) | Why did busy machines make handshakes that nobody needed? |

@@ -33,8 +33,7 @@ Three kernel details shaped the rest:
   `lookup 115 suppress_prefixlength 32` discards every successful answer, but cannot discard `unreachable`, which is the answer only once the interface has gone.
   Everything behind that rule ends with the process, with no code having to run.
 - **A fenced router.** The kernel checks a next hop through the rules, and skips routes of global scope when it does. So ours have that scope.
-- **ARP.** Under `rp_filter` the kernel answers ARP only from hosts that it would route to on that link, and a rule cannot match "no protocol".
-  TCP, UDP, ICMP and raw packets therefore jump over the rule that lets the rest through.
+- **ARP.** Under `rp_filter` the kernel answers ARP only from hosts that it would route to on that link, so some rule must lead to a clashing LAN.
 
 ## The filter
 
@@ -70,9 +69,7 @@ LAN would have no DNS. `qmesh guard --watch` is the daemon's own loop with no in
 
 The test copies the question, unchanged, onto the gateway's public link.
 
-The price is availability. When a gateway dies, its LAN's members lose that LAN's other machines after 15 s. Keeping a proof until the carrier drops
-would avoid that, but a virtual machine, or a laptop behind a travel router, changes networks with no such sign, and would then leak for ever. I took the closed side.
-A clinic that cannot accept it should route only the addresses of the machines that need it, and not the whole LAN.
+A proof first lasted 15 s, so a gateway's death cut its LAN's members off from that LAN. [It now lasts as long as the link](guarding-only-the-mesh.md).
 
 ## Firewalls
 
