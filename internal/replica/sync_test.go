@@ -141,7 +141,7 @@ func TestIdleLinksCarryOneSmallDigest(t *testing.T) {
 	m.run(100*replica.DigestEvery, nil)
 	delete(a.received, replica.KindVoucher)
 	delete(b.received, replica.KindVoucher)
-	if got := a.received[replica.KindDigest] + b.received[replica.KindDigest]; got != 16*14 || len(a.received)+len(b.received) != 1 {
+	if got := a.received[replica.KindDigest] + b.received[replica.KindDigest]; got != 16*14 || len(a.received)+len(b.received) != 2 {
 		t.Errorf("in 100 periods one end received %v and the other %v", a.received, b.received)
 	}
 }
