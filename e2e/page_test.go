@@ -230,3 +230,44 @@ func TestABrowserOfTheLastReleaseKeepsItsKey(t *testing.T) {
 	p.Click("Take my approval back")
 	d.counts(id, false)
 }
+
+func TestThePageTellsTheSameAccountAsTheLog(t *testing.T) {
+	d, p := openPage(t, deskOrg)
+	const phone = "clinic3-2"
+	change := func(args ...string) {
+		id := d.Sign("admin1", atOffice, args...)
+		d.Sign("admin2", atOffice, "approve", id)
+		d.Sign("admin3", atOffice, "approve", id)
+		d.Settle()
+	}
+	change("edit", phone, "--tag", "phone")
+	change("set", "quarantine", "1", "--tag", "phone")
+
+	report := d.Run("clinic1-2", "report", phone, "--reason", "mislaid")
+	d.Sign("admin1", "clinic1-2", "approve", report)
+	p.See("Suspended by the approval of admin1,")
+	p.Click("Approve the removal")
+	p.See("Suspended by the approval of admin1, admin4,")
+	d.Sign("admin1", "clinic1-2", "reject", report)
+	p.See("Suspended by the approval of admin4,", "Signed and withdrawn by admin1.", "Signed by 1 of the 3")
+	p.Shoot("suspended")
+
+	d.Sign("admin2", atDesk, "remove", phone)
+	d.Sign("admin3", atDesk, "remove", phone)
+	d.Wait("every receipt is counted", adminPatience, func() bool {
+		if p.shows("phone them") {
+			t.Fatalf("every clinic is connected:\n%s", p.Text())
+		}
+		return p.shows("cut off at 15 of 15 devices")
+	})
+	p.See(phone+" is removed", "Decided by admin2, admin3, admin4.", "Signed and withdrawn by admin1.")
+	coop{d.Lab, t}.logs([]int{1, 2, 3}, atDesk, phone)
+	d.Settle("all", "!"+phone)
+	p.open(p.url)
+	p.See(phone+" is removed", "Decided by admin2, admin3, admin4.", "Signed and withdrawn by admin1.", "mislaid")
+	p.Shoot("decided")
+	row := coop{d.Lab, t}.rowsOn(atDesk, "remove "+phone+" ")[0]
+	if row["signers"] != "admin2 admin3 admin4" || row["withdrew"] != "admin1" {
+		t.Errorf("the CSV says %v", row)
+	}
+}

@@ -48,6 +48,8 @@ Cards do move now. A button that is new or has moved ignores taps for 0.6 s, whi
 
 My first check for a desk that is cut off asked only the vouchers that it was linked to. A screenshot from another test showed it blaming itself when the one clinic
 that it was linked to went dark. It now asks a few others before it says so.
+Another screenshot, taken just after a removal on a healthy mesh, said "Not heard from, so phone them" of three clinics out of four. The receipts had only just been asked for.
+A site now gets 5 s to answer first. Every test had waited for the right words to appear, and none had looked at what came before.
 
 ## Where the vote record lives
 

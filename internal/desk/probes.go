@@ -106,8 +106,12 @@ type cutOff struct {
 type removal struct {
 	probe[cutOff]
 	verifier api.Service
-	wanted   time.Time
+	// A page has wanted the count ever since began, and last at wanted.
+	began, wanted time.Time
 }
+
+// countingTakes is how long a site has to answer before an admin is told to phone it.
+const countingTakes = 5 * time.Second
 
 func (d *Desk) receipts(key wire.Key) *cutOff {
 	p := &d.probes
@@ -119,9 +123,16 @@ func (d *Desk) receipts(key wire.Key) *cutOff {
 		r = &removal{verifier: d.cfg.Device.Verifier()}
 		p.removals[key] = r
 	}
+	if time.Since(r.wanted) > 2*countingTakes { // the daemon has stopped asking
+		r.began = time.Now()
+	}
 	r.wanted = time.Now()
+	counting := time.Since(r.began) < countingTakes
 	return r.latest(time.Second/2, func(ctx context.Context) (cutOff, error) {
 		got, err := r.verifier.Receipts(ctx, key.String())
+		if counting {
+			got.Unheard = nil
+		}
 		return cutOff{Signed: len(got.Signed), Total: len(got.Signed) + len(got.Missing), Unheard: got.Unheard}, err
 	})
 }

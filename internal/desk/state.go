@@ -9,10 +9,10 @@ import (
 	"sync"
 	"time"
 
+	"qmesh/internal/account"
 	"qmesh/internal/api"
 	"qmesh/internal/chain"
 	"qmesh/internal/desk/wallet"
-	"qmesh/internal/lists"
 	"qmesh/internal/wire"
 )
 
@@ -36,7 +36,7 @@ type memo struct {
 	ledger   *chain.Ledger
 	inputs   wire.Hash
 	table    *wallet.Table
-	removed  []wire.Key
+	removed  []account.Removal
 }
 
 // ledger returns what the device holds now, on its word. The browser verifies it before it signs.
@@ -108,7 +108,7 @@ func (d *Desk) lay(r *http.Request, admin wire.Key) (s state, l *chain.Ledger, e
 	defer m.mu.Unlock()
 	if inputs := wire.Digest("table/1", [][]byte{m.snapshot[:], v.Record, wire.Encode(reports)}); inputs != m.inputs {
 		if m.table, err = wallet.Lay(m.ledger, admin, v.Record, reports); err == nil {
-			m.removed, err = d.recentlyRemoved(r.Context(), m.ledger)
+			m.removed, err = d.recentlyRemoved(r.Context())
 		}
 		if m.inputs = inputs; err != nil {
 			m.inputs = wire.Hash{}
@@ -125,24 +125,23 @@ func (d *Desk) lay(r *http.Request, admin wire.Key) (s state, l *chain.Ledger, e
 // choose picks and orders the cards that a page asks for.
 func (m *memo) choose(r *http.Request) []wallet.Card {
 	cards := slices.Clone(m.table.Cards)
-	cardOf := func(key wire.Key, reason string) wallet.Card {
-		if i := slices.IndexFunc(cards, func(c wallet.Card) bool { return c.Name == key.String() }); i >= 0 {
-			return cards[i]
+	find := func(key wire.Key) int {
+		return slices.IndexFunc(cards, func(c wallet.Card) bool { return c.Name == key.String() })
+	}
+	for _, told := range m.removed {
+		if find(told.Key) < 0 && m.ledger.Barred(told.Key) { // the log may be newer than the ledger
+			cards = append(cards, m.table.Logged(told))
 		}
-		return m.table.Removal(key, reason)
 	}
 	var key wire.Key
 	if key.UnmarshalText([]byte(r.FormValue("remove"))) == nil {
-		return []wallet.Card{cardOf(key, r.FormValue("reason"))}
-	}
-	removed := m.removed
-	if key.UnmarshalText([]byte(r.FormValue("device"))) == nil && m.ledger.Barred(key) {
-		removed = append([]wire.Key{key}, removed...)
-	}
-	for _, key := range removed {
-		if !slices.ContainsFunc(cards, func(c wallet.Card) bool { return c.Name == key.String() }) {
-			cards = append(cards, m.table.Removal(key, ""))
+		if i := find(key); i >= 0 {
+			return cards[i : i+1]
 		}
+		return []wallet.Card{m.table.Removal(key, r.FormValue("reason"))}
+	}
+	if key.UnmarshalText([]byte(r.FormValue("device"))) == nil && m.ledger.Barred(key) && find(key) < 0 {
+		cards = append(cards, m.table.Removal(key, ""))
 	}
 	place := func(c wallet.Card) int {
 		named := c.Name == r.FormValue("device") || c.ID != "" && c.ID == r.FormValue("id")
@@ -153,15 +152,15 @@ func (m *memo) choose(r *http.Request) []wallet.Card {
 }
 
 // recentlyRemoved returns the last few devices that the log has removed in the past days, newest first.
-func (d *Desk) recentlyRemoved(ctx context.Context, l *chain.Ledger) (keys []wire.Key, err error) {
+func (d *Desk) recentlyRemoved(ctx context.Context) (removals []account.Removal, err error) {
 	const entries, most, lately = 64, 5, 72 * time.Hour
 	logged, err := d.cfg.Device.Log(ctx, api.LogQuery{Last: true, Limit: entries})
 	for _, entry := range slices.Backward(logged) {
 		for _, c := range entry.Changes {
-			if len(c.Removed) > 0 && time.Since(entry.Time) < lately {
-				keys = append(keys, lists.Filter(slices.Concat(c.Keys...), l.Barred)...)
+			if time.Since(entry.Time) < lately {
+				removals = append(removals, c.Removals...)
 			}
 		}
 	}
-	return keys[:min(len(keys), most)], err
+	return removals[:min(len(removals), most)], err
 }

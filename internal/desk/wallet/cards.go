@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"qmesh/internal/account"
 	"qmesh/internal/chain"
 	"qmesh/internal/lists"
 	"qmesh/internal/roster"
@@ -168,6 +169,43 @@ func (t *Table) Removal(key wire.Key, reason string) Card {
 	return card
 }
 
+// Logged returns the card of a removal that the log holds.
+func (t *Table) Logged(told account.Removal) Card {
+	card := t.Removal(told.Key, told.Reason)
+	card.Status = verdict(told)
+	return card
+}
+
+// verdict says who removed a device. A bare rejection may be of an earlier proposal, and no longer matters here.
+func verdict(told account.Removal) []string {
+	told.Rejected = nil
+	status := []string{"Decided by " + strings.Join(told.Names(), ", ") + "."}
+	for _, note := range told.Notes() {
+		status = append(status, strings.ToUpper(note[:1])+note[1:]+".")
+	}
+	return status
+}
+
+// opposition says which other admins are against an item that has yet to take effect.
+func (t *Table) opposition(item signer.Item, reported bool) (status []string) {
+	var withdrew []string
+	if item.Order != nil {
+		withdrew = lists.Without(item.Order.Withdrew, []string{t.admin})
+	}
+	rejected := lists.Without(item.Against, append([]string{t.admin}, withdrew...))
+	say := func(admins []string, now, before string) {
+		if reported { // rejecting closes a device's reports, so these came afterwards
+			now = "Before this report, " + before
+		}
+		if len(admins) > 0 {
+			status = append(status, fmt.Sprintf(now, strings.Join(admins, ", ")))
+		}
+	}
+	say(withdrew, "Signed and withdrawn by %s.", "%s approved removing it, and took that back.")
+	say(rejected, "Rejected by %s.", "%s rejected removing it.")
+	return status
+}
+
 func (t *Table) waiting(item signer.Item, conflicts []signer.Conflict) Card {
 	c := item.Change()
 	card := t.describe(item, c)
@@ -177,13 +215,12 @@ func (t *Table) waiting(item signer.Item, conflicts []signer.Conflict) Card {
 	}
 	card.Signed = len(signers)
 	dismiss := t.dismissing(c)
-	card.Status = progress(item, card, signers)
-	if others := lists.Without(item.Against, []string{t.admin}); len(others) > 0 && len(dismiss) > 0 {
-		card.Status = append(card.Status, "Before this report, "+strings.Join(others, ", ")+" rejected removing it.")
-	} else if len(others) > 0 && !card.Removed {
-		card.Status = append(card.Status, "Rejected by "+strings.Join(others, ", ")+".")
+	if !card.Removed {
+		card.Status = append(progress(item, card, signers), t.opposition(item, len(dismiss) > 0)...)
+	} else if card.Device != nil {
+		card.Status = verdict(account.Now(t.ledger, card.Device.Key))
 	}
-	item.Rejected = item.Rejected && len(dismiss) == 0 // rejecting closes a device's reports, so these came afterwards
+	item.Rejected = item.Rejected && len(dismiss) == 0 // a rejection is older than any open report
 	if item.Stage == signer.Saved || item.UndoneBy != "" {
 		return card
 	}
@@ -245,8 +282,6 @@ func choose(item signer.Item, card Card, counts, owes bool) choice {
 func progress(item signer.Item, card Card, signers []string) (status []string) {
 	say := func(format string, args ...any) { status = append(status, fmt.Sprintf(format, args...)) }
 	switch {
-	case card.Removed:
-		return nil
 	case item.UndoneBy != "":
 		say("It is unwanted, and change %s cancels it.", item.UndoneBy)
 	case item.Stage == signer.Saved:
@@ -262,7 +297,7 @@ func progress(item signer.Item, card Card, signers []string) (status []string) {
 		})...)
 	}
 	if len(item.Suspended) > 0 {
-		say("Suspended until the admins decide, or all who signed take that back: %s.", strings.Join(item.Suspended, ", "))
+		say("Suspended by the approval of %s, until the admins decide or that is taken back: %s.", strings.Join(item.SuspendedBy, ", "), strings.Join(item.Suspended, ", "))
 	}
 	return status
 }
