@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"qmesh/internal/roster"
 	"qmesh/internal/sim/reach"
 )
 
@@ -22,7 +23,7 @@ func reachCommand(out *output) *cobra.Command {
 	)
 	cmd := &cobra.Command{
 		Use:   "reach",
-		Short: "Simulate partitions and heals, and check that orders reach every connected device in time",
+		Short: "Simulate faults, and check that orders arrive in time, that load is bounded and that the mesh recovers",
 		Example: `  qmesh-lab reach --seeds 0:1000
   qmesh-lab reach --seeds 35:36 --trace --watch 's4-*'`,
 		Args: cobra.NoArgs,
@@ -31,11 +32,21 @@ func reachCommand(out *output) *cobra.Command {
 	cmd.Flags().IntVar(&threads, "threads", runtime.GOMAXPROCS(0), "how many seeds to run at once")
 	cmd.Flags().BoolVar(&trace, "trace", false, "print the layout, the faults and the late arrivals")
 	cmd.Flags().StringVar(&o.Watch, "watch", "", "with --trace, also print the packets of the devices that match `PATTERN`")
-	cmd.PersistentFlags().StringVar((*string)(&o.Size), "size", "", "tiny, small, medium, wide or co-op (default: drawn by the seed)")
+	cmd.Flags().StringVar(&o.Fault, "fault", "", "strike only with one `KIND` of fault, once, for 20 s")
+	cmd.Flags().IntVar(&o.Hubs, "hubs", 0, "how many gateways advertise an address (default: drawn by the seed)")
+	cmd.Flags().IntVar(&o.Slowness, "slowness", 0, "how many times slower than a quick machine the hubs are (default: 1, 2 or 4)")
+	cmd.PersistentFlags().DurationVar(&o.Lease, "lease", 0, "the length of a lease (default: 48h, or 2m in a tenth of the seeds)")
+	cmd.PersistentFlags().StringVar((*string)(&o.Size), "size", "", "tiny, small, medium, wide or crowded (default: drawn by the seed)")
 	cmd.PersistentPreRunE = func(*cobra.Command, []string) error {
 		debug.SetGCPercent(400) // a run makes much garbage and keeps little
 		if o.Size != "" && !slices.Contains(reach.Sizes, o.Size) {
 			return fmt.Errorf("--size is one of %v, not %.40q", reach.Sizes, o.Size)
+		}
+		if kinds := slices.Compact(reach.FaultKinds()); o.Fault != "" && !slices.Contains(kinds, o.Fault) {
+			return fmt.Errorf("--fault is one of %q, not %.40q", kinds, o.Fault)
+		}
+		if o.Hubs < 0 || o.Slowness < 0 || o.Lease != 0 && (o.Lease < roster.MinLease || o.Lease > roster.MaxLease) {
+			return fmt.Errorf("--hubs and --slowness are above 0, and --lease lies from %v to %v", roster.MinLease, roster.MaxLease)
 		}
 		return nil
 	}
@@ -51,7 +62,7 @@ func reachCommand(out *output) *cobra.Command {
 		if err := out.print(cmd, summary); err != nil || len(summary.Failed) == 0 {
 			return err
 		}
-		return fmt.Errorf("%d seeds missed a bound", len(summary.Failed))
+		return fmt.Errorf("%d seeds missed a check", len(summary.Failed))
 	}
 	cmd.AddCommand(trafficCommand(out, &o))
 	return cmd

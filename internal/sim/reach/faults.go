@@ -7,11 +7,21 @@ import (
 	"qmesh/internal/sim/simnet"
 )
 
-// faults lists what can go wrong. Some are there twice, to be drawn more often.
-var faults = []struct {
+type fault struct {
 	kind   string
 	strike func(*world) trouble
-}{
+}
+
+// FaultKinds returns the kind of each of the faults, in their order.
+func FaultKinds() (kinds []string) {
+	for _, f := range faults {
+		kinds = append(kinds, f.kind)
+	}
+	return kinds
+}
+
+// faults lists what can go wrong. Some are there twice, to be drawn more often.
+var faults = []fault{
 	{"partition", (*world).partition},
 	{"partition", (*world).partition},
 	{"partition", (*world).partition},
@@ -24,7 +34,9 @@ var faults = []struct {
 	{"thin uplink", firewall(func(u *simnet.Uplink) { u.Up, u.Down, u.Queue = 256e3, 256e3, 400*ms })},
 	{"renumber", (*world).renumber},
 	{"gateways die", outage(true, (*simnet.Host).Stop, (*Seat).start)},
-	{"gateways pause", outage(true, (*simnet.Host).Pause, func(s *Seat) { s.Host.Resume() })},
+	{"gateways pause", outage(true, (*simnet.Host).Pause, (*Seat).resume)},
+	{"hubs stall", (*world).stall},
+	{"sites reboot", (*world).reboot},
 	{"laptops die", outage(false, (*simnet.Host).Stop, (*Seat).start)},
 	{"gateways lie", (*world).lie},
 	{"gateways lie", (*world).lie},
@@ -81,10 +93,10 @@ func (w *world) partition() trouble {
 		}
 		return fmt.Sprintf("heal in part: %s regains %s, by TCP alone: %v", opener, to.seats[0], onlyTCP)
 	}
-	return trouble{name: fmt.Sprint(few), undo: healAll(cuts), ease: ease}
+	return trouble{name: fmt.Sprint(few), undo: healCuts(cuts), ease: ease}
 }
 
-func healAll(cuts []*simnet.Cut) func() {
+func healCuts(cuts []*simnet.Cut) func() {
 	return func() {
 		for _, c := range cuts {
 			c.Heal()
@@ -105,7 +117,7 @@ func (w *world) tangle() trouble {
 	few, rest := w.sides()
 	rest = rest[:between(w.random, (len(rest)+1)/2, len(rest))]
 	here, there := w.hostsAt(few...), w.hostsAt(rest...)
-	return trouble{name: fmt.Sprint(few, " from ", rest), undo: healAll([]*simnet.Cut{w.net.Cut(here, there), w.net.Cut(there, here)})}
+	return trouble{name: fmt.Sprint(few, " from ", rest), undo: healCuts([]*simnet.Cut{w.net.Cut(here, there), w.net.Cut(there, here)})}
 }
 
 // firewall returns a fault that changes some uplinks.
@@ -145,16 +157,31 @@ func outage(gateways bool, begin func(*simnet.Host), end func(*Seat)) func(*worl
 		if gateways {
 			n = w.share(w.Sites)
 		}
-		struck := some(w.random, w.seats, n, func(s *Seat) bool { return s.Voucher == gateways && s.Host.Running() })
-		for _, s := range struck {
-			begin(s.Host)
-		}
-		return trouble{name: names(struck), undo: func() {
-			for _, s := range struck {
-				end(s)
-			}
-		}}
+		return halt(some(w.random, w.seats, n, func(s *Seat) bool { return s.Voucher == gateways && s.running() }), begin, end)
 	}
+}
+
+func halt(struck []*Seat, begin func(*simnet.Host), end func(*Seat)) trouble {
+	for _, s := range struck {
+		begin(s.Host)
+	}
+	return trouble{name: names(struck), undo: func() {
+		for _, s := range struck {
+			end(s)
+		}
+	}}
+}
+
+// stall holds every hub still.
+func (w *world) stall() trouble {
+	return halt(some(w.random, w.doors, len(w.doors), (*Seat).running), (*simnet.Host).Pause, (*Seat).resume)
+}
+
+// reboot cuts the power at two thirds of the sites, or all. It comes back everywhere at once.
+func (w *world) reboot() trouble {
+	dark := some(w.random, w.sites, oneOf(w.random, len(w.sites), len(w.sites)*2/3), nil)
+	struck := some(w.random, w.seats, len(w.seats), func(s *Seat) bool { return s.running() && slices.Contains(dark, s.home) })
+	return halt(struck, (*simnet.Host).Stop, (*Seat).start)
 }
 
 // lie brings the liars up to M−1, and prefers those that others depend on.
@@ -183,10 +210,10 @@ func (w *world) loseLAN() trouble {
 		lan := slices.DeleteFunc(slices.Clone(w.net.Hosts()), func(h *simnet.Host) bool { return h.Site() != s.Host.Site() })
 		cuts = append(cuts, w.net.Cut([]*simnet.Host{s.Host}, lan), w.net.Cut(lan, []*simnet.Host{s.Host}))
 	}
-	return trouble{name: names(struck), undo: healAll(cuts)}
+	return trouble{name: names(struck), undo: healCuts(cuts)}
 }
 
-// move gives laptops a new address, at their own site or in a hotel.
+// move gives laptops a new address, at their own site or in a hotel until they come home.
 func (w *world) move() trouble {
 	struck := some(w.random, w.seats, min(w.share(len(w.seats)), 20), isLaptop)
 	for _, s := range struck {
@@ -202,7 +229,13 @@ func (w *world) move() trouble {
 		}
 		s.Host.Move(to)
 	}
-	return trouble{name: names(struck)}
+	return trouble{name: names(struck), undo: func() {
+		for _, s := range struck {
+			if s.Host.Site() != s.home.Site {
+				s.Host.Move(s.home.Site)
+			}
+		}
+	}}
 }
 
 func (w *world) tetherSome() trouble {

@@ -1,15 +1,17 @@
 package reach
 
 import (
-	"crypto/sha256"
-	"errors"
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
 
+	"qmesh/internal/chain"
+	"qmesh/internal/chain/chaintest"
 	"qmesh/internal/roster"
 	"qmesh/internal/sim/simnet"
+	"qmesh/internal/store"
 	"qmesh/internal/wire"
 )
 
@@ -18,17 +20,17 @@ type Size string
 
 // The sizes.
 const (
-	Tiny   Size = "tiny"   // 4 to 8 sites of up to 4 devices
-	Small  Size = "small"  // 4 to 16 sites of up to 9 devices
-	Medium Size = "medium" // 17 to 60 sites of up to 9
-	Wide   Size = "wide"   // 140 sites of up to 7
-	CoOp   Size = "co-op"  // 140 sites of 28 to 112, which makes about 9,800
+	Tiny    Size = "tiny"    // 4 to 8 sites of up to 4 devices
+	Small   Size = "small"   // 4 to 16 sites of up to 14 devices
+	Medium  Size = "medium"  // 17 to 60 sites of up to 9
+	Wide    Size = "wide"    // 140 sites of up to 7
+	Crowded Size = "crowded" // 8 sites of 28 to 112
 )
 
 // Sizes lists them, the smallest first.
-var Sizes = []Size{Tiny, Small, Medium, Wide, CoOp}
+var Sizes = []Size{Tiny, Small, Medium, Wide, Crowded}
 
-// drawSize favours the small, since each size costs about six times the one before. CoOp is run only when asked for.
+// drawSize favours the small, since each size costs about six times the one before. Crowded is run only when asked for.
 func drawSize(r *rand.Rand, given Size) Size {
 	switch n := r.IntN(1000); {
 	case given != "":
@@ -52,25 +54,33 @@ type shape struct {
 	lone int
 	// These are shares: of sites with no UDP, of sites with a tethered laptop, and of devices that carry traffic.
 	walled, tethered, busy float64
+	lease                  time.Duration
+	// sudden is set if all devices start within a second.
+	sudden bool
 }
 
 func (w *world) drawShape() shape {
 	r := w.random
-	s := shape{sites: 140, fewest: 28, most: 112}
+	s := shape{sites: 8, fewest: 28, most: 112}
 	switch w.Result.Size {
 	case Tiny:
 		s = shape{sites: between(r, 4, 8), fewest: 1, most: 4}
 	case Small:
-		s = shape{sites: between(r, 4, 16), fewest: 1, most: 9}
+		s = shape{sites: between(r, 4, 16), fewest: 1, most: 14}
 	case Medium:
 		s = shape{sites: between(r, 17, 60), fewest: 1, most: 9}
 	case Wide:
-		s.fewest, s.most = 1, 7
+		s = shape{sites: 140, fewest: 1, most: 7}
 	}
 	// The manual asks for at least four reachable vouchers, and one in ten.
 	s.reachable = max(4, int(float64(s.sites)*oneOf(r, 0.1, 0.1, 0.25, 0.5, 1)))
 	s.on443, s.lone = between(r, 1, 4), r.IntN(2+s.sites/5)
 	s.walled, s.tethered, s.busy = oneOf(r, 0, 0.1, 0.3), oneOf(r, 0, 0, 0.15), oneOf(r, 0, 0.1, 0.3)
+	s.lease, s.sudden = roster.DefaultLease, w.chance(0.25)
+	if w.chance(0.1) {
+		s.lease = 2 * time.Minute
+	}
+	s.reachable, s.lease = min(cmp.Or(w.Hubs, s.reachable), s.sites), cmp.Or(w.Lease, s.lease)
 	return s
 }
 
@@ -110,10 +120,15 @@ type layout struct {
 	sites []*site
 	seats []*Seat
 	// doors holds the vouchers that advertise an address.
-	doors  []*Seat
+	doors []*Seat
+	org   *chaintest.Org
+	// roster is that of the first entry.
 	roster *roster.Roster
 	// stolen holds the keys that the orders remove. They run nowhere.
 	stolen []wire.Key
+	// logged counts those that are in an entry, and entries holds those entries.
+	logged  int
+	entries []chain.Record
 }
 
 func (w *world) layOut(s shape) {
@@ -145,8 +160,11 @@ func (w *world) layOut(s shape) {
 		w.addSeat(at, at.name+"-1")
 	}
 	w.Sites, w.Devices = s.sites, len(w.seats)
-	w.enrol()
+	w.invite()
+	w.enrol(s.lease)
+	w.watchLoad()
 	w.connect(s.busy)
+	w.trace("the lease is %v", s.lease)
 	for _, at := range w.sites {
 		w.trace("%s: %d devices, advertises %v, %+v", at, len(at.seats), at.seats[0].Advertise, at.Uplink())
 	}
@@ -157,19 +175,24 @@ func (w *world) addSite(name string, u simnet.Uplink) *site {
 	return w.sites[len(w.sites)-1]
 }
 
+func (w *world) siteAt(uplink *simnet.Site) *site {
+	if i := slices.IndexFunc(w.sites, func(s *site) bool { return s.Site == uplink }); i >= 0 {
+		return w.sites[i]
+	}
+	return nil
+}
+
 func (w *world) addSeat(at *site, name string) *Seat {
-	s := &Seat{Name: name, Private: w.key(name), Host: at.AddHost(), Net: w.net, world: w, home: at}
-	s.Key = s.Private.Public()
+	key := chaintest.Key(w.Seed, name)
+	s := &Seat{Name: name, Key: key.Public(), exchange: key.Exchange(), Host: at.AddHost(), Net: w.net, world: w, home: at}
+	s.slowTo(oneOf(w.random, 1, 2, 4))
 	w.seats, at.seats = append(w.seats, s), append(at.seats, s)
 	return s
 }
 
-func (w *world) key(name string) wire.PrivateKey {
-	return wire.KeyFromSeed(sha256.Sum256(fmt.Append(nil, w.Seed, name)))
-}
-
 func (w *world) advertise(gateway *Seat, on443 bool) {
 	gateway.Host.Forward()
+	gateway.slowTo(cmp.Or(w.Slowness, gateway.slowness))
 	gateway.Advertise = []string{gateway.Host.Endpoint(simnet.Port).String()}
 	if on443 {
 		gateway.Host.Listen(443)
@@ -189,34 +212,52 @@ func (w *world) tether(laptop *Seat) {
 // contacts is how many vouchers an invitation names.
 const contacts = 4
 
-// enrol makes the membership and the invitations. A site that has only port 443 is invited by a voucher that offers it.
-func (w *world) enrol() {
-	genesis := roster.Change{AddAdmins: []roster.Admin{{Key: w.key("admin").Public(), Name: "admin"}}, Lease: roster.DefaultLease}
-	member := func(key wire.Key, name, network string) {
-		genesis.Add = append(genesis.Add, roster.Member{Key: key, Tunnel: sha256.Sum256(key[:]), Name: name, Networks: []string{network}})
-	}
-	for i, at := range w.sites {
+// invite gives each device its contacts. A site that has only port 443 is invited by a voucher that offers it.
+func (w *world) invite() {
+	for _, at := range w.sites {
 		invitation := some(w.random, w.doors, contacts, nil)
 		if at.Uplink().OnlyPort != 0 && !slices.Contains(invitation, w.doors[0]) {
 			invitation[0] = w.doors[0]
 		}
 		for _, s := range at.seats {
 			s.Contacts = slices.DeleteFunc(slices.Clone(invitation), func(o *Seat) bool { return o == s })
-			member(s.Key, s.Name, w.sites[i%w.Sites].name)
-			if s.Voucher {
-				genesis.AddVouchers = append(genesis.AddVouchers, s.Key)
-			}
+		}
+	}
+}
+
+// enrol makes the log's first entry, and puts it on every disk.
+func (w *world) enrol(lease time.Duration) {
+	spec := chaintest.Spec{Seed: w.Seed, Admins: 9, Lease: lease, Cheap: true}
+	for i, at := range w.sites {
+		for _, s := range at.seats {
+			spec.Devices = append(spec.Devices, chaintest.Device{Name: s.Name, Networks: []string{w.sites[i%w.Sites].name}, Voucher: s.Voucher})
 		}
 	}
 	for i := range maxOrders {
 		name := fmt.Sprint("stolen-", i)
-		w.stolen = append(w.stolen, w.key(name).Public())
-		member(w.stolen[i], name, w.sites[w.random.IntN(w.Sites)].name)
+		w.stolen = append(w.stolen, chaintest.Key(w.Seed, name).Public())
+		spec.Devices = append(spec.Devices, chaintest.Device{Name: name, Networks: []string{w.sites[w.random.IntN(w.Sites)].name}})
 	}
-	var problems []error
-	if w.roster, problems = roster.Empty().Apply(genesis); errors.Join(problems...) != nil {
-		panic(errors.Join(problems...))
+	w.org = chaintest.New(spec)
+	w.roster = w.org.Head.Roster
+	disks := map[bool]store.Batch{true: w.org.Disk(w.doors[0].Key, w.org.History()), false: w.org.Disk(w.stolen[0], w.org.Checkpoint())}
+	for _, s := range w.seats {
+		s.disk.Write(disks[s.Voucher])
 	}
+}
+
+// sign returns the file in which the admins hand a device an order. It has an entry too, for all the orders that
+// are in none, unless the device lacks one of them and would so be told of it.
+func (w *world) sign(o Order, at *Seat) chain.Bundle {
+	org := w.org
+	file := chain.Bundle{Log: org.Scope.Log, Orders: []chain.Order{org.Order(w.stolen[o:o+1], org.Admins[:w.roster.Authority().K]...)}}
+	if at.held == 1<<o-1 {
+		removed := slices.SortedFunc(slices.Values(w.stolen[w.logged:o+1]), wire.Key.Compare)
+		org.Head, w.logged = chaintest.Child(org.Head, org.Change(roster.Change{Remove: removed})), int(o)+1
+		w.entries = append(w.entries, org.Vote(org.Head.Entry, org.Quorum(org.Head)...))
+		file.Records = w.entries[min(at.device.Position(), uint64(len(w.entries))):]
+	}
+	return file
 }
 
 // connect gives a share of the devices a peer to exchange tunnel packets with. One in five is at another site.
@@ -231,16 +272,27 @@ func (w *world) connect(share float64) {
 	}
 }
 
-// boot starts the gateways in the first 2 s, and the rest in the 8 s after.
-func (w *world) boot() {
+// boot starts the gateways in the first 2 s and the rest in the 8 s after, or all of them in the last of those seconds.
+// It returns once the mesh has had time to form, and its idle traffic is known.
+func (w *world) boot(sudden bool) {
 	for _, s := range w.seats {
-		at := between(w.random, 2*time.Second, 10*time.Second)
-		if s.Voucher {
+		at := between(w.random, 2*time.Second, bootTime)
+		switch {
+		case sudden:
+			at = bootTime - at/10
+		case s.Voucher:
 			at /= 5
 		}
 		w.net.At(at, s.start)
 		if s.peer != nil && s.peer != s {
-			w.net.At(warmUp-at, s.carry)
+			w.net.At(at+bootTime/2, s.carry)
 		}
 	}
+	w.calmAt = bootTime + ms
+	w.net.After(time.Second, w.sample)
+	w.net.Run(bootTime + calmWithin)
+	w.markMeters()
+	w.net.Run(bootTime + calmWithin + calmFor)
+	w.measureIdle()
+	w.net.Run(warmUp)
 }

@@ -1,53 +1,37 @@
 package reach
 
 import (
-	"encoding/binary"
 	"slices"
 	"time"
 
-	"qmesh/internal/packet"
 	"qmesh/internal/sim/simnet"
 	"qmesh/internal/timing"
 	"qmesh/internal/wire"
 )
 
-// This file stands in for QUIC and for the replica's part in a link. Its packets take the shipped
-// routes, in about the sizes and at the pace of the real ones. It repairs less than they do: a lost
-// order waits for the next comparison.
-
-// A frameKind is the first byte of a link's packet. The link's number and the sender's orders follow.
-type frameKind uint8
+// This file stands in for package links and QUIC's handshake. Its packets take the shipped
+// routes, in about the sizes and at the pace of the real ones.
 
 const (
-	padding frameKind = 0x40 + iota
-	helloFrame
-	welcomeFrame
-	// A summary is echoed. The first also ends the handshake.
-	summaryFrame
-	echoFrame
-	orderFrame
-	closeFrame
+	// These are the sizes of the handshake's three flights.
+	helloSize, welcomeSize, finishSize = 2400, 3000, 1000
+
+	firstRepeat = 200 * time.Millisecond
 )
 
-const (
-	frameSize = 7
-	// Each flight of the handshake has a frame and this much padding, in packets of up to fullPacket.
-	helloSize, welcomeSize, finishSize, fullPacket = 2400, 3000, 1000, 1000
-
-	firstRepeat  = 200 * time.Millisecond
-	compareEvery = 10 * time.Second
-)
+var padding [fullPacket]byte
 
 type link struct {
 	peer    wire.Key
 	number  uint32
 	dialled bool
-	// up is set once the core knows of it, and confirmed once both ends do.
-	up, confirmed bool
-	// began is when the handshake did. It is repeated at due, after gap. Later, due is when orders are compared.
-	began, due, gap time.Duration
-	// raised is when it came up.
-	raised time.Duration
+	// up is set once the overlay knows of it.
+	up bool
+	// began is when the handshake did, and raised when it ended.
+	began, raised time.Duration
+	// Whatever has no answer is repeated at due, after gap.
+	due, gap time.Duration
+	pipe
 }
 
 // links holds a device's, with those being made.
@@ -57,7 +41,7 @@ type links struct {
 }
 
 func (d *stack) upTo(peer wire.Key) *link {
-	return d.findLink(func(l *link) bool { return l.peer == peer && l.up })
+	return d.findLink(func(l *link) bool { return l.up && l.peer == peer })
 }
 
 func (d *stack) findLink(fits func(*link) bool) *link {
@@ -67,19 +51,13 @@ func (d *stack) findLink(fits func(*link) bool) *link {
 	return nil
 }
 
-func (d *stack) post(l *link, kind frameKind, held Orders, pad int) {
-	for ; pad > 0; pad -= fullPacket {
-		d.routes.SendPacket(d.now(), l.peer, packet.Packet{Type: packet.Link, Body: paddings[:min(pad, fullPacket)]})
+// greet sends one flight of the handshake.
+func (d *stack) greet(l *link, kind frameKind, size int) {
+	for ; size > fullPacket; size -= fullPacket {
+		d.post(l, frame{kind: paddingFrame, purpose: Handshakes, data: padding[:]})
 	}
-	body := binary.BigEndian.AppendUint32(append(make([]byte, 0, frameSize), byte(kind)), l.number)
-	body = binary.BigEndian.AppendUint16(body, uint16(held))
-	if kind == orderFrame {
-		body = append(body, paddings[:orderSize]...)
-	}
-	d.routes.SendPacket(d.now(), l.peer, packet.Packet{Type: packet.Link, Body: body})
+	d.post(l, frame{kind: kind, purpose: Handshakes, data: padding[:size]})
 }
-
-var paddings = append([]byte{byte(padding)}, make([]byte, fullPacket)...)
 
 func (d *stack) schedule(l *link, after time.Duration) {
 	l.due = d.now() + after
@@ -88,6 +66,7 @@ func (d *stack) schedule(l *link, after time.Duration) {
 
 func (d *stack) begin(peer wire.Key, number uint32, dialled bool) *link {
 	l := &link{peer: peer, number: number, dialled: dialled, began: d.now(), gap: firstRepeat}
+	l.early = map[uint32]frame{}
 	d.all = append(d.all, l)
 	d.schedule(l, timing.Handshake)
 	return l
@@ -96,28 +75,32 @@ func (d *stack) begin(peer wire.Key, number uint32, dialled bool) *link {
 func (d *stack) dial(peer wire.Key) {
 	d.Trace("opens a link to %s", d.Label(peer))
 	l := d.begin(peer, d.Rand.Uint32(), true)
-	d.post(l, helloFrame, 0, helloSize)
+	d.greet(l, helloFrame, helloSize)
 	d.schedule(l, l.gap)
 }
 
 func (d *stack) hangUp(peer wire.Key) {
 	if l := d.upTo(peer); l != nil {
 		d.Trace("hangs up on %s", d.Label(peer))
-		d.post(l, closeFrame, 0, 0)
+		d.greet(l, closeFrame, 0)
 		d.forget(l)
 	}
 }
 
 func (d *stack) forget(l *link) {
 	d.all = slices.DeleteFunc(d.all, func(o *link) bool { return o == l })
+	if l.up {
+		d.replica.LinkDown(d.clock(), l.peer)
+		d.serveReplica()
+	}
 }
 
-// drop ends a link or a handshake, and tells the core unless another link remains.
+// drop ends a link or a handshake, and tells the overlay unless another link remains.
 func (d *stack) drop(l *link) {
 	d.forget(l)
 	if (l.up || l.dialled) && d.upTo(l.peer) == nil {
 		d.Trace("loses its link to %s", d.Label(l.peer))
-		d.core.LinkDown(d.now(), l.peer)
+		d.overlay.LinkDown(d.now(), l.peer)
 	}
 }
 
@@ -126,66 +109,46 @@ func (d *stack) raise(l *link) bool {
 	if old := d.upTo(l.peer); old != nil {
 		crossed := old.dialled != l.dialled && d.now()-old.raised < timing.Early
 		if crossed && old.dialled == (d.Key.Compare(l.peer) < 0) {
-			d.forget(l)
+			d.drop(l)
 			return false
 		}
 		d.forget(old)
 	}
 	d.Trace("has a link to %s", d.Label(l.peer))
-	l.up, l.raised = true, d.now()
-	d.core.LinkUp(d.now(), l.peer, l.dialled)
+	l.up, l.raised, l.rtt = true, d.now(), min(d.now()-l.began, time.Second)
+	if l.dialled {
+		d.write(l, Handshakes, padding[:finishSize])
+	}
+	d.overlay.LinkUp(d.now(), l.peer, l.dialled)
+	d.replica.LinkUp(d.clock(), l.peer)
+	d.serveReplica()
 	return true
 }
 
-func (d *stack) receiveOnLink(from wire.Key, body []byte) {
-	kind := frameKind(body[0])
-	if kind == padding {
-		return
-	}
-	number, theirs := binary.BigEndian.Uint32(body[1:]), Orders(binary.BigEndian.Uint16(body[5:]))
-	l := d.findLink(func(l *link) bool { return l.peer == from && l.number == number })
+func (d *stack) receiveOnLink(from wire.Key, f frame) {
+	l := d.findLink(func(l *link) bool { return l.number == f.link && l.peer == from })
 	switch {
-	case l == nil && kind == helloFrame:
-		d.post(d.begin(from, number, false), welcomeFrame, 0, welcomeSize)
+	case f.kind == paddingFrame:
+	case l == nil && f.kind == helloFrame:
+		d.Spend(handshakeCost)
+		d.greet(d.begin(from, f.link, false), welcomeFrame, welcomeSize)
 	case l == nil:
-		if kind < closeFrame {
-			d.post(&link{peer: from, number: number}, closeFrame, 0, 0)
+		if f.kind != closeFrame {
+			d.greet(&link{peer: from, number: f.link}, closeFrame, 0)
 		}
-	case kind == closeFrame:
+	case f.kind == closeFrame:
 		d.drop(l)
-	case kind == helloFrame:
-		d.post(l, welcomeFrame, 0, 0)
-	case kind == welcomeFrame:
-		if !l.up && d.raise(l) {
-			d.post(l, summaryFrame, d.Held(), finishSize)
-			d.schedule(l, l.gap+d.now()-l.began)
+	case f.kind == helloFrame:
+		d.greet(l, welcomeFrame, 0)
+	case f.kind == welcomeFrame:
+		if !l.up {
+			d.Spend(handshakeCost)
+			d.raise(l)
 		}
+	case f.kind == ackFrame:
+		d.acknowledged(l, f.seq)
 	case l.up || d.raise(l):
-		d.exchange(l, kind, theirs)
-	}
-}
-
-// exchange takes a frame on a link that is up.
-func (d *stack) exchange(l *link, kind frameKind, theirs Orders) {
-	if !l.confirmed {
-		l.confirmed = true
-		d.schedule(l, compareEvery)
-	}
-	d.core.Heard(d.now(), l.peer)
-	switch {
-	case kind == orderFrame:
-		for o := range theirs.All {
-			d.learn(o, l.peer)
-		}
-	case d.Lying && kind == summaryFrame:
-		d.post(l, echoFrame, theirs, 0)
-	case kind == summaryFrame:
-		d.post(l, echoFrame, d.Held(), 0)
-		fallthrough
-	default:
-		for o := range (d.Held() &^ theirs).All {
-			d.post(l, orderFrame, 1<<o, 0)
-		}
+		d.read(l, f)
 	}
 }
 
@@ -197,24 +160,28 @@ func (d *stack) tendLinks() {
 	d.linksAt = simnet.Never
 	for _, l := range slices.Clone(d.all) {
 		switch {
+		case l.up && len(l.unacked) == 0:
 		case l.due > now:
 			d.linksAt = min(d.linksAt, l.due)
-		case !l.up && now-l.began >= timing.Handshake:
+		case l.up:
+			d.repeat(l)
+		case now-l.began >= timing.Handshake:
 			d.drop(l)
-		case !l.confirmed:
-			l.gap *= 2
-			if l.up {
-				d.post(l, summaryFrame, d.Held(), 0)
-				d.schedule(l, min(l.gap, compareEvery))
-			} else {
-				d.post(l, helloFrame, 0, helloSize)
-				d.schedule(l, min(l.gap, l.began+timing.Handshake-now))
-			}
 		default:
-			if d.Key.Compare(l.peer) < 0 {
-				d.post(l, summaryFrame, d.Held(), 0)
-			}
-			d.schedule(l, compareEvery)
+			l.gap *= 2
+			d.greet(l, helloFrame, helloSize)
+			d.schedule(l, min(l.gap, l.began+timing.Handshake-now))
+		}
+	}
+}
+
+// repent has a device that no longer lies start afresh on each link, since its replica has missed messages there.
+func (d *stack) repent() {
+	d.deaf = false
+	for _, l := range d.all {
+		if l.up {
+			d.replica.LinkUp(d.clock(), l.peer)
+			d.serveReplica()
 		}
 	}
 }

@@ -161,7 +161,7 @@ func kindOfStep(opener, door *Seat, lan []*Seat) Kind {
 // reckon starts the clock afresh for every order that a connected device lacks. Call it after each change.
 func (w *world) reckon() {
 	w.collect()
-	r, c := w.survey(), Case{Vouchers: w.Sites, Reachable: len(w.doors), RTT: w.longestRTT()}
+	r, c := w.survey(), Case{RTT: w.longestRTT()}
 	w.reckonFlows()
 	w.owed, c.Compound = 0, w.compound()
 	for o := range w.issued.All {
@@ -175,7 +175,7 @@ func (w *world) reckon() {
 			}
 		}
 		for i, s := range w.seats {
-			c.Kind, c.Busy, c.Site = Plain, s.busy(), len(s.home.seats)
+			c.Kind, c.Busy = Plain, s.busy()
 			for c.Kind < unconnected && !informed[c.Kind][r[c.Kind].find(i)] {
 				c.Kind++
 			}
@@ -223,7 +223,9 @@ func (w *world) issue(at *Seat) {
 	o := Order(bits.OnesCount16(uint16(w.issued)))
 	w.issued, w.debts[o] = w.issued|1<<o, make([]debt, len(w.seats))
 	w.trace("order %d is signed at %s", o, at)
-	at.device.Take(o)
+	at.device.Take(o, w.sign(o, at))
+	w.allowRemoval()
+	w.changed()
 	w.reckon()
 }
 
@@ -263,7 +265,7 @@ func (w *world) settle(s *Seat, o Order, paid bool) {
 	}
 	w.owed--
 	if took > d.limit {
-		w.miss("%s, %s, %s order %d %v after %.3f s, by a %s route; the bound is %v",
+		w.miss(CutOff, "%s, %s, %s order %d %v after %.3f s, by a %s route; the bound is %v",
 			s, []string{"idle", "busy"}[state], map[bool]string{true: "got", false: "still lacked"}[paid], o, took.Round(ms), d.since.Seconds(), d.kind, d.limit.Round(ms))
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"qmesh/internal/chain"
 	"qmesh/internal/sim/simnet"
 )
 
@@ -24,7 +25,7 @@ type shout struct {
 	reply bool
 }
 
-func (shout) Purpose() string { return "shouts" }
+func (shout) Purpose() Purpose { return Checks }
 
 const shoutSize = 100
 
@@ -81,14 +82,20 @@ func (d *shouter) Receive(p simnet.Packet) {
 	}
 }
 
-func (d *shouter) Take(o Order)      { d.Learn(o) }
-func (*shouter) Carry(*Seat)         {}
-func (*shouter) Closed(*simnet.Conn) {}
-func (*shouter) Moved()              {}
+func (d *shouter) Take(o Order, _ chain.Bundle) { d.Learn(o) }
+func (*shouter) Leased() bool                   { return true }
+func (*shouter) Position() uint64               { return maxOrders }
+func (*shouter) Carry(*Seat)                    {}
+func (*shouter) Closed(*simnet.Conn)            {}
+func (*shouter) Moved()                         {}
 
 func TestTheOracleAsksForNothingImpossible(t *testing.T) {
 	t.Parallel()
-	s := Batch(0, 150, 4, shouters(""), func(r Result) { t.Error(r) })
+	s := Batch(0, 150, 4, shouters(""), func(r Result) {
+		if r.Misses[CutOff]+r.Misses[NoCrash] != "" { // it keeps to no budget
+			t.Error(r)
+		}
+	})
 	for kind := range Hidden {
 		if s.Waits[kind][0].Count == 0 {
 			t.Errorf("no route was %s", kind)
@@ -106,7 +113,7 @@ func TestTheOracleCatchesADesignThatLacksAHabit(t *testing.T) {
 		t.Run(lacks, func(t *testing.T) {
 			t.Parallel()
 			for seed := range uint64(150) {
-				if r := Run(seed, shouters(lacks)); strings.Contains(r.Miss, "the bound is") {
+				if r := Run(seed, shouters(lacks)); strings.Contains(r.Misses[CutOff], "the bound is") {
 					t.Log(r)
 					return
 				}
@@ -119,7 +126,7 @@ func TestTheOracleCatchesADesignThatLacksAHabit(t *testing.T) {
 func TestTheOracleCatchesABoundThatIsTooTight(t *testing.T) {
 	o := shouters("")
 	o.Design.Bound = func(Case) time.Duration { return 100 * ms }
-	if r := Run(1, o); !strings.Contains(r.Miss, "the bound is 100ms") {
+	if r := Run(1, o); !strings.Contains(r.Misses[CutOff], "the bound is 100ms") {
 		t.Error(r)
 	}
 }
@@ -130,7 +137,7 @@ func TestMeasureCountsWhatArithmeticGives(t *testing.T) {
 	const want = 4 * 2 * (shoutSize + 28) * 86400 / 1.5
 	all := Measure(1, shouters(""), Load{For: 20 * time.Second})
 	lone := all[len(all)-1]
-	if lone.Class != "lone laptop" || math.Abs(lone.Mean/want-1) > 0.05 || math.Abs(lone.Purposes["shouts"]-lone.Mean) > 1 {
+	if lone.Class != "lone laptop" || math.Abs(lone.Mean/want-1) > 0.05 || math.Abs(lone.Purposes["checks"]-lone.Mean) > 1 {
 		t.Errorf("want %.1f MB a day for a lone laptop:\n%v", want/1e6, all)
 	}
 }

@@ -1,6 +1,6 @@
-// Package reach runs the code that chooses routes and links over a simulated internet,
-// makes that network fail and heal, and checks that removal orders reach every device that
-// it connects, in time. Who is connected comes from the network's settings alone.
+// Package reach runs each device's routes, links, log, seals and leases over a simulated internet, and makes that
+// network fail and heal. It checks that removal orders reach every connected device in time, that no uplink passes
+// its budget meanwhile, and that all is as before once the faults end. Who is connected comes from the network's settings alone.
 //
 // A seed fixes the sites, the faults and every packet.
 package reach
@@ -12,17 +12,36 @@ import (
 	"runtime/debug"
 	"time"
 
+	"qmesh/internal/chain"
 	"qmesh/internal/sim/simnet"
 )
 
-// warmUp is how long the mesh has to form before the first fault.
-const warmUp = 45 * time.Second
+// Every device has started by bootTime, and the first fault comes at warmUp.
+const bootTime, warmUp = 10 * time.Second, 45 * time.Second
+
+// A Check is something that a run requires.
+type Check string
+
+// The checks. docs/simulator.md describes them.
+const (
+	CutOff     Check = "cut-off"
+	Recovery   Check = "recovery"
+	Leased     Check = "leased"
+	Sealed     Check = "sealed"
+	SiteLoad   Check = "site-load"
+	HubLoad    Check = "hub-load"
+	NATEntries Check = "nat-entries"
+	NoCrash    Check = "no-crash"
+)
 
 // A Device is one run of a daemon under test.
 type Device interface {
 	simnet.Program
-	// Take hands it an order's deciding signature.
-	Take(Order)
+	// Take hands it an order's deciding signature, in a file.
+	Take(Order, chain.Bundle)
+	// Leased reports whether it may use tunnels, and Position how many entries it has accepted after the first.
+	Leased() bool
+	Position() uint64
 	// Carry sends one tunnel packet.
 	Carry(to *Seat)
 }
@@ -42,10 +61,6 @@ type Case struct {
 	Busy bool
 	// Compound is true if gateways lie and something else has just changed, which is more than one fault.
 	Compound bool
-	// Vouchers counts them all, and Reachable those that advertise an address.
-	Vouchers, Reachable int
-	// Site counts the devices on the device's LAN.
-	Site int
 	// RTT is the longest round trip between two sites, with their queues empty.
 	RTT time.Duration
 }
@@ -55,6 +70,11 @@ type Options struct {
 	Design Design
 	// Size is drawn by the seed if it is empty.
 	Size Size
+	// So are Hubs, Lease and the hubs' Slowness, which multiplies the time of all their work.
+	Hubs, Slowness int
+	Lease          time.Duration
+	// Fault, if set, is the one kind that strikes, once, for 20 s.
+	Fault string
 	// Trace gets the layout, the faults, and who learnt each order when.
 	Trace io.Writer
 	// Watch is a pattern for the names of devices whose packets go in the trace too.
@@ -72,8 +92,13 @@ type Result struct {
 	Waits [kinds][2]Waits
 	// Flows holds the longest silence of each flow of tunnel packets, from one change to the next.
 	Flows Waits
-	// Miss is the first broken bound, or empty.
-	Miss string
+	// Recoveries holds how long it took, after the start and each calm, until all had a lease and every entry.
+	Recoveries Waits
+	// Calms counts the times that the traffic was checked after a fault.
+	Calms int
+	Costs [classes]Costs
+	// Misses holds the first failure of each check.
+	Misses map[Check]string
 	// Events and Digest are the network's, by which a replay can be told from another run.
 	Events, Digest uint64
 }
@@ -88,11 +113,12 @@ type world struct {
 	layout
 	oracle
 	troubles
+	load
 }
 
 func newWorld(seed uint64, o Options) *world {
 	w := &world{Options: o, net: simnet.New(seed), random: rand.New(rand.NewPCG(seed, 1))}
-	w.Result = Result{Seed: seed, Size: drawSize(w.random, o.Size), Faults: map[string]int{}}
+	w.Result = Result{Seed: seed, Size: drawSize(w.random, o.Size), Faults: map[string]int{}, Misses: map[Check]string{}}
 	return w
 }
 
@@ -101,14 +127,19 @@ func Run(seed uint64, o Options) (r Result) {
 	w := newWorld(seed, o)
 	defer func() {
 		if p := recover(); p != nil {
-			w.miss("panic: %v\n%s", p, debug.Stack())
+			w.miss(NoCrash, "panic: %v\n%s", p, debug.Stack())
 		}
 		r, r.Events, r.Digest = w.Result, w.net.Events(), w.net.Digest()
 	}()
-	w.layOut(w.drawShape())
-	w.boot()
-	w.net.Run(warmUp)
-	w.storm()
+	s := w.drawShape()
+	w.layOut(s)
+	w.boot(s.sudden)
+	if o.Fault == "" {
+		w.storm()
+	} else {
+		w.strikeOnce()
+	}
+	w.healAll()
 	return r
 }
 
@@ -118,10 +149,10 @@ func (w *world) trace(format string, args ...any) {
 	}
 }
 
-func (w *world) miss(format string, args ...any) {
-	w.trace("MISS: "+format, args...)
-	if w.Miss == "" {
-		w.Miss = fmt.Sprintf(format, args...)
+func (w *world) miss(c Check, format string, args ...any) {
+	if w.Misses[c] == "" {
+		w.Misses[c] = fmt.Sprintf(format, args...)
+		w.trace("MISS of %s: %s", c, w.Misses[c])
 	}
 }
 

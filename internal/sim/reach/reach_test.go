@@ -1,11 +1,11 @@
 package reach
 
 import (
+	"fmt"
 	"reflect"
-	"strings"
+	"slices"
 	"testing"
-
-	"qmesh/internal/overlay"
+	"time"
 )
 
 func TestASeedReplaysExactly(t *testing.T) {
@@ -24,40 +24,50 @@ func TestASeedReplaysExactly(t *testing.T) {
 	}
 }
 
-func TestEachRuleIsNeeded(t *testing.T) {
-	for rule, spoil := range map[string]func(*overlay.Send) bool{
-		"asking needs no link": func(s *overlay.Send) bool { return s.Way == overlay.Routed },
-		"an ask races TCP": func(s *overlay.Send) bool {
-			s.Way = min(s.Way, overlay.Direct)
-			return true
-		},
-		"a part that is cut off says so": func(s *overlay.Send) bool {
-			s.Message.Silent, s.Message.Flags = nil, s.Message.Flags&^overlay.Lost
-			return true
-		},
-	} {
-		t.Run(rule, func(t *testing.T) {
-			t.Parallel()
-			o := Options{Size: Tiny, Design: Shipped}
-			o.Design.Start = func(s *Seat) Device { return start(s, spoil) }
-			for seed := range uint64(300) {
-				r := Run(seed, o)
-				if strings.Contains(r.Miss, "the bound is") && Run(seed, Options{Size: Tiny, Design: Shipped}).Miss == "" {
-					t.Log(r)
-					return
-				}
-			}
-			t.Error("no seed needs it")
-		})
-	}
+// passes plays the first seeds, and fails the test for each that misses one of the checks.
+func passes(t *testing.T, seeds uint64, o Options, checks ...Check) Summary {
+	t.Helper()
+	o.Design = Shipped
+	return Batch(0, seeds, 4, o, func(r Result) {
+		if slices.ContainsFunc(checks, func(c Check) bool { return r.Misses[c] != "" }) {
+			t.Error(r)
+		}
+	})
 }
 
 func TestOrdersReachEveryConnectedDevice(t *testing.T) {
 	t.Parallel()
 	for size, seeds := range map[Size]uint64{Tiny: 150, Small: 10} {
-		s := Batch(0, seeds, 4, Options{Design: Shipped, Size: size}, func(r Result) { t.Error(r) })
+		s := passes(t, seeds, Options{Size: size}, CutOff, Leased, Sealed, NoCrash)
 		if s.Waits[Searched][0].Count == 0 || s.Flows.Count == 0 {
 			t.Errorf("%s: no route was searched for, or no tunnel timed", size)
 		}
+		for p := range purposes {
+			if cost := s.Costs[Hub].Of[p]; cost.Bytes == 0 || cost.Work == 0 {
+				t.Errorf("%s: %s cost the hubs %+v", size, p, cost)
+			}
+		}
+	}
+}
+
+func TestTheMeshRecoversFromAStormAndAStall(t *testing.T) {
+	for _, fault := range []string{"sites reboot", "hubs stall"} {
+		for _, lease := range []time.Duration{2 * time.Minute, 48 * time.Hour} {
+			t.Run(fmt.Sprint(fault, " ", lease), func(t *testing.T) {
+				t.Parallel()
+				const seeds = 2
+				o := Options{Size: Medium, Fault: fault, Hubs: 4, Slowness: 4, Lease: lease}
+				if s := passes(t, seeds, o, CutOff, Recovery, Leased, Sealed, NATEntries, NoCrash); s.Calms != seeds {
+					t.Errorf("the traffic was checked after %d of %d faults", s.Calms, seeds)
+				}
+			})
+		}
+	}
+}
+
+// BenchmarkSeed gives the cost of one seed, of the sizes that seeds draw.
+func BenchmarkSeed(b *testing.B) {
+	for seed := uint64(0); b.Loop(); seed++ {
+		Run(seed, Options{Design: Shipped})
 	}
 }

@@ -1,12 +1,13 @@
 package reach
 
 import (
+	"crypto/ecdh"
 	"math/rand/v2"
 	"path"
 	"time"
 
 	"qmesh/internal/sim/simnet"
-	"qmesh/internal/view"
+	"qmesh/internal/store"
 	"qmesh/internal/wire"
 )
 
@@ -18,18 +19,9 @@ type Orders uint16
 
 const (
 	maxOrders = 16
-	// orderSize is that of a removal with five signatures.
-	orderSize = 560
 	// carryEvery is the time between a busy device's tunnel packets.
 	carryEvery = 500 * time.Millisecond
 )
-
-// Body returns bytes that stand for the order on the wire. The first is its number.
-func (o Order) Body() []byte {
-	body := make([]byte, orderSize)
-	body[0] = byte(o)
-	return body
-}
 
 // Has reports whether o is in the set.
 func (set Orders) Has(o Order) bool { return set&(1<<o) != 0 }
@@ -47,7 +39,6 @@ func (set Orders) All(yield func(Order) bool) {
 type Seat struct {
 	Name      string
 	Key       wire.Key
-	Private   wire.PrivateKey
 	Voucher   bool
 	Advertise []string
 	// Contacts are the vouchers that its invitation names.
@@ -61,12 +52,15 @@ type Seat struct {
 	// Lying asks the Device to look sound, and to pass on no order.
 	Lying bool
 
-	world  *world
-	home   *site
-	device Device
-	starts uint64
-	held   Orders
-	view   *view.View
+	world    *world
+	home     *site
+	device   Device
+	starts   uint64
+	held     Orders
+	disk     store.Memory
+	exchange *ecdh.PrivateKey
+	// slowness is how many times longer than a quick machine it takes over any work.
+	slowness int
 	// peer is whom it sends tunnel packets to, if anyone, and carried when it last took one.
 	peer    *Seat
 	carried time.Duration
@@ -82,25 +76,24 @@ func (s *Seat) String() string { return s.Name }
 // Held returns the orders that the device has taken.
 func (s *Seat) Held() Orders { return s.held }
 
-// View returns the membership, with the keys of those orders barred.
-func (s *Seat) View() *view.View {
-	if s.view == nil {
-		s.view = &view.View{Self: s.Key, Roster: s.world.roster, Position: 1, LeaseEnd: simnet.Never, Barred: map[wire.Key]struct{}{}}
-		for o := range s.held.All {
-			s.view.Barred[s.world.stolen[o]] = struct{}{}
-		}
-	}
-	return s.view
-}
-
-// Learn bars an order's key, and reports whether that is news. A liar takes no order.
+// Learn notes that the device has barred an order's key, and reports whether that is news. A liar takes no order.
 func (s *Seat) Learn(o Order) bool {
 	if s.held.Has(o) || s.Lying {
 		return false
 	}
-	s.held, s.view = s.held|1<<o, nil
+	s.held |= 1 << o
 	s.world.learnt(s, o)
 	return true
+}
+
+// Spend charges the processor for work that would take a quick machine d.
+func (s *Seat) Spend(d time.Duration) { s.Host.Spend(s.slowed(d)) }
+
+func (s *Seat) slowed(d time.Duration) time.Duration { return d * time.Duration(s.slowness) }
+
+func (s *Seat) slowTo(slowness int) {
+	s.slowness = slowness
+	s.Host.Processor = simnet.Processor{Packet: s.slowed(packetCost), Handshake: s.slowed(handshakeCost), Queue: receiveQueue}
 }
 
 // Carried says that the device has taken a tunnel packet.
@@ -122,6 +115,10 @@ func (s *Seat) Label(key wire.Key) string { return s.world.roster.Name(key) }
 func (s *Seat) busy() bool { return s.carried > 0 && s.Net.Now()-s.carried <= 2*carryEvery }
 
 func (s *Seat) tethered() bool { return s.Host.Way() != s.Host.Site() }
+
+func (s *Seat) running() bool { return s.Host.Running() }
+
+func (s *Seat) resume() { s.Host.Resume() }
 
 func (s *Seat) honest() bool { return s.Host.Running() && !s.Lying }
 

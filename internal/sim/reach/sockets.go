@@ -17,37 +17,18 @@ import (
 type datagram struct{ packet.Packet }
 
 // Purpose implements Purposed.
-func (p *datagram) Purpose() string {
-	switch {
-	case p.Type == packet.Tunnel:
-		return Tunnels
-	case p.Type == packet.Link:
-		return "links"
-	case p.Type != packet.Message || p.Channel == packet.Probes:
-		return "probes"
-	case p.Channel == packet.Urgent || p.Channel == packet.Gossip:
-		return "checks"
-	}
-	return "records"
-}
-
-func carriesOrder(p packet.Packet) bool {
-	if p.Type == packet.Link {
-		return frameKind(p.Body[0]) == orderFrame
-	}
-	return p.Type == packet.Message && p.Channel == packet.Urgent && overlay.Kind(p.Body[0]) == overlay.Offer
-}
+func (p *datagram) Purpose() Purpose { return purposeOfPacket(&p.Packet) }
 
 func describe(m overlay.Message) string {
 	if m.Order != nil {
-		return fmt.Sprint("order ", m.Order[0])
+		return "an order"
 	}
 	return fmt.Sprintf("%s flags %05b digest %x", [...]string{overlay.Have: "have", overlay.Want: "want", overlay.Ask: "ask", overlay.Answer: "answer"}[m.Kind], m.Flags, m.Digest>>47&0xff)
 }
 
 func (d *stack) tracePacket(verb string, hop route.Hop, p *datagram) {
-	text := p.Purpose()
-	if m, err := overlay.Decode(p.Body); text == "checks" && err == nil {
+	text := p.Purpose().String()
+	if m, err := overlay.Decode(p.Body); p.Purpose() == Checks && err == nil {
 		text = describe(m)
 	}
 	if p.Type == packet.Message {
@@ -67,9 +48,10 @@ type stream struct {
 	hop  route.Hop
 	// key is whom it was dialled for.
 	key wire.Key
-	// until is when it is given up: for a slow dial, for want of a claim, or for silence.
-	until   time.Duration
-	claimed bool
+	// until is when it is given up: for a slow dial or handshake, for want of a claim, or for silence.
+	until time.Duration
+	// greeting is set once TLS has been given time of its own.
+	greeting, claimed bool
 	// lanes holds what the kernel has no room for yet, and pumping is true while any does.
 	lanes   [packet.Lanes][]waiting
 	pumping bool
@@ -233,6 +215,9 @@ func (d *stack) tendStreams() {
 	}
 	d.streamsAt = simnet.Never
 	for _, s := range slices.Clone(d.open) {
+		if s.until <= d.now() && s.hop.Stream == 0 && s.conn.Answered() && !s.greeting {
+			s.greeting, s.until = true, d.now()+timing.Claim-timing.Dial
+		}
 		if s.until <= d.now() {
 			d.end(s)
 		} else {

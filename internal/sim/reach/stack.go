@@ -3,20 +3,24 @@ package reach
 import (
 	"cmp"
 	"net/netip"
+	"slices"
 	"time"
 
 	"qmesh/internal/directory"
+	"qmesh/internal/lease"
+	"qmesh/internal/lists"
 	"qmesh/internal/overlay"
 	"qmesh/internal/packet"
 	"qmesh/internal/route"
 	"qmesh/internal/sim/simnet"
 	"qmesh/internal/timing"
+	"qmesh/internal/view"
 	"qmesh/internal/wire"
 )
 
 // Shipped is the daemon's own design.
 var Shipped = Design{
-	Start: func(s *Seat) Device { return start(s, nil) },
+	Start: weakness{}.start,
 	Bound: bound,
 }
 
@@ -31,38 +35,53 @@ func bound(c Case) time.Duration {
 	return limit
 }
 
-// A stack is a route.Node and an overlay.Node. It stands in for what the daemon puts round them: sockets, QUIC and the replica.
+// A stack is a route.Node, an overlay.Node and a replica. It stands in for what the daemon puts round them: sockets and QUIC.
 type stack struct {
 	*Seat
-	routes *route.Node
-	core   *overlay.Node
-	// coreAt is when the core wants a Tick, and surveyAt when it is next told of its surroundings.
-	coreAt, surveyAt, surveyed time.Duration
+	routes  *route.Node
+	overlay *overlay.Node
+	// overlayAt is when the overlay wants a Tick, and surveyAt when it is next told of its surroundings.
+	overlayAt, surveyAt, surveyed time.Duration
+	// around and chosen are the last words of the routes and of the overlay.
+	around overlay.Surroundings
+	chosen directory.Links
 	streams
 	links
-	// spoil, if set, takes a rule away: it changes what the core sends, or returns false to drop it.
-	spoil func(*overlay.Send) bool
+	core
+	weakness
 	// claimed holds the digest that each peer last gave a liar.
 	claimed map[wire.Key]overlay.Digest
 }
 
-// start runs them on a seat. Signatures are not checked, since no device forges.
-func start(s *Seat, spoil func(*overlay.Send) bool) Device {
-	d := &stack{Seat: s, spoil: spoil, surveyed: -time.Hour, claimed: map[wire.Key]overlay.Digest{}}
+// A weakness takes a rule away, so that a test can show what it is for.
+type weakness struct {
+	// spoil changes what the overlay sends, or returns false to drop it.
+	spoil func(*overlay.Send) bool
+	// meddle changes what the routes do.
+	meddle func(*stack, *route.Effects)
+}
+
+func (w weakness) start(s *Seat) Device {
+	d := &stack{Seat: s, weakness: w, surveyed: -time.Hour, claimed: map[wire.Key]overlay.Digest{}}
+	d.syncAt = simnet.Never
+	s.Host.Start(d)
+	d.openReplica()
+	d.record(new(d.replica.Drain())) // it has nobody to send to yet
+	current := func() *view.View { return d.view }
 	routes := route.Config{
 		Config: directory.Config{
 			Key: s.Key, Rand: s.Rand, Saved: s.Saved,
-			Sign: func([]byte) wire.Sig { return wire.Sig{1} }, Verify: func(wire.Claim) bool { return true },
+			Sign:   func(message []byte) wire.Sig { return must(signer{s}.Sign(message)) },
+			Verify: func(c wire.Claim) bool { return signer{s}.verify([]wire.Claim{c}) },
 		},
-		Listen: netip.AddrPortFrom(netip.Addr{}, simnet.Port), Advertise: s.Advertise, View: s.View,
+		Listen: netip.AddrPortFrom(netip.Addr{}, simnet.Port), Advertise: s.Advertise, View: current,
 		Source: func(to netip.AddrPort) netip.Addr { return s.Host.Source(to.Addr()) },
 	}
-	core := overlay.Config{View: s.View, Rand: s.Rand}
+	links := overlay.Config{View: current, Rand: s.Rand}
 	for _, c := range s.Contacts {
-		routes.Hints, core.Contacts = append(routes.Hints, directory.Hint{Key: c.Key, Addrs: c.Advertise}), append(core.Contacts, c.Key)
+		routes.Hints, links.Contacts = append(routes.Hints, directory.Hint{Key: c.Key, Addrs: c.Advertise}), append(links.Contacts, c.Key)
 	}
-	d.routes, d.core, d.surveyAt = route.New(routes, d.now()), overlay.New(core, d.now()), d.now()
-	s.Host.Start(d)
+	d.routes, d.overlay, d.surveyAt = route.New(routes, d.now()), overlay.New(links, d.now()), d.now()
 	d.Moved()
 	return d
 }
@@ -83,9 +102,13 @@ func (d *stack) Wake() {
 	if d.surveyAt <= now {
 		d.survey()
 	}
-	if d.coreAt <= now {
-		d.core.Tick(now)
+	if d.overlayAt <= now {
+		d.overlay.Tick(now)
 	}
+	if d.deaf && !d.Lying {
+		d.repent()
+	}
+	d.tendReplica()
 	d.tendLinks()
 	d.tendStreams()
 	d.settle()
@@ -94,27 +117,39 @@ func (d *stack) Wake() {
 func (d *stack) survey() {
 	now := d.now()
 	d.surveyAt, d.surveyed = simnet.Never, now
-	d.core.Survey(now, d.routes.At(now).Surroundings())
+	d.around = d.routes.At(now).Surroundings()
+	d.overlay.Survey(now, d.around)
+	d.tell()
+}
+
+// tell gives the replica its surroundings.
+func (d *stack) tell() {
+	hubs := lists.Without(d.around.Hubs, d.chosen.Silent)
+	slices.SortFunc(hubs, wire.Key.Compare)
+	d.replica.Survey(d.clock(), lease.Surroundings{Sources: d.chosen.Sources, Nearby: lists.Without(d.around.Nearby, d.chosen.Silent), Hubs: hubs})
+	d.serveReplica()
 }
 
 func (d *stack) resurvey() { d.surveyAt = min(d.surveyAt, d.surveyed+timing.Rechoose) }
 
 // settle carries out effects until there are none, and sets the alarm.
 func (d *stack) settle() {
-	for d.serveCore(d.core.Drain()); d.serveRoutes(d.routes.Flush()); {
-		d.serveCore(d.core.Drain())
+	for d.serveOverlay(d.overlay.Drain()); d.serveRoutes(d.routes.Flush()); {
+		d.serveOverlay(d.overlay.Drain())
 	}
-	d.Host.WakeAt(min(d.routes.Deadline(), d.coreAt, d.surveyAt, d.linksAt, d.streamsAt))
+	d.Host.WakeAt(min(d.routes.Deadline(), d.overlayAt, d.surveyAt, d.linksAt, d.streamsAt, d.replicaAt, d.syncAt))
 }
 
-func (d *stack) serveCore(e overlay.Effects) {
-	d.coreAt = e.Wake
+func (d *stack) serveOverlay(e overlay.Effects) {
+	d.overlayAt = e.Wake
 	for _, key := range e.HangUp {
 		d.hangUp(key)
 	}
 	if e.Links != nil {
 		d.Trace("sources %v, silent %v, border %v", d.labels(e.Links.Sources), d.labels(e.Links.Silent), e.Links.Border)
 		d.routes.SetLinks(d.now(), *e.Links)
+		d.chosen = *e.Links
+		d.tell()
 	}
 	for _, key := range e.Dial {
 		d.dial(key)
@@ -150,8 +185,11 @@ func (d *stack) falsify(s *overlay.Send) bool {
 
 // serveRoutes reports whether it has given either node more to do.
 func (d *stack) serveRoutes(e route.Effects) bool {
+	if d.meddle != nil {
+		d.meddle(d, &e)
+	}
 	for _, s := range e.Sends {
-		if withheld := d.Lying && carriesOrder(s.Packet); !withheld {
+		if withheld := d.Lying && purposeOfPacket(&s.Packet).tells(); !withheld {
 			d.transmit(s.Hop, s.Packet)
 		}
 	}
@@ -182,39 +220,30 @@ func (d *stack) serveRoutes(e route.Effects) bool {
 func (d *stack) deliver(p packet.Packet) {
 	switch {
 	case p.Type == packet.Link:
-		d.receiveOnLink(p.From, p.Body)
+		d.receiveOnLink(p.From, decodeFrame(p.Body))
 	case p.Type == packet.Tunnel:
 		d.Carried()
-		d.core.Carrying(d.now())
+		d.overlay.Carrying(d.now())
 		if p.Body[1] == request {
 			d.routes.SendPacket(d.now(), p.From, packet.Packet{Type: packet.Tunnel, Body: tunnelPackets[response]})
 		} else {
 			d.Answered()
 		}
+	case p.Channel == packet.Replica:
+		d.hear(p.From, p.Body)
 	case p.Channel == packet.Urgent:
 		m, err := overlay.Decode(p.Body)
 		if err != nil {
 			panic(err)
 		}
 		if m.Order != nil {
-			d.learn(Order(m.Order[0]), p.From)
+			d.hear(p.From, m.Order)
+			return
 		}
 		if m.Digest != 0 && d.Lying {
 			d.claimed[p.From] = m.Digest
 		}
-		d.core.Receive(d.now(), p.From, m)
-	}
-}
-
-func (d *stack) Take(o Order) {
-	d.learn(o, d.Key)
-	d.settle()
-}
-
-func (d *stack) learn(o Order, from wire.Key) {
-	if d.Learn(o) {
-		d.core.Spread(d.now(), o.Body(), from, false)
-		d.routes.ViewChanged(d.now())
+		d.overlay.Receive(d.now(), p.From, m)
 	}
 }
 

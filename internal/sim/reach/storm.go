@@ -20,7 +20,7 @@ type trouble struct {
 }
 
 // storm plays a few rounds. In each, something fails or heals, and an order is signed
-// just before or soon after. The last round heals everything.
+// just before or soon after.
 func (w *world) storm() {
 	for range between(w.random, 2, 5) {
 		first := w.chance(0.25)
@@ -35,14 +35,27 @@ func (w *world) storm() {
 			w.pass(oneOf(w.random, 0, 100*ms, between(w.random, 0, 3*time.Second), between(w.random, 0, 15*time.Second)))
 			w.order()
 		}
-		if w.hold(); w.Miss != "" {
+		if w.hold(); w.Misses[CutOff] != "" {
 			return
 		}
 	}
+}
+
+// strikeOnce plays Options.Fault, with an order signed halfway through it.
+func (w *world) strikeOnce() {
+	w.strike(faults[slices.Index(FaultKinds(), w.Fault)])
+	w.pass(10 * time.Second)
+	w.order()
+	w.pass(10 * time.Second)
+}
+
+// healAll ends every fault, and waits for the mesh to recover.
+func (w *world) healAll() {
 	for len(w.standing) > 0 {
 		w.heal(0)
 	}
 	w.await()
+	w.pass(max(0, w.calmAt+calmWithin+calmFor-w.net.Now()))
 	w.reckonFlows()
 }
 
@@ -94,14 +107,17 @@ func (w *world) change() {
 	case len(w.standing) > 0 && w.chance(0.3):
 		w.heal(w.random.IntN(len(w.standing)))
 	default:
-		f := oneOf(w.random, faults...)
-		t := f.strike(w)
-		if t.undo != nil {
-			w.standing = append(w.standing, &t)
-		}
-		t.name = fmt.Sprint(f.kind, " ", t.name)
-		w.note(f.kind, t.name)
+		w.strike(oneOf(w.random, faults...))
 	}
+}
+
+func (w *world) strike(f fault) {
+	t := f.strike(w)
+	if t.undo != nil {
+		w.standing = append(w.standing, &t)
+	}
+	t.name = fmt.Sprint(f.kind, " ", t.name)
+	w.note(f.kind, t.name)
 }
 
 func (w *world) heal(i int) {
@@ -116,5 +132,6 @@ func (w *world) note(kind, what string) {
 		w.changedAt = w.net.Now()
 	}
 	w.trace("%s", what)
+	w.changed()
 	w.reckon()
 }

@@ -53,19 +53,25 @@ func (w Waits) write(table io.Writer, route, device string) {
 
 // A Summary adds up the results of many seeds.
 type Summary struct {
-	Runs   map[Size]int
-	Faults map[string]int
-	Waits  [kinds][2]Waits
-	Flows  Waits
-	// Failed lists the seeds that missed a bound.
+	Runs              map[Size]int
+	Faults            map[string]int
+	Waits             [kinds][2]Waits
+	Flows, Recoveries Waits
+	Calms             int
+	Costs             [classes]Costs
+	// Failed lists the seeds that missed any check, and Missed counts them by check.
 	Failed []uint64
+	Missed map[Check]int
 }
 
 // Summary returns that of this run alone.
 func (r Result) Summary() Summary {
-	s := Summary{Runs: map[Size]int{r.Size: 1}, Faults: r.Faults, Waits: r.Waits, Flows: r.Flows}
-	if r.Miss != "" {
-		s.Failed = []uint64{r.Seed}
+	s := Summary{
+		Runs: map[Size]int{r.Size: 1}, Faults: r.Faults, Waits: r.Waits, Flows: r.Flows,
+		Recoveries: r.Recoveries, Calms: r.Calms, Costs: r.Costs, Missed: map[Check]int{},
+	}
+	for check := range r.Misses {
+		s.Failed, s.Missed[check] = []uint64{r.Seed}, 1
 	}
 	return s
 }
@@ -73,7 +79,7 @@ func (r Result) Summary() Summary {
 // Merge adds another summary to s.
 func (s *Summary) Merge(o Summary) {
 	if s.Runs == nil {
-		s.Runs, s.Faults = map[Size]int{}, map[string]int{}
+		s.Runs, s.Faults, s.Missed = map[Size]int{}, map[string]int{}, map[Check]int{}
 	}
 	for size, n := range o.Runs {
 		s.Runs[size] += n
@@ -86,11 +92,19 @@ func (s *Summary) Merge(o Summary) {
 			s.Waits[kind][state].merge(o.Waits[kind][state])
 		}
 	}
+	for check, n := range o.Missed {
+		s.Missed[check] += n
+	}
+	for class := range s.Costs {
+		s.Costs[class].merge(o.Costs[class])
+	}
 	s.Flows.merge(o.Flows)
+	s.Recoveries.merge(o.Recoveries)
+	s.Calms += o.Calms
 	s.Failed = append(s.Failed, o.Failed...)
 }
 
-// Batch runs the seeds from first up to end on some threads, and calls failed, one call at a time, for each that misses a bound.
+// Batch runs the seeds from first up to end on some threads, and calls failed, one call at a time, for each that misses a check.
 func Batch(first, end uint64, threads int, o Options, failed func(Result)) (s Summary) {
 	var (
 		mu      sync.Mutex
@@ -103,7 +117,7 @@ func Batch(first, end uint64, threads int, o Options, failed func(Result)) (s Su
 			for seed := next.Add(1) - 1; seed < end; seed = next.Add(1) - 1 {
 				r := Run(seed, o)
 				mu.Lock()
-				if r.Miss != "" {
+				if len(r.Misses) > 0 {
 					failed(r)
 				}
 				s.Merge(r.Summary())
@@ -118,7 +132,11 @@ func Batch(first, end uint64, threads int, o Options, failed func(Result)) (s Su
 
 func (s Summary) String() string {
 	var text strings.Builder
-	fmt.Fprintf(&text, "%d seeds missed a bound. Runs:", len(s.Failed))
+	fmt.Fprintf(&text, "%d seeds missed a check.", len(s.Failed))
+	for _, check := range slices.Sorted(maps.Keys(s.Missed)) {
+		fmt.Fprintf(&text, " %s %d;", check, s.Missed[check])
+	}
+	text.WriteString("\nRuns:")
 	for _, size := range Sizes {
 		fmt.Fprintf(&text, " %d %s", s.Runs[size], size)
 	}
@@ -138,10 +156,17 @@ func (s Summary) String() string {
 		}
 	}
 	s.Flows.write(table, "tunnels", "")
+	s.Recoveries.write(table, "recoveries", "")
+	writeCosts(table, s.Costs)
 	_ = table.Flush() // a strings.Builder never fails
 	return text.String()
 }
 
 func (r Result) String() string {
-	return fmt.Sprintf("seed %d (%s, %d sites, %d devices): %s", r.Seed, r.Size, r.Sites, r.Devices, cmp.Or(r.Miss, "within the bounds"))
+	var lines []string
+	for _, check := range slices.Sorted(maps.Keys(r.Misses)) {
+		lines = append(lines, fmt.Sprintf("%s: %s", check, r.Misses[check]))
+	}
+	seed := fmt.Sprintf("seed %d (%s, %d sites, %d devices): ", r.Seed, r.Size, r.Sites, r.Devices)
+	return seed + cmp.Or(strings.Join(lines, "\n"+seed), "within the bounds")
 }

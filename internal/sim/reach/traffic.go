@@ -9,7 +9,7 @@ import (
 	"text/tabwriter"
 	"time"
 
-	"qmesh/internal/sim/simnet"
+	"qmesh/internal/roster"
 )
 
 // A Load is a steady state whose control traffic is to be counted.
@@ -23,12 +23,6 @@ type Load struct {
 	For time.Duration
 }
 
-// A Purposed packet body says what it is for. Those for Tunnels are not control traffic.
-type Purposed interface{ Purpose() string }
-
-// Tunnels is the purpose of users' own packets.
-const Tunnels = "tunnels"
-
 // Usage holds the control traffic of one class of uplinks, in IP bytes a day and both directions.
 type Usage struct {
 	Class       string
@@ -41,21 +35,21 @@ type Usage struct {
 // Usages has one for reachable sites, for sites behind NAT, for those with no UDP, and for lone laptops.
 type Usages []Usage
 
-// Measure counts the control traffic on each uplink of 140 sites and 14 lone laptops.
+// Measure counts the control traffic on each uplink of 140 sites, or 14 crowded ones, and 14 lone laptops.
 func Measure(seed uint64, o Options, load Load) Usages {
 	w := newWorld(seed, o)
 	s := shape{sites: 140, fewest: 4, most: 7, reachable: max(4, int(140*load.Reachable)), on443: 4, lone: 14, walled: load.Walled}
-	if o.Size == CoOp {
-		s.fewest, s.most = 28, 112
+	if o.Size == Crowded {
+		s.sites, s.fewest, s.most, s.reachable = 14, 28, 112, max(4, int(14*load.Reachable))
 	}
+	s.lease = cmp.Or(o.Lease, roster.DefaultLease)
 	w.layOut(s)
 	for _, at := range w.sites {
 		for i := 0; load.Busy && i < len(at.seats); i++ {
 			at.seats[i].peer = at.seats[(i+1)%len(at.seats)]
 		}
 	}
-	w.boot()
-	w.net.Run(warmUp)
+	w.boot(false)
 	// Spread evenly, so that the share holds among the reachable too.
 	for i := 1; i < s.sites; i++ {
 		if int(float64(i+1)*load.Dead) > int(float64(i)*load.Dead) {
@@ -63,25 +57,13 @@ func Measure(seed uint64, o Options, load Load) Usages {
 		}
 	}
 	w.net.Run(warmUp + load.For)
-
-	counts := make([]map[string]float64, len(w.sites))
-	for i := range counts {
-		counts[i] = map[string]float64{}
-	}
-	w.net.OnUplink = func(site *simnet.Site, body any, size int) {
-		purpose := "TCP and TLS"
-		if p, ok := body.(Purposed); ok {
-			purpose = p.Purpose()
-		}
-		if purpose != Tunnels {
-			counts[site.Index][purpose] += float64(size) * float64(24*time.Hour) / float64(load.For)
-		}
-	}
+	w.markMeters()
 	w.net.Run(warmUp + 2*load.For)
-	return w.classify(counts)
+	return w.classify(float64(24*time.Hour) / float64(load.For))
 }
 
-func (w *world) classify(counts []map[string]float64) (all Usages) {
+// classify scales the counts since the mark.
+func (w *world) classify(scale float64) (all Usages) {
 	for _, class := range []struct {
 		name string
 		fits func(*site) bool
@@ -94,10 +76,13 @@ func (w *world) classify(counts []map[string]float64) (all Usages) {
 		sites := slices.DeleteFunc(slices.Clone(w.sites), func(s *site) bool { return !class.fits(s) })
 		u := Usage{Class: class.name, Uplinks: len(sites), Purposes: map[string]float64{}}
 		for _, s := range sites {
-			var total float64
-			for purpose, bytes := range counts[s.Index] {
-				total += bytes
-				u.Purposes[purpose] += bytes / float64(len(sites))
+			m := w.meter(s.Site)
+			carried := m.total.since(m.mark)
+			total := carried.control() * scale
+			for p := range purposes {
+				if p != Tunnels && carried[p] > 0 {
+					u.Purposes[p.String()] += carried[p] * scale / float64(len(sites))
+				}
 			}
 			u.Mean, u.Worst = u.Mean+total/float64(len(sites)), max(u.Worst, total)
 		}

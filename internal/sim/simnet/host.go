@@ -10,9 +10,6 @@ import (
 // Never is a time that does not come.
 const Never = time.Duration(math.MaxInt64)
 
-// socketBuffer is how many datagrams wait for a paused program.
-const socketBuffer = 256
-
 // A Program runs on a host. It is never called from within one of its own calls to the network.
 type Program interface {
 	Receive(Packet)
@@ -39,7 +36,8 @@ type Packet struct {
 // A Host is one machine.
 type Host struct {
 	// Index counts hosts from 0.
-	Index int
+	Index     int
+	Processor Processor
 
 	net *Net
 	// lan is its place at its site. What is for other networks leaves by way, which is the same unless it is tethered.
@@ -51,7 +49,7 @@ type Host struct {
 
 	program Program
 	paused  bool
-	backlog []func()
+	work
 	// alarm is when the program wants waking, and queued the time of the event that will see to it.
 	alarm, queued time.Duration
 	// A packet meets the cuts that are in both its sender's cutFrom and its receiver's cutTo.
@@ -140,32 +138,20 @@ func (h *Host) Stop() {
 	for _, c := range h.conns {
 		c.state = dead
 	}
-	h.program, h.paused, h.backlog, h.conns, h.alarm = nil, false, nil, nil, Never
+	h.program, h.paused, h.conns, h.alarm = nil, false, nil, Never
+	h.work = work{booked: h.booked}
 }
 
 // Running reports whether a program runs, and is not paused.
 func (h *Host) Running() bool { return h.program != nil && !h.paused }
 
-// Pause holds the program still. The kernel goes on answering TCP, and keeps some datagrams.
+// Pause holds the program still. The kernel goes on answering TCP, and keeps what the queue has room for.
 func (h *Host) Pause() { h.paused = h.program != nil }
 
 // Resume ends a pause.
 func (h *Host) Resume() {
-	backlog := h.backlog
-	h.paused, h.backlog = false, nil
-	for _, f := range backlog {
-		f()
-	}
-}
-
-// run calls f now, or when a pause ends.
-func (h *Host) run(f func(Program)) {
-	switch p := h.program; {
-	case h.paused:
-		h.backlog = append(h.backlog, func() { f(p) })
-	case p != nil:
-		f(p)
-	}
+	h.paused = false
+	h.catchUp()
 }
 
 // tell is run from the event loop, for callers that the program may be inside.
@@ -197,6 +183,6 @@ func (h *Host) wake(now time.Duration) {
 		h.WakeAt(h.alarm)
 		return
 	}
-	h.alarm = Never
-	h.run(Program.Wake)
+	h.alarm, h.rung = Never, h.program != nil
+	h.catchUp()
 }

@@ -11,6 +11,7 @@ type stage uint8
 const (
 	calling stage = iota
 	waking
+	working
 	atUplink // of the receiver's site, about to queue there
 	atNAT
 	onLAN

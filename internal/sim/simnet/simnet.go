@@ -1,5 +1,5 @@
 // Package simnet is a simulated IPv4 internet: sites with a LAN each, joined by uplinks
-// that can be slow, lossy, behind NAT, firewalled or cut. It runs in one goroutine on
+// that can be slow, lossy, behind NAT, firewalled or cut, and hosts with a processor each. It runs in one goroutine on
 // its own clock, and a seed fixes everything that it does.
 //
 // It knows nothing of qmesh. A packet is any Go value and a size.
@@ -27,6 +27,8 @@ type Net struct {
 	// OnUplink, if set, is told of each packet that crosses an uplink, with its size in IP bytes.
 	// The body is nil for what TCP and TLS send by themselves.
 	OnUplink func(site *Site, body any, size int)
+	// OnWork, if set, is told of all processor time, with the body of the packet that it went on, or nil.
+	OnWork func(h *Host, body any, cost time.Duration)
 }
 
 // New returns an empty network at time 0.
@@ -80,6 +82,9 @@ func (n *Net) Step(t time.Duration) bool {
 		e.call()
 	case waking:
 		e.host.wake(at)
+	case working:
+		e.host.booked = false
+		e.host.catchUp()
 	case atUplink:
 		held = n.descend(e)
 	case atNAT:

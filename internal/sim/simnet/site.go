@@ -2,6 +2,8 @@ package simnet
 
 import (
 	"cmp"
+	"maps"
+	"slices"
 	"time"
 )
 
@@ -69,6 +71,8 @@ type Site struct {
 	// generation is part of the NAT's outside address.
 	generation uint32
 	lanes      [2]lane
+	// dials holds the connections opened from here that the router may still remember.
+	dials []*Conn
 }
 
 // A lane is one direction of an uplink.
@@ -111,6 +115,24 @@ func (s *Site) Renumber() {
 
 // Traffic returns what has crossed the uplink.
 func (s *Site) Traffic() Traffic { return Traffic{In: s.lanes[in].bytes, Out: s.lanes[out].bytes} }
+
+// tcpEntry is how long a router remembers a connection after its last packet, as Linux does one that is closed or unanswered.
+const tcpEntry = 2 * time.Minute
+
+// Entries counts what a NAT remembers of the flows that its hosts began: one for each destination
+// of a host's datagrams, and one for each dial.
+func (s *Site) Entries() int {
+	now := s.net.now
+	s.dials = slices.DeleteFunc(s.dials, func(c *Conn) bool { return now-c.sentAt > tcpEntry })
+	count := len(s.dials)
+	for _, c := range s.nics {
+		if c != nil {
+			maps.DeleteFunc(c.mappings, func(_ uint64, m mapping) bool { return m.until <= now })
+			count += len(c.mappings)
+		}
+	}
+	return count
+}
 
 // cross takes a packet over the uplink, and returns when it comes out.
 func (s *Site) cross(d direction, e *event) (due time.Duration, ok bool) {

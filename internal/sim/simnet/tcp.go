@@ -86,6 +86,7 @@ type Conn struct {
 	acked, inFlight int
 	rto             time.Duration
 	timeouts, timer int
+	sentAt          time.Duration
 
 	expected int
 	early    map[int]pending
@@ -109,6 +110,9 @@ func (h *Host) Dial(to netip.AddrPort) *Conn {
 		c.peer.nic, c.peer.epoch = target, target.epoch
 	}
 	h.conns = append(h.conns, c)
+	if !near {
+		own.site.dials = append(own.site.dials, c)
+	}
 	c.write(syn, nil, 8)
 	return c
 }
@@ -116,9 +120,13 @@ func (h *Host) Dial(to netip.AddrPort) *Conn {
 // Send queues a message on an open connection. The receiver gets body itself.
 func (c *Conn) Send(body any, size int) {
 	if c.state == open {
+		c.nic.host.spend(body, c.nic.host.Processor.Packet)
 		c.write(message, body, size+tlsRecord)
 	}
 }
+
+// Answered reports whether the far end's kernel has accepted a dial, which its program may not have.
+func (c *Conn) Answered() bool { return c.acked > 0 }
 
 // Unsent returns how many bytes wait for room in the window.
 func (c *Conn) Unsent() int { return length(c.unacked[min(c.inFlight, len(c.unacked)):]) }
@@ -134,7 +142,7 @@ func length(segments []pending) (bytes int) {
 func (c *Conn) Close() {
 	switch {
 	case c.state >= closing:
-	case c.acked == 0:
+	case !c.Answered():
 		c.end()
 	default:
 		c.state = closing
@@ -212,7 +220,7 @@ func (c *Conn) arm() {
 func (c *Conn) transmit(s segment, body any, length int) {
 	n, far := c.nic.host.net, c.peer.nic
 	e := n.events.blank()
-	s.to = c.peer
+	s.to, c.sentAt = c.peer, n.now
 	e.sender, e.target, e.to, e.segment, e.body, e.size = c.nic, far, c.Remote, s, body, length+tcpHeaders
 	switch {
 	case far != nil && far.site == c.nic.site && c.Remote.Addr() == far.addr:
@@ -292,19 +300,22 @@ func (c *Conn) read(program Program, p pending) {
 	if c.state >= closing {
 		return
 	}
+	h := c.nic.host
 	switch p.kind {
 	case synAck:
 		c.write(hello, nil, clientHello)
 	case hello:
+		h.Spend(h.Processor.Handshake)
 		c.write(welcome, nil, serverHello)
 	case welcome:
+		h.Spend(h.Processor.Handshake)
 		c.write(finish, nil, finished)
 		fallthrough
 	case finish:
 		c.state = open
 		program.Opened(c)
 	case message:
-		program.Receive(Packet{From: c.Remote, Conn: c, Body: p.body, Size: p.size})
+		h.read(Packet{From: c.Remote, Conn: c, Body: p.body, Size: p.size})
 	case fin:
 		c.fail()
 	}

@@ -7,6 +7,7 @@ const udpHeaders = 28
 
 // Send sends a datagram of size bytes. The receiver gets body itself, so never change it afterwards.
 func (h *Host) Send(to netip.AddrPort, body any, size int) {
+	h.spend(body, h.Processor.Packet)
 	c, near := h.exit(to.Addr())
 	e := h.net.events.blank()
 	e.sender, e.to, e.body, e.size = c, to, body, size+udpHeaders
@@ -24,6 +25,7 @@ func (h *Host) Send(to netip.AddrPort, body any, size int) {
 
 // Broadcast sends a datagram to every other host on the LAN.
 func (h *Host) Broadcast(body any, size int) {
+	h.spend(body, h.Processor.Packet)
 	e := h.net.events.blank()
 	e.sender, e.from, e.body, e.size = h.lan, netip.AddrPortFrom(h.lan.addr, Port), body, size+udpHeaders
 	h.net.crossLAN(e, broadcast)
@@ -92,18 +94,11 @@ func (n *Net) deliver(e *event, to *nic) {
 	}
 	h := to.host
 	n.digest = mix(n.digest + uint64(n.now) + uint64(h.Index)<<44 + uint64(e.size)<<28)
-	if e.segment.to != nil {
-		e.segment.to.arrive(e.segment, e.body)
-		return
-	}
-	p := Packet{From: e.from, Broadcast: e.stage == broadcast, Body: e.body, Size: e.size - udpHeaders}
 	switch {
-	case !h.paused:
-		h.program.Receive(p)
-	case len(h.backlog) < socketBuffer:
-		h.hand(p)
+	case h.full() && e.segment.kind < ack:
+	case e.segment.to != nil:
+		e.segment.to.arrive(e.segment, e.body)
+	default:
+		h.serve(job{packet: Packet{From: e.from, Broadcast: e.stage == broadcast, Body: e.body, Size: e.size - udpHeaders}})
 	}
 }
-
-// hand gives the program a packet, now or when its pause ends.
-func (h *Host) hand(p Packet) { h.run(func(program Program) { program.Receive(p) }) }
