@@ -141,6 +141,9 @@ type Device struct {
 	Aliases  []Alias        `json:"aliases,omitempty"`
 	// Quarantined means that it has no tunnels while its removal waits.
 	Quarantined bool `json:"quarantined,omitempty"`
+	// Expires is when its access ends, and Expired means that this device refuses it for that.
+	Expires time.Time `json:"expires,omitzero"`
+	Expired bool      `json:"expired,omitempty"`
 	// Via names the gateway of a stock WireGuard phone.
 	Via string `json:"via,omitempty"`
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -33,8 +34,8 @@ REQUEST is the line that "qmesh join" printed, or a file of such lines. Networks
 that are new are created.
 
 An inventory is a CSV file with a "request" column, and optionally name,
-network, tags, routes and voucher. Part several values in a cell with ";". The
-flags fill in empty cells. If any row is bad, nothing is proposed.
+network, tags, routes, expires and voucher. Part several values in a cell with
+";". The flags fill in empty cells. If any row is bad, nothing is proposed.
 
 With --replace, one new device takes the place of an old one, as a voucher too
 unless you pass --voucher=false. The other flags add to what it takes over.`,
@@ -76,6 +77,8 @@ unless you pass --voucher=false. The other flags add to what it takes over.`,
 	cmd.Flags().StringVar(&defaults.Name, "name", "", "a `NAME` in place of the one in the request")
 	cmd.Flags().BoolVar(&defaults.Voucher, "voucher", false, "also make them vouchers")
 	cmd.Flags().StringVar(&csv, "csv", "", "read the devices from an inventory `FILE`")
+	cmd.Flags().StringVar(&defaults.Expires, "expires", "", expiresHelp)
+	cmd.MarkFlagsMutuallyExclusive("expires", "replace")
 	cmd.MarkFlagsMutuallyExclusive("csv", "replace")
 	return cmd
 }
@@ -173,6 +176,9 @@ func rowMember(scope wire.Scope, row, defaults inventory.Row) (roster.Member, er
 	}
 	m := request.Member(names(row.Networks, defaults.Networks)...)
 	m.Name, m.Tags = strings.ToLower(cmp.Or(row.Name, defaults.Name, m.Name)), names(row.Tags, defaults.Tags)
+	if m.Expires, err = firstExpiry(cmp.Or(row.Expires, defaults.Expires), time.Now()); err != nil {
+		return m, err
+	}
 	m.Routes, err = parseSet(row.Routes, parseSubnet)
 	return m, err
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -13,14 +14,15 @@ import (
 
 func (a *app) editCommand() *cobra.Command {
 	var edit roster.MemberEdit
-	var via string
+	var via, expires string
 	cmd := a.proposing(&cobra.Command{
 		Use:   "edit DEVICE...",
-		Short: "Propose changing devices' networks, tags or gateway",
-		Long: `Propose and sign a change to the networks or tags of devices, and print its id. A
-device keeps its address. Networks that are new are created.`,
+		Short: "Propose changing devices' networks, tags, expiry or gateway",
+		Long: `Propose and sign a change to the networks, tags or expiry of devices, and print its
+id. A device keeps its address. Networks that are new are created.`,
 		Example: `  qmesh edit clinic-a-laptop-2 --join clinic-b --leave clinic-a --key admin1.key
-  qmesh edit clinic-a-archive --tag imaging --key admin1.key`,
+  qmesh edit clinic-a-archive --tag imaging --key admin1.key
+  qmesh edit locum-laptop --expires 14d --key admin1.key`,
 		Args:              operands("DEVICE..."),
 		ValidArgsFunction: a.completeDevices,
 	}, func(r *roster.Roster, args []string) (c roster.Change, err error) {
@@ -30,6 +32,9 @@ device keeps its address. Networks that are new are created.`,
 				return c, err
 			}
 			edit.Via = gateway.Key
+		}
+		if edit.Expires, err = parseExpiry(expires, time.Now()); err != nil {
+			return c, err
 		}
 		keys, err := a.findDevices(r, args)
 		for _, edit.Key = range keys {
@@ -42,7 +47,8 @@ device keeps its address. Networks that are new are created.`,
 	cmd.Flags().StringSliceVar(&edit.Tag, "tag", nil, "give them a `TAG`; repeatable")
 	cmd.Flags().StringSliceVar(&edit.Untag, "untag", nil, "take a `TAG` away; repeatable")
 	cmd.Flags().StringVar(&via, "via", "", "move WireGuard phones to another `GATEWAY`")
-	cmd.MarkFlagsOneRequired("join", "leave", "tag", "untag", "via")
+	cmd.Flags().StringVar(&expires, "expires", "", expiresHelp)
+	cmd.MarkFlagsOneRequired("join", "leave", "tag", "untag", "via", "expires")
 	return cmd
 }
 

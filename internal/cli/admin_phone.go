@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -28,7 +29,7 @@ one gateway, and relies on that gateway to verify the log.`, a.phoneAddCommand()
 }
 
 func (a *app) phoneAddCommand() *cobra.Command {
-	var via, file, replace string
+	var via, file, replace, expires string
 	var m roster.Member
 	cmd := a.signing(&cobra.Command{
 		Use:   "add NAME --via GATEWAY",
@@ -40,6 +41,9 @@ Once the change is accepted, "qmesh phone show" draws its QR code.`,
 	}, func(ctx context.Context, s *sitting, args []string) error {
 		gateway, err := a.findDevice(s.view.Roster(), via)
 		if err = errors.Join(err, roster.CheckName(args[0]), checkUnlikeKeys(s.view.Roster(), args[0])); err != nil {
+			return err
+		}
+		if m.Expires, err = firstExpiry(expires, time.Now()); err != nil {
 			return err
 		}
 		if file == "" {
@@ -81,6 +85,8 @@ Once the change is accepted, "qmesh phone show" draws its QR code.`,
 	cmd.Flags().StringSliceVar(&m.Tags, "tag", nil, "a `TAG` for access rules; repeatable")
 	cmd.Flags().StringVar(&file, "out", "", "the `FILE` for the phone's key, used as it is if it exists (default NAME.phone)")
 	cmd.Flags().StringVar(&replace, "replace", "", replaceHelp)
+	cmd.Flags().StringVar(&expires, "expires", "", expiresHelp)
+	cmd.MarkFlagsMutuallyExclusive("expires", "replace")
 	require(cmd, "via")
 	return cmd
 }

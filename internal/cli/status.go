@@ -220,6 +220,11 @@ func (a *app) printDevices(devices []api.Device) {
 		if d.Quarantined {
 			notes = append(notes, "in quarantine")
 		}
+		if d.Expired {
+			notes = append(notes, "expired")
+		} else if !d.Expires.IsZero() {
+			notes = append(notes, "until "+d.Expires.Local().Format("2006-01-02 15:04 MST"))
+		}
 		if d.Voucher {
 			notes = append(notes, "voucher")
 		}

@@ -52,6 +52,9 @@ func (d *Daemon) Devices(context.Context) ([]api.Device, error) {
 				device.Aliases = append(device.Aliases, api.Alias{Subnet: route, Range: alias.Range})
 			}
 		}
+		if m.Expires != 0 {
+			device.Expires, device.Expired = m.Expires.Time(), v.Expired(m, d.cfg.Clock.Now())
+		}
 		if m.Phone() {
 			device.Via = v.Roster.Label(m.Via)
 		}

@@ -13,6 +13,7 @@ import (
 
 	"qmesh/internal/api"
 	"qmesh/internal/lists"
+	"qmesh/internal/policy"
 	"qmesh/internal/roster"
 	"qmesh/internal/wire"
 )
@@ -107,6 +108,9 @@ func (r *reception) Notice(_ context.Context, q api.WhyQuery) (api.NoticeFor, er
 		cause = "this device is not known to be in the mesh yet: the admins have not added it, or it has reached no other device"
 	case v.IsSuspended(v.Self):
 		n.Member, n.Warnings = true, []string{quarantineNotice}
+		return n, nil
+	case v.Settled(now) && v.Expired(self, now):
+		n.Member, n.Warnings = true, []string{policy.WhyExpired(v, now, self)}
 		return n, nil
 	case v.Leased(now):
 		return api.NoticeFor{}, nil

@@ -14,6 +14,7 @@ import (
 	"qmesh/internal/clock"
 	"qmesh/internal/lease"
 	"qmesh/internal/overlay"
+	"qmesh/internal/policy"
 	"qmesh/internal/replica"
 	"qmesh/internal/roster"
 	"qmesh/internal/signer"
@@ -111,6 +112,9 @@ func (d *Daemon) describeMembership(s *api.Status, v *view.View, heard map[wire.
 	}
 	if m, ok := v.Member(v.Self); ok {
 		s.Member, s.Name, s.Address, s.Networks = true, m.Name, m.Addr, m.Networks
+		if now := d.cfg.Clock.Now(); v.Expired(m, now) {
+			s.Warnings = append(s.Warnings, policy.WhyExpired(v, now, m))
+		}
 	}
 	if len(v.Secrets) > 0 {
 		s.SecretEpoch = v.Secrets[0].Epoch

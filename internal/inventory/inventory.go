@@ -30,6 +30,7 @@ type Row struct {
 	Networks []string
 	Tags     []string
 	Routes   []string
+	Expires  string
 	Voucher  bool
 }
 
@@ -50,6 +51,7 @@ const (
 	networks column = "network"
 	tags     column = "tags"
 	routes   column = "routes"
+	expires  column = "expires"
 	voucher  column = "voucher"
 )
 
@@ -60,6 +62,7 @@ var headings = map[string]column{
 	"network": networks, "networks": networks,
 	"tag": tags, "tags": tags,
 	"route": routes, "routes": routes,
+	"expires": expires, "expiry": expires, "expirydate": expires,
 	"voucher": voucher,
 }
 
@@ -165,7 +168,7 @@ func (h header) row(line int, cells []string) (Row, error) {
 		return ""
 	}
 	row := Row{
-		Line: line, Request: cell(request), Name: cell(name),
+		Line: line, Request: cell(request), Name: cell(name), Expires: cell(expires),
 		Networks: list(cell(networks)), Tags: list(cell(tags)), Routes: list(cell(routes)),
 	}
 	if row.Request == "" {

@@ -112,7 +112,9 @@ func (k *Keeper) answered(from wire.Key, a *Answer) error {
 	if !k.facts.counts(from) {
 		return nil
 	}
-	if w := (word{voucher: from, made: made, standing: a.Standing}); k.facts.holds(w.standing) {
+	w := word{voucher: from, made: made, standing: a.Standing}
+	k.calendar.answered(w, k.now.Boot)
+	if k.facts.holds(w.standing) {
 		k.countAnswer(w)
 	} else {
 		k.confirm.backlog.add(w)

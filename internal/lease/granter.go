@@ -117,13 +117,14 @@ func (k *Keeper) grant(batch []*request) {
 		return
 	}
 	slices.SortFunc(batch, byAsker)
-	var age time.Duration
+	arrived := longAgo
 	nonces := make([]Nonce, len(batch))
 	for i, r := range batch {
-		nonces[i], age = r.Nonce, max(age, r.arrived-k.confirm.asOf)
+		nonces[i], arrived = r.Nonce, max(arrived, r.arrived)
 	}
+	age := max(arrived-k.confirm.asOf, 0)
 	k.granter.signed = k.now.Boot
-	replies, err := Sign(k.cfg.Scope, k.cfg.Self, nonces, age, k.facts.Standing)
+	replies, err := Sign(k.cfg.Scope, k.cfg.Self, nonces, age, k.standingAt(k.medianClock(), arrived))
 	if err != nil {
 		k.cfg.Host.Emit(view.Event{Kind: view.Problem, Detail: err.Error()})
 		return

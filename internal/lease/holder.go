@@ -92,7 +92,7 @@ func (k *Keeper) stepRenewal() {
 		h.since, h.nonceAt = h.nonceAt, now
 		clear(h.canvass.quiet)
 	}
-	request := Request{Nonce: k.mint.nonce(h.nonceAt), Fresh: h.lapsed(), Relay: true}
+	request := Request{Nonce: k.mint.nonce(h.nonceAt), Fresh: h.lapsed() || k.lacksDate(), Relay: true}
 	for _, relay := range h.canvass.ask(now, relays, 1, min(patience, k.facts.nonceLife()), k.retryLimit()) {
 		k.send(relay, Message{Request: &request})
 	}
@@ -143,6 +143,7 @@ func (k *Keeper) replied(from wire.Key, r *Reply) error {
 func (k *Keeper) countGrant(w word) {
 	h, length, m := &k.holder, k.facts.length(), k.facts.Roster.Authority().M()
 	k.witness(w)
+	k.calendar.granted(w, k.now.Boot, m)
 	// An aged grant may come from a voucher that is cut off and has missed a
 	// removal. That may prolong a lease, within L, but must not reopen a tunnel.
 	if w.age >= length || w.age > 0 && h.lapsed() {

@@ -6,7 +6,7 @@
 // the receiver holds everything that its sender did.
 //
 // The package is pure. No two clocks need agree: every time in it is a reading
-// of this device's clock.Time.Boot.
+// of this device's clock.Time.Boot. It also carries the date, on which no lease depends.
 package lease
 
 import (
@@ -120,6 +120,7 @@ type Keeper struct {
 	courier    courier
 	saved      record
 	timekeeper timekeeper
+	calendar   calendar
 	clients    map[wire.Key]client
 	roll       tally // when the devices that Answering asked about last answered
 }
@@ -138,6 +139,7 @@ func Open(cfg Config, facts Facts, now clock.Time) (*Keeper, error) {
 	k.granter = granter{signed: longAgo, requests: map[asker]*request{}}
 	k.relay = relay{queue: map[asker]*request{}}
 	k.confirm.sweepAt = now.Boot + Settle + k.upTo(Settle)
+	k.calendar = calendar{first: k.ownClock(), clocks: map[wire.Key]origin{}}
 	if err := k.restore(); err != nil {
 		return nil, err
 	}
@@ -152,6 +154,10 @@ func (k *Keeper) Update(now clock.Time, facts Facts) {
 	k.facts = facts
 	for _, t := range []tally{k.holder.grants, k.holder.prompt, k.holder.witnesses, k.confirm.answers} {
 		t.keep(facts.counts)
+	}
+	k.calendar.keep(facts.counts)
+	if facts.dated() && !before.dated() {
+		k.holder.renewAt(now.Boot)
 	}
 	if was, is := before.Roster.Authority(), facts.Roster.Authority(); was.Lease != is.Lease || !was.SameVouchers(is) {
 		k.holder.renewAt(now.Boot)
@@ -187,7 +193,7 @@ func (k *Keeper) Receive(now clock.Time, from wire.Key, m Message) error {
 	k.observe(now)
 	switch {
 	case m.Ask != nil:
-		k.cfg.Host.Send(from, Message{Answer: &Answer{Nonce: *m.Ask, Standing: k.facts.Standing}})
+		k.cfg.Host.Send(from, Message{Answer: &Answer{Nonce: *m.Ask, Standing: k.standingAt(k.ownClock(), now.Boot)}})
 	case m.Answer != nil:
 		return k.answered(from, m.Answer)
 	case m.Request != nil:
@@ -237,6 +243,7 @@ func (k *Keeper) observe(now clock.Time) {
 // Fill sets the lease's part of a view.
 func (k *Keeper) Fill(v *view.View) {
 	h := &k.holder
+	v.Origin = int64(k.calendar.agreed)
 	v.LeaseEnd, v.Slept, v.Syncing = 0, h.slept, h.settling
 	if !h.settling {
 		v.LeaseEnd = max(h.end, 0)

@@ -123,6 +123,8 @@ type Standing struct {
 	// Barred lists the keys in those orders. Past maxNamed, Digest stands for them.
 	Barred []wire.Key `cbor:"3,keyasint,omitempty"`
 	Digest wire.Hash  `cbor:"4,keyasint,omitzero"`
+	// Date is in Unix milliseconds, and 0 if unknown: see calendar.
+	Date int64 `cbor:"5,keyasint,omitempty"`
 }
 
 // NewStanding names a head and the keys barred by orders that it does not log.

@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"cmp"
 	"time"
 
 	"qmesh/internal/clock"
@@ -20,6 +21,9 @@ type record struct {
 	Boot    time.Duration `cbor:"4,keyasint"`
 	Wall    int64         `cbor:"5,keyasint"` // Unix milliseconds
 	Left    time.Duration `cbor:"6,keyasint"`
+	// Agreed and First are the calendar's, in format 3 of the log.
+	Agreed origin `cbor:"7,keyasint,omitempty"`
+	First  origin `cbor:"8,keyasint,omitempty"`
 }
 
 func (r *record) sameBoot(m clock.Machine, now clock.Time) bool {
@@ -51,9 +55,13 @@ func (k *Keeper) restore() error {
 	}
 	if r.sameBoot(k.cfg.Machine, k.now) {
 		k.mint = r.Mint // a file that is being carried survives a restart
+		k.calendar.agreed, k.calendar.first = r.Agreed, cmp.Or(r.First, k.calendar.first)
 	}
 	if elapsed, ok := r.elapsed(k.cfg.Machine, k.now); ok && elapsed < r.Left {
 		k.holder.end = k.now.Boot + r.Left - elapsed
+		if r.Agreed != 0 {
+			k.calendar.agreed = originOf(r.Agreed.date(r.Boot+elapsed), k.now.Boot)
+		}
 	}
 	if k.cfg.Stored.Marks == nil {
 		return nil
@@ -70,12 +78,15 @@ func (k *Keeper) stepRecord() time.Duration {
 	now, was := k.now, &k.saved
 	left, ran := max(k.holder.end-now.Boot, 0), now.Boot-was.Boot
 	every := max(2*k.facts.period(), time.Second)
-	stale := was.Version == 0 || left != max(was.Left-ran, 0) ||
+	stale := was.Version == 0 || was.Agreed != k.calendar.agreed || left != max(was.Left-ran, 0) ||
 		was.Left > 0 && (left == 0 || ran >= every || (was.wallElapsed(now)-ran).Abs() > wallSlack)
 	marks := k.marks()
 	if stale || len(marks) > k.timekeeper.saved { // a reading may come after its grant
 		k.timekeeper.saved = len(marks)
 		*was = record{Version: recordVersion, BootID: k.cfg.Machine.BootID, Mint: k.mint, Boot: now.Boot, Wall: now.Wall.UnixMilli(), Left: left}
+		if was.Agreed = k.calendar.agreed; was.Agreed != 0 {
+			was.First = k.calendar.first
+		}
 		k.cfg.Host.Save(Stored{Record: wire.Encode(*was), Marks: wire.Encode(storedMarks{marksVersion, was.Wall, marks})})
 	}
 	if left == 0 {

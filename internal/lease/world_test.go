@@ -288,11 +288,11 @@ func (d *device) receive(from *device, m Message) {
 		_ = d.keeper.Receive(d.now(), from.key, m) // replays are refused
 		d.step()
 	case m.Ask != nil:
-		d.Send(from.key, Message{Answer: &Answer{Nonce: *m.Ask, Standing: NewStanding(0, d.w.org.Scope.Log, nil)}})
+		d.Send(from.key, Message{Answer: &Answer{Nonce: *m.Ask, Standing: d.lie()}})
 	case m.Request != nil && d.stalling:
 		d.Send(from.key, Message{Wait: &m.Request.Nonce})
 	case m.Request != nil:
-		replies, _ := Sign(d.w.org.Scope, d.w.org.Signer(d.name), []Nonce{m.Request.Nonce}, d.lieAge, NewStanding(0, d.w.org.Scope.Log, nil))
+		replies, _ := Sign(d.w.org.Scope, d.w.org.Signer(d.name), []Nonce{m.Request.Nonce}, d.lieAge, d.lie())
 		d.Send(from.key, Message{Reply: &replies[0]})
 	}
 }

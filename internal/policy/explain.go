@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
+	"time"
 
 	"qmesh/internal/clock"
 	"qmesh/internal/lists"
@@ -54,11 +55,11 @@ func (g *Gate) Explain(v *view.View, now clock.Time, from, to, proto string, por
 		e.add("membership", false, "this device holds no log yet: the admins have not added it, or it is in touch with no other device")
 		return e
 	}
-	a, ok := e.member(v, from, to)
+	a, ok := e.member(v, now, from, to)
 	if !ok {
 		return e
 	}
-	b, ok := e.member(v, to, from)
+	b, ok := e.member(v, now, to, from)
 	e.From, e.To = a, b
 	if ok {
 		e.Source, e.Target = UniqueAddress(v.Roster, a), b.Hosts.Addr()
@@ -127,16 +128,20 @@ func (e End) String() string {
 	return e.Member.Name
 }
 
-func (e *Explanation) member(v *view.View, name, other string) (End, bool) {
+func (e *Explanation) member(v *view.View, now clock.Time, name, other string) (End, bool) {
 	const topic = "membership"
 	end, nowhere := e.locate(v, name, other)
 	if nowhere != "" {
 		return end, e.add(topic, false, "%s", nowhere)
 	}
-	via, refusal := carrier(v, end)
+	via, refusal := carrier(v, now, end)
 	switch {
 	case refusal == ErrQuarantined:
 		return end, e.add(topic, false, "%s is in quarantine while its removal waits", end.Member.Name)
+	case refusal == ErrExpired && v.Expired(end.Member, now):
+		return end, e.add(topic, false, "%s", WhyExpired(v, now, end.Member))
+	case refusal == ErrExpired:
+		return end, e.add(topic, false, "%s is a phone, and %s", end, WhyExpired(v, now, viewpoint(v.Roster, end.Member)))
 	case refusal == ErrNoGateway:
 		return end, e.add(topic, false, "%s is a phone whose gateway was removed", end)
 	case refusal != "":
@@ -149,7 +154,20 @@ func (e *Explanation) member(v *view.View, name, other string) (End, bool) {
 	if end.Member.Phone() {
 		text += ", through " + via.Name
 	}
+	if end.Member.Expires != 0 {
+		text += ", until " + end.Member.Expires.String()
+	}
 	return end, e.add(topic, true, "%s", text)
+}
+
+// WhyExpired puts ErrExpired in words.
+func WhyExpired(v *view.View, now clock.Time, m *roster.Member) string {
+	date, known := v.Date(now)
+	if !known {
+		return fmt.Sprintf("%s has access until %s, and is refused until this device learns the date from the vouchers, with its next lease", m.Name, m.Expires)
+	}
+	return fmt.Sprintf("the access of %s expired on %s, and the vouchers' clocks say %s; the admins can extend it with 'qmesh edit %[1]s --expires WHEN'",
+		m.Name, m.Expires, date.Format(time.DateTime))
 }
 
 func (e *Explanation) rule(r *roster.Roster, from, to End, proto string, port uint16) bool {
@@ -184,8 +202,8 @@ func (e *Explanation) rule(r *roster.Roster, from, to End, proto string, port ui
 
 func (e *Explanation) lease(v *view.View, now clock.Time, from, to End) {
 	const topic = "lease"
-	near, _ := carrier(v, from)
-	far, _ := carrier(v, to)
+	near, _ := carrier(v, now, from)
+	far, _ := carrier(v, now, to)
 	e.Carriers = slices.Compact([]wire.Key{near.Key, far.Key})
 	switch {
 	case !e.Crosses(v.Self): // each device holds its own lease

@@ -138,7 +138,7 @@ func (p *Pass) place(a [4]byte) (End, *roster.Member, netip.Prefix, wire.Refusal
 	if !ok {
 		return end, nil, prefix, p.layout.whyNowhere(addr(a))
 	}
-	via, refusal := neighbour(p.view, end)
+	via, refusal := neighbour(p.view, p.now, end)
 	return end, via, prefix, refusal
 }
 

@@ -13,6 +13,7 @@ const (
 	ErrNotMember                = roster.ErrNotMember
 	ErrNoGateway   wire.Refusal = "gateway-removed"
 	ErrQuarantined wire.Refusal = "quarantined"
+	ErrExpired     wire.Refusal = "expired"
 	ErrSpoofed     wire.Refusal = "wrong-source"
 	ErrTransit     wire.Refusal = "not-for-this-device"
 	ErrLapsed      wire.Refusal = "lease-lapsed"
@@ -37,6 +38,8 @@ func Tunnel(v *view.View, now clock.Time, peer wire.Key) wire.Refusal {
 		return ErrTransit
 	case v.IsSuspended(peer), v.IsSuspended(v.Self):
 		return ErrQuarantined
+	case v.Expired(m, now), v.Expired(self, now):
+		return ErrExpired
 	case !v.Leased(now) && !outlastsLease(v, now, self, m):
 		return ErrLapsed
 	}
@@ -51,12 +54,15 @@ func outlastsLease(v *view.View, now clock.Time, self, other *roster.Member) boo
 }
 
 // carrier returns the daemon that sends and receives for an end.
-func carrier(v *view.View, e End) (*roster.Member, wire.Refusal) {
+func carrier(v *view.View, now clock.Time, e End) (*roster.Member, wire.Refusal) {
 	if _, barred := v.Barred[e.Member.Key]; barred {
 		return nil, wire.ErrBarred
 	}
 	if v.IsSuspended(e.Member.Key) {
 		return nil, ErrQuarantined
+	}
+	if v.Expired(e.Member, now) {
+		return nil, ErrExpired
 	}
 	if !e.Member.Phone() {
 		return e.Member, ""
@@ -65,13 +71,16 @@ func carrier(v *view.View, e End) (*roster.Member, wire.Refusal) {
 	if !ok {
 		return nil, ErrNoGateway
 	}
+	if v.Expired(gateway, now) {
+		return nil, ErrExpired
+	}
 	return gateway, ""
 }
 
 // neighbour returns the tunnel through which this device reaches an end, or nil
 // if the end is this device or lies in one of its subnets.
-func neighbour(v *view.View, e End) (*roster.Member, wire.Refusal) {
-	via, refusal := carrier(v, e)
+func neighbour(v *view.View, now clock.Time, e End) (*roster.Member, wire.Refusal) {
+	via, refusal := carrier(v, now, e)
 	switch {
 	case refusal != "", e.Member.Key == v.Self:
 		return nil, refusal

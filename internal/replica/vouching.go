@@ -200,7 +200,7 @@ func (v *vouching) step(now clock.Time) time.Duration {
 	wake = min(wake, v.keeper.Step(now))
 	var is view.View
 	v.keeper.Fill(&is)
-	if was := &v.published; is.LeaseEnd != was.LeaseEnd || is.Syncing != was.Syncing || is.Slept != was.Slept {
+	if was := &v.published; is.LeaseEnd != was.LeaseEnd || is.Syncing != was.Syncing || is.Slept != was.Slept || is.Origin != was.Origin {
 		v.r.republish()
 	}
 	return wake
@@ -212,7 +212,7 @@ func (v *vouching) fill(out *view.View) {
 		return
 	}
 	v.keeper.Fill(out)
-	v.published = view.View{LeaseEnd: out.LeaseEnd, Syncing: out.Syncing, Slept: out.Slept}
+	v.published = view.View{LeaseEnd: out.LeaseEnd, Syncing: out.Syncing, Slept: out.Slept, Origin: out.Origin}
 	for _, h := range v.ring.Held() {
 		out.Secrets = append(out.Secrets, view.Secret{Epoch: h.Epoch, Key: h.Secret})
 	}

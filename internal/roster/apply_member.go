@@ -22,6 +22,7 @@ func (d *draft) add(m Member) error {
 	if err := d.admit(&m); err != nil {
 		return err
 	}
+	m.Expires = Expiry(0).after(m.Expires)
 	var err error
 	if m.Addr, err = d.allocate(m.Networks[0]); err != nil {
 		return err
@@ -65,7 +66,7 @@ func (d *draft) edit(edit MemberEdit) error {
 	m.Networks = amend(m.Networks, edit.Leave, edit.Join)
 	m.Tags = amend(m.Tags, edit.Untag, edit.Tag)
 	m.Routes = amend(m.Routes, edit.DropRoutes, edit.AddRoutes)
-	m.Via = cmp.Or(edit.Via, m.Via)
+	m.Via, m.Expires = cmp.Or(edit.Via, m.Via), m.Expires.after(edit.Expires)
 	if err := d.admit(&m); err != nil {
 		return err
 	}

@@ -115,6 +115,8 @@ type MemberEdit struct {
 	AddRoutes  []netip.Prefix `cbor:"7,keyasint,omitempty"`
 	// Via moves a phone to another gateway.
 	Via wire.Key `cbor:"8,keyasint,omitzero"`
+	// Expires, unless it is 0, replaces the member's.
+	Expires Expiry `cbor:"9,keyasint,omitempty" json:",omitempty"`
 }
 
 // MaxReason is the most bytes that the tool signs as a reason, and that it shows of one.

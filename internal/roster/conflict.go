@@ -145,6 +145,7 @@ func (r *Roster) claims(c *Change) map[string]bool {
 		claim(false, "device", e.Key)
 		only(e.Via != wire.Key{}, false, "device", e.Via)
 		only(e.Via != wire.Key{}, true, "gateway", e.Key)
+		only(e.Expires != 0, true, "expiry", e.Key)
 		only(len(e.Leave)+len(e.Join) > 0, len(e.Leave) > 0, "networks", e.Key)
 		only(len(e.DropRoutes)+len(e.AddRoutes) > 0 || member && len(m.Routes) > 0 && len(e.Join) > 0, true, "subnets")
 		only(len(e.AddRoutes) > 0, true, "networks", e.Key)
@@ -191,5 +192,5 @@ func (r *Roster) grantsAll(o *Roster) bool {
 
 func (m *Member) hasAll(o *Member) bool {
 	lacking := len(amend(o.Networks, m.Networks, nil)) + len(amend(o.Tags, m.Tags, nil)) + len(amend(o.Routes, m.Routes, nil))
-	return lacking == 0 && m.Name == o.Name && m.Via == o.Via
+	return lacking == 0 && m.Name == o.Name && m.Via == o.Via && m.Expires == o.Expires
 }

@@ -52,6 +52,9 @@ func (d *memberDecoder) member(r *wire.Reader) *Member {
 			r.Require(m.Phone())
 		case 8:
 			m.Routes = routes(r)
+		case 9:
+			m.Expires = Expiry(r.Uint())
+			r.Require(m.Expires != 0)
 		default:
 			r.Require(false)
 		}

@@ -47,6 +47,8 @@ type Member struct {
 	Via wire.Key `cbor:"7,keyasint,omitzero"`
 	// Routes are the subnets behind this device.
 	Routes []netip.Prefix `cbor:"8,keyasint,omitempty"`
+	// Expires ends its tunnels. It stays in the log, so that an edit can give them back.
+	Expires Expiry `cbor:"9,keyasint,omitempty" json:",omitempty"`
 
 	digest wire.Hash
 }

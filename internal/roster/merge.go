@@ -151,7 +151,7 @@ func precedentOf(c *Change) *Change {
 	p.DropAdmins = amend(p.DropAdmins, added, nil)
 	for _, e := range c.Edit {
 		e = MemberEdit{
-			Key: e.Key, Via: e.Via,
+			Key: e.Key, Via: e.Via, Expires: e.Expires,
 			Leave: amend(e.Leave, e.Join, nil), Untag: amend(e.Untag, e.Tag, nil), DropRoutes: amend(e.DropRoutes, e.AddRoutes, nil),
 		}
 		if e.items() > 0 {
@@ -162,7 +162,7 @@ func precedentOf(c *Change) *Change {
 }
 
 func (e *MemberEdit) items() int {
-	return len(e.Leave) + len(e.Untag) + len(e.DropRoutes) + countTrue(e.Via != wire.Key{})
+	return len(e.Leave) + len(e.Untag) + len(e.DropRoutes) + countTrue(e.Via != wire.Key{}, e.Expires != 0)
 }
 
 // items measures a precedent.
@@ -237,12 +237,14 @@ func (m *merge) member(e *MemberEdit) {
 	e.AddRoutes, lost.AddRoutes = granted(m, e.AddRoutes, func(p *Change, route netip.Prefix) bool {
 		return slices.ContainsFunc(p.Edit, func(o MemberEdit) bool { return o.Key == e.Key && slices.Contains(o.DropRoutes, route) })
 	})
-	e.Via, lost.Via = strictest(m, e.Via, m.compareGateways, func(p *Change) wire.Key {
+	rival := func(p *Change) MemberEdit {
 		if i := slices.IndexFunc(p.Edit, func(o MemberEdit) bool { return o.Key == e.Key }); i >= 0 {
-			return p.Edit[i].Via
+			return p.Edit[i]
 		}
-		return wire.Key{}
-	})
+		return MemberEdit{}
+	}
+	e.Via, lost.Via = strictest(m, e.Via, m.compareGateways, func(p *Change) wire.Key { return rival(p).Via })
+	e.Expires, lost.Expires = strictest(m, e.Expires, cmp.Compare, func(p *Change) Expiry { return rival(p).Expires })
 	if len(lost.Join)+len(lost.Tag)+len(lost.AddRoutes)+lost.items() > 0 {
 		m.note("device "+m.Label(e.Key), Change{Edit: []MemberEdit{lost}}, m.overruled())
 	}
@@ -302,7 +304,7 @@ func (d *draft) editMember(edit MemberEdit) error {
 	}
 	err := d.edit(somewhere(old, edit))
 	if err != nil {
-		edit = MemberEdit{Key: edit.Key, Leave: edit.Leave, Untag: edit.Untag, DropRoutes: edit.DropRoutes}
+		edit = MemberEdit{Key: edit.Key, Leave: edit.Leave, Untag: edit.Untag, DropRoutes: edit.DropRoutes, Expires: edit.Expires}
 		_ = d.edit(somewhere(old, edit)) // which has less than a member that was admitted
 	}
 	now, _ := d.Member(edit.Key)

@@ -22,12 +22,13 @@ type Place struct {
 	Voucher  bool           `cbor:"6,keyasint,omitempty"`
 	// Successor is the device that has taken the place, which then holds nothing else.
 	Successor wire.Key `cbor:"7,keyasint,omitzero"`
+	Expires   Expiry   `cbor:"8,keyasint,omitempty" json:",omitempty"`
 }
 
 // Place returns what a member has, or what one of the latest removed devices had.
 func (r *Roster) Place(key wire.Key) (Place, bool) {
 	if m, ok := r.Member(key); ok {
-		return Place{Key: key, Networks: m.Networks, Tags: m.Tags, Routes: m.Routes, Via: m.Via, Voucher: r.Authority().IsVoucher(key)}, true
+		return Place{Key: key, Networks: m.Networks, Tags: m.Tags, Routes: m.Routes, Via: m.Via, Expires: m.Expires, Voucher: r.Authority().IsVoucher(key)}, true
 	}
 	if i := slices.IndexFunc(r.settings.Places, func(p *Place) bool { return p.Key == key }); i >= 0 {
 		return *r.settings.Places[i], true
@@ -45,6 +46,7 @@ func (d *draft) editPlace(e MemberEdit) {
 	if p, ok := d.Place(e.Key); ok {
 		p.Networks, p.Tags = amend(p.Networks, append(slices.Clip(e.Leave), Nowhere), e.Join), amend(p.Tags, e.Untag, e.Tag)
 		p.Routes, p.Via = amend(p.Routes, e.DropRoutes, e.AddRoutes), cmp.Or(e.Via, p.Via)
+		p.Expires = p.Expires.after(e.Expires)
 		if len(p.Networks) <= MaxMemberNetworks && len(p.Tags) <= MaxTags && len(p.Routes) <= MaxRoutes {
 			d.keepPlace(p)
 		}
@@ -63,6 +65,7 @@ func (d *draft) replace(old wire.Key, m Member) error {
 		return fmt.Errorf("%w: a phone cannot take over routes or phones", ErrInvalid)
 	}
 	m.Networks, m.Tags = amend(place.Networks, nil, m.Networks), amend(place.Tags, nil, m.Tags)
+	m.Expires = cmp.Or(place.Expires, m.Expires)
 	if len(m.Networks) == 0 {
 		m.Networks = []string{Nowhere}
 	}

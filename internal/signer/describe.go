@@ -249,6 +249,9 @@ func (d *describer) add(m roster.Member, replaces wire.Key) {
 	if len(m.Routes) > 0 {
 		line += ", routing " + list(m.Routes)
 	}
+	if m.Expires != 0 {
+		line += ", until " + m.Expires.String()
+	}
 	d.say("%s", line)
 }
 
@@ -267,6 +270,11 @@ func (d *describer) edit(e roster.MemberEdit) {
 	}
 	if e.Via != (wire.Key{}) {
 		d.say("move %s behind %s", d.device(e.Key), d.device(e.Via))
+	}
+	if e.Expires >= roster.Never {
+		d.say("give %s access with no end", d.device(e.Key))
+	} else if e.Expires != 0 {
+		d.say("give %s access until %s, and no longer", d.device(e.Key), e.Expires)
 	}
 }
 

@@ -148,6 +148,9 @@ func (p *previewer) replacement(added roster.Member) {
 	if len(m.Routes) > 0 {
 		p.say("%s routes %s", m.Name, list(m.Routes))
 	}
+	if m.Expires != 0 {
+		p.say("the access of %s ends on %s", m.Name, m.Expires)
+	}
 	if phones := p.phones(m.Key); phones != "" {
 		p.say("these phones move behind %s, and each needs the settings from 'qmesh phone show': %s", m.Name, phones)
 	}
@@ -163,6 +166,9 @@ func (p *previewer) phones(gateway wire.Key) string {
 
 // member says which open networks and which rules a device starts or ceases to have a part in.
 func (p *previewer) member(key wire.Key) {
+	if m, ok := p.after.Member(key); ok && m.Expires != 0 && len(m.Routes)+len(p.after.Phones(key)) > 0 {
+		p.say("WARNING: the subnets and phones behind %s lose their access with it, on %s", m.Name, m.Expires)
+	}
 	was, now := parts(p.before, key), parts(p.after, key)
 	for _, side := range []struct {
 		verb       string

@@ -135,10 +135,10 @@ func (p *peer) idle(now time.Duration) bool {
 	return !p.phone && (unused > idleAfter || unused > giveUpAfter && p.current.Load() == nil && !p.awaited(now))
 }
 
-// final reports whether a refusal is worth ending a session for. A lapse or a
-// quarantine is not: the gate already holds the packets back, and its end may be near.
+// final reports whether a refusal is worth ending a session for. A lapse, a quarantine
+// or an expiry is not: the gate already holds the packets back, and its end may be near.
 func final(refusal wire.Refusal) bool {
-	return refusal != "" && refusal != policy.ErrLapsed && refusal != policy.ErrQuarantined
+	return refusal != "" && refusal != policy.ErrLapsed && refusal != policy.ErrQuarantined && refusal != policy.ErrExpired
 }
 
 // drop returns once WireGuard has delivered the last of p's packets.

@@ -3,26 +3,42 @@ package tunnel
 import (
 	"maps"
 	"net/netip"
+	"slices"
+	"sort"
+	"time"
 
 	"qmesh/internal/policy"
+	"qmesh/internal/roster"
 	"qmesh/internal/tunnel/osnet"
 	"qmesh/internal/wait"
 )
 
-// evict ends the connections of each device that is removed or suspended. The gate has stopped their
-// packets already, but they would hold a service's slots, and feed it what they had buffered.
+// evict ends the connections of each device that is removed, suspended or expired. The gate has stopped
+// their packets already, but they would hold a service's slots, and feed it what they had buffered.
 func (t *Tunnel) evict() {
-	for last := t.cfg.View(); ; {
+	last := t.cfg.View()
+	ends, passed := expiries(last.Roster), 0
+	for {
+		var due <-chan time.Time
+		if date, known := last.Date(t.cfg.Clock.Now()); known && passed < len(ends) {
+			due = time.After(ends[passed].Time().Sub(date))
+		}
 		select {
 		case <-t.ctx.Done():
 			return
 		case <-t.shrunk:
+		case <-due:
 		}
-		v := t.cfg.View()
-		if v.Roster == last.Roster && maps.Equal(v.Barred, last.Barred) && maps.Equal(v.Suspended, last.Suspended) {
+		v, before := t.cfg.View(), passed
+		if v.Roster != last.Roster {
+			ends = expiries(v.Roster)
+		}
+		date, _ := v.Date(t.cfg.Clock.Now())
+		passed = sort.Search(len(ends), func(i int) bool { return date.Before(ends[i].Time()) })
+		same := v.Roster == last.Roster && maps.Equal(v.Barred, last.Barred) && maps.Equal(v.Suspended, last.Suspended)
+		if last = v; same && passed <= before {
 			continue
 		}
-		last = v
 		if t.user != nil {
 			t.endRemoved()
 		}
@@ -31,6 +47,17 @@ func (t *Tunnel) evict() {
 			t.endRemoved()
 		}
 	}
+}
+
+// expiries lists, in order, when members' access ends.
+func expiries(r *roster.Roster) (ends []roster.Expiry) {
+	for m := range r.Members() {
+		if m.Expires != 0 {
+			ends = append(ends, m.Expires)
+		}
+	}
+	slices.Sort(ends)
+	return ends
 }
 
 func (t *Tunnel) endRemoved() {

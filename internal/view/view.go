@@ -36,6 +36,8 @@ type View struct {
 	Syncing bool
 	// Slept is the reading of clock.Time.Slept when the device last synced.
 	Slept time.Duration
+	// Origin is the vouchers' date when clock.Time.Boot read 0, in Unix milliseconds. It is 0 until they have told it.
+	Origin int64
 
 	// Secrets holds the newest group secrets that this device has, newest first.
 	Secrets []Secret
@@ -64,6 +66,20 @@ func (v *View) IsBarred(key wire.Key) bool {
 func (v *View) IsSuspended(key wire.Key) bool {
 	_, suspended := v.Suspended[key]
 	return suspended
+}
+
+// Date returns the time by the vouchers' clocks, if they have told it.
+func (v *View) Date(now clock.Time) (time.Time, bool) {
+	return time.UnixMilli(v.Origin).Add(now.Boot).UTC(), v.Origin != 0
+}
+
+// Expired reports whether a member's access has run out, or may have. This machine's wall clock has no say.
+func (v *View) Expired(m *roster.Member, now clock.Time) bool {
+	if m.Expires == 0 {
+		return false
+	}
+	date, known := v.Date(now)
+	return !known || !date.Before(m.Expires.Time())
 }
 
 // Member finds a current member: one at the accepted head that is not barred.

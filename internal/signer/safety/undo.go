@@ -1,6 +1,7 @@
 package safety
 
 import (
+	"cmp"
 	"slices"
 
 	"qmesh/internal/lists"
@@ -74,6 +75,9 @@ func undoEdit(r *roster.Roster, e roster.MemberEdit) roster.MemberEdit {
 	}
 	if e.Via != (wire.Key{}) {
 		u.Via = before.Via
+	}
+	if e.Expires != 0 {
+		u.Expires = cmp.Or(before.Expires, roster.Never)
 	}
 	return u
 }
