@@ -115,9 +115,12 @@ func TestTUNRules(t *testing.T) {
 // stockPhone runs Debian's wireguard-go on the configuration that an admin is shown, as wg-quick would.
 func stockPhone(t *testing.T, m *ns.Mesh, name string) (h *ns.Host, address string) {
 	m.Change("phone", "add", name, "--via", "gateway", "--tag", "reception")
-	config := m.Gateway.Qmesh("phone", "show", name+".phone", "--text")
-	setting := func(key string) string { return regexp.MustCompile(key + ` = (.*)`).FindStringSubmatch(config)[1] }
 	h = m.NewHost(name)
+	return h, runStockApp(t, h, m.Gateway.Qmesh("phone", "show", name+".phone", "--text"))
+}
+
+func runStockApp(t *testing.T, h *ns.Host, config string) (address string) {
+	setting := func(key string) string { return regexp.MustCompile(key + ` = (.*)`).FindStringSubmatch(config)[1] }
 	h.Write("wg0.conf", config+"\n")
 	h.Start("wireguard-go", "-f", "wg0")
 	ns.Eventually(t, "wireguard-go", func() error {
@@ -128,7 +131,7 @@ func stockPhone(t *testing.T, m *ns.Mesh, name string) (h *ns.Host, address stri
 	for prefix := range strings.SplitSeq(setting("AllowedIPs"), ", ") {
 		h.Run("ip", "route", "add", prefix, "dev", "wg0")
 	}
-	return h, strings.TrimSuffix(setting("Address"), "/32")
+	return strings.TrimSuffix(setting("Address"), "/32")
 }
 
 func TestStockWireGuardPhone(t *testing.T) {

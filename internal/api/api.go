@@ -61,8 +61,8 @@ type Service interface {
 	Receipts(ctx context.Context, device string) (Receipts, error)
 	// Answering returns the devices among keys that answer within a few seconds.
 	Answering(ctx context.Context, keys []wire.Key) ([]wire.Key, error)
-	// Endpoints returns the addresses at which a device says it can be reached, public ones first.
-	Endpoints(ctx context.Context, device string) ([]string, error)
+	// Endpoints returns the addresses at which a device says it can be reached.
+	Endpoints(ctx context.Context, device string) (Endpoints, error)
 	// AddPeer syncs with whichever device of this log is at HOST:PORT.
 	AddPeer(ctx context.Context, addr string) (wire.Key, error)
 	// SignIn returns the host that it opened.

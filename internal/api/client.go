@@ -157,8 +157,8 @@ func (c *Client) Answering(ctx context.Context, keys []wire.Key) ([]wire.Key, er
 }
 
 // Endpoints implements Service.
-func (c *Client) Endpoints(ctx context.Context, device string) ([]string, error) {
-	return call[[]string](ctx, c, "endpoints", device)
+func (c *Client) Endpoints(ctx context.Context, device string) (Endpoints, error) {
+	return call[Endpoints](ctx, c, "endpoints", device)
 }
 
 // AddPeer implements Service.

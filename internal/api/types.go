@@ -148,6 +148,12 @@ type Device struct {
 	Via string `json:"via,omitempty"`
 }
 
+// Endpoints are a device's addresses: those that it was told to announce, and those that it has found for itself.
+type Endpoints struct {
+	Announced []string         `json:"announced"`
+	Own       []netip.AddrPort `json:"own"`
+}
+
 // An Alias gives the range by which the whole mesh knows a routed subnet.
 type Alias struct {
 	Subnet netip.Prefix `json:"subnet"`

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -14,8 +15,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"qmesh/internal/inventory"
+	"qmesh/internal/lists"
 	"qmesh/internal/roster"
-	"qmesh/internal/signer"
 	"qmesh/internal/wire"
 )
 
@@ -24,7 +25,7 @@ const shownProblems = 20
 
 func (a *app) addCommand() *cobra.Command {
 	var defaults inventory.Row
-	var csv, replace string
+	var csv, replace, keyDir string
 	var cmd *cobra.Command
 	cmd = a.signing(&cobra.Command{
 		Use:   "add {REQUEST... | --csv FILE} {--network NET | --replace DEVICE}",
@@ -36,6 +37,8 @@ that are new are created.
 An inventory is a CSV file with a "request" column, and optionally name,
 network, tags, routes, expires and voucher. Part several values in a cell with
 ";". The flags fill in empty cells. If any row is bad, nothing is proposed.
+A row with a name, no request and a gateway under "via" is a stock WireGuard phone,
+whose key is written to --phone-keys for "qmesh phone show".
 
 With --replace, one new device takes the place of an old one, as a voucher too
 unless you pass --voucher=false. The other flags add to what it takes over.`,
@@ -56,7 +59,8 @@ unless you pass --voucher=false. The other flags add to what it takes over.`,
 		if err != nil {
 			return err
 		}
-		c, err := s.enrolment(table, defaults, csv)
+		fresh := phoneKeys{}
+		c, err := s.enrolment(table, defaults, csv, keyDir, fresh)
 		if err != nil {
 			return err
 		}
@@ -69,7 +73,10 @@ unless you pass --voucher=false. The other flags add to what it takes over.`,
 				c.AddVouchers = []wire.Key{c.Add[0].Key}
 			}
 		}
-		return s.propose(ctx, signer.Proposal{Change: c})
+		if err = s.proposeWithKeys(ctx, c, fresh); err == nil && slices.ContainsFunc(table.Rows, inventory.Row.Phone) {
+			a.notef("Once it is accepted, run 'qmesh phone show %s --png-dir DIR' for the phones' codes.", filepath.Join(keyDir, "*.phone"))
+		}
+		return err
 	})
 	cmd.Flags().StringVar(&replace, "replace", "", replaceHelp)
 	cmd.Flags().StringSliceVar(&defaults.Networks, "network", nil, "the devices' `NET`work, home network first; repeatable")
@@ -78,6 +85,7 @@ unless you pass --voucher=false. The other flags add to what it takes over.`,
 	cmd.Flags().BoolVar(&defaults.Voucher, "voucher", false, "also make them vouchers")
 	cmd.Flags().StringVar(&csv, "csv", "", "read the devices from an inventory `FILE`")
 	cmd.Flags().StringVar(&defaults.Expires, "expires", "", expiresHelp)
+	cmd.Flags().StringVar(&keyDir, "phone-keys", "phones", phoneKeysHelp)
 	cmd.MarkFlagsMutuallyExclusive("expires", "replace")
 	cmd.MarkFlagsMutuallyExclusive("csv", "replace")
 	return cmd
@@ -116,22 +124,28 @@ func (a *app) readInventory(csv string, args []string) (table inventory.Table, e
 }
 
 // enrolment turns rows into one change, or names every row that is bad.
-func (s *sitting) enrolment(table inventory.Table, defaults inventory.Row, csv string) (c roster.Change, err error) {
-	members, errs := make([]roster.Member, len(table.Rows)), make([]error, len(table.Rows))
+func (s *sitting) enrolment(table inventory.Table, defaults inventory.Row, csv, keyDir string, fresh phoneKeys) (c roster.Change, err error) {
+	phones := lists.Filter(table.Rows, inventory.Row.Phone)
+	rows := slices.Concat(slices.DeleteFunc(slices.Clone(table.Rows), inventory.Row.Phone), phones) // each after its gateway
+	daemons := len(rows) - len(phones)
+	members, errs := make([]roster.Member, len(rows)), make([]error, len(rows))
 	var wg sync.WaitGroup
-	for part := range slices.Chunk(indices(len(table.Rows)), 64) { // each row costs a signature check
+	for part := range slices.Chunk(indices(daemons), 64) { // each row costs a signature check
 		wg.Go(func() {
 			for _, i := range part {
-				members[i], errs[i] = rowMember(s.ledger.Scope(), table.Rows[i], defaults)
+				members[i], errs[i] = rowMember(s.ledger.Scope(), rows[i], defaults)
 			}
 		})
 	}
 	wg.Wait()
+	for i := daemons; i < len(rows); i++ {
+		members[i], errs[i] = s.rowPhone(rows[i], defaults, members[:daemons], keyDir, fresh)
+	}
 
 	r, problems := s.view.Saved(), table.Problems
 	var lines []int
-	for i, row := range table.Rows {
-		m, voucher := members[i], row.Voucher || defaults.Voucher
+	for i, row := range rows {
+		m, voucher := members[i], row.Voucher || defaults.Voucher && !row.Phone()
 		errs[i] = cmp.Or(errs[i], checkUnlikeKeys(r, m.Name))
 		if errs[i] != nil {
 			problems = append(problems, inventory.Problem{Line: row.Line, Err: errs[i]})
@@ -167,6 +181,11 @@ func rowMember(scope wire.Scope, row, defaults inventory.Row) (roster.Member, er
 	if err != nil {
 		return roster.Member{}, err
 	}
+	return fillMember(request.Member(), row, defaults)
+}
+
+// fillMember gives a member what its row says.
+func fillMember(m roster.Member, row, defaults inventory.Row) (_ roster.Member, err error) {
 	names := func(cell, flag []string) []string {
 		if len(cell) == 0 {
 			cell = flag
@@ -174,7 +193,7 @@ func rowMember(scope wire.Scope, row, defaults inventory.Row) (roster.Member, er
 		lowered, _ := parseSet(cell, func(name string) (string, error) { return strings.ToLower(name), nil })
 		return lowered
 	}
-	m := request.Member(names(row.Networks, defaults.Networks)...)
+	m.Networks = names(row.Networks, defaults.Networks)
 	m.Name, m.Tags = strings.ToLower(cmp.Or(row.Name, defaults.Name, m.Name)), names(row.Tags, defaults.Tags)
 	if m.Expires, err = firstExpiry(cmp.Or(row.Expires, defaults.Expires), time.Now()); err != nil {
 		return m, err

@@ -1,20 +1,20 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"crypto/ecdh"
-	"encoding/base64"
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
-	"qmesh/internal/api"
-	"qmesh/internal/daemon"
-	"qmesh/internal/policy"
+	"qmesh/internal/inventory"
 	"qmesh/internal/roster"
 	"qmesh/internal/signer"
 	"qmesh/internal/store"
@@ -22,44 +22,43 @@ import (
 	"qmesh/internal/wire"
 )
 
+const phoneKeysHelp = "the `DIR`ectory for phones' keys, as NAME.phone. One that is there is used as it is"
+
 func (a *app) phoneCommand() *cobra.Command {
 	return family("phone", "Enrol a device that has only the stock WireGuard app",
 		`Enrol a phone that runs only the stock WireGuard app. It reaches the mesh through
-one gateway, and relies on that gateway to verify the log.`, a.phoneAddCommand(), a.phoneShowCommand())
+one gateway, and relies on that gateway to verify the log. "qmesh add --csv"
+enrols many at once.`, a.phoneAddCommand(), a.phoneShowCommand(), a.phoneBackupCommand(), a.phoneRestoreCommand())
 }
 
 func (a *app) phoneAddCommand() *cobra.Command {
-	var via, file, replace, expires string
-	var m roster.Member
+	var row inventory.Row
+	var file, replace string
 	cmd := a.signing(&cobra.Command{
 		Use:   "add NAME --via GATEWAY",
 		Short: "Make a phone's key and propose adding it",
 		Long: `Make a WireGuard key for a phone, keep it in a file, and propose adding the phone.
-Once the change is accepted, "qmesh phone show" draws its QR code.`,
+Once the change is accepted, "qmesh phone show" draws its QR code. For many
+phones, see "qmesh add --help".`,
 		Example: "  qmesh phone add clinic-a-phone-3 --via clinic-a-gateway --tag reception --key admin1.key",
 		Args:    operands("NAME"),
 	}, func(ctx context.Context, s *sitting, args []string) error {
-		gateway, err := a.findDevice(s.view.Roster(), via)
-		if err = errors.Join(err, roster.CheckName(args[0]), checkUnlikeKeys(s.view.Roster(), args[0])); err != nil {
+		row.Name = args[0]
+		gateway, err := a.findDevice(s.view.Roster(), row.Via)
+		if err = errors.Join(err, roster.CheckName(row.Name), checkUnlikeKeys(s.view.Roster(), row.Name)); err != nil {
 			return err
 		}
-		if m.Expires, err = firstExpiry(expires, time.Now()); err != nil {
-			return err
-		}
-		if file == "" {
-			file = args[0] + ".phone"
-		}
-		key, err := a.readPhoneKey(file)
-		fresh := errors.Is(err, fs.ErrNotExist)
-		if fresh {
-			key, err = phone.NewKey()
-		}
+		m, err := fillMember(roster.Member{}, row, inventory.Row{})
 		if err != nil {
 			return err
 		}
-		m.Name, m.Via, m.Tunnel = args[0], gateway.Key, wire.TunnelKey(key.PublicKey().Bytes())
-		if m.Key = roster.PhoneKey(m.Tunnel); len(m.Networks) == 0 && replace == "" {
+		if len(m.Networks) == 0 && replace == "" {
 			m.Networks = gateway.Networks[:1]
+		}
+		file = cmp.Or(file, m.Name+".phone")
+		fresh := phoneKeys{}
+		if err := a.makePhone(&m, gateway, file, fresh); err != nil {
+			return err
 		}
 		c := roster.Change{Add: []roster.Member{m}}
 		if replace != "" {
@@ -67,28 +66,84 @@ Once the change is accepted, "qmesh phone show" draws its QR code.`,
 				return err
 			}
 		}
-		item, err := s.prepare(signer.Proposal{Change: c})
-		if err == nil && fresh {
-			err = store.CreateFile(file, []byte(base64.StdEncoding.EncodeToString(key.Bytes())+"\n"))
-			giveToCaller(file, a.Getenv)
-		}
-		if err == nil {
-			err = s.publish(ctx, item)
-		}
-		if err == nil {
+		if err = s.proposeWithKeys(ctx, c, fresh); err == nil {
 			a.notef("Once it is accepted, run 'qmesh phone show %s' and scan the code.", file)
 		}
 		return err
 	})
-	cmd.Flags().StringVar(&via, "via", "", "the `GATEWAY` that the phone connects to")
-	cmd.Flags().StringSliceVar(&m.Networks, "network", nil, "the phone's `NET`work; repeatable (default: the gateway's home network)")
-	cmd.Flags().StringSliceVar(&m.Tags, "tag", nil, "a `TAG` for access rules; repeatable")
+	cmd.Flags().StringVar(&row.Via, "via", "", "the `GATEWAY` that the phone connects to")
+	cmd.Flags().StringSliceVar(&row.Networks, "network", nil, "the phone's `NET`work; repeatable (default: the gateway's home network)")
+	cmd.Flags().StringSliceVar(&row.Tags, "tag", nil, "a `TAG` for access rules; repeatable")
 	cmd.Flags().StringVar(&file, "out", "", "the `FILE` for the phone's key, used as it is if it exists (default NAME.phone)")
 	cmd.Flags().StringVar(&replace, "replace", "", replaceHelp)
-	cmd.Flags().StringVar(&expires, "expires", "", expiresHelp)
+	cmd.Flags().StringVar(&row.Expires, "expires", "", expiresHelp)
 	cmd.MarkFlagsMutuallyExclusive("expires", "replace")
 	require(cmd, "via")
 	return cmd
+}
+
+// phoneKeys holds new keys by their files, which are not written until the change is known to be sound.
+type phoneKeys map[string]*ecdh.PrivateKey
+
+// makePhone makes m a phone, with the key in a file or else a fresh one.
+func (a *app) makePhone(m, gateway *roster.Member, file string, fresh phoneKeys) error {
+	key, err := a.readPhoneKey(file)
+	if errors.Is(err, fs.ErrNotExist) {
+		key, err = phone.NewKey()
+		fresh[file] = key
+	}
+	if err != nil {
+		return err
+	}
+	m.Via, m.Tunnel = gateway.Key, wire.TunnelKey(key.PublicKey().Bytes())
+	m.Key = roster.PhoneKey(m.Tunnel)
+	return nil
+}
+
+// rowPhone reads a row of an inventory that is a phone. Its gateway is a member, or one of the devices added with it.
+func (s *sitting) rowPhone(row, defaults inventory.Row, added []roster.Member, dir string, fresh phoneKeys) (roster.Member, error) {
+	m, err := fillMember(roster.Member{}, row, defaults)
+	if err = cmp.Or(err, roster.CheckName(m.Name)); err != nil { // before it names a file
+		return m, err
+	}
+	var gateway *roster.Member
+	if i := slices.IndexFunc(added, func(o roster.Member) bool { return strings.EqualFold(o.Name, row.Via) }); i >= 0 {
+		gateway = &added[i]
+	} else if gateway, err = s.findDevice(s.view.Saved(), strings.ToLower(row.Via)); err != nil {
+		return m, err
+	}
+	if len(m.Networks) == 0 && len(gateway.Networks) > 0 {
+		m.Networks = gateway.Networks[:1]
+	}
+	err = s.makePhone(&m, gateway, filepath.Join(dir, m.Name+".phone"), fresh)
+	return m, err
+}
+
+// proposeWithKeys saves phones' keys before anything is signed, so that the log never holds a phone whose key is lost.
+func (s *sitting) proposeWithKeys(ctx context.Context, c roster.Change, fresh phoneKeys) error {
+	item, err := s.check(ctx, signer.Proposal{Change: c})
+	if err != nil {
+		return err
+	}
+	for file, key := range fresh {
+		if err := s.makeDir(filepath.Dir(file)); err != nil {
+			return err
+		}
+		if err := store.CreateFile(file, []byte(store.FormatKeys(key))); err != nil {
+			return err
+		}
+		giveToCaller(file, s.Getenv)
+	}
+	return s.publish(ctx, item)
+}
+
+// makeDir makes a private directory, unless it exists.
+func (a *app) makeDir(dir string) error {
+	if exists(dir) {
+		return nil
+	}
+	defer giveToCaller(dir, a.Getenv)
+	return os.Mkdir(dir, 0o700)
 }
 
 // readPhoneKey reads a private key in the form that "wg genkey" prints.
@@ -97,80 +152,9 @@ func (a *app) readPhoneKey(file string) (*ecdh.PrivateKey, error) {
 	if err != nil {
 		return nil, err
 	}
-	raw, _ := base64.StdEncoding.DecodeString(strings.TrimSpace(text)) // a short result fails below
-	key, err := ecdh.X25519().NewPrivateKey(raw)
-	if err != nil {
+	keys, _ := store.ParseKeys(text)
+	if len(keys) != 1 {
 		return nil, withNext(fmt.Errorf("%s is not a WireGuard key", file), "give the file that 'qmesh phone add' wrote")
 	}
-	return key, nil
-}
-
-func (a *app) phoneShowCommand() *cobra.Command {
-	var endpoint string
-	var text bool
-	var code qrOptions
-	cmd := &cobra.Command{
-		Use:   "show {FILE | DEVICE}",
-		Short: "Draw the QR code of an enrolled phone",
-		Long: `Draw the configuration of an enrolled phone as a QR code for the WireGuard app.
-The code holds the phone's private key, as FILE does. Delete FILE after the scan.
-
-Given a phone's name instead, print the settings to change in the app after the
-phone has moved to another gateway, or a route or an address range is added.`,
-		Example: "  qmesh phone show clinic-a-phone-3.phone\n  qmesh phone show clinic-a-phone-3.phone --text > wg0.conf",
-		Args:    operands("FILE"),
-		RunE: a.onDevice(func(ctx context.Context, svc api.Service, args []string) error {
-			config, whole, err := a.phoneConfig(ctx, svc, args[0], endpoint)
-			if err != nil {
-				return err
-			}
-			if !whole {
-				a.notef("Without the phone's key there is no QR code. Edit the tunnel in the app, and give its peer these settings.")
-				return a.emit(config, qrOptions{})
-			}
-			code.draw = !text
-			return a.emit(config, code)
-		}),
-	}
-	cmd.Flags().StringVar(&endpoint, "endpoint", "", "the `HOST:PORT` at which the phone reaches its gateway (default: the one it announces)")
-	cmd.Flags().BoolVar(&text, "text", false, "print the configuration file instead")
-	code.pngFlag(cmd)
-	return cmd
-}
-
-// phoneConfig returns the whole configuration of the phone whose key is in a file, or else that of a named phone's peer.
-func (a *app) phoneConfig(ctx context.Context, svc api.Service, arg, endpoint string) (config string, whole bool, err error) {
-	l, err := daemon.LoadLedger(ctx, svc)
-	if err != nil {
-		return "", false, err
-	}
-	r := l.Roster()
-	var m *roster.Member
-	key, err := a.readPhoneKey(arg)
-	if device := strings.TrimSuffix(arg, ".phone"); errors.Is(err, fs.ErrNotExist) && policy.Candidates(r, device) != nil {
-		m, err = a.findDevice(r, device)
-	} else if err == nil {
-		m, _ = r.ByTunnel(wire.TunnelKey(key.PublicKey().Bytes()))
-	}
-	switch {
-	case err != nil:
-		return "", false, err
-	case m == nil || l.Barred(m.Key):
-		return "", false, withNext(errors.New("this phone is not a member: it still waits for approval, or was removed"), "see 'qmesh pending'")
-	case !m.Phone():
-		return "", false, fmt.Errorf("%s runs qmesh, and needs no settings", m.Name)
-	}
-	if endpoint == "" {
-		endpoints, err := svc.Endpoints(ctx, m.Via.String())
-		if len(endpoints) == 0 {
-			return "", false, withNext(errors.Join(errors.New("the gateway's address is not known here"), err), "pass --endpoint HOST:PORT")
-		}
-		endpoint = endpoints[0]
-	}
-	if key == nil {
-		config, err = phone.Peer(r, m, endpoint)
-	} else {
-		config, err = phone.Config(r, key, endpoint)
-	}
-	return config, key != nil, err
+	return keys[0], nil
 }

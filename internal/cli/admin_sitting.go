@@ -165,17 +165,23 @@ func (s *sitting) prepare(p signer.Proposal) (signer.Item, error) {
 
 // propose vets a change, signs it, and prints its id.
 func (s *sitting) propose(ctx context.Context, p signer.Proposal) error {
-	item, err := s.prepare(p)
+	item, err := s.check(ctx, p)
 	if err != nil {
-		return withNext(err, "nothing was signed")
-	}
-	if err := s.checkMerges(item); err != nil {
-		return err
-	}
-	if err := s.checkVouchers(ctx, item, true); err != nil {
 		return err
 	}
 	return s.publish(ctx, item)
+}
+
+// check prepares a proposal, unless there is any reason to refuse it.
+func (s *sitting) check(ctx context.Context, p signer.Proposal) (signer.Item, error) {
+	item, err := s.prepare(p)
+	if err != nil {
+		return item, withNext(err, "nothing was signed")
+	}
+	if err := s.checkMerges(item); err != nil {
+		return item, err
+	}
+	return item, s.checkVouchers(ctx, item, true)
 }
 
 func (s *sitting) publish(ctx context.Context, item signer.Item) error {

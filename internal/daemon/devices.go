@@ -65,23 +65,19 @@ func (d *Daemon) Devices(context.Context) ([]api.Device, error) {
 }
 
 // Endpoints implements api.Service.
-func (d *Daemon) Endpoints(_ context.Context, device string) ([]string, error) {
+func (d *Daemon) Endpoints(_ context.Context, device string) (found api.Endpoints, err error) {
 	v := d.View()
 	m, err := member(v.Roster, device)
 	switch {
 	case err != nil:
-		return nil, err
-	case m.Key == v.Self && len(d.endpoints()) > 0:
-		return d.endpoints(), nil
-	case d.mux == nil:
-		return nil, api.ErrNotRunning
+	case d.mux != nil:
+		found.Announced, found.Own = d.mux.AddressesOf(m.Key)
+	case m.Key == v.Self:
+		found.Announced = d.endpoints()
+	default:
+		err = api.ErrNotRunning
 	}
-	for _, hint := range d.mux.Hints(roster.MaxVouchers) {
-		if hint.Key == m.Key {
-			return hint.Addrs, nil
-		}
-	}
-	return nil, nil
+	return found, err
 }
 
 // AddPeer implements api.Service.

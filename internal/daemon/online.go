@@ -63,6 +63,9 @@ func (d *Daemon) openNetwork() error {
 	cfg := d.cfg.Tunnel
 	cfg.Dir = d.cfg.Dir
 	cfg.Key, cfg.Mux, cfg.View, cfg.Clock, cfg.Logger = d.id.TunnelKey(), mux, d.View, d.cfg.Clock, d.cfg.Logger
+	if cfg.FormerKeys, err = store.LoadFormerKeys(d.cfg.Dir); err != nil {
+		d.cfg.Logger.Warn("the phones of a replaced gateway get no answer until former-keys is deleted and restored", "cause", err)
+	}
 	cfg.WantSecret = func(peer wire.Key) {
 		go d.step(func(r *replica.Replica, now clock.Time) { r.WantSecret(now, peer) })
 	}

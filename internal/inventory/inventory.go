@@ -22,7 +22,7 @@ const (
 	maxPreamble = 50
 )
 
-// A Row is one device. Only Line and Request are always set.
+// A Row is one device. It has a Request, or else it is a phone, with a Name and a Via.
 type Row struct {
 	Line     int
 	Request  string
@@ -31,8 +31,12 @@ type Row struct {
 	Tags     []string
 	Routes   []string
 	Expires  string
+	Via      string
 	Voucher  bool
 }
+
+// Phone reports whether the row is a stock WireGuard phone.
+func (r Row) Phone() bool { return r.Via != "" }
 
 // A Problem is what is wrong with one line.
 type Problem struct {
@@ -52,6 +56,7 @@ const (
 	tags     column = "tags"
 	routes   column = "routes"
 	expires  column = "expires"
+	via      column = "via"
 	voucher  column = "voucher"
 )
 
@@ -63,6 +68,7 @@ var headings = map[string]column{
 	"tag": tags, "tags": tags,
 	"route": routes, "routes": routes,
 	"expires": expires, "expiry": expires, "expirydate": expires,
+	"via":     via,
 	"voucher": voucher,
 }
 
@@ -80,7 +86,7 @@ type header struct {
 	index map[column]int
 }
 
-// Parse reads an inventory. The header is the first row with a "request"
+// Parse reads an inventory. The header is the first row with a "request" or a "via"
 // column, and settles whether commas, semicolons or tabs part the cells.
 func Parse(text string) (Table, error) {
 	if len(text) > MaxBytes {
@@ -94,7 +100,7 @@ func Parse(text string) (Table, error) {
 			return readTable(r, cells)
 		}
 	}
-	return Table{}, fmt.Errorf("%w: no header row with a %q column in the first %d rows", wire.ErrMalformed, request, maxPreamble)
+	return Table{}, fmt.Errorf("%w: no header row with a %q column, or for phones %q, in the first %d rows", wire.ErrMalformed, request, via, maxPreamble)
 }
 
 func columnOf(heading string) column {
@@ -110,7 +116,7 @@ func findHeader(r *csv.Reader) []string {
 	for range maxPreamble {
 		// A title may hold a stray quote, so errors above the header don't count.
 		cells, _ := r.Read()
-		if slices.ContainsFunc(cells, func(c string) bool { return columnOf(c) == request }) {
+		if slices.ContainsFunc(cells, func(c string) bool { return columnOf(c) == request || columnOf(c) == via }) {
 			return cells
 		}
 	}
@@ -168,11 +174,16 @@ func (h header) row(line int, cells []string) (Row, error) {
 		return ""
 	}
 	row := Row{
-		Line: line, Request: cell(request), Name: cell(name), Expires: cell(expires),
+		Line: line, Request: cell(request), Name: cell(name), Expires: cell(expires), Via: cell(via),
 		Networks: list(cell(networks)), Tags: list(cell(tags)), Routes: list(cell(routes)),
 	}
-	if row.Request == "" {
-		return Row{}, errors.New("no request: paste the line that 'qmesh join' printed, or delete the row")
+	switch {
+	case row.Request == "" && !row.Phone():
+		return Row{}, errors.New("no request: paste the line that 'qmesh join' printed, give a phone its gateway under via, or delete the row")
+	case row.Request != "" && row.Phone():
+		return Row{}, errors.New("both a request and a via: only a phone has a gateway, and it has no request")
+	case row.Phone() && row.Name == "":
+		return Row{}, errors.New("a phone needs a name")
 	}
 	switch strings.ToLower(cell(voucher)) {
 	case "yes", "y", "true", "1", "x":

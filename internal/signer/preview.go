@@ -152,7 +152,7 @@ func (p *previewer) replacement(added roster.Member) {
 		p.say("the access of %s ends on %s", m.Name, m.Expires)
 	}
 	if phones := p.phones(m.Key); phones != "" {
-		p.say("these phones move behind %s, and each needs the settings from 'qmesh phone show': %s", m.Name, phones)
+		p.say("these phones move behind %s, which needs 'qmesh phone restore', or else each needs the settings from 'qmesh phone show': %s", m.Name, phones)
 	}
 }
 

@@ -74,6 +74,9 @@ func (b *bind) setPhones(peers []*peer) {
 		phones[i].macs.Init(device.NoisePublicKey(p.tunnel))
 	}
 	b.phones.Store(&phones)
+	for _, s := range b.t.standIns {
+		s.setPhones(phones)
+	}
 }
 
 // ParseEndpoint implements conn.Bind, for peers that the table holds.
@@ -95,7 +98,7 @@ func (b *bind) Open(port uint16) ([]conn.ReceiveFunc, uint16, error) {
 		receivers = append(receivers, func(packets [][]byte, sizes []int, from []conn.Endpoint) (int, error) {
 			b.t.inbound.await()
 			n, err := receive(packets, sizes, from)
-			b.screen(packets, sizes[:n])
+			b.screen(packets, sizes[:n], from)
 			return n, err
 		})
 	}
@@ -123,7 +126,7 @@ func (b *bind) receiveResponse(packets [][]byte, sizes []int, from []conn.Endpoi
 
 // screen watches sessions come alive, and discards bare handshake messages,
 // which only phones send, unless this device has phones.
-func (b *bind) screen(packets [][]byte, sizes []int) {
+func (b *bind) screen(packets [][]byte, sizes []int, from []conn.Endpoint) {
 	var last uint32
 	var p *peer
 	strays, data := 0, 0
@@ -137,6 +140,9 @@ func (b *bind) screen(packets [][]byte, sizes []int) {
 			sizes[i] = 0
 			strays++
 			continue
+		case kind == device.MessageInitiationType && b.t.offer(packets[i][:size], from[i]):
+			sizes[i] = 0
+			continue
 		case kind == device.MessageResponseType:
 			index = field(packets[i], 2)
 		case kind != device.MessageTransportType:
@@ -144,7 +150,9 @@ func (b *bind) screen(packets [][]byte, sizes []int) {
 		}
 		if p == nil || index != last {
 			if last, p = index, b.t.peers.findByIndex(index); p == nil {
-				strays++
+				if !b.t.offer(packets[i][:size], from[i]) {
+					strays++
+				}
 				continue
 			}
 			b.t.heard(p, index)
@@ -210,6 +218,7 @@ func (b *bind) sendingToPhone(packet []byte) {
 		case (kind == device.MessageInitiationType || kind == device.MessageResponseType) && phone.macs.CheckMAC1(packet):
 			if kind == device.MessageResponseType {
 				phone.remote.Store(field(packet, 2))
+				phone.standIn.Store(nil)
 			}
 			b.t.peers.expect(phone.peer, &session{local: field(packet, 1), began: b.t.uptime()})
 			return

@@ -1,6 +1,7 @@
 package tunnel
 
 import (
+	"bytes"
 	"fmt"
 	"net/netip"
 	"os"
@@ -95,7 +96,8 @@ func (g *gate) Read(bufs [][]byte, sizes []int, offset int) (n int, err error) {
 	pass := t.policy.Begin(v, t.cfg.Clock.Now())
 	var last policy.Verdict
 	var ready bool
-	var packets, total uint64
+	var via *standIn
+	var packets, diverted, total uint64
 	for i, size := range sizes[:n] {
 		packet := bufs[i][offset : offset+size]
 		if i < len(g.taken) && g.taken[i].expired(pass.Now()) {
@@ -118,8 +120,9 @@ func (g *gate) Read(bufs [][]byte, sizes []int, offset int) (n int, err error) {
 				p.used.set(now)
 				p.staged.CompareAndSwap(0, int64(now))
 			}
+			via = p.viaStandIn()
 		}
-		if !ready {
+		if !ready && via == nil {
 			sizes[i] = 0
 			if i < len(g.taken) {
 				g.hold(verdict.To, g.taken[i], now)
@@ -130,8 +133,12 @@ func (g *gate) Read(bufs [][]byte, sizes []int, offset int) (n int, err error) {
 		}
 		verdict.Translate(packet)
 		packets, total = packets+1, total+uint64(size)
+		if via != nil {
+			sizes[i], diverted = 0, diverted+1
+			enqueue(t, via.cleartext, bytes.Clone(packet))
+		}
 	}
-	t.outbound.enter(int(packets))
+	t.outbound.enter(int(packets - diverted))
 	t.counts.tx.packets.Add(packets)
 	t.counts.tx.bytes.Add(total)
 	return n, err

@@ -62,6 +62,8 @@ type peer struct {
 	response []byte
 	// remote is the index by which a phone knows its newest session.
 	remote atomic.Uint32
+	// standIn is set if the phone last shook hands under a former gateway's key.
+	standIn atomic.Pointer[standIn]
 	// unproven is the session that no packet has used yet, and current the last that one has. Either may be nil.
 	unproven, current atomic.Pointer[session]
 	// initiating is set while the control goroutine asks WireGuard for an initiation.

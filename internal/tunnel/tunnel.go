@@ -50,10 +50,12 @@ type Mux interface {
 // Config is what Open needs. Key, Mux and View are required.
 type Config struct {
 	// Key is the WireGuard key.
-	Key   *ecdh.PrivateKey
-	Mux   Mux
-	View  func() *view.View
-	Clock clock.Clock
+	Key *ecdh.PrivateKey
+	// FormerKeys are those of the gateways that this one replaced: see standIn.
+	FormerKeys []*ecdh.PrivateKey
+	Mux        Mux
+	View       func() *view.View
+	Clock      clock.Clock
 	// WantSecret is told of a peer that holds a newer group secret. It must not block.
 	WantSecret func(peer wire.Key)
 	Logger     *slog.Logger
@@ -99,6 +101,7 @@ type Tunnel struct {
 	gate              *gate
 	bind              *bind
 	wg                *device.Device
+	standIns          []*standIn
 	inbound, outbound *window
 	port              atomic.Uint32
 	peers             peerTable
@@ -176,7 +179,7 @@ func open(cfg Config, openStack func(*Tunnel) error) (*Tunnel, error) {
 	t.ctx, t.cancel = context.WithCancelCause(context.Background())
 	t.gate, t.bind = newGate(t), newBind(t)
 	t.inbound, t.outbound = newWindow(t.bind.BatchSize()), newWindow(t.gate.BatchSize())
-	if err := errors.Join(t.startWireGuard(), t.openPorts()); err != nil {
+	if err := errors.Join(t.openStandIns(), t.startWireGuard(), t.openPorts()); err != nil {
 		t.Close()
 		return nil, err
 	}
@@ -237,6 +240,9 @@ func (t *Tunnel) Close() error {
 		t.cancel(nil)
 		t.running.Wait()
 		t.resolver.close()
+		for _, s := range t.standIns {
+			s.wg.Close()
+		}
 		t.wg.Close()
 	})
 	if err := context.Cause(t.ctx); !errors.Is(err, context.Canceled) {

@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"strings"
 
+	"qmesh/internal/lists"
 	"qmesh/internal/policy"
 	"qmesh/internal/roster"
 	"qmesh/internal/wire"
@@ -35,6 +36,25 @@ func CheckEndpoint(endpoint string) error {
 		}
 	}
 	return fmt.Errorf("the gateway's endpoint %.80q is not HOST:PORT", endpoint)
+}
+
+// Rank orders a gateway's addresses for a phone, and leaves out those that the app cannot use. Its private IPv4 addresses
+// come first, since many routers cannot reach their own outside address from within. With outside they count only if announced.
+func Rank(announced []string, own []netip.AddrPort, outside bool) (ranked []string) {
+	var lan, public []string
+	for _, a := range own {
+		if private := a.Addr().Is4() && a.Addr().IsPrivate(); !private {
+			public = append(public, a.String())
+		} else if !outside {
+			lan = append(lan, a.String())
+		}
+	}
+	for _, endpoint := range slices.Concat(lists.Among(announced, lan), lan, announced, public) {
+		if CheckEndpoint(endpoint) == nil && !slices.Contains(ranked, endpoint) {
+			ranked = append(ranked, endpoint)
+		}
+	}
+	return ranked
 }
 
 // Config returns the text that the app imports from a file or a QR code. The
