@@ -72,8 +72,10 @@ func TestKernelNATs(t *testing.T) {
 	x.advances(t)
 	t.Log("gap after the move:", time.Since(moved))
 	site.router.Run("nft", "table ip small { chain c { type filter hook prerouting priority -450; ip length > 1100 drop; ip frag-off & 0x3fff != 0 drop; }; }")
+	shrunk := time.Now()
 	x.advances(t)
 	x.advances(t)
+	t.Log("gap after the MTU shrank:", time.Since(shrunk))
 	if err := x.stop(); err != nil {
 		t.Error(err)
 	}

@@ -25,6 +25,8 @@ type mtu struct {
 	// asked is the size that the last round tried, and best the largest that it got through.
 	asked, best int
 	misses      int
+	// unchecked is set if a packet has relied on limit since large was last reset.
+	unchecked bool
 	// began is when the last round did. deadline is zero once it has ended.
 	began, deadline time.Duration
 }
@@ -44,18 +46,32 @@ func (n *Node) sizeUp(p *peer, size int) int {
 	}
 	u.large, u.largest = u.large+1, max(u.largest, min(size, jumbo))
 	age := n.now - u.began
-	mayHaveShrunk := size > packet.SafeSize && size <= u.limit && age > timing.MTUCheck
+	if !u.unchecked && size > packet.SafeSize && size <= u.limit { // no more may follow if this one is lost
+		u.unchecked = true
+		n.setBusy(p, u.began+timing.MTUCheck)
+	}
 	mayBeLarger := u.largest > max(u.asked, u.limit) || age > timing.MTURaise
-	if mayHaveShrunk || mayBeLarger && u.large >= measureAfter {
+	if mayBeLarger && u.large >= measureAfter {
 		n.remeasure(p)
 	}
 	return u.limit
 }
 
+// tendMTU takes the step that is due, if any.
+func (n *Node) tendMTU(p *peer) {
+	u := &p.mtu
+	if u.deadline != 0 && n.due(u.deadline) {
+		n.concludeMTU(p)
+	}
+	if u.unchecked && u.deadline == 0 && n.due(u.began+timing.MTUCheck) {
+		n.remeasure(p)
+	}
+}
+
 // remeasure starts a round, if large packets were sent and none is under way.
 func (n *Node) remeasure(p *peer) {
 	if u := &p.mtu; u.large > 0 && u.deadline == 0 && p.path.udp() {
-		u.asked, u.large, u.largest = u.largest, 0, 0
+		u.asked, u.large, u.largest, u.unchecked = u.largest, 0, 0, false
 		n.measure(p)
 	}
 }

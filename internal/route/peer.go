@@ -170,7 +170,7 @@ func (n *Node) disprove(p *peer, hop Hop) {
 	p.proven = slices.DeleteFunc(p.proven, func(o Hop) bool { return o == hop })
 	delete(n.owners, hop)
 	if p.path.Hop == hop {
-		p.path = path{}
+		p.path, p.mtu = path{}, mtu{}
 	}
 	if p.back.Hop == hop {
 		p.back = path{}

@@ -307,27 +307,34 @@ func TestATunnelToAHubGoesRoundACut(t *testing.T) {
 	}
 }
 
-// TCP falls quiet when its packets are lost, so neither end can wait for more of them.
+// TCP falls quiet when its packets are lost, so neither end can wait for more of them. A relay sees no replies, and goes by the clock.
 func TestAnMTUThatShrinksIsNoticedBothWaysThroughARelay(t *testing.T) {
-	eachSeed(t, []simnet.Uplink{public, hard, hard}, []spec{{0, true}, {site: 1}, {site: 2}}, func(t *testing.T, w *world) {
-		relay, a, b := w.devices[0], w.devices[1], w.devices[2]
-		w.link(a, relay)
-		w.link(b, relay)
-		w.settle(a, b, route.Relayed)
-		const size, mtu = 1312, 1100
-		limits := func() []int { return []int{a.routeTo(relay).MaxPacket, relay.routeTo(a).MaxPacket} }
-		w.until("whole packets fit", func() bool { a.tunnel(b, size); b.tunnel(a, size); return slices.Min(limits()) > size })
-		w.wait(timing.MinTimeout)
+	for name, c := range map[string]struct {
+		sender, receiver int
+		within           time.Duration
+	}{"before the relay": {1, 2, 2 * time.Second}, "after the relay": {2, 1, timing.MTUCheck + 1500*time.Millisecond}} {
+		t.Run(name, func(t *testing.T) {
+			eachSeed(t, []simnet.Uplink{public, hard, hard}, []spec{{0, true}, {site: 1}, {site: 2}}, func(t *testing.T, w *world) {
+				relay, a, b := w.devices[0], w.devices[1], w.devices[2]
+				w.link(a, relay)
+				w.link(b, relay)
+				w.settle(a, b, route.Relayed)
+				const size, mtu = 1312, 1100
+				limits := func() []int { return []int{a.routeTo(relay).MaxPacket, relay.routeTo(a).MaxPacket} }
+				w.until("whole packets fit", func() bool { a.tunnel(b, size); b.tunnel(a, size); return slices.Min(limits()) > size })
+				w.wait(timing.MinTimeout)
 
-		a.deaf = func(_ route.Hop, pkt packet.Packet) bool { return pkt.Size() > mtu }
-		relay.deaf = func(from route.Hop, pkt packet.Packet) bool {
-			return from.Addr == relay.routeTo(a).Addr && pkt.Size() > mtu
-		}
-		for range 4 {
-			a.tunnel(b, size)
-		}
-		if w.wait(2 * time.Second); slices.Max(limits()) > mtu {
-			t.Error(limits())
-		}
-	})
+				a.deaf = func(_ route.Hop, pkt packet.Packet) bool { return pkt.Size() > mtu }
+				relay.deaf = func(from route.Hop, pkt packet.Packet) bool {
+					return from.Addr == relay.routeTo(a).Addr && pkt.Size() > mtu
+				}
+				for range 4 {
+					w.devices[c.sender].tunnel(w.devices[c.receiver], size)
+				}
+				if w.wait(c.within); slices.Max(limits()) > mtu {
+					t.Error(limits())
+				}
+			})
+		})
+	}
 }

@@ -132,9 +132,7 @@ func (n *Node) setBusy(p *peer, until time.Duration) {
 // serveBusy takes the steps that are due.
 func (n *Node) serveBusy() {
 	for _, p := range slices.Clone(n.busy) {
-		if p.mtu.deadline != 0 && n.due(p.mtu.deadline) {
-			n.concludeMTU(p)
-		}
+		n.tendMTU(p)
 		switch s := p.search; {
 		case s == nil:
 		case n.view.IsBarred(p.key), n.now-p.usedAt > timing.Persist && s.rounds > 0:
@@ -145,7 +143,7 @@ func (n *Node) serveBusy() {
 		}
 	}
 	n.busy = slices.DeleteFunc(n.busy, func(p *peer) bool {
-		p.busy = p.search != nil || p.mtu.deadline != 0
+		p.busy = p.search != nil || p.mtu.deadline != 0 || p.mtu.unchecked
 		return !p.busy
 	})
 }
