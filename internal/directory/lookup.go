@@ -66,6 +66,9 @@ func (d *Directory) LookUp(key wire.Key, turn int) {
 	holders := lists.Without(lists.Filter(d.holders(key), useful), d.links.Silent)
 	if len(holders) > 0 {
 		d.ask(holders[turn%len(holders)], w)
+		if turn >= copies { // the first is told before the others, which may have no copy at all
+			d.ask(holders[0], w)
+		}
 	}
 	if turn == 0 && len(holders) > 0 {
 		return

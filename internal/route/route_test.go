@@ -338,3 +338,24 @@ func TestAnMTUThatShrinksIsNoticedBothWaysThroughARelay(t *testing.T) {
 		})
 	}
 }
+
+// A long round trip, as after an overload, makes a search's rounds rare. None may be wasted on vouchers that hold no copy.
+func TestASlowSearchFindsADeviceThatStartsLate(t *testing.T) {
+	t.Parallel()
+	uplinks, specs := append(slices.Repeat([]simnet.Uplink{public}, 8), simnet.Uplink{Delay: time.Second}), []spec{{site: 7}, {site: 8}}
+	for site := range 7 {
+		specs = append(specs, spec{site, true})
+	}
+	for late := time.Duration(0); late < time.Minute; late += 5 * time.Second {
+		w := newWorld(t, 0, uplinks, specs)
+		laptop, visitor := w.devices[0], w.devices[1]
+		anchors := w.members.Anchors(laptop.key)
+		w.link(visitor, w.device(anchors[6]))
+		w.every(time.Second, func() { visitor.send(laptop, packet.Handshakes, []byte("hello")) })
+		w.wait(late)
+		w.link(laptop, w.device(anchors[0]))
+		if w.wait(timing.Persist + 7*time.Second); laptop.inbox["hello"] != visitor.key {
+			t.Errorf("it was not found when it started after %v", late)
+		}
+	}
+}
