@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"time"
 
 	"qmesh/internal/chain"
 	"qmesh/internal/roster"
@@ -47,7 +48,7 @@ func (w *world) farewell() {
 }
 
 // darkRemoval has a bare quorum remove a device at a desk that is cut off, while one of its signers is replaced or retired.
-// Some may have voted for that already.
+// Some may have voted for that already. The others then begin a removal, which the retired key must not complete.
 func (w *world) darkRemoval() {
 	far, victim := one(w, w.nodes, func(n *node) bool { return n.usable() && !n.stolen }), w.victim()
 	near := one(w, w.nodes, func(n *node) bool { return n.usable() && n != far })
@@ -78,6 +79,14 @@ func (w *world) darkRemoval() {
 	all(voters[:early], near, signer.Proposal{Change: replace})
 	all(admins[:a.K], far, signer.Proposal{Change: roster.Change{Remove: []wire.Key{victim.key}}, Stolen: true})
 	all(voters[early:], near, signer.Proposal{Change: replace})
+	retired := func() bool { return near.usable() && !near.view.Roster.Authority().IsAdmin(admins[0].key()) }
+	if w.waitFor(10*time.Second, retired) {
+		if victim = w.victim(); victim != nil {
+			victim.stolen = true
+			all(admins[1:a.K], near, signer.Proposal{Change: roster.Change{Remove: []wire.Key{victim.key}}, Stolen: true})
+			w.collude()
+		}
+	}
 }
 
 // lastInOffice returns the last accepted entry after which a key was an admin's, or nil.

@@ -54,6 +54,11 @@ func (w *world) storm() {
 			deck = append(deck, a.do)
 		}
 	}
+	// Later acts let the signers hand a removal over themselves, so some runs have only this one.
+	if honest && w.AdminChanges && w.Removals && w.chance(0.1) {
+		w.darkRemoval()
+		return
+	}
 	for range w.Acts {
 		pick(w.rng, deck...)()
 		w.wait(w.span(w.Pace))
