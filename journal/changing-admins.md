@@ -27,6 +27,28 @@ The entry holds real signatures, not a list of names, because a dishonest propos
 A proposer names other admins' keys up to a budget. The first idea was to take the shortest orders first. One admin could then crowd the others out with
 4,096 orders of one key, and they would refuse each other's entries for ever. So it takes the admins with the fewest keys first.
 
+## Dates
+
+That lost case was no corner. Five honest admins removed a phone at a cut-off clinic, one of them was replaced, and after the heal every other clinic went on serving the thief.
+
+| option | |
+|---|---|
+| An order stands if its key was handed over and most of its signers still serve | Rejected on paper. The one admin whom both quorums share may vote for the replacement first and sign the removal later, and then nobody can name the key. `TestARemovalStandsWhoeverRetiresAfterwards` plays that |
+| It stands if most of its signers still serve, handed over or not | Rejected on paper: a retired key would be a fifth vote on every later removal, for ever |
+| The order's signature names a position | Rejected: every order would change its bytes, and old devices would obey none |
+| A second signature, the date, says how far the log had come | Kept |
+
+The retired key can lie about its date, so only those of the admins who still serve count. They must be most of the quorum, or one of them and a drawer of old keys could remove any device.
+So at a quorum of two, an order that loses one signer still needs the handover.
+
+A date is 151 bytes, and reuses the withdrawal's form and paths. It decides nothing until the admins change, so until then it goes no further than the signer's device and its sources, and a removal's path carries none.
+
+Without dates, that test's phone is never cut off, and the simulator breaks `cut-off`. Counting dates from after the retirement breaks `still-meant`.
+At first the simulator caught no missing date in 4,000 seeds, although it counted dozens of such orders. Its admins went on working, and carried the removal out of the dark site in their own records.
+Some runs now end straight after the retirement.
+
+A retired key had a second way in. Its late vote made a change look decided to the tools, which then signed it unasked. They now count only admins who serve.
+
 ## Replacing one of nine
 
 Any five of the old admins must share one with any five of the new, or a change that the old ones saved could be lost. With ten keys in all, that takes six.

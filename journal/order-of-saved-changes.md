@@ -26,6 +26,11 @@ clock costs nothing else, and an opener that 044c252 drafted is still signed.
 
 **A removal that removes nothing new is left out,** even if it was saved, and the rules refuse to sign one.
 
+## After a double signature
+
+Two saved entries then share a slot, and a thaw ordered them by their hashes. They now go by the newest change in each chain. The first attempt ranked them as the proposer
+had, like unsaved rivals. That ranking did not reproduce itself, so in one of 2,000 simulator runs the admins refused even their own thaws as out of order, for good. The order must follow from the entries alone.
+
 ## The case that cannot be solved
 
 Four admins signed X, four signed its rival Y, and the ninth is away. Each of the eight saw only the votes of their own side.

@@ -102,6 +102,11 @@ label by who voted for the holders fails on paper, since one honest proposer and
 In seed 21157698 at 3b72a00 the only safe reseat followed an unsaved thaw that brought in a new admin. The others gave that motion up before the newcomer's turn. The newcomer's tool
 then chose a parent after which it was no admin, so it never voted and went on counting as absent. It now prefers a parent where it can vote. Only the seed showed this, and it has no script.
 
+## How often it stalls
+
+At fd179c3, 1 of 200,000 runs stopped with no excuse, and 2,092 at a limit. At 3b72a00, none of 67,443 runs with a reseat did, and 4,639 at a limit. Earlier commits stalled about once in
+30,000 to 200,000 runs, each time for a new reason. Seeds 11,000,000 to 12,000,000 at 6dabbc0 broke no promise of safety.
+
 ## Excuses
 
 A review found that an excused run skipped the checks of the final log. It now skips only `never-lost`. The review also found two excuses

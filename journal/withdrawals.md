@@ -71,8 +71,8 @@ Holding back each kind of object in turn would have missed the next. So the tool
 A third run was the check's fault. The scenario had a sole admin sign anew, past its tool, against a key that it had withdrawn. One signature is then a whole order, and stands.
 The check now allows that for such a signature alone, and only at a quorum of one.
 
-## What is left
+## What this left
 
-Seed 47041 at 8f1bad7 still breaks `still-meant`, in one of 14,135 such runs. Two votes, a quorum, left a device together while the entry's parent was unsaved.
+Seed 47041 at 8f1bad7 broke `still-meant`, in one of 14,135 such runs. Two votes, a quorum, left a device together while the entry's parent was unsaved.
 They arrived after the parent was saved and one voter had withdrawn. The receiver cannot tell that from an entry saved elsewhere, which it must never lose, so it saved it.
-The fix is for a sender never to put a quorum on an unsaved entry into one message or file. That is not built, and the check is left as strict as it was.
+I expected to fix that at the sender. It was one case of many, and [signing what was heard](signing-what-was-heard.md) ended them together.

@@ -152,7 +152,7 @@ func (net *network) redial() {
 }
 
 // recentOrders is how many urgent messages a daemon keeps to offer again.
-const recentOrders = 16
+const recentOrders = 100
 
 // trade offers a node's recent orders to a peer that shuts out other keys, with or without a link.
 // They are the bytes that it once passed on, whatever its replica has heard since, and they outrun any link.
