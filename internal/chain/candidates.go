@@ -334,9 +334,11 @@ func (l *Ledger) obsolete(n *Node) error {
 		return nil // the next opener may have to list it (A3)
 	case n.Saved && slices.ContainsFunc(n.Changes, l.unsettled):
 		return nil
-	// A loser stays for a while, so that it can be proposed again, unless an opener dealt with it.
-	case !n.Saved && !l.indexed(n.Hash) && slices.ContainsFunc(n.Changes, func(c roster.Change) bool {
-		return c.Base+Recent > l.head.Header.Position && l.unsettled(c)
+	// A loser stays for a while, so that its changes can still be approved.
+	// A cancellation is of no use once an opener has passed it over.
+	case !n.Saved && slices.ContainsFunc(n.Changes, func(c roster.Change) bool {
+		done := c.Cancels != wire.Hash{} && l.indexed(n.Hash)
+		return !done && c.Base+Recent > l.head.Header.Position && l.unsettled(c)
 	}):
 		return nil
 	}

@@ -1,6 +1,7 @@
 package chain_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -171,8 +172,20 @@ func TestDropNeedsDenials(t *testing.T) {
 		t.Fatal("five votes with four denials saved the opener")
 	}
 	d.take(records(o.Vote(opener, o.Admins[5])))
-	if d.seal(o, opener); d.has("unwanted") || len(d.Nodes()) > 0 || d.Frozen() {
-		t.Error("the dropped change landed, or still waits")
+	if d.seal(o, opener); d.has("unwanted") || d.Frozen() {
+		t.Error("the dropped change landed")
+	}
+	// It is kept for a while, so that admins can still name it, but as an entry that cannot be accepted.
+	if left := d.Nodes(); len(left) != 1 || left[0].Roster != nil || left[0].Saved {
+		t.Errorf("the dropped change still waits, or is forgotten: %v", left)
+	}
+	for i := range chain.Recent {
+		later := d.draft(chain.Proposal{Changes: []roster.Change{addition(o, fmt.Sprint("later", i))}})
+		d.take(records(o.Vote(later, o.Admins[:5]...)))
+		d.seal(o, later)
+	}
+	if len(d.Nodes()) > 0 {
+		t.Error("the dropped change is never forgotten")
 	}
 }
 

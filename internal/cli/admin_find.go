@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -11,6 +12,22 @@ import (
 
 func errNoDevice(text string) error {
 	return withNext(fmt.Errorf("%w: no device is called %.70q", roster.ErrNotMember, text), "see 'qmesh devices'")
+}
+
+// A removedError names a device that the roster in hand has removed.
+type removedError policy.Candidate
+
+func (e removedError) Error() string { return fmt.Sprintf("%v: %s", e.Unwrap(), policy.Candidate(e)) }
+func (removedError) Unwrap() error   { return roster.ErrNotMember }
+
+// stillAMember corrects a removedError about a device whose removal this admin has approved, and no quorum has.
+func (s *sitting) stillAMember(err error) error {
+	gone, ok := errors.AsType[removedError](err)
+	if !ok || s.ledger.Barred(gone.Key) {
+		return err
+	}
+	return withNext(fmt.Errorf("%s is still a member, but you have approved its removal, which waits", gone.Name),
+		"to keep the device, reject that first: see 'qmesh pending'")
 }
 
 // checkUnlikeKeys refuses a name for a new device that would be taken for another's key.
@@ -37,7 +54,7 @@ func (a *app) findDevice(r *roster.Roster, text string) (*roster.Member, error) 
 	case len(found) == 0:
 		return nil, errNoDevice(text)
 	case found[0].Member == nil:
-		return nil, withNext(fmt.Errorf("%w: %s", roster.ErrNotMember, found[0]), "see 'qmesh devices'")
+		return nil, withNext(removedError(found[0]), "see 'qmesh devices'")
 	case len(found) > 1 && found[1].Member != nil:
 		return nil, policy.Ambiguous(text, found)
 	case len(found) > 1:

@@ -40,7 +40,7 @@ func (s *sitting) conclude(ctx context.Context, d decision, held error, barred [
 				for _, note := range waiting[i].Notes {
 					s.notef("%s", note)
 				}
-				s.notef("Next, each other admin runs '%s'.", nextForOthers(waiting[i]))
+				s.notef("Next, each other admin runs '%s'.", waiting[i].Next)
 			}
 		}
 	}
@@ -125,13 +125,4 @@ func signatures(item signer.Item) string {
 		return "order incomplete, signed by " + signed(o.Signed, o.Needs)
 	}
 	return line
-}
-
-// nextForOthers names the device of a removal that no entry holds. If this admin's signature
-// is on a wider change, no other desk knows the removal's id.
-func nextForOthers(item signer.Item) string {
-	if c := item.Change(); item.Stage == signer.Displaced && c.OnlyRemoves() && len(c.Remove) == 1 && !item.Order.Complete {
-		return "qmesh remove " + c.Remove[0].Short()
-	}
-	return item.Next
 }

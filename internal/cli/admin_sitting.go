@@ -88,7 +88,7 @@ func (a *app) signing(cmd *cobra.Command, run func(ctx context.Context, s *sitti
 		if log != "" && (len(log) < minID || !startsID(log, s.log)) {
 			return fmt.Errorf("%w: this device serves log %s, not %.70s", wire.ErrForeign, s.log.Short(), log)
 		}
-		return run(ctx, s, args)
+		return s.stillAMember(run(ctx, s, args))
 	})
 	return cmd
 }
@@ -194,7 +194,9 @@ func (s *sitting) decideAndName(ctx context.Context, d decision) error {
 		return err
 	}
 	for _, item := range d.approve {
-		s.printf("%s", item.ID)
+		for _, id := range s.view.IDs(item) {
+			s.printf("%s", id)
+		}
 	}
 	return nil
 }

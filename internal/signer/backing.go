@@ -8,27 +8,48 @@ import (
 	"qmesh/internal/chain"
 	"qmesh/internal/lists"
 	"qmesh/internal/roster"
-	"qmesh/internal/signer/safety"
 	"qmesh/internal/wire"
 )
 
-// backed reports whether anybody who signed a change still means it. A reseat stays until it is recalled.
+// backed reports whether a change still has a chance: somebody who signed it means it,
+// and no quorum has turned it down. A reseat stays until it is recalled.
 func (b *board) backed(h *held) bool {
-	means := func(v chain.Vote) bool { return !b.Ledger.Rejects(v.Admin, h.Change, h.id) }
-	return b.IsSaved(h.id) || slices.ContainsFunc(h.holders, func(n *chain.Node) bool {
-		cancels := slices.ContainsFunc(n.Changes, func(c roster.Change) bool { return c.Cancels == h.id })
-		return n.Header.Reseat || !cancels && slices.ContainsFunc(n.Votes, means)
+	if b.IsSaved(h.id) || slices.ContainsFunc(h.holders, func(n *chain.Node) bool { return n.Header.Reseat }) {
+		return true
+	}
+	if root, id := b.Root(h.Change); root != nil && root != h.Change {
+		return h.Cancels == id && b.Disowned(id) && b.inTheWay(b.held[id]) // otherwise the root is what admins decide
+	}
+	meant := len(lists.Without(b.Signers(h.id), b.Rejecters(h.Change, h.id))) > 0
+	return b.Decided(h.id) || meant && !b.refused(h.named)
+}
+
+// refused reports whether a quorum has turned a change down. For a removal that covers only the signers
+// whom they opposed, and proposals that were made by then, so that a new theft of the device is shown.
+func (b *board) refused(c *named) bool {
+	if !c.removal {
+		return b.TurnedDown(c.id)
+	}
+	return lists.Every(c.Remove, func(key wire.Key) bool {
+		r, _ := b.Ledger.Removal(key)
+		opposed := func(signer wire.Key) bool {
+			return len(lists.Filter(b.Ledger.WithdrawalsFor(key), func(w chain.Withdrawal) bool {
+				return !w.Renews && w.Position >= c.Base && slices.Contains(w.Opposes, signer)
+			})) >= b.Head.Roster.Authority().K
+		}
+		return !b.Ledger.Barred(key) && len(r.Signers) > 0 && lists.Every(r.Signers, opposed)
 	})
 }
 
-// abandoned returns what its signers have all withdrawn, apart from what is shown. It does not
-// wait, but an admin can still name it, so as to reject it too or to approve it again.
-func (b *board) abandoned(shown map[wire.Hash]int) (items []Item) {
+// unlisted returns all else that has an id: what nobody backs, and the orders that other items stand for.
+// It does not wait, but an admin can still name it, so as to reject it or to approve it.
+func (b *board) unlisted(shown map[wire.Hash]int) (items []Item) {
 	seen := map[wire.Hash]bool{}
 	put := func(c *named) {
 		if _, waits := shown[c.public]; !waits && !seen[c.public] {
 			item := newItem(b.Tip.Roster, false, c)
 			item.Stage, item.orderOnly = Displaced, c.removal
+			item.Against = adminNames(b.Head.Roster.Authority(), b.rejecters(&item))
 			b.foresee(&item, b.Tip.Roster)
 			seen[c.public], items = true, append(items, item)
 		}
@@ -38,9 +59,12 @@ func (b *board) abandoned(shown map[wire.Hash]int) (items []Item) {
 			put(h.named)
 		}
 	}
+	for _, o := range b.Ledger.Orders() {
+		put(b.removalOf(o.Keys))
+	}
 	for _, w := range b.Ledger.Withdrawals() {
-		if c := (roster.Change{Base: b.Head.Header.Position, Remove: w.Keys}); !lists.Every(w.Keys, b.Ledger.Barred) && len(w.Changes) == 0 {
-			put(name(&c, c.ID()))
+		if !lists.Every(w.Keys, b.Ledger.Barred) {
+			put(b.removalOf(w.Keys))
 		}
 	}
 	return items
@@ -52,8 +76,7 @@ func (b *board) rejecters(item *Item) []wire.Key {
 		return nil
 	}
 	c := item.Change()
-	id := c.ID()
-	return lists.Filter(safety.AdminKeys(b.Head.Roster.Authority()), func(admin wire.Key) bool { return b.Ledger.Rejects(admin, &c, id) })
+	return b.Rejecters(&c, c.ID())
 }
 
 // foresee adds to a change of admins the removals that it would complete after r.

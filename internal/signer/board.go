@@ -14,11 +14,10 @@ import (
 // vote where, and which entries hold each change. It is the same for every admin.
 type board struct {
 	*safety.View
-	names   names
-	tops    map[wire.Key]chain.Slot
-	held    map[wire.Hash]*held
-	order   []*held            // by first appearance
-	parents map[wire.Hash]bool // the entries that have a child
+	names names
+	tops  map[wire.Key]chain.Slot
+	held  map[wire.Hash]*held
+	order []*held // by first appearance
 	// undoable finds a held change by the nonce of the change that would undo it.
 	undoable map[[8]byte]*held
 	marked   map[[8]byte]*held // by their own nonces
@@ -39,7 +38,7 @@ type held struct {
 func (h *held) reseat() bool { return h.Reseat && len(h.AddVouchers)+len(h.DropVouchers) > 0 }
 
 func read(v *safety.View, known names) *board {
-	b := &board{View: v, names: known, tops: map[wire.Key]chain.Slot{}, marked: map[[8]byte]*held{}, parents: map[wire.Hash]bool{}}
+	b := &board{View: v, names: known, tops: map[wire.Key]chain.Slot{}, marked: map[[8]byte]*held{}}
 	b.held, b.undoable = make(map[wire.Hash]*held, len(b.Nodes)), make(map[[8]byte]*held, len(b.Nodes))
 	for _, n := range b.Nodes {
 		b.note(n)
@@ -59,7 +58,6 @@ func (b *board) count(nodes ...*chain.Node) {
 }
 
 func (b *board) note(n *chain.Node) {
-	b.parents[n.Header.Parent] = true
 	for i, id := range n.IDs {
 		h := b.held[id]
 		if h == nil {
@@ -140,16 +138,42 @@ func (b *board) viable(n *chain.Node) bool {
 	return ok
 }
 
-// opponents returns the admins who have rejected some change in an entry, unless that is past rejecting.
+// reach returns the admins who have signed a candidate or still could, and are not against it.
+func (b *board) reach(n *chain.Node) []wire.Key {
+	return lists.Without(append(n.Backers(), b.maySign(n)...), b.opponents(n))
+}
+
+// opponents returns the admins who are against some change in an entry.
 func (b *board) opponents(n *chain.Node) (admins []wire.Key) {
 	for _, id := range n.IDs {
-		h := b.held[id]
-		unasked := h.Cancels != wire.Hash{} && b.Disowned(h.Cancels) // every tool signs it, whatever its owner says
-		if !b.IsSaved(id) && !b.Decided(id) && !b.undoneIn(n, h) && !unasked {
-			admins = append(admins, lists.Without(b.Rejecters(h.Change, id), admins)...)
-		}
+		admins = append(admins, lists.Without(b.against(n, id), admins)...)
 	}
 	return admins
+}
+
+// against returns the admins who have rejected a change in an entry, unless it is past rejecting or is undone there.
+func (b *board) against(n *chain.Node, id wire.Hash) []wire.Key {
+	h := b.held[id]
+	unasked := h.Cancels != wire.Hash{} && b.Disowned(h.Cancels) // every tool signs it, whatever its owner says
+	if b.settled(h.named) || b.undoneIn(n, h) || unasked {
+		return nil
+	}
+	return b.Rejecters(h.Change, id)
+}
+
+// publicIDs returns the ids by which admins know the changes of some entries.
+func (b *board) publicIDs(nodes ...*chain.Node) (ids []wire.Hash) {
+	for _, n := range nodes {
+		for _, id := range n.IDs {
+			ids = append(ids, b.held[id].public)
+		}
+	}
+	return ids
+}
+
+// inTheWay reports whether the next opener must account for a change, which may be nil.
+func (b *board) inTheWay(h *held) bool {
+	return h != nil && safety.Above(h.holders[len(h.holders)-1].Header.Slot, b.Base().Header.Slot)
 }
 
 // undoneIn reports whether an entry holds something that is marked as undoing a change.
@@ -165,8 +189,8 @@ func (b *board) absent(h *held, from *chain.Node) bool {
 
 // target returns the change that u undoes, for as long as that is in the way.
 func (b *board) target(u *roster.Change) *held {
-	h, base := b.undoable[u.Nonce], b.Base()
-	if h == nil || !safety.Above(h.holders[len(h.holders)-1].Header.Slot, base.Header.Slot) || !safety.Undoes(base.Roster, u, h.Change) {
+	h := b.undoable[u.Nonce]
+	if !b.inTheWay(h) || !safety.Undoes(b.Base().Roster, u, h.Change) {
 		return nil
 	}
 	return h

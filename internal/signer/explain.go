@@ -177,7 +177,7 @@ func (b *board) explainWaiting(item *Item, n *chain.Node) {
 	}
 	rest := b.maySign(n)
 	if short := n.Needs() - len(n.Votes); short > 0 && len(n.Votes)+len(rest) < len(a.Admins) {
-		item.say("Only %s can still sign it here. Any other admin who approves it starts a new round.", list(adminNames(a, rest)))
+		item.say("Only %s can still sign it here. Any other admin who approves it starts a new round, at the latest by approving it twice.", list(adminNames(a, rest)))
 	}
 	for _, drop := range line[0].Header.Drops {
 		short, deniers := line[0].Shortfall(drop), list(adminNames(a, b.MayDeny(b.maySign(line[0]), drop)))

@@ -3,166 +3,158 @@ package signer
 import (
 	"cmp"
 	"slices"
-	"sync"
 
 	"qmesh/internal/chain"
 	"qmesh/internal/lists"
-	"qmesh/internal/roster"
 	"qmesh/internal/signer/safety"
 	"qmesh/internal/wire"
 )
 
-// hopes holds the candidates that one admin counts on.
-type hopes struct {
-	// nodes holds, by slot, those that could be saved and that the admin backs or awaits, as it does all before them.
-	nodes  []*chain.Node
-	backed map[*chain.Node]bool
+// A line is a chain of unsaved entries, and its front is the first of them. Admins converge because
+// they rank lines alike, and because each signs the openers that it passes on its way to the best.
+
+// An outlook is one admin's reading of the lines. It is good until the next vote.
+type outlook struct {
+	*Session
+	candidates []*chain.Node        // by slot
+	backs      map[*chain.Node]bool // the admin wants it saved, and has voted for it or may
+	rank       map[*chain.Node][]int
+	crowded    bool                      // more than calmTerms wait
+	lead       []*chain.Node             // the best line
+	places     map[wire.Hash]*chain.Node // the best candidate for each change, by the id that admins know
 }
 
-func (s *Session) countsOn(o Options) hopes {
-	p, ok := hopes{backed: map[*chain.Node]bool{}}, map[wire.Hash]bool{}
+func (s *Session) outlook() *outlook {
+	o := &outlook{Session: s, backs: map[*chain.Node]bool{}, rank: map[*chain.Node][]int{}, places: map[wire.Hash]*chain.Node{}}
+	var best *chain.Node
 	for _, n := range s.Nodes {
-		line := s.Line(n)
-		reachable := len(line) == 1 || line != nil && ok[n.Header.Parent] && !n.Header.Opener()
-		if !reachable {
+		if !o.reachable(n) {
 			continue
 		}
-		p.backed[n] = s.viable(n) && (!s.outvoted(n) || slices.ContainsFunc(s.publicIDs(n), s.asks)) && s.backs(n)
-		if p.backed[n] || s.awaits(n, o) {
-			ok[n.Hash], p.nodes = true, append(p.nodes, n)
+		o.candidates, o.backs[n] = append(o.candidates, n), !s.hopeless(n) && s.stands(n)
+		o.rank[n] = o.grade(n)
+		if best == nil || o.compare(n, best) > 0 {
+			best = n
+		}
+		for _, id := range s.publicIDs(n) {
+			if o.places[id] == nil || o.compare(n, o.places[id]) > 0 {
+				o.places[id] = n
+			}
 		}
 	}
-	return p
-}
-
-// bestLine returns the candidates to follow. Admins converge because each takes the
-// highest term that it can, and there the line with the most changes, then the most votes.
-// A line that the admin backs all through comes before one that it must wait for.
-func (s *Session) bestLine(p hopes) (best []*chain.Node) {
-	for _, n := range p.nodes {
-		if line := s.Line(n); best == nil || compareLines(line, best) > 0 && !s.needless(line, best) && !p.diverts(line, best) {
-			best = line
-		}
+	if best != nil {
+		o.lead = s.Line(best)
 	}
-	return best
+	o.crowded = len(lists.Filter(o.candidates, func(n *chain.Node) bool { return n.Header.Opener() })) > calmTerms
+	return o
 }
 
-// diverts reports whether one other admin would lead this one away from a line that it backs, to wait for an entry that it does not.
-func (p hopes) diverts(line, from []*chain.Node) bool {
-	return !p.backed[line[0]] && len(line[0].Votes) == 1 && p.backed[from[0]]
-}
-
-// needless reports whether a line in a later term brings neither a change nor a
-// voter that an earlier one lacks. Following it would let one admin lead the
-// others from term to term for ever.
-func (s *Session) needless(later, earlier []*chain.Node) bool {
-	opener, end := later[0], earlier[len(earlier)-1]
-	signed := func(n *chain.Node) bool { return n.Voted(opener.Votes[0].Admin) }
-	return opener.Header.Slot.Term > end.Header.Slot.Term && len(opener.Votes) == 1 && !s.Record.Voted(opener.Hash) &&
-		len(opener.Header.Drops) == len(earlier[0].Header.Drops) && lists.Every(earlier, signed) &&
-		len(lists.Without(s.publicIDs(later...), s.publicIDs(earlier...))) == 0 && len(lists.Without(s.maySign(opener), s.able(earlier))) == 0
-}
-
-// able returns the admins who have signed all of a line, or still could.
-func (s *Session) able(line []*chain.Node) []wire.Key {
-	admins := safety.AdminKeys(line[0].Judges())
-	for _, n := range line {
-		admins = lists.Among(admins, append(n.Backers(), s.maySign(n)...))
-	}
-	return admins
-}
-
-// estranged reports whether at least as many admins back the same changes in a
-// candidate that this admin cannot sign, and one of them cannot sign its line.
-// Each side could wait for ever on admins whose keys are lost.
-func (s *Session) estranged(line []*chain.Node) bool {
-	if len(line) == 0 {
+// reachable reports whether an entry could be signed now by an admin who had approved it.
+func (o *outlook) reachable(n *chain.Node) bool {
+	h := &n.Header
+	if o.Line(n) == nil || h.Slot.Term > o.rules.MaxTerm() || !o.Ledger.Accepted(h.Admins) {
 		return false
 	}
-	able, own := s.able(line), lists.Set(line)
-	rivals := lists.Filter(s.Nodes, func(n *chain.Node) bool {
-		return !own[n] && s.Line(n) != nil && len(lists.Without(safety.Voters(n), able)) > 0 && s.allows(n)
-	})
-	return slices.ContainsFunc(rivals, func(n *chain.Node) bool {
-		ids := s.publicIDs(n)
-		return slices.ContainsFunc(line, func(mine *chain.Node) bool {
-			return len(lists.Among(s.publicIDs(mine), ids)) > 0 && len(n.Votes) > len(lists.Without(safety.Voters(mine), []wire.Key{s.rules.Self}))
-		})
-	})
+	return o.front(n) == n || !h.Opener() && o.rank[o.Parent(n)] != nil
 }
 
-// allows reports whether this admin may sign each change in an entry.
-func (s *Session) allows(n *chain.Node) bool {
-	return lists.Every(n.IDs, func(id wire.Hash) bool { return s.rules.Allowed(s.held[id].Change, id) })
-}
+func (b *board) front(n *chain.Node) *chain.Node { return b.Line(n)[0] }
 
-func compareLines(a, b []*chain.Node) int {
-	size := func(line []*chain.Node) (changes int) {
-		for _, n := range line {
-			changes += len(n.IDs)
-		}
-		return changes
+// grade ranks an entry by the front of its line, and then by the line's length.
+func (o *outlook) grade(n *chain.Node) []int {
+	if o.front(n) != n {
+		rank := slices.Clone(o.rank[o.Parent(n)])
+		rank[len(rank)-1] += len(n.IDs)
+		return rank
 	}
-	x, y := a[len(a)-1], b[len(b)-1]
-	return cmp.Or(cmp.Compare(x.Header.Slot.Term, y.Header.Slot.Term), cmp.Compare(size(a), size(b)),
-		cmp.Compare(len(x.Votes), len(y.Votes)), x.Hash.Compare(y.Hash))
+	// One admin must not lead the others to an entry that they cannot sign.
+	lure := n.Header.Opener() && len(n.Votes) == 1 && !o.backs[n]
+	standing := 2
+	if o.hopeless(n) {
+		standing = 0
+	} else if lure || o.hides(n) {
+		standing = 1
+	}
+	return []int{standing, len(o.reach(n)), int(n.Header.Slot.Term), len(n.IDs)}
 }
 
-// backs reports whether the admin wants a candidate saved, and has voted for it or may.
-func (s *Session) backs(n *chain.Node) bool {
+func (o *outlook) compare(a, b *chain.Node) int {
+	return cmp.Or(slices.Compare(o.rank[a], o.rank[b]), cmp.Compare(len(a.Backers()), len(b.Backers())), a.Hash.Compare(b.Hash))
+}
+
+// hides reports whether an opener lists an entry that is not held. Showing that later could turn the remaining admins against its order.
+func (s *Session) hides(n *chain.Node) bool {
+	return slices.ContainsFunc(n.Header.Lists, func(hash wire.Hash) bool {
+		_, held := s.rules.Entry(hash)
+		return !held
+	})
+}
+
+// hopeless reports whether a candidate is not worth a vote.
+func (s *Session) hopeless(n *chain.Node) bool {
+	if len(n.IDs)+len(n.Header.Convicts) == 0 || len(n.Backers()) == 0 || !s.viable(n) {
+		return true
+	}
+	return slices.ContainsFunc(n.IDs, func(id wire.Hash) bool { return len(s.against(n, id)) > 0 && s.shelved(s.held[id].named) })
+}
+
+// stands reports whether this admin's vote on an entry is still meant, or could be given.
+func (s *Session) stands(n *chain.Node) bool {
 	if s.Record.Voted(n.Hash) {
-		counts := slices.Contains(n.Backers(), s.rules.Self)
-		return counts && !s.rules.Outdated(n) && lists.Every(n.Changes, func(c roster.Change) bool {
-			return len(s.Record.Rejected) == 0 || !s.Record.Rejects(ID(&c)) ||
-				s.rules.Allowed(&c, c.ID()) || s.rules.Undone(&c, n.Changes, s.Parent(n).Roster)
-		})
+		return n.Voted(s.rules.Self) && !s.Ledger.TookBack(n, s.rules.Self) && !s.rules.Outdated(n)
 	}
-	return len(n.IDs)+len(n.Header.Convicts) > 0 && len(s.unapproved(n)) == 0 && s.rules.Check(n.Entry) == nil
+	return len(s.unapproved(n)) == 0 && s.rules.Check(n.Entry) == nil
+}
+
+// unapproved returns the changes in an entry that this admin may not sign, and that nothing in it undoes.
+func (s *Session) unapproved(n *chain.Node) []wire.Hash {
+	return lists.Filter(n.IDs, func(id wire.Hash) bool { return !s.rules.Allowed(s.held[id].Change, id) && !s.undoneIn(n, s.held[id]) })
+}
+
+// toSign returns the candidates to vote for, by slot. Opens means that the admin will start a term afterwards.
+func (o *outlook) toSign(opens bool) []*chain.Node {
+	due := func(n *chain.Node) bool { return o.backs[n] && !o.Record.Voted(n.Hash) && !o.spares(n) }
+	ahead, lead := lists.Filter(o.lead, due), lists.Set(o.lead)
+	return lists.Filter(o.candidates, func(n *chain.Node) bool {
+		switch {
+		case !due(n):
+			return false
+		case len(ahead) > 0 && !lead[n] && o.spoils(n, ahead[len(ahead)-1]):
+			return false
+		case o.saves(n), n.Header.Opener() && !o.outgrown(n):
+			return true
+		}
+		// Saving part of what a later opener carries would void that opener's votes.
+		return !opens && !slices.ContainsFunc(o.publicIDs(n), func(id wire.Hash) bool { return o.places[id] != n && o.backs[o.places[id]] })
+	})
+}
+
+// outgrown reports whether the lead starts with more than an opener holds, and no admin can prefer the opener for what it
+// leaves out. Once terms have piled up that does not count, or one admin could lead the others on by adding a change to each.
+func (o *outlook) outgrown(n *chain.Node) bool {
+	own := lists.Set(o.publicIDs(n))
+	passed := func(entry wire.Hash) bool {
+		listed := o.Ledger.Node(entry)
+		return listed == nil || !lists.Every(o.publicIDs(listed), func(id wire.Hash) bool { return own[id] })
+	}
+	return !o.crowded && len(o.lead[0].IDs) > len(n.IDs) && !slices.ContainsFunc(n.Header.Lists, passed)
+}
+
+// spoils reports whether a vote on n would rule out one on a later entry,
+// or cost that entry's front a denial of something that an admin has rejected.
+func (o *outlook) spoils(n, later *chain.Node) bool {
+	if safety.Above(n.Header.Slot, later.Header.Slot) {
+		return false
+	}
+	h := &o.front(later).Header
+	dropped := func(id wire.Hash) bool { return len(o.against(n, id)) > 0 && slices.Contains(h.Drops, id) }
+	return !slices.Contains(h.Lists, n.Hash) || slices.ContainsFunc(n.IDs, dropped)
+}
+
+// spares reports whether a candidate has its quorum, so that only an admin whose owner has just asked for it signs it.
+func (s *Session) spares(n *chain.Node) bool {
+	return len(n.Backers()) >= n.Needs() && len(n.Header.Drops)+len(n.Header.Convicts) == 0 && !slices.ContainsFunc(s.publicIDs(n), s.asks)
 }
 
 // saves reports whether one more vote may be the last that a candidate needs.
-func (s *Session) saves(n *chain.Node) bool {
-	return len(n.Backers())+1 >= n.Needs() && lists.Every(n.Header.Drops, func(id wire.Hash) bool {
-		return n.Shortfall(id) <= len(s.MayDeny([]wire.Key{s.rules.Self}, id))
-	})
-}
-
-// passesOver reports whether a candidate was made so as to leave out a change
-// that could still land: as an opener, or by taking a change out of a queue.
-func (s *Session) passesOver(n *chain.Node) bool {
-	own := s.publicIDs(s.Line(n)...)
-	return slices.ContainsFunc(s.Nodes, func(other *chain.Node) bool {
-		listed := slices.Contains(n.Header.Lists, other.Hash)
-		requeued := other.Header.Slot.Term == n.Header.Slot.Term && len(lists.Among(other.IDs, n.IDs)) > 0
-		return (listed || requeued) && len(lists.Without(s.publicIDs(s.Line(other)...), own)) > 0
-	})
-}
-
-// publicIDs returns the ids by which admins know the changes of some entries.
-func (b *board) publicIDs(nodes ...*chain.Node) (ids []wire.Hash) {
-	for _, n := range nodes {
-		for _, id := range n.IDs {
-			ids = append(ids, b.held[id].public)
-		}
-	}
-	return ids
-}
-
-// redoes reports whether to propose a line again, because it waits for denials that
-// a new one would not need: of a change that this admin wants or that has landed, or
-// that nobody holds any more. Those who could deny them may be gone.
-func (s *Session) redoes(line []*chain.Node) bool {
-	if len(line) == 0 {
-		return false
-	}
-	first := line[0]
-	wanted := sync.OnceValue(func() []*named {
-		changes, _ := s.due(line[len(line)-1])
-		return changes
-	})
-	return len(first.Votes) >= first.Needs() && slices.ContainsFunc(first.Header.Drops, func(drop wire.Hash) bool {
-		h := s.held[drop]
-		dead := h == nil || s.cancels(h.Change, drop) || s.rules.Abandons(h.Change, drop) || h.Cancels != wire.Hash{} && s.rules.Allowed(h.Change, drop) || s.Ledger.Fate(drop, h.Base, first.Header.Parent) == chain.Landed
-		return first.Shortfall(drop) > 0 && (dead || slices.ContainsFunc(wanted(), func(c *named) bool { return c.id == drop }))
-	})
-}
+func (b *board) saves(n *chain.Node) bool { return b.front(n) == n && len(n.Backers())+1 >= n.Needs() }

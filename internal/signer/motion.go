@@ -137,7 +137,7 @@ func (b *board) givenUp(motion *chain.Node) bool {
 // othersWait says so if the owner wants changes that no motion which this admin signed brings along.
 func (s *Session) othersWait() error {
 	for _, n := range s.Motions() {
-		if changes, _ := s.wanted(n); s.Record.Voted(n.Hash) && len(changes) == 0 {
+		if s.Record.Voted(n.Hash) && len(s.wanted(n)) == 0 {
 			return nil
 		}
 	}

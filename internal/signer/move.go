@@ -48,7 +48,7 @@ func (s *Session) move(parent *chain.Node, recall bool) error {
 // motionChanges returns what a motion after parent holds: the reseats that the owner
 // approved, and what must not land behind them. Other changes go into later entries.
 func (s *Session) motionChanges(parent *chain.Node) []*named {
-	changes, _ := s.wanted(parent)
+	changes := s.wanted(parent)
 	stranded := func(h *held) bool {
 		return h != nil && slices.ContainsFunc(h.holders, func(n *chain.Node) bool { return n.Roster == nil && !n.Header.Reseat })
 	}
@@ -60,6 +60,6 @@ func (s *Session) motionChanges(parent *chain.Node) []*named {
 	}
 	return lists.Filter(changes, func(c *named) bool {
 		undone := s.target(c.Change)
-		return s.rules.Reseats(c.id) || slices.Contains(owed, c.id) || stranded(s.held[c.id]) || stranded(undone) || undone != nil && !s.absent(undone, parent)
+		return s.rules.Reseats(c.id) || c.removal && s.settled(c) || slices.Contains(owed, c.id) || stranded(s.held[c.id]) || stranded(undone) || undone != nil && !s.absent(undone, parent)
 	})
 }

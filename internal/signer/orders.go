@@ -30,8 +30,34 @@ func (i Item) Rejectable() error {
 
 // Reject takes back the owner's approval, or withholds it. Sign then signs the withdrawal.
 func (s *Session) Reject(item Item) {
-	s.rules.Reject(item.id, item.changes...)
+	changes := slices.Clip(item.changes)
+	for _, h := range s.order { // several proposals of one removal share its id
+		if h.removal && h.public == item.id {
+			changes = append(changes, *h.Change)
+		}
+	}
+	s.rules.Reject(item.id, changes...)
 	s.look()
+}
+
+// IDs returns what the other admins are to approve, once this one has signed an item. That is its id, unless it is
+// a removal that no entry holds and whose keys were signed apart. Then only the parts have ids at other desks.
+func (s *Session) IDs(item Item) (ids []string) {
+	c := item.Change()
+	if !c.OnlyRemoves() || slices.ContainsFunc(s.order, func(h *held) bool { return h.public == item.id }) {
+		return []string{item.ID}
+	}
+	for _, o := range s.Ledger.Orders() {
+		if id := chain.RemovalID(o.Keys); id == item.id {
+			return []string{item.ID}
+		} else if o.SignedBy(s.rules.Self) && len(lists.Without(o.Keys, c.Remove)) == 0 {
+			ids = append(ids, id.Short())
+		}
+	}
+	if ids == nil { // it is in the log
+		return []string{item.ID}
+	}
+	return ids
 }
 
 // maxHandover bounds the keys that an entry hands over for admins other than its proposer.

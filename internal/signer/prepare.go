@@ -38,8 +38,8 @@ func (s *Session) Prepare(p Proposal) (Item, error) {
 	}
 	c, want, asked := p.Change, safety.Intent(p.Change), name(&p.Change, wire.Hash{})
 	sit := s.Survey()
-	if !asked.removal { // an abandoned change may still stand in the way of a new one
-		sit.Waiting = append(sit.Waiting, sit.Abandoned...)
+	if !asked.removal { // a change that its signers took back may still stand in the way of a new one
+		sit.Waiting = append(sit.Waiting, lists.Filter(sit.Abandoned, func(item Item) bool { return !s.TurnedDown(item.id) })...)
 	}
 	// Asking for the quorum that a replacement ends with is asking to finish it.
 	if seat, due := s.Seating(); due && want == safety.Intent(roster.Change{Quorum: new(0), Seen: c.Seen}) && changesNothing(s.Roster(), c) {

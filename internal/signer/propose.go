@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"maps"
 	"math"
 	"slices"
 
@@ -14,91 +15,148 @@ import (
 	"qmesh/internal/wire"
 )
 
-// proposeOnBase drafts and signs an entry on a saved parent, with everything wanted.
-func (s *Session) proposeOnBase(again bool) error {
-	base := s.Base()
-	if s.Frozen && s.Thaws(&base.Header) && base != s.Head {
+// proposeOnBase drafts and signs an entry on a saved parent. That is an opener, unless it has nothing to supersede.
+func (o *outlook) proposeOnBase(again bool) error {
+	base := o.Base()
+	if o.Frozen && o.Thaws(&base.Header) && base != o.Head {
 		return fmt.Errorf("%w: the thaw must be accepted before anything can follow it", ErrUnsealed)
 	}
-	changes, _ := s.due(base)
+	p, stuck := o.opener()
+	if stuck != nil {
+		return stuck
+	}
+	if len(p.Lists)+len(p.Proofs) == 0 && !again && o.isFree(nextSlot(base)) {
+		p.Term = 0
+	}
+	e, err := o.draft(base, p)
+	if err != nil || !again && o.repeats(&e) {
+		return err
+	}
+	return o.vote(e)
+}
+
+// isFree reports whether this admin may vote in a slot, and the vouchers would seal an entry there.
+func (s *Session) isFree(slot chain.Slot) bool {
+	return safety.Above(slot, safety.Higher(s.Bar, s.Record.Top()))
+}
+
+// enqueue puts one change that has no place behind the lead, in an entry of its own, and reports whether it did.
+func (o *outlook) enqueue(opt Options, r *Result) (more bool, err error) {
+	for _, c := range o.due(o.end()) {
+		end := o.queueEnd(c)
+		if end == nil || o.place(c, true) != nil || slices.Contains(o.queued, c.public) {
+			continue
+		}
+		if r.Proposed = true; opt.FollowOnly {
+			break
+		}
+		// A removal from before goes there as a new change, or two chains could order it both ways round.
+		change := *c.Change
+		if !slices.Contains(o.fresh, c.id) {
+			if _, err := io.ReadFull(o.rand, change.Nonce[:]); err != nil {
+				return false, err
+			}
+		}
+		o.queued = append(o.queued, c.public)
+		err = o.propose(end, chain.Proposal{Changes: []roster.Change{change}})
+		return err == nil, err
+	}
+	return false, nil
+}
+
+// queueEnd returns the entry behind which a change can queue, or nil. An older approval may be in entries that
+// this device has not seen, so it goes on a saved parent, or A4's order could be wrong. A removal can be made anew.
+func (o *outlook) queueEnd(c *named) *chain.Node {
+	unseen := o.held[c.id] == nil && slices.Contains(o.fresh, c.id)
+	if len(o.lead) == 0 || o.Frozen || !unseen && !c.removal {
+		return nil
+	}
+	end := o.end()
+	if o.changesAdmins(end) { // nothing can follow that until it is accepted (A5), so this goes beside it
+		if !o.asks(c.public) {
+			return nil
+		}
+		end = o.Parent(end)
+	}
+	slot, a := nextSlot(end), end.Roster.Authority()
+	if !o.isFree(slot) || len(o.free(a, slot)) < a.K || lacksADevice(end, c) {
+		return nil
+	}
+	return end
+}
+
+// lacksADevice reports whether some changes name a device that is no member after an entry.
+// Its addition has then lost its place, and must go ahead of them.
+func lacksADevice(after *chain.Node, changes ...*named) bool {
+	_, problems := after.Roster.Apply(plain(lists.Filter(changes, func(c *named) bool { return !c.removal }))...)
+	return slices.ContainsFunc(problems, func(err error) bool { return wire.Reason(err) == roster.ErrNotMember })
+}
+
+// cargo returns the changes for an entry on the base. Only an admin who has approved them all can sign it, so an
+// approval from before goes in only if the entry supersedes it, or holds nothing else. It can return afterwards.
+func (s *Session) cargo() []*named {
+	base := s.Base()
+	all := s.due(base)
+	changes := s.consented(base, lists.Filter(all, func(c *named) bool {
+		asked := !s.standing(c) || slices.Contains(s.repeated, c.public)
+		return asked || s.inTheWay(s.held[c.id]) && !s.rules.Abandons(c.Change, c.id)
+	}))
+	if len(changes) == 0 || lacksADevice(base, changes...) {
+		changes = all
+	}
 	// Rivals may follow this order. An undoing has no time, and so stays behind its change.
 	made := func(c *named) int64 { return cmp.Or(c.Made, math.MaxInt64) }
 	slices.SortStableFunc(changes, func(a, b *named) int { return cmp.Compare(made(a), made(b)) })
-	p, passesOver, err := s.opener(base, changes)
-	slot, a := nextSlot(base), base.Roster.Authority()
-	needsOpener := again || s.Frozen || len(s.rules.Duties(base)) > 0 || !safety.Above(slot, safety.Higher(s.Bar, s.Record.Top()))
-	// An opener lets every admin sign, but one that passes a change over makes
-	// its backers start again. A rival in the same slot leaves them be.
-	contested := len(p.Lists)+len(p.Drops) > 0 && (!passesOver || len(s.free(a, slot)) < a.K)
-	switch {
-	case !needsOpener && !contested:
-		return s.propose(base, chain.Proposal{Changes: plain(changes)})
-	case err != nil:
-		return err
-	}
-	return s.propose(base, p)
+	return changes
 }
 
-// enqueue drafts and signs an entry at the end of a queue. A removal from before goes there as a new change
-// with the same keys, or two chains could order it both ways round, and with it the changes beside it.
-func (s *Session) enqueue(end *chain.Node, missing []*named) error {
-	changes := plain(missing)
-	for i, c := range missing {
-		if slices.Contains(s.fresh, c.id) {
-			continue
-		}
-		if _, err := io.ReadFull(s.rand, changes[i].Nonce[:]); err != nil {
-			return err
-		}
-	}
-	return s.propose(end, chain.Proposal{Changes: changes})
-}
-
-// opener plans an entry that starts a term after base. It lists every later
-// entry, so that any admin can sign it, and reports whether it passes over a
-// change that could otherwise still land. The error is for one it cannot pass.
-func (s *Session) opener(base *chain.Node, changes []*named) (p chain.Proposal, passesOver bool, stuck error) {
-	p = chain.Proposal{Parent: base.Hash, Term: max(s.Record.Top().Term, s.Bar.Term) + 1, Changes: plain(changes)}
+// opener plans an entry that starts a term after the base. It lists every later entry, so that any admin can
+// sign it, and carries, cancels, omits or drops each change in those. The error is for one that it cannot pass.
+func (s *Session) opener() (p chain.Proposal, stuck error) {
+	base, changes := s.Base(), s.cargo()
+	p = chain.Proposal{Term: max(s.Record.Top().Term, s.Bar.Term) + 1, Changes: plain(changes)}
 	if s.Frozen {
 		p.Proofs = s.Ledger.Proofs()
 	}
-	carried := map[wire.Hash]bool{}
-	for _, c := range changes {
+	carried, passed, gone := map[wire.Hash]bool{}, map[wire.Hash]bool{}, map[wire.Key]bool{}
+	carry := func(c *named) {
 		carried[c.id] = true
+		maps.Copy(gone, lists.Set(c.Remove))
 	}
+	for _, c := range changes {
+		carry(c)
+	}
+	removed := func(key wire.Key) bool { return gone[key] || safety.Removed(base.Roster, key) }
 	a, room := base.Roster.Authority(), maxCancelled
 	for _, e := range s.affordable(base, carried) {
 		h := &e.Header
 		p.Lists, p.Term = append(p.Lists, e), max(p.Term, h.Slot.Term+1)
 		held, ids, err := s.Contents(e)
 		if err != nil {
-			return p, true, err
+			return p, err
 		}
-		dead := s.Void(h) || h.Reseat
 		for i, id := range ids {
-			switch c := &held[i]; {
-			case carried[id] || s.Ledger.Fate(id, c.Base, base.Hash) == chain.Landed:
-			case s.rules.Abandons(c, id):
+			switch c := s.names.of(&held[i], id); {
+			case carried[id] || passed[id] || s.Ledger.Fate(id, c.Base, base.Hash) == chain.Landed:
+			case s.Void(h) || h.Reseat, c.removal && lists.Every(c.Remove, removed), s.rules.Abandons(c.Change, id):
 				p.Omit = append(p.Omit, id)
-			case dead || c.OnlyRemoves():
-				p.Omit, passesOver = append(p.Omit, id), passesOver || !dead && s.mayLand(c, id)
-			case s.cancels(c, id) && !carried[revoked(c, id)] && len(wire.Encode(c)) <= room:
+			case s.cancels(c) && len(wire.Encode(c.Change)) <= room:
 				cancel := safety.Cancel(c.Base, id)
-				carried[id], carried[cancel.ID()], room = true, true, room-len(wire.Encode(c))
+				carried[id], carried[cancel.ID()], room = true, true, room-len(wire.Encode(c.Change))
 				p.Changes = append(p.Changes, cancel)
-			case s.rules.Allowed(c, id) && (!s.Droppable(a, id) || c.Cancels != wire.Hash{}):
-				carried[id] = true
+			case s.rules.Allowed(c.Change, id) && !s.shelved(c):
+				carry(c)
 			default:
-				p.Drops, passesOver = append(p.Drops, id), passesOver || s.mayLand(c, id)
+				p.Drops, passed[id] = append(p.Drops, id), true
 				if !s.Droppable(a, id) {
-					stuck = safety.Undroppable(c)
+					stuck = safety.Undroppable(c.Change)
 				}
 			}
 		}
 	}
 	p.Unheld = s.othersUnheld(p.Lists)
-	p.Omit = lists.Filter(lists.Without(p.Omit, p.Drops), func(id wire.Hash) bool { return !carried[id] })
-	return p, passesOver, stuck
+	p.Omit = lists.Filter(p.Omit, func(id wire.Hash) bool { return !carried[id] && !passed[id] })
+	return p, stuck
 }
 
 // maxUnheld bounds the entries that an opener lists on other admins' word.
@@ -120,35 +178,16 @@ func (s *Session) othersUnheld(listed []chain.Entry) (hashes []wire.Hash) {
 	return hashes
 }
 
-// revoked returns the id of the change that would cancel the cancellation of another.
-func revoked(c *roster.Change, id wire.Hash) wire.Hash {
-	cancel := safety.Cancel(c.Base, id)
-	again := safety.Cancel(c.Base, cancel.ID())
-	return again.ID()
-}
-
-// mayLand reports whether a change that this admin leaves out is one that the others may yet save.
-func (s *Session) mayLand(c *roster.Change, id wire.Hash) bool {
-	backed := s.held[id] == nil || s.backed(s.held[id])
-	return backed && !s.rules.Allowed(c, id) && len(s.Rejecters(c, id)) < 2
-}
-
 // maxCancelled bounds the bytes that an opener carries only to cancel them. The rest needs denials.
 const maxCancelled = 64 << 10
 
-// cancels reports whether this admin would log a change and cancel it, rather than count on denials.
-// It would if a signer regrets the change, since that admin cannot deny it, if another has begun to cancel it, or if denials have fallen short.
-func (s *Session) cancels(c *roster.Change, id wire.Hash) bool {
-	cancel, h := safety.Cancel(c.Base, id), s.held[id]
-	possible := h != nil && safety.Reversible(c) && s.Head.Roster.CheckFormat(&cancel) == nil
-	possible = possible && (c.Cancels == wire.Hash{} || !s.rules.Allowed(c, id)) // that one is carried as it is
-	if !possible || !s.rules.Allowed(&cancel, cancel.ID()) || s.Ledger.Fate(cancel.ID(), c.Base, s.Base().Hash) != chain.Absent {
+// cancels reports whether a rejected change can be logged and cancelled, which needs no denials.
+func (s *Session) cancels(c *named) bool {
+	cancel := safety.Cancel(c.Base, c.id)
+	if !safety.Reversible(c.Change) || s.rules.Allowed(c.Change, c.id) || s.Head.Roster.CheckFormat(&cancel) != nil {
 		return false
 	}
-	rejecters := s.Rejecters(c, id)
-	return len(s.MayDeny(rejecters, id)) < len(rejecters) || s.held[cancel.ID()] != nil || slices.ContainsFunc(s.Nodes, func(n *chain.Node) bool {
-		return len(n.Votes) >= n.Needs() && slices.Contains(n.Header.Drops, id)
-	})
+	return s.rules.Allowed(&cancel, cancel.ID()) && s.Ledger.Fate(cancel.ID(), c.Base, s.Base().Hash) == chain.Absent
 }
 
 // affordable is superseded, less the largest entries if there is no room to drop all their changes.
@@ -160,7 +199,7 @@ func (s *Session) affordable(base *chain.Node, carried map[wire.Hash]bool) []cha
 	}
 	for _, n := range s.Nodes {
 		if !n.Saved && !n.Header.Reseat && !s.Record.Voted(n.Hash) {
-			drops[n.Hash] = lists.Filter(n.IDs, func(id wire.Hash) bool { return !carried[id] && !s.held[id].removal })
+			drops[n.Hash] = lists.Filter(n.IDs, func(id wire.Hash) bool { return !carried[id] })
 		}
 	}
 	slices.SortStableFunc(entries, func(a, b chain.Entry) int { return len(drops[a.Header.Hash()]) - len(drops[b.Header.Hash()]) })
@@ -186,22 +225,22 @@ func (s *Session) superseded(base *chain.Node) []chain.Entry {
 	})
 }
 
-// propose completes a proposal with the unlogged removals, and signs it.
-func (s *Session) propose(parent *chain.Node, p chain.Proposal) error {
+// draft completes a proposal with the handover, and gives each removal that lacks one a group secret.
+func (s *Session) draft(parent *chain.Node, p chain.Proposal) (chain.Entry, error) {
 	p.Parent = parent.Hash
 	s.handOver(&p)
-	ordered := lists.Filter(s.Unlogged, func(key wire.Key) bool { return !safety.Removed(parent.Roster, key) })
 	for i := range p.Changes {
-		ordered = lists.Without(ordered, p.Changes[i].Remove)
-	}
-	if len(ordered) > 0 {
-		c := roster.Change{Base: s.Head.Header.Position, Remove: ordered}
-		if err := s.addSecret(&c); err != nil {
-			return err
+		if c := &p.Changes[i]; c.OnlyRemoves() && c.Secret == nil && s.held[c.ID()] == nil {
+			if err := s.addSecret(c); err != nil {
+				return chain.Entry{}, err
+			}
 		}
-		p.Changes = append(slices.Clip(p.Changes), c)
 	}
-	e, err := s.Ledger.Draft(p)
+	return s.Ledger.Draft(p)
+}
+
+func (s *Session) propose(parent *chain.Node, p chain.Proposal) error {
+	e, err := s.draft(parent, p)
 	if err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package signer
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"qmesh/internal/account"
 	"qmesh/internal/chain"
@@ -35,11 +36,16 @@ func (s *Session) Suspensions(items []Item) (lines []string) {
 	now := s.Ledger.SuspendedUnder(r, signed)
 	say("Signing", s.Ledger.Suspended(), now)
 	q := r.Quarantine()
+	var spared []string
 	for _, key := range lists.Without(signed.Keys, now) {
-		if q.Signatures == 1 && r.MaySuspend(key) && !s.Ledger.Barred(key) && len(lines) <= q.Most {
-			lines = append(lines, fmt.Sprintf("WARNING: signing does not suspend %s. Each admin suspends at most %d at once, and none that a quorum has released from it.",
-				DeviceName(r, key), q.Most))
+		if q.Signatures == 1 && r.MaySuspend(key) && !s.Ledger.Barred(key) {
+			spared = append(spared, DeviceName(r, key))
 		}
+	}
+	if len(spared) > 0 {
+		slices.Sort(spared)
+		lines = append(lines, fmt.Sprintf("WARNING: signing does not suspend %s. Each admin suspends at most %d at once, and none that a quorum has released from it.",
+			strings.Join(spared, ", "), q.Most))
 	}
 	if after, _ := s.Tip.Roster.Apply(others...); len(others) > 0 {
 		say("Once accepted, this", now, s.Ledger.SuspendedUnder(after, signed))

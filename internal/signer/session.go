@@ -72,8 +72,10 @@ type Session struct {
 	approvals []*named // those that may be signed now, oldest first
 	request
 	surveyed *Situation
-	moved    bool // this sitting has proposed a motion
-	insists  bool // this sitting has asked for a reseat by naming its vouchers
+	opened   *chain.Node // the tip at which this sitting last proposed on the base
+	queued   []wire.Hash // what this sitting has queued, by the ids that admins know
+	moved    bool        // this sitting has proposed a motion
+	insists  bool        // this sitting has asked for a reseat by naming its vouchers
 }
 
 // Begin brings the record up to date with a ledger, which it does not change.
@@ -99,7 +101,7 @@ func (s *Session) look() {
 // every change that this admin approved, is accepted.
 func (s *Session) Roster() *roster.Roster {
 	r := s.Tip.Roster
-	if changes, _ := s.wanted(s.Tip); len(changes) > 0 {
+	if changes := s.wanted(s.Tip); len(changes) > 0 {
 		r, _ = r.Apply(plain(changes)...)
 	}
 	return r
@@ -171,7 +173,7 @@ func (s *Session) Approve(items ...Item) error {
 			}
 		}
 		s.insists = s.insists || item.Reseat && item.asked
-		if item.Approved {
+		if item.Approved || s.rules.HasApproved(item.id) {
 			s.repeated = append(s.repeated, item.id)
 		} else {
 			s.approved = append(s.approved, item.id)

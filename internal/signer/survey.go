@@ -32,7 +32,7 @@ type Situation struct {
 	// Notes concern the log as a whole.
 	Notes   []string `json:"notes"`
 	Waiting []Item   `json:"changes"`
-	// Abandoned holds what its signers have all withdrawn.
+	// Abandoned holds what does not wait and can still be named, such as what its signers have all withdrawn.
 	Abandoned []Item `json:"-"`
 }
 
@@ -71,6 +71,7 @@ type Item struct {
 	changes           []roster.Change // none for a pardon
 	completes         []wire.Key      // the removals that it is shown to complete
 	pardon, orderOnly bool
+	decided           bool // a quorum has signed it in one entry
 	queued            bool // it has its quorum, and waits only for what is ahead
 	fresh             bool // made by Prepare, and so in no entry anywhere
 	asked             bool // returned by Prepare, though it may have been waiting
@@ -91,6 +92,11 @@ func (i Item) Change() roster.Change {
 		return roster.Change{}
 	}
 	return i.changes[0]
+}
+
+// Settled reports whether a quorum has signed the item, so that it is past rejecting.
+func (i Item) Settled() bool {
+	return i.Stage == Saved || i.decided || i.Order != nil && i.Order.Complete
 }
 
 func newItem(r *roster.Roster, reseat bool, change *named) Item {
@@ -166,9 +172,13 @@ func (b *board) items(extra []*named, reseats map[wire.Hash]bool) (items []Item,
 		index[item.id], holders = len(holders), append(holders, nodes)
 		items = append(items, item)
 	}
+	extra = lists.Filter(extra, func(c *named) bool { return reseats[c.id] || !b.refused(c) })
+	approved := lists.Set(extra)
 	for _, h := range b.order {
-		if b.outstanding(h) && (b.backed(h) || slices.ContainsFunc(extra, func(c *named) bool { return c.public == h.public })) {
-			put(newItem(b.Tip.Roster, h.reseat() || reseats[h.id], h.named), h.holders...)
+		if (approved[h.named] || b.backed(h)) && b.outstanding(h) {
+			item := newItem(b.Tip.Roster, h.reseat() || reseats[h.id], h.named)
+			item.decided = b.Decided(h.id)
+			put(item, h.holders...)
 		}
 	}
 	if c, due := b.Seating(); due {
@@ -180,8 +190,7 @@ func (b *board) items(extra []*named, reseats map[wire.Hash]bool) (items []Item,
 		}
 	}
 	for _, keys := range b.bareOrders(items, holders) {
-		c := roster.Change{Base: b.Head.Header.Position, Remove: keys}
-		item := newItem(b.Tip.Roster, false, name(&c, c.ID()))
+		item := newItem(b.Tip.Roster, false, b.removalOf(keys))
 		item.orderOnly = true
 		put(item)
 	}
@@ -204,7 +213,7 @@ func (b *board) survey(extra []*named, reseats map[wire.Hash]bool) Situation {
 		b.foresee(&sit.Waiting[i], b.Tip.Roster)
 		b.explainQuarantine(&sit.Waiting[i])
 	}
-	sit.Abandoned, sit.Notes = b.abandoned(index), append(sit.Notes, b.lateWithdrawals()...)
+	sit.Abandoned, sit.Notes = b.unlisted(index), append(sit.Notes, b.lateWithdrawals()...)
 	b.linkUndos(sit.Waiting, index)
 	if len(b.IdleMotions()) > 0 {
 		sit.Notes = append(sit.Notes, "A spare round of a reseat is still open. To close it, each admin runs 'qmesh approve --all'.")
@@ -248,33 +257,31 @@ func (b *board) moot(h *held) bool {
 }
 
 // bareOrders returns the keys of the orders that no item stands for: those that came by text message, or were
-// signed when no entry could be. An item that does more than an order stands only for its own voters' signatures.
-func (b *board) bareOrders(items []Item, holders [][]*chain.Node) (orders [][]wire.Key) {
-	type signature struct{ admin, key wire.Key }
-	alone, shown, voted := map[wire.Key]bool{}, map[wire.Key]bool{}, map[signature]bool{}
+// signed when no entry could be. An item stands for the order that its voters sign, and for a key that it alone removes.
+func (b *board) bareOrders(items []Item, holders [][]*chain.Node) (bare [][]wire.Key) {
+	voted, alone := map[wire.Hash][]wire.Key{}, map[wire.Key]bool{}
 	for i, item := range items {
 		c := item.Change()
-		for _, key := range c.Remove {
-			shown[key] = true
-			alone[key] = alone[key] || c.OnlyRemoves() && (len(c.Remove) == 1 || lists.Every(c.Remove, b.Ledger.Barred))
-			for _, n := range holders[i] {
-				for _, v := range n.Votes {
-					voted[signature{v.Admin, key}] = true
-				}
-			}
+		if c.OnlyRemoves() && (len(c.Remove) == 1 || lists.Every(c.Remove, b.Ledger.Barred)) {
+			maps.Copy(alone, lists.Set(c.Remove))
+		}
+		for _, n := range holders[i] {
+			voted[n.Header.Removes] = append(voted[n.Header.Removes], safety.Voters(n)...)
 		}
 	}
-	for _, o := range b.Ledger.Orders() {
-		covered := func(key wire.Key) bool {
-			voters := shown[key] && lists.Every(o.Sigs, func(sig chain.Signature) bool { return voted[signature{sig.Admin, key}] })
-			return alone[key] || voters || safety.Removed(b.Head.Roster, key)
+	shown := func(key wire.Key) bool { return alone[key] || safety.Removed(b.Head.Roster, key) }
+	orders := b.Ledger.Orders()
+	slices.SortStableFunc(orders, func(x, y chain.Order) int { return len(x.Keys) - len(y.Keys) })
+	for _, o := range orders {
+		voters := voted[chain.RemovalID(o.Keys)]
+		byVotes := lists.Every(o.Sigs, func(sig chain.Signature) bool { return slices.Contains(voters, sig.Admin) })
+		if byVotes || lists.Every(o.Keys, shown) || b.refused(name(&roster.Change{Remove: o.Keys}, wire.Hash{})) {
+			continue
 		}
-		if !lists.Every(o.Keys, covered) {
-			orders = append(orders, o.Keys)
-			maps.Copy(alone, lists.Set(o.Keys))
-		}
+		bare = append(bare, o.Keys)
+		maps.Copy(alone, lists.Set(o.Keys))
 	}
-	return orders
+	return bare
 }
 
 func (b *board) linkUndos(items []Item, index map[wire.Hash]int) {
@@ -282,8 +289,7 @@ func (b *board) linkUndos(items []Item, index map[wire.Hash]int) {
 		u := items[i].Change()
 		if h := b.target(&u); h != nil {
 			items[i].undo(b.Head.Roster, h.Change)
-			revoked := u.Cancels != wire.Hash{} && b.held[revoked(h.Change, h.id)] != nil
-			if j, ok := index[h.id]; ok && !revoked {
+			if j, ok := index[h.id]; ok {
 				items[j].UndoneBy, items[j].Next = items[i].ID, items[i].Next
 				if u.Cancels != (wire.Hash{}) { // those who signed the two together never approved it
 					items[j].Signed, items[j].Earlier = []string{}, nil

@@ -136,7 +136,8 @@ func (w *world) approve(at *chain.Ledger, id string, admins ...int) {
 
 func (w *world) item(id string) signer.Item {
 	w.Helper()
-	waiting := signer.Survey(w.mesh).Waiting
+	sit := signer.Survey(w.mesh)
+	waiting := append(sit.Waiting, sit.Abandoned...)
 	i := slices.IndexFunc(waiting, func(item signer.Item) bool { return item.ID == id })
 	if i < 0 {
 		w.Fatalf("%s is not among %+v", id, waiting)

@@ -17,6 +17,7 @@ type consent struct {
 	ids      []wire.Hash             // of the changes in Record.Approved
 	approved map[wire.Hash]*Approval // those that may be signed now
 	unwanted map[wire.Key]bool       // the keys that those remove
+	asked    map[wire.Hash]bool      // those that the owner approved in this sitting
 	seating  []wire.Hash             // the id of the Seating, if that is approved without being asked for
 }
 
@@ -34,6 +35,7 @@ func (s *Signer) Approve(approvals []Approval, pardons []wire.Hash) {
 	decided := slices.Clone(pardons)
 	for _, a := range approvals {
 		id := a.Change.ID()
+		s.asked[id] = true
 		if i := slices.Index(s.ids, id); i < 0 {
 			s.ids, s.Record.Approved = append(s.ids, id), append(s.Record.Approved, a)
 		} else if a.Reseat {
@@ -47,6 +49,18 @@ func (s *Signer) Approve(approvals []Approval, pardons []wire.Hash) {
 	s.readConsent()
 }
 
+// lapsed reports whether an approval no longer holds: a quorum has turned the change down, or
+// it never became a signature, and the others have begun to cancel the change.
+func (s *Signer) lapsed(a *Approval, id wire.Hash) bool {
+	if a.Reseat || !s.Disowned(id) {
+		return false
+	}
+	return s.TurnedDown(id) || !s.asked[id] && s.proposed(new(Cancel(a.Change.Base, id)).ID()).change != nil
+}
+
+// HasApproved reports whether the owner has approved a change, even if that has lapsed.
+func (s *Signer) HasApproved(id wire.Hash) bool { return slices.Contains(s.ids, id) }
+
 func (s *Signer) listApprovals() {
 	s.ids = nil
 	for i := range s.Record.Approved {
@@ -58,7 +72,9 @@ func (s *Signer) readConsent() {
 	s.approved, s.unwanted = make(map[wire.Hash]*Approval, len(s.ids)), map[wire.Key]bool{}
 	for i, id := range s.ids {
 		// A change older than the history in hand may have landed unseen, and must not land twice.
-		if a := &s.Record.Approved[i]; a.Change.OnlyRemoves() || s.Ledger.Fate(id, a.Change.Base, s.Head.Hash) == chain.Absent {
+		a := &s.Record.Approved[i]
+		open := s.Ledger.Fate(id, a.Change.Base, s.Head.Hash) == chain.Absent && !s.lapsed(a, id)
+		if open || a.Change.OnlyRemoves() {
 			s.approved[id] = a
 			for _, key := range a.Change.Remove {
 				s.unwanted[key] = true
@@ -88,14 +104,16 @@ func (s *Signer) Approvals() iter.Seq2[wire.Hash, *Approval] {
 	}
 }
 
-// Allowed reports whether the admin may sign a change: its owner approved it, a quorum has, it
-// cancels one that is Disowned and that the owner does not want, or it removes only keys that are Doomed or gone.
+// Allowed reports whether the admin may sign a change: a quorum has, its owner approved it, it
+// cancels one that is unwanted, or it removes only keys that are Doomed or gone.
 func (s *Signer) Allowed(c *roster.Change, id wire.Hash) bool {
-	if s.approved[id] != nil || s.IsSaved(id) || s.Decided(id) {
+	switch {
+	case s.signedByQuorum(id):
 		return true
-	}
-	if c.Cancels != (wire.Hash{}) {
-		return id == new(Cancel(c.Base, c.Cancels)).ID() && s.approved[c.Cancels] == nil && s.Disowned(c.Cancels)
+	case c.Cancels != wire.Hash{}:
+		return id == new(Cancel(c.Base, c.Cancels)).ID() && s.mayCancel(c, id)
+	case s.approved[id] != nil:
+		return true
 	}
 	return c.OnlyRemoves() && lists.Every(c.Remove, func(key wire.Key) bool { return s.Doomed(key) || Removed(s.Head.Roster, key) })
 }
@@ -142,13 +160,13 @@ func (s *Signer) approves(changes []roster.Change, ids []wire.Hash, later []rost
 
 // Undone reports whether one of some later changes cancels c, and is allowed and not cancelled itself.
 func (s *Signer) Undone(c *roster.Change, later []roster.Change, before *roster.Roster) bool {
-	return slices.ContainsFunc(later, func(u roster.Change) bool {
-		if !Undoes(before, &u, c) {
-			return false
+	mark := UndoNonce(c.ID())
+	for i := range later {
+		if u := &later[i]; u.Nonce == mark && Undoes(before, u, c) && s.Allowed(u, u.ID()) && !cancelled(u.ID(), later[i+1:]) {
+			return true
 		}
-		id := u.ID()
-		return s.Allowed(&u, id) && !slices.ContainsFunc(later, func(other roster.Change) bool { return other.Cancels == id })
-	})
+	}
+	return false
 }
 
 // Consents checks that the owner wants all that a held motion would bring into the log.

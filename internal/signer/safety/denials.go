@@ -116,7 +116,8 @@ func (v *View) Overtakes(n *chain.Node, signers []wire.Key) bool {
 // drop, which names a change or a whole entry.
 func (v *View) MayDeny(admins []wire.Key, drop wire.Hash) []wire.Key {
 	for _, n := range v.Nodes {
-		if n.Hash == drop || slices.Contains(n.IDs, drop) && !n.Header.Motion() {
+		holds := n.Hash == drop || slices.Contains(n.IDs, drop) && !n.Header.Motion()
+		if holds && Above(n.Header.Slot, v.Head.Header.Slot) { // a denial says nothing of earlier slots
 			admins = lists.Without(admins, Voters(n))
 		}
 	}

@@ -49,7 +49,7 @@ func (s *Signer) SignOrders(reseating bool) error {
 		}
 	}()
 	for _, a := range s.Approvals() {
-		if !s.Unsigned(a.Change.Remove) {
+		if !s.Unsigned(a.Change.Remove) && !s.unnamed(&a.Change) {
 			continue
 		}
 		if s.retiring && !reseating {
@@ -61,6 +61,20 @@ func (s *Signer) SignOrders(reseating bool) error {
 		maps.Copy(s.ordered(), lists.Set(a.Change.Remove))
 	}
 	return nil
+}
+
+// unnamed reports whether this admin has signed an open removal only as part of a wider one. The others find its id by its own order.
+func (s *Signer) unnamed(c *roster.Change) bool {
+	if !c.OnlyRemoves() || s.retiring || lists.Every(c.Remove, s.Ledger.Barred) {
+		return false
+	}
+	left := c.Remove
+	for _, o := range s.Record.Orders {
+		if len(lists.Without(o.Keys, c.Remove)) == 0 {
+			left = lists.Without(left, o.Keys)
+		}
+	}
+	return len(left) > 0
 }
 
 // signOrder signs against some keys, and dates the signature. What a signature says of withdrawals
@@ -167,7 +181,8 @@ func (s *Signer) completesNothingUnseen(c *candidate) error {
 	}
 	after, _ := c.parent.Roster.Apply(c.Changes...)
 	for _, key := range lists.Without(s.Ledger.CompletedUnder(after.Authority()), s.Record.Foreseen) {
-		if !s.Doomed(key) && !Removed(after, key) {
+		// A removal in an unsaved entry ahead is no warning: the owner need not have seen that entry.
+		if !s.Doomed(key) && !Removed(s.Tip.Roster, key) && !slices.Contains(c.removes(), key) {
 			return fmt.Errorf("%w: with a quorum of %d, the signatures against %s would cut it off for good",
 				ErrUnforeseen, after.Authority().K, after.Label(key))
 		}

@@ -75,6 +75,7 @@ type Signer struct {
 // The Signer changes the record in place.
 func Open(key wire.Signer, record *Record, l *chain.Ledger) *Signer {
 	s := &Signer{Record: record, Self: key.Public(), key: key, device: l}
+	s.asked = map[wire.Hash]bool{}
 	record.forget(l)
 	s.Restored = record.restore(l, s.Self)
 	l = s.afresh()

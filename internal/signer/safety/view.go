@@ -25,8 +25,9 @@ type View struct {
 	decided map[wire.Hash]bool
 
 	// A long queue would make these cost its square if they were not remembered.
-	lines  map[*chain.Node][]*chain.Node
-	denied map[wire.Hash][]wire.Key
+	lines     map[*chain.Node][]*chain.Node
+	denied    map[wire.Hash][]wire.Key
+	proposals map[wire.Hash]proposal
 }
 
 // Read returns the view of a ledger, which is good until that changes.
@@ -47,7 +48,7 @@ func Read(l *chain.Ledger) *View {
 // count takes in the votes on some of the view's entries, which come by slot.
 func (v *View) count(nodes ...*chain.Node) {
 	v.Frozen, v.Unlogged = v.Ledger.Frozen(), v.Ledger.Unlogged()
-	v.lines, v.denied = map[*chain.Node][]*chain.Node{}, map[wire.Hash][]wire.Key{}
+	v.lines, v.denied, v.proposals = map[*chain.Node][]*chain.Node{}, map[wire.Hash][]wire.Key{}, nil
 	for _, n := range nodes {
 		v.noteDecided(n)
 		if !n.Saved || n.Void {
@@ -86,9 +87,11 @@ func (v *View) noteDecided(n *chain.Node) {
 	if len(lists.Without(backers, h.Convicts)) < min(n.Judges().K, len(n.Judges().Admins)-len(h.Convicts)) {
 		return
 	}
-	nonces := map[[8]byte]bool{}
-	for i := range n.Changes {
-		nonces[n.Changes[i].Nonce] = true
+	nonces, cancelled := map[[8]byte]bool{}, map[wire.Hash]bool{}
+	for i, c := range slices.Backward(n.Changes) {
+		if !cancelled[n.IDs[i]] {
+			nonces[c.Nonce], cancelled[c.Cancels] = true, true
+		}
 	}
 	for _, id := range n.IDs {
 		if !nonces[UndoNonce(id)] { // or its voters may have wanted only the two together

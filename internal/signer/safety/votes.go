@@ -200,7 +200,7 @@ func (s *Signer) logsRemovalsOnce(c *candidate) error {
 	for _, change := range lists.Filter(c.Changes, func(c roster.Change) bool { return c.OnlyRemoves() }) {
 		id := ID(&change)
 		if seen[id] || Repeats(c.parent.Roster, &change) {
-			return fmt.Errorf("%w: removal %s is in the log already", wire.ErrReplayed, id.Short())
+			return fmt.Errorf("%w: removal %s repeats one that comes before it", wire.ErrReplayed, id.Short())
 		}
 		seen[id] = true
 	}

@@ -62,7 +62,8 @@ func (s *Signer) retract(c *roster.Change) {
 	}
 	// Naming a removal's own id keeps the vote withdrawn, with its reason, if the device is removed after all.
 	voted := func(n *chain.Node) bool { return s.Record.Voted(n.Hash) && slices.Contains(n.IDs, id) }
-	if (!c.OnlyRemoves() || len(keys) > 0 && slices.ContainsFunc(s.Nodes, voted)) && !s.withdrewChange(id) {
+	open := !lists.Every(c.Remove, s.device.Barred)
+	if (!c.OnlyRemoves() || open && slices.ContainsFunc(s.Nodes, voted)) && !s.withdrewChange(id) {
 		s.no.Changes = append(s.no.Changes, id)
 	}
 	s.Record.disown(lists.Set(keys))
