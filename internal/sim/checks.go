@@ -36,6 +36,7 @@ func (o *oracle) published(n *node, before *view.View) {
 	}
 	if before != nil && before.Head != v.Head {
 		o.touch(n, before) // a sole voucher was a quorum until this moment
+		o.touch(n, v)      // or is one from now on
 	}
 	head := o.entries[v.Head]
 	if o.accept(head, n.name+" accepts"); v.Roster.Root() != head.roster.Root() {
