@@ -83,11 +83,12 @@ func (n *Node) recheck(p *peer, at time.Duration) {
 }
 
 func (n *Node) ask(p *peer, way Way) {
+	if overdue := p.tries > 0 || p.role < guest && n.follows(p); overdue && !p.silent {
+		n.resend(p)
+	}
 	if p.tries == 0 {
 		p.owedSince = n.now
 		n.wake(n.now + n.timeout(p))
-	} else if !p.silent {
-		n.resend(p)
 	}
 	p.tries, p.askedAt, p.due, p.doubted = p.tries+1, n.now, pace.Never, false
 	m := n.report(Ask, p.key, p.nonceAt(n.now))

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"qmesh/internal/lists"
 	"qmesh/internal/roster"
 	"qmesh/internal/timing"
 	"qmesh/internal/view"
@@ -84,42 +85,69 @@ func (n *Node) digest() Digest {
 }
 
 // Spread passes on an order or a proof that from brought, or that began here if from is this device. The view must already
-// show it. It rises to the hubs on every link, the first hub to get it tells all the others, and it falls on every link from there.
-// Checks follow on the links that it did not take. An old order, which the hubs have had, goes only to neighbours.
+// show it. It rises to the hubs on every link, each hub that gets it from below tells all the others, and it falls on every link
+// from there. Checks follow. An old order, which the hubs have had, goes only to neighbours.
 func (n *Node) Spread(now time.Duration, body []byte, from wire.Key, old bool) {
 	n.begin(now)
-	o, offer := &order{name: nameOf(body), body: body, at: now}, Message{Kind: Offer, Order: body}
-	n.orders, n.spreadAt = append(n.orders[max(0, len(n.orders)-maxNames+1):], o), now
+	n.orders, n.spreadAt = append(n.orders[max(0, len(n.orders)-maxNames+1):], &order{name: nameOf(body), body: body, at: now}), now
 
-	fromGateway := !n.voucher && slices.Contains(n.gateways, from)
-	falling := from != n.view.Self && n.isHub[from] || fromGateway
-	fannedOut := n.hub() && !falling && !old
-	if fannedOut {
-		for _, p := range n.targets {
-			n.send(p.key, offer, Routed)
-		}
+	rising := n.rises(from)
+	var up, across []*peer
+	if rising {
+		up = lists.Filter(n.peers, func(p *peer) bool { return p.role >= guest })
+	}
+	if rising && n.hub() && !old {
+		across = n.targets
+	}
+	toldByGateway := !n.voucher && slices.Contains(n.gateways, from)
+	down := lists.Filter(n.peers, func(p *peer) bool {
+		hasIt := !rising && n.isHub[p.key] || toldByGateway && n.near(p.key)
+		return !hasIt && (n.follows(p) || rising && p.linked())
+	})
+	n.offer(body, from, up, across, down)
+	if from == n.view.Self || n.near(from) { // no other path is as short, and of 139 datagrams one is usually lost
+		n.offer(body, from, across)
 	}
 	for _, p := range n.peers {
-		if !n.neighbour(p) || !n.view.Known(p.key) {
-			continue
+		if n.neighbour(p) && n.view.Known(p.key) {
+			n.recheck(p, now+n.afterOrder(p))
 		}
-		near, hub := n.near(p.key), n.isHub[p.key]
-		below := n.follows(p) && !hub && (!fromGateway || !near)
-		if told := p.key == from || fannedOut && hub; !told && (below || !falling) {
-			n.send(p.key, offer, Routed)
-		}
-		wait := timing.AfterOrder
-		if near {
-			wait = timing.Round
-		}
-		if p.role < guest { // its own check should come first
-			wait = 2*wait + time.Duration(p.rtt)
-		}
-		n.recheck(p, now+wait)
 	}
 }
 
-// resend repeats the newest order with an ask that is repeated, since a spare copy costs less than the wait for a repair.
+// rises reports whether an order from a peer has yet to reach the hubs. A hub tells its own sources
+// first, and they repeat its work, so that it does not matter how thin its uplink is.
+func (n *Node) rises(from wire.Key) bool {
+	if p := n.byKey[from]; from == n.view.Self || p != nil && n.hub() && n.follows(p) {
+		return true
+	}
+	return !n.isHub[from] && (n.voucher || !slices.Contains(n.gateways, from))
+}
+
+// offer sends an order to each member in some groups once, in that order.
+func (n *Node) offer(body []byte, from wire.Key, groups ...[]*peer) {
+	told := map[wire.Key]bool{from: true}
+	for _, p := range slices.Concat(groups...) {
+		if !told[p.key] && n.view.Known(p.key) {
+			told[p.key] = true
+			n.send(p.key, Message{Kind: Offer, Order: body}, Routed)
+		}
+	}
+}
+
+// afterOrder is how long after an order a neighbour is checked.
+func (n *Node) afterOrder(p *peer) time.Duration {
+	wait := timing.AfterOrder
+	if n.near(p.key) {
+		wait = timing.Round
+	}
+	if p.role < guest { // its own check should come first
+		wait = 2*wait + time.Duration(p.rtt)
+	}
+	return wait
+}
+
+// resend repeats the newest order with an ask, since a spare copy costs less than the wait for a repair.
 func (n *Node) resend(p *peer) {
 	if unseen := n.spreadAt > p.answerTo && p.digest != n.digest(); unseen && n.now-n.spreadAt < timing.Early && n.view.Known(p.key) {
 		n.send(p.key, Message{Kind: Offer, Order: n.orders[len(n.orders)-1].body}, Direct)

@@ -18,7 +18,19 @@ func TestAnOrderCrossesTheWideAreaOnce(t *testing.T) {
 	w.wantBarred(w.plain(7).sign(), rtt/2+5*time.Millisecond)
 }
 
-func TestChecksFinishAFanOutThatAThinUplinkDrops(t *testing.T) {
+func TestOneLostDatagramCostsNoSecondCrossing(t *testing.T) {
+	t.Parallel()
+	w := settled(t, 60, slices.Repeat([]int{5}, 60)...)
+	lost := map[*device]bool{}
+	w.drops = func(from, to *device, s Send) bool {
+		first := s.Message.Kind == Offer && from.site != to.site && to == w.sites[to.site][0] && !lost[to]
+		lost[to] = lost[to] || first
+		return first
+	}
+	w.wantBarred(w.plain(7).sign(), rtt/2+5*time.Millisecond)
+}
+
+func TestAnotherHubFinishesAFanOutThatAThinUplinkDrops(t *testing.T) {
 	t.Parallel()
 	w := settled(t, 60, slices.Repeat([]int{1}, 60)...)
 	first, room := w.sites[7][0], 1
@@ -29,7 +41,7 @@ func TestChecksFinishAFanOutThatAThinUplinkDrops(t *testing.T) {
 		room--
 		return room < 0
 	}
-	w.wantBarred(first.sign(), time.Second)
+	w.wantBarred(first.sign(), rtt+5*time.Millisecond)
 }
 
 func TestALostOrderIsRepaired(t *testing.T) {
