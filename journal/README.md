@@ -49,7 +49,8 @@ the day, often from a busy machine, and serve to compare options. [Performance](
 | [following-the-host](following-the-host.md) | Which address and port does a packet leave from, and which changes on the machine matter? |
 | [relays](relays.md) | How is a device behind NAT reached, with no server and few keepalives? |
 | [pacing-searches](pacing-searches.md) | How fast may a device look for 999 routes? |
-| [search-storms](search-storms.md) | Why can a mesh with few reachable gateways collapse as it starts? Not solved |
+| [search-storms](search-storms.md) | Why could a mesh with few reachable gateways collapse as it started, and why did no small change help? |
+| [constant-work](constant-work.md) | How does the network layer do the same work whatever fails? |
 | **Tunnels** | |
 | [packet-gate](packet-gate.md) | Why a gate on every packet, and how do routes avoid leaking? |
 | [failing-closed](failing-closed.md) | How does nothing leave in the clear, whatever DHCP, other VPNs and firewalls do? |

@@ -1,7 +1,7 @@
 # Search storms
 
-**This is not solved.** A mesh with many sites and few reachable gateways can collapse as it starts, and stay collapsed.
-The first release does better.
+At 56a1ef9 a mesh with many sites and few reachable gateways could collapse as it started, and stay collapsed. This is the search for a small fix, which failed.
+[Constant work](constant-work.md) ended it.
 
 ## The problem
 
