@@ -99,7 +99,7 @@ func closed(c <-chan struct{}) bool {
 	}
 }
 
-var temporary = regexp.MustCompile(`[.-][0-9a-f]{4,}`)
+var temporary = regexp.MustCompile(`-[A-Z2-7]{26}|[.-][0-9a-f]{4,}`)
 
 // cut starts work, and ends the victim at the sweep's step, or else once it is done and at rest.
 func (s *sweep) cut(work func(), done func() bool) {
@@ -214,6 +214,9 @@ func TestEveryWriteStepOfAFirstStart(t *testing.T) {
 				s.Fault(scenario.OldDisk, victim)
 				s.cut(s.start, s.current)
 				s.recovers()
+				if stamps, _ := filepath.Glob(filepath.Join(s.StateDir(victim), "stamp-*")); len(stamps) > 4 {
+					s.t.Fatalf("by step %d, %d stamps have piled up", s.step, len(stamps))
+				}
 			}
 			s.finish()
 		})

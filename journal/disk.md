@@ -78,6 +78,9 @@ Only the last was built. The others fell on paper. It costs one more sync, of th
 The inode alone is not enough, as ext4 hands a freed one to the next file. The new stamp is synced before the commit that names it and the old one removed after,
 so a power cut at any step leaves the lease standing. The lease package knows nothing of this: the daemon drops the stored record.
 
+At first I did not sync the removal of an old stamp, thinking a stray one harmless. But it vouches for the old database. The sweep that cuts the power at every write step found it by never ending:
+each cut brought old stamps back, and each was one more step, until 817 had piled up. The removal is now synced, and a start that finds two stamps replaces both.
+
 ## Going back a release
 
 The test that an old device skips no entry used a relabelled entry and one build. Running a second build beside the first found four more things.

@@ -28,12 +28,16 @@ const (
 	Copy
 )
 
-// Origin compares the stamp that the database names with those beside it.
+// Origin compares the stamp that the database names with those beside it. If a crash has left
+// others, which would vouch for an older state, the next commit replaces them all.
 func (db *DB) Origin() (Origin, error) {
 	named, err := db.Get(stampKey)
 	stamps, listErr := db.stamps()
 	if err = errors.Join(err, listErr); named == nil && len(stamps) == 0 {
 		return Unstamped, err
+	}
+	if len(stamps) > 1 {
+		db.Restamp()
 	}
 	for _, name := range stamps {
 		if id, idErr := fileID(name); idErr == nil && id == string(named) {
@@ -85,5 +89,6 @@ func (db *DB) dropOldStamps() {
 			_ = os.Remove(name)
 		}
 	}
+	_ = SyncDir(db.dir) // or a power cut would bring them back
 	db.fresh = ""
 }

@@ -76,3 +76,31 @@ func TestAStampTellsADatabaseFromItsCopies(t *testing.T) {
 		})
 	}
 }
+
+func TestAStampThatACrashLeftVouchesForNothingAfterTheNextStart(t *testing.T) {
+	dir, backup := t.TempDir(), t.TempDir()
+	run := func(changes bool) Origin {
+		db, err := openDB(filepath.Join(dir, DatabaseFile))
+		check(t, err)
+		origin, err := db.Origin()
+		check(t, err)
+		if changes {
+			db.Restamp()
+		}
+		check(t, db.Close())
+		return origin
+	}
+	run(true)
+	overwrite(t, backup, dir, DatabaseFile)
+	old, _ := filepath.Glob(filepath.Join(dir, stampPrefix+"*"))
+	kept := filepath.Join(dir, "kept")
+	check(t, os.Link(old[0], kept))
+	run(true)
+	check(t, os.Rename(kept, old[0]))
+	if run(false) != Original {
+		t.Error("the crash made it look copied")
+	}
+	if overwrite(t, dir, backup, DatabaseFile); run(false) != Copy {
+		t.Error("the old database passes for the original")
+	}
+}
