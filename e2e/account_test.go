@@ -85,10 +85,10 @@ func TestEveryAccountNamesWhoSignedAndWhoWithdrew(t *testing.T) {
 
 		c.Fault(scenario.Restart, gateway)
 		row := c.rowsOn(gateway, "remove "+device+" ")[0]
-		c.same("the CSV", []string{row["signers"], row["withdrew"]}, []string{signers, withdrew})
+		c.same("the CSV", []string{row["signers"], row["withdrew"], row["reason"]}, []string{signers, withdrew, "stolen"})
 		wantText(t, c.Run(gateway, "log", "--last", "3"), "signed and withdrawn by admin6, admin7, admin8, admin9")
 		a, text := c.recordOf(gateway, device)
-		c.same("the record", []any{a.Names(), a.Withdrew, a.TooLate}, "[["+signers+"] ["+withdrew+"] []]")
+		c.same("the record", []any{a.Names(), a.Withdrew, a.TooLate, a.Reason}, "[["+signers+"] ["+withdrew+"] [] stolen]")
 		if _, table, _ := strings.Cut(text, "\nADMIN "); strings.Contains(table, "admin9") {
 			t.Errorf("the record lists admin9 among the signers:\n%s", text)
 		}

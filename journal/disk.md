@@ -74,7 +74,7 @@ lease was still good: an archive served a thief that it had barred. Nothing insi
 | the time of the last change to its inode, against that of its last commit | little | a power cut in mid-commit, `chown`, relabelling |
 | **the inode and time of birth of an empty file that is replaced when membership changes** | a restore in place that forgets no change | none |
 
-Only the last was built. The others fell on paper. It costs one more sync, of the directory, in each commit that holds a new head or order, and none on the path that closes the gate.
+Only the last was built. The others fell on paper. It costs two more syncs, of the directory, in each commit that holds a new head or order, and none on the path that closes the gate.
 The inode alone is not enough, as ext4 hands a freed one to the next file. The new stamp is synced before the commit that names it and the old one removed after,
 so a power cut at any step leaves the lease standing. The lease package knows nothing of this: the daemon drops the stored record.
 
