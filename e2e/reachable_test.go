@@ -24,11 +24,11 @@ func offSite(l *labtest.Lab, site string) (links []api.Link) {
 }
 
 // A site's idle traffic is its links off site, so this counts them. scenarios/idle-nat.yaml counts the bytes.
-func TestASiteBehindNATKeepsFiveLinksAndOutlivesTheirFarEnds(t *testing.T) {
+func TestASiteBehindNATKeepsSixLinksAndOutlivesTheirFarEnds(t *testing.T) {
 	l := labtest.Start(t, `{seed: 1, lease: 48h, sites: [{name: town, count: 11, devices: 2},
 		{name: clinic, count: 3, devices: 6, uplink: {delay: 20ms, nat: hard, nat_timeout: 20s}}]}`)
 	var links []api.Link
-	l.Wait("five direct links to different hubs", time.Minute, func() bool {
+	l.Wait("six direct links to different hubs", time.Minute, func() bool {
 		links = offSite(l, "clinic1")
 		ends := map[string]bool{}
 		for _, link := range links {
@@ -36,12 +36,12 @@ func TestASiteBehindNATKeepsFiveLinksAndOutlivesTheirFarEnds(t *testing.T) {
 				ends[link.Device] = true
 			}
 		}
-		return len(links) == 5 && len(ends) == 5
+		return len(links) == 6 && len(ends) == 6
 	})
 
 	// Nothing that the site is linked to passes anything on.
 	l.Fault(scenario.Lie, links[0].Device, links[1].Device)
-	l.Fault(scenario.Kill, links[2].Device, links[3].Device, links[4].Device)
+	l.Fault(scenario.Kill, links[2].Device, links[3].Device, links[4].Device, links[5].Device)
 	spared := slices.DeleteFunc(l.Select("town*-gateway"), func(name string) bool {
 		return slices.ContainsFunc(links, func(link api.Link) bool { return link.Device == name })
 	})

@@ -172,8 +172,8 @@ func (n *Node) chooseAsHub() {
 // chooseAsDevice takes the gateway, and a few neighbours with lower keys. Those that find too few are the site's borders,
 // and share its links to the hubs. When one goes, the next lowest key finds itself short and takes over, so there is no election.
 func (n *Node) chooseAsDevice() {
-	// The gateway links to the first M hubs of the site's order. If it lies, M-1 more links are enough.
-	skip, links := n.m(), max(n.m()-1, 2)
+	// The gateway links to the first M hubs of the site's order. If it lies, M more get round the other liars and a stolen border.
+	skip, links := n.m(), n.m()
 	if len(n.take(source, n.gateways, 1)) == 0 {
 		skip, links = 0, n.m()+1
 	}
@@ -200,11 +200,14 @@ func (n *Node) chooseAsDevice() {
 // lead to different hubs. One that has had to leave its place may have met another's, so it takes enough by itself.
 func (n *Node) takeShare(skip, links int) {
 	higher := keysOf(n.peers, func(p *peer) bool { return n.follows(p) && n.near(p.key) && !n.view.IsVoucher(p.key) })
-	count := 0
-	for place := n.rank; place < links && len(n.order) > 0; place += n.rank + 1 + len(higher) {
-		i := (skip + place) % len(n.order)
-		n.takeHubs(n.order[i:i+1], 1)
+	// Where the borders or the hubs are few, the shares overlap, so that without any one border the rest lack only one hub.
+	count := max(1, links-n.rank-len(higher))
+	if len(n.order) < links {
 		count++
+	}
+	for turn := range min(count, len(n.order)) {
+		i := (skip + n.rank + turn) % len(n.order)
+		n.takeHubs(n.order[i:i+1], 1)
 	}
 	if n.lacking {
 		n.lacking = false

@@ -95,7 +95,7 @@ func TestFewLinksLeaveASite(t *testing.T) {
 	}
 }
 
-func TestASiteBehindNATLinksToFiveHubs(t *testing.T) {
+func TestASiteBehindNATLinksToSixHubs(t *testing.T) {
 	t.Parallel()
 	const reachable = 35
 	for i, site := range settled(t, reachable, slices.Repeat([]int{6}, 140)...).sites[reachable:] {
@@ -107,8 +107,8 @@ func TestASiteBehindNATLinksToFiveHubs(t *testing.T) {
 	}
 }
 
-// Whichever two withhold an order, of the vouchers and a stolen laptop, the rest of a site still hears.
-func TestTwoLiarsOrALiarAndAThiefCannotCutASiteOff(t *testing.T) {
+// Whichever M-1 vouchers lie and whichever laptop is stolen, the rest of a site still hears.
+func TestLiarsAndAThiefTogetherCannotCutASiteOff(t *testing.T) {
 	t.Parallel()
 	for _, reachable := range []int{3, 4, 6, 12} {
 		w := settled(t, reachable, 1, 2, 4, 5, 4, 4, 1, 2, 3, 4, 5, 6)
@@ -117,9 +117,6 @@ func TestTwoLiarsOrALiarAndAThiefCannotCutASiteOff(t *testing.T) {
 			for _, thief := range append(slices.Clone(site[1:]), nil) {
 				for i := range n * n {
 					bad := []*device{w.sites[i/n][0], w.sites[i%n][0], thief}
-					if thief != nil && bad[0] != bad[1] {
-						continue
-					}
 					honest := func(d *device) bool { return !slices.Contains(bad, d) }
 					reached := w.reach(w.sites[slices.IndexFunc(w.sites, func(s []*device) bool { return honest(s[0]) })][0], honest)
 					if slices.ContainsFunc(site, func(d *device) bool { return honest(d) && !reached[d] }) {

@@ -18,7 +18,7 @@ func coOp(t *testing.T) *world {
 }
 
 // siteLinks is how many links leave a site behind NAT: three from its gateway, and one from each border.
-const siteLinks, borders = 5, 2
+const siteLinks, borders = 6, 3
 
 // inRegion picks a minority: 5 of the 14 reachable sites, and 6 others.
 func inRegion(d *device) bool { return d.site < 5 || d.site >= 20 && d.site < 26 }

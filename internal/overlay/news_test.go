@@ -77,7 +77,7 @@ func TestARemovalCostsADeviceFewBytes(t *testing.T) {
 	for _, size := range received {
 		total += size
 	}
-	if mean := total / len(w.devices); mean > 4000 || len(received) != len(w.devices) {
+	if mean := total / len(w.devices); mean > 5000 || len(received) != len(w.devices) {
 		t.Errorf("%d devices received %d bytes each", len(received), mean)
 	}
 }
