@@ -60,6 +60,8 @@ func (s *seat) accept() {
 
 func (s *seat) Head() (chain.Ref, chain.Round) { return s.head, chain.Round{} }
 func (s *seat) Extends(a, _ chain.Ref) bool    { return a == ballot.Target }
+func (s *seat) Hubs() []wire.Key               { return set.Keys }
+func (s *seat) Granting() bool                 { return false }
 func (s *seat) TopSlot() chain.Slot            { return ballot.Round.Slot }
 
 func (s *seat) Ballots() []chain.Ballot {

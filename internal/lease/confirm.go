@@ -84,7 +84,7 @@ func sweepGap(vouchers int) time.Duration { return 3 * pace.SendTime * time.Dura
 func (k *Keeper) stepSweep() time.Duration {
 	c, now, a := &k.confirm, k.now.Boot, k.facts.Roster.Authority()
 	n := len(a.Vouchers)
-	if n <= fewVouchers {
+	if n <= pace.Few {
 		return pace.Never
 	}
 	if now >= c.sweepAt {

@@ -126,7 +126,7 @@ func (k *Keeper) Heard(voucher wire.Key) (at time.Duration, ok bool) {
 // vouchers are asked in turn, so it may have gone on renewing for a whole sweep after that.
 func LeftAtMost(a *roster.Authority, ago time.Duration) time.Duration {
 	sweep := a.Lease / 8
-	if n := len(a.Vouchers); n > fewVouchers {
+	if n := len(a.Vouchers); n > pace.Few {
 		sweep = max(sweep, sweepGap(n)*time.Duration(n))
 	}
 	return min(max(a.Lease+sweep-ago, 0), a.Lease)

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"qmesh/internal/pace"
 	"qmesh/internal/wire"
 )
 
@@ -19,26 +20,14 @@ type Surroundings struct {
 	Hubs []wire.Key
 }
 
-// fewVouchers is as many as can all ask each other at little cost.
-const fewVouchers = 12
-
-// panel splits the unbarred vouchers into the few that everyone asks for grants, and the rest,
-// hubs first. Only a voucher that is asked confirms itself, so with a panel of fixed size
-// confirmations cost in proportion to the vouchers.
+// panel returns the unbarred vouchers that are asked for grants, in the order in which this device
+// asks them, and the rest. Only a voucher that is asked confirms itself.
 func (k *Keeper) panel(around *Surroundings) (panel, rest []wire.Key) {
 	a := k.facts.Roster.Authority()
-	all := keep(a.Vouchers, k.facts.counts)
-	hubs := keep(all, around.isHub)
-	all = append(hubs, keep(all, func(v wire.Key) bool { return !around.isHub(v) })...)
-	size := max(fewVouchers, 4*a.M())
-	if len(all) > size {
-		size = min(size, max(len(hubs), 2*a.M()-1))
-	}
-	size = min(size, len(all))
-	panel, rest = all[:size], all[size:]
+	panel, rest = pace.Panel(keep(a.Vouchers, k.facts.counts), around.Hubs, a.M())
 
 	// Each device starts at a different place, except for those that it knows to be answering.
-	turn := int(binary.BigEndian.Uint16(k.self[len(k.self)-2:])) % max(size, 1)
+	turn := int(binary.BigEndian.Uint16(k.self[len(k.self)-2:])) % max(len(panel), 1)
 	first := keep(append([]wire.Key{k.self}, around.Sources...), func(v wire.Key) bool { return slices.Contains(panel, v) })
 	return union(first, panel[turn:], panel[:turn]), rest
 }

@@ -172,6 +172,8 @@ func (s *seat) Send(to []wire.Key, report seal.Report) {
 }
 
 func (s *seat) Fetch(from wire.Key) { s.r.pull(from) }
+func (s *seat) Hubs() []wire.Key    { return s.r.v.surroundings().Hubs }
+func (s *seat) Granting() bool      { return s.r.v.keeper != nil && s.r.v.keeper.Granting() }
 
 func (s *seat) Save(record []byte) {
 	s.r.put(seatKey(s.set.ID), record)

@@ -40,7 +40,7 @@ func (w *world) mischief() {
 	case 3:
 		sides, loss, deaf := w.rng.Uint64(), w.rng.Float64()*0.7, w.rng.IntN(3) == 0
 		w.lost = func(from, to *node, r *Report) bool {
-			return sides>>from.key[0]&1 != sides>>to.key[0]&1 || w.rng.Float64() < loss || deaf && r != nil && r.Commit != nil
+			return sides>>index(from.key)&1 != sides>>index(to.key)&1 || w.rng.Float64() < loss || deaf && r != nil && r.Commit != nil
 		}
 		w.delay = pick(w, []time.Duration{time.Millisecond, 50 * time.Millisecond, 3 * time.Second})
 	case 4:
@@ -81,7 +81,7 @@ var errStuck = errors.New("stuck")
 // attack runs random mischief, checks that no fork is possible, and then that
 // the healed set, with its liars silent, accepts a new entry.
 func attack(seed uint64, vouchers, f, liars int) error {
-	w := newWorld(seed, vouchers, f, liars)
+	w := hubWorld(seed, vouchers, f, liars, int(seed%8)%vouchers)
 	w.Run(time.Second)
 	for range 120 {
 		w.mischief()
@@ -128,6 +128,16 @@ func TestNoAttackForksOrStopsTheLog(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// Among these the panel has five to seven members, of which up to four lie.
+func TestNoAttackThroughAPanelForksOrStopsTheLog(t *testing.T) {
+	t.Parallel()
+	for seed := range *seeds / 4 {
+		if err := attack(seed, 14, 4, 4-int(seed%3/2)*4); err != nil {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
 	}
 }
 

@@ -36,6 +36,7 @@ type Report struct {
 	Poll *Nonce `cbor:"7,keyasint,omitempty"`
 	// Answer repeats the nonce of a poll. Lock is then the sender's lock if that is
 	// above the poller's, and Yours the poller's highest echo if it has lost that.
+	// The panel also sends Lock unasked.
 	Answer *Nonce             `cbor:"8,keyasint,omitempty"`
 	Lock   *chain.Certificate `cbor:"9,keyasint,omitempty"`
 	Yours  *Vote              `cbor:"10,keyasint,omitempty"`
@@ -121,7 +122,7 @@ func (v *Voucher) answer(to wire.Key, p *peer, poll *Report) {
 	}
 	// Ask in return, rather than at the next retry. In a freeze there may be none: a
 	// voucher has nothing to vote on until it learns of the lock.
-	if poll.Answer == nil && (!v.recovered && !p.heard || above(poll.Locked, r.Locked)) {
+	if poll.Answer == nil && (!v.recovery.done && !p.heard || above(poll.Locked, r.Locked)) {
 		r.Poll = &v.cfg.Nonce
 	}
 	v.cfg.Host.Send([]wire.Key{to}, r)

@@ -12,8 +12,6 @@ import (
 const (
 	// pollLimit is the longest wait between polls.
 	pollLimit = 10 * time.Second
-	// recoveryLimit is shorter, because no lease is granted meanwhile.
-	recoveryLimit = 2 * time.Second
 	// patience is how long a round gets before V5 gives it up. Each retry gets
 	// longer, up to maxPatience times that, so a slow network is outwaited.
 	patience    = 2 * time.Second
@@ -87,9 +85,12 @@ func (v *Voucher) watch(now time.Duration, busy bool) time.Duration {
 	if !wasBusy || s.top != top || s.locked != locked || s.awaited != awaited {
 		s.top, s.locked, s.awaited = top, locked, awaited
 		s.since = now + pace.SendTime*time.Duration(len(v.others))
-		s.open(now, v.others, 0) // the vote itself is the first question
+		s.open(now+v.leeway(), v.pollOrder(), 0) // the vote itself is the first question
 	}
-	next := v.poll(now, pollLimit, len(v.others), func(key wire.Key) bool { return !v.tally.has(awaited, key) })
+	panel := v.panel()
+	outside := !slices.Contains(panel, v.self)
+	overdue := func(key wire.Key) bool { return !v.tally.has(awaited, key) || outside && slices.Contains(panel, key) }
+	next := v.poll(now, pollLimit, len(v.others), overdue)
 	if now < s.deadline() {
 		return min(next, s.deadline())
 	}
@@ -98,11 +99,15 @@ func (v *Voucher) watch(now time.Duration, busy bool) time.Duration {
 
 func (v *Voucher) poll(now, limit time.Duration, room int, overdue func(wire.Key) bool) time.Duration {
 	if to := v.stall.window.Ask(now, limit, room, overdue); len(to) > 0 {
-		r := v.report()
-		r.Poll = &v.cfg.Nonce
-		v.cfg.Host.Send(to, r)
+		v.sendPoll(to)
 	}
 	return v.stall.window.Next(limit)
+}
+
+func (v *Voucher) sendPoll(to []wire.Key) {
+	r := v.report()
+	r.Poll = &v.cfg.Nonce
+	v.cfg.Host.Send(to, r)
 }
 
 // nextRound returns the round in which to echo now, if any. An entry is echoed

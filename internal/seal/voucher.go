@@ -1,9 +1,9 @@
 // Package seal is a voucher's part in turning saved entries into accepted ones:
 // rules V1 to V6 of docs/protocol.md.
 //
-// There is no leader and no collector. Every voucher sends its echo and then its
-// commit to every other, and builds the lock and the seal for itself, so a dead
-// or lying voucher delays nobody. The package is pure.
+// There is no leader. Every voucher sends its echo and then its commit to a panel,
+// each of which builds the lock and the seal for itself. If the whole panel fails,
+// the others poll each other and do the same. The package is pure.
 package seal
 
 import (
@@ -37,6 +37,10 @@ type Host interface {
 	// Save stores the record that Config.Stored brings back. Once that is on disk,
 	// with all that the Log holds now, the host calls Synced.
 	Save(record []byte)
+	// Hubs lists the reachable vouchers that are not known to be silent, sorted. It is hearsay.
+	Hubs() []wire.Key
+	// Granting reports whether a lease is waiting for this voucher to recover.
+	Granting() bool
 }
 
 // Config is what a Voucher is made from.
@@ -78,9 +82,11 @@ type Voucher struct {
 	dirty          bool
 	echo, commit   *Vote
 	seal           *chain.Certificate
-	recovered      bool
+	// shared is the last lock that was passed on.
+	shared *chain.Certificate
 
-	stall stall
+	recovery recovery
+	stall    stall
 }
 
 // Open resumes from the stored record. The voucher votes once it has heard from a quorum (V6).
@@ -100,7 +106,7 @@ func Open(cfg Config) (*Voucher, error) {
 
 // Recovered reports whether the voucher has heard from a quorum since it started,
 // and caught up with them.
-func (v *Voucher) Recovered() bool { return v.recovered }
+func (v *Voucher) Recovered() bool { return v.recovery.done }
 
 // Lock returns the highest lock that is on disk and not yet sealed, or nil.
 func (v *Voucher) Lock() *chain.Certificate { return v.open(v.durable.Lock) }
@@ -131,11 +137,12 @@ func (v *Voucher) LinkUp() { v.stall.window.Hurry() }
 
 // Step votes as far as the rules allow, and returns when it next has work.
 func (v *Voucher) Step(now time.Duration) (time.Duration, error) {
-	if !v.recovered {
-		if wake := v.recover(now); !v.recovered {
+	if !v.recovery.done {
+		if wake := v.recover(now); !v.recovery.done {
 			return wake, nil
 		}
 	}
+	v.share()
 	if err := v.publish(); err != nil {
 		return pace.Never, err
 	}
@@ -152,29 +159,6 @@ func (v *Voucher) Step(now time.Duration) (time.Duration, error) {
 		v.cfg.Host.Save(wire.Encode(v.state))
 	}
 	return v.watch(now, busy), nil
-}
-
-// recover is V6. An answer counts once this voucher has reached the head that
-// it names, since its sender reports no lock that a seal has overtaken.
-func (v *Voucher) recover(now time.Duration) time.Duration {
-	missing := v.cfg.Set.Q - 1
-	for _, key := range v.others {
-		if !v.unheard(key) {
-			missing--
-		}
-	}
-	if v.recovered = missing <= 0; v.recovered {
-		return pace.Never
-	}
-	if v.stall.news == nil {
-		v.stall.open(now, v.others, 2*pace.Trickle)
-	}
-	return v.poll(now, recoveryLimit, missing+pace.Spare(v.cfg.Set.Q), v.unheard)
-}
-
-func (v *Voucher) unheard(key wire.Key) bool {
-	head, _ := v.cfg.Log.Head()
-	return !v.peers[key].heard || v.peers[key].position > head.Position
 }
 
 func (v *Voucher) lock(c *chain.Certificate) {
@@ -236,7 +220,7 @@ func (v *Voucher) publish() error {
 		}
 	}
 	if r := v.report(); r.Echo != nil && r.Echo != echo || r.Commit != nil && r.Commit != commit {
-		v.cfg.Host.Send(v.others, r)
+		v.cfg.Host.Send(v.collectors(), r)
 	}
 	return nil
 }

@@ -111,7 +111,7 @@ func TestAnEmptyDiskCatchesUpBeforeItVotes(t *testing.T) {
 func TestAMinorityDoesNotClimb(t *testing.T) {
 	w := newWorld(1, 7, 2, 0)
 	w.Run(time.Second)
-	w.lost = func(from, to *node, _ *Report) bool { return (from.key[0] < 4) != (to.key[0] < 4) }
+	w.lost = func(from, to *node, _ *Report) bool { return (index(from.key) < 4) != (index(to.key) < 4) }
 	e := w.save(w.entries[0], chain.Slot{Step: 1}, w.honest...)
 	if w.Run(time.Hour); len(w.motions) != 1 {
 		t.Errorf("with no quorum, the vouchers voted on %d ballots", len(w.motions))

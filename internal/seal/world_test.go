@@ -47,6 +47,12 @@ type world struct {
 	sent  int
 	// frozen holds up every ballot.
 	frozen bool
+	// hubs are reachable. Each of the others is behind one of them.
+	hubs []wire.Key
+	// gossip is how long a seal takes to reach everyone, or 0 if it never does unasked.
+	gossip time.Duration
+	// observe sees each message, if it is set.
+	observe func(from, to wire.Key, r *Report)
 }
 
 // A node is an honest voucher's machine, log and disk.
@@ -63,6 +69,11 @@ type node struct {
 }
 
 func newWorld(seed uint64, vouchers, f, liars int) *world {
+	return hubWorld(seed, vouchers, f, liars, 0)
+}
+
+// hubWorld takes its hubs from the end, so the liars are the first to be hubs.
+func hubWorld(seed uint64, vouchers, f, liars, hubs int) *world {
 	w := &world{
 		rng: rand.New(rand.NewPCG(seed, 0)), scope: wire.Scope{Scheme: chaintest.CheapScheme},
 		set:     chain.VoucherSet{ID: wire.Hash{1}, F: f, Q: (vouchers+f)/2 + 1},
@@ -70,8 +81,9 @@ func newWorld(seed uint64, vouchers, f, liars int) *world {
 		lost: func(_, _ *node, _ *Report) bool { return false },
 	}
 	for i := range vouchers {
-		w.set.Keys = append(w.set.Keys, wire.Key{byte(i), 1})
+		w.set.Keys = append(w.set.Keys, wire.Key{byte(i >> 8), byte(i), 1, 31: byte(i)})
 	}
+	w.hubs = w.set.Keys[vouchers-hubs:]
 	w.liars = w.set.Keys[vouchers-liars:]
 	for _, key := range w.set.Keys[:vouchers-liars] {
 		n := &node{w: w, key: key}
@@ -83,6 +95,8 @@ func newWorld(seed uint64, vouchers, f, liars int) *world {
 	}
 	return w
 }
+
+func index(key wire.Key) int { return int(key[0])<<8 | int(key[1]) }
 
 // save makes an entry, and gives it to some vouchers.
 func (w *world) save(parent *entry, slot chain.Slot, to ...*node) *entry {
@@ -181,7 +195,12 @@ func (n *node) step() {
 		if err := n.w.set.Verify(n.w.scope, *c); err != nil {
 			panic(err)
 		}
-		n.accept(n.w.entry(c.Ballot.Target), c.Ballot.Round)
+		e := n.w.entry(c.Ballot.Target)
+		if n.accept(e, c.Ballot.Round); n.w.gossip > 0 {
+			for _, other := range n.w.honest {
+				n.w.After(n.w.gossip, func() { other.accept(e, c.Ballot.Round) })
+			}
+		}
 	}
 }
 
@@ -205,6 +224,8 @@ func (n *node) receive(from wire.Key, r Report) {
 	}
 }
 
+func (n *node) Hubs() []wire.Key               { return n.w.hubs }
+func (n *node) Granting() bool                 { return false }
 func (n *node) Head() (chain.Ref, chain.Round) { return n.head.Ref, n.sealed }
 func (n *node) Extends(a, b chain.Ref) bool    { return n.holds[a.Hash].extends(b) }
 
@@ -232,8 +253,10 @@ func (n *node) Send(to []wire.Key, r Report) {
 	w.record(n.key, chain.Echo, r.Echo)
 	w.record(n.key, chain.Commit, r.Commit)
 	for _, key := range to {
-		w.sent++
-		if i := int(key[0]); i >= len(w.honest) {
+		if w.sent++; w.observe != nil {
+			w.observe(n.key, key, &r)
+		}
+		if i := index(key); i >= len(w.honest) {
 			if r.Poll != nil && w.rng.IntN(2) == 0 { // a liar says that it knows nothing
 				w.later(func() { n.receive(key, Report{Answer: r.Poll}) })
 			}
@@ -244,7 +267,7 @@ func (n *node) Send(to []wire.Key, r Report) {
 }
 
 func (n *node) Fetch(from wire.Key) {
-	if i := int(from[0]); i < len(n.w.honest) && !n.w.lost(n.w.honest[i], n, nil) {
+	if i := index(from); i < len(n.w.honest) && !n.w.lost(n.w.honest[i], n, nil) {
 		peer := n.w.honest[i]
 		n.w.later(func() {
 			maps.Copy(n.holds, peer.holds)
