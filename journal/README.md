@@ -19,6 +19,7 @@ the day, often from a busy machine, and serve to compare options. [Performance](
 | [approving-in-a-browser](approving-in-a-browser.md) | Where does the key of an admin with only a phone live? |
 | **Vouchers** | |
 | [collecting-votes](collecting-votes.md) | Should 140 vouchers send votes to each other, or to a collector? |
+| [panels](panels.md) | How do leases and seals cost messages in proportion to the vouchers, through hubs that nobody trusts? |
 | [seal-retries](seal-retries.md) | How does a stalled seal finish with no leader? |
 | [leases](leases.md) | Which holes did the lease rules have? |
 | [cold-start](cold-start.md) | Why did a whole mesh that started at once drown in its own retries? |

@@ -1,5 +1,7 @@
 # Starting 140 vouchers and 9,800 devices at once
 
+The deputy and the rounds described here were later [replaced](panels.md).
+
 ## The problem
 
 In virtual time, 140 vouchers and their devices came back from a total power cut in seconds. On real

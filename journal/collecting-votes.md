@@ -1,5 +1,7 @@
 # Collecting seals and confirmations among 140 vouchers
 
+All to all won here, and later [gave way to a panel](panels.md), because between sites behind NAT every message crosses a hub.
+
 ## The problem
 
 A seal takes two rounds of 74 signatures, and every voucher needs 74 answers about 20 times a day to stay
@@ -8,7 +10,7 @@ quadratic, and the usual cure is a collector that turns the votes into one certi
 
 ## What was built
 
-`go run ./experiments/collect` runs both in virtual time, with the real encodings: 140 vouchers, 100 ms
+At 56a1ef9, `go run ./experiments/collect` runs both in virtual time, with the real encodings: 140 vouchers, 100 ms
 round trips, 2% of packets lost, a queue on each uplink, 40 seeds for each row. It counts no processor time.
 
 - **All to all.** For seals it runs the product's `seal` package. For confirmations it is a model of

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"qmesh/internal/pace"
 )
 
 // stall has a site's gateway, and the hub of its lowest border, say "wait" to everything.
@@ -246,5 +248,32 @@ func TestTimeLostToALiarIsNotTakenForASlowNetwork(t *testing.T) {
 	for range 4 {
 		d.sleep(time.Minute, func() {})
 		w.wantLeases(t, 2*patience, d)
+	}
+}
+
+// BenchmarkRound gives what one renewal of every lease costs off site, without the sweep.
+func BenchmarkRound(b *testing.B) {
+	const rounds = 4
+	for _, size := range [][2]int{{140, 6}, {140, 28}, {1400, 60}, {1400, 280}} {
+		b.Run(fmt.Sprintf("vouchers=%d/hubs=%d", size[0], size[1]), func(b *testing.B) {
+			for b.Loop() {
+				w := build(b, plan{seed: 1, sites: size[0], hubs: size[1], m: 3, length: long})
+				for _, d := range w.devices {
+					d.keeper.confirm.sweepAt = pace.Never
+				}
+				w.Run(long / 40 * 5 / 2)
+				for _, d := range w.devices {
+					d.offSite, d.uplink = 0, 0
+				}
+				w.Run(long / 40 * rounds)
+				messages, busiest := 0, 0
+				for _, d := range w.devices {
+					messages, busiest = messages+d.offSite, max(busiest, d.uplink)
+				}
+				b.ReportMetric(float64(messages)/rounds, "messages")
+				b.ReportMetric(float64(busiest)/rounds/1000, "hub-kB")
+				b.ReportMetric(float64(traffic(w.devices[:3*(size[0]-size[1])]...)/(size[0]-size[1]))/rounds/1000, "site-kB")
+			}
+		})
 	}
 }

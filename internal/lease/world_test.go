@@ -11,6 +11,7 @@ import (
 
 	"qmesh/internal/chain/chaintest"
 	"qmesh/internal/clock"
+	"qmesh/internal/pace"
 	"qmesh/internal/pace/timeline"
 	"qmesh/internal/view"
 	"qmesh/internal/wire"
@@ -113,6 +114,9 @@ func build(t testing.TB, p plan) *world {
 	if p.hubs > 0 {
 		within = 3 * time.Second // grants cross a hub as well
 	}
+	if sites > 140 {
+		within += 2 * pace.SendTime * time.Duration(sites) // the gap between confirmations
+	}
 	w.wantLeases(t, within, w.devices...)
 	return w
 }
@@ -132,7 +136,7 @@ func (w *world) survey(answering func(*device) bool) {
 	for site := 1; site <= sites; site++ {
 		g := w.gateway(site)
 		lan := slices.DeleteFunc(slices.SortedFunc(slices.Values(w.site(site)), byKey), func(d *device) bool { return !answering(d) })
-		turn := site * m % max(len(hubs), 1)
+		turn := site % max(len(hubs), 1)
 		ways := keep(slices.Concat(hubs[turn:], hubs[:turn]), func(hub wire.Key) bool { return hub != g.key })
 		var nearby, gateway []wire.Key
 		for _, d := range lan {
@@ -304,6 +308,8 @@ func (d *device) Send(key wire.Key, m Message) {
 		d.uplink, to.uplink = d.uplink+size, to.uplink+size
 		d.offSite++
 		d.w.paths[[2]*device{d, to}] = true
+		d.cross(to, size)
+		to.cross(d, size)
 	}
 	d.bytes += size
 	d.sent++
@@ -318,6 +324,13 @@ func (d *device) Send(key wire.Key, m Message) {
 		d.w.tape = append(d.w.tape, deliver)
 	}
 	d.carry(to, deliver)
+}
+
+// cross bills the hub through which a voucher behind NAT reaches a peer that it has no link to.
+func (d *device) cross(peer *device, size int) {
+	if s := d.around.Sources; len(s) > 0 && d == d.w.site(d.site)[0] && !d.around.isHub(d.key) && !slices.Contains(s, peer.key) {
+		d.w.byKey[s[0]].uplink += 2 * size
+	}
 }
 
 func (d *device) Fetch(key wire.Key) {

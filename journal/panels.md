@@ -1,0 +1,78 @@
+# Leases and seals through a panel
+
+## The problem
+
+Every voucher confirmed itself by asking 73 others, and sent each vote to 139. [That won](collecting-votes.md) in a model where
+each voucher reaches each other directly. In the co-op most are behind NAT, and control traffic now keeps to standing links, so
+the square lands on a few hubs. With six of them, one seal put 9.9 MB on each hub's uplink. A site with no gateway also sent each of
+its devices to several vouchers for a lease.
+
+## Leases
+
+The first idea was that hubs batch confirmations: gather the vouchers' nonces, have each sign the root, and hand back Q signatures.
+It was not built. Answers would need signatures, which they do not have, every voucher would receive about 5 kB a round, and earlier releases could take no part.
+
+Something simpler was there. A lease needs M grants from *any* vouchers, and only a voucher that grants needs a confirmation. So if
+everyone asks the same twelve, the other 128 need only answer. No message and no rule of safety changed. The gateway's batching of
+nonces under a Merkle root is used twice, at the site and at the hub. Any device can be the relay, so the deputy and its referrals are gone.
+
+| 140 vouchers | before | with a panel |
+|---|---|---|
+| messages to confirm and renew everyone once, with 6 and 28 hubs | 20,440 for the confirmations alone, by arithmetic | 2,542 and 3,704 |
+| a voucher's bytes a day (`BenchmarkIdleTraffic`) | 1.8 MB, [when first measured](collecting-votes.md) | 0.69 MB |
+| a false "wait": one laptop that wakes lapsed, median and worst (`BenchmarkFalseWait`) | 3.6 s, 3.8 s | 1.8 s, 2.9 s |
+| the same: a site whose uplink returns | 2.6 s, 3.5 s | 1.6 s, 2.3 s |
+
+In virtual time, lease messages cost a site of 200 that starts 43 kB with a gateway and 24 kB without. A site of 20 costs 39 and 27.
+On real daemons, a site of 110 with no gateway behind 1 Mbit/s had used 143 kB for everything 4 s after it started, and 245 kB after 35 s, in one run.
+
+Two guesses were wrong:
+
+- **That the lowest keys on a LAN are its borders.** A LAN remembers a dead neighbour for many minutes. With the lowest 20 of 70 switched off, the
+  rest lapsed. A device that gets too few signs of life now also asks the neighbours that it checks, and each passes the request to its own,
+  always to a lower key. That must end at a live border. It took 4.8 s from a cold start.
+- **That the time to the first grant measures the network.** Behind a stalling gateway it includes the wait for that gateway, so each renewal waited longer than
+  the last. Real daemons with a 16 s lease showed it, by warning that it was ending at every renewal. The time now runs from the question to the peer that answered.
+
+What remains of the square is the asking in turn that `status --sites` needs. It has a fixed rate for the whole mesh.
+
+## Seals
+
+Votes go to the same panel. Each member builds the lock and sends it to a twelfth of the others, and seals spread as gossip. The earlier collectors
+lost for three reasons, and each has an answer here:
+
+| then | now |
+|---|---|
+| one collector sent the lock and the seal to everyone | the members share the locks, and nobody sends seals but over links |
+| one lock in ten is lost, and its receiver waited for a retry | a seal needs only 74 commits of 140 |
+| a silent collector cost a timeout | all collect at once |
+
+`BenchmarkSeal` has 100 ms round trips and no queues. The loser is the same code with `panel` returning every voucher.
+
+| 140 vouchers | messages | a hub, of 6 | a hub, of 28 | a site | time |
+|---|---|---|---|---|---|
+| all to all | 38,920 | 9,905 kB | 2,039 kB | 230 kB | 0.12 s |
+| **panel** | 1,802 or 3,464 | 446 kB | 286 kB | 11 or 16 kB | 0.26 s |
+
+So with unlimited links the panel costs a round trip. With real ones it is faster. These are 140 real gateways on rural uplinks, six of them reachable, one run each
+on a busy machine. Bytes are all that crossed an uplink in the 10 s around a gateway's removal.
+
+| | from saved to accepted: median, last | the busiest uplink | the median uplink |
+|---|---|---|---|
+| all to all | 1.2 s, 2.3 s | 12.7 MB | 334 kB |
+| **panel** | 0.7 s, 1.0 s | 2.7 MB | 85 kB |
+
+With 2% loss, and two, five or all six hubs silent as collectors, a seal took 0.3, 1.7 and 3.5 s in virtual time. Only the last falls back on
+everyone polling everyone, which took 37,705 messages.
+
+At first a voucher off the panel polled only those whose votes it lacked. With exactly a quorum alive and no gossip, one that missed the seal then
+polled the dead for over 30 s. Each trickle of polls now includes a member of the panel.
+
+An echo is now held by the panel and not by everyone, so a voucher that loses its disk is less sure to be reminded of it. The rules never relied on that:
+it counts among the faulty until the next seal.
+
+## Starting
+
+After a start each voucher must hear from a quorum before it votes or grants, which is the square again. Most have nothing to vote on or to grant, so they now
+ask one at a time. In the runs above, that halved the median uplink's bytes up to the first second after all were leased, from 139 to 75 kB, and
+cut the busiest from 6.4 to 4.0 MB. The work is only spread out: an entry that comes within the first minute makes them all hurry.
