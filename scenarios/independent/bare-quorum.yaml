@@ -1,5 +1,5 @@
-# Forty vouchers, and a lease just long enough that they confirm rarely and with a bare
-# quorum. Eleven are dead, deaf or mute when that round comes. Five others are cut off, two of
+# Forty vouchers, and a lease long enough that they confirm about once a
+# minute. Eleven are dead, deaf or mute when that round comes. Five others are cut off, two of
 # them lying, and their laptops sleep until the lease has seconds left. Connected sites
 # must keep their leases fresh, though their gateways die or say to wait between calls.
 # The run must outlast 8% of the lease, or a device that never renewed would pass.
@@ -23,7 +23,8 @@ steps:
   - {at: 24s, do: remove, on: [dark3-2, "ward[12]-5"]}
   - {at: 70s, do: kill, on: ward1-gateway, for: 60s}
   - {at: 70s, do: stall, on: ward2-gateway, for: 60s}
-  - {at: 75s, do: suspend, on: "dark*-1", by: 2385s, for: 1s}
+  # The skipped time must pass for the honest gateways too, or the ages in their grants are false.
+  - {at: 75s, do: suspend, on: ["dark*-1", "dark[345]-gateway"], by: 2385s, for: 1s}
   - {at: 80s, do: power-loss, on: "town[1-3]-gateway", for: 50s}
   - {at: 80s, do: pause, on: "town[45]-gateway", for: 50s}
   - {at: 80s, do: partition, on: "town[67]", one_way: true, for: 50s}
