@@ -57,9 +57,11 @@ func answerWith(t *testing.T, h *ns.Host, address string, word func(from net.Add
 	t.Cleanup(func() { streams.Close(); datagrams.Close() })
 	go func() {
 		for c, err := streams.Accept(); err == nil; c, err = streams.Accept() {
-			_, _ = c.Read(make([]byte, 1))
-			_, _ = io.WriteString(c, word(c.RemoteAddr()))
-			c.Close()
+			go func() { // a caller whose gateway is killed never sends its byte
+				_, _ = c.Read(make([]byte, 1))
+				_, _ = io.WriteString(c, word(c.RemoteAddr()))
+				c.Close()
+			}()
 		}
 	}()
 	go func() {
@@ -116,7 +118,10 @@ func TestOneAddressAtManyClinics(t *testing.T) {
 	m := ns.NewMesh(t, 1)
 	records := m.Join("records", "hq")
 	records.Shell("ip route add default via 10.0.0.1")
-	leaks := counter(records.Host, "postrouting", "oifname != qmesh0 ip daddr { 192.168.1.0/24, 10.52.0.0/14 }")
+	// The daemon may look for a gateway's daemon at its address on the LAN. Nothing else may leave.
+	const probe = "192.168.1.1 . udp . 41820 . 41820"
+	leaks := counter(records.Host, "postrouting", "ip daddr . meta l4proto . th sport . th dport { "+probe+" } accept; "+
+		"oifname != qmesh0 ip daddr { 192.168.1.0/24, 10.52.0.0/14 }")
 	for i := range clinics {
 		clinics[i] = newTwin(t, m, fmt.Sprint("clinic-", i), [][]string{nil, nil, {"--userspace"}}[i%3]...)
 	}
