@@ -7,7 +7,7 @@ because clinics have machines that start in 1970. The locum's own clock was neve
 
 ## Options
 
-Only the last was built. The others were ruled out by the case beside them.
+Only the first and the last were run: with the first, the locum in `TestALocumsAccessEndsWhateverTheClocksSay` still reaches the archive. The others were ruled out by the case beside them.
 
 | option | fails when |
 |---|---|

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"qmesh/internal/chain/chaintest"
 	"qmesh/internal/view"
 )
 
@@ -111,4 +112,26 @@ func TestASlowGrantLeavesTheDateAlone(t *testing.T) {
 	if c.agreed != 1e12 {
 		t.Errorf("the date moved by %d ms", c.agreed-1e12)
 	}
+}
+
+func TestTheDateComesWithTheSwitchToFormat3(t *testing.T) {
+	w := newWorld(t, 7, 3, long)
+	latest := w.org
+	w.org = chaintest.New(chaintest.Spec{Seed: 1, Admins: 1, M: 3, Lease: long, Devices: chaintest.Clinics(7, 3), Cheap: true, Format: 2})
+	w.org.Scope = latest.Scope
+	for _, d := range w.devices {
+		d.stored = Stored{}
+		d.boot()
+	}
+	w.wantLeases(t, 10*time.Second, w.devices...)
+	w.Run(time.Minute)
+	if _, known := w.laptop(1).ahead(); known {
+		t.Fatal("a grant in format 2 has a date, which earlier releases cannot decode")
+	}
+	w.org = latest
+	for _, d := range w.devices {
+		d.learn(nil)
+	}
+	w.Run(5 * time.Second)
+	w.wantDates(t, time.Minute, 5*time.Second)
 }
