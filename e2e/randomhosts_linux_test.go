@@ -34,6 +34,8 @@ type randomHost struct {
 	traits      []string
 	routed      []string
 	flows       []flow
+	// atClinic is true if the LAN is the gateway's own, so that the member may use it while a process keeps the proof.
+	atClinic bool
 	// senders try the mesh's addresses, and none of the witnesses may see that.
 	senders, witnesses []*ns.Host
 	renewed            func(*testing.T)
@@ -104,6 +106,10 @@ func newRandomHost(t *testing.T, program string, random *rand.Rand) *randomHost 
 	}
 	if r.draws("a second uplink") {
 		r.addUplink()
+	}
+	if r.atClinic = slices.Contains(r.routed, r.lan) && random.IntN(2) == 0; r.atClinic {
+		r.traits = append(r.traits, "the LAN is the clinic's")
+		r.m.Gateway.Plug(lan, r.lan+".2/24")
 	}
 	return r
 }
@@ -210,7 +216,9 @@ func (r *randomHost) tryTheMesh() {
 		_, _ = ns.Inside(sender, func() (none int, _ error) {
 			targets := []string{r.m.Gateway.Addr}
 			for _, network := range r.routed {
-				targets = append(targets, network+".9")
+				if network != r.lan || !r.atClinic {
+					targets = append(targets, network+".9")
+				}
 			}
 			for _, host := range targets {
 				datagram(nil, host+":104", "a result")
@@ -245,8 +253,14 @@ func TestOnRandomHostsTheGuardsStopTheMeshsPacketsAndNoOthers(t *testing.T) {
 				}
 				return n
 			}
-			holds := func(when string) {
+			always := r.flows
+			holds := func(when string, kept bool) {
 				t.Helper()
+				if r.flows = slices.Clip(always); kept && r.atClinic {
+					for _, sender := range r.senders {
+						r.expect(sender, r.lan+".9"+servicePort)
+					}
+				}
 				if err := r.failures(); err != nil {
 					t.Errorf("%s:%v", when, err)
 				}
@@ -262,14 +276,19 @@ func TestOnRandomHostsTheGuardsStopTheMeshsPacketsAndNoOthers(t *testing.T) {
 			admitPlugged(r.m, r.member)
 			awaitFenced(r.member, "192.168.77.0")
 			routedToMesh(t, r.member.Host, "192.168.77.9")
-			holds("with the daemon")
+			if r.atClinic {
+				awaitFenced(r.member, "proofs")
+			}
+			holds("with the daemon", true)
+			r.m.Gateway.Daemon.Stop(os.Kill)
 			r.renewed(t)
+			holds("with no gateway", true)
 			r.member.Daemon.Stop(os.Kill)
-			holds("with no process")
+			holds("with no process", false)
 			r.member.Qmesh("guard", "--remove")
 			watch := startWatch(t, r.member)
 			r.member.Shell("until ip route show table 115 | grep -q 192.168.77.0; do sleep 0.02; done")
-			holds("with the watch")
+			holds("with the watch", true)
 			r.renewed(t)
 			watch.Stop(os.Kill)
 			if r.member.Qmesh("guard", "--remove"); leaks() == 0 {

@@ -27,6 +27,11 @@ dhcpcd renews through a raw socket, whose look-up has a protocol and no ports. I
 For a machine behind this one, a mark steers the reply. UDP is left out unless the port is published: a LAN that guessed a
 container's port could otherwise make its datagrams for the mesh into replies.
 
+## The link that holds the suffix
+
+A bridge with no ports has a carrier only until something sets its MAC, and not every kernel has dummy links. A pair of veths keeps its carrier.
+ARP is off on both ends, or a dhcpcd that manages every interface gives them link-local addresses.
+
 ## How long a proof lasts
 
 | option | the gateway dies | a virtual machine is moved to a LAN with the same numbers |
@@ -46,7 +51,18 @@ cannot be put right at home. Sending it locally leaves the second with an easy f
 ## Doing nothing when nothing has changed
 
 Every announcement from the kernel used to cause a survey and a new plan. With 8,960 subnets beside 10,000 other routes that cost 87% of a core, and a repair took 13 s.
-An announcement now counts only if it touches the fence, a default route, a rule or a link that has one of those. A turn with no news takes 0.1 ms.
+An announcement now counts only if it is of a rule, or of a route, address or link that touches the fence or a default route. A turn with no news takes 0.1 ms.
+One run of real daemons, on a busy machine, gave:
+
+| | share of a core | context switches a second |
+|---|---|---|
+| those subnets and routes, idle for 60 s | 0.4% | 40 |
+| the same, with an interface made and deleted every 0.6 s | 2.1% | 473 |
+| no subnets, idle | 0.1% | 35 |
+| the same in userspace mode, which has no guards | 0.1% | 24 |
+| the watch alone, idle | under 0.1% | 5 |
+
+The daemon put 17,922 flushed routes back in 0.7 s. Other interfaces are still not free: each announcement has to be read, and the transport has its own look at them.
 
 The frequent survey had hidden a fault. After a netlink socket overflows, the kernel reports that once, and then drops every announcement in silence until the socket is empty.
 An interface that was set down while the backlog was being read stayed down. The socket is now emptied before the survey, and everything is checked once a minute regardless.
@@ -66,6 +82,7 @@ and finds the mesh. That look-up is the same as a container's new connection to 
 | set `src_valid_mark` on the machine, as wg-quick does | it changes how other programs' marks are treated on every link |
 | **set it on an uplink that clashes** | it stays set afterwards |
 
-One of those hosts also showed the UDP answer that is described above, which stays a limit. Seeds 2 to 13 then passed: 72 hosts with 1,644 flows, and no leak in 209,200 tries of the older test.
+One of those hosts also showed the UDP answer that is described above, which stays a limit. Seeds 1 to 16 now pass: 96 hosts with 2,263 flows, some of them on the clinic's own LAN with its gateway killed.
+The older test leaked nothing in 209,200 tries on seeds 2 to 13. The first guards fail on all six hosts of seed 1.
 
 That test had counted a datagram as astray when a laptop had been given 192.168.1.9 and sent to itself. The machine's own LAN address is now its own, so it no longer does. A member's address still counts.

@@ -29,7 +29,7 @@ func (in *interest) hasLink(index uint32) bool { return in.links == nil || in.li
 
 func (in *interest) concerns(m mdl.Message) bool {
 	if in == nil {
-		return m.Header.Type == unix.RTM_DELADDR
+		return m.Header.Type == unix.RTM_DELADDR && nl.DeserializeIfAddrmsg(m.Data).Prefixlen == 32
 	}
 	switch m.Header.Type {
 	case unix.RTM_NEWLINK, unix.RTM_DELLINK:

@@ -177,10 +177,10 @@ func (i *Interface) update() (wait time.Duration) {
 	i.look()
 	s := Situation{Port: i.cfg.Port(), SignIn: i.signIn.current(i.cfg.Clock.Now(), i.local)}
 	s.Proofs, s.Pending = prove(i.asker, keepProofs(i.Proofs(), i.local), layout, i.cfg.View(), i.local)
-	if !slices.Equal(*i.proofs.Swap(&s.Proofs), s.Proofs) {
+	obstacles := i.enforce(s)
+	if was := i.proofs.Swap(&s.Proofs); !slices.Equal(*was, s.Proofs) {
 		i.cfg.ProofsChanged()
 	}
-	obstacles := i.enforce(s)
 	i.obstacles.Store(&obstacles)
 	warnings := slices.Concat(i.plan.Warnings, i.signIn.warnings())
 	for _, o := range obstacles {
