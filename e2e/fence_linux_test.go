@@ -177,8 +177,7 @@ func TestTheGuardsStandFromBootUntilTheyAreRemoved(t *testing.T) {
 	laptop.Daemon.Stop(syscall.SIGTERM)
 	closed("stopped")
 
-	watch := laptop.Background(bootCommand(t, "qmesh-guard-watch.service")...)
-	laptop.Shell("until nft list tables | grep -q guard-; do sleep 0.05; done")
+	watch := startWatch(t, laptop)
 	laptop.Shell(whilePaused(watch, "nft flush ruleset; ip rule flush proto 113; ip route flush table all proto 113"))
 	closed("stopped, and both guards flushed")
 	m.Gateway.Up()

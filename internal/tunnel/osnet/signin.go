@@ -56,6 +56,8 @@ func (i *Interface) SignIn(host netip.Addr, ports []uint16, d time.Duration) (ne
 		i.signIn = signIn{}
 		return host, nil
 	}
+	i.unsurveyed = true // the router may be newer than the last look
+	i.look()
 	fenced := func(a netip.Addr) bool { return a.IsValid() && slices.ContainsFunc(i.plan.Fenced, single(a).Overlaps) }
 	if at := slices.IndexFunc(i.local.Routers, fenced); at >= 0 && !host.IsValid() {
 		host = i.local.Routers[at]
