@@ -30,7 +30,8 @@ container's port could otherwise make its datagrams for the mesh into replies.
 ## The link that holds the suffix
 
 A bridge with no ports has a carrier only until something sets its MAC, and not every kernel has dummy links. A pair of veths keeps its carrier.
-ARP is off on both ends, or a dhcpcd that manages every interface gives them link-local addresses.
+The price is that a dhcpcd that manages every interface gives them link-local addresses, as it does any veth. I expected turning ARP off to stop that,
+and it did not. A bridge that is made with its own MAC, which udev would leave alone, has no carrier from the start.
 
 ## How long a proof lasts
 

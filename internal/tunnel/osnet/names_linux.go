@@ -58,9 +58,7 @@ func makeNamesLink(z zone) error {
 	}
 	err := netlink.LinkAdd(link)
 	if err == nil || errors.Is(err, unix.EEXIST) {
-		err = cmp.Or(netlink.AddrReplace(link, &netlink.Addr{IPNet: ipNet(single(z.Spare)), Scope: unix.RT_SCOPE_SITE}),
-			netlink.LinkSetARPOff(peer), netlink.LinkSetARPOff(link), // or dhcpcd gives each a link-local address, and a default route
-			netlink.LinkSetUp(peer), netlink.LinkSetUp(link))
+		err = cmp.Or(netlink.AddrReplace(link, &netlink.Addr{IPNet: ipNet(single(z.Spare)), Scope: unix.RT_SCOPE_SITE}), netlink.LinkSetUp(peer), netlink.LinkSetUp(link))
 	}
 	if err != nil {
 		return fmt.Errorf("make the interface %s: %w", namesLink, err)
