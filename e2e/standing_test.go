@@ -59,6 +59,22 @@ func TestWithdrawnSignaturesReturnByNoRoute(t *testing.T) {
 	c.goes(phone, "all")
 }
 
+func TestALowerQuorumRevivesNoWithdrawnSignature(t *testing.T) {
+	c := startCoop(t, `quorum: 6`)
+	const phone, desk = "clinic4-1", "clinic1-1"
+	id := c.as(1, desk, "remove", phone)
+	c.each([]int{2, 3, 4, 5}, desk, "approve", id)
+	old := c.Run(desk, "order", phone)
+	c.each([]int{1, 2, 3, 4, 5}, desk, "reject", id)
+	c.carry([]int{6, 7, 8, 9, 1, 2}, desk, "set", "quorum", "5")
+	c.Settle()
+	c.Try("clinic2-1", "import", old)
+	c.stays(phone)
+
+	c.each([]int{1, 2, 3, 4, 5}, desk, "remove", phone)
+	c.goes(phone, "all")
+}
+
 // The signer whom the two quorums share votes for the replacement first, so nobody can hand the removal over.
 func TestARemovalStandsWhoeverRetiresAfterwards(t *testing.T) {
 	c := startCoop(t, "")

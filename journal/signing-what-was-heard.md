@@ -34,6 +34,9 @@ order of arrival matters. What is left is a true race, which stands and is repor
   That is a search for a clique. It is skipped when nothing is withdrawn, bounded at 4,096 steps, and checked against brute force on 500 seeds.
 - **Queued entries.** A quorum that waited for its parent used to be undone by a withdrawal. But that quorum may be in any file, and a device cannot tell it from an entry
   that was saved elsewhere. Now the fifth vote decides, `reject` refuses afterwards, and the code that took such quorums apart is gone.
+- **A lower quorum** decides an order with no new signature, so nobody says what was heard. I had missed that. In seed 428527 at 12462c8 two withdrawn signatures came together just after the quorum fell from three to two.
+  The entry that lowers it now holds the withdrawals that its proposer had heard. That seed's came later, and no rule helps there: a device that had not heard would rightly bar the key, and the rest must follow.
+  Having voters refuse an entry that omits a withdrawal was rejected on paper, since one admin could then block its own retirement.
 - **Old devices** cannot read such a signature, so it needs format 3. An empty list is left out, and the usual order keeps its bytes.
 
 ## What it gains and costs

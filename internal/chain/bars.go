@@ -82,7 +82,7 @@ func (m *Mandate) sharesAgainst(key wire.Key, orders []Order, naming []int) (sha
 				continue
 			}
 			versions[s.Admin]++
-			part.sigs, signers = append(part.sigs, s), append(signers, Signature{Admin: s.Admin})
+			part.sigs, signers = append(part.sigs, s), append(signers, s.alone())
 			if s.plain() {
 				plain = append(plain, s)
 			}

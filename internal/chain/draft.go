@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"qmesh/internal/lists"
 	"qmesh/internal/roster"
 	"qmesh/internal/wire"
 )
@@ -63,6 +64,10 @@ func (l *Ledger) Draft(p Proposal) (Entry, error) {
 	n := parent.Extend(h, body)
 	if n.admins != parent.admins && len(p.Handover) > 0 {
 		body.Handover, body.Signed = sortedSet(p.Handover), retirees(n, p.Signed)
+		n = parent.Extend(h, body)
+	}
+	if n.lowersQuorum() {
+		body.Withdrawn = lists.Filter(l.withdrawnOrders(), func(w Withdrawal) bool { return n.judges.isAdmin(w.Admin) })
 		n = parent.Extend(h, body)
 	}
 	if err := n.Header.checkShape(); err != nil {

@@ -153,6 +153,8 @@ type Body struct {
 	Notes []roster.Note `cbor:"8,keyasint,omitempty"`
 	// Signed shows which of those removals the admins who retire have signed. It needs format 2.
 	Signed []Order `cbor:"4,keyasint,omitempty"`
+	// Withdrawn holds the admins' words against unlogged removals, in an entry that lowers the quorum. It needs format 3.
+	Withdrawn []Withdrawal `cbor:"5,keyasint,omitempty"`
 }
 
 func hashBody(body []byte) wire.Hash { return wire.Digest("body/1", body) }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"qmesh/internal/lists"
 	"qmesh/internal/wire"
 )
 
@@ -97,6 +98,12 @@ func (s Signature) supersedes(held Signature) bool {
 func (s Signature) equal(other Signature) bool { return s.Admin == other.Admin && s.Sig == other.Sig }
 
 func (s Signature) plain() bool { return len(s.Heard) == 0 }
+
+// alone returns the signature as if it named no other admin's withdrawals.
+func (s Signature) alone() Signature {
+	s.Heard = lists.Filter(s.Heard, func(heard Serial) bool { return heard.Admin == s.Admin })
+	return s
+}
 
 // maxTrials bounds the search in Standing. It takes many lying admins to reach it.
 const maxTrials = 1 << 12

@@ -151,6 +151,27 @@ func TestStandingFindsTheMostThatFit(t *testing.T) {
 	}
 }
 
+func TestAnEntryThatLowersTheQuorumNamesWithdrawals(t *testing.T) {
+	o := chaintest.New(chaintest.Spec{Admins: 9, K: 6, Devices: chaintest.Clinics(4, 3)})
+	desk, stale, victim := newDevice(t, o, gateway), newDevice(t, o, laptop), keys(o, phone)
+	desk.take(no(o, phone, o.Admins[0]))
+	lower := o.Change(roster.Change{Quorum: new(5)})
+	e := must(desk.Draft(chain.Proposal{Parent: o.Head.Hash, Changes: []roster.Change{lower}}))
+	body := must(e.Open())
+	body.Withdrawn[0].Admin = o.Admins[1].Public()
+	stale.refuse(records(o.Vote(o.Head.Extend(e.Header, body).Entry, o.Admins[2])), wire.ErrForged)
+
+	stale.take(orders(o.Order(victim, o.Admins[:5]...)))
+	stale.take(records(o.Sealed(o.Head.Extend(e.Header, must(e.Open())))))
+	if stale.restart(); stale.Roster().Authority().K != 5 || stale.Barred(victim[0]) {
+		t.Fatal("a withdrawn signature made up the lower quorum")
+	}
+	// Six may have been completed before, where the withdrawal had not been heard.
+	if keys, _, _ := stale.Judge().Bars(o.Scope, []chain.Order{o.Order(victim, o.Admins[:6]...)}, stale.Barred); len(keys) != 1 {
+		t.Error("the earlier quorum's order does not stand")
+	}
+}
+
 func TestAnOrderStandsIfMostOfItsSignersServeAndSignedInTime(t *testing.T) {
 	for _, c := range []struct {
 		what           string

@@ -18,6 +18,7 @@ type Mandate struct {
 	Handovers []Handover `cbor:"3,keyasint,omitempty"`
 	// Outgoing takes its place in format 2. A retired admin is in it only for what it signed in office.
 	Outgoing []Handover `cbor:"4,keyasint,omitempty"`
+	Strikes  []Strike   `cbor:"5,keyasint,omitempty"`
 }
 
 // A Pardon covers every proof against an admin whose votes lie below a thaw's slot.
@@ -43,7 +44,7 @@ func (m *Mandate) next(h, parent *Header, a *roster.Authority, body *Body) *Mand
 	if ordinary && sameNumbers && a.SameAdmins(old) && a.SameVouchers(old) {
 		return m
 	}
-	next := &Mandate{Authority: a, Outgoing: m.Outgoing}
+	next := &Mandate{Authority: a, Outgoing: m.Outgoing, Strikes: m.strikesWith(body.Withdrawn)}
 	next.Pardons = slices.DeleteFunc(slices.Clone(m.Pardons), func(p Pardon) bool { return has(h.Convicts, p.Admin) })
 	for _, admin := range h.Convicts {
 		next.Pardons = append(next.Pardons, Pardon{Admin: admin, Below: h.Slot})
@@ -104,13 +105,19 @@ func (m *Mandate) quorum(sigs []Signature, key wire.Key) []Signature {
 		if len(sigs) < k {
 			return nil
 		}
-		standing := Standing(lists.Filter(sigs, func(s Signature) bool { return counts(s.Admin) }))
+		standing := Standing(lists.Filter(sigs, func(s Signature) bool { return counts(s.Admin) && !m.struck(s, key, k) }))
 		if len(standing) < k || !slices.ContainsFunc(standing, func(s Signature) bool { return m.isAdmin(s.Admin) }) {
 			return nil
 		}
 		return standing
 	}
-	found := among(m.Authority.K, func(admin wire.Key) bool { return m.adds(admin, key) })
+	adds := func(admin wire.Key) bool { return m.adds(admin, key) }
+	found := among(m.Authority.K, adds)
+	for _, w := range m.Strikes {
+		if found == nil && has(w.Keys, key) {
+			found = among(max(w.K, m.Authority.K), adds)
+		}
+	}
 	for _, h := range slices.Concat(m.Handovers, m.Outgoing) {
 		if found == nil && has(h.Keys, key) {
 			found = among(h.K, func(admin wire.Key) bool { return has(h.Admins, admin) })

@@ -176,6 +176,9 @@ func (n *Node) check(scope wire.Scope, e Entry) (*Node, error) {
 	if err := checkHandover(scope, &child.Header, &body); err != nil {
 		return nil, err
 	}
+	if err := child.checkWithdrawn(scope, body.Withdrawn); err != nil {
+		return nil, err
+	}
 	for i := range body.Proofs {
 		p := &body.Proofs[i]
 		if !n.mandate.isAdmin(p.Admin) {

@@ -18,11 +18,13 @@ type signature struct {
 	sig   wire.Sig
 	// order holds a signature against a key, as it was made.
 	order chain.Order
+	// position is that of the accepted head.
+	position uint64
 
 	// The rest is zero for a signature that was made past the tool.
 	byTool bool
-	// position is that of the accepted head, and serial that of the admin's last word.
-	position, serial uint64
+	// serial is that of the admin's last word.
+	serial uint64
 	// read holds the other admins' words, and subjects what the signature is about.
 	read     []chain.Withdrawal
 	subjects [][32]byte
@@ -113,6 +115,17 @@ func (o *oracle) unaware(subject [32]byte, k int) bool {
 		return k == 0
 	}
 	return find(o.signatures[subject], k)
+}
+
+// racedALowerQuorum reports whether an admin signed against a key before an entry lowered the quorum, whose proposer had not heard it withdraw.
+// Signatures that were too few may then be a quorum in any message that is under way, with no admin to say otherwise.
+func (o *oracle) racedALowerQuorum(admin, key wire.Key) bool {
+	heard := func(w chain.Withdrawal) bool { return w.Admin == admin && !w.Renews && slices.Contains(w.Keys, key) }
+	return slices.ContainsFunc(o.chain[len(o.w.past):], func(e *entry) bool {
+		earlier := func(s *signature) bool { return s.admin == admin && s.position < e.Header.Position }
+		lowers := e.roster.Authority().K < e.parent.roster.Authority().K
+		return lowers && slices.ContainsFunc(o.signatures[key], earlier) && !slices.ContainsFunc(o.signatures[e.Hash][0].read, heard)
+	})
 }
 
 // savedElsewhere reports whether an entry holds a change or a removal that is past withdrawing, because of another entry or an order.

@@ -88,7 +88,7 @@ func (o *oracle) accepted(e *entry) bool {
 // signed records signatures as they leave an admin.
 func (o *oracle) signed(b chain.Bundle, who string) {
 	o.spoke(filter(b.Withdrawals, func(w chain.Withdrawal) bool { return !w.IsDate() }), who)
-	o.record(b, signature{})
+	o.record(b, signature{position: o.head().Header.Position})
 	for _, order := range b.Orders {
 		o.w.say("%s signs the order against %v", who, o.w.nameAll(order.Keys))
 		for _, sig := range order.Sigs {

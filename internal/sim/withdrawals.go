@@ -183,7 +183,7 @@ func (o *oracle) checkBar(l *chain.Ledger, began wire.Hash, key wire.Key, who st
 	entangled := slices.ContainsFunc(l.OrdersFor(key), func(order chain.Order) bool {
 		return slices.ContainsFunc(order.Keys, func(other wire.Key) bool { return other != key && o.whole[other] })
 	})
-	willing := filter(o.condemned[key], func(admin wire.Key) bool { return !o.heardNo(l, o.no, admin, key) })
+	willing := filter(o.condemned[key], func(admin wire.Key) bool { return !o.heardNo(l, o.no, admin, key) || o.racedALowerQuorum(admin, key) })
 	if e := o.entries[began]; e != nil && len(filter(willing, e.roster.Authority().IsAdmin)) >= e.roster.Authority().K {
 		return
 	}
