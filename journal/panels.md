@@ -20,17 +20,20 @@ nonces under a Merkle root is used twice, at the site and at the hub. Any device
 |---|---|---|
 | messages to confirm and renew everyone once, with 6 and 28 hubs | 20,440 for the confirmations alone, by arithmetic | 2,542 and 3,704 |
 | a voucher's bytes a day (`BenchmarkIdleTraffic`) | 1.8 MB, [when first measured](collecting-votes.md) | 0.69 MB |
-| a false "wait": one laptop that wakes lapsed, median and worst (`BenchmarkFalseWait`) | 3.6 s, 3.8 s | 1.8 s, 2.9 s |
-| the same: a site whose uplink returns | 2.6 s, 3.5 s | 1.6 s, 2.3 s |
+| a false "wait": one laptop that wakes lapsed, median and worst (`BenchmarkFalseWait`) | 3.6 s, 3.8 s | 1.4 s, 1.6 s |
+| the same: a site whose uplink returns | 2.6 s, 3.5 s | 1.5 s, 2.3 s |
 
-In virtual time, lease messages cost a site of 200 that starts 43 kB with a gateway and 24 kB without. A site of 20 costs 39 and 27.
-On real daemons, a site of 110 with no gateway behind 1 Mbit/s had used 143 kB for everything 4 s after it started, and 245 kB after 35 s, in one run.
+In virtual time, lease messages cost a site of 200 that starts 33 kB with a gateway and 28 kB without. A site of 20 costs 49 and 24.
+On real daemons, a site of 110 behind 1 Mbit/s was leased within 1 s of its last daemon's start. With no gateway its uplink had carried 181 kB of all kinds after 4 s, and 294 kB after 35 s.
+With a gateway it was 208 and 321 kB. Those are one run each, on a busy machine.
 
-Two guesses were wrong:
+Three guesses were wrong:
 
 - **That the lowest keys on a LAN are its borders.** A LAN remembers a dead neighbour for many minutes. With the lowest 20 of 70 switched off, the
   rest lapsed. A device that gets too few signs of life now also asks the neighbours that it checks, and each passes the request to its own,
-  always to a lower key. That must end at a live border. It took 4.8 s from a cold start.
+  always to a lower key. That must end at a live border. A cold start then takes under 10 s.
+- **That some neighbour will always relay.** A release too old to read the log relays no grants. In the test of two releases, devices behind an old gateway and old borders
+  never learned that they needed an upgrade, and an upgraded one there could get no lease. A device whose neighbours are silent too now asks the panel, over the site's links.
 - **That the time to the first grant measures the network.** Behind a stalling gateway it includes the wait for that gateway, so each renewal waited longer than
   the last. Real daemons with a 16 s lease showed it, by warning that it was ending at every renewal. The time now runs from the question to the peer that answered.
 

@@ -18,6 +18,8 @@ type canvass struct {
 	tries      int
 	// asked holds when each peer was first asked, and quiet until when it is left alone.
 	asked, quiet tally
+	// working holds the peers that have said to wait since they were last asked.
+	working map[wire.Key]bool
 	// moved means that the list may have changed since the last try.
 	moved bool
 	// took is how long the peer that brought the first grant needed last time.
@@ -26,7 +28,7 @@ type canvass struct {
 }
 
 func (c *canvass) start(now time.Duration) {
-	*c = canvass{open: true, began: now, due: now, asked: tally{}, quiet: tally{}, took: c.took}
+	*c = canvass{open: true, began: now, due: now, asked: tally{}, quiet: tally{}, working: map[wire.Key]bool{}, took: c.took}
 }
 
 // next returns when ask has work.
@@ -55,7 +57,9 @@ func (c *canvass) ask(now time.Duration, peers []wire.Key, first int, least, lim
 	}
 	peers = keep(peers, func(peer wire.Key) bool { return c.quiet.at(peer) <= now })
 	for _, peer := range peers {
-		if c.quiet[peer] = c.due; c.asked.at(peer) == longAgo {
+		c.quiet[peer] = c.due
+		delete(c.working, peer)
+		if c.asked.at(peer) == longAgo {
 			c.asked[peer] = now
 		}
 	}
@@ -67,17 +71,8 @@ func (c *canvass) ask(now time.Duration, peers []wire.Key, first int, least, lim
 func (c *canvass) wait(now time.Duration, peer wire.Key) {
 	if _, asked := c.quiet[peer]; asked {
 		c.quiet.raise(peer, now+now-c.began+lapsedRetry)
+		c.working[peer] = true
 	}
-}
-
-// waiting counts the peers that have said to wait.
-func (c *canvass) waiting() (n int) {
-	for _, till := range c.quiet {
-		if till > c.due {
-			n++
-		}
-	}
-	return n
 }
 
 // granted notes that a peer has brought a grant. Others that it sent may have been lost.

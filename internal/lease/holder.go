@@ -80,9 +80,9 @@ func (k *Keeper) stepRenewal() {
 		return
 	}
 	relays := k.relays()
-	deserted := h.failures() > 1 && h.canvass.waiting() < k.facts.Roster.Authority().M()
+	deserted := h.failures() > 1 && len(h.canvass.working) < k.facts.Roster.Authority().M()
 	if deserted {
-		relays = union(relays, k.downhill(new(k.cfg.Host.Surroundings())))
+		relays = union(relays, []wire.Key{k.self})
 	}
 	if !h.canvass.open {
 		h.canvass.start(now)

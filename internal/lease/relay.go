@@ -154,12 +154,13 @@ func (k *Keeper) fetch(f *flight) {
 		if f.request.Fresh {
 			first += m - 1 // somebody is waiting, so liars must cost no time
 		}
-		reason = c.waiting()+len(f.served) < 2*m-1 // the panel may be out of reach
+		reason = len(c.working)+len(f.served) < 2*m-1 // the panel may be out of reach
 	} else {
 		list, beyond, first, request.Relay = k.uplinks(&around), panel, 1, true
 		reason = len(f.served) > 0 // leases can be had, and its hubs don't relay
 		if len(list) == 0 && k.plain(k.self) {
-			list, beyond = k.downhill(&around), nil
+			list = k.downhill(&around)
+			reason = len(c.working) < min(m, len(list)) // they may be too old to read the log
 		}
 	}
 	for _, v := range c.ask(now, list, max(first, 0), relayPatience, lapsedRetry) {

@@ -277,3 +277,20 @@ func BenchmarkRound(b *testing.B) {
 		})
 	}
 }
+
+// A release too old to read the log relays nothing, but still carries messages.
+func TestADeviceGetsPastASiteThatIsStuck(t *testing.T) {
+	t.Parallel()
+	w := build(t, plan{seed: 1, sites: 20, hubs: 6, size: 20, m: 3, length: short})
+	upgraded := w.borders(1)[16:]
+	for _, d := range append(w.borders(1)[:16], w.gateway(1)) {
+		facts := d.facts()
+		facts.Stuck = true
+		d.keeper.Update(d.now(), facts)
+	}
+	w.powerUp(upgraded...)
+	w.wantLeases(t, 10*time.Second, upgraded...)
+	if got := w.lasts(upgraded[2], 2*short); got != 2*short {
+		t.Errorf("it lapsed after %v", got)
+	}
+}
