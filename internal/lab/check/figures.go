@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -46,9 +47,10 @@ type Removal struct {
 	// accepted its last packet. Last is that device.
 	Time time.Duration `json:"time"`
 	Last string        `json:"last"`
-	// Light is the least that Time could be. Lag is the longest that any device took beyond its own light.
-	Light time.Duration `json:"light,omitzero"`
-	Lag   time.Duration `json:"lag,omitzero"`
+	// Light is the least that Time could be, and Crossed when the order had reached some device of every site.
+	// What lies between them is loss, queues and detours, and the rest of Time is LANs and processors.
+	Light   time.Duration `json:"light,omitzero"`
+	Crossed time.Duration `json:"crossed,omitzero"`
 	// Stragglers are the last few devices, the very last first.
 	Stragglers []Straggler `json:"stragglers,omitzero"`
 	// Each holds the time of each connected device, in rising order.
@@ -146,7 +148,7 @@ func (w *world) removal(c *change) []Removal {
 	r := Removal{Device: thief.Name, At: start.Sub(w.run.from), Stolen: !thief.honest(start)}
 	var rough bool
 	var all []Straggler
-	light := w.light(origin)
+	light, firstAt := w.light(origin), map[string]time.Duration{}
 	for _, d := range w.devices {
 		connected := w.connected(d, origin, start)
 		if d == thief || connected.length() == 0 {
@@ -159,7 +161,7 @@ func (w *world) removal(c *change) []Removal {
 			r.Unfinished++
 		}
 		took := min(done, connected.to).Sub(start)
-		r.Light, r.Lag = max(r.Light, light[d.Site]), max(r.Lag, took-light[d.Site])
+		r.Light, firstAt[d.Site] = max(r.Light, light[d.Site]), min(took, cmp.Or(firstAt[d.Site], took))
 		all = append(all, Straggler{Device: d.Name, Time: took})
 		if r.Each = append(r.Each, took); took >= r.Time {
 			r.Time, r.Last = took, d.Name
@@ -172,6 +174,9 @@ func (w *world) removal(c *change) []Removal {
 			r.Victims++
 			rough = rough || lossy(d, thief, start)
 		}
+	}
+	for _, took := range firstAt {
+		r.Crossed = max(r.Crossed, took)
 	}
 	slices.Sort(r.Each)
 	r.Stragglers = w.stragglers(all, thief, origin, start)

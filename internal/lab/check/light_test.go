@@ -30,3 +30,11 @@ func TestAStartEndsWithTheLastLease(t *testing.T) {
 		t.Errorf("%+v", got)
 	}
 }
+
+func TestASiteIsReachedWithItsFirstDevice(t *testing.T) {
+	s := goodStory()
+	s.find(record.Barred, "b-2").At = at(10.3)
+	if r := s.check().Removals[0]; !near(r.Crossed, 17*time.Millisecond) || !near(r.Time, 290*time.Millisecond) {
+		t.Errorf("every site by %v, and every device by %v", r.Crossed, r.Time)
+	}
+}

@@ -96,7 +96,7 @@ func (f Figures) write(row row) {
 }
 
 func (f Figures) writeCutOff(row row) {
-	var void, obedient, light, lag []time.Duration
+	var void, obedient, light, crossed, half []time.Duration
 	var unfinished int
 	for _, r := range f.Removals {
 		if unfinished += r.Unfinished; !r.Stolen {
@@ -104,7 +104,7 @@ func (f Figures) writeCutOff(row row) {
 		} else if r.Void {
 			void = append(void, r.Time)
 		} else if r.Light > 0 {
-			light, lag = append(light, r.Light), append(lag, r.Lag)
+			light, crossed, half = append(light, r.Light), append(crossed, r.Crossed), append(half, Median(r.Each))
 		}
 	}
 	if len(obedient) > 0 {
@@ -121,7 +121,8 @@ func (f Figures) writeCutOff(row row) {
 	}
 	if len(light) > 0 {
 		row("light", "%s", spread(light))
-		row("beyond a device's own light", "%s", spread(lag))
+		row("half the devices", "%s", spread(half))
+		row("one device of every site", "%s", spread(crossed))
 	}
 	if times := f.CutOffs(); len(times) > 0 {
 		row("cut-off", "%s", spread(times))
