@@ -71,6 +71,9 @@ func (l *Lab) act(ctx context.Context, s scenario.Step) (err error) {
 		if s.UplinkKB > 0 && l.options.Index == 0 {
 			l.note(record.Event{Kind: record.Budgeted, Text: s.Label, Bytes: uint64(s.UplinkKB) * 1000})
 		}
+		if s.PeakMiB > 0 && l.options.Index == 0 {
+			l.note(record.Event{Kind: record.Capped, Text: s.Label, Bytes: uint64(s.PeakMiB) << 20})
+		}
 		return l.sample(l.local(s.On), s.Label, device.Query{})
 	case scenario.Command:
 		return each(l.local(s.On), func(n *node) error {

@@ -128,6 +128,9 @@ func (n *node) spawn() (*process, error) {
 	defer log.Close()
 	p := &process{cmd: self(deviceRole, n.Name), ended: make(chan struct{})}
 	p.cmd.Stderr = log
+	if n.Threads > 0 {
+		p.cmd.Env = append(p.cmd.Env, fmt.Sprint("GOMAXPROCS=", n.Threads))
+	}
 	detach(p.cmd)
 	stdin, inErr := p.cmd.StdinPipe()
 	stdout, outErr := p.cmd.StdoutPipe()

@@ -65,7 +65,7 @@ func (l *Lab) sample(nodes []*node, label string, q device.Query) error {
 		if p == nil {
 			return nil
 		}
-		memory := pss(p.cmd.Process.Pid)
+		pss, peak := memory(p.cmd.Process.Pid)
 		s, err := n.sample(q)
 		if err != nil {
 			if n.live.Load() != p {
@@ -80,7 +80,7 @@ func (l *Lab) sample(nodes []*node, label string, q device.Query) error {
 			}
 		}
 		own, uplink := l.network.Traffic(n.Index), l.network.UplinkTraffic(n.Site)
-		s.Label, s.PSS, s.Bytes, s.UplinkBytes = label, memory, own.In+own.Out, uplink.In+uplink.Out
+		s.Label, s.PSS, s.Peak, s.Bytes, s.UplinkBytes = label, pss, peak, own.In+own.Out, uplink.In+uplink.Out
 		l.note(record.Event{Kind: record.Sampled, Device: n.Name, Sample: &s})
 		return nil
 	})

@@ -28,11 +28,13 @@ func awaitStopped(pid int) {
 	}
 }
 
-// pss returns a process's proportional set size in bytes, or 0 if it is unknown.
-func pss(pid int) uint64 {
-	rollup, _ := os.ReadFile(fmt.Sprintf("/proc/%d/smaps_rollup", pid))
-	_, value, _ := bytes.Cut(rollup, []byte("\nPss:"))
-	var kib uint64
-	_, _ = fmt.Sscan(string(value), &kib)
-	return kib << 10
+// memory returns a process's proportional set size and its largest resident set, in bytes. Either is 0 if it is unknown.
+func memory(pid int) (pss, peak uint64) {
+	read := func(file, field string) (kib uint64) {
+		text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/%s", pid, file))
+		_, value, _ := bytes.Cut(text, []byte("\n"+field+":"))
+		_, _ = fmt.Sscan(string(value), &kib)
+		return kib
+	}
+	return read("smaps_rollup", "Pss") << 10, read("status", "VmHWM") << 10
 }

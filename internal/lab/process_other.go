@@ -9,6 +9,6 @@ import (
 
 const memoryDir = ""
 
-func detach(*exec.Cmd) {}
-func awaitStopped(int) { time.Sleep(100 * time.Millisecond) }
-func pss(int) uint64   { return 0 }
+func detach(*exec.Cmd)              {}
+func awaitStopped(int)              { time.Sleep(100 * time.Millisecond) }
+func memory(int) (pss, peak uint64) { return 0, 0 }

@@ -31,6 +31,7 @@ type Figures struct {
 	// Losses are the moments, since the start, at which due transfers or runs of due probes were lost.
 	Losses  []time.Duration `json:"-"`
 	Windows []Window        `json:"windows,omitzero"`
+	Peaks   []Peak          `json:"peaks,omitzero"`
 	// Faults holds what followed each, and Overall the worst of the whole run.
 	Faults  []Aftermath `json:"faults,omitzero"`
 	Overall Slowest     `json:"overall,omitzero"`
@@ -83,7 +84,7 @@ type Probes struct {
 }
 
 func (w *world) figures() Figures {
-	f := Figures{Commands: map[string][]time.Duration{}, Transfers: map[int64][]time.Duration{}, Windows: w.windows(), Start: w.start()}
+	f := Figures{Commands: map[string][]time.Duration{}, Transfers: map[int64][]time.Duration{}, Windows: w.windows(), Peaks: w.peaks(), Start: w.start()}
 	for _, c := range w.changes {
 		for _, n := range c.effort {
 			f.Effort = max(f.Effort, n)

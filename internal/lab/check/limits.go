@@ -95,6 +95,30 @@ func (w *world) slowest(during period) Slowest {
 	return s
 }
 
+// A Peak is the most memory that any daemon had held by a sample that limits it.
+type Peak struct {
+	Label  string `json:"label"`
+	Device string `json:"device"`
+	Bytes  uint64 `json:"bytes"`
+	// PSS is what that daemon held at the time.
+	PSS uint64 `json:"pss"`
+
+	limit uint64
+}
+
+func (w *world) peaks() (peaks []Peak) {
+	for _, limit := range w.events[record.Capped] {
+		p := Peak{Label: limit.Text, limit: limit.Bytes}
+		for _, e := range w.events[record.Sampled] {
+			if s := e.Sample; s.Label == p.Label && s.Peak > p.Bytes {
+				p.Device, p.Bytes, p.PSS = e.Device, s.Peak, s.PSS
+			}
+		}
+		peaks = append(peaks, p)
+	}
+	return peaks
+}
+
 // limits: the figures keep to what the scenario allows, and a limit on the whole run had something to time.
 func limits(w *world, v *Verdict) {
 	hold := func(when string, limits record.Limits, s Slowest, needed bool) {
@@ -121,6 +145,16 @@ func limits(w *world, v *Verdict) {
 	hold("", w.Limits, w.slowest(always), true)
 	for _, a := range w.aftermaths() {
 		hold(fmt.Sprintf("after %s at %.3fs, ", a.Verb, a.At.Seconds()), a.limits, a.Slowest, false)
+	}
+	for _, p := range w.peaks() {
+		switch {
+		case p.Bytes == 0:
+			v.breach("sample %q has a limit on memory, and no reading of it", p.Label)
+		case p.Bytes > p.limit:
+			v.breach("%s had held %d MiB by sample %q; peak_mib is %d", p.Device, p.Bytes>>20, p.Label, p.limit>>20)
+		default:
+			v.Cases++
+		}
 	}
 	for _, e := range w.events[record.Budgeted] {
 		windows := w.windows()

@@ -53,6 +53,14 @@ var breachesOfLimits = []breach{
 		s.drop(record.Sent, "b-1")
 		s.drop(record.Sent, "b-2")
 	}},
+	{Limits, "a daemon that has held too much memory", func(s *story) {
+		s.add(100, record.Capped, "", record.Event{Text: "busy", Bytes: 300 << 20})
+		s.sampleUplink(100, "busy", 0)
+		s.find(record.Sampled, "b-1").Sample.Peak = 301 << 20
+	}},
+	{Limits, "a limit on memory that nothing was read for", func(s *story) {
+		s.add(100, record.Capped, "", record.Event{Text: "busy", Bytes: 300 << 20})
+	}},
 	{Limits, "a busy uplink", func(s *story) {
 		s.add(100, record.Budgeted, "", record.Event{Text: "heal", Bytes: 500_000})
 		s.sampleUplink(100, "heal", 1_000_000)

@@ -78,6 +78,9 @@ func (f Figures) write(row row) {
 	for _, x := range f.Windows {
 		x.write(row)
 	}
+	for _, p := range f.Peaks {
+		row(fmt.Sprintf("memory by sample %q", p.Label), "%s has had %d MiB resident, and has %d MiB (PSS)", p.Device, p.Bytes>>20, p.PSS>>20)
+	}
 	for _, c := range f.CatchUps {
 		row("catch-up", "%s from %d behind: %s, %d entries verified", c.Device, c.Behind, millis(c.Time), c.Verified)
 	}

@@ -121,6 +121,7 @@ const (
 	NotRun    Kind = "not-run"   // Text: a fault that this machine cannot produce
 	Failed    Kind = "failed"    // Text: a step that should have worked
 	Late      Kind = "late"      // Text: a step that began well after its time
+	Capped    Kind = "capped"    // Text, Bytes: the highest peak of memory that a sample with that label may show
 	Budgeted  Kind = "budgeted"  // Text, Bytes: the most that may cross an uplink from the sample with that label to the next
 	Blackout  Kind = "blackout"  // Text, Span: that site's uplink lost everything, for as long as the span Lasted
 	// KeyLent says that a test took an admin's key, so that the record no
@@ -233,6 +234,8 @@ type Sample struct {
 	UplinkBytes uint64 `json:"uplink_bytes,omitzero"` // of the whole site
 	// PSS is the process's share of memory, in bytes.
 	PSS uint64 `json:"pss,omitzero"`
+	// Peak is the most that it has had resident.
+	Peak uint64 `json:"peak,omitzero"`
 }
 
 // A Standing is what a device says of the organisation, and of its own place in it. Its lists are sorted.

@@ -41,7 +41,7 @@ type Device struct {
 	Networks    []string
 	Voucher     bool
 
-	Behind                           int
+	Behind, Threads                  int
 	Joining, Off, OwnDisk, NoBattery bool
 }
 
@@ -207,6 +207,7 @@ func (p *Plan) setUp() error {
 			d := p.Device(name)
 			d.Networks = slices.Concat(d.Networks, setup.Networks)
 			d.Behind = max(d.Behind, setup.Behind)
+			d.Threads = max(d.Threads, int(setup.Threads))
 			d.Joining = d.Joining || setup.Joining
 			d.Voucher = d.Voucher && !d.Joining
 			d.Off = d.Off || setup.Off

@@ -119,6 +119,8 @@ type Setup struct {
 	OwnDisk bool `yaml:"own_disk"`
 	// NoBattery resets the wall clock to 1970 at each loss of power.
 	NoBattery bool `yaml:"no_battery"`
+	// Threads is how many cores the daemon may use. The default is 2.
+	Threads uint8 `yaml:"threads"`
 }
 
 // Load reads a scenario file.

@@ -130,6 +130,8 @@ type Step struct {
 	Limits Limits `yaml:"limits"`
 	// UplinkKB is the most that may cross a sampled site's uplink until its next sample.
 	UplinkKB int `yaml:"uplink_kb"`
+	// PeakMiB is the most memory that a sampled daemon may have held since it started.
+	PeakMiB int `yaml:"peak_mib"`
 }
 
 // StolenFor is how long a stolen device sends on each side of its removal.
@@ -194,6 +196,7 @@ func (s Step) misplaced() string {
 		{"label", s.Label != "", []Verb{Sample, Remove, Add, Change}},
 		{"refused", s.Refused != "", []Verb{Command}},
 		{"uplink_kb", s.UplinkKB != 0, []Verb{Sample}},
+		{"peak_mib", s.PeakMiB != 0, []Verb{Sample}},
 		{"limits", s.Limits != Limits{}, timedFaults},
 	} {
 		if field.set && !slices.Contains(field.verbs, s.Do) {
@@ -208,7 +211,7 @@ func (s Step) check() error {
 	switch {
 	case !known:
 		return fmt.Errorf("no step is called %.40q", s.Do)
-	case min(s.At, s.Each, s.For) < 0 || min(s.Pick, s.PickSites, s.Rate, s.UplinkKB) < 0:
+	case min(s.At, s.Each, s.For) < 0 || min(s.Pick, s.PickSites, s.Rate, s.UplinkKB, s.PeakMiB) < 0:
 		return errors.New("times and counts can't be negative")
 	case s.For > 0 && undone == "":
 		return fmt.Errorf("%s can't be undone, so it takes no 'for'", s.Do)
