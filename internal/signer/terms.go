@@ -136,7 +136,7 @@ func (o *outlook) expendable(n *chain.Node, id wire.Hash) bool {
 
 // pressing keeps rejections and proposals from piling up terms, each of which would hold the whole queue.
 func (s *Session) pressing(c *named, calm bool) bool {
-	return calm || s.settled(c) || s.asks(c.public) && !slices.Contains(s.fresh, c.id)
+	return calm || s.asks(c.public) && !slices.Contains(s.fresh, c.id)
 }
 
 // insists reports whether a stuck change is to go ahead, whatever that passes over. An owner says so by
