@@ -27,8 +27,8 @@ func (a *app) adminCommand() *cobra.Command {
 		Short: "Propose new admins",
 		Long: `Propose new admins, each named by the comment in its .pub file, or by the line that
 their phone showed (see "qmesh desk"). Every old quorum must
-share an admin with every new one, so a large step raises the quorum for a
-while. "qmesh set quorum default" lowers it again afterwards.
+share an admin with every new one, so a large step raises the quorum for one
+entry, which the admins sign with "qmesh approve --all". That lowers it again.
 
 --replace never raises it. The change retires the old admin, and the new one
 takes office with the next entry, which needs signatures and no new approval.`,

@@ -27,7 +27,7 @@ func (s *sitting) show(d decision) {
 	for _, item := range d.approve {
 		decided[item.Hash()] = true
 		writeLine(out, "Approve %s:", item.ID)
-		for _, line := range item.Details {
+		for _, line := range item.Brief() {
 			writeLine(out, "  %s", line)
 		}
 		var effects []string

@@ -94,11 +94,14 @@ func (a *Authority) SameVouchers(b *Authority) bool {
 	return a.Q() == b.Q() && slices.Equal(a.Vouchers, b.Vouchers)
 }
 
+// AskedK is the quorum that was set, or else a majority. K is higher after a large change of admins.
+func (a *Authority) AskedK() int { return max(min(a.WantK, len(a.Admins)), len(a.Admins)/2+1) }
+
 // safeK returns the least quorum for a's admins that the admins want, that is a
 // majority, and that shares an admin with every quorum of old (A5). It exceeds
 // the number of admins if there is none.
 func (a *Authority) safeK(old *Authority) int {
-	k := max(min(a.WantK, len(a.Admins)), len(a.Admins)/2+1)
+	k := a.AskedK()
 	if len(old.Admins) == 0 {
 		return k
 	}

@@ -233,7 +233,7 @@ func (d *describer) network(edit roster.NetworkEdit) {
 }
 
 func (d *describer) add(m roster.Member, replaces wire.Key) {
-	line := fmt.Sprintf("add %s (key %s)", m.Name, d.key(m.Key))
+	line := addition(m.Name, d.key(m.Key))
 	if len(m.Networks) > 0 {
 		line += " to " + list(m.Networks)
 	}
@@ -305,14 +305,15 @@ func (d *describer) authority(c *roster.Change) {
 }
 
 func (d *describer) seat() {
-	who := "the successors of the retired admins"
-	for i, admin := range d.r.Authority().Incoming {
-		if i == 0 {
-			who += ":"
-		}
-		who += fmt.Sprintf(" %s (key %s)", admin.Name, d.key(admin.Key))
+	var who []string
+	for _, admin := range d.r.Authority().Incoming {
+		who = append(who, fmt.Sprintf("%s (key %s)", admin.Name, d.key(admin.Key)))
 	}
-	d.say("seat %s", who)
+	if who == nil {
+		d.say("finish the last change of admins: seat any successors, and lower any quorum that it raised")
+		return
+	}
+	d.say("seat the successors of the retired admins: %s", strings.Join(who, " "))
 }
 
 func (d *describer) threshold(n *int, format, automatic string) {

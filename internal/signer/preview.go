@@ -28,6 +28,7 @@ func Preview(r *roster.Roster, c roster.Change) (lines []string, after *roster.R
 	}
 	previewEach(&p, c.Add, func(m roster.Member) { p.member(m.Key) })
 	previewEach(&p, c.Edit, func(e roster.MemberEdit) { p.member(e.Key) })
+	p.newNetworks(c)
 	p.subnets()
 	for _, problem := range problems[:min(len(problems), previewed)] {
 		for _, line := range problemLines(after, problem) {

@@ -106,6 +106,9 @@ func newItem(r *roster.Roster, reseat bool, change *named) Item {
 		after, _ := r.Apply(c)
 		if a := after.Authority(); !a.SameAdmins(r.Authority()) {
 			item.Details = append(item.Details, fmt.Sprintf("a change then needs %d of %d admins", a.K, len(a.Admins)))
+			if a.K > max(a.AskedK(), r.Authority().K) && r.Format() >= 2 {
+				item.Details = append(item.Details, fmt.Sprintf("once %d have signed the entry after that, a change needs %d", a.K, a.AskedK()))
+			}
 			for _, admin := range lists.Without(a.Incoming, r.Authority().Incoming) {
 				item.Details = append(item.Details, admin.Name+" takes office with the entry after that, so that the quorum need not rise")
 			}

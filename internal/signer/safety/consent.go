@@ -87,10 +87,22 @@ func (s *Signer) readConsent() {
 	}
 }
 
-// Seating returns the change that finishes a replacement of admins, if one is due.
-// A quorum has decided that already, so it needs nobody's approval.
+// Seating returns the change that finishes a change of admins, if one is due: it seats successors, and lets a quorum
+// that growth has raised fall back. A quorum has decided that already, so it needs nobody's approval.
 func (v *View) Seating() (c roster.Change, due bool) {
-	return roster.Change{Base: v.Head.AdminsEntry().Position, Seat: true}, len(v.Head.Roster.Authority().Incoming) > 0
+	a := v.Head.Roster.Authority()
+	return roster.Change{Base: v.Head.AdminsEntry().Position, Seat: true}, len(a.Incoming) > 0 || v.raised(a)
+}
+
+// raised reports whether the last change of admins took the quorum up, and beyond what anyone asked for (A5).
+func (v *View) raised(a *roster.Authority) bool {
+	if a.K <= a.AskedK() || v.Head.Roster.Format() < 2 {
+		return false
+	}
+	for _, before := range v.Ledger.Predecessors() {
+		return a.K > before.Authority.K
+	}
+	return false
 }
 
 // Approvals yields those that may be signed now, oldest first, each with its change's own id.
