@@ -6,7 +6,9 @@ import (
 	"strings"
 	"testing"
 
+	"qmesh/internal/chain"
 	"qmesh/internal/lab/scenario"
+	"qmesh/internal/lists"
 	"qmesh/internal/signer"
 )
 
@@ -120,4 +122,23 @@ func TestASavedRemovalIsLoggedAheadOfALaterChange(t *testing.T) {
 	if order := c.lands(desk, removal, later); order[0] != removal {
 		t.Errorf("%s was saved before %s was proposed, and is logged after it", removal, later)
 	}
+}
+
+// Each term holds the whole queue, and the next removal must read them all before it signs.
+func TestRejectionsLeaveARemovalNoMoreToRead(t *testing.T) {
+	c := startCoop(t, "")
+	const desk, first, second = "clinic1-1", "clinic4-1", "clinic4-2"
+	var ids []string
+	for i := range 24 {
+		ids = append(ids, c.as(1, desk, "edit", "clinic3-1", "--tag", fmt.Sprint("t", i)))
+	}
+	c.each([]int{3, 4, 5, 6}, desk, "approve", c.as(2, desk, "remove", first))
+	for _, id := range ids[:12] {
+		c.as(1, desk, "reject", id)
+	}
+	if terms := lists.Filter(c.load(desk).Nodes(), func(n *chain.Node) bool { return n.Header.Opener() }); len(terms) > 4 {
+		t.Errorf("%d terms wait", len(terms))
+	}
+	c.each([]int{3, 4, 5, 6}, desk, "approve", c.as(2, desk, "remove", second))
+	c.goes(second, "vouchers")
 }
