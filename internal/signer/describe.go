@@ -310,7 +310,7 @@ func (d *describer) seat() {
 		who = append(who, fmt.Sprintf("%s (key %s)", admin.Name, d.key(admin.Key)))
 	}
 	if who == nil {
-		d.say("finish the last change of admins: seat any successors, and lower any quorum that it raised")
+		d.say("seat any successors of retired admins, and lower any quorum that new admins raised")
 		return
 	}
 	d.say("seat the successors of the retired admins: %s", strings.Join(who, " "))
