@@ -316,3 +316,24 @@ func BenchmarkReseatAfterLongQueues(b *testing.B) {
 		_ = w.finish(s, site, signer.Options{})
 	}
 }
+
+// The admins sign a change and its cancellation, and then want the change after all. No motion can leave that entry out.
+func TestAReseatFollowsACancellationThatIsRegretted(t *testing.T) {
+	w := bereft(t, 5)
+	x := w.propose(1, w.mesh, w.add("x"))
+	w.reject(x, 1)
+	w.approve(w.mesh, w.propose(2, w.mesh, w.add("y")), 3)
+	for admin := 1; admin <= 5; admin++ {
+		s := w.begin(admin, w.mesh)
+		w.must(s.Approve(w.item(x)))
+		if admin == 1 { // only its change of mind gets out
+			result, err := s.Sign(signer.Options{FollowOnly: true})
+			w.must(err)
+			_, err = w.mesh.Add(chain.Bundle{Log: result.Bundle.Log, Withdrawals: result.Bundle.Withdrawals})
+			w.must(err)
+		}
+	}
+	_, _ = w.tryReseat(4, w.mesh, "clinic-1-device-1")
+	w.persist(4, 5, 1, 2, 3)
+	w.expectReseated(true)
+}

@@ -177,8 +177,10 @@ func (b *board) items(extra []*named, reseats map[wire.Hash]bool) (items []Item,
 	}
 	extra = lists.Filter(extra, func(c *named) bool { return reseats[c.id] || !b.refused(c) })
 	approved := lists.Set(extra)
+	reseating := len(b.Motions()) > 0 || slices.ContainsFunc(extra, func(c *named) bool { return reseats[c.id] })
 	for _, h := range b.order {
-		if (approved[h.named] || b.backed(h)) && b.outstanding(h) {
+		adoptable := reseating && h.Cancels != wire.Hash{} && b.inTheWay(h) // only an approval lets a reseat follow it
+		if (approved[h.named] || adoptable || b.backed(h)) && b.outstanding(h) {
 			item := newItem(b.Tip.Roster, h.reseat() || reseats[h.id], h.named)
 			item.decided = b.Decided(h.id)
 			put(item, h.holders...)

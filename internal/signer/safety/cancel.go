@@ -74,6 +74,8 @@ func (s *Signer) mayCancel(c *roster.Change, id wire.Hash) bool {
 	switch root, rootID := s.Root(c); {
 	case root == nil:
 		return s.approved[id] != nil
+	case s.approved[id] != nil && s.wantsReseat: // a reseat adopts an entry as it is
+		return true
 	case s.Ledger.Fate(rootID, root.Base, s.Base().Hash) == chain.Landed: // the chain does nothing any more
 		return true
 	case s.signedByQuorum(c.Cancels):

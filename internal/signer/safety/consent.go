@@ -14,11 +14,12 @@ import (
 
 // consent is what follows from the owner's approvals.
 type consent struct {
-	ids      []wire.Hash             // of the changes in Record.Approved
-	approved map[wire.Hash]*Approval // those that may be signed now
-	unwanted map[wire.Key]bool       // the keys that those remove
-	asked    map[wire.Hash]bool      // those that the owner approved in this sitting
-	seating  []wire.Hash             // the id of the Seating, if that is approved without being asked for
+	ids         []wire.Hash             // of the changes in Record.Approved
+	approved    map[wire.Hash]*Approval // those that may be signed now
+	unwanted    map[wire.Key]bool       // the keys that those remove
+	asked       map[wire.Hash]bool      // those that the owner approved in this sitting
+	wantsReseat bool                    // one of them is a reseat
+	seating     []wire.Hash             // the id of the Seating, if that is approved without being asked for
 }
 
 // ID returns the id by which admins know a change. A removal is known by its
@@ -70,12 +71,13 @@ func (s *Signer) listApprovals() {
 
 func (s *Signer) readConsent() {
 	s.approved, s.unwanted = make(map[wire.Hash]*Approval, len(s.ids)), map[wire.Key]bool{}
+	s.wantsReseat = false
 	for i, id := range s.ids {
 		// A change older than the history in hand may have landed unseen, and must not land twice.
 		a := &s.Record.Approved[i]
 		open := s.Ledger.Fate(id, a.Change.Base, s.Head.Hash) == chain.Absent && !s.lapsed(a, id)
 		if open || a.Change.OnlyRemoves() {
-			s.approved[id] = a
+			s.approved[id], s.wantsReseat = a, s.wantsReseat || a.Reseat
 			for _, key := range a.Change.Remove {
 				s.unwanted[key] = true
 			}
