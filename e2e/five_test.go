@@ -43,6 +43,7 @@ func TestEveryPrintedIDCanBeApproved(t *testing.T) {
 	passed := c.as(9, desk, "edit", laptop, "--tag", "passed")
 	c.carry(firstFive, desk, "edit", laptop, "--tag", "first")
 	c.passes(firstFive, desk, passed)
+	c.lands("clinic1-gateway", passed) // the log also names what it passed over
 	if !c.tagged(laptop, "passed") {
 		t.Error("it was logged with no effect")
 	}

@@ -41,6 +41,9 @@ Of the new one's five, four were chains of cancellations, and one was a removal 
 
 That is the price of the rules that went. A second signature needs no new decision, and the next command gives it.
 
+In the end 1 of 2,000 seeds was stuck: a complete removal hid behind a wider one that only one of the five wanted. That is mended too. Of the others, 382 needed
+one approval from each admin, 780 two, 811 three and 20 four. In the third round the five first decide on what is in the way.
+
 ## Cancellations follow their root
 
 Those who sign a change together with its cancellation can deny neither. To have the change after all, they cancel the cancellation, and so on.
@@ -59,7 +62,8 @@ An approval of a cancellation counts again for an owner who has approved a resea
 
 The old planner left out any unsaved removal, since its order bites anyway. So one that was saved out of sight could be logged behind a later change.
 Asking for denials, as for any other change, would let a lone signature keep its admin out of every quorum. The line is now at one: a removal that two
-admins back keeps its place, and one that a single admin backs may lose it.
+admins back keeps its place, and one that a single admin backs may lose it. No rule can have both: the lone signer cannot tell whether others have
+completed its removal out of sight. `TestRandomHistories` shows it in 2 of 3,000 histories, both with a quorum of two, and none in the 400 that it runs by default.
 
 ## Rejections and the cost of a removal
 

@@ -70,6 +70,24 @@ func TestAnyFiveApprovalsLandAChange(t *testing.T) {
 	})
 }
 
+// One of the five has signed a wider removal, behind a rival, and so cannot sign where the others did.
+func TestACompleteRemovalIsLoggedPastAWiderOne(t *testing.T) {
+	w := newWorld(t, 9, 0)
+	site, wider := w.mesh.Clone(), w.remove("clinic-1-device-1")
+	wider.Remove = append(wider.Remove, w.org.Key("clinic-1-device-2"))
+	w.propose(9, site, w.add("rival"))
+	w.propose(5, site, wider)
+	id := w.propose(1, w.mesh, w.remove("clinic-1-device-1"))
+	w.approve(w.mesh, id, 2, 3, 4)
+	w.sync(site)
+	for range 3 {
+		for admin := 1; admin <= 5; admin++ {
+			w.decide(admin, id, true)
+		}
+	}
+	w.expect("-clinic-1-device-1", "clinic-1-device-2")
+}
+
 // muddle plays a random history, and then lets all the desks meet.
 func (w *world) muddle(rng *rand.Rand) (ids []printed) {
 	desks := []*chain.Ledger{w.mesh, w.mesh, w.mesh.Clone(), w.mesh.Clone()}

@@ -78,7 +78,9 @@ func (s *Session) wanted(after *chain.Node) (changes []*named) {
 			want(h.named, true)
 		}
 	}
-	for _, c := range s.approvals {
+	// A complete removal that the owner asks for must not hide behind a wider one that only the owner wants.
+	asked := lists.Filter(s.approvals, func(c *named) bool { return c.removal && s.asks(c.public) && s.settled(c) })
+	for _, c := range slices.Concat(asked, s.approvals) {
 		wantWithTarget(c)
 	}
 	for _, h := range s.order {
