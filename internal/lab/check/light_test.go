@@ -33,8 +33,8 @@ func TestAStartEndsWithTheLastLease(t *testing.T) {
 
 func TestASiteIsReachedWithItsFirstDevice(t *testing.T) {
 	s := goodStory()
-	s.find(record.Barred, "b-2").At = at(10.3)
-	if r := s.check().Removals[0]; !near(r.Crossed, 17*time.Millisecond) || !near(r.Time, 290*time.Millisecond) {
+	s.find(record.Barred, "b-2").At = at(10.1)
+	if r := s.check().Removals[0]; !near(r.Crossed, 17*time.Millisecond) || !near(r.Time, 90*time.Millisecond) {
 		t.Errorf("every site by %v, and every device by %v", r.Crossed, r.Time)
 	}
 }
