@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"qmesh/internal/packet"
+	"qmesh/internal/timing"
 )
 
 const (
@@ -33,6 +34,9 @@ type remote struct {
 
 	at     ingress
 	called bool
+	// left is the address that the host chose before this one, until leftAt. What is still on its way there is no call.
+	left   netip.Addr
+	leftAt time.Time
 	// source is what routedBy made of at.
 	source   netip.Addr
 	routedBy *hostState
@@ -75,6 +79,15 @@ func (r *remote) sourceFor(to netip.Addr, host *hostState) netip.Addr {
 	return r.source
 }
 
+// reachedAt notes that the remote's packets now come to another address.
+func (r *remote) reachedAt(at ingress, call bool, now time.Time) {
+	straggler := at.addr == r.left && now.Sub(r.leftAt) < timing.MaxTimeout
+	if !r.called {
+		r.left, r.leftAt = r.at.addr, now
+	}
+	r.at, r.called, r.source, r.routedBy = at, call && !straggler, netip.Addr{}, nil
+}
+
 func (r *remote) forgetCall() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -92,7 +105,7 @@ func (s *systemSocket) heard(p *systemPort, d datagram) {
 		return
 	}
 	if d.at != r.at {
-		r.at, r.called, r.source, r.routedBy = d.at, s.isCall(p, d, r.misses > 0), netip.Addr{}, nil
+		r.reachedAt(d.at, s.isCall(p, d, r.misses > 0), time.Now())
 	}
 	r.port, r.misses, r.due = p, 0, time.Time{}
 	if p != s.main {

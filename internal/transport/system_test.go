@@ -121,3 +121,17 @@ func TestProxySettings(t *testing.T) {
 		}
 	}
 }
+
+func TestAPacketOnItsWayToAnAddressJustLeftIsNoCall(t *testing.T) {
+	t.Parallel()
+	fibre, spare := ingress{netip.MustParseAddr("203.0.113.10"), 1}, ingress{netip.MustParseAddr("192.168.1.2"), 2}
+	for late, want := range map[time.Duration]bool{time.Second: false, time.Minute: true} {
+		var r remote
+		back := time.Now()
+		r.reachedAt(spare, false, back.Add(-time.Hour))
+		r.reachedAt(fibre, false, back)
+		if r.reachedAt(spare, true, back.Add(late)); r.called != want {
+			t.Errorf("after %v, called is %v", late, r.called)
+		}
+	}
+}
