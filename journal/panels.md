@@ -20,10 +20,10 @@ nonces under a Merkle root is used twice, at the site and at the hub. Any device
 |---|---|---|
 | messages to confirm and renew everyone once, with 6 and 28 hubs | 20,440 for the confirmations alone, by arithmetic | 2,542 and 3,704 |
 | a voucher's bytes a day (`BenchmarkIdleTraffic`) | 1.8 MB, [when first measured](collecting-votes.md) | 0.69 MB |
-| a false "wait": one laptop that wakes lapsed, median and worst (`BenchmarkFalseWait`) | 3.6 s, 3.8 s | 1.4 s, 1.6 s |
-| the same: a site whose uplink returns | 2.6 s, 3.5 s | 1.5 s, 2.3 s |
+| a false "wait": one laptop that wakes lapsed, median and worst (`BenchmarkFalseWait`) | 3.6 s, 3.8 s | 1.7 s, 2.0 s |
+| the same: a site whose uplink returns | 2.6 s, 3.5 s | 1.4 s, 2.4 s |
 
-In virtual time, lease messages cost a site of 200 that starts 33 kB with a gateway and 28 kB without. A site of 20 costs 49 and 24.
+In virtual time, lease messages cost a site of 200 that starts 36 kB with a gateway and 30 kB without. A site of 20 costs 34 and 36.
 On real daemons, a site of 110 behind 1 Mbit/s was leased within 1 s of its last daemon's start. With no gateway its uplink had carried 181 kB of all kinds after 4 s, and 294 kB after 35 s.
 With a gateway it was 208 and 321 kB. Those are one run each, on a busy machine.
 
@@ -36,6 +36,10 @@ Three guesses were wrong:
   never learned that they needed an upgrade, and an upgraded one there could get no lease. A device whose neighbours are silent too now asks the panel, over the site's links.
 - **That the time to the first grant measures the network.** Behind a stalling gateway it includes the wait for that gateway, so each renewal waited longer than
   the last. Real daemons with a 16 s lease showed it, by warning that it was ending at every renewal. The time now runs from the question to the peer that answered.
+
+The network simulator, with leases and seals running over it, had 13 of seeds 0 to 99 pass a byte budget. A least gap between confirmations, slower retries with no quorum,
+and not repeating a grant that is too old brought that to 9. Those were not measured apart. Keeping vouchers behind NAT from granting even in a small mesh was also tried. It left 9,
+and took over 5 s to get past two stalling hubs of three, so it was dropped.
 
 What remains of the square is the asking in turn that `status --sites` needs. It has a fixed rate for the whole mesh.
 

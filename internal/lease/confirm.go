@@ -10,6 +10,9 @@ import (
 	"qmesh/internal/wire"
 )
 
+// leastGap keeps the slowest voucher from being asked at the pace of the quickest quorum.
+const leastGap = 500 * time.Millisecond
+
 // A confirmer is a voucher's proof to itself that it is not cut off. It seeks one only to grant.
 type confirmer struct {
 	asOf    time.Duration
@@ -39,7 +42,7 @@ func (k *Keeper) stepConfirm() time.Duration {
 	}
 	if c.asOf >= c.asked {
 		// The gap caps what lapsed devices, or a member that poses as one, can make a voucher send.
-		gap := pace.SendTime * time.Duration(len(a.Vouchers))
+		gap := max(leastGap, pace.SendTime*time.Duration(len(a.Vouchers)))
 		if next := max(c.paidAt-gap, c.asked+1); now < next {
 			return next
 		}
@@ -54,13 +57,13 @@ func (k *Keeper) stepConfirm() time.Duration {
 			missing--
 		}
 	}
-	if ask := c.window.Ask(now, time.Second, missing+c.spare, silent); len(ask) > 0 {
+	if ask := c.window.Ask(now, lapsedRetry, missing+c.spare, silent); len(ask) > 0 {
 		nonce := k.mint.nonce(now)
 		for _, v := range ask {
 			k.send(v, Message{Ask: &nonce})
 		}
 	}
-	return c.window.Next(time.Second)
+	return c.window.Next(lapsedRetry)
 }
 
 // openRound asks at once a little over a quorum of those last heard from, or everyone if it is long since.

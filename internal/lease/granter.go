@@ -67,7 +67,7 @@ func (k *Keeper) file(r *request) {
 	earlier := g.requests[r.asker]
 	repeated := earlier != nil && earlier.Nonce == r.Nonce
 	if repeated {
-		r.arrived = earlier.arrived
+		r.arrived, r.answered = earlier.arrived, earlier.answered && !earlier.done // an old grant is not worth repeating
 	}
 	overdue := c.asOf < c.asked && k.now.Boot-c.asked > relayPatience
 	if repeated && !earlier.done || overdue {

@@ -127,7 +127,9 @@ func (k *Keeper) replied(from wire.Key, r *Reply) error {
 	if err := r.verify(k.cfg.Scope); err != nil {
 		return err
 	}
-	k.holder.canvass.granted(k.now.Boot, from)
+	if w.age <= k.facts.usualAge() {
+		k.holder.canvass.granted(k.now.Boot, from)
+	}
 	if !k.facts.holds(w.standing) {
 		k.cfg.Host.Fetch(from)
 		if k.facts.counts(w.voucher) {

@@ -157,11 +157,11 @@ func (k *Keeper) fetch(f *flight) {
 		reason = len(c.working)+len(f.served) < 2*m-1 // the panel may be out of reach
 	} else {
 		list, beyond, first, request.Relay = k.uplinks(&around), panel, 1, true
-		reason = len(f.served) > 0 // leases can be had, and its hubs don't relay
+		reason = len(f.served) > 0 // leases can be had, and its hubs may not relay
 		if len(list) == 0 && k.plain(k.self) {
-			list = k.downhill(&around)
-			reason = len(c.working) < min(m, len(list)) // they may be too old to read the log
+			list, reason = k.downhill(&around), true // they may be too old to read the log
 		}
+		reason = reason && len(c.working) < min(m, len(list))
 	}
 	for _, v := range c.ask(now, list, max(first, 0), relayPatience, lapsedRetry) {
 		k.send(v, Message{Request: &request})
@@ -189,7 +189,7 @@ func (k *Keeper) relayReplied(from wire.Key, r *Reply) error {
 	if err := r.verify(k.cfg.Scope); err != nil {
 		return err
 	}
-	if from != k.self {
+	if from != k.self && r.Grant.Age <= k.facts.usualAge() {
 		k.relay.canvass.granted(k.now.Boot, from)
 	}
 	if k.facts.holds(r.Grant.Standing) {

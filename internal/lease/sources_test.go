@@ -294,3 +294,33 @@ func TestADeviceGetsPastASiteThatIsStuck(t *testing.T) {
 		t.Errorf("it lapsed after %v", got)
 	}
 }
+
+func TestLapsedDevicesCannotHurryAVoucher(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 7, 3, long)
+	g := w.gateway(1)
+	g.offSite = 0
+	for i := range 200 {
+		g.receive(w.laptop(1), Message{Request: &Request{Nonce: Nonce{byte(i)}, Fresh: true}})
+		w.Run(50 * time.Millisecond)
+	}
+	if most := 6 * int(10*time.Second/leastGap+2); g.offSite > most {
+		t.Errorf("it asked %d questions in 10 s, and not %d", g.offSite, most)
+	}
+}
+
+func TestAnOldGrantIsNotSentAgain(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 7, 3, long)
+	g, asker := w.gateway(1), w.laptop(2)
+	move(1, g)
+	w.Run(long / 4)
+	asker.recorded = true
+	for range 10 {
+		g.receive(asker, Message{Request: &Request{Nonce: Nonce{1}}})
+		w.Run(time.Second)
+	}
+	if len(w.tape) != 1 {
+		t.Errorf("it was sent %d times", len(w.tape))
+	}
+}
