@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"qmesh/internal/lab/check"
+	"qmesh/internal/lab/device"
 	"qmesh/internal/lab/floor"
 	"qmesh/internal/lab/record"
 	"qmesh/internal/lab/scenario"
@@ -40,13 +41,14 @@ func CutOff(ctx context.Context, b Benchmark, o Options) (*record.Record, check.
 	if err != nil {
 		return nil, check.Report{}, err
 	}
-	r, err := removeAll(ctx, plan, o)
+	var timed laps
+	r, err := removeAll(ctx, plan, o, &timed)
 	if err != nil {
 		return nil, check.Report{}, err
 	}
 	after, err := floor.Measure(shape)
 	report := check.Check(r)
-	report.Floor = append(before, after...)
+	report.Floor, report.DeviceLaps, report.GatewayLaps = append(before, after...), timed.devices, timed.gateways
 	return r, report, err
 }
 
@@ -69,7 +71,7 @@ func (b Benchmark) plan() (*scenario.Plan, []int, error) {
 	return plan, sizes, err
 }
 
-func removeAll(ctx context.Context, plan *scenario.Plan, o Options) (r *record.Record, err error) {
+func removeAll(ctx context.Context, plan *scenario.Plan, o Options, timed *laps) (r *record.Record, err error) {
 	l, err := Start(ctx, plan, o)
 	if err != nil {
 		return nil, err
@@ -81,13 +83,39 @@ func removeAll(ctx context.Context, plan *scenario.Plan, o Options) (r *record.R
 	if err := l.Do(ctx, scenario.Step{Do: scenario.Sample, Label: "removals"}); err != nil {
 		return nil, err
 	}
+	if err := timed.read(l); err != nil {
+		return nil, err
+	}
 	for i, thief := range plan.Steps[0].On {
 		l.options.Progress("removal %d: %s", i+1, thief)
 		if err := l.stealAndRemove(ctx, thief, i); err != nil {
 			return nil, err
 		}
 	}
+	if err := timed.read(l); err != nil {
+		return nil, err
+	}
 	return l.End(ctx)
+}
+
+// laps holds what the daemons' stopwatches have timed.
+type laps struct{ devices, gateways []check.Lap }
+
+// read starts the stopwatches, if they are not running.
+func (t *laps) read(l *Lab) error {
+	gateways, _ := l.Plan.Select(scenario.Vouchers)
+	for _, n := range l.where(func(n *node) bool { return n.live.Load() != nil }) {
+		var timed []check.Lap
+		if err := n.call("Laps", device.None{}, &timed); err != nil {
+			return err
+		}
+		if slices.Contains(gateways, n.Name) {
+			t.gateways = append(t.gateways, timed...)
+		} else {
+			t.devices = append(t.devices, timed...)
+		}
+	}
+	return nil
 }
 
 // stealAndRemove leaves the daemons alone around the last signature, so that

@@ -37,6 +37,9 @@ type Figures struct {
 	Overall Slowest     `json:"overall,omitzero"`
 	// Floor is filled in by a benchmark that measures it.
 	Floor []time.Duration `json:"floor,omitzero"`
+	// DeviceLaps and GatewayLaps are the benchmark's too.
+	DeviceLaps  []Lap `json:"-"`
+	GatewayLaps []Lap `json:"-"`
 }
 
 // A Removal is the cut-off of one device.

@@ -119,6 +119,8 @@ func (f Figures) writeCutOff(row row) {
 	if unfinished > 0 {
 		row("unfinished", "%d times a connected device had not barred the key by the end", unfinished)
 	}
+	writeLaps(row, "a device", f.DeviceLaps)
+	writeLaps(row, "a gateway", f.GatewayLaps)
 	if len(f.Floor) > 0 {
 		row("floor", "%s", spread(f.Floor))
 	}

@@ -79,6 +79,7 @@ type Device struct {
 	clock    deviceClock
 	recorder *recorder
 	rogue    rogue
+	watch    stopwatch
 	daemon   *daemon.Daemon
 	traffic  *traffic
 }
@@ -149,7 +150,7 @@ func (d *Device) Start(c Config, _ *None) error {
 		Tunnel:  tunnel.Config{Userspace: true},
 		Logger:  slog.New(slog.NewTextHandler(d.recorder, nil)),
 		Clock:   &d.clock,
-		Network: network,
+		Network: timedNetwork{network, &d.watch},
 		OnEvent: d.announce,
 		Tamper:  tamper,
 	})
@@ -187,6 +188,9 @@ func (d *Device) announce(e view.Event) {
 		Peer:     e.Device,
 		Position: e.Position,
 		Text:     e.Detail,
+	}
+	if e.Kind == view.Barred {
+		d.watch.closed.Store(new(e.Time))
 	}
 	if e.Hash != (wire.Hash{}) {
 		event.Hash = e.Hash.String()
