@@ -1,10 +1,7 @@
 package chain
 
 import (
-	"bytes"
-	"crypto/sha256"
 	"slices"
-	"sync"
 
 	"qmesh/internal/wire"
 )
@@ -72,10 +69,10 @@ const maxVersions = 8
 // sharesAgainst picks signatures from the orders that name a key, or none if their admins are too few.
 // What the signatures say of withdrawals is weighed only once they are verified.
 func (m *Mandate) sharesAgainst(key wire.Key, orders []Order, naming []int) (shares []share) {
-	var signers, plain []Signature
+	signers, plain := make([]Signature, 0, 8), make([]Signature, 0, 8)
 	versions := map[wire.Key]int{}
 	for _, i := range naming {
-		part := share{order: i}
+		part := share{order: i, sigs: make([]Signature, 0, len(orders[i].Sigs))}
 		for _, s := range orders[i].Sigs {
 			repeats := s.plain() && Order{Sigs: plain}.SignedBy(s.Admin)
 			if repeats || versions[s.Admin] == maxVersions || !m.mayRemove(s.Admin, key) {
@@ -102,50 +99,4 @@ func (m *Mandate) sharesAgainst(key wire.Key, orders []Order, naming []int) (sha
 func (l *Ledger) Bar(keys []wire.Key) News {
 	l.bar(keys)
 	return l.takeNews()
-}
-
-// RememberOrders returns a scope that does not check again a signature on a removal order which it
-// has lately found good. Those who share it pay once for each, and at the deciding moment only for the last.
-func RememberOrders(scope wire.Scope) wire.Scope {
-	m := &orderMemo{scope: scope, prefix: orderMessage(scope, wire.Hash{}, nil)}
-	m.prefix = m.prefix[:len(m.prefix)-hashSize]
-	return wire.Scope{Log: scope.Log, Scheme: m.verify}
-}
-
-type orderMemo struct {
-	scope  wire.Scope
-	prefix []byte // of what every order signs
-
-	mu   sync.Mutex
-	good [256]wire.Hash // by their first byte
-}
-
-func (m *orderMemo) verify(claims []wire.Claim) bool {
-	var unknown []wire.Claim
-	var sums []wire.Hash
-	for _, c := range claims {
-		if bytes.HasPrefix(c.Message, m.prefix) {
-			sum := sha256.Sum256(slices.Concat(c.Key[:], c.Sig[:], c.Message))
-			if m.holds(sum) {
-				continue
-			}
-			sums = append(sums, sum)
-		}
-		unknown = append(unknown, c)
-	}
-	if !m.scope.Verify(unknown...) {
-		return false
-	}
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	for _, sum := range sums {
-		m.good[sum[0]] = sum
-	}
-	return true
-}
-
-func (m *orderMemo) holds(sum wire.Hash) bool {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	return m.good[sum[0]] == sum
 }

@@ -59,6 +59,9 @@ func (l *Ledger) BarredKeys() []wire.Key { return l.book.barred }
 // would obey. The caller must not change the slice.
 func (l *Ledger) Unlogged() []wire.Key { return slices.Clip(l.book.unlogged) }
 
+// Undecided reports whether there are signatures against a key that are too few to remove it.
+func (l *Ledger) Undecided() bool { return len(l.book.naming) > len(l.book.unlogged) }
+
 // Orders returns every signature that counts towards an unlogged removal.
 func (l *Ledger) Orders() (orders []Order) {
 	for _, id := range sortedKeys(l.book.orders) {

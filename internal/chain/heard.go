@@ -112,7 +112,8 @@ const maxTrials = 1 << 12
 // one that another says was withdrawn. So an admin who lies about what it has heard spoils only its own.
 func Standing(sigs []Signature) []Signature {
 	versions := map[wire.Key]int{}
-	var best, rest []Signature
+	var rest []Signature
+	best := slices.Grow([]Signature(nil), min(len(sigs), maxOrderSigs))
 	for _, s := range sigs {
 		switch {
 		case !s.plain():
@@ -171,38 +172,3 @@ func StandingVotes(votes []Vote) []Vote {
 }
 
 func (v *Vote) signature() Signature { return Signature{Admin: v.Admin, Sig: v.Sig, Heard: v.Heard} }
-
-// The two encodings of a Signature.
-type (
-	plainSignature struct {
-		_     struct{} `cbor:",toarray"`
-		Admin wire.Key
-		Sig   wire.Sig
-	}
-	heardSignature struct {
-		_     struct{} `cbor:",toarray"`
-		Admin wire.Key
-		Sig   wire.Sig
-		Heard Heard
-	}
-)
-
-// MarshalCBOR leaves out an empty Heard.
-func (s Signature) MarshalCBOR() ([]byte, error) {
-	if s.plain() {
-		return wire.Encode(plainSignature{Admin: s.Admin, Sig: s.Sig}), nil
-	}
-	return wire.Encode(heardSignature{Admin: s.Admin, Sig: s.Sig, Heard: s.Heard}), nil
-}
-
-// UnmarshalCBOR is the inverse of MarshalCBOR.
-func (s *Signature) UnmarshalCBOR(data []byte) error {
-	if bytes.HasPrefix(data, wire.ArrayHead(2)) {
-		p, err := wire.Decode[plainSignature](data)
-		*s = Signature{Admin: p.Admin, Sig: p.Sig}
-		return err
-	}
-	h, err := wire.Decode[heardSignature](data)
-	*s = Signature{Admin: h.Admin, Sig: h.Sig, Heard: h.Heard}
-	return cmp.Or(err, h.Heard.checkShape())
-}

@@ -30,7 +30,11 @@ func RemovalID(keys []wire.Key) wire.Hash {
 	if len(keys) == 0 {
 		return wire.Hash{}
 	}
-	return wire.Digest("removal/1", keys)
+	encoded := wire.AppendArray(make([]byte, 0, 128), len(keys))
+	for i := range keys {
+		encoded = wire.AppendBytes(encoded, keys[i][:])
+	}
+	return wire.DigestEncoded("removal/1", encoded)
 }
 
 type heardStatement struct {
@@ -43,7 +47,7 @@ func orderMessage(scope wire.Scope, removal wire.Hash, heard Heard) []byte {
 	if len(heard) > 0 {
 		return wire.Message(scope, "order/2", heardStatement{Removal: removal, Heard: heard})
 	}
-	return wire.Message(scope, "order/1", removal)
+	return wire.MessageEncoded(scope, "order/1", wire.AppendBytes(make([]byte, 0, keyBytes), removal[:]))
 }
 
 // SignOrder returns an order with one signature.
@@ -68,6 +72,12 @@ func verifyOrder(scope wire.Scope, id wire.Hash, sigs []Signature) error {
 		return fmt.Errorf("%w: a signature on a removal order is bad", wire.ErrForged)
 	}
 	return nil
+}
+
+// Equal reports whether two orders have the same encoding.
+func (o Order) Equal(other Order) bool {
+	same := func(a, b Signature) bool { return a.equal(b) && slices.Equal(a.Heard, b.Heard) }
+	return slices.Equal(o.Keys, other.Keys) && slices.EqualFunc(o.Sigs, other.Sigs, same)
 }
 
 // SignedBy reports whether the order holds an admin's signature.

@@ -15,21 +15,18 @@ import (
 // during a suspend, so one set for the replica's next wake could fire days late.
 const glance = time.Second
 
-// step gives the replica one event and carries out what follows. It does nothing
+// step gives the replica the lane's bars and one event, and carries out what follows. It does nothing
 // once the device is stopping, and reports that.
 func (d *Daemon) step(event func(r *replica.Replica, now clock.Time)) (ran bool) {
-	d.queue.Lock()
-	defer d.queue.Unlock()
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return d.stepLocked(event)
-}
-
-func (d *Daemon) stepLocked(event func(r *replica.Replica, now clock.Time)) (ran bool) {
 	select {
 	case <-d.done:
 		return false
 	default:
+	}
+	if d.obey() {
+		d.apply(d.cfg.Clock.Now())
 	}
 	now := d.cfg.Clock.Now()
 	event(d.replica, now)

@@ -55,10 +55,9 @@ type Daemon struct {
 	done    chan struct{}
 	err     error // of closing
 
-	// Everything but an order takes queue before mu, so the replica obeys the lane after at most
-	// two other events, however many links have something to say.
-	queue  sync.Mutex
-	direct chan *message
+	// These wait for the replica. It takes all the bars before each other event.
+	unobeyed barQueue
+	direct   chan *message
 
 	// mu is never held while waiting for the disk or the network.
 	mu       sync.Mutex
@@ -198,6 +197,9 @@ func (d *Daemon) openReplica() (err error) {
 // Close stops the device, and reports whether everything reached the disk.
 func (d *Daemon) Close() error {
 	d.once.Do(func() {
+		if d.mesh != nil {
+			d.step(func(*replica.Replica, clock.Time) {}) // so that the lane's last orders are saved
+		}
 		d.mu.Lock()
 		close(d.done)
 		d.mu.Unlock()

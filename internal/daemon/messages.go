@@ -40,7 +40,7 @@ func (d neighbours) Receive(from wire.Key, body []byte) {
 
 func (d *Daemon) takeRepairs(from wire.Key, body []byte) {
 	bar, _ := d.lane.Receive(d.cfg.Clock.Now(), from, body, replica.Repair)
-	d.enforce(from, bar)
+	d.enforce(bar)
 }
 
 func (d *Daemon) deliver(from wire.Key, body []byte) {

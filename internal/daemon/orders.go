@@ -2,8 +2,9 @@ package daemon
 
 import (
 	"slices"
+	"sync"
+	"time"
 
-	"qmesh/internal/clock"
 	"qmesh/internal/replica"
 	"qmesh/internal/view"
 	"qmesh/internal/wire"
@@ -20,7 +21,7 @@ func (d neighbours) ReceiveOrder(from wire.Key, body []byte) (held bool) {
 		return true
 	}
 	bar, closed := d.lane.Receive(d.cfg.Clock.Now(), from, body, replica.Hot)
-	d.enforce(from, bar)
+	d.enforce(bar)
 	if !slices.Equal(bar.Body, body) {
 		d.enqueue(from, body)
 	}
@@ -28,27 +29,49 @@ func (d neighbours) ReceiveOrder(from wire.Key, body []byte) (held bool) {
 }
 
 // enforce follows the closing of the gate: it passes the order on, reports it, notes it
-// on the disk, and has the replica obey it ahead of other work. It never waits.
-func (d *Daemon) enforce(from wire.Key, bar replica.Bar) {
+// on the disk, and leaves it for the replica to obey ahead of any other event. It never waits.
+func (d *Daemon) enforce(bar replica.Bar) {
 	if len(bar.Keys) == 0 {
 		return
 	}
-	d.proclaim(from, bar)
-	obey := func() {
-		defer d.mu.Unlock()
-		d.stepLocked(func(r *replica.Replica, now clock.Time) {
-			d.owed.log = append(d.owed.log, bar.Events...)
-			r.Obey(now, from, bar)
-		})
+	d.proclaim(bar.From, bar)
+	first := d.unobeyed.add(bar) // only a quorum of admins can cause one of these
+	switch {
+	case !bar.Done:
+		go d.tick()
+	case first:
+		time.AfterFunc(bar.Due()-d.cfg.Clock.Now().Boot, d.tick)
 	}
-	if d.mu.TryLock() {
-		obey()
-		return
+}
+
+// obey brings the replica up to date with the lane. It needs mu, and reports whether the effects cannot wait for the next event's.
+func (d *Daemon) obey() (pressing bool) {
+	for _, bar := range d.unobeyed.take() {
+		d.owed.log = append(d.owed.log, bar.Events...)
+		d.replica.Obey(bar)
+		pressing = pressing || !bar.Done
 	}
-	go func() { // only a quorum of admins can cause one of these
-		d.mu.Lock()
-		obey()
-	}()
+	return pressing
+}
+
+// A barQueue holds what the lane has done and the replica has not seen.
+type barQueue struct {
+	mu   sync.Mutex
+	bars []replica.Bar
+}
+
+func (q *barQueue) add(bar replica.Bar) (first bool) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.bars = append(q.bars, bar)
+	return len(q.bars) == 1
+}
+
+func (q *barQueue) take() (bars []replica.Bar) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	bars, q.bars = q.bars, nil
+	return bars
 }
 
 // proclaim is the part of enforce that needs no replica.

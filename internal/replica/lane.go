@@ -35,7 +35,17 @@ type Bar struct {
 	// Body is the message that passes the orders on, if that is for the caller to do.
 	Body   []byte
 	Events []view.Event
+
+	// The rest is set by Receive.
+	From wire.Key
+	At   clock.Time
+	// Done means that nothing is left for the replica but to write the orders down: every key that they
+	// name is barred, and the caller passes them on. It may then Obey just before its next call, or at Due.
+	Done bool
 }
+
+// Due is when the replica begins to sync a bar's orders, however soon it has obeyed them.
+func (b Bar) Due() time.Duration { return b.At.Boot + urgentQuiet }
 
 // An Arrival says who passes an order on.
 type Arrival bool
@@ -110,9 +120,13 @@ func (l *Lane) Receive(now clock.Time, from wire.Key, body []byte, arrival Arriv
 	if err != nil || kind != KindUrgent || !l.admits(now, from) {
 		return Bar{}, false
 	}
-	b, err := wire.Decode[chain.Bundle](payload)
+	b, more, err := chain.ReadOrders(payload)
+	var asItCame []byte
+	if !more && b.Log == l.scope.Log {
+		asItCame = body
+	}
 	if err == nil {
-		bar, err = l.Take(b, arrival)
+		bar, err = l.take(b, arrival, asItCame)
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -124,10 +138,13 @@ func (l *Lane) Receive(now clock.Time, from wire.Key, body []byte, arrival Arriv
 		l.limits.forgive(now.Boot)
 		l.limits.owe(now.Boot, payer{key: from}, laneShare*cost)
 	}
-	open := func(o chain.Order) bool {
-		return slices.ContainsFunc(o.Keys, func(key wire.Key) bool { return !l.view.IsBarred(key) })
-	}
-	return bar, err == nil && len(b.Orders) > 0 && len(b.Proofs) == 0 && !slices.ContainsFunc(b.Orders, open)
+	closed = err == nil && len(b.Orders) > 0 && !more && !slices.ContainsFunc(b.Orders, l.leavesOpen)
+	bar.From, bar.At, bar.Done = from, now, closed && arrival == Hot
+	return bar, closed
+}
+
+func (l *Lane) leavesOpen(o chain.Order) bool {
+	return slices.ContainsFunc(o.Keys, func(key wire.Key) bool { return !l.view.IsBarred(key) })
 }
 
 func (l *Lane) admits(now clock.Time, from wire.Key) bool {
@@ -137,7 +154,10 @@ func (l *Lane) admits(now clock.Time, from wire.Key) bool {
 }
 
 // Take bars the keys against which a bundle's orders are complete by themselves.
-func (l *Lane) Take(b chain.Bundle, arrival Arrival) (Bar, error) {
+func (l *Lane) Take(b chain.Bundle, arrival Arrival) (Bar, error) { return l.take(b, arrival, nil) }
+
+// take passes on the message that held just b, if there is one and all of it was needed.
+func (l *Lane) take(b chain.Bundle, arrival Arrival, body []byte) (Bar, error) {
 	l.mu.Lock()
 	v, mandate := l.view, l.mandate
 	l.mu.Unlock()
@@ -149,7 +169,11 @@ func (l *Lane) Take(b chain.Bundle, arrival Arrival) (Bar, error) {
 		return Bar{}, err
 	}
 	bar := Bar{Orders: orders}
-	if arrival == Hot {
+	switch {
+	case arrival == Repair:
+	case body != nil && slices.EqualFunc(orders, b.Orders, chain.Order.Equal):
+		bar.Body = body
+	default:
 		bar.Body = Frame(KindUrgent, wire.Encode(chain.Bundle{Log: l.scope.Log, Orders: orders}))
 	}
 
@@ -169,11 +193,13 @@ func (l *Lane) Take(b chain.Bundle, arrival Arrival) (Bar, error) {
 	return bar, nil
 }
 
-// Obey takes in what a lane has barred. Like any order, it leaves other work to a later Tick.
-func (r *Replica) Obey(now clock.Time, from wire.Key, bar Bar) {
-	r.begin(now)
+// Obey takes in what a lane has received, as of the moment that it did. Like any order, it leaves other work to a later Tick.
+func (r *Replica) Obey(bar Bar) {
+	if bar.At.Boot > r.now.Boot {
+		r.begin(bar.At)
+	}
 	stepAt := r.stepAt
-	_, _ = r.add(from, chain.Bundle{Orders: bar.Orders}) // the admins may have changed since, and the bar stands
+	_, _ = r.add(bar.From, chain.Bundle{Orders: bar.Orders}) // the admins may have changed since, and the bar stands
 	r.bar(bar.Keys)
 	r.hush(stepAt)
 }

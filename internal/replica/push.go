@@ -17,6 +17,8 @@ const (
 	// the first lull, or after its hold.
 	pushBurst, sealBurst = 20, 8
 	lull                 = time.Second
+	// shortLull is for a batch with signatures on a removal. A device that has verified those has only the last to verify.
+	shortLull = 250 * time.Millisecond
 	// maxBatch is maxPush for a batch, which every follower would pull from here anyway.
 	maxBatch = 128 << 10
 	// deskFor is how long a follower that has brought news gets everything at once,
@@ -95,12 +97,22 @@ func (r *Replica) spread(from wire.Key, news chain.News, o origin) {
 	} else {
 		from = wire.Key{} // the batch is no longer all one peer's
 	}
-	r.lullAt = r.now.Boot + lull
 	gather(&r.batch, &news.Fresh)
+	if r.lullAt = r.now.Boot + lull; r.signsOpenRemoval(&r.batch) {
+		r.lullAt = r.now.Boot + shortLull
+	}
 	within := r.pushes.spend(r.now.Boot, pushBurst)
 	if len(news.Fresh.Seals) > 0 && r.seals.spend(r.now.Boot, sealBurst) || within {
 		r.pushBatch(from)
 	}
+}
+
+// signsOpenRemoval reports whether a bundle may hold signatures against a key that is not barred yet.
+func (r *Replica) signsOpenRemoval(b *chain.Bundle) bool {
+	signs := func(v chain.Vote) bool { return v.Order != nil }
+	signed := len(b.Orders) > 0 || slices.ContainsFunc(b.Votes, signs) ||
+		slices.ContainsFunc(b.Records, func(rec chain.Record) bool { return slices.ContainsFunc(rec.Votes, signs) })
+	return signed && r.ledger.Undecided()
 }
 
 // gather adds fresh objects to a batch in the form that is cheapest to take in. An entry's

@@ -1,7 +1,9 @@
 package wire
 
 import (
+	"encoding/binary"
 	"fmt"
+	"math"
 	"unicode/utf8"
 )
 
@@ -127,15 +129,28 @@ func (r *Reader) Item() []byte {
 }
 
 // ArrayHead returns what stands before the n items of an array.
-func ArrayHead(n int) []byte { return encodeHead(majorArray, n) }
+func ArrayHead(n int) []byte { return AppendArray(nil, n) }
 
 // MapHead returns what stands before the n pairs of a map.
-func MapHead(n int) []byte { return encodeHead(majorMap, n) }
+func MapHead(n int) []byte { return appendHead(nil, majorMap, n) }
 
-func encodeHead(major byte, n int) []byte {
-	head := Encode(n)
-	head[0] |= major << 5
-	return head
+// AppendArray appends an ArrayHead.
+func AppendArray(b []byte, n int) []byte { return appendHead(b, majorArray, n) }
+
+// AppendBytes appends a byte string.
+func AppendBytes(b, s []byte) []byte { return append(appendHead(b, majorBytes, len(s)), s...) }
+
+// appendHead takes an n that fits 32 bits.
+func appendHead(b []byte, major byte, n int) []byte {
+	switch major <<= 5; {
+	case n < 24:
+		return append(b, major|byte(n))
+	case n <= math.MaxUint8:
+		return append(b, major|24, byte(n))
+	case n <= math.MaxUint16:
+		return binary.BigEndian.AppendUint16(append(b, major|25), uint16(n))
+	}
+	return binary.BigEndian.AppendUint32(append(b, major|26), uint32(n))
 }
 
 // AtArray reports whether the next value is an array.

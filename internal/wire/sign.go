@@ -31,8 +31,11 @@ type Scope struct {
 }
 
 // Message returns the bytes to sign so as to state v, under a label, in one log.
-func Message[T any](s Scope, label Label, v T) []byte {
-	return slices.Concat(label.begin(make([]byte, 0, 32)), s.Log[:], Encode(v))
+func Message[T any](s Scope, label Label, v T) []byte { return MessageEncoded(s, label, Encode(v)) }
+
+// MessageEncoded is the Message of a value that is encoded already.
+func MessageEncoded(s Scope, label Label, encoded []byte) []byte {
+	return slices.Concat(label.begin(make([]byte, 0, 32)), s.Log[:], encoded)
 }
 
 // Verify reports whether every claim is true. It follows ZIP 215, under which
