@@ -3,6 +3,7 @@
 package links
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"log/slog"
@@ -40,6 +41,7 @@ type Handler interface {
 // A Port carries packets to other devices, by key.
 type Port interface {
 	Send(to wire.Key, channel packet.Channel, body []byte)
+	SendEach(to []wire.Key, channel packet.Channel, body []byte)
 	Try(to wire.Key, channel packet.Channel, body []byte, wide bool)
 	Handle(channel packet.Channel, f func(from wire.Key, body []byte))
 	PacketConn() net.PacketConn
@@ -175,16 +177,29 @@ func (m *Mesh) step(event func(n *overlay.Node, now time.Duration)) {
 		m.running.Go(func() { m.dial(key) })
 	}
 	m.mu.Unlock()
-	for _, s := range effects.Sends {
-		m.transmit(s)
-	}
+	m.transmit(effects.Sends)
 }
 
-func (m *Mesh) transmit(s overlay.Send) {
-	if s.Way == overlay.Routed {
-		m.cfg.Port.Send(s.To, packet.Urgent, s.Message.Encode())
-	} else {
-		m.cfg.Port.Try(s.To, packet.Urgent, s.Message.Encode(), s.Way == overlay.Wide)
+// transmit gives the port all the copies of one order together.
+func (m *Mesh) transmit(sends []overlay.Send) {
+	for len(sends) > 0 {
+		first, to := sends[0], []wire.Key(nil)
+		copies := func(s overlay.Send) bool {
+			return s.Way == overlay.Routed && s.Message.Kind == overlay.Offer && bytes.Equal(s.Message.Order, first.Message.Order)
+		}
+		for ; len(sends) > 0 && copies(sends[0]); sends = sends[1:] {
+			to = append(to, sends[0].To)
+		}
+		switch body := first.Message.Encode(); {
+		case len(to) > 0:
+			m.cfg.Port.SendEach(to, packet.Urgent, body)
+			continue
+		case first.Way == overlay.Routed:
+			m.cfg.Port.Send(first.To, packet.Urgent, body)
+		default:
+			m.cfg.Port.Try(first.To, packet.Urgent, body, first.Way == overlay.Wide)
+		}
+		sends = sends[1:]
 	}
 }
 

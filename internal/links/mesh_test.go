@@ -18,6 +18,7 @@ import (
 	"qmesh/internal/directory"
 	"qmesh/internal/roster"
 	"qmesh/internal/transport"
+	"qmesh/internal/udp"
 	"qmesh/internal/view"
 	"qmesh/internal/wire"
 )
@@ -189,6 +190,12 @@ func (s socket) Send(packet []byte, to netip.AddrPort) {
 func (s socket) SendBatch(packets [][]byte, to netip.AddrPort) {
 	for _, packet := range packets {
 		s.Send(packet, to)
+	}
+}
+
+func (s socket) SendEach(datagrams []udp.Datagram) {
+	for _, d := range datagrams {
+		s.Send(d.Data, d.To)
 	}
 }
 

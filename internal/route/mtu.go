@@ -27,6 +27,8 @@ type mtu struct {
 	misses      int
 	// unchecked is set if a packet has relied on limit since large was last reset.
 	unchecked bool
+	// wanted is set if enough large packets have gone for another round.
+	wanted bool
 	// began is when the last round did. deadline is zero once it has ended.
 	began, deadline time.Duration
 }
@@ -38,12 +40,22 @@ func initialLimit(r Hop) int {
 	return packet.SafeSize
 }
 
-// sizeUp notes a packet about to go on p's own path, and returns the size to split at.
-func (n *Node) sizeUp(p *peer, size int) int {
-	u := &p.mtu
-	if size <= packet.FloorSize || u.limit == packet.MaxSize || !p.path.udp() {
-		return u.limit
+// sizeUp notes a packet about to go on p's own path, and returns the size to split at. A round that an order
+// calls for begins with the check that follows it, or the probes of a whole site would compete with the order.
+func (n *Node) sizeUp(p *peer, pkt *packet.Packet) int {
+	u, size := &p.mtu, pkt.Size()
+	if size > packet.FloorSize && u.limit != packet.MaxSize && p.path.udp() {
+		n.countLarge(p, size)
 	}
+	if isOrder := pkt.Channel == packet.Urgent && size > packet.FloorSize; u.wanted && !isOrder {
+		u.wanted = false
+		n.remeasure(p)
+	}
+	return u.limit
+}
+
+func (n *Node) countLarge(p *peer, size int) {
+	u := &p.mtu
 	u.large, u.largest = u.large+1, max(u.largest, min(size, jumbo))
 	age := n.now - u.began
 	if !u.unchecked && size > packet.SafeSize && size <= u.limit { // no more may follow if this one is lost
@@ -51,10 +63,7 @@ func (n *Node) sizeUp(p *peer, size int) int {
 		n.setBusy(p, u.began+timing.MTUCheck)
 	}
 	mayBeLarger := u.largest > max(u.asked, u.limit) || age > timing.MTURaise
-	if mayBeLarger && u.large >= measureAfter {
-		n.remeasure(p)
-	}
-	return u.limit
+	u.wanted = mayBeLarger && u.large >= measureAfter
 }
 
 // tendMTU takes the step that is due, if any.

@@ -132,7 +132,7 @@ func (n *Node) hand(p *peer, pkt packet.Packet) bool {
 func (n *Node) write(p *peer, hop Hop, pkt packet.Packet) {
 	limit := initialLimit(hop)
 	if hop == p.path.Hop {
-		limit = n.sizeUp(p, pkt.Size())
+		limit = n.sizeUp(p, &pkt)
 	}
 	if anonymous := pkt.Type != packet.Message || len(pkt.Relays) > 0; anonymous && n.owners[hop] == nil {
 		n.presumed[hop] = p

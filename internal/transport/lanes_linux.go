@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"qmesh/internal/packet"
+	"qmesh/internal/udp"
 )
 
 // addLanes opens a socket on the same port for each further lane, and has the kernel sort packets among them,
@@ -30,7 +31,7 @@ func (p *systemPort) addLanes() {
 		if err != nil {
 			return
 		}
-		p.conns = append(p.conns, conn.(*net.UDPConn))
+		p.conns = append(p.conns, udp.Wrap(conn.(*net.UDPConn)))
 	}
 	program, _ := bpf.Assemble(laneProgram()) // a test runs it
 	_ = first.Control(func(fd uintptr) {

@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -152,9 +153,7 @@ func (m *Mux) stepAndUnlock(event func(now time.Duration)) {
 	}
 	m.mu.Unlock()
 
-	for i := range effects.Sends {
-		m.emit(&effects.Sends[i])
-	}
+	m.emit(effects.Sends)
 	for _, beacon := range effects.Broadcasts {
 		m.counts.control.sent(1, beacon.Size())
 		m.socket.Broadcast(beacon.Append(nil, packet.Pair{}))
@@ -219,6 +218,17 @@ func (m *Mux) Handle(channel packet.Channel, f func(from wire.Key, body []byte))
 // Send is route.Node's. It never blocks, and on a known route the message leaves before it returns.
 func (m *Mux) Send(to wire.Key, channel packet.Channel, body []byte) {
 	m.step(func(now time.Duration) { m.node.Send(now, to, channel, body) })
+}
+
+// SendEach is Send to several devices, in that order and in few system calls.
+func (m *Mux) SendEach(to []wire.Key, channel packet.Channel, body []byte) {
+	for some := range slices.Chunk(to, sendTogether) {
+		m.step(func(now time.Duration) {
+			for _, key := range some {
+				m.node.Send(now, key, channel, body)
+			}
+		})
+	}
 }
 
 // Try is route.Node's.

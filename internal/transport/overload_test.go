@@ -20,6 +20,7 @@ import (
 	"qmesh/internal/packet"
 	"qmesh/internal/route"
 	"qmesh/internal/transport"
+	"qmesh/internal/udp"
 	"qmesh/internal/view"
 	"qmesh/internal/wire"
 )
@@ -74,6 +75,12 @@ func (s slowSocket) Prefixes() []netip.Prefix {
 func (s slowSocket) SendBatch(packets [][]byte, to netip.AddrPort) {
 	for _, data := range packets {
 		s.Send(data, to)
+	}
+}
+
+func (s slowSocket) SendEach(datagrams []udp.Datagram) {
+	for _, d := range datagrams {
+		s.Send(d.Data, d.To)
 	}
 }
 

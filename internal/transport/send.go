@@ -9,6 +9,7 @@ import (
 
 	"qmesh/internal/packet"
 	"qmesh/internal/route"
+	"qmesh/internal/udp"
 	"qmesh/internal/wire"
 )
 
@@ -58,19 +59,41 @@ func (m *Mux) writeAll(next *entry, headers []packet.Header, packets [][]byte, c
 	return split
 }
 
+// sendTogether is how many messages are sealed before the first of them leaves.
+const sendTogether = 32
+
 // emit seals and sends what the node has decided to.
-func (m *Mux) emit(s *route.Send) {
-	var pair packet.Pair
-	if s.Packet.Type == packet.Message {
-		p := m.pair(s.Packet.To)
-		if p == nil {
-			return
-		}
-		pair = p.Pair
+func (m *Mux) emit(sends []route.Send) {
+	if len(sends) == 0 {
+		return
 	}
-	data := s.Packet.Append(make([]byte, 0, s.Packet.Size()), pair)
-	m.counts.of(&s.Packet, s.Relayed).sent(1, len(data))
-	m.write(s.Hop, s.Limit, data)
+	buf := scratch.Get().(*[]byte)
+	defer scratch.Put(buf)
+	*buf = (*buf)[:0]
+	datagrams := make([]udp.Datagram, 0, len(sends))
+	for i := range sends {
+		s := &sends[i]
+		var pair packet.Pair
+		if s.Packet.Type == packet.Message {
+			p := m.pair(s.Packet.To)
+			if p == nil {
+				continue
+			}
+			pair = p.Pair
+		}
+		start := len(*buf)
+		*buf = s.Packet.Append(*buf, pair)
+		data := (*buf)[start:]
+		m.counts.of(&s.Packet, s.Relayed).sent(1, len(data))
+		if whole := s.Hop.Stream == 0 && len(data) <= s.Limit; whole && m.mayContact(s.Hop.Addr) {
+			datagrams = append(datagrams, udp.Datagram{Data: data, To: s.Hop.Addr})
+			continue
+		}
+		m.socket.SendEach(datagrams) // they came first
+		datagrams = datagrams[:0]
+		m.write(s.Hop, s.Limit, data)
+	}
+	m.socket.SendEach(datagrams)
 }
 
 func (m *Mux) write(to route.Hop, limit int, data []byte) {

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"qmesh/internal/packet"
+	"qmesh/internal/udp"
 )
 
 // system is the operating system's Network. It serves one Socket.
@@ -88,8 +89,41 @@ func (s *systemSocket) Close() error {
 }
 
 func (s *systemSocket) Send(data []byte, to netip.AddrPort) {
-	if translated, ok := s.nat64.detour(to, s.write([][]byte{data}, to)); ok {
+	s.retry(data, to, s.write([][]byte{data}, to))
+}
+
+func (s *systemSocket) retry(data []byte, to netip.AddrPort, err error) {
+	if translated, ok := s.nat64.detour(to, err); ok {
 		_ = s.write([][]byte{data}, translated) // any error is a lost datagram
+	}
+}
+
+// SendEach hands the kernel in one call each run of datagrams that leave by one socket and need nothing else.
+func (s *systemSocket) SendEach(datagrams []udp.Datagram) {
+	var conn *udp.Conn
+	run := make([]udp.Datagram, 0, len(datagrams))
+	for _, d := range datagrams {
+		switch way := s.wayOut(d.Data, d.To); {
+		case !way.plain():
+			s.retry(d.Data, d.To, s.depart(way, [][]byte{d.Data}))
+		case way.port.connFor(d.Data) == conn:
+			run = append(run, d)
+		default:
+			s.sendRun(conn, run)
+			conn, run = way.port.connFor(d.Data), append(run[:0], d)
+		}
+	}
+	s.sendRun(conn, run)
+}
+
+func (s *systemSocket) sendRun(conn *udp.Conn, run []udp.Datagram) {
+	for len(run) > 0 {
+		sent, err := conn.Send(run...)
+		if err == nil {
+			return
+		}
+		s.retry(run[sent].Data, run[sent].To, err)
+		run = run[sent+1:]
 	}
 }
 
@@ -149,7 +183,7 @@ func (s *systemSocket) hearBeacons(r Receiver) {
 		tuneBeacons(conn)
 		context.AfterFunc(s.ctx, func() { conn.Close() })
 		s.readers.Go(func() {
-			readUDP(conn, 256, func(d datagram) {
+			readUDP(udp.Wrap(conn), 256, func(d datagram) {
 				if packet.TypeOf(d.data) != packet.Beacon {
 					return
 				}

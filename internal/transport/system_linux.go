@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"qmesh/internal/packet"
+	"qmesh/internal/udp"
 )
 
 // The kernel's limits on one segmented send.
@@ -40,7 +41,6 @@ func (p *systemPort) tune(offload bool) error {
 		if err != nil {
 			return err
 		}
-		p.raws = append(p.raws, raw)
 		if offload {
 			setOption(raw, unix.IPPROTO_UDP, unix.UDP_GRO, 1)
 		}
@@ -87,18 +87,15 @@ func (p *systemPort) write(packets [][]byte, source netip.Addr, to netip.AddrPor
 	case source.Is6():
 		control = append(control, unix.PktInfo6(&unix.Inet6Pktinfo{Addr: source.As16()})...)
 	}
-	var addr unix.Sockaddr = &unix.SockaddrInet6{Addr: to.Addr().As16(), Port: int(to.Port())}
-	if p.local.Addr().Is4() && to.Addr().Is4() {
-		addr = &unix.SockaddrInet4{Addr: to.Addr().As4(), Port: int(to.Port())}
-	}
-	raw := p.raws[min(int(packet.LaneOf(packets[0])), len(p.raws)-1)]
-	_ = raw.Control(func(fd uintptr) {
-		if control == nil {
-			err = unix.Sendto(int(fd), packets[0], 0, addr)
-		} else {
-			_, err = unix.SendmsgBuffers(int(fd), packets, control, addr, 0)
+	if conn := p.connFor(packets[0]); control == nil {
+		_, err = conn.Send(udp.Datagram{Data: packets[0], To: to})
+	} else {
+		var addr unix.Sockaddr = &unix.SockaddrInet6{Addr: to.Addr().As16(), Port: int(to.Port())}
+		if p.local.Addr().Is4() && to.Addr().Is4() {
+			addr = &unix.SockaddrInet4{Addr: to.Addr().As4(), Port: int(to.Port())}
 		}
-	})
+		_ = conn.Control(func(fd uintptr) { _, err = unix.SendmsgBuffers(int(fd), packets, control, addr, 0) })
+	}
 	if errors.Is(err, unix.EAGAIN) {
 		return nil
 	}

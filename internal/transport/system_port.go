@@ -6,8 +6,10 @@ import (
 	"net/netip"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
+
+	"qmesh/internal/packet"
+	"qmesh/internal/udp"
 )
 
 const (
@@ -22,8 +24,7 @@ const (
 // A systemPort is one UDP port.
 type systemPort struct {
 	// conns has a socket for each lane, where the system can sort packets among them.
-	conns  []*net.UDPConn
-	raws   []syscall.RawConn
+	conns  []*udp.Conn
 	local  netip.AddrPort
 	opened time.Time
 	// proved is set once it has got an answer that no other port got, and used by each packet after that.
@@ -49,7 +50,7 @@ func (s *systemSocket) openPort(number uint16) (*systemPort, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &systemPort{conns: []*net.UDPConn{conn}, local: conn.LocalAddr().(*net.UDPAddr).AddrPort(), opened: time.Now()}
+	p := &systemPort{conns: []*udp.Conn{udp.Wrap(conn)}, local: conn.LocalAddr().(*net.UDPAddr).AddrPort(), opened: time.Now()}
 	if err := p.tune(s.offload); err != nil {
 		return nil, errors.Join(err, p.close())
 	}
@@ -57,6 +58,10 @@ func (s *systemSocket) openPort(number uint16) (*systemPort, error) {
 }
 
 func (p *systemPort) isOpen() bool { return p != nil && !p.closed.Load() }
+
+func (p *systemPort) connFor(data []byte) *udp.Conn {
+	return p.conns[min(int(packet.LaneOf(data)), len(p.conns)-1)]
+}
 
 func (p *systemPort) close() (err error) {
 	p.closed.Store(true)
@@ -67,15 +72,15 @@ func (p *systemPort) close() (err error) {
 }
 
 // readUDP returns once conn is closed.
-func readUDP(conn *net.UDPConn, size int, each func(datagram)) {
-	for buf, control := make([]byte, size), make([]byte, 128); ; {
-		n, controlLen, _, from, err := conn.ReadMsgUDPAddrPort(buf, control)
+func readUDP(conn *udp.Conn, size int, each func(datagram)) {
+	for r := udp.NewReader(size); ; {
+		m, err := r.Read(conn)
 		switch {
 		case errors.Is(err, net.ErrClosed):
 			return
 		case err == nil:
-			d := datagram{data: buf[:n], segment: n, from: netip.AddrPortFrom(from.Addr().Unmap(), from.Port())}
-			d.readControl(control[:controlLen])
+			d := datagram{data: m.Data, segment: len(m.Data), from: m.From}
+			d.readControl(m.Control)
 			each(d)
 		}
 	}

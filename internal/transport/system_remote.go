@@ -124,25 +124,51 @@ func (s *systemSocket) isCall(p *systemPort, d datagram, awaited bool) bool {
 	return !awaited || routeTo(d.from.Addr(), netip.Addr{}).source != d.at.addr
 }
 
-func (s *systemSocket) write(packets [][]byte, to netip.AddrPort) error {
+// A wayOut is how one write leaves. It has no port if the address is only reached by a proxy.
+type wayOut struct {
+	to     netip.AddrPort
+	remote *remote
+	port   *systemPort
+	source netip.Addr
+	// copied means that a copy goes from another port, and first that none has yet.
+	copied, first bool
+}
+
+func (w wayOut) plain() bool {
+	return w.port != nil && !w.source.IsValid() && !w.copied && w.to.Addr().Zone() == ""
+}
+
+// wayOut counts the packet as sent.
+func (s *systemSocket) wayOut(data []byte, to netip.AddrPort) wayOut {
 	if s.proxy.standsIn(to.Addr()) {
-		return nil
+		return wayOut{to: to}
 	}
 	host, r := s.host.now(), s.remotes.get(to)
 	r.mu.Lock()
-	p, source := r.port, r.sourceFor(to.Addr(), host)
-	again := !packet.IsPiece(packets[0]) && r.miss(time.Now()) // one piece draws no answer
-	first := r.misses == silentAfter
-	r.mu.Unlock()
-	if !p.isOpen() {
-		p = s.usualPort(to.Addr(), host)
+	defer r.mu.Unlock()
+	w := wayOut{to: to, remote: r, port: r.port, source: r.sourceFor(to.Addr(), host)}
+	missed := !packet.IsPiece(data) && r.miss(time.Now()) // one piece draws no answer
+	w.copied, w.first = missed && !host.isLocal(to.Addr()), r.misses == silentAfter
+	if !w.port.isOpen() {
+		w.port = s.usualPort(to.Addr(), host)
 	}
-	err := p.write(packets, source, to)
+	return w
+}
+
+func (s *systemSocket) write(packets [][]byte, to netip.AddrPort) error {
+	return s.depart(s.wayOut(packets[0], to), packets)
+}
+
+func (s *systemSocket) depart(w wayOut, packets [][]byte) error {
+	if w.port == nil {
+		return nil
+	}
+	err := w.port.write(packets, w.source, w.to)
 	switch {
-	case err == nil && again && !host.isLocal(to.Addr()):
-		s.sendCopy(packets[0], to, p, first)
-	case err != nil && source.IsValid() && len(packets) == 1: // the machine may have lost that address
-		r.forgetCall()
+	case err == nil && w.copied:
+		s.sendCopy(packets[0], w.to, w.port, w.first)
+	case err != nil && w.source.IsValid() && len(packets) == 1: // the machine may have lost that address
+		w.remote.forgetCall()
 	}
 	return err
 }

@@ -15,6 +15,7 @@ import (
 	"qmesh/internal/clock"
 	"qmesh/internal/directory"
 	"qmesh/internal/route"
+	"qmesh/internal/udp"
 	"qmesh/internal/view"
 	"qmesh/internal/wire"
 )
@@ -69,6 +70,7 @@ type Socket interface {
 	Serve(r Receiver)
 	Send(packet []byte, to netip.AddrPort)
 	SendBatch(packets [][]byte, to netip.AddrPort)
+	SendEach(datagrams []udp.Datagram)
 	// Broadcast reaches every Socket on the local networks, whatever its port.
 	Broadcast(packet []byte)
 	// Prefixes returns this machine's addresses, each with its subnet's length. The caller must not change them.

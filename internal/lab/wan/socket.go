@@ -12,10 +12,10 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
-	"syscall"
 	"time"
 
 	"qmesh/internal/transport"
+	"qmesh/internal/udp"
 )
 
 // A host is one daemon's side of the network.
@@ -62,11 +62,10 @@ func (h *host) ListenUDP(addr netip.AddrPort) (transport.Socket, error) {
 	if err != nil {
 		return nil, err
 	}
-	raw, err := conn.SyscallConn()
-	if err = errors.Join(err, conn.SetReadBuffer(4<<20), conn.SetWriteBuffer(4<<20)); err != nil {
+	if err = errors.Join(conn.SetReadBuffer(4<<20), conn.SetWriteBuffer(4<<20)); err != nil {
 		return nil, errors.Join(err, conn.Close())
 	}
-	return &socket{host: h, conn: conn, raw: raw, port: cmp.Or(addr.Port(), Listen.Port())}, nil
+	return &socket{host: h, conn: udp.Wrap(conn), port: cmp.Or(addr.Port(), Listen.Port())}, nil
 }
 
 // A real datagram starts with its stage, its invented source and destination, and
@@ -93,8 +92,7 @@ type packet struct {
 
 type socket struct {
 	*host
-	conn *net.UDPConn
-	raw  syscall.RawConn
+	conn *udp.Conn
 	port uint16
 	// waiting holds the packets in flight to this host, soonest first. Only Serve uses it.
 	waiting []packet
@@ -109,12 +107,24 @@ func (s *socket) Prefixes() []netip.Prefix {
 }
 
 func (s *socket) SendBatch(packets [][]byte, to netip.AddrPort) {
+	f := frames.Get().(*framer)
+	defer s.flush(f)
 	for _, data := range packets {
-		s.Send(data, to)
+		s.route(f, data, to)
 	}
 }
 
-func (s *socket) Send(data []byte, to netip.AddrPort) {
+func (s *socket) SendEach(datagrams []udp.Datagram) {
+	f := frames.Get().(*framer)
+	defer s.flush(f)
+	for _, d := range datagrams {
+		s.route(f, d.Data, d.To)
+	}
+}
+
+func (s *socket) Send(data []byte, to netip.AddrPort) { s.SendBatch([][]byte{data}, to) }
+
+func (s *socket) route(f *framer, data []byte, to netip.AddrPort) {
 	p, site := s.locate()
 	own, ok := p.addr(site, to.Addr().Is6())
 	if !ok {
@@ -132,47 +142,64 @@ func (s *socket) Send(data []byte, to netip.AddrPort) {
 		}
 	}
 	if target >= 0 {
-		s.transmit(target, pk, wait)
+		s.frame(f, target, pk, wait)
 	}
 }
 
 func (s *socket) Broadcast(data []byte) {
+	f := frames.Get().(*framer)
+	defer s.flush(f)
 	p, site := s.locate()
 	from := netip.AddrPortFrom(p.prefixes(site)[0].Addr(), s.port)
 	s.table.hosts[s.index].meter[out].Add(uint64(ipSize(len(data), from.Addr())))
 	for target := range s.table.seated(p.site()) {
 		if target != s.index {
-			s.transmit(target, packet{stage: broadcast, from: from, to: from, data: data}, 0)
+			s.frame(f, target, packet{stage: broadcast, from: from, to: from, data: data}, 0)
 		}
 	}
 }
 
-// frames keeps the emulation from making garbage for each packet, which would count as the daemon's memory.
-var frames = sync.Pool{New: func() any { return new([1536]byte) }}
+// A framer gathers real datagrams for one system call.
+type framer struct {
+	bytes     []byte
+	datagrams []udp.Datagram
+}
 
-func (s *socket) transmit(target int, pk packet, wait time.Duration) {
+// frames keeps the emulation from making garbage for each packet, which would count as the daemon's memory.
+var frames = sync.Pool{New: func() any { return new(framer) }}
+
+func (s *socket) frame(f *framer, target int, pk packet, wait time.Duration) {
 	if s.table.blocked(s.index, target) {
 		return
 	}
-	small := frames.Get().(*[1536]byte)
-	defer frames.Put(small)
-	b := appendAddr(appendAddr(append(small[:0], byte(pk.stage)), pk.from), pk.to)
-	s.sendTo(target, append(binary.BigEndian.AppendUint32(b, uint32(wait.Microseconds())), pk.data...))
+	start := len(f.bytes)
+	f.bytes = appendAddr(appendAddr(append(f.bytes, byte(pk.stage)), pk.from), pk.to)
+	f.bytes = append(binary.BigEndian.AppendUint32(f.bytes, uint32(wait.Microseconds())), pk.data...)
+	f.datagrams = append(f.datagrams, udp.Datagram{Data: f.bytes[start:], To: s.table.hosts[target].real()})
+}
+
+func (s *socket) flush(f *framer) {
+	for left := f.datagrams; len(left) > 0; {
+		sent, _ := s.conn.Send(left...) // one that fails is lost
+		left = left[min(sent+1, len(left)):]
+	}
+	f.bytes, f.datagrams = f.bytes[:0], f.datagrams[:0]
+	frames.Put(f)
 }
 
 // Serve holds delayed packets itself, so an undelayed one meets no other goroutine.
 func (s *socket) Serve(r transport.Receiver) {
 	var deadline time.Time
-	for buf := make([]byte, 64<<10); ; {
-		n, err := s.conn.Read(buf)
-		switch {
+	for reader := udp.NewReader(64 << 10); ; {
+		m, err := reader.Read(s.conn)
+		switch buf := m.Data; {
 		case errors.Is(err, net.ErrClosed):
 			return
 		case err != nil:
-		case n <= headerSize:
+		case len(buf) <= headerSize:
 			r.Moved()
 		default:
-			pk := packet{stage: stage(buf[0]), from: readAddr(buf[1:]), to: readAddr(buf[1+packedSize:]), data: buf[headerSize:n]}
+			pk := packet{stage: stage(buf[0]), from: readAddr(buf[1:]), to: readAddr(buf[1+packedSize:]), data: buf[headerSize:]}
 			s.advance(pk, time.Duration(binary.BigEndian.Uint32(buf[headerSize-4:]))*time.Microsecond, r)
 		}
 		for len(s.waiting) > 0 && !s.waiting[0].due.After(time.Now()) {

@@ -11,5 +11,4 @@ func mapTable(string, bool) (*table, error) {
 	return nil, fmt.Errorf("the lab's network needs a Unix system: %w", errors.ErrUnsupported)
 }
 
-func unmapTable(*table) error      { return nil }
-func (*socket) sendTo(int, []byte) {}
+func unmapTable(*table) error { return nil }

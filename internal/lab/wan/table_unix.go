@@ -34,9 +34,3 @@ func mapTable(dir string, create bool) (*table, error) {
 }
 
 func unmapTable(t *table) error { return unix.MunmapPtr(unsafe.Pointer(t), tableSize) }
-
-// sendTo lets several goroutines send at once, as the real socket does.
-func (s *socket) sendTo(host int, datagram []byte) {
-	to := unix.SockaddrInet4{Addr: s.table.hosts[host].ip, Port: int(s.table.hosts[host].port)}
-	_ = s.raw.Control(func(fd uintptr) { _ = unix.Sendto(int(fd), datagram, 0, &to) })
-}

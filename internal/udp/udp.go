@@ -1,0 +1,41 @@
+// Package udp reads and sends datagrams without waking the Go runtime's monitor thread.
+//
+// That thread sleeps while a program is idle. Any ordinary system call wakes it, in case the call should block, and
+// it then polls for a millisecond. For a daemon that takes one packet and sleeps again, this cost more than the packet.
+// Go's sockets never block, so on Linux these calls bypass the runtime. See journal/inside-one-device.md.
+package udp
+
+import (
+	"net"
+	"net/netip"
+	"syscall"
+)
+
+// A Datagram is one packet and where it is to go.
+type Datagram struct {
+	Data []byte
+	To   netip.AddrPort
+}
+
+// A Conn is a UDP socket. Any goroutine may send on it.
+type Conn struct {
+	*net.UDPConn
+	raw syscall.RawConn
+}
+
+// Wrap takes over conn.
+func Wrap(conn *net.UDPConn) *Conn {
+	raw, _ := conn.SyscallConn() // fails only for a nil conn
+	return &Conn{conn, raw}
+}
+
+// Control runs f on the socket's descriptor, unless it is closed.
+func (c *Conn) Control(f func(fd uintptr)) error { return c.raw.Control(f) }
+
+// A Message is a datagram that has been read. It is good until its Reader's next Read.
+type Message struct {
+	Data, Control []byte
+	From          netip.AddrPort
+}
+
+const controlSize = 128

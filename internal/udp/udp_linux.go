@@ -1,0 +1,150 @@
+package udp
+
+import (
+	"cmp"
+	"encoding/binary"
+	"net"
+	"net/netip"
+	"sync"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// After quietReads with no wait between them, a Reader makes ordinary system calls again.
+// The monitor is what preempts a goroutine, so a busy reader must not leave it asleep.
+const quietReads = 16
+
+// A Reader serves one goroutine.
+type Reader struct {
+	data    []byte
+	control [controlSize]byte
+	from    sockaddr
+	vector  unix.Iovec
+	header  unix.Msghdr
+	attempt func(fd uintptr) bool // r.receive, bound once
+	zones   map[uint32]string
+
+	inARow int
+	size   uintptr
+	errno  unix.Errno
+}
+
+// NewReader returns a Reader of datagrams of up to size bytes.
+func NewReader(size int) *Reader {
+	r := &Reader{data: make([]byte, size), zones: map[uint32]string{}}
+	r.header.Control, r.attempt = &r.control[0], r.receive
+	point(&r.header, &r.from, &r.vector, r.data)
+	return r
+}
+
+// Read waits for a datagram, or for c's deadline or close.
+func (r *Reader) Read(c *Conn) (Message, error) {
+	if err := c.raw.Read(r.attempt); err != nil {
+		return Message{}, err
+	}
+	if r.errno != 0 {
+		return Message{}, r.errno
+	}
+	return Message{r.data[:r.size], r.control[:r.header.Controllen], r.sender()}, nil
+}
+
+func (r *Reader) receive(fd uintptr) (done bool) {
+	r.header.Namelen = unix.SizeofSockaddrInet6
+	r.header.SetControllen(controlSize)
+	if r.inARow < quietReads {
+		r.inARow++
+		r.size, _, r.errno = unix.RawSyscall(unix.SYS_RECVMSG, fd, uintptr(unsafe.Pointer(&r.header)), 0)
+	} else {
+		r.size, _, r.errno = unix.Syscall(unix.SYS_RECVMSG, fd, uintptr(unsafe.Pointer(&r.header)), 0)
+	}
+	if r.errno == unix.EAGAIN {
+		r.inARow = 0
+	}
+	return r.errno != unix.EAGAIN
+}
+
+// A batch is the kernel's form of some datagrams.
+type batch struct {
+	headers [batchSize]struct {
+		unix.Msghdr
+		sent uint32
+	}
+	vectors [batchSize]unix.Iovec
+	to      [batchSize]sockaddr
+}
+
+const batchSize = 32
+
+var batches = sync.Pool{New: func() any { return new(batch) }}
+
+// Send sends datagrams in order, and returns how many came before the first that failed. It never waits for room.
+// No address may have a zone.
+func (c *Conn) Send(datagrams ...Datagram) (sent int, err error) {
+	b := batches.Get().(*batch)
+	defer batches.Put(b)
+	for sent < len(datagrams) && err == nil {
+		count := min(len(datagrams)-sent, batchSize)
+		for i, d := range datagrams[sent:][:count] {
+			b.to[i].set(d.To)
+			point(&b.headers[i].Msghdr, &b.to[i], &b.vectors[i], d.Data)
+		}
+		var n int
+		n, err = b.send(c, count)
+		sent += n
+		clear(b.vectors[:count])
+	}
+	return sent, err
+}
+
+func (b *batch) send(c *Conn, count int) (sent int, err error) {
+	closed := c.raw.Control(func(fd uintptr) {
+		n, _, errno := unix.RawSyscall6(unix.SYS_SENDMMSG, fd, uintptr(unsafe.Pointer(&b.headers)), uintptr(count), 0, 0, 0)
+		if errno != 0 {
+			err = errno
+		} else {
+			sent = int(n)
+		}
+	})
+	return sent, cmp.Or(closed, err)
+}
+
+func point(h *unix.Msghdr, addr *sockaddr, vector *unix.Iovec, data []byte) {
+	vector.Base = unsafe.SliceData(data)
+	vector.SetLen(len(data))
+	h.Name, h.Namelen, h.Iov, h.Iovlen = &addr[0], unix.SizeofSockaddrInet6, vector, 1
+}
+
+// A sockaddr is a sockaddr_in or a sockaddr_in6. A socket of both families takes either.
+type sockaddr [unix.SizeofSockaddrInet6]byte
+
+func (s *sockaddr) set(to netip.AddrPort) {
+	*s = sockaddr{}
+	binary.BigEndian.PutUint16(s[2:], to.Port())
+	if to.Addr().Is4() {
+		binary.NativeEndian.PutUint16(s[:], unix.AF_INET)
+		*(*[4]byte)(s[4:]) = to.Addr().As4()
+		return
+	}
+	binary.NativeEndian.PutUint16(s[:], unix.AF_INET6)
+	*(*[16]byte)(s[8:]) = to.Addr().As16()
+}
+
+func (r *Reader) sender() netip.AddrPort {
+	s := &r.from
+	port := binary.BigEndian.Uint16(s[2:])
+	if binary.NativeEndian.Uint16(s[:]) == unix.AF_INET {
+		return netip.AddrPortFrom(netip.AddrFrom4([4]byte(s[4:])), port)
+	}
+	return netip.AddrPortFrom(netip.AddrFrom16([16]byte(s[8:])).Unmap().WithZone(r.zone(binary.NativeEndian.Uint32(s[24:]))), port)
+}
+
+// zone names an interface, as the net package would.
+func (r *Reader) zone(index uint32) string {
+	if index != 0 && r.zones[index] == "" {
+		if link, err := net.InterfaceByIndex(int(index)); err == nil {
+			r.zones[index] = link.Name
+		}
+	}
+	return r.zones[index]
+}

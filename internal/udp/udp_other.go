@@ -1,0 +1,30 @@
+//go:build !linux
+
+package udp
+
+import "net/netip"
+
+// A Reader serves one goroutine.
+type Reader struct{ data, control []byte }
+
+// NewReader returns a Reader of datagrams of up to size bytes.
+func NewReader(size int) *Reader { return &Reader{make([]byte, size), make([]byte, controlSize)} }
+
+// Read waits for a datagram, or for c's deadline or close.
+func (r *Reader) Read(c *Conn) (Message, error) {
+	n, controlLen, _, from, err := c.ReadMsgUDPAddrPort(r.data, r.control)
+	if err != nil {
+		return Message{}, err
+	}
+	return Message{r.data[:n], r.control[:controlLen], netip.AddrPortFrom(from.Addr().Unmap(), from.Port())}, nil
+}
+
+// Send sends datagrams in order, and returns how many came before the first that failed.
+func (c *Conn) Send(datagrams ...Datagram) (int, error) {
+	for i, d := range datagrams {
+		if _, err := c.WriteToUDPAddrPort(d.Data, d.To); err != nil {
+			return i, err
+		}
+	}
+	return len(datagrams), nil
+}
