@@ -3,7 +3,7 @@ package clock
 import "golang.org/x/sys/unix"
 
 // On Darwin CLOCK_MONOTONIC runs during sleep.
-const suspendClock = unix.CLOCK_MONOTONIC
+func readSuspendClock(ts *unix.Timespec) error { return unix.ClockGettime(unix.CLOCK_MONOTONIC, ts) }
 
 // Machine implements Clock. Nothing here shows where Wall came from after the
 // battery ran flat, so a stored lease doesn't count across a reboot.

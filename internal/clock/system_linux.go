@@ -6,11 +6,18 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
-const suspendClock = unix.CLOCK_BOOTTIME
+// readSuspendClock bypasses the runtime, for the reason that package udp gives.
+func readSuspendClock(ts *unix.Timespec) error {
+	if _, _, errno := unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_BOOTTIME, uintptr(unsafe.Pointer(ts)), 0); errno != 0 {
+		return errno
+	}
+	return nil
+}
 
 // hardwareSlack allows for the drift between the two clocks since the machine booted.
 const hardwareSlack = 5 * time.Second

@@ -12,7 +12,7 @@ var startBoot, startWall = sinceBoot(), time.Now()
 
 func sinceBoot() time.Duration {
 	var ts unix.Timespec
-	if err := unix.ClockGettime(suspendClock, &ts); err != nil {
+	if err := readSuspendClock(&ts); err != nil {
 		panic(err)
 	}
 	return time.Duration(ts.Nano())

@@ -86,6 +86,25 @@ func TestOnlyAnOrderThatIsHeldIsAcknowledged(t *testing.T) {
 	}
 }
 
+func TestAnOrderIsSavedWithNoOtherEvent(t *testing.T) {
+	t.Parallel()
+	m := clinics(t)
+	dir, peer := m.install("clinic-1-device-1"), m.org.Key("clinic-1-gateway")
+	d := m.start(dir)
+	events, cancel := d.events.subscribe()
+	defer cancel()
+	neighbours{d.Daemon}.ReceiveOrder(peer, urgent(m.order(m.org.Key("clinic-1-device-2"))))
+	m.await("it says that the order is saved", func() bool { return len(events) > 0 && (<-events).Kind == view.Saved })
+
+	neighbours{d.Daemon}.ReceiveOrder(peer, urgent(m.order(m.org.Key("clinic-1-device-3"))))
+	m.must(d.Close())
+	l, err := LoadLedger(t.Context(), m.start(dir))
+	m.must(err)
+	if len(l.Unlogged()) != 2 {
+		t.Errorf("%d orders outlived a shutdown just after the second", len(l.Unlogged()))
+	}
+}
+
 func TestABarOutlivesADatabaseThatLostIt(t *testing.T) {
 	t.Parallel()
 	m := clinics(t)

@@ -20,6 +20,7 @@ import (
 	"qmesh/internal/roster"
 	"qmesh/internal/route"
 	"qmesh/internal/transport"
+	"qmesh/internal/udp"
 	"qmesh/internal/view"
 	"qmesh/internal/wire"
 )
@@ -287,6 +288,12 @@ func (s *tapSocket) Send(data []byte, to netip.AddrPort) {
 	s.tap.sent = append(s.tap.sent, datagram{bytes.Clone(data), to})
 	s.tap.mu.Unlock()
 	s.Socket.Send(data, to)
+}
+
+func (s *tapSocket) SendEach(datagrams []udp.Datagram) {
+	for _, d := range datagrams {
+		s.Send(d.Data, d.To)
+	}
 }
 
 func (t *tap) history() []datagram {
