@@ -37,6 +37,17 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "The device is cut off from most other sites, so it may have missed a removal. Check its uplink."}
 
+      - alert: QmeshSiteDark
+        expr: qmesh_site_health{health=~"dark|lapsed"} == 1 unless on (instance) qmesh_cut_off == 1
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.site }} is {{ $labels.health }}. Run qmesh status --sites."}
+
+      - alert: QmeshSiteDegraded
+        expr: qmesh_site_health{health="degraded"} == 1 unless on (instance) qmesh_cut_off == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.site }} is degraded. Run qmesh status --sites."}
+
       - alert: QmeshLogFrozen
         expr: qmesh_log_frozen == 1
         labels: {severity: critical}

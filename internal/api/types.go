@@ -68,6 +68,8 @@ type Status struct {
 	Unheard float64 `json:"unheard"`
 	// Sites is what this device knows of each voucher.
 	Sites []Site `json:"sites"`
+	// CutOff is set on a voucher that cannot hear most others. They then seem dark, and raise no alerts.
+	CutOff bool `json:"cut_off"`
 	// Warnings say in plain words what needs a person, and the next step.
 	Warnings []string `json:"warnings"`
 	Counters Counters `json:"counters"`
@@ -103,10 +105,18 @@ type Link struct {
 
 // A Site is a home network and a voucher of it. Voucher is empty if it has none.
 type Site struct {
-	Network string `json:"network"`
-	Voucher string `json:"voucher"`
-	Devices int    `json:"devices"`
-	// Heard is how many seconds ago the voucher last answered, or nil if it has not.
+	Network string   `json:"network"`
+	Voucher string   `json:"voucher"`
+	Key     wire.Key `json:"key,omitzero"`
+	Devices int      `json:"devices"`
+	// Health is ok, degraded, dark or lapsed, and Why says what is amiss. Only a running voucher knows them, Up and Release.
+	Health string `json:"health,omitempty"`
+	Why    string `json:"why,omitempty"`
+	// Up counts the devices that are running, or is nil if the site does not say.
+	Up *int `json:"up"`
+	// Release is the version that the voucher runs.
+	Release string `json:"release,omitempty"`
+	// Heard is at most how many seconds ago the voucher last answered, or nil if it has not.
 	Heard *float64 `json:"heard"`
 	// LeaseLeft is the longest, in seconds, that its site's leases can last if it is cut off. Only a voucher knows it.
 	LeaseLeft *float64 `json:"lease_left"`

@@ -45,7 +45,7 @@ Other users of a Linux machine see only why their connections are refused, if th
 			return err
 		},
 	}
-	cmd.Flags().BoolVar(&sites, "sites", false, "also list each site, and when its voucher last answered")
+	cmd.Flags().BoolVar(&sites, "sites", false, "also list each site, and on a voucher how it is doing")
 	return a.withJSON(cmd)
 }
 
@@ -159,16 +159,22 @@ func leaseInWords(s *api.Status) string {
 
 func (a *app) printSites(sites []api.Site) {
 	a.printf("")
-	t := newTable(a.Stdout, "SITE", "VOUCHER", "DEVICES", "LAST HEARD", "LEASES END WITHIN")
+	t := newTable(a.Stdout, "SITE", "VOUCHER", "DEVICES", "UP", "LAST HEARD", "LEASES END WITHIN", "RELEASE", "HEALTH")
 	for _, site := range sites {
-		heard, left := "-", "-"
+		heard, left, up, health := "-", "-", "-", cmp.Or(site.Health, "-")
+		if site.Up != nil {
+			up = fmt.Sprint(*site.Up)
+		}
+		if site.Why != "" {
+			health += ": " + site.Why
+		}
 		if site.Heard != nil {
 			heard = span(*site.Heard) + " ago"
 		}
 		if site.LeaseLeft != nil {
 			left = span(*site.LeaseLeft)
 		}
-		t.row(site.Network, cmp.Or(site.Voucher, "none"), fmt.Sprint(site.Devices), heard, left)
+		t.row(site.Network, cmp.Or(site.Voucher, "none"), fmt.Sprint(site.Devices), up, heard, left, cmp.Or(site.Release, "-"), health)
 	}
 	t.flush()
 }

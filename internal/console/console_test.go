@@ -35,10 +35,14 @@ func (c *coop) Status(context.Context) (api.Status, error) {
 		Lease: api.LeaseValid, LeaseLeft: 171_000, LeaseLength: 172_800, Thresholds: api.Thresholds{K: 5, V: 140, Q: 74},
 	}
 	for i := 1; i <= 140; i++ {
-		heard := map[int]float64{17: 150_000, 88: 61_000}[i] + float64(i*31%3000)
-		s.Sites = append(s.Sites, api.Site{
-			Network: fmt.Sprint("clinic-", i), Voucher: fmt.Sprintf("clinic-%d-gateway", i), Devices: 70, Heard: &heard, LeaseLeft: new(172_800 - heard),
-		})
+		site := api.Site{
+			Network: fmt.Sprint("clinic-", i), Voucher: fmt.Sprintf("clinic-%d-gateway", i), Devices: 70,
+			Health: "ok", Up: new(40 + i%30), Release: "0.3.0", Heard: new(float64(40 + i%20)), LeaseLeft: new(172_800.0),
+		}
+		if silence, dark := map[int]float64{17: 150_000, 88: 61_000}[i]; dark {
+			site.Health, site.Why, site.Up, site.Heard, site.LeaseLeft = "dark", "not answering", nil, &silence, new(172_800-silence)
+		}
+		s.Sites = append(s.Sites, site)
 	}
 	if s.Frozen = c.frozen.Load(); s.Frozen {
 		s.Convicted, s.Warnings = admins[3:4], []string{markup}

@@ -49,6 +49,7 @@ type Daemon struct {
 	mux    *transport.Mux
 	mesh   *links.Mesh
 	tunnel *tunnel.Tunnel
+	fleet  *fleetWatch
 
 	closers []io.Closer // in the order of opening
 	once    sync.Once

@@ -52,7 +52,7 @@ func (h *hub) subscribe() (events <-chan *view.Event, cancel func()) {
 // levels says which events are worth a line in the log. The others are at Info.
 var levels = map[view.Kind]slog.Level{
 	view.Received: slog.LevelDebug, view.Saved: slog.LevelDebug, view.Refused: slog.LevelDebug, view.CatchingUp: slog.LevelDebug,
-	view.TooLate: slog.LevelWarn, view.Quarantined: slog.LevelWarn, view.Waiting: slog.LevelWarn, view.Frozen: slog.LevelWarn, view.LeaseEnding: slog.LevelWarn, view.Lapsed: slog.LevelWarn, view.Problem: slog.LevelError,
+	view.TooLate: slog.LevelWarn, view.Quarantined: slog.LevelWarn, view.Waiting: slog.LevelWarn, view.Frozen: slog.LevelWarn, view.LeaseEnding: slog.LevelWarn, view.SiteDark: slog.LevelWarn, view.Lapsed: slog.LevelWarn, view.Problem: slog.LevelError,
 }
 
 func (d *Daemon) announce(e view.Event) {
@@ -89,7 +89,7 @@ func (d *Daemon) logEvent(e view.Event) {
 		return
 	}
 	record := slog.NewRecord(e.Time, levels[e.Kind], string(e.Kind), 0)
-	for _, a := range [...]slog.Attr{slog.String("device", e.Device), slog.String("reason", string(e.Reason)), slog.String("detail", e.Detail)} {
+	for _, a := range [...]slog.Attr{slog.String("device", e.Device), slog.String("site", e.Site), slog.String("reason", string(e.Reason)), slog.String("detail", e.Detail)} {
 		if a.Value.String() != "" {
 			record.AddAttrs(a)
 		}

@@ -25,6 +25,7 @@ func (d neighbours) LinkDown(peer wire.Key) {
 }
 
 func (d neighbours) Survey(sources, nearby, hubs []wire.Key) {
+	d.fleet.survey(sources, nearby, hubs)
 	d.step(func(r *replica.Replica, now clock.Time) {
 		r.Survey(now, lease.Surroundings{Sources: sources, Nearby: nearby, Hubs: hubs})
 	})

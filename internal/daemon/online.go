@@ -49,6 +49,7 @@ func (d *Daemon) goOnline() error {
 	go server.Serve(listener) //nolint:errcheck // it ends only when closed
 	d.receiveGuests()
 	go d.attend()
+	go d.watchFleet()
 	d.tick()
 	return nil
 }
@@ -79,9 +80,10 @@ func (d *Daemon) openNetwork() error {
 	for _, c := range d.id.Invitation.Vouchers {
 		contacts = append(contacts, c.Key)
 	}
+	d.fleet = newFleetWatch(d.cfg.Version, d.cfg.Clock.Now())
 	mesh, err := links.New(links.Config{
 		Key: d.id.Key(), Log: d.id.Invitation.Log, Port: mux, View: d.View, Packets: tun.Packets,
-		Contacts: contacts, Handler: neighbours{d}, Logger: d.cfg.Logger,
+		Contacts: contacts, Handler: neighbours{d}, Gossip: d.fleet.enqueue, Logger: d.cfg.Logger,
 	})
 	if err != nil {
 		return err

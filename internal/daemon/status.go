@@ -44,6 +44,7 @@ func (d *Daemon) Status(context.Context) (api.Status, error) {
 	d.describeMembership(&s, v, heard)
 	if d.mesh != nil {
 		d.describeNetwork(&s, v)
+		d.describeFleet(&s, v)
 	}
 	return s, nil
 }
@@ -137,7 +138,7 @@ func (d *Daemon) describeMembership(s *api.Status, v *view.View, heard map[wire.
 	}
 	for _, key := range a.Vouchers {
 		if m, ok := v.Member(key); ok {
-			site := api.Site{Network: m.Networks[0], Voucher: m.Name, Devices: homes[m.Networks[0]]}
+			site := api.Site{Network: m.Networks[0], Voucher: m.Name, Key: key, Devices: homes[m.Networks[0]]}
 			if ago, ok := heard[key]; ok {
 				site.Heard = new(ago.Seconds())
 				if s.Voucher { // any other device hears from a voucher only by chance

@@ -38,8 +38,9 @@ func newAttention(cfg Config) attention {
 }
 
 // pass tells the admins what none of them must be able to do unseen: dismiss a report, suspend or release a device, or complete a removal that others had withdrawn from.
+// It also tells them of sites that go dark.
 func (a *attention) pass(e view.Event) {
-	if slices.Contains([]view.Kind{view.Dismissed, view.TooLate, view.Quarantined, view.Released}, e.Kind) {
+	if slices.Contains([]view.Kind{view.Dismissed, view.TooLate, view.Quarantined, view.Released, view.SiteDark, view.SiteBack}, e.Kind) {
 		for _, n := range a.notifiers {
 			n.Tell(e)
 		}

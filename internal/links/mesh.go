@@ -61,7 +61,9 @@ type Config struct {
 	// Packets counts the tunnel packets so far.
 	Packets func() uint64
 	Handler Handler
-	Logger  *slog.Logger
+	// Gossip, if set, gets what else comes on that channel than a knock. It must not block.
+	Gossip func(from wire.Key, body []byte)
+	Logger *slog.Logger
 }
 
 // A Mesh is one device's links.
@@ -120,7 +122,7 @@ func (m *Mesh) Start() error {
 	if err := m.listen(); err != nil {
 		return err
 	}
-	m.cfg.Port.Handle(packet.Gossip, m.receiveKnock)
+	m.cfg.Port.Handle(packet.Gossip, m.receiveGossip)
 	m.cfg.Port.Handle(packet.Urgent, m.receive)
 	m.survey()
 	m.mu.Lock()
@@ -203,11 +205,13 @@ func (m *Mesh) transmit(sends []overlay.Send) {
 	}
 }
 
-// receiveKnock answers the first release, which links only to a peer that does.
-func (m *Mesh) receiveKnock(from wire.Key, body []byte) {
+// receiveGossip answers a knock, since the first release links only to a peer that does.
+func (m *Mesh) receiveGossip(from wire.Key, body []byte) {
 	const knock, answer = 1, 2
 	if slices.Equal(body, []byte{knock}) {
 		m.cfg.Port.Send(from, packet.Gossip, []byte{answer})
+	} else if m.cfg.Gossip != nil {
+		m.cfg.Gossip(from, body)
 	}
 }
 

@@ -15,7 +15,7 @@ import (
 	"qmesh/internal/api"
 )
 
-// Handler serves GET /metrics. The page holds counts, and no name or key.
+// Handler serves GET /metrics. The page holds counts and the names of sites, and no key or address.
 func Handler(svc api.Service) http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /metrics", func(w http.ResponseWriter, r *http.Request) {
@@ -34,7 +34,7 @@ func Handler(svc api.Service) http.Handler {
 func Format(s *api.Status) []byte {
 	var p page
 	p.family("build_info", "gauge", "Always 1. The version is the daemon's, and empty if none is running.")
-	p.labelled("build_info", "version", s.Version, 1)
+	p.sample("build_info", 1, label("version", s.Version))
 	p.gauge("running", "1 if the daemon is running.", flag(s.Running))
 	p.gauge("member", "1 if this device is a current member.", flag(s.Member))
 	p.gauge("removed", "1 if this device has learnt of its own removal.", flag(s.Removed))
@@ -59,6 +59,9 @@ func Format(s *api.Status) []byte {
 	p.gauge("lease_length_seconds", "The length of a fresh lease.", s.LeaseLength)
 	p.gauge("vouchers", "Vouchers in the accepted log.", float64(s.Thresholds.V))
 	p.gauge("voucher_quorum", "Vouchers that a seal needs.", float64(s.Thresholds.Q))
+
+	p.gauge("cut_off", "1 if this voucher cannot hear most others, so that they all seem dark.", flag(s.CutOff))
+	p.sites(s.Sites)
 
 	c := &s.Counters
 	p.gauge("unheard_seconds", "How long the device has been cut off from news of removals, or 0 if it is in touch.", s.Unheard)
@@ -91,9 +94,12 @@ func (p *page) family(name, kind, help string) {
 	fmt.Fprintf(p, "# HELP qmesh_%[1]s %[3]s\n# TYPE qmesh_%[1]s %[2]s\n", name, kind, help)
 }
 
-func (p *page) labelled(name, label, value string, n uint64) {
-	escaped := strings.NewReplacer(`\`, `\\`, `"`, `\"`, "\n", `\n`).Replace(value)
-	fmt.Fprintf(p, "qmesh_%s{%s=\"%s\"} %d\n", name, label, escaped, n)
+var escaper = strings.NewReplacer(`\`, `\\`, `"`, `\"`, "\n", `\n`)
+
+func label(name, value string) string { return name + `="` + escaper.Replace(value) + `"` }
+
+func (p *page) sample(name string, value float64, labels ...string) {
+	fmt.Fprintf(p, "qmesh_%s{%s} %s\n", name, strings.Join(labels, ","), strconv.FormatFloat(value, 'f', -1, 64))
 }
 
 func (p *page) gauge(name, help string, value float64) {
@@ -106,9 +112,9 @@ func (p *page) counter(name, help string, n uint64) {
 	fmt.Fprintf(p, "qmesh_%s %d\n", name, n)
 }
 
-func (p *page) counters(name, help, label string, counts map[string]uint64) {
+func (p *page) counters(name, help, by string, counts map[string]uint64) {
 	p.family(name, "counter", help)
 	for _, value := range slices.Sorted(maps.Keys(counts)) {
-		p.labelled(name, label, value, counts[value])
+		p.sample(name, float64(counts[value]), label(by, value))
 	}
 }

@@ -2,6 +2,7 @@ package notify
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -79,18 +80,20 @@ func words(e view.Event) string {
 	return strings.ToValidUTF8(text[:min(len(text), mostBytes)], "")
 }
 
+func subject(e view.Event) string { return cmp.Or(e.Device, e.Site) }
+
 // merge returns the first matter's line, with the others added to it.
 func merge(matters []Matter) view.Line {
 	line := matters[0].Event.Line()
 	var sentences, names []string
 	for i, m := range matters[:min(len(matters), 1+mostListed)] {
 		if i > 0 {
-			line.More = append(line.More, view.Mention{Kind: m.Event.Kind, ID: m.Event.ID, Device: m.Event.Device})
+			line.More = append(line.More, view.Mention{Kind: m.Event.Kind, ID: m.Event.ID, Device: m.Event.Device, Site: m.Event.Site})
 		}
 		if i < mostSpelt {
 			sentences = append(sentences, words(m.Event))
-		} else if m.Event.Device != "" && len(names) < mostNamed {
-			names = append(names, m.Event.Device)
+		} else if name := subject(m.Event); name != "" && len(names) < mostNamed {
+			names = append(names, name)
 		}
 	}
 	if rest := len(matters) - mostSpelt; rest > 0 {
@@ -117,8 +120,8 @@ func (h Hook) post(ctx context.Context, matters []Matter) error {
 	// With these, ntfy shows a sentence in place of the JSON. Other servers ignore them.
 	req.Header.Set("X-Template", "yes")
 	req.Header.Set("X-Message", "{{.detail}}")
-	req.Header.Set("X-Title", strings.TrimSpace(fmt.Sprint("qmesh: ", m.Event.Kind, " ", m.Event.Device)))
-	if m.Urgent && m.Event.Kind != view.Dismissed {
+	req.Header.Set("X-Title", strings.TrimSpace(fmt.Sprint("qmesh: ", m.Event.Kind, " ", subject(m.Event))))
+	if m.Urgent && m.Event.Kind != view.Dismissed && m.Event.Kind != view.SiteBack {
 		req.Header.Set("X-Priority", "urgent")
 	}
 	if line.Link != "" {

@@ -32,6 +32,9 @@ const (
 	CatchingUp  Kind = "catching-up"
 	Rotated     Kind = "rotated"
 	Refused     Kind = "refused"
+	// SiteDark: Site has stopped answering. If it is this voucher's own, it cannot hear most others. SiteBack ends either.
+	SiteDark Kind = "site-dark"
+	SiteBack Kind = "site-back"
 	// Problem: something needs a person, such as a full disk or an upgrade.
 	Problem Kind = "problem"
 )
@@ -43,6 +46,7 @@ type Event struct {
 	Kind     Kind         `json:"event"`
 	ID       string       `json:"id,omitempty"`
 	Device   string       `json:"device,omitempty"`
+	Site     string       `json:"site,omitempty"`
 	Key      wire.Key     `json:"key,omitzero"`
 	Position uint64       `json:"position,omitempty"`
 	Hash     wire.Hash    `json:"hash,omitzero"`

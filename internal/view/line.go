@@ -31,6 +31,7 @@ type Mention struct {
 	Kind   Kind   `json:"event"`
 	ID     string `json:"id,omitempty"`
 	Device string `json:"device,omitempty"`
+	Site   string `json:"site,omitempty"`
 }
 
 // Line returns e for JSON.

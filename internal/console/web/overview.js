@@ -41,13 +41,16 @@ function change(item, admins) {
 function sites(s) {
   const left = (site) => site.lease_left ?? -1;
   // Those in trouble come first. The rest keep their order, so that rows don't jump about.
-  const rank = (site) => (leaseTone(left(site), s.lease_length) === "good" ? Infinity : left(site));
-  const order = (a, b) => (a.lease_left === null) - (b.lease_left === null) || rank(a) - rank(b) || a.network.localeCompare(b.network, "en", { numeric: true });
+  const rank = (site) => ["lapsed", "dark", "degraded", "ok", undefined].indexOf(site.health);
+  const tones = { ok: "good", degraded: "warn", dark: "bad", lapsed: "bad" };
+  const health = (site) => (site.health ? el("div", pill(site.health, tones[site.health]), site.why && el("p.muted", site.why)) : el("span.muted", "unknown"));
+  const order = (a, b) => rank(a) - rank(b) || a.network.localeCompare(b.network, "en", { numeric: true });
   const lease = (site) => site.lease_left === null ? el("span.muted", "unknown")
     : left(site) <= 0 ? pill("lapsed, if cut off", "bad")
     : el("div.gauge", span(left(site)), bar(Math.round((100 * left(site)) / s.lease_length), 100, leaseTone(left(site), s.lease_length)));
-  return table(["Site", "Voucher", "Devices", "Last heard", "Leases end within"], s.sites.toSorted(order).map((site) => [
-    site.network, site.voucher || "none", number(site.devices),
+  return table(["Site", "Health", "Voucher", "Release", "Devices up", "Last heard", "Leases end within"], s.sites.toSorted(order).map((site) => [
+    site.network, health(site), site.voucher || "none", site.release ?? el("span.muted", "unknown"),
+    `${site.up === null ? "?" : number(site.up)} of ${number(site.devices)}`,
     site.heard === null ? el("span.muted", "not yet") : `${span(site.heard)} ago`,
     lease(site),
   ]));

@@ -21,6 +21,10 @@ tests:
       - {series: 'qmesh_reported_devices{instance="reported"}', values: 0x10 1x60}
       - {series: 'qmesh_waiting_removals{instance="removing"}', values: 0x10 1x60}
       - {series: 'qmesh_waiting_changes{instance="waiting"}', values: 0x10 1x60}
+      - {series: 'qmesh_site_health{instance="watching",site="clinic-b",health="dark"}', values: _x11 1x59}
+      - {series: 'qmesh_site_health{instance="watching",site="clinic-c",health="degraded"}', values: 1x70}
+      - {series: 'qmesh_site_health{instance="cut-off",site="clinic-b",health="dark"}', values: _x11 1x59}
+      - {series: 'qmesh_cut_off{instance="cut-off"}', values: 0x10 1x60}
     promql_expr_test:
       - {expr: 'ALERTS{alertstate="firing"}', eval_time: 10m, exp_samples: []}
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
@@ -29,6 +33,8 @@ tests:
           - {labels: '{alertname="QmeshDown",instance="down"}', value: 1}
           - {labels: '{alertname="QmeshLeaseEnding",instance="ending"}', value: 1}
           - {labels: '{alertname="QmeshLeaseLapsed",instance="lapsed"}', value: 1}
+          - {labels: '{alertname="QmeshSiteDark",instance="watching"}', value: 1}
+          - {labels: '{alertname="QmeshSiteDegraded",instance="watching"}', value: 1}
           - {labels: '{alertname="QmeshLogFrozen",instance="frozen"}', value: 1}
           - {labels: '{alertname="QmeshSealStalled",instance="stalled"}', value: 1}
           - {labels: '{alertname="QmeshLogLag",instance="behind"}', value: 1}
