@@ -55,7 +55,7 @@ type deployment struct {
 }
 
 // The manual's gateways have these addresses, and other machines any free one.
-var gatewayAddresses = map[string]int{"clinic-a-gateway": 10, "clinic-b-gateway": 20, "clinic-c-gateway": 30, "clinic-d-gateway": 40}
+var gatewayAddresses = map[string]int{"clinic-a-gateway": 10, "clinic-b-gateway": 20, "clinic-c-gateway": 30, "clinic-c-spare": 30, "clinic-d-gateway": 40}
 
 func newDeployment(t *testing.T) *deployment {
 	netnstest.Need(t, "ping")

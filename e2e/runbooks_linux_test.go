@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"qmesh/internal/api"
 )
@@ -104,6 +105,71 @@ func TestRunbookStolenLaptop(t *testing.T) {
 		t.Errorf("the silent site bars %v", barred)
 	}
 	d.awaitReach(archiveA, gatewayA)
+}
+
+func TestRunbookRollOut(t *testing.T) {
+	d, blocks := threeClinics(t, "A full roll-out")
+	d.follow(blocks...)
+	d.on(gatewayA, "test -s codes/clinic-d-phone.png -a -s clinic-d.gateway")
+	d.awaitStatus(gatewayA, "sees the new clinic", func(s api.Status) bool {
+		site := siteOf(s, "clinic-d")
+		return site.Health == "ok" && site.Devices == 3 && *site.Up == 2
+	})
+	d.awaitReach("clinic-d-laptop", "clinic-d-gateway")
+}
+
+func TestRunbookFalseAlarm(t *testing.T) {
+	d, blocks := threeClinics(t, "A false alarm")
+	d.gettingStarted("Let one admin suspend a phone")
+	d.follow(onMachine(gatewayA, "qmesh approve $(qmesh edit clinic-a-laptop --tag phone --key admin1.key) --key admin2.key\n"), blocks[0])
+	d.awaitAll("suspends it", func(s api.Status) bool { return slices.Equal(s.Quarantined, []string{laptopA}) })
+	d.follow(blocks[1])
+	d.awaitAll("forgets it", func(s api.Status) bool { return len(s.Quarantined)+len(s.Reported)+len(s.Removing) == 0 })
+	d.awaitReach(laptopA, archiveA)
+}
+
+func TestRunbookDeadGateway(t *testing.T) {
+	d, blocks := threeClinics(t, "A dead gateway")
+	d.follow(blocks[0])
+	d.systemctl(gatewayC, "stop")
+	d.uplink(gatewayC, "down")
+	d.follow(blocks[1])
+	spare := d.status("clinic-c-spare").Key
+	d.awaitStatus(gatewayA, "sees the spare", func(s api.Status) bool {
+		site := siteOf(s, "clinic-c")
+		return site.Key == spare && site.Health == "ok"
+	})
+	d.changeLands("admin1", "admin2", gatewayC)
+}
+
+func TestRunbookDarkClinic(t *testing.T) {
+	d, blocks := threeClinics(t, "A dark clinic")
+	d.on(gatewayA, "qmesh approve $(qmesh set lease 36s --key admin1.key) --key admin2.key")
+	d.awaitAll("has a short lease", func(s api.Status) bool { return s.LeaseLength == 36 })
+	d.uplink(gatewayC, "down")
+	d.awaitStatus(gatewayA, "misses it", func(s api.Status) bool { return siteOf(s, "clinic-c").Health == "dark" })
+	wantText(t, d.follow(blocks...), "clinic-c: dark", "dark: not answering")
+	d.awaitStatus(gatewayC, "blames itself", func(s api.Status) bool { return hasWarning(s, "cannot hear most other sites") })
+}
+
+func TestRunbookLocum(t *testing.T) {
+	d, blocks := threeClinics(t, "A locum")
+	const locum = "clinic-a-locum"
+	wantText(t, d.follow(blocks[0]), "until "+time.Now().AddDate(0, 0, 14).Format("2006-01-"))
+	d.awaitReach(locum, archiveA)
+	d.follow(blocks[1:]...)
+	if d.reaches(locum, archiveA) {
+		t.Error("the locum still has a tunnel")
+	}
+}
+
+func TestRunbookAudit(t *testing.T) {
+	d, blocks := threeClinics(t, "An audit")
+	d.follow(manualBlocks(t, "docs/runbooks.md", "A stolen phone or laptop")[0], blocks[0])
+	if out, id := d.follow(blocks[1]), d.status(gatewayB).Log.String(); strings.Count(out, id) < 2 {
+		t.Errorf("the log's id is not printed twice:\n%s", out)
+	}
+	wantText(t, d.on(gatewayA, "cat audit.csv theft.txt"), "stolen from a car", "admin1 admin2")
 }
 
 func TestRunbookStolenGateway(t *testing.T) {

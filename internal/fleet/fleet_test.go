@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"qmesh/internal/roster"
 	"qmesh/internal/wire"
 )
 
@@ -35,14 +36,19 @@ func TestADarkSiteRaisesOneAlertWithinTwoMinutes(t *testing.T) {
 func TestADarkSiteLapsesNoSoonerThanItsLease(t *testing.T) {
 	t.Parallel()
 	w := settled(t, 4)
-	d, lease := w.gateways[3], w.roster.Authority().Lease
+	const lease = time.Hour
+	var problems []error
+	if w.roster, problems = w.roster.Apply(roster.Change{Lease: lease}); len(problems) > 0 {
+		t.Fatal(problems)
+	}
+	d := w.gateways[3]
 	d.leaseEnd = w.now + lease/10
 	w.run(time.Minute)
 	w.want(w.gateways, d, Degraded)
 	d.off = true
-	w.run(d.leaseEnd - w.now)
+	w.run(lease)
 	w.want(w.gateways, d, Dark, "site-dark site3")
-	w.run(lease / eighths)
+	w.run(promise)
 	w.want(w.gateways, d, Lapsed)
 	d.off = false
 	w.run(time.Minute)

@@ -175,10 +175,11 @@ func (n *Node) alert(kind view.Kind, network, what string) {
 	n.out.Events = append(n.out.Events, view.Event{Kind: kind, Site: network, Detail: network + " " + what})
 }
 
-// leaseLeft is the longest that a site's leases can last if it is cut off. It may have renewed just after its last pulse.
+// leaseLeft is the longest that a site's leases can last if it is cut off. A silent one may have renewed just after its
+// last pulse, and its other devices may hold longer leases than the one that spoke.
 func (n *Node) leaseLeft(s *site, sp *speaker) time.Duration {
 	left := n.authority().Lease
-	if sp.pulse.Up > 0 {
+	if sp.pulse.Up > 0 && !n.late(sp) {
 		left = left / eighths * time.Duration(sp.pulse.Lease)
 	}
 	return max(left-max(n.silence(s, sp)-n.lateAfter(), 0), 0)
