@@ -121,9 +121,8 @@ func TestRunbookRollOut(t *testing.T) {
 func TestRunbookFalseAlarm(t *testing.T) {
 	d, blocks := threeClinics(t, "A false alarm")
 	d.gettingStarted("Let one admin suspend a phone")
-	d.follow(onMachine(gatewayA, "qmesh approve $(qmesh edit clinic-a-laptop --tag phone --key admin1.key) --key admin2.key\n"), blocks[0])
-	d.awaitAll("suspends it", func(s api.Status) bool { return slices.Equal(s.Quarantined, []string{laptopA}) })
-	d.follow(blocks[1])
+	d.follow(onMachine(gatewayA, "qmesh approve $(qmesh edit clinic-a-laptop --tag phone --key admin1.key) --key admin2.key\n"))
+	wantText(t, d.follow(blocks...), "In quarantine meanwhile: clinic-a-laptop", "Dismissed report")
 	d.awaitAll("forgets it", func(s api.Status) bool { return len(s.Quarantined)+len(s.Reported)+len(s.Removing) == 0 })
 	d.awaitReach(laptopA, archiveA)
 }

@@ -51,11 +51,26 @@ func TestADarkSiteLapsesNoSoonerThanItsLease(t *testing.T) {
 	w.run(promise)
 	w.want(w.gateways, d, Lapsed)
 	d.off = false
-	w.run(time.Minute)
+	w.run(promise)
 	w.want(w.gateways[:3], d, Lapsed, "site-back site3")
 	d.leaseEnd = 0
 	w.run(time.Minute)
 	w.want(w.gateways, d, OK)
+}
+
+func TestAGatewayThatBootsWithNoLeaseIsNotCalledLapsed(t *testing.T) {
+	t.Parallel()
+	w := settled(t, 7)
+	d := w.gateways[6]
+	w.restart(d)
+	d.tickAt, d.leaseEnd = w.now, 1
+	w.run(time.Second)
+	d.leaseEnd = 0
+	for range 100 {
+		if w.run(time.Second); w.seen(w.gateways[5], d).Pressing {
+			t.Fatalf("%+v", w.seen(w.gateways[5], d))
+		}
+	}
 }
 
 // claim has a collector say the same of some sites in each answer.

@@ -38,6 +38,8 @@ type speaker struct {
 	// word is the newest that M collectors have agreed on, if known is set.
 	word
 	known bool
+	// leasedAt is the last time that it was not known to lack a lease.
+	leasedAt time.Duration
 }
 
 // A speaker that keeps in touch is never older than three rounds here.
@@ -106,6 +108,9 @@ func (n *Node) best(s *site) (best *speaker) {
 }
 
 func (n *Node) update(sp *speaker) {
+	if !sp.known || sp.pulse.Lease > 0 {
+		sp.leasedAt = n.now
+	}
 	words := n.words(sp.id)
 	if sp.pulse.Up > 0 { // it has given a pulse, so the answer to a knock, which may be a replay, no longer counts
 		words = slices.DeleteFunc(words, func(w word) bool { return w.pulse.Up == 0 })

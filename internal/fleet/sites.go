@@ -46,6 +46,10 @@ type Speaker struct {
 // Sites describes each site as of the last Tick, and reports whether this voucher is cut off from most of them.
 func (n *Node) Sites(now time.Duration, v *view.View) (sites map[string]Site, cutOff bool) {
 	n.begin(now, v)
+	if !v.IsVoucher(v.Self) {
+		return nil, false
+	}
+	n.list()
 	sites = map[string]Site{}
 	for _, s := range n.sites {
 		best := n.best(s)
@@ -82,7 +86,7 @@ func (n *Node) health(s *site, best *speaker) (_ Health, why string, pressing bo
 		return Degraded, "late", false
 	case best.pulse.Up == 0:
 		return Degraded, "runs an earlier release, which tells nothing", false
-	case left == 0:
+	case left == 0 && n.now-best.leasedAt > n.patience(): // a gateway may have none for a moment after it boots
 		return Lapsed, "answers, but has no lease", true
 	case slices.ContainsFunc(s.speakers, gone):
 		return Degraded, "a gateway is not answering", n.now-n.doubtedAt > n.patience()
