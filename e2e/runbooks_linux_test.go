@@ -60,7 +60,7 @@ func TestGettingStartedOnThreeMachines(t *testing.T) {
 	wantText(t, out, "valid for 47h59m", "clinic-a-laptop can reach clinic-a-archive:22")
 	d.awaitReach(laptopA, archiveA)
 	d.awaitReach(archiveA, gatewayA)
-	out = d.follow(onMachine(gatewayA, manualBlocks(t, "docs/monitoring.md", "Metrics")[0]+manualBlocks(t, "docs/monitoring.md", "Audit")[0]+"cat qmesh.prom audit.csv\n"))
+	out = d.follow(onMachine(gatewayA, manualBlocks(t, "docs/monitoring.md", "Metrics")[0]+manualBlocks(t, "docs/history.md", "")[0]+"cat qmesh.prom audit.csv\n"))
 	wantText(t, out, "qmesh_members 3", "verified 2 entries", "admin1 admin2")
 }
 

@@ -76,6 +76,7 @@ the day, often from a busy machine, and serve to compare options. [Performance](
 | [incident-record](incident-record.md) | What proves a cut-off to an auditor, after the membership has changed? |
 | [demo](demo.md) | What must the demo show to prove a cut-off? |
 | [monitoring](monitoring.md) | How do metrics and a console cost an idle daemon nothing? |
+| [seeing-the-fleet](seeing-the-fleet.md) | How does every voucher know of a dark clinic in two minutes, when hubs may lie? |
 | [simulator](simulator.md) | What makes the simulator able to fail, and what did it find? |
 | [judging-reach](judging-reach.md) | How do we know that an order reaches every connected device, whatever has failed? |
 | [figures](figures.md) | What did the first release measure, and what has become slower since? |
