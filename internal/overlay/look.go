@@ -28,6 +28,8 @@ type looking struct {
 	// The neighbours have yet to hear of lost or silentHubs if unannounced is set.
 	unannounced                                   bool
 	lookedAt, doubtedAt, announcedAt, recoveredAt time.Duration
+	// dialAt is the next turn by TCP of a device that is one of many.
+	dialAt time.Duration
 }
 
 // Unheard returns for how long this device has had no word from the main part of the mesh, or 0 if it is in touch.
@@ -43,7 +45,7 @@ func (n *Node) inTouch() bool { return !n.lost || slices.ContainsFunc(n.far, n.s
 // sound reports whether a hub has lately answered, and is not lost.
 func (n *Node) sound(p *peer) bool { return n.lately(p) && !p.lost }
 
-func (n *Node) lately(p *peer) bool { return p.answering() && n.now-p.heard < 2*timing.SlowPass }
+func (n *Node) lately(p *peer) bool { return p.answering() && n.now-p.heard < 2*timing.Pass }
 
 // judge works out whether this device is short of hubs, and whether it is lost.
 func (n *Node) judge() {
@@ -153,7 +155,7 @@ func (n *Node) markNamed() {
 
 // doubtAll has a hub ask every other once, since one that it counted on has gone.
 func (n *Node) doubtAll() {
-	if n.now-n.doubtedAt < timing.Pass {
+	if n.now-n.doubtedAt < timing.Census {
 		return
 	}
 	n.doubtedAt = n.now
@@ -164,7 +166,7 @@ func (n *Node) doubtAll() {
 
 // recover follows a sign that the uplink is back: the first choices are asked again.
 func (n *Node) recover() {
-	if n.now-n.recoveredAt < timing.Pass && n.recoveredAt != 0 {
+	if n.now-n.recoveredAt < timing.Census && n.recoveredAt != 0 {
 		return
 	}
 	n.recoveredAt = n.now
@@ -192,6 +194,9 @@ func (n *Node) look() {
 	if len(sought) == 0 {
 		return
 	}
+	if n.crowded() {
+		n.dialInTurn(sought)
+	}
 	next := slices.MinFunc(sought, func(a, b *peer) int {
 		return cmp.Or(cmp.Compare(n.turn(a, len(sought)), n.turn(b, len(sought))), cmp.Compare(a.askedAt, b.askedAt))
 	})
@@ -199,7 +204,7 @@ func (n *Node) look() {
 		return
 	}
 	way := Wide
-	if routine := !n.short && !next.silent && !next.named && !n.lost; routine || n.crowded() && n.cfg.Rand.IntN(4) > 0 {
+	if routine := !n.short && !next.silent && !next.named && !n.lost; routine || n.crowded() {
 		way = Direct
 	}
 	n.ask(next, way)
@@ -207,17 +212,26 @@ func (n *Node) look() {
 	n.wake(n.now)
 }
 
+// dialInTurn tries one hub by TCP too. The first turn falls at random, since a whole site is lost at once.
+func (n *Node) dialInTurn(sought []*peer) {
+	gap := time.Duration(n.neighbours) * timing.CrowdDial
+	if n.dialAt == 0 || n.dialAt < n.now-gap {
+		n.dialAt = n.now + time.Duration(n.cfg.Rand.Int64N(int64(gap)))
+	}
+	if n.due(n.dialAt) {
+		next := slices.MinFunc(sought, func(a, b *peer) int { return cmp.Compare(a.dialledAt, b.dialledAt) })
+		n.dialAt, next.dialledAt = n.now+gap, n.now
+		n.ask(next, Wide)
+	}
+}
+
 // turn is when a hub may be looked at. The looks are spread evenly, so that each of those sought has one in a pass.
 // A hub that has not been tried lately, or from this address, comes after a shorter gap.
 func (n *Node) turn(p *peer, sought int) time.Duration {
-	pass := timing.SlowPass
-	if n.leads() && (n.short || n.lost) {
-		pass = timing.Pass
-	}
-	gap, quick := pass/time.Duration(sought), min(timing.FirstPass/time.Duration(len(n.targets)), timing.LookGap)
-	switch stale := p.askedAt < max(n.now-2*timing.SlowPass, n.movedAt); {
+	gap, quick := timing.Pass/time.Duration(sought), min(timing.FirstPass/time.Duration(len(n.targets)), timing.LookGap)
+	switch stale := p.askedAt < max(n.now-2*timing.Pass, n.movedAt); {
 	case n.crowded():
-		gap = max(timing.SlowPass, time.Duration(n.neighbours)*timing.SlowPass/crowd)
+		gap = crowdGap(n.neighbours)
 	case p.doubted:
 		return n.lookedAt + quick
 	case stale || !p.silent && n.short:
@@ -228,15 +242,23 @@ func (n *Node) turn(p *peer, sought int) time.Duration {
 	return max(p.askedAt+timing.FirstPass, n.lookedAt+gap)
 }
 
-// A site of up to smallSite devices can afford to have each of them look while it is lost, in case one has a way out that
-// the borders lack. In a larger one each tries one hub in a SlowPass, and all together no more than crowd.
-const smallSite, crowd = 9, 60
+// While a site is lost, the devices that are no borders look too, in case one has a way out that the borders lack. Each
+// pair of such a device and a hub takes entries in the site's NAT. It has room for fewPairs, and more must take turns.
+// Hubs past countedHubs are left out, so that a small site would rather pass its budget than miss the Promise.
+const fewPairs, countedHubs = 60, 10
 
-// crowded reports whether this device looks only as one of a large site's many.
-func (n *Node) crowded() bool { return !n.border && !n.short && n.neighbours >= smallSite }
+// crowded takes three of the devices for borders.
+func crowded(neighbours, hubs int) bool { return (neighbours+1-3)*min(hubs, countedHubs) > fewPairs }
 
-// leads reports whether this device is its site's gateway or first border, or is on its own.
-func (n *Node) leads() bool { return n.voucher || n.rank == 0 || !n.border && n.short }
+// crowdGap is the time between one device's turns.
+func crowdGap(neighbours int) time.Duration {
+	return min(time.Duration(neighbours)*timing.CrowdLook, timing.LongestLook)
+}
+
+// crowded reports whether this device looks only as one of its site's many.
+func (n *Node) crowded() bool {
+	return !n.border && !n.short && !n.around.OwnWayOut && crowded(n.neighbours, len(n.targets))
+}
 
 func keysOf(peers []*peer, match func(*peer) bool) (keys []wire.Key) {
 	for _, p := range peers {

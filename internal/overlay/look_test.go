@@ -126,7 +126,7 @@ func TestASiteOfTheMajorityFindsAVoucherThatOnlyItCanReach(t *testing.T) {
 	order := lone.sign()
 	w.pass(time.Minute)
 	healed = true
-	w.wantBarred(order, timing.SlowPass+time.Second)
+	w.wantBarred(order, timing.Pass+time.Second)
 }
 
 func TestASiteReturnsThroughAFew(t *testing.T) {
@@ -156,7 +156,7 @@ func TestAFewDeadGatewaysCostOnlyALookEachPass(t *testing.T) {
 	}
 	w.pass(10 * time.Minute)
 	const while = 10 * time.Minute
-	most := (1 + borders) * 2 * int(while/timing.SlowPass+1) // for the two that are hubs
+	most := (1 + borders) * 2 * int(while/timing.Pass+1) // for the two that are hubs
 	if n := w.count(while, looksFrom(20)); n > most {
 		t.Errorf("a site sent %d datagrams, want at most %d", n, most)
 	}
@@ -170,7 +170,7 @@ func TestASplitCostsASiteABoundedRate(t *testing.T) {
 	w.drops = splitRegion
 	w.pass(time.Minute)
 	const while = time.Minute
-	most := int(crowd*while/timing.SlowPass + 14*while/timing.Pass + borders*14*while/timing.SlowPass)
+	most := int(70*while/timing.LongestLook + while/timing.CrowdDial + (1+borders)*14*while/timing.Pass)
 	if n := w.count(while, looksFrom(20)); n > most {
 		t.Errorf("the site sent %d datagrams, want at most %d", n, most)
 	}
@@ -249,7 +249,7 @@ func TestFalseHintsCostOneAskOfEachInAPass(t *testing.T) {
 	dials := w.dials
 	const while = 10 * time.Minute
 	n := w.count(while, looksFrom(20))
-	if most := 2 * 13 * int(while/timing.SlowPass+1); n == 0 || n > most || w.dials > dials {
+	if most := 2 * 13 * int(while/timing.Pass+1); n == 0 || n > most || w.dials > dials {
 		t.Errorf("the site sent %d datagrams to others, want 1 to %d, and %d links were made", n, most, w.dials-dials)
 	}
 }
@@ -267,12 +267,33 @@ func TestOnlyALinkedReachableVouchersHintsCount(t *testing.T) {
 	}
 }
 
-// Each of a large site's devices tries one hub now and then, so this takes longer than the promise.
-func TestALargeSiteFindsAWayOutThatOnlyOneLaptopHas(t *testing.T) {
-	w := coOp(t)
-	through := func(a, b *device) bool { return a == w.plain(20) && b == w.sites[9][0] }
-	w.drops = func(from, to *device, s Send) bool {
-		return splitRegion(from, to, s) && !through(from, to) && !through(to, from)
+// The devices of a site take turns, so this may take longer than the promise.
+func TestASiteOfAnySizeFindsAWayOutThatOnlyOneLaptopHas(t *testing.T) {
+	for name, c := range map[string]struct {
+		devices int
+		// open counts the hubs beyond the cut that the laptop can reach.
+		open    int
+		onlyTCP bool
+	}{
+		"one hub, from 12": {12, 1, false}, "one hub, from 70": {70, 1, false},
+		"one hub by TCP, from 12": {12, 1, true}, "every hub, from 110": {110, 14, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := settled(t, 14, append(slices.Repeat([]int{1}, 14), c.devices)...)
+			w.drops = func(from, to *device, _ Send) bool { return (from.site == 14) != (to.site == 14) }
+			order, laptop, opened := w.sites[0][0].sign(), w.plain(14), map[*device]bool{}
+			w.pass(time.Minute)
+			w.drops = func(from, to *device, s Send) bool {
+				opened[to] = opened[to] || from == laptop && to.site < c.open && (s.Way == Wide || !c.onlyTCP)
+				through := from == laptop && opened[to] || to == laptop && opened[from]
+				return (from.site == 14) != (to.site == 14) && !through
+			}
+			limit := Promise
+			if c.open == 1 {
+				limit = Bound(Case{RTT: rtt, Split: true, Noticed: true, Neighbours: c.devices - 2, Hubs: 14, OnlyTCP: c.onlyTCP})
+			}
+			w.wantBarred(order, limit)
+		})
 	}
-	w.wantBarred(w.sites[30][1].sign(), Promise+14*70*timing.SlowPass/crowd)
 }

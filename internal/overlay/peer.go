@@ -68,6 +68,8 @@ type peer struct {
 	unlessEqual bool
 	// doubted is set on a hub that is to be asked once, and named while another hub says that it is silent.
 	doubted, named bool
+	// dialledAt is when it last had a turn by TCP, from a device that is one of many.
+	dialledAt time.Duration
 
 	// These are from its checks. repeats counts the answers in a row with one digest that is not this device's.
 	lost     bool

@@ -45,8 +45,11 @@ const (
 
 // Looking for hubs.
 const (
-	// A device that lacks hubs tries each one once in Pass. Any other tries a silent one once in SlowPass.
-	Pass, SlowPass = 12 * time.Second, 20 * time.Second
+	// A border tries each hub that it seeks once in Pass. A hub asks all the others at most once in Census.
+	Pass, Census = 16 * time.Second, 12 * time.Second
+	// The other devices of a lost site make one try between them in CrowdLook, and one by TCP too in CrowdDial.
+	// But none waits longer than LongestLook between its tries.
+	CrowdLook, CrowdDial, LongestLook = 750 * time.Millisecond, 8 * time.Second, 25 * time.Second
 	// Tries are at most LookGap apart, and close enough to get round all the hubs in FirstPass.
 	FirstPass, LookGap = 3 * time.Second, 50 * time.Millisecond
 )
@@ -85,6 +88,8 @@ const (
 const (
 	// Queued is how long a packet may wait to enter a connection.
 	Queued = 2 * time.Second
+	// Unacked is how long what has entered may go unacknowledged, before the connection is dropped with all that it holds.
+	Unacked = 10 * time.Second
 	// A connection is opened within Dial, claimed by a key within Claim, and closed after StreamIdle.
 	Dial, Claim, StreamIdle = 6 * time.Second, 10 * time.Second, 90 * time.Second
 )

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -126,6 +127,7 @@ func (m *Mux) listenTCP() (err error) {
 	if m.tls, err = TLSConfig(m.config.Key); err != nil {
 		return err
 	}
+	m.tls.GetConfigForClient = refuseAbandoned
 	required := map[uint16]bool{m.socket.Port(): false}
 	for _, s := range m.config.Advertise {
 		if e, _ := directory.ParseEndpoint(s); e.TCPOnly {
@@ -145,6 +147,16 @@ func (m *Mux) listenTCP() (err error) {
 		}
 	}
 	return nil
+}
+
+var errAbandoned = errors.New("the dial was given up before its turn came")
+
+// refuseAbandoned spares a hub that is behind the handshakes that would only keep it so.
+func refuseAbandoned(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	if hungUp(hello.Conn) {
+		return nil, errAbandoned
+	}
+	return nil, nil
 }
 
 func (m *Mux) accept(l net.Listener) {

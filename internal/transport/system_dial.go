@@ -16,7 +16,8 @@ const (
 	// Dials leave from the ports that every system treats as ephemeral.
 	firstDialPort, lastDialPort = 49152, 60999
 	// A port is given up after redialFor, in case the fault is a router's stale entry for it.
-	redialFor = 2 * time.Minute
+	// Each has up to redialSpread more, so that the router never holds all the old entries beside all the new.
+	redialFor, redialSpread = 2 * time.Minute, 10 * time.Minute
 )
 
 var errRerouted = errors.New("the host's way out changed")
@@ -75,7 +76,7 @@ func (d *dialler) begin(address string, cancel *context.CancelCauseFunc) dialPor
 	maps.DeleteFunc(d.failed, func(_ string, p dialPort) bool { return now.After(p.until) })
 	port, again := d.failed[address]
 	if !again {
-		port = dialPort{firstDialPort + rand.IntN(lastDialPort-firstDialPort), now.Add(redialFor)}
+		port = dialPort{firstDialPort + rand.IntN(lastDialPort-firstDialPort), now.Add(redialFor + rand.N(redialSpread))}
 	}
 	delete(d.failed, address)
 	d.pending[cancel] = true

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"qmesh/internal/packet"
+	"qmesh/internal/timing"
 	"qmesh/internal/udp"
 )
 
@@ -119,10 +120,25 @@ func (d *datagram) readControl(control []byte) {
 }
 
 // tuneTCP marks a socket, and keeps its backlog out of the kernel, where nothing can overtake it.
+// A connection that stalls is dropped, or it would deliver all that is stale long after the fault has ended.
 func tuneTCP(_, _ string, raw syscall.RawConn) error {
 	setOption(raw, unix.SOL_SOCKET, unix.SO_MARK, packet.SocketMark)
 	setOption(raw, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsent)
+	setOption(raw, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timing.Unacked.Milliseconds()))
 	return nil
+}
+
+// hungUp reports whether the other end has closed, whatever is still to be read.
+func hungUp(conn net.Conn) (closed bool) {
+	if tcp, ok := conn.(syscall.Conn); ok {
+		if raw, err := tcp.SyscallConn(); err == nil {
+			_ = raw.Control(func(fd uintptr) { // the next read reports any error
+				ready, _ := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLRDHUP}}, 0)
+				closed = ready > 0
+			})
+		}
+	}
+	return closed
 }
 
 // awaitRoom waits until the backlog is within that limit. A write alone would go on filling a segment of 64 KiB.

@@ -2,16 +2,20 @@ package transport
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
 	"net/netip"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	ns "qmesh/internal/netnstest"
+	"qmesh/internal/timing"
+	"qmesh/internal/wire"
 )
 
 // newLaptop returns a host at 10.0.0.2 whose router is 10.0.0.1, and a function that runs code in its network.
@@ -157,4 +161,58 @@ func BenchmarkSurvey(b *testing.B) {
 			w.survey(func() {})
 		}
 	})
+}
+
+func TestAStalledConnectionIsDropped(t *testing.T) {
+	t.Parallel()
+	laptop, router, inside := newLaptop(t)
+	router.Echo(":443")
+	w := newWatch(inside)
+	conn, err := ns.Inside(laptop, func() (net.Conn, error) { return w.dials.dial(t.Context(), "10.0.0.1:443") })
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	router.Shell("ip route add blackhole 10.0.0.2")
+	if _, err := conn.Write([]byte("stale")); err != nil {
+		t.Fatal(err)
+	}
+	if err := conn.SetReadDeadline(time.Now().Add(2 * timing.Unacked)); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := conn.Read(make([]byte, 1)); !errors.Is(err, syscall.ETIMEDOUT) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestADialThatWasGivenUpCostsNoHandshake(t *testing.T) {
+	t.Parallel()
+	conf, err := TLSConfig(wire.KeyFromSeed([32]byte{1}))
+	if err != nil {
+		t.Fatal(err)
+	}
+	conf.GetConfigForClient = refuseAbandoned
+	l, err := tls.Listen("tcp", "127.0.0.1:0", conf)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer l.Close()
+	for patience, want := range map[time.Duration]error{200 * time.Millisecond: errAbandoned, time.Minute: nil} {
+		ended := make(chan net.Conn, 1)
+		go func() {
+			conn, _ := (&tls.Dialer{NetDialer: &net.Dialer{Timeout: patience}, Config: conf}).Dial("tcp", l.Addr().String())
+			ended <- conn
+		}()
+		conn, err := l.Accept()
+		if err != nil {
+			t.Fatal(err)
+		}
+		if want != nil {
+			<-ended
+		}
+		if err := conn.(*tls.Conn).Handshake(); !errors.Is(err, want) {
+			t.Errorf("with a dialler that waits %v: %v", patience, err)
+		}
+		conn.Close()
+	}
 }

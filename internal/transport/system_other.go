@@ -29,6 +29,8 @@ func (*datagram) readControl([]byte) {}
 
 func awaitRoom(net.Conn) {}
 
+func hungUp(net.Conn) bool { return false }
+
 func watchHost(ctx context.Context, survey func()) { pollHost(ctx, survey) }
 
 // routeTo connects a socket and sends nothing. It cannot tell the link, so every link has the index zero.

@@ -15,7 +15,7 @@ const (
 	// A remote is silent once packets of three different seconds have had no answer.
 	silentAfter = 3
 	// Each copy makes an entry in the NAT's table, so all of a device's come out of one budget.
-	copyEvery, copyBurst = 2 * time.Second, 8
+	copyEvery, copyBurst = 8 * time.Second, 8
 )
 
 // A remote is an address that datagrams are exchanged with. It settles the port and the address that they leave from.

@@ -29,6 +29,8 @@ const (
 	// Offered steps are opened by a device that is not outside, to an advertised voucher that is.
 	// The opener has an uplink to itself, or its whole site can take the same step.
 	Offered
+	// Scarce steps are Private ones that the design has to try more slowly, since their site has so many devices and hubs to pair.
+	Scarce
 	// Hidden steps are the rest: a hole for one device of a site that lacks nothing, or a
 	// step to a device that advertises no address. They are counted, and have no bound.
 	Hidden
@@ -39,7 +41,7 @@ const (
 )
 
 func (k Kind) String() string {
-	return [...]string{"plain", "searched", "private", "offered", "hidden", "no"}[k]
+	return [...]string{"plain", "searched", "private", "offered", "scarce", "hidden", "no"}[k]
 }
 
 // A debt is an order that a device should get.
@@ -58,6 +60,9 @@ type oracle struct {
 	// liedAt is when a liar was last seen, and changedAt when anything last changed but for one starting to lie.
 	liedAt, changedAt time.Duration
 	lying             bool
+	// noticed is Case.Noticed, and scarce the slowest Scarce step that the network offers.
+	noticed bool
+	scarce  Case
 }
 
 // sets is a union-find over seats.
@@ -82,6 +87,7 @@ func (r *routes) join(a, b *Seat, kind Kind) {
 // survey works out the routes that the network offers now.
 func (w *world) survey() *routes {
 	var r routes
+	w.scarce = Case{}
 	for kind := range r {
 		for i := range w.seats {
 			r[kind] = append(r[kind], i)
@@ -108,7 +114,7 @@ func (w *world) survey() *routes {
 		}
 		for _, b := range w.doors {
 			if ways := a.Host.Ways(b.Host); b.honest() && (ways.UDP || ways.TCP) {
-				r.join(a, b, kindOfStep(a, b, lan))
+				r.join(a, b, w.judgeStep(a, b, lan))
 			}
 		}
 	}
@@ -138,6 +144,28 @@ func (w *world) answering(s *Seat) (answering, running int) {
 	return answering, running
 }
 
+// judgeStep is kindOfStep, but tells Scarce steps from Private ones.
+func (w *world) judgeStep(opener, door *Seat, lan []*Seat) Kind {
+	kind := kindOfStep(opener, door, lan)
+	if kind != Private || opener.Voucher || opener.tethered() {
+		return kind
+	}
+	step, lower := Case{Kind: Scarce, Noticed: true, Hubs: len(w.doors), OnlyTCP: !opener.Host.Ways(door.Host).UDP}, 0
+	for _, s := range lan {
+		if s != opener && !s.Voucher && opener.Host.Ways(s.Host).LAN {
+			step.Neighbours++
+			lower += max(0, opener.Key.Compare(s.Key))
+		}
+	}
+	if border := lower < max(w.roster.Authority().M(), 2); border || w.Design.Bound(step) <= w.Design.Bound(Case{Kind: Private, Noticed: true}) {
+		return Private
+	}
+	if w.Design.Bound(step) > w.Design.Bound(w.scarce) || w.scarce.Kind != Scarce {
+		w.scarce = step
+	}
+	return Scarce
+}
+
 // kindOfStep takes the opener's neighbours, itself among them.
 func kindOfStep(opener, door *Seat, lan []*Seat) Kind {
 	barred := func(s *Seat) bool { return !s.Host.Ways(door.Host).Any() }
@@ -161,7 +189,7 @@ func kindOfStep(opener, door *Seat, lan []*Seat) Kind {
 // reckon starts the clock afresh for every order that a connected device lacks. Call it after each change.
 func (w *world) reckon() {
 	w.collect()
-	r, c := w.survey(), Case{RTT: w.longestRTT()}
+	r, c := w.survey(), Case{RTT: w.longestRTT(), Noticed: w.noticed}
 	w.reckonFlows()
 	w.owed, c.Compound = 0, w.compound()
 	for o := range w.issued.All {
@@ -200,7 +228,12 @@ func (w *world) compound() bool {
 
 func (w *world) newDebt(c Case) debt {
 	d := debt{since: w.net.Now(), limit: promised, kind: c.Kind, busy: c.Busy, open: true}
-	if c.Kind <= Private {
+	switch c.Kind {
+	case Hidden:
+	case Scarce:
+		c.Neighbours, c.Hubs, c.OnlyTCP = w.scarce.Neighbours, w.scarce.Hubs, w.scarce.OnlyTCP
+		d.limit = w.Design.Bound(c)
+	default:
 		d.limit = min(promised, w.Design.Bound(c))
 	}
 	if c.Kind != Hidden {

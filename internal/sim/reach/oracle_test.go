@@ -31,7 +31,12 @@ const shoutSize = 100
 
 func shouters(lacks string) Options {
 	return Options{Size: Small, Design: Design{
-		Bound: func(Case) time.Duration { return 20 * time.Second },
+		Bound: func(c Case) time.Duration {
+			if c.Kind == Scarce { // the oracle knows that kind only by its longer bound
+				return 20 * time.Second
+			}
+			return 20*time.Second - ms
+		},
 		Start: func(s *Seat) Device {
 			d := &shouter{s, lacks}
 			s.Host.Start(d)

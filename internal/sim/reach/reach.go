@@ -50,7 +50,7 @@ type Device interface {
 type Design struct {
 	// Start makes a device, and starts it on the seat's Host.
 	Start func(*Seat) Device
-	// Bound is the longest that an order may take by a route of the Private kind, or an easier one.
+	// Bound is the longest that an order may take by any route but a Hidden one. Only a Scarce one may exceed 30 s.
 	Bound func(Case) time.Duration
 }
 
@@ -61,6 +61,11 @@ type Case struct {
 	Busy bool
 	// Compound is true if gateways lie and something else has just changed, which is more than one fault.
 	Compound bool
+	// Noticed is true if all that has happened in the last 30 s is one heal, or several at once.
+	Noticed bool
+	// These are set for a step that only one ordinary device can take. Neighbours counts the others on its LAN, but for gateways.
+	Neighbours, Hubs int
+	OnlyTCP          bool
 	// RTT is the longest round trip between two sites, with their queues empty.
 	RTT time.Duration
 }

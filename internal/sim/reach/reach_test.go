@@ -38,7 +38,11 @@ func passes(t *testing.T, seeds uint64, o Options, checks ...Check) Summary {
 func TestOrdersReachEveryConnectedDevice(t *testing.T) {
 	t.Parallel()
 	for size, seeds := range map[Size]uint64{Tiny: 150, Small: 10} {
-		s := passes(t, seeds, Options{Size: size}, CutOff, Leased, Sealed, NoCrash)
+		checks := []Check{CutOff, Leased, Sealed, NoCrash}
+		if size == Tiny { // docs/simulator.md lists the checks that larger sites still miss
+			checks = append(checks, Recovery, NATEntries)
+		}
+		s := passes(t, seeds, Options{Size: size}, checks...)
 		if s.Waits[Searched][0].Count == 0 || s.Flows.Count == 0 {
 			t.Errorf("%s: no route was searched for, or no tunnel timed", size)
 		}

@@ -25,12 +25,12 @@ var Shipped = Design{
 }
 
 func bound(c Case) time.Duration {
-	limit := overlay.Bound(overlay.Case{RTT: c.RTT, Busy: c.Busy && !c.Compound, Split: c.Kind != Plain})
-	switch c.Kind {
-	case Plain:
+	limit := overlay.Bound(overlay.Case{
+		RTT: c.RTT, Busy: c.Busy && !c.Compound, Split: c.Kind != Plain, Noticed: c.Noticed,
+		Neighbours: c.Neighbours, Hubs: c.Hubs, OnlyTCP: c.OnlyTCP,
+	})
+	if c.Kind == Plain {
 		limit += timing.FirstPass
-	case Private:
-		limit = promised
 	}
 	return limit
 }
@@ -65,6 +65,7 @@ func (w weakness) start(s *Seat) Device {
 	d := &stack{Seat: s, weakness: w, surveyed: -time.Hour, claimed: map[wire.Key]overlay.Digest{}}
 	d.syncAt = simnet.Never
 	s.Host.Start(d)
+	s.Host.Unacked = timing.Unacked
 	d.openReplica()
 	d.record(new(d.replica.Drain())) // it has nobody to send to yet
 	current := func() *view.View { return d.view }

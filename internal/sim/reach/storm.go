@@ -3,12 +3,15 @@ package reach
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 )
 
 // troubles holds the faults that are in force.
 type troubles struct {
 	standing []*trouble
+	// notedAt is when one last began, eased or ended.
+	notedAt time.Duration
 }
 
 // A trouble is one fault.
@@ -80,9 +83,9 @@ func (w *world) pass(d time.Duration) {
 	w.collect()
 }
 
-// await runs until nothing is owed.
+// await runs until nothing is owed. Only a Scarce route can outlast it.
 func (w *world) await() {
-	for w.owed > 0 {
+	for end := w.net.Now() + 6*time.Minute; w.owed > 0 && w.net.Now() < end; {
 		w.pass(time.Second)
 	}
 }
@@ -128,6 +131,8 @@ func (w *world) heal(i int) {
 }
 
 func (w *world) note(kind, what string) {
+	healed, quiet := strings.HasPrefix(kind, "heal"), w.net.Now()-w.notedAt >= promised
+	w.noticed, w.notedAt = healed && (quiet || w.noticed && w.notedAt == w.net.Now()), w.net.Now()
 	if w.Faults[kind]++; kind != "gateways lie" {
 		w.changedAt = w.net.Now()
 	}

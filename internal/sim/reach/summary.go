@@ -31,8 +31,9 @@ func (w *Waits) add(took time.Duration, inTime bool) {
 		w.Late++
 		return
 	}
-	i, _ := slices.BinarySearch(steps[:], took)
-	w.Within[i]++
+	if i, _ := slices.BinarySearch(steps[:], took); i < len(steps) {
+		w.Within[i]++
+	}
 	w.Worst = max(w.Worst, took)
 }
 

@@ -65,7 +65,7 @@ func grudge(d *stack, e *route.Effects) {
 // redial answers silence with a new connection for each packet.
 func redial(d *stack, e *route.Effects) {
 	for i := 0; troubled(d) && i < len(e.Sends); i++ {
-		d.Host.Dial(d.Contacts[0].Host.Endpoint(simnet.Port)).Close()
+		d.Host.Dial(d.Contacts[0].Host.Endpoint(simnet.Port))
 	}
 }
 

@@ -38,6 +38,8 @@ type Host struct {
 	// Index counts hosts from 0.
 	Index     int
 	Processor Processor
+	// Unacked, if set, ends a connection on which something has gone unacknowledged for so long.
+	Unacked time.Duration
 
 	net *Net
 	// lan is its place at its site. What is for other networks leaves by way, which is the same unless it is tethered.

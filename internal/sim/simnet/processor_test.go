@@ -37,6 +37,21 @@ func TestTCPLosesNothingToAFullQueue(t *testing.T) {
 	}
 }
 
+func TestAStalledConnectionEndsInTime(t *testing.T) {
+	n, a, b := pair(simnet.Uplink{Delay: ms}, simnet.Uplink{})
+	a.Unacked = 10 * time.Second
+	c := a.Dial(b.Endpoint(simnet.Port))
+	n.Run(time.Minute)
+	n.Cut([]*simnet.Host{a.Host}, []*simnet.Host{b.Host})
+	c.Send("ping", 4)
+	if n.Run(70*time.Second - ms); a.closed != 0 {
+		t.Error("it ended early")
+	}
+	if n.Run(70 * time.Second); a.closed != 1 {
+		t.Error("it has not ended")
+	}
+}
+
 func TestANATRemembersDatagramsBrieflyAndDialsForLonger(t *testing.T) {
 	n, a, b := pair(simnet.Uplink{NAT: simnet.Easy}, simnet.Uplink{})
 	for range 3 {
@@ -46,7 +61,7 @@ func TestANATRemembersDatagramsBrieflyAndDialsForLonger(t *testing.T) {
 	for _, c := range []struct {
 		at   time.Duration
 		want int
-	}{{time.Second, 4}, {time.Minute, 3}, {3 * time.Minute, 0}} {
+	}{{time.Second, 2}, {time.Minute, 1}, {3 * time.Minute, 0}} {
 		if n.Run(c.at); a.Site().Entries() != c.want {
 			t.Errorf("%d entries at %v, want %d", a.Site().Entries(), c.at, c.want)
 		}

@@ -119,8 +119,24 @@ func (s *Site) Traffic() Traffic { return Traffic{In: s.lanes[in].bytes, Out: s.
 // tcpEntry is how long a router remembers a connection after its last packet, as Linux does one that is closed or unanswered.
 const tcpEntry = 2 * time.Minute
 
+// A host dials again from the port of a dial that had no answer, for portLife and up to portSpread more.
+const portLife, portSpread = 2 * time.Minute, 10 * time.Minute
+
+// remember makes an entry for a dial, unless it takes over an earlier one's.
+func (s *Site) remember(c *Conn) {
+	i := slices.IndexFunc(s.dials, func(o *Conn) bool {
+		return o.nic == c.nic && o.Remote == c.Remote && o.state == dead && !o.Answered() && s.net.now <= o.portUntil
+	})
+	if i < 0 {
+		c.portUntil = s.net.now + portLife + time.Duration(s.net.random.Int64N(int64(portSpread)))
+		s.dials = append(s.dials, c)
+	} else {
+		c.portUntil, s.dials[i] = s.dials[i].portUntil, c
+	}
+}
+
 // Entries counts what a NAT remembers of the flows that its hosts began: one for each destination
-// of a host's datagrams, and one for each dial.
+// of a host's datagrams, and one for each source port of its dials.
 func (s *Site) Entries() int {
 	now := s.net.now
 	s.dials = slices.DeleteFunc(s.dials, func(c *Conn) bool { return now-c.sentAt > tcpEntry })

@@ -86,7 +86,12 @@ type Conn struct {
 	acked, inFlight int
 	rto             time.Duration
 	timeouts, timer int
-	sentAt          time.Duration
+	// sentAt is when it last sent anything, and owedAt when the wait for the next ack began.
+	sentAt, owedAt time.Duration
+	// portUntil is when its source port will be given up.
+	portUntil time.Duration
+	// hungUp is set once the kernel knows that the other end has closed.
+	hungUp bool
 
 	expected int
 	early    map[int]pending
@@ -111,7 +116,7 @@ func (h *Host) Dial(to netip.AddrPort) *Conn {
 	}
 	h.conns = append(h.conns, c)
 	if !near {
-		own.site.dials = append(own.site.dials, c)
+		own.site.remember(c)
 	}
 	c.write(syn, nil, 8)
 	return c
@@ -200,14 +205,21 @@ func (c *Conn) flush() {
 
 // arm restarts the retransmission timer.
 func (c *Conn) arm() {
+	h, end := c.nic.host, Never
+	if c.timeouts == 0 {
+		c.owedAt = h.net.now
+	}
+	if h.Unacked > 0 {
+		end = c.owedAt + h.Unacked
+	}
 	c.timer++
 	timer := c.timer
-	c.nic.host.net.After(min(c.rto<<c.timeouts, longestRTO), func() {
+	h.net.At(min(h.net.now+min(c.rto<<c.timeouts, longestRTO), end), func() {
 		if c.timer != timer || len(c.unacked) == 0 || c.state == dead {
 			return
 		}
 		c.timeouts++
-		if c.timeouts > retries || c.acked == 0 && c.timeouts > synRetries {
+		if c.timeouts > retries || c.acked == 0 && c.timeouts > synRetries || h.net.now >= end {
 			c.fail()
 			return
 		}
@@ -282,7 +294,7 @@ func (c *Conn) take(p pending) {
 	var ready []pending
 	for ok := p.seq == c.expected; ok; p, ok = c.early[c.expected] {
 		delete(c.early, c.expected)
-		ready = append(ready, p)
+		ready, c.hungUp = append(ready, p), c.hungUp || p.kind == fin
 		c.expected++
 	}
 	c.transmit(segment{kind: ack, seq: c.expected}, nil, 0)
@@ -295,7 +307,7 @@ func (c *Conn) take(p pending) {
 	}
 }
 
-// read is the program's part of receiving, which includes TLS.
+// read is the program's part of receiving, which includes TLS. It makes no handshake for a dial that was given up.
 func (c *Conn) read(program Program, p pending) {
 	if c.state >= closing {
 		return
@@ -305,6 +317,10 @@ func (c *Conn) read(program Program, p pending) {
 	case synAck:
 		c.write(hello, nil, clientHello)
 	case hello:
+		if c.hungUp {
+			c.end()
+			return
+		}
 		h.Spend(h.Processor.Handshake)
 		c.write(welcome, nil, serverHello)
 	case welcome:
