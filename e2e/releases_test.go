@@ -2,10 +2,8 @@ package e2e
 
 import (
 	"bytes"
-	"encoding/json"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -15,6 +13,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"qmesh/internal/api"
+	"qmesh/internal/builds"
 	"qmesh/internal/lab/check"
 	"qmesh/internal/lab/labtest"
 	"qmesh/internal/lab/record"
@@ -25,41 +24,17 @@ import (
 
 // nextRelease holds the edits that make a newer release: a change that adds a device
 // also switches to format 4, whose entries have a field that this release lacks.
-var nextRelease = map[string][]string{
-	"roster/format.go": {"const LatestFormat = 3", "const LatestFormat = 4"},
-	"roster/apply.go": {"d.changeFormat(c.Format))", `d.changeFormat(c.Format))
+var nextRelease = []builds.Edit{
+	{File: "roster/format.go", Old: "const LatestFormat = 3", New: "const LatestFormat = 4"},
+	{File: "roster/apply.go", Old: "d.changeFormat(c.Format))", New: `d.changeFormat(c.Format))
 		if len(c.Add) > 0 && len(parent.Admins) > 0 {
 			d.settings.Format = 4
 		}`},
-	"chain/entry.go": {"type Body struct {", "type Body struct {\nLater uint64 `cbor:\"23,keyasint,omitzero\"`"},
-	"chain/node.go": {
-		"child := newNode(", `if n.Header.Format > 3 || slices.ContainsFunc(body.Changes, func(c roster.Change) bool { return len(c.Add) > 0 }) {
+	{File: "chain/entry.go", Old: "type Body struct {", New: "type Body struct {\nLater uint64 `cbor:\"23,keyasint,omitzero\"`"},
+	{File: "chain/node.go", Old: "child := newNode(", New: `if n.Header.Format > 3 || slices.ContainsFunc(body.Changes, func(c roster.Change) bool { return len(c.Add) > 0 }) {
 			body.Later = 1
 		}
-		child := newNode(`,
-	},
-}
-
-// buildNextRelease builds the lab through the compiler's overlay, so that the product needs no switch.
-func buildNextRelease(t *testing.T) (program string) {
-	dir, replace := t.TempDir(), map[string]string{}
-	for file, edits := range nextRelease {
-		name, _ := filepath.Abs(filepath.Join("../internal", file))
-		source, err := os.ReadFile(name)
-		for edit := range slices.Chunk(edits, 2) {
-			if bytes.Count(source, []byte(edit[0])) != 1 {
-				t.Fatalf("%s does not hold %q once (%v); bring nextRelease up to date", name, edit[0], err)
-			}
-		}
-		replace[name] = tempFileOf(t, []byte(strings.NewReplacer(edits...).Replace(string(source))))
-	}
-	overlay, _ := json.Marshal(map[string]map[string]string{"Replace": replace})
-	program = filepath.Join(dir, "qmesh-lab")
-	build := exec.CommandContext(t.Context(), "go", "build", "-buildvcs=false", "-overlay", tempFileOf(t, overlay), "-o", program, "../cmd/qmesh-lab")
-	if out, err := build.CombinedOutput(); err != nil {
-		t.Fatalf("%v: %s", err, out)
-	}
-	return program
+		child := newNode(`},
 }
 
 // wantNeedsUpgrade checks that a stopped device's database is named as too new, and is left alone.
@@ -83,7 +58,7 @@ func TestTwoReleasesSideBySide(t *testing.T) {
 		devices: [{on: spare, off: true}, {on: clinic1-5, joining: true, off: true}]}`)
 	const newcomer, desk, awake, asleep, away, thief = "clinic1-5", "clinic3-1", "clinic1-2", "clinic1-3", "clinic2-2", "clinic1-4"
 	const oldGateway = "clinic4-gateway"
-	newer := buildNextRelease(t)
+	newer := builds.Edited(t, "qmesh-lab", nextRelease)
 	install := func(program string, on ...string) {
 		l.Install(program, on...)
 		l.Fault(scenario.Restart, on...)

@@ -2,33 +2,24 @@ package e2e
 
 import (
 	"fmt"
-	"os/exec"
-	"path/filepath"
 	"testing"
 
+	"qmesh/internal/builds"
 	ns "qmesh/internal/netnstest"
 )
-
-// firstRelease is the commit that released version 1 of every format.
-const firstRelease = "044c252"
-
-func buildFirstRelease(t *testing.T) (program string) {
-	ns.Need(t, "git", "tar")
-	if exec.Command("git", "cat-file", "-e", firstRelease).Run() != nil {
-		t.Skip("needs the repository's history")
-	}
-	dir := t.TempDir()
-	build := exec.CommandContext(t.Context(), "sh", "-ec", `git -C .. archive "$0" | tar -x -C "$1"; cd "$1"; go build -buildvcs=false ./cmd/qmesh`, firstRelease, dir)
-	if out, err := build.CombinedOutput(); err != nil {
-		t.Fatalf("%v: %s", err, out)
-	}
-	return filepath.Join(dir, "qmesh")
-}
 
 func TestKernelMeshIsUpgradedOneDeviceAtATime(t *testing.T) {
 	t.Parallel()
 	ns.Need(t, "nft")
-	old, current := buildFirstRelease(t), ns.Build(t, "qmesh/cmd/qmesh")
+	for _, release := range builds.Releases {
+		t.Run(release.Commit, func(t *testing.T) {
+			t.Parallel()
+			upgradeKernelMesh(t, release.Build(t, "qmesh"), ns.Build(t, "qmesh/cmd/qmesh"))
+		})
+	}
+}
+
+func upgradeKernelMesh(t *testing.T, old, current string) {
 	for name, order := range map[string][]int{"the relay first": {0, 1, 3, 4}, "the relay last": {1, 3, 4, 0}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

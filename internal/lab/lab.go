@@ -36,6 +36,10 @@ type Options struct {
 	// is this one's place. A machine's daemons take the ports above its own.
 	Machines []netip.AddrPort
 	Index    int
+	// Program, if set, is another build of qmesh-lab, on which every device begins.
+	// It writes their databases itself, from a log in Format.
+	Program string
+	Format  uint64
 	// Progress, if not nil, is told what the lab is doing.
 	Progress func(format string, args ...any)
 }
@@ -103,6 +107,7 @@ func open(plan *scenario.Plan, o Options) (*Lab, error) {
 	for i := range plan.Devices {
 		if d := &plan.Devices[i]; l.machine[d.Site] == o.Index {
 			n := newNode(l, d)
+			n.program.Store(&o.Program)
 			l.nodes, l.byName[d.Name] = append(l.nodes, n), n
 		}
 	}

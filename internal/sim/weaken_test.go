@@ -1,17 +1,16 @@
 package sim
 
 import (
-	"encoding/json"
 	"flag"
-	"os"
 	"os/exec"
-	"path/filepath"
 	"regexp"
 	"strconv"
 	"strings"
 	"testing"
 
 	"github.com/rogpeppe/go-internal/txtar"
+
+	"qmesh/internal/builds"
 )
 
 var weaken = flag.Bool("weaken", false, "have TestWeakened build and run each weakened product, which takes minutes")
@@ -27,7 +26,7 @@ func TestWeakened(t *testing.T) {
 	for _, file := range archive.Files {
 		t.Run(file.Name, func(t *testing.T) {
 			lines := strings.Split(strings.TrimSpace(string(file.Data)), "\n")
-			overlay := patch(t, lines)
+			overlay := builds.Overlay(t, builds.Patch(lines))
 			if !*weaken {
 				return
 			}
@@ -58,35 +57,4 @@ func TestWeakened(t *testing.T) {
 			}
 		})
 	}
-}
-
-// patch returns the name of an overlay with some edits.
-func patch(t *testing.T, lines []string) string {
-	dir, sources := t.TempDir(), map[string]string{}
-	unescape := strings.NewReplacer(`\n`, "\n", `\t`, "\t")
-	var path, old string
-	for _, line := range lines {
-		switch text := unescape.Replace(strings.TrimSpace(line[1:])); line[0] {
-		case '-':
-			old = text
-		case '+':
-			if n := strings.Count(sources[path], old); n != 1 {
-				t.Fatalf("%s holds %q %d times; bring testdata/weakened.txtar up to date", path, old, n)
-			}
-			sources[path] = strings.Replace(sources[path], old, text, 1)
-		default:
-			path = must(filepath.Abs(filepath.Join("..", strings.Fields(line)[0])))
-			sources[path] = string(must(os.ReadFile(path)))
-		}
-	}
-	write := func(data []byte) string {
-		f := must(os.CreateTemp(dir, ""))
-		defer f.Close()
-		must(f.Write(data))
-		return f.Name()
-	}
-	for path, source := range sources {
-		sources[path] = write([]byte(source))
-	}
-	return write(must(json.Marshal(struct{ Replace map[string]string }{sources})))
 }

@@ -36,16 +36,26 @@ func Start(t testing.TB, text string) *Lab {
 	if test, ok := t.(*testing.T); ok {
 		test.Parallel()
 	}
+	return StartScenario(t, decode(t, text))
+}
+
+func decode(t testing.TB, text string) scenario.Scenario {
+	t.Helper()
 	s, err := scenario.Decode([]byte(text))
 	if err != nil {
 		t.Fatal(err)
 	}
-	return StartScenario(t, s)
+	return s
 }
 
 // StartScenario is Start for a scenario made in Go, and leaves t.Parallel to the caller.
 // If the test fails, its records and logs are kept.
 func StartScenario(t testing.TB, s scenario.Scenario) *Lab {
+	t.Helper()
+	return start(t, s, lab.Options{})
+}
+
+func start(t testing.TB, s scenario.Scenario, o lab.Options) *Lab {
 	t.Helper()
 	l := &Lab{t: t}
 	s.Name = t.Name()
@@ -65,7 +75,8 @@ func StartScenario(t testing.TB, s scenario.Scenario) *Lab {
 			t.Error(err)
 		}
 	})
-	l.lab, err = lab.Start(t.Context(), plan, lab.Options{Dir: dir})
+	o.Dir = dir
+	l.lab, err = lab.Start(t.Context(), plan, o)
 	l.must(err)
 	return l
 }

@@ -1,9 +1,20 @@
 package labtest
 
 import (
+	"testing"
+
+	"qmesh/internal/builds"
+	"qmesh/internal/lab"
 	"qmesh/internal/lab/disk"
 	"qmesh/internal/lab/scenario"
 )
+
+// StartOn is Start for a mesh in which every device runs an earlier release, until Install.
+func StartOn(t *testing.T, release builds.Release, text string) *Lab {
+	t.Helper()
+	t.Parallel()
+	return start(t, decode(t, text), lab.Options{Program: release.Build(t, "qmesh-lab"), Format: release.Format})
+}
 
 // Install makes some devices' later daemons and commands those of another build
 // of qmesh-lab, or with "" of the test's own program again.
