@@ -189,3 +189,10 @@ func FuzzKeyFile(f *testing.F) {
 		}
 	})
 }
+
+func TestASignatureByAnotherKeyIsNotHandedOn(t *testing.T) {
+	k := &Key{public: wire.KeyFromSeed([32]byte{1}).Public(), unlocked: wire.KeyFromSeed([32]byte{2})}
+	if _, err := k.Sign([]byte("a vote")); !errors.Is(err, wire.ErrDamaged) {
+		t.Errorf("got %v", err)
+	}
+}

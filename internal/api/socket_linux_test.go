@@ -86,3 +86,20 @@ func TestBadRequestsAreNamed(t *testing.T) {
 		t.Errorf("a number for a name gave %v", err)
 	}
 }
+
+func TestOnlyTheOwnerCanReachTheSocket(t *testing.T) {
+	dir := t.TempDir()
+	if err := os.Chmod(dir, 0o755); err != nil {
+		t.Fatal(err)
+	}
+	l, err := Listen(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer l.Close()
+	for _, name := range []string{dir, filepath.Join(dir, socketFile)} {
+		if info, err := os.Stat(name); err != nil || info.Mode().Perm()&0o077 != 0 {
+			t.Errorf("others may use %s (%v)", name, err)
+		}
+	}
+}

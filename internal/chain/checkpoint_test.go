@@ -146,17 +146,19 @@ func TestBadCheckpoints(t *testing.T) {
 		spoil func(*chain.Checkpoint)
 		want  wire.Refusal
 	}{
-		"no seal":        {func(c *chain.Checkpoint) { c.Head.Seal = nil }, wire.ErrUnderSigned},
-		"four votes":     {func(c *chain.Checkpoint) { c.Head.Votes = c.Head.Votes[:4] }, wire.ErrUnderSigned},
-		"skipped step":   {func(c *chain.Checkpoint) { c.Steps = c.Steps[1:] }, chain.ErrMissing},
-		"last step gone": {func(c *chain.Checkpoint) { c.Steps = c.Steps[:1] }, chain.ErrMissing},
-		"unsealed step":  {func(c *chain.Checkpoint) { c.Steps[0].Seal = nil }, wire.ErrUnderSigned},
-		"other admins":   {func(c *chain.Checkpoint) { c.Steps[0].Mandate.Authority.K-- }, wire.ErrForged},
-		"other members":  {func(c *chain.Checkpoint) { c.Manifest[3][0]++ }, wire.ErrForged},
-		"other part":     {func(c *chain.Checkpoint) { c.Parts = []roster.Part{{Index: -1}} }, wire.ErrMalformed},
-		"bad proof":      {func(c *chain.Checkpoint) { c.Proof[0][0]++ }, wire.ErrForged},
-		"bad frontier":   {func(c *chain.Checkpoint) { c.Trail.Frontier[0][0]++ }, wire.ErrForged},
-		"another branch": {func(c *chain.Checkpoint) { *c = *fork.Checkpoint().Checkpoint }, chain.ErrFork},
+		"no seal":          {func(c *chain.Checkpoint) { c.Head.Seal = nil }, wire.ErrUnderSigned},
+		"four votes":       {func(c *chain.Checkpoint) { c.Head.Votes = c.Head.Votes[:4] }, wire.ErrUnderSigned},
+		"skipped step":     {func(c *chain.Checkpoint) { c.Steps = c.Steps[1:] }, chain.ErrMissing},
+		"last step gone":   {func(c *chain.Checkpoint) { c.Steps = c.Steps[:1] }, chain.ErrMissing},
+		"unsealed step":    {func(c *chain.Checkpoint) { c.Steps[0].Seal = nil }, wire.ErrUnderSigned},
+		"forged step seal": {func(c *chain.Checkpoint) { c.Steps[0].Seal.Sigs[0][40]++ }, wire.ErrForged},
+		"forged step vote": {func(c *chain.Checkpoint) { c.Steps[0].Votes[0].Sig[40]++ }, wire.ErrForged},
+		"other admins":     {func(c *chain.Checkpoint) { c.Steps[0].Mandate.Authority.K-- }, wire.ErrForged},
+		"other members":    {func(c *chain.Checkpoint) { c.Manifest[3][0]++ }, wire.ErrForged},
+		"other part":       {func(c *chain.Checkpoint) { c.Parts = []roster.Part{{Index: -1}} }, wire.ErrMalformed},
+		"bad proof":        {func(c *chain.Checkpoint) { c.Proof[0][0]++ }, wire.ErrForged},
+		"bad frontier":     {func(c *chain.Checkpoint) { c.Trail.Frontier[0][0]++ }, wire.ErrForged},
+		"another branch":   {func(c *chain.Checkpoint) { *c = *fork.Checkpoint().Checkpoint }, chain.ErrFork},
 	} {
 		t.Run(name, func(t *testing.T) {
 			d := emptyDevice(t, o, laptop, chain.Pin{})

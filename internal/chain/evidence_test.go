@@ -153,6 +153,8 @@ func TestForgedProofFreezesNothing(t *testing.T) {
 			proofs := witness.Proofs()
 			forge(&proofs[0])
 			newDevice(t, o, laptop).refuse(chain.Bundle{Proofs: proofs}, wire.ErrForged)
+			thaw := o.Head.Extend(chain.Header{Slot: chain.Slot{Term: 1}}, chain.Body{Proofs: proofs})
+			newDevice(t, o, laptop).refuse(records(o.Vote(thaw.Entry, o.Admins[2])), wire.ErrForged)
 		})
 	}
 }

@@ -115,3 +115,16 @@ func FuzzOpen(f *testing.F) {
 		}
 	})
 }
+
+func FuzzReadPieces(f *testing.F) {
+	_, _, seeds := fuzzWorld(f)
+	for _, b := range seeds {
+		f.Add(b.Encode())
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		_, want := chain.DecodeBundle(data)
+		if err := chain.ReadPieces(bytes.NewReader(data), func(chain.Bundle, bool) error { return nil }); (err == nil) != (want == nil) {
+			t.Errorf("in pieces: %v; whole: %v", err, want)
+		}
+	})
+}

@@ -160,6 +160,8 @@ func TestAnEntryThatLowersTheQuorumNamesWithdrawals(t *testing.T) {
 	body := must(e.Open())
 	body.Withdrawn[0].Admin = o.Admins[1].Public()
 	stale.refuse(records(o.Vote(o.Head.Extend(e.Header, body).Entry, o.Admins[2])), wire.ErrForged)
+	body.Withdrawn = no(o, phone, o.Signer("outsider")).Withdrawals
+	stale.refuse(records(o.Vote(o.Head.Extend(e.Header, body).Entry, o.Admins[2])), chain.ErrInvalid)
 
 	stale.take(orders(o.Order(victim, o.Admins[:5]...)))
 	stale.take(records(o.Sealed(o.Head.Extend(e.Header, must(e.Open())))))

@@ -201,3 +201,10 @@ func TestCloneIsIndependent(t *testing.T) {
 		t.Error("the clone's news reached the original")
 	}
 }
+
+func TestAForgedLockIsRefused(t *testing.T) {
+	o := newOrg()
+	lock := o.Certify(chain.Echo, chaintest.Child(o.Head, addition(o, "new")))
+	lock.Sigs[0][40]++
+	newDevice(t, o, gateway).refuse(chain.Bundle{Locks: []chain.Certificate{*lock}}, wire.ErrForged)
+}

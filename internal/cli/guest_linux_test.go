@@ -42,6 +42,11 @@ func TestAGuestGetsNothingElseAndOnlySoMuch(t *testing.T) {
 	if !errors.Is(err, wire.ErrRateLimited) {
 		t.Errorf("the hundredth import in a row got %v", err)
 	}
+	for i, err := 0, error(nil); !errors.Is(err, wire.ErrRateLimited); i++ {
+		if _, err = reception.Report(t.Context(), api.ReportQuery{Device: "tablet"}); i == 100 {
+			t.Fatalf("the hundredth report in a row got %v", err)
+		}
+	}
 	owner.run("report ward-phone", "")
 
 	if err := errors.Join(daemon.Kill(), unix.Waitid(unix.P_PID, daemon.Pid, new(unix.Siginfo), unix.WEXITED|unix.WNOWAIT, nil)); err != nil {

@@ -3,6 +3,7 @@ package directory_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"qmesh/internal/directory"
@@ -38,4 +39,16 @@ func TestAnInvitationNamesTheOnlyVoucherOnPort443(t *testing.T) {
 			t.Errorf("with port 443 at voucher %d, the invitation has %v", only, hints)
 		}
 	}
+}
+
+func FuzzParseEndpoint(f *testing.F) {
+	for _, text := range []string{"192.0.2.1:41820", "tcp://gw.example.org:443", "[fe80::1%eth0]:1"} {
+		f.Add(text)
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		e, err := directory.ParseEndpoint(text)
+		if unprintable := func(r rune) bool { return r <= ' ' || r > '~' }; err == nil && (e.Port == 0 || len(e.Host) > 253 || strings.ContainsFunc(e.Host, unprintable)) {
+			t.Errorf("it took %q", text)
+		}
+	})
 }

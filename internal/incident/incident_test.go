@@ -37,6 +37,23 @@ func gather(t testing.TB, org *chaintest.Org, l *chain.Ledger, devices ...string
 	return e
 }
 
+// decided returns evidence with something of every kind.
+func decided(t testing.TB, org *chaintest.Org) Evidence {
+	e := gather(t, org, org.Ledger(), others...)
+	keys := []wire.Key{e.Device}
+	dismissal, err := reports.Dismiss(org.Scope, org.Admins[2], e.Reports[0].Claim.ID())
+	if err != nil {
+		t.Fatal(err)
+	}
+	e.Dismissals = []reports.Dismissal{dismissal}
+	e.Suspensions = []account.Suspension{{Device: stolen, Key: e.Device, By: []string{"admin1"}, Reason: "lost", From: 1e12, Until: 1e12 + 1, End: account.Removed}}
+	e.Decision = account.Decision{
+		Time: 1e12, Orders: []chain.Order{org.Order(keys, org.Admins[:2]...)},
+		Withdrawals: []chain.Withdrawal{org.Withdrawal(org.Admins[2], chain.Withdrawal{Serial: 1, Keys: keys})},
+	}
+	return e
+}
+
 func examine(t testing.TB, org *chaintest.Org, e Evidence, by string) (*Account, []byte, error) {
 	sealed, err := e.Seal(org.Scope, org.Signer(by))
 	if err != nil {
@@ -114,7 +131,11 @@ func TestAGathererCanInventNothing(t *testing.T) {
 		"a time":    func(e *Evidence) { e.Receipts[1].Times.Last-- },
 		"a receipt": func(e *Evidence) { e.Receipts[0].Key = org.Key("early") },
 		"a report":  func(e *Evidence) { e.Reports[0].Claim.Reason = "sold" },
-		"a reason":  func(e *Evidence) { e.Log = []byte(strings.Replace(string(e.Log), "stolen\n", "broken\n", 1)) },
+		"a dismissal": func(e *Evidence) {
+			e.Dismissals = decided(t, org).Dismissals
+			e.Dismissals[0].Admin = org.Admins[0].Public()
+		},
+		"a reason": func(e *Evidence) { e.Log = []byte(strings.Replace(string(e.Log), "stolen\n", "broken\n", 1)) },
 		"a signer": func(e *Evidence) {
 			e.Decision.Orders = []chain.Order{org.Order([]wire.Key{e.Device}, org.Admins[:2]...)}
 			e.Decision.Orders[0].Sigs[1].Admin = org.Admins[2].Public()
@@ -134,6 +155,10 @@ func TestAGathererCanInventNothing(t *testing.T) {
 		if _, _, err := examine(t, org, e, gatherer); err == nil {
 			t.Errorf("it invented %s", name)
 		}
+	}
+	_, sealed, err := examine(t, org, decided(t, org), gatherer)
+	if _, foreign := Examine(sealed, wire.Hash{1}); err != nil || !errors.Is(foreign, wire.ErrForeign) {
+		t.Errorf("with nothing invented: %v; as another log's: %v", err, foreign)
 	}
 	for _, by := range []string{stolen, "admin1"} {
 		if _, _, err := examine(t, org, gather(t, org, org.Ledger(), others...), by); !errors.Is(err, wire.ErrForged) {

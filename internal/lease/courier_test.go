@@ -119,3 +119,41 @@ func FuzzDecoders(f *testing.F) {
 		}
 	})
 }
+
+func TestAForgedGrantIsRefusedByWhoeverAsked(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 7, 3, long)
+	gateway, courier := w.gateway(1), w.laptop(2)
+	refuses := func(d *device, as string, nonce Nonce) {
+		replies, _ := Sign(w.org.Scope, w.org.Signer(courier.name), []Nonce{nonce}, 0, d.facts().Standing)
+		replies[0].Grant.Voucher = w.gateway(3).key
+		if err := d.keeper.Receive(d.now(), courier.key, Message{Reply: &replies[0]}); !errors.Is(err, wire.ErrForged) {
+			t.Errorf("the %s gave %v", as, err)
+		}
+	}
+	refuses(gateway, "holder", gateway.keeper.mint.nonce(gateway.now().Boot))
+	move(1, w.site(1)...)
+	w.Until(long, func() bool { return gateway.keeper.relay.flight != nil })
+	refuses(gateway, "relay", gateway.keeper.relay.flight.request.Nonce)
+	w.Run(2 * time.Hour)
+	if err := courier.keeper.Procure(courier.now(), gateway.keeper.Petition(gateway.now())); err != nil {
+		t.Fatal(err)
+	}
+	refuses(courier, "courier", courier.keeper.courier.errand.root)
+}
+
+func TestAGrantCountsOnlyFromAVoucherAndForADeviceThatHoldsWhatItNames(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 3, 2, long)
+	d, stolen := w.laptop(1), w.gateway(2).key
+	before := d.facts()
+	ahead, barring := Standing{Position: before.Standing.Position + 1}, before.Standing
+	barring.Barred = []wire.Key{stolen}
+	if !before.counts(stolen) || before.counts(d.key) || !before.holds(before.Standing) || before.holds(ahead) || before.holds(barring) {
+		t.Error("before the removal")
+	}
+	d.learn(map[wire.Key]bool{stolen: true})
+	if after := d.facts(); after.counts(stolen) || !after.holds(barring) {
+		t.Error("after the removal")
+	}
+}

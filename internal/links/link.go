@@ -3,6 +3,7 @@ package links
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -74,6 +75,10 @@ func (l *link) read(throttle func() *rate.Limiter, deliver func([]byte)) error {
 	if err != nil {
 		return err
 	}
+	return readMessages(l.conn.Context(), stream, throttle, deliver)
+}
+
+func readMessages(ctx context.Context, stream io.Reader, throttle func() *rate.Limiter, deliver func([]byte)) error {
 	for in := bufio.NewReaderSize(stream, 256); ; {
 		size, err := binary.ReadUvarint(in)
 		if err != nil {
@@ -83,7 +88,7 @@ func (l *link) read(throttle func() *rate.Limiter, deliver func([]byte)) error {
 			return fmt.Errorf("%w: a message of %d bytes", wire.ErrOversized, size)
 		}
 		if limit := throttle(); limit != nil {
-			if err := limit.WaitN(l.conn.Context(), max(int(size), leastCost)); err != nil {
+			if err := limit.WaitN(ctx, max(int(size), leastCost)); err != nil {
 				return fmt.Errorf("%w: %w", wire.ErrRateLimited, err)
 			}
 		}

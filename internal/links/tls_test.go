@@ -3,6 +3,8 @@ package links
 import (
 	"bytes"
 	"crypto/sha256"
+	"crypto/tls"
+	"net"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -40,5 +42,18 @@ func (h *host) want(t *testing.T, want ...[]byte) {
 	t.Helper()
 	if got := h.take(); !slices.EqualFunc(got, want, bytes.Equal) {
 		t.Fatalf("got %q, want %q", got, want)
+	}
+}
+
+func TestOnlyDevicesOfOneLogFinishAHandshake(t *testing.T) {
+	for log, want := range map[wire.Hash]bool{{1}: true, {2}: false} {
+		ours, _ := tlsConfig(wire.KeyFromSeed([32]byte{1}), wire.Hash{1})
+		theirs, _ := tlsConfig(wire.KeyFromSeed([32]byte{2}), log)
+		near, far := net.Pipe()
+		go tls.Server(far, ours).HandshakeContext(t.Context()) //nolint:errcheck // the client is told
+		if err := tls.Client(near, theirs).HandshakeContext(t.Context()); (err == nil) != want {
+			t.Errorf("for log %s: %v", log.Short(), err)
+		}
+		near.Close()
 	}
 }

@@ -1,12 +1,16 @@
 package replica_test
 
 import (
+	"errors"
+	"slices"
 	"testing"
 	"time"
 
+	"qmesh/internal/chain"
 	"qmesh/internal/chain/chaintest"
 	"qmesh/internal/replica"
 	"qmesh/internal/roster"
+	"qmesh/internal/view"
 	"qmesh/internal/wire"
 )
 
@@ -41,5 +45,40 @@ func TestAPassOpensTheLogOnlyWhileItsAdminServes(t *testing.T) {
 	g.take(records(m.org.Append(m.org.Add(newcomer("new")))))
 	if m.run(time.Minute, desk.atHead) {
 		t.Error("a retired admin's pass still opens the log")
+	}
+}
+
+func TestAStrangerWithNoAdminsPassAddsNothing(t *testing.T) {
+	m := newMesh(t, 1, 3)
+	g, member, stranger := m.start(gateway(1)), m.start(laptop(1, 1)), m.empty("stranger")
+	pass, _ := replica.SignPass(m.org.Scope, chaintest.Key(9, "outsider"), stranger.key)
+	other := m.start(laptop(1, 2))
+	sent := m.messagesTo(other)
+	m.link(member, other)
+	m.link(g, stranger)
+	m.run(time.Minute, nil)
+	if err := g.hear(stranger.key, replica.Frame(replica.KindPass, wire.Encode(pass))); !errors.Is(err, chain.ErrNotAdmin) {
+		t.Errorf("the pass gave %v", err)
+	}
+	*sent = nil
+	member.take(records(m.org.Vote(chaintest.Child(m.org.Head, m.org.Add(newcomer("new"))).Entry, m.org.Admins[0])))
+	m.run(time.Second, nil)
+	push := (*sent)[slices.IndexFunc(*sent, func(body []byte) bool { return kindOf(body) == replica.KindPush })]
+	if err := g.hear(stranger.key, push); !errors.Is(err, wire.ErrStranger) || len(g.Ledger().Nodes()) > 0 {
+		t.Errorf("its push of a proposal gave %v", err)
+	}
+}
+
+func TestTheLaneWorksOnlyForMembers(t *testing.T) {
+	m := newMesh(t, 1, 3)
+	g := m.start(gateway(1))
+	lane := replica.NewLane(m.org.Scope, func(*view.View) {})
+	lane.Publish(&replica.Effects{View: g.view, Mandate: g.Ledger().Judge()})
+	order := replica.Frame(replica.KindUrgent, wire.Encode(m.order(laptop(1, 2))))
+	if _, closed := lane.Receive(g.time(), m.org.Key("stranger"), order, replica.Hot); closed {
+		t.Error("it verified a stranger's message")
+	}
+	if _, closed := lane.Receive(g.time(), m.org.Key(laptop(1, 1)), order, replica.Hot); !closed {
+		t.Error("it did not obey an order from a member")
 	}
 }

@@ -1,6 +1,7 @@
 package secret
 
 import (
+	"crypto/hpke"
 	"errors"
 	"testing"
 
@@ -70,4 +71,40 @@ func FuzzDecoders(f *testing.F) {
 			}
 		}
 	})
+}
+
+// An oneMember is a Host whose only member is the zero key.
+type oneMember struct {
+	Host
+	given []wire.Key
+}
+
+func (*oneMember) Member(key wire.Key) bool      { return key == wire.Key{} }
+func (*oneMember) Onward(wire.Key) []wire.Key    { return nil }
+func (*oneMember) Save([]byte)                   {}
+func (h *oneMember) Send(to wire.Key, _ Message) { h.given = append(h.given, to) }
+
+func TestARingTakesOnlyTheLogsSecretAndGivesItOnlyToMembers(t *testing.T) {
+	host, member, stranger := &oneMember{}, wire.Key{}, wire.Key{1}
+	r, _ := Open(Config{Host: host})
+	r.Update(0, Rotate(nil, Envelope{Commitment: Secret{1}.Commitment()}))
+	if r.Receive(member, Message{Give: &Secret{2}}); len(r.Held()) > 0 {
+		t.Fatal("it took another secret")
+	}
+	r.Receive(member, Message{Give: &Secret{1}})
+	r.Receive(stranger, Message{Want: 1})
+	if r.Receive(member, Message{Want: 1}); len(host.given) != 1 || host.given[0] != member {
+		t.Errorf("it gave the secret to %v", host.given)
+	}
+}
+
+func TestABoxMustHoldTheSecretThatItCommitsTo(t *testing.T) {
+	private, public := vouchers(1)
+	e, _ := Wrap(wire.Scope{}, Secret{1}, public)
+	to, _ := hpke.NewDHKEMPublicKey(private[0].Exchange().PublicKey())
+	sealed, _ := hpke.Seal(to, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), binding(wire.Scope{}, e.Commitment), make([]byte, len(Secret{})))
+	e.Boxes[0].Sealed = [80]byte(sealed)
+	if _, err := e.Open(wire.Scope{}, public[0], private[0].Exchange()); !errors.Is(err, ErrUnopenable) {
+		t.Errorf("got %v", err)
+	}
 }

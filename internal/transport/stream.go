@@ -232,20 +232,28 @@ func (m *Mux) serve(conn *tls.Conn, remote netip.AddrPort, opened func(route.Hop
 	opened(hop)
 
 	for buf := make([]byte, 2, smallBuffer); conn.SetReadDeadline(time.Now().Add(timing.StreamIdle)) == nil; {
-		_, err := io.ReadFull(conn, buf[:2])
-		size := int(binary.BigEndian.Uint16(buf))
-		if err != nil || size == 0 || size > packet.MaxSize {
+		if buf = readFrame(conn, buf); buf == nil {
 			break
 		}
-		buf = slices.Grow(buf, size-len(buf)+2)
-		if _, err := io.ReadFull(conn, buf[:size]); err != nil {
-			break
-		}
-		m.receive(buf[:size], size, hop)
+		m.receive(buf, len(buf), hop)
 	}
 
 	cancel()
 	unclaimed.Stop()
 	m.streams.open.Delete(hop.Stream)
 	m.step(func(now time.Duration) { m.node.Disconnected(now, hop) })
+}
+
+// readFrame reuses buf, which has room for a length. It returns nil if the connection has ended, or is past a limit.
+func readFrame(conn io.Reader, buf []byte) []byte {
+	_, err := io.ReadFull(conn, buf[:2])
+	size := int(binary.BigEndian.Uint16(buf[:2]))
+	if err != nil || size == 0 || size > packet.MaxSize {
+		return nil
+	}
+	buf = slices.Grow(buf[:0], size)[:size]
+	if _, err := io.ReadFull(conn, buf); err != nil {
+		return nil
+	}
+	return buf
 }

@@ -1,0 +1,45 @@
+package api
+
+import (
+	"errors"
+	"net"
+	"os"
+	"runtime"
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
+
+func TestAGuestBelievesOnlyTheDirectorysOwner(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("needs root, to be two users")
+	}
+	const owner, nurse = 61001, 61002
+	for listener, want := range map[uintptr]error{owner: nil, nurse: errNoReception} {
+		dir, listening := t.TempDir(), make(chan error)
+		name, _, err := guestSocket(dir)
+		if err := errors.Join(err, os.Chown(dir, owner, owner)); err != nil {
+			t.Fatal(err)
+		}
+		go func() {
+			runtime.LockOSThread() // the thread alone becomes that user, and ends with the goroutine
+			if _, _, errno := unix.RawSyscall(unix.SYS_SETRESUID, listener, listener, 0); errno != 0 {
+				listening <- errno
+				return
+			}
+			l, err := net.Listen("unix", name)
+			if err == nil {
+				t.Cleanup(func() { l.Close() })
+			}
+			listening <- err
+		}()
+		if err := <-listening; err != nil {
+			t.Fatal(err)
+		}
+		if conn, err := dialAsGuest(t.Context(), dir); !errors.Is(err, want) {
+			t.Errorf("with user %d listening: %v", listener, err)
+		} else if err == nil {
+			conn.Close()
+		}
+	}
+}
