@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode"
 
 	"qmesh/internal/timing"
 	"qmesh/internal/wire"
@@ -33,10 +34,11 @@ type Endpoint struct {
 var hostName = regexp.MustCompile(`^[\w.-]*[A-Za-z][\w.-]*$`)
 
 func usableHost(host string) bool {
-	if ip, err := netip.ParseAddr(host); err == nil {
-		return !ip.IsUnspecified()
+	usable := hostName.MatchString(host)
+	if ip, err := netip.ParseAddr(host); err == nil { // its zone may be any text, and is shown to admins
+		usable = !ip.WithZone("").IsUnspecified() && !strings.ContainsFunc(ip.Zone(), func(r rune) bool { return !unicode.IsPrint(r) })
 	}
-	return len(host) <= maxHost && hostName.MatchString(host)
+	return usable && len(host) <= maxHost
 }
 
 // ParseEndpoint reads HOST:PORT or tcp://HOST:PORT.

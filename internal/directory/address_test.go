@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"strings"
 	"testing"
+	"unicode"
 
 	"qmesh/internal/directory"
 	"qmesh/internal/roster"
@@ -42,12 +43,12 @@ func TestAnInvitationNamesTheOnlyVoucherOnPort443(t *testing.T) {
 }
 
 func FuzzParseEndpoint(f *testing.F) {
-	for _, text := range []string{"192.0.2.1:41820", "tcp://gw.example.org:443", "[fe80::1%eth0]:1"} {
+	for _, text := range []string{"192.0.2.1:41820", "tcp://gw.example.org:443", "[fe80::1%eth0]:1", "[fe80::1%\x1bc]:1", "[fe80::1%" + strings.Repeat("x", 300) + "]:1"} {
 		f.Add(text)
 	}
 	f.Fuzz(func(t *testing.T, text string) {
 		e, err := directory.ParseEndpoint(text)
-		if unprintable := func(r rune) bool { return r <= ' ' || r > '~' }; err == nil && (e.Port == 0 || len(e.Host) > 253 || strings.ContainsFunc(e.Host, unprintable)) {
+		if unprintable := func(r rune) bool { return !unicode.IsPrint(r) }; err == nil && (e.Port == 0 || len(e.Host) > 253 || strings.ContainsFunc(e.Host, unprintable)) {
 			t.Errorf("it took %q", text)
 		}
 	})
