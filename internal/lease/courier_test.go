@@ -157,3 +157,29 @@ func TestAGrantCountsOnlyFromAVoucherAndForADeviceThatHoldsWhatItNames(t *testin
 		t.Error("after the removal")
 	}
 }
+
+func TestARequestThatWaitsIsNotGrantedOnceItsKeyIsBarred(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 3, 2, long)
+	gateway := w.gateway(1)
+	waiting := &request{Request: Request{Nonce: Nonce{1}}, asker: asker{device: w.laptop(1).key}, arrived: gateway.now().Boot}
+	gateway.keeper.file(waiting)
+	gateway.learn(map[wire.Key]bool{waiting.device: true})
+	if w.Run(time.Minute); waiting.answered {
+		t.Error("it was granted")
+	}
+}
+
+func TestATrueGrantForAnotherNonceOrAnOldOneIsRefused(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 3, 2, long)
+	d, gateway := w.laptop(1), w.gateway(2)
+	old := d.keeper.mint.nonce(d.now().Boot)
+	w.Run(long)
+	for want, nonce := range map[error]Nonce{wire.ErrOlder: old, wire.ErrReplayed: gateway.keeper.mint.nonce(d.now().Boot)} {
+		replies, _ := Sign(w.org.Scope, w.org.Signer(gateway.name), []Nonce{nonce}, 0, d.facts().Standing)
+		if err := d.keeper.Receive(d.now(), gateway.key, Message{Reply: &replies[0]}); !errors.Is(err, want) {
+			t.Errorf("got %v, want %v", err, want)
+		}
+	}
+}

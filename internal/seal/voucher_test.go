@@ -208,6 +208,22 @@ func TestRefusals(t *testing.T) {
 	}
 }
 
+func TestAForgedVoteMakesNoQuorum(t *testing.T) {
+	w := newWorld(1, 4, 1, 1)
+	m := motion{chain.Commit, chain.Ballot{Set: w.set.ID, Target: chain.Ref{Position: 1}}}
+	votes := tally{votes: map[motion]map[wire.Key]signature{}, cast: map[wire.Key][]motion{}}
+	for _, key := range w.set.Keys[1:w.set.Q] {
+		votes.add(m, key, w.sign(key, m).Sig)
+	}
+	last := w.set.Keys[0]
+	if votes.add(m, last, wire.Sig{}); votes.certify(w.scope, w.set, m) != nil {
+		t.Fatal("it was counted")
+	}
+	if votes.add(m, last, w.sign(last, m).Sig); votes.certify(w.scope, w.set, m) == nil {
+		t.Error("the true vote was not")
+	}
+}
+
 func FuzzReport(f *testing.F) {
 	b := chain.Ballot{Set: wire.Hash{1}, Round: chain.Round{Retry: 1}, Target: chain.Ref{Position: 1}}
 	f.Add(wire.Encode(Report{Echo: &Vote{Ballot: b}, Commit: &Vote{Ballot: b}, Poll: &Nonce{}, Yours: &Vote{Ballot: b}}))
