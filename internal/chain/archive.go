@@ -133,7 +133,7 @@ func (l *Ledger) archive(n *Node, seal *Certificate) {
 	l.news.Accepted = append(l.news.Accepted, n)
 }
 
-func (l *Ledger) isVoucher() bool { return l.head.mandate.Authority.IsVoucher(l.self) }
+func (l *Ledger) isVoucher() bool { return l.head.Roster.Authority().IsVoucher(l.self) }
 
 // keepsFrom returns the lowest position that this device has any use for.
 func (l *Ledger) keepsFrom() uint64 {

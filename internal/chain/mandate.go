@@ -12,6 +12,7 @@ import (
 // to the next. The entry commits to it apart from the roster, so a device can
 // follow a handover without fetching the membership. Never change one.
 type Mandate struct {
+	// Authority has no vouchers but the sealers, so the others come and go in ordinary entries.
 	Authority *roster.Authority `cbor:"1,keyasint"`
 	Pardons   []Pardon          `cbor:"2,keyasint,omitempty"`
 	// Handovers belongs to format 1, in which retired admins go on signing against the keys named.
@@ -44,7 +45,7 @@ func (m *Mandate) next(h, parent *Header, a *roster.Authority, body *Body) *Mand
 	if ordinary && sameNumbers && a.SameAdmins(old) && a.SameVouchers(old) {
 		return m
 	}
-	next := &Mandate{Authority: a, Outgoing: m.Outgoing, Strikes: m.strikesWith(body.Withdrawn)}
+	next := &Mandate{Authority: a.Sealing(), Outgoing: m.Outgoing, Strikes: m.strikesWith(body.Withdrawn)}
 	next.Pardons = slices.DeleteFunc(slices.Clone(m.Pardons), func(p Pardon) bool { return has(h.Convicts, p.Admin) })
 	for _, admin := range h.Convicts {
 		next.Pardons = append(next.Pardons, Pardon{Admin: admin, Below: h.Slot})

@@ -204,7 +204,7 @@ func Genesis(changes ...roster.Change) (Record, error) {
 }
 
 func genesisHeader(body []byte, r *roster.Roster) Header {
-	mandate := Mandate{Authority: r.Authority()}
+	mandate := Mandate{Authority: r.Authority().Sealing()}
 	return Header{Format: r.Format(), Members: r.Root(), Installs: mandate.hash(), Body: hashBody(body)}
 }
 
@@ -222,7 +222,7 @@ func Root(e Entry) (*Node, error) {
 	if want.Hash() != n.Hash {
 		return nil, fmt.Errorf("%w: genesis does not commit to its own changes", ErrInvalid)
 	}
-	n.Saved, n.mandate = true, &Mandate{Authority: a}
+	n.Saved, n.mandate = true, &Mandate{Authority: a.Sealing()}
 	n.judges = n.mandate
 	n.place(nil)
 	return n, nil

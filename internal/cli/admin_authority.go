@@ -62,7 +62,7 @@ takes office with the next entry, which needs signatures and no new approval.`,
 	list := a.listCommand("admin", func(r *roster.Roster) (rows []keyRow, footer string) {
 		auth := r.Authority()
 		for _, admin := range auth.Admins {
-			rows = append(rows, keyRow{admin.Name, admin.Key})
+			rows = append(rows, keyRow{Name: admin.Name, Key: admin.Key})
 		}
 		footer = fmt.Sprintf("A change needs %d of them, and a reseat %d.", auth.K, auth.ReseatK())
 		for _, admin := range auth.Incoming {
@@ -110,6 +110,8 @@ func (s *sitting) readAdmins(args []string) (c roster.Change, err error) {
 type keyRow struct {
 	Name string   `json:"name"`
 	Key  wire.Key `json:"key"`
+	// Local marks a voucher that is no sealer.
+	Local bool `json:"local,omitempty"`
 }
 
 func (a *app) listCommand(noun string, list func(*roster.Roster) (rows []keyRow, footer string)) *cobra.Command {
@@ -121,7 +123,11 @@ func (a *app) listCommand(noun string, list func(*roster.Roster) (rows []keyRow,
 			return report(a, rows, func() {
 				t := newTable(a.Stdout, "NAME", "KEY")
 				for _, row := range rows {
-					t.row(row.Name, row.Key.Short())
+					key := row.Key.Short()
+					if row.Local {
+						key += " (no sealer)"
+					}
+					t.row(row.Name, key)
 				}
 				t.flush()
 				a.notef("%s", footer)
@@ -158,7 +164,10 @@ func (a *app) voucherCommand() *cobra.Command {
 	list := a.listCommand("voucher", func(r *roster.Roster) (rows []keyRow, footer string) {
 		auth := r.Authority()
 		for _, key := range auth.Vouchers {
-			rows = append(rows, keyRow{signer.DeviceName(r, key), key})
+			rows = append(rows, keyRow{Name: signer.DeviceName(r, key), Key: key, Local: !auth.IsSealer(key)})
+		}
+		if n := len(auth.Sealers()); n < len(rows) {
+			return rows, fmt.Sprintf("A seal needs %d of the %d sealers, and a lease any %d vouchers.", auth.Q(), n, auth.M())
 		}
 		return rows, fmt.Sprintf("A seal needs %d of them, and a lease %d.", auth.Q(), auth.M())
 	})
@@ -190,7 +199,7 @@ func (s *sitting) checkVouchers(ctx context.Context, item signer.Item, proposer 
 		before = s.view.Roster()
 	}
 	after, _ := before.Apply(c)
-	old, next := s.ledger.Roster().Authority(), after.Authority()
+	old, next := s.ledger.Roster().Authority().Sealing(), after.Authority().Sealing()
 	asked := next.Vouchers
 	if item.Reseat {
 		asked = slices.Concat(asked, slices.DeleteFunc(slices.Clone(old.Vouchers), next.IsVoucher))

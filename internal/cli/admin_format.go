@@ -85,23 +85,27 @@ func (s *sitting) checkReaders(ctx context.Context, format uint64, proposer bool
 	}
 	members := s.ledger.Roster()
 	a := members.Authority()
-	behind := slices.DeleteFunc(slices.Clone(a.Vouchers), func(key wire.Key) bool {
-		_, reads := slices.BinarySearch(r.Signed, members.Name(key))
-		return reads
-	})
 	if len(r.Missing) > 0 {
 		s.notef("WARNING: %s did not say that they read format %d. Any that runs an older release stops renewing at the switch, "+
 			"and lapses within %s with the phones behind it, until it is upgraded: %s.",
 			count(len(r.Missing), "device"), format, a.Lease, strings.Join(r.Missing, ", "))
 	}
-	if ready := len(a.Vouchers) - len(behind); ready < a.Q() {
-		names := make([]string, len(behind))
-		for i, key := range behind {
-			names[i] = members.Label(key)
+	// The present sealers seal the switch, which may leave fewer to seal what follows.
+	after, _ := members.Apply(roster.Change{Format: format})
+	for _, a := range []*roster.Authority{a.Sealing(), after.Authority().Sealing()} {
+		behind := slices.DeleteFunc(slices.Clone(a.Vouchers), func(key wire.Key) bool {
+			_, reads := slices.BinarySearch(r.Signed, members.Name(key))
+			return reads
+		})
+		if ready := len(a.Vouchers) - len(behind); ready < a.Q() {
+			names := make([]string, len(behind))
+			for i, key := range behind {
+				names[i] = members.Label(key)
+			}
+			slices.Sort(names)
+			return withNext(fmt.Errorf("%w: %d of the %d vouchers read format %d, and sealing it takes %d", roster.ErrLockout, ready, len(a.Vouchers), format, a.Q()),
+				"upgrade or start these first: %s", someOf(names, 20))
 		}
-		slices.Sort(names)
-		return withNext(fmt.Errorf("%w: %d of the %d vouchers read format %d, and sealing it takes %d", roster.ErrLockout, ready, len(a.Vouchers), format, a.Q()),
-			"upgrade or start these first: %s", someOf(names, 20))
 	}
 	return nil
 }

@@ -87,7 +87,7 @@ func (s *sitting) upToDate(ctx context.Context) error {
 	if sole || err != nil {
 		return err
 	}
-	a := s.ledger.Roster().Authority()
+	a := s.ledger.Roster().Authority().Sealing()
 	answered, err := s.svc.Answering(ctx, slices.DeleteFunc(slices.Clone(a.Vouchers), s.ledger.Barred))
 	if err != nil {
 		return err

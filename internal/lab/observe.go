@@ -2,6 +2,7 @@ package lab
 
 import (
 	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -161,9 +162,9 @@ func (l *Lab) Record() (*record.Record, error) {
 		Position: l.org.position, Machines: max(len(l.options.Machines), 1), Limits: record.Limits(l.Plan.Limits),
 	}}
 	for _, d := range l.Plan.Devices {
-		site := l.Plan.Sites[d.Site]
+		site, key := l.Plan.Sites[d.Site], l.DeviceKey(d.Name).Public()
 		r.Devices = append(r.Devices, record.Device{
-			Name: d.Name, Site: site.Name, Networks: d.Networks, Machine: l.machine[d.Site],
+			Name: d.Name, Key: hex.EncodeToString(key[:8]), Site: site.Name, Networks: d.Networks, Machine: l.machine[d.Site],
 			Voucher: d.Voucher, Joining: d.Joining, Behind: d.Behind, Lossy: site.Uplink.Lossy(),
 			Delay: site.Uplink.Delay, Open: site.Uplink.Open() && !site.NoGateway,
 		})

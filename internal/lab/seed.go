@@ -84,8 +84,9 @@ func (l *Lab) makeHistory(writeTemplates bool) error {
 	slices.Sort(stops)
 	stops = slices.Compact(stops)
 	l.org = &organisation{Org: chaintest.New(spec), position: uint64(l.Plan.History.Entries), pins: map[int]chain.Pin{}}
+	l.enrolLogged()
 	// The authority entries lie in the stretch that every device that is behind lacks.
-	for left := l.Plan.History.Entries; len(stops) > 0; stops = stops[:len(stops)-1] {
+	for left := l.Plan.History.Entries - l.Plan.History.Enrolments(); len(stops) > 0; stops = stops[:len(stops)-1] {
 		behind, authority := stops[len(stops)-1], 0
 		if behind == 0 {
 			authority = min(l.Plan.History.Authority, left)
@@ -99,6 +100,18 @@ func (l *Lab) makeHistory(writeTemplates bool) error {
 		}
 	}
 	return nil
+}
+
+// enrolLogged adds the members that have no daemon.
+func (l *Lab) enrolLogged() {
+	logged := make([]chaintest.Device, l.Plan.History.Members)
+	for i := range logged {
+		site := &l.Plan.Sites[i%len(l.Plan.Sites)]
+		logged[i] = chaintest.Device{Name: fmt.Sprint(site.Name, "-logged-", i/len(l.Plan.Sites)+1), Networks: site.Networks}
+	}
+	for some := range slices.Chunk(logged, scenario.MembersPerEntry) {
+		l.org.Append(l.org.Add(some...))
+	}
 }
 
 func (l *Lab) writeTemplates(behind int) error {

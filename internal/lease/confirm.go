@@ -15,9 +15,10 @@ const leastGap = 500 * time.Millisecond
 
 // A confirmer is a voucher's proof to itself that it is not cut off. It seeks one only to grant.
 type confirmer struct {
-	asOf    time.Duration
-	answers tally
-	backlog backlog
+	asOf time.Duration
+	// answers holds every voucher's, and quorum those of the sealers, which alone confirm.
+	answers, quorum tally
+	backlog         backlog
 
 	// wanted is the confirmation that the requests on file need, until wantedTill.
 	wanted, wantedTill time.Duration
@@ -42,7 +43,7 @@ func (k *Keeper) stepConfirm() time.Duration {
 	}
 	if c.asOf >= c.asked {
 		// The gap caps what lapsed devices, or a member that poses as one, can make a voucher send.
-		gap := max(leastGap, pace.SendTime*time.Duration(len(a.Vouchers)))
+		gap := max(leastGap, pace.SendTime*time.Duration(len(a.Sealers())))
 		if next := max(c.paidAt-gap, c.asked+1); now < next {
 			return next
 		}
@@ -50,9 +51,9 @@ func (k *Keeper) stepConfirm() time.Duration {
 		k.openRound()
 		return k.stepConfirm()
 	}
-	silent := func(v wire.Key) bool { return c.answers.at(v) < c.asked && !k.facts.Barred(v) }
+	silent := func(v wire.Key) bool { return c.quorum.at(v) < c.asked && !k.facts.Barred(v) }
 	missing := a.Q()
-	for _, at := range c.answers {
+	for _, at := range c.quorum {
 		if at >= c.asked {
 			missing--
 		}
@@ -69,7 +70,7 @@ func (k *Keeper) stepConfirm() time.Duration {
 // openRound asks at once a little over a quorum of those last heard from, or everyone if it is long since.
 func (k *Keeper) openRound() {
 	c, now, a := &k.confirm, k.now.Boot, k.facts.Roster.Authority()
-	others := pace.Nearest(k.self, a.Vouchers)
+	others := pace.Nearest(k.self, a.Sealers())
 	slices.SortStableFunc(others, func(v, w wire.Key) int { return cmp.Compare(c.answers.at(w), c.answers.at(v)) })
 	if c.spare = pace.Spare(a.Q()); now-c.asOf > k.facts.usualAge() {
 		c.spare = len(others)
@@ -132,14 +133,17 @@ func (k *Keeper) countAnswer(w word) {
 	if !k.facts.counts(k.self) {
 		return
 	}
-	if c.answers.at(w.voucher) < c.asked && w.made >= c.asked {
+	if c.answers.raise(w.voucher, w.made); !k.facts.confirms(w.voucher) {
+		return
+	}
+	if c.quorum.at(w.voucher) < c.asked && w.made >= c.asked {
 		c.window.Heard(k.now.Boot, w.voucher)
 	}
-	c.answers.raise(w.voucher, w.made)
+	c.quorum.raise(w.voucher, w.made)
 	if w.made <= c.asOf {
 		return
 	}
-	if asOf := c.answers.nth(k.facts.Roster.Authority().Q()); asOf > c.asOf {
+	if asOf := c.quorum.nth(k.facts.Roster.Authority().Q()); asOf > c.asOf {
 		c.asOf, k.granter.changed = asOf, true
 	}
 }

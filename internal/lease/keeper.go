@@ -1,6 +1,6 @@
 // Package lease bounds how stale a device's view of the membership can be.
 //
-// A voucher is confirmed as of a nonce that Q vouchers have answered. It grants
+// A voucher is confirmed as of a nonce that Q sealers have answered. It grants
 // devices' nonces with its age, and a device's lease runs for L from the moment
 // that the M-th best grant vouches for. An answer or a grant counts only once
 // the receiver holds everything that its sender did.
@@ -57,7 +57,7 @@ type Facts struct {
 	Roster   *roster.Roster
 	Standing Standing
 	Barred   func(wire.Key) bool
-	// Recovered is true once a voucher has heard from Q vouchers since it started (V6).
+	// Recovered is true once a sealer has heard from Q sealers since it started (V6). Other vouchers have no votes to recover.
 	Recovered bool
 	// Stuck is true if the log holds an entry that this version cannot read.
 	Stuck bool
@@ -66,6 +66,11 @@ type Facts struct {
 // counts reports whether key is an unbarred voucher.
 func (f *Facts) counts(key wire.Key) bool {
 	return f.Roster.Authority().IsVoucher(key) && !f.Barred(key)
+}
+
+// confirms reports whether key is an unbarred sealer.
+func (f *Facts) confirms(key wire.Key) bool {
+	return f.Roster.Authority().IsSealer(key) && !f.Barred(key)
 }
 
 // holds reports whether the device holds at least what s names. Accepted logs
@@ -89,7 +94,7 @@ func (f *Facts) period() time.Duration { return f.length() / 40 }
 // confirmPeriod is that between confirmations. With many vouchers and a lease of
 // minutes it is longer, since the cost of a round grows with their number.
 func (f *Facts) confirmPeriod() time.Duration {
-	affordable := 10 * pace.SendTime * time.Duration(len(f.Roster.Authority().Vouchers))
+	affordable := 10 * pace.SendTime * time.Duration(len(f.Roster.Authority().Sealers()))
 	return min(max(f.period(), affordable), 3*f.period())
 }
 
@@ -135,7 +140,7 @@ func Open(cfg Config, facts Facts, now clock.Time) (*Keeper, error) {
 	k.mint = mint(seed[:32])
 	k.rng = rand.New(rand.NewPCG(binary.BigEndian.Uint64(seed[32:]), binary.BigEndian.Uint64(seed[40:])))
 	k.holder = holder{end: longAgo, calledAt: longAgo, grants: tally{}, prompt: tally{}, backlog: backlog{}}
-	k.confirm = confirmer{asOf: longAgo, asked: longAgo, wanted: longAgo, answers: tally{}, backlog: backlog{}}
+	k.confirm = confirmer{asOf: longAgo, asked: longAgo, wanted: longAgo, answers: tally{}, quorum: tally{}, backlog: backlog{}}
 	k.granter = granter{signed: longAgo, requests: map[asker]*request{}}
 	k.relay = relay{queue: map[asker]*request{}}
 	k.confirm.sweepAt = now.Boot + Settle + k.upTo(Settle)
@@ -155,6 +160,7 @@ func (k *Keeper) Update(now clock.Time, facts Facts) {
 	for _, t := range []tally{k.holder.grants, k.holder.prompt, k.holder.witnesses, k.confirm.answers} {
 		t.keep(facts.counts)
 	}
+	k.confirm.quorum.keep(facts.confirms)
 	k.calendar.keep(facts.counts)
 	if facts.dated() && !before.dated() {
 		k.holder.renewAt(now.Boot)

@@ -117,12 +117,12 @@ func (c *Clerk) inquiry(barred wire.Key) *inquiry {
 // owes reports whether a member can sign a receipt. A phone's gateway answers for it.
 func (f Facts) owes(m *roster.Member) bool { return !m.Phone() && !f.Barred(m.Key) }
 
-// contained returns when Q vouchers had all held the order. Even if f of them
+// contained returns when Q sealers had all held the order. Even if f of them
 // lie about it, every other quorum includes one that does not.
 func (c *Clerk) contained(q *inquiry) (time.Duration, bool) {
 	a := c.facts.Roster.Authority()
 	var times []time.Duration
-	for _, voucher := range a.Vouchers {
+	for _, voucher := range a.Sealers() {
 		if at, ok := q.held[voucher]; ok {
 			times = append(times, at)
 		}

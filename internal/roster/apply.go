@@ -27,6 +27,7 @@ func (r *Roster) Apply(changes ...Change) (next *Roster, problems []error) {
 		}
 	}
 	d.giveAliases(r)
+	d.boundSealers()
 	d.settings.Authority = new(d.authority)
 	d.dirty[SettingsPart] = !reflect.DeepEqual(&d.settings, &r.settings) // at once, where they share a slice
 	for i, dirty := range d.dirty {
@@ -78,6 +79,7 @@ func (d *draft) apply(c *Change, parent *Authority) {
 	for _, desk := range c.Desks {
 		d.report("desk", d.addDesk(desk))
 	}
+	d.report("sealers", d.changeSeats(c.Seats, parent))
 	d.note("lease", Change{Lease: c.Lease}, d.changeLease(c.Lease))
 	d.note("quarantine", Change{Quarantine: c.Quarantine}, d.changeQuarantine(c.Quarantine))
 	d.note("suffix", Change{Suffix: c.Suffix}, d.changeSuffix(c.Suffix))

@@ -38,6 +38,8 @@ type Authority struct {
 	Lease time.Duration `cbor:"6,keyasint"`
 	// Incoming holds the successors of retired admins, who take office with a later entry: see Change.Seat.
 	Incoming []Admin `cbor:"7,keyasint,omitempty"`
+	// Seats bounds the Sealers, unless it is 0.
+	Seats int `cbor:"8,keyasint,omitempty"`
 }
 
 // M is the number of vouchers whose grants make a lease.
@@ -45,14 +47,14 @@ func (a *Authority) M() int {
 	if a.WantM > 0 {
 		return min(a.WantM, len(a.Vouchers))
 	}
-	return min(3, (len(a.Vouchers)+2)/3)
+	return min(3, (len(a.Sealers())+2)/3)
 }
 
 // F is the number of faulty vouchers that sealing tolerates.
-func (a *Authority) F() int { return min(a.M()+3, (len(a.Vouchers)-1)/3) }
+func (a *Authority) F() int { return min(a.M()+3, (len(a.Sealers())-1)/3) }
 
-// Q is the vouchers' quorum.
-func (a *Authority) Q() int { return max(a.M(), (len(a.Vouchers)+a.F())/2+1) }
+// Q is the quorum of Sealers.
+func (a *Authority) Q() int { return max(a.M(), (len(a.Sealers())+a.F())/2+1) }
 
 // ReseatK is the number of admin votes that a reseat needs.
 func (a *Authority) ReseatK() int { return a.K + (len(a.Admins)-a.K+1)/2 }
@@ -91,7 +93,7 @@ func (a *Authority) SameAdmins(b *Authority) bool {
 
 // SameVouchers reports whether a and b seal with the same vouchers and quorum.
 func (a *Authority) SameVouchers(b *Authority) bool {
-	return a.Q() == b.Q() && slices.Equal(a.Vouchers, b.Vouchers)
+	return a.Q() == b.Q() && slices.Equal(a.Sealers(), b.Sealers())
 }
 
 // AskedK is the quorum that was set, or else a majority. K is higher after a large change of admins.

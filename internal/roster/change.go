@@ -69,6 +69,9 @@ type Change struct {
 
 	// Desks says where those of AddAdmins whose keys are in a browser get their page.
 	Desks []Desk `cbor:"60,keyasint,omitempty"`
+	// Seats, in genesis only, takes the place of MaxSealers. It lets the simulator run the bound among a few vouchers.
+	// No command sets it: fewer sealers make a seal cheaper, but tolerate fewer dark sites (journal/ten-times.md).
+	Seats int `cbor:"70,keyasint,omitempty" json:",omitempty"`
 }
 
 // OnlyRemoves reports whether the change removes devices and, apart from

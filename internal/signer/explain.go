@@ -35,7 +35,7 @@ func (b *board) explain(item *Item, holders []*chain.Node) {
 		if item.Reseat {
 			a = best.Roster.Authority()
 		}
-		item.say("It is saved, and takes effect once %d of the %d vouchers can reach each other and seal it.", a.Q(), len(a.Vouchers))
+		item.say("It is saved, and takes effect once %d of the %d vouchers can reach each other and seal it.", a.Q(), len(a.Sealers()))
 	case best.Header.Reseat:
 		item.Stage = Waiting
 		if b.explainReseat(item, best); best.Header.Confirms() {

@@ -149,7 +149,7 @@ func (s *Session) vet(p Proposal, before *roster.Roster) error {
 		problems = slices.DeleteFunc(problems, removedTwice)
 	}
 	was, now := before.Authority(), after.Authority()
-	left := lists.Filter(lists.Without(was.Vouchers, c.Remove), func(key wire.Key) bool { return !s.Ledger.Barred(key) })
+	left := lists.Filter(lists.Without(was.Sealers(), c.Remove), func(key wire.Key) bool { return !s.Ledger.Barred(key) })
 	switch {
 	case len(problems) > 0:
 		return problems[0]
@@ -159,7 +159,7 @@ func (s *Session) vet(p Proposal, before *roster.Roster) error {
 		return fmt.Errorf("%w: at most %d KiB of changes may wait at once, which is about 15,000 devices", wire.ErrOversized, maxBacklog>>10)
 	case len(c.DropAdmins) > 0 && now.WantK > len(now.Admins):
 		return fmt.Errorf("%w: this leaves %d admins, and the quorum is %d", roster.ErrLockout, len(now.Admins), now.WantK)
-	case len(lists.Among(c.Remove, was.Vouchers)) > 0 && len(left) < was.Q() && !p.Stolen && !p.Reseat:
+	case len(lists.Among(c.Remove, was.Sealers())) > 0 && len(left) < was.Q() && !p.Stolen && !p.Reseat:
 		return fmt.Errorf("%w: this leaves %d vouchers, and sealing it takes %d", roster.ErrLockout, len(left), was.Q())
 	}
 	return nil

@@ -190,7 +190,7 @@ func (w *world) leaderless() bool { return !w.canSeal(w.oracle.known().roster) }
 
 func (w *world) canSeal(r *roster.Roster) bool {
 	a := r.Authority()
-	return len(filter(w.nodes, func(n *node) bool { return a.IsVoucher(n.key) && !n.destroyed })) >= a.Q()
+	return len(filter(w.nodes, func(n *node) bool { return a.IsSealer(n.key) && !n.destroyed })) >= a.Q()
 }
 
 // pushOn approves all that waits and one more change, and clears what is in the way.
@@ -267,7 +267,7 @@ func (w *world) checkService() {
 				lacks = "a lease"
 			case openable && (len(v.Secrets) == 0 || v.Secrets[0].Epoch < newest.Epoch):
 				lacks = "the newest secret"
-			case v.IsVoucher(late.key) && late.ledger().Floor() > 0 && !w.plans.disaster && w.spareFaults() == (w.Vouchers-1)/3:
+			case v.IsVoucher(late.key) && late.ledger().Floor() > 0 && !w.plans.disaster && w.spareFaults() == w.tolerated():
 				lacks = "the whole log"
 			default:
 				continue

@@ -109,9 +109,12 @@ func (o *oracle) touch(n *node, v *view.View) {
 	if !n.mayVouch || !a.IsVoucher(n.key) {
 		return
 	}
-	times := append(make([]time.Duration, 0, 16), o.w.now)
+	times := make([]time.Duration, 0, 16)
+	if a.IsSealer(n.key) {
+		times = append(times, o.w.now)
+	}
 	for _, other := range o.w.nodes {
-		if at, ok := n.heardAt[other]; ok && other.mayVouch && a.IsVoucher(other.key) {
+		if at, ok := n.heardAt[other]; ok && other.mayVouch && a.IsSealer(other.key) {
 			times = append(times, at)
 		}
 	}

@@ -148,7 +148,7 @@ func (w *world) spareFaults() int {
 	if w.Reseats {
 		return 0
 	}
-	return (w.Vouchers-1)/3 - len(filter(w.nodes, func(n *node) bool { return n.mayVouch && (n.forgot || !n.honest()) }))
+	return w.tolerated() - len(filter(w.nodes, func(n *node) bool { return n.mayVouch && (n.forgot || !n.honest()) }))
 }
 
 // oldDisk takes a backup, or brings a node back from one, or from nothing but its key.
@@ -256,7 +256,7 @@ func (w *world) disaster() {
 	case 1:
 		w.partition()
 	default:
-		for _, n := range some(w, w.nodes, func(n *node) bool { return a.IsVoucher(n.key) })[:len(a.Vouchers)-a.Q()+1] {
+		for _, n := range some(w, w.nodes, func(n *node) bool { return a.IsSealer(n.key) })[:len(a.Sealers())-a.Q()+1] {
 			w.say("%s is destroyed", n.name)
 			if n.destroyed = true; n.up() {
 				n.crash()

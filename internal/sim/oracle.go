@@ -169,10 +169,11 @@ func (o *oracle) adopt(e *entry, who string, movers []wire.Key) {
 	h := &e.Header
 	for what, is := range map[string]bool{
 		"entries": true, "openers": h.Opener(), "drops": len(h.Drops) > 0, "thaws": len(h.Convicts) > 0, "reseats": h.Confirms(),
-		"adoptions":       len(e.voters) < e.Judges().K,
-		"removals":        len(e.Removes) > 0,
-		"admin changes":   !e.roster.Authority().SameAdmins(e.parent.roster.Authority()),
-		"voucher changes": !e.roster.Authority().SameVouchers(e.parent.roster.Authority()),
+		"adoptions":                 len(e.voters) < e.Judges().K,
+		"removals":                  len(e.Removes) > 0,
+		"admin changes":             !e.roster.Authority().SameAdmins(e.parent.roster.Authority()),
+		"changes of other vouchers": !h.IsAuthority() && !slices.Equal(e.roster.Authority().Vouchers, e.parent.roster.Authority().Vouchers),
+		"voucher changes":           !e.roster.Authority().SameVouchers(e.parent.roster.Authority()),
 	} {
 		if is {
 			o.w.seen["accepted "+what]++
@@ -207,7 +208,7 @@ func (o *oracle) committed(n *node, b chain.Ballot) {
 	o.w.ambush(n, 0.1)
 	o.commits[b] = append(o.commits[b], n.key)
 	set := o.entries[b.Set].roster.Authority()
-	liars := filter(o.w.nodes, func(n *node) bool { return !n.honest() && set.IsVoucher(n.key) })
+	liars := filter(o.w.nodes, func(n *node) bool { return !n.honest() && set.IsSealer(n.key) })
 	if len(o.commits[b])+len(liars) >= set.Q() {
 		o.accept(target, "the vouchers have sealed")
 	}

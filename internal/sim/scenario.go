@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"crypto/ecdh"
 	"fmt"
 	"math/rand/v2"
@@ -19,10 +20,15 @@ import (
 // A shape is an organisation as a run finds it.
 type shape struct {
 	Admins, Vouchers int
-	Lease            time.Duration
+	// Seats bounds the sealers, unless it is 0.
+	Seats int
+	Lease time.Duration
 	// History is how many entries follow genesis.
 	History int
 }
+
+// tolerated returns how many vouchers may lie or forget.
+func (s shape) tolerated() int { return (cmp.Or(s.Seats, s.Vouchers) - 1) / 3 }
 
 // A scenario says what may happen in one run. Each run allows only a few kinds
 // of trouble, so that those few happen often enough to interleave.
@@ -78,12 +84,26 @@ func drawScenario(rng *rand.Rand) scenario {
 		s.Cheats = 1 + rng.IntN(1+s.Admins/9)
 	}
 	if !s.Reseats && chance(0.6) {
-		s.Liars = (s.Vouchers - 1) / 3
+		s.Liars = s.tolerated()
 	}
 	if s.Reseats && s.Admins < 5 { // a reseat tolerates no bad admin among so few
 		s.Cheats, s.Backups = 0, false
 	}
 	s.WrongClocks = chance(0.5)
+	return s
+}
+
+// Bounded is the first of the seeds whose organisations have more vouchers than sealers.
+const Bounded = 1_000_000_000
+
+func scenarioFor(seed uint64, rng *rand.Rand) scenario {
+	s := drawScenario(rng)
+	if seed < Bounded {
+		return s
+	}
+	s.Seats = max(s.Vouchers, 2)
+	s.Vouchers = s.Seats + pick(rng, 0, 1, 2, s.Seats+1) // the last makes the others a majority
+	s.VoucherChanges = s.VoucherChanges || s.Vouchers == s.Seats
 	return s
 }
 
@@ -125,7 +145,7 @@ func newCast(s shape) *cast {
 			})
 		}
 	}
-	o := chaintest.New(chaintest.Spec{Admins: s.Admins, Lease: s.Lease, Devices: all[:len(all)-newcomers], Cheap: true})
+	o := chaintest.New(chaintest.Spec{Admins: s.Admins, Lease: s.Lease, Seats: s.Seats, Devices: all[:len(all)-newcomers], Cheap: true})
 	c := &cast{scope: o.Scope, oldest: o.Disk(wire.Key{}, o.History()), names: map[wire.Key]string{}}
 	if s.History > 0 {
 		o.Fill(s.History-1, 2)

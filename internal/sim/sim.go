@@ -71,7 +71,7 @@ const maxSteps = 3_000_000
 func Run(seed uint64, trace io.Writer) Result {
 	w := newWorld(seed, trace)
 	return w.play(func() {
-		w.populate(drawScenario(w.rng))
+		w.populate(scenarioFor(seed, w.rng))
 		w.storm()
 		w.calm()
 	})

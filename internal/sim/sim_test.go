@@ -37,23 +37,28 @@ func TestSeeds(t *testing.T) {
 	)
 	next.Store(from)
 	wanted := regexp.MustCompile(*only)
+	run := func(seed uint64) {
+		if *only != "" && !wanted.MatchString(fmt.Sprintf("%+v", scenarioFor(seed, newWorld(seed, nil).rng))) {
+			return
+		}
+		r := Run(seed, nil)
+		if r.Failure != nil && (*broken == "" || slices.Contains(strings.Split(*broken, ","), string(r.Failure.Promise))) {
+			failed.Add(1)
+			t.Errorf("seed %d: %v", seed, r.Failure)
+		}
+		mu.Lock()
+		seen["runs"]++
+		for what, n := range r.Seen {
+			seen[what] += n
+		}
+		mu.Unlock()
+	}
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for seed := next.Add(1) - 1; seed < to && failed.Load() < uint64(*failures); seed = next.Add(1) - 1 {
-				if *only != "" && !wanted.MatchString(fmt.Sprintf("%+v", drawScenario(newWorld(seed, nil).rng))) {
-					continue
+				if run(seed); seed%4 == 0 && seed < Bounded {
+					run(Bounded + seed)
 				}
-				r := Run(seed, nil)
-				if r.Failure != nil && (*broken == "" || slices.Contains(strings.Split(*broken, ","), string(r.Failure.Promise))) {
-					failed.Add(1)
-					t.Errorf("seed %d: %v", seed, r.Failure)
-				}
-				mu.Lock()
-				seen["runs"]++
-				for what, n := range r.Seen {
-					seen[what] += n
-				}
-				mu.Unlock()
 			}
 		})
 	}
@@ -70,7 +75,7 @@ func TestSeeds(t *testing.T) {
 	// A batch in which these never happen has checked little.
 	for _, what := range []string{
 		"accepted openers", "accepted drops", "accepted thaws", "accepted reseats", "accepted removals", "accepted admin changes",
-		"accepted voucher changes", "retried commits", "lapsed", "catching-up", "secrets spread", "old disks", "restored admins", "overruled grants",
+		"accepted voucher changes", "accepted changes of other vouchers", "retried commits", "lapsed", "catching-up", "secrets spread", "old disks", "restored admins", "overruled grants",
 		"withdrawals", "too-late", "quarantined", "released", "releases by a quorum", "agreed quarantines",
 		"signatures that name withdrawals", "orders offered again", "replayed files", "orders that outlast a retirement",
 	} {

@@ -22,9 +22,9 @@ import (
 type Spec struct {
 	Seed   uint64
 	Admins int
-	// K, M and Lease are 0 for their defaults.
-	K, M  int
-	Lease time.Duration
+	// K, M, Seats and Lease are 0 for their defaults.
+	K, M, Seats int
+	Lease       time.Duration
 	// Format is 0 for the latest.
 	Format uint64
 	// Devices holds at least one voucher, and gateways before their phones.
@@ -74,7 +74,7 @@ func parallel(n int, f func(i int)) {
 // New starts an organisation.
 func New(spec Spec) *Org {
 	o := &Org{Spec: spec, signers: map[wire.Key]wire.Signer{}}
-	c := roster.Change{Lease: spec.Lease, Quorum: &spec.K, M: &spec.M, Add: make([]roster.Member, len(spec.Devices))}
+	c := roster.Change{Lease: spec.Lease, Quorum: &spec.K, M: &spec.M, Seats: spec.Seats, Add: make([]roster.Member, len(spec.Devices))}
 	if spec.Format != 1 {
 		c.Format = cmp.Or(spec.Format, roster.LatestFormat)
 	}
@@ -123,9 +123,10 @@ func (o *Org) Change(c roster.Change) roster.Change {
 
 // Add returns a change that adds devices.
 func (o *Org) Add(devices ...Device) roster.Change {
-	var c roster.Change
+	c := roster.Change{Add: make([]roster.Member, len(devices))}
+	parallel(len(devices), func(i int) { c.Add[i] = devices[i].Member(o.Spec.Seed) })
 	for _, d := range devices {
-		if c.Add = append(c.Add, d.Member(o.Spec.Seed)); d.Voucher {
+		if d.Voucher {
 			c.AddVouchers = append(c.AddVouchers, o.Key(d.Name))
 		}
 	}

@@ -136,12 +136,13 @@ func (w *world) countVouchers(t record.Time) {
 	open := func(a, b int) bool { return !w.severed[a][b].hold(t) }
 	talk := func(a, b int) bool { return open(a, b) && open(b, a) }
 	live := w.liveAt(t)
-	running, sound := make([][]int, len(live)), make([][]int, len(live))
+	running, sound, relays := make([][]int, len(live)), make([][]int, len(live)), make([][]int, len(live))
 	for i, r := range live {
-		running[i], sound[i] = w.headcount(r, t)
+		running[i], sound[i] = w.headcount(w.sealers(r), t)
+		_, relays[i] = w.headcount(w.named(r.vouchers), t)
 	}
 	routed := w.reach(open, func(int) bool { return true })
-	relayed := w.reach(talk, func(via int) bool { return !slices.ContainsFunc(sound, func(n []int) bool { return n[via] == 0 }) })
+	relayed := w.reach(talk, func(via int) bool { return !slices.ContainsFunc(relays, func(n []int) bool { return n[via] == 0 }) })
 	for a := range w.groups {
 		for b := range w.groups {
 			w.stranded[a][b].set(t, !relayed[a][b])
@@ -164,10 +165,10 @@ func (w *world) countVouchers(t record.Time) {
 	}
 }
 
-// headcount returns how many of a regime's vouchers in each group were running, and how many of those were sound.
-func (w *world) headcount(r *regime, t record.Time) (running, sound []int) {
+// headcount returns how many of some vouchers in each group were running, and how many of those were sound.
+func (w *world) headcount(vouchers []*device, t record.Time) (running, sound []int) {
 	running, sound = make([]int, len(w.groups)), make([]int, len(w.groups))
-	for _, d := range w.named(r.vouchers) {
+	for _, d := range vouchers {
 		if !d.down.hold(t) && !d.paused.hold(t) {
 			if running[d.group]++; !d.rogue.hold(t) && !d.diskFull.hold(t) && d.honest(t) && t < d.leaving {
 				sound[d.group]++

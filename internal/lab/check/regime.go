@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"maps"
 	"reflect"
 	"slices"
@@ -90,9 +91,19 @@ func (r *regime) m() int {
 	return min(3, (len(r.vouchers)+2)/3)
 }
 
-// q is the vouchers' quorum.
+// seats is how many vouchers seal. No scenario has more than 150 in a log of an earlier format.
+func (r *regime) seats() int { return min(len(r.vouchers), max(150, 3*r.statedM+10)) }
+
+// sealers returns the vouchers with the lowest keys.
+func (w *world) sealers(r *regime) []*device {
+	all := slices.Clone(w.named(r.vouchers))
+	slices.SortStableFunc(all, func(a, b *device) int { return cmp.Compare(a.Key, b.Key) })
+	return all[:min(len(all), r.seats())]
+}
+
+// q is the sealers' quorum.
 func (r *regime) q() int {
-	v := len(r.vouchers)
+	v := r.seats()
 	return max(r.m(), (v+min(r.m()+3, (v-1)/3))/2+1)
 }
 

@@ -73,6 +73,8 @@ type Device struct {
 	Voucher  bool     `json:"voucher,omitzero"`
 	Joining  bool     `json:"joining,omitzero"`
 	Behind   int      `json:"behind,omitzero"`
+	// Key is the start of its public key, in hex. The vouchers with the lowest are the sealers.
+	Key string `json:"key,omitzero"`
 	// Lossy is true if the site's uplink may drop packets by itself.
 	Lossy bool `json:"lossy,omitzero"`
 	// Delay is that of the site's uplink, one way, and Open is true if anyone can send to the site's gateway.

@@ -83,6 +83,8 @@ func (s Scenario) Plan() (*Plan, error) {
 		return nil, fmt.Errorf("a quorum of %d is no majority of %d admins", s.Quorum, s.Admins)
 	case s.History.Entries < 0 || s.History.Entries > MaxEntries || s.History.Authority < 0:
 		return nil, fmt.Errorf("a history has up to %d entries", MaxEntries)
+	case s.History.Members < 0 || s.History.Members > MaxLogged || s.History.Enrolments() > s.History.Entries:
+		return nil, fmt.Errorf("a history adds up to %d members, and takes an entry for each %d", MaxLogged, MembersPerEntry)
 	case s.History.Authority > s.History.Entries:
 		return nil, fmt.Errorf("a history of %d entries can't have %d authority entries", s.History.Entries, s.History.Authority)
 	case s.Lease < roster.MinLease || s.Lease > roster.MaxLease:
@@ -200,7 +202,7 @@ func (p *Plan) setUp() error {
 		if err != nil {
 			return fmt.Errorf("devices, item %d: %w", i+1, err)
 		}
-		if setup.Behind < 0 || setup.Behind > p.History.Entries {
+		if setup.Behind < 0 || setup.Behind > p.History.Entries-p.History.Enrolments() {
 			return fmt.Errorf("devices, item %d: a history of %d entries leaves nobody %d behind", i+1, p.History.Entries, setup.Behind)
 		}
 		for _, name := range names {

@@ -25,6 +25,7 @@ const (
 	MaxDevices  = 65_535
 	MaxAdmins   = 100
 	MaxEntries  = 1_000_000
+	MaxLogged   = 130_000
 	MaxSteps    = 100_000
 )
 
@@ -73,6 +74,12 @@ func (l Limits) check() error {
 	return nil
 }
 
+// MembersPerEntry is how many of History.Members one entry adds.
+const MembersPerEntry = 5000
+
+// Enrolments returns how many entries add the Members. They come first, and every device holds them.
+func (h History) Enrolments() int { return (h.Members + MembersPerEntry - 1) / MembersPerEntry }
+
 // History is the log that exists before the run.
 type History struct {
 	// Entries is its least length.
@@ -80,6 +87,8 @@ type History struct {
 	// Authority is how many of the entries that every device that is behind
 	// lacks are authority entries.
 	Authority int `yaml:"authority"`
+	// Members is how many more members there are, in the log only. They are spread over the sites' networks.
+	Members int `yaml:"members"`
 }
 
 // A Site is a LAN behind one uplink. Its devices are NAME-gateway, which is a

@@ -1,0 +1,25 @@
+# ten-times.yaml for one machine: 200 live gateways, so that not all are sealers, and 9,800 members, most in the log only.
+version: 1
+name: ten-times-small
+seed: 1
+lease: 48h
+history: {entries: 2500, authority: 20, members: 9553}
+sites:
+  - {name: desk, count: 3, devices: 2, uplink: {delay: 25ms, loss: 0.01}}
+  - {name: town, count: 17, devices: 1, uplink: {delay: 25ms, loss: 0.01}}
+  - {name: clinic, count: 20, devices: 3, uplink: {delay: 25ms, loss: 0.01, nat: easy}}
+  - {name: new, count: 4, devices: 2, uplink: {delay: 25ms, loss: 0.01, nat: easy}}
+  - {name: village, count: 116, devices: 1, uplink: {delay: 25ms, loss: 0.01, nat: easy}}
+  - {name: mobile, count: 40, devices: 1, uplink: {delay: 25ms, loss: 0.01, nat: hard}}
+devices:
+  - {on: "new*-1", joining: true}
+traffic:
+  - {kind: probes, from: "clinic*-1", to: "clinic*-gateway", every: 500ms}
+steps:
+  - {at: 20s, do: sample, label: quiet}
+  - {at: 30s, do: sample, label: removals}
+  - {at: 34s, do: remove, on: "clinic*-2", each: 4s, stolen: true, rate: 700, approvals: [{admin: admin1}, {admin: admin2}, {admin: admin3}, {admin: admin4}, {admin: admin5, after: 2s}]}
+  - {at: 122s, do: sample, label: adds}
+  - {at: 124s, do: add, on: joining, each: 8s}
+duration: 170s
+expect: [one-chain, never-lost, quorum, members-only, cut-off, tunnels]
