@@ -227,7 +227,7 @@ func (w *world) reject() {
 
 // victim returns a device that the organisation can do without, or nil.
 func (w *world) victim() *node {
-	quiet := !w.Reseats && !w.VoucherChanges && !w.OldDisks && w.Liars == 0 && w.Vouchers >= 4 &&
+	quiet := !w.Reseats && !w.VoucherChanges && !w.OldDisks && w.Liars == 0 && w.tolerated() > 0 &&
 		!slices.ContainsFunc(w.nodes, func(n *node) bool { return n.mayVouch && n.stolen })
 	return one(w, w.nodes, func(n *node) bool {
 		return n.stolen || (!n.mayVouch || quiet) && n.index != w.Vouchers // one device is never stolen
