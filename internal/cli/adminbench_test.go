@@ -22,9 +22,11 @@ func joinRequest(b *testing.B, name string) string {
 }
 
 // benchDesk is a running gateway with the admins' keys beside it.
-func benchDesk(b *testing.B) rig {
-	r := newRig(b, largeGateway)
-	for i := range largeOrg().Admins {
+func benchDesk(b *testing.B) rig { return deskIn(b, largeOrg()) }
+
+func deskIn(b *testing.B, org *chaintest.Org) rig {
+	r := rigIn(b, org, largeGateway)
+	for i := range org.Admins {
 		name := chaintest.AdminName(i)
 		needed(b, adminkey.Write(filepath.Join(r.work, name), name, chaintest.Key(1, name)))
 	}
@@ -98,4 +100,21 @@ func rules(b *testing.B, dir string, port int) string {
 		b.Fatal(err)
 	}
 	return "rules"
+}
+
+// BenchmarkTenTimes times whole processes at 1,400 clinics of 70, enrolled one at a time.
+// Every voucher seals in format 2, and 150 do in format 3.
+func BenchmarkTenTimes(b *testing.B) {
+	for _, format := range []uint64{2, 3} {
+		b.Run(fmt.Sprint("format=", format), func(b *testing.B) {
+			r, n := deskIn(b, chaintest.Grown(format, 1400, 70)), 0
+			remove := func() string { n++; return fmt.Sprintf("remove clinic-%d-device-1 --yes --key admin1", n) }
+			r.run(b, remove()) // a key's first use checks every past seal
+			r.run(b, "approve --all --yes --key admin2")
+			r.measure(b, "remove", remove)
+			r.measure(b, "approve", func() string { r.run(b, remove()); return "approve --all --yes --key admin2" })
+			r.measure(b, "pending", func() string { return "pending" })
+			r.measure(b, "status", func() string { return "status" })
+		})
+	}
 }

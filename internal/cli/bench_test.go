@@ -35,11 +35,13 @@ var largeOrg = sync.OnceValue(func() *chaintest.Org {
 	return org
 })
 
-// A rig is one device of largeOrg, on which a benchmark runs whole processes.
+// A rig is one device, on which a benchmark runs whole processes.
 type rig struct{ work, state string }
 
-func newRig(b *testing.B, name string) rig {
-	org, r := largeOrg(), rig{work: b.TempDir()}
+func newRig(b *testing.B, name string) rig { return rigIn(b, largeOrg(), name) }
+
+func rigIn(b *testing.B, org *chaintest.Org, name string) rig {
+	r := rig{work: b.TempDir()}
 	r.state = filepath.Join(r.work, "state")
 	id := store.Identity{
 		Name: name, Seed: chaintest.KeySeed(1, name), TunnelSeed: [32]byte(chaintest.TunnelKey(1, name).Bytes()),

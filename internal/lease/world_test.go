@@ -11,7 +11,6 @@ import (
 
 	"qmesh/internal/chain/chaintest"
 	"qmesh/internal/clock"
-	"qmesh/internal/pace"
 	"qmesh/internal/pace/timeline"
 	"qmesh/internal/view"
 	"qmesh/internal/wire"
@@ -78,9 +77,9 @@ func seededWorld(t testing.TB, seed byte, sites, m int, length time.Duration) *w
 
 // A plan has size devices at its first site, and three at each other. With no hubs, every gateway is one.
 type plan struct {
-	seed                 byte
-	sites, size, hubs, m int
-	length               time.Duration
+	seed                        byte
+	sites, size, hubs, m, seats int
+	length                      time.Duration
 }
 
 func build(t testing.TB, p plan) *world {
@@ -89,7 +88,7 @@ func build(t testing.TB, p plan) *world {
 	specs := append(chaintest.Clinics(1, size), chaintest.Clinics(sites, 3)[3:]...)
 	w := &world{
 		size: size, hubs: cmp.Or(p.hubs, sites), paths: map[[2]*device]bool{},
-		org:    chaintest.New(chaintest.Spec{Seed: 1, Admins: 1, M: m, Lease: length, Devices: specs, Cheap: true}),
+		org:    chaintest.New(chaintest.Spec{Seed: 1, Admins: 1, M: m, Seats: p.seats, Lease: length, Devices: specs, Cheap: true}),
 		source: rand.NewChaCha8([32]byte{seed}), byKey: map[wire.Key]*device{},
 	}
 	w.rng = rand.New(w.source)
@@ -113,9 +112,6 @@ func build(t testing.TB, p plan) *world {
 	within := time.Second
 	if p.hubs > 0 {
 		within = 3 * time.Second // grants cross a hub as well
-	}
-	if sites > 140 {
-		within += 2 * pace.SendTime * time.Duration(sites) // the gap between confirmations
 	}
 	w.wantLeases(t, within, w.devices...)
 	return w

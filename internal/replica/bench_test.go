@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"qmesh/internal/chain"
 	"qmesh/internal/chain/chaintest"
 	"qmesh/internal/replica"
 	"qmesh/internal/wire"
@@ -100,5 +101,39 @@ func BenchmarkRemovalTraffic(b *testing.B) {
 		}
 		b.ReportMetric(float64(total/len(laptops)), "bytes/device")
 		b.ReportMetric(float64(messages)/float64(len(laptops)), "messages/device")
+	}
+}
+
+// BenchmarkTenTimes has 1,400 clinics of 70, enrolled one at a time, with no network and no disk.
+// Every voucher seals in format 2, and 150 do in format 3.
+func BenchmarkTenTimes(b *testing.B) {
+	for _, format := range []uint64{2, 3} {
+		b.Run(fmt.Sprint("format=", format), func(b *testing.B) {
+			m := &mesh{TB: b, org: chaintest.Grown(format, 1400, 70), now: time.Hour}
+			source := m.startOn(laptop(1, 2), m.org.Disk(m.org.Key(laptop(1, 2)), m.org.Checkpoint()))
+			b.Run("join", func(b *testing.B) { // times both ends
+				for b.Loop() {
+					m.now += time.Hour // so that the peer's rate limit plays no part
+					d, start := m.empty(laptop(1, 1)), m.now
+					m.link(d, source)
+					m.await("it joins", time.Minute, d.atHead)
+					b.ReportMetric(float64(d.Stats().Verified), "entries-verified")
+					b.ReportMetric(float64(d.logBytes())/1e6, "MB")
+					b.ReportMetric(float64((m.now-start)/hop/2), "round-trips")
+					d.crash()
+					m.devices = m.devices[:1]
+					m.run(time.Second, nil) // its last pull must not be answered to its successor
+				}
+			})
+			b.Run("removal", func(b *testing.B) { // times one device taking the sealed entry
+				for b.Loop() {
+					b.StopTimer()
+					r := m.org.Append(m.org.Remove(laptop(int(m.org.Head.Header.Position%1400)+1, 3)))
+					b.ReportMetric(float64(len(wire.Encode(r))), "bytes")
+					b.StartTimer()
+					source.take(chain.Bundle{Records: []chain.Record{r}})
+				}
+			})
+		})
 	}
 }

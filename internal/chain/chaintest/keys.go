@@ -4,6 +4,7 @@ import (
 	"crypto/ecdh"
 	"crypto/sha256"
 	"fmt"
+	"slices"
 
 	"qmesh/internal/roster"
 	"qmesh/internal/wire"
@@ -88,4 +89,14 @@ func CheapScheme(claims []wire.Claim) bool {
 		}
 	}
 	return true
+}
+
+// Grown returns Clinics that were enrolled one at a time, so that each took an entry, with nine admins.
+func Grown(format uint64, sites, devicesPerSite int) *Org {
+	devices := Clinics(sites, devicesPerSite)
+	o := New(Spec{Seed: 1, Admins: 9, Format: format, Devices: devices[:devicesPerSite]})
+	for clinic := range slices.Chunk(devices[devicesPerSite:], devicesPerSite) {
+		o.Append(o.Add(clinic...))
+	}
+	return o
 }
