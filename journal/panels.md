@@ -41,7 +41,7 @@ The network simulator, with leases and seals running over it, had 13 of seeds 0 
 and not repeating a grant that is too old brought that to 9. Those were not measured apart. Keeping vouchers behind NAT from granting even in a small mesh was also tried. It left 9,
 and took over 5 s to get past two stalling hubs of three, so it was dropped.
 
-What remains of the square is the asking in turn that `status --sites` needs. It has a fixed rate for the whole mesh.
+What remained of the square was the asking in turn that `status --sites` needed, until [collectors](seeing-the-fleet.md) replaced it.
 
 ## Seals
 

@@ -29,7 +29,8 @@ Sending the question straight to the collector, with `Try` for `Send` in the dae
 | by the links | 18.0 | 71 to 92 | 40.0 | 527 to 804 |
 | straight | 18.2 | 63 to 86 | 40.1 | 427 to 659 |
 
-The second scenario was sampled in the first minutes after a start, while the lease rounds still asked every voucher in turn, so only its differences mean anything.
+The second scenario was sampled in the first minutes after a start, while the lease rounds still asked every voucher in turn, so only its differences mean anything. That asking has since gone,
+and without it the same sample by the links gives 11.9 behind NAT, and 116 to 276 at the hubs.
 Straight is cheaper for hubs. It lost because a site with no UDP would need a second way, and because control traffic keeps to the [standing links](constant-work.md).
 
 ## What the tests found

@@ -12,7 +12,6 @@ import (
 	"qmesh/internal/api"
 	"qmesh/internal/chain"
 	"qmesh/internal/clock"
-	"qmesh/internal/lease"
 	"qmesh/internal/overlay"
 	"qmesh/internal/policy"
 	"qmesh/internal/replica"
@@ -141,9 +140,6 @@ func (d *Daemon) describeMembership(s *api.Status, v *view.View, heard map[wire.
 			site := api.Site{Network: m.Networks[0], Voucher: m.Name, Key: key, Devices: homes[m.Networks[0]]}
 			if ago, ok := heard[key]; ok {
 				site.Heard = new(ago.Seconds())
-				if s.Voucher { // any other device hears from a voucher only by chance
-					site.LeaseLeft = new(lease.LeftAtMost(a, ago).Seconds())
-				}
 			}
 			s.Sites = append(s.Sites, site)
 		}

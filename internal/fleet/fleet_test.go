@@ -58,6 +58,25 @@ func TestADarkSiteLapsesNoSoonerThanItsLease(t *testing.T) {
 	w.want(w.gateways, d, OK)
 }
 
+// The site renews at the last moment before it is cut off, which is at each point of a round in turn.
+func TestNoLeaseOutlastsWhatAnotherSiteShowsForIt(t *testing.T) {
+	t.Parallel()
+	for phase := time.Duration(0); phase < longestRound; phase += time.Second {
+		w := settled(t, 7)
+		w.run(phase)
+		d, end := w.gateways[6], w.now+w.roster.Authority().Lease
+		d.off = true
+		for range 30 {
+			for _, by := range w.gateways[4:6] { // a collector, and one that is not
+				if shown := w.seen(by, d).LeaseLeft; shown < end-w.now {
+					t.Fatalf("%s shows %v, and %v is left", by.site, shown, end-w.now)
+				}
+			}
+			w.run(5 * time.Second)
+		}
+	}
+}
+
 func TestAGatewayThatBootsWithNoLeaseIsNotCalledLapsed(t *testing.T) {
 	t.Parallel()
 	w := settled(t, 7)

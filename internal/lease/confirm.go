@@ -26,10 +26,6 @@ type confirmer struct {
 	window             pace.Window
 	spare              int           // how many to ask beyond the quorum
 	paidAt             time.Duration // rounds may run one ahead of their gaps
-
-	// swept counts the questions of the sweep, and sweepAt is when the next is due.
-	swept   int
-	sweepAt time.Duration
 }
 
 // Granting reports whether this voucher has lately been asked for its own grant.
@@ -78,28 +74,6 @@ func (k *Keeper) openRound() {
 	c.window.Open(now, others, a.Q()+c.spare)
 	c.asked = now
 	k.countAnswer(word{voucher: k.self, made: now})
-}
-
-// sweepGap is the least time between the questions of a sweep. The whole mesh asks under 70 a second.
-func sweepGap(vouchers int) time.Duration { return 3 * pace.SendTime * time.Duration(vouchers) }
-
-// stepSweep asks the other vouchers in turn, so that status can say when each was last heard.
-// Among a few, rounds do that.
-func (k *Keeper) stepSweep() time.Duration {
-	c, now, a := &k.confirm, k.now.Boot, k.facts.Roster.Authority()
-	n := len(a.Vouchers)
-	if n <= pace.Few {
-		return pace.Never
-	}
-	if now >= c.sweepAt {
-		i, _ := a.VoucherIndex(k.self)
-		k.send(a.Vouchers[(i+1+c.swept%(n-1))%n], Message{Ask: new(k.mint.nonce(now))})
-		c.swept++
-		if c.sweepAt = now + sweepGap(n); c.swept >= n {
-			c.sweepAt = max(c.sweepAt, now+k.facts.length()/11/time.Duration(n))
-		}
-	}
-	return c.sweepAt
 }
 
 func (k *Keeper) answered(from wire.Key, a *Answer) error {

@@ -41,20 +41,14 @@ func TestCallsCannotWearADeviceOut(t *testing.T) {
 	}
 }
 
-func TestLeasesStayFullAndEveryVoucherIsHeardFrom(t *testing.T) {
+func TestLeasesStayFull(t *testing.T) {
 	t.Parallel()
 	const sites = 40
 	w := newWorld(t, sites, 3, long)
-	g := w.gateway(1)
 	w.Run(long / 10)
 	for range day / time.Minute {
 		if w.Run(time.Minute); w.laptop(1).keeper.Status(w.laptop(1).now()).Left < long*92/100 {
 			t.Fatal("a connected device's lease ran down")
-		}
-		for site := 2; site <= sites; site++ {
-			if at, _ := g.keeper.Heard(w.gateway(site).key); g.now().Boot-at > long/10 {
-				t.Fatalf("site %d last answered %v ago, which is more than two rounds", site, g.now().Boot-at)
-			}
 		}
 	}
 }
@@ -93,23 +87,5 @@ func TestASiteThatOnlyAsksIsNotShownAsHeard(t *testing.T) {
 	g.receive(dark, Message{Ask: &Nonce{}})
 	if at, _ := g.keeper.Heard(dark.key); g.now().Boot-at < day {
 		t.Errorf("a site that has been cut off for a day was last heard %v ago", g.now().Boot-at)
-	}
-}
-
-func TestNoLeaseOutlastsWhatAnotherSiteShowsForIt(t *testing.T) {
-	t.Parallel()
-	const sites = 40
-	w := newWorld(t, sites, 3, long)
-	here := w.gateway(1)
-	w.Run(long / 4)
-	for range 144 {
-		w.Run(10 * time.Minute)
-		for site := 2; site <= sites; site++ {
-			heard, _ := here.keeper.Heard(w.gateway(site).key)
-			laptop := w.laptop(site)
-			if left, shown := laptop.keeper.Status(laptop.now()).Left, LeftAtMost(w.org.Head.Roster.Authority(), here.now().Boot-heard); left > shown {
-				t.Fatalf("site %d, if cut off now, has %v left and is shown with %v", site, left, shown)
-			}
-		}
 	}
 }

@@ -143,7 +143,6 @@ func Open(cfg Config, facts Facts, now clock.Time) (*Keeper, error) {
 	k.confirm = confirmer{asOf: longAgo, asked: longAgo, wanted: longAgo, answers: tally{}, quorum: tally{}, backlog: backlog{}}
 	k.granter = granter{signed: longAgo, requests: map[asker]*request{}}
 	k.relay = relay{queue: map[asker]*request{}}
-	k.confirm.sweepAt = now.Boot + Settle + k.upTo(Settle)
 	k.calendar = calendar{first: k.ownClock(), clocks: map[wire.Key]origin{}}
 	if err := k.restore(); err != nil {
 		return nil, err
@@ -167,7 +166,6 @@ func (k *Keeper) Update(now clock.Time, facts Facts) {
 	}
 	if was, is := before.Roster.Authority(), facts.Roster.Authority(); was.Lease != is.Lease || !was.SameVouchers(is) {
 		k.holder.renewAt(now.Boot)
-		k.confirm.sweepAt = min(k.confirm.sweepAt, now.Boot+Settle)
 		k.confirm.asked = min(k.confirm.asked, k.confirm.asOf) // a round under way has the wrong vouchers
 	}
 	for _, w := range k.holder.backlog.release(&facts) {
@@ -228,7 +226,7 @@ func (k *Keeper) Step(now clock.Time) time.Duration {
 	k.stepRelay()
 	wake := pace.Never
 	if k.facts.counts(k.self) {
-		wake = min(k.stepConfirm(), k.stepGrants(), k.stepSweep())
+		wake = min(k.stepConfirm(), k.stepGrants())
 	}
 	k.finishRenewal() // a voucher's own grant may have been the last
 	return min(wake, k.nextFlight(), k.nextRenewal(), k.nextErrand(), k.stepPhase(), k.stepRecord())

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"qmesh/internal/pace"
 )
 
 // stall has a site's gateway, and the hub of its lowest border, say "wait" to everything.
@@ -251,16 +249,13 @@ func TestTimeLostToALiarIsNotTakenForASlowNetwork(t *testing.T) {
 	}
 }
 
-// BenchmarkRound gives what one renewal of every lease costs off site, without the sweep.
+// BenchmarkRound gives what one renewal of every lease costs off site.
 func BenchmarkRound(b *testing.B) {
 	const rounds = 4
 	for _, size := range [][2]int{{140, 6}, {140, 28}, {1400, 60}, {1400, 280}} {
 		b.Run(fmt.Sprintf("vouchers=%d/hubs=%d", size[0], size[1]), func(b *testing.B) {
 			for b.Loop() {
 				w := build(b, plan{seed: 1, sites: size[0], hubs: size[1], m: 3, length: long})
-				for _, d := range w.devices {
-					d.keeper.confirm.sweepAt = pace.Never
-				}
 				w.Run(long / 40 * 5 / 2)
 				for _, d := range w.devices {
 					d.offSite, d.uplink = 0, 0

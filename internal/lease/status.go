@@ -6,7 +6,6 @@ import (
 
 	"qmesh/internal/clock"
 	"qmesh/internal/pace"
-	"qmesh/internal/roster"
 	"qmesh/internal/view"
 	"qmesh/internal/wire"
 )
@@ -120,14 +119,4 @@ func (s Status) Warnings() (warnings []string) {
 func (k *Keeper) Heard(voucher wire.Key) (at time.Duration, ok bool) {
 	at = max(k.confirm.answers.at(voucher), k.holder.grants.at(voucher))
 	return at, at != longAgo
-}
-
-// LeftAtMost bounds the leases at a site that is cut off, whose voucher was heard ago. The
-// vouchers are asked in turn, so it may have gone on renewing for a whole sweep after that.
-func LeftAtMost(a *roster.Authority, ago time.Duration) time.Duration {
-	sweep := a.Lease / 8
-	if n := len(a.Vouchers); n > pace.Few {
-		sweep = max(sweep, sweepGap(n)*time.Duration(n))
-	}
-	return min(max(a.Lease+sweep-ago, 0), a.Lease)
 }
