@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -104,7 +105,7 @@ func (o *oracle) lastInOffice(admin wire.Key) *entry {
 func (o *oracle) begunUnder(last *entry, key wire.Key) bool {
 	early := map[wire.Key]bool{}
 	for _, s := range o.signatures[key] {
-		if s.byTool && s.position <= last.Header.Position {
+		if s := cmp.Or(s.remade, s); s.byTool && s.position <= last.Header.Position {
 			early[s.admin] = true
 		}
 	}

@@ -23,6 +23,8 @@ type signature struct {
 
 	// The rest is zero for a signature that was made past the tool.
 	byTool bool
+	// remade is the same signature as its admin's tool later made and dated it, if it was first made by hand.
+	remade *signature
 	// serial is that of the admin's last word.
 	serial uint64
 	// read holds the other admins' words, and subjects what the signature is about.
@@ -44,8 +46,13 @@ func (o *oracle) knew(a *admin, read *chain.Ledger, b chain.Bundle) {
 // record notes the signatures in a bundle that are new: those by how.admin, if it names one.
 func (o *oracle) record(b chain.Bundle, how signature) {
 	put := func(on [32]byte, s chain.Signature, order chain.Order, subjects ...[32]byte) {
-		known := slices.ContainsFunc(o.signatures[on], func(old *signature) bool { return old.sig == s.Sig && old.admin == s.Admin })
-		if known || how.byTool && how.admin != s.Admin {
+		if how.byTool && how.admin != s.Admin {
+			return
+		}
+		if i := slices.IndexFunc(o.signatures[on], func(old *signature) bool { return old.sig == s.Sig && old.admin == s.Admin }); i >= 0 {
+			if old := o.signatures[on][i]; how.byTool && !old.byTool && old.remade == nil {
+				old.remade = &how
+			}
 			return
 		}
 		made := how
