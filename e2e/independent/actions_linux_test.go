@@ -116,9 +116,14 @@ func (w *world) keygen(admin int) string {
 // try runs a command as an admin, and records what came back.
 func (w *world) try(admin int, desk *device, args ...string) (string, error) {
 	since := w.now()
-	printed, err := desk.Try(w.command(append(args, "--yes", "--key", w.key(admin))...)...)
-	w.note(event{Kind: ran, Who: fmt.Sprint("admin", admin), Desk: desk.Name, Since: since, Text: fmt.Sprintf("%.200q: %s %v", args, printed, err)})
-	return printed, err
+	command := w.command(append(args, "--yes", "--key", w.key(admin))...)
+	printed, err := desk.Try(append([]string{"sh", "-c", `env "$@" 2>told`, "sh"}, command...)...)
+	told, _ := os.ReadFile(filepath.Join(desk.Dir, "told"))
+	w.note(event{Kind: ran, Who: fmt.Sprint("admin", admin), Desk: desk.Name, Since: since, Text: fmt.Sprintf("%.200q: %s\n%s", args, printed, told)})
+	if err != nil {
+		return printed, fmt.Errorf("%w%s", err, told)
+	}
+	return printed, nil
 }
 
 // sign repeats a command that is refused, as an admin would whose desk has yet to hear of the change.

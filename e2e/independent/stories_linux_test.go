@@ -91,7 +91,9 @@ func TestWithdrawalsWithQuarantineAndOldDisks(t *testing.T) {
 		}
 	}
 	oldHub()
-	w.run(w.hubs[0], "import", file)
+	if _, err := w.hubs[0].Try(w.command("import", file)...); err == nil {
+		t.Error("a file of withdrawn signatures was not refused")
+	}
 	wait(5)
 	wakeSleeper()
 	heal(everything)

@@ -147,6 +147,7 @@ func (w *world) clinics(n int) (sites []*site) {
 
 // enrol starts every daemon, and makes the mesh as the manual says.
 func (w *world) enrol() {
+	w.t.Cleanup(w.keep)
 	first := w.hubs[0]
 	start := []string{"init", "--name", first.Name, "--network", first.network, "--lease", lease.String()}
 	for admin := 1; admin <= 9; admin++ {
@@ -229,9 +230,7 @@ func (w *world) end(undo ...func()) {
 	for _, f := range undo {
 		f()
 	}
-	r := &record{Lease: lease, Devices: map[string]place{}, Flows: w.flows}
 	for _, d := range w.devices {
-		r.Devices[d.Name] = d.place
 		w.noteHead(d)
 		if !w.status(d).Running {
 			w.note(event{Kind: crashed, Who: d.Name})
@@ -245,28 +244,41 @@ func (w *world) end(undo ...func()) {
 		w.noteWatched(d)
 	}
 	// After a long outage the kernel waits up to two minutes before it sends again.
-	for deadline := w.now() + 2*time.Minute; ; time.Sleep(2 * time.Second) {
-		r.Events = w.snapshot()
-		r.sort()
-		if len(judge(r).streamsResume()) == 0 || w.now() > deadline {
-			break
-		}
+	for deadline := w.now() + 2*time.Minute; len(judge(w.record()).streamsResume()) > 0 && w.now() < deadline; {
+		time.Sleep(2 * time.Second)
 	}
-	w.keep(r)
-	verdicts(w.t, r)
+	verdicts(w.t, w.record())
 }
 
-func (w *world) keep(r *record) {
-	dir := filepath.Join(*out, w.t.Name())
+func (w *world) record() *record {
+	r := &record{Lease: lease, Devices: map[string]place{}, Flows: w.flows, Events: w.snapshot()}
+	for _, d := range w.devices {
+		r.Devices[d.Name] = d.place
+	}
+	r.sort()
+	return r
+}
+
+// keep saves the record, the admins' commands, and each device's log and last words.
+func (w *world) keep() {
+	dir, r := filepath.Join(*out, w.t.Name()), w.record()
 	w.must(os.MkdirAll(dir, 0o755))
 	w.must(r.save(filepath.Join(dir, "record.json.gz")))
+	texts := map[string]string{}
+	for _, e := range r.all(ran) {
+		texts["admins"] += fmt.Sprintf("%.1f s: %s at %s: %s\n", e.Since.Seconds(), e.Who, e.Desk, e.Text)
+	}
 	for _, d := range w.devices {
-		var text strings.Builder
 		for _, p := range d.logs {
-			text.WriteString(p.Output())
+			texts[d.Name] += p.Output()
 		}
-		text.WriteString(w.run(d, "status", "--json"))
-		w.must(os.WriteFile(filepath.Join(dir, d.Name+".log"), []byte(text.String()), 0o644))
+		for _, question := range [][]string{{"status", "--json"}, {"log"}, {"pending"}} {
+			answer, _ := d.Try(w.command(question...)...)
+			texts[d.Name] += answer + "\n"
+		}
+	}
+	for name, text := range texts {
+		w.must(os.WriteFile(filepath.Join(dir, name+".log"), []byte(text), 0o644))
 	}
 }
 
