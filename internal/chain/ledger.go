@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"qmesh/internal/lists"
 	"qmesh/internal/roster"
 	"qmesh/internal/store"
 	"qmesh/internal/wire"
@@ -159,7 +160,8 @@ func (l *Ledger) AddWithin(b Bundle, budget Budget) (News, error) {
 	}
 	news := l.takeNews()
 	news.Wasted = v.wasted
-	v.taken = v.taken || len(news.Convicted) > 0
+	v.taken += len(news.Convicted)
+	v.dates = len(lists.Filter(news.Fresh.Withdrawals, Withdrawal.IsDate))
 	return news, cmp.Or(l.disk.err, v.err())
 }
 

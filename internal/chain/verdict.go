@@ -19,8 +19,10 @@ type Budget struct {
 
 // A verdict gathers the outcomes for the objects of one bundle.
 type verdict struct {
-	taken, replayed bool
-	// withdrawn is as routine as a repeat, and so is reported only if nothing was taken.
+	// dates counts those of the objects taken that only date a signature.
+	taken, dates int
+	replayed     bool
+	// withdrawn is as routine as a repeat, and so is reported only if nothing but dates was taken.
 	withdrawn   error
 	grave, mild []error
 
@@ -52,7 +54,7 @@ func (v *verdict) note(err error) {
 	}
 	switch reason := wire.Reason(err); {
 	case reason == "":
-		v.taken = true
+		v.taken++
 	case reason == wire.ErrReplayed:
 		v.replayed = true
 	case reason == ErrWithdrawn:
@@ -82,9 +84,9 @@ func (v *verdict) err() error {
 	switch {
 	case v.wasted > v.budget.Waste:
 		return errors.Join(append(v.grave, errWasteful)...)
-	case len(v.grave)+len(v.mild) == 0 && v.withdrawn != nil && !v.taken:
+	case len(v.grave)+len(v.mild) == 0 && v.withdrawn != nil && v.taken == v.dates:
 		return v.withdrawn
-	case len(v.grave)+len(v.mild) == 0 && v.replayed && !v.taken:
+	case len(v.grave)+len(v.mild) == 0 && v.replayed && v.taken == 0:
 		return errReplayed
 	}
 	return errors.Join(append(v.grave, v.mild...)...)

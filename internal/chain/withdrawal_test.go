@@ -1,6 +1,7 @@
 package chain_test
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -33,6 +34,11 @@ func TestAWithdrawalOutlastsEveryReplay(t *testing.T) {
 	d.take(four)
 	d.take(no(o, phone, o.Admins[:4]...))
 	d.refuse(four, chain.ErrWithdrawn)
+	dated := words(o, chain.Withdrawal{Keys: keys(o, phone), Renews: true}, o.Admins[0])
+	dated.Orders = four.Orders
+	if _, err := d.Add(dated); !errors.Is(err, chain.ErrWithdrawn) {
+		t.Errorf("withdrawn signatures that came with a date gave %v", err)
+	}
 	d.take(votes)
 	d.take(records(o.Vote(votes.Records[0].Entry, o.Admins[8])))
 	if d.restart(); d.Barred(o.Key(phone)) || len(d.Nodes()[0].Backers()) != 1 {
