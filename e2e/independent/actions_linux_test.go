@@ -172,7 +172,7 @@ func (w *world) change(desk *device, args ...string) {
 	w.awaitLogged(desk, id)
 }
 
-// awaitLogged waits until a desk has accepted a change. Meanwhile some admins sign again whatever a race has moved.
+// awaitLogged waits until a desk has accepted a change. Meanwhile some admins approve it again, in case a race has moved it.
 func (w *world) awaitLogged(desk *device, id string, admins ...int) {
 	w.t.Helper()
 	ns.Eventually(w.t, desk.Name+" to accept "+id, func() error {
@@ -184,7 +184,7 @@ func (w *world) awaitLogged(desk *device, id string, admins ...int) {
 			}
 		}
 		for _, admin := range admins {
-			_, _ = w.try(admin, desk, "approve", "--all")
+			_, _ = w.try(admin, desk, "approve", id)
 		}
 		return errors.New(w.run(desk, "pending"))
 	})

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"net/netip"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -19,7 +20,7 @@ func (w *world) steal(d, desk *device, admins ...int) (id string, hear func()) {
 
 func TestManySitesBehindFewHubs(t *testing.T) {
 	w := newWorld(t, 3)
-	sites := w.clinics(18)
+	sites := w.clinics(18, easyNAT, hardNAT)
 	for _, s := range sites[15:] {
 		s.filter(onlyTCP)
 	}
@@ -52,9 +53,24 @@ func TestManySitesBehindFewHubs(t *testing.T) {
 	w.end(hear1, hear2, hear3, hear4)
 }
 
+// The tunnels between sites outlive the hubs, so the sites are still connected.
+func TestEveryHubDown(t *testing.T) {
+	w := newWorld(t, 3)
+	sites := w.clinics(4, easyNAT)
+	w.enrol()
+	w.begin(sites)
+	restart := w.kill(w.hubs...)
+	wait(3)
+	id, hear := w.steal(sites[0].phone, sites[1].laptop, 1, 2, 3, 4, 5)
+	wait(35)
+	restart()
+	w.awaitLogged(sites[1].laptop, id)
+	w.end(hear)
+}
+
 func TestWithdrawalsWithQuarantineAndOldDisks(t *testing.T) {
 	w := newWorld(t, 3)
-	sites := w.clinics(4)
+	sites := w.clinics(4, easyNAT, hardNAT)
 	w.enrol()
 	w.change(w.hubs[0], "set", "quarantine", "1", "--tag", "phone")
 	w.settle(w.devices...)
@@ -125,7 +141,7 @@ func TestWithdrawalsWithQuarantineAndOldDisks(t *testing.T) {
 
 func TestReplacingAnAdmin(t *testing.T) {
 	w := newWorld(t, 3)
-	sites := w.clinics(4)
+	sites := w.clinics(4, easyNAT, hardNAT)
 	w.enrol()
 	w.begin(sites)
 	oldLaptop := w.backUp(sites[2].laptop)
@@ -140,13 +156,16 @@ func TestReplacingAnAdmin(t *testing.T) {
 	w.sign(5, desk, "approve", id)
 	w.note(event{Kind: approved, Text: id})
 	w.awaitLogged(desk, id, 1, 2, 3, 4, 5)
-	for admin := 1; admin <= 5; admin++ {
-		w.sign(admin, desk, "approve", "--all")
-	}
 	wakeHub()
 	heal(everything)
-	wait(10)
-	w.awaitLogged(desk, first, 1, 2, 3, 4, 5, 6)
+	wait(35) // in which nobody signs, so that the order must stand by itself
+	seating := regexp.MustCompile(`(\w{12}) +seat the successors`).FindStringSubmatch(w.run(desk, "pending"))
+	if seating == nil {
+		t.Fatal("the successor's seat does not wait for approval")
+	}
+	w.note(event{Kind: approved, Text: seating[1]})
+	w.awaitLogged(desk, first, 1, 2, 3, 4, 5)
+	w.awaitLogged(desk, seating[1], 1, 2, 3, 4, 5)
 
 	// The retired key signs at a disk from its time in office. With four who serve, it removes nothing.
 	heal = w.cutOff(sites[2])
@@ -171,7 +190,7 @@ func TestReplacingAnAdmin(t *testing.T) {
 
 func TestALocumsExpiry(t *testing.T) {
 	w := newWorld(t, 3)
-	sites := w.clinics(4)
+	sites := w.clinics(4, easyNAT, hardNAT)
 	w.enrol()
 	w.begin(sites)
 	beforeTheEdit := w.backUp(sites[2].laptop)
@@ -230,7 +249,7 @@ func (w *world) unique(gateway *device) string {
 func TestTwoClinicsWithOneSubnet(t *testing.T) {
 	const plain = "192.168.1.50"
 	w := newWorld(t, 3)
-	sites := w.clinics(4)
+	sites := w.clinics(4, easyNAT, hardNAT)
 	var visitors []*device // each clinic has a laptop on the other's LAN
 	for i, s := range sites[:2] {
 		visitors = append(visitors, w.add(w.plug(sites[1-i], s.name+"-visitor"), place{Site: sites[1-i].name}, s.name))

@@ -132,10 +132,10 @@ func (w *world) add(h *ns.Host, p place, network string) *device {
 	return d
 }
 
-// clinics makes sites whose NATs are easy and hard in turn.
-func (w *world) clinics(n int) (sites []*site) {
+// clinics makes sites that have some kinds of NAT in turn.
+func (w *world) clinics(n int, nats ...string) (sites []*site) {
 	for i := range n {
-		s := w.newLAN(fmt.Sprint("clinic", i), []string{easyNAT, hardNAT}[i%2])
+		s := w.newLAN(fmt.Sprint("clinic", i), nats[i%len(nats)])
 		s.gateway = w.add(w.plug(s, s.name+"-gateway"), place{Site: s.name, Voucher: true}, s.name)
 		s.laptop = w.add(w.plug(s, s.name+"-laptop"), place{Site: s.name}, s.name)
 		s.phone = w.add(w.plug(s, s.name+"-phone"), place{Site: s.name}, s.name)
