@@ -10,7 +10,7 @@ import (
 	"time"
 )
 
-func wait(seconds time.Duration) { time.Sleep(seconds * time.Second) }
+func wait(seconds int) { time.Sleep(time.Duration(seconds) * time.Second) }
 
 // steal removes a device that goes on sending. It returns what lets the thief hear of that.
 func (w *world) steal(d, desk *device, admins ...int) (id string, hear func()) {
