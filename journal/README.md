@@ -79,6 +79,7 @@ the day, often from a busy machine, and serve to compare options. [Performance](
 | [seeing-the-fleet](seeing-the-fleet.md) | How does every voucher know of a dark clinic in two minutes, when hubs may lie? |
 | [simulator](simulator.md) | What makes the simulator able to fail, and what did it find? |
 | [judging-reach](judging-reach.md) | How do we know that an order reaches every connected device, whatever has failed? |
+| [simulating-overload](simulating-overload.md) | What must the simulator charge for to see a collapse, and which one was left? |
 | [figures](figures.md) | What did the first release measure, and what has become slower since? |
 | [lab](lab.md) | How does the lab measure without disturbing, and judge without trusting? |
 | [reading-the-sources](reading-the-sources.md) | Where did the code disagree with the libraries and systems under it? |
