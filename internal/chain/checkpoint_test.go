@@ -169,6 +169,9 @@ func TestBadCheckpoints(t *testing.T) {
 			d.catchUp(source, 1<<20)
 		})
 	}
+	foreign := chaintest.New(chaintest.Spec{Seed: 9, Admins: 1, Devices: chaintest.Clinics(1, 1)}).Checkpoint()
+	foreign.Log = o.Scope.Log
+	emptyDevice(t, o, laptop, chain.Pin{}).refuse(foreign, wire.ErrForeign)
 	joiner := emptyDevice(t, o, laptop, o.Pin())
 	joiner.refuse(fork.Checkpoint(), chain.ErrFork)
 	joiner.refuse(start, wire.ErrOlder)

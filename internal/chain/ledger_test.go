@@ -1,6 +1,7 @@
 package chain_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -207,4 +208,26 @@ func TestAForgedLockIsRefused(t *testing.T) {
 	lock := o.Certify(chain.Echo, chaintest.Child(o.Head, addition(o, "new")))
 	lock.Sigs[0][40]++
 	newDevice(t, o, gateway).refuse(chain.Bundle{Locks: []chain.Certificate{*lock}}, wire.ErrForged)
+}
+
+func TestASealCountsOnlyUnderTheSetThatItNames(t *testing.T) {
+	o := newOrg()
+	n := chaintest.Child(o.Head, addition(o, "new"))
+	set, r := n.Sealers(), o.Sealed(n)
+	ballot, sigs := r.Seal.Ballot, map[wire.Key]wire.Sig{}
+	ballot.Set[0]++
+	for site := range 4 {
+		voucher := o.Signer(fmt.Sprintf("clinic-%d-gateway", site+1))
+		sigs[voucher.Public()] = must(voucher.Sign(ballot.Message(o.Scope, chain.Commit)))
+	}
+	if err := set.Verify(o.Scope, set.Certify(chain.Commit, ballot, sigs)); wire.Reason(err) != wire.ErrForged {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAVoteMustNameTheEntryThatItComesWith(t *testing.T) {
+	o := newOrg()
+	r := o.Sealed(chaintest.Child(o.Head, addition(o, "new")))
+	r.Votes[0].Entry[0]++
+	newDevice(t, o, laptop).refuse(records(r), wire.ErrForged)
 }

@@ -219,7 +219,10 @@ func FuzzParseRequest(f *testing.F) {
 	if _, err := roster.ParseRequest(wire.Scope{Log: wire.Hash{1}}, request.String()); wire.Reason(err) != wire.ErrForeign {
 		f.Errorf("another log's request: %v", err)
 	}
+	renamed := request
+	renamed.Name = "other"
 	f.Add(request.String())
+	f.Add(renamed.String())
 	f.Fuzz(func(t *testing.T, text string) {
 		if got, err := roster.ParseRequest(wire.Scope{}, text); err == nil && got != request {
 			t.Error("a forged request was taken")
