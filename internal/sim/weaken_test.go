@@ -25,6 +25,7 @@ func TestWeakened(t *testing.T) {
 	}
 	for _, file := range archive.Files {
 		t.Run(file.Name, func(t *testing.T) {
+			t.Parallel()
 			lines := strings.Split(strings.TrimSpace(string(file.Data)), "\n")
 			overlay := builds.Overlay(t, builds.Patch(lines))
 			if !*weaken {
