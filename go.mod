@@ -30,7 +30,11 @@ require (
 	pgregory.net/rapid v1.3.0
 )
 
-require go4.org/netipx v0.0.0-20260823151212-3075585bcbeb
+require (
+	github.com/cloudflare/circl v1.6.5
+	github.com/flynn/noise v1.1.0
+	go4.org/netipx v0.0.0-20260823151212-3075585bcbeb
+)
 
 require (
 	github.com/chromedp/cdproto v0.160.1

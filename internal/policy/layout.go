@@ -1,7 +1,6 @@
 package policy
 
 import (
-	"iter"
 	"maps"
 	"net/netip"
 	"slices"
@@ -137,18 +136,6 @@ func PoolOf(r *roster.Roster, m *roster.Member) roster.Pool {
 // Phones returns the stock WireGuard phones behind a gateway, barred or not.
 func (l *Layout) Phones(gateway wire.Key) []*roster.Member { return l.Roster.Phones(gateway) }
 
-// Carriers yields the members that other addresses than their own lie behind, some of them twice.
-func (l *Layout) Carriers() iter.Seq[wire.Key] {
-	return func(yield func(wire.Key) bool) {
-		for _, c := range l.Claims {
-			if !c.Vacant && !yield(c.Member.Key) {
-				return
-			}
-		}
-		l.Roster.Gateways()(yield)
-	}
-}
-
 // Locate finds the member that an address belongs to, barred or not, and the
 // prefix by which it does. The end holds a routed machine's plain address.
 func (l *Layout) Locate(addr netip.Addr) (End, netip.Prefix, bool) {
@@ -177,20 +164,4 @@ func (l *Layout) whyNowhere(addr netip.Addr) wire.Refusal {
 		return ErrNoRule
 	}
 	return ErrNotMember
-}
-
-// Sources returns every prefix that the log lets a tunnel neighbour send from.
-func (l *Layout) Sources(m *roster.Member) []netip.Prefix {
-	sources := []netip.Prefix{single(m.Addr)}
-	for _, phone := range l.Phones(m.Key) {
-		sources = append(sources, single(phone.Addr))
-	}
-	for _, route := range m.Routes {
-		for _, prefix := range []netip.Prefix{route, aliasRange(l.Roster, End{m, route})} {
-			if e, ok := l.lookup.Get(prefix); ok && e.gateway.Key == m.Key {
-				sources = append(sources, prefix)
-			}
-		}
-	}
-	return sources
 }

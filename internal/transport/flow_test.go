@@ -5,41 +5,32 @@ import (
 	"testing"
 	"time"
 
-	"golang.zx2c4.com/wireguard/conn"
-
 	"qmesh/internal/lab/wan"
-	"qmesh/internal/transport"
+	"qmesh/internal/packet"
 )
 
 // listen calls f for each tunnel packet that d receives.
-func (m *mesh) listen(d *device, f func(data []byte, from conn.Endpoint)) {
-	receivers, _, err := d.Bind().Open(0)
-	if err != nil {
-		m.t.Fatal(err)
-	}
-	go func() {
-		bufs, sizes, sources := [][]byte{make([]byte, 2000)}, make([]int, 1), make([]conn.Endpoint, 1)
-		for {
-			if _, err := receivers[0](bufs, sizes, sources); err != nil {
-				return
-			}
-			f(bufs[0][:sizes[0]], sources[0])
+func (m *mesh) listen(d *device, f func(data []byte, from packet.Remote)) {
+	d.HandleTunnel(func(run packet.Run) func() {
+		for body := range run.Bodies() {
+			f(body, run.From)
 		}
-	}()
+		return nil
+	})
 }
 
 // stream sends what looks like WireGuard's data until the test ends.
 func (m *mesh) stream(from, to *device, size int, period time.Duration) {
-	data, bind := append([]byte{4}, make([]byte, size-1)...), from.Bind()
-	m.every(period, func() { _ = bind.Send([][]byte{data}, transport.Endpoint(to.key)) })
+	data := append([]byte{4}, make([]byte, size-1)...)
+	m.every(period, func() { from.SendTunnel(packet.Remote{Key: to.key}, data) })
 }
 
 // echoes has one device return another's tunnel packets, and counts those that come back whole.
 func (m *mesh) echoes(from, to *device, size int) *atomic.Int64 {
-	heard, bind := new(atomic.Int64), to.Bind()
-	m.listen(to, func(data []byte, source conn.Endpoint) { _ = bind.Send([][]byte{data}, source) })
-	m.listen(from, func(data []byte, source conn.Endpoint) {
-		if len(data) == size && source.DstToString() == transport.Endpoint(to.key).DstToString() {
+	heard := new(atomic.Int64)
+	m.listen(to, func(data []byte, source packet.Remote) { to.SendTunnel(source, data) })
+	m.listen(from, func(data []byte, source packet.Remote) {
+		if len(data) == size && source.Key == to.key {
 			heard.Add(1)
 		}
 	})
@@ -52,7 +43,7 @@ type download struct{ last, gap atomic.Int64 }
 
 func (m *mesh) download(from, to *device) *download {
 	d := new(download)
-	m.listen(to, func([]byte, conn.Endpoint) {
+	m.listen(to, func([]byte, packet.Remote) {
 		now := time.Now().UnixNano()
 		if last := d.last.Swap(now); last != 0 {
 			d.gap.Store(max(d.gap.Load(), now-last))

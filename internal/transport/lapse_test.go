@@ -8,7 +8,7 @@ import (
 
 	"qmesh/internal/clock"
 	"qmesh/internal/lab/wan"
-	"qmesh/internal/transport"
+	"qmesh/internal/packet"
 )
 
 func TestASearchResendsNoTunnelPacketFromBeforeALapse(t *testing.T) {
@@ -21,9 +21,7 @@ func TestASearchResendsNoTunnelPacketFromBeforeALapse(t *testing.T) {
 		v.LeaseEnd = clock.System{}.Now().Boot + lease
 		from.view.Store(&v)
 		data := append([]byte{4, 0, 0, 0}, bytes.Repeat([]byte{mark}, 60)...)
-		if err := from.Bind().Send([][]byte{data}, transport.Endpoint(to.key)); err != nil {
-			t.Fatal(err)
-		}
+		from.SendTunnel(packet.Remote{Key: to.key}, data)
 		return data
 	}
 	const short = 2 * time.Second

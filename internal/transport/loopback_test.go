@@ -77,7 +77,7 @@ func TestOneWayFlowsToAThousandPeersAllStart(t *testing.T) {
 	sender, data := muxes[1], append([]byte{4}, make([]byte, 63)...)
 	retry(t, patience, func() bool {
 		for _, key := range keys[2:] {
-			_ = sender.Bind().Send([][]byte{data}, transport.Endpoint(key))
+			sender.SendTunnel(packet.Remote{Key: key}, data)
 		}
 		return !slices.ContainsFunc(muxes[2:], func(m *transport.Mux) bool { return m.Stats().Tunnel.RxPackets == 0 })
 	})

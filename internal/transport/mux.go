@@ -32,7 +32,7 @@ type Mux struct {
 	started  time.Time
 	socket   Socket
 	tls      *tls.Config
-	bind     *bind
+	tunnels  tunnels
 	quic     *packetConn
 	changed  chan struct{}
 	ctx      context.Context
@@ -75,7 +75,7 @@ func Open(config Config) (*Mux, error) {
 	}
 	m := &Mux{config: config, key: config.Key.Public(), started: time.Now(), socket: socket, changed: make(chan struct{}, 1), slept: config.Clock.Now().Slept}
 	m.ctx, m.cancel = context.WithCancel(context.Background())
-	m.bind, m.quic, m.keys.own, m.config.Saved = newBind(m), newPacketConn(m), config.Key.Exchange(), nil
+	m.tunnels.queue, m.quic, m.keys.own, m.config.Saved = newQueue(4<<20), newPacketConn(m), config.Key.Exchange(), nil
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // never fails
 	m.node = route.New(route.Config{
@@ -92,6 +92,7 @@ func Open(config Config) (*Mux, error) {
 		return nil, errors.Join(err, m.Close())
 	}
 	receiver{m}.Moved()
+	m.workers.Go(m.drainTunnels)
 	m.workers.Go(func() { socket.Serve(receiver{m}) })
 	return m, nil
 }
@@ -113,7 +114,7 @@ func (m *Mux) Close() error {
 	if errors.Is(err, net.ErrClosed) {
 		err = nil
 	}
-	return errors.Join(err, m.bind.Close(), m.quic.Close())
+	return errors.Join(err, m.quic.Close())
 }
 
 func (m *Mux) now() time.Duration { return time.Since(m.started) }

@@ -198,7 +198,7 @@ func (c *crowd) chatter(rng *rand.Rand) {
 		case 4:
 			_, _ = h.PacketConn().WriteTo(append([]byte{0x40}, make([]byte, size-1)...), transport.Addr(h.links[rng.IntN(len(h.links))].key))
 		default:
-			_ = h.Bind().Send([][]byte{append([]byte{4}, make([]byte, size-1)...)}, transport.Endpoint(to.key))
+			h.SendTunnel(packet.Remote{Key: to.key}, append([]byte{4}, make([]byte, size-1)...))
 		}
 	}
 }
@@ -257,7 +257,7 @@ func TestARelayCanBeLeftWhileItIsBeingReplaced(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCrowd(t, 1, 8, 2)
 		a, b := c.hosts[0], c.hosts[2]
-		tunnel := func() { _ = a.Bind().Send([][]byte{append([]byte{4}, make([]byte, 95)...)}, transport.Endpoint(b.key)) }
+		tunnel := func() { a.SendTunnel(packet.Remote{Key: b.key}, append([]byte{4}, make([]byte, 95)...)) }
 		time.Sleep(30 * time.Second)
 		c.mu.Lock()
 		c.ailing[[2]int{a.index, b.index}] = ailment{}

@@ -53,7 +53,7 @@ func (c *packetConn) ReadFrom(b []byte) (int, net.Addr, error) {
 		}
 		select {
 		case a := <-c.queue.arrivals:
-			n, from := copy(b, a.data[a.skip:]), Addr(*a.from.(*keyEndpoint))
+			n, from := copy(b, a.Data[a.Skip:]), Addr(a.From.Key)
 			c.queue.release(a)
 			return n, from, nil
 		case <-expired:

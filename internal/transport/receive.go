@@ -23,27 +23,31 @@ func (r receiver) Moved() {
 }
 
 func (r receiver) Receive(data []byte, segment int, from netip.AddrPort) {
+	r.receiveAs(nil, data, segment, from)
+}
+
+func (r receiver) receiveAs(w *worker, data []byte, segment int, from netip.AddrPort) {
 	if len(data) > 0 && segment > 0 && r.m.mayContact(from) {
-		r.m.receive(data, min(segment, len(data)), route.Hop{Addr: from})
+		r.m.receive(data, min(segment, len(data)), route.Hop{Addr: from}, w)
 	}
 }
 
 // mayContact keeps a Mux that listens on loopback from dealing with anywhere else.
 func (m *Mux) mayContact(addr netip.AddrPort) bool { return !m.loopback() || addr.Addr().IsLoopback() }
 
-// receive takes one or more datagrams. A run of one tunnel's is passed on in one piece.
-func (m *Mux) receive(data []byte, segment int, from route.Hop) {
+// receive takes one or more datagrams. A run of one tunnel's is passed on in one piece. w may be nil.
+func (m *Mux) receive(data []byte, segment int, from route.Hop, w *worker) {
 	pkt := packet.Parse(data[:segment], nil)
-	run := arrival{data: data, segment: segment, skip: segment - len(pkt.Body)}
+	run := packet.Run{Data: data, Segment: segment, Skip: segment - len(pkt.Body)}
 	switch {
-	case pkt.Type == packet.Tunnel && run.isTunnel() && m.pass(pkt, run, from):
+	case pkt.Type == packet.Tunnel && isTunnel(run) && m.pass(pkt, run, from, w):
 	case len(data) > segment:
 		for one := range slices.Chunk(data, segment) {
-			m.receive(one, len(one), from)
+			m.receive(one, len(one), from, w)
 		}
 	case packet.IsPiece(data):
-		m.receivePiece(data, from)
-	case pkt.Type == packet.Link && m.pass(pkt, run, from):
+		m.receivePiece(data, from, w)
+	case pkt.Type == packet.Link && m.pass(pkt, run, from, w):
 	default:
 		m.counts.of(&pkt, !pkt.Arrived()).received(1, len(data))
 		if pkt.Type != packet.Sealed || !pkt.Arrived() || m.open(&pkt, from) {
@@ -52,9 +56,9 @@ func (m *Mux) receive(data []byte, segment int, from route.Hop) {
 	}
 }
 
-func (a *arrival) isTunnel() bool {
-	for one := range slices.Chunk(a.data, a.segment) {
-		if !bytes.HasPrefix(one, a.data[:a.skip]) || packet.TypeOf(one[a.skip:]) != packet.Tunnel {
+func isTunnel(run packet.Run) bool {
+	for one := range slices.Chunk(run.Data, run.Segment) {
+		if !bytes.HasPrefix(one, run.Data[:run.Skip]) || packet.TypeOf(one[run.Skip:]) != packet.Tunnel {
 			return false
 		}
 	}
@@ -62,7 +66,7 @@ func (a *arrival) isTunnel() bool {
 }
 
 // pass delivers or relays a run of packets by the table, and reports whether it could. first is the first of them.
-func (m *Mux) pass(first packet.Packet, run arrival, hop route.Hop) bool {
+func (m *Mux) pass(first packet.Packet, run packet.Run, hop route.Hop, w *worker) bool {
 	v := m.config.View()
 	from := member(v, m.table.byHop.get(hop))
 	trail, rest := first.Relays[:first.Crossed()], first.Relays[first.Crossed():]
@@ -72,8 +76,8 @@ func (m *Mux) pass(first packet.Packet, run arrival, hop route.Hop) bool {
 	switch {
 	case from == nil && plain && m.table.byHop.get(hop) == nil:
 		// It is a stock phone's, or from a peer whose address has changed. WireGuard can tell.
-		m.enqueue(first.Type, run, addrEndpoint(hop.Addr))
-		if first.Body[0] == tunnelData && !m.bind.isPhone(hop.Addr) {
+		m.handOver(first.Type, run, packet.Remote{Addr: hop.Addr}, w)
+		if first.Body[0] == tunnelData && !m.tunnels.phones.get(hop.Addr) {
 			m.sample(new(atomic.Int64), true, show)
 		}
 	case from == nil:
@@ -85,7 +89,7 @@ func (m *Mux) pass(first packet.Packet, run arrival, hop route.Hop) bool {
 		if from == nil {
 			return false
 		}
-		m.enqueue(first.Type, run, (*keyEndpoint)(&from.Key))
+		m.handOver(first.Type, run, packet.Remote{Key: from.Key}, w)
 		m.sample(&from.heard, false, show)
 	default:
 		to := member(v, m.table.byID.get(packet.IDOf(rest[0].Key)))
@@ -93,21 +97,18 @@ func (m *Mux) pass(first packet.Packet, run arrival, hop route.Hop) bool {
 			return false
 		}
 		headers := slices.Concat([]packet.Header{{Kind: packet.Forwarded, Key: from.Key}}, trail, rest[1:])
-		var bodies [][]byte
-		for one := range slices.Chunk(run.data, run.segment) {
-			bodies = append(bodies, one[run.skip:])
-		}
-		m.counts.relayed.received(len(bodies), len(run.data))
+		bodies := slices.Collect(run.Bodies())
+		m.counts.relayed.received(len(bodies), len(run.Data))
 		split := m.writeAll(to, headers, bodies, &m.counts.relayed)
 		m.sample(&from.heard, split, show)
 		m.sample(&to.sent, false, show)
 		return true
 	}
-	m.counts.of(&first, false).received((len(run.data)-1)/run.segment+1, len(run.data))
+	m.counts.of(&first, false).received((len(run.Data)-1)/run.Segment+1, len(run.Data))
 	return true
 }
 
-func (m *Mux) receivePiece(piece []byte, from route.Hop) {
+func (m *Mux) receivePiece(piece []byte, from route.Hop, w *worker) {
 	if m.table.byHop.get(from) == nil && !m.admit(from, false) {
 		return
 	}
@@ -118,7 +119,7 @@ func (m *Mux) receivePiece(piece []byte, from route.Hop) {
 	case packet.IsPiece(whole):
 		m.counts.drop(wire.ErrMalformed)
 	case whole != nil:
-		m.receive(whole, len(whole), from)
+		m.receive(whole, len(whole), from, w)
 	}
 }
 
@@ -130,7 +131,7 @@ func (m *Mux) admit(from route.Hop, newcomer bool) (ok bool) {
 // deliver hands over what the node has found to be for this device.
 func (m *Mux) deliver(pkt *packet.Packet) {
 	if pkt.Type != packet.Message {
-		m.enqueue(pkt.Type, arrival{data: pkt.Body, segment: len(pkt.Body)}, Endpoint(pkt.From))
+		m.handOver(pkt.Type, packet.Run{Data: pkt.Body, Segment: len(pkt.Body)}, packet.Remote{Key: pkt.From}, nil)
 	} else if handler := m.handlers[pkt.Channel].Load(); handler != nil {
 		(*handler)(pkt.From, pkt.Body)
 	}

@@ -235,7 +235,7 @@ func (m *Mux) serve(conn *tls.Conn, remote netip.AddrPort, opened func(route.Hop
 		if buf = readFrame(conn, buf); buf == nil {
 			break
 		}
-		m.receive(buf, len(buf), hop)
+		m.receive(buf, len(buf), hop, nil)
 	}
 
 	cancel()

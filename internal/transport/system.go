@@ -161,13 +161,19 @@ func (s *systemSocket) Serve(r Receiver) {
 }
 
 func (s *systemSocket) serve(p *systemPort, r Receiver) {
-	for _, conn := range p.conns {
+	origin := func(d datagram) netip.AddrPort {
+		s.host.heardOn(d.at.link, r.Moved)
+		s.heard(p, d)
+		return s.nat64.origin(d.from)
+	}
+	mux, isMux := r.(receiver)
+	for lane, conn := range p.conns {
 		s.readers.Go(func() {
-			readUDP(conn, largeBuffer, func(d datagram) {
-				s.host.heardOn(d.at.link, r.Moved)
-				s.heard(p, d)
-				r.Receive(d.data, d.segment, s.nat64.origin(d.from))
-			})
+			if isMux && packet.Lane(lane) == packet.DataLane {
+				serveTunnels(conn, func(w *worker, d datagram) { mux.receiveAs(w, d.data, d.segment, origin(d)) })
+			} else {
+				readUDP(conn, largeBuffer, func(d datagram) { r.Receive(d.data, d.segment, origin(d)) })
+			}
 		})
 	}
 }

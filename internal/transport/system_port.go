@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"qmesh/internal/batch"
 	"qmesh/internal/packet"
 	"qmesh/internal/udp"
 )
@@ -71,19 +72,44 @@ func (p *systemPort) close() (err error) {
 	return err
 }
 
-// readUDP returns once conn is closed.
-func readUDP(conn *udp.Conn, size int, each func(datagram)) {
-	for r := udp.NewReader(size); ; {
+// readOne returns false once conn is closed.
+func readOne(r *udp.Reader, conn *udp.Conn) (datagram, bool) {
+	for {
 		m, err := r.Read(conn)
 		switch {
 		case errors.Is(err, net.ErrClosed):
-			return
+			return datagram{}, false
 		case err == nil:
 			d := datagram{data: m.Data, segment: len(m.Data), from: m.From}
 			d.readControl(m.Control)
-			each(d)
+			return d, true
 		}
 	}
+}
+
+// readUDP returns once conn is closed.
+func readUDP(conn *udp.Conn, size int, each func(datagram)) {
+	r := udp.NewReader(size)
+	for d, ok := readOne(r, conn); ok; d, ok = readOne(r, conn) {
+		each(d)
+	}
+}
+
+var tunnelReaders = sync.Pool{New: func() any { return udp.NewReader(largeBuffer) }}
+
+// serveTunnels is readUDP for the socket that only tunnels' packets come to.
+func serveTunnels(conn *udp.Conn, each func(*worker, datagram)) {
+	batch.Serve(func() (batch.Read, func()) {
+		r, w := tunnelReaders.Get().(*udp.Reader), new(worker)
+		finish := w.finish
+		return func() (func(), bool) {
+			d, ok := readOne(r, conn)
+			if ok {
+				each(w, d)
+			}
+			return finish, ok
+		}, func() { tunnelReaders.Put(r) }
+	})
 }
 
 // spares are ports with numbers of the system's choosing.

@@ -2,7 +2,7 @@
 // package route on sockets, so whether they cross the LAN, a punched NAT, a relay or a TCP
 // connection is hidden from its users, and may change at any time.
 //
-// One UDP port serves three of them: WireGuard through Bind, QUIC through PacketConn, and
+// One UDP port serves three of them: WireGuard through SendTunnel, QUIC through PacketConn, and
 // single messages through Send. docs/networking.md describes the formats and timers.
 package transport
 

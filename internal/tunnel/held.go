@@ -14,16 +14,13 @@ import (
 	"qmesh/internal/wire"
 )
 
-// Limits on the packets that wait for a session. They wait here, at their own
-// size, because inside wireguard-go each would pin 64 KiB.
+// Limits on the packets that wait for a session.
 const (
 	maxHeldForPeer = 256
 	maxHeldBytes   = 4 << 20
 	// Past its first few packets a peer may fill only half of the room, so that
 	// floods towards dead peers leave some for the rest.
 	assuredHeld = 4
-	// stagedFor is how long a packet may wait inside WireGuard, where the gate cannot judge it again.
-	stagedFor = time.Second
 )
 
 // A parcel is a packet that the gate has passed, and will judge again before it
@@ -99,19 +96,9 @@ func (t *Tunnel) discard(p *peer, stale func(parcel) bool) {
 
 // expire drops the parcels that can no longer leave.
 func (t *Tunnel) expire() {
-	v, now := t.cfg.View(), t.cfg.Clock.Now()
+	pass := t.pass()
 	for _, p := range t.peers.holding() {
-		refused := policy.Tunnel(v, now, p.key) != ""
-		t.discard(p, func(c parcel) bool { return refused || c.expired(now) })
-	}
-}
-
-// flushStaged runs before WireGuard sees anything that could give p a key. It keeps
-// packets for minutes if it lacks one, as after a session's first packet was damaged.
-func (p *peer) flushStaged(now time.Duration) {
-	if since := p.staged.get(); since != 0 && now-since > stagedFor {
-		p.wg.FlushStagedPackets()
-		p.staged.set(0)
+		t.discard(p, func(c parcel) bool { return c.expired(pass.Now()) || pass.Check(c.packet, checkedBefore).Refusal != "" })
 	}
 }
 

@@ -5,10 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"golang.zx2c4.com/wireguard/device"
-
 	"qmesh/internal/policy"
 	"qmesh/internal/roster"
+	"qmesh/internal/tunnel/wg"
 	"qmesh/internal/view"
 )
 
@@ -87,14 +86,14 @@ func TestWhatAHeldPacketOutlives(t *testing.T) {
 	}
 }
 
-// A damaged first packet makes the gate think that WireGuard has a key, so WireGuard keeps what it is given.
-func TestStagedPacketsDoNotOutliveARule(t *testing.T) {
+// A damaged first packet leaves the responder with a session that it may not use yet.
+func TestWaitingPacketsDoNotOutliveARule(t *testing.T) {
 	for _, partition := range []time.Duration{3 * time.Second, 40 * time.Second} {
 		simulateCase(t, partition.String(), func(t *testing.T) {
 			w := newWorld(t, "a", "b")
 			a, b := w.up("a"), w.up("b")
 			w.setLoss(func(_, _ *node, body []byte) bool {
-				if kindOf(body) == device.MessageTransportType {
+				if wg.KindOf(body) == wg.Transport {
 					body[len(body)-1]++
 				}
 				return false
@@ -104,14 +103,14 @@ func TestStagedPacketsDoNotOutliveARule(t *testing.T) {
 			w.setLoss(everything)
 			b.send(a)
 			time.Sleep(time.Millisecond)
-			if b.Stats().TxPackets != 1 {
-				t.Fatal("the packet did not reach WireGuard")
+			if len(b.peers.holding()) != 1 {
+				t.Fatal("the packet is not waiting")
 			}
 			rules := []roster.Rule{must(policy.ParseRule(w.org.Head.Roster, "device:a -> device:b any"))}
 			w.change(roster.Change{Networks: []roster.NetworkEdit{{Name: "clinic", Rules: &rules}}}, b)
 			time.Sleep(partition)
 			w.setLoss(nil)
-			if partition > device.RekeyTimeout {
+			if partition > wg.RekeyTimeout {
 				time.Sleep(2 * time.Second) // for a new handshake
 			}
 			if stream(a, b) > 2*time.Second || a.got(b) != 0 {

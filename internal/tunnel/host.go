@@ -64,7 +64,7 @@ func (t *Tunnel) layout() *policy.Layout { return t.policy.Layout(t.cfg.View()) 
 func (t *Tunnel) openHost() (err error) {
 	t.host, err = osnet.Open(osnet.Config{
 		Name: t.cfg.Interface, MTU: t.cfg.MTU, Clock: t.cfg.Clock, Fence: t.saved.Fence,
-		View: t.cfg.View, Layout: t.layout, Port: t.ownPort, Warn: t.warn, ProofsChanged: func() { signal(t.moved) },
+		View: t.cfg.View, Layout: t.layout, Port: func() uint16 { return t.port }, Warn: t.warn, ProofsChanged: func() { signal(t.moved) },
 	})
 	if err == nil {
 		t.stack = t.host

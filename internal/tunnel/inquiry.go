@@ -57,7 +57,7 @@ func (t *Tunnel) Inspect(f Flow) Finding {
 	}
 	for _, address := range []netip.Addr{from, to} {
 		if m, ok := v.Roster.ByAddr(address); ok && m.Via == v.Self {
-			if p := t.peers.find(m.Key); p == nil || !p.usable(t.uptime()) && p.viaStandIn() == nil {
+			if p := t.peers.find(m.Key); p == nil || !p.usable(t.uptime()) {
 				found.Absent = append(found.Absent, m.Key)
 			}
 		}

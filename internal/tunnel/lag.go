@@ -1,6 +1,9 @@
 package tunnel
 
-import "time"
+import (
+	"sync"
+	"time"
+)
 
 const (
 	// slowAfter is more than a satellite's round trip.
@@ -14,12 +17,15 @@ const (
 // handshakes only lengthen the queue. Peers that are off don't count towards it.
 type lag struct {
 	smoothed, at moment
-	// last belongs to the control goroutine.
+
+	mu   sync.Mutex
 	last time.Duration
 }
 
 // add caps a trip at twice the one before, so that one slow peer doesn't slow the rest.
 func (l *lag) add(trip, now time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	if now-l.at.get() > patience {
 		l.last = 0
 	}
@@ -45,7 +51,7 @@ func (t *Tunnel) spacing() time.Duration {
 }
 
 // invitable is how many handshakes may be unanswered for this device to start one on request.
-func (t *Tunnel) invitable() int {
+func (t *Tunnel) invitable() int32 {
 	if t.lag.get(t.uptime()) >= slowAfter {
 		return maxUnanswered
 	}

@@ -7,10 +7,9 @@ import (
 	"slices"
 	"time"
 
-	"golang.zx2c4.com/wireguard/device"
-
 	"qmesh/internal/packet"
 	"qmesh/internal/policy"
+	"qmesh/internal/tunnel/wg"
 	"qmesh/internal/view"
 	"qmesh/internal/wire"
 )
@@ -84,9 +83,9 @@ func decodeNote(body []byte) (note, error) {
 	var ok bool
 	switch n.Kind {
 	case initiation:
-		ok = is(n.Packet, device.MessageInitiationType, device.MessageInitiationSize) && len(n.Epochs) <= maxEpochs
+		ok = wg.KindOf(n.Packet) == wg.Initiation && len(n.Epochs) <= maxEpochs
 	case response:
-		ok = is(n.Packet, device.MessageResponseType, device.MessageResponseSize) && len(n.Epochs) <= 1
+		ok = wg.KindOf(n.Packet) == wg.Response && len(n.Epochs) <= 1
 	case challenge, check, proof, inquiry, finding, declined:
 		ok = true
 	}
@@ -96,13 +95,12 @@ func decodeNote(body []byte) (note, error) {
 	return n, nil
 }
 
-func is(packet []byte, kind uint32, size int) bool {
-	return len(packet) == size && kindOf(packet) == kind
-}
-
+// post is for use inside act.
 func (t *Tunnel) post(to *peer, n note) {
-	n.Version, n.Life, n.Reopened = noteVersion, to.life, t.reopened(to.key)
-	t.cfg.Mux.Send(to.key, packet.Handshakes, wire.Encode(n))
+	if t.refuses(to.key) == "" {
+		n.Version, n.Life, n.Reopened = noteVersion, to.life, t.reopened(to.key)
+		to.outbox = append(to.outbox, func() { t.cfg.Mux.Send(to.key, packet.Handshakes, wire.Encode(n)) })
+	}
 }
 
 // receiveLetter runs on the Mux's reader, so it only queues.
@@ -148,6 +146,32 @@ func (t *Tunnel) queueLetter(from wire.Key, body []byte) wire.Refusal {
 		return ""
 	default:
 		return ErrQueueFull
+	}
+}
+
+// read takes a letter from its queue.
+func (t *Tunnel) read(l *letter) {
+	n, v := l.note, t.cfg.View()
+	m, ok := v.Member(l.from)
+	if !ok || m.Phone() {
+		t.counts.drop(wire.ErrMalformed, 1)
+		return
+	}
+	if n.Newest > newest(v.Secrets) && t.cfg.WantSecret != nil {
+		t.cfg.WantSecret(l.from)
+	}
+	switch n.Kind {
+	case initiation:
+		p := t.ensure(m)
+		t.act(p, func(now time.Duration) { t.answer(p, v, n, now) })
+	case check:
+		t.checked(m, n)
+	case declined:
+		t.readDeclined(l)
+	default:
+		if p := t.peers.find(m.Key); p != nil {
+			t.act(p, func(now time.Duration) { t.replied(p, v, n, now) })
+		}
 	}
 }
 

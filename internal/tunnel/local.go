@@ -4,18 +4,18 @@ import (
 	"net/netip"
 	"runtime"
 
-	"golang.zx2c4.com/wireguard/device"
 	"gvisor.dev/gvisor/pkg/tcpip"
 	"gvisor.dev/gvisor/pkg/tcpip/checksum"
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
 	"qmesh/internal/policy"
+	"qmesh/internal/tunnel/wg"
 	"qmesh/internal/view"
 	"qmesh/internal/wire"
 )
 
-// headroom is the space that a TUN device wants in front of a packet.
-const headroom = device.MessageTransportHeaderSize
+// headroom is the space in front of a packet, for WireGuard's header or the TUN interface's.
+const headroom = wg.HeaderSize
 
 func ip(a tcpip.Address) netip.Addr { return netip.AddrFrom4(a.As4()) }
 

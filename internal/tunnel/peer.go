@@ -1,23 +1,21 @@
 package tunnel
 
 import (
+	"crypto/rand"
+	"encoding/binary"
 	"maps"
-	"math/rand/v2"
-	"net/netip"
+	"math"
+	mathrand "math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/gaissmai/bart"
-	"golang.zx2c4.com/wireguard/device"
-
+	"qmesh/internal/packet"
 	"qmesh/internal/roster"
+	"qmesh/internal/tunnel/wg"
 	"qmesh/internal/wire"
 )
-
-// usableFor ends a little before WireGuard rejects a session.
-const usableFor = device.RejectAfterTime - 2*time.Second
 
 // A moment is a reading of Tunnel.uptime that goroutines share.
 type moment struct{ atomic.Int64 }
@@ -26,85 +24,79 @@ func (m *moment) set(t time.Duration) { m.Store(int64(t)) }
 func (m *moment) get() time.Duration  { return time.Duration(m.Load()) }
 
 // A peer is a tunnel neighbour that is in use: a daemon, or one of this gateway's phones.
+// Packets use only its atomic fields. All else happens inside Tunnel.act.
 type peer struct {
 	key    wire.Key
 	tunnel wire.TunnelKey
 	phone  bool
 	life   uint64 // random, for notes
+	// remote is nil for a phone that has not been heard.
+	remote atomic.Pointer[packet.Remote]
+	// current is the session that packets leave on. unproven is one that we have answered, and the peer has yet to use.
+	current, unproven atomic.Pointer[session]
 
-	staged        moment // when WireGuard was given a packet; 0 if it has sent one since
 	used          moment // when the gate last passed a packet
-	nextWanted    moment // when a held packet may next prompt a handshake
-	nextInvite    moment // when it may next be asked for one
-	nextCheck     moment // when to ask whether it has lost the session; 0 if it has answered all we sent
+	nextWanted    moment // when a packet may next prompt a handshake
+	nextCheck     moment // when sending asks whether it has lost the session; 0 if it has answered all we sent
+	silentAt      moment // when it will have been too long in answering, or 0
+	keepaliveAt   moment // when we owe it an answer, or 0
+	alarm         moment // when timer fires, or 0
 	declinedUntil moment // until when it is taken to have lapsed
+	// met is set once it has had a session.
+	met atomic.Bool
 	// doubted is set from a check until it is next heard.
 	doubted atomic.Bool
 
-	// wg is set once, by the control goroutine, before WireGuard can send anything to it.
-	wg *device.Peer
-
-	// Owned by the control goroutine.
-	claims   []netip.Prefix
-	psk      [32]byte
-	answered answered
-	crossed  crossed
-
-	// Guarded by peerTable.mu.
-	held    []parcel
-	indexes []uint32 // by which its packets name our sessions, oldest first
-	gone    bool
+	// These are guarded by peerTable.mu. gone is written under both locks.
+	sought time.Duration
+	held   []parcel
+	gone   bool
 
 	mu sync.Mutex
-	// asking is our handshake in progress, if any.
-	asking *asking
-	// response is the last that WireGuard made.
-	response []byte
-	// remote is the index by which a phone knows its newest session.
-	remote atomic.Uint32
-	// standIn is set if the phone last shook hands under a former gateway's key.
-	standIn atomic.Pointer[standIn]
-	// unproven is the session that no packet has used yet, and current the last that one has. Either may be nil.
-	unproven, current atomic.Pointer[session]
-	// initiating is set while the control goroutine asks WireGuard for an initiation.
-	initiating atomic.Bool
-	// responding is held from consuming an initiation until the response is made.
-	responding sync.Mutex
+	// outbox is sent once mu is released.
+	outbox []func()
+	timer  *time.Timer
+	// previous is the session before current, whose packets may still be on their way.
+	previous   *session
+	asking     *asking
+	answered   answered
+	crossed    crossed
+	nextInvite time.Duration
+	// identity is the key that it knows us by: for a phone, perhaps that of a gateway that this one replaced.
+	identity *wg.Identity
+	jar      wg.Jar
+	// stamp is that of our last initiation.
+	stamp wg.Stamp
 }
 
-// A session is a handshake's outcome, known by the index at each end.
-type session struct {
-	local, remote uint32
-	// with is the peer's life when it was made.
-	with uint64
-	// ours is set if we asked for it. Then WireGuard sends on it first; otherwise the peer does.
-	ours *asking
-	// used is set once WireGuard has sent on it, which shows that it holds the key.
-	used  atomic.Bool
-	began time.Duration
-}
-
-// live returns the session that packets can be sent on, or nil.
-func (p *peer) live(now time.Duration) *session {
-	if s := p.current.Load(); s != nil && now < s.began+usableFor {
-		return s
+// act changes a peer, unless it has been dropped.
+func (t *Tunnel) act(p *peer, change func(now time.Duration)) {
+	p.mu.Lock()
+	if !p.gone {
+		change(t.uptime())
+		t.setAlarm(p)
 	}
-	return nil
+	outbox := p.outbox
+	p.outbox = nil
+	p.mu.Unlock()
+	for _, send := range outbox {
+		send()
+	}
 }
 
-func (p *peer) usable(now time.Duration) bool { return p.live(now) != nil }
-
-// A peerTable is never locked during a call into wireguard-go, whose goroutines use it.
 type peerTable struct {
 	mu      sync.RWMutex
 	byKey   map[wire.Key]*peer
-	byIndex map[uint32]*peer
-	// claims mirrors WireGuard's allowed IPs. No two peers' claims overlap, so a
-	// packet that WireGuard delivers from an address came through the peer that claims it.
-	claims bart.Table[*peer]
+	byIndex map[uint32]indexed
 	// waiting holds the peers that have parcels, and heldBytes their size.
 	waiting   map[*peer]struct{}
 	heldBytes int
+}
+
+// indexed is what an index in a message names. The session is nil during the handshake.
+type indexed struct {
+	peer    *peer
+	session *session
 }
 
 func (t *peerTable) all() []*peer {
@@ -119,66 +111,88 @@ func (t *peerTable) find(key wire.Key) *peer {
 	return t.byKey[key]
 }
 
-func (t *peerTable) findByIndex(index uint32) *peer {
+func (t *peerTable) findByIndex(index uint32) indexed {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
 	return t.byIndex[index]
 }
 
-// claimant returns m's peer if WireGuard has been told that it holds prefix.
-func (t *peerTable) claimant(m *roster.Member, prefix netip.Prefix) *peer {
-	t.mu.RLock()
-	defer t.mu.RUnlock()
-	if p, ok := t.claims.Get(prefix); ok && p.key == m.Key {
-		return p
-	}
-	return nil
-}
-
-// ensure returns m's peer, which WireGuard may not know yet.
-func (t *peerTable) ensure(m *roster.Member, now time.Duration) *peer {
+// newIndex never returns 0, which in a note means none.
+func (t *peerTable) newIndex(p *peer) uint32 {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	p := t.byKey[m.Key]
-	if p == nil {
-		p = &peer{key: m.Key, tunnel: m.Tunnel, phone: m.Phone(), life: rand.Uint64()}
-		p.used.set(now)
-		t.byKey[m.Key] = p
+	for random := make([]byte, 4); ; {
+		rand.Read(random)
+		if index := binary.LittleEndian.Uint32(random); index != 0 && t.byIndex[index].peer == nil {
+			t.byIndex[index] = indexed{peer: p}
+			return index
+		}
 	}
+}
+
+func (t *peerTable) file(s *session) *session {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.byIndex[s.Local] = indexed{s.peer, s}
+	return s
+}
+
+func (t *peerTable) freeIndex(index uint32) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	delete(t.byIndex, index)
+}
+
+// end forgets sessions, any of which may be nil.
+func (t *peerTable) end(sessions ...*session) {
+	for _, s := range sessions {
+		if s != nil {
+			t.freeIndex(s.Local)
+		}
+	}
+}
+
+// ensure returns m's peer, and makes it if need be. It will not be dropped as idle for a while.
+func (t *Tunnel) ensure(m *roster.Member) *peer {
+	now := t.uptime()
+	t.peers.mu.Lock()
+	defer t.peers.mu.Unlock()
+	p := t.peers.byKey[m.Key]
+	if p == nil {
+		p = &peer{key: m.Key, tunnel: m.Tunnel, phone: m.Phone(), life: mathrand.Uint64(), identity: t.identities[0]}
+		p.used.set(now)
+		p.jar.Init(m.Tunnel)
+		if !p.phone {
+			p.remote.Store(&packet.Remote{Key: m.Key})
+		}
+		if t.peers.byKey[m.Key] = p; len(t.peers.byKey) == 1 {
+			signal(t.peopled)
+		}
+	}
+	p.sought = now
 	return p
 }
 
-// forget returns how many packets p was holding.
-func (t *peerTable) forget(p *peer) int {
-	t.mu.Lock()
-	p.gone = true
-	delete(t.byKey, p.key)
-	for _, index := range p.indexes {
-		delete(t.byIndex, index)
-	}
-	for _, prefix := range p.claims {
-		t.claims.Delete(prefix)
-	}
-	t.mu.Unlock()
-	return len(t.release(p))
-}
-
-// expect notes a session that awaits its first packet.
-func (t *peerTable) expect(p *peer, s *session) {
-	const kept = 3 // WireGuard's previous, current and next keys
+// remove takes p out of the table if it was last sought before a time.
+func (t *peerTable) remove(p *peer, before time.Duration) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if p.gone {
-		return
+	if p.gone = p.sought < before; p.gone {
+		delete(t.byKey, p.key)
 	}
-	if old := p.unproven.Swap(s); old != nil { // it replaces another that was never used
-		p.indexes = slices.DeleteFunc(p.indexes, func(index uint32) bool { return index == old.local })
-		delete(t.byIndex, old.local)
-	}
-	if len(p.indexes) == kept {
-		delete(t.byIndex, p.indexes[0])
-		p.indexes = slices.Delete(p.indexes, 0, 1)
-	}
-	p.indexes = append(p.indexes, s.local)
-	t.byIndex[s.local] = p
+	return p.gone
+}
+
+// drop forgets a peer, its keys and the packets that wait for it.
+func (t *Tunnel) drop(p *peer) { t.dropUnsought(p, math.MaxInt64) }
+
+func (t *Tunnel) dropUnsought(p *peer, since time.Duration) {
+	t.act(p, func(time.Duration) {
+		if t.peers.remove(p, since) {
+			t.stopAsking(p)
+			t.peers.end(p.previous, p.current.Swap(nil), p.unproven.Swap(nil))
+			p.previous = nil
+			t.counts.drop(ErrNoSession, len(t.peers.release(p)))
+		}
+	})
 }

@@ -3,21 +3,28 @@ package tunnel
 import (
 	"fmt"
 	"math/rand/v2"
-	"runtime"
-	"strings"
+	"slices"
+	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"golang.zx2c4.com/wireguard/device"
 
+	"qmesh/internal/tunnel/wg"
 	"qmesh/internal/view"
 	"qmesh/internal/wire"
 )
 
-func (n *node) usesSecret(peer *node, secret []view.Secret) bool {
-	settings, _ := n.wg.IpcGet()
-	return strings.Contains(settings, fmt.Sprintf("preshared_key=%x", presharedKey(secret, n.member.Key, peer.member.Key)))
+// watchEpochs keeps the choice of secret in the last response.
+func (w *world) watchEpochs() (uses func(epoch uint64) bool) {
+	var chosen atomic.Pointer[[]uint64]
+	w.setLoss(func(_, _ *node, body []byte) bool {
+		if n, err := decodeNote(body); err == nil && n.Kind == response {
+			chosen.Store(&n.Epochs)
+		}
+		return false
+	})
+	return func(epoch uint64) bool { return slices.Equal(*chosen.Load(), []uint64{epoch}) }
 }
 
 func TestPeersComeOnDemandAndGoWhenIdle(t *testing.T) {
@@ -123,21 +130,22 @@ func TestPresharedKeyIsTheNewestInCommon(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		w := newWorld(t, "a", "b")
 		a, b := w.up("a"), w.up("b")
+		uses := w.watchEpochs()
 		a.publish(func(v *view.View) { v.Secrets = secrets(9, 7, 5, 1) })
 		b.publish(func(v *view.View) { v.Secrets = secrets(8, 5, 1) })
-		if !passes(a, b) || !a.usesSecret(b, secrets(5)) || !b.usesSecret(a, secrets(5)) {
+		if !passes(a, b) || !uses(5) {
 			t.Error("the pair is not on epoch 5")
 		}
 		if a.wants.Load() != 0 || b.wants.Load() != 1 {
 			t.Errorf("the secret was wanted %d times by the end ahead and %d by the end behind", a.wants.Load(), b.wants.Load())
 		}
 		b.publish(func(v *view.View) { v.Secrets = secrets(9, 8) })
-		time.Sleep(device.RekeyAfterTime)
-		if !passes(a, b) || !a.usesSecret(b, secrets(9)) || !b.usesSecret(a, secrets(9)) {
+		time.Sleep(wg.RekeyAfterTime)
+		if !passes(a, b) || !uses(9) {
 			t.Error("the rekey did not move to epoch 9")
 		}
 		a.publish(func(v *view.View) { v.Secrets = []view.Secret{{Epoch: 9, Key: [32]byte{1}}} })
-		time.Sleep(device.RejectAfterTime)
+		time.Sleep(wg.RejectAfterTime)
 		if passes(a, b) {
 			t.Error("a device with the wrong secret got a session")
 		}
@@ -247,41 +255,6 @@ func TestHandshakeUnderLoss(t *testing.T) {
 			}
 		})
 	}
-}
-
-// A stallingEndpoint holds up each worker that logs it, so that WireGuard's queue grows.
-type stallingEndpoint struct {
-	daemonEndpoint
-	resume chan struct{}
-}
-
-func (e stallingEndpoint) DstToString() string {
-	<-e.resume
-	return "junk"
-}
-
-func TestHandshakeWhileWireGuardIsUnderLoad(t *testing.T) {
-	simulate(t, func(t *testing.T) {
-		w := newWorld(t, "a", "b")
-		a, b := w.up("a"), w.up("b")
-		junk := make([]byte, device.MessageInitiationSize)
-		junk[0] = device.MessageInitiationType
-		a.bind.cookies.AddMacs(junk)
-		for began := time.Now(); b.got(a) == 0; time.Sleep(100 * time.Millisecond) {
-			stall := stallingEndpoint{resume: make(chan struct{})}
-			for range runtime.NumCPU() + device.QueueHandshakeSize/4 {
-				a.bind.responses <- delivery{junk, stall}
-			}
-			synctest.Wait()
-			loaded := a.wg.IsUnderLoad()
-			if close(stall.resume); !loaded {
-				t.Fatal("WireGuard is not under load")
-			}
-			if a.send(b); time.Since(began) > 3*time.Second {
-				t.Fatal("no session after 3 s")
-			}
-		}
-	})
 }
 
 func TestHeldPacketsAreCapped(t *testing.T) {

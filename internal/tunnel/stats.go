@@ -33,6 +33,16 @@ type Stats struct {
 
 type traffic struct{ packets, bytes atomic.Uint64 }
 
+// add counts packets that lie behind headroom.
+func (t *traffic) add(bufs [][]byte) {
+	total := 0
+	for _, buf := range bufs {
+		total += len(buf) - headroom
+	}
+	t.packets.Add(uint64(len(bufs)))
+	t.bytes.Add(uint64(total))
+}
+
 type counters struct {
 	handshakes atomic.Uint64
 	rx, tx     traffic

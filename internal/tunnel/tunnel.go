@@ -1,6 +1,9 @@
-// Package tunnel carries members' IP packets through wireguard-go.
+// Package tunnel carries members' IP packets through WireGuard.
 //
-//	network stack <-> gate <-> wireguard-go <-> bind <-> transport.Mux
+//	network stack <-> gate <-> sessions <-> transport.Mux
+//
+// Packets move in batches (inbound.go, outbound.go), and wait for no handshake or timer.
+// Those change one peer at a time (ask.go, answer.go, stock.go, timers.go).
 //
 // The gate asks package policy about every packet in both directions, so that
 // publishing a view is all it takes to cut a device off. Everything else here,
@@ -14,21 +17,23 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"strings"
+	"net/netip"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
-	"golang.zx2c4.com/wireguard/conn"
-	"golang.zx2c4.com/wireguard/device"
+	"golang.zx2c4.com/wireguard/ratelimiter"
 
+	"qmesh/internal/batch"
 	"qmesh/internal/clock"
 	"qmesh/internal/packet"
 	"qmesh/internal/policy"
 	"qmesh/internal/tunnel/osnet"
 	"qmesh/internal/tunnel/proxy"
 	"qmesh/internal/tunnel/usernet"
+	"qmesh/internal/tunnel/wg"
 	"qmesh/internal/view"
 	"qmesh/internal/wire"
 )
@@ -37,21 +42,23 @@ import (
 const (
 	MinMTU     = 576
 	DefaultMTU = 1280
-	MaxMTU     = min(9000, device.MaxContentSize&^(device.PaddingMultiple-1)) // WireGuard's buffers are small on Windows
+	MaxMTU     = 9000
 )
 
 // A Mux is what a tunnel needs of a *transport.Mux.
 type Mux interface {
 	Send(to wire.Key, channel packet.Channel, body []byte)
 	Handle(channel packet.Channel, f func(from wire.Key, body []byte))
-	Bind() conn.Bind
+	SendTunnel(to packet.Remote, packets ...[]byte)
+	HandleTunnel(handler func(packet.Run) (rest func()))
+	LocalAddr() netip.AddrPort
 }
 
 // Config is what Open needs. Key, Mux and View are required.
 type Config struct {
 	// Key is the WireGuard key.
 	Key *ecdh.PrivateKey
-	// FormerKeys are those of the gateways that this one replaced: see standIn.
+	// FormerKeys are those of the gateways that this one replaced. They serve only its phones.
 	FormerKeys []*ecdh.PrivateKey
 	Mux        Mux
 	View       func() *view.View
@@ -80,6 +87,7 @@ type stack interface {
 	// Read is tun.Device's, except that it returns no packets after Wake.
 	Read(bufs [][]byte, sizes []int, offset int) (int, error)
 	Wake()
+	// Write takes at least the first packet, and returns how many.
 	Write(bufs [][]byte, offset int) (int, error)
 	BatchSize() int
 	// Refresh follows a new roster.
@@ -96,42 +104,46 @@ type Tunnel struct {
 	user   *usernet.Stack   // nil on TUN
 	host   *osnet.Interface // nil in userspace
 	// saved is followHost's, and moved wakes it.
-	saved             savedFence
-	moved             chan struct{}
-	gate              *gate
-	bind              *bind
-	wg                *device.Device
-	standIns          []*standIn
-	inbound, outbound *window
-	port              atomic.Uint32
-	peers             peerTable
-	term              term
-	lag               lag
-	pings             pingTable
-	counts            counters
-	declines          *rate.Limiter
-	inquiries         *inquiries
-	accepted          arrivals
-	relay             proxy.Relay
-	resolver          resolver
+	saved                  savedFence
+	moved                  chan struct{}
+	gate                   *gate
+	inbound, outbound      batch.Order
+	deliveries, departures sync.Pool
+	// identities holds this device's key, and then the former ones.
+	identities []*wg.Identity
+	port       uint16
+	peers      peerTable
+	term       term
+	lag        lag
+	pings      pingTable
+	counts     counters
+	declines   *rate.Limiter
+	inquiries  *inquiries
+	accepted   arrivals
+	relay      proxy.Relay
+	resolver   resolver
 	// shrunk is signalled when a device may have been removed.
 	shrunk chan struct{}
 
-	// What the control goroutine waits for.
-	changed chan struct{}
-	wanted  chan *peer
-	// keepalives are sent from there because Close waits for it. WireGuard panics if it closes during one.
-	keepalives chan *peer
+	// What the control goroutine waits for: a new view, and a first peer.
+	changed, peopled chan struct{}
+
+	// What handshakes wait in.
+	wanted chan *peer
 	// Letters queue by kind, so that new work cannot crowd out what is half done.
 	replies, initiations, checks chan *letter
-	// tried is the control goroutine's list of peers that it has asked for a session.
-	tried []*peer
-	// swept is the view that every peer was last checked against.
-	swept *view.View
+	bare                         chan *bare
+	// unanswered counts the daemons that are being asked, and have no session.
+	unanswered atomic.Int32
+	// These guard against floods of bare messages.
+	hasPhones   atomic.Bool
+	loadedUntil moment
+	shares      ratelimiter.Ratelimiter
 
 	ctx     context.Context
 	cancel  context.CancelCauseFunc
 	running sync.WaitGroup
+	reading sync.WaitGroup
 	closing sync.Once
 
 	mu       sync.Mutex
@@ -167,23 +179,32 @@ func open(cfg Config, openStack func(*Tunnel) error) (*Tunnel, error) {
 	}
 	t := &Tunnel{
 		cfg: cfg, start: time.Now(), policy: saved.Memory.Gate(), saved: saved, moved: make(chan struct{}, 1),
-		changed: make(chan struct{}, 1), wanted: make(chan *peer, queuedControl), keepalives: make(chan *peer),
+		changed: make(chan struct{}, 1), wanted: make(chan *peer, queuedControl), peopled: make(chan struct{}, 1),
 		replies: make(chan *letter, queuedControl), initiations: make(chan *letter, queuedControl), checks: make(chan *letter, queuedControl),
 		warnings: map[string][]string{}, shrunk: make(chan struct{}, 1), inquiries: newInquiries(),
-		declines: rate.NewLimiter(100, 100),
+		declines: rate.NewLimiter(100, 100), bare: make(chan *bare, queuedControl), port: cfg.Mux.LocalAddr().Port(),
 	}
-	t.peers.byKey, t.peers.byIndex, t.peers.waiting = map[wire.Key]*peer{}, map[uint32]*peer{}, map[*peer]struct{}{}
+	t.peers.byKey, t.peers.byIndex, t.peers.waiting = map[wire.Key]*peer{}, map[uint32]indexed{}, map[*peer]struct{}{}
 	if err := openStack(t); err != nil {
 		return nil, err
 	}
 	t.ctx, t.cancel = context.WithCancelCause(context.Background())
-	t.gate, t.bind = newGate(t), newBind(t)
-	t.inbound, t.outbound = newWindow(t.bind.BatchSize()), newWindow(t.gate.BatchSize())
-	if err := errors.Join(t.openStandIns(), t.startWireGuard(), t.openPorts()); err != nil {
+	t.gate = &gate{t: t}
+	t.deliveries.New, t.departures.New = func() any { return t.newDelivery() }, func() any { return t.newDeparture() }
+	for _, key := range append([]*ecdh.PrivateKey{cfg.Key}, cfg.FormerKeys...) {
+		t.identities = append(t.identities, wg.NewIdentity(key))
+	}
+	t.shares.Init()
+	if err := t.openPorts(); err != nil {
 		t.Close()
 		return nil, err
 	}
 	cfg.Mux.Handle(packet.Handshakes, t.receiveLetter)
+	cfg.Mux.HandleTunnel(t.receive)
+	t.reading.Go(t.serveStack)
+	for range min(runtime.GOMAXPROCS(0), maxShakers) {
+		t.running.Go(t.shake)
+	}
 	t.running.Go(t.control)
 	t.running.Go(t.evict)
 	t.ViewChanged()
@@ -197,26 +218,6 @@ func (t *Tunnel) openStack() error {
 		return nil
 	}
 	return t.openHost()
-}
-
-func (t *Tunnel) startWireGuard() error {
-	t.wg = device.NewDevice(t.gate, t.bind, &device.Logger{
-		Verbosef: device.DiscardLogf,
-		Errorf: func(format string, args ...any) {
-			if !strings.Contains(format, "create response") { // as every hush fails to
-				t.cfg.Logger.Debug("wireguard", "error", fmt.Sprintf(format, args...))
-			}
-		},
-	})
-	// Members roam beneath the Mux, so their endpoints stay as configured. Phones have none, and still roam.
-	t.wg.DisableSomeRoamingForBrokenMobileSemantics()
-	if err := t.wg.IpcSet(fmt.Sprintf("private_key=%x\n", t.cfg.Key.Bytes())); err != nil {
-		return fmt.Errorf("set the WireGuard key: %w", err)
-	}
-	if err := t.wg.Up(); err != nil {
-		return fmt.Errorf("start WireGuard: %w", err)
-	}
-	return nil
 }
 
 // ViewChanged prompts the housekeeping that follows a new view. It never blocks.
@@ -240,10 +241,14 @@ func (t *Tunnel) Close() error {
 		t.cancel(nil)
 		t.running.Wait()
 		t.resolver.close()
-		for _, s := range t.standIns {
-			s.wg.Close()
+		t.shares.Close()
+		if err := t.stack.Close(); err != nil {
+			t.cfg.Logger.Debug("cannot close the interface", "cause", err)
 		}
-		t.wg.Close()
+		t.reading.Wait()
+		for _, p := range t.peers.all() {
+			t.drop(p)
+		}
 	})
 	if err := context.Cause(t.ctx); !errors.Is(err, context.Canceled) {
 		return err
@@ -254,9 +259,7 @@ func (t *Tunnel) Close() error {
 // Done is closed when the tunnel has stopped: by Close, or because its interface failed.
 func (t *Tunnel) Done() <-chan struct{} { return t.ctx.Done() }
 
-func (t *Tunnel) ownPort() uint16 { return uint16(t.port.Load()) }
-
-// uptime is the clock that WireGuard's own timers run on.
+// uptime is the clock that sessions and their timers run on. It stands still in a suspend.
 func (t *Tunnel) uptime() time.Duration { return time.Since(t.start) }
 
 // refuses says why this device may not have a tunnel to peer now, or "".

@@ -2,7 +2,7 @@ package tunnel
 
 import (
 	"bytes"
-	"net"
+	"crypto/ecdh"
 	"net/netip"
 	"os"
 	"runtime/debug"
@@ -12,7 +12,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"golang.zx2c4.com/wireguard/conn"
 	"gvisor.dev/gvisor/pkg/tcpip"
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
@@ -36,7 +35,7 @@ func simulateCase(t *testing.T, name string, test func(t *testing.T)) {
 	t.Run(name, func(t *testing.T) { simulate(t, test) })
 }
 
-// A world is real tunnels, with real WireGuard, on a network in memory.
+// A world is real tunnels, on a network in memory.
 type world struct {
 	t      *testing.T
 	org    *chaintest.Org
@@ -102,22 +101,23 @@ type flight struct {
 // A node is a tunnel, its Mux and, unless it is in userspace, a stack that records what it is given.
 type node struct {
 	*Tunnel
-	w       *world
-	member  *roster.Member
-	view    atomic.Pointer[view.View]
-	wants   atomic.Int64
-	handler atomic.Pointer[func(wire.Key, []byte)]
-	flights chan flight
-	packets chan []byte
-	host    *recorder
-	sent    int
+	w        *world
+	member   *roster.Member
+	view     atomic.Pointer[view.View]
+	wants    atomic.Int64
+	handler  atomic.Pointer[func(wire.Key, []byte)]
+	flights  chan flight
+	receiver atomic.Pointer[func(packet.Run) func()]
+	host     *recorder
+	phone    atomic.Pointer[stock]
+	sent     int
 	// stall is how long the thread that has sent something stays off the CPU, as a time.Duration.
 	stall atomic.Int64
 }
 
 func (w *world) prepare(name string, cfg *Config) *node {
 	m, _ := w.org.Head.Roster.ByName(name)
-	n := &node{w: w, member: m, flights: make(chan flight, 1<<14), packets: make(chan []byte, 1<<14)}
+	n := &node{w: w, member: m, flights: make(chan flight, 1<<14)}
 	n.view.Store(&view.View{Self: m.Key, Roster: w.org.Head.Roster, LeaseEnd: 48 * time.Hour, Secrets: secrets(1)})
 	cfg.Key, cfg.Mux, cfg.View, cfg.Clock, cfg.Userspace = chaintest.TunnelKey(1, name), n, n.view.Load, w, true
 	cfg.WantSecret = func(wire.Key) { n.wants.Add(1) }
@@ -137,8 +137,8 @@ func (n *node) opened(t *Tunnel, err error) *node {
 	return n
 }
 
-func (w *world) up(name string) *node {
-	var cfg Config
+func (w *world) up(name string, former ...*ecdh.PrivateKey) *node {
+	cfg := Config{FormerKeys: former}
 	n := w.prepare(name, &cfg)
 	n.host = &recorder{out: make(chan []byte, 1<<12), wake: make(chan struct{}, 1), closed: make(chan struct{}), got: map[netip.Addr]int{}}
 	return n.opened(open(cfg, func(t *Tunnel) error { t.stack = n.host; return nil }))
@@ -179,8 +179,8 @@ func (n *node) land() {
 			time.Sleep(time.Until(f.due)) // a timer's channel can crash the race detector in simulated time
 			if handle := n.handler.Load(); f.note && handle != nil {
 				(*handle)(f.from, f.body)
-			} else if !f.note && len(n.packets) < cap(n.packets) {
-				n.packets <- f.body
+			} else if !f.note {
+				n.take(f.body, packet.Remote{Key: f.from})
 			}
 		case <-n.w.closed:
 			return
@@ -204,56 +204,27 @@ func (n *node) Send(to wire.Key, _ packet.Channel, body []byte) {
 }
 
 func (n *node) Handle(_ packet.Channel, f func(wire.Key, []byte)) { n.handler.Store(&f) }
-func (n *node) Bind() conn.Bind                                   { return &memoryBind{n: n} }
+func (n *node) HandleTunnel(f func(packet.Run) func())            { n.receiver.Store(&f) }
+func (n *node) LocalAddr() netip.AddrPort                         { return netip.AddrPortFrom(netip.IPv4Unspecified(), 1) }
 
-type memoryBind struct {
-	conn.Bind
-	n      *node
-	closed chan struct{}
-}
-
-func (b *memoryBind) BatchSize() int { return 1 }
-
-func (b *memoryBind) Open(uint16) ([]conn.ReceiveFunc, uint16, error) {
-	closed := make(chan struct{})
-	b.closed = closed
-	return []conn.ReceiveFunc{func(packets [][]byte, sizes []int, from []conn.Endpoint) (int, error) {
-		select {
-		case packet := <-b.n.packets:
-			sizes[0], from[0] = copy(packets[0], packet), keyEndpoint{}
-			return 1, nil
-		case <-closed:
-			return 0, net.ErrClosed
-		}
-	}}, 1, nil
-}
-
-func (b *memoryBind) Close() error {
-	if b.closed != nil {
-		close(b.closed)
-		b.closed = nil
-	}
-	return nil
-}
-
-func (b *memoryBind) Send(packets [][]byte, to conn.Endpoint) error {
-	e, _ := to.(keyEndpoint)
+func (n *node) SendTunnel(to packet.Remote, packets ...[]byte) {
 	for _, packet := range packets {
-		b.n.fly(e.key, packet, false)
+		if phone := n.phone.Load(); to.Addr.IsValid() {
+			phone.hear(packet, to.Addr)
+		} else {
+			n.fly(to.Key, packet, false)
+		}
 	}
-	time.Sleep(time.Duration(b.n.stall.Load()))
-	return nil
+	time.Sleep(time.Duration(n.stall.Load()))
 }
 
-type keyEndpoint struct {
-	conn.Endpoint
-	key wire.Key
-}
-
-func (b *memoryBind) ParseEndpoint(text string) (conn.Endpoint, error) {
-	var e keyEndpoint
-	err := e.key.UnmarshalText([]byte(text))
-	return e, err
+// take is the Mux's reader of tunnels' packets.
+func (n *node) take(message []byte, from packet.Remote) {
+	if receive := n.receiver.Load(); receive != nil {
+		if rest := (*receive)(packet.Run{Data: message, Segment: len(message), From: from}); rest != nil {
+			rest()
+		}
+	}
 }
 
 // A recorder counts the packets that pass the gate, by source.

@@ -30,7 +30,7 @@ func openDevice(name string, mtu int) (*device, error) {
 		return nil, err
 	}
 	d := &device{name: name, mtu: mtu, closed: make(chan struct{})}
-	d.current.Store(&incarnation{reader: newReader(t), replaced: make(chan struct{})})
+	d.current.Store(&incarnation{reader: t, replaced: make(chan struct{})})
 	return d, nil
 }
 
@@ -46,7 +46,7 @@ func (d *device) remake() error {
 	if err != nil {
 		return err
 	}
-	d.current.Store(&incarnation{reader: newReader(t), generation: old.generation + 1, replaced: make(chan struct{})})
+	d.current.Store(&incarnation{reader: t, generation: old.generation + 1, replaced: make(chan struct{})})
 	close(old.replaced)
 	return nil
 }

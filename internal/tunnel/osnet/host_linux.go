@@ -13,7 +13,6 @@ import (
 	"github.com/vishvananda/netlink"
 	"github.com/vishvananda/netlink/nl"
 	"golang.org/x/sys/unix"
-	"golang.zx2c4.com/wireguard/tun"
 )
 
 const (
@@ -34,24 +33,6 @@ type host struct {
 	interest atomic.Pointer[interest]
 	// news is set by each announcement that is of interest.
 	news atomic.Bool
-}
-
-// createTUN does without wireguard-go's watch on link events, which fails when they overflow.
-func createTUN(name string, _ int) (tun.Device, string, error) {
-	request, err := unix.NewIfreq(name)
-	if err != nil {
-		return nil, "", err
-	}
-	fd, err := unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_CLOEXEC, 0)
-	if err != nil {
-		return nil, "", fmt.Errorf("open /dev/net/tun: %w", err)
-	}
-	request.SetUint16(unix.IFF_TUN | unix.IFF_NO_PI | unix.IFF_VNET_HDR)
-	if err := unix.IoctlIfreq(fd, unix.TUNSETIFF, request); err != nil {
-		unix.Close(fd)
-		return nil, "", err
-	}
-	return tun.CreateUnmonitoredTUNFromFD(fd)
 }
 
 // openHost calls changed whenever another program may have changed what the guards depend on.

@@ -21,19 +21,25 @@ type host struct {
 	installer installer
 }
 
-func createTUN(name string, mtu int) (tun.Device, string, error) {
+func createTUN(name string, mtu int) (reader, string, error) {
 	t, err := tun.CreateTUN(name, mtu)
 	if err != nil {
-		return nil, "", explainTUN(err)
+		return reader{}, "", explainTUN(err)
 	}
 	if name, err = t.Name(); err != nil {
-		return nil, "", errors.Join(err, t.Close())
+		return reader{}, "", errors.Join(err, t.Close())
 	}
 	go func() {
 		for range t.Events() { // its sender blocks unless they are read
 		}
 	}()
-	return t, name, nil
+	return newReader(t), name, nil
+}
+
+// Write hands over the first packet.
+func (r reader) Write(bufs [][]byte, offset int) (int, error) {
+	_, err := r.Device.Write(bufs[:1], offset)
+	return 1, err
 }
 
 func openHost(d *device, _ func()) (*host, error) {

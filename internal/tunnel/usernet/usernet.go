@@ -247,7 +247,7 @@ func (s *Stack) Write(bufs [][]byte, offset int) (int, error) {
 	return len(bufs), nil
 }
 
-// BatchSize is 1, which keeps WireGuard's buffers small.
+// BatchSize is 1, since Read returns one packet at a time.
 func (s *Stack) BatchSize() int { return 1 }
 
 // Close aborts every connection.

@@ -6,8 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"golang.zx2c4.com/wireguard/device"
-
+	"qmesh/internal/tunnel/wg"
 	"qmesh/internal/view"
 )
 
@@ -48,7 +47,7 @@ func TestAnEarlyAnswerCostsNoSecondHandshake(t *testing.T) {
 		w := newWorld(t, "a", "b")
 		a, b, initiations := w.up("a"), w.up("b"), w.countInitiations()
 		a.send(b)
-		time.Sleep(device.RekeyAfterTime + time.Second)
+		time.Sleep(wg.RekeyAfterTime + time.Second)
 		a.stall.Store(int64(5 * w.delay))
 		a.send(b)
 		time.Sleep(time.Second)
@@ -135,7 +134,7 @@ func TestARestartedPeerThatInvitesIsAnswered(t *testing.T) {
 		w := crowdedWorld(t)
 		a, b := w.up("a"), w.up("b")
 		stream(b, a)
-		time.Sleep(device.RekeyTimeout)
+		time.Sleep(wg.RekeyTimeout)
 		a.Close()
 		a = w.up("a")
 		if a.crowd(); !passes(a, b) {
@@ -150,7 +149,7 @@ func TestALostKeepaliveCostsNoHandshake(t *testing.T) {
 		a, b := w.up("a"), w.up("b")
 		passes(a, b)
 		w.setLoss(everything)
-		time.Sleep(device.KeepaliveTimeout)
+		time.Sleep(wg.KeepaliveTimeout)
 		initiations := w.countInitiations()
 		time.Sleep(time.Minute)
 		if initiations.Load() != 0 || !passes(a, b) {
@@ -165,8 +164,8 @@ func TestSilenceStillStartsAHandshake(t *testing.T) {
 		w := newWorld(t, "a", "b")
 		a, b := w.up("a"), w.up("b")
 		stream(a, b)
-		w.setLoss(func(_, _ *node, body []byte) bool { return kindOf(body) == device.MessageTransportType })
-		for range (device.KeepaliveTimeout+device.RekeyTimeout)/time.Second + 1 {
+		w.setLoss(func(_, _ *node, body []byte) bool { return wg.KindOf(body) == wg.Transport })
+		for range (wg.KeepaliveTimeout+wg.RekeyTimeout)/time.Second + 1 {
 			a.send(b)
 			time.Sleep(time.Second)
 		}

@@ -1,0 +1,67 @@
+package offload
+
+import "gvisor.dev/gvisor/pkg/tcpip/header"
+
+// A Splitter yields the packets in one frame. The zero value has none.
+type Splitter struct {
+	packet []byte
+	// Each packet has the first headers bytes, and the next size of the rest.
+	headers, size int
+	rest          []byte
+	count         uint16
+}
+
+// Reset starts on a frame, which it may change. One that makes no sense has no packets.
+func (s *Splitter) Reset(frame []byte) {
+	*s = Splitter{}
+	if len(frame) <= HeaderSize {
+		return
+	}
+	packet, kind := frame[HeaderSize:], frame[1]
+	size, from := int(native.Uint16(frame[4:])), int(native.Uint16(frame[6:]))
+	at, partial := from+int(native.Uint16(frame[8:])), frame[0]&needsChecksum != 0
+	switch headers := headersOf(packet); {
+	case kind == whole && partial && at+2 > len(packet):
+	case kind == whole:
+		if partial {
+			complete(packet, from, at)
+		}
+		*s = Splitter{packet: packet, size: len(packet), rest: packet}
+	case headers > 0 && size > 0 && kind == runOf(packet):
+		*s = Splitter{packet: packet, headers: headers, size: size, rest: packet[headers:]}
+	}
+}
+
+func runOf(packet []byte) uint8 {
+	if packet[9] == udp {
+		return udpRun
+	}
+	return tcpRun
+}
+
+// More reports whether a packet is left.
+func (s *Splitter) More() bool { return len(s.rest) > 0 }
+
+// Next writes the next packet to buf, and returns its length. If it does not fit, it is dropped and the length is 0.
+func (s *Splitter) Next(buf []byte) int {
+	payload, before := s.rest[:min(s.size, len(s.rest))], len(s.packet)-s.headers-len(s.rest)
+	s.rest = s.rest[len(payload):]
+	s.count++
+	if s.headers+len(payload) > len(buf) {
+		return 0
+	}
+	packet := append(append(buf[:0], s.packet[:s.headers]...), payload...)
+	if s.headers == 0 {
+		return len(packet)
+	}
+	be.PutUint16(packet[4:], be.Uint16(packet[4:])+s.count-1)
+	if segment := header.TCP(packet[ipSize:]); packet[9] == tcp {
+		segment.SetSequenceNumber(segment.SequenceNumber() + uint32(before))
+		if s.More() {
+			segment.SetFlags(uint8(segment.Flags() &^ (header.TCPFlagFin | header.TCPFlagPsh)))
+		}
+	}
+	resize(packet, len(packet))
+	complete(packet, ipSize, checksumAt(packet))
+	return len(packet)
+}
