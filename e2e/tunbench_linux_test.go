@@ -2,196 +2,215 @@ package e2e
 
 import (
 	"encoding/json"
+	"errors"
+	"flag"
 	"fmt"
+	"net"
 	"os"
 	"regexp"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
 	"testing"
 	"time"
 
-	"qmesh/internal/chain/chaintest"
+	"golang.org/x/net/ipv4"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
 	ns "qmesh/internal/netnstest"
-	"qmesh/internal/roster"
-	"qmesh/internal/wire"
 )
 
-// A contender is one way for the client to reach the server.
-type contender struct {
-	name, server string
-	daemons      []*ns.Process
-	// One value for each round.
-	gbits, cpu, micros []float64
-}
+var tunOnly = flag.String("tun.only", "", "a `PATTERN` for the rows to measure, which are named like veth/2/tcp1")
 
-func (c *contender) cpuSeconds() (total float64) {
-	for _, p := range c.daemons {
-		stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", p.PID))
-		for _, field := range strings.Fields(string(stat))[13:15] { // user and system time, in hundredths
-			ticks, _ := strconv.ParseFloat(field, 64)
-			total += ticks / 100
-		}
-	}
-	return total
-}
-
-func (c *contender) measure(b *testing.B, client *ns.Host) {
-	var times []float64
-	for _, match := range regexp.MustCompile(`time=([0-9.]+)`).FindAllStringSubmatch(client.Run("ping", "-n", "-c200", "-i0.002", c.server), -1) {
-		ms, _ := strconv.ParseFloat(match[1], 64)
-		times = append(times, 1000*ms)
-	}
-	var report struct {
-		End struct {
-			Received struct{ Bytes, Seconds float64 } `json:"sum_received"`
-		}
-	}
-	before := c.cpuSeconds()
-	if err := json.Unmarshal([]byte(client.Run("iperf3", "--json", "-t3", "-c", c.server)), &report); err != nil {
-		b.Fatal(err)
-	}
-	gb := report.End.Received.Bytes / 1e9
-	c.gbits, c.cpu, c.micros = append(c.gbits, 8*gb/report.End.Received.Seconds), append(c.cpu, (c.cpuSeconds()-before)/gb), append(c.micros, middle(times))
-}
+const tunSeconds = 2
 
 func middle(values []float64) float64 { return slices.Sorted(slices.Values(values))[len(values)/2] }
 
-// bareWireGuard is the same release of wireguard-go that qmesh is built on. The hosts are 10.0.0.1 and 10.0.0.2.
-func bareWireGuard(b *testing.B, program string, hosts []*ns.Host, n, mtu int) *contender {
-	c := &contender{name: fmt.Sprintf("wireguard-go, MTU %d", mtu), server: fmt.Sprintf("10.%d.0.1", n)}
-	name := fmt.Sprint("wg", n)
-	var keys []string
-	for _, h := range hosts {
-		keys = append(keys, h.Shell("wg genkey | tee "+name+" | wg pubkey"))
-		c.daemons = append(c.daemons, h.Start(program, "-f", name))
+// A trial is a contender that is running.
+type trial struct {
+	*contender
+	b       *testing.B
+	daemons []*ns.Process
+	// spare holds the cores for the traffic's own programs.
+	spare []int
+}
+
+// A result is Gbit/s and CPU seconds a GB, or else thousands of packets a second and CPU µs a packet.
+type result struct{ rate, cost, p99, mib float64 }
+
+func pinTo(cores []int) []string {
+	return []string{"taskset", "-c", strings.ReplaceAll(strings.Trim(fmt.Sprint(cores), "[]"), " ", ","), "env"}
+}
+
+// start gives each end n cores of its own, except that they share eight. A wire is given the real packets, and joins them again.
+func (c *contender) start(b *testing.B, cores []int, n int, wire bool) *trial {
+	t := &trial{contender: c, b: b, spare: cores}
+	for end, h := range c.hosts {
+		h.Shell("ethtool -K eth0 " + map[bool]string{false: "tx-udp-segmentation on tso on gro off", true: "tx-udp-segmentation off tso off gro on"}[wire])
+		own := cores[:n]
+		if n < 8 {
+			own, t.spare = cores[end*n:][:n], cores[2*n:]
+		}
+		t.daemons = append(t.daemons, c.up(end, pinTo(own), n))
 	}
-	for i, h := range hosts {
-		ns.Eventually(b, name, func() error {
-			_, err := h.Try(strings.Fields(fmt.Sprintf("wg set %s listen-port %d private-key %[1]s peer %[3]s endpoint 10.0.0.%d:%[2]d allowed-ips 0.0.0.0/0", name, 51820+n, keys[1-i], 2-i))...)
-			return err
+	ns.Eventually(b, c.name, func() error { _, err := c.hosts[1].Try("ping", "-c1", "-W0.2", c.server); return err })
+	return t
+}
+
+func number(text string) float64 {
+	value, _ := strconv.ParseFloat(text, 64)
+	return value
+}
+
+func (t *trial) usage() (cpuSeconds, peakMiB float64) {
+	for _, p := range t.daemons {
+		stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", p.PID))
+		fields := strings.Fields(string(stat))
+		cpuSeconds += (number(fields[13]) + number(fields[14])) / 100
+		status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", p.PID))
+		_, peak, _ := strings.Cut(string(status), "VmHWM:")
+		peakMiB = max(peakMiB, number(strings.Fields(peak)[0])/1024)
+	}
+	return cpuSeconds, peakMiB
+}
+
+// streams returns the gigabytes that arrived. A ping runs beside them.
+func (t *trial) streams(n int) (gb, p99 float64) {
+	run := func(line string, port int) []string {
+		return append(pinTo(t.spare), strings.Fields(fmt.Sprint(line, " ", port))...)
+	}
+	for i := range n {
+		defer t.hosts[0].Start(run("iperf3 -s -p", 5201+i)...).Stop(os.Kill)
+	}
+	t.hosts[0].Shell(fmt.Sprintf("until [ $(ss -Hltn 'sport >= 5201 and sport <= 5204' | wc -l) = %d ]; do sleep 0.01; done", n))
+	ping := t.hosts[1].Start(run("ping -n -i0.004 "+t.server+" -w", tunSeconds)...)
+	var clients errgroup.Group
+	reports := make([]struct {
+		End struct {
+			Received struct{ Bytes float64 } `json:"sum_received"`
+		}
+	}, n)
+	for i := range n {
+		clients.Go(func() error {
+			out, err := t.hosts[1].Try(run(fmt.Sprintf("iperf3 --json -t%d -c %s -p", tunSeconds, t.server), 5201+i)...)
+			return errors.Join(err, json.Unmarshal([]byte(out), &reports[i]))
 		})
-		h.Shell(fmt.Sprintf("ip addr add 10.%d.0.%d/24 dev %s; ip link set %[3]s mtu %d up", n, i+1, name, mtu))
 	}
-	return c
+	if err := clients.Wait(); err != nil {
+		t.b.Fatal(err)
+	}
+	for _, report := range reports {
+		gb += report.End.Received.Bytes / 1e9
+	}
+	times := []float64{0}
+	for _, match := range regexp.MustCompile(`time=([0-9.]+)`).FindAllStringSubmatch(ping.Stop(os.Interrupt), -1) {
+		times = append(times, number(match[1]))
+	}
+	slices.Sort(times)
+	return gb, times[len(times)*99/100]
 }
 
-const nebulaConfig = `pki: {ca: %[1]s/ca.crt, cert: %[1]s/%[2]d.crt, key: %[1]s/%[2]d.key}
-static_host_map: {"10.9.0.%[3]d": ["10.0.0.%[3]d:4242"]}
-listen: {host: 0.0.0.0, port: 4242}
-firewall:
-  outbound: [{port: any, proto: any, host: any}]
-  inbound: [{port: any, proto: icmp, host: any}, {port: 5201, proto: tcp, host: any}]
-`
-
-func nebula(hosts []*ns.Host) *contender {
-	c := &contender{name: "nebula", server: "10.9.0.1"}
-	hosts[0].Shell("nebula-cert ca -name ca; for i in 1 2; do nebula-cert sign -name $i -ip 10.9.0.$i/24; done")
-	for i, h := range hosts {
-		c.daemons = append(c.daemons, h.Start("nebula", "-config", h.Write("nebula.yml", fmt.Sprintf(nebulaConfig, hosts[0].Dir, i+1, 2-i))))
+// flood sends 64-byte datagrams, faster than iperf3 can, and returns how many millions arrived.
+func (t *trial) flood() float64 {
+	sink, err := ns.Inside(t.hosts[0], func() (*net.UDPConn, error) { return net.ListenUDP("udp4", &net.UDPAddr{Port: 5201}) })
+	source, dialErr := t.hosts[1].Dial("udp4", t.server+":5201", time.Second)
+	if err := errors.Join(err, dialErr); err != nil {
+		t.b.Fatal(err)
 	}
-	return c
+	defer sink.Close()
+	defer source.Close()
+	raw, _ := sink.SyscallConn()
+	_ = raw.Control(func(fd uintptr) { err = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, 7<<20) })
+	var both errgroup.Group
+	repeat := func(step func([]ipv4.Message)) {
+		both.Go(func() error {
+			runtime.LockOSThread()
+			defer runtime.UnlockOSThread()
+			var before, set unix.CPUSet
+			for _, core := range t.spare {
+				set.Set(core)
+			}
+			err := errors.Join(unix.SchedGetaffinity(0, &before), unix.SchedSetaffinity(0, &set))
+			batch := slices.Repeat([]ipv4.Message{{Buffers: [][]byte{make([]byte, 64)}}}, 64)
+			for began := time.Now(); time.Since(began) < tunSeconds*time.Second; {
+				step(batch)
+			}
+			return errors.Join(err, unix.SchedSetaffinity(0, &before))
+		})
+	}
+	from, to, count := ipv4.NewPacketConn(source.(*net.UDPConn)), ipv4.NewPacketConn(sink), 0
+	repeat(func(batch []ipv4.Message) { _, _ = from.WriteBatch(batch, 0) })
+	repeat(func(batch []ipv4.Message) {
+		n, _ := to.ReadBatch(batch, unix.MSG_DONTWAIT)
+		if count += max(n, 0); n < len(batch) {
+			time.Sleep(time.Millisecond) // or the tunnel would pay for waking it
+		}
+	})
+	if err := errors.Join(err, both.Wait()); err != nil {
+		t.b.Fatal(err)
+	}
+	return float64(count) / 1e6
 }
 
-// BenchmarkTUN sends one TCP stream between two namespaces through each tunnel
-// in turn, once a round. qmesh has 100 rules, of which the last allows the stream.
+func (t *trial) measure(load string) (r result) {
+	before, _ := t.usage()
+	units, scale := 0.0, 8.0
+	if load == "udp64" {
+		units, scale = t.flood(), 1000
+	} else {
+		units, r.p99 = t.streams(int(number(load[len("tcp"):])))
+	}
+	after, peak := t.usage()
+	r.rate, r.cost, r.mib = scale*units/tunSeconds, (after-before)/units, peak
+	return r
+}
+
+// BenchmarkTUN loads each tunnel in turn, once a round, on the first eight or more cores that it is allowed.
 //
-//	go test ./e2e -run '^$' -bench TUN -benchtime 7x
+//	go test ./e2e -run - -bench 'TUN$' -benchtime 3x -timeout 1h -tun.peer wg=wireguard:/usr/bin/wireguard-go -tun.peer nebula=nebula:/usr/bin/nebula
 func BenchmarkTUN(b *testing.B) {
-	ns.Need(b, "ping", "iperf3", "wg", "nebula", "nebula-cert")
-	m := ns.NewMesh(b, 1)
-	client := m.Join("client", "clinic")
-	rules := []string{"rules", "add", "clinic", "any -> any icmp"}
-	for i := range 98 {
-		rules = append(rules, fmt.Sprintf("tag:role%d -> any tcp", i))
+	ns.Need(b, "ping", "iperf3", "ethtool", "taskset")
+	var allowed unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &allowed); err != nil || allowed.Count() < 8 {
+		b.Skip("needs eight cores")
 	}
-	m.Change(append(rules, "device:client -> device:gateway tcp/5201")...)
-	hosts, wireguard := []*ns.Host{m.Gateway.Host, client.Host}, ns.Build(b, "golang.zx2c4.com/wireguard")
-	contenders := []*contender{
-		{name: "qmesh", server: m.Gateway.Addr, daemons: []*ns.Process{m.Gateway.Daemon, client.Daemon}},
-		bareWireGuard(b, wireguard, hosts, 1, 1420), bareWireGuard(b, wireguard, hosts, 2, 1280), nebula(hosts),
+	var cores []int
+	for core := 0; len(cores) < min(allowed.Count(), 10); core++ {
+		if allowed.IsSet(core) {
+			cores = append(cores, core)
+		}
 	}
-	m.Gateway.Start("iperf3", "-s")
-	for _, c := range contenders {
-		startPing(b, client.Host, c.server).Stop(os.Interrupt)
+	var contenders []*contender
+	for _, peer := range append([]string{"qmesh=qmesh:" + ns.Build(b, "qmesh/cmd/qmesh")}, tunPeers...) {
+		contenders = append(contenders, newContender(b, peer))
 	}
+	wanted, results := regexp.MustCompile(*tunOnly), map[string][]result{}
+	var rows []string
 	for b.Loop() {
+		for _, shape := range []string{"veth/1/", "veth/2/", "veth/8/", "wire/1/", "wire/2/", "wire/8/"} {
+			loads := slices.DeleteFunc([]string{"tcp1", "tcp4", "udp64"}, func(load string) bool { return !wanted.MatchString(shape + load) })
+			for _, c := range contenders[:min(len(loads), 1)*len(contenders)] {
+				t := c.start(b, cores, int(number(shape[5:6])), shape[:4] == "wire")
+				for _, load := range loads {
+					results[shape+load+c.name] = append(results[shape+load+c.name], t.measure(load))
+					rows = append(rows, shape+load)
+				}
+				for _, p := range t.daemons {
+					p.Stop(os.Interrupt)
+				}
+			}
+		}
+	}
+	fmt.Println("\nmedians: Gbit/s or kpps (range), CPU s/GB or µs/packet, a ping's p99 in ms, peak RSS in MiB")
+	for _, row := range slices.Compact(slices.Sorted(slices.Values(rows))) {
 		for _, c := range contenders {
-			c.measure(b, client.Host)
-			time.Sleep(100 * time.Millisecond) // iperf3 listens afresh after each test
-		}
-	}
-	ours := middle(contenders[0].gbits)
-	fmt.Printf("%-24s %7s %13s %11s %9s %12s\n", "medians", "Gbit/s", "range", "CPU s/GB", "ping µs", "qmesh ÷ this")
-	for _, c := range contenders {
-		fmt.Printf("%-24s %7.2f %6.2f–%-6.2f %11.2f %9.0f %12.2f\n",
-			c.name, middle(c.gbits), slices.Min(c.gbits), slices.Max(c.gbits), middle(c.cpu), middle(c.micros), ours/middle(c.gbits))
-	}
-	b.ReportMetric(ours, "Gbit/s")
-	b.ReportMetric(0, "ns/op")
-}
-
-// BenchmarkAccessAt9800Members times what a user waits for, on two real daemons
-// with TUN, in one network of 9,800 members. The others are off.
-//
-//	go test ./e2e -run '^$' -bench AccessAt9800 -benchtime 5x
-func BenchmarkAccessAt9800Members(b *testing.B) {
-	ns.Need(b, "ping", "dig")
-	m := ns.NewMesh(b, 1)
-	laptop := m.Join("laptop", "clinic")
-	inventory, scope := []string{"request"}, wire.Scope{Log: laptop.Status().Log}
-	for i := range 9798 {
-		name := fmt.Sprint("device", i)
-		request, err := roster.NewRequest(scope, chaintest.Key(1, name), wire.TunnelKey(chaintest.TunnelKey(1, name).PublicKey().Bytes()), name)
-		if err != nil {
-			b.Fatal(err)
-		}
-		inventory = append(inventory, request.String())
-	}
-	m.Change("add", "--network", "clinic", "--csv", m.Gateway.Write("inventory.csv", strings.Join(inventory, "\n")))
-	m.Change("rules", "add", "clinic", "any -> any icmp")
-	until := func(script string) func() {
-		return func() { laptop.Shell("until " + script + "; do sleep 0.005; done") }
-	}
-	ping := until("ping -c1 -W0.1 " + m.Gateway.Addr)
-	steps := []struct {
-		name string
-		do   func()
-	}{
-		{"an empty command", func() { laptop.Run("true") }},
-		{"why", func() { laptop.Qmesh("why", "device7", "gateway:104") }},
-		{"dig", func() { laptop.Run("dig", "@10.52.0.1", "device7.clinic.qmesh.internal") }},
-		{"restart to first ping", func() { laptop.Daemon.Stop(os.Kill); laptop.Up(); ping() }},
-		{"signing a route to using it", func() {
-			m.Sign(0, "route", "add", "gateway", "192.168.1.0/24")
-			m.Sign(0, "rules", "add", "clinic", "any -> 192.168.1.0/24 any")
-			until("ip route get 192.168.1.1 | grep -q qmesh0")()
-		}},
-		{"", func() {
-			m.Change("route", "remove", "gateway", "192.168.1.0/24")
-			m.Change("rules", "remove", "clinic", "any -> 192.168.1.0/24 any")
-		}},
-		{"an uplink that covers every member", func() {
-			laptop.Shell("ip addr add 100.64.0.9/10 dev eth0")
-			until("[ $(ip route show dev qmesh0 | wc -l) -ge 9800 ]")()
-			ping()
-		}},
-		{"", func() {
-			laptop.Shell("ip addr del 100.64.0.9/10 dev eth0")
-			until("[ $(ip route show table all | wc -l) -lt 100 ]")()
-		}},
-	}
-	times := map[string][]float64{}
-	for b.Loop() {
-		for _, step := range steps {
-			began := time.Now()
-			step.do()
-			times[step.name] = append(times[step.name], time.Since(began).Seconds()*1000)
-		}
-	}
-	for _, step := range steps {
-		if step.name != "" {
-			fmt.Printf("%-36s median %6.0f ms, worst %6.0f ms\n", step.name, middle(times[step.name]), slices.Max(times[step.name]))
+			var rates, costs, p99s, mibs []float64
+			for _, r := range results[row+c.name] {
+				rates, costs, p99s, mibs = append(rates, r.rate), append(costs, r.cost), append(p99s, r.p99), append(mibs, r.mib)
+			}
+			fmt.Printf("%s %s\t%.1f (%.1f-%.1f)\t%.2f\t%.1f\t%.0f\n", row, c.name, middle(rates), slices.Min(rates), slices.Max(rates), middle(costs), middle(p99s), middle(mibs))
 		}
 	}
 	b.ReportMetric(0, "ns/op")
