@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"sync"
 	"syscall"
 	"time"
 	"unsafe"
@@ -14,18 +15,20 @@ import (
 	"qmesh/internal/tunnel/offload"
 )
 
-// A Read stops at batchBytes, so that the next large frame has a batch to itself.
-const batchBytes = 16 << 10
+const (
+	// A Read stops at batchBytes, so that the next large frame has a batch to itself.
+	batchBytes = 16 << 10
+	// The calls here never block, so they go round Go's scheduler, whose monitor thread each would wake. But only
+	// that thread can take a lone core from a busy reader and give it to a removal order, so after quietBatches it is woken.
+	quietBatches = 16
+)
 
 // A reader is a TUN interface with offloads, whose Read can be interrupted.
 type reader struct {
 	file    *os.File
 	raw     syscall.RawConn
 	joinUDP bool
-
-	// Read owns these.
-	frame    []byte
-	splitter *offload.Splitter
+	*reading
 }
 
 func createTUN(name string, _ int) (reader, string, error) {
@@ -46,60 +49,99 @@ func createTUN(name string, _ int) (reader, string, error) {
 		unix.Close(fd)
 		return reader{}, "", err
 	}
-	r := reader{file: os.NewFile(uintptr(fd), "/dev/net/tun"), frame: make([]byte, offload.HeaderSize+1<<16), splitter: new(offload.Splitter)}
+	r := reader{file: os.NewFile(uintptr(fd), "/dev/net/tun"), reading: &reading{frame: make([]byte, offload.HeaderSize+1<<16)}}
+	r.attempt = r.fill
 	r.joinUDP = unix.IoctlSetInt(fd, unix.TUNSETOFFLOAD, offloads|unix.TUN_F_USO4|unix.TUN_F_USO6) == nil // since Linux 6.2
 	r.raw, err = r.file.SyscallConn()
 	return r, request.Name(), err
 }
 
-// call is for a system call that never blocks, which Go's scheduler need not hear of.
-func call[T any](trap, fd uintptr, items []T) (int, syscall.Errno) {
-	n, _, errno := unix.RawSyscall(trap, fd, uintptr(unsafe.Pointer(&items[0])), uintptr(len(items)))
-	return int(n), errno
+// A reading is the state of Read.
+type reading struct {
+	frame    []byte
+	splitter offload.Splitter
+	// inARow counts the batches since the interface was last waited for.
+	inARow int
+
+	bufs      [][]byte
+	sizes     []int
+	offset, n int
+	errno     syscall.Errno
+	attempt   func(fd uintptr) bool // fill, bound once
 }
 
 // Read waits for a packet, and takes those that are ready behind it. It returns none after Wake.
-func (r reader) Read(bufs [][]byte, sizes []int, offset int) (n int, err error) {
-	var errno syscall.Errno
-	err = r.raw.Read(func(fd uintptr) bool {
-		for total := 0; n < len(bufs); {
-			if r.splitter.More() {
-				sizes[n] = r.splitter.Next(bufs[n][offset:])
-				total, n = total+sizes[n], n+1
-				continue
-			}
-			if total >= batchBytes {
-				break
-			}
-			var size int
-			if size, errno = call(unix.SYS_READ, fd, r.frame); errno != 0 {
-				break
-			}
-			r.splitter.Reset(r.frame[:size])
-		}
-		return n > 0 || errno != unix.EAGAIN
-	})
+func (r reader) Read(bufs [][]byte, sizes []int, offset int) (int, error) {
+	r.bufs, r.sizes, r.offset, r.n = bufs, sizes, offset, 0
+	err := r.raw.Read(r.attempt)
 	switch {
 	case errors.Is(err, os.ErrDeadlineExceeded):
 		return 0, r.file.SetReadDeadline(time.Time{})
-	case err == nil && n == 0:
-		err = errno
+	case err == nil && r.n == 0:
+		err = r.errno
 	case err == nil:
-		return n, nil
+		return r.n, nil
 	}
 	return 0, &fs.PathError{Op: "read", Path: r.file.Name(), Err: err}
 }
 
+func (r *reading) fill(fd uintptr) (done bool) {
+	r.inARow++
+	for total, first := 0, true; r.n < len(r.bufs); {
+		if r.splitter.More() {
+			r.sizes[r.n] = r.splitter.Next(r.bufs[r.n][r.offset:])
+			total, r.n = total+r.sizes[r.n], r.n+1
+			continue
+		}
+		if total >= batchBytes || !r.readFrame(fd, first && r.inARow > quietBatches) {
+			break
+		}
+		first = false
+	}
+	if r.n == 0 && r.errno == unix.EAGAIN {
+		r.inARow = 0
+		return false
+	}
+	return true
+}
+
+func (r *reading) readFrame(fd uintptr, announce bool) bool {
+	var size uintptr
+	if announce {
+		size, _, r.errno = unix.Syscall(unix.SYS_READ, fd, uintptr(unsafe.Pointer(&r.frame[0])), uintptr(len(r.frame)))
+	} else {
+		size, _, r.errno = unix.RawSyscall(unix.SYS_READ, fd, uintptr(unsafe.Pointer(&r.frame[0])), uintptr(len(r.frame)))
+	}
+	if r.errno == 0 {
+		r.splitter.Reset(r.frame[:size])
+	}
+	return r.errno == 0
+}
+
+// A writing is the state of one Write.
+type writing struct {
+	vectors []unix.Iovec
+	attempt func(fd uintptr)
+}
+
+var writings = sync.Pool{New: func() any {
+	w := new(writing)
+	w.attempt = func(fd uintptr) { // what the kernel refuses is lost
+		_, _, _ = unix.RawSyscall(unix.SYS_WRITEV, fd, uintptr(unsafe.Pointer(&w.vectors[0])), uintptr(len(w.vectors)))
+	}
+	return w
+}}
+
 // Write hands over the first packet and those that it can join to it, and returns how many.
 func (r reader) Write(bufs [][]byte, offset int) (int, error) {
-	var parts [offload.MaxJoined][]byte
-	var vectors [offload.MaxJoined]unix.Iovec
-	n := len(offload.Join(parts[:0], bufs, offset, r.joinUDP))
-	for i, part := range parts[:n] {
-		vectors[i].Base = &part[0]
-		vectors[i].SetLen(len(part))
+	w := writings.Get().(*writing)
+	defer writings.Put(w)
+	w.vectors = w.vectors[:0]
+	for i, part := range offload.Join(make([][]byte, 0, offload.MaxJoined), bufs, offset, r.joinUDP) {
+		w.vectors = append(w.vectors, unix.Iovec{Base: &part[0]})
+		w.vectors[i].SetLen(len(part))
 	}
-	return n, r.raw.Control(func(fd uintptr) { _, _ = call(unix.SYS_WRITEV, fd, vectors[:n]) }) // what the kernel refuses is lost
+	return len(w.vectors), r.raw.Control(w.attempt)
 }
 
 // Wake makes Read return.
