@@ -1,8 +1,14 @@
 package e2e
 
 import (
+	"bytes"
+	"crypto/rand"
+	"errors"
 	"fmt"
+	"io"
+	"os"
 	"testing"
+	"time"
 
 	"qmesh/internal/builds"
 	ns "qmesh/internal/netnstest"
@@ -49,6 +55,42 @@ func upgradeKernelMesh(t *testing.T, old, current string) {
 				kernelRoute(t, devices[4], m.Gateway, "tcp 10.0.0.1:443")
 				for _, x := range transfers {
 					x.advances(t)
+				}
+			}
+		})
+	}
+}
+
+// The releases run wireguard-go's own device.
+func TestTunnelsToEarlierReleases(t *testing.T) {
+	t.Parallel()
+	ns.Need(t, "ping")
+	current := ns.Build(t, "qmesh/cmd/qmesh")
+	for _, release := range builds.Releases {
+		t.Run(release.Commit, func(t *testing.T) {
+			t.Parallel()
+			old := release.Build(t, "qmesh")
+			m := ns.NewMeshOf(t, old, 1)
+			a, b := m.Gateway, m.Join("laptop", "clinic")
+			a.Echo(":104")
+			b.Echo(":104")
+			// Whichever end restarts has no session, and either may be the first to send.
+			for _, restarted := range []*ns.Device{b, a} {
+				for _, pair := range [][2]*ns.Device{{a, b}, {b, a}} {
+					restarted.Upgrade(map[*ns.Device]string{a: old, b: current}[restarted])
+					m.Settle()
+					startPing(t, pair[0].Host, pair[1].Addr).Stop(os.Interrupt)
+					c, err := pair[1].Dial("tcp", pair[0].Addr+":104", 30*time.Second)
+					if err != nil {
+						t.Fatal(err)
+					}
+					sent, got := make([]byte, 1<<20), make([]byte, 1<<20)
+					rand.Read(sent)
+					go func() { _, _ = c.Write(sent) }()
+					_ = c.SetDeadline(time.Now().Add(30 * time.Second))
+					if _, err := io.ReadFull(c, got); errors.Join(err, c.Close()) != nil || !bytes.Equal(got, sent) {
+						t.Fatalf("the echo failed or differs: %v", err)
+					}
 				}
 			}
 		})
