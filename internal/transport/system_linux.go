@@ -5,7 +5,7 @@ import (
 	"errors"
 	"net"
 	"net/netip"
-	"slices"
+	"sync"
 	"syscall"
 	"unsafe"
 
@@ -68,36 +68,50 @@ func runLength(packets [][]byte) int {
 	return n
 }
 
+// A sending is room for the arguments of one write.
+type sending struct{ data, control []byte }
+
+var sendings = sync.Pool{New: func() any { return &sending{control: make([]byte, 0, 64)} }}
+
+// join lays packets end to end, unless they lie so already. The kernel copies one piece faster than many.
+func (s *sending) join(packets [][]byte) []byte {
+	whole := packets[0]
+	for _, next := range packets[1:] {
+		if room := whole[len(whole):cap(whole)]; len(room) < len(next) || &room[0] != &next[0] {
+			s.data = s.data[:0]
+			for _, data := range packets {
+				s.data = append(s.data, data...)
+			}
+			return s.data
+		}
+		whole = whole[:len(whole)+len(next)]
+	}
+	return whole
+}
+
 // write goes round the net package, which would let one write at a time through and wait for room. source may be zero.
 func (p *systemPort) write(packets [][]byte, source netip.Addr, to netip.AddrPort) (err error) {
-	var control []byte
+	s := sendings.Get().(*sending)
+	defer sendings.Put(s)
+	d := udp.Datagram{Data: s.join(packets), Control: s.control, To: to}
 	if len(packets) > 1 {
-		control = make([]byte, unix.CmsgSpace(2))
-		header := (*unix.Cmsghdr)(unsafe.Pointer(&control[0]))
+		d.Control = d.Control[:unix.CmsgSpace(2)]
+		header := (*unix.Cmsghdr)(unsafe.Pointer(&d.Control[0]))
 		header.Level, header.Type = unix.SOL_UDP, unix.UDP_SEGMENT
 		header.SetLen(unix.CmsgLen(2))
-		binary.NativeEndian.PutUint16(control[unix.CmsgLen(0):], uint16(len(packets[0])))
+		binary.NativeEndian.PutUint16(d.Control[unix.CmsgLen(0):], uint16(len(packets[0])))
 	}
 	if to.Addr().Zone() != "" {
-		_, _, err = p.conns[0].WriteMsgUDPAddrPort(slices.Concat(packets...), control, to)
+		_, _, err = p.conns[0].WriteMsgUDPAddrPort(d.Data, d.Control, to)
 		return err
 	}
 	switch {
 	case source.Is4():
-		control = append(control, unix.PktInfo4(&unix.Inet4Pktinfo{Spec_dst: source.As4()})...)
+		d.Control = append(d.Control, unix.PktInfo4(&unix.Inet4Pktinfo{Spec_dst: source.As4()})...)
 	case source.Is6():
-		control = append(control, unix.PktInfo6(&unix.Inet6Pktinfo{Addr: source.As16()})...)
+		d.Control = append(d.Control, unix.PktInfo6(&unix.Inet6Pktinfo{Addr: source.As16()})...)
 	}
-	if conn := p.connFor(packets[0]); control == nil {
-		_, err = conn.Send(udp.Datagram{Data: packets[0], To: to})
-	} else {
-		var addr unix.Sockaddr = &unix.SockaddrInet6{Addr: to.Addr().As16(), Port: int(to.Port())}
-		if p.local.Addr().Is4() && to.Addr().Is4() {
-			addr = &unix.SockaddrInet4{Addr: to.Addr().As4(), Port: int(to.Port())}
-		}
-		_ = conn.Control(func(fd uintptr) { _, err = unix.SendmsgBuffers(int(fd), packets, control, addr, 0) })
-	}
-	if errors.Is(err, unix.EAGAIN) {
+	if _, err = p.connFor(packets[0]).Send(d); errors.Is(err, unix.EAGAIN) {
 		return nil
 	}
 	return err

@@ -14,7 +14,9 @@ import (
 // A Datagram is one packet and where it is to go.
 type Datagram struct {
 	Data []byte
-	To   netip.AddrPort
+	// Control is for Linux, and may be empty.
+	Control []byte
+	To      netip.AddrPort
 }
 
 // A Conn is a UDP socket. Any goroutine may send on it.

@@ -88,6 +88,8 @@ func (c *Conn) Send(datagrams ...Datagram) (sent int, err error) {
 		for i, d := range datagrams[sent:][:count] {
 			b.to[i].set(d.To)
 			point(&b.headers[i].Msghdr, &b.to[i], &b.vectors[i], d.Data)
+			b.headers[i].Control = unsafe.SliceData(d.Control)
+			b.headers[i].SetControllen(len(d.Control))
 		}
 		var n int
 		n, err = b.send(c, count)
