@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"math"
 
-	"gvisor.dev/gvisor/pkg/tcpip/checksum"
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 )
 
@@ -48,8 +47,9 @@ func Join(parts, bufs [][]byte, offset int, joinUDP bool) [][]byte {
 
 // continues reports whether b is what the kernel would cut from a frame after a.
 func continues(a, b []byte, headers int) bool {
-	same := func(from, to int) bool { return bytes.Equal(a[from:to], b[from:to]) }
-	if headersOf(b) != headers || !same(0, 2) || !same(6, 10) || !same(12, ipSize+4) {
+	const service, fragmentAndTTL, source, target, ports = 1, 6, 12, 16, ipSize
+	differs := func(at int) uint64 { return word(a, at) ^ word(b, at) }
+	if headersOf(b) != headers || a[service] != b[service] || differs(fragmentAndTTL)|differs(source)|differs(target)|differs(ports) != 0 {
 		return false
 	}
 	mayFragment := header.IPv4(a).Flags()&header.IPv4FlagDontFragment == 0
@@ -62,16 +62,17 @@ func continues(a, b []byte, headers int) bool {
 	x, y := header.TCP(a[ipSize:]), header.TCP(b[ipSize:])
 	plain := x.Flags() == header.TCPFlagAck && y.Flags()&^header.TCPFlagPsh == header.TCPFlagAck
 	follows := y.SequenceNumber() == x.SequenceNumber()+uint32(len(a)-headers)
-	return plain && follows && same(ipSize+8, ipSize+13) && same(ipSize+14, ipSize+16) && same(ipSize+18, headers)
+	const ack, offsetAndWindow, urgent, flags = ipSize + 8, ipSize + 12, ipSize + 18, 0xff << 16
+	return plain && follows && differs(ack)|differs(offsetAndWindow)&^flags == 0 && bytes.Equal(a[urgent:headers], b[urgent:headers])
 }
 
 // intact reports whether a packet's lengths and checksums are right.
 func intact(packet []byte) bool {
-	if int(be.Uint16(packet[2:])) != len(packet) || checksum.Checksum(packet[:ipSize], 0) != 0xffff {
+	if int(be.Uint16(packet[2:])) != len(packet) || headerSum(packet) != 0xffff {
 		return false
 	}
 	if packet[9] == udp && int(header.UDP(packet[ipSize:]).Length()) != len(packet)-ipSize {
 		return false
 	}
-	return checksum.Checksum(packet[ipSize:], pseudoSum(packet, len(packet))) == 0xffff
+	return sum(packet[ipSize:], pseudoSum(packet, len(packet))) == 0xffff
 }

@@ -5,9 +5,9 @@
 package offload
 
 import (
+	"cmp"
 	"encoding/binary"
 
-	"gvisor.dev/gvisor/pkg/tcpip/checksum"
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 )
 
@@ -49,14 +49,28 @@ func checksumAt(packet []byte) int {
 
 // pseudoSum is the sum of the pseudo-header of a packet of a length.
 func pseudoSum(packet []byte, length int) uint16 {
-	return checksum.Checksum(packet[12:ipSize], checksum.Combine(uint16(packet[9]), uint16(length-ipSize)))
+	return fold(word(packet, 12) + word(packet, 16) + uint64(packet[9]) + uint64(length-ipSize))
+}
+
+func headerSum(packet []byte) uint16 {
+	return fold(word(packet, 0) + word(packet, 4) + word(packet, 8) + word(packet, 12) + word(packet, 16))
+}
+
+func word(packet []byte, at int) uint64 { return uint64(be.Uint32(packet[at:])) }
+
+// fold makes a ones' complement sum of an ordinary one.
+func fold(total uint64) uint16 {
+	total = total>>32 + total&0xffffffff
+	total = total>>16 + total&0xffff
+	total = total>>16 + total&0xffff
+	return uint16(total>>16 + total)
 }
 
 // resize gives headers a length. It leaves the transport's checksum as the kernel does, at the pseudo-header's sum.
 func resize(packet []byte, length int) {
 	be.PutUint16(packet[2:], uint16(length))
 	be.PutUint16(packet[10:], 0)
-	be.PutUint16(packet[10:], ^checksum.Checksum(packet[:ipSize], 0))
+	be.PutUint16(packet[10:], ^headerSum(packet))
 	if packet[9] == udp {
 		be.PutUint16(packet[ipSize+4:], uint16(length-ipSize))
 	}
@@ -65,9 +79,5 @@ func resize(packet []byte, length int) {
 
 // complete finishes such a checksum. It never writes zero, which UDP takes for none.
 func complete(packet []byte, from, at int) {
-	sum := ^checksum.Checksum(packet[from:], 0)
-	if sum == 0 {
-		sum = 0xffff
-	}
-	be.PutUint16(packet[at:], sum)
+	be.PutUint16(packet[at:], cmp.Or(^sum(packet[from:], 0), 0xffff))
 }

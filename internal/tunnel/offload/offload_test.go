@@ -2,6 +2,7 @@ package offload
 
 import (
 	"bytes"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -100,6 +101,20 @@ func TestJoiningHidesNoDifference(t *testing.T) {
 						seal(packet)
 					}
 					roundTrip(t, bufs)
+				}
+			}
+		}
+	}
+}
+
+func TestSumAgreesWithGVisor(t *testing.T) {
+	random := make([]byte, 1<<16)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(random)
+	for _, data := range [][]byte{random, make([]byte, 1<<16), bytes.Repeat([]byte{0xff}, 1<<16)} {
+		for n := range 400 {
+			for _, part := range [][]byte{data[n%7:][:n], data[n:]} {
+				if got, want := sum(part, uint16(n*163)), checksum.Checksum(part, uint16(n*163)); got != want {
+					t.Fatalf("%d bytes: %#x, want %#x", len(part), got, want)
 				}
 			}
 		}
