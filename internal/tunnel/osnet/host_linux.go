@@ -109,6 +109,9 @@ func (h *host) setLink(plan Plan) error {
 	if link.Attrs().MTU != d.mtu {
 		err = netlink.LinkSetMTU(link, d.mtu)
 	}
+	if most := packetsPerSend(d.mtu); int(link.Attrs().GSOMaxSegs) != most {
+		_ = netlink.LinkSetGSOMaxSegs(link, most) // Linux before 4.16 refuses, which only costs time
+	}
 	if link.Attrs().Flags&net.FlagUp == 0 {
 		err = cmp.Or(err, netlink.LinkSetUp(link))
 	}

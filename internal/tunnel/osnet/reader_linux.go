@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"qmesh/internal/tunnel/offload"
+	"qmesh/internal/tunnel/wg"
 )
 
 const (
@@ -54,6 +55,13 @@ func createTUN(name string, _ int) (reader, string, error) {
 	r.joinUDP = unix.IoctlSetInt(fd, unix.TUNSETOFFLOAD, offloads|unix.TUN_F_USO4|unix.TUN_F_USO6) == nil // since Linux 6.2
 	r.raw, err = r.file.SyscallConn()
 	return r, request.Name(), err
+}
+
+// packetsPerSend is how many full packets one segmented UDP send holds, once they are sealed. TCP is asked
+// for no more in a frame, or each would leave a remainder that costs a send, a read and a write of its own.
+func packetsPerSend(mtu int) int {
+	const sendBytes = 65000
+	return min(offload.MaxJoined, sendBytes/(mtu+wg.Overhead))
 }
 
 // A reading is the state of Read.
