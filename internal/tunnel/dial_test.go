@@ -63,10 +63,15 @@ func exchange(c net.Conn, size int) error {
 	return nil
 }
 
-// freePort finds a loopback port that is free for TCP and, very likely, for UDP.
+// freePort finds a loopback port that is free for TCP and for UDP.
 func freePort() string {
 	l := must(net.Listen("tcp", "127.0.0.1:0"))
 	defer l.Close()
+	c, err := net.ListenPacket("udp", l.Addr().String())
+	if err != nil {
+		return freePort()
+	}
+	defer c.Close()
 	return l.Addr().String()
 }
 
