@@ -47,6 +47,7 @@ type Port interface {
 	PacketConn() net.PacketConn
 	SetLinks(directory.Links)
 	Surroundings() overlay.Surroundings
+	Partners() []wire.Key
 	Changed() <-chan struct{}
 }
 
@@ -240,7 +241,7 @@ func (m *Mesh) watch() {
 		case <-glance.C:
 			if count := m.cfg.Packets(); count != packets {
 				packets = count
-				m.step((*overlay.Node).Carrying)
+				m.carrying()
 			}
 			continue
 		case <-m.relinked:
@@ -251,6 +252,14 @@ func (m *Mesh) watch() {
 		}
 		m.tell()
 		time.Sleep(timing.Grain)
+	}
+}
+
+func (m *Mesh) carrying() {
+	m.step((*overlay.Node).Carrying)
+	if m.Unheard() > 0 {
+		partners := m.cfg.Port.Partners()
+		m.step(func(n *overlay.Node, now time.Duration) { n.Consult(now, partners) })
 	}
 }
 

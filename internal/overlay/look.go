@@ -30,6 +30,8 @@ type looking struct {
 	lookedAt, doubtedAt, announcedAt, recoveredAt time.Duration
 	// dialAt is the next turn by TCP of a device that is one of many.
 	dialAt time.Duration
+	// consultAt is the next turn of a tunnel's other end.
+	consultAt time.Duration
 }
 
 // Unheard returns for how long this device has had no word from the main part of the mesh, or 0 if it is in touch.
@@ -210,6 +212,25 @@ func (n *Node) look() {
 	n.ask(next, way)
 	n.lookedAt = n.now
 	n.wake(n.now)
+}
+
+// Consult checks one of the peers with which this device has a tunnel, in turn. A tunnel can outlive every hub, and an order
+// must cross wherever a thief's packets can. Call it with Carrying, while Unheard says that the hubs bring no news.
+func (n *Node) Consult(now time.Duration, partners []wire.Key) {
+	n.begin(now)
+	var next *peer
+	for _, key := range partners {
+		if n.isHub[key] || now < n.consultAt {
+			continue
+		}
+		if p := n.peer(key); now-p.askedAt >= timing.FirstPass && (next == nil || p.askedAt < next.askedAt) {
+			next = p
+		}
+	}
+	if next != nil {
+		n.consultAt = now + timing.BusyCheck
+		n.ask(next, Direct)
+	}
 }
 
 // dialInTurn tries one hub by TCP too. The first turn falls at random, since a whole site is lost at once.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"qmesh/internal/timing"
+	"qmesh/internal/wire"
 )
 
 // coOp has 14 reachable sites of 40. Site 20 is a large one.
@@ -295,5 +296,30 @@ func TestASiteOfAnySizeFindsAWayOutThatOnlyOneLaptopHas(t *testing.T) {
 			}
 			w.wantBarred(order, limit)
 		})
+	}
+}
+
+func TestAnOrderCrossesTunnelsThatOutliveEveryHub(t *testing.T) {
+	w := coOp(t)
+	for _, site := range w.sites[:14] {
+		site[0].off = true
+	}
+	server := w.plain(25)
+	var carry func()
+	carry = func() {
+		for _, d := range []*device{w.plain(20), w.plain(30)} {
+			d.do(d.Carrying)
+			if d.Unheard(w.Now()) > 0 {
+				d.do(func(now time.Duration) { d.Consult(now, []wire.Key{server.key}) })
+			}
+		}
+		w.After(time.Second, carry)
+	}
+	carry()
+	w.wantBarred(w.sites[30][1].sign(), Promise, slices.Concat(w.sites[20], w.sites[25])...)
+	toServer := func(from, to *device, _ Send) bool { return from == w.plain(20) && to == server }
+	w.pass(time.Minute)
+	if n := w.count(time.Minute, toServer); n > int(time.Minute/timing.FirstPass) {
+		t.Errorf("a tunnel cost %d checks in a minute", n)
 	}
 }

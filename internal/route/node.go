@@ -230,6 +230,16 @@ func (n *Node) Surroundings() directory.Surroundings {
 	}
 }
 
+// Partners lists the peers beyond the LAN with which a tunnel is in use, and needs no relay.
+func (n *Node) Partners() (keys []wire.Key) {
+	for _, p := range n.sorted(func(p *peer) bool {
+		return p.usedAt != 0 && n.now-min(p.usedAt, p.heard) < timing.Idle && p.path.direct() && !n.site.Near(p.key)
+	}) {
+		keys = append(keys, p.key)
+	}
+	return keys
+}
+
 // hubs lists the vouchers that say that anyone can reach them, this device included.
 // The order is the log's, but that those with a TCP endpoint come first.
 func (n *Node) hubs() (hubs []wire.Key) {

@@ -251,6 +251,9 @@ func (m *Mux) Changed() <-chan struct{} { return m.changed }
 // Surroundings is route.Node's.
 func (m *Mux) Surroundings() directory.Surroundings { return ask(m, (*route.Node).Surroundings) }
 
+// Partners is route.Node's.
+func (m *Mux) Partners() []wire.Key { return ask(m, (*route.Node).Partners) }
+
 // Route is route.Node's.
 func (m *Mux) Route(peer wire.Key) route.Route {
 	return ask(m, func(n *route.Node) route.Route { return n.Route(peer) })

@@ -225,6 +225,9 @@ func (d *stack) deliver(p packet.Packet) {
 	case p.Type == packet.Tunnel:
 		d.Carried()
 		d.overlay.Carrying(d.now())
+		if d.overlay.Unheard(d.now()) > 0 {
+			d.overlay.Consult(d.now(), d.routes.Partners())
+		}
 		if p.Body[1] == request {
 			d.routes.SendPacket(d.now(), p.From, packet.Packet{Type: packet.Tunnel, Body: tunnelPackets[response]})
 		} else {
