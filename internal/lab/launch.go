@@ -26,7 +26,7 @@ func (l *launcher) launch(cmd *exec.Cmd) error {
 	if trap := l.trap.Load(); trap != nil {
 		return trap.Start(cmd)
 	}
-	return cmd.Start()
+	return startAsService(cmd)
 }
 
 // Install makes a device's later daemons and commands those of another build of

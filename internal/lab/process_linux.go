@@ -5,8 +5,11 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"runtime"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // memoryDir takes the table that the emulated network updates for each packet.
@@ -16,6 +19,17 @@ const memoryDir = "/dev/shm"
 // detach spares a process the terminal's interrupt, and ends it with the runner even if it is paused.
 func detach(cmd *exec.Cmd) {
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+}
+
+// startAsService gives a process the TimerSlackNSec of packaging/deb/qmesh.service, which it inherits from this thread.
+func startAsService(cmd *exec.Cmd) error {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	if err := unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(time.Millisecond), 0, 0, 0); err != nil {
+		return err
+	}
+	defer unix.Prctl(unix.PR_SET_TIMERSLACK, 0, 0, 0, 0) //nolint:errcheck // 0 restores the default, and cannot fail if the first call did not
+	return cmd.Start()
 }
 
 // awaitStopped returns once a process has stopped or gone.
