@@ -38,7 +38,9 @@ func (l *Ledger) reviewDates() {
 			keys, oldest = append(keys, m.subject), min(oldest, w.Position)
 		}
 	}
-	keys = sortedSet(keys)
+	if keys = sortedSet(keys); len(keys) == 0 {
+		return
+	}
 	var dated handovers
 	for end, earlier := range l.Predecessors() {
 		if end <= oldest {

@@ -13,6 +13,9 @@ func Filter[T any](items []T, keep func(T) bool) []T {
 	var kept []T
 	for _, item := range items {
 		if keep(item) {
+			if kept == nil { // one allocation serves a short list
+				kept = make([]T, 0, min(len(items), 8))
+			}
 			kept = append(kept, item)
 		}
 	}

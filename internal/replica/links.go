@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"qmesh/internal/clock"
+	"qmesh/internal/lists"
 	"qmesh/internal/wire"
 )
 
@@ -116,17 +117,18 @@ func (r *Replica) chooseFeed() (follows func(wire.Key) bool) {
 	ros := r.ledger.Roster()
 	members := r.members()
 	isVoucher := ros.Authority().IsVoucher
-	if !slices.ContainsFunc(members, isVoucher) {
+	vouchers := lists.Filter(members, isVoucher)
+	if len(vouchers) == 0 {
 		if r.feed = (wire.Key{}); len(members) > 0 {
 			r.feed = members[0]
 		}
 		return func(wire.Key) bool { return true }
 	}
-	for _, key := range ros.Anchors(r.self) {
-		if slices.Contains(members, key) {
-			r.feed = key
-			break
-		}
+	if len(vouchers) > 1 { // ranking looks up every voucher, and most devices link to one
+		vouchers = lists.Among(ros.Anchors(r.self), vouchers)
+	}
+	if len(vouchers) > 0 {
+		r.feed = vouchers[0]
 	}
 	if isVoucher(r.self) {
 		return isVoucher
