@@ -11,7 +11,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -221,15 +220,13 @@ func (m *Mux) Send(to wire.Key, channel packet.Channel, body []byte) {
 	m.step(func(now time.Duration) { m.node.Send(now, to, channel, body) })
 }
 
-// SendEach is Send to several devices, in that order and in few system calls.
+// SendEach is Send to several devices, in that order and as a rule in one system call.
 func (m *Mux) SendEach(to []wire.Key, channel packet.Channel, body []byte) {
-	for some := range slices.Chunk(to, sendTogether) {
-		m.step(func(now time.Duration) {
-			for _, key := range some {
-				m.node.Send(now, key, channel, body)
-			}
-		})
-	}
+	m.step(func(now time.Duration) {
+		for _, key := range to {
+			m.node.Send(now, key, channel, body)
+		}
+	})
 }
 
 // Try is route.Node's.

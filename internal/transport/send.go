@@ -59,9 +59,6 @@ func (m *Mux) writeAll(next *entry, headers []packet.Header, packets [][]byte, c
 	return split
 }
 
-// sendTogether is how many messages are sealed before the first of them leaves.
-const sendTogether = 32
-
 // emit seals and sends what the node has decided to.
 func (m *Mux) emit(sends []route.Send) {
 	if len(sends) == 0 {
@@ -69,7 +66,11 @@ func (m *Mux) emit(sends []route.Send) {
 	}
 	buf := scratch.Get().(*[]byte)
 	defer scratch.Put(buf)
-	*buf = (*buf)[:0]
+	size := 0
+	for i := range sends {
+		size += sends[i].Packet.Size()
+	}
+	*buf = slices.Grow((*buf)[:0], size)
 	datagrams := make([]udp.Datagram, 0, len(sends))
 	for i := range sends {
 		s := &sends[i]

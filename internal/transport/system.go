@@ -169,10 +169,14 @@ func (s *systemSocket) serve(p *systemPort, r Receiver) {
 	mux, isMux := r.(receiver)
 	for lane, conn := range p.conns {
 		s.readers.Go(func() {
-			if isMux && packet.Lane(lane) == packet.DataLane {
+			read := func() { readUDP(conn, largeBuffer, func(d datagram) { r.Receive(d.data, d.segment, origin(d)) }) }
+			switch {
+			case isMux && packet.Lane(lane) == packet.DataLane:
 				serveTunnels(conn, func(w *worker, d datagram) { mux.receiveAs(w, d.data, d.segment, origin(d)) })
-			} else {
-				readUDP(conn, largeBuffer, func(d datagram) { r.Receive(d.data, d.segment, origin(d)) })
+			case packet.Lane(lane) == packet.OrderLane:
+				udp.OnLargeStack(read)
+			default:
+				read()
 			}
 		})
 	}

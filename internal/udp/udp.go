@@ -8,6 +8,7 @@ package udp
 import (
 	"net"
 	"net/netip"
+	"runtime"
 	"syscall"
 )
 
@@ -41,3 +42,16 @@ type Message struct {
 }
 
 const controlSize = 128
+
+// ballast is over a quarter of the 32 KiB stack that verifying a signature takes.
+const ballast = 9 << 10
+
+// OnLargeStack runs a loop that reads. The collector halves the stack of a goroutine that uses under a quarter
+// of it, and growing it again would take a fifth of the time between reading an order and closing the gate.
+//
+//go:noinline
+func OnLargeStack(loop func()) {
+	var room [ballast]byte
+	loop()
+	runtime.KeepAlive(&room)
+}

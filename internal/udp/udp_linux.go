@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"unsafe"
 
@@ -66,15 +67,19 @@ func (r *Reader) receive(fd uintptr) (done bool) {
 
 // A batch is the kernel's form of some datagrams.
 type batch struct {
-	headers [batchSize]struct {
-		unix.Msghdr
-		sent uint32
-	}
-	vectors [batchSize]unix.Iovec
-	to      [batchSize]sockaddr
+	headers []header
+	parts   []part
 }
 
-const batchSize = 32
+type header struct {
+	unix.Msghdr
+	_ uint32 // the bytes sent
+}
+
+type part struct {
+	vector unix.Iovec
+	to     sockaddr
+}
 
 var batches = sync.Pool{New: func() any { return new(batch) }}
 
@@ -83,29 +88,22 @@ var batches = sync.Pool{New: func() any { return new(batch) }}
 func (c *Conn) Send(datagrams ...Datagram) (sent int, err error) {
 	b := batches.Get().(*batch)
 	defer batches.Put(b)
-	for sent < len(datagrams) && err == nil {
-		count := min(len(datagrams)-sent, batchSize)
-		for i, d := range datagrams[sent:][:count] {
-			b.to[i].set(d.To)
-			point(&b.headers[i].Msghdr, &b.to[i], &b.vectors[i], d.Data)
-			b.headers[i].Control = unsafe.SliceData(d.Control)
-			b.headers[i].SetControllen(len(d.Control))
-		}
-		var n int
-		n, err = b.send(c, count)
-		sent += n
-		clear(b.vectors[:count])
+	b.headers, b.parts = slices.Grow(b.headers[:0], len(datagrams))[:len(datagrams)], slices.Grow(b.parts[:0], len(datagrams))[:len(datagrams)]
+	defer clear(b.parts)
+	for i, d := range datagrams {
+		b.parts[i].to.set(d.To)
+		point(&b.headers[i].Msghdr, &b.parts[i].to, &b.parts[i].vector, d.Data)
+		b.headers[i].Control = unsafe.SliceData(d.Control)
+		b.headers[i].SetControllen(len(d.Control))
 	}
-	return sent, err
-}
-
-func (b *batch) send(c *Conn, count int) (sent int, err error) {
 	closed := c.raw.Control(func(fd uintptr) {
-		n, _, errno := unix.RawSyscall6(unix.SYS_SENDMMSG, fd, uintptr(unsafe.Pointer(&b.headers)), uintptr(count), 0, 0, 0)
-		if errno != 0 {
-			err = errno
-		} else {
-			sent = int(n)
+		for sent < len(datagrams) {
+			n, _, errno := unix.RawSyscall6(unix.SYS_SENDMMSG, fd, uintptr(unsafe.Pointer(&b.headers[sent])), uintptr(len(datagrams)-sent), 0, 0, 0)
+			if errno != 0 {
+				err = errno
+				return
+			}
+			sent += int(n)
 		}
 	})
 	return sent, cmp.Or(closed, err)

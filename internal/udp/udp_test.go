@@ -27,7 +27,7 @@ func TestDatagramsArriveInOrderFromTheirSender(t *testing.T) {
 			sender, from := listen(t, ip)
 			receiver, to := listen(t, ip)
 			var datagrams []udp.Datagram
-			for i := range 70 { // more than one call takes, and than a reader's quiet reads
+			for i := range 70 { // more than a reader's quiet reads
 				datagrams = append(datagrams, udp.Datagram{Data: make([]byte, i), To: to})
 			}
 			if sent, err := sender.Send(datagrams...); sent != len(datagrams) || err != nil {

@@ -117,6 +117,11 @@ func (s *socket) SendBatch(packets [][]byte, to netip.AddrPort) {
 func (s *socket) SendEach(datagrams []udp.Datagram) {
 	f := frames.Get().(*framer)
 	defer s.flush(f)
+	size := 0
+	for _, d := range datagrams {
+		size += headerSize + len(d.Data)
+	}
+	f.bytes = slices.Grow(f.bytes, size)
 	for _, d := range datagrams {
 		s.route(f, d.Data, d.To)
 	}
@@ -188,7 +193,9 @@ func (s *socket) flush(f *framer) {
 }
 
 // Serve holds delayed packets itself, so an undelayed one meets no other goroutine.
-func (s *socket) Serve(r transport.Receiver) {
+func (s *socket) Serve(r transport.Receiver) { udp.OnLargeStack(func() { s.serve(r) }) }
+
+func (s *socket) serve(r transport.Receiver) {
 	var deadline time.Time
 	for reader := udp.NewReader(64 << 10); ; {
 		m, err := reader.Read(s.conn)
