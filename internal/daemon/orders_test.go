@@ -224,15 +224,23 @@ func TestCostlyMessagesHoldUpNeitherOrdersNorTheLog(t *testing.T) {
 	s.await("the laptop obeys", func() bool { return s.laptop.View().IsBarred(wire.Key{2}) })
 }
 
-// BenchmarkOrderUnderSiege times an order from its import at a gateway to the gate of a laptop that is being sent costly messages.
+// BenchmarkOrderUnderSiege times an order from its import at a gateway to the gate of a laptop that is being sent costly messages,
+// or that imports the whole history over and over.
 func BenchmarkOrderUnderSiege(b *testing.B) {
-	for _, kind := range []string{"none", "old headers", "old headers with votes", "unknown votes", "tiny summaries"} {
+	for _, kind := range []string{"none", "old headers", "old headers with votes", "unknown votes", "tiny summaries", "importing"} {
 		b.Run(kind, func(b *testing.B) {
 			s := newSiege(b, 9800)
 			ctx, stop := context.WithCancel(b.Context())
 			defer stop()
 			if body := s.messages[kind]; body != nil {
 				go s.lay(ctx, s.thief, body)
+			} else if kind == "importing" {
+				history := s.org.History().Encode()
+				go func() {
+					for ctx.Err() == nil {
+						_, _ = s.laptop.Import(ctx, history) // it is all old, but must be read to know that
+					}
+				}()
 			}
 			var times []time.Duration
 			for b.Loop() {
