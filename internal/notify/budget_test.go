@@ -90,6 +90,7 @@ func TestAFloodOfTheftsKeepsWithinTheLimitsAndIsShown(t *testing.T) {
 			warned = notifiers[0].Failure()
 		}
 		time.Sleep(15 * time.Minute)
+		synctest.Wait()
 		if last := m.taken[len(m.taken)-1]; m.refused > 0 || last.ID != "999" || warned == nil {
 			t.Errorf("%d were refused, the last led with %s, and the warning was %v", m.refused, last.ID, warned)
 		}
