@@ -1,10 +1,12 @@
 package roster
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"net/netip"
 	"slices"
+	"sync"
 
 	"qmesh/internal/wire"
 )
@@ -108,6 +110,9 @@ func (a *Assembly) Missing() (parts []int) {
 // Removed reports whether the parts held so far remove a key.
 func (a *Assembly) Removed(key wire.Key) bool { return removedByKey.has(&a.r.removed, key) }
 
+// decoders is how many parts are read at once. Each has its own copy of the lists that members share.
+const decoders = 4
+
 // Add takes those of some parts that are missing, and returns them. If one is bad
 // it refuses them all, and changes nothing.
 func (a *Assembly) Add(parts ...Part) (taken []Part, err error) {
@@ -120,11 +125,20 @@ func (a *Assembly) Add(parts ...Part) (taken []Part, err error) {
 			seen[p.Index], taken = true, append(taken, p)
 		}
 	}
-	next, members := *a.r, memberDecoder{lists: map[string][]string{}}
-	for _, p := range taken {
-		if err := next.decodePart(p, a.want[p.Index], &members); err != nil {
-			return nil, err
-		}
+	next := *a.r
+	var errs [decoders]error
+	var work sync.WaitGroup
+	for w := range min(decoders, len(taken)) {
+		work.Go(func() { // each part has its own place in next
+			members := memberDecoder{lists: map[string][]string{}}
+			for i := w; i < len(taken) && errs[w] == nil; i += decoders {
+				errs[w] = next.decodePart(taken[i], a.want[taken[i].Index], &members)
+			}
+		})
+	}
+	work.Wait()
+	if err := cmp.Or(errs[:]...); err != nil {
+		return nil, err
 	}
 	*a.r = next
 	return taken, nil
@@ -154,10 +168,15 @@ func (a *Assembly) Roster() (*Roster, error) {
 		return nil, fmt.Errorf("%w: %d parts of the roster are missing", wire.ErrTruncated, len(missing))
 	}
 	r := *a.r
-	if r.settings.Authority == nil ||
-		!byName.fill(&r.names, r.Members(), func(m *Member) string { return m.Name }) ||
-		!byAddr.fill(&r.addrs, r.Members(), func(m *Member) netip.Addr { return m.Addr }) ||
-		!byTunnel.fill(&r.tunnels, r.Members(), func(m *Member) wire.TunnelKey { return m.Tunnel }) {
+	var names, addrs, tunnels bool
+	var work sync.WaitGroup
+	work.Go(func() { names = byName.fill(&r.names, r.Members(), func(m *Member) string { return m.Name }) })
+	work.Go(func() { addrs = byAddr.fill(&r.addrs, r.Members(), func(m *Member) netip.Addr { return m.Addr }) })
+	work.Go(func() {
+		tunnels = byTunnel.fill(&r.tunnels, r.Members(), func(m *Member) wire.TunnelKey { return m.Tunnel })
+	})
+	work.Wait()
+	if distinct := names && addrs && tunnels; !distinct || r.settings.Authority == nil {
 		return nil, fmt.Errorf("%w: no change could have made this roster", wire.ErrMalformed)
 	}
 	var phones []*Member
