@@ -20,6 +20,7 @@ the day, often from a busy machine, and serve to compare options. [Performance](
 | [approving-in-a-browser](approving-in-a-browser.md) | Where does the key of an admin with only a phone live? |
 | **Vouchers** | |
 | [collecting-votes](collecting-votes.md) | Should 140 vouchers send votes to each other, or to a collector? |
+| [ten-times](ten-times.md) | How do seals and joins stay small among 1,400 vouchers: fewer sealers, or aggregate signatures? |
 | [panels](panels.md) | How do leases and seals cost messages in proportion to the vouchers, through hubs that nobody trusts? |
 | [seal-retries](seal-retries.md) | How does a stalled seal finish with no leader? |
 | [leases](leases.md) | Which holes did the lease rules have? |

@@ -1,10 +1,11 @@
 # Ten times the co-op, for many machines: 1,400 live gateways, of which 140 can be reached, and 47 live laptops.
 # Simulated: the other members of 98,000 are in the log only, and the lab emulates 100 ms round trips, 2% loss and the NATs.
+# Enrolling 1,400 gateways one by one changes the sealers about 500 times, which the authority entries stand for.
 version: 1
 name: ten-times
 seed: 1
 lease: 48h
-history: {entries: 25000, authority: 20, members: 96553}
+history: {entries: 25000, authority: 500, members: 96553}
 sites:
   - {name: desk, count: 3, devices: 2, uplink: {delay: 25ms, loss: 0.01}}
   - {name: town, count: 137, devices: 1, uplink: {delay: 25ms, loss: 0.01}}

@@ -15,10 +15,9 @@ const leastGap = 500 * time.Millisecond
 
 // A confirmer is a voucher's proof to itself that it is not cut off. It seeks one only to grant.
 type confirmer struct {
-	asOf time.Duration
-	// answers holds every voucher's, and quorum those of the sealers, which alone confirm.
-	answers, quorum tally
-	backlog         backlog
+	asOf    time.Duration
+	answers tally // of sealers only
+	backlog backlog
 
 	// wanted is the confirmation that the requests on file need, until wantedTill.
 	wanted, wantedTill time.Duration
@@ -47,9 +46,9 @@ func (k *Keeper) stepConfirm() time.Duration {
 		k.openRound()
 		return k.stepConfirm()
 	}
-	silent := func(v wire.Key) bool { return c.quorum.at(v) < c.asked && !k.facts.Barred(v) }
+	silent := func(v wire.Key) bool { return c.answers.at(v) < c.asked && !k.facts.Barred(v) }
 	missing := a.Q()
-	for _, at := range c.quorum {
+	for _, at := range c.answers {
 		if at >= c.asked {
 			missing--
 		}
@@ -104,20 +103,17 @@ func (k *Keeper) answered(from wire.Key, a *Answer) error {
 func (k *Keeper) countAnswer(w word) {
 	c := &k.confirm
 	k.witness(w)
-	if !k.facts.counts(k.self) {
+	if !k.facts.counts(k.self) || !k.facts.confirms(w.voucher) {
 		return
 	}
-	if c.answers.raise(w.voucher, w.made); !k.facts.confirms(w.voucher) {
-		return
-	}
-	if c.quorum.at(w.voucher) < c.asked && w.made >= c.asked {
+	if c.answers.at(w.voucher) < c.asked && w.made >= c.asked {
 		c.window.Heard(k.now.Boot, w.voucher)
 	}
-	c.quorum.raise(w.voucher, w.made)
+	c.answers.raise(w.voucher, w.made)
 	if w.made <= c.asOf {
 		return
 	}
-	if asOf := c.quorum.nth(k.facts.Roster.Authority().Q()); asOf > c.asOf {
+	if asOf := c.answers.nth(k.facts.Roster.Authority().Q()); asOf > c.asOf {
 		c.asOf, k.granter.changed = asOf, true
 	}
 }

@@ -140,7 +140,7 @@ func Open(cfg Config, facts Facts, now clock.Time) (*Keeper, error) {
 	k.mint = mint(seed[:32])
 	k.rng = rand.New(rand.NewPCG(binary.BigEndian.Uint64(seed[32:]), binary.BigEndian.Uint64(seed[40:])))
 	k.holder = holder{end: longAgo, calledAt: longAgo, grants: tally{}, prompt: tally{}, backlog: backlog{}}
-	k.confirm = confirmer{asOf: longAgo, asked: longAgo, wanted: longAgo, answers: tally{}, quorum: tally{}, backlog: backlog{}}
+	k.confirm = confirmer{asOf: longAgo, asked: longAgo, wanted: longAgo, answers: tally{}, backlog: backlog{}}
 	k.granter = granter{signed: longAgo, requests: map[asker]*request{}}
 	k.relay = relay{queue: map[asker]*request{}}
 	k.calendar = calendar{first: k.ownClock(), clocks: map[wire.Key]origin{}}
@@ -156,10 +156,10 @@ func (k *Keeper) Update(now clock.Time, facts Facts) {
 	k.observe(now)
 	before := k.facts
 	k.facts = facts
-	for _, t := range []tally{k.holder.grants, k.holder.prompt, k.holder.witnesses, k.confirm.answers} {
+	for _, t := range []tally{k.holder.grants, k.holder.prompt, k.holder.witnesses} {
 		t.keep(facts.counts)
 	}
-	k.confirm.quorum.keep(facts.confirms)
+	k.confirm.answers.keep(facts.confirms)
 	k.calendar.keep(facts.counts)
 	if facts.dated() && !before.dated() {
 		k.holder.renewAt(now.Boot)

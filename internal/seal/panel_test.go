@@ -89,7 +89,7 @@ func TestASealGetsPastItsPanel(t *testing.T) {
 
 // BenchmarkSeal gives virtual times, with round trips of 100 ms and no queues.
 func BenchmarkSeal(b *testing.B) {
-	for _, size := range [][2]int{{140, 6}, {140, 28}, {1400, 60}, {1400, 280}} {
+	for _, size := range [][2]int{{140, 6}, {140, 28}, {150, 15}, {1400, 60}} {
 		b.Run(fmt.Sprintf("vouchers=%d/hubs=%d", size[0], size[1]), func(b *testing.B) {
 			for b.Loop() {
 				w := hubWorld(1, size[0], 6, 0, size[1])
