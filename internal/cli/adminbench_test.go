@@ -103,18 +103,13 @@ func rules(b *testing.B, dir string, port int) string {
 }
 
 // BenchmarkTenTimes times whole processes at 1,400 clinics of 70, enrolled one at a time.
-// Every voucher seals in format 2, and 150 do in format 3.
 func BenchmarkTenTimes(b *testing.B) {
-	for _, format := range []uint64{2, 3} {
-		b.Run(fmt.Sprint("format=", format), func(b *testing.B) {
-			r, n := deskIn(b, chaintest.Grown(format, 1400, 70)), 0
-			remove := func() string { n++; return fmt.Sprintf("remove clinic-%d-device-1 --yes --key admin1", n) }
-			r.run(b, remove()) // a key's first use checks every past seal
-			r.run(b, "approve --all --yes --key admin2")
-			r.measure(b, "remove", remove)
-			r.measure(b, "approve", func() string { r.run(b, remove()); return "approve --all --yes --key admin2" })
-			r.measure(b, "pending", func() string { return "pending" })
-			r.measure(b, "status", func() string { return "status" })
-		})
-	}
+	r, n := deskIn(b, chaintest.Grown(roster.LatestFormat, 1400, 70)), 0
+	remove := func() string { n++; return fmt.Sprintf("remove clinic-%d-device-1 --yes --key admin1", n) }
+	r.run(b, remove()) // a key's first use checks every past seal
+	r.run(b, "approve --all --yes --key admin2")
+	r.measure(b, "remove", remove)
+	r.measure(b, "approve", func() string { r.run(b, remove()); return "approve --all --yes --key admin2" })
+	r.measure(b, "pending", func() string { return "pending" })
+	r.measure(b, "status", func() string { return "status" })
 }
