@@ -146,8 +146,8 @@ func (l *Ledger) checkpoint(w Want, budget int) *Checkpoint {
 	}
 	c := &Checkpoint{Steps: l.steps(w.Steps)}
 	switched := l.switchIn(c.Steps)
-	for i := range c.Steps {
-		if i == switched && inPieces {
+	for i := 0; inPieces && i < len(c.Steps); i++ {
+		if i == switched {
 			c.Steps = c.Steps[:i+1]
 			return c
 		}

@@ -17,6 +17,9 @@ type Figures struct {
 	Removals []Removal `json:"removals,omitzero"`
 	// Adds run from the k-th signature until the last connected device has accepted.
 	Adds []time.Duration `json:"adds,omitzero"`
+	// Joins run from the k-th signature until the new device holds a lease, and Fetches from when its first piece of the log is verified.
+	Joins   []time.Duration `json:"joins,omitzero"`
+	Fetches []time.Duration `json:"fetches,omitzero"`
 	// CatchUps are the returns of devices that were behind.
 	CatchUps []CatchUp `json:"catch_ups,omitzero"`
 	// Recoveries run from the end of a lapsed device's cut until it hears a non-voucher again.
@@ -96,6 +99,7 @@ func (w *world) figures() Figures {
 			f.Removals = append(f.Removals, w.removal(c)...)
 		} else if c.device != nil {
 			f.Adds = append(f.Adds, w.add(c)...)
+			w.join(c, &f)
 		}
 	}
 	for _, d := range w.devices {
@@ -214,6 +218,22 @@ func (w *world) add(c *change) []time.Duration {
 		slowest = max(slowest, connected.length())
 	}
 	return []time.Duration{slowest}
+}
+
+func (w *world) join(c *change, f *Figures) {
+	command := w.deciding(c, w.admittedAt(c.device))
+	if command == nil {
+		return
+	}
+	start := w.handed(command)
+	leased := c.device.first(record.Leased, start, nil)
+	if leased == nil {
+		return
+	}
+	f.Joins = append(f.Joins, leased.At.Sub(start))
+	if piece := c.device.first(record.CatchingUp, start, nil); piece != nil && piece.At < leased.At {
+		f.Fetches = append(f.Fetches, leased.At.Sub(piece.At))
+	}
 }
 
 func (w *world) catchUp(d *device) []CatchUp {

@@ -90,6 +90,12 @@ func (f Figures) write(row row) {
 	if len(f.Adds) > 0 {
 		row("add", "%s", spread(f.Adds))
 	}
+	if len(f.Joins) > 0 {
+		row("join", "%s", spread(f.Joins))
+	}
+	if len(f.Fetches) > 0 {
+		row("  from its first piece", "%s", spread(f.Fetches))
+	}
 	if f.Probes.Sent > 0 {
 		row("probes that no fault concerned", "%d sent, %d lost", f.Probes.Sent, f.Probes.Lost)
 	}

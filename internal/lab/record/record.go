@@ -96,6 +96,7 @@ const (
 	Quarantined Kind = "quarantined" // Peer
 	Released    Kind = "released"    // Peer
 	Lapsed      Kind = "lapsed"
+	CatchingUp  Kind = "catching-up" // Position
 	Leased      Kind = "leased"
 )
 
