@@ -147,7 +147,7 @@ PSS shares the program's text among all the daemons on a machine, so a daemon th
 
 ### Growth, simulated
 
-From `go test ./internal/sim -run - -bench Growth -benchtime 10x`, with sites of 70. One gateway and one device are the real core, and the
+From `go test ./internal/sim -run - -bench Growth -benchtime 10x` in that release, with sites of 70. One gateway and one device are the real core, and the
 other vouchers are a script. Bytes are payloads. The cut-off is arithmetic: three checks of the order, 50 ms on the wire, and a copy for
 each voucher through a 10 Mbit/s uplink, with no loss and no help.
 

@@ -44,8 +44,11 @@ func (d *Directory) holders(key wire.Key) (keys []wire.Key) {
 	for i, v := range d.view.Roster.Anchors(key) {
 		gateway := i == 0 && !d.vouches(key)
 		hub := d.Open(v) || v == d.cfg.Key && d.isHub()
-		if len(keys) < maxHolders && d.view.Known(v) && (gateway || hub || !anyHub) {
+		if (gateway || hub || !anyHub) && d.view.Known(v) {
 			keys = append(keys, v)
+		}
+		if len(keys) == maxHolders {
+			break
 		}
 	}
 	return keys
