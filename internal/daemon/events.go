@@ -34,6 +34,12 @@ func (h *hub) publish(e view.Event) {
 	}
 }
 
+func (h *hub) watched() bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return len(h.watchers) > 0
+}
+
 func (h *hub) subscribe() (events <-chan *view.Event, cancel func()) {
 	w := make(chan *view.Event, watchBacklog)
 	h.mu.Lock()
@@ -107,6 +113,7 @@ func (d *Daemon) Watch(ctx context.Context, each func(view.Event) error) error {
 	}
 	events, cancel := d.events.subscribe()
 	defer cancel()
+	d.attention.stir()
 	err := each(view.Event{Time: d.cfg.Clock.Now().Wall, Kind: api.Watching, Position: d.View().Position})
 	for err == nil {
 		select {

@@ -24,6 +24,8 @@ const (
 	gatherFor = 100 * time.Millisecond
 	// surveyShare keeps the surveys of a long queue to one part in so many of the replica's time.
 	surveyShare = 10
+	// Where nobody listens, a survey only adds lines to the log. It then gets one part in logShare, but waits at most logLag for that.
+	logShare, logLag = 1000, 10 * time.Second
 )
 
 // attention follows what needs an admin.
@@ -67,8 +69,8 @@ func (d *Daemon) attend() {
 		var matters []notify.Matter
 		var again <-chan time.Time
 		d.metered(func(r *replica.Replica, now clock.Time) {
-			if !last.refresh(r, now) {
-				again = time.After(last.restUntil - now.Boot)
+			if due := last.due(len(d.attention.notifiers) > 0 || d.events.watched()); !last.refresh(r, now, due) {
+				again = time.After(due - now.Boot)
 			}
 			matters = waitingMatters(r.Ledger(), last.items, r.OpenReports())
 			since = d.announceNew(matters, since, now.Wall)
@@ -87,18 +89,26 @@ func (d *Daemon) attend() {
 
 // A survey is the changes that wait. A long queue makes it costly, so it may lag, and a report never waits for it.
 type survey struct {
-	items     []signer.Item
-	of        replica.Fingerprint
-	restUntil time.Duration
+	items    []signer.Item
+	of       replica.Fingerprint
+	at, took time.Duration
+}
+
+// due is the earliest time for the next survey.
+func (s *survey) due(heard bool) time.Duration {
+	if heard {
+		return s.at + surveyShare*s.took
+	}
+	return s.at + max(surveyShare*s.took, min(logShare*s.took, logLag))
 }
 
 // refresh reports whether the survey is up to date.
-func (s *survey) refresh(r *replica.Replica, now clock.Time) bool {
+func (s *survey) refresh(r *replica.Replica, now clock.Time, due time.Duration) bool {
 	held := r.Fingerprint()
-	if held != s.of && now.Boot >= s.restUntil {
+	if held != s.of && now.Boot >= due {
 		began := clock.ThreadTime()
 		s.items, s.of = signer.Survey(r.Ledger()).Waiting, held
-		s.restUntil = now.Boot + surveyShare*(clock.ThreadTime()-began)
+		s.at, s.took = now.Boot, clock.ThreadTime()-began
 	}
 	return held == s.of
 }
