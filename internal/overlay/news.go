@@ -86,16 +86,14 @@ func (n *Node) digest() Digest {
 
 // Spread passes on an order or a proof that from brought, or that began here if from is this device. The view must already
 // show it. It rises to the hubs on every link, each hub that gets it from below tells all the others, and it falls on every link
-// from there. Checks follow. An old order, which the hubs have had, goes only to neighbours.
+// from there, crossing at the borders. Checks follow. An old order, which the hubs have had, goes only to neighbours.
 func (n *Node) Spread(now time.Duration, body []byte, from wire.Key, old bool) {
 	n.begin(now)
 	n.orders, n.spreadAt = append(n.orders[max(0, len(n.orders)-maxNames+1):], &order{name: nameOf(body), body: body, at: now}), now
 
 	rising := n.rises(from)
-	var up, across []*peer
-	if rising {
-		up = lists.Filter(n.peers, func(p *peer) bool { return p.role >= guest })
-	}
+	up := lists.Filter(n.peers, func(p *peer) bool { return p.role >= guest && (rising || n.crossesBorder(from, p.key)) })
+	var across []*peer
 	if rising && n.hub() && !old {
 		across = n.targets
 	}
@@ -118,10 +116,24 @@ func (n *Node) Spread(now time.Duration, body []byte, from wire.Key, old bool) {
 // rises reports whether an order from a peer has yet to reach the hubs. A hub tells its own sources
 // first, and they repeat its work, so that it does not matter how thin its uplink is.
 func (n *Node) rises(from wire.Key) bool {
-	if p := n.byKey[from]; from == n.view.Self || p != nil && n.hub() && n.follows(p) {
+	p := n.byKey[from]
+	follower := p != nil && n.follows(p)
+	switch {
+	case from == n.view.Self, follower && n.hub():
+		return true
+	case n.isHub[from]:
+		return false
+	case n.voucher:
 		return true
 	}
-	return !n.isHub[from] && (n.voucher || !slices.Contains(n.gateways, from))
+	sourceOnLAN := p != nil && p.role >= guest && !follower && n.near(from)
+	return !sourceOnLAN && !slices.Contains(n.gateways, from)
+}
+
+// crossesBorder reports whether a border passes a falling order from one of its sources to another. What its hub brings goes to the
+// lower borders and the gateway, and so falls over the whole LAN. What a lower border brings goes to its hub, in case it began there.
+func (n *Node) crossesBorder(from, to wire.Key) bool {
+	return !n.voucher && !slices.Contains(n.gateways, from) && n.near(from) != n.near(to)
 }
 
 // offer sends an order to each member in some groups once, in that order.
