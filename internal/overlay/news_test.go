@@ -44,6 +44,35 @@ func TestAnotherHubFinishesAFanOutThatAThinUplinkDrops(t *testing.T) {
 	w.wantBarred(first.sign(), rtt+5*time.Millisecond)
 }
 
+func TestAnyOneBorderTellsItsWholeSiteInFewCopies(t *testing.T) {
+	t.Parallel()
+	const size = 70
+	w := settled(t, 60, append([]int{size}, slices.Repeat([]int{2}, 59)...)...)
+	site, borders := w.sites[0], 0
+	for _, border := range site[1:] {
+		if len(linksOffSite(border)) == 0 {
+			continue
+		}
+		borders++
+		w.drops = func(from, to *device, s Send) bool {
+			return s.Message.Kind == Offer && (from == site[0] || from.site != 0 && to.site == 0 && to != border)
+		}
+		order := w.plain(1).sign()
+		copies := w.count(rtt+20*time.Millisecond, func(from, to *device, s Send) bool {
+			return s.Message.Kind == Offer && from != site[0] && from.site == 0 && to.site == 0
+		})
+		w.wantBarred(order, 0, site...)
+		if copies > 4*size {
+			t.Errorf("%d copies crossed a LAN of %d", copies, size)
+		}
+		w.drops = nil
+		w.pass(time.Minute)
+	}
+	if borders != 3 {
+		t.Errorf("%d borders", borders)
+	}
+}
+
 func TestALostOrderIsRepaired(t *testing.T) {
 	for name, site := range map[string]int{"on a LAN": 0, "far away": 1} {
 		for _, losses := range []int{1, 3} {

@@ -62,6 +62,27 @@ func TestALongBurstReachesASiteEveryFewSecondsWithOneSealAndOneSecret(t *testing
 	}
 }
 
+func TestEarlySignaturesReachASiteSoonEvenAfterManyRemovals(t *testing.T) {
+	m := newMesh(t, 20, 6)
+	gateways, laptops := m.clinics(2, 3)
+	for i := range 10 {
+		stolen := laptop(5+i/5, 1+i%5)
+		n := chaintest.Child(m.org.Head, m.removal(stolen, gateways[0].key))
+		for signed, admin := range m.org.Quorum(n) {
+			if signed == 1 {
+				m.run(400*time.Millisecond, nil)
+				if r, _ := laptops[2].Ledger().Removal(m.org.Key(stolen)); len(r.Signers) != 1 {
+					t.Fatalf("removal %d: the laptop holds %d signatures", i, len(r.Signers))
+				}
+			}
+			gateways[0].take(records(m.org.Vote(n.Entry, admin)))
+			m.run(3*hop, nil)
+		}
+		gateways[0].take(chain.Bundle{Seals: []chain.Certificate{*m.org.Accept(n).Seal}})
+		m.run(3*hop, nil)
+	}
+}
+
 func TestASecretThatOutrunsTheGatewaysIsNotPassedRoundTheSite(t *testing.T) {
 	m := newMesh(t, 4, 6)
 	gateways, laptops := m.clinics(1, 6)
