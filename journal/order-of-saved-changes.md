@@ -26,6 +26,25 @@ clock costs nothing else, and an opener that 044c252 drafted is still signed.
 
 **A removal that removes nothing new is left out,** even if it was saved, and the rules refuse to sign one.
 
+## An old approval in a new opener
+
+Seed 952161 at 16bec2c broke `in-order` with nine honest admins and right clocks. A change x lost its slot, and was then proposed again and saved at a cut-off device. Later, y was proposed elsewhere.
+The first proposer of x still had its approval, and held no entry with x. Its opener carried y and added x behind it, as any change that is not carried. The next opener listed both that one and the entry that
+had saved x, without knowing that it had. The order inside a listed entry outranks the clock, so y landed first.
+
+Ordering by `Made` is right only if every opener does it for every change that may be in some entry. The planner knew that of old approvals when it queued them, and not when it put them into an opener.
+
+| option | |
+|---|---|
+| List the entry that lost | On paper. Neither the device nor the record holds it any more |
+| Keep an old approval out of an opener that carries newer changes | On paper. It would land in a later entry, for a second round of signatures, and wait for as long as the newer change is stuck |
+| Ignore the order inside a listed opener | On paper. That opener may itself be saved out of sight, and in format 1 it is the only order that there is |
+| Put it ahead of the first unsaved carried change that was made later | Kept. The seed passes at its own commit with only this change |
+
+A change that was made in the same command still goes last, so a slow clock cannot move it ahead. Voters accept the new order only for an older change, and never ahead of one that they know to be saved.
+That gives a liar nothing, since it could always have put its change into a rival entry and listed that. A tool of an earlier release refuses such an opener and opens a term of its own, which then lists both changes.
+`TestAnOldApprovalGoesAheadOfANewerCarriedChange` plays the case, and `TestOnlyAnOlderChangeGoesAheadOfACarriedOne` holds the bounds.
+
 ## After a double signature
 
 Two saved entries then share a slot, and a thaw ordered them by their hashes. They now go by the newest change in each chain. The first attempt ranked them as the proposer

@@ -15,14 +15,21 @@ import (
 // Saved changes come first, as they were first saved. The others keep the order of the
 // listed chains. Where those say nothing, the change that was made first comes first.
 func (l *Ledger) CarryOrder(listed []Entry, preferred ...wire.Hash) ([]wire.Hash, error) {
-	_, ids, err := l.inCarryOrder(listed, preferred)
+	_, ids, _, err := l.inCarryOrder(listed, preferred)
 	return ids, err
 }
 
-func (l *Ledger) inCarryOrder(entries []Entry, preferred []wire.Hash) (changes []roster.Change, ids []wire.Hash, err error) {
+// Predates reports whether a change may stand ahead of an unsaved one that an opener carries, though no listed entry holds it (A4).
+// It may be in an entry that the proposer has not seen, which was saved before the carried change was made.
+func Predates(c, carried *roster.Change) bool {
+	return c.Made > 0 && c.Made < carried.Made && !c.Reseat
+}
+
+// inCarryOrder also counts the saved changes, which come first.
+func (l *Ledger) inCarryOrder(entries []Entry, preferred []wire.Hash) (changes []roster.Change, ids []wire.Hash, saved int, err error) {
 	listed, err := l.openListed(entries)
 	if err != nil {
-		return nil, nil, err
+		return nil, nil, 0, err
 	}
 	waiting := map[wire.Hash]*roster.Change{}
 	ranked := rank(listed, waiting, preferred)
@@ -37,6 +44,7 @@ func (l *Ledger) inCarryOrder(entries []Entry, preferred []wire.Hash) (changes [
 			take(id)
 		}
 	}
+	saved = len(ids)
 	follows := predecessors(listed)
 	var ready func(wire.Hash) bool
 	ready = func(id wire.Hash) bool {
@@ -49,7 +57,7 @@ func (l *Ledger) inCarryOrder(entries []Entry, preferred []wire.Hash) (changes [
 		take(ranked[i])
 		ranked = slices.Delete(ranked, i, i+1)
 	}
-	return changes, ids, nil
+	return changes, ids, saved, nil
 }
 
 // asSaved returns the saved ones of some entries, which come by slot, in the order in which they were saved. Slots tell that,

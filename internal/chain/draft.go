@@ -25,8 +25,10 @@ type Proposal struct {
 	Drops []wire.Hash
 	// Omit holds the changes that each voter can see for itself may be left out.
 	Omit []wire.Hash
-	// Changes follow those carried.
+	// Changes follow those carried, except any that they predate.
 	Changes []roster.Change
+	// Fresh names the Changes that no entry anywhere can hold. They follow those carried whatever the clocks say.
+	Fresh []wire.Hash
 	// Handover names the unlogged removals, and Signed holds the signatures on them.
 	// They are used only if the admins change.
 	Handover []wire.Key
@@ -77,7 +79,7 @@ func (l *Ledger) Draft(p Proposal) (Entry, error) {
 	return n.Entry, cmp.Or(err, checkReseat(&n.Header, &parent.Header))
 }
 
-// carry fills in h.Lists, and returns the changes that an opener carries.
+// carry fills in h.Lists, and returns the changes that an opener carries, with any of p.Changes that belong among them.
 func (l *Ledger) carry(h *Header, p Proposal) ([]roster.Change, error) {
 	for i := range p.Lists {
 		listed := &p.Lists[i].Header
@@ -87,11 +89,13 @@ func (l *Ledger) carry(h *Header, p Proposal) ([]roster.Change, error) {
 		h.Lists = append(h.Lists, listed.Hash())
 	}
 	h.Lists = sortedSet(append(h.Lists, p.Unheld...))
-	changes, ids, err := l.inCarryOrder(p.Lists, nil)
+	changes, ids, saved, err := l.inCarryOrder(p.Lists, nil)
 	if err != nil {
 		return nil, err
 	}
 	skip := sortedSet(slices.Concat(p.Drops, p.Omit))
+	placed := lists.Set(slices.Concat(ids, p.Fresh))
+	older := lists.Filter(p.Changes, func(c roster.Change) bool { return !placed[c.ID()] })
 	var carried []roster.Change
 	for i, id := range ids {
 		switch fate := l.Fate(id, changes[i].Base, p.Parent); {
@@ -99,7 +103,9 @@ func (l *Ledger) carry(h *Header, p Proposal) ([]roster.Change, error) {
 		case fate == Unknown:
 			return nil, fmt.Errorf("%w: change %s is older than the history held here; use a voucher", ErrMissing, id.Short())
 		default:
-			carried = append(carried, changes[i])
+			ahead := func(c roster.Change) bool { return i >= saved && Predates(&c, &changes[i]) }
+			carried = append(append(carried, lists.Filter(older, ahead)...), changes[i])
+			older = slices.DeleteFunc(older, ahead)
 		}
 	}
 	return carried, nil

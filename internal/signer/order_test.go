@@ -1,6 +1,7 @@
 package signer_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -8,6 +9,7 @@ import (
 	"qmesh/internal/chain"
 	"qmesh/internal/roster"
 	"qmesh/internal/signer"
+	"qmesh/internal/signer/safety"
 	"qmesh/internal/wire"
 )
 
@@ -133,5 +135,67 @@ func TestARemovalSavedTwiceLandsOnce(t *testing.T) {
 	removals := slices.DeleteFunc(w.logged(), func(c roster.Change) bool { return len(c.Remove) == 0 })
 	if w.expect("d", "-clinic-1-device-1"); len(removals) != 1 || len(signer.Survey(w.mesh).Waiting) > 0 {
 		t.Fatalf("%d removals\n%s", len(removals), w)
+	}
+}
+
+// Admin1's change loses its slot, and is then saved at a laptop. Admin1 hears nothing of that, and proposes it
+// again in an opener that carries a newer change. The next opener follows that one's order.
+func TestAnOldApprovalGoesAheadOfANewerCarriedChange(t *testing.T) {
+	w := newWorld(t, 9, 0)
+	laptop := w.mesh.Clone()
+	older := w.propose(1, laptop, w.add("older"))
+	w.approve(w.mesh, w.propose(2, w.mesh, w.add("winner")), 3, 4, 5, 6)
+	pull(laptop, w.mesh)
+	w.approve(laptop, older, 2, 3, 4, 5, 6)
+	if !slices.ContainsFunc(laptop.Nodes(), func(n *chain.Node) bool { return n.Saved }) {
+		t.Fatal("the laptop has not saved the older change")
+	}
+	w.propose(7, w.mesh, w.add("newer"))
+	w.approve(w.mesh, "", 1)
+	w.persist(2, 1, 7, 8, 9)
+	w.expectAdded("winner", "older", "newer")
+}
+
+// An opener lists an entry with x, and has y ahead of it.
+func TestOnlyAnOlderChangeGoesAheadOfACarriedOne(t *testing.T) {
+	for name, c := range map[string]struct {
+		made        int64 // x was made at 2
+		saved, want bool
+	}{
+		"older":                  {made: 1, want: true},
+		"as old":                 {made: 2},
+		"newer":                  {made: 3},
+		"undated":                {},
+		"older than a saved one": {made: 1, saved: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 3, 0)
+			w.stalled = true
+			x, y := w.add("x"), w.add("y")
+			x.Made, y.Made = 2, c.made
+			first, voters := w.mesh.Head().Extend(chain.Header{Slot: chain.Slot{Step: 1}}, chain.Body{Changes: []roster.Change{x}}), []wire.Signer{w.key(2)}
+			if c.saved {
+				voters = append(voters, w.key(3))
+			}
+			_, err := w.mesh.Add(chain.Bundle{Records: []chain.Record{w.org.Vote(first.Entry, voters...)}})
+			w.must(err)
+			p := chain.Proposal{Parent: w.mesh.Head().Hash, Term: 1, Lists: []chain.Entry{first.Entry}, Changes: []roster.Change{y}}
+			for _, fresh := range [][]wire.Hash{nil, {y.ID()}} {
+				p.Fresh = fresh
+				e, err := w.mesh.Draft(p)
+				w.must(err)
+				body, err := e.Open()
+				if w.must(err); (body.Changes[0].ID() == y.ID()) != (c.want && fresh == nil) {
+					t.Errorf("with %d fresh, the draft starts with %s", len(fresh), body.Changes[0].Add[0].Name)
+				}
+			}
+			p.Omit, p.Changes = first.IDs, []roster.Change{y, x}
+			e, err := w.mesh.Draft(p)
+			w.must(err)
+			record := &safety.Record{Approved: []safety.Approval{{Change: x}, {Change: y}}}
+			if err := safety.Open(w.key(1), record, w.mesh).Check(e); c.want && err != nil || !c.want && !errors.Is(err, safety.ErrOutOfOrder) {
+				t.Errorf("the rules say: %v", err)
+			}
+		})
 	}
 }

@@ -172,7 +172,7 @@ func Undroppable(c *roster.Change) error {
 }
 
 // keepsOrder is the rest of A4: carried changes stand in their order, ahead of
-// new ones. An admin can judge that only by the listed entries that it holds.
+// newer ones. An admin can judge that only by the listed entries that it holds.
 func (s *Signer) keepsOrder(c *candidate) error {
 	var known []chain.Entry
 	for _, hash := range c.Header.Lists {
@@ -184,14 +184,26 @@ func (s *Signer) keepsOrder(c *candidate) error {
 	if err != nil {
 		return err
 	}
-	want, got := lists.Among(order, c.ids), lists.Among(c.ids, order)
-	if len(known) == len(c.Header.Lists) {
-		got = c.ids[:len(want)]
-	}
-	if !slices.Equal(want, got) {
+	reorders := !slices.Equal(lists.Among(order, c.ids), lists.Among(c.ids, order))
+	if reorders || len(known) == len(c.Header.Lists) && s.jumpsTheQueue(c, lists.Set(order)) {
 		return fmt.Errorf("%w: it reorders the changes that it carries", ErrOutOfOrder)
 	}
 	return nil
+}
+
+// jumpsTheQueue reports whether a change that is not carried stands ahead of one that is saved, or that it does not predate.
+func (s *Signer) jumpsTheQueue(c *candidate, carried map[wire.Hash]bool) bool {
+	var next *roster.Change
+	saved := false
+	for i, id := range slices.Backward(c.ids) {
+		switch change := &c.Changes[i]; {
+		case carried[id]:
+			next, saved = change, saved || s.IsSaved(id)
+		case next != nil && (saved || !chain.Predates(change, next)):
+			return true
+		}
+	}
+	return false
 }
 
 // logsRemovalsOnce refuses a removal that another change has made, earlier or in the same entry.
