@@ -102,10 +102,27 @@ label by who voted for the holders fails on paper, since one honest proposer and
 In seed 21157698 at 3b72a00 the only safe reseat followed an unsaved thaw that brought in a new admin. The others gave that motion up before the newcomer's turn. The newcomer's tool
 then chose a parent after which it was no admin, so it never voted and went on counting as absent. It now prefers a parent where it can vote. Only the seed showed this, and it has no script.
 
+## Two camps that outbid each other
+
+Seed 10150502 at 5743bac was the only failure in 200,016 seeds. Two admins were in office, and an unsaved entry would have seated three more. The two preferred a motion that passed over that entry, and the
+newcomers could move only after it. Each tool looked at the highest motion alone, and opened its own if that was worse. So whenever a newcomer moved between their turns, the second admin opened a copy of a motion that it could still have signed.
+
+The missing rule: move only if no motion that you can back is as promising as your own would be. `TestAWorseMotionDoesNotDisplaceABetterOne` has four admins take turns, and without the rule they opened 16 motions in 16 commands.
+
+My first version dropped the poorer motions before asking which were distractions. A spent motion then no longer hid a restless admin's copies of it, and the others signed those one by one:
+`TestAdminsWhoSignApartOutlastARestlessOne` failed. Distractions are now ruled out first, as before.
+
 ## How often it stalls
 
 At fd179c3, 1 of 200,000 runs stopped with no excuse, and 2,092 at a limit. At 3b72a00, none of 67,443 runs with a reseat did, and 4,639 at a limit. Earlier commits stalled about once in
 30,000 to 200,000 runs, each time for a new reason. Seeds 11,000,000 to 12,000,000 at 6dabbc0 broke no promise of safety.
+
+| at 16bec2c | `-seeds 1000000:1005000` | `-seeds 900000:1000000 -only 'Rejections:true.*Reseats:true'` |
+|---|---|---|
+| runs | 5,000 | 1,646 |
+| failed | 0 | 1, [out of order](order-of-saved-changes.md#an-old-approval-in-a-new-opener) |
+| too few admins are left | 41 | 44 |
+| the lost vouchers may have sealed either of two entries | 15 | 48 |
 
 ## Excuses
 

@@ -12,18 +12,12 @@ import (
 	"qmesh/internal/wire"
 )
 
-// This is the planner for reseats. It confirms a motion that is proven. Otherwise
-// it backs the highest motion that is no distraction, unless another parent has better prospects.
+// This is the planner for reseats. It confirms a motion that is proven. Otherwise it backs the
+// highest motion that is no distraction and is as promising as its own would be. It moves only if there is none.
 
 // stepReseat casts the next vote for a reseat, and reports whether to look again.
 func (s *Session) stepReseat(o Options, r *Result) (more bool, err error) {
 	motions := lists.Filter(s.Motions(), func(n *chain.Node) bool { return !n.Header.Recall && !s.Confirmation(n).Saved })
-	var current *chain.Node
-	for _, n := range slices.Backward(motions) {
-		if s.pursues(n) && (current == nil || !s.distracts(n, current, o)) {
-			current = n
-		}
-	}
 	for _, n := range motions {
 		switch c := s.Confirmation(n); {
 		case s.deserted(c):
@@ -34,7 +28,17 @@ func (s *Session) stepReseat(o Options, r *Result) (more bool, err error) {
 		}
 	}
 	base, best, err := s.bestBase()
-	if current != nil && (s.prospects(current) >= best || s.awaitsAnswers(current) || s.worthWaiting(current, base)) {
+	var highest, current *chain.Node
+	for _, n := range slices.Backward(motions) {
+		if !s.pursues(n) || highest != nil && s.distracts(n, highest, o) {
+			continue
+		}
+		highest = n
+		if s.prospects(n) >= best || s.awaitsAnswers(n) || s.worthWaiting(n, base) {
+			current = n
+		}
+	}
+	if current != nil {
 		switch {
 		case !s.Record.Voted(current.Hash):
 			return true, s.vote(current.Entry)
@@ -44,9 +48,9 @@ func (s *Session) stepReseat(o Options, r *Result) (more bool, err error) {
 			}
 			return s.moveOnce(base, o, r)
 		}
-		return false, cmp.Or(s.awaitsOwner(current), s.refusal(s.Confirmation(current)), err)
+		return false, cmp.Or(s.awaitsOwner(highest), s.refusal(s.Confirmation(current)), err)
 	}
-	if err = cmp.Or(s.awaitsOwner(current), err, s.awaitsSeal()); err != nil {
+	if err = cmp.Or(s.awaitsOwner(highest), err, s.awaitsSeal()); err != nil {
 		return false, err
 	}
 	return s.moveOnce(base, o, r)

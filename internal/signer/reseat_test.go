@@ -337,3 +337,22 @@ func TestAReseatFollowsACancellationThatIsRegretted(t *testing.T) {
 	w.persist(4, 5, 1, 2, 3)
 	w.expectReseated(true)
 }
+
+// Admin1 has begun to bring in three admins, who can move only after that entry. The two in office
+// prefer to pass over it. A newcomer moves between their turns, and they must still meet on one motion.
+func TestAWorseMotionDoesNotDisplaceABetterOne(t *testing.T) {
+	w := bereft(t, 2)
+	w.destroyed = true
+	w.propose(1, w.mesh, roster.Change{AddAdmins: []roster.Admin{w.org.Admin("admin3"), w.org.Admin("admin4"), w.org.Admin("admin5")}})
+	joining, s := w.mesh.Nodes()[0], w.begin(1, w.mesh)
+	item, err := s.Prepare(signer.Proposal{Change: s.Reseating([]wire.Key{w.org.Key("clinic-1-device-1")}), Reseat: true})
+	w.must(err)
+	h := chain.Header{Slot: chain.Slot{Term: 1}, Reseat: true, Lists: []wire.Hash{joining.Hash}}
+	motion := joining.Extend(h, chain.Body{Changes: []roster.Change{item.Change()}})
+	_, err = w.mesh.Add(chain.Bundle{Records: []chain.Record{w.org.Vote(motion.Entry, w.key(3))}})
+	w.must(err)
+	for _, admin := range []int{1, 4, 2, 5, 1} {
+		_ = w.tryApprove(admin, w.mesh, "")
+	}
+	w.expectReseated(true)
+}
