@@ -76,3 +76,6 @@ func intact(packet []byte) bool {
 	}
 	return sum(packet[ipSize:], pseudoSum(packet, len(packet))) == 0xffff
 }
+
+// Complete finishes the checksum of a packet that Join has made of several, for a stack that will check it.
+func Complete(packet []byte) { complete(packet, ipSize, checksumAt(packet)) }

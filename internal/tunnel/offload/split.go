@@ -65,3 +65,21 @@ func (s *Splitter) Next(buf []byte) int {
 	complete(packet, ipSize, checksumAt(packet))
 	return len(packet)
 }
+
+// Describe writes the header of a frame for a stack that is not the kernel's. With partial, the packet is TCP whose
+// checksum is only the pseudo-header's sum, and it is to be cut into payloads of size.
+func Describe(frame []byte, partial bool, size int) {
+	clear(frame[:HeaderSize])
+	if !partial {
+		return
+	}
+	packet := frame[HeaderSize:]
+	if headers := headersOf(packet); headers > 0 && size > 0 {
+		frame[1] = tcpRun
+	}
+	frame[0] = needsChecksum
+	from := int(header.IPv4(packet).HeaderLength())
+	for i, field := range [...]int{size, from, header.TCPChecksumOffset} {
+		native.PutUint16(frame[4+2*i:], uint16(field))
+	}
+}

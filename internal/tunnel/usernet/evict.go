@@ -40,6 +40,7 @@ func (s *Stack) Evict(gone func(remote netip.Addr) bool) {
 	if b == nil {
 		return
 	}
+	defer s.repeater.forget(gone)
 	b.own.evict(gone)
 	if b.subnets != nil {
 		b.subnets.evict(gone)

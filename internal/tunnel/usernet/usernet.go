@@ -7,16 +7,13 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
-	"os"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"gvisor.dev/gvisor/pkg/buffer"
 	"gvisor.dev/gvisor/pkg/tcpip"
 	"gvisor.dev/gvisor/pkg/tcpip/adapters/gonet"
 	"gvisor.dev/gvisor/pkg/tcpip/header"
-	"gvisor.dev/gvisor/pkg/tcpip/link/channel"
 	"gvisor.dev/gvisor/pkg/tcpip/network/ipv4"
 	"gvisor.dev/gvisor/pkg/tcpip/stack"
 	"gvisor.dev/gvisor/pkg/tcpip/transport/tcp"
@@ -24,10 +21,7 @@ import (
 )
 
 const (
-	nic = 1
-	// queued is the number of packets that wait for Read. TCP's buffers are
-	// sized so that a few busy connections fit.
-	queued    = 4096
+	nic       = 1
 	tcpBuffer = 512 << 10
 	// maxRTO is twice the round trip of a satellite link with full queues. Unbounded,
 	// gVisor's timeout starts at 6 s there, and two lost repairs stall a transfer for 18.
@@ -49,9 +43,13 @@ type Config struct {
 
 // A Stack costs almost nothing until its first use.
 type Stack struct {
-	cfg    Config
-	wake   chan struct{}
-	closed chan struct{}
+	cfg      Config
+	wake     chan struct{}
+	closed   chan struct{}
+	outbox   outbox
+	repeater repeater
+	// Read owns this.
+	reader reader
 
 	mu    sync.Mutex
 	built atomic.Pointer[built]
@@ -68,14 +66,16 @@ type built struct {
 // A layer is a gVisor stack with one interface.
 type layer struct {
 	*stack.Stack
-	link    *channel.Endpoint
+	link    *link
 	writers census
 	open    register
 }
 
 // New returns a stack.
 func New(cfg Config) *Stack {
-	return &Stack{cfg: cfg, wake: make(chan struct{}, 1), closed: make(chan struct{})}
+	s := &Stack{cfg: cfg, wake: make(chan struct{}, 1), closed: make(chan struct{})}
+	s.repeater.send = s.post
+	return s
 }
 
 func must(err tcpip.Error) {
@@ -85,7 +85,7 @@ func must(err tcpip.Error) {
 }
 
 func (s *Stack) newLayer() *layer {
-	l := &layer{link: channel.New(queued, uint32(s.cfg.MTU), ""), Stack: stack.New(stack.Options{
+	l := &layer{link: s.newLink(), Stack: stack.New(stack.Options{
 		NetworkProtocols:   []stack.NetworkProtocolFactory{ipv4.NewProtocol},
 		TransportProtocols: []stack.TransportProtocolFactory{tcp.NewProtocol, udp.NewProtocol},
 	})}
@@ -96,7 +96,6 @@ func (s *Stack) newLayer() *layer {
 	must(l.SetTransportProtocolOption(tcp.ProtocolNumber, new(tcpip.TCPMaxRetriesOption(retryFor/maxRTO))))
 	// With RACK, a burst of loss can leave gVisor repairing one segment for each timeout.
 	must(l.SetTransportProtocolOption(tcp.ProtocolNumber, new(tcpip.TCPRecovery(0))))
-	l.link.AddNotify(s)
 	must(l.CreateNIC(nic, l.link))
 	l.AddRoute(tcpip.Route{Destination: header.IPv4EmptySubnet, NIC: nic})
 	return l
@@ -181,80 +180,12 @@ func (s *Stack) Refresh() {
 	}
 }
 
-// Read waits for a packet that the stack sends, or for Wake.
-func (s *Stack) Read(bufs [][]byte, sizes []int, offset int) (int, error) {
-	if packet := s.next(); packet != nil {
-		defer packet.DecRef()
-		sizes[0] = 0
-		for _, part := range packet.AsSlices() {
-			sizes[0] += copy(bufs[0][offset+sizes[0]:], part)
-		}
-		return 1, nil
-	}
-	select {
-	case <-s.wake:
-		return 0, nil
-	case <-s.closed:
-		return 0, os.ErrClosed
-	}
-}
-
-func (s *Stack) next() *stack.PacketBuffer {
-	b := s.built.Load()
-	if b == nil {
-		return nil
-	}
-	if packet := b.own.link.Read(); packet != nil || b.subnets == nil {
-		return packet
-	}
-	return b.subnets.link.Read()
-}
-
-// Wake makes Read return.
-func (s *Stack) Wake() {
-	select {
-	case s.wake <- struct{}{}:
-	default:
-	}
-}
-
-// WriteNotify implements channel.Notification.
-func (s *Stack) WriteNotify() { s.Wake() }
-
-// Write hands the stack IPv4 packets that the gate has passed.
-func (s *Stack) Write(bufs [][]byte, offset int) (int, error) {
-	for _, buf := range bufs {
-		b, err := s.ready(false)
-		if err != nil {
-			return 0, err
-		}
-		h, l := header.IPv4(buf[offset:]), b.own
-		if netip.AddrFrom4(h.DestinationAddress().As4()) != b.self {
-			// gVisor would answer an echo in the host's name, whether or not the host is there.
-			if h.TransportProtocol() == header.ICMPv4ProtocolNumber {
-				s.cfg.Echo(h)
-				continue
-			}
-			if b, err = s.ready(true); err != nil {
-				return 0, err
-			}
-			l = b.subnets
-		}
-		packet := stack.NewPacketBuffer(stack.PacketBufferOptions{Payload: buffer.MakeWithData(h)})
-		l.link.InjectInbound(ipv4.ProtocolNumber, packet)
-		packet.DecRef()
-	}
-	return len(bufs), nil
-}
-
-// BatchSize is 1, since Read returns one packet at a time.
-func (s *Stack) BatchSize() int { return 1 }
-
 // Close aborts every connection.
 func (s *Stack) Close() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	close(s.closed)
+	defer s.repeater.forget(func(netip.Addr) bool { return true })
 	if b := s.built.Load(); b != nil {
 		b.own.Destroy()
 		if b.subnets != nil {
