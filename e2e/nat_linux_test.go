@@ -21,7 +21,7 @@ type natSite struct {
 }
 
 // newNATSite takes the flags of the masquerade. As on real routers, nothing unasked gets in.
-func newNATSite(t *testing.T, m *ns.Mesh, flags string) *natSite {
+func newNATSite(t testing.TB, m *ns.Mesh, flags string) *natSite {
 	s := &natSite{m: m, router: m.NewHost("router"), lan: ns.NewSwitch(t), hosts: 1}
 	s.router.Plug(s.lan, "192.168.1.1/24").Shell("echo 1 > /proc/sys/net/ipv4/ip_forward")
 	s.router.Run("nft", `table ip router {
@@ -33,17 +33,17 @@ func newNATSite(t *testing.T, m *ns.Mesh, flags string) *natSite {
 }
 
 // join admits a device that has an interface on this LAN and no other.
-func (s *natSite) join(name string) *ns.Device {
+func (s *natSite) join(name string, options ...string) *ns.Device {
 	s.hosts++
 	d := s.m.NewDevice(name)
 	d.Plug(s.lan, fmt.Sprintf("192.168.1.%d/24", s.hosts)).Shell("ip link del eth0; ip route add default via 192.168.1.1")
 	request := d.Qmesh("join", s.m.Gateway.Qmesh("invite"), "--name", name)
-	d.Up()
+	d.Up(options...)
 	s.m.Change("add", request, "--network", "clinic")
 	return d
 }
 
-func kernelRoute(t *testing.T, from, to *ns.Device, route string) {
+func kernelRoute(t testing.TB, from, to *ns.Device, route string) {
 	t.Helper()
 	ns.Eventually(t, fmt.Sprintf("%s to reach %s by %q", from.Name, to.Name, route), func() error {
 		out, err := from.TryQmesh("ping", to.Name, "--count", "1", "--json")

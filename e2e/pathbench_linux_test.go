@@ -1,0 +1,67 @@
+package e2e
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"testing"
+	"time"
+
+	ns "qmesh/internal/netnstest"
+)
+
+// BenchmarkPaths sends one TCP stream by each kind of route in turn, once a round. The processor time is that of every daemon
+// on the way. QMESH names another build to measure.
+//
+//	go test ./e2e -run '^$' -bench Paths -benchtime 5x
+func BenchmarkPaths(b *testing.B) {
+	ns.Need(b, "ping", "iperf3", "nft")
+	m := ns.NewMeshOf(b, cmp.Or(os.Getenv("QMESH"), ns.Build(b, "qmesh/cmd/qmesh")), 1)
+	type path struct {
+		contender
+		client *ns.Device
+	}
+	var paths []*path
+	add := func(name, route, rule string, userspace bool) {
+		var serving, calling []string
+		n := len(paths)
+		if userspace {
+			serving = []string{"--userspace", "--expose", "tcp/5201=127.0.0.1:5201"}
+			calling = []string{"--userspace", "--forward", fmt.Sprintf("tcp/127.0.0.1:5201=server%d:5201", n)}
+		}
+		server := m.Gateway
+		if route != "tcp" { // only a voucher takes TCP
+			server = m.Join(fmt.Sprint("server", n), "clinic", serving...)
+		}
+		site := newNATSite(b, m, "")
+		site.router.Run("nft", "table ip wall { chain c { type filter hook forward priority 0; "+rule+" }; }")
+		client := site.join(fmt.Sprint("client", n), calling...)
+		server.Start("iperf3", "-s")
+		kernelRoute(b, client, server, route)
+		p := &path{contender{name: name, server: server.Addr, daemons: []*ns.Process{client.Daemon, m.Gateway.Daemon}}, client}
+		if server != m.Gateway {
+			p.daemons = append(p.daemons, server.Daemon)
+		}
+		if userspace {
+			p.server = "127.0.0.1"
+		}
+		paths = append(paths, p)
+	}
+	const onlyGateway, noUDP = "oif eth0 ip daddr != 10.0.0.1 drop;", "meta l4proto udp drop;"
+	add("direct", "direct", "", false)
+	add("relayed", "relayed", onlyGateway, false)
+	add("TCP fallback", "tcp", noUDP, false)
+	add("relayed, one leg on TCP", "relayed", onlyGateway+noUDP, false)
+	add("userspace", "direct", "", true)
+	for b.Loop() {
+		for _, p := range paths {
+			p.measure(b, p.client.Host)
+			time.Sleep(100 * time.Millisecond) // iperf3 listens afresh after each test
+		}
+	}
+	fmt.Printf("%-24s %7s %9s %9s\n", "medians", "Gbit/s", "÷ direct", "CPU s/GB")
+	for _, p := range paths {
+		fmt.Printf("%-24s %7.2f %9.2f %9.2f\n", p.name, middle(p.gbits), middle(p.gbits)/middle(paths[0].gbits), middle(p.cpu))
+	}
+	b.ReportMetric(0, "ns/op")
+}
