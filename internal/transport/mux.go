@@ -41,6 +41,7 @@ type Mux struct {
 	keys     keyring
 	table    table
 	streams  streams
+	relay    relay
 	counts   counters
 	// unsaved is the cache that is next to be written. saving is held while one is.
 	unsaved atomic.Pointer[[]byte]

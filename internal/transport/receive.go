@@ -96,12 +96,11 @@ func (m *Mux) pass(first packet.Packet, run packet.Run, hop route.Hop, w *worker
 		if to == nil || to == from || !to.Hop.Addr.IsValid() {
 			return false
 		}
-		headers := slices.Concat([]packet.Header{{Kind: packet.Forwarded, Key: from.Key}}, trail, rest[1:])
-		bodies := slices.Collect(run.Bodies())
-		m.counts.relayed.received(len(bodies), len(run.Data))
-		split := m.writeAll(to, headers, bodies, &m.counts.relayed)
-		m.sample(&from.heard, split, show)
-		m.sample(&to.sent, false, show)
+		if job := (relayed{run: run, hop: hop, from: from, to: to}); first.Type == packet.Tunnel {
+			m.relayTunnel(job)
+		} else {
+			m.forward(job)
+		}
 		return true
 	}
 	m.counts.of(&first, false).received((len(run.Data)-1)/run.Segment+1, len(run.Data))

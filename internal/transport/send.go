@@ -49,12 +49,15 @@ func (m *Mux) writeAll(next *entry, headers []packet.Header, packets [][]byte, c
 		total, split = total+len(data), split || len(data) > next.Limit
 	}
 	count.sent(len(packets), total)
-	if !split && next.Hop.Stream == 0 {
+	switch {
+	case next.Hop.Stream != 0:
+		m.streams.send(next.Hop, packets...)
+	case !split:
 		m.socket.SendBatch(packets, next.Hop.Addr)
-		return false
-	}
-	for _, data := range packets {
-		m.write(next.Hop, next.Limit, data)
+	default:
+		for _, data := range packets {
+			m.write(next.Hop, next.Limit, data)
+		}
 	}
 	return split
 }

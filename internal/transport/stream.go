@@ -1,64 +1,83 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/binary"
-	"errors"
-	"fmt"
-	"io"
 	"net"
-	"net/netip"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
-	"qmesh/internal/directory"
 	"qmesh/internal/packet"
-	"qmesh/internal/route"
 	"qmesh/internal/timing"
 )
 
 const (
-	maxAccepted = 2048
-	// Each lane of a connection queues maxQueued packets, and drops the rest as a router would.
-	maxQueued = 256
-	// unsent is about the most that is written at once, and that the kernel then holds back. An order waits for both.
+	// laneRoom is the bytes that each lane of a connection queues. It drops the rest, as a router would.
+	laneRoom = 256 * smallBuffer
+	// unsent is about the most that is written at once on a slow link, and that the kernel then holds back. An order waits for both.
 	unsent = 8 << 10
+	// A faster link gets what it has lately carried in writeTime, up to mostWrite. That is measured over paceWindow.
+	mostWrite             = 128 << 10
+	writeTime, paceWindow = 2 * time.Millisecond, 16 * time.Millisecond
+	// mostRead is one TLS record.
+	mostRead = 16 << 10
 )
 
 // A stream carries packets in TLS over TCP where UDP is blocked, each after a 16-bit length.
 // The listener proves its key in the handshake, and the dialler by answering a challenge.
 type stream struct {
 	conn *tls.Conn
-	// ready has a token while lanes may hold a frame.
+	// ready has a token while lanes may hold frames.
 	ready chan struct{}
 	mu    sync.Mutex
-	lanes [packet.Lanes][]frame
+	lanes [packet.Lanes]fairQueue[frames]
+	pace  pace
 }
 
-type frame struct {
-	data   []byte
+// frames are a few packets, each after its length.
+type frames struct {
+	data   *[]byte
 	queued time.Time
 }
 
-type streams struct {
-	open concurrent[uint64, *stream]
-	// cancels ends each connection, and each dial.
-	cancels  concurrent[route.Hop, *context.CancelFunc]
-	serial   atomic.Uint64
-	accepted atomic.Int64
+// A pace measures how fast a connection takes bytes.
+type pace struct {
+	since time.Time
+	// bytes have been written since then, and lately is how many were in each writeTime before.
+	bytes, lately int
 }
 
-func (all *streams) send(to route.Hop, data []byte) {
-	s := all.open.get(to.Stream)
-	if s == nil {
-		return
+// limit returns how much to write at once.
+func (p *pace) limit(now time.Time) int {
+	if took := now.Sub(p.since); took >= paceWindow {
+		*p = pace{since: now, lately: int(time.Duration(p.bytes) * writeTime / took)}
+	}
+	return min(max(p.lately, unsent), mostWrite)
+}
+
+// send queues packets of one lane and one sender, which is this device or one that it relays for.
+func (s *stream) send(packets [][]byte) {
+	var sender packet.ID
+	if first := packet.Parse(packets[0], make([]packet.Header, 0, packet.MaxRelays)); first.Crossed() > 0 {
+		sender = packet.IDOf(first.Relays[0].Key)
 	}
 	s.mu.Lock()
-	if lane := &s.lanes[packet.LaneOf(data)]; len(*lane) < maxQueued {
-		*lane = append(*lane, frame{slices.Clone(data), time.Now()})
+	now, lane := time.Now(), &s.lanes[packet.LaneOf(packets[0])]
+	limit := s.pace.limit(now)
+	for len(packets) > 0 && lane.admits(sender, max(laneRoom, 8*limit)) {
+		n, size := 1, 2+len(packets[0])
+		for ; n < len(packets) && size+2+len(packets[n]) <= limit/4; n++ {
+			size += 2 + len(packets[n])
+		}
+		b := newBuffer(size)
+		for _, data := range packets[:n] {
+			*b = append(binary.BigEndian.AppendUint16(*b, uint16(len(data))), data...)
+		}
+		lane.push(sender, frames{b, now}, size)
+		packets = packets[n:]
 	}
 	s.mu.Unlock()
 	select {
@@ -67,193 +86,128 @@ func (all *streams) send(to route.Hop, data []byte) {
 	}
 }
 
-// start returns the context of a connection or a dial, and a function to call at its end.
-func (all *streams) start(ctx context.Context, hop route.Hop) (_ context.Context, end func()) {
-	ctx, cancel := context.WithCancel(ctx)
-	all.cancels.Store(hop, &cancel)
-	return ctx, func() {
-		cancel()
-		all.cancels.CompareAndDelete(hop, &cancel)
-	}
-}
-
-func (all *streams) close(hop route.Hop) {
-	if cancel := all.cancels.get(hop); cancel != nil {
-		(*cancel)()
-	}
-}
-
 // next appends the frames that go first. It drops those that have waited so long that they have been sent again, but for orders.
 func (s *stream) next(b []byte) []byte {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now := time.Now()
+	limit := s.pace.limit(now)
 	for i := range s.lanes {
-		for lane := &s.lanes[i]; len(*lane) > 0 && len(b) < unsent; {
-			f := (*lane)[0]
-			(*lane)[0], *lane = frame{}, (*lane)[1:]
-			if packet.Lane(i) == packet.OrderLane || now.Sub(f.queued) < timing.Queued {
-				b = append(binary.BigEndian.AppendUint16(b, uint16(len(f.data))), f.data...)
+		for len(b) < limit {
+			f, ok := s.lanes[i].pop()
+			if !ok {
+				break
 			}
+			if packet.Lane(i) == packet.OrderLane || now.Sub(f.queued) < timing.Queued {
+				b = append(b, *f.data...)
+			}
+			freeBuffer(f.data)
 		}
 	}
+	s.pace.bytes += len(b)
 	return b
 }
 
 func (s *stream) write(ctx context.Context) {
 	defer s.conn.NetConn().Close()
-	for frames := []byte(nil); ; {
+	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-s.ready:
 		}
-		for frames = s.next(frames[:0]); len(frames) > 0; frames = s.next(frames[:0]) {
-			if _, err := s.conn.Write(frames); err != nil {
-				return
-			}
-			_ = s.conn.SetReadDeadline(time.Now().Add(timing.StreamIdle)) // the replies may come another way
-			awaitRoom(s.conn.NetConn())
+		if s.writeQueued() != nil {
+			return
 		}
 	}
 }
 
-// listenTCP listens on the UDP port's number if it can, and must on any port that
-// is advertised for TCP. UDP is never blocked on loopback.
-func (m *Mux) listenTCP() (err error) {
-	if m.loopback() {
-		return nil
-	}
-	if m.tls, err = TLSConfig(m.config.Key); err != nil {
-		return err
-	}
-	m.tls.GetConfigForClient = refuseAbandoned
-	required := map[uint16]bool{m.socket.Port(): false}
-	for _, s := range m.config.Advertise {
-		if e, _ := directory.ParseEndpoint(s); e.TCPOnly {
-			required[e.Port] = true
+func (s *stream) writeQueued() error {
+	buf, raw := scratch.Get().(*[]byte), s.conn.NetConn().(*corked)
+	defer scratch.Put(buf)
+	for *buf = s.next((*buf)[:0]); len(*buf) > 0; *buf = s.next((*buf)[:0]) {
+		if err := s.conn.Handshake(); err != nil { // which must not be held back
+			return err
 		}
-	}
-	for port, needed := range required {
-		l, err := m.config.Network.ListenTCP(netip.AddrPortFrom(m.config.Listen.Addr(), port))
-		switch {
-		case err == nil:
-			context.AfterFunc(m.ctx, func() { l.Close() })
-			m.workers.Go(func() { m.accept(l) })
-		case needed:
-			return fmt.Errorf("listening on the advertised TCP port: %w", err)
-		default:
-			m.config.Logger.Warn("cannot relay over TCP", "error", err)
+		raw.cork()
+		_, err := s.conn.Write(*buf)
+		if err = cmp.Or(raw.uncork(), err); err != nil {
+			return err
 		}
+		_ = s.conn.SetReadDeadline(time.Now().Add(timing.StreamIdle)) // the replies may come another way
+		awaitRoom(raw.Conn)
 	}
 	return nil
 }
 
-var errAbandoned = errors.New("the dial was given up before its turn came")
-
-// refuseAbandoned spares a hub that is behind the handshakes that would only keep it so.
-func refuseAbandoned(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-	if hungUp(hello.Conn) {
-		return nil, errAbandoned
-	}
-	return nil, nil
-}
-
-func (m *Mux) accept(l net.Listener) {
-	for m.ctx.Err() == nil {
-		conn, err := l.Accept()
-		if err != nil { // closed, or out of descriptors for now
-			select {
-			case <-m.ctx.Done():
-			case <-time.After(timing.MinTimeout):
-			}
-			continue
+// read lends deliver each run of packets of one size, until the connection fails or carries nonsense.
+func (s *stream) read(deliver func(data []byte, segment int)) {
+	for buf := make([]byte, 0, smallBuffer); s.conn.SetReadDeadline(time.Now().Add(timing.StreamIdle)) == nil; {
+		n, err := s.conn.Read(buf[len(buf):cap(buf)])
+		full := len(buf)+n == cap(buf)
+		rest, ok := deliverFrames(buf[:len(buf)+n], deliver)
+		if err != nil || !ok {
+			return
 		}
-		remote, _ := netip.ParseAddrPort(conn.RemoteAddr().String())
-		remote = netip.AddrPortFrom(remote.Addr().Unmap(), remote.Port())
-		if m.streams.accepted.Load() >= maxAccepted || !m.admit(route.Hop{Addr: remote}, false) {
-			conn.Close()
-			continue
+		if buf = append(buf[:0], rest...); full && (cap(buf) < mostRead+smallBuffer || len(buf) == cap(buf)) {
+			buf = slices.Grow(buf, 2*cap(buf)-len(buf))
 		}
-		m.streams.accepted.Add(1)
-		m.workers.Go(func() {
-			defer m.streams.accepted.Add(-1)
-			m.serve(tls.Server(conn, m.tls), remote, func(route.Hop) {})
-		})
 	}
 }
 
-func (m *Mux) dial(ctx context.Context, d route.Dial, end func()) {
-	conn, err := m.handshake(ctx, d)
-	abandoned := ctx.Err() != nil
-	end()
-	switch {
-	case err == nil:
-		m.serve(conn, d.Addr, func(hop route.Hop) { m.step(func(now time.Duration) { m.node.Connected(now, d.Key, hop) }) })
-	case !abandoned:
-		m.config.Logger.Debug("cannot connect over TCP", "peer", d.Key.Short(), "address", d.Addr, "error", err)
-		m.step(func(now time.Duration) { m.node.Disconnected(now, route.Hop{Addr: d.Addr}) })
-	}
-}
-
-func (m *Mux) handshake(dialling context.Context, d route.Dial) (*tls.Conn, error) {
-	ctx, cancel := context.WithTimeout(dialling, timing.Dial)
-	defer cancel()
-	raw, err := m.config.Network.DialTCP(ctx, d.Addr)
-	if err != nil {
-		return nil, err
-	}
-	conf := m.tls.Clone()
-	conf.ServerName = d.Name
-	conf.VerifyConnection = func(state tls.ConnectionState) error { return Authenticate(state, d.Key) }
-	conn := tls.Client(raw, conf)
-	ctx, cancel = context.WithTimeout(dialling, timing.Claim)
-	defer cancel()
-	if err := conn.HandshakeContext(ctx); err != nil {
-		raw.Close()
-		return nil, err
-	}
-	return conn, nil
-}
-
-// serve runs a connection to its end.
-func (m *Mux) serve(conn *tls.Conn, remote netip.AddrPort, opened func(route.Hop)) {
-	hop, s := route.Hop{Addr: remote, Stream: m.streams.serial.Add(1)}, &stream{conn: conn, ready: make(chan struct{}, 1)}
-	m.streams.open.Store(hop.Stream, s)
-	ctx, cancel := m.streams.start(m.ctx, hop)
-	// TLS's own Close would wait to say goodbye on a connection that may have stalled.
-	context.AfterFunc(ctx, func() { conn.NetConn().Close() })
-	unclaimed := time.AfterFunc(timing.Claim, func() {
-		if m.table.byHop.get(hop) == nil {
-			cancel()
-		}
-	})
-	m.workers.Go(func() { s.write(ctx) })
-	opened(hop)
-
-	for buf := make([]byte, 2, smallBuffer); conn.SetReadDeadline(time.Now().Add(timing.StreamIdle)) == nil; {
-		if buf = readFrame(conn, buf); buf == nil {
+// deliverFrames closes up the whole frames in data to make runs, and returns what is left.
+func deliverFrames(data []byte, deliver func(data []byte, segment int)) (rest []byte, ok bool) {
+	run, segment := data[:0], 0
+	for ok = true; len(data) >= 2; {
+		size := int(binary.BigEndian.Uint16(data))
+		if ok = size > 0 && size <= packet.MaxSize; !ok || len(data) < 2+size {
 			break
 		}
-		m.receive(buf, len(buf), hop, nil)
+		if ends := len(run) > 0 && (size > segment || len(run)%segment != 0); ends {
+			deliver(run, segment)
+			run = run[:0]
+		}
+		if len(run) == 0 {
+			segment = size
+		}
+		run, data = append(run, data[2:2+size]...), data[2+size:]
 	}
-
-	cancel()
-	unclaimed.Stop()
-	m.streams.open.Delete(hop.Stream)
-	m.step(func(now time.Duration) { m.node.Disconnected(now, hop) })
+	if len(run) > 0 {
+		deliver(run, segment)
+	}
+	return data, ok
 }
 
-// readFrame reuses buf, which has room for a length. It returns nil if the connection has ended, or is past a limit.
-func readFrame(conn io.Reader, buf []byte) []byte {
-	_, err := io.ReadFull(conn, buf[:2])
-	size := int(binary.BigEndian.Uint16(buf[:2]))
-	if err != nil || size == 0 || size > packet.MaxSize {
-		return nil
+// A corked connection can gather several TLS records into one write.
+type corked struct {
+	net.Conn
+	// mu keeps writes in order, since TLS's reader may write too.
+	mu   sync.Mutex
+	held *[]byte
+}
+
+func (c *corked) cork() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.held = scratch.Get().(*[]byte)
+	*c.held = (*c.held)[:0]
+}
+
+func (c *corked) Write(b []byte) (int, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.held == nil {
+		return c.Conn.Write(b)
 	}
-	buf = slices.Grow(buf[:0], size)[:size]
-	if _, err := io.ReadFull(conn, buf); err != nil {
-		return nil
-	}
-	return buf
+	*c.held = append(*c.held, b...)
+	return len(b), nil
+}
+
+func (c *corked) uncork() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	_, err := c.Conn.Write(*c.held)
+	scratch.Put(c.held)
+	c.held = nil
+	return err
 }

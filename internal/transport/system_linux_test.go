@@ -192,7 +192,7 @@ func TestADialThatWasGivenUpCostsNoHandshake(t *testing.T) {
 		t.Fatal(err)
 	}
 	conf.GetConfigForClient = refuseAbandoned
-	l, err := tls.Listen("tcp", "127.0.0.1:0", conf)
+	l, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -210,7 +210,7 @@ func TestADialThatWasGivenUpCostsNoHandshake(t *testing.T) {
 		if want != nil {
 			<-ended
 		}
-		if err := conn.(*tls.Conn).Handshake(); !errors.Is(err, want) {
+		if err := tls.Server(&corked{Conn: conn}, conf).Handshake(); !errors.Is(err, want) {
 			t.Errorf("with a dialler that waits %v: %v", patience, err)
 		}
 		conn.Close()
