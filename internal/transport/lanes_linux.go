@@ -13,31 +13,33 @@ import (
 	"qmesh/internal/udp"
 )
 
-// addLanes opens a socket on the same port for each further lane, and has the kernel sort packets among them,
-// so that no lane waits in another's buffer. The first was bound alone, so a second daemon cannot share the port.
-// Every socket takes any packet, so failing here only loses the priority.
-func (p *systemPort) addLanes() {
+// OpenLanes returns conn and a socket on the same port for each further lane, and has the kernel sort packets among them,
+// so that no lane waits in another's buffer. Each packet lies offset bytes into its datagram. The first was bound alone,
+// so a second daemon cannot share the port. Every socket takes any packet, so failing here only loses the priority.
+func OpenLanes(conn *udp.Conn, offset uint32) []*udp.Conn {
+	conns := []*udp.Conn{conn}
 	share := func(_, _ string, raw syscall.RawConn) error {
 		setOption(raw, unix.SOL_SOCKET, unix.SO_REUSEPORT, 1)
 		return nil
 	}
-	first, err := p.conns[0].SyscallConn()
+	first, err := conn.SyscallConn()
 	if err != nil {
-		return
+		return conns
 	}
 	_ = share("", "", first)
 	for range packet.Lanes - 1 {
-		conn, err := (&net.ListenConfig{Control: share}).ListenPacket(context.Background(), "udp", p.local.String())
+		next, err := (&net.ListenConfig{Control: share}).ListenPacket(context.Background(), "udp", conn.LocalAddr().String())
 		if err != nil {
-			return
+			return conns
 		}
-		p.conns = append(p.conns, udp.Wrap(conn.(*net.UDPConn)))
+		conns = append(conns, udp.Wrap(next.(*net.UDPConn)))
 	}
-	program, _ := bpf.Assemble(laneProgram()) // a test runs it
+	program, _ := bpf.Assemble(append([]bpf.Instruction{bpf.LoadConstant{Dst: bpf.RegX, Val: offset}}, laneProgram()...)) // a test runs it
 	_ = first.Control(func(fd uintptr) {
 		filter := &unix.SockFprog{Len: uint16(len(program)), Filter: (*unix.SockFilter)(unsafe.Pointer(&program[0]))}
 		_ = unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_REUSEPORT_CBPF, filter)
 	})
+	return conns
 }
 
 // laneProgram is packet.LaneOf for the kernel. X is the offset past the relays' headers.

@@ -36,7 +36,7 @@ func tuneBeacons(conn *net.UDPConn) {
 }
 
 func (p *systemPort) tune(offload bool) error {
-	p.addLanes()
+	p.conns = OpenLanes(p.conns[0], 0)
 	for i, conn := range p.conns {
 		raw, err := conn.SyscallConn()
 		if err != nil {

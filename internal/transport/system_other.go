@@ -7,6 +7,8 @@ import (
 	"net"
 	"net/netip"
 	"syscall"
+
+	"qmesh/internal/udp"
 )
 
 func (p *systemPort) tune(bool) error {
@@ -60,3 +62,6 @@ func listLinks() (links []hostLink, err error) {
 	}
 	return links, err
 }
+
+// OpenLanes returns conn alone, since only Linux can sort one port's packets among several sockets.
+func OpenLanes(conn *udp.Conn, _ uint32) []*udp.Conn { return []*udp.Conn{conn} }

@@ -62,10 +62,13 @@ func (h *host) ListenUDP(addr netip.AddrPort) (transport.Socket, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err = errors.Join(conn.SetReadBuffer(4<<20), conn.SetWriteBuffer(4<<20)); err != nil {
-		return nil, errors.Join(err, conn.Close())
+	s := &socket{host: h, conns: transport.OpenLanes(udp.Wrap(conn), headerSize), port: cmp.Or(addr.Port(), Listen.Port())}
+	for _, conn := range s.conns {
+		if err = errors.Join(conn.SetReadBuffer(4<<20), conn.SetWriteBuffer(4<<20)); err != nil {
+			return nil, errors.Join(err, s.Close())
+		}
 	}
-	return &socket{host: h, conn: udp.Wrap(conn), port: cmp.Or(addr.Port(), Listen.Port())}, nil
+	return s, nil
 }
 
 // A real datagram starts with its stage, its invented source and destination, and
@@ -92,14 +95,26 @@ type packet struct {
 
 type socket struct {
 	*host
-	conn *udp.Conn
-	port uint16
-	// waiting holds the packets in flight to this host, soonest first. Only Serve uses it.
+	// conns has one for each lane, as the product's own socket does.
+	conns []*udp.Conn
+	port  uint16
+}
+
+// A lane is the reader of one of those.
+type lane struct {
+	*socket
+	// waiting holds the packets in flight to it, soonest first.
 	waiting []packet
 }
 
 func (s *socket) Port() uint16 { return s.port }
-func (s *socket) Close() error { return s.conn.Close() }
+
+func (s *socket) Close() (err error) {
+	for _, conn := range s.conns {
+		err = errors.Join(err, conn.Close())
+	}
+	return err
+}
 
 func (s *socket) Prefixes() []netip.Prefix {
 	p, site := s.locate()
@@ -185,20 +200,26 @@ func (s *socket) frame(f *framer, target int, pk packet, wait time.Duration) {
 
 func (s *socket) flush(f *framer) {
 	for left := f.datagrams; len(left) > 0; {
-		sent, _ := s.conn.Send(left...) // one that fails is lost
+		sent, _ := s.conns[0].Send(left...) // one that fails is lost
 		left = left[min(sent+1, len(left)):]
 	}
 	f.bytes, f.datagrams = f.bytes[:0], f.datagrams[:0]
 	frames.Put(f)
 }
 
-// Serve holds delayed packets itself, so an undelayed one meets no other goroutine.
-func (s *socket) Serve(r transport.Receiver) { udp.OnLargeStack(func() { s.serve(r) }) }
+func (s *socket) Serve(r transport.Receiver) {
+	var readers sync.WaitGroup
+	for _, conn := range s.conns {
+		readers.Go(func() { udp.OnLargeStack(func() { (&lane{socket: s}).serve(conn, r) }) })
+	}
+	readers.Wait()
+}
 
-func (s *socket) serve(r transport.Receiver) {
+// serve holds delayed packets itself, so an undelayed one meets no other goroutine.
+func (s *lane) serve(conn *udp.Conn, r transport.Receiver) {
 	var deadline time.Time
 	for reader := udp.NewReader(64 << 10); ; {
-		m, err := reader.Read(s.conn)
+		m, err := reader.Read(conn)
 		switch buf := m.Data; {
 		case errors.Is(err, net.ErrClosed):
 			return
@@ -220,13 +241,13 @@ func (s *socket) serve(r transport.Receiver) {
 		}
 		if !next.Equal(deadline) {
 			deadline = next
-			_ = s.conn.SetReadDeadline(next) // fails only once closed, which Read reports
+			_ = conn.SetReadDeadline(next) // fails only once closed, which Read reports
 		}
 	}
 }
 
 // advance takes a packet through its stages, once it has waited.
-func (s *socket) advance(pk packet, wait time.Duration, r transport.Receiver) {
+func (s *lane) advance(pk packet, wait time.Duration, r transport.Receiver) {
 	if wait > 0 {
 		if pk.due.IsZero() {
 			pk.data, pk.due = bytes.Clone(pk.data), time.Now()
