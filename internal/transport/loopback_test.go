@@ -19,13 +19,13 @@ import (
 )
 
 // onLoopback opens Muxes on the operating system's sockets. Vouchers come first, and the first is every member's source.
-func onLoopback(tb testing.TB, host string, batch bool, specs []spec) (muxes []*transport.Mux, keys []wire.Key) {
+func onLoopback(tb testing.TB, host string, specs []spec) (muxes []*transport.Mux, keys []wire.Key) {
 	v := &view.View{Roster: rosterOf(tb, specs)}
 	var hints []directory.Hint
 	for i, s := range specs {
 		mux, err := transport.Open(transport.Config{
 			Key: keyOf(i), Log: testLog, Listen: netip.AddrPortFrom(netip.MustParseAddr(host), 0),
-			View: func() *view.View { return v }, Hints: hints, Batch: batch,
+			View: func() *view.View { return v }, Hints: hints,
 		})
 		if err != nil {
 			tb.Fatal(err)
@@ -53,7 +53,7 @@ func retry(tb testing.TB, within time.Duration, f func() bool) {
 }
 
 func TestAThousandWaitingDevicesReachOneVoucher(t *testing.T) {
-	muxes, keys := onLoopback(t, "127.0.0.1", false, append([]spec{{voucher: true}}, slices.Repeat([]spec{{stranger: true}}, 1000)...))
+	muxes, keys := onLoopback(t, "127.0.0.1", append([]spec{{voucher: true}}, slices.Repeat([]spec{{stranger: true}}, 1000)...))
 	voucher, waiting := muxes[0], muxes[1:]
 	voucher.Handle(packet.Replica, func(from wire.Key, body []byte) { voucher.Send(from, packet.Replica, body) })
 	answered := make([]atomic.Bool, len(waiting))
@@ -73,7 +73,7 @@ func TestAThousandWaitingDevicesReachOneVoucher(t *testing.T) {
 }
 
 func TestOneWayFlowsToAThousandPeersAllStart(t *testing.T) {
-	muxes, keys := onLoopback(t, "127.0.0.1", false, append([]spec{{voucher: true}}, make([]spec, 1001)...))
+	muxes, keys := onLoopback(t, "127.0.0.1", append([]spec{{voucher: true}}, make([]spec, 1001)...))
 	sender, data := muxes[1], append([]byte{4}, make([]byte, 63)...)
 	retry(t, patience, func() bool {
 		for _, key := range keys[2:] {
@@ -85,7 +85,7 @@ func TestOneWayFlowsToAThousandPeersAllStart(t *testing.T) {
 
 func TestMembersMeetOverIPv6(t *testing.T) {
 	t.Parallel()
-	muxes, keys := onLoopback(t, "::1", false, []spec{{voucher: true}, {}, {}})
+	muxes, keys := onLoopback(t, "::1", []spec{{voucher: true}, {}, {}})
 	var size atomic.Int64
 	muxes[2].Handle(packet.Replica, func(_ wire.Key, body []byte) { size.Store(int64(len(body))) })
 	retry(t, patience, func() bool {
@@ -126,7 +126,7 @@ func TestBadAddressesAreRefused(t *testing.T) {
 
 // BenchmarkFanOut times one order from a voucher to 339 devices, until the last has it.
 func BenchmarkFanOut(b *testing.B) {
-	muxes, keys := onLoopback(b, "127.0.0.1", false, append([]spec{{voucher: true}}, make([]spec, 339)...))
+	muxes, keys := onLoopback(b, "127.0.0.1", append([]spec{{voucher: true}}, make([]spec, 339)...))
 	var arrived sync.WaitGroup
 	for _, mux := range muxes[1:] {
 		mux.Handle(packet.Urgent, func(wire.Key, []byte) { arrived.Done() })
@@ -146,7 +146,7 @@ func BenchmarkFanOut(b *testing.B) {
 func BenchmarkAllPairs(b *testing.B) {
 	const members, vouchers = 1000, 3
 	for b.Loop() {
-		muxes, keys := onLoopback(b, "127.0.0.1", false, append(slices.Repeat([]spec{{voucher: true}}, vouchers), make([]spec, members-vouchers)...))
+		muxes, keys := onLoopback(b, "127.0.0.1", append(slices.Repeat([]spec{{voucher: true}}, vouchers), make([]spec, members-vouchers)...))
 		var done sync.WaitGroup
 		for _, mux := range muxes {
 			done.Go(func() {
@@ -183,7 +183,7 @@ func BenchmarkLabOverhead(b *testing.B) {
 		}
 	}
 	b.Run("real", func(b *testing.B) {
-		muxes, _ := onLoopback(b, "127.0.0.1", false, specs)
+		muxes, _ := onLoopback(b, "127.0.0.1", specs)
 		measure(b, muxes[0], muxes[1])
 	})
 	b.Run("lab", func(b *testing.B) {

@@ -65,7 +65,7 @@ type Mux struct {
 func Open(config Config) (*Mux, error) {
 	config.Clock = cmp.Or[clock.Clock](config.Clock, clock.System{})
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	config.Network = cmp.Or[Network](config.Network, newSystem(config.Batch, len(config.Advertise) > 0, config.Logger))
+	config.Network = cmp.Or[Network](config.Network, newSystem(len(config.Advertise) > 0, config.Logger))
 	if err := directory.CheckAddrs(config.Advertise); err != nil {
 		return nil, err
 	}

@@ -53,6 +53,8 @@ type slowHost struct {
 	receiver atomic.Pointer[transport.Receiver]
 	closed   chan struct{}
 	heard    sync.Map
+	// toll is called before each batch leaves.
+	toll atomic.Pointer[func()]
 }
 
 var errNoTCP = errors.New("no TCP here")
@@ -73,6 +75,9 @@ func (s slowSocket) Prefixes() []netip.Prefix {
 }
 
 func (s slowSocket) SendBatch(packets [][]byte, to netip.AddrPort) {
+	if toll := s.h.toll.Load(); toll != nil && packet.LaneOf(packets[0]) == packet.DataLane {
+		(*toll)()
+	}
 	for _, data := range packets {
 		s.Send(data, to)
 	}

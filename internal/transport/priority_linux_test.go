@@ -55,13 +55,13 @@ func (s stuck) Receive(data []byte, _ int, _ netip.AddrPort) {
 
 func TestOrdersAndLeasesPassAFullSocket(t *testing.T) {
 	t.Parallel()
-	socket, err := newSystem(false, false, slog.Default()).ListenUDP(netip.MustParseAddrPort("127.0.0.1:0"))
+	socket, err := newSystem(false, slog.Default()).ListenUDP(netip.MustParseAddrPort("127.0.0.1:0"))
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer socket.Close()
 	addr, r := netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), socket.Port()), stuck{make(chan packet.Lane, 2), t.Context().Done()}
-	if second, err := newSystem(false, false, slog.Default()).ListenUDP(addr); err == nil {
+	if second, err := newSystem(false, slog.Default()).ListenUDP(addr); err == nil {
 		second.Close()
 		t.Error("a second daemon can share the port")
 	}

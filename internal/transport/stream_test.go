@@ -1,9 +1,12 @@
 package transport
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"pgregory.net/rapid"
 
 	"qmesh/internal/packet"
 	"qmesh/internal/route"
@@ -36,6 +39,56 @@ func TestAStreamSendsByLaneAndDropsAllButOrdersThatHaveWaited(t *testing.T) {
 		}
 		if string(sizes) != string([]byte{102, 106, 105, 104, 103}) {
 			t.Errorf("these left: %v", sizes)
+		}
+	})
+}
+
+func TestAStreamIsSharedAmongThoseRelayedOverIt(t *testing.T) {
+	s := &stream{ready: make(chan struct{}, 1)}
+	for sender, count := range []int{10_000, 5} {
+		p := packet.Packet{Type: packet.Tunnel, Body: append([]byte{4}, make([]byte, 1000*sender+300)...)}.Wrap(packet.Forwarded, wire.Key{byte(1 + sender)})
+		s.send(slices.Repeat([][]byte{p.Append(nil, packet.Pair{})}, count))
+	}
+	light := 0
+	for range 4 {
+		deliverFrames(s.next(nil), func(run []byte, segment int) {
+			if segment > 1000 {
+				light += len(run) / segment
+			}
+		})
+	}
+	if queued := s.lanes[packet.DataLane].cost; light != 5 || queued > laneRoom {
+		t.Errorf("%d of the light sender's 5 packets left in four writes, and %d bytes wait", light, queued)
+	}
+}
+
+func TestOnlyALinkThatIsFastNowGetsLargeWrites(t *testing.T) {
+	now := time.Now()
+	p := pace{since: now, bytes: 10 << 20}
+	if got := p.limit(now.Add(paceWindow)); got != mostWrite {
+		t.Errorf("%d bytes on a fast link", got)
+	}
+	p.bytes = mostWrite
+	if got := p.limit(now.Add(time.Second)); got != unsent {
+		t.Errorf("%d bytes after a write that took a second", got)
+	}
+}
+
+func TestFramesComeOutAsTheyWentInHoweverTheyAreCut(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		want := rapid.SliceOf(rapid.SliceOfN(rapid.Byte(), 1, 4)).Draw(t, "packets")
+		var sent, held []byte
+		var got [][]byte
+		for _, p := range want {
+			sent = append(append(sent, 0, byte(len(p))), p...)
+		}
+		for piece := range slices.Chunk(sent, rapid.IntRange(1, 50).Draw(t, "read")) {
+			held, _ = deliverFrames(append(held, piece...), func(run []byte, segment int) {
+				got = slices.AppendSeq(got, slices.Chunk(slices.Clone(run), segment))
+			})
+		}
+		if !slices.EqualFunc(got, want, slices.Equal) || len(held) > 0 {
+			t.Fatalf("got %v, and %v is left", got, held)
 		}
 	})
 }

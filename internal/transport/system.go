@@ -17,18 +17,18 @@ import (
 // system is the operating system's Network. It serves one Socket.
 type system struct {
 	// endpoint is set if others dial this machine, perhaps at an address that it would not reply from by itself.
-	offload, endpoint bool
-	host              hostWatch
-	nat64             nat64
-	proxy             *webProxy
+	endpoint bool
+	host     hostWatch
+	nat64    nat64
+	proxy    *webProxy
 }
 
-func newSystem(offload, endpoint bool, logger *slog.Logger) *system {
+func newSystem(endpoint bool, logger *slog.Logger) *system {
 	proxy, err := newWebProxy(httpproxy.FromEnvironment(), logger)
 	if err != nil { // a device that did not start would miss removals
 		logger.Warn("not using a proxy", "cause", err)
 	}
-	return &system{offload: offload, endpoint: endpoint, host: hostWatch{dials: newDialler()}, proxy: proxy}
+	return &system{endpoint: endpoint, host: hostWatch{dials: newDialler()}, proxy: proxy}
 }
 
 func (*system) ListenTCP(addr netip.AddrPort) (net.Listener, error) {

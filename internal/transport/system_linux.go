@@ -35,16 +35,14 @@ func tuneBeacons(conn *net.UDPConn) {
 	}
 }
 
-func (p *systemPort) tune(offload bool) error {
+func (p *systemPort) tune() error {
 	p.conns = OpenLanes(p.conns[0], 0)
 	for i, conn := range p.conns {
 		raw, err := conn.SyscallConn()
 		if err != nil {
 			return err
 		}
-		if offload {
-			setOption(raw, unix.IPPROTO_UDP, unix.UDP_GRO, 1)
-		}
+		setOption(raw, unix.IPPROTO_UDP, unix.UDP_GRO, 1)
 		if p.local.Addr().IsUnspecified() {
 			askForIngress(raw)
 		}

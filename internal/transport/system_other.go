@@ -11,7 +11,7 @@ import (
 	"qmesh/internal/udp"
 )
 
-func (p *systemPort) tune(bool) error {
+func (p *systemPort) tune() error {
 	_, _ = p.conns[0].SetReadBuffer(socketBuffer), p.conns[0].SetWriteBuffer(socketBuffer) // smaller ones only cost packets in a burst
 	return nil
 }

@@ -52,7 +52,7 @@ func (s *systemSocket) openPort(number uint16) (*systemPort, error) {
 		return nil, err
 	}
 	p := &systemPort{conns: []*udp.Conn{udp.Wrap(conn)}, local: conn.LocalAddr().(*net.UDPAddr).AddrPort(), opened: time.Now()}
-	if err := p.tune(s.offload); err != nil {
+	if err := p.tune(); err != nil {
 		return nil, errors.Join(err, p.close())
 	}
 	return p, nil

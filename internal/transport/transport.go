@@ -41,8 +41,6 @@ type Config struct {
 	// Network is nil for the operating system's, and Clock for the system's.
 	Network Network
 	Clock   clock.Clock
-	// Batch trades memory for throughput, as TUN mode wants.
-	Batch bool
 	// Saved is the last argument to Save in an earlier run. It is only a cache.
 	Saved []byte
 	// Save may be nil. It may block, and is never called concurrently.

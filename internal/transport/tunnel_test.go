@@ -16,7 +16,7 @@ var burst = slices.Repeat([][]byte{append([]byte{4}, make([]byte, 1311)...)}, 48
 
 func TestTunnelsRunInBatches(t *testing.T) {
 	t.Parallel()
-	muxes, keys := onLoopback(t, "127.0.0.1", true, []spec{{voucher: true}, {}})
+	muxes, keys := onLoopback(t, "127.0.0.1", []spec{{voucher: true}, {}})
 	var received atomic.Int64
 	muxes[0].HandleTunnel(func(run packet.Run) func() {
 		return func() {
@@ -52,7 +52,7 @@ func TestMessagesPassATunnelThatIsNotBeingRead(t *testing.T) {
 		retry(t, patience, arrived.Load)
 	}
 	t.Run("on the system's sockets", func(t *testing.T) {
-		muxes, keys := onLoopback(t, "127.0.0.1", false, []spec{{voucher: true}, {}})
+		muxes, keys := onLoopback(t, "127.0.0.1", []spec{{voucher: true}, {}})
 		const beyondAnyBuffer = 16 << 20
 		try(t, muxes[1], muxes[0], keys[0], func() bool { return muxes[1].Stats().Tunnel.TxBytes > beyondAnyBuffer })
 	})
