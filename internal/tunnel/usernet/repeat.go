@@ -17,6 +17,8 @@ const (
 	repairWindow = 32
 	// After repeatFor without progress a connection is left to gVisor's timeout, or forgotten if it is idle.
 	repeatFor = 20 * time.Second
+	// maxFlows bounds the memory that a flood of connections can take. More are left to gVisor.
+	maxFlows = 16 << 10
 )
 
 // A repeater gets TCP connections going again after an outage. gVisor tries once in up to 3 s, and then sends what was lost one
@@ -79,7 +81,7 @@ func (r *repeater) sent(f frame) {
 		r.drop(id)
 		c = nil
 	}
-	if reset {
+	if reset || c == nil && len(r.flows) >= maxFlows {
 		return
 	}
 	if c == nil {
@@ -125,6 +127,8 @@ func (r *repeater) heard(ip header.IPv4) {
 	case c == nil:
 	case tcp.Flags().Contains(header.TCPFlagRst):
 		r.drop(id)
+	case tcp.Flags().Contains(header.TCPFlagSyn) && c.answering() && !tcp.Flags().Contains(header.TCPFlagAck):
+		r.probe(c)
 	case tcp.Flags().Contains(header.TCPFlagAck) && (ack-1).InRange(c.acked, c.next):
 		now := time.Now()
 		if sample := now.Sub(c.unacked[0].at); c.rtt == 0 {
@@ -152,21 +156,31 @@ func later(a, b seqnum.Value) seqnum.Value {
 func (r *repeater) expire(id flowID, c *flow) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	idle := len(c.unacked) == 0 || c.answering()
 	switch waited := time.Since(c.since); {
 	case r.flows[id] != c, waited < c.patience():
-	case len(c.unacked) == 0 && waited >= repeatFor:
+	case waited >= retryFor, idle && waited >= repeatFor:
 		r.drop(id)
-	case len(c.unacked) == 0:
+	case idle:
 		c.timer.Reset(repeatFor)
-	case waited >= retryFor:
-		r.drop(id)
 	case waited >= repeatFor:
 		c.timer.Reset(retryFor)
 	default:
-		c.resent, c.lost = c.acked, c.next
-		r.repeat(c, 1)
+		r.probe(c)
 		c.timer.Reset(max(c.patience()/4, leastPatience))
 	}
+}
+
+// answering reports whether all that the flow has sent is the answer to a SYN. That is repeated only when the SYN is,
+// or one packet would draw dozens.
+func (c *flow) answering() bool {
+	return len(c.unacked) == 1 && header.TCP(c.unacked[0].TransportHeader().Slice()).Flags().Contains(header.TCPFlagSyn|header.TCPFlagAck)
+}
+
+// probe takes all that is in flight for lost, and sends the oldest segment again.
+func (r *repeater) probe(c *flow) {
+	c.resent, c.lost = c.acked, c.next
+	r.repeat(c, 1)
 }
 
 // repeat sends again what is thought lost and lies within some segments of the oldest.
@@ -204,6 +218,15 @@ func (r *repeater) drop(id flowID) {
 			f.DecRef()
 		}
 		delete(r.flows, id)
+	}
+}
+
+// dialled ends the repeats of a SYN that nobody waits on any more.
+func (r *repeater) dialled(id flowID) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if c := r.flows[id]; c != nil && len(c.unacked) > 0 {
+		r.drop(id)
 	}
 }
 

@@ -2,6 +2,7 @@ package usernet
 
 import (
 	"bytes"
+	"context"
 	"crypto/rand"
 	"io"
 	"net"
@@ -125,5 +126,32 @@ func TestBatchesArriveWholeAndADamagedPacketIsNotJoined(t *testing.T) {
 	}
 	if got, err := io.ReadAll(c); err != nil || !bytes.Equal(got, want) || !joined.Load() {
 		t.Errorf("got %d bytes, equal: %v, joined: %v, error: %v", len(got), bytes.Equal(got, want), joined.Load(), err)
+	}
+}
+
+func TestADialThatIsGivenUpIsNotRepeatedAndNorIsItsAnswer(t *testing.T) {
+	t.Parallel()
+	var packets int
+	r := fast
+	r.drop = func([]byte) bool {
+		packets++
+		return packets > 1
+	}
+	r.rtt = 200 * time.Millisecond
+	var sent atomic.Int64
+	s := r.open(t, 1, &sent, func(net.Conn) {})
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	if _, err := s.Dial(ctx, "tcp", netip.AddrPortFrom(server, 9)); err == nil {
+		t.Fatal("it connected")
+	}
+	s.repeater.mu.Lock()
+	if n := len(s.repeater.flows); n > 0 {
+		t.Errorf("%d flows are still repeated", n)
+	}
+	s.repeater.mu.Unlock()
+	time.Sleep(2500 * time.Millisecond)
+	if got := sent.Load(); got > 4*60 { // the SYN, its answer, and gVisor's own repeats of that
+		t.Errorf("%d bytes were sent", got)
 	}
 }

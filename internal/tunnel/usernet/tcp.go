@@ -131,6 +131,8 @@ func (l *layer) dialTCP(ctx context.Context, to netip.AddrPort) (net.Conn, error
 	defer queue.EventUnregister(&entry)
 	err = endpoint.Connect(full(to))
 	if _, started := err.(*tcpip.ErrConnectStarted); started {
+		local, _ := endpoint.GetLocalAddress() // it never fails
+		defer l.link.stack.repeater.dialled(flowID{netip.AddrPortFrom(netip.AddrFrom4(local.Addr.As4()), local.Port), to})
 		select {
 		case <-ctx.Done():
 			endpoint.Close()
