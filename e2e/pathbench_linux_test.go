@@ -5,21 +5,21 @@ import (
 	"fmt"
 	"os"
 	"testing"
-	"time"
 
 	ns "qmesh/internal/netnstest"
 )
 
 // BenchmarkPaths sends one TCP stream by each kind of route in turn, once a round. The processor time is that of every daemon
-// on the way. QMESH names another build to measure.
+// on the way. QMESH names another build to measure. In userspace mode the ping does not cross the tunnel.
 //
 //	go test ./e2e -run '^$' -bench Paths -benchtime 5x
 func BenchmarkPaths(b *testing.B) {
-	ns.Need(b, "ping", "iperf3", "nft")
+	ns.Need(b, "ping", "iperf3", "nft", "taskset")
+	cores := allowedCores(b)
 	m := ns.NewMeshOf(b, cmp.Or(os.Getenv("QMESH"), ns.Build(b, "qmesh/cmd/qmesh")), 1)
 	type path struct {
-		contender
-		client *ns.Device
+		trial
+		gbits, costs, p99s []float64
 	}
 	var paths []*path
 	add := func(name, route, rule string, userspace bool) {
@@ -36,9 +36,9 @@ func BenchmarkPaths(b *testing.B) {
 		site := newNATSite(b, m, "")
 		site.router.Run("nft", "table ip wall { chain c { type filter hook forward priority 0; "+rule+" }; }")
 		client := site.join(fmt.Sprint("client", n), calling...)
-		server.Start("iperf3", "-s")
 		kernelRoute(b, client, server, route)
-		p := &path{contender{name: name, server: server.Addr, daemons: []*ns.Process{client.Daemon, m.Gateway.Daemon}}, client}
+		c := &contender{name: name, server: server.Addr, hosts: [2]*ns.Host{server.Host, client.Host}}
+		p := &path{trial: trial{c, b, []*ns.Process{client.Daemon, m.Gateway.Daemon}, cores}}
 		if server != m.Gateway {
 			p.daemons = append(p.daemons, server.Daemon)
 		}
@@ -55,13 +55,13 @@ func BenchmarkPaths(b *testing.B) {
 	add("userspace", "direct", "", true)
 	for b.Loop() {
 		for _, p := range paths {
-			p.measure(b, p.client.Host)
-			time.Sleep(100 * time.Millisecond) // iperf3 listens afresh after each test
+			r := p.measure("tcp1")
+			p.gbits, p.costs, p.p99s = append(p.gbits, r.rate), append(p.costs, r.cost), append(p.p99s, r.p99)
 		}
 	}
-	fmt.Printf("%-24s %7s %9s %9s\n", "medians", "Gbit/s", "÷ direct", "CPU s/GB")
+	fmt.Printf("%-24s %7s %9s %9s %12s\n", "medians", "Gbit/s", "÷ direct", "CPU s/GB", "ping p99, ms")
 	for _, p := range paths {
-		fmt.Printf("%-24s %7.2f %9.2f %9.2f\n", p.name, middle(p.gbits), middle(p.gbits)/middle(paths[0].gbits), middle(p.cpu))
+		fmt.Printf("%-24s %7.2f %9.2f %9.2f %12.1f\n", p.name, middle(p.gbits), middle(p.gbits)/middle(paths[0].gbits), middle(p.costs), middle(p.p99s))
 	}
 	b.ReportMetric(0, "ns/op")
 }

@@ -167,21 +167,25 @@ func (t *trial) measure(load string) (r result) {
 	return r
 }
 
-// BenchmarkTUN loads each tunnel in turn, once a round, on the first eight or more cores that it is allowed.
-//
-//	go test ./e2e -run - -bench 'TUN$' -benchtime 3x -timeout 1h -tun.peer wg=wireguard:/usr/bin/wireguard-go -tun.peer nebula=nebula:/usr/bin/nebula
-func BenchmarkTUN(b *testing.B) {
-	ns.Need(b, "ping", "iperf3", "ethtool", "taskset")
+func allowedCores(b *testing.B) (cores []int) {
 	var allowed unix.CPUSet
 	if err := unix.SchedGetaffinity(0, &allowed); err != nil || allowed.Count() < 8 {
 		b.Skip("needs eight cores")
 	}
-	var cores []int
 	for core := 0; len(cores) < min(allowed.Count(), 10); core++ {
 		if allowed.IsSet(core) {
 			cores = append(cores, core)
 		}
 	}
+	return cores
+}
+
+// BenchmarkTUN loads each tunnel in turn, once a round, on the first eight or more cores that it is allowed.
+//
+//	go test ./e2e -run - -bench 'TUN$' -benchtime 3x -timeout 1h -tun.peer wg=wireguard:/usr/bin/wireguard-go -tun.peer nebula=nebula:/usr/bin/nebula
+func BenchmarkTUN(b *testing.B) {
+	ns.Need(b, "ping", "iperf3", "ethtool", "taskset")
+	cores := allowedCores(b)
 	var contenders []*contender
 	for _, peer := range append([]string{"qmesh=qmesh:" + ns.Build(b, "qmesh/cmd/qmesh")}, tunPeers...) {
 		contenders = append(contenders, newContender(b, peer))

@@ -37,7 +37,7 @@ func (t *Tunnel) serveNames(v *view.View, packet []byte) bool {
 	if h.Protocol() == policy.TCP {
 		t.resolver.once.Do(func() { t.startResolver(address) })
 		if t.resolver.stack != nil {
-			_, _ = t.resolver.stack.Write([][]byte{packet}, 0) // it fails only once closed
+			_, _ = t.resolver.stack.Write([][]byte{append(make([]byte, headroom), packet...)}, headroom) // it fails only once closed
 		}
 		return true
 	}
