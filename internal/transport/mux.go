@@ -75,7 +75,7 @@ func Open(config Config) (*Mux, error) {
 	}
 	m := &Mux{config: config, key: config.Key.Public(), started: time.Now(), socket: socket, changed: make(chan struct{}, 1), slept: config.Clock.Now().Slept}
 	m.ctx, m.cancel = context.WithCancel(context.Background())
-	m.tunnels.queue, m.quic, m.keys.own, m.config.Saved = newQueue(4<<20), newPacketConn(m), config.Key.Exchange(), nil
+	m.tunnels.queue, m.quic, m.keys.own, m.config.Saved = newQueue(), newPacketConn(m), config.Key.Exchange(), nil
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // never fails
 	m.node = route.New(route.Config{
@@ -163,10 +163,7 @@ func (m *Mux) stepAndUnlock(event func(now time.Duration)) {
 		m.deliver(&effects.Delivered[i])
 	}
 	if effects.Changed {
-		select {
-		case m.changed <- struct{}{}:
-		default:
-		}
+		signal(m.changed)
 	}
 }
 

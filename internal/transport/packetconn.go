@@ -37,7 +37,7 @@ type packetConn struct {
 }
 
 func newPacketConn(m *Mux) *packetConn {
-	c := &packetConn{m: m, queue: newQueue(4 << 20), closed: make(chan struct{}), rescheduled: make(chan struct{})}
+	c := &packetConn{m: m, queue: newQueue(), closed: make(chan struct{}), rescheduled: make(chan struct{})}
 	c.close = sync.OnceFunc(func() { close(c.closed) })
 	return c
 }
@@ -52,9 +52,13 @@ func (c *packetConn) ReadFrom(b []byte) (int, net.Addr, error) {
 			expired = time.After(time.Until(deadline))
 		}
 		select {
-		case a := <-c.queue.arrivals:
+		case <-c.queue.ready:
+			a, ok := c.queue.take()
+			if !ok {
+				continue
+			}
 			n, from := copy(b, a.Data[a.Skip:]), Addr(a.From.Key)
-			c.queue.release(a)
+			freeBuffer(a.buf)
 			return n, from, nil
 		case <-expired:
 			return 0, nil, os.ErrDeadlineExceeded

@@ -2,7 +2,6 @@ package transport
 
 import (
 	"sync"
-	"sync/atomic"
 
 	"qmesh/internal/packet"
 	"qmesh/internal/wire"
@@ -10,33 +9,33 @@ import (
 
 const smallBuffer, largeBuffer = 1536, 64 << 10
 
+// queueRoom is the bytes that a queue's senders share.
+const queueRoom = 4 << 20
+
 const errQueueFull wire.Refusal = "queue-full"
 
-var (
-	smallArrivals = sync.Pool{New: func() any { return &packet.Run{Data: make([]byte, smallBuffer)} }}
-	largeArrivals = sync.Pool{New: func() any { return &packet.Run{Data: make([]byte, largeBuffer)} }}
-)
-
-func arrivals(size int) *sync.Pool {
-	if size <= smallBuffer {
-		return &smallArrivals
-	}
-	return &largeArrivals
-}
-
-// A queue stands between the socket's reader and WireGuard or QUIC. It drops when it
-// is full, so the reader never waits for them.
+// A queue stands between a reader and WireGuard or QUIC. It drops the busiest senders' packets
+// when it is full, so the reader never waits for them.
 type queue struct {
-	arrivals chan *packet.Run
-	// room is the buffer space, in bytes, that more arrivals may take.
-	room atomic.Int64
+	// ready has a token while anything waits.
+	ready   chan struct{}
+	mu      sync.Mutex
+	waiting fairQueue[arrival]
 }
 
-func newQueue(bytes int) *queue {
-	q := &queue{arrivals: make(chan *packet.Run, bytes/smallBuffer)}
-	q.room.Store(int64(bytes))
-	return q
+// An arrival is a run that lies in buf, which its reader frees.
+type arrival struct {
+	packet.Run
+	buf *[]byte
 }
+
+func newArrival(run packet.Run) arrival {
+	buf := newBuffer(len(run.Data))
+	run.Data = append(*buf, run.Data...)
+	return arrival{run, buf}
+}
+
+func newQueue() *queue { return &queue{ready: make(chan struct{}, 1)} }
 
 // handOver gives a run of packets to WireGuard or QUIC. With no worker, it copies them into a queue.
 func (m *Mux) handOver(kind packet.Type, run packet.Run, from packet.Remote, w *worker) {
@@ -47,24 +46,30 @@ func (m *Mux) handOver(kind packet.Type, run packet.Run, from packet.Remote, w *
 		w.take(&m.tunnels, run)
 		return
 	}
-	if q.room.Load() <= 0 || len(run.Data) > largeBuffer {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	sender := packet.IDOf(from.Key)
+	if !q.waiting.admits(sender, queueRoom) {
 		m.counts.drop(errQueueFull)
 		return
 	}
-	a := arrivals(len(run.Data)).Get().(*packet.Run)
-	run.Data = append(a.Data[:0], run.Data...)
-	*a = run
-	q.room.Add(-int64(cap(a.Data)))
-	select {
-	case q.arrivals <- a:
-	default:
-		q.release(a)
-		m.counts.drop(errQueueFull)
-	}
+	q.waiting.push(sender, newArrival(run), len(run.Data))
+	signal(q.ready)
 }
 
-// release frees an arrival that has been read.
-func (q *queue) release(a *packet.Run) {
-	q.room.Add(int64(cap(a.Data)))
-	arrivals(cap(a.Data)).Put(a)
+// take is for whoever has got ready's token.
+func (q *queue) take() (a arrival, ok bool) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if a, ok = q.waiting.pop(); q.waiting.cost > 0 {
+		signal(q.ready)
+	}
+	return a, ok
+}
+
+func signal(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
 }

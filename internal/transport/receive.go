@@ -96,7 +96,7 @@ func (m *Mux) pass(first packet.Packet, run packet.Run, hop route.Hop, w *worker
 		if to == nil || to == from || !to.Hop.Addr.IsValid() {
 			return false
 		}
-		if job := (relayed{run: run, hop: hop, from: from, to: to}); first.Type == packet.Tunnel {
+		if job := (relayed{arrival{Run: run}, hop, from, to}); first.Type == packet.Tunnel {
 			m.relayTunnel(job)
 		} else {
 			m.forward(job)

@@ -26,10 +26,9 @@ type relay struct {
 	rested  time.Duration
 }
 
-// relayed is a run between two members that waits its turn, in buf.
+// relayed is a run between two members.
 type relayed struct {
-	run      packet.Run
-	buf      *[]byte
+	arrival
 	hop      route.Hop
 	from, to *entry
 }
@@ -46,9 +45,8 @@ func (m *Mux) relayTunnel(job relayed) {
 			m.workers.Go(m.drainRelay)
 		}
 	case r.waiting.admits(sender, relayRoom):
-		job.buf = newBuffer(len(job.run.Data))
-		job.run.Data = append(*job.buf, job.run.Data...)
-		r.waiting.push(sender, job, len(job.run.Data))
+		job.arrival = newArrival(job.Run)
+		r.waiting.push(sender, job, len(job.Data))
 		if !r.sending {
 			r.sending = true
 			m.workers.Go(m.drainRelay)
@@ -84,13 +82,13 @@ func (m *Mux) forward(job relayed) {
 	if v := m.config.View(); member(v, job.from) == nil || member(v, job.to) == nil {
 		return
 	}
-	first := packet.Parse(job.run.Data[:job.run.Segment], nil)
+	first := packet.Parse(job.Data[:job.Segment], nil)
 	first.Sample = true
 	show := func(now time.Duration) { m.node.Receive(now, job.hop, first) }
 	trail, rest := first.Relays[:first.Crossed()], first.Relays[first.Crossed():]
 	headers := slices.Concat([]packet.Header{{Kind: packet.Forwarded, Key: job.from.Key}}, trail, rest[1:])
-	bodies := slices.AppendSeq(make([][]byte, 0, len(job.run.Data)/job.run.Segment+1), job.run.Bodies())
-	m.counts.relayed.received(len(bodies), len(job.run.Data))
+	bodies := slices.AppendSeq(make([][]byte, 0, len(job.Data)/job.Segment+1), job.Bodies())
+	m.counts.relayed.received(len(bodies), len(job.Data))
 	split := m.writeAll(job.to, headers, bodies, &m.counts.relayed)
 	m.sample(&job.from.heard, split, show)
 	m.sample(&job.to.sent, false, show)

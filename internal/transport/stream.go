@@ -80,10 +80,7 @@ func (s *stream) send(packets [][]byte) {
 		packets = packets[n:]
 	}
 	s.mu.Unlock()
-	select {
-	case s.ready <- struct{}{}:
-	default:
-	}
+	signal(s.ready)
 }
 
 // next appends the frames that go first. It drops those that have waited so long that they have been sent again, but for orders.

@@ -68,10 +68,12 @@ func (w *worker) finish() {
 func (m *Mux) drainTunnels() {
 	for w, q := new(worker), m.tunnels.queue; ; {
 		select {
-		case a := <-q.arrivals:
-			w.take(&m.tunnels, *a)
-			w.finish()
-			q.release(a)
+		case <-q.ready:
+			if a, ok := q.take(); ok {
+				w.take(&m.tunnels, a.Run)
+				w.finish()
+				freeBuffer(a.buf)
+			}
 		case <-m.ctx.Done():
 			return
 		}
