@@ -209,9 +209,10 @@ func (s *socket) flush(f *framer) {
 
 func (s *socket) Serve(r transport.Receiver) {
 	var readers sync.WaitGroup
-	for _, conn := range s.conns {
-		readers.Go(func() { udp.OnLargeStack(func() { (&lane{socket: s}).serve(conn, r) }) })
+	for _, conn := range s.conns[1:] {
+		readers.Go(func() { (&lane{socket: s}).serve(conn, r) })
 	}
+	udp.OnLargeStack(func() { (&lane{socket: s}).serve(s.conns[0], r) }) // the orders' lane
 	readers.Wait()
 }
 
