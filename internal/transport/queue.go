@@ -10,7 +10,7 @@ import (
 const smallBuffer, largeBuffer = 1536, 64 << 10
 
 // queueRoom is the bytes that a queue's senders share.
-const queueRoom = 4 << 20
+const queueRoom = 2 << 20
 
 const errQueueFull wire.Refusal = "queue-full"
 
