@@ -49,7 +49,7 @@ the day, often from a busy machine, and serve to compare options. [Performance](
 | [one-socket](one-socket.md) | How do tunnels, links and orders share one port without waiting for each other? |
 | [leaving-tcp](leaving-tcp.md) | Why did a tunnel run over TCP in one direction only? |
 | [pure-routes](pure-routes.md) | How can the simulator run the choice of routes, and how does an order go first in every queue? |
-| [bursty-loss](bursty-loss.md) | Why did a cut-off take 4.4 s at 20% loss? |
+| [bursty-loss](bursty-loss.md) | Why did a cut-off take 4.4 s at 20% loss, and why did transfers stall? |
 | [following-the-host](following-the-host.md) | Which address and port does a packet leave from, and which changes on the machine matter? |
 | [relays](relays.md) | How is a device behind NAT reached, with no server and few keepalives? |
 | [pacing-searches](pacing-searches.md) | How fast may a device look for 999 routes? |
@@ -68,6 +68,7 @@ the day, often from a busy machine, and serve to compare options. [Performance](
 | [crashes-under-overload](crashes-under-overload.md) | Why did one daemon in a thousand end, and only on a starved machine? |
 | [waiting-packets](waiting-packets.md) | May a packet that waited for a session outlive a lapse or a sleep? |
 | [tunnel-memory](tunnel-memory.md) | Where did a busy tunnel's memory go? |
+| [slow-paths](slow-paths.md) | How do relays, the TCP fallback and userspace mode get batching, and how is a relay shared? |
 | [userspace-tcp](userspace-tcp.md) | Why did transfers stall in the userspace stack? |
 | **Tools and tests** | |
 | [telling-the-truth](telling-the-truth.md) | When may `why` say "can reach", and how is a connection refused at once? |

@@ -56,3 +56,9 @@ for a dial begun before the change. Such a dial also holds up the next for 6 s, 
 A network that has only a proxy seldom resolves outside names, and everything above the socket deals in addresses. So a name that does not resolve
 gets an address from a reserved range, which is turned back into the name for `CONNECT` and is never sent to. There is no direct dial beside the
 proxy: whoever set the variable expects it to be obeyed, and `NO_PROXY` lists the exceptions.
+
+## A straggler is no call
+
+With a routing rule for each address, a gateway that failed back stayed on its spare uplink in 2 runs of 8. A packet that arrives at another address than the host would choose counts as a call, and is answered
+from there. One that was still on its way to the spare address looked just like that, and the peer's challenge of its old path was then answered. So for 4 s after the host leaves an address, a packet to it is no call.
+I found that by reading, and the test then passed 24 runs of 24.
