@@ -100,3 +100,28 @@ func removeWithout(l *labtest.Lab, off, thief string) {
 	approvals = slices.DeleteFunc(approvals, func(a scenario.Approval) bool { return a.Place == off })
 	l.Do(scenario.Step{Do: scenario.Remove, On: scenario.Selector{thief}, Approvals: approvals[:2]})
 }
+
+// A clinic may be upgraded while its uplink is down, with a removal that only it has heard of.
+func TestAnUpgradeOutOfTouchKeepsTheLeaseAndTheBars(t *testing.T) {
+	t.Parallel()
+	for _, release := range builds.Releases {
+		t.Run(release.Commit, func(t *testing.T) {
+			l := labtest.StartOn(t, release, `{seed: 5, lease: 48h, admins: 3, quorum: 2, sites: [{name: clinic, count: 4, devices: 4}]}`)
+			const desk, thief = "clinic1-1", "clinic1-3"
+			site := l.Select("clinic1", "!"+thief)
+			barred := func(s api.Status) bool { return slices.Contains(s.Barred, thief) }
+			l.Fault(scenario.Partition, "clinic1")
+			l.Fault(scenario.Steal, thief)
+			l.Sign("admin2", desk, "approve", l.Sign("admin1", desk, "remove", thief))
+			l.WaitStatus("the site bars the thief", 10*time.Second, barred, site...)
+			l.Fault(scenario.Stop, site...)
+			l.Install("", site...)
+			l.Fault(scenario.Start, site...)
+			l.WaitStatus("it has its lease and its bar", 20*time.Second, func(s api.Status) bool { return leaseValid(s) && barred(s) }, site...)
+			wantTunnel(t, l, desk, "clinic1-2")
+			l.Fault(scenario.Heal, "clinic1")
+			l.WaitStatus("the earlier release logs the removal", 30*time.Second, func(s api.Status) bool { return s.Position == 1 }, "all", "!"+thief)
+			l.Finish(check.CutOff, check.MembersOnly, check.NeverLost, check.Resume)
+		})
+	}
+}
