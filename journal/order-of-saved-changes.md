@@ -42,7 +42,7 @@ Ordering by `Made` is right only if every opener does it for every change that m
 | Put it ahead of the first unsaved carried change that was made later | Kept. The seed passes at its own commit with only this change |
 
 A change that was made in the same command still goes last, so a slow clock cannot move it ahead. Voters accept the new order only for an older change, and never ahead of one that they know to be saved.
-That gives a liar nothing, since it could always have put its change into a rival entry and listed that. A tool of an earlier release refuses such an opener and opens a term of its own, which then lists both changes.
+That gives a liar nothing, since it could always have put its change into a rival entry and listed that. By its rules, a tool of an earlier release refuses such an opener, and can open a term that lists it. I did not run that mix.
 `TestAnOldApprovalGoesAheadOfANewerCarriedChange` plays the case, and `TestOnlyAnOlderChangeGoesAheadOfACarriedOne` holds the bounds.
 
 ## After a double signature
