@@ -98,7 +98,7 @@ func Load(b Bundle, scheme wire.Scheme) (*Ledger, error) {
 	}
 	// What the log has passed by, or its signers have left, may look different to a ledger that takes it in another order.
 	_, err = l.Add(b)
-	if err != nil && !slices.Contains([]wire.Refusal{wire.ErrOlder, ErrRetired, ErrNotAdmin, ErrWithdrawn}, wire.Reason(err)) {
+	if err != nil && !slices.Contains([]wire.Refusal{wire.ErrOlder, ErrRetired, ErrNotAdmin, ErrWithdrawn, ErrQuota}, wire.Reason(err)) {
 		return nil, err
 	}
 	if l.Empty() {

@@ -275,3 +275,16 @@ func TestAFileBringsANewAdminAndItsWithdrawal(t *testing.T) {
 	d.take(b)
 	d.refuse(orders(o.Order(keys(o, phone), o.Signer("newcomer"))), chain.ErrWithdrawn)
 }
+
+// The tool must be able to sign at a device that holds an entry which a fresh ledger would not admit.
+func TestAnExportLoadsPastAnEntryThatNoQuotaCovers(t *testing.T) {
+	o := newOrg()
+	seat := chaintest.Child(o.Head, o.Change(roster.Change{AddAdmins: []roster.Admin{o.Admin("newcomer")}}))
+	waiting := chaintest.Child(seat, addition(o, "one"))
+	last := chaintest.Child(waiting, addition(o, "two"))
+	b := o.Checkpoint()
+	b.Records = append(b.Records, o.Vote(seat.Entry, o.Admins...), o.Vote(waiting.Entry, o.Admins[0]), o.Vote(last.Entry, o.Signer("newcomer")))
+	if tool, err := chain.Load(b, o.Scope.Scheme); err != nil || len(tool.Nodes()) != 2 {
+		t.Fatalf("the entries before it did not load: %v", err)
+	}
+}
