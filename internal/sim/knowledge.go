@@ -129,9 +129,12 @@ func (o *oracle) unaware(subject [32]byte, k int) bool {
 func (o *oracle) racedALowerQuorum(admin, key wire.Key) bool {
 	heard := func(w chain.Withdrawal) bool { return w.Admin == admin && !w.Renews && slices.Contains(w.Keys, key) }
 	return slices.ContainsFunc(o.chain[len(o.w.past):], func(e *entry) bool {
-		earlier := func(s *signature) bool { return s.admin == admin && s.position < e.Header.Position }
-		lowers := e.roster.Authority().K < e.parent.roster.Authority().K
-		return lowers && slices.ContainsFunc(o.signatures[key], earlier) && !slices.ContainsFunc(o.signatures[e.Hash][0].read, heard)
+		earlier := filter(o.condemned[key], func(signer wire.Key) bool {
+			return slices.ContainsFunc(o.signatures[key], func(s *signature) bool { return s.admin == signer && s.position < e.Header.Position })
+		})
+		k := e.roster.Authority().K
+		completes := k < e.parent.roster.Authority().K && len(earlier) >= k
+		return completes && slices.Contains(earlier, admin) && !slices.ContainsFunc(o.signatures[e.Hash][0].read, heard)
 	})
 }
 

@@ -126,7 +126,10 @@ func (w *world) collude() {
 	w.say("someone gives %s %d signatures against %s", at.name, len(orders), victim.name)
 	for _, order := range orders {
 		for _, key := range order.Keys {
-			o.whole[key] = o.whole[key] || len(o.condemned[key]) >= o.leastQuorum()
+			given := func(admin wire.Key) bool {
+				return slices.ContainsFunc(orders, func(order chain.Order) bool { return slices.Contains(order.Keys, key) && order.SignedBy(admin) })
+			}
+			o.whole[key] = o.whole[key] || len(filter(o.condemned[key], given)) >= o.leastQuorum()
 		}
 	}
 	at.take(chain.Bundle{Orders: orders}.Encode())
