@@ -96,10 +96,19 @@ func (w *world) cutOff(s *site) func(rules string) {
 	}
 }
 
-// deafen lets nothing but WireGuard's data into a device. The shipped program obeys its own removal, and a thief's would not.
+// deafen keeps orders and links from a device, since the shipped program obeys its own removal and a thief's would not.
+// It lets in tunnels and the messages of lanes 1 and 2, relayed or not, so the thief can shake hands with a peer that has restarted.
 func (w *world) deafen(d *device) func() {
 	since := w.now()
-	d.Run("nft", `table inet deaf { chain c { type filter hook input priority -10; iifname eth0 meta l4proto udp @th,64,32 0x04000000 accept; iifname eth0 drop; }; }`)
+	d.Run("nft", `table inet deaf { chain c { type filter hook input priority -10
+		iifname != eth0 accept
+		meta l4proto != udp drop
+		@th,64,8 4 accept
+		@th,64,8 0x10 @th,328,8 { 0xa1, 0xa2 } accept
+		@th,64,8 0x16 @th,136,8 4 accept
+		@th,64,8 0x16 @th,136,8 0x10 @th,400,8 { 0xa1, 0xa2 } accept
+		drop
+	}; }`)
 	return func() {
 		d.Run("nft", "delete table inet deaf")
 		w.note(event{Kind: deaf, Who: d.Name, Since: since})

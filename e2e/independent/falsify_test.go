@@ -21,6 +21,7 @@ func goodRecord() *record {
 			{Kind: began},
 			{Kind: removed, Who: "phone", Desk: "hub", Since: 9 * second, At: 10 * second},
 			{Kind: approved, Text: "x"},
+			{Kind: deaf, Who: "phone", Since: 8 * second, At: 240 * second},
 			{Kind: watched, Who: "archive", Text: "barred", Whom: "phone", At: 11 * second},
 			{Kind: expired, Who: "locum", Since: 20 * second, At: 20 * second},
 			{Kind: head, Who: "laptop", Seq: 1, Text: "one", At: 30 * second},
@@ -80,6 +81,7 @@ func TestEachRuleCanFail(t *testing.T) {
 		"approved changes land once, no others": {
 			add(event{Kind: approved, Text: "y"}), add(event{Kind: logged, Who: "hub", Seq: 2, Text: "x"}), add(event{Kind: logged, Who: "hub", Seq: 2, Text: "y"}),
 		},
+		"each thief stays deaf":               {add(event{Kind: watched, Who: "phone", Whom: "phone", Text: "barred", At: 11 * second})},
 		"no daemon ends or freezes by itself": {add(event{Kind: crashed}), add(event{Kind: watched, Text: "frozen"})},
 	}
 	for _, name := range slices.Sorted(maps.Keys(rules)) {

@@ -52,6 +52,7 @@ var rules = map[string]func(*court) []string{
 	"TCP connections survive":               (*court).streamsResume,
 	"one chain, never rolled back":          (*court).oneChain,
 	"approved changes land once, no others": (*court).landsOnce,
+	"each thief stays deaf":                 (*court).staysDeaf,
 	"no daemon ends or freezes by itself":   (*court).keepsRunning,
 }
 
@@ -328,6 +329,19 @@ func (c *court) keepsRunning() (found []string) {
 	for _, e := range c.all(crashed, watched) {
 		if e.Kind == crashed || e.Text == "frozen" {
 			found = append(found, fmt.Sprintf("%+v", e))
+		}
+	}
+	return found
+}
+
+// staysDeaf judges the story, which tests nothing once a thief closes its own gate.
+func (c *court) staysDeaf() (found []string) {
+	for _, fault := range c.all(deaf) {
+		for _, e := range c.reports {
+			learns := e.Text == "barred" || e.Text == "quarantined"
+			if learns && e.Who == fault.Who && e.Whom == e.Who && e.At < c.run.until {
+				found = append(found, fmt.Sprintf("%+v", e))
+			}
 		}
 	}
 	return found
