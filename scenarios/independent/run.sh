@@ -5,7 +5,7 @@
 #
 #   run.sh [NAME...]
 #
-# With no name it also runs the independent tests in e2e/.
+# With no name it also runs the independent tests in e2e/, and the stories on TUN.
 # OUT=DIR holds the records and the daemons' disks. JOBS=N runs N at once. SEED=N
 # replaces every scenario's seed. Those in slow/ run only by name, as slow/NAME.
 set -u
@@ -34,4 +34,5 @@ printf '%s\n' "$@" | xargs -P "${JOBS:-5}" -n 1 bash -c 'one "$0"'
 status=$?
 python3 "$here/falsify.py" "$out" || status=1
 [ "$named" -gt 0 ] || go test -C "$here/../.." -count 1 ./e2e -run 'TestAdminsRaceWhileTheirDesksFail|TestADaemonRestartsPastACommand|TestAnAuditIsWhole' || status=1
+[ "$named" -gt 0 ] || go test -C "$here/../.." -count 1 -timeout 20m -v ./e2e/independent -out "$out" || status=1
 exit $status

@@ -1,0 +1,81 @@
+# The independent check on TUN
+
+## The problem
+
+The scenarios in `scenarios/independent` run the lab's daemon, in userspace, on an emulated network. Nobody but the authors had checked the shipped program on TUN
+through faults, nor many sites behind few hubs, withdrawals with old disks, replacing an admin, expiry, or clinics with one subnet.
+So `e2e/independent` was written from the manual by someone who had written none of the product. It uses the command line, sockets and namespaces, and no product code.
+
+## How it works
+
+Every LAN is 192.168.1.0/24 behind a Linux router, with a plain or a fully random masquerade, or only TCP 443. Each flow sends a 1,000-byte datagram and 8,000 bytes of TCP
+ten times a second. Every machine records what it hears, and so does a host at the end of every default route, so a leak is a message heard by the wrong machine.
+The judge works out from the record alone when a flow must be closed and when it must work. A crash, a pause or a dead hub gives no more time for a cut-off. Only a lost uplink does.
+
+**The thief.** The shipped program obeys its own removal, so a removed device stops sending and proves nothing. A patched program was rejected, because the check would then need the source.
+A firewall makes the thief deaf instead. The first one let in only WireGuard's data, and every story passed. A build that ignores expiry then showed the flaw:
+the thief could not shake hands with a peer that had restarted, so it was not heard there even with the gate open (84 messages, all after the firewall was lifted).
+The firewall now lets in lanes 1 and 2, and the same flow has 2,000 messages heard. A rule fails any story whose thief learns of its fate.
+
+**It can fail.** `TestEachRuleCanFail` spoils a made-up record for each rule. A build that ignores expiry and quarantine failed both stories that it was given, and
+the product itself failed a third.
+
+## What it found
+
+| finding | how | fix |
+|---|---|---|
+| With every hub dead, a removal stayed at the site that signed it, while the thief's punched tunnels went on | `TestEveryHubDown`: the thief was heard for 36.2 s, until the hubs returned. At 56a1ef9 it was 0.16 s | a lost device checks its tunnels' other ends: 4.3, 4.7 and 3.5 s in three runs |
+| Importing withdrawn signatures said "took 6 new objects", and not that they were withdrawn. They did not count | the scenario `taken-back`. The six were the signatures' dates | dates no longer hide the refusal |
+| The tool could not load a device that held an entry past its voters' quota, and so signed nothing there | a seed of the log simulator, during the review below | loading leaves such an entry out |
+
+The first came from the rule that control traffic goes only by the hubs. The missing rule is that an order must cross wherever a thief's packets can.
+Links between gateways behind NAT would also do it, but they need searches, which is what [collapsed large meshes](search-storms.md). A check on a tunnel that already
+stands needs no search and no new entry in a NAT, and costs nothing while the hubs answer. Only that was built. Relayed tunnels are left out.
+
+Two failures were the stories' own. One took the refusal of a file of withdrawn signatures for an error. The other expected one round of `approve --all` to seat a successor,
+where a race with a removal had moved that entry and it took two.
+
+The runs were on a machine of 32 cores with a load of 150 to 270, before and after the new WireGuard data path. With 18 sites behind 3 hubs, two of them dead or paused,
+no thief at a connected site was heard after the deciding command had returned. At a site that regained one hub by TCP alone, it was last heard 0.4 s after.
+
+## Tests that their authors changed
+
+Each was compared with 56a1ef9, and judged against the promise that it serves.
+
+### Too loose, and tightened
+
+| check | what it excused | now |
+|---|---|---|
+| the log simulator's `collude` | every key that a quorum had ever signed against, though it had come to hand over only some signatures | only if it hands over a quorum |
+| `racedALowerQuorum` | any signature from before a lower quorum | only if that quorum was complete by then |
+
+Neither raised an alarm in the first 3,900 seeds, nor in 2,232 runs with removals, rejections and changes of admins.
+
+### Weaker than the promise, and left so
+
+| check | the gap |
+|---|---|
+| a large site's laptop, taken out of `TestAPartWithNoQuorumFindsAnyOneWayOut` | it is allowed minutes, and the promise is 30 s. The bound at 56a1ef9 also grew with the site. [Links](../docs/links.md#the-bound) states the limit |
+| DNS to a resolver at a plain subnet address | it now leaves in the clear. A laptop that keeps its clinic's resolver while away shows its queries to that network, which can answer them. Only ports 53 and 853 of a configured resolver are open. [Why](guarding-only-the-mesh.md#a-resolver-at-a-fenced-address) |
+| `TestRandomHistories`, seeds 2812 and 2982 | the test is right: a saved change is logged out of order, though nothing is lost. It is [the stated limit](five-approvals.md#which-removals-may-be-left-out) on removals that one admin backs |
+
+### Strict enough
+
+| check | why |
+|---|---|
+| blackouts taken off cut-off times | only the 2 s target of `loss-20` uses that. The verdict on 30 s takes nothing off. Only time in which the device's or the signer's uplink passed nothing is taken, and an overlap once |
+| the idle bound for a liar with a second fault | the 2 s is for one fault, and a liar alone still gets it. Two faults get 15.5 s at 100 ms, and no bound exceeds 30 s |
+| `mayAdopt` | it only excuses a stopped log, where the voters and the admins who can still vote are fewer than a quorum. No check on safety reads it |
+| `checkVotes` | stricter: it judges an entry at its quorum, and no longer waits until it is saved |
+| a remade signature; a new sole voucher | the first needs the admin's own tool to have dated it in office. The second is a quorum by itself |
+| `TestAWithdrawalCountsWhileAChangeWaitsForItsParent`, `TestAWithdrawnVoteSavesNothing` | the withdrawal now comes before the fifth vote, since a fifth vote decides. That is the documented rule, and the second also requires `too-late` |
+| `TestARetiredKeysVoteDecidesNothing`, `TestDropNeedsDenials`, `TestEveryPrintedIDCanBeApproved`, `admin_cancel`, the refitted weakened rules | they assert as much as before, or more |
+| `TestLiarsAndAThiefTogether…` | its body is that of 56a1ef9 |
+| `TestEveryDeviceHasRoutesToMVouchers`, `TestALANStaysLinked…` | they now assume M hubs, and a LAN on which devices find each other. [Promises](../docs/promises.md#what-connected-means) says so. Neither covered the loss of every hub, which is the first finding |
+| the deleted tests of beats, of a relay's entrance, and of a device whose every neighbour drops orders | the first two mechanisms are gone. The third has more than M−1 liars, now that no relay carries a LAN's orders |
+| fan-out, bytes for a removal, slow holders, gone peers, relays that pass only probes, idle digests, a site's links and its cost in leases | they bound cost or time, and none is near 30 s. The test of a site's links now fails six, where it failed four |
+| `TestLeasesStayFull`, `TestLeasesGetPastTheDead`, `TestNoLeaseOutlasts…`, `TestADeviceLeavesTheUplink…` | they keep the 92%, the 5 s and the minute. A site must now be shown with a whole lease from its cut, which is no less than it has |
+| `bare-quorum` | time that skipped for laptops alone made honest gateways' ages false. Now it skips for both, and the liars are unchanged |
+| `TestASoleVouchersClockIsNotSetBack` | the 3 s lets access end early, just after a start. Late is still held to 5 ms |
+| the guards' tests, and `TestOneAddressAtManyClinics` | they exempt what a machine sends to its own address, and the daemon's own port to one gateway. Pausing the daemon makes a flush complete before the repair. A wrong answer still fails |
+| `scanQR` | it still requires the exact text |
