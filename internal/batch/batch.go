@@ -18,6 +18,8 @@ const (
 	worthSharing = 15 * time.Microsecond
 	// behindAfter is how many batches in a row a worker must find waiting before it calls a helper.
 	behindAfter = 4
+	// spins take about as long as reading a full batch.
+	spins = 30_000
 )
 
 // A Read waits for a batch, and does the part of the work that must be done in order. It returns the rest,
@@ -25,47 +27,60 @@ const (
 type Read func() (rest func(), ok bool)
 
 type crew struct {
-	newRead func() (read Read, done func())
-	most    int32
-	count   atomic.Int32
+	newRead func() Read
+	// unhired counts the workers that may still be started, and call wakes one that rests.
+	unhired     atomic.Int32
+	call, ended chan struct{}
 	// reading is held by the worker whose turn it is, and for good once the stream has ended.
 	reading atomic.Bool
 	running sync.WaitGroup
 }
 
-// Serve works through a stream until it ends. Each worker gets a Read of its own, and calls done when it leaves. Reads never overlap.
-func Serve(newRead func() (read Read, done func())) {
-	c := &crew{newRead: newRead, most: int32(min(runtime.GOMAXPROCS(0), maxWorkers))}
-	c.hire()
+// Serve works through a stream until it ends. Each worker gets a Read of its own, and those never overlap.
+func Serve(newRead func() Read) {
+	c := &crew{newRead: newRead, call: make(chan struct{}), ended: make(chan struct{})}
+	c.unhired.Store(int32(min(runtime.GOMAXPROCS(0), maxWorkers)) - 1)
+	c.work()
 	c.running.Wait()
 }
 
-func (c *crew) hire() {
-	if c.count.Add(1) > c.most {
-		c.count.Add(-1)
-		return
+func (c *crew) help() {
+	select {
+	case c.call <- struct{}{}:
+	default:
+		if n := c.unhired.Load(); n > 0 && c.unhired.CompareAndSwap(n, n-1) {
+			c.running.Go(c.work)
+		}
 	}
-	c.running.Go(c.work)
 }
 
-// work ends when it finds another worker reading, which shows that there are enough without it.
 func (c *crew) work() {
-	defer c.count.Add(-1)
-	read, done := c.newRead()
-	defer done()
+	for read := c.newRead(); c.shift(read); {
+		select {
+		case <-c.call:
+		case <-c.ended:
+			return
+		}
+	}
+	close(c.ended)
+}
+
+// shift lasts until another worker is waiting for a batch, which shows that there are enough without this one. It is false at the end of the stream.
+func (c *crew) shift(read Read) bool {
 	var worked time.Duration
-	for behind, began := 0, time.Now(); c.reading.CompareAndSwap(false, true); {
+	for behind, began := 0, time.Now(); c.takeTurn(); {
 		rest, ok := read()
 		if !ok {
-			return
+			return false
 		}
 		c.reading.Store(false)
 		waited := time.Since(began)
 		if behind++; worked < worthSharing || waited > worked/2 {
 			behind = 0
 		}
-		if behind >= behindAfter {
-			c.hire()
+		if behind == behindAfter {
+			behind = 0
+			c.help()
 		}
 		if rest != nil {
 			rest()
@@ -73,4 +88,15 @@ func (c *crew) work() {
 		worked = time.Since(began) - waited
 		began = began.Add(waited + worked)
 	}
+	return true
+}
+
+// takeTurn outlasts a read that has no need to wait.
+func (c *crew) takeTurn() bool {
+	for range spins {
+		if !c.reading.Load() && c.reading.CompareAndSwap(false, true) {
+			return true
+		}
+	}
+	return false
 }

@@ -16,28 +16,38 @@ func serve(t *testing.T, read, work time.Duration) (most int32) {
 	synctest.Test(t, func(t *testing.T) {
 		var order Order
 		var working atomic.Int32
-		dice, issued, written := rand.New(rand.NewPCG(1, 1)), 0, 0
-		Serve(func() (Read, func()) {
+		var written atomic.Int32
+		var last [3]int
+		dice, issued := rand.New(rand.NewPCG(1, 1)), 0
+		Serve(func() Read {
 			return func() (func(), bool) {
 				if time.Sleep(read); issued == batches {
 					return nil, false
 				}
-				n, ticket, takes := issued, order.Take(), work/2+time.Duration(dice.Int64N(int64(work)))
+				n, ticket, takes := issued+1, order.Take(AllFlows), work/2+time.Duration(dice.Int64N(int64(work)))
+				flows := Flows(1 + dice.IntN(7))
 				issued, most = issued+1, max(most, working.Add(1))
 				return func() {
 					time.Sleep(takes)
 					working.Add(-1)
-					order.Finish(ticket, func() {
-						if n != written {
-							t.Errorf("batch %d was written in place %d", n, written)
+					order.Finish(ticket, flows, func() {
+						time.Sleep(takes / 3)
+						for flow := range last {
+							if flows>>flow&1 == 0 {
+								continue
+							}
+							if n < last[flow] {
+								t.Errorf("in flow %d, batch %d was written after %d", flow, n, last[flow])
+							}
+							last[flow] = n
 						}
-						written++
+						written.Add(1)
 					})
 				}, true
-			}, func() {}
+			}
 		})
-		if written != batches {
-			t.Errorf("%d of %d batches were written", written, batches)
+		if written.Load() != batches {
+			t.Errorf("%d of %d batches were written", written.Load(), batches)
 		}
 	})
 	return most
@@ -56,17 +66,16 @@ func TestBatchesInFlightAreBounded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var order Order
 		var taken atomic.Int32
-		first := order.Take()
+		first := order.Take(1)
 		go func() {
 			for range 2 * inFlight {
-				order.Finish(order.Take(), func() {})
-				taken.Add(1)
+				order.Finish(order.Take(2), 2, func() { taken.Add(1) })
 			}
 		}()
 		if synctest.Wait(); taken.Load() != inFlight-1 {
-			t.Errorf("%d batches went ahead of one that is stuck", taken.Load())
+			t.Errorf("%d batches of another flow went ahead of one that is stuck", taken.Load())
 		}
-		order.Finish(first, func() {})
+		order.Finish(first, 1, func() {})
 		if synctest.Wait(); taken.Load() != 2*inFlight {
 			t.Errorf("only %d batches followed", taken.Load())
 		}

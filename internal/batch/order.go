@@ -3,48 +3,75 @@ package batch
 import "sync"
 
 // inFlight bounds the batches of an Order, and so its memory and the delay that it adds.
-const inFlight = 2 * maxWorkers
+const inFlight = 4 * maxWorkers
 
-// An Order runs the last step of each batch, one at a time and in the order of their tickets. Nobody waits
-// for a turn: a step that is early is left to the worker that is running those before it.
+// Flows is a set of hashes. Batches whose sets are apart share no flow.
+type Flows uint64
+
+// AllFlows keeps its place among all other batches.
+const AllFlows = ^Flows(0)
+
+// An Order runs the last step of each batch after those of earlier tickets that share a flow with it.
+// Nobody waits for a turn: a step that is early is left to the worker that finishes the one before it.
 type Order struct {
 	mu   sync.Mutex
 	room sync.Cond
-	// steps holds those that are ready, from ticket next up to issued.
-	steps        [inFlight]func()
-	next, issued Ticket
+	// places runs from ticket oldest up to next.
+	places       [inFlight]place
+	oldest, next Ticket
+}
+
+// A place has no step until it is ready and once that has begun, and no flows once it has ended.
+type place struct {
+	step  func()
+	flows Flows
+	ended bool
 }
 
 // A Ticket is a place in an Order.
 type Ticket uint64
 
-// Take waits while too many batches are in flight. Every ticket must be given to Finish.
-func (o *Order) Take() Ticket {
+// Take waits while too many batches are in flight. The flows are all that the batch may prove to have. Every ticket must be given to Finish.
+func (o *Order) Take(flows Flows) Ticket {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if o.room.L == nil {
 		o.room.L = &o.mu
 	}
-	for o.issued-o.next == inFlight {
+	for o.next-o.oldest == inFlight {
 		o.room.Wait()
 	}
-	o.issued++
-	return o.issued - 1
+	o.places[o.next%inFlight] = place{flows: flows}
+	o.next++
+	return o.next - 1
 }
 
 // Finish has step run in its turn, perhaps after returning.
-func (o *Order) Finish(ticket Ticket, step func()) {
+func (o *Order) Finish(ticket Ticket, flows Flows, step func()) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if o.steps[ticket%inFlight] = step; ticket != o.next {
-		return
-	}
-	for ; step != nil; step = o.steps[o.next%inFlight] {
+	o.places[ticket%inFlight] = place{step: step, flows: flows}
+	for p := o.due(); p != nil; p = o.due() {
+		step, p.step = p.step, nil
 		o.mu.Unlock()
 		step()
 		o.mu.Lock()
-		o.steps[o.next%inFlight] = nil
-		o.next++
-		o.room.Signal()
+		*p = place{ended: true}
+		for o.oldest < o.next && o.places[o.oldest%inFlight].ended {
+			o.oldest++
+			o.room.Signal()
+		}
 	}
+}
+
+func (o *Order) due() *place {
+	var ahead Flows
+	for ticket := o.oldest; ticket < o.next; ticket++ {
+		p := &o.places[ticket%inFlight]
+		if p.step != nil && p.flows&ahead == 0 {
+			return p
+		}
+		ahead |= p.flows
+	}
+	return nil
 }

@@ -95,12 +95,10 @@ func readUDP(conn *udp.Conn, size int, each func(datagram)) {
 	}
 }
 
-var tunnelReaders = sync.Pool{New: func() any { return udp.NewReader(largeBuffer) }}
-
 // serveTunnels is readUDP for the socket that only tunnels' packets come to.
 func serveTunnels(conn *udp.Conn, each func(*worker, datagram)) {
-	batch.Serve(func() (batch.Read, func()) {
-		r, w := tunnelReaders.Get().(*udp.Reader), new(worker)
+	batch.Serve(func() batch.Read {
+		r, w := udp.NewReader(largeBuffer), new(worker)
 		finish := w.finish
 		return func() (func(), bool) {
 			d, ok := readOne(r, conn)
@@ -108,7 +106,7 @@ func serveTunnels(conn *udp.Conn, each func(*worker, datagram)) {
 				each(w, d)
 			}
 			return finish, ok
-		}, func() { tunnelReaders.Put(r) }
+		}
 	})
 }
 

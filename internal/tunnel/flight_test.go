@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"qmesh/internal/batch"
 	"qmesh/internal/tunnel/wg"
 	"qmesh/internal/view"
 )
@@ -31,11 +32,11 @@ func TestNoBatchOutlastsABar(t *testing.T) {
 					b.admit(b.peers.find(a.member.Key), [][]byte{room(a, b), room(a, b)}, 0)
 					before++
 				} else {
-					ahead := order.Take()
+					ahead := order.Take(batch.AllFlows)
 					a.send(b)
 					time.Sleep(time.Second)
 					judge.quietly(c.change(peer))
-					order.Finish(ahead, func() {})
+					order.Finish(ahead, batch.AllFlows, func() {})
 				}
 				time.Sleep(time.Second)
 				if passed := b.got(a) > before; passed != c.passes {

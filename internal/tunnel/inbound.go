@@ -15,7 +15,7 @@ import (
 	"qmesh/internal/wire"
 )
 
-// A delivery is a batch on its way in. It is opened beside others, and then judged and written in order.
+// A delivery is a batch on its way in. It is opened beside others, and then judged and written in each flow's order.
 type delivery struct {
 	t      *Tunnel
 	ticket batch.Ticket
@@ -40,7 +40,7 @@ func (t *Tunnel) receive(run packet.Run) (rest func()) {
 		return nil
 	}
 	d := t.deliveries.Get().(*delivery)
-	d.run, d.ticket = run, t.inbound.Take()
+	d.run, d.ticket = run, t.inbound.Take(batch.AllFlows)
 	return d.opening
 }
 
@@ -67,7 +67,7 @@ func (d *delivery) open() {
 		}
 	}
 	d.run.Data = nil
-	t.inbound.Finish(d.ticket, d.delivering)
+	t.inbound.Finish(d.ticket, flowsOf(d.opened), d.delivering)
 }
 
 func (d *delivery) openOne(s *session, buf, message []byte, now time.Duration) wire.Refusal {
@@ -109,21 +109,19 @@ func (d *delivery) deliver() {
 
 // accept takes authentic messages, and passes on the packets in those that are new.
 func (t *Tunnel) accept(s *session, opened [][]byte, from packet.Remote) {
-	bufs, fresh := opened[:0], 0
-	for _, buf := range opened {
-		if !s.Fresh(buf) {
-			continue
-		}
-		if fresh++; len(buf) > headroom {
+	fresh := s.Fresh(opened)
+	if t.counts.drop(wire.ErrReplayed, len(opened)-len(fresh)); len(fresh) == 0 {
+		return
+	}
+	bufs := fresh[:0]
+	for _, buf := range fresh {
+		if len(buf) > headroom {
 			bufs = append(bufs, unpadded(buf))
 		}
 	}
-	if t.counts.drop(wire.ErrReplayed, len(opened)-fresh); fresh == 0 {
-		return
-	}
 	// Daemons roam beneath the Mux.
 	if p := s.peer; p.phone && *p.remote.Load() != from {
-		p.remote.Store(new(from))
+		p.remote.Store(&packet.Remote{Key: from.Key, Addr: from.Addr})
 	}
 	now := t.uptime()
 	if t.heard(s, now, len(bufs) > 0); len(bufs) > 0 {

@@ -8,10 +8,11 @@ import (
 	"qmesh/internal/tunnel/wg"
 )
 
-// A departure is a batch on its way out. It is read and judged in order, sealed beside others, and sent in order.
+// A departure is a batch on its way out. It is read and judged in order, sealed beside others, and sent in each flow's order.
 type departure struct {
 	t      *Tunnel
 	ticket batch.Ticket
+	flows  batch.Flows
 	// slots lie end to end, so that full packets do too once they are sealed.
 	slots [][]byte
 	sizes []int
@@ -42,8 +43,7 @@ func (t *Tunnel) newDeparture() *departure {
 
 // serveStack sends the stack's packets until it is closed.
 func (t *Tunnel) serveStack() {
-	read := t.readStack
-	batch.Serve(func() (batch.Read, func()) { return read, func() {} })
+	batch.Serve(func() batch.Read { return t.readStack })
 }
 
 func (t *Tunnel) readStack() (rest func(), ok bool) {
@@ -60,7 +60,8 @@ func (t *Tunnel) readStack() (rest func(), ok bool) {
 		}
 		d.judge(d.slots[:n], nil)
 	}
-	d.ticket = t.outbound.Take()
+	d.flows = flowsOf(d.passed)
+	d.ticket = t.outbound.Take(d.flows)
 	return d.sealing, true
 }
 
@@ -127,7 +128,7 @@ func (d *departure) seal() {
 	for _, s := range d.stretches {
 		s.session.Seal(d.passed[s.start:s.end], d.t.cfg.MTU)
 	}
-	d.t.outbound.Finish(d.ticket, d.sending)
+	d.t.outbound.Finish(d.ticket, d.flows, d.sending)
 }
 
 func (d *departure) send() {

@@ -3,6 +3,8 @@ package wg
 import (
 	"crypto/aes"
 	"crypto/cipher"
+	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/flynn/noise"
@@ -16,7 +18,7 @@ import (
 var HardwareAES = cpu.X86.HasAES && cpu.X86.HasPCLMULQDQ || cpu.ARM64.HasAES && cpu.ARM64.HasPMULL
 
 // A Session is a handshake's outcome. Its owner must end it after RejectAfterTime, which is
-// ages before its counter could run out. Any goroutine may use it, except for Fresh.
+// ages before its counter could run out. Any goroutine may use it.
 type Session struct {
 	// Local and Remote are the indexes by which each end knows it.
 	Local, Remote uint32
@@ -24,7 +26,9 @@ type Session struct {
 
 	ours, theirs cipher.AEAD
 	sent         atomic.Uint64
-	seen         replay.Filter
+
+	mu   sync.Mutex
+	seen replay.Filter
 }
 
 func newSession(local, remote uint32, ours, theirs *noise.CipherState, useAES bool) *Session {
@@ -69,7 +73,9 @@ func (s *Session) Open(buf, message []byte) ([]byte, bool) {
 	return opened, err == nil
 }
 
-// Fresh reports whether what Open returned is new, and remembers it. Calls must not overlap.
-func (s *Session) Fresh(opened []byte) bool {
-	return s.seen.ValidateCounter(le.Uint64(opened[8:]), device.RejectAfterMessages)
+// Fresh takes what Open has returned, and keeps, in place, what it has not seen before.
+func (s *Session) Fresh(opened [][]byte) [][]byte {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.DeleteFunc(opened, func(buf []byte) bool { return !s.seen.ValidateCounter(le.Uint64(buf[8:]), device.RejectAfterMessages) })
 }

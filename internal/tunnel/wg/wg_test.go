@@ -41,7 +41,7 @@ func seal(s *Session, packet []byte, mtu int) []byte {
 func carries(from, to *Session) bool {
 	message := seal(from, []byte("a study"), 1280)
 	opened, ok := to.Open(make([]byte, len(message)), message)
-	return ok && Receiver(message) == to.Local && string(opened[HeaderSize:]) == "a study\x00\x00\x00\x00\x00\x00\x00\x00\x00" && to.Fresh(opened) && !to.Fresh(opened)
+	return ok && Receiver(message) == to.Local && string(opened[HeaderSize:]) == "a study\x00\x00\x00\x00\x00\x00\x00\x00\x00" && len(to.Fresh([][]byte{opened, opened})) == 1
 }
 
 func TestAESNeedsBothEnds(t *testing.T) {
