@@ -20,6 +20,8 @@ const (
 	behindAfter = 4
 	// spins take about as long as reading a full batch.
 	spins = 30_000
+	// slice is how long a worker keeps a core from the other direction, and from removal orders.
+	slice = 300 * time.Microsecond
 )
 
 // A Read waits for a batch, and does the part of the work that must be done in order. It returns the rest,
@@ -33,12 +35,14 @@ type crew struct {
 	call, ended chan struct{}
 	// reading is held by the worker whose turn it is, and for good once the stream has ended.
 	reading atomic.Bool
+	// crowded is set if the workers can take every core.
+	crowded bool
 	running sync.WaitGroup
 }
 
 // Serve works through a stream until it ends. Each worker gets a Read of its own, and those never overlap.
 func Serve(newRead func() Read) {
-	c := &crew{newRead: newRead, call: make(chan struct{}), ended: make(chan struct{})}
+	c := &crew{newRead: newRead, call: make(chan struct{}), ended: make(chan struct{}), crowded: runtime.GOMAXPROCS(0) <= maxWorkers}
 	c.unhired.Store(int32(min(runtime.GOMAXPROCS(0), maxWorkers)) - 1)
 	c.work()
 	c.running.Wait()
@@ -55,7 +59,9 @@ func (c *crew) help() {
 }
 
 func (c *crew) work() {
-	for read := c.newRead(); c.shift(read); {
+	var y yielder
+	defer y.close()
+	for read := c.newRead(); c.shift(read, &y); {
 		select {
 		case <-c.call:
 		case <-c.ended:
@@ -66,8 +72,8 @@ func (c *crew) work() {
 }
 
 // shift lasts until another worker is waiting for a batch, which shows that there are enough without this one. It is false at the end of the stream.
-func (c *crew) shift(read Read) bool {
-	var worked time.Duration
+func (c *crew) shift(read Read, y *yielder) bool {
+	var worked, hogged time.Duration
 	for behind, began := 0, time.Now(); c.takeTurn(); {
 		rest, ok := read()
 		if !ok {
@@ -87,6 +93,13 @@ func (c *crew) shift(read Read) bool {
 		}
 		worked = time.Since(began) - waited
 		began = began.Add(waited + worked)
+		if hogged += waited + worked; waited > slice/2 {
+			hogged = 0
+		}
+		if hogged > slice && c.crowded {
+			y.yield()
+			hogged, began = 0, time.Now()
+		}
 	}
 	return true
 }

@@ -48,17 +48,17 @@ func (t *Tunnel) serveStack() {
 
 func (t *Tunnel) readStack() (rest func(), ok bool) {
 	d := t.departures.Get().(*departure)
-	for len(d.passed) == 0 {
-		if parcels := t.gate.take(len(d.slots)); len(parcels) > 0 {
-			d.judge(d.unpack(parcels), parcels)
-			continue
-		}
-		n, err := t.stack.Read(d.slots, d.sizes, headroom)
-		if err != nil {
-			t.cancel(fmt.Errorf("the TUN interface failed: %w", err))
-			return nil, false
-		}
+	if parcels := t.gate.take(len(d.slots)); len(parcels) > 0 {
+		d.judge(d.unpack(parcels), parcels)
+	} else if n, err := t.stack.Read(d.slots, d.sizes, headroom); err != nil {
+		t.cancel(fmt.Errorf("the TUN interface failed: %w", err))
+		return nil, false
+	} else if n > 0 {
 		d.judge(d.slots[:n], nil)
+	}
+	if len(d.passed) == 0 {
+		t.departures.Put(d)
+		return nil, true
 	}
 	d.flows = flowsOf(d.passed)
 	d.ticket = t.outbound.Take(d.flows)
