@@ -49,8 +49,8 @@ func (p pace) after(live uint64) pace {
 	return pace{p.percent, usual}
 }
 
-// Each tunnel has two goroutines. With more than crowd a device is no small one, and what its
-// heap gains is sessions that will stay, so it may grow by at least crowdGrowth percent.
+// Each link and proxied connection has goroutines. With more than crowd a device is no small one, and what its
+// heap gains is connections that will stay, so it may grow by at least crowdGrowth percent.
 const crowd, crowdGrowth = 500, 60
 
 // paceCollector applies that to the process, from now on.

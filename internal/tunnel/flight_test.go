@@ -28,7 +28,7 @@ func TestNoBatchOutlastsABar(t *testing.T) {
 					order, judge, peer = &a.outbound, a, b
 				}
 				if direction == "half written" {
-					b.stack = &hooked{b.stack, func() { b.quietly(c.change(a)) }}
+					b.host.written = func() { b.quietly(c.change(a)) }
 					b.admit(b.peers.find(a.member.Key), [][]byte{room(a, b), room(a, b)}, 0)
 					before++
 				} else {
@@ -49,17 +49,6 @@ func TestNoBatchOutlastsABar(t *testing.T) {
 
 func room(from, to *node) []byte {
 	return append(make([]byte, headroom), datagram(from.member.Addr, to.member.Addr)...)
-}
-
-// A hooked stack takes one packet at a time.
-type hooked struct {
-	stack
-	written func()
-}
-
-func (h *hooked) Write(bufs [][]byte, offset int) (int, error) {
-	defer h.written()
-	return h.stack.Write(bufs[:1], offset)
 }
 
 func TestDaemonsAgreeOnAES(t *testing.T) {

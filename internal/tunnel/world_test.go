@@ -37,7 +37,7 @@ func simulateCase(t *testing.T, name string, test func(t *testing.T)) {
 
 // A world is real tunnels, on a network in memory.
 type world struct {
-	t      *testing.T
+	t      testing.TB
 	org    *chaintest.Org
 	start  time.Time
 	delay  time.Duration
@@ -53,7 +53,7 @@ type world struct {
 }
 
 // newWorld has one network, whose first device is a voucher.
-func newWorld(t *testing.T, names ...string) *world {
+func newWorld(t testing.TB, names ...string) *world {
 	var devices []chaintest.Device
 	for i, name := range names {
 		devices = append(devices, chaintest.Device{Name: name, Networks: []string{"clinic"}, Voucher: i == 0})
@@ -233,6 +233,8 @@ type recorder struct {
 	wake, closed chan struct{}
 	mu           sync.Mutex
 	got          map[netip.Addr]int
+	// written may be called after each packet.
+	written func()
 }
 
 func (r *recorder) Wake()          { signal(r.wake) }
@@ -255,10 +257,11 @@ func (r *recorder) Read(bufs [][]byte, sizes []int, offset int) (int, error) {
 func (r *recorder) Write(bufs [][]byte, offset int) (int, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for _, buf := range bufs {
-		r.got[ip(header.IPv4(buf[offset:]).SourceAddress())]++
+	r.got[ip(header.IPv4(bufs[0][offset:]).SourceAddress())]++
+	if r.written != nil {
+		r.written()
 	}
-	return len(bufs), nil
+	return 1, nil
 }
 
 func (n *node) gotFrom(source netip.Addr) int {
