@@ -20,7 +20,9 @@ which would have made thousands of such builds.
 | `quorum` | a second clause had come to uphold the same rule | it weakens both |
 | `W2-a-whole-order-stands` | not caught in 3,000 seeds. The order's lane upholds the rule too | it weakens both, and seed 721 caught it |
 | `W1-a-signature-names-what-was-heard` | not caught in 3,000 seeds | it tries only scenarios with files and removals, and seed 895 caught it |
-| `quarantine-has-a-cap` | rare | it took about 6,800 seeds, so CI allows 40,000 |
+| `quarantine-has-a-cap` | not caught in 3,000 seeds | it took about 6,800, so CI allows 40,000 |
+
+The code changed between those runs, and with it every seed's meaning. So the middle two may only have been unlucky.
 
 **Fuzzing** every parser for 15 s found one fault. An endpoint's IPv6 zone could be any text, of any length. It is not in CI, since a run that may find something new
 would fail on a commit that did not cause it. **The race detector** found one race, in a test.
