@@ -47,12 +47,12 @@ and would risk every lease in a large storm. With 150 nothing changes for it, no
 |---|---|
 | admins choose | not built. It is one more thing to keep up, and to get wrong |
 | the first 150 enrolled | not built. They never change, so a join would check 150 authority entries. But the first clinics are likely to share a region, and its weather |
-| **the lowest keys** | no state, and a fair sample. The set changed 514 times on the way to 1,400 |
+| **the lowest keys** | no state, and a fair sample. The set changed about 500 times on the way to 1,400 |
 
 A gateway can search for a low key, and so take a seat. That gains it nothing against safety, which still assumes at most f faulty among all vouchers, and so among any 150.
 It takes 72 such gateways, each approved by the admins, to stop the log.
 
-The bound alone would not have helped joins. The mandate must also hold only the sealers, so that the other 885 gateways came in ordinary entries, which a join skips.
+The bound alone would not have helped joins. The mandate must also hold only the sealers, so that the other 900 or so gateways came in ordinary entries, which a join skips.
 
 Any voucher may still grant, since a grant rests on its answers from Q sealers. So the panel stays among the hubs, and M−1 liars are tolerated as before.
 One that is no sealer has no votes to recover after a start, so that work, which is quadratic, is bounded too.
@@ -69,15 +69,36 @@ All at 1,400 clinics, on a machine whose load was four to ten times its cores.
 | with the shorter mandate | a join, both ends in one process | 81 MB, 38 s | 17 MB, 1.2 s |
 | reading the membership on four cores | loading it for a command, three runs each | 185 to 196 ms | 112 to 133 ms |
 
+## What is still missed
+
+With 1,400 live gateways, the cut-off and the bytes [meet their targets](../docs/performance.md#ten-times-the-co-op). A join takes 2.4 times its target, and a command twice.
+
+The benchmark's 1.2 s suggested that joins were solved. Real daemons take 5.8 s over the same bytes. In a profile on the busy machine, the new device used 3.5 s of processor time and its gateway 1.2 s.
+They take turns, since a piece is asked for only once the last is verified.
+
+| where | time | what would remove it, not yet tried |
+|---|---|---|
+| checking signatures, nearly all in 500 past seals | 1.5 s | several cores. Or sealers that keep their seats, for 150 seals |
+| the garbage collectors at both ends | 1.1 s | a larger heap during a join |
+| the gateway decodes every later authority entry for each piece | 0.3 s | an index of their positions |
+| from the deciding signature to the first piece | 1.5 s | mostly the seal and its spreading |
+
+The invitation's pin would vouch for the old seals unchecked. That was left alone: the pieces come oldest first, and a device serves what it has stored to others.
+
+A command loads all 17 MB, because it takes nothing from the daemon on trust. Before it used four cores, that was 68 ms to export, 23 to decode and 210 to load, half of it sorting three indexes.
+To do much better it must load only the parts that it touches, which [the commitment does not allow](loading-the-membership.md#loading).
+
 ## Checking it
 
 The simulator cannot run 151 vouchers often enough, so a genesis may set a lower bound. Its seeds from 1,000,000,000 up have 2 to 10 sealers, and up to as many other vouchers and one more.
 With the other vouchers' answers counted, it finds a lease that outlasts its bound. With their votes counted, it finds a fork.
 Its first ten failures were the scenario's own: it stole one of two sealers, as it would one of four vouchers.
 
-## A wrong figure
+## Wrong figures
 
 One run of the lab showed a cut-off of 400 ms where the run before had 133. The record showed the hubs barring the key 52 ms after the signer, as always.
 Two admins shared a desk, their slow commands overlapped, and the other's signature had started the clock. The deciding admin now has a desk to itself.
 
 The lab's figure for an add leaves out the new device, which it does not count as connected. It read 1.8 s in a run whose joins took 12. There is now a figure for the join.
+
+The first run at full size put `members-only` to no test. A thief stops 3 s after the last approval is due, and the likely cause is that five slow commands ran past that. The last approval is now due later.

@@ -18,11 +18,12 @@ devices:
 traffic:
   - {kind: probes, from: "clinic*-1", to: "clinic*-gateway", every: 500ms}
 # The deciding admin has a desk to itself, so that no other admin's signature starts the clock.
+# It signs late enough that the four before it have finished, or the thief would stop before it is cut off.
 steps:
   - {at: 20s, do: sample, label: quiet}
   - {at: 30s, do: sample, label: removals}
-  - {at: 34s, do: remove, on: "clinic*-2", each: 4s, stolen: true, rate: 700, approvals: [{admin: admin1}, {admin: admin2}, {admin: admin3, place: desk1-1}, {admin: admin4}, {admin: admin5, place: desk3-1, after: 2s}]}
-  - {at: 122s, do: sample, label: adds}
-  - {at: 124s, do: add, on: joining, each: 8s}
-duration: 170s
+  - {at: 34s, do: remove, on: "clinic*-2", each: 8s, stolen: true, rate: 700, approvals: [{admin: admin1}, {admin: admin2}, {admin: admin3, place: desk1-1}, {admin: admin4}, {admin: admin5, place: desk3-1, after: 7s}]}
+  - {at: 202s, do: sample, label: adds}
+  - {at: 204s, do: add, on: joining, each: 12s}
+duration: 265s
 expect: [one-chain, never-lost, quorum, members-only, cut-off, tunnels]
