@@ -18,7 +18,7 @@ the thief could not shake hands with a peer that had restarted, so it was not he
 The firewall now lets in lanes 1 and 2, and the same flow has 2,000 messages heard. A rule fails any story whose thief learns of its fate.
 
 **It can fail.** `TestEachRuleCanFail` spoils a made-up record for each rule. A build that ignores expiry and quarantine failed both stories that it was given, and
-the product itself failed a third.
+the product itself failed two.
 
 ## What it found
 
@@ -26,6 +26,7 @@ the product itself failed a third.
 |---|---|---|
 | With every hub dead, a removal stayed at the site that signed it, while the thief's punched tunnels went on | `TestEveryHubDown`: the thief was heard for 36.2 s, until the hubs returned. At 56a1ef9 it was 0.16 s | a lost device checks its tunnels' other ends: 4.3, 4.7 and 3.5 s in three runs |
 | Importing withdrawn signatures said "took 6 new objects", and not that they were withdrawn. They did not count | the scenario `taken-back`. The six were the signatures' dates | dates no longer hide the refusal |
+| A locum's open connection was reset 24 s before the expiry | `TestALocumsExpiry`, in one run of three. A laptop on an old disk took the expiry 0.5 s before its lease brought the date | connections end only once the date is known to have passed. The gate is shut meanwhile, as before |
 | The tool could not load a device that held an entry past its voters' quota, and so signed nothing there | a seed of the log simulator, during the review below | loading leaves such an entry out |
 
 The first came from the rule that control traffic goes only by the hubs. The missing rule is that an order must cross wherever a thief's packets can.
@@ -65,12 +66,12 @@ Neither raised an alarm in the first 3,900 seeds, nor in 2,232 runs with removal
 |---|---|
 | blackouts taken off cut-off times | only the 2 s target of `loss-20` uses that. The verdict on 30 s takes nothing off. Only time in which the device's or the signer's uplink passed nothing is taken, and an overlap once |
 | the idle bound for a liar with a second fault | the 2 s is for one fault, and a liar alone still gets it. Two faults get 15.5 s at 100 ms, and no bound exceeds 30 s |
-| `mayAdopt` | it only excuses a stopped log, where the voters and the admins who can still vote are fewer than a quorum. No check on safety reads it |
+| `mayAdopt` | it only excuses a stopped log, where the voters and the admins who can still vote are fewer than a quorum. No check on safety reads it, and it decided none of 660 runs with reseats and changes of admins |
 | `checkVotes` | stricter: it judges an entry at its quorum, and no longer waits until it is saved |
 | a remade signature; a new sole voucher | the first needs the admin's own tool to have dated it in office. The second is a quorum by itself |
 | `TestAWithdrawalCountsWhileAChangeWaitsForItsParent`, `TestAWithdrawnVoteSavesNothing` | the withdrawal now comes before the fifth vote, since a fifth vote decides. That is the documented rule, and the second also requires `too-late` |
 | `TestARetiredKeysVoteDecidesNothing`, `TestDropNeedsDenials`, `TestEveryPrintedIDCanBeApproved`, `admin_cancel`, the refitted weakened rules | they assert as much as before, or more |
-| `TestLiarsAndAThiefTogether…` | its body is that of 56a1ef9 |
+| `TestLiarsAndAThiefTogether…` | its body is that of 56a1ef9. It now counts checks as routes, and they do carry orders |
 | `TestEveryDeviceHasRoutesToMVouchers`, `TestALANStaysLinked…` | they now assume M hubs, and a LAN on which devices find each other. [Promises](../docs/promises.md#what-connected-means) says so. Neither covered the loss of every hub, which is the first finding |
 | the deleted tests of beats, of a relay's entrance, and of a device whose every neighbour drops orders | the first two mechanisms are gone. The third has more than M−1 liars, now that no relay carries a LAN's orders |
 | fan-out, bytes for a removal, slow holders, gone peers, relays that pass only probes, idle digests, a site's links and its cost in leases | they bound cost or time, and none is near 30 s. The test of a site's links now fails six, where it failed four |
@@ -78,4 +79,5 @@ Neither raised an alarm in the first 3,900 seeds, nor in 2,232 runs with removal
 | `bare-quorum` | time that skipped for laptops alone made honest gateways' ages false. Now it skips for both, and the liars are unchanged |
 | `TestASoleVouchersClockIsNotSetBack` | the 3 s lets access end early, just after a start. Late is still held to 5 ms |
 | the guards' tests, and `TestOneAddressAtManyClinics` | they exempt what a machine sends to its own address, and the daemon's own port to one gateway. Pausing the daemon makes a flush complete before the repair. A wrong answer still fails |
+| rule A4, which lets an older change go ahead of a carried one | a change that the voter knows to be saved still comes first. A false date can pass one that is saved out of sight, but it could already as a rival, which is [a stated limit](../docs/protocol.md#limits-of-the-design) |
 | `scanQR` | it still requires the exact text |

@@ -19,6 +19,15 @@ func (p *Pass) Holder(address netip.Addr) wire.Refusal {
 	return refusal
 }
 
+// Gone is Holder for ending connections. While the date is not known, one whose access may have run out waits, as in a lapse.
+func (p *Pass) Gone(address netip.Addr) wire.Refusal {
+	refusal := p.Holder(address)
+	if _, known := p.view.Date(p.now); refusal == ErrExpired && !known {
+		return ""
+	}
+	return refusal
+}
+
 // Opens says why the gate would refuse a new flow, or "". It records nothing.
 func (p *Pass) Opens(src, dst netip.Addr, s Service) wire.Refusal {
 	for _, address := range []netip.Addr{src, dst} {

@@ -37,3 +37,17 @@ func TestAPhoneIsOutOnceItsGatewayHasExpired(t *testing.T) {
 	s.expire("laptop")
 	s.want(ErrExpired, "laptop", s.udp("pager", 1, "archive", 2))
 }
+
+func TestConnectionsEndOnlyOnceAnExpiryIsKnownToHavePassed(t *testing.T) {
+	s := newSite(t, "archive")
+	s.expire("laptop")
+	laptop, _ := s.view.Member(s.key("laptop"))
+	for origin, want := range map[int64]wire.Refusal{s.view.Origin: ErrExpired, 0: ""} {
+		s.view.Origin = origin
+		s.want(ErrExpired, "laptop", s.udp("laptop", 1, "archive", 2))
+		pass := s.gate.Begin(&s.view, s.now)
+		if got := pass.Gone(laptop.Addr); got != want {
+			t.Errorf("with the date counted from %d: got %q, want %q", origin, got, want)
+		}
+	}
+}

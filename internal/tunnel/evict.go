@@ -63,11 +63,11 @@ func expiries(r *roster.Roster) (ends []roster.Expiry) {
 func (t *Tunnel) endRemoved() {
 	pass := t.pass()
 	if t.user != nil {
-		t.user.Evict(func(remote netip.Addr) bool { return pass.Holder(remote) != "" })
+		t.user.Evict(func(remote netip.Addr) bool { return pass.Gone(remote) != "" })
 	} else if !t.cfg.Userspace {
 		// Programs outside the mesh, such as containers, may use this device's address too.
 		err := osnet.Evict(t.self(), func(remote netip.Addr) bool {
-			refusal := pass.Holder(remote)
+			refusal := pass.Gone(remote)
 			return refusal != "" && refusal != policy.ErrNotMember
 		})
 		if err != nil {
