@@ -9,7 +9,7 @@ history: {entries: 25000, authority: 20}
 sites:
   - {name: clinic, count: 140, devices: 70, spread: 0.6, networks: [records]}
   - {name: van, devices: 4}
-  - {name: server, devices: 2, networks: [records, van]}
+  - {name: server, devices: 2, networks: [records, van], alone: true}
 devices:
   - {on: server-1, threads: 4}
 traffic:

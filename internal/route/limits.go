@@ -22,7 +22,8 @@ type limits struct {
 	// sources is shared by hosts that hash alike, so that forging them costs no memory.
 	sources [256]*rate.Limiter
 	// asked is when a source, hashed likewise, was last asked who it is.
-	asked [256]time.Duration
+	// Its size bounds how fast a server that has restarted can find its clients: at 10,000 a second.
+	asked [1024]time.Duration
 }
 
 func newLimits(seed uint64) limits {
@@ -41,11 +42,11 @@ func (n *Node) allow(l *rate.Limiter) bool {
 }
 
 // slot hashes a path and a number.
-func (l *limits) slot(r path, number uint64) uint8 {
+func (l *limits) slot(r path, number uint64) int {
 	ip := r.Addr.Addr().As16()
 	number ^= uint64(r.relays[0])
 	hash := rand.NewPCG(l.seed, binary.BigEndian.Uint64(ip[:])^number).Uint64()
-	return uint8(rand.NewPCG(hash, binary.BigEndian.Uint64(ip[8:])).Uint64())
+	return int(uint16(rand.NewPCG(hash, binary.BigEndian.Uint64(ip[8:])).Uint64()))
 }
 
 // allowSource charges a packet that proves nothing about its sender to where it came from.
@@ -55,7 +56,7 @@ func (n *Node) allowSource(r path) bool {
 	if r.Addr.Addr().IsLoopback() {
 		port = uint64(r.Addr.Port())
 	}
-	slot := &n.limits.sources[n.limits.slot(r, port)]
+	slot := &n.limits.sources[n.limits.slot(r, port)%len(n.limits.sources)]
 	if *slot == nil {
 		*slot = rate.NewLimiter(200, 500)
 	}
@@ -71,7 +72,7 @@ func (n *Node) Admit(now time.Duration, from Hop, newcomer bool) bool {
 
 // mayAskWho keeps a stream from an unknown source from drawing a question for each packet.
 func (n *Node) mayAskWho(from path, claimed packet.ID) bool {
-	slot := &n.limits.asked[n.limits.slot(from, uint64(from.Addr.Port())^uint64(claimed))]
+	slot := &n.limits.asked[n.limits.slot(from, uint64(from.Addr.Port())^uint64(claimed))%len(n.limits.asked)]
 	if n.now-*slot < timing.Who {
 		return false
 	}

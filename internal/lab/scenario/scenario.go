@@ -104,6 +104,8 @@ type Site struct {
 	Spread float64 `yaml:"spread"`
 	// NoGateway leaves the site with no voucher.
 	NoGateway bool `yaml:"no_gateway"`
+	// Alone gives the site a machine to itself, if there is one to spare and nobody signs there.
+	Alone bool `yaml:"alone"`
 	// Networks are those of each device. The default is one, named as the site.
 	Networks []string `yaml:"networks"`
 	Uplink   Uplink   `yaml:"uplink"`

@@ -161,6 +161,18 @@ func TestShippedScenariosPlanAndShareEvenly(t *testing.T) {
 	}
 }
 
+func TestASiteCanHaveAMachineToItself(t *testing.T) {
+	p, err := plan(`{version: 1, sites: [{name: clinic, count: 4, devices: 9}, {name: server, devices: 2, alone: true}]}`)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for machines, want := range map[int][]int{1: {0, 0, 0, 0, 0}, 3: {0, 1, 0, 1, 2}} {
+		if got := p.Share(machines); !slices.Equal(got, want) {
+			t.Errorf("on %d machines: %v", machines, got)
+		}
+	}
+}
+
 func FuzzPlan(f *testing.F) {
 	f.Add(busy)
 	f.Fuzz(func(t *testing.T, text string) {

@@ -27,6 +27,8 @@ func (p *Plan) Share(machines int) []int {
 	for i, site := range p.Sites {
 		if slices.Contains(signing, i) {
 			load[0] += site.Devices
+		} else if site.Alone && len(load) > 1 {
+			machine[i], load = len(load)-1, load[:len(load)-1]
 		} else {
 			rest = append(rest, i)
 		}
