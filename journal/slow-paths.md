@@ -56,3 +56,12 @@ four sockets as the product, sorted by the same filter.
 | the same, later | 77 | 48 ms | 122 ms |
 
 The load differs as much as the figures do, so they don't separate the two. With four sockets the last devices were mostly the senders of the flood, which got about two thirds of a core each.
+
+## The records server
+
+With 496 devices on the shared machine, `records-server-500` gave a peak of 77 MiB on wireguard-go and 46 MiB now. All were heard 2.0 s after the restart both times, so that is not processor time.
+By the code it is three probes: one draws the question who sent it, the next starts a handshake, and the third arrives. In one run at a load average of 350, with one queue for all senders, light flows lost
+packets and the restart took 10.5 s. That led to the fair queue into WireGuard, but I did not repeat the run at that load.
+
+The first run with 9,806 devices came before the changes above, and the server shared 8 cores with 280 daemons. It lost 32% of the probes before any fault, held 380 MiB and took 33 s.
+The server now gets a machine to itself. Reading found one floor: the table that spaces out those questions allowed 2,560 a second, and now allows 10,000.
