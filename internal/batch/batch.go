@@ -74,7 +74,7 @@ func (c *crew) work() {
 // shift lasts until another worker is waiting for a batch, which shows that there are enough without this one. It is false at the end of the stream.
 func (c *crew) shift(read Read, y *yielder) bool {
 	var worked, hogged time.Duration
-	for behind, began := 0, time.Now(); c.takeTurn(); {
+	for behind, began := 0, time.Now(); c.takeTurn(worked); {
 		rest, ok := read()
 		if !ok {
 			return false
@@ -104,12 +104,12 @@ func (c *crew) shift(read Read, y *yielder) bool {
 	return true
 }
 
-// takeTurn outlasts a read that has no need to wait.
-func (c *crew) takeTurn() bool {
-	for range spins {
-		if !c.reading.Load() && c.reading.CompareAndSwap(false, true) {
-			return true
+// takeTurn outlasts a read that has no need to wait, if the last batch was worth that.
+func (c *crew) takeTurn(worked time.Duration) bool {
+	for left := spins; c.reading.Load() || !c.reading.CompareAndSwap(false, true); left-- {
+		if left == 0 || worked != 0 && worked < worthSharing {
+			return false
 		}
 	}
-	return false
+	return true
 }
