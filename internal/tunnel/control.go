@@ -10,7 +10,7 @@ import (
 
 const (
 	queuedControl = 1024
-	// maxShakers bounds the goroutines that work on handshakes.
+	// maxShakers bounds the goroutines that work on handshakes. They leave a core for removal orders, if there are two.
 	maxShakers = 4
 	// idleAfter is long enough for both ends' sessions to have expired.
 	idleAfter = wg.RejectAfterTime + 20*time.Second

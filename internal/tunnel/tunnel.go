@@ -202,7 +202,7 @@ func open(cfg Config, openStack func(*Tunnel) error) (*Tunnel, error) {
 	cfg.Mux.Handle(packet.Handshakes, t.receiveLetter)
 	cfg.Mux.HandleTunnel(t.receive)
 	t.reading.Go(t.serveStack)
-	for range min(runtime.GOMAXPROCS(0), maxShakers) {
+	for range min(max(runtime.GOMAXPROCS(0)-1, 1), maxShakers) {
 		t.running.Go(t.shake)
 	}
 	t.running.Go(t.control)
