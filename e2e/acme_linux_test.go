@@ -14,7 +14,7 @@ import (
 	"qmesh/internal/netnstest"
 )
 
-func (d frontDoor) served() *x509.Certificate {
+func (d deskPort) served() *x509.Certificate {
 	conn, err := d.dial("127.0.0.1")
 	d.must(err)
 	defer conn.Close()
@@ -26,7 +26,7 @@ func TestADeskGetsAndRenewsItsCertificate(t *testing.T) {
 	if _, err := exec.LookPath("pebble"); err != nil {
 		t.Skip("pebble is not installed")
 	}
-	d := newFrontDoor(t)
+	d := newDeskPort(t)
 	d.found()
 	d.certify(time.Hour) // for the authority's own https
 	authority, dns := d.freeTCP(), d.freeTCP()
@@ -76,7 +76,7 @@ func TestADeskInOneCommand(t *testing.T) {
 	t.Parallel()
 	h, program := netnstest.NewHost(t, "home"), netnstest.Build(t, "qmesh/cmd/qmesh")
 	units, err := filepath.Abs("../packaging/deb")
-	d := frontDoor{loopback: loopback{t, h.Dir}}
+	d := deskPort{loopback: loopback{t, h.Dir}}
 	d.must(err)
 	d.certify(time.Hour)
 	h.Write("systemctl", systemctlStandIn)

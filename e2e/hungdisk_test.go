@@ -17,7 +17,7 @@ func TestADiskThatHangsAtAnyStepDelaysNoRemoval(t *testing.T) {
 	const victim, steps = "clinic4-gateway", 12
 	l := labtest.Start(t, `{seed: 77, lease: 48h, admins: 1, quorum: 1, devices: [{on: spare, off: true}],
 		sites: [{name: clinic, count: 4, devices: 2}, {name: spare, devices: 24, no_gateway: true}]}`)
-	s := newSweep(t, l, victim, scenario.Kill)
+	s := newCrashSeries(t, l, victim, scenario.Kill)
 	s.Fault(scenario.Restart, victim)
 	for s.recovers(); s.step <= steps; s.recovers() {
 		s.rest(nil)

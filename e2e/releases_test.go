@@ -66,7 +66,7 @@ func TestTwoReleasesSideBySide(t *testing.T) {
 	}
 
 	// An upgrade is interrupted at each write step, and rolled back.
-	s := newSweep(t, l, awake, scenario.Kill)
+	s := newCrashSeries(t, l, awake, scenario.Kill)
 	for s.more() {
 		l.Fault(scenario.Stop, awake)
 		l.Install(newer, awake)

@@ -27,24 +27,24 @@ import (
 	"qmesh/internal/wire"
 )
 
-// A sweep repeats some work of one device, and ends the device before the first
+// A crashSeries repeats some work of one device, and ends the device before the first
 // write step of that work, then before the second, and so on, and after the last.
-type sweep struct {
+type crashSeries struct {
 	*labtest.Lab
 	t      *testing.T
 	victim string
 	how    scenario.Verb
 	trap   *disk.Trap
-	// ignored names the steps that are left to another sweep.
+	// ignored names the steps that are left to another series.
 	ignored []string
 
 	step, completed int
 	cuts            map[string]int
 }
 
-// sweeps runs a test for a kill and for a power cut, at once since they mostly wait.
+// eachCrashSeries runs a test for a kill and for a power cut, at once since they mostly wait.
 // VICTIM in the scenario's devices stands for the device and its disk.
-func sweeps(t *testing.T, victim, text string, test func(*sweep)) {
+func eachCrashSeries(t *testing.T, victim, text string, test func(*crashSeries)) {
 	t.Run(victim, func(t *testing.T) {
 		t.Parallel()
 		var both sync.WaitGroup
@@ -55,21 +55,21 @@ func sweeps(t *testing.T, victim, text string, test func(*sweep)) {
 				t.Fatal(err)
 			}
 			both.Go(func() {
-				t.Run(string(how), func(t *testing.T) { test(newSweep(t, labtest.StartScenario(t, plan), victim, how)) })
+				t.Run(string(how), func(t *testing.T) { test(newCrashSeries(t, labtest.StartScenario(t, plan), victim, how)) })
 			})
 		}
 	})
 }
 
-func newSweep(t *testing.T, l *labtest.Lab, victim string, how scenario.Verb) *sweep {
-	return &sweep{Lab: l, t: t, victim: victim, how: how, trap: l.Trap(victim), ignored: []string{"addresses", "api.sock"}, step: 1, cuts: map[string]int{}}
+func newCrashSeries(t *testing.T, l *labtest.Lab, victim string, how scenario.Verb) *crashSeries {
+	return &crashSeries{Lab: l, t: t, victim: victim, how: how, trap: l.Trap(victim), ignored: []string{"addresses", "api.sock"}, step: 1, cuts: map[string]int{}}
 }
 
 // more is false once the work has twice run out of steps. Their number varies with how writes are batched.
-func (s *sweep) more() bool { return s.completed < 2 && !s.t.Failed() }
+func (s *crashSeries) more() bool { return s.completed < 2 && !s.t.Failed() }
 
 // rest waits until the victim is held, or has stopped writing and owes the disk nothing.
-func (s *sweep) rest(sprung <-chan struct{}) {
+func (s *crashSeries) rest(sprung <-chan struct{}) {
 	s.Wait("it comes to rest", 40*time.Second, func() bool {
 		before, idle := s.trap.Count(), closed(sprung) || s.synced()
 		time.Sleep(200 * time.Millisecond)
@@ -78,7 +78,7 @@ func (s *sweep) rest(sprung <-chan struct{}) {
 }
 
 // synced imports nothing, which a daemon answers once all that it has written is durable.
-func (s *sweep) synced() bool {
+func (s *crashSeries) synced() bool {
 	service, err := api.Dial(s.StateDir(s.victim))
 	if err != nil {
 		return true
@@ -101,8 +101,8 @@ func closed(c <-chan struct{}) bool {
 
 var temporary = regexp.MustCompile(`-[A-Z2-7]{26}|[.-][0-9a-f]{4,}`)
 
-// cut starts work, and ends the victim at the sweep's step, or else once it is done and at rest.
-func (s *sweep) cut(work func(), done func() bool) {
+// cut starts work, and ends the victim at the current step, or else once it is done and at rest.
+func (s *crashSeries) cut(work func(), done func() bool) {
 	sprung, worked := s.trap.Set(s.step, s.ignored...), make(chan struct{})
 	go func() {
 		defer close(worked)
@@ -121,23 +121,23 @@ func (s *sweep) cut(work func(), done func() bool) {
 	<-worked
 }
 
-func (s *sweep) start() {
+func (s *crashSeries) start() {
 	_ = s.TryDo(scenario.Step{Do: scenario.Start, On: scenario.Selector{s.victim}})
 } // it may be killed first
 
 // current reports whether the victim has the log's head on disk, the newest secret and a lease.
-func (s *sweep) current() bool {
+func (s *crashSeries) current() bool {
 	is, want := s.Status(s.victim), s.Status("clinic1-gateway")
 	return is.Head == want.Head && is.Durable == want.Saved && is.SecretEpoch == want.SecretEpoch && leaseValid(is)
 }
 
-func (s *sweep) recovers() {
+func (s *crashSeries) recovers() {
 	s.Fault(scenario.Start, s.victim)
 	s.Wait(fmt.Sprint("it recovers from step ", s.step-1), 30*time.Second, s.current)
 }
 
-// covered fails unless the sweep has ended the victim at each of some kinds of step.
-func (s *sweep) covered(kinds ...string) {
+// covered fails unless the series has ended the victim at each of some kinds of step.
+func (s *crashSeries) covered(kinds ...string) {
 	s.t.Logf("%d steps: %v", s.step-1, s.cuts)
 	for _, kind := range kinds {
 		if s.cuts[kind] == 0 {
@@ -146,13 +146,13 @@ func (s *sweep) covered(kinds ...string) {
 	}
 }
 
-func (s *sweep) finish() {
+func (s *crashSeries) finish() {
 	s.covered("write state.db", "sync state.db")
 	s.Finish(check.OneChain, check.Resume)
 }
 
 // remove deletes one of the victim's files, or with "" its directory, for good.
-func (s *sweep) remove(file string) {
+func (s *crashSeries) remove(file string) {
 	name := filepath.Join(s.StateDir(s.victim), file)
 	if err := os.RemoveAll(name); err != nil {
 		s.t.Fatal(err)
@@ -166,8 +166,8 @@ func (s *sweep) remove(file string) {
 func TestEveryWriteStepOfInitAndJoin(t *testing.T) {
 	t.Parallel()
 	for _, command := range []string{"init", "join"} {
-		sweeps(t, command+"-1", `{seed: 71, sites: [{name: clinic, count: 3, devices: 2}, {name: `+command+`, devices: 1, no_gateway: true}],
-			devices: [{VICTIM, joining: true, off: true}]}`, func(s *sweep) {
+		eachCrashSeries(t, command+"-1", `{seed: 71, sites: [{name: clinic, count: 3, devices: 2}, {name: `+command+`, devices: 1, no_gateway: true}],
+			devices: [{VICTIM, joining: true, off: true}]}`, func(s *crashSeries) {
 			args := []string{"join", s.Run("clinic1-gateway", "invite"), "--name", s.victim}
 			if command == "init" {
 				admin := filepath.Join(s.t.TempDir(), "admin")
@@ -202,8 +202,8 @@ func TestEveryWriteStepOfInitAndJoin(t *testing.T) {
 func TestEveryWriteStepOfAFirstStart(t *testing.T) {
 	t.Parallel()
 	for _, victim := range []string{"new-gateway", "new-1"} {
-		sweeps(t, victim, `{seed: 72, lease: 48h, admins: 1, quorum: 1, sites: [{name: clinic, count: 4, devices: 2}, {name: new, devices: 2}],
-			devices: [{on: new, joining: true, off: true}, {VICTIM}]}`, func(s *sweep) {
+		eachCrashSeries(t, victim, `{seed: 72, lease: 48h, admins: 1, quorum: 1, sites: [{name: clinic, count: 4, devices: 2}, {name: new, devices: 2}],
+			devices: [{on: new, joining: true, off: true}, {VICTIM}]}`, func(s *crashSeries) {
 			s.Fault(scenario.SaveDisk, victim)
 			s.Remove("clinic4-1")
 			s.Add(victim)
@@ -226,8 +226,8 @@ func TestEveryWriteStepOfAFirstStart(t *testing.T) {
 func TestEveryWriteStepOfACheckpointJump(t *testing.T) {
 	t.Parallel()
 	for _, victim := range []string{"clinic4-gateway", "clinic4-1"} {
-		sweeps(t, victim, `{seed: 73, lease: 48h, admins: 1, quorum: 1, history: {entries: 40, authority: 2}, sites: [{name: clinic, count: 5, devices: 2}],
-			devices: [{VICTIM, behind: 36, off: true}]}`, func(s *sweep) {
+		eachCrashSeries(t, victim, `{seed: 73, lease: 48h, admins: 1, quorum: 1, history: {entries: 40, authority: 2}, sites: [{name: clinic, count: 5, devices: 2}],
+			devices: [{VICTIM, behind: 36, off: true}]}`, func(s *crashSeries) {
 			for s.more() {
 				s.Fault(scenario.OldDisk, victim)
 				s.cut(s.start, s.current)
@@ -251,15 +251,15 @@ func TestEveryWriteStepOfAChange(t *testing.T) {
 		t.Run(change, func(t *testing.T) {
 			t.Parallel()
 			for _, victim := range []string{"clinic4-gateway", "clinic4-1"} {
-				sweeps(t, victim, fmt.Sprintf(`{seed: 74, lease: 48h, admins: 3, quorum: 2,
+				eachCrashSeries(t, victim, fmt.Sprintf(`{seed: 74, lease: 48h, admins: 3, quorum: 2,
 					sites: [{name: clinic, count: 4, devices: 2}, {name: spare, devices: 120, no_gateway: true}],
-					devices: [{on: spare, joining: %t, off: true}, {VICTIM}]}`, change == "add"), func(s *sweep) { s.changes(change) })
+					devices: [{on: spare, joining: %t, off: true}, {VICTIM}]}`, change == "add"), func(s *crashSeries) { s.changes(change) })
 			}
 		})
 	}
 }
 
-func (s *sweep) changes(change string) {
+func (s *crashSeries) changes(change string) {
 	voucher := s.Status(s.victim).Voucher
 	if voucher {
 		s.Fault(scenario.Trace, s.victim)
@@ -302,7 +302,7 @@ func (s *sweep) changes(change string) {
 }
 
 // disk opens a copy of what the cut left, and returns the log and the fields of the record of seal votes.
-func (s *sweep) disk() (*chain.Ledger, map[int]cbor.RawMessage) {
+func (s *crashSeries) disk() (*chain.Ledger, map[int]cbor.RawMessage) {
 	must := func(err error) {
 		if err != nil {
 			s.t.Fatalf("after step %d: %v", s.step-1, err)
@@ -327,7 +327,7 @@ func (s *sweep) disk() (*chain.Ledger, map[int]cbor.RawMessage) {
 
 // keptItsVotes checks that the disk binds the victim to each vote that it has sent
 // for an entry above its head, and counts those.
-func (s *sweep) keptItsVotes(ledger *chain.Ledger, seals map[int]cbor.RawMessage) (votes int) {
+func (s *crashSeries) keptItsVotes(ledger *chain.Ledger, seals map[int]cbor.RawMessage) (votes int) {
 	const echoes, lock = 2, 3
 	for _, e := range s.Events(s.victim) {
 		if e.Kind != device.Echoed && e.Kind != device.Committed || e.Position <= ledger.Head().Header.Position {
@@ -345,7 +345,7 @@ func (s *sweep) keptItsVotes(ledger *chain.Ledger, seals map[int]cbor.RawMessage
 func TestEveryWriteStepOfALease(t *testing.T) {
 	t.Parallel()
 	for _, victim := range []string{"clinic4-gateway", "clinic4-1"} {
-		sweeps(t, victim, `{seed: 75, lease: 48h, sites: [{name: clinic, count: 4, devices: 2}], devices: [{VICTIM}]}`, func(s *sweep) {
+		eachCrashSeries(t, victim, `{seed: 75, lease: 48h, sites: [{name: clinic, count: 4, devices: 2}], devices: [{VICTIM}]}`, func(s *crashSeries) {
 			const slept, length = time.Hour, 48 * time.Hour
 			renewed := func() bool { return s.Status(victim).LeaseLeft > (length - slept/2).Seconds() }
 			s.Fault(scenario.Restart, victim)
@@ -377,7 +377,7 @@ func TestEveryWriteStepOfALease(t *testing.T) {
 func TestEveryWriteStepOfTheAddresses(t *testing.T) {
 	t.Parallel()
 	for _, victim := range []string{"clinic4-gateway", "clinic4-1"} {
-		sweeps(t, victim, `{seed: 76, lease: 48h, sites: [{name: clinic, count: 4, devices: 2}], devices: [{VICTIM}]}`, func(s *sweep) {
+		eachCrashSeries(t, victim, `{seed: 76, lease: 48h, sites: [{name: clinic, count: 4, devices: 2}], devices: [{VICTIM}]}`, func(s *crashSeries) {
 			s.ignored = []string{store.DatabaseFile, "api.sock", "chmod"}
 			s.Fault(scenario.Stop, victim)
 			for s.more() {

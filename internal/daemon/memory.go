@@ -12,28 +12,28 @@ const (
 	// A period in which the process allocates less than calmBytes is calm.
 	calmPeriod = 3 * time.Second
 	calmBytes  = 512 << 10
-	// litterBytes is how much must have been allocated for a sweep to be worth its collection.
+	// litterBytes is how much must have been allocated for a trim to be worth its collection.
 	litterBytes = 1 << 20
 )
 
-// A sweeper decides from the count of all bytes ever allocated when to give memory back.
-type sweeper struct{ seen, swept uint64 }
+// A trimmer decides from the count of all bytes ever allocated when to give memory back.
+type trimmer struct{ seen, trimmed uint64 }
 
 // due is called once in each calmPeriod.
-func (s *sweeper) due(allocated uint64) bool {
+func (s *trimmer) due(allocated uint64) bool {
 	calm := allocated-s.seen < calmBytes
-	if s.seen = allocated; !calm || allocated-s.swept < litterBytes {
+	if s.seen = allocated; !calm || allocated-s.trimmed < litterBytes {
 		return false
 	}
-	s.swept = allocated
+	s.trimmed = allocated
 	return true
 }
 
-// sweep gives a voucher's spare memory back whenever it is calm again. Other devices
+// trimMemory gives a voucher's spare memory back whenever it is calm again. Other devices
 // have little to spare, and would pay for the fresh pages during the next removal.
-func (d *Daemon) sweep() {
+func (d *Daemon) trimMemory() {
 	allocated := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
-	for s := new(sweeper); ; {
+	for s := new(trimmer); ; {
 		select {
 		case <-d.done:
 			return

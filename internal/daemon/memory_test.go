@@ -2,8 +2,8 @@ package daemon
 
 import "testing"
 
-func TestASweepFollowsEachBurstOnceItIsOver(t *testing.T) {
-	var s sweeper
+func TestATrimFollowsEachBurstOnceItIsOver(t *testing.T) {
+	var s trimmer
 	var allocated uint64
 	for i, period := range []struct {
 		allocates uint64

@@ -35,7 +35,7 @@ func (d *Daemon) goOnline() error {
 		return err
 	}
 	go d.writeLog()
-	go d.sweep()
+	go d.trimMemory()
 	d.serveDirect()
 	if err := d.mesh.Start(); err != nil {
 		return err

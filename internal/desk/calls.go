@@ -62,7 +62,7 @@ func (d *Desk) handle(c call) http.HandlerFunc {
 
 func (d *Desk) forBrowser(c adminCall) call {
 	return func(w http.ResponseWriter, r *http.Request) error {
-		request, ok := d.door.admits(tokenOf(r))
+		request, ok := d.pairingDir.admits(tokenOf(r))
 		if !ok {
 			return errUnknown
 		}
@@ -106,16 +106,16 @@ type greeting struct {
 
 func (d *Desk) hello(w http.ResponseWriter, r *http.Request) error {
 	g := greeting{Admin: d.cfg.Admin, Log: d.log}
-	if request, ok := d.door.admits(tokenOf(r)); ok {
+	if request, ok := d.pairingDir.admits(tokenOf(r)); ok {
 		g.Request = request.String()
-	} else if !d.door.invited(tokenOf(r)) {
+	} else if !d.pairingDir.invited(tokenOf(r)) {
 		return errUnknown
 	}
 	return answer(w, g, nil)
 }
 
 func (d *Desk) pair(w http.ResponseWriter, r *http.Request) error {
-	if !d.door.invited(tokenOf(r)) {
+	if !d.pairingDir.invited(tokenOf(r)) {
 		return errUnknown
 	}
 	var in struct {
@@ -130,7 +130,7 @@ func (d *Desk) pair(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	request := Request{Log: d.log, Name: d.cfg.Admin, Desk: here}
-	if err := d.door.pair(request, in.Token); err != nil {
+	if err := d.pairingDir.pair(request, in.Token); err != nil {
 		return err
 	}
 	d.cfg.Paired(request)

@@ -55,11 +55,11 @@ type Config struct {
 
 // A Desk is an http.Handler.
 type Desk struct {
-	cfg    Config
-	door   door
-	log    wire.Hash
-	device wire.Key
-	mux    *http.ServeMux
+	cfg        Config
+	pairingDir pairingDir
+	log        wire.Hash
+	device     wire.Key
+	mux        *http.ServeMux
 
 	// keeping is held while the vault changes.
 	keeping sync.Mutex
@@ -84,7 +84,7 @@ func Serve(ctx context.Context, l net.Listener, cfg Config) (io.Closer, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := &Desk{cfg: cfg, door: door(cfg.Dir), log: status.Log, device: status.Key}
+	d := &Desk{cfg: cfg, pairingDir: pairingDir(cfg.Dir), log: status.Log, device: status.Key}
 	d.probes.removals = map[wire.Key]*removal{}
 	d.route()
 	if !cfg.Site.Local() {
@@ -103,11 +103,11 @@ func (d *Desk) open(ctx context.Context) error {
 	if err := d.checkAlone(ctx); err != nil {
 		return err
 	}
-	switch p, err := d.door.paired(); {
+	switch p, err := d.pairingDir.paired(); {
 	case err != nil || p.Request.Name == d.cfg.Admin:
 		return nil
 	case d.cfg.Afresh:
-		return d.door.forget()
+		return d.pairingDir.forget()
 	default:
 		return fmt.Errorf("%w: this machine is paired with the browser of %s", roster.ErrSharedDesk, p.Request.Name)
 	}

@@ -57,12 +57,12 @@ func newRoom(t testing.TB) *room {
 	r := &room{t: t, org: chaintest.New(chaintest.Spec{Seed: 1, Admins: 3, Devices: chaintest.Clinics(1, 3)})}
 	site, err := NewSite("http://localhost:8080")
 	r.must(err)
-	r.Desk = &Desk{cfg: Config{Admin: "ann", Site: site, Device: r, Paired: func(Request) {}}, door: door(t.TempDir()), log: r.org.Scope.Log, device: r.org.Key("clinic-1-gateway")}
+	r.Desk = &Desk{cfg: Config{Admin: "ann", Site: site, Device: r, Paired: func(Request) {}}, pairingDir: pairingDir(t.TempDir()), log: r.org.Scope.Log, device: r.org.Key("clinic-1-gateway")}
 	r.route()
 	key, record, err := wallet.NewKey(r.log, wallet.Lock{Secret: make([]byte, 32)})
 	r.must(err)
 	r.key, r.record = key.Public, record
-	r.link, err = r.door.invitation()
+	r.link, err = r.pairingDir.invitation()
 	r.must(err)
 	return r
 }
@@ -135,7 +135,7 @@ func TestOnlyThePairedBrowserAndItsPasskeyGetIn(t *testing.T) {
 	r.wantShutOut("", r.link, browserToken+"!")
 	r.want(http.StatusOK, "GET snapshot", browserToken, "")
 	r.want(http.StatusOK, "GET state", passkeyToken, "")
-	r.must(ShutOut(string(r.door), "ann"))
+	r.must(ShutOut(string(r.pairingDir), "ann"))
 	r.wantShutOut("", browserToken, passkeyToken)
 }
 
@@ -166,7 +166,7 @@ func FuzzCalls(f *testing.F) {
 	f.Add(uint8(3), "", r.deposit(2, chain.Bundle{Log: r.log}.Encode()))
 	f.Add(uint8(4), "find=clinic&device="+r.device.String(), "")
 	f.Add(uint8(4), "reason=lost&remove="+r.org.Key("clinic-1-device-1").String(), "")
-	kept, err := r.door.vault(r.key)
+	kept, err := r.pairingDir.vault(r.key)
 	r.must(err)
 	f.Fuzz(func(t *testing.T, which uint8, query, body string) {
 		r.t = t
@@ -175,7 +175,7 @@ func FuzzCalls(f *testing.F) {
 		r.want(http.StatusUnauthorized, what, "a stranger", body)
 		r.call(what, browserToken, body)
 		r.want(http.StatusOK, "GET vault", browserToken, "")
-		r.must(os.WriteFile(r.door.file(vaultFile), wire.Encode(kept), 0o600))
+		r.must(os.WriteFile(r.pairingDir.file(vaultFile), wire.Encode(kept), 0o600))
 	})
 }
 
@@ -197,7 +197,7 @@ func TestACertificateMustBeCurrentAndForOneDomain(t *testing.T) {
 }
 
 func TestABrowserThatTheSecondReleasePairedGetsIn(t *testing.T) {
-	if request, ok := door("testdata/56a1ef9").admits(browserToken); !ok || request.Name != "admin4" {
+	if request, ok := pairingDir("testdata/56a1ef9").admits(browserToken); !ok || request.Name != "admin4" {
 		t.Errorf("it gave %+v", request)
 	}
 }

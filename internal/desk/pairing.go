@@ -44,13 +44,13 @@ type pairing struct {
 	Token wire.Hash `cbor:"3,keyasint"`
 }
 
-// A door lets in the paired browser, or until there is one whoever has the link. It is the state
+// A pairingDir lets in the paired browser, or until there is one whoever has the link. It is the state
 // directory and remembers nothing, so another process can shut a browser out while a desk runs.
-type door string
+type pairingDir string
 
-func (d door) file(name string) string { return filepath.Join(string(d), name) }
+func (d pairingDir) file(name string) string { return filepath.Join(string(d), name) }
 
-func (d door) remove(names ...string) error {
+func (d pairingDir) remove(names ...string) error {
 	for _, name := range names {
 		if err := os.Remove(d.file(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
@@ -60,7 +60,7 @@ func (d door) remove(names ...string) error {
 }
 
 // paired fails with fs.ErrNotExist if no browser is.
-func (d door) paired() (pairing, error) {
+func (d pairingDir) paired() (pairing, error) {
 	data, err := os.ReadFile(d.file(pairingFile))
 	if err != nil {
 		return pairing{}, err
@@ -73,19 +73,19 @@ func ShutOut(dir, admin string) error {
 	if other := Admin(dir); other != "" && other != admin {
 		return nil // Serve decides whether this admin may take the desk over
 	}
-	return door(dir).forget()
+	return pairingDir(dir).forget()
 }
 
 // Admin names the admin whose browser the desk in a state directory is paired with, if any.
 func Admin(dir string) string {
-	p, _ := door(dir).paired() // a damaged file names nobody, and admits nobody
+	p, _ := pairingDir(dir).paired() // a damaged file names nobody, and admits nobody
 	return p.Request.Name
 }
 
-func (d door) forget() error { return d.remove(pairingFile, invitationFile, vaultFile) }
+func (d pairingDir) forget() error { return d.remove(pairingFile, invitationFile, vaultFile) }
 
 // invitation returns the secret for the link, or nothing if a browser is paired.
-func (d door) invitation() (string, error) {
+func (d pairingDir) invitation() (string, error) {
 	if _, err := d.paired(); !errors.Is(err, fs.ErrNotExist) {
 		return "", err
 	}
@@ -98,7 +98,7 @@ func (d door) invitation() (string, error) {
 
 // Link returns the address to open in the admin's browser. Until one is paired, it holds a secret.
 func Link(dir string, site *Site) (string, error) {
-	secret, err := door(dir).invitation()
+	secret, err := pairingDir(dir).invitation()
 	return strings.TrimSuffix(site.URL.String()+"/#pair="+secret, "#pair="), err
 }
 
@@ -109,13 +109,13 @@ func matches(token string, want wire.Hash) bool {
 	return subtle.ConstantTimeCompare(got[:], want[:]) == 1
 }
 
-func (d door) invited(token string) bool {
+func (d pairingDir) invited(token string) bool {
 	secret, err := os.ReadFile(d.file(invitationFile))
 	return err == nil && Admin(string(d)) == "" && matches(token, hashOf(string(secret)))
 }
 
 // admits returns the pairing's request to a browser that has its token, or the one that its passkey gives.
-func (d door) admits(token string) (Request, bool) {
+func (d pairingDir) admits(token string) (Request, bool) {
 	p, err := d.paired()
 	if err != nil || matches(token, p.Token) {
 		return p.Request, err == nil
@@ -125,7 +125,7 @@ func (d door) admits(token string) (Request, bool) {
 }
 
 // pair lets in the browser that chose token, and no other from then on.
-func (d door) pair(r Request, token string) error {
+func (d pairingDir) pair(r Request, token string) error {
 	const minToken = 26
 	if len(token) < minToken {
 		return fmt.Errorf("%w: a token has at least %d characters", wire.ErrMalformed, minToken)

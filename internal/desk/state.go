@@ -95,7 +95,7 @@ func (d *Desk) lay(r *http.Request, admin wire.Key) (s state, l *chain.Ledger, e
 	if err != nil {
 		return s, nil, err
 	}
-	v, err := d.door.vault(admin)
+	v, err := d.pairingDir.vault(admin)
 	if err != nil {
 		return s, nil, err
 	}

@@ -32,7 +32,7 @@ type vault struct {
 }
 
 // vault returns an empty one if there is none for the key.
-func (d door) vault(admin wire.Key) (vault, error) {
+func (d pairingDir) vault(admin wire.Key) (vault, error) {
 	data, err := os.ReadFile(d.file(vaultFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		return vault{}, nil
@@ -47,7 +47,7 @@ func (d door) vault(admin wire.Key) (vault, error) {
 }
 
 func (d *Desk) openVault(w http.ResponseWriter, _ *http.Request, admin wire.Key) error {
-	v, err := d.door.vault(admin)
+	v, err := d.pairingDir.vault(admin)
 	return answer(w, v, err)
 }
 
@@ -88,7 +88,7 @@ func (d *Desk) keep(w http.ResponseWriter, r *http.Request, admin wire.Key) erro
 func (d *Desk) advance(admin wire.Key, in deposit) error {
 	d.keeping.Lock()
 	defer d.keeping.Unlock()
-	v, err := d.door.vault(admin)
+	v, err := d.pairingDir.vault(admin)
 	switch {
 	case err != nil:
 		return err
@@ -100,7 +100,7 @@ func (d *Desk) advance(admin wire.Key, in deposit) error {
 		v.Key, v.Token = in.Key, hashOf(in.PasskeyToken)
 	}
 	v.Version, v.Admin, v.Revision, v.Record = vaultVersion, admin, in.Revision, in.Record
-	return store.WriteFile(d.door.file(vaultFile), wire.Encode(v))
+	return store.WriteFile(d.pairingDir.file(vaultFile), wire.Encode(v))
 }
 
 // unlessLate passes over a refusal of what the device has already, or no longer needs.

@@ -67,15 +67,15 @@ func (n *node) harmDisk(s scenario.Step) error {
 func (n *node) powerLoss(s scenario.Step) error {
 	n.fault(s, record.Down)
 	n.flush(true)
-	if err := n.hush(); err != nil {
+	if err := n.standStill(); err != nil {
 		return err
 	}
 	n.reboot()
 	return n.disk.PowerLoss(n.kill)
 }
 
-// hush pauses a running daemon, and returns once it stands still.
-func (n *node) hush() error {
+// standStill pauses a running daemon, and returns once it stands still.
+func (n *node) standStill() error {
 	err := n.pause()
 	if err == nil && n.process != nil {
 		awaitStopped(n.process.cmd.Process.Pid)
@@ -86,7 +86,7 @@ func (n *node) hush() error {
 // snapshot copies the database while the daemon stands still.
 func (n *node) snapshot(to string) error {
 	paused := n.wake != nil
-	err := n.hush()
+	err := n.standStill()
 	if err == nil {
 		err = copyFile(to, n.database())
 	}

@@ -157,7 +157,7 @@ func (n *Node) markNamed() {
 
 // doubtAll has a hub ask every other once, since one that it counted on has gone.
 func (n *Node) doubtAll() {
-	if n.now-n.doubtedAt < timing.Census {
+	if n.now-n.doubtedAt < timing.CheckAll {
 		return
 	}
 	n.doubtedAt = n.now
@@ -168,7 +168,7 @@ func (n *Node) doubtAll() {
 
 // recover follows a sign that the uplink is back: the first choices are asked again.
 func (n *Node) recover() {
-	if n.now-n.recoveredAt < timing.Census && n.recoveredAt != 0 {
+	if n.now-n.recoveredAt < timing.CheckAll && n.recoveredAt != 0 {
 		return
 	}
 	n.recoveredAt = n.now

@@ -120,7 +120,7 @@ func (r *Replica) ImportPiece(now clock.Time, in *Intake, b chain.Bundle, bar Ba
 		in.Petitioned, r.stepAt = len(out.Notes) > 0, now.Boot
 	}
 	if urgent {
-		r.hush(stepAt)
+		r.deferWork(stepAt)
 	} else {
 		r.finish()
 	}

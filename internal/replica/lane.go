@@ -201,5 +201,5 @@ func (r *Replica) Obey(bar Bar) {
 	stepAt := r.stepAt
 	_, _ = r.add(bar.From, chain.Bundle{Orders: bar.Orders}) // the admins may have changed since, and the bar stands
 	r.bar(bar.Keys)
-	r.hush(stepAt)
+	r.deferWork(stepAt)
 }

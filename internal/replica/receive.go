@@ -23,9 +23,9 @@ func (r *Replica) beginQuiet() {
 	}
 }
 
-// hush puts off the work that an order causes. stepAt is when r.v was due a turn
+// deferWork puts off the work that an order causes. stepAt is when r.v was due a turn
 // before the order came.
-func (r *Replica) hush(stepAt time.Duration) {
+func (r *Replica) deferWork(stepAt time.Duration) {
 	r.beginQuiet()
 	r.stepAt = min(stepAt, r.quietUntil)
 }
@@ -125,7 +125,7 @@ func (r *Replica) receiveUrgent(from wire.Key, payload []byte) error {
 	stepAt := r.stepAt
 	news, err := r.add(from, chain.Bundle{Log: b.Log, Orders: b.Orders, Proofs: b.Proofs})
 	if !news.Fresh.Empty() {
-		r.hush(stepAt)
+		r.deferWork(stepAt)
 	}
 	if err == nil || errors.Is(err, wire.ErrReplayed) {
 		r.urgent.add(payload)

@@ -23,9 +23,9 @@ type board struct {
 	marked   map[[8]byte]*held // by their own nonces
 
 	// A long queue would make these cost its square if they were not remembered.
-	hopeful map[*chain.Node]bool
-	signers map[*chain.Node][]wire.Key // who may sign an opener
-	queues  map[wire.Key]map[*chain.Node]bool
+	viability map[*chain.Node]bool
+	signers   map[*chain.Node][]wire.Key // who may sign an opener
+	queues    map[wire.Key]map[*chain.Node]bool
 }
 
 // A held change is one that an entry on the board holds.
@@ -49,7 +49,7 @@ func read(v *safety.View, known names) *board {
 
 // count takes in the votes on some of the board's entries.
 func (b *board) count(nodes ...*chain.Node) {
-	b.hopeful, b.signers, b.queues = map[*chain.Node]bool{}, map[*chain.Node][]wire.Key{}, map[wire.Key]map[*chain.Node]bool{}
+	b.viability, b.signers, b.queues = map[*chain.Node]bool{}, map[*chain.Node][]wire.Key{}, map[wire.Key]map[*chain.Node]bool{}
 	for _, n := range nodes {
 		for _, v := range n.Votes {
 			b.tops[v.Admin] = safety.Higher(b.tops[v.Admin], n.Header.Slot)
@@ -127,13 +127,13 @@ func (b *board) behind(admin wire.Key) map[*chain.Node]bool {
 // viable reports whether enough admins are left to save a candidate. Whether
 // they still have their keys is something that only people know.
 func (b *board) viable(n *chain.Node) bool {
-	ok, known := b.hopeful[n]
+	ok, known := b.viability[n]
 	if !known {
 		rest := lists.Without(b.maySign(n), b.opponents(n))
 		ok = len(n.Backers())+len(rest) >= n.Needs() && lists.Every(n.Header.Drops, func(drop wire.Hash) bool {
 			return len(b.MayDeny(rest, drop)) >= n.Shortfall(drop)
 		})
-		b.hopeful[n] = ok
+		b.viability[n] = ok
 	}
 	return ok
 }

@@ -20,7 +20,7 @@ type outlook struct {
 	backs      map[*chain.Node]bool // the admin wants it saved, and has voted for it or may
 	rank       map[*chain.Node][]int
 	crowded    bool                      // more than calmTerms wait
-	lead       []*chain.Node             // the best line
+	bestLine   []*chain.Node             // the line that ranks highest
 	places     map[wire.Hash]*chain.Node // the best candidate for each change, by the id that admins know
 }
 
@@ -43,7 +43,7 @@ func (s *Session) outlook() *outlook {
 		}
 	}
 	if best != nil {
-		o.lead = s.Line(best)
+		o.bestLine = s.Line(best)
 	}
 	o.crowded = len(lists.Filter(o.candidates, func(n *chain.Node) bool { return n.Header.Opener() })) > calmTerms
 	return o
@@ -114,12 +114,12 @@ func (s *Session) unapproved(n *chain.Node) []wire.Hash {
 // toSign returns the candidates to vote for, by slot. Opens means that the admin will start a term afterwards.
 func (o *outlook) toSign(opens bool) []*chain.Node {
 	due := func(n *chain.Node) bool { return o.backs[n] && !o.Record.Voted(n.Hash) && !o.spares(n) }
-	ahead, lead := lists.Filter(o.lead, due), lists.Set(o.lead)
+	ahead, inBestLine := lists.Filter(o.bestLine, due), lists.Set(o.bestLine)
 	return lists.Filter(o.candidates, func(n *chain.Node) bool {
 		switch {
 		case !due(n):
 			return false
-		case len(ahead) > 0 && !lead[n] && o.spoils(n, ahead[len(ahead)-1]):
+		case len(ahead) > 0 && !inBestLine[n] && o.spoils(n, ahead[len(ahead)-1]):
 			return false
 		case o.saves(n), n.Header.Opener() && !o.outgrown(n):
 			return true
@@ -129,7 +129,7 @@ func (o *outlook) toSign(opens bool) []*chain.Node {
 	})
 }
 
-// outgrown reports whether the lead starts with more than an opener holds, and no admin can prefer the opener for what it
+// outgrown reports whether the best line starts with more than an opener holds, and no admin can prefer the opener for what it
 // leaves out. Once terms have piled up that does not count, or one admin could lead the others on by adding a change to each.
 func (o *outlook) outgrown(n *chain.Node) bool {
 	own := lists.Set(o.publicIDs(n))
@@ -137,7 +137,7 @@ func (o *outlook) outgrown(n *chain.Node) bool {
 		listed := o.Ledger.Node(entry)
 		return listed == nil || !lists.Every(o.publicIDs(listed), func(id wire.Hash) bool { return own[id] })
 	}
-	return !o.crowded && len(o.lead[0].IDs) > len(n.IDs) && !slices.ContainsFunc(n.Header.Lists, passed)
+	return !o.crowded && len(o.bestLine[0].IDs) > len(n.IDs) && !slices.ContainsFunc(n.Header.Lists, passed)
 }
 
 // spoils reports whether a vote on n would rule out one on a later entry,

@@ -40,7 +40,7 @@ func (s *Session) isFree(slot chain.Slot) bool {
 	return safety.Above(slot, safety.Higher(s.Bar, s.Record.Top()))
 }
 
-// enqueue puts one change that has no place behind the lead, in an entry of its own, and reports whether it did.
+// enqueue puts one change that has no place behind the best line, in an entry of its own, and reports whether it did.
 func (o *outlook) enqueue(opt Options, r *Result) (more bool, err error) {
 	for _, c := range o.due(o.end()) {
 		end := o.queueEnd(c)
@@ -68,7 +68,7 @@ func (o *outlook) enqueue(opt Options, r *Result) (more bool, err error) {
 // this device has not seen, so it goes on a saved parent, or A4's order could be wrong. A removal can be made anew.
 func (o *outlook) queueEnd(c *named) *chain.Node {
 	unseen := o.held[c.id] == nil && slices.Contains(o.fresh, c.id)
-	if len(o.lead) == 0 || o.Frozen || !unseen && !c.removal {
+	if len(o.bestLine) == 0 || o.Frozen || !unseen && !c.removal {
 		return nil
 	}
 	end := o.end()

@@ -46,10 +46,10 @@ func (b *board) heard(parent *chain.Node) []wire.Key {
 // then by what all could. At 0 it is hopeless. Everyone grades alike, whatever their flags.
 func (b *board) grade(parent *chain.Node, heard func(safety.Suspicion) bool) (grade int) {
 	all := safety.AdminKeys(parent.Roster.Authority())
-	hopeful := b.slack(parent, all, safety.Trust) > 0
+	possible := b.slack(parent, all, safety.Trust) > 0
 	// Other admins may never make up a quorum, and then nothing would show who is present.
 	sameAdmins := !slices.ContainsFunc(b.Adopts(parent), b.changesAdmins)
-	for _, ok := range []bool{heard(safety.Distrust), heard(safety.Trust), hopeful && sameAdmins, b.slack(parent, all, safety.Distrust) > 0, hopeful} {
+	for _, ok := range []bool{heard(safety.Distrust), heard(safety.Trust), possible && sameAdmins, b.slack(parent, all, safety.Distrust) > 0, possible} {
 		if grade <<= 1; ok {
 			grade++
 		}

@@ -41,16 +41,16 @@ func (o *outlook) needsTerm(opt Options) bool {
 	})
 }
 
-// end returns the last entry of the lead, or the base if there is no line.
+// end returns the last entry of the best line, or the base if there is no line.
 func (o *outlook) end() *chain.Node {
-	if len(o.lead) == 0 {
+	if len(o.bestLine) == 0 {
 		return o.Base()
 	}
-	return o.lead[len(o.lead)-1]
+	return o.bestLine[len(o.bestLine)-1]
 }
 
 // place returns the candidate through which a change is likeliest to land, or nil.
-// Missing means that the lead does not do what the change does.
+// Missing means that the best line does not do what the change does.
 func (o *outlook) place(c *named, missing bool) *chain.Node {
 	n := o.places[c.public]
 	switch {
@@ -61,21 +61,21 @@ func (o *outlook) place(c *named, missing bool) *chain.Node {
 	case missing:
 		return nil // it is cheaper to queue it anew
 	}
-	// It may stand in the lead as part of a wider change.
-	if i := slices.IndexFunc(o.lead, func(n *chain.Node) bool { return safety.Removed(n.Roster, c.Remove...) }); i >= 0 {
-		return o.lead[i]
+	// It may stand in the best line as part of a wider change.
+	if i := slices.IndexFunc(o.bestLine, func(n *chain.Node) bool { return safety.Removed(n.Roster, c.Remove...) }); i >= 0 {
+		return o.bestLine[i]
 	}
 	return n
 }
 
 // needsPlace is needsTerm for a change that no candidate holds.
 func (o *outlook) needsPlace(c *named, calm bool) bool {
-	if len(o.lead) == 0 || o.Frozen {
+	if len(o.bestLine) == 0 || o.Frozen {
 		return true
 	}
-	free := o.canCarry(o.lead[0])
+	free := o.canCarry(o.bestLine[0])
 	switch {
-	case free && o.hopeless(o.lead[0]) && o.pressing(c, calm):
+	case free && o.hopeless(o.bestLine[0]) && o.pressing(c, calm):
 		return true
 	case o.queueEnd(c) != nil:
 		return false
@@ -90,7 +90,7 @@ func (o *outlook) stuck(c *named, place *chain.Node) bool {
 	if !o.backs[place] || o.hopeless(line[0]) || o.crowded && o.frail(line[0]) {
 		return true
 	}
-	if slices.Contains(o.repeated, c.public) && o.estranged(c, place) {
+	if slices.Contains(o.repeated, c.public) && o.shutsOutASigner(c, place) {
 		return true
 	}
 	// What is ahead may only be slow, so it gets until the change has its quorum.
@@ -102,8 +102,8 @@ func (s *Session) frail(n *chain.Node) bool {
 	return s.hides(n) || len(s.reach(n))+len(s.opponents(n)) < len(n.Judges().Admins)-1
 }
 
-// estranged reports whether an admin who has signed a change elsewhere cannot sign it in its place.
-func (o *outlook) estranged(c *named, place *chain.Node) bool {
+// shutsOutASigner reports whether an admin who has signed a change elsewhere cannot sign it in its place.
+func (o *outlook) shutsOutASigner(c *named, place *chain.Node) bool {
 	reach := o.reach(place)
 	return slices.ContainsFunc(o.candidates, func(n *chain.Node) bool {
 		return len(lists.Without(n.Backers(), reach)) > 0 && slices.Contains(o.publicIDs(n), c.public)

@@ -45,8 +45,8 @@ const (
 
 // Looking for hubs.
 const (
-	// A border tries each hub that it seeks once in Pass. A hub asks all the others at most once in Census.
-	Pass, Census = 16 * time.Second, 12 * time.Second
+	// A border tries each hub that it seeks once in Pass. A hub asks all the others at most once in CheckAll.
+	Pass, CheckAll = 16 * time.Second, 12 * time.Second
 	// The other devices of a lost site make one try between them in CrowdLook, and one by TCP too in CrowdDial.
 	// But none waits longer than LongestLook between its tries.
 	CrowdLook, CrowdDial, LongestLook = 750 * time.Millisecond, 8 * time.Second, 25 * time.Second

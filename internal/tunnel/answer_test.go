@@ -31,7 +31,7 @@ func TestOnlyANewInitiationByTheMembersOwnKeyIsAnswered(t *testing.T) {
 			{"its next", a, second, 7, true},
 		} {
 			_, message := try.by.identities[0].Initiate(b.member.Tunnel, 1, try.inner, false)
-			b.receiveLetter(a.member.Key, wire.Encode(note{Version: noteVersion, Kind: initiation, Packet: message, Stamp: try.outer}))
+			b.receiveNote(a.member.Key, wire.Encode(note{Version: noteVersion, Kind: initiation, Packet: message, Stamp: try.outer}))
 			synctest.Wait()
 			now := b.peers.find(a.member.Key).unproven.Load()
 			if (now != last) != try.answered {

@@ -34,7 +34,7 @@ func BenchmarkAnswering(b *testing.B) {
 		server := w.up("server")
 		before, sent, began := heap(), w.notes.Load(), time.Now()
 		for from, body := range notes {
-			for server.queueLetter(from, body) == ErrQueueFull {
+			for server.queueNote(from, body) == ErrQueueFull {
 				time.Sleep(time.Millisecond)
 			}
 		}

@@ -25,7 +25,7 @@ const (
 // shake works on handshakes. Replies go first, since they finish one.
 func (t *Tunnel) shake() {
 	for {
-		var l *letter
+		var l *receivedNote
 		select {
 		case l = <-t.replies:
 		default:

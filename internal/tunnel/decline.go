@@ -35,7 +35,7 @@ func (t *Tunnel) decline(v *view.View, to wire.Key, syn []byte) {
 }
 
 // readDeclined fails the connections that a peer has declined. It can fail none that go elsewhere.
-func (t *Tunnel) readDeclined(l *letter) {
+func (t *Tunnel) readDeclined(l *receivedNote) {
 	p := t.peers.find(l.from)
 	if p == nil {
 		return

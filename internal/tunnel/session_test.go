@@ -196,7 +196,7 @@ func TestClockThatWentBackwards(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		w := newWorld(t, "a", "b")
 		a, b := w.up("a"), w.up("b")
-		b.receiveLetter(a.member.Key, future)
+		b.receiveNote(a.member.Key, future)
 		time.Sleep(time.Second)
 		if b.peers.find(a.member.Key).unproven.Load() == nil {
 			t.Fatal("the initiation from the future was not accepted")
@@ -214,7 +214,7 @@ func TestReplayedNotesDisturbNothing(t *testing.T) {
 		var replays []func()
 		w.setLoss(func(from, to *node, body []byte) bool {
 			if _, err := decodeNote(body); err == nil && len(replays) < 8 {
-				replays = append(replays, func() { to.receiveLetter(from.member.Key, body) })
+				replays = append(replays, func() { to.receiveNote(from.member.Key, body) })
 			}
 			return false
 		})

@@ -130,8 +130,8 @@ type Tunnel struct {
 
 	// What handshakes wait in.
 	wanted chan *peer
-	// Letters queue by kind, so that new work cannot crowd out what is half done.
-	replies, initiations, checks chan *letter
+	// Notes queue by kind, so that new work cannot crowd out what is half done.
+	replies, initiations, checks chan *receivedNote
 	bare                         chan *bare
 	// unanswered counts the daemons that are being asked, and have no session.
 	unanswered atomic.Int32
@@ -180,7 +180,7 @@ func open(cfg Config, openStack func(*Tunnel) error) (*Tunnel, error) {
 	t := &Tunnel{
 		cfg: cfg, start: time.Now(), policy: saved.Memory.Gate(), saved: saved, moved: make(chan struct{}, 1),
 		changed: make(chan struct{}, 1), wanted: make(chan *peer, queuedControl), peopled: make(chan struct{}, 1),
-		replies: make(chan *letter, queuedControl), initiations: make(chan *letter, queuedControl), checks: make(chan *letter, queuedControl),
+		replies: make(chan *receivedNote, queuedControl), initiations: make(chan *receivedNote, queuedControl), checks: make(chan *receivedNote, queuedControl),
 		warnings: map[string][]string{}, shrunk: make(chan struct{}, 1), inquiries: newInquiries(),
 		declines: rate.NewLimiter(100, 100), bare: make(chan *bare, queuedControl), port: cfg.Mux.LocalAddr().Port(),
 	}
@@ -199,7 +199,7 @@ func open(cfg Config, openStack func(*Tunnel) error) (*Tunnel, error) {
 		t.Close()
 		return nil, err
 	}
-	cfg.Mux.Handle(packet.Handshakes, t.receiveLetter)
+	cfg.Mux.Handle(packet.Handshakes, t.receiveNote)
 	cfg.Mux.HandleTunnel(t.receive)
 	t.reading.Go(t.serveStack)
 	for range min(max(runtime.GOMAXPROCS(0)-1, 1), maxShakers) {

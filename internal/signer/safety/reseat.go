@@ -140,8 +140,8 @@ func (v *View) Adopts(parent *chain.Node) []*chain.Node {
 	return nodes
 }
 
-// Anchor returns the last saved entry up to parent.
-func (v *View) Anchor(parent *chain.Node) *chain.Node {
+// LastSaved returns the last saved entry up to parent.
+func (v *View) LastSaved(parent *chain.Node) *chain.Node {
 	if adopted := v.Adopts(parent); len(adopted) > 0 {
 		return v.Ledger.Node(adopted[len(adopted)-1].Header.Parent)
 	}

@@ -138,7 +138,7 @@ func (s *Signer) dropsOnlyTheUnsaved(c *candidate) error {
 	}
 	removes := lists.Set(c.removes())
 	gone := func(key wire.Key) bool { return removes[key] || Removed(c.parent.Roster, key) }
-	for _, e := range s.dutiesBelow(c, s.Anchor(c.parent)) {
+	for _, e := range s.dutiesBelow(c, s.LastSaved(c.parent)) {
 		h, n := &e.Header, s.Ledger.Node(e.Header.Hash())
 		// R2 and R3 see to it that a reseat and its rivals are not both saved.
 		if s.Void(h) || h.Reseat || c.Header.Reseat && n != nil && n.Roster != nil {

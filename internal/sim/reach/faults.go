@@ -174,7 +174,7 @@ func halt(struck []*Seat, begin func(*simnet.Host), end func(*Seat)) trouble {
 
 // stall holds every hub still.
 func (w *world) stall() trouble {
-	return halt(some(w.random, w.doors, len(w.doors), (*Seat).running), (*simnet.Host).Pause, (*Seat).resume)
+	return halt(some(w.random, w.hubs, len(w.hubs), (*Seat).running), (*simnet.Host).Pause, (*Seat).resume)
 }
 
 // reboot cuts the power at two thirds of the sites, or all. It comes back everywhere at once.
@@ -192,7 +192,7 @@ func (w *world) lie() trouble {
 			n--
 		}
 	}
-	struck := some(w.random, oneOf(w.random, w.doors, w.doors, w.seats), n, func(s *Seat) bool { return s.Voucher && !s.Lying })
+	struck := some(w.random, oneOf(w.random, w.hubs, w.hubs, w.seats), n, func(s *Seat) bool { return s.Voucher && !s.Lying })
 	set := func(lying bool) {
 		for _, s := range struck {
 			s.Lying = lying

@@ -42,9 +42,9 @@ func (w *world) reckonFlows() {
 
 // joins reports whether two devices run, and share a LAN or can both reach one advertised voucher.
 func (w *world) joins(a, b *Seat) bool {
-	relays := func(door *Seat) bool {
-		reaches := func(s *Seat) bool { return s == door || s.Host.Ways(door.Host).Any() }
-		return door.honest() && reaches(a) && reaches(b)
+	relays := func(hub *Seat) bool {
+		reaches := func(s *Seat) bool { return s == hub || s.Host.Ways(hub.Host).Any() }
+		return hub.honest() && reaches(a) && reaches(b)
 	}
-	return a.honest() && b.honest() && (a.Host.Ways(b.Host).LAN || !a.outside && !b.outside && slices.ContainsFunc(w.doors, relays))
+	return a.honest() && b.honest() && (a.Host.Ways(b.Host).LAN || !a.outside && !b.outside && slices.ContainsFunc(w.hubs, relays))
 }

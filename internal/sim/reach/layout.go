@@ -119,9 +119,9 @@ func (s *site) reachable() bool { return len(s.seats[0].Advertise) > 0 }
 type layout struct {
 	sites []*site
 	seats []*Seat
-	// doors holds the vouchers that advertise an address.
-	doors []*Seat
-	org   *chaintest.Org
+	// hubs holds the vouchers that advertise an address.
+	hubs []*Seat
+	org  *chaintest.Org
 	// roster is that of the first entry.
 	roster *roster.Roster
 	// stolen holds the keys that the orders remove. They run nowhere.
@@ -198,7 +198,7 @@ func (w *world) advertise(gateway *Seat, on443 bool) {
 		gateway.Host.Listen(443)
 		gateway.Advertise = append(gateway.Advertise, "tcp://"+gateway.Host.Endpoint(443).String())
 	}
-	w.doors = append(w.doors, gateway)
+	w.hubs = append(w.hubs, gateway)
 }
 
 // tether sends a laptop's traffic through a phone.
@@ -215,9 +215,9 @@ const contacts = 4
 // invite gives each device its contacts. A site that has only port 443 is invited by a voucher that offers it.
 func (w *world) invite() {
 	for _, at := range w.sites {
-		invitation := some(w.random, w.doors, contacts, nil)
-		if at.Uplink().OnlyPort != 0 && !slices.Contains(invitation, w.doors[0]) {
-			invitation[0] = w.doors[0]
+		invitation := some(w.random, w.hubs, contacts, nil)
+		if at.Uplink().OnlyPort != 0 && !slices.Contains(invitation, w.hubs[0]) {
+			invitation[0] = w.hubs[0]
 		}
 		for _, s := range at.seats {
 			s.Contacts = slices.DeleteFunc(slices.Clone(invitation), func(o *Seat) bool { return o == s })
@@ -240,7 +240,7 @@ func (w *world) enrol(lease time.Duration) {
 	}
 	w.org = chaintest.New(spec)
 	w.roster = w.org.Head.Roster
-	disks := map[bool]store.Batch{true: w.org.Disk(w.doors[0].Key, w.org.History()), false: w.org.Disk(w.stolen[0], w.org.Checkpoint())}
+	disks := map[bool]store.Batch{true: w.org.Disk(w.hubs[0].Key, w.org.History()), false: w.org.Disk(w.stolen[0], w.org.Checkpoint())}
 	for _, s := range w.seats {
 		s.disk.Write(disks[s.Voucher])
 	}

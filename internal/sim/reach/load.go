@@ -91,7 +91,7 @@ func (w *world) watchLoad() {
 func (w *world) meter(site *simnet.Site) *meter {
 	for i := len(w.meters); i <= site.Index; i++ {
 		m := &meter{name: fmt.Sprint("the hotel or phone ", i)}
-		p := Place{Uplinks: len(w.sites), Hubs: len(w.doors), Vouchers: w.Sites, M: w.roster.Authority().M()}
+		p := Place{Uplinks: len(w.sites), Hubs: len(w.hubs), Vouchers: w.Sites, M: w.roster.Authority().M()}
 		if at := w.siteAt(w.net.Sites()[i]); at != nil {
 			m.name, p.Hub = at.name, at.reachable()
 		}
@@ -142,7 +142,7 @@ func (w *world) sample() {
 func (w *world) traceLoad() {
 	var total tally
 	for p, cost := range w.Costs[Hub].Of {
-		total[p] = float64(cost.Bytes) / float64(len(w.doors))
+		total[p] = float64(cost.Bytes) / float64(len(w.hubs))
 	}
 	waiting, unleased := 0, 0
 	for _, s := range w.seats {

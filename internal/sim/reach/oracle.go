@@ -95,14 +95,14 @@ func (w *world) survey() *routes {
 	}
 	honest := slices.DeleteFunc(slices.Clone(w.seats), func(s *Seat) bool { return !s.honest() })
 	lans := make([][]*Seat, len(w.net.Sites()))
-	tolerated := min(w.roster.Authority().M()-1, (len(w.doors)-1)/3)
+	tolerated := min(w.roster.Authority().M()-1, (len(w.hubs)-1)/3)
 	for _, s := range honest {
 		lans[s.Host.Site().Index] = append(lans[s.Host.Site().Index], s)
 		answering, running := w.answering(s)
 		if s.outside {
 			s.outsideAt = w.net.Now()
 		}
-		s.outside = 2*answering <= len(w.doors)+tolerated
+		s.outside = 2*answering <= len(w.hubs)+tolerated
 		s.rejoining = answering < running && s.outsideAt > 0 && w.net.Now()-s.outsideAt < promised
 	}
 	for _, a := range honest {
@@ -112,7 +112,7 @@ func (w *world) survey() *routes {
 				r.join(a, b, Plain)
 			}
 		}
-		for _, b := range w.doors {
+		for _, b := range w.hubs {
 			if ways := a.Host.Ways(b.Host); b.honest() && (ways.UDP || ways.TCP) {
 				r.join(a, b, w.judgeStep(a, b, lan))
 			}
@@ -133,11 +133,11 @@ func (w *world) survey() *routes {
 
 // answering counts the advertised vouchers that would answer a device, liars included, and those that run.
 func (w *world) answering(s *Seat) (answering, running int) {
-	for _, door := range w.doors {
-		if !door.Host.Running() {
+	for _, hub := range w.hubs {
+		if !hub.Host.Running() {
 			continue
 		}
-		if running++; door == s || s.Host.Ways(door.Host).Any() {
+		if running++; hub == s || s.Host.Ways(hub.Host).Any() {
 			answering++
 		}
 	}
@@ -145,12 +145,12 @@ func (w *world) answering(s *Seat) (answering, running int) {
 }
 
 // judgeStep is kindOfStep, but tells Scarce steps from Private ones.
-func (w *world) judgeStep(opener, door *Seat, lan []*Seat) Kind {
-	kind := kindOfStep(opener, door, lan)
+func (w *world) judgeStep(opener, hub *Seat, lan []*Seat) Kind {
+	kind := kindOfStep(opener, hub, lan)
 	if kind != Private || opener.Voucher || opener.tethered() {
 		return kind
 	}
-	step, lower := Case{Kind: Scarce, Noticed: true, Hubs: len(w.doors), OnlyTCP: !opener.Host.Ways(door.Host).UDP}, 0
+	step, lower := Case{Kind: Scarce, Noticed: true, Hubs: len(w.hubs), OnlyTCP: !opener.Host.Ways(hub.Host).UDP}, 0
 	for _, s := range lan {
 		if s != opener && !s.Voucher && opener.Host.Ways(s.Host).LAN {
 			step.Neighbours++
@@ -167,20 +167,20 @@ func (w *world) judgeStep(opener, door *Seat, lan []*Seat) Kind {
 }
 
 // kindOfStep takes the opener's neighbours, itself among them.
-func kindOfStep(opener, door *Seat, lan []*Seat) Kind {
-	barred := func(s *Seat) bool { return !s.Host.Ways(door.Host).Any() }
+func kindOfStep(opener, hub *Seat, lan []*Seat) Kind {
+	barred := func(s *Seat) bool { return !s.Host.Ways(hub.Host).Any() }
 	switch {
 	case opener.outside && slices.ContainsFunc(lan, func(s *Seat) bool { return barred(s) && !s.tethered() }):
 		return Private
 	case opener.outside:
 		return Searched
-	case door.outside && slices.ContainsFunc(lan, func(s *Seat) bool { return barred(s) && s.Host.Way() == opener.Host.Way() }):
+	case hub.outside && slices.ContainsFunc(lan, func(s *Seat) bool { return barred(s) && s.Host.Way() == opener.Host.Way() }):
 		return Hidden
-	case door.outside:
+	case hub.outside:
 		return Offered
 	case opener.tethered() && slices.ContainsFunc(lan, func(s *Seat) bool { return s.outside && !s.tethered() }):
 		return Private
-	case opener.rejoining || door.rejoining:
+	case opener.rejoining || hub.rejoining:
 		return Searched
 	}
 	return Plain

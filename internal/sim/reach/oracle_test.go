@@ -58,14 +58,14 @@ func (d *shouter) Wake() {
 	if d.lacks != "LAN" {
 		d.Host.Broadcast(d.shout(true), shoutSize)
 	}
-	doors := d.world.doors
+	hubs := d.world.hubs
 	if d.lacks == "addresses" {
-		doors = d.Contacts[:1]
+		hubs = d.Contacts[:1]
 	}
-	for _, door := range doors {
-		d.Host.Send(door.Host.Endpoint(simnet.Port), d.shout(false), shoutSize)
-		for _, text := range door.Advertise {
-			if to := netip.MustParseAddrPort(strings.TrimPrefix(text, "tcp://")); d.lacks != "TCP" && d.world.net.Now() > warmUp && d.missing(door) {
+	for _, hub := range hubs {
+		d.Host.Send(hub.Host.Endpoint(simnet.Port), d.shout(false), shoutSize)
+		for _, text := range hub.Advertise {
+			if to := netip.MustParseAddrPort(strings.TrimPrefix(text, "tcp://")); d.lacks != "TCP" && d.world.net.Now() > warmUp && d.missing(hub) {
 				d.Net.After(3*time.Second, d.Host.Dial(to).Close)
 			}
 		}
@@ -73,7 +73,7 @@ func (d *shouter) Wake() {
 }
 
 // missing peeks, to spare the uplinks: a dial is of use only if the two differ.
-func (d *shouter) missing(door *Seat) bool { return d.Held() != door.Held() && !door.Lying && !d.Lying }
+func (d *shouter) missing(hub *Seat) bool { return d.Held() != hub.Held() && !hub.Lying && !d.Lying }
 
 func (d *shouter) Opened(c *simnet.Conn) { c.Send(d.shout(true), shoutSize) }
 

@@ -33,7 +33,7 @@ type conn struct {
 	endpoint tcpip.Endpoint
 	queue    *waiter.Queue
 	layer    *layer
-	// wrote is the census period of its last Write.
+	// wrote is the counting period of its last Write.
 	wrote   *int64
 	evicted context.Context
 }
@@ -62,14 +62,14 @@ func (c conn) Read(b []byte) (int, error) {
 	return n, err
 }
 
-// A census counts the connections that have written in this second or the last.
-type census struct {
+// A writerCount counts the connections that have written in this second or the last.
+type writerCount struct {
 	mu                  sync.Mutex
 	period, now, before int64
 }
 
 // count notes a writer, by the last period in which it was seen, and returns how many there are.
-func (c *census) count(seen *int64) int64 {
+func (c *writerCount) count(seen *int64) int64 {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if period := time.Now().Unix(); period != c.period {

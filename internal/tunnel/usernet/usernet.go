@@ -67,7 +67,7 @@ type built struct {
 type layer struct {
 	*stack.Stack
 	link    *link
-	writers census
+	writers writerCount
 	open    register
 }
 

@@ -26,34 +26,34 @@ import (
 
 const deskName = "approve.admin4.test"
 
-// A frontDoor is a gateway and its desk's port, as anyone on the internet meets them. No browser comes, so the signer is empty.
-type frontDoor struct {
+// A deskPort is a gateway and its desk's port, as anyone on the internet meets them. No browser comes, so the signer is empty.
+type deskPort struct {
 	loopback
 	addr  string
 	flags []string
 }
 
-func newFrontDoor(t *testing.T) frontDoor {
+func newDeskPort(t *testing.T) deskPort {
 	t.Parallel()
-	d := frontDoor{loopback: loopback{t, t.TempDir()}}
+	d := deskPort{loopback: loopback{t, t.TempDir()}}
 	d.addr = d.freeTCP()
 	d.flags = []string{"desk", "admin4", "--url", "https://" + deskName, "--listen", d.addr, "--signer", "."}
 	d.write("signer.wasm.gz", "")
 	return d
 }
 
-func (d frontDoor) must(err error) {
+func (d deskPort) must(err error) {
 	if d.t.Helper(); err != nil {
 		d.t.Fatal(err)
 	}
 }
 
-func (d frontDoor) write(name, text string) {
+func (d deskPort) write(name, text string) {
 	d.must(os.WriteFile(filepath.Join(d.dir, name), []byte(text), 0o644))
 }
 
 // certify writes site.pem, and returns the desk's arguments with it.
-func (d frontDoor) certify(left time.Duration, more ...string) []string {
+func (d deskPort) certify(left time.Duration, more ...string) []string {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	d.must(err)
 	template := &x509.Certificate{
@@ -69,12 +69,12 @@ func (d frontDoor) certify(left time.Duration, more ...string) []string {
 	return append(append(d.flags[:len(d.flags):len(d.flags)], "--cert", "site.pem", "--cert-key", "site.pem"), more...)
 }
 
-func (d frontDoor) dial(from string) (*tls.Conn, error) {
+func (d deskPort) dial(from string) (*tls.Conn, error) {
 	dialer := &net.Dialer{Timeout: 10 * time.Second, LocalAddr: &net.TCPAddr{IP: net.ParseIP(from)}}
 	return tls.DialWithDialer(dialer, "tcp", d.addr, &tls.Config{ServerName: deskName, InsecureSkipVerify: true})
 }
 
-func (d frontDoor) call(conn net.Conn, path, token, body string) int {
+func (d deskPort) call(conn net.Conn, path, token, body string) int {
 	d.t.Helper()
 	req, err := http.NewRequest(map[bool]string{true: "GET", false: "POST"}[body == ""], "https://"+deskName+"/api/"+path, strings.NewReader(body))
 	d.must(err)
@@ -88,7 +88,7 @@ func (d frontDoor) call(conn net.Conn, path, token, body string) int {
 }
 
 // pair uses a link as a browser would, and returns the connection and the token.
-func (d frontDoor) pair(link string) (net.Conn, string) {
+func (d deskPort) pair(link string) (net.Conn, string) {
 	d.t.Helper()
 	conn, err := d.dial("127.0.0.1")
 	d.must(err)
@@ -102,7 +102,7 @@ func (d frontDoor) pair(link string) (net.Conn, string) {
 }
 
 func TestALostPhoneIsShutOutOfARunningDesk(t *testing.T) {
-	d := newFrontDoor(t)
+	d := newDeskPort(t)
 	stopDaemon := d.found()
 	link, _ := d.serve("gateway", d.certify(time.Hour)...)
 	lost, token := d.pair(link)
@@ -122,7 +122,7 @@ func TestALostPhoneIsShutOutOfARunningDesk(t *testing.T) {
 }
 
 func TestAFloodOfSlowRequestsKeepsNoAdminOut(t *testing.T) {
-	d := newFrontDoor(t)
+	d := newDeskPort(t)
 	d.found()
 	link, _ := d.serve("gateway", d.certify(time.Hour)...)
 	before, token := d.pair(link)
@@ -148,7 +148,7 @@ func TestAFloodOfSlowRequestsKeepsNoAdminOut(t *testing.T) {
 }
 
 // watch runs a command until the test ends. says waits for it to print something.
-func (d frontDoor) watch(cmd *exec.Cmd) (says func(text string)) {
+func (d deskPort) watch(cmd *exec.Cmd) (says func(text string)) {
 	out, err := os.CreateTemp(d.dir, "printed")
 	d.must(err)
 	cmd.Stdout, cmd.Stderr = out, out
@@ -166,7 +166,7 @@ func (d frontDoor) watch(cmd *exec.Cmd) (says func(text string)) {
 }
 
 func TestAnExpiredCertificateIsNeverServedInSilence(t *testing.T) {
-	d := newFrontDoor(t)
+	d := newDeskPort(t)
 	d.found()
 	d.watch(d.command("gateway", d.certify(-time.Minute)...))("the certificate expired")
 	d.wait("the refused desk has ended", func() bool { _, err := net.Dial("tcp", d.addr); return err != nil })
@@ -186,7 +186,7 @@ func TestADeskStartedByRootGivesItUp(t *testing.T) {
 	if os.Geteuid() != 0 {
 		t.Skip("needs root")
 	}
-	d := newFrontDoor(t)
+	d := newDeskPort(t)
 	d.found()()
 	d.must(exec.Command("sh", "-c", `chmod 755 "$0/.." && chown -R 61003:61003 "$0"`, d.dir).Run())
 	daemon := d.command("gateway", "up", "--userspace")

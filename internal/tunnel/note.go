@@ -66,8 +66,8 @@ type note struct {
 	Finding Finding `cbor:"13,keyasint,omitzero"`
 }
 
-// A letter is a note as it arrived: from a known sender, but perhaps replayed.
-type letter struct {
+// A receivedNote is a note as it arrived: from a known sender, but perhaps replayed.
+type receivedNote struct {
 	from wire.Key
 	note
 }
@@ -103,14 +103,14 @@ func (t *Tunnel) post(to *peer, n note) {
 	}
 }
 
-// receiveLetter runs on the Mux's reader, so it only queues.
-func (t *Tunnel) receiveLetter(from wire.Key, body []byte) {
-	if refusal := t.queueLetter(from, body); refusal != "" {
+// receiveNote runs on the Mux's reader, so it only queues.
+func (t *Tunnel) receiveNote(from wire.Key, body []byte) {
+	if refusal := t.queueNote(from, body); refusal != "" {
 		t.counts.drop(refusal, 1)
 	}
 }
 
-func (t *Tunnel) queueLetter(from wire.Key, body []byte) wire.Refusal {
+func (t *Tunnel) queueNote(from wire.Key, body []byte) wire.Refusal {
 	if len(body) > maxNoteBytes {
 		return wire.ErrOversized
 	}
@@ -142,15 +142,15 @@ func (t *Tunnel) queueLetter(from wire.Key, body []byte) wire.Refusal {
 		queue = t.checks
 	}
 	select {
-	case queue <- &letter{from, n}:
+	case queue <- &receivedNote{from, n}:
 		return ""
 	default:
 		return ErrQueueFull
 	}
 }
 
-// read takes a letter from its queue.
-func (t *Tunnel) read(l *letter) {
+// read takes a note from its queue.
+func (t *Tunnel) read(l *receivedNote) {
 	n, v := l.note, t.cfg.View()
 	m, ok := v.Member(l.from)
 	if !ok || m.Phone() {
