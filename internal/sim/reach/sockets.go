@@ -7,6 +7,7 @@ import (
 
 	"qmesh/internal/overlay"
 	"qmesh/internal/packet"
+	"qmesh/internal/replica"
 	"qmesh/internal/route"
 	"qmesh/internal/sim/simnet"
 	"qmesh/internal/timing"
@@ -26,10 +27,19 @@ func describe(m overlay.Message) string {
 	return fmt.Sprintf("%s flags %05b digest %x", [...]string{overlay.Have: "have", overlay.Want: "want", overlay.Ask: "ask", overlay.Answer: "answer"}[m.Kind], m.Flags, m.Digest>>47&0xff)
 }
 
+// describeLease goes by the one key of a lease.Message, which follows that of the voucher's message.
+func describeLease(body []byte) string {
+	_, payload, _ := replica.Unframe(body)
+	return [...]string{1: ", ask", ", answer", ", request", ", reply", ", wait", ", refer", ", call", ", reading"}[payload[3]]
+}
+
 func (d *stack) tracePacket(verb string, hop route.Hop, p *datagram) {
 	text := p.Purpose().String()
 	if m, err := overlay.Decode(p.Body); p.Purpose() == Checks && err == nil {
 		text = describe(m)
+	}
+	if p.Type == packet.Message && p.Purpose() == Leases {
+		text += describeLease(p.Body)
 	}
 	if p.Type == packet.Message {
 		text += fmt.Sprintf(" (%s to %s)", d.Label(p.From), d.Label(p.To))
@@ -38,7 +48,7 @@ func (d *stack) tracePacket(verb string, hop route.Hop, p *datagram) {
 		text += fmt.Sprintf(" [%#x %s]", h.Kind, d.Label(h.Key))
 	}
 	if p.Type != packet.Beacon {
-		d.Trace("%s %v #%d: %s", verb, hop.Addr, hop.Stream, text)
+		d.Trace("%s %v #%d: %d bytes of %s", verb, hop.Addr, hop.Stream, p.Size(), text)
 	}
 }
 
