@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -41,10 +42,26 @@ type dialPort struct {
 type dialledConn struct {
 	*net.TCPConn
 	dialler *dialler
+	address string
+	port    dialPort
+	heard   atomic.Bool
 }
 
+func (c *dialledConn) Read(b []byte) (int, error) {
+	n, err := c.TCPConn.Read(b)
+	if n > 0 {
+		c.heard.Store(true)
+	}
+	return n, err
+}
+
+// Close counts the dial as failed if nothing ever came, as when only the kernel of a stalled hub has accepted it.
 func (c *dialledConn) Close() error {
 	c.dialler.mu.Lock()
+	if c.dialler.conns[c] && !c.heard.Load() {
+		_ = c.SetLinger(0) // or the kernel would keep the port
+		c.dialler.failed[c.address] = c.port
+	}
 	delete(c.dialler.conns, c)
 	c.dialler.mu.Unlock()
 	return c.TCPConn.Close()
@@ -92,7 +109,7 @@ func (d *dialler) end(address string, cancel *context.CancelCauseFunc, port dial
 		d.failed[address] = port
 		return nil
 	}
-	c := &dialledConn{conn.(*net.TCPConn), d}
+	c := &dialledConn{TCPConn: conn.(*net.TCPConn), dialler: d, address: address, port: port}
 	d.conns[c] = true
 	return c
 }

@@ -100,8 +100,9 @@ func TestAConnectionEndsOnlyWithItsSourceAddress(t *testing.T) {
 	}
 }
 
+// This test and the next are not parallel. A process that another test starts holds a
+// copy of every socket until it has called exec, and a dial that finds its port held takes another.
 func TestFailedDialsShareOneNATEntry(t *testing.T) {
-	t.Parallel()
 	ns.Need(t, "nft")
 	laptop, router, inside := newLaptop(t)
 	router.Run("nft", `table ip dead { set ports { type inet_service; flags dynamic; }
@@ -117,6 +118,31 @@ func TestFailedDialsShareOneNATEntry(t *testing.T) {
 	_, ports, found := strings.Cut(router.Run("nft", "list set ip dead ports"), "elements")
 	if !found || strings.Contains(ports, ",") {
 		t.Errorf("the dials came from the ports%s", ports)
+	}
+}
+
+func TestDialsToAStalledHubShareOneNATEntry(t *testing.T) {
+	laptop, router, inside := newLaptop(t)
+	router.Shell("ip addr add 203.0.113.1/32 dev lo")
+	stalled, err := ns.Inside(router, func() (net.Listener, error) { return net.Listen("tcp", "203.0.113.1:443") })
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer stalled.Close()
+	w, sources := newWatch(inside), map[string]bool{}
+	for range 10 {
+		conn, err := ns.Inside(laptop, func() (net.Conn, error) { return w.dials.dial(t.Context(), "203.0.113.1:443") })
+		if err != nil {
+			t.Fatal(err)
+		}
+		sources[conn.LocalAddr().String()] = true
+		if _, err := conn.Write([]byte("hello")); err != nil {
+			t.Fatal(err)
+		}
+		conn.Close()
+	}
+	if len(sources) != 1 {
+		t.Errorf("the dials came from %v", sources)
 	}
 }
 

@@ -133,6 +133,9 @@ func (c *Conn) Send(body any, size int) {
 // Answered reports whether the far end's kernel has accepted a dial, which its program may not have.
 func (c *Conn) Answered() bool { return c.acked > 0 }
 
+// greeted reports whether the program at the far end of a dial has sent anything.
+func (c *Conn) greeted() bool { return c.expected > 1 }
+
 // Unsent returns how many bytes wait for room in the window.
 func (c *Conn) Unsent() int { return length(c.unacked[min(c.inFlight, len(c.unacked)):]) }
 
@@ -148,6 +151,9 @@ func (c *Conn) Close() {
 	switch {
 	case c.state >= closing:
 	case !c.Answered():
+		c.end()
+	case c.Dialled && !c.greeted():
+		c.transmit(segment{kind: reset}, nil, 0)
 		c.end()
 	default:
 		c.state = closing
