@@ -132,8 +132,8 @@ type Directory struct {
 	wants           []lookupAt
 	news            []news
 	wantsAt, newsAt time.Duration
-	// turn takes the sources in turn, at the times that refresh gives.
-	turn            int
+	// compared counts the comparisons, which take the sources in turn, at the times that refresh gives.
+	compared        int
 	refresh, saving timing.Backoff
 	unsaved         bool
 }
@@ -143,7 +143,7 @@ func New(cfg Config, site Site, now time.Duration, v *view.View) *Directory {
 	d := &Directory{
 		cfg: cfg, site: site, now: now, view: v,
 		entries: map[wire.Key]*entry{}, names: map[string]*resolution{}, twins: map[wire.Key]time.Duration{},
-		own: own{run: cfg.Rand.Uint64() | 1, eager: true},
+		own: own{run: cfg.Rand.Uint64() | 1, since: now, place: cfg.Rand.Float64(), eager: true},
 	}
 	for _, h := range cfg.Hints {
 		if h.Key != cfg.Key && len(h.Addrs) > 0 && CheckAddrs(h.Addrs) == nil {

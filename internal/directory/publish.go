@@ -21,8 +21,9 @@ type own struct {
 	// signing slows a run of changes. While a twin is about, nothing is signed before quiet.
 	signing timing.Backoff
 	quiet   time.Duration
-	// turn is this device's place in the time over which its site publishes. The first holder of an eager device need not wait for it.
-	turn  time.Duration
+	// Since since, it has waited for its turn, which is its place from 0 to 1 among its neighbours. The first holder of an eager device need not wait.
+	since time.Duration
+	place float64
 	eager bool
 	// published has an entry for each voucher that should hold record.
 	published map[wire.Key]*publication
@@ -58,10 +59,15 @@ func (d *Directory) Describe(l Location) time.Duration {
 	return pace.Never
 }
 
-// takeTurn spreads a site's publishing, so that its rate does not grow with the site.
+// turn is when the record may leave the site. It waits as long as the site may take to settle, and then for its place, so that the site's
+// rate does not grow with its size. A device that has just started knows few of its neighbours, so the turn moves as it meets them.
+func (d *Directory) turn() time.Duration {
+	return d.own.since + timing.Meet + time.Duration((1+d.own.place)*float64(d.site.Size())*float64(timing.Stagger))
+}
+
 func (d *Directory) takeTurn() {
-	if d.own.turn <= d.now {
-		d.own.turn = d.now + time.Duration(d.cfg.Rand.Int64N(1+int64(d.site.Size())*int64(timing.Stagger)))
+	if d.turn() <= d.now {
+		d.own.since = d.now
 	}
 }
 
@@ -105,12 +111,13 @@ func (d *Directory) publish() (next time.Duration) {
 		return pace.Never
 	}
 	published, next := map[wire.Key]*publication{}, pace.Never
+	turn, hasWay := d.turn(), len(o.record.Homes)+len(o.record.Borders) > 0
 	for i, key := range d.audience() {
 		pub := cmp.Or(o.published[key], &publication{})
 		published[key] = pub
 		free := d.site.Near(key) || slices.Contains(d.links.Sources, key) || d.voucher
-		if first := i == 0 && o.eager; !free && !first && d.now < o.turn {
-			next = min(next, o.turn)
+		if first := i == 0 && o.eager && hasWay; !free && !first && d.now < turn {
+			next = min(next, turn)
 			continue
 		}
 		limit := most
@@ -124,7 +131,7 @@ func (d *Directory) publish() (next time.Duration) {
 		next = min(next, pub.retry.At)
 	}
 	o.published = published
-	o.eager = o.eager && (d.now < o.turn || len(o.record.Homes)+len(o.record.Borders) == 0)
+	o.eager = o.eager && (d.now < turn || !hasWay)
 	return next
 }
 

@@ -79,8 +79,8 @@ func (d *Directory) compare() (next time.Duration) {
 				c.Held = append(c.Held, edition{ID: packet.IDOf(key)})
 			}
 		}
-		d.tell(sources[d.turn%len(sources)], ByRoute, records{Compare: c})
-		d.turn++
+		d.tell(sources[d.compared%len(sources)], ByRoute, records{Compare: c})
+		d.compared++
 	}
 	return d.refresh.At
 }

@@ -58,8 +58,9 @@ const (
 const (
 	// Rechoose is the shortest pause between two choices of links.
 	Rechoose = 50 * time.Millisecond
-	// For Meet a device waits for its LAN to show itself. A choice that may yet change is dialled after Steady.
-	Meet, Steady = 300 * time.Millisecond, 1500 * time.Millisecond
+	// For Meet a device waits for its LAN to show itself. A choice that may yet change is dialled after Steady,
+	// or after Spare if the device has a link to its gateway.
+	Meet, Steady, Spare = 300 * time.Millisecond, 1500 * time.Millisecond, 4 * time.Second
 	// A dial fails after Handshake. A link ends after HangUp without an answer, since QUIC might wait as long again.
 	Handshake, HangUp = 10 * time.Second, 10 * time.Second
 	// A peer that is not wanted is remembered for Forget. One that the user named is kept for Linger.
@@ -111,7 +112,7 @@ const (
 	// Publishing is retried after between PublishFirst and PublishMost, or PublishWaiting while a device awaits admission.
 	PublishFirst, PublishMost, PublishWaiting = time.Second, 30 * time.Minute, 10 * time.Second
 	// Stagger is each device's share of the time over which a site publishes beyond its LAN.
-	Stagger = 300 * time.Millisecond
+	Stagger = 40 * time.Millisecond
 	// Republish repairs a holder that lost its disk. Daily would cost a hub almost as much as all lease renewals.
 	Republish = 7 * 24 * time.Hour
 	// Refresh is the longest wait between two comparisons of the hubs' records.
