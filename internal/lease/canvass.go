@@ -39,6 +39,9 @@ func (c *canvass) next() time.Duration {
 	return c.due
 }
 
+// failing reports whether the first try has had its time.
+func (c *canvass) failing(now time.Duration) bool { return c.tries > 1 || c.tries == 1 && now >= c.due }
+
 // ask returns whom to ask now. The first try takes the first few of peers. Patience follows the
 // measured delay, from least to three times that, and then tries slow down to one in limit.
 func (c *canvass) ask(now time.Duration, peers []wire.Key, first int, least, limit time.Duration) []wire.Key {

@@ -133,10 +133,11 @@ func (k *Keeper) takeOff() {
 	}
 }
 
-// central reports whether this device asks the panel itself.
+// central reports whether this device asks the panel itself. A member of it that is behind NAT first tries its hubs.
 func (k *Keeper) central(around *Surroundings, panel []wire.Key) bool {
 	hub := around.isHub(k.self) || k.now.Boot < k.relay.hubTill || len(around.Hubs) == 0
-	return k.facts.counts(k.self) && (hub || slices.Contains(panel, k.self))
+	unaided := len(k.uplinks(around)) == 0 || k.relay.canvass.failing(k.now.Boot)
+	return k.facts.counts(k.self) && (hub || unaided && slices.Contains(panel, k.self))
 }
 
 // fetch makes one try.
@@ -145,14 +146,14 @@ func (k *Keeper) fetch(f *flight) {
 	around, before := k.cfg.Host.Surroundings(), c.tries
 	panel, rest := k.panel(&around)
 	unserved := func(v wire.Key) bool { return !slices.Contains(f.served, v) }
-	request := f.request
+	request, patience := f.request, relayPatience
 	var list, beyond []wire.Key
 	var first int
 	var reason bool
 	if k.central(&around, panel) {
 		list, beyond, first = keep(panel, unserved), rest, max(m, leastWitnesses+1)-len(f.served)
 		if f.request.Fresh {
-			first += m - 1 // somebody is waiting, so liars must cost no time
+			first = max(first, min(first+m-1, len(keep(list, around.isHub)))) // somebody is waiting, so liars among the hubs must cost no time
 		}
 		reason = len(c.working)+len(f.served) < 2*m-1 // the panel may be out of reach
 	} else {
@@ -160,10 +161,14 @@ func (k *Keeper) fetch(f *flight) {
 		reason = len(f.served) > 0 // leases can be had, and its hubs may not relay
 		if len(list) == 0 && k.plain(k.self) {
 			list, reason = k.downhill(&around), true // they may be too old to read the log
+			if c.tries == 0 && !f.carries(k.self) {
+				// The asker tries others itself. If each relay did too, a request would multiply at every hop, and outlive its need.
+				patience = lapsedRetry
+			}
 		}
 		reason = reason && len(c.working) < min(m, len(list))
 	}
-	for _, v := range c.ask(now, list, max(first, 0), relayPatience, lapsedRetry) {
+	for _, v := range c.ask(now, list, max(first, 0), patience, lapsedRetry) {
 		k.send(v, Message{Request: &request})
 	}
 	widen := c.tries >= widenFrom && reason || c.tries%widenEvery == 0
@@ -229,4 +234,9 @@ func (k *Keeper) passOn(f *flight, r *Reply) {
 	for i, request := range f.batch {
 		k.send(request.device, Message{Reply: &Reply{Nonce: request.Nonce, Path: slices.Concat(f.paths[i], r.Path), Grant: r.Grant}})
 	}
+}
+
+// carries reports whether the flight holds a request of a device.
+func (f *flight) carries(device wire.Key) bool {
+	return slices.ContainsFunc(f.batch, func(r *request) bool { return r.device == device })
 }

@@ -29,7 +29,9 @@ func (k *Keeper) panel(around *Surroundings) (panel, rest []wire.Key) {
 	// Each device starts at a different place, except for those that it knows to be answering.
 	turn := int(binary.BigEndian.Uint16(k.self[len(k.self)-2:])) % max(len(panel), 1)
 	first := keep(append([]wire.Key{k.self}, around.Sources...), func(v wire.Key) bool { return slices.Contains(panel, v) })
-	return union(first, panel[turn:], panel[:turn]), rest
+	panel = union(first, panel[turn:], panel[:turn])
+	// A confirmation costs a thin uplink dear, so the others behind NAT come last.
+	return union(keep(panel, func(v wire.Key) bool { return v == k.self || around.isHub(v) }), panel), rest
 }
 
 // relays returns whom the device asks for its own lease, best first: its gateway, and then the
