@@ -136,12 +136,10 @@ func (s *Site) list(v *view.View, wanted func(*neighbour) bool) (keys []wire.Key
 	return keys
 }
 
-// interval keeps a LAN to about one beacon every timing.Beacon, whatever its size.
+// interval keeps a LAN to about one beacon every timing.Beacon, whatever its size. Nothing tells a device that
+// a cut in its LAN has healed, and the order that it lacks may be on the other side, so a small part beacons as often as it checks.
 func (s *Site) interval() time.Duration {
-	if len(s.neighbours) == 0 {
-		return timing.LoneBeacon
-	}
-	return max(timing.BorderBeacon, time.Duration(len(s.neighbours))*timing.Beacon)
+	return max(timing.IdleCheck, time.Duration(len(s.neighbours))*timing.Beacon)
 }
 
 // SetBorder says whether this device is a border.
@@ -166,7 +164,7 @@ func (s *Site) Deadline() time.Duration { return s.next }
 func (s *Site) Announce(now time.Duration) (_ packet.Packet, ok bool) {
 	wait, ask, claims := s.interval(), AskNobody, s.border && len(s.neighbours) > 0
 	if claims {
-		wait = timing.BorderBeacon
+		wait = min(wait, timing.BorderBeacon)
 	}
 	answered := s.greeted > 0 && s.greeted < greetings && len(s.neighbours) >= enough
 	switch {
@@ -228,9 +226,6 @@ func (s *Site) Saw(now time.Duration, v *view.View, key wire.Key, addr netip.Add
 	}
 	if !s.Near(key) {
 		s.Changed = true
-		if len(s.neighbours) == 0 {
-			s.next = min(s.next, now+timing.BorderBeacon)
-		}
 	}
 	n := cmp.Or(s.neighbours[key], &neighbour{})
 	n.addr, n.heard, s.neighbours[key] = addr, now, n
@@ -242,9 +237,9 @@ func (s *Site) Lose(key wire.Key) {
 	delete(s.neighbours, key)
 }
 
-// Expire forgets the neighbours that have missed three beacons.
+// Expire forgets the neighbours that have missed three beacons or more.
 func (s *Site) Expire(now time.Duration) {
-	before, silence := len(s.neighbours), 3*s.interval()
+	before, silence := len(s.neighbours), 3*max(s.interval(), timing.BorderBeacon)
 	maps.DeleteFunc(s.neighbours, func(_ wire.Key, n *neighbour) bool { return now-n.heard > silence })
 	s.Changed = s.Changed || len(s.neighbours) < before
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"qmesh/internal/roster"
+	"qmesh/internal/timing"
 	"qmesh/internal/view"
 	"qmesh/internal/wire"
 )
@@ -70,5 +71,13 @@ func TestOnlyBeaconsFromTheLANMakeNeighboursAndStrangersAreBounded(t *testing.T)
 	}
 	if got := len(siteOf(1, 2*maxStrangers).Nearby(nobody)); got != maxStrangers {
 		t.Errorf("%d strangers are nearby", got)
+	}
+}
+
+func TestDevicesThatHaveForgottenEachOtherMeetWithinACheck(t *testing.T) {
+	for s, last := siteOf(1, 0), time.Duration(0); last < time.Hour; last = s.Deadline() {
+		if _, ok := s.Announce(last); !ok || s.Deadline()-last > timing.IdleCheck {
+			t.Fatalf("after %v a lone device is silent until %v", last, s.Deadline())
+		}
 	}
 }

@@ -117,6 +117,9 @@ func (n *Node) report(kind Kind, to wire.Key, nonce uint32) Message {
 	if n.lost {
 		m.Flags |= Lost
 	}
+	if n.lacking && n.near(to) {
+		m.Flags |= Lacking
+	}
 	if p != nil && n.neighbour(p) {
 		m.Silent = n.silentHubs
 	}
@@ -150,6 +153,7 @@ func (n *Node) asked(from wire.Key, m Message) {
 		n.takeNames(p, m.Silent)
 	}
 	p.digest = m.Digest
+	n.takeLack(p, m.Flags)
 	if m.Digest != 0 && m.Digest.beyond(n.digest()) > 0 && p.role == source { // in case the order does not follow
 		n.recheck(p, n.now+timing.Round)
 	}
@@ -177,6 +181,7 @@ func (n *Node) answered(from wire.Key, m Message) {
 	p.answerTo = askedAt
 	n.hear(p)
 	n.takeNames(p, m.Silent)
+	n.takeLack(p, m.Flags)
 	if restarted := m.Flags&Linked == 0 && askedAt-p.linkedAt > timing.Early; restarted && p.linked() {
 		n.hangUp(p)
 	}

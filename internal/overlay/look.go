@@ -19,6 +19,8 @@ import (
 type looking struct {
 	// short is set while the device lacks hubs that answer, and offline while it has none.
 	short, offline bool
+	// warned is set on a border while a neighbour on its LAN lacks hubs. Its own may be lying that all is well.
+	warned bool
 	// lost is set while too few hubs are in reach to be sure that this is the main part of the mesh.
 	lost bool
 	// touchedAt is when it was last in touch with that part.
@@ -67,6 +69,7 @@ func (n *Node) judge() {
 		}
 	}
 	n.short = stranded || unproven || n.lacking
+	n.warned = n.border && slices.ContainsFunc(n.peers, func(p *peer) bool { return p.lacking && !p.silent && n.neighbour(p) })
 	n.offline = n.short && (stranded || !slices.ContainsFunc(n.far, n.lately))
 
 	lost, silentHubs := n.findLost(), n.findSilentHubs()
@@ -141,6 +144,14 @@ func (n *Node) takeNames(p *peer, names []byte) {
 	}
 }
 
+// takeLack notes whether a neighbour on the LAN lacks hubs.
+func (n *Node) takeLack(p *peer, flags Flags) {
+	if lacking := flags&Lacking != 0 && n.near(p.key); lacking != p.lacking {
+		p.lacking = lacking
+		n.wake(n.now)
+	}
+}
+
 // markNamed marks the hubs that any neighbour names.
 func (n *Node) markNamed() {
 	var names []byte
@@ -184,7 +195,7 @@ func (n *Node) sought(p *peer) bool {
 	switch {
 	case p.role >= guest, p.tries > 0 && !p.silent: // it is being asked anyway
 		return false
-	case n.short, p.doubted, n.lost && !n.border:
+	case n.short, n.warned, p.doubted, n.lost && !n.border:
 		return true
 	}
 	return n.border && p.named || n.hub() && (p.silent || p.askedAt == longAgo)
@@ -206,7 +217,7 @@ func (n *Node) look() {
 		return
 	}
 	way := Wide
-	if routine := !n.short && !next.silent && !next.named && !n.lost; routine || n.crowded() {
+	if routine := !n.short && !n.warned && !next.silent && !next.named && !n.lost; routine || n.crowded() {
 		way = Direct
 	}
 	n.ask(next, way)
@@ -247,20 +258,20 @@ func (n *Node) dialInTurn(sought []*peer) {
 }
 
 // turn is when a hub may be looked at. The looks are spread evenly, so that each of those sought has one in a pass.
-// A hub that has not been tried lately, or from this address, comes after a shorter gap.
+// A hub that has waited a whole pass, as when their number changes, or has not been tried from this address, comes after a shorter gap.
 func (n *Node) turn(p *peer, sought int) time.Duration {
 	gap, quick := timing.Pass/time.Duration(sought), min(timing.FirstPass/time.Duration(len(n.targets)), timing.LookGap)
-	switch stale := p.askedAt < max(n.now-2*timing.Pass, n.movedAt); {
+	switch {
 	case n.crowded():
-		gap = crowdGap(n.neighbours)
+		return max(p.askedAt+timing.FirstPass, n.lookedAt+crowdGap(n.neighbours))
 	case p.doubted:
 		return n.lookedAt + quick
-	case stale || !p.silent && n.short:
+	case p.askedAt < n.movedAt || !p.silent && n.short:
 		gap = quick
 	case n.offline: // so nothing crosses the uplink
 		gap = min(gap, time.Second)
 	}
-	return max(p.askedAt+timing.FirstPass, n.lookedAt+gap)
+	return max(p.askedAt+timing.FirstPass, n.lookedAt+quick, min(n.lookedAt+gap, p.askedAt+timing.Pass))
 }
 
 // While a site is lost, the devices that are no borders look too, in case one has a way out that the borders lack. Each

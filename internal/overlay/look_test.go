@@ -2,6 +2,7 @@ package overlay
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -322,4 +323,51 @@ func TestAnOrderCrossesTunnelsThatOutliveEveryHub(t *testing.T) {
 	if n := w.count(time.Minute, toServer); n > int(time.Minute/timing.FirstPass) {
 		t.Errorf("a tunnel cost %d checks in a minute", n)
 	}
+}
+
+func TestAHubsTurnIsNotPutOffWhenAnotherReturns(t *testing.T) {
+	for second := range 16 {
+		t.Run(fmt.Sprint(second), func(t *testing.T) {
+			t.Parallel()
+			w := settled(t, 8, 1, 1, 1, 1, 1, 1, 1, 1, 1)
+			gateway, dead := w.sites[8][0], []*device{}
+			for _, site := range w.sites[:8] {
+				if len(dead) < 2 && !slices.Contains(linksOffSite(gateway), site[0]) {
+					site[0].off, dead = true, append(dead, site[0])
+				}
+			}
+			w.pass(time.Minute + time.Duration(second)*time.Second)
+			dead[0].off = false
+			var last time.Duration
+			w.count(2*time.Minute, func(from, to *device, _ Send) bool {
+				if from != gateway || to != dead[1] {
+					return false
+				}
+				if waited := w.Now() - last; last > 0 && waited > timing.Pass+time.Second/2 {
+					t.Errorf("it waited %v", waited)
+				}
+				last = w.Now()
+				return true
+			})
+			if last == 0 {
+				t.Error("it was never looked at")
+			}
+		})
+	}
+}
+
+func TestABorderWhoseHubLiesLearnsFromItsNeighboursThatItMustLook(t *testing.T) {
+	t.Parallel()
+	w := settled(t, 8, 1, 1, 1, 1, 1, 1, 1, 1, 6, 1)
+	w.sites[8][0].off = true
+	w.pass(time.Minute)
+	border := w.sites[8][slices.IndexFunc(w.sites[8], func(d *device) bool { return !d.off && len(linksOffSite(d)) == 1 })]
+	liar := linksOffSite(border)[0]
+	way := w.sites[slices.IndexFunc(w.sites, func(s []*device) bool { return s[0] != liar })][0]
+	liar.lying = true
+	w.drops = func(from, to *device, _ Send) bool {
+		open := from == liar || to == liar || from == border && to == way || from == way && to == border
+		return (from.site == 8) != (to.site == 8) && !open
+	}
+	w.wantBarred(w.sites[9][0].sign(), Bound(Case{RTT: rtt, Split: true}), border)
 }

@@ -41,6 +41,8 @@ const (
 	_
 	// Source: the sender counts on the receiver for news.
 	Source
+	// Lacking: the sender is on the receiver's LAN, and too few hubs answer it.
+	Lacking
 )
 
 // A Name stands for an order's bytes.

@@ -73,6 +73,7 @@ type peer struct {
 
 	// These are from its checks. repeats counts the answers in a row with one digest that is not this device's.
 	lost     bool
+	lacking  bool
 	digest   Digest
 	names    []byte
 	repeats  int

@@ -97,8 +97,8 @@ const (
 
 // The LAN.
 const (
-	// Beacon is how often a whole LAN sends one, and LoneBeacon how often a device with no neighbours does.
-	Beacon, LoneBeacon = 4 * time.Second, 2 * time.Minute
+	// Beacon is how often a whole LAN sends one. No device sends more than one in IdleCheck, and a lone one sends that many.
+	Beacon = 4 * time.Second
 	// BorderBeacon is how often a border says so. Three misses end the claim.
 	BorderBeacon = 30 * time.Second
 	// Call is how often a whole LAN calls for a missing device, and how soon a newcomer asks again.
