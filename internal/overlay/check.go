@@ -117,7 +117,7 @@ func (n *Node) report(kind Kind, to wire.Key, nonce uint32) Message {
 	if n.lost {
 		m.Flags |= Lost
 	}
-	if n.lacking && n.near(to) {
+	if n.lacking && !n.voucher && n.near(to) {
 		m.Flags |= Lacking
 	}
 	if p != nil && n.neighbour(p) {

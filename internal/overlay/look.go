@@ -19,7 +19,7 @@ import (
 type looking struct {
 	// short is set while the device lacks hubs that answer, and offline while it has none.
 	short, offline bool
-	// warned is set on a border while a neighbour on its LAN lacks hubs. Its own may be lying that all is well.
+	// warned is set on a border while another on its LAN lacks hubs. Its own may be lying that all is well.
 	warned bool
 	// lost is set while too few hubs are in reach to be sure that this is the main part of the mesh.
 	lost bool

@@ -41,7 +41,7 @@ const (
 	_
 	// Source: the sender counts on the receiver for news.
 	Source
-	// Lacking: the sender is on the receiver's LAN, and too few hubs answer it.
+	// Lacking: the sender is a border on the receiver's LAN, and too few hubs answer it.
 	Lacking
 )
 
