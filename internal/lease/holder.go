@@ -167,6 +167,7 @@ func (k *Keeper) finishRenewal() {
 	renewed := h.canvass.open && !h.lapsed() && h.prompt.nth(k.facts.Roster.Authority().M()) >= h.since
 	if renewed && (!h.settling || len(h.witnesses) >= k.witnessesNeeded()) {
 		h.settling = false
+		k.relay.withdraw(k.self)
 		h.renewAt(k.now.Boot + k.renewalGap())
 	}
 }

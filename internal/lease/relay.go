@@ -38,11 +38,17 @@ type flight struct {
 	request Request
 	paths   []Path
 	left    time.Duration
+	// own is set while it carries a request of this device's, and downhill while it has no hub to go to.
+	own, downhill bool
 	// served lists the vouchers whose grants will do, and passed those whose grants have gone on.
 	served, passed []wire.Key
 	// early holds grants that name what this device does not hold yet.
 	early map[wire.Key]*Reply
 }
+
+// favour reports whether a flight goes downhill for others alone. That has a single try, since they try again
+// themselves. If each relay did too, a request would multiply at every hop and outlive its need.
+func (f *flight) favour() bool { return f.downhill && !f.own }
 
 func (k *Keeper) enqueue(r *request) {
 	rl := &k.relay
@@ -65,9 +71,17 @@ func (k *Keeper) enqueue(r *request) {
 	rl.queue[r.asker] = r
 }
 
+// withdraw drops this device's own request, which has been served some other way.
+func (rl *relay) withdraw(self wire.Key) {
+	delete(rl.queue, asker{self, Own})
+	if rl.flight != nil {
+		rl.flight.own = false
+	}
+}
+
 func (k *Keeper) stepRelay() {
 	rl, now := &k.relay, k.now.Boot
-	if f := rl.flight; f != nil && k.landed(f) {
+	if f := rl.flight; f != nil && (k.landed(f) || f.favour() && now >= rl.canvass.due) {
 		rl.flight, rl.canvass.open, rl.turn = nil, false, 0
 	} else if f != nil && now >= rl.canvass.next() && now-f.left > k.facts.nonceLife() {
 		k.recall(f)
@@ -120,6 +134,7 @@ func (k *Keeper) takeOff() {
 	var nonces []Nonce
 	for _, r := range f.batch {
 		nonces, f.request.Fresh = append(nonces, r.Nonce), f.request.Fresh || r.Fresh
+		f.own = f.own || r.device == k.self
 	}
 	if len(nonces) == 1 {
 		nonces = append(nonces, k.mint.nonce(now)) // or a reply to the flight would look like one to its asker
@@ -153,20 +168,25 @@ func (k *Keeper) fetch(f *flight) {
 	if k.central(&around, panel) {
 		list, beyond, first = keep(panel, unserved), rest, max(m, leastWitnesses+1)-len(f.served)
 		if f.request.Fresh {
-			first = max(first, min(first+m-1, len(keep(list, around.isHub)))) // somebody is waiting, so liars among the hubs must cost no time
+			// Somebody is waiting, so liars must cost no time. But if a hub is to spare, the vouchers behind NAT are left for the second try.
+			hubs := len(keep(list, around.isHub))
+			if hubs <= first {
+				hubs = len(list)
+			}
+			first = min(first+m-1, hubs)
 		}
 		reason = len(c.working)+len(f.served) < 2*m-1 // the panel may be out of reach
 	} else {
 		list, beyond, first, request.Relay = k.uplinks(&around), panel, 1, true
 		reason = len(f.served) > 0 // leases can be had, and its hubs may not relay
-		if len(list) == 0 && k.plain(k.self) {
+		f.downhill = len(list) == 0 && k.plain(k.self)
+		if f.downhill {
 			list, reason = k.downhill(&around), true // they may be too old to read the log
-			if c.tries == 0 && !f.carries(k.self) {
-				// The asker tries others itself. If each relay did too, a request would multiply at every hop, and outlive its need.
-				patience = lapsedRetry
-			}
 		}
 		reason = reason && len(c.working) < min(m, len(list))
+	}
+	if f.favour() {
+		patience = lapsedRetry
 	}
 	for _, v := range c.ask(now, list, max(first, 0), patience, lapsedRetry) {
 		k.send(v, Message{Request: &request})
@@ -234,9 +254,4 @@ func (k *Keeper) passOn(f *flight, r *Reply) {
 	for i, request := range f.batch {
 		k.send(request.device, Message{Reply: &Reply{Nonce: request.Nonce, Path: slices.Concat(f.paths[i], r.Path), Grant: r.Grant}})
 	}
-}
-
-// carries reports whether the flight holds a request of a device.
-func (f *flight) carries(device wire.Key) bool {
-	return slices.ContainsFunc(f.batch, func(r *request) bool { return r.device == device })
 }
