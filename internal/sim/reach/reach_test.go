@@ -38,11 +38,8 @@ func passes(t *testing.T, seeds uint64, o Options, checks ...Check) Summary {
 func TestOrdersReachEveryConnectedDevice(t *testing.T) {
 	t.Parallel()
 	for size, seeds := range map[Size]uint64{Tiny: 150, Small: 10} {
-		checks := []Check{CutOff, Leased, Sealed, NoCrash}
-		if size == Tiny { // docs/simulator.md lists the checks that larger sites still miss
-			checks = append(checks, Recovery, NATEntries)
-		}
-		s := passes(t, seeds, Options{Size: size}, checks...)
+		// docs/simulator.md lists the checks on load that seeds still miss.
+		s := passes(t, seeds, Options{Size: size}, CutOff, Recovery, Leased, Sealed, NATEntries, NoCrash)
 		if s.Waits[Searched][0].Count == 0 || s.Flows.Count == 0 {
 			t.Errorf("%s: no route was searched for, or no tunnel timed", size)
 		}
@@ -67,6 +64,11 @@ func TestTheMeshRecoversFromAStormAndAStall(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestLargeSitesAreIdleSoonAfterTheyStart(t *testing.T) {
+	t.Parallel()
+	passes(t, 1, Options{Size: Crowded, Fault: "hubs stall"}, CutOff, Recovery, Leased, Sealed, NoCrash)
 }
 
 // BenchmarkSeed gives the cost of one seed, of the sizes that seeds draw.
