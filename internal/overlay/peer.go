@@ -201,11 +201,8 @@ func (n *Node) tend(p *peer) {
 // Whatever depends on a device's rank on its LAN changes as its neighbours start.
 func (n *Node) steadyAfter(p *peer) time.Duration {
 	byRank := !n.voucher && n.neighbours > 0 && !slices.Contains(n.gateways, p.key)
-	switch first := n.first(); {
-	case p.role == guest || p.best && !byRank:
+	if p.role == guest || p.best && !byRank {
 		return 0
-	case byRank && first != nil && first.linked() && slices.Contains(n.gateways, first.key):
-		return timing.Spare
 	}
 	return timing.Steady
 }

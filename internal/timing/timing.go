@@ -58,9 +58,8 @@ const (
 const (
 	// Rechoose is the shortest pause between two choices of links.
 	Rechoose = 50 * time.Millisecond
-	// For Meet a device waits for its LAN to show itself. A choice that may yet change is dialled after Steady,
-	// or after Spare if the device has a link to its gateway.
-	Meet, Steady, Spare = 300 * time.Millisecond, 1500 * time.Millisecond, 4 * time.Second
+	// For Meet a device waits for its LAN to show itself. A choice that may yet change is dialled after Steady.
+	Meet, Steady = 300 * time.Millisecond, 1500 * time.Millisecond
 	// A dial fails after Handshake. A link ends after HangUp without an answer, since QUIC might wait as long again.
 	Handshake, HangUp = 10 * time.Second, 10 * time.Second
 	// A peer that is not wanted is remembered for Forget. One that the user named is kept for Linger.
