@@ -268,8 +268,10 @@ func (n *Node) turn(p *peer, sought int) time.Duration {
 		return n.lookedAt + quick
 	case p.askedAt < n.movedAt || !p.silent && n.short:
 		gap = quick
-	case n.offline: // so nothing crosses the uplink
-		gap = min(gap, time.Second)
+	case n.offline && n.voucher:
+		gap = min(gap, timing.GatewayLook)
+	case n.offline:
+		gap = min(gap, timing.OfflineLook)
 	}
 	return max(p.askedAt+timing.FirstPass, n.lookedAt+quick, min(n.lookedAt+gap, p.askedAt+timing.Pass))
 }

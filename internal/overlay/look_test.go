@@ -151,6 +151,22 @@ func TestASiteReturnsThroughAFew(t *testing.T) {
 	}
 }
 
+func TestAnOfflineSiteFindsAnyOneHubInSeconds(t *testing.T) {
+	t.Parallel()
+	for hub := range 12 {
+		w := settled(t, 12, slices.Repeat([]int{1}, 13)...)
+		healed := false
+		w.drops = func(from, to *device, _ Send) bool {
+			open := healed && (from.site == hub || to.site == hub)
+			return (from.site == 12) != (to.site == 12) && !open
+		}
+		order := w.sites[0][0].sign()
+		w.pass(time.Minute)
+		healed = true
+		w.wantBarred(order, 5*time.Second)
+	}
+}
+
 func TestAFewDeadGatewaysCostOnlyALookEachPass(t *testing.T) {
 	w := coOp(t)
 	for _, site := range []int{1, 2, 25, 26} {

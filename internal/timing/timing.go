@@ -50,6 +50,8 @@ const (
 	// The other devices of a lost site make one try between them in CrowdLook, and one by TCP too in CrowdDial.
 	// But none waits longer than LongestLook between its tries.
 	CrowdLook, CrowdDial, LongestLook = 750 * time.Millisecond, 8 * time.Second, 25 * time.Second
+	// With no hub at all the uplink is free. A device then makes a try in OfflineLook, and a gateway in GatewayLook.
+	OfflineLook, GatewayLook = time.Second, 300 * time.Millisecond
 	// Tries are at most LookGap apart, and close enough to get round all the hubs in FirstPass.
 	FirstPass, LookGap = 3 * time.Second, 50 * time.Millisecond
 )
