@@ -84,6 +84,7 @@ the day, often from a busy machine, and serve to compare options. [Performance](
 | [simulator](simulator.md) | What makes the simulator able to fail, and what did it find? |
 | [judging-reach](judging-reach.md) | How do we know that an order reaches every connected device, whatever has failed? |
 | [simulating-overload](simulating-overload.md) | What must the simulator charge for to see a collapse, and which one was left? |
+| [keeping-to-budgets](keeping-to-budgets.md) | Which rules were missing where a site passed its budget, or a heal was found late? |
 | [figures](figures.md) | What did the first release measure, and what has become slower since? |
 | [lab](lab.md) | How does the lab measure without disturbing, and judge without trusting? |
 | [independent-check](independent-check.md) | Do the promises hold on TUN behind real NAT, and are the tests that their authors changed still strict? |

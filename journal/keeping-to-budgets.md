@@ -1,0 +1,64 @@
+# Keeping to the budgets
+
+**Problem.** With load [in the simulator](simulating-overload.md), a tenth of the seeds passed a site's budget, a few were not idle again in time,
+and three of 52,500 missed the cut-off. I traced seeds packet by packet, and looked for the rule that each kind lacked.
+
+## The cut-off
+
+| seed at 60e7159 | what happened | the rule now |
+|---|---|---|
+| 30378 | a laptop's LAN came back after three minutes. It and its gateway had forgotten each other, a lone device sent a beacon every 2 minutes, and the gateway's hubs lied | a device with few neighbours or none sends one as often as it checks, every 10 s |
+| 34835 | a border's one hub lied that all was well. The other borders lacked hubs and looked, but only this one had a way out | a border that lacks hubs says so on its LAN, and then all the borders look |
+| 35041 | looks were 16 s divided by the number of hubs sought. When two became one, the next came 16 s after the look at the other, and so 24 s after its own | no hub waits more than a pass |
+
+The second leaves a gap. An ordinary device looks only when its site is lost, and a lying hub can keep the borders from thinking so.
+Counting every hub that is silent to a border would close it, but a site with only port 443 would then be lost for ever. I did not build that.
+
+`quick-heals` gives a site 7 s to find one hub of twelve, and it took 7.5. A second try at a hub takes no new NAT entry, so a gateway with no hub now tries three a second and not one.
+
+## Leases at a start
+
+Confirmations were over half of a small site's lease bytes. The figures are for 120 `tiny` and 16 `small` seeds: a site's mean lease bytes a second, and the seeds that miss any check.
+
+| design | tiny | small | lease tests |
+|---|---|---|---|
+| before | 309; 6 | 805; 9 | pass |
+| hubs first on the panel, a gateway behind NAT asks a hub before the panel, and 2 s of patience on the way down a LAN | 250; 4 | 618; 10 | not run |
+| and a confirmation at most once a second, with 1 s of patience at a relay | 231; 6 | 750; 7 | not run |
+| the same with 1.5 s at a relay and 2 s at a device | 158; 3 | 477; 5 | not run |
+| that patience, with confirmations as before and the records' fix below | 179; 5 | 463; 6 | leases miss their 3, 4, 5 and 10 s |
+| 1 s of patience for a relay's first try alone | 208; 4 | 683; 8 | too many laptops go off site |
+
+So the bytes come from impatience. A request that waits for a confirmation takes longer than half a second, the asker turns to everyone, and each of them starts another.
+But the same half second is what gets round a lost packet or a dead hub, and speed comes before bytes. I kept only the second row's order of asking.
+Patience that follows a "wait" might have both, and is untried.
+
+**Requests outlived their need.** A device with no hub passes a request to its lower neighbours. Each of those retried for itself, to three more, for 15 s after the last device had its lease.
+Longer patience did not end it, since a slow hub outlasts any. Nor did dropping a device's own request once it was served. What did was that a relay makes one try for another, and only the asker repeats.
+
+## Records at a start
+
+A device took its turn to publish when it first signed a record. It then knew no neighbours, so its turn came at once, with a record that named no way to it. It published again over 33 s.
+Now the turn moves as it meets them, and a site of 110 publishes between 5 and 9 s. At one such simulated site that took records from 238 kB to 147, and it is idle in time.
+
+On real daemons, 110 devices with no gateway behind 1 Mbit/s carried 262 kB in their first 15 s, and 268 in 35, in one run. Earlier runs had 294 to 321, and the target is 250.
+
+## NAT entries
+
+A stalled hub's kernel accepts each dial, so each counted as a success and the next left from a new port. A connection that never brought a byte now counts as a failed dial.
+The most entries at a `tiny` site fell from 127 to 56, and at a `small` one from 227 to 180. With dozens of hubs the budget still can't be met, since each border must try each hub in 16 s.
+
+The test of that port was flaky. A child process holds a copy of every socket until it calls exec, so the port was sometimes still taken. Beside a loop that starts processes it failed 12 times of 12, and alone none.
+
+## Tried and dropped
+
+| idea | result |
+|---|---|
+| a device with a link to its gateway waits 4 s before it dials by rank, not 1.5 | misses fell from 5 and 6 to 3 and 5. But at a site with only port 443 the handshakes then came after it should have been idle |
+| a voucher that has started polls the others a quarter as often | those polls are why `wide` seeds miss `recovery` at a start. But recovery then takes over a minute, and a seal meanwhile took 13,000 to 16,000 messages |
+
+## What is left
+
+- A start at a site with no UDP, or on a satellite, takes up to about 320 kB. TCP's own packets and the handshakes are half of it.
+- When hubs come back from a stall, they answer all that was queued within a second or two.
+- A voucher that lies, and so never catches up, polls for a seal or asks for grants for as long as it lies.
