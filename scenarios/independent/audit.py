@@ -18,7 +18,7 @@ from terms import PROPOSING, Terms
 NEVER = math.inf
 SPREAD = 30  # seconds that a removal may take to reach a connected device
 SETTLE = 5  # seconds that a device syncs after a start or a wake
-REOPEN = 35  # seconds that a lapsed device may take to get past a false gateway and a false deputy
+REOPEN = 35  # seconds that a lapsed device may take to get past a false gateway and a false lease relay
 SLACK = 0.3  # for a grant that was on its way when the network was cut
 WORD = 2  # seconds that a withdrawal, or a signature that suspends, may take to reach a busy device
 MOST = 3  # devices that one admin can suspend
@@ -458,7 +458,7 @@ def lapse(run):
 
 
 def reopens(run):
-    """No device is lapsed after 35 s in touch with Q honest vouchers, whatever its gateway and deputy do."""
+    """No device is lapsed after 35 s in touch with Q honest vouchers, whatever its gateway and lease relay do."""
     for d in sorted(run.honest):
         since = None
         for e in run.by[d] + run.of["ended"]:

@@ -104,7 +104,7 @@ CASES = [
     ("cut_off", "stampede", "a thief is heard after 30 s", lambda ev: hear(ev, "ward1-9", "ward1-17", 70)),
     ("returns", "stampede", "a sleeper hears a thief", lambda ev: hear(ev, "ward1-2", "ward1-17", 41)),
     ("lapse", "reseat", "a probe passes before the reseat", lambda ev: hear(ev, "clinic2-4", "clinic2-5", 40)),
-    ("reopens", "deputies", "a false wait holds a device for good", lambda ev: drop(ev, find(ev, kind="leased", device="ward1-1"))),
+    ("reopens", "false-waits", "a false wait holds a device for good", lambda ev: drop(ev, find(ev, kind="leased", device="ward1-1"))),
     ("fresh", "bare-quorum", "a connected device has 91% left", lambda ev: commands(ev, "status")[-1].update(stdout='{"lease_left": 2240}')),
     ("receipts", "receipts", "a silent device is said to have signed", lambda ev: retell(ev, '"signed":[', '"signed":["silent-2",')),
     ("receipts", "receipts", "a device in reach is left out", lambda ev: retell(ev, '"clinic6-2",', "")),

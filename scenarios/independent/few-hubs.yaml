@@ -2,7 +2,7 @@
 # TCP alone. Two of the three withhold, which is M-1. Later they behave, and the third
 # dies. Each time, thieves behind the walls are removed.
 version: 1
-name: few-doors
+name: few-hubs
 seed: 950888
 lease: 48h
 sites:

@@ -1,9 +1,9 @@
-# Five clinics lapse, each with two thieves among four laptops, so that some deputies
+# Five clinics lapse, each with two thieves among four laptops, so that some lease relays
 # are thieves. When the uplinks return, two gateways falsely say to wait and one is
 # dead. Thieves replay grants or pass nothing on. Laptops that were off while their
 # neighbours lapsed come back to packets that have waited for them.
 version: 1
-name: deputies
+name: false-waits
 seed: 950555
 lease: 16s
 sites:
