@@ -26,7 +26,7 @@ the product itself failed two.
 |---|---|---|
 | With every hub dead, a removal stayed at the site that signed it, while the thief's punched tunnels went on | `TestEveryHubDown`: the thief was heard for 36.2 s, until the hubs returned. At 56a1ef9 it was 0.16 s | a lost device checks its tunnels' other ends: 4.3, 4.7 and 3.5 s in three runs |
 | Importing withdrawn signatures said "took 6 new objects", and not that they were withdrawn. They did not count | the scenario `taken-back`. The six were the signatures' dates | dates no longer hide the refusal |
-| A locum's open connection was reset 24 s before the expiry | `TestALocumsExpiry`, in one run of three. A laptop on an old disk took the expiry 0.5 s before its lease brought the date | connections end only once the date is known to have passed. The gate is shut meanwhile, as before |
+| A locum's open connection was reset 24 s before the expiry | `TestALocumsExpiry`, in one run of four. A laptop on an old disk took the expiry 0.5 s before its lease brought the date | connections end only once the date is known to have passed. The gate is shut meanwhile, as before |
 | The tool could not load a device that held an entry past its voters' quota, and so signed nothing there | a seed of the log simulator, during the review below | loading leaves such an entry out |
 
 The first came from the rule that control traffic goes only by the hubs. The missing rule is that an order must cross wherever a thief's packets can.
@@ -35,6 +35,8 @@ stands needs no search and no new entry in a NAT, and costs nothing while the hu
 
 Two failures were the stories' own. One took the refusal of a file of withdrawn signatures for an error. The other expected one round of `approve --all` to seat a successor,
 where a race with a removal had moved that entry and it took two.
+A third was the shell's: both paused daemons vanished with no word when the shell that had started the run in the background exited. A stopped `sleep` does the same,
+so run the stories in the foreground. The record now has a dead daemon's wait status.
 
 The runs were on a machine of 32 cores with a load of 150 to 270, before and after the new WireGuard data path. With 18 sites behind 3 hubs, two of them dead or paused,
 no thief at a connected site was heard after the deciding command had returned. At a site that regained one hub by TCP alone, it was last heard 0.4 s after.

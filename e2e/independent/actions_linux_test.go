@@ -1,6 +1,7 @@
 package independent
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -37,7 +38,7 @@ func (w *world) crash(as kind, devices ...*device) func() {
 	since := w.now()
 	for _, d := range devices {
 		if stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", d.daemon.PID)); strings.Contains(string(stat), ") Z ") {
-			w.note(event{Kind: crashed, Who: d.Name})
+			w.note(event{Kind: crashed, Who: d.Name, Text: "wait status" + string(stat[bytes.LastIndexByte(stat, ' '):])})
 		}
 		d.daemon.Stop(os.Kill)
 		d.watches[len(d.watches)-1].Stop(os.Kill)
