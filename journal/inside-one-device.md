@@ -11,7 +11,7 @@ A loop in one process hides this. One signature takes 48 µs there, and 70 to 11
 |---|---|---|
 | the datagram to the gate | about 55 µs warm, 80 to 120 cold | one signature, and opening one datagram |
 | a gateway tells 69 devices | about 260 µs warm | one `sendmmsg` on loopback, where the sender also pays to wake each receiver |
-| the second after | 3 to 5 ms | the kernel's share of nine syncs: the bar, and two commits with a stamp each |
+| the second after | nine syncs | the bar, and two commits with a stamp each. In profiles the commits alone took 2 to 5 ms |
 
 ## What each change gained
 
@@ -28,8 +28,8 @@ Single runs there differ by 10 ms or so.
 | the reader keeps a large stack | profile: growing stacks had taken 51 µs. With the next row, idle: the gate 212 µs became 169 |
 | 1 ms of timer slack | with the last row, idle: 61 ms became 42. With that row and a faster signature library in place of this one, 57 |
 | all of an order's copies in one `sendmmsg`, and not 32 at a time | idle: 48 ms, so nothing that I could measure. It is less code |
-| an order that falls over a LAN does not rise again | in `overlay`'s test, 400 copies on a LAN of 70 became 203 |
-| fewer surveys of what waits, where only the log hears of them | they had been 10% of a burst's profile |
+| an order that falls over a LAN does not rise again | in `overlay`'s test, 400 copies on a LAN of 70 became 203. With the next row, idle, in three runs of 20 removals: 48 ms became 31, and the reader 164 µs became 57 |
+| fewer surveys of what waits, where only the log hears of them | they had been 10% of a burst's profile. With the last row, one run of `burst` completed 86 removals in time where one before had 76 |
 
 **The early signatures.** Devices already remembered good signatures, yet the profile showed most of them verifying five. After 20 pushes a gateway holds news until a lull of a second, and the benchmark's
 fifth admin signs a second after the fourth. That lull is now 250 ms while a removal is open. The memory also had 256 slots chosen by a hash, so two of one order's signatures
@@ -73,3 +73,8 @@ In a profile of 1,000 daemons before the last two changes, a device used 1.2 ms 
 since a gateway that is waiting for a core loses the race to its borders. The collector, the bar's sync, the monitor and the scheduler took 0.1 each.
 
 In the next second it used 12 ms by that profile, and 19 by the kernel's count. The database was 5 of the 12, most of it in the kernel, contending for the one disk. The replica was 1.8, and waking up 2.1. Nothing else reached 1.
+Over all these changes the kernel's count went only from 22 ms to 20: I made the order cheap, and hardly what follows it.
+
+A gateway still takes 1.8 ms to tell 69 devices. In a profile most of its fan-out was the kernel delivering on loopback and waking each receiver, which a network card would not ask of it. I have no figure on one.
+
+`burst` still fails on these machines, as it [often did](bursts.md). The admins' commands wait for a core behind 1,000 daemons, and the profile has no peak: the replica 18%, tunnels 16%, the scheduler 13%, and the monitor, the database and the collector 9% each.
