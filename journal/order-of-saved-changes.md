@@ -6,7 +6,7 @@ A saved change must never be reordered. At 044c252 honest admins reordered them 
 
 | how we knew | what happened |
 |---|---|
-| Two of three admins save a change at a laptop that is offline. The third proposes another, and one of the two helps | The opener held both in the order of two hashes. The older one landed last in 53 of 96 trials, and in 17 of 48 when the helper had been told "saved" |
+| Two of three admins save a change at a laptop that is offline. The third proposes another, and one of the two helps | The opener held both in the order of two hashes. The older one landed last in 53 of 96 trials, and in 17 of 48 when that admin had been told "saved" |
 | Simulator seed 90037592 | A chain was saved with x before y. So was an opener that had guessed y before x. The next opener knew of the second only, and followed it |
 | One removal, saved at two desks under two ids | It was logged twice |
 | One admin who lists entries and shows them late | It held off five, six or seven honest admins for good |
@@ -90,6 +90,6 @@ draft an opener which it may sign. So such openers are still signed, and only no
 
 That was not enough. The liar offered each admin an opener that left out the next admin's votes, and signing it kept that admin from signing an honest one.
 Once terms have piled up, each admin now picks a **lead**: the opener that the most admins can still sign, among those whose lists it holds. It signs nothing
-that would bar it from the lead. An opener that lists everything can be signed by all, and nothing that the liar shows later changes that. One that shuts out a single
-admin still reaches a quorum with the liar's own vote, and if the liar takes that back it counts as shut out too. If the lead shuts out two, the admin opens a term.
+that would bar it from the best line. An opener that lists everything can be signed by all, and nothing that the liar shows later changes that. One that shuts out a single
+admin still reaches a quorum with the liar's own vote, and if the liar takes that back it counts as shut out too. If the best line shuts out two, the admin opens a term.
 This is an argument and a test, not a proof: admins have no leader and no timeouts, and a liar who also controls what each desk hears can delay them.
