@@ -14,7 +14,7 @@ and three of 52,500 missed the cut-off. I traced seeds packet by packet, and loo
 The second leaves a gap. An ordinary device looks only when its site is lost, and a lying hub can keep the borders from thinking so.
 Counting every hub that is silent to a border would close it, but a site with only port 443 would then be lost for ever. I did not build that.
 
-`quick-heals` gives a site 7 s to find one hub of twelve, and it took 7.5. A second try at a hub takes no new NAT entry, so a gateway with no hub now tries three a second and not one.
+`quick-heals` gives a site 7 s to find one hub of twelve, and it took 7.5. A second try at a hub takes no new NAT entry, so a gateway with no hub now tries three a second and not one. The slowest of four sites then took 3.5 s, in one run.
 
 ## Leases at a start
 
@@ -42,11 +42,15 @@ A device took its turn to publish when it first signed a record. It then knew no
 Now the turn moves as it meets them, and a site of 110 publishes between 5 and 9 s. At one such simulated site that took records from 238 kB to 147, and it is idle in time.
 
 On real daemons, 110 devices with no gateway behind 1 Mbit/s carried 262 kB in their first 15 s, and 268 in 35, in one run. Earlier runs had 294 to 321, and the target is 250.
+`scenarios/reach/thin-site-starts.yaml`, in which one of them is up beforehand, carried 243 kB in one run on a quieter machine.
 
 ## NAT entries
 
 A stalled hub's kernel accepts each dial, so each counted as a success and the next left from a new port. A connection that never brought a byte now counts as a failed dial.
 The most entries at a `tiny` site fell from 127 to 56, and at a `small` one from 227 to 180. With dozens of hubs the budget still can't be met, since each border must try each hub in 16 s.
+
+Twenty real devices in an outage of 150 s took 285 entries before these changes and 290 after, side by side on a quiet machine.
+One run after them on an overloaded machine took 379, and I did not find why.
 
 The test of that port was flaky. A child process holds a copy of every socket until it calls exec, so the port was sometimes still taken. Beside a loop that starts processes it failed 12 times of 12, and alone none.
 
@@ -59,6 +63,6 @@ The test of that port was flaky. A child process holds a copy of every socket un
 
 ## What is left
 
-- A start at a site with no UDP, or on a satellite, takes up to about 320 kB. TCP's own packets and the handshakes are half of it.
+- A start at a site with no UDP, or on a satellite, takes about 300 to 330 kB. TCP's own packets and the handshakes are half of it.
 - When hubs come back from a stall, they answer all that was queued within a second or two.
 - A voucher that lies, and so never catches up, polls for a seal or asks for grants for as long as it lies.
