@@ -18,7 +18,7 @@ the thief could not shake hands with a peer that had restarted, so it was not he
 The firewall now lets in lanes 1 and 2, and the same flow has 2,000 messages heard. A rule fails any story whose thief learns of its fate.
 
 **It can fail.** `TestEachRuleCanFail` spoils a made-up record for each rule. A build that ignores expiry and quarantine failed both stories that it was given, and
-the product itself failed two.
+the product itself failed three.
 
 ## What it found
 
@@ -28,6 +28,7 @@ the product itself failed two.
 | Importing withdrawn signatures said "took 6 new objects", and not that they were withdrawn. They did not count | the scenario `taken-back`. The six were the signatures' dates | dates no longer hide the refusal |
 | A locum's open connection was reset 24 s before the expiry | `TestALocumsExpiry`, in one run of four. A laptop on an old disk took the expiry 0.5 s before its lease brought the date | connections end only once the date is known to have passed. The gate is shut meanwhile, as before |
 | The tool could not load a device that held an entry past its voters' quota, and so signed nothing there | a seed of the log simulator, during the review below | loading leaves such an entry out |
+| A paused laptop resumed, and passed 48 messages that had waited in its socket, 44 of them sent after the thief's removal 35 s before. It barred the key 7 ms after it resumed | `TestManySitesBehindFewHubs`, in one run of the four in which that laptop resumed | **not fixed.** The missing rule is that a long standstill is a sleep, after which a device syncs first. The clock sees only the machine's sleep |
 
 The first came from the rule that control traffic goes only by the hubs. The missing rule is that an order must cross wherever a thief's packets can.
 Links between gateways behind NAT would also do it, but they need searches, which is what [collapsed large meshes](search-storms.md). A check on a tunnel that already
@@ -39,7 +40,7 @@ A third was the shell's: both paused daemons vanished with no word when the shel
 so run the stories in the foreground. The record now has a dead daemon's wait status.
 
 The runs were on a machine of 32 cores with a load of 150 to 270, before and after the new WireGuard data path. With 18 sites behind 3 hubs, two of them dead or paused,
-no thief at a connected site was heard after the deciding command had returned. At a site that regained one hub by TCP alone, it was last heard 0.4 s after.
+no thief at a connected site was heard after the deciding command had returned, but for that paused laptop. At a site that regained one hub by TCP alone, it was last heard 0.4 s after.
 
 ## Tests that their authors changed
 
