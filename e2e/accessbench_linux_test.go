@@ -8,10 +8,10 @@ import (
 	"testing"
 	"time"
 
-	"qmesh/internal/chain/chaintest"
-	ns "qmesh/internal/netnstest"
-	"qmesh/internal/roster"
-	"qmesh/internal/wire"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain/chaintest"
+	"qmesh/internal/core/roster"
+	ns "qmesh/internal/proof/netnstest"
 )
 
 // BenchmarkAccessAt9800Members times what a user waits for, on two real daemons

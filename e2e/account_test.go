@@ -12,13 +12,13 @@ import (
 	"testing"
 	"time"
 
-	"qmesh/internal/account"
-	"qmesh/internal/incident"
-	"qmesh/internal/lab/labtest"
-	"qmesh/internal/lab/scenario"
-	"qmesh/internal/roster"
-	"qmesh/internal/store"
-	"qmesh/internal/wire"
+	"qmesh/internal/base/store"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/account"
+	"qmesh/internal/core/roster"
+	"qmesh/internal/device/incident"
+	"qmesh/internal/proof/lab/labtest"
+	"qmesh/internal/proof/lab/scenario"
 )
 
 // rowsOn returns the rows of a device's CSV whose action has some text, by the names of their columns.

@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"qmesh/internal/netnstest"
+	"qmesh/internal/proof/netnstest"
 )
 
 func (d deskPort) served() *x509.Certificate {

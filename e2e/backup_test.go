@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"qmesh/internal/api"
-	"qmesh/internal/lab/labtest"
-	"qmesh/internal/lab/record"
-	"qmesh/internal/lab/scenario"
+	"qmesh/internal/device/api"
+	"qmesh/internal/proof/lab/labtest"
+	"qmesh/internal/proof/lab/record"
+	"qmesh/internal/proof/lab/scenario"
 )
 
 // The backup has two days of lease left, and the device that is restored from it can reach only the thief.

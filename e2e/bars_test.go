@@ -9,13 +9,13 @@ import (
 	"testing"
 	"time"
 
-	"qmesh/internal/api"
-	"qmesh/internal/chain"
-	"qmesh/internal/lab/disk"
-	"qmesh/internal/lab/labtest"
-	"qmesh/internal/lab/record"
-	"qmesh/internal/lab/scenario"
-	"qmesh/internal/store"
+	"qmesh/internal/base/store"
+	"qmesh/internal/core/chain"
+	"qmesh/internal/device/api"
+	"qmesh/internal/proof/lab/disk"
+	"qmesh/internal/proof/lab/labtest"
+	"qmesh/internal/proof/lab/record"
+	"qmesh/internal/proof/lab/scenario"
 )
 
 // fillDisk also uses up the free pages inside the database, in a lab with one admin and four clinics.

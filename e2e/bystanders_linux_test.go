@@ -10,8 +10,8 @@ import (
 	"testing"
 	"time"
 
-	"qmesh/internal/api"
-	ns "qmesh/internal/netnstest"
+	"qmesh/internal/device/api"
+	ns "qmesh/internal/proof/netnstest"
 )
 
 const forwards = "echo 1 >/proc/sys/net/ipv4/ip_forward\n"

@@ -7,10 +7,10 @@ import (
 	"testing"
 	"time"
 
-	"qmesh/internal/lab"
-	"qmesh/internal/lab/check"
-	"qmesh/internal/lab/labtest"
-	"qmesh/internal/lab/scenario"
+	"qmesh/internal/proof/lab"
+	"qmesh/internal/proof/lab/check"
+	"qmesh/internal/proof/lab/labtest"
+	"qmesh/internal/proof/lab/scenario"
 )
 
 // A history is streamed, so its gateway can die at any byte. What arrived must not pass for the whole.

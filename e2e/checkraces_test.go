@@ -11,11 +11,11 @@ import (
 	"testing"
 	"time"
 
-	"qmesh/internal/api"
-	"qmesh/internal/lab"
-	"qmesh/internal/lab/check"
-	"qmesh/internal/lab/labtest"
-	"qmesh/internal/lab/scenario"
+	"qmesh/internal/device/api"
+	"qmesh/internal/proof/lab"
+	"qmesh/internal/proof/lab/check"
+	"qmesh/internal/proof/lab/labtest"
+	"qmesh/internal/proof/lab/scenario"
 )
 
 // A melee is nine honest admins who work at once, with no regard for each other.

@@ -5,8 +5,8 @@ import (
 	"strings"
 	"testing"
 
-	"qmesh/internal/lab/labtest"
-	"qmesh/internal/lab/scenario"
+	"qmesh/internal/proof/lab/labtest"
+	"qmesh/internal/proof/lab/scenario"
 )
 
 // A link outlasts its uplink, so the desk still lists neighbours when the fifth admin signs.

@@ -7,8 +7,8 @@ import (
 	"syscall"
 	"testing"
 
-	"qmesh/internal/api"
-	ns "qmesh/internal/netnstest"
+	"qmesh/internal/device/api"
+	ns "qmesh/internal/proof/netnstest"
 )
 
 // A home has the numbers of the clinic's routed subnet. Its router is its resolver, and it has a machine at the box's address.

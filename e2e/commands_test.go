@@ -13,13 +13,13 @@ import (
 	"testing"
 	"time"
 
-	"qmesh/internal/api"
-	"qmesh/internal/cli"
-	"qmesh/internal/console/browser"
-	"qmesh/internal/lab/check"
-	"qmesh/internal/lab/labtest"
-	"qmesh/internal/lab/scenario"
-	"qmesh/internal/wire"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/device/api"
+	"qmesh/internal/people/cli"
+	"qmesh/internal/people/console/browser"
+	"qmesh/internal/proof/lab/check"
+	"qmesh/internal/proof/lab/labtest"
+	"qmesh/internal/proof/lab/scenario"
 )
 
 const smallCoop = `{seed: 7, lease: 20s, sites: [{name: clinic, count: 3, devices: 4}], traffic: [{kind: probes}]}`

@@ -16,7 +16,7 @@ import (
 	"testing"
 	"time"
 
-	"qmesh/internal/demo"
+	"qmesh/internal/people/demo"
 )
 
 // shell runs a script in a directory, and returns its output.

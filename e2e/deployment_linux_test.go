@@ -12,8 +12,8 @@ import (
 	"testing"
 	"time"
 
-	"qmesh/internal/api"
-	"qmesh/internal/netnstest"
+	"qmesh/internal/device/api"
+	"qmesh/internal/proof/netnstest"
 )
 
 var (

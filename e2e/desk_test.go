@@ -9,10 +9,10 @@ import (
 	"testing"
 	"time"
 
-	"qmesh/internal/api"
-	"qmesh/internal/console/browser"
-	"qmesh/internal/lab/labtest"
-	"qmesh/internal/signer"
+	"qmesh/internal/core/signer"
+	"qmesh/internal/device/api"
+	"qmesh/internal/people/console/browser"
+	"qmesh/internal/proof/lab/labtest"
 )
 
 const deskOrg = `{seed: 60, admins: 3, sites: [{name: clinic, count: 4, devices: 4}]}`

@@ -21,7 +21,7 @@ import (
 	"testing"
 	"time"
 
-	"qmesh/internal/wire"
+	"qmesh/internal/base/wire"
 )
 
 const deskName = "approve.admin4.test"

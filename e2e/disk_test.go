@@ -9,12 +9,12 @@ import (
 	"testing"
 	"time"
 
-	"qmesh/internal/api"
-	"qmesh/internal/lab/check"
-	"qmesh/internal/lab/labtest"
-	"qmesh/internal/lab/record"
-	"qmesh/internal/lab/scenario"
-	"qmesh/internal/store"
+	"qmesh/internal/base/store"
+	"qmesh/internal/device/api"
+	"qmesh/internal/proof/lab/check"
+	"qmesh/internal/proof/lab/labtest"
+	"qmesh/internal/proof/lab/record"
+	"qmesh/internal/proof/lab/scenario"
 )
 
 func hasWarning(s api.Status, text string) bool {

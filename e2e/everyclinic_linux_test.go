@@ -4,7 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	ns "qmesh/internal/netnstest"
+	ns "qmesh/internal/proof/netnstest"
 )
 
 func TestOneRuleLetsEveryClinicIn(t *testing.T) {

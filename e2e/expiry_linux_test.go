@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	ns "qmesh/internal/netnstest"
+	ns "qmesh/internal/proof/netnstest"
 )
 
 // A stock phone knows nothing of its expiry, and goes on sending.

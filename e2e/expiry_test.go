@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"qmesh/internal/lab/labtest"
-	"qmesh/internal/lab/scenario"
+	"qmesh/internal/proof/lab/labtest"
+	"qmesh/internal/proof/lab/scenario"
 )
 
 // The locum's clinic is cut off with a liar before the end comes, and every clock there is a year slow.

@@ -12,8 +12,8 @@ import (
 	"testing"
 	"time"
 
-	"qmesh/internal/api"
-	ns "qmesh/internal/netnstest"
+	"qmesh/internal/device/api"
+	ns "qmesh/internal/proof/netnstest"
 )
 
 // greet answers each TCP connection with the host's name, so that a client can tell whom it has reached.

@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"qmesh/internal/lab/check"
-	"qmesh/internal/lab/labtest"
-	"qmesh/internal/lab/scenario"
+	"qmesh/internal/proof/lab/check"
+	"qmesh/internal/proof/lab/labtest"
+	"qmesh/internal/proof/lab/scenario"
 )
 
 // Two devices are stolen in the middle of a transfer with the archive, one on its

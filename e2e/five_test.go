@@ -6,10 +6,10 @@ import (
 	"strings"
 	"testing"
 
-	"qmesh/internal/chain"
-	"qmesh/internal/lab/scenario"
-	"qmesh/internal/lists"
-	"qmesh/internal/signer"
+	"qmesh/internal/base/lists"
+	"qmesh/internal/core/chain"
+	"qmesh/internal/core/signer"
+	"qmesh/internal/proof/lab/scenario"
 )
 
 func (c coop) waits(device, id string) bool {

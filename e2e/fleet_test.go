@@ -6,11 +6,11 @@ import (
 	"testing"
 	"time"
 
-	"qmesh/internal/api"
-	"qmesh/internal/lab/labtest"
-	"qmesh/internal/lab/scenario"
-	"qmesh/internal/metrics"
-	"qmesh/internal/view"
+	"qmesh/internal/core/view"
+	"qmesh/internal/device/api"
+	"qmesh/internal/people/metrics"
+	"qmesh/internal/proof/lab/labtest"
+	"qmesh/internal/proof/lab/scenario"
 )
 
 func siteOf(s api.Status, network string) api.Site {

@@ -12,9 +12,9 @@ import (
 	"testing"
 	"time"
 
-	"qmesh/internal/api"
-	ns "qmesh/internal/netnstest"
-	"qmesh/internal/tunnel/proxy"
+	"qmesh/internal/device/api"
+	"qmesh/internal/device/tunnel/proxy"
+	ns "qmesh/internal/proof/netnstest"
 )
 
 // serveEach handles each connection to a port of h, and counts those that are being handled.

@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	ns "qmesh/internal/netnstest"
+	ns "qmesh/internal/proof/netnstest"
 )
 
 // countPackets starts counting the packets that reach h and match an nftables expression.

@@ -14,7 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	ns "qmesh/internal/netnstest"
+	ns "qmesh/internal/proof/netnstest"
 )
 
 var hubProgram = flag.String("hub.program", "", "another qmesh `PROGRAM` for BenchmarkHub to run")

@@ -11,10 +11,10 @@ import (
 	"testing"
 	"time"
 
-	"qmesh/internal/lab"
-	"qmesh/internal/lab/check"
-	"qmesh/internal/lab/record"
-	"qmesh/internal/lab/scenario"
+	"qmesh/internal/proof/lab"
+	"qmesh/internal/proof/lab/check"
+	"qmesh/internal/proof/lab/record"
+	"qmesh/internal/proof/lab/scenario"
 )
 
 func labPlan(t *testing.T, text string) *scenario.Plan {

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	ns "qmesh/internal/netnstest"
+	ns "qmesh/internal/proof/netnstest"
 )
 
 // On the kernel's own TCP, with its retries and backoff. Four laptops are left only port 443, which

@@ -16,7 +16,7 @@ import (
 
 	"golang.org/x/net/ipv4"
 
-	ns "qmesh/internal/netnstest"
+	ns "qmesh/internal/proof/netnstest"
 )
 
 // The moves are what DHCP and other programs do. HOST is a member or a routed machine, NET its /24, and ROUTER the LAN's.

@@ -14,8 +14,8 @@ import (
 	"testing"
 	"time"
 
-	"qmesh/internal/api"
-	"qmesh/internal/lab"
+	"qmesh/internal/device/api"
+	"qmesh/internal/proof/lab"
 )
 
 // A loopback runs the qmesh command as a user would, with each device's state in a directory of its name.

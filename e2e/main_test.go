@@ -4,7 +4,7 @@ package e2e
 import (
 	"testing"
 
-	"qmesh/internal/lab"
+	"qmesh/internal/proof/lab"
 )
 
 func TestMain(m *testing.M) {

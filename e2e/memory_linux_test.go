@@ -12,9 +12,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"qmesh/internal/lab/check"
-	"qmesh/internal/lab/labtest"
-	"qmesh/internal/lab/scenario"
+	"qmesh/internal/proof/lab/check"
+	"qmesh/internal/proof/lab/labtest"
+	"qmesh/internal/proof/lab/scenario"
 )
 
 // peakMemory returns the most that the daemon in a state directory has had resident, in bytes.

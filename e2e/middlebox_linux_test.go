@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	ns "qmesh/internal/netnstest"
+	ns "qmesh/internal/proof/netnstest"
 )
 
 // passOnlyTLS makes a site's router drop everything but TLS to port 443 of one server.

@@ -10,8 +10,8 @@ import (
 
 	dns "golang.org/x/net/dns/dnsmessage"
 
-	"qmesh/internal/api"
-	ns "qmesh/internal/netnstest"
+	"qmesh/internal/device/api"
+	ns "qmesh/internal/proof/netnstest"
 )
 
 // lanResolver answers for www.example, and denies every other name.

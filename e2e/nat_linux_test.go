@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	ns "qmesh/internal/netnstest"
+	ns "qmesh/internal/proof/netnstest"
 )
 
 // A natSite is a LAN behind a Linux router, whose outside is on the mesh's switch.

@@ -13,7 +13,7 @@ import (
 	"testing"
 	"time"
 
-	"qmesh/internal/view"
+	"qmesh/internal/core/view"
 )
 
 // A night is a clinic whose nine admins have allowed quarantine. Five approve from phones, each through a desk and

@@ -15,7 +15,7 @@ import (
 	"testing"
 	"time"
 
-	"qmesh/internal/view"
+	"qmesh/internal/core/view"
 )
 
 // A pager is a gateway with three admins, some phones to lose and a real ntfy server.

@@ -8,10 +8,10 @@ import (
 	"syscall"
 	"testing"
 
-	"qmesh/internal/api"
-	"qmesh/internal/lab"
-	"qmesh/internal/lab/labtest"
-	"qmesh/internal/lab/scenario"
+	"qmesh/internal/device/api"
+	"qmesh/internal/proof/lab"
+	"qmesh/internal/proof/lab/labtest"
+	"qmesh/internal/proof/lab/scenario"
 )
 
 // asNurse runs a command at a device as a user who may not enter its state directory.

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	ns "qmesh/internal/netnstest"
+	ns "qmesh/internal/proof/netnstest"
 )
 
 // A small router's table holds a few thousand entries, and the clinic's other machines need them too.

@@ -11,8 +11,8 @@ import (
 
 	"github.com/chromedp/chromedp"
 
-	"qmesh/internal/console/browser"
-	"qmesh/internal/lab/scenario"
+	"qmesh/internal/people/console/browser"
+	"qmesh/internal/proof/lab/scenario"
 )
 
 const atDesk, atOffice = "clinic2-1", "clinic1-1"

@@ -6,7 +6,7 @@ import (
 	"os"
 	"testing"
 
-	ns "qmesh/internal/netnstest"
+	ns "qmesh/internal/proof/netnstest"
 )
 
 // BenchmarkPaths sends one TCP stream by each kind of route in turn, once a round. The processor time is that of every daemon

@@ -19,7 +19,7 @@ import (
 
 	"github.com/chromedp/chromedp"
 
-	"qmesh/internal/console/browser"
+	"qmesh/internal/people/console/browser"
 )
 
 // desks sets admins up to approve from phones.

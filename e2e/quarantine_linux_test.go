@@ -3,8 +3,8 @@ package e2e
 import (
 	"testing"
 
-	"qmesh/internal/api"
-	ns "qmesh/internal/netnstest"
+	"qmesh/internal/device/api"
+	ns "qmesh/internal/proof/netnstest"
 )
 
 func TestAStockPhoneIsSuspendedAndReleased(t *testing.T) {

@@ -7,10 +7,10 @@ import (
 	"testing"
 	"time"
 
-	"qmesh/internal/api"
-	"qmesh/internal/lab/check"
-	"qmesh/internal/lab/record"
-	"qmesh/internal/lab/scenario"
+	"qmesh/internal/device/api"
+	"qmesh/internal/proof/lab/check"
+	"qmesh/internal/proof/lab/record"
+	"qmesh/internal/proof/lab/scenario"
 )
 
 // allowQuarantine tags the fourth clinic, gateway and all, and lets signatures suspend what has that tag.

@@ -7,12 +7,12 @@ import (
 	"strings"
 	"testing"
 
-	"qmesh/internal/chain"
-	"qmesh/internal/lab/check"
-	"qmesh/internal/lab/scenario"
-	"qmesh/internal/roster"
-	"qmesh/internal/signer"
-	"qmesh/internal/wire"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
+	"qmesh/internal/core/roster"
+	"qmesh/internal/core/signer"
+	"qmesh/internal/proof/lab/check"
+	"qmesh/internal/proof/lab/scenario"
 )
 
 // logged returns the changes that a device has accepted, in order, with the ids by which admins know them.

@@ -9,8 +9,8 @@ import (
 	"syscall"
 	"testing"
 
-	"qmesh/internal/api"
-	ns "qmesh/internal/netnstest"
+	"qmesh/internal/device/api"
+	ns "qmesh/internal/proof/netnstest"
 )
 
 func addInterfaces(h *ns.Host, pairs int) {

@@ -12,26 +12,26 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
-	"qmesh/internal/api"
-	"qmesh/internal/builds"
-	"qmesh/internal/lab/check"
-	"qmesh/internal/lab/labtest"
-	"qmesh/internal/lab/record"
-	"qmesh/internal/lab/scenario"
-	"qmesh/internal/store"
-	"qmesh/internal/wire"
+	"qmesh/internal/base/store"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/device/api"
+	"qmesh/internal/proof/builds"
+	"qmesh/internal/proof/lab/check"
+	"qmesh/internal/proof/lab/labtest"
+	"qmesh/internal/proof/lab/record"
+	"qmesh/internal/proof/lab/scenario"
 )
 
 // nextRelease holds the edits that make a newer release: a change that adds a device
 // also switches to format 4, whose entries have a field that this release lacks.
 var nextRelease = []builds.Edit{
-	{File: "roster/format.go", Old: "const LatestFormat = 3", New: "const LatestFormat = 4"},
-	{File: "roster/apply.go", Old: "d.changeFormat(c.Format))", New: `d.changeFormat(c.Format))
+	{File: "core/roster/format.go", Old: "const LatestFormat = 3", New: "const LatestFormat = 4"},
+	{File: "core/roster/apply.go", Old: "d.changeFormat(c.Format))", New: `d.changeFormat(c.Format))
 		if len(c.Add) > 0 && len(parent.Admins) > 0 {
 			d.settings.Format = 4
 		}`},
-	{File: "chain/entry.go", Old: "type Body struct {", New: "type Body struct {\nLater uint64 `cbor:\"23,keyasint,omitzero\"`"},
-	{File: "chain/node.go", Old: "child := newNode(", New: `if n.Header.Format > 3 || slices.ContainsFunc(body.Changes, func(c roster.Change) bool { return len(c.Add) > 0 }) {
+	{File: "core/chain/entry.go", Old: "type Body struct {", New: "type Body struct {\nLater uint64 `cbor:\"23,keyasint,omitzero\"`"},
+	{File: "core/chain/node.go", Old: "child := newNode(", New: `if n.Header.Format > 3 || slices.ContainsFunc(body.Changes, func(c roster.Change) bool { return len(c.Add) > 0 }) {
 			body.Later = 1
 		}
 		child := newNode(`},

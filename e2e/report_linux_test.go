@@ -14,11 +14,11 @@ import (
 	"testing"
 	"time"
 
-	"qmesh/internal/api"
-	"qmesh/internal/incident"
-	ns "qmesh/internal/netnstest"
-	"qmesh/internal/reports"
-	"qmesh/internal/view"
+	"qmesh/internal/core/reports"
+	"qmesh/internal/core/view"
+	"qmesh/internal/device/api"
+	"qmesh/internal/device/incident"
+	ns "qmesh/internal/proof/netnstest"
 )
 
 // A webhook records what a daemon posts to its own machine.

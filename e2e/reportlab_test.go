@@ -8,12 +8,12 @@ import (
 	"testing"
 	"time"
 
-	"qmesh/internal/incident"
-	"qmesh/internal/lab/check"
-	"qmesh/internal/lab/labtest"
-	"qmesh/internal/lab/record"
-	"qmesh/internal/lab/scenario"
-	"qmesh/internal/view"
+	"qmesh/internal/core/view"
+	"qmesh/internal/device/incident"
+	"qmesh/internal/proof/lab/check"
+	"qmesh/internal/proof/lab/labtest"
+	"qmesh/internal/proof/lab/record"
+	"qmesh/internal/proof/lab/scenario"
 )
 
 // announced waits until some devices have announced a report, and returns when the last did.

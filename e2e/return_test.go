@@ -6,16 +6,16 @@ import (
 	"testing"
 	"time"
 
-	"qmesh/internal/api"
-	"qmesh/internal/chain"
-	"qmesh/internal/chain/chaintest"
-	"qmesh/internal/lab/check"
-	"qmesh/internal/lab/device"
-	"qmesh/internal/lab/labtest"
-	"qmesh/internal/lab/record"
-	"qmesh/internal/lab/scenario"
-	"qmesh/internal/roster"
-	"qmesh/internal/wire"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
+	"qmesh/internal/core/chain/chaintest"
+	"qmesh/internal/core/roster"
+	"qmesh/internal/device/api"
+	"qmesh/internal/proof/lab/check"
+	"qmesh/internal/proof/lab/device"
+	"qmesh/internal/proof/lab/labtest"
+	"qmesh/internal/proof/lab/record"
+	"qmesh/internal/proof/lab/scenario"
 )
 
 // The gateway comes back two entries behind, with no uplink. It is given a saved

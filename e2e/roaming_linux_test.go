@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	ns "qmesh/internal/netnstest"
+	ns "qmesh/internal/proof/netnstest"
 )
 
 // quietConnection returns both ends of a TCP connection that sends no keepalives.

@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"qmesh/internal/api"
+	"qmesh/internal/device/api"
 )
 
 const (

@@ -8,10 +8,10 @@ import (
 	"strings"
 	"testing"
 
-	"qmesh/internal/api"
-	"qmesh/internal/lab/check"
-	"qmesh/internal/lab/scenario"
-	"qmesh/internal/signer"
+	"qmesh/internal/core/signer"
+	"qmesh/internal/device/api"
+	"qmesh/internal/proof/lab/check"
+	"qmesh/internal/proof/lab/scenario"
 )
 
 // Each stale copy of the four signatures meets the fifth where no withdrawal has been heard.

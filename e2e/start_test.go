@@ -4,10 +4,10 @@ import (
 	"testing"
 	"time"
 
-	"qmesh/internal/lab/check"
-	"qmesh/internal/lab/labtest"
-	"qmesh/internal/lab/record"
-	"qmesh/internal/lab/scenario"
+	"qmesh/internal/proof/lab/check"
+	"qmesh/internal/proof/lab/labtest"
+	"qmesh/internal/proof/lab/record"
+	"qmesh/internal/proof/lab/scenario"
 )
 
 // A laptop is off while its gateway and a phone are stolen and removed. When it starts, the

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	ns "qmesh/internal/netnstest"
+	ns "qmesh/internal/proof/netnstest"
 )
 
 // The clinic's router has no hairpin, and its gateway announces the router's outside address.

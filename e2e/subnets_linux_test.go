@@ -12,8 +12,8 @@ import (
 	"testing"
 	"time"
 
-	"qmesh/internal/api"
-	ns "qmesh/internal/netnstest"
+	"qmesh/internal/device/api"
+	ns "qmesh/internal/proof/netnstest"
 )
 
 const scanner = "192.168.1.50"

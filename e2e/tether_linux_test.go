@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"qmesh/internal/api"
-	ns "qmesh/internal/netnstest"
+	"qmesh/internal/device/api"
+	ns "qmesh/internal/proof/netnstest"
 )
 
 // A clinic is cut off together with five other sites, so its gateway and scouts still have links, and

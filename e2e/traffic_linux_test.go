@@ -15,7 +15,7 @@ import (
 	"testing"
 	"time"
 
-	ns "qmesh/internal/netnstest"
+	ns "qmesh/internal/proof/netnstest"
 )
 
 // A transfer echoes random bytes over one connection, checking them, until it is stopped or fails.

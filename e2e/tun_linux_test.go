@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	ns "qmesh/internal/netnstest"
+	ns "qmesh/internal/proof/netnstest"
 )
 
 func TestTUNRemovalUnderTraffic(t *testing.T) {

@@ -19,7 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
-	ns "qmesh/internal/netnstest"
+	ns "qmesh/internal/proof/netnstest"
 )
 
 var tunOnly = flag.String("tun.only", "", "a `PATTERN` for the rows to measure, which are named like veth/2/tcp1")

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	ns "qmesh/internal/netnstest"
+	ns "qmesh/internal/proof/netnstest"
 )
 
 // A host on the LAN sends plain UDP from the gateway's mesh address, to both of a laptop's addresses.

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	ns "qmesh/internal/netnstest"
+	ns "qmesh/internal/proof/netnstest"
 )
 
 var tunPeers []string

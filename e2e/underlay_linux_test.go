@@ -12,7 +12,7 @@ import (
 
 	"golang.org/x/net/dns/dnsmessage"
 
-	ns "qmesh/internal/netnstest"
+	ns "qmesh/internal/proof/netnstest"
 )
 
 func listenInside[T io.Closer](t *testing.T, h *ns.Host, listen func(network, address string) (T, error), network, address string) T {

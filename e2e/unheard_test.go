@@ -6,10 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"qmesh/internal/api"
-	"qmesh/internal/lab/labtest"
-	"qmesh/internal/lab/scenario"
-	"qmesh/internal/metrics"
+	"qmesh/internal/device/api"
+	"qmesh/internal/people/metrics"
+	"qmesh/internal/proof/lab/labtest"
+	"qmesh/internal/proof/lab/scenario"
 )
 
 // The two sites that are cut off still have links, to each other.

@@ -10,8 +10,8 @@ import (
 	"testing"
 	"time"
 
-	"qmesh/internal/builds"
-	ns "qmesh/internal/netnstest"
+	"qmesh/internal/proof/builds"
+	ns "qmesh/internal/proof/netnstest"
 )
 
 func TestKernelMeshIsUpgradedOneDeviceAtATime(t *testing.T) {

@@ -9,13 +9,13 @@ import (
 	"testing"
 	"time"
 
-	"qmesh/internal/api"
-	"qmesh/internal/builds"
-	"qmesh/internal/lab/check"
-	"qmesh/internal/lab/labtest"
-	"qmesh/internal/lab/record"
-	"qmesh/internal/lab/scenario"
-	"qmesh/internal/roster"
+	"qmesh/internal/core/roster"
+	"qmesh/internal/device/api"
+	"qmesh/internal/proof/builds"
+	"qmesh/internal/proof/lab/check"
+	"qmesh/internal/proof/lab/labtest"
+	"qmesh/internal/proof/lab/record"
+	"qmesh/internal/proof/lab/scenario"
 )
 
 var upgradeSeed = flag.Uint64("upgrade-seed", 1, "the `seed` of the order in which a running mesh is upgraded")

@@ -7,13 +7,13 @@ import (
 	"testing"
 	"time"
 
-	"qmesh/internal/adminkey"
-	"qmesh/internal/api"
-	"qmesh/internal/lab/check"
-	"qmesh/internal/lab/disk"
-	"qmesh/internal/lab/scenario"
-	"qmesh/internal/signer"
-	"qmesh/internal/wire"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/signer"
+	"qmesh/internal/device/api"
+	"qmesh/internal/people/adminkey"
+	"qmesh/internal/proof/lab/check"
+	"qmesh/internal/proof/lab/disk"
+	"qmesh/internal/proof/lab/scenario"
 )
 
 // keyOnOwnDisk returns a copy of admin1's key on a disk that can lose power or fill up.

@@ -10,9 +10,9 @@ import (
 	"testing"
 	"time"
 
-	"qmesh/internal/api"
-	ns "qmesh/internal/netnstest"
-	"qmesh/internal/view"
+	"qmesh/internal/core/view"
+	"qmesh/internal/device/api"
+	ns "qmesh/internal/proof/netnstest"
 )
 
 // A week is a head office with the records server, and three clinics behind NAT, as an IT lead runs them.

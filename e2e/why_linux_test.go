@@ -8,8 +8,8 @@ import (
 	"syscall"
 	"testing"
 
-	"qmesh/internal/api"
-	ns "qmesh/internal/netnstest"
+	"qmesh/internal/device/api"
+	ns "qmesh/internal/proof/netnstest"
 )
 
 // wantWhy checks the verdict on a flow, and that some step says why.

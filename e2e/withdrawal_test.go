@@ -9,13 +9,13 @@ import (
 	"testing"
 	"time"
 
-	"qmesh/internal/api"
-	"qmesh/internal/chain"
-	"qmesh/internal/lab"
-	"qmesh/internal/lab/check"
-	"qmesh/internal/lab/scenario"
-	"qmesh/internal/signer"
-	"qmesh/internal/wire"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
+	"qmesh/internal/core/signer"
+	"qmesh/internal/device/api"
+	"qmesh/internal/proof/lab"
+	"qmesh/internal/proof/lab/check"
+	"qmesh/internal/proof/lab/scenario"
 )
 
 // carry is change, where other entries wait too.

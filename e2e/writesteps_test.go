@@ -15,16 +15,16 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
-	"qmesh/internal/api"
-	"qmesh/internal/chain"
-	"qmesh/internal/lab"
-	"qmesh/internal/lab/check"
-	"qmesh/internal/lab/device"
-	"qmesh/internal/lab/disk"
-	"qmesh/internal/lab/labtest"
-	"qmesh/internal/lab/scenario"
-	"qmesh/internal/store"
-	"qmesh/internal/wire"
+	"qmesh/internal/base/store"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
+	"qmesh/internal/device/api"
+	"qmesh/internal/proof/lab"
+	"qmesh/internal/proof/lab/check"
+	"qmesh/internal/proof/lab/device"
+	"qmesh/internal/proof/lab/disk"
+	"qmesh/internal/proof/lab/labtest"
+	"qmesh/internal/proof/lab/scenario"
 )
 
 // A crashSeries repeats some work of one device, and ends the device before the first

@@ -57,7 +57,7 @@ Later runs, with second thoughts among the faults, found two more that are worth
 
 ## A month of changes
 
-`go test ./internal/signer -run none -bench Month -benchtime 5x` makes 600 proposals, 20 a day, a quarter of them removals. Two admins never answer. The others answer each notice after a
+`go test ./internal/core/signer -run none -bench Month -benchtime 5x` makes 600 proposals, 20 a day, a quarter of them removals. Two admins never answer. The others answer each notice after a
 random time, with means from 10 minutes to 3 days: the fifth fastest has 6 hours if they are *prompt*, and a day if *slow*. A *choosy* answer approves only the change in its notice.
 A *mistake* is a proposal that every admin rejects on seeing it. Nobody runs an agent.
 

@@ -36,7 +36,7 @@ faults at 100 Mbit/s.
 | 1 collector | 510 / 1,107 ms | 0.8 / 10.6 s | 4.8 / 6.3 s | 5.3 / 16.6 s | 14 | 961 |
 
 Idle, neither way of sealing sends anything. Confirming costs a site 20 rounds a day: 1.7 MB all to all,
-and 0.3 MB through a collector. `BenchmarkIdleTraffic` in `internal/lease`, which runs the real code, gives
+and 0.3 MB through a collector. `BenchmarkIdleTraffic` in `internal/core/lease`, which runs the real code, gives
 1.8 MB a day for a voucher and 22 kB for a device, grants included and address look-ups not.
 
 ## Why all to all

@@ -126,7 +126,7 @@ That target is met with no margin: a busy machine has given 0.92.
 | memory (PSS) at 1,000 members | the `adds` runs, 10 s after the start | median 7.5 MiB, worst 10.0; the worst voucher 14.4, 14.1 and 14.1, and once **15.2** at b2937d1 | 15 MiB |
 | memory at 9,800 | `co-op`, cluster | median 12.2 MiB, worst 15.9; the worst voucher 23.9, and **28.3** just after 20 removals | 25 MiB |
 | idle traffic a day | `idle`, fast | 1.9 MB for a lone device, 7.9 MB for a site. More at sites that relay for others, and while gateways are dead | 10 and 50 MB |
-| `status`, `log`, `invite`, `metrics`, `receipts` at 9,800 members | `go test ./internal/cli -run - -bench 'Commands\|Backlog' -benchtime 10x`, three runs at ca33ad1; fast, on a busy host | 10 to 26 ms | 100 ms |
+| `status`, `log`, `invite`, `metrics`, `receipts` at 9,800 members | `go test ./internal/people/cli -run - -bench 'Commands\|Backlog' -benchtime 10x`, three runs at ca33ad1; fast, on a busy host | 10 to 26 ms | 100 ms |
 | `export`, `devices`, `pending`, `add`, `remove`, `edit`, `phone add`, `approve --all` | the same | 36 to 96 ms | 100 ms |
 | `add --csv` of 70; `approve` of 100 additions, and of 100 removals | the same | **100 to 124 ms; 126 to 134, and 147 to 185** | 100 ms |
 | `export --history`, `log --csv`, `log --json` and `log verify` of 25,000 entries | the same | **128 to 165 ms, 240 to 277, 297 to 323, and 1.8 to 2.1 s** | 100 ms |
@@ -147,7 +147,7 @@ PSS shares the program's text among all the daemons on a machine, so a daemon th
 
 ### Growth, simulated
 
-From `go test ./internal/sim -run - -bench Growth -benchtime 10x` in that release, with sites of 70. One gateway and one device are the real core, and the
+From `go test ./internal/proof/sim -run - -bench Growth -benchtime 10x` in that release, with sites of 70. One gateway and one device are the real core, and the
 other vouchers are a script. Bytes are payloads. The cut-off is arithmetic: three checks of the order, 50 ms on the wire, and a copy for
 each voucher through a 10 Mbit/s uplink, with no loss and no help.
 

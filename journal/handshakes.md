@@ -9,7 +9,7 @@ at the response: `CreateMessageInitiation` never reads it. So the initiation can
 responder chooses, and the response travels with the choice. Wrapping both in an authenticated note also names the sender,
 which is what making a peer on demand needs. The probe was not built: it costs a round trip, and still needs the rest of this page.
 
-**What each part buys.** Each was taken out in turn, under the tests in `internal/tunnel`. They run real wireguard-go in
+**What each part buys.** Each was taken out in turn, under the tests in `internal/device/tunnel`. They run real wireguard-go in
 simulated time, with round trips of 40 ms, or 260 ms for the rotations.
 
 | without | result | with |

@@ -36,7 +36,7 @@ The floor is measured while no daemon runs, since their idle work would raise it
 Killing a process keeps the page cache, so it tests no `fsync`. I considered a FUSE file system that forgets unsynced
 writes, and did not build it: it would be my model of a disk, with bbolt's memory map to get right. A device that is to
 lose power gets ext4 on a loop device instead, mounted without the periodic commit and the flush on rename, and
-`EXT4_IOC_SHUTDOWN` without a log flush cuts it off. `internal/lab/disk` has a test in which a synced file survives, and
+`EXT4_IOC_SHUTDOWN` without a log flush cuts it off. `internal/proof/lab/disk` has a test in which a synced file survives, and
 an overwrite and a new file that were not synced do not. It needs root, and ext4 is kinder than POSIX: one `fsync`
 commits every pending rename, so a forgotten directory sync can go unseen.
 

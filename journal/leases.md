@@ -1,7 +1,7 @@
 # What the lease rules missed
 
 The rules had been reviewed only on paper. These holes were found by reasoning while writing
-`internal/lease`, except where it says otherwise. Each fix has a test, and for the first three that test was seen to fail
+`internal/core/lease`, except where it says otherwise. Each fix has a test, and for the first three that test was seen to fail
 with the fix taken out.
 
 ## An aged grant reopened a lapsed device

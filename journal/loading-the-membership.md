@@ -4,7 +4,7 @@
 times on each core. A command that signs loads it too, because it takes nothing from the daemon on trust. The target for a command is 100 ms.
 
 The machine was shared and often saturated, so processor time says more here than wall time. The tools were `perf` on real
-processes, `go test ./internal/roster -bench Roster`, and `go test ./internal/cli -run - -bench 'Start|Commands|Backlog|Audit'`.
+processes, `go test ./internal/core/roster -bench Roster`, and `go test ./internal/people/cli -run - -bench 'Start|Commands|Backlog|Audit'`.
 
 ## Loading
 

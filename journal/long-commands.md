@@ -3,7 +3,7 @@
 **Problem.** At 9,800 members and 25,000 entries, four commands missed the 100 ms target: `approve` of 100 changes, `export --history`,
 `log --csv` and `log verify`. They had been timed at one size only, and `approve` only on additions.
 
-The tools were `perf` on real processes, and `go test ./internal/cli -run - -bench 'Commands|Backlog'` and `./internal/signer -bench BenchmarkQueue`.
+The tools were `perf` on real processes, and `go test ./internal/people/cli -run - -bench 'Commands|Backlog'` and `./internal/core/signer -bench BenchmarkQueue`.
 The machine's own speed moved by half within the hour: the old `approve` took from 100 to 165 ms. So each pair below comes from runs in turn, as medians of three, on 6 shared cores.
 
 | whole process, ms | before | after |

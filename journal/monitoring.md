@@ -39,4 +39,4 @@ rebinding without a list of allowed hosts.
 
 The browser fetches all 9,800 devices once for each head, searches them itself, and
 draws 100 at a time. A reload to the first full page took 118 ms in headless Chromium,
-against made-up data (`go test ./internal/console -bench .`).
+against made-up data (`go test ./internal/people/console -bench .`).

@@ -11,7 +11,7 @@ takes 24 MiB of buffers, where an idle daemon has 15 MiB in all.
 Our reader takes each datagram, or a run that the kernel has joined, and copies WireGuard's into a queue that drops when
 full. I expected the extra copy and goroutine to cost a few per cent. Sends hand the kernel a list of buffers to segment.
 
-`go test ./internal/transport -run - -bench 'WireGuard|UnderLoad|FanOut'` runs wireguard-go on both, over loopback, with
+`go test ./internal/network/transport -run - -bench 'WireGuard|UnderLoad|FanOut'` runs wireguard-go on both, over loopback, with
 memory in place of a TUN. Two sets of three runs, on a busy 32-core machine:
 
 | | first set | second set |

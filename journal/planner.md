@@ -16,7 +16,7 @@ This was the choice while A2 forbade signing a child alone. It still decides how
 An admin proposes Y while X waits, and has no opinion on X. A2 forbids queueing behind X. And when a third admin approves both, should
 they vote for what is there, or open a term that holds both at once?
 
-`go test ./internal/signer -run none -bench Effort -benchtime 200x` has three admins each propose a change without looking. Then the
+`go test ./internal/core/signer -run none -bench Effort -benchtime 200x` has three admins each propose a change without looking. Then the
 admins come in turn, and it counts their commands until all three changes land. The losers are patches in `experiments/planner`, against 71b6d2c.
 
 | commands, mean (worst) | all 9, `--all` | only 5, `--all` | all 9, one id each | only 5, one id each |

@@ -32,6 +32,6 @@ real orders in one instant are not limited at all.
 
 ## The server was the slow end
 
-`BenchmarkCatchUp` in `internal/replica` first took 86 ms from 5,000 entries behind and 188 ms from 50,000, though the device verified 20 entries
+`BenchmarkCatchUp` in `internal/core/replica` first took 86 ms from 5,000 entries behind and 188 ms from 50,000, though the device verified 20 entries
 either way. A profile put the gap on the peer that answers: it hashed the whole history twice for each piece, to make the Merkle
 proof. Since it stores the roots of the larger subtrees, the same benchmark has given 107 ms and 82 ms, on a busy machine.

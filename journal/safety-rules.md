@@ -7,7 +7,7 @@ check for rule R2 called the planner's search for a better parent. So nobody cou
 
 ## What was done
 
-`internal/signer/safety` holds the key in a private field, the vote record, the owner's approvals, and the rules. The planner can read all of it but the key,
+`internal/core/signer/safety` holds the key in a private field, the vote record, the owner's approvals, and the rules. The planner can read all of it but the key,
 and can ask for two things: a vote on an entry, and the orders and withdrawals that the owner's decisions call for. A test fixes what the package may import, which is
 neither the planner nor anything that does I/O. `TestNoReseatIsSavedBesideARival` moved with it, and plays the rules against liars with no planner at all.
 

@@ -5,7 +5,7 @@
 V5 first read: "When sealing stalls, echo your lock's target again just above the highest slot you have
 seen. Cap the jump." The model that checked it has no timers and no messages, so it shows that some sequence
 of retries ends in a seal, not that real vouchers find one. Three things were missing. They were found by
-reasoning while writing `internal/seal`, and each was then confirmed by taking its fix out and watching a
+reasoning while writing `internal/core/seal`, and each was then confirmed by taking its fix out and watching a
 test fail.
 
 **A retry can bury an entry.** The vouchers retry entry 5 in round (7, 1), above a rival at slot 7, and seal

@@ -11,7 +11,7 @@ rounds on five links, would use up what was left. So a tree was built first, and
 
 ## Options
 
-`go test ./internal/replica -run '^$' -bench RemovalTraffic -benchtime 1x`, at commit 40e089d with each patch from
+`go test ./internal/core/replica -run '^$' -bench RemovalTraffic -benchtime 1x`, at commit 40e089d with each patch from
 `experiments/sync/` applied. It runs replicas in simulated time: 4 sites of 30 devices in a log with 140 vouchers, each device linked to its
 gateway and up to four neighbours. Five admins vote a second apart, and then the seal is imported at another site's gateway.
 Bytes are the replica's payloads, with no headers and no group secret.

@@ -3,7 +3,7 @@
 ## The problem
 
 A seal holds a quorum's signatures, and a mandate every voucher's key. Each new gateway is an authority entry, and a device that joins checks them all.
-So a removal costs each device in proportion to the vouchers, and a join their square. `BenchmarkTenTimes` in `internal/replica` enrols 1,400 clinics of 70 one at a time.
+So a removal costs each device in proportion to the vouchers, and a join their square. `BenchmarkTenTimes` in `internal/core/replica` enrols 1,400 clinics of 70 one at a time.
 With every voucher sealing, a sealed removal was 48 KB, against a target of 12. A join was 81 MB and 38 s, against 3 s.
 The gateway's history could not even be imported from a file, which refuses an object over 32 MiB.
 

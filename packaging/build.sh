@@ -46,7 +46,7 @@ for target; do
 	export ARCH
 	binary=$DIST/qmesh-$os-$ARCH$(GOOS=$os go env GOEXE)
 	GOOS=$os GOARCH=$ARCH go build -trimpath -o "$binary" \
-		-ldflags "-s -w -X qmesh/internal/cli.version=$VERSION" ./cmd/qmesh
+		-ldflags "-s -w -X qmesh/internal/people/cli.version=$VERSION" ./cmd/qmesh
 	echo "$binary"
 	if [ "$os" = linux ]; then
 		cp "$binary" "$STAGE/qmesh"

@@ -9,10 +9,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"qmesh/internal/lab"
-	"qmesh/internal/lab/check"
-	"qmesh/internal/lab/record"
-	"qmesh/internal/lab/scenario"
+	"qmesh/internal/proof/lab"
+	"qmesh/internal/proof/lab/check"
+	"qmesh/internal/proof/lab/record"
+	"qmesh/internal/proof/lab/scenario"
 )
 
 func rootCommand() *cobra.Command {

@@ -9,7 +9,7 @@ import (
 	"os/signal"
 	"syscall"
 
-	"qmesh/internal/lab"
+	"qmesh/internal/proof/lab"
 )
 
 func main() {

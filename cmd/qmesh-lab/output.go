@@ -11,10 +11,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"qmesh/internal/lab"
-	"qmesh/internal/lab/check"
-	"qmesh/internal/lab/plot"
-	"qmesh/internal/lab/record"
+	"qmesh/internal/proof/lab"
+	"qmesh/internal/proof/lab/check"
+	"qmesh/internal/proof/lab/plot"
+	"qmesh/internal/proof/lab/record"
 )
 
 // output is where a command's results go.

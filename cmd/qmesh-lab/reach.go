@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"qmesh/internal/roster"
-	"qmesh/internal/sim/reach"
+	"qmesh/internal/core/roster"
+	"qmesh/internal/proof/sim/reach"
 )
 
 func reachCommand(out *output) *cobra.Command {

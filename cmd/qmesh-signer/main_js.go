@@ -9,8 +9,8 @@ import (
 	"fmt"
 	"syscall/js"
 
-	"qmesh/internal/desk/wallet"
-	"qmesh/internal/wire"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/people/desk/wallet"
 )
 
 // arguments holds those of every method.

@@ -5,7 +5,7 @@ package main
 import (
 	"os"
 
-	"qmesh/internal/cli"
+	"qmesh/internal/people/cli"
 )
 
 func main() { os.Exit(cli.Main()) }

@@ -10,7 +10,7 @@ import (
 	"strings"
 	"syscall"
 
-	ns "qmesh/internal/netnstest"
+	ns "qmesh/internal/proof/netnstest"
 )
 
 func (w *world) command(args ...string) []string {

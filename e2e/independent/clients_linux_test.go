@@ -9,7 +9,7 @@ import (
 	"net"
 	"time"
 
-	ns "qmesh/internal/netnstest"
+	ns "qmesh/internal/proof/netnstest"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	ns "qmesh/internal/netnstest"
+	ns "qmesh/internal/proof/netnstest"
 )
 
 // The stories are off by default, since each takes about four minutes by the clock. Run them after any change to

@@ -8,9 +8,9 @@ import (
 	"slices"
 	"testing"
 
-	"qmesh/internal/chain"
-	"qmesh/internal/chain/chaintest"
-	"qmesh/internal/wire"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
+	"qmesh/internal/core/chain/chaintest"
 )
 
 // A device holds the early signatures that have reached it, verified.

@@ -1,0 +1,167 @@
+//go:build !js
+
+package store
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"io/fs"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"qmesh/internal/base/wire"
+)
+
+// BarsFile is where a device notes each key that it bars, ahead of the database.
+const BarsFile = "barred"
+
+// The file is a ring of slots, each a count, a key and a checksum. It is written whole when it is
+// made, so noting a key takes one write in place, which a full disk allows too.
+const (
+	// KeptBars is how many of the newest bars the file holds.
+	KeptBars = 2048
+	barSize  = 4 + len(wire.Key{}) + crc32.Size
+)
+
+// Bars makes barred keys durable without waiting for the database, or for room on the disk.
+type Bars struct {
+	name string
+	log  wire.Hash
+	wake chan struct{}
+	stop chan struct{}
+	done chan error
+
+	// These belong to the goroutine that writes.
+	file  *os.File
+	count uint32
+
+	mu      sync.Mutex
+	waiting []wire.Key
+}
+
+type barSlot struct {
+	count uint32
+	key   wire.Key
+}
+
+// readBars passes over the slots that are unused, torn or another log's, and returns the rest, oldest first.
+func readBars(name string, log wire.Hash) (slots []barSlot, err error) {
+	data, err := os.ReadFile(name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	for ; len(data) >= barSize; data = data[barSize:] {
+		s := barSlot{count: binary.BigEndian.Uint32(data), key: wire.Key(data[4:])}
+		if slices.Equal(data[:barSize], s.encode(log)) {
+			slots = append(slots, s)
+		}
+	}
+	slices.SortFunc(slots, func(a, b barSlot) int { return cmp.Compare(a.count, b.count) })
+	return slots, err
+}
+
+func (s barSlot) encode(log wire.Hash) []byte {
+	data := append(binary.BigEndian.AppendUint32(nil, s.count), s.key[:]...)
+	return binary.BigEndian.AppendUint32(data, checksum(log[:], data))
+}
+
+// OpenBars returns the keys in a file, which may be missing. Nothing is written until Start.
+func OpenBars(name string, log wire.Hash) (*Bars, []wire.Key, error) {
+	b := &Bars{name: name, log: log, wake: make(chan struct{}, 1), stop: make(chan struct{})}
+	slots, err := readBars(name, log)
+	var keys []wire.Key
+	for _, s := range slots {
+		b.count, keys = s.count+1, append(keys, s.key)
+	}
+	return b, keys, err
+}
+
+// Start makes the file if need be, and begins to write. If the disk refuses, it keeps trying.
+// Each key is written and synced at once.
+func (b *Bars) Start() {
+	b.done = make(chan error, 1)
+	go b.run(b.write())
+}
+
+// Add returns at once.
+func (b *Bars) Add(key wire.Key) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.waiting = append(b.waiting, key)
+	select {
+	case b.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (b *Bars) run(err error) {
+	for ; ; err = b.write() {
+		var retry <-chan time.Time
+		if err != nil {
+			retry = time.After(retryPause)
+		}
+		select {
+		case <-b.wake:
+		case <-retry:
+		case <-b.stop:
+			_ = b.write() // the database holds the same, and its Close reports on the disk
+			if b.file == nil {
+				b.done <- nil
+			} else {
+				b.done <- b.file.Close()
+			}
+			return
+		}
+	}
+}
+
+func (b *Bars) open() (err error) {
+	if info, missing := os.Stat(b.name); missing != nil || info.Size() == 0 {
+		if err := WriteFile(b.name, make([]byte, KeptBars*barSize)); err != nil {
+			return err
+		}
+	}
+	b.file, err = os.OpenFile(b.name, os.O_WRONLY, 0)
+	return err
+}
+
+// write leaves the keys waiting unless they are synced, so that a retry writes them again.
+func (b *Bars) write() error {
+	if b.file == nil {
+		if err := b.open(); err != nil {
+			return err
+		}
+	}
+	b.mu.Lock()
+	keys := b.waiting
+	b.mu.Unlock()
+	if len(keys) == 0 {
+		return nil
+	}
+	for i := max(0, len(keys)-KeptBars); i < len(keys); i++ {
+		s := barSlot{count: b.count + uint32(i), key: keys[i]}
+		if _, err := b.file.WriteAt(s.encode(b.log), int64(s.count%KeptBars)*int64(barSize)); err != nil {
+			return err
+		}
+	}
+	if err := syncData(b.file); err != nil {
+		return err
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.waiting, b.count = b.waiting[len(keys):], b.count+uint32(len(keys))
+	return nil
+}
+
+// Close writes what is waiting, if the disk allows.
+func (b *Bars) Close() error {
+	if b.done == nil {
+		return nil
+	}
+	close(b.stop)
+	return <-b.done
+}

@@ -1,0 +1,127 @@
+package store
+
+import (
+	"crypto/ecdh"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"qmesh/internal/base/wire"
+)
+
+// The files in a state directory.
+const (
+	IdentityFile = "identity"
+	DatabaseFile = "state.db"
+)
+
+// ErrNoIdentity means that a directory is not a device's state directory yet.
+var ErrNoIdentity = errors.New("no device here yet; run 'qmesh init' or 'qmesh join', or pass --state")
+
+// An Identity is all that a device needs in order to rebuild the rest from the mesh.
+type Identity struct {
+	Seed       [32]byte `cbor:"1,keyasint"` // of the Ed25519 device key
+	TunnelSeed [32]byte `cbor:"2,keyasint"` // the WireGuard private key
+	Name       string   `cbor:"3,keyasint"`
+	// Endpoints are the HOST:PORT addresses at which others can reach the device.
+	Endpoints  []string   `cbor:"4,keyasint,omitempty"`
+	Invitation Invitation `cbor:"5,keyasint"`
+}
+
+const identityPrefix = "qmesh-identity1"
+
+// NewIdentity makes fresh keys.
+func NewIdentity(name string, endpoints []string) Identity {
+	id := Identity{Name: name, Endpoints: endpoints}
+	rand.Read(id.Seed[:])
+	rand.Read(id.TunnelSeed[:])
+	return id
+}
+
+// Key returns the device key.
+func (id *Identity) Key() wire.PrivateKey { return wire.KeyFromSeed(id.Seed) }
+
+// TunnelKey returns the WireGuard key.
+func (id *Identity) TunnelKey() *ecdh.PrivateKey {
+	key, err := ecdh.X25519().NewPrivateKey(id.TunnelSeed[:])
+	if err != nil {
+		panic(err) // any 32 bytes are a key
+	}
+	return key
+}
+
+// TunnelPublic returns the public half of the WireGuard key.
+func (id *Identity) TunnelPublic() wire.TunnelKey {
+	return wire.TunnelKey(id.TunnelKey().PublicKey().Bytes())
+}
+
+// Create makes dir a state directory that only its owner can enter. It never
+// replaces an identity, and never puts a new one beside an old database.
+func (id *Identity) Create(dir string) error {
+	if err := makeRoom(dir); err != nil {
+		return err
+	}
+	return CreateFile(filepath.Join(dir, IdentityFile), []byte(wire.Token(identityPrefix, id)+"\n"))
+}
+
+func makeRoom(dir string) error {
+	if _, err := LoadIdentity(dir); err == nil {
+		return fmt.Errorf("%s already holds a device: %w", dir, fs.ErrExist)
+	} else if !errors.Is(err, ErrNoIdentity) {
+		return err
+	}
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	return errors.Join(Seclude(dir), SyncDir(filepath.Dir(filepath.Clean(dir))))
+}
+
+// LoadIdentity reads the identity in a state directory.
+func LoadIdentity(dir string) (Identity, error) {
+	name := filepath.Join(dir, IdentityFile)
+	text, err := os.ReadFile(name)
+	if errors.Is(err, fs.ErrNotExist) {
+		if _, err := os.Stat(filepath.Join(dir, DatabaseFile)); err == nil {
+			return Identity{}, fmt.Errorf("%s: %w: it is missing beside %s; restore it, or join again in a new directory", name, wire.ErrDamaged, DatabaseFile)
+		}
+		return Identity{}, fmt.Errorf("%s: %w", dir, ErrNoIdentity)
+	} else if err != nil {
+		return Identity{}, err
+	}
+	id, err := wire.ParseToken[Identity](identityPrefix, string(text))
+	if err != nil { // its text could quote the key
+		return Identity{}, fmt.Errorf("%s: %w, or from a newer qmesh; restore it, or join again in a new directory", name, wire.ErrDamaged)
+	}
+	return id, id.finishInstall(dir)
+}
+
+// An Invitation tells a new device which log to trust and where to find it. It grants nothing.
+type Invitation struct {
+	Log wire.Hash `cbor:"1,keyasint"`
+	// Position is that of a recent sealed entry, and Authority the hash of the
+	// last authority entry up to there. The device takes no history without them.
+	Position          uint64    `cbor:"2,keyasint,omitempty"`
+	AuthorityPosition uint64    `cbor:"3,keyasint,omitempty"`
+	Authority         wire.Hash `cbor:"4,keyasint,omitzero"`
+	Vouchers          []Contact `cbor:"5,keyasint,omitempty"`
+}
+
+// A Contact is a device and its HOST:PORT addresses.
+type Contact struct {
+	_     struct{} `cbor:",toarray"`
+	Key   wire.Key
+	Addrs []string
+}
+
+const invitationPrefix = "qmesh-invite1"
+
+// String returns the one line that `qmesh invite` prints.
+func (in Invitation) String() string { return wire.Token(invitationPrefix, in) }
+
+// ParseInvitation reads such a line.
+func ParseInvitation(text string) (Invitation, error) {
+	return wire.ParseToken[Invitation](invitationPrefix, text)
+}

@@ -1,0 +1,61 @@
+package store
+
+import (
+	"crypto/ecdh"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"qmesh/internal/base/wire"
+)
+
+// formerKeysFile holds the WireGuard keys of the gateways that this one has replaced.
+const formerKeysFile = "former-keys"
+
+// MaxFormerKeys bounds them, since each takes a WireGuard device.
+const MaxFormerKeys = 8
+
+// FormatKeys writes WireGuard private keys as "wg genkey" does, one to a line.
+func FormatKeys(keys ...*ecdh.PrivateKey) string {
+	var text strings.Builder
+	for _, key := range keys {
+		text.WriteString(base64.StdEncoding.EncodeToString(key.Bytes()) + "\n")
+	}
+	return text.String()
+}
+
+// ParseKeys is the inverse of FormatKeys. Its error quotes nothing, as the text is secret.
+func ParseKeys(text string) (keys []*ecdh.PrivateKey, err error) {
+	for word := range strings.FieldsSeq(text) {
+		raw, decodeErr := base64.StdEncoding.DecodeString(word)
+		key, err := ecdh.X25519().NewPrivateKey(raw)
+		if decodeErr != nil || err != nil {
+			return nil, fmt.Errorf("%w: word %d is not a WireGuard key", wire.ErrMalformed, len(keys)+1)
+		}
+		keys = append(keys, key)
+	}
+	return keys, nil
+}
+
+// LoadFormerKeys returns what SaveFormerKeys last saved, if anything.
+func LoadFormerKeys(dir string) ([]*ecdh.PrivateKey, error) {
+	text, err := os.ReadFile(filepath.Join(dir, formerKeysFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return ParseKeys(string(text))
+}
+
+// SaveFormerKeys replaces the keys under which a gateway answers phones besides its own.
+func SaveFormerKeys(dir string, keys []*ecdh.PrivateKey) error {
+	if len(keys) > MaxFormerKeys {
+		return fmt.Errorf("%w: a gateway answers for at most %d others: delete the oldest, from the end of the file", wire.ErrOversized, MaxFormerKeys)
+	}
+	return WriteFile(filepath.Join(dir, formerKeysFile), []byte(FormatKeys(keys...)))
+}

@@ -1,0 +1,119 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"reflect"
+	"testing"
+
+	"qmesh/internal/base/wire"
+)
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func openDB(name string) (*DB, error) { return Open(name, 0, func(uint64, error) {}) }
+
+func scan(r Reader, prefix string) (pairs []Pair, err error) {
+	for p, err := range r.Scan(prefix) {
+		if err != nil {
+			return nil, err
+		}
+		pairs = append(pairs, p)
+	}
+	return pairs, nil
+}
+
+// Reads race with the background sync, and must not be able to tell.
+func TestDBReadsLikeMemory(t *testing.T) {
+	name := filepath.Join(t.TempDir(), DatabaseFile)
+	db, err := openDB(name)
+	check(t, err)
+	var model Memory
+	random := rand.New(rand.NewPCG(1, 2))
+	key := func() string { return fmt.Sprintf("%c/%d", 'a'+random.IntN(3), random.IntN(10)) }
+	for seq := range uint64(2000) {
+		var b Batch
+		b.Put(key(), bytes.Repeat([]byte{byte(seq)}, random.IntN(3)))
+		b.Delete(key())
+		db.Write(b, seq)
+		db.Sync()
+		model.Write(b)
+		if seq%500 == 499 {
+			check(t, db.Close())
+			db, err = openDB(name)
+			check(t, err)
+		}
+		k := key()
+		got, err := db.Get(k)
+		check(t, err)
+		gotAll, err := scan(db, k[:1])
+		check(t, err)
+		want, _ := model.Get(k)
+		wantAll, _ := scan(&model, k[:1])
+		if !reflect.DeepEqual(got, want) || !reflect.DeepEqual(gotAll, wantAll) {
+			t.Fatalf("step %d, key %s: got %v and %v, want %v and %v", seq, k, got, gotAll, want, wantAll)
+		}
+	}
+	if _, err := openDB(name); !errors.Is(err, ErrBusy) {
+		t.Errorf("a second Open gave %v", err)
+	}
+	check(t, db.Close())
+}
+
+func TestDamageIsNamed(t *testing.T) {
+	name := filepath.Join(t.TempDir(), DatabaseFile)
+	db, err := openDB(name)
+	check(t, err)
+	db.Write(Batch{"entry": bytes.Repeat([]byte("marker"), 5000)}, 1)
+	check(t, db.Close())
+	whole, err := os.ReadFile(name)
+	check(t, err)
+	for damage, data := range map[string][]byte{
+		"empty":        {},
+		"first page":   whole[:4096],
+		"torn tail":    whole[:5*4096],
+		"zeroed":       make([]byte, len(whole)),
+		"zeroed pages": append(bytes.Clone(whole[:8192]), make([]byte, len(whole)-8192)...),
+		"flipped":      bytes.Replace(whole, []byte("marker"), []byte("marked"), 1),
+	} {
+		name := filepath.Join(t.TempDir(), DatabaseFile)
+		check(t, os.WriteFile(name, data, 0o600))
+		db, err := openDB(name)
+		if err == nil {
+			_, err = scan(db, "")
+			check(t, db.Close())
+		}
+		if !errors.Is(err, wire.ErrDamaged) {
+			t.Errorf("%s: got %v", damage, err)
+		}
+	}
+}
+
+func TestIdentityIsWrittenOnce(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "state")
+	if _, err := LoadIdentity(dir); !errors.Is(err, ErrNoIdentity) {
+		t.Fatalf("a new directory gave %v", err)
+	}
+	first, second := NewIdentity("a", nil), NewIdentity("b", nil)
+	check(t, first.Create(dir))
+	if err := second.Create(dir); !errors.Is(err, fs.ErrExist) {
+		t.Errorf("a second Create gave %v", err)
+	}
+	if got, err := LoadIdentity(dir); err != nil || got.Seed != first.Seed {
+		t.Errorf("the identity changed: %v", err)
+	}
+	check(t, os.Truncate(filepath.Join(dir, IdentityFile), 0))
+	if err := second.Create(dir); !errors.Is(err, wire.ErrDamaged) {
+		t.Errorf("an empty identity file gave %v", err)
+	}
+}

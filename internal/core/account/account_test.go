@@ -1,0 +1,147 @@
+package account
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"qmesh/internal/base/store"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
+	"qmesh/internal/core/chain/chaintest"
+	"qmesh/internal/core/roster"
+)
+
+const phone = "clinic-1-device-1"
+
+// A device takes bundles as a replica does, one a second.
+type device struct {
+	*chaintest.Org
+	t      *testing.T
+	ledger *chain.Ledger
+	disk   store.Memory
+	now    int64
+	keys   []wire.Key
+	serial uint64
+}
+
+// newDevice has five admins, of whom three remove the phone and one suspends it.
+func newDevice(t *testing.T) *device {
+	org := chaintest.New(chaintest.Spec{Seed: 1, Admins: 5, Devices: chaintest.Clinics(2, 3)})
+	keys := []wire.Key{org.Key(phone)}
+	org.Append(org.Change(roster.Change{
+		Edit:       []roster.MemberEdit{{Key: keys[0], Tag: []string{"phone"}}},
+		Quarantine: &roster.Quarantine{Signatures: 1, Tags: []string{"phone"}, Most: 3},
+	}))
+	return &device{Org: org, t: t, ledger: org.Ledger(), keys: keys}
+}
+
+func (d *device) must(err error) {
+	if d.t.Helper(); err != nil {
+		d.t.Fatal(err)
+	}
+}
+
+func (d *device) take(b chain.Bundle) {
+	d.t.Helper()
+	news, err := d.ledger.Add(b)
+	d.must(err)
+	d.now++
+	notes, err := Note(&d.disk, d.ledger, news, time.Unix(d.now, 0))
+	d.must(err)
+	d.disk.Write(notes)
+}
+
+func (d *device) sign(admins ...wire.Signer) {
+	d.take(chain.Bundle{Orders: []chain.Order{d.Order(d.keys, admins...)}})
+}
+
+func (d *device) say(renews bool, admin wire.Signer) {
+	d.serial++
+	w := chain.Withdrawal{Serial: d.serial, Keys: d.keys, Renews: renews, Opposes: d.ledger.Accusers(d.keys[0])}
+	d.take(chain.Bundle{Withdrawals: []chain.Withdrawal{d.Withdrawal(admin, w)}})
+}
+
+// logged has the last three admins log the removal, and returns its account from notes that have been exported.
+func (d *device) logged() Removal {
+	c := d.Remove(phone)
+	record := d.Vote(chaintest.Child(d.Head, c).Entry, d.Admins[2:]...)
+	data, err := Export(&d.disk)
+	d.must(err)
+	notes, err := Import(data)
+	d.must(err)
+	decision, err := ReadDecision(notes, d.keys[0])
+	d.must(err)
+	return Logged(&c, record.Votes, d.Head.Mandate(), d.Head.Roster, d.keys[0], decision)
+}
+
+func (d *device) want(r Removal, want string) {
+	d.t.Helper()
+	if got := fmt.Sprintf("signed %v withdrew %v late %v rejected %v", r.Names(), r.Withdrew, r.TooLate, r.Rejected); got != want {
+		d.t.Errorf("%s, want %s", got, want)
+	}
+}
+
+func TestTheAccountIsTheSameBeforeAndAfterTheLog(t *testing.T) {
+	d := newDevice(t)
+	d.sign(d.Admins[4])
+	d.say(false, d.Admins[3])
+	d.say(false, d.Admins[4])
+	d.sign(d.Admins[:2]...)
+	d.want(Now(d.ledger, d.keys[0]), "signed [admin1 admin2] withdrew [admin5] late [] rejected [admin4]")
+	d.sign(d.Admins[2])
+	const want = "signed [admin1 admin2 admin3] withdrew [admin5] late [] rejected [admin4]"
+	d.want(Now(d.ledger, d.keys[0]), want)
+	r := d.logged()
+	if d.want(r, want); r.CutOff.Unix() != d.now {
+		t.Errorf("it was cut off at %d, not %v", d.now, r.CutOff)
+	}
+}
+
+func TestAWithdrawalThatLostItsRaceIsTold(t *testing.T) {
+	d := newDevice(t)
+	d.sign(d.Admins[:3]...)
+	d.say(false, d.Admins[0])
+	d.want(d.logged(), "signed [admin1 admin2 admin3] withdrew [admin1] late [admin1] rejected []")
+	d.say(true, d.Admins[0])
+	d.want(d.logged(), "signed [admin1 admin2 admin3] withdrew [] late [] rejected []")
+}
+
+func TestWithoutACompleteOrderTheVotersStandForTheSigners(t *testing.T) {
+	d := newDevice(t)
+	d.want(d.logged(), "signed [admin3 admin4 admin5] withdrew [] late [] rejected []")
+	short := Decision{Version: version, Orders: []chain.Order{d.Order(d.keys, d.Admins[0], d.Admins[1], d.Signer("stranger"))}}
+	d.disk.Write(store.Batch{decisionPrefix + d.keys[0].String(): wire.Encode(short)})
+	d.want(d.logged(), "signed [admin3 admin4 admin5] withdrew [] late [] rejected []")
+}
+
+func TestEachSuspensionIsNotedUpToTheLimit(t *testing.T) {
+	d := newDevice(t)
+	for range MaxSuspensions + 5 {
+		d.sign(d.Admins[0])
+		d.say(false, d.Admins[0])
+		d.say(true, d.Admins[0])
+	}
+	d.sign(d.Admins[0])
+	began := d.now
+	d.sign(d.Admins[1])
+	d.say(false, d.Admins[0])
+	if got := Now(d.ledger, d.keys[0]).Standing(); got != phone+" is still suspended, by the signature of admin2" {
+		t.Error(got)
+	}
+	d.sign(d.Admins[2:4]...)
+
+	all, err := Suspensions(&d.disk)
+	d.must(err)
+	list := all[1]
+	if len(list) != MaxSuspensions {
+		t.Fatalf("%d are kept", len(list))
+	}
+	if s := list[0]; s.End != Released || s.Until != s.From+1000 || !slices.Equal(s.Withdrew, []string{"admin1"}) {
+		t.Errorf("the oldest is %+v", s)
+	}
+	if s := list[len(list)-1]; s.End != Removed || s.From.Time().Unix() != began || s.Until.Time().Unix() != d.now || fmt.Sprint(s.By) != "[admin1 admin2]" {
+		t.Errorf("the newest is %+v", s)
+	}
+}

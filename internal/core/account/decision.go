@@ -1,0 +1,148 @@
+package account
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"qmesh/internal/base/lists"
+	"qmesh/internal/base/store"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
+)
+
+// A Decision is what a device held when it barred a key. Its ledger drops the order once the removal
+// is logged, and the withdrawals later.
+type Decision struct {
+	Version int `cbor:"1,keyasint"`
+	// Time is in Unix milliseconds, by the device's clock. It and Orders are empty if the device first heard of the removal from the log.
+	Time        int64              `cbor:"2,keyasint,omitzero"`
+	Orders      []chain.Order      `cbor:"3,keyasint,omitempty"`
+	Withdrawals []chain.Withdrawal `cbor:"4,keyasint,omitempty"`
+}
+
+const (
+	version        = 1
+	decisionPrefix = "account/decision/"
+	// maxNoted bounds the bytes of decisions that one piece of news writes, since each key of a long list gets the whole list.
+	maxNoted = 1 << 20
+)
+
+// Verify checks every signature in a decision that another device supplied, and that each bears on key.
+func (d Decision) Verify(scope wire.Scope, key wire.Key) (err error) {
+	stray := fmt.Errorf("%w: a signature in the decision is on another device", wire.ErrForged)
+	for _, o := range d.Orders {
+		if err = errors.Join(err, o.Verify(scope)); !slices.Contains(o.Keys, key) {
+			return stray
+		}
+	}
+	for _, w := range d.Withdrawals {
+		if err = errors.Join(err, w.Verify(scope)); !slices.Contains(w.Keys, key) {
+			return stray
+		}
+	}
+	return err
+}
+
+// signers returns the admins who signed the orders, or nil unless those remove key. It checks no signature.
+func (d Decision) signers(judges *chain.Mandate, key wire.Key) (admins []wire.Key) {
+	verified := wire.Scope{Scheme: func([]wire.Claim) bool { return true }}
+	if keys, _, _ := judges.Bars(verified, d.Orders, func(other wire.Key) bool { return other != key }); len(keys) == 0 {
+		return nil
+	}
+	entitled := judges.Signers()
+	var sigs []chain.Signature
+	for _, o := range d.Orders {
+		sigs = append(sigs, lists.Filter(o.Sigs, func(s chain.Signature) bool { return slices.Contains(entitled, s.Admin) })...)
+	}
+	for _, s := range chain.Standing(sigs) {
+		admins = append(admins, s.Admin)
+	}
+	return admins
+}
+
+// Judges returns the admins among whom the orders are a quorum against key: those given, or
+// earlier ones if the removal has outlasted a retirement, which takes most of its signers to be among those given.
+func (d Decision) Judges(past chain.Succession, given *chain.Mandate, key wire.Key) *chain.Mandate {
+	if len(d.Orders) == 0 || d.signers(given, key) != nil {
+		return given
+	}
+	for _, earlier := range past {
+		if serving := lists.Filter(d.signers(earlier, key), given.Authority.IsAdmin); 2*len(serving) > earlier.Authority.K {
+			return earlier
+		}
+	}
+	return given
+}
+
+// ReadDecision returns the zero Decision for a key of which none was noted.
+func ReadDecision(disk store.Reader, key wire.Key) (Decision, error) {
+	return read[Decision](disk, decisionPrefix+key.String())
+}
+
+func read[T any](disk store.Reader, name string) (none T, _ error) {
+	data, err := disk.Get(name)
+	if data == nil {
+		return none, err
+	}
+	return wire.DecodeStored[T](name, data, version)
+}
+
+// Note returns what to write down, together with a ledger's own writes, after it has taken some news.
+func Note(disk store.Reader, l *chain.Ledger, news chain.News, now time.Time) (notes store.Batch, err error) {
+	keys := slices.Clone(news.Barred)
+	for _, w := range news.Fresh.Withdrawals { // one may come after the order that it raced
+		keys = append(keys, slices.DeleteFunc(slices.Clone(w.Keys), func(key wire.Key) bool { return !l.Barred(key) })...)
+	}
+	for i, size := 0, 0; i < len(keys) && size < maxNoted; i++ {
+		d, err := ReadDecision(disk, keys[i])
+		if err != nil {
+			return nil, err
+		}
+		if d = d.With(l, keys[i]); i < len(news.Barred) && len(d.Orders) > 0 {
+			d.Time = now.UnixMilli()
+		}
+		if len(d.Orders)+len(d.Withdrawals) > 0 {
+			data := wire.Encode(d)
+			notes.Put(decisionPrefix+keys[i].String(), data)
+			size += len(data)
+		}
+	}
+	return notes, noteSuspensions(disk, l, news, now, &notes)
+}
+
+// With adds what a ledger holds on a key: its orders, if d has none, and each admin's last word that says no.
+func (d Decision) With(l *chain.Ledger, key wire.Key) Decision {
+	if d.Version = version; len(d.Orders) == 0 {
+		d.Orders = l.OrdersFor(key)
+	}
+	held := l.WithdrawalsFor(key)
+	forgotten := slices.DeleteFunc(slices.Clone(d.Withdrawals), func(old chain.Withdrawal) bool {
+		return slices.ContainsFunc(held, func(w chain.Withdrawal) bool { return w.Admin == old.Admin })
+	})
+	d.Withdrawals = slices.DeleteFunc(append(forgotten, held...), func(w chain.Withdrawal) bool { return w.Renews })
+	return d
+}
+
+// Export returns all that Note has written, for Import.
+func Export(disk store.Reader) ([]byte, error) {
+	var pairs []store.Pair
+	for pair, err := range disk.Scan("account/") {
+		if err != nil {
+			return nil, err
+		}
+		pairs = append(pairs, pair)
+	}
+	return wire.Encode(pairs), nil
+}
+
+// Import lets another process read a device's notes.
+func Import(data []byte) (store.Reader, error) {
+	pairs, err := wire.Decode[[]store.Pair](data)
+	var disk store.Memory
+	for _, p := range pairs {
+		disk.Write(store.Batch{p.Key: p.Value})
+	}
+	return &disk, err
+}

@@ -1,0 +1,112 @@
+package chain
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"qmesh/internal/base/lists"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/roster"
+)
+
+// A Proposal describes an entry to be made.
+type Proposal struct {
+	// Parent is the head, or a held entry that extends it.
+	Parent wire.Hash
+	// Term makes the entry an opener of that term. With 0 it takes the next step.
+	Term uint64
+	// Lists holds the entries that an opener supersedes. It carries their changes,
+	// apart from those in its ancestry, Drops and Omit.
+	Lists []Entry
+	// Unheld names more entries to list, of which nothing is carried.
+	Unheld []wire.Hash
+	// Drops holds the changes that are left out if enough voters deny them.
+	Drops []wire.Hash
+	// Omit holds the changes that each voter can see for itself may be left out.
+	Omit []wire.Hash
+	// Changes follow those carried, except any that they predate.
+	Changes []roster.Change
+	// Fresh names the Changes that no entry anywhere can hold. They follow those carried whatever the clocks say.
+	Fresh []wire.Hash
+	// Handover names the unlogged removals, and Signed holds the signatures on them.
+	// They are used only if the admins change.
+	Handover []wire.Key
+	Signed   []Order
+	// Proofs makes an opener a thaw.
+	Proofs []Proof
+	// Reseat makes an opener a motion, and any other entry its parent's confirmation.
+	Reseat, Recall bool
+}
+
+// Draft makes the entry that a proposal describes. Equal proposals give equal
+// entries, so an admin checks another's entry by drafting it again.
+func (l *Ledger) Draft(p Proposal) (Entry, error) {
+	parent := l.Node(p.Parent)
+	if parent == nil || !parent.live() {
+		return Entry{}, fmt.Errorf("%w: entry %s does not extend the accepted log", ErrMissing, p.Parent.Short())
+	}
+	h := Header{Slot: parent.Header.Slot, Drops: sortedSet(p.Drops), Reseat: p.Reseat, Recall: p.Recall}
+	if h.Slot.Step++; p.Term > 0 {
+		h.Slot = Slot{Term: p.Term}
+	}
+	carried, err := l.carry(&h, p)
+	if err != nil {
+		return Entry{}, err
+	}
+	body := Body{Changes: carried, Proofs: slices.Clone(p.Proofs)}
+	seen := map[wire.Hash]bool{}
+	body.Changes = slices.DeleteFunc(append(body.Changes, p.Changes...), func(c roster.Change) bool {
+		id := c.ID()
+		defer func() { seen[id] = true }()
+		return seen[id]
+	})
+	body.Proofs = slices.DeleteFunc(body.Proofs, func(p Proof) bool { return !parent.mandate.isAdmin(p.Admin) })
+	slices.SortStableFunc(body.Proofs, func(a, b Proof) int { return a.Admin.Compare(b.Admin) })
+	n := parent.Extend(h, body)
+	if n.admins != parent.admins && len(p.Handover) > 0 {
+		body.Handover, body.Signed = sortedSet(p.Handover), retirees(n, p.Signed)
+		n = parent.Extend(h, body)
+	}
+	if n.lowersQuorum() {
+		body.Withdrawn = lists.Filter(l.withdrawnOrders(), func(w Withdrawal) bool { return n.judges.isAdmin(w.Admin) })
+		n = parent.Extend(h, body)
+	}
+	if err := n.Header.checkShape(); err != nil {
+		return Entry{}, err
+	}
+	_, _, err = openNode(n.Entry)
+	return n.Entry, cmp.Or(err, checkReseat(&n.Header, &parent.Header))
+}
+
+// carry fills in h.Lists, and returns the changes that an opener carries, with any of p.Changes that belong among them.
+func (l *Ledger) carry(h *Header, p Proposal) ([]roster.Change, error) {
+	for i := range p.Lists {
+		listed := &p.Lists[i].Header
+		if listed.Slot.Compare(h.Slot) >= 0 {
+			return nil, fmt.Errorf("%w: an opener at %v cannot supersede slot %v", ErrInvalid, h.Slot, listed.Slot)
+		}
+		h.Lists = append(h.Lists, listed.Hash())
+	}
+	h.Lists = sortedSet(append(h.Lists, p.Unheld...))
+	changes, ids, saved, err := l.inCarryOrder(p.Lists, nil)
+	if err != nil {
+		return nil, err
+	}
+	skip := sortedSet(slices.Concat(p.Drops, p.Omit))
+	placed := lists.Set(slices.Concat(ids, p.Fresh))
+	older := lists.Filter(p.Changes, func(c roster.Change) bool { return !placed[c.ID()] })
+	var carried []roster.Change
+	for i, id := range ids {
+		switch fate := l.Fate(id, changes[i].Base, p.Parent); {
+		case has(skip, id), fate == Landed:
+		case fate == Unknown:
+			return nil, fmt.Errorf("%w: change %s is older than the history held here; use a voucher", ErrMissing, id.Short())
+		default:
+			ahead := func(c roster.Change) bool { return i >= saved && Predates(&c, &changes[i]) }
+			carried = append(append(carried, lists.Filter(older, ahead)...), changes[i])
+			older = slices.DeleteFunc(older, ahead)
+		}
+	}
+	return carried, nil
+}

@@ -1,0 +1,102 @@
+package chain
+
+import (
+	"slices"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/roster"
+)
+
+// urgentList is the longest order that goes by the fast path before it is complete.
+const urgentList = 64
+
+// Suspended returns the members that the quarantine shuts out while their removals wait, in order.
+// The ledger never changes the slice, and the caller must not.
+func (l *Ledger) Suspended() []wire.Key { return l.suspended }
+
+// Suspenders returns the admins whose signatures suspend a key, in order, or nil if it is not suspended.
+func (l *Ledger) Suspenders(key wire.Key) []wire.Key { return l.suspenders[key] }
+
+// SuspendedUnder returns what Suspended would under a roster, with one more order's signatures, which need not be real.
+//
+// It depends on nothing but that roster and the signatures and withdrawals held. So an admin
+// who has signed against more devices than it may suspend counts for those with the lowest keys.
+func (l *Ledger) SuspendedUnder(r *roster.Roster, more Order) []wire.Key {
+	return sortedKeys(l.suspendersUnder(r, more))
+}
+
+func (l *Ledger) suspendersUnder(r *roster.Roster, more Order) map[wire.Key][]wire.Key {
+	q := r.Quarantine()
+	if !q.On() {
+		return nil
+	}
+	eligible := slices.Clone(more.Keys)
+	for key := range l.book.naming {
+		if r.MaySuspend(key) {
+			eligible = append(eligible, key)
+		}
+	}
+	used, suspended := map[wire.Key]int{}, map[wire.Key][]wire.Key{}
+	for _, key := range sortedSet(eligible) {
+		if !r.MaySuspend(key) || l.Barred(key) {
+			continue
+		}
+		signers := slices.DeleteFunc(signersOf(l.against(key, nil)), func(admin wire.Key) bool { return l.Withdrew(admin, key) })
+		for i := 0; i < len(more.Sigs) && has(more.Keys, key); i++ {
+			signers = append(signers, more.Sigs[i].Admin)
+		}
+		var counted []wire.Key
+		for _, admin := range sortedSet(signers) {
+			if r.Authority().IsAdmin(admin) && used[admin] < q.Most && !l.released(r.Authority(), key, admin) {
+				used[admin]++
+				counted = append(counted, admin)
+			}
+		}
+		if len(counted) >= q.Signatures {
+			suspended[key] = counted
+		}
+	}
+	return suspended
+}
+
+// released reports whether a quorum has rejected an admin's signature against a key. That signature
+// still counts towards the removal, and never again towards a suspension.
+func (l *Ledger) released(a *roster.Authority, key, signer wire.Key) bool {
+	return countFunc(a.Admins, func(admin roster.Admin) bool {
+		w := l.words.last[matter{admin.Key, key}]
+		return w != nil && has(w.Opposes, signer)
+	}) >= a.K
+}
+
+// Accusers returns the admins who are known to have signed against a key, whether or not they still mean it, in order.
+func (l *Ledger) Accusers(key wire.Key) []wire.Key {
+	admins := signersOf(l.against(key, nil))
+	for _, n := range l.nodes {
+		for i := 0; i < len(n.Votes) && has(n.Removes, key); i++ {
+			admins = append(admins, n.Votes[i].Admin)
+		}
+	}
+	return sortedSet(admins)
+}
+
+// SuspendingOrders returns the signatures by which some keys are suspended, apart from those on long lists.
+func (l *Ledger) SuspendingOrders(keys []wire.Key) []Order {
+	return slices.DeleteFunc(l.OrdersFor(keys...), func(o Order) bool { return len(o.Keys) > urgentList })
+}
+
+// reviewQuarantine works out who is suspended, if anything that decides that has changed.
+func (l *Ledger) reviewQuarantine() {
+	if !l.book.changed {
+		return
+	}
+	l.suspenders = l.suspendersUnder(l.Roster(), Order{})
+	was, now := l.suspended, sortedKeys(l.suspenders)
+	l.suspended, l.book.changed = now, false
+	l.news.Suspended = slices.DeleteFunc(slices.Clone(now), func(key wire.Key) bool { return has(was, key) })
+	l.news.Released = slices.DeleteFunc(slices.Clone(was), func(key wire.Key) bool { return has(now, key) || l.Barred(key) })
+	for _, o := range l.SuspendingOrders(l.news.Suspended) {
+		if !slices.ContainsFunc(l.news.Urgent.Orders, func(sent Order) bool { return slices.Equal(sent.Keys, o.Keys) }) {
+			l.news.Urgent.Orders = append(l.news.Urgent.Orders, o)
+		}
+	}
+}

@@ -1,0 +1,234 @@
+package chain
+
+import (
+	"slices"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/roster"
+)
+
+// A Want says what a device holds of the accepted log, so that another can send the rest.
+type Want struct {
+	// Head is zero if the device holds nothing.
+	Head Ref `cbor:"1,keyasint,omitzero"`
+	// Steps is the position from which it lacks authority entries.
+	Steps uint64 `cbor:"2,keyasint,omitzero"`
+	// Parts describes the roster that it holds, once it is fetching a checkpoint.
+	Parts *roster.Manifest `cbor:"3,keyasint,omitzero"`
+	// Hashes and Past are the old positions whose hashes, or entries, it asks for.
+	Hashes Span `cbor:"4,keyasint,omitzero"`
+	Past   Span `cbor:"5,keyasint,omitzero"`
+}
+
+// A Span is the positions from From up to, and not including, To.
+type Span struct {
+	_        struct{} `cbor:",toarray"`
+	From, To uint64
+}
+
+// Want describes what the ledger lacks.
+func (l *Ledger) Want() (w Want) {
+	if !l.Empty() {
+		w.Head, w.Steps = l.head.Ref(), l.head.Header.Position+1
+		w.Hashes, w.Past = l.gaps()
+	}
+	if n := len(l.stage.steps); n > 0 {
+		w.Steps = l.stage.steps[n-1].Header.Position + 1
+	}
+	if l.stage.assembly != nil {
+		w.Parts = l.stage.assembly.Held()
+	}
+	return w
+}
+
+// gaps asks for hashes first. They are small, and may show that no old entry is needed.
+func (l *Ledger) gaps() (hashes, past Span) {
+	s := &l.state
+	if s.HashesFrom > 0 {
+		return Span{From: s.HashesBelow, To: s.HashesFrom}, Span{}
+	}
+	from := l.depth()
+	if l.isVoucher() {
+		from = 0
+	}
+	if from < s.Floor {
+		past = Span{From: max(from, s.Whole), To: s.Floor}
+	}
+	return Span{}, past
+}
+
+// Wants reports whether the ledger has something to ask even of a device at the
+// same head: the rest of a checkpoint, or old history.
+func (l *Ledger) Wants() bool {
+	if l.Empty() || l.stage.assembly != nil || len(l.stage.steps) > 0 {
+		return true
+	}
+	hashes, past := l.gaps()
+	return hashes != Span{} || past != Span{}
+}
+
+// Answer returns what this ledger can supply of a want, in about budget bytes,
+// or one object if that is larger. It may be empty, or only a first piece.
+func (l *Ledger) Answer(w Want, budget int) Bundle {
+	b := l.bundle()
+	if l.Empty() {
+		return b
+	}
+	top, s := l.head.Header.Position, &l.state
+	switch {
+	case w.Head == Ref{} || w.Head.Position < top:
+		if b.Records = l.since(w, budget); b.Records == nil {
+			b.Checkpoint = l.checkpoint(w, budget)
+		}
+	case s.HashesFrom < w.Hashes.To && w.Hashes.From < w.Hashes.To && w.Hashes.To <= top+1:
+		from := max(w.Hashes.From, w.Hashes.To-min(w.Hashes.To, trailChunk, uint64(max(1, budget/hashSize))))
+		b.Trail = new(l.trail(from, w.Hashes.To))
+	case w.Past.To <= top+1:
+		b.Past = l.past(Span{From: max(w.Past.From, w.Past.To-min(w.Past.To, pastChunk)), To: w.Past.To}, budget)
+	}
+	return b
+}
+
+// since returns the entries after a nearby head, or nil if a checkpoint is needed.
+func (l *Ledger) since(w Want, budget int) []Record {
+	top := l.head.Header.Position
+	if w.Head == (Ref{}) || top-w.Head.Position > near {
+		return nil
+	}
+	var records []Record
+	for position := w.Head.Position + 1; position <= top; position++ {
+		r, ok := l.Record(position)
+		if budget -= r.size(); !ok || budget < 0 && top > w.Head.Position+1 {
+			return nil
+		}
+		records = append(records, r)
+	}
+	return records
+}
+
+// past returns as many as fit of the newest entries in a span, oldest first.
+func (l *Ledger) past(span Span, budget int) (records []Record) {
+	for position := span.To; position > span.From; position-- {
+		r, ok := l.Record(position - 1)
+		if budget -= r.size(); !ok || budget < 0 && len(records) > 0 {
+			break
+		}
+		records = append(records, r)
+	}
+	slices.Reverse(records)
+	return records
+}
+
+// steps returns the accepted authority entries from a position up, oldest first.
+func (l *Ledger) steps(from uint64) (steps []Step) {
+	for position := l.head.authority.Position; position >= from; {
+		step, ok := l.step(position)
+		if !ok {
+			break
+		}
+		if steps = append(steps, step); position == 0 {
+			break
+		}
+		position = step.Header.Authority.Position
+	}
+	slices.Reverse(steps)
+	return steps
+}
+
+// checkpoint returns the next piece of a checkpoint at the head, or nil if the
+// ledger cannot show that it extends the asker's.
+func (l *Ledger) checkpoint(w Want, budget int) *Checkpoint {
+	top, fresh, inPieces := l.head.Header.Position, w.Head == Ref{}, budget != unlimited
+	if !fresh && w.Head.Position < l.state.HashesFrom {
+		return nil
+	}
+	c := &Checkpoint{Steps: l.steps(w.Steps)}
+	switched := l.switchIn(c.Steps)
+	for i := 0; inPieces && i < len(c.Steps); i++ {
+		if i == switched {
+			c.Steps = c.Steps[:i+1]
+			return c
+		}
+		if budget -= len(wire.Encode(&c.Steps[i])); budget < 0 && i > 0 && c.Steps[i-1].sealed() {
+			c.Steps = c.Steps[:i]
+			return c
+		}
+	}
+	head, _ := l.Record(top)
+	if budget -= head.size() + (roster.Parts+128+lately)*(hashSize+2); budget < 0 && len(c.Steps) > 0 {
+		return c
+	}
+	c.Head, c.Manifest = &head, new(*l.head.Roster.Manifest())
+	// With the newest hashes the asker can at once serve those who are a little behind,
+	// even if every older holder of them is destroyed before it fetches the rest.
+	c.Trail = l.trail(top-min(top, lately), top)
+	if !fresh {
+		proof, err := tlog.ProveRecord(int64(top), int64(w.Head.Position), tlog.HashReaderFunc(l.readHashes))
+		l.disk.fail(err)
+		c.Since, c.Proof = w.Head, proof
+	} else if w.Parts == nil {
+		w.Parts = emptyRoster().Manifest()
+	}
+	for i := 0; i < roster.Parts && w.Parts != nil; i++ {
+		if c.Manifest[i] != w.Parts[i] {
+			part := l.part(i)
+			if budget -= len(part.Data) + 16; budget < 0 && len(c.Parts) > 0 {
+				break
+			}
+			c.Parts = append(c.Parts, part)
+		}
+	}
+	return c
+}
+
+const (
+	unlimited = 1<<31 - 1
+	// snapshotSpare bounds the bytes of old entries that a snapshot holds just in case.
+	snapshotSpare = 256 << 10
+)
+
+// Snapshot returns what [Load] needs to judge and sign what waits: a checkpoint,
+// everything pending, the highest lock, and the entries that tell whether those
+// changes, or any made lately, have landed. It suits only a receiver that starts empty.
+func (l *Ledger) Snapshot() Bundle {
+	if l.Empty() {
+		return l.bundle()
+	}
+	b := l.Pending()
+	b.Checkpoint = l.checkpoint(Want{}, unlimited)
+	top, depth := l.head.Header.Position, max(l.depth(), l.state.Floor)
+	spare := l.past(Span{From: max(1, l.state.Floor, top-min(top, lately)), To: depth}, snapshotSpare)
+	b.Past = append(spare, l.past(Span{From: depth, To: top}, unlimited)...)
+	// Entries that were passed by can be placed only among hashes that are held.
+	oldest := top - min(top, lately) // for the votes that only an admin's record holds
+	for _, r := range b.Records {
+		oldest = min(oldest, r.Entry.Header.Position)
+	}
+	b.Checkpoint.Trail = l.trail(oldest, top)
+	if l.lock != nil {
+		b.Locks = []Certificate{*l.lock}
+	}
+	return b
+}
+
+// Export returns a Snapshot that also suits a device at any earlier head. With
+// history it holds every entry that this ledger does, and otherwise recent ones.
+func (l *Ledger) Export(history bool) Bundle {
+	if l.Empty() {
+		return l.bundle()
+	}
+	b := l.Snapshot()
+	if history {
+		b.Past = l.past(Span{To: l.head.Header.Position}, unlimited)
+	}
+	b.wrap()
+	b.Checkpoint.Trail = l.trail(0, l.head.Header.Position)
+	// A device at an earlier head may hold other parts than an empty one does.
+	b.Checkpoint.Parts = nil
+	for i := range roster.Parts {
+		b.Checkpoint.Parts = append(b.Checkpoint.Parts, l.part(i))
+	}
+	return b
+}

@@ -1,0 +1,67 @@
+package chain
+
+import (
+	"fmt"
+	"slices"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/roster"
+)
+
+// checkFormat refuses an entry that this build cannot read. A later release gives
+// no entry a lower format than its parent's, so no checkpoint leads past one.
+func (h *Header) checkFormat() error {
+	if h.Format == 0 || h.Format > roster.LatestFormat {
+		return fmt.Errorf("%w: entry %d has format %d, and this build reads %d", wire.ErrNeedsUpgrade, h.Position, h.Format, roster.LatestFormat)
+	}
+	return nil
+}
+
+// noteFormat notes an entry that this build cannot read, if its verified votes would save it.
+func (l *Ledger) noteFormat(h *Header, votes []Vote) {
+	if parent := l.Node(h.Parent); parent != nil && parent.live() && parent.Saved && h.checkFormat() != nil && quorate(h, parent.mandate, votes) {
+		l.unreadable = h.Position
+	}
+}
+
+// orderDepth says how many entries' orders to hand a device that lacks a position.
+// If the format has changed since, it may be unable to read a checkpoint, and orders are all that it can obey.
+func (l *Ledger) orderDepth(lacks uint64) uint64 {
+	if format := l.head.Header.Format; format > 1 {
+		if held, _ := l.Record(lacks - 1); held.Entry.Header.Format < format {
+			return Recent
+		}
+	}
+	return near
+}
+
+// switchIn finds the first of some steps that switches the format, or returns -1. A piece
+// of a checkpoint ends there, so that a device which can decode nothing later learns that it needs an upgrade.
+func (l *Ledger) switchIn(steps []Step) int {
+	if len(steps) == 0 {
+		return -1
+	}
+	before, _ := l.step(steps[0].Header.Authority.Position)
+	return slices.IndexFunc(steps, func(s Step) bool { return s.Header.Format > before.Header.Format && s.sealed() })
+}
+
+// wrap hides each withdrawal in a lock of no voucher set. A release that reads
+// only format 1 passes over such a lock and obeys the file's orders. It would refuse a field that it lacks.
+func (b *Bundle) wrap() {
+	for _, w := range b.Withdrawals {
+		b.Locks = append(b.Locks, Certificate{Signers: wire.Encode(w)})
+	}
+	b.Withdrawals = nil
+}
+
+// unwrapped returns the bundle's withdrawals, with any that wrap has hidden.
+func (b *Bundle) unwrapped() []Withdrawal {
+	all := slices.Clip(b.Withdrawals)
+	for _, c := range b.Locks {
+		if c.Ballot == (Ballot{}) {
+			w, _ := wire.Decode[Withdrawal](c.Signers) // an empty one is refused as malformed
+			all = append(all, w)
+		}
+	}
+	return all
+}

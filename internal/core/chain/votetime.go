@@ -1,0 +1,39 @@
+package chain
+
+import (
+	"encoding/binary"
+	"time"
+
+	"qmesh/internal/base/wire"
+)
+
+// A time mark is a hash of zeros that ends in a count of seconds, so it sorts before any real one.
+const markZeros = len(wire.Hash{}) - 5
+
+// TimeMark returns what to put among a vote's denials so that it says when it was made, in Unix seconds.
+func TimeMark(unix int64) (mark wire.Hash) {
+	seconds := binary.BigEndian.AppendUint64(nil, uint64(unix))
+	copy(mark[markZeros:], seconds[3:])
+	return mark
+}
+
+func (v *Vote) timed() bool {
+	return len(v.Denied) > 0 && [markZeros]byte(v.Denied[0][:]) == [markZeros]byte{}
+}
+
+// Time returns when the admin says that it voted, by its own clock, or the zero time. No rule depends on it.
+func (v *Vote) Time() time.Time {
+	if !v.timed() {
+		return time.Time{}
+	}
+	const latest = 253402300799 // the end of the year 9999, past which no RFC 3339 time can be written
+	return time.Unix(int64(min(binary.BigEndian.Uint64(v.Denied[0][markZeros-3:]), latest)), 0).UTC()
+}
+
+// denials returns Denied without a time mark, if the entry's format has them.
+func (v *Vote) denials(h *Header) []wire.Hash {
+	if h.Format >= 2 && v.timed() {
+		return v.Denied[1:]
+	}
+	return v.Denied
+}

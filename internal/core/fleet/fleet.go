@@ -1,0 +1,161 @@
+// Package fleet tells each voucher how every site is doing, and says when one goes dark.
+//
+// Each site gives its pulse to the same few vouchers, the collectors, and a voucher gets back what has changed.
+// It believes only what M collectors say, so liars can neither hide a dark site nor darken a healthy one.
+//
+// It does no I/O and reads no clock. The caller makes one call at a time. docs/fleet.md gives the rules.
+package fleet
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"qmesh/internal/base/lists"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/roster"
+	"qmesh/internal/core/view"
+)
+
+// A round is the time between two pulses. It is shorter under a short lease, so that a site is dark before it lapses.
+const shortestRound, longestRound, roundsInLease = time.Second, 20 * time.Second, 12
+
+// ticksInRound is how often a question may be repeated, and after so many less one its collector is passed over.
+const ticksInRound = 5
+
+// Surroundings is what the links know. All of it is hearsay.
+type Surroundings struct {
+	// Sources are the peers that this device counts on, Nearby those on its LAN, and Peers those that it has links to.
+	Sources, Nearby, Peers []wire.Key
+	// Hubs are those that are not known to be silent, in key order.
+	Hubs []wire.Key
+	// Lost is set while the device is out of touch with the main part of the mesh.
+	Lost bool
+}
+
+// A Send is a datagram for a peer's Receive.
+type Send struct {
+	To   wire.Key
+	Body []byte
+}
+
+// Effects is what the caller must do for a Node.
+type Effects struct {
+	Sends  []Send
+	Events []view.Event
+}
+
+// A Node is one device's part. It is not safe for concurrent use.
+type Node struct {
+	release string
+	run     stamp
+
+	// These are of the call in progress. Times are readings of clock.Time.Boot.
+	now   time.Duration
+	view  *view.View
+	round time.Duration
+	out   Effects
+
+	// tickedAt is the last Tick, and ledAt the last at which another device was there to speak for this one's site.
+	tickedAt, ledAt time.Duration
+	pulse           pulse
+
+	speaking
+	table
+	watch
+}
+
+// New returns a Node that has heard nothing. random must differ from run to run.
+func New(release string, random uint32, now time.Duration) *Node {
+	n := &Node{release: strings.ToValidUTF8(release[:min(len(release), maxRelease)], ""), run: stamp(random), tickedAt: now, ledAt: now}
+	n.collectors, n.entries, n.doubtedAt, n.touchedAt = map[wire.Key]*collector{}, map[id]*entry{}, now, now
+	return n
+}
+
+func (n *Node) begin(now time.Duration, v *view.View) {
+	n.now, n.view, n.out = now, v, Effects{}
+	n.round = min(max(n.authority().Lease/roundsInLease, shortestRound), longestRound)
+}
+
+func (n *Node) authority() *roster.Authority { return n.view.Roster.Authority() }
+
+func (n *Node) tick() time.Duration { return n.round / ticksInRound }
+
+// liveFor is how long a collector goes on saying that a speaker is in touch.
+func (n *Node) liveFor() time.Duration { return 2 * n.round }
+
+// Tick does what is due, and returns how soon to call it again.
+func (n *Node) Tick(now time.Duration, v *view.View, around Surroundings) (Effects, time.Duration) {
+	n.begin(now, v)
+	if stoodStill := now-n.tickedAt > n.round; stoodStill {
+		n.doubtedAt, n.touchedAt = now, now
+	}
+	n.tickedAt = now
+	self, member := v.Member(v.Self)
+	if !member {
+		return n.out, n.tick()
+	}
+	voucher := v.IsVoucher(v.Self)
+	if !voucher && !n.leads(self, around) {
+		n.ledAt = now
+	}
+	if speaks := voucher || now-n.ledAt > n.round; speaks && !v.Syncing {
+		n.pulse = n.takePulse(self, around)
+		n.speak(around.Hubs)
+	}
+	if voucher {
+		n.judge(around.Lost)
+	} else {
+		n.watch = watch{doubtedAt: now, touchedAt: now}
+	}
+	return n.out, n.tick()
+}
+
+// leads reports whether this device is first on a LAN that it shares with others of its network, and with no gateway.
+// A laptop that is away by itself says nothing, or it would hide that its clinic is dark.
+func (n *Node) leads(self *roster.Member, around Surroundings) bool {
+	return len(around.Sources) > 0 && len(lists.Among(around.Sources, around.Nearby)) == 0 && n.atHome(self, around.Nearby) > 0
+}
+
+// atHome counts the keys that share a member's home network.
+func (n *Node) atHome(self *roster.Member, keys []wire.Key) (count uint32) {
+	for key := range lists.Set(keys) {
+		if m, ok := n.view.Member(key); ok && m.Networks[0] == self.Networks[0] {
+			count++
+		}
+	}
+	return count
+}
+
+func (n *Node) takePulse(self *roster.Member, around Surroundings) pulse {
+	length := max(n.authority().Lease, 1)
+	left := min(max(n.view.LeaseEnd-n.now, 0), length)
+	return pulse{
+		Up:    n.atHome(self, slices.Concat(around.Nearby, around.Peers, []wire.Key{self.Key})),
+		Lease: uint8((eighths*left + length - 1) / length), Release: n.release,
+	}
+}
+
+// Receive takes a datagram from an authenticated key. It may be a stranger's, or a replay.
+func (n *Node) Receive(now time.Duration, v *view.View, from wire.Key, body []byte) Effects {
+	n.begin(now, v)
+	sender, member := v.Member(from)
+	if !member || len(body) == 0 || len(body) > 2*pageSize {
+		return n.out
+	}
+	switch body[0] {
+	case kindKnockAnswer:
+		n.knockAnswered(from)
+	case kindQuestion:
+		if q, err := wire.Decode[question](body[1:]); err == nil && q.Pulse.valid() && q.Pulse.Up > 0 && v.IsVoucher(v.Self) {
+			n.send(from, encode(kindAnswer, n.asked(sender, q)))
+		}
+	case kindAnswer:
+		if a, err := wire.Decode[answer](body[1:]); err == nil && n.collectors[from] != nil {
+			n.answered(n.collectors[from], a)
+		}
+	}
+	return n.out
+}
+
+func (n *Node) send(to wire.Key, body []byte) { n.out.Sends = append(n.out.Sends, Send{to, body}) }

@@ -1,0 +1,191 @@
+package fleet
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/roster"
+	"qmesh/internal/core/view"
+)
+
+// watch is what a voucher makes of the collectors' words.
+type watch struct {
+	// sites is in the order of their names, as of the roster listed.
+	sites  []*site
+	listed *roster.Roster
+	// doubtedAt is when most vouchers last seemed late, which says more of this one than of them. touchedAt is when they last did not.
+	doubtedAt, touchedAt time.Duration
+	// touched is set once they have not, and cutOff once this voucher has said that it is.
+	touched, cutOff bool
+}
+
+type site struct {
+	network string
+	// speakers holds its vouchers, and last whichever device stands in for them.
+	speakers []*speaker
+	listedAt time.Duration
+	// dark is set from the alert until the all-clear.
+	dark bool
+}
+
+type speaker struct {
+	id  id
+	key wire.Key
+	// word is the newest that M collectors have agreed on, if known is set.
+	word
+	known bool
+	// leasedAt is the last time that it was not known to lack a lease.
+	leasedAt time.Duration
+}
+
+// A speaker that keeps in touch is never older than three rounds here.
+func (n *Node) lateAfter() time.Duration { return 7 * n.round / 2 }
+func (n *Node) darkAfter() time.Duration { return 5 * n.round }
+
+// patience is how long it takes to find other collectors, and for the sites to find them too.
+func (n *Node) patience() time.Duration { return 3 * n.round }
+
+// list follows the membership, and keeps what is known of the sites and speakers that remain.
+func (n *Node) list() {
+	if n.listed == n.view.Roster {
+		return
+	}
+	n.listed = n.view.Roster
+	was, now, speakers := map[string]*site{}, map[string]*site{}, map[id]*speaker{}
+	for _, s := range n.sites {
+		was[s.network] = s
+		for _, sp := range s.speakers {
+			speakers[sp.id] = sp
+		}
+	}
+	for m := range n.listed.Members() {
+		if home := m.Networks[0]; now[home] == nil {
+			standIn := cmp.Or(speakers[idOf(home)], &speaker{id: idOf(home)})
+			now[home] = cmp.Or(was[home], &site{network: home})
+			now[home].speakers = []*speaker{standIn}
+		}
+	}
+	for _, key := range n.authority().Vouchers {
+		if m, ok := n.listed.Member(key); ok {
+			s, sp := now[m.Networks[0]], speakers[idOf(key)]
+			if sp == nil {
+				s.listedAt, sp = n.now, &speaker{id: idOf(key), key: key}
+			}
+			s.speakers = slices.Insert(s.speakers, 0, sp)
+		}
+	}
+	n.sites = slices.SortedFunc(maps.Values(now), func(a, b *site) int { return cmp.Compare(a.network, b.network) })
+}
+
+// silence is how long ago a speaker was heard, or if it never was, for how long this voucher has listened for it.
+func (n *Node) silence(s *site, sp *speaker) time.Duration {
+	if !sp.known {
+		return n.now - s.listedAt
+	}
+	return n.now - sp.heard
+}
+
+func (n *Node) late(sp *speaker) bool { return !sp.known || n.now-sp.heard > n.lateAfter() }
+
+func (sp *speaker) voucher() bool { return sp.key != wire.Key{} }
+
+// best returns the speaker to go by: a voucher that is in touch, or else the last to be heard.
+// It is nil for a network that has no voucher and has never spoken, such as one of lone laptops.
+func (n *Node) best(s *site) (best *speaker) {
+	for _, sp := range s.speakers {
+		switch {
+		case sp.voucher() && !n.late(sp):
+			return sp
+		case best == nil && (sp.voucher() || sp.known), sp.known && (!best.known || sp.heard > best.heard):
+			best = sp
+		}
+	}
+	return best
+}
+
+func (n *Node) update(sp *speaker) {
+	if !sp.known || sp.pulse.Lease > 0 {
+		sp.leasedAt = n.now
+	}
+	words := n.words(sp.id)
+	if sp.pulse.Up > 0 { // it has given a pulse, so the answer to a knock, which may be a replay, no longer counts
+		words = slices.DeleteFunc(words, func(w word) bool { return w.pulse.Up == 0 })
+	}
+	w, ok := n.agreed(words)
+	if sp.key == n.view.Self {
+		w, ok = word{heard: n.now, pulse: n.pulse}, n.pulse.Up > 0
+	}
+	switch {
+	case !ok:
+	case !sp.known:
+		sp.word, sp.known = w, true
+	case w.heard > sp.heard-n.liveFor():
+		sp.heard, sp.pulse = max(sp.heard, w.heard), w.pulse
+	}
+}
+
+// listen brings each speaker up to date, and reports whether most vouchers are late.
+func (n *Node) listen() (mostLate bool) {
+	late, vouchers := 0, 0
+	for _, s := range n.sites {
+		for _, sp := range s.speakers {
+			n.update(sp)
+			if n.view.IsVoucher(sp.key) {
+				vouchers++
+				if n.late(sp) {
+					late++
+				}
+			}
+		}
+	}
+	return 2*late > vouchers
+}
+
+// judge raises one alert for each site that goes dark, or one in all if this voucher is what is cut off.
+func (n *Node) judge(lost bool) {
+	n.list()
+	self, _ := n.view.Member(n.view.Self)
+	if n.listen() {
+		n.doubtedAt = n.now
+		// One that has never heard most of the others, and has news from them, is among the first to be upgraded.
+		if !n.cutOff && n.now-n.touchedAt > 2*n.round && (n.touched || lost) {
+			n.cutOff = true
+			n.alert(view.SiteDark, self.Networks[0], "cannot hear most other sites: its own uplink is down, or most of theirs are; see 'qmesh status --sites'")
+		}
+	} else {
+		if n.cutOff {
+			n.alert(view.SiteBack, self.Networks[0], "hears most other sites again")
+		}
+		n.touchedAt, n.touched, n.cutOff = n.now, true, false
+	}
+	for _, s := range n.sites {
+		switch sp := n.best(s); {
+		case sp == nil:
+		case s.dark && !n.late(sp):
+			s.dark = false
+			n.alert(view.SiteBack, s.network, "is answering again")
+		case !s.dark && n.silence(s, sp) > n.darkAfter() && n.now-n.doubtedAt > n.patience():
+			s.dark = true
+			n.alert(view.SiteDark, s.network, fmt.Sprintf("has not been heard for %v, and its leases end within %v; phone it, and check its power and uplink",
+				n.silence(s, sp).Round(time.Second), n.leaseLeft(s, sp).Round(time.Second)))
+		}
+	}
+}
+
+func (n *Node) alert(kind view.Kind, network, what string) {
+	n.out.Events = append(n.out.Events, view.Event{Kind: kind, Site: network, Detail: network + " " + what})
+}
+
+// leaseLeft is the longest that a site's leases can last if it is cut off. A silent one may have renewed just after its
+// last pulse, and its other devices may hold longer leases than the one that spoke.
+func (n *Node) leaseLeft(s *site, sp *speaker) time.Duration {
+	left := n.authority().Lease
+	if sp.pulse.Up > 0 && !n.late(sp) {
+		left = left / eighths * time.Duration(sp.pulse.Lease)
+	}
+	return max(left-max(n.silence(s, sp)-n.lateAfter(), 0), 0)
+}

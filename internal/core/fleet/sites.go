@@ -1,0 +1,97 @@
+package fleet
+
+import (
+	"slices"
+	"time"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/view"
+)
+
+// Health is how a site is doing.
+type Health string
+
+// The states of health, from best to worst.
+const (
+	OK Health = "ok"
+	// Degraded: it answers, or did until a moment ago, but something is amiss.
+	Degraded Health = "degraded"
+	// Dark: it has stopped answering. Its care goes on until its leases end.
+	Dark Health = "dark"
+	// Lapsed: its leases have ended.
+	Lapsed Health = "lapsed"
+)
+
+// A Site is what a voucher knows of one home network.
+type Site struct {
+	Health Health
+	// Why says what is amiss, unless the site is OK. Pressing is set if that needs a person.
+	Why      string
+	Pressing bool
+	// LeaseLeft is the longest that its leases can last if it is cut off.
+	LeaseLeft time.Duration
+	// Up counts its devices that are running. It is 0 if that is not known.
+	Up int
+	// Speakers holds those of its vouchers that have been heard. Under the zero key is the device that last stood in for them.
+	Speakers map[wire.Key]Speaker
+}
+
+// A Speaker is a device that has given its site's pulse.
+type Speaker struct {
+	// Silence is the longest ago that it can have been heard last.
+	Silence time.Duration
+	Release string
+}
+
+// Sites describes each site as of the last Tick, and reports whether this voucher is cut off from most of them.
+func (n *Node) Sites(now time.Duration, v *view.View) (sites map[string]Site, cutOff bool) {
+	n.begin(now, v)
+	if !v.IsVoucher(v.Self) {
+		return nil, false
+	}
+	n.list()
+	sites = map[string]Site{}
+	for _, s := range n.sites {
+		best := n.best(s)
+		if best == nil {
+			continue
+		}
+		site := Site{LeaseLeft: n.leaseLeft(s, best), Speakers: map[wire.Key]Speaker{}}
+		site.Health, site.Why, site.Pressing = n.health(s, best)
+		if !n.late(best) {
+			site.Up = int(best.pulse.Up)
+		}
+		for _, sp := range s.speakers {
+			if sp.known {
+				site.Speakers[sp.key] = Speaker{Silence: now - sp.heard, Release: sp.pulse.Release}
+			}
+		}
+		sites[s.network] = site
+	}
+	return sites, n.cutOff
+}
+
+func (n *Node) health(s *site, best *speaker) (_ Health, why string, pressing bool) {
+	gone := func(sp *speaker) bool { return n.view.IsVoucher(sp.key) && n.silence(s, sp) > n.darkAfter() }
+	switch left := n.leaseLeft(s, best); {
+	case s.dark && left == 0:
+		return Lapsed, "silent for longer than its leases", true
+	case s.dark:
+		return Dark, "not answering", true
+	case n.late(best) && n.cutOff:
+		return Dark, "not heard from here", false
+	case !best.known:
+		return Degraded, "not heard yet", false
+	case n.late(best):
+		return Degraded, "late", false
+	case best.pulse.Up == 0:
+		return Degraded, "runs an earlier release, which tells nothing", false
+	case left == 0 && n.now-best.leasedAt > n.patience(): // a gateway may have none for a moment after it boots
+		return Lapsed, "answers, but has no lease", true
+	case slices.ContainsFunc(s.speakers, gone):
+		return Degraded, "a gateway is not answering", n.now-n.doubtedAt > n.patience()
+	case 4*left <= 3*n.authority().Lease:
+		return Degraded, "is not renewing its leases", false
+	}
+	return OK, "", false
+}

@@ -1,0 +1,221 @@
+package lease
+
+import (
+	"fmt"
+	"math/bits"
+	"slices"
+	"time"
+
+	"qmesh/internal/base/clock"
+	"qmesh/internal/base/pace"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/roster"
+)
+
+// A Ticket is a nonce that a device has sent.
+type Ticket struct {
+	_      struct{} `cbor:",toarray"`
+	Device wire.Key
+	Nonce  Nonce
+}
+
+// A Petition holds the nonces of a site that has no uplink. A connected device
+// asks for grants on their Merkle root, as if that were its own nonce.
+type Petition []Ticket
+
+func (p Petition) merkle() (Nonce, []Path, error) {
+	if len(p) == 0 || len(p) > roster.MaxMembers {
+		return Nonce{}, nil, fmt.Errorf("%w: lease request for %d devices", wire.ErrMalformed, len(p))
+	}
+	nonces := make([]Nonce, len(p))
+	for i, t := range p {
+		nonces[i] = t.Nonce
+	}
+	root, paths := merkle(nonces)
+	return Nonce(root), paths, nil
+}
+
+// A Renewal is a petition and the grants that cover it.
+type Renewal struct {
+	_        struct{} `cbor:",toarray"`
+	Petition Petition
+	Replies  []Reply
+}
+
+// A courier is the state at either end of a renewal by file.
+type courier struct {
+	errand  *errand
+	done    []*errand // at most one for each petitioner
+	parcels map[wire.Key]*parcel
+	replies []Reply
+}
+
+// An errand is a petition that this device is getting grants for.
+type errand struct {
+	petition Petition
+	began    time.Duration
+	root     Nonce
+	replies  []Reply
+	retry    pace.Retry
+}
+
+// A parcel is one device's share of an imported renewal. It is sent again when
+// the device next asks, in case it was asleep or the message was lost.
+type parcel struct {
+	nonce Nonce
+	path  Path
+	sends int
+}
+
+const (
+	parcelSends = 4
+	maxRenewals = 32
+	errandRetry = 30 * time.Second
+)
+
+// Petition returns this device's nonce and, on a voucher, those of its site. It
+// returns nil while the device renews in the ordinary way.
+func (k *Keeper) Petition(now clock.Time) Petition {
+	if k.holder.failures() == 0 && k.holder.end-now.Boot > k.facts.length()-k.facts.usualAge()-2*k.facts.period() {
+		return nil
+	}
+	return append(Petition{{Device: k.self, Nonce: k.mint.nonce(now.Boot)}}, k.tickets()...)
+}
+
+// Procure starts to get grants for another device's petition, in place of any
+// unfinished one. It keeps trying for a lease's length, so this device may
+// itself be what is carried to an uplink.
+func (k *Keeper) Procure(now clock.Time, p Petition) error {
+	root, _, err := p.merkle()
+	if err != nil {
+		return err
+	}
+	k.courier.errand = &errand{petition: p, root: root, began: now.Boot}
+	return nil
+}
+
+// Procuring reports whether a petition awaits grants that may come at any
+// moment, because this device is not known to be cut off itself.
+func (k *Keeper) Procuring() bool {
+	const tries = 5 // which take about 5 s
+	e := k.courier.errand
+	return e != nil && e.retry.Tries() <= tries && k.holder.failures() < tries
+}
+
+// Renewals returns the petitions granted within the last lease. This device
+// holds everything that their grants name.
+func (k *Keeper) Renewals(now clock.Time) (renewals []Renewal) {
+	for _, e := range k.courier.done {
+		if now.Boot-e.began < k.facts.length() {
+			renewals = append(renewals, Renewal{Petition: e.petition, Replies: e.replies})
+		}
+	}
+	return renewals
+}
+
+func (k *Keeper) stepErrand() {
+	if e := k.courier.errand; e != nil && e.retry.Try(k.now.Boot, errandRetry) {
+		for _, v := range k.relays() {
+			k.send(v, Message{Request: &Request{Nonce: e.root, Fresh: true, Purpose: ForFile, Relay: true}})
+		}
+	}
+}
+
+// nextErrand ends the errand if it has its grants or is too old.
+func (k *Keeper) nextErrand() time.Duration {
+	c := &k.courier
+	e := c.errand
+	if e == nil || k.now.Boot-e.began >= k.facts.length() {
+		c.errand = nil
+		return pace.Never
+	}
+	usable := slices.DeleteFunc(slices.Clone(e.replies), func(r Reply) bool {
+		return !k.facts.counts(r.Grant.Voucher) || !k.facts.holds(r.Grant.Standing)
+	})
+	if len(usable) < k.facts.Roster.Authority().M() {
+		return e.retry.Next(errandRetry)
+	}
+	e.replies, c.errand = usable, nil
+	c.done = slices.DeleteFunc(c.done, func(old *errand) bool { return old.petition[0].Device == e.petition[0].Device })
+	c.done = append(c.done[max(0, len(c.done)-maxRenewals+1):], e)
+	return pace.Never
+}
+
+func (k *Keeper) errandReplied(from wire.Key, r *Reply) error {
+	if err := r.verify(k.cfg.Scope); err != nil {
+		return err
+	}
+	// A path that is too long once the site's own is added would spoil the file.
+	e, voucher := k.courier.errand, r.Grant.Voucher
+	if !k.facts.counts(voucher) || r.Grant.Age > 0 || len(r.Path)+bits.Len(uint(len(e.petition))) > maxPath {
+		return nil
+	}
+	if !k.facts.holds(r.Grant.Standing) {
+		k.cfg.Host.Fetch(from)
+	}
+	e.replies = append(slices.DeleteFunc(e.replies, func(old Reply) bool { return old.Grant.Voucher == voucher }), *r)
+	return nil
+}
+
+// Deliver hands each device in a renewal its grants, and returns how many
+// devices that is: none if the renewal is another site's. Import the log that
+// came with it first.
+func (k *Keeper) Deliver(now clock.Time, renewal *Renewal) (int, error) {
+	k.observe(now)
+	root, paths, err := renewal.Petition.merkle()
+	if err != nil {
+		return 0, err
+	}
+	if !slices.ContainsFunc(renewal.Petition, func(t Ticket) bool { return t.Device == k.self }) {
+		return 0, nil
+	}
+	if err := k.checkRenewal(root, renewal); err != nil {
+		return 0, err
+	}
+	k.courier.parcels, k.courier.replies = map[wire.Key]*parcel{}, renewal.Replies
+	for i, t := range renewal.Petition {
+		if _, member := k.facts.Roster.Member(t.Device); member && !k.facts.Barred(t.Device) {
+			k.courier.parcels[t.Device] = &parcel{nonce: t.Nonce, path: paths[i]}
+			k.redeliver(t.Device)
+		}
+	}
+	return len(k.courier.parcels), nil
+}
+
+func (k *Keeper) checkRenewal(root Nonce, renewal *Renewal) error {
+	if len(renewal.Replies) > roster.MaxVouchers {
+		return fmt.Errorf("%w: lease file with %d grants", wire.ErrOversized, len(renewal.Replies))
+	}
+	signers := map[wire.Key]bool{}
+	for _, r := range renewal.Replies {
+		if r.Nonce != root {
+			return fmt.Errorf("%w: a grant in the lease file is for another request", wire.ErrForged)
+		}
+		if err := r.verify(k.cfg.Scope); err != nil {
+			return err
+		}
+		if k.facts.counts(r.Grant.Voucher) && k.facts.holds(r.Grant.Standing) {
+			signers[r.Grant.Voucher] = true
+		}
+	}
+	if m := k.facts.Roster.Authority().M(); len(signers) < m {
+		return fmt.Errorf("%w: %d grants in the lease file count, and a lease takes %d", wire.ErrUnderSigned, len(signers), m)
+	}
+	for _, t := range renewal.Petition {
+		if made, ok := k.mint.madeAt(t.Nonce); ok && t.Device == k.self && k.now.Boot-made >= k.facts.length() {
+			return fmt.Errorf("%w: the lease request was made more than a lease ago; make a new one", wire.ErrOlder)
+		}
+	}
+	return nil
+}
+
+func (k *Keeper) redeliver(device wire.Key) {
+	p := k.courier.parcels[device]
+	if p == nil || p.sends == parcelSends {
+		return
+	}
+	p.sends++
+	for _, r := range k.courier.replies {
+		k.send(device, Message{Reply: &Reply{Nonce: p.nonce, Path: slices.Concat(p.path, r.Path), Grant: r.Grant}})
+	}
+}

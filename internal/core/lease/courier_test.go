@@ -1,0 +1,185 @@
+package lease
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"qmesh/internal/base/wire"
+)
+
+// errandFor takes the gateway's petition to a connected device, an hour away.
+func (w *world) errandFor(t testing.TB, gateway, courier *device) *Renewal {
+	t.Helper()
+	petition := gateway.keeper.Petition(gateway.now())
+	w.Run(time.Hour)
+	if err := courier.keeper.Procure(courier.now(), petition); err != nil {
+		t.Fatal(err)
+	}
+	courier.step()
+	w.Until(Settle, func() bool { return !courier.keeper.Procuring() })
+	renewals := courier.keeper.Renewals(courier.now())
+	if len(renewals) != 1 {
+		t.Fatalf("%d renewals", len(renewals))
+	}
+	w.Run(time.Hour)
+	return &renewals[0]
+}
+
+func TestAFileRenewsAWholeSite(t *testing.T) {
+	t.Parallel()
+	for _, cutFor := range []time.Duration{30 * time.Hour, long + time.Hour} {
+		w := newWorld(t, 7, 3, long)
+		gateway, courier, sleeper := w.gateway(1), w.laptop(2), w.laptop(1)
+		move(1, w.site(1)...)
+		w.Run(cutFor)
+		stolen, asked := w.remove(), w.Now
+		renewal := w.errandFor(t, gateway, courier)
+
+		if _, err := gateway.keeper.Deliver(gateway.now(), renewal); !errors.Is(err, wire.ErrUnderSigned) {
+			t.Errorf("without the order that the grants name: %v", err)
+		}
+		gateway.learn(courier.orders)
+		gateway.restart()
+		sleeper.sleep(time.Minute, func() {
+			if n, err := gateway.keeper.Deliver(gateway.now(), renewal); n != 3 || err != nil {
+				t.Fatalf("delivered to %d: %v", n, err)
+			}
+		})
+		w.Run(2 * Settle)
+		for _, d := range w.site(1) {
+			end := w.Now + d.keeper.Status(d.now()).Left
+			if !d.leased() || !d.orders[stolen] || end > asked+long || end < asked+long-2*time.Hour {
+				t.Errorf("cut for %v: %s is leased until %v after asking, and holds the order: %v", cutFor, d.name, end-asked, d.orders[stolen])
+			}
+		}
+		w.Run(long)
+		if _, err := gateway.keeper.Deliver(gateway.now(), renewal); !errors.Is(err, wire.ErrOlder) || gateway.leased() {
+			t.Errorf("a lease later the file gives %v, and leased is %v", err, gateway.leased())
+		}
+	}
+}
+
+func TestASpoiltFileIsRefused(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 7, 3, long)
+	gateway := w.gateway(1)
+	if p := gateway.keeper.Petition(gateway.now()); p != nil {
+		t.Errorf("a connected gateway petitions for %d devices", len(p))
+	}
+	move(1, w.site(1)...)
+	w.Run(2 * time.Hour)
+	good := wire.Encode(w.errandFor(t, gateway, w.laptop(2)))
+	for name, c := range map[string]struct {
+		spoil func(*Renewal)
+		want  wire.Refusal
+	}{
+		"newer nonce":    {func(r *Renewal) { r.Petition[0].Nonce = gateway.keeper.mint.nonce(w.Now) }, wire.ErrForged},
+		"changed age":    {func(r *Renewal) { r.Replies[0].Grant.Age++ }, wire.ErrForged},
+		"negative age":   {func(r *Renewal) { r.Replies[0].Grant.Age = -1 }, wire.ErrMalformed},
+		"one grant, × 3": {func(r *Renewal) { r.Replies = slices.Repeat(r.Replies[:1], 3) }, wire.ErrUnderSigned},
+		"long path":      {func(r *Renewal) { r.Replies[0].Path = make(Path, maxPath+1) }, wire.ErrOversized},
+		"no devices":     {func(r *Renewal) { r.Petition = nil }, wire.ErrMalformed},
+	} {
+		r, _ := wire.Decode[Renewal](good)
+		c.spoil(&r)
+		if _, err := gateway.keeper.Deliver(gateway.now(), &r); !errors.Is(err, c.want) {
+			t.Errorf("%s: got %v, want %v", name, err, c.want)
+		}
+	}
+}
+
+// FuzzDecoders gives a lapsed device anything as a message, a file and a stored lease.
+func FuzzDecoders(f *testing.F) {
+	w := newWorld(f, 4, 2, long)
+	d := w.gateway(1)
+	move(1, d)
+	w.Run(2 * time.Hour)
+	renewal := w.errandFor(f, d, w.laptop(2))
+	w.Run(long)
+	for _, m := range []Message{{Ask: &Nonce{}}, {Answer: &Answer{}}, {Request: &Request{Fresh: true}}, {Reply: &renewal.Replies[0]}} {
+		f.Add(wire.Encode(m))
+	}
+	f.Add(wire.Encode(renewal))
+	f.Add(d.stored.Record)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if m, err := wire.Decode[Message](data); err == nil {
+			d.receive(w.gateway(2), m)
+		}
+		if r, err := wire.Decode[Renewal](data); err == nil {
+			_, _ = d.keeper.Deliver(d.now(), &r)
+			_ = d.keeper.Procure(d.now(), r.Petition)
+		}
+		cfg := d.keeper.cfg
+		cfg.Stored = Stored{Record: data}
+		_, _ = Open(cfg, d.facts(), d.now())
+		if d.step(); d.leased() {
+			t.Fatal("leased")
+		}
+	})
+}
+
+func TestAForgedGrantIsRefusedByWhoeverAsked(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 7, 3, long)
+	gateway, courier := w.gateway(1), w.laptop(2)
+	refuses := func(d *device, as string, nonce Nonce) {
+		replies, _ := Sign(w.org.Scope, w.org.Signer(courier.name), []Nonce{nonce}, 0, d.facts().Standing)
+		replies[0].Grant.Voucher = w.gateway(3).key
+		if err := d.keeper.Receive(d.now(), courier.key, Message{Reply: &replies[0]}); !errors.Is(err, wire.ErrForged) {
+			t.Errorf("the %s gave %v", as, err)
+		}
+	}
+	refuses(gateway, "holder", gateway.keeper.mint.nonce(gateway.now().Boot))
+	move(1, w.site(1)...)
+	w.Until(long, func() bool { return gateway.keeper.relay.flight != nil })
+	refuses(gateway, "relay", gateway.keeper.relay.flight.request.Nonce)
+	w.Run(2 * time.Hour)
+	if err := courier.keeper.Procure(courier.now(), gateway.keeper.Petition(gateway.now())); err != nil {
+		t.Fatal(err)
+	}
+	refuses(courier, "courier", courier.keeper.courier.errand.root)
+}
+
+func TestAGrantCountsOnlyFromAVoucherAndForADeviceThatHoldsWhatItNames(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 3, 2, long)
+	d, stolen := w.laptop(1), w.gateway(2).key
+	before := d.facts()
+	ahead, barring := Standing{Position: before.Standing.Position + 1}, before.Standing
+	barring.Barred = []wire.Key{stolen}
+	if !before.counts(stolen) || before.counts(d.key) || !before.holds(before.Standing) || before.holds(ahead) || before.holds(barring) {
+		t.Error("before the removal")
+	}
+	d.learn(map[wire.Key]bool{stolen: true})
+	if after := d.facts(); after.counts(stolen) || !after.holds(barring) {
+		t.Error("after the removal")
+	}
+}
+
+func TestARequestThatWaitsIsNotGrantedOnceItsKeyIsBarred(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 3, 2, long)
+	gateway := w.gateway(1)
+	waiting := &request{Request: Request{Nonce: Nonce{1}}, asker: asker{device: w.laptop(1).key}, arrived: gateway.now().Boot}
+	gateway.keeper.file(waiting)
+	gateway.learn(map[wire.Key]bool{waiting.device: true})
+	if w.Run(time.Minute); waiting.answered {
+		t.Error("it was granted")
+	}
+}
+
+func TestATrueGrantForAnotherNonceOrAnOldOneIsRefused(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 3, 2, long)
+	d, gateway := w.laptop(1), w.gateway(2)
+	old := d.keeper.mint.nonce(d.now().Boot)
+	w.Run(long)
+	for want, nonce := range map[error]Nonce{wire.ErrOlder: old, wire.ErrReplayed: gateway.keeper.mint.nonce(d.now().Boot)} {
+		replies, _ := Sign(w.org.Scope, w.org.Signer(gateway.name), []Nonce{nonce}, 0, d.facts().Standing)
+		if err := d.keeper.Receive(d.now(), gateway.key, Message{Reply: &replies[0]}); !errors.Is(err, want) {
+			t.Errorf("got %v, want %v", err, want)
+		}
+	}
+}

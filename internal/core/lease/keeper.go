@@ -1,0 +1,268 @@
+// Package lease bounds how stale a device's view of the membership can be.
+//
+// A voucher is confirmed as of a nonce that Q sealers have answered. It grants
+// devices' nonces with its age, and a device's lease runs for L from the moment
+// that the M-th best grant vouches for. An answer or a grant counts only once
+// the receiver holds everything that its sender did.
+//
+// The package is pure. No two clocks need agree: every time in it is a reading
+// of this device's clock.Time.Boot. It also carries the date, on which no lease depends.
+package lease
+
+import (
+	"encoding/binary"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"qmesh/internal/base/clock"
+	"qmesh/internal/base/pace"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/roster"
+	"qmesh/internal/core/view"
+)
+
+// A Host carries out a Keeper's effects. Its methods must not call back.
+type Host interface {
+	// Send is unreliable.
+	Send(to wire.Key, m Message)
+	// Fetch says that a peer holds entries or orders that this device lacks.
+	Fetch(from wire.Key)
+	// Surroundings returns slices that must not be changed. Call Moved when they change.
+	Surroundings() Surroundings
+	// Save stores what Config.Stored brings back. It must reach the disk whole,
+	// and no sooner than the entries and orders in the current Facts.
+	Save(Stored)
+	Emit(view.Event)
+}
+
+// Config is what a Keeper is made from.
+type Config struct {
+	Scope   wire.Scope
+	Self    wire.Signer
+	Machine clock.Machine
+	Rand    io.Reader
+	Host    Host
+	// Stored is the last that was saved, if any.
+	Stored Stored
+}
+
+// Stored is what a Keeper has on disk. Marks may be missing.
+type Stored struct{ Record, Marks []byte }
+
+// Facts is what the device knows of the log.
+type Facts struct {
+	Roster   *roster.Roster
+	Standing Standing
+	Barred   func(wire.Key) bool
+	// Recovered is true once a sealer has heard from Q sealers since it started (V6). Other vouchers have no votes to recover.
+	Recovered bool
+	// Stuck is true if the log holds an entry that this version cannot read.
+	Stuck bool
+}
+
+// counts reports whether key is an unbarred voucher.
+func (f *Facts) counts(key wire.Key) bool {
+	return f.Roster.Authority().IsVoucher(key) && !f.Barred(key)
+}
+
+// confirms reports whether key is an unbarred sealer.
+func (f *Facts) confirms(key wire.Key) bool {
+	return f.Roster.Authority().IsSealer(key) && !f.Barred(key)
+}
+
+// holds reports whether the device holds at least what s names. Accepted logs
+// are prefixes of one chain, so a lower position is one that it has passed.
+func (f *Facts) holds(s Standing) bool {
+	mine := f.Standing
+	if s.Position > mine.Position || s.Position == mine.Position && s.Head != mine.Head {
+		return false
+	}
+	if s.Digest != (wire.Hash{}) && s.Digest != mine.Digest {
+		return false
+	}
+	return !slices.ContainsFunc(s.Barred, func(k wire.Key) bool { return !f.Barred(k) })
+}
+
+func (f *Facts) length() time.Duration { return f.Roster.Authority().Lease }
+
+// period is the usual time between renewals.
+func (f *Facts) period() time.Duration { return f.length() / 40 }
+
+// confirmPeriod is that between confirmations. With many vouchers and a lease of
+// minutes it is longer, since the cost of a round grows with their number.
+func (f *Facts) confirmPeriod() time.Duration {
+	affordable := 10 * pace.SendTime * time.Duration(len(f.Roster.Authority().Sealers()))
+	return min(max(f.period(), affordable), 3*f.period())
+}
+
+// nonceLife is how long retries go on with one nonce, so that they don't restart
+// a voucher's work on it.
+func (f *Facts) nonceLife() time.Duration { return min(f.length()/6, 30*time.Second) }
+
+// onFile is how long a request is worked on. Its sender repeats or replaces it sooner.
+func (f *Facts) onFile() time.Duration { return f.nonceLife() + 2*lapsedRetry }
+
+// usualAge is the most that a connected voucher's age should be.
+func (f *Facts) usualAge() time.Duration { return 2 * f.confirmPeriod() }
+
+// A Keeper is one device's part in leases: it renews its own and, on a voucher,
+// grants others'. Call Step after any other method, and at the time Step returns.
+type Keeper struct {
+	cfg   Config
+	self  wire.Key
+	facts Facts
+	now   clock.Time
+	mint  mint
+	rng   *rand.Rand
+
+	holder     holder
+	confirm    confirmer
+	granter    granter
+	relay      relay
+	courier    courier
+	saved      record
+	timekeeper timekeeper
+	calendar   calendar
+	clients    map[wire.Key]client
+	roll       tally // when the devices that Answering asked about last answered
+}
+
+// Open restores what the stored record is still worth, and starts to settle.
+func Open(cfg Config, facts Facts, now clock.Time) (*Keeper, error) {
+	k := &Keeper{cfg: cfg, self: cfg.Self.Public(), facts: facts, now: now, roll: tally{}, clients: map[wire.Key]client{}}
+	var seed [48]byte
+	if _, err := io.ReadFull(cfg.Rand, seed[:]); err != nil {
+		return nil, fmt.Errorf("seed lease nonces: %w", err)
+	}
+	k.mint = mint(seed[:32])
+	k.rng = rand.New(rand.NewPCG(binary.BigEndian.Uint64(seed[32:]), binary.BigEndian.Uint64(seed[40:])))
+	k.holder = holder{end: longAgo, calledAt: longAgo, grants: tally{}, prompt: tally{}, backlog: backlog{}}
+	k.confirm = confirmer{asOf: longAgo, asked: longAgo, wanted: longAgo, answers: tally{}, backlog: backlog{}}
+	k.granter = granter{signed: longAgo, requests: map[asker]*request{}}
+	k.relay = relay{queue: map[asker]*request{}}
+	k.calendar = calendar{first: k.ownClock(), clocks: map[wire.Key]origin{}}
+	if err := k.restore(); err != nil {
+		return nil, err
+	}
+	k.settle()
+	return k, nil
+}
+
+// Update takes in a change to the log, the orders or the voucher's recovery.
+func (k *Keeper) Update(now clock.Time, facts Facts) {
+	k.observe(now)
+	before := k.facts
+	k.facts = facts
+	for _, t := range []tally{k.holder.grants, k.holder.prompt, k.holder.witnesses} {
+		t.keep(facts.counts)
+	}
+	k.confirm.answers.keep(facts.confirms)
+	k.calendar.keep(facts.counts)
+	if facts.dated() && !before.dated() {
+		k.holder.renewAt(now.Boot)
+	}
+	if was, is := before.Roster.Authority(), facts.Roster.Authority(); was.Lease != is.Lease || !was.SameVouchers(is) {
+		k.holder.renewAt(now.Boot)
+		k.confirm.asked = min(k.confirm.asked, k.confirm.asOf) // a round under way has the wrong vouchers
+	}
+	for _, w := range k.holder.backlog.release(&facts) {
+		k.countGrant(w)
+	}
+	for _, w := range k.confirm.backlog.release(&facts) {
+		k.countAnswer(w)
+	}
+	k.releaseEarly()
+	k.granter.changed = true
+}
+
+// Moved says that the surroundings have changed, so that a new source is asked at once.
+func (k *Keeper) Moved() { k.holder.canvass.moved, k.relay.canvass.moved = true, true }
+
+// LinkUp hints that the network has come back, so that overdue work is tried soon.
+func (k *Keeper) LinkUp(peer wire.Key) {
+	k.holder.canvass.meet(peer)
+	k.holder.canvass.meet(k.self)
+	k.relay.canvass.meet(peer)
+	k.confirm.window.Hurry()
+	if e := k.courier.errand; e != nil {
+		e.retry.Hurry()
+	}
+}
+
+// Receive handles a message from a member.
+func (k *Keeper) Receive(now clock.Time, from wire.Key, m Message) error {
+	k.observe(now)
+	switch {
+	case m.Ask != nil:
+		k.cfg.Host.Send(from, Message{Answer: &Answer{Nonce: *m.Ask, Standing: k.standingAt(k.ownClock(), now.Boot)}})
+	case m.Answer != nil:
+		return k.answered(from, m.Answer)
+	case m.Request != nil:
+		k.requested(from, *m.Request)
+	case m.Reply != nil:
+		return k.replied(from, m.Reply)
+	case m.Wait != nil:
+		k.toldToWait(from, *m.Wait)
+	case m.Refer != nil:
+	case m.Call:
+		k.called(from)
+	case m.Reading != nil:
+		k.toldTime(from, m.Reading)
+	default:
+		return fmt.Errorf("%w: empty lease message", wire.ErrMalformed)
+	}
+	return nil
+}
+
+// Step does whatever is due, and returns when it next has work.
+func (k *Keeper) Step(now clock.Time) time.Duration {
+	k.observe(now)
+	k.finishRenewal()
+	k.stepRenewal()
+	k.stepErrand()
+	k.stepRelay()
+	wake := pace.Never
+	if k.facts.counts(k.self) {
+		wake = min(k.stepConfirm(), k.stepGrants())
+	}
+	k.finishRenewal() // a voucher's own grant may have been the last
+	return min(wake, k.nextFlight(), k.nextRenewal(), k.nextErrand(), k.stepPhase(), k.stepRecord())
+}
+
+// observe applies the passing of time, which must come before any input is judged.
+func (k *Keeper) observe(now clock.Time) {
+	k.now = now
+	if now.Slept-k.holder.slept >= view.WakeGap {
+		k.settle()
+	}
+	k.holder.settling = k.holder.settling && now.Boot < k.holder.settled
+	if k.holder.end != longAgo && now.Boot >= k.holder.end {
+		k.holder.lapse(now.Boot)
+	}
+}
+
+// Fill sets the lease's part of a view.
+func (k *Keeper) Fill(v *view.View) {
+	h := &k.holder
+	v.Origin = int64(k.calendar.agreed)
+	v.LeaseEnd, v.Slept, v.Syncing = 0, h.slept, h.settling
+	if !h.settling {
+		v.LeaseEnd = max(h.end, 0)
+	}
+}
+
+// send delivers to this device without the network.
+func (k *Keeper) send(to wire.Key, m Message) {
+	if to != k.self {
+		k.cfg.Host.Send(to, m)
+		return
+	}
+	_ = k.Receive(k.now, to, m) // a refusal of our own message leaves nobody to tell
+}
+
+func (k *Keeper) upTo(d time.Duration) time.Duration {
+	return time.Duration(k.rng.Int64N(int64(d) + 1))
+}

@@ -1,0 +1,96 @@
+package lease
+
+import (
+	"cmp"
+	"time"
+
+	"qmesh/internal/base/clock"
+	"qmesh/internal/base/pace"
+	"qmesh/internal/base/wire"
+)
+
+const recordVersion = 1
+
+// A record says how much of the lease was left at one reading of both clocks.
+// It is rewritten while the lease runs down, and when the wall clock steps, so
+// that the wall clock is trusted only for the time that the machine was off.
+type record struct {
+	Version int           `cbor:"1,keyasint"`
+	BootID  string        `cbor:"2,keyasint"`
+	Mint    mint          `cbor:"3,keyasint"`
+	Boot    time.Duration `cbor:"4,keyasint"`
+	Wall    int64         `cbor:"5,keyasint"` // Unix milliseconds
+	Left    time.Duration `cbor:"6,keyasint"`
+	// Agreed and First are the calendar's, in format 3 of the log.
+	Agreed origin `cbor:"7,keyasint,omitempty"`
+	First  origin `cbor:"8,keyasint,omitempty"`
+}
+
+func (r *record) sameBoot(m clock.Machine, now clock.Time) bool {
+	return m.BootID != "" && m.BootID == r.BootID && now.Boot >= r.Boot
+}
+
+// wallElapsed errs on the long side of the millisecond that the record drops.
+func (r *record) wallElapsed(now clock.Time) time.Duration {
+	return now.Wall.Sub(time.UnixMilli(r.Wall))
+}
+
+// elapsed returns the time since r was written, if the clocks can tell.
+func (r *record) elapsed(m clock.Machine, now clock.Time) (time.Duration, bool) {
+	if r.sameBoot(m, now) {
+		return now.Boot - r.Boot, true
+	}
+	elapsed := r.wallElapsed(now)
+	// The machine has booted since, so a clock that shows less than that did not keep time.
+	return elapsed, m.Battery && m.BootID != "" && elapsed > now.Boot
+}
+
+func (k *Keeper) restore() error {
+	if k.cfg.Stored.Record == nil {
+		return nil
+	}
+	r, err := wire.DecodeStored[record]("the lease", k.cfg.Stored.Record, recordVersion)
+	if err != nil {
+		return err
+	}
+	if r.sameBoot(k.cfg.Machine, k.now) {
+		k.mint = r.Mint // a file that is being carried survives a restart
+		k.calendar.agreed, k.calendar.first = r.Agreed, cmp.Or(r.First, k.calendar.first)
+	}
+	if elapsed, ok := r.elapsed(k.cfg.Machine, k.now); ok && elapsed < r.Left {
+		k.holder.end = k.now.Boot + r.Left - elapsed
+		if r.Agreed != 0 {
+			k.calendar.agreed = originOf(r.Agreed.date(r.Boot+elapsed), k.now.Boot)
+		}
+	}
+	if k.cfg.Stored.Marks == nil {
+		return nil
+	}
+	m, err := wire.DecodeStored[storedMarks]("the lease's marks", k.cfg.Stored.Marks, marksVersion)
+	if m.Wall == r.Wall { // or an older release has rewritten the record since
+		k.timekeeper.inherited = m.Marks
+	}
+	return err
+}
+
+func (k *Keeper) stepRecord() time.Duration {
+	const wallSlack = time.Second
+	now, was := k.now, &k.saved
+	left, ran := max(k.holder.end-now.Boot, 0), now.Boot-was.Boot
+	every := max(2*k.facts.period(), time.Second)
+	stale := was.Version == 0 || was.Agreed != k.calendar.agreed || left != max(was.Left-ran, 0) ||
+		was.Left > 0 && (left == 0 || ran >= every || (was.wallElapsed(now)-ran).Abs() > wallSlack)
+	marks := k.marks()
+	if stale || len(marks) > k.timekeeper.saved { // a reading may come after its grant
+		k.timekeeper.saved = len(marks)
+		*was = record{Version: recordVersion, BootID: k.cfg.Machine.BootID, Mint: k.mint, Boot: now.Boot, Wall: now.Wall.UnixMilli(), Left: left}
+		if was.Agreed = k.calendar.agreed; was.Agreed != 0 {
+			was.First = k.calendar.first
+		}
+		k.cfg.Host.Save(Stored{Record: wire.Encode(*was), Marks: wire.Encode(storedMarks{marksVersion, was.Wall, marks})})
+	}
+	if left == 0 {
+		return pace.Never
+	}
+	return was.Boot + every
+}

@@ -1,0 +1,257 @@
+package lease
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"qmesh/internal/base/pace"
+	"qmesh/internal/base/wire"
+)
+
+const (
+	// relayGap is the least time between flights. Requests that arrive meanwhile share one.
+	relayGap = 200 * time.Millisecond
+	// relayPatience is the least that a flight waits for its first choice.
+	relayPatience = 500 * time.Millisecond
+	// A flight goes beyond its list from try widenFrom if it has reason, and on each widenEvery-th if not.
+	widenFrom, widenEvery = 4, 16
+)
+
+// A relay fetches grants for those who ask it, one batch of their nonces at a time, by its
+// Merkle root. A site's relay asks a hub, which is a relay in turn, and a hub asks the panel.
+type relay struct {
+	queue     map[asker]*request
+	flight    *flight
+	canvass   canvass
+	notBefore time.Duration
+	// hubTill is until when others are known to take this voucher for a hub.
+	hubTill time.Duration
+	// turn is how far down the vouchers a search beyond the list has got.
+	turn int
+	// flown holds the roots of the last few flights, newest first.
+	flown [4]Nonce
+}
+
+type flight struct {
+	batch   []*request
+	request Request
+	paths   []Path
+	left    time.Duration
+	// own is set while it carries a request of this device's, and downhill while it has no hub to go to.
+	own, downhill bool
+	// served lists the vouchers whose grants will do, and passed those whose grants have gone on.
+	served, passed []wire.Key
+	// early holds grants that name what this device does not hold yet.
+	early map[wire.Key]*Reply
+}
+
+// favour reports whether a flight goes downhill for others alone. That has a single try, since they try again
+// themselves. If each relay did too, a request would multiply at every hop and outlive its need.
+func (f *flight) favour() bool { return f.downhill && !f.own }
+
+func (k *Keeper) enqueue(r *request) {
+	rl := &k.relay
+	if r.Purpose == Own && r.device != k.self {
+		k.clients[r.device] = client{nonce: r.Nonce}
+	}
+	if r.Purpose == ForSite && k.facts.counts(k.self) {
+		rl.hubTill = r.arrived + k.facts.onFile()
+	}
+	if rl.flight != nil && rl.canvass.tries != 1 {
+		k.send(r.device, Message{Wait: &r.Nonce})
+	}
+	if rl.flight != nil {
+		same := func(flying *request) bool { return flying.asker == r.asker && flying.Request == r.Request }
+		if i := slices.IndexFunc(rl.flight.batch, same); i >= 0 {
+			rl.flight.batch[i].arrived = r.arrived
+			return
+		}
+	}
+	rl.queue[r.asker] = r
+}
+
+// withdraw drops this device's own request, which has been served some other way.
+func (rl *relay) withdraw(self wire.Key) {
+	delete(rl.queue, asker{self, Own})
+	if rl.flight != nil {
+		rl.flight.own = false
+	}
+}
+
+func (k *Keeper) stepRelay() {
+	rl, now := &k.relay, k.now.Boot
+	if f := rl.flight; f != nil && (k.landed(f) || f.favour() && now >= rl.canvass.due) {
+		rl.flight, rl.canvass.open, rl.turn = nil, false, 0
+	} else if f != nil && now >= rl.canvass.next() && now-f.left > k.facts.nonceLife() {
+		k.recall(f)
+	}
+	if rl.flight == nil && len(rl.queue) > 0 && now >= rl.notBefore {
+		k.takeOff()
+	}
+	if rl.flight != nil && now >= rl.canvass.next() {
+		k.fetch(rl.flight)
+	}
+}
+
+// nextFlight returns when stepRelay has work.
+func (k *Keeper) nextFlight() time.Duration {
+	switch rl := &k.relay; {
+	case rl.flight != nil && k.landed(rl.flight):
+		return 0
+	case rl.flight != nil:
+		return rl.canvass.next()
+	case len(rl.queue) > 0:
+		return rl.notBefore
+	}
+	return pace.Never
+}
+
+// landed reports whether a flight has M grants. Unless another is waiting to leave, it also
+// stays out for as many others' grants as a device needs to settle.
+func (k *Keeper) landed(f *flight) bool {
+	others := keep(f.served, func(v wire.Key) bool { return v != k.self })
+	witnessed := len(others) >= k.witnessesNeeded()
+	return len(f.served) >= k.facts.Roster.Authority().M() && (witnessed || len(k.relay.queue) > 0)
+}
+
+// recall gives up an old flight, so that the next can take the newer nonces.
+func (k *Keeper) recall(f *flight) {
+	rl := &k.relay
+	for _, r := range f.batch {
+		if rl.queue[r.asker] == nil && len(f.served) < k.facts.Roster.Authority().M() {
+			rl.queue[r.asker] = r
+		}
+	}
+	maps.DeleteFunc(rl.queue, func(_ asker, r *request) bool { return k.now.Boot-r.arrived > k.facts.onFile() })
+	rl.flight, rl.canvass.open = nil, len(rl.queue) > 0
+	clear(rl.canvass.quiet)
+}
+
+func (k *Keeper) takeOff() {
+	rl, now := &k.relay, k.now.Boot
+	f := &flight{batch: slices.SortedFunc(maps.Values(rl.queue), byAsker), left: now, early: map[wire.Key]*Reply{}}
+	var nonces []Nonce
+	for _, r := range f.batch {
+		nonces, f.request.Fresh = append(nonces, r.Nonce), f.request.Fresh || r.Fresh
+		f.own = f.own || r.device == k.self
+	}
+	if len(nonces) == 1 {
+		nonces = append(nonces, k.mint.nonce(now)) // or a reply to the flight would look like one to its asker
+	}
+	root, paths := merkle(nonces)
+	f.request.Nonce, f.request.Purpose, f.paths = Nonce(root), ForSite, paths
+	rl.flight, rl.notBefore = f, now+relayGap
+	rl.flown = [4]Nonce(append([]Nonce{f.request.Nonce}, rl.flown[:]...))
+	if clear(rl.queue); !rl.canvass.open {
+		rl.canvass.start(now)
+	}
+}
+
+// central reports whether this device asks the panel itself. A member of it that is behind NAT first tries its hubs.
+func (k *Keeper) central(around *Surroundings, panel []wire.Key) bool {
+	hub := around.isHub(k.self) || k.now.Boot < k.relay.hubTill || len(around.Hubs) == 0
+	unaided := len(k.uplinks(around)) == 0 || k.relay.canvass.failing(k.now.Boot)
+	return k.facts.counts(k.self) && (hub || unaided && slices.Contains(panel, k.self))
+}
+
+// fetch makes one try.
+func (k *Keeper) fetch(f *flight) {
+	c, now, m := &k.relay.canvass, k.now.Boot, k.facts.Roster.Authority().M()
+	around, before := k.cfg.Host.Surroundings(), c.tries
+	panel, rest := k.panel(&around)
+	unserved := func(v wire.Key) bool { return !slices.Contains(f.served, v) }
+	request, patience := f.request, relayPatience
+	var list, beyond []wire.Key
+	var first int
+	var reason bool
+	if k.central(&around, panel) {
+		list, beyond, first = keep(panel, unserved), rest, max(m, leastWitnesses+1)-len(f.served)
+		if f.request.Fresh {
+			// Somebody is waiting, so liars must cost no time. But if a hub is to spare, the vouchers behind NAT are left for the second try.
+			hubs := len(keep(list, around.isHub))
+			if hubs <= first {
+				hubs = len(list)
+			}
+			first = min(first+m-1, hubs)
+		}
+		reason = len(c.working)+len(f.served) < 2*m-1 // the panel may be out of reach
+	} else {
+		list, beyond, first, request.Relay = k.uplinks(&around), panel, 1, true
+		reason = len(f.served) > 0 // leases can be had, and its hubs may not relay
+		f.downhill = len(list) == 0 && k.plain(k.self)
+		if f.downhill {
+			list, reason = k.downhill(&around), true // they may be too old to read the log
+		}
+		reason = reason && len(c.working) < min(m, len(list))
+	}
+	if f.favour() {
+		patience = lapsedRetry
+	}
+	for _, v := range c.ask(now, list, max(first, 0), patience, lapsedRetry) {
+		k.send(v, Message{Request: &request})
+	}
+	widen := c.tries >= widenFrom && reason || c.tries%widenEvery == 0
+	if beyond = keep(beyond, unserved); !widen || c.tries == before || len(list) == 0 {
+		return
+	}
+	for range min(2*m, len(beyond)) {
+		k.send(beyond[k.relay.turn%len(beyond)], Message{Request: &f.request})
+		k.relay.turn++
+	}
+}
+
+func (k *Keeper) relayReplied(from wire.Key, r *Reply) error {
+	f, voucher := k.relay.flight, r.Grant.Voucher
+	// A grant that the next device would refuse must not count here.
+	room := maxPath - maxDepth
+	if k.now.Boot < k.relay.hubTill {
+		room -= maxDepth
+	}
+	if !k.facts.counts(voucher) || slices.Contains(f.served, voucher) || len(r.Path) > room {
+		return nil
+	}
+	if err := r.verify(k.cfg.Scope); err != nil {
+		return err
+	}
+	if from != k.self && r.Grant.Age <= k.facts.usualAge() {
+		k.relay.canvass.granted(k.now.Boot, from)
+	}
+	if k.facts.holds(r.Grant.Standing) {
+		k.passOn(f, r)
+		return nil
+	}
+	if k.cfg.Host.Fetch(from); f.early[voucher] == nil {
+		f.early[voucher] = r
+	}
+	return nil
+}
+
+// releaseEarly passes on the grants whose standing the device has come to hold.
+func (k *Keeper) releaseEarly() {
+	f := k.relay.flight
+	if f == nil {
+		return
+	}
+	f.served = keep(f.served, k.facts.counts)
+	for _, voucher := range slices.SortedFunc(maps.Keys(f.early), wire.Key.Compare) {
+		if r := f.early[voucher]; k.facts.counts(voucher) && k.facts.holds(r.Grant.Standing) {
+			k.passOn(f, r)
+		}
+	}
+}
+
+// passOn hands a grant to each asker. An old one may still prolong a lease, so it goes on too, once.
+func (k *Keeper) passOn(f *flight, r *Reply) {
+	voucher := r.Grant.Voucher
+	delete(f.early, voucher)
+	if r.Grant.Age == 0 || !f.request.Fresh && r.Grant.Age <= k.facts.usualAge() {
+		f.served = append(f.served, voucher)
+	} else if slices.Contains(f.passed, voucher) {
+		return
+	}
+	f.passed = append(f.passed, voucher)
+	for i, request := range f.batch {
+		k.send(request.device, Message{Reply: &Reply{Nonce: request.Nonce, Path: slices.Concat(f.paths[i], r.Path), Grant: r.Grant}})
+	}
+}

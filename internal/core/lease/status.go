@@ -1,0 +1,122 @@
+package lease
+
+import (
+	"fmt"
+	"time"
+
+	"qmesh/internal/base/clock"
+	"qmesh/internal/base/pace"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/view"
+)
+
+// A phase is what the device last announced about its lease.
+type phase = view.Kind
+
+// warnAt is the time left at which a lease is ending. It leaves the larger part
+// of the lease for mending the uplink or carrying a file.
+func (k *Keeper) warnAt() time.Duration { return k.facts.length() * 3 / 4 }
+
+// stepPhase announces each change of phase once.
+func (k *Keeper) stepPhase() time.Duration {
+	h, now := &k.holder, k.now.Boot
+	if h.settling {
+		return h.settled
+	}
+	is, until := view.Leased, h.end-k.warnAt()
+	if h.lapsed() {
+		is, until = view.Lapsed, pace.Never
+	} else if now >= until {
+		is, until = view.LeaseEnding, h.end
+	}
+	if is != h.phase {
+		h.phase = is
+		k.cfg.Host.Emit(view.Event{Kind: is, Detail: k.Status(k.now).summary()})
+	}
+	return until
+}
+
+// The values of Status.State.
+const (
+	Valid  = "valid"
+	Lapsed = "lapsed"
+)
+
+// Status describes a device's lease.
+type Status struct {
+	// State is Valid only while the lease keeps tunnels open.
+	State  string        `json:"state"`
+	Left   time.Duration `json:"left_ns"`
+	Length time.Duration `json:"length_ns"`
+	// Settling is true in the seconds after a start or a wake, until the device has synced.
+	Settling bool `json:"settling"`
+	// Ending is true once the lease has gone unrenewed for long enough to act on.
+	Ending bool `json:"ending"`
+	// Need is M.
+	Need int `json:"need"`
+	// Tolerates is how many lying vouchers cannot prolong the lease, even with
+	// honest ones cut off beside them.
+	Tolerates int `json:"tolerates"`
+	Vouchers  int `json:"vouchers"`
+
+	Voucher bool `json:"voucher"`
+	// Confirmed is true if this voucher or its grantors heard from a quorum less than a lease ago, at Age.
+	Confirmed bool          `json:"confirmed"`
+	Age       time.Duration `json:"age_ns"`
+}
+
+// Status describes the lease at now, which may be later than the last Step.
+func (k *Keeper) Status(now clock.Time) Status {
+	a := k.facts.Roster.Authority()
+	var v view.View
+	k.Fill(&v)
+	s := Status{
+		State: Lapsed, Left: max(k.holder.end-now.Boot, 0), Length: a.Lease, Settling: !v.Settled(now),
+		Need: a.M(), Tolerates: min(a.M()-1, a.F()), Vouchers: len(a.Vouchers), Voucher: k.facts.counts(k.self),
+	}
+	if v.Leased(now) {
+		s.State, s.Ending = Valid, s.Left <= k.warnAt()
+	}
+	if age := now.Boot - max(k.confirm.asOf, k.holder.end-a.Lease); s.Voucher && age < a.Lease {
+		s.Confirmed, s.Age = true, age
+	}
+	return s
+}
+
+const remedy = "restore the uplink, or carry a 'qmesh export' of the gateway to a connected device and one of that device back"
+
+func (s Status) summary() string {
+	left := s.Left.Round(time.Second)
+	switch {
+	case s.State == Lapsed && s.Voucher:
+		return "the lease has lapsed, so this voucher forwards no traffic: " + remedy
+	case s.State == Lapsed:
+		return "the lease has lapsed, so only tunnels to vouchers are open: " + remedy
+	case s.Ending:
+		return fmt.Sprintf("the lease ends in %s, and then only tunnels to vouchers stay open: %s", left, remedy)
+	default:
+		return fmt.Sprintf("the lease runs for %s", left)
+	}
+}
+
+// Warnings returns what a person should know, each as one line.
+func (s Status) Warnings() (warnings []string) {
+	if !s.Settling && (s.State == Lapsed || s.Ending) {
+		warnings = append(warnings, s.summary())
+	}
+	if s.Tolerates < s.Need-1 {
+		warnings = append(warnings, fmt.Sprintf("leases withstand %d lying vouchers, not %d: that takes %d vouchers, and there are %d",
+			s.Tolerates, s.Need-1, 3*s.Need-2, s.Vouchers))
+	}
+	if s.Vouchers < 3 {
+		warnings = append(warnings, "with fewer than 3 vouchers, losing one stops leases and changes until the admins reseat")
+	}
+	return warnings
+}
+
+// Heard returns when a voucher last vouched for anything to this device. Its questions
+// do not count: they can be replayed, and a voucher that hears nothing still asks them.
+func (k *Keeper) Heard(voucher wire.Key) (at time.Duration, ok bool) {
+	at = max(k.confirm.answers.at(voucher), k.holder.grants.at(voucher))
+	return at, at != longAgo
+}

@@ -1,0 +1,105 @@
+package lease
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"qmesh/internal/base/pace"
+	"qmesh/internal/base/wire"
+)
+
+// Surroundings is what the network layer says of a device's place in the mesh. It is all
+// hearsay: it decides whom to ask, and never what to believe.
+type Surroundings struct {
+	// Sources lists the peers that the device turns to and that are answering, best first: its
+	// LAN's gateway, then its hubs, then neighbours on the LAN with lower keys.
+	Sources []wire.Key
+	// Nearby lists the devices heard on its LAN, sorted.
+	Nearby []wire.Key
+	// Hubs lists the reachable vouchers that are not known to be silent, sorted. The device may be one.
+	Hubs []wire.Key
+}
+
+// panel returns the unbarred vouchers that are asked for grants, in the order in which this device
+// asks them, and the rest. Only a voucher that is asked confirms itself.
+func (k *Keeper) panel(around *Surroundings) (panel, rest []wire.Key) {
+	a := k.facts.Roster.Authority()
+	panel, rest = pace.Panel(keep(a.Vouchers, k.facts.counts), around.Hubs, a.M())
+
+	// Each device starts at a different place, except for those that it knows to be answering.
+	turn := int(binary.BigEndian.Uint16(k.self[len(k.self)-2:])) % max(len(panel), 1)
+	first := keep(append([]wire.Key{k.self}, around.Sources...), func(v wire.Key) bool { return slices.Contains(panel, v) })
+	panel = union(first, panel[turn:], panel[:turn])
+	// A confirmation costs a thin uplink dear, so the others behind NAT come last.
+	return union(keep(panel, func(v wire.Key) bool { return v == k.self || around.isHub(v) }), panel), rest
+}
+
+// relays returns whom the device asks for its own lease, best first: its gateway, and then the
+// devices of its LAN that have links to hubs, which are those with the lowest keys.
+func (k *Keeper) relays() []wire.Key {
+	around := k.cfg.Host.Surroundings()
+	gateways := keep(around.Sources, func(v wire.Key) bool {
+		return k.facts.counts(v) && (around.isNearby(v) || k.shares(v))
+	})
+	if k.facts.counts(k.self) {
+		return union([]wire.Key{k.self}, gateways)
+	}
+	var self []wire.Key
+	if len(k.uplinks(&around)) > 0 {
+		self = append(self, k.self)
+	}
+	lan := union(self, keep(around.Nearby, func(key wire.Key) bool { return key != k.self && k.plain(key) }))
+	slices.SortFunc(lan, wire.Key.Compare)
+	return union(gateways, lan[:min(len(lan), k.facts.Roster.Authority().M()+1)], self)
+}
+
+// uplinks returns the sources that are hubs, or at any rate vouchers beyond the LAN.
+func (k *Keeper) uplinks(around *Surroundings) []wire.Key {
+	return keep(around.Sources, func(v wire.Key) bool {
+		return k.facts.counts(v) && (!around.isNearby(v) || k.facts.counts(k.self) && around.isHub(v))
+	})
+}
+
+// downhill returns the sources on the LAN with lower keys. Unlike the rest of Nearby they are
+// known to be alive, and a request that each passes on to its own must reach a border.
+func (k *Keeper) downhill(around *Surroundings) []wire.Key {
+	lower := keep(around.Sources, func(key wire.Key) bool { return key.Compare(k.self) < 0 && k.plain(key) })
+	slices.SortFunc(lower, wire.Key.Compare)
+	return lower
+}
+
+func (s *Surroundings) isHub(key wire.Key) bool    { return has(s.Hubs, key) }
+func (s *Surroundings) isNearby(key wire.Key) bool { return has(s.Nearby, key) }
+
+// plain reports whether key is an unbarred member, and no voucher.
+func (k *Keeper) plain(key wire.Key) bool {
+	_, member := k.facts.Roster.Member(key)
+	return member && !k.facts.Barred(key) && !k.facts.Roster.Authority().IsVoucher(key)
+}
+
+// shares reports whether key is this device or shares a network with it.
+func (k *Keeper) shares(key wire.Key) bool {
+	self, ok := k.facts.Roster.Member(k.self)
+	other, known := k.facts.Roster.Member(key)
+	return ok && known && self.Shares(other)
+}
+
+func has(sorted []wire.Key, key wire.Key) bool {
+	_, ok := slices.BinarySearchFunc(sorted, key, wire.Key.Compare)
+	return ok
+}
+
+// keep returns the keys that pass a test, in a new slice.
+func keep(keys []wire.Key, test func(wire.Key) bool) []wire.Key {
+	return slices.DeleteFunc(slices.Clone(keys), func(key wire.Key) bool { return !test(key) })
+}
+
+// union joins short lists, and keeps the first of each key.
+func union(lists ...[]wire.Key) (keys []wire.Key) {
+	for _, key := range slices.Concat(lists...) {
+		if !slices.Contains(keys, key) {
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}

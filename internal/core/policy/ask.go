@@ -1,0 +1,48 @@
+package policy
+
+import (
+	"net/netip"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/roster"
+)
+
+// Holder says why no member answers for an address any more, or "" if one does.
+func (p *Pass) Holder(address netip.Addr) wire.Refusal {
+	if _, ok := p.view.Member(p.view.Self); !ok {
+		return ErrNotAdmitted
+	}
+	if !address.Is4() {
+		return ErrNotMember
+	}
+	_, _, _, refusal := p.place(address.As4())
+	return refusal
+}
+
+// Gone is Holder for ending connections. While the date is not known, one whose access may have run out waits, as in a lapse.
+func (p *Pass) Gone(address netip.Addr) wire.Refusal {
+	refusal := p.Holder(address)
+	if _, known := p.view.Date(p.now); refusal == ErrExpired && !known {
+		return ""
+	}
+	return refusal
+}
+
+// Opens says why the gate would refuse a new flow, or "". It records nothing.
+func (p *Pass) Opens(src, dst netip.Addr, s Service) wire.Refusal {
+	for _, address := range []netip.Addr{src, dst} {
+		if refusal := p.Holder(address); refusal != "" {
+			return refusal
+		}
+	}
+	h := header{tuple: tuple{src: src.As4(), dst: dst.As4(), proto: s.Proto, dport: s.Port}, role: stateless}
+	return p.judge(h, nil, func(*roster.Member, netip.Prefix) bool { return true }).Refusal
+}
+
+// Progress reports whether the first packet of a TCP connection has passed the gate, and whether an answer has.
+func (g *Gate) Progress(from, to netip.AddrPort) (sent, answered bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	f := g.table.flows[tuple{from.Addr().As4(), to.Addr().As4(), from.Port(), to.Port(), TCP}]
+	return f != nil, f != nil && f.answered
+}

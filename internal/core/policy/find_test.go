@@ -1,0 +1,21 @@
+package policy_test
+
+import (
+	"testing"
+
+	"qmesh/internal/core/chain/chaintest"
+	"qmesh/internal/core/policy"
+)
+
+func TestANameNeverStandsInForAKey(t *testing.T) {
+	org := chaintest.New(chaintest.Spec{Seed: 1, Admins: 3, Devices: chaintest.Clinics(1, 3)})
+	key := org.Key("clinic-1-device-1")
+	org.Append(org.Add(chaintest.Device{Name: key.Short(), Networks: []string{"clinic-1"}}))
+	if m, ok := policy.Identify(org.Head.Roster, key.Short()); !ok || m.Key != key {
+		t.Errorf("the start of a member's key means %+v", m)
+	}
+	org.Append(org.Remove("clinic-1-device-1"))
+	if m, ok := policy.Identify(org.Head.Roster, key.Short()); ok {
+		t.Errorf("the start of a removed key means %+v", m)
+	}
+}

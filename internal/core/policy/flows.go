@@ -1,0 +1,238 @@
+package policy
+
+import (
+	"net/netip"
+	"time"
+
+	"qmesh/internal/base/wire"
+)
+
+// Limits on what the gate remembers. Past one, a member's new flow displaces
+// one of its own, so no member can push out another's.
+const (
+	MaxFlows       = 1 << 18
+	MaxMemberFlows = 1 << 15
+	maxFragmented  = 1 << 12
+)
+
+// How long the gate remembers a silent flow.
+const (
+	tcpIdle      = 24 * time.Hour
+	otherIdle    = 3 * time.Minute
+	fragmentIdle = 30 * time.Second
+	sweepEvery   = 30 * time.Second
+)
+
+// A flow is filed under the tuple of the end that opened it.
+type flow struct {
+	expires time.Duration
+	layout  uint32  // the generation of the layout that last judged it
+	opener  [4]byte // the address of the member that it counts against
+	other   [4]byte // that of the member at its other end
+	alias   [4]byte // as in a header
+	allowed bool
+	// certain is set if the gate saw the TCP SYN, and so knows which end opened it.
+	certain, answered bool
+	reported          bool    // by Ended
+	closed            [2]bool // by the opener, and by the other end
+}
+
+func (f *flow) touch(h *header, reply bool, now time.Duration) {
+	f.answered = f.answered || reply
+	// A routed machine answers under the address that it was called by.
+	if h.outOfSubnet && (reply || h.proto == TCP) {
+		h.alias = f.alias
+	}
+	f.alias = h.alias
+	switch {
+	case h.role == resetting:
+		f.closed = [2]bool{true, true}
+	case h.role == closing && reply:
+		f.closed[1] = true
+	case h.role == closing:
+		f.closed[0] = true
+	}
+	f.expires = now + otherIdle
+	if h.proto == TCP && f.answered && f.closed != [2]bool{true, true} {
+		f.expires = now + tcpIdle
+	}
+}
+
+type flowTable struct {
+	flows     map[tuple]*flow
+	counts    map[[4]byte]int
+	fragments map[fragmentKey]fragmented
+	nextSweep time.Duration
+}
+
+type fragmentKey struct {
+	src, dst [4]byte
+	id       uint16
+	proto    uint8
+}
+
+// fragmented is a datagram whose first fragment passed.
+type fragmented struct {
+	tuple   tuple
+	expires time.Duration
+}
+
+// track judges a packet by the flow that it belongs to, or else as opening one.
+func (p *Pass) track(h *header, from, to End) wire.Refusal {
+	t, now := &p.gate.table, p.now.Boot
+	if h.role == stateless {
+		return p.byRule(h, from, to)
+	}
+	if h.role != opening {
+		if f := p.flow(h.reverse(), to, from); f != nil && (f.allowed || f.certain) {
+			return f.carry(h, true, now)
+		}
+		if f := p.flow(h.tuple, from, to); f != nil {
+			return f.carry(h, false, now)
+		}
+	}
+	if refusal := p.byRule(h, from, to); refusal != "" {
+		return refusal
+	}
+	f := &flow{
+		layout: p.generation, opener: holder(from), other: holder(to), alias: h.alias,
+		allowed: true, certain: h.role == opening && h.proto == TCP,
+	}
+	f.touch(h, false, now)
+	t.insert(h.tuple, f, now)
+	return ""
+}
+
+// carry keeps an ended flow on file for as long as its packets come, so that
+// they are not taken for a new flow in the other direction.
+func (f *flow) carry(h *header, reply bool, now time.Duration) wire.Refusal {
+	f.touch(h, reply, now)
+	if !f.allowed {
+		return ErrEnded
+	}
+	return ""
+}
+
+func (p *Pass) byRule(h *header, from, to End) wire.Refusal {
+	if _, ok := Allows(p.layout.Roster, from, to, h.service()); !ok {
+		return ErrNoRule
+	}
+	return ""
+}
+
+// flow finds a live flow, and judges it again if the roster has changed.
+func (p *Pass) flow(key tuple, opener, other End) *flow {
+	f := p.gate.table.flows[key]
+	if f == nil || p.now.Boot >= f.expires {
+		return nil
+	}
+	if f.layout != p.generation {
+		f.layout = p.generation
+		_, f.allowed = Allows(p.layout.Roster, opener, other, key.service())
+		// What is left of a connection must not follow its address to another gateway.
+		moved := f.opener != holder(opener) || f.other != holder(other)
+		f.allowed = f.allowed && (!f.certain || !moved)
+	}
+	return f
+}
+
+func holder(e End) [4]byte { return e.Member.Addr.As4() }
+
+// A Connection is a TCP flow with one end on this device or in its subnets.
+type Connection struct{ Local, Remote netip.AddrPort }
+
+// Ended returns the open connections between members that the rules no longer allow, each once.
+func (p *Pass) Ended() (ended []Connection) {
+	p.gate.mu.Lock()
+	defer p.gate.mu.Unlock()
+	for key, f := range p.gate.table.flows {
+		if !f.certain || !f.answered || f.reported || f.closed == [2]bool{true, true} {
+			continue
+		}
+		opener, near, _, refusal := p.place(key.src)
+		other, far, _, otherRefusal := p.place(key.dst)
+		if refusal != "" || otherRefusal != "" || near != nil && far != nil || p.flow(key, opener, other) == nil || f.allowed {
+			continue
+		}
+		if f.reported = true; near != nil {
+			key = key.reverse()
+		}
+		ended = append(ended, Connection{netip.AddrPortFrom(addr(key.src), key.sport), netip.AddrPortFrom(addr(key.dst), key.dport)})
+	}
+	return ended
+}
+
+func (t *flowTable) insert(key tuple, f *flow, now time.Duration) {
+	t.sweep(now)
+	t.remove(key)
+	if f.certain {
+		t.remove(key.reverse())
+	}
+	if len(t.flows) >= MaxFlows || t.counts[f.opener] >= MaxMemberFlows {
+		t.displace(f.opener)
+	}
+	if len(t.flows) < MaxFlows && t.counts[f.opener] < MaxMemberFlows {
+		t.flows[key] = f
+		t.counts[f.opener]++
+	}
+}
+
+// displace forgets one flow from a random sample: the first of opener's own or
+// of a member that holds more.
+func (t *flowTable) displace(opener [4]byte) {
+	sample := 256
+	for key, f := range t.flows {
+		if f.opener == opener || t.counts[opener] < MaxMemberFlows && t.counts[f.opener] > t.counts[opener] {
+			t.remove(key)
+			return
+		}
+		if sample--; sample == 0 {
+			return
+		}
+	}
+}
+
+func (t *flowTable) remove(key tuple) {
+	f := t.flows[key]
+	if f == nil {
+		return
+	}
+	delete(t.flows, key)
+	if t.counts[f.opener]--; t.counts[f.opener] == 0 {
+		delete(t.counts, f.opener)
+	}
+}
+
+func (t *flowTable) sweep(now time.Duration) {
+	if now < t.nextSweep {
+		return
+	}
+	t.nextSweep = now + sweepEvery
+	for key, f := range t.flows {
+		if now >= f.expires {
+			t.remove(key)
+		}
+	}
+}
+
+func (h *header) fragmentKey() fragmentKey { return fragmentKey{h.src, h.dst, h.id, h.proto} }
+
+func (t *flowTable) rememberFragment(h *header, now time.Duration) {
+	for key := range t.fragments {
+		if len(t.fragments) < maxFragmented {
+			break
+		}
+		delete(t.fragments, key)
+	}
+	t.fragments[h.fragmentKey()] = fragmented{h.tuple, now + fragmentIdle}
+}
+
+// recallFragment gives a later fragment the ports of its first. One that
+// outruns its first has none, so only a rule for every port lets it through.
+func (t *flowTable) recallFragment(h *header, now time.Duration) {
+	if first, ok := t.fragments[h.fragmentKey()]; ok && now < first.expires {
+		h.tuple = first.tuple
+	} else {
+		h.role = stateless
+	}
+}

@@ -1,0 +1,182 @@
+package policy
+
+import (
+	"math"
+	"net/netip"
+	"sync"
+	"time"
+
+	"qmesh/internal/base/clock"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/roster"
+	"qmesh/internal/core/view"
+)
+
+// A Gate judges the packets of one device. It remembers flows, so that replies
+// pass, but never who belongs: it asks the view that for every packet. Any
+// goroutine may use it.
+type Gate struct {
+	mu         sync.Mutex
+	layout     *Layout
+	generation uint32
+	table      flowTable
+}
+
+// NewGate returns a gate that knows no flows.
+func NewGate() *Gate { return Memory{}.Gate() }
+
+// Gate is NewGate for a device that has run before.
+func (memory Memory) Gate() *Gate {
+	return &Gate{layout: &Layout{Memory: memory}, table: flowTable{flows: map[tuple]*flow{}, counts: map[[4]byte]int{}, fragments: map[fragmentKey]fragmented{}}}
+}
+
+// A Pass judges one batch of packets, by one view at one instant.
+type Pass struct {
+	gate       *Gate
+	view       *view.View
+	now        clock.Time
+	layout     *Layout
+	generation uint32
+
+	// A batch mostly repeats one flow, and such a run is judged once.
+	last        header
+	lastVerdict Verdict
+	repeatable  bool
+}
+
+// A Verdict says where a packet comes from and where it goes.
+type Verdict struct {
+	// Refusal is empty if the packet may pass.
+	Refusal wire.Refusal
+	// From and To are tunnel neighbours. Nil is this device or one of its subnets.
+	From, To *roster.Member
+	// Source and Target are the prefixes by which From and To hold the packet's addresses.
+	// The caller must know that the packet did come through From's tunnel.
+	Source, Target netip.Prefix
+
+	translation translation
+}
+
+// Layout returns where addresses lie under v.
+func (g *Gate) Layout(v *view.View) *Layout { return g.Begin(v, clock.Time{}).layout }
+
+// Begin starts a batch.
+func (g *Gate) Begin(v *view.View, now clock.Time) Pass {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.layout.Roster != v.Roster {
+		g.layout = g.layout.Memory.Layout(v.Roster, v.Self)
+		g.generation++
+	}
+	return Pass{gate: g, view: v, now: now, layout: g.layout, generation: g.generation}
+}
+
+// An Origin checks where a packet really came from, given where the log says that its source lies.
+type Origin func(from *roster.Member, source netip.Prefix) bool
+
+// Local is the Origin of a packet from this device's own network stack.
+func Local(from *roster.Member, _ netip.Prefix) bool { return from == nil }
+
+// Check judges a packet. Every packet of a Pass must have the same origin.
+func (p *Pass) Check(packet []byte, origin Origin) Verdict {
+	h, ok := parse(packet)
+	if !ok {
+		return Verdict{Refusal: wire.ErrMalformed}
+	}
+	if !p.repeatable || h != p.last {
+		p.last, p.repeatable = h, h.role != complaint
+		p.lastVerdict = p.judge(h, packet, origin)
+	}
+	return p.lastVerdict
+}
+
+// Now returns the instant that the batch is judged at.
+func (p *Pass) Now() clock.Time { return p.now }
+
+// Until returns the reading of clock.Time.Boot at which a lapse would refuse a packet that Check has passed.
+func (p *Pass) Until(packet []byte) time.Duration {
+	h, _ := parse(packet)
+	from, _, _, _ := p.place(h.src)
+	to, _, _, _ := p.place(h.dst)
+	if lapseAllows(p.view, p.now, from, to) {
+		return math.MaxInt64
+	}
+	return p.view.LeaseEnd
+}
+
+func (p *Pass) judge(h header, packet []byte, origin Origin) (verdict Verdict) {
+	var from, to End
+	if _, ok := p.view.Member(p.view.Self); !ok {
+		return Verdict{Refusal: ErrNotAdmitted}
+	}
+	if from, verdict.From, verdict.Source, verdict.Refusal = p.place(h.src); verdict.Refusal != "" {
+		return verdict
+	}
+	if to, verdict.To, verdict.Target, verdict.Refusal = p.place(h.dst); verdict.Refusal != "" {
+		return verdict
+	}
+	switch {
+	case !origin(verdict.From, verdict.Source):
+		verdict.Refusal = ErrSpoofed
+	case verdict.From == verdict.To, remote(verdict.From) && remote(verdict.To):
+		verdict.Refusal = ErrTransit
+	case !p.view.Leased(p.now) && !lapseAllows(p.view, p.now, from, to):
+		verdict.Refusal = ErrLapsed
+	default:
+		p.untranslate(&h, verdict, from, to)
+		verdict.Refusal = p.filter(&h, packet, from, to)
+		verdict.translation = h.translation()
+	}
+	return verdict
+}
+
+// remote reports whether a neighbour is another daemon, rather than this device or its phone.
+func remote(neighbour *roster.Member) bool { return neighbour != nil && !neighbour.Phone() }
+
+func (p *Pass) place(a [4]byte) (End, *roster.Member, netip.Prefix, wire.Refusal) {
+	end, prefix, ok := p.layout.Locate(addr(a))
+	if !ok {
+		return end, nil, prefix, p.layout.whyNowhere(addr(a))
+	}
+	via, refusal := neighbour(p.view, p.now, end)
+	return end, via, prefix, refusal
+}
+
+func (p *Pass) filter(h *header, packet []byte, from, to End) wire.Refusal {
+	p.gate.mu.Lock()
+	defer p.gate.mu.Unlock()
+	if h.role == complaint {
+		return p.related(h, packet, from, to)
+	}
+	if h.later {
+		p.gate.table.recallFragment(h, p.now.Boot)
+	}
+	refusal := p.track(h, from, to)
+	if h.first && refusal == "" {
+		p.gate.table.rememberFragment(h, p.now.Boot)
+	}
+	return refusal
+}
+
+// related lets an ICMP error through if it returns to the sender of a packet
+// in a live flow, from that packet's destination or the gateway in front of it.
+func (p *Pass) related(h *header, packet []byte, from, to End) wire.Refusal {
+	quoted, ok := parseQuoted(packet[ipHeader+8:])
+	if !ok || h.first || quoted.src != [4]byte(packet[dstOffset:]) {
+		return ErrUnrelated
+	}
+	quoted.src = h.dst
+	target, _, _, refusal := p.place(quoted.dst)
+	if refusal != "" || target.Member != from.Member && (target.Member.Via != from.Member.Key || from.Routed()) {
+		return ErrUnrelated
+	}
+	for _, f := range []*flow{p.flow(quoted.tuple, to, target), p.flow(quoted.reverse(), target, to)} {
+		if f != nil && f.allowed {
+			if !h.intoSubnet {
+				h.alias = f.alias
+			}
+			return ""
+		}
+	}
+	return ErrUnrelated
+}

@@ -1,0 +1,167 @@
+package policy
+
+import (
+	"maps"
+	"net/netip"
+	"slices"
+
+	"github.com/gaissmai/bart"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/roster"
+)
+
+// A Layout says where each address lies, as seen from one device. Two clinics
+// may route the same subnet, so the answer depends on who asks. It is immutable.
+type Layout struct {
+	Roster *roster.Roster
+	Self   wire.Key
+	// Ranges are the overlay ranges that hold this device or a member that it has any business with.
+	Ranges []netip.Prefix
+	// Routes are the subnets that this device serves or reaches by their plain addresses. No two gateways' overlap.
+	Routes []End
+	// Claims are the routes, and the other subnets of this device's networks and of its past, which are closed.
+	Claims []Claim
+	// Warnings describe each vacancy, and each subnet whose plain addresses could mean more than one gateway's.
+	Warnings []string
+	// Memory is for the next layout.
+	Memory Memory
+
+	contest *contest
+	lookup  bart.Table[entrance]
+}
+
+// An entrance is a range of addresses that leads to a gateway's subnet: its alias, or the subnet itself.
+type entrance struct {
+	gateway *roster.Member
+	roster.Alias
+}
+
+// NewLayout lays r out for the device self, as if it remembered nothing.
+func NewLayout(r *roster.Roster, self wire.Key) *Layout { return Memory{}.Layout(r, self) }
+
+// Layout lays r out for the device self.
+func (memory Memory) Layout(r *roster.Roster, self wire.Key) *Layout {
+	l := &Layout{Roster: r, Self: self, Memory: memory, contest: &contest{}}
+	if me, ok := r.Member(self); ok {
+		o := newOutlook(r, me)
+		l.Ranges = o.ranges()
+		l.claim(o, memory)
+	}
+	return l
+}
+
+// An outlook is whom one device may have business with.
+type outlook struct {
+	r  *roster.Roster
+	me *roster.Member
+	// local holds the device, its subnets and its phones.
+	local []End
+	// near holds their networks, and those that a rule connects with one.
+	near map[string]bool
+}
+
+func newOutlook(r *roster.Roster, me *roster.Member) outlook {
+	o := outlook{r: r, me: me, local: []End{Own(me)}}
+	for _, route := range me.Routes {
+		o.local = append(o.local, End{me, route})
+	}
+	for _, phone := range r.Phones(me.Key) {
+		o.local = append(o.local, Own(phone))
+	}
+	mine := map[string]bool{}
+	for _, e := range o.local {
+		for _, name := range e.Member.Networks {
+			mine[name] = true
+		}
+	}
+	o.near = maps.Clone(mine)
+	everyone := false
+	for _, network := range r.Networks() {
+		for i := range network.Rules {
+			from := &network.Rules[i].From
+			if from.AnyNetwork || mine[from.Network] || mine[network.Name] {
+				o.near[from.Network], o.near[network.Name] = true, true
+			}
+			everyone = everyone || from.AnyNetwork && mine[network.Name]
+		}
+	}
+	if everyone {
+		for _, network := range r.Networks() {
+			o.near[network.Name] = true
+		}
+	}
+	return o
+}
+
+func (o outlook) isNear(m *roster.Member) bool {
+	return slices.ContainsFunc(m.Networks, func(name string) bool { return o.near[name] })
+}
+
+// touches reports whether the device serves a subnet, or a rule allows some flow with it.
+func (o outlook) touches(subnet End) bool {
+	return subnet.Member == o.me || o.isNear(subnet.Member) && slices.ContainsFunc(o.local, func(e End) bool { return Touches(o.r, e, subnet) })
+}
+
+// ranges judges by network, not by member, so that it is quick and seldom changes.
+func (o outlook) ranges() []netip.Prefix {
+	r := o.r
+	var found []netip.Prefix
+	for _, pool := range r.Pools() {
+		if pool.Network == "" || o.near[pool.Network] {
+			found = append(found, pool.Range)
+		}
+	}
+	if len(found) == len(r.Pools()) {
+		return found
+	}
+	for m := range r.Members() { // a member keeps its address when it changes networks
+		if o.isNear(m) && !slices.ContainsFunc(found, single(m.Addr).Overlaps) {
+			found = append(found, PoolOf(r, m).Range)
+		}
+	}
+	return found
+}
+
+// PoolOf returns the pool that a member's address came from.
+func PoolOf(r *roster.Roster, m *roster.Member) roster.Pool {
+	for _, pool := range r.Pools() {
+		if pool.Range.Contains(m.Addr) {
+			return pool
+		}
+	}
+	return roster.Pool{Range: single(m.Addr)}
+}
+
+// Phones returns the stock WireGuard phones behind a gateway, barred or not.
+func (l *Layout) Phones(gateway wire.Key) []*roster.Member { return l.Roster.Phones(gateway) }
+
+// Locate finds the member that an address belongs to, barred or not, and the
+// prefix by which it does. The end holds a routed machine's plain address.
+func (l *Layout) Locate(addr netip.Addr) (End, netip.Prefix, bool) {
+	if m, ok := l.Roster.ByAddr(addr); ok {
+		return Own(m), single(addr), true
+	}
+	e, ok := l.lookup.Lookup(addr)
+	if !ok {
+		return End{}, netip.Prefix{}, false
+	}
+	return End{e.gateway, single(e.Plain(addr))}, e.Range, true
+}
+
+// whyNowhere gives the refusal for an address that Locate does not find.
+func (l *Layout) whyNowhere(addr netip.Addr) wire.Refusal {
+	if _, vacant := l.Vacancy(addr); vacant {
+		return ErrNoGateway
+	}
+	if l.contest.claims.Contains(addr) {
+		return ErrAmbiguous
+	}
+	if slices.ContainsFunc(l.Roster.Pools(), func(p roster.Pool) bool { return p.Resolver().Less(addr) && !p.Last.Less(addr) }) {
+		return wire.ErrBarred // it was given out once
+	}
+	if _, routed := HostAt(l.Roster, addr); routed {
+		return ErrNoRule
+	}
+	return ErrNotMember
+}

@@ -1,0 +1,179 @@
+package policy
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"net/netip"
+	"reflect"
+	"slices"
+
+	"github.com/gaissmai/bart"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/roster"
+)
+
+// A Move is a change in what the plain addresses of a subnet mean to some devices.
+type Move struct {
+	// Text says what becomes of the addresses.
+	Text string
+	// Grave is true if traffic that reaches one clinic, or none, would go to another, or would stop.
+	Grave   bool
+	Devices []string
+}
+
+// Moves compares two rosters for the subnets whose numbers more than one site routes, or has routed. The gravest come first.
+func Moves(before, after *roster.Roster) []Move {
+	was, now := newSurvey(before), newSurvey(after)
+	shared := sharedSubnets(was, now)
+	if shared.Size() == 0 {
+		return nil
+	}
+	everyone := !slices.Equal(before.Routers(), after.Routers()) ||
+		!reflect.DeepEqual(before.Networks(), after.Networks()) || !reflect.DeepEqual(before.Vacancies(), after.Vacancies())
+	byKind, byText := map[[2]string][]*Move{}, map[string]*Move{}
+	for m := range after.Members() {
+		old, ok := before.Member(m.Key)
+		if !ok {
+			continue
+		}
+		a, b := viewpoint(before, old), viewpoint(after, m)
+		if !everyone && a == b && slices.Equal(before.Phones(a.Key), after.Phones(b.Key)) {
+			continue
+		}
+		kind := [2]string{was.kind(a), now.kind(b)}
+		if _, known := byKind[kind]; !known {
+			byKind[kind] = nil
+			for _, move := range compare(after, was.contest(a), now.contest(b), shared) {
+				byText[move.Text] = cmp.Or(byText[move.Text], &move)
+				byKind[kind] = append(byKind[kind], byText[move.Text])
+			}
+		}
+		for _, move := range byKind[kind] {
+			move.Devices = append(move.Devices, m.Name)
+		}
+	}
+	var grave, slight []Move
+	for _, text := range slices.Sorted(maps.Keys(byText)) {
+		if move := *byText[text]; move.Grave {
+			grave = append(grave, move)
+		} else {
+			slight = append(slight, move)
+		}
+	}
+	return append(grave, slight...)
+}
+
+// A survey works out contests under one roster.
+type survey struct {
+	r      *roster.Roster
+	claims []Claim
+	// named holds the devices that a rule names.
+	named map[wire.Key]bool
+}
+
+func newSurvey(r *roster.Roster) survey {
+	s := survey{r, allClaims(r, Memory{}), map[wire.Key]bool{}}
+	for _, network := range r.Networks() {
+		for _, rule := range network.Rules {
+			s.named[rule.From.Device], s.named[rule.To.Device] = true, true
+		}
+	}
+	return s
+}
+
+// kind is equal for devices that no rule can tell apart.
+func (s survey) kind(m *roster.Member) string {
+	if s.named[m.Key] || len(m.Routes)+len(s.r.Phones(m.Key)) > 0 {
+		return m.Name
+	}
+	return fmt.Sprint(m.Networks, m.Tags)
+}
+
+func (s survey) contest(m *roster.Member) *contest { return newOutlook(s.r, m).contest(s.claims) }
+
+// sharedSubnets returns each subnet whose numbers have been routed at more than one site, with the names of those sites.
+func sharedSubnets(surveys ...survey) *bart.Table[[]string] {
+	var all, shared bart.Table[[]string]
+	note := func(subnet netip.Prefix, site string) {
+		sites, _ := all.Get(subnet)
+		all.Insert(subnet, append(sites, site))
+	}
+	for _, s := range surveys {
+		for _, c := range s.claims {
+			note(c.Hosts, c.Member.Networks[0])
+		}
+		for _, alias := range s.r.Aliases() {
+			note(alias.Subnet, alias.Network)
+		}
+		for _, v := range s.r.Vacancies() {
+			if place, _ := s.r.Place(v.Gateway); len(place.Networks) > 0 {
+				note(v.Subnet, place.Networks[0])
+			} else {
+				note(v.Subnet, s.r.Label(v.Gateway))
+			}
+		}
+	}
+	for subnet := range all.All() {
+		var sites []string
+		for prefix := range overlapping(&all, subnet) {
+			more, _ := all.Get(prefix)
+			sites = append(sites, more...)
+		}
+		slices.Sort(sites)
+		if sites = slices.Compact(sites); len(sites) > 1 {
+			shared.Insert(subnet, sites)
+		}
+	}
+	return &shared
+}
+
+// compare says how one device's contest changes.
+func compare(r *roster.Roster, before, after *contest, shared *bart.Table[[]string]) (moves []Move) {
+	for subnet := range after.claims.All() {
+		sites, ok := shared.Get(subnet)
+		if !ok {
+			continue
+		}
+		if move := describe(r, before.meaning(subnet), after.meaning(subnet), sites); move.Text != "" {
+			moves = append(moves, move)
+		}
+	}
+	return moves
+}
+
+func describe(r *roster.Roster, was, now meaning, sites []string) Move {
+	say := func(grave bool, format string, args ...any) Move {
+		return Move{Text: now.subnet.String() + " " + fmt.Sprintf(format, args...), Grave: grave}
+	}
+	const refused = "is refused as ambiguous while it could mean the subnet of %s, and goes to whichever is left once the others are not allowed: %s"
+	switch moved := !sameClinics(now.used, was.used); {
+	case now.ambiguous() && len(was.used) > 0:
+		return say(true, "stops leading to %s. It "+refused, either(was.used), either(now.unused), now.remedy(r))
+	case now.ambiguous() && !within(now.unused, was.unused):
+		return say(false, refused, either(now.unused), now.remedy(r))
+	case now.ambiguous():
+	case moved && len(was.used) > 0:
+		return say(true, "moves from %s to %s", either(was.used), either(now.used))
+	case moved && was.ambiguous():
+		return say(true, "starts leading to %s, where it could have meant %s", either(now.used), either(was.unused))
+	case moved, now.open() && !was.open():
+		others := slices.DeleteFunc(slices.Clone(sites), func(site string) bool { return site == now.used[0].Member.Networks[0] })
+		return say(false, "leads to %s, and not to the same numbers at %s", either(now.used), firstFew(others))
+	case !within(now.unused, was.unused):
+		return say(true, "still leads to %s, and not to %s: %s", either(now.used), either(now.unused), now.remedy(r))
+	}
+	return Move{}
+}
+
+func sameClinics(a, b []Claim) bool { return within(a, b) && within(b, a) }
+
+// within reports whether each of some claims is in the same clinic as one of some others. A new gateway is no move.
+func within(some, others []Claim) bool {
+	clinics := map[string]bool{}
+	for _, c := range others {
+		clinics[c.Member.Networks[0]] = true
+	}
+	return !slices.ContainsFunc(some, func(c Claim) bool { return !clinics[c.Member.Networks[0]] })
+}

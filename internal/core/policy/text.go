@@ -1,0 +1,182 @@
+package policy
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"strconv"
+	"strings"
+
+	"qmesh/internal/core/roster"
+)
+
+// RuleExample shows the text form of a rule.
+const RuleExample = "tag:clinician -> tag:imaging tcp/104,8000-8100"
+
+// maxRuleText is longer than any rule that a roster accepts.
+const maxRuleText = 4096
+
+var protoNames = map[uint8]string{0: "any", ICMP: "icmp", TCP: "tcp", UDP: "udp"}
+
+// ParseRule reads "FROM -> TO SERVICE". FROM and TO are "any", or conditions
+// joined by commas that must all hold: network:NAME or network:*, tag:NAME, device:NAME and
+// a routed subnet or address. SERVICE is any, icmp, tcp, udp or a protocol
+// number, and tcp and udp may add /PORT,FIRST-LAST.
+func ParseRule(r *roster.Roster, text string) (roster.Rule, error) {
+	words := strings.Fields(text)
+	if len(text) > maxRuleText || len(words) != 4 || words[1] != "->" {
+		return roster.Rule{}, fmt.Errorf("cannot read rule %.80q: write it like %q", text, RuleExample)
+	}
+	from, errFrom := parseSelector(r, words[0])
+	to, errTo := parseSelector(r, words[2])
+	proto, ports, errService := parseService(words[3])
+	if to.Network != "" || to.AnyNetwork {
+		errTo = errors.New("the destination is always in the rule's own network, so it takes no network")
+	}
+	for _, err := range []error{errFrom, errTo, errService} {
+		if err != nil {
+			return roster.Rule{}, fmt.Errorf("rule %.80q: %w", text, err)
+		}
+	}
+	return roster.Rule{From: from, To: to, Proto: proto, Ports: ports}, nil
+}
+
+func parseSelector(r *roster.Roster, text string) (s roster.Selector, err error) {
+	if text == "any" {
+		return s, nil
+	}
+	seen := map[string]bool{}
+	for part := range strings.SplitSeq(text, ",") {
+		kind, name, _ := strings.Cut(part, ":")
+		switch kind {
+		case "network":
+			if s.AnyNetwork = name == "*"; !s.AnyNetwork {
+				s.Network, err = name, roster.CheckName(name)
+			}
+		case "tag":
+			s.Tag, err = name, roster.CheckName(name)
+		case "device":
+			m, ok := r.ByName(name)
+			if !ok {
+				return s, fmt.Errorf("%w: %.70q", roster.ErrNotMember, name)
+			}
+			s.Device = m.Key
+		default:
+			kind = "subnet"
+			s.Subnet, err = parseSubnet(part)
+			if host, ok := HostAt(r, s.Subnet.Addr()); ok && err == nil && s.Subnet.Bits() >= host.Alias.Range.Bits() {
+				err = fmt.Errorf("%s is a unique address, and a rule names a machine as its own network does: %s", part, host.Hosts.Addr())
+			}
+		}
+		if err != nil {
+			return s, err
+		}
+		if seen[kind] {
+			return s, fmt.Errorf("more than one %s on one side: write a rule for each", kind)
+		}
+		seen[kind] = true
+	}
+	return s, nil
+}
+
+func parseSubnet(text string) (netip.Prefix, error) {
+	full := text
+	if !strings.Contains(text, "/") {
+		full += "/32"
+	}
+	p, err := netip.ParsePrefix(full)
+	if err != nil || !p.Addr().Is4() || p != p.Masked() {
+		return p, fmt.Errorf("%.70q is not any, network:NAME, tag:NAME, device:NAME or an IPv4 subnet", text)
+	}
+	return p, nil
+}
+
+func parseProto(text string) (uint8, error) {
+	for number, name := range protoNames {
+		if name == text {
+			return number, nil
+		}
+	}
+	number, err := strconv.ParseUint(text, 10, 8)
+	if err != nil || number == 0 {
+		return 0, fmt.Errorf("protocol %.20q is not any, icmp, tcp, udp or a number from 1 to 255", text)
+	}
+	return uint8(number), nil
+}
+
+func parseService(text string) (uint8, []roster.PortRange, error) {
+	name, list, hasPorts := strings.Cut(text, "/")
+	proto, err := parseProto(name)
+	if err != nil || !hasPorts {
+		return proto, nil, err
+	}
+	if proto != TCP && proto != UDP {
+		return 0, nil, errors.New("only tcp and udp have ports")
+	}
+	var ports []roster.PortRange
+	for part := range strings.SplitSeq(list, ",") {
+		low, high, isRange := strings.Cut(part, "-")
+		if !isRange {
+			high = low
+		}
+		first, errFirst := strconv.ParseUint(low, 10, 16)
+		last, errLast := strconv.ParseUint(high, 10, 16)
+		if errFirst != nil || errLast != nil || first == 0 || first > last {
+			return 0, nil, fmt.Errorf("%.20q is not a port or a rising range from 1 to 65535", part)
+		}
+		ports = append(ports, roster.PortRange{First: uint16(first), Last: uint16(last)})
+	}
+	return proto, ports, nil
+}
+
+// FormatRule is the inverse of ParseRule. A device that r lacks is shown by key.
+func FormatRule(r *roster.Roster, rule roster.Rule) string {
+	service, separator := protoName(rule.Proto), "/"
+	for _, p := range rule.Ports {
+		service += separator + strconv.Itoa(int(p.First))
+		if p.Last != p.First {
+			service += "-" + strconv.Itoa(int(p.Last))
+		}
+		separator = ","
+	}
+	return formatSelector(r, rule.From) + " -> " + formatSelector(r, rule.To) + " " + service
+}
+
+func protoName(proto uint8) string {
+	if name, ok := protoNames[proto]; ok {
+		return name
+	}
+	return strconv.Itoa(int(proto))
+}
+
+func (s Service) String() string {
+	if s.Port == 0 {
+		return protoName(s.Proto)
+	}
+	return fmt.Sprintf("%s/%d", protoName(s.Proto), s.Port)
+}
+
+func formatSelector(r *roster.Roster, s roster.Selector) string {
+	var parts []string
+	if s.Network != "" {
+		parts = append(parts, "network:"+s.Network)
+	}
+	if s.AnyNetwork {
+		parts = append(parts, "network:*")
+	}
+	if s.Tag != "" {
+		parts = append(parts, "tag:"+s.Tag)
+	}
+	if m, ok := r.Member(s.Device); ok {
+		parts = append(parts, "device:"+m.Name)
+	} else if s.Device != [32]byte{} {
+		parts = append(parts, "device:"+s.Device.Short())
+	}
+	if s.Subnet.IsValid() {
+		parts = append(parts, s.Subnet.String())
+	}
+	if len(parts) == 0 {
+		return "any"
+	}
+	return strings.Join(parts, ",")
+}

@@ -1,0 +1,219 @@
+// Package receipt proves that a removed key is cut off. Each device signs that
+// it has barred the key and leaves that with one voucher, well after the order
+// has passed. Nothing more is sent unless somebody asks. The package is pure.
+package receipt
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"time"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/roster"
+)
+
+const (
+	// maxList bounds every list in a message, and so the work that one causes.
+	maxList = 128
+	// quiet is the least time that a receipt waits, so that it never competes with its order.
+	quiet = 500 * time.Millisecond
+	// maxRemembered is how many recent removals a device knows the time of.
+	maxRemembered = 1024
+)
+
+// A Message is what one Clerk sends another. Exactly one field is set. The
+// transport authenticates its sender, and may lose, delay or repeat it.
+type Message struct {
+	// Offer holds the sender's own receipts.
+	Offer []Signed `cbor:"1,keyasint,omitempty"`
+	// Demand asks for the receiver's receipt for a key.
+	Demand  *wire.Key `cbor:"2,keyasint,omitempty"`
+	Canvass *Canvass  `cbor:"3,keyasint,omitempty"`
+	Batch   *Batch    `cbor:"4,keyasint,omitempty"`
+}
+
+// A Canvass asks a voucher for some devices' receipts, and to demand those it lacks.
+type Canvass struct {
+	_       struct{} `cbor:",toarray"`
+	Barred  wire.Key
+	Devices []wire.Key
+}
+
+// A Batch answers a Canvass.
+type Batch struct {
+	_      struct{} `cbor:",toarray"`
+	Barred wire.Key
+	// Held is how long, at least, the voucher has had the order on disk.
+	Held     time.Duration
+	Receipts []Signed
+}
+
+// Facts is what the device knows of the log.
+type Facts struct {
+	Roster *roster.Roster
+	Barred func(wire.Key) bool
+	// Times gives what this device saw of a barred key. It may be nil.
+	Times func(wire.Key) Times
+	// Excused holds the members that Tally does not count as missing.
+	Excused map[wire.Key]bool
+}
+
+// A Clerk is one device's part in receipts. Call Step after any other method,
+// and at the time that Step returns.
+type Clerk struct {
+	scope wire.Scope
+	self  wire.Signer
+	send  func(to wire.Key, m Message)
+	facts Facts
+
+	// unsynced counts the updates that are not on disk. Nothing is signed or claimed meanwhile.
+	unsynced int
+	syncedAt time.Duration
+	fresh    []wire.Key                 // barred by those updates
+	since    map[wire.Key]time.Duration // when recent orders reached the disk
+	owed     []wire.Key
+	owedAt   time.Duration
+
+	drawer    drawer
+	inquiries []*inquiry
+}
+
+// New returns a clerk for a device whose facts are on disk. send is unreliable.
+func New(scope wire.Scope, self wire.Signer, facts Facts, now time.Duration, send func(wire.Key, Message)) *Clerk {
+	return &Clerk{scope: scope, self: self, send: send, facts: facts, syncedAt: now, since: map[wire.Key]time.Duration{}}
+}
+
+// Update takes in a change that has barred some keys, or none. Call Synced once it is on disk.
+func (c *Clerk) Update(facts Facts, barred []wire.Key) {
+	c.facts = facts
+	c.unsynced++
+	c.fresh = append(c.fresh, barred[:min(len(barred), maxRemembered-len(c.fresh))]...)
+}
+
+// Synced says that the oldest unsynced Update is on disk.
+func (c *Clerk) Synced(now time.Duration) {
+	if c.unsynced--; c.unsynced > 0 {
+		return
+	}
+	if len(c.since)+len(c.fresh) > maxRemembered {
+		clear(c.since)
+	}
+	for _, key := range c.fresh {
+		c.since[key] = now
+	}
+	if len(c.owed) == 0 {
+		self := c.self.Public()
+		c.owedAt = now + quiet + quiet*time.Duration(self[0])/256
+	}
+	// Past one message's worth, receipts are signed only on demand.
+	c.owed = append(c.owed, c.fresh[:min(len(c.fresh), maxList-len(c.owed))]...)
+	c.fresh, c.syncedAt = nil, now
+}
+
+// heldSince returns a time by which the order against key was on disk.
+func (c *Clerk) heldSince(key wire.Key) (time.Duration, bool) {
+	if at, ok := c.since[key]; ok {
+		return at, true
+	}
+	return c.syncedAt, c.unsynced == 0 && c.facts.Barred(key)
+}
+
+// Receive handles a message from a member.
+func (c *Clerk) Receive(now time.Duration, from wire.Key, m Message) error {
+	switch {
+	case len(m.Offer) > maxList, m.Canvass != nil && len(m.Canvass.Devices) > maxList, m.Batch != nil && len(m.Batch.Receipts) > maxList:
+		return fmt.Errorf("%w: a message holds at most %d receipts", wire.ErrOversized, maxList)
+	case len(m.Offer) > 0:
+		c.offered(from, m.Offer)
+	case m.Demand != nil:
+		return c.offer(now, from, []wire.Key{*m.Demand})
+	case m.Canvass != nil:
+		return c.canvassed(now, from, m.Canvass)
+	case m.Batch != nil:
+		return c.gathered(now, from, m.Batch)
+	default:
+		return fmt.Errorf("%w: empty receipt message", wire.ErrMalformed)
+	}
+	return nil
+}
+
+// Step does whatever is due, and returns when it next has work.
+func (c *Clerk) Step(now time.Duration) (time.Duration, error) {
+	wake, err := c.stepInquiries(now)
+	wake = min(wake, c.stepDemands(now))
+	if len(c.owed) == 0 || err != nil {
+		return wake, err
+	}
+	if now < c.owedAt {
+		return min(wake, c.owedAt), nil
+	}
+	owed := c.owed
+	c.owed = nil
+	if self, ok := c.facts.Roster.Member(c.self.Public()); ok {
+		if to, ok := newCollectors(c.facts).of(self, 0); ok {
+			err = c.offer(now, to, owed)
+		}
+	}
+	return wake, err
+}
+
+// offer signs receipts for those of keys whose orders are on disk.
+func (c *Clerk) offer(now time.Duration, to wire.Key, keys []wire.Key) error {
+	var offer []Signed
+	for _, key := range keys {
+		if _, held := c.heldSince(key); held {
+			s, err := c.sign(key)
+			if err != nil {
+				return fmt.Errorf("sign a receipt: %w", err)
+			}
+			offer = append(offer, s.under(key))
+		}
+	}
+	if len(offer) == 0 {
+		return nil
+	}
+	return c.deliver(now, to, Message{Offer: offer})
+}
+
+// deliver reaches this device itself without the network.
+func (c *Clerk) deliver(now time.Duration, to wire.Key, m Message) error {
+	if to == c.self.Public() {
+		return c.Receive(now, to, m)
+	}
+	c.send(to, m)
+	return nil
+}
+
+// collectors says with which voucher each device leaves its receipts.
+type collectors struct {
+	all    []wire.Key
+	bySite map[string][]wire.Key
+}
+
+func newCollectors(f Facts) collectors {
+	c := collectors{bySite: map[string][]wire.Key{}}
+	for _, key := range f.Roster.Authority().Vouchers {
+		if m, ok := f.Roster.Member(key); ok && !f.Barred(key) {
+			c.all, c.bySite[m.Networks[0]] = append(c.all, key), append(c.bySite[m.Networks[0]], key)
+		}
+	}
+	return c
+}
+
+// of returns a device's collector, which is a voucher at its site if there is
+// one, or with detour > 0 a stand-in that it shares with that collector's other devices.
+func (c collectors) of(m *roster.Member, detour int) (wire.Key, bool) {
+	if len(c.all) == 0 {
+		return wire.Key{}, false
+	}
+	i, own := slices.BinarySearchFunc(c.all, m.Key, wire.Key.Compare)
+	if !own {
+		near := c.bySite[m.Networks[0]]
+		if len(near) == 0 {
+			near = c.all
+		}
+		i, _ = slices.BinarySearchFunc(c.all, near[int(binary.BigEndian.Uint16(m.Key[:]))%len(near)], wire.Key.Compare)
+	}
+	return c.all[(i+detour)%len(c.all)], true
+}

@@ -1,0 +1,111 @@
+package receipt
+
+import (
+	"time"
+
+	"qmesh/internal/base/pace"
+	"qmesh/internal/base/wire"
+)
+
+const (
+	// maxFiled bounds the receipts that a voucher keeps. Those that it has
+	// dropped, or lost in a restart, are signed again on demand.
+	maxFiled = 1 << 14
+	// A voucher sends up to demandsAtOnce demands in each demandGap, whatever it is asked. Up to maxDemands wait their turn.
+	demandsAtOnce, demandGap = 200, 100 * time.Millisecond
+	maxDemands               = 1 << 17
+)
+
+// A drawer is a voucher's file of receipts. It checks none: whoever asks does.
+type drawer struct {
+	sigs   map[wire.Key]map[wire.Key]Signed // by barred key, then by device
+	barred []wire.Key                       // oldest first
+	count  int
+
+	// demands is first come, first served, so that devices which are off keep none from being asked.
+	demands  []demand
+	demanded map[demand]bool
+	demandAt time.Duration
+}
+
+type demand struct{ barred, device wire.Key }
+
+func (d *drawer) file(barred wire.Key, s Signed) {
+	if d.sigs == nil {
+		d.sigs = map[wire.Key]map[wire.Key]Signed{}
+	}
+	if d.sigs[barred] == nil {
+		d.sigs[barred], d.barred = map[wire.Key]Signed{}, append(d.barred, barred)
+	}
+	d.count -= len(d.sigs[barred])
+	d.sigs[barred][s.Key] = s
+	d.count += len(d.sigs[barred])
+	for len(d.barred) > 1 && (d.count > maxFiled || len(d.barred) > maxRemembered) {
+		d.count -= len(d.sigs[d.barred[0]])
+		delete(d.sigs, d.barred[0])
+		d.barred = d.barred[1:]
+	}
+}
+
+func (d *drawer) want(next demand) {
+	if d.demanded == nil {
+		d.demanded = map[demand]bool{}
+	}
+	if !d.demanded[next] && len(d.demands) < maxDemands {
+		d.demands, d.demanded[next] = append(d.demands, next), true
+	}
+}
+
+// stepDemands returns when it next has work.
+func (c *Clerk) stepDemands(now time.Duration) time.Duration {
+	d := &c.drawer
+	if len(d.demands) > 0 && now >= d.demandAt {
+		due := d.demands[:min(len(d.demands), demandsAtOnce)]
+		d.demands, d.demandAt = d.demands[len(due):], now+demandGap
+		for _, next := range due {
+			delete(d.demanded, next)
+			c.send(next.device, Message{Demand: &next.barred})
+		}
+	}
+	if len(d.demands) == 0 {
+		d.demands, d.demanded = nil, nil
+		return pace.Never
+	}
+	return d.demandAt
+}
+
+func (c *Clerk) isVoucher() bool { return c.facts.Roster.Authority().IsVoucher(c.self.Public()) }
+
+func (c *Clerk) offered(from wire.Key, offer []Signed) {
+	for _, s := range offer {
+		if c.isVoucher() && c.facts.Barred(s.Key) {
+			c.drawer.file(s.Key, s.under(from))
+		}
+	}
+}
+
+// canvassed answers with what is on file. The asker comes back for the rest.
+func (c *Clerk) canvassed(now time.Duration, from wire.Key, q *Canvass) error {
+	since, held := c.heldSince(q.Barred)
+	if !held || !c.isVoucher() {
+		return nil
+	}
+	batch := Batch{Barred: q.Barred, Held: now - since}
+	for _, device := range q.Devices {
+		_, member := c.facts.Roster.Member(device)
+		switch s, filed := c.drawer.sigs[q.Barred][device]; {
+		case filed:
+			batch.Receipts = append(batch.Receipts, s)
+		case device == c.self.Public():
+			own, err := c.sign(q.Barred)
+			if err != nil {
+				return err
+			}
+			c.drawer.file(q.Barred, own)
+			batch.Receipts = append(batch.Receipts, own)
+		case member:
+			c.drawer.want(demand{q.Barred, device})
+		}
+	}
+	return c.deliver(now, from, Message{Batch: &batch})
+}

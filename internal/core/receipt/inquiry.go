@@ -1,0 +1,219 @@
+package receipt
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"qmesh/internal/base/pace"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/roster"
+)
+
+const (
+	maxInquiries = 16
+	// interest is how long an inquiry goes on after somebody last looked at it.
+	interest     = 10 * time.Second
+	canvassLimit = 20 * time.Second
+	// callBack is how long a voucher gets to obtain the receipts that it lacked.
+	callBack = 700 * time.Millisecond
+)
+
+// An inquiry is the gathering of receipts for one key.
+type inquiry struct {
+	barred wire.Key
+	signed map[wire.Key]Signed
+	// held says by when each voucher had the order, on this device's clock.
+	held  map[wire.Key]time.Duration
+	until time.Duration
+	// A round is two canvasses of the same vouchers. again is when the second is due, or 0.
+	retry pace.Retry
+	again time.Duration
+}
+
+// A Report is the proof so far that a key is cut off. Its lists are sorted.
+type Report struct {
+	// Signed names the members whose receipts this device has verified, and
+	// Missing the other members that run qmesh.
+	Signed, Missing []string
+	// Unheard names the home networks from which no receipt has come.
+	Unheard []string
+	// Receipts holds the receipt of each member in Signed, in the roster's order.
+	Receipts []Signed
+	// Contained is true once a quorum of vouchers is known to have held the order,
+	// by the time Since. No voucher can be confirmed without it after that, so a
+	// device that lacks it has no lease beyond Since + L.
+	Contained bool
+	Since     time.Duration
+}
+
+// Inquire reports on a barred key, and gathers further for a while.
+func (c *Clerk) Inquire(now time.Duration, barred wire.Key) Report {
+	q := c.inquiry(barred)
+	if q == nil {
+		q = &inquiry{barred: barred, signed: map[wire.Key]Signed{}, held: map[wire.Key]time.Duration{}}
+		c.inquiries = append(c.inquiries[max(0, len(c.inquiries)-maxInquiries+1):], q)
+	}
+	if now >= q.until {
+		q.retry.Reset()
+	}
+	q.until = now + interest
+	self := c.self.Public()
+	if _, held := c.heldSince(barred); held && q.signed[self].Key != self {
+		if s, err := c.sign(barred); err == nil { // or else this device is missing
+			q.signed[self] = s
+		}
+	}
+	r := c.facts.Tally(q.signed)
+	r.Since, r.Contained = c.contained(q)
+	return r
+}
+
+// Tally sorts the members by whether they are among the signers of some verified receipts.
+func (f Facts) Tally(verified map[wire.Key]Signed) (r Report) {
+	heard := map[string]bool{}
+	for m := range f.Roster.Members() {
+		receipt, signed := verified[m.Key]
+		if !f.owes(m) || !signed && f.Excused[m.Key] {
+			continue
+		}
+		if heard[m.Networks[0]] = heard[m.Networks[0]] || signed; signed {
+			r.Signed, r.Receipts = append(r.Signed, m.Name), append(r.Receipts, receipt)
+		} else {
+			r.Missing = append(r.Missing, m.Name)
+		}
+	}
+	maps.DeleteFunc(heard, func(_ string, heard bool) bool { return heard })
+	r.Unheard = slices.Sorted(maps.Keys(heard))
+	slices.Sort(r.Signed)
+	slices.Sort(r.Missing)
+	return r
+}
+
+// Verify returns those of some receipts for a barred key whose signatures are good.
+func Verify(scope wire.Scope, barred wire.Key, receipts []Signed) (good []Signed) {
+	claims := make([]wire.Claim, len(receipts))
+	for i, s := range receipts {
+		claims[i] = wire.Claim{Key: s.Key, Message: statement(scope, barred, s.Times), Sig: s.Sig}
+	}
+	// One device's bad receipt must not hide those of its whole site.
+	allGood := scope.Verify(claims...)
+	for i, s := range receipts {
+		if allGood || scope.Verify(claims[i]) {
+			good = append(good, s)
+		}
+	}
+	return good
+}
+
+func (c *Clerk) inquiry(barred wire.Key) *inquiry {
+	if i := slices.IndexFunc(c.inquiries, func(q *inquiry) bool { return q.barred == barred }); i >= 0 {
+		return c.inquiries[i]
+	}
+	return nil
+}
+
+// owes reports whether a member can sign a receipt. A phone's gateway answers for it.
+func (f Facts) owes(m *roster.Member) bool { return !m.Phone() && !f.Barred(m.Key) }
+
+// contained returns when Q sealers had all held the order. Even if f of them
+// lie about it, every other quorum includes one that does not.
+func (c *Clerk) contained(q *inquiry) (time.Duration, bool) {
+	a := c.facts.Roster.Authority()
+	var times []time.Duration
+	for _, voucher := range a.Sealers() {
+		if at, ok := q.held[voucher]; ok {
+			times = append(times, at)
+		}
+	}
+	slices.Sort(times)
+	since := pace.Never
+	if len(times) >= a.Q() {
+		since = times[a.Q()-1]
+	}
+	// An accepted removal was echoed by a quorum, each of which had it on disk.
+	if _, logged := c.facts.Roster.Removed(q.barred); logged && c.unsynced == 0 {
+		since = min(since, c.syncedAt)
+	}
+	return since, since != pace.Never
+}
+
+func (c *Clerk) stepInquiries(now time.Duration) (time.Duration, error) {
+	wake := pace.Never
+	for _, q := range c.inquiries {
+		if now >= q.until {
+			continue
+		}
+		if now >= q.next() {
+			if err := c.canvass(now, q); err != nil {
+				return wake, err
+			}
+			if q.again == 0 {
+				q.again = now + callBack
+			} else {
+				q.again = 0
+				q.retry.Try(now, canvassLimit)
+			}
+		}
+		wake = min(wake, q.next())
+	}
+	return wake, nil
+}
+
+func (q *inquiry) next() time.Duration { return max(q.again, q.retry.Next(canvassLimit)) }
+
+// canvass asks for the missing receipts. After the first round it goes round a
+// collector that is silent, and after the second mostly round the others too,
+// since they may be withholding.
+func (c *Clerk) canvass(now time.Duration, q *inquiry) error {
+	round := q.retry.Tries()
+	collectors, missing := newCollectors(c.facts), map[wire.Key][]wire.Key{}
+	for m := range c.facts.Roster.Members() {
+		if _, signed := q.signed[m.Key]; !signed && c.facts.owes(m) {
+			to, _ := collectors.of(m, 0)
+			if _, answered := q.held[to]; !answered || round%4 != 1 {
+				to, _ = collectors.of(m, round)
+			}
+			missing[to] = append(missing[to], m.Key)
+		}
+	}
+	for _, to := range collectors.all {
+		lists := slices.Collect(slices.Chunk(missing[to], maxList))
+		if _, told := q.held[to]; !told && len(lists) == 0 {
+			lists = append(lists, nil)
+		}
+		for _, devices := range lists {
+			if err := c.deliver(now, to, Message{Canvass: &Canvass{Barred: q.barred, Devices: devices}}); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (c *Clerk) gathered(now time.Duration, from wire.Key, b *Batch) error {
+	q := c.inquiry(b.Barred)
+	if q == nil || !c.facts.Roster.Authority().IsVoucher(from) {
+		return nil
+	}
+	if b.Held < 0 {
+		return fmt.Errorf("%w: an order held for a negative time", wire.ErrMalformed)
+	}
+	if at, ok := q.held[from]; !ok || now-b.Held < at {
+		q.held[from] = now - b.Held
+	}
+	fresh := slices.DeleteFunc(slices.Clone(b.Receipts), func(s Signed) bool {
+		_, member := c.facts.Roster.Member(s.Key)
+		_, signed := q.signed[s.Key]
+		return !member || signed
+	})
+	good := Verify(c.scope, b.Barred, fresh)
+	for _, s := range good {
+		q.signed[s.Key] = s
+	}
+	if len(good) < len(fresh) {
+		return fmt.Errorf("%w: a receipt passed on by %s", wire.ErrForged, from.Short())
+	}
+	return nil
+}

@@ -1,0 +1,156 @@
+package receipt
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain/chaintest"
+)
+
+const thief, asker = "clinic-1-device-1", "clinic-1-device-2"
+
+// A mesh is the clerks of the devices that are online, which have barred the thief. Messages take one tick.
+type mesh struct {
+	*chaintest.Org
+	t      *testing.T
+	now    time.Duration
+	clerks map[wire.Key]*Clerk
+	flying []packet
+	// tamper may change a message, or with false lose it.
+	tamper  func(*packet) bool
+	refused []error
+}
+
+type packet struct {
+	from, to wire.Key
+	Message
+}
+
+const tick = 50 * time.Millisecond
+
+func newMesh(t *testing.T, devices []chaintest.Device, online ...string) *mesh {
+	m := &mesh{Org: chaintest.New(chaintest.Spec{Seed: 1, Admins: 1, Devices: devices}), t: t, clerks: map[wire.Key]*Clerk{}}
+	for _, name := range online {
+		self := m.Key(name)
+		m.clerks[self] = New(m.Scope, m.Signer(name), m.facts(), 0, func(to wire.Key, message Message) {
+			m.flying = append(m.flying, packet{self, to, message})
+		})
+	}
+	return m
+}
+
+func (m *mesh) facts() Facts {
+	barred := m.Key(thief)
+	return Facts{Roster: m.Head.Roster, Barred: func(key wire.Key) bool { return key == barred }}
+}
+
+func (m *mesh) inquire(length time.Duration) (r Report) {
+	for end := m.now + length; m.now < end; m.now += tick {
+		arrived := m.flying
+		m.flying = nil
+		for _, l := range arrived {
+			if m.tamper != nil && !m.tamper(&l) || m.clerks[l.to] == nil {
+				continue
+			}
+			if err := m.clerks[l.to].Receive(m.now, l.from, l.Message); err != nil {
+				m.refused = append(m.refused, err)
+			}
+		}
+		r = m.clerks[m.Key(asker)].Inquire(m.now, m.Key(thief))
+		for _, c := range m.clerks {
+			if _, err := c.Step(m.now); err != nil {
+				m.t.Fatal(err)
+			}
+		}
+	}
+	return r
+}
+
+func TestDevicesThatAreOffKeepNoneFromBeingAsked(t *testing.T) {
+	devices := chaintest.Clinics(1, 5000)
+	online := []string{"clinic-1-gateway", asker}
+	for i := 500; i < len(devices); i += 500 {
+		online = append(online, devices[i].Name)
+	}
+	m, demands := newMesh(t, devices, online...), 0
+	m.tamper = func(l *packet) bool {
+		if l.Demand != nil {
+			demands++
+		}
+		return true
+	}
+	const length = 10 * time.Second
+	if r := m.inquire(length); len(r.Signed) != len(online) || len(r.Missing) != len(devices)-1-len(online) {
+		t.Errorf("of %v, these signed: %v", online, r.Signed)
+	}
+	if most := demandsAtOnce * int(length/demandGap); demands > most {
+		t.Errorf("it sent %d demands, past its limit of %d", demands, most)
+	}
+}
+
+var twoClinics = []string{"clinic-1-gateway", asker, "clinic-2-device-1", "clinic-2-device-2", "clinic-2-gateway"}
+
+func TestACollectorCanNeitherForgeNorWithhold(t *testing.T) {
+	m := newMesh(t, chaintest.Clinics(2, 3), twoClinics[:3]...)
+	forged, _ := Sign(m.Scope, m.Signer("clinic-2-gateway"), m.Key(thief), Times{})
+	m.tamper = func(l *packet) bool {
+		if l.Canvass != nil && l.to == m.Key("clinic-2-gateway") {
+			*l = packet{l.to, l.from, Message{Batch: &Batch{Barred: m.Key(thief), Receipts: []Signed{forged.under(m.Key("clinic-2-device-2"))}}}}
+		}
+		return true
+	}
+	r := m.inquire(time.Minute)
+	if !slices.Contains(r.Signed, "clinic-2-device-1") || slices.Contains(r.Signed, "clinic-2-device-2") {
+		t.Errorf("signed: %v", r.Signed)
+	}
+	if len(m.refused) == 0 || !errors.Is(m.refused[0], wire.ErrForged) {
+		t.Errorf("refused: %v", m.refused)
+	}
+}
+
+func TestNoReceiptIsSignedBeforeItsOrderIsOnDisk(t *testing.T) {
+	m := newMesh(t, chaintest.Clinics(2, 3), twoClinics...)
+	slow := m.clerks[m.Key("clinic-2-device-1")]
+	slow.Update(m.facts(), []wire.Key{m.Key(thief)})
+	if r := m.inquire(5 * time.Second); !slices.Equal(r.Missing, []string{"clinic-2-device-1"}) || !r.Contained {
+		t.Errorf("before the sync: %+v", r)
+	}
+	slow.Synced(m.now)
+	if r := m.inquire(30 * time.Second); len(r.Missing)+len(r.Unheard) > 0 {
+		t.Errorf("after the sync: %+v", r)
+	}
+}
+
+func TestAReceiptCoversItsKeyItsTimesAndItsLog(t *testing.T) {
+	m := newMesh(t, chaintest.Clinics(1, 3))
+	for _, times := range []Times{{}, {Barred: 3, Last: 2, Started: 1}} {
+		signed, _ := Sign(m.Scope, m.Signer(asker), m.Key(thief), times)
+		s, err := wire.Decode[Signed](wire.Encode(signed))
+		later := s
+		later.Times.Last++
+		if good := Verify(m.Scope, m.Key(thief), []Signed{later, s}); err != nil || !slices.Equal(good, []Signed{signed}) {
+			t.Errorf("with times %v, these verify: %v: %v", times, good, err)
+		}
+		if len(Verify(m.Scope, m.Key(asker), []Signed{s}))+len(Verify(wire.Scope{Log: wire.Hash{1}}, m.Key(thief), []Signed{s})) > 0 {
+			t.Error("it verifies for another key, or another log")
+		}
+	}
+}
+
+func TestBadMessagesAreRefused(t *testing.T) {
+	m := newMesh(t, chaintest.Clinics(1, 3), asker)
+	m.inquire(tick)
+	for want, messages := range map[error][]Message{
+		wire.ErrOversized: {{Offer: make([]Signed, maxList+1)}, {Canvass: &Canvass{Devices: make([]wire.Key, maxList+1)}}, {Batch: &Batch{Receipts: make([]Signed, maxList+1)}}},
+		wire.ErrMalformed: {{}, {Batch: &Batch{Barred: m.Key(thief), Held: -1}}},
+	} {
+		for i, message := range messages {
+			if err := m.clerks[m.Key(asker)].Receive(m.now, m.Key("clinic-1-gateway"), message); !errors.Is(err, want) {
+				t.Errorf("message %d for %v: %v", i, want, err)
+			}
+		}
+	}
+}

@@ -1,0 +1,157 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
+)
+
+const (
+	// A link compares what its ends hold within DigestEvery of a change, and otherwise every idleDigest.
+	DigestEvery, idleDigest = 10 * time.Second, 2 * time.Minute
+	// resettle is how long two ends that cannot agree wait before they try again.
+	resettle = 5 * time.Minute
+	// grace is how long a device waits for its feed before it pulls from elsewhere.
+	grace = 100 * time.Millisecond
+	// A feed that has delivered within busyFeed is at work, and may be batching.
+	// It gets up to busyGrace, or each pull's announcement would set off more pulls.
+	busyFeed, busyGrace = longestHold + 500*time.Millisecond, 3 * time.Second
+
+	maxItems   = 1 << 18
+	maxMissing = 64
+)
+
+// A comparison is the state of a link's check that both ends hold the same.
+type comparison struct {
+	// told is the last digest that was sent, at toldAt.
+	told    digest
+	toldAt  time.Duration
+	settled settlement
+	// summarised means that the peer has sent a summary over this link.
+	summarised bool
+}
+
+// A settlement records that two digests were found to differ, and summaries were
+// exchanged. Ends can differ for good, as when one holds an outdated order that
+// the other refuses, and must not spend the idle budget on saying so.
+type settlement struct {
+	ours, theirs digest
+	until        time.Duration
+}
+
+// compare sends a digest to each peer that has not had it. Silence means equal.
+func (r *Replica) compare() {
+	d := r.holdings().digest
+	for _, l := range r.links {
+		if l.member && (l.told != d || r.now.Boot-l.toldAt >= idleDigest) {
+			l.told, l.toldAt = d, r.now.Boot
+			r.send(l.peer, Frame(KindDigest, d[:]))
+		}
+	}
+}
+
+// recheck compares every link at once, after a suspend.
+func (r *Replica) recheck() {
+	for _, l := range r.links {
+		l.settled = settlement{}
+		r.summarise(l, true)
+	}
+}
+
+func (r *Replica) receiveDigest(from wire.Key, payload []byte) error {
+	if len(payload) != len(digest{}) {
+		return fmt.Errorf("%w: a digest of %d bytes", wire.ErrMalformed, len(payload))
+	}
+	l := r.link(from)
+	if l == nil {
+		return nil
+	}
+	s := settlement{ours: r.holdings().digest, theirs: digest(payload), until: r.now.Boot + resettle}
+	if s.ours == s.theirs || s.ours == l.settled.ours && s.theirs == l.settled.theirs && r.now.Boot < l.settled.until {
+		return nil
+	}
+	l.settled = s
+	if l.member {
+		r.summarise(l, true)
+	} else {
+		l.unsure = true
+	}
+	return nil
+}
+
+// summary says what this device holds. l may be nil.
+func (r *Replica) summary(l *link) summary {
+	s := summary{Length: r.length()}
+	if l == nil || l.member {
+		s.Items = r.holdings().items
+	}
+	s.Follow = l != nil && l.following
+	return s
+}
+
+func (r *Replica) summarise(l *link, reply bool) {
+	if l.member {
+		s := r.summary(l)
+		s.Reply = reply
+		r.send(l.peer, Frame(KindSummary, wire.Encode(s)))
+	}
+}
+
+func (r *Replica) receiveSummary(from wire.Key, s summary) error {
+	l := r.link(from)
+	if l == nil {
+		return nil
+	}
+	if err := r.note(l, s); err != nil || !l.member {
+		return err
+	}
+	held := r.holdings()
+	// What a peer that is behind announces is pulled only once it has caught up, so it is told to.
+	if s.Length < r.length() && (s.Reply || len(l.missing) > 0) || s.Length == r.length() && s.Reply && exceeds(held.items, s.Items) {
+		r.summarise(l, false)
+	}
+	// Orders and proofs never wait for a pull, which a stalling peer can delay.
+	var logged []chain.Order
+	if 0 < s.Length && s.Length < r.length() {
+		logged = r.ledger.LoggedOrders(s.Length)
+		r.bill(from, costOfAnswer)
+	}
+	for _, b := range inMessages(r.urgentBeyond(s.Items, logged)) {
+		b.Log = r.cfg.Scope.Log
+		r.serve(from, Frame(KindUrgent, wire.Encode(b)), false)
+	}
+	return nil
+}
+
+// note records what a peer says that it holds.
+func (r *Replica) note(l *link, s summary) error {
+	if err := s.check(); err != nil {
+		return err
+	}
+	l.followed = s.Follow
+	wasAhead, held := r.ahead(l), r.holdings()
+	l.length, l.missing = s.Length, nil
+	for _, it := range s.Items {
+		if len(l.missing) < maxMissing && !held.has(it) {
+			l.missing = append(l.missing, it)
+		}
+	}
+	if !wasAhead && l.summarised && !l.following {
+		l.notBefore = r.now.Boot + grace
+	}
+	l.summarised = true
+	return nil
+}
+
+func (s *summary) check() error {
+	if len(s.Items) > maxItems {
+		return fmt.Errorf("%w: a summary names at most %d items", wire.ErrOversized, maxItems)
+	}
+	if !slices.IsSorted(s.Items) {
+		return fmt.Errorf("%w: a summary's items are out of order", wire.ErrMalformed)
+	}
+	return nil
+}

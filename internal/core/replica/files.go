@@ -1,0 +1,56 @@
+package replica
+
+import (
+	"fmt"
+
+	"qmesh/internal/base/clock"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
+)
+
+const (
+	// ErrNoLog means that the device has not been given the log yet.
+	ErrNoLog wire.Refusal = "no-log"
+	// ErrPartial means that the device does not hold the log's older entries.
+	ErrPartial wire.Refusal = "partial-history"
+)
+
+// What chooses the contents of an export.
+type What string
+
+const (
+	// Everything is a checkpoint, all that waits above it, and lease requests or grants.
+	Everything What = "everything"
+	// Signing is what an admin's tool needs.
+	Signing What = "signing"
+	// History is every entry from genesis, which only vouchers are sure to hold.
+	History What = "history"
+)
+
+// Export returns an encoded chain.Bundle.
+func (r *Replica) Export(now clock.Time, what What) ([]byte, error) {
+	r.begin(now)
+	defer r.finish()
+	if r.ledger.Empty() {
+		return nil, fmt.Errorf("%w: this device is waiting to be admitted", ErrNoLog)
+	}
+	var b chain.Bundle
+	switch what {
+	case Signing:
+		b = r.ledger.Snapshot()
+	case Everything:
+		b = r.ledger.Export(false)
+		b.Leases = r.v.exportFile(now)
+	case History:
+		if floor := r.ledger.Floor(); floor > 0 {
+			return nil, fmt.Errorf("%w: this device holds the entries from position %d; export from a voucher that has finished fetching", ErrPartial, floor)
+		}
+		b = r.ledger.Export(true)
+	default:
+		return nil, fmt.Errorf("%w: cannot export %.40q", wire.ErrMalformed, what)
+	}
+	if err := r.ledger.Err(); err != nil {
+		return nil, err
+	}
+	return b.Encode(), nil
+}

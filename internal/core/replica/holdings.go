@@ -1,0 +1,232 @@
+package replica
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+
+	"qmesh/internal/base/lists"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
+)
+
+// An item is a short name for one thing held above the accepted head: an entry,
+// a vote, a signature on an order, an order's effect on one key, a proof or a withdrawal.
+// It only says what to send, and nothing is trusted because of it.
+type item uint64
+
+func itemOf(kind byte, a, b [32]byte) item {
+	sum := sha256.Sum256(slices.Concat([]byte{kind}, a[:], b[:]))
+	return item(binary.BigEndian.Uint64(sum[:]))
+}
+
+func entryItem(entry wire.Hash) item { return itemOf('e', entry, wire.Hash{}) }
+func barItem(key wire.Key) item      { return itemOf('b', key, wire.Hash{}) }
+func proofItem(p chain.Proof) item   { return itemOf('p', p.Admin, wire.Hash{}) }
+
+func voteItem(v chain.Vote) item { return signatureItem('v', v.Entry, v.Admin, v.Heard) }
+
+// signatureItem tells apart an admin's signatures on one thing, since one may fit a quorum that another does not.
+func signatureItem(kind byte, on wire.Hash, admin wire.Key, heard chain.Heard) item {
+	if len(heard) > 0 {
+		on = wire.Digest("holdings/1", []wire.Hash{on, wire.Digest("heard/1", heard)})
+	}
+	return itemOf(kind, on, admin)
+}
+
+// A digest stands for a head and its items.
+type digest [12]byte
+
+// holdings is what the ledger holds above its head, in the terms of a summary.
+type holdings struct {
+	valid   bool
+	pending chain.Bundle
+	// orders holds the items of each of pending.Orders.
+	orders []orderItems
+	// withdrawals holds the item of each of pending.Withdrawals, and quorate says which of pending.Records are.
+	withdrawals []item
+	quorate     []bool
+	items       []item
+	digest      digest
+}
+
+type orderItems struct {
+	complete bool
+	items    []item
+}
+
+// holdings is worked out when first needed after a change, off an order's path.
+func (r *Replica) holdings() *holdings {
+	h := &r.held
+	if h.valid || r.ledger.Empty() {
+		return h
+	}
+	*h = holdings{valid: true, pending: r.ledger.Pending()}
+	for i := range h.pending.Records {
+		rec := &h.pending.Records[i]
+		hash := rec.Entry.Header.Hash()
+		h.items, h.quorate = append(h.items, entryItem(hash)), append(h.quorate, r.ledger.Node(hash).Quorate())
+		for _, v := range rec.Votes {
+			h.items = append(h.items, voteItem(v))
+		}
+	}
+	unlogged := setOf(r.ledger.Unlogged())
+	for _, o := range h.pending.Orders {
+		named := r.nameOrder(o, unlogged)
+		h.orders, h.items = append(h.orders, named), append(h.items, named.items...)
+	}
+	for _, p := range h.pending.Proofs {
+		h.items = append(h.items, proofItem(p))
+	}
+	for _, key := range r.ledger.Unlogged() {
+		h.items = append(h.items, barItem(key))
+	}
+	h.pending.Withdrawals = slices.DeleteFunc(h.pending.Withdrawals, r.ledger.Idle)
+	h.nameWithdrawals()
+	slices.Sort(h.items)
+	h.items = slices.Compact(h.items)
+	h.items = h.items[:min(len(h.items), maxItems)]
+	sum := wire.Digest("holdings/1", struct {
+		Head  wire.Hash
+		Items []item
+	}{r.ledger.Head().Hash, h.items})
+	h.digest = digest(sum[:])
+	return h
+}
+
+// nameOrder names a complete order by the keys that it bars, so that it does
+// not matter which quorum signed it, and any other by its signatures.
+func (r *Replica) nameOrder(o chain.Order, unlogged map[wire.Key]struct{}) orderItems {
+	var items []item
+	for _, key := range o.Keys {
+		if _, ok := unlogged[key]; ok {
+			items = append(items, barItem(key))
+		} else if _, logged := r.ledger.Roster().Removed(key); !logged {
+			items = nil
+			break
+		}
+	}
+	if len(items) > 0 {
+		return orderItems{complete: true, items: items}
+	}
+	keys := wire.Digest("holdings/1", o.Keys)
+	for _, s := range o.Sigs {
+		items = append(items, signatureItem('s', keys, s.Admin, s.Heard))
+	}
+	return orderItems{items: items}
+}
+
+func among(sorted []item, it item) bool {
+	_, ok := slices.BinarySearch(sorted, it)
+	return ok
+}
+
+func exceeds(ours, theirs []item) bool {
+	return slices.ContainsFunc(ours, func(it item) bool { return !among(theirs, it) })
+}
+
+func (h *holdings) has(it item) bool { return among(h.items, it) }
+
+// A packer fills a bundle up to a budget. The first object always fits.
+type packer struct {
+	chain.Bundle
+	budget int
+}
+
+func pack[T any](p *packer, into *[]T, object T) bool {
+	if p.budget <= 0 {
+		return false
+	}
+	if p.budget -= len(wire.Encode(object)); p.budget < 0 && !p.Empty() {
+		return false
+	}
+	*into = append(*into, object)
+	return true
+}
+
+// urgentBeyond returns the orders that bar or suspend a key, and the proofs, that a peer lacks.
+// logged holds the orders in the entries that it lacks.
+func (r *Replica) urgentBeyond(theirs []item, logged []chain.Order) (b chain.Bundle) {
+	unbarred := func(key wire.Key) bool { return !among(theirs, barItem(key)) }
+	b.Orders = slices.Concat(
+		r.ledger.OrdersFor(lists.Filter(r.ledger.Unlogged(), unbarred)...),
+		lists.Filter(logged, func(o chain.Order) bool { return slices.ContainsFunc(o.Keys, unbarred) }))
+	for _, o := range r.ledger.SuspendingOrders(r.ledger.Suspended()) {
+		if exceeds(r.nameOrder(o, nil).items, theirs) {
+			b.Orders = append(b.Orders, o)
+		}
+	}
+	b.Proofs = lists.Filter(r.holdings().pending.Proofs, func(p chain.Proof) bool { return !among(theirs, proofItem(p)) })
+	return b
+}
+
+// inMessages splits orders and proofs into as few bundles as fit a message each.
+// The orders against a key are best kept together, since only then do they outweigh a withdrawal.
+func inMessages(b chain.Bundle) (bundles []chain.Bundle) {
+	const budget = MaxMessage - 1<<10
+	p := packer{budget: budget}
+	flush := func() {
+		if !p.Empty() {
+			bundles, p = append(bundles, p.Bundle), packer{budget: budget}
+		}
+	}
+	// An earlier release refuses a whole message for one signature that names withdrawals.
+	if plain := lists.Filter(b.Orders, chain.Order.Plain); len(plain) < len(b.Orders) {
+		bundles = inMessages(chain.Bundle{Orders: plain})
+	}
+	for _, o := range b.Orders {
+		for !pack(&p, &p.Orders, o) {
+			flush()
+		}
+	}
+	for _, proof := range b.Proofs {
+		for !pack(&p, &p.Proofs, proof) {
+			flush()
+		}
+	}
+	flush()
+	return bundles
+}
+
+// packBeyond packs what a peer lacks: orders and proofs, and then, if entries is
+// true, the entries and votes, parents first.
+func (h *holdings) packBeyond(p *packer, theirs []item, entries bool) {
+	for _, complete := range []bool{true, false} {
+		for i, o := range h.orders {
+			if o.complete == complete && exceeds(o.items, theirs) {
+				pack(p, &p.Orders, h.pending.Orders[i])
+			}
+		}
+	}
+	for _, proof := range h.pending.Proofs {
+		if !among(theirs, proofItem(proof)) {
+			pack(p, &p.Proofs, proof)
+		}
+	}
+	for i := 0; entries && i < len(h.pending.Records) && p.budget > 0; i++ {
+		rec := h.pending.Records[i]
+		if !among(theirs, entryItem(rec.Entry.Header.Hash())) {
+			pack(p, &p.Records, rec)
+			continue
+		}
+		// A quorum's votes go together, in case the peer has heard one of them withdrawn.
+		lacking := lists.Filter(rec.Votes, func(v chain.Vote) bool { return !among(theirs, voteItem(v)) })
+		if len(lacking) > 0 && h.quorate[i] {
+			lacking = rec.Votes
+		}
+		for _, v := range lacking {
+			pack(p, &p.Votes, v)
+		}
+	}
+}
+
+func setOf(keys []wire.Key) map[wire.Key]struct{} {
+	if len(keys) == 0 {
+		return nil
+	}
+	set := make(map[wire.Key]struct{}, len(keys))
+	for _, key := range keys {
+		set[key] = struct{}{}
+	}
+	return set
+}

@@ -1,0 +1,205 @@
+package replica
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"qmesh/internal/base/clock"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
+	"qmesh/internal/core/view"
+)
+
+// A Lane closes the gate on a complete removal order, whatever the replica is doing. It judges by
+// the admins that the replica last published, and lays its bars over the replica's view until the
+// replica has obeyed them too. Any goroutine may use it, and none waits while another verifies.
+type Lane struct {
+	scope   wire.Scope
+	publish func(*view.View)
+
+	mu      sync.Mutex
+	view    *view.View // the last that was published
+	mandate *chain.Mandate
+	// ahead holds the keys that only the lane has barred, and whether their orders were passed on.
+	ahead  map[wire.Key]bool
+	held   recent
+	limits limits
+}
+
+// A Bar is what a lane has done. Give it to Replica.Obey.
+type Bar struct {
+	Keys   []wire.Key
+	Orders []chain.Order
+	// Body is the message that passes the orders on, if that is for the caller to do.
+	Body   []byte
+	Events []view.Event
+
+	// The rest is set by Receive.
+	From wire.Key
+	At   clock.Time
+	// Done means that nothing is left for the replica but to write the orders down: every key that they
+	// name is barred, and the caller passes them on. It may then Obey just before its next call, or at Due.
+	Done bool
+}
+
+// Due is when the replica begins to sync a bar's orders, however soon it has obeyed them.
+func (b Bar) Due() time.Duration { return b.At.Boot + urgentQuiet }
+
+// An Arrival says who passes an order on.
+type Arrival bool
+
+const (
+	// Hot orders are on their way to everyone, and the lane's caller passes them on at once.
+	Hot Arrival = true
+	// Repair orders answer a summary. The replica passes them on, since it knows who else is behind.
+	Repair Arrival = false
+)
+
+// A lane runs on the reader that tunnels share, so a sender may waste only one part in laneShare
+// of it. Past that, the sender's orders are left to the replica.
+const (
+	laneShare      = 200
+	costOfLaneByte = 50 * time.Nanosecond
+)
+
+// NewLane returns a lane that calls publish with each view, in order. publish must not block.
+func NewLane(scope wire.Scope, publish func(*view.View)) *Lane {
+	return &Lane{scope: scope, publish: publish, ahead: map[wire.Key]bool{}}
+}
+
+// Publish lays the lane's bars over the view in some effects, and takes out of them what the lane has done already.
+func (l *Lane) Publish(e *Effects) {
+	if e.View == nil {
+		return
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, u := range e.Urgent {
+		l.held.add(u.Body)
+	}
+	e.Urgent = slices.DeleteFunc(e.Urgent, func(u Urgent) bool {
+		return len(u.Bars) > 0 && !slices.ContainsFunc(u.Bars, func(key wire.Key) bool { return !l.ahead[key] })
+	})
+	e.Events = slices.DeleteFunc(e.Events, func(event view.Event) bool {
+		_, announced := l.ahead[event.Key]
+		return announced && event.Kind == view.Barred
+	})
+	maps.DeleteFunc(l.ahead, func(key wire.Key, _ bool) bool { return e.View.IsBarred(key) })
+	l.mandate = e.Mandate
+	l.show(e.View)
+}
+
+func (l *Lane) show(v *view.View) {
+	if len(l.ahead) > 0 {
+		barred := make(map[wire.Key]struct{}, len(v.Barred)+len(l.ahead))
+		maps.Copy(barred, v.Barred)
+		for key := range l.ahead {
+			barred[key] = struct{}{}
+		}
+		v = new(*v)
+		v.Barred = barred
+	}
+	l.view = v
+	l.publish(v)
+}
+
+// Holds reports whether a message is a copy of one that this device has taken.
+func (l *Lane) Holds(body []byte) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.held.has(body)
+}
+
+// Receive looks for complete orders in a message from an authenticated key. It reports whether
+// the gate is now closed to all that the message names. Unless the lane Holds the message
+// afterwards, it is still for the replica to receive, which names any refusal.
+func (l *Lane) Receive(now clock.Time, from wire.Key, body []byte, arrival Arrival) (bar Bar, closed bool) {
+	kind, payload, err := Unframe(body)
+	if err != nil || kind != KindUrgent || !l.admits(now, from) {
+		return Bar{}, false
+	}
+	b, more, err := chain.ReadOrders(payload)
+	var asItCame []byte
+	if !more && b.Log == l.scope.Log {
+		asItCame = body
+	}
+	if err == nil {
+		bar, err = l.take(b, arrival, asItCame)
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(bar.Keys) == 0 {
+		cost := time.Duration(len(body)) * costOfLaneByte
+		if err != nil {
+			cost += costOfRefusal
+		}
+		l.limits.forgive(now.Boot)
+		l.limits.owe(now.Boot, payer{key: from}, laneShare*cost)
+	}
+	closed = err == nil && len(b.Orders) > 0 && !more && !slices.ContainsFunc(b.Orders, l.leavesOpen)
+	bar.From, bar.At, bar.Done = from, now, closed && arrival == Hot
+	return bar, closed
+}
+
+func (l *Lane) leavesOpen(o chain.Order) bool {
+	return slices.ContainsFunc(o.Keys, func(key wire.Key) bool { return !l.view.IsBarred(key) })
+}
+
+func (l *Lane) admits(now clock.Time, from wire.Key) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.view.Known(from) && !l.limits.overdrawn(now.Boot, payer{key: from})
+}
+
+// Take bars the keys against which a bundle's orders are complete by themselves.
+func (l *Lane) Take(b chain.Bundle, arrival Arrival) (Bar, error) { return l.take(b, arrival, nil) }
+
+// take passes on the message that held just b, if there is one and all of it was needed.
+func (l *Lane) take(b chain.Bundle, arrival Arrival, body []byte) (Bar, error) {
+	l.mu.Lock()
+	v, mandate := l.view, l.mandate
+	l.mu.Unlock()
+	if foreign := b.Log != (wire.Hash{}) && b.Log != l.scope.Log; foreign || mandate == nil {
+		return Bar{}, nil
+	}
+	keys, orders, err := mandate.Bars(l.scope, b.Orders, v.IsBarred)
+	if len(keys) == 0 {
+		return Bar{}, err
+	}
+	bar := Bar{Orders: orders}
+	switch {
+	case arrival == Repair:
+	case body != nil && slices.EqualFunc(orders, b.Orders, chain.Order.Equal):
+		bar.Body = body
+	default:
+		bar.Body = Frame(KindUrgent, wire.Encode(chain.Bundle{Log: l.scope.Log, Orders: orders}))
+	}
+
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if bar.Keys = slices.DeleteFunc(keys, l.view.IsBarred); len(bar.Keys) == 0 {
+		return Bar{}, nil // another copy was quicker
+	}
+	for _, key := range bar.Keys {
+		l.ahead[key] = arrival == Hot
+		bar.Events = append(bar.Events, barredEvent(v.Roster, key))
+	}
+	l.show(l.view)
+	if arrival == Hot {
+		l.held.add(bar.Body)
+	}
+	return bar, nil
+}
+
+// Obey takes in what a lane has received, as of the moment that it did. Like any order, it leaves other work to a later Tick.
+func (r *Replica) Obey(bar Bar) {
+	if bar.At.Boot > r.now.Boot {
+		r.begin(bar.At)
+	}
+	stepAt := r.stepAt
+	_, _ = r.add(bar.From, chain.Bundle{Orders: bar.Orders}) // the admins may have changed since, and the bar stands
+	r.bar(bar.Keys)
+	r.deferWork(stepAt)
+}

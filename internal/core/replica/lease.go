@@ -1,0 +1,138 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"qmesh/internal/base/clock"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/lease"
+	"qmesh/internal/core/view"
+)
+
+// LeaseKey is where the lease is stored. A device that starts without that record is lapsed until it renews.
+const LeaseKey = "lease/record"
+
+const marksKey = "lease/marks"
+
+// leaseHost is a lease.Host. Everything goes direct, because after an outage a
+// link may take seconds to notice that it works again.
+type leaseHost struct{ r *Replica }
+
+func (h leaseHost) Send(to wire.Key, m lease.Message) {
+	if !h.r.isBarred(h.r.self) {
+		h.r.sendDirect(to, VoucherMessage{Lease: &m}.Frame())
+	}
+}
+
+func (h leaseHost) Fetch(from wire.Key) { h.r.pull(from) }
+func (h leaseHost) Emit(e view.Event)   { h.r.emit(e) }
+
+func (h leaseHost) Surroundings() lease.Surroundings { return h.r.v.surroundings() }
+
+func (h leaseHost) Save(s lease.Stored) {
+	h.r.put(LeaseKey, s.Record)
+	h.r.put(marksKey, s.Marks)
+}
+
+func (v *vouching) openKeeper(facts lease.Facts) (*lease.Keeper, error) {
+	r := v.r
+	record, recordErr := r.Get(LeaseKey)
+	marks, marksErr := r.Get(marksKey)
+	if err := errors.Join(recordErr, marksErr); err != nil {
+		return nil, fmt.Errorf("reading the lease: %w", err)
+	}
+	stored := lease.Stored{Record: record, Marks: marks}
+	cfg := lease.Config{Scope: r.cfg.Scope, Self: r.cfg.Self, Machine: r.cfg.Machine, Rand: r.cfg.Rand, Host: leaseHost{r}, Stored: stored}
+	return lease.Open(cfg, facts, r.now)
+}
+
+// Lease describes this device's lease. It changes nothing.
+func (r *Replica) Lease(now clock.Time) lease.Status {
+	if r.v.keeper == nil {
+		return lease.Status{State: lease.Lapsed}
+	}
+	return r.v.keeper.Status(now)
+}
+
+// Heard returns the reading of clock.Time.Boot as of which a voucher last answered this device.
+func (r *Replica) Heard(voucher wire.Key) (time.Duration, bool) {
+	if r.v.keeper == nil {
+		return 0, false
+	}
+	return r.v.keeper.Heard(voucher)
+}
+
+// Answering returns the members among keys that have answered a question asked
+// at since or later, and asks the others. Poll it, with since the time of the first call.
+func (r *Replica) Answering(now clock.Time, keys []wire.Key, since time.Duration) []wire.Key {
+	r.begin(now)
+	defer r.finish()
+	var members []wire.Key
+	for _, key := range keys {
+		if r.v.member(key) {
+			members = append(members, key)
+		}
+	}
+	if r.v.keeper == nil {
+		return nil
+	}
+	return r.v.keeper.Answering(now.Boot, members, since)
+}
+
+// Procuring reports whether an imported lease request is likely to be granted
+// at any moment, so that an export is worth waiting with.
+func (r *Replica) Procuring() bool { return r.v.keeper != nil && r.v.keeper.Procuring() }
+
+const leaseFileVersion = 1
+
+// A leaseFile is the part of an export that renews a site with no uplink. It
+// goes out with a petition, and another device's comes back with the renewal.
+type leaseFile struct {
+	Version  int             `cbor:"1,keyasint"`
+	Petition lease.Petition  `cbor:"2,keyasint,omitempty"`
+	Renewals []lease.Renewal `cbor:"3,keyasint,omitempty"`
+}
+
+func (v *vouching) exportFile(now clock.Time) []byte {
+	if v.keeper == nil {
+		return nil
+	}
+	file := leaseFile{Version: leaseFileVersion, Petition: v.keeper.Petition(now), Renewals: v.keeper.Renewals(now)}
+	if len(file.Petition)+len(file.Renewals) == 0 {
+		return nil
+	}
+	return wire.Encode(file)
+}
+
+// importFile returns a note for each thing that it did.
+func (v *vouching) importFile(now clock.Time, data []byte) (notes []string, err error) {
+	file, err := wire.Decode[leaseFile](data)
+	if err != nil {
+		return nil, err
+	}
+	if file.Version != leaseFileVersion {
+		return nil, fmt.Errorf("%w: leases in format %d, and this build reads %d", wire.ErrNeedsUpgrade, file.Version, leaseFileVersion)
+	}
+	if err := v.refresh(); err != nil {
+		return nil, err
+	}
+	for i := range file.Renewals {
+		devices, refusal := v.keeper.Deliver(now, &file.Renewals[i])
+		if err = errors.Join(err, refusal); devices > 0 {
+			notes = append(notes, fmt.Sprintf("passed on lease grants for %d of this site's devices", devices))
+		}
+	}
+	if len(notes) > 0 || err != nil || len(file.Petition) == 0 {
+		return notes, err
+	}
+	if from := file.Petition[0].Device; from != v.r.self && v.member(from) {
+		if err := v.keeper.Procure(now, file.Petition); err != nil {
+			return nil, err
+		}
+		notes = append(notes, fmt.Sprintf("asking vouchers to renew the leases of %s and %d more at its site: if it has no uplink, carry an export of this device back to it",
+			v.r.ledger.Roster().Label(from), len(file.Petition)-1))
+	}
+	return notes, nil
+}

@@ -1,0 +1,74 @@
+package replica_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"qmesh/internal/core/replica"
+	"qmesh/internal/core/roster"
+)
+
+func (d *device) leased() bool { return d.view.Leased(d.time()) }
+
+// isolate cuts some devices off from the rest.
+func (m *mesh) isolate(site ...*device) {
+	m.tamper = func(from, to *device, body []byte) []byte {
+		if slices.Contains(site, from) != slices.Contains(site, to) {
+			return nil
+		}
+		return body
+	}
+}
+
+// carry takes one device's export to another.
+func (m *mesh) carry(from, to *device) {
+	m.Helper()
+	file, err := from.Export(from.time(), replica.Everything)
+	if err == nil {
+		m.run(time.Minute, nil)
+		_, err = to.Import(to.time(), file)
+	}
+	if err != nil {
+		m.Fatalf("from %s to %s: %v", from.name, to.name, err)
+	}
+	to.drain()
+}
+
+func TestAnExportThereAndBackRenewsASiteAndBringsItsRemovals(t *testing.T) {
+	m := newMesh(t, 7, 3)
+	gateways, laptops := m.clinics(7, 3)
+	courier, stolen, staff := laptops[5], laptops[0], laptops[1]
+	courier.propose(m.org.Change(roster.Change{Lease: 10 * time.Minute}))
+	m.run(time.Second, nil)
+	m.isolate(gateways[0], stolen, staff)
+	courier.propose(m.org.Add(newcomer("tablet")))
+	courier.take(m.order(stolen.name))
+	if m.run(10*time.Minute, nil); staff.leased() || !courier.leased() {
+		t.Fatalf("leased: cut off %v, connected %v", staff.leased(), courier.leased())
+	}
+	m.carry(gateways[0], courier)
+	m.await("the grants come", time.Second, func() bool { return !courier.Procuring() })
+	m.carry(courier, gateways[0])
+	m.await("the site is leased", time.Second, func() bool {
+		if staff.leased() && (!staff.view.IsBarred(stolen.key) || !staff.atHead()) {
+			t.Fatal("a device reopened before it had caught up")
+		}
+		return staff.leased() && gateways[0].leased()
+	})
+}
+
+func TestChangingTheLeasesLengthLapsesNobody(t *testing.T) {
+	m := newMesh(t, 4, 2)
+	_, laptops := m.clinics(4, 2)
+	m.run(time.Hour, nil)
+	for _, length := range []time.Duration{2 * time.Minute, time.Hour} {
+		laptops[0].propose(m.org.Change(roster.Change{Lease: length}))
+		m.run(10*time.Second, nil)
+		for _, d := range m.devices {
+			if s := d.Lease(d.time()); len(d.saw("lapsed")) > 0 || s.Left > length || s.Left < length*9/10 {
+				t.Errorf("at L = %v, %s has %v left and lapsed %d times", length, d.name, s.Left, len(d.saw("lapsed")))
+			}
+		}
+	}
+}

@@ -1,0 +1,51 @@
+package replica_test
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
+	"qmesh/internal/core/replica"
+)
+
+// slowReplica reopens a device on a processor on which each look at the meter costs step.
+func slowReplica(d *device, step time.Duration) (r *replica.Replica, spent *time.Duration) {
+	spent = new(time.Duration)
+	r, err := replica.Open(replica.Config{
+		Scope: d.m.org.Scope, Self: d.m.org.Signer(d.name), Disk: d.disk, Rand: rand.NewChaCha8([32]byte{}),
+		Spent: func() time.Duration { *spent += step; return *spent },
+	}, d.time())
+	if err != nil {
+		d.m.Fatal(err)
+	}
+	return r, spent
+}
+
+func TestAPeerPaysForTheTimeThatItWastesAndStillBringsOrders(t *testing.T) {
+	m := newMesh(t, 3, 3)
+	m.org.Fill(5, 0)
+	d, peer := m.start(gateway(1)), m.org.Key(laptop(1, 1))
+	r, spent := slowReplica(d, 10*time.Millisecond)
+	old := replica.Frame(replica.KindPush, wire.Encode(struct {
+		Length  uint64       `cbor:"1,keyasint"`
+		Objects chain.Bundle `cbor:"2,keyasint"`
+	}{Objects: chain.Bundle{Records: slices.Repeat([]chain.Record{{Entry: chain.Entry{Header: m.org.Records[2].Entry.Header}}}, 100)}}))
+
+	if err := r.Receive(d.time(), peer, old); !errors.Is(err, wire.ErrOversized) || *spent > 600*time.Millisecond {
+		t.Errorf("one message took %v, and gave %v", *spent, err)
+	}
+	var err error
+	for range 20 {
+		err = r.Receive(d.time(), peer, old)
+	}
+	if !errors.Is(err, wire.ErrRateLimited) || *spent > 3*time.Second {
+		t.Errorf("twenty more took %v in all, and the last gave %v", *spent, err)
+	}
+	if err := r.Receive(d.time(), peer, replica.Frame(replica.KindUrgent, wire.Encode(m.order(laptop(2, 1))))); err != nil {
+		t.Errorf("its order gave %v", err)
+	}
+}

@@ -1,0 +1,178 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"qmesh/internal/base/clock"
+	"qmesh/internal/base/lists"
+	"qmesh/internal/base/wire"
+)
+
+// A link is what the replica knows of one neighbour.
+type link struct {
+	peer wire.Key
+	// member records that the peer could sync when last looked at, and so has had our summary.
+	// admitted records that it was known, and needed no pass from its sponsor for that.
+	member, admitted bool
+	sponsor          wire.Key
+	// News is pushed both ways over a link that either end follows.
+	following, followed bool
+	// deskUntil is when a follower that has brought news goes back to getting batches.
+	deskUntil time.Duration
+
+	claim
+	comparison
+	request
+}
+
+type neighbours struct {
+	links []*link // by key, so that a simulation replays exactly
+	// feed is the voucher or other member that this device follows first, or zero.
+	feed wire.Key
+	// fedAt is when the feed last delivered.
+	fedAt time.Duration
+	// pass is what this device shows its neighbours while it awaits admission.
+	pass *Pass
+}
+
+func (n *neighbours) find(peer wire.Key) (int, bool) {
+	return slices.BinarySearchFunc(n.links, peer, func(l *link, k wire.Key) int { return l.peer.Compare(k) })
+}
+
+// link returns nil if there is none to peer.
+func (n *neighbours) link(peer wire.Key) *link {
+	if i, ok := n.find(peer); ok {
+		return n.links[i]
+	}
+	return nil
+}
+
+// members returns the linked peers that are not strangers.
+func (n *neighbours) members() (peers []wire.Key) {
+	for _, l := range n.links {
+		if l.admitted {
+			peers = append(peers, l.peer)
+		}
+	}
+	return peers
+}
+
+// LinkUp reports a new standing link, which replaces any other to that peer.
+func (r *Replica) LinkUp(now clock.Time, peer wire.Key) {
+	r.begin(now)
+	r.unlink(peer)
+	i, _ := r.find(peer)
+	r.links = slices.Insert(r.links, i, &link{peer: peer, request: request{queued: now.Boot, patience: turn}})
+	r.showPass(r.links[i])
+	r.reviewLinks()
+	r.finish()
+}
+
+// LinkDown reports that a link has closed.
+func (r *Replica) LinkDown(now clock.Time, peer wire.Key) {
+	r.begin(now)
+	r.unlink(peer)
+	r.reviewLinks()
+	r.finish()
+}
+
+func (r *Replica) unlink(peer wire.Key) {
+	if i, ok := r.find(peer); ok {
+		r.links = slices.Delete(r.links, i, i+1)
+	}
+}
+
+// reviewLinks follows a change of links or of members. A peer that has just
+// become known gets a summary, which is how a waiting device learns of its admission.
+func (r *Replica) reviewLinks() {
+	var gained, admitted []*link
+	for _, l := range r.links {
+		known, syncs := r.known(l.peer), r.syncs(l.peer)
+		if known && !l.admitted {
+			admitted = append(admitted, l)
+		}
+		if syncs && !l.member || known && !l.admitted {
+			gained = append(gained, l)
+		}
+		l.member, l.admitted = syncs, known
+	}
+	follows := r.chooseFeed()
+	for _, l := range r.links {
+		if follow := l.member && follows(l.peer); follow != l.following || slices.Contains(gained, l) {
+			l.following = follow
+			r.summarise(l, true)
+		}
+	}
+	for _, l := range admitted {
+		r.v.linkUp(r.now, l.peer)
+		r.stepAt = r.now.Boot
+	}
+}
+
+// chooseFeed decides whom to follow. Vouchers follow each other, and any other
+// device follows its nearest voucher alone, so that it receives each object
+// once. A device with no voucher in reach follows every neighbour.
+func (r *Replica) chooseFeed() (follows func(wire.Key) bool) {
+	ros := r.ledger.Roster()
+	members := r.members()
+	isVoucher := ros.Authority().IsVoucher
+	vouchers := lists.Filter(members, isVoucher)
+	if len(vouchers) == 0 {
+		if r.feed = (wire.Key{}); len(members) > 0 {
+			r.feed = members[0]
+		}
+		return func(wire.Key) bool { return true }
+	}
+	if len(vouchers) > 1 { // ranking looks up every voucher, and most devices link to one
+		vouchers = lists.Among(ros.Anchors(r.self), vouchers)
+	}
+	if len(vouchers) > 0 {
+		r.feed = vouchers[0]
+	}
+	if isVoucher(r.self) {
+		return isVoucher
+	}
+	return func(peer wire.Key) bool { return peer == r.feed }
+}
+
+// A claim is what a peer says that it holds and this device did not.
+type claim struct {
+	length uint64
+	// missing is a sample of the items.
+	missing []item
+	// unsure means that the peer may hold more, and only a pull will tell.
+	unsure bool
+	// notBefore gives the feed time to push what a neighbour has announced.
+	notBefore time.Duration
+}
+
+// fromGateway reports whether peer is the one voucher that this device follows.
+func (r *Replica) fromGateway(peer wire.Key) bool {
+	a := r.ledger.Roster().Authority()
+	return peer == r.feed && a.IsVoucher(peer) && !a.IsVoucher(r.self)
+}
+
+// pullAt returns when to pull what a peer has announced.
+func (r *Replica) pullAt(l *link) time.Duration {
+	if l.following || l.notBefore == 0 {
+		return l.notBefore
+	}
+	return max(l.notBefore, min(r.fedAt+busyFeed, l.notBefore+busyGrace))
+}
+
+// ahead reports whether a peer claims anything that is still not held.
+func (r *Replica) ahead(l *link) bool {
+	switch mine := r.length(); {
+	case l.unsure || l.length > mine:
+		return true
+	case l.length < mine || !l.member:
+		// Its items may be ones that are accepted here. It names them again once it has caught up.
+		return false
+	}
+	if len(l.missing) > 0 {
+		held := r.holdings()
+		l.missing = slices.DeleteFunc(l.missing, held.has)
+	}
+	return len(l.missing) > 0
+}

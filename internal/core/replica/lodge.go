@@ -1,0 +1,47 @@
+package replica
+
+import (
+	"slices"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
+)
+
+// lodge sends the signatures against the keys that an import has signed for straight to M
+// vouchers besides the feed, unless they are a quorum already. Otherwise a feed that
+// withholds could keep them from meeting the others until the next digest.
+func (r *Replica) lodge(fresh chain.Bundle) {
+	var keys []wire.Key
+	for _, o := range fresh.Orders {
+		keys = append(keys, o.Keys...)
+	}
+	votes := slices.Clone(fresh.Votes)
+	for _, record := range fresh.Records {
+		votes = append(votes, record.Votes...)
+	}
+	for _, v := range votes {
+		if n := r.ledger.Node(v.Entry); n != nil {
+			keys = append(keys, n.Removes...)
+		}
+	}
+	p := packer{budget: directBudget}
+	for _, o := range r.ledger.OrdersFor(slices.DeleteFunc(keys, r.isBarred)...) {
+		pack(&p, &p.Orders, o)
+	}
+	if p.Empty() {
+		return
+	}
+	// A signature that outran its entry would be passed on alone, and an admin who approved
+	// it before the entry came would propose a rival.
+	for _, record := range fresh.Records {
+		pack(&p, &p.Records, record)
+	}
+	for _, v := range fresh.Votes {
+		pack(&p, &p.Votes, v)
+	}
+	body, roster := r.pushMessage(p.Bundle), r.ledger.Roster()
+	others := slices.DeleteFunc(roster.Anchors(r.self), func(key wire.Key) bool { return key == r.feed || r.isBarred(key) })
+	for _, key := range others[:min(len(others), roster.Authority().M())] {
+		r.sendDirect(key, body)
+	}
+}

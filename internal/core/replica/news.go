@@ -1,0 +1,206 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/account"
+	"qmesh/internal/core/chain"
+	"qmesh/internal/core/roster"
+	"qmesh/internal/core/view"
+)
+
+// add is the way into the ledger. It stores what is new, publishes the
+// view, spreads what is urgent and reports the events. Part of a bundle may be
+// taken although the rest is refused.
+func (r *Replica) add(from wire.Key, b chain.Bundle) (chain.News, error) {
+	length, frozen := r.length(), r.ledger.Frozen()
+	news, err := r.ledger.AddWithin(b, r.budget(from))
+	r.stats.Verified += uint64(news.Verified)
+	r.meter.wasted += news.Wasted
+	if errors.Is(err, wire.ErrDamaged) {
+		r.problem(err)
+	}
+	r.reportProgress()
+	r.follow(from, news, length, frozen)
+	return news, err
+}
+
+// bar shuts out keys that a lane has barred, if their orders have not done so.
+func (r *Replica) bar(keys []wire.Key) {
+	r.follow(r.self, r.ledger.Bar(keys), r.length(), r.ledger.Frozen())
+}
+
+// follow draws the consequences of news, given the ledger's length and freeze before it.
+func (r *Replica) follow(from wire.Key, news chain.News, length uint64, frozen bool) {
+	writes := r.ledger.Writes()
+	if len(writes) == 0 {
+		return
+	}
+	r.meter.useful = true
+	r.next.Writes.Merge(writes)
+	notes, err := account.Note(r, r.ledger, news, r.now.Wall)
+	if r.next.Writes.Merge(notes); err != nil {
+		r.problem(err)
+	}
+	moved := r.length() != length
+	r.held.valid, r.stepAt = false, r.now.Boot
+	if from == r.self || len(r.v.seats) > 0 {
+		r.haste = atOnce
+	} else if moved || len(news.Barred)+len(news.Convicted)+len(news.Suspended)+len(news.Released)+len(news.Fresh.Withdrawals) > 0 {
+		r.haste = max(r.haste, soon)
+	}
+
+	r.spreadWithdrawals(from, news)
+	for _, b := range inMessages(news.Urgent) {
+		b.Log = r.cfg.Scope.Log
+		payload := wire.Encode(b)
+		r.urgent.add(payload)
+		l := r.link(from)
+		u := Urgent{Body: Frame(KindUrgent, payload), From: from, Old: l != nil && l.length > length}
+		if len(b.Proofs)+len(news.Suspended) == 0 {
+			u.Bars = news.Barred
+		}
+		r.next.Urgent = append(r.next.Urgent, u)
+		r.beginQuiet()
+	}
+	if moved || len(news.Barred)+len(news.Saved)+len(news.Suspended)+len(news.Released) > 0 || frozen != r.ledger.Frozen() {
+		r.refreshMembers()
+		r.republish()
+		if moved || len(news.Saved) > 0 || slices.ContainsFunc(news.Barred, func(k wire.Key) bool { return r.link(k) != nil }) {
+			r.reviewLinks()
+		}
+	}
+	for _, key := range news.Barred {
+		e := barredEvent(r.ledger.Roster(), key)
+		r.emit(e)
+		e.Kind = view.Saved
+		r.emitDurable(e)
+	}
+	r.reportQuarantine(news)
+	r.reportTooLate(news)
+	r.reportProven()
+	r.reportEntries(news, moved)
+	r.reportFreeze(news, frozen)
+}
+
+// reportProven says "saved" of each restored bar whose order has come again.
+func (r *Replica) reportProven() {
+	members := r.ledger.Roster()
+	r.unproven = slices.DeleteFunc(r.unproven, func(key wire.Key) bool {
+		_, logged := members.Removed(key)
+		proven := logged || slices.Contains(r.ledger.Unlogged(), key)
+		if proven {
+			r.emitDurable(view.Event{Kind: view.Saved, Key: key, Device: members.Label(key)})
+		}
+		return proven
+	})
+}
+
+func barredEvent(members *roster.Roster, key wire.Key) view.Event {
+	return view.Event{Kind: view.Barred, Key: key, Device: members.Label(key)}
+}
+
+// absorb adds objects that r.v has made or received, such as a seal, and passes them on.
+func (r *Replica) absorb(from wire.Key, b chain.Bundle) error {
+	b.Log = r.cfg.Scope.Log
+	news, err := r.add(from, b)
+	r.spread(from, news, pushed)
+	return err
+}
+
+// emitDurable reports an event that promises something, once the disk has it.
+func (r *Replica) emitDurable(e view.Event) { r.afterSync(func() { r.emit(e) }) }
+
+func (r *Replica) reportEntries(news chain.News, moved bool) {
+	event := func(kind view.Kind, n *chain.Node) view.Event {
+		return view.Event{Kind: kind, Position: n.Header.Position, Hash: n.Hash}
+	}
+	for _, n := range news.Saved {
+		r.emitDurable(event(view.Saved, n))
+	}
+	if !moved {
+		return
+	}
+	head := r.ledger.Head()
+	position := head.Header.Position
+	r.afterSync(func() { r.stats.Durable = position })
+	for _, n := range news.Accepted {
+		if n.Hash != head.Hash {
+			r.emitDurable(event(view.Accepted, n))
+		}
+	}
+	r.emitDurable(event(view.Accepted, head))
+}
+
+func (r *Replica) reportFreeze(news chain.News, wasFrozen bool) {
+	for _, key := range news.Convicted {
+		a := r.ledger.Roster().Authority()
+		if i, ok := a.AdminIndex(key); ok {
+			r.emit(view.Event{Kind: view.Frozen, Key: key, Position: r.position(), Detail: a.Admins[i].Name + " signed twice"})
+		}
+	}
+	if wasFrozen && !r.ledger.Frozen() {
+		r.emit(view.Event{Kind: view.Thawed, Position: r.position()})
+	}
+}
+
+// progress is how far the fetching of a checkpoint has come.
+type progress struct {
+	target       uint64
+	missingParts int
+}
+
+// reportProgress tells watchers how a catch-up is going, or that it cannot go on.
+func (r *Replica) reportProgress() {
+	var p progress
+	if p.target, p.missingParts = r.ledger.Progress(); p != r.progress && p.target > 0 {
+		r.emit(view.Event{Kind: view.CatchingUp, Position: p.target, Detail: fmt.Sprintf("%d parts of the membership to go", p.missingParts)})
+	}
+	r.progress = p
+	if position := r.ledger.NeedsUpgrade(); position > 0 {
+		r.problem(fmt.Errorf("%w: this build cannot read entry %d; install a newer qmesh", wire.ErrNeedsUpgrade, position))
+	}
+}
+
+// problem reports something that needs a person, unless it was the last thing reported.
+func (r *Replica) problem(err error) {
+	if text := err.Error(); text != r.stats.Problem {
+		r.stats.Problem = text
+		r.emit(view.Event{Kind: view.Problem, Reason: wire.Reason(err), Detail: text})
+	}
+}
+
+// refreshMembers works out the parts of the view that the roster does not hold.
+func (r *Replica) refreshMembers() {
+	r.barred, r.suspended = setOf(r.ledger.BarredKeys()), setOf(r.ledger.Suspended())
+	var guests []wire.Key
+	if sets := r.ledger.Sets(); len(sets) > 1 {
+		for _, set := range sets[1:] {
+			for _, key := range set.Keys {
+				if _, member := r.ledger.Roster().Member(key); !member {
+					guests = append(guests, key)
+				}
+			}
+		}
+	}
+	r.guests = setOf(guests)
+}
+
+// standing is the view without what r.v adds to it.
+func (r *Replica) standing() view.View {
+	return view.View{Self: r.self, Roster: r.ledger.Roster(), Barred: r.barred, Suspended: r.suspended, Guests: r.guests}
+}
+
+func (r *Replica) isBarred(key wire.Key) bool {
+	v := r.standing()
+	return v.IsBarred(key)
+}
+
+// known reports whether key may have the log: a member, or a voucher under a saved reseat.
+func (r *Replica) known(key wire.Key) bool {
+	v := r.standing()
+	return v.Known(key)
+}

@@ -1,0 +1,84 @@
+package replica_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
+	"qmesh/internal/core/chain/chaintest"
+	"qmesh/internal/core/replica"
+	"qmesh/internal/core/roster"
+	"qmesh/internal/core/view"
+)
+
+func TestAPassOpensTheLogOnlyWhileItsAdminServes(t *testing.T) {
+	m := newMesh(t, 1, 2)
+	g, desk := m.start(gateway(1)), m.empty("desk")
+	m.link(g, desk)
+	present := func(admin wire.Signer, device wire.Key) {
+		pass, err := replica.SignPass(m.org.Scope, admin, device)
+		if err != nil {
+			t.Fatal(err)
+		}
+		desk.Present(desk.time(), pass)
+		desk.drain()
+		m.run(5*time.Second, nil)
+	}
+	admin := m.org.Admins[len(m.org.Admins)-1]
+	present(chaintest.Key(9, "outsider"), desk.key)
+	present(admin, g.key)
+	if !desk.Ledger().Empty() || desk.Welcome() {
+		t.Fatal("a pass by no admin, or for another device, opened the log")
+	}
+	if present(admin, desk.key); !desk.atHead() || !desk.Welcome() {
+		t.Fatal("a good pass did not open the log")
+	}
+	g.take(records(m.org.Append(m.org.Remove(laptop(1, 1)))))
+	m.await("the desk follows the log", 15*time.Second, desk.atHead)
+	if len(desk.view.Secrets) > 0 || desk.view.LeaseEnd > 0 {
+		t.Error("the desk has the group secret or a lease")
+	}
+	g.take(records(m.org.Append(roster.Change{DropAdmins: []wire.Key{admin.Public()}})))
+	g.take(records(m.org.Append(m.org.Add(newcomer("new")))))
+	if m.run(time.Minute, desk.atHead) {
+		t.Error("a retired admin's pass still opens the log")
+	}
+}
+
+func TestAStrangerWithNoAdminsPassAddsNothing(t *testing.T) {
+	m := newMesh(t, 1, 3)
+	g, member, stranger := m.start(gateway(1)), m.start(laptop(1, 1)), m.empty("stranger")
+	pass, _ := replica.SignPass(m.org.Scope, chaintest.Key(9, "outsider"), stranger.key)
+	other := m.start(laptop(1, 2))
+	sent := m.messagesTo(other)
+	m.link(member, other)
+	m.link(g, stranger)
+	m.run(time.Minute, nil)
+	if err := g.hear(stranger.key, replica.Frame(replica.KindPass, wire.Encode(pass))); !errors.Is(err, chain.ErrNotAdmin) {
+		t.Errorf("the pass gave %v", err)
+	}
+	*sent = nil
+	member.take(records(m.org.Vote(chaintest.Child(m.org.Head, m.org.Add(newcomer("new"))).Entry, m.org.Admins[0])))
+	m.run(time.Second, nil)
+	push := (*sent)[slices.IndexFunc(*sent, func(body []byte) bool { return kindOf(body) == replica.KindPush })]
+	if err := g.hear(stranger.key, push); !errors.Is(err, wire.ErrStranger) || len(g.Ledger().Nodes()) > 0 {
+		t.Errorf("its push of a proposal gave %v", err)
+	}
+}
+
+func TestTheLaneWorksOnlyForMembers(t *testing.T) {
+	m := newMesh(t, 1, 3)
+	g := m.start(gateway(1))
+	lane := replica.NewLane(m.org.Scope, func(*view.View) {})
+	lane.Publish(&replica.Effects{View: g.view, Mandate: g.Ledger().Judge()})
+	order := replica.Frame(replica.KindUrgent, wire.Encode(m.order(laptop(1, 2))))
+	if _, closed := lane.Receive(g.time(), m.org.Key("stranger"), order, replica.Hot); closed {
+		t.Error("it verified a stranger's message")
+	}
+	if _, closed := lane.Receive(g.time(), m.org.Key(laptop(1, 1)), order, replica.Hot); !closed {
+		t.Error("it did not obey an order from a member")
+	}
+}

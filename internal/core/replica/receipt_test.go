@@ -1,0 +1,121 @@
+package replica_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/receipt"
+	"qmesh/internal/core/replica"
+	"qmesh/internal/core/roster"
+)
+
+func (d *device) receipts(key wire.Key) replica.Receipts {
+	d.m.Helper()
+	defer d.drain()
+	r, err := d.Receipts(d.time(), key)
+	if err != nil {
+		d.m.Fatal(err)
+	}
+	return r
+}
+
+// inquire polls as the command does.
+func (d *device) inquire(key wire.Key, length time.Duration) replica.Receipts {
+	d.m.Helper()
+	for range length / time.Second {
+		d.receipts(key)
+		d.m.run(time.Second, nil)
+	}
+	return d.receipts(key)
+}
+
+func TestReceiptsNameWhoHasNotBarredTheKey(t *testing.T) {
+	m := newMesh(t, 7, 3)
+	gateways, laptops := m.clinics(7, 3)
+	admin, stolen, closed, full := laptops[0], laptops[1], laptops[2], laptops[3]
+	if _, err := admin.Receipts(admin.time(), stolen.key); !errors.Is(err, replica.ErrNotBarred) {
+		t.Fatalf("before the order: %v", err)
+	}
+	for _, d := range []*device{gateways[6], laptops[12], laptops[13]} {
+		d.crash()
+	}
+	full.full = true
+	m.corrupt(gateways[4])
+	removed := admin.time().Wall
+	admin.take(m.order(stolen.name))
+	m.run(time.Hour, nil)
+	closed.crash()      // its receipt is on file
+	gateways[5].crash() // and this site's are lost with the gateway
+
+	r := admin.inquire(stolen.key, 9*time.Second)
+	missing := []string{full.name, gateways[5].name, laptops[12].name, laptops[13].name, gateways[6].name}
+	if !slices.Equal(r.Missing, missing) || len(r.Signed) != 20-len(missing) || !slices.Equal(r.Unheard, []string{"clinic-7"}) {
+		t.Errorf("%d signed, missing %v, unheard %v", len(r.Signed), r.Missing, r.Unheard)
+	}
+	if over := r.LeasesEnd.Sub(removed) - m.org.Head.Roster.Authority().Lease; over < 0 || over > time.Second {
+		t.Errorf("leases are said to end L + %v after the removal", over)
+	}
+}
+
+func TestNoEndOfLeasesIsClaimedUntilAQuorumHasTheOrder(t *testing.T) {
+	m := newMesh(t, 4, 3)
+	gateways, laptops := m.clinics(4, 3)
+	gateways[2].crash()
+	gateways[3].crash()
+	laptops[0].take(m.order(laptops[1].name))
+	if r := laptops[0].inquire(laptops[1].key, 5*time.Second); !r.LeasesEnd.IsZero() {
+		t.Errorf("with 2 of 4 vouchers, leases are said to end at %v", r.LeasesEnd)
+	}
+}
+
+func TestAnOutdatedOrderBoundsNoLease(t *testing.T) {
+	m := newMesh(t, 4, 3)
+	_, laptops := m.clinics(4, 3)
+	admin, stolen := laptops[0], laptops[1]
+	admin.take(m.order(stolen.name))
+	if r := admin.inquire(stolen.key, 2*time.Second); r.LeasesEnd.IsZero() {
+		t.Fatal("no bound while the order counts")
+	}
+	admin.propose(m.org.Change(roster.Change{DropAdmins: []wire.Key{m.org.Admins[0].Public()}}))
+	if r := admin.inquire(stolen.key, 2*time.Second); !admin.atHead() || !r.LeasesEnd.IsZero() {
+		t.Errorf("with a signer retired, leases are said to end at %v", r.LeasesEnd)
+	}
+}
+
+func TestAForgedReceiptDoesNotCount(t *testing.T) {
+	m := newMesh(t, 1, 4)
+	gateways, laptops := m.clinics(1, 4)
+	admin, stolen, off := laptops[0], laptops[1], laptops[2]
+	off.crash()
+	admin.take(m.order(stolen.name))
+	admin.inquire(stolen.key, time.Second)
+	batch := receipt.Batch{Barred: stolen.key, Receipts: []receipt.Signed{{Key: off.key}}}
+	err := admin.hear(gateways[0].key, replica.VoucherMessage{Receipt: &receipt.Message{Batch: &batch}}.Frame())
+	if r := admin.receipts(stolen.key); !errors.Is(err, wire.ErrForged) || !slices.Equal(r.Missing, []string{off.name}) {
+		t.Errorf("got %v, and missing %v", err, r.Missing)
+	}
+}
+
+func TestReceiptsCostOneLateMessageForEachDevice(t *testing.T) {
+	m := newMesh(t, 4, 10)
+	_, laptops := m.clinics(4, 10)
+	start, sent := m.now, map[*device]int{}
+	m.tamper = func(from, _ *device, body []byte) []byte {
+		_, payload, _ := replica.Unframe(body)
+		if v, err := wire.Decode[replica.VoucherMessage](payload); err == nil && kindOf(body) == replica.KindVoucher && v.Receipt != nil {
+			if sent[from]++; sent[from] > 1 || m.now-start < 500*time.Millisecond {
+				t.Errorf("%s sent message %d after %v", from.name, sent[from], m.now-start)
+			}
+		}
+		return body
+	}
+	for _, d := range laptops[:20] {
+		laptops[30].take(m.order(d.name))
+	}
+	if m.run(time.Minute, nil); sent[laptops[30]] != 1 {
+		t.Error("no receipt was sent")
+	}
+}

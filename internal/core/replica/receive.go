@@ -1,0 +1,177 @@
+package replica
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"qmesh/internal/base/clock"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
+)
+
+// urgentQuiet is how long other work waits after an order arrives, so that the
+// order has the processor and the uplink to itself.
+const urgentQuiet = 60 * time.Millisecond
+
+// beginQuiet does not prolong a quiet that has begun.
+func (r *Replica) beginQuiet() {
+	if r.quietUntil <= r.now.Boot {
+		r.quietUntil = r.now.Boot + urgentQuiet
+	}
+}
+
+// deferWork puts off the work that an order causes. stepAt is when r.v was due a turn
+// before the order came.
+func (r *Replica) deferWork(stepAt time.Duration) {
+	r.beginQuiet()
+	r.stepAt = min(stepAt, r.quietUntil)
+}
+
+// Receive takes a message from an authenticated key, which may be a stranger's.
+// An error wraps a wire.Refusal. wire.ErrReplayed is routine: it means that
+// another peer was quicker.
+func (r *Replica) Receive(now clock.Time, from wire.Key, body []byte) error {
+	r.begin(now)
+	kind, payload, err := Unframe(body)
+	if err == nil && kind == KindUrgent && r.urgent.has(payload) {
+		return wire.ErrReplayed
+	}
+	if refusal := r.admit(from, kind); refusal != nil {
+		return refusal
+	}
+	r.startMeter()
+	if err == nil {
+		err = r.dispatch(from, kind, payload)
+	}
+	r.charge(from, kind, len(body), err)
+	if kind != KindUrgent {
+		r.finish()
+	}
+	return err
+}
+
+// admit decides, before any decoding, whether a peer is heard at all.
+func (r *Replica) admit(from wire.Key, kind Kind) error {
+	l := r.link(from)
+	switch {
+	case r.isBarred(from):
+		return wire.ErrBarred
+	case !r.known(from) && (l == nil || !kind.fromStranger(r.syncs(from))):
+		return wire.ErrStranger
+	case r.limited(from, kind):
+		if l != nil {
+			l.settled = settlement{} // so that the next digest makes up for the loss
+		}
+		return wire.ErrRateLimited
+	}
+	return nil
+}
+
+// fromStranger reports whether a linked stranger, with or without a pass, may send a message of this kind.
+func (k Kind) fromStranger(pass bool) bool {
+	switch k {
+	case KindDigest, KindSummary, KindPush, KindAnswer, KindPass:
+		return true
+	case KindUrgent, KindPull, KindWithdrawals:
+		return pass
+	default:
+		return false
+	}
+}
+
+func (r *Replica) dispatch(from wire.Key, kind Kind, payload []byte) error {
+	switch kind {
+	case KindUrgent:
+		return r.receiveUrgent(from, payload)
+	case KindDigest:
+		return r.receiveDigest(from, payload)
+	case KindSummary:
+		return decodeFor(r.receiveSummary, from, payload)
+	case KindPush:
+		return decodeFor(r.receivePush, from, payload)
+	case KindPull:
+		return decodeFor(r.receivePull, from, payload)
+	case KindAnswer:
+		return decodeFor(r.receiveAnswer, from, payload)
+	case KindWithdrawals:
+		return decodeFor(r.receiveWithdrawals, from, payload)
+	case KindPass:
+		return decodeFor(r.receivePass, from, payload)
+	case KindVoucher:
+		r.stepAt = r.now.Boot
+		return r.v.receive(r.now, from, payload)
+	}
+	return fmt.Errorf("%w: no message is of kind %d", wire.ErrMalformed, kind)
+}
+
+func decodeFor[T any](handle func(wire.Key, T) error, from wire.Key, payload []byte) error {
+	m, err := wire.Decode[T](payload)
+	if err != nil {
+		return err
+	}
+	return handle(from, m)
+}
+
+// receiveUrgent is the path that cut-off time measures. It verifies and bars,
+// and leaves everything else to a later Tick.
+func (r *Replica) receiveUrgent(from wire.Key, payload []byte) error {
+	b, err := wire.Decode[chain.Bundle](payload)
+	if err != nil {
+		return err
+	}
+	stepAt := r.stepAt
+	news, err := r.add(from, chain.Bundle{Log: b.Log, Orders: b.Orders, Proofs: b.Proofs})
+	if !news.Fresh.Empty() {
+		r.deferWork(stepAt)
+	}
+	if err == nil || errors.Is(err, wire.ErrReplayed) {
+		r.urgent.add(payload)
+	}
+	return err
+}
+
+func (r *Replica) receivePush(from wire.Key, m push) error {
+	news, err := r.offered(from, m.Objects)
+	if r.fromGateway(from) {
+		r.fedAt = r.now.Boot
+	} else if len(news.Urgent.Orders) > 0 { // the signatures met here, so the sender may hold only its own
+		r.send(from, r.next.Urgent[len(r.next.Urgent)-1].Body)
+	}
+	r.spread(from, news, pushed)
+	if l := r.link(from); l != nil {
+		l.length = m.Length
+		l.unsure = l.unsure || errors.Is(err, chain.ErrMissing)
+	}
+	return err
+}
+
+// offered adds what a peer sent. A stranger may only advance the head.
+func (r *Replica) offered(from wire.Key, b chain.Bundle) (chain.News, error) {
+	if !r.syncs(from) {
+		b = chain.Bundle{Log: b.Log, Checkpoint: b.Checkpoint, Records: b.Records, Seals: b.Seals}
+		sealed := func(rec chain.Record) bool { return rec.Seal != nil || rec.Entry.Header.Position == 0 }
+		if b.Checkpoint == nil && len(b.Seals) == 0 && !slices.ContainsFunc(b.Records, sealed) {
+			return chain.News{}, fmt.Errorf("%w: its offer holds no seal", wire.ErrStranger)
+		}
+	}
+	return r.add(from, b)
+}
+
+// recent remembers the last few urgent payloads that were good, so that the
+// copies which follow cost one hash each.
+type recent struct {
+	sums [64]wire.Hash
+	next int
+}
+
+func (s *recent) has(payload []byte) bool {
+	return slices.Contains(s.sums[:], sha256.Sum256(payload))
+}
+
+func (s *recent) add(payload []byte) {
+	s.sums[s.next] = sha256.Sum256(payload)
+	s.next = (s.next + 1) % len(s.sums)
+}

@@ -1,0 +1,92 @@
+package replica
+
+import (
+	"fmt"
+
+	"qmesh/internal/base/clock"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/account"
+	"qmesh/internal/core/reports"
+	"qmesh/internal/core/view"
+)
+
+const reportPrefix = "report/"
+
+// reportHost is the replica as its book of reports sees it.
+type reportHost struct{ r *Replica }
+
+func (h reportHost) Links() []wire.Key { return h.r.members() }
+
+func (h reportHost) Send(to wire.Key, m reports.Message) {
+	h.r.send(to, VoucherMessage{Reports: &m}.Frame())
+}
+
+func (h reportHost) Store(id wire.Hash, e *reports.Entry) {
+	if key := reportPrefix + id.String(); e == nil {
+		h.r.del(key)
+	} else {
+		h.r.put(key, wire.Encode(e))
+	}
+}
+
+func (h reportHost) Dismissed(e reports.Entry) {
+	r, claim := h.r.ledger.Roster(), e.Report.Claim
+	event := view.Event{Kind: view.Dismissed, ID: claim.ID().Short(), Device: r.Label(claim.Device), Key: claim.Device}
+	for _, admin := range r.Authority().Admins {
+		if admin.Key == e.Dismissal.Admin {
+			event.Detail = fmt.Sprintf("%s dismissed the report on %s as a false alarm", admin.Name, event.Device)
+		}
+	}
+	if left := account.Now(h.r.ledger, claim.Device).Standing(); left != "" {
+		event.Detail += ", but " + left
+	}
+	h.r.emit(event)
+}
+
+func (v *vouching) reportFacts() reports.Facts {
+	return reports.Facts{Roster: v.r.ledger.Roster(), Barred: v.r.ledger.Barred}
+}
+
+func (v *vouching) openBook() (*reports.Book, error) {
+	var stored []*reports.Entry
+	for pair, err := range v.r.Scan(reportPrefix) {
+		if err != nil {
+			return nil, fmt.Errorf("reading the reports: %w", err)
+		}
+		e, err := wire.DecodeStored[reports.Entry]("a report", pair.Value, reports.Version)
+		if err != nil {
+			return nil, err
+		}
+		stored = append(stored, &e)
+	}
+	return reports.Open(v.r.cfg.Scope, reportHost{v.r}, v.reportFacts(), stored), nil
+}
+
+// Reports runs f on the device's reports, which it may read, file or dismiss.
+func (r *Replica) Reports(now clock.Time, f func(*reports.Book) error) error {
+	r.begin(now)
+	defer r.finish()
+	if err := r.v.refresh(); err != nil {
+		return err
+	}
+	if r.v.book == nil {
+		return fmt.Errorf("%w: this device is waiting to be admitted", ErrNoLog)
+	}
+	r.v.soon()
+	return f(r.v.book)
+}
+
+// OpenReports returns the reports that wait for an admin, oldest first.
+func (r *Replica) OpenReports() []reports.Report {
+	if r.v.book == nil {
+		return nil
+	}
+	r.v.book.Update(r.v.reportFacts()) // an order's effects on r.v wait for the quiet to end
+	return r.v.book.Waiting()
+}
+
+// A Fingerprint changes with the head, and with anything that is held above it. It is zero with no log.
+type Fingerprint digest
+
+// Fingerprint returns the ledger's.
+func (r *Replica) Fingerprint() Fingerprint { return Fingerprint(r.holdings().digest) }

@@ -1,0 +1,178 @@
+package reports
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/roster"
+)
+
+// Limits on what a device holds.
+const (
+	// Quota is how many open reports one member may have.
+	Quota   = 5
+	MaxOpen = 1024
+	// MaxClosed is how many closed reports are kept, newest first: as evidence, and to answer a replay.
+	MaxClosed = 1024
+)
+
+// ErrQuota refuses a report past Quota or MaxOpen.
+const ErrQuota wire.Refusal = "over-quota"
+
+// Version is that of a stored Entry.
+const Version = 1
+
+// An Entry is a report as a device stores it.
+type Entry struct {
+	Version int    `cbor:"1,keyasint"`
+	Report  Report `cbor:"4,keyasint"`
+	// Arrival counts this device's reports.
+	Arrival   uint64     `cbor:"2,keyasint"`
+	Dismissal *Dismissal `cbor:"3,keyasint,omitzero"`
+}
+
+// Facts is what the device knows of the log.
+type Facts struct {
+	Roster *roster.Roster
+	Barred func(wire.Key) bool
+}
+
+func (f Facts) member(key wire.Key) bool {
+	_, ok := f.Roster.Member(key)
+	return ok && !f.Barred(key)
+}
+
+// keepsOpen lets a stolen device's own reports end with it.
+func (f Facts) keepsOpen(e *Entry) bool {
+	return e.Dismissal == nil && f.member(e.Report.Claim.Device) && f.member(e.Report.Claim.Reporter)
+}
+
+// A Host is the device that keeps a Book.
+type Host interface {
+	// Links lists the members that this device has links to.
+	Links() []wire.Key
+	Send(to wire.Key, m Message)
+	// Store writes an entry, or with nil deletes it.
+	Store(id wire.Hash, e *Entry)
+	// Dismissed is told when an admin closes a report.
+	Dismissed(e Entry)
+}
+
+// A Book is one device's reports. Call Step after any other method, and at the time that Step returns.
+type Book struct {
+	scope wire.Scope
+	host  Host
+	facts Facts
+
+	byID         map[wire.Hash]*Entry
+	open, closed []*Entry // oldest first
+	arrivals     uint64
+	repeats      map[wire.Key]repeat
+}
+
+// Open resumes from the stored entries.
+func Open(scope wire.Scope, host Host, facts Facts, stored []*Entry) *Book {
+	b := &Book{scope: scope, host: host, byID: map[wire.Hash]*Entry{}, open: stored}
+	slices.SortFunc(stored, func(x, y *Entry) int { return cmp.Compare(x.Arrival, y.Arrival) })
+	for _, e := range stored {
+		b.byID[e.Report.Claim.ID()], b.arrivals = e, e.Arrival
+	}
+	b.Update(facts)
+	return b
+}
+
+// Update closes the reports that a change to the log has settled.
+func (b *Book) Update(facts Facts) {
+	b.facts = facts
+	b.open = slices.DeleteFunc(b.open, func(e *Entry) bool {
+		if facts.keepsOpen(e) {
+			return false
+		}
+		b.closed = append(b.closed, e)
+		return true
+	})
+	for len(b.closed) > MaxClosed {
+		id := b.closed[0].Report.Claim.ID()
+		b.closed = b.closed[1:]
+		delete(b.byID, id)
+		b.host.Store(id, nil)
+	}
+}
+
+// Waiting returns the open reports, oldest first.
+func (b *Book) Waiting() (open []Report) {
+	for _, e := range b.open {
+		open = append(open, e.Report)
+	}
+	return open
+}
+
+// About returns the reports on a device, open or not, and the dismissals of any.
+func (b *Book) About(device wire.Key) (found []Report, dismissals []Dismissal) {
+	for _, e := range slices.Concat(b.closed, b.open) {
+		if e.Report.Claim.Device != device {
+			continue
+		}
+		found = append(found, e.Report)
+		if e.Dismissal != nil {
+			dismissals = append(dismissals, *e.Dismissal)
+		}
+	}
+	return found, dismissals
+}
+
+// File signs and spreads this device's report. If it has one open on that device, it returns that.
+func (b *Book) File(self wire.Signer, c Claim) (Report, error) {
+	for _, e := range b.open {
+		if e.Report.Claim.Reporter == self.Public() && e.Report.Claim.Device == c.Device {
+			return e.Report, nil
+		}
+	}
+	r, err := Sign(b.scope, self, c)
+	if err != nil {
+		return r, err
+	}
+	return r, b.Receive(self.Public(), Message{Reports: []Report{r}})
+}
+
+// take adds a report that is not held.
+func (b *Book) take(id wire.Hash, r Report) error {
+	e := &Entry{Version: Version, Report: r, Arrival: b.arrivals + 1}
+	own := 0
+	for _, other := range b.open {
+		if other.Report.Claim.Reporter == r.Claim.Reporter {
+			own++
+		}
+	}
+	switch {
+	case !b.facts.keepsOpen(e):
+		return fmt.Errorf("%w: a report is by one current member, on another", roster.ErrNotMember)
+	case own >= Quota:
+		return fmt.Errorf("%w: this device has %d reports open, which is the most; phone an admin", ErrQuota, Quota)
+	case len(b.open) >= MaxOpen:
+		return fmt.Errorf("%w: %d reports are open, which is the most; phone an admin", ErrQuota, MaxOpen)
+	}
+	if err := r.Verify(b.scope); err != nil {
+		return err
+	}
+	b.byID[id], b.open, b.arrivals = e, append(b.open, e), e.Arrival
+	b.host.Store(id, e)
+	return nil
+}
+
+// dismiss closes an open report.
+func (b *Book) dismiss(e *Entry, d Dismissal) error {
+	if !b.facts.Roster.Authority().IsAdmin(d.Admin) {
+		return fmt.Errorf("%w: %s is not an admin, so it cannot dismiss a report", wire.ErrForged, d.Admin.Short())
+	}
+	if err := d.Verify(b.scope); err != nil {
+		return err
+	}
+	e.Dismissal = &d
+	b.host.Store(d.Report, e)
+	b.host.Dismissed(*e)
+	b.Update(b.facts)
+	return nil
+}

@@ -1,0 +1,169 @@
+package reports
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"qmesh/internal/base/pace"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain/chaintest"
+	"qmesh/internal/core/roster"
+)
+
+const nurse, phone = "clinic-1-device-1", "clinic-1-device-2"
+
+// A device is a Book and its Host, with links to two peers.
+type device struct {
+	*Book
+	org       *chaintest.Org
+	barred    map[wire.Key]bool
+	disk      map[wire.Hash][]byte
+	sent      map[wire.Key][]Message
+	dismissed int
+}
+
+var peer, otherPeer = wire.Key{1}, wire.Key{2}
+
+func (d *device) Links() []wire.Key           { return []wire.Key{peer, otherPeer} }
+func (d *device) Send(to wire.Key, m Message) { d.sent[to] = append(d.sent[to], m) }
+func (d *device) Dismissed(Entry)             { d.dismissed++ }
+
+func (d *device) Store(id wire.Hash, e *Entry) {
+	if d.disk[id] = wire.Encode(e); e == nil {
+		delete(d.disk, id)
+	}
+}
+
+func newDevice() *device {
+	org := chaintest.New(chaintest.Spec{Seed: 1, Admins: 3, Devices: chaintest.Clinics(1, 10)})
+	d := &device{org: org, barred: map[wire.Key]bool{}, disk: map[wire.Hash][]byte{}}
+	d.restart()
+	return d
+}
+
+func (d *device) restart() {
+	var stored []*Entry
+	for data := range maps.Values(d.disk) {
+		e, _ := wire.Decode[Entry](data)
+		stored = append(stored, &e)
+	}
+	d.sent = map[wire.Key][]Message{}
+	d.Book = Open(d.org.Scope, d, Facts{Roster: d.org.Head.Roster, Barred: func(key wire.Key) bool { return d.barred[key] }}, stored)
+}
+
+func (d *device) report(by, on string, time int) Report {
+	r, _ := Sign(d.org.Scope, d.org.Signer(by), Claim{Device: d.org.Key(on), Time: int64(time)})
+	return r
+}
+
+func (d *device) hear(reports ...Report) error { return d.Receive(peer, Message{Reports: reports}) }
+
+func (d *device) dismissal(by string, r Report) Message {
+	dismissal, _ := Dismiss(d.org.Scope, d.org.Signer(by), r.Claim.ID())
+	return Message{Dismissals: []Dismissal{dismissal}}
+}
+
+func want(t *testing.T, err, want error) {
+	if t.Helper(); !errors.Is(err, want) {
+		t.Errorf("got %v, want %v", err, want)
+	}
+}
+
+func TestOnlyAMembersOwnReportOnAMemberIsTaken(t *testing.T) {
+	d := newDevice()
+	forged := d.report(nurse, phone, 1)
+	forged.Claim.Reason = "sold"
+	want(t, d.hear(forged), wire.ErrForged)
+	want(t, d.hear(d.report("stranger", phone, 1)), roster.ErrNotMember)
+	want(t, d.hear(d.report(nurse, "stranger", 1)), roster.ErrNotMember)
+	want(t, d.hear(make([]Report, maxList+1)...), wire.ErrOversized)
+	for reason, refusal := range map[string]error{
+		strings.Repeat("x", MaxReason+1): wire.ErrOversized, "a\x1b[2J": wire.ErrMalformed, "a\u202eb": wire.ErrMalformed, "\xff": wire.ErrMalformed,
+	} {
+		r := d.report(nurse, phone, 1)
+		r.Claim.Reason = reason
+		r.Sig, _ = d.org.Signer(nurse).Sign(wire.Message(d.org.Scope, "report/1", r.Claim))
+		want(t, d.hear(r), refusal)
+	}
+	if len(d.Waiting())+len(d.disk)+len(d.sent) > 0 {
+		t.Errorf("it kept or passed on %v", d.Waiting())
+	}
+}
+
+func TestAReportersQuotaEndsWithIt(t *testing.T) {
+	d := newDevice()
+	for i := range Quota {
+		want(t, d.hear(d.report(phone, nurse, i)), nil)
+	}
+	want(t, d.hear(d.report(phone, nurse, Quota)), ErrQuota)
+	honest := d.report(nurse, "clinic-1-device-3", 0)
+	want(t, d.hear(honest), nil)
+	d.barred[d.org.Key(phone)] = true
+	if d.restart(); !slices.Equal(d.Waiting(), []Report{honest}) {
+		t.Errorf("a removed device's reports still wait: %v", d.Waiting())
+	}
+}
+
+func TestADismissalOutlastsARestartAndAnswersAReplay(t *testing.T) {
+	d := newDevice()
+	r := d.report(nurse, phone, 1)
+	want(t, d.hear(r), nil)
+	want(t, d.Receive(peer, d.dismissal(nurse, r)), wire.ErrForged)
+	borrowed := d.dismissal("admin1", r)
+	borrowed.Dismissals[0].Admin = d.org.Key("admin2")
+	want(t, d.Receive(peer, borrowed), wire.ErrForged)
+	for range 2 {
+		want(t, d.Receive(peer, d.dismissal("admin1", r)), nil)
+	}
+	if d.dismissed != 1 || len(d.sent[otherPeer]) != 1 || len(d.sent[peer]) > 0 {
+		t.Errorf("it announced %d dismissals, and sent %v", d.dismissed, d.sent)
+	}
+	d.restart()
+	want(t, d.hear(r), nil)
+	if len(d.Waiting()) > 0 || fmt.Sprint(d.sent) != fmt.Sprint(map[wire.Key][]Message{peer: {d.dismissal("admin1", r)}}) {
+		t.Errorf("after a replay %v wait, and it sent %v", d.Waiting(), d.sent)
+	}
+	if reports, dismissals := d.About(r.Claim.Device); len(reports) != 1 || len(dismissals) != 1 {
+		t.Errorf("the evidence is %v and %v", reports, dismissals)
+	}
+}
+
+func TestOnlyTheNewestClosedReportsAreKept(t *testing.T) {
+	d := newDevice()
+	for i := range MaxClosed + 3 {
+		r := d.report(nurse, phone, i)
+		want(t, errors.Join(d.hear(r), d.Receive(peer, d.dismissal("admin1", r))), nil)
+	}
+	if reports, _ := d.About(d.org.Key(phone)); len(d.disk) != MaxClosed || reports[0].Claim.Time != 3 {
+		t.Errorf("it stores %d, from number %d", len(d.disk), reports[0].Claim.Time)
+	}
+}
+
+func TestOpenReportsAreRepeatedEverMoreRarely(t *testing.T) {
+	d := newDevice()
+	first, err := d.File(d.org.Signer(nurse), Claim{Device: d.org.Key(phone), Time: 1})
+	want(t, err, nil)
+	if again, _ := d.File(d.org.Signer(nurse), Claim{Device: d.org.Key(phone), Time: 2}); again != first {
+		t.Error("one member has two reports open on one device")
+	}
+	var times []time.Duration
+	for now := time.Duration(0); now < 2*time.Hour; now = d.Step(now) {
+		times = append(times, now)
+	}
+	if got := fmt.Sprint(times); got != "[0s 4s 20s 1m24s 5m40s 22m44s 1h22m44s]" || len(d.sent[peer]) != len(times) {
+		t.Errorf("it sent %d messages, at %s", len(d.sent[peer]), got)
+	}
+	d.LinkUp(peer)
+	if d.Step(83 * time.Minute); len(d.sent[peer]) != len(d.sent[otherPeer])+1 {
+		t.Error("a new link did not get the report at once")
+	}
+	d.barred[first.Claim.Device] = true
+	if d.Update(d.facts); d.Step(84*time.Minute) != pace.Never {
+		t.Error("it still repeats a report on a removed device")
+	}
+}

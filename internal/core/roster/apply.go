@@ -1,0 +1,198 @@
+package roster
+
+import (
+	"fmt"
+	"net/netip"
+	"reflect"
+	"slices"
+	"strings"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/secret"
+)
+
+// Apply returns the roster after one entry's changes. It never fails: each
+// part of a change that cannot take effect as written is skipped or settled the
+// same way on every device, and is reported, so that a tool can refuse the
+// proposal before anyone signs. Each problem is a [*Problem].
+func (r *Roster) Apply(changes ...Change) (next *Roster, problems []error) {
+	d := draft{Roster: new(*r), authority: *r.Authority(), work: entryBudget}
+	d.settings.Pools = slices.Clone(d.settings.Pools)
+	skipped := cancelled(changes)
+	for d.change = range changes {
+		if skipped[d.change] {
+			d.report("the whole change", ErrCancelled)
+		} else {
+			d.apply(&changes[d.change], r.Authority())
+		}
+	}
+	d.giveAliases(r)
+	d.boundSealers()
+	d.settings.Authority = new(d.authority)
+	d.dirty[SettingsPart] = !reflect.DeepEqual(&d.settings, &r.settings) // at once, where they share a slice
+	for i, dirty := range d.dirty {
+		if dirty {
+			d.manifest[i] = d.hashPart(i)
+		}
+	}
+	return d.Roster, d.problems
+}
+
+// A draft is a roster under change. It replaces slices that it shares with
+// its parent, and never writes into them.
+type draft struct {
+	*Roster
+	authority Authority
+	dirty     [Parts]bool
+	problems  []error
+	// change is the place of the change in hand.
+	change int
+	work   budget
+}
+
+func (d *draft) apply(c *Change, parent *Authority) {
+	d.note("format", Change{Format: c.Format}, d.changeFormat(c.Format))
+	c = d.merge(c)
+	for _, edit := range c.Networks {
+		part := NetworkEdit{Name: edit.Name, Range: edit.Range, Rules: edit.Rules}
+		d.note(fmt.Sprintf("network %.70q", edit.Name), Change{Networks: []NetworkEdit{part}}, d.editNetwork(edit))
+	}
+	for i, key := range c.Remove {
+		d.note("device "+key.Short(), Change{Remove: c.Remove[i : i+1]}, d.remove(key))
+	}
+	add := d.add
+	if c.Replaces != (wire.Key{}) {
+		add = func(m Member) error { return d.replace(c.Replaces, m) }
+	}
+	for i, m := range c.Add {
+		d.note(fmt.Sprintf("device %.70q", m.Name), Change{Add: c.Add[i : i+1], Replaces: c.Replaces}, add(m))
+	}
+	edit := d.edit
+	if c.Seen > 0 {
+		edit = d.editMember
+	}
+	for i, e := range c.Edit {
+		d.note("device "+e.Key.Short(), Change{Edit: c.Edit[i : i+1]}, edit(e))
+	}
+	d.note("vouchers", Change{AddVouchers: c.AddVouchers, DropVouchers: c.DropVouchers, M: c.M}, d.changeVouchers(c))
+	d.note("admins", Change{AddAdmins: c.AddAdmins, DropAdmins: c.DropAdmins, Quorum: c.Quorum}, d.changeAdmins(c, parent))
+	for _, desk := range c.Desks {
+		d.report("desk", d.addDesk(desk))
+	}
+	d.report("sealers", d.changeSeats(c.Seats, parent))
+	d.note("lease", Change{Lease: c.Lease}, d.changeLease(c.Lease))
+	d.note("quarantine", Change{Quarantine: c.Quarantine}, d.changeQuarantine(c.Quarantine))
+	d.note("suffix", Change{Suffix: c.Suffix}, d.changeSuffix(c.Suffix))
+	d.report("group secret", d.rotate(c.Secret))
+}
+
+func (d *draft) rotate(e *secret.Envelope) error {
+	if e == nil {
+		return nil
+	}
+	if err := e.Check(); err != nil {
+		return err
+	}
+	d.settings.Rotations = secret.Rotate(d.settings.Rotations, *e)
+	return nil
+}
+
+func (d *draft) changeSuffix(suffix string) error {
+	if suffix == "" {
+		return nil
+	}
+	if len(suffix) > 2*MaxName-1 { // leaves room for a device and a network in 253 bytes
+		return fmt.Errorf("%w: longer than %d bytes", ErrLimit, 2*MaxName-1)
+	}
+	for label := range strings.SplitSeq(suffix, ".") {
+		if err := CheckName(label); err != nil {
+			return err
+		}
+	}
+	d.settings.Suffix = suffix
+	return nil
+}
+
+func (d *draft) editNetwork(edit NetworkEdit) error {
+	if edit.Rules != nil {
+		if err := checkRules(*edit.Rules); err != nil {
+			return err
+		}
+	}
+	if edit.Name != "" || edit.Rules != nil {
+		if err := d.createNetworks(edit.Name); err != nil {
+			return err
+		}
+	}
+	if i, ok := d.networkIndex(edit.Name); ok && edit.Rules != nil {
+		d.settings.Networks = slices.Clone(d.settings.Networks)
+		d.settings.Networks[i] = Network{Name: edit.Name, Rules: *edit.Rules}
+	}
+	if edit.Range == (netip.Prefix{}) {
+		return nil
+	}
+	if len(d.settings.Pools) >= MaxNetworks {
+		return fmt.Errorf("%w: more than %d address ranges", ErrLimit, MaxNetworks)
+	}
+	if err := checkPrefix(edit.Range); err != nil {
+		return err
+	}
+	if err := d.checkFree(edit.Range, func(*Member) bool { return true }); err != nil {
+		return err
+	}
+	d.settings.Pools = append(d.settings.Pools, newPool(edit.Range, edit.Name))
+	return nil
+}
+
+// checkFree refuses a subnet that overlaps a pool, or a route of a rival router.
+func (d *draft) checkFree(subnet netip.Prefix, rival func(*Member) bool) error {
+	for _, pool := range d.settings.Pools {
+		if pool.Range.Overlaps(subnet) {
+			return fmt.Errorf("%w: %s overlaps the overlay range %s", ErrTaken, subnet, pool.Range)
+		}
+	}
+	for _, m := range d.routers {
+		if rival(m) && slices.ContainsFunc(m.Routes, subnet.Overlaps) {
+			return fmt.Errorf("%w: %s overlaps a route through %s", ErrTaken, subnet, m.Name)
+		}
+	}
+	return nil
+}
+
+func (d *draft) createNetworks(names ...string) error {
+	for _, name := range names {
+		i, ok := d.networkIndex(name)
+		if ok {
+			continue
+		}
+		if err := CheckName(name); err != nil {
+			return err
+		}
+		if len(d.settings.Networks) >= MaxNetworks {
+			return fmt.Errorf("%w: more than %d networks", ErrLimit, MaxNetworks)
+		}
+		d.settings.Networks = slices.Insert(slices.Clip(d.settings.Networks), i, Network{Name: name, Closed: name == Nowhere && d.Format() >= 2})
+	}
+	return nil
+}
+
+// allocate takes an address from the network's newest pool, or else the organisation's.
+func (d *draft) allocate(network string) (netip.Addr, error) {
+	for _, owner := range []string{network, ""} {
+		for i := len(d.settings.Pools) - 1; i >= 0; i-- {
+			pool := &d.settings.Pools[i]
+			if pool.Network != owner {
+				continue
+			}
+			if !pool.Range.Contains(pool.Last.Next().Next()) || pool.Last.Next() == pool.Floor {
+				return netip.Addr{}, fmt.Errorf("%w: every address in %s is used; set a new range", ErrLimit, pool.Range)
+			}
+			pool.Last = pool.Last.Next()
+			return pool.Last, nil
+		}
+	}
+	if err := d.editNetwork(NetworkEdit{Range: DefaultRange}); err != nil {
+		return netip.Addr{}, err
+	}
+	return d.allocate("")
+}

@@ -1,0 +1,151 @@
+package roster
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"qmesh/internal/base/wire"
+)
+
+func (d *draft) add(m Member) error {
+	switch {
+	case removedByKey.has(&d.removed, m.Key):
+		return fmt.Errorf("%w: a removed key never returns; join again with new keys", ErrRemoved)
+	case d.Format() >= 2 && removedByKey.has(&d.removed, PhoneKey(m.Tunnel)):
+		return fmt.Errorf("%w: this is the WireGuard key of a removed device; join again with new keys", ErrRemoved)
+	case byKey.has(&d.members, m.Key), byTunnel.has(&d.tunnels, m.Tunnel):
+		return fmt.Errorf("%w: a member already has this key", ErrTaken)
+	case d.Len() >= MaxMembers:
+		return fmt.Errorf("%w: more than %d members", ErrLimit, MaxMembers)
+	}
+	if err := d.admit(&m); err != nil {
+		return err
+	}
+	m.Expires = Expiry(0).after(m.Expires)
+	var err error
+	if m.Addr, err = d.allocate(m.Networks[0]); err != nil {
+		return err
+	}
+	wanted := m.Name
+	for n := 2; byName.has(&d.names, m.Name); n++ {
+		tail := fmt.Sprintf("-%d", n)
+		m.Name = wanted[:min(len(wanted), MaxName-len(tail))] + tail
+	}
+	d.put(&m, &m)
+	if m.Name != wanted {
+		return fmt.Errorf("%w: another device has this name, so this one would be %s", ErrTaken, m.Name)
+	}
+	return d.checkGateway(m.Via)
+}
+
+// admit checks a new or edited member against the roster, and creates its networks.
+func (d *draft) admit(m *Member) error {
+	if err := m.check(); err != nil {
+		return err
+	}
+	// A phone outlives its gateway, so the gateway's removal may land before or after a change to the phone.
+	orphan := d.Format() >= 2 && removedByKey.has(&d.removed, m.Via)
+	if gateway, ok := d.Member(m.Via); m.Phone() && !orphan && (!ok || gateway.Phone()) {
+		return fmt.Errorf("%w: the phone's gateway", ErrNotMember)
+	}
+	for _, route := range m.Routes {
+		if err := d.checkFree(route, func(o *Member) bool { return o.Key != m.Key && o.Shares(m) }); err != nil {
+			return err
+		}
+	}
+	return d.createNetworks(m.Networks...)
+}
+
+func (d *draft) edit(edit MemberEdit) error {
+	old, ok := d.Member(edit.Key)
+	if !ok {
+		return d.release(edit)
+	}
+	m := *old
+	m.Networks = amend(m.Networks, edit.Leave, edit.Join)
+	m.Tags = amend(m.Tags, edit.Untag, edit.Tag)
+	m.Routes = amend(m.Routes, edit.DropRoutes, edit.AddRoutes)
+	m.Via, m.Expires = cmp.Or(edit.Via, m.Via), m.Expires.after(edit.Expires)
+	if err := d.admit(&m); err != nil {
+		return err
+	}
+	d.put(old, &m)
+	return nil
+}
+
+// amend returns a list without some values and then with others. It takes linear time, since a proposer chooses the lists.
+func amend[T comparable](have, drop, add []T) []T {
+	set := make(map[T]bool)
+	for _, v := range drop {
+		set[v] = true
+	}
+	have = slices.DeleteFunc(slices.Clone(have), func(v T) bool { return set[v] })
+	if len(add) == 0 {
+		return have
+	}
+	clear(set)
+	for _, v := range have {
+		set[v] = true
+	}
+	for _, v := range add {
+		if !set[v] {
+			set[v], have = true, append(have, v)
+		}
+	}
+	return have
+}
+
+// remove bars a key even if it is no member, because its addition may be waiting.
+func (d *draft) remove(key wire.Key) error {
+	if removedByKey.has(&d.removed, key) {
+		return ErrRemoved
+	}
+	gone := Removed{Key: key}
+	if m, ok := d.Member(key); ok {
+		gone.Name = m.Name
+		if place, _ := d.Place(key); d.Format() >= 2 {
+			d.keepPlace(place)
+		}
+		d.put(m)
+		if d.Format() >= 2 && !m.Phone() {
+			d.bar(Removed{Key: PhoneKey(m.Tunnel), Name: tunnelPrefix + m.Name})
+		}
+	}
+	d.bar(gone)
+	if d.authority.IsVoucher(key) {
+		return d.setVouchers(amend(d.authority.Vouchers, []wire.Key{key}, nil))
+	}
+	return nil
+}
+
+func (d *draft) bar(gone Removed) {
+	removedByKey.set(&d.removed, gone.Key, gone)
+	d.dirty[gone.Key[0]%shards] = true
+}
+
+// put files next, one member or none, under the keys of old.
+func (d *draft) put(old *Member, next ...*Member) {
+	d.followRoutes(old, next...)
+	if len(old.Routes) > 0 {
+		d.routers = amend(d.routers, []*Member{old}, nil)
+	}
+	if old.Phone() {
+		byGateway.set(&d.phones, phoneOf(old))
+	}
+	for _, m := range next {
+		m.seal()
+		if m.Phone() {
+			byGateway.set(&d.phones, phoneOf(m), m)
+		}
+		if len(m.Routes) > 0 {
+			i, _ := slices.BinarySearchFunc(d.routers, m.Key, byKey.compare)
+			d.routers = slices.Concat(d.routers[:i], next, d.routers[i:])
+		}
+	}
+	byKey.set(&d.members, old.Key, next...)
+	byName.set(&d.names, old.Name, next...)
+	byAddr.set(&d.addrs, old.Addr, next...)
+	byTunnel.set(&d.tunnels, old.Tunnel, next...)
+	d.dirty[SettingsPart+1+old.Key[0]%shards] = true
+}

@@ -1,0 +1,140 @@
+package roster
+
+import (
+	"fmt"
+	"net/netip"
+	"reflect"
+	"time"
+	"unicode/utf8"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/secret"
+)
+
+// A Change is what an admin proposes and the others approve. Its fields take
+// effect in the order in which they are declared.
+type Change struct {
+	// Nonce tells apart two proposals of the same thing.
+	Nonce [8]byte `cbor:"1,keyasint,omitzero"`
+	// Base is the accepted position when the change was made, so no entry at or
+	// below it holds the change.
+	Base uint64 `cbor:"2,keyasint,omitempty"`
+
+	Networks []NetworkEdit `cbor:"3,keyasint,omitempty"`
+	// Remove also takes a key out of the vouchers, unless it is the last.
+	Remove []wire.Key `cbor:"4,keyasint,omitempty"`
+	// Add creates the networks that it names. Each Addr is ignored.
+	Add  []Member     `cbor:"5,keyasint,omitempty"`
+	Edit []MemberEdit `cbor:"6,keyasint,omitempty"`
+
+	AddVouchers  []wire.Key `cbor:"7,keyasint,omitempty"`
+	DropVouchers []wire.Key `cbor:"8,keyasint,omitempty"`
+	DropAdmins   []wire.Key `cbor:"9,keyasint,omitempty"`
+	AddAdmins    []Admin    `cbor:"10,keyasint,omitempty"`
+	// Quorum and M set a threshold, or with 0 return it to its default.
+	Quorum *int          `cbor:"11,keyasint,omitempty"`
+	M      *int          `cbor:"12,keyasint,omitempty"`
+	Lease  time.Duration `cbor:"13,keyasint,omitempty"`
+	Suffix string        `cbor:"14,keyasint,omitempty"`
+	// Secret commits to a fresh group secret. A removal comes with one, and a
+	// change may also hold nothing else.
+	Secret *secret.Envelope `cbor:"15,keyasint,omitzero"`
+	// Reseat has no effect here. It tells admins that the change is meant for a
+	// reseat, which the entries that hold it cannot: any admin can copy it into another.
+	Reseat bool `cbor:"16,keyasint,omitempty"`
+
+	// Format switches the log to a later format. It takes effect first. This
+	// field and all with higher keys need format 2: see NeedsFormat.
+	Format uint64 `cbor:"17,keyasint,omitempty"`
+	// Seen is the Stamp of the accepted roster when the change was made. It tells which
+	// changes are concurrent with this one. With 0 the change takes effect as written.
+	Seen uint64 `cbor:"20,keyasint,omitempty"`
+	// Reason is the proposer's own words, for the other admins and the history.
+	Reason string `cbor:"21,keyasint,omitempty"`
+	// Replaces is a removed device, perhaps by this change. The one device in Add
+	// takes over its networks, tags, rules, routes and phones.
+	Replaces wire.Key `cbor:"22,keyasint,omitzero"`
+	// Follows holds the ids of changes that were saved, though not accepted, when this one
+	// was made. They land first, so it is not concurrent with them and may reverse them.
+	Follows []wire.Hash `cbor:"23,keyasint,omitempty"`
+	// Made is when the change was proposed, in Unix milliseconds by the proposer's clock.
+	Made int64 `cbor:"30,keyasint,omitempty"`
+	// Cancels is the id of a change earlier in the same entry, which then has no
+	// effect, unless it removes a device or switches the format.
+	Cancels wire.Hash `cbor:"31,keyasint,omitzero"`
+	// Seat makes admins of those whom an earlier entry left in Authority.Incoming.
+	Seat bool `cbor:"40,keyasint,omitempty"`
+	// Quarantine replaces the setting of that name.
+	Quarantine *Quarantine `cbor:"41,keyasint,omitempty"`
+
+	// Desks says where those of AddAdmins whose keys are in a browser get their page.
+	Desks []Desk `cbor:"60,keyasint,omitempty"`
+	// Seats, in genesis only, takes the place of MaxSealers. It lets the simulator run the bound among a few vouchers.
+	// No command sets it: fewer sealers make a seal cheaper, but tolerate fewer dark sites (journal/ten-times.md).
+	Seats int `cbor:"70,keyasint,omitempty" json:",omitempty"`
+}
+
+// OnlyRemoves reports whether the change removes devices and, apart from
+// rotating the secret, does nothing else.
+func (c *Change) OnlyRemoves() bool {
+	rest := *c
+	rest.Nonce, rest.Base, rest.Remove, rest.Secret = [8]byte{}, 0, nil, nil
+	rest.Reason, rest.Made = "", 0
+	return len(c.Remove) > 0 && reflect.ValueOf(&rest).Elem().IsZero()
+}
+
+// ID names the change in whichever entries hold it.
+func (c *Change) ID() wire.Hash { return wire.Digest("change/1", c) }
+
+// A NetworkEdit changes a network, creating it if it is new.
+type NetworkEdit struct {
+	// Name may be empty, to set the range of every network that has none of its own.
+	Name string `cbor:"1,keyasint,omitempty"`
+	// Range gives devices that are added later their addresses.
+	Range netip.Prefix `cbor:"2,keyasint,omitzero"`
+	// Rules, if not nil, replaces the network's rules.
+	Rules *[]Rule `cbor:"3,keyasint,omitempty"`
+
+	// Revoke and Allow change the rules by their difference instead: see Network.Edit.
+	Revoke []Rule `cbor:"4,keyasint,omitempty"`
+	Allow  []Rule `cbor:"5,keyasint,omitempty"`
+	// Keep holds the rules that stay though they overlap one in Revoke. What they allow is not taken away.
+	Keep []Rule `cbor:"6,keyasint,omitempty"`
+	// Only takes away all that an open network allows, apart from Allow.
+	Only bool `cbor:"7,keyasint,omitempty"`
+	// Open clears the rules, so that the members reach each other freely.
+	Open bool `cbor:"8,keyasint,omitempty"`
+}
+
+// A MemberEdit says what to take from a member and then what to give it, so
+// that two edits that race both count.
+type MemberEdit struct {
+	Key        wire.Key       `cbor:"1,keyasint"`
+	Leave      []string       `cbor:"2,keyasint,omitempty"`
+	Join       []string       `cbor:"3,keyasint,omitempty"`
+	Untag      []string       `cbor:"4,keyasint,omitempty"`
+	Tag        []string       `cbor:"5,keyasint,omitempty"`
+	DropRoutes []netip.Prefix `cbor:"6,keyasint,omitempty"`
+	AddRoutes  []netip.Prefix `cbor:"7,keyasint,omitempty"`
+	// Via moves a phone to another gateway.
+	Via wire.Key `cbor:"8,keyasint,omitzero"`
+	// Expires, unless it is 0, replaces the member's.
+	Expires Expiry `cbor:"9,keyasint,omitempty" json:",omitempty"`
+}
+
+// MaxReason is the most bytes that the tool signs as a reason, and that it shows of one.
+const MaxReason = 500
+
+// CheckReason accepts a reason that everyone will see whole.
+func CheckReason(reason string) error {
+	switch {
+	case len(reason) > MaxReason:
+		return fmt.Errorf("%w: a reason has at most %d bytes", ErrLimit, MaxReason)
+	case !utf8.ValidString(reason):
+		return fmt.Errorf("%w: the reason is not UTF-8", ErrInvalid)
+	}
+	return nil
+}
+
+// ShownReason returns the reason, cut short if its proposer did not check it. It still needs escaping.
+func (c *Change) ShownReason() string { return fmt.Sprintf("%.*s", MaxReason, c.Reason) }

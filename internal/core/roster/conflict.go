@@ -1,0 +1,196 @@
+package roster
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"qmesh/internal/base/wire"
+)
+
+// A Conflict is a part of one change that does not take effect as written once another has landed.
+type Conflict struct {
+	// First and Second are places in a list of changes, in the order that causes the Problem.
+	First, Second int
+	*Problem
+}
+
+// Conflicts compares each of the first n of some changes with all the others, as they would land after r.
+// It judges an unstamped change as if it had a stamp, though that takes effect as written.
+func (r *Roster) Conflicts(changes []Change, n int) (found []Conflict) {
+	stamped, claims, claimants := make([]Change, len(changes)), make([]map[string]bool, len(changes)), map[string][]int{}
+	for i := range changes {
+		stamped[i] = r.stamped(changes[i])
+		claims[i] = r.claims(&stamped[i])
+		for subject := range claims[i] {
+			claimants[subject] = append(claimants[subject], i)
+		}
+	}
+	for i := range n {
+		related := map[int]bool{}
+		for subject, takes := range claims[i] {
+			for _, j := range claimants[subject] {
+				related[j] = related[j] || j > i && (takes || claims[j][subject])
+			}
+		}
+		for _, j := range slices.Sorted(maps.Keys(related)) {
+			if related[j] && !undoes(&changes[i], &changes[j]) && !undoes(&changes[j], &changes[i]) {
+				found = append(found, r.conflict(changes, i, j)...)
+			}
+		}
+	}
+	return found
+}
+
+// Related reports whether two changes have a subject in common, over which they might conflict.
+func (r *Roster) Related(a, b *Change) bool {
+	theirs := r.claims(b)
+	for subject := range r.claims(a) {
+		if _, ok := theirs[subject]; ok {
+			return true
+		}
+	}
+	return false
+}
+
+func undoes(u, c *Change) bool { return u.Nonce == UndoNonce(c.ID()) }
+
+// conflict prefers the order in which a grant is overruled, since that says what the result is.
+func (r *Roster) conflict(changes []Change, i, j int) (found []Conflict) {
+	for _, order := range [][2]int{{i, j}, {j, i}} {
+		for _, p := range r.Spoils(changes[order[0]], changes[order[1]]) {
+			found = append(found, Conflict{order[0], order[1], p})
+		}
+	}
+	if slices.ContainsFunc(found, func(c Conflict) bool { return c.Reason == ErrOverruled }) {
+		found = slices.DeleteFunc(found, func(c Conflict) bool { return c.Reason == ErrOverrules })
+	}
+	return found
+}
+
+// Spoils returns the problems that a second change has only because a first lands before it, after r.
+func (r *Roster) Spoils(first, second Change) (problems []*Problem) {
+	_, alone := r.Apply(r.stamped(second))
+	between, _ := r.Apply(r.stamped(first))
+	seen := r.stamped(second).Seen
+	second = between.stamped(second)
+	second.Seen = seen
+	_, after := between.Apply(second)
+	for _, err := range after {
+		p, _ := errors.AsType[*Problem](err)
+		known := slices.ContainsFunc(alone, func(o error) bool { return o.Error() == err.Error() })
+		if !known && !p.RemovedTwice() {
+			problems = append(problems, p)
+		}
+	}
+	return problems
+}
+
+// RemovedTwice reports whether a note says only that an earlier change had removed a key, so that nothing is lost.
+func (n Note) RemovedTwice() bool { return len(n.Part.Remove) > 0 && n.Reason == ErrRemoved }
+
+// stamped returns c as the tool would have made it in format 2, with r accepted.
+func (r *Roster) stamped(c Change) Change {
+	if c.Seen == 0 {
+		c = r.Difference(c)
+		c.Seen = r.settings.Revision + 1
+	}
+	return c
+}
+
+// Difference returns c with each list of rules that replaces another turned into the edit that does the same after r.
+func (r *Roster) Difference(c Change) Change {
+	c.Networks = slices.Clone(c.Networks)
+	for i, edit := range c.Networks {
+		if network, ok := r.Network(edit.Name); ok && edit.Rules != nil {
+			c.Networks[i] = network.Edit(*edit.Rules, true)
+			c.Networks[i].Range = edit.Range
+		}
+	}
+	return c
+}
+
+// claims returns what a change depends on, and with true what it takes away or takes for itself.
+// Two changes can conflict only over a subject that both have and one takes.
+func (r *Roster) claims(c *Change) map[string]bool {
+	all := map[string]bool{}
+	claim := func(takes bool, kind string, subject ...any) {
+		key := kind + fmt.Sprintf("%v", subject)
+		all[key] = all[key] || takes
+	}
+	only := func(has, takes bool, kind string, subject ...any) {
+		if has {
+			claim(takes, kind, subject...)
+		}
+	}
+	for _, e := range c.Networks {
+		only(e.EditsRules(), len(e.Revoke) > 0 || e.Open || e.Only, "rules", e.Name)
+		only(e.Range.IsValid(), true, "subnets")
+	}
+	for _, key := range c.Remove {
+		claim(true, "device", key)
+		only(r.Authority().IsVoucher(key), true, "vouchers")
+	}
+	only(c.Replaces != wire.Key{}, true, "device", c.Replaces)
+	for _, m := range c.Add {
+		claim(true, "device", m.Key)
+		claim(true, "name", m.Name)
+		claim(true, "tunnel", PhoneKey(m.Tunnel))
+		only(m.Phone(), false, "device", m.Via)
+		only(len(m.Routes) > 0, true, "subnets")
+	}
+	for _, e := range c.Edit {
+		m, member := r.Member(e.Key)
+		claim(false, "device", e.Key)
+		only(e.Via != wire.Key{}, false, "device", e.Via)
+		only(e.Via != wire.Key{}, true, "gateway", e.Key)
+		only(e.Expires != 0, true, "expiry", e.Key)
+		only(len(e.Leave)+len(e.Join) > 0, len(e.Leave) > 0, "networks", e.Key)
+		only(len(e.DropRoutes)+len(e.AddRoutes) > 0 || member && len(m.Routes) > 0 && len(e.Join) > 0, true, "subnets")
+		only(len(e.AddRoutes) > 0, true, "networks", e.Key)
+		for _, tag := range slices.Concat(e.Untag, e.Tag) {
+			claim(slices.Contains(e.Untag, tag), "tag", e.Key, tag)
+		}
+	}
+	for _, key := range c.AddVouchers {
+		claim(false, "device", key)
+	}
+	only(len(c.AddVouchers)+len(c.DropVouchers) > 0 || c.M != nil, true, "vouchers")
+	only(len(c.AddAdmins)+len(c.DropAdmins) > 0 || c.Quorum != nil, true, "admins")
+	only(c.Lease != 0, true, "lease")
+	only(c.Quarantine != nil, true, "quarantine")
+	only(c.Suffix != "", true, "suffix")
+	return all
+}
+
+// SameAccess reports whether two rosters have the same members, rules, admins, vouchers
+// and settings. It ignores addresses, the group secret and the order of lists.
+func SameAccess(a, b *Roster) bool {
+	x, y := a.Authority(), b.Authority()
+	sameAuthority := slices.Equal(x.Admins, y.Admins) && slices.Equal(x.Vouchers, y.Vouchers) &&
+		[...]int{x.WantK, x.WantM} == [...]int{y.WantK, y.WantM} && x.Lease == y.Lease
+	sameSettings := a.Suffix() == b.Suffix() && a.Quarantine().Compare(b.Quarantine()) == 0
+	return sameAuthority && sameSettings && a.Len() == b.Len() && a.grantsAll(b) && b.grantsAll(a)
+}
+
+func (r *Roster) grantsAll(o *Roster) bool {
+	for m := range o.Members() {
+		if twin, ok := r.Member(m.Key); !ok || twin != m && !twin.hasAll(m) {
+			return false
+		}
+	}
+	for _, n := range o.Networks() {
+		twin, ok := r.Network(n.Name)
+		// A network that only one of them has created holds no member, and means nothing until it has rules.
+		if ok && twin.Open() != n.Open() || len(missingFrom(twin.Rules, n.Rules)) > 0 {
+			return false
+		}
+	}
+	return true
+}
+
+func (m *Member) hasAll(o *Member) bool {
+	lacking := len(amend(o.Networks, m.Networks, nil)) + len(amend(o.Tags, m.Tags, nil)) + len(amend(o.Routes, m.Routes, nil))
+	return lacking == 0 && m.Name == o.Name && m.Via == o.Via && m.Expires == o.Expires
+}

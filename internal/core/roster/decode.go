@@ -1,0 +1,97 @@
+package roster
+
+import (
+	"net/netip"
+
+	"qmesh/internal/base/wire"
+)
+
+// A memberDecoder reads the parts that hold members, which every start of a daemon
+// and every command that signs must do in full. It accepts nothing that wire.Decode
+// would not. Members with equal lists of networks or tags share one.
+type memberDecoder struct {
+	lists map[string][]string // by their encoding
+}
+
+// leastMember is a lower bound on the encoded size of a member: its two keys.
+const leastMember = 64
+
+func (d *memberDecoder) part(data []byte) ([]*Member, error) {
+	r := wire.NewReader(data)
+	members := make([]*Member, r.Array(leastMember))
+	for i := range members {
+		members[i] = d.member(r)
+	}
+	return members, r.Close()
+}
+
+func (d *memberDecoder) member(r *wire.Reader) *Member {
+	m, start := new(Member), r.Mark()
+	const required = 5 // the fields up to Networks
+	var last uint64
+	for range r.Map() {
+		field := r.Uint()
+		r.Require(field == last+1 || field > last && last >= required)
+		switch last = field; field {
+		case 1:
+			r.Bytes(m.Key[:])
+		case 2:
+			r.Bytes(m.Tunnel[:])
+		case 3:
+			m.Name = string(r.Text())
+		case 4:
+			var addr [4]byte
+			r.Bytes(addr[:])
+			m.Addr = netip.AddrFrom4(addr)
+		case 5:
+			m.Networks = d.names(r)
+		case 6:
+			m.Tags = d.names(r)
+		case 7:
+			r.Bytes(m.Via[:])
+			r.Require(m.Phone())
+		case 8:
+			m.Routes = routes(r)
+		case 9:
+			m.Expires = Expiry(r.Uint())
+			r.Require(m.Expires != 0)
+		default:
+			r.Require(false)
+		}
+	}
+	r.Require(last >= required)
+	m.digest = wire.DigestEncoded(memberLabel, r.Since(start))
+	return m
+}
+
+func (d *memberDecoder) names(r *wire.Reader) []string {
+	start := r.Mark()
+	n := r.Array(2)
+	for range n {
+		r.Text()
+	}
+	r.Require(n > 0)
+	encoded := r.Since(start)
+	list, ok := d.lists[string(encoded)]
+	if !ok {
+		again := wire.NewReader(encoded)
+		list = make([]string, again.Array(2))
+		for i := range list {
+			list[i] = string(again.Text())
+		}
+		d.lists[string(encoded)] = list
+	}
+	return list
+}
+
+func routes(r *wire.Reader) []netip.Prefix {
+	var route [5]byte
+	all := make([]netip.Prefix, r.Array(len(route)))
+	r.Require(len(all) > 0)
+	for i := range all {
+		r.Bytes(route[:])
+		all[i] = netip.PrefixFrom(netip.AddrFrom4([4]byte(route[:])), int(route[4]))
+		r.Require(all[i].IsValid())
+	}
+	return all
+}

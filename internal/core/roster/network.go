@@ -1,0 +1,137 @@
+package roster
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net/netip"
+
+	"go4.org/netipx"
+
+	"qmesh/internal/base/wire"
+)
+
+// DefaultRange is the overlay range of a log that names none.
+var DefaultRange = netip.MustParsePrefix("100.96.0.0/12")
+
+// DefaultSuffix ends the DNS names of a log that names none.
+const DefaultSuffix = "qmesh.internal"
+
+// A Pool hands out the addresses of a range in order, each once.
+type Pool struct {
+	Range netip.Prefix `cbor:"1,keyasint"`
+	// Network is empty for the organisation's own pool.
+	Network string `cbor:"2,keyasint,omitempty"`
+	// Last is the newest address given out. It starts at the range's second
+	// address, which is kept for the name server.
+	Last netip.Addr `cbor:"3,keyasint"`
+	// Floor is the lowest address of any Alias. They are cut from the top of the range, downwards.
+	Floor netip.Addr `cbor:"4,keyasint,omitzero" json:",omitzero"`
+}
+
+// Aliased returns the part of the range that routed subnets have taken. It is not valid if they have taken none.
+func (p Pool) Aliased() netipx.IPRange {
+	return netipx.IPRangeFrom(p.Floor, netipx.PrefixLastIP(p.Range))
+}
+
+func newPool(r netip.Prefix, network string) Pool {
+	return Pool{Range: r, Network: network, Last: r.Addr().Next()}
+}
+
+// Used counts the addresses that members and aliases have had.
+func (p Pool) Used() int {
+	number := func(a netip.Addr) int { return int(binary.BigEndian.Uint32(a.AsSlice())) }
+	used := number(p.Last) - number(p.Range.Addr())
+	if aliased := p.Aliased(); aliased.IsValid() {
+		used += number(aliased.To()) - number(aliased.From()) + 1
+	}
+	return used
+}
+
+// Resolver returns the address in the pool that no member ever gets.
+func (p Pool) Resolver() netip.Addr { return p.Range.Addr().Next() }
+
+// A Network is a set of members that may talk to each other.
+type Network struct {
+	Name string `cbor:"1,keyasint"`
+	// Rules say what may reach this network's members.
+	Rules []Rule `cbor:"2,keyasint,omitempty"`
+	// Closed marks a network that lets nothing in, as when concurrent changes have each withdrawn a last rule but one.
+	Closed bool `cbor:"3,keyasint,omitempty"`
+}
+
+// Open reports whether the network's members reach each other freely. Nothing else gets in then.
+func (n Network) Open() bool { return len(n.Rules) == 0 && !n.Closed }
+
+// A Rule allows flows to members of the network that holds it. Replies pass too.
+type Rule struct {
+	From Selector `cbor:"1,keyasint,omitzero"`
+	// To never names a network.
+	To Selector `cbor:"2,keyasint,omitzero"`
+	// Proto is an IP protocol number, or 0 for all.
+	Proto uint8 `cbor:"3,keyasint,omitempty"`
+	// Ports is empty for all.
+	Ports []PortRange `cbor:"4,keyasint,omitempty"`
+}
+
+// A Selector matches the members that satisfy every field that is set.
+type Selector struct {
+	// Network defaults to the rule's own.
+	Network string   `cbor:"1,keyasint,omitempty"`
+	Tag     string   `cbor:"2,keyasint,omitempty"`
+	Device  wire.Key `cbor:"3,keyasint,omitzero"`
+	// Subnet matches routed addresses behind a member instead of the member's own.
+	Subnet netip.Prefix `cbor:"4,keyasint,omitzero"`
+	// AnyNetwork, in place of Network, matches the members of every network but Nowhere.
+	AnyNetwork bool `cbor:"5,keyasint,omitempty" json:",omitempty"`
+}
+
+// A PortRange includes both its ends.
+type PortRange struct {
+	_           struct{} `cbor:",toarray"`
+	First, Last uint16
+}
+
+const maxPortRanges = 64
+
+func checkRules(rules []Rule) error {
+	if len(rules) > MaxRules {
+		return fmt.Errorf("%w: more than %d rules in one network", ErrLimit, MaxRules)
+	}
+	for i, rule := range rules {
+		if err := rule.check(); err != nil {
+			return fmt.Errorf("rule %d: %w", i+1, err)
+		}
+	}
+	return nil
+}
+
+func (r Rule) check() error {
+	if r.To.Network != "" || r.To.AnyNetwork {
+		return fmt.Errorf("%w: a rule belongs to the network that it lets traffic into", ErrInvalid)
+	}
+	if len(r.Ports) > maxPortRanges {
+		return fmt.Errorf("%w: more than %d port ranges", ErrLimit, maxPortRanges)
+	}
+	for _, p := range r.Ports {
+		if p.First > p.Last {
+			return fmt.Errorf("%w: ports %d-%d run backwards", ErrInvalid, p.First, p.Last)
+		}
+	}
+	return errors.Join(r.From.check(), r.To.check())
+}
+
+func (s Selector) check() error {
+	if s.AnyNetwork && s.Network != "" {
+		return fmt.Errorf("%w: a rule lets in one network or all", ErrInvalid)
+	}
+	for _, name := range []string{s.Network, s.Tag} {
+		if err := CheckName(name); err != nil && name != "" {
+			return err
+		}
+	}
+	if s.Subnet != (netip.Prefix{}) {
+		return checkPrefix(s.Subnet)
+	}
+	return nil
+}

@@ -1,0 +1,73 @@
+package roster
+
+import (
+	"errors"
+	"fmt"
+
+	"qmesh/internal/base/wire"
+)
+
+// A Note says that part of a change did not take effect as written.
+type Note struct {
+	// Change is the place of the change among those of its entry.
+	Change int          `cbor:"1,keyasint,omitempty"`
+	Reason wire.Refusal `cbor:"2,keyasint"`
+	// Part holds that part alone, and may be empty if it is large. With ErrOverrules it
+	// is the part of an earlier change that this one cancels.
+	Part Change `cbor:"3,keyasint,omitzero"`
+}
+
+// A Problem is an error that Apply returns.
+type Problem struct {
+	Note
+	err error
+}
+
+func (p *Problem) Error() string { return p.err.Error() }
+func (p *Problem) Unwrap() error { return p.err }
+
+func (d *draft) note(subject string, part Change, err error) {
+	if err != nil {
+		d.problems = append(d.problems, &Problem{Note{d.change, wire.Reason(err), part}, fmt.Errorf("%s: %w", subject, err)})
+	}
+}
+
+func (d *draft) report(subject string, err error) { d.note(subject, Change{}, err) }
+
+// Limits on the notes of one entry.
+const (
+	maxNotes     = 256
+	maxNoteBytes = 16 << 10
+)
+
+// Notes returns what an entry records of the problems that its changes met.
+func Notes(problems []error) (notes []Note) {
+	room := maxNoteBytes
+	for _, err := range problems[:min(len(problems), maxNotes)] {
+		if p, ok := errors.AsType[*Problem](err); ok {
+			note := p.Note
+			if room -= len(wire.Encode(note.Part)); room < 0 {
+				note.Part = Change{}
+			}
+			notes = append(notes, note)
+		}
+	}
+	return notes
+}
+
+// ErrCancelled marks a change that a later one in its entry Cancels.
+const ErrCancelled wire.Refusal = "cancelled"
+
+// cancelled returns the places of the changes that later ones cancel.
+func cancelled(changes []Change) map[int]bool {
+	places, ids := map[int]bool{}, map[wire.Hash]bool{}
+	for i := len(changes) - 1; i >= 0; i-- {
+		c := &changes[i]
+		if reversible := len(c.Remove) == 0 && c.Format == 0; len(ids) > 0 && reversible && ids[c.ID()] {
+			places[i] = true
+		} else if c.Cancels != (wire.Hash{}) {
+			ids[c.Cancels] = true
+		}
+	}
+	return places
+}

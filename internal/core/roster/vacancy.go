@@ -1,0 +1,99 @@
+package roster
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+
+	"qmesh/internal/base/wire"
+)
+
+// A Vacancy is a subnet that a gateway no longer routes. If the gateway was
+// removed, the subnet stays closed until the admins reassign or release it.
+type Vacancy struct {
+	Subnet  netip.Prefix `cbor:"1,keyasint" json:"subnet"`
+	Gateway wire.Key     `cbor:"2,keyasint" json:"gateway"`
+	// Networks and Tags are the gateway's last, which say who had business with the subnet.
+	Networks []string `cbor:"3,keyasint,omitempty" json:"networks,omitempty"`
+	Tags     []string `cbor:"4,keyasint,omitempty" json:"tags,omitempty"`
+	// Released is kept, rather than the vacancy deleted, for devices that remember the route.
+	Released bool `cbor:"5,keyasint,omitempty" json:"-"`
+}
+
+// Vacate returns the vacancy that m's removal would leave.
+func (m *Member) Vacate(subnet netip.Prefix) Vacancy {
+	return Vacancy{Subnet: subnet, Gateway: m.Key, Networks: m.Networks, Tags: m.Tags}
+}
+
+// Same reports whether both concern one route.
+func (v Vacancy) Same(o Vacancy) bool { return v.Gateway == o.Gateway && v.Subnet == o.Subnet }
+
+// FilledBy reports whether m routes the whole subnet for one of the same networks.
+func (v Vacancy) FilledBy(m *Member) bool {
+	covers := func(route netip.Prefix) bool { return route.Bits() <= v.Subnet.Bits() && route.Overlaps(v.Subnet) }
+	return slices.ContainsFunc(m.Routes, covers) && slices.ContainsFunc(v.Networks, m.In)
+}
+
+// Vacancies returns those that have arisen since the log took format 2.
+func (r *Roster) Vacancies() []Vacancy { return r.settings.Vacancies }
+
+// followRoutes keeps the vacancies in step with a member that becomes next, or with none is removed.
+func (d *draft) followRoutes(old *Member, next ...*Member) {
+	if d.Format() < 2 {
+		return
+	}
+	for _, route := range old.Routes {
+		if len(next) == 0 {
+			d.setVacancy(old.Vacate(route))
+		} else if !slices.Contains(next[0].Routes, route) {
+			d.setReleased(old.Key, route)
+		}
+	}
+	for _, m := range next {
+		for _, v := range d.settings.Vacancies {
+			if v.FilledBy(m) {
+				d.setReleased(v.Gateway, v.Subnet)
+			}
+		}
+	}
+}
+
+func (d *draft) setReleased(gateway wire.Key, subnet netip.Prefix) {
+	d.setVacancy(Vacancy{Subnet: subnet, Gateway: gateway, Released: true})
+}
+
+func (d *draft) setVacancy(v Vacancy) {
+	d.settings.Vacancies = append(slices.DeleteFunc(slices.Clone(d.settings.Vacancies), v.Same), v)
+}
+
+// release is the one edit that a removed gateway takes. The log cannot check the
+// subnets of one that was removed in format 1, which only devices remember.
+func (d *draft) release(edit MemberEdit) error {
+	if !removedByKey.has(&d.removed, edit.Key) || len(edit.DropRoutes) == 0 {
+		return ErrNotMember
+	}
+	if d.Format() < 2 {
+		return fmt.Errorf("%w: only format 2 of the log can release a removed gateway's subnets", ErrOldFormat)
+	}
+	var closed []netip.Prefix
+	for _, v := range d.settings.Vacancies {
+		if v.Gateway == edit.Key && !v.Released {
+			closed = append(closed, v.Subnet)
+		}
+	}
+	if len(edit.DropRoutes) > MaxRoutes {
+		return fmt.Errorf("%w: more than %d routes", ErrLimit, MaxRoutes)
+	}
+	for _, subnet := range edit.DropRoutes {
+		if err := checkPrefix(subnet); err != nil {
+			return err
+		}
+		if closed != nil && !slices.Contains(closed, subnet) {
+			return fmt.Errorf("%w: it left %s closed, and not %s", ErrInvalid, closed, subnet)
+		}
+	}
+	for _, subnet := range edit.DropRoutes {
+		d.setReleased(edit.Key, subnet)
+	}
+	return nil
+}

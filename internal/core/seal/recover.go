@@ -1,0 +1,60 @@
+package seal
+
+import (
+	"time"
+
+	"qmesh/internal/base/pace"
+	"qmesh/internal/base/wire"
+)
+
+// recoveryLimit is the longest wait between polls while something waits for a recovery.
+const recoveryLimit = 2 * time.Second
+
+// A recovery is V6. Each costs a quorum's answers, and a whole mesh may start at once. So a voucher
+// hurries only if it is on the panel, or has an entry to vote on or a lease to grant.
+type recovery struct {
+	done bool
+	// turn is the next to poll at leisure, at due.
+	turn int
+	due  time.Duration
+}
+
+func (v *Voucher) recover(now time.Duration) time.Duration {
+	r, missing := &v.recovery, v.cfg.Set.Q-1
+	for _, key := range v.others {
+		if !v.unheard(key) {
+			missing--
+		}
+	}
+	if r.done = missing <= 0; r.done {
+		return pace.Never
+	}
+	if _, busy := v.best(); !busy && !v.cfg.Host.Granting() && !v.onPanel() {
+		return v.stroll(now)
+	}
+	if v.stall.news == nil {
+		v.stall.open(now, v.pollOrder(), 2*pace.Trickle)
+	}
+	return v.poll(now, recoveryLimit, missing+pace.Spare(v.cfg.Set.Q), v.unheard)
+}
+
+// stroll polls one voucher at a time, so slowly that the whole mesh polls at most 200 a second.
+func (v *Voucher) stroll(now time.Duration) time.Duration {
+	r := &v.recovery
+	for now >= r.due {
+		order := v.pollOrder()
+		key := order[r.turn%len(order)]
+		if r.turn++; v.unheard(key) {
+			v.sendPoll([]wire.Key{key})
+			r.due = now + max(pace.SendTime*time.Duration(len(v.cfg.Set.Keys)), recoveryLimit/pace.Trickle)
+		}
+	}
+	return r.due
+}
+
+// unheard counts an answer only once this voucher has reached the head that it
+// names, since its sender reports no lock that a seal has overtaken.
+func (v *Voucher) unheard(key wire.Key) bool {
+	head, _ := v.cfg.Log.Head()
+	return !v.peers[key].heard || v.peers[key].position > head.Position
+}

@@ -1,0 +1,112 @@
+package signer
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"qmesh/internal/base/lists"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
+	"qmesh/internal/core/roster"
+)
+
+// backed reports whether a change still has a chance: somebody who signed it means it,
+// and no quorum has turned it down. A reseat stays until it is recalled.
+func (b *board) backed(h *held) bool {
+	if b.IsSaved(h.id) || slices.ContainsFunc(h.holders, func(n *chain.Node) bool { return n.Header.Reseat }) {
+		return true
+	}
+	if root, id := b.Root(h.Change); root != nil && root != h.Change {
+		return h.Cancels == id && b.Disowned(id) && b.inTheWay(b.held[id]) // otherwise the root is what admins decide
+	}
+	meant := len(lists.Without(b.Signers(h.id), b.Rejecters(h.Change, h.id))) > 0
+	return b.Decided(h.id) || meant && !b.refused(h.named)
+}
+
+// refused reports whether a quorum has turned a change down. For a removal that covers only the signers
+// whom they opposed, and proposals that were made by then, so that a new theft of the device is shown.
+func (b *board) refused(c *named) bool {
+	if !c.removal {
+		return b.TurnedDown(c.id)
+	}
+	return lists.Every(c.Remove, func(key wire.Key) bool {
+		r, _ := b.Ledger.Removal(key)
+		opposed := func(signer wire.Key) bool {
+			return len(lists.Filter(b.Ledger.WithdrawalsFor(key), func(w chain.Withdrawal) bool {
+				return !w.Renews && w.Position >= c.Base && slices.Contains(w.Opposes, signer)
+			})) >= b.Head.Roster.Authority().K
+		}
+		return !b.Ledger.Barred(key) && len(r.Signers) > 0 && lists.Every(r.Signers, opposed)
+	})
+}
+
+// unlisted returns all else that has an id: what nobody backs, and the orders that other items stand for.
+// It does not wait, but an admin can still name it, so as to reject it or to approve it.
+func (b *board) unlisted(shown map[wire.Hash]int) (items []Item) {
+	seen := map[wire.Hash]bool{}
+	put := func(c *named) {
+		if _, waits := shown[c.public]; !waits && !seen[c.public] {
+			item := newItem(b.Tip.Roster, false, c)
+			item.Stage, item.orderOnly = Displaced, c.removal
+			item.Against = adminNames(b.Head.Roster.Authority(), b.rejecters(&item))
+			b.foresee(&item, b.Tip.Roster)
+			seen[c.public], items = true, append(items, item)
+		}
+	}
+	for _, h := range b.order {
+		if !b.backed(h) && b.outstanding(h) {
+			put(h.named)
+		}
+	}
+	for _, o := range b.Ledger.Orders() {
+		put(b.removalOf(o.Keys))
+	}
+	for _, w := range b.Ledger.Withdrawals() {
+		if !lists.Every(w.Keys, b.Ledger.Barred) {
+			put(b.removalOf(w.Keys))
+		}
+	}
+	return items
+}
+
+// rejecters returns the admins whose last word is against an item.
+func (b *board) rejecters(item *Item) []wire.Key {
+	if item.pardon {
+		return nil
+	}
+	c := item.Change()
+	return b.Rejecters(&c, c.ID())
+}
+
+// foresee adds to a change of admins the removals that it would complete after r.
+func (b *board) foresee(item *Item, r *roster.Roster) {
+	c := item.Change()
+	if !c.TouchesAdmins() {
+		return
+	}
+	after, _ := r.Apply(c)
+	item.completes = b.Ledger.CompletedUnder(after.Authority())
+	var lines []string
+	for _, key := range item.completes {
+		lines = append(lines, fmt.Sprintf("cut off %s (key %s) for good, since %d admins have signed its removal and are then a quorum",
+			DeviceName(r, key), key.Short(), after.Authority().K))
+	}
+	item.Details = slices.Concat(lines, item.Details)
+	item.Summary = summarise(item.Details)
+}
+
+// lateWithdrawals tells of each removal or change that was completed with withdrawn signatures.
+func (b *board) lateWithdrawals() (notes []string) {
+	for _, o := range b.Ledger.TooLate() {
+		names := adminNames(b.Head.Roster.Authority(), o.Admins)
+		notes = append(notes, fmt.Sprintf("%s (key %s) is cut off, although %s withdrew. Its order was completed where that had not been heard, "+
+			"or by someone who ignored it. A completed order always stands, so the device must join again with new keys.",
+			DeviceName(b.Head.Roster, o.Key), o.Key.Short(), strings.Join(names, ", ")))
+	}
+	for _, o := range b.Ledger.LateChanges() {
+		notes = append(notes, fmt.Sprintf("Change %s got its quorum, although %s withdrew. The admin who decided it had not heard that, "+
+			"so it stands. To undo it, propose the opposite change.", o.Change.Short(), strings.Join(adminNames(b.Head.Roster.Authority(), o.Admins), ", ")))
+	}
+	return notes
+}

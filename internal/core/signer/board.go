@@ -1,0 +1,197 @@
+package signer
+
+import (
+	"slices"
+
+	"qmesh/internal/base/lists"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
+	"qmesh/internal/core/roster"
+	"qmesh/internal/core/signer/safety"
+)
+
+// A board adds to the view of a ledger what the planner needs: who can still
+// vote where, and which entries hold each change. It is the same for every admin.
+type board struct {
+	*safety.View
+	names names
+	tops  map[wire.Key]chain.Slot
+	held  map[wire.Hash]*held
+	order []*held // by first appearance
+	// undoable finds a held change by the nonce of the change that would undo it.
+	undoable map[[8]byte]*held
+	marked   map[[8]byte]*held // by their own nonces
+
+	// A long queue would make these cost its square if they were not remembered.
+	viability map[*chain.Node]bool
+	signers   map[*chain.Node][]wire.Key // who may sign an opener
+	queues    map[wire.Key]map[*chain.Node]bool
+}
+
+// A held change is one that an entry on the board holds.
+type held struct {
+	*named
+	holders []*chain.Node
+}
+
+// reseat reports whether a change was proposed as a reseat, and not just carried by one.
+func (h *held) reseat() bool { return h.Reseat && len(h.AddVouchers)+len(h.DropVouchers) > 0 }
+
+func read(v *safety.View, known names) *board {
+	b := &board{View: v, names: known, tops: map[wire.Key]chain.Slot{}, marked: map[[8]byte]*held{}}
+	b.held, b.undoable = make(map[wire.Hash]*held, len(b.Nodes)), make(map[[8]byte]*held, len(b.Nodes))
+	for _, n := range b.Nodes {
+		b.note(n)
+	}
+	b.count(b.Nodes...)
+	return b
+}
+
+// count takes in the votes on some of the board's entries.
+func (b *board) count(nodes ...*chain.Node) {
+	b.viability, b.signers, b.queues = map[*chain.Node]bool{}, map[*chain.Node][]wire.Key{}, map[wire.Key]map[*chain.Node]bool{}
+	for _, n := range nodes {
+		for _, v := range n.Votes {
+			b.tops[v.Admin] = safety.Higher(b.tops[v.Admin], n.Header.Slot)
+		}
+	}
+}
+
+func (b *board) note(n *chain.Node) {
+	for i, id := range n.IDs {
+		h := b.held[id]
+		if h == nil {
+			h = &held{named: b.names.of(&n.Changes[i], id)}
+			b.held[id], b.undoable[h.undo], b.marked[h.Nonce], b.order = h, h, h, append(b.order, h)
+		}
+		h.holders = append(h.holders, n)
+	}
+}
+
+func (b *board) changesAdmins(n *chain.Node) bool {
+	return n != b.Head && !n.Roster.Authority().SameAdmins(n.Judges())
+}
+
+// free returns the admins whose known votes still let them vote at a slot.
+func (b *board) free(a *roster.Authority, slot chain.Slot) []wire.Key {
+	return lists.Filter(safety.AdminKeys(a), func(key wire.Key) bool { return safety.Above(slot, b.tops[key]) })
+}
+
+// maySign returns the admins who have not voted for a candidate and still could.
+func (b *board) maySign(n *chain.Node) []wire.Key {
+	h := &n.Header
+	if keys, known := b.signers[n]; known {
+		return keys
+	}
+	keys := lists.Filter(safety.AdminKeys(n.Judges()), func(key wire.Key) bool {
+		return safety.Above(h.Slot, b.tops[key]) || !n.Voted(key) && b.behind(key)[n]
+	})
+	if !h.Opener() {
+		return keys
+	}
+	for _, other := range b.Nodes {
+		if safety.Above(other.Header.Slot, h.ParentSlot) && safety.Above(h.Slot, other.Header.Slot) &&
+			!other.Header.Reseat && !slices.Contains(h.Lists, other.Hash) {
+			keys = lists.Without(keys, safety.Voters(other))
+		}
+	}
+	b.signers[n] = slices.Clip(keys)
+	return b.signers[n]
+}
+
+// behind returns the entries of an admin's own queue to which it may go back (A1).
+func (b *board) behind(admin wire.Key) map[*chain.Node]bool {
+	queue, known := b.queues[admin]
+	if known {
+		return queue
+	}
+	queue = map[*chain.Node]bool{}
+	b.queues[admin] = queue
+	var last *chain.Node // the lowest entry of the queue so far
+	for _, n := range slices.Backward(b.Nodes) {
+		switch voted := n.Voted(admin); {
+		case last == nil && voted:
+			last = n
+		case last != nil && n.Hash == last.Header.Parent && !last.Header.Opener() && !n.Header.Reseat:
+			last, queue[n] = n, true
+		case voted:
+			if last.Header.Slot == n.Header.Slot {
+				delete(queue, last)
+			}
+			return queue
+		}
+	}
+	return queue
+}
+
+// viable reports whether enough admins are left to save a candidate. Whether
+// they still have their keys is something that only people know.
+func (b *board) viable(n *chain.Node) bool {
+	ok, known := b.viability[n]
+	if !known {
+		rest := lists.Without(b.maySign(n), b.opponents(n))
+		ok = len(n.Backers())+len(rest) >= n.Needs() && lists.Every(n.Header.Drops, func(drop wire.Hash) bool {
+			return len(b.MayDeny(rest, drop)) >= n.Shortfall(drop)
+		})
+		b.viability[n] = ok
+	}
+	return ok
+}
+
+// reach returns the admins who have signed a candidate or still could, and are not against it.
+func (b *board) reach(n *chain.Node) []wire.Key {
+	return lists.Without(append(n.Backers(), b.maySign(n)...), b.opponents(n))
+}
+
+// opponents returns the admins who are against some change in an entry.
+func (b *board) opponents(n *chain.Node) (admins []wire.Key) {
+	for _, id := range n.IDs {
+		admins = append(admins, lists.Without(b.against(n, id), admins)...)
+	}
+	return admins
+}
+
+// against returns the admins who have rejected a change in an entry, unless it is past rejecting or is undone there.
+func (b *board) against(n *chain.Node, id wire.Hash) []wire.Key {
+	h := b.held[id]
+	unasked := h.Cancels != wire.Hash{} && b.Disowned(h.Cancels) // every tool signs it, whatever its owner says
+	if b.settled(h.named) || b.undoneIn(n, h) || unasked {
+		return nil
+	}
+	return b.Rejecters(h.Change, id)
+}
+
+// publicIDs returns the ids by which admins know the changes of some entries.
+func (b *board) publicIDs(nodes ...*chain.Node) (ids []wire.Hash) {
+	for _, n := range nodes {
+		for _, id := range n.IDs {
+			ids = append(ids, b.held[id].public)
+		}
+	}
+	return ids
+}
+
+// inTheWay reports whether the next opener must account for a change, which may be nil.
+func (b *board) inTheWay(h *held) bool {
+	return h != nil && safety.Above(h.holders[len(h.holders)-1].Header.Slot, b.Base().Header.Slot)
+}
+
+// undoneIn reports whether an entry holds something that is marked as undoing a change.
+func (b *board) undoneIn(n *chain.Node, h *held) bool {
+	undo := b.marked[h.undo]
+	return undo != nil && slices.Contains(undo.holders, n)
+}
+
+// absent reports whether a change is known not to be in an entry or its ancestry.
+func (b *board) absent(h *held, from *chain.Node) bool {
+	return b.Ledger.Fate(h.id, h.Base, from.Hash) == chain.Absent
+}
+
+// target returns the change that u undoes, for as long as that is in the way.
+func (b *board) target(u *roster.Change) *held {
+	h := b.undoable[u.Nonce]
+	if !b.inTheWay(h) || !safety.Undoes(b.Base().Roster, u, h.Change) {
+		return nil
+	}
+	return h
+}

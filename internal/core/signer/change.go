@@ -1,0 +1,48 @@
+package signer
+
+import (
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/roster"
+	"qmesh/internal/core/signer/safety"
+)
+
+// ID returns the id by which admins know a change. A removal is known by its
+// keys, as its order is, so admins who each propose it approve the same thing.
+func ID(c *roster.Change) wire.Hash { return safety.ID(c) }
+
+// A named change has with it what takes hashing to find out.
+type named struct {
+	*roster.Change
+	id, public wire.Hash
+	removal    bool    // it only removes devices
+	undo       [8]byte // the nonce of the change that would undo it
+}
+
+func name(c *roster.Change, id wire.Hash) *named {
+	n := &named{Change: c, id: id, public: id, removal: c.OnlyRemoves(), undo: safety.UndoNonce(id)}
+	if n.removal {
+		n.public = safety.ID(c)
+	}
+	return n
+}
+
+// names remembers named changes by id.
+type names map[wire.Hash]*named
+
+func (known names) of(c *roster.Change, id wire.Hash) *named {
+	if known[id] == nil {
+		known[id] = name(c, id)
+	}
+	return known[id]
+}
+
+// rotates reports whether a change brings a group secret with no removal.
+func rotates(c *roster.Change) bool { return c.Secret != nil && len(c.Remove) == 0 }
+
+func plain(changes []*named) []roster.Change {
+	list := make([]roster.Change, len(changes))
+	for i, c := range changes {
+		list[i] = *c.Change
+	}
+	return list
+}

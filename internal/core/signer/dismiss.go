@@ -1,0 +1,22 @@
+package signer
+
+import (
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/roster"
+)
+
+// FalseAlarm returns the item to reject when the owner dismisses a report on a key, if anyone's signature counts
+// against it. That takes back the owner's own, on this key alone, and shows the other admins that it is against.
+func (s *Session) FalseAlarm(key wire.Key) (item Item, signed bool) {
+	r, _ := s.Ledger.Removal(key)
+	if len(r.Signers) == 0 || s.Ledger.Barred(key) {
+		return Item{}, false
+	}
+	c := roster.Change{Base: s.Head.Header.Position, Remove: []wire.Key{key}}
+	for _, waiting := range s.Survey().Waiting {
+		if waiting.id == ID(&c) {
+			return waiting, true
+		}
+	}
+	return newItem(s.Head.Roster, false, name(&c, c.ID())), true
+}

@@ -1,0 +1,239 @@
+package signer
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"qmesh/internal/base/lists"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/account"
+	"qmesh/internal/core/chain"
+	"qmesh/internal/core/signer/safety"
+)
+
+// explain fills in an item's stage, who has signed, what happened and what to do.
+func (b *board) explain(item *Item, holders []*chain.Node) {
+	a := b.Head.Roster.Authority()
+	item.Stage, item.Needs, item.Signed, item.Next = Displaced, a.K, []string{}, "qmesh approve "+item.ID
+	var signers []wire.Key
+	for _, n := range holders {
+		signers = append(signers, lists.Without(safety.Voters(n), signers)...)
+	}
+	item.Binding = item.Reseat && b.binding(holders)
+	best := b.bestHolder(holders)
+	if best != nil {
+		a = best.Judges()
+		item.Needs, item.Signed = best.Needs(), adminNames(a, best.Backers())
+		signers = lists.Without(signers, best.Backers())
+	}
+	switch {
+	case best == nil:
+		b.explainDisplaced(item, holders)
+	case best.Saved:
+		item.Stage, item.Next, signers = Saved, "", nil
+		if item.Reseat {
+			a = best.Roster.Authority()
+		}
+		item.say("It is saved, and takes effect once %d of the %d vouchers can reach each other and seal it.", a.Q(), len(a.Sealers()))
+	case best.Header.Reseat:
+		item.Stage = Waiting
+		if b.explainReseat(item, best); best.Header.Confirms() {
+			signers = nil
+		}
+	default:
+		item.Stage = Waiting
+		b.explainWaiting(item, best)
+	}
+	if against := b.rejecters(item); len(against) > 0 && item.Stage != Saved {
+		item.Against, signers = adminNames(b.Head.Roster.Authority(), against), lists.Without(signers, against)
+		item.say("Rejected by %s.", list(item.Against))
+	}
+	item.Earlier = adminNames(a, signers)
+	if len(signers) > 0 {
+		item.say("%s signed it before it moved, and must sign again to count.", list(item.Earlier))
+	}
+	if c := item.Change(); !item.pardon && item.Stage != Saved && b.Ledger.Fate(item.id, c.Base, b.Head.Hash) == chain.Unknown && !c.OnlyRemoves() {
+		item.say("This device cannot tell whether it has landed before. Let it catch up, or propose the change afresh.")
+		item.Next = ""
+	}
+	b.countOrder(item)
+}
+
+func (i *Item) say(format string, args ...any) {
+	i.Notes = append(i.Notes, fmt.Sprintf(format, args...))
+}
+
+// bestHolder returns the entry through which a change is likeliest to land, if there is one.
+func (b *board) bestHolder(holders []*chain.Node) *chain.Node {
+	for _, n := range slices.Backward(b.Ancestry(b.Base())) {
+		if n.Saved && slices.ContainsFunc(holders, func(h *chain.Node) bool { return b.Extends(n, h) }) {
+			return n
+		}
+	}
+	for _, n := range b.Motions() {
+		if slices.ContainsFunc(holders, func(h *chain.Node) bool { return holders[0].Header.Motion() && b.Extends(n, h) }) && b.Stands(n, b.Head) {
+			if b.Proven(n, safety.Trust) {
+				return b.Confirmation(n)
+			}
+			return n
+		}
+	}
+	live := lists.Filter(holders, func(n *chain.Node) bool {
+		line := b.Line(n)
+		return line != nil && lists.Every(line, b.viable)
+	})
+	if live == nil {
+		return nil
+	}
+	return slices.MaxFunc(live, func(x, y *chain.Node) int {
+		return cmp.Or(cmp.Compare(x.Header.Slot.Term, y.Header.Slot.Term), cmp.Compare(len(x.Votes), len(y.Votes)))
+	})
+}
+
+func (b *board) explainDisplaced(item *Item, holders []*chain.Node) {
+	split := slices.ContainsFunc(holders, func(n *chain.Node) bool { return b.Line(n) != nil })
+	switch {
+	case b.Frozen:
+		item.say("It can be logged with the thaw, or after it.")
+	case item.Reseat && slices.ContainsFunc(holders, func(n *chain.Node) bool { return n.Roster != nil }):
+		item.say("The admins have called it off. Approving it proposes it again.")
+	case len(holders) == 0:
+		item.say("No entry holds it yet.")
+	case slices.ContainsFunc(holders, func(n *chain.Node) bool { return n.Saved && !n.Void }):
+		item.say("It is saved and will not be lost, but another entry took its place, so a quorum must sign it again.")
+	case slices.ContainsFunc(holders, func(n *chain.Node) bool { return n.Void }):
+		item.say("The admins have changed since it was signed, so it needs approval again.")
+	case split:
+		item.say("Admins signed different changes at the same time, and too few are left to save this one. Nobody is at fault.")
+		item.Next = "qmesh approve --all"
+	default:
+		item.say("Another change was saved first. Approving this one proposes it again.")
+	}
+}
+
+// binding reports whether a reseat in some entries is being confirmed, and can be finished or cannot be recalled.
+func (b *board) binding(holders []*chain.Node) bool {
+	return slices.ContainsFunc(b.Motions(), func(m *chain.Node) bool {
+		c := b.Confirmation(m)
+		if len(c.Votes) == 0 || !b.Stands(m, b.Head) || !slices.ContainsFunc(holders, func(n *chain.Node) bool { return b.Extends(m, n) }) {
+			return false
+		}
+		all := safety.AdminKeys(c.Judges())
+		return b.Ledger.Carried(m) && b.slack(c, all, safety.Distrust) > 0 || b.Disproof(c, all, safety.Distrust) <= 0
+	})
+}
+
+func (b *board) explainReseat(item *Item, n *chain.Node) {
+	a, motion := n.Judges(), n
+	if n.Header.Confirms() {
+		motion = b.Parent(n)
+	}
+	parent := b.Parent(motion)
+	switch {
+	case n.Header.Confirms() && b.Proven(motion, safety.Distrust):
+		item.say("%d admins have agreed to the reseat. Now %d must confirm it, by approving it again.", len(motion.Votes), a.K)
+	case n.Header.Confirms():
+		item.say("%d admins have agreed to the reseat, but if one of them lies, the old vouchers may have sealed an entry that it passes over. "+
+			"More admins' approvals may settle that.", len(motion.Votes))
+	case len(n.Votes) >= n.Needs():
+		item.say("It passes over an entry that the old vouchers may have sealed. Approving all that waits lets it follow that entry instead.")
+		item.Next = "qmesh approve --all"
+	default:
+		item.say("A reseat takes two rounds: %d admins agree to it, and then %d confirm it.", n.Needs(), a.K)
+	}
+	if b.recalled(motion) && !item.Binding {
+		item.say("Some admins are calling it off. To join them, run 'qmesh reject %s'.", item.ID)
+	}
+	for _, id := range b.publicIDs(append(b.Adopts(parent), motion)...) {
+		if id != item.id {
+			item.say("It goes together with or after %s.", id.Short())
+			item.Next = "qmesh approve --all"
+			break
+		}
+	}
+}
+
+func (b *board) explainWaiting(item *Item, n *chain.Node) {
+	line, a := b.Line(n), n.Judges()
+	if ahead := line[:len(line)-1]; len(ahead) > 0 {
+		item.say("It is queued behind %s.", b.someOf(item, 0, ahead...))
+		item.Next = "qmesh approve --all"
+	}
+	if others := b.someOf(item, 1, n); others != "" {
+		item.say("One signature covers it together with %s. To go without, reject that, or approve only this and then once more.", others)
+		item.Next = "qmesh approve --all"
+	}
+	item.queued = len(n.Backers()) >= n.Needs() && len(line) > 1
+	if item.queued {
+		item.say("It has its signatures, and lands as soon as what is ahead of it does. "+
+			"To go ahead instead, %d admins approve it again, and what it passes must be signed again too.", n.Needs())
+	}
+	if slices.ContainsFunc(b.Nodes, func(o *chain.Node) bool {
+		return o != line[0] && o.Header.Slot == line[0].Header.Slot && b.Line(o) != nil
+	}) {
+		item.say("Admins signed another change at the same time. Nobody is at fault, and approving both joins them.")
+		item.Next = "qmesh approve --all"
+	}
+	rest := b.maySign(n)
+	if short := n.Needs() - len(n.Votes); short > 0 && len(n.Votes)+len(rest) < len(a.Admins) {
+		item.say("Only %s can still sign it here. Any other admin who approves it starts a new round, at the latest by approving it twice.", list(adminNames(a, rest)))
+	}
+	for _, drop := range line[0].Header.Drops {
+		short, deniers := line[0].Shortfall(drop), list(adminNames(a, b.MayDeny(b.maySign(line[0]), drop)))
+		if short > 0 && b.held[drop] != nil {
+			item.say("It passes over %s, so it needs %d more from admins who never signed that: %s. "+
+				"If they cannot, approve that too, have its signers or a quorum reject it, or run 'qmesh reject --undo %[1]s'.", drop.Short(), short, deniers)
+		}
+	}
+}
+
+// someOf names the first change in some entries that is not an item's own, and counts the rest. Own is how many are the item's.
+func (b *board) someOf(item *Item, own int, nodes ...*chain.Node) string {
+	first, count := "", -own
+	for _, n := range nodes {
+		for _, id := range n.IDs {
+			h := b.held[id]
+			if cancelled := h.Cancels != (wire.Hash{}) || b.undoneIn(n, h); cancelled && h.public != item.id {
+				continue // it needs nobody's approval
+			}
+			if count++; first == "" && h.public != item.id {
+				first = h.public.Short()
+			}
+		}
+	}
+	if count > 1 {
+		return fmt.Sprintf("%s and %d more", first, count-1)
+	}
+	return first
+}
+
+// countOrder reports on the least signed of the keys that an item removes.
+func (b *board) countOrder(item *Item) {
+	keys := item.Change().Remove
+	if len(keys) == 0 {
+		return
+	}
+	a := b.Head.Roster.Authority()
+	item.Order = &OrderCount{Needs: a.K, Signed: []string{}, Complete: true}
+	var removals []chain.Removal
+	for _, key := range keys {
+		item.Order.Complete = item.Order.Complete && b.Ledger.Barred(key)
+		if r, waits := b.Ledger.Removal(key); waits {
+			removals = append(removals, r)
+		}
+	}
+	if len(removals) > 0 {
+		least := slices.MinFunc(removals, func(x, y chain.Removal) int { return len(x.Signers) - len(y.Signers) })
+		told := account.Now(b.Ledger, least.Key)
+		if item.Order.Signed, item.Order.Withdrew = told.Names(), told.Withdrew; len(told.Withdrew) > 0 {
+			item.say("%s had signed its order, and withdrew.", list(told.Withdrew))
+		}
+	}
+	switch {
+	case slices.ContainsFunc(removals, func(r chain.Removal) bool { return r.Outdated }):
+		item.say("Admins who have since retired signed its order, so it is in force only where it is held. It needs approval again.")
+	case item.Order.Complete:
+		item.say("The removal is in force on this device, and its entry in the log is outstanding. See 'qmesh receipts' for the others.")
+	}
+}

@@ -1,0 +1,208 @@
+package signer_test
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"qmesh/internal/base/lists"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
+	"qmesh/internal/core/roster"
+	"qmesh/internal/core/signer"
+	"qmesh/internal/core/signer/safety"
+)
+
+var quorums = flag.Uint64("quorums", 300, "how many seeds TestAnyFiveApprovalsLandAChange tries")
+
+// A printed change is one whose id a command gave to its proposer.
+type printed struct {
+	id   string
+	keys []wire.Key // those that it removes
+	done func() bool
+}
+
+// Nine admins propose, approve and reject at three desks that are seldom in touch. Then any five approve any id that was printed.
+// They decide nothing else, except a change that one of them has signed, which may be saved where they cannot see.
+func TestAnyFiveApprovalsLandAChange(t *testing.T) {
+	const patience = 4
+	var rounds [patience + 1]atomic.Int64
+	for seed := range *quorums {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			w, rng := newWorld(t, 9, 0), rand.New(rand.NewPCG(seed, 6))
+			open := lists.Filter(w.muddle(rng), func(p printed) bool {
+				cutOff := len(p.keys) > 0 && lists.Every(p.keys, w.mesh.Barred) // other orders may have done that, under other ids
+				return !cutOff && !p.done() && !w.cancelled(p.id)
+			})
+			if len(open) == 0 {
+				t.Skip("everything has landed")
+			}
+			goal, five := open[rng.IntN(len(open))], []int{}
+			for _, admin := range rng.Perm(8)[:5] {
+				five = append(five, 1+admin)
+			}
+			round, verdicts := 0, map[string]bool{goal.id: true}
+			for ; !goal.done() && !w.cancelled(goal.id); round++ {
+				if round == patience {
+					t.Fatalf("admins %v cannot land %s\n%s", five, goal.id, w)
+				}
+				for _, admin := range five {
+					if !goal.done() && !w.decide(admin, goal.id, true) && !w.cancelled(goal.id) {
+						t.Fatalf("admin%d does not know %s\n%s", admin, goal.id, w)
+					}
+				}
+				if round > 0 && !goal.done() {
+					w.decideObstacles(rng, five, verdicts)
+				}
+			}
+			w.expect()
+			rounds[round].Add(1)
+		})
+	}
+	t.Cleanup(func() {
+		for i := 1; i <= patience; i++ {
+			t.Logf("%d changes needed %d approvals from each admin", rounds[i].Load(), i)
+		}
+	})
+}
+
+// One of the five has signed a wider removal, behind a rival, and so cannot sign where the others did.
+func TestACompleteRemovalIsLoggedPastAWiderOne(t *testing.T) {
+	w := newWorld(t, 9, 0)
+	site, wider := w.mesh.Clone(), w.remove("clinic-1-device-1")
+	wider.Remove = append(wider.Remove, w.org.Key("clinic-1-device-2"))
+	w.propose(9, site, w.add("rival"))
+	w.propose(5, site, wider)
+	id := w.propose(1, w.mesh, w.remove("clinic-1-device-1"))
+	w.approve(w.mesh, id, 2, 3, 4)
+	w.sync(site)
+	for range 3 {
+		for admin := 1; admin <= 5; admin++ {
+			w.decide(admin, id, true)
+		}
+	}
+	w.expect("-clinic-1-device-1", "clinic-1-device-2")
+}
+
+// muddle plays a random history, and then lets all the desks meet.
+func (w *world) muddle(rng *rand.Rand) (ids []printed) {
+	desks := []*chain.Ledger{w.mesh, w.mesh, w.mesh.Clone(), w.mesh.Clone()}
+	for step := range 3 + rng.IntN(25) {
+		at := desks[rng.IntN(len(desks))]
+		if rng.IntN(4) == 0 {
+			w.sync(at)
+		}
+		s := w.begin(1+rng.IntN(9), at)
+		if s.IsAdmin() != nil {
+			continue
+		}
+		waiting, made := s.Survey().Waiting, signer.Item{}
+		c, done := w.someChange(rng, step)
+		switch choice := rng.IntN(10); {
+		case choice < 3 || len(waiting) == 0:
+			if item, err := s.Prepare(signer.Proposal{Change: c}); err == nil {
+				w.must(s.Approve(item))
+				made = item
+			}
+		case choice < 5:
+			if item := waiting[rng.IntN(len(waiting))]; !item.Settled() && item.Rejectable() == nil {
+				s.Reject(item)
+			}
+		case choice < 9:
+			w.must(s.Approve(waiting[rng.IntN(len(waiting))]))
+		default:
+			w.must(s.Approve(waiting...))
+		}
+		if held := w.finish(s, at, signer.Options{}); made.ID != "" && (held == nil || s.Published(made)) {
+			for _, id := range s.IDs(made) {
+				ids = append(ids, w.printed(at, id, c, done))
+			}
+		}
+	}
+	w.sync(desks...)
+	return ids
+}
+
+// printed allows for an id that names only a part of a removal.
+func (w *world) printed(at *chain.Ledger, id string, c roster.Change, done func() bool) printed {
+	for _, o := range at.Orders() {
+		if chain.RemovalID(o.Keys).Short() == id {
+			return printed{id, o.Keys, func() bool { return safety.Removed(w.mesh.Roster(), o.Keys...) }}
+		}
+	}
+	return printed{id, c.Remove, done}
+}
+
+// someChange returns an addition, a removal of one or two of three devices, or the retirement of admin9, and a test of whether it has landed.
+func (w *world) someChange(rng *rand.Rand, step int) (c roster.Change, done func() bool) {
+	switch name := fmt.Sprint("d", step); rng.IntN(8) {
+	case 0:
+		c = roster.Change{Networks: []roster.NetworkEdit{{Name: name}}, DropAdmins: []wire.Key{w.key(9).Public()}}
+		return c, func() bool { _, ok := w.mesh.Roster().Network(name); return ok }
+	case 1, 2, 3:
+		for _, i := range rng.Perm(3)[:1+rng.IntN(2)] {
+			c.Remove = append(c.Remove, w.org.Key(fmt.Sprint("clinic-1-device-", 1+i)))
+		}
+		return c, func() bool { return safety.Removed(w.mesh.Roster(), c.Remove...) }
+	default:
+		return w.add(name), func() bool { return w.has(name) }
+	}
+}
+
+// cancelled reports whether the log holds a change as cancelled, which its id then shows.
+func (w *world) cancelled(id string) bool {
+	for position := range w.mesh.Head().Header.Position {
+		record, _ := w.mesh.Record(position + 1)
+		body, err := record.Entry.Open()
+		w.must(err)
+		if slices.ContainsFunc(body.Changes, func(c roster.Change) bool { return c.Cancels.Short() == id }) {
+			return true
+		}
+	}
+	return false
+}
+
+// decide is "approve ID" or "reject ID". It reports whether the admin's desk knows the id.
+func (w *world) decide(admin int, id string, yes bool) bool {
+	s := w.begin(admin, w.mesh)
+	sit := s.Survey()
+	known := append(sit.Waiting, sit.Abandoned...)
+	i := slices.IndexFunc(known, func(item signer.Item) bool { return item.ID == id })
+	switch {
+	case i < 0:
+		return false
+	case yes:
+		w.must(s.Approve(known[i]))
+	case !known[i].Settled() && known[i].Rejectable() == nil:
+		s.Reject(known[i])
+	}
+	_ = w.finish(s, w.mesh, signer.Options{})
+	return true
+}
+
+// decideObstacles has five admins all approve, or all reject, each change in the way that one of them has signed.
+func (w *world) decideObstacles(rng *rand.Rand, five []int, verdicts map[string]bool) {
+	var keys []wire.Key
+	for _, admin := range five {
+		keys = append(keys, w.key(admin).Public())
+	}
+	view := safety.Read(w.mesh)
+	for _, n := range view.Nodes {
+		for _, c := range n.Changes {
+			signers, id := safety.Voters(n), signer.ID(&c).Short()
+			_, decided := verdicts[id]
+			alone := c.OnlyRemoves() && len(view.Signers(c.ID())) == 1
+			if decided || alone || c.Cancels != (wire.Hash{}) || len(lists.Among(signers, keys)) == 0 || !safety.Above(n.Header.Slot, view.Head.Header.Slot) {
+				continue
+			}
+			verdicts[id] = rng.IntN(2) == 0
+			for _, admin := range five {
+				w.decide(admin, id, verdicts[id])
+			}
+		}
+	}
+}

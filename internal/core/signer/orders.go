@@ -1,0 +1,88 @@
+package signer
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"qmesh/internal/base/lists"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
+)
+
+// signOrders signs the withdrawals and the orders of the approved removals, which wait for no entry.
+func (s *Session) signOrders() error {
+	err := s.rules.SignOrders(s.rules.Retiring() && s.wantsReseat())
+	if s.View != s.rules.View {
+		s.look()
+	}
+	return err
+}
+
+// Rejectable refuses a cancellation. No entry can follow a rejected change without it, so rejecting both would stop the log.
+func (i Item) Rejectable() error {
+	if i.Change().Cancels != (wire.Hash{}) {
+		return fmt.Errorf("%w: %s changes nothing, and only clears a rejected change out of the way", ErrNoEffect, i.ID)
+	}
+	return nil
+}
+
+// Reject takes back the owner's approval, or withholds it. Sign then signs the withdrawal.
+func (s *Session) Reject(item Item) {
+	changes := slices.Clip(item.changes)
+	for _, h := range s.order { // several proposals of one removal share its id
+		if h.removal && h.public == item.id {
+			changes = append(changes, *h.Change)
+		}
+	}
+	s.rules.Reject(item.id, changes...)
+	s.look()
+}
+
+// IDs returns what the other admins are to approve, once this one has signed an item. That is its id, unless it is
+// a removal that no entry holds and whose keys were signed apart. Then only the parts have ids at other desks.
+func (s *Session) IDs(item Item) (ids []string) {
+	c := item.Change()
+	if !c.OnlyRemoves() || slices.ContainsFunc(s.order, func(h *held) bool { return h.public == item.id }) {
+		return []string{item.ID}
+	}
+	for _, o := range s.Ledger.Orders() {
+		if id := chain.RemovalID(o.Keys); id == item.id {
+			return []string{item.ID}
+		} else if o.SignedBy(s.rules.Self) && len(lists.Without(o.Keys, c.Remove)) == 0 {
+			ids = append(ids, id.Short())
+		}
+	}
+	if ids == nil { // it is in the log
+		return []string{item.ID}
+	}
+	return ids
+}
+
+// maxHandover bounds the keys that an entry hands over for admins other than its proposer.
+const maxHandover = 4096
+
+// handOver names the removals that the entry's voters have signed, so that they can all vote for it.
+// It takes those with the fewest first: one who signs thousands only keeps itself from voting.
+func (s *Session) handOver(p *chain.Proposal) {
+	p.Handover, p.Signed = s.rules.SignedRemovals(), nil
+	orders, size := s.Ledger.Orders(), map[wire.Key]int{}
+	for _, o := range orders {
+		for _, sig := range o.Sigs {
+			size[sig.Admin] += len(o.Keys)
+		}
+	}
+	delete(size, s.rules.Self)
+	bySize := func(a, b wire.Key) int { return cmp.Or(cmp.Compare(size[a], size[b]), a.Compare(b)) }
+	named, room := map[wire.Key]bool{s.rules.Self: true}, maxHandover
+	for _, admin := range slices.SortedFunc(maps.Keys(size), bySize) {
+		room -= size[admin]
+		named[admin] = room >= 0
+	}
+	for _, o := range orders {
+		if o.Sigs = lists.Filter(o.Sigs, func(sig chain.Signature) bool { return named[sig.Admin] }); len(o.Sigs) > 0 {
+			p.Handover, p.Signed = append(p.Handover, o.Keys...), append(p.Signed, o)
+		}
+	}
+}

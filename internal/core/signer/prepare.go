@@ -1,0 +1,223 @@
+package signer
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"qmesh/internal/base/lists"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
+	"qmesh/internal/core/roster"
+	"qmesh/internal/core/secret"
+	"qmesh/internal/core/signer/safety"
+)
+
+// ErrNoEffect refuses a proposal that would leave everything as it is.
+const ErrNoEffect wire.Refusal = "no-effect"
+
+// A Proposal is a new change, with what the owner says about its circumstances.
+type Proposal struct {
+	// Change needs no Nonce or Base. An empty Secret asks for a rotation.
+	Change roster.Change
+	// Reseat has the new vouchers seal the change, because the old ones are gone.
+	Reseat bool
+	// Stolen removes vouchers even if too few are left to seal or grant leases.
+	Stolen bool
+}
+
+// Prepare returns the item to approve so as to make a change: one that already
+// waits if it does the same, or else a new one. It refuses a change that would
+// not do what it says.
+func (s *Session) Prepare(p Proposal) (Item, error) {
+	p.Change.Reseat = p.Reseat
+	if !p.Reseat && p.Change.Merges() { // a reseat names its vouchers whatever else waits
+		p.Change.Seen = s.Head.Roster.Stamp()
+		p.Change.Follows = s.overridden(p.Change)
+	}
+	c, want, asked := p.Change, safety.Intent(p.Change), name(&p.Change, wire.Hash{})
+	sit := s.Survey()
+	if !asked.removal { // a change that its signers took back may still stand in the way of a new one
+		sit.Waiting = append(sit.Waiting, lists.Filter(sit.Abandoned, func(item Item) bool { return !s.TurnedDown(item.id) })...)
+	}
+	// Asking for the quorum that a replacement ends with is asking to finish it.
+	if seat, due := s.Seating(); due && want == safety.Intent(roster.Change{Quorum: new(0), Seen: c.Seen}) && changesNothing(s.Roster(), c) {
+		want = safety.Intent(seat)
+	}
+	for _, item := range sit.Waiting {
+		other := item.Change()
+		same := item.id == asked.public || (!asked.removal && !item.pardon && safety.Intent(other) == want)
+		// Nobody can sign a reseat that is older than the history in hand, and that history may be gone.
+		same = same && (!item.Reseat || s.Ledger.Fate(other.ID(), other.Base, s.Head.Hash) != chain.Unknown)
+		if same && item.Reseat == p.Reseat && !s.overtaken(&other) && !s.overruled(other) {
+			item.asked = true
+			return item, nil
+		}
+	}
+	before := s.Head.Roster // a removal is judged by this, since approving it twice is no mistake
+	if !asked.removal {
+		before = s.Roster()
+	}
+	if err := s.vet(p, before); err != nil {
+		return Item{}, err
+	}
+	if _, err := io.ReadFull(s.rand, c.Nonce[:]); err != nil {
+		return Item{}, err
+	}
+	c.Base = s.Head.Header.Position
+	if !s.now.IsZero() && s.Head.Roster.Format() >= 2 {
+		c.Made = s.now.UnixMilli()
+	}
+	if err := s.addSecret(&c); err != nil {
+		return Item{}, err
+	}
+	item := newItem(before, p.Reseat, name(&c, c.ID()))
+	item.fresh, item.asked = true, true
+	s.foresee(&item, before)
+	return item, nil
+}
+
+// Reseating returns the change after which the vouchers are keys, whichever of the waiting changes land before it.
+func (s *Session) Reseating(keys []wire.Key) roster.Change {
+	known := slices.Clone(s.Head.Roster.Authority().Vouchers)
+	for _, c := range s.approvals {
+		known = append(known, c.AddVouchers...)
+	}
+	for _, h := range s.order {
+		known = append(known, h.AddVouchers...)
+	}
+	slices.SortFunc(known, wire.Key.Compare)
+	c := roster.Change{AddVouchers: keys, DropVouchers: lists.Without(slices.Compact(known), keys)}
+	if s.Roster().Authority().WantM > len(keys) || s.Tip.Roster.Authority().WantM > len(keys) {
+		c.M = new(0)
+	}
+	return c
+}
+
+// overtaken reports whether the owner approved c and then something that may
+// reverse it, so that asking for c again means a new change.
+func (s *Session) overtaken(c *roster.Change) bool {
+	id := c.ID()
+	i := slices.IndexFunc(s.approvals, func(a *named) bool { return a.id == id })
+	return i >= 0 && i < len(s.approvals)-1 && len(c.Add)+len(c.Remove) == 0
+}
+
+// overridden returns the saved changes that a new one must name, because it is meant to reverse them.
+func (s *Session) overridden(c roster.Change) (ids []wire.Hash) {
+	if s.Tip == s.Head || c.Seen == 0 {
+		return nil
+	}
+	_, problems := s.Tip.Roster.Apply(c)
+	if err := errors.Join(problems...); !errors.Is(err, roster.ErrOverruled) && !errors.Is(err, roster.ErrOverrules) {
+		return nil
+	}
+	for n := s.Tip; n != nil && n != s.Head; n = s.Ledger.Node(n.Header.Parent) {
+		for i := range n.Changes {
+			if n.Changes[i].Seen > 0 && s.Tip.Roster.Related(&c, &n.Changes[i]) {
+				ids = append(ids, n.IDs[i])
+			}
+		}
+	}
+	return ids
+}
+
+// overruled reports whether a saved change has spoilt one that waits, so that only a new one would do the same.
+func (s *Session) overruled(c roster.Change) bool {
+	_, problems := s.Tip.Roster.Apply(c)
+	return slices.ContainsFunc(problems, func(err error) bool { return wire.Reason(err) == roster.ErrOverruled })
+}
+
+// changesNothing reports whether r is already as a change would make it. The precedent that a stamp leaves does not count.
+func changesNothing(r *roster.Roster, c roster.Change) bool {
+	c.Seen = 0
+	after, _ := r.Apply(c)
+	return after.Root() == r.Root()
+}
+
+func (s *Session) vet(p Proposal, before *roster.Roster) error {
+	c := &p.Change
+	// Only an accepted switch counts, since an opener may drop any other and carry c.
+	if err := s.Head.Roster.CheckFormat(c); err != nil {
+		return err
+	}
+	after, problems := before.Apply(*c)
+	if p.Stolen {
+		problems = lists.Filter(problems, func(err error) bool { return wire.Reason(err) != roster.ErrLockout })
+	}
+	if c.Replaces != (wire.Key{}) { // the old device's removal may be waiting too
+		problems = slices.DeleteFunc(problems, removedTwice)
+	}
+	was, now := before.Authority(), after.Authority()
+	left := lists.Filter(lists.Without(was.Sealers(), c.Remove), func(key wire.Key) bool { return !s.Ledger.Barred(key) })
+	switch {
+	case len(problems) > 0:
+		return problems[0]
+	case !p.Reseat && len(c.Add)+len(c.Remove) == 0 && changesNothing(before, *c): // an ordinary entry may have carried the same change
+		return fmt.Errorf("%w: that is already so", ErrNoEffect)
+	case !c.OnlyRemoves() && s.backlog()+len(wire.Encode(c)) > maxBacklog:
+		return fmt.Errorf("%w: at most %d KiB of changes may wait at once, which is about 15,000 devices", wire.ErrOversized, maxBacklog>>10)
+	case len(c.DropAdmins) > 0 && now.WantK > len(now.Admins):
+		return fmt.Errorf("%w: this leaves %d admins, and the quorum is %d", roster.ErrLockout, len(now.Admins), now.WantK)
+	case len(lists.Among(c.Remove, was.Sealers())) > 0 && len(left) < was.Q() && !p.Stolen && !p.Reseat:
+		return fmt.Errorf("%w: this leaves %d vouchers, and sealing it takes %d", roster.ErrLockout, len(left), was.Q())
+	}
+	return nil
+}
+
+func removedTwice(err error) bool {
+	p, ok := errors.AsType[*roster.Problem](err)
+	return ok && p.RemovedTwice()
+}
+
+// maxBacklog leaves one opener room to carry all that waits, also after a race.
+const maxBacklog = chain.MaxBody / 2
+
+func (s *Session) backlog() (bytes int) {
+	for _, h := range s.order {
+		if safety.Above(h.holders[len(h.holders)-1].Header.Slot, s.Tip.Header.Slot) {
+			bytes += len(wire.Encode(h.Change))
+		}
+	}
+	return bytes
+}
+
+// addSecret gives a removal or a rotation a fresh group secret.
+func (s *Session) addSecret(c *roster.Change) error {
+	if len(c.Remove) == 0 && c.Secret == nil {
+		return nil
+	}
+	var fresh secret.Secret
+	if _, err := io.ReadFull(s.rand, fresh[:]); err != nil {
+		return err
+	}
+	vouchers := slices.Concat(s.Tip.Roster.Authority().Vouchers, c.AddVouchers)
+	vouchers = lists.Filter(lists.Without(vouchers, slices.Concat(c.Remove, c.DropVouchers)), func(key wire.Key) bool {
+		return !s.rules.Doomed(key) && !s.Ledger.Barred(key)
+	})
+	envelope, err := s.wrap(s.Ledger.Scope(), fresh, vouchers)
+	c.Secret = &envelope
+	return err
+}
+
+// PrepareUndo returns the item that carries an unwanted change and cancels it.
+func (s *Session) PrepareUndo(item Item) (Item, error) {
+	if len(item.changes) == 0 || !safety.Undoable(&item.changes[0]) || item.Reseat {
+		return Item{}, fmt.Errorf("%w: a removal, a pardon, a reseat or a change of format cannot be undone", roster.ErrInvalid)
+	}
+	u := safety.Undo(s.Base().Roster, &item.changes[0])
+	if err := s.addSecret(&u); err != nil {
+		return Item{}, err
+	}
+	undo := newItem(s.Head.Roster, false, name(&u, u.ID()))
+	undo.undo(s.Head.Roster, &item.changes[0])
+	return undo, nil
+}
+
+// PreparePardon returns the item that pardons a convicted admin.
+func (s *Session) PreparePardon(admin wire.Key) (Item, error) {
+	if !slices.Contains(s.Ledger.Convicted(), admin) {
+		return Item{}, fmt.Errorf("%w: there is no proof against %s", ErrNoEffect, AdminName(s.Head.Roster.Authority(), admin))
+	}
+	return s.pardonItem(admin), nil
+}

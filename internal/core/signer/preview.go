@@ -1,0 +1,208 @@
+package signer
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/policy"
+	"qmesh/internal/core/roster"
+)
+
+// previewed is how many devices or rules a preview names in one place.
+const previewed = 10
+
+// Preview says how access would differ if c landed after r, beyond what
+// Describe says, and where c would not do as it says. It also returns the roster after c.
+func Preview(r *roster.Roster, c roster.Change) (lines []string, after *roster.Roster) {
+	after, problems := r.Apply(c)
+	p := previewer{before: r, after: after}
+	for _, edit := range c.Networks {
+		p.network(edit.Name)
+	}
+	previewEach(&p, c.Remove, p.removal)
+	if c.Replaces != (wire.Key{}) {
+		previewEach(&p, c.Add, p.replacement)
+		problems = slices.DeleteFunc(problems, removedTwice)
+	}
+	previewEach(&p, c.Add, func(m roster.Member) { p.member(m.Key) })
+	previewEach(&p, c.Edit, func(e roster.MemberEdit) { p.member(e.Key) })
+	p.newNetworks(c)
+	p.subnets()
+	for _, problem := range problems[:min(len(problems), previewed)] {
+		for _, line := range problemLines(after, problem) {
+			p.say("WARNING: %s", line)
+		}
+	}
+	if len(problems) > previewed {
+		p.say("WARNING: %d more parts would not be done as written", len(problems)-previewed)
+	}
+	return p.lines, after
+}
+
+// problemLines puts in words a problem that Apply returned.
+func problemLines(r *roster.Roster, problem error) (lines []string) {
+	if reason := wire.Reason(problem); reason != roster.ErrOverruled && reason != roster.ErrOverrules {
+		return []string{problem.Error()}
+	}
+	for _, line := range DescribeNote(r, roster.Notes([]error{problem})[0]) {
+		lines = append(lines, line.Text)
+	}
+	return lines
+}
+
+type previewer struct {
+	before, after *roster.Roster
+	lines         []string
+}
+
+func (p *previewer) say(format string, args ...any) {
+	p.lines = append(p.lines, fmt.Sprintf(format, args...))
+}
+
+// previewEach stops saying once a screen is full, and counts the rest.
+func previewEach[T any](p *previewer, parts []T, preview func(T)) {
+	const screen = 4 * previewed
+	for i, part := range parts {
+		if len(p.lines) >= screen {
+			p.say("and likewise for %d more devices", len(parts)-i)
+			return
+		}
+		preview(part)
+	}
+}
+
+func some(names []string) string {
+	slices.Sort(names)
+	if len(names) > previewed {
+		return fmt.Sprintf("%s and %d more", strings.Join(names[:previewed], ", "), len(names)-previewed)
+	}
+	return strings.Join(names, ", ")
+}
+
+func (p *previewer) network(name string) {
+	was, _ := p.before.Network(name)
+	now, _ := p.after.Network(name)
+	for _, rule := range was.Rules {
+		if wider, ok := now.Covers(rule); ok && !slices.ContainsFunc(now.Rules, rule.Equal) {
+			p.say("%s stays allowed, by the rule %s", policy.FormatRule(p.before, rule), policy.FormatRule(p.after, wider))
+		}
+	}
+	for _, rule := range now.Rules {
+		if rule.From.AnyNetwork && !slices.ContainsFunc(was.Rules, rule.Equal) {
+			p.say("network:* lets in members of all %d networks, and of every network that is added later", len(p.after.Networks()))
+			break
+		}
+	}
+	if now.Open() || slices.EqualFunc(was.Rules, now.Rules, roster.Rule.Equal) && was.Closed == now.Closed {
+		return
+	}
+	var members int
+	var unreachable []string
+	for m := range p.after.Members() {
+		if !m.In(name) {
+			continue
+		}
+		if members++; admits(was, m) && !admits(now, m) {
+			unreachable = append(unreachable, m.Name)
+		}
+	}
+	if was.Open() && members > 0 {
+		p.say("WARNING: %s has no rules now, so its %d members reach each other freely. This blocks all other traffic between them, ping included", name, members)
+	}
+	if unreachable != nil {
+		p.say("no rule of %s then lets anything reach %s", name, some(unreachable))
+	}
+}
+
+func admits(n roster.Network, m *roster.Member) bool {
+	return n.Open() || slices.ContainsFunc(n.Rules, func(rule roster.Rule) bool { return policy.Selects(rule.To, n.Name, m) })
+}
+
+func (p *previewer) removal(key wire.Key) {
+	m, ok := p.before.Member(key)
+	if !ok {
+		return
+	}
+	p.say("%s is %s in %s", m.Name, m.Addr, some(slices.Clone(m.Networks)))
+	if phones := p.phones(key); phones != "" {
+		p.say("WARNING: the phones behind %s lose all access until they are moved: %s", m.Name, phones)
+	}
+	if place, _ := p.after.Place(key); len(m.Routes) > 0 && place.Successor == (wire.Key{}) {
+		p.say("WARNING: the routes through %s end: %s, which stay closed until they are reassigned or released", m.Name, list(m.Routes))
+	}
+	if p.before.Authority().IsVoucher(key) {
+		p.say("WARNING: %s is one of the %d vouchers", m.Name, len(p.before.Authority().Vouchers))
+	}
+}
+
+func (p *previewer) replacement(added roster.Member) {
+	m, ok := p.after.Member(added.Key)
+	if !ok {
+		return
+	}
+	p.say("%s gets a new address, and is in %s", m.Name, some(slices.Clone(m.Networks)))
+	if len(m.Tags) > 0 {
+		p.say("%s is tagged %s", m.Name, list(m.Tags))
+	}
+	if len(m.Routes) > 0 {
+		p.say("%s routes %s", m.Name, list(m.Routes))
+	}
+	if m.Expires != 0 {
+		p.say("the access of %s ends on %s", m.Name, m.Expires)
+	}
+	if phones := p.phones(m.Key); phones != "" {
+		p.say("these phones move behind %s, which needs 'qmesh phone restore', or else each needs the settings from 'qmesh phone show': %s", m.Name, phones)
+	}
+}
+
+func (p *previewer) phones(gateway wire.Key) string {
+	var names []string
+	for _, phone := range p.after.Phones(gateway) {
+		names = append(names, phone.Name)
+	}
+	return some(names)
+}
+
+// member says which open networks and which rules a device starts or ceases to have a part in.
+func (p *previewer) member(key wire.Key) {
+	if m, ok := p.after.Member(key); ok && m.Expires != 0 && len(m.Routes)+len(p.after.Phones(key)) > 0 {
+		p.say("WARNING: the subnets and phones behind %s lose their access with it, on %s", m.Name, m.Expires)
+	}
+	was, now := parts(p.before, key), parts(p.after, key)
+	for _, side := range []struct {
+		verb       string
+		from, less []string
+	}{{"gains", now, was}, {"loses", was, now}} {
+		changed := slices.DeleteFunc(slices.Clone(side.from), func(part string) bool { return slices.Contains(side.less, part) })
+		for _, part := range changed[:min(len(changed), previewed)] {
+			p.say("%s %s %s", p.after.Label(key), side.verb, part)
+		}
+		if len(changed) > previewed {
+			p.say("%s %s %d more kinds of access", p.after.Label(key), side.verb, len(changed)-previewed)
+		}
+	}
+}
+
+// parts lists the access that a member has or gives.
+func parts(r *roster.Roster, key wire.Key) (all []string) {
+	m, ok := r.Member(key)
+	if !ok {
+		return nil
+	}
+	for _, n := range r.Networks() {
+		if n.Open() && m.In(n.Name) {
+			all = append(all, "free access to and from every member of "+n.Name)
+		}
+		for _, rule := range n.Rules {
+			if policy.Selects(rule.From, n.Name, m) {
+				all = append(all, fmt.Sprintf("a way into %s: %s", n.Name, policy.FormatRule(r, rule)))
+			}
+			if policy.Selects(rule.To, n.Name, m) {
+				all = append(all, fmt.Sprintf("a way to be reached in %s: %s", n.Name, policy.FormatRule(r, rule)))
+			}
+		}
+	}
+	return all
+}

@@ -1,0 +1,61 @@
+package signer
+
+import (
+	"net/netip"
+	"slices"
+
+	"qmesh/internal/core/policy"
+	"qmesh/internal/core/roster"
+)
+
+// subnets says where plain and unique addresses would lead. It never leaves out a move.
+func (p *previewer) subnets() {
+	var slight int
+	for _, move := range policy.Moves(p.before, p.after) {
+		if move.Grave {
+			p.say("WARNING: for %s, %s", some(move.Devices), move.Text)
+		} else if slight++; slight <= previewed {
+			p.say("for %s, %s", some(move.Devices), move.Text)
+		}
+	}
+	if slight > previewed {
+		p.say("and likewise for %d more subnets or groups of devices", slight-previewed)
+	}
+	if p.after.Format() < 3 {
+		return
+	}
+	var fresh []string
+	for _, m := range p.after.Routers() {
+		for _, route := range m.Routes {
+			if p.alias(m, route) {
+				fresh = append(fresh, policy.HostName(p.after, policy.End{Member: m, Hosts: netip.PrefixFrom(route.Addr(), 32)}))
+			}
+		}
+	}
+	if fresh != nil {
+		p.say("the routed machines get addresses that are unique in the mesh, which 'qmesh devices' will list, and names from %s on", some(fresh))
+	}
+}
+
+// alias reports whether a route gets a new one. It says so if the route gets none, or takes one over.
+func (p *previewer) alias(m *roster.Member, route netip.Prefix) (fresh bool) {
+	var had roster.Alias
+	old, routed := p.before.Member(m.Key)
+	if routed = routed && slices.Contains(old.Routes, route); routed {
+		had, _ = p.before.Alias(old, route)
+	}
+	alias, ok := p.after.Alias(m, route)
+	if had.Range.IsValid() && alias != had {
+		p.say("WARNING: %s, the unique addresses of %s in %s, stop leading through %s", had.Range, route, had.Network, m.Name)
+	}
+	switch {
+	case !ok && (!routed || p.before.Format() < 3):
+		p.say("WARNING: %s behind %s is reached only by its plain addresses: %s", route, m.Name, policy.NoRoom)
+	case alias == had:
+	case slices.Contains(p.before.Aliases(), alias):
+		p.say("%s, the unique addresses of %s in %s, then lead through %s", alias.Range, route, alias.Network, m.Name)
+	default:
+		return true
+	}
+	return false
+}

@@ -1,0 +1,248 @@
+package signer
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"maps"
+	"math"
+	"slices"
+
+	"qmesh/internal/base/lists"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
+	"qmesh/internal/core/roster"
+	"qmesh/internal/core/signer/safety"
+)
+
+// proposeOnBase drafts and signs an entry on a saved parent. That is an opener, unless it has nothing to supersede.
+func (o *outlook) proposeOnBase(again bool) error {
+	base := o.Base()
+	if o.Frozen && o.Thaws(&base.Header) && base != o.Head {
+		return fmt.Errorf("%w: the thaw must be accepted before anything can follow it", ErrUnsealed)
+	}
+	p, stuck := o.opener()
+	if stuck != nil {
+		return stuck
+	}
+	if len(p.Lists)+len(p.Proofs) == 0 && !again && o.isFree(nextSlot(base)) {
+		p.Term = 0
+	}
+	e, err := o.draft(base, p)
+	if err != nil || !again && o.repeats(&e) {
+		return err
+	}
+	return o.vote(e)
+}
+
+// isFree reports whether this admin may vote in a slot, and the vouchers would seal an entry there.
+func (s *Session) isFree(slot chain.Slot) bool {
+	return safety.Above(slot, safety.Higher(s.Bar, s.Record.Top()))
+}
+
+// enqueue puts one change that has no place behind the best line, in an entry of its own, and reports whether it did.
+func (o *outlook) enqueue(opt Options, r *Result) (more bool, err error) {
+	for _, c := range o.due(o.end()) {
+		end := o.queueEnd(c)
+		if end == nil || o.place(c, true) != nil || slices.Contains(o.queued, c.public) {
+			continue
+		}
+		if r.Proposed = true; opt.FollowOnly {
+			break
+		}
+		// A removal from before goes there as a new change, or two chains could order it both ways round.
+		change := *c.Change
+		if !slices.Contains(o.fresh, c.id) {
+			if _, err := io.ReadFull(o.rand, change.Nonce[:]); err != nil {
+				return false, err
+			}
+		}
+		o.queued = append(o.queued, c.public)
+		err = o.propose(end, chain.Proposal{Changes: []roster.Change{change}})
+		return err == nil, err
+	}
+	return false, nil
+}
+
+// queueEnd returns the entry behind which a change can queue, or nil. An older approval may be in entries that
+// this device has not seen, so it goes on a saved parent, or A4's order could be wrong. A removal can be made anew.
+func (o *outlook) queueEnd(c *named) *chain.Node {
+	unseen := o.held[c.id] == nil && slices.Contains(o.fresh, c.id)
+	if len(o.bestLine) == 0 || o.Frozen || !unseen && !c.removal {
+		return nil
+	}
+	end := o.end()
+	if o.changesAdmins(end) { // nothing can follow that until it is accepted (A5), so this goes beside it
+		if !o.asks(c.public) {
+			return nil
+		}
+		end = o.Parent(end)
+	}
+	slot, a := nextSlot(end), end.Roster.Authority()
+	if !o.isFree(slot) || len(o.free(a, slot)) < a.K || lacksADevice(end, c) {
+		return nil
+	}
+	return end
+}
+
+// lacksADevice reports whether some changes name a device that is no member after an entry.
+// Its addition has then lost its place, and must go ahead of them.
+func lacksADevice(after *chain.Node, changes ...*named) bool {
+	_, problems := after.Roster.Apply(plain(lists.Filter(changes, func(c *named) bool { return !c.removal }))...)
+	return slices.ContainsFunc(problems, func(err error) bool { return wire.Reason(err) == roster.ErrNotMember })
+}
+
+// cargo returns the changes for an entry on the base. Only an admin who has approved them all can sign it, so an
+// approval from before goes in only if the entry supersedes it, or holds nothing else. It can return afterwards.
+func (s *Session) cargo() []*named {
+	base := s.Base()
+	all := s.due(base)
+	changes := s.consented(base, lists.Filter(all, func(c *named) bool {
+		asked := !s.standing(c) || slices.Contains(s.repeated, c.public)
+		return asked || s.inTheWay(s.held[c.id]) && !s.rules.Abandons(c.Change, c.id)
+	}))
+	if len(changes) == 0 || lacksADevice(base, changes...) {
+		changes = all
+	}
+	// Rivals may follow this order. An undoing has no time, and so stays behind its change.
+	made := func(c *named) int64 { return cmp.Or(c.Made, math.MaxInt64) }
+	slices.SortStableFunc(changes, func(a, b *named) int { return cmp.Compare(made(a), made(b)) })
+	return changes
+}
+
+// opener plans an entry that starts a term after the base. It lists every later entry, so that any admin can
+// sign it, and carries, cancels, omits or drops each change in those. The error is for one that it cannot pass.
+func (s *Session) opener() (p chain.Proposal, stuck error) {
+	base, changes := s.Base(), s.cargo()
+	p = chain.Proposal{Term: max(s.Record.Top().Term, s.Bar.Term) + 1, Changes: plain(changes)}
+	if s.Frozen {
+		p.Proofs = s.Ledger.Proofs()
+	}
+	carried, passed, gone := map[wire.Hash]bool{}, map[wire.Hash]bool{}, map[wire.Key]bool{}
+	carry := func(c *named) {
+		carried[c.id] = true
+		maps.Copy(gone, lists.Set(c.Remove))
+	}
+	for _, c := range changes {
+		carry(c)
+	}
+	removed := func(key wire.Key) bool { return gone[key] || safety.Removed(base.Roster, key) }
+	a, room := base.Roster.Authority(), maxCancelled
+	for _, e := range s.affordable(base, carried) {
+		h := &e.Header
+		p.Lists, p.Term = append(p.Lists, e), max(p.Term, h.Slot.Term+1)
+		held, ids, err := s.Contents(e)
+		if err != nil {
+			return p, err
+		}
+		for i, id := range ids {
+			switch c := s.names.of(&held[i], id); {
+			case carried[id] || passed[id] || s.Ledger.Fate(id, c.Base, base.Hash) == chain.Landed:
+			case s.Void(h) || h.Reseat, c.removal && lists.Every(c.Remove, removed), s.rules.Abandons(c.Change, id):
+				p.Omit = append(p.Omit, id)
+			case s.cancels(c) && len(wire.Encode(c.Change)) <= room:
+				cancel := safety.Cancel(c.Base, id)
+				carried[id], carried[cancel.ID()], room = true, true, room-len(wire.Encode(c.Change))
+				p.Changes = append(p.Changes, cancel)
+			case s.rules.Allowed(c.Change, id) && !s.shelved(c):
+				carry(c)
+			default:
+				p.Drops, passed[id] = append(p.Drops, id), true
+				if !s.Droppable(a, id) {
+					stuck = safety.Undroppable(c.Change)
+				}
+			}
+		}
+	}
+	p.Unheld = s.othersUnheld(p.Lists)
+	p.Omit = lists.Filter(p.Omit, func(id wire.Hash) bool { return !carried[id] && !passed[id] })
+	return p, stuck
+}
+
+// maxUnheld bounds the entries that an opener lists on other admins' word.
+const maxUnheld = 64
+
+// othersUnheld returns what some openers list and this admin does not hold, if it must itself list a vote that no
+// device holds. Two such admins could otherwise never sign each other's openers. Anyone else lists only what it can see.
+func (s *Session) othersUnheld(listed []chain.Entry) (hashes []wire.Hash) {
+	if lists.Every(listed, func(e chain.Entry) bool { return s.Ledger.Node(e.Header.Hash()) != nil }) {
+		return nil
+	}
+	for _, e := range slices.Backward(listed) {
+		for _, hash := range e.Header.Lists {
+			if _, held := s.rules.Entry(hash); !held && len(hashes) < maxUnheld && !slices.Contains(hashes, hash) {
+				hashes = append(hashes, hash)
+			}
+		}
+	}
+	return hashes
+}
+
+// maxCancelled bounds the bytes that an opener carries only to cancel them. The rest needs denials.
+const maxCancelled = 64 << 10
+
+// cancels reports whether a rejected change can be logged and cancelled, which needs no denials.
+func (s *Session) cancels(c *named) bool {
+	cancel := safety.Cancel(c.Base, c.id)
+	if !safety.Reversible(c.Change) || s.rules.Allowed(c.Change, c.id) || s.Head.Roster.CheckFormat(&cancel) != nil {
+		return false
+	}
+	return s.rules.Allowed(&cancel, cancel.ID()) && s.Ledger.Fate(cancel.ID(), c.Base, s.Base().Hash) == chain.Absent
+}
+
+// affordable is superseded, less the largest entries if there is no room to drop all their changes.
+// Only their voters cannot sign the opener then, so one admin cannot crowd the others out.
+func (s *Session) affordable(base *chain.Node, carried map[wire.Hash]bool) []chain.Entry {
+	entries, drops := s.superseded(base), map[wire.Hash][]wire.Hash{}
+	if len(s.held) <= chain.MaxListed {
+		return entries
+	}
+	for _, n := range s.Nodes {
+		if !n.Saved && !n.Header.Reseat && !s.Record.Voted(n.Hash) {
+			drops[n.Hash] = lists.Filter(n.IDs, func(id wire.Hash) bool { return !carried[id] })
+		}
+	}
+	slices.SortStableFunc(entries, func(a, b chain.Entry) int { return len(drops[a.Header.Hash()]) - len(drops[b.Header.Hash()]) })
+	room := chain.MaxListed / 2 // the rest is for this admin's own votes
+	return lists.Filter(entries, func(e chain.Entry) bool {
+		room -= len(drops[e.Header.Hash()])
+		return room >= 0
+	})
+}
+
+// superseded returns, once each, the entries that any admin may need an opener after base to list.
+func (s *Session) superseded(base *chain.Node) []chain.Entry {
+	entries, listed := s.rules.Duties(base), map[wire.Hash]bool{}
+	for _, n := range s.Nodes {
+		if safety.Above(n.Header.Slot, base.Header.Slot) && n.Header.Slot.Term < s.rules.MaxTerm() {
+			entries = append(entries, n.Entry)
+		}
+	}
+	return lists.Filter(entries, func(e chain.Entry) bool {
+		hash := e.Header.Hash()
+		defer func() { listed[hash] = true }()
+		return !listed[hash]
+	})
+}
+
+// draft completes a proposal with the handover, and gives each removal that lacks one a group secret.
+func (s *Session) draft(parent *chain.Node, p chain.Proposal) (chain.Entry, error) {
+	p.Parent, p.Fresh = parent.Hash, s.fresh
+	s.handOver(&p)
+	for i := range p.Changes {
+		if c := &p.Changes[i]; c.OnlyRemoves() && c.Secret == nil && s.held[c.ID()] == nil {
+			if err := s.addSecret(c); err != nil {
+				return chain.Entry{}, err
+			}
+		}
+	}
+	return s.Ledger.Draft(p)
+}
+
+func (s *Session) propose(parent *chain.Node, p chain.Proposal) error {
+	e, err := s.draft(parent, p)
+	if err != nil {
+		return err
+	}
+	return s.vote(e)
+}

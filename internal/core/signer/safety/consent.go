@@ -1,0 +1,249 @@
+package safety
+
+import (
+	"cmp"
+	"fmt"
+	"iter"
+	"slices"
+
+	"qmesh/internal/base/lists"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
+	"qmesh/internal/core/roster"
+)
+
+// consent is what follows from the owner's approvals.
+type consent struct {
+	ids         []wire.Hash             // of the changes in Record.Approved
+	approved    map[wire.Hash]*Approval // those that may be signed now
+	unwanted    map[wire.Key]bool       // the keys that those remove
+	asked       map[wire.Hash]bool      // those that the owner approved in this sitting
+	wantsReseat bool                    // one of them is a reseat
+	seating     []wire.Hash             // the id of the Seating, if that is approved without being asked for
+}
+
+// ID returns the id by which admins know a change. A removal is known by its
+// keys, as its order is, so admins who each propose it approve the same thing.
+func ID(c *roster.Change) wire.Hash {
+	if c.OnlyRemoves() {
+		return chain.RemovalID(slices.SortedFunc(slices.Values(c.Remove), wire.Key.Compare))
+	}
+	return c.ID()
+}
+
+// Approve records the owner's approval of some changes and pardons. It signs nothing.
+func (s *Signer) Approve(approvals []Approval, pardons []wire.Hash) {
+	decided := slices.Clone(pardons)
+	for _, a := range approvals {
+		id := a.Change.ID()
+		s.asked[id] = true
+		if i := slices.Index(s.ids, id); i < 0 {
+			s.ids, s.Record.Approved = append(s.ids, id), append(s.Record.Approved, a)
+		} else if a.Reseat {
+			s.Record.Approved[i].Reseat = true
+		}
+		decided = append(decided, ID(&a.Change))
+		s.renew(&a.Change, id)
+	}
+	s.Record.undecide(decided...)
+	s.Record.Pardons = append(s.Record.Pardons, pardons...)
+	s.readConsent()
+}
+
+// lapsed reports whether an approval no longer holds: a quorum has turned the change down, or
+// it never became a signature, and the others have begun to cancel the change.
+func (s *Signer) lapsed(a *Approval, id wire.Hash) bool {
+	if a.Reseat || !s.Disowned(id) {
+		return false
+	}
+	return s.TurnedDown(id) || !s.asked[id] && s.proposed(new(Cancel(a.Change.Base, id)).ID()).change != nil
+}
+
+// HasApproved reports whether the owner has approved a change, even if that has lapsed.
+func (s *Signer) HasApproved(id wire.Hash) bool { return slices.Contains(s.ids, id) }
+
+func (s *Signer) listApprovals() {
+	s.ids = nil
+	for i := range s.Record.Approved {
+		s.ids = append(s.ids, s.Record.Approved[i].Change.ID())
+	}
+}
+
+func (s *Signer) readConsent() {
+	s.approved, s.unwanted = make(map[wire.Hash]*Approval, len(s.ids)), map[wire.Key]bool{}
+	s.wantsReseat = false
+	for i, id := range s.ids {
+		// A change older than the history in hand may have landed unseen, and must not land twice.
+		a := &s.Record.Approved[i]
+		open := s.Ledger.Fate(id, a.Change.Base, s.Head.Hash) == chain.Absent && !s.lapsed(a, id)
+		if open || a.Change.OnlyRemoves() {
+			s.approved[id], s.wantsReseat = a, s.wantsReseat || a.Reseat
+			for _, key := range a.Change.Remove {
+				s.unwanted[key] = true
+			}
+		}
+	}
+	s.seating = nil
+	if c, due := s.Seating(); due && s.approved[c.ID()] == nil && !s.Record.Rejects(c.ID()) {
+		s.approved[c.ID()], s.seating = &Approval{Change: c}, []wire.Hash{c.ID()}
+	}
+}
+
+// Seating returns the change that finishes a change of admins, if one is due: it seats successors, and lets a quorum
+// that growth has raised fall back. A quorum has decided that already, so it needs nobody's approval.
+func (v *View) Seating() (c roster.Change, due bool) {
+	a := v.Head.Roster.Authority()
+	return roster.Change{Base: v.Head.AdminsEntry().Position, Seat: true}, len(a.Incoming) > 0 || v.raised(a)
+}
+
+// raised reports whether the last change of admins took the quorum up, and beyond what anyone asked for (A5).
+func (v *View) raised(a *roster.Authority) bool {
+	if a.K <= a.AskedK() || v.Head.Roster.Format() < 2 {
+		return false
+	}
+	for _, before := range v.Ledger.Predecessors() {
+		return a.K > before.Authority.K
+	}
+	return false
+}
+
+// Approvals yields those that may be signed now, oldest first, each with its change's own id.
+func (s *Signer) Approvals() iter.Seq2[wire.Hash, *Approval] {
+	return func(yield func(wire.Hash, *Approval) bool) {
+		for _, id := range slices.Concat(s.seating, s.ids) {
+			if a := s.approved[id]; a != nil && !yield(id, a) {
+				return
+			}
+		}
+	}
+}
+
+// Allowed reports whether the admin may sign a change: a quorum has, its owner approved it, it
+// cancels one that is unwanted, or it removes only keys that are Doomed or gone.
+func (s *Signer) Allowed(c *roster.Change, id wire.Hash) bool {
+	switch {
+	case s.signedByQuorum(id):
+		return true
+	case c.Cancels != wire.Hash{}:
+		return id == new(Cancel(c.Base, c.Cancels)).ID() && s.mayCancel(c, id)
+	case s.approved[id] != nil:
+		return true
+	}
+	return c.OnlyRemoves() && lists.Every(c.Remove, func(key wire.Key) bool { return s.Doomed(key) || Removed(s.Head.Roster, key) })
+}
+
+// Doomed reports whether a key's removal is approved by the owner, or ordered by a quorum.
+func (s *Signer) Doomed(key wire.Key) bool {
+	_, ordered := slices.BinarySearchFunc(s.Unlogged, key, wire.Key.Compare)
+	return ordered || s.unwanted[key]
+}
+
+// Reseats reports whether the owner approved a change as a reseat.
+func (s *Signer) Reseats(id wire.Hash) bool { return s.approved[id] != nil && s.approved[id].Reseat }
+
+// approvedByOwner lets through only what is Allowed.
+func (s *Signer) approvedByOwner(c *candidate) error {
+	if err := s.approves(c.Changes, c.ids, nil, c.parent); err != nil {
+		return err
+	}
+	switch h := &c.Header; {
+	case h.Recall:
+		return nil
+	case h.Confirms():
+		return s.Consents(c.parent)
+	case h.Reseat:
+		return s.consentsToMotion(c.parent, c.Changes, c.ids)
+	}
+	return s.verdicts(c.Header.Convicts, c.parent, c.Changes)
+}
+
+// approves checks the changes of one entry. Later ones, in a motion that adopts it, may undo them.
+func (s *Signer) approves(changes []roster.Change, ids []wire.Hash, later []roster.Change, parent *chain.Node) error {
+	for i, id := range ids {
+		change := &changes[i]
+		if !s.Allowed(change, id) && !s.Undone(change, append(slices.Clip(changes[i+1:]), later...), parent.Roster) {
+			return fmt.Errorf("%w: change %s", ErrUnapproved, ID(change).Short())
+		}
+		// A removal does no harm twice.
+		if fate := s.Ledger.Fate(id, change.Base, parent.Hash); fate == chain.Landed || (fate == chain.Unknown && !change.OnlyRemoves()) {
+			return fmt.Errorf("%w: change %s may be in the log already", wire.ErrReplayed, ID(change).Short())
+		}
+	}
+	return nil
+}
+
+// Undone reports whether one of some later changes cancels c, and is allowed and not cancelled itself.
+func (s *Signer) Undone(c *roster.Change, later []roster.Change, before *roster.Roster) bool {
+	mark := UndoNonce(c.ID())
+	for i := range later {
+		if u := &later[i]; u.Nonce == mark && Undoes(before, u, c) && s.Allowed(u, u.ID()) && !cancelled(u.ID(), later[i+1:]) {
+			return true
+		}
+	}
+	return false
+}
+
+// Consents checks that the owner wants all that a held motion would bring into the log.
+func (s *Signer) Consents(motion *chain.Node) error {
+	parent := s.Parent(motion)
+	return cmp.Or(s.approves(motion.Changes, motion.IDs, nil, parent), s.consentsToMotion(parent, motion.Changes, motion.IDs))
+}
+
+func (s *Signer) consentsToMotion(parent *chain.Node, changes []roster.Change, ids []wire.Hash) error {
+	approved := slices.ContainsFunc(ids, s.Reseats) ||
+		slices.ContainsFunc(s.Adopts(parent), func(n *chain.Node) bool { return slices.ContainsFunc(n.IDs, s.Reseats) })
+	if after, _ := parent.Roster.Apply(changes...); !approved && (!s.KeepsVouchers(after) || !s.LeftOver()) {
+		return fmt.Errorf("%w: a reseat", ErrUnapproved)
+	}
+	return s.ConsentsToAdopt(parent, changes)
+}
+
+// ConsentsToAdopt checks the unsaved entries up to parent, for which a vote on a motion counts too.
+func (s *Signer) ConsentsToAdopt(parent *chain.Node, later []roster.Change) error {
+	for _, n := range s.Adopts(parent) {
+		if err := s.MayAdopt(n, later); err != nil {
+			return fmt.Errorf("%w: a reseat must follow the entry in slot %v, which may have been sealed (%s)", ErrUndroppable, n.Header.Slot, err.Error())
+		}
+	}
+	return nil
+}
+
+// MayAdopt checks one such entry, whose changes the later ones may undo.
+func (s *Signer) MayAdopt(n *chain.Node, later []roster.Change) error {
+	parent := s.Parent(n)
+	// A cancellation works only inside one entry.
+	cancels := func(u roster.Change) bool {
+		return slices.ContainsFunc(later, func(c roster.Change) bool { return c.Cancels != wire.Hash{} && c.Cancels == u.ID() })
+	}
+	undoing := lists.Filter(later, func(u roster.Change) bool { return u.Cancels == wire.Hash{} && !cancels(u) })
+	return cmp.Or(s.approves(n.Changes, n.IDs, undoing, parent), s.verdicts(n.Header.Convicts, parent, n.Changes))
+}
+
+// verdicts checks that each convict is either retired by changes, or pardoned by the owner.
+func (s *Signer) verdicts(convicts []wire.Key, parent *chain.Node, changes []roster.Change) error {
+	if len(convicts) == 0 {
+		return nil
+	}
+	after, _ := parent.Roster.Apply(changes...)
+	for _, key := range convicts {
+		if after.Authority().IsAdmin(key) && !slices.Contains(s.Record.Pardons, s.PardonID(key)) {
+			return s.errFrozen()
+		}
+	}
+	return nil
+}
+
+// PardonID names the pardon of an admin. It changes with every authority entry,
+// such as a thaw, so an approval never outlives the freeze that it was for.
+func (v *View) PardonID(admin wire.Key) wire.Hash {
+	last := v.Head.Header.Authority.Hash
+	if v.Head.Header.IsAuthority() {
+		last = v.Head.Hash
+	}
+	return PardonAfter(last, admin)
+}
+
+// PardonAfter is the PardonID while the entry with some hash is the last authority entry.
+func PardonAfter(last wire.Hash, admin wire.Key) wire.Hash {
+	return wire.Digest("pardon/1", [2]wire.Hash{last, wire.Hash(admin)})
+}

@@ -1,0 +1,199 @@
+package safety
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"qmesh/internal/base/lists"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
+	"qmesh/internal/core/roster"
+)
+
+// ErrOwnRetirement is the ErrRetiring of an admin who is Retiring.
+var ErrOwnRetirement = fmt.Errorf("%w: this key voted for its own retirement, so it signs no new removal", ErrRetiring)
+
+// orders is what follows from an admin's signatures on removals.
+type orders struct {
+	ordered  func() map[wire.Key]bool // the keys that this admin or a quorum has signed against
+	retiring bool
+}
+
+func (s *Signer) readOrders() {
+	s.ordered = sync.OnceValue(func() map[wire.Key]bool { return lists.Set(slices.Concat(s.SignedRemovals(), s.Unlogged)) })
+	s.retiring = slices.ContainsFunc(s.Nodes, func(n *chain.Node) bool {
+		retires := n.Roster != nil && !n.Roster.Authority().IsAdmin(s.Self)
+		return retires && s.Record.Voted(n.Hash) && (s.Extends(s.Tip, n) || s.Line(n) != nil)
+	})
+}
+
+// Retiring reports whether the admin has voted for its own retirement, in an entry that could be accepted.
+func (s *Signer) Retiring() bool { return s.retiring }
+
+// SignOrders signs any withdrawal that is due, and then the order for each approved removal that lacks this admin's signature.
+// An admin who is Retiring does so only for a reseat, whose motion may have to adopt the removal.
+func (s *Signer) SignOrders(reseating bool) error {
+	if err := s.signWords(); err != nil {
+		return err
+	}
+	if err := s.voteAgain(); err != nil {
+		return err
+	}
+	signed := len(s.Record.Orders)
+	defer func() {
+		if len(s.Record.Orders) > signed {
+			s.read(s.Ledger)
+		}
+	}()
+	for _, a := range s.Approvals() {
+		if !s.Unsigned(a.Change.Remove) && !s.unnamed(&a.Change) {
+			continue
+		}
+		if s.retiring && !reseating {
+			return ErrOwnRetirement
+		}
+		if err := s.signOrder(a.Change.Remove); err != nil {
+			return err
+		}
+		maps.Copy(s.ordered(), lists.Set(a.Change.Remove))
+	}
+	return nil
+}
+
+// unnamed reports whether this admin has signed an open removal only as part of a wider one. The others find its id by its own order.
+func (s *Signer) unnamed(c *roster.Change) bool {
+	if !c.OnlyRemoves() || s.retiring || lists.Every(c.Remove, s.Ledger.Barred) {
+		return false
+	}
+	left := c.Remove
+	for _, o := range s.Record.Orders {
+		if len(lists.Without(o.Keys, c.Remove)) == 0 {
+			left = lists.Without(left, o.Keys)
+		}
+	}
+	return len(left) > 0
+}
+
+// signOrder signs against some keys, and dates the signature. What a signature says of withdrawals
+// holds for all its keys, so those on which the admin has heard different things are signed apart.
+func (s *Signer) signOrder(keys []wire.Key) error {
+	l := s.Ledger
+	groups := map[string][]wire.Key{}
+	for _, key := range keys {
+		heard := string(wire.Encode(l.HeardOn(s.Self, []wire.Key{key}, nil)))
+		groups[heard] = append(groups[heard], key)
+	}
+	for _, heard := range slices.Sorted(maps.Keys(groups)) {
+		order, err := chain.SignOrder(l.Scope(), s.key, groups[heard], l.HeardOn(s.Self, groups[heard], nil)...)
+		if err != nil {
+			return KeyError{err}
+		}
+		if _, err := s.send(l, chain.Bundle{Orders: []chain.Order{order}}); err != nil && !errors.Is(err, wire.ErrReplayed) {
+			return err
+		}
+		s.Record.Orders = append(s.Record.Orders, order)
+	}
+	if s.Head.Header.Format < chain.HeardFormat {
+		return nil
+	}
+	date, err := chain.SignWithdrawal(l.Scope(), s.key, l.Date(keys))
+	if err != nil {
+		return KeyError{err}
+	}
+	_, _ = s.send(l, chain.Bundle{Withdrawals: []chain.Withdrawal{date}}) // an earlier date stands, and a removal needs none
+	s.Record.Dates = append(s.Record.Dates, date)
+	return nil
+}
+
+// Unsigned reports whether any of some keys has neither this admin's signature nor a quorum's against it.
+func (s *Signer) Unsigned(keys []wire.Key) bool {
+	return !lists.Every(keys, func(key wire.Key) bool { return s.ordered()[key] || Removed(s.Head.Roster, key) })
+}
+
+// SignedRemovals returns the unlogged keys whose removal this admin has signed.
+func (s *Signer) SignedRemovals() []wire.Key {
+	var keys []wire.Key
+	for _, o := range s.Record.Orders {
+		keys = append(keys, o.Keys...)
+	}
+	for _, o := range s.ownOrders() {
+		keys = append(keys, lists.Filter(o.Keys, func(key wire.Key) bool { return !Removed(s.Head.Roster, key) })...)
+	}
+	return keys
+}
+
+// handsOver keeps a change of admins from stranding a removal order.
+func (s *Signer) handsOver(c *candidate) error {
+	var removes []wire.Key
+	admins := false
+	for i := range c.Changes {
+		removes, admins = append(removes, c.Changes[i].Remove...), admins || c.Changes[i].TouchesAdmins()
+	}
+	// An opener may need this vote to get the retirement itself saved. At worst
+	// its order ends up outdated, and the next admins complete it.
+	if s.retiring && s.Unsigned(removes) && !c.Header.Opener() {
+		return ErrOwnRetirement
+	}
+	if c.Header.Motion() && slices.ContainsFunc(s.Adopts(c.parent), func(n *chain.Node) bool { return s.Unsigned(n.Removes) }) {
+		return fmt.Errorf("%w: it adopts a removal whose order this key has not signed", ErrUnapproved)
+	}
+	if !admins {
+		return nil
+	}
+	after, _ := c.parent.Roster.Apply(c.Changes...)
+	named := c.Handover
+	if after.Format() > 1 && !after.Authority().IsAdmin(s.Self) {
+		named = lists.Among(named, signedBy(c.Signed, s.Self))
+	}
+	left := lists.Filter(lists.Without(s.SignedRemovals(), named), func(key wire.Key) bool { return !Removed(after, key) })
+	if len(left) > 0 && !after.Authority().SameAdmins(c.parent.Roster.Authority()) {
+		return fmt.Errorf("%w: it omits the removal of %s", ErrHandover, left[0].Short())
+	}
+	return nil
+}
+
+func signedBy(orders []chain.Order, admin wire.Key) (keys []wire.Key) {
+	for _, o := range orders {
+		if o.SignedBy(admin) {
+			keys = append(keys, o.Keys...)
+		}
+	}
+	return keys
+}
+
+// Foresee records that the owner has been shown that a change of admins completes the removal of some keys.
+func (s *Signer) Foresee(keys []wire.Key) {
+	s.Record.Foreseen = append(s.Record.Foreseen, lists.Without(keys, s.Record.Foreseen)...)
+}
+
+// completesNothingUnseen keeps a lower quorum from cutting off a device that the owner has not been
+// told of. A change that is saved will land anyway, and a confirmation adds nothing to its motion.
+func (s *Signer) completesNothingUnseen(c *candidate) error {
+	undecided := false
+	for i, id := range c.ids {
+		undecided = undecided || c.Changes[i].TouchesAdmins() && !s.IsSaved(id)
+	}
+	if !undecided {
+		return nil
+	}
+	after, _ := c.parent.Roster.Apply(c.Changes...)
+	for _, key := range lists.Without(s.Ledger.CompletedUnder(after.Authority()), s.Record.Foreseen) {
+		// A removal in an unsaved entry ahead is no warning: the owner need not have seen that entry.
+		if !s.Doomed(key) && !Removed(s.Tip.Roster, key) && !slices.Contains(c.removes(), key) {
+			return fmt.Errorf("%w: with a quorum of %d, the signatures against %s would cut it off for good",
+				ErrUnforeseen, after.Authority().K, after.Label(key))
+		}
+	}
+	return nil
+}
+
+// Removed reports whether a roster has removed all of some keys.
+func Removed(r *roster.Roster, keys ...wire.Key) bool {
+	return lists.Every(keys, func(key wire.Key) bool {
+		_, gone := r.Removed(key)
+		return gone
+	})
+}

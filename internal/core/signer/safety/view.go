@@ -1,0 +1,224 @@
+package safety
+
+import (
+	"slices"
+
+	"qmesh/internal/base/lists"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
+	"qmesh/internal/core/roster"
+)
+
+// A View is one reading of a ledger. It is the same for every admin.
+type View struct {
+	Ledger *chain.Ledger
+	Head   *chain.Node
+	Nodes  []*chain.Node // held entries that are not accepted, by slot
+	Lock   *chain.Node   // the target of the highest lock, or else the head
+	Tip    *chain.Node   // the highest saved entry that extends Lock
+	Bar    chain.Slot    // the highest slot of any saved entry
+	Frozen bool
+	// Unlogged holds the keys that are barred and not yet logged, in order.
+	Unlogged []wire.Key
+
+	saved   map[wire.Hash]bool // the changes in saved entries
+	decided map[wire.Hash]bool
+
+	// A long queue would make these cost its square if they were not remembered.
+	lines     map[*chain.Node][]*chain.Node
+	denied    map[wire.Hash][]wire.Key
+	proposals map[wire.Hash]proposal
+}
+
+// Read returns the view of a ledger, which is good until that changes.
+func Read(l *chain.Ledger) *View {
+	head := l.Head()
+	v := &View{Ledger: l, Head: head, Lock: head, Bar: head.Header.Slot, Nodes: l.Nodes()}
+	v.saved, v.decided = map[wire.Hash]bool{}, map[wire.Hash]bool{}
+	if lock := l.Lock(); lock != nil {
+		if n := l.Node(lock.Ballot.Target.Hash); n != nil && n.Roster != nil {
+			v.Lock = n
+		}
+	}
+	v.Tip = v.Lock
+	v.count(v.Nodes...)
+	return v
+}
+
+// count takes in the votes on some of the view's entries, which come by slot.
+func (v *View) count(nodes ...*chain.Node) {
+	v.Frozen, v.Unlogged = v.Ledger.Frozen(), v.Ledger.Unlogged()
+	v.lines, v.denied, v.proposals = map[*chain.Node][]*chain.Node{}, map[wire.Hash][]wire.Key{}, nil
+	for _, n := range nodes {
+		v.noteDecided(n)
+		if !n.Saved || n.Void {
+			continue
+		}
+		v.Bar = Higher(v.Bar, n.Header.Slot)
+		if n.Roster != nil && Above(n.Header.Slot, v.Tip.Header.Slot) && (v.Extends(n, v.Tip) || v.Extends(n, v.Lock)) { // the tip is nearer
+			v.Tip = n
+		}
+		for _, id := range n.IDs {
+			v.saved[id] = true
+		}
+	}
+}
+
+// IsSaved reports whether a saved entry that is not accepted holds a change.
+func (v *View) IsSaved(change wire.Hash) bool { return v.saved[change] }
+
+// Decided reports whether a quorum backs a change in one entry, which may yet wait for
+// its parent or for denials. Too few admins are left to deny the change, so it will land.
+func (v *View) Decided(change wire.Hash) bool { return v.decided[change] }
+
+func (v *View) noteDecided(n *chain.Node) {
+	h := &n.Header
+	// Judges that the log has not accepted may be keys that one admin has made up.
+	inOffice := !n.Void && v.Ledger.Accepted(h.Admins)
+	if len(n.Votes) < n.Needs() || h.Reseat || !inOffice || !Above(h.Slot, v.Head.Header.Slot) {
+		return
+	}
+	// A retired key may have voted at any time, so it decides nothing that is not saved.
+	backers := lists.Filter(n.Backers(), v.Head.Roster.Authority().IsAdmin)
+	if len(backers) < n.Needs() {
+		return
+	}
+	// Convicted admins only make up the numbers on their own thaw.
+	if len(lists.Without(backers, h.Convicts)) < min(n.Judges().K, len(n.Judges().Admins)-len(h.Convicts)) {
+		return
+	}
+	nonces, cancelled := map[[8]byte]bool{}, map[wire.Hash]bool{}
+	for i, c := range slices.Backward(n.Changes) {
+		if !cancelled[n.IDs[i]] {
+			nonces[c.Nonce], cancelled[c.Cancels] = true, true
+		}
+	}
+	for _, id := range n.IDs {
+		if !nonces[UndoNonce(id)] { // or its voters may have wanted only the two together
+			v.decided[id] = true
+		}
+	}
+}
+
+// Parent returns the parent of an entry that extends the head.
+func (v *View) Parent(n *chain.Node) *chain.Node { return v.Ledger.Node(n.Header.Parent) }
+
+// Extends reports whether n is known to be ancestor or to descend from it.
+func (v *View) Extends(n, ancestor *chain.Node) bool {
+	return n == ancestor || v.Ledger.Extends(n.Ref(), ancestor.Ref())
+}
+
+// Ancestry returns an entry that extends the head, and then its unaccepted ancestors.
+func (v *View) Ancestry(n *chain.Node) (nodes []*chain.Node) {
+	for ; n != v.Head; n = v.Parent(n) {
+		nodes = append(nodes, n)
+	}
+	return nodes
+}
+
+// Contents returns an entry's changes and their ids.
+func (v *View) Contents(e chain.Entry) ([]roster.Change, []wire.Hash, error) {
+	if n := v.Ledger.Node(e.Header.Hash()); n != nil {
+		return n.Changes, n.IDs, nil
+	}
+	body, err := e.Open()
+	ids := make([]wire.Hash, len(body.Changes))
+	for i := range ids {
+		ids[i] = body.Changes[i].ID()
+	}
+	return body.Changes, ids, err
+}
+
+// Thaws reports whether an entry answers every proof that is held.
+func (v *View) Thaws(h *chain.Header) bool {
+	return len(lists.Without(v.Ledger.Convicted(), h.Convicts)) == 0
+}
+
+// Base returns the saved entry to build on. That is the tip, unless vouchers
+// may never echo it: in a freeze, or once they have seen a higher saved entry.
+// Its changes are then carried from the lock.
+func (v *View) Base() *chain.Node {
+	stopped := v.Frozen && !v.Thaws(&v.Tip.Header) && !v.Tip.Header.Reseat
+	if stopped || Above(v.Bar, v.Tip.Header.Slot) {
+		return v.Lock
+	}
+	return v.Tip
+}
+
+// Line returns the unsaved entries from the base to n, or nil if n is not an
+// ordinary candidate that could be accepted.
+func (v *View) Line(n *chain.Node) []*chain.Node {
+	line, known := v.lines[n]
+	if known || n.Saved || n.Roster == nil {
+		return line
+	}
+	h, parent := &n.Header, v.Parent(n)
+	switch {
+	case h.Reseat || !Above(h.Slot, v.Bar) || (v.Frozen && !v.Thaws(h)):
+	case parent.Saved && v.Extends(parent, v.Base()):
+		line = []*chain.Node{n}
+	case v.Line(parent) != nil:
+		line = append(slices.Clip(v.Line(parent)), n)
+	}
+	v.lines[n] = line
+	return line
+}
+
+// Void reports whether an entry off the accepted chain was judged by retired admins (A6).
+func (v *View) Void(h *chain.Header) bool {
+	return h.Admins.Position < v.Head.Header.Admins.Position
+}
+
+// Owed returns the saved entries with changes that have not landed by parent.
+func (v *View) Owed(parent *chain.Node) (entries []chain.Entry) {
+	for _, n := range v.Nodes {
+		if n.Saved && !n.Void && v.lacks(parent, n) {
+			entries = append(entries, n.Entry)
+		}
+	}
+	return entries
+}
+
+// lacks reports whether some change of n is known not to be in an entry or its ancestry.
+func (v *View) lacks(entry, n *chain.Node) bool {
+	for i, id := range n.IDs {
+		if c := &n.Changes[i]; v.Ledger.Fate(id, c.Base, entry.Hash) == chain.Absent && !Repeats(entry.Roster, c) {
+			return true
+		}
+	}
+	return false
+}
+
+// Repeats reports whether c only removes keys that a roster has removed already, by another change.
+func Repeats(r *roster.Roster, c *roster.Change) bool {
+	return c.OnlyRemoves() && Removed(r, c.Remove...)
+}
+
+// Voters returns the admins whose votes on an entry are held.
+func Voters(n *chain.Node) []wire.Key {
+	keys := make([]wire.Key, len(n.Votes))
+	for i, v := range n.Votes {
+		keys[i] = v.Admin
+	}
+	return keys
+}
+
+// AdminKeys returns the keys of some admins.
+func AdminKeys(a *roster.Authority) []wire.Key {
+	keys := make([]wire.Key, len(a.Admins))
+	for i, admin := range a.Admins {
+		keys[i] = admin.Key
+	}
+	return keys
+}
+
+// Above reports whether slot a is higher than b.
+func Above(a, b chain.Slot) bool { return a.Compare(b) > 0 }
+
+// Higher returns the higher of two slots.
+func Higher(a, b chain.Slot) chain.Slot {
+	if Above(a, b) {
+		return a
+	}
+	return b
+}

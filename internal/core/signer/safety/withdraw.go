@@ -1,0 +1,278 @@
+package safety
+
+import (
+	"errors"
+	"slices"
+
+	"qmesh/internal/base/lists"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
+	"qmesh/internal/core/roster"
+)
+
+// words holds the withdrawals that the owner's decisions call for, until they are signed.
+type words struct {
+	no, yes chain.Withdrawal
+	// ahead means that what the record has yet to hand over waits behind them.
+	ahead bool
+}
+
+// Reject takes back the owner's approval of some changes that share an ID, or of a pardon.
+// The next SignOrders signs the withdrawal.
+func (s *Signer) Reject(id wire.Hash, changes ...roster.Change) {
+	// No entry can follow a rejected change without its cancellation, so rejecting both would stop the log.
+	if slices.ContainsFunc(changes, func(c roster.Change) bool { return c.Cancels != wire.Hash{} }) {
+		return
+	}
+	// What the record has yet to hand over may be just what the owner now takes back.
+	unsent := len(s.out.Records)+len(s.out.Orders) > 0
+	if unsent {
+		s.read(s.afresh())
+	}
+	s.Record.undecide(id)
+	s.Record.Rejected = append(s.Record.Rejected, Rejection{ID: id, At: s.Head.Header.Position})
+	s.Record.Approved = lists.Filter(s.Record.Approved, func(a Approval) bool { return ID(&a.Change) != id })
+	for i := range changes {
+		s.retract(&changes[i])
+	}
+	s.listApprovals()
+	// Any of it, even another admin's vote, could complete a quorum with a signature that the device holds.
+	s.ahead = s.ahead || unsent
+	s.readConsent()
+	s.readOrders()
+}
+
+// retract spares a key that the owner has approved removing without the others in c.
+// An approval that goes further than c loses c's keys.
+func (s *Signer) retract(c *roster.Change) {
+	keys := lists.Filter(c.Remove, func(key wire.Key) bool { return !s.device.Barred(key) })
+	for _, a := range s.Record.Approved {
+		if a.Change.OnlyRemoves() && len(lists.Without(c.Remove, a.Change.Remove)) > 0 {
+			keys = lists.Without(keys, a.Change.Remove)
+		}
+	}
+	// Saying no twice would also take back the votes cast in between, which undo the change.
+	id := c.ID()
+	s.yes.Keys, s.yes.Changes = lists.Without(s.yes.Keys, keys), lists.Without(s.yes.Changes, []wire.Hash{id})
+	for _, key := range keys {
+		accusers := s.Ledger.Accusers(key)
+		if !s.withdrew(key) || len(lists.Without(accusers, s.opposed(key))) > 0 {
+			s.no.Keys, s.no.Opposes = append(s.no.Keys, key), append(s.no.Opposes, lists.Without(accusers, s.no.Opposes)...)
+		}
+	}
+	// Naming a removal's own id keeps the vote withdrawn, with its reason, if the device is removed after all.
+	voted := func(n *chain.Node) bool { return s.Record.Voted(n.Hash) && slices.Contains(n.IDs, id) }
+	open := !lists.Every(c.Remove, s.device.Barred)
+	if (!c.OnlyRemoves() || open && slices.ContainsFunc(s.Nodes, voted)) && !s.withdrewChange(id) {
+		s.no.Changes = append(s.no.Changes, id)
+	}
+	s.Record.disown(lists.Set(keys))
+}
+
+// disown takes some keys out of the approvals.
+func (r *Record) disown(keys map[wire.Key]bool) {
+	var kept []Approval
+	for _, a := range r.Approved {
+		switch rest := lists.Filter(a.Change.Remove, func(key wire.Key) bool { return !keys[key] }); {
+		case len(rest) == len(a.Change.Remove):
+			kept = append(kept, a)
+		case len(rest) > 0 && a.Change.OnlyRemoves():
+			a.Change.Remove = rest
+			kept = append(kept, a)
+		}
+	}
+	r.Approved = kept
+}
+
+// renew notes that the owner approves a change, of which it may have withdrawn some part.
+func (s *Signer) renew(c *roster.Change, id wire.Hash) {
+	s.no.Keys, s.no.Changes = lists.Without(s.no.Keys, c.Remove), lists.Without(s.no.Changes, []wire.Hash{id})
+	if s.withdrewChange(id) {
+		s.yes.Changes = append(s.yes.Changes, id)
+	}
+	s.yes.Keys = append(s.yes.Keys, lists.Filter(c.Remove, s.withdrew)...)
+}
+
+func (s *Signer) withdrew(key wire.Key) bool {
+	return s.Ledger.Withdrew(s.Self, key) && !s.Ledger.Barred(key)
+}
+
+func (s *Signer) withdrewChange(id wire.Hash) bool {
+	return s.Ledger.Rejects(s.Self, &roster.Change{}, id)
+}
+
+// opposed returns the admins whose signatures against a key this one has rejected.
+func (s *Signer) opposed(key wire.Key) []wire.Key {
+	for _, w := range s.Ledger.WithdrawalsFor(key) {
+		if w.Admin == s.Self {
+			return w.Opposes
+		}
+	}
+	return nil
+}
+
+// restoreWords puts the admin's last words into both the ledger and the record, whichever
+// lacks them. A record from a backup then loses the approvals that were withdrawn since.
+func (s *Signer) restoreWords(l *chain.Ledger) {
+	r := s.Record
+	r.Withdrawals = lists.Filter(chain.InReadingOrder(r.Withdrawals), func(w chain.Withdrawal) bool {
+		_, err := s.send(l, chain.Bundle{Withdrawals: []chain.Withdrawal{w}})
+		return errors.Is(err, chain.ErrNotAdmin) && l.Outstanding(w) // the device may be behind the admin's appointment
+	})
+	gone := map[wire.Key]bool{}
+	for _, w := range l.Withdrawals() {
+		if w.Admin == s.Self {
+			r.Withdrawals = append(r.Withdrawals, w)
+			for _, key := range w.Keys {
+				gone[key] = l.Withdrew(s.Self, key) && !l.Barred(key)
+			}
+		}
+	}
+	if len(r.Withdrawals) > 0 {
+		r.disown(gone)
+		r.Orders = lists.Filter(r.Orders, func(o chain.Order) bool {
+			return !slices.ContainsFunc(o.Keys, func(key wire.Key) bool { return gone[key] })
+		})
+		r.Approved = lists.Filter(r.Approved, func(a Approval) bool { return !l.Rejects(s.Self, &a.Change, a.Change.ID()) })
+	}
+}
+
+// retractUnannounced takes back what the owner rejected with a release that signed no withdrawals.
+func (s *Signer) retractUnannounced() {
+	if len(s.Record.Withdrawals) > 0 || s.Record.Serial > 0 {
+		return
+	}
+	var signed []roster.Change
+	for _, o := range s.Record.Orders {
+		signed = append(signed, roster.Change{Remove: o.Keys})
+	}
+	for _, b := range s.Record.Votes {
+		changes, _, _ := s.Contents(b.Entry) // the admin opened it before voting
+		signed = append(signed, changes...)
+	}
+	for i := range signed {
+		c := &signed[i]
+		if !s.Record.Rejects(ID(c)) {
+			continue
+		}
+		if !c.OnlyRemoves() {
+			s.no.Changes = append(s.no.Changes, c.ID())
+		}
+		s.no.Keys = append(s.no.Keys, lists.Filter(c.Remove, func(key wire.Key) bool { return !s.Doomed(key) })...)
+	}
+}
+
+// withheld reports whether a signature against some keys must stay in the record: once it
+// has left, anyone who wants the removal can put it into an order that stands.
+func (s *Signer) withheld(l *chain.Ledger, keys []wire.Key) bool {
+	withdrew := func(key wire.Key) bool { return l.Withdrew(s.Self, key) && !l.Barred(key) }
+	return slices.ContainsFunc(keys, withdrew) || len(lists.Among(s.no.Keys, keys)) > 0
+}
+
+// withholdsVote is withheld for a vote. One on another change waits only until its withdrawal can go ahead of it.
+func (s *Signer) withholdsVote(l *chain.Ledger, e chain.Entry) bool {
+	if len(s.Record.Withdrawals)+len(s.no.Keys)+len(s.no.Changes) == 0 {
+		return false
+	}
+	body, _ := e.Open() // the admin opened it before voting
+	return slices.ContainsFunc(body.Changes, func(c roster.Change) bool {
+		return s.withheld(l, c.Remove) || slices.Contains(s.no.Changes, c.ID())
+	})
+}
+
+// OwesWords reports whether a withdrawal is due to be signed, or anything waits behind one.
+func (s *Signer) OwesWords() bool {
+	return s.ahead || len(s.no.Keys)+len(s.no.Changes)+len(s.yes.Keys)+len(s.yes.Changes) > 0
+}
+
+// signWords signs the withdrawals that are due. A signature is taken back whole, so it
+// also signs again for the other keys in the orders that are affected.
+func (s *Signer) signWords() error {
+	no, yes, ahead := s.no, s.yes, s.ahead
+	if !s.OwesWords() {
+		return nil
+	}
+	var rest []wire.Key
+	for _, o := range slices.Concat(s.Record.Orders, s.ownOrders()) {
+		if len(lists.Among(no.Keys, o.Keys)) > 0 {
+			rest = append(rest, lists.Without(o.Keys, no.Keys)...)
+		}
+	}
+	s.Record.Orders = lists.Filter(s.Record.Orders, func(o chain.Order) bool { return len(lists.Among(no.Keys, o.Keys)) == 0 })
+	s.words, yes.Renews = words{}, true
+	err := errors.Join(s.signWord(no), s.signWord(yes))
+	if err == nil && ahead { // an earlier renewal may have revived the very signature that is now taken back
+		s.read(s.afresh())
+	}
+	// Others may say that its earlier signatures were withdrawn, so a renewal takes new ones.
+	if s.Head.Header.Format >= chain.HeardFormat && !s.retiring {
+		rest = append(rest, yes.Keys...)
+	}
+	if rest = lists.Filter(rest, func(key wire.Key) bool { return !s.withdrew(key) && !Removed(s.Head.Roster, key) }); err == nil && len(rest) > 0 {
+		err = s.signOrder(rest)
+	}
+	s.resend(s.Ledger)
+	s.read(s.Ledger)
+	return err
+}
+
+// heard returns what a vote on a child of parent says of withdrawals. The votes on the
+// switch to a format that allows it say nothing, since an earlier release must count them.
+func (s *Signer) heard(parent *chain.Node, removes []wire.Key, changes []wire.Hash) chain.Heard {
+	if parent.Header.Format < chain.HeardFormat {
+		return nil
+	}
+	return s.Ledger.HeardOn(s.Self, removes, changes)
+}
+
+// voteAgain signs anew each vote that the admin took back and now means again, since others may say that
+// it was withdrawn. The entry and the denials are the same, so no rule on votes has anything to add.
+func (s *Signer) voteAgain() error {
+	again := false
+	for i, b := range s.Record.Votes {
+		n := s.Ledger.Node(b.Vote.Entry)
+		if n == nil || n.Roster == nil || n.Header.Reseat || n.Quorate() || s.Ledger.TookBack(n, s.Self) {
+			continue
+		}
+		heard := s.heard(s.Parent(n), n.Removes, n.IDs)
+		if heard.Of(s.Self) <= b.Vote.Heard.Of(s.Self) {
+			continue
+		}
+		v, err := chain.SignVote(s.Ledger.Scope(), s.key, n.Header, b.Vote.Denied, heard...)
+		if err != nil {
+			return KeyError{err}
+		}
+		_, _ = s.send(s.Ledger, chain.Bundle{Records: []chain.Record{{Entry: n.Entry, Votes: []chain.Vote{v}}}}) // the record offers it again
+		s.Record.Votes[i].Vote, again = v, true
+	}
+	if again {
+		s.read(s.Ledger)
+	}
+	return nil
+}
+
+func (s *Signer) ownOrders() []chain.Order {
+	return lists.Filter(s.Ledger.Orders(), func(o chain.Order) bool { return o.SignedBy(s.Self) })
+}
+
+func (s *Signer) signWord(w chain.Withdrawal) error {
+	if len(w.Keys)+len(w.Changes) == 0 {
+		return nil
+	}
+	w.Serial, w.Through, w.Position = s.Record.Serial+1, s.Record.Top(), s.Head.Header.Position
+	for _, earlier := range s.Record.Withdrawals {
+		w.Serial, w.Position = max(w.Serial, earlier.Serial+1), max(w.Position, earlier.Position)
+	}
+	for _, key := range w.Keys { // a release from quarantine outlasts a change of mind
+		w.Opposes = append(w.Opposes, lists.Without(s.opposed(key), w.Opposes)...)
+	}
+	w, err := chain.SignWithdrawal(s.Ledger.Scope(), s.key, w)
+	if err != nil {
+		return KeyError{err}
+	}
+	if _, err := s.send(s.Ledger, chain.Bundle{Withdrawals: []chain.Withdrawal{w}}); err != nil && !errors.Is(err, chain.ErrNotAdmin) {
+		return err
+	}
+	s.Record.Withdrawals, s.Record.Serial = append(s.Record.Withdrawals, w), w.Serial
+	return nil
+}

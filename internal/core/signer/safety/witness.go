@@ -1,0 +1,63 @@
+package safety
+
+import (
+	"slices"
+
+	"qmesh/internal/base/lists"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
+)
+
+// witness brings Record.Witnessed up to date. Any quorum includes a voter of each saved entry.
+// If that admin saw it saved, it then says so at every desk, and refuses an opener that reorders it.
+func (s *Signer) witness() {
+	r := s.Record
+	r.Witnessed = lists.Filter(r.Witnessed, func(old chain.Record) bool { return s.Ledger.Node(old.Votes[0].Entry) == nil })
+	ancestors := map[wire.Hash]bool{}
+	for _, link := range r.Lineage {
+		ancestors[link.Entry.Hash] = true
+	}
+	for _, n := range s.Nodes {
+		votes := s.worthKeeping(n)
+		if len(votes) == 0 && ancestors[n.Hash] && !n.Voted(s.Self) {
+			votes = n.Votes[:1] // or no device could hold this admin's vote behind it, nor another admin list that
+		}
+		if len(votes) > 0 && Above(n.Header.Slot, r.Seen) {
+			seen := chain.Record{Entry: n.Entry, Votes: votes}
+			if n.Voted(s.Self) && r.Voted(n.Hash) {
+				seen.Entry.Body = nil
+			}
+			r.Witnessed = append(r.Witnessed, seen)
+		}
+	}
+}
+
+// worthKeeping returns all the votes on a saved entry. On an unsaved one that this admin signed, it returns
+// others' votes, but never a quorum or any on a removal: those would count even if withdrawn since.
+func (s *Signer) worthKeeping(n *chain.Node) []chain.Vote {
+	switch {
+	case n.Needs() == 1 && n.Voted(s.Self): // its own vote says it all
+		return nil
+	case n.Saved:
+		return n.Votes
+	case !n.Voted(s.Self) || len(n.Removes) > 0:
+		return nil
+	}
+	others := lists.Filter(n.Votes, func(v chain.Vote) bool { return v.Admin != s.Self })
+	return others[:min(len(others), n.Needs()-1)]
+}
+
+// testimony returns the witnessed votes that a ledger lacks, with their entries.
+func (s *Signer) testimony(l *chain.Ledger) (records []chain.Record) {
+	for _, r := range s.Record.Witnessed {
+		hash := r.Votes[0].Entry
+		if n := l.Node(hash); n != nil && (n.Saved || lists.Every(r.Votes, func(v chain.Vote) bool { return n.Voted(v.Admin) })) {
+			continue
+		}
+		if i := slices.IndexFunc(s.Record.Votes, func(b Ballot) bool { return b.Vote.Entry == hash }); i >= 0 {
+			r.Entry = s.Record.Votes[i].Entry
+		}
+		records = append(records, r)
+	}
+	return records
+}

@@ -1,0 +1,190 @@
+// Package signer is the planner that turns what an admin
+// approved into signatures. It is pure: the caller stores the record and
+// carries the signatures, so the simulator runs the same code as the commands.
+//
+//	s := signer.Admin{Key: key, Record: record, Rand: rand}.Begin(ledger)
+//	s.Approve(s.Survey().Waiting...)
+//	result, err := s.Sign(signer.Options{})
+//	// Make record durable. Only then hand result.Bundle to a device.
+//
+// Package safety holds the key, and judges every signature. The planner only
+// chooses what to ask it for, so a wrong plan costs a round and never evidence.
+package signer
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"qmesh/internal/base/lists"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
+	"qmesh/internal/core/roster"
+	"qmesh/internal/core/secret"
+	"qmesh/internal/core/signer/safety"
+)
+
+// A Record is what one admin must remember about one log.
+type Record = safety.Record
+
+// The refusals that callers explain to an admin. Package safety has the rest.
+const (
+	ErrBehind        = safety.ErrBehind
+	ErrUndroppable   = safety.ErrUndroppable
+	ErrUnsealed      = safety.ErrUnsealed
+	ErrRetiring      = safety.ErrRetiring
+	ErrReseat        = safety.ErrReseat
+	ErrTrustsDenials = safety.ErrTrustsDenials
+	ErrFrozen        = safety.ErrFrozen
+	ErrUnapproved    = safety.ErrUnapproved
+	ErrUnforeseen    = safety.ErrUnforeseen
+)
+
+// An Admin is a key and its record. Sessions change the record in place.
+type Admin struct {
+	Key    wire.Signer
+	Record *Record
+	// Rand supplies nonces and group secrets.
+	Rand io.Reader
+	// Now dates new changes, so that rivals land in the order in which they were made. It may be zero.
+	Now time.Time
+	// Wrap is nil for secret.Wrap, whose output the simulator could not replay.
+	Wrap func(wire.Scope, secret.Secret, []wire.Key) (secret.Envelope, error)
+	// VouchersDestroyed is the owner's word that the old vouchers' keys are gone. Where
+	// no reseat is safe against a lying admin, it lets this one confirm on trust (R2).
+	VouchersDestroyed bool
+}
+
+// A Session is one sitting of one admin, on its own copy of a ledger.
+type Session struct {
+	*board
+	// Record is for reading. Only the rules change it.
+	Record *Record
+	// Adopted counts the admin's votes that the ledger held and the record lacked.
+	Adopted int
+
+	rules *safety.Signer
+	now   time.Time
+	rand  io.Reader
+	wrap  func(wire.Scope, secret.Secret, []wire.Key) (secret.Envelope, error)
+
+	approvals []*named // those that may be signed now, oldest first
+	request
+	surveyed *Situation
+	opened   *chain.Node // the tip at which this sitting last proposed on the base
+	queued   []wire.Hash // what this sitting has queued, by the ids that admins know
+	moved    bool        // this sitting has proposed a motion
+	insists  bool        // this sitting has asked for a reseat by naming its vouchers
+}
+
+// Begin brings the record up to date with a ledger, which it does not change.
+func (a Admin) Begin(l *chain.Ledger) *Session {
+	s := &Session{board: &board{names: names{}}, Record: a.Record, rules: safety.Open(a.Key, a.Record, l), now: a.Now, rand: a.Rand, wrap: a.Wrap}
+	s.Adopted, s.rules.VouchersDestroyed, s.rules.Now = s.rules.Restored, a.VouchersDestroyed, a.Now.Unix()
+	if s.wrap == nil {
+		s.wrap = secret.Wrap
+	}
+	s.look()
+	return s
+}
+
+// look reads the ledger and the record again, after either has changed.
+func (s *Session) look() {
+	s.board, s.surveyed, s.approvals = read(s.rules.View, s.names), nil, nil
+	for id, a := range s.rules.Approvals() {
+		s.approvals = append(s.approvals, s.names.of(new(a.Change), id))
+	}
+}
+
+// Roster returns the membership as it will be once every saved change, and
+// every change that this admin approved, is accepted.
+func (s *Session) Roster() *roster.Roster {
+	r := s.Tip.Roster
+	if changes := s.wanted(s.Tip); len(changes) > 0 {
+		r, _ = r.Apply(plain(changes)...)
+	}
+	return r
+}
+
+// Saved returns the membership as it will be once the saved entries are accepted.
+func (s *Session) Saved() *roster.Roster { return s.Tip.Roster }
+
+// IsAdmin refuses a key that is not an admin's, now, in a saved entry or on the way to a reseat.
+func (s *Session) IsAdmin() error {
+	judges := func(n *chain.Node) bool {
+		return n.Judges().IsAdmin(s.rules.Self) || n.Roster.Authority().IsAdmin(s.rules.Self)
+	}
+	if !s.Head.Roster.Authority().IsAdmin(s.rules.Self) && !s.Tip.Roster.Authority().IsAdmin(s.rules.Self) && !slices.ContainsFunc(s.Motions(), judges) {
+		return fmt.Errorf("%w: key %s is not an admin of this log", chain.ErrNotAdmin, s.rules.Self.Short())
+	}
+	return nil
+}
+
+// Unsent reports whether Sign has work that no surveyed item stands for: signatures
+// that the ledger lacked, or a vote on a motion that is left over from a reseat.
+func (s *Session) Unsent() bool {
+	unsent := s.rules.Unsent()
+	return !unsent.Empty() || s.rules.OwesWords() || s.LeftOver() || len(lists.Among(s.toRecall(), s.IdleMotions())) > 0
+}
+
+// Owes reports whether a surveyed item waits for this admin's vote, and needs no new approval.
+func (s *Session) Owes(item Item) bool {
+	c := item.Change()
+	signed := slices.Contains(item.Signed, AdminName(s.Head.Roster.Authority(), s.rules.Self))
+	return item.Stage != Saved && !item.queued && !signed && (item.Approved || s.rules.Allowed(&c, c.ID()))
+}
+
+// Published reports whether the other admins can see an item with this one's
+// signature on it, or no longer need to.
+func (s *Session) Published(item Item) bool {
+	c := item.Change()
+	if item.pardon {
+		return slices.ContainsFunc(s.Nodes, func(n *chain.Node) bool { return s.Thaws(&n.Header) && n.Roster != nil && n.Voted(s.rules.Self) })
+	}
+	if len(c.Remove) > 0 && len(lists.Without(c.Remove, s.rules.SignedRemovals())) == 0 || c.OnlyRemoves() && lists.Every(c.Remove, s.Ledger.Barred) {
+		return true
+	}
+	h := s.held[c.ID()]
+	if h == nil {
+		return s.Ledger.Fate(c.ID(), c.Base, s.Head.Hash) == chain.Landed
+	}
+	best := s.bestHolder(h.holders)
+	return (best != nil && best.Saved) || slices.ContainsFunc(h.holders, func(n *chain.Node) bool {
+		return n.Voted(s.rules.Self) && (s.Line(n) != nil || n.Header.Motion() && n.Roster != nil)
+	}) || best != nil && best.Voted(s.rules.Self)
+}
+
+// Approve records the owner's approval. It signs nothing.
+func (s *Session) Approve(items ...Item) error {
+	var approvals []safety.Approval
+	var pardons []wire.Hash
+	for _, item := range items {
+		if item.pardon {
+			pardons = append(pardons, item.id)
+		}
+		if len(item.changes) == 0 {
+			continue
+		}
+		c := item.changes[0]
+		if c.Secret == nil && item.orderOnly {
+			if err := s.addSecret(&c); err != nil {
+				return err
+			}
+		}
+		s.insists = s.insists || item.Reseat && item.asked
+		if item.Approved || s.rules.HasApproved(item.id) {
+			s.repeated = append(s.repeated, item.id)
+		} else {
+			s.approved = append(s.approved, item.id)
+		}
+		if item.fresh {
+			s.fresh = append(s.fresh, c.ID())
+		}
+		s.rules.Foresee(item.completes)
+		approvals = append(approvals, safety.Approval{Change: c, Reseat: item.Reseat})
+	}
+	s.rules.Approve(approvals, pardons)
+	s.look()
+	return nil
+}

@@ -1,0 +1,306 @@
+package signer
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"qmesh/internal/base/lists"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
+	"qmesh/internal/core/roster"
+	"qmesh/internal/core/signer/safety"
+)
+
+// A Stage says how far a change has got.
+type Stage string
+
+const (
+	// Waiting is a change in a candidate that needs more votes.
+	Waiting Stage = "waiting"
+	// Displaced is a change in no candidate that could be accepted. Approving it
+	// proposes it again.
+	Displaced Stage = "displaced"
+	// Saved is a change that needs only the vouchers' seal.
+	Saved Stage = "saved"
+)
+
+// A Situation is everything that has not reached the accepted log, in plain words.
+type Situation struct {
+	Frozen    bool     `json:"frozen"`
+	Convicted []string `json:"convicted"`
+	// Notes concern the log as a whole.
+	Notes   []string `json:"notes"`
+	Waiting []Item   `json:"changes"`
+	// Abandoned holds what does not wait and can still be named, such as what its signers have all withdrawn.
+	Abandoned []Item `json:"-"`
+}
+
+// An Item is one thing that an admin can approve: a change, a removal or a pardon.
+type Item struct {
+	ID      string   `json:"id"`
+	Summary string   `json:"summary"`
+	Details []string `json:"details"`
+	Stage   Stage    `json:"stage"`
+	// Signed names the admins whose votes count now, of the Needs that save it.
+	Signed []string `json:"signed"`
+	Needs  int      `json:"needs"`
+	// Earlier names the admins who signed it only in a place that it has lost.
+	Earlier []string `json:"signed_earlier,omitempty"`
+	// Against names the admins who have rejected it. Any signatures of theirs no longer count.
+	Against []string `json:"rejected_by,omitempty"`
+	// Suspended names the devices in a removal that are in quarantine while it waits.
+	Suspended []string `json:"suspended,omitempty"`
+	// SuspendedBy names the admins whose signatures do that.
+	SuspendedBy []string `json:"suspended_by,omitempty"`
+	// Order is set for a removal, which bites as soon as that is complete.
+	Order  *OrderCount `json:"order,omitempty"`
+	Reseat bool        `json:"reseat,omitempty"`
+	// Binding is set for a reseat that somebody has confirmed, so that a recall may no longer stop it.
+	Binding bool `json:"binding,omitempty"`
+	// Notes say what happened, and Next is the one command that moves it on.
+	Notes []string `json:"notes,omitempty"`
+	Next  string   `json:"next,omitempty"`
+	// Approved and Rejected are one admin's decisions, in a Session's survey.
+	Approved bool `json:"approved,omitempty"`
+	Rejected bool `json:"rejected,omitempty"`
+	// UndoneBy is the id of the item that carries this one and cancels it.
+	UndoneBy string `json:"undone_by,omitempty"`
+
+	id                wire.Hash
+	changes           []roster.Change // none for a pardon
+	completes         []wire.Key      // the removals that it is shown to complete
+	pardon, orderOnly bool
+	decided           bool // a quorum has signed it in one entry
+	queued            bool // it has its quorum, and waits only for what is ahead
+	fresh             bool // made by Prepare, and so in no entry anywhere
+	asked             bool // returned by Prepare, though it may have been waiting
+}
+
+// An OrderCount is the progress of a removal order.
+type OrderCount struct {
+	Signed   []string `json:"signed"`
+	Needs    int      `json:"needs"`
+	Complete bool     `json:"complete"`
+	// Withdrew names the admins who signed it and took that back.
+	Withdrew []string `json:"withdrew,omitempty"`
+}
+
+// Change returns what the item does, which for a pardon is nothing.
+func (i Item) Change() roster.Change {
+	if len(i.changes) == 0 {
+		return roster.Change{}
+	}
+	return i.changes[0]
+}
+
+// Settled reports whether a quorum has signed the item, so that it is past rejecting.
+func (i Item) Settled() bool {
+	return i.Stage == Saved || i.decided || i.Order != nil && i.Order.Complete
+}
+
+func newItem(r *roster.Roster, reseat bool, change *named) Item {
+	c, id := *change.Change, change.public
+	item := Item{ID: id.Short(), Details: Describe(r, asDifference(r, c)), Reseat: reseat, id: id, changes: []roster.Change{c}}
+	if c.TouchesAdmins() {
+		after, _ := r.Apply(c)
+		if a := after.Authority(); !a.SameAdmins(r.Authority()) {
+			item.Details = append(item.Details, fmt.Sprintf("a change then needs %d of %d admins", a.K, len(a.Admins)))
+			if a.K > max(a.AskedK(), r.Authority().K) && r.Format() >= 2 {
+				item.Details = append(item.Details, fmt.Sprintf("once %d have signed the entry after that, a change needs %d", a.K, a.AskedK()))
+			}
+			for _, admin := range lists.Without(a.Incoming, r.Authority().Incoming) {
+				item.Details = append(item.Details, admin.Name+" takes office with the entry after that, so that the quorum need not rise")
+			}
+		}
+	}
+	if reseat {
+		item.Details = slices.Insert(item.Details, 0, "reseat: pass over the present vouchers as gone for good")
+	}
+	item.Summary = summarise(item.Details)
+	return item
+}
+
+func (i *Item) undo(r *roster.Roster, c *roster.Change) {
+	line := fmt.Sprintf("log %s (%s) and undo it at once", ID(c).Short(), Summary(r, c))
+	if i.Change().Cancels != (wire.Hash{}) {
+		line = fmt.Sprintf("log %s (%s) as cancelled, with no effect, because it was rejected", ID(c).Short(), Summary(r, c))
+	}
+	i.Details, i.Summary = slices.Insert(i.Details, 0, line), line
+}
+
+func (b *board) pardonItem(admin wire.Key) Item {
+	id := b.PardonID(admin)
+	line := fmt.Sprintf("pardon %s for signing twice, and thaw the log", AdminName(b.Head.Roster.Authority(), admin))
+	return Item{ID: id.Short(), Summary: line, Details: []string{line}, id: id, pardon: true}
+}
+
+// Survey explains what waits in a ledger.
+func Survey(l *chain.Ledger) Situation { return read(safety.Read(l), names{}).survey(nil, nil) }
+
+// Survey is the package's Survey, with this admin's decisions, and with any
+// approved change that the ledger does not hold.
+func (s *Session) Survey() Situation {
+	if s.surveyed == nil {
+		approved := lists.Set(s.Record.Pardons)
+		reseats := map[wire.Hash]bool{}
+		for _, c := range s.approvals {
+			approved[c.public], reseats[c.id] = true, s.rules.Reseats(c.id)
+		}
+		s.surveyed = new(s.survey(s.approvals, reseats))
+		for i := range s.surveyed.Waiting {
+			item := &s.surveyed.Waiting[i]
+			item.Approved, item.Rejected = approved[item.id], s.Record.Rejects(item.id)
+		}
+	}
+	sit := *s.surveyed
+	sit.Waiting = slices.Clone(sit.Waiting)
+	return sit
+}
+
+// Count returns how many items a Survey would hold, in a fraction of its time.
+func Count(l *chain.Ledger) int {
+	items, _, _ := read(safety.Read(l), names{}).items(nil, nil)
+	return len(items)
+}
+
+// items returns what waits, unexplained, with the entries that hold each item, and its index by id.
+func (b *board) items(extra []*named, reseats map[wire.Hash]bool) (items []Item, holders [][]*chain.Node, index map[wire.Hash]int) {
+	items, index = []Item{}, map[wire.Hash]int{}
+	put := func(item Item, nodes ...*chain.Node) {
+		if i, ok := index[item.id]; ok {
+			holders[i] = append(holders[i], nodes...)
+			return
+		}
+		index[item.id], holders = len(holders), append(holders, nodes)
+		items = append(items, item)
+	}
+	extra = lists.Filter(extra, func(c *named) bool { return reseats[c.id] || !b.refused(c) })
+	approved := lists.Set(extra)
+	reseating := len(b.Motions()) > 0 || slices.ContainsFunc(extra, func(c *named) bool { return reseats[c.id] })
+	for _, h := range b.order {
+		adoptable := reseating && h.Cancels != wire.Hash{} && b.inTheWay(h) // only an approval lets a reseat follow it
+		if (approved[h.named] || adoptable || b.backed(h)) && b.outstanding(h) {
+			item := newItem(b.Tip.Roster, h.reseat() || reseats[h.id], h.named)
+			item.decided = b.Decided(h.id)
+			put(item, h.holders...)
+		}
+	}
+	if c, due := b.Seating(); due {
+		extra = append(slices.Clip(extra), name(&c, c.ID()))
+	}
+	for _, c := range extra {
+		if _, shown := index[c.public]; !shown {
+			put(newItem(b.Tip.Roster, reseats[c.id], c))
+		}
+	}
+	for _, keys := range b.bareOrders(items, holders) {
+		item := newItem(b.Tip.Roster, false, b.removalOf(keys))
+		item.orderOnly = true
+		put(item)
+	}
+	for _, n := range b.Nodes {
+		for _, key := range lists.Among(n.Header.Convicts, b.Ledger.Convicted()) {
+			if n.Roster != nil && n.Roster.Authority().IsAdmin(key) {
+				put(b.pardonItem(key), n)
+			}
+		}
+	}
+	return items, holders, index
+}
+
+func (b *board) survey(extra []*named, reseats map[wire.Hash]bool) Situation {
+	items, holders, index := b.items(extra, reseats)
+	a := b.Head.Roster.Authority()
+	sit := Situation{Frozen: b.Frozen, Convicted: adminNames(a, b.Ledger.Convicted()), Notes: []string{}, Waiting: items}
+	for i := range sit.Waiting {
+		b.explain(&sit.Waiting[i], holders[i])
+		b.foresee(&sit.Waiting[i], b.Tip.Roster)
+		b.explainQuarantine(&sit.Waiting[i])
+	}
+	sit.Abandoned, sit.Notes = b.unlisted(index), append(sit.Notes, b.lateWithdrawals()...)
+	b.linkUndos(sit.Waiting, index)
+	if len(b.IdleMotions()) > 0 {
+		sit.Notes = append(sit.Notes, "A spare round of a reseat is still open. To close it, each admin runs 'qmesh approve --all'.")
+	}
+	if b.Frozen {
+		who := sit.Convicted[0]
+		sit.Notes = append(sit.Notes,
+			fmt.Sprintf("The log is frozen, because %s signed twice. Tunnels, leases and removals still work.", list(sit.Convicted)),
+			fmt.Sprintf("To retire that key run 'qmesh thaw %s'. If it was an accident, run 'qmesh pardon %s'.", who, who))
+	}
+	return sit
+}
+
+// outstanding reports whether a change has yet to take effect.
+func (b *board) outstanding(h *held) bool {
+	switch b.Ledger.Fate(h.id, h.Base, b.Head.Hash) {
+	case chain.Landed:
+		return false
+	case chain.Unknown:
+		return slices.ContainsFunc(h.holders, func(n *chain.Node) bool { return n.Roster != nil })
+	default:
+		return !b.moot(h)
+	}
+}
+
+// moot reports whether another proposal has done all that a loser would do. One
+// that the next opener must carry or deny (A4) is not moot, since denials may be lacking.
+func (b *board) moot(h *held) bool {
+	if h.reseat() && safety.Outvoted(b.Ledger, h.Change) && lists.Every(h.holders, func(n *chain.Node) bool { return n.Header.Reseat }) {
+		return true
+	}
+	if rotates(h.Change) || slices.ContainsFunc(h.holders, func(n *chain.Node) bool {
+		return n.Roster != nil || (n.Saved && !n.Void) ||
+			safety.Above(n.Header.Slot, b.Head.Header.Slot) && !h.OnlyRemoves() && !n.Header.Reseat && !b.Void(&n.Header)
+	}) {
+		return false
+	}
+	c := *h.Change
+	c.Secret = nil
+	return changesNothing(b.Head.Roster, c)
+}
+
+// bareOrders returns the keys of the orders that no item stands for: those that came by text message, or were
+// signed when no entry could be. An item stands for the order that its voters sign, and for a key that it alone removes.
+func (b *board) bareOrders(items []Item, holders [][]*chain.Node) (bare [][]wire.Key) {
+	voted, alone := map[wire.Hash][]wire.Key{}, map[wire.Key]bool{}
+	for i, item := range items {
+		c := item.Change()
+		if c.OnlyRemoves() && (len(c.Remove) == 1 || lists.Every(c.Remove, b.Ledger.Barred)) {
+			maps.Copy(alone, lists.Set(c.Remove))
+		}
+		for _, n := range holders[i] {
+			voted[n.Header.Removes] = append(voted[n.Header.Removes], safety.Voters(n)...)
+		}
+	}
+	shown := func(key wire.Key) bool { return alone[key] || safety.Removed(b.Head.Roster, key) }
+	orders := b.Ledger.Orders()
+	slices.SortStableFunc(orders, func(x, y chain.Order) int { return len(x.Keys) - len(y.Keys) })
+	for _, o := range orders {
+		voters := voted[chain.RemovalID(o.Keys)]
+		byVotes := lists.Every(o.Sigs, func(sig chain.Signature) bool { return slices.Contains(voters, sig.Admin) })
+		if byVotes || lists.Every(o.Keys, shown) || b.refused(name(&roster.Change{Remove: o.Keys}, wire.Hash{})) {
+			continue
+		}
+		bare = append(bare, o.Keys)
+		maps.Copy(alone, lists.Set(o.Keys))
+	}
+	return bare
+}
+
+func (b *board) linkUndos(items []Item, index map[wire.Hash]int) {
+	for i := range items {
+		u := items[i].Change()
+		if h := b.target(&u); h != nil {
+			items[i].undo(b.Head.Roster, h.Change)
+			if j, ok := index[h.id]; ok {
+				items[j].UndoneBy, items[j].Next = items[i].ID, items[i].Next
+				if u.Cancels != (wire.Hash{}) { // those who signed the two together never approved it
+					items[j].Signed, items[j].Earlier = []string{}, nil
+				}
+				items[j].Notes = []string{fmt.Sprintf("It is unwanted, and %s cancels it.", items[i].ID)}
+			}
+		}
+	}
+}

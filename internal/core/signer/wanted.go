@@ -1,0 +1,114 @@
+package signer
+
+import (
+	"maps"
+	"slices"
+	"sync"
+
+	"qmesh/internal/base/lists"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
+	"qmesh/internal/core/roster"
+	"qmesh/internal/core/signer/safety"
+)
+
+// A request is what the owner has asked for in one sitting, as against approvals that stand from before.
+type request struct {
+	fresh    []wire.Hash // made in this sitting
+	approved []wire.Hash // approved for the first time, the fresh ones among them, by the ids that admins know
+	repeated []wire.Hash // approved again, likewise
+}
+
+// asks reports whether the sitting is about a change. Approving all that waits is about what is new, if anything is.
+func (r *request) asks(id wire.Hash) bool {
+	return slices.Contains(r.approved, id) || len(r.approved) == 0 && slices.Contains(r.repeated, id)
+}
+
+// settled reports whether a quorum has signed a change, in one entry or as an order.
+func (b *board) settled(c *named) bool {
+	return b.IsSaved(c.id) || b.Decided(c.id) || c.removal && lists.Every(c.Remove, b.Ledger.Barred)
+}
+
+// standing reports whether only an approval from before makes this admin want a change.
+func (s *Session) standing(c *named) bool {
+	return !s.settled(c) && !s.asks(c.public) && s.rules.Allowed(c.Change, c.id)
+}
+
+// shelved reports whether to leave a change out: more admins have rejected it than are known to want it,
+// enough can deny it, and the owner has not just asked for it. Proposing it again would put it in the way again.
+func (s *Session) shelved(c *named) bool {
+	against := s.Rejecters(c.Change, c.id)
+	if len(against) == 0 || s.settled(c) || s.asks(c.public) {
+		return false
+	}
+	wanting := lists.Set(lists.Without(s.Signers(c.id), against))
+	if s.rules.Allowed(c.Change, c.id) {
+		wanting[s.rules.Self] = true
+	}
+	return len(against) > len(wanting) && s.Droppable(s.Base().Roster.Authority(), c.id)
+}
+
+// wanted returns what this admin would add after an entry: saved changes, then approved ones,
+// then those that a quorum has signed, and last the removal of any ordered keys that are left.
+func (s *Session) wanted(after *chain.Node) (changes []*named) {
+	taken, gone := map[wire.Hash]bool{}, map[wire.Key]bool{}
+	stays := func(key wire.Key) bool { return !gone[key] && !safety.Removed(after.Roster, key) }
+	want := func(c *named, saved bool) {
+		if taken[c.id] || (c.removal && !slices.ContainsFunc(c.Remove, stays)) {
+			return
+		}
+		switch fate := s.Ledger.Fate(c.id, c.Base, after.Hash); {
+		case fate == chain.Landed:
+		case !saved && s.rules.Retiring() && s.rules.Unsigned(c.Remove): // the next admins will log it
+		case fate == chain.Absent || !saved:
+			taken[c.id], changes = true, append(changes, c)
+			maps.Copy(gone, lists.Set(c.Remove))
+		}
+	}
+	wantWithTarget := func(c *named) {
+		if h := s.target(c.Change); h != nil {
+			want(h.named, false)
+		} else if c.Cancels != (wire.Hash{}) && !s.Decided(c.id) {
+			return // alone it would do nothing, and could not be used again
+		}
+		want(c, false)
+	}
+	for _, h := range s.order {
+		if s.IsSaved(h.id) {
+			want(h.named, true)
+		}
+	}
+	// A complete removal that the owner asks for must not hide behind a wider one that only the owner wants.
+	asked := lists.Filter(s.approvals, func(c *named) bool { return c.removal && s.asks(c.public) && s.settled(c) })
+	for _, c := range slices.Concat(asked, s.approvals) {
+		wantWithTarget(c)
+	}
+	for _, h := range s.order {
+		if s.Decided(h.id) || h.removal && s.settled(h.named) && s.backed(h) {
+			wantWithTarget(h.named)
+		}
+	}
+	if keys := lists.Filter(s.Unlogged, stays); len(keys) > 0 {
+		changes = append(changes, s.removalOf(keys))
+	}
+	return changes
+}
+
+// removalOf returns the change that logs an order. It gets its group secret when it is proposed.
+func (b *board) removalOf(keys []wire.Key) *named {
+	c := roster.Change{Base: b.Head.Header.Position, Remove: keys}
+	return name(&c, c.ID())
+}
+
+// due is wanted, less what is shelved.
+func (s *Session) due(after *chain.Node) []*named {
+	return s.consented(after, lists.Filter(s.wanted(after), func(c *named) bool { return !s.standing(c) || !s.shelved(c) }))
+}
+
+// consented leaves out each change that was there only to be undone, if nothing is left among the others that undoes it.
+func (s *Session) consented(after *chain.Node, changes []*named) []*named {
+	all := sync.OnceValue(func() []roster.Change { return plain(changes) })
+	return lists.Filter(changes, func(c *named) bool {
+		return s.rules.Allowed(c.Change, c.id) || s.rules.Undone(c.Change, all(), after.Roster)
+	})
+}

@@ -1,0 +1,83 @@
+package signer_test
+
+import (
+	"testing"
+
+	"qmesh/internal/core/chain"
+	"qmesh/internal/core/roster"
+	"qmesh/internal/core/signer"
+)
+
+// takeBack rejects the one item that waits at a device, and returns what the tool hands over.
+func (w *world) takeBack(admin int, at *chain.Ledger) (*signer.Session, chain.Bundle) {
+	w.Helper()
+	s := w.begin(admin, at)
+	s.Reject(signer.Survey(at).Waiting[0])
+	r, err := s.Sign(signer.Options{})
+	w.must(err)
+	return s, r.Bundle
+}
+
+// The record holds others' votes, which are a quorum with the admin's own on the device.
+func TestAWithdrawalGoesAheadOfWitnessedVotes(t *testing.T) {
+	w := newWorld(t, 5, 3)
+	desk := w.mesh.Clone()
+	id := w.propose(5, desk, w.add("new"))
+	for _, other := range []int{1, 2} {
+		site := desk.Clone()
+		w.approve(site, id, other)
+		if other == 1 {
+			w.approve(site, id, 5)
+		} else {
+			desk = site
+		}
+	}
+	s, b := w.takeBack(5, desk)
+	if len(b.Withdrawals) != 1 || s.Ledger.Nodes()[0].Saved {
+		t.Errorf("%d withdrawals, and the tool has saved what its owner rejects: %t", len(b.Withdrawals), s.Ledger.Nodes()[0].Saved)
+	}
+}
+
+// The device has missed the renewal, which revives a vote and so suspends the key in the tool's ledger.
+func TestARenewalSendsNoOrderWithTheNextWithdrawal(t *testing.T) {
+	w := newWorld(t, 5, 3)
+	const name = "clinic-1-device-1"
+	quarantine := roster.Change{
+		Quarantine: &roster.Quarantine{Signatures: 1, Tags: []string{"phone"}, Most: 1},
+		Edit:       []roster.MemberEdit{{Key: w.org.Key(name), Tag: []string{"phone"}}},
+	}
+	w.approve(w.mesh, w.propose(5, w.mesh, quarantine), 1, 2)
+	id := w.propose(5, w.mesh, w.remove(name))
+	item := w.item(id)
+	w.reject(id, 5)
+	w.propose(5, w.mesh.Clone(), w.remove(name))
+
+	s := w.begin(5, w.mesh)
+	s.Reject(item)
+	r, err := s.Sign(signer.Options{})
+	if w.must(err); len(r.Bundle.Orders) > 0 || !s.Ledger.Withdrew(w.key(5).Public(), w.org.Key(name)) {
+		t.Errorf("it hands over %d orders with %d withdrawals", len(r.Bundle.Orders), len(r.Bundle.Withdrawals))
+	}
+}
+
+// The device has missed the renewal, which would revive the vote that the others' signatures lack.
+func TestARenewalCompletesNothingThatIsBeingRejected(t *testing.T) {
+	w := newWorld(t, 5, 3)
+	const name = "clinic-1-device-1"
+	id := w.propose(5, w.mesh, w.remove(name))
+	w.reject(id, 5)
+	w.propose(5, w.mesh.Clone(), w.remove(name))
+	renewal := w.records[5].Withdrawals[len(w.records[5].Withdrawals)-1]
+	_, err := w.mesh.Add(chain.Bundle{Orders: []chain.Order{w.org.Order(w.remove(name).Remove, w.key(1), w.key(2))}})
+	w.must(err)
+
+	_, b := w.takeBack(5, w.mesh)
+	_, err = w.mesh.Add(b)
+	if w.must(err); w.mesh.Barred(w.org.Key(name)) {
+		t.Fatal("rejecting the removal completed it")
+	}
+	_, _ = w.mesh.Add(chain.Bundle{Withdrawals: []chain.Withdrawal{renewal}})
+	if w.mesh.Barred(w.org.Key(name)) {
+		t.Error("the renewal outlasted the rejection")
+	}
+}

@@ -1,0 +1,118 @@
+// Package view is what a replica publishes about who belongs right now. The
+// packet gate, names, routes, relays and links all derive from the current View
+// and keep no copy of it, so no cache can bring a member back.
+package view
+
+import (
+	"time"
+
+	"qmesh/internal/base/clock"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/roster"
+)
+
+// A View is immutable, the maps and slices in it too.
+type View struct {
+	Self wire.Key
+	// Roster is the membership at the accepted head. It is roster.Empty(), never
+	// nil, until the device holds the log.
+	Roster   *roster.Roster
+	Position uint64
+	Head     wire.Hash
+	// Barred holds the barred keys that Roster may not list as removed yet.
+	Barred map[wire.Key]struct{}
+	// Suspended holds the members in quarantine. They sync as usual, and have no tunnels.
+	Suspended map[wire.Key]struct{}
+	// Guests are members under a saved reseat that are not in Roster yet. They
+	// may sync and vote, and get no tunnel.
+	Guests map[wire.Key]struct{}
+	Frozen bool
+
+	// LeaseEnd is the reading of clock.Time.Boot at which the lease lapses. It is
+	// 0 while the device has none, or has yet to sync after a start or a wake.
+	LeaseEnd time.Duration
+	// Syncing is true from a start or a wake until the device has synced, or has
+	// waited long enough. Meanwhile it has no tunnels.
+	Syncing bool
+	// Slept is the reading of clock.Time.Slept when the device last synced.
+	Slept time.Duration
+	// Origin is the vouchers' date when clock.Time.Boot read 0, in Unix milliseconds. It is 0 until they have told it.
+	Origin int64
+
+	// Secrets holds the newest group secrets that this device has, newest first.
+	Secrets []Secret
+}
+
+// A Secret is one epoch's group secret.
+type Secret struct {
+	// Epoch counts rotations, from 1.
+	Epoch uint64
+	Key   [32]byte
+}
+
+// WakeGap is the shortest suspend after which a device must sync again.
+const WakeGap = time.Second
+
+// IsBarred reports whether key has been removed, by an order or in the log.
+func (v *View) IsBarred(key wire.Key) bool {
+	if _, barred := v.Barred[key]; barred {
+		return true
+	}
+	_, removed := v.Roster.Removed(key)
+	return removed
+}
+
+// IsSuspended reports whether key is in quarantine.
+func (v *View) IsSuspended(key wire.Key) bool {
+	_, suspended := v.Suspended[key]
+	return suspended
+}
+
+// Date returns the time by the vouchers' clocks, if they have told it.
+func (v *View) Date(now clock.Time) (time.Time, bool) {
+	return time.UnixMilli(v.Origin).Add(now.Boot).UTC(), v.Origin != 0
+}
+
+// Expired reports whether a member's access has run out, or may have. This machine's wall clock has no say.
+func (v *View) Expired(m *roster.Member, now clock.Time) bool {
+	if m.Expires == 0 {
+		return false
+	}
+	date, known := v.Date(now)
+	return !known || !date.Before(m.Expires.Time())
+}
+
+// Member finds a current member: one at the accepted head that is not barred.
+func (v *View) Member(key wire.Key) (*roster.Member, bool) {
+	if _, barred := v.Barred[key]; barred {
+		return nil, false
+	}
+	return v.Roster.Member(key)
+}
+
+// Known reports whether key is a member or a guest, rather than a stranger.
+func (v *View) Known(key wire.Key) bool {
+	if _, ok := v.Member(key); ok {
+		return true
+	}
+	_, guest := v.Guests[key]
+	return guest && !v.IsBarred(key)
+}
+
+// IsVoucher reports whether key is a current member and a voucher.
+func (v *View) IsVoucher(key wire.Key) bool {
+	_, ok := v.Member(key)
+	return ok && v.Roster.Authority().IsVoucher(key)
+}
+
+// Settled reports whether the device has tried to sync since it last started or
+// woke. Until then it uses no tunnel.
+func (v *View) Settled(now clock.Time) bool {
+	return !v.Syncing && now.Slept-v.Slept < WakeGap
+}
+
+// Leased reports whether the device may use tunnels to non-vouchers. It needs no
+// timer to have fired, so it is right from the first packet after a suspend.
+func (v *View) Leased(now clock.Time) bool {
+	return now.Boot < v.LeaseEnd && v.Settled(now)
+}

@@ -1,0 +1,256 @@
+package api
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/account"
+)
+
+// The values of Status.Lease.
+const (
+	LeaseValid  = "valid"
+	LeaseLapsed = "lapsed"
+)
+
+// Status is one device's view of itself and the log.
+type Status struct {
+	Name    string    `json:"name"`
+	Key     wire.Key  `json:"key"`
+	Log     wire.Hash `json:"log"`
+	Running bool      `json:"running"`
+	// Version is the running daemon's, or empty.
+	Version string `json:"version"`
+	// Member is false before admission and after removal.
+	Member   bool       `json:"member"`
+	Removed  bool       `json:"removed"`
+	Voucher  bool       `json:"voucher"`
+	Address  netip.Addr `json:"address"`
+	Networks []string   `json:"networks"`
+
+	// Position and Head are the accepted entry.
+	Position uint64    `json:"position"`
+	Head     wire.Hash `json:"head"`
+	// Durable is the highest accepted position that is on disk.
+	Durable uint64 `json:"durable"`
+	// Saved is the highest position of a saved entry, accepted or not.
+	Saved uint64 `json:"saved"`
+	// Heard is the highest accepted position that a peer claims.
+	Heard     uint64   `json:"heard"`
+	Waiting   int      `json:"waiting"`
+	Frozen    bool     `json:"frozen"`
+	Convicted []string `json:"convicted"`
+	// Reported names the devices with an open report, and Removing those whose removal waits for more admins.
+	Reported []string `json:"reported"`
+	Removing []string `json:"removing"`
+	// Barred names the devices that an order has cut off and the accepted log still lists.
+	Barred []string `json:"barred"`
+	// Quarantined names the devices that are suspended while their removals wait.
+	Quarantined []string `json:"quarantined,omitempty"`
+	CatchUp     *CatchUp `json:"catch_up,omitempty"`
+
+	Lease string `json:"lease"`
+	// LeaseLeft and LeaseLength are in seconds.
+	LeaseLeft   float64 `json:"lease_left"`
+	LeaseLength float64 `json:"lease_length"`
+	// SecretEpoch counts the rotations up to the newest group secret that is held.
+	SecretEpoch uint64 `json:"secret_epoch"`
+
+	Members    int        `json:"members"`
+	Admins     []string   `json:"admins"`
+	Thresholds Thresholds `json:"thresholds"`
+
+	Listen netip.AddrPort `json:"listen"`
+	Links  []Link         `json:"links"`
+	// Unheard is for how many seconds the device has been cut off from the main part of the mesh, or 0 if it is in touch.
+	Unheard float64 `json:"unheard"`
+	// Sites is what this device knows of each voucher.
+	Sites []Site `json:"sites"`
+	// CutOff is set on a voucher that cannot hear most others. They then seem dark, and raise no alerts.
+	CutOff bool `json:"cut_off"`
+	// Warnings say in plain words what needs a person, and the next step.
+	Warnings []string `json:"warnings"`
+	Counters Counters `json:"counters"`
+}
+
+// Thresholds are the numbers of the protocol at the accepted head.
+type Thresholds struct {
+	K int `json:"k"`
+	V int `json:"v"`
+	M int `json:"m"`
+	F int `json:"f"`
+	Q int `json:"q"`
+	// Liars is how many lying vouchers cannot keep a cut-off site's leases alive.
+	Liars int `json:"liars"`
+}
+
+// CatchUp is the progress of a jump to a checkpoint.
+type CatchUp struct {
+	Target uint64 `json:"target"`
+	Stage  string `json:"stage"`
+	Done   int    `json:"done"`
+	Total  int    `json:"total"`
+}
+
+// A Link is a standing connection to a neighbour.
+type Link struct {
+	Device  string   `json:"device"`
+	Key     wire.Key `json:"key"`
+	Voucher bool     `json:"voucher"`
+	// Path is such as "direct 192.0.2.7:7946" or "relayed by clinic-a-gateway".
+	Path string `json:"path"`
+}
+
+// A Site is a home network and a voucher of it. Voucher is empty if it has none.
+type Site struct {
+	Network string   `json:"network"`
+	Voucher string   `json:"voucher"`
+	Key     wire.Key `json:"key,omitzero"`
+	Devices int      `json:"devices"`
+	// Health is ok, degraded, dark or lapsed, and Why says what is amiss. Only a running voucher knows them, Up and Release.
+	Health string `json:"health,omitempty"`
+	Why    string `json:"why,omitempty"`
+	// Up counts the devices that are running, or is nil if the site does not say.
+	Up *int `json:"up"`
+	// Release is the version that the voucher runs.
+	Release string `json:"release,omitempty"`
+	// Heard is at most how many seconds ago the voucher last answered, or nil if it has not.
+	Heard *float64 `json:"heard"`
+	// LeaseLeft is the longest, in seconds, that its site's leases can last if it is cut off. Only a voucher knows it.
+	LeaseLeft *float64 `json:"lease_left"`
+}
+
+// Counters run from the daemon's start.
+type Counters struct {
+	// ControlBytesIn and ControlBytesOut count the replica's messages, without headers.
+	ControlBytesIn  uint64            `json:"control_bytes_in"`
+	ControlBytesOut uint64            `json:"control_bytes_out"`
+	EntriesVerified uint64            `json:"entries_verified"`
+	Refusals        map[string]uint64 `json:"refusals"`
+
+	Tunnels    int               `json:"tunnels"`
+	Handshakes uint64            `json:"handshakes"`
+	PacketsIn  uint64            `json:"packets_in"`
+	PacketsOut uint64            `json:"packets_out"`
+	BytesIn    uint64            `json:"bytes_in"`
+	BytesOut   uint64            `json:"bytes_out"`
+	Drops      map[string]uint64 `json:"drops"`
+}
+
+// A Device is a current member.
+type Device struct {
+	Name     string         `json:"name"`
+	Address  netip.Addr     `json:"address"`
+	Networks []string       `json:"networks"`
+	Voucher  bool           `json:"voucher"`
+	Key      wire.Key       `json:"key"`
+	Tags     []string       `json:"tags,omitempty"`
+	Routes   []netip.Prefix `json:"routes,omitempty"`
+	Aliases  []Alias        `json:"aliases,omitempty"`
+	// Quarantined means that it has no tunnels while its removal waits.
+	Quarantined bool `json:"quarantined,omitempty"`
+	// Expires is when its access ends, and Expired means that this device refuses it for that.
+	Expires time.Time `json:"expires,omitzero"`
+	Expired bool      `json:"expired,omitempty"`
+	// Via names the gateway of a stock WireGuard phone.
+	Via string `json:"via,omitempty"`
+}
+
+// Endpoints are a device's addresses: those that it was told to announce, and those that it has found for itself.
+type Endpoints struct {
+	Announced []string         `json:"announced"`
+	Own       []netip.AddrPort `json:"own"`
+}
+
+// An Alias gives the range by which the whole mesh knows a routed subnet.
+type Alias struct {
+	Subnet netip.Prefix `json:"subnet"`
+	Range  netip.Prefix `json:"range"`
+}
+
+// An Entry is one accepted entry, for people to read.
+type Entry struct {
+	Position uint64    `json:"position"`
+	Hash     wire.Hash `json:"hash"`
+	Term     uint64    `json:"term"`
+	Step     uint64    `json:"step"`
+	// Signers names the admins whose votes this device holds.
+	Signers []string `json:"signers"`
+	// Signatures holds the same votes, and Time is when the quorum's last was made, if it says.
+	Signatures []account.Signature `json:"signatures"`
+	Time       time.Time           `json:"time,omitzero"`
+	// Changes also holds any pardon.
+	Changes []Change `json:"changes"`
+	// Notes says what else the signers decided, such as a thaw or a reseat. Its ID is the entry's hash.
+	Notes *Change `json:"notes,omitempty"`
+	// Suspensions holds those that this device saw begin while the entry was its newest.
+	Suspensions []account.Suspension `json:"suspensions,omitempty"`
+}
+
+// Parts returns the changes, and then the notes.
+func (e Entry) Parts() []Change {
+	if e.Notes == nil {
+		return e.Changes
+	}
+	return append(slices.Clip(e.Changes), *e.Notes)
+}
+
+// A Change is one change in words, a line for each thing that it does.
+type Change struct {
+	ID   wire.Hash `json:"id"`
+	Text []string  `json:"text"`
+	// Removed names the devices that it removes.
+	Removed []string `json:"removed,omitempty"`
+	// Removals holds the account of each.
+	Removals []account.Removal `json:"removals,omitempty"`
+	// Keys holds, for each line of Text, the keys of the devices and admins that it names.
+	Keys [][]wire.Key `json:"keys"`
+	// Base is the position that was accepted at the proposer's device. The change is concurrent with those logged above it.
+	Base uint64 `json:"base"`
+	// Follows holds the ids of those among them that it knowingly overrides.
+	Follows []wire.Hash `json:"follows,omitempty"`
+	// Reason and Proposed are the proposer's own word.
+	Reason   string    `json:"reason,omitempty"`
+	Proposed time.Time `json:"proposed,omitzero"`
+	// Amended means that some of it was not done as written. Text says what.
+	Amended bool `json:"amended,omitempty"`
+}
+
+// An Outcome says what an import did.
+type Outcome struct {
+	// Taken counts the objects that were new, and Known those held already.
+	Taken int `json:"taken"`
+	Known int `json:"known"`
+	// Barred names the devices that the import cut off.
+	Barred   []string `json:"barred"`
+	Saved    uint64   `json:"saved"`
+	Position uint64   `json:"position"`
+	Notes    []string `json:"notes"`
+}
+
+// A Pong is the answer to a ping.
+type Pong struct {
+	Device  string        `json:"device"`
+	Address netip.Addr    `json:"address"`
+	Time    time.Duration `json:"time_ns"`
+	Path    string        `json:"path"`
+}
+
+// Receipts is the proof so far that a key is cut off.
+type Receipts struct {
+	Device string   `json:"device"`
+	Key    wire.Key `json:"key"`
+	// Signed names the members whose signed receipts this device has verified.
+	Signed []string `json:"signed"`
+	// Missing names the other members that run qmesh.
+	Missing []string `json:"missing"`
+	// Unheard names the home networks from which no receipt has come.
+	Unheard []string `json:"unheard"`
+	// LeasesEnd is the latest time, by this device's clock, at which a device that
+	// has not heard of the removal can hold a lease. It is zero until that is known.
+	LeasesEnd time.Time `json:"leases_end,omitzero"`
+	// Signatures holds the receipts themselves, as a CBOR list of receipt.Signed.
+	Signatures []byte `json:"signatures"`
+}

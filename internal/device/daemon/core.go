@@ -1,0 +1,130 @@
+package daemon
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"qmesh/internal/base/clock"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/replica"
+	"qmesh/internal/core/view"
+)
+
+// glance is the longest between two looks at the clock. Go's timers stand still
+// during a suspend, so one set for the replica's next wake could fire days late.
+const glance = time.Second
+
+// step gives the replica the lane's bars and one event, and carries out what follows. It does nothing
+// once the device is stopping, and reports that.
+func (d *Daemon) step(event func(r *replica.Replica, now clock.Time)) (ran bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	select {
+	case <-d.done:
+		return false
+	default:
+	}
+	if d.obey() {
+		d.apply(d.cfg.Clock.Now())
+	}
+	now := d.cfg.Clock.Now()
+	event(d.replica, now)
+	d.apply(now)
+	return true
+}
+
+// apply carries out the replica's effects in the order that a removal needs:
+// close the gate, pass the order on, and only then write it down.
+func (d *Daemon) apply(now clock.Time) {
+	effects := d.replica.Drain()
+	d.lane.Publish(&effects)
+	var stamp time.Time
+	if len(effects.Events) > 0 {
+		stamp = d.cfg.Clock.Now().Wall
+	}
+	if len(effects.Writes) > 0 {
+		d.disk.written, d.disk.syncAt = effects.Seq, min(d.disk.syncAt, effects.SyncAt)
+		d.db.Write(effects.Writes, effects.Seq)
+		d.owed.survey = true
+	}
+	if effects.View != nil {
+		d.restamp(effects.View)
+	}
+	if d.mesh != nil {
+		d.transmit(&effects)
+	}
+	for _, e := range effects.Events {
+		e.Time = stamp
+		d.report(e)
+	}
+	if d.disk.syncAt <= now.Boot {
+		d.startSync()
+	}
+	wake := min(effects.Wake, d.disk.syncAt, now.Boot+glance)
+	if now.Boot < effects.QuietUntil {
+		wake = min(wake, effects.QuietUntil)
+	} else {
+		d.settle()
+	}
+	if d.mesh != nil {
+		d.timer.Reset(wake - now.Boot)
+	}
+}
+
+// owed is the work that follows from effects but that no gate waits for.
+type owed struct {
+	view, survey bool
+	log          []view.Event
+}
+
+func (d *Daemon) settle() {
+	if d.owed.view {
+		d.tunnel.ViewChanged()
+		d.mux.ViewChanged()
+		if v := d.View(); bearsOnLinks(d.reviewed, v, d.mesh.Peers()) {
+			d.reviewed = v
+			d.mesh.Review()
+		}
+	}
+	if d.owed.survey {
+		d.attention.stir()
+	}
+	if len(d.owed.log) > 0 {
+		select {
+		case d.unlogged <- d.owed.log:
+		default:
+		}
+	}
+	d.owed = owed{}
+}
+
+// bearsOnLinks reports whether a view may change the choice of neighbours. Most orders do not.
+func bearsOnLinks(was, v *view.View, linked []wire.Key) bool {
+	if was == nil || v.Roster != was.Roster || !maps.Equal(v.Guests, was.Guests) {
+		return true
+	}
+	return slices.ContainsFunc(slices.Concat(linked, v.Roster.Authority().Vouchers, []wire.Key{v.Self}), func(key wire.Key) bool {
+		return v.IsBarred(key) && !was.IsBarred(key)
+	})
+}
+
+// report tells watchers of an event now, and the log soon.
+func (d *Daemon) report(e view.Event) {
+	d.announce(e)
+	d.owed.log = append(d.owed.log, e)
+}
+
+func (d *Daemon) transmit(effects *replica.Effects) {
+	for _, u := range effects.Urgent {
+		d.spread(u)
+	}
+	for _, s := range effects.Sends {
+		if body := d.outgoing(s.To, s.Body); body != nil {
+			d.Inject(s.To, body, s.Direct)
+		}
+	}
+	d.owed.view = d.owed.view || effects.View != nil
+}
+
+func (d *Daemon) tick() { d.step((*replica.Replica).Tick) }

@@ -1,0 +1,234 @@
+package daemon
+
+import (
+	"cmp"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"qmesh/internal/base/clock"
+	"qmesh/internal/base/store"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
+	"qmesh/internal/core/lease"
+	"qmesh/internal/core/replica"
+	"qmesh/internal/core/view"
+	"qmesh/internal/device/api"
+	"qmesh/internal/device/tunnel"
+	"qmesh/internal/network/directory"
+	"qmesh/internal/network/links"
+	"qmesh/internal/network/transport"
+)
+
+// A Daemon is one device. Start returns one that is on the network. Connect may
+// return one that has only opened the state directory.
+type Daemon struct {
+	cfg       Config
+	id        store.Identity
+	db        *store.DB
+	bars      *store.Bars
+	lane      *replica.Lane
+	view      atomic.Pointer[view.View]
+	events    hub
+	counters  counters
+	started   clock.Time
+	attention attention
+	// unlogged holds the events that wait to be written to the log.
+	unlogged chan []view.Event
+
+	// These are nil off the network. They are set under mu before any goroutine
+	// that reads them without it begins.
+	mux    *transport.Mux
+	mesh   *links.Mesh
+	tunnel *tunnel.Tunnel
+	fleet  *fleetWatch
+
+	closers []io.Closer // in the order of opening
+	once    sync.Once
+	done    chan struct{}
+	err     error // of closing
+
+	// These wait for the replica. It takes all the bars before each other event.
+	unobeyed barQueue
+	direct   chan *message
+
+	// mu is never held while waiting for the disk or the network.
+	mu       sync.Mutex
+	replica  *replica.Replica
+	timer    *time.Timer
+	disk     diskState
+	owed     owed
+	reviewed *view.View // the last that the links were chosen by
+}
+
+var _ api.Service = (*Daemon)(nil)
+
+// diskPatience is how long to wait for a command or a dying daemon to release the database.
+const diskPatience = 3 * time.Second
+
+// Start runs a device until Close.
+func Start(cfg Config) (*Daemon, error) {
+	if err := directory.CheckAddrs(cfg.Endpoints); err != nil {
+		return nil, err
+	}
+	d, err := openAlone(cfg)
+	if err != nil {
+		return nil, err
+	}
+	if cfg.Tunnel.Userspace && os.Getenv("GOGC") == "" {
+		paceCollector() // not sooner: loading makes little garbage, and would be marked over and over
+	}
+	if err := d.goOnline(); err != nil {
+		return nil, errors.Join(err, d.Close())
+	}
+	go func() {
+		<-d.tunnel.Done() // as when somebody deletes the interface
+		_ = d.Close()     // Err reports the cause
+	}()
+	return d, nil
+}
+
+// openAlone waits for as long as a command has the directory open, which may be
+// until an admin answers its question. It gives up only for another daemon.
+func openAlone(cfg Config) (*Daemon, error) {
+	for {
+		if client, err := api.Dial(cfg.Dir); err == nil {
+			return nil, errors.Join(fmt.Errorf("a daemon is already running on %s", cfg.Dir), client.Close())
+		}
+		d, err := open(cfg, diskPatience)
+		if !errors.Is(err, store.ErrBusy) {
+			return d, err
+		}
+		select {
+		case <-cfg.Abandon:
+			return nil, err
+		default:
+		}
+		if cfg.Logger != nil {
+			cfg.Logger.Warn("waiting for a qmesh command to release the database")
+		}
+	}
+}
+
+// Connect returns the daemon that runs on dir, or else opens dir itself. Close the result.
+func Connect(dir string) (api.Service, error) {
+	for deadline := time.Now().Add(10 * diskPatience); ; {
+		client, err := api.Dial(dir)
+		if err == nil {
+			return client, nil
+		} else if !errors.Is(err, api.ErrNotRunning) {
+			return nil, err
+		}
+		d, err := open(Config{Dir: dir}, 100*time.Millisecond)
+		if err == nil {
+			return d, nil
+		}
+		// A busy database belongs to another command, or to a daemon that has no socket yet.
+		if !errors.Is(err, store.ErrBusy) || time.Now().After(deadline) {
+			return nil, err
+		}
+	}
+}
+
+// open loads a state directory.
+func open(cfg Config, patience time.Duration) (*Daemon, error) {
+	id, err := store.LoadIdentity(cfg.Dir)
+	if err != nil {
+		return nil, err
+	}
+	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
+	if cfg.Clock == nil {
+		cfg.Clock = clock.System{}
+	}
+	d := &Daemon{cfg: cfg, id: id, done: make(chan struct{}), unlogged: make(chan []view.Event, logBacklog)}
+	d.direct = make(chan *message, directBacklog)
+	d.started, d.attention = cfg.Clock.Now(), newAttention(cfg)
+	d.disk.changed = make(chan struct{})
+	d.counters.totals.Refusals = map[string]uint64{}
+	if err = d.openDisk(patience); err == nil {
+		if err = d.openReplica(); err != nil {
+			err = errors.Join(fmt.Errorf("%s: %w", filepath.Join(cfg.Dir, store.DatabaseFile), err), d.Close())
+		}
+	}
+	if errors.Is(err, wire.ErrDamaged) {
+		return nil, fmt.Errorf("%w; move that file aside and run 'qmesh up' to fetch the log again", err)
+	}
+	return d, err
+}
+
+func (d *Daemon) openReplica() (err error) {
+	key, invitation := d.id.Key(), d.id.Invitation
+	var barred []wire.Key
+	if d.bars, barred, err = store.OpenBars(filepath.Join(d.cfg.Dir, store.BarsFile), invitation.Log); err != nil {
+		return err
+	}
+	d.closers = append(d.closers, d.bars)
+	scope := chain.RememberOrders(wire.Scope{Log: invitation.Log})
+	d.lane = replica.NewLane(scope, d.publish)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	now := d.cfg.Clock.Now()
+	d.replica, err = replica.Open(replica.Config{
+		Scope:    scope,
+		Self:     key,
+		Exchange: key.Exchange(),
+		Disk:     d.db,
+		Barred:   barred,
+		Spent:    clock.ThreadTime,
+		Witness:  d.witness,
+		Rand:     rand.Reader,
+		Machine:  d.cfg.Clock.Machine(),
+		Pin:      chain.Pin{Position: invitation.Position, Authority: chain.Ref{Position: invitation.AuthorityPosition, Hash: invitation.Authority}},
+	}, now)
+	if err == nil {
+		d.replica.Survey(now, lease.Surroundings{}) // so that it asks nobody before it has links
+		d.apply(now)
+	}
+	return err
+}
+
+// Close stops the device, and reports whether everything reached the disk.
+func (d *Daemon) Close() error {
+	d.once.Do(func() {
+		if d.mesh != nil {
+			d.step(func(*replica.Replica, clock.Time) {}) // so that the lane's last orders are saved
+		}
+		d.mu.Lock()
+		close(d.done)
+		d.mu.Unlock()
+		for _, c := range slices.Backward(d.closers) {
+			d.err = errors.Join(d.err, c.Close())
+		}
+	})
+	return d.err
+}
+
+// Done is closed when the device begins to stop.
+func (d *Daemon) Done() <-chan struct{} { return d.done }
+
+// Err returns what Close did, once Done is closed.
+func (d *Daemon) Err() error {
+	select {
+	case <-d.done:
+		return d.Close()
+	default:
+		return nil
+	}
+}
+
+// View returns the view in force.
+func (d *Daemon) View() *view.View { return d.view.Load() }
+
+// Tunnel gives programs in this process a way into the mesh.
+func (d *Daemon) Tunnel() *tunnel.Tunnel { return d.tunnel }
+
+// Mux returns the device's port.
+func (d *Daemon) Mux() *transport.Mux { return d.mux }

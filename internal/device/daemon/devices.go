@@ -1,0 +1,96 @@
+package daemon
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/policy"
+	"qmesh/internal/core/replica"
+	"qmesh/internal/core/roster"
+	"qmesh/internal/device/api"
+)
+
+func names(r *roster.Roster, keys []wire.Key) []string {
+	all := make([]string, len(keys))
+	for i, key := range keys {
+		all[i] = r.Label(key)
+	}
+	slices.Sort(all)
+	return all
+}
+
+var errNotAdmitted = fmt.Errorf("%w: this device is waiting to be admitted", replica.ErrNoLog)
+
+// member finds a device in the accepted log, barred or not.
+func member(r *roster.Roster, device string) (*roster.Member, error) {
+	if r.Len() == 0 {
+		return nil, errNotAdmitted
+	}
+	if m, ok := policy.Identify(r, device); ok {
+		return m, nil
+	}
+	return nil, fmt.Errorf("%w: no device is called %.80q; see 'qmesh devices'", roster.ErrNotMember, device)
+}
+
+// Devices implements api.Service.
+func (d *Daemon) Devices(context.Context) ([]api.Device, error) {
+	v := d.View()
+	devices := make([]api.Device, 0, v.Roster.Len())
+	for m := range v.Roster.Members() {
+		if _, barred := v.Barred[m.Key]; barred {
+			continue
+		}
+		device := api.Device{
+			Name: m.Name, Address: m.Addr, Networks: m.Networks, Key: m.Key, Tags: m.Tags, Routes: m.Routes,
+			Voucher: v.Roster.Authority().IsVoucher(m.Key), Quarantined: v.IsSuspended(m.Key),
+		}
+		for _, route := range m.Routes {
+			if alias, ok := v.Roster.Alias(m, route); ok {
+				device.Aliases = append(device.Aliases, api.Alias{Subnet: route, Range: alias.Range})
+			}
+		}
+		if m.Expires != 0 {
+			device.Expires, device.Expired = m.Expires.Time(), v.Expired(m, d.cfg.Clock.Now())
+		}
+		if m.Phone() {
+			device.Via = v.Roster.Label(m.Via)
+		}
+		devices = append(devices, device)
+	}
+	slices.SortFunc(devices, func(a, b api.Device) int { return strings.Compare(a.Name, b.Name) })
+	return devices, nil
+}
+
+// Endpoints implements api.Service.
+func (d *Daemon) Endpoints(_ context.Context, device string) (found api.Endpoints, err error) {
+	v := d.View()
+	m, err := member(v.Roster, device)
+	switch {
+	case err != nil:
+	case d.mux != nil:
+		found.Announced, found.Own = d.mux.AddressesOf(m.Key)
+	case m.Key == v.Self:
+		found.Announced = d.endpoints()
+	default:
+		err = api.ErrNotRunning
+	}
+	return found, err
+}
+
+// AddPeer implements api.Service.
+func (d *Daemon) AddPeer(ctx context.Context, addr string) (wire.Key, error) {
+	if d.mesh == nil {
+		return wire.Key{}, api.ErrNotRunning
+	}
+	ctx, cancel := context.WithTimeout(ctx, 2*answerPatience)
+	defer cancel()
+	key, err := d.mux.Hail(ctx, addr)
+	if err != nil {
+		return key, fmt.Errorf("no device of this log answers at %s: %w", addr, err)
+	}
+	d.mesh.Invite(key)
+	return key, nil
+}

@@ -1,0 +1,59 @@
+package daemon
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"qmesh/internal/base/clock"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/replica"
+	"qmesh/internal/device/api"
+	"qmesh/internal/network/route"
+)
+
+func (d *Daemon) describeRoute(peer wire.Key) string {
+	switch r := d.mux.Route(peer); r.Kind {
+	case route.Relayed:
+		return "relayed by " + d.View().Roster.Label(r.Relay)
+	case route.None, "":
+		return "no path at present"
+	default:
+		return fmt.Sprintf("%s %s", r.Kind, r.Addr)
+	}
+}
+
+// Ping implements api.Service.
+func (d *Daemon) Ping(ctx context.Context, device string) (api.Pong, error) {
+	if d.tunnel == nil {
+		return api.Pong{}, api.ErrNotRunning
+	}
+	m, err := member(d.View().Roster, device)
+	if err != nil {
+		return api.Pong{}, err
+	}
+	rtt, err := d.tunnel.Ping(ctx, m.Addr)
+	pong := api.Pong{Device: m.Name, Address: m.Addr, Time: rtt, Path: d.describeRoute(m.Key)}
+	if m.Key == d.View().Self {
+		pong.Path = "this device"
+	} else if m.Phone() {
+		pong.Path = "through " + d.View().Roster.Label(m.Via)
+	}
+	return pong, err
+}
+
+// answerPatience allows for a lookup and an answer over a satellite link.
+const answerPatience = 3 * time.Second
+
+// Answering implements api.Service.
+func (d *Daemon) Answering(ctx context.Context, keys []wire.Key) (answered []wire.Key, err error) {
+	if d.mesh == nil {
+		return nil, api.ErrNotRunning
+	}
+	since := d.cfg.Clock.Now().Boot
+	err = d.poll(ctx, answerPatience, func(r *replica.Replica, now clock.Time) bool {
+		answered = r.Answering(now, keys, since)
+		return len(answered) >= len(keys)
+	})
+	return answered, err
+}

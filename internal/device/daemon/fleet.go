@@ -1,0 +1,127 @@
+package daemon
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"qmesh/internal/base/clock"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/fleet"
+	"qmesh/internal/core/replica"
+	"qmesh/internal/core/view"
+	"qmesh/internal/device/api"
+	"qmesh/internal/network/packet"
+)
+
+// fleetWatch has a lock of its own, so that a busy replica does not make a site seem dark.
+type fleetWatch struct {
+	mu     sync.Mutex
+	node   *fleet.Node
+	around fleet.Surroundings
+	inbox  chan *message
+}
+
+// fleetBacklog is how many datagrams may wait. Their senders retry.
+const fleetBacklog = 256
+
+func newFleetWatch(version string, now clock.Time) *fleetWatch {
+	return &fleetWatch{node: fleet.New(version, rand.Uint32(), now.Boot), inbox: make(chan *message, fleetBacklog)}
+}
+
+func (f *fleetWatch) survey(sources, nearby, hubs []wire.Key) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.around = fleet.Surroundings{Sources: sources, Nearby: nearby, Hubs: hubs}
+}
+
+// enqueue runs on the port's reader.
+func (f *fleetWatch) enqueue(from wire.Key, body []byte) {
+	select {
+	case f.inbox <- &message{from, slices.Clone(body)}:
+	default:
+	}
+}
+
+// watchFleet runs the node until the device stops.
+func (d *Daemon) watchFleet() {
+	f, timer := d.fleet, time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		var effects fleet.Effects
+		select {
+		case <-d.done:
+			return
+		case m := <-f.inbox:
+			f.mu.Lock()
+			effects = f.node.Receive(d.cfg.Clock.Now().Boot, d.View(), m.from, m.body)
+			f.mu.Unlock()
+		case <-timer.C:
+			var again time.Duration
+			peers, unheard := d.mesh.Peers(), d.mesh.Unheard()
+			f.mu.Lock()
+			f.around.Peers, f.around.Lost = peers, len(peers) == 0 || unheard > 0
+			effects, again = f.node.Tick(d.cfg.Clock.Now().Boot, d.View(), f.around)
+			f.mu.Unlock()
+			timer.Reset(again)
+		}
+		for _, s := range effects.Sends {
+			d.mux.Send(s.To, packet.Gossip, s.Body)
+		}
+		if len(effects.Events) > 0 {
+			d.reportAll(effects.Events)
+		}
+	}
+}
+
+func (d *Daemon) reportAll(events []view.Event) {
+	d.step(func(_ *replica.Replica, now clock.Time) {
+		for _, e := range events {
+			e.Time = now.Wall
+			d.report(e)
+		}
+	})
+}
+
+// describeFleet adds each site's health to a voucher's status.
+func (d *Daemon) describeFleet(s *api.Status, v *view.View) {
+	d.fleet.mu.Lock()
+	sites, cutOff := d.fleet.node.Sites(d.cfg.Clock.Now().Boot, v)
+	d.fleet.mu.Unlock()
+	troubles := map[string][]string{}
+	for i := range s.Sites {
+		row := &s.Sites[i]
+		site, known := sites[row.Network]
+		if !known {
+			continue
+		}
+		row.Health, row.Why, row.LeaseLeft = string(site.Health), site.Why, new(site.LeaseLeft.Seconds())
+		if site.Up > 0 {
+			row.Up = new(min(site.Up, row.Devices))
+		}
+		if speaker, ok := site.Speakers[row.Key]; ok {
+			row.Release = view.Escape(speaker.Release)
+			if ago := speaker.Silence.Seconds(); row.Heard == nil || ago < *row.Heard {
+				row.Heard = &ago
+			}
+		}
+		if trouble := fmt.Sprintf("%s (%s)", site.Health, site.Why); site.Pressing && !slices.Contains(troubles[trouble], row.Network) {
+			troubles[trouble] = append(troubles[trouble], row.Network)
+		}
+	}
+	if s.CutOff = cutOff; cutOff {
+		s.Warnings = append(s.Warnings, "this voucher cannot hear most other sites: its own uplink is down, or most of theirs are; see 'qmesh status --sites'")
+	}
+	for _, trouble := range slices.Sorted(maps.Keys(troubles)) {
+		const mostNamed = 10
+		names := troubles[trouble]
+		if len(names) > mostNamed {
+			names = append(names[:mostNamed], fmt.Sprintf("and %d more", len(names)-mostNamed))
+		}
+		s.Warnings = append(s.Warnings, fmt.Sprintf("%s: %s; see 'qmesh status --sites'", strings.Join(names, ", "), trouble))
+	}
+}

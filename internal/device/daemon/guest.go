@@ -1,0 +1,131 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"qmesh/internal/base/lists"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/policy"
+	"qmesh/internal/core/roster"
+	"qmesh/internal/device/api"
+)
+
+const quarantineNotice = "this device is in quarantine, and has no tunnels, because an admin has signed its removal; if that is a mistake, tell the admins"
+
+// Guests share these limits, which keep any of them from occupying the replica or the disk.
+const (
+	guestBurst = 20
+	guestEvery = 2 * time.Second
+)
+
+// A reception serves the other users of this machine.
+type reception struct {
+	daemon  *Daemon
+	limiter *rate.Limiter
+	// turn is held by an import, which reads a copy of the membership.
+	turn sync.Mutex
+}
+
+func (d *Daemon) receiveGuests() {
+	l, err := api.ListenForGuests(d.cfg.Dir)
+	if err != nil {
+		if !errors.Is(err, errors.ErrUnsupported) {
+			d.cfg.Logger.Warn("other users of this machine can report no theft, and will not be told of a lapse", "cause", err)
+		}
+		return
+	}
+	d.closers = append(d.closers, api.ServeGuests(l, &reception{daemon: d, limiter: rate.NewLimiter(rate.Every(guestEvery), guestBurst)}))
+}
+
+var errCrowded = fmt.Errorf("%w: this machine's users have asked too much; try again in a minute, or use sudo or another computer", wire.ErrRateLimited)
+
+func (r *reception) Report(ctx context.Context, q api.ReportQuery) (api.Filed, error) {
+	if !r.limiter.Allow() {
+		return api.Filed{}, errCrowded
+	}
+	report, err := r.daemon.Report(ctx, q)
+	if errors.Is(err, roster.ErrNotMember) {
+		err = fmt.Errorf("%w: no device is called %.80q; %s", roster.ErrNotMember, q.Device, r.suggest(q.Device))
+	}
+	return api.Filed{Report: report, Linked: len(r.daemon.mesh.Peers()) > 0}, err
+}
+
+// suggest stands in for "qmesh devices", and names only devices of this one's own site.
+func (r *reception) suggest(text string) string {
+	const most = 20
+	v := r.daemon.View()
+	self, admitted := v.Member(v.Self)
+	if !admitted {
+		return "phone an admin"
+	}
+	var names []string
+	for m := range v.Roster.Members() {
+		if m.Networks[0] == self.Networks[0] && !v.IsBarred(m.Key) {
+			names = append(names, m.Name)
+		}
+	}
+	if alike := lists.Filter(names, func(name string) bool { return strings.Contains(name, strings.ToLower(text)) }); len(alike) > 0 {
+		names = alike
+	}
+	if slices.Sort(names); len(names) > most {
+		names = append(names[:most], fmt.Sprintf("and %d more, so give part of its name", len(names)-most))
+	}
+	return self.Networks[0] + " has " + strings.Join(names, ", ")
+}
+
+func (r *reception) ImportOrders(ctx context.Context, lines []string) (api.Outcome, error) {
+	switch {
+	case len(lines) > api.MaxGuestOrders:
+		return api.Outcome{}, fmt.Errorf("%w: more than %d orders; import fewer at a time, or use sudo", wire.ErrOversized, api.MaxGuestOrders)
+	case !r.limiter.Allow():
+		return api.Outcome{}, errCrowded
+	}
+	r.turn.Lock()
+	defer r.turn.Unlock()
+	return ImportOrders(ctx, r.daemon, lines)
+}
+
+// Notice reads only the view, so it needs no limit.
+func (r *reception) Notice(_ context.Context, q api.WhyQuery) (api.NoticeFor, error) {
+	d := r.daemon
+	v, now := d.View(), d.cfg.Clock.Now()
+	n := api.NoticeFor{Blocked: true}
+	n.Notice = api.Notice{Name: d.id.Name, Running: true, Removed: v.IsBarred(v.Self), Voucher: v.IsVoucher(v.Self), Lease: api.LeaseLapsed}
+	self, member := v.Member(v.Self)
+	var cause string
+	switch {
+	case n.Removed:
+		cause = "the admins have removed this device from the mesh; ask them"
+	case !member:
+		cause = "this device is not known to be in the mesh yet: the admins have not added it, or it has reached no other device"
+	case v.IsSuspended(v.Self):
+		n.Member, n.Warnings = true, []string{quarantineNotice}
+		return n, nil
+	case v.Settled(now) && v.Expired(self, now):
+		n.Member, n.Warnings = true, []string{policy.WhyExpired(v, now, self)}
+		return n, nil
+	case v.Leased(now):
+		return api.NoticeFor{}, nil
+	case !v.Settled(now):
+		cause = "this device has just started or woken, and is catching up; try again in a few seconds"
+	default:
+		cause = "this device's lease has lapsed, because it has been out of touch with the other sites for too long, so it refuses connections " +
+			"except between a voucher and its site; check the internet connection, and it renews by itself"
+	}
+	if member {
+		q.From, n.Member, n.Name = self.Addr.String(), true, self.Name
+		steps := d.explain(q).Steps
+		last := steps[len(steps)-1]
+		n.Blocked = last.Topic == "lease" && !last.OK
+	}
+	n.Warnings = []string{cause}
+	return n, nil
+}

@@ -1,0 +1,111 @@
+package daemon
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"qmesh/internal/base/clock"
+	"qmesh/internal/base/store"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
+	"qmesh/internal/core/replica"
+	"qmesh/internal/core/view"
+	"qmesh/internal/device/api"
+)
+
+// procuringPatience is how long an import waits for the leases that its file asks for.
+const procuringPatience = 5 * time.Second
+
+// Import implements api.Service.
+func (d *Daemon) Import(ctx context.Context, data []byte) (api.Outcome, error) {
+	return d.ImportFrom(ctx, bytes.NewReader(data))
+}
+
+// ImportFrom implements api.Service. It reads and decodes beside the replica, which gets a piece at a time.
+func (d *Daemon) ImportFrom(ctx context.Context, file io.Reader) (api.Outcome, error) {
+	d.announce(view.Event{Time: d.cfg.Clock.Now().Wall, Kind: view.Received})
+	var in replica.Intake
+	stopped := d.importPieces(ctx, &in, file)
+	out, err := in.Result(stopped)
+	d.count(err)
+	if err == nil && in.Petitioned && d.mesh != nil {
+		// The next export is to hold the leases.
+		err = d.poll(ctx, procuringPatience, func(r *replica.Replica, _ clock.Time) bool { return !r.Procuring() })
+	}
+	if replayed := errors.Is(err, wire.ErrReplayed); out.Taken > 0 || err == nil || replayed {
+		if unsaved := d.flush(ctx); unsaved != nil && replayed {
+			err = fmt.Errorf("%w: all of this is held already, but not saved: %w", api.ErrUnsaved, unsaved)
+		} else if unsaved != nil {
+			err = fmt.Errorf("%w: taken, but not saved: %w", api.ErrUnsaved, unsaved)
+		}
+	}
+	return api.Outcome(out), err
+}
+
+// importPieces returns what stopped it short of the file's end.
+func (d *Daemon) importPieces(ctx context.Context, in *replica.Intake, file io.Reader) error {
+	past, withdrawals := store.Stack{Dir: d.cfg.Dir}, store.Stack{Dir: d.cfg.Dir}
+	defer past.Close()
+	defer withdrawals.Close()
+	err := chain.ReadPieces(file, func(b chain.Bundle, whole bool) error {
+		switch {
+		case !whole && len(b.Past) > 0:
+			return past.Push(wire.Encode(b))
+		case !whole && len(b.Withdrawals) > 0: // they wait for the checkpoint, which names their admins
+			return withdrawals.Push(wire.Encode(b))
+		case b.Checkpoint == nil:
+			if err := d.importAll(ctx, in, &withdrawals); err != nil {
+				return err
+			}
+		}
+		return d.importPiece(ctx, in, b)
+	})
+	for _, rest := range []*store.Stack{&withdrawals, &past} {
+		if err == nil {
+			err = d.importAll(ctx, in, rest)
+		}
+	}
+	return err
+}
+
+func (d *Daemon) importAll(ctx context.Context, in *replica.Intake, pieces *store.Stack) (err error) {
+	for err == nil && pieces.Len() > 0 {
+		err = d.importStacked(ctx, in, pieces)
+	}
+	return err
+}
+
+func (d *Daemon) importPiece(ctx context.Context, in *replica.Intake, b chain.Bundle) error {
+	bar, _ := d.lane.Take(b, replica.Hot) // the replica names any refusal
+	d.proclaim(d.id.Key().Public(), bar)
+	if !d.metered(func(r *replica.Replica, now clock.Time) {
+		d.owed.log = append(d.owed.log, bar.Events...)
+		r.ImportPiece(now, in, b, bar)
+	}) {
+		return api.ErrNotRunning
+	}
+	if in.Hopeless() {
+		return replica.ErrHopeless
+	}
+	return ctx.Err()
+}
+
+// importStacked waits for the disk, or a long history would pile up in memory.
+func (d *Daemon) importStacked(ctx context.Context, in *replica.Intake, pieces *store.Stack) error {
+	data, err := pieces.Pop()
+	if err != nil {
+		return err
+	}
+	b, err := wire.Decode[chain.Bundle](data)
+	if err != nil {
+		return err
+	}
+	if err := d.importPiece(ctx, in, b); err != nil {
+		return err
+	}
+	return d.flush(ctx)
+}

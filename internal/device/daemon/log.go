@@ -1,0 +1,137 @@
+package daemon
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"time"
+
+	"qmesh/internal/base/clock"
+	"qmesh/internal/base/store"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/account"
+	"qmesh/internal/core/chain"
+	"qmesh/internal/core/replica"
+	"qmesh/internal/core/roster"
+	"qmesh/internal/core/signer"
+	"qmesh/internal/device/api"
+)
+
+// Log implements api.Service. It reads the entries beside the replica, which never waits for them.
+func (d *Daemon) Log(ctx context.Context, q api.LogQuery) ([]api.Entry, error) {
+	var next, end uint64
+	archive, err := ask(d, func(r *replica.Replica, _ clock.Time) (*chain.Archive, error) {
+		l := r.Ledger()
+		if !l.Empty() {
+			next, end = max(q.From, l.Floor()), l.Head().Header.Position+1
+		}
+		return l.Archive(d.db), nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	if limit := uint64(max(q.Limit, 0)); limit > 0 && next < end && end-next > limit {
+		if q.Last {
+			next = end - limit
+		} else {
+			end = next + limit
+		}
+	}
+	narrator, err := NewNarrator(d.View().Roster, archive.Predecessors(), d.db)
+	if err != nil {
+		return nil, err
+	}
+	entries := []api.Entry{}
+	var installer chain.Ref
+	var mandate *chain.Mandate
+	for ; next < end && ctx.Err() == nil; next++ {
+		record, ok := archive.Record(next)
+		if admins := record.Entry.Header.Admins; ok && admins != installer {
+			mandate, _ = archive.MandateAt(admins)
+			installer = admins
+		}
+		if err := archive.Err(); err != nil {
+			d.step(func(r *replica.Replica, _ clock.Time) { // so that the ledger meets the damage too
+				r.Ledger().Record(next)
+				r.Ledger().MandateAt(installer)
+			})
+			return nil, err
+		} else if !ok {
+			continue
+		}
+		entry, err := narrator.Describe(record, mandate)
+		if err != nil {
+			return nil, err
+		}
+		entries = append(entries, entry)
+	}
+	return entries, ctx.Err()
+}
+
+// A Narrator puts entries in words. Any number of goroutines may use one.
+type Narrator struct {
+	names       *roster.Roster
+	past        chain.Succession
+	notes       store.Reader
+	suspensions map[uint64][]account.Suspension
+}
+
+// NewNarrator takes devices' names from a roster, and the rest of the account from a device's notes.
+func NewNarrator(names *roster.Roster, past chain.Succession, notes store.Reader) (Narrator, error) {
+	suspensions, err := account.Suspensions(notes)
+	return Narrator{names, past, notes, suspensions}, err
+}
+
+// Describe puts one entry in words. Genesis has no judges.
+func (n Narrator) Describe(record chain.Record, judges *chain.Mandate) (api.Entry, error) {
+	h, r := &record.Entry.Header, n.names
+	e := api.Entry{Position: h.Position, Hash: h.Hash(), Term: h.Slot.Term, Step: h.Slot.Step, Signers: []string{}, Signatures: []account.Signature{}, Changes: []api.Change{}}
+	e.Suspensions = n.suspensions[h.Position]
+	if judges == nil {
+		judges = &chain.Mandate{Authority: new(roster.Authority)}
+	} else {
+		e.Signatures, e.Time = signatures(record.Votes, judges.Authority)
+	}
+	for _, s := range e.Signatures {
+		e.Signers = append(e.Signers, s.Admin)
+	}
+	deeds, notes, err := signer.Recount(&record.Entry, judges.Authority, r)
+	for _, deed := range deeds {
+		c := inWords(deed.ID, deed.Lines, names(r, deed.Change.Remove))
+		c.Follows = deed.Change.Follows
+		c.Base, c.Reason, c.Proposed, c.Amended = deed.Change.Base, deed.Change.ShownReason(), deed.Change.Proposed(), deed.Amended
+		for _, key := range deed.Change.Remove {
+			decision, unread := account.ReadDecision(n.notes, key)
+			if unread != nil {
+				return e, unread
+			}
+			c.Removals = append(c.Removals, account.Logged(&deed.Change, record.Votes, decision.Judges(n.past, judges, key), r, key, decision))
+		}
+		e.Changes = append(e.Changes, c)
+	}
+	if notes != nil {
+		e.Notes = new(inWords(e.Hash, notes, nil))
+	}
+	return e, err
+}
+
+// signatures lists votes by their admins' names, and says when they first made a quorum.
+func signatures(votes []chain.Vote, admins *roster.Authority) (all []account.Signature, quorate time.Time) {
+	all = make([]account.Signature, len(votes))
+	for i, vote := range votes {
+		all[i] = account.Signature{Admin: signer.AdminName(admins, vote.Admin), Key: vote.Admin, Time: vote.Time()}
+	}
+	if slices.SortFunc(all, func(a, b account.Signature) int { return a.Time.Compare(b.Time) }); len(all) > 0 {
+		quorate = all[min(admins.K, len(all))-1].Time
+	}
+	slices.SortFunc(all, func(a, b account.Signature) int { return strings.Compare(a.Admin, b.Admin) })
+	return all, quorate
+}
+
+func inWords(id wire.Hash, lines []signer.Line, removed []string) api.Change {
+	all := api.Change{ID: id, Removed: removed}
+	for _, line := range lines {
+		all.Text, all.Keys = append(all.Text, line.Text), append(all.Keys, append([]wire.Key{}, line.Keys...))
+	}
+	return all
+}

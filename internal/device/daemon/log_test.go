@@ -1,0 +1,58 @@
+package daemon
+
+import (
+	"errors"
+	"testing"
+	"testing/iotest"
+
+	"qmesh/internal/base/clock"
+	"qmesh/internal/base/store"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain/chaintest"
+	"qmesh/internal/core/replica"
+	"qmesh/internal/device/api"
+)
+
+// historian opens a voucher that holds a log of 100 entries.
+func historian(t *testing.T) *Daemon {
+	const name = "clinic-1-gateway"
+	org, dir := chaintest.New(chaintest.Spec{Seed: 1, Admins: 3, Devices: chaintest.Clinics(2, 2)}), t.TempDir()
+	org.Fill(99, 4)
+	id := store.Identity{Name: name, Seed: chaintest.KeySeed(1, name), Invitation: store.Invitation{Log: org.Scope.Log}}
+	if err := create(dir, id, org.History().Encode()); err != nil {
+		t.Fatal(err)
+	}
+	d, err := open(Config{Dir: dir}, diskPatience)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { d.Close() })
+	return d
+}
+
+func TestHistoryReadBesideTheReplicaIsTheReplicas(t *testing.T) {
+	t.Parallel()
+	d := historian(t)
+	want, err := ask(d, func(r *replica.Replica, now clock.Time) ([]byte, error) { return r.Export(now, replica.History) })
+	file, size, ok := d.history()
+	if err != nil || !ok || size != len(want) {
+		t.Fatalf("%d bytes of %d, whole: %v, error: %v", size, len(want), ok, err)
+	}
+	if err := iotest.TestReader(file, want); err != nil {
+		t.Errorf("%.200v", err)
+	}
+}
+
+func TestAnAuditReportsDamageToTheLedger(t *testing.T) {
+	t.Parallel()
+	for name, audit := range map[string]func(*Daemon) error{
+		"log":     func(d *Daemon) error { _, err := d.Log(t.Context(), api.LogQuery{}); return err },
+		"history": func(d *Daemon) error { _, err := d.Export(t.Context(), api.History); return err },
+	} {
+		d := historian(t)
+		d.db.Write(store.Batch{"cr\x00\x00\x00\x00\x00\x00\x00\x05": []byte("not entry 5")}, 0)
+		if err := audit(d); !errors.Is(err, wire.ErrDamaged) || !errors.Is(d.replica.Ledger().Err(), wire.ErrDamaged) {
+			t.Errorf("%s gave %v, and the ledger has %v", name, err, d.replica.Ledger().Err())
+		}
+	}
+}

@@ -1,0 +1,143 @@
+package daemon
+
+import (
+	"errors"
+	"io/fs"
+	"net"
+	"net/http"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"strconv"
+	"time"
+
+	"qmesh/internal/base/clock"
+	"qmesh/internal/base/store"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/replica"
+	"qmesh/internal/device/api"
+	"qmesh/internal/device/tunnel"
+	"qmesh/internal/network/directory"
+	"qmesh/internal/network/links"
+	"qmesh/internal/network/transport"
+)
+
+// addressesFile is where the path layer remembers other devices' addresses.
+const addressesFile = "addresses"
+
+// goOnline opens the port, the tunnels, the links and the local socket.
+func (d *Daemon) goOnline() error {
+	d.bars.Start()
+	if d.disk.origin != store.Original {
+		d.db.Restamp()
+	}
+	if err := d.openNetwork(); err != nil {
+		return err
+	}
+	go d.writeLog()
+	go d.trimMemory()
+	d.serveDirect()
+	if err := d.mesh.Start(); err != nil {
+		return err
+	}
+	listener, err := api.Listen(d.cfg.Dir)
+	if err != nil {
+		return err
+	}
+	server := &http.Server{Handler: api.Handler(d), ReadHeaderTimeout: 10 * time.Second}
+	d.closers = append(d.closers, server)
+	go server.Serve(listener) //nolint:errcheck // it ends only when closed
+	d.receiveGuests()
+	go d.attend()
+	go d.watchFleet()
+	d.tick()
+	return nil
+}
+
+func (d *Daemon) openNetwork() error {
+	mux, err := d.openPort()
+	if err != nil {
+		return err
+	}
+	d.closers = append(d.closers, mux)
+
+	cfg := d.cfg.Tunnel
+	cfg.Dir = d.cfg.Dir
+	cfg.Key, cfg.Mux, cfg.View, cfg.Clock, cfg.Logger = d.id.TunnelKey(), mux, d.View, d.cfg.Clock, d.cfg.Logger
+	if cfg.FormerKeys, err = store.LoadFormerKeys(d.cfg.Dir); err != nil {
+		d.cfg.Logger.Warn("the phones of a replaced gateway get no answer until former-keys is deleted and restored", "cause", err)
+	}
+	cfg.WantSecret = func(peer wire.Key) {
+		go d.step(func(r *replica.Replica, now clock.Time) { r.WantSecret(now, peer) })
+	}
+	tun, err := tunnel.Open(cfg)
+	if err != nil {
+		return err
+	}
+	d.closers = append(d.closers, tun)
+
+	var contacts []wire.Key
+	for _, c := range d.id.Invitation.Vouchers {
+		contacts = append(contacts, c.Key)
+	}
+	d.fleet = newFleetWatch(d.cfg.Version, d.cfg.Clock.Now())
+	mesh, err := links.New(links.Config{
+		Key: d.id.Key(), Log: d.id.Invitation.Log, Port: mux, View: d.View, Packets: tun.Packets,
+		Contacts: contacts, Handler: neighbours{d}, Gossip: d.fleet.enqueue, Logger: d.cfg.Logger,
+	})
+	if err != nil {
+		return err
+	}
+	d.closers = append(d.closers, mesh)
+
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.mux, d.tunnel, d.mesh, d.timer = mux, tun, mesh, time.AfterFunc(glance, d.tick)
+	return nil
+}
+
+func (d *Daemon) endpoints() []string {
+	if len(d.cfg.Endpoints) > 0 {
+		return d.cfg.Endpoints
+	}
+	return d.id.Endpoints
+}
+
+func (d *Daemon) openPort() (*transport.Mux, error) {
+	name := filepath.Join(d.cfg.Dir, addressesFile)
+	saved, err := os.ReadFile(name)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	var hints []directory.Hint
+	for _, c := range d.id.Invitation.Vouchers {
+		hints = append(hints, directory.Hint{Key: c.Key, Addrs: c.Addrs})
+	}
+	listen := d.cfg.Listen
+	if listen == (netip.AddrPort{}) {
+		listen = defaultListen(d.endpoints())
+	}
+	return transport.Open(transport.Config{
+		Key: d.id.Key(), Log: d.id.Invitation.Log, Listen: listen, Advertise: d.endpoints(), Hints: hints,
+		View: d.View, Network: d.cfg.Network, Clock: d.cfg.Clock, Logger: d.cfg.Logger,
+		Saved: saved,
+		Save: func(data []byte) {
+			if err := store.WriteFile(name, data); err != nil {
+				d.cfg.Logger.Warn("cannot remember addresses", "cause", err)
+			}
+		},
+	})
+}
+
+func defaultListen(endpoints []string) netip.AddrPort {
+	for _, endpoint := range endpoints {
+		if at, err := netip.ParseAddrPort(endpoint); err == nil && at.Addr().IsLoopback() {
+			return at
+		}
+		if _, text, err := net.SplitHostPort(endpoint); err == nil {
+			port, _ := strconv.ParseUint(text, 10, 16) // checked when the device was made
+			return netip.AddrPortFrom(netip.Addr{}, uint16(port))
+		}
+	}
+	return netip.AddrPortFrom(netip.Addr{}, transport.DefaultPort)
+}

@@ -1,0 +1,101 @@
+package daemon
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/replica"
+	"qmesh/internal/core/view"
+)
+
+// ReceiveOrder runs on the port's reader, which tunnels share, so it never waits for the replica.
+// It reports whether the device holds the order, so that the sender may stop repeating it.
+func (d neighbours) ReceiveOrder(from wire.Key, body []byte) (held bool) {
+	if body = d.incoming(from, body); body == nil {
+		return true
+	}
+	if d.lane.Holds(body) {
+		d.counters.refused(wire.ErrReplayed)
+		return true
+	}
+	bar, closed := d.lane.Receive(d.cfg.Clock.Now(), from, body, replica.Hot)
+	d.enforce(bar)
+	if !slices.Equal(bar.Body, body) {
+		d.enqueue(from, body)
+	}
+	return closed
+}
+
+// enforce follows the closing of the gate: it passes the order on, reports it, notes it
+// on the disk, and leaves it for the replica to obey ahead of any other event. It never waits.
+func (d *Daemon) enforce(bar replica.Bar) {
+	if len(bar.Keys) == 0 {
+		return
+	}
+	d.proclaim(bar.From, bar)
+	first := d.unobeyed.add(bar) // only a quorum of admins can cause one of these
+	switch {
+	case !bar.Done:
+		go d.tick()
+	case first:
+		time.AfterFunc(bar.Due()-d.cfg.Clock.Now().Boot, d.tick)
+	}
+}
+
+// obey brings the replica up to date with the lane. It needs mu, and reports whether the effects cannot wait for the next event's.
+func (d *Daemon) obey() (pressing bool) {
+	for _, bar := range d.unobeyed.take() {
+		d.owed.log = append(d.owed.log, bar.Events...)
+		d.replica.Obey(bar)
+		pressing = pressing || !bar.Done
+	}
+	return pressing
+}
+
+// A barQueue holds what the lane has done and the replica has not seen.
+type barQueue struct {
+	mu   sync.Mutex
+	bars []replica.Bar
+}
+
+func (q *barQueue) add(bar replica.Bar) (first bool) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.bars = append(q.bars, bar)
+	return len(q.bars) == 1
+}
+
+func (q *barQueue) take() (bars []replica.Bar) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	bars, q.bars = q.bars, nil
+	return bars
+}
+
+// proclaim is the part of enforce that needs no replica.
+func (d *Daemon) proclaim(from wire.Key, bar replica.Bar) {
+	stamp := d.cfg.Clock.Now().Wall
+	if bar.Body != nil && d.mesh != nil {
+		d.spread(replica.Urgent{Body: bar.Body, From: from})
+	}
+	for i := range bar.Events {
+		bar.Events[i].Time = stamp
+		d.announce(bar.Events[i])
+	}
+}
+
+func (d *Daemon) spread(u replica.Urgent) {
+	if body := d.outgoing(wire.Key{}, u.Body); body != nil {
+		d.mesh.Spread(body, u.From, u.Old)
+	}
+}
+
+// publish puts a view in force.
+func (d *Daemon) publish(v *view.View) {
+	if tamper := d.cfg.Tamper.View; tamper != nil {
+		v = tamper(v)
+	}
+	d.view.Store(v)
+}

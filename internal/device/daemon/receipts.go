@@ -1,0 +1,51 @@
+package daemon
+
+import (
+	"context"
+	"fmt"
+
+	"qmesh/internal/base/clock"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/policy"
+	"qmesh/internal/core/receipt"
+	"qmesh/internal/core/replica"
+	"qmesh/internal/device/api"
+)
+
+// barredKey finds a removed device.
+func (d *Daemon) barredKey(device string) (wire.Key, error) {
+	v := d.View()
+	switch found := policy.Candidates(v.Roster, device); {
+	case len(found) > 1:
+		return wire.Key{}, policy.Ambiguous(device, found)
+	case len(found) == 1 && v.IsBarred(found[0].Key):
+		return found[0].Key, nil
+	case len(found) == 1:
+		return wire.Key{}, fmt.Errorf("%s has not been removed; see 'qmesh pending'", found[0].Name)
+	}
+	var key wire.Key
+	if key.UnmarshalText([]byte(device)) == nil && (v.IsBarred(key) || receipt.KnownFormat(key)) { // its addition may not be accepted here
+		return key, nil
+	}
+	_, err := member(v.Roster, device)
+	return wire.Key{}, err
+}
+
+// Receipts implements api.Service.
+func (d *Daemon) Receipts(_ context.Context, device string) (api.Receipts, error) {
+	if d.mesh == nil {
+		return api.Receipts{}, api.ErrNotRunning
+	}
+	key, err := d.barredKey(device)
+	if err != nil {
+		return api.Receipts{}, err
+	}
+	return ask(d, func(r *replica.Replica, now clock.Time) (api.Receipts, error) {
+		report, err := r.Receipts(now, key)
+		return api.Receipts{
+			Device: d.View().Roster.Label(key), Key: key,
+			Signed: report.Signed, Missing: report.Missing, Unheard: report.Unheard, LeasesEnd: report.LeasesEnd,
+			Signatures: wire.Encode(report.Receipts),
+		}, err
+	})
+}

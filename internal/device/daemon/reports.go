@@ -1,0 +1,83 @@
+package daemon
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"qmesh/internal/base/clock"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/policy"
+	"qmesh/internal/core/replica"
+	"qmesh/internal/core/reports"
+	"qmesh/internal/core/roster"
+	"qmesh/internal/device/api"
+)
+
+func describeReport(r *roster.Roster, c reports.Claim) api.Report {
+	id := c.ID()
+	return api.Report{
+		ID: id.Short(), Hash: id, Device: r.Label(c.Device), Key: c.Device,
+		Reason: c.Reason, Reporter: r.Label(c.Reporter), Time: time.UnixMilli(c.Time).UTC(),
+	}
+}
+
+// reportable finds the one current member that a name means. A reporter has the device in mind
+// that went missing, so a name that a removed device once had means its present holder.
+func (d *Daemon) reportable(device string) (*roster.Member, error) {
+	v := d.View()
+	m, err := member(v.Roster, device)
+	switch {
+	case v.IsBarred(v.Self):
+		return nil, fmt.Errorf("%w: this device has been removed; report from another, or phone an admin", wire.ErrBarred)
+	case err != nil && len(policy.Candidates(v.Roster, device)) == 1, err == nil && v.IsBarred(m.Key):
+		return nil, fmt.Errorf("%.80s has been removed already; see 'qmesh receipts %[1]s'", device)
+	}
+	return m, err
+}
+
+// Report implements api.Service.
+func (d *Daemon) Report(ctx context.Context, q api.ReportQuery) (api.Report, error) {
+	m, err := d.reportable(q.Device)
+	if err != nil {
+		return api.Report{}, err
+	}
+	var filed reports.Report
+	err = d.withReports(ctx, func(b *reports.Book, now clock.Time) (err error) {
+		filed, err = b.File(d.id.Key(), reports.Claim{Device: m.Key, Reason: strings.Join(strings.Fields(q.Reason), " "), Time: now.Wall.UnixMilli()})
+		return err
+	})
+	return describeReport(d.View().Roster, filed.Claim), err
+}
+
+// Dismiss implements api.Service.
+func (d *Daemon) Dismiss(ctx context.Context, dismissal reports.Dismissal) error {
+	return d.withReports(ctx, func(b *reports.Book, _ clock.Time) error {
+		return b.Receive(d.View().Self, reports.Message{Dismissals: []reports.Dismissal{dismissal}})
+	})
+}
+
+func (d *Daemon) withReports(ctx context.Context, change func(*reports.Book, clock.Time) error) error {
+	_, err := ask(d, func(r *replica.Replica, now clock.Time) (none struct{}, _ error) {
+		return none, r.Reports(now, func(b *reports.Book) error { return change(b, now) })
+	})
+	if err != nil {
+		return err
+	}
+	if err := d.flush(ctx); err != nil {
+		return fmt.Errorf("%w: it goes to the other devices, but this one's disk did not take it: %w", api.ErrUnsaved, err)
+	}
+	return nil
+}
+
+// Reports implements api.Service.
+func (d *Daemon) Reports(context.Context) ([]api.Report, error) {
+	return ask(d, func(r *replica.Replica, _ clock.Time) ([]api.Report, error) {
+		open := []api.Report{}
+		for _, report := range r.OpenReports() {
+			open = append(open, describeReport(r.Ledger().Roster(), report.Claim))
+		}
+		return open, nil
+	})
+}

@@ -1,0 +1,103 @@
+package daemon
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net/netip"
+	"slices"
+	"time"
+
+	"qmesh/internal/base/store"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
+	"qmesh/internal/core/roster"
+	"qmesh/internal/network/directory"
+)
+
+// InitOptions describes a new log and its first device. A zero value takes the default.
+type InitOptions struct {
+	Name, Network string
+	Endpoints     []string
+	Admins        []roster.Admin
+	Quorum        int
+	Lease         time.Duration
+	Range         netip.Prefix
+	Suffix        string
+}
+
+// newLogsRange keeps clear of 100.64.0.0/10, which carriers and most other mesh VPNs use, and of the usual
+// ranges of home routers and containers. Genesis names it, since roster.DefaultRange is fixed by the logs that name none.
+var newLogsRange = netip.MustParsePrefix("10.52.0.0/14")
+
+// Init starts a log whose first voucher is a new device in dir, and returns the log's id.
+func Init(dir string, o InitOptions) (wire.Hash, error) {
+	if err := directory.CheckAddrs(o.Endpoints); err != nil {
+		return wire.Hash{}, err
+	}
+	id := store.NewIdentity(o.Name, o.Endpoints)
+	key := id.Key().Public()
+	change := roster.Change{
+		Networks:    []roster.NetworkEdit{{Range: cmp.Or(o.Range, newLogsRange)}},
+		Add:         []roster.Member{{Key: key, Tunnel: id.TunnelPublic(), Name: o.Name, Networks: []string{o.Network}}},
+		AddVouchers: []wire.Key{key},
+		AddAdmins:   o.Admins,
+		Quorum:      &o.Quorum,
+		Lease:       o.Lease,
+		Suffix:      o.Suffix,
+		Format:      roster.LatestFormat,
+	}
+	rand.Read(change.Nonce[:])
+	if _, problems := roster.Empty().Apply(change); len(problems) > 0 {
+		return wire.Hash{}, problems[0]
+	}
+	genesis, err := chain.Genesis(change)
+	if err != nil {
+		return wire.Hash{}, err
+	}
+	id.Invitation.Log = genesis.Entry.Header.Hash()
+	return id.Invitation.Log, create(dir, id, chain.Bundle{Log: id.Invitation.Log, Records: []chain.Record{genesis}}.Encode())
+}
+
+// Join makes a device in dir and returns its request for admission. Repeating
+// it gives the same request.
+func Join(dir, invitation, name string, endpoints []string) (roster.Request, error) {
+	in, err := store.ParseInvitation(invitation)
+	if err = errors.Join(err, roster.CheckName(name), directory.CheckAddrs(endpoints)); err != nil {
+		return roster.Request{}, err
+	}
+	id, err := store.LoadIdentity(dir)
+	switch {
+	case errors.Is(err, store.ErrNoIdentity):
+		id = store.NewIdentity(name, endpoints)
+		id.Invitation = in
+		err = create(dir, id, nil)
+	case err != nil:
+	case id.Invitation.Log != in.Log:
+		err = fmt.Errorf("%w: %s belongs to log %s, and the invitation is to %s; use another --state", wire.ErrForeign, dir, id.Invitation.Log.Short(), in.Log.Short())
+	case id.Name != name:
+		err = fmt.Errorf("%s already holds the device %s; use another --state", dir, id.Name)
+	case len(endpoints) > 0 && !slices.Equal(endpoints, id.Endpoints):
+		err = fmt.Errorf("%s has already joined with other endpoints; pass --endpoint to 'qmesh up' instead", dir)
+	}
+	if err != nil {
+		return roster.Request{}, err
+	}
+	return roster.NewRequest(wire.Scope{Log: in.Log}, id.Key(), id.TunnelPublic(), name)
+}
+
+// create makes the database with the identity, so that a missing one later means a loss.
+func create(dir string, id store.Identity, log []byte) error {
+	return id.Install(dir, func(stage string) error {
+		d, err := open(Config{Dir: stage}, diskPatience)
+		if err != nil {
+			return err
+		}
+		if log != nil {
+			_, err = d.Import(context.Background(), log)
+		}
+		return errors.Join(err, d.Close())
+	})
+}

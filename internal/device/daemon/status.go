@@ -1,0 +1,214 @@
+package daemon
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"qmesh/internal/base/clock"
+	"qmesh/internal/base/store"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
+	"qmesh/internal/core/policy"
+	"qmesh/internal/core/replica"
+	"qmesh/internal/core/roster"
+	"qmesh/internal/core/signer"
+	"qmesh/internal/core/view"
+	"qmesh/internal/device/api"
+	"qmesh/internal/network/overlay"
+)
+
+// Status implements api.Service.
+func (d *Daemon) Status(context.Context) (api.Status, error) {
+	var v *view.View
+	heard := map[wire.Key]time.Duration{}
+	s, err := ask(d, func(r *replica.Replica, now clock.Time) (api.Status, error) {
+		v = d.View()
+		for _, key := range v.Roster.Authority().Vouchers {
+			if at, ok := r.Heard(key); key == v.Self {
+				heard[key] = 0
+			} else if ok {
+				heard[key] = now.Boot - at
+			}
+		}
+		return d.replicaStatus(r, v, now), nil
+	})
+	if err != nil {
+		return s, err
+	}
+	d.describeMembership(&s, v, heard)
+	if d.mesh != nil {
+		d.describeNetwork(&s, v)
+		d.describeFleet(&s, v)
+	}
+	return s, nil
+}
+
+// replicaStatus fills in what needs the replica to stand still.
+func (d *Daemon) replicaStatus(r *replica.Replica, v *view.View, now clock.Time) api.Status {
+	stats, lease := r.Stats(), r.Lease(now)
+	s := api.Status{
+		Position: v.Position, Head: v.Head, Saved: v.Position, Durable: stats.Durable, Heard: stats.Heard,
+		Frozen: v.Frozen, Convicted: []string{}, Removing: []string{}, Links: []api.Link{}, Warnings: []string{}, Counters: d.counters.read(),
+		Lease: lease.State, LeaseLeft: lease.Left.Seconds(), LeaseLength: lease.Length.Seconds(),
+	}
+	s.Thresholds.Liars = lease.Tolerates
+	s.Counters.EntriesVerified = stats.Verified
+	describeLedger(&s, r.Ledger())
+	s.Reported = reported(r)
+	s.Warnings = append(s.Warnings, d.attention.webhookWarnings(d.cfg.Hooks)...)
+	if d.disk.err != nil {
+		s.Warnings = append(s.Warnings, diskWarning(d.disk.err))
+	}
+	if d.disk.lost {
+		s.Warnings = append(s.Warnings, store.DatabaseFile+" was missing when the daemon started, so the log is taken from other devices")
+	}
+	if d.disk.copied {
+		s.Warnings = append(s.Warnings, copiedWarning)
+	}
+	if stats.Problem != "" {
+		s.Warnings = append(s.Warnings, stats.Problem)
+	}
+	if d.mesh != nil {
+		s.Warnings = append(s.Warnings, r.VoucherWarnings(now)...)
+	}
+	return s
+}
+
+func describeLedger(s *api.Status, l *chain.Ledger) {
+	if target, missing := l.Progress(); target > 0 {
+		s.CatchUp = &api.CatchUp{Target: target, Stage: "membership", Done: roster.Parts - missing, Total: roster.Parts}
+	}
+	if l.Empty() {
+		return
+	}
+	for _, n := range l.Nodes() {
+		if n.Saved && !n.Void {
+			s.Saved = max(s.Saved, n.Header.Position)
+		}
+	}
+	s.Waiting, s.Removing = signer.Count(l), beingRemoved(l)
+	for _, key := range l.Convicted() {
+		s.Convicted = append(s.Convicted, signer.AdminName(l.Roster().Authority(), key))
+	}
+	if s.Frozen {
+		s.Warnings = append(s.Warnings, fmt.Sprintf("the log is frozen because %s signed twice; tunnels and removals still work; see 'qmesh pending'", strings.Join(s.Convicted, " and ")))
+	}
+}
+
+func (d *Daemon) describeMembership(s *api.Status, v *view.View, heard map[wire.Key]time.Duration) {
+	r, a := v.Roster, v.Roster.Authority()
+	s.Name, s.Key, s.Log, s.Running = d.id.Name, v.Self, d.id.Invitation.Log, d.mesh != nil
+	s.Removed, s.Voucher, s.Barred = v.IsBarred(v.Self), v.IsVoucher(v.Self), names(r, slices.Collect(maps.Keys(v.Barred)))
+	if len(v.Suspended) > 0 {
+		s.Quarantined = names(r, slices.Collect(maps.Keys(v.Suspended)))
+	}
+	if v.IsSuspended(v.Self) {
+		s.Warnings = append(s.Warnings, quarantineNotice)
+	}
+	if m, ok := v.Member(v.Self); ok {
+		s.Member, s.Name, s.Address, s.Networks = true, m.Name, m.Addr, m.Networks
+		if now := d.cfg.Clock.Now(); v.Expired(m, now) {
+			s.Warnings = append(s.Warnings, policy.WhyExpired(v, now, m))
+		}
+	}
+	if len(v.Secrets) > 0 {
+		s.SecretEpoch = v.Secrets[0].Epoch
+	}
+	if r.Len() == 0 {
+		return
+	}
+	s.Thresholds = api.Thresholds{K: a.K, V: len(a.Vouchers), M: a.M(), F: a.F(), Q: a.Q(), Liars: s.Thresholds.Liars}
+	for _, admin := range a.Admins {
+		s.Admins = append(s.Admins, admin.Name)
+	}
+	slices.Sort(s.Admins)
+
+	homes := map[string]int{}
+	for m := range r.Members() {
+		if _, barred := v.Barred[m.Key]; !barred {
+			s.Members++
+			homes[m.Networks[0]]++
+		}
+	}
+	for _, key := range a.Vouchers {
+		if m, ok := v.Member(key); ok {
+			site := api.Site{Network: m.Networks[0], Voucher: m.Name, Key: key, Devices: homes[m.Networks[0]]}
+			if ago, ok := heard[key]; ok {
+				site.Heard = new(ago.Seconds())
+			}
+			s.Sites = append(s.Sites, site)
+		}
+	}
+	for _, site := range s.Sites {
+		delete(homes, site.Network)
+	}
+	for network, devices := range homes {
+		s.Sites = append(s.Sites, api.Site{Network: network, Devices: devices})
+	}
+	slices.SortFunc(s.Sites, func(a, b api.Site) int {
+		return cmp.Or(cmp.Compare(a.Network, b.Network), cmp.Compare(a.Voucher, b.Voucher))
+	})
+	s.Warnings = append(s.Warnings, limitWarnings(r)...)
+}
+
+// limitWarnings names each limit of which four fifths are used.
+func limitWarnings(r *roster.Roster) (warnings []string) {
+	warn := func(what string, used, limit int) {
+		if used*5 >= limit*4 {
+			warnings = append(warnings, fmt.Sprintf("%d of at most %d %s are in use; additions fail at the limit, and removals never do", used, limit, what))
+		}
+	}
+	warn("members", r.Len(), roster.MaxMembers)
+	warn("networks", len(r.Networks()), roster.MaxNetworks)
+	warn("admins", len(r.Authority().Admins), roster.MaxAdmins)
+	warn("vouchers", len(r.Authority().Vouchers), roster.MaxVouchers)
+	newest := map[string]bool{}
+	for _, pool := range slices.Backward(r.Pools()) {
+		if !newest[pool.Network] {
+			newest[pool.Network] = true
+			warn("addresses of "+pool.Range.String(), pool.Used(), 1<<(32-pool.Range.Bits()))
+		}
+	}
+	return warnings
+}
+
+// lonelyAfter is how long a daemon has to make its first link.
+const lonelyAfter = 10 * time.Second
+
+// hasCompany reports whether there is some other daemon to link to.
+func hasCompany(v *view.View) bool {
+	for m := range v.Roster.Members() {
+		if m.Key != v.Self && !m.Phone() && !v.IsBarred(m.Key) {
+			return !v.IsBarred(v.Self)
+		}
+	}
+	return v.Roster.Len() == 0
+}
+
+func (d *Daemon) describeNetwork(s *api.Status, v *view.View) {
+	s.Listen, s.Version = d.mux.LocalAddr(), d.cfg.Version
+	for _, key := range d.mesh.Peers() {
+		s.Links = append(s.Links, api.Link{Device: v.Roster.Label(key), Key: key, Voucher: v.IsVoucher(key), Path: d.describeRoute(key)})
+	}
+	unheard := d.mesh.Unheard()
+	s.Unheard = unheard.Seconds()
+	if len(s.Links) == 0 && hasCompany(v) && d.cfg.Clock.Now().Boot-d.started.Boot > lonelyAfter {
+		s.Warnings = append(s.Warnings, "this device is in touch with no other device, so it hears of no change; "+
+			"check its internet connection and firewall, or give it an address with 'qmesh peer'")
+	} else if unheard > overlay.Promise {
+		s.Warnings = append(s.Warnings, fmt.Sprintf("this device has had no news from most other sites for %v, so it may have missed a removal; "+
+			"check its site's internet connection and firewall", unheard.Round(time.Second)))
+	}
+	t, c := d.tunnel.Stats(), &s.Counters
+	c.Tunnels, c.Handshakes, c.Drops = t.Peers, t.Handshakes, t.Drops
+	c.PacketsIn, c.PacketsOut, c.BytesIn, c.BytesOut = t.RxPackets, t.TxPackets, t.RxBytes, t.TxBytes
+	s.Warnings = append(s.Warnings, d.tunnel.Warnings()...)
+	for _, name := range names(v.Roster, d.mux.Stats().Twins) {
+		s.Warnings = append(s.Warnings, fmt.Sprintf("two daemons are using the key of %s, as happens when a disk is cloned; remove it and enrol each machine by itself", name))
+	}
+}

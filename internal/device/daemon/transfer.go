@@ -1,0 +1,98 @@
+package daemon
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"slices"
+
+	"qmesh/internal/base/clock"
+	"qmesh/internal/base/store"
+	"qmesh/internal/core/account"
+	"qmesh/internal/core/chain"
+	"qmesh/internal/core/replica"
+	"qmesh/internal/device/api"
+)
+
+// Export implements api.Service.
+func (d *Daemon) Export(ctx context.Context, what api.What) ([]byte, error) {
+	return api.Collect(ctx, d, what)
+}
+
+// Stream implements api.Service.
+func (d *Daemon) Stream(_ context.Context, what api.What, take func(io.Reader, int) error) error {
+	if what == api.History {
+		if file, size, ok := d.history(); ok {
+			return take(file, size)
+		}
+	}
+	data, err := d.export(what)
+	if err != nil {
+		return err
+	}
+	return take(bytes.NewReader(data), len(data))
+}
+
+func (d *Daemon) export(what api.What) ([]byte, error) {
+	if what == api.Notes {
+		return account.Export(d.db)
+	}
+	if key, ok := what.Removed(); ok {
+		return d.exportSince(key)
+	}
+	return ask(d, func(r *replica.Replica, now clock.Time) ([]byte, error) { return r.Export(now, replica.What(what)) })
+}
+
+// history reads the whole log beside the replica, since an order must not wait a
+// second for an audit. If anything is amiss, the replica's own Export says what.
+func (d *Daemon) history() (file io.Reader, size int, ok bool) {
+	var b chain.Bundle
+	var archive *chain.Archive
+	d.step(func(r *replica.Replica, _ clock.Time) {
+		if l := r.Ledger(); !l.Empty() && l.Floor() == 0 {
+			b, archive = l.Export(false), l.Archive(d.db)
+		}
+	})
+	if archive == nil {
+		return nil, 0, false
+	}
+	return archive.EncodeWithPast(b)
+}
+
+// invitedVouchers is how many vouchers an invitation names.
+const invitedVouchers = 4
+
+// Invite implements api.Service.
+func (d *Daemon) Invite(context.Context) (string, error) {
+	pin, err := ask(d, func(r *replica.Replica, _ clock.Time) (chain.Pin, error) {
+		if r.Ledger().Empty() {
+			return chain.Pin{}, errNotAdmitted
+		}
+		return r.Ledger().Pin(), nil
+	})
+	if err != nil {
+		return "", err
+	}
+	v := d.View()
+	in := store.Invitation{Log: d.id.Invitation.Log, Position: pin.Position, AuthorityPosition: pin.Authority.Position, Authority: pin.Authority.Hash}
+	offer := func(c store.Contact) {
+		listed := slices.ContainsFunc(in.Vouchers, func(o store.Contact) bool { return o.Key == c.Key })
+		if !listed && len(c.Addrs) > 0 && len(in.Vouchers) < invitedVouchers && v.IsVoucher(c.Key) {
+			in.Vouchers = append(in.Vouchers, c)
+		}
+	}
+	offer(store.Contact{Key: v.Self, Addrs: d.endpoints()})
+	if d.mux != nil {
+		for _, hint := range d.mux.Hints(invitedVouchers) {
+			offer(store.Contact{Key: hint.Key, Addrs: hint.Addrs})
+		}
+	}
+	for _, c := range d.id.Invitation.Vouchers {
+		offer(c)
+	}
+	if len(in.Vouchers) == 0 {
+		return "", errors.New("this device knows no voucher's address; run this on a voucher whose daemon is up")
+	}
+	return in.String(), nil
+}

@@ -1,0 +1,216 @@
+package daemon
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"qmesh/internal/base/clock"
+	"qmesh/internal/base/wait"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
+	"qmesh/internal/core/replica"
+	"qmesh/internal/core/reports"
+	"qmesh/internal/core/signer"
+	"qmesh/internal/core/view"
+	"qmesh/internal/device/api"
+	"qmesh/internal/device/notify"
+)
+
+const (
+	// gatherFor lets the rest of a command's objects arrive, and a removal's order spread, before a survey.
+	gatherFor = 100 * time.Millisecond
+	// surveyShare keeps the surveys of a long queue to one part in so many of the replica's time.
+	surveyShare = 10
+	// Where nobody listens, a survey only adds lines to the log. It then gets one part in logShare, but waits at most logLag for that.
+	logShare, logLag = 1000, 10 * time.Second
+)
+
+// attention follows what needs an admin.
+type attention struct {
+	// stirred is signalled when the replica has stored something.
+	stirred   chan struct{}
+	notifiers []*notify.Notifier
+}
+
+func newAttention(cfg Config) attention {
+	return attention{stirred: make(chan struct{}, 1), notifiers: notify.New(cfg.Hooks, cfg.NotifyEvery, cfg.Logger)}
+}
+
+// pass tells the admins what none of them must be able to do unseen: dismiss a report, suspend or release a device, or complete a removal that others had withdrawn from.
+// It also tells them of sites that go dark.
+func (a *attention) pass(e view.Event) {
+	if slices.Contains([]view.Kind{view.Dismissed, view.TooLate, view.Quarantined, view.Released, view.SiteDark, view.SiteBack}, e.Kind) {
+		for _, n := range a.notifiers {
+			n.Tell(e)
+		}
+	}
+}
+
+func (a *attention) stir() {
+	select {
+	case a.stirred <- struct{}{}:
+	default:
+	}
+}
+
+// attend announces each matter when it first waits here, and keeps the webhooks up to date.
+func (d *Daemon) attend() {
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	for _, n := range d.attention.notifiers {
+		go n.Run(ctx)
+	}
+	var last survey
+	since := map[string]time.Time{}
+	for wait.For(ctx, gatherFor) == nil {
+		var matters []notify.Matter
+		var again <-chan time.Time
+		d.metered(func(r *replica.Replica, now clock.Time) {
+			if due := last.due(len(d.attention.notifiers) > 0 || d.events.watched()); !last.refresh(r, now, due) {
+				again = time.After(due - now.Boot)
+			}
+			matters = waitingMatters(r.Ledger(), last.items, r.OpenReports())
+			since = d.announceNew(matters, since, now.Wall)
+		})
+		for _, n := range d.attention.notifiers {
+			n.Update(matters)
+		}
+		select {
+		case <-d.attention.stirred:
+		case <-again:
+		case <-d.done:
+			return
+		}
+	}
+}
+
+// A survey is the changes that wait. A long queue makes it costly, so it may lag, and a report never waits for it.
+type survey struct {
+	items    []signer.Item
+	of       replica.Fingerprint
+	at, took time.Duration
+}
+
+// due is the earliest time for the next survey.
+func (s *survey) due(heard bool) time.Duration {
+	if heard {
+		return s.at + surveyShare*s.took
+	}
+	return s.at + max(surveyShare*s.took, min(logShare*s.took, logLag))
+}
+
+// refresh reports whether the survey is up to date.
+func (s *survey) refresh(r *replica.Replica, now clock.Time, due time.Duration) bool {
+	held := r.Fingerprint()
+	if held != s.of && now.Boot >= due {
+		began := clock.ThreadTime()
+		s.items, s.of = signer.Survey(r.Ledger()).Waiting, held
+		s.at, s.took = now.Boot, clock.ThreadTime()-began
+	}
+	return held == s.of
+}
+
+// announceNew stamps each matter with when it began to wait, and returns those times.
+func (d *Daemon) announceNew(matters []notify.Matter, since map[string]time.Time, now time.Time) map[string]time.Time {
+	next := make(map[string]time.Time, len(matters))
+	for i := range matters {
+		m := &matters[i]
+		began, known := since[m.Name]
+		if !known {
+			began = now
+		}
+		m.Event.Time, next[m.Name] = began, began
+		if !known && m.Event.Kind == view.Waiting {
+			d.report(m.Event)
+		}
+	}
+	return next
+}
+
+// waitingMatters lists what needs an admin: removals, then reports, then the rest.
+func waitingMatters(l *chain.Ledger, items []signer.Item, open []reports.Report) []notify.Matter {
+	if l.Empty() {
+		return nil
+	}
+	var removals, rest []notify.Matter
+	proposed := map[wire.Key]bool{}
+	for _, item := range items {
+		keys := slices.DeleteFunc(slices.Clone(item.Change().Remove), l.Barred)
+		m := notify.Matter{Name: item.ID, Event: view.Event{Kind: view.Waiting, ID: item.ID, Detail: describeWaiting(item)}}
+		switch {
+		case item.Stage == signer.Saved || item.UndoneBy != "":
+		case len(keys) == 0 && item.Order != nil && !item.Order.Complete: // the survey is older than the order, and comes again
+		case len(keys) == 0:
+			rest = append(rest, m)
+		case slices.ContainsFunc(keys, func(key wire.Key) bool { return !proposed[key] }):
+			// An order's id changes with the head, and when an entry takes it up.
+			m.Name, m.Urgent = wire.Digest("matter/1", keys).String(), true
+			m.Event.Device, m.Event.Key = l.Roster().Label(keys[0]), keys[0]
+			removals = append(removals, m)
+			for _, key := range keys {
+				proposed[key] = true
+			}
+		}
+	}
+	for _, report := range slices.Backward(open) {
+		r := describeReport(l.Roster(), report.Claim)
+		e := view.Event{Kind: view.Waiting, ID: r.ID, Device: r.Device, Key: r.Key, Detail: describeRequest(r)}
+		removals = append(removals, notify.Matter{Name: r.ID, Event: e, Urgent: true, Once: proposed[r.Key]})
+	}
+	if l.Frozen() {
+		e := view.Event{Kind: view.Frozen, Detail: "the log is frozen because an admin signed twice; see 'qmesh pending'"}
+		removals = append(removals, notify.Matter{Name: "frozen", Event: e, Urgent: true})
+	}
+	return append(removals, rest...)
+}
+
+func describeWaiting(item signer.Item) string {
+	progress := fmt.Sprintf("signed by %d of %d", len(item.Signed), item.Needs)
+	if o := item.Order; o != nil && o.Complete {
+		progress = "in force by the order of " + strings.Join(o.Signed, ", ") + ", and waiting to be logged"
+	} else if o != nil {
+		progress = fmt.Sprintf("signed by %d of %d", len(o.Signed), o.Needs)
+	}
+	return fmt.Sprintf("%s: %s; run 'qmesh approve %s'", item.Summary, progress, item.ID)
+}
+
+func describeRequest(r api.Report) string {
+	reason := ""
+	if r.Reason != "" {
+		reason = fmt.Sprintf(", saying %q", strings.ReplaceAll(r.Reason, `"`, "'"))
+	}
+	return fmt.Sprintf("%s asks the admins to remove %s%s; run 'qmesh approve %s'", r.Reporter, r.Device, reason, r.ID)
+}
+
+// webhookWarnings names each webhook that is failing.
+func (a *attention) webhookWarnings(hooks []notify.Hook) (warnings []string) {
+	for i, n := range a.notifiers {
+		if err := n.Failure(); err != nil {
+			warnings = append(warnings, fmt.Sprintf("the webhook at %s is failing, so an admin has not heard of what waits: %v", hooks[i].Host(), err))
+		}
+	}
+	return warnings
+}
+
+// reported names the devices with open reports.
+func reported(r *replica.Replica) []string {
+	var keys []wire.Key
+	for _, report := range r.OpenReports() {
+		keys = append(keys, report.Claim.Device)
+	}
+	return slices.Compact(names(r.Ledger().Roster(), keys))
+}
+
+// beingRemoved names the devices whose removal some admin has signed, and too few.
+func beingRemoved(l *chain.Ledger) []string {
+	var keys []wire.Key
+	for _, removal := range l.Removals() {
+		if len(removal.Signers) > 0 && !l.Barred(removal.Key) {
+			keys = append(keys, removal.Key)
+		}
+	}
+	return names(l.Roster(), keys)
+}

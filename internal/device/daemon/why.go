@@ -1,0 +1,157 @@
+package daemon
+
+import (
+	"context"
+	"fmt"
+	"net/netip"
+	"sync"
+	"time"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/policy"
+	"qmesh/internal/device/api"
+	"qmesh/internal/device/tunnel"
+)
+
+// trialPatience allows for a lookup, a handshake and a connection over a satellite link.
+const trialPatience = 5 * time.Second
+
+// A diagnosis is an explanation in the making.
+type diagnosis struct {
+	*Daemon
+	api.Explanation
+	why policy.Explanation
+}
+
+func (g *diagnosis) add(step api.Step, format string, args ...any) {
+	step.Text = fmt.Sprintf(format, args...)
+	g.Steps = append(g.Steps, step)
+}
+
+func (g *diagnosis) pass(topic, format string, args ...any) {
+	g.add(api.Step{Topic: topic, OK: true}, format, args...)
+}
+
+func (g *diagnosis) doubt(topic, format string, args ...any) {
+	g.add(api.Step{Topic: topic, OK: true, Unknown: true}, format, args...)
+}
+
+func (g *diagnosis) fail(topic, format string, args ...any) {
+	g.add(api.Step{Topic: topic}, format, args...)
+	g.Allowed, g.Reach = false, api.ReachBlocked
+}
+
+// gate returns the tunnel's, or a new one if the daemon is not running.
+func (d *Daemon) gate() *policy.Gate {
+	if d.tunnel == nil {
+		return policy.NewGate()
+	}
+	return d.tunnel.Gate()
+}
+
+// explain checks a flow against the log and this device's lease.
+func (d *Daemon) explain(q api.WhyQuery) *diagnosis {
+	g := &diagnosis{Daemon: d, why: d.gate().Explain(d.View(), d.cfg.Clock.Now(), q.From, q.To, q.Proto, q.Port)}
+	g.Allowed, g.Reach = true, api.ReachUnknown
+	for _, step := range g.why.Steps {
+		switch {
+		case step.OK:
+			g.pass(step.Topic, "%s", step.Text)
+		case step.Topic == "lease" && d.tunnel == nil:
+			g.fail(step.Topic, "%v", api.ErrNotRunning)
+		default:
+			g.fail(step.Topic, "%s", step.Text)
+		}
+	}
+	return g
+}
+
+// Why implements api.Service. Only a trial shows that a flow works. Short of
+// that, it asks each daemon on the way what it knows against the flow.
+func (d *Daemon) Why(ctx context.Context, q api.WhyQuery) (api.Explanation, error) {
+	g := d.explain(q)
+	switch {
+	case !g.Allowed:
+	case g.why.From.Member == g.why.To.Member:
+		g.doubt("path", "that traffic does not cross the mesh")
+	case d.tunnel == nil && g.why.Crosses(d.View().Self):
+		g.fail("path", "%v", api.ErrNotRunning)
+	case d.tunnel == nil:
+		g.doubt("path", "%v", api.ErrNotRunning)
+	default:
+		g.investigate(ctx)
+	}
+	return g.Explanation, ctx.Err()
+}
+
+func (g *diagnosis) investigate(ctx context.Context) {
+	patience := answerPatience
+	if g.fromHere() {
+		patience = trialPatience
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	findings := make([]*tunnel.Finding, len(g.why.Carriers))
+	answering := make([]bool, len(g.why.Carriers))
+	var asking sync.WaitGroup
+	for i, key := range g.why.Carriers {
+		asking.Go(func() { findings[i], answering[i] = g.consult(ctx, key) })
+	}
+	trial, tried := g.try(ctx)
+	if tried && trial == tunnel.Answered {
+		cancel()
+	}
+	asking.Wait()
+	for i, key := range g.why.Carriers {
+		if tried && trial == tunnel.Answered {
+			g.describeWay(key, true)
+		} else {
+			g.describeWay(key, answering[i])
+			g.describeFinding(key, findings[i])
+		}
+	}
+	switch last := findings[len(findings)-1]; {
+	case !g.Allowed:
+	case tried:
+		g.describeTrial(trial, last != nil && last.Userspace)
+	default:
+		g.describeNoTrial()
+	}
+}
+
+// consult returns a daemon's finding, or nil. One of an earlier release answers only a ping.
+func (g *diagnosis) consult(ctx context.Context, key wire.Key) (found *tunnel.Finding, answering bool) {
+	flow := tunnel.Flow{From: g.why.Source.As4(), To: g.why.Target.As4(), Proto: g.why.Service.Proto, Port: g.why.Service.Port}
+	if key == g.View().Self {
+		return new(g.tunnel.Inspect(flow)), true
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	pinged := make(chan []wire.Key, 1)
+	go func() {
+		answered, _ := g.Answering(ctx, []wire.Key{key}) // it fails only with ctx or the daemon
+		pinged <- answered
+	}()
+	if finding, err := g.tunnel.Inquire(ctx, key, flow); err == nil {
+		return &finding, true
+	}
+	return nil, len(<-pinged) > 0
+}
+
+func (g *diagnosis) fromHere() bool {
+	return g.why.From.Member.Key == g.View().Self && !g.why.From.Routed()
+}
+
+// try opens the flow if it starts here and draws an answer: TCP to a port, or else an echo, if the rules allow one.
+func (g *diagnosis) try(ctx context.Context) (trial tunnel.Trial, tried bool) {
+	to, service := g.why.Target, g.why.Service
+	_, echoes := policy.Allows(g.View().Roster, g.why.From, g.why.To, policy.Service{Proto: policy.ICMP})
+	switch {
+	case !g.fromHere():
+	case service.Proto == policy.TCP && service.Port != 0:
+		return g.tunnel.TryConnect(ctx, netip.AddrPortFrom(to, service.Port)), true
+	case echoes && (service.Proto == 0 || service.Proto == policy.ICMP):
+		return g.tunnel.TryEcho(ctx, to), true
+	}
+	return trial, false
+}

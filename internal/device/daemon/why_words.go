@@ -1,0 +1,104 @@
+package daemon
+
+import (
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/policy"
+	"qmesh/internal/device/api"
+	"qmesh/internal/device/tunnel"
+)
+
+func (g *diagnosis) describeWay(key wire.Key, answering bool) {
+	v := g.View()
+	switch name := v.Roster.Label(key); {
+	case key == v.Self:
+	case answering:
+		g.pass("path", "%s answers: %s", name, g.describeRoute(key))
+	case len(g.mesh.Peers()) == 0:
+		// That says nothing of a flow between two others.
+		g.silence(g.why.Crosses(v.Self), "%s does not answer, and nor does any other device; this machine may be offline", name)
+	default:
+		g.silence(true, "%s does not answer by any path; it may be off, or cut off", name)
+	}
+}
+
+func (g *diagnosis) silence(telling bool, format, name string) {
+	if telling {
+		g.fail("path", format, name)
+	} else {
+		g.doubt("path", format, name)
+	}
+}
+
+func (g *diagnosis) describeFinding(key wire.Key, found *tunnel.Finding) {
+	if found == nil {
+		return
+	}
+	v := g.View()
+	name := v.Roster.Label(key)
+	switch found.Refusal {
+	case "":
+	case policy.ErrLapsed:
+		g.fail("lease", "%s has no lease, so it keeps only tunnels between a voucher and the members of its networks, and forwards nothing", name)
+	default:
+		g.fail("rule", "the gate of %s refuses it as %.40q; its log is at entry %d, and this device's at %d", name, found.Refusal, found.Position, v.Position)
+	}
+	for _, phone := range found.Absent {
+		g.fail("path", "%s has no tunnel to %s: it is off or offline, or its WireGuard app is not connected", v.Roster.Label(phone), name)
+	}
+	for _, text := range found.Obstacles {
+		g.fail("host", "on %s: %s", name, text)
+	}
+	for _, text := range found.Suspected {
+		g.doubt("host", "on %s: %s", name, text)
+	}
+}
+
+func (g *diagnosis) describeTrial(trial tunnel.Trial, userspace bool) {
+	const topic = "trial"
+	to, service := g.why.To, g.why.Service
+	connecting := service.Proto == policy.TCP
+	switch {
+	case trial == tunnel.Answered && connecting:
+		g.Reach = api.ReachSeen
+		g.pass(topic, "%s accepted a connection to %s", to, service)
+	case trial == tunnel.Answered:
+		g.Reach = api.ReachSeen
+		g.pass(topic, "%s answered an echo", to)
+	case trial == tunnel.Refused && userspace && to.Routed(): // such a gateway answers in the machine's name
+		g.fail(topic, "%s could not connect to %s: it is off, or nothing listens on %s", to.Member.Name, to.Hosts.Addr(), service)
+	case trial == tunnel.Refused && userspace && !to.Member.Phone():
+		g.Reach = api.ReachClosed
+		g.pass(topic, "%s runs with --userspace, and has no --expose for %s, or the service behind that is down", to, service)
+	case trial == tunnel.Refused:
+		g.Reach = api.ReachClosed
+		g.pass(topic, "%s refused the connection: nothing listens on %s, or its firewall rejects it", to, service)
+	case trial == tunnel.Diverted && to.Routed():
+		g.doubt(topic, "this machine sends packets for %s to a local network, not through the mesh, so whatever has that address there answers", g.why.Target)
+	case trial == tunnel.Diverted:
+		g.fail("host", "this machine sends packets for %s elsewhere than into the tunnel; see 'qmesh status' and 'ip route get %[1]s'", to.Hosts.Addr())
+	case trial == tunnel.Stopped:
+		g.fail("host", "this machine's own firewall or routes stop the traffic between its programs and the tunnel")
+	case trial == tunnel.Unproven:
+		g.doubt(topic, "%s answers the daemon's echo, but this machine's firewall was not tried; name a TCP port", to)
+	case !connecting:
+		g.doubt(topic, "%s does not answer an echo, though many machines never do; name a TCP port", to)
+	case to.Routed():
+		g.fail(topic, "%s takes no connection: it is off, has no route back to the mesh, or a firewall there or on %s stops %s", to, to.Member.Name, service)
+	default:
+		g.fail(topic, "%s takes no connection: most likely its firewall stops %s", to, service)
+	}
+}
+
+func (g *diagnosis) describeNoTrial() {
+	const topic = "trial"
+	switch from := g.why.From; {
+	case from.Routed() || from.Member.Phone():
+		g.doubt(topic, "nothing is certain to be in the way, but only %s itself can try it", from)
+	case !g.fromHere():
+		g.doubt(topic, "nothing is certain to be in the way; to try it, run this on %s", from)
+	case g.why.Service.Proto == policy.UDP:
+		g.doubt(topic, "nothing is certain to be in the way, but a UDP service answers only its own protocol")
+	default:
+		g.doubt(topic, "the rules allow no echo; name a TCP port to try it")
+	}
+}

@@ -1,0 +1,143 @@
+package incident
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/account"
+	"qmesh/internal/core/chain"
+	"qmesh/internal/core/receipt"
+	"qmesh/internal/core/roster"
+)
+
+// An Account is what some evidence proves. Each time is its signer's own word, and is absent if it gave none.
+type Account struct {
+	account.Removal
+	Log      wire.Hash `json:"log"`
+	Position uint64    `json:"position"`
+	Head     wire.Hash `json:"head"`
+	Gatherer string    `json:"gatherer"`
+	Time     time.Time `json:"time"`
+
+	Reports []Report `json:"reports"`
+	// Entry is the position of the removal, or 0 while only its order is complete.
+	Entry uint64 `json:"entry"`
+	// Suspensions are the gatherer's word.
+	Suspensions []account.Suspension `json:"suspensions,omitempty"`
+
+	// Complete is true if no device that owes a receipt is Missing.
+	Complete bool      `json:"complete"`
+	Receipts []Receipt `json:"receipts"`
+	Missing  []string  `json:"missing"`
+	// LeasesEnd is the gatherer's bound on the leases of those.
+	LeasesEnd time.Time `json:"leases_end,omitzero"`
+	// Joined and Left name the devices that were added and removed afterwards.
+	Joined []string `json:"joined"`
+	Left   []string `json:"left"`
+}
+
+// A Report is a member's request for the removal.
+type Report struct {
+	Reporter string    `json:"reporter"`
+	Reason   string    `json:"reason"`
+	Time     time.Time `json:"time,omitzero"`
+	// DismissedBy names the admin who called it a false alarm, unless that one has retired.
+	DismissedBy string `json:"dismissed_by,omitempty"`
+}
+
+// A Receipt is one device's word that it has barred the key. See receipt.Times.
+type Receipt struct {
+	Device     string    `json:"device"`
+	Site       string    `json:"site"`
+	Barred     time.Time `json:"barred,omitzero"`
+	LastPacket time.Time `json:"last_packet,omitzero"`
+	Started    time.Time `json:"started,omitzero"`
+}
+
+func newAccount(e Evidence, l *chain.Ledger) (*Account, error) {
+	r, trace := l.Roster(), Follow(l, e.Device)
+	a := &Account{
+		Log: l.Scope().Log, Position: l.Head().Header.Position, Head: l.Head().Hash, Suspensions: e.Suspensions,
+		Gatherer: r.Label(e.Gatherer), Time: account.Instant(e.Time), LeasesEnd: account.Instant(e.LeasesEnd),
+		Reports: []Report{}, Receipts: []Receipt{}, Joined: labels(r, trace.Joined), Left: labels(r, trace.Left),
+	}
+	switch _, logged := r.Removed(e.Device); {
+	case trace.Entries != nil:
+		first := trace.Entries[0]
+		judges, _ := l.MandateAt(first.Entry.Header.Admins) // the ledger has checked the votes against it
+		judges = e.Decision.Judges(l.Predecessors(), judges, e.Device)
+		a.Entry, a.Removal = first.Entry.Header.Position, account.Logged(Removal(first.Entry, e.Device), first.Votes, judges, r, e.Device, e.Decision)
+	case logged:
+		return nil, fmt.Errorf("%w: the entry that removed %s is too old for this device to hold; make the record at a voucher", chain.ErrMissing, r.Label(e.Device))
+	case !l.Barred(e.Device):
+		return nil, fmt.Errorf("%w: no quorum has signed the removal of %s", wire.ErrUnderSigned, r.Label(e.Device))
+	default:
+		a.Removal = account.Waiting(l, e.Device, e.Decision)
+	}
+	if e.Version == 1 {
+		a.asInVersion1(l, trace.Entries)
+	}
+	dismissers := map[wire.Hash]string{}
+	for _, d := range e.Dismissals {
+		if r.Authority().IsAdmin(d.Admin) {
+			dismissers[d.Report] = account.AdminName(r.Authority(), d.Admin)
+		}
+	}
+	for _, report := range e.Reports {
+		a.Reports = append(a.Reports, Report{r.Label(report.Claim.Reporter), report.Claim.Reason, account.Instant(report.Claim.Time), dismissers[report.Claim.ID()]})
+	}
+	a.readReceipts(l, trace, e.Receipts)
+	return a, nil
+}
+
+// asInVersion1 gives the words that such a record has: the whole reason, from the last entry to propose the removal while none is logged.
+func (a *Account) asInVersion1(l *chain.Ledger, logged []chain.Record) {
+	if logged != nil {
+		a.Reason = Removal(logged[0].Entry, a.Key).Reason
+		return
+	}
+	a.Removal = account.Waiting(l, a.Key, account.Decision{Orders: l.OrdersFor(a.Key)})
+	for _, n := range l.Nodes() {
+		if change := Removal(n.Record().Entry, a.Key); change != nil {
+			a.Reason, a.Proposed = change.Reason, account.Instant(change.Made)
+		}
+	}
+}
+
+func labels(r *roster.Roster, keys map[wire.Key]bool) []string {
+	names := []string{}
+	for key := range keys {
+		names = append(names, r.Label(key))
+	}
+	slices.Sort(names)
+	return names
+}
+
+func (a *Account) readReceipts(l *chain.Ledger, trace Trace, receipts []receipt.Signed) {
+	signed := map[wire.Key]receipt.Signed{}
+	for _, s := range receipts {
+		if !trace.Joined[s.Key] {
+			signed[s.Key] = s
+		}
+	}
+	tally := receipt.Facts{Roster: l.Roster(), Barred: l.Barred, Excused: trace.Joined}.Tally(signed)
+	for _, s := range tally.Receipts {
+		m, _ := l.Roster().Member(s.Key)
+		a.Receipts = append(a.Receipts, Receipt{m.Name, m.Networks[0], account.Instant(s.Times.Barred), account.Instant(s.Times.Last), account.Instant(s.Times.Started)})
+	}
+	slices.SortFunc(a.Receipts, func(x, y Receipt) int { return cmp.Or(cmp.Compare(x.Site, y.Site), cmp.Compare(x.Device, y.Device)) })
+	a.Missing, a.Complete = append([]string{}, tally.Missing...), len(tally.Missing) == 0
+}
+
+// Supersedes reports whether a is of the same removal as old, and has every report, suspension and receipt that old does.
+func (a *Account) Supersedes(old *Account) bool {
+	signed := map[string]bool{}
+	for _, r := range a.Receipts {
+		signed[r.Device] = true
+	}
+	asFull := len(a.Reports) >= len(old.Reports) && len(a.Suspensions) >= len(old.Suspensions) && len(a.Withdrew) >= len(old.Withdrew)
+	return a.Key == old.Key && asFull && !slices.ContainsFunc(old.Receipts, func(r Receipt) bool { return !signed[r.Device] })
+}

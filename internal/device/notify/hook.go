@@ -1,0 +1,140 @@
+package notify
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/view"
+)
+
+const (
+	postTimeout = 10 * time.Second
+	// textField in a URL stands for the event in words, for a gateway that takes no JSON.
+	textField = "{text}"
+)
+
+// A Hook is where to post, and the page that a notification opens.
+type Hook struct {
+	url, link string
+	transport http.RoundTripper // nil for the network
+}
+
+// NewHook checks a webhook's URL, and that of its page, which may be empty.
+// Its errors leave the first out, since it often holds a secret.
+func NewHook(target, link string) (Hook, error) {
+	if !isWeb(strings.ReplaceAll(target, textField, "")) {
+		return Hook{}, errors.New("--notify takes a URL that starts with https:// or http://")
+	}
+	if link != "" && (!isWeb(link) || strings.Contains(link, "#")) {
+		return Hook{}, fmt.Errorf("--notify-link %.80q is not the address of a web page", link)
+	}
+	return Hook{url: target, link: link}, nil
+}
+
+func isWeb(text string) bool {
+	u, err := url.Parse(text)
+	return err == nil && (u.Scheme == "https" || u.Scheme == "http") && u.Hostname() != ""
+}
+
+// Host is the part of the URL that is safe to show.
+func (h Hook) Host() string {
+	u, _ := url.Parse(strings.ReplaceAll(h.url, textField, "")) // NewHook has checked it
+	return u.Host
+}
+
+// linkTo puts what the page is to show in the fragment, which a browser sends to no server.
+func (h Hook) linkTo(e view.Event) string {
+	if h.link == "" || e.Kind != view.Waiting {
+		return ""
+	}
+	link := strings.TrimSuffix(h.link, "/") + "/#id=" + e.ID
+	if e.Key != (wire.Key{}) {
+		link += "&device=" + e.Key.String()
+	}
+	return link
+}
+
+// stayPut follows no redirect, which would turn a POST into a GET that tells nobody anything.
+func stayPut(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
+
+// One post spells out mostSpelt matters, names the devices of mostNamed more, and lists mostListed for programs.
+// That keeps it within what ntfy takes: 4 KiB of text, and 32 KiB of JSON.
+const mostSpelt, mostNamed, mostListed = 3, 10, 200
+
+// words puts an event into a sentence that is safe to show, whoever wrote its parts.
+func words(e view.Event) string {
+	if !strings.Contains(e.Detail, e.Device) {
+		e.Detail = e.Device + ": " + e.Detail
+	}
+	const mostBytes = 800
+	text := view.Escape(e.Detail)
+	return strings.ToValidUTF8(text[:min(len(text), mostBytes)], "")
+}
+
+func subject(e view.Event) string { return cmp.Or(e.Device, e.Site) }
+
+// merge returns the first matter's line, with the others added to it.
+func merge(matters []Matter) view.Line {
+	line := matters[0].Event.Line()
+	var sentences, names []string
+	for i, m := range matters[:min(len(matters), 1+mostListed)] {
+		if i > 0 {
+			line.More = append(line.More, view.Mention{Kind: m.Event.Kind, ID: m.Event.ID, Device: m.Event.Device, Site: m.Event.Site})
+		}
+		if i < mostSpelt {
+			sentences = append(sentences, words(m.Event))
+		} else if name := subject(m.Event); name != "" && len(names) < mostNamed {
+			names = append(names, name)
+		}
+	}
+	if rest := len(matters) - mostSpelt; rest > 0 {
+		sentences = append(sentences, strings.TrimSuffix(fmt.Sprintf("and %d more, among them %s", rest, strings.Join(names, ", ")), ", among them "))
+	}
+	line.Count, line.Detail = len(matters), strings.Join(sentences, " | ")
+	return line
+}
+
+func (h Hook) post(ctx context.Context, matters []Matter) error {
+	m, line := matters[0], merge(matters)
+	line.Link = h.linkTo(m.Event)
+	body, err := json.Marshal(line)
+	if err != nil {
+		return err
+	}
+	text := strings.TrimSpace("qmesh: " + line.Detail + " " + line.Link)
+	target := strings.ReplaceAll(h.url, textField, strings.ReplaceAll(url.QueryEscape(text), "+", "%20"))
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, target, bytes.NewReader(body))
+	if err != nil {
+		return errors.Unwrap(err) // without the URL
+	}
+	req.Header.Set("Content-Type", "application/json")
+	// With these, ntfy shows a sentence in place of the JSON. Other servers ignore them.
+	req.Header.Set("X-Template", "yes")
+	req.Header.Set("X-Message", "{{.detail}}")
+	req.Header.Set("X-Title", strings.TrimSpace(fmt.Sprint("qmesh: ", m.Event.Kind, " ", subject(m.Event))))
+	if m.Urgent && m.Event.Kind != view.Dismissed && m.Event.Kind != view.SiteBack {
+		req.Header.Set("X-Priority", "urgent")
+	}
+	if line.Link != "" {
+		req.Header.Set("X-Click", line.Link)
+	}
+	client := http.Client{Transport: h.transport, Timeout: postTimeout, CheckRedirect: stayPut}
+	resp, err := client.Do(req)
+	if err != nil {
+		return errors.Unwrap(err) // without the URL
+	}
+	defer resp.Body.Close()
+	if resp.StatusCode/100 != 2 {
+		return fmt.Errorf("it answered %d %s", resp.StatusCode, http.StatusText(resp.StatusCode))
+	}
+	return nil
+}

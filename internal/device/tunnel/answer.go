@@ -1,0 +1,77 @@
+package tunnel
+
+import (
+	"crypto/rand"
+	"time"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/view"
+	"qmesh/internal/device/tunnel/wg"
+)
+
+// answered is the last initiation that we accepted from a peer.
+type answered struct {
+	// inner is WireGuard's own stamp.
+	inner wg.Stamp
+	at    time.Duration
+	// The rest is for daemons.
+	stamp int64
+	reply *note
+	nonce [16]byte // of our challenge, or zero
+}
+
+// crossed is the last of a peer's initiations that gave way to one of ours.
+type crossed struct {
+	stamp int64
+	ours  *asking
+}
+
+// answer responds to a daemon's initiation.
+func (t *Tunnel) answer(p *peer, v *view.View, n note, now time.Duration) {
+	// If both ends ask at once, the lower key's handshake wins.
+	if p.asking != nil && v.Self.Compare(p.key) < 0 {
+		p.crossed = crossed{n.Stamp, p.asking}
+		t.askAgain(p, now)
+		return
+	}
+	last := &p.answered
+	switch beaten := p.crossed.ours != nil && p.crossed.stamp == n.Stamp && p.crossed.ours.done; {
+	case beaten:
+		return
+	case last.reply == nil || n.Stamp > last.stamp:
+	case n.Stamp == last.stamp:
+		last.reply.Sent = n.Sent
+		t.post(p, *last.reply)
+		return
+	case last.nonce == [16]byte{} || n.Nonce != last.nonce:
+		// Either a replay or a clock that went back. Only the live peer can echo a nonce.
+		if last.nonce == [16]byte{} {
+			rand.Read(last.nonce[:])
+		}
+		t.post(p, note{Kind: challenge, Stamp: n.Stamp, Nonce: last.nonce})
+		return
+	default:
+		last.inner = wg.Stamp{}
+	}
+	r, ok := p.identity.Read(n.Packet)
+	if !ok || r.Peer != p.tunnel || !r.Stamp.After(last.inner) {
+		t.counts.drop(wire.ErrForged, 1)
+		return
+	}
+	t.stopAsking(p)
+	t.forgetLapse(p, n)
+	secret := shared(v.Secrets, n.Epochs)
+	reply := note{Kind: response, Stamp: n.Stamp, Sent: n.Sent, Epochs: epochs(secret), Newest: newest(v.Secrets)}
+	reply.Packet = t.respond(p, r, presharedKey(secret, v.Self, p.key), n.Life, now)
+	last.stamp, last.reply = n.Stamp, &reply
+	t.post(p, reply)
+}
+
+// respond makes a session that awaits the peer's first packet, and returns the response.
+func (t *Tunnel) respond(p *peer, r *wg.Responder, psk [32]byte, life uint64, now time.Duration) []byte {
+	keys, message := r.Respond(t.peers.newIndex(p), psk, wg.HardwareAES && !p.phone)
+	s := t.peers.file(&session{Session: keys, peer: p, with: life, made: now, began: now})
+	t.peers.end(p.unproven.Swap(s))
+	p.answered = answered{inner: r.Stamp, at: now}
+	return p.jar.Sign(message)
+}

@@ -1,0 +1,42 @@
+package tunnel
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/policy"
+	"qmesh/internal/core/roster"
+)
+
+// arrivals remembers when the gate last accepted a packet from each member, for the receipt of its removal.
+type arrivals struct {
+	last sync.Map // wire.Key to *atomic.Int64, in Unix milliseconds
+}
+
+// note counts a packet as its tunnel's, and also as the phone's if a gateway relayed it.
+func (h *arrivals) note(r *roster.Roster, verdict policy.Verdict, now time.Time) {
+	h.stamp(verdict.From.Key, now)
+	if source := verdict.Source.Addr(); source != verdict.From.Addr {
+		if phone, ok := r.ByAddr(source); ok {
+			h.stamp(phone.Key, now)
+		}
+	}
+}
+
+func (h *arrivals) stamp(key wire.Key, now time.Time) {
+	last, ok := h.last.Load(key)
+	if !ok {
+		last, _ = h.last.LoadOrStore(key, new(atomic.Int64))
+	}
+	last.(*atomic.Int64).Store(now.UnixMilli())
+}
+
+// LastAccepted returns when the gate last accepted a packet from a key, or zero.
+func (t *Tunnel) LastAccepted(key wire.Key) time.Time {
+	if last, ok := t.accepted.last.Load(key); ok {
+		return time.UnixMilli(last.(*atomic.Int64).Load())
+	}
+	return time.Time{}
+}

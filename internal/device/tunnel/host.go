@@ -1,0 +1,166 @@
+package tunnel
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"reflect"
+	"time"
+
+	"qmesh/internal/base/store"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/policy"
+	"qmesh/internal/device/tunnel/onlink"
+	"qmesh/internal/device/tunnel/osnet"
+	"qmesh/internal/network/packet"
+)
+
+const (
+	fenceFile    = "fence"
+	fenceVersion = 1
+	// retryHost is the pause after a failure to save that file, or to listen for questions.
+	retryHost = 5 * time.Second
+)
+
+// savedFence is the file that says which addresses are the mesh's when the log cannot.
+type savedFence struct {
+	Version int           `json:"version"`
+	Fence   osnet.Fence   `json:"fence,omitzero"`
+	Memory  policy.Memory `json:"memory,omitzero"`
+}
+
+func loadFence(dir string) (savedFence, error) {
+	var saved savedFence
+	name := filepath.Join(dir, fenceFile)
+	data, err := os.ReadFile(name)
+	if dir == "" || errors.Is(err, fs.ErrNotExist) {
+		return savedFence{Version: fenceVersion}, nil
+	}
+	if err == nil {
+		err = json.Unmarshal(data, &saved)
+	}
+	if err == nil && saved.Version != fenceVersion {
+		err = fmt.Errorf("%w: version %d", wire.ErrNeedsUpgrade, saved.Version)
+	}
+	if err != nil {
+		return savedFence{}, fmt.Errorf("read %s: %w", name, err)
+	}
+	return saved, nil
+}
+
+// LoadFence returns the fence that the daemon last saved in a state directory. It is zero unless that daemon ran on TUN.
+func LoadFence(dir string) (osnet.Fence, error) {
+	saved, err := loadFence(dir)
+	return saved.Fence, err
+}
+
+func (t *Tunnel) layout() *policy.Layout { return t.policy.Layout(t.cfg.View()) }
+
+func (t *Tunnel) openHost() (err error) {
+	t.host, err = osnet.Open(osnet.Config{
+		Name: t.cfg.Interface, MTU: t.cfg.MTU, Clock: t.cfg.Clock, Fence: t.saved.Fence,
+		View: t.cfg.View, Layout: t.layout, Port: func() uint16 { return t.port }, Warn: t.warn, ProofsChanged: func() { signal(t.moved) },
+	})
+	if err == nil {
+		t.stack = t.host
+	}
+	return err
+}
+
+// followHost does what a view asks of this machine and may have to wait for:
+// it saves the fence, and on a gateway it listens for questions about its subnets.
+func (t *Tunnel) followHost() {
+	var witness *job
+	for retry := time.After(0); ; {
+		select {
+		case <-t.ctx.Done():
+			witness.stop()
+			return
+		case <-t.moved:
+		case <-retry:
+		}
+		if t.host != nil {
+			t.host.Refresh() // an order ends its gateway's proofs
+		}
+		l := t.layout()
+		self, ok := l.Roster.Member(l.Self)
+		if serves := ok && len(self.Routes) > 0; !serves {
+			witness.stop()
+			witness = nil
+		} else if witness == nil {
+			witness = startJob(t.ctx, t.witness)
+		}
+		var warnings []string
+		if err := t.saveFence(l); err != nil {
+			warnings, retry = []string{fmt.Sprintf("cannot save the addresses to guard after a restart: %v", err)}, time.After(retryHost)
+		}
+		t.warn("fence", warnings)
+	}
+}
+
+func (t *Tunnel) saveFence(l *policy.Layout) error {
+	next := savedFence{Version: fenceVersion}
+	if len(l.Memory.Subnets) > 0 {
+		next.Memory = l.Memory
+	}
+	if t.host != nil {
+		next.Fence = t.saved.Fence.Follow(l)
+		next.Fence.Proofs = t.host.Proofs()
+	}
+	if t.cfg.Dir == "" || reflect.DeepEqual(next, t.saved) {
+		return nil
+	}
+	data, err := json.Marshal(next)
+	if err == nil {
+		err = store.WriteFile(filepath.Join(t.cfg.Dir, fenceFile), append(data, '\n'))
+	}
+	if err == nil {
+		t.saved = next
+	}
+	return err
+}
+
+// A job is a goroutine that can be stopped. A nil one has been.
+type job struct {
+	cancel context.CancelFunc
+	done   chan struct{}
+}
+
+func startJob(ctx context.Context, work func(context.Context)) *job {
+	ctx, cancel := context.WithCancel(ctx)
+	j := &job{cancel, make(chan struct{})}
+	go func() {
+		defer close(j.done)
+		work(ctx)
+	}()
+	return j
+}
+
+func (j *job) stop() {
+	if j != nil {
+		j.cancel()
+		<-j.done
+	}
+}
+
+func (t *Tunnel) witness(ctx context.Context) {
+	err := onlink.Witness(ctx, t.cfg.View, func(to wire.Key, answer onlink.Answer) {
+		t.cfg.Mux.Send(to, packet.Handshakes, wire.Encode(note{Version: noteVersion, Kind: proof, Nonce: answer}))
+	})
+	if err != nil {
+		t.warn("witness", []string{fmt.Sprintf("members in this device's subnets will reach them only through the tunnel, since it cannot listen on UDP port %d: %v", onlink.Port, err)})
+	}
+}
+
+// SignIn is osnet.Interface's.
+func (t *Tunnel) SignIn(host netip.Addr, ports []uint16, d time.Duration) (netip.Addr, error) {
+	if t.host == nil {
+		return host, errors.New("with --userspace the mesh is in nothing's way")
+	}
+	return t.host.SignIn(host, ports, d)
+}

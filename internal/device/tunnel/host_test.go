@@ -1,0 +1,30 @@
+package tunnel
+
+import (
+	"net/netip"
+	"testing"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain/chaintest"
+	"qmesh/internal/core/policy"
+	"qmesh/internal/core/roster"
+)
+
+// The gateway is removed while the device is off, in a log that forgets its subnet.
+func TestARestartRemembersSubnetsInFormat1(t *testing.T) {
+	org := chaintest.New(chaintest.Spec{Seed: 1, Admins: 1, Cheap: true, Format: 1, Devices: chaintest.Clinics(2, 3)})
+	gateway, self := org.Key("clinic-1-gateway"), org.Key("clinic-1-device-1")
+	org.Append(org.Change(roster.Change{Edit: []roster.MemberEdit{{Key: gateway, AddRoutes: []netip.Prefix{netip.MustParsePrefix("192.168.7.0/24")}}}}))
+	before := &Tunnel{cfg: Config{Dir: t.TempDir()}}
+	if err := before.saveFence(policy.NewLayout(org.Head.Roster, self)); err != nil {
+		t.Fatal(err)
+	}
+	org.Append(org.Change(roster.Change{Remove: []wire.Key{gateway}}))
+	saved, err := loadFence(before.cfg.Dir)
+	box := netip.MustParseAddr("192.168.7.9")
+	_, remembered := saved.Memory.Layout(org.Head.Roster, self).Vacancy(box)
+	_, logged := policy.NewLayout(org.Head.Roster, self).Vacancy(box)
+	if err != nil || !remembered || logged {
+		t.Errorf("closed by the saved file: %v; by the log alone: %v; %v", remembered, logged, err)
+	}
+}

@@ -1,0 +1,221 @@
+// Package osnet is the TUN interface, with its address, routes and name server, and the
+// guards that keep the mesh's traffic from leaving any other way. It never writes the
+// machine's resolver file.
+package osnet
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/netip"
+	"os"
+	"os/exec"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"qmesh/internal/base/clock"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/policy"
+	"qmesh/internal/core/view"
+	"qmesh/internal/device/tunnel/onlink"
+)
+
+const (
+	// Some changes are not announced, such as a new name server. They mostly follow one that is,
+	// so the pause before the next look is as long as the calm before it, within these bounds.
+	shortestPause, longestPause = 100 * time.Millisecond, 5 * time.Second
+	// rest keeps a storm of changes from taking more than half a core.
+	rest           = 5 * time.Millisecond
+	commandTimeout = 10 * time.Second
+)
+
+// Config is what Open needs.
+type Config struct {
+	// Name is empty for the system's default.
+	Name  string
+	MTU   int
+	Clock clock.Clock
+	// Fence is the one that was last saved.
+	Fence  Fence
+	View   func() *view.View
+	Layout func() *policy.Layout
+	// Port returns the daemon's own UDP port.
+	Port func() uint16
+	// Warn is given every current problem of one source.
+	Warn func(source string, warnings []string)
+	// ProofsChanged asks for Proofs to be saved. It must not block.
+	ProofsChanged func()
+}
+
+// An Interface keeps the system's configuration in step with the layout and the local networks.
+type Interface struct {
+	*device
+	cfg     Config
+	asker   *onlink.Asker
+	signIn  signIn
+	changed signal
+	stop    context.CancelFunc
+	running sync.WaitGroup
+	// obstacles is set by Start.
+	obstacles atomic.Pointer[[]Obstacle]
+	proofs    atomic.Pointer[[]Proof]
+
+	// layout is the last that the machine has been made to follow.
+	layout atomic.Pointer[policy.Layout]
+
+	// updating guards the rest.
+	updating sync.Mutex
+	keeper
+}
+
+// A signal coalesces the calls of send.
+type signal chan struct{}
+
+func (s signal) send() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+// Open creates the interface, with no address.
+func Open(cfg Config) (*Interface, error) {
+	d, err := openDevice(cmp.Or(cfg.Name, defaultName), cfg.MTU)
+	if errors.Is(err, os.ErrPermission) {
+		return nil, fmt.Errorf("create the TUN interface: %w; run as root, or use --userspace", err)
+	} else if err != nil {
+		return nil, fmt.Errorf("create the TUN interface: %w; choose another --interface, or use --userspace", err)
+	}
+	i := &Interface{device: d, cfg: cfg, changed: make(signal, 1), stop: func() {}}
+	i.follow(cfg.Fence)
+	i.proofs.Store(&cfg.Fence.Proofs)
+	if i.host, err = openHost(d, i.Refresh); err != nil {
+		d.close()
+		return nil, err
+	}
+	i.asker = onlink.NewAsker(i.Refresh)
+	i.names = newNames(d.name, func(warnings []string) { cfg.Warn("names", warnings) })
+	return i, nil
+}
+
+// Start configures the system, and keeps it so until Close.
+func (i *Interface) Start() {
+	ctx, stop := context.WithCancel(context.Background())
+	i.stop = stop
+	wait := i.update()
+	i.running.Go(func() { i.names.keep(ctx) })
+	i.running.Go(func() { repeat(ctx, i.changed, wait, i.update) })
+}
+
+// Refresh prompts a new look at the layout and the machine. It never blocks.
+func (i *Interface) Refresh() { i.changed.send() }
+
+// Heard takes a gateway's answer to a question about a link. It never blocks.
+func (i *Interface) Heard(gateway wire.Key, answer onlink.Answer) { i.asker.Heard(gateway, answer) }
+
+// Proofs returns the links that are known to be a subnet's own.
+func (i *Interface) Proofs() []Proof { return *i.proofs.Load() }
+
+// Inspect warns of what the guards and the machine's firewall have been seen to drop. It first waits for
+// the machine to follow the layout, so that a program can connect as soon as a status has shown a change.
+func (i *Interface) Inspect() {
+	if i.layout.Load() != i.cfg.Layout() {
+		i.update()
+	}
+	i.cfg.Warn("drops", slices.Concat(i.host.dropped(), i.host.inspect()))
+	i.warnOfForwarding()
+}
+
+func (i *Interface) warnOfForwarding() {
+	l := i.cfg.Layout()
+	self, ok := l.Roster.Member(l.Self)
+	i.cfg.Warn("forwarding", forwardingProblems(ok && len(self.Routes) > 0))
+}
+
+// Close removes the interface. The guards stay.
+func (i *Interface) Close() error {
+	i.stop()
+	i.running.Wait()
+	i.updating.Lock()
+	defer i.updating.Unlock()
+	i.asker.Test(nil)
+	return errors.Join(i.close(), i.host.close(), i.names.forget())
+}
+
+// repeat calls update after each signal, and when the wait that it last returned is over.
+func repeat(ctx context.Context, changed signal, wait time.Duration, update func() time.Duration) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-changed:
+		case <-time.After(wait):
+		}
+		began := time.Now()
+		wait = update()
+		time.Sleep(min(time.Since(began), 20*rest) + rest)
+	}
+}
+
+func (i *Interface) update() (wait time.Duration) {
+	i.updating.Lock()
+	defer i.updating.Unlock()
+	select {
+	case <-i.closed: // a sign-in came too late
+		return longestPause
+	default:
+	}
+	layout := i.cfg.Layout()
+	if layout != i.layout.Load() {
+		i.follow(i.fence.Follow(layout))
+	}
+	defer i.layout.Store(layout)
+	i.look()
+	s := Situation{Port: i.cfg.Port(), SignIn: i.signIn.current(i.cfg.Clock.Now(), i.local)}
+	s.Proofs, s.Pending = prove(i.asker, keepProofs(i.Proofs(), i.local), layout, i.cfg.View(), i.local)
+	obstacles := i.enforce(s)
+	if was := i.proofs.Swap(&s.Proofs); !slices.Equal(*was, s.Proofs) {
+		i.cfg.ProofsChanged()
+	}
+	i.obstacles.Store(&obstacles)
+	warnings := slices.Concat(i.plan.Warnings, i.signIn.warnings())
+	for _, o := range obstacles {
+		warnings = append(warnings, o.Text)
+	}
+	i.cfg.Warn("routes", warnings)
+	i.warnOfForwarding()
+	if s.SignIn != nil {
+		return min(i.pause(), time.Second)
+	}
+	return i.pause()
+}
+
+// Obstacles says what on this machine is in the way of a host, with the line to change where there is one.
+// A firewall that has dropped some packets lately is only suspected, since it may be meant to.
+func (i *Interface) Obstacles(host netip.Addr) (texts, suspected []string) {
+	for _, o := range *i.obstacles.Load() {
+		if !o.Hosts.IsValid() || o.Hosts.Contains(host) {
+			texts = append(texts, o.Text)
+		}
+	}
+	layout := i.cfg.Layout()
+	end, _, ok := layout.Locate(host)
+	served := ok && end.Routed() && end.Member.Key == layout.Self
+	if served && guarded { // only Linux reads the setting
+		texts = append(texts, forwardingProblems(true)...)
+	}
+	return texts, i.host.inspect()
+}
+
+func run(name string, args ...string) error {
+	ctx, cancel := context.WithTimeout(context.Background(), commandTimeout)
+	defer cancel()
+	if output, err := exec.CommandContext(ctx, name, args...).CombinedOutput(); err != nil {
+		return fmt.Errorf("%s: %w", bytes.TrimSpace(fmt.Appendf(nil, "%s %.200s", name, bytes.Join(bytes.Fields(output), []byte(" ")))), err)
+	}
+	return nil
+}

@@ -1,0 +1,243 @@
+package osnet
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+
+	"go4.org/netipx"
+
+	"qmesh/internal/core/policy"
+	"qmesh/internal/core/roster"
+	"qmesh/internal/device/tunnel/onlink"
+)
+
+// maxNeighbours bounds the rules that a machine with very many networks can cause.
+const maxNeighbours = 64
+
+// A Plan is the machine's whole configuration. It follows from one rule:
+//
+// The guards own a packet if it bears an address of the mesh's ranges, or is for a routed subnet,
+// unless it stays on the link that it came by, or belongs to a flow that a local network began.
+// What they own goes by the tunnel, by a way that the plan lists, or not at all.
+type Plan struct {
+	Address netip.Addr
+	// Off is true if the uplink needs Address, so that the tunnel cannot have it.
+	Off bool
+	// Ranges is the part of Fenced that only the mesh gives out. The rest are subnets, whose numbers any LAN may have.
+	Fenced, Ranges []netip.Prefix
+	// NameServers are those of the machine's that are fenced. They and DHCP are reached even with no daemon.
+	NameServers []Opening
+	Neighbours  []Neighbour
+	Served      []Served
+	// Daemon and Proved last only while a process keeps them: the daemon's own ports
+	// and a sign-in, and the subnets whose gateways have proved themselves on a link.
+	Daemon []Opening
+	Port   uint16
+	Proved []Network
+	// Resolver answers for Suffix, unless it is zero.
+	Resolver netip.Addr
+	Suffix   string
+	// Spare is the mesh address before the resolver's, which nobody has.
+	Spare netip.Addr
+	// Warnings are about clashes that the mesh wins, and Obstacles about what stops it.
+	Warnings  []string
+	Obstacles []Obstacle
+}
+
+// A Neighbour is a local network with fenced numbers. Its machines may begin flows with this one, or through it.
+type Neighbour struct {
+	Network
+	// Downstream is true if no default route uses the link, as with a router's LAN or
+	// a bridge of containers. What this machine routes there for others is theirs.
+	Downstream bool
+}
+
+// An Obstacle is something on this machine that keeps packets from some hosts, or with none from all.
+type Obstacle struct {
+	Hosts netip.Prefix
+	Text  string
+}
+
+// An Opening lets one service cross the fence, in both directions. A zero field matches anything.
+type Opening struct {
+	Host          netip.Addr
+	Proto         uint8
+	OwnPort, Port uint16
+}
+
+// Served is a subnet behind this device, and the links that lead to it.
+type Served struct {
+	Hosts netip.Prefix
+	Links []int
+}
+
+// A Situation is what only a running process knows.
+type Situation struct {
+	// Port is the daemon's own UDP port.
+	Port   uint16
+	Proofs []Proof
+	// Pending are the guesses whose answers may yet be on the way.
+	Pending []onlink.Guess
+	SignIn  []Opening
+}
+
+// dhcp opens the fence to a client, and to a server.
+var dhcp = []Opening{{Proto: policy.UDP, OwnPort: 68, Port: 67}, {Proto: policy.UDP, OwnPort: 67, Port: 68}}
+
+// NewPlan fits a fence to the local networks.
+func NewPlan(f Fence, n Neighbourhood, s Situation) Plan {
+	if !f.Address.IsValid() {
+		return Plan{}
+	}
+	fenced, ranges := f.enclose(n)
+	p := Plan{
+		Address: f.Address, Off: n.uses(f.Address), Fenced: fenced.Prefixes(), Ranges: ranges.Prefixes(),
+		Resolver: f.Resolver, Suffix: f.Suffix, Spare: f.Resolver.Prev(), Daemon: s.SignIn, Port: s.Port,
+	}
+	if s.Port != 0 {
+		p.Daemon = append([]Opening{{Proto: policy.UDP, OwnPort: s.Port}, {Proto: policy.UDP, OwnPort: onlink.Port}}, s.SignIn...)
+	}
+	if p.Off {
+		p.Resolver = netip.Addr{}
+		p.obstruct(netip.Prefix{}, "this device's mesh address %s is in use on the local network, so the tunnel is off: "+
+			"move to another network, or give the mesh another range and add this device again", f.Address)
+	} else if n.uses(f.Resolver) && n.onLink(f.Resolver) {
+		p.Resolver = netip.Addr{}
+		p.warn("the mesh's name server is out of reach: the uplink needs its address, %s", f.Resolver)
+	}
+	p.warnOfMembers(f, n)
+	for _, pool := range f.Pools {
+		for _, local := range oncePerLink(n.rivals(pool.Range)) {
+			p.warn("the mesh range %s clashes with %s on %s: addresses that members have had go only to the mesh", pool.Range, local.Prefix, local.Link.Name)
+		}
+	}
+	p.meet(n, fenced)
+	for _, local := range p.Neighbours {
+		p.judge(local.Network, f, s)
+	}
+	p.keepNameServers(n, fenced, ranges)
+	for _, hosts := range f.Served {
+		p.serve(hosts, n)
+	}
+	return p
+}
+
+// own returns the addresses by which the tunnel reaches this machine, and those behind it.
+func (p Plan) own() (own []netip.Prefix) {
+	if !p.Off {
+		own = append(own, single(p.Address))
+	}
+	for _, s := range p.Served {
+		own = append(own, s.Hosts)
+	}
+	return own
+}
+
+func (p *Plan) warn(format string, args ...any) {
+	p.Warnings = append(p.Warnings, fmt.Sprintf(format, args...))
+}
+
+func (p *Plan) obstruct(hosts netip.Prefix, format string, args ...any) {
+	p.Obstacles = append(p.Obstacles, Obstacle{hosts, fmt.Sprintf(format, args...)})
+}
+
+// warnOfMembers names each address that both the uplink and another member have.
+func (p *Plan) warnOfMembers(f Fence, n Neighbourhood) {
+	given := func(a netip.Addr) bool {
+		return a != f.Address && slices.ContainsFunc(f.Pools, func(pool roster.Pool) bool { return pool.Resolver().Less(a) && !pool.Last.Less(a) })
+	}
+	for _, local := range n.Networks {
+		if given(local.Own) {
+			p.obstruct(single(local.Own), "the member at %s is out of reach: %s has that address here", local.Own, local.Link.Name)
+		}
+	}
+	for _, router := range n.Routers {
+		if given(router) && guarded {
+			p.warn("the router at %s is out of reach, apart from its DNS and DHCP: that address leads to a member", router)
+		}
+	}
+}
+
+// oncePerLink keeps another VPN's hundred routes from making a hundred warnings.
+func oncePerLink(networks []Network) []Network {
+	seen := map[Link]bool{}
+	return slices.DeleteFunc(networks, func(n Network) bool {
+		defer func() { seen[n.Link] = true }()
+		return seen[n.Link]
+	})
+}
+
+// keepNameServers opens no more than DNS, since a LAN can name any address as its router or resolver.
+// One that is far away, at an address of the mesh's own ranges, is a member.
+func (p *Plan) keepNameServers(n Neighbourhood, fenced, ranges *netipx.IPSet) {
+	hosts := slices.Concat(n.Routers, n.NameServers)
+	slices.SortFunc(hosts, netip.Addr.Compare)
+	for _, host := range slices.Compact(hosts) {
+		member := ranges.Contains(host) && !n.uses(host)
+		if !fenced.Contains(host) || member || host == p.Resolver {
+			continue
+		}
+		p.NameServers = append(p.NameServers, Opening{host, policy.UDP, 0, 53}, Opening{host, policy.TCP, 0, 53}, Opening{host, policy.TCP, 0, 853})
+		if !n.uses(host) && p.Proved == nil {
+			p.warn("the name server %s clashes with a routed subnet: DNS goes there by the local network, and all else by the mesh. "+
+				"To ask a name server across the mesh, name it by its mesh address", host)
+		}
+	}
+}
+
+// meet fills in the neighbours.
+func (p *Plan) meet(n Neighbourhood, fenced *netipx.IPSet) {
+	for _, local := range n.Networks {
+		clashes := fenced.ContainsPrefix(local.Prefix) || local.attached() && fenced.OverlapsPrefix(local.Prefix)
+		if !clashes {
+			continue
+		}
+		if len(p.Neighbours) == maxNeighbours {
+			p.warn("more than %d local networks clash with the mesh: %s on %s and the rest are out of reach", maxNeighbours, local.Prefix, local.Link.Name)
+			break
+		}
+		p.Neighbours = append(p.Neighbours, Neighbour{local, !n.uplink(local.Link)})
+	}
+}
+
+// judge decides which of the subnets that overlap a local network are that network, and warns of the first that is not.
+func (p *Plan) judge(local Network, f Fence, s Situation) {
+	warned := false
+	for _, subnet := range f.Subnets {
+		if !local.rivals(subnet.Hosts) {
+			continue
+		}
+		hosts := common(local.Prefix, subnet.Hosts)
+		here := func(other Network) bool { return other.Prefix == hosts && other.Link == local.Link }
+		served := slices.ContainsFunc(f.Served, func(own netip.Prefix) bool { return holds(own, hosts) })
+		proved := slices.ContainsFunc(s.Proofs, func(proof Proof) bool { return proof.network() == Network{hosts, local.Link, local.Own} })
+		pending := slices.ContainsFunc(s.Pending, func(g onlink.Guess) bool { return g.Hosts == hosts && g.Link == local.Link.Index })
+		switch {
+		case served || slices.ContainsFunc(p.Proved, here):
+		case !guarded && local.attached():
+			p.warn("the route to %s through %s clashes with %s on %s: those addresses stay local", subnet.Hosts, subnet.Gateway, local.Prefix, local.Link.Name)
+			fallthrough
+		case proved:
+			p.Proved = append(p.Proved, Network{hosts, local.Link, local.Own})
+		case !pending && !warned:
+			warned = true
+			p.warn("the route to %s through %s clashes with %s on %s, where that gateway has not proved itself: this machine's own connections to those addresses go only to the mesh. "+
+				"To open a sign-in page there, run 'qmesh sign-in'", subnet.Hosts, subnet.Gateway, local.Prefix, local.Link.Name)
+		}
+	}
+}
+
+// serve keeps what comes out of the tunnel off the default route when the subnet's own link is down.
+func (p *Plan) serve(hosts netip.Prefix, n Neighbourhood) {
+	served := Served{Hosts: hosts}
+	for _, local := range n.Networks {
+		if !isDefault(local.Prefix) && local.Prefix.Overlaps(hosts) && !slices.Contains(served.Links, local.Link.Index) {
+			served.Links = append(served.Links, local.Link.Index)
+		}
+	}
+	p.Served = append(p.Served, served)
+	if served.Links == nil && guarded {
+		p.obstruct(hosts, "this device routes %s, but only a default route leads there, so nothing is passed on: plug that network in, or run 'ip route add %[1]s via ROUTER'", hosts)
+	}
+}

@@ -1,0 +1,118 @@
+package osnet
+
+import (
+	"cmp"
+	"net/netip"
+	"slices"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/policy"
+	"qmesh/internal/core/view"
+	"qmesh/internal/device/tunnel/onlink"
+)
+
+// maxGuesses bounds the questions that one wide network can cause.
+const maxGuesses = 128
+
+// A Proof says that a gateway has answered for some of its hosts on a link. It lasts while the machine stays on that link.
+type Proof struct {
+	Gateway wire.Key     `json:"gateway"`
+	Hosts   netip.Prefix `json:"hosts"`
+	Link    Link         `json:"link"`
+	Own     netip.Addr   `json:"own"`
+	// A machine behind a switch or a hypervisor keeps its carrier when it is moved, but another MAC then answers for the router.
+	Router    netip.Addr `json:"router,omitzero"`
+	RouterMAC string     `json:"router_mac,omitempty"`
+}
+
+func (p Proof) network() Network { return Network{p.Hosts, p.Link, p.Own} }
+
+// keepProofs returns those whose links show no sign of a move.
+func keepProofs(proofs []Proof, n Neighbourhood) (kept []Proof) {
+	for _, p := range proofs {
+		if next, stands := p.follow(n); stands {
+			kept = append(kept, next)
+		}
+	}
+	return kept
+}
+
+// follow learns the link's router, and takes a new address from the same one. A router
+// that is silent ends nothing, since it may be the gateway that is down.
+func (p Proof) follow(n Neighbourhood) (_ Proof, stands bool) {
+	if n.Links[p.Link.Index] != p.Link {
+		return p, false
+	}
+	here := slices.DeleteFunc(n.rivals(p.Hosts), func(local Network) bool { return local.Link != p.Link || !local.attached() })
+	if len(here) == 0 { // between two leases
+		return p, true
+	}
+	routers := slices.DeleteFunc(slices.Clone(n.Routers), func(router netip.Addr) bool { return !here[0].Prefix.Contains(router) })
+	if len(routers) > 0 {
+		p.Router = cmp.Or(p.Router, routers[0])
+		if !slices.Contains(routers, p.Router) {
+			return p, false
+		}
+	}
+	mac := routerMAC(p)
+	if mac == "" {
+		return p, true
+	}
+	renumbered := !slices.ContainsFunc(here, func(local Network) bool { return local.Own == p.Own })
+	if renumbered && mac == p.RouterMAC {
+		p.Own = here[0].Own
+	}
+	p.RouterMAC = cmp.Or(p.RouterMAC, mac)
+	return p, mac == p.RouterMAC
+}
+
+// prove asks about each guess that has no proof, and drops the proofs of gateways that no longer carry those hosts.
+func prove(asker *onlink.Asker, proofs []Proof, l *policy.Layout, v *view.View, n Neighbourhood) (_ []Proof, pending []onlink.Guess) {
+	self, admitted := v.Member(v.Self)
+	if !admitted || !guarded {
+		asker.Test(nil)
+		return proofs, nil
+	}
+	var kept []Proof
+	var guesses []onlink.Guess
+	attached := slices.DeleteFunc(slices.Clone(n.Networks), func(local Network) bool { return !local.attached() })
+	for _, c := range l.Claims {
+		backs := func(p Proof) bool {
+			return p.Gateway == c.Member.Key && holds(c.Hosts, p.Hosts)
+		}
+		rivals := Neighbourhood{Networks: attached}.rivals(c.Hosts)
+		wanted := slices.ContainsFunc(proofs, backs) || len(rivals) > 0 && len(guesses) < maxGuesses
+		if !wanted || !vouches(c, l, v) {
+			continue
+		}
+		for _, p := range proofs {
+			if backs(p) {
+				kept = append(kept, p)
+			}
+		}
+		for _, local := range rivals {
+			hosts := common(local.Prefix, c.Hosts)
+			if !slices.ContainsFunc(kept, func(p Proof) bool { return p.network() == Network{hosts, local.Link, local.Own} }) {
+				guesses = append(guesses, onlink.Guess{
+					Gateway: c.Member.Key, Self: self.Addr, GatewayAddr: c.Member.Addr,
+					Hosts: hosts, Link: local.Link.Index, From: local.Own, Epoch: local.Link.Epoch,
+				})
+			}
+		}
+	}
+	verdicts := asker.Test(guesses)
+	for _, g := range guesses {
+		switch verdicts[g] {
+		case onlink.Proved:
+			kept = append(kept, keepProofs([]Proof{{Gateway: g.Gateway, Hosts: g.Hosts, Link: n.Links[g.Link], Own: g.From}}, n)...)
+		case onlink.Pending:
+			pending = append(pending, g)
+		}
+	}
+	return kept, pending
+}
+
+// vouches reports whether a claim's gateway may say where its hosts are.
+func vouches(c policy.Claim, l *policy.Layout, v *view.View) bool {
+	return !c.Vacant && c.Member.Key != v.Self && !v.IsBarred(c.Member.Key) && !l.Shadowed(c)
+}

@@ -1,0 +1,287 @@
+package osnet
+
+import (
+	"slices"
+
+	"github.com/google/nftables"
+	"github.com/google/nftables/binaryutil"
+	"github.com/google/nftables/expr"
+	"go4.org/netipx"
+	"golang.org/x/sys/unix"
+
+	"qmesh/internal/network/packet"
+)
+
+const (
+	// These sets hold Plan.Fenced, Plan.Ranges and Plan.own.
+	fencedSet, rangesSet, ownSet = "fenced", "ranges", "own"
+	// linksSet pairs each link's name with itself.
+	linksSet = "links"
+
+	leaveChain, comeChain, stayChain = "may-leave", "may-come", "stays-on-link"
+	// readyChain is empty, and is added last.
+	readyChain = "ready"
+	// The guards see packets before connection tracking on the way in, and after NAT on the way out.
+	early, late = -310, 1 << 20
+	loopback    = 1
+)
+
+// A ruleset is one table's rules.
+type ruleset struct {
+	Plan
+	// tunnel is empty where no daemon runs.
+	tunnel string
+	mtu    int
+	live   bool
+}
+
+type chain struct {
+	nftables.Chain
+	rules []phrase
+}
+
+func plain(name string, rules ...phrase) *chain { return &chain{nftables.Chain{Name: name}, rules} }
+
+func hooked(name string, hook *nftables.ChainHook, priority nftables.ChainPriority, rules ...phrase) *chain {
+	return &chain{nftables.Chain{Name: name, Type: nftables.ChainTypeFilter, Hooknum: hook, Priority: &priority}, rules}
+}
+
+// at puts each chain of the lasting table just after its twin in the live one.
+func (r ruleset) at(priority nftables.ChainPriority) nftables.ChainPriority {
+	if r.live {
+		return priority
+	}
+	return priority + 1
+}
+
+func (r ruleset) watched() bool { return r.live && r.tunnel != "" }
+
+func (r ruleset) chains(family nftables.TableFamily) []*chain {
+	chains := []*chain{plain(stayChain, staysOnLink()...), plain(nameDropChain, r.drop(droppedNames, family)...)}
+	if family == nftables.TableFamilyIPv6 { // the mesh has no addresses there, but a resolver may
+		return append(chains,
+			hooked("sort", nftables.ChainHookForward, r.at(late), queries(jump(stayChain))...),
+			hooked("leave", nftables.ChainHookPostrouting, r.at(late), slices.Concat(r.release(), queries(to.notLoopback(), jump(namesChain)))...))
+	}
+	unwelcome, stray := r.drop(droppedIn, family), r.drop(droppedOut, family)
+	// A dropped datagram fails at once in the program that sent it, but a dropped SYN would be sent again.
+	refuse := slices.Insert(slices.Clone(stray), len(stray)-1, rule(opensTCP, reset))
+	chains = append(chains,
+		plain(comeChain, r.mayCome()...),
+		plain(leaveChain, r.mayLeave()...),
+		plain("unwelcome", unwelcome...),
+		plain("stray", stray...),
+		hooked("arrive", nftables.ChainHookPrerouting, r.at(early), r.arrive()...),
+		hooked("steer", nftables.ChainHookPrerouting, r.at(late), r.steer()...),
+		hooked("accept-own", nftables.ChainHookInput, r.at(late), r.acceptOwn()...),
+		hooked("take", nftables.ChainHookInput, r.at(early), jump(comeChain), jump("unwelcome")),
+		hooked("send", nftables.ChainHookOutput, r.at(late), slices.Concat([]phrase{rule(opensTCP, jump(leaveChain))}, only(opensTCP, refuse))...),
+		hooked("sort", nftables.ChainHookForward, r.at(late), r.sort()...),
+		hooked("take-on", nftables.ChainHookForward, r.at(late+2), r.takeOn()...),
+		hooked("pass-on", nftables.ChainHookForward, r.at(late+4), slices.Concat(r.passOn(), []phrase{rule(hasMark(othersMark), accept), jump(leaveChain)}, refuse)...),
+		hooked("leave", nftables.ChainHookPostrouting, r.at(late), append(r.release(), jump(leaveChain), jump("stray"))...),
+	)
+	if r.watched() {
+		chains = append(chains, r.probeChains()...)
+	}
+	return chains
+}
+
+func only(match phrase, rules []phrase) (matched []phrase) {
+	for _, r := range rules {
+		matched = append(matched, rule(match, r))
+	}
+	return matched
+}
+
+func (r ruleset) throughTunnel(s side) []phrase {
+	if r.tunnel == "" {
+		return nil
+	}
+	return []phrase{rule(s.link(r.tunnel), accept)}
+}
+
+// openings accepts what may cross the fence, whose far side is s. It does not ask whether
+// the address is fenced, since for a moment the two tables may disagree.
+func (r ruleset) openings(s side) (rules []phrase) {
+	for _, o := range r.NameServers {
+		rules = append(rules, rule(s.opening(o), accept))
+	}
+	for _, o := range dhcp {
+		rules = append(rules, rule(s.opening(o), s.opposite().notIn(ownSet), accept))
+	}
+	if !r.live {
+		return append(rules, rule(hasMark(passMark), setMark(0), accept))
+	}
+	for _, o := range r.Daemon {
+		rules = append(rules, rule(s.opening(o), setMark(passMark), accept))
+	}
+	for _, local := range r.Proved {
+		rules = append(rules, rule(s.hosts(local.Prefix), s.linkAt(local.Link.Index), setMark(passMark), accept))
+	}
+	return rules
+}
+
+// answer matches the replies of a flow that did not come through the tunnel. It uses no
+// set, because "nft list" aborts on a look-up of the only key for that address that the library has.
+func (r ruleset) answer() phrase {
+	p := rule(reply, conntrack(expr.CtKeyDST))
+	for _, own := range r.own() {
+		p = append(p, &expr.Range{Op: expr.CmpOpNeq, Register: 1, FromData: own.Addr().AsSlice(), ToData: netipx.PrefixLastIP(own).AsSlice()})
+	}
+	return p
+}
+
+// mayLeave accepts, or returns to a chain that refuses.
+func (r ruleset) mayLeave() []phrase {
+	elsewhere, answer := to.notLoopback(), r.answer()
+	rules := append(r.throughTunnel(to),
+		rule(to.loopback(), to.host(r.Address), accept),
+		rule(to.loopback(), to.notIn(rangesSet), accept),
+		rule(to.loopback(), tcpFlags(rst, rst), accept),
+		rule(to.loopback(), unreachable, accept),
+		rule(meta(expr.MetaKeyMARK), is(number(packet.SocketMark)...), accept))
+	rules = append(rules, queries(elsewhere, jump(namesChain))...)
+	if !r.Off {
+		rules = append(rules, rule(from.host(r.Address), elsewhere, jump("stray")))
+	}
+	rules = slices.Concat(rules, r.openings(to), []phrase{rule(to.notIn(fencedSet), accept)})
+	for _, n := range r.Neighbours {
+		if rules = append(rules, rule(to.neighbour(n), answer, accept)); n.Downstream {
+			rules = append(rules, rule(to.neighbour(n), published, accept))
+		}
+	}
+	for _, local := range r.Proved {
+		rules = append(rules, rule(to.linkAt(local.Link.Index), answer, setMark(passMark), accept))
+	}
+	return rules
+}
+
+// arrive keeps cleartext from the mesh address. Linux accepts a packet for any of its addresses on any
+// interface, so a removed device on the LAN could go round the gate (CVE-2019-14899). It also marks what
+// comes from a fenced address that no route of ours allows for, so that a firewall's reverse-path check passes it.
+func (r ruleset) arrive() []phrase {
+	rules := append(r.throughTunnel(from), rule(from.loopback(), accept))
+	if !r.Off {
+		rules = append(rules, rule(to.host(r.Address), jump("unwelcome")))
+	}
+	rules = append(rules, rule(from.notIn(fencedSet), accept))
+	for _, n := range r.Neighbours {
+		rules = append(rules, rule(from.neighbour(n), accept))
+	}
+	return append(rules, rule(from.notIn(rangesSet), setMark(routeMark)))
+}
+
+// steer routes the answers of machines behind this one back the way that their flows came. A LAN that
+// guessed a container's port could make its datagrams for the mesh look like answers, so there only TCP and published ports count.
+func (r ruleset) steer() []phrase {
+	if len(r.Neighbours) == 0 { // so that the machine need not track connections
+		return nil
+	}
+	mark, answer := rule(setMark(routeMark), accept), r.answer()
+	rules := r.throughTunnel(from)
+	for _, n := range r.Neighbours {
+		if !n.Downstream { // for the kernel's check of the source: see checkSourcesByMark
+			rules = append(rules, rule(from.neighbour(n), to.notHost(n.Own), original, mark))
+		}
+	}
+	rules = append(rules,
+		rule(to.notIn(fencedSet), accept),
+		rule(answer, underWay, mark), rule(answer, published, mark), rule(answer, proto(unix.IPPROTO_ICMP), mark))
+	for _, n := range r.Neighbours {
+		rules = append(rules, rule(to.hosts(n.Prefix), accept))
+	}
+	for _, local := range r.Proved {
+		rules = append(rules, rule(to.hosts(local.Prefix), accept))
+	}
+	if len(r.Proved) > 0 {
+		rules = append(rules, rule(answer, mark))
+	}
+	return rules
+}
+
+// mayCome accepts, or returns to a chain that drops what poses as the mesh. A gateway
+// sends the mesh's packets to its LAN in the clear, so on a proved link any source is believed.
+func (r ruleset) mayCome() []phrase {
+	rules := slices.Concat(r.throughTunnel(from), []phrase{rule(from.loopback(), accept)}, r.openings(from), []phrase{
+		rule(from.notIn(fencedSet), accept),
+		rule(unreachable, accept),                     // a fenced router may have to say "too big"
+		rule(from.notIn(rangesSet), underWay, accept), // the transport may have dialled it
+	})
+	for _, n := range r.Neighbours {
+		rules = append(rules, rule(from.neighbour(n), accept))
+	}
+	for _, local := range r.Proved {
+		rules = append(rules, rule(from.linkAt(local.Link.Index), setMark(passMark), accept))
+	}
+	return rules
+}
+
+// acceptOwn lets only replies reach the mesh address while the LAN has given it to the uplink.
+func (r ruleset) acceptOwn() []phrase {
+	if !r.Off {
+		return nil
+	}
+	known := rule(conntrack(expr.CtKeySTATE), masked(number(expr.CtStateBitESTABLISHED|expr.CtStateBitRELATED)...), isNot(number(0)...))
+	return slices.Concat([]phrase{rule(from.loopback(), accept), rule(known, accept)}, r.openings(from), []phrase{rule(to.host(r.Address), jump("unwelcome"))})
+}
+
+// sort marks what this machine passes on for others. A bridge shows its frames to these chains under br_netfilter.
+func (r ruleset) sort() []phrase {
+	rules := slices.Concat(r.throughTunnel(to), []phrase{rule(from.in(ownSet), to.in(fencedSet), accept)}, queries(jump(stayChain)))
+	return append(rules, rule(from.in(fencedSet), jump(stayChain)), rule(to.in(fencedSet), jump(stayChain)))
+}
+
+// staysOnLink marks a packet that leaves by the link that it came by. Old kernels
+// cannot compare two registers, so it adds the pair (in, in) to a set and looks for (in, out).
+func staysOnLink() []phrase {
+	pair := func(second expr.MetaKey) phrase {
+		return append(meta(expr.MetaKeyIIFNAME), &expr.Meta{Key: second, Register: 2})
+	}
+	return []phrase{
+		append(pair(expr.MetaKeyIIFNAME), &expr.Dynset{SrcRegKey: 1, SetName: linksSet, Operation: unix.NFT_DYNSET_OP_ADD}),
+		rule(pair(expr.MetaKeyOIFNAME), lookup(linksSet, false), setMark(othersMark)),
+	}
+}
+
+// takeOn judges the source of a packet that is passed on.
+func (r ruleset) takeOn() []phrase {
+	rules := append(r.throughTunnel(from), rule(hasMark(othersMark), accept))
+	for _, s := range r.Served {
+		rules = append(rules, rule(from.hosts(s.Hosts), from.noLinkOf(s.Links), to.in(fencedSet), jump("unwelcome")))
+	}
+	return append(rules, jump(comeChain), jump("unwelcome"))
+}
+
+// release lets go of what is others', unless NAT has made it this machine's.
+func (r ruleset) release() (rules []phrase) {
+	if len(r.Neighbours) > 0 {
+		rules = append(rules, rule(hasMark(othersMark), masqueraded, setMark(0)))
+	}
+	if r.live {
+		return append(rules, rule(hasMark(othersMark), accept))
+	}
+	return append(rules, rule(hasMark(othersMark), setMark(0), accept))
+}
+
+// passOn counts what goes downstream as others', and keeps a served subnet's packets off other links. It also lowers the
+// segment size that a machine there announces, because a firewall on the way may drop the ICMP that would correct it.
+func (r ruleset) passOn() (rules []phrase) {
+	for _, n := range r.Neighbours {
+		if n.Downstream {
+			rules = append(rules, rule(to.neighbour(n), from.notIn(ownSet), setMark(othersMark)))
+		}
+	}
+	if !r.watched() {
+		return rules
+	}
+	for _, s := range r.Served {
+		rules = append(rules, rule(from.link(r.tunnel), to.hosts(s.Hosts), to.noLinkOf(s.Links), phrase{&expr.Reject{Type: unix.NFT_REJECT_ICMP_UNREACH}}))
+	}
+	const headers, mssOption = 40, 2
+	clamp := phrase{
+		&expr.Immediate{Register: 1, Data: binaryutil.BigEndian.PutUint16(uint16(r.mtu - headers))},
+		&expr.Exthdr{Op: expr.ExthdrOpTcpopt, Type: mssOption, Offset: 2, Len: 2, SourceRegister: 1}, // the kernel never raises it
+	}
+	return append(rules, rule(from.link(r.tunnel), tcpFlags(syn, syn), clamp), rule(to.link(r.tunnel), tcpFlags(syn, syn), clamp))
+}

@@ -1,0 +1,33 @@
+package phone
+
+import (
+	"strings"
+	"testing"
+
+	"qmesh/internal/core/chain/chaintest"
+)
+
+func TestConfig(t *testing.T) {
+	clinic := []string{"clinic"}
+	r := chaintest.New(chaintest.Spec{Seed: 1, Admins: 1, Cheap: true, Devices: []chaintest.Device{
+		{Name: "gateway", Networks: clinic, Voucher: true}, {Name: "phone", Networks: clinic, Via: "gateway"},
+	}}).Head.Roster
+	key := chaintest.TunnelKey(1, "phone")
+	for _, endpoint := range []string{"192.0.2.7:41820", "[2001:db8::7]:1", "gateway.example:65535"} {
+		text, err := Config(r, key, endpoint)
+		if want := "Endpoint = " + endpoint + "\nAllowedIPs = 100.96.0.0/12\n"; err != nil || !strings.Contains(text, want) {
+			t.Errorf("%s: %v\n%s", endpoint, err, text)
+		}
+	}
+	// A gateway announces its own endpoint, and wg-quick runs PostUp as root.
+	for _, endpoint := range []string{"", "gateway", "gateway:0", "gateway:65536", "a:1\nPostUp = true", "[fe80::1%\nPostUp = true\n]:1"} {
+		if _, err := Config(r, key, endpoint); err == nil {
+			t.Errorf("the endpoint %q was accepted", endpoint)
+		}
+	}
+	for _, name := range []string{"gateway", "stranger"} {
+		if _, err := Config(r, chaintest.TunnelKey(1, name), "192.0.2.7:1"); err == nil {
+			t.Errorf("%s got a phone's configuration", name)
+		}
+	}
+}

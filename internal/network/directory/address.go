@@ -1,0 +1,198 @@
+package directory
+
+import (
+	"fmt"
+	"net"
+	"net/netip"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+	"unicode"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/network/timing"
+)
+
+const maxAdvertised, maxHost, maxResolved = 8, 253, 4
+
+// A Hint says where a device may be, as HOST:PORT or tcp://HOST:PORT.
+type Hint struct {
+	Key   wire.Key `cbor:"1,keyasint"`
+	Addrs []string `cbor:"2,keyasint"`
+}
+
+// An Endpoint is one such address, parsed.
+type Endpoint struct {
+	Host    string
+	Port    uint16
+	TCPOnly bool
+}
+
+// hostName needs a letter, so that a mistyped IP address is not taken for a name.
+var hostName = regexp.MustCompile(`^[\w.-]*[A-Za-z][\w.-]*$`)
+
+func usableHost(host string) bool {
+	usable := hostName.MatchString(host)
+	if ip, err := netip.ParseAddr(host); err == nil { // its zone may be any text, and is shown to admins
+		usable = !ip.WithZone("").IsUnspecified() && !strings.ContainsFunc(ip.Zone(), func(r rune) bool { return !unicode.IsPrint(r) })
+	}
+	return usable && len(host) <= maxHost
+}
+
+// ParseEndpoint reads HOST:PORT or tcp://HOST:PORT.
+func ParseEndpoint(s string) (Endpoint, error) {
+	rest, tcpOnly := strings.CutPrefix(s, "tcp://")
+	host, portText, _ := net.SplitHostPort(rest) // both are empty after an error
+	port, err := strconv.ParseUint(portText, 10, 16)
+	if err != nil || port == 0 || !usableHost(host) {
+		return Endpoint{}, fmt.Errorf("%w: address %.80q: give the HOST:PORT or tcp://HOST:PORT that other devices can reach", wire.ErrMalformed, s)
+	}
+	return Endpoint{Host: host, Port: uint16(port), TCPOnly: tcpOnly}, nil
+}
+
+// CheckAddrs reports why addrs cannot be a device's endpoints.
+func CheckAddrs(addrs []string) error {
+	if len(addrs) > maxAdvertised {
+		return fmt.Errorf("%w: %d addresses, and the most is %d", wire.ErrOversized, len(addrs), maxAdvertised)
+	}
+	for _, s := range addrs {
+		if _, err := ParseEndpoint(s); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Literal returns a host's addresses, if that takes no DNS.
+func Literal(host string) []netip.Addr {
+	if ip, err := netip.ParseAddr(host); err == nil {
+		return []netip.Addr{ip}
+	}
+	if host == "localhost" {
+		return []netip.Addr{netip.AddrFrom4([4]byte{127, 0, 0, 1}), netip.IPv6Loopback()}
+	}
+	return nil
+}
+
+// AddHints notes addresses for a key. The newest are kept.
+func (d *Directory) AddHints(key wire.Key, addrs ...string) {
+	e := d.entry(key)
+	e.hints = AppendNew(e.hints, addrs...)
+	e.hints = e.hints[max(0, len(e.hints)-maxAdvertised):]
+	d.hinted, d.reachable = AppendNew(d.hinted, key), nil
+}
+
+// A Place is an address at which a device may be.
+type Place struct {
+	Addr netip.AddrPort
+	// Name is the host name that gave Addr, if any. Firewalls filter TLS on it.
+	Name string
+	// Fixed is set for an endpoint, and not for an address that the device found for itself.
+	Fixed, TCPOnly bool
+}
+
+// Endpoints lists the fixed addresses given for a key, by its record or by a hint.
+func (d *Directory) Endpoints(key wire.Key) []string {
+	if l := d.Location(key); l != nil {
+		return slices.Concat(l.Advertised, d.get(key).hints)
+	}
+	return d.get(key).hints
+}
+
+// Places lists them for a key. Names that are not resolved yet are left out, and the key is in Learned later.
+func (d *Directory) Places(key wire.Key) (places []Place) {
+	for _, s := range d.Endpoints(key) {
+		e, err := ParseEndpoint(s)
+		if err != nil { // from a damaged cache
+			continue
+		}
+		ips, name := Literal(e.Host), ""
+		if ips == nil {
+			ips, name = d.resolve(key, e.Host), e.Host
+		}
+		for _, ip := range ips {
+			places = append(places, Place{Addr: netip.AddrPortFrom(ip.Unmap(), e.Port), Name: name, Fixed: true, TCPOnly: e.TCPOnly})
+		}
+	}
+	if l := d.Location(key); l != nil {
+		for _, addr := range l.Addrs {
+			places = append(places, Place{Addr: addr})
+		}
+	}
+	return places
+}
+
+// A resolution is the last answer for a name, which is kept when DNS fails.
+type resolution struct {
+	ips     []netip.Addr
+	at      time.Duration
+	waiting []wire.Key
+}
+
+func (d *Directory) resolve(key wire.Key, host string) []netip.Addr {
+	if d.names[host] == nil {
+		d.names[host] = &resolution{}
+	}
+	r := d.names[host]
+	if d.now-r.at >= timing.Resolve {
+		r.at, d.Out.Resolve = d.now, append(d.Out.Resolve, host)
+	}
+	r.waiting = AppendNew(r.waiting, key)
+	return r.ips
+}
+
+// Resolved takes the addresses of a name that was in Outbox.Resolve.
+func (d *Directory) Resolved(host string, ips []netip.Addr) {
+	ips = ips[:min(len(ips), maxResolved)]
+	if r := d.names[host]; r != nil && !slices.Equal(ips, r.ips) {
+		d.Out.Learned = append(d.Out.Learned, r.waiting...)
+		r.ips, r.waiting = ips, nil
+	}
+}
+
+// Hints returns addresses for up to limit vouchers, for an invitation. Those that anyone can reach
+// come first. This device is included, at self, if it is one.
+func (d *Directory) Hints(self Location, limit int) []Hint {
+	var open, closed []Hint
+	for _, key := range append([]wire.Key{d.cfg.Key}, d.view.Roster.Anchors(d.cfg.Key)...) {
+		l := d.Location(key)
+		switch {
+		case key == d.cfg.Key:
+			l = &self
+		case l == nil:
+			l = &Location{Open: true, Advertised: d.get(key).hints}
+		}
+		h := Hint{Key: key, Addrs: l.Advertised}
+		if len(h.Addrs) == 0 {
+			for _, addr := range l.Addrs[:min(len(l.Addrs), 2)] {
+				h.Addrs = append(h.Addrs, addr.String())
+			}
+		}
+		switch {
+		case len(h.Addrs) == 0 || !d.view.IsVoucher(key):
+		case l.Open:
+			open = append(open, h)
+		default:
+			closed = append(closed, h)
+		}
+	}
+	all := append(LeadWithTCP(open), closed...)
+	return all[:min(len(all), limit)]
+}
+
+// LeadWithTCP moves the first hint that has a TCP endpoint to the front. A device that may only
+// use port 443 has nobody to ask for more addresses, unless its invitation names such a voucher.
+func LeadWithTCP(hints []Hint) []Hint {
+	i := slices.IndexFunc(hints, func(h Hint) bool { return OffersTCP(h.Addrs) })
+	if i < 0 {
+		return hints
+	}
+	return slices.Concat(hints[i:i+1], hints[:i], hints[i+1:])
+}
+
+// OffersTCP reports whether any of a device's endpoints is for TCP alone.
+func OffersTCP(endpoints []string) bool {
+	return slices.ContainsFunc(endpoints, func(s string) bool { return strings.HasPrefix(s, "tcp://") })
+}

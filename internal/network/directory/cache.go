@@ -1,0 +1,52 @@
+package directory
+
+import (
+	"slices"
+
+	"qmesh/internal/base/wire"
+)
+
+// saved is the cache that survives a restart.
+type saved struct {
+	Version int      `cbor:"1,keyasint"`
+	Seq     uint64   `cbor:"2,keyasint"`
+	Records []record `cbor:"3,keyasint,omitempty"`
+}
+
+const savedVersion = 1
+
+func (d *Directory) restore(data []byte) {
+	if len(data) == 0 {
+		return
+	}
+	s, err := wire.Decode[saved](data)
+	if err != nil || s.Version != savedVersion {
+		d.cfg.Logger.Warn("the cache of peers' addresses is unreadable, so they will be looked up again", "version", s.Version, "error", err)
+		return
+	}
+	d.own.seq = s.Seq
+	for _, r := range s.Records {
+		if r.Key != d.cfg.Key {
+			d.entry(r.Key).record = &r
+			d.SetOpen(r.Key, r.Open)
+		}
+	}
+}
+
+// Unsaved encodes the cache, or returns nil if there is nothing new to save. Every device keeps
+// the vouchers' records. A voucher keeps all that it holds for others.
+func (d *Directory) Unsaved() []byte {
+	if !d.unsaved {
+		return nil
+	}
+	d.unsaved = false
+	s, all := saved{Version: savedVersion, Seq: d.own.seq}, d.voucher || len(d.anchors) == 0
+	for key, e := range d.entries {
+		kept := d.view.IsVoucher(key) || all && !d.view.IsBarred(key)
+		if kept && e.record != nil {
+			s.Records = append(s.Records, *e.record)
+		}
+	}
+	slices.SortFunc(s.Records, func(a, b record) int { return a.Key.Compare(b.Key) })
+	return wire.Encode(s)
+}

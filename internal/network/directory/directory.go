@@ -1,0 +1,282 @@
+// Package directory knows where devices say that they are. It keeps signed address records,
+// looks up those that it lacks, and publishes this device's. It is pure: it sends by an
+// outbox, and never calls back into its user but to read.
+package directory
+
+import (
+	"cmp"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"qmesh/internal/base/lists"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/roster"
+	"qmesh/internal/core/view"
+	"qmesh/internal/network/packet"
+	"qmesh/internal/network/timing"
+)
+
+// Config is what New needs.
+type Config struct {
+	Key wire.Key
+	Log wire.Hash
+	// Sign signs with Key, and Verify checks any key's signature.
+	Sign   func(message []byte) wire.Sig
+	Verify func(wire.Claim) bool
+	Rand   *rand.Rand
+	// Hints come from the invitation.
+	Hints []Hint
+	// Saved is the last Outbox.Save of an earlier run. It is only a cache: if it is
+	// lost or damaged the device starts from Hints.
+	Saved  []byte
+	Logger *slog.Logger
+}
+
+// Links is how a device stands to the peers that it hears from anyway.
+type Links struct {
+	// Sources are those that it turns to and that answer, the best first. Followers turn to it.
+	Sources, Followers []wire.Key
+	// Silent are the hubs and sources that do not answer.
+	Silent []wire.Key
+	// Border is set if it is one of those that link their site to the hubs.
+	Border bool
+}
+
+// Surroundings is what a device knows of the others before it has any link. All of it is hearsay.
+type Surroundings struct {
+	// Nearby lists, in order, the keys heard on this LAN, and Borders those of them that link off site.
+	Nearby, Borders []wire.Key
+	// Hubs lists the vouchers that anyone can reach, in the order in which to look for them. It may hold this device.
+	Hubs []wire.Key
+	// OwnWayOut is set if this machine does not use its site's uplink, so the site's links say nothing of its reach.
+	OwnWayOut bool
+	// Moves counts the changes of this machine's address.
+	Moves int
+}
+
+// A Site is what a Directory reads of the LAN.
+type Site interface {
+	Near(key wire.Key) bool
+	// Size counts the neighbours.
+	Size() int
+}
+
+// A Message is for another device's Directory.
+type Message struct {
+	To      wire.Key
+	Channel packet.Channel
+	Body    []byte
+	Way     Way
+}
+
+// A Way says which route a message takes. If two daemons share a key, the one in use reaches only one.
+type Way uint8
+
+// The ways.
+const (
+	ByRoute Way = iota
+	// Back is the way that the message being answered came. Accept is too, and makes that the publisher's.
+	Back
+	Accept
+	// ToPublisher is the way of the last Accept.
+	ToPublisher
+)
+
+// An Outbox holds what a Directory wants done. Its user empties it.
+type Outbox struct {
+	Messages []Message
+	// Learned lists the keys that have new addresses.
+	Learned []wire.Key
+	// Resolve lists host names to give to Resolved.
+	Resolve []string
+	// Save is the cache, to be written to disk.
+	Save []byte
+	// Changed is set when the hubs may have changed.
+	Changed bool
+}
+
+// An entry is what is known of one key.
+type entry struct {
+	record *record
+	// hints are addresses from the invitation or from the user.
+	hints []string
+	// open is the device's claim that anyone can reach it.
+	open bool
+}
+
+// A Directory is one device's.
+type Directory struct {
+	Out Outbox
+
+	cfg   Config
+	site  Site
+	links Links
+	now   time.Duration
+	view  *view.View
+	// anchors lists every other voucher in this device's order. It and voucher derive from roster.
+	roster  *roster.Roster
+	anchors []wire.Key
+	voucher bool
+
+	entries map[wire.Key]*entry
+	// hinted lists the devices that have hints, and reachable caches Reachable unless it is nil.
+	hinted, reachable []wire.Key
+	names             map[string]*resolution
+	twins             map[wire.Key]time.Duration
+
+	own own
+	// wants holds the lookups to make, and news the vouchers whose records to pass on. Each waits for its time.
+	wants           []lookupAt
+	news            []news
+	wantsAt, newsAt time.Duration
+	// compared counts the comparisons, which take the sources in turn, at the times that refresh gives.
+	compared        int
+	refresh, saving timing.Backoff
+	unsaved         bool
+}
+
+// New returns a Directory. Every later event starts with a call to At.
+func New(cfg Config, site Site, now time.Duration, v *view.View) *Directory {
+	d := &Directory{
+		cfg: cfg, site: site, now: now, view: v,
+		entries: map[wire.Key]*entry{}, names: map[string]*resolution{}, twins: map[wire.Key]time.Duration{},
+		own: own{run: cfg.Rand.Uint64() | 1, since: now, place: cfg.Rand.Float64(), eager: true},
+	}
+	for _, h := range cfg.Hints {
+		if h.Key != cfg.Key && len(h.Addrs) > 0 && CheckAddrs(h.Addrs) == nil {
+			d.AddHints(h.Key, h.Addrs...)
+			d.SetOpen(h.Key, true)
+		}
+	}
+	d.restore(cfg.Saved)
+	d.cfg.Saved = nil
+	return d
+}
+
+// At gives the time and the membership of an event.
+func (d *Directory) At(now time.Duration, v *view.View) { d.now, d.view = now, v }
+
+// Outdated reports whether the membership has changed since Review.
+func (d *Directory) Outdated() bool { return d.roster != d.view.Roster }
+
+// Review follows a change of membership.
+func (d *Directory) Review() {
+	if !d.Outdated() {
+		return
+	}
+	anchors, voucher := d.view.Roster.Anchors(d.cfg.Key), d.view.IsVoucher(d.cfg.Key)
+	if !slices.Equal(anchors, d.anchors) || voucher != d.voucher {
+		d.refresh, d.reachable, d.Out.Changed = timing.Backoff{}, nil, true
+	}
+	if len(d.anchors) == 0 {
+		d.own.published = nil // what was ignored while it waited is worth sending again at once
+	}
+	d.roster, d.anchors, d.voucher = d.view.Roster, anchors, voucher
+}
+
+// Chores does what is due now and then, and returns when it is next worth calling, if that is before by.
+func (d *Directory) Chores(by time.Duration) time.Duration {
+	by = min(by, d.publish(), d.compare())
+	if d.unsaved && d.saving.Take(d.now, timing.PublishFirst, timing.Save) {
+		d.Out.Save = d.Unsaved()
+	}
+	return by
+}
+
+// Sweep forgets what is old, and the records that this device neither holds for others nor uses.
+func (d *Directory) Sweep(inUse func(wire.Key) bool) {
+	maps.DeleteFunc(d.entries, func(key wire.Key, e *entry) bool {
+		// Before the replica has opened, saved records look like strangers'.
+		unopened := e.record != nil && d.view.Roster.Len() == 0
+		held := d.vouches(key) || d.voucher && d.view.Known(key)
+		return !held && !unopened && e.hints == nil && !inUse(key)
+	})
+	maps.DeleteFunc(d.names, func(_ string, r *resolution) bool { return d.now-r.at > timing.MemberIdle })
+	maps.DeleteFunc(d.twins, func(_ wire.Key, at time.Duration) bool { return d.now-at > timing.Twins })
+}
+
+func (d *Directory) entry(key wire.Key) *entry {
+	if d.entries[key] == nil {
+		d.entries[key] = &entry{}
+	}
+	return d.entries[key]
+}
+
+// get returns an empty entry for an unknown key. It is not to be changed.
+func (d *Directory) get(key wire.Key) *entry { return cmp.Or(d.entries[key], &noEntry) }
+
+var noEntry entry
+
+// Location returns what a device last said about itself, or nil.
+func (d *Directory) Location(key wire.Key) *Location {
+	if r := d.get(key).record; r != nil {
+		return &r.Location
+	}
+	return nil
+}
+
+// Located reports whether there is a record or a hint for key.
+func (d *Directory) Located(key wire.Key) bool { return d.get(key).record != nil || d.Hinted(key) }
+
+// Hinted reports whether the invitation or the user gave an address for key.
+func (d *Directory) Hinted(key wire.Key) bool { return d.get(key).hints != nil }
+
+// Open reports whether a device says that anyone can reach it.
+func (d *Directory) Open(key wire.Key) bool { return d.get(key).open }
+
+// SetOpen notes such a claim.
+func (d *Directory) SetOpen(key wire.Key, open bool) {
+	if open == d.Open(key) {
+		return
+	}
+	d.entry(key).open = open
+	if d.vouches(key) || d.Hinted(key) {
+		d.reachable, d.Out.Changed = nil, true
+	}
+}
+
+// Reachable lists the vouchers that are open, in this device's order of anchors. Until it holds the
+// log, it lists the invitation's. The caller must not change the list, which may have barred keys.
+func (d *Directory) Reachable() []wire.Key {
+	if d.reachable == nil {
+		keys := d.anchors
+		if len(keys) == 0 {
+			keys = d.hinted
+		}
+		d.reachable = slices.DeleteFunc(append([]wire.Key{}, keys...), func(key wire.Key) bool { return !d.Open(key) })
+	}
+	return d.reachable
+}
+
+// Twins lists the keys, this device's own included, that two daemons were seen to use at once.
+func (d *Directory) Twins() []wire.Key {
+	return slices.SortedFunc(maps.Keys(d.twins), wire.Key.Compare)
+}
+
+// SetLinks follows a change of links. A new source may have restarted, and may know more.
+func (d *Directory) SetLinks(l Links) {
+	for _, key := range lists.Without(l.Sources, d.links.Sources) {
+		delete(d.own.published, key)
+		d.refresh = timing.Backoff{At: min(d.refresh.At, d.refresh.At-d.refresh.Gap+timing.PublishFirst)}
+	}
+	d.links = l
+}
+
+// vouches reports whether key is a voucher, or will be one under a saved reseat.
+func (d *Directory) vouches(key wire.Key) bool {
+	_, guest := d.view.Guests[key]
+	return guest || d.view.IsVoucher(key)
+}
+
+// AppendNew appends those values that the list lacks.
+func AppendNew[T comparable](list []T, values ...T) []T {
+	for _, v := range values {
+		if !slices.Contains(list, v) {
+			list = append(list, v)
+		}
+	}
+	return list
+}

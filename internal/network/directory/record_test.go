@@ -1,0 +1,46 @@
+package directory
+
+import (
+	"errors"
+	"math/rand/v2"
+	"testing"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/roster"
+	"qmesh/internal/core/view"
+)
+
+var self, other = wire.KeyFromSeed([32]byte{1}), wire.KeyFromSeed([32]byte{2})
+
+func alone() *Directory {
+	cfg := Config{Key: self.Public(), Rand: rand.New(rand.NewPCG(1, 1)), Verify: func(c wire.Claim) bool { return wire.Scope{}.Verify(c) }}
+	return New(cfg, nil, 0, &view.View{Self: cfg.Key, Roster: roster.Empty()})
+}
+
+// hear has the other device send a record of a key.
+func (d *Directory) hear(of, signer wire.PrivateKey, seq uint64) error {
+	l := Location{Key: of.Public(), Seq: seq, Run: 2}
+	sig, _ := signer.Sign(d.signed(l))
+	return d.ReceiveRecords(other.Public(), wire.Encode(records{List: []record{{l, sig}}}))
+}
+
+func TestOnlyItsOwnNewerRecordMovesADevice(t *testing.T) {
+	d := alone()
+	if err := errors.Join(d.hear(other, other, 5), d.hear(other, other, 4)); err != nil {
+		t.Fatal(err)
+	}
+	if err := d.hear(other, self, 6); !errors.Is(err, wire.ErrForged) || d.Location(other.Public()).Seq != 5 {
+		t.Errorf("it holds %+v: %v", d.Location(other.Public()), err)
+	}
+}
+
+// With the highest number, a forgery would leave the device unable to publish ever again.
+func TestAForgedRecordOfThisDeviceDoesNotOutrankIt(t *testing.T) {
+	d := alone()
+	if err := d.hear(self, other, 1<<64-1); !errors.Is(err, wire.ErrForged) || d.own.outranked {
+		t.Errorf("it is outranked: %v", err)
+	}
+	if err := d.hear(self, self, 9); err != nil || !d.own.outranked {
+		t.Errorf("its own earlier record does not outrank it: %v", err)
+	}
+}

@@ -1,0 +1,102 @@
+package directory
+
+import (
+	"slices"
+	"time"
+
+	"qmesh/internal/base/lists"
+	"qmesh/internal/base/pace"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/network/packet"
+	"qmesh/internal/network/timing"
+)
+
+// Every device holds every hub's record, so that it can look for any of them. A hub holds every voucher's, so
+// that it can pass messages on. A new record is passed on over the links, and comparisons repair what that misses.
+
+// news is a voucher whose record has changed, and who said so.
+type news struct {
+	key, from wire.Key
+	// ofHub is set if the voucher is a hub, or was one.
+	ofHub bool
+}
+
+func (d *Directory) passOn(n news) {
+	if d.news == nil {
+		d.newsAt = d.now + timing.News
+	}
+	d.news = append(slices.DeleteFunc(d.news, func(old news) bool { return old.key == n.key && (n.ofHub || !old.ofHub) }), n)
+}
+
+// flushNews tells the linked hubs everything, and the followers what concerns hubs.
+func (d *Directory) flushNews() {
+	linked := slices.Clone(d.links.Followers)
+	if d.isHub() {
+		linked = AppendNew(linked, d.links.Sources...)
+	}
+	for _, to := range lists.Filter(linked, d.view.Known) {
+		var list []record
+		hub := d.vouches(to) && d.Open(to)
+		for _, n := range d.news {
+			wanted := to != n.key && to != n.from && (hub || n.ofHub)
+			if r := d.held(n.key); r != nil && wanted {
+				list = append(list, *r)
+			}
+		}
+		d.sendRecords(to, list, 0)
+	}
+	d.news = nil
+}
+
+// A comparison lists the vouchers' records that its sender holds.
+type comparison struct {
+	Held []edition
+	// All asks for those of vouchers behind NAT too.
+	All bool
+	_   struct{} `cbor:",toarray"`
+}
+
+type edition struct {
+	ID  packet.ID
+	Seq uint64
+	_   struct{} `cbor:",toarray"`
+}
+
+// compare asks each source in turn, so that none can hide a hub. It backs off to once in a few hours.
+func (d *Directory) compare() (next time.Duration) {
+	sources := lists.Filter(d.links.Sources, d.view.Known)
+	if len(sources) == 0 || !d.view.Known(d.cfg.Key) {
+		return pace.Never
+	}
+	if d.refresh.Take(d.now, timing.PublishFirst, timing.Refresh) {
+		c := &comparison{All: d.isHub() || len(d.Reachable()) == 0}
+		for _, key := range d.anchors {
+			switch l := d.Location(key); {
+			case !c.All && !d.Open(key):
+			case l != nil:
+				c.Held = append(c.Held, edition{ID: packet.IDOf(key), Seq: l.Seq})
+			case d.Open(key): // by the invitation's word alone
+				c.Held = append(c.Held, edition{ID: packet.IDOf(key)})
+			}
+		}
+		d.tell(sources[d.compared%len(sources)], ByRoute, records{Compare: c})
+		d.compared++
+	}
+	return d.refresh.At
+}
+
+// beyond returns the vouchers' records that a comparison calls for.
+func (d *Directory) beyond(c *comparison) (list []record) {
+	theirs := make(map[packet.ID]uint64, len(c.Held))
+	for _, e := range c.Held {
+		theirs[e.ID] = e.Seq
+	}
+	for _, key := range d.view.Roster.Authority().Vouchers {
+		seq, listed := theirs[packet.IDOf(key)]
+		r := d.held(key)
+		if r != nil && r.Seq > seq && (listed || c.All || r.Open) {
+			list = append(list, *r)
+		}
+	}
+	return list
+}

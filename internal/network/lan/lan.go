@@ -1,0 +1,248 @@
+// Package lan says what a device's site is: its subnets, and the neighbours whose beacons it
+// hears on them. It is pure: beacons and time in, beacons out.
+package lan
+
+import (
+	"cmp"
+	"encoding/binary"
+	"maps"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"time"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/view"
+	"qmesh/internal/network/packet"
+	"qmesh/internal/network/timing"
+)
+
+// A Beacon says that a key is at the address that it came from. It is not signed, since a
+// signed one could be replayed just as well: it only suggests where to send a challenge.
+type Beacon struct {
+	// Log stands for the log's id, so that organisations can share a LAN.
+	Log uint64
+	Key wire.Key
+	// Run changes when the sender starts or moves, and so has forgotten its neighbours.
+	Run uint64
+	// Ask says who should reply, and Want names the one device if it is AskOne.
+	Ask  Ask
+	Want packet.ID
+	// Border is set if the sender can be reached from outside the LAN at any time.
+	Border bool
+	_      struct{} `cbor:",toarray"`
+}
+
+// An Ask says who should reply to a beacon.
+type Ask uint8
+
+// The asks.
+const (
+	AskNobody Ask = iota
+	AskEveryone
+	AskOne
+	// AskAddress is sent to one address, on the LAN or off it.
+	AskAddress
+	// UplinkBack wants no reply. It says that the uplink is worth trying again.
+	UplinkBack
+)
+
+const (
+	// greetings is how many times a newcomer asks everyone, unless enough reply.
+	greetings, enough = 3, 3
+	// maxStrangers is how many neighbours there may be beyond the number of members.
+	maxStrangers = 2000
+)
+
+type neighbour struct {
+	addr   netip.AddrPort
+	heard  time.Duration
+	run    uint64
+	border bool
+}
+
+// A Site is one device's view of its LANs.
+type Site struct {
+	// Prefixes holds this machine's addresses, each with its subnet's length.
+	Prefixes []netip.Prefix
+	// Changed is set when Nearby changes, and BordersChanged when Borders does. The caller clears them.
+	Changed, BordersChanged bool
+
+	self       wire.Key
+	log, run   uint64
+	rand       *rand.Rand
+	neighbours map[wire.Key]*neighbour
+	// border says that this device is one, and said whether its last broadcast said so.
+	border, said bool
+	// greeted counts the beacons of this run that asked everyone.
+	greeted int
+	// next is when this device's beacon is due, and called when any device last called for another.
+	next, called time.Duration
+}
+
+// New returns the site of a device that has just started.
+func New(self wire.Key, log wire.Hash, random *rand.Rand) *Site {
+	digest := wire.Digest("path/lan/1", log)
+	s := &Site{self: self, log: binary.BigEndian.Uint64(digest[:]), rand: random, neighbours: map[wire.Key]*neighbour{}}
+	s.Greet()
+	return s
+}
+
+// Greet has the next few beacons ask every neighbour to reply.
+func (s *Site) Greet() { s.run, s.greeted, s.next = s.rand.Uint64(), 0, 0 }
+
+// OnLink reports whether addr is on one of this machine's subnets.
+func (s *Site) OnLink(addr netip.AddrPort) bool {
+	ip := addr.Addr()
+	return ip.Zone() != "" || slices.ContainsFunc(s.Prefixes, func(p netip.Prefix) bool { return p.Contains(ip) })
+}
+
+// Own reports whether ip is this machine's.
+func (s *Site) Own(ip netip.Addr) bool {
+	return slices.ContainsFunc(s.Prefixes, func(p netip.Prefix) bool { return p.Addr() == ip })
+}
+
+// Addr returns where a neighbour was last heard, or no address.
+func (s *Site) Addr(key wire.Key) netip.AddrPort {
+	if n := s.neighbours[key]; n != nil {
+		return n.addr
+	}
+	return netip.AddrPort{}
+}
+
+// Near reports whether key is a neighbour's.
+func (s *Site) Near(key wire.Key) bool { return s.neighbours[key] != nil }
+
+// Size counts the neighbours.
+func (s *Site) Size() int { return len(s.neighbours) }
+
+// Nearby lists, in order, the neighbours that are not barred. Anyone on the LAN can add to it.
+func (s *Site) Nearby(v *view.View) []wire.Key {
+	return s.list(v, func(*neighbour) bool { return true })
+}
+
+// Borders lists those of Nearby that have lately said that they can be reached from outside.
+func (s *Site) Borders(now time.Duration, v *view.View) []wire.Key {
+	return s.list(v, func(n *neighbour) bool { return n.border && now-n.heard < 3*timing.BorderBeacon })
+}
+
+func (s *Site) list(v *view.View, wanted func(*neighbour) bool) (keys []wire.Key) {
+	for key, n := range s.neighbours {
+		if wanted(n) && !v.IsBarred(key) {
+			keys = append(keys, key)
+		}
+	}
+	slices.SortFunc(keys, wire.Key.Compare)
+	return keys
+}
+
+// interval keeps a LAN to about one beacon every timing.Beacon, whatever its size. Nothing tells a device that
+// a cut in its LAN has healed, and the order that it lacks may be on the other side, so a small part beacons as often as it checks.
+func (s *Site) interval() time.Duration {
+	return max(timing.IdleCheck, time.Duration(len(s.neighbours))*timing.Beacon)
+}
+
+// SetBorder says whether this device is a border.
+func (s *Site) SetBorder(now time.Duration, border bool) {
+	if border != s.border && len(s.neighbours) > 0 {
+		s.next = min(s.next, now+timing.Settle)
+	}
+	s.border = border
+}
+
+// Beacon returns this device's.
+func (s *Site) Beacon(ask Ask, want packet.ID) packet.Packet {
+	return encode(Beacon{Log: s.log, Key: s.self, Run: s.run, Ask: ask, Want: want, Border: s.border})
+}
+
+func encode(b Beacon) packet.Packet { return packet.Packet{Type: packet.Beacon, Body: wire.Encode(b)} }
+
+// Deadline is when Announce is next due.
+func (s *Site) Deadline() time.Duration { return s.next }
+
+// Announce returns the beacon to broadcast at Deadline, if there is one.
+func (s *Site) Announce(now time.Duration) (_ packet.Packet, ok bool) {
+	wait, ask, claims := s.interval(), AskNobody, s.border && len(s.neighbours) > 0
+	if claims {
+		wait = min(wait, timing.BorderBeacon)
+	}
+	answered := s.greeted > 0 && s.greeted < greetings && len(s.neighbours) >= enough
+	switch {
+	case answered:
+		s.greeted = greetings
+	case s.greeted < greetings:
+		s.greeted, ask = s.greeted+1, AskEveryone
+	}
+	if s.greeted < greetings {
+		wait = time.Duration(s.greeted) * timing.Call
+	}
+	s.next = now + wait - time.Duration(s.rand.Int64N(int64(wait/4)))
+	news := s.border != s.said
+	s.said = s.border
+	return s.Beacon(ask, 0), claims || news || !answered
+}
+
+// Call returns a beacon that asks for one device. Every device holds back after any calls,
+// which keeps a dead peer from causing a storm.
+func (s *Site) Call(now time.Duration, key wire.Key) (_ packet.Packet, ok bool) {
+	if now-s.called <= timing.Call {
+		return packet.Packet{}, false
+	}
+	s.called = now
+	return s.Beacon(AskOne, packet.IDOf(key)), true
+}
+
+// Foreign reports whether a beacon is another organisation's.
+func (s *Site) Foreign(b Beacon) bool { return b.Log != s.log }
+
+// Hear takes in a beacon, and returns the reply to its source, if there is one.
+func (s *Site) Hear(now time.Duration, v *view.View, b Beacon, from netip.AddrPort) (_ packet.Packet, ok bool) {
+	if s.Foreign(b) { // say only that this is another organisation
+		return encode(Beacon{Log: s.log}), b.Ask == AskAddress
+	}
+	reply := b.Ask == AskAddress
+	if b.Ask == AskOne {
+		s.called, reply = now, b.Want == packet.IDOf(s.self)
+	}
+	s.Saw(now, v, b.Key, from)
+	if n := s.neighbours[b.Key]; n != nil && n.addr == from {
+		if b.Ask == AskEveryone {
+			reply, n.run = n.run != b.Run, b.Run
+		}
+		s.BordersChanged = s.BordersChanged || n.border != b.Border
+		n.border = b.Border
+	}
+	if !reply {
+		return packet.Packet{}, false
+	}
+	return s.Beacon(AskNobody, 0), true
+}
+
+// Saw notes a key at an address, if that is on the LAN and there is room.
+func (s *Site) Saw(now time.Duration, v *view.View, key wire.Key, addr netip.AddrPort) {
+	full := len(s.neighbours) >= v.Roster.Len()+maxStrangers
+	if !s.OnLink(addr) || full && !s.Near(key) && !v.Known(key) {
+		return
+	}
+	if !s.Near(key) {
+		s.Changed = true
+	}
+	n := cmp.Or(s.neighbours[key], &neighbour{})
+	n.addr, n.heard, s.neighbours[key] = addr, now, n
+}
+
+// Lose forgets a neighbour that does not answer.
+func (s *Site) Lose(key wire.Key) {
+	s.Changed = s.Changed || s.Near(key)
+	delete(s.neighbours, key)
+}
+
+// Expire forgets the neighbours that have missed three beacons or more.
+func (s *Site) Expire(now time.Duration) {
+	before, silence := len(s.neighbours), 3*max(s.interval(), timing.BorderBeacon)
+	maps.DeleteFunc(s.neighbours, func(_ wire.Key, n *neighbour) bool { return now-n.heard > silence })
+	s.Changed = s.Changed || len(s.neighbours) < before
+}
+
+// Leave forgets every neighbour, as the machine has moved.
+func (s *Site) Leave() { clear(s.neighbours) }

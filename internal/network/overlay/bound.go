@@ -1,0 +1,51 @@
+package overlay
+
+import (
+	"time"
+
+	"qmesh/internal/network/timing"
+)
+
+// Promise is the longest that an order may take to a connected device. One that is cut off for longer says so.
+const Promise = 30 * time.Second
+
+// A Case is what the worst case depends on.
+type Case struct {
+	// RTT is the longest round trip.
+	RTT time.Duration
+	// Busy is set if the device is carrying tunnel traffic, and does not suffer a lie and a fault at once.
+	Busy bool
+	// Split is set if the device's part has no quorum of the hubs, and unset if the device or its site alone is at fault.
+	Split bool
+	// Noticed is set if nothing has failed for Promise, so that all know which hubs are silent, and the change is a heal.
+	Noticed bool
+	// Neighbours is set if the only way out is that of one device which is no border. It counts the others on that LAN, but for
+	// gateways. The way leads to one of Hubs, and OnlyTCP is set if it passes no UDP.
+	Neighbours, Hubs int
+	OnlyTCP          bool
+}
+
+// Bound is how long an order can take to reach a device, from the later of its signing and the last change to the
+// network, if no packet is lost. A hub that holds the order must then be open to the device's site, by UDP
+// or TCP. If it is not among the first that they ask, add timing.FirstPass to a case that is not Split.
+func Bound(c Case) time.Duration {
+	timeout := timing.RTT(c.RTT).Timeout()
+	// A TLS connection and its check, the order, and its way over a LAN.
+	fetch := 6*c.RTT + timing.AfterOrder + timing.Prompt
+	// A hub misses a link and asks all the others. Then it names the silent ones, and a border tries each.
+	notice := timing.IdleCheck + 2*(silentAfter*timeout+timing.FirstPass) + time.Second
+	if c.Noticed {
+		notice = 0
+	}
+	switch {
+	case !c.Split && c.Busy:
+		return timing.BusyCheck + lateAfter*timeout + fetch
+	case !c.Split:
+		return timing.IdleCheck + timing.Round + silentAfter*timeout + fetch
+	case crowded(c.Neighbours, c.Hubs) && c.OnlyTCP:
+		return notice + time.Duration(c.Neighbours*c.Hubs)*timing.CrowdDial + fetch
+	case crowded(c.Neighbours, c.Hubs):
+		return notice + time.Duration(c.Hubs)*crowdGap(c.Neighbours) + fetch
+	}
+	return max(notice+timing.FirstPass, timing.Pass+silentAfter*timeout) + fetch
+}

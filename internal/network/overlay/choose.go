@@ -1,0 +1,284 @@
+package overlay
+
+import (
+	"cmp"
+	"encoding/binary"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"qmesh/internal/base/lists"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/network/directory"
+	"qmesh/internal/network/timing"
+)
+
+// A choice is whom a device turns to.
+type choice struct {
+	plan
+	// sources are the peers that it counts on for news, the first of them before the others. far holds the hubs among them.
+	sources, far []*peer
+	// lacking is set if too few hubs answer to fill far.
+	lacking bool
+	// border is set if it is one of those that link the site to the hubs. rank counts the neighbours before it, up to the last border.
+	border bool
+	rank   int
+	// told is the last Effects.Links.
+	told directory.Links
+	// planned and chosen are cleared when the plan or the choice must be made again.
+	planned, chosen bool
+	chosenAt        time.Duration
+}
+
+// A plan ranks the candidates. It depends on the view and the surroundings, and not on who answers.
+type plan struct {
+	voucher bool
+	// gateways are the vouchers on this LAN, and lower the other members here with lower keys, in an order of this device's own.
+	gateways, lower []wire.Key
+	// neighbours counts the members on this LAN that are no vouchers.
+	neighbours int
+	// isHub may hold this device. targets holds the others in the order in which to look for them, and order
+	// those off site in the order in which the site links to them.
+	isHub   map[wire.Key]bool
+	targets []*peer
+	order   []wire.Key
+}
+
+func (n *Node) replan()   { n.planned = false; n.rechoose() }
+func (n *Node) rechoose() { n.chosen = false; n.wake(n.chosenAt + timing.Rechoose) }
+
+func (n *Node) member() bool {
+	_, member := n.view.Member(n.view.Self)
+	return member
+}
+
+// hub reports whether this device is one.
+func (n *Node) hub() bool { return n.isHub[n.view.Self] }
+
+// m is one more than the number of lying vouchers that links must get round.
+func (n *Node) m() int { return max(n.view.Roster.Authority().M(), 2) }
+
+func (n *Node) makePlan() {
+	v := n.view
+	n.plan = plan{voucher: v.IsVoucher(v.Self)}
+	site := v.Self
+	for _, key := range n.usable(n.around.Nearby) {
+		_, member := v.Member(key)
+		switch {
+		case v.IsVoucher(key):
+			n.gateways = append(n.gateways, key)
+		case member && key.Compare(v.Self) < 0:
+			n.lower = append(n.lower, key)
+			fallthrough
+		case member:
+			n.neighbours++
+		}
+	}
+	if others := slices.Concat(n.gateways, n.lower); len(others) > 0 && !n.voucher && !n.around.OwnWayOut {
+		site = others[0]
+	}
+	n.lower, n.gateways = n.shuffled(v.Self, n.lower), n.shuffled(v.Self, n.gateways)
+	hubs := lists.Filter(n.around.Hubs, v.IsVoucher)
+	switch {
+	case !n.member():
+		hubs = slices.Concat(hubs, lists.Without(n.cfg.Contacts, hubs))
+	case len(hubs) == 0: // as on one LAN
+		hubs = lists.Filter(v.Roster.Authority().Vouchers, v.IsVoucher)
+	}
+	n.isHub = lists.Set(hubs)
+	for _, key := range n.usable(hubs) {
+		n.targets = append(n.targets, n.peer(key))
+	}
+	n.order = n.shuffled(site, lists.Without(hubs, n.gateways))
+}
+
+// choose gives each peer its role.
+func (n *Node) choose() {
+	if n.chosen && n.now < n.chosenAt+timing.IdleCheck || !n.due(n.chosenAt+timing.Rechoose) {
+		return
+	}
+	if !n.planned {
+		n.makePlan()
+	}
+	for _, p := range n.peers {
+		if !p.linkable {
+			p.wantedAt = n.now
+		}
+		p.role, p.best, p.linkable = unwanted, false, false
+	}
+	was := n.sources
+	n.planned, n.chosen, n.chosenAt = true, true, n.now
+	n.sources, n.far, n.lacking, n.border, n.rank = nil, nil, false, true, 0
+	switch {
+	case !n.member():
+		n.takeHubs(n.order, 2)
+		n.take(guest, slices.Concat(n.gateways, n.shuffled(n.view.Self, n.around.Borders)), 1) // to spare the uplink the membership
+	case n.hub():
+		n.chooseAsHub()
+	case n.voucher:
+		n.takeHubs(n.order, n.m())
+		n.take(guest, n.gateways, 1)
+	default:
+		n.chooseAsDevice()
+	}
+	if n.lost { // a hub that is not leads back to the rest
+		n.far = append(n.far, n.take(source, n.shuffled(n.view.Self, keysOf(n.targets, n.sound)), n.m())...)
+	}
+	if n.lacking && len(n.far) == 0 || len(n.targets) == 0 && len(n.sources) == 0 {
+		n.take(guest, n.fallback(), 3)
+	}
+	n.take(guest, keysOf(n.peers, func(p *peer) bool { return n.now < p.visitUntil && !n.view.IsBarred(p.key) }), len(n.peers))
+	for _, p := range lists.Without(n.sources, was) {
+		n.prompt(p) // which tells it that it is a source
+	}
+	n.markNamed()
+	n.tellLinks()
+}
+
+// take gives a role to the first count candidates that are not silent, and returns those that it has made sources.
+func (n *Node) take(r role, candidates []wire.Key, count int) (taken []*peer) {
+	for i, left := 0, count; i < len(candidates) && left > 0; i++ {
+		p := n.peer(candidates[i])
+		p.best = p.best || i < count
+		if p.silent {
+			p.role = max(p.role, passedOver)
+			continue
+		}
+		if r == source && p.role != source {
+			n.sources, taken = append(n.sources, p), append(taken, p)
+		}
+		p.role, p.linkable, left = max(p.role, r), true, left-1
+	}
+	return taken
+}
+
+// takeHubs takes hubs as sources. The device is lacking if too few of them answer.
+func (n *Node) takeHubs(candidates []wire.Key, count int) {
+	n.far = append(n.far, n.take(source, candidates, count)...)
+	chosen := lists.Filter(candidates, func(key wire.Key) bool { return n.peer(key).role == source })
+	n.lacking = n.lacking || len(chosen) < min(count, len(candidates))
+}
+
+// chooseAsHub joins the hubs in a ring that no M-1 of them can cut, with a chord each to keep paths short.
+func (n *Node) chooseAsHub() {
+	ring := slices.SortedFunc(maps.Keys(n.isHub), wire.Key.Compare)
+	i := slices.Index(ring, n.view.Self)
+	n.takeHubs(n.order, 1)
+	n.takeHubs(n.usable(slices.Concat(ring[i:], ring[:i])), max((n.m()+1)/2, 2))
+	n.take(guest, n.gateways, 1)
+}
+
+// chooseAsDevice takes the gateway, and a few neighbours with lower keys. Those that find too few are the site's borders,
+// and share its links to the hubs. When one goes, the next lowest key finds itself short and takes over, so there is no election.
+func (n *Node) chooseAsDevice() {
+	// The gateway links to the first M hubs of the site's order. If it lies, M more get round the other liars and a stolen border.
+	skip, links := n.m(), n.m()
+	if len(n.take(source, n.gateways, 1)) == 0 {
+		skip, links = 0, n.m()+1
+	}
+	here := len(n.sources)
+	lower := n.take(source, n.lower, links)
+	for _, p := range lower[min(2-here, len(lower)):] {
+		p.linkable = false // two links on the LAN carry the log, and checks carry orders
+	}
+	n.sources, n.rank = n.sources[:here], len(lower)
+	switch {
+	case n.around.OwnWayOut:
+		n.takeHubs(n.order, n.m()+1)
+	case n.rank == links:
+		n.border = false
+	case !n.due(n.movedAt + timing.Meet):
+		n.chosen = false
+	default:
+		n.takeShare(skip, links)
+	}
+	n.sources = append(n.sources, lower...)
+}
+
+// takeShare takes a border's part of its site's links. Each has a place of its own in the site's order, so that they
+// lead to different hubs. One that has had to leave its place may have met another's, so it takes enough by itself.
+func (n *Node) takeShare(skip, links int) {
+	higher := keysOf(n.peers, func(p *peer) bool { return n.follows(p) && n.near(p.key) && !n.view.IsVoucher(p.key) })
+	// Where the borders or the hubs are few, the shares overlap, so that without any one border the rest lack only one hub.
+	count := max(1, links-n.rank-len(higher))
+	if len(n.order) < links {
+		count++
+	}
+	for turn := range min(count, len(n.order)) {
+		i := (skip + n.rank + turn) % len(n.order)
+		n.takeHubs(n.order[i:i+1], 1)
+	}
+	if n.lacking {
+		n.lacking = false
+		n.takeHubs(n.shuffled(n.view.Self, n.order), max(count, min(links, n.m())))
+		for _, p := range n.targets {
+			p.best = p.best && p.role != source || n.lately(p)
+		}
+	}
+}
+
+// fallback lists whom to try with no hub in reach, since they may hold the entries that introduce new ones.
+func (n *Node) fallback() (keys []wire.Key) {
+	v := n.view
+	strangers := lists.Filter(n.around.Nearby, func(key wire.Key) bool { return !v.Known(key) })
+	groups := [][]wire.Key{slices.Collect(maps.Keys(v.Guests)), strangers, n.cfg.Contacts}
+	if len(n.sources) == 0 {
+		groups = append(groups, n.around.Nearby)
+	}
+	for _, group := range groups {
+		keys = directory.AppendNew(keys, n.shuffled(v.Self, group)[:min(len(n.usable(group)), maxFallback)]...)
+	}
+	return lists.Filter(keys, func(key wire.Key) bool { return !n.isHub[key] })
+}
+
+// maxFallback bounds each group of those.
+const maxFallback = 16
+
+// tellLinks passes a change of links on to the routes.
+func (n *Node) tellLinks() {
+	guests := keysOf(n.peers, func(p *peer) bool { return p.role == guest && p.answering() })
+	l := directory.Links{
+		Sources:   append(keysOf(n.sources, (*peer).answering), guests...),
+		Followers: keysOf(n.peers, n.follows),
+		Silent:    keysOf(n.peers, func(p *peer) bool { return p.silent && (p.role != unwanted || n.hub() && n.isHub[p.key]) }),
+		Border:    n.border || len(n.far) > 0,
+	}
+	same := slices.Equal(l.Sources, n.told.Sources) && slices.Equal(l.Followers, n.told.Followers)
+	if !same || !slices.Equal(l.Silent, n.told.Silent) || l.Border != n.told.Border {
+		n.told, n.out.Links = l, &l
+	}
+}
+
+// first returns the source that a busy device checks, or nil.
+func (n *Node) first() *peer {
+	if len(n.sources) == 0 {
+		return nil
+	}
+	return n.sources[0]
+}
+
+// settled reports whether every link that is wanted is up, so that an older one may go.
+func (n *Node) settled() bool {
+	return !n.lacking && lists.Every(n.sources, func(p *peer) bool { return !p.linkable || p.linked() })
+}
+
+// usable drops this device and barred keys.
+func (n *Node) usable(keys []wire.Key) []wire.Key {
+	return slices.DeleteFunc(slices.Clone(keys), func(key wire.Key) bool { return key == n.view.Self || n.view.IsBarred(key) })
+}
+
+// shuffled orders the usable keys by a score that seed gives each, so that adding or dropping
+// one key leaves the order of the others, and every key is as likely to come first.
+func (n *Node) shuffled(seed wire.Key, keys []wire.Key) []wire.Key {
+	mask := wire.Digest("neighbours/1", seed)
+	score := func(key wire.Key) uint64 {
+		var mixer rand.PCG
+		// The first bytes are left out because they order the LAN and the ring.
+		mixer.Seed(binary.BigEndian.Uint64(mask[:]), binary.BigEndian.Uint64(key[len(key)/2:]))
+		return mixer.Uint64()
+	}
+	keys = n.usable(keys)
+	slices.SortFunc(keys, func(a, b wire.Key) int { return cmp.Or(cmp.Compare(score(a), score(b)), a.Compare(b)) })
+	return slices.Compact(keys)
+}

@@ -1,0 +1,304 @@
+package overlay
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"time"
+
+	"qmesh/internal/base/lists"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/network/timing"
+)
+
+// A partition may heal between any site and any one hub, and only the site can open its NAT. So each hub names the hubs
+// that are silent to it, and every border tries those in turn. A device that lacks hubs tries them all. No event makes
+// the turns come faster, which bounds both the time to find a heal and the load on each hub.
+
+// looking is how a device stands towards the hubs that it has no link to.
+type looking struct {
+	// short is set while the device lacks hubs that answer, and offline while it has none.
+	short, offline bool
+	// warned is set on a border while another on its LAN lacks hubs. Its own may be lying that all is well.
+	warned bool
+	// lost is set while too few hubs are in reach to be sure that this is the main part of the mesh.
+	lost bool
+	// touchedAt is when it was last in touch with that part.
+	touchedAt time.Duration
+	// silentHubs is Message.Silent.
+	silentHubs []byte
+	// The neighbours have yet to hear of lost or silentHubs if unannounced is set.
+	unannounced                                   bool
+	lookedAt, doubtedAt, announcedAt, recoveredAt time.Duration
+	// dialAt is the next turn by TCP of a device that is one of many.
+	dialAt time.Duration
+	// consultAt is the next turn of a tunnel's other end.
+	consultAt time.Duration
+}
+
+// Unheard returns for how long this device has had no word from the main part of the mesh, or 0 if it is in touch.
+func (n *Node) Unheard(now time.Duration) time.Duration {
+	if n.inTouch() {
+		return 0
+	}
+	return now - n.touchedAt
+}
+
+func (n *Node) inTouch() bool { return !n.lost || slices.ContainsFunc(n.far, n.sound) }
+
+// sound reports whether a hub has lately answered, and is not lost.
+func (n *Node) sound(p *peer) bool { return n.lately(p) && !p.lost }
+
+func (n *Node) lately(p *peer) bool { return p.answering() && n.now-p.heard < 2*timing.Pass }
+
+// judge works out whether this device is short of hubs, and whether it is lost.
+func (n *Node) judge() {
+	if n.inTouch() {
+		n.touchedAt = n.now
+	}
+	counted := n.far
+	if !n.border {
+		counted = n.sources
+	}
+	late := slices.ContainsFunc(counted, func(p *peer) bool { return n.owes(p, n.patience()) })
+	stranded := late && lists.Every(counted, func(p *peer) bool { return n.owes(p, 1) })
+	unproven := slices.ContainsFunc(n.far, func(p *peer) bool { return !p.best && !n.lately(p) })
+	if stranded && !n.border && !n.short { // its rank may have changed
+		for _, key := range n.lower {
+			n.prompt(n.peer(key))
+		}
+	}
+	n.short = stranded || unproven || n.lacking
+	n.warned = n.border && slices.ContainsFunc(n.peers, func(p *peer) bool { return p.lacking && !p.silent && n.neighbour(p) })
+	n.offline = n.short && (stranded || !slices.ContainsFunc(n.far, n.lately))
+
+	lost, silentHubs := n.findLost(), n.findSilentHubs()
+	grown := !bytes.Equal(union(n.silentHubs, silentHubs), n.silentHubs)
+	n.unannounced = n.unannounced || grown || lost != n.lost
+	if lost != n.lost {
+		n.rechoose()
+	}
+	n.lost, n.silentHubs = lost, silentHubs
+	if n.unannounced && n.due(n.announcedAt+time.Second) {
+		n.unannounced, n.announcedAt = false, n.now
+		for _, p := range n.peers {
+			if n.follows(p) {
+				n.prompt(p)
+			}
+		}
+	}
+}
+
+// patience is how many timeouts a device gives its sources before it looks for others.
+func (n *Node) patience() int {
+	if n.busy() || n.border {
+		return lateAfter
+	}
+	return silentAfter - 1
+}
+
+// findLost reports whether the hubs in reach are no quorum: more than half, even if the liars among them answer on both
+// sides of a cut. So at most one part of a partition is not lost. A device that is no border goes by its neighbours.
+func (n *Node) findLost() bool {
+	switch {
+	case !n.member() || len(n.targets) == 0:
+		return false
+	case !n.border:
+		lower := lists.Filter(n.sources, func(p *peer) bool { return n.near(p.key) && !n.view.IsVoucher(p.key) })
+		return len(lower) > 0 && lists.Every(lower, func(p *peer) bool { return p.lost })
+	case n.lacking && len(n.far) == 0:
+		return true
+	}
+	all, missing := len(n.isHub), 0
+	for _, p := range n.targets {
+		if n.hub() && p.silent || !n.hub() && p.named && !n.lately(p) || n.near(p.key) && p.silent {
+			missing++
+		}
+	}
+	return 2*(all-missing) <= all+min(n.view.Roster.Authority().M()-1, (all-1)/3)
+}
+
+func (n *Node) findSilentHubs() (set []byte) {
+	for _, p := range n.targets {
+		if i, ok := n.view.Roster.Authority().VoucherIndex(p.key); ok && p.silent && n.hub() {
+			set = append(set, make([]byte, max(0, i/8+1-len(set)))...)
+			set[i/8] |= 1 << (i % 8)
+		}
+	}
+	return set
+}
+
+func union(a, b []byte) []byte {
+	all := append(slices.Clone(a), make([]byte, max(0, len(b)-len(a)))...)
+	for i := range b {
+		all[i] |= b[i]
+	}
+	return all
+}
+
+// takeNames notes which hubs a hub says are silent.
+func (n *Node) takeNames(p *peer, names []byte) {
+	if n.isHub[p.key] && !bytes.Equal(p.names, names) {
+		p.names = bytes.Clone(names)
+		n.rechoose()
+	}
+}
+
+// takeLack notes whether a neighbour on the LAN lacks hubs.
+func (n *Node) takeLack(p *peer, flags Flags) {
+	if lacking := flags&Lacking != 0 && n.near(p.key); lacking != p.lacking {
+		p.lacking = lacking
+		n.wake(n.now)
+	}
+}
+
+// markNamed marks the hubs that any neighbour names.
+func (n *Node) markNamed() {
+	var names []byte
+	for _, p := range n.targets {
+		if len(p.names) > 0 && !p.silent && n.neighbour(p) {
+			names = union(names, p.names)
+		}
+	}
+	for _, p := range n.targets {
+		i, _ := n.view.Roster.Authority().VoucherIndex(p.key)
+		p.named = i/8 < len(names) && names[i/8]&(1<<(i%8)) != 0
+	}
+}
+
+// doubtAll has a hub ask every other once, since one that it counted on has gone.
+func (n *Node) doubtAll() {
+	if n.now-n.doubtedAt < timing.CheckAll {
+		return
+	}
+	n.doubtedAt = n.now
+	for _, p := range n.targets {
+		p.doubted = !p.silent
+	}
+}
+
+// recover follows a sign that the uplink is back: the first choices are asked again.
+func (n *Node) recover() {
+	if n.now-n.recoveredAt < timing.CheckAll && n.recoveredAt != 0 {
+		return
+	}
+	n.recoveredAt = n.now
+	for _, p := range n.peers {
+		if p.best && p.silent {
+			n.prompt(p)
+		}
+	}
+}
+
+// sought reports whether a hub is one to look at.
+func (n *Node) sought(p *peer) bool {
+	switch {
+	case p.role >= guest, p.tries > 0 && !p.silent: // it is being asked anyway
+		return false
+	case n.short, n.warned, p.doubted, n.lost && !n.border:
+		return true
+	}
+	return n.border && p.named || n.hub() && (p.silent || p.askedAt == longAgo)
+}
+
+// look asks the hub that has waited longest, if it is time.
+func (n *Node) look() {
+	sought := lists.Filter(n.targets, n.sought)
+	if len(sought) == 0 {
+		return
+	}
+	if n.crowded() {
+		n.dialInTurn(sought)
+	}
+	next := slices.MinFunc(sought, func(a, b *peer) int {
+		return cmp.Or(cmp.Compare(n.turn(a, len(sought)), n.turn(b, len(sought))), cmp.Compare(a.askedAt, b.askedAt))
+	})
+	if !n.due(n.turn(next, len(sought))) {
+		return
+	}
+	way := Wide
+	if routine := !n.short && !n.warned && !next.silent && !next.named && !n.lost; routine || n.crowded() {
+		way = Direct
+	}
+	n.ask(next, way)
+	n.lookedAt = n.now
+	n.wake(n.now)
+}
+
+// Consult checks one of the peers with which this device has a tunnel, in turn. A tunnel can outlive every hub, and an order
+// must cross wherever a thief's packets can. Call it with Carrying, while Unheard says that the hubs bring no news.
+func (n *Node) Consult(now time.Duration, partners []wire.Key) {
+	n.begin(now)
+	var next *peer
+	for _, key := range partners {
+		if n.isHub[key] || now < n.consultAt {
+			continue
+		}
+		if p := n.peer(key); now-p.askedAt >= timing.FirstPass && (next == nil || p.askedAt < next.askedAt) {
+			next = p
+		}
+	}
+	if next != nil {
+		n.consultAt = now + timing.BusyCheck
+		n.ask(next, Direct)
+	}
+}
+
+// dialInTurn tries one hub by TCP too. The first turn falls at random, since a whole site is lost at once.
+func (n *Node) dialInTurn(sought []*peer) {
+	gap := time.Duration(n.neighbours) * timing.CrowdDial
+	if n.dialAt == 0 || n.dialAt < n.now-gap {
+		n.dialAt = n.now + time.Duration(n.cfg.Rand.Int64N(int64(gap)))
+	}
+	if n.due(n.dialAt) {
+		next := slices.MinFunc(sought, func(a, b *peer) int { return cmp.Compare(a.dialledAt, b.dialledAt) })
+		n.dialAt, next.dialledAt = n.now+gap, n.now
+		n.ask(next, Wide)
+	}
+}
+
+// turn is when a hub may be looked at. The looks are spread evenly, so that each of those sought has one in a pass.
+// A hub that has waited a whole pass, as when their number changes, or has not been tried from this address, comes after a shorter gap.
+func (n *Node) turn(p *peer, sought int) time.Duration {
+	gap, quick := timing.Pass/time.Duration(sought), min(timing.FirstPass/time.Duration(len(n.targets)), timing.LookGap)
+	switch {
+	case n.crowded():
+		return max(p.askedAt+timing.FirstPass, n.lookedAt+crowdGap(n.neighbours))
+	case p.doubted:
+		return n.lookedAt + quick
+	case p.askedAt < n.movedAt || !p.silent && n.short:
+		gap = quick
+	case n.offline && n.voucher:
+		gap = min(gap, timing.GatewayLook)
+	case n.offline:
+		gap = min(gap, timing.OfflineLook)
+	}
+	return max(p.askedAt+timing.FirstPass, n.lookedAt+quick, min(n.lookedAt+gap, p.askedAt+timing.Pass))
+}
+
+// While a site is lost, the devices that are no borders look too, in case one has a way out that the borders lack. Each
+// pair of such a device and a hub takes entries in the site's NAT. It has room for fewPairs, and more must take turns.
+// Hubs past countedHubs are left out, so that a small site would rather pass its budget than miss the Promise.
+const fewPairs, countedHubs = 60, 10
+
+// crowded takes three of the devices for borders.
+func crowded(neighbours, hubs int) bool { return (neighbours+1-3)*min(hubs, countedHubs) > fewPairs }
+
+// crowdGap is the time between one device's turns.
+func crowdGap(neighbours int) time.Duration {
+	return min(time.Duration(neighbours)*timing.CrowdLook, timing.LongestLook)
+}
+
+// crowded reports whether this device looks only as one of its site's many.
+func (n *Node) crowded() bool {
+	return !n.border && !n.short && !n.around.OwnWayOut && crowded(n.neighbours, len(n.targets))
+}
+
+func keysOf(peers []*peer, match func(*peer) bool) (keys []wire.Key) {
+	for _, p := range peers {
+		if match(p) {
+			keys = append(keys, p.key)
+		}
+	}
+	return keys
+}

@@ -1,0 +1,389 @@
+package overlay
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/network/timing"
+)
+
+// coOp has 14 reachable sites of 40. Site 20 is a large one.
+func coOp(t *testing.T) *world {
+	t.Parallel()
+	sizes := slices.Repeat([]int{5}, 40)
+	sizes[20] = 70
+	return settled(t, 14, sizes...)
+}
+
+// siteLinks is how many links leave a site behind NAT: three from its gateway, and one from each border.
+const siteLinks, borders = 6, 3
+
+// inRegion picks a minority: 5 of the 14 reachable sites, and 6 others.
+func inRegion(d *device) bool { return d.site < 5 || d.site >= 20 && d.site < 26 }
+
+func splitRegion(from, to *device, _ Send) bool { return inRegion(from) != inRegion(to) }
+
+func TestASettledMeshOnlyChecksItsLinks(t *testing.T) {
+	w := coOp(t)
+	dials := w.dials
+	if n := w.count(10*time.Minute, beyondLinks); n > 0 || w.dials > dials {
+		t.Errorf("%d datagrams and %d new links", n, w.dials-dials)
+	}
+	if n, most := w.count(time.Minute, crossing(20)), 2*siteLinks*int(time.Minute/timing.IdleCheck); n != most {
+		t.Errorf("%d datagrams crossed an uplink in a minute, want %d", n, most)
+	}
+}
+
+func TestABusySiteChecksOffSiteOnceForAll(t *testing.T) {
+	w := coOp(t)
+	for _, d := range w.sites[20] {
+		d.keepBusy()
+	}
+	if n, most := w.count(time.Minute, crossing(20)), 2*int(time.Minute/timing.BusyCheck+(siteLinks-1)*time.Minute/timing.IdleCheck); n < most/2 || n > most {
+		t.Errorf("%d datagrams crossed an uplink in a minute, want up to %d", n, most)
+	}
+}
+
+func TestADeviceHearsInTimeWhateverFailsAtTheSignature(t *testing.T) {
+	for name, fault := range map[string]func(w *world, d *device){
+		"its gateway dies": func(w *world, d *device) { w.sites[d.site][0].off = true },
+		"its gateway lies": func(w *world, d *device) { w.sites[d.site][0].lying = true },
+		"it loses its LAN": func(w *world, d *device) {
+			w.drops = func(from, to *device, _ Send) bool { return from.site == to.site && (from == d || to == d) }
+		},
+		"its site can only open TCP, to one voucher": func(w *world, d *device) {
+			opened := map[*device]bool{}
+			w.drops = func(from, to *device, s Send) bool {
+				if (from.site == d.site) == (to.site == d.site) {
+					return false
+				}
+				opened[from] = opened[from] || s.Way == Wide && to == w.sites[0][0]
+				open := opened[from] && to == w.sites[0][0] || opened[to] && from == w.sites[0][0]
+				return !open
+			}
+		},
+	} {
+		for _, busy := range []bool{false, true} {
+			t.Run(name, func(t *testing.T) {
+				w := coOp(t)
+				d := w.plain(20)
+				if busy {
+					d.keepBusy()
+				}
+				w.pass(3 * time.Second)
+				fault(w, d)
+				w.wantBarred(w.sites[30][1].sign(), Bound(Case{RTT: rtt, Busy: busy}), d)
+			})
+		}
+	}
+}
+
+func TestAPartWithNoQuorumFindsAnyOneWayOut(t *testing.T) {
+	for name, private := range map[string]bool{"a site's": false, "a laptop's at a small site": true} {
+		for _, far := range []int{5, 9, 13} {
+			t.Run(name, func(t *testing.T) {
+				w := coOp(t)
+				through := func(a, b *device) bool {
+					return b == w.sites[far][0] && (private && a == w.plain(21) || !private && a.site == 20)
+				}
+				w.drops = func(from, to *device, s Send) bool {
+					return splitRegion(from, to, s) && !through(from, to) && !through(to, from)
+				}
+				limit := Bound(Case{RTT: rtt, Split: true})
+				inside := w.sites[22][1].sign()
+				w.wantBarred(w.sites[30][1].sign(), limit)
+				w.wantBarred(inside, 0)
+				w.pass(10 * time.Second)
+				w.wantBarred(w.sites[30][1].sign(), 2*time.Second) // since there is a link now
+			})
+		}
+	}
+}
+
+func TestLiarsWhoAnswerBothSidesGiveNoSecondQuorum(t *testing.T) {
+	w := coOp(t)
+	side := func(d *device) bool { return d.site%2 == 0 }
+	w.sites[0][0].lying, w.sites[1][0].lying = true, true
+	laptop := w.plain(22)
+	w.drops = func(from, to *device, _ Send) bool {
+		return side(from) != side(to) && !from.lying && !to.lying && from != laptop && to != laptop
+	}
+	w.wantBarred(w.sites[31][1].sign(), Bound(Case{RTT: rtt, Split: true}))
+}
+
+// The voucher cannot open the site's NAT, and the site lacks nothing.
+func TestASiteOfTheMajorityFindsAVoucherThatOnlyItCanReach(t *testing.T) {
+	w := coOp(t)
+	lone := w.sites[slices.IndexFunc(w.sites, func(s []*device) bool { return !slices.Contains(linksOffSite(w.sites[30]...), s[0]) })][0]
+	healed, opened := false, map[*device]bool{}
+	w.drops = func(from, to *device, _ Send) bool {
+		opened[from] = opened[from] || healed && from.site == 30 && to == lone
+		open := opened[from] && to == lone || opened[to] && from == lone
+		return (from.site == lone.site) != (to.site == lone.site) && !open
+	}
+	order := lone.sign()
+	w.pass(time.Minute)
+	healed = true
+	w.wantBarred(order, timing.Pass+time.Second)
+}
+
+func TestASiteReturnsThroughAFew(t *testing.T) {
+	w := coOp(t)
+	w.drops = func(from, to *device, _ Send) bool { return (from.site == 20) != (to.site == 20) }
+	order := w.sites[30][1].sign()
+	w.pass(time.Minute)
+	if unheard := w.plain(20).Unheard(w.Now()); unheard < 40*time.Second || w.plain(21).Unheard(w.Now()) != 0 {
+		t.Errorf("a laptop of the site has not heard for %v", unheard)
+	}
+	dials := w.dials
+	w.drops = nil
+	w.wantBarred(order, time.Second)
+	w.pass(settling)
+	if n := w.dials - dials; n > 8 || w.plain(20).Unheard(w.Now()) != 0 {
+		t.Errorf("%d new links, or a laptop is still lost", n)
+	}
+	if n := w.count(time.Minute, beyondLinks); n > 0 {
+		t.Errorf("%d datagrams after it had settled", n)
+	}
+}
+
+func TestAnOfflineSiteFindsAnyOneHubInSeconds(t *testing.T) {
+	t.Parallel()
+	for hub := range 12 {
+		w := settled(t, 12, slices.Repeat([]int{1}, 13)...)
+		healed := false
+		w.drops = func(from, to *device, _ Send) bool {
+			open := healed && (from.site == hub || to.site == hub)
+			return (from.site == 12) != (to.site == 12) && !open
+		}
+		order := w.sites[0][0].sign()
+		w.pass(time.Minute)
+		healed = true
+		w.wantBarred(order, 5*time.Second)
+	}
+}
+
+func TestAFewDeadGatewaysCostOnlyALookEachPass(t *testing.T) {
+	w := coOp(t)
+	for _, site := range []int{1, 2, 25, 26} {
+		w.sites[site][0].off = true
+	}
+	w.pass(10 * time.Minute)
+	const while = 10 * time.Minute
+	most := (1 + borders) * 2 * int(while/timing.Pass+1) // for the two that are hubs
+	if n := w.count(while, looksFrom(20)); n > most {
+		t.Errorf("a site sent %d datagrams, want at most %d", n, most)
+	}
+	if i := slices.IndexFunc(w.devices, func(d *device) bool { return !d.off && (d.short || d.lost) }); i >= 0 {
+		t.Errorf("%s is looking", w.devices[i].name)
+	}
+}
+
+func TestASplitCostsASiteABoundedRate(t *testing.T) {
+	w := coOp(t)
+	w.drops = splitRegion
+	w.pass(time.Minute)
+	const while = time.Minute
+	most := int(70*while/timing.LongestLook + while/timing.CrowdDial + (1+borders)*14*while/timing.Pass)
+	if n := w.count(while, looksFrom(20)); n > most {
+		t.Errorf("the site sent %d datagrams, want at most %d", n, most)
+	}
+	if i := slices.IndexFunc(w.devices, func(d *device) bool { return d.lost != inRegion(d) }); i >= 0 {
+		t.Errorf("%s is wrong about being lost", w.devices[i].name)
+	}
+}
+
+func TestAGatewayThatAloneIsLostSendsOnlyAFewLooking(t *testing.T) {
+	w := coOp(t)
+	gateway := w.sites[20][0]
+	w.drops = func(from, to *device, _ Send) bool { return from.site != to.site && (from == gateway || to == gateway) }
+	w.pass(2 * time.Minute)
+	if n := w.count(time.Minute, func(from, to *device, s Send) bool { return from != gateway && looksFrom(20)(from, to, s) }); !gateway.lost || n > 0 {
+		t.Errorf("its LAN still sends %d datagrams a minute off site", n)
+	}
+	if n := len(linksOffSite(w.sites[20]...)); n > 9 {
+		t.Errorf("%d links leave the site", n)
+	}
+}
+
+// Its gateway's answer waits in the socket while the device stands still.
+func TestADeviceThatStoodStillBlamesNobody(t *testing.T) {
+	w := coOp(t)
+	d := w.plain(20)
+	d.keepBusy()
+	w.drops = func(from, _ *device, s Send) bool { d.off = d.off || from == d && s.Message.Kind == Ask; return false }
+	w.pass(5 * time.Second)
+	w.drops, d.off = nil, false
+	w.After(0, func() { d.do(d.Carrying); d.do(d.Tick) })
+	if n := w.count(10*time.Second, func(from, to *device, s Send) bool { return from == d && (to.site != 20 || s.Way == Wide) }); n > 0 {
+		t.Errorf("it sent %d datagrams off its LAN", n)
+	}
+}
+
+func TestAReplayedAnswerKeepsNoPeerAlive(t *testing.T) {
+	w := settled(t, 1, 2)
+	gateway, d := w.sites[0][0], w.sites[0][1]
+	d.keepBusy()
+	var tape []Message
+	w.count(2*time.Second, func(from, _ *device, s Send) bool {
+		if from == gateway {
+			tape = append(tape, s.Message)
+		}
+		return false
+	})
+	gateway.off = true
+	for range 2 * timing.HangUp / time.Second {
+		for _, m := range tape {
+			d.do(func(now time.Duration) { d.Receive(now, gateway.key, m) })
+		}
+		w.pass(time.Second)
+	}
+	if len(tape) == 0 || d.links[gateway.key] || d.Unheard(w.Now()) == 0 {
+		t.Errorf("after replays of %d answers it still counts on the gateway", len(tape))
+	}
+}
+
+// The liar says that it has changed, and names half of the live vouchers by turns, ten times a second.
+func TestFalseHintsCostOneAskOfEachInAPass(t *testing.T) {
+	w := coOp(t)
+	gateway := w.sites[20][0]
+	liar, half := linksOffSite(gateway)[0], byte(0x55)
+	var lie func()
+	lie = func() {
+		half = ^half
+		w.forge = func(from *device, m *Message) {
+			if from == liar && m.Kind == Answer {
+				m.Silent = bytes.Repeat([]byte{half}, 5)
+			}
+		}
+		gateway.do(func(now time.Duration) { gateway.Receive(now, liar.key, Message{Kind: Ask, Flags: Linked | Lost}) })
+		w.After(timing.Prompt, lie)
+	}
+	lie()
+	dials := w.dials
+	const while = 10 * time.Minute
+	n := w.count(while, looksFrom(20))
+	if most := 2 * 13 * int(while/timing.Pass+1); n == 0 || n > most || w.dials > dials {
+		t.Errorf("the site sent %d datagrams to others, want 1 to %d, and %d links were made", n, most, w.dials-dials)
+	}
+}
+
+func TestOnlyALinkedReachableVouchersHintsCount(t *testing.T) {
+	w := coOp(t)
+	w.forge = func(from *device, m *Message) {
+		if m.Kind == Answer && (!from.isGateway() || from.site >= 14) {
+			m.Silent = bytes.Repeat([]byte{0xff}, 5)
+		}
+	}
+	w.wantBarred(w.sites[30][1].sign(), settling) // after which every neighbour has answered
+	if n := w.count(time.Minute, beyondLinks); n > 0 {
+		t.Errorf("%d datagrams", n)
+	}
+}
+
+// The devices of a site take turns, so this may take longer than the promise.
+func TestASiteOfAnySizeFindsAWayOutThatOnlyOneLaptopHas(t *testing.T) {
+	for name, c := range map[string]struct {
+		devices int
+		// open counts the hubs beyond the cut that the laptop can reach.
+		open    int
+		onlyTCP bool
+	}{
+		"one hub, from 12": {12, 1, false}, "one hub, from 70": {70, 1, false},
+		"one hub by TCP, from 12": {12, 1, true}, "every hub, from 110": {110, 14, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := settled(t, 14, append(slices.Repeat([]int{1}, 14), c.devices)...)
+			w.drops = func(from, to *device, _ Send) bool { return (from.site == 14) != (to.site == 14) }
+			order, laptop, opened := w.sites[0][0].sign(), w.plain(14), map[*device]bool{}
+			w.pass(time.Minute)
+			w.drops = func(from, to *device, s Send) bool {
+				opened[to] = opened[to] || from == laptop && to.site < c.open && (s.Way == Wide || !c.onlyTCP)
+				through := from == laptop && opened[to] || to == laptop && opened[from]
+				return (from.site == 14) != (to.site == 14) && !through
+			}
+			limit := Promise
+			if c.open == 1 {
+				limit = Bound(Case{RTT: rtt, Split: true, Noticed: true, Neighbours: c.devices - 2, Hubs: 14, OnlyTCP: c.onlyTCP})
+			}
+			w.wantBarred(order, limit)
+		})
+	}
+}
+
+func TestAnOrderCrossesTunnelsThatOutliveEveryHub(t *testing.T) {
+	w := coOp(t)
+	for _, site := range w.sites[:14] {
+		site[0].off = true
+	}
+	server := w.plain(25)
+	var carry func()
+	carry = func() {
+		for _, d := range []*device{w.plain(20), w.plain(30)} {
+			d.do(d.Carrying)
+			if d.Unheard(w.Now()) > 0 {
+				d.do(func(now time.Duration) { d.Consult(now, []wire.Key{server.key}) })
+			}
+		}
+		w.After(time.Second, carry)
+	}
+	carry()
+	w.wantBarred(w.sites[30][1].sign(), Promise, slices.Concat(w.sites[20], w.sites[25])...)
+	toServer := func(from, to *device, _ Send) bool { return from == w.plain(20) && to == server }
+	w.pass(time.Minute)
+	if n := w.count(time.Minute, toServer); n > int(time.Minute/timing.FirstPass) {
+		t.Errorf("a tunnel cost %d checks in a minute", n)
+	}
+}
+
+func TestAHubsTurnIsNotPutOffWhenAnotherReturns(t *testing.T) {
+	for second := range 16 {
+		t.Run(fmt.Sprint(second), func(t *testing.T) {
+			t.Parallel()
+			w := settled(t, 8, 1, 1, 1, 1, 1, 1, 1, 1, 1)
+			gateway, dead := w.sites[8][0], []*device{}
+			for _, site := range w.sites[:8] {
+				if len(dead) < 2 && !slices.Contains(linksOffSite(gateway), site[0]) {
+					site[0].off, dead = true, append(dead, site[0])
+				}
+			}
+			w.pass(time.Minute + time.Duration(second)*time.Second)
+			dead[0].off = false
+			var last time.Duration
+			w.count(2*time.Minute, func(from, to *device, _ Send) bool {
+				if from != gateway || to != dead[1] {
+					return false
+				}
+				if waited := w.Now() - last; last > 0 && waited > timing.Pass+time.Second/2 {
+					t.Errorf("it waited %v", waited)
+				}
+				last = w.Now()
+				return true
+			})
+			if last == 0 {
+				t.Error("it was never looked at")
+			}
+		})
+	}
+}
+
+func TestABorderWhoseHubLiesLearnsFromItsNeighboursThatItMustLook(t *testing.T) {
+	t.Parallel()
+	w := settled(t, 8, 1, 1, 1, 1, 1, 1, 1, 1, 6, 1)
+	w.sites[8][0].off = true
+	w.pass(time.Minute)
+	border := w.sites[8][slices.IndexFunc(w.sites[8], func(d *device) bool { return !d.off && len(linksOffSite(d)) == 1 })]
+	liar := linksOffSite(border)[0]
+	way := w.sites[slices.IndexFunc(w.sites, func(s []*device) bool { return s[0] != liar })][0]
+	liar.lying = true
+	w.drops = func(from, to *device, _ Send) bool {
+		open := from == liar || to == liar || from == border && to == way || from == way && to == border
+		return (from.site == 8) != (to.site == 8) && !open
+	}
+	w.wantBarred(w.sites[9][0].sign(), Bound(Case{RTT: rtt, Split: true}), border)
+}

@@ -1,0 +1,126 @@
+package overlay
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"qmesh/internal/base/wire"
+)
+
+// A Kind is a datagram's first byte. The first release reads the first five.
+type Kind uint8
+
+// The kinds of datagram.
+const (
+	// Offer carries an order or a proof.
+	Offer Kind = iota + 1
+	// handoff is read as an Offer.
+	handoff
+	// Have names orders that the sender holds, and Want some that it lacks.
+	Have
+	Want
+	// Ask and Answer are the two halves of a check.
+	Ask
+	Answer
+)
+
+// Flags say how the sender of a check stands.
+type Flags uint8
+
+// The flags.
+const (
+	// Linked: the sender has a link to the receiver.
+	Linked Flags = 1 << iota
+	// Lost: the sender cannot count on hearing of an order.
+	Lost
+	// Busy: the sender is carrying tunnel traffic, or checks for a device that is.
+	Busy
+	_
+	_
+	// Source: the sender counts on the receiver for news.
+	Source
+	// Lacking: the sender is a border on the receiver's LAN, and too few hubs answer it.
+	Lacking
+)
+
+// A Name stands for an order's bytes.
+type Name [8]byte
+
+func nameOf(order []byte) Name {
+	sum := sha256.Sum256(order)
+	return Name(sum[:])
+}
+
+// maxNames is how many orders one datagram names, and so how many a device keeps at hand.
+const maxNames = 100
+
+// A Message is one datagram, which the caller authenticates.
+type Message struct {
+	Kind Kind
+	// Order is set in an Offer, and Names in a Have or a Want.
+	Order []byte
+	Names []Name
+	// An Answer repeats its Ask's Nonce.
+	Nonce  uint32
+	Flags  Flags
+	Digest Digest
+	// Silent has a bit for each voucher of the log, set if it is a hub that does not answer the sender.
+	Silent []byte
+}
+
+// A check is laid out as two names, of which the first starts with three zeros. Release 1 takes
+// an Ask for a list of orders that it lacks and sends it back as a Want, which serves as its Answer.
+const checkSize = 1 + 2*len(Name{})
+
+// Size is the length of Encode's result.
+func (m Message) Size() int {
+	if m.Kind >= Ask {
+		return checkSize + len(m.Silent)
+	}
+	return 1 + len(m.Order) + len(m.Names)*len(Name{})
+}
+
+// Encode returns the datagram.
+func (m Message) Encode() []byte {
+	b := append(make([]byte, 0, m.Size()), byte(m.Kind))
+	if m.Kind >= Ask {
+		b = binary.BigEndian.AppendUint32(append(b, 0, 0, 0, byte(m.Flags)), m.Nonce)
+		return append(binary.BigEndian.AppendUint64(b, uint64(m.Digest)), m.Silent...)
+	}
+	for _, name := range m.Names {
+		b = append(b, name[:]...)
+	}
+	return append(b, m.Order...)
+}
+
+// Decode is the inverse of Encode. The result shares b's memory.
+func Decode(b []byte) (Message, error) {
+	if len(b) < 2 || Kind(b[0]) < Offer || Kind(b[0]) > Answer {
+		return Message{}, fmt.Errorf("%w: a datagram of no known kind", wire.ErrMalformed)
+	}
+	m, rest := Message{Kind: Kind(b[0])}, b[1:]
+	isCheck := len(b) >= checkSize && [3]byte(rest) == [3]byte{}
+	switch {
+	case m.Kind <= handoff:
+		m.Kind, m.Order = Offer, rest
+	case len(rest) > maxNames*len(Name{}):
+		return Message{}, fmt.Errorf("%w: a datagram names at most %d orders", wire.ErrOversized, maxNames)
+	case isCheck && m.Kind == Want:
+		m = Message{Kind: Answer, Flags: Linked, Nonce: binary.BigEndian.Uint32(rest[4:])}
+	case isCheck && m.Kind != Have:
+		m.Flags, m.Nonce, m.Digest = Flags(rest[3]), binary.BigEndian.Uint32(rest[4:]), Digest(binary.BigEndian.Uint64(rest[8:]))
+		m.Silent = b[checkSize:]
+	case m.Kind == Answer || len(rest)%len(Name{}) != 0:
+		return Message{}, fmt.Errorf("%w: a datagram of %d bytes", wire.ErrTruncated, len(b))
+	default:
+		if m.Kind == Ask { // release 1's reminder
+			m.Kind = Have
+		}
+		for name := range slices.Chunk(rest, len(Name{})) {
+			m.Names = append(m.Names, Name(name))
+		}
+	}
+	return m, nil
+}

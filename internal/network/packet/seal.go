@@ -1,0 +1,66 @@
+package packet
+
+import (
+	"crypto/cipher"
+	"crypto/ecdh"
+	"crypto/hkdf"
+	"crypto/rand"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+
+	"golang.org/x/crypto/chacha20poly1305"
+
+	"qmesh/internal/base/wire"
+)
+
+const (
+	sealedHeader = 1 + keySize + chacha20poly1305.NonceSize
+	// Overhead is what sealing adds to a message's body.
+	Overhead = sealedHeader + 1 + chacha20poly1305.Overhead
+)
+
+// A Pair is the key that two devices of one log share without having met.
+type Pair struct{ aead cipher.AEAD }
+
+// NewPair derives it. It covers both devices' keys, since several Ed25519 keys give one X25519 secret.
+func NewPair(own *ecdh.PrivateKey, self, other wire.Key, log wire.Hash) (Pair, error) {
+	public, err := other.Exchange()
+	if err != nil {
+		return Pair{}, err
+	}
+	shared, err := own.ECDH(public)
+	if err != nil {
+		return Pair{}, fmt.Errorf("%w: %w", wire.ErrMalformed, err)
+	}
+	keys := []wire.Key{self, other}
+	slices.SortFunc(keys, wire.Key.Compare)
+	key, err := hkdf.Key(sha256.New, shared, slices.Concat(log[:], keys[0][:], keys[1][:]), "qmesh/path/pair/1", chacha20poly1305.KeySize)
+	if err != nil {
+		return Pair{}, err
+	}
+	aead, err := chacha20poly1305.New(key)
+	return Pair{aead}, err
+}
+
+// seal encrypts a message. The nonce is random because the pair's key outlives restarts and
+// lost disks. The sender's key is authenticated, so a packet cannot be reflected to its sender.
+func (k Pair) seal(b []byte, p *Packet) []byte {
+	start := len(b)
+	b = append(append(slices.Grow(b, Overhead+len(p.Body)), FirstSealed), p.From[:]...)[:start+sealedHeader]
+	nonce := b[start+MarkOffset:]
+	_, _ = rand.Read(nonce) // never fails
+	nonce[0] = Mark + byte(p.Lane())
+	plain := append(append(b[len(b):], byte(p.Channel)), p.Body...)
+	return k.aead.Seal(b, nonce, plain, b[start:start+MarkOffset])
+}
+
+// Open turns a Sealed packet into a Message with a body of its own, if it is authentic.
+func (k Pair) Open(p *Packet) bool {
+	plain, err := k.aead.Open(nil, p.Body[MarkOffset:sealedHeader], p.Body[sealedHeader:], p.Body[:MarkOffset])
+	if err != nil {
+		return false
+	}
+	p.Type, p.Channel, p.Body = Message, Channel(plain[0]), plain[1:]
+	return true
+}

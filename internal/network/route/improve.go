@@ -1,0 +1,77 @@
+package route
+
+import (
+	"slices"
+	"time"
+
+	"qmesh/internal/network/directory"
+	"qmesh/internal/network/packet"
+	"qmesh/internal/network/timing"
+)
+
+// maxAvoided covers M-1 lying hubs at the default M, and one more.
+const maxAvoided = 3
+
+// improving is the state of a tunnel whose path is relayed, or a TCP connection.
+type improving struct {
+	// upgrade paces the tries for a cheaper path, and tries counts them.
+	upgrade timing.Backoff
+	tries   int
+	// avoid names the paths that passed probes and withheld the rest.
+	avoid []packet.ID
+	// starved is when the first of the tunnel's packets left that no other has answered, or 0. starving counts them.
+	starved  time.Duration
+	starving int
+	// punched is when the peer last had this device probe its addresses.
+	punched time.Duration
+}
+
+// improve tries now and then for a cheaper path, and leaves relays that withhold a tunnel's packets.
+func (n *Node) improve(p *peer, pkt *packet.Packet) {
+	if !pkt.Keepalive() {
+		p.starving++
+	}
+	if p.starving <= doubtAfter {
+		p.starved = n.now
+	}
+	patience := timing.Early + 2*n.timeout(p)
+	if pkt.Type == packet.Tunnel {
+		patience += timing.TunnelReply
+	}
+	if withheld := n.now-p.starved > patience; withheld && p.path.relayed() {
+		others := slices.DeleteFunc(slices.Clone(p.avoid), func(name packet.ID) bool { return name == p.path.name() })
+		p.avoid = append(others[max(0, len(others)-maxAvoided+1):], p.path.name())
+		p.starving, p.upgrade = 0, timing.Backoff{}
+		n.lookUp(p) // it may have more ways by now
+	}
+	if !p.upgrade.Take(n.now, n.timeout(p), timing.Upgrade) {
+		return
+	}
+	if p.path.relayed() {
+		n.ping(p, p.path, probe{})
+		n.explore(p)
+	} else if n.dir.Open(p.key) { // it is for the end that dialled to try
+		n.pingAll(p, n.candidates(p, true))
+	}
+	if udpFails := p.upgrade.Gap > 4*n.timeout(p); udpFails && p.path.relayed() {
+		n.pingAll(p, n.dial(p, nil))
+	}
+}
+
+// joinPunch probes the addresses that p sent through a relay. It has just probed
+// this device's, so each side's NAT takes the other's packet for a reply.
+func (n *Node) joinPunch(p *peer, pr probe) {
+	if len(pr.Avoid) > 0 && len(pr.Avoid) <= maxAvoided {
+		p.avoid = pr.Avoid
+	}
+	if !n.view.Known(p.key) || len(pr.Punch) > directory.MaxAddrs || n.now-p.punched < timing.MinTimeout {
+		return
+	}
+	p.punched = n.now
+	n.askOutside()
+	for _, addr := range pr.Punch {
+		if n.worthTrying(addr) {
+			n.pingAll(p, []path{{Hop: Hop{Addr: addr}}})
+		}
+	}
+}

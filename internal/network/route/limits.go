@@ -1,0 +1,98 @@
+package route
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/network/packet"
+	"qmesh/internal/network/timing"
+)
+
+// roundsPerSecond is shared by the searches that keep failing, so that a thousand dead peers cannot fill an uplink.
+const roundsPerSecond = 5
+
+// limits bounds the work that searches and strangers cause.
+type limits struct {
+	rounds, newcomers *rate.Limiter
+	seed              uint64
+	// sources is shared by hosts that hash alike, so that forging them costs no memory.
+	sources [256]*rate.Limiter
+	// asked is when a source, hashed likewise, was last asked who it is.
+	// Its size bounds how fast a server that has restarted can find its clients: at 10,000 a second.
+	asked [1024]time.Duration
+}
+
+func newLimits(seed uint64) limits {
+	return limits{seed: seed, rounds: rate.NewLimiter(roundsPerSecond, 10*roundsPerSecond), newcomers: rate.NewLimiter(1000, 2000)}
+}
+
+func (n *Node) clock() time.Time { return time.Unix(0, int64(n.now)) }
+
+// allow takes a token, or counts a drop.
+func (n *Node) allow(l *rate.Limiter) bool {
+	ok := l.AllowN(n.clock(), 1)
+	if !ok {
+		n.drop(wire.ErrRateLimited)
+	}
+	return ok
+}
+
+// slot hashes a path and a number.
+func (l *limits) slot(r path, number uint64) int {
+	ip := r.Addr.Addr().As16()
+	number ^= uint64(r.relays[0])
+	hash := rand.NewPCG(l.seed, binary.BigEndian.Uint64(ip[:])^number).Uint64()
+	return int(uint16(rand.NewPCG(hash, binary.BigEndian.Uint64(ip[8:])).Uint64()))
+}
+
+// allowSource charges a packet that proves nothing about its sender to where it came from.
+// One host's ports count together, except on loopback, where each is a device.
+func (n *Node) allowSource(r path) bool {
+	var port uint64
+	if r.Addr.Addr().IsLoopback() {
+		port = uint64(r.Addr.Port())
+	}
+	slot := &n.limits.sources[n.limits.slot(r, port)%len(n.limits.sources)]
+	if *slot == nil {
+		*slot = rate.NewLimiter(200, 500)
+	}
+	return n.allow(*slot)
+}
+
+// Admit reports whether there is time for costly work on behalf of a hop that has proved nothing:
+// a TLS handshake, or with newcomer the key exchange with a stranger.
+func (n *Node) Admit(now time.Duration, from Hop, newcomer bool) bool {
+	n.begin(now)
+	return n.allowSource(path{Hop: from}) && (!newcomer || n.allow(n.limits.newcomers))
+}
+
+// mayAskWho keeps a stream from an unknown source from drawing a question for each packet.
+func (n *Node) mayAskWho(from path, claimed packet.ID) bool {
+	slot := &n.limits.asked[n.limits.slot(from, uint64(from.Addr.Port())^uint64(claimed))%len(n.limits.asked)]
+	if n.now-*slot < timing.Who {
+		return false
+	}
+	*slot = n.now
+	return true
+}
+
+// admit reports whether to take a packet from p. A device that is waiting or far
+// behind knows nobody, so the strangers that it turned to are not limited.
+func (n *Node) admit(p *peer) bool {
+	switch {
+	case n.view.Known(p.key):
+		return true
+	case n.view.IsBarred(p.key):
+		n.drop(wire.ErrBarred)
+		return false
+	case p.invited || !n.view.Known(n.cfg.Key):
+		return true
+	case p.allowance == nil:
+		p.allowance = rate.NewLimiter(200, 2000)
+	}
+	return n.allow(p.allowance)
+}

@@ -1,0 +1,73 @@
+package route
+
+import (
+	"slices"
+
+	"qmesh/internal/base/lists"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/network/packet"
+)
+
+// A relay searches for nothing. It hands a packet to the next device if that is at hand. If not, a hub
+// sends it to a hub that the device links to, and any other relay sends it one step nearer the hubs.
+// Each adds a header that names where the packet came from, so the receiver can reply the same way.
+
+// forward passes on another member's packet, which it cannot read. trail holds the headers of the relays behind from.
+func (n *Node) forward(pkt packet.Packet, from *peer, trail []packet.Header) {
+	if !n.view.Known(from.key) {
+		n.drop(wire.ErrStranger)
+		return
+	}
+	pkt.Relays = slices.Concat(pkt.Relays[:1], []packet.Header{{Kind: packet.Forwarded, Key: from.key}}, trail, pkt.Relays[1:])
+	n.pass(pkt, from, n.cfg.Rand.IntN(1<<16))
+}
+
+// pass moves a packet towards the device that its first header names, and never back to from. turn picks among equal ways.
+func (n *Node) pass(pkt packet.Packet, from *peer, turn int) {
+	key, inner := n.named(pkt.Relays[0]), pkt
+	inner.Relays = pkt.Relays[1:]
+	switch known := n.view.Known(key); {
+	case n.view.IsBarred(key):
+		n.drop(wire.ErrBarred)
+		return
+	case known && len(inner.Relays) <= packet.MaxRelays:
+		if next := n.peer(key); next != nil && next != from && n.hand(next, inner) {
+			return
+		}
+	case pkt.Relays[0].Kind == packet.Introduce:
+		n.drop(wire.ErrStranger)
+		return
+	}
+	steps := n.exits()
+	if n.isHub() && !n.dir.Open(key) {
+		steps = n.homes(key)
+	}
+	for i := 0; i < len(steps) && len(pkt.Relays) <= packet.MaxRelays; i++ {
+		step := n.peer(steps[(turn+i)%len(steps)])
+		if step != nil && step != from && step.key != key && n.hand(step, pkt) {
+			return
+		}
+	}
+	n.drop(ErrNoRoute)
+}
+
+// named returns the key that a header stands for, or just its ID if this device has had no dealings with it and it is no voucher.
+func (n *Node) named(h packet.Header) wire.Key {
+	id := packet.IDOf(h.Key)
+	if p := n.peers[id]; p != nil && h.Kind != packet.Introduce {
+		return p.key
+	}
+	vouchers := n.view.Roster.Authority().Vouchers
+	if i, _ := slices.BinarySearchFunc(vouchers, h.Key, wire.Key.Compare); i < len(vouchers) && packet.IDOf(vouchers[i]) == id {
+		return vouchers[i]
+	}
+	return h.Key
+}
+
+// exits lists the next steps towards the hubs: this device's own links off site, or else its gateway and its site's borders.
+func (n *Node) exits() []wire.Key {
+	if far := lists.Filter(n.links.Sources, func(key wire.Key) bool { return !n.site.Near(key) }); len(far) > 0 {
+		return far
+	}
+	return n.borders()
+}

@@ -1,0 +1,109 @@
+package route
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"qmesh/internal/base/lists"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/network/directory"
+	"qmesh/internal/network/lan"
+	"qmesh/internal/network/timing"
+)
+
+const maxLocal = 6
+
+// self is how others can reach this device.
+type self struct {
+	open, ownWayOut bool
+	// homes and borders are those of its record.
+	homes, borders []wire.Key
+	// seen holds the last two addresses that outsiders saw this device at, newest first.
+	// Two, so that one liar cannot prevent punching. seen4 is the last IPv4 one.
+	seen   [2]netip.AddrPort
+	seen4  netip.AddrPort
+	seenAt time.Duration
+	// asked and rechecked pace what an outsider can prompt.
+	asked, rechecked time.Duration
+	// rtt is that of peers beyond the LAN.
+	rtt timing.RTT
+}
+
+func (n *Node) isHub() bool { return n.self.open && n.view.IsVoucher(n.cfg.Key) }
+
+// SetLinks says which peers this device hears from anyway. Control traffic goes by them.
+func (n *Node) SetLinks(now time.Duration, l Links) {
+	n.begin(now)
+	far := func(key wire.Key) bool { return !n.site.Near(key) }
+	returned := !slices.ContainsFunc(n.links.Sources, far) && slices.ContainsFunc(l.Sources, far) && len(n.links.Silent) > 0
+	if !slices.Equal(l.Sources, n.links.Sources) || l.Border != n.links.Border {
+		n.review(0)
+	}
+	n.links, n.silent = l, lists.Set(l.Silent)
+	n.dir.SetLinks(l)
+	if returned {
+		n.broadcast(n.site.Beacon(lan.UplinkBack, 0), n.site.Size() > 0)
+		n.recheck()
+	}
+}
+
+// describe has this device's record say how it can be reached.
+func (n *Node) describe() {
+	s, voucher := &n.self, n.view.IsVoucher(n.cfg.Key)
+	n.out.Changed = n.out.Changed || voucher && s.open != n.isOpen()
+	s.open = n.isOpen()
+	hubs := lists.Filter(n.links.Sources, func(key wire.Key) bool { return n.dir.Open(key) && !n.site.Near(key) })
+	s.homes, s.borders = renew(s.homes, hubs, directory.MaxHomes), renew(s.borders, n.borders(), directory.MaxBorders)
+	if !n.links.Border || n.isHub() || n.loopback {
+		s.homes = nil
+	}
+	if voucher || n.site.Size() == 0 {
+		s.borders = nil
+	}
+	n.site.SetBorder(n.now, n.isHub() || len(s.homes) > 0)
+	l := directory.Location{Open: s.open, Advertised: n.cfg.Advertise, Addrs: n.localAddrs(), Homes: s.homes, Borders: s.borders}
+	n.choresAt = min(n.choresAt, n.dir.Describe(l))
+}
+
+// renew returns up to limit of the keys on offer, old ones first. Every change is a new record, so
+// the old list stands unless there is something to add to it, as it does through an outage.
+func renew(old, offered []wire.Key, limit int) []wire.Key {
+	keys := directory.AppendNew(lists.Among(old, offered), offered...)
+	keys = keys[:min(len(keys), limit)]
+	if len(lists.Without(keys, old)) == 0 {
+		return old
+	}
+	return keys
+}
+
+// borders lists the neighbours through which this device can reach other sites and be reached: its gateway first.
+func (n *Node) borders() []wire.Key {
+	gateways := lists.Filter(n.links.Sources, func(key wire.Key) bool { return n.site.Near(key) && n.view.IsVoucher(key) })
+	others := lists.Filter(n.site.Borders(n.now, n.view), func(key wire.Key) bool { return n.view.Known(key) && !n.silent[key] })
+	return directory.AppendNew(gateways, others...)
+}
+
+func (n *Node) localAddrs() (addrs []netip.AddrPort) {
+	if n.loopback {
+		return []netip.AddrPort{n.cfg.Listen}
+	}
+	for _, p := range n.site.Prefixes {
+		if p.Addr().IsGlobalUnicast() && len(addrs) < maxLocal && !n.meshAddr(p.Addr()) {
+			addrs = append(addrs, netip.AddrPortFrom(p.Addr(), n.cfg.Listen.Port()))
+		}
+	}
+	return addrs
+}
+
+// isOpen guesses whether anyone can reach this device unasked. An IPv6 address says nothing,
+// since most have a firewall in front. A private endpoint is believed until a NAT shows.
+func (n *Node) isOpen() bool {
+	seen := n.self.seen4
+	public := seen.Port() == n.cfg.Listen.Port() && n.site.Own(seen.Addr()) && !seen.Addr().IsPrivate()
+	return n.loopback || public || slices.ContainsFunc(n.cfg.Advertise, func(s string) bool {
+		e, _ := directory.ParseEndpoint(s) // the caller has checked it
+		ip, _ := netip.ParseAddr(e.Host)
+		return !ip.IsPrivate() || !seen.IsValid() || seen.Addr() == ip
+	})
+}

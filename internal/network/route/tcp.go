@@ -1,0 +1,115 @@
+package route
+
+import (
+	"slices"
+	"time"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/network/packet"
+)
+
+// maxDialled leaves room for two ports at each of a few hundred hubs.
+const maxDialled = 512
+
+// A dial is a TCP connection that this device asked for.
+type dial struct {
+	key wire.Key
+	// hop has no Stream until it is connected.
+	hop Hop
+	// asked is when dialling began, and once it has opened, when it was first turned to since a packet came on it, at heard.
+	asked, heard time.Duration
+	// first is the message that it was opened for, if any.
+	first *packet.Packet
+}
+
+// dial returns the connection to an open peer, if there is one. If not, or if it is silent, it races all the peer's ports.
+func (n *Node) dial(p *peer, first *packet.Packet) (connected []path) {
+	if n.loopback || !n.dir.Open(p.key) {
+		return nil
+	}
+	n.await(p)
+	if d := n.connection(p.key); d != nil {
+		connected = []path{{Hop: d.hop}}
+		if n.now-d.asked < n.timeout(p) {
+			return connected
+		}
+	}
+	for _, place := range n.places(p.key, true) {
+		d := n.findDial(Hop{Addr: place.Addr})
+		if d == nil && len(n.dials) < maxDialled && !n.site.OnLink(place.Addr) {
+			d = &dial{key: p.key, hop: Hop{Addr: place.Addr}, asked: n.now}
+			n.dials, n.out.Dials = append(n.dials, d), append(n.out.Dials, Dial{Key: p.key, Addr: place.Addr, Name: place.Name})
+		}
+		if d != nil && d.key == p.key && first != nil {
+			d.first = new(*first)
+			d.first.Body = slices.Clone(first.Body)
+		}
+	}
+	return connected
+}
+
+// await notes that an answer is due on p's connection, if it has one.
+func (n *Node) await(p *peer) {
+	if d := n.connection(p.key); d != nil && d.asked <= d.heard {
+		d.asked = n.now
+	}
+}
+
+func (n *Node) firstDial(match func(*dial) bool) *dial {
+	if i := slices.IndexFunc(n.dials, match); i >= 0 {
+		return n.dials[i]
+	}
+	return nil
+}
+
+func (n *Node) findDial(hop Hop) *dial {
+	return n.firstDial(func(d *dial) bool { return d.hop == hop })
+}
+
+func (n *Node) connection(key wire.Key) *dial {
+	return n.firstDial(func(d *dial) bool { return d.key == key && d.hop.Stream != 0 })
+}
+
+// Connected says that a Dial has succeeded, and that the other end holds its key.
+func (n *Node) Connected(now time.Duration, key wire.Key, hop Hop) {
+	n.begin(now)
+	p, d, old := n.peer(key), n.findDial(Hop{Addr: hop.Addr}), n.connection(key)
+	wanted := p != nil && d != nil && d.key == key
+	if !wanted || old != nil && old.heard > d.asked { // the old one has answered after all
+		n.forgetStream(Hop{Addr: hop.Addr})
+		n.hangUp(hop)
+		return
+	}
+	n.hangUpAll(func(other *dial) bool { return other.key == key && other != d })
+	n.challenge(p, path{Hop: hop}, probe{Opening: true})
+	if d.first != nil {
+		n.sendWhole(hop, *d.first)
+	}
+	d.hop, d.asked, d.first = hop, n.now, nil
+}
+
+// Disconnected says that a connection has ended, or with no Stream that a Dial has failed.
+func (n *Node) Disconnected(now time.Duration, hop Hop) {
+	n.begin(now)
+	n.forgetStream(hop)
+}
+
+func (n *Node) hangUp(hop Hop) {
+	n.out.Hangups = append(n.out.Hangups, hop)
+	n.forgetStream(hop)
+}
+
+func (n *Node) hangUpAll(match func(*dial) bool) {
+	for _, d := range slices.Clone(n.dials) {
+		if match(d) {
+			n.hangUp(d.hop)
+		}
+	}
+}
+
+func (n *Node) forgetStream(hop Hop) {
+	n.dials = slices.DeleteFunc(n.dials, func(d *dial) bool { return d.hop == hop })
+	if p := n.owners[hop]; p != nil && hop.Stream != 0 {
+		n.disprove(p, hop)
+	}
+}

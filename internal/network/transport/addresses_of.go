@@ -1,0 +1,16 @@
+package transport
+
+import (
+	"net/netip"
+	"slices"
+
+	"qmesh/internal/base/wire"
+)
+
+// AddressesOf is route.Node's.
+func (m *Mux) AddressesOf(key wire.Key) (announced []string, own []netip.AddrPort) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	announced, own = m.node.At(m.now()).AddressesOf(key)
+	return slices.Clone(announced), slices.Clone(own)
+}

@@ -1,0 +1,88 @@
+package transport
+
+import (
+	"math/bits"
+	"sync"
+
+	"qmesh/internal/network/packet"
+)
+
+// A fairQueue gives each sender an equal share of what leaves it, and of its room. Its user holds a lock.
+type fairQueue[T any] struct {
+	shares map[packet.ID]*share[T]
+	// turns lists the shares that hold something, the next to be served first.
+	turns []*share[T]
+	cost  int
+}
+
+type share[T any] struct {
+	from  packet.ID
+	items []costed[T]
+	// cost is that of its items, and credit what it may yet take in this turn.
+	cost, credit int
+}
+
+type costed[T any] struct {
+	item T
+	cost int
+}
+
+// fairTurn is what a sender may take in one turn. One that overdraws it sits out later turns.
+const fairTurn = 16 << 10
+
+// admits reports whether a sender may add more. The senders share room equally, and one that has less than its part may
+// go beyond it, up to twice as much in all.
+func (q *fairQueue[T]) admits(from packet.ID, room int) bool {
+	s := q.shares[from]
+	return q.cost < 2*room && (s == nil || s.cost < room/len(q.turns))
+}
+
+// push adds an item of a size in bytes. However small, it costs as much as a full packet, as it does a processor.
+func (q *fairQueue[T]) push(from packet.ID, item T, size int) {
+	s := q.shares[from]
+	if s == nil {
+		if q.shares == nil {
+			q.shares = map[packet.ID]*share[T]{}
+		}
+		s = &share[T]{from: from, credit: fairTurn}
+		q.shares[from], q.turns = s, append(q.turns, s)
+	}
+	cost := max(size, smallBuffer)
+	s.items, s.cost, q.cost = append(s.items, costed[T]{item, cost}), s.cost+cost, q.cost+cost
+}
+
+func (q *fairQueue[T]) pop() (item T, ok bool) {
+	if len(q.turns) == 0 {
+		return item, false
+	}
+	for q.turns[0].credit <= 0 {
+		q.turns[0].credit += fairTurn
+		q.turns = append(q.turns[1:], q.turns[0])
+	}
+	s := q.turns[0]
+	first := s.items[0]
+	s.items[0], s.items = costed[T]{}, s.items[1:]
+	s.cost, s.credit, q.cost = s.cost-first.cost, s.credit-first.cost, q.cost-first.cost
+	if len(s.items) == 0 {
+		delete(q.shares, s.from)
+		q.turns[0], q.turns = nil, q.turns[1:]
+	}
+	return first.item, true
+}
+
+// buffers holds spare ones by the power of two that is their capacity.
+var buffers [bits.UintSize]sync.Pool
+
+// newBuffer returns an empty buffer with room for size bytes, and under twice that.
+func newBuffer(size int) *[]byte {
+	class := bits.Len(uint(size - 1))
+	if b, ok := buffers[class].Get().(*[]byte); ok {
+		return b
+	}
+	return new(make([]byte, 0, 1<<class))
+}
+
+func freeBuffer(b *[]byte) {
+	*b = (*b)[:0]
+	buffers[bits.Len(uint(cap(*b)))-1].Put(b)
+}

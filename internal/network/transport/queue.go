@@ -1,0 +1,75 @@
+package transport
+
+import (
+	"sync"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/network/packet"
+)
+
+const smallBuffer, largeBuffer = 1536, 64 << 10
+
+// queueRoom is the bytes that a queue's senders share.
+const queueRoom = 2 << 20
+
+const errQueueFull wire.Refusal = "queue-full"
+
+// A queue stands between a reader and WireGuard or QUIC. It drops the busiest senders' packets
+// when it is full, so the reader never waits for them.
+type queue struct {
+	// ready has a token while anything waits.
+	ready   chan struct{}
+	mu      sync.Mutex
+	waiting fairQueue[arrival]
+}
+
+// An arrival is a run that lies in buf, which its reader frees.
+type arrival struct {
+	packet.Run
+	buf *[]byte
+}
+
+func newArrival(run packet.Run) arrival {
+	buf := newBuffer(len(run.Data))
+	run.Data = append(*buf, run.Data...)
+	return arrival{run, buf}
+}
+
+func newQueue() *queue { return &queue{ready: make(chan struct{}, 1)} }
+
+// handOver gives a run of packets to WireGuard or QUIC. With no worker, it copies them into a queue.
+func (m *Mux) handOver(kind packet.Type, run packet.Run, from packet.Remote, w *worker) {
+	q := m.tunnels.queue
+	if run.From = from; kind == packet.Link {
+		q = m.quic.queue
+	} else if w != nil {
+		w.take(&m.tunnels, run)
+		return
+	}
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	sender := packet.IDOf(from.Key)
+	if !q.waiting.admits(sender, queueRoom) {
+		m.counts.drop(errQueueFull)
+		return
+	}
+	q.waiting.push(sender, newArrival(run), len(run.Data))
+	signal(q.ready)
+}
+
+// take is for whoever has got ready's token.
+func (q *queue) take() (a arrival, ok bool) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if a, ok = q.waiting.pop(); q.waiting.cost > 0 {
+		signal(q.ready)
+	}
+	return a, ok
+}
+
+func signal(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,137 @@
+package transport
+
+import (
+	"bytes"
+	"net/netip"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/network/packet"
+	"qmesh/internal/network/route"
+)
+
+type receiver struct{ m *Mux }
+
+func (r receiver) Moved() {
+	var prefixes []netip.Prefix
+	if !r.m.loopback() {
+		prefixes = r.m.socket.Prefixes()
+	}
+	r.m.step(func(now time.Duration) { r.m.node.SetPrefixes(now, prefixes) })
+}
+
+func (r receiver) Receive(data []byte, segment int, from netip.AddrPort) {
+	r.receiveAs(nil, data, segment, from)
+}
+
+func (r receiver) receiveAs(w *worker, data []byte, segment int, from netip.AddrPort) {
+	if len(data) > 0 && segment > 0 && r.m.mayContact(from) {
+		r.m.receive(data, min(segment, len(data)), route.Hop{Addr: from}, w)
+	}
+}
+
+// mayContact keeps a Mux that listens on loopback from dealing with anywhere else.
+func (m *Mux) mayContact(addr netip.AddrPort) bool { return !m.loopback() || addr.Addr().IsLoopback() }
+
+// receive takes one or more datagrams. A run of one tunnel's is passed on in one piece. w may be nil.
+func (m *Mux) receive(data []byte, segment int, from route.Hop, w *worker) {
+	pkt := packet.Parse(data[:segment], nil)
+	run := packet.Run{Data: data, Segment: segment, Skip: segment - len(pkt.Body)}
+	switch {
+	case pkt.Type == packet.Tunnel && isTunnel(run) && m.pass(pkt, run, from, w):
+	case len(data) > segment:
+		for one := range slices.Chunk(data, segment) {
+			m.receive(one, len(one), from, w)
+		}
+	case packet.IsPiece(data):
+		m.receivePiece(data, from, w)
+	case pkt.Type == packet.Link && m.pass(pkt, run, from, w):
+	default:
+		m.counts.of(&pkt, !pkt.Arrived()).received(1, len(data))
+		if pkt.Type != packet.Sealed || !pkt.Arrived() || m.open(&pkt, from) {
+			m.step(func(now time.Duration) { m.node.Receive(now, from, pkt) })
+		}
+	}
+}
+
+func isTunnel(run packet.Run) bool {
+	for one := range slices.Chunk(run.Data, run.Segment) {
+		if !bytes.HasPrefix(one, run.Data[:run.Skip]) || packet.TypeOf(one[run.Skip:]) != packet.Tunnel {
+			return false
+		}
+	}
+	return true
+}
+
+// pass delivers or relays a run of packets by the table, and reports whether it could. first is the first of them.
+func (m *Mux) pass(first packet.Packet, run packet.Run, hop route.Hop, w *worker) bool {
+	v := m.config.View()
+	from := member(v, m.table.byHop.get(hop))
+	trail, rest := first.Relays[:first.Crossed()], first.Relays[first.Crossed():]
+	plain := first.Type == packet.Tunnel && first.Relays == nil && hop.Stream == 0
+	first.Sample = true
+	show := func(now time.Duration) { m.node.Receive(now, hop, first) }
+	switch {
+	case from == nil && plain && m.table.byHop.get(hop) == nil:
+		// It is a stock phone's, or from a peer whose address has changed. WireGuard can tell.
+		m.handOver(first.Type, run, packet.Remote{Addr: hop.Addr}, w)
+		if first.Body[0] == tunnelData && !m.tunnels.phones.get(hop.Addr) {
+			m.sample(new(atomic.Int64), true, show)
+		}
+	case from == nil:
+		return false
+	case len(rest) == 0:
+		if len(trail) > 0 {
+			from = member(v, m.table.byID.get(packet.IDOf(trail[len(trail)-1].Key)))
+		}
+		if from == nil {
+			return false
+		}
+		m.handOver(first.Type, run, packet.Remote{Key: from.Key}, w)
+		m.sample(&from.heard, false, show)
+	default:
+		to := member(v, m.table.byID.get(packet.IDOf(rest[0].Key)))
+		if to == nil || to == from || !to.Hop.Addr.IsValid() {
+			return false
+		}
+		if job := (relayed{arrival{Run: run}, hop, from, to}); first.Type == packet.Tunnel {
+			m.relayTunnel(job)
+		} else {
+			m.forward(job)
+		}
+		return true
+	}
+	m.counts.of(&first, false).received((len(run.Data)-1)/run.Segment+1, len(run.Data))
+	return true
+}
+
+func (m *Mux) receivePiece(piece []byte, from route.Hop, w *worker) {
+	if m.table.byHop.get(from) == nil && !m.admit(from, false) {
+		return
+	}
+	m.joining.Lock()
+	whole := m.pieces.Add(m.now(), from, piece)
+	m.joining.Unlock()
+	switch {
+	case packet.IsPiece(whole):
+		m.counts.drop(wire.ErrMalformed)
+	case whole != nil:
+		m.receive(whole, len(whole), from, w)
+	}
+}
+
+func (m *Mux) admit(from route.Hop, newcomer bool) (ok bool) {
+	m.step(func(now time.Duration) { ok = m.node.Admit(now, from, newcomer) })
+	return ok
+}
+
+// deliver hands over what the node has found to be for this device.
+func (m *Mux) deliver(pkt *packet.Packet) {
+	if pkt.Type != packet.Message {
+		m.handOver(pkt.Type, packet.Run{Data: pkt.Body, Segment: len(pkt.Body)}, packet.Remote{Key: pkt.From}, nil)
+	} else if handler := m.handlers[pkt.Channel].Load(); handler != nil {
+		(*handler)(pkt.From, pkt.Body)
+	}
+}

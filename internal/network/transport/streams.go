@@ -1,0 +1,169 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"sync/atomic"
+	"time"
+
+	"qmesh/internal/network/directory"
+	"qmesh/internal/network/route"
+	"qmesh/internal/network/timing"
+)
+
+const maxAccepted = 2048
+
+type streams struct {
+	open concurrent[uint64, *stream]
+	// cancels ends each connection, and each dial.
+	cancels  concurrent[route.Hop, *context.CancelFunc]
+	serial   atomic.Uint64
+	accepted atomic.Int64
+}
+
+func (all *streams) send(to route.Hop, packets ...[]byte) {
+	if s := all.open.get(to.Stream); s != nil {
+		s.send(packets)
+	}
+}
+
+// start returns the context of a connection or a dial, and a function to call at its end.
+func (all *streams) start(ctx context.Context, hop route.Hop) (_ context.Context, end func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	all.cancels.Store(hop, &cancel)
+	return ctx, func() {
+		cancel()
+		all.cancels.CompareAndDelete(hop, &cancel)
+	}
+}
+
+func (all *streams) close(hop route.Hop) {
+	if cancel := all.cancels.get(hop); cancel != nil {
+		(*cancel)()
+	}
+}
+
+// listenTCP listens on the UDP port's number if it can, and must on any port that
+// is advertised for TCP. UDP is never blocked on loopback.
+func (m *Mux) listenTCP() (err error) {
+	if m.loopback() {
+		return nil
+	}
+	if m.tls, err = TLSConfig(m.config.Key); err != nil {
+		return err
+	}
+	m.tls.GetConfigForClient = refuseAbandoned
+	required := map[uint16]bool{m.socket.Port(): false}
+	for _, s := range m.config.Advertise {
+		if e, _ := directory.ParseEndpoint(s); e.TCPOnly {
+			required[e.Port] = true
+		}
+	}
+	for port, needed := range required {
+		l, err := m.config.Network.ListenTCP(netip.AddrPortFrom(m.config.Listen.Addr(), port))
+		switch {
+		case err == nil:
+			context.AfterFunc(m.ctx, func() { l.Close() })
+			m.workers.Go(func() { m.accept(l) })
+		case needed:
+			return fmt.Errorf("listening on the advertised TCP port: %w", err)
+		default:
+			m.config.Logger.Warn("cannot relay over TCP", "error", err)
+		}
+	}
+	return nil
+}
+
+var errAbandoned = errors.New("the dial was given up before its turn came")
+
+// refuseAbandoned spares a hub that is behind the handshakes that would only keep it so.
+func refuseAbandoned(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	if hungUp(hello.Conn.(*corked).Conn) {
+		return nil, errAbandoned
+	}
+	return nil, nil
+}
+
+func (m *Mux) accept(l net.Listener) {
+	for m.ctx.Err() == nil {
+		conn, err := l.Accept()
+		if err != nil { // closed, or out of descriptors for now
+			select {
+			case <-m.ctx.Done():
+			case <-time.After(timing.MinTimeout):
+			}
+			continue
+		}
+		remote, _ := netip.ParseAddrPort(conn.RemoteAddr().String())
+		remote = netip.AddrPortFrom(remote.Addr().Unmap(), remote.Port())
+		if m.streams.accepted.Load() >= maxAccepted || !m.admit(route.Hop{Addr: remote}, false) {
+			conn.Close()
+			continue
+		}
+		m.streams.accepted.Add(1)
+		m.workers.Go(func() {
+			defer m.streams.accepted.Add(-1)
+			m.serve(tls.Server(&corked{Conn: conn}, m.tls), remote, func(route.Hop) {})
+		})
+	}
+}
+
+func (m *Mux) dial(ctx context.Context, d route.Dial, end func()) {
+	conn, err := m.handshake(ctx, d)
+	abandoned := ctx.Err() != nil
+	end()
+	switch {
+	case err == nil:
+		m.serve(conn, d.Addr, func(hop route.Hop) { m.step(func(now time.Duration) { m.node.Connected(now, d.Key, hop) }) })
+	case !abandoned:
+		m.config.Logger.Debug("cannot connect over TCP", "peer", d.Key.Short(), "address", d.Addr, "error", err)
+		m.step(func(now time.Duration) { m.node.Disconnected(now, route.Hop{Addr: d.Addr}) })
+	}
+}
+
+func (m *Mux) handshake(dialling context.Context, d route.Dial) (*tls.Conn, error) {
+	ctx, cancel := context.WithTimeout(dialling, timing.Dial)
+	defer cancel()
+	raw, err := m.config.Network.DialTCP(ctx, d.Addr)
+	if err != nil {
+		return nil, err
+	}
+	conf := m.tls.Clone()
+	conf.ServerName = d.Name
+	conf.VerifyConnection = func(state tls.ConnectionState) error { return Authenticate(state, d.Key) }
+	conn := tls.Client(&corked{Conn: raw}, conf)
+	ctx, cancel = context.WithTimeout(dialling, timing.Claim)
+	defer cancel()
+	if err := conn.HandshakeContext(ctx); err != nil {
+		raw.Close()
+		return nil, err
+	}
+	return conn, nil
+}
+
+// serve runs a connection to its end.
+func (m *Mux) serve(conn *tls.Conn, remote netip.AddrPort, opened func(route.Hop)) {
+	hop, s := route.Hop{Addr: remote, Stream: m.streams.serial.Add(1)}, &stream{conn: conn, ready: make(chan struct{}, 1)}
+	m.streams.open.Store(hop.Stream, s)
+	ctx, cancel := m.streams.start(m.ctx, hop)
+	// TLS's own Close would wait to say goodbye on a connection that may have stalled.
+	context.AfterFunc(ctx, func() { conn.NetConn().Close() })
+	unclaimed := time.AfterFunc(timing.Claim, func() {
+		if m.table.byHop.get(hop) == nil {
+			cancel()
+		}
+	})
+	m.workers.Go(func() { s.write(ctx) })
+	opened(hop)
+
+	s.read(func(data []byte, segment int) { m.receive(data, segment, hop, nil) })
+
+	cancel()
+	unclaimed.Stop()
+	m.streams.open.Delete(hop.Stream)
+	m.step(func(now time.Duration) { m.node.Disconnected(now, hop) })
+}

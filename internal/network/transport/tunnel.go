@@ -1,0 +1,81 @@
+package transport
+
+import (
+	"net/netip"
+	"sync/atomic"
+
+	"qmesh/internal/network/packet"
+	"qmesh/internal/network/route"
+)
+
+// tunnelData is the type of WireGuard's transport packets.
+const tunnelData = 4
+
+const maxPhones = 1 << 16
+
+// A TunnelHandler takes WireGuard's packets, in the order in which each socket received them. It returns the work
+// that may overlap with later runs, or nil. That is always done, and run is not touched until it has been.
+type TunnelHandler = func(run packet.Run) (rest func())
+
+// tunnels is the Mux's end of WireGuard.
+type tunnels struct {
+	handler atomic.Pointer[TunnelHandler]
+	// queue is for packets whose reader also reads removal orders, and so must not wait for the handler.
+	queue *queue
+	// phones holds the addresses that have lately been written to, and is emptied after maxPhones have been added.
+	phones concurrent[netip.AddrPort, bool]
+	added  atomic.Uint64
+}
+
+// HandleTunnel sets the handler. Until then WireGuard's packets are dropped.
+func (m *Mux) HandleTunnel(handler TunnelHandler) { m.tunnels.handler.Store(&handler) }
+
+// SendTunnel sends WireGuard's packets. It never blocks, and keeps no reference to them.
+func (m *Mux) SendTunnel(to packet.Remote, packets ...[]byte) {
+	if !to.Addr.IsValid() {
+		m.send(to.Key, packet.Tunnel, packets...)
+		return
+	}
+	if t := &m.tunnels; !t.phones.get(to.Addr) {
+		if t.added.Add(1)%maxPhones == 0 {
+			t.phones.Clear()
+		}
+		t.phones.Store(to.Addr, true)
+	}
+	if m.mayContact(to.Addr) {
+		m.writeAll(&entry{Snapshot: route.Snapshot{Hop: route.Hop{Addr: to.Addr}, Limit: largeBuffer}}, nil, packets, &m.counts.tunnel)
+	}
+}
+
+// A worker is a goroutine that reads only tunnels' packets, and so can run the handler itself.
+type worker struct{ rest func() }
+
+func (w *worker) take(t *tunnels, run packet.Run) {
+	w.finish()
+	if handler := t.handler.Load(); handler != nil {
+		w.rest = (*handler)(run)
+	}
+}
+
+func (w *worker) finish() {
+	if rest := w.rest; rest != nil {
+		w.rest = nil
+		rest()
+	}
+}
+
+// drainTunnels is the worker for the queue.
+func (m *Mux) drainTunnels() {
+	for w, q := new(worker), m.tunnels.queue; ; {
+		select {
+		case <-q.ready:
+			if a, ok := q.take(); ok {
+				w.take(&m.tunnels, a.Run)
+				w.finish()
+				freeBuffer(a.buf)
+			}
+		case <-m.ctx.Done():
+			return
+		}
+	}
+}

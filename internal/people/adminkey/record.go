@@ -1,0 +1,176 @@
+package adminkey
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/rogpeppe/go-internal/lockedfile"
+
+	"qmesh/internal/base/store"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/signer/safety"
+)
+
+// ErrNoRecord reports a key with no vote record beside it. It is never taken
+// for a key that has not voted: that is how an honest admin would sign twice.
+const ErrNoRecord wire.Refusal = "no vote record"
+
+// A record file is one of these lines, a recordFile, and the SHA-256 of both. Each marks
+// fields that an earlier release lacks, which would take the file for damaged and advise rebuilding it.
+const (
+	firstVersion  = "qmesh vote record 1\n"
+	secondVersion = "qmesh vote record 2\n"
+	thirdVersion  = "qmesh vote record 3\n"
+)
+
+type recordFile struct {
+	Admin wire.Key `cbor:"1,keyasint"`
+	// Logs has one record for each organisation that the key has signed in.
+	Logs     []safety.Record `cbor:"2,keyasint,omitempty"`
+	Verified []wire.Hash     `cbor:"3,keyasint,omitempty"`
+}
+
+// RecordPath returns where the vote record of a key file is kept. A key, its
+// public half and any symbolic link to either share one record.
+func RecordPath(keyPath string) string {
+	if real, err := filepath.EvalSymlinks(keyPath); err == nil {
+		keyPath = real
+	}
+	return strings.TrimSuffix(keyPath, ".pub") + ".votes"
+}
+
+func (f recordFile) encode() []byte {
+	version := firstVersion
+	if slices.ContainsFunc(f.Logs, func(r safety.Record) bool { return r.Format > 0 }) {
+		version = thirdVersion
+	} else if slices.ContainsFunc(f.Logs, usesLaterFields) {
+		version = secondVersion
+	}
+	data := append([]byte(version), wire.Encode(f)...)
+	sum := sha256.Sum256(data)
+	return append(data, sum[:]...)
+}
+
+func usesLaterFields(r safety.Record) bool {
+	first := safety.Record{
+		Log: r.Log, Seen: r.Seen, Votes: r.Votes, Orders: r.Orders, Approved: r.Approved, Pardons: r.Pardons, Rejected: r.Rejected,
+		Head: r.Head, HeadVotes: r.HeadVotes, MotionVotes: r.MotionVotes, Adopts: r.Adopts, Lineage: r.Lineage,
+	}
+	return !bytes.Equal(wire.Encode(&first), wire.Encode(&r)) ||
+		slices.ContainsFunc(r.Approved, func(a safety.Approval) bool { return a.Change.NeedsFormat() > 1 })
+}
+
+func decodeRecord(data []byte) (recordFile, error) {
+	n := len(data) - sha256.Size
+	if n < 0 || sha256.Sum256(data[:n]) != [sha256.Size]byte(data[n:]) {
+		return recordFile{}, fmt.Errorf("%w: its %d bytes do not match their checksum", wire.ErrDamaged, len(data))
+	}
+	version, body, _ := strings.Cut(string(data[:n]), "\n")
+	if !slices.Contains([]string{firstVersion, secondVersion, thirdVersion}, version+"\n") {
+		return recordFile{}, fmt.Errorf("%w: written by another version", wire.ErrNeedsUpgrade)
+	}
+	f, err := wire.Decode[recordFile]([]byte(body))
+	if err != nil {
+		return recordFile{}, fmt.Errorf("%w: %w", wire.ErrDamaged, err)
+	}
+	return f, nil
+}
+
+func (k *Key) readRecords() (recordFile, error) {
+	path := RecordPath(k.path)
+	data, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return recordFile{}, fmt.Errorf("%w at %s", ErrNoRecord, path)
+	} else if err != nil {
+		return recordFile{}, err
+	}
+	f, err := decodeRecord(data)
+	if err == nil && f.Admin != k.public {
+		err = fmt.Errorf("%w: it belongs to key %s, not %s", wire.ErrDamaged, f.Admin.Short(), k.public.Short())
+	}
+	if err != nil {
+		return recordFile{}, fmt.Errorf("vote record %s: %w", path, err)
+	}
+	return f, nil
+}
+
+func (f *recordFile) of(log wire.Hash) *safety.Record {
+	i := slices.IndexFunc(f.Logs, func(r safety.Record) bool { return r.Log == log })
+	if i < 0 {
+		i, f.Logs = len(f.Logs), append(f.Logs, safety.Record{Log: log})
+	}
+	return &f.Logs[i]
+}
+
+// Record returns a copy of the key's record in one log, for looking only.
+func (k *Key) Record(log wire.Hash) (*safety.Record, error) {
+	f, err := k.readRecords()
+	if err != nil {
+		return nil, err
+	}
+	return f.of(log), nil
+}
+
+// Update calls change with the key's record in one log, while no other process
+// can. Signatures made inside it may leave this process only if Update returns
+// nil, which means that the record is durable.
+func (k *Key) Update(log wire.Hash, change func(*safety.Record) error) error {
+	return k.update(log, k.readRecords, change)
+}
+
+// Recover is Update for a record that may be missing or damaged. It starts an
+// empty one then, and keeps the damaged file under the name that it returns.
+func (k *Key) Recover(log wire.Hash, change func(*safety.Record) error) (kept string, err error) {
+	err = k.update(log, func() (recordFile, error) {
+		f, err := k.readRecords()
+		if errors.Is(err, wire.ErrDamaged) {
+			path := RecordPath(k.path)
+			data, err := os.ReadFile(path)
+			if err != nil {
+				return f, err
+			}
+			kept = path + ".damaged-" + wire.Hash(sha256.Sum256(data)).Short()
+			return recordFile{Admin: k.public}, store.WriteFile(kept, data)
+		} else if errors.Is(err, ErrNoRecord) {
+			return recordFile{Admin: k.public}, nil
+		}
+		return f, err
+	}, change)
+	return kept, err
+}
+
+func (k *Key) update(log wire.Hash, read func() (recordFile, error), change func(*safety.Record) error) error {
+	path := RecordPath(k.path)
+	unlock, err := lockedfile.MutexAt(path + ".lock").Lock()
+	if err != nil {
+		return fmt.Errorf("lock the vote record: %w", err)
+	}
+	defer unlock()
+	defer shareOwner(k.path, path, path+".lock")
+	f, err := read()
+	if err != nil {
+		return err
+	}
+	before := f.encode()
+	f.Verified = k.Verified
+	if err := change(f.of(log)); err != nil {
+		return err
+	}
+	if after := f.encode(); !slices.Equal(before, after) {
+		err = store.WriteFile(path, after)
+	} else {
+		// The last writer may have died between its rename and its sync.
+		err = store.SyncDir(filepath.Dir(path))
+	}
+	if err != nil {
+		return fmt.Errorf("nothing was sent, because the vote record could not be saved: %w", err)
+	}
+	return nil
+}

@@ -1,0 +1,257 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/netip"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"qmesh/internal/base/lists"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/roster"
+	"qmesh/internal/people/inventory"
+)
+
+// shownProblems is how many bad rows a refusal names.
+const shownProblems = 20
+
+func (a *app) addCommand() *cobra.Command {
+	var defaults inventory.Row
+	var csv, replace, keyDir string
+	var cmd *cobra.Command
+	cmd = a.signing(&cobra.Command{
+		Use:   "add {REQUEST... | --csv FILE} {--network NET | --replace DEVICE}",
+		Short: "Propose adding devices",
+		Long: `Propose and sign the addition of devices, as one change, and print its id. A
+REQUEST is the line that "qmesh join" printed, or a file of such lines. Networks
+that are new are created.
+
+An inventory is a CSV file with a "request" column, and optionally name,
+network, tags, routes, expires and voucher. Part several values in a cell with
+";". The flags fill in empty cells. If any row is bad, nothing is proposed.
+A row with a name, no request and a gateway under "via" is a stock WireGuard phone,
+whose key is written to --phone-keys for "qmesh phone show".
+
+With --replace, one new device takes the place of an old one, as a voucher too
+unless you pass --voucher=false. The other flags add to what it takes over.`,
+		Example: `  qmesh add qmesh-request1:hVgg... --network clinic-a --key admin1.key
+  qmesh add new-laptop.request --replace clinic-a-laptop --key admin1.key
+  qmesh add --csv inventory.csv --key admin1.key`,
+		Args: func(_ *cobra.Command, args []string) error {
+			switch {
+			case (csv == "") == (len(args) == 0):
+				return errors.New("give either requests or --csv")
+			case csv == "" && replace == "" && len(defaults.Networks) == 0:
+				return errors.New("--network is missing")
+			}
+			return nil
+		},
+	}, func(ctx context.Context, s *sitting, args []string) error {
+		table, err := a.readInventory(csv, args)
+		if err != nil {
+			return err
+		}
+		fresh := phoneKeys{}
+		c, err := s.enrolment(table, defaults, csv, keyDir, fresh)
+		if err != nil {
+			return err
+		}
+		if replace != "" {
+			place, err := s.replacing(&c, replace)
+			if err != nil {
+				return err
+			}
+			if place.Voucher && !cmd.Flags().Changed("voucher") {
+				c.AddVouchers = []wire.Key{c.Add[0].Key}
+			}
+		}
+		if err = s.proposeWithKeys(ctx, c, fresh); err == nil && slices.ContainsFunc(table.Rows, inventory.Row.Phone) {
+			a.notef("Once it is accepted, run 'qmesh phone show %s --png-dir DIR' for the phones' codes.", filepath.Join(keyDir, "*.phone"))
+		}
+		return err
+	})
+	cmd.Flags().StringVar(&replace, "replace", "", replaceHelp)
+	cmd.Flags().StringSliceVar(&defaults.Networks, "network", nil, "the devices' `NET`work, home network first; repeatable")
+	cmd.Flags().StringSliceVar(&defaults.Tags, "tag", nil, "a `TAG` for access rules; repeatable")
+	cmd.Flags().StringVar(&defaults.Name, "name", "", "a `NAME` in place of the one in the request")
+	cmd.Flags().BoolVar(&defaults.Voucher, "voucher", false, "also make them vouchers")
+	cmd.Flags().StringVar(&csv, "csv", "", "read the devices from an inventory `FILE`")
+	cmd.Flags().StringVar(&defaults.Expires, "expires", "", expiresHelp)
+	cmd.Flags().StringVar(&keyDir, "phone-keys", "phones", phoneKeysHelp)
+	cmd.MarkFlagsMutuallyExclusive("expires", "replace")
+	cmd.MarkFlagsMutuallyExclusive("csv", "replace")
+	return cmd
+}
+
+// readInventory returns the rows of a CSV file, or else one row for each request.
+func (a *app) readInventory(csv string, args []string) (table inventory.Table, err error) {
+	if csv != "" {
+		text, err := a.readText(csv)
+		if err != nil {
+			return table, err
+		}
+		if table, err = inventory.Parse(text); err != nil {
+			return table, withNext(fmt.Errorf("%s: %w", csv, err), "see 'qmesh add --help'")
+		}
+		if len(table.Ignored) > 0 {
+			a.notef("Ignoring these columns: %s.", strings.Join(table.Ignored, ", "))
+		}
+		return table, nil
+	}
+	for _, arg := range args {
+		tokens := pastedRequests(arg)
+		if tokens == nil {
+			text, err := a.readText(arg)
+			if tokens = pastedRequests(text); tokens == nil {
+				err = cmp.Or(err, errors.New("it holds none"))
+				return table, withNext(fmt.Errorf("%.60q is neither a request nor a file of them: %.200w", arg, err),
+					"give the line that 'qmesh join' printed")
+			}
+		}
+		for _, token := range tokens {
+			table.Rows = append(table.Rows, inventory.Row{Line: len(table.Rows) + 1, Request: token})
+		}
+	}
+	return table, nil
+}
+
+// enrolment turns rows into one change, or names every row that is bad.
+func (s *sitting) enrolment(table inventory.Table, defaults inventory.Row, csv, keyDir string, fresh phoneKeys) (c roster.Change, err error) {
+	phones := lists.Filter(table.Rows, inventory.Row.Phone)
+	rows := slices.Concat(slices.DeleteFunc(slices.Clone(table.Rows), inventory.Row.Phone), phones) // each after its gateway
+	daemons := len(rows) - len(phones)
+	members, errs := make([]roster.Member, len(rows)), make([]error, len(rows))
+	var wg sync.WaitGroup
+	for part := range slices.Chunk(indices(daemons), 64) { // each row costs a signature check
+		wg.Go(func() {
+			for _, i := range part {
+				members[i], errs[i] = rowMember(s.ledger.Scope(), rows[i], defaults)
+			}
+		})
+	}
+	wg.Wait()
+	for i := daemons; i < len(rows); i++ {
+		members[i], errs[i] = s.rowPhone(rows[i], defaults, members[:daemons], keyDir, fresh)
+	}
+
+	r, problems := s.view.Saved(), table.Problems
+	var lines []int
+	for i, row := range rows {
+		m, voucher := members[i], row.Voucher || defaults.Voucher && !row.Phone()
+		errs[i] = cmp.Or(errs[i], checkUnlikeKeys(r, m.Name))
+		if errs[i] != nil {
+			problems = append(problems, inventory.Problem{Line: row.Line, Err: errs[i]})
+			continue
+		}
+		if voucher {
+			c.AddVouchers = append(c.AddVouchers, m.Key)
+		}
+		// Adding a member again as a voucher promotes it.
+		if _, member := r.Member(m.Key); !member || !voucher {
+			c.Add, lines = append(c.Add, m), append(lines, row.Line)
+		}
+	}
+	if csv != "" {
+		problems = append(problems, clashes(r, c.Add, lines, shownProblems+1)...)
+	}
+	return c, s.refuseRows(problems, len(table.Rows), csv)
+}
+
+func indices(n int) []int {
+	all := make([]int, n)
+	for i := range all {
+		all[i] = i
+	}
+	return all
+}
+
+func rowMember(scope wire.Scope, row, defaults inventory.Row) (roster.Member, error) {
+	if tokens := pastedRequests(row.Request); len(tokens) == 1 {
+		row.Request = tokens[0]
+	}
+	request, err := roster.ParseRequest(scope, row.Request)
+	if err != nil {
+		return roster.Member{}, err
+	}
+	return fillMember(request.Member(), row, defaults)
+}
+
+// fillMember gives a member what its row says.
+func fillMember(m roster.Member, row, defaults inventory.Row) (_ roster.Member, err error) {
+	names := func(cell, flag []string) []string {
+		if len(cell) == 0 {
+			cell = flag
+		}
+		lowered, _ := parseSet(cell, func(name string) (string, error) { return strings.ToLower(name), nil })
+		return lowered
+	}
+	m.Networks = names(row.Networks, defaults.Networks)
+	m.Name, m.Tags = strings.ToLower(cmp.Or(row.Name, defaults.Name, m.Name)), names(row.Tags, defaults.Tags)
+	if m.Expires, err = firstExpiry(cmp.Or(row.Expires, defaults.Expires), time.Now()); err != nil {
+		return m, err
+	}
+	m.Routes, err = parseSet(row.Routes, parseSubnet)
+	return m, err
+}
+
+// parseSubnet reads a subnet, or one host's address.
+func parseSubnet(text string) (netip.Prefix, error) {
+	if addr, err := netip.ParseAddr(text); err == nil {
+		return addr.Prefix(addr.BitLen())
+	}
+	p, err := netip.ParsePrefix(text)
+	if err != nil {
+		return p, fmt.Errorf("%.60q is not a subnet such as 192.168.10.0/24", text)
+	}
+	return p, nil
+}
+
+// clashes finds up to limit members that the roster would not take as they are.
+// It halves the list, because applying rows one by one would be slow.
+func clashes(r *roster.Roster, members []roster.Member, lines []int, limit int) (problems []inventory.Problem) {
+	var search func(members []roster.Member, lines []int)
+	search = func(members []roster.Member, lines []int) {
+		if len(problems) >= limit {
+			return
+		}
+		switch after, errs := r.Apply(roster.Change{Add: members}); {
+		case len(errs) == 0:
+			r = after
+		case len(members) == 1:
+			problems = append(problems, inventory.Problem{Line: lines[0], Err: errs[0]})
+		default:
+			half := len(members) / 2
+			search(members[:half], lines[:half])
+			search(members[half:], lines[half:])
+		}
+	}
+	search(members, lines)
+	return problems
+}
+
+func (a *app) refuseRows(problems []inventory.Problem, rows int, csv string) error {
+	slices.SortFunc(problems, func(x, y inventory.Problem) int { return x.Line - y.Line })
+	switch {
+	case len(problems) == 0 && rows == 0:
+		return withNext(fmt.Errorf("%s lists no device", csv), "add a row for each")
+	case len(problems) == 0:
+		return nil
+	case csv == "":
+		return fmt.Errorf("request %d: %w", problems[0].Line, problems[0].Err)
+	}
+	for _, p := range problems[1:min(len(problems), shownProblems)] {
+		a.notef("%s: %v", csv, p)
+	}
+	if len(problems) > shownProblems {
+		a.notef("%s: more rows are bad too", csv)
+	}
+	return withNext(fmt.Errorf("%s: %w", csv, problems[0]), "nothing was proposed, so correct the file and run this again")
+}

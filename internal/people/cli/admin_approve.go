@@ -1,0 +1,365 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
+	"qmesh/internal/core/roster"
+	"qmesh/internal/core/signer"
+	"qmesh/internal/core/signer/safety"
+	"qmesh/internal/device/api"
+)
+
+// minID is the least of an id that a command takes, and what commands print.
+const minID = 12
+
+var errNoSuchChange = errors.New("no such change waits on this device")
+
+func (a *app) pendingCommand() *cobra.Command {
+	var keyFile string
+	cmd := a.withJSON(&cobra.Command{
+		Use:   "pending [ID...]",
+		Short: "List the changes that wait, who has signed, and what to do next",
+		Long: `List every change that has not taken effect yet: who has signed it, what has
+happened to it, and the one command that moves it on. Given ids, show those
+changes in full. With --key, also show your own approvals and rejections.`,
+		Example: "  qmesh pending\n  qmesh pending 4be1c07a92d3",
+		Args:    operands("[ID...]"),
+		RunE: a.onDevice(func(ctx context.Context, svc api.Service, ids []string) error {
+			sit, l, err := a.survey(ctx, svc, keyFile)
+			if err != nil {
+				return err
+			}
+			waiting := sit.Waiting
+			open, changes, err := findReports(ctx, svc, ids)
+			if len(ids) == 0 {
+				open, err = openReports(ctx, svc)
+			} else if err == nil {
+				sit.Waiting, err = findItems(waiting, changes)
+			}
+			if err != nil {
+				return err
+			}
+			conflicts := signer.Conflicts(l, waiting, sit.Waiting)
+			for i := range sit.Waiting {
+				item := &sit.Waiting[i]
+				if len(ids) > 0 && item.Stage != signer.Saved {
+					effects, _ := signer.Preview(l.Roster(), item.Change())
+					item.Notes = slices.Concat(effects, item.Notes)
+				}
+				item.Notes = slices.Concat(item.Notes, conflictLines(conflicts[item.Hash()]))
+			}
+			all := struct {
+				signer.Situation
+				Reports []api.Report `json:"reports"`
+			}{removalsFirst(sit), orEmpty(open)}
+			return report(a, all, func() {
+				a.printReports(open)
+				a.printSituation(all.Situation, len(ids) > 0)
+			})
+		}),
+	})
+	keyFlag(cmd, &keyFile)
+	return cmd
+}
+
+func (a *app) survey(ctx context.Context, svc api.Service, keyFile string) (signer.Situation, *chain.Ledger, error) {
+	if keyFile != "" {
+		s, err := a.sit(ctx, svc, keyFile)
+		if err != nil {
+			return signer.Situation{}, nil, err
+		}
+		return s.view.Survey(), s.ledger, nil
+	}
+	l, err := peekLedger(ctx, svc)
+	if err != nil {
+		return signer.Situation{}, nil, err
+	}
+	return signer.Survey(l), l, nil
+}
+
+func (a *app) printSituation(sit signer.Situation, full bool) {
+	for _, note := range sit.Notes {
+		a.printf("%s", note)
+	}
+	if len(sit.Waiting) == 0 {
+		a.printf("No change is waiting.")
+	}
+	for i, item := range sit.Waiting {
+		if i > 0 || len(sit.Notes) > 0 {
+			a.printf("")
+		}
+		a.printf("%s  %s", item.ID, item.Summary)
+		lines := append([]string{signatures(item)}, item.Notes...)
+		if full && len(item.Details) > 1 {
+			lines = slices.Concat(item.Details, lines)
+		}
+		switch {
+		case item.Rejected:
+			lines = append(lines, "You rejected it.")
+		case item.Approved:
+			lines = append(lines, "You approved it.")
+		}
+		if item.Next != "" && !item.Rejected {
+			lines = append(lines, "Next: "+item.Next)
+		}
+		for _, line := range lines {
+			a.printf("    %s", line)
+		}
+	}
+}
+
+// findItems returns the items that ids name, in the order in which they wait.
+func findItems(waiting []signer.Item, ids []string) ([]signer.Item, error) {
+	places, err := parseSet(ids, func(id string) (int, error) {
+		if len(strings.TrimSpace(id)) < minID {
+			return 0, usagef("%.40q is too short for a change's id, which has %d digits", id, minID)
+		}
+		matches := func(item signer.Item) bool { return startsID(id, item.Hash()) }
+		i := slices.IndexFunc(waiting, matches)
+		if i < 0 {
+			return 0, withNext(fmt.Errorf("%.70q: %w", id, errNoSuchChange), "see 'qmesh pending', or import an export from the proposer's device")
+		}
+		if j := slices.IndexFunc(waiting[i+1:], matches); j >= 0 {
+			one, other := waiting[i], waiting[i+1+j]
+			return 0, withNext(fmt.Errorf("%s starts the ids of two changes: %s (%.200s) and %s (%.200s)",
+				id, one.Hash(), one.Summary, other.Hash(), other.Summary), "give the whole id")
+		}
+		return i, nil
+	})
+	slices.Sort(places)
+	items := make([]signer.Item, len(places))
+	for i, place := range places {
+		items[i] = waiting[place]
+	}
+	return items, err
+}
+
+// startsID reports whether every digit of text is that of the id.
+func startsID(text string, id wire.Hash) bool {
+	return strings.HasPrefix(id.String(), strings.ToLower(strings.TrimSpace(text)))
+}
+
+// find looks ids up. It allows for a change that is still on its way to this
+// device, and leaves out those that are accepted already.
+func (s *sitting) find(ctx context.Context, ids []string) (items []signer.Item, err error) {
+	failure := s.await(ctx, func() (bool, error) {
+		sit := s.view.Survey()
+		known := append(sit.Waiting, sit.Abandoned...)
+		if items, err = findItems(known, ids); !errors.Is(err, errNoSuchChange) {
+			return true, nil
+		}
+		entries, failure := s.svc.Log(ctx, api.LogQuery{Last: true, Limit: chain.Recent})
+		ids = slices.DeleteFunc(ids, func(id string) bool {
+			if _, err := findItems(known, []string{id}); !errors.Is(err, errNoSuchChange) {
+				return false
+			}
+			found, amended := s.logged(entries, id)
+			failure = cmp.Or(failure, amended)
+			return found
+		})
+		items, err = findItems(known, ids)
+		return err == nil, failure
+	})
+	if failure != nil {
+		return nil, failure
+	}
+	return items, err
+}
+
+// logged looks for a change among accepted entries, and says what it did. It fails if that was not all that it asked for.
+func (s *sitting) logged(entries []api.Entry, id string) (found bool, err error) {
+	for _, e := range entries {
+		for _, c := range e.Changes {
+			if startsID(id, c.ID) {
+				s.notef("%s is in the log already, at position %d: %s.", c.ID.Short(), e.Position, someOf(c.Text, 2))
+				if c.Amended {
+					err = withNext(fmt.Errorf("%s was logged, but not done as written", c.ID.Short()), "see 'qmesh log --from %d'", e.Position)
+				}
+				return true, err
+			}
+		}
+	}
+	return false, nil
+}
+
+func (a *app) approveCommand() *cobra.Command {
+	var all, destroyed bool
+	cmd := a.signing(&cobra.Command{
+		Use:   "approve {ID... | --all}",
+		Short: "Sign changes that other admins proposed",
+		Long: `Sign waiting changes. One command covers any number of them, and it finds its
+own way after a race or a split vote. It also signs again whatever you approved
+earlier that has lost its place. --all leaves out what you have rejected.
+
+A removal takes effect the moment enough admins have approved it, whatever else
+is waiting. The id of a report signs the removal that it asks for. --all covers no
+report.`,
+		Example: "  qmesh approve 4be1c07a92d3 --key admin2.key\n  qmesh approve --all --key admin2.key",
+		Args: func(_ *cobra.Command, ids []string) error {
+			if all == (len(ids) > 0) {
+				return errors.New("give either the ids of changes or --all")
+			}
+			return nil
+		},
+	}, func(ctx context.Context, s *sitting, ids []string) error {
+		s.destroyed = destroyed
+		ids, err := s.approveReports(ctx, ids)
+		if err != nil || len(ids) == 0 && !all {
+			return err
+		}
+		items, leftOut, err := s.approvable(ctx, ids, all)
+		if err != nil {
+			return err
+		}
+		if len(items) == 0 && !s.view.Unsent() && !slices.ContainsFunc(s.view.Survey().Waiting, s.view.Owes) {
+			return s.nothingToApprove(ctx, all, leftOut)
+		}
+		return s.decide(ctx, decision{approve: items})
+	})
+	cmd.Flags().BoolVar(&all, "all", false, "approve everything that waits")
+	destroyedFlag(cmd, &destroyed)
+	return cmd
+}
+
+// nothingToApprove fails unless this device knows that nothing is wanted of the key.
+func (s *sitting) nothingToApprove(ctx context.Context, all bool, leftOut int) error {
+	if leftOut > 0 {
+		return withNext(errUnpublished, "see above why what waits was left out")
+	}
+	if all && len(s.view.Survey().Waiting) == 0 {
+		if err := s.inTouch(ctx); err != nil {
+			return withNext(fmt.Errorf("nothing waits on this device, but changes may wait elsewhere: %w", err),
+				"run this at a connected device, or import an export from the proposer's")
+		}
+	}
+	s.notef("Nothing waits for this key on this device.")
+	return nil
+}
+
+func (s *sitting) approvable(ctx context.Context, ids []string, all bool) (items []signer.Item, leftOut int, err error) {
+	var candidates []signer.Item
+	if all {
+		candidates = s.allWaiting()
+	} else if candidates, err = s.find(ctx, ids); err != nil {
+		return nil, 0, err
+	}
+	conflicts := signer.Conflicts(s.ledger, s.view.Survey().Waiting, candidates)
+	for _, item := range candidates {
+		err := s.checkVouchers(ctx, item, false)
+		if i := slices.IndexFunc(conflicts[item.Hash()], func(c signer.Conflict) bool { return c.Restores }); i >= 0 && all && !item.Approved {
+			err = withNext(errors.New(conflicts[item.Hash()][i].Text), "approve it by id if you mean that, and otherwise reject it")
+		}
+		switch {
+		case err == nil:
+			items = append(items, item)
+		case all && ctx.Err() == nil:
+			s.notef("Leaving out %s: %s.", item.ID, failureLine(err))
+			leftOut++
+		default:
+			return nil, 0, err
+		}
+	}
+	return items, leftOut, nil
+}
+
+// allWaiting returns what "approve --all" covers.
+func (s *sitting) allWaiting() []signer.Item {
+	sit := s.view.Survey()
+	return slices.DeleteFunc(sit.Waiting, func(item signer.Item) bool {
+		signers := slices.Concat(item.Signed, item.Earlier)
+		if len(signers) > 0 && !slices.ContainsFunc(signers, func(name string) bool { return !slices.Contains(sit.Convicted, name) }) {
+			s.notef("Leaving out %s, which only a convicted admin has signed. Approve it by id if you want it.", item.ID)
+			return true
+		}
+		c, unsigned := item.Change(), item.Order != nil && !item.Order.Complete
+		if unsigned && c.Format == 0 && slices.ContainsFunc(c.Remove, s.unheardOf) { // a switch of format bars old WireGuard keys
+			s.notef("Leaving out %s, which removes a key that no device has. Approve it by id if you want it.", item.ID)
+			return true
+		}
+		return item.Rejected || item.UndoneBy != "" || item.Stage == signer.Saved
+	})
+}
+
+// unheardOf reports whether a key is no device's, and is not about to be.
+func (s *sitting) unheardOf(key wire.Key) bool {
+	adds := func(item signer.Item) bool {
+		return slices.ContainsFunc(item.Change().Add, func(m roster.Member) bool { return m.Key == key })
+	}
+	sit := s.view.Survey()
+	return s.view.Saved().Name(key) == "" && !slices.ContainsFunc(append(sit.Waiting, sit.Abandoned...), adds)
+}
+
+func (a *app) rejectCommand() *cobra.Command {
+	var undo bool
+	cmd := a.signing(&cobra.Command{
+		Use:   "reject ID...",
+		Short: "Take back or withhold your approval of a change",
+		Long: `Sign that you are against a change. No device that hears of it counts your
+signature again, and "approve --all" leaves the change out. Once nobody backs it,
+it no longer waits. Changes that you approved and that were queued behind it are
+proposed again without it. To change your mind, approve it by its id.
+
+A removal that was completed before your word arrived stands all the same.
+
+Passing over a change takes enough admins who never signed it. When there are
+too few, --undo proposes to log the change and cancel it in the same entry, so
+that it never takes effect. A device added and undone must join with new keys.
+
+The id of a report dismisses it as a false alarm, for every admin, and takes back
+your own signature on the removal that it asked for. So does rejecting that removal.`,
+		Example: "  qmesh reject 4be1c07a92d3 --key admin2.key",
+		Args:    operands("ID..."),
+	}, func(ctx context.Context, s *sitting, ids []string) error {
+		ids, err := s.rejectReports(ctx, ids)
+		if err != nil || len(ids) == 0 {
+			return err
+		}
+		given := len(ids)
+		items, err := s.find(ctx, ids)
+		if err != nil {
+			return err
+		}
+		if len(items) < given || slices.ContainsFunc(items, s.pastRejecting) {
+			return withNext(errors.New("a quorum has signed it, so it cannot be stopped"), "propose the opposite change")
+		}
+		d := decision{reject: items}
+		for _, item := range items {
+			if err := item.Rejectable(); err != nil {
+				return withNext(err, "to have that change after all, propose it again")
+			}
+			if undo {
+				u, err := s.view.PrepareUndo(item)
+				if err != nil {
+					return withNext(err, "reject it without --undo")
+				}
+				d.approve = append(d.approve, u)
+			}
+		}
+		if err := s.decideAndName(ctx, d); err != nil {
+			return err
+		}
+		return s.dismissBehind(ctx, items)
+	})
+	cmd.Flags().BoolVar(&undo, "undo", false, "log the change and cancel it at once; prints the id for the others to approve")
+	return cmd
+}
+
+// pastRejecting goes by the device's ledger, since a signature that has not left this key's record can still be kept back.
+func (s *sitting) pastRejecting(item signer.Item) bool {
+	decided := func(held signer.Item) bool {
+		return held.Hash() == item.Hash() && (held.Stage == signer.Saved || held.Order != nil && held.Order.Complete)
+	}
+	if c := item.Change(); item.Needs > 1 && safety.Read(s.ledger).Decided(c.ID()) {
+		return true
+	}
+	return decided(item) && (item.Needs == 1 || slices.ContainsFunc(signer.Survey(s.ledger).Waiting, decided))
+}

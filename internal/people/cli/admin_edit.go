@@ -1,0 +1,107 @@
+package cli
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/roster"
+)
+
+func (a *app) editCommand() *cobra.Command {
+	var edit roster.MemberEdit
+	var via, expires string
+	cmd := a.proposing(&cobra.Command{
+		Use:   "edit DEVICE...",
+		Short: "Propose changing devices' networks, tags, expiry or gateway",
+		Long: `Propose and sign a change to the networks, tags or expiry of devices, and print its
+id. A device keeps its address. Networks that are new are created.`,
+		Example: `  qmesh edit clinic-a-laptop-2 --join clinic-b --leave clinic-a --key admin1.key
+  qmesh edit clinic-a-archive --tag imaging --key admin1.key
+  qmesh edit locum-laptop --expires 14d --key admin1.key`,
+		Args:              operands("DEVICE..."),
+		ValidArgsFunction: a.completeDevices,
+	}, func(r *roster.Roster, args []string) (c roster.Change, err error) {
+		if via != "" {
+			gateway, err := a.findDevice(r, via)
+			if err != nil {
+				return c, err
+			}
+			edit.Via = gateway.Key
+		}
+		if edit.Expires, err = parseExpiry(expires, time.Now()); err != nil {
+			return c, err
+		}
+		keys, err := a.findDevices(r, args)
+		for _, edit.Key = range keys {
+			c.Edit = append(c.Edit, edit)
+		}
+		return c, err
+	})
+	cmd.Flags().StringSliceVar(&edit.Join, "join", nil, "put them in a `NET`work; repeatable")
+	cmd.Flags().StringSliceVar(&edit.Leave, "leave", nil, "take them out of a `NET`work; repeatable")
+	cmd.Flags().StringSliceVar(&edit.Tag, "tag", nil, "give them a `TAG`; repeatable")
+	cmd.Flags().StringSliceVar(&edit.Untag, "untag", nil, "take a `TAG` away; repeatable")
+	cmd.Flags().StringVar(&via, "via", "", "move WireGuard phones to another `GATEWAY`")
+	cmd.Flags().StringVar(&expires, "expires", "", expiresHelp)
+	cmd.MarkFlagsOneRequired("join", "leave", "tag", "untag", "via", "expires")
+	return cmd
+}
+
+// findRouter is findDevice, except that routes can be taken from a removed gateway too, whose name a member may have by now.
+func (a *app) findRouter(r *roster.Roster, text string, dropped []netip.Prefix) (wire.Key, error) {
+	var gone []wire.Key
+	for removed := range r.AllRemoved() {
+		if dropped != nil && (removed.Name == text || removed.Key.Matches(text)) {
+			gone = append(gone, removed.Key)
+		}
+	}
+	m, err := a.findDevice(r, text)
+	if err == nil && (gone == nil || slices.Contains(m.Routes, dropped[0])) {
+		return m.Key, nil
+	}
+	for _, v := range r.Vacancies() {
+		if slices.Contains(gone, v.Gateway) && !v.Released && v.Subnet == dropped[0] {
+			return v.Gateway, nil
+		}
+	}
+	switch len(gone) {
+	case 0:
+		return wire.Key{}, err
+	case 1:
+		return gone[0], nil
+	}
+	return wire.Key{}, withNext(fmt.Errorf("%d removed devices were called %.70q", len(gone), text), "give the key, which 'qmesh log' shows")
+}
+
+func (a *app) routeCommand() *cobra.Command {
+	member := func(verb, short string, set func(*roster.MemberEdit, []netip.Prefix)) *cobra.Command {
+		return a.proposing(&cobra.Command{
+			Use:               verb + " GATEWAY SUBNET...",
+			Short:             short,
+			Example:           "  qmesh route " + verb + " clinic-a-gateway 192.168.10.0/24 --key admin1.key",
+			Args:              operands("GATEWAY", "SUBNET..."),
+			ValidArgsFunction: a.completeDevices,
+		}, func(r *roster.Roster, args []string) (roster.Change, error) {
+			subnets, err := parseSet(args[1:], parseSubnet)
+			if err != nil {
+				return roster.Change{}, err
+			}
+			var edit roster.MemberEdit
+			set(&edit, subnets)
+			edit.Key, err = a.findRouter(r, args[0], edit.DropRoutes)
+			return roster.Change{Edit: []roster.MemberEdit{edit}}, err
+		})
+	}
+	return family("route", "Propose subnet routes, for machines that can run nothing",
+		`Let the members of a gateway's networks reach machines behind it, such as imaging
+boxes. Clinics may use the same numbers: each subnet also gets a range that is unique
+in the mesh, and each machine a name such as 192-168-10-9.clinic-a.qmesh.internal.
+"qmesh devices" lists the routes in force, with their unique ranges.`,
+		member("add", "Propose routing subnets through a gateway", func(e *roster.MemberEdit, p []netip.Prefix) { e.AddRoutes = p }),
+		member("remove", "Propose withdrawing routes, or releasing a removed gateway's", func(e *roster.MemberEdit, p []netip.Prefix) { e.DropRoutes = p }))
+}

@@ -1,0 +1,111 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
+	"qmesh/internal/core/receipt"
+	"qmesh/internal/core/roster"
+	"qmesh/internal/core/signer"
+	"qmesh/internal/device/api"
+)
+
+func (a *app) formatCommand() *cobra.Command {
+	return a.signing(&cobra.Command{
+		Use:     "format N",
+		Short:   "Propose switching the log to a newer format, once the devices are upgraded",
+		Example: fmt.Sprintf("  qmesh set format %d --key admin1.key", roster.LatestFormat),
+		Args:    operands("N"),
+	}, func(ctx context.Context, s *sitting, args []string) error {
+		format, err := strconv.ParseUint(args[0], 10, 64)
+		if err != nil || format == 0 {
+			return usagef("%.40q is not the number of a format, such as %d", args[0], roster.LatestFormat)
+		}
+		c := roster.Change{Format: format}
+		if format > s.view.Roster().Format() {
+			c.Remove, err = s.forgottenTunnels(ctx)
+		}
+		if err != nil {
+			return err
+		}
+		return s.propose(ctx, signer.Proposal{Change: c})
+	})
+}
+
+// forgottenTunnels returns what the switch must remove so that no WireGuard key returns. Format 1
+// kept only the device key of a removed daemon, and the other is in the entry that added it.
+func (s *sitting) forgottenTunnels(ctx context.Context) (keys []wire.Key, err error) {
+	r := s.view.Roster()
+	if s.ledger.FirstFormat() > 1 || len(slices.Collect(r.AllRemoved())) == 0 {
+		return nil, nil
+	}
+	data, err := s.svc.Export(ctx, api.History)
+	if err != nil {
+		return nil, withNext(fmt.Errorf("the switch bars the WireGuard keys of removed devices, which are in the whole history: %w", err), "propose it at a voucher")
+	}
+	history, err := chain.DecodeBundle(data)
+	if err != nil {
+		return nil, err
+	}
+	_, err = chain.VerifyHistory(history, nil, func(n *chain.Node) {
+		for _, c := range n.Changes {
+			for _, m := range c.Add {
+				_, gone := r.Removed(m.Key)
+				_, barred := r.Removed(roster.PhoneKey(m.Tunnel))
+				if _, inUse := r.ByTunnel(m.Tunnel); gone && !barred && !inUse {
+					keys = append(keys, roster.PhoneKey(m.Tunnel))
+				}
+			}
+		}
+	})
+	slices.SortFunc(keys, wire.Key.Compare)
+	return slices.Compact(keys), err
+}
+
+// checkReaders refuses a switch of format that too few vouchers could follow, and lists the
+// devices that would lapse. An approver with no daemon cannot ask, and relies on the proposer, who must.
+func (s *sitting) checkReaders(ctx context.Context, format uint64, proposer bool) error {
+	if !s.connected() && proposer {
+		return withNext(errors.New("a switch of format needs a check of which devices can follow"), "start the daemon with 'qmesh up'")
+	} else if !s.connected() {
+		s.notef("With no daemon running, nothing here can check which devices read format %d.", format)
+		return nil
+	}
+	r, err := s.gatherReceipts(ctx, s.svc, receipt.ReadsFormat(format).String(), receiptPatience)
+	if err != nil {
+		return err
+	}
+	members := s.ledger.Roster()
+	a := members.Authority()
+	if len(r.Missing) > 0 {
+		s.notef("WARNING: %s did not say that they read format %d. Any that runs an older release stops renewing at the switch, "+
+			"and lapses within %s with the phones behind it, until it is upgraded: %s.",
+			count(len(r.Missing), "device"), format, a.Lease, strings.Join(r.Missing, ", "))
+	}
+	// The present sealers seal the switch, which may leave fewer to seal what follows.
+	after, _ := members.Apply(roster.Change{Format: format})
+	for _, a := range []*roster.Authority{a.Sealing(), after.Authority().Sealing()} {
+		behind := slices.DeleteFunc(slices.Clone(a.Vouchers), func(key wire.Key) bool {
+			_, reads := slices.BinarySearch(r.Signed, members.Name(key))
+			return reads
+		})
+		if ready := len(a.Vouchers) - len(behind); ready < a.Q() {
+			names := make([]string, len(behind))
+			for i, key := range behind {
+				names[i] = members.Label(key)
+			}
+			slices.Sort(names)
+			return withNext(fmt.Errorf("%w: %d of the %d vouchers read format %d, and sealing it takes %d", roster.ErrLockout, ready, len(a.Vouchers), format, a.Q()),
+				"upgrade or start these first: %s", someOf(names, 20))
+		}
+	}
+	return nil
+}

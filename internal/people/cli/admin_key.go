@@ -1,0 +1,105 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"qmesh/internal/core/roster"
+	"qmesh/internal/core/signer"
+	"qmesh/internal/device/api"
+	"qmesh/internal/people/adminkey"
+)
+
+func (a *app) keygenCommand() *cobra.Command {
+	var name string
+	var bare bool
+	cmd := &cobra.Command{
+		Use:   "keygen FILE --name NAME",
+		Short: "Make an admin key",
+		Long: `Make an admin key as an OpenSSH Ed25519 file. FILE is the key, FILE.pub is the
+half to give out, and FILE.votes is the record that keeps the key from signing
+twice. Keep the key and its record together, and use one copy only.`,
+		Example: "  qmesh keygen admin1.key --name admin1",
+		Args:    operands("FILE"),
+		RunE: func(cmd *cobra.Command, args []string) (err error) {
+			if err := roster.CheckName(name); err != nil {
+				return err
+			}
+			var passphrase string
+			if !bare {
+				if passphrase, err = a.newPassphrase(cmd.Context()); err != nil {
+					return err
+				}
+			}
+			public, err := adminkey.Generate(args[0], name, []byte(passphrase))
+			if err == nil {
+				a.printf("%s", public)
+				a.notef("Made key %s. Give %s.pub to whoever runs 'qmesh init' or 'qmesh admin add'.", public.Key.Short(), args[0])
+			}
+			return err
+		},
+	}
+	cmd.Flags().StringVar(&name, "name", "", "the `NAME` by which the other admins see this one")
+	cmd.Flags().BoolVar(&bare, "no-passphrase", false, "leave the key unencrypted")
+	require(cmd, "name")
+	return cmd
+}
+
+func (a *app) newPassphrase(ctx context.Context) (string, error) {
+	passphrase, err := a.askSecret(ctx, "Passphrase for the new key: ")
+	if errors.Is(err, io.EOF) || (err == nil && passphrase == "") {
+		return "", withNext(errors.New("no passphrase was given"), "type one, or pass --no-passphrase")
+	}
+	if _, typed := terminal(a.Stdin); err != nil || !typed {
+		return passphrase, err
+	}
+	repeated, err := a.askSecret(ctx, "The same again: ")
+	if err == nil && repeated != passphrase {
+		err = withNext(errors.New("the passphrases differ, so no key was made"), "try again")
+	}
+	return passphrase, err
+}
+
+func (a *app) recoverCommand() *cobra.Command {
+	var keyFile string
+	cmd := a.withYes(&cobra.Command{
+		Use:   "recover --key FILE",
+		Short: "Rebuild a key's vote record from the mesh",
+		Long: `Start a vote record for a key that has none, or whose record is damaged, and fill
+it with the key's votes that this device holds. A key made by ssh-keygen or on a
+hardware token needs this once.
+
+A vote that has not reached this device cannot be recovered, and signing over it
+freezes the log until the admins pardon you. So use a connected device, after
+every device at which you signed lately has been in touch.`,
+		Example: "  qmesh recover --key admin1.key",
+		Args:    operands(),
+		RunE: a.onDevice(func(ctx context.Context, svc api.Service, _ []string) error {
+			key, err := a.openKey(ctx, keyFile)
+			if err != nil {
+				return err
+			}
+			if err := a.confirm(ctx, "Has every vote made with this key reached this device?"); err != nil {
+				return err
+			}
+			s := &sitting{app: a, svc: svc, key: key}
+			if err := s.load(ctx); err != nil {
+				return err
+			}
+			kept, err := key.Recover(s.ledger.Scope().Log, func(record *signer.Record) error {
+				a.printf("Took back %s from the mesh.", count(s.begin(record, s.ledger).Adopted, "vote"))
+				return nil
+			})
+			if kept != "" {
+				a.notef("The damaged record is kept as %s. Approve again whatever you had approved.", kept)
+			}
+			return err
+		}),
+	})
+	keyFlag(cmd, &keyFile)
+	require(cmd, "key")
+	return cmd
+}

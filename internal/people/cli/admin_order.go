@@ -1,0 +1,133 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
+	"qmesh/internal/core/policy"
+	"qmesh/internal/core/signer"
+	"qmesh/internal/device/api"
+	"qmesh/internal/device/daemon"
+)
+
+func (a *app) orderCommand() *cobra.Command {
+	var code qrOptions
+	var by string
+	cmd := &cobra.Command{
+		Use:   "order DEVICE",
+		Short: "Print a removal's signatures for a text message or a QR code",
+		Long: `Print the signatures on a device's removal as one line, to carry where the mesh
+does not reach. One admin's signature fits one text message. At the other end,
+run "qmesh import LINE". Signatures add up however they arrive, and the device
+is cut off there once they make a quorum. Until then there is also a line for
+each admin who has rejected the removal. There is always one for each who has
+approved it again since.`,
+		Example: `  qmesh order clinic-a-phone-3 --qr
+  qmesh order clinic-a-phone-3 --by admin2`,
+		Args:              operands("DEVICE"),
+		ValidArgsFunction: a.completeDevices,
+		RunE: a.onDevice(func(ctx context.Context, svc api.Service, args []string) error {
+			l, said, err := a.findOrders(ctx, svc, args[0])
+			if err == nil && by != "" {
+				said, err = signedBy(l, said, by)
+			}
+			if err != nil {
+				return err
+			}
+			var lines []string
+			for _, w := range said.Withdrawals {
+				lines = append(lines, signer.ShortWithdrawal(w))
+			}
+			for _, o := range said.Orders {
+				lines = append(lines, signer.Short(o))
+			}
+			return a.emit(strings.Join(lines, "\n")+"\n", code)
+		}),
+	}
+	cmd.Flags().StringVar(&by, "by", "", "print only the signature of the admin with this `NAME`")
+	cmd.Flags().BoolVar(&code.draw, "qr", false, "draw a QR code instead")
+	code.pngFlag(cmd)
+	return cmd
+}
+
+// findOrders returns the signatures and withdrawals on the removal of a device. Of several that have had
+// its name, it takes the only one that has any, and says so.
+func (a *app) findOrders(ctx context.Context, svc api.Service, device string) (l *chain.Ledger, said chain.Bundle, err error) {
+	if l, err = daemon.LoadLedger(ctx, svc); err != nil {
+		return nil, said, err
+	}
+	found := a.candidates(l.Roster(), device)
+	var key wire.Key
+	if len(found) == 0 && key.UnmarshalText([]byte(device)) == nil {
+		found = []policy.Candidate{{Key: key, Name: key.Short()}}
+	}
+	accused := slices.DeleteFunc(slices.Clone(found), func(c policy.Candidate) bool {
+		return c.Member != nil && len(l.OrdersFor(c.Key))+len(l.WithdrawalsFor(c.Key)) == 0
+	})
+	switch {
+	case len(found) == 0:
+		return nil, said, errNoDevice(device)
+	case len(accused) == 0:
+		return nil, said, withNext(fmt.Errorf("this device holds no signature on the removal of %s", found[0]), "run 'qmesh remove %s'", found[0].Key.Short())
+	case len(accused) > 1:
+		return nil, said, policy.Ambiguous(device, accused)
+	case len(found) > 1:
+		a.notef("WARNING: this does not remove the present %s, which has key %s.", found[0].Name, found[0].Key.Short())
+	}
+	key = accused[0].Key
+	said.Orders, said.Withdrawals = l.OrdersFor(key), l.WithdrawalsFor(key)
+	if l.Barred(key) { // a site that has heard only the rejection needs the word that ended it
+		said.Withdrawals = slices.DeleteFunc(said.Withdrawals, func(w chain.Withdrawal) bool { return !w.Renews })
+	} else if len(said.Withdrawals) > 0 {
+		a.notef("These lines say who is for and who against the removal of %s.", accused[0])
+		return l, said, nil
+	}
+	a.notef("These signatures remove %s.", accused[0])
+	if said.Orders == nil {
+		said.Orders, err = loggedOrder(ctx, svc, l, key)
+	}
+	return l, said, err
+}
+
+// loggedOrder returns the signatures that came with the votes on the entry that removed a key.
+func loggedOrder(ctx context.Context, svc api.Service, l *chain.Ledger, key wire.Key) ([]chain.Order, error) {
+	for _, what := range []api.What{api.Everything, api.History} {
+		data, err := svc.Export(ctx, what)
+		if err != nil {
+			break // only vouchers have the whole history
+		}
+		b, err := chain.DecodeBundle(data)
+		if err != nil {
+			return nil, err
+		}
+		for _, r := range slices.Backward(append(b.Past, l.Head().Record())) {
+			if o := r.Order(); slices.Contains(o.Keys, key) {
+				return []chain.Order{o}, o.Verify(l.Scope())
+			}
+		}
+	}
+	return nil, withNext(fmt.Errorf("this device holds no removal of key %s", key.Short()), "ask a voucher")
+}
+
+func signedBy(l *chain.Ledger, all chain.Bundle, name string) (own chain.Bundle, err error) {
+	admin, err := findAdmins(l.Roster().Authority(), []string{name})
+	if err != nil {
+		return own, err
+	}
+	own.Withdrawals = slices.DeleteFunc(all.Withdrawals, func(w chain.Withdrawal) bool { return w.Admin != admin[0] })
+	for _, o := range all.Orders {
+		if i := slices.IndexFunc(o.Sigs, func(s chain.Signature) bool { return s.Admin == admin[0] }); i >= 0 && own.Orders == nil {
+			own.Orders = []chain.Order{{Keys: o.Keys, Sigs: o.Sigs[i : i+1]}}
+		}
+	}
+	if own.Empty() {
+		return own, withNext(fmt.Errorf("this device holds no signature by %s on that removal", name), "leave out --by")
+	}
+	return own, nil
+}

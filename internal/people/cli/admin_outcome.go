@@ -1,0 +1,128 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
+	"qmesh/internal/core/policy"
+	"qmesh/internal/core/signer"
+)
+
+// heldAdvice gives the next step for each reason why an approval is not yet a vote.
+var heldAdvice = map[wire.Refusal]string{
+	signer.ErrBehind:        "let it catch up, or import a newer export, and run this again",
+	signer.ErrUnsealed:      "run this again once 'qmesh pending' no longer lists that",
+	signer.ErrFrozen:        "see 'qmesh pending'",
+	signer.ErrUndroppable:   "approve it too, or run 'qmesh reject --undo' on it",
+	signer.ErrUnforeseen:    "approve the change again if you mean that, or have the signers reject the removal",
+	signer.ErrRetiring:      "ask the other admins",
+	signer.ErrTrustsDenials: "if you know that their keys are destroyed, run this again with --vouchers-destroyed",
+	signer.ErrReseat:        "see 'qmesh pending'",
+	chain.ErrQuota:          "have the other admins run 'qmesh approve --all' first",
+}
+
+func (s *sitting) conclude(ctx context.Context, d decision, held error, barred []string, linked bool) error {
+	if advice, ok := heldAdvice[wire.Reason(held)]; ok {
+		held = withNext(held, "%s", advice)
+	}
+	if held != nil && len(d.approve) > 0 && !slices.ContainsFunc(d.approve, s.view.Published) {
+		return held
+	}
+	waiting := s.view.Survey().Waiting
+	for _, asked := range d.approve {
+		if i := slices.IndexFunc(waiting, func(item signer.Item) bool { return item.Hash() == asked.Hash() }); i >= 0 {
+			s.notef("%s: %s", asked.ID, signatures(waiting[i]))
+			if waiting[i].Stage != signer.Saved && len(d.approve) == 1 {
+				for _, note := range waiting[i].Notes {
+					s.notef("%s", note)
+				}
+				s.notef("Next, each other admin runs '%s'.", waiting[i].Next)
+			}
+		}
+	}
+	for _, rejected := range d.reject {
+		if i := slices.IndexFunc(waiting, func(item signer.Item) bool { return item.Hash() == rejected.Hash() }); i >= 0 {
+			s.notef("%s still waits: %s", rejected.ID, signatures(waiting[i]))
+			if names := waiting[i].Suspended; len(names) > 0 {
+				s.notef("Still in quarantine: %s, by the signature of %s.", someOf(names, 5), strings.Join(waiting[i].SuspendedBy, ", "))
+			}
+		} else {
+			s.notef("Nobody backs %s any more, as far as this device has heard.", rejected.ID)
+		}
+	}
+	if held != nil {
+		s.notef("Not everything could be signed: %s.", failureLine(held))
+	}
+	switch {
+	case !s.connected():
+		s.notef("No daemon is running here. Start it and run this again, or carry the signatures to another device with 'qmesh export FILE'.")
+	case !linked && s.ledger.Roster().Len() > 1:
+		s.notef("WARNING: this device reaches no other, so nobody else has these signatures. %s", carryThem)
+	default:
+		s.followOrders(ctx, s.completed(d, barred))
+	}
+	return nil
+}
+
+const carryThem = "Run this again at a connected device, or carry them there with 'qmesh export FILE'."
+
+// completed returns the keys whose orders are complete, of those that a decision removes.
+// Barred names the devices whose orders the device completed, perhaps with signatures that came meanwhile.
+func (s *sitting) completed(d decision, barred []string) (keys []wire.Key) {
+	for _, item := range d.approve {
+		for _, key := range item.Change().Remove {
+			if slices.Contains(barred, s.ledger.Roster().Label(key)) || s.ledger.Barred(key) {
+				keys = append(keys, key)
+			}
+		}
+	}
+	return keys
+}
+
+// followOrders says how far complete orders are known to have spread. At a terminal
+// it waits for receipts. The removals stand whatever happens here, so it cannot fail.
+func (s *sitting) followOrders(ctx context.Context, keys []wire.Key) {
+	const followed = 3
+	_, live := terminal(s.Stderr)
+	confirmed := len(keys) == 0
+	for _, key := range keys[:min(len(keys), followed)] {
+		if !live {
+			s.notef("No other device has confirmed the removal of %s yet.", s.ledger.Roster().Label(key))
+		} else if r, err := s.gatherReceipts(ctx, s.svc, key.String(), receiptPatience); err == nil {
+			s.notef("%s", tally(r))
+			if confirmed = confirmed || len(r.Signed) > 1 || len(r.Missing) == 0; len(r.Missing) == 0 {
+				continue
+			}
+		}
+		device := s.ledger.Roster().Label(key)
+		if len(policy.Candidates(s.ledger.Roster(), device)) != 1 {
+			device = key.String()
+		}
+		s.notef("Follow the cut-off with 'qmesh receipts %s'.", device)
+	}
+	if !confirmed && !s.anyLinkAnswers(ctx) {
+		s.notef("WARNING: no other device answers, so these signatures may be on this one alone. %s", carryThem)
+	}
+}
+
+// signatures says in one line who has signed an item.
+func signatures(item signer.Item) string {
+	signed := func(names []string, needs int) string {
+		if len(names) == 0 {
+			return fmt.Sprintf("0 of %d", needs)
+		}
+		return fmt.Sprintf("%d of %d (%s)", len(names), needs, strings.Join(names, ", "))
+	}
+	line := fmt.Sprintf("%s, signed by %s", item.Stage, signed(item.Signed, item.Needs))
+	switch o := item.Order; {
+	case o != nil && o.Complete:
+		return "order complete; its entry is " + line
+	case o != nil && !slices.Equal(o.Signed, item.Signed):
+		return "order incomplete, signed by " + signed(o.Signed, o.Needs)
+	}
+	return line
+}

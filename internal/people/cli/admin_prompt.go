@@ -1,0 +1,116 @@
+package cli
+
+import (
+	"bufio"
+	"fmt"
+	"slices"
+	"strings"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/roster"
+	"qmesh/internal/core/signer"
+)
+
+// show prints what a decision signs, how access will differ, and what it conflicts with.
+func (s *sitting) show(d decision) {
+	out := bufio.NewWriter(s.Stderr)
+	decided := map[wire.Hash]bool{}
+	for _, item := range d.reject {
+		decided[item.Hash()] = true
+		writeLine(out, "Reject %s, and take back any signature on it: %s", item.ID, item.Summary)
+	}
+	r, waiting := s.view.Saved(), s.view.Survey().Waiting
+	if d.proposal && !new(d.approve[0].Change()).OnlyRemoves() && d.approve[0].Stage == "" {
+		r = s.view.Roster() // which it was made for
+	}
+	conflicts := signer.Conflicts(s.ledger, waiting, d.approve)
+	for _, item := range d.approve {
+		decided[item.Hash()] = true
+		writeLine(out, "Approve %s:", item.ID)
+		for _, line := range item.Brief() {
+			writeLine(out, "  %s", line)
+		}
+		var effects []string
+		if item.Stage != signer.Saved && len(d.reject) == 0 {
+			effects, r = signer.Preview(r, item.Change())
+		}
+		for _, line := range append(effects, conflictLines(conflicts[item.Hash()])...) {
+			writeLine(out, "    %s", line)
+		}
+	}
+	for _, line := range s.view.Suspensions(d.approve) {
+		writeLine(out, "%s", line)
+	}
+	for _, item := range waiting {
+		if !decided[item.Hash()] && s.view.Owes(item) {
+			why := "Sign again, as it is approved or saved already,"
+			if item.Change().Cancels != (wire.Hash{}) {
+				why = "Also sign"
+			}
+			writeLine(out, "%s %s: %s", why, item.ID, item.Summary)
+		}
+	}
+	_ = out.Flush()
+}
+
+func conflictLines(conflicts []signer.Conflict) (lines []string) {
+	const most = 10
+	for _, c := range conflicts[:min(len(conflicts), most)] {
+		lines = append(lines, "CONFLICT: "+c.Text)
+	}
+	if len(conflicts) > most {
+		lines = append(lines, fmt.Sprintf("CONFLICT: and %d more", len(conflicts)-most))
+	}
+	return lines
+}
+
+// checkMerges refuses to propose a change that, in format 1, would undo one that waits or be
+// undone by it. It was made on top of those that the owner has approved, so they are excused.
+func (s *sitting) checkMerges(item signer.Item) error {
+	if item.Stage != "" || s.ledger.Roster().Format() >= 2 {
+		return nil
+	}
+	waiting, c := s.view.Survey().Waiting, item.Change()
+	for _, other := range waiting {
+		if other.Approved || other.Rejected || other.Stage == signer.Saved {
+			continue
+		}
+		rewrites := func(e roster.NetworkEdit) bool {
+			return e.Rules != nil && slices.ContainsFunc(other.Change().Networks, func(o roster.NetworkEdit) bool { return o.Name == e.Name && o.Rules != nil })
+		}
+		undoes := slices.ContainsFunc(s.view.Saved().Conflicts([]roster.Change{other.Change(), c}, 1), func(c roster.Conflict) bool {
+			return c.First == 0 && c.Reason == roster.ErrOverruled
+		})
+		if undoes || slices.ContainsFunc(c.Networks, rewrites) {
+			return withNext(fmt.Errorf("%w: in format 1 of the log this would undo %s, which waits: %.200s", roster.ErrOldFormat, other.ID, other.Summary),
+				"approve or reject that first, and run this again")
+		}
+	}
+	return nil
+}
+
+// checkLog guards against a device that serves another organisation's log, with the same admins and names.
+// A key's first signature in a further log is announced, and is not the one that completes a removal.
+func (s *sitting) checkLog(d decision) error {
+	logs, err := s.key.Logs()
+	if err != nil || len(logs) == 0 || slices.Contains(logs, s.log) || s.wantLog != "" {
+		return err
+	}
+	names := make([]string, len(logs))
+	for i, log := range logs {
+		names[i] = log.Short()
+	}
+	strange := fmt.Errorf("%w: this device serves log %s, and this key has signed only in %s", wire.ErrForeign, s.log.Short(), strings.Join(names, ", "))
+	decides := func(item signer.Item) bool {
+		needs := s.ledger.Roster().Authority().K
+		if item.Order != nil {
+			needs -= len(item.Order.Signed)
+		}
+		return len(item.Change().Remove) > 0 && needs <= 1
+	}
+	if slices.ContainsFunc(d.approve, decides) {
+		return withNext(strange, "check --state, or if this is the right log run this again with --log %s", s.log.Short())
+	}
+	s.notef("WARNING: %v.", strange)
+	return nil
+}

@@ -1,0 +1,92 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/policy"
+	"qmesh/internal/core/roster"
+	"qmesh/internal/core/signer"
+)
+
+func (a *app) removeCommand() *cobra.Command {
+	var stolen bool
+	cmd := a.signing(&cobra.Command{
+		Use:   "remove DEVICE...",
+		Short: "Propose cutting devices off for good",
+		Long: `Propose and sign the removal of devices, and print its id. They are cut off
+everywhere as soon as a quorum of admins has run this command or approved its id,
+even while the log is frozen or the vouchers are out of reach. A removed key
+never returns. A DEVICE is a name, an address or a key. A name that more than one
+device has had is refused, with their keys to choose from.
+
+To retire a voucher, run "qmesh voucher remove" first.`,
+		Example:           "  qmesh remove clinic-a-phone-3 --reason 'left on a bus' --key admin1.key",
+		Args:              operands("DEVICE..."),
+		ValidArgsFunction: a.completeDevices,
+	}, func(ctx context.Context, s *sitting, args []string) error {
+		keys, err := parseSet(args, s.findAny)
+		if err != nil {
+			return err
+		}
+		left, done := s.skipRemoved(args, keys)
+		if len(left) == 0 {
+			if err := s.confirmRemoved(ctx, done); err != nil {
+				return err
+			}
+			s.printf("%s", signer.ID(&roster.Change{Remove: keys}).Short())
+			return nil
+		}
+		item, err := s.prepare(signer.Proposal{Change: roster.Change{Remove: left}, Stolen: stolen})
+		if errors.Is(err, roster.ErrLockout) {
+			return withNext(err, "retire it first with 'qmesh voucher remove', or if it is stolen pass --stolen and then run 'qmesh reseat'")
+		} else if err != nil {
+			return err
+		}
+		if err := s.publish(ctx, item); err != nil {
+			return err
+		}
+		return s.confirmRemoved(ctx, done)
+	})
+	cmd.Flags().BoolVar(&stolen, "stolen", false, "remove a voucher even if that stops the log and the leases until a reseat")
+	return cmd
+}
+
+// skipRemoved returns the keys that the log has yet to remove, and the names that were given for the others.
+func (s *sitting) skipRemoved(args []string, keys []wire.Key) (left []wire.Key, names []string) {
+	r := s.ledger.Roster()
+	for _, key := range keys {
+		if _, gone := r.Removed(key); gone {
+			s.notef("The log has removed %s already (key %s).", signer.DeviceName(r, key), key.Short())
+		} else {
+			left = append(left, key)
+		}
+	}
+	if len(left) == len(keys) {
+		return left, nil
+	}
+	for _, arg := range args {
+		if found := policy.Candidates(r, arg); len(found) == 1 && found[0].Member == nil && policy.Keyed(r, arg) == nil {
+			names = append(names, arg)
+		}
+	}
+	return left, names
+}
+
+// confirmRemoved fails unless some names still mean only removed devices. A key is
+// removed for good, but its name may have gone to a new device of which this one has not heard.
+func (s *sitting) confirmRemoved(ctx context.Context, names []string) error {
+	if len(names) == 0 {
+		return nil
+	}
+	if err := s.upToDate(ctx); err != nil {
+		return withNext(fmt.Errorf("nothing was signed for %s, and a newer device may have taken the name: %w", someOf(names, 3), err),
+			"run this at a connected device, or give the whole key of the device to remove")
+	}
+	_, err := parseSet(names, s.findAny)
+	return err
+}

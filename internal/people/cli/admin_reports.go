@@ -1,0 +1,101 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/account"
+	"qmesh/internal/core/reports"
+	"qmesh/internal/core/roster"
+	"qmesh/internal/core/signer"
+	"qmesh/internal/device/api"
+)
+
+// findReports returns the open reports that some ids name, and the other ids.
+func findReports(ctx context.Context, svc api.Service, ids []string) (named []api.Report, others []string, err error) {
+	if len(ids) == 0 {
+		return nil, nil, nil
+	}
+	open, err := openReports(ctx, svc)
+	for _, id := range ids {
+		i := slices.IndexFunc(open, func(r api.Report) bool { return len(id) >= minID && startsID(id, r.Hash) })
+		if i < 0 {
+			others = append(others, id)
+		} else if !slices.Contains(named, open[i]) {
+			named = append(named, open[i])
+		}
+	}
+	return named, others, err
+}
+
+// dismiss closes reports as false alarms.
+func (s *sitting) dismiss(ctx context.Context, open []api.Report) error {
+	for _, r := range open {
+		d, err := reports.Dismiss(s.ledger.Scope(), s.key, r.Hash)
+		if err == nil {
+			err = s.svc.Dismiss(ctx, d)
+		}
+		if err != nil {
+			return err
+		}
+		s.notef("Dismissed report %s, on %s.", r.ID, r.Device)
+		if left := account.Now(s.view.Ledger, r.Key).Standing(); left != "" {
+			s.notef("But %s.", left)
+		}
+	}
+	return nil
+}
+
+// approveReports proposes, or joins, the removal that each report among ids asks for. It returns the other ids.
+// "approve --all" covers no report, since no admin has vouched for one.
+func (s *sitting) approveReports(ctx context.Context, ids []string) (others []string, err error) {
+	named, others, err := findReports(ctx, s.svc, ids)
+	for _, r := range named {
+		c := roster.Change{Remove: []wire.Key{r.Key}}
+		if s.ledger.Roster().Format() >= 2 {
+			c.Reason = r.Grounds()
+		}
+		item, err := s.view.Prepare(signer.Proposal{Change: c})
+		if err == nil {
+			err = s.publish(ctx, item)
+		}
+		if err != nil {
+			return nil, withNext(err, "see 'qmesh remove --help'")
+		}
+	}
+	return others, err
+}
+
+// rejectReports dismisses each report among ids, once it has taken back this admin's signature on the removal. It returns the other ids.
+func (s *sitting) rejectReports(ctx context.Context, ids []string) (others []string, err error) {
+	named, others, err := findReports(ctx, s.svc, ids)
+	if len(named) == 0 {
+		return others, err
+	}
+	var d decision
+	for _, r := range named {
+		s.notef("Dismiss as a false alarm, for every admin: the report by %s on %s (key %s)", r.Reporter, r.Device, r.Key.Short())
+		if item, signed := s.view.FalseAlarm(r.Key); signed && !slices.ContainsFunc(d.reject, func(o signer.Item) bool { return o.ID == item.ID }) {
+			d.reject = append(d.reject, item)
+		}
+	}
+	if d.reject == nil {
+		err = s.confirm(ctx, "Sign?")
+	} else {
+		err = s.decide(ctx, d)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return others, s.dismiss(ctx, named)
+}
+
+// dismissBehind closes the reports that asked for some rejected removals, which would otherwise ask again.
+func (s *sitting) dismissBehind(ctx context.Context, rejected []signer.Item) error {
+	open, err := openReports(ctx, s.svc)
+	return cmp.Or(err, s.dismiss(ctx, slices.DeleteFunc(open, func(r api.Report) bool {
+		return !slices.ContainsFunc(rejected, func(item signer.Item) bool { return slices.Contains(item.Change().Remove, r.Key) })
+	})))
+}

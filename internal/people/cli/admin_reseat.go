@@ -1,0 +1,73 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/roster"
+	"qmesh/internal/core/signer"
+	"qmesh/internal/people/inventory"
+)
+
+func (a *app) reseatCommand() *cobra.Command {
+	var defaults inventory.Row
+	var destroyed bool
+	cmd := a.signing(&cobra.Command{
+		Use:   "reseat {DEVICE | REQUEST}...",
+		Short: "Propose new vouchers in place of a quorum that is gone for good",
+		Long: `Replace all the vouchers when too few are left to seal the log, and print the id
+for the others to approve. Name the whole new set: members, or with --network the
+requests of new devices. It takes two rounds of approvals (7 of 9, and then 5),
+and is refused while a quorum of the old vouchers answers.
+
+This is for vouchers that are destroyed, never for ones that are only cut off:
+those may have sealed something that this device has not seen.`,
+		Example:           "  qmesh reseat clinic-a-spare clinic-b-gateway clinic-c-spare --key admin1.key",
+		Args:              operands("DEVICE..."),
+		ValidArgsFunction: a.completeDevices,
+	}, func(ctx context.Context, s *sitting, args []string) error {
+		s.destroyed = destroyed
+		r := s.view.Saved()
+		for _, item := range s.view.Survey().Waiting {
+			if err := obstructs(item, r.Authority()); err != nil {
+				return err
+			}
+		}
+		var added []roster.Member
+		var keys []wire.Key
+		for _, arg := range args {
+			var m *roster.Member
+			var err error
+			if pastedTokens(arg) == nil {
+				m, err = a.findDevice(r, arg)
+			} else {
+				m = new(roster.Member)
+				*m, err = rowMember(s.ledger.Scope(), inventory.Row{Request: arg}, defaults)
+				added = append(added, *m)
+			}
+			if err != nil {
+				return err
+			}
+			keys = append(keys, m.Key)
+		}
+		c := s.view.Reseating(keys)
+		c.Add = added
+		return s.propose(ctx, signer.Proposal{Change: c, Reseat: true})
+	})
+	cmd.Flags().StringSliceVar(&defaults.Networks, "network", nil, "the `NET`work of devices given by request; repeatable")
+	destroyedFlag(cmd, &destroyed)
+	return cmd
+}
+
+// obstructs refuses to pass over a change unasked, if so many admins have signed
+// it that not every reseating quorum could deny it.
+func obstructs(item signer.Item, a *roster.Authority) error {
+	if item.Stage != signer.Waiting || item.Reseat || item.Approved || item.Rejected || a.ReseatK()-len(item.Signed) > len(a.Admins)-a.K {
+		return nil
+	}
+	return withNext(fmt.Errorf("%s waits with %s, and only a reseat that follows it can be signed by any %d admins",
+		item.ID, count(len(item.Signed), "signature"), a.ReseatK()), "approve it first, or reject it")
+}

@@ -1,0 +1,184 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"qmesh/internal/core/chain"
+	"qmesh/internal/core/policy"
+	"qmesh/internal/core/roster"
+	"qmesh/internal/core/signer"
+)
+
+// A rulesEdit returns a network's new rules, given its present ones.
+type rulesEdit func(r *roster.Roster, old []roster.Rule, args []string) ([]roster.Rule, error)
+
+func (a *app) rulesCommand() *cobra.Command {
+	member := func(use, short, example string, edit rulesEdit) *cobra.Command {
+		words := strings.Fields(use)
+		return a.signing(&cobra.Command{
+			Use: use, Short: short, Args: operands(words[1:]...),
+			Example: fmt.Sprintf("  qmesh rules %s clinic-a %s--key admin1.key", words[0], example),
+		}, func(ctx context.Context, s *sitting, args []string) error {
+			return s.proposeRules(ctx, words[0], edit, args)
+		})
+	}
+	quoted := "'" + policy.RuleExample + "' "
+	return family("rules", "Show or propose a network's access rules",
+		`A network with no rules lets its members reach each other, and nothing else in.
+Once it has rules, only what they allow gets in, and replies get out.
+
+A rule is "FROM -> TO SERVICE", such as `+quoted+`.
+FROM and TO are "any", or conditions joined by commas: tag:NAME, device:NAME, a
+routed subnet, and in FROM network:NAME, or network:* for every network. SERVICE is
+any, icmp, tcp or udp, and tcp and udp may add ports.
+Check a flow with "qmesh why".`,
+		a.rulesShowCommand(),
+		member("add NETWORK RULE...", "Propose further rules", quoted, addRules),
+		member("remove NETWORK RULE...", "Propose withdrawing rules", quoted, removeRules),
+		member("set NETWORK FILE", "Propose the rules in a file, one to a line, in place of all others", "clinic-a.rules ", a.readRules),
+		member("clear NETWORK", "Propose that a network's members reach each other freely", "",
+			func(*roster.Roster, []roster.Rule, []string) ([]roster.Rule, error) { return []roster.Rule{}, nil }))
+}
+
+func (s *sitting) proposeRules(ctx context.Context, verb string, edit rulesEdit, args []string) error {
+	r := s.view.Roster()
+	network, err := findNetwork(r, args[0])
+	if err != nil {
+		return err
+	}
+	rules, err := edit(r, slices.Clone(network.Rules), args[1:])
+	if err != nil {
+		return err
+	}
+	if len(rules) == 0 && verb != "clear" {
+		return withNext(fmt.Errorf("with no rule left, the members of %s would reach each other freely", network.Name),
+			"run 'qmesh rules clear %s' if you mean that", network.Name)
+	}
+	change := roster.NetworkEdit{Name: network.Name, Rules: &rules}
+	if s.ledger.Roster().Format() >= 2 {
+		change = network.Edit(rules, verb == "set")
+	}
+	return s.propose(ctx, signer.Proposal{Change: roster.Change{Networks: []roster.NetworkEdit{change}}})
+}
+
+func findNetwork(r *roster.Roster, name string) (roster.Network, error) {
+	network, ok := r.Network(name)
+	if !ok {
+		return network, withNext(fmt.Errorf("no network is called %.70q", name), "see 'qmesh rules show'")
+	}
+	return network, nil
+}
+
+// placeRule parses a rule, and finds it among others or returns -1.
+func placeRule(r *roster.Roster, rules []roster.Rule, text string) (roster.Rule, int, error) {
+	rule, err := policy.ParseRule(r, text)
+	if err != nil {
+		return rule, -1, withNext(err, "see 'qmesh rules --help'")
+	}
+	if name := rule.From.Network; name != "" {
+		_, err = findNetwork(r, name)
+	}
+	text = policy.FormatRule(r, rule)
+	return rule, slices.IndexFunc(rules, func(o roster.Rule) bool { return policy.FormatRule(r, o) == text }), err
+}
+
+func addRules(r *roster.Roster, rules []roster.Rule, texts []string) ([]roster.Rule, error) {
+	for _, text := range texts {
+		rule, i, err := placeRule(r, rules, text)
+		switch {
+		case err != nil:
+			return nil, err
+		case i < 0 && len(rules) >= roster.MaxRules:
+			return nil, fmt.Errorf("%w: more than %d rules in one network", roster.ErrLimit, roster.MaxRules)
+		case i < 0:
+			rules = append(rules, rule)
+		}
+	}
+	return rules, nil
+}
+
+func removeRules(r *roster.Roster, rules []roster.Rule, texts []string) ([]roster.Rule, error) {
+	for _, text := range texts {
+		// As shown, a rule may name a device that is gone, which no longer parses.
+		i := slices.IndexFunc(rules, func(o roster.Rule) bool { return policy.FormatRule(r, o) == text })
+		var err error
+		if i < 0 {
+			_, i, err = placeRule(r, rules, text)
+		}
+		if i < 0 {
+			return nil, withNext(errors.Join(fmt.Errorf("the network has no rule %.80q", text), err), "see 'qmesh rules show'")
+		}
+		rules = slices.Delete(rules, i, i+1)
+	}
+	return rules, nil
+}
+
+// lineEnd takes a lone CR too, or a comment would swallow the rules after it.
+var lineEnd = regexp.MustCompile(`\r\n?|\n`)
+
+func (a *app) readRules(r *roster.Roster, _ []roster.Rule, args []string) (rules []roster.Rule, err error) {
+	text, err := a.readText(args[0])
+	if err != nil {
+		return nil, err
+	}
+	for i, line := range lineEnd.Split(text, -1) {
+		if line, _, _ = strings.Cut(line, "#"); strings.TrimSpace(line) == "" {
+			continue
+		}
+		if rules, err = addRules(r, rules, []string{line}); err != nil {
+			return nil, fmt.Errorf("%s: line %d: %w", args[0], i+1, err)
+		}
+	}
+	return rules, nil
+}
+
+func (a *app) rulesShowCommand() *cobra.Command {
+	type shown struct {
+		Network string   `json:"network"`
+		Rules   []string `json:"rules"`
+		Closed  bool     `json:"closed,omitempty"`
+	}
+	return a.withJSON(&cobra.Command{
+		Use:     "show [NETWORK]",
+		Short:   "Print the rules in force, in the form that 'rules set' reads",
+		Example: "  qmesh rules show clinic-a > clinic-a.rules",
+		Args:    operands("[NETWORK]"),
+		RunE: a.onLedger(func(l *chain.Ledger, args []string) error {
+			r := l.Roster()
+			networks := r.Networks()
+			if len(args) > 0 {
+				network, err := findNetwork(r, args[0])
+				if err != nil {
+					return err
+				}
+				networks = []roster.Network{network}
+			}
+			all := make([]shown, len(networks))
+			for i, network := range networks {
+				all[i] = shown{network.Name, []string{}, network.Closed}
+				for _, rule := range network.Rules {
+					all[i].Rules = append(all[i].Rules, policy.FormatRule(r, rule))
+				}
+			}
+			return report(a, all, func() {
+				for _, n := range all {
+					if a.printf("# %s", n.Network); n.Closed {
+						a.printf("# closed: no rule is left, and nothing gets in")
+					} else if len(n.Rules) == 0 {
+						a.printf("# no rules: its members reach each other freely")
+					}
+					for _, rule := range n.Rules {
+						a.printf("%s", rule)
+					}
+				}
+			})
+		}),
+	})
+}

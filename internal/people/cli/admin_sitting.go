@@ -1,0 +1,275 @@
+package cli
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
+	"qmesh/internal/core/roster"
+	"qmesh/internal/core/signer"
+	"qmesh/internal/device/api"
+	"qmesh/internal/people/adminkey"
+)
+
+const (
+	// A command waits this long for something that is on its way to the device.
+	arrivalPatience = 2 * time.Second
+	arrivalPoll     = 25 * time.Millisecond
+	// A ledger older than this is read again before signing, after a prompt or a wait for the lock.
+	freshFor = 500 * time.Millisecond
+)
+
+// A sitting is one command by one admin at one device.
+type sitting struct {
+	*app
+	svc     api.Service
+	keyFile string
+	key     *adminkey.Key
+	log     wire.Hash
+	ledger  *chain.Ledger
+	loaded  time.Time
+	// view is a session for looking. Its record is a copy that is never stored.
+	view *signer.Session
+	// destroyed is the flag that destroyedFlag adds.
+	destroyed bool
+	// wantLog is the start of the id of the log that the owner means, if they said.
+	wantLog string
+	// reason goes into the change that the sitting proposes.
+	reason string
+}
+
+func destroyedFlag(cmd *cobra.Command, destroyed *bool) {
+	cmd.Flags().BoolVar(destroyed, "vouchers-destroyed", false,
+		"state that the old vouchers' keys are destroyed, to confirm a reseat where none is safe against a lying admin")
+}
+
+// A decision is what the owner says in a sitting.
+type decision struct {
+	approve, reject []signer.Item
+	// proposal means that the command exists to publish its one new change.
+	proposal bool
+}
+
+func (d decision) carryOut(session *signer.Session, o signer.Options) (signer.Result, error) {
+	for _, item := range d.reject {
+		session.Reject(item)
+	}
+	if err := session.Approve(d.approve...); err != nil {
+		return signer.Result{}, err
+	}
+	return session.Sign(o)
+}
+
+// signing makes cmd a command that signs.
+func (a *app) signing(cmd *cobra.Command, run func(ctx context.Context, s *sitting, args []string) error) *cobra.Command {
+	var keyFile, log, reason string
+	keyFlag(a.withYes(cmd), &keyFile)
+	cmd.Flags().StringVar(&log, "log", "", "sign only if the device serves the log with this `ID`")
+	if proposes := !slices.Contains([]string{"approve", "reject", "thaw", "pardon"}, cmd.Name()); proposes {
+		cmd.Flags().StringVar(&reason, "reason", "", "say why, in `TEXT` that is signed and logged")
+	}
+	require(cmd, "key")
+	cmd.RunE = a.onDevice(func(ctx context.Context, svc api.Service, args []string) error {
+		if err := roster.CheckReason(reason); err != nil {
+			return err
+		}
+		s, err := a.sit(ctx, svc, keyFile)
+		if err != nil {
+			return err
+		}
+		s.wantLog, s.reason = log, reason
+		if log != "" && (len(log) < minID || !startsID(log, s.log)) {
+			return fmt.Errorf("%w: this device serves log %s, not %.70s", wire.ErrForeign, s.log.Short(), log)
+		}
+		return s.stillAMember(run(ctx, s, args))
+	})
+	return cmd
+}
+
+// proposing makes cmd a command that proposes and signs one change. Build gets
+// the membership as it will be after all that this admin has approved.
+func (a *app) proposing(cmd *cobra.Command, build func(r *roster.Roster, args []string) (roster.Change, error)) *cobra.Command {
+	return a.signing(cmd, func(ctx context.Context, s *sitting, args []string) error {
+		c, err := build(s.view.Roster(), args)
+		if err != nil {
+			return err
+		}
+		return s.propose(ctx, signer.Proposal{Change: c})
+	})
+}
+
+func (a *app) sit(ctx context.Context, svc api.Service, keyFile string) (*sitting, error) {
+	key, err := a.openKey(ctx, keyFile)
+	if err != nil {
+		return nil, err
+	}
+	s := &sitting{app: a, svc: svc, keyFile: keyFile, key: key}
+	return s, s.refresh(ctx)
+}
+
+func (s *sitting) refresh(ctx context.Context) error {
+	if err := s.load(ctx); err != nil {
+		return err
+	}
+	s.log = s.ledger.Scope().Log
+	record, err := s.key.Record(s.log)
+	if err != nil {
+		return recordAdvice(err, s.keyFile)
+	}
+	s.view = s.begin(record, s.ledger)
+	return nil
+}
+
+func (s *sitting) begin(record *signer.Record, l *chain.Ledger) *signer.Session {
+	return signer.Admin{Key: s.key, Record: record, Rand: rand.Reader, Now: time.Now(), VouchersDestroyed: s.destroyed}.Begin(l)
+}
+
+// connected reports whether a daemon is running, so that news can come and go.
+func (s *sitting) connected() bool {
+	_, ok := s.svc.(*api.Client)
+	return ok
+}
+
+// await reads the device again and again, briefly, until done says so.
+func (s *sitting) await(ctx context.Context, done func() (bool, error)) error {
+	for deadline := time.Now().Add(arrivalPatience); ; {
+		if ok, err := done(); ok || err != nil || !s.connected() || time.Now().After(deadline) {
+			return err
+		}
+		time.Sleep(arrivalPoll)
+		if err := s.refresh(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+// prepare returns the item that makes a change, with the owner's reason if it can have that.
+func (s *sitting) prepare(p signer.Proposal) (signer.Item, error) {
+	if p.Change.Reason = s.reason; s.reason != "" && s.ledger.Roster().Format() < 2 { // which must not hold up a removal
+		s.notef("WARNING: the reason is not logged, because that needs format 2 of the log.")
+		p.Change.Reason = ""
+	}
+	item, err := s.view.Prepare(p)
+	if err == nil && p.Change.Reason != "" && !item.Explain(p.Change.Reason) {
+		s.notef("This has been proposed already. The log keeps the proposer's reason, so yours is not logged.")
+	}
+	return item, err
+}
+
+// propose vets a change, signs it, and prints its id.
+func (s *sitting) propose(ctx context.Context, p signer.Proposal) error {
+	item, err := s.check(ctx, p)
+	if err != nil {
+		return err
+	}
+	return s.publish(ctx, item)
+}
+
+// check prepares a proposal, unless there is any reason to refuse it.
+func (s *sitting) check(ctx context.Context, p signer.Proposal) (signer.Item, error) {
+	item, err := s.prepare(p)
+	if err != nil {
+		return item, withNext(err, "nothing was signed")
+	}
+	if err := s.checkMerges(item); err != nil {
+		return item, err
+	}
+	return item, s.checkVouchers(ctx, item, true)
+}
+
+func (s *sitting) publish(ctx context.Context, item signer.Item) error {
+	return s.decideAndName(ctx, decision{approve: []signer.Item{item}, proposal: true})
+}
+
+// decideAndName is decide, and then prints the ids that the other admins are to approve.
+func (s *sitting) decideAndName(ctx context.Context, d decision) error {
+	if err := s.decide(ctx, d); err != nil {
+		return err
+	}
+	for _, item := range d.approve {
+		for _, id := range s.view.IDs(item) {
+			s.printf("%s", id)
+		}
+	}
+	return nil
+}
+
+// decide shows what will be signed, asks, signs, and says where things stand.
+func (s *sitting) decide(ctx context.Context, d decision) error {
+	if err := s.view.IsAdmin(); err != nil {
+		return withNext(err, "see 'qmesh admin list'")
+	}
+	if err := s.checkLog(d); err != nil {
+		return err
+	}
+	s.show(d)
+	if err := s.confirm(ctx, "Sign?"); err != nil {
+		return err
+	}
+	if err := s.key.Unlock(); err != nil {
+		return err
+	}
+	// The device takes a while to report on a long queue, so it is asked during the signing.
+	linked := make(chan bool, 1)
+	go func() { linked <- s.connected() && s.linked(ctx) }()
+	var held error
+	var barred []string
+	var tried wire.Hash
+	err := s.await(ctx, func() (bool, error) {
+		if tried == s.ledger.Head().Hash {
+			return false, nil
+		}
+		result, outcome, err := s.sign(ctx, d, signer.Options{})
+		held, barred, tried = result.Held, append(barred, outcome.Barred...), s.ledger.Head().Hash
+		// A removal's order is out already, and must not wait for a seal.
+		soon := errors.Is(held, signer.ErrUnsealed) || errors.Is(held, signer.ErrBehind)
+		return !soon || len(barred) > 0, err
+	})
+	if err != nil {
+		return err
+	}
+	return s.conclude(ctx, d, held, barred, <-linked)
+}
+
+var errUnpublished = errors.New("nothing was signed")
+
+// sign runs one round under the record's lock, and hands the signatures over once that is durable.
+func (s *sitting) sign(ctx context.Context, d decision, o signer.Options) (result signer.Result, outcome api.Outcome, err error) {
+	var session *signer.Session
+	err = s.key.Update(s.log, func(record *signer.Record) error {
+		if time.Since(s.loaded) > freshFor {
+			if err := s.load(ctx); err != nil {
+				return err
+			}
+		}
+		var err error
+		session = s.begin(record, s.ledger)
+		result, err = d.carryOut(session, o)
+		if err == nil && d.proposal && result.Held != nil && !session.Published(d.approve[0]) {
+			return errUnpublished // or a later command would surprise its owner by signing it
+		}
+		return err
+	})
+	if errors.Is(err, errUnpublished) {
+		return result, outcome, nil
+	} else if err != nil {
+		return result, outcome, recordAdvice(err, s.keyFile)
+	}
+	if s.view = session; session.Adopted > 0 {
+		s.notef("Took back %s that the mesh held and this key's record lacked. Was it restored from a backup?", count(session.Adopted, "vote"))
+	}
+	if !result.Bundle.Empty() {
+		outcome, err = s.svc.Import(ctx, result.Bundle.Encode())
+	}
+	if errors.Is(err, wire.ErrReplayed) || errors.Is(err, wire.ErrOlder) {
+		err = nil // the log got there first
+	}
+	return result, outcome, withNext(err, "the signatures are kept, and the next 'qmesh approve' sends them again")
+}

@@ -1,0 +1,60 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"path/filepath"
+	"testing"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
+	"qmesh/internal/core/chain/chaintest"
+	"qmesh/internal/core/signer"
+	"qmesh/internal/device/api"
+	"qmesh/internal/people/adminkey"
+)
+
+// A ledgerService is a device with nothing but a ledger.
+type ledgerService struct {
+	api.Service
+	*chain.Ledger
+}
+
+func (l ledgerService) Export(context.Context, api.What) ([]byte, error) {
+	return l.Snapshot().Encode(), nil
+}
+
+func (l ledgerService) Import(_ context.Context, data []byte) (api.Outcome, error) {
+	b, err := chain.DecodeBundle(data)
+	if err == nil {
+		_, err = l.Add(b)
+	}
+	return api.Outcome{}, err
+}
+
+func TestABadSignatureNeverLeavesASitting(t *testing.T) {
+	org := chaintest.New(chaintest.Spec{Seed: 1, Admins: 3, Devices: chaintest.Clinics(2, 3)})
+	device, name := ledgerService{Ledger: org.Ledger()}, chaintest.AdminName(1)
+	keyFile := filepath.Join(t.TempDir(), name)
+	_, err := device.Add(chain.Bundle{Records: []chain.Record{org.Vote(chaintest.Child(org.Head, org.Remove("clinic-1-device-1")).Entry, org.Admins[0])}})
+	if err := errors.Join(err, adminkey.Write(keyFile, name, chaintest.Key(1, name))); err != nil {
+		t.Fatal(err)
+	}
+	s, err := newApp(Env{}).sit(t.Context(), device, keyFile)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := s.key.Update(s.log, func(r *signer.Record) error {
+		r.Orders = []chain.Order{{Keys: []wire.Key{org.Key("clinic-2-device-1")}, Sigs: []chain.Signature{{Admin: s.key.Public()}}}}
+		return nil
+	}); err != nil {
+		t.Fatal(err)
+	}
+	result, _, err := s.sign(t.Context(), decision{approve: s.allWaiting()}, signer.Options{})
+	if err != nil || len(result.Bundle.Orders) != 1 || len(result.Bundle.Records) != 1 || !device.Nodes()[0].Saved {
+		t.Fatalf("sent %d orders and %d votes: %v", len(result.Bundle.Orders), len(result.Bundle.Records), err)
+	}
+	if record, err := s.key.Record(s.log); err != nil || len(record.Votes) != 1 || len(record.Orders) != 2 {
+		t.Errorf("the record is not that of one round: %v", err)
+	}
+}

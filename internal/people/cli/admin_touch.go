@@ -1,0 +1,101 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"qmesh/internal/base/wire"
+)
+
+// linkPatience allows for two round trips over a satellite.
+const linkPatience = 1500 * time.Millisecond
+
+// linked is false if the device has no link, as when it was removed itself and never told.
+// The links of a device that awaits admission count only if they honour its pass.
+func (s *sitting) linked(ctx context.Context) bool {
+	if w, err := s.svc.Introduce(ctx, nil); err == nil && w.Waiting {
+		return w.Syncs
+	}
+	status, err := s.svc.Status(ctx)
+	return err != nil || len(status.Links) > 0
+}
+
+// anyLinkAnswers asks the device's neighbours now, because a link outlasts its uplink by many seconds.
+func (s *sitting) anyLinkAnswers(ctx context.Context) bool {
+	status, err := s.svc.Status(ctx)
+	if err != nil {
+		return false
+	}
+	if !status.Member && !status.Removed { // nobody answers it, whatever they think of its pass
+		return s.linked(ctx)
+	}
+	keys := make([]wire.Key, len(status.Links))
+	for i, link := range status.Links {
+		keys[i] = link.Key
+	}
+	const asked = 8
+	keys = keys[:min(len(keys), asked)]
+	ctx, cancel := context.WithTimeout(ctx, linkPatience)
+	defer cancel()
+	answers := make(chan int, len(keys))
+	for _, key := range keys {
+		go func() {
+			answered, _ := s.svc.Answering(ctx, []wire.Key{key}) // a failure is silence
+			answers <- len(answered)
+		}()
+	}
+	for range keys {
+		if <-answers > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// lacksNews says why the device is known to be out of touch, without asking any other.
+// Sole means that it is the only voucher, so that no entry is accepted without it.
+func (s *sitting) lacksNews(ctx context.Context) (sole bool, err error) {
+	status, err := s.svc.Status(ctx)
+	switch {
+	case err != nil:
+	case slices.Equal(s.ledger.Roster().Authority().Vouchers, []wire.Key{status.Key}):
+		return true, nil
+	case !s.connected():
+		err = errors.New("no daemon is running here")
+	case status.Heard > status.Position || status.CatchUp != nil:
+		err = errors.New("this device is still catching up")
+	}
+	return false, err
+}
+
+// inTouch says why the device may lack what waits elsewhere.
+func (s *sitting) inTouch(ctx context.Context) error {
+	sole, err := s.lacksNews(ctx)
+	if err == nil && !sole && !s.anyLinkAnswers(ctx) {
+		err = errors.New("no other device answers")
+	}
+	return err
+}
+
+// upToDate says why the device may lack accepted entries, and otherwise reads it
+// again. Every seal takes a quorum of vouchers, so one that is in touch with a quorum hears of each.
+func (s *sitting) upToDate(ctx context.Context) error {
+	sole, err := s.lacksNews(ctx)
+	if sole || err != nil {
+		return err
+	}
+	a := s.ledger.Roster().Authority().Sealing()
+	answered, err := s.svc.Answering(ctx, slices.DeleteFunc(slices.Clone(a.Vouchers), s.ledger.Barred))
+	if err != nil {
+		return err
+	} else if len(answered) < a.Q() {
+		return fmt.Errorf("only %d of the %d vouchers answer this device", len(answered), len(a.Vouchers))
+	}
+	if _, err := s.lacksNews(ctx); err != nil {
+		return err
+	}
+	return s.refresh(ctx)
+}

@@ -1,0 +1,199 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/crypto/acme"
+
+	"qmesh/internal/base/wait"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
+	"qmesh/internal/core/signer"
+	"qmesh/internal/device/api"
+	"qmesh/internal/people/desk"
+)
+
+// packagedSigner is where the Debian package puts the browser's signer.
+const packagedSigner = "/usr/share/qmesh/signer"
+
+type deskOptions struct {
+	url, listen, cert, certKey, acme, signer, notify string
+	afresh, install                                  bool
+}
+
+func (a *app) deskCommand() *cobra.Command {
+	var o deskOptions
+	cmd := &cobra.Command{
+		Use:   "desk ADMIN",
+		Short: "Serve the page on which one admin approves from a phone",
+		Long: `Serves one admin's approval page until interrupted. The first run prints a link, and
+the browser that opens it makes the admin's key, which never leaves that browser.
+
+Whoever controls this machine, the page's domain or its certificate could capture
+that key. So none of them may serve a second admin, and that is refused.`,
+		Example: `  qmesh desk admin3 --url https://approve.example.org --acme --install --notify https://ntfy.sh
+  qmesh desk admin3 --url http://localhost:8700`,
+		Args: operands("ADMIN"),
+		RunE: func(cmd *cobra.Command, args []string) error { return a.openDesk(cmd, args[0], o) },
+	}
+	cmd.Flags().StringVar(&o.url, "url", "", "the page's `ADDRESS`: https and a name, or http://localhost:PORT")
+	cmd.Flags().StringVar(&o.listen, "listen", "", "serve on `ADDR:PORT` (default: the port of --url)")
+	cmd.Flags().StringVar(&o.acme, "acme", "", "get and renew the certificate from the authority at `URL`, and accept its terms")
+	cmd.Flags().Lookup("acme").NoOptDefVal = acme.LetsEncryptURL
+	cmd.Flags().StringVar(&o.cert, "cert", "", "the certificate chain's PEM `FILE`")
+	cmd.Flags().StringVar(&o.certKey, "cert-key", "", "the PEM `FILE` of the certificate's key")
+	cmd.Flags().StringVar(&o.signer, "signer", "", "the `DIR` that packaging/signer.sh made, if it is not installed")
+	cmd.Flags().BoolVar(&o.afresh, "new-browser", false, "shut out the paired browser, and print a link for another")
+	cmd.Flags().BoolVar(&o.install, "install", false, "have the packaged service run this desk, from now on")
+	cmd.Flags().StringVar(&o.notify, "notify", "", "with --install, notify the admin by a new secret topic at the ntfy server `URL`")
+	require(cmd, "url")
+	cmd.MarkFlagsMutuallyExclusive("acme", "cert")
+	return cmd
+}
+
+// openDesk does what must not wait for the daemon, and what needs root, which it then gives up.
+func (a *app) openDesk(cmd *cobra.Command, admin string, o deskOptions) error {
+	site, err := desk.NewSite(o.url)
+	if err != nil {
+		return withNext(err, "check --url")
+	}
+	if o.install {
+		return a.installDesk(cmd.Context(), site, admin, o)
+	} else if o.notify != "" {
+		return usagef("--notify needs --install; without the service, give 'qmesh up' --notify and --notify-link")
+	}
+	l, listening := listenDesk(cmd.Context(), site, o.listen)
+	if listening == nil {
+		defer l.Close()
+	}
+	if err := becomeOwner(a.state); err != nil {
+		return err
+	}
+	if o.afresh {
+		if err := desk.ShutOut(a.state, admin); err != nil {
+			return err
+		}
+		if errors.Is(listening, syscall.EADDRINUSE) && desk.Admin(a.state) == "" {
+			a.notef("The port is in use, so this starts no desk. The one that runs has taken up the link below.")
+			return a.showLink(site, admin)
+		}
+	}
+	if listening != nil {
+		return withNext(listening, "give a free address with --listen")
+	}
+	if err := a.useCertificate(site, o); err != nil {
+		return err
+	}
+	return a.onDaemon(func(ctx context.Context, svc api.Service, _ []string) error {
+		return a.serveDesk(ctx, svc, l, desk.Config{Admin: admin, Site: site, Dir: a.state, Signer: o.signer, Afresh: o.afresh})
+	})(cmd, nil)
+}
+
+func (a *app) useCertificate(site *desk.Site, o deskOptions) error {
+	switch {
+	case site.Local():
+	case o.acme != "":
+		site.UseACME(o.acme, a.state)
+	case o.cert == "" || o.certKey == "":
+		return usagef("https needs --acme, or --cert and --cert-key")
+	default:
+		site.UseFiles(o.cert, o.certKey)
+	}
+	return nil
+}
+
+func deskAddress(site *desk.Site, listen string) string {
+	return cmp.Or(listen, ":"+cmp.Or(site.URL.Port(), site.URL.Scheme))
+}
+
+func listenDesk(ctx context.Context, site *desk.Site, listen string) (net.Listener, error) {
+	if site.Local() {
+		return listenHTTP(ctx, deskAddress(site, listen))
+	}
+	return new(net.ListenConfig).Listen(ctx, "tcp", deskAddress(site, listen))
+}
+
+func findSigner(given string) (string, error) {
+	program, _ := os.Executable() // without it, only the other places are tried
+	places := []string{given}
+	if given == "" {
+		places = []string{filepath.Join(filepath.Dir(program), "qmesh-signer"), packagedSigner}
+	}
+	if found := slices.IndexFunc(places, desk.HasSigner); found >= 0 {
+		return places[found], nil
+	}
+	return "", withNext(errors.New("the browser's signer is not installed"), "run 'packaging/signer.sh %s' in qmesh's source", places[0])
+}
+
+func (a *app) serveDesk(ctx context.Context, svc api.Service, l net.Listener, cfg desk.Config) (err error) {
+	if cfg.Signer, err = findSigner(cfg.Signer); err != nil {
+		return err
+	}
+	cfg.Device = deskDevice{svc, a}
+	cfg.Paired = func(r desk.Request) {
+		a.notef("A browser has made the key %s. Another admin enrols it by giving this line to 'qmesh admin add':", r.Desk.Admin.Short())
+		a.printf("%s", r)
+	}
+	d, err := desk.Serve(ctx, l, cfg)
+	if errors.Is(err, desk.ErrCertificate) {
+		return withNext(err, "use --acme with port 443 open, or give --cert and --cert-key current files that the owner of %s can read", a.state)
+	} else if err != nil {
+		return err
+	}
+	defer d.Close()
+	if err := a.showLink(cfg.Site, cfg.Admin); err != nil {
+		return err
+	}
+	for said := ""; wait.For(ctx, time.Second) == nil; {
+		if trouble := cfg.Site.Trouble(); trouble != nil && trouble.Error() != said {
+			said = trouble.Error()
+			a.notef("Warning: %s.", said)
+		}
+	}
+	return nil
+}
+
+func (a *app) showLink(site *desk.Site, admin string) error {
+	link, err := desk.Link(a.state, site)
+	if err != nil {
+		return err
+	}
+	a.printf("%s", link)
+	if _, shown := terminal(a.Stdout); !shown || !strings.Contains(link, "#") {
+		return nil
+	}
+	a.notef("Open that link on the phone of %s, and nowhere else. It works once.", admin)
+	return a.emit(link, qrOptions{draw: true})
+}
+
+// A deskDevice is a daemon as a desk sees it.
+type deskDevice struct {
+	api.Service
+	app *app
+}
+
+func (d deskDevice) Verifier() api.Service { return &receiptChecker{Service: d.Service} }
+
+// Holds runs the checks that "qmesh approve" does, for an admin who has signed nothing.
+func (d deskDevice) Holds(ctx context.Context, l *chain.Ledger) (map[string]string, error) {
+	s := &sitting{app: d.app, svc: d.Service, ledger: l, log: l.Scope().Log}
+	s.view = signer.Admin{Key: wire.KeyFromSeed([32]byte{}), Record: &signer.Record{Log: s.log}}.Begin(l)
+	holds := map[string]string{}
+	for _, item := range s.view.Survey().Waiting {
+		holds[item.ID] = ""
+		if err := s.checkVouchers(ctx, item, false); err != nil {
+			holds[item.ID] = failureLine(err)
+		}
+	}
+	return holds, ctx.Err()
+}

@@ -1,0 +1,57 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"qmesh/internal/core/roster"
+)
+
+const expiresHelp = "end their access at `WHEN`: the start of a day such as 2027-03-01, a time such as '2027-03-01 18:00', a time from now such as 14d or 8h, or never"
+
+// parseExpiry reads when access ends. A date with no zone is in that of now. Empty text gives 0.
+func parseExpiry(text string, now time.Time) (roster.Expiry, error) {
+	switch strings.ToLower(text) {
+	case "":
+		return 0, nil
+	case "never":
+		return roster.Never, nil
+	}
+	when, err := parseWhen(text, now)
+	switch {
+	case err != nil:
+		return 0, fmt.Errorf("expiry %.40q: %w", text, err)
+	case when.Before(now):
+		return 0, fmt.Errorf("expiry %.40q is past: it is now %s", text, now.Format("2006-01-02 15:04 MST"))
+	}
+	return roster.Expiry(when.Unix()), nil
+}
+
+func parseWhen(text string, now time.Time) (time.Time, error) {
+	for _, layout := range []string{time.DateOnly, "2006-01-02 15:04", "2006-01-02T15:04", time.DateTime, "2006-01-02T15:04:05", time.RFC3339} {
+		if when, err := time.ParseInLocation(layout, text, now.Location()); err == nil {
+			return when, nil
+		}
+	}
+	if count, ok := strings.CutSuffix(text, "d"); ok {
+		if days, err := strconv.ParseUint(count, 10, 16); err == nil {
+			return now.Add(time.Duration(days) * 24 * time.Hour), nil
+		}
+	}
+	if wait, err := time.ParseDuration(text); err == nil {
+		return now.Add(wait), nil
+	}
+	return now, errors.New("write a date as YEAR-MONTH-DAY, such as 2027-03-01, a time from now such as 14d or 8h, or never")
+}
+
+// firstExpiry is parseExpiry for a new device, for which never needs no saying.
+func firstExpiry(text string, now time.Time) (roster.Expiry, error) {
+	expires, err := parseExpiry(text, now)
+	if expires == roster.Never {
+		return 0, nil
+	}
+	return expires, err
+}

@@ -1,0 +1,120 @@
+package cli
+
+import (
+	"encoding/json"
+	"flag"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/rogpeppe/go-internal/testscript"
+
+	"qmesh/internal/proof/builds"
+)
+
+var makeFixture = flag.String("make-fixture", "", "write testdata/fixture/`NAME`, with the release of that name or else with this version")
+
+const fixtures = "testdata/fixture"
+
+// TestFixtures carries on with the files that each earlier version wrote.
+func TestFixtures(t *testing.T) {
+	t.Parallel()
+	if *makeFixture != "" {
+		writeFixture(t, *makeFixture)
+	}
+	for _, release := range builds.Releases {
+		if !wrote(release.Commit, "gateway") {
+			t.Errorf("the release %s has no fixture", release.Commit)
+		}
+	}
+	gateways, _ := filepath.Glob(filepath.Join(fixtures, "*", "gateway"))
+	for _, gateway := range gateways {
+		dir := filepath.Dir(gateway)
+		version := filepath.Base(dir)
+		t.Run(version, func(t *testing.T) {
+			t.Parallel()
+			params := scriptParams()
+			params.Files = []string{filepath.Join(fixtures, "use.txtar")}
+			if wrote(version, "withdrawn-order") {
+				params.Files = append(params.Files, filepath.Join(fixtures, "use-withdrawal.txtar"))
+			}
+			params.Cmds["includes"] = includesJSON
+			params.Condition = func(c string) (bool, error) { return wrote(version, strings.TrimPrefix(c, "wrote:")), nil }
+			params.Setup = func(env *testscript.Env) error {
+				if err := copyPrivately(env.WorkDir, dir); err != nil {
+					return err
+				}
+				return setUpScript(env)
+			}
+			testscript.Run(t, params)
+		})
+	}
+}
+
+func wrote(version, file string) bool {
+	_, err := os.Stat(filepath.Join(fixtures, version, file))
+	return err == nil
+}
+
+func writeFixture(t *testing.T, version string) {
+	t.Run("make", func(t *testing.T) { // it returns when the script, a parallel subtest, has ended
+		params := scriptParams()
+		params.Files = []string{filepath.Join(fixtures, "make.txtar")}
+		params.Condition = func(string) (format1 bool, _ error) { return version == builds.First.Commit, nil }
+		params.Cmds["keep"] = func(ts *testscript.TestScript, _ bool, args []string) {
+			ts.Check(os.CopyFS(filepath.Join(fixtures, version), os.DirFS(ts.MkAbs(args[0])))) // which replaces nothing
+		}
+		if i := slices.IndexFunc(builds.Releases, func(r builds.Release) bool { return r.Commit == version }); i >= 0 {
+			params.Setup = setUpWith(filepath.Dir(builds.Releases[i].Build(t, "qmesh")))
+		}
+		testscript.Run(t, params)
+	})
+}
+
+// includes FILE checks that the last output has every value of a JSON file, in the same place, but for its wording.
+func includesJSON(ts *testscript.TestScript, _ bool, args []string) {
+	var was, is any
+	ts.Check(json.Unmarshal([]byte(ts.ReadFile(args[0])), &was))
+	ts.Check(json.Unmarshal([]byte(ts.ReadFile("stdout")), &is))
+	now := leaves("", is)
+	for place, value := range leaves("", was) {
+		if wording := strings.Contains(place, ".text."); !wording && now[place] != value {
+			ts.Fatalf("%s was %v, and is %v", place, value, now[place])
+		}
+	}
+}
+
+func leaves(place string, value any) map[string]any {
+	found := map[string]any{}
+	switch value := value.(type) {
+	case map[string]any:
+		for key, part := range value {
+			maps.Copy(found, leaves(place+"."+key, part))
+		}
+	case []any:
+		for i, part := range value {
+			maps.Copy(found, leaves(fmt.Sprint(place, ".", i), part))
+		}
+	default:
+		found[place] = value
+	}
+	return found
+}
+
+// copyPrivately restores the modes that git does not keep.
+func copyPrivately(to, from string) error {
+	if err := os.CopyFS(to, os.DirFS(from)); err != nil {
+		return err
+	}
+	return fs.WalkDir(os.DirFS(from), ".", func(name string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		return os.Chmod(filepath.Join(to, name), 0o600)
+	})
+}

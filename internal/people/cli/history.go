@@ -1,0 +1,105 @@
+package cli
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"io"
+	"runtime"
+
+	"golang.org/x/sync/errgroup"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/account"
+	"qmesh/internal/core/chain"
+	"qmesh/internal/core/roster"
+	"qmesh/internal/device/api"
+	"qmesh/internal/device/daemon"
+)
+
+// decodeEach decodes a history's records on all processors, and hands each to take with its index.
+func decodeEach(h *chain.HistoryReader, take func(int, chain.Record) error) (err error) {
+	const share = 128
+	var workers errgroup.Group
+	workers.SetLimit(runtime.GOMAXPROCS(0))
+	for start := 0; start < h.Count; start += share {
+		records := make([][]byte, min(share, h.Count-start))
+		for i := range records {
+			if records[i], err = h.Next(); err != nil {
+				return cmp.Or(workers.Wait(), err)
+			}
+		}
+		workers.Go(func() error {
+			for i, data := range records {
+				r, err := wire.Decode[chain.Record](data)
+				if err == nil {
+					err = take(start+i, r)
+				}
+				if err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	return workers.Wait()
+}
+
+// decodeHistory is chain.DecodeBundle, on all processors if data is a sound history.
+func decodeHistory(data []byte) (chain.Bundle, error) {
+	if h, err := chain.ReadHistory(bytes.NewReader(data), len(data)); err == nil {
+		b := h.Bundle
+		b.Past = make([]chain.Record, h.Count)
+		if decodeEach(h, func(i int, r chain.Record) error { b.Past[i] = r; return nil }) == nil {
+			return b, nil
+		}
+	}
+	return chain.DecodeBundle(data)
+}
+
+// wholeLog returns what svc.Log would, but does the work here. A daemon keeps
+// its heap so small that it would spend most of the time collecting garbage.
+func wholeLog(ctx context.Context, svc api.Service) (entries []api.Entry, err error) {
+	err = svc.Stream(ctx, api.History, func(file io.Reader, size int) error {
+		h, err := chain.ReadHistory(file, size)
+		if err == nil {
+			entries, err = describeHistory(ctx, svc, h)
+		}
+		return err
+	})
+	return entries, err
+}
+
+func describeHistory(ctx context.Context, svc api.Service, h *chain.HistoryReader) ([]api.Entry, error) {
+	c := h.Bundle.Checkpoint
+	assembly := roster.Assemble(c.Manifest, nil)
+	if _, err := assembly.Add(c.Parts...); err != nil {
+		return nil, err
+	}
+	members, err := assembly.Roster()
+	if err != nil {
+		return nil, err
+	}
+	narrator, err := loadNarrator(ctx, svc, members, c.Predecessors())
+	if err != nil {
+		return nil, err
+	}
+	judges, entries := c.Mandates(), make([]api.Entry, h.Count+1)
+	describe := func(i int, r chain.Record) (err error) {
+		entries[i], err = narrator.Describe(r, judges[r.Entry.Header.Admins])
+		return err
+	}
+	return entries, cmp.Or(decodeEach(h, describe), describe(h.Count, *c.Head))
+}
+
+func loadNarrator(ctx context.Context, svc api.Service, members *roster.Roster, past chain.Succession) (daemon.Narrator, error) {
+	data, err := svc.Export(ctx, api.Notes)
+	if err != nil {
+		return daemon.Narrator{}, err
+	}
+	notes, err := account.Import(data)
+	if err != nil {
+		return daemon.Narrator{}, err
+	}
+	return daemon.NewNarrator(members, past, notes)
+}

@@ -1,0 +1,136 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
+	"qmesh/internal/core/policy"
+	"qmesh/internal/core/roster"
+	"qmesh/internal/device/api"
+	"qmesh/internal/device/daemon"
+	"qmesh/internal/device/tunnel/phone"
+)
+
+// phoneOptions say how phones' configurations are made and shown.
+type phoneOptions struct {
+	endpoint      string
+	outside, text bool
+	code          qrOptions
+	// chosen holds each gateway's endpoint.
+	chosen map[wire.Key]string
+}
+
+func (a *app) phoneShowCommand() *cobra.Command {
+	o := phoneOptions{chosen: map[wire.Key]string{}}
+	var dir string
+	cmd := &cobra.Command{
+		Use:   "show {FILE... | DEVICE}",
+		Short: "Draw the QR code of an enrolled phone",
+		Long: `Draw the configuration of an enrolled phone as a QR code for the WireGuard app.
+The code holds the phone's private key, as FILE does. Delete FILE after the scan.
+It names the gateway's address on its own LAN, for use on the clinic's Wi-Fi.
+
+Given a phone's name instead, print the settings to change in the app after the
+phone has moved to another gateway, or a route or an address range is added.`,
+		Example: `  qmesh phone show clinic-a-phone-3.phone
+  qmesh phone show clinic-a-phone-3.phone --text > wg0.conf
+  qmesh phone show phones/*.phone --png-dir codes`,
+		Args: operands("FILE..."),
+		RunE: a.onDevice(func(ctx context.Context, svc api.Service, args []string) error {
+			if len(args) > 1 && dir == "" {
+				return usagef("several phones need --png-dir")
+			}
+			l, err := daemon.LoadLedger(ctx, svc)
+			if err == nil && dir != "" {
+				err = a.makeDir(dir)
+			}
+			if err != nil {
+				return err
+			}
+			if len(args) == 1 && dir == "" {
+				return a.showPhone(ctx, svc, l, args[0], o)
+			}
+			failed := 0
+			for _, arg := range args {
+				o.code.png = filepath.Join(dir, strings.TrimSuffix(filepath.Base(arg), ".phone")+".png")
+				if err := a.showPhone(ctx, svc, l, arg, o); err != nil {
+					a.notef("%s: %v", arg, err)
+					failed++
+				}
+			}
+			if failed > 0 {
+				return fmt.Errorf("%d of %d phones have no code", failed, len(args))
+			}
+			return nil
+		}),
+	}
+	cmd.Flags().StringVar(&o.endpoint, "endpoint", "", "the `HOST:PORT` at which the phone reaches its gateway (default: its address on its LAN)")
+	cmd.Flags().BoolVar(&o.outside, "outside", false, "use the address that the gateway announces to other sites, for a phone away from the clinic")
+	cmd.Flags().BoolVar(&o.text, "text", false, "print the configuration file instead")
+	cmd.Flags().StringVar(&dir, "png-dir", "", "write each QR code to NAME.png in a `DIR`ectory")
+	o.code.pngFlag(cmd)
+	cmd.MarkFlagsMutuallyExclusive("endpoint", "outside")
+	cmd.MarkFlagsMutuallyExclusive("png-dir", "png")
+	return cmd
+}
+
+// showPhone shows the whole configuration of the phone whose key is in a file, or else that of a named phone's peer.
+func (a *app) showPhone(ctx context.Context, svc api.Service, l *chain.Ledger, arg string, o phoneOptions) error {
+	r := l.Roster()
+	var m *roster.Member
+	key, err := a.readPhoneKey(arg)
+	if device := strings.TrimSuffix(arg, ".phone"); errors.Is(err, fs.ErrNotExist) && policy.Candidates(r, device) != nil {
+		m, err = a.findDevice(r, device)
+	} else if err == nil {
+		m, _ = r.ByTunnel(wire.TunnelKey(key.PublicKey().Bytes()))
+	}
+	switch {
+	case err != nil:
+		return err
+	case m == nil || l.Barred(m.Key):
+		return withNext(errors.New("this phone is not a member: it still waits for approval, or was removed"), "see 'qmesh pending'")
+	case !m.Phone():
+		return fmt.Errorf("%s runs qmesh, and needs no settings", m.Name)
+	}
+	endpoint, err := a.gatewayEndpoint(ctx, svc, r, m.Via, o)
+	if err != nil {
+		return err
+	}
+	var config string
+	if key == nil {
+		a.notef("Without the phone's key there is no QR code. Edit the tunnel in the app, and give its peer these settings.")
+		o.code = qrOptions{}
+		config, err = phone.Peer(r, m, endpoint)
+	} else {
+		o.code.draw = !o.text
+		config, err = phone.Config(r, key, endpoint)
+	}
+	if err != nil {
+		return err
+	}
+	return a.emit(config, o.code)
+}
+
+func (a *app) gatewayEndpoint(ctx context.Context, svc api.Service, r *roster.Roster, gateway wire.Key, o phoneOptions) (string, error) {
+	if known := cmp.Or(o.endpoint, o.chosen[gateway]); known != "" {
+		return known, nil
+	}
+	endpoints, err := svc.Endpoints(ctx, gateway.String())
+	ranked := phone.Rank(endpoints.Announced, endpoints.Own, o.outside)
+	if len(ranked) == 0 {
+		return "", withNext(errors.Join(errors.New("the gateway's address is not known here"), err), "pass --endpoint HOST:PORT")
+	}
+	if o.chosen[gateway] = ranked[0]; len(ranked) > 1 {
+		a.notef("Phones will look for %s at %s. It also has %s: --endpoint chooses another.", r.Label(gateway), ranked[0], strings.Join(ranked[1:], ", "))
+	}
+	return ranked[0], nil
+}

@@ -1,0 +1,50 @@
+package cli
+
+import (
+	"encoding/base64"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/rogpeppe/go-internal/testscript"
+
+	"qmesh/internal/base/store"
+	"qmesh/internal/proof/builds"
+)
+
+func TestUpgradeFromTheFirstRelease(t *testing.T) {
+	besideRelease(t, builds.First, "qmesh1", "testdata/upgrade.txtar", "testdata/mixed-links.txtar")
+}
+
+func TestUpgradeFromTheSecondRelease(t *testing.T) {
+	besideRelease(t, builds.Second, "qmesh2", "testdata/upgrade-2.txtar")
+}
+
+// besideRelease gives a release's program a name, for scripts that run its real daemons beside this one's.
+func besideRelease(t *testing.T, release builds.Release, name string, scripts ...string) {
+	t.Parallel()
+	dir := t.TempDir()
+	if err := os.Rename(release.Build(t, "qmesh"), filepath.Join(dir, name)); err != nil {
+		t.Fatal(err)
+	}
+	params := scriptParams()
+	params.Files = scripts
+	params.Cmds["tunnelkey"] = writeTunnelKey
+	params.Setup = setUpWith(dir)
+	testscript.Run(t, params)
+}
+
+// setUpWith puts the programs in a folder first.
+func setUpWith(dir string) func(*testscript.Env) error {
+	return func(env *testscript.Env) error {
+		env.Setenv("PATH", dir+string(os.PathListSeparator)+env.Getenv("PATH"))
+		return setUpScript(env)
+	}
+}
+
+// tunnelkey DIR FILE writes a device's WireGuard key as a phone's file.
+func writeTunnelKey(ts *testscript.TestScript, _ bool, args []string) {
+	id, err := store.LoadIdentity(ts.MkAbs(args[0]))
+	ts.Check(err)
+	ts.Check(os.WriteFile(ts.MkAbs(args[1]), []byte(base64.StdEncoding.EncodeToString(id.TunnelSeed[:])+"\n"), 0o600))
+}

@@ -1,0 +1,96 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"qmesh/internal/base/lists"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/reports"
+	"qmesh/internal/core/signer"
+	"qmesh/internal/device/api"
+)
+
+func (a *app) reportCommand() *cobra.Command {
+	var reason string
+	cmd := &cobra.Command{
+		Use:   "report DEVICE",
+		Short: "Ask the admins to remove a device that is lost or stolen",
+		Long: fmt.Sprintf(`Asks the admins to remove a device, and prints the report's id. Any member can run
+it, with no admin key, and on Linux without sudo. It blocks nothing by itself. It
+stays open, and the admins' webhooks repeat it, until the device is removed or an
+admin dismisses it. A member may have %d open at once.`, reports.Quota),
+		Example:           `  qmesh report reception-phone --reason "taken from the front desk"`,
+		Args:              operands("DEVICE"),
+		ValidArgsFunction: a.completeDevices,
+		RunE: a.onDeviceOrAsGuest(func(ctx context.Context, svc api.Service, args []string) error {
+			r, err := svc.Report(ctx, api.ReportQuery{Device: args[0], Reason: reason})
+			if err != nil {
+				return err
+			}
+			s, err := svc.Status(ctx)
+			if err != nil {
+				return err
+			}
+			return a.showFiled(api.Filed{Report: r, Linked: len(s.Links) > 0}, s.Running)
+		}, func(ctx context.Context, r api.Reception, args []string) error {
+			filed, err := r.Report(ctx, api.ReportQuery{Device: args[0], Reason: reason})
+			if err != nil {
+				return err
+			}
+			return a.showFiled(filed, true)
+		}),
+	}
+	cmd.Flags().StringVar(&reason, "reason", "", fmt.Sprintf("what happened, as `TEXT` of up to %d bytes", reports.MaxReason))
+	return a.withJSON(cmd)
+}
+
+func (a *app) showFiled(f api.Filed, running bool) error {
+	a.notef("Reported %s (key %s). It keeps its access until the admins act.", f.Report.Device, f.Report.Key.Short())
+	a.notef("%s", reportAdvice(running, f.Linked))
+	return report(a, f.Report, func() { a.printf("%s", f.Report.ID) })
+}
+
+// reportAdvice never says that an admin has heard, since no device can know that.
+func reportAdvice(running, linked bool) string {
+	switch {
+	case !running:
+		return "WARNING: no daemon is running here, so the report goes nowhere until one does. Phone an admin."
+	case !linked:
+		return "WARNING: this device is in touch with no other, so the report goes nowhere until it is. Phone an admin."
+	}
+	return "It is on its way to the admins. Phone one as well if you hear nothing soon, or if this site's internet is down."
+}
+
+func (a *app) printReports(open []api.Report) {
+	for _, r := range open {
+		a.printf("%s  report: %s asks for the removal of %s (key %s)", r.ID, r.Reporter, r.Device, r.Key.Short())
+		if r.Reason != "" {
+			a.printf("    It says: %q", r.Reason)
+		}
+		a.printf("    Made at %s, by its own clock.", r.Time.Local().Format(time.DateTime))
+		a.printf("    Next: qmesh approve %s to remove the device, or qmesh reject %[1]s for a false alarm", r.ID)
+		a.printf("")
+	}
+}
+
+// openReports lists none for a daemon of an earlier release, so that its admin can still sign.
+func openReports(ctx context.Context, svc api.Service) ([]api.Report, error) {
+	open, err := svc.Reports(ctx)
+	if errors.Is(err, wire.ErrNeedsUpgrade) {
+		err = nil
+	}
+	return orEmpty(open), err
+}
+
+// removalsFirst puts what waits in the order in which to show it.
+func removalsFirst(sit signer.Situation) signer.Situation {
+	removes := func(item signer.Item) bool { return len(item.Change().Remove) > 0 }
+	sit.Waiting = append(orEmpty(lists.Filter(sit.Waiting, removes)), slices.DeleteFunc(slices.Clone(sit.Waiting), removes)...)
+	return sit
+}

@@ -1,0 +1,170 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/netip"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/roster"
+	"qmesh/internal/device/api"
+	"qmesh/internal/device/daemon"
+	"qmesh/internal/people/adminkey"
+)
+
+const endpointHelp = "a `HOST:PORT` at which others can reach this device; repeatable"
+
+func (a *app) initCommand() *cobra.Command {
+	var (
+		o     daemon.InitOptions
+		files []string
+	)
+	cmd := &cobra.Command{
+		Use:   "init --admin A.pub [--admin ...] --name DEVICE --network NET --endpoint HOST:PORT",
+		Short: "Start a log, with this device as its first voucher",
+		Long: `Starts an organisation's log. Run it once, on an always-on machine that others
+can reach. First have each admin run "qmesh keygen" and send you the .pub file.`,
+		Example: `  qmesh init --admin admin1.pub --admin admin2.pub --admin admin3.pub \
+      --name clinic-a-gateway --network clinic-a --endpoint 192.0.2.7:41820`,
+		Args: operands(),
+		RunE: func(*cobra.Command, []string) (err error) {
+			if o.Admins, err = readAdmins(files); err != nil {
+				return err
+			}
+			n := len(o.Admins)
+			if o.Quorum == 0 {
+				a.notef("A change will need %d of the %s.", n/2+1, count(n, "admin"))
+			} else if o.Quorum <= n/2 || o.Quorum > n {
+				return usagef("--quorum must be a majority of the %s, from %d to %d", count(n, "admin"), n/2+1, n)
+			}
+			log, err := daemon.Init(a.state, o)
+			if err != nil {
+				return occupied(err)
+			}
+			a.notef("Started a log in %s. Run 'qmesh up', then 'qmesh invite'.", a.state)
+			started := struct {
+				Log wire.Hash `json:"log"`
+			}{log}
+			return report(a, started, func() { a.printf("%s", log) })
+		},
+	}
+	f := cmd.Flags()
+	f.StringArrayVar(&files, "admin", nil, "an admin's public key `FILE`; repeatable")
+	f.StringVar(&o.Name, "name", "", "name this device `DEVICE`")
+	f.StringVar(&o.Network, "network", "", "put this device in network `NET`")
+	f.StringArrayVar(&o.Endpoints, "endpoint", nil, endpointHelp)
+	f.IntVar(&o.Quorum, "quorum", 0, "a change needs `K` admins (default: a simple majority)")
+	f.DurationVar(&o.Lease, "lease", roster.DefaultLease, "how long a cut-off device keeps all its tunnels")
+	f.TextVar(&o.Range, "range", netip.Prefix{}, "take overlay addresses from `PREFIX`, if the default clashes with a LAN")
+	f.StringVar(&o.Suffix, "suffix", "", "end mesh names in `DOMAIN`")
+	require(cmd, "admin", "name", "network", "endpoint")
+	return a.withJSON(cmd)
+}
+
+func readAdmins(files []string) ([]roster.Admin, error) {
+	var admins []roster.Admin
+	for i, file := range files {
+		pub, err := adminkey.ReadPublic(file)
+		if err != nil {
+			return nil, err
+		}
+		if err := roster.CheckName(pub.Name); err != nil {
+			return nil, withNext(fmt.Errorf("%s: %w", file, err), "end the file's line with the admin's name")
+		}
+		for j, other := range admins {
+			if other.Key == pub.Key || other.Name == pub.Name {
+				return nil, withNext(fmt.Errorf("%s and %s hold the same key or name", files[j], files[i]), "give each admin once")
+			}
+		}
+		admins = append(admins, roster.Admin{Key: pub.Key, Name: pub.Name})
+	}
+	return admins, nil
+}
+
+func occupied(err error) error {
+	if errors.Is(err, fs.ErrExist) {
+		return withNext(err, "see it with 'qmesh status', or choose another --state")
+	}
+	return err
+}
+
+func (a *app) inviteCommand() *cobra.Command {
+	return a.withJSON(&cobra.Command{
+		Use:   "invite",
+		Short: "Print an invitation for new devices",
+		Long: `Prints one line that tells a new device which log to trust and where to find
+it. It is reusable and grants nothing, but send it by a path that you trust: a
+device believes the invitation that it is given.`,
+		Example: "  qmesh invite > invitation.txt",
+		Args:    operands(),
+		RunE: a.onDevice(func(ctx context.Context, svc api.Service, _ []string) error {
+			line, err := svc.Invite(ctx)
+			if err != nil {
+				return err
+			}
+			invitation := struct {
+				Invitation string `json:"invitation"`
+			}{line}
+			return report(a, invitation, func() { a.printf("%s", line) })
+		}),
+	})
+}
+
+func (a *app) joinCommand() *cobra.Command {
+	var (
+		name      string
+		endpoints []string
+	)
+	cmd := &cobra.Command{
+		Use:   "join INVITATION --name DEVICE",
+		Short: "Make this device's keys, and print a request for the admins",
+		Long: `Makes this device's keys and prints a one-line request, which holds no secret.
+Send it to an admin for "qmesh add". Running it again prints the same request.
+INVITATION is the line from "qmesh invite", a file that holds it, or - for
+standard input.`,
+		Example: `  qmesh join invitation.txt --name clinic-a-laptop > request.txt
+  qmesh join invitation.txt --name clinic-b-gateway --endpoint 198.51.100.4:41820`,
+		Args: operands("INVITATION..."),
+		RunE: func(_ *cobra.Command, args []string) error {
+			invitation, err := a.readInvitation(args)
+			if err != nil {
+				return err
+			}
+			r, err := daemon.Join(a.state, invitation, name, endpoints)
+			if err != nil {
+				return occupied(err)
+			}
+			a.notef("%s has key %s, for log %s. Send the request to an admin, and run 'qmesh up'.", r.Name, r.Key.Short(), r.Log.Short())
+			request := struct {
+				Request string   `json:"request"`
+				Key     wire.Key `json:"key"`
+			}{r.String(), r.Key}
+			return report(a, request, func() { a.printf("%s", request.Request) })
+		},
+	}
+	cmd.Flags().StringVar(&name, "name", "", "name this device `DEVICE`")
+	cmd.Flags().StringArrayVar(&endpoints, "endpoint", nil, endpointHelp)
+	require(cmd, "name")
+	return a.withJSON(cmd)
+}
+
+// readInvitation takes several arguments because a shell splits a wrapped line.
+func (a *app) readInvitation(args []string) (string, error) {
+	tokens := pastedInvitations(strings.Join(args, " "))
+	if len(tokens) == 0 && len(args) == 1 {
+		text, err := a.readText(args[0])
+		if err != nil {
+			return "", withNext(err, "give the line from 'qmesh invite', or a file that holds it")
+		}
+		tokens = pastedInvitations(text)
+	}
+	if len(tokens) != 1 {
+		return "", withNext(fmt.Errorf("found %s", count(len(tokens), "invitation")), "give one line from 'qmesh invite'")
+	}
+	return tokens[0], nil
+}

@@ -1,0 +1,253 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"qmesh/internal/device/api"
+)
+
+func (a *app) statusCommand() *cobra.Command {
+	var sites bool
+	cmd := &cobra.Command{
+		Use:   "status",
+		Short: "Show this device's membership, lease and links",
+		Long: `Shows this device's view: its address, the accepted entry, the time left on its
+lease, and anything that needs a person. It also works while the daemon is down.
+Other users of a Linux machine see only why their connections are refused, if they are.`,
+		Example: `  qmesh status
+  qmesh status --sites
+  qmesh status --json`,
+		Args: operands(),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			err := a.onDevice(func(ctx context.Context, svc api.Service, _ []string) error {
+				s, err := svc.Status(ctx)
+				if err != nil {
+					return err
+				}
+				s.Convicted = orEmpty(s.Convicted)
+				return report(a, s, func() {
+					a.printStatus(&s)
+					if sites {
+						a.printSites(s.Sites)
+					}
+				})
+			})(cmd, args)
+			if n, told := a.noticeInstead(cmd.Context(), err, api.WhyQuery{}); told {
+				return report(a, n.Notice, func() { a.printNotice(n.Notice) })
+			}
+			return err
+		},
+	}
+	cmd.Flags().BoolVar(&sites, "sites", false, "also list each site, and on a voucher how it is doing")
+	return a.withJSON(cmd)
+}
+
+func (a *app) printNotice(n api.Notice) {
+	t := newTable(a.Stdout)
+	t.row("device", n.Name)
+	if n.Member {
+		t.row("lease", strings.ToUpper(n.Lease))
+	}
+	t.row("warning", n.Warnings[0])
+	t.flush()
+	a.notef("The daemon's owner sees more, as with sudo.")
+}
+
+func (a *app) printStatus(s *api.Status) {
+	t := newTable(a.Stdout)
+	t.row("device", fmt.Sprintf("%s (%s), key %s", s.Name, standing(s), s.Key.Short()))
+	if s.Member {
+		t.row("address", fmt.Sprintf("%s in %s", s.Address, someOf(s.Networks, 5)))
+	}
+	if s.Running {
+		t.row("daemon", "running on "+s.Listen.String())
+	} else {
+		t.row("daemon", "not running; start it with 'qmesh up'")
+	}
+	if len(s.Admins) == 0 {
+		t.row("log", s.Log.String()+", not held yet")
+	} else {
+		printLogStatus(t, s)
+	}
+	if s.Running && len(s.Links) == 0 {
+		t.row("link", "none")
+	}
+	for _, link := range s.Links[:min(len(s.Links), shownLinks)] {
+		t.row("link", link.Device+", "+link.Path)
+	}
+	if more := len(s.Links) - shownLinks; more > 0 {
+		t.row("link", fmt.Sprintf("and %d more", more))
+	}
+	for _, warning := range s.Warnings {
+		t.row("warning", warning)
+	}
+	t.flush()
+}
+
+const shownLinks = 8
+
+func printLogStatus(t *table, s *api.Status) {
+	head := fmt.Sprintf("%s at position %d, head %s", s.Log, s.Position, s.Head.Short())
+	if s.Frozen {
+		head += ", FROZEN" // a warning says why
+	}
+	t.row("log", head)
+	if c := s.CatchUp; c != nil {
+		t.row("catching up", fmt.Sprintf("to position %d: %s, %d of %d", c.Target, c.Stage, c.Done, c.Total))
+	}
+	if s.Saved > s.Position {
+		t.row("saved", fmt.Sprintf("up to position %d, waiting for the vouchers' seal", s.Saved))
+	}
+	if len(s.Reported) > 0 {
+		t.row("REPORTED", someOf(s.Reported, 5)+", to be removed; see 'qmesh pending'")
+	}
+	if len(s.Removing) > 0 {
+		t.row("REMOVAL", someOf(s.Removing, 5)+", waiting for more admins; see 'qmesh pending'")
+	}
+	if s.Waiting > 0 {
+		t.row("waiting", count(s.Waiting, "change")+"; see 'qmesh pending'")
+	}
+	if len(s.Quarantined) > 0 {
+		t.row("quarantine", someOf(s.Quarantined, 5)+"; see 'qmesh pending'")
+	}
+	if len(s.Barred) > 0 {
+		t.row("cut off", someOf(s.Barred, 5)+", ahead of the log")
+	}
+	if s.Member {
+		t.row("lease", leaseInWords(s))
+	}
+	th := s.Thresholds
+	t.row("members", count(s.Members, "device"))
+	t.row("admins", fmt.Sprintf("%d of %d must sign: %s", th.K, len(s.Admins), someOf(s.Admins, 12)))
+	t.row("vouchers", fmt.Sprintf("%d; a seal needs %d and a lease %d; %d may lie", th.V, th.Q, th.M, th.Liars))
+}
+
+func standing(s *api.Status) string {
+	switch {
+	case s.Removed:
+		return "REMOVED"
+	case s.Voucher:
+		return "voucher"
+	case s.Member:
+		return "member"
+	case len(s.Links) > 0:
+		return "waiting for the admins to add it"
+	default:
+		return "not known to be added, as it is in touch with no other device"
+	}
+}
+
+func leaseInWords(s *api.Status) string {
+	switch {
+	case s.Lease == api.LeaseValid:
+		return fmt.Sprintf("valid for %s of %s", span(s.LeaseLeft), span(s.LeaseLength))
+	case !s.Running:
+		return "lapsed, as the daemon is not running"
+	case s.Voucher:
+		return "LAPSED: it lets its own members in, and forwards nothing"
+	default:
+		return "LAPSED: it refuses every connection but those with its own networks' vouchers, until it renews"
+	}
+}
+
+func (a *app) printSites(sites []api.Site) {
+	a.printf("")
+	t := newTable(a.Stdout, "SITE", "VOUCHER", "DEVICES", "UP", "LAST HEARD", "LEASES END WITHIN", "RELEASE", "HEALTH")
+	for _, site := range sites {
+		heard, left, up, health := "-", "-", "-", cmp.Or(site.Health, "-")
+		if site.Up != nil {
+			up = fmt.Sprint(*site.Up)
+		}
+		if site.Why != "" {
+			health += ": " + site.Why
+		}
+		if site.Heard != nil {
+			heard = span(*site.Heard) + " ago"
+		}
+		if site.LeaseLeft != nil {
+			left = span(*site.LeaseLeft)
+		}
+		t.row(site.Network, cmp.Or(site.Voucher, "none"), fmt.Sprint(site.Devices), up, heard, left, cmp.Or(site.Release, "-"), health)
+	}
+	t.flush()
+}
+
+// span writes seconds to two units, rounded down, as in "47h58m".
+func span(seconds float64) string {
+	d := time.Duration(max(0, seconds)) * time.Second
+	if d < time.Hour {
+		return d.String()
+	}
+	if d%time.Hour < time.Minute {
+		return fmt.Sprintf("%dh", d/time.Hour)
+	}
+	return fmt.Sprintf("%dh%dm", d/time.Hour, d%time.Hour/time.Minute)
+}
+
+func (a *app) devicesCommand() *cobra.Command {
+	var network, tag string
+	cmd := &cobra.Command{
+		Use:   "devices",
+		Short: "List the current members",
+		Long:  "Lists the members at this device's accepted entry, less any that an order has cut off.",
+		Example: `  qmesh devices
+  qmesh devices --network clinic-a --json`,
+		Args: operands(),
+		RunE: a.onDevice(func(ctx context.Context, svc api.Service, _ []string) error {
+			devices, err := svc.Devices(ctx)
+			if err != nil {
+				return err
+			}
+			if len(devices) == 0 {
+				a.notef("This device holds no log until the admins add it. See 'qmesh status'.")
+			}
+			devices = slices.DeleteFunc(orEmpty(devices), func(d api.Device) bool {
+				return (network != "" && !slices.Contains(d.Networks, network)) || (tag != "" && !slices.Contains(d.Tags, tag))
+			})
+			return report(a, devices, func() { a.printDevices(devices) })
+		}),
+	}
+	cmd.Flags().StringVar(&network, "network", "", "only the members of network `NET`")
+	cmd.Flags().StringVar(&tag, "tag", "", "only the members with `TAG`")
+	return a.withJSON(cmd)
+}
+
+func (a *app) printDevices(devices []api.Device) {
+	t := newTable(a.Stdout, "NAME", "ADDRESS", "KEY", "NETWORKS", "NOTES")
+	for _, d := range devices {
+		var notes []string
+		if d.Quarantined {
+			notes = append(notes, "in quarantine")
+		}
+		if d.Expired {
+			notes = append(notes, "expired")
+		} else if !d.Expires.IsZero() {
+			notes = append(notes, "until "+d.Expires.Local().Format("2006-01-02 15:04 MST"))
+		}
+		if d.Voucher {
+			notes = append(notes, "voucher")
+		}
+		if d.Via != "" {
+			notes = append(notes, "phone via "+d.Via)
+		}
+		for _, tag := range d.Tags {
+			notes = append(notes, "tag:"+tag)
+		}
+		for _, route := range d.Routes {
+			note := "routes " + route.String()
+			if i := slices.IndexFunc(d.Aliases, func(a api.Alias) bool { return a.Subnet == route }); i >= 0 {
+				note += " as " + d.Aliases[i].Range.String()
+			}
+			notes = append(notes, note)
+		}
+		t.row(d.Name, d.Address.String(), d.Key.Short(), someOf(d.Networks, 3), strings.Join(notes, ", "))
+	}
+	t.flush()
+}

@@ -1,0 +1,220 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/netip"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/net/netutil"
+
+	"qmesh/internal/base/quiet"
+	"qmesh/internal/device/api"
+	"qmesh/internal/device/daemon"
+	"qmesh/internal/device/notify"
+	"qmesh/internal/device/tunnel"
+	"qmesh/internal/network/transport"
+	"qmesh/internal/people/metrics"
+)
+
+type upFlags struct {
+	config            daemon.Config
+	listen, metrics   string
+	forwards, exposes []string
+	hooks, links      []string
+	level             slog.Level
+}
+
+func (a *app) upCommand() *cobra.Command {
+	var u upFlags
+	cmd := &cobra.Command{
+		Use:   "up",
+		Short: "Run the daemon in the foreground",
+		Long: `Runs this device until interrupted, and logs to standard error. A device that
+the admins have not added yet waits for them.
+
+It makes a TUN interface, which needs root or CAP_NET_ADMIN. With --userspace it
+needs neither, and programs use --forward, --expose and --socks5 instead.`,
+		Example: `  sudo qmesh up
+  qmesh up --userspace --forward tcp/127.0.0.1:8080=clinic-a-archive:80
+  qmesh up --userspace --expose tcp/80=127.0.0.1:8000 --socks5 127.0.0.1:1080`,
+		Args: operands(),
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if err := u.parse(); err != nil {
+				return usageError{err}
+			}
+			return a.up(cmd.Context(), &u)
+		},
+	}
+	f, t := cmd.Flags(), &u.config.Tunnel
+	f.StringVar(&u.listen, "listen", "", fmt.Sprintf("listen on `ADDR:PORT` (default: the endpoint's port, or %d)", transport.DefaultPort))
+	f.StringArrayVar(&u.config.Endpoints, "endpoint", nil, endpointHelp+"; replaces those given to init or join")
+	f.BoolVar(&t.Userspace, "userspace", false, "use no TUN interface, and need no root")
+	f.StringArrayVar(&u.forwards, "forward", nil, "carry a local port into the mesh: `PROTO/LOCAL:PORT=DEVICE:PORT`; repeatable")
+	f.StringArrayVar(&u.exposes, "expose", nil, "carry a mesh port out to a host: `PROTO/PORT=HOST:PORT`; repeatable")
+	f.StringVar(&t.Socks5, "socks5", "", "serve a SOCKS5 proxy into the mesh on `ADDR:PORT`")
+	f.StringVar(&t.DNS, "dns", "", "also answer mesh names on `ADDR:PORT`")
+	f.StringVar(&t.Interface, "interface", "", "call the TUN interface `NAME` (default qmesh0)")
+	f.IntVar(&t.MTU, "mtu", 0, "the tunnels' MTU in `BYTES` (default 1280)")
+	f.StringVar(&u.metrics, "metrics", "", "serve Prometheus metrics on `ADDR:PORT`")
+	f.StringArrayVar(&u.hooks, "notify", nil, "POST what needs an admin to `URL`, until it is settled; repeatable")
+	f.StringArrayVar(&u.links, "notify-link", nil, "have notifications open the page at `URL`; one for each --notify, in order")
+	f.DurationVar(&u.config.NotifyEvery, "notify-every", notify.DefaultEvery, "time before a report or a removal is first posted again")
+	f.TextVar(&u.level, "log-level", slog.LevelInfo, "log at `LEVEL` and above: debug, info, warn or error")
+	f.BoolVar(&a.json, "json", false, "log in JSON")
+	return cmd
+}
+
+func (u *upFlags) parse() (err error) {
+	if u.listen != "" {
+		if strings.HasPrefix(u.listen, ":") {
+			u.listen = "[::]" + u.listen
+		}
+		if u.config.Listen, err = netip.ParseAddrPort(u.listen); err != nil {
+			return fmt.Errorf("cannot read --listen %.80q: write it like 0.0.0.0:%d", u.listen, transport.DefaultPort)
+		}
+	}
+	if u.config.Hooks, err = u.webhooks(); err != nil {
+		return err
+	}
+	if u.config.Tunnel.Forwards, err = parseAll(u.forwards, tunnel.ParseForward); err != nil {
+		return err
+	}
+	u.config.Tunnel.Exposes, err = parseAll(u.exposes, tunnel.ParseExpose)
+	return err
+}
+
+func (u *upFlags) webhooks() (hooks []notify.Hook, err error) {
+	switch {
+	case u.config.NotifyEvery <= 0:
+		return nil, errors.New("--notify-every must be more than 0")
+	case len(u.links) == 0:
+		u.links = make([]string, len(u.hooks))
+	case len(u.links) != len(u.hooks):
+		return nil, errors.New(`give one --notify-link for each --notify, or "" for one that has no page`)
+	}
+	for i, target := range u.hooks {
+		hook, err := notify.NewHook(target, u.links[i])
+		if err != nil {
+			return nil, err
+		}
+		hooks = append(hooks, hook)
+	}
+	return hooks, nil
+}
+
+func parseAll[T any](texts []string, parse func(string) (T, error)) (all []T, err error) {
+	for _, text := range texts {
+		v, err := parse(text)
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, v)
+	}
+	return all, nil
+}
+
+func (a *app) up(ctx context.Context, u *upFlags) (err error) {
+	options := &slog.HandlerOptions{Level: u.level}
+	var format slog.Handler = slog.NewTextHandler(a.Stderr, options)
+	if a.json {
+		format = slog.NewJSONHandler(a.Stderr, options)
+	}
+	logs := quiet.New(format)
+	defer logs.Flush()
+
+	config := u.config
+	config.Dir, config.Logger, config.Abandon = a.state, slog.New(logs), ctx.Done()
+	config.Version = currentVersion()
+	hooks, err := deskHooks(a.state)
+	if config.Hooks = append(config.Hooks, hooks...); err != nil { // care must not stop for this
+		config.Logger.Error("the desk's admin will not be notified", "cause", failureLine(err))
+	}
+	if a.Configure != nil {
+		a.Configure(&config)
+	}
+	d, err := daemon.Start(config)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, d.Close()) }()
+	if u.metrics != "" {
+		stop, err := serveMetrics(ctx, u, metrics.Handler(d), config.Logger)
+		if err != nil {
+			return err
+		}
+		defer stop()
+	}
+	if s, err := d.Status(ctx); err == nil {
+		config.Logger.Info("running", "device", s.Name, "standing", standing(&s), "listen", s.Listen, "version", currentVersion())
+	}
+	select {
+	case <-ctx.Done():
+		return nil
+	case <-d.Done():
+		return d.Err()
+	}
+}
+
+// serveMetrics waits for an address that the machine does not have yet, as its mesh address is until it is admitted.
+func serveMetrics(ctx context.Context, u *upFlags, h http.Handler, logger *slog.Logger) (stop func(), err error) {
+	l, err := listenHTTP(ctx, u.metrics)
+	if err == nil {
+		return serveHTTP(l, h), nil
+	}
+	if !errors.Is(err, syscall.EADDRNOTAVAIL) || u.config.Tunnel.Userspace {
+		return nil, err
+	}
+	logger.Warn("metrics wait until this machine has their address", "address", u.metrics)
+	ctx, stop = context.WithCancel(ctx)
+	go func() {
+		for ; ctx.Err() == nil; time.Sleep(time.Second) {
+			if l, err := listenHTTP(ctx, u.metrics); err == nil {
+				context.AfterFunc(ctx, serveHTTP(l, h))
+				return
+			}
+		}
+	}()
+	return stop, nil
+}
+
+// listenHTTP takes an address with no host to mean loopback, not every interface.
+func listenHTTP(ctx context.Context, addr string) (net.Listener, error) {
+	if strings.HasPrefix(addr, ":") {
+		addr = "127.0.0.1" + addr
+	}
+	l, err := new(net.ListenConfig).Listen(ctx, "tcp", addr)
+	return l, withNext(err, "give a free address, like 127.0.0.1:9747")
+}
+
+// serveHTTP serves until stop is called, with bounds on what a client can hold.
+func serveHTTP(l net.Listener, h http.Handler) (stop func()) {
+	const maxConnections = 64
+	server := &http.Server{Handler: h, ReadTimeout: 10 * time.Second, WriteTimeout: time.Minute, MaxHeaderBytes: 32 << 10}
+	go func() { _ = server.Serve(netutil.LimitListener(l, maxConnections)) }() // it ends only by stop
+	return func() { _ = server.Close() }
+}
+
+func (a *app) metricsCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:     "metrics",
+		Short:   "Print Prometheus metrics once",
+		Long:    `Prints what "qmesh up --metrics ADDR:PORT" serves, for a textfile collector.`,
+		Example: "  qmesh metrics > qmesh.prom",
+		Args:    operands(),
+		RunE: a.onDevice(func(ctx context.Context, svc api.Service, _ []string) error {
+			s, err := svc.Status(ctx)
+			if err == nil {
+				_, err = a.Stdout.Write(metrics.Format(&s))
+			}
+			return err
+		}),
+	}
+}

@@ -1,0 +1,73 @@
+package console
+
+import (
+	"net/http/httptest"
+	"testing"
+
+	"github.com/chromedp/chromedp"
+
+	"qmesh/internal/people/console/browser"
+)
+
+func open(t testing.TB, c *coop) (tab *browser.Tab, url string) {
+	server := httptest.NewServer(Handler(c, token))
+	t.Cleanup(server.Close)
+	return browser.Open(t), server.URL
+}
+
+func TestEveryPageAt9800Devices(t *testing.T) {
+	t.Parallel()
+	tab, url := open(t, new(coop))
+	tab.Go(url + "/#token=" + token)
+	tab.See("9,800", "3 of 5 signed", "✓ admin3", "clinic-140-gateway", "Leases end within\nclinic-17", "not answering", "? of 70", "41 of 70", "0.3.0")
+	tab.Shoot("overview")
+
+	tab.Click("Devices")
+	tab.See("1 to 100 of 9,800 devices")
+	tab.Shoot("devices")
+	tab.Click("Next")
+	tab.See("101 to 200 of 9,800 devices")
+	tab.Do(chromedp.SendKeys("#search", "clinic-140 Voucher"))
+	tab.See("1 to 1 of 1 device", "100.64.139.1")
+
+	tab.Click("Removals")
+	tab.See("phone-25000", "cut off at 9,660 of 9,800 devices", "clinic-88", "Their leases end by")
+	tab.Shoot("removals")
+
+	tab.Click("History")
+	tab.See("25,000\t\n\nremove phone-25000")
+	tab.Shoot("history")
+	tab.Click("Older")
+	tab.See("24,950", "24,901")
+}
+
+func TestThePageSaysWhenSomethingIsWrong(t *testing.T) {
+	t.Parallel()
+	c := new(coop)
+	tab, url := open(t, c)
+	tab.Go(url)
+	tab.See("open the whole link")
+
+	c.frozen.Store(true)
+	tab.Go("about:blank")
+	tab.Do(chromedp.EmulateViewport(420, 900))
+	tab.Go(url + "/#token=" + token)
+	tab.See("The log is frozen. There is proof against admin4", markup) // as text
+	tab.Shoot("frozen")
+	if address := browser.Read(tab, chromedp.Location()); address != url+"/#overview" {
+		t.Errorf("the address bar shows %s", address)
+	}
+
+	c.down.Store(true)
+	tab.See("Not up to date: the daemon is not running")
+}
+
+func BenchmarkLoad9800Devices(b *testing.B) {
+	tab, url := open(b, new(coop))
+	tab.Go(url + "/#token=" + token)
+	tab.Click("Devices")
+	for b.Loop() {
+		tab.Do(chromedp.Reload())
+		tab.See("1 to 100 of 9,800 devices")
+	}
+}

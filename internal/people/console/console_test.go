@@ -1,0 +1,124 @@
+package console
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/netip"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/signer"
+	"qmesh/internal/device/api"
+)
+
+const (
+	token  = "0123456789abcdef"
+	markup = `<img src=x onerror="document.title='run'">`
+)
+
+// coop is a made-up device in an organisation of 140 sites and 9,800 devices.
+type coop struct{ frozen, down atomic.Bool }
+
+var admins = strings.Fields("admin1 admin2 admin3 admin4 admin5 admin6 admin7 admin8 admin9")
+
+func (c *coop) Status(context.Context) (api.Status, error) {
+	if c.down.Load() {
+		return api.Status{}, api.ErrNotRunning
+	}
+	s := api.Status{
+		Name: "clinic-1-gateway", Member: true, Position: 25_000, Head: wire.Digest("test", 25_000), Members: 9800, Waiting: 1, Admins: admins,
+		Lease: api.LeaseValid, LeaseLeft: 171_000, LeaseLength: 172_800, Thresholds: api.Thresholds{K: 5, V: 140, Q: 74},
+	}
+	for i := 1; i <= 140; i++ {
+		site := api.Site{
+			Network: fmt.Sprint("clinic-", i), Voucher: fmt.Sprintf("clinic-%d-gateway", i), Devices: 70,
+			Health: "ok", Up: new(40 + i%30), Release: "0.3.0", Heard: new(float64(40 + i%20)), LeaseLeft: new(172_800.0),
+		}
+		if silence, dark := map[int]float64{17: 150_000, 88: 61_000}[i]; dark {
+			site.Health, site.Why, site.Up, site.Heard, site.LeaseLeft = "dark", "not answering", nil, &silence, new(172_800-silence)
+		}
+		s.Sites = append(s.Sites, site)
+	}
+	if s.Frozen = c.frozen.Load(); s.Frozen {
+		s.Convicted, s.Warnings = admins[3:4], []string{markup}
+	}
+	return s, nil
+}
+
+func (*coop) Devices(context.Context) (all []api.Device, _ error) {
+	for i := range 9800 {
+		network := fmt.Sprint("clinic-", i/70+1)
+		d := api.Device{
+			Name: fmt.Sprintf("%s-laptop-%d", network, i%70), Networks: []string{network}, Key: wire.Key(wire.Digest("test", i)),
+			Address: netip.AddrFrom4([4]byte{100, 64, byte(i / 70), byte(i%70 + 1)}),
+		}
+		if d.Voucher = i%70 == 0; d.Voucher {
+			d.Name = network + "-gateway"
+		} else if i%3 == 0 {
+			d.Tags = []string{"clinician"}
+		}
+		all = append(all, d)
+	}
+	return all, nil
+}
+
+func (*coop) Log(_ context.Context, q api.LogQuery) (page []api.Entry, _ error) {
+	for p := q.From; p <= 25_000 && len(page) < q.Limit; p++ {
+		name := fmt.Sprint("phone-", p)
+		change := api.Change{Text: []string{"add " + name + " to clinic-7"}}
+		if p%10 == 0 {
+			change = api.Change{Text: []string{"remove " + name}, Removed: []string{name}}
+		}
+		page = append(page, api.Entry{Position: p, Hash: wire.Digest("test", p), Signers: admins[p%5:][:5], Changes: []api.Change{change}})
+	}
+	return page, nil
+}
+
+func (c *coop) Receipts(ctx context.Context, device string) (api.Receipts, error) {
+	r := api.Receipts{Device: device, Unheard: []string{"clinic-17", "clinic-88"}, LeasesEnd: time.Now().Add(31 * time.Hour)}
+	all, err := c.Devices(ctx)
+	for _, d := range all {
+		if d.Networks[0] == r.Unheard[0] || d.Networks[0] == r.Unheard[1] {
+			r.Missing = append(r.Missing, d.Name)
+		} else {
+			r.Signed = append(r.Signed, d.Name)
+		}
+	}
+	return r, err
+}
+
+func (*coop) Waiting(context.Context) (signer.Situation, error) {
+	return signer.Situation{Waiting: []signer.Item{{
+		ID: "5d41402abc4b", Summary: "remove clinic-7-phone-2", Stage: signer.Waiting, Signed: admins[:3], Needs: 5, Next: "qmesh approve 5d41402abc4b",
+	}}}, nil
+}
+
+func TestOnlyTheLinksHolderGetsData(t *testing.T) {
+	for name, c := range map[string]struct {
+		method, url, token string
+		want               int
+	}{
+		"the holder":          {"GET", "http://127.0.0.1:81/data/status", token, http.StatusOK},
+		"through ssh":         {"GET", "http://localhost:8080/data/status", token, http.StatusOK},
+		"over IPv6":           {"GET", "http://[::1]:81/data/status", token, http.StatusOK},
+		"another user":        {"GET", "http://127.0.0.1:81/data/status", "", http.StatusUnauthorized},
+		"a wrong guess":       {"GET", "http://127.0.0.1:81/data/devices", token[1:], http.StatusUnauthorized},
+		"a rebound name":      {"GET", "http://rebound.test:81/data/status", token, http.StatusMisdirectedRequest},
+		"a look-alike's page": {"GET", "http://127.0.0.1.rebound.test/", "", http.StatusMisdirectedRequest},
+		"a write":             {"POST", "http://127.0.0.1:81/data/status", token, http.StatusMethodNotAllowed},
+		"a bad position":      {"GET", "http://127.0.0.1:81/data/log?from=-1", token, http.StatusUnprocessableEntity},
+	} {
+		r := httptest.NewRequestWithContext(t.Context(), c.method, c.url, nil)
+		r.Header.Set("Authorization", "Bearer "+c.token)
+		w := httptest.NewRecorder()
+		Handler(new(coop), token).ServeHTTP(w, r)
+		if leaked := strings.Contains(w.Body.String(), "clinic"); w.Code != c.want || leaked != (c.want == http.StatusOK) {
+			t.Errorf("%s: got %d, with data: %v; want %d", name, w.Code, leaked, c.want)
+		}
+	}
+}

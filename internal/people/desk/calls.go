@@ -1,0 +1,143 @@
+package desk
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+	"time"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/device/api"
+)
+
+// Limits on what a browser sends.
+const (
+	maxSmall  = 4 << 10
+	maxSigned = 32 << 20
+)
+
+type (
+	call func(w http.ResponseWriter, r *http.Request) error
+	// An adminCall answers a browser that has shown the token of a key.
+	adminCall func(w http.ResponseWriter, r *http.Request, admin wire.Key) error
+)
+
+func (d *Desk) routeCalls() {
+	d.mux.Handle("GET /api/hello", d.handle(d.hello))
+	d.mux.Handle("POST /api/pair", d.handle(d.pair))
+	d.mux.Handle("GET /api/vault", d.handle(d.forBrowser(d.openVault)))
+	d.mux.Handle("POST /api/vault", d.handle(d.forBrowser(d.keep)))
+	for pattern, c := range map[string]adminCall{"GET /api/state": d.state, "GET /api/snapshot": d.snapshot} {
+		d.mux.Handle(pattern, d.handle(d.forBrowser(d.ifEnrolled(c))))
+	}
+}
+
+var errUnknown = errors.New("this browser is not paired with this desk; open the whole link that 'qmesh desk' printed")
+
+func tokenOf(r *http.Request) string {
+	return strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer ")
+}
+
+func (d *Desk) handle(c call) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Cache-Control", "no-store")
+		switch err := c(w, r); {
+		case errors.Is(err, errUnknown):
+			http.Error(w, err.Error(), http.StatusUnauthorized)
+		case errors.Is(err, errNotEnrolled):
+			http.Error(w, err.Error(), http.StatusForbidden)
+		case errors.Is(err, errOvertaken), errors.Is(err, errRefused):
+			http.Error(w, err.Error(), http.StatusConflict)
+		case errors.Is(err, api.ErrNotRunning), errors.Is(err, api.ErrSilent):
+			http.Error(w, "the mesh is not running on your desk's machine; tell your IT lead", http.StatusServiceUnavailable)
+		case err != nil:
+			http.Error(w, err.Error(), http.StatusUnprocessableEntity)
+		}
+	}
+}
+
+func (d *Desk) forBrowser(c adminCall) call {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		request, ok := d.pairingDir.admits(tokenOf(r))
+		if !ok {
+			return errUnknown
+		}
+		return c(w, r, request.Desk.Admin)
+	}
+}
+
+func (d *Desk) ifEnrolled(c adminCall) adminCall {
+	return func(w http.ResponseWriter, r *http.Request, admin wire.Key) error {
+		if err := d.serves(r.Context(), admin); err != nil {
+			return err
+		}
+		return c(w, r, admin)
+	}
+}
+
+// unlessHeld sends data, unless the browser has it.
+func unlessHeld(w http.ResponseWriter, r *http.Request, data []byte, err error) error {
+	if err == nil {
+		w.Header().Set("ETag", fmt.Sprintf(`"%x"`, sha256.Sum256(data)))
+		w.Header().Set("Content-Type", "application/octet-stream")
+		http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(data))
+	}
+	return err
+}
+
+func answer[T any](w http.ResponseWriter, v T, err error) error {
+	if err == nil {
+		w.Header().Set("Content-Type", "application/json")
+		_ = json.NewEncoder(w).Encode(v) // a browser that has gone needs no answer
+	}
+	return err
+}
+
+type greeting struct {
+	Admin string    `json:"admin"`
+	Log   wire.Hash `json:"log"`
+	// Request is empty until the browser is paired.
+	Request string `json:"request"`
+}
+
+func (d *Desk) hello(w http.ResponseWriter, r *http.Request) error {
+	g := greeting{Admin: d.cfg.Admin, Log: d.log}
+	if request, ok := d.pairingDir.admits(tokenOf(r)); ok {
+		g.Request = request.String()
+	} else if !d.pairingDir.invited(tokenOf(r)) {
+		return errUnknown
+	}
+	return answer(w, g, nil)
+}
+
+func (d *Desk) pair(w http.ResponseWriter, r *http.Request) error {
+	if !d.pairingDir.invited(tokenOf(r)) {
+		return errUnknown
+	}
+	var in struct {
+		Key   wire.Key `json:"key"`
+		Token string   `json:"token"`
+	}
+	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxSmall)).Decode(&in); err != nil {
+		return err
+	}
+	here, err := d.cfg.Site.describe(in.Key, d.device)
+	if err = errors.Join(err, in.Key.Check(), d.checkAlone(r.Context())); err != nil {
+		return err
+	}
+	request := Request{Log: d.log, Name: d.cfg.Admin, Desk: here}
+	if err := d.pairingDir.pair(request, in.Token); err != nil {
+		return err
+	}
+	d.cfg.Paired(request)
+	return answer(w, request.String(), nil)
+}
+
+func (d *Desk) snapshot(w http.ResponseWriter, r *http.Request, _ wire.Key) error {
+	data, err := d.cfg.Device.Export(r.Context(), api.Signing)
+	return unlessHeld(w, r, data, err)
+}

@@ -1,0 +1,138 @@
+package desk
+
+import (
+	"context"
+	"maps"
+	"sync"
+	"time"
+
+	"qmesh/internal/base/lists"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
+	"qmesh/internal/device/api"
+)
+
+// A probe asks the network something in the background, while a page wants to know, so that no state waits for it.
+type probe[T any] struct {
+	mu     sync.Mutex
+	value  *T
+	asked  time.Time
+	asking bool
+}
+
+// latest returns the last answer, or nil if there is none yet, and asks again if that is older than every.
+func (p *probe[T]) latest(every time.Duration, ask func(context.Context) (T, error)) *T {
+	const patience = time.Minute
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.asking || time.Since(p.asked) < every {
+		return p.value
+	}
+	if time.Since(p.asked) > 2*patience { // it is from an earlier visit
+		p.value = nil
+	}
+	p.asking = true
+	go func() {
+		ctx, cancel := context.WithTimeout(context.Background(), patience)
+		defer cancel()
+		value, err := ask(ctx)
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		if p.asking, p.asked = false, time.Now(); err == nil {
+			p.value = &value
+		}
+	}()
+	return p.value
+}
+
+type probes struct {
+	alone probe[bool]
+	holds probe[map[string]string]
+
+	mu       sync.Mutex
+	removals map[wire.Key]*removal
+}
+
+// alone asks the vouchers that the device is linked to, since a dead link takes many seconds to end by itself.
+// If those are silent, a few others tell whose fault that is.
+func (d *Desk) alone(status api.Status, l *chain.Ledger) bool {
+	const asked, longUnheard = 4, 10 // seconds
+	r := l.Roster()
+	elsewhere := func(key wire.Key) bool {
+		self, isMember := r.Member(status.Key)
+		other, ok := r.Member(key)
+		return isMember && ok && !self.Shares(other)
+	}
+	var linked []wire.Key
+	for _, link := range lists.Filter(status.Links, func(link api.Link) bool { return link.Voucher }) {
+		linked = append(linked, link.Key)
+	}
+	if far := lists.Filter(linked, elsewhere); far != nil {
+		linked = far
+	}
+	silent := d.probes.alone.latest(time.Second, func(ctx context.Context) (bool, error) {
+		for _, keys := range [][]wire.Key{linked, lists.Filter(lists.Without(r.Authority().Vouchers, linked), elsewhere)} {
+			if answered, err := d.cfg.Device.Answering(ctx, keys[:min(len(keys), asked)]); len(answered) > 0 || err != nil {
+				return false, err
+			}
+		}
+		return len(linked) > 0 || len(status.Links) == 0 && status.Members > 1, nil
+	})
+	return status.Unheard > longUnheard || silent != nil && *silent
+}
+
+// vet withholds approval of a change that concerns the vouchers until they have been asked.
+func (d *Desk) vet(c *card, l *chain.Ledger) {
+	hold, known := "", false
+	holds := d.probes.holds.latest(3*time.Second, func(ctx context.Context) (map[string]string, error) { return d.cfg.Device.Holds(ctx, l.Clone()) })
+	if holds != nil {
+		hold, known = (*holds)[c.ID]
+	}
+	if !known {
+		hold = "Your desk is still checking that the gateways answer"
+	}
+	if hold != "" {
+		c.Warnings, c.Approve = append([]string{hold}, c.Warnings...), nil
+	}
+}
+
+// A cutOff counts the receipts for a removal, and names the sites that have sent none.
+type cutOff struct {
+	Signed  int      `json:"signed"`
+	Total   int      `json:"total"`
+	Unheard []string `json:"unheard"`
+}
+
+type removal struct {
+	probe[cutOff]
+	verifier api.Service
+	// A page has wanted the count ever since began, and last at wanted.
+	began, wanted time.Time
+}
+
+// countingTakes is how long a site has to answer before an admin is told to phone it.
+const countingTakes = 5 * time.Second
+
+func (d *Desk) receipts(key wire.Key) *cutOff {
+	p := &d.probes
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	maps.DeleteFunc(p.removals, func(_ wire.Key, r *removal) bool { return time.Since(r.wanted) > time.Hour })
+	r := p.removals[key]
+	if r == nil {
+		r = &removal{verifier: d.cfg.Device.Verifier()}
+		p.removals[key] = r
+	}
+	if time.Since(r.wanted) > 2*countingTakes { // the daemon has stopped asking
+		r.began = time.Now()
+	}
+	r.wanted = time.Now()
+	counting := time.Since(r.began) < countingTakes
+	return r.latest(time.Second/2, func(ctx context.Context) (cutOff, error) {
+		got, err := r.verifier.Receipts(ctx, key.String())
+		if counting {
+			got.Unheard = nil
+		}
+		return cutOff{Signed: len(got.Signed), Total: len(got.Signed) + len(got.Missing), Unheard: got.Unheard}, err
+	})
+}

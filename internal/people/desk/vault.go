@@ -1,0 +1,125 @@
+package desk
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/http"
+	"os"
+
+	"qmesh/internal/base/store"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/reports"
+	"qmesh/internal/device/api"
+)
+
+const vaultVersion = 1
+
+// A vault is the one true copy of a key's vote record, whichever browsers hold the key.
+type vault struct {
+	Version int      `cbor:"1,keyasint" json:"-"`
+	Admin   wire.Key `cbor:"2,keyasint" json:"-"`
+	// Revision rises with each signing.
+	Revision uint64 `cbor:"3,keyasint" json:"revision"`
+	Record   []byte `cbor:"4,keyasint" json:"record"`
+	// Key is the locked key, and Token the hash of the token that its passkey gives. A key
+	// under a passphrase stays in its browser, since anyone could guess at it here.
+	Key   json.RawMessage `cbor:"5,keyasint,omitempty" json:"key,omitempty"`
+	Token wire.Hash       `cbor:"6,keyasint,omitzero" json:"-"`
+}
+
+// vault returns an empty one if there is none for the key.
+func (d pairingDir) vault(admin wire.Key) (vault, error) {
+	data, err := os.ReadFile(d.file(vaultFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return vault{}, nil
+	} else if err != nil {
+		return vault{}, err
+	}
+	v, err := wire.DecodeStored[vault]("this desk's vote record", data, vaultVersion)
+	if v.Admin != admin {
+		return vault{}, err
+	}
+	return v, err
+}
+
+func (d *Desk) openVault(w http.ResponseWriter, _ *http.Request, admin wire.Key) error {
+	v, err := d.pairingDir.vault(admin)
+	return answer(w, v, err)
+}
+
+// A deposit is the record after a signing, and what was signed. A browser sends it until it is answered.
+type deposit struct {
+	vault
+	PasskeyToken string   `json:"passkey_token"`
+	Bundle       []byte   `json:"bundle"`
+	Dismissals   [][]byte `json:"dismissals"`
+}
+
+var (
+	errOvertaken = errors.New("you signed in another browser meanwhile")
+	errRefused   = errors.New("the log has moved on")
+)
+
+// keep lets no signature go further until its record is on the disk. So those that were made from an
+// old record, which could be a second vote for one position, go nowhere.
+func (d *Desk) keep(w http.ResponseWriter, r *http.Request, admin wire.Key) error {
+	var in deposit
+	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxSigned)).Decode(&in); err != nil {
+		return err
+	}
+	if err := d.advance(admin, in); err != nil || len(in.Bundle)+len(in.Dismissals) == 0 {
+		return err
+	}
+	ctx := context.WithoutCancel(r.Context())
+	if err := d.serves(ctx, admin); err != nil {
+		return err
+	}
+	err := d.deliver(ctx, in)
+	if reason := wire.Reason(err); reason != "" && reason != api.ErrUnsaved {
+		return fmt.Errorf("%w (%w)", errRefused, err)
+	}
+	return err
+}
+
+func (d *Desk) advance(admin wire.Key, in deposit) error {
+	d.keeping.Lock()
+	defer d.keeping.Unlock()
+	v, err := d.pairingDir.vault(admin)
+	switch {
+	case err != nil:
+		return err
+	case in.Revision == v.Revision && bytes.Equal(in.Record, v.Record):
+		return nil
+	case in.Revision <= v.Revision:
+		return errOvertaken
+	case in.PasskeyToken != "":
+		v.Key, v.Token = in.Key, hashOf(in.PasskeyToken)
+	}
+	v.Version, v.Admin, v.Revision, v.Record = vaultVersion, admin, in.Revision, in.Record
+	return store.WriteFile(d.pairingDir.file(vaultFile), wire.Encode(v))
+}
+
+// unlessLate passes over a refusal of what the device has already, or no longer needs.
+func unlessLate(err error) error {
+	if errors.Is(err, wire.ErrReplayed) || errors.Is(err, wire.ErrOlder) {
+		return nil
+	}
+	return err
+}
+
+func (d *Desk) deliver(ctx context.Context, in deposit) (err error) {
+	if len(in.Bundle) > 0 {
+		_, err = d.cfg.Device.Import(ctx, in.Bundle)
+	}
+	for i := 0; unlessLate(err) == nil && i < len(in.Dismissals); i++ {
+		var dismissal reports.Dismissal
+		if dismissal, err = wire.Decode[reports.Dismissal](in.Dismissals[i]); err == nil {
+			err = d.cfg.Device.Dismiss(ctx, dismissal)
+		}
+	}
+	return unlessLate(err)
+}

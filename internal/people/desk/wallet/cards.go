@@ -1,0 +1,303 @@
+package wallet
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"qmesh/internal/base/lists"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/account"
+	"qmesh/internal/core/chain"
+	"qmesh/internal/core/roster"
+	"qmesh/internal/core/signer"
+)
+
+// A Card is one thing on the page, in a volunteer's words.
+type Card struct {
+	// Name stays the same from a device's report to its removal. ID is that of the change, if there is one yet.
+	Name  string `json:"name"`
+	ID    string `json:"id,omitempty"`
+	Title string `json:"title"`
+	// Device is set if the card is about removing just that.
+	Device *Device `json:"device,omitempty"`
+	// Urgent means a removal that has yet to bite, and Removed one that has.
+	Urgent  bool `json:"urgent,omitempty"`
+	Removed bool `json:"removed,omitempty"`
+	// Lines say what is signed, and Reasons are people's own words for why.
+	Lines    []string `json:"lines,omitempty"`
+	Reasons  []string `json:"reasons,omitempty"`
+	Warnings []string `json:"warnings,omitempty"`
+	Effects  []string `json:"effects,omitempty"`
+	// Signed of Needs admins count now, and Status says where that leaves it.
+	Signed int      `json:"signed"`
+	Needs  int      `json:"needs"`
+	Status []string `json:"status,omitempty"`
+	// Approve and Reject are nil if they are not on offer.
+	Approve *Tap `json:"approve,omitempty"`
+	Reject  *Tap `json:"reject,omitempty"`
+	// Routine means that "Approve all" covers it.
+	Routine bool `json:"routine,omitempty"`
+	// Vetted means that it should not be approved until the desk has asked the vouchers.
+	Vetted bool `json:"-"`
+}
+
+// A Report is a member's request to remove a device. Grounds is the reason that its removal would log.
+type Report struct {
+	Hash    wire.Hash
+	Device  wire.Key
+	Grounds string
+}
+
+// A Table lays out the cards for one admin and one ledger.
+type Table struct {
+	session *signer.Session
+	ledger  *chain.Ledger
+	admin   string
+	reports map[wire.Key][]Report
+	// Notes concern the whole log.
+	Notes []string
+	// Cards holds what waits: removals, with the newest report first, and then the rest.
+	Cards []Card
+}
+
+// Lay needs no secret. Reports are oldest first.
+func Lay(l *chain.Ledger, admin wire.Key, record []byte, reports []Report) (*Table, error) {
+	s, err := begin(l, shut(admin), record)
+	if err != nil {
+		return nil, err
+	}
+	t := &Table{session: s, ledger: l, admin: signer.AdminName(l.Roster().Authority(), admin), reports: map[wire.Key][]Report{}}
+	newest := map[wire.Key]int{}
+	for i, r := range reports {
+		t.reports[r.Device], newest[r.Device] = append(t.reports[r.Device], r), i+1
+	}
+	sit := s.Survey()
+	conflicts, named := signer.Conflicts(l, sit.Waiting, sit.Waiting), map[string]bool{}
+	for _, item := range sit.Waiting {
+		card := t.waiting(item, conflicts[item.Hash()])
+		if named[card.Name] {
+			card.Name = item.ID
+		}
+		t.Cards, named[card.Name] = append(t.Cards, card), true
+	}
+	for _, r := range reports {
+		if !named[r.Device.String()] && !l.Barred(r.Device) {
+			t.Cards, named[r.Device.String()] = append(t.Cards, t.Removal(r.Device, r.Grounds)), true
+		}
+	}
+	place := func(c Card) int {
+		switch {
+		case !c.Urgent:
+			return 1
+		case c.Device == nil || newest[c.Device.Key] == 0: // an admin proposed it
+			return -len(reports) - 1
+		}
+		return -newest[c.Device.Key]
+	}
+	slices.SortStableFunc(t.Cards, func(a, b Card) int { return place(a) - place(b) })
+	t.Notes = sit.Notes
+	return t, nil
+}
+
+// describe fills in what an item would do.
+func (t *Table) describe(item signer.Item, c roster.Change) Card {
+	r := t.session.Saved()
+	card := Card{Name: item.ID, ID: item.ID, Title: title(r, item, c), Needs: t.ledger.Roster().Authority().K}
+	if len(c.Remove) == 1 && c.OnlyRemoves() {
+		card.Name, card.Device = c.Remove[0].String(), new(device(r, c.Remove[0]))
+	}
+	card.Removed = len(c.Remove) > 0 && lists.Every(c.Remove, t.ledger.Barred)
+	card.Urgent = len(c.Remove) > 0 && !card.Removed
+	for _, line := range item.Details {
+		if reason, ok := strings.CutPrefix(line, "reason: "); ok {
+			card.Reasons = append(card.Reasons, reason)
+		} else if card.Device == nil {
+			card.Lines = append(card.Lines, plain(line))
+		}
+	}
+	for _, report := range t.reportsOn(c) {
+		if !slices.Contains(card.Reasons, report.Grounds) {
+			card.Reasons = append(card.Reasons, report.Grounds)
+		}
+	}
+	if card.Removed && card.Device != nil {
+		card.Title = card.Device.Name + " is removed"
+	}
+	return card
+}
+
+func (t *Table) reportsOn(c roster.Change) (reports []Report) {
+	for _, key := range c.Remove {
+		reports = append(reports, t.reports[key]...)
+	}
+	return reports
+}
+
+func (t *Table) dismissing(c roster.Change) (hashes []wire.Hash) {
+	for _, report := range t.reportsOn(c) {
+		hashes = append(hashes, report.Hash)
+	}
+	return hashes
+}
+
+func (t *Table) foretell(card *Card, c roster.Change, more ...string) {
+	effects, _ := signer.Preview(t.session.Saved(), c)
+	for _, line := range append(effects, more...) {
+		if warning, ok := strings.CutPrefix(line, "WARNING: "); ok {
+			card.Warnings = append(card.Warnings, plain(warning))
+		} else if card.Device == nil || !strings.HasPrefix(line, card.Device.Name+" is ") { // the card shows where it is
+			card.Effects = append(card.Effects, plain(line))
+		}
+	}
+}
+
+// Removal returns the card of a device that no waiting change removes: one that offers to, or says that it is done.
+func (t *Table) Removal(key wire.Key, reason string) Card {
+	c := roster.Change{Remove: []wire.Key{key}, Reason: reason}
+	item := t.session.Sketch(c)
+	card := t.describe(item, c)
+	if card.ID = ""; card.Removed {
+		return card
+	}
+	t.foretell(&card, c, t.session.Suspensions([]signer.Item{item})...)
+	card.Status = []string{"No admin has approved it yet."}
+	card.Approve = &Tap{Label: "Approve the removal", Device: key, Reason: reason, Read: read(item)}
+	if dismiss := t.dismissing(c); dismiss != nil {
+		card.Reject = &Tap{Label: "It is a false alarm", Rejects: true, Device: key, Dismiss: dismiss}
+	}
+	return card
+}
+
+// Logged returns the card of a removal that the log holds.
+func (t *Table) Logged(told account.Removal) Card {
+	card := t.Removal(told.Key, told.Reason)
+	card.Status = verdict(told)
+	return card
+}
+
+// verdict says who removed a device. A bare rejection may be of an earlier proposal, and no longer matters here.
+func verdict(told account.Removal) []string {
+	told.Rejected = nil
+	status := []string{"Decided by " + strings.Join(told.Names(), ", ") + "."}
+	for _, note := range told.Notes() {
+		status = append(status, strings.ToUpper(note[:1])+note[1:]+".")
+	}
+	return status
+}
+
+// opposition says which other admins are against an item that has yet to take effect.
+func (t *Table) opposition(item signer.Item, reported bool) (status []string) {
+	var withdrew []string
+	if item.Order != nil {
+		withdrew = lists.Without(item.Order.Withdrew, []string{t.admin})
+	}
+	rejected := lists.Without(item.Against, append([]string{t.admin}, withdrew...))
+	say := func(admins []string, now, before string) {
+		if reported { // rejecting closes a device's reports, so these came afterwards
+			now = "Before this report, " + before
+		}
+		if len(admins) > 0 {
+			status = append(status, fmt.Sprintf(now, strings.Join(admins, ", ")))
+		}
+	}
+	say(withdrew, "Signed and withdrawn by %s.", "%s approved removing it, and took that back.")
+	say(rejected, "Rejected by %s.", "%s rejected removing it.")
+	return status
+}
+
+func (t *Table) waiting(item signer.Item, conflicts []signer.Conflict) Card {
+	c := item.Change()
+	card := t.describe(item, c)
+	signers := item.Signed
+	if card.Needs = item.Needs; card.Urgent {
+		signers, card.Needs = item.Order.Signed, item.Order.Needs
+	}
+	card.Signed = len(signers)
+	dismiss := t.dismissing(c)
+	if !card.Removed {
+		card.Status = append(progress(item, card, signers), t.opposition(item, len(dismiss) > 0)...)
+	} else if card.Device != nil {
+		card.Status = verdict(account.Now(t.ledger, card.Device.Key))
+	}
+	item.Rejected = item.Rejected && len(dismiss) == 0 // a rejection is older than any open report
+	if item.Stage == signer.Saved || item.UndoneBy != "" {
+		return card
+	}
+	if !card.Removed {
+		t.foretell(&card, c, t.session.Suspensions([]signer.Item{item})...)
+	}
+	for _, conflict := range conflicts {
+		card.Warnings = append(card.Warnings, "This clashes with another change: "+plain(conflict.Text))
+	}
+	if warning := gravity(item, c); warning != "" {
+		card.Warnings = slices.Insert(card.Warnings, 0, warning)
+	}
+	choice := choose(item, card, slices.Contains(signers, t.admin), t.session.Owes(item))
+	if choice.status != "" {
+		card.Status = append(card.Status, choice.status)
+	}
+	if choice.approve != "" {
+		card.Approve = &Tap{Label: choice.approve, Item: item.Hash(), Read: read(item)}
+	}
+	if choice.reject != "" && !decided(item) {
+		card.Reject = &Tap{Label: choice.reject, Rejects: true, Item: item.Hash(), Dismiss: dismiss}
+	}
+	card.Routine = card.Approve != nil && !item.Rejected && len(card.Warnings) == 0
+	card.Vetted = card.Approve != nil && touchesVouchers(c)
+	return card
+}
+
+// A choice is where an admin stands, and the labels of what they can do next.
+type choice struct{ status, approve, reject string }
+
+// choose goes by whether the admin's signature counts in the ledger, and only then by what they meant.
+func choose(item signer.Item, card Card, counts, owes bool) choice {
+	const takeBack = "Take my approval back"
+	approve := "Approve"
+	if card.Urgent {
+		approve = "Approve the removal"
+	}
+	switch {
+	case card.Removed && (counts || !owes && item.Approved):
+		return choice{}
+	case card.Removed:
+		return choice{approve: "Sign it into the log"}
+	case counts && item.Rejected:
+		return choice{"Your approval still counts.", "", takeBack}
+	case counts && owes:
+		return choice{"You approved it.", "Sign again", takeBack}
+	case counts:
+		return choice{"You approved it.", "", takeBack}
+	case item.Rejected:
+		return choice{"You rejected it.", approve, ""}
+	case item.Approved && card.Signed >= card.Needs && !owes:
+		return choice{}
+	case item.Approved:
+		return choice{"Your approval does not count at present.", "Sign again", takeBack}
+	}
+	return choice{"", approve, "Reject"}
+}
+
+func progress(item signer.Item, card Card, signers []string) (status []string) {
+	say := func(format string, args ...any) { status = append(status, fmt.Sprintf(format, args...)) }
+	switch {
+	case item.UndoneBy != "":
+		say("It is unwanted, and change %s cancels it.", item.UndoneBy)
+	case item.Stage == signer.Saved:
+		say("Enough admins have approved it. It takes effect once most of the clinics' gateways can reach each other.")
+	case len(signers) == 0:
+		say("No approval of it counts at present. It needs %d.", card.Needs)
+	default:
+		say("Signed by %d of the %d admins that it needs: %s.", len(signers), card.Needs, strings.Join(signers, ", "))
+	}
+	if held := len(signers) >= card.Needs && item.Stage != signer.Saved; held || item.Reseat {
+		status = append(status, lists.Filter(item.Notes, func(note string) bool {
+			return !strings.Contains(note, "'qmesh ") && !strings.HasPrefix(note, "Rejected by")
+		})...)
+	}
+	if len(item.Suspended) > 0 {
+		say("Suspended by the approval of %s, until the admins decide or that is taken back: %s.", strings.Join(item.SuspendedBy, ", "), strings.Join(item.Suspended, ", "))
+	}
+	return status
+}

@@ -1,0 +1,168 @@
+// Package wallet is the admin's tool as a phone has it. The desk lays out the cards, and the browser,
+// which alone can unlock the key, verifies the log for itself and signs what a card said. It does no I/O.
+package wallet
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
+	"qmesh/internal/core/reports"
+	"qmesh/internal/core/roster"
+	"qmesh/internal/core/signer"
+)
+
+// A Wallet is one page's use of one key. Call Load first.
+type Wallet struct {
+	Key    Locked
+	ledger *chain.Ledger
+}
+
+// Load verifies a device's snapshot. It skips the signatures that an earlier call returned as verified.
+func (w *Wallet) Load(snapshot []byte, verified []wire.Hash) ([]wire.Hash, error) {
+	b, err := chain.DecodeBundle(snapshot)
+	if err != nil {
+		return nil, err
+	}
+	if b.Log != w.Key.Log {
+		return nil, fmt.Errorf("%w: this desk serves log %s, and your key was made for %s", wire.ErrForeign, b.Log.Short(), w.Key.Log.Short())
+	}
+	l, verified, err := signer.Verify(b, verified)
+	if err == nil {
+		w.ledger = l
+	}
+	return verified, err
+}
+
+func begin(l *chain.Ledger, key wire.Signer, record []byte) (*signer.Session, error) {
+	if l == nil {
+		return nil, errors.New("the log has not been read yet")
+	}
+	r, err := decodeRecord(key.Public(), l.Scope().Log, record)
+	if err != nil {
+		return nil, err
+	}
+	return signer.Admin{Key: key, Record: r, Rand: rand.Reader, Now: time.Now()}.Begin(l), nil
+}
+
+// A Tap is what one button does.
+type Tap struct {
+	Label   string `json:"label"`
+	Rejects bool   `json:"rejects,omitempty"`
+	// Item is a change that waits. Without one, the tap is about removing Device.
+	Item   wire.Hash `json:"item,omitzero"`
+	Device wire.Key  `json:"device,omitzero"`
+	Reason string    `json:"reason,omitempty"`
+	// Read is the digest of the words that an approval is of.
+	Read wire.Hash `json:"read,omitzero"`
+	// Dismiss names the reports that a rejection closes, which would otherwise ask again.
+	Dismiss []wire.Hash `json:"dismiss,omitempty"`
+}
+
+// read covers whether the item was approved, since approving again is a request to pass what is ahead of it.
+func read(item signer.Item) wire.Hash {
+	return wire.Digest("read/1", append([]string{fmt.Sprint(item.Approved)}, item.Details...))
+}
+
+// ErrChanged refuses a tap on a card that the log has overtaken.
+var ErrChanged = errors.New("it changed while you were reading, so look at it again")
+
+// find returns the item that a tap means, as the browser's own ledger has it.
+func (t Tap) find(s *signer.Session, waiting []signer.Item) (signer.Item, error) {
+	if t.Item != (wire.Hash{}) {
+		i := slices.IndexFunc(waiting, func(item signer.Item) bool { return item.Hash() == t.Item })
+		if i < 0 {
+			return signer.Item{}, ErrChanged
+		}
+		return waiting[i], nil
+	}
+	if err := roster.CheckReason(t.Reason); err != nil {
+		return signer.Item{}, err
+	}
+	item, err := s.Prepare(signer.Proposal{Change: roster.Change{Remove: []wire.Key{t.Device}, Reason: t.Reason}})
+	item.Explain(t.Reason)
+	return item, err
+}
+
+// Signed is the result of signing. Nothing else in it may reach a daemon until Record is durable.
+type Signed struct {
+	Record     []byte   `json:"record"`
+	Bundle     []byte   `json:"bundle"`
+	Dismissals [][]byte `json:"dismissals"`
+	// Held says why something approved could not be signed yet.
+	Held string `json:"held"`
+}
+
+// decide records what some taps ask for, or refuses them all.
+func decide(s *signer.Session, taps []Tap) error {
+	waiting := s.Survey().Waiting
+	var approved []signer.Item
+	for _, tap := range taps {
+		if tap.Rejects && tap.Item == (wire.Hash{}) {
+			continue
+		}
+		item, err := tap.find(s, waiting)
+		switch {
+		case err != nil:
+			return err
+		case tap.Rejects && decided(item), !tap.Rejects && read(item) != tap.Read:
+			return ErrChanged
+		case tap.Rejects:
+			s.Reject(item)
+		default:
+			approved = append(approved, item)
+		}
+	}
+	return s.Approve(approved...)
+}
+
+// decided reports whether it is too late to reject an item.
+func decided(item signer.Item) bool {
+	switch {
+	case item.Stage == signer.Saved || item.Rejectable() != nil:
+		return true
+	case item.Order != nil:
+		return item.Order.Complete
+	}
+	return len(item.Signed) >= item.Needs && !item.Reseat
+}
+
+// Sign unlocks the key for one decision.
+func (w *Wallet) Sign(lock Lock, record []byte, taps []Tap) (Signed, error) {
+	key, err := w.Key.unlock(lock)
+	if err != nil {
+		return Signed{}, err
+	}
+	s, err := begin(w.ledger, key, record)
+	if err != nil {
+		return Signed{}, err
+	}
+	if err := decide(s, taps); err != nil {
+		return Signed{}, err
+	}
+	result, err := s.Sign(signer.Options{})
+	if err != nil {
+		return Signed{}, err
+	}
+	signed := Signed{Record: w.Key.encodeRecord(s.Record)}
+	if !result.Bundle.Empty() {
+		signed.Bundle = result.Bundle.Encode()
+	}
+	for _, tap := range taps {
+		for _, report := range tap.Dismiss {
+			dismissal, err := reports.Dismiss(w.ledger.Scope(), key, report)
+			if err != nil {
+				return Signed{}, err
+			}
+			signed.Dismissals = append(signed.Dismissals, wire.Encode(dismissal))
+		}
+	}
+	if result.Held != nil {
+		signed.Held = result.Held.Error()
+	}
+	return signed, nil
+}

@@ -1,0 +1,93 @@
+package wallet
+
+import (
+	"fmt"
+	"regexp"
+	"strings"
+
+	"qmesh/internal/core/roster"
+	"qmesh/internal/core/signer"
+)
+
+func title(r *roster.Roster, item signer.Item, c roster.Change) string {
+	switch {
+	case len(c.AddAdmins) > 0 && len(c.DropAdmins) > 0:
+		return "Replace admin " + signer.AdminName(r.Authority(), c.DropAdmins[0])
+	case c.TouchesAdmins():
+		return "Change who the admins are"
+	case len(c.Remove) == 1 && len(c.Add) == 1:
+		return "Replace " + signer.DeviceName(r, c.Remove[0])
+	case len(c.Remove) == 1:
+		return "Remove " + signer.DeviceName(r, c.Remove[0])
+	case len(c.Remove) > 1:
+		return fmt.Sprintf("Remove %d devices", len(c.Remove))
+	case touchesVouchers(c) || item.Reseat:
+		return "Change how the gateways keep the network running"
+	case len(c.Add) == 1:
+		return "Add " + c.Add[0].Name
+	case len(c.Add) > 1:
+		return fmt.Sprintf("Add %d devices", len(c.Add))
+	case len(c.Networks) > 0:
+		return "Change who can reach what"
+	case len(c.Edit) == 1:
+		return "Change " + signer.DeviceName(r, c.Edit[0].Key)
+	case len(c.Edit) > 1:
+		return fmt.Sprintf("Change %d devices", len(c.Edit))
+	}
+	return item.Summary
+}
+
+func touchesVouchers(c roster.Change) bool {
+	return len(c.AddVouchers)+len(c.DropVouchers) > 0 || c.M != nil || c.Format != 0
+}
+
+// gravity warns of a change to who decides, or to what keeps every clinic running.
+func gravity(item signer.Item, c roster.Change) string {
+	isPardon := item.Hash() != signer.ID(&c)
+	switch {
+	case c.TouchesAdmins():
+		return "This changes who decides for every clinic. Approve a new admin only after that person has read their key's 12 digits to you."
+	case touchesVouchers(c), item.Reseat, c.Lease != 0, c.Quarantine != nil, isPardon:
+		return "This affects every clinic. Approve it only after your IT lead has explained it to you."
+	}
+	return ""
+}
+
+// rule matches what policy.FormatRule writes.
+var rule = regexp.MustCompile(`(\S+) -> (\S+) (\w+)(?:/([\d,-]+))?`)
+
+// plain spells out the access rules in one of the signer's lines.
+func plain(line string) string {
+	return rule.ReplaceAllStringFunc(line, func(text string) string {
+		part := rule.FindStringSubmatch(text)
+		how := "over " + strings.ToUpper(part[3])
+		switch {
+		case part[3] == "any":
+			how = "in any way"
+		case part[3] == "icmp":
+			how = "by ping"
+		case part[4] != "":
+			how += " port " + part[4]
+		}
+		return fmt.Sprintf("from %s to %s, %s", whom(part[1]), whom(part[2]), how)
+	})
+}
+
+func whom(selector string) string {
+	subject, traits := "devices", ""
+	for part := range strings.SplitSeq(selector, ",") {
+		switch kind, name, _ := strings.Cut(part, ":"); kind {
+		case "any":
+			subject = "all its devices"
+		case "device":
+			subject = name
+		case "network":
+			traits += " of " + strings.Replace(name, "*", "every clinic", 1)
+		case "tag":
+			traits += " tagged " + name
+		default:
+			traits += " with addresses in " + part
+		}
+	}
+	return subject + traits
+}

@@ -1,0 +1,208 @@
+// Package inventory reads a list of devices to enrol from CSV, as spreadsheets
+// save it. It checks the table's shape; what the cells mean is the caller's.
+package inventory
+
+import (
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"unicode"
+
+	"qmesh/internal/base/wire"
+)
+
+// Limits on one inventory.
+const (
+	MaxBytes = 64 << 20
+	MaxRows  = 100_000
+	// maxPreamble is how many rows may stand above the header.
+	maxPreamble = 50
+)
+
+// A Row is one device. It has a Request, or else it is a phone, with a Name and a Via.
+type Row struct {
+	Line     int
+	Request  string
+	Name     string
+	Networks []string
+	Tags     []string
+	Routes   []string
+	Expires  string
+	Via      string
+	Voucher  bool
+}
+
+// Phone reports whether the row is a stock WireGuard phone.
+func (r Row) Phone() bool { return r.Via != "" }
+
+// A Problem is what is wrong with one line.
+type Problem struct {
+	Line int
+	Err  error
+}
+
+func (p Problem) Error() string { return fmt.Sprintf("line %d: %v", p.Line, p.Err) }
+func (p Problem) Unwrap() error { return p.Err }
+
+type column string
+
+const (
+	request  column = "request"
+	name     column = "name"
+	networks column = "network"
+	tags     column = "tags"
+	routes   column = "routes"
+	expires  column = "expires"
+	via      column = "via"
+	voucher  column = "voucher"
+)
+
+// headings maps a heading's letters, in lower case, to its column.
+var headings = map[string]column{
+	"request": request, "joinrequest": request,
+	"name": name, "devicename": name,
+	"network": networks, "networks": networks,
+	"tag": tags, "tags": tags,
+	"route": routes, "routes": routes,
+	"expires": expires, "expiry": expires, "expirydate": expires,
+	"via":     via,
+	"voucher": voucher,
+}
+
+// A Table is a parsed inventory.
+type Table struct {
+	Rows []Row
+	// Problems names every bad row. Nothing should be enrolled if there is one.
+	Problems []Problem
+	// Ignored lists the headings of the columns that were not read.
+	Ignored []string
+}
+
+type header struct {
+	cells []string
+	index map[column]int
+}
+
+// Parse reads an inventory. The header is the first row with a "request" or a "via"
+// column, and settles whether commas, semicolons or tabs part the cells.
+func Parse(text string) (Table, error) {
+	if len(text) > MaxBytes {
+		return Table{}, fmt.Errorf("%w: an inventory holds at most %d MiB", wire.ErrOversized, MaxBytes>>20)
+	}
+	text = strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(text)
+	for _, comma := range ",;\t" {
+		r := csv.NewReader(strings.NewReader(text))
+		r.Comma, r.FieldsPerRecord, r.TrimLeadingSpace = comma, -1, comma != '\t'
+		if cells := findHeader(r); cells != nil {
+			return readTable(r, cells)
+		}
+	}
+	return Table{}, fmt.Errorf("%w: no header row with a %q column, or for phones %q, in the first %d rows", wire.ErrMalformed, request, via, maxPreamble)
+}
+
+func columnOf(heading string) column {
+	return headings[strings.Map(func(r rune) rune {
+		if unicode.IsLetter(r) {
+			return unicode.ToLower(r)
+		}
+		return -1
+	}, heading)]
+}
+
+func findHeader(r *csv.Reader) []string {
+	for range maxPreamble {
+		// A title may hold a stray quote, so errors above the header don't count.
+		cells, _ := r.Read()
+		if slices.ContainsFunc(cells, func(c string) bool { return columnOf(c) == request || columnOf(c) == via }) {
+			return cells
+		}
+	}
+	return nil
+}
+
+func readTable(r *csv.Reader, cells []string) (Table, error) {
+	var t Table
+	h := header{cells: cells, index: map[column]int{}}
+	line, _ := r.FieldPos(0)
+	for i, cell := range cells {
+		c := columnOf(cell)
+		if _, twice := h.index[c]; twice {
+			return Table{}, Problem{line, fmt.Errorf("%w: two columns are headed %q: rename one", wire.ErrMalformed, c)}
+		}
+		if c != "" {
+			h.index[c] = i
+		} else if !blank(cell) {
+			t.Ignored = append(t.Ignored, strings.TrimSpace(cell))
+		}
+	}
+	for len(t.Rows)+len(t.Problems) <= MaxRows {
+		cells, err := r.Read()
+		if errors.Is(err, io.EOF) {
+			return t, nil
+		}
+		if bad, ok := errors.AsType[*csv.ParseError](err); ok {
+			return Table{}, Problem{bad.StartLine, fmt.Errorf("%w: %w", wire.ErrMalformed, bad.Err)}
+		}
+		if blank(cells...) || slices.Equal(cells, h.cells) {
+			continue
+		}
+		line, _ := r.FieldPos(0)
+		if row, err := h.row(line, cells); err != nil {
+			t.Problems = append(t.Problems, Problem{line, err})
+		} else {
+			t.Rows = append(t.Rows, row)
+		}
+	}
+	return Table{}, fmt.Errorf("%w: an inventory holds at most %d rows: split it", wire.ErrOversized, MaxRows)
+}
+
+func blank(cells ...string) bool {
+	return !slices.ContainsFunc(cells, func(c string) bool { return strings.TrimSpace(c) != "" })
+}
+
+func (h header) row(line int, cells []string) (Row, error) {
+	if len(cells) > len(h.cells) && !blank(cells[len(h.cells):]...) {
+		return Row{}, fmt.Errorf("%d cells under %d headings: put quotes round a cell that holds a list", len(cells), len(h.cells))
+	}
+	cell := func(c column) string {
+		if i, ok := h.index[c]; ok && i < len(cells) {
+			return strings.TrimSpace(cells[i])
+		}
+		return ""
+	}
+	row := Row{
+		Line: line, Request: cell(request), Name: cell(name), Expires: cell(expires), Via: cell(via),
+		Networks: list(cell(networks)), Tags: list(cell(tags)), Routes: list(cell(routes)),
+	}
+	switch {
+	case row.Request == "" && !row.Phone():
+		return Row{}, errors.New("no request: paste the line that 'qmesh join' printed, give a phone its gateway under via, or delete the row")
+	case row.Request != "" && row.Phone():
+		return Row{}, errors.New("both a request and a via: only a phone has a gateway, and it has no request")
+	case row.Phone() && row.Name == "":
+		return Row{}, errors.New("a phone needs a name")
+	}
+	switch strings.ToLower(cell(voucher)) {
+	case "yes", "y", "true", "1", "x":
+		row.Voucher = true
+	case "", "no", "n", "false", "0":
+	default:
+		return Row{}, fmt.Errorf("voucher is %q: write yes or no", cell(voucher))
+	}
+	return row, nil
+}
+
+// list splits a cell of several values. A space does not part them, so that
+// "clinic a" is refused as a name instead of becoming two networks.
+func list(cell string) []string {
+	var items []string
+	for item := range strings.FieldsFuncSeq(cell, func(r rune) bool { return strings.ContainsRune(",;|\n", r) }) {
+		if item = strings.TrimSpace(item); item != "" {
+			items = append(items, item)
+		}
+	}
+	return items
+}

@@ -1,0 +1,75 @@
+package inventory
+
+import (
+	"errors"
+	"reflect"
+	"strings"
+	"testing"
+
+	"qmesh/internal/base/wire"
+)
+
+func TestSpreadsheetForms(t *testing.T) {
+	want := []Row{
+		{Request: "r1", Name: "gateway", Networks: []string{"clinic-a", "core"}, Voucher: true},
+		{Request: "r2", Name: "laptop", Networks: []string{"clinic-a"}, Tags: []string{"clinician"}},
+	}
+	forms := map[string]string{
+		"plain":      "name,network,tags,voucher,request\ngateway,\"clinic-a,core\",,yes,r1\nlaptop,clinic-a,clinician,,r2\n",
+		"semicolons": "sep=;\r\nname;network;tags;voucher;request\r\ngateway;clinic-a, core;;TRUE;r1\r\nlaptop;clinic-a;clinician;FALSE;r2",
+		"tabs":       "name\tnetwork\ttags\tvoucher\trequest\rgateway\tclinic-a;core\t\tx\tr1\rlaptop\tclinic-a\tclinician\t\tr2\r",
+		"title":      "The 19\" rack, 2027\n,,\n\nJoin Request,Room,Device name, Networks ,Tags,Voucher?,\nr1,1, gateway ,\"clinic-a\ncore\",,Y,\n,,,,\nr2,2,laptop,clinic-a,clinician\n",
+	}
+	for name, text := range forms {
+		table, err := Parse(text)
+		for i := range table.Rows {
+			table.Rows[i].Line = 0
+		}
+		if err != nil || table.Problems != nil || !reflect.DeepEqual(table.Rows, want) {
+			t.Errorf("%s: got %+v, %v", name, table, err)
+		}
+	}
+}
+
+func TestEveryBadRowIsNamedByLine(t *testing.T) {
+	table, err := Parse("Inventory\n\nrequest,voucher,room\nr1,,\"two\nlines\"\n,yes\nr3,perhaps\nr4,no,a,b\nr5\n")
+	if err != nil {
+		t.Fatal(err)
+	}
+	var bad []int
+	for _, p := range table.Problems {
+		bad = append(bad, p.Line)
+	}
+	if !reflect.DeepEqual(bad, []int{6, 7, 8}) || table.Rows[1].Line != 9 || !reflect.DeepEqual(table.Ignored, []string{"room"}) {
+		t.Fatalf("got %+v", table)
+	}
+}
+
+func TestRefusals(t *testing.T) {
+	for text, want := range map[string]error{
+		"":                               wire.ErrMalformed,
+		"name,network\na,b\n":            wire.ErrMalformed,
+		"request,tag,tags\nr,a,b\n":      wire.ErrMalformed,
+		"request,name\nr,\"open\nr2,b\n": wire.ErrMalformed,
+		"request\n" + strings.Repeat("r\n", MaxRows+1): wire.ErrOversized,
+	} {
+		if _, err := Parse(text); !errors.Is(err, want) {
+			t.Errorf("%.30q: got %v, want %v", text, err, want)
+		}
+	}
+	if table, err := Parse("request\n" + strings.Repeat("r\n", MaxRows)); err != nil || len(table.Rows) != MaxRows {
+		t.Errorf("at the limit: %d rows, %v", len(table.Rows), err)
+	}
+}
+
+func FuzzParse(f *testing.F) {
+	f.Add("title\nrequest;name;voucher\nr;\"a\";yes\n")
+	f.Fuzz(func(t *testing.T, text string) {
+		table, _ := Parse(text)
+		for _, row := range table.Rows {
+			if row.Request == "" || row.Line < 2 {
+				t.Fatalf("bad row %+v", row)
+			}
+		}
+	})
+}

@@ -1,0 +1,126 @@
+// Package builds gives tests other programs than this tree's: the releases, and this tree with edits.
+package builds
+
+import (
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"testing"
+)
+
+// A Release is a commit that users run.
+type Release struct {
+	Commit string
+	// Format is that of the logs which it starts.
+	Format uint64
+}
+
+// The releases so far.
+var (
+	First    = Release{"044c252", 1}
+	Second   = Release{"56a1ef9", 2}
+	Releases = []Release{First, Second}
+)
+
+// Root returns the top of the repository.
+func Root() string {
+	_, file, _, _ := runtime.Caller(0)
+	return filepath.Join(file, "../../../..")
+}
+
+// Build builds the release's cmd/NAME, alone in a folder. It skips the test in a copy that has no history.
+func (r Release) Build(tb testing.TB, name string) (program string) {
+	tb.Helper()
+	source, program := tb.TempDir(), filepath.Join(tb.TempDir(), name)
+	archive := filepath.Join(source, "source.tar")
+	if out, err := exec.CommandContext(tb.Context(), "git", "-C", Root(), "archive", "-o", archive, r.Commit).CombinedOutput(); err != nil {
+		tb.Skipf("this copy has no commit %s: %s", r.Commit, out)
+	}
+	run(tb, source, "tar", "xf", archive)
+	if r == First && name == "qmesh-lab" { // its emulated network can't join a later one, and is no part of the product
+		run(tb, source, "sh", "-ec", `git -C "$0" archive "$1" internal/lab/wan | tar x
+			sed -i 's|"qmesh/internal/transport"|transport "qmesh/internal/path"|' internal/lab/wan/*.go`, Root(), Second.Commit)
+	}
+	run(tb, source, "go", "build", "-buildvcs=false", "-trimpath", "-o", program, "./cmd/"+name)
+	return program
+}
+
+// An Edit replaces text that occurs once in a file, which is named from internal/.
+type Edit struct{ File, Old, New string }
+
+// Overlay returns a file for the go command's -overlay flag, so that the product needs no switch for the edits.
+func Overlay(tb testing.TB, edits []Edit) string {
+	tb.Helper()
+	dir, sources := tb.TempDir(), map[string]string{}
+	for _, e := range edits {
+		path := filepath.Join(Root(), "internal", e.File)
+		if _, read := sources[path]; !read {
+			source, err := os.ReadFile(path)
+			check(tb, err)
+			sources[path] = string(source)
+		}
+		if n := strings.Count(sources[path], e.Old); n != 1 {
+			tb.Fatalf("%s holds %q %d times; bring the edit up to date", e.File, e.Old, n)
+		}
+		sources[path] = strings.Replace(sources[path], e.Old, e.New, 1)
+	}
+	write := func(text string) string {
+		f, err := os.CreateTemp(dir, "")
+		check(tb, err)
+		check(tb, f.Close())
+		check(tb, os.WriteFile(f.Name(), []byte(text), 0o600))
+		return f.Name()
+	}
+	for path, source := range sources {
+		sources[path] = write(source)
+	}
+	overlay, err := json.Marshal(struct{ Replace map[string]string }{sources})
+	check(tb, err)
+	return write(string(overlay))
+}
+
+// Edited builds this tree's cmd/NAME with some edits.
+func Edited(tb testing.TB, name string, edits []Edit) (program string) {
+	tb.Helper()
+	program = filepath.Join(tb.TempDir(), name)
+	run(tb, Root(), "go", "build", "-buildvcs=false", "-overlay", Overlay(tb, edits), "-o", program, "./cmd/"+name)
+	return program
+}
+
+// Patch reads edits from lines. One that starts with "-" holds the old text, and one with "+" after it the new,
+// both with \n and \t for those characters. Any other starts with the file of the edits below it.
+func Patch(lines []string) (edits []Edit) {
+	unescape := strings.NewReplacer(`\n`, "\n", `\t`, "\t")
+	var e Edit
+	for _, line := range lines {
+		switch text := unescape.Replace(strings.TrimSpace(line[1:])); line[0] {
+		case '-':
+			e.Old = text
+		case '+':
+			e.New = text
+			edits = append(edits, e)
+		default:
+			e.File = strings.Fields(line)[0]
+		}
+	}
+	return edits
+}
+
+func run(tb testing.TB, dir, name string, args ...string) {
+	tb.Helper()
+	cmd := exec.CommandContext(tb.Context(), name, args...)
+	cmd.Dir = dir
+	if out, err := cmd.CombinedOutput(); err != nil {
+		tb.Fatalf("%s %v: %v: %s", name, args, err, out)
+	}
+}
+
+func check(tb testing.TB, err error) {
+	tb.Helper()
+	if err != nil {
+		tb.Fatal(err)
+	}
+}

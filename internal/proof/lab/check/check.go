@@ -1,0 +1,143 @@
+// Package check judges the record of a run against the promises, and takes its
+// figures. It imports nothing of the product. Who was connected, who approved
+// what and which packets arrived all come from what the lab did and its clients saw.
+package check
+
+import (
+	"fmt"
+	"slices"
+
+	"qmesh/internal/proof/lab/record"
+)
+
+// A Promise names one verdict.
+type Promise string
+
+// The promises.
+const (
+	OneChain    Promise = "one-chain"
+	NeverLost   Promise = "never-lost"
+	Quorum      Promise = "quorum"
+	Refusals    Promise = "refusals"
+	Freeze      Promise = "freeze"
+	MembersOnly Promise = "members-only"
+	CutOff      Promise = "cut-off"
+	Quarantine  Promise = "quarantine"
+	Lapse       Promise = "lapse"
+	Resume      Promise = "resume"
+	Tunnels     Promise = "tunnels"
+	Integrity   Promise = "integrity"
+	Stable      Promise = "stable"
+	Limits      Promise = "limits"
+)
+
+// A judge tests one promise.
+type judge struct {
+	promise Promise
+	// cases says what it counts.
+	cases string
+	rule  func(*world, *Verdict)
+}
+
+var judges = []judge{
+	{OneChain, "accepted heads lie on one chain, and none went back", oneChain},
+	{NeverLost, "saved changes are in the log, and the devices agree", neverLost},
+	{Quorum, "changes took effect only with a quorum of the admins in office", quorum},
+	{Refusals, "bad inputs were refused and changed nothing", refusals},
+	{Freeze, "devices froze after a double signature, and blamed only its signer", freeze},
+	{MembersOnly, "packets or connections outside the membership got nowhere", membersOnly},
+	{CutOff, "connected devices barred a removed key within 30 s", cutOff},
+	{Quarantine, "suspensions were allowed, held, and ended as the admins said", quarantine},
+	{Lapse, "packets or connections between non-vouchers got nowhere past the lease", lapse},
+	{Resume, "restarts resumed from the last entry on disk", resume},
+	{Tunnels, "flows and transfers had no outage without a fault to explain it", tunnels},
+	{Integrity, "transfers arrived with the right hash", integrity},
+	{Stable, "daemons ran without a crash, and every step worked", stable},
+	{Limits, "cut-offs, flows and uplinks kept to the scenario's limits", limits},
+}
+
+// Known reports whether there is such a promise.
+func Known(p Promise) bool {
+	return slices.ContainsFunc(judges, func(j judge) bool { return j.promise == p })
+}
+
+// An Outcome is what a run says of a promise.
+type Outcome string
+
+// The outcomes.
+const (
+	Pass Outcome = "pass"
+	Fail Outcome = "FAIL"
+	// Untested means that nothing in the run put the promise to the test.
+	Untested Outcome = "untested"
+)
+
+// maxEvidence bounds the breaches that a verdict spells out.
+const maxEvidence = 8
+
+// A Verdict is the result for one promise.
+type Verdict struct {
+	Promise Promise `json:"promise"`
+	Outcome Outcome `json:"outcome"`
+	// Cases counts what put the promise to the test, and Of says what those were.
+	Cases    uint64   `json:"cases"`
+	Of       string   `json:"of"`
+	Breaches int      `json:"breaches"`
+	Evidence []string `json:"evidence,omitzero"`
+}
+
+func (v *Verdict) breach(format string, args ...any) {
+	if v.Breaches++; v.Breaches <= maxEvidence {
+		v.Evidence = append(v.Evidence, fmt.Sprintf(format, args...))
+	}
+}
+
+// A Report is all that the checker makes of a record.
+type Report struct {
+	Scenario string    `json:"scenario"`
+	Seed     uint64    `json:"seed"`
+	Devices  int       `json:"devices"`
+	Machines int       `json:"machines"`
+	Verdicts []Verdict `json:"verdicts"`
+	// NotRun lists the faults that the lab could not produce.
+	NotRun []string `json:"not_run,omitzero"`
+	// Notes say where the checker saw less than usual.
+	Notes []string `json:"notes,omitzero"`
+	Figures
+}
+
+// Check judges a record, whose events are in order of time.
+func Check(r *record.Record) Report {
+	w := newWorld(r)
+	report := Report{Scenario: r.Scenario, Seed: r.Seed, Devices: len(r.Devices), Machines: r.Machines, Notes: w.notes, Figures: w.figures()}
+	for _, j := range judges {
+		v := Verdict{Promise: j.promise, Of: j.cases, Outcome: Pass}
+		if j.rule(w, &v); v.Breaches > 0 {
+			v.Outcome = Fail
+		} else if v.Cases == 0 {
+			v.Outcome = Untested
+		}
+		report.Verdicts = append(report.Verdicts, v)
+	}
+	for _, e := range w.events[record.NotRun] {
+		report.NotRun = append(report.NotRun, e.Text)
+	}
+	slices.Sort(report.NotRun)
+	report.NotRun = slices.Compact(report.NotRun)
+	return report
+}
+
+// Problems lists each breach, and each of the expected promises that went
+// untested. Resume is let off if a fault was not run, as power loss needs root.
+func (r Report) Problems(expected ...Promise) []string {
+	var problems []string
+	for _, v := range r.Verdicts {
+		for _, evidence := range v.Evidence {
+			problems = append(problems, fmt.Sprintf("%s: %s", v.Promise, evidence))
+		}
+		if v.Outcome == Untested && (len(r.NotRun) == 0 || v.Promise != Resume) && slices.Contains(expected, v.Promise) {
+			problems = append(problems, fmt.Sprintf("%s: the run did not put it to the test", v.Promise))
+		}
+	}
+	return problems
+}

@@ -1,0 +1,197 @@
+package check
+
+import (
+	"slices"
+
+	"qmesh/internal/proof/lab/record"
+)
+
+// A network is who could reach whom, by the lab's faults alone.
+type network struct {
+	cuts []*cut
+	// groups holds one device of each group.
+	groups []*device
+	// severed[a][b] is when packets from group a to group b were lost.
+	severed [][]periods
+	// stranded[a][b] is when they could not talk, even by way of groups with a sound voucher.
+	stranded [][]periods
+	// cutOff is when a group could reach no quorum of vouchers by any route, and
+	// doubtful when it could not reach a quorum of honest ones directly.
+	cutOff, doubtful []periods
+	// vouchers holds every device that was ever one.
+	vouchers []*device
+}
+
+// A cut is one partition.
+type cut struct {
+	period
+	fault  *record.Fault
+	on, to map[string]bool
+}
+
+func set(names []string) map[string]bool {
+	s := map[string]bool{}
+	for _, name := range names {
+		s[name] = true
+	}
+	return s
+}
+
+func (w *world) takeCut(t record.Time, f *record.Fault) {
+	if f.Effect == record.Cut {
+		w.cuts = append(w.cuts, &cut{period{t, forever}, f, set(f.On), set(f.To)})
+		return
+	}
+	for _, c := range w.cuts {
+		same := len(f.On) == len(c.on) && !slices.ContainsFunc(f.On, func(name string) bool { return !c.on[name] })
+		if c.period.to == forever && slices.Equal(f.Machines, c.fault.Machines) && (len(f.On) == 0 || same) {
+			c.period.to = t
+		}
+	}
+}
+
+func (c *cut) blocks(from, to *device) bool {
+	if m := c.fault.Machines; len(m) == 2 {
+		return from.Machine == m[0] && to.Machine == m[1]
+	}
+	across := func(a, b *device) bool { return c.on[a.Name] && (c.to[b.Name] || len(c.to) == 0 && !c.on[b.Name]) }
+	return across(from, to) || !c.fault.OneWay && across(to, from)
+}
+
+// apart returns when a cut lay between two devices, in either direction.
+func (w *world) apart(a, b *device) periods {
+	return slices.Concat(w.severed[a.group][b.group], w.severed[b.group][a.group])
+}
+
+func (w *world) mapNetwork() {
+	w.formGroups()
+	w.severed, w.stranded = make([][]periods, len(w.groups)), make([][]periods, len(w.groups))
+	for a, from := range w.groups {
+		w.severed[a], w.stranded[a] = make([]periods, len(w.groups)), make([]periods, len(w.groups))
+		for b, to := range w.groups {
+			for _, c := range w.cuts {
+				if a != b && c.blocks(from, to) {
+					w.severed[a][b] = append(w.severed[a][b], c.period)
+				}
+			}
+		}
+	}
+	w.vouchers = slices.DeleteFunc(slices.Clone(w.devices), func(d *device) bool { return !slices.ContainsFunc(w.regimes, eitherVouches(d, d)) })
+	w.cutOff, w.doubtful = make([]periods, len(w.groups)), make([]periods, len(w.groups))
+	for _, t := range w.turningPoints() {
+		w.countVouchers(t)
+	}
+}
+
+func (w *world) formGroups() {
+	type sides struct {
+		machine int
+		cuts    string
+	}
+	numbers := map[sides]int{}
+	for _, d := range w.devices {
+		var marks []byte
+		for _, c := range w.cuts {
+			switch {
+			case c.fault.Machines != nil:
+			case c.on[d.Name]:
+				marks = append(marks, 'o')
+			case c.to[d.Name]:
+				marks = append(marks, 't')
+			default:
+				marks = append(marks, '-')
+			}
+		}
+		key := sides{d.Machine, string(marks)}
+		if _, seen := numbers[key]; !seen {
+			numbers[key], w.groups = len(w.groups), append(w.groups, d)
+		}
+		d.group = numbers[key]
+	}
+}
+
+// turningPoints returns the moments at which the vouchers within anyone's reach may have changed.
+func (w *world) turningPoints() []record.Time {
+	var all periods
+	for _, c := range w.cuts {
+		all = append(all, c.period)
+	}
+	for _, d := range w.vouchers {
+		all = append(all, slices.Concat(d.absent(), d.rogue, d.diskFull, periods{{d.stolen, d.leaving}})...)
+	}
+	for _, r := range w.regimes {
+		all = append(all, r.live)
+	}
+	times := []record.Time{w.run.from}
+	for _, p := range all {
+		times = append(times, p.from, p.to)
+	}
+	times = slices.DeleteFunc(times, func(t record.Time) bool { return t < w.run.from || t == forever })
+	slices.Sort(times)
+	return slices.Compact(times)
+}
+
+// countVouchers takes the view that excuses most, while the vouchers are being changed.
+func (w *world) countVouchers(t record.Time) {
+	open := func(a, b int) bool { return !w.severed[a][b].hold(t) }
+	talk := func(a, b int) bool { return open(a, b) && open(b, a) }
+	live := w.liveAt(t)
+	running, sound, relays := make([][]int, len(live)), make([][]int, len(live)), make([][]int, len(live))
+	for i, r := range live {
+		running[i], sound[i] = w.headcount(w.sealers(r), t)
+		_, relays[i] = w.headcount(w.named(r.vouchers), t)
+	}
+	routed := w.reach(open, func(int) bool { return true })
+	relayed := w.reach(talk, func(via int) bool { return !slices.ContainsFunc(relays, func(n []int) bool { return n[via] == 0 }) })
+	for a := range w.groups {
+		for b := range w.groups {
+			w.stranded[a][b].set(t, !relayed[a][b])
+		}
+		cutOff, doubtful := true, false
+		for i, r := range live {
+			var near, far int
+			for b := range w.groups {
+				if talk(a, b) {
+					near += sound[i][b]
+				}
+				if routed[a][b] && routed[b][a] {
+					far += running[i][b]
+				}
+			}
+			cutOff, doubtful = cutOff && far < r.q(), doubtful || near < r.q()
+		}
+		w.cutOff[a].set(t, cutOff)
+		w.doubtful[a].set(t, doubtful)
+	}
+}
+
+// headcount returns how many of some vouchers in each group were running, and how many of those were sound.
+func (w *world) headcount(vouchers []*device, t record.Time) (running, sound []int) {
+	running, sound = make([]int, len(w.groups)), make([]int, len(w.groups))
+	for _, d := range vouchers {
+		if !d.down.hold(t) && !d.paused.hold(t) {
+			if running[d.group]++; !d.rogue.hold(t) && !d.diskFull.hold(t) && d.honest(t) && t < d.leaving {
+				sound[d.group]++
+			}
+		}
+	}
+	return running, sound
+}
+
+// reach says which groups are linked, directly or by way of those that pass things on.
+func (w *world) reach(linked func(a, b int) bool, passesOn func(int) bool) [][]bool {
+	reach := make([][]bool, len(w.groups))
+	for a := range reach {
+		for b := range reach {
+			reach[a] = append(reach[a], linked(a, b))
+		}
+	}
+	for via := range reach {
+		for _, row := range reach {
+			for b := 0; row[via] && passesOn(via) && b < len(row); b++ {
+				row[b] = row[b] || reach[via][b]
+			}
+		}
+	}
+	return reach
+}

@@ -1,0 +1,228 @@
+package lab
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/proof/lab/record"
+	"qmesh/internal/proof/lab/scenario"
+)
+
+// ErrNotRun says that this machine cannot produce a fault.
+var ErrNotRun = errors.New("not run")
+
+// journalFile holds what the runner itself records.
+const journalFile = "lab.jsonl"
+
+// Options say where a run keeps its files, and which part of it is this machine's.
+type Options struct {
+	// Dir takes the records and logs. State takes the daemons' state
+	// directories and the admins' keys, and defaults to Dir.
+	Dir, State string
+	// Machines lists every machine of the run, if there are several, and Index
+	// is this one's place. A machine's daemons take the ports above its own.
+	Machines []netip.AddrPort
+	Index    int
+	// Program, if set, is another build of qmesh-lab, on which every device begins.
+	// It writes their databases itself, from a log in Format.
+	Program string
+	Format  uint64
+	// Progress, if not nil, is told what the lab is doing.
+	Progress func(format string, args ...any)
+}
+
+// A Lab is one machine's part of a run. Its methods may be called concurrently.
+type Lab struct {
+	Plan *scenario.Plan
+
+	options Options
+	journal *record.Journal
+	network *network
+	org     *organisation
+	doomed  func() map[string]wire.Key
+	// machine holds the machine of each site.
+	machine []int
+	// nodes holds this machine's devices, in the plan's order.
+	nodes  []*node
+	byName map[string]*node
+	// replaying is true while a resumed run goes over past steps, and quiet for those that are on record already.
+	replaying, quiet bool
+
+	// lent is true once a test has an admin's key, with which it may remove any device.
+	lent atomic.Bool
+	// proposed holds the ids that each step's proposal printed, by its label.
+	proposed sync.Map
+
+	mu       sync.Mutex
+	flows    int
+	requests map[string]string
+	signing  map[string]*sync.Mutex
+	removing []string // the devices that an admin has asked to remove
+}
+
+// Start sets up a run on one machine, and returns once every daemon has a lease and traffic flows.
+func Start(ctx context.Context, plan *scenario.Plan, o Options) (*Lab, error) {
+	if _, err := os.Stat(filepath.Join(o.Dir, journalFile)); err == nil {
+		return nil, fmt.Errorf("%s holds an earlier run; give an empty directory", o.Dir)
+	}
+	l, err := open(plan, o)
+	if err != nil {
+		return nil, err
+	}
+	if err = l.seed(ctx); err == nil {
+		err = l.bringUp(ctx)
+	}
+	if err == nil {
+		err = l.begin()
+	}
+	if err != nil {
+		return nil, errors.Join(err, l.Close())
+	}
+	return l, nil
+}
+
+func open(plan *scenario.Plan, o Options) (*Lab, error) {
+	o.State = cmp.Or(o.State, o.Dir)
+	if o.Progress == nil {
+		o.Progress = func(string, ...any) {}
+	}
+	l := &Lab{
+		Plan: plan, options: o, machine: plan.Share(max(len(o.Machines), 1)),
+		byName: map[string]*node{}, requests: map[string]string{}, signing: map[string]*sync.Mutex{},
+	}
+	l.doomed = sync.OnceValue(l.findDoomed)
+	for i := range plan.Devices {
+		if d := &plan.Devices[i]; l.machine[d.Site] == o.Index {
+			n := newNode(l, d)
+			n.program.Store(&o.Program)
+			l.nodes, l.byName[d.Name] = append(l.nodes, n), n
+		}
+	}
+	err := errors.Join(os.MkdirAll(l.path("devices"), 0o700), os.MkdirAll(o.State, 0o700))
+	if err != nil {
+		return nil, err
+	}
+	if l.journal, err = record.OpenJournal(l.path(journalFile)); err != nil {
+		return nil, err
+	}
+	if l.network, err = openNetwork(l); err != nil {
+		return nil, errors.Join(err, l.journal.Close())
+	}
+	return l, nil
+}
+
+func (l *Lab) path(elements ...string) string {
+	return filepath.Join(append([]string{l.options.Dir}, elements...)...)
+}
+
+// note records something that the lab did or saw.
+func (l *Lab) note(e record.Event) {
+	if !l.quiet {
+		l.write(e)
+	}
+}
+
+func (l *Lab) write(e record.Event) {
+	e.At = cmp.Or(e.At, record.Now())
+	l.journal.Add(e)
+}
+
+// each calls f for every node, some at a time, and returns the first error.
+func each(nodes []*node, f func(*node) error) error {
+	var group errgroup.Group
+	group.SetLimit(max(4*runtime.NumCPU(), 32))
+	for _, n := range nodes {
+		group.Go(func() error {
+			if err := f(n); err != nil {
+				return fmt.Errorf("%s: %w", n.Name, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// local returns those of the named devices that are on this machine.
+func (l *Lab) local(names []string) []*node {
+	var nodes []*node
+	for _, name := range names {
+		if n := l.byName[name]; n != nil {
+			nodes = append(nodes, n)
+		}
+	}
+	return nodes
+}
+
+func (l *Lab) where(keep func(*node) bool) []*node {
+	return slices.DeleteFunc(slices.Clone(l.nodes), func(n *node) bool { return !keep(n) })
+}
+
+func (l *Lab) node(name string) (*node, error) {
+	if n := l.byName[name]; n != nil {
+		return n, nil
+	}
+	return nil, fmt.Errorf("no device %.70q runs on this machine", name)
+}
+
+// boot starts the daemons that should be running, and tries them all.
+func (l *Lab) boot(ctx context.Context, which func(*node) bool) error {
+	return each(l.where(func(n *node) bool { return n.wanted && which(n) }), func(n *node) error {
+		return cmp.Or(ctx.Err(), n.locked(n.start))
+	})
+}
+
+// bringUp starts the daemons and waits for their leases. The gateways go first,
+// as in a real deployment, unless the scenario asks for a cold start.
+func (l *Lab) bringUp(ctx context.Context) error {
+	waves := []func(*node) bool{func(n *node) bool { return n.Voucher }, func(n *node) bool { return !n.Voucher }}
+	if l.Plan.ColdStart {
+		waves = []func(*node) bool{everyNode}
+	}
+	patience := min(time.Minute+time.Duration(len(l.Plan.Devices))*100*time.Millisecond, 5*time.Minute)
+	for _, wave := range waves {
+		members := l.where(func(n *node) bool { return n.wanted && !n.Joining && wave(n) })
+		l.options.Progress("starting %d members, and waiting for their leases", len(members))
+		if err := l.boot(ctx, wave); err != nil {
+			return err
+		}
+		if err := l.await(ctx, "a lease", patience, members, func(s record.Sample) bool { return !s.Lapsed }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func everyNode(*node) bool { return true }
+
+// begin starts the scenario's time and its traffic.
+func (l *Lab) begin() error {
+	l.note(record.Event{Kind: record.Began})
+	return l.startFlows()
+}
+
+// Close ends every process of the run and releases its disks. It leaves the files.
+func (l *Lab) Close() error {
+	err := each(l.nodes, func(n *node) error {
+		return n.locked(func() error {
+			n.kill()
+			if n.disk == nil {
+				return nil
+			}
+			return n.disk.Unmount()
+		})
+	})
+	return errors.Join(err, l.network.close(), l.journal.Close())
+}

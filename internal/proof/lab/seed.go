@@ -1,0 +1,248 @@
+package lab
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"qmesh/internal/base/store"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
+	"qmesh/internal/core/chain/chaintest"
+	"qmesh/internal/network/directory"
+	"qmesh/internal/people/adminkey"
+	"qmesh/internal/proof/lab/record"
+	"qmesh/internal/proof/lab/scenario"
+)
+
+// contacts is how many vouchers of other sites an invitation names.
+const contacts = 4
+
+// An organisation is the log as the run finds it.
+type organisation struct {
+	*chaintest.Org
+	position uint64
+	// pins holds what an invitation pinned, by how many entries ago.
+	pins map[int]chain.Pin
+}
+
+// template names the database that a device starts with, or the export from which another build makes it.
+func (l *Lab) template(d *scenario.Device) string {
+	return filepath.Join(l.options.State, "templates", fmt.Sprintf("behind-%d-voucher-%t", d.Behind, d.Voucher))
+}
+
+// seed writes the state of an organisation that has been running for a while.
+func (l *Lab) seed(ctx context.Context) error {
+	l.options.Progress("making a history of %d entries, and the state of %d devices", l.Plan.History.Entries, len(l.nodes))
+	if err := l.makeHistory(true); err != nil {
+		return err
+	}
+	for _, admin := range l.Plan.AdminNames {
+		if err := adminkey.Write(l.KeyFile(admin), admin, chaintest.Key(l.Plan.Seed, admin)); err != nil {
+			return err
+		}
+	}
+	return each(l.nodes, func(n *node) error {
+		if err := errors.Join(ctx.Err(), n.mount()); err != nil {
+			return err
+		}
+		if n.Joining {
+			return l.join(ctx, n)
+		}
+		identity := store.Identity{
+			Seed: chaintest.KeySeed(l.Plan.Seed, n.Name), TunnelSeed: [32]byte(chaintest.TunnelKey(l.Plan.Seed, n.Name).Bytes()),
+			Name: n.Name, Endpoints: l.endpoints(n.Device), Invitation: l.invitation(n.Device),
+		}
+		if err := identity.Create(n.state()); err != nil {
+			return err
+		}
+		if l.options.Program != "" {
+			return n.importTemplate()
+		}
+		return copyFile(n.database(), l.template(n.Device))
+	})
+}
+
+// makeHistory builds the log, and stops wherever some device's copy ends.
+func (l *Lab) makeHistory(writeTemplates bool) error {
+	spec := chaintest.Spec{Seed: l.Plan.Seed, Admins: l.Plan.Admins, Lease: l.Plan.Lease, Format: l.options.Format}
+	if l.Plan.Quorum != l.Plan.Admins/2+1 {
+		spec.K = l.Plan.Quorum
+	}
+	stops := []int{0}
+	for _, d := range l.Plan.Devices {
+		if stops = append(stops, d.Behind); !d.Joining {
+			spec.Devices = append(spec.Devices, chaintest.Device{Name: d.Name, Networks: d.Networks, Voucher: d.Voucher})
+		}
+	}
+	slices.Sort(stops)
+	stops = slices.Compact(stops)
+	l.org = &organisation{Org: chaintest.New(spec), position: uint64(l.Plan.History.Entries), pins: map[int]chain.Pin{}}
+	l.enrolLogged()
+	// The authority entries lie in the stretch that every device that is behind lacks.
+	for left := l.Plan.History.Entries - l.Plan.History.Enrolments(); len(stops) > 0; stops = stops[:len(stops)-1] {
+		behind, authority := stops[len(stops)-1], 0
+		if behind == 0 {
+			authority = min(l.Plan.History.Authority, left)
+		}
+		l.org.Fill(left-behind, authority)
+		left, l.org.pins[behind] = behind, l.org.Pin()
+		if writeTemplates {
+			if err := l.writeTemplates(behind); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// enrolLogged adds the members that have no daemon.
+func (l *Lab) enrolLogged() {
+	logged := make([]chaintest.Device, l.Plan.History.Members)
+	for i := range logged {
+		site := &l.Plan.Sites[i%len(l.Plan.Sites)]
+		logged[i] = chaintest.Device{Name: fmt.Sprint(site.Name, "-logged-", i/len(l.Plan.Sites)+1), Networks: site.Networks}
+	}
+	for some := range slices.Chunk(logged, scenario.MembersPerEntry) {
+		l.org.Append(l.org.Add(some...))
+	}
+}
+
+func (l *Lab) writeTemplates(behind int) error {
+	for _, n := range l.where(func(n *node) bool { return n.Behind == behind && !n.Joining }) {
+		name := l.template(n.Device)
+		if _, err := os.Stat(name); err == nil {
+			continue
+		}
+		if err := os.MkdirAll(filepath.Dir(name), 0o700); err != nil {
+			return err
+		}
+		held := l.org.Checkpoint
+		if n.Voucher {
+			held = l.org.History
+		}
+		if l.options.Program != "" {
+			if err := os.WriteFile(name, held().Encode(), 0o600); err != nil {
+				return err
+			}
+			continue
+		}
+		db, err := store.Open(name, 0, func(uint64, error) {})
+		if err != nil {
+			return err
+		}
+		db.Write(l.org.Disk(l.DeviceKey(n.Name).Public(), held()), 1)
+		if err := db.Close(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// importTemplate is off the record, since the run has not begun.
+func (n *node) importTemplate() error {
+	cmd := self(commandRole, "--state", n.state(), "import", n.lab.template(n.Device))
+	cmd.Path = n.lab.options.Program
+	if out, err := cmd.CombinedOutput(); err != nil {
+		return fmt.Errorf("import: %w: %s", err, out)
+	}
+	return nil
+}
+
+// endpoints returns what a device advertises: a gateway that anyone can reach, its address.
+func (l *Lab) endpoints(d *scenario.Device) []string {
+	if !d.Voucher {
+		return nil
+	}
+	return l.gatewayEndpoints(d)
+}
+
+func (l *Lab) gatewayEndpoints(d *scenario.Device) []string {
+	site, addr := l.Plan.Sites[d.Site], l.Endpoint(d.Name)
+	switch {
+	case !site.Uplink.Open():
+		return nil
+	case site.TCPEndpoint != 0:
+		return []string{addr.String(), "tcp://" + netip.AddrPortFrom(addr.Addr(), site.TCPEndpoint).String()}
+	}
+	return []string{addr.String()}
+}
+
+// invitation names the device's own gateway and a few others, if they can be reached.
+func (l *Lab) invitation(d *scenario.Device) store.Invitation {
+	pin := l.org.pins[d.Behind]
+	in := store.Invitation{Log: l.org.Scope.Log, Position: pin.Position, AuthorityPosition: pin.Authority.Position, Authority: pin.Authority.Hash}
+	var own, others []directory.Hint
+	for i := range l.Plan.Devices {
+		switch gateway := &l.Plan.Devices[i]; {
+		case gateway == d || l.endpoints(gateway) == nil:
+		case gateway.Site == d.Site:
+			own = append(own, l.hint(gateway))
+		default:
+			others = append(others, l.hint(gateway))
+		}
+	}
+	rand.New(rand.NewPCG(l.Plan.Seed, uint64(d.Site))).Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	for _, h := range append(own, directory.LeadWithTCP(others)[:min(contacts, len(others))]...) {
+		in.Vouchers = append(in.Vouchers, store.Contact{Key: h.Key, Addrs: h.Addrs})
+	}
+	return in
+}
+
+func (l *Lab) hint(gateway *scenario.Device) directory.Hint {
+	return directory.Hint{Key: l.DeviceKey(gateway.Name).Public(), Addrs: l.endpoints(gateway)}
+}
+
+// join runs `qmesh join`, which can be repeated, and keeps the request that it prints.
+func (l *Lab) join(ctx context.Context, n *node) error {
+	args := []string{"join", l.invitation(n.Device).String(), "--name", n.Name}
+	if n.Name == l.Plan.Sites[n.Site].Name+"-gateway" {
+		for _, endpoint := range l.gatewayEndpoints(n.Device) {
+			args = append(args, "--endpoint", endpoint)
+		}
+	}
+	r := l.Run(ctx, Command{Device: n.Name, Args: args})
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.requests[n.Name] = strings.TrimSpace(r.Stdout)
+	return r.Err()
+}
+
+// DeviceKey returns the key of a device that was in the log from the start, or of one that has joined on this machine.
+func (l *Lab) DeviceKey(name string) wire.PrivateKey {
+	if n := l.byName[name]; n != nil && n.Joining {
+		if identity, err := store.LoadIdentity(n.state()); err == nil {
+			return identity.Key()
+		}
+	}
+	return chaintest.Key(l.Plan.Seed, name)
+}
+
+// LendKey notes that the caller may use an admin's key behind the record's back, and returns it.
+func (l *Lab) LendKey(admin string) wire.PrivateKey {
+	l.lent.Store(true)
+	l.note(record.Event{Kind: record.KeyLent, Text: admin})
+	return chaintest.Key(l.Plan.Seed, admin)
+}
+
+// LendVotes notes that the caller may tamper with an admin's vote record.
+func (l *Lab) LendVotes(admin string) { l.note(record.Event{Kind: record.VotesLent, Text: admin}) }
+
+// findDoomed returns the keys of the devices that the scenario's steps remove.
+func (l *Lab) findDoomed() map[string]wire.Key {
+	doomed := map[string]wire.Key{}
+	for _, step := range l.Plan.Steps {
+		for _, name := range step.On {
+			if step.Do == scenario.Remove {
+				doomed[name] = l.DeviceKey(name).Public()
+			}
+		}
+	}
+	return doomed
+}

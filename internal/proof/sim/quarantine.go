@@ -1,0 +1,138 @@
+package sim
+
+import (
+	"maps"
+	"slices"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
+	"qmesh/internal/core/roster"
+	"qmesh/internal/core/signer"
+)
+
+// Quarantine: a device suspends just whom its head, signatures and withdrawals call for, and all come to agree.
+const Quarantine Promise = "quarantine"
+
+const suspectTag = "phone"
+
+// allowQuarantine has the admins tag most members, vouchers too, and set or end the quarantine.
+func (w *world) allowQuarantine() {
+	a, at := w.anyAdmin()
+	if a == nil {
+		return
+	}
+	_ = a.sit(at, func(s *signer.Session) signer.Options {
+		c := roster.Change{Quarantine: &roster.Quarantine{}}
+		if w.chance(0.9) {
+			c.Quarantine = &roster.Quarantine{Signatures: pick(w.rng, 1, 1, 2), Tags: []string{suspectTag}, Most: pick(w.rng, 1, 2)}
+		}
+		for m := range s.Roster().Members() {
+			if w.chance(0.8) && !slices.Contains(m.Tags, suspectTag) {
+				c.Edit = append(c.Edit, roster.MemberEdit{Key: m.Key, Tag: []string{suspectTag}})
+			}
+		}
+		a.want(s, signer.Proposal{Change: c})
+		return signer.Options{}
+	})
+	w.rally()
+}
+
+// accuse has one admin sign against some devices, past its tool, and a few or all of the others reject that.
+func (w *world) accuse() {
+	a, at := w.anyAdmin()
+	if a == nil {
+		return
+	}
+	for _, n := range some(w, w.nodes, func(n *node) bool { return n.stolen || n.index > w.Vouchers && !n.mayVouch }) {
+		if n.stolen = true; w.chance(0.6) {
+			w.oracle.byHand[opinion{a.key(), n.key}] = true
+			a.submit(at, chain.Bundle{Orders: []chain.Order{must(chain.SignOrder(w.scope, a.Key, []wire.Key{n.key}))}})
+		}
+	}
+	share := pick(w.rng, 0, 0.5, 1)
+	for _, other := range some(w, w.admins, func(o *admin) bool { return o != a && o.present() && w.chance(share) }) {
+		if at := other.desk(); at != nil && other.serves(at) {
+			w.wait(w.span(w.Pace))
+			if !at.usable() {
+				continue
+			}
+			_ = other.sit(at, func(s *signer.Session) signer.Options {
+				for _, item := range filter(s.Survey().Waiting, func(item signer.Item) bool { return len(item.Suspended) > 0 }) {
+					s.Reject(item)
+				}
+				return signer.Options{}
+			})
+		}
+	}
+}
+
+// checkSuspended works out from the objects that a device holds whom it must have suspended.
+func (o *oracle) checkSuspended(n *node) {
+	l, r := n.ledger(), n.view.Roster
+	a, q := r.Authority(), r.Quarantine()
+	if !q.On() && len(n.view.Suspended) == 0 {
+		return
+	}
+	last := map[opinion]chain.Withdrawal{}
+	for _, word := range l.Withdrawals() {
+		for _, key := range word.Keys {
+			if old, ok := last[opinion{word.Admin, key}]; !ok || old.Serial < word.Serial {
+				last[opinion{word.Admin, key}] = word
+			} else if old.Serial == word.Serial {
+				return // a restored admin has said two things, and the rule for that is the ledger's own
+			}
+		}
+	}
+	counts := map[wire.Key]int{}
+	for _, admin := range a.Admins {
+		var accused []wire.Key
+		for _, order := range filter(l.Orders(), func(order chain.Order) bool { return order.SignedBy(admin.Key) }) {
+			accused = append(accused, filter(order.Keys, func(key wire.Key) bool {
+				m, member := n.view.Member(key)
+				word, spoke := last[opinion{admin.Key, key}]
+				against := filter(a.Admins, func(other roster.Admin) bool {
+					return slices.Contains(last[opinion{other.Key, key}].Opposes, admin.Key)
+				})
+				if len(against) >= a.K && member {
+					o.w.seen["releases by a quorum"]++
+				}
+				return member && slices.Contains(m.Tags, suspectTag) && !a.IsVoucher(key) && (!spoke || word.Renews) && len(against) < a.K
+			})...)
+		}
+		accused = slices.Compact(slices.SortedFunc(slices.Values(accused), wire.Key.Compare))
+		for _, key := range accused[:min(len(accused), q.Most)] {
+			counts[key]++
+		}
+	}
+	for _, other := range o.w.nodes {
+		if want := q.On() && counts[other.key] >= q.Signatures; want != n.view.IsSuspended(other.key) {
+			o.w.fail(Quarantine, "%s has %s suspended: %v, on %d signatures that count under %+v", n.name, other.name, !want, counts[other.key], q)
+		}
+	}
+}
+
+// checkQuarantine checks, after healing, that all come to suspend the same devices, those devices included.
+func (w *world) checkQuarantine() {
+	var odd, first *node
+	agreed := func() bool {
+		syncing := filter(w.nodes, func(n *node) bool {
+			_, member := w.oracle.head().roster.Member(n.key)
+			return member && n.honest() && !n.destroyed && n.view.Known(n.key) && !w.oracle.whole[n.key]
+		})
+		if !slices.ContainsFunc(syncing, func(n *node) bool { return len(n.view.Suspended) > 0 }) || w.plans.disaster {
+			return true
+		}
+		for _, odd = range syncing {
+			// An outdated order bars a key only where it is held.
+			same := maps.Equal(odd.view.Suspended, syncing[0].view.Suspended) || !maps.Equal(odd.view.Barred, syncing[0].view.Barred)
+			if first = syncing[0]; !same {
+				return false
+			}
+		}
+		w.seen["agreed quarantines"]++
+		return true
+	}
+	if !w.waitFor(2*cutOffLimit, agreed) {
+		w.fail(Quarantine, "%s and %s suspend different devices", odd.name, first.name)
+	}
+}

@@ -1,0 +1,110 @@
+package sim
+
+import (
+	"flag"
+	"fmt"
+	"maps"
+	"os"
+	"regexp"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+)
+
+var (
+	seedRange = flag.String("seeds", "0:2000", "the seeds `FROM:TO` that TestSeeds runs")
+	replay    = flag.Int64("seed", -1, "the `seed` whose trace TestReplay prints")
+	failures  = flag.Int("failures", 10, "stop TestSeeds after this `many` failures")
+	only      = flag.String("only", "", "have TestSeeds skip the seeds whose trace's first line does not match this `regexp`")
+	broken    = flag.String("broken", "", "have TestSeeds fail only on these `promises`, separated by commas")
+)
+
+func TestSeeds(t *testing.T) {
+	var from, to uint64
+	if _, err := fmt.Sscanf(*seedRange, "%d:%d", &from, &to); err != nil {
+		t.Fatalf("-seeds wants FROM:TO: %v", err)
+	}
+	defer debug.SetGCPercent(debug.SetGCPercent(1000))
+	var (
+		next, failed atomic.Uint64
+		workers      sync.WaitGroup
+		mu           sync.Mutex
+		seen         = map[string]int{}
+	)
+	next.Store(from)
+	wanted := regexp.MustCompile(*only)
+	run := func(seed uint64) {
+		if *only != "" && !wanted.MatchString(fmt.Sprintf("%+v", scenarioFor(seed, newWorld(seed, nil).rng))) {
+			return
+		}
+		r := Run(seed, nil)
+		if r.Failure != nil && (*broken == "" || slices.Contains(strings.Split(*broken, ","), string(r.Failure.Promise))) {
+			failed.Add(1)
+			t.Errorf("seed %d: %v", seed, r.Failure)
+		}
+		mu.Lock()
+		seen["runs"]++
+		for what, n := range r.Seen {
+			seen[what] += n
+		}
+		mu.Unlock()
+	}
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for seed := next.Add(1) - 1; seed < to && failed.Load() < uint64(*failures); seed = next.Add(1) - 1 {
+				if run(seed); seed%4 == 0 && seed < Bounded {
+					run(Bounded + seed)
+				}
+			}
+		})
+	}
+	workers.Wait()
+	for _, what := range slices.Sorted(maps.Keys(seen)) {
+		t.Logf("%9d %s", seen[what], what)
+	}
+	if t.Failed() {
+		t.Log("for a trace: go test ./internal/proof/sim -run TestReplay -v -seed SEED")
+	}
+	if t.Failed() || to-from < 2000 || *only != "" {
+		return
+	}
+	// A batch in which these never happen has checked little.
+	for _, what := range []string{
+		"accepted openers", "accepted drops", "accepted thaws", "accepted reseats", "accepted removals", "accepted admin changes",
+		"accepted voucher changes", "accepted changes of other vouchers", "retried commits", "lapsed", "catching-up", "secrets spread", "old disks", "restored admins", "overruled grants",
+		"withdrawals", "too-late", "quarantined", "released", "releases by a quorum", "agreed quarantines",
+		"signatures that name withdrawals", "orders offered again", "replayed files", "orders that outlast a retirement",
+	} {
+		if seen[what] == 0 {
+			t.Errorf("no %s in %d runs", what, seen["runs"])
+		}
+	}
+	if seen["recoveries"] < seen["runs"]*3/4 {
+		t.Errorf("only %d of %d runs got as far as landing a new change", seen["recoveries"], seen["runs"])
+	}
+}
+
+func TestReplay(t *testing.T) {
+	if *replay >= 0 {
+		if r := Run(uint64(*replay), os.Stdout); r.Failure != nil {
+			t.Fail()
+		}
+		return
+	}
+	for seed := range uint64(64) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			var first, second strings.Builder
+			if silent, traced := Run(seed, nil), Run(seed, &first); silent.Fingerprint != traced.Fingerprint {
+				t.Error("two runs of one seed sent different messages")
+			}
+			if Run(seed, &second); first.String() != second.String() {
+				t.Error("two runs of one seed have different traces")
+			}
+		})
+	}
+}
