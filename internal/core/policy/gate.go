@@ -104,16 +104,32 @@ func (p *Pass) Until(packet []byte) time.Duration {
 	return p.view.LeaseEnd
 }
 
-func (p *Pass) judge(h header, packet []byte, origin Origin) (verdict Verdict) {
-	var from, to End
+// Carries says why no packet may pass between two addresses now, whatever the rules, or "".
+func (p *Pass) Carries(src, dst [4]byte) wire.Refusal {
+	verdict, _, _ := p.route(src, dst, func(*roster.Member, netip.Prefix) bool { return true })
+	return verdict.Refusal
+}
+
+func (p *Pass) judge(h header, packet []byte, origin Origin) Verdict {
+	verdict, from, to := p.route(h.src, h.dst, origin)
+	if verdict.Refusal == "" {
+		p.untranslate(&h, verdict, from, to)
+		verdict.Refusal = p.filter(&h, packet, from, to)
+		verdict.translation = h.translation()
+	}
+	return verdict
+}
+
+// route judges a packet by its addresses alone: who holds them, and the lease.
+func (p *Pass) route(src, dst [4]byte, origin Origin) (verdict Verdict, from, to End) {
 	if _, ok := p.view.Member(p.view.Self); !ok {
-		return Verdict{Refusal: ErrNotAdmitted}
+		return Verdict{Refusal: ErrNotAdmitted}, from, to
 	}
-	if from, verdict.From, verdict.Source, verdict.Refusal = p.place(h.src); verdict.Refusal != "" {
-		return verdict
+	if from, verdict.From, verdict.Source, verdict.Refusal = p.place(src); verdict.Refusal != "" {
+		return verdict, from, to
 	}
-	if to, verdict.To, verdict.Target, verdict.Refusal = p.place(h.dst); verdict.Refusal != "" {
-		return verdict
+	if to, verdict.To, verdict.Target, verdict.Refusal = p.place(dst); verdict.Refusal != "" {
+		return verdict, from, to
 	}
 	switch {
 	case !origin(verdict.From, verdict.Source):
@@ -122,12 +138,8 @@ func (p *Pass) judge(h header, packet []byte, origin Origin) (verdict Verdict) {
 		verdict.Refusal = ErrTransit
 	case !p.view.Leased(p.now) && !lapseAllows(p.view, p.now, from, to):
 		verdict.Refusal = ErrLapsed
-	default:
-		p.untranslate(&h, verdict, from, to)
-		verdict.Refusal = p.filter(&h, packet, from, to)
-		verdict.translation = h.translation()
 	}
-	return verdict
+	return verdict, from, to
 }
 
 // remote reports whether a neighbour is another daemon, rather than this device or its phone.

@@ -9,14 +9,16 @@ import (
 	"qmesh/internal/device/tunnel/wg"
 )
 
-func TestNoBatchOutlastsABar(t *testing.T) {
+func TestNoBatchOutlastsABarALapseOrASleep(t *testing.T) {
 	for name, c := range map[string]struct {
-		change func(peer *node) func(*view.View)
+		happen func(w *world, judge, peer *node)
 		passes bool
 	}{
-		"a bar":            {change: bar},
-		"a lapse":          {change: func(*node) func(*view.View) { return leaseUntil(1) }},
-		"any other change": {change: func(*node) func(*view.View) { return leaseUntil(time.Hour) }, passes: true},
+		"a bar":            {happen: func(_ *world, judge, peer *node) { judge.quietly(bar(peer)) }},
+		"a shorter lease":  {happen: func(_ *world, judge, _ *node) { judge.quietly(leaseUntil(1)) }},
+		"the lease's end":  {happen: func(*world, *node, *node) { time.Sleep(time.Minute) }},
+		"a sleep":          {happen: func(w *world, _, peer *node) { sleepBeside(w, peer) }},
+		"any other change": {happen: func(_ *world, judge, _ *node) { judge.quietly(leaseUntil(time.Hour)) }, passes: true},
 	} {
 		for _, direction := range []string{"leaving", "arriving", "half written"} {
 			simulateCase(t, name+", "+direction, func(t *testing.T) {
@@ -27,15 +29,16 @@ func TestNoBatchOutlastsABar(t *testing.T) {
 				if direction == "leaving" {
 					order, judge, peer = &a.outbound, a, b
 				}
+				judge.quietly(leaseUntil(w.Now().Boot + time.Minute))
 				if direction == "half written" {
-					b.host.written = func() { b.quietly(c.change(a)) }
+					b.host.written = func() { c.happen(w, b, a) }
 					b.admit(b.peers.find(a.member.Key), [][]byte{room(a, b), room(a, b)}, 0)
 					before++
 				} else {
 					ahead := order.Take(batch.AllFlows)
 					a.send(b)
 					time.Sleep(time.Second)
-					judge.quietly(c.change(peer))
+					c.happen(w, judge, peer)
 					order.Finish(ahead, batch.AllFlows, func() {})
 				}
 				time.Sleep(time.Second)
@@ -45,6 +48,12 @@ func TestNoBatchOutlastsABar(t *testing.T) {
 			})
 		}
 	}
+}
+
+// sleepBeside has every device sleep, and only one sync again.
+func sleepBeside(w *world, synced *node) {
+	w.slept.Store(int64(view.WakeGap))
+	synced.quietly(func(v *view.View) { v.Slept = view.WakeGap })
 }
 
 func room(from, to *node) []byte {

@@ -7,9 +7,7 @@ import (
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
-	"qmesh/internal/core/policy"
 	"qmesh/internal/core/roster"
-	"qmesh/internal/core/view"
 )
 
 // maxResubmitted bounds the packets that wait for the stack's reader: those
@@ -64,28 +62,21 @@ func (g *gate) hold(p *peer, c parcel, now time.Duration) {
 	}
 }
 
-// A clearance is the view by which packets between two addresses passed.
-type clearance struct {
-	view     *view.View
-	src, dst netip.Addr
-}
+// A clearance is the two addresses between which some packets passed.
+type clearance struct{ src, dst [4]byte }
 
 // clearanceOf takes a packet that has not been translated.
-func clearanceOf(v *view.View, packet header.IPv4) clearance {
-	return clearance{v, ip(packet.SourceAddress()), ip(packet.DestinationAddress())}
+func clearanceOf(packet header.IPv4) clearance {
+	return clearance{packet.SourceAddress().As4(), packet.DestinationAddress().As4()}
 }
 
-// stands is asked before each system call that moves such packets, so that no batch
-// outlasts a bar, a suspension or a lapse. If it is false, they are counted as dropped.
+// stands is asked before each system call that moves such packets, so that no batch outlasts a bar, a suspension,
+// a lapse or a sleep. The last two change only the clock, and not the view. If it is false, they are counted as dropped.
 func (t *Tunnel) stands(c clearance, packets int) bool {
-	if t.cfg.View() == c.view {
-		return true
-	}
 	pass := t.pass()
-	refusal := pass.Opens(c.src, c.dst, policy.Service{})
-	if refusal == "" || refusal == policy.ErrNoRule { // the rules were asked about the packets' own ports and flow
-		return true
+	refusal := pass.Carries(c.src, c.dst)
+	if refusal != "" {
+		t.counts.drop(refusal, packets)
 	}
-	t.counts.drop(refusal, packets)
-	return false
+	return refusal == ""
 }

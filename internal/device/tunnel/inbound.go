@@ -157,7 +157,7 @@ func (t *Tunnel) admit(p *peer, bufs [][]byte, now time.Duration) {
 		}
 		if verdict != last {
 			t.write(local, cleared)
-			last, cleared, local = verdict, clearanceOf(v, packet), local[:0]
+			last, cleared, local = verdict, clearanceOf(packet), local[:0]
 			p.used.set(now)
 			t.accepted.note(v.Roster, verdict, pass.Now().Wall)
 		}

@@ -107,7 +107,7 @@ func (d *departure) judge(bufs [][]byte, parcels []parcel) {
 			last, p = verdict, t.ensure(verdict.To)
 			if s = p.live(now); s != nil {
 				t.sending(s, now)
-				d.stretches = append(d.stretches, stretch{clearanceOf(v, packet), s, len(d.passed), 0})
+				d.stretches = append(d.stretches, stretch{clearanceOf(packet), s, len(d.passed), 0})
 			}
 		}
 		switch {
