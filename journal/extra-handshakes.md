@@ -1,5 +1,7 @@
 # Handshakes that nobody needed
 
+The hush went when qmesh got [its own data path](data-path.md). 04b8eb7 has that code.
+
 **Problem.** With all 499,500 pairs live, one rekey each should be 499,500 handshakes. A run with no removal made 499,774, and one with 20 removals
 500,975. On a shared machine it was 505,560, and 7,970 first packets were lost. Every figure below is from a shared 32-core machine.
 

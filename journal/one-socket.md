@@ -1,5 +1,7 @@
 # One socket for tunnels, links and orders
 
+The `Bind` and the benchmark named here went when qmesh got [its own data path](data-path.md). 04b8eb7 has that code.
+
 ## The problem
 
 wireguard-go's own `Bind` is fast, but it owns its socket, and is read by a goroutine that blocks when WireGuard is

@@ -1,5 +1,7 @@
 # Where a tunnel's memory went
 
+The window around wireguard-go went when qmesh got [its own data path](data-path.md). 04b8eb7 has that code.
+
 **Problem.** A small device must stay under 50 MB with 1,000 members and five busy peers. `TestMemoryFollowsThePeersInUse`
 gives one daemon a checkpoint, ten saturated TCP streams and 240 peers that are off, and reads its peak resident size.
 About 24 MB of each figure is mapped program text. The machine was shared and heavily loaded throughout.
