@@ -19,7 +19,7 @@ const (
 
 func newServer(h http.Handler) *http.Server {
 	return &http.Server{
-		Handler: h, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: time.Minute, MaxHeaderBytes: 32 << 10,
+		Handler: h, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: slowestPhone, MaxHeaderBytes: 32 << 10,
 		ReadTimeout: slowestPhone, WriteTimeout: slowestPhone, ErrorLog: slog.NewLogLogger(slog.DiscardHandler, slog.LevelInfo),
 		ConnState: (&crowd{bySource: map[netip.Prefix][]net.Conn{}}).track,
 	}
