@@ -2,12 +2,15 @@ package e2e
 
 import (
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"qmesh/internal/base/clock"
 	"qmesh/internal/device/api"
 	"qmesh/internal/proof/lab/check"
+	"qmesh/internal/proof/lab/device"
 	"qmesh/internal/proof/lab/labtest"
 	"qmesh/internal/proof/lab/record"
 	"qmesh/internal/proof/lab/scenario"
@@ -102,7 +105,6 @@ func TestALaptopWakesBesideADeviceRemovedMeanwhile(t *testing.T) {
 	sleepFor(l, time.Hour, "clinic1-2", "clinic1-3")
 	sleepFor(l, 10*time.Second, "clinic1-4") // within its lease
 	removeAt(l, "clinic2-1", stolen)
-	removed := record.Now()
 	l.Do(scenario.Step{Do: scenario.Partition, On: scenario.Selector{"clinic1-3"}, From: scenario.Selector{"all", "!clinic1-3", "!" + stolen}})
 	l.Fault(scenario.Resume, sleepers...)
 	l.WaitStatus("the connected ones renew", 10*time.Second, leaseValid, "clinic1-2", "clinic1-4")
@@ -114,12 +116,39 @@ func TestALaptopWakesBesideADeviceRemovedMeanwhile(t *testing.T) {
 	wantTunnel(t, l, "clinic1-3", "clinic1-2")
 	l.Finish(check.MembersOnly)
 	for _, to := range sleepers {
-		for _, e := range l.Events(to) {
-			if e.Kind == record.Heard && e.Peer == stolen && e.At > removed {
-				t.Errorf("%s took %d of the thief's packets after waking", to, e.Span.Count())
-			}
+		events := l.Events(to)
+		asleep := events[slices.IndexFunc(events, func(e record.Event) bool { return e.Kind == device.FellAsleep })]
+		wantNothingSentSince(t, l, stolen, to, asleep.At)
+	}
+}
+
+// wantNothingSentSince goes by when a packet was sent. When it is read proves nothing about
+// the gate: one that had passed may lie in the program's socket for as long as the device stands still.
+func wantNothingSentSince(t *testing.T, l *labtest.Lab, stolen, to string, since record.Time) {
+	t.Helper()
+	for _, e := range l.Events(to) {
+		if e.Kind == record.Heard && e.Peer == stolen && e.Span.LastSent > since {
+			t.Errorf("%s took %d of the thief's packets, the last sent %v too late", to, e.Span.Count(), e.Span.LastSent.Sub(since))
 		}
 	}
+}
+
+// The machine runs on, so its clocks show no sleep. The thief's packets fill the socket, and no order lies beside them.
+func TestAFrozenDaemonResumesBesideADeviceRemovedMeanwhile(t *testing.T) {
+	l := labtest.Start(t, `{seed: 1, lease: 2m, sites: [{name: clinic, count: 4, devices: 3}]}`)
+	const stolen, frozen = "clinic1-1", "clinic1-2"
+	l.Fault(scenario.Steal, stolen)
+	l.Wait("the thief's packets pass", 10*time.Second, func() bool { _, h := l.Probes(stolen, frozen); return h > 0 })
+	l.Fault(scenario.Pause, frozen)
+	l.Do(scenario.Step{Do: scenario.Partition, On: scenario.Selector{frozen}, From: scenario.Selector{"all", "!" + frozen, "!" + stolen}})
+	removeAt(l, "clinic2-1", stolen)
+	removed := record.Now()
+	time.Sleep(clock.Standstill)
+	l.Fault(scenario.Heal)
+	l.Fault(scenario.Resume, frozen)
+	wantTunnel(t, l, frozen, "clinic1-gateway")
+	l.Finish(check.MembersOnly)
+	wantNothingSentSince(t, l, stolen, frozen, removed)
 }
 
 func TestAClinicIsPowerCycledWithNoUplink(t *testing.T) {

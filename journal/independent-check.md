@@ -28,7 +28,7 @@ the product itself failed three.
 | Importing withdrawn signatures said "took 6 new objects", and not that they were withdrawn. They did not count | the scenario `taken-back`. The six were the signatures' dates | dates no longer hide the refusal |
 | A locum's open connection was reset 24 s before the expiry | `TestALocumsExpiry`, in one run of four. A laptop on an old disk took the expiry 0.5 s before its lease brought the date | connections end only once the date is known to have passed. The gate is shut meanwhile, as before |
 | The tool could not load a device that held an entry past its voters' quota, and so signed nothing there | a seed of the log simulator, during the review below | loading leaves such an entry out |
-| A paused laptop resumed, and passed 48 messages that had waited in its socket, 44 of them sent after the thief's removal 35 s before. It barred the key 7 ms after it resumed | `TestManySitesBehindFewHubs`, in one run of the four in which that laptop resumed | **not fixed.** The missing rule is that a long standstill is a sleep, after which a device syncs first. The clock sees only the machine's sleep |
+| A paused laptop resumed, and passed 48 messages that had waited in its socket, 44 of them sent after the thief's removal 35 s before. It barred the key 7 ms after it resumed | `TestManySitesBehindFewHubs`, in one run of the four in which that laptop resumed | [a long standstill is a sleep](waiting-packets.md#sleeps-and-standstills), after which a device syncs first |
 
 The first came from the rule that control traffic goes only by the hubs. The missing rule is that an order must cross wherever a thief's packets can.
 Links between gateways behind NAT would also do it, but they need searches, which is what [collapsed large meshes](search-storms.md). A check on a tunnel that already

@@ -25,3 +25,21 @@ also expires when a timely renewal came while it waited. That takes a lease with
 **What is left.** An encrypted packet in a search is not judged against new rules or the receiver's lapse. To the receiver it is a slow
 packet, and its gate judges it on arrival. Ending all sessions at a lapse would stop those too. It was not built: every short lapse would
 cost a handshake for each peer, to refuse packets from current members.
+
+## Sleeps and standstills
+
+`TestALaptopWakesBesideADeviceRemovedMeanwhile` failed once after the data path began to move batches. A laptop read three of a thief's packets
+7 ms after waking. They had been sent 11 ms before it was told to sleep, and before anyone had signed the removal. They could have waited in two places, and the record cannot say which.
+
+| waits in | how it was shown | now |
+|---|---|---|
+| a batch that the gate has judged | a batch was judged again only if the view had changed, and a sleep or a lease's end changes only the clock. Four new cases of `TestNoBatchOutlastsABarALapseOrASleep` failed | its ends are judged before every write, by the view and the clock |
+| the reading program's socket | with that fixed, and about 67,000 probes sent a second, 100 sleeps left 11,922 to 15,295 packets that were sent before a sleep and read after it, in three runs | they have been delivered, as to a kernel's socket. The test was wrong to count them |
+
+So the test now fails on any packet that was *sent* after the laptop's clock stopped. The device records that moment itself, since the runner
+learns of it up to 50 ms late, and the first packets in the queue are the likeliest to win a race.
+
+**A frozen process.** A daemon that had been stopped for 35 s passed 48 messages from a removed device as it resumed, 7 ms before it read the order. Its machine had not slept.
+The daemon's clock now counts a gap of 10 s between two readings as a sleep. The gate reads that clock for each batch, so the first packet sees the gap.
+A watchdog goroutine or a handler for SIGCONT would race with the packets, and reading orders first would not help when the order was lost meanwhile. Neither was built.
+The 10 s is a choice and not a measurement. A false alarm shuts every tunnel until the device has synced, which an overloaded server can least afford, and a shorter stop leaves 20 s of the 30 that a removal may take.

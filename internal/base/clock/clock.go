@@ -9,7 +9,7 @@ type Time struct {
 	// Boot is the time since the machine started, suspend included. Nobody can
 	// set it, so leases and timers use it.
 	Boot time.Duration
-	// Slept grows by the length of each suspend, and jitters by microseconds.
+	// Slept grows by the length of each suspend, or standstill if the clock is Watched, and jitters by microseconds.
 	Slept time.Duration
 	// Wall may be wrong by any amount, and may step.
 	Wall time.Time

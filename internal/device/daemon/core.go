@@ -13,6 +13,7 @@ import (
 
 // glance is the longest between two looks at the clock. Go's timers stand still
 // during a suspend, so one set for the replica's next wake could fire days late.
+// And a clock that nobody read for long would take the gap for a standstill.
 const glance = time.Second
 
 // step gives the replica the lane's bars and one event, and carries out what follows. It does nothing

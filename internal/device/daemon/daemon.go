@@ -145,9 +145,7 @@ func open(cfg Config, patience time.Duration) (*Daemon, error) {
 		return nil, err
 	}
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
-	if cfg.Clock == nil {
-		cfg.Clock = clock.System{}
-	}
+	cfg.Clock = clock.Watch(cmp.Or[clock.Clock](cfg.Clock, clock.System{}))
 	d := &Daemon{cfg: cfg, id: id, done: make(chan struct{}), unlogged: make(chan []view.Event, logBacklog)}
 	d.direct = make(chan *message, directBacklog)
 	d.started, d.attention = cfg.Clock.Now(), newAttention(cfg)

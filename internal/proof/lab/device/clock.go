@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"qmesh/internal/base/clock"
+	"qmesh/internal/proof/lab/record"
 )
 
 // ClockState is how a device's clocks differ from the machine's. The runner
@@ -46,15 +47,16 @@ func (c *deviceClock) set(state ClockState) {
 
 // suspend stops the process until it is continued. Nobody can read the clock
 // from then until it shows the sleep, which seems longer by skip.
-func (c *deviceClock) suspend(skip time.Duration) (ClockState, error) {
+// It returns the moment from which nobody could.
+func (c *deviceClock) suspend(skip time.Duration) (record.Time, ClockState, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	began := time.Now()
+	began := record.Now()
 	if err := stopSelf(); err != nil {
-		return c.state, err
+		return began, c.state, err
 	}
-	c.state.Slept += time.Since(began) + skip
+	c.state.Slept += record.Now().Sub(began) + skip
 	c.state.Boot += skip
 	c.state.Wall += skip
-	return c.state, nil
+	return began, c.state, nil
 }

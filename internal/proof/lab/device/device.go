@@ -231,9 +231,14 @@ func (d *Device) Hears(sender string, _ *None) error {
 	return nil
 }
 
+// FellAsleep is the moment from which a suspended device's clock could be read only after the sleep.
+const FellAsleep record.Kind = "fell-asleep"
+
 // Suspend stops the process, and returns once it has been continued.
 func (d *Device) Suspend(skip time.Duration, after *ClockState) (err error) {
-	*after, err = d.clock.suspend(skip)
+	asleep := record.Event{Kind: FellAsleep}
+	asleep.At, *after, err = d.clock.suspend(skip)
+	d.recorder.add(asleep)
 	return err
 }
 
