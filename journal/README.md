@@ -38,6 +38,7 @@ the day, often from a busy machine, and serve to compare options. [Performance](
 | [reaching-the-last-device](reaching-the-last-device.md) | Links and checks, a push to everyone, or polling: which bounds how late the last device hears? |
 | [links](links.md) | Who links to whom, so that no gateway can hide a removal? |
 | [spreading-orders](spreading-orders.md) | Flooding or direct datagrams: which gets an order to the last device sooner? |
+| [crossing-the-wide-area](crossing-the-wide-area.md) | What does one lost datagram cost, and what limits a cut-off at 9,800? |
 | [spreading-entries](spreading-entries.md) | How do entries, votes and seals reach each device only once? |
 | [slow-gateways](slow-gateways.md) | Why did a gateway hear of a removal 21 s after its laptops? |
 | [bursts](bursts.md) | What does each change cost every device, and what if a hundred come at once? |
