@@ -48,15 +48,21 @@ func TestKernelAnOutageLeavesTheRoutersTableSmall(t *testing.T) {
 	if _, err := clinic.router.Dial("tcp4", "10.0.0.1:443", time.Second); err == nil {
 		t.Fatal("the uplink still works")
 	}
-	most := 0
+	most, fullest := 0, ""
 	for began := time.Now(); time.Since(began) < outage; time.Sleep(time.Second) {
 		entries, err := strconv.Atoi(clinic.router.Shell("cat /proc/sys/net/netfilter/nf_conntrack_count"))
 		if err != nil {
 			t.Fatal(err)
 		}
-		most = max(most, entries)
+		if entries > most {
+			most, fullest = entries, clinic.router.Shell(byKind)
+		}
 	}
-	if t.Log("most entries:", most); most > limit {
-		t.Errorf("the router held more than %d entries:\n%s", limit, clinic.router.Shell("awk '{print $3}' /proc/net/nf_conntrack | sort | uniq -c"))
+	t.Logf("most entries: %d\n%s", most, fullest)
+	if most > limit {
+		t.Errorf("the router held more than %d entries", limit)
 	}
 }
+
+// byKind counts a router's entries by protocol and state, and by whether they come from a spare port.
+const byKind = `awk '{print $3, ($3 == "tcp" ? $6 : (/sport=41820 dport=41820/ ? "main" : "spare")), (/UNREPLIED/ ? "unanswered" : "answered")}' /proc/net/nf_conntrack | sort | uniq -c`

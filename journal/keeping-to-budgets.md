@@ -66,3 +66,10 @@ The test of that port was flaky. A child process holds a copy of every socket un
 - A start at a site with no UDP, or on a satellite, takes about 300 to 330 kB. TCP's own packets and the handshakes are half of it.
 - When hubs come back from a stall, they answer all that was queued within a second or two.
 - A voucher that lies, and so never catches up, polls for a seal or asks for grants for as long as it lies.
+
+## Copies from spare ports
+
+The outage of 60 s went on failing now and then, at 305 to 320 entries. The router's table at its fullest showed why the count wandered: it includes entries that have expired
+and not yet been collected. About 120 were dials, 90 were looks and links, and the rest were [copies from spare ports](following-the-host.md), which cannot help in an outage.
+Their budget was one in 2 s after a burst of 8. One in 8 s gave 282 to 285. The budget now covers only ports that have never worked, so it can be far smaller without slowing a device that has found a good one.
+That gave 252 and 253.

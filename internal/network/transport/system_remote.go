@@ -14,8 +14,8 @@ const (
 	maxRemotes = 1 << 16
 	// A remote is silent once packets of three different seconds have had no answer.
 	silentAfter = 3
-	// Each copy makes an entry in the NAT's table, so all of a device's come out of one budget.
-	copyEvery, copyBurst = 8 * time.Second, 8
+	// Each copy makes an entry in the NAT's table, so those from ports that have never worked come out of one budget.
+	copyEvery, copyBurst = 15 * time.Second, 2
 )
 
 // A remote is an address that datagrams are exchanged with. It settles the port and the address that they leave from.
@@ -182,11 +182,14 @@ func (s *systemSocket) usualPort(to netip.Addr, host *hostState) *systemPort {
 
 // sendCopy first tries the port that works for others, so that a device keeps to one port where it can.
 func (s *systemSocket) sendCopy(data []byte, to netip.AddrPort, failing *systemPort, first bool) {
-	if !s.copies.Allow() || !s.host.now().links[routeTo(to.Addr(), netip.Addr{}).link] { // never into the tunnel itself
+	if !s.host.now().links[routeTo(to.Addr(), netip.Addr{}).link] { // never into the tunnel itself
 		return
 	}
 	p := s.latest.Load()
 	if p == failing || !first {
+		if !s.copies.Allow() {
+			return
+		}
 		p = s.freshPort(failing)
 	}
 	if p != nil {
