@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -67,6 +68,17 @@ func newCrashSeries(t *testing.T, l *labtest.Lab, victim string, how scenario.Ve
 
 // more is false once the work has twice run out of steps. Their number varies with how writes are batched.
 func (s *crashSeries) more() bool { return s.completed < 2 && !s.t.Failed() }
+
+// againForSyncs starts the series over, once, and counts no step but the syncs of the database and its directory.
+// The number of pages in a commit varies, so a count of all steps can pass over every one of those.
+func (s *crashSeries) againForSyncs() bool {
+	if slices.Contains(s.ignored, "write /") || s.t.Failed() {
+		return false
+	}
+	s.ignored = append(s.ignored, "write /", "truncate /", "stamp", "barred")
+	s.step, s.completed = 1, 0
+	return true
+}
 
 // rest waits until the victim is held, or has stopped writing and owes the disk nothing.
 func (s *crashSeries) rest(sprung <-chan struct{}) {
@@ -138,7 +150,7 @@ func (s *crashSeries) recovers() {
 
 // covered fails unless the series has ended the victim at each of some kinds of step.
 func (s *crashSeries) covered(kinds ...string) {
-	s.t.Logf("%d steps: %v", s.step-1, s.cuts)
+	s.t.Logf("steps: %v", s.cuts)
 	for _, kind := range kinds {
 		if s.cuts[kind] == 0 {
 			s.t.Errorf("no step was %q", kind)
@@ -252,7 +264,7 @@ func TestEveryWriteStepOfAChange(t *testing.T) {
 			t.Parallel()
 			for _, victim := range []string{"clinic4-gateway", "clinic4-1"} {
 				eachCrashSeries(t, victim, fmt.Sprintf(`{seed: 74, lease: 48h, admins: 3, quorum: 2,
-					sites: [{name: clinic, count: 4, devices: 2}, {name: spare, devices: 120, no_gateway: true}],
+					sites: [{name: clinic, count: 4, devices: 2}, {name: spare, devices: 140, no_gateway: true}],
 					devices: [{on: spare, joining: %t, off: true}, {VICTIM}]}`, change == "add"), func(s *crashSeries) { s.changes(change) })
 			}
 		})
@@ -268,7 +280,7 @@ func (s *crashSeries) changes(change string) {
 	s.Fault(scenario.Restart, s.victim)
 	s.recovers()
 	votes := 0
-	for position := uint64(1); s.more(); position++ {
+	for position := uint64(1); s.more() || s.againForSyncs(); position++ {
 		spare := fmt.Sprint("spare-", position)
 		args := []string{"remove", spare}
 		if change == "add" {
