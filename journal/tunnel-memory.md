@@ -53,3 +53,23 @@ These are its peaks with five or six copies sharing four cores.
 | that, and **20% growth for a heap over 8 MiB**, in place of 35% or 4 MiB | 47.8 to 48.5 MB |
 
 Smaller buffers would halve a transfer's speed over a long link, so the collector pays. Its cost in processor time was not measured. An idle heap is under 8 MiB, and a device with hundreds of tunnels keeps its 60%.
+
+## After the new data path
+
+The test failed again on a busy machine, at 50.2 to 52 MB. About 30 MB of that is the test program's text. In a heap profile the largest live items were gVisor's buffers
+and the queue of tunnels' packets, which could hold 2 MiB and more. The queue's slices also made 37% of all garbage. These peaks are with four copies on three cores, or three to six on four.
+
+| build | runs | peak |
+|---|---|---|
+| as it was | 6 | 47.9 to 50.5 MB |
+| a queue that reuses its items | 4 | 47.9 to 49.8 MB |
+| that, and 2 MiB of growth for a small heap in place of 4 | 4 | 48.3 to 49.1 MB |
+| that queue, and a goal of 8 MiB for a heap of 4 to 6.7 | 3 | 49.6 to 50.3 MB |
+| that queue, and no queue at all behind the lab's socket | 2 | 48.7, 49.3 MB |
+| that queue, with room for 512 KiB | 7 | 46.9 to 48.6 MB |
+| the same, with either tighter collector | 5 | 46.4 to 47.6 MB |
+| **the same, with 4 MiB of growth only as far as 9 MiB** | 6 | 46.2 to 47.4 MB |
+
+I expected the garbage and the collector to matter, and neither did alone. A heap of just under 8 MiB could grow to 12, and one of just over only to 9.6. The rule that was kept removes that step.
+It leaves heaps of up to 5 MiB their room, which [shortens cut-offs in a burst](bursts.md).
+The short queue is for userspace mode only. On Linux a real socket's packets bypass the queue, so it serves the TCP fallback, other systems and the lab. Its cost in speed there was not measured.

@@ -8,18 +8,16 @@ import (
 )
 
 // In the mode that small devices use, the heap may grow by leastGrowth percent between
-// collections, or while it is under busyHeap by headroom bytes. Go's own pacing is a percentage
+// collections, or by headroom bytes as far as busyHeap. Go's own pacing is a percentage
 // alone, which either collects a small heap all the time or lets a large one double.
 const (
 	leastGrowth, mostGrowth = 20, 100
-	headroom, busyHeap      = 4 << 20, 8 << 20
+	headroom, busyHeap      = 4 << 20, 9 << 20
 )
 
 func growth(live uint64) int {
-	if live > busyHeap {
-		return leastGrowth
-	}
-	return int(min(100*headroom/max(live, 1), mostGrowth))
+	room := min(headroom, busyHeap-min(live, busyHeap))
+	return int(max(leastGrowth, min(100*room/max(live, 1), mostGrowth)))
 }
 
 // A pace is the collector's setting, and the live heap that it goes by.

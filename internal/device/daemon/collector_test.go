@@ -60,3 +60,12 @@ func TestASmallHeapThatGrowsKeepsItsRoom(t *testing.T) {
 		t.Errorf("it may grow by %d%%", p.percent)
 	}
 }
+
+func TestASmallerHeapNeverHasALargerGoal(t *testing.T) {
+	goal := func(live uint64) uint64 { return live * uint64(100+growth(live)) / 100 }
+	for live := uint64(1 << 20); live < 16<<20; live += 1 << 20 {
+		if larger := live + 1<<20; goal(live) > goal(larger)+larger/100 { // percentages are whole
+			t.Errorf("%d bytes may grow to %d, and %d only to %d", live, goal(live), larger, goal(larger))
+		}
+	}
+}

@@ -13,11 +13,13 @@ type fairQueue[T any] struct {
 	// turns lists the shares that hold something, the next to be served first.
 	turns []*share[T]
 	cost  int
+	// spare keeps a busy queue from making garbage for each item.
+	spare sync.Pool
 }
 
 type share[T any] struct {
-	from  packet.ID
-	items []costed[T]
+	from        packet.ID
+	first, last *costed[T]
 	// cost is that of its items, and credit what it may yet take in this turn.
 	cost, credit int
 }
@@ -25,6 +27,7 @@ type share[T any] struct {
 type costed[T any] struct {
 	item T
 	cost int
+	next *costed[T]
 }
 
 // fairTurn is what a sender may take in one turn. One that overdraws it sits out later turns.
@@ -39,16 +42,22 @@ func (q *fairQueue[T]) admits(from packet.ID, room int) bool {
 
 // push adds an item of a size in bytes. However small, it costs as much as a full packet, as it does a processor.
 func (q *fairQueue[T]) push(from packet.ID, item T, size int) {
+	c, ok := q.spare.Get().(*costed[T])
+	if !ok {
+		c = new(costed[T])
+	}
+	c.item, c.cost = item, max(size, smallBuffer)
 	s := q.shares[from]
-	if s == nil {
+	if s != nil {
+		s.last.next = c
+	} else {
 		if q.shares == nil {
 			q.shares = map[packet.ID]*share[T]{}
 		}
-		s = &share[T]{from: from, credit: fairTurn}
+		s = &share[T]{from: from, first: c, credit: fairTurn}
 		q.shares[from], q.turns = s, append(q.turns, s)
 	}
-	cost := max(size, smallBuffer)
-	s.items, s.cost, q.cost = append(s.items, costed[T]{item, cost}), s.cost+cost, q.cost+cost
+	s.last, s.cost, q.cost = c, s.cost+c.cost, q.cost+c.cost
 }
 
 func (q *fairQueue[T]) pop() (item T, ok bool) {
@@ -60,10 +69,12 @@ func (q *fairQueue[T]) pop() (item T, ok bool) {
 		q.turns = append(q.turns[1:], q.turns[0])
 	}
 	s := q.turns[0]
-	first := s.items[0]
-	s.items[0], s.items = costed[T]{}, s.items[1:]
+	first := *s.first
+	*s.first = costed[T]{}
+	q.spare.Put(s.first)
+	s.first = first.next
 	s.cost, s.credit, q.cost = s.cost-first.cost, s.credit-first.cost, q.cost-first.cost
-	if len(s.items) == 0 {
+	if s.first == nil {
 		delete(q.shares, s.from)
 		q.turns[0], q.turns = nil, q.turns[1:]
 	}

@@ -9,8 +9,8 @@ import (
 
 const smallBuffer, largeBuffer = 1536, 64 << 10
 
-// queueRoom is the bytes that a queue's senders share.
-const queueRoom = 2 << 20
+// queueRoom is the bytes that a queue's senders share. smallRoom is one TCP window of the userspace stack.
+const queueRoom, smallRoom = 2 << 20, 512 << 10
 
 const errQueueFull wire.Refusal = "queue-full"
 
@@ -39,17 +39,19 @@ func newQueue() *queue { return &queue{ready: make(chan struct{}, 1)} }
 
 // handOver gives a run of packets to WireGuard or QUIC. With no worker, it copies them into a queue.
 func (m *Mux) handOver(kind packet.Type, run packet.Run, from packet.Remote, w *worker) {
-	q := m.tunnels.queue
+	q, room := m.tunnels.queue, queueRoom
 	if run.From = from; kind == packet.Link {
 		q = m.quic.queue
 	} else if w != nil {
 		w.take(&m.tunnels, run)
 		return
+	} else if m.config.Small {
+		room = smallRoom
 	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	sender := packet.IDOf(from.Key)
-	if !q.waiting.admits(sender, queueRoom) {
+	if !q.waiting.admits(sender, room) {
 		m.counts.drop(errQueueFull)
 		return
 	}

@@ -30,3 +30,15 @@ func TestAFloodFromOneMemberCostsTheOthersNothing(t *testing.T) {
 		t.Errorf("%d of %d others were served in the first turns, and %d bytes are held", served, others, held)
 	}
 }
+
+func TestASmallDeviceQueuesLittle(t *testing.T) {
+	m := &Mux{config: Config{Small: true}}
+	m.tunnels.queue = newQueue()
+	run := packet.Run{Data: make([]byte, 1400), Segment: 1400}
+	for range queueRoom / smallBuffer {
+		m.handOver(packet.Tunnel, run, packet.Remote{}, nil)
+	}
+	if held := m.tunnels.queue.waiting.cost; held < smallRoom || held > smallRoom+smallBuffer {
+		t.Errorf("%d bytes are held", held)
+	}
+}

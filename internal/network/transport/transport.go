@@ -41,6 +41,8 @@ type Config struct {
 	// Network is nil for the operating system's, and Clock for the system's.
 	Network Network
 	Clock   clock.Clock
+	// Small keeps the queue of tunnels' packets short, for a device that must save memory.
+	Small bool
 	// Saved is the last argument to Save in an earlier run. It is only a cache.
 	Saved []byte
 	// Save may be nil. It may block, and is never called concurrently.
