@@ -64,3 +64,17 @@ Any change to the code gives a seed another meaning, so that these seven pass no
 | 3066535 | The second voter signed at a device that had been given the withdrawal. Another device then got both votes together | The vote names the withdrawal |
 | 3121266 | Two admins had rejected a cancellation. The commands refused that, but the rules did not. It passes there once they do | The rules ignore it |
 | 2016836 | Three admins with a quorum of three had lost the vouchers. The entry to follow lacked the vote of an admin whom it retired, so no motion could adopt it | The tools were right: this needs `--vouchers-destroyed`. The oracle had not counted that entry's votes |
+
+## Two ways round the device's own rule
+
+At 3d17206, 2 of 200,000 runs broke `still-meant`. The check had been corrected several times, so it was the first suspect. It was right both times, and is unchanged.
+Printing the votes held and arriving, wherever they added up to a quorum, showed two faults in W3. W1 held in both: no voter had heard of the withdrawal that was passed over.
+
+| seed | what happened | the rule now |
+|---|---|---|
+| 40173247 | A quorum that arrives whole stands, and the ledger judged that by who had voted. A file had three voters and was no quorum, since one vote struck another. The device held the struck admin's newer vote, counted that as the file's, and so let in the third, which it knew to be withdrawn | A held vote is part of what arrived only if the arriving one names the same withdrawals |
+| 1040038484 | One bundle brought a withdrawn vote and then the vote that would complete it. The ledger let the first go, but had already put it in its news. Both were passed on, a batch joined them in one record, and the next device had to take that as a whole quorum | The news holds no vote that the ledger has let go |
+
+The first fix alone mends only the first seed. `TestAFileIsWholeOnlyByItsOwnVotes` and `TestNewsHoldsNoVoteThatTheLedgerLetGo` fail without their fixes, and use no seed.
+Reading the code showed a third way, which no run had: a batch keeps an admin's earlier vote after the ledger has replaced it, and the earlier one may fit votes that the later does not.
+So a replaced vote now ends the batch, as a dropped one already did.

@@ -56,8 +56,7 @@ func (l *Ledger) addRecord(r *Record) error {
 			return err
 		}
 	case len(fresh) > 0:
-		replaced := func(v Vote) bool { return v.Entry == n.Hash && voted(fresh, v.Admin) }
-		l.news.Fresh.Votes = append(slices.DeleteFunc(l.news.Fresh.Votes, replaced), fresh...)
+		l.passOnVotes(n, fresh)
 		l.count(n, fresh)
 	case r.Seal == nil:
 		return wire.ErrReplayed

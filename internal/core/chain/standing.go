@@ -81,7 +81,11 @@ func (l *Ledger) keepVotes(n *Node, arrived, fresh []Vote) []Vote {
 	if len(l.words.byID) == 0 || !enough(kept) || enough(n.Votes) {
 		return fresh
 	}
-	whole := lists.Filter(kept, func(v Vote) bool { return voted(arrived, v.Admin) })
+	// What arrived stands if it is a quorum by itself (W2). An admin's other vote, held here, is no part of it.
+	whole := lists.Filter(kept, func(v Vote) bool {
+		came := voteOf(arrived, v.Admin)
+		return came != nil && slices.Equal(came.Heard, v.Heard)
+	})
 	if enough(whole) || enough(l.meant(n, kept)) {
 		return fresh
 	}
@@ -96,6 +100,20 @@ func (l *Ledger) keepVotes(n *Node, arrived, fresh []Vote) []Vote {
 		n.Votes, l.news.Uncounted = lists.Filter(n.Votes, stays), true
 	}
 	return fresh
+}
+
+// passOnVotes adds to the news some votes that a held entry is about to count. It takes out those that
+// have given way to them, since the two together could be the very quorum that this ledger did not make up.
+func (l *Ledger) passOnVotes(n *Node, fresh []Vote) {
+	l.news.Uncounted = l.news.Uncounted || slices.ContainsFunc(fresh, func(v Vote) bool { return n.Voted(v.Admin) })
+	stays := func(v Vote) bool { return v.Entry != n.Hash || n.Voted(v.Admin) && !voted(fresh, v.Admin) }
+	out := &l.news.Fresh
+	out.Votes = slices.DeleteFunc(out.Votes, func(v Vote) bool { return !stays(v) })
+	if i := slices.IndexFunc(out.Records, func(r Record) bool { return !lists.Every(r.Votes, stays) }); i >= 0 {
+		out.Records[i].Votes = merged(lists.Filter(out.Records[i].Votes, stays), fresh)
+	} else {
+		out.Votes = append(out.Votes, fresh...)
+	}
 }
 
 // standing says why an admin's signature on an order is not added to the others, or returns nil if it is.
