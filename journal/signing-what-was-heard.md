@@ -78,3 +78,4 @@ Printing the votes held and arriving, wherever they added up to a quorum, showed
 The first fix alone mends only the first seed. `TestAFileIsWholeOnlyByItsOwnVotes` and `TestNewsHoldsNoVoteThatTheLedgerLetGo` fail without their fixes, and use no seed.
 Reading the code showed a third way, which no run had: a batch keeps an admin's earlier vote after the ledger has replaced it, and the earlier one may fit votes that the later does not.
 So a replaced vote now ends the batch, as a dropped one already did.
+Afterwards the 3,039 runs with second thoughts that `-seeds 40170000:40178000` gives all passed. That is far too few to show a fault this rare, so the tests are the evidence.
