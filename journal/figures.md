@@ -159,3 +159,36 @@ each voucher through a 10 Mbit/s uplink, with no loss and no help.
 
 Cost is flat in members and linear in vouchers, because a seal holds a quorum's signatures. It passes 12 KB at about 270 vouchers, so a
 larger organisation should make only some of its gateways vouchers.
+
+## The second release, 56a1ef9
+
+It had no figure at 9,800 daemons. These stood in the manual until [constant work](constant-work.md) replaced them.
+
+The gateways start first, and then all the other devices at once.
+Each row is one run on 20 machines of 8 cores, at 3a65b99, with 490 daemons on a machine.
+
+| scenario | result | the first release, on the same machines |
+|---|---|---|
+| `co-op`: 140 uneven sites, 25,000 entries, no NAT | **stopped after 190 s**, with four saturated machines still lacking leases. A gateway reached 410 MiB (RSS) | all leased in 38 s, with 53 MiB, and the run passed |
+| `co-op-rural`: the same with rural uplinks, and four sites in five out of reach | **failed**: 2,558 devices had a lease after 5 minutes. A gateway reached 1 GiB | 18 machines were leased in 98 s, and 217 MiB. [Two never were](#the-whole-co-op) |
+
+So `co-op-faults` and `co-op-rural-faults` have no figure either. The largest run that finished is `co-op` with `devices: 20` in place of 70: 2,800 daemons at 140 sites, with the same log.
+It is one run on 20 machines of 8 cores, at 3a65b99. Its round trips are under 2 ms, so it says nothing of the target of 200 ms, which is for 9,800 daemons with round trips of 100 ms.
+
+| measure, at 2,800 daemons | result | target |
+|---|---|---|
+| all are leased | in 15 s | |
+| cut-off, 20 removals | median 29 ms, worst 41 ms | |
+| the longest that any device was connected without cutting a key off, counting those that started or joined later | 373 ms | |
+| probes lost in other tunnels | 0 of 330,925 | none |
+| control bytes that a non-voucher receives for a removal, mean | 8.4 KB | 12 KB |
+| an add, accepted by all; five adds | median 387 ms, worst 406 | 500 ms at 1,000 |
+| catch-up from 5,000 entries behind; five devices | 320 to 339 ms | 500 ms |
+| memory (PSS) before the removals | median 9.5 MiB, worst 13.3 | 15 MiB at 1,000, and 25 at 9,800 |
+| just after them | median 11.7 MiB, worst 14.9; the worst voucher 21.4 | |
+| `status`, `log`, `why`, `devices`, `pending` | at most 63 ms | 100 ms at 9,800 |
+| `add`, `remove`, `approve` | at most 90 ms | 300 ms at 9,800 |
+
+![Share of 2,800 devices that had cut the key off, by time](second-co-op.svg)
+
+At b478acd, 3 s after the start of `cutoff 1000`, the median device held 8.4 to 8.9 MiB (PSS), the worst 10.9 to 11.5, and the worst voucher 17.7 to 28.9.

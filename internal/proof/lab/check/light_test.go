@@ -26,6 +26,7 @@ func TestAStartEndsWithTheLastLease(t *testing.T) {
 	s.add(-0.75, record.Leased, "a-1", record.Event{})
 	s.add(-0.5, record.Leased, "b-1", record.Event{})
 	s.add(9, record.Leased, "b-1", record.Event{})
+	s.add(20, record.Leased, "new", record.Event{})
 	if got := s.check().Start; got.LastLease != 500*time.Millisecond || len(got.Waits) != 2 {
 		t.Errorf("%+v", got)
 	}

@@ -17,7 +17,7 @@ type Start struct {
 func (w *world) start() (s Start) {
 	for _, d := range w.devices {
 		started, leased := d.first(record.Started, 0, nil), d.first(record.Leased, 0, nil)
-		if started != nil && leased != nil && started.At < w.run.from {
+		if early := started != nil && started.At < w.run.from; early && leased != nil && !d.Joining {
 			zero := w.events[record.Started][0].At
 			s.LastDaemon, s.LastLease = max(s.LastDaemon, started.At.Sub(zero)), max(s.LastLease, leased.At.Sub(zero))
 			s.Waits = append(s.Waits, leased.At.Sub(started.At))
