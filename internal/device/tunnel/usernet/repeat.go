@@ -217,6 +217,7 @@ func (r *repeater) drop(id flowID) {
 		for _, f := range c.unacked {
 			f.DecRef()
 		}
+		c.unacked = nil // its timer may have fired already
 		delete(r.flows, id)
 	}
 }

@@ -155,3 +155,32 @@ func TestADialThatIsGivenUpIsNotRepeatedAndNorIsItsAnswer(t *testing.T) {
 		t.Errorf("%d bytes were sent", got)
 	}
 }
+
+func TestATimerThatFiresAsItsFlowEndsTouchesNoFreedPacket(t *testing.T) {
+	t.Parallel()
+	r := fast
+	r.drop = func([]byte) bool { return true }
+	s := r.open(t, 1, new(atomic.Int64), func(net.Conn) {})
+	ctx, cancel := context.WithCancel(t.Context())
+	ended := make(chan error, 1)
+	go func() {
+		_, err := s.Dial(ctx, "tcp", netip.AddrPortFrom(server, 9))
+		ended <- err
+	}()
+	var id flowID
+	var waiting *flow
+	for ; waiting == nil; time.Sleep(time.Millisecond) {
+		s.repeater.mu.Lock()
+		for id, waiting = range s.repeater.flows {
+			break
+		}
+		s.repeater.mu.Unlock()
+	}
+	cancel()
+	<-ended
+	s.repeater.forget(func(netip.Addr) bool { return true })
+	s.repeater.expire(id, waiting)
+	if len(waiting.unacked) > 0 {
+		t.Error("the flow still refers to its packets")
+	}
+}
