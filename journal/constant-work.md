@@ -64,3 +64,17 @@ All on 35 machines of 8 cores, one run each, in the order in which the changes w
 
 On one machine of 8 cores, the busiest hub of `hubs-stall` carried 7.8 MB in the 56 s after its stall, against 49 to 71, and a removal took 0.16 s, against 2 to 7.
 `uplink-returns` moved 119 KB against 602, and `return-after-lapse`, which had failed, passed. The simulator's seeds cost a third of the processor time that they did.
+
+## Two faults that only repetition found
+
+`hostile` passed in CI and failed once elsewhere, so it was run 70 times. Seven runs left a flooding member behind in the log, where 56a1ef9 left none.
+A device now has two links where it had four, so each gets more of its junk, and both neighbours limit it. Its junk includes old summaries that stop its gateway's pushes, and its pulls are then dropped.
+
+| | runs that failed |
+|---|---|
+| as it was | 7 of 70 |
+| a digest every 10 s again, which was my guess | 10 of 70 |
+| push to a peer whose message was just dropped | 7 of 175 |
+| and go on for 20 s, whatever it says meanwhile | 0 of 175 |
+
+The same runs crashed three daemons. A timer of the userspace stack's repeater read a packet that the end of its connection had just freed.

@@ -131,7 +131,7 @@ func (r *Replica) note(l *link, s summary) error {
 	if err := s.check(); err != nil {
 		return err
 	}
-	l.followed = s.Follow
+	l.followed = s.Follow || r.now.Boot < l.limitedUntil
 	wasAhead, held := r.ahead(l), r.holdings()
 	l.length, l.missing = s.Length, nil
 	for _, it := range s.Items {

@@ -49,3 +49,21 @@ func TestAPeerPaysForTheTimeThatItWastesAndStillBringsOrders(t *testing.T) {
 		t.Errorf("its order gave %v", err)
 	}
 }
+
+func TestAPeerWhosePullsAreDroppedIsStillPushedTheNews(t *testing.T) {
+	m := newMesh(t, 3, 3)
+	g, a, b := m.start(gateway(1)), m.start(laptop(1, 1)), m.start(laptop(1, 2))
+	m.link(a, g, b)
+	m.link(b, m.start(gateway(2)))
+	m.run(time.Second, nil)
+	// Each follows a gateway, and b's hears nothing.
+	for range 10_000 {
+		_ = a.hear(m.org.Key(b.name), []byte("junk"))
+	}
+	clear(b.received)
+	m.org.Fill(1, 0)
+	a.take(records(m.org.Records[len(m.org.Records)-1]))
+	if m.run(time.Second, nil); b.received[replica.KindPush] == 0 {
+		t.Errorf("it received %v", b.received)
+	}
+}
