@@ -192,3 +192,7 @@ It is one run on 20 machines of 8 cores, at 3a65b99. Its round trips are under 2
 ![Share of 2,800 devices that had cut the key off, by time](second-co-op.svg)
 
 At b478acd, 3 s after the start of `cutoff 1000`, the median device held 8.4 to 8.9 MiB (PSS), the worst 10.9 to 11.5, and the worst voucher 17.7 to 28.9.
+
+### Its scenarios for the last device
+
+
