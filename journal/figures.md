@@ -196,3 +196,27 @@ At b478acd, 3 s after the start of `cutoff 1000`, the median device held 8.4 to 
 ### Its scenarios for the last device
 
 
+Each is one run at 78a05a1, and then one of the first release, 044c252, under the same lab. They ran on 8 cores, up to three scenarios at a time.
+
+| scenario | limit | first release | then |
+|---|---|---|---|
+| `gateway-faults` | 2 s when busy | 0.27 s | 0.17 s |
+| `nat-rebinds` | 2 s when busy; 15 s | 0.31; 6.1 s | 0.42; 6.1 s |
+| `udp-blocked` | the same | **7.0**; 7.0 s | 1.5; 6.7 s |
+| `only-443-left` | the same | **8.3**; 10.7 s | 1.3; 9.4 s |
+| `laptops-on-443` | 15 s | **not within 33 s** | 7.3 s |
+| `laptop-loses-its-lan` | 2 s | **6.1 s** | 0.90 s |
+| `neighbours-cut` | 2 s | 0.11 s, but **flows stop for 15 s** | 0.77 s, and flows for 9 s |
+| `big-site-no-gateway` | 2 s | 0.22 s | 0.46 s |
+| `tcp-one-town` | 20 s | **37 s** | 5.9 s |
+| `one-of-140` | 20 s | **not within 35 s** | 5.9 s |
+| `one-site-of-the-rest` | 30 s | 14.0 s | 10.6 s |
+| `uplink-returns` | 2 s; flows 3 s; 500 KB | 1.6 s; 1.9 s; **2,363 KB** | 0.26 s; 0.93 s; **602 KB** |
+| `return-after-lapse` | 2 s; flows 3 s | 1.5 s; **3.8 s** | 0.95 s; **4.9 s** |
+| `rural-limit` | 0.6 s | 0.58 s, and flows stop for 1.3 s | 0.42 s, and flows for 7.1 s |
+| `loss-20` | 2 s beyond the blackouts | 1.2 s, but **transfers stall** | 1.0 s, and no transfer stalls |
+| `full-relay` | 20 ms | **1.9 s** | **0.16 s** |
+| `idle-uplink` | 69 KB in 2 minutes | **89 KB** | 31 KB |
+| `busy-uplink` | 139 KB in a minute | 10 KB | 8 KB |
+
+`full-relay` fills all 8 cores with its own senders, so its figure is not the relay's alone. It and `loss-20` were run at dde71e1, on a machine that other work overloaded. `burst-limit` and `overload` have 1,000 daemons, and no figure here.

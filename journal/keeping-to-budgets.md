@@ -73,3 +73,19 @@ The outage of 60 s went on failing now and then, at 305 to 320 entries. The rout
 and not yet been collected. About 120 were dials, 90 were looks and links, and the rest were [copies from spare ports](following-the-host.md), which cannot help in an outage.
 Their budget was one in 2 s after a burst of 8. One in 8 s gave 282 to 285. The budget now covers only ports that have never worked, so it can be far smaller without slowing a device that has found a good one.
 That gave 252 and 253.
+
+## The long run
+
+At 3d17206 these seeds of `qmesh-lab reach` missed their bound on the cut-off. None has been traced. Each names an idle gateway.
+
+| seed | route | the order was still missing after | bound |
+|---|---|---|---|
+| 110429 | searched | 34 s | 20.2 s |
+| 126082 | searched | 27 s | 26.7 s |
+| 127008 | private | 35 s | 26.7 s |
+| 143845 | private | 27 s | 26.7 s |
+| 164704 | offered | 21 s | 20.2 s |
+| 196052 | scarce | 92 s | 91.2 s |
+| 301541 and 301946, `--size wide` | searched | 31 and 30 s | 30 s |
+
+The range was 100000:200030, and wide seeds from 300000, of which 513 were in batches that finished. One of the two wide misses was outside those.
