@@ -132,6 +132,27 @@ skipped terms, and a reading of the code found these.
 The last test drafts such entries at random. It found its own row in 52 of 3,000 seeds, and now passes 16,000, of which 1,782 end early in a freeze.
 Its liar acts once and then waits. [The planner](planner.md#a-restless-admin-who-lies) deals with one who keeps opening terms.
 
+### Three stalls in 200,000 seeds
+
+At 3d17206 three seeds failed `recovers`. Two are mended, and one is not.
+
+**Two camps, and nobody was told why (40192875 and 1040019560).** A reseat was partly confirmed, and adopted an entry whose change its proposer had since rejected.
+Nobody backed that change, so `pending` did not list it. Admins who had approved it moved on the confirmation, and the others moved past it, where only trust could prove a motion.
+Neither camp had a motion's votes, and each displaced the other's until the run ended. The refusal that names the change came only with a motion that had its votes.
+
+| option | |
+|---|---|
+| Refuse to move while others have a motion that could be proven | Rejected on paper. If an admin is lost, the motion on trust may be the only one that can finish |
+| Name the change as soon as the admin's own motion is short and unprovable, and another is provable | Kept. It changes no vote, and both seeds recover once the owners approve (`TestAnAdminIsToldWhatKeepsItFromTheProvableReseat`). Agents are not told, since they do not back off from a round that is held |
+
+In 40192875 one admin also passed over a confirmation that its own vote would have saved, because two others had voted past it. That costs a round, and is unchanged.
+
+**A freeze while the quorum is everyone (40026745, still fails).** A change of admins raised the quorum to six of six. The entry that lowers it to four was saved, by the vote of an admin
+who signed twice in the same sitting, so the freeze kept the vouchers from sealing it. Three thaws then got all five honest votes, and each needs the cheat's too, who has gone.
+That is the limit of too few admins. The oracle does not excuse it, and is right that a way exists: the five could sign a reseat after the saved entry, which a freeze does not hold up.
+With the simulated admins changed to reseat regardless, the seed recovered. But the command refuses a reseat while the vouchers answer, and the simulated admins do likewise.
+The planner cannot mend this. It takes either an exception to that refusal or another rule for a thaw's quorum, and neither has been tried beyond that one run.
+
 ## Why one case cannot be solved
 
 Take nine admins. Three voted for X and three for a rival Y, and then the vouchers fell silent. Suppose that all nine answer, and that

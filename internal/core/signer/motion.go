@@ -138,6 +138,25 @@ func (b *board) givenUp(motion *chain.Node) bool {
 	})
 }
 
+// keptApart names the change that keeps this admin from a motion that could be proven, while its own is short of votes and
+// could not be. If nobody backs that change it is not listed, and the admins would displace each other's motions for ever.
+func (s *Session) keptApart(o Options) error {
+	if o.Unattended {
+		return nil // only an owner can decide, and a Pace does not back off from a round that is held
+	}
+	motions := lists.Filter(s.Motions(), func(n *chain.Node) bool { return !n.Header.Recall })
+	stuck := slices.ContainsFunc(motions, func(n *chain.Node) bool {
+		last := s.Record.Voted(n.Hash) && s.Record.Top() == n.Header.Slot
+		return last && len(n.Votes) < n.Needs() && s.margin(s.Parent(n)) <= 0
+	})
+	for _, n := range motions {
+		if stuck && s.margin(s.Parent(n)) > 0 {
+			return s.rules.ConsentsToAdopt(s.Parent(n), plain(s.approvals))
+		}
+	}
+	return nil
+}
+
 // othersWait says so if the owner wants changes that no motion which this admin signed brings along.
 func (s *Session) othersWait() error {
 	for _, n := range s.Motions() {

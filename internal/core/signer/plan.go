@@ -54,7 +54,7 @@ func (s *Session) Sign(o Options) (Result, error) {
 func (s *Session) step(o Options, r *Result) (more bool, err error) {
 	if s.wantsReseat() {
 		if more, err = s.stepReseat(o, r); !more && err == nil {
-			err = s.othersWait()
+			err = cmp.Or(s.keptApart(o), s.othersWait())
 		}
 		return more && err == nil, err
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"qmesh/internal/base/wire"
@@ -93,6 +94,25 @@ func TestReseatAdoptsWhatNobodyCanVoteFor(t *testing.T) {
 	w.split([]int{1, 2, 3, 4}, []int{5}, []int{6}) // too few can deny the first, and its rivals' voters cannot sign it
 	w.reseat(7)
 	w.persist(1, 2, 3, 4, 5, 6, 7, 8)
+	w.expectReseated(true)
+	w.expect("d0")
+}
+
+// Each side's motion needs the other's votes, so neither gets as far as the confirmation, whose refusal would name the change.
+func TestAnAdminIsToldWhatKeepsItFromTheProvableReseat(t *testing.T) {
+	w := bereft(t, 3)
+	change := w.propose(1, w.mesh, w.add("d0"))
+	id := w.reseat(1)
+	w.reject(change, 2)
+	for range 3 {
+		if err := w.tryApprove(2, w.mesh, id); !errors.Is(err, signer.ErrUndroppable) || !strings.Contains(err.Error(), change) {
+			t.Fatalf("admin2 should be told of %s: %v\n%s", change, err, w)
+		}
+		w.approve(w.mesh, id, 1)
+	}
+	w.expectReseated(false)
+	_ = w.tryApprove(2, w.mesh, change)
+	w.persist(1, 2, 3)
 	w.expectReseated(true)
 	w.expect("d0")
 }
