@@ -21,8 +21,10 @@ import (
 // fillDisk also uses up the free pages inside the database, in a lab with one admin and four clinics.
 func fillDisk(l *labtest.Lab, device string) {
 	l.Fault(scenario.FillDisk, device)
+	fillers := 0
 	l.Wait("a write fails", time.Minute, func() bool {
-		l.Sign("admin1", "clinic2-1", "edit", "clinic4-1", "clinic3-1", "--join", fmt.Sprint("filler-", l.Status("clinic2-1").Position))
+		fillers++
+		l.Sign("admin1", "clinic2-1", "edit", "clinic4-1", "clinic3-1", "--join", fmt.Sprint("filler-", fillers))
 		return hasWarning(l.Status(device), "nothing can be saved")
 	})
 }

@@ -177,7 +177,9 @@ func TestATimerThatFiresAsItsFlowEndsTouchesNoFreedPacket(t *testing.T) {
 		s.repeater.mu.Unlock()
 	}
 	cancel()
-	<-ended
+	if err := <-ended; err == nil {
+		t.Fatal("the dial got through")
+	}
 	s.repeater.forget(func(netip.Addr) bool { return true })
 	s.repeater.expire(id, waiting)
 	if len(waiting.unacked) > 0 {
