@@ -76,7 +76,7 @@ That gave 252 and 253.
 
 ## The long run
 
-At 3d17206 these seeds of `qmesh-lab reach` missed their bound on the cut-off. None has been traced. Each names an idle gateway.
+At 3d17206 these seeds of `qmesh-lab reach` missed their bound on the cut-off. None has been traced to its cause. In 110429 and 127008, two hubs lie and a partition heals in part. Each names an idle gateway.
 
 | seed | route | the order was still missing after | bound |
 |---|---|---|---|
