@@ -60,7 +60,7 @@ Names, subnets and addresses still go to whoever lands first. Making those order
 A device holds neither the roster of the time nor, unless it is a voucher, the entries to rebuild it. So what was overruled is written into the
 entry, as the part itself and a reason's name. Text would have made every later change of wording a change of format.
 
-## A seed that still fails
+## An edit ahead of its own device
 
 At 155bf91, one of 250,032 simulator runs breaks `same-either-way`: `go test ./internal/proof/sim -run TestReplay -v -seed 50102286`.
 The product is wrong, and the check is right. **An edit can land ahead of the addition of its own device, and is then lost.**
@@ -71,11 +71,11 @@ The log is frozen, so no entry takes the tag yet. In that command the tool's dra
 The thaw is accepted in that order, and the tag fails with `not-a-member`. Stamps do not help, since an edit of a device that is no member is refused.
 
 All devices agree on the result, and removals are safe, as they bar a key that is no member yet. But an edit that takes access away is lost in the same way:
-in the patch's test, a device keeps the tag that was taken from it. Until this is fixed, edit a new device only once its addition is saved, or check the edit after it lands.
+in the test, a device keeps the tag that was taken from it.
 
-The fix that I would make is [`experiments/either-way/fix.patch`](../experiments/either-way/fix.patch): an old approval never moves ahead of a carried addition that it needs.
-Voters already accept that order, so no rule or format changes. With it, the seed makes the same thaw with the tag behind the addition, and passes. The patch's test fails without the fix.
-The tests of `chain`, `roster` and `signer` pass, and so does `-seeds 50102000:50102500`. It is not applied, because the whole suite has not been run with it.
+Now an old approval never moves ahead of a carried addition that it needs.
+Voters already accept that order, so no rule or format changes. With it, the seed makes the same thaw with the tag behind the addition, and passes. `TestAnEditStaysBehindTheAdditionOfItsDevice` fails without the fix.
+The tests of `chain`, `roster` and `signer` pass, and so does `-seeds 50102000:50102500`.
 
-The patch leaves one gap, which I read in the code and did not reproduce. `Session.cargo` also sorts by `Made`, so it could swap the two where the opener lists neither.
+That leaves one gap, which I read in the code and did not reproduce. `Session.cargo` also sorts by `Made`, so it could swap the two where the opener lists neither.
 That sort needs the same rule.

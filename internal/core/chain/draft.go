@@ -103,7 +103,9 @@ func (l *Ledger) carry(h *Header, p Proposal) ([]roster.Change, error) {
 		case fate == Unknown:
 			return nil, fmt.Errorf("%w: change %s is older than the history held here; use a voucher", ErrMissing, id.Short())
 		default:
-			ahead := func(c roster.Change) bool { return i >= saved && Predates(&c, &changes[i]) }
+			ahead := func(c roster.Change) bool {
+				return i >= saved && Predates(&c, &changes[i]) && !slices.ContainsFunc(changes[i:], c.Needs)
+			}
 			carried = append(append(carried, lists.Filter(older, ahead)...), changes[i])
 			older = slices.DeleteFunc(older, ahead)
 		}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/netip"
 	"reflect"
+	"slices"
 	"time"
 	"unicode/utf8"
 
@@ -138,3 +139,12 @@ func CheckReason(reason string) error {
 
 // ShownReason returns the reason, cut short if its proposer did not check it. It still needs escaping.
 func (c *Change) ShownReason() string { return fmt.Sprintf("%.*s", MaxReason, c.Reason) }
+
+// Needs reports whether another change adds a device that c edits, or makes a gateway or a voucher.
+func (c *Change) Needs(other Change) bool {
+	return slices.ContainsFunc(other.Add, func(m Member) bool {
+		return slices.Contains(c.AddVouchers, m.Key) ||
+			slices.ContainsFunc(c.Edit, func(e MemberEdit) bool { return e.Key == m.Key || e.Via == m.Key }) ||
+			slices.ContainsFunc(c.Add, func(phone Member) bool { return phone.Via == m.Key })
+	})
+}

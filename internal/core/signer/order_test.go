@@ -199,3 +199,24 @@ func TestOnlyAnOlderChangeGoesAheadOfACarriedOne(t *testing.T) {
 		})
 	}
 }
+
+// An admin whose clock is slow takes a tag from a device whose addition still waits.
+func TestAnEditStaysBehindTheAdditionOfItsDevice(t *testing.T) {
+	w := newWorld(t, 3, 0)
+	add := w.add("x")
+	add.Add[0].Tags, add.Made = []string{"records"}, 2
+	untag := roster.Change{Edit: []roster.MemberEdit{{Key: add.Add[0].Key, Untag: []string{"records"}}}, Made: 1, Seen: w.mesh.Roster().Stamp()}
+	first := w.mesh.Head().Extend(chain.Header{Slot: chain.Slot{Step: 1}}, chain.Body{Changes: []roster.Change{add}})
+	_, err := w.mesh.Add(chain.Bundle{Records: []chain.Record{w.org.Vote(first.Entry, w.key(2))}})
+	w.must(err)
+	e, err := w.mesh.Draft(chain.Proposal{Parent: w.mesh.Head().Hash, Term: 1, Lists: []chain.Entry{first.Entry}, Changes: []roster.Change{untag}})
+	w.must(err)
+	record := &safety.Record{Approved: []safety.Approval{{Change: add}, {Change: untag}}}
+	w.must(safety.Open(w.key(1), record, w.mesh).Check(e))
+	body, err := e.Open()
+	w.must(err)
+	after, problems := w.mesh.Roster().Apply(body.Changes...)
+	if m, ok := after.ByName("x"); !ok || len(m.Tags) > 0 {
+		t.Errorf("x is %+v, after %v", m, problems)
+	}
+}
