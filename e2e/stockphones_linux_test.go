@@ -85,7 +85,6 @@ func TestPhonesFromASpreadsheetOutliveTheirGateway(t *testing.T) {
 	m.Change("phone", "add", "late", "--via", "gw2", "--out", "phones/late.phone")
 	late, _ := newPhone("late", "192.168.1.12")
 	mustEcho(t, late, "tcp", wardAddr+":80", 100_000)
-	study.advances(t) // or TCP's back-off could join the two outages into one
 
 	replace("gw3", "--userspace")
 	startPing(t, late, records.Addr)

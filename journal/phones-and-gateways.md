@@ -35,3 +35,9 @@ It needs no change to the log, and works for phones that are already enrolled. w
 An initiation's MAC shows which key it is for. That device's only peers are the phones that the log puts behind this gateway, and its packets cross the same gate.
 
 `TestPhonesFromASpreadsheetOutliveTheirGateway` replaces a gateway twice, behind a kernel NAT with no hairpin. One TCP connection from an untouched phone lasts through both.
+
+## A failure that is not explained
+
+`TestPhonesFromASpreadsheetOutliveTheirGateway` failed once in about twenty runs, inside the whole suite at 17ad907: its long transfer did not resume after the second replacement, whose gateway runs in userspace.
+My guess was that TCP's back-off had joined the two outages, and I added a wait between them. In seven instrumented runs the transfer had always resumed before that wait, so a review found the guess unproven,
+and the wait could only hide a slow recovery. It was taken out again. A stall at the userspace gateway has not been ruled out.
