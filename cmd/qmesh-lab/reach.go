@@ -45,7 +45,8 @@ func reachCommand(out *output) *cobra.Command {
 		if kinds := slices.Compact(reach.FaultKinds()); o.Fault != "" && !slices.Contains(kinds, o.Fault) {
 			return fmt.Errorf("--fault is one of %q, not %.40q", kinds, o.Fault)
 		}
-		if o.Hubs < 0 || o.Slowness < 0 || o.Lease != 0 && (o.Lease < roster.MinLease || o.Lease > roster.MaxLease) {
+		badLease := o.Lease != 0 && (o.Lease < roster.MinLease || o.Lease > roster.MaxLease)
+		if o.Hubs < 0 || o.Slowness < 0 || badLease {
 			return fmt.Errorf("--hubs and --slowness are above 0, and --lease lies from %v to %v", roster.MinLease, roster.MaxLease)
 		}
 		return nil

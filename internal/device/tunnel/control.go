@@ -124,7 +124,8 @@ func (t *Tunnel) sweep() {
 // idle is never true of a phone, whose address and last stamp must be remembered.
 func (p *peer) idle(now time.Duration) bool {
 	unused := now - p.used.get()
-	return !p.phone && (unused > idleAfter || unused > giveUpAfter && !p.met.Load() && !p.awaited(now))
+	givenUp := unused > giveUpAfter && !p.met.Load() && !p.awaited(now)
+	return !p.phone && (unused > idleAfter || givenUp)
 }
 
 // final reports whether a refusal is worth ending a session for. A lapse, a quarantine

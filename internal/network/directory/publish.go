@@ -116,7 +116,8 @@ func (d *Directory) publish() (next time.Duration) {
 		pub := cmp.Or(o.published[key], &publication{})
 		published[key] = pub
 		free := d.site.Near(key) || slices.Contains(d.links.Sources, key) || d.voucher
-		if first := i == 0 && o.eager && hasWay; !free && !first && d.now < turn {
+		goesFirst := i == 0 && o.eager && hasWay
+		if !free && !goesFirst && d.now < turn {
 			next = min(next, turn)
 			continue
 		}

@@ -94,7 +94,8 @@ func (d *Directory) beyond(c *comparison) (list []record) {
 	for _, key := range d.view.Roster.Authority().Vouchers {
 		seq, listed := theirs[packet.IDOf(key)]
 		r := d.held(key)
-		if r != nil && r.Seq > seq && (listed || c.All || r.Open) {
+		newer := r != nil && r.Seq > seq
+		if newer && (listed || c.All || r.Open) {
 			list = append(list, *r)
 		}
 	}
