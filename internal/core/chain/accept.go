@@ -132,7 +132,6 @@ func (l *Ledger) accept(n *Node, seal *Certificate) {
 // moveHead finishes what accepting entries or a checkpoint began.
 func (l *Ledger) moveHead(n *Node, seal *Certificate, encoded ...roster.Part) {
 	l.storeRoster(n.Roster, encoded)
-	before := l.head
 	l.head, l.state.Seal = n, seal
 	if l.lock != nil && l.overtaken(l.lock.Ballot) {
 		l.lock = nil
@@ -144,7 +143,6 @@ func (l *Ledger) moveHead(n *Node, seal *Certificate, encoded ...roster.Part) {
 	l.stage.trim(n.Header.Position)
 	l.reviewWords()
 	l.reviewDates()
-	l.releaseDates(before)
 	l.review()
 	l.reviewOrders()
 	l.dropProofs()

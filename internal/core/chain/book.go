@@ -51,6 +51,11 @@ func (l *Ledger) logged(key wire.Key) bool {
 	return removed
 }
 
+// LeavesOpen reports whether some orders name a key that is not barred.
+func (l *Ledger) LeavesOpen(orders []Order) bool {
+	return slices.ContainsFunc(orders, func(o Order) bool { return !lists.Every(o.Keys, l.Barred) })
+}
+
 // BarredKeys returns the barred keys that the accepted log has yet to remove,
 // in order. The ledger never changes the slice, and the caller must not.
 func (l *Ledger) BarredKeys() []wire.Key { return l.book.barred }
@@ -82,7 +87,7 @@ func (l *Ledger) Removals() (removals []Removal) {
 
 // Removal is Removals for one key.
 func (l *Ledger) Removal(key wire.Key) (r Removal, waits bool) {
-	r = Removal{Key: key, Signers: signersOf(Standing(l.against(key, nil))), Complete: has(l.book.unlogged, key)}
+	r = Removal{Key: key, Signers: signersOf(Standing(l.meantAgainst(key))), Complete: has(l.book.unlogged, key)}
 	r.Outdated = !r.Complete && has(l.book.barred, key)
 	return r, r.Outdated || len(r.Signers) > 0
 }
@@ -141,6 +146,9 @@ func (l *Ledger) addOrder(o Order) error {
 	if fresh = l.tally(id, o.Keys, fresh); len(fresh) == 0 {
 		return fmt.Errorf("%w: an admin has signed over %d removals that still wait", ErrQuota, MaxOrders)
 	}
+	if fresh = lists.Filter(fresh, func(s Signature) bool { return l.holds(id, s) }); len(fresh) == 0 {
+		return fmt.Errorf("%w: this would make a quorum with signatures that were taken back; it counts once the removal that they completed is logged", ErrWithdrawn)
+	}
 	l.news.Fresh.Orders = append(l.news.Fresh.Orders, Order{Keys: o.Keys, Sigs: fresh})
 	return nil
 }
@@ -163,6 +171,9 @@ func (l *Ledger) tallyVotes(nodes ...*Node) {
 			fresh := l.news.Fresh.Orders // they travel with the votes
 			l.addComplete([]Order{o})
 			l.news.Fresh.Orders = fresh
+		}
+		if n.Header.Admins.Position > l.head.Header.Position { // they count once those admins are in office here
+			continue
 		}
 		l.tally(n.Header.Removes, n.Removes, slices.DeleteFunc(o.Sigs, func(s Signature) bool {
 			return !l.takes(n.Header.Removes, s) || l.standing(s.Admin, n.Removes) != nil

@@ -30,6 +30,10 @@ type Bundle struct {
 	Trail *Trail `cbor:"10,keyasint,omitzero"`
 	// Leases carries lease requests and grants in a file. A ledger ignores it.
 	Leases []byte `cbor:"11,keyasint,omitempty"`
+
+	// Under is a position by which the admins that the sender counts Orders under were in office. A reader
+	// whose head stays below it leaves them, since an earlier quorum may be smaller. It is not encoded: each carrier states it.
+	Under uint64 `cbor:"-"`
 }
 
 // Empty reports whether the bundle holds no object for a ledger.
@@ -84,7 +88,9 @@ func DecodeBundle(data []byte) (Bundle, error) {
 	if err != nil {
 		return Bundle{}, err
 	}
-	return wire.Decode[Bundle](data[bundlePrefix:])
+	b, err := wire.Decode[Bundle](data[bundlePrefix:])
+	b.Under = b.Checkpoint.adminsEntry()
+	return b, err
 }
 
 // bundleSize reads the length of what follows the prefix.

@@ -20,7 +20,7 @@ func (l *Ledger) Date(keys []wire.Key) Withdrawal {
 func (w Withdrawal) IsDate() bool { return w.Renews && w.Serial == 0 }
 
 // Idle reports whether a word is a date that decides nothing, because the admins have not changed since.
-// Devices do not spread those.
+// It is in no hurry, and travels with the signature.
 func (l *Ledger) Idle(w Withdrawal) bool { return w.IsDate() && w.Position >= l.head.admins.Position }
 
 // Judge returns what judges removal orders here: the head's mandate, and the earlier quorums that dates keep in force.
@@ -121,14 +121,16 @@ func (l *Ledger) weighDate(w *word) {
 	}
 }
 
-// releaseDates passes on the dates that were idle at an earlier head, and are no longer.
-func (l *Ledger) releaseDates(before *Node) {
-	if before == nil || before.admins == l.head.admins {
-		return
+// DatesOf returns the dates of the signatures in some orders against a key.
+func (l *Ledger) DatesOf(key wire.Key, orders []Order) (dates []Withdrawal) {
+	var sigs []Signature
+	for _, o := range orders {
+		sigs = append(sigs, o.Sigs...)
 	}
-	for _, w := range l.current(l.dates) {
-		if w.Position >= before.admins.Position && !l.Idle(w) {
-			l.news.Fresh.Withdrawals = append(l.news.Fresh.Withdrawals, w)
+	for _, admin := range signersOf(sigs) {
+		if date := l.dates.last[matter{admin, key}]; date != nil {
+			dates = append(dates, date.Withdrawal)
 		}
 	}
+	return dates
 }

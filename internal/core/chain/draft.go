@@ -68,7 +68,7 @@ func (l *Ledger) Draft(p Proposal) (Entry, error) {
 		body.Handover, body.Signed = sortedSet(p.Handover), retirees(n, p.Signed)
 		n = parent.Extend(h, body)
 	}
-	if n.lowersQuorum() {
+	if n.LowersQuorum() {
 		body.Withdrawn = lists.Filter(l.withdrawnOrders(), func(w Withdrawal) bool { return n.judges.isAdmin(w.Admin) })
 		n = parent.Extend(h, body)
 	}

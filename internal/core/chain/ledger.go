@@ -69,10 +69,12 @@ type Ledger struct {
 type News struct {
 	// Fresh holds the entries, votes, seals and order signatures that were new, to pass on.
 	Fresh Bundle
-	// Urgent holds the orders that barred or suspended a key and the proofs that convicted an admin.
-	Urgent    Bundle
-	Barred    []wire.Key
-	Convicted []wire.Key
+	// Urgent holds the orders that barred a key and the proofs that convicted an admin.
+	Urgent Bundle
+	// Suspending holds the signatures that suspended a key, which are as urgent.
+	Suspending []Order
+	Barred     []wire.Key
+	Convicted  []wire.Key
 	// Suspended and Released hold the keys whose quarantine has begun, and ended otherwise than by a bar.
 	Suspended, Released []wire.Key
 	// TooLate holds the removals and changes that turn out to have been completed in spite of withdrawals.
@@ -83,6 +85,8 @@ type News struct {
 	Saved, Accepted []*Node
 	// Jumped means that Accepted has a checkpoint in it, which skipped entries.
 	Jumped bool
+	// Filled counts the entries that were taken from Bundle.Past.
+	Filled int
 	// Verified counts the entries whose votes were checked, apart from Bundle.Past.
 	Verified int
 	// Wasted is the processor time that went on objects which were not taken, if a Budget measured it.
@@ -180,10 +184,10 @@ func (l *Ledger) takeNews() News {
 var errNoLog = fmt.Errorf("%w: this device has yet to fetch the log", ErrMissing)
 
 func (l *Ledger) addRest(b *Bundle, v *verdict) {
-	if l.addComplete(b.Orders) {
-		v.note(nil)
+	behind := l.head.Header.Position < b.Under
+	if !behind {
+		l.addOrders(b, v)
 	}
-	each(v, b.Orders, l.addOrder)
 	if b.Trail != nil {
 		v.note(l.addTrail(b.Trail))
 	}
@@ -199,8 +203,22 @@ func (l *Ledger) addRest(b *Bundle, v *verdict) {
 		votes = votes[n:]
 	}
 	each(v, b.Seals, l.addSeal)
+	if behind {
+		l.addOrders(b, v)
+	}
 	each(v, b.Locks, l.addLock)
 	each(v, b.Proofs, func(p Proof) error { return l.addProof(&p) })
+}
+
+func (l *Ledger) addOrders(b *Bundle, v *verdict) {
+	if at := l.head.Header.Position; at < b.Under && l.LeavesOpen(b.Orders) {
+		v.note(fmt.Errorf("%w: these signatures count under the admins of entry %d, and this device is at %d", ErrMissing, b.Under, at))
+		return
+	}
+	if l.addComplete(b.Orders) {
+		v.note(nil)
+	}
+	each(v, b.Orders, l.addOrder)
 }
 
 func each[T any](v *verdict, objects []T, add func(T) error) {

@@ -16,10 +16,29 @@ const (
 	orderBytes     = 3 + keyBytes + signatureBytes
 )
 
-// ReadOrders returns the Log and Orders of a Bundle's canonical CBOR. It passes
-// over any other field without judging it, and reports whether there was one.
+// EncodeUrgent returns the CBOR of a bundle that holds only orders and proofs. It states
+// Under as an empty Trail from there, a field that every release reads and passes over.
+func (b Bundle) EncodeUrgent() []byte {
+	if b.Under > 0 {
+		b.Trail = &Trail{From: b.Under}
+	}
+	return wire.Encode(b)
+}
+
+// DecodeUrgent is the inverse of EncodeUrgent, and leaves out any other object.
+func DecodeUrgent(data []byte) (Bundle, error) {
+	b, err := wire.Decode[Bundle](data)
+	urgent := Bundle{Log: b.Log, Orders: b.Orders, Proofs: b.Proofs}
+	if b.Trail != nil {
+		urgent.Under = b.Trail.From
+	}
+	return urgent, err
+}
+
+// ReadOrders is a quick DecodeUrgent for Log, Orders and Under. It passes over
+// any other field without judging it, and reports whether there was more than Log and Orders.
 func ReadOrders(data []byte) (b Bundle, more bool, err error) {
-	const logField, ordersField = 1, 7
+	const logField, ordersField, trailField = 1, 7, 10
 	r := wire.NewReader(data)
 	var least uint64
 	for range r.Map() {
@@ -37,8 +56,11 @@ func ReadOrders(data []byte) (b Bundle, more bool, err error) {
 				err = cmp.Or(err, b.Orders[i].read(r))
 			}
 		default:
-			r.Item()
-			more = true
+			item := r.Item()
+			if more = true; field == trailField {
+				trail, _ := wire.Decode[Trail](item) // a bad one states nothing
+				b.Under = trail.From
+			}
 		}
 	}
 	if err = cmp.Or(r.Close(), err); err != nil {

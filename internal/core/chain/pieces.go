@@ -38,7 +38,7 @@ func ReadPieces(file io.Reader, take func(b Bundle, whole bool) error) error {
 	if err != nil {
 		return err
 	}
-	body := &sized{from: file, size: size}
+	body, take := &sized{from: file, size: size}, underItsAdmins(take)
 	if size > wholeSize {
 		s := splitter{in: wire.NewStream(body), take: take}
 		return s.split()
@@ -52,6 +52,16 @@ func ReadPieces(file io.Reader, take func(b Bundle, whole bool) error) error {
 		return err
 	}
 	return take(b, true)
+}
+
+// underItsAdmins sets Under in the pieces of a file, from its checkpoint.
+func underItsAdmins(take func(Bundle, bool) error) func(Bundle, bool) error {
+	var under uint64
+	return func(b Bundle, whole bool) error {
+		under = max(under, b.Checkpoint.adminsEntry())
+		b.Under = under
+		return take(b, whole)
+	}
 }
 
 // sized reads a body that must have the size which its file states.

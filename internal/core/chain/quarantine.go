@@ -41,7 +41,7 @@ func (l *Ledger) suspendersUnder(r *roster.Roster, more Order) map[wire.Key][]wi
 		if !r.MaySuspend(key) || l.Barred(key) {
 			continue
 		}
-		signers := slices.DeleteFunc(signersOf(l.against(key, nil)), func(admin wire.Key) bool { return l.Withdrew(admin, key) })
+		signers := signersOf(l.meantAgainst(key))
 		for i := 0; i < len(more.Sigs) && has(more.Keys, key); i++ {
 			signers = append(signers, more.Sigs[i].Admin)
 		}
@@ -94,9 +94,5 @@ func (l *Ledger) reviewQuarantine() {
 	l.suspended, l.book.changed = now, false
 	l.news.Suspended = slices.DeleteFunc(slices.Clone(now), func(key wire.Key) bool { return has(was, key) })
 	l.news.Released = slices.DeleteFunc(slices.Clone(was), func(key wire.Key) bool { return has(now, key) || l.Barred(key) })
-	for _, o := range l.SuspendingOrders(l.news.Suspended) {
-		if !slices.ContainsFunc(l.news.Urgent.Orders, func(sent Order) bool { return slices.Equal(sent.Keys, o.Keys) }) {
-			l.news.Urgent.Orders = append(l.news.Urgent.Orders, o)
-		}
-	}
+	l.news.Suspending = l.SuspendingOrders(l.news.Suspended)
 }

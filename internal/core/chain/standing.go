@@ -135,7 +135,7 @@ func (l *Ledger) addComplete(orders []Order) bool {
 	var named []wire.Key
 	for _, o := range proof {
 		id := RemovalID(o.Keys)
-		o.Sigs = slices.DeleteFunc(o.Sigs, func(s Signature) bool { return slices.ContainsFunc(l.book.orders[id].Sigs, s.equal) })
+		o.Sigs = slices.DeleteFunc(o.Sigs, func(s Signature) bool { return l.holds(id, s) })
 		if len(o.Sigs) > 0 {
 			l.join(id, o)
 			l.news.Fresh.Orders, named = append(l.news.Fresh.Orders, o), append(named, o.Keys...)
@@ -167,6 +167,42 @@ func (l *Ledger) shedSignatures(keys []wire.Key) {
 			l.store(id, o)
 		}
 	}
+	for i := 0; i < len(keys) && len(l.words.byID) > 0; i++ {
+		l.forgo(keys[i])
+	}
+}
+
+// forgo is keepVotes for a key that shares a list with a barred one. The withdrawn signatures on that list must stay, so if
+// they would make up a quorum against this key too, just enough of the others go. They come again once that list is logged.
+func (l *Ledger) forgo(key wire.Key) {
+	for !l.Barred(key) && l.completes(key, nil) && l.judge.quorum(l.meantAgainst(key), key) == nil {
+		id, admin, ok := l.spare(key, l.judge.quorum(l.against(key, nil), key))
+		if !ok {
+			return
+		}
+		l.store(id, l.book.orders[id].without(admin))
+	}
+}
+
+// spare finds, among some signatures against a key, one that no barred key's order needs.
+func (l *Ledger) spare(key wire.Key, sigs []Signature) (list wire.Hash, admin wire.Key, ok bool) {
+	for _, s := range sigs {
+		for _, id := range l.book.naming[key] {
+			if l.holds(id, s) && !l.needed(id, s.Admin) {
+				return id, s.Admin, true
+			}
+		}
+	}
+	return wire.Hash{}, wire.Key{}, false
+}
+
+func (l *Ledger) holds(list wire.Hash, s Signature) bool {
+	return slices.ContainsFunc(l.book.orders[list].Sigs, s.equal)
+}
+
+// meantAgainst returns the signatures held against a key, less those that are withdrawn while it is not barred.
+func (l *Ledger) meantAgainst(key wire.Key) []Signature {
+	return slices.DeleteFunc(l.against(key, nil), func(s Signature) bool { return l.Withdrew(s.Admin, key) && !l.Barred(key) })
 }
 
 // needed reports whether the order against some barred key would be incomplete without an admin's

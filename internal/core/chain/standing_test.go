@@ -64,3 +64,33 @@ func TestNewsSaysThatAVoteWasReplaced(t *testing.T) {
 		t.Error("a vote in place of another does not end a batch")
 	}
 }
+
+// Four sign against two devices and withdraw. A fifth, who has not heard, completes the removal of one.
+func TestWithdrawnSignaturesThatOneKeyNeedsCountAgainstNoOther(t *testing.T) {
+	for _, sixthFirst := range []bool{false, true} {
+		o := newOrg()
+		d := newDevice(t, o, gateway)
+		d.take(words(o, chain.Withdrawal{Serial: 1, Keys: keys(o, phone, tablet), Through: always}, o.Admins[:4]...))
+		arrivals := []chain.Bundle{
+			orders(o.Order(keys(o, phone, tablet), o.Admins[:4]...), o.Order(keys(o, phone), o.Admins[4])),
+			orders(o.Order(keys(o, tablet), o.Admins[5])),
+		}
+		if sixthFirst {
+			slices.Reverse(arrivals)
+		}
+		for _, b := range arrivals {
+			_, _, _ = d.offer(b) // the sixth is refused for now
+		}
+		d.restart()
+		other := newDevice(t, o, laptop)
+		other.take(orders(d.Orders()...))
+		for _, at := range []*device{d, other} {
+			if !slices.Equal(at.BarredKeys(), keys(o, phone)) {
+				t.Fatalf("sixth first %v: barred %v, want only the phone", sixthFirst, at.BarredKeys())
+			}
+		}
+		if d.take(orders(o.Order(keys(o, tablet), o.Admins[4:]...))); !d.Barred(o.Key(tablet)) {
+			t.Error("five signatures that stand did not bar the tablet")
+		}
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"qmesh/internal/base/wire"
+	"qmesh/internal/core/roster"
 )
 
 // Lowering the quorum can complete an order with no new signature, so none says what was withdrawn (W1). The entry says it instead.
@@ -22,9 +23,9 @@ type Strike struct {
 	K      int
 }
 
-// lowersQuorum reports whether an entry is one that holds withdrawals.
-func (n *Node) lowersQuorum() bool {
-	return n.Header.Format >= HeardFormat && n.mandate.Authority.K < n.judges.Authority.K
+// LowersQuorum reports whether an entry is one that holds withdrawals.
+func (n *Node) LowersQuorum() bool {
+	return n.live() && n.Header.Format >= HeardFormat && n.mandate.Authority.K < n.judges.Authority.K
 }
 
 // withdrawnOrders returns the last words against removals that are not complete, as many as an entry may hold.
@@ -40,12 +41,33 @@ func (l *Ledger) withdrawnOrders() (words []Withdrawal) {
 	return words
 }
 
+// Unstruck returns the keys that an entry's lower quorum, which is that of after, would leave to signatures known here to be
+// withdrawn. The entry's proposer had not heard of that, and an old file could bring them back.
+func (l *Ledger) Unstruck(h *Header, body *Body, before, after *roster.Authority) (keys []wire.Key) {
+	if h.Format < HeardFormat || after.K >= before.K {
+		return nil
+	}
+	for _, w := range l.withdrawnOrders() {
+		for _, key := range w.Keys {
+			named := func(held Withdrawal) bool {
+				return held.Admin == w.Admin && held.Serial >= w.Serial && has(held.Keys, key)
+			}
+			withdrew := countFunc(before.Admins, func(a roster.Admin) bool { return l.Withdrew(a.Key, key) })
+			enough := withdrew+len(signersOf(l.meantAgainst(key))) >= after.K
+			if enough && !l.Barred(key) && before.IsAdmin(w.Admin) && !slices.ContainsFunc(body.Withdrawn, named) {
+				keys = append(keys, key)
+			}
+		}
+	}
+	return sortedSet(keys)
+}
+
 // checkWithdrawn verifies the withdrawals in an entry, so that no proposer can make one up.
 func (n *Node) checkWithdrawn(scope wire.Scope, words []Withdrawal) error {
 	size := map[wire.Key]int{}
 	for _, w := range words {
 		size[w.Admin] += w.size()
-		if allowed := n.lowersQuorum() && !w.Renews && size[w.Admin] <= maxStruck; !allowed {
+		if allowed := n.LowersQuorum() && !w.Renews && size[w.Admin] <= maxStruck; !allowed {
 			return fmt.Errorf("%w: entry %d holds withdrawals that it may not", ErrInvalid, n.Header.Position)
 		}
 		if !n.judges.isAdmin(w.Admin) {

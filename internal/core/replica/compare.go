@@ -119,9 +119,8 @@ func (r *Replica) receiveSummary(from wire.Key, s summary) error {
 		logged = r.ledger.LoggedOrders(s.Length)
 		r.bill(from, costOfAnswer)
 	}
-	for _, b := range inMessages(r.urgentBeyond(s.Items, logged)) {
-		b.Log = r.cfg.Scope.Log
-		r.serve(from, Frame(KindUrgent, wire.Encode(b)), false)
+	for _, b := range r.urgentBeyond(s.Items, logged) {
+		r.serve(from, Frame(KindUrgent, b.EncodeUrgent()), false)
 	}
 	return nil
 }

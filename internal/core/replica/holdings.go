@@ -81,7 +81,6 @@ func (r *Replica) holdings() *holdings {
 	for _, key := range r.ledger.Unlogged() {
 		h.items = append(h.items, barItem(key))
 	}
-	h.pending.Withdrawals = slices.DeleteFunc(h.pending.Withdrawals, r.ledger.Idle)
 	h.nameWithdrawals()
 	slices.Sort(h.items)
 	h.items = slices.Compact(h.items)
@@ -144,20 +143,27 @@ func pack[T any](p *packer, into *[]T, object T) bool {
 	return true
 }
 
-// urgentBeyond returns the orders that bar or suspend a key, and the proofs, that a peer lacks.
+// urgentBeyond returns the messages with the orders that bar or suspend a key, and the proofs, that a peer lacks.
 // logged holds the orders in the entries that it lacks.
-func (r *Replica) urgentBeyond(theirs []item, logged []chain.Order) (b chain.Bundle) {
+func (r *Replica) urgentBeyond(theirs []item, logged []chain.Order) []chain.Bundle {
+	var b chain.Bundle
 	unbarred := func(key wire.Key) bool { return !among(theirs, barItem(key)) }
 	b.Orders = slices.Concat(
 		r.ledger.OrdersFor(lists.Filter(r.ledger.Unlogged(), unbarred)...),
 		lists.Filter(logged, func(o chain.Order) bool { return slices.ContainsFunc(o.Keys, unbarred) }))
-	for _, o := range r.ledger.SuspendingOrders(r.ledger.Suspended()) {
-		if exceeds(r.nameOrder(o, nil).items, theirs) {
-			b.Orders = append(b.Orders, o)
-		}
-	}
+	lacked := func(o chain.Order) bool { return exceeds(r.nameOrder(o, nil).items, theirs) }
 	b.Proofs = lists.Filter(r.holdings().pending.Proofs, func(p chain.Proof) bool { return !among(theirs, proofItem(p)) })
-	return b
+	return r.urgentMessages(b, lists.Filter(r.ledger.SuspendingOrders(r.ledger.Suspended()), lacked))
+}
+
+// urgentMessages keeps signatures that only suspend apart from complete orders, which a peer that is behind must obey too.
+func (r *Replica) urgentMessages(b chain.Bundle, suspending []chain.Order) []chain.Bundle {
+	messages := append(inMessages(b), inMessages(chain.Bundle{Orders: suspending})...)
+	for i := range messages {
+		messages[i].Log = r.cfg.Scope.Log
+		messages[i] = r.ledger.Stating(messages[i])
+	}
+	return messages
 }
 
 // inMessages splits orders and proofs into as few bundles as fit a message each.

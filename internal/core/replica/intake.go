@@ -51,6 +51,11 @@ func (in *Intake) Result(stopped error) (Outcome, error) {
 	if in.sound || len(refusals) > 1 {
 		refusals = slices.DeleteFunc(slices.Clone(refusals), func(err error) bool { return errors.Is(err, wire.ErrReplayed) })
 	}
+	older := func(err error) bool { return wire.Reason(err) == wire.ErrOlder }
+	if out.Taken > 0 && slices.ContainsFunc(refusals, older) { // it came for its signatures or its history
+		refusals = slices.DeleteFunc(slices.Clone(refusals), older)
+		out.Notes = append(out.Notes, "the file's log is older than this device's, which stays where it was")
+	}
 	err := errors.Join(refusals...)
 	if old := errors.Is(err, wire.ErrReplayed) || errors.Is(err, wire.ErrOlder); old && in.Petitioned {
 		// A cut-off site's log is bound to be old. The file came for its leases.
@@ -89,7 +94,7 @@ func (r *Replica) ImportPiece(now clock.Time, in *Intake, b chain.Bundle, bar Ba
 	length, stepAt := r.length(), r.stepAt
 	news, err := r.add(r.self, b)
 	r.bar(bar.Keys)
-	urgent := len(news.Urgent.Orders)+len(bar.Keys) > 0
+	urgent := len(news.Urgent.Orders)+len(news.Suspending)+len(bar.Keys) > 0
 	if urgent {
 		// The entry that came with an order would race it to every device.
 		r.spreadWithheld()
@@ -100,7 +105,7 @@ func (r *Replica) ImportPiece(now clock.Time, in *Intake, b chain.Bundle, bar Ba
 	r.lodge(news.Fresh)
 
 	in.note(b, err)
-	out, taken := &in.out, count(news.Fresh)
+	out, taken := &in.out, count(news.Fresh)+news.Filled
 	if news.Jumped || taken == 0 && r.length() > length {
 		taken++
 	}

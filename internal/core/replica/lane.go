@@ -159,9 +159,9 @@ func (l *Lane) Take(b chain.Bundle, arrival Arrival) (Bar, error) { return l.tak
 // take passes on the message that held just b, if there is one and all of it was needed.
 func (l *Lane) take(b chain.Bundle, arrival Arrival, body []byte) (Bar, error) {
 	l.mu.Lock()
-	v, mandate := l.view, l.mandate
+	v, mandate, admins := l.view, l.mandate, l.view.Admins
 	l.mu.Unlock()
-	if foreign := b.Log != (wire.Hash{}) && b.Log != l.scope.Log; foreign || mandate == nil {
+	if foreign := b.Log != (wire.Hash{}) && b.Log != l.scope.Log; foreign || mandate == nil || v.Position < b.Under {
 		return Bar{}, nil
 	}
 	keys, orders, err := mandate.Bars(l.scope, b.Orders, v.IsBarred)
@@ -171,10 +171,12 @@ func (l *Lane) take(b chain.Bundle, arrival Arrival, body []byte) (Bar, error) {
 	bar := Bar{Orders: orders}
 	switch {
 	case arrival == Repair:
+	case namesOthers(orders, keys, v):
+		bar.Body = Frame(KindUrgent, chain.Bundle{Log: l.scope.Log, Orders: orders, Under: admins}.EncodeUrgent())
 	case body != nil && slices.EqualFunc(orders, b.Orders, chain.Order.Equal):
 		bar.Body = body
 	default:
-		bar.Body = Frame(KindUrgent, wire.Encode(chain.Bundle{Log: l.scope.Log, Orders: orders}))
+		bar.Body = Frame(KindUrgent, chain.Bundle{Log: l.scope.Log, Orders: orders}.EncodeUrgent())
 	}
 
 	l.mu.Lock()
@@ -191,6 +193,15 @@ func (l *Lane) take(b chain.Bundle, arrival Arrival, body []byte) (Bar, error) {
 		l.held.add(bar.Body)
 	}
 	return bar, nil
+}
+
+// namesOthers reports whether some orders name a key that is neither among those that they bar, which are in order, nor barred already.
+func namesOthers(orders []chain.Order, bars []wire.Key, v *view.View) bool {
+	other := func(key wire.Key) bool {
+		_, among := slices.BinarySearchFunc(bars, key, wire.Key.Compare)
+		return !among && !v.IsBarred(key)
+	}
+	return slices.ContainsFunc(orders, func(o chain.Order) bool { return slices.ContainsFunc(o.Keys, other) })
 }
 
 // Obey takes in what a lane has received, as of the moment that it did. Like any order, it leaves other work to a later Tick.

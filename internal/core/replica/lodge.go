@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
 )
@@ -38,6 +39,9 @@ func (r *Replica) lodge(fresh chain.Bundle) {
 	}
 	for _, v := range fresh.Votes {
 		pack(&p, &p.Votes, v)
+	}
+	for _, date := range lists.Filter(fresh.Withdrawals, r.ledger.Idle) {
+		pack(&p, &p.Withdrawals, date)
 	}
 	body, roster := r.pushMessage(p.Bundle), r.ledger.Roster()
 	others := slices.DeleteFunc(roster.Anchors(r.self), func(key wire.Key) bool { return key == r.feed || r.isBarred(key) })

@@ -49,14 +49,13 @@ func (r *Replica) follow(from wire.Key, news chain.News, length uint64, frozen b
 	r.held.valid, r.stepAt = false, r.now.Boot
 	if from == r.self || len(r.v.seats) > 0 {
 		r.haste = atOnce
-	} else if moved || len(news.Barred)+len(news.Convicted)+len(news.Suspended)+len(news.Released)+len(news.Fresh.Withdrawals) > 0 {
+	} else if moved || len(news.Barred)+len(news.Convicted)+len(news.Suspended)+len(news.Released)+len(r.pressing(news.Fresh.Withdrawals)) > 0 {
 		r.haste = max(r.haste, soon)
 	}
 
 	r.spreadWithdrawals(from, news)
-	for _, b := range inMessages(news.Urgent) {
-		b.Log = r.cfg.Scope.Log
-		payload := wire.Encode(b)
+	for _, b := range r.urgentMessages(news.Urgent, news.Suspending) {
+		payload := b.EncodeUrgent()
 		r.urgent.add(payload)
 		l := r.link(from)
 		u := Urgent{Body: Frame(KindUrgent, payload), From: from, Old: l != nil && l.length > length}

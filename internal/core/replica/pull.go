@@ -176,7 +176,7 @@ func (r *Replica) receiveAnswer(from wire.Key, m answer) error {
 		return wire.ErrStranger
 	}
 	before := wire.Encode(r.ledger.Want())
-	news, err := r.offered(from, m.Objects)
+	news, err := r.offered(from, m.Objects, m.Holds.Length)
 	if r.fromGateway(from) { // it announces to its whole site what is too large to push
 		r.spread(from, news, pushed)
 		r.fedAt = r.now.Boot

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
 )
@@ -61,7 +62,7 @@ const (
 
 // spread passes news on to every member but the one that brought it.
 func (r *Replica) spread(from wire.Key, news chain.News, o origin) {
-	news.Fresh.Withdrawals = nil // they have gone ahead
+	news.Fresh.Withdrawals = lists.Filter(news.Fresh.Withdrawals, r.ledger.Idle) // the others have gone ahead
 	if news.Fresh.Empty() && !news.Jumped {
 		return
 	}
@@ -119,6 +120,7 @@ func (r *Replica) signsOpenRemoval(b *chain.Bundle) bool {
 // votes go with it, to be verified together, and a seal replaces its set's one before.
 func gather(b, fresh *chain.Bundle) {
 	b.Records, b.Orders, b.Proofs = append(b.Records, fresh.Records...), append(b.Orders, fresh.Orders...), append(b.Proofs, fresh.Proofs...)
+	b.Withdrawals = append(b.Withdrawals, fresh.Withdrawals...)
 	for _, v := range fresh.Votes {
 		i := slices.IndexFunc(b.Records, func(r chain.Record) bool { return len(r.Votes) > 0 && r.Votes[0].Entry == v.Entry })
 		// A withdrawn vote is fresh a second time if the ledger sheds it and hears it again.

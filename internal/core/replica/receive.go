@@ -118,12 +118,12 @@ func decodeFor[T any](handle func(wire.Key, T) error, from wire.Key, payload []b
 // receiveUrgent is the path that cut-off time measures. It verifies and bars,
 // and leaves everything else to a later Tick.
 func (r *Replica) receiveUrgent(from wire.Key, payload []byte) error {
-	b, err := wire.Decode[chain.Bundle](payload)
+	b, err := chain.DecodeUrgent(payload)
 	if err != nil {
 		return err
 	}
 	stepAt := r.stepAt
-	news, err := r.add(from, chain.Bundle{Log: b.Log, Orders: b.Orders, Proofs: b.Proofs})
+	news, err := r.add(from, b)
 	if !news.Fresh.Empty() {
 		r.deferWork(stepAt)
 	}
@@ -134,11 +134,14 @@ func (r *Replica) receiveUrgent(from wire.Key, payload []byte) error {
 }
 
 func (r *Replica) receivePush(from wire.Key, m push) error {
-	news, err := r.offered(from, m.Objects)
+	before := len(r.next.Urgent)
+	news, err := r.offered(from, m.Objects, m.Length)
 	if r.fromGateway(from) {
 		r.fedAt = r.now.Boot
-	} else if len(news.Urgent.Orders) > 0 { // the signatures met here, so the sender may hold only its own
-		r.send(from, r.next.Urgent[len(r.next.Urgent)-1].Body)
+	} else if len(news.Urgent.Orders)+len(news.Suspending) > 0 { // the signatures met here, so the sender may hold only its own
+		for _, u := range r.next.Urgent[before:] {
+			r.send(from, u.Body)
+		}
 	}
 	r.spread(from, news, pushed)
 	if l := r.link(from); l != nil {
@@ -148,8 +151,9 @@ func (r *Replica) receivePush(from wire.Key, m push) error {
 	return err
 }
 
-// offered adds what a peer sent. A stranger may only advance the head.
-func (r *Replica) offered(from wire.Key, b chain.Bundle) (chain.News, error) {
+// offered adds what a peer sent from a log of some length. A stranger may only advance the head.
+func (r *Replica) offered(from wire.Key, b chain.Bundle, length uint64) (chain.News, error) {
+	b.Under = max(length, 1) - 1
 	if !r.syncs(from) {
 		b = chain.Bundle{Log: b.Log, Checkpoint: b.Checkpoint, Records: b.Records, Seals: b.Seals}
 		sealed := func(rec chain.Record) bool { return rec.Seal != nil || rec.Entry.Header.Position == 0 }

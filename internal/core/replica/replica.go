@@ -165,7 +165,8 @@ func (r *Replica) view() *view.View {
 	v := new(r.standing())
 	v.Frozen = r.ledger.Frozen()
 	if !r.ledger.Empty() {
-		v.Position, v.Head = r.position(), r.ledger.Head().Hash
+		head := r.ledger.Head()
+		v.Position, v.Head, v.Admins = r.position(), head.Hash, head.AdminsEntry().Position
 	}
 	r.v.fill(v)
 	return v

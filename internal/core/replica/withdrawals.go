@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 
-	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
 	"qmesh/internal/core/view"
@@ -14,21 +13,13 @@ import (
 // spreadWithdrawals sends new withdrawals over every link at once, and so ahead of any later
 // signature. They are rare, and each one that is late may cost somebody a device.
 func (r *Replica) spreadWithdrawals(from wire.Key, news chain.News) {
-	tell := func(words []chain.Withdrawal, hears func(*link) bool) {
-		if len(words) == 0 {
-			return
-		}
+	if words := r.pressing(news.Fresh.Withdrawals); len(words) > 0 {
 		body := Frame(KindWithdrawals, wire.Encode(words))
 		for _, l := range r.links {
-			if l.member && hears(l) {
+			if l.member && l.peer != from {
 				r.push(l, body, maxPush)
 			}
 		}
-	}
-	fresh := news.Fresh.Withdrawals
-	tell(slices.DeleteFunc(slices.Clone(fresh), r.ledger.Idle), func(l *link) bool { return l.peer != from })
-	if from == r.self { // an idle date goes one step, so that it is not lost with an admin's laptop
-		tell(lists.Filter(fresh, r.ledger.Idle), func(l *link) bool { return l.following || r.ledger.Roster().Authority().IsVoucher(l.peer) })
 	}
 	// A batch that gathered signatures from before and after could add up to a quorum.
 	if news.Uncounted {
@@ -39,8 +30,14 @@ func (r *Replica) spreadWithdrawals(from wire.Key, news chain.News) {
 	}
 }
 
+// pressing leaves out of some words the idle dates, which are pushed like the signatures that they date.
+func (r *Replica) pressing(words []chain.Withdrawal) []chain.Withdrawal {
+	return slices.DeleteFunc(slices.Clone(words), r.ledger.Idle)
+}
+
 func (r *Replica) receiveWithdrawals(from wire.Key, list []chain.Withdrawal) error {
-	_, err := r.add(from, chain.Bundle{Withdrawals: list})
+	news, err := r.add(from, chain.Bundle{Withdrawals: list})
+	r.spread(from, chain.News{Fresh: chain.Bundle{Withdrawals: news.Fresh.Withdrawals}}, pushed)
 	return err
 }
 

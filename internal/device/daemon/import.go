@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"time"
 
 	"qmesh/internal/base/clock"
@@ -19,6 +20,9 @@ import (
 
 // procuringPatience is how long an import waits for the leases that its file asks for.
 const procuringPatience = 5 * time.Second
+
+// mostNamed bounds the devices that an error names.
+const mostNamed = 20
 
 // Import implements api.Service.
 func (d *Daemon) Import(ctx context.Context, data []byte) (api.Outcome, error) {
@@ -42,6 +46,9 @@ func (d *Daemon) ImportFrom(ctx context.Context, file io.Reader) (api.Outcome, e
 		} else if unsaved != nil {
 			err = fmt.Errorf("%w: taken, but not saved: %w", api.ErrUnsaved, unsaved)
 		}
+	}
+	if err != nil && len(out.Barred) > 0 { // an error reaches the command without the outcome
+		err = fmt.Errorf("%w; even so, this device has cut off %s", err, strings.Join(out.Barred[:min(len(out.Barred), mostNamed)], ", "))
 	}
 	return api.Outcome(out), err
 }

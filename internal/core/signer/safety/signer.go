@@ -189,7 +189,7 @@ func (s *Signer) rules() []rule {
 	return []rule{
 		s.upward, s.opensOnASavedEntry, s.unfrozen, s.settledAdmins,
 		s.accountsForThePast, s.dropsOnlyTheUnsaved, s.keepsOrder, s.logsRemovalsOnce,
-		s.handsOver, s.completesNothingUnseen, s.declaresVotes, s.confirmsSafely, s.followsReseat, s.yieldsToReseat, s.approvedByOwner,
+		s.handsOver, s.completesNothingUnseen, s.holdsWithdrawals, s.declaresVotes, s.confirmsSafely, s.followsReseat, s.yieldsToReseat, s.approvedByOwner,
 	}
 }
 

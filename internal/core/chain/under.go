@@ -1,0 +1,24 @@
+package chain
+
+// An order names no position, so signatures that are short of today's quorum look complete to a device that
+// knows only an earlier, smaller one. So whatever carries such signatures states Bundle.Under.
+
+// Stating returns a bundle with Under set, unless its orders are complete for every key that they name.
+// Those are obeyed by any device that finds them a quorum, however far behind it is.
+func (l *Ledger) Stating(b Bundle) Bundle {
+	if l.LeavesOpen(b.Orders) {
+		b.Under = l.head.admins.Position
+	}
+	return b
+}
+
+// adminsEntry returns the position of the entry that installed the last admins in a checkpoint, which may be nil. It checks no signature.
+func (c *Checkpoint) adminsEntry() (position uint64) {
+	for i := 1; c != nil && i < len(c.Steps); i++ {
+		before, after := c.Steps[i-1].Mandate.Authority, c.Steps[i].Mandate.Authority
+		if before != nil && after != nil && !after.SameAdmins(before) {
+			position = c.Steps[i].Header.Position
+		}
+	}
+	return position
+}
