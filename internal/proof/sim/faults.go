@@ -54,6 +54,12 @@ func (w *world) storm() {
 			deck = append(deck, a.do)
 		}
 	}
+	if w.FalseAlarms {
+		for _, act := range []func(){w.allowQuarantine, w.rally, w.accuse, w.accuse} {
+			act()
+			w.wait(time.Second + 10*w.Latency)
+		}
+	}
 	// Later acts let the signers hand a removal over themselves, so some runs have only this one.
 	if honest && w.AdminChanges && w.Removals && w.chance(0.1) {
 		w.darkRemoval()

@@ -47,7 +47,7 @@ type scenario struct {
 
 	Partitions, Ambushes, Crashes, OldDisks, Stalls, Files bool
 	Removals, AdminChanges, VoucherChanges, Rejections     bool
-	LostAdmins, Backups, Reseats, WrongClocks              bool
+	LostAdmins, Backups, Reseats, WrongClocks, FalseAlarms bool
 }
 
 const (
@@ -96,9 +96,16 @@ func drawScenario(rng *rand.Rand) scenario {
 // Bounded is the first of the seeds whose organisations have more vouchers than sealers.
 const Bounded = 1_000_000_000
 
+// Accusing is the first of the seeds whose storms begin with false alarms under a quarantine, which others draw too seldom.
+const Accusing = 2 * Bounded
+
 func scenarioFor(seed uint64, rng *rand.Rand) scenario {
 	s := drawScenario(rng)
 	if seed < Bounded {
+		return s
+	}
+	if seed >= Accusing {
+		s.FalseAlarms, s.Removals, s.Rejections = !s.Wild, true, true
 		return s
 	}
 	s.Seats = max(s.Vouchers, 2)

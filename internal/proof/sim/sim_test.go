@@ -59,6 +59,9 @@ func TestSeeds(t *testing.T) {
 				if run(seed); seed%4 == 0 && seed < Bounded {
 					run(Bounded + seed)
 				}
+				if seed%20 == 0 && seed < Bounded {
+					run(Accusing + seed)
+				}
 			}
 		})
 	}
