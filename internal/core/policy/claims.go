@@ -3,9 +3,12 @@ package policy
 import (
 	"fmt"
 	"net/netip"
+	"reflect"
 	"slices"
 
+	"qmesh/internal/base/wire"
 	"qmesh/internal/core/roster"
+	"qmesh/internal/core/view"
 )
 
 // A Memory is what a device keeps of its last layout. A log in format 1 forgets a
@@ -15,6 +18,32 @@ type Memory struct {
 	Networks []string `json:"networks,omitempty"`
 	// Subnets are its claims, each as the vacancy that it is or would leave.
 	Subnets []roster.Vacancy `json:"subnets,omitempty"`
+	Since   Since            `json:"since,omitzero"`
+}
+
+// Since says which device made something of its log, and at what position that last changed.
+// A device that loses its log, or is given an older one, keeps what it made until it has caught up.
+type Since struct {
+	Device   wire.Key `json:"device"`
+	Position uint64   `json:"position"`
+}
+
+// Since dates what is made of l.
+func (l *Layout) Since() Since { return Since{l.Self, l.position} }
+
+// Before reports whether l comes from an older log than what s dates.
+func (l *Layout) Before(s Since) bool { return l.Self == s.Device && l.position < s.Position }
+
+// follow is Layout for a view, whose log may be older than the memory.
+func (memory Memory) follow(v *view.View) *Layout {
+	l := memory.Layout(v.Roster, v.Self)
+	l.position, l.Memory.Since = v.Position, memory.Since
+	if l.Before(memory.Since) {
+		l.Memory = memory
+	} else if !reflect.DeepEqual(l.Memory, memory) {
+		l.Memory.Since = l.Since()
+	}
+	return l
 }
 
 // A Claim is a subnet whose packets go through the tunnel or nowhere.

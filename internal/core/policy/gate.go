@@ -65,7 +65,7 @@ func (g *Gate) Begin(v *view.View, now clock.Time) Pass {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.layout.Roster != v.Roster {
-		g.layout = g.layout.Memory.Layout(v.Roster, v.Self)
+		g.layout = g.layout.Memory.follow(v)
 		g.generation++
 	}
 	return Pass{gate: g, view: v, now: now, layout: g.layout, generation: g.generation}

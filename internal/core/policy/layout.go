@@ -27,8 +27,9 @@ type Layout struct {
 	// Memory is for the next layout.
 	Memory Memory
 
-	contest *contest
-	lookup  bart.Table[entrance]
+	position uint64
+	contest  *contest
+	lookup   bart.Table[entrance]
 }
 
 // An entrance is a range of addresses that leads to a gateway's subnet: its alias, or the subnet itself.

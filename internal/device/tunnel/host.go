@@ -64,7 +64,7 @@ func (t *Tunnel) layout() *policy.Layout { return t.policy.Layout(t.cfg.View()) 
 func (t *Tunnel) openHost() (err error) {
 	t.host, err = osnet.Open(osnet.Config{
 		Name: t.cfg.Interface, MTU: t.cfg.MTU, Clock: t.cfg.Clock, Fence: t.saved.Fence,
-		View: t.cfg.View, Layout: t.layout, Port: func() uint16 { return t.port }, Warn: t.warn, ProofsChanged: func() { signal(t.moved) },
+		View: t.cfg.View, Layout: t.layout, Port: func() uint16 { return t.port }, Warn: t.warn, LearnedChanged: func() { signal(t.moved) },
 	})
 	if err == nil {
 		t.stack = t.host
@@ -110,7 +110,7 @@ func (t *Tunnel) saveFence(l *policy.Layout) error {
 	}
 	if t.host != nil {
 		next.Fence = t.saved.Fence.Follow(l)
-		next.Fence.Proofs = t.host.Proofs()
+		next.Fence.Learned = t.host.Learned()
 	}
 	if t.cfg.Dir == "" || reflect.DeepEqual(next, t.saved) {
 		return nil
@@ -149,12 +149,17 @@ func (j *job) stop() {
 }
 
 func (t *Tunnel) witness(ctx context.Context) {
-	err := onlink.Witness(ctx, t.cfg.View, func(to wire.Key, answer onlink.Answer) {
+	err := onlink.Witness(ctx, t.cfg.View, t.isHome, func(to wire.Key, answer onlink.Answer) {
 		t.cfg.Mux.Send(to, packet.Handshakes, wire.Encode(note{Version: noteVersion, Kind: proof, Nonce: answer}))
 	})
 	if err != nil {
 		t.warn("witness", []string{fmt.Sprintf("members in this device's subnets will reach them only through the tunnel, since it cannot listen on UDP port %d: %v", onlink.Port, err)})
 	}
+}
+
+// isHome reports whether the guards, if there are any, take a link for the one that some served hosts are on.
+func (t *Tunnel) isHome(link int, hosts netip.Prefix) bool {
+	return t.host == nil || t.host.IsHome(link, hosts)
 }
 
 // SignIn is osnet.Interface's.

@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"slices"
 
+	"go4.org/netipx"
 	"golang.org/x/net/ipv4"
 	"golang.org/x/time/rate"
 
@@ -19,7 +20,8 @@ import (
 const maxAnswers = 500
 
 // Witness answers, until ctx ends, the questions that reach this gateway on the links of its subnets.
-func Witness(ctx context.Context, current func() *view.View, send func(to wire.Key, answer Answer)) error {
+// A link must pass isHome as well as look right.
+func Witness(ctx context.Context, current func() *view.View, isHome func(link int, hosts netip.Prefix) bool, send func(to wire.Key, answer Answer)) error {
 	// Given a multicast address, the net package binds the wildcard and shares the port.
 	c, err := net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4allsys, Port: Port})
 	if err != nil {
@@ -45,7 +47,7 @@ func Witness(ctx context.Context, current func() *view.View, send func(to wire.K
 		if err != nil {
 			continue
 		}
-		if asker, ok := q.concerns(current()); ok && limit.Allow() && attached(arrival.IfIndex, q.Hosts) {
+		if asker, ok := q.concerns(current()); ok && limit.Allow() && isHome(arrival.IfIndex, q.Hosts) && reaches(arrival.IfIndex, q.Hosts) {
 			send(asker, q.answer())
 		}
 	}
@@ -65,10 +67,43 @@ func (q question) concerns(v *view.View) (asker wire.Key, ok bool) {
 	return m.Key, self.Addr == q.Gateway && slices.ContainsFunc(self.Routes, q.Hosts.Overlaps)
 }
 
-func attached(link int, hosts netip.Prefix) bool {
+// reaches reports whether this machine itself looks for all the hosts on a link. An uplink may be
+// wide enough to hold a subnet that lies behind another port, even one that is down, or behind a router.
+func reaches(link int, hosts netip.Prefix) bool {
+	own, bits := networks(link), -1
+	for _, network := range own {
+		if network.Bits() <= hosts.Bits() && network.Overlaps(hosts) {
+			bits = max(bits, network.Bits())
+		}
+	}
+	narrower := func(other netip.Prefix) bool {
+		return other.Bits() > bits && other.Overlaps(hosts) && !other.IsSingleIP() && !slices.Contains(own, other)
+	}
+	source := SourceFor(netipx.PrefixLastIP(hosts))
+	elsewhere := source.IsValid() && !slices.ContainsFunc(own, func(network netip.Prefix) bool { return network.Addr() == source })
+	return bits >= 0 && !elsewhere && !slices.ContainsFunc(networks(0), narrower)
+}
+
+// networks returns the addresses of a link with their masks, or with 0 those of every link.
+func networks(link int) (found []netip.Prefix) {
 	addresses, _ := (&net.Interface{Index: link}).Addrs() // a link that has gone has none
-	return slices.ContainsFunc(addresses, func(a net.Addr) bool {
-		network, err := netip.ParsePrefix(a.String())
-		return err == nil && network.Masked().Overlaps(hosts)
-	})
+	if link == 0 {
+		addresses, _ = net.InterfaceAddrs()
+	}
+	for _, a := range addresses {
+		if network, err := netip.ParsePrefix(a.String()); err == nil {
+			found = append(found, network)
+		}
+	}
+	return found
+}
+
+// SourceFor returns the address that the system would send from, to reach a host. It sends nothing.
+func SourceFor(host netip.Addr) netip.Addr {
+	c, err := net.DialUDP("udp4", nil, net.UDPAddrFromAddrPort(netip.AddrPortFrom(host, 9)))
+	if err != nil {
+		return netip.Addr{}
+	}
+	defer c.Close()
+	return c.LocalAddr().(*net.UDPAddr).AddrPort().Addr().Unmap()
 }

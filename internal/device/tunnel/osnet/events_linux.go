@@ -21,6 +21,7 @@ type interest struct {
 	// links and routers are those that the last survey found to matter. During a survey they are nil, and all do.
 	links   map[int]bool
 	routers map[netip.Addr]bool
+	bridges map[int]bool
 }
 
 func (in *interest) covers(p netip.Prefix) bool { return isDefault(p) || in.extent.OverlapsPrefix(p) }
@@ -35,7 +36,10 @@ func (in *interest) concerns(m mdl.Message) bool {
 	case unix.RTM_NEWLINK, unix.RTM_DELLINK:
 		info := nl.DeserializeIfInfomsg(m.Data)
 		name := unix.ByteSliceToString(attribute(m.Data[info.Len():], unix.IFLA_IFNAME))
-		return in.hasLink(uint32(info.Index)) || name == in.tunnel || name == namesLink
+		kind, wires := describeLink(m.Data[info.Len():])
+		newBridge := kind == "bridge" && !in.bridges[int(info.Index)]
+		newWire := in.bridges[wires] && info.Family != unix.AF_BRIDGE // a bridge's own news of a port names no kind
+		return in.hasLink(uint32(info.Index)) || newBridge || newWire || name == in.tunnel || name == namesLink
 	case unix.RTM_NEWADDR, unix.RTM_DELADDR:
 		info := nl.DeserializeIfAddrmsg(m.Data)
 		address := addressIn(m.Data[info.Len():], unix.IFA_LOCAL)
@@ -61,7 +65,7 @@ func (in *interest) concernsRoute(m mdl.Message) bool {
 func attribute(attributes []byte, kind uint16) []byte {
 	all, _ := nl.ParseRouteAttr(attributes) // the kernel's are well formed
 	for _, a := range all {
-		if a.Attr.Type == kind {
+		if a.Attr.Type&^unix.NLA_F_NESTED == kind {
 			return a.Value
 		}
 	}

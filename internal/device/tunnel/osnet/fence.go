@@ -2,6 +2,7 @@ package osnet
 
 import (
 	"net/netip"
+	"reflect"
 	"slices"
 
 	"github.com/gaissmai/bart"
@@ -22,8 +23,14 @@ type Fence struct {
 	// Subnets are behind other devices, and Served behind this one.
 	Subnets []Subnet       `json:"subnets,omitempty"`
 	Served  []netip.Prefix `json:"served,omitempty"`
-	// Proofs pass from the daemon to the watch, and to the next daemon.
+	Since   policy.Since   `json:"since,omitzero"`
+	Learned
+}
+
+// Learned is what the machine's links have shown. It passes from the daemon to the watch, and to the next daemon.
+type Learned struct {
 	Proofs []Proof `json:"proofs,omitempty"`
+	Homes  []Home  `json:"homes,omitempty"`
 }
 
 // A Subnet lies behind a gateway, present or removed.
@@ -32,22 +39,58 @@ type Subnet struct {
 	Gateway string       `json:"gateway"`
 }
 
-// Follow returns the fence for a layout. It stays as it is for a device that has been removed or holds no log.
+// Follow returns the fence for a layout. It stays as it is for a device that has been removed, or holds no log or an older one.
 func (f Fence) Follow(l *policy.Layout) Fence {
 	self, ok := l.Roster.Member(l.Self)
-	if !ok {
+	if !ok || l.Before(f.Since) {
 		return f
 	}
-	f = Fence{
+	next := Fence{
 		Address: self.Addr, Resolver: policy.PoolOf(l.Roster, self).Resolver(), Suffix: l.Roster.Suffix(),
-		Pools: l.Roster.Pools(), Served: self.Routes,
+		Pools: l.Roster.Pools(), Served: self.Routes, Since: f.Since, Learned: f.Learned,
 	}
 	seen := map[netip.Prefix]bool{}
 	for _, c := range l.Claims {
 		if c.Member != self && !seen[c.Hosts] {
 			seen[c.Hosts] = true
-			f.Subnets = append(f.Subnets, Subnet{c.Hosts, c.Member.Name})
+			next.Subnets = append(next.Subnets, Subnet{c.Hosts, c.Member.Name})
 		}
+	}
+	if f.Since.Device != l.Self || !reflect.DeepEqual(next, f) {
+		next.Since = l.Since()
+	}
+	return next
+}
+
+// standing is what an earlier process left in the kernel. It is newer than the saved fence if the disk was full, or has been restored.
+type standing struct {
+	// badge stands for the device.
+	badge    netip.Prefix
+	position uint64
+	fenced   []netip.Prefix
+}
+
+// badge is an address in 0.0.0.0/8, which nobody has.
+func badge(s policy.Since) netip.Prefix {
+	return single(netip.AddrFrom4([4]byte{0, s.Device[0] | 1, s.Device[1], s.Device[2]}))
+}
+
+// widen adds what f lacks only because it is older.
+func (s standing) widen(f Fence) Fence {
+	if s.badge != badge(f.Since) || s.position <= f.Since.Position {
+		return f
+	}
+	var b netipx.IPSetBuilder
+	for _, p := range s.fenced {
+		b.AddPrefix(p)
+	}
+	for known := range f.extent().All() {
+		b.RemovePrefix(known)
+	}
+	lacking, _ := b.IPSet() // all are valid
+	f.Since.Position, f.Subnets = s.position, slices.Clip(f.Subnets)
+	for _, hosts := range lacking.Prefixes() {
+		f.Subnets = append(f.Subnets, Subnet{hosts, "a gateway"})
 	}
 	return f
 }

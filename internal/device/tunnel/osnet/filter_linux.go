@@ -14,6 +14,8 @@ import (
 	"github.com/google/nftables/binaryutil"
 	mdl "github.com/mdlayher/netlink"
 	"golang.org/x/sys/unix"
+
+	"qmesh/internal/core/policy"
 )
 
 // The filter is two nftables tables with much the same rules. The lasting one outlives every
@@ -111,9 +113,9 @@ func (f *filter) close() error {
 
 // apply reports whether the live table is in force, whatever became of the other.
 func (f *filter) apply(plan Plan) (filtered bool, err error) {
-	plan.Warnings, plan.Obstacles = nil, nil
+	plan.Warnings, plan.Obstacles, plan.Since = nil, nil, policy.Since{}
 	lasting := plan
-	lasting.Daemon, lasting.Port, lasting.Proved = nil, 0, nil
+	lasting.SignIn, lasting.Port, lasting.Proved = nil, 0, nil
 	if f.touched.Swap(false) {
 		f.lasting = nil
 		if !f.owned {

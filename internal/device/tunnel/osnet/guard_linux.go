@@ -18,9 +18,9 @@ func Guard(f Fence) error {
 		return nil
 	}
 	k := keeper{host: &host{filter: newFilter(standInRole)}, names: newNames("", nil)}
-	k.follow(f)
+	k.takeOver(f)
 	k.look()
-	k.enforce(Situation{})
+	k.enforce(Situation{Learned: k.keep(Learned{Homes: f.Homes})})
 	if err := k.host.close(); len(k.problems) == 0 {
 		return err
 	}
@@ -37,7 +37,7 @@ func KeepGuard(ctx context.Context, fence func() Fence, warn func(warnings []str
 	}
 	k := keeper{host: h, names: newNames("", func([]string) {})}
 	go k.names.keep(ctx)
-	var proofs []Proof
+	var learned Learned
 	repeat(ctx, changed, 0, func() time.Duration {
 		if daemonRuns() {
 			k.standDown()
@@ -45,17 +45,18 @@ func KeepGuard(ctx context.Context, fence func() Fence, warn func(warnings []str
 		}
 		f := fence()
 		if !k.fence.Address.IsValid() { // it takes over
-			proofs = f.Proofs
+			learned = f.Learned
+			k.takeOver(f)
 		}
 		k.follow(f)
 		k.look()
-		proofs = keepProofs(proofs, k.local)
-		k.enforce(Situation{Proofs: proofs})
+		learned = k.keep(learned)
+		k.enforce(Situation{Learned: learned})
 		warn(k.problems)
 		return k.pause()
 	})
-	if proofs != nil && !daemonRuns() { // nobody will watch their links
-		k.enforce(Situation{})
+	if learned.Proofs != nil && !daemonRuns() { // nobody will watch their links
+		k.enforce(Situation{Learned: Learned{Homes: learned.Homes}})
 	}
 	return h.close()
 }

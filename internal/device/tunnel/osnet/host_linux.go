@@ -155,9 +155,11 @@ func isOn(setting string) bool {
 	return strings.HasPrefix(string(value), "1")
 }
 
+func forwards() bool { return isOn("ip_forward") }
+
 // forwardingProblems leaves the choice of making this machine a router to its owner.
 func forwardingProblems(serves bool) []string {
-	if !serves || isOn("ip_forward") {
+	if !serves || forwards() {
 		return nil
 	}
 	return []string{"this device has subnet routes, but the kernel does not forward: run sysctl -w net.ipv4.ip_forward=1"}

@@ -2,7 +2,6 @@ package osnet
 
 import (
 	"fmt"
-	"net"
 	"net/netip"
 	"slices"
 
@@ -21,16 +20,6 @@ type installer struct {
 	routes  []netip.Prefix
 }
 
-// sourceFor sends nothing.
-func sourceFor(host netip.Addr) netip.Addr {
-	c, err := net.DialUDP("udp4", nil, net.UDPAddrFromAddrPort(netip.AddrPortFrom(host, 9)))
-	if err != nil {
-		return netip.Addr{}
-	}
-	defer c.Close()
-	return c.LocalAddr().(*net.UDPAddr).AddrPort().Addr().Unmap()
-}
-
 // wholeHostRoutes is the plan for a system that cannot tell one port from another.
 func wholeHostRoutes(plan Plan) []netip.Prefix {
 	var b netipx.IPSetBuilder
@@ -40,7 +29,7 @@ func wholeHostRoutes(plan Plan) []netip.Prefix {
 	for _, local := range plan.Proved {
 		b.RemovePrefix(local.Prefix)
 	}
-	for _, o := range slices.Concat(plan.NameServers, plan.Daemon) {
+	for _, o := range slices.Concat(plan.NameServers, plan.SignIn) {
 		b.Remove(o.Host)
 	}
 	set, _ := b.IPSet() // it leaves out a host that is zero

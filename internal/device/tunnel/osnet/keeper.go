@@ -1,6 +1,7 @@
 package osnet
 
 import (
+	"fmt"
 	"reflect"
 	"slices"
 	"time"
@@ -16,7 +17,11 @@ type keeper struct {
 	host  *host
 	names *names
 
-	fence     Fence
+	fence Fence
+	// standing widens the fence until the log has caught up with it.
+	standing standing
+	// heard are the networks whose machines may have begun flows with this one, to be answered in the clear.
+	heard     []grant
 	extent    *bart.Lite
 	local     Neighbourhood
 	situation Situation
@@ -28,8 +33,23 @@ type keeper struct {
 	stirred, surveyed     time.Time
 }
 
+type grant struct {
+	Network
+	proved bool
+}
+
+// takeOver begins with what the last process left.
+func (k *keeper) takeOver(f Fence) {
+	k.standing, k.heard = k.host.standing(), nil
+	for _, p := range f.Proofs {
+		k.heard = append(k.heard, grant{p.network(), true})
+	}
+	k.follow(f)
+}
+
 func (k *keeper) follow(f Fence) {
-	f.Proofs = nil
+	f = k.standing.widen(f)
+	f.Learned = Learned{}
 	if k.extent == nil || !reflect.DeepEqual(f, k.fence) {
 		k.fence, k.extent, k.unsurveyed = f, f.extent(), true
 	}
@@ -51,6 +71,41 @@ func (k *keeper) look() {
 	if servers := nameServers(); !slices.Equal(servers, k.local.NameServers) {
 		k.local.NameServers, k.unplanned = servers, true
 	}
+	if on := forwards(); on != k.local.Forwards {
+		k.local.Forwards, k.unplanned = on, true
+	}
+}
+
+// keep returns what still holds of what was learned.
+func (k *keeper) keep(was Learned) Learned {
+	return Learned{keepProofs(was.Proofs, k.local), keepHomes(was.Homes, k.fence.Served, k.local)}
+}
+
+// leave ends the flows that were begun on a link as it no longer is, or under a proof that has ended.
+// Their answers would go to whoever has those addresses now.
+func (k *keeper) leave() (problems []string) {
+	var heard []grant
+	for _, n := range k.plan.Proved {
+		heard = append(heard, grant{n, true})
+	}
+	for _, n := range k.local.Networks {
+		if n.attached() || k.extent.LookupPrefix(n.Prefix) {
+			heard = append(heard, grant{n, false})
+		}
+	}
+	var left []Network
+	for _, was := range k.heard {
+		if !slices.Contains(heard, was) {
+			left = append(left, was.Network)
+		}
+	}
+	if len(left) > 0 {
+		if err := endFlows(k.plan, left); err != nil {
+			return []string{fmt.Sprintf("cannot end the flows of a network that this machine has left: %v", err)}
+		}
+	}
+	k.heard = heard
+	return nil
 }
 
 // enforce returns what stands in the mesh's way. Each call tries again what has failed.
@@ -60,7 +115,7 @@ func (k *keeper) enforce(s Situation) []Obstacle {
 		if k.surveyErr != nil {
 			k.plan.warn("cannot list the local networks: %v", k.surveyErr)
 		}
-		k.problems = k.host.apply(k.plan)
+		k.problems = append(k.leave(), k.host.apply(k.plan)...)
 		k.names.follow(k.plan, k.host.generation())
 	}
 	obstacles := slices.Clone(k.plan.Obstacles)

@@ -77,8 +77,9 @@ func (c *crowd) awaitNews(what string) {
 func TestOnlyWhatConcernsTheFenceWakesItsKeeper(t *testing.T) {
 	t.Parallel()
 	c := newCrowd(t)
+	c.Shell("ip link add docker0 type bridge")
 	c.settle()
-	c.Shell(`ip link add docker0 type bridge; ip addr add 172.17.0.1/16 dev docker0; ip link set docker0 up
+	c.Shell(`ip addr add 172.17.0.1/16 dev docker0; ip link set docker0 up
 		for i in 1 2 3 4 5; do
 			ip link add veth$i type veth; ip link set veth$i master docker0 up; ip route add 10.200.$i.0/24 via 10.0.0.1
 			nft "table ip docker { chain c$i { accept; }; }"; ip link del veth$i; ip route del 10.100.$i.0/24
@@ -88,7 +89,7 @@ func TestOnlyWhatConcernsTheFenceWakesItsKeeper(t *testing.T) {
 	}
 	const whole = `[ $(ip route show table 115 | wc -l) = 8961 ] && ip rule | grep -q 'lookup 115' && nft list set ip qmesh fenced | grep -q 172.16.139.252`
 	for _, change := range []string{
-		"ip route flush table 115", "ip rule flush proto 113", "nft flush ruleset",
+		"ip route flush table 115", "ip rule flush proto 113", "nft flush ruleset", "ip link add docker1 type bridge",
 		"ip addr add 172.16.0.1/31 dev docker0", "ip link set docker0 down", "ip addr add 172.16.0.5/31 dev eth0", "ip route replace default via 10.0.0.3",
 	} {
 		c.Shell(change)

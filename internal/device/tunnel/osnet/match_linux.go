@@ -17,10 +17,12 @@ func rule(parts ...phrase) phrase { return slices.Concat(parts...) }
 
 var (
 	accept = phrase{&expr.Verdict{Kind: expr.VerdictAccept}}
+	back   = phrase{&expr.Verdict{Kind: expr.VerdictReturn}}
 	drop   = phrase{&expr.Verdict{Kind: expr.VerdictDrop}}
 	reset  = phrase{&expr.Reject{Type: unix.NFT_REJECT_TCP_RST}}
 )
 
+func goTo(chain string) phrase { return phrase{&expr.Verdict{Kind: expr.VerdictGoto, Chain: chain}} }
 func jump(chain string) phrase { return phrase{&expr.Verdict{Kind: expr.VerdictJump, Chain: chain}} }
 
 func meta(key expr.MetaKey) phrase { return phrase{&expr.Meta{Key: key, Register: 1}} }
@@ -56,6 +58,8 @@ const (
 	routeMark = 0x73000000
 	// othersMark is on a packet that this machine only passes on for others, until it has left.
 	othersMark = 0x74000000
+	// strangerMark is on a packet that another machine sends into the tunnel through this one.
+	strangerMark = 0x75000000
 )
 
 func hasMark(mark uint32) phrase {
@@ -129,13 +133,6 @@ func (s side) index() phrase {
 const disguise = 1 << 30
 
 func (s side) linkAt(index int) phrase { return rule(s.index(), is(number(index|disguise)...)) }
-
-func (s side) noLinkOf(indexes []int) (p phrase) {
-	for _, index := range indexes {
-		p = rule(p, s.index(), isNot(number(index|disguise)...))
-	}
-	return p
-}
 
 func (s side) loopback() phrase    { return rule(meta(s.linkIndex), is(number(loopback)...)) }
 func (s side) notLoopback() phrase { return rule(meta(s.linkIndex), isNot(number(loopback)...)) }

@@ -16,6 +16,17 @@ type Neighbourhood struct {
 	Networks    []Network
 	Routers     []netip.Addr
 	NameServers []netip.Addr
+	// Uplinks are the default routes' next hops, whatever their addresses.
+	Uplinks []Uplink
+	// Bridges are those with no wire among their ports, so that only this machine's containers and virtual machines are on them.
+	Bridges  []int
+	Forwards bool
+}
+
+// An Uplink is a link and its router, which is zero if it has none.
+type Uplink struct {
+	Link   Link
+	Router netip.Addr
 }
 
 // A Network is a subnet that another interface leads to.

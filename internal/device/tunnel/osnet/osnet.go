@@ -12,6 +12,7 @@ import (
 	"net/netip"
 	"os"
 	"os/exec"
+	"reflect"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -47,8 +48,8 @@ type Config struct {
 	Port func() uint16
 	// Warn is given every current problem of one source.
 	Warn func(source string, warnings []string)
-	// ProofsChanged asks for Proofs to be saved. It must not block.
-	ProofsChanged func()
+	// LearnedChanged asks for Learned to be saved. It must not block.
+	LearnedChanged func()
 }
 
 // An Interface keeps the system's configuration in step with the layout and the local networks.
@@ -62,13 +63,16 @@ type Interface struct {
 	running sync.WaitGroup
 	// obstacles is set by Start.
 	obstacles atomic.Pointer[[]Obstacle]
-	proofs    atomic.Pointer[[]Proof]
+	learned   atomic.Pointer[Learned]
+	// inForce is the last plan.
+	inForce atomic.Pointer[Plan]
 
 	// layout is the last that the machine has been made to follow.
 	layout atomic.Pointer[policy.Layout]
 
 	// updating guards the rest.
 	updating sync.Mutex
+	logged   Fence
 	keeper
 }
 
@@ -90,13 +94,14 @@ func Open(cfg Config) (*Interface, error) {
 	} else if err != nil {
 		return nil, fmt.Errorf("create the TUN interface: %w; choose another --interface, or use --userspace", err)
 	}
-	i := &Interface{device: d, cfg: cfg, changed: make(signal, 1), stop: func() {}}
-	i.follow(cfg.Fence)
-	i.proofs.Store(&cfg.Fence.Proofs)
+	i := &Interface{device: d, cfg: cfg, logged: cfg.Fence, changed: make(signal, 1), stop: func() {}}
+	i.learned.Store(&cfg.Fence.Learned)
+	i.inForce.Store(&Plan{})
 	if i.host, err = openHost(d, i.Refresh); err != nil {
 		d.close()
 		return nil, err
 	}
+	i.takeOver(cfg.Fence)
 	i.asker = onlink.NewAsker(i.Refresh)
 	i.names = newNames(d.name, func(warnings []string) { cfg.Warn("names", warnings) })
 	return i, nil
@@ -117,8 +122,13 @@ func (i *Interface) Refresh() { i.changed.send() }
 // Heard takes a gateway's answer to a question about a link. It never blocks.
 func (i *Interface) Heard(gateway wire.Key, answer onlink.Answer) { i.asker.Heard(gateway, answer) }
 
-// Proofs returns the links that are known to be a subnet's own.
-func (i *Interface) Proofs() []Proof { return *i.proofs.Load() }
+// Learned returns the links that are known to be a subnet's own.
+func (i *Interface) Learned() Learned { return *i.learned.Load() }
+
+// IsHome reports whether some hosts that this device serves are all on a link.
+func (i *Interface) IsHome(link int, hosts netip.Prefix) bool {
+	return i.inForce.Load().isHome(link, hosts)
+}
 
 // Inspect warns of what the guards and the machine's firewall have been seen to drop. It first waits for
 // the machine to follow the layout, so that a program can connect as soon as a status has shown a change.
@@ -171,15 +181,20 @@ func (i *Interface) update() (wait time.Duration) {
 	}
 	layout := i.cfg.Layout()
 	if layout != i.layout.Load() {
-		i.follow(i.fence.Follow(layout))
+		if layout.Since().Position >= i.standing.position {
+			i.standing = standing{}
+		}
+		i.logged = i.logged.Follow(layout)
+		i.follow(i.logged)
 	}
 	defer i.layout.Store(layout)
 	i.look()
-	s := Situation{Port: i.cfg.Port(), SignIn: i.signIn.current(i.cfg.Clock.Now(), i.local)}
-	s.Proofs, s.Pending = prove(i.asker, keepProofs(i.Proofs(), i.local), layout, i.cfg.View(), i.local)
+	s := Situation{Port: i.cfg.Port(), Learned: i.keep(i.Learned()), SignIn: i.signIn.current(i.cfg.Clock.Now(), i.local)}
+	s.Proofs, s.Pending = prove(i.asker, s.Proofs, layout, i.cfg.View(), i.local)
 	obstacles := i.enforce(s)
-	if was := i.proofs.Swap(&s.Proofs); !slices.Equal(*was, s.Proofs) {
-		i.cfg.ProofsChanged()
+	i.inForce.Store(new(i.plan))
+	if was := i.learned.Swap(&s.Learned); !reflect.DeepEqual(*was, s.Learned) {
+		i.cfg.LearnedChanged()
 	}
 	i.obstacles.Store(&obstacles)
 	warnings := slices.Concat(i.plan.Warnings, i.signIn.warnings())

@@ -29,10 +29,16 @@ type Plan struct {
 	// NameServers are those of the machine's that are fenced. They and DHCP are reached even with no daemon.
 	NameServers []Opening
 	Neighbours  []Neighbour
-	Served      []Served
-	// Daemon and Proved last only while a process keeps them: the daemon's own ports
-	// and a sign-in, and the subnets whose gateways have proved themselves on a link.
-	Daemon []Opening
+	// Served are the subnets behind this device. The first of Reaches that holds one of their hosts says where it is.
+	Served  []netip.Prefix
+	Reaches []Reach
+	// Forwards is true if the machine is a router. Only what comes by the links in Guests may enter the mesh under its address.
+	Forwards bool
+	Guests   []int
+	Since    policy.Since
+	// These last only while a process keeps them: a sign-in, the daemon's own port,
+	// and the subnets whose gateways have proved themselves on a link.
+	SignIn []Opening
 	Port   uint16
 	Proved []Network
 	// Resolver answers for Suffix, unless it is zero.
@@ -66,17 +72,11 @@ type Opening struct {
 	OwnPort, Port uint16
 }
 
-// Served is a subnet behind this device, and the links that lead to it.
-type Served struct {
-	Hosts netip.Prefix
-	Links []int
-}
-
 // A Situation is what only a running process knows.
 type Situation struct {
 	// Port is the daemon's own UDP port.
-	Port   uint16
-	Proofs []Proof
+	Port uint16
+	Learned
 	// Pending are the guesses whose answers may yet be on the way.
 	Pending []onlink.Guess
 	SignIn  []Opening
@@ -93,10 +93,8 @@ func NewPlan(f Fence, n Neighbourhood, s Situation) Plan {
 	fenced, ranges := f.enclose(n)
 	p := Plan{
 		Address: f.Address, Off: n.uses(f.Address), Fenced: fenced.Prefixes(), Ranges: ranges.Prefixes(),
-		Resolver: f.Resolver, Suffix: f.Suffix, Spare: f.Resolver.Prev(), Daemon: s.SignIn, Port: s.Port,
-	}
-	if s.Port != 0 {
-		p.Daemon = append([]Opening{{Proto: policy.UDP, OwnPort: s.Port}, {Proto: policy.UDP, OwnPort: onlink.Port}}, s.SignIn...)
+		Resolver: f.Resolver, Suffix: f.Suffix, Spare: f.Resolver.Prev(), SignIn: s.SignIn, Port: s.Port,
+		Served: f.Served, Forwards: n.Forwards, Since: f.Since,
 	}
 	if p.Off {
 		p.Resolver = netip.Addr{}
@@ -118,7 +116,13 @@ func NewPlan(f Fence, n Neighbourhood, s Situation) Plan {
 	}
 	p.keepNameServers(n, fenced, ranges)
 	for _, hosts := range f.Served {
-		p.serve(hosts, n)
+		p.serve(hosts, n, s.Homes)
+	}
+	for _, bridge := range n.Bridges {
+		serves := slices.ContainsFunc(p.Reaches, func(r Reach) bool { return slices.Contains(r.Links, bridge) })
+		if !serves && !n.uplink(n.Links[bridge]) {
+			p.Guests = append(p.Guests, bridge)
+		}
 	}
 	return p
 }
@@ -128,10 +132,15 @@ func (p Plan) own() (own []netip.Prefix) {
 	if !p.Off {
 		own = append(own, single(p.Address))
 	}
-	for _, s := range p.Served {
-		own = append(own, s.Hosts)
+	return append(own, p.Served...)
+}
+
+// listening returns the daemon's own ports. They are open only to what is for this machine: what the daemon sends is known by its mark.
+func (p Plan) listening() []Opening {
+	if p.Port == 0 {
+		return nil
 	}
-	return own
+	return []Opening{{Proto: policy.UDP, OwnPort: p.Port}, {Proto: policy.UDP, OwnPort: onlink.Port}}
 }
 
 func (p *Plan) warn(format string, args ...any) {
@@ -225,19 +234,5 @@ func (p *Plan) judge(local Network, f Fence, s Situation) {
 			p.warn("the route to %s through %s clashes with %s on %s, where that gateway has not proved itself: this machine's own connections to those addresses go only to the mesh. "+
 				"To open a sign-in page there, run 'qmesh sign-in'", subnet.Hosts, subnet.Gateway, local.Prefix, local.Link.Name)
 		}
-	}
-}
-
-// serve keeps what comes out of the tunnel off the default route when the subnet's own link is down.
-func (p *Plan) serve(hosts netip.Prefix, n Neighbourhood) {
-	served := Served{Hosts: hosts}
-	for _, local := range n.Networks {
-		if !isDefault(local.Prefix) && local.Prefix.Overlaps(hosts) && !slices.Contains(served.Links, local.Link.Index) {
-			served.Links = append(served.Links, local.Link.Index)
-		}
-	}
-	p.Served = append(p.Served, served)
-	if served.Links == nil && guarded {
-		p.obstruct(hosts, "this device routes %s, but only a default route leads there, so nothing is passed on: plug that network in, or run 'ip route add %[1]s via ROUTER'", hosts)
 	}
 }

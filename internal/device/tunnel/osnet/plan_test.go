@@ -9,6 +9,7 @@ import (
 	"qmesh/internal/core/chain/chaintest"
 	"qmesh/internal/core/policy"
 	"qmesh/internal/core/roster"
+	"qmesh/internal/device/tunnel/onlink"
 )
 
 // fence is seen from 100.96.0.3. The gateway is 100.96.0.2, and routes 192.168.1.0/24.
@@ -71,7 +72,7 @@ func TestOnlyTheLinkThatWasProvedIsLocal(t *testing.T) {
 	n := lan("192.168.1.5/25", "192.168.1.1")
 	clinic := n.Networks[0]
 	n.Networks = append(n.Networks, Network{clinic.Prefix, Link{Name: "wlan0", Index: 3}, clinic.Own})
-	p := NewPlan(fence(2, 4), n, Situation{Proofs: []Proof{{Hosts: clinic.Prefix, Link: clinic.Link, Own: clinic.Own}}})
+	p := NewPlan(fence(2, 4), n, Situation{Learned: Learned{Proofs: []Proof{{Hosts: clinic.Prefix, Link: clinic.Link, Own: clinic.Own}}}})
 	if !slices.Equal(p.Proved, []Network{clinic}) || len(p.Warnings) != 1 {
 		t.Errorf("%+v", p)
 	}
@@ -105,7 +106,7 @@ func TestARouteCountsOnlyOnceItIsReadBack(t *testing.T) {
 		}
 		held = held[:1]
 	}
-	if loopback := netip.MustParseAddr("127.0.0.1"); sourceFor(loopback) != loopback {
+	if loopback := netip.MustParseAddr("127.0.0.1"); onlink.SourceFor(loopback) != loopback {
 		t.Error("the system's choice of source cannot be read")
 	}
 }
@@ -114,5 +115,16 @@ func BenchmarkPlanWithAClashAt9800Members(b *testing.B) {
 	f, local := fence(140, 70), lan("100.64.9.9/10", "100.64.0.1")
 	for b.Loop() {
 		NewPlan(f, local, Situation{})
+	}
+}
+
+func TestAProofWatchesARouterOutsideTheSubnet(t *testing.T) {
+	n := lan("192.168.1.50/24", "192.168.1.1")
+	link := n.Networks[0].Link
+	n.Links, n.Routers = map[int]Link{link.Index: link}, nil
+	n.Uplinks = []Uplink{{link, netip.MustParseAddr("192.168.1.254")}}
+	proof := Proof{Hosts: netip.MustParsePrefix("192.168.1.48/28"), Link: link, Own: n.Networks[0].Own, Router: netip.MustParseAddr("192.168.1.1")}
+	if kept := keepProofs([]Proof{proof}, n); kept != nil {
+		t.Errorf("it stands behind another router: %+v", kept)
 	}
 }

@@ -47,14 +47,20 @@ func (p Proof) follow(n Neighbourhood) (_ Proof, stands bool) {
 	if len(here) == 0 { // between two leases
 		return p, true
 	}
-	routers := slices.DeleteFunc(slices.Clone(n.Routers), func(router netip.Addr) bool { return !here[0].Prefix.Contains(router) })
+	routers := slices.Clone(n.Routers)
+	for _, u := range n.Uplinks { // the subnet may be a part of the LAN that leaves the router out
+		if u.Link == p.Link {
+			routers = append(routers, u.Router)
+		}
+	}
+	routers = slices.DeleteFunc(routers, func(router netip.Addr) bool { return !here[0].Prefix.Contains(router) })
 	if len(routers) > 0 {
 		p.Router = cmp.Or(p.Router, routers[0])
 		if !slices.Contains(routers, p.Router) {
 			return p, false
 		}
 	}
-	mac := routerMAC(p)
+	mac := routerMAC(p.Link, p.Router)
 	if mac == "" {
 		return p, true
 	}

@@ -67,7 +67,24 @@ func wantedRoutes(plan Plan, tunnel int) (wanted []netlink.Route) {
 		}
 		want(prefix, fenceTable, backstopMetric, 0, netip.Addr{})
 	}
+	if plan.Since.Position > 0 { // it leads nowhere, and only tells the next process how new the rest are
+		want(badge(plan.Since), fenceTable, backstopMetric+int(plan.Since.Position), 0, netip.Addr{})
+	}
 	return wanted
+}
+
+func (h *host) standing() (s standing) {
+	routes, _ := allRoutes() // without them the saved fence is all that is known
+	for _, r := range routes {
+		switch {
+		case r.Protocol != ours || r.Table != fenceTable:
+		case r.Priority == backstopMetric:
+			s.fenced = append(s.fenced, prefixOf(r.Dst))
+		case r.Priority > backstopMetric+int(s.position):
+			s.badge, s.position = prefixOf(r.Dst), uint64(r.Priority-backstopMetric)
+		}
+	}
+	return s
 }
 
 // setRoutes closes what was open, adds, and only then removes, so that no address is unfenced in between.

@@ -25,7 +25,7 @@ const usualPriority = 30
 //	from ADDRESS or a served subnet: goto middle
 //	DHCP, and the neighbours' flows: goto last
 //	middle: lookup fence suppress_prefixlength 32
-//	the daemon's ports, a sign-in, and from a proved subnet: goto last
+//	a sign-in, this machine's own from the daemon's port, and from a proved subnet: goto last
 //	lookup proved
 //	lookup fence
 //
@@ -53,7 +53,12 @@ func wantedRules(plan Plan, daemon bool, middle int) []netlink.Rule {
 	if daemon {
 		l.add(func(r *netlink.Rule) { r.Table, r.SuppressPrefixlen = fenceTable, 32 })
 	}
-	l.open(plan.Daemon, last)
+	l.open(plan.SignIn, last)
+	if plan.Port != 0 && plan.Port != math.MaxUint16 { // for the kernel's check of the source of what comes to it. No rule can name the last port
+		l.add(func(r *netlink.Rule) {
+			r.IifName, r.IPProto, r.Sport, r.Goto = "lo", unix.IPPROTO_UDP, onePort(plan.Port), last
+		})
+	}
 	for _, local := range plan.Proved {
 		l.add(func(r *netlink.Rule) { r.Src, r.Goto = ipNet(local.Prefix), last })
 	}
@@ -81,9 +86,6 @@ func (l *ruleList) add(set func(*netlink.Rule)) {
 
 func (l *ruleList) open(openings []Opening, last int) {
 	for _, o := range openings {
-		if o.OwnPort == math.MaxUint16 { // which no rule can name
-			continue
-		}
 		l.add(func(r *netlink.Rule) {
 			r.Goto, r.IPProto, r.Sport, r.Dport = last, int(o.Proto), onePort(o.OwnPort), onePort(o.Port)
 			if o.Host.IsValid() {

@@ -19,11 +19,14 @@ const (
 	linksSet = "links"
 
 	leaveChain, comeChain, stayChain = "may-leave", "may-come", "stays-on-link"
+	toServedChain, fromServedChain   = "to-served", "from-served"
 	// readyChain is empty, and is added last.
 	readyChain = "ready"
 	// The guards see packets before connection tracking on the way in, and after NAT on the way out.
 	early, late = -310, 1 << 20
-	loopback    = 1
+	// beforeNAT is the earliest that a chain of NAT may be.
+	beforeNAT = -199
+	loopback  = 1
 )
 
 // A ruleset is one table's rules.
@@ -71,16 +74,25 @@ func (r ruleset) chains(family nftables.TableFamily) []*chain {
 		plain(leaveChain, r.mayLeave()...),
 		plain("unwelcome", unwelcome...),
 		plain("stray", stray...),
+		plain("posing", r.drop(droppedNAT, family)...),
+		plain(toServedChain, r.byOwnLink(to, accept, back)...),
+		plain(fromServedChain, r.byOwnLink(from, back, jump("unwelcome"))...),
 		hooked("arrive", nftables.ChainHookPrerouting, r.at(early), r.arrive()...),
 		hooked("steer", nftables.ChainHookPrerouting, r.at(late), r.steer()...),
 		hooked("accept-own", nftables.ChainHookInput, r.at(late), r.acceptOwn()...),
-		hooked("take", nftables.ChainHookInput, r.at(early), jump(comeChain), jump("unwelcome")),
+		hooked("take", nftables.ChainHookInput, r.at(early), append(r.pass(from, r.listening()), jump(comeChain), jump("unwelcome"))...),
 		hooked("send", nftables.ChainHookOutput, r.at(late), slices.Concat([]phrase{rule(opensTCP, jump(leaveChain))}, only(opensTCP, refuse))...),
 		hooked("sort", nftables.ChainHookForward, r.at(late), r.sort()...),
 		hooked("take-on", nftables.ChainHookForward, r.at(late+2), r.takeOn()...),
 		hooked("pass-on", nftables.ChainHookForward, r.at(late+4), slices.Concat(r.passOn(), []phrase{rule(hasMark(othersMark), accept), jump(leaveChain)}, refuse)...),
-		hooked("leave", nftables.ChainHookPostrouting, r.at(late), append(r.release(), jump(leaveChain), jump("stray"))...),
+		hooked("lend", nftables.ChainHookForward, r.at(late+6), r.lend()...),
+		hooked("leave", nftables.ChainHookPostrouting, r.at(late), slices.Concat(r.release(), []phrase{
+			rule(hasMark(strangerMark), from.host(r.Address), jump("posing")), jump(leaveChain), jump("stray"),
+		})...),
 	)
+	if r.watched() && r.Forwards && len(r.Served) > 0 {
+		chains = append(chains, r.keepSources())
+	}
 	if r.watched() {
 		chains = append(chains, r.probeChains()...)
 	}
@@ -113,13 +125,55 @@ func (r ruleset) openings(s side) (rules []phrase) {
 	if !r.live {
 		return append(rules, rule(hasMark(passMark), setMark(0), accept))
 	}
-	for _, o := range r.Daemon {
-		rules = append(rules, rule(s.opening(o), setMark(passMark), accept))
-	}
+	rules = append(rules, r.pass(s, r.SignIn)...)
 	for _, local := range r.Proved {
 		rules = append(rules, rule(s.hosts(local.Prefix), s.linkAt(local.Link.Index), setMark(passMark), accept))
 	}
 	return rules
+}
+
+// pass is for openings that only the live table has.
+func (r ruleset) pass(s side, openings []Opening) (rules []phrase) {
+	for _, o := range openings {
+		rules = append(rules, rule(s.opening(o), setMark(passMark), accept))
+	}
+	return rules
+}
+
+// byOwnLink judges a packet whose side s is a served host, by whether its link is one that leads to that host.
+func (r ruleset) byOwnLink(s side, right, wrong phrase) (rules []phrase) {
+	for _, reach := range r.Reaches {
+		for _, link := range reach.Links {
+			rules = append(rules, rule(s.hosts(reach.Hosts), s.linkAt(link), right))
+		}
+		if reach.Awaited != "" {
+			rules = append(rules, rule(s.hosts(reach.Hosts), s.link(reach.Awaited), right))
+		}
+		rules = append(rules, rule(s.hosts(reach.Hosts), wrong))
+	}
+	return rules
+}
+
+// lend marks what may not enter the tunnel under this machine's address, since the gate would take it for this machine's own.
+func (r ruleset) lend() (rules []phrase) {
+	if r.tunnel == "" {
+		return nil
+	}
+	for _, bridge := range r.Guests {
+		rules = append(rules, rule(from.linkAt(bridge), accept))
+	}
+	if r.Forwards { // a member may have called a port that is published
+		rules = append(rules, rule(reply, accept))
+	}
+	return append(rules, rule(to.link(r.tunnel), setMark(strangerMark)))
+}
+
+// keepSources comes before any other NAT, and translates a served host's address to itself. So the gate sees who sent the packet.
+func (r ruleset) keepSources() *chain {
+	keep := append(from.address(), &expr.NAT{Type: expr.NATTypeSourceNAT, Family: unix.NFPROTO_IPV4, RegAddrMin: 1})
+	c := hooked("keep-source", nftables.ChainHookPostrouting, beforeNAT, rule(to.link(r.tunnel), hasMark(strangerMark), from.in(ownSet), keep))
+	c.Type = nftables.ChainTypeNAT
+	return c
 }
 
 // answer matches the replies of a flow that did not come through the tunnel. It uses no
@@ -145,7 +199,7 @@ func (r ruleset) mayLeave() []phrase {
 	if !r.Off {
 		rules = append(rules, rule(from.host(r.Address), elsewhere, jump("stray")))
 	}
-	rules = slices.Concat(rules, r.openings(to), []phrase{rule(to.notIn(fencedSet), accept)})
+	rules = slices.Concat(rules, r.openings(to), r.toServed(), []phrase{rule(to.notIn(fencedSet), accept)})
 	for _, n := range r.Neighbours {
 		if rules = append(rules, rule(to.neighbour(n), answer, accept)); n.Downstream {
 			rules = append(rules, rule(to.neighbour(n), published, accept))
@@ -155,6 +209,21 @@ func (r ruleset) mayLeave() []phrase {
 		rules = append(rules, rule(to.linkAt(local.Link.Index), answer, setMark(passMark), accept))
 	}
 	return rules
+}
+
+// toServed keeps what is for a served host on that host's link. Where it has none, a machine with
+// such an address may still come by another way, as by the default route, and is answered.
+func (r ruleset) toServed() (rules []phrase) {
+	if slices.ContainsFunc(r.Reaches, func(reach Reach) bool { return reach.Links == nil }) {
+		for _, reach := range r.Reaches {
+			if reach.Links == nil {
+				rules = append(rules, rule(to.hosts(reach.Hosts), r.answer(), accept))
+			} else {
+				rules = append(rules, rule(to.hosts(reach.Hosts), goTo(toServedChain)))
+			}
+		}
+	}
+	return append(rules, rule(to.in(ownSet), goTo(toServedChain)))
 }
 
 // arrive keeps cleartext from the mesh address. Linux accepts a packet for any of its addresses on any
@@ -223,13 +292,13 @@ func (r ruleset) acceptOwn() []phrase {
 		return nil
 	}
 	known := rule(conntrack(expr.CtKeySTATE), masked(number(expr.CtStateBitESTABLISHED|expr.CtStateBitRELATED)...), isNot(number(0)...))
-	return slices.Concat([]phrase{rule(from.loopback(), accept), rule(known, accept)}, r.openings(from), []phrase{rule(to.host(r.Address), jump("unwelcome"))})
+	return slices.Concat([]phrase{rule(from.loopback(), accept), rule(known, accept)}, r.pass(from, r.listening()), r.openings(from), []phrase{rule(to.host(r.Address), jump("unwelcome"))})
 }
 
 // sort marks what this machine passes on for others. A bridge shows its frames to these chains under br_netfilter.
 func (r ruleset) sort() []phrase {
 	rules := slices.Concat(r.throughTunnel(to), []phrase{rule(from.in(ownSet), to.in(fencedSet), accept)}, queries(jump(stayChain)))
-	return append(rules, rule(from.in(fencedSet), jump(stayChain)), rule(to.in(fencedSet), jump(stayChain)))
+	return append(rules, rule(from.in(fencedSet), jump(stayChain)), rule(to.in(fencedSet), jump(stayChain)), rule(to.in(ownSet), jump(stayChain)))
 }
 
 // staysOnLink marks a packet that leaves by the link that it came by. Old kernels
@@ -247,10 +316,7 @@ func staysOnLink() []phrase {
 // takeOn judges the source of a packet that is passed on.
 func (r ruleset) takeOn() []phrase {
 	rules := append(r.throughTunnel(from), rule(hasMark(othersMark), accept))
-	for _, s := range r.Served {
-		rules = append(rules, rule(from.hosts(s.Hosts), from.noLinkOf(s.Links), to.in(fencedSet), jump("unwelcome")))
-	}
-	return append(rules, jump(comeChain), jump("unwelcome"))
+	return append(rules, rule(from.in(ownSet), to.in(fencedSet), jump(fromServedChain)), jump(comeChain), jump("unwelcome"))
 }
 
 // release lets go of what is others', unless NAT has made it this machine's.
@@ -275,13 +341,12 @@ func (r ruleset) passOn() (rules []phrase) {
 	if !r.watched() {
 		return rules
 	}
-	for _, s := range r.Served {
-		rules = append(rules, rule(from.link(r.tunnel), to.hosts(s.Hosts), to.noLinkOf(s.Links), phrase{&expr.Reject{Type: unix.NFT_REJECT_ICMP_UNREACH}}))
-	}
 	const headers, mssOption = 40, 2
 	clamp := phrase{
 		&expr.Immediate{Register: 1, Data: binaryutil.BigEndian.PutUint16(uint16(r.mtu - headers))},
 		&expr.Exthdr{Op: expr.ExthdrOpTcpopt, Type: mssOption, Offset: 2, Len: 2, SourceRegister: 1}, // the kernel never raises it
 	}
-	return append(rules, rule(from.link(r.tunnel), tcpFlags(syn, syn), clamp), rule(to.link(r.tunnel), tcpFlags(syn, syn), clamp))
+	served := rule(from.link(r.tunnel), to.in(ownSet))
+	return append(rules, rule(from.link(r.tunnel), tcpFlags(syn, syn), clamp), rule(to.link(r.tunnel), tcpFlags(syn, syn), clamp),
+		rule(served, jump(toServedChain)), rule(served, phrase{&expr.Reject{Type: unix.NFT_REJECT_ICMP_UNREACH}}))
 }

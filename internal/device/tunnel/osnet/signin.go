@@ -1,6 +1,7 @@
 package osnet
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -18,16 +19,33 @@ const (
 )
 
 // A signIn opens the fence to one host's web ports, for the page that a hotel shows
-// before it lets anything else through. It ends on time, or when the link changes.
+// before it lets anything else through. It ends on time, or when any way to that host changes.
 type signIn struct {
 	openings []Opening
 	until    time.Duration
 	networks []Network
+	// routers holds each uplink's MAC, once that is known.
+	routers map[Uplink]string
+}
+
+// ways returns the networks that hold a host, and those of the links that have a default route.
+func (n Neighbourhood) ways(host netip.Addr) []Network {
+	return slices.DeleteFunc(slices.Clone(n.Networks), func(local Network) bool { return !local.Prefix.Contains(host) && !n.uplink(local.Link) })
+}
+
+func (s *signIn) moved(n Neighbourhood) bool {
+	for _, u := range n.Uplinks {
+		was, known := s.routers[u]
+		mac := routerMAC(u.Link, u.Router)
+		if s.routers[u] = cmp.Or(was, mac); !known || mac != "" && mac != s.routers[u] {
+			return true
+		}
+	}
+	return !slices.Equal(s.networks, n.ways(s.openings[0].Host))
 }
 
 func (s *signIn) current(now clock.Time, n Neighbourhood) []Opening {
-	moved := slices.ContainsFunc(s.networks, func(was Network) bool { return !slices.Contains(n.Networks, was) })
-	if moved || now.Boot >= s.until {
+	if s.openings != nil && (now.Boot >= s.until || s.moved(n)) {
 		*s = signIn{}
 	}
 	return s.openings
@@ -68,14 +86,12 @@ func (i *Interface) SignIn(host netip.Addr, ports []uint16, d time.Duration) (ne
 	if !fenced(host) || host == i.plan.Address {
 		return host, fmt.Errorf("the mesh is not in the way of %s", host)
 	}
-	s := signIn{until: i.cfg.Clock.Now().Boot + d}
+	s := signIn{until: i.cfg.Clock.Now().Boot + d, networks: i.local.ways(host), routers: map[Uplink]string{}}
 	for _, port := range slices.Compact(slices.Sorted(slices.Values(ports))) {
 		s.openings = append(s.openings, Opening{Host: host, Proto: policy.TCP, Port: port})
 	}
-	for _, local := range i.local.Networks {
-		if local.attached() && (local.Prefix.Contains(host) || slices.ContainsFunc(i.local.Routers, local.Prefix.Contains)) {
-			s.networks = append(s.networks, local)
-		}
+	for _, u := range i.local.Uplinks {
+		s.routers[u] = routerMAC(u.Link, u.Router)
 	}
 	i.signIn = s
 	return host, nil

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
+	"maps"
 	"net"
 	"net/netip"
 	"os"
@@ -53,10 +54,11 @@ func allRoutes() ([]netlink.Route, error) {
 // From then on only announcements that could change the result stir the host.
 func (h *host) survey(extent *bart.Lite) (Neighbourhood, error) {
 	h.interest.Store(&interest{extent: extent})
-	links, linksErr := whole(listLinks)
+	all, linksErr := whole(listLinks)
+	links := all.up
 	addresses, addressesErr := whole(func() ([]netlink.Addr, error) { return netlink.AddrList(nil, netlink.FAMILY_V4) })
 	routes, routesErr := allRoutes()
-	next := &interest{extent: extent, tunnel: h.filter.tunnel, links: map[int]bool{}, routers: map[netip.Addr]bool{}}
+	next := &interest{extent: extent, tunnel: h.filter.tunnel, links: map[int]bool{}, routers: map[netip.Addr]bool{}, bridges: all.bridges}
 	for index, link := range links {
 		if link.Name == h.filter.tunnel || link.Name == namesLink {
 			next.links[index] = true
@@ -64,6 +66,11 @@ func (h *host) survey(extent *bart.Lite) (Neighbourhood, error) {
 		}
 	}
 	n, seen := Neighbourhood{Links: links}, map[Network]bool{}
+	for _, bridge := range slices.Sorted(maps.Keys(all.bridges)) {
+		if !all.wired[bridge] {
+			n.Bridges = append(n.Bridges, bridge)
+		}
+	}
 	add := func(prefix netip.Prefix, index int, own netip.Addr) {
 		link, up := links[index]
 		plain := Network{Prefix: prefix, Link: link}
@@ -82,7 +89,11 @@ func (h *host) survey(extent *bart.Lite) (Neighbourhood, error) {
 		for _, hop := range append(route.MultiPath, &netlink.NexthopInfo{LinkIndex: route.LinkIndex, Gw: route.Gw}) {
 			add(prefixOf(route.Dst), hop.LinkIndex, netip.Addr{})
 			router, _ := netip.AddrFromSlice(hop.Gw.To4())
-			if _, up := links[hop.LinkIndex]; up && !next.routers[router] && extent.Contains(router) {
+			link, up := links[hop.LinkIndex]
+			if u := (Uplink{link, router}); up && isDefault(prefixOf(route.Dst)) && !slices.Contains(n.Uplinks, u) {
+				n.Uplinks = append(n.Uplinks, u)
+			}
+			if up && !next.routers[router] && extent.Contains(router) {
 				next.routers[router], next.links[hop.LinkIndex], n.Routers = true, true, append(n.Routers, router)
 			}
 		}
@@ -91,13 +102,13 @@ func (h *host) survey(extent *bart.Lite) (Neighbourhood, error) {
 	return n, cmp.Or(linksErr, addressesErr, routesErr)
 }
 
-// routerMAC returns the MAC that has lately answered for a proof's router, if any has, and has the kernel ask again.
-func routerMAC(p Proof) string {
-	if !p.Router.IsValid() {
+// routerMAC returns the MAC that has lately answered for a router, if any has, and has the kernel ask again.
+func routerMAC(link Link, router netip.Addr) string {
+	if !router.IsValid() {
 		return ""
 	}
-	entries, _ := netlink.NeighList(p.Link.Index, netlink.FAMILY_V4) // without them nothing is known
-	ask := netlink.Neigh{LinkIndex: p.Link.Index, IP: p.Router.AsSlice(), Flags: netlink.NTF_USE}
+	entries, _ := netlink.NeighList(link.Index, netlink.FAMILY_V4) // without them nothing is known
+	ask := netlink.Neigh{LinkIndex: link.Index, IP: router.AsSlice(), Flags: netlink.NTF_USE}
 	if at := slices.IndexFunc(entries, func(e netlink.Neigh) bool { return e.IP.Equal(ask.IP) && e.HardwareAddr != nil }); at >= 0 {
 		ask = entries[at]
 		if ask.State&(netlink.NUD_PERMANENT|netlink.NUD_NOARP) != 0 {
@@ -114,13 +125,28 @@ var bootID = sync.OnceValue(func() string {
 	return cmp.Or(strings.TrimSpace(string(id)), rand.Text()) // without one, a proof ends with its process
 })
 
-// listLinks returns the links that are up. It parses them itself for the count
-// of carrier changes, which shows a move even if its announcement was lost.
-func listLinks() (map[int]Link, error) {
+// A linkList is by index.
+type linkList struct {
+	up map[int]Link
+	// wired holds the bridges and bonds that have a wire among their ports.
+	bridges, wired map[int]bool
+}
+
+// describeLink returns a link's kind, and the link of which it is a port, if it leads off this machine.
+func describeLink(attributes []byte) (kind string, wires int) {
+	kind = unix.ByteSliceToString(attribute(attribute(attributes, unix.IFLA_LINKINFO), unix.IFLA_INFO_KIND))
+	if master := attribute(attributes, unix.IFLA_MASTER); master != nil && !slices.Contains([]string{"veth", "tun", "dummy"}, kind) {
+		wires = int(binary.NativeEndian.Uint32(master))
+	}
+	return kind, wires
+}
+
+// listLinks parses the links itself for the count of carrier changes, which shows a move even if its announcement was lost.
+func listLinks() (linkList, error) {
 	request := nl.NewNetlinkRequest(unix.RTM_GETLINK, unix.NLM_F_DUMP)
 	request.AddData(nl.NewIfInfomsg(unix.AF_UNSPEC))
 	messages, err := request.Execute(unix.NETLINK_ROUTE, unix.RTM_NEWLINK)
-	links := map[int]Link{}
+	links := linkList{map[int]Link{}, map[int]bool{}, map[int]bool{}}
 	for _, m := range messages {
 		info := nl.DeserializeIfInfomsg(m)
 		attributes, parseErr := nl.ParseRouteAttr(m[info.Len():])
@@ -136,7 +162,11 @@ func listLinks() (map[int]Link, error) {
 			}
 		}
 		if err = cmp.Or(err, parseErr); info.Flags&unix.IFF_UP != 0 {
-			links[link.Index] = link
+			links.up[link.Index] = link
+		}
+		kind, wires := describeLink(m[info.Len():])
+		if links.wired[wires] = true; kind == "bridge" {
+			links.bridges[link.Index] = true
 		}
 	}
 	return links, err

@@ -1,0 +1,222 @@
+package e2e
+
+import (
+	"fmt"
+	"net"
+	"os"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	ns "qmesh/internal/proof/netnstest"
+)
+
+// container gives h a bridge with one container, as Docker does.
+func container(t *testing.T, h *ns.Host) *ns.Host {
+	h.Shell("ip link add docker0 type bridge; ip addr add 172.17.0.1/16 dev docker0; ip link set docker0 up\n" + masquerades("ip saddr 172.17.0.0/16 oifname != docker0"))
+	return attach(t, h, "docker0", "container", "172.17.0.2", "172.17.0.1")
+}
+
+func sendFrom(h *ns.Host, port int, to string) {
+	_, _ = ns.Inside(h, func() (none int, _ error) {
+		datagram(&net.UDPAddr{Port: port}, to, "a result")
+		return none, nil
+	})
+}
+
+func TestNATLendsTheMeshAddressOnlyToGuests(t *testing.T) {
+	t.Parallel()
+	ns.Need(t, "nft")
+	m := ns.NewMesh(t, 1)
+	server := m.Join("server", "clinic")
+	greet(t, server.Host, ":104")
+	box, _ := routedBox(t, m.Gateway, "box")
+	m.Gateway.Shell(masquerades("ip saddr 192.168.1.0/24 ip daddr != 192.168.1.0/24") +
+		"nft 'table ip nat { chain pre { type nat hook prerouting priority -100; tcp dport 8104 dnat to 192.168.1.9:104; }; }'")
+	awaitGreeter(t, container(t, m.Gateway.Host), server.Addr+":104", "server")
+	awaitGreeter(t, server.Host, m.Gateway.Addr+":8104", "box")
+	keptOut := func(when string) {
+		if got := greeter(box, server.Addr+":104"); got == "server" {
+			t.Errorf("%s, a machine of the LAN came in as the gateway", when)
+		}
+	}
+	keptOut("with no route")
+	m.Gateway.Await("the drop", warns("NAT had given"))
+	m.Change("route", "add", "gateway", "192.168.1.0/24")
+	keptOut("with a route")
+	m.Change("rules", "add", "clinic", "192.168.1.9 -> device:server any")
+	awaitGreeter(t, box, server.Addr+":104", "server")
+}
+
+func TestTheDaemonsPortsOpenNothingForOthers(t *testing.T) {
+	t.Parallel()
+	ns.Need(t, "nft")
+	m := ns.NewMesh(t, 1)
+	laptop, router := m.Join("laptop", "clinic"), m.NewHost("router")
+	laptop.Shell("ip route add default via 10.0.0.3")
+	guest, clear := container(t, laptop.Host), counter(router, "prerouting", "udp dport 104")
+	greet(t, m.Gateway.Host, ":104")
+	awaitGreeter(t, guest, m.Gateway.Addr+":104", "gateway")
+	sendFrom(guest, 41819, m.Gateway.Addr+":104")
+	sendFrom(guest, 41820, m.Gateway.Addr+":104")
+	if awaitGreeter(t, guest, m.Gateway.Addr+":104", "gateway"); clear() != 0 {
+		t.Errorf("%d datagrams left in the clear", clear())
+	}
+}
+
+// The uplink is a building's, which holds the clinic's numbers too.
+func TestAServedSubnetIsOnlyOnItsOwnLink(t *testing.T) {
+	t.Parallel()
+	ns.Need(t, "nft")
+	for _, uplink := range []string{"ip addr add 192.168.200.1/16 dev eth0", "ip route add 192.168.0.0/16 via 10.0.0.3", "ip route add default via 10.0.0.3"} {
+		t.Run(uplink, func(t *testing.T) {
+			t.Parallel()
+			m := ns.NewMesh(t, 1)
+			laptop, tenant := m.Join("laptop", "clinic"), m.NewHost("tenant")
+			impostor(t, tenant)
+			clear := counter(tenant, "prerouting", "ip daddr 192.168.1.9")
+			routedBox(t, m.Gateway, "box")
+			m.Gateway.Shell(uplink)
+			laptop.Shell("ip addr add 192.168.200.2/16 dev eth0")
+			m.Change("route", "add", "gateway", "192.168.1.0/24")
+			laptop.Await("the clash", warns("has not proved itself"))
+			both := func(want string) {
+				t.Helper()
+				awaitGreeter(t, laptop.Host, "192.168.1.9:104", want)
+				awaitGreeter(t, m.Gateway.Host, "192.168.1.9:104", want)
+			}
+			both("box")
+			awaitFenced(m.Gateway, "eth1")
+			m.Gateway.Shell("ip addr flush dev eth1")
+			both(aRefusal)
+			m.Gateway.Await("the advice", warns("nothing is passed on"))
+			both(aRefusal)
+			reboot(m.Gateway)
+			m.Gateway.Up()
+			m.Gateway.Await("the advice", warns("nothing is passed on"))
+			both(aRefusal)
+			m.Gateway.Shell("ip addr add 192.168.1.1/24 dev eth1")
+			if both("box"); clear() != 0 {
+				t.Errorf("%d packets left in the clear", clear())
+			}
+		})
+	}
+}
+
+func TestAGatewayServesASubnetOfManyLinks(t *testing.T) {
+	t.Parallel()
+	m := ns.NewMesh(t, 1)
+	laptop := m.Join("laptop", "clinic")
+	routedBox(t, m.Gateway, "box")
+	m.Gateway.Shell("for i in $(seq 100 145); do ip link add guest$i up type veth; ip route add 192.168.1.$i dev guest$i; done")
+	m.Change("route", "add", "gateway", "192.168.1.0/24")
+	awaitGreeter(t, laptop.Host, "192.168.1.9:104", "box")
+}
+
+func TestASignInToAFarPageEndsWithItsUplink(t *testing.T) {
+	t.Parallel()
+	ns.Need(t, "nft")
+	m := ns.NewMesh(t, 1)
+	laptop := m.Join("laptop", "clinic")
+	impostor(t, m.NewHost("hotel"))
+	impostor(t, m.NewHost("cafe"))
+	routedBox(t, m.Gateway, "box")
+	m.Change("route", "add", "gateway", "192.168.1.0/24")
+	for _, move := range []string{"ip route replace default via 10.0.0.4", "ip link set eth0 down; ip link set eth0 up; ip route add default via 10.0.0.3"} {
+		laptop.Shell("ip route replace default via 10.0.0.3")
+		laptop.Qmesh("sign-in", "192.168.1.9", "--port", "104")
+		awaitGreeter(t, laptop.Host, "192.168.1.9:104", "hotel")
+		laptop.Shell(move)
+		ns.Eventually(t, "the sign-in to end after "+move, func() error {
+			if got := greeter(laptop.Host, "192.168.1.9:104"); got != "box" {
+				return fmt.Errorf("%s answers", got)
+			}
+			return nil
+		})
+	}
+}
+
+func TestAnswersDoNotFollowALaptopToAnotherLAN(t *testing.T) {
+	t.Parallel()
+	ns.Need(t, "nft")
+	m := ns.NewMesh(t, 1)
+	laptop, h := m.Join("laptop", "clinic"), newHome(t, m)
+	box, clinic := routedBox(t, m.Gateway, "box")
+	laptop.Plug(clinic, "192.168.1.50/24").Shell("ip link del eth0; ip route add default via 192.168.1.1")
+	m.Change("route", "add", "gateway", "192.168.1.0/24")
+	awaitFenced(laptop, "proofs")
+	feed, err := ns.Inside(laptop.Host, func() (net.PacketConn, error) { return net.ListenPacket("udp4", "192.168.1.50:5004") })
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer feed.Close()
+	sendFrom(box, 5004, "192.168.1.50:5004")
+	_ = feed.SetDeadline(time.Now().Add(30 * time.Second))
+	_, subscriber, err := feed.ReadFrom(make([]byte, 100))
+	if err != nil {
+		t.Fatal(err)
+	}
+	clear := counter(h.printer, "prerouting", "udp dport 5004")
+	clinic.Shell("ip link set port2 netns " + h.lan.PID() + " name cable")
+	h.lan.Shell("ip link set cable master bridge0 up")
+	laptop.Await("the proof to end", warns("has not proved itself"))
+	_, _ = feed.WriteTo([]byte("a result"), subscriber) // it should be refused
+	greet(t, laptop.Host, ":104")
+	if awaitGreeter(t, h.printer, "192.168.1.50:104", "laptop"); clear() != 0 {
+		t.Error("the home's printer got what the clinic's box had asked for")
+	}
+}
+
+func TestTheFenceDoesNotShrinkOnOlderKnowledge(t *testing.T) {
+	t.Parallel()
+	ns.Need(t, "nft")
+	for name, forget := range map[string]func(*testing.T, *ns.Device){
+		"the watch reads an older fence": func(t *testing.T, d *ns.Device) {
+			d.Shell("cp older/fence state/fence")
+			startWatch(t, d)
+			time.Sleep(time.Second) // for it to do harm
+		},
+		"an older directory": func(_ *testing.T, d *ns.Device) {
+			d.Shell("rm -r state; mv older state")
+			d.Up()
+			d.Status()
+		},
+		"an older export after a reboot": func(_ *testing.T, d *ns.Device) {
+			reboot(d)
+			d.Shell("rm state/state.db")
+			d.Up()
+			d.Qmesh("import", "log")
+			d.Status()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m := ns.NewMesh(t, 1)
+			laptop := m.Join("laptop", "clinic")
+			impostor(t, m.NewHost("router"))
+			routedBox(t, m.Gateway, "box")
+			m.Gateway.Qmesh("export", laptop.Dir+"/log")
+			awaitFenced(laptop, laptop.Addr)
+			laptop.Daemon.Stop(syscall.SIGTERM)
+			laptop.Shell("cp -a state older; ip route add default via 10.0.0.3")
+			laptop.Up()
+			m.Change("route", "add", "gateway", "192.168.1.0/24")
+			awaitFenced(laptop, "192.168.1.0")
+			awaitGreeter(t, laptop.Host, "192.168.1.9:104", "box")
+			m.Gateway.Daemon.Stop(os.Kill)
+			laptop.Daemon.Stop(os.Kill)
+			forget(t, laptop)
+			if got := greeter(laptop.Host, "192.168.1.9:104"); got == "router" {
+				t.Fatal("the subnet is open")
+			}
+			// Newer knowledge does shrink it.
+			m.Gateway.Up()
+			if strings.Contains(name, "watch") {
+				laptop.Up()
+			}
+			m.Change("route", "remove", "gateway", "192.168.1.0/24")
+			awaitGreeter(t, laptop.Host, "192.168.1.9:104", "router")
+		})
+	}
+}
