@@ -191,7 +191,7 @@ func TestAReportThatIsAFalseAlarm(t *testing.T) {
 	desk.Await("a warning", warns("the webhook at 127.0.0.1:8080 is failing"))
 	hook := listenForPosts(t, desk.Host)
 	hook.await(t, view.Waiting, id, 1)
-	if again := nurse.Qmesh("report", "phone0", "--reason", "still missing"); again != id {
+	if again := nurse.Qmesh("report", "phone0"); again != id {
 		t.Errorf("reporting it again made %s beside %s", again, id)
 	}
 	m.Sign(0, "approve", "--all")

@@ -8,8 +8,8 @@ import (
 )
 
 var (
-	// A line may be wrapped at the hyphen.
-	tokenStart = regexp.MustCompile(`(?i)qmesh-[\s>]*([a-z]+[0-9]+):`)
+	// A line may be wrapped at a hyphen.
+	tokenStart = regexp.MustCompile(`(?i)qmesh-[\s>]*((?:order-[\s>]*)?[a-z]+[0-9]+):`)
 	notBase64  = regexp.MustCompile(`[^A-Za-z0-9_-]+`)
 )
 
@@ -25,7 +25,7 @@ func Tokens(text string) (tokens []string) {
 			end = starts[i+1][0]
 		}
 		body := text[start[1]:min(end, start[1]+2*wire.MaxToken)]
-		token := "qmesh-" + strings.ToLower(text[start[2]:start[3]]) + ":" + wire.TrimToken(notBase64.ReplaceAllString(body, ""))
+		token := "qmesh-" + strings.ToLower(notBase64.ReplaceAllString(text[start[2]:start[3]], "")) + ":" + wire.TrimToken(notBase64.ReplaceAllString(body, ""))
 		if !seen[token] {
 			seen[token], tokens = true, append(tokens, token)
 		}

@@ -37,7 +37,7 @@ type Report struct {
 	// Signed names the members whose receipts this device has verified, and
 	// Missing the other members that run qmesh.
 	Signed, Missing []string
-	// Unheard names the home networks from which no receipt has come.
+	// Unheard names the home networks that may not have the order: a voucher of theirs has not signed, or if they have none, any member.
 	Unheard []string
 	// Receipts holds the receipt of each member in Signed, in the roster's order.
 	Receipts []Signed
@@ -72,20 +72,21 @@ func (c *Clerk) Inquire(now time.Duration, barred wire.Key) Report {
 
 // Tally sorts the members by whether they are among the signers of some verified receipts.
 func (f Facts) Tally(verified map[wire.Key]Signed) (r Report) {
-	heard := map[string]bool{}
+	// A member that has signed may be far from its site. A voucher stays there, and tells its LAN.
+	vouched, silent, lacking := map[string]bool{}, map[string]bool{}, map[string]bool{}
 	for m := range f.Roster.Members() {
 		receipt, signed := verified[m.Key]
 		if !f.owes(m) || !signed && f.Excused[m.Key] {
 			continue
 		}
-		if heard[m.Networks[0]] = heard[m.Networks[0]] || signed; signed {
-			r.Signed, r.Receipts = append(r.Signed, m.Name), append(r.Receipts, receipt)
+		site, voucher := m.Networks[0], f.Roster.Authority().IsVoucher(m.Key)
+		if signed {
+			r.Signed, r.Receipts, vouched[site] = append(r.Signed, m.Name), append(r.Receipts, receipt), vouched[site] || voucher
 		} else {
-			r.Missing = append(r.Missing, m.Name)
+			r.Missing, lacking[site], silent[site] = append(r.Missing, m.Name), true, silent[site] || voucher
 		}
 	}
-	maps.DeleteFunc(heard, func(_ string, heard bool) bool { return heard })
-	r.Unheard = slices.Sorted(maps.Keys(heard))
+	r.Unheard = slices.DeleteFunc(slices.Sorted(maps.Keys(lacking)), func(site string) bool { return vouched[site] && !silent[site] })
 	slices.Sort(r.Signed)
 	slices.Sort(r.Missing)
 	return r

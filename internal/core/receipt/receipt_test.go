@@ -154,3 +154,14 @@ func TestBadMessagesAreRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestASiteIsSilentUntilADeviceThatStaysThereHasSigned(t *testing.T) {
+	devices := append(chaintest.Clinics(3, 4), chaintest.Device{Name: "home-1", Networks: []string{"homes"}}, chaintest.Device{Name: "home-2", Networks: []string{"homes"}})
+	m, signed := newMesh(t, devices), map[wire.Key]Signed{}
+	for _, name := range []string{"clinic-1-gateway", "clinic-2-gateway", "clinic-3-device-2", "home-1"} {
+		signed[m.Key(name)] = Signed{}
+	}
+	if got := m.facts().Tally(signed).Unheard; !slices.Equal(got, []string{"clinic-3", "homes"}) {
+		t.Errorf("the silent sites are %v", got)
+	}
+}

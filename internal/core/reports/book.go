@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/roster"
@@ -14,6 +15,10 @@ const (
 	// Quota is how many open reports one member may have.
 	Quota   = 5
 	MaxOpen = 1024
+	// perDevice keeps a member's reports on one device from using up its Quota.
+	perDevice = 3
+	// sameReport is how soon the same words are the same report, as when a command is run twice.
+	sameReport = time.Minute
 	// MaxClosed is how many closed reports are kept, newest first: as evidence, and to answer a replay.
 	MaxClosed = 1024
 )
@@ -123,12 +128,22 @@ func (b *Book) About(device wire.Key) (found []Report, dismissals []Dismissal) {
 	return found, dismissals
 }
 
-// File signs and spreads this device's report. If it has one open on that device, it returns that.
+// File signs and spreads this device's report. One that is open here may have been dismissed out of
+// sight, so it stands for no later one, unless that only repeats it at once.
 func (b *Book) File(self wire.Signer, c Claim) (Report, error) {
+	open := 0
 	for _, e := range b.open {
-		if e.Report.Claim.Reporter == self.Public() && e.Report.Claim.Device == c.Device {
+		held := e.Report.Claim
+		if held.Reporter != self.Public() || held.Device != c.Device {
+			continue
+		}
+		if since := c.Time - held.Time; held.Reason == c.Reason && 0 <= since && since < sameReport.Milliseconds() {
 			return e.Report, nil
 		}
+		open++
+	}
+	if open >= perDevice {
+		return Report{}, fmt.Errorf("%w: this device has reported that one %d times and has heard no answer, so nothing was sent; phone an admin", ErrQuota, open)
 	}
 	r, err := Sign(b.scope, self, c)
 	if err != nil {

@@ -167,3 +167,22 @@ func TestOpenReportsAreRepeatedEverMoreRarely(t *testing.T) {
 		t.Error("it still repeats a report on a removed device")
 	}
 }
+
+func TestANewReportIsNotClosedByTheDismissalOfAnEarlierOne(t *testing.T) {
+	d := newDevice()
+	file := func(reason string, at time.Duration) (Report, error) {
+		return d.File(d.org.Signer("clinic-1-device-1"), Claim{Device: d.org.Key("clinic-1-device-2"), Reason: reason, Time: at.Milliseconds()})
+	}
+	first, _ := file("mislaid", time.Hour)
+	if again, err := file("mislaid", time.Hour+time.Second); err != nil || again != first {
+		t.Errorf("a command that was run twice made two reports: %v", err)
+	}
+	stolen, _ := file("stolen", time.Hour+2*time.Second)
+	later, _ := file("mislaid", 2*time.Hour)
+	_, err := file("once more", 3*time.Hour)
+	want(t, err, ErrQuota)
+	want(t, d.Receive(peer, d.dismissal("admin1", first)), nil)
+	if open := d.Waiting(); len(open) != 2 || open[0] != stolen || open[1] != later {
+		t.Errorf("open: %+v", open)
+	}
+}

@@ -430,18 +430,18 @@ func TestShortOrder(t *testing.T) {
 		if len(text) > 160 || w.mesh.Barred(phone[0]) {
 			t.Fatalf("%d characters, at signature %d", len(text), admin)
 		}
-		if _, err := signer.ParseShort(w.mesh, text[:len(text)-1]); !errors.Is(err, wire.ErrTruncated) {
+		if _, err := signer.ReadText(w.mesh, []string{text[:len(text)-1]}); !errors.Is(err, wire.ErrTruncated) {
 			t.Fatal(err)
 		}
-		b, err := signer.ParseShort(w.mesh, text[:70]+"\n"+text[70:])
+		r, err := signer.ReadText(w.mesh, []string{text[:70] + "\n" + text[70:]})
 		w.must(err)
-		_, err = w.mesh.Add(b)
+		_, err = w.mesh.Add(r.Bundles[0])
 		w.must(err)
 	}
 	if items := signer.Survey(w.mesh).Waiting; !w.mesh.Barred(phone[0]) || !strings.Contains(items[0].Summary, "clinic-1-device-1") {
 		t.Fatalf("%+v", items)
 	}
-	if _, err := signer.ParseShort(w.mesh, signer.Short(w.org.Order(phone, w.key(10)))); !errors.Is(err, wire.ErrForged) {
+	if _, err := signer.ReadText(w.mesh, []string{signer.Short(w.org.Order(phone, w.key(10)))}); !errors.Is(err, wire.ErrForged) {
 		t.Fatal(err)
 	}
 	for admin := 5; admin <= 9; admin++ { // a complete order needs no approval
@@ -454,8 +454,11 @@ func FuzzParseShort(f *testing.F) {
 	w := newWorld(f, 3, 0)
 	f.Add(signer.Short(w.org.Order([]wire.Key{{1}}, w.key(1))))
 	f.Fuzz(func(t *testing.T, text string) {
-		if b, err := signer.ParseShort(w.mesh, text); err == nil && b.Orders[0].Verify(w.mesh.Scope()) != nil {
-			t.Fatal("took a bad signature")
+		r, _ := signer.ReadText(w.mesh, strings.Fields(text))
+		for _, b := range r.Bundles {
+			if slices.ContainsFunc(b.Orders, func(o chain.Order) bool { return o.Verify(w.mesh.Scope()) != nil }) {
+				t.Fatal("took a bad signature")
+			}
 		}
 	})
 }

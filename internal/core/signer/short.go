@@ -7,6 +7,7 @@ import (
 
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
+	"qmesh/internal/core/roster"
 )
 
 // ShortPrefix starts the short form of a removal order.
@@ -17,10 +18,21 @@ const ShortPrefix = "qmesh-order1"
 type short struct {
 	_    struct{} `cbor:",toarray"`
 	Keys []wire.Key
-	Sigs [][hintSize + len(wire.Sig{})]byte
+	Sigs []hinted
 }
 
 const hintSize = 2
+
+// A hinted signature starts with the first bytes of its admin's key.
+type hinted [hintSize + len(wire.Sig{})]byte
+
+func hint(admin wire.Key, sig wire.Sig) hinted {
+	return hinted(append(admin[:hintSize:hintSize], sig[:]...))
+}
+
+func (h hinted) hints(admin wire.Key) bool { return bytes.HasPrefix(admin[:], h[:hintSize]) }
+
+func (h hinted) sig() wire.Sig { return wire.Sig(h[hintSize:]) }
 
 // HeardPrefix starts the short form of an order whose signatures name withdrawals.
 const HeardPrefix = "qmesh-order2"
@@ -32,58 +44,57 @@ type heardShort struct {
 	Heard []chain.Heard
 }
 
-// Short returns an order, complete or not, as one line.
-func Short(o chain.Order) string {
+func shorten(o chain.Order) heardShort {
 	s := heardShort{Order: short{Keys: o.Keys}}
 	for _, sig := range o.Sigs {
-		s.Order.Sigs = append(s.Order.Sigs, [hintSize + len(wire.Sig{})]byte(append(sig.Admin[:hintSize:hintSize], sig.Sig[:]...)))
-		s.Heard = append(s.Heard, sig.Heard)
+		s.Order.Sigs, s.Heard = append(s.Order.Sigs, hint(sig.Admin, sig.Sig)), append(s.Heard, sig.Heard)
 	}
-	if o.Plain() {
-		return wire.Token(ShortPrefix, s.Order)
-	}
-	return wire.Token(HeardPrefix, s)
+	return s
 }
 
-func parseShort(text string) (short, []chain.Heard, error) {
+// Short returns an order, complete or not, as one line.
+func Short(o chain.Order) string {
+	if o.Plain() {
+		return wire.Token(ShortPrefix, shorten(o).Order)
+	}
+	return wire.Token(HeardPrefix, shorten(o))
+}
+
+func parseShort(text string) (heardShort, error) {
 	if !strings.HasPrefix(text, HeardPrefix) {
 		s, err := wire.ParseToken[short](ShortPrefix, text)
-		return s, make([]chain.Heard, len(s.Sigs)), err
+		return heardShort{Order: s, Heard: make([]chain.Heard, len(s.Sigs))}, err
 	}
 	s, err := wire.ParseToken[heardShort](HeardPrefix, text)
 	if err == nil && len(s.Heard) != len(s.Order.Sigs) {
 		err = fmt.Errorf("%w: each signature says what it has heard", wire.ErrMalformed)
 	}
-	return s.Order, s.Heard, err
+	return s, err
 }
 
-// ParseShort reads such a line, and keeps the signatures that can count in l. It also reads a withdrawal's line.
-func ParseShort(l *chain.Ledger, text string) (chain.Bundle, error) {
-	if strings.HasPrefix(text, WithdrawalPrefix) {
-		return parseWithdrawal(l, text)
+// signedOrder keeps the signatures of a line that can count in l.
+func signedOrder(l *chain.Ledger, s heardShort) (chain.Order, error) {
+	if len(s.Order.Sigs) > roster.MaxAdmins {
+		return chain.Order{}, fmt.Errorf("%w: %d signatures, and the limit is %d", wire.ErrOversized, len(s.Order.Sigs), roster.MaxAdmins)
 	}
-	s, heard, err := parseShort(text)
-	if err != nil {
-		return chain.Bundle{}, err
-	}
-	admins := l.Judge().Signers()
-	if len(s.Sigs) > len(admins) {
-		return chain.Bundle{}, fmt.Errorf("%w: %d signatures, and %d admins", wire.ErrOversized, len(s.Sigs), len(admins))
-	}
-	order := chain.Order{Keys: s.Keys}
-	for _, admin := range admins {
-		for i, raw := range s.Sigs {
-			sig := []chain.Signature{{Admin: admin, Sig: wire.Sig(raw[hintSize:]), Heard: heard[i]}}
-			if bytes.HasPrefix(admin[:], raw[:hintSize]) && (chain.Order{Keys: s.Keys, Sigs: sig}).Verify(l.Scope()) == nil {
-				order.Sigs = append(order.Sigs, sig...)
-				break
+	order := chain.Order{Keys: s.Order.Keys}
+	for _, admin := range l.Judge().Signers() {
+		// Only so many are tried for each admin, or a line could cost a verification for each pair.
+		tries := 2
+		for i, raw := range s.Order.Sigs {
+			if !raw.hints(admin) || tries == 0 {
+				continue
+			}
+			sig := []chain.Signature{{Admin: admin, Sig: raw.sig(), Heard: s.Heard[i]}}
+			if tries--; (chain.Order{Keys: order.Keys, Sigs: sig}).Verify(l.Scope()) == nil {
+				order.Sigs, tries = append(order.Sigs, sig...), 0
 			}
 		}
 	}
 	if len(order.Sigs) == 0 {
-		return chain.Bundle{}, fmt.Errorf("%w: no admin of this log signed that order", wire.ErrForged)
+		return chain.Order{}, fmt.Errorf("%w: no admin of this log signed that order, as far as this device knows them", wire.ErrForged)
 	}
-	return chain.Bundle{Log: l.Scope().Log, Orders: []chain.Order{order}}, nil
+	return order, nil
 }
 
 // WithdrawalPrefix starts the short form of a withdrawal.
@@ -95,15 +106,11 @@ func ShortWithdrawal(w chain.Withdrawal) string {
 	return wire.Token(WithdrawalPrefix, w)
 }
 
-func parseWithdrawal(l *chain.Ledger, text string) (chain.Bundle, error) {
-	w, err := wire.ParseToken[chain.Withdrawal](WithdrawalPrefix, text)
-	if err != nil {
-		return chain.Bundle{}, err
-	}
+func signedWithdrawal(l *chain.Ledger, w chain.Withdrawal) (chain.Withdrawal, error) {
 	for _, admin := range l.Roster().Authority().Admins {
 		if w.Admin = admin.Key; w.Verify(l.Scope()) == nil {
-			return chain.Bundle{Log: l.Scope().Log, Withdrawals: []chain.Withdrawal{w}}, nil
+			return w, nil
 		}
 	}
-	return chain.Bundle{}, fmt.Errorf("%w: no admin of this log signed that withdrawal", wire.ErrForged)
+	return w, fmt.Errorf("%w: no admin of this log signed that withdrawal, as far as this device knows them", wire.ErrForged)
 }

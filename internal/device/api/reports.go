@@ -37,7 +37,7 @@ type Report struct {
 	Key      wire.Key  `json:"key"`
 	Reason   string    `json:"reason"`
 	Reporter string    `json:"reporter"`
-	// Time is by the reporter's clock.
+	// Time is by the reporter's clock, and zero if that gave no date.
 	Time time.Time `json:"time"`
 }
 

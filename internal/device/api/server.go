@@ -84,11 +84,15 @@ func fail(w http.ResponseWriter, err error) {
 }
 
 func reply[Out any](w http.ResponseWriter, out Out, err error) {
+	var body []byte
+	if err == nil {
+		body, err = json.Marshal(out)
+	}
 	if err != nil {
 		fail(w, err)
 		return
 	}
-	_ = json.NewEncoder(w).Encode(out)
+	_, _ = w.Write(append(body, '\n'))
 }
 
 func request[In any](w http.ResponseWriter, r *http.Request) (in In, ok bool) {

@@ -246,7 +246,7 @@ type Receipts struct {
 	Signed []string `json:"signed"`
 	// Missing names the other members that run qmesh.
 	Missing []string `json:"missing"`
-	// Unheard names the home networks from which no receipt has come.
+	// Unheard names the home networks that may not have the order: a voucher of theirs has not signed, or if they have none, any member.
 	Unheard []string `json:"unheard"`
 	// LeasesEnd is the latest time, by this device's clock, at which a device that
 	// has not heard of the removal can hold a lease. It is zero until that is known.

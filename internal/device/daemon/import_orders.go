@@ -12,14 +12,28 @@ import (
 	"qmesh/internal/device/api"
 )
 
+// maxLines bounds one text.
+const maxLines = 1000
+
 // ImportOrders takes in the lines of a text. Like one import, it fails for a replay only if nothing was new.
-func ImportOrders(ctx context.Context, svc api.Service, tokens []string) (all api.Outcome, err error) {
-	bundles, err := bundleOrders(ctx, svc, tokens)
+func ImportOrders(ctx context.Context, svc api.Service, lines []string) (all api.Outcome, err error) {
+	if len(lines) > maxLines {
+		return all, fmt.Errorf("%w: more than %d orders", wire.ErrOversized, maxLines)
+	}
+	l, err := LoadLedger(ctx, svc)
 	if err != nil {
 		return all, err
 	}
+	text, err := signer.ReadText(l, lines)
+	if err != nil {
+		return all, err
+	}
+	for _, cause := range text.LeftOut[:min(len(text.LeftOut), mostNamed)] {
+		all.Notes = append(all.Notes, "left out a line: "+cause.Error())
+	}
 	var refusals []error
-	for _, b := range bundles {
+	for _, b := range text.Bundles {
+		_, _ = l.Add(b) // as the device does, which names any refusal
 		o, err := svc.Import(ctx, b.Encode())
 		switch {
 		case errors.Is(err, chain.ErrWithdrawn):
@@ -35,48 +49,30 @@ func ImportOrders(ctx context.Context, svc api.Service, tokens []string) (all ap
 			all.Barred, all.Notes = append(all.Barred, o.Barred...), append(all.Notes, o.Notes...)
 		}
 	}
-	if len(refusals) == len(bundles) {
-		return all, refusals[0]
+	short := stillShort(l, text.Keys)
+	if len(refusals) == len(text.Bundles) {
+		return all, withNotes(refusals[0], short)
 	}
+	all.Notes = append(all.Notes, short...)
 	return all, nil
 }
 
-// bundleOrders puts the lines in one bundle, and then each with a withdrawn signature in its own.
-// A device obeys a quorum in one bundle whatever was withdrawn, so joining those would complete an order.
-func bundleOrders(ctx context.Context, svc api.Service, tokens []string) ([]chain.Bundle, error) {
-	const most = 1000
-	if len(tokens) > most {
-		return nil, fmt.Errorf("%w: more than %d orders", wire.ErrOversized, most)
+// stillShort says which of some keys are not cut off.
+func stillShort(l *chain.Ledger, keys []wire.Key) (notes []string) {
+	keys = slices.DeleteFunc(slices.Clone(keys), l.Barred)
+	for _, key := range keys[:min(len(keys), mostNamed)] {
+		removal, _ := l.Removal(key)
+		notes = append(notes, fmt.Sprintf("%s is NOT removed: it has %d of %d signatures by the admins that this device knows",
+			l.Roster().Label(key), len(removal.Signers), l.Roster().Authority().K))
 	}
-	l, err := LoadLedger(ctx, svc)
-	if err != nil {
-		return nil, err
+	return notes
+}
+
+func withNotes(err error, notes []string) error {
+	for _, note := range notes {
+		err = fmt.Errorf("%w; %s", err, note)
 	}
-	joined := chain.Bundle{Log: l.Scope().Log}
-	var orders []chain.Order
-	for i, token := range tokens {
-		b, err := signer.ParseShort(l, token)
-		if err != nil {
-			return nil, fmt.Errorf("order %d of %d: %w", i+1, len(tokens), err)
-		}
-		orders, joined.Withdrawals = append(orders, b.Orders...), append(joined.Withdrawals, b.Withdrawals...)
-	}
-	_, _ = l.Add(joined) // the device names any refusal
-	var apart []chain.Bundle
-	for _, o := range orders {
-		withdrawn := func(s chain.Signature) bool {
-			return slices.ContainsFunc(o.Keys, func(key wire.Key) bool { return l.Withdrew(s.Admin, key) })
-		}
-		if slices.ContainsFunc(o.Sigs, withdrawn) {
-			apart = append(apart, chain.Bundle{Log: joined.Log, Orders: []chain.Order{o}})
-		} else {
-			joined.Orders = append(joined.Orders, o)
-		}
-	}
-	if joined.Empty() {
-		return apart, nil
-	}
-	return slices.Insert(apart, 0, joined), nil
+	return err
 }
 
 // LoadLedger verifies for itself what a device holds above its accepted entry.

@@ -4,10 +4,10 @@ import (
 	"context"
 	"fmt"
 	"strings"
-	"time"
 
 	"qmesh/internal/base/clock"
 	"qmesh/internal/base/wire"
+	"qmesh/internal/core/account"
 	"qmesh/internal/core/policy"
 	"qmesh/internal/core/replica"
 	"qmesh/internal/core/reports"
@@ -19,7 +19,7 @@ func describeReport(r *roster.Roster, c reports.Claim) api.Report {
 	id := c.ID()
 	return api.Report{
 		ID: id.Short(), Hash: id, Device: r.Label(c.Device), Key: c.Device,
-		Reason: c.Reason, Reporter: r.Label(c.Reporter), Time: time.UnixMilli(c.Time).UTC(),
+		Reason: c.Reason, Reporter: r.Label(c.Reporter), Time: account.Instant(c.Time),
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/account"
 	"qmesh/internal/core/chain"
@@ -132,12 +133,27 @@ func (a *Account) readReceipts(l *chain.Ledger, trace Trace, receipts []receipt.
 	a.Missing, a.Complete = append([]string{}, tally.Missing...), len(tally.Missing) == 0
 }
 
-// Supersedes reports whether a is of the same removal as old, and has every report, suspension and receipt that old does.
+// Supersedes reports whether a is of the same removal as old, and proves all that old does.
 func (a *Account) Supersedes(old *Account) bool {
-	signed := map[string]bool{}
+	signed := map[string]Receipt{}
 	for _, r := range a.Receipts {
-		signed[r.Device] = true
+		signed[r.Device] = r
 	}
-	asFull := len(a.Reports) >= len(old.Reports) && len(a.Suspensions) >= len(old.Suspensions) && len(a.Withdrew) >= len(old.Withdrew)
-	return a.Key == old.Key && asFull && !slices.ContainsFunc(old.Receipts, func(r Receipt) bool { return !signed[r.Device] })
+	receipts := lists.Every(old.Receipts, func(earlier Receipt) bool {
+		r, ok := signed[earlier.Device]
+		return ok && r.covers(earlier)
+	})
+	reports := lists.Every(old.Reports, func(earlier Report) bool { return slices.ContainsFunc(a.Reports, earlier.within) })
+	return a.Key == old.Key && receipts && reports && len(a.Suspensions) >= len(old.Suspensions) && len(a.Withdrew) >= len(old.Withdrew)
+}
+
+// covers reports whether a receipt says all that an earlier one by its device does. A device that has lost its database signs later times.
+func (r Receipt) covers(earlier Receipt) bool {
+	noLater := func(t, than time.Time) bool { return than.IsZero() || !t.IsZero() && !t.After(than) }
+	return noLater(r.Barred, earlier.Barred) && noLater(r.Started, earlier.Started) && !r.LastPacket.Before(earlier.LastPacket)
+}
+
+// within reports whether a later record has the same report, and its dismissal if it had one.
+func (r Report) within(later Report) bool {
+	return r.Reason == later.Reason && r.Time.Equal(later.Time) && (r.DismissedBy == "" || r.DismissedBy == later.DismissedBy)
 }

@@ -223,3 +223,24 @@ func BenchmarkRead(b *testing.B) {
 	}
 	b.ReportMetric(float64(len(file))/1e6, "file-MB")
 }
+
+func TestARecordThatProvesLessReplacesNoOther(t *testing.T) {
+	org := theft()
+	old, _, _ := examine(t, org, gather(t, org, org.Ledger(), others...), gatherer)
+	for what, times := range map[string]receipt.Times{
+		"no last packet":  {Barred: 1e12 + 5000, Started: 1},
+		"a later cut-off": {Barred: 1e12 + 9000, Last: 1e12 + 4990, Started: 1},
+		"no times":        {},
+	} {
+		e := gather(t, org, org.Ledger(), others...)
+		e.Receipts[1], _ = receipt.Sign(org.Scope, org.Signer(others[1]), e.Device, times)
+		if poorer, _, err := examine(t, org, e, gatherer); err != nil || poorer.Supersedes(old) {
+			t.Errorf("a receipt with %s replaces one that has it: %v", what, err)
+		}
+	}
+	e := gather(t, org, org.Ledger(), others...)
+	e.Reports[0], _ = reports.Sign(org.Scope, org.Signer(gatherer), reports.Claim{Device: e.Device, Reason: "another", Time: 1e12})
+	if other, _, err := examine(t, org, e, gatherer); err != nil || other.Supersedes(old) || !old.Supersedes(old) {
+		t.Errorf("another report replaces the first: %v", err)
+	}
+}

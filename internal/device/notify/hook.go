@@ -116,6 +116,7 @@ func (h Hook) post(ctx context.Context, matters []Matter) error {
 	if err != nil {
 		return errors.Unwrap(err) // without the URL
 	}
+	req.Close = true // HTTP/2 would keep a connection that has died with the machine's address, and send every retry down it
 	req.Header.Set("Content-Type", "application/json")
 	// With these, ntfy shows a sentence in place of the JSON. Other servers ignore them.
 	req.Header.Set("X-Template", "yes")

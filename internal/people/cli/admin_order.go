@@ -22,32 +22,36 @@ func (a *app) orderCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "order DEVICE",
 		Short: "Print a removal's signatures for a text message or a QR code",
-		Long: `Print the signatures on a device's removal as one line, to carry where the mesh
+		Long: `Print the signatures on a device's removal as text, to carry where the mesh
 does not reach. One admin's signature fits one text message. At the other end,
 run "qmesh import LINE". Signatures add up however they arrive, and the device
 is cut off there once they make a quorum. Until then there is also a line for
 each admin who has rejected the removal. There is always one for each who has
-approved it again since.`,
+approved it again since. Send every line: a note may come first, which a site
+with other admins than this one needs.`,
 		Example: `  qmesh order clinic-a-phone-3 --qr
   qmesh order clinic-a-phone-3 --by admin2`,
 		Args:              operands("DEVICE"),
 		ValidArgsFunction: a.completeDevices,
 		RunE: a.onDevice(func(ctx context.Context, svc api.Service, args []string) error {
-			l, said, err := a.findOrders(ctx, svc, args[0])
+			l, accused, said, err := a.findOrders(ctx, svc, args[0])
 			if err == nil && by != "" {
 				said, err = signedBy(l, said, by)
 			}
 			if err != nil {
 				return err
 			}
-			var lines []string
-			for _, w := range said.Withdrawals {
-				lines = append(lines, signer.ShortWithdrawal(w))
+			switch removal, _ := l.Removal(accused.Key); {
+			case l.Barred(accused.Key) && by != "":
+				a.notef("This is one of the signatures that remove %s.", accused)
+			case l.Barred(accused.Key):
+				a.notef("These signatures remove %s.", accused)
+			case len(said.Withdrawals) > 0:
+				a.notef("These lines say who is for and who against the removal of %s.", accused)
+			default:
+				a.notef("These signatures count towards the removal of %s, which has %d of %d here.", accused, len(removal.Signers), l.Roster().Authority().K)
 			}
-			for _, o := range said.Orders {
-				lines = append(lines, signer.Short(o))
-			}
-			return a.emit(strings.Join(lines, "\n")+"\n", code)
+			return a.emit(strings.Join(signer.Text(l, accused.Key, said), "\n")+"\n", code)
 		}),
 	}
 	cmd.Flags().StringVar(&by, "by", "", "print only the signature of the admin with this `NAME`")
@@ -58,9 +62,9 @@ approved it again since.`,
 
 // findOrders returns the signatures and withdrawals on the removal of a device. Of several that have had
 // its name, it takes the only one that has any, and says so.
-func (a *app) findOrders(ctx context.Context, svc api.Service, device string) (l *chain.Ledger, said chain.Bundle, err error) {
+func (a *app) findOrders(ctx context.Context, svc api.Service, device string) (l *chain.Ledger, whom policy.Candidate, said chain.Bundle, err error) {
 	if l, err = daemon.LoadLedger(ctx, svc); err != nil {
-		return nil, said, err
+		return nil, whom, said, err
 	}
 	found := a.candidates(l.Roster(), device)
 	var key wire.Key
@@ -72,11 +76,11 @@ func (a *app) findOrders(ctx context.Context, svc api.Service, device string) (l
 	})
 	switch {
 	case len(found) == 0:
-		return nil, said, errNoDevice(device)
+		return nil, whom, said, errNoDevice(device)
 	case len(accused) == 0:
-		return nil, said, withNext(fmt.Errorf("this device holds no signature on the removal of %s", found[0]), "run 'qmesh remove %s'", found[0].Key.Short())
+		return nil, whom, said, withNext(fmt.Errorf("this device holds no signature on the removal of %s", found[0]), "run 'qmesh remove %s'", found[0].Key.Short())
 	case len(accused) > 1:
-		return nil, said, policy.Ambiguous(device, accused)
+		return nil, whom, said, policy.Ambiguous(device, accused)
 	case len(found) > 1:
 		a.notef("WARNING: this does not remove the present %s, which has key %s.", found[0].Name, found[0].Key.Short())
 	}
@@ -84,15 +88,11 @@ func (a *app) findOrders(ctx context.Context, svc api.Service, device string) (l
 	said.Orders, said.Withdrawals = l.OrdersFor(key), l.WithdrawalsFor(key)
 	if l.Barred(key) { // a site that has heard only the rejection needs the word that ended it
 		said.Withdrawals = slices.DeleteFunc(said.Withdrawals, func(w chain.Withdrawal) bool { return !w.Renews })
-	} else if len(said.Withdrawals) > 0 {
-		a.notef("These lines say who is for and who against the removal of %s.", accused[0])
-		return l, said, nil
+		if said.Orders == nil {
+			said.Orders, err = loggedOrder(ctx, svc, l, key)
+		}
 	}
-	a.notef("These signatures remove %s.", accused[0])
-	if said.Orders == nil {
-		said.Orders, err = loggedOrder(ctx, svc, l, key)
-	}
-	return l, said, err
+	return l, accused[0], said, err
 }
 
 // loggedOrder returns the signatures that came with the votes on the entry that removed a key.

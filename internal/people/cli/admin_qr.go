@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"fmt"
 	"io"
 	"strings"
@@ -32,6 +33,9 @@ func (a *app) emit(text string, o qrOptions) error {
 		return withNext(fmt.Errorf("%d bytes do not fit a QR code: %w", len(text), err), "send it as text")
 	}
 	if o.png != "" {
+		if err := mayReplace(o.png, "image", func(start []byte) bool { return bytes.HasPrefix(start, []byte("\x89PNG")) }); err != nil {
+			return err
+		}
 		const pixelsPerModule = 8
 		image, err := code.PNG(-pixelsPerModule)
 		if err != nil {

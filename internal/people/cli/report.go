@@ -73,7 +73,9 @@ func (a *app) printReports(open []api.Report) {
 		if r.Reason != "" {
 			a.printf("    It says: %q", r.Reason)
 		}
-		a.printf("    Made at %s, by its own clock.", r.Time.Local().Format(time.DateTime))
+		if !r.Time.IsZero() {
+			a.printf("    Made at %s, by its own clock.", r.Time.Local().Format(time.DateTime))
+		}
 		a.printf("    Next: qmesh approve %s to remove the device, or qmesh reject %[1]s for a false alarm", r.ID)
 		a.printf("")
 	}

@@ -50,8 +50,6 @@ may be - for standard output. It holds no secret key, but it names every member.
 	return cmd
 }
 
-// writeBundle replaces no file but an earlier export, so that a slip of the
-// hand can't destroy a key.
 func (a *app) writeBundle(name string, file io.Reader) error {
 	if name == "-" {
 		if _, ok := terminal(a.Stdout); ok {
@@ -60,8 +58,8 @@ func (a *app) writeBundle(name string, file io.Reader) error {
 		_, err := io.Copy(a.Stdout, file)
 		return err
 	}
-	if info, err := os.Stat(name); err == nil && (!info.Mode().IsRegular() || !startsLikeBundle(name)) {
-		return withNext(fmt.Errorf("%s exists, and is not an earlier export", name), "choose another name")
+	if err := mayReplace(name, "export", isBundle); err != nil {
+		return err
 	}
 	err := store.CopyToFile(name, file)
 	if cause, ok := errors.AsType[*fs.PathError](err); ok { // which names a temporary file
@@ -73,14 +71,22 @@ func (a *app) writeBundle(name string, file io.Reader) error {
 	return err
 }
 
-func startsLikeBundle(name string) bool {
+// mayReplace refuses a file that exists, unless its first bytes show it to be an earlier one of a kind. So a slip of the hand can't destroy a key.
+func mayReplace(name, kind string, starts func([]byte) bool) error {
+	if info, err := os.Stat(name); err == nil && (!info.Mode().IsRegular() || !startsLike(name, starts)) {
+		return withNext(fmt.Errorf("%s exists, and is not an earlier %s", name, kind), "choose another name")
+	}
+	return nil
+}
+
+func startsLike(name string, starts func([]byte) bool) bool {
 	f, err := os.Open(name)
 	if err != nil {
 		return false
 	}
 	defer f.Close()
 	start, err := io.ReadAll(io.LimitReader(f, 4))
-	return err == nil && isBundle(start)
+	return err == nil && starts(start)
 }
 
 // isBundle reports whether data starts as an export of any version does.
@@ -142,7 +148,7 @@ func (a *app) importArgs(args []string, orders func([]string) (api.Outcome, erro
 	if start, _ := file.Peek(4); isBundle(start) && len(start) > 0 { // a failure to read comes again
 		return other(file)
 	}
-	data, err := io.ReadAll(io.LimitReader(file, maxMessageText))
+	data, err := io.ReadAll(io.LimitReader(file, maxText))
 	if err != nil {
 		return api.Outcome{}, err
 	}
@@ -150,14 +156,11 @@ func (a *app) importArgs(args []string, orders func([]string) (api.Outcome, erro
 	if err != nil {
 		return api.Outcome{}, err
 	}
-	if tokens := pastedTokens(text); len(tokens) > 0 && len(data) < maxMessageText {
+	if tokens := pastedTokens(text); len(tokens) > 0 && len(data) < maxText {
 		return orders(tokens)
 	}
 	return other(bytes.NewReader(data)) // for the device to refuse
 }
-
-// maxMessageText bounds text that holds orders.
-const maxMessageText = 16 << 20
 
 func (a *app) printOutcome(o api.Outcome) {
 	a.printf("took %s and held %d already; the log is at position %d", count(o.Taken, "new object"), o.Known, o.Position)

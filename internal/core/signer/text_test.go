@@ -1,0 +1,90 @@
+package signer_test
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+
+	"qmesh/internal/base/paste"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
+	"qmesh/internal/core/roster"
+	"qmesh/internal/core/signer"
+)
+
+const texted = "clinic-2-device-1"
+
+// text returns what a device would send of a removal, as another finds it in a message.
+func (w *world) text(from *chain.Ledger) []string {
+	key := w.org.Key(texted)
+	return paste.Tokens(strings.Join(signer.Text(from, key, chain.Bundle{Orders: from.OrdersFor(key)}), "\n"))
+}
+
+func (w *world) read(at *chain.Ledger, lines []string) (barred bool, err error) {
+	r, err := signer.ReadText(at, lines)
+	for _, b := range r.Bundles {
+		_, _ = at.Add(b)
+	}
+	return at.Barred(w.org.Key(texted)), err
+}
+
+func TestAnOrderStandsAsTextAfterASignerRetires(t *testing.T) {
+	w := newWorld(t, 9, 0)
+	clinic := w.mesh.Clone()
+	w.approve(clinic, w.propose(1, clinic, w.remove(texted)), 2, 3, 4, 5)
+	_, err := w.mesh.Add(chain.Bundle{Records: []chain.Record{w.org.Append(w.org.Change(roster.Change{DropAdmins: []wire.Key{w.key(5).Public()}}))}})
+	w.must(err)
+	if barred, _ := w.read(w.mesh.Clone(), w.text(clinic)[1:]); barred {
+		t.Fatal("a retired admin's signature counts with no dates")
+	}
+	if barred, err := w.read(w.mesh, w.text(clinic)); !barred {
+		t.Fatalf("barred: %v, %v", barred, err)
+	}
+}
+
+func TestATextShortOfTheQuorumBarsNothingAtASiteThatIsBehind(t *testing.T) {
+	w := newWorld(t, 9, 0)
+	clinic := w.mesh.Clone()
+	w.approve(w.mesh, w.propose(1, w.mesh, roster.Change{Quorum: new(6)}), 2, 3, 4, 5)
+	w.stalled = true
+	id := w.propose(1, w.mesh, w.remove(texted))
+	w.approve(w.mesh, id, 2, 3, 4, 5)
+	short := w.text(w.mesh)
+	if barred, err := w.read(clinic, short); barred || !errors.Is(err, chain.ErrMissing) {
+		t.Fatalf("five signatures of six: barred %v, %v", barred, err)
+	}
+	w.approve(w.mesh, id, 6)
+	if barred, err := w.read(clinic, slices.Concat(w.text(w.mesh), short)); !barred {
+		t.Fatalf("six, with the earlier message quoted: %v", err)
+	}
+}
+
+func TestALineByAnUnknownAdminHoldsUpNoOther(t *testing.T) {
+	w := newWorld(t, 9, 0)
+	var lines []string
+	for _, admin := range []int{1, 2, 10, 3, 4, 5} {
+		lines = append(lines, signer.Short(w.org.Order([]wire.Key{w.org.Key(texted)}, w.key(admin))))
+	}
+	if barred, err := w.read(w.mesh, lines); !barred {
+		t.Fatal(err)
+	}
+}
+
+// Four signed against two devices and withdrew, and a fifth completed one of the removals unawares.
+func TestAnOrderOnTwoListsStandsAsTextDespiteWithdrawals(t *testing.T) {
+	w := newWorld(t, 9, 0)
+	clinic, both := w.mesh.Clone(), []wire.Key{w.org.Key(texted), w.org.Key("clinic-2-device-2")}
+	_, err := clinic.Add(chain.Bundle{Orders: []chain.Order{w.org.Order(both, w.org.Admins[:4]...), w.org.Order(both[:1], w.key(5))}})
+	w.must(err)
+	for _, admin := range w.org.Admins[:4] {
+		_, err = w.mesh.Add(chain.Bundle{Withdrawals: []chain.Withdrawal{w.org.Withdrawal(admin, chain.Withdrawal{Serial: 1, Keys: both})}})
+		w.must(err)
+	}
+	if barred, _ := w.read(w.mesh, w.text(clinic)[1:]); barred {
+		t.Fatal("lines that came apart were joined with withdrawn signatures")
+	}
+	if barred, err := w.read(w.mesh, w.text(clinic)); !barred || w.mesh.Barred(both[1]) {
+		t.Fatalf("barred %v, %v", w.mesh.BarredKeys(), err)
+	}
+}
