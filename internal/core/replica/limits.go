@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"time"
@@ -28,11 +29,16 @@ const (
 
 	// maxWaste is how long one message may spend on objects that are not taken. A piece of a file is larger.
 	maxWaste, maxImportWaste = 500 * time.Millisecond, 5 * time.Second
+
+	// amendsEvery is how often a peer whose messages are being dropped is told to try again.
+	amendsEvery = time.Second
 )
 
 // limits holds the time by which each payer will have paid for what it has used.
 type limits struct {
 	paidAt map[payer]time.Duration
+	// amendsAt is when to make amends for the messages that have been dropped, or 0 if none has.
+	amendsAt time.Duration
 }
 
 // A payer pays for a peer's messages. Its orders have their own, so that nothing else can use up their share.
@@ -118,5 +124,39 @@ func (l *limits) forgive(now time.Duration) {
 	maps.DeleteFunc(l.paidAt, func(_ payer, at time.Duration) bool { return at <= now })
 	if len(l.paidAt) == 0 {
 		l.paidAt = nil
+	}
+}
+
+// losses is what a link's peer has sent in vain, for what it costs.
+type losses struct {
+	// limitedUntil is a while after the last such message.
+	limitedUntil time.Duration
+	// anyDropped and pullDropped are set until amends are made.
+	anyDropped, pullDropped bool
+}
+
+// dropped notes a message that was not read. It may have asked for pushes, so the peer gets them for a while.
+func (r *Replica) dropped(l *link, kind Kind) {
+	l.followed, l.limitedUntil = true, r.now.Boot+maxDebt
+	l.anyDropped, l.pullDropped = true, l.pullDropped || kind == KindPull
+	r.amendsAt = cmp.Or(r.amendsAt, r.now.Boot+amendsEvery)
+}
+
+// makeAmends starts afresh each exchange that a dropped message may have ended. A link loses nothing
+// else, so the peer would not repeat itself. An empty answer ends its pull, and a summary draws the next.
+func (r *Replica) makeAmends() {
+	if r.now.Boot < cmp.Or(r.amendsAt, Never) {
+		return
+	}
+	r.amendsAt = 0
+	for _, l := range r.links {
+		if l.pullDropped && l.member {
+			r.send(l.peer, Frame(KindAnswer, wire.Encode(answer{Objects: chain.Bundle{Log: r.cfg.Scope.Log}, Holds: r.summary(l)})))
+		}
+		if l.anyDropped {
+			l.settled = settlement{}
+			r.summarise(l, true)
+		}
+		l.anyDropped, l.pullDropped = false, false
 	}
 }

@@ -67,3 +67,43 @@ func TestAPeerWhosePullsAreDroppedIsStillPushedTheNews(t *testing.T) {
 		t.Errorf("it received %v", b.received)
 	}
 }
+
+// behindAndLimited returns a laptop that its gateway limits, and a function that takes the gateway further ahead than it pushes.
+func behindAndLimited(t *testing.T) (m *mesh, d *device, advance func()) {
+	m = newMesh(t, 3, 3)
+	g, d := m.start(gateway(1)), m.start(laptop(1, 1))
+	m.link(g, d)
+	m.run(replica.DigestEvery, nil)
+	for range 10_000 {
+		_ = g.hear(d.key, []byte("junk"))
+	}
+	return m, d, func() {
+		before := len(m.org.Records)
+		m.org.Fill(30, 0)
+		g.take(records(m.org.Records[before:]...))
+	}
+}
+
+func TestAPullThatIsDroppedIsMadeAgainOnceItsSenderHasPaid(t *testing.T) {
+	m, d, advance := behindAndLimited(t)
+	advance()
+	m.await("the laptop catches up", 2*time.Second, d.atHead)
+	if d.links[0].refusals[wire.ErrRateLimited] == 0 {
+		t.Error("nothing was dropped")
+	}
+}
+
+// Its replays of the gateway's own pull draw answers that are no use to it.
+func TestAMemberThatFloodsKeepsUpWithTheLog(t *testing.T) {
+	for seed := range uint64(10) {
+		m, d, advance := behindAndLimited(t)
+		advance()
+		pull := replica.Frame(replica.KindPull, wire.Encode(map[int]any{1: d.links[0].Ledger().Want(), 3: 1 << 10}))
+		random := rand.New(rand.NewPCG(seed, 0))
+		for at := range 5000 {
+			junk := [][]byte{pull, []byte("junk")}[random.IntN(2)]
+			d.at(m.now+time.Duration(at)*4*time.Millisecond, func() { d.send(d.links[0], junk) })
+		}
+		m.await("the laptop catches up", 20*time.Second, d.atHead)
+	}
+}

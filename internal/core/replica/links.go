@@ -18,14 +18,13 @@ type link struct {
 	sponsor          wire.Key
 	// News is pushed both ways over a link that either end follows.
 	following, followed bool
-	// limitedUntil is a while after a message of the peer's was last dropped for what it costs.
-	limitedUntil time.Duration
 	// deskUntil is when a follower that has brought news goes back to getting batches.
 	deskUntil time.Duration
 
 	claim
 	comparison
 	request
+	losses
 }
 
 type neighbours struct {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -193,12 +194,14 @@ func (r *Replica) pushDue() {
 	if r.batchAt() <= r.now.Boot {
 		r.pushBatch(wire.Key{})
 	}
+	r.makeAmends()
 }
 
 // pushAt is when pushDue next has something to do.
 func (r *Replica) pushAt() time.Duration {
+	at := min(r.batchAt(), cmp.Or(r.amendsAt, Never))
 	if r.withheld != nil {
-		return min(r.quietUntil, r.batchAt())
+		return min(r.quietUntil, at)
 	}
-	return r.batchAt()
+	return at
 }

@@ -62,8 +62,8 @@ func (r *Replica) admit(from wire.Key, kind Kind) error {
 	case !r.known(from) && (l == nil || !kind.fromStranger(r.syncs(from))):
 		return wire.ErrStranger
 	case r.limited(from, kind):
-		if l != nil { // it can't pull what it misses, so it is pushed everything for a while
-			l.settled, l.followed, l.limitedUntil = settlement{}, true, r.now.Boot+maxDebt
+		if l != nil {
+			r.dropped(l, kind)
 		}
 		return wire.ErrRateLimited
 	}
