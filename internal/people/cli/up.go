@@ -8,6 +8,8 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"os"
+	"os/signal"
 	"strings"
 	"syscall"
 	"time"
@@ -121,17 +123,28 @@ func parseAll[T any](texts []string, parse func(string) (T, error)) (all []T, er
 	return all, nil
 }
 
-func (a *app) up(ctx context.Context, u *upFlags) (err error) {
-	options := &slog.HandlerOptions{Level: u.level}
-	var format slog.Handler = slog.NewTextHandler(a.Stderr, options)
+// daemonLog returns a logger on standard error. Its reader may stall or exit, and the daemon runs on.
+func (a *app) daemonLog(level slog.Level) (logger *slog.Logger, flush func()) {
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE) // Ignore would be inherited by nft and the like
+	spool := quiet.NewSpool(a.Stderr, func(lines int) { logger.Warn("the log was not being read, and has lost lines", "lines", lines) })
+	options := &slog.HandlerOptions{Level: level}
+	var format slog.Handler = slog.NewTextHandler(spool, options)
 	if a.json {
-		format = slog.NewJSONHandler(a.Stderr, options)
+		format = slog.NewJSONHandler(spool, options)
 	}
 	logs := quiet.New(format)
-	defer logs.Flush()
+	return slog.New(logs), func() {
+		logs.Flush()
+		spool.Flush(3 * time.Second)
+	}
+}
+
+func (a *app) up(ctx context.Context, u *upFlags) (err error) {
+	logger, flush := a.daemonLog(u.level)
+	defer flush()
 
 	config := u.config
-	config.Dir, config.Logger, config.Abandon = a.state, slog.New(logs), ctx.Done()
+	config.Dir, config.Logger, config.Abandon = a.state, logger, ctx.Done()
 	config.Version = currentVersion()
 	hooks, err := deskHooks(a.state)
 	if config.Hooks = append(config.Hooks, hooks...); err != nil { // care must not stop for this

@@ -61,7 +61,7 @@ type Interface struct {
 	changed signal
 	stop    context.CancelFunc
 	running sync.WaitGroup
-	// obstacles is set by Start.
+	// Open sets these, since a peer may ask before Start.
 	obstacles atomic.Pointer[[]Obstacle]
 	learned   atomic.Pointer[Learned]
 	// inForce is the last plan.
@@ -97,6 +97,7 @@ func Open(cfg Config) (*Interface, error) {
 	i := &Interface{device: d, cfg: cfg, logged: cfg.Fence, changed: make(signal, 1), stop: func() {}}
 	i.learned.Store(&cfg.Fence.Learned)
 	i.inForce.Store(&Plan{})
+	i.obstacles.Store(new([]Obstacle))
 	if i.host, err = openHost(d, i.Refresh); err != nil {
 		d.close()
 		return nil, err
