@@ -11,6 +11,8 @@ type saved struct {
 	Version int      `cbor:"1,keyasint"`
 	Seq     uint64   `cbor:"2,keyasint"`
 	Records []record `cbor:"3,keyasint,omitempty"`
+	// FormerHubs is left out unless there are any, so that earlier releases can read the rest.
+	FormerHubs []wire.Key `cbor:"4,keyasint,omitempty"`
 }
 
 const savedVersion = 1
@@ -31,18 +33,21 @@ func (d *Directory) restore(data []byte) {
 			d.SetOpen(r.Key, r.Open)
 		}
 	}
+	for _, key := range s.FormerHubs {
+		d.entry(key).wasHub = true
+	}
 }
 
 // Unsaved encodes the cache, or returns nil if there is nothing new to save. Every device keeps
-// the vouchers' records. A voucher keeps all that it holds for others.
+// the records of vouchers and of former hubs. A voucher keeps all that it holds for others.
 func (d *Directory) Unsaved() []byte {
 	if !d.unsaved {
 		return nil
 	}
 	d.unsaved = false
-	s, all := saved{Version: savedVersion, Seq: d.own.seq}, d.voucher || len(d.anchors) == 0
+	s, all := saved{Version: savedVersion, Seq: d.own.seq, FormerHubs: d.FormerHubs()}, d.voucher || len(d.anchors) == 0
 	for key, e := range d.entries {
-		kept := d.view.IsVoucher(key) || all && !d.view.IsBarred(key)
+		kept := d.view.IsVoucher(key) || (all || e.wasHub) && !d.view.IsBarred(key)
 		if kept && e.record != nil {
 			s.Records = append(s.Records, *e.record)
 		}

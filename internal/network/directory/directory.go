@@ -51,6 +51,10 @@ type Surroundings struct {
 	Nearby, Borders []wire.Key
 	// Hubs lists the vouchers that anyone can reach, in the order in which to look for them. It may hold this device.
 	Hubs []wire.Key
+	// FormerHubs lists, in order, the members that this device has known as hubs, and that are vouchers no longer.
+	FormerHubs []wire.Key
+	// LANs divides Nearby, in order, among this machine's LANs. It is nil unless there are neighbours on several.
+	LANs [][]wire.Key
 	// OwnWayOut is set if this machine does not use its site's uplink, so the site's links say nothing of its reach.
 	OwnWayOut bool
 	// Moves counts the changes of this machine's address.
@@ -105,6 +109,8 @@ type entry struct {
 	hints []string
 	// open is the device's claim that anyone can reach it.
 	open bool
+	// wasHub is set once it has been seen to make that claim as a voucher.
+	wasHub bool
 }
 
 // A Directory is one device's.
@@ -149,6 +155,7 @@ func New(cfg Config, site Site, now time.Duration, v *view.View) *Directory {
 		if h.Key != cfg.Key && len(h.Addrs) > 0 && CheckAddrs(h.Addrs) == nil {
 			d.AddHints(h.Key, h.Addrs...)
 			d.SetOpen(h.Key, true)
+			d.entry(h.Key).wasHub = true
 		}
 	}
 	d.restore(cfg.Saved)
@@ -169,12 +176,32 @@ func (d *Directory) Review() {
 	}
 	anchors, voucher := d.view.Roster.Anchors(d.cfg.Key), d.view.IsVoucher(d.cfg.Key)
 	if !slices.Equal(anchors, d.anchors) || voucher != d.voucher {
-		d.refresh, d.reachable, d.Out.Changed = timing.Backoff{}, nil, true
+		d.refresh, d.reachable, d.Out.Changed, d.unsaved = timing.Backoff{}, nil, true, true
 	}
 	if len(d.anchors) == 0 {
 		d.own.published = nil // what was ignored while it waited is worth sending again at once
 	}
 	d.roster, d.anchors, d.voucher = d.view.Roster, anchors, voucher
+	for _, key := range anchors {
+		d.noteHub(key)
+	}
+}
+
+func (d *Directory) noteHub(key wire.Key) {
+	if e := d.get(key); e.open && d.view.IsVoucher(key) {
+		e.wasHub = true
+	}
+}
+
+// FormerHubs is Surroundings.FormerHubs.
+func (d *Directory) FormerHubs() (keys []wire.Key) {
+	for key, e := range d.entries {
+		if e.wasHub && e.open && d.view.Known(key) && !d.view.IsVoucher(key) {
+			keys = append(keys, key)
+		}
+	}
+	slices.SortFunc(keys, wire.Key.Compare)
+	return keys
 }
 
 // Chores does what is due now and then, and returns when it is next worth calling, if that is before by.
@@ -191,7 +218,7 @@ func (d *Directory) Sweep(inUse func(wire.Key) bool) {
 	maps.DeleteFunc(d.entries, func(key wire.Key, e *entry) bool {
 		// Before the replica has opened, saved records look like strangers'.
 		unopened := e.record != nil && d.view.Roster.Len() == 0
-		held := d.vouches(key) || d.voucher && d.view.Known(key)
+		held := d.vouches(key) || (d.voucher || e.wasHub) && d.view.Known(key)
 		return !held && !unopened && e.hints == nil && !inUse(key)
 	})
 	maps.DeleteFunc(d.names, func(_ string, r *resolution) bool { return d.now-r.at > timing.MemberIdle })
@@ -233,6 +260,7 @@ func (d *Directory) SetOpen(key wire.Key, open bool) {
 		return
 	}
 	d.entry(key).open = open
+	d.noteHub(key)
 	if d.vouches(key) || d.Hinted(key) {
 		d.reachable, d.Out.Changed = nil, true
 	}

@@ -44,3 +44,27 @@ func TestAForgedRecordOfThisDeviceDoesNotOutrankIt(t *testing.T) {
 		t.Errorf("its own earlier record does not outrank it: %v", err)
 	}
 }
+
+func TestAHubThatLosesItsSeatIsRememberedThroughARestart(t *testing.T) {
+	var c roster.Change
+	for name, key := range map[string]wire.Key{"self": self.Public(), "other": other.Public()} {
+		c.Add = append(c.Add, roster.Member{Key: key, Tunnel: wire.TunnelKey(key), Name: name, Networks: []string{"net"}})
+	}
+	c.AddVouchers = []wire.Key{other.Public()}
+	before, _ := roster.Empty().Apply(c)
+	after, _ := before.Apply(roster.Change{AddVouchers: []wire.Key{self.Public()}, DropVouchers: c.AddVouchers})
+
+	d := alone()
+	d.At(0, &view.View{Self: self.Public(), Roster: before})
+	d.cfg.Verify = func(wire.Claim) bool { return true }
+	err := d.take(other.Public(), &record{Location: Location{Key: other.Public(), Seq: 1, Open: true}})
+	if err != nil || d.FormerHubs() != nil {
+		t.Fatalf("a hub is a former one: %v", err)
+	}
+	d.At(0, &view.View{Self: self.Public(), Roster: after})
+	d.Review()
+	d.cfg.Saved = d.Unsaved()
+	if former := New(d.cfg, nil, 0, d.view).FormerHubs(); len(former) != 1 {
+		t.Errorf("its former hubs are %v", former)
+	}
+}

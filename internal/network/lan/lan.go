@@ -59,6 +59,8 @@ type neighbour struct {
 	heard  time.Duration
 	run    uint64
 	border bool
+	// lans names those on which it has been heard.
+	lans []string
 }
 
 // A Site is one device's view of its LANs.
@@ -229,6 +231,34 @@ func (s *Site) Saw(now time.Duration, v *view.View, key wire.Key, addr netip.Add
 	}
 	n := cmp.Or(s.neighbours[key], &neighbour{})
 	n.addr, n.heard, s.neighbours[key] = addr, now, n
+	if lan := s.lanOf(addr.Addr()); lan != "" && !slices.Contains(n.lans, lan) {
+		n.lans, s.Changed = append(n.lans, lan), true
+	}
+}
+
+// lanOf names a LAN by the kind of address that its beacons come from: an IPv4 subnet, or else a link.
+func (s *Site) lanOf(ip netip.Addr) string {
+	if i := slices.IndexFunc(s.Prefixes, func(p netip.Prefix) bool { return p.Contains(ip) }); i >= 0 && ip.Is4() {
+		return s.Prefixes[i].Masked().String()
+	}
+	return ip.Zone()
+}
+
+// LANs divides Nearby among the LANs, if there are neighbours on several.
+func (s *Site) LANs(v *view.View) (lans [][]wire.Key) {
+	on := map[string][]wire.Key{}
+	for _, key := range s.Nearby(v) {
+		for _, lan := range s.neighbours[key].lans {
+			on[lan] = append(on[lan], key)
+		}
+	}
+	if len(on) < 2 {
+		return nil
+	}
+	for _, lan := range slices.Sorted(maps.Keys(on)) {
+		lans = append(lans, on[lan])
+	}
+	return lans
 }
 
 // Lose forgets a neighbour that does not answer.

@@ -3,6 +3,7 @@ package lan
 import (
 	"math/rand/v2"
 	"net/netip"
+	"reflect"
 	"testing"
 	"time"
 
@@ -79,5 +80,19 @@ func TestDevicesThatHaveForgottenEachOtherMeetWithinACheck(t *testing.T) {
 		if _, ok := s.Announce(last); !ok || s.Deadline()-last > timing.IdleCheck {
 			t.Fatalf("after %v a lone device is silent until %v", last, s.Deadline())
 		}
+	}
+}
+
+func TestNeighboursAreDividedOnlyAmongSeveralLANs(t *testing.T) {
+	s := siteOf(1, 2)
+	s.Prefixes = append(s.Prefixes, netip.MustParsePrefix("192.168.1.1/24"), netip.MustParsePrefix("2001:db8::1/64"))
+	s.Saw(0, nobody, key(1000), netip.MustParseAddrPort("[2001:db8::2]:1"))
+	if lans := s.LANs(nobody); lans != nil {
+		t.Errorf("one LAN with both families is %v", lans)
+	}
+	s.Saw(0, nobody, key(7), netip.MustParseAddrPort("192.168.1.7:1"))
+	s.Saw(0, nobody, key(1001), netip.MustParseAddrPort("192.168.1.8:1"))
+	if lans, want := s.LANs(nobody), [][]wire.Key{{key(1000), key(1001)}, {key(7), key(1001)}}; !reflect.DeepEqual(lans, want) {
+		t.Errorf("two LANs are %v", lans)
 	}
 }

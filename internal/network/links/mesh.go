@@ -232,16 +232,20 @@ func (m *Mesh) receive(from wire.Key, datagram []byte) {
 
 // watch tells the node and the port of each other's changes, and the node of tunnel traffic.
 func (m *Mesh) watch() {
-	glance := time.NewTicker(timing.BusyFor / 2)
+	glance := time.NewTicker(time.Second)
 	defer glance.Stop()
-	for packets := uint64(0); ; {
+	for packets, partners := uint64(0), []wire.Key(nil); ; {
 		select {
 		case <-m.ctx.Done():
 			return
 		case <-glance.C:
-			if count := m.cfg.Packets(); count != packets {
-				packets = count
-				m.carrying()
+			was := packets
+			if packets = m.cfg.Packets(); packets != was {
+				m.step((*overlay.Node).Carrying)
+			}
+			if packets != was || len(partners) > 0 {
+				partners = m.cfg.Port.Partners()
+				m.step(func(n *overlay.Node, now time.Duration) { n.Consult(now, partners) })
 			}
 			continue
 		case <-m.relinked:
@@ -252,14 +256,6 @@ func (m *Mesh) watch() {
 		}
 		m.tell()
 		time.Sleep(timing.Grain)
-	}
-}
-
-func (m *Mesh) carrying() {
-	m.step((*overlay.Node).Carrying)
-	if m.Unheard() > 0 {
-		partners := m.cfg.Port.Partners()
-		m.step(func(n *overlay.Node, now time.Duration) { n.Consult(now, partners) })
 	}
 }
 

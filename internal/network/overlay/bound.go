@@ -44,6 +44,8 @@ func Bound(c Case) time.Duration {
 		return timing.IdleCheck + timing.Round + silentAfter*timeout + fetch
 	case crowded(c.Neighbours, c.Hubs) && c.OnlyTCP:
 		return notice + time.Duration(c.Neighbours*c.Hubs)*timing.CrowdDial + fetch
+	case crowded(c.Neighbours, c.Hubs) && roomy(c.Neighbours, c.Hubs):
+		return max(notice+timing.CrowdPass, timing.Pass+timing.CrowdPass) + fetch
 	case crowded(c.Neighbours, c.Hubs):
 		return notice + time.Duration(c.Hubs)*crowdGap(c.Neighbours) + fetch
 	}

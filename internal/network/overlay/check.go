@@ -40,7 +40,10 @@ func (n *Node) check(p *peer) {
 	}
 	if n.due(n.nextAsk(p)) {
 		way := Direct
-		if p.role != unwanted && n.owes(p, lateAfter) {
+		switch late := n.owes(p, lateAfter); {
+		case n.byTunnel(p):
+			way = Routed
+		case late && p.role != unwanted:
 			way = Wide
 		}
 		n.ask(p, way)
@@ -120,7 +123,7 @@ func (n *Node) report(kind Kind, to wire.Key, nonce uint32) Message {
 	if n.lacking && !n.voucher && n.near(to) {
 		m.Flags |= Lacking
 	}
-	if p != nil && n.neighbour(p) {
+	if concerned := n.hub() || n.near(to); concerned && p != nil && n.neighbour(p) {
 		m.Silent = n.silentHubs
 	}
 	return m

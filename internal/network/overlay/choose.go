@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"qmesh/internal/base/lists"
+	"qmesh/internal/base/pace"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/network/directory"
 	"qmesh/internal/network/timing"
@@ -24,6 +25,8 @@ type choice struct {
 	// border is set if it is one of those that link the site to the hubs. rank counts the neighbours before it, up to the last border.
 	border bool
 	rank   int
+	// toVisit says since when each former hub has been one, or holds pace.Never once it has been visited.
+	toVisit map[wire.Key]time.Duration
 	// told is the last Effects.Links.
 	told directory.Links
 	// planned and chosen are cleared when the plan or the choice must be made again.
@@ -87,6 +90,7 @@ func (n *Node) makePlan() {
 		hubs = lists.Filter(v.Roster.Authority().Vouchers, v.IsVoucher)
 	}
 	n.isHub = lists.Set(hubs)
+	maps.DeleteFunc(n.toVisit, func(key wire.Key, _ time.Duration) bool { return v.IsVoucher(key) })
 	for _, key := range n.usable(hubs) {
 		n.targets = append(n.targets, n.peer(key))
 	}
@@ -122,7 +126,9 @@ func (n *Node) choose() {
 	default:
 		n.chooseAsDevice()
 	}
-	if n.lost { // a hub that is not leads back to the rest
+	n.joinLANs()
+	n.visitFormerHubs()
+	if n.lost || n.looksForSite() { // a hub that is not leads back to the rest
 		n.far = append(n.far, n.take(source, n.shuffled(n.view.Self, keysOf(n.targets, n.sound)), n.m())...)
 	}
 	if n.lacking && len(n.far) == 0 || len(n.targets) == 0 && len(n.sources) == 0 {
@@ -196,10 +202,42 @@ func (n *Node) chooseAsDevice() {
 	n.sources = append(n.sources, lower...)
 }
 
+// joinLANs has a device that is on several LANs take sources on each. Those that it takes among
+// all its neighbours may lie on one, and then nothing would carry an order to or from the others.
+func (n *Node) joinLANs() {
+	for _, lan := range n.around.LANs {
+		members := lists.Filter(lan, n.view.Known)
+		gateways := lists.Filter(members, n.view.IsVoucher)
+		n.take(source, gateways, 1)
+		n.take(source, lists.Without(members, gateways), n.m())
+	}
+}
+
+// visitFormerHubs has a voucher link to each member that used to be a hub, until one link has stood long enough to bring
+// it the log. One that was cut off when it lost its seat is still a hub by its own log, and has no cause to look for the new ones.
+func (n *Node) visitFormerHubs() {
+	if !n.voucher {
+		return
+	}
+	for _, key := range n.usable(n.around.FormerHubs) {
+		if _, noted := n.toVisit[key]; !noted {
+			n.toVisit[key] = n.now
+		}
+		if p := n.byKey[key]; p != nil && p.linked() && p.heard-max(p.linkedAt, n.toVisit[key]) > timing.Linger {
+			n.toVisit[key] = pace.Never
+		}
+		if n.toVisit[key] != pace.Never {
+			n.take(guest, []wire.Key{key}, 1)
+		}
+	}
+}
+
 // takeShare takes a border's part of its site's links. Each has a place of its own in the site's order, so that they
 // lead to different hubs. One that has had to leave its place may have met another's, so it takes enough by itself.
 func (n *Node) takeShare(skip, links int) {
-	higher := keysOf(n.peers, func(p *peer) bool { return n.follows(p) && n.near(p.key) && !n.view.IsVoucher(p.key) })
+	higher := keysOf(n.peers, func(p *peer) bool {
+		return p.key.Compare(n.view.Self) > 0 && n.follows(p) && n.near(p.key) && !n.view.IsVoucher(p.key)
+	})
 	// Where the borders or the hubs are few, the shares overlap, so that without any one border the rest lack only one hub.
 	count := max(1, links-n.rank-len(higher))
 	if len(n.order) < links {
@@ -222,7 +260,7 @@ func (n *Node) takeShare(skip, links int) {
 func (n *Node) fallback() (keys []wire.Key) {
 	v := n.view
 	strangers := lists.Filter(n.around.Nearby, func(key wire.Key) bool { return !v.Known(key) })
-	groups := [][]wire.Key{slices.Collect(maps.Keys(v.Guests)), strangers, n.cfg.Contacts}
+	groups := [][]wire.Key{slices.Collect(maps.Keys(v.Guests)), strangers, n.cfg.Contacts, n.around.FormerHubs}
 	if len(n.sources) == 0 {
 		groups = append(groups, n.around.Nearby)
 	}

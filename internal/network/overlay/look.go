@@ -32,8 +32,6 @@ type looking struct {
 	lookedAt, doubtedAt, announcedAt, recoveredAt time.Duration
 	// dialAt is the next turn by TCP of a device that is one of many.
 	dialAt time.Duration
-	// consultAt is the next turn of a tunnel's other end.
-	consultAt time.Duration
 }
 
 // Unheard returns for how long this device has had no word from the main part of the mesh, or 0 if it is in touch.
@@ -74,8 +72,9 @@ func (n *Node) judge() {
 
 	lost, silentHubs := n.findLost(), n.findSilentHubs()
 	grown := !bytes.Equal(union(n.silentHubs, silentHubs), n.silentHubs)
-	n.unannounced = n.unannounced || grown || lost != n.lost
-	if lost != n.lost {
+	turned := lost != n.lost || !n.hub() && (len(silentHubs) > 0) != (len(n.silentHubs) > 0)
+	n.unannounced = n.unannounced || grown || turned
+	if turned {
 		n.rechoose()
 	}
 	n.lost, n.silentHubs = lost, silentHubs
@@ -104,7 +103,7 @@ func (n *Node) findLost() bool {
 	case !n.member() || len(n.targets) == 0:
 		return false
 	case !n.border:
-		lower := lists.Filter(n.sources, func(p *peer) bool { return n.near(p.key) && !n.view.IsVoucher(p.key) })
+		lower := n.lowerSources()
 		return len(lower) > 0 && lists.Every(lower, func(p *peer) bool { return p.lost })
 	case n.lacking && len(n.far) == 0:
 		return true
@@ -118,14 +117,50 @@ func (n *Node) findLost() bool {
 	return 2*(all-missing) <= all+min(n.view.Roster.Authority().M()-1, (all-1)/3)
 }
 
+// lowerSources lists the neighbours that a device which is no border goes by.
+func (n *Node) lowerSources() []*peer {
+	return lists.Filter(n.sources, func(p *peer) bool { return n.near(p.key) && !n.view.IsVoucher(p.key) })
+}
+
+// findSilentHubs returns the hubs that this device's followers should look for.
 func (n *Node) findSilentHubs() (set []byte) {
-	for _, p := range n.targets {
-		if i, ok := n.view.Roster.Authority().VoucherIndex(p.key); ok && p.silent && n.hub() {
+	var names func(p *peer) bool
+	switch lower := n.lowerSources(); {
+	case n.hub(), n.scant():
+		names = func(p *peer) bool { return p.silent }
+	case !n.border && len(lower) > 0:
+		names = func(p *peer) bool { return lists.Every(lower, func(l *peer) bool { return n.has(l.names, p) }) }
+	default:
+		return nil
+	}
+	for _, p := range lists.Filter(n.targets, names) {
+		if i, ok := n.view.Roster.Authority().VoucherIndex(p.key); ok {
 			set = append(set, make([]byte, max(0, i/8+1-len(set)))...)
 			set[i/8] |= 1 << (i % 8)
 		}
 	}
 	return set
+}
+
+// scant reports whether this is a border that has tried every hub, and has found so few that all of them may be lying.
+// What they say of the others is then worth nothing, so it names those itself, and its whole LAN looks for them.
+func (n *Node) scant() bool {
+	if triesAll := n.lacking || n.warned; !triesAll || !n.border || n.voucher {
+		return false
+	}
+	return len(keysOf(n.targets, func(p *peer) bool { return !p.silent })) < n.view.Roster.Authority().M()
+}
+
+// looksForSite reports whether this device is no border, and looks in case it has a way out that they lack.
+func (n *Node) looksForSite() bool { return !n.border && (n.lost || len(n.silentHubs) > 0) }
+
+// has reports whether a set like Message.Silent holds a hub.
+func (n *Node) has(set []byte, hub *peer) bool {
+	if len(set) == 0 {
+		return false
+	}
+	i, ok := n.view.Roster.Authority().VoucherIndex(hub.key)
+	return ok && i/8 < len(set) && set[i/8]&(1<<(i%8)) != 0
 }
 
 func union(a, b []byte) []byte {
@@ -136,9 +171,9 @@ func union(a, b []byte) []byte {
 	return all
 }
 
-// takeNames notes which hubs a hub says are silent.
+// takeNames notes which hubs a hub or a neighbour says are silent.
 func (n *Node) takeNames(p *peer, names []byte) {
-	if n.isHub[p.key] && !bytes.Equal(p.names, names) {
+	if heeded := n.isHub[p.key] || n.near(p.key); heeded && !bytes.Equal(p.names, names) {
 		p.names = bytes.Clone(names)
 		n.rechoose()
 	}
@@ -161,8 +196,7 @@ func (n *Node) markNamed() {
 		}
 	}
 	for _, p := range n.targets {
-		i, _ := n.view.Roster.Authority().VoucherIndex(p.key)
-		p.named = i/8 < len(names) && names[i/8]&(1<<(i%8)) != 0
+		p.named = n.has(names, p)
 	}
 }
 
@@ -195,10 +229,12 @@ func (n *Node) sought(p *peer) bool {
 	switch {
 	case p.role >= guest, p.tries > 0 && !p.silent: // it is being asked anyway
 		return false
-	case n.short, n.warned, p.doubted, n.lost && !n.border:
+	case n.short, n.warned, p.doubted:
 		return true
+	case !n.border:
+		return n.lost || n.has(n.silentHubs, p)
 	}
-	return n.border && p.named || n.hub() && (p.silent || p.askedAt == longAgo)
+	return p.named || n.hub() && (p.silent || p.askedAt == longAgo)
 }
 
 // look asks the hub that has waited longest, if it is time.
@@ -217,31 +253,12 @@ func (n *Node) look() {
 		return
 	}
 	way := Wide
-	if routine := !n.short && !n.warned && !next.silent && !next.named && !n.lost; routine || n.crowded() {
+	if routine := !n.short && !n.warned && !next.silent && !next.named && !n.lost && n.border; routine || n.crowded() {
 		way = Direct
 	}
 	n.ask(next, way)
 	n.lookedAt = n.now
 	n.wake(n.now)
-}
-
-// Consult checks one of the peers with which this device has a tunnel, in turn. A tunnel can outlive every hub, and an order
-// must cross wherever a thief's packets can. Call it with Carrying, while Unheard says that the hubs bring no news.
-func (n *Node) Consult(now time.Duration, partners []wire.Key) {
-	n.begin(now)
-	var next *peer
-	for _, key := range partners {
-		if n.isHub[key] || now < n.consultAt {
-			continue
-		}
-		if p := n.peer(key); now-p.askedAt >= timing.FirstPass && (next == nil || p.askedAt < next.askedAt) {
-			next = p
-		}
-	}
-	if next != nil {
-		n.consultAt = now + timing.BusyCheck
-		n.ask(next, Direct)
-	}
 }
 
 // dialInTurn tries one hub by TCP too. The first turn falls at random, since a whole site is lost at once.
@@ -262,6 +279,8 @@ func (n *Node) dialInTurn(sought []*peer) {
 func (n *Node) turn(p *peer, sought int) time.Duration {
 	gap, quick := timing.Pass/time.Duration(sought), min(timing.FirstPass/time.Duration(len(n.targets)), timing.LookGap)
 	switch {
+	case n.crowded() && roomy(n.neighbours, len(n.targets)):
+		return max(p.askedAt+timing.Pass, n.lookedAt+timing.CrowdPass/time.Duration(len(n.targets)))
 	case n.crowded():
 		return max(p.askedAt+timing.FirstPass, n.lookedAt+crowdGap(n.neighbours))
 	case p.doubted:
@@ -277,9 +296,12 @@ func (n *Node) turn(p *peer, sought int) time.Duration {
 }
 
 // While a site is lost, the devices that are no borders look too, in case one has a way out that the borders lack. Each
-// pair of such a device and a hub takes entries in the site's NAT. It has room for fewPairs, and more must take turns.
+// pair of such a device and a hub takes entries in the site's NAT, and by TCP a handshake at the hub. Up to fewPairs look both
+// ways. More take turns by TCP, and more than mostPairs, which is what a NAT has room for, by UDP too.
 // Hubs past countedHubs are left out, so that a small site would rather pass its budget than miss the Promise.
-const fewPairs, countedHubs = 60, 10
+const fewPairs, mostPairs, countedHubs = 60, 1600, 10
+
+func roomy(neighbours, hubs int) bool { return neighbours*hubs <= mostPairs }
 
 // crowded takes three of the devices for borders.
 func crowded(neighbours, hubs int) bool { return (neighbours+1-3)*min(hubs, countedHubs) > fewPairs }

@@ -188,7 +188,7 @@ func TestASplitCostsASiteABoundedRate(t *testing.T) {
 	w.drops = splitRegion
 	w.pass(time.Minute)
 	const while = time.Minute
-	most := int(70*while/timing.LongestLook + while/timing.CrowdDial + (1+borders)*14*while/timing.Pass)
+	most := int(70*14*(while/timing.Pass+1) + while/timing.CrowdDial)
 	if n := w.count(while, looksFrom(20)); n > most {
 		t.Errorf("the site sent %d datagrams, want at most %d", n, most)
 	}
@@ -272,10 +272,11 @@ func TestFalseHintsCostOneAskOfEachInAPass(t *testing.T) {
 	}
 }
 
-func TestOnlyALinkedReachableVouchersHintsCount(t *testing.T) {
+// The gateways behind NAT lie, and so do all but one of the borders on each LAN.
+func TestHintsCountOnlyFromAHubOrFromAllOfADevicesNeighbours(t *testing.T) {
 	w := coOp(t)
 	w.forge = func(from *device, m *Message) {
-		if m.Kind == Answer && (!from.isGateway() || from.site >= 14) {
+		if m.Kind == Answer && (!from.isGateway() && from.rank < borders-1 || from.isGateway() && from.site >= 14) {
 			m.Silent = bytes.Repeat([]byte{0xff}, 5)
 		}
 	}
@@ -285,7 +286,7 @@ func TestOnlyALinkedReachableVouchersHintsCount(t *testing.T) {
 	}
 }
 
-// The devices of a site take turns, so this may take longer than the promise.
+// By TCP the devices of a site take turns, so that may take longer than the promise.
 func TestASiteOfAnySizeFindsAWayOutThatOnlyOneLaptopHas(t *testing.T) {
 	for name, c := range map[string]struct {
 		devices int
@@ -293,7 +294,7 @@ func TestASiteOfAnySizeFindsAWayOutThatOnlyOneLaptopHas(t *testing.T) {
 		open    int
 		onlyTCP bool
 	}{
-		"one hub, from 12": {12, 1, false}, "one hub, from 70": {70, 1, false},
+		"one hub, from 12": {12, 1, false}, "one hub, from 70": {70, 1, false}, "one hub, from 110": {110, 1, false},
 		"one hub by TCP, from 12": {12, 1, true}, "every hub, from 110": {110, 14, false},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -308,7 +309,7 @@ func TestASiteOfAnySizeFindsAWayOutThatOnlyOneLaptopHas(t *testing.T) {
 				return (from.site == 14) != (to.site == 14) && !through
 			}
 			limit := Promise
-			if c.open == 1 {
+			if c.onlyTCP {
 				limit = Bound(Case{RTT: rtt, Split: true, Noticed: true, Neighbours: c.devices - 2, Hubs: 14, OnlyTCP: c.onlyTCP})
 			}
 			w.wantBarred(order, limit)
@@ -326,9 +327,7 @@ func TestAnOrderCrossesTunnelsThatOutliveEveryHub(t *testing.T) {
 	carry = func() {
 		for _, d := range []*device{w.plain(20), w.plain(30)} {
 			d.do(d.Carrying)
-			if d.Unheard(w.Now()) > 0 {
-				d.do(func(now time.Duration) { d.Consult(now, []wire.Key{server.key}) })
-			}
+			d.do(func(now time.Duration) { d.Consult(now, []wire.Key{server.key}) })
 		}
 		w.After(time.Second, carry)
 	}

@@ -66,7 +66,8 @@ type Message struct {
 	Nonce  uint32
 	Flags  Flags
 	Digest Digest
-	// Silent has a bit for each voucher of the log, set if it is a hub that does not answer the sender.
+	// Silent has a bit for each voucher of the log, set if it is a hub that the receiver should look for.
+	// A hub names those that do not answer it, and so do the borders of a site that reaches too few.
 	Silent []byte
 }
 

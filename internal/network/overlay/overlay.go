@@ -74,6 +74,7 @@ type Node struct {
 
 	choice
 	looking
+	consulting
 	news
 	// nearRTT and farRTT stand in for the round trip to a peer that has not answered yet.
 	nearRTT, farRTT timing.RTT
@@ -84,7 +85,7 @@ type Node struct {
 // New returns a Node with no links.
 func New(cfg Config, now time.Duration) *Node {
 	n := &Node{cfg: cfg, now: now, movedAt: now, view: cfg.View(), byKey: map[wire.Key]*peer{}, farRTT: timing.RTT(timing.Settle)}
-	n.out.Wake, n.touchedAt = now, now
+	n.out.Wake, n.touchedAt, n.toVisit = now, now, map[wire.Key]time.Duration{}
 	n.chosenAt, n.spreadAt, n.lookedAt, n.doubtedAt, n.announcedAt = longAgo, longAgo, longAgo, longAgo, longAgo
 	return n
 }
@@ -175,8 +176,10 @@ func (n *Node) Receive(now time.Duration, from wire.Key, m Message) {
 	case n.view.IsBarred(from):
 	case m.Kind == Ask:
 		n.asked(from, m)
+		n.consulted(from, m)
 	case m.Kind == Answer:
 		n.answered(from, m)
+		n.consulted(from, m)
 	case n.view.Known(from):
 		n.offered(from, m)
 	}

@@ -226,15 +226,14 @@ func (n *Node) At(now time.Duration) *Node { n.begin(now); return n }
 // Surroundings says what links can be chosen from. Nearby includes strangers, and no barred key.
 func (n *Node) Surroundings() directory.Surroundings {
 	return directory.Surroundings{
-		Nearby: n.site.Nearby(n.view), Borders: n.site.Borders(n.now, n.view), Hubs: n.hubs(), OwnWayOut: n.self.ownWayOut, Moves: n.moves,
+		Nearby: n.site.Nearby(n.view), Borders: n.site.Borders(n.now, n.view), LANs: n.site.LANs(n.view),
+		Hubs: n.hubs(), FormerHubs: n.dir.FormerHubs(), OwnWayOut: n.self.ownWayOut, Moves: n.moves,
 	}
 }
 
-// Partners lists the peers beyond the LAN with which a tunnel is in use, and needs no relay.
+// Partners lists, in order, the peers with which a tunnel is in use.
 func (n *Node) Partners() (keys []wire.Key) {
-	for _, p := range n.sorted(func(p *peer) bool {
-		return p.usedAt != 0 && n.now-min(p.usedAt, p.heard) < timing.Idle && p.path.direct() && !n.site.Near(p.key)
-	}) {
+	for _, p := range n.sorted(func(p *peer) bool { return n.now-min(p.usedAt, p.heard) < timing.Idle && !n.view.IsBarred(p.key) }) {
 		keys = append(keys, p.key)
 	}
 	return keys

@@ -37,6 +37,8 @@ const (
 	Prompt = 100 * time.Millisecond
 	// A neighbour is checked AfterOrder once it has been sent one, or after Round if it is on the LAN.
 	AfterOrder, Round = 60 * time.Millisecond, 500 * time.Millisecond
+	// Consult is the longest that a device takes to check the other ends of all its tunnels.
+	Consult = 12 * time.Second
 	// Recent is how long an order is named to a peer whose digest differs.
 	Recent = 30 * time.Second
 	// Stall is how late a timer must fire for the device to blame itself.
@@ -47,8 +49,10 @@ const (
 const (
 	// A border tries each hub that it seeks once in Pass. A hub asks all the others at most once in CheckAll.
 	Pass, CheckAll = 16 * time.Second, 12 * time.Second
-	// The other devices of a lost site make one try between them in CrowdLook, and one by TCP too in CrowdDial.
-	// But none waits longer than LongestLook between its tries.
+	// The other devices of a large lost site spend CrowdPass of each Pass on their tries.
+	CrowdPass = Pass / 2
+	// They make one try between them by TCP in CrowdDial. If their NAT has no room for all, they make one by UDP
+	// in CrowdLook, but none waits longer than LongestLook between its tries.
 	CrowdLook, CrowdDial, LongestLook = 750 * time.Millisecond, 8 * time.Second, 25 * time.Second
 	// With no hub at all the uplink is free. A device then makes a try in OfflineLook, and a gateway in GatewayLook.
 	OfflineLook, GatewayLook = time.Second, 300 * time.Millisecond

@@ -16,8 +16,16 @@ const (
 // a lease and every entry within wholeWithin. The traffic is counted for calmFor, two rounds of checks.
 const calmWithin, wholeWithin, calmFor = 10 * time.Second, 20 * time.Second, 20 * time.Second
 
-// maxEntries is the most that a site with no hub may put in its NAT.
-const maxEntries = 300
+// A site with no hub may put fewEntries in its NAT. One of more than fewDevices
+// may add one for each pair of a device and a hub, up to mostEntries in all.
+const fewEntries, mostEntries, fewDevices = 300, 2000, 14
+
+func maxEntries(devices, hubs int) int {
+	if devices <= fewDevices {
+		return fewEntries
+	}
+	return min(fewEntries+devices*hubs, mostEntries)
+}
 
 // A Place is what an uplink's budget depends on.
 type Place struct {

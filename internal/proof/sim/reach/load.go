@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/core/roster"
 	"qmesh/internal/proof/sim/simnet"
 )
@@ -166,8 +167,12 @@ func (w *world) checkBudget(m *meter) {
 func (w *world) checkEntries(m *meter, site *simnet.Site) {
 	entries := site.Entries()
 	w.Costs[Site].Entries = max(w.Costs[Site].Entries, entries)
-	if entries > maxEntries {
-		w.miss(NATEntries, "%s had %d entries in its NAT at %v; the budget is %d", m.name, entries, w.net.Now(), maxEntries)
+	if entries <= fewEntries {
+		return
+	}
+	devices := lists.Filter(w.seats, func(s *Seat) bool { return s.Host.Site() == site })
+	if most := maxEntries(len(devices), len(w.hubs)); entries > most {
+		w.miss(NATEntries, "%s had %d entries in its NAT at %v; the budget is %d", m.name, entries, w.net.Now(), most)
 	}
 }
 

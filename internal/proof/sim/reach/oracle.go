@@ -11,6 +11,9 @@ import (
 // promised is the longest that an order may take by any route of the Offered kind.
 const promised = 30 * time.Second
 
+// promisedPairs is how many pairs of a device and a hub a site may have, and a Scarce route by UDP still be held to that.
+const promisedPairs = 110 * 14
+
 // A Kind says how hard a route is to find. A route is a chain of honest, running devices in
 // which each step crosses a LAN or is opened by one end, and it is as hard as its hardest step.
 // A device is outside if it can reach too few of the advertised vouchers to be sure that
@@ -233,6 +236,9 @@ func (w *world) newDebt(c Case) debt {
 	case Scarce:
 		c.Neighbours, c.Hubs, c.OnlyTCP = w.scarce.Neighbours, w.scarce.Hubs, w.scarce.OnlyTCP
 		d.limit = w.Design.Bound(c)
+		if fits := c.Neighbours*c.Hubs <= promisedPairs; fits && !c.OnlyTCP {
+			d.limit = min(promised, d.limit)
+		}
 	default:
 		d.limit = min(promised, w.Design.Bound(c))
 	}

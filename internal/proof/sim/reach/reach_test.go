@@ -68,7 +68,7 @@ func TestTheMeshRecoversFromAStormAndAStall(t *testing.T) {
 
 func TestLargeSitesAreIdleSoonAfterTheyStart(t *testing.T) {
 	t.Parallel()
-	passes(t, 1, Options{Size: Crowded, Fault: "hubs stall"}, CutOff, Recovery, Leased, Sealed, NoCrash)
+	passes(t, 1, Options{Size: Crowded, Fault: "hubs stall"}, CutOff, Recovery, Leased, Sealed, NATEntries, NoCrash)
 }
 
 // BenchmarkSeed gives the cost of one seed, of the sizes that seeds draw.

@@ -42,6 +42,8 @@ type stack struct {
 	overlay *overlay.Node
 	// overlayAt is when the overlay wants a Tick, and surveyAt when it is next told of its surroundings.
 	overlayAt, surveyAt, surveyed time.Duration
+	// consultAt is when it is next told of the tunnels in use.
+	consultAt time.Duration
 	// around and chosen are the last words of the routes and of the overlay.
 	around overlay.Surroundings
 	chosen directory.Links
@@ -63,7 +65,7 @@ type weakness struct {
 
 func (w weakness) start(s *Seat) Device {
 	d := &stack{Seat: s, weakness: w, surveyed: -time.Hour, claimed: map[wire.Key]overlay.Digest{}}
-	d.syncAt = simnet.Never
+	d.syncAt, d.consultAt = simnet.Never, simnet.Never
 	s.Host.Start(d)
 	s.Host.Unacked = timing.Unacked
 	d.openReplica()
@@ -103,6 +105,9 @@ func (d *stack) Wake() {
 	if d.surveyAt <= now {
 		d.survey()
 	}
+	if d.consultAt <= now {
+		d.consult()
+	}
 	if d.overlayAt <= now {
 		d.overlay.Tick(now)
 	}
@@ -113,6 +118,14 @@ func (d *stack) Wake() {
 	d.tendLinks()
 	d.tendStreams()
 	d.settle()
+}
+
+func (d *stack) consult() {
+	partners := d.routes.At(d.now()).Partners()
+	d.overlay.Consult(d.now(), partners)
+	if d.consultAt = simnet.Never; len(partners) > 0 {
+		d.consultAt = d.now() + time.Second
+	}
 }
 
 func (d *stack) survey() {
@@ -138,7 +151,7 @@ func (d *stack) settle() {
 	for d.serveOverlay(d.overlay.Drain()); d.serveRoutes(d.routes.Flush()); {
 		d.serveOverlay(d.overlay.Drain())
 	}
-	d.Host.WakeAt(min(d.routes.Deadline(), d.overlayAt, d.surveyAt, d.linksAt, d.streamsAt, d.replicaAt, d.syncAt))
+	d.Host.WakeAt(min(d.routes.Deadline(), d.overlayAt, d.surveyAt, d.consultAt, d.linksAt, d.streamsAt, d.replicaAt, d.syncAt))
 }
 
 func (d *stack) serveOverlay(e overlay.Effects) {
@@ -225,9 +238,7 @@ func (d *stack) deliver(p packet.Packet) {
 	case p.Type == packet.Tunnel:
 		d.Carried()
 		d.overlay.Carrying(d.now())
-		if d.overlay.Unheard(d.now()) > 0 {
-			d.overlay.Consult(d.now(), d.routes.Partners())
-		}
+		d.consultAt = min(d.consultAt, d.now()+time.Second)
 		if p.Body[1] == request {
 			d.routes.SendPacket(d.now(), p.From, packet.Packet{Type: packet.Tunnel, Body: tunnelPackets[response]})
 		} else {

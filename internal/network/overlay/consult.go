@@ -1,0 +1,84 @@
+package overlay
+
+import (
+	"slices"
+	"time"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/network/timing"
+)
+
+// An order must cross every tunnel that is in use, whatever either end believes about the hubs. So each end checks the
+// other, in rounds, until they are seen to have barred the same keys, and again once it has barred more. Whoever holds an
+// order thus offers it to every partner, and tunnels cost nothing while there is none. A check that agrees leaves no peer behind.
+
+// leastConsults is how many partners a device may check in a second, however few it has.
+const leastConsults = 8
+
+// consulting is how a device stands to the other ends of its tunnels.
+type consulting struct {
+	// partners is in key order. round holds those whose turn is still to come, and the next may begin at roundAt.
+	partners, round []wire.Key
+	roundAt         time.Duration
+	// agreed holds those that have shown the digest agreedOn.
+	agreed   map[wire.Key]bool
+	agreedOn Digest
+}
+
+// Consult takes the peers with which this device has a tunnel in use, in key order. Call it once a second.
+func (n *Node) Consult(now time.Duration, partners []wire.Key) {
+	n.begin(now)
+	n.partners = partners
+	agreed := n.agreement()
+	if len(n.round) == 0 {
+		n.beginRound(agreed)
+		return // so that the links have a second's start
+	}
+	turns := max(leastConsults, len(partners)/int(timing.Consult/time.Second)+1)
+	for ; turns > 0 && len(n.round) > 0; n.round = n.round[1:] {
+		if key := n.round[0]; !agreed[key] {
+			n.send(key, n.report(Ask, key, 0), Routed)
+			turns--
+		}
+	}
+}
+
+// beginRound starts after this device's own key, so that not all ask the same partner first.
+func (n *Node) beginRound(agreed map[wire.Key]bool) {
+	if n.round = nil; len(n.partners) == 0 || n.now < n.roundAt {
+		return
+	}
+	if !n.inTouch() { // a partner on an earlier release waits to be asked
+		delete(agreed, n.partners[n.cfg.Rand.IntN(len(n.partners))])
+	}
+	if slices.ContainsFunc(n.partners, func(key wire.Key) bool { return !agreed[key] }) {
+		i, _ := slices.BinarySearchFunc(n.partners, n.view.Self, wire.Key.Compare)
+		n.round, n.roundAt = slices.Concat(n.partners[i:], n.partners[:i]), n.now+timing.FirstPass
+	}
+}
+
+// agreement returns the partners that have shown this device's digest.
+func (n *Node) agreement() map[wire.Key]bool {
+	if n.agreedOn != n.digest() {
+		n.agreed, n.agreedOn = map[wire.Key]bool{}, n.digest()
+	}
+	return n.agreed
+}
+
+// consulted takes either half of a check. Even a replay shows what its sender had barred, and no bar is ever lifted.
+func (n *Node) consulted(from wire.Key, m Message) {
+	if !among(n.partners, from) {
+		return
+	}
+	if m.Digest == n.digest() || m.Digest == 0 { // release 1 has none
+		n.agreement()[from] = true
+	}
+	if inRound := m.Kind == Answer && m.Nonce == 0; inRound && m.Digest != n.digest() {
+		n.compare(n.peer(from), m.Digest)
+	}
+}
+
+// byTunnel reports whether a peer is only a partner, and so is asked by the tunnel's route, which may cross relays.
+func (n *Node) byTunnel(p *peer) bool {
+	return p.role != source && !n.isHub[p.key] && among(n.partners, p.key)
+}

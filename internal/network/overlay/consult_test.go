@@ -1,0 +1,138 @@
+package overlay
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/roster"
+	"qmesh/internal/core/view"
+	"qmesh/internal/network/timing"
+)
+
+// keepTunnels has d use tunnels to some others from now on.
+func (d *device) keepTunnels(partners ...*device) {
+	d.do(d.Carrying)
+	d.do(func(now time.Duration) { d.Consult(now, sortedKeys(partners)) })
+	d.w.After(time.Second, func() { d.keepTunnels(partners...) })
+}
+
+// The servers' other partners hear nothing and stay in disagreement, so they take up every turn that they can.
+func TestAnOrderCrossesOneTunnelOfMany(t *testing.T) {
+	w := coOp(t)
+	for _, site := range w.sites[:14] {
+		site[0].off = true
+	}
+	a, b := w.plain(25), w.plain(30)
+	users := slices.Concat(slices.Concat(w.sites[:25]...), slices.Concat(w.sites[31:]...))
+	w.drops = func(from, to *device, _ Send) bool {
+		return from.site != to.site && from != a && from != b || to.site != from.site && to != a && to != b
+	}
+	a.keepTunnels(append(users, b)...)
+	b.keepTunnels(append(slices.Clone(users), a)...)
+	w.pass(time.Minute)
+	for range 3 {
+		w.wantBarred(w.sites[25][1].sign(), timing.Consult+5*time.Second, w.sites[30]...)
+	}
+	fromServer := func(from, to *device, _ Send) bool { return from == a && to.site != a.site && !a.isHub[to.key] }
+	if n, most := w.count(time.Minute, fromServer), len(users)*int(time.Minute/timing.Consult+1); n > most {
+		t.Errorf("a server sent %d datagrams in a minute, want at most %d", n, most)
+	}
+}
+
+func TestAnOrderCrossesATunnelWhileTheOnlyHubWithholdsIt(t *testing.T) {
+	t.Parallel()
+	w := settled(t, 1, 1, 3, 3, 1, 1, 1, 1)
+	w.sites[0][0].lying = true
+	a, b := w.plain(1), w.plain(2)
+	w.drops = func(from, to *device, s Send) bool { return from.site*to.site == 2 && s.Way != Routed } // the tunnel is relayed
+	a.keepTunnels(b)
+	b.keepTunnels(a)
+	w.pass(time.Minute)
+	between := func(from, to *device, _ Send) bool { return from.site*to.site == 2 }
+	if n := w.count(time.Minute, between); n > 0 {
+		t.Errorf("a tunnel whose ends agree cost %d datagrams", n)
+	}
+	w.wantBarred(w.sites[1][0].sign(), 5*time.Second, w.sites[2]...)
+	w.wantBarred(w.sites[2][0].sign(), 5*time.Second, w.sites[1]...)
+}
+
+// Each workstation is on the staff's LAN and on one that has no uplink.
+func TestAnOrderCrossesADeviceThatIsOnTwoLANs(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 70, 3, 3, 3, 3, 3, 3)
+	staff := slices.SortedFunc(slices.Values(w.sites[1][1:]), func(a, b *device) int { return b.key.Compare(a.key) })
+	for _, site := range w.sites[2:] { // which have no gateways
+		w.roster, _ = w.roster.Apply(roster.Change{DropVouchers: []wire.Key{site[0].key}})
+	}
+	station := func(site int) *device { return staff[site-2] }
+	w.drops = func(from, to *device, _ Send) bool {
+		inner, outer := from, to
+		if to.site > from.site {
+			inner, outer = to, from
+		}
+		return inner.site >= 2 && inner.site != outer.site && outer != station(inner.site)
+	}
+	w.startAll(func(d *device) Surroundings {
+		s := w.around(d, firstN(1))
+		if i := slices.Index(staff[:6], d); i >= 0 {
+			s.LANs = [][]wire.Key{s.Nearby, sortedKeys(w.sites[i+2])}
+			s.Nearby = slices.SortedFunc(slices.Values(slices.Concat(s.LANs...)), wire.Key.Compare)
+		} else if d.site >= 2 {
+			s.Nearby = slices.SortedFunc(slices.Values(append(s.Nearby, station(d.site).key)), wire.Key.Compare)
+		}
+		return s
+	})
+	w.wantBarred(w.sites[0][0].sign(), 2*time.Second)
+	w.wantBarred(w.sites[5][1].sign(), 2*time.Second)
+}
+
+func TestASiteThatReachesOnlyALiarLooksForItself(t *testing.T) {
+	t.Parallel()
+	w := settled(t, 6, 1, 1, 1, 1, 1, 1, 8)
+	liar, laptop := w.sites[5][0], w.plain(6)
+	liar.lying = true
+	w.drops = func(from, to *device, _ Send) bool {
+		return (from.site == 6) != (to.site == 6) && !slices.Contains([]*device{from, to}, liar) && !slices.Contains([]*device{from, to}, laptop)
+	}
+	w.wantBarred(w.sites[0][0].sign(), Promise)
+	w.drops = nil
+	w.pass(3 * time.Minute)
+	looks := func(from, to *device, s Send) bool { return s.Message.Kind == Ask && looksFrom(6)(from, to, s) }
+	if n := w.count(time.Minute, looks); n > 0 {
+		t.Errorf("it still sends %d datagrams a minute once the others are back", n)
+	}
+}
+
+// The first three sites were cut off while their gateways lost their seats, and still hold the old log.
+func TestNewVouchersFindTheHubsThatAReseatPassedOver(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 2, 2, 2, 2, 2, 2)
+	old, seated := sortedKeys([]*device{w.sites[0][0], w.sites[1][0], w.sites[2][0]}), sortedKeys([]*device{w.sites[3][0], w.sites[4][0], w.sites[5][0]})
+	before, _ := w.roster.Apply(roster.Change{DropVouchers: seated})
+	after, _ := w.roster.Apply(roster.Change{DropVouchers: old})
+	w.drops = func(from, to *device, _ Send) bool { return (from.site < 3) != (to.site < 3) }
+	for _, d := range w.devices {
+		if s := w.around(d, firstN(6)); d.site < 3 {
+			d.start(before, s)
+		} else {
+			s.FormerHubs = old
+			d.start(after, s)
+		}
+	}
+	w.pass(2 * timing.Linger)
+	w.drops = nil
+	w.pass(timing.IdleCheck + 2*time.Second)
+	if former := w.sites[0][0]; !former.links[seated[0]] {
+		t.Fatal("the halves have not met")
+	}
+	for _, d := range slices.Concat(w.sites[:3]...) {
+		d.v = &view.View{Self: d.key, Roster: after}
+		d.do(func(now time.Duration) { d.Survey(now, w.around(d, firstN(6))) })
+	}
+	w.pass(timing.Linger + time.Minute)
+	if p := w.byKey[seated[0]].byKey[old[0]]; p != nil && p.role != unwanted {
+		t.Error("the visit has not ended")
+	}
+}
