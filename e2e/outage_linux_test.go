@@ -15,7 +15,8 @@ import (
 func TestKernelAnOutageLeavesTheRoutersTableSmall(t *testing.T) {
 	t.Parallel()
 	ns.Need(t, "nft")
-	const hubs, devices, limit = 10, 20, 300
+	const hubs, devices = 10, 20
+	const limit = 300 + devices*hubs // any device may be the one that can reach any hub
 	outage := time.Minute
 	if os.Getenv("QMESH_LONG") != "" {
 		outage = 150 * time.Second

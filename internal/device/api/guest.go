@@ -53,7 +53,7 @@ type Filed struct {
 
 // ServeGuests answers on l until the server that it returns is closed.
 func ServeGuests(l net.Listener, r Reception) *http.Server {
-	server := &http.Server{ReadTimeout: guestPatience, MaxHeaderBytes: maxGuestHeader, Handler: route(map[string]http.HandlerFunc{
+	server := &http.Server{ReadTimeout: guestPatience, MaxHeaderBytes: maxGuestHeader, Handler: route(r, map[string]http.HandlerFunc{
 		"notice": answer(r.Notice),
 		"report": answer(r.Report),
 		"orders": answer(r.ImportOrders),

@@ -42,7 +42,7 @@ type line struct {
 
 // Handler serves s to a Client.
 func Handler(s Service) http.Handler {
-	return route(incidentHandlers(s), map[string]http.HandlerFunc{
+	return route(s, incidentHandlers(s), map[string]http.HandlerFunc{
 		"status":    ask(s.Status),
 		"devices":   ask(s.Devices),
 		"invite":    ask(s.Invite),
@@ -61,10 +61,17 @@ func Handler(s Service) http.Handler {
 	})
 }
 
+// A Pulser is a server that may be stuck although its process runs. Pulse returns unless it is.
+type Pulser interface{ Pulse() }
+
 // route serves each call under its name.
-func route(sets ...map[string]http.HandlerFunc) http.Handler {
+func route(server any, sets ...map[string]http.HandlerFunc) http.Handler {
 	mux := http.NewServeMux()
-	mux.HandleFunc("POST "+version+"alive", func(http.ResponseWriter, *http.Request) {})
+	mux.HandleFunc("POST "+version+"alive", func(http.ResponseWriter, *http.Request) {
+		if p, ok := server.(Pulser); ok {
+			p.Pulse()
+		}
+	})
 	for _, calls := range sets {
 		for name, h := range calls {
 			mux.Handle("POST "+version+name, h)

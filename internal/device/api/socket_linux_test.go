@@ -103,3 +103,24 @@ func TestOnlyTheOwnerCanReachTheSocket(t *testing.T) {
 		}
 	}
 }
+
+// A stuckDevice runs, and finishes nothing.
+type stuckDevice struct {
+	Service
+	released <-chan struct{}
+}
+
+func (d stuckDevice) Pulse() { <-d.released }
+
+func (d stuckDevice) Status(context.Context) (Status, error) { d.Pulse(); return Status{}, nil }
+
+func TestAStuckDaemonEndsACall(t *testing.T) {
+	t.Parallel()
+	c := connect(t, stuckDevice{released: t.Context().Done()})
+	c.patience = 10 * time.Millisecond
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	if _, err := c.Status(ctx); !errors.Is(err, ErrSilent) {
+		t.Errorf("status gave %v", err)
+	}
+}

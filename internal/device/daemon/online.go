@@ -11,6 +11,8 @@ import (
 	"strconv"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"qmesh/internal/base/clock"
 	"qmesh/internal/base/store"
 	"qmesh/internal/base/wire"
@@ -25,6 +27,9 @@ import (
 // addressesFile is where the path layer remembers other devices' addresses.
 const addressesFile = "addresses"
 
+// maxWants is how many hints of a newer group secret may wait for the replica. Each handshake repeats its hint.
+const maxWants = 64
+
 // goOnline opens the port, the tunnels, the links and the local socket.
 func (d *Daemon) goOnline() error {
 	d.bars.Start()
@@ -36,6 +41,7 @@ func (d *Daemon) goOnline() error {
 	}
 	go d.writeLog()
 	go d.trimMemory()
+	go d.watchPulse(pulseEvery, stallAfter)
 	d.serveDirect()
 	if err := d.mesh.Start(); err != nil {
 		return err
@@ -63,12 +69,17 @@ func (d *Daemon) openNetwork() error {
 
 	cfg := d.cfg.Tunnel
 	cfg.Dir = d.cfg.Dir
-	cfg.Key, cfg.Mux, cfg.View, cfg.Clock, cfg.Logger = d.id.TunnelKey(), mux, d.View, d.cfg.Clock, d.cfg.Logger
+	cfg.Key, cfg.Mux, cfg.View, cfg.Clock, cfg.Logger = d.id.TunnelKey(), mux, d.gateView, d.cfg.Clock, d.cfg.Logger
 	if cfg.FormerKeys, err = store.LoadFormerKeys(d.cfg.Dir); err != nil {
 		d.cfg.Logger.Warn("the phones of a replaced gateway get no answer until former-keys is deleted and restored", "cause", err)
 	}
+	var wants errgroup.Group
+	wants.SetLimit(maxWants)
 	cfg.WantSecret = func(peer wire.Key) {
-		go d.step(func(r *replica.Replica, now clock.Time) { r.WantSecret(now, peer) })
+		wants.TryGo(func() error {
+			d.step(func(r *replica.Replica, now clock.Time) { r.WantSecret(now, peer) })
+			return nil
+		})
 	}
 	tun, err := tunnel.Open(cfg)
 	if err != nil {

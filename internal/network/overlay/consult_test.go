@@ -136,3 +136,21 @@ func TestNewVouchersFindTheHubsThatAReseatPassedOver(t *testing.T) {
 		t.Error("the visit has not ended")
 	}
 }
+
+// It has just had the entry that seats the new hub, whose address it lacks.
+func TestADeviceWithNoHubTurnsToAFormerOne(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 1, 1)
+	hub, former, laptop := w.devices[0], w.devices[1], w.devices[2]
+	w.roster, _ = w.roster.Apply(roster.Change{DropVouchers: []wire.Key{former.key, laptop.key}})
+	w.drops = func(from, to *device, _ Send) bool { return from == laptop && to == hub }
+	w.startAll(func(d *device) Surroundings {
+		if d == laptop {
+			return Surroundings{FormerHubs: []wire.Key{former.key}}
+		}
+		return w.around(d, firstN(1))
+	})
+	if !slices.Contains(laptop.told.Sources, former.key) {
+		t.Error("it has nobody to ask for records")
+	}
+}

@@ -1,0 +1,51 @@
+package daemon
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"qmesh/internal/base/clock"
+	"qmesh/internal/core/chain/chaintest"
+)
+
+func TestAStalledDaemonClosesItsGateUntilItRunsAgain(t *testing.T) {
+	t.Parallel()
+	m := &testMesh{TB: t, org: chaintest.New(chaintest.Spec{Seed: 1, Admins: 1, Devices: chaintest.Clinics(1, 2)})}
+	d := m.up("clinic-1-gateway")
+	open := func() bool { return d.View().Settled(d.cfg.Clock.Now()) }
+	m.await("the gate opens", open)
+	release := d.occupy()
+	defer release()
+	go d.watchPulse(time.Millisecond, time.Second)
+	for began := time.Now(); open(); time.Sleep(time.Millisecond) {
+		if time.Since(began) > stallAfter {
+			t.Fatal("the gate is still open")
+		}
+	}
+	release()
+	m.await("the gate opens again", open)
+}
+
+// A skippingClock jumps ahead, as a clock does for a process that was stopped.
+type skippingClock struct {
+	clock.System
+	skipped atomic.Int64
+}
+
+func (c *skippingClock) Now() clock.Time {
+	now := c.System.Now()
+	now.Boot += time.Duration(c.skipped.Load())
+	return now
+}
+
+func TestPacketsWaitForOrdersAfterAShortPause(t *testing.T) {
+	t.Parallel()
+	machine := &skippingClock{}
+	d := &Daemon{cfg: Config{Clock: clock.Watch(machine)}}
+	machine.skipped.Store(int64(7 * time.Second))
+	began := time.Now()
+	if d.gateView(); time.Since(began) < 400*time.Millisecond {
+		t.Errorf("the first packet waited %v", time.Since(began))
+	}
+}
