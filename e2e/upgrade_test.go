@@ -69,11 +69,13 @@ func upgradeRunningMesh(t *testing.T, release builds.Release) {
 	l.Fault(scenario.Restart, thieves...)
 	l.Settle()
 
-	before := l.Status("town1-1").Position
-	id := l.Sign("admin1", "town1-gateway", "set", "format", fmt.Sprint(roster.LatestFormat)) // from format 1 that takes the whole history
-	l.WaitStatus("the switch is proposed", 10*time.Second, func(s api.Status) bool { return s.Waiting == 1 }, "town2-1")
-	l.Sign("admin2", "town2-1", "approve", id)
-	l.WaitStatus("the log is switched", 20*time.Second, func(s api.Status) bool { return s.Position > before }, devices...)
+	if release.Format < roster.LatestFormat {
+		before := l.Status("town1-1").Position
+		id := l.Sign("admin1", "town1-gateway", "set", "format", fmt.Sprint(roster.LatestFormat)) // from format 1 that takes the whole history
+		l.WaitStatus("the switch is proposed", 10*time.Second, func(s api.Status) bool { return s.Waiting == 1 }, "town2-1")
+		l.Sign("admin2", "town2-1", "approve", id)
+		l.WaitStatus("the log is switched", 20*time.Second, func(s api.Status) bool { return s.Position > before }, devices...)
+	}
 	time.Sleep(lease)
 	removed = append(removed, stealOne())
 	l.Remove(removed[len(removed)-1])

@@ -22,7 +22,8 @@ type Release struct {
 var (
 	First    = Release{"044c252", 1}
 	Second   = Release{"56a1ef9", 2}
-	Releases = []Release{First, Second}
+	Third    = Release{"f160537", 3}
+	Releases = []Release{First, Second, Third}
 )
 
 // Root returns the top of the repository.
