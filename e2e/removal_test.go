@@ -114,7 +114,11 @@ func TestReceiptsShowWhoHasBarredAKeyAndWhoMayNot(t *testing.T) {
 		// The liar may or may not sign its own.
 		return !slices.ContainsFunc(r.Missing, func(name string) bool { return !slices.Contains(missing, name) })
 	})
-	if !slices.Equal(r.Unheard, []string{"clinic9"}) || len(r.Missing) < len(missing)-1 || r.LeasesEnd.IsZero() || time.Until(r.LeasesEnd) > 30*time.Second {
+	silent := []string{"clinic7", "clinic8", "clinic9"} // a gateway that has not signed may still serve the thief
+	if !slices.Contains(r.Missing, "clinic7-gateway") {
+		silent = silent[1:]
+	}
+	if !slices.Equal(r.Unheard, silent) || len(r.Missing) < len(missing)-1 || r.LeasesEnd.IsZero() || time.Until(r.LeasesEnd) > 30*time.Second {
 		t.Fatalf("receipts: %+v", r)
 	}
 	if out := l.Try("clinic1-1", "receipts", "clinic2-1").Stdout; !strings.Contains(out, "clinic9") {

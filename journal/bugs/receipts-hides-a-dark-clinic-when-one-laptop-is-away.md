@@ -10,6 +10,6 @@
 
 **Cost.** A site whose gateway is down is listed even if all its other devices have signed.
 
-**Test.** `TestASiteIsSilentUntilADeviceThatStaysThereHasSigned`.
+**Test.** `TestASiteIsSilentUntilADeviceThatStaysThereHasSigned`. An end-to-end test required that a site with a dead gateway is not listed, and now requires that it is.
 
 **Tried and dropped.** Listing a site while any member has not signed. Some laptop is off at almost every clinic, so the dark one would be lost among 140. Those laptops are still listed by name.

@@ -21,6 +21,8 @@ type drawer struct {
 	sigs   map[wire.Key]map[wire.Key]Signed // by barred key, then by device
 	barred []wire.Key                       // oldest first
 	count  int
+	// formatsUntil is when the answers on file about formats go stale, unless somebody is still asking.
+	formatsUntil time.Duration
 
 	// demands is first come, first served, so that devices which are off keep none from being asked.
 	demands  []demand
@@ -45,6 +47,17 @@ func (d *drawer) file(barred wire.Key, s Signed) {
 		delete(d.sigs, d.barred[0])
 		d.barred = d.barred[1:]
 	}
+}
+
+// refreshFormats drops what devices said about formats to an earlier inquiry.
+func (d *drawer) refreshFormats(now time.Duration) {
+	for format := range knownFormats {
+		if now >= d.formatsUntil {
+			d.count -= len(d.sigs[format])
+			clear(d.sigs[format])
+		}
+	}
+	d.formatsUntil = now + interest
 }
 
 func (d *drawer) want(next demand) {
@@ -89,6 +102,9 @@ func (c *Clerk) canvassed(now time.Duration, from wire.Key, q *Canvass) error {
 	since, held := c.heldSince(q.Barred)
 	if !held || !c.isVoucher() {
 		return nil
+	}
+	if KnownFormat(q.Barred) {
+		c.drawer.refreshFormats(now)
 	}
 	batch := Batch{Barred: q.Barred, Held: now - since}
 	for _, device := range q.Devices {

@@ -57,6 +57,9 @@ func (c *Clerk) Inquire(now time.Duration, barred wire.Key) Report {
 	}
 	if now >= q.until {
 		q.retry.Reset()
+		if KnownFormat(barred) { // a bar is for good, but a device may have gone back to an earlier release
+			clear(q.signed)
+		}
 	}
 	q.until = now + interest
 	self := c.self.Public()

@@ -47,7 +47,9 @@ func (m *mesh) facts() Facts {
 	return Facts{Roster: m.Head.Roster, Barred: func(key wire.Key) bool { return key == barred }}
 }
 
-func (m *mesh) inquire(length time.Duration) (r Report) {
+func (m *mesh) inquire(length time.Duration) Report { return m.inquireAbout(m.Key(thief), length) }
+
+func (m *mesh) inquireAbout(key wire.Key, length time.Duration) (r Report) {
 	for end := m.now + length; m.now < end; m.now += tick {
 		arrived := m.flying
 		m.flying = nil
@@ -59,7 +61,7 @@ func (m *mesh) inquire(length time.Duration) (r Report) {
 				m.refused = append(m.refused, err)
 			}
 		}
-		r = m.clerks[m.Key(asker)].Inquire(m.now, m.Key(thief))
+		r = m.clerks[m.Key(asker)].Inquire(m.now, key)
 		for _, c := range m.clerks {
 			if _, err := c.Step(m.now); err != nil {
 				m.t.Fatal(err)
@@ -163,5 +165,22 @@ func TestASiteIsSilentUntilADeviceThatStaysThereHasSigned(t *testing.T) {
 	}
 	if got := m.facts().Tally(signed).Unheard; !slices.Equal(got, []string{"clinic-3", "homes"}) {
 		t.Errorf("the silent sites are %v", got)
+	}
+}
+
+func TestADeviceMustSayAgainThatItReadsAFormat(t *testing.T) {
+	const returned = "clinic-2-device-2"
+	m, format := newMesh(t, chaintest.Clinics(2, 3), "clinic-1-gateway", "clinic-2-gateway", asker, returned), ReadsFormat(3)
+	for _, c := range m.clerks {
+		c.facts.Barred = KnownFormat
+	}
+	ask := func() Report { return m.inquireAbout(format, 5*time.Second) }
+	if r := ask(); !slices.Contains(r.Signed, returned) {
+		t.Fatalf("%+v", r)
+	}
+	delete(m.clerks, m.Key(returned))
+	m.now += time.Minute
+	if r := ask(); slices.Contains(r.Signed, returned) || len(r.Signed) != 3 {
+		t.Errorf("these say that they read it: %v", r.Signed)
 	}
 }
