@@ -34,7 +34,7 @@ func TestWhySaysCanReachOnlyWhenItHasSeenIt(t *testing.T) {
 	t.Parallel()
 	ns.Need(t, "nft")
 	m := ns.NewMesh(t, 1)
-	archive, laptop, spare := m.Join("archive", "clinic"), m.Join("laptop", "clinic"), m.Join("spare", "clinic", "--userspace", "--expose", "tcp/80=127.0.0.1:80")
+	archive, laptop, spare := m.Join("archive", "clinic"), m.Join("laptop", "clinic"), m.Join("spare", "clinic", "--userspace", "--expose", "tcp/80=127.0.0.1:80", "--expose", "tcp/81=127.0.0.1:81")
 	m.Change("phone", "add", "phone", "--via", "gateway")
 	archive.Echo(":104")
 	mustEcho(t, laptop.Host, "tcp", archive.Addr+":104", 100)
@@ -47,6 +47,8 @@ func TestWhySaysCanReachOnlyWhenItHasSeenIt(t *testing.T) {
 	wantWhy(t, laptop, "spare:80", api.ReachClosed, "the service behind that is down")
 	spare.Echo(":80")
 	wantWhy(t, laptop, "spare:80", api.ReachSeen, "")
+	firewall(spare.Host, "input", "tcp dport 81 drop")
+	wantWhy(t, laptop, "spare:81", api.ReachUnknown, "has not answered")
 	wantWhy(t, laptop, "archive:104/udp", api.ReachUnknown, "UDP")
 	wantWhy(t, archive, "laptop archive:104", api.ReachUnknown, "run this on laptop")
 	wantWhy(t, m.Gateway, "laptop archive:104", api.ReachUnknown, "run this on laptop")
@@ -60,7 +62,8 @@ func TestWhySaysCanReachOnlyWhenItHasSeenIt(t *testing.T) {
 	}
 
 	spare.Daemon.Stop(os.Kill)
-	wantWhy(t, m.Gateway, "spare archive:104", api.ReachBlocked, "spare does not answer")
+	wantWhy(t, m.Gateway, "spare archive:104", api.ReachUnknown, "spare does not answer") // the two may be cut off together
+	wantWhy(t, m.Gateway, "spare:80", api.ReachBlocked, "spare does not answer")
 	wantWhy(t, spare, "archive:104", api.ReachBlocked, "not running")
 }
 
@@ -190,4 +193,7 @@ func TestWhyKnowsThatARemovedGatewaysSubnetIsClosed(t *testing.T) {
 	m.Forget(router)
 	m.Change("remove", "router")
 	wantWhy(t, laptop, "192.168.1.9:104", api.ReachBlocked, "its gateway, router, was removed")
+	if _, err := m.Gateway.TryQmesh("edit", "elsewhere", "--join", "clinic", "--yes", "--key", m.Admins[0]); err == nil || !strings.Contains(err.Error(), "is closed since") {
+		t.Errorf("another clinic's gateway may take the subnet over by joining: %v", err)
+	}
 }

@@ -20,10 +20,16 @@ func (p *Pass) Holder(address netip.Addr) wire.Refusal {
 }
 
 // Gone is Holder for ending connections. While the date is not known, one whose access may have run out waits, as in a lapse.
+// So does a phone whose gateway's removal is not in the log yet, since the same entry may give it another.
 func (p *Pass) Gone(address netip.Addr) wire.Refusal {
 	refusal := p.Holder(address)
 	if _, known := p.view.Date(p.now); refusal == ErrExpired && !known {
 		return ""
+	}
+	if refusal == ErrNoGateway {
+		if phone, ok := p.view.Roster.ByAddr(address); ok && viewpoint(p.view.Roster, phone) != phone {
+			return ""
+		}
 	}
 	return refusal
 }

@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"cmp"
 	"fmt"
 	"net/netip"
 	"reflect"
@@ -18,7 +19,53 @@ type Memory struct {
 	Networks []string `json:"networks,omitempty"`
 	// Subnets are its claims, each as the vacancy that it is or would leave.
 	Subnets []roster.Vacancy `json:"subnets,omitempty"`
-	Since   Since            `json:"since,omitzero"`
+	// Used are the subnets that its plain addresses have ever led to, and Moved the phones
+	// that came to it from another clinic's gateway. They tell whose a connection of unknown age can be.
+	Used  []Use        `json:"used,omitempty"`
+	Moved []netip.Addr `json:"moved,omitempty"`
+	Since Since        `json:"since,omitzero"`
+}
+
+// A Use is a clinic's subnet.
+type Use struct {
+	Subnet  netip.Prefix `json:"subnet"`
+	Network string       `json:"network"`
+}
+
+// doubts reports whether a plain address has meant machines of more than one clinic, to this device or to one of its phones.
+func (memory Memory) doubts(plain netip.Addr, user *roster.Member) bool {
+	clinic := ""
+	for _, use := range memory.Used {
+		if use.Subnet.Contains(plain) {
+			if clinic = cmp.Or(clinic, use.Network); clinic != use.Network {
+				return true
+			}
+		}
+	}
+	return slices.Contains(memory.Moved, user.Addr)
+}
+
+// recall adds what plain addresses mean now to what they have meant.
+func (l *Layout) recall(last *Layout) {
+	m, known := &l.Memory, map[Use]bool{}
+	m.Used, m.Moved = slices.Clip(last.Memory.Used), slices.Clip(last.Memory.Moved)
+	for _, use := range m.Used {
+		known[use] = true
+	}
+	for _, route := range l.Routes {
+		if use := (Use{route.Hosts, route.Member.Networks[0]}); !known[use] {
+			m.Used = append(m.Used, use)
+		}
+	}
+	if last.Roster == nil {
+		return
+	}
+	for _, phone := range l.Phones(l.Self) {
+		was, ok := last.Roster.Member(phone.Key)
+		if ok && !slices.Contains(m.Moved, phone.Addr) && viewpoint(last.Roster, was).Networks[0] != viewpoint(l.Roster, phone).Networks[0] {
+			m.Moved = append(m.Moved, phone.Addr)
+		}
+	}
 }
 
 // Since says which device made something of its log, and at what position that last changed.
@@ -34,12 +81,14 @@ func (l *Layout) Since() Since { return Since{l.Self, l.position} }
 // Before reports whether l comes from an older log than what s dates.
 func (l *Layout) Before(s Since) bool { return l.Self == s.Device && l.position < s.Position }
 
-// follow is Layout for a view, whose log may be older than the memory.
-func (memory Memory) follow(v *view.View) *Layout {
-	l := memory.Layout(v.Roster, v.Self)
+// next returns the layout for a view, whose log may be older than the memory.
+func (l *Layout) next(v *view.View) *Layout {
+	last, memory := l, l.Memory
+	l = memory.Layout(v.Roster, v.Self)
+	l.recall(last)
 	l.position, l.Memory.Since = v.Position, memory.Since
 	if l.Before(memory.Since) {
-		l.Memory = memory
+		l.Memory.Networks, l.Memory.Subnets = memory.Networks, memory.Subnets
 	} else if !reflect.DeepEqual(l.Memory, memory) {
 		l.Memory.Since = l.Since()
 	}

@@ -103,7 +103,7 @@ func TestASubnetStaysClaimedWhenItsRuleGoes(t *testing.T) {
 	s.rules("south", "network:north -> 192.168.7.9 any")
 	s.leadsTo("far-gateway")
 	s.rules("south", "any -> any any")
-	s.leadsTo("not-a-member")
+	s.leadsTo("no-rule")
 }
 
 func TestARoutedSubnetOnlyAnswersUnlessARuleNamesItsHost(t *testing.T) {

@@ -1,7 +1,6 @@
 package policy
 
 import (
-	"net/netip"
 	"time"
 
 	"qmesh/internal/base/wire"
@@ -33,8 +32,11 @@ type flow struct {
 	allowed bool
 	// certain is set if the gate saw the TCP SYN, and so knows which end opened it.
 	certain, answered bool
-	reported          bool    // by Ended
 	closed            [2]bool // by the opener, and by the other end
+	// guessed is set while alias may not be the address by which the other end called.
+	guessed bool
+	// ends are set for TCP: the opener, and the other.
+	ends *[2]talker
 }
 
 func (f *flow) touch(h *header, reply bool, now time.Duration) {
@@ -84,19 +86,27 @@ func (p *Pass) track(h *header, from, to End) wire.Refusal {
 		return p.byRule(h, from, to)
 	}
 	if h.role != opening {
-		if f := p.flow(h.reverse(), to, from); f != nil && (f.allowed || f.certain) {
-			return f.carry(h, true, now)
+		if f := p.flow(h.reverse(), to, from); f != nil && (f.allowed || h.proto == TCP) {
+			return p.carry(f, h, true)
 		}
 		if f := p.flow(h.tuple, from, to); f != nil {
-			return f.carry(h, false, now)
+			return p.carry(f, h, false)
 		}
 	}
-	if refusal := p.byRule(h, from, to); refusal != "" {
+	refusal := p.byRule(h, from, to)
+	if h.proto == TCP {
+		refusal = p.admitTCP(h, from, to, refusal)
+	}
+	if refusal != "" {
 		return refusal
 	}
 	f := &flow{
 		layout: p.generation, opener: holder(from), other: holder(to), alias: h.alias,
 		allowed: true, certain: h.role == opening && h.proto == TCP,
+	}
+	if h.proto == TCP {
+		f.ends = &[2]talker{{via: h.via[0]}, {via: h.via[1]}}
+		f.guessed, p.sender = !f.certain && h.outOfSubnet && p.mayAnswer(h, from, to), &f.ends[0]
 	}
 	f.touch(h, false, now)
 	t.insert(h.tuple, f, now)
@@ -105,8 +115,22 @@ func (p *Pass) track(h *header, from, to End) wire.Refusal {
 
 // carry keeps an ended flow on file for as long as its packets come, so that
 // they are not taken for a new flow in the other direction.
-func (f *flow) carry(h *header, reply bool, now time.Duration) wire.Refusal {
-	f.touch(h, reply, now)
+func (p *Pass) carry(f *flow, h *header, reply bool) wire.Refusal {
+	// A segment that calls a routed machine by its other address is of another connection, unless the gate had to guess.
+	if h.proto == TCP && h.intoSubnet && h.alias != f.alias && (f.certain || h.role == resetting) {
+		return ErrEnded
+	}
+	if f.guessed && reply {
+		if f.guessed = false; h.role == resetting && f.allowed {
+			p.repeatable = false
+			f.alias = p.otherName(f, h)
+			return ErrUnrelated
+		}
+	}
+	if f.ends != nil {
+		p.sender = f.end(reply)
+	}
+	f.touch(h, reply, p.now.Boot)
 	if !f.allowed {
 		return ErrEnded
 	}
@@ -131,36 +155,18 @@ func (p *Pass) flow(key tuple, opener, other End) *flow {
 		_, f.allowed = Allows(p.layout.Roster, opener, other, key.service())
 		// What is left of a connection must not follow its address to another gateway.
 		moved := f.opener != holder(opener) || f.other != holder(other)
-		f.allowed = f.allowed && (!f.certain || !moved)
+		if key.proto == TCP && !f.certain && !f.allowed { // either end may have opened it
+			if _, f.allowed = Allows(p.layout.Roster, other, opener, key.reverse().service()); f.allowed && !f.answered {
+				p.gate.table.remove(key)
+				return nil
+			}
+		}
+		f.allowed = f.allowed && (key.proto != TCP || !moved)
 	}
 	return f
 }
 
 func holder(e End) [4]byte { return e.Member.Addr.As4() }
-
-// A Connection is a TCP flow with one end on this device or in its subnets.
-type Connection struct{ Local, Remote netip.AddrPort }
-
-// Ended returns the open connections between members that the rules no longer allow, each once.
-func (p *Pass) Ended() (ended []Connection) {
-	p.gate.mu.Lock()
-	defer p.gate.mu.Unlock()
-	for key, f := range p.gate.table.flows {
-		if !f.certain || !f.answered || f.reported || f.closed == [2]bool{true, true} {
-			continue
-		}
-		opener, near, _, refusal := p.place(key.src)
-		other, far, _, otherRefusal := p.place(key.dst)
-		if refusal != "" || otherRefusal != "" || near != nil && far != nil || p.flow(key, opener, other) == nil || f.allowed {
-			continue
-		}
-		if f.reported = true; near != nil {
-			key = key.reverse()
-		}
-		ended = append(ended, Connection{netip.AddrPortFrom(addr(key.src), key.sport), netip.AddrPortFrom(addr(key.dst), key.dport)})
-	}
-	return ended
-}
 
 func (t *flowTable) insert(key tuple, f *flow, now time.Duration) {
 	t.sweep(now)

@@ -42,12 +42,16 @@ type Pass struct {
 	last        header
 	lastVerdict Verdict
 	repeatable  bool
+	// sender is the end of a TCP connection that they come from, if that is known.
+	sender *talker
 }
 
 // A Verdict says where a packet comes from and where it goes.
 type Verdict struct {
 	// Refusal is empty if the packet may pass.
 	Refusal wire.Refusal
+	// Over is true of a refused TCP segment whose connection cannot go on, so that its sender is to be reset.
+	Over bool
 	// From and To are tunnel neighbours. Nil is this device or one of its subnets.
 	From, To *roster.Member
 	// Source and Target are the prefixes by which From and To hold the packet's addresses.
@@ -65,7 +69,7 @@ func (g *Gate) Begin(v *view.View, now clock.Time) Pass {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.layout.Roster != v.Roster {
-		g.layout = g.layout.Memory.follow(v)
+		g.layout = g.layout.next(v)
 		g.generation++
 	}
 	return Pass{gate: g, view: v, now: now, layout: g.layout, generation: g.generation}
@@ -84,8 +88,11 @@ func (p *Pass) Check(packet []byte, origin Origin) Verdict {
 		return Verdict{Refusal: wire.ErrMalformed}
 	}
 	if !p.repeatable || h != p.last {
-		p.last, p.repeatable = h, h.role != complaint
+		p.last, p.repeatable, p.sender = h, h.role != complaint, nil
 		p.lastVerdict = p.judge(h, packet, origin)
+	}
+	if p.sender != nil && !h.later {
+		p.sender.said(packet[ipHeader:])
 	}
 	return p.lastVerdict
 }
@@ -115,7 +122,9 @@ func (p *Pass) judge(h header, packet []byte, origin Origin) Verdict {
 	if verdict.Refusal == "" {
 		p.untranslate(&h, verdict, from, to)
 		verdict.Refusal = p.filter(&h, packet, from, to)
-		verdict.translation = h.translation()
+		verdict.translation, verdict.Over = h.translation(), verdict.Refusal == ErrEnded && h.proto == TCP
+	} else if h.proto == TCP && !h.later && from.Member != nil && origin(verdict.From, verdict.Source) {
+		verdict.Over = p.stranded(h, verdict)
 	}
 	return verdict
 }

@@ -54,11 +54,18 @@ func FindHost(r *roster.Roster, name string) (Host, bool) {
 	}
 	network = strings.TrimSuffix(network, "."+r.Suffix())
 	for _, m := range r.Routers() {
-		if host, ok := hostBehind(r, m, plain); ok && m.In(network) {
+		if host, ok := hostBehind(r, m, plain); ok && m.In(network) && !namedElsewhere(r, host, network) {
 			return host, true
 		}
 	}
 	return Host{}, false
+}
+
+// namedElsewhere reports whether a name in a network has meant another machine, before this one's gateway joined it.
+func namedElsewhere(r *roster.Roster, host Host, network string) bool {
+	return host.Alias.Network != network && slices.ContainsFunc(r.Aliases(), func(a roster.Alias) bool {
+		return a.Network == network && a.Subnet.Contains(host.Hosts.Addr())
+	})
 }
 
 // HostName returns the name of a routed machine in its gateway's home network.

@@ -161,7 +161,8 @@ func (l *Layout) whyNowhere(addr netip.Addr) wire.Refusal {
 	if slices.ContainsFunc(l.Roster.Pools(), func(p roster.Pool) bool { return p.Resolver().Less(addr) && !p.Last.Less(addr) }) {
 		return wire.ErrBarred // it was given out once
 	}
-	if _, routed := HostAt(l.Roster, addr); routed {
+	claimed := slices.ContainsFunc(l.Claims, func(c Claim) bool { return c.Hosts.Contains(addr) })
+	if _, routed := HostAt(l.Roster, addr); routed || claimed {
 		return ErrNoRule
 	}
 	return ErrNotMember

@@ -3,6 +3,8 @@ package policy
 import (
 	"encoding/binary"
 	"net/netip"
+
+	"qmesh/internal/core/roster"
 )
 
 const (
@@ -56,6 +58,8 @@ type header struct {
 	// machine's plain address, and alias its unique one, if the other end knows it by that.
 	intoSubnet, outOfSubnet bool
 	alias                   [4]byte
+	// via holds the tunnel neighbours of the source and the destination, as in a Verdict.
+	via [2]*roster.Member
 }
 
 // parse reads an IPv4 packet. It refuses options, because source routing would

@@ -1,6 +1,10 @@
 package policy
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+
+	"qmesh/internal/core/roster"
+)
 
 // A gateway translates between its subnets' unique addresses and their plain ones. Its gate judges
 // and files every flow by the plain address, and the packet is rewritten last, as it leaves the gate.
@@ -14,6 +18,7 @@ type translation struct {
 
 // untranslate notes which end of a packet is in a subnet behind this device, and by which address the other end knows it.
 func (p *Pass) untranslate(h *header, verdict Verdict, from, to End) {
+	h.via = [2]*roster.Member{verdict.From, verdict.To}
 	h.intoSubnet, h.outOfSubnet = verdict.To == nil && to.Routed(), verdict.From == nil && from.Routed()
 	switch r := p.layout.Roster; {
 	case h.intoSubnet && addr(h.dst) != to.Hosts.Addr():

@@ -97,3 +97,26 @@ func (d *draft) release(edit MemberEdit) error {
 	}
 	return nil
 }
+
+// CheckReopening refuses a change that would hand a removed gateway's subnet to one that has the same numbers already, as
+// another clinic's has, without saying so. Applying it does, so whoever proposes a change must ask first.
+func (r *Roster) CheckReopening(c Change) error {
+	after, _ := r.Apply(c)
+	for _, m := range after.Routers() {
+		old, ok := r.Member(m.Key)
+		if !ok {
+			old, ok = r.Member(c.Replaces)
+		}
+		if !ok {
+			continue
+		}
+		moved := Member{Routes: old.Routes, Networks: m.Networks}
+		for _, v := range r.Vacancies() {
+			if !v.Released && v.FilledBy(m) && v.FilledBy(&moved) && !v.FilledBy(old) {
+				return fmt.Errorf("%w: %s is closed since %s was removed, and this would lead it to the machines behind %s: "+
+					"if that is meant, first release it with 'qmesh route remove %[3]s %[2]s'", ErrInvalid, v.Subnet, r.Label(v.Gateway), m.Name)
+			}
+		}
+	}
+	return nil
+}

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"qmesh/internal/base/wait"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/policy"
 	"qmesh/internal/device/api"
@@ -15,6 +16,9 @@ import (
 
 // trialPatience allows for a lookup, a handshake and a connection over a satellite link.
 const trialPatience = 5 * time.Second
+
+// servicePatience is how long of that the service behind an exposed port is waited for.
+const servicePatience = 2 * time.Second
 
 // A diagnosis is an explanation in the making.
 type diagnosis struct {
@@ -98,6 +102,7 @@ func (g *diagnosis) investigate(ctx context.Context) {
 		asking.Go(func() { findings[i], answering[i] = g.consult(ctx, key) })
 	}
 	trial, tried := g.try(ctx)
+	unserved := tried && trial == tunnel.Answered && g.unserved(ctx)
 	if tried && trial == tunnel.Answered {
 		cancel()
 	}
@@ -112,6 +117,8 @@ func (g *diagnosis) investigate(ctx context.Context) {
 	}
 	switch last := findings[len(findings)-1]; {
 	case !g.Allowed:
+	case unserved:
+		g.doubt("trial", "%s runs with --userspace and accepted a connection to %s, but the service behind its --expose has not answered", g.why.To, g.why.Service)
 	case tried:
 		g.describeTrial(trial, last != nil && last.Userspace)
 	default:
@@ -119,9 +126,32 @@ func (g *diagnosis) investigate(ctx context.Context) {
 	}
 }
 
+// unserved asks the daemon that has accepted a connection whether it is still waiting for the service behind that port.
+func (g *diagnosis) unserved(ctx context.Context) (waiting bool) {
+	to := g.why.To
+	if g.why.Service.Proto != policy.TCP || to.Routed() || to.Member.Phone() {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, servicePatience)
+	defer cancel()
+	for {
+		found, err := g.tunnel.Inquire(ctx, to.Member.Key, g.flow())
+		if err != nil { // an earlier release may not answer
+			return waiting
+		}
+		if waiting = found.Unserved; !waiting || wait.For(ctx, servicePatience/4) != nil {
+			return waiting
+		}
+	}
+}
+
+func (g *diagnosis) flow() tunnel.Flow {
+	return tunnel.Flow{From: g.why.Source.As4(), To: g.why.Target.As4(), Proto: g.why.Service.Proto, Port: g.why.Service.Port}
+}
+
 // consult returns a daemon's finding, or nil. One of an earlier release answers only a ping.
 func (g *diagnosis) consult(ctx context.Context, key wire.Key) (found *tunnel.Finding, answering bool) {
-	flow := tunnel.Flow{From: g.why.Source.As4(), To: g.why.Target.As4(), Proto: g.why.Service.Proto, Port: g.why.Service.Port}
+	flow := g.flow()
 	if key == g.View().Self {
 		return new(g.tunnel.Inspect(flow)), true
 	}

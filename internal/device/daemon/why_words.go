@@ -14,15 +14,15 @@ func (g *diagnosis) describeWay(key wire.Key, answering bool) {
 	case answering:
 		g.pass("path", "%s answers: %s", name, g.describeRoute(key))
 	case len(g.mesh.Peers()) == 0:
-		// That says nothing of a flow between two others.
-		g.silence(g.why.Crosses(v.Self), "%s does not answer, and nor does any other device; this machine may be offline", name)
+		g.silence("%s does not answer, and nor does any other device; this machine may be offline", name)
 	default:
-		g.silence(true, "%s does not answer by any path; it may be off, or cut off", name)
+		g.silence("%s does not answer by any path; it may be off, or cut off", name)
 	}
 }
 
-func (g *diagnosis) silence(telling bool, format, name string) {
-	if telling {
+// silence says nothing of a flow between two others, which may be cut off together.
+func (g *diagnosis) silence(format, name string) {
+	if g.why.Crosses(g.View().Self) {
 		g.fail("path", format, name)
 	} else {
 		g.doubt("path", format, name)

@@ -38,24 +38,23 @@ func (t *Tunnel) answer(p *peer, v *view.View, n note, now time.Duration) {
 	switch beaten := p.crossed.ours != nil && p.crossed.stamp == n.Stamp && p.crossed.ours.done; {
 	case beaten:
 		return
-	case last.reply == nil || n.Stamp > last.stamp:
-	case n.Stamp == last.stamp:
+	case last.reply != nil && n.Stamp == last.stamp:
 		last.reply.Sent = n.Sent
 		t.post(p, *last.reply)
 		return
-	case last.nonce == [16]byte{} || n.Nonce != last.nonce:
-		// Either a replay or a clock that went back. Only the live peer can echo a nonce.
+	}
+	r, ok := p.identity.Read(n.Packet)
+	if !ok || r.Peer != p.tunnel {
+		t.counts.drop(wire.ErrForged, 1)
+		return
+	}
+	// A stamp that is not new means a replay, or a clock that went back. Only the live peer can echo a nonce.
+	old := last.reply != nil && n.Stamp < last.stamp || !r.Stamp.After(last.inner)
+	if echoed := last.nonce != [16]byte{} && n.Nonce == last.nonce; old && !echoed {
 		if last.nonce == [16]byte{} {
 			rand.Read(last.nonce[:])
 		}
 		t.post(p, note{Kind: challenge, Stamp: n.Stamp, Nonce: last.nonce})
-		return
-	default:
-		last.inner = wg.Stamp{}
-	}
-	r, ok := p.identity.Read(n.Packet)
-	if !ok || r.Peer != p.tunnel || !r.Stamp.After(last.inner) {
-		t.counts.drop(wire.ErrForged, 1)
 		return
 	}
 	t.stopAsking(p)

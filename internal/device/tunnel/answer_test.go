@@ -42,6 +42,23 @@ func TestOnlyANewInitiationByTheMembersOwnKeyIsAnswered(t *testing.T) {
 	})
 }
 
+// After a fast clock is corrected, WireGuard's stamp stays ahead of the note's until the daemon restarts.
+func TestATunnelReturnsAfterAClockIsCorrectedAndTheDaemonRestarts(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w := newWorld(t, "a", "b")
+		a, b := w.up("a"), w.up("b")
+		if !passes(a, b) {
+			t.Fatal("no tunnel")
+		}
+		p := b.peers.find(a.member.Key)
+		b.act(p, func(time.Duration) { p.answered.inner[5]++ })
+		a.Close()
+		if took := stream(w.up("a"), b); took > 5*time.Second {
+			t.Errorf("it took %v", took)
+		}
+	})
+}
+
 func TestASessionEndsOnTimeThoughItsTimerIsLate(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		w := newWorld(t, "a", "b")

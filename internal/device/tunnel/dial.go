@@ -67,12 +67,14 @@ func (t *Tunnel) resolve(host string) (netip.Addr, error) {
 	} else if m, ok := policy.Find(v.Roster, host); ok {
 		target = m.Addr
 	}
-	layout := t.policy.Layout(v)
+	layout, pass := t.policy.Layout(v), t.pass()
 	end, _, ok := layout.Locate(target)
 	switch why := layout.Ambiguity(target); {
 	case why != "":
 		t.counts.drop(policy.ErrAmbiguous, 1)
 		return target, fmt.Errorf("%w: %s", proxy.ErrForbidden, why)
+	case !ok && pass.Holder(target) == policy.ErrNoRule:
+		return target, fmt.Errorf("%w: %w; see 'qmesh why'", proxy.ErrForbidden, policy.ErrNoRule)
 	case !ok || v.IsBarred(end.Member.Key):
 		return target, policy.ErrNotMember
 	case end.Member == self:
@@ -97,24 +99,20 @@ func (t *Tunnel) ListenUDP(port uint16) (net.PacketConn, error) {
 	return t.user.ListenUDP(port)
 }
 
-// dialOutside connects from this machine's own network.
-func dialOutside(proto, address string) proxy.Dialer {
-	return func(ctx context.Context) (net.Conn, error) { return new(net.Dialer).DialContext(ctx, proto, address) }
-}
-
 // relayToSubnet carries a flow that the gate has passed to a host behind this device.
 func (t *Tunnel) relayToSubnet(proto string, target netip.AddrPort, accept func() (net.Conn, error)) {
-	t.relay.Carry(t.ctx, proto, accept, dialOutside(proto, target.String()))
+	t.relay.Carry(t.ctx, proto, accept, proxy.Outside(proto, target.String()))
 }
 
 // openPorts starts what the configuration asks to listen on.
 func (t *Tunnel) openPorts() error {
 	var public []string
+	t.served = map[uint16]*moment{}
 	for _, f := range t.cfg.Forwards {
 		target := net.JoinHostPort(f.Device, fmt.Sprint(f.Port))
 		dial := func(ctx context.Context) (net.Conn, error) { return t.Dial(ctx, f.Proto, target) }
 		err := t.serve(f.Proto, dial,
-			func() (net.Listener, error) { return net.Listen("tcp", f.Local) },
+			func() (net.Listener, error) { return proxy.Listen(f.Local) },
 			func() (net.PacketConn, error) { return net.ListenPacket("udp", f.Local) })
 		if err != nil {
 			return fmt.Errorf("forward to %s: %w", target, err)
@@ -122,7 +120,7 @@ func (t *Tunnel) openPorts() error {
 		public = appendIfPublic(public, "--forward", f.Local)
 	}
 	for _, e := range t.cfg.Exposes {
-		err := t.serve(e.Proto, dialOutside(e.Proto, e.Target),
+		err := t.serve(e.Proto, t.dialService(e),
 			func() (net.Listener, error) { return t.Listen(e.Port) },
 			func() (net.PacketConn, error) { return t.ListenUDP(e.Port) })
 		if err != nil {
@@ -130,7 +128,7 @@ func (t *Tunnel) openPorts() error {
 		}
 	}
 	if t.cfg.Socks5 != "" {
-		l, err := net.Listen("tcp", onLoopback(t.cfg.Socks5))
+		l, err := proxy.Listen(onLoopback(t.cfg.Socks5))
 		if err != nil {
 			return fmt.Errorf("socks5: %w", err)
 		}
@@ -144,6 +142,20 @@ func (t *Tunnel) openPorts() error {
 	}
 	t.warn("ports", public)
 	return nil
+}
+
+func (t *Tunnel) dialService(e Expose) proxy.Dialer {
+	dial, served := proxy.Outside(e.Proto, e.Target), new(moment)
+	if e.Proto == "tcp" {
+		t.served[e.Port] = served
+	}
+	return func(ctx context.Context) (net.Conn, error) {
+		c, err := dial(ctx)
+		if served.set(0); err == nil {
+			served.set(t.uptime() + lately)
+		}
+		return c, err
+	}
 }
 
 func (t *Tunnel) serve(proto string, dial proxy.Dialer, stream func() (net.Listener, error), datagrams func() (net.PacketConn, error)) error {

@@ -36,7 +36,12 @@ func (t *Tunnel) evict() {
 		date, _ := v.Date(t.cfg.Clock.Now())
 		passed = sort.Search(len(ends), func(i int) bool { return date.Before(ends[i].Time()) })
 		same := v.Roster == last.Roster && maps.Equal(v.Barred, last.Barred) && maps.Equal(v.Suspended, last.Suspended)
+		now := t.cfg.Clock.Now()
+		renewed := v.Leased(now) && !last.Leased(now)
 		if last = v; same && passed <= before {
+			if renewed { // phones could not be told during the lapse
+				t.endConnections()
+			}
 			continue
 		}
 		if t.user != nil {
@@ -45,6 +50,7 @@ func (t *Tunnel) evict() {
 		// A packet that passed the gate just before it closed may complete one more connection.
 		if wait.For(t.ctx, tidyAfter) == nil {
 			t.endRemoved()
+			t.endConnections()
 		}
 	}
 }

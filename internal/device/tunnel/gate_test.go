@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain/chaintest"
 	"qmesh/internal/core/policy"
@@ -144,6 +146,20 @@ func TestRemovingAPhoneKeepsItsGatewaysTunnels(t *testing.T) {
 		w.change(roster.Change{Remove: []wire.Key{phone.Key}}, a)
 		if relayed() || !passes(gateway, a) || a.Stats().Handshakes != 1 {
 			t.Errorf("after the removal: %+v", a.Stats())
+		}
+	})
+}
+
+func TestOnlyTheDaemonsOwnDatagramsAreALoop(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		a := newWorld(t, "a").up("a")
+		from := func(source netip.Addr) []byte {
+			packet := datagram(source, source.Next())
+			header.UDP(header.IPv4(packet).Payload()).SetSourcePort(a.port)
+			return packet
+		}
+		if own, routed := a.looped(from(a.member.Addr)), a.looped(from(netip.MustParseAddr("192.168.1.9"))); !own || routed {
+			t.Errorf("the daemon's: %t; a routed machine's: %t", own, routed)
 		}
 	})
 }

@@ -105,7 +105,7 @@ func (t *Tunnel) followHost() {
 
 func (t *Tunnel) saveFence(l *policy.Layout) error {
 	next := savedFence{Version: fenceVersion}
-	if len(l.Memory.Subnets) > 0 {
+	if len(l.Memory.Subnets)+len(l.Memory.Used) > 0 {
 		next.Memory = l.Memory
 	}
 	if t.host != nil {

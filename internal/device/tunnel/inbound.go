@@ -152,6 +152,8 @@ func (t *Tunnel) admit(p *peer, bufs [][]byte, now time.Duration) {
 			t.counts.drop(verdict.Refusal, 1)
 			if verdict.Refusal == policy.ErrLapsed && !p.phone && opensConnection(packet) {
 				t.decline(v, p.key, packet)
+			} else if verdict.Over {
+				t.resetSender(p, packet)
 			}
 			continue
 		}

@@ -18,6 +18,8 @@ import (
 
 const (
 	inquireEvery = 500 * time.Millisecond
+	// lately is as long as a trial may take.
+	lately = 5 * time.Second
 	// A finding must fit in a note.
 	maxObstacles, maxObstacleBytes = 2, 420
 )
@@ -42,6 +44,8 @@ type Finding struct {
 	// Suspected says what may be.
 	Suspected []string `cbor:"6,keyasint,omitempty"`
 	Userspace bool     `cbor:"5,keyasint,omitempty"`
+	// Unserved is true of an exposed port whose service has not lately taken a connection. The port itself accepts them all.
+	Unserved bool `cbor:"7,keyasint,omitempty"`
 }
 
 // Gate returns what judges this device's packets.
@@ -54,6 +58,9 @@ func (t *Tunnel) Inspect(f Flow) Finding {
 	found := Finding{Refusal: pass.Opens(from, to, policy.Service{Proto: f.Proto, Port: f.Port}), Position: v.Position, Userspace: t.cfg.Userspace}
 	if found.Refusal == policy.ErrNoRule && f.Proto == 0 {
 		found.Refusal = ""
+	}
+	if served := t.served[f.Port]; served != nil && f.Proto == policy.TCP && to == t.self() {
+		found.Unserved = t.uptime() >= served.get()
 	}
 	for _, address := range []netip.Addr{from, to} {
 		if m, ok := v.Roster.ByAddr(address); ok && m.Via == v.Self {

@@ -28,12 +28,13 @@ func payload(packet []byte, proto uint8, least int) ([]byte, bool) {
 	return h.Payload(), true
 }
 
-func udpFrom(packet []byte, port uint16) bool {
+// looped reports whether a packet that has passed the gate comes from the daemon's own socket.
+func (t *Tunnel) looped(packet []byte) bool {
 	if packet[9] != policy.UDP {
 		return false
 	}
 	body, ok := payload(packet, policy.UDP, header.UDPMinimumSize)
-	return ok && header.UDP(body).SourcePort() == port
+	return ok && header.UDP(body).SourcePort() == t.port && ip(header.IPv4(packet).SourceAddress()) == t.self()
 }
 
 // newPacket returns an IPv4 packet behind headroom, and its payload to fill in.
@@ -74,6 +75,10 @@ func (t *Tunnel) rejection(v *view.View, packet []byte, refusal wire.Refusal) []
 	switch refusal {
 	case wire.ErrMalformed, policy.ErrSpoofed, policy.ErrUnrelated, ErrLoop:
 		return nil
+	case policy.ErrNoGateway:
+		if pass := t.pass(); pass.Gone(ip(header.IPv4(packet).DestinationAddress())) == "" { // it may be replaced in a moment
+			return prohibition(v, packet)
+		}
 	case policy.ErrLapsed:
 		if !v.Settled(t.cfg.Clock.Now()) { // the lease may be a moment away, and the sender tries again
 			return nil
@@ -137,20 +142,6 @@ func reset(packet []byte, refusal wire.Refusal) []byte {
 	buf, reply, sum := newReply(packet, header.TCPMinimumSize)
 	sealTCP(reply, sum, fields)
 	return buf
-}
-
-// endConnections makes this end of each connection that the rules now forbid
-// speak, and so draw a reset. Otherwise a program that is waiting to read would
-// hang. Any stack answers a segment that is out of sequence.
-func (t *Tunnel) endConnections() {
-	pass := t.pass()
-	for _, c := range pass.Ended() {
-		src, dst := tcpip.AddrFrom4(c.Remote.Addr().As4()), tcpip.AddrFrom4(c.Local.Addr().As4())
-		buf, segment := newPacket(src, dst, policy.TCP, header.TCPMinimumSize)
-		sealTCP(segment, header.PseudoHeaderChecksum(header.TCPProtocolNumber, src, dst, header.TCPMinimumSize),
-			header.TCPFields{SrcPort: c.Remote.Port(), DstPort: c.Local.Port(), Flags: header.TCPFlagAck})
-		t.deliver(buf)
-	}
 }
 
 func sealTCP(segment header.TCP, sum uint16, fields header.TCPFields) {

@@ -96,8 +96,13 @@ func (d *departure) judge(bufs [][]byte, parcels []parcel) {
 			continue
 		}
 		verdict := pass.Check(packet, origin)
-		if verdict.Refusal == "" && !t.cfg.Userspace && udpFrom(packet, t.port) {
+		if verdict.Refusal == "" && !t.cfg.Userspace && t.looped(packet) {
 			verdict.Refusal = ErrLoop
+		}
+		if verdict.Over && parcels == nil {
+			t.counts.drop(verdict.Refusal, 1)
+			t.resetSender(nil, packet)
+			continue
 		}
 		if verdict.Refusal != "" || verdict.To == nil {
 			t.refuseLocal(v, packet, verdict.Refusal)

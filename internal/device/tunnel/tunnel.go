@@ -121,7 +121,9 @@ type Tunnel struct {
 	inquiries  *inquiries
 	accepted   arrivals
 	relay      proxy.Relay
-	resolver   resolver
+	// served says, for each exposed TCP port, until when its service counts as having answered lately.
+	served   map[uint16]*moment
+	resolver resolver
 	// shrunk is signalled when a device may have been removed.
 	shrunk chan struct{}
 

@@ -40,7 +40,10 @@ id. A device keeps its address. Networks that are new are created.`,
 		for _, edit.Key = range keys {
 			c.Edit = append(c.Edit, edit)
 		}
-		return c, err
+		if err != nil {
+			return c, err
+		}
+		return c, r.CheckReopening(c)
 	})
 	cmd.Flags().StringSliceVar(&edit.Join, "join", nil, "put them in a `NET`work; repeatable")
 	cmd.Flags().StringSliceVar(&edit.Leave, "leave", nil, "take them out of a `NET`work; repeatable")

@@ -20,7 +20,7 @@ const usualPriority = 30
 
 // wantedRules takes up three priorities, around middle. A packet that jumps to the last is routed as if qmesh were absent.
 //
-//	from ADDRESS lookup inside
+//	from ADDRESS lookup fence, and then inside
 //	what the filter or the transport has marked, and DNS to the machine's resolvers: goto last
 //	from ADDRESS or a served subnet: goto middle
 //	DHCP, and the neighbours' flows: goto last
@@ -35,6 +35,8 @@ func wantedRules(plan Plan, daemon bool, middle int) []netlink.Rule {
 	first, last := max(middle-1, 0), middle+1
 	l := &ruleList{priority: first}
 	if !plan.Off {
+		// The kernel notes a path's MTU on the route that it finds from ADDRESS, and a socket with no address must find the same one.
+		l.add(func(r *netlink.Rule) { r.Src, r.Table = ipNet(single(plan.Address)), fenceTable })
 		l.add(func(r *netlink.Rule) { r.Src, r.Table = ipNet(single(plan.Address)), insideTable })
 	}
 	l.add(func(r *netlink.Rule) { r.Mark, r.Mask, r.Goto = packet.SocketMark, new(uint32(math.MaxUint32)), last })

@@ -12,6 +12,8 @@ import (
 	"strconv"
 	"strings"
 
+	"go4.org/netipx"
+
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/policy"
@@ -92,7 +94,9 @@ func Peer(r *roster.Roster, m *roster.Member, endpoint string) (string, error) {
 	layout := policy.NewLayout(r, m.Key)
 	var allowed []string
 	for _, p := range slices.Concat(layout.Ranges, layout.Subnets()) {
-		allowed = append(allowed, p.String())
+		for _, part := range without(p, endpoint) {
+			allowed = append(allowed, part.String())
+		}
 	}
 	return fmt.Sprintf(`[Peer]
 PublicKey = %s
@@ -100,4 +104,15 @@ Endpoint = %s
 AllowedIPs = %s
 PersistentKeepalive = 25
 `, base64.StdEncoding.EncodeToString(gateway.Tunnel[:]), endpoint, strings.Join(allowed, ", ")), nil
+}
+
+// without leaves the endpoint's address out of a prefix, or wg-quick would route the tunnel into itself.
+func without(p netip.Prefix, endpoint string) []netip.Prefix {
+	var b netipx.IPSetBuilder
+	b.AddPrefix(p)
+	if a, err := netip.ParseAddrPort(endpoint); err == nil {
+		b.Remove(a.Addr())
+	}
+	rest, _ := b.IPSet() // both are valid
+	return rest.Prefixes()
 }

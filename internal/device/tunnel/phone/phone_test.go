@@ -1,10 +1,12 @@
 package phone
 
 import (
+	"net/netip"
 	"strings"
 	"testing"
 
 	"qmesh/internal/core/chain/chaintest"
+	"qmesh/internal/core/roster"
 )
 
 func TestConfig(t *testing.T) {
@@ -29,5 +31,17 @@ func TestConfig(t *testing.T) {
 		if _, err := Config(r, chaintest.TunnelKey(1, name), "192.0.2.7:1"); err == nil {
 			t.Errorf("%s got a phone's configuration", name)
 		}
+	}
+}
+
+func TestTheEndpointStaysOutOfTheTunnel(t *testing.T) {
+	clinic := []string{"clinic"}
+	org := chaintest.New(chaintest.Spec{Seed: 1, Admins: 1, Cheap: true, Devices: []chaintest.Device{
+		{Name: "gateway", Networks: clinic, Voucher: true}, {Name: "phone", Networks: clinic, Via: "gateway"},
+	}})
+	org.Append(org.Change(roster.Change{Edit: []roster.MemberEdit{{Key: org.Key("gateway"), AddRoutes: []netip.Prefix{netip.MustParsePrefix("192.168.1.0/30")}}}}))
+	text, err := Config(org.Head.Roster, chaintest.TunnelKey(1, "phone"), "192.168.1.2:41820")
+	if err != nil || !strings.Contains(text, "/12, 192.168.1.0/31, 192.168.1.3/32\n") {
+		t.Errorf("%v\n%s", err, text)
 	}
 }

@@ -35,6 +35,7 @@ func Socks5(ctx context.Context, l net.Listener, dial func(ctx context.Context, 
 		_ = near.SetReadDeadline(time.Now().Add(greetingTimeout)) // Read meets the same failure
 		address, err := readRequest(near)
 		if err != nil {
+			finish(near)
 			return
 		}
 		_ = near.SetReadDeadline(time.Time{})
@@ -42,6 +43,7 @@ func Socks5(ctx context.Context, l net.Listener, dial func(ctx context.Context, 
 		if err != nil {
 			log.Warn("cannot carry a SOCKS connection", "error", err)
 			reply(near, replyFor(err))
+			finish(near)
 			return
 		}
 		reply(near, replyOK)

@@ -8,6 +8,8 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -88,9 +90,9 @@ func AcceptAll(ctx context.Context, l net.Listener, handle func(net.Conn)) {
 // splice copies both ways. It passes on a clean end as a half-close, and a
 // failure as a reset, so that a transfer cut short never looks complete.
 func splice(ctx context.Context, a, b net.Conn) {
-	defer a.Close()
-	defer b.Close()
+	var failed atomic.Bool
 	fail := func() {
+		failed.Store(true)
 		abort(a)
 		abort(b)
 	}
@@ -101,21 +103,44 @@ func splice(ctx context.Context, a, b net.Conn) {
 		}
 	}
 	var copying sync.WaitGroup
-	for _, way := range [][2]net.Conn{{a, b}, {b, a}} {
+	near, far := &side{Conn: a}, &side{Conn: b}
+	for _, way := range [][2]*side{{near, far}, {far, near}} {
 		copying.Go(func() {
-			if _, err := io.Copy(way[0], way[1]); err != nil {
+			if way[0].copyFrom(way[1]) != nil {
 				fail()
-			} else if half, ok := way[0].(interface{ CloseWrite() error }); ok {
-				_ = half.CloseWrite() // the other direction meets the same failure
 			}
 		})
 	}
-	copying.Wait()
+	if copying.Wait(); !failed.Load() {
+		finish(a)
+		finish(b)
+	}
 }
 
-func abort(c net.Conn) {
-	if tcp, ok := c.(interface{ SetLinger(seconds int) error }); ok {
-		_ = tcp.SetLinger(0) // it fails only if already closed
+// A side is one of two connections that are spliced.
+type side struct {
+	net.Conn
+	// shut is set once nothing more will be written to it.
+	shut atomic.Bool
+}
+
+// streamBuffers are shared, because a connection that waits out its end in gVisor keeps hold of the last that it was given.
+var streamBuffers = sync.Pool{New: func() any { return new([32 << 10]byte) }}
+
+// copyFrom passes on all that another side sends, and then its clean end.
+func (s *side) copyFrom(from *side) error {
+	buf := streamBuffers.Get().(*[32 << 10]byte)
+	defer streamBuffers.Put(buf)
+	if _, err := io.CopyBuffer(s, from, buf[:]); err != nil {
+		return err
 	}
-	c.Close()
+	// The kernel reports a reset once. If a write was told, a read finds only an end. After a clean one the socket is still connected, until both sides have shut.
+	if !connected(from.Conn) && !from.shut.Load() {
+		return syscall.ECONNRESET
+	}
+	s.shut.Store(true)
+	if half, ok := s.Conn.(interface{ CloseWrite() error }); ok {
+		_ = half.CloseWrite() // the other direction meets the same failure
+	}
+	return nil
 }

@@ -44,7 +44,8 @@ func (l *link) WritePackets(packets stack.PacketBufferList) (int, tcpip.Error) {
 	return packets.Len(), nil
 }
 
-// A frame is an IP packet, or a run of TCP segments under one header.
+// A frame is an IP packet, or a run of TCP segments under one header. It has one owner, since
+// even reading a header may change a PacketBuffer. Whoever else needs it takes a clone, which shares only its bytes.
 type frame struct {
 	*stack.PacketBuffer
 	// Of its segments, those from first up to end are to be sent.
@@ -63,13 +64,21 @@ func newFrame(packet *stack.PacketBuffer) frame {
 type outbox struct {
 	mu     sync.Mutex
 	frames []frame
+	// last is set once the stack is closing. The resets that it then sends are never repeated, so none is dropped.
+	last bool
+}
+
+func (o *outbox) empty() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return len(o.frames) == 0
 }
 
 // post takes over a frame, and drops it if too many wait.
 func (s *Stack) post(f frame) {
 	o := &s.outbox
 	o.mu.Lock()
-	if len(o.frames) < queued {
+	if len(o.frames) < queued || o.last {
 		o.frames = append(o.frames, f)
 	} else {
 		f.DecRef()
@@ -136,6 +145,9 @@ func (s *Stack) Read(bufs [][]byte, sizes []int, offset int) (n int, err error) 
 	case <-s.wake:
 		return 0, nil
 	case <-s.closed:
+		if !s.outbox.empty() {
+			return 0, nil
+		}
 		return 0, os.ErrClosed
 	}
 }

@@ -51,6 +51,8 @@ type sentFrame struct {
 	frame
 	from, to seqnum.Value
 	at       time.Time
+	// answer is true of a SYN-ACK.
+	answer bool
 }
 
 func endsOf(ip header.IPv4, tcp header.TCP) (from, to netip.AddrPort) {
@@ -93,7 +95,8 @@ func (r *repeater) sent(f frame) {
 		r.flows[id] = c
 	}
 	if to, now := from.Add(size), time.Now(); c.next.LessThan(to) {
-		c.next, c.unacked = to, append(c.unacked, sentFrame{frame{f.IncRef(), f.first, f.end}, from, to, now})
+		answer := tcp.Flags().Contains(header.TCPFlagSyn | header.TCPFlagAck)
+		c.next, c.unacked = to, append(c.unacked, sentFrame{frame{f.Clone(), f.first, f.end}, from, to, now, answer})
 		if len(c.unacked) == 1 {
 			c.await(now)
 		}
@@ -174,7 +177,7 @@ func (r *repeater) expire(id flowID, c *flow) {
 // answering reports whether all that the flow has sent is the answer to a SYN. That is repeated only when the SYN is,
 // or one packet would draw dozens.
 func (c *flow) answering() bool {
-	return len(c.unacked) == 1 && header.TCP(c.unacked[0].TransportHeader().Slice()).Flags().Contains(header.TCPFlagSyn|header.TCPFlagAck)
+	return len(c.unacked) == 1 && c.unacked[0].answer
 }
 
 // probe takes all that is in flight for lost, and sends the oldest segment again.
@@ -191,7 +194,7 @@ func (r *repeater) repeat(c *flow, segments int) {
 		}
 		first, end := f.segmentAt(c.resent), min(f.end, f.segmentAt(c.acked)+segments)
 		if segments -= end - f.segmentAt(c.acked); first < end {
-			r.send(frame{f.IncRef(), first, end})
+			r.send(frame{f.Clone(), first, end})
 			c.resent = f.to
 			if end < f.end {
 				c.resent = f.from.Add(seqnum.Size(end * int(f.GSOOptions.MSS)))

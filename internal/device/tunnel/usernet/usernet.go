@@ -180,11 +180,14 @@ func (s *Stack) Refresh() {
 	}
 }
 
-// Close aborts every connection.
+// Close aborts every connection. Read returns their resets before it fails.
 func (s *Stack) Close() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	close(s.closed)
+	defer close(s.closed)
+	s.outbox.mu.Lock()
+	s.outbox.last = true
+	s.outbox.mu.Unlock()
 	defer s.repeater.forget(func(netip.Addr) bool { return true })
 	if b := s.built.Load(); b != nil {
 		b.own.Destroy()

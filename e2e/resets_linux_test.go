@@ -1,0 +1,94 @@
+package e2e
+
+import (
+	"errors"
+	"net"
+	"syscall"
+	"testing"
+	"time"
+
+	ns "qmesh/internal/proof/netnstest"
+)
+
+// idlePair opens a connection to a port of a host, and returns its ends once a byte has gone each way.
+func idlePair(t *testing.T, from, to *ns.Host, address string) [2]net.Conn {
+	t.Helper()
+	l, err := ns.Inside(to, func() (net.Listener, error) { return net.Listen("tcp4", ":105") })
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer l.Close()
+	var ends [2]net.Conn
+	ns.Eventually(t, "a connection", func() (err error) {
+		ends[0], err = from.Dial("tcp", address+":105", 10*time.Second)
+		return err
+	})
+	if ends[1], err = l.Accept(); err != nil {
+		t.Fatal(err)
+	}
+	for i, c := range ends {
+		t.Cleanup(func() { c.Close() })
+		_, _ = c.Write([]byte{0})
+		if _, err := ends[1-i].Read(make([]byte, 1)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return ends
+}
+
+// mustBeReset waits less than the 15 s after which a keepalive would draw a reset.
+func mustBeReset(t *testing.T, ends ...net.Conn) {
+	t.Helper()
+	deadline := time.Now().Add(10 * time.Second)
+	for _, c := range ends {
+		_ = c.SetReadDeadline(deadline)
+		if _, err := c.Read(make([]byte, 1)); !errors.Is(err, syscall.ECONNRESET) && !errors.Is(err, syscall.ECONNABORTED) {
+			t.Errorf("%s reads %v", c.LocalAddr(), err)
+		}
+	}
+}
+
+func TestIdleConnectionsThatAreOverEndBehindFirewallsAndGateways(t *testing.T) {
+	t.Parallel()
+	ns.Need(t, "nft")
+	m := ns.NewMesh(t, 1)
+	laptop, thief := m.Join("laptop", "clinic"), m.Join("thief", "clinic")
+	box, _ := routedBox(t, m.Gateway, "box")
+	for _, h := range []*ns.Host{box, laptop.Host, m.Gateway.Host} {
+		firewall(h, "input", "ct state invalid drop")
+	}
+	m.Change("route", "add", "gateway", "192.168.1.0/24")
+	stolen := idlePair(t, thief.Host, box, "192.168.1.9")
+	var forbidden []net.Conn
+	for range 5 {
+		routed, direct := idlePair(t, laptop.Host, box, "192.168.1.9"), idlePair(t, laptop.Host, m.Gateway.Host, m.Gateway.Addr)
+		forbidden = append(forbidden, routed[0], routed[1], direct[0], direct[1])
+	}
+	m.Forget(thief)
+	m.Change("remove", "thief")
+	mustBeReset(t, stolen[1])
+	m.Change("rules", "add", "clinic", "any -> any icmp")
+	mustBeReset(t, forbidden...)
+}
+
+func TestASocketWithNoAddressLearnsASmallMTUBehindAGateway(t *testing.T) {
+	t.Parallel()
+	m := ns.NewMesh(t, 1)
+	laptop := m.Join("laptop", "clinic")
+	box, _ := routedBox(t, m.Gateway, "box")
+	m.Gateway.Shell("ip link set eth1 mtu 1200")
+	box.Echo(":7")
+	m.Change("route", "add", "gateway", "192.168.1.0/24")
+	c, err := ns.Inside(laptop.Host, func() (net.PacketConn, error) { return net.ListenPacket("udp4", ":0") })
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	ns.Eventually(t, "a large datagram", func() error {
+		buf := make([]byte, 1250)
+		_, _ = c.WriteTo(buf, &net.UDPAddr{IP: net.IPv4(192, 168, 1, 9), Port: 7})
+		_ = c.SetReadDeadline(time.Now().Add(time.Second))
+		_, _, err := c.ReadFrom(buf)
+		return err
+	})
+}

@@ -1,0 +1,216 @@
+package policy
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"testing"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/roster"
+)
+
+const box = "192.168.7.9"
+
+// restart leaves the gate only what is saved.
+func (s *site) restart() {
+	var memory Memory
+	saved, err := json.Marshal(s.gate.Layout(&s.view).Memory)
+	if err != nil || json.Unmarshal(saved, &memory) != nil {
+		s.tb.Fatalf("%s: %v", saved, err)
+	}
+	s.gate = memory.Gate()
+}
+
+func (s *site) verdict(through string, packet []byte) Verdict {
+	pass := s.gate.Begin(&s.view, s.now)
+	return pass.Check(packet, func(from *roster.Member, _ netip.Prefix) bool {
+		return from == nil && through == "" || from != nil && from.Name == through
+	})
+}
+
+// connect has the caller expect 1000 next, and the other end 2000.
+func (s *site) connect(caller, callerVia string, port uint16, called, calledVia string) {
+	s.tb.Helper()
+	acking := func(packet []byte, n uint32) []byte {
+		binary.BigEndian.PutUint32(packet[ipHeader+8:], n)
+		return packet
+	}
+	s.want("", callerVia, s.tcp(caller, port, called, 104, flagSYN))
+	s.want("", calledVia, acking(s.tcp(called, 104, caller, port, flagSYN|flagACK), 2000))
+	s.want("", callerVia, acking(s.tcp(caller, port, called, 104, flagACK), 1000))
+}
+
+// resets lists whom Ended would tell, and with what number.
+func (s *site) resets() (told []string) {
+	pass := s.gate.Begin(&s.view, s.now)
+	for _, r := range pass.Ended() {
+		via := "here"
+		if r.Via != nil {
+			via = r.Via.Name
+		}
+		told = append(told, fmt.Sprint(via, " ", r.Expects))
+	}
+	slices.Sort(told)
+	return told
+}
+
+// A laptop holds connections to a plain address through restarts, moves between clinics and changes of rules.
+func TestAConnectionStaysWithItsMachineOrIsReset(t *testing.T) {
+	t.Parallel()
+	const laptop = "laptop0-0"
+	for seed := range uint64(60) {
+		rng, s := rand.New(rand.NewPCG(seed, 0)), clinics(t, 1, 3, 2, 1, laptop)
+		home, port, moved := 0, uint16(1000), false
+		open, allowed := map[uint16]int{}, [2]bool{true, true}
+		for range 25 {
+			switch rng.IntN(6) {
+			case 0, 1:
+				if port++; allowed[home] {
+					s.connect(laptop, "", port, box, fmt.Sprint("gw", home))
+					open[port] = home
+				}
+			case 2:
+				s.restart()
+			case 3:
+				s.edit(roster.MemberEdit{Key: s.key(laptop), Join: []string{fmt.Sprint("c", 1-home)}, Leave: []string{fmt.Sprint("c", home)}})
+				home, moved = 1-home, true
+			case 4:
+				allowed[home] = !allowed[home]
+				s.rules(fmt.Sprint("c", home), map[bool]string{true: "any -> 192.168.7.0/24 tcp/104", false: "any -> any icmp"}[allowed[home]])
+			}
+			for p := uint16(1000); p <= port; p++ {
+				began, ok := open[p]
+				if !ok || rng.IntN(2) == 0 { // it may sit out a change
+					continue
+				}
+				switch v := s.verdict("", s.tcp(laptop, p, box, 104, flagACK)); {
+				case v.Refusal == "" && (v.To.Name != fmt.Sprint("gw", began) || !allowed[began]):
+					t.Fatalf("seed %d: a connection to clinic %d goes to %s", seed, began, v.To.Name)
+				case v.Refusal != "" && !moved && allowed[began]:
+					t.Fatalf("seed %d: an allowed connection is refused as %s", seed, v.Refusal)
+				case v.Refusal != "" && !v.Over:
+					t.Fatalf("seed %d: a connection hangs as %s", seed, v.Refusal)
+				case v.Refusal != "":
+					delete(open, p)
+				}
+			}
+		}
+	}
+}
+
+func TestAMovedPhonesConnectionIsNotTakenUp(t *testing.T) {
+	s := clinics(t, 1, 3, 2, 2, "gw1")
+	s.gate.Layout(&s.view)
+	s.edit(roster.MemberEdit{Key: s.key("laptop0-1"), Via: s.key("gw1"), Join: []string{"c1"}, Leave: []string{"c0"}})
+	s.restart()
+	s.want(ErrEnded, "laptop0-1", s.tcp("laptop0-1", 1, box, 104, flagACK))
+	s.want("", "laptop1-1", s.tcp("laptop1-1", 1, box, 104, flagACK))
+	s.connect("laptop0-1", "laptop0-1", 2, box, "")
+}
+
+func TestARuleLeavesAConnectionWhoseOpenerIsNotKnown(t *testing.T) {
+	s := newSite(t, "archive")
+	s.want("", "", s.tcp("archive", 104, "laptop", 5000, flagACK))
+	s.want("", "laptop", s.tcp("laptop", 5000, "archive", 104, flagACK))
+	s.rules("north", "any -> device:archive tcp/104")
+	s.want("", "", s.tcp("archive", 104, "laptop", 5000, flagACK))
+	s.rules("north", "any -> any icmp")
+	if told := s.resets(); len(told) != 2 {
+		t.Errorf("once it is forbidden both ways, the resets are %q", told)
+	}
+}
+
+func TestAfterARestartAGatewayFindsTheAddressThatWasCalled(t *testing.T) {
+	s := clinics(t, 1, 3, 2, 1, "gw1")
+	s.rules("c1", "any -> 192.168.7.9 any", "192.168.7.9 -> any tcp")
+	const laptop = "laptop1-0"
+	unique := s.unique("192-168-7-9.c1")
+	s.passes("", s.tcp(box, 104, laptop, 1, flagACK), s.tcp(box, 104, laptop, 1, flagACK))
+	for range 2 {
+		if s.check(laptop, s.tcp(laptop, 1, box, 104, flagRST)) == "" {
+			t.Fatal("the answer to a wrong guess reached the machine")
+		}
+	}
+	s.passes("", s.tcp(box, 104, laptop, 1, flagACK), s.tcp(unique, 104, laptop, 1, flagACK))
+	s.want("", laptop, s.tcp(laptop, 1, unique, 104, flagRST))
+}
+
+func TestASecondCallByAnotherAddressLeavesTheFirst(t *testing.T) {
+	s := clinics(t, 1, 3, 2, 1, "gw1")
+	const laptop = "laptop1-0"
+	s.connect(laptop, laptop, 1, box, "")
+	if v := s.verdict(laptop, s.tcp(laptop, 1, s.unique("192-168-7-9.c1"), 104, flagSYN)); !v.Over {
+		t.Errorf("the second call gave %+v", v)
+	}
+	s.passes("", s.tcp(box, 104, laptop, 1, flagACK), s.tcp(box, 104, laptop, 1, flagACK))
+}
+
+func TestEachEndOfAConnectionThatIsOverIsReset(t *testing.T) {
+	forbid := func(s *site) { s.rules("north", "any -> any icmp") }
+	for name, c := range map[string]struct {
+		self, caller, callerVia, called, calledVia string
+		end                                        func(*site)
+		want                                       []string
+	}{
+		"a member's":         {"archive", "laptop", "laptop", "archive", "", forbid, []string{"here 2000", "laptop 1000"}},
+		"a phone's":          {"gateway", "phone", "phone", "archive", "archive", forbid, []string{"archive 2000", "phone 1000"}},
+		"by a plain address": {"laptop", "laptop", "", box, "gateway", forbid, []string{"gateway 2000", "here 1000"}},
+		"in a lapse":         {"laptop", "laptop", "", "archive", "archive", func(s *site) { forbid(s); s.view.LeaseEnd = 0 }, []string{"here 1000"}},
+		"a removed device's": {"gateway", "laptop", "laptop", box, "", func(s *site) { s.bar("laptop") }, []string{"here 2000"}},
+		"not by a lapse":     {"laptop", "laptop", "", "archive", "archive", func(s *site) { s.view.LeaseEnd = 0 }, nil},
+	} {
+		s := newSite(t, c.self)
+		s.connect(c.caller, c.callerVia, 1, c.called, c.calledVia)
+		c.end(s)
+		if told, again := s.resets(), s.resets(); !slices.Equal(told, c.want) || again != nil {
+			t.Errorf("%s: the resets are %q and then %q, want %q", name, told, again, c.want)
+		}
+		called, caller := s.verdict(c.calledVia, s.tcp(c.called, 104, c.caller, 1, flagACK)), s.verdict(c.callerVia, s.tcp(c.caller, 1, c.called, 104, flagACK))
+		if (called.Over || caller.Over) != (c.want != nil) {
+			t.Errorf("%s: later segments give %+v and %+v", name, called, caller)
+		}
+	}
+}
+
+func TestAPhoneIsGoneOnlyOnceTheLogLeavesItWithNoGateway(t *testing.T) {
+	s := newSite(t, "archive")
+	s.edit(roster.MemberEdit{Key: s.key("phone"), Via: s.key("laptop")})
+	phone, _ := s.view.Member(s.key("phone"))
+	gone := func() wire.Refusal {
+		pass := s.gate.Begin(&s.view, s.now)
+		return pass.Gone(phone.Addr)
+	}
+	s.bar("laptop")
+	if s.want(ErrNoGateway, "", s.udp("archive", 1, "phone", 2)); gone() != "" {
+		t.Error("its connections end before the entry can give it another gateway")
+	}
+	if s.change(roster.Change{Remove: []wire.Key{s.key("laptop")}}); gone() == "" {
+		t.Error("its connections outlast the entry")
+	}
+}
+
+func TestJoiningAClinicTakesOverNeitherItsSubnetNorItsNames(t *testing.T) {
+	s := twoClinics(t, 3)
+	gateway := s.key("gateway")
+	s.change(roster.Change{Remove: []wire.Key{gateway}})
+	join := roster.MemberEdit{Key: s.key("far-gateway"), Join: []string{"north"}}
+	reassign := roster.MemberEdit{Key: s.key("spare"), AddRoutes: imaging}
+	check := func(e roster.MemberEdit) error {
+		return s.view.Roster.CheckReopening(roster.Change{Edit: []roster.MemberEdit{e}})
+	}
+	if check(join) == nil || check(reassign) != nil {
+		t.Errorf("joining: %v; reassigning: %v", check(join), check(reassign))
+	}
+	if s.edit(roster.MemberEdit{Key: gateway, DropRoutes: imaging}); check(join) != nil {
+		t.Errorf("once it is released: %v", check(join))
+	}
+	s.edit(join)
+	if host, found := FindHost(s.view.Roster, "192-168-7-9.north"); found {
+		t.Errorf("the name of the north's machine leads to %s", host.Member.Name)
+	}
+	s.unique("192-168-7-9.south")
+}

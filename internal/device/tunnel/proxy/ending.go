@@ -1,0 +1,70 @@
+package proxy
+
+import (
+	"context"
+	"net"
+	"strings"
+	"syscall"
+)
+
+// The kernel closes a dead process's sockets as if their streams were complete. So each
+// socket that carries a stream is born to end in a reset, and only finish lets it end cleanly.
+
+// Listen is net.Listen for Streams and Socks5. Its connections inherit that from it.
+func Listen(address string) (net.Listener, error) {
+	return (&net.ListenConfig{Control: resetOnClose}).Listen(context.Background(), "tcp", address)
+}
+
+// Outside connects from this machine's own network.
+func Outside(proto, address string) Dialer {
+	return func(ctx context.Context) (net.Conn, error) {
+		return (&net.Dialer{Control: resetOnClose}).DialContext(ctx, proto, address)
+	}
+}
+
+func resetOnClose(network, _ string, raw syscall.RawConn) (err error) {
+	if !strings.HasPrefix(network, "tcp") {
+		return nil
+	}
+	if failure := raw.Control(func(fd uintptr) { err = lingerZero(syscall.SetsockoptLinger, fd) }); failure != nil {
+		return failure
+	}
+	return err
+}
+
+// A handle is a socket's number, whose type depends on the system.
+type handle interface{ ~int | ~uintptr }
+
+func lingerZero[H handle](set func(H, int, int, *syscall.Linger) error, fd uintptr) error {
+	return set(H(fd), syscall.SOL_SOCKET, syscall.SO_LINGER, &syscall.Linger{Onoff: 1})
+}
+
+func hasPeer[H handle](name func(H) (syscall.Sockaddr, error), fd uintptr) bool {
+	_, err := name(H(fd))
+	return err == nil
+}
+
+// connected is true of any connection that is not the kernel's.
+func connected(c net.Conn) (ok bool) {
+	socket, kernels := c.(syscall.Conn)
+	if !kernels {
+		return true
+	}
+	if raw, err := socket.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { ok = hasPeer(syscall.Getpeername, fd) }) // a closed one is not connected
+	}
+	return ok
+}
+
+// finish closes c cleanly, after what has been written to it.
+func finish(c net.Conn) { closeAfter(c, -1) }
+
+// abort resets c.
+func abort(c net.Conn) { closeAfter(c, 0) }
+
+func closeAfter(c net.Conn, linger int) {
+	if tcp, ok := c.(interface{ SetLinger(seconds int) error }); ok {
+		_ = tcp.SetLinger(linger) // it fails only if already closed
+	}
+	c.Close()
+}
