@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -114,6 +115,24 @@ func TestAGatewayServesASubnetOfManyLinks(t *testing.T) {
 	awaitGreeter(t, laptop.Host, "192.168.1.9:104", "box")
 }
 
+func TestAWitnessListensOnceItsPortIsFree(t *testing.T) {
+	t.Parallel()
+	m := ns.NewMesh(t, 1)
+	laptop := m.Join("laptop", "clinic")
+	_, clinic := routedBox(t, m.Gateway, "box")
+	m.Gateway.Daemon.Stop(syscall.SIGTERM)
+	other, err := ns.Inside(m.Gateway.Host, func() (net.PacketConn, error) { return net.ListenPacket("udp4", ":41819") })
+	if err != nil {
+		t.Fatal(err)
+	}
+	m.Gateway.Up()
+	m.Change("route", "add", "gateway", "192.168.1.0/24")
+	m.Gateway.Await("the warning", warns("only through the tunnel"))
+	other.Close()
+	laptop.Plug(clinic, "192.168.1.50/24")
+	awaitFenced(laptop, "proofs")
+}
+
 func TestASignInToAFarPageEndsWithItsUplink(t *testing.T) {
 	t.Parallel()
 	ns.Need(t, "nft")
@@ -165,6 +184,54 @@ func TestAnswersDoNotFollowALaptopToAnotherLAN(t *testing.T) {
 	greet(t, laptop.Host, ":104")
 	if awaitGreeter(t, h.printer, "192.168.1.50:104", "laptop"); clear() != 0 {
 		t.Error("the home's printer got what the clinic's box had asked for")
+	}
+}
+
+func TestALaptopThatKeepsItsClinicsResolverAsksItThroughTheMesh(t *testing.T) {
+	t.Parallel()
+	ns.Need(t, "nft")
+	m := ns.NewMesh(t, 1)
+	laptop, hotel := m.Join("laptop", "clinic"), m.NewHost("hotel")
+	box, clinic := routedBox(t, m.Gateway, "box")
+	impostor(t, hotel)
+	greet(t, box, ":53")
+	greet(t, hotel, ":53")
+	laptop.Plug(clinic, "192.168.1.50/24").Shell("echo nameserver 192.168.1.9 >resolv.conf")
+	m.Change("route", "add", "gateway", "192.168.1.0/24")
+	awaitFenced(laptop, "proofs")
+	laptop.Status()
+	laptop.Shell("ip link del eth1; while grep -q proofs state/fence; do sleep 0.05; done; ip route add default via 10.0.0.3")
+	awaitGreeter(t, laptop.Host, "192.168.1.9:53", "box")
+	reboot(laptop)
+	laptop.Qmesh("guard")
+	mustBeRefused(t, laptop.Host, "192.168.1.9:53")
+}
+
+func TestAHomesUDPAnswersStayOutOfTheMesh(t *testing.T) {
+	t.Parallel()
+	ns.Need(t, "nft")
+	m := ns.NewMesh(t, 1)
+	laptop, h := m.Join("laptop", "clinic"), newHome(t, m)
+	box, _ := routedBox(t, m.Gateway, "box")
+	box.Echo(":7")
+	m.Change("route", "add", "gateway", "192.168.1.0/24")
+	h.goHome(laptop)
+	laptop.Await("the clash", warns("has not proved itself"))
+	awaitGreeter(t, laptop.Host, "192.168.1.9:104", "box")
+	container(t, laptop.Host).Echo(":7")
+	laptop.Echo(":7")
+	h.printer.Shell("ip route add 172.17.0.0/16 via 192.168.1.50")
+	astray, answered := counter(box, "prerouting", "udp sport 7"), counter(laptop.Host, "prerouting", "udp sport 7")
+	sendFrom(h.printer, 5000, "192.168.1.50:7")
+	sendFrom(h.printer, 5001, "172.17.0.2:7")
+	ns.Eventually(t, "the container's answer", func() error {
+		if answered() == 0 {
+			return errors.New("none yet")
+		}
+		return nil
+	})
+	if mustEcho(t, laptop.Host, "udp", "192.168.1.9:7", 100); astray() != 0 {
+		t.Errorf("%d answers for the printer reached the clinic's box", astray())
 	}
 }
 

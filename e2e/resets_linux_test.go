@@ -2,6 +2,8 @@ package e2e
 
 import (
 	"errors"
+	"fmt"
+	"io"
 	"net"
 	"syscall"
 	"testing"
@@ -77,6 +79,7 @@ func TestASocketWithNoAddressLearnsASmallMTUBehindAGateway(t *testing.T) {
 	laptop := m.Join("laptop", "clinic")
 	box, _ := routedBox(t, m.Gateway, "box")
 	m.Gateway.Shell("ip link set eth1 mtu 1200")
+	box.Shell("ip link set eth0 mtu 1200")
 	box.Echo(":7")
 	m.Change("route", "add", "gateway", "192.168.1.0/24")
 	c, err := ns.Inside(laptop.Host, func() (net.PacketConn, error) { return net.ListenPacket("udp4", ":0") })
@@ -91,4 +94,80 @@ func TestASocketWithNoAddressLearnsASmallMTUBehindAGateway(t *testing.T) {
 		_, _, err := c.ReadFrom(buf)
 		return err
 	})
+}
+
+func TestAUserspaceGatewayOutlastsAScanAReusedPortAndANewAddress(t *testing.T) {
+	t.Parallel()
+	ns.Need(t, "nft")
+	m := ns.NewMesh(t, 1)
+	gateway, laptop := m.Join("router", "clinic", "--userspace"), m.Join("laptop", "clinic")
+	box, _ := routedBox(t, gateway, "box")
+	box.Echo(":7")
+	firewall(box, "input", "tcp dport > 1000 drop")
+	m.Change("route", "add", "router", "192.168.1.0/24")
+	awaitGreeter(t, laptop.Host, "192.168.1.9:104", "box")
+	awaitGreeter(t, m.Gateway.Host, "192.168.1.9:104", "box")
+	soon := func(what string, try func() error) {
+		t.Helper()
+		var err error
+		for deadline := time.Now().Add(15 * time.Second); time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
+			if err = try(); err == nil {
+				return
+			}
+		}
+		t.Errorf("%s: %v", what, err)
+	}
+	fetch := func(port int) func() error {
+		return func() error {
+			c, err := ns.Inside(laptop.Host, func() (net.Conn, error) {
+				return (&net.Dialer{LocalAddr: &net.TCPAddr{Port: port}, Timeout: 2 * time.Second}).Dial("tcp4", "192.168.1.9:104")
+			})
+			if err == nil {
+				defer c.Close()
+				_, err = io.ReadAll(c) // so the box closes first
+			}
+			return err
+		}
+	}
+	for range 2 {
+		soon("from a port that was just used", fetch(20000))
+	}
+
+	_, _ = ns.Inside(m.Gateway.Host, func() (none int, _ error) {
+		for port := range 1100 {
+			_, _ = net.DialTimeout("tcp4", fmt.Sprint("192.168.1.9:", 2000+port), 2*time.Millisecond)
+		}
+		return none, nil
+	})
+	soon("after another member's scan", fetch(0))
+
+	stream, err := laptop.Dial("udp", "192.168.1.9:7", time.Second)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer stream.Close()
+	echoed := func(text string) func() error {
+		return func() error {
+			_ = stream.SetDeadline(time.Now().Add(time.Second))
+			_, _ = stream.Write([]byte(text))
+			for buf := make([]byte, 10); ; {
+				if n, err := stream.Read(buf); err != nil || string(buf[:n]) == text {
+					return err
+				}
+			}
+		}
+	}
+	soon("a datagram", echoed("before"))
+	gateway.Shell("ip addr flush dev eth1; ip addr add 192.168.1.2/24 dev eth1")
+	soon("a datagram once the gateway has a new address", echoed("after"))
+}
+
+func TestAForwardOnAHostsNameIsWarnedOf(t *testing.T) {
+	t.Parallel()
+	m := ns.NewMesh(t, 1)
+	pc := m.Join("pc", "clinic", "--userspace")
+	pc.Daemon.Stop(syscall.SIGTERM)
+	pc.Shell("mount --bind " + pc.Write("hosts", "10.0.0.2 reception\n") + " /etc/hosts")
+	pc.Up("--userspace", "--forward", "tcp/reception:8080=gateway:104")
+	pc.Await("the warning", warns("--forward listens on 10.0.0.2:8080"))
 }

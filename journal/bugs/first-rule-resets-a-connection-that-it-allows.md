@@ -6,8 +6,12 @@
 
 **Cause.** The flow was filed under the end that spoke first after the restart.
 
-**Fix.** A connection whose opener is not known goes on while the rules would let either end open it. The other end's gate, if it knows, resets both.
+**Fix.** The end with an ephemeral port is taken for the opener. If the ports do not tell, the connection ends once either direction that was allowed
+is forbidden.
 
-**Cost.** If both daemons have restarted, a forbidden connection goes on while its reverse is allowed.
+**Cost.** A connection from a low port to a high one, as in active FTP, is reset after a restart unless the reverse is allowed too.
 
-**Test.** `TestARuleLeavesAConnectionWhoseOpenerIsNotKnown`.
+**Test.** `TestAConnectionFromBeforeARestartIsJudgedAsItBegan`.
+
+**Tried, or left.** The first fix let it go on while either direction was allowed. That would have widened [its
+twin](forbidden-connection-runs-on-after-a-gateway-restart.md), and was never released.

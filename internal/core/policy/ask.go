@@ -23,6 +23,9 @@ func (p *Pass) Holder(address netip.Addr) wire.Refusal {
 // So does a phone whose gateway's removal is not in the log yet, since the same entry may give it another.
 func (p *Pass) Gone(address netip.Addr) wire.Refusal {
 	refusal := p.Holder(address)
+	if self, _ := p.view.Member(p.view.Self); refusal == "" && address != self.Addr { // the others end theirs with a device that is shut out
+		refusal = p.Holder(self.Addr)
+	}
 	if _, known := p.view.Date(p.now); refusal == ErrExpired && !known {
 		return ""
 	}

@@ -49,6 +49,33 @@ func (p *Pass) mayAnswer(h *header, from, to End) bool {
 	return ok
 }
 
+// A beginning says which end a flow's rule must let open it. The opener is the end that it is filed under.
+type beginning uint8
+
+const (
+	byOpener beginning = iota
+	byOther
+	// byEither needs the rules to allow both.
+	byEither
+)
+
+// firstEphemeral is the lowest port that a system picks for a caller: gVisor's. Linux starts at 32768, and others at 49152.
+const firstEphemeral = 16000
+
+// began judges who opened the connection of a segment that belongs to no flow. A caller's port is nearly always ephemeral, and a service's is not.
+func (p *Pass) began(h *header, from, to End) beginning {
+	calls, called := h.sport >= firstEphemeral, h.dport >= firstEphemeral
+	switch {
+	case h.role == opening, calls && !called:
+		return byOpener
+	case called && !calls:
+		return byOther
+	case p.mayAnswer(h, from, to):
+		return byEither
+	}
+	return byOpener
+}
+
 // admitTCP judges a segment that belongs to no flow, given what the rules say of it. One that is no SYN began before this
 // gate knew it, as before a restart. It goes on only if it is sure to reach the machine that it began with.
 func (p *Pass) admitTCP(h *header, from, to End, byRule wire.Refusal) wire.Refusal {
@@ -59,7 +86,11 @@ func (p *Pass) admitTCP(h *header, from, to End, byRule wire.Refusal) wire.Refus
 		}
 		return byRule
 	}
-	if byRule != "" && !p.mayAnswer(h, from, to) || p.doubts(h, h.dst, to, from) || p.doubts(h, h.src, from, to) {
+	forbidden := byRule != ""
+	if p.began(h, from, to) != byOpener {
+		forbidden = !p.mayAnswer(h, from, to)
+	}
+	if forbidden || p.doubts(h, h.dst, to, from) || p.doubts(h, h.src, from, to) {
 		return ErrEnded
 	}
 	return byRule

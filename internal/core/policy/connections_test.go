@@ -112,15 +112,35 @@ func TestAMovedPhonesConnectionIsNotTakenUp(t *testing.T) {
 	s.connect("laptop0-1", "laptop0-1", 2, box, "")
 }
 
-func TestARuleLeavesAConnectionWhoseOpenerIsNotKnown(t *testing.T) {
+// The archive speaks first after a restart, on a connection that the laptop had opened.
+func TestAConnectionFromBeforeARestartIsJudgedAsItBegan(t *testing.T) {
+	const in, out = "any -> device:archive tcp", "device:archive -> any tcp"
+	for _, c := range []struct {
+		port  uint16
+		rules []string
+		want  wire.Refusal
+	}{{50000, []string{in}, ""}, {50000, []string{out}, ErrEnded}, {800, []string{in, out}, ""}, {800, []string{out}, ErrEnded}} {
+		s := newSite(t, "archive")
+		answer := s.tcp("archive", 104, "laptop", c.port, flagACK)
+		s.want("", "", answer)
+		s.want("", "laptop", s.tcp("laptop", c.port, "archive", 104, flagACK))
+		s.rules("north", c.rules...)
+		if told := s.resets(); (len(told) == 2) != (c.want != "") {
+			t.Errorf("from port %d under %q the resets are %q", c.port, c.rules, told)
+		}
+		s.want(c.want, "", answer)
+	}
 	s := newSite(t, "archive")
-	s.want("", "", s.tcp("archive", 104, "laptop", 5000, flagACK))
-	s.want("", "laptop", s.tcp("laptop", 5000, "archive", 104, flagACK))
-	s.rules("north", "any -> device:archive tcp/104")
-	s.want("", "", s.tcp("archive", 104, "laptop", 5000, flagACK))
-	s.rules("north", "any -> any icmp")
-	if told := s.resets(); len(told) != 2 {
-		t.Errorf("once it is forbidden both ways, the resets are %q", told)
+	s.rules("north", out)
+	s.want(ErrEnded, "", s.tcp("archive", 104, "laptop", 50000, flagACK))
+}
+
+func TestADeviceThatIsSuspendedEndsItsOwnConnections(t *testing.T) {
+	s := newSite(t, "laptop")
+	s.view.Suspended = map[wire.Key]struct{}{s.key("laptop"): {}}
+	archive, _ := s.view.Member(s.key("archive"))
+	if pass := s.gate.Begin(&s.view, s.now); pass.Gone(archive.Addr) != ErrQuarantined {
+		t.Error("its end would stay open, and dead")
 	}
 }
 

@@ -33,6 +33,7 @@ type flow struct {
 	// certain is set if the gate saw the TCP SYN, and so knows which end opened it.
 	certain, answered bool
 	closed            [2]bool // by the opener, and by the other end
+	began             beginning
 	// guessed is set while alias may not be the address by which the other end called.
 	guessed bool
 	// ends are set for TCP: the opener, and the other.
@@ -106,7 +107,8 @@ func (p *Pass) track(h *header, from, to End) wire.Refusal {
 	}
 	if h.proto == TCP {
 		f.ends = &[2]talker{{via: h.via[0]}, {via: h.via[1]}}
-		f.guessed, p.sender = !f.certain && h.outOfSubnet && p.mayAnswer(h, from, to), &f.ends[0]
+		f.began, p.sender = p.began(h, from, to), &f.ends[0]
+		f.guessed = h.outOfSubnet && f.began != byOpener
 	}
 	f.touch(h, false, now)
 	t.insert(h.tuple, f, now)
@@ -152,15 +154,13 @@ func (p *Pass) flow(key tuple, opener, other End) *flow {
 	}
 	if f.layout != p.generation {
 		f.layout = p.generation
-		_, f.allowed = Allows(p.layout.Roster, opener, other, key.service())
+		_, forth := Allows(p.layout.Roster, opener, other, key.service())
+		f.allowed = forth || f.began == byOther
+		if f.began != byOpener && f.allowed {
+			_, f.allowed = Allows(p.layout.Roster, other, opener, key.reverse().service())
+		}
 		// What is left of a connection must not follow its address to another gateway.
 		moved := f.opener != holder(opener) || f.other != holder(other)
-		if key.proto == TCP && !f.certain && !f.allowed { // either end may have opened it
-			if _, f.allowed = Allows(p.layout.Roster, other, opener, key.reverse().service()); f.allowed && !f.answered {
-				p.gate.table.remove(key)
-				return nil
-			}
-		}
 		f.allowed = f.allowed && (key.proto != TCP || !moved)
 	}
 	return f

@@ -111,16 +111,16 @@ func (t *Tunnel) openPorts() error {
 	for _, f := range t.cfg.Forwards {
 		target := net.JoinHostPort(f.Device, fmt.Sprint(f.Port))
 		dial := func(ctx context.Context) (net.Conn, error) { return t.Dial(ctx, f.Proto, target) }
-		err := t.serve(f.Proto, dial,
+		local, err := t.serve(f.Proto, dial,
 			func() (net.Listener, error) { return proxy.Listen(f.Local) },
 			func() (net.PacketConn, error) { return net.ListenPacket("udp", f.Local) })
 		if err != nil {
 			return fmt.Errorf("forward to %s: %w", target, err)
 		}
-		public = appendIfPublic(public, "--forward", f.Local)
+		public = appendIfPublic(public, "--forward", local.String())
 	}
 	for _, e := range t.cfg.Exposes {
-		err := t.serve(e.Proto, t.dialService(e),
+		_, err := t.serve(e.Proto, t.dialService(e),
 			func() (net.Listener, error) { return t.Listen(e.Port) },
 			func() (net.PacketConn, error) { return t.ListenUDP(e.Port) })
 		if err != nil {
@@ -158,19 +158,22 @@ func (t *Tunnel) dialService(e Expose) proxy.Dialer {
 	}
 }
 
-func (t *Tunnel) serve(proto string, dial proxy.Dialer, stream func() (net.Listener, error), datagrams func() (net.PacketConn, error)) error {
+// serve returns the address that it listens on.
+func (t *Tunnel) serve(proto string, dial proxy.Dialer, stream func() (net.Listener, error), datagrams func() (net.PacketConn, error)) (net.Addr, error) {
 	if proto == "udp" {
 		c, err := datagrams()
-		if err == nil {
-			t.run(c, func() { proxy.Datagrams(t.ctx, c, dial, t.cfg.Logger) })
+		if err != nil {
+			return nil, err
 		}
-		return err
+		t.run(c, func() { proxy.Datagrams(t.ctx, c, dial, t.cfg.Logger) })
+		return c.LocalAddr(), nil
 	}
 	l, err := stream()
-	if err == nil {
-		t.run(l, func() { proxy.Streams(t.ctx, l, dial, t.cfg.Logger) })
+	if err != nil {
+		return nil, err
 	}
-	return err
+	t.run(l, func() { proxy.Streams(t.ctx, l, dial, t.cfg.Logger) })
+	return l.Addr(), nil
 }
 
 // run serves a port until the tunnel closes.

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"qmesh/internal/base/store"
+	"qmesh/internal/base/wait"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/policy"
 	"qmesh/internal/device/tunnel/onlink"
@@ -29,9 +30,10 @@ const (
 
 // savedFence is the file that says which addresses are the mesh's when the log cannot.
 type savedFence struct {
-	Version int           `json:"version"`
-	Fence   osnet.Fence   `json:"fence,omitzero"`
-	Memory  policy.Memory `json:"memory,omitzero"`
+	Version int                   `json:"version"`
+	Fence   osnet.Fence           `json:"fence,omitzero"`
+	Memory  policy.Memory         `json:"memory,omitzero"`
+	Phones  map[wire.Key]sighting `json:"phones,omitempty"`
 }
 
 func loadFence(dir string) (savedFence, error) {
@@ -104,7 +106,7 @@ func (t *Tunnel) followHost() {
 }
 
 func (t *Tunnel) saveFence(l *policy.Layout) error {
-	next := savedFence{Version: fenceVersion}
+	next := savedFence{Version: fenceVersion, Phones: t.whereabouts.current(l.Roster)}
 	if len(l.Memory.Subnets)+len(l.Memory.Used) > 0 {
 		next.Memory = l.Memory
 	}
@@ -149,12 +151,18 @@ func (j *job) stop() {
 }
 
 func (t *Tunnel) witness(ctx context.Context) {
-	err := onlink.Witness(ctx, t.cfg.View, t.isHome, func(to wire.Key, answer onlink.Answer) {
-		t.cfg.Mux.Send(to, packet.Handshakes, wire.Encode(note{Version: noteVersion, Kind: proof, Nonce: answer}))
-	})
-	if err != nil {
-		t.warn("witness", []string{fmt.Sprintf("members in this device's subnets will reach them only through the tunnel, since it cannot listen on UDP port %d: %v", onlink.Port, err)})
+	defer t.warn("witness", nil)
+	for ctx.Err() == nil {
+		t.warn("witness", nil)
+		if err := onlink.Witness(ctx, t.cfg.View, t.isHome, t.prove); err != nil {
+			t.warn("witness", []string{fmt.Sprintf("members in this device's subnets will reach them only through the tunnel, since it cannot listen on UDP port %d: %v", onlink.Port, err)})
+		}
+		_ = wait.For(ctx, retryHost) // the loop sees its end
 	}
+}
+
+func (t *Tunnel) prove(to wire.Key, answer onlink.Answer) {
+	t.cfg.Mux.Send(to, packet.Handshakes, wire.Encode(note{Version: noteVersion, Kind: proof, Nonce: answer}))
 }
 
 // isHome reports whether the guards, if there are any, take a link for the one that some served hosts are on.

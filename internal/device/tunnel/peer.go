@@ -162,7 +162,9 @@ func (t *Tunnel) ensure(m *roster.Member) *peer {
 		p = &peer{key: m.Key, tunnel: m.Tunnel, phone: m.Phone(), life: mathrand.Uint64(), identity: t.identities[0]}
 		p.used.set(now)
 		p.jar.Init(m.Tunnel)
-		if !p.phone {
+		if p.phone {
+			t.recall(p)
+		} else {
 			p.remote.Store(&packet.Remote{Key: m.Key})
 		}
 		if t.peers.byKey[m.Key] = p; len(t.peers.byKey) == 1 {

@@ -117,6 +117,7 @@ func (t *Tunnel) phoneReplied(b *bare) wire.Refusal {
 		if keys, ok := p.asking.Finish(b.message, [32]byte{}); ok {
 			refusal = ""
 			p.remote.Store(&b.from)
+			t.sight(p, b.from)
 			t.finish(p, keys, 0, now)
 		}
 	})

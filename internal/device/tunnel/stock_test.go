@@ -178,6 +178,25 @@ func TestStockWireGuardRekeysWithNoLoss(t *testing.T) {
 	}
 }
 
+func TestARestartedGatewayFindsAnIdlePhoneThatItHadCalled(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		former := chaintest.TunnelKey(1, "old")
+		s := newStock(t, former)
+		s.up(10 * time.Minute)
+		if !s.down(time.Second) {
+			t.Fatal("the gateway cannot call the phone")
+		}
+		s.gateway.Close()
+		cfg := Config{FormerKeys: []*ecdh.PrivateKey{former}, Dir: t.TempDir()}
+		s.gateway.cfg.Dir = cfg.Dir
+		must(0, s.gateway.saveFence(s.gateway.layout()))
+		s.gateway = s.gateway.w.upWith("gateway", cfg)
+		if s.gateway.phone.Store(s); !s.down(time.Second) {
+			t.Error("it waits for the phone")
+		}
+	})
+}
+
 func TestStockWireGuardRoamsButReplaysDoNot(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		s := newStock(t)

@@ -17,6 +17,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net/netip"
 	"runtime"
 	"sync"
@@ -122,8 +123,9 @@ type Tunnel struct {
 	accepted   arrivals
 	relay      proxy.Relay
 	// served says, for each exposed TCP port, until when its service counts as having answered lately.
-	served   map[uint16]*moment
-	resolver resolver
+	served      map[uint16]*moment
+	resolver    resolver
+	whereabouts whereabouts
 	// shrunk is signalled when a device may have been removed.
 	shrunk chan struct{}
 
@@ -187,6 +189,8 @@ func open(cfg Config, openStack func(*Tunnel) error) (*Tunnel, error) {
 		declines: rate.NewLimiter(100, 100), bare: make(chan *bare, queuedControl), port: cfg.Mux.LocalAddr().Port(),
 	}
 	t.peers.byKey, t.peers.byIndex, t.peers.waiting = map[wire.Key]*peer{}, map[uint32]indexed{}, map[*peer]struct{}{}
+	t.whereabouts.phones = map[wire.Key]sighting{}
+	maps.Copy(t.whereabouts.phones, saved.Phones)
 	if err := openStack(t); err != nil {
 		return nil, err
 	}

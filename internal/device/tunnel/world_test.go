@@ -138,7 +138,10 @@ func (n *node) opened(t *Tunnel, err error) *node {
 }
 
 func (w *world) up(name string, former ...*ecdh.PrivateKey) *node {
-	cfg := Config{FormerKeys: former}
+	return w.upWith(name, Config{FormerKeys: former})
+}
+
+func (w *world) upWith(name string, cfg Config) *node {
 	n := w.prepare(name, &cfg)
 	n.host = &recorder{out: make(chan []byte, 1<<12), wake: make(chan struct{}, 1), closed: make(chan struct{}), got: map[netip.Addr]int{}}
 	return n.opened(open(cfg, func(t *Tunnel) error { t.stack = n.host; return nil }))

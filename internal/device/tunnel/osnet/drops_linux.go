@@ -12,13 +12,17 @@ import (
 )
 
 // The daemon's table keeps the source and destination of what it has lately dropped, in a set for each reason.
-const droppedIn, droppedOut, droppedNames, droppedNAT = "dropped-in", "dropped-out", "dropped-names", "dropped-nat"
+const (
+	droppedIn, droppedOut, droppedNames = "dropped-in", "dropped-out", "dropped-names"
+	droppedNAT, droppedAnswers          = "dropped-nat", "dropped-answers"
+)
 
 var dropReasons = [...]struct{ set, text string }{
 	{droppedIn, "packets that came in the clear with the mesh's addresses"},
 	{droppedOut, "packets that would have left in the clear with the mesh's addresses"},
 	{droppedNames, "DNS queries for mesh names that would have left in the clear"},
 	{droppedNAT, "other machines' packets to which NAT had given this device's mesh address, which only its containers and virtual machines may use"},
+	{droppedAnswers, "UDP answers for a LAN with a routed subnet's numbers, which would have gone to the mesh"},
 }
 
 const maxDropsKept, maxDropsShown = 1024, 4

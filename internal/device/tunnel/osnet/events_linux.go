@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"time"
 
 	"github.com/gaissmai/bart"
 	mdl "github.com/mdlayher/netlink"
@@ -129,10 +130,12 @@ func (h *host) watch(family int, groups uint32, heard func([]mdl.Message)) error
 			if errors.Is(err, unix.ENOBUFS) {
 				err = drain(c)
 			}
-			if err != nil {
+			if h.closed.Load() {
 				return
 			}
-			heard(messages)
+			if heard(messages); err != nil { // whatever was lost, the survey finds
+				time.Sleep(shortestPause)
+			}
 		}
 	}()
 	return nil

@@ -31,6 +31,8 @@ type Fence struct {
 type Learned struct {
 	Proofs []Proof `json:"proofs,omitempty"`
 	Homes  []Home  `json:"homes,omitempty"`
+	// NameServers are the machine's that it has had on a proved link, and has named ever since. They are the clinic's.
+	NameServers []netip.Addr `json:"name_servers,omitempty"`
 }
 
 // A Subnet lies behind a gateway, present or removed.

@@ -20,7 +20,8 @@ func Guard(f Fence) error {
 	k := keeper{host: &host{filter: newFilter(standInRole)}, names: newNames("", nil)}
 	k.takeOver(f)
 	k.look()
-	k.enforce(Situation{Learned: k.keep(Learned{Homes: f.Homes})})
+	f.Proofs = nil
+	k.enforce(Situation{Learned: k.keep(f.Learned)})
 	if err := k.host.close(); len(k.problems) == 0 {
 		return err
 	}
@@ -56,7 +57,8 @@ func KeepGuard(ctx context.Context, fence func() Fence, warn func(warnings []str
 		return k.pause()
 	})
 	if learned.Proofs != nil && !daemonRuns() { // nobody will watch their links
-		k.enforce(Situation{Learned: Learned{Homes: learned.Homes}})
+		learned.Proofs = nil
+		k.enforce(Situation{Learned: learned})
 	}
 	return h.close()
 }

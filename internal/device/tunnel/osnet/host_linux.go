@@ -32,7 +32,8 @@ type host struct {
 	watchers []*mdl.Conn
 	interest atomic.Pointer[interest]
 	// news is set by each announcement that is of interest.
-	news atomic.Bool
+	news   atomic.Bool
+	closed atomic.Bool
 }
 
 // openHost calls changed whenever another program may have changed what the guards depend on.
@@ -56,6 +57,7 @@ func (h *host) generation() int {
 }
 
 func (h *host) close() error {
+	h.closed.Store(true)
 	for _, c := range h.watchers {
 		c.Close()
 	}

@@ -78,7 +78,14 @@ func (k *keeper) look() {
 
 // keep returns what still holds of what was learned.
 func (k *keeper) keep(was Learned) Learned {
-	return Learned{keepProofs(was.Proofs, k.local), keepHomes(was.Homes, k.fence.Served, k.local)}
+	now := Learned{Proofs: keepProofs(was.Proofs, k.local), Homes: keepHomes(was.Homes, k.fence.Served, k.local)}
+	for _, server := range k.local.NameServers {
+		proved := slices.ContainsFunc(now.Proofs, func(p Proof) bool { return p.Hosts.Contains(server) })
+		if proved || slices.Contains(was.NameServers, server) {
+			now.NameServers = append(now.NameServers, server)
+		}
+	}
+	return now
 }
 
 // leave ends the flows that were begun on a link as it no longer is, or under a proof that has ended.

@@ -114,7 +114,7 @@ func NewPlan(f Fence, n Neighbourhood, s Situation) Plan {
 	for _, local := range p.Neighbours {
 		p.judge(local.Network, f, s)
 	}
-	p.keepNameServers(n, fenced, ranges)
+	p.keepNameServers(n, fenced, ranges, s.NameServers)
 	for _, hosts := range f.Served {
 		p.serve(hosts, n, s.Homes)
 	}
@@ -178,13 +178,13 @@ func oncePerLink(networks []Network) []Network {
 }
 
 // keepNameServers opens no more than DNS, since a LAN can name any address as its router or resolver.
-// One that is far away, at an address of the mesh's own ranges, is a member.
-func (p *Plan) keepNameServers(n Neighbourhood, fenced, ranges *netipx.IPSet) {
+// One that is far away is the mesh's if it has an address of the mesh's own ranges, or is known to be a clinic's.
+func (p *Plan) keepNameServers(n Neighbourhood, fenced, ranges *netipx.IPSet, clinics []netip.Addr) {
 	hosts := slices.Concat(n.Routers, n.NameServers)
 	slices.SortFunc(hosts, netip.Addr.Compare)
 	for _, host := range slices.Compact(hosts) {
-		member := ranges.Contains(host) && !n.uses(host)
-		if !fenced.Contains(host) || member || host == p.Resolver {
+		inMesh := (ranges.Contains(host) || slices.Contains(clinics, host)) && !n.uses(host)
+		if !fenced.Contains(host) || inMesh || host == p.Resolver {
 			continue
 		}
 		p.NameServers = append(p.NameServers, Opening{host, policy.UDP, 0, 53}, Opening{host, policy.TCP, 0, 53}, Opening{host, policy.TCP, 0, 853})

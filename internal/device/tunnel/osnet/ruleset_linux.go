@@ -2,6 +2,7 @@ package osnet
 
 import (
 	"slices"
+	"time"
 
 	"github.com/google/nftables"
 	"github.com/google/nftables/binaryutil"
@@ -17,6 +18,9 @@ const (
 	fencedSet, rangesSet, ownSet = "fenced", "ranges", "own"
 	// linksSet pairs each link's name with itself.
 	linksSet = "links"
+	// callersSet holds the address and ports of each datagram that a LAN with fenced numbers has lately sent.
+	callersSet = "callers"
+	callersFor = 30 * time.Second
 
 	leaveChain, comeChain, stayChain = "may-leave", "may-come", "stays-on-link"
 	toServedChain, fromServedChain   = "to-served", "from-served"
@@ -74,6 +78,7 @@ func (r ruleset) chains(family nftables.TableFamily) []*chain {
 		plain(leaveChain, r.mayLeave()...),
 		plain("unwelcome", unwelcome...),
 		plain("stray", stray...),
+		plain("misdirected", r.drop(droppedAnswers, family)...),
 		plain("posing", r.drop(droppedNAT, family)...),
 		plain(toServedChain, r.byOwnLink(to, accept, back)...),
 		plain(fromServedChain, r.byOwnLink(from, back, jump("unwelcome"))...),
@@ -81,7 +86,7 @@ func (r ruleset) chains(family nftables.TableFamily) []*chain {
 		hooked("steer", nftables.ChainHookPrerouting, r.at(late), r.steer()...),
 		hooked("accept-own", nftables.ChainHookInput, r.at(late), r.acceptOwn()...),
 		hooked("take", nftables.ChainHookInput, r.at(early), append(r.pass(from, r.listening()), jump(comeChain), jump("unwelcome"))...),
-		hooked("send", nftables.ChainHookOutput, r.at(late), slices.Concat([]phrase{rule(opensTCP, jump(leaveChain))}, only(opensTCP, refuse))...),
+		hooked("send", nftables.ChainHookOutput, r.at(late), slices.Concat(r.misdirected(), []phrase{rule(opensTCP, jump(leaveChain))}, only(opensTCP, refuse))...),
 		hooked("sort", nftables.ChainHookForward, r.at(late), r.sort()...),
 		hooked("take-on", nftables.ChainHookForward, r.at(late+2), r.takeOn()...),
 		hooked("pass-on", nftables.ChainHookForward, r.at(late+4), slices.Concat(r.passOn(), []phrase{rule(hasMark(othersMark), accept), jump(leaveChain)}, refuse)...),
@@ -250,6 +255,10 @@ func (r ruleset) steer() []phrase {
 	mark, answer := rule(setMark(routeMark), accept), r.answer()
 	rules := r.throughTunnel(from)
 	for _, n := range r.Neighbours {
+		if r.watched() {
+			note := phrase{&expr.Dynset{SrcRegKey: 1, SetName: callersSet, Operation: unix.NFT_DYNSET_OP_UPDATE}}
+			rules = append(rules, rule(from.neighbour(n), original, from.datagram(), note))
+		}
 		if !n.Downstream { // for the kernel's check of the source: see checkSourcesByMark
 			rules = append(rules, rule(from.neighbour(n), to.notHost(n.Own), original, mark))
 		}
@@ -267,6 +276,16 @@ func (r ruleset) steer() []phrase {
 		rules = append(rules, rule(answer, mark))
 	}
 	return rules
+}
+
+// misdirected drops a LAN's answers that routing has taken for new datagrams, and would send to the clinic's machine with that address.
+func (r ruleset) misdirected() []phrase {
+	if !r.watched() || len(r.Neighbours) == 0 {
+		return nil
+	}
+	// A flow that began in the mesh has one of this machine's own addresses there as its destination.
+	answers := rule(to.link(r.tunnel), to.datagram(), lookup(callersSet, false))
+	return []phrase{rule(answers, original, jump("misdirected")), rule(answers, r.answer(), jump("misdirected"))}
 }
 
 // mayCome accepts, or returns to a chain that drops what poses as the mesh. A gateway
@@ -297,7 +316,7 @@ func (r ruleset) acceptOwn() []phrase {
 
 // sort marks what this machine passes on for others. A bridge shows its frames to these chains under br_netfilter.
 func (r ruleset) sort() []phrase {
-	rules := slices.Concat(r.throughTunnel(to), []phrase{rule(from.in(ownSet), to.in(fencedSet), accept)}, queries(jump(stayChain)))
+	rules := slices.Concat(r.misdirected(), r.throughTunnel(to), []phrase{rule(from.in(ownSet), to.in(fencedSet), accept)}, queries(jump(stayChain)))
 	return append(rules, rule(from.in(fencedSet), jump(stayChain)), rule(to.in(fencedSet), jump(stayChain)), rule(to.in(ownSet), jump(stayChain)))
 }
 

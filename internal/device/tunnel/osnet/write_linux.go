@@ -14,6 +14,7 @@ const (
 	// This many rules fit the socket of a container, which cannot enlarge it.
 	smallBatch         = 20
 	elementsPerMessage = 1000
+	maxCallers         = 1 << 16
 	maxLinks           = 1 << 16
 )
 
@@ -77,6 +78,8 @@ func (f *filter) begin(t *nftables.Table, r ruleset) error {
 	}
 	if t.Family == nftables.TableFamilyIPv4 {
 		addCounters(c, t)
+		key := nftables.MustConcatSetType(nftables.TypeIPAddr, nftables.TypeInetService, nftables.TypeInetService)
+		err = cmp.Or(err, c.AddSet(&nftables.Set{Table: t, Name: callersSet, KeyType: key, Dynamic: true, HasTimeout: true, Timeout: callersFor, Size: maxCallers}, nil))
 	}
 	return cmp.Or(err, addDropSets(c, t))
 }

@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"syscall"
 	"time"
 )
 
@@ -54,9 +55,12 @@ func Datagrams(ctx context.Context, c net.PacketConn, dial Dialer, log *slog.Log
 }
 
 // send keeps a flow alive, and like UDP itself drops what it cannot deliver.
+// It ends a flow whose socket has an address that this machine has lost, so that the next datagram makes another.
 func send(c net.Conn, datagram []byte) {
 	_ = c.SetReadDeadline(time.Now().Add(flowIdle))
-	_, _ = c.Write(datagram)
+	if _, err := c.Write(datagram); errors.Is(err, syscall.ENETUNREACH) || errors.Is(err, syscall.EINVAL) || errors.Is(err, syscall.EADDRNOTAVAIL) {
+		c.Close()
+	}
 }
 
 // over tells the end of a socket from an ICMP error, which concerns one datagram.

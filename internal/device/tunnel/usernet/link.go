@@ -190,6 +190,7 @@ func (s *Stack) Write(bufs [][]byte, offset int) (int, error) {
 		offload.Complete(joined.AsSlice())
 	}
 	s.repeater.heard(h)
+	l.makeWay(h)
 	packet := stack.NewPacketBuffer(stack.PacketBufferOptions{Payload: buffer.MakeWithView(joined)})
 	l.link.InjectInbound(ipv4.ProtocolNumber, packet)
 	packet.DecRef()

@@ -115,10 +115,15 @@ func (c *flow) await(now time.Time) {
 	c.timer.Reset(c.patience())
 }
 
+func segmentOf(ip header.IPv4) (_ header.TCP, ok bool) {
+	tcp := header.TCP(ip[min(int(ip.HeaderLength()), len(ip)):])
+	return tcp, ip.TransportProtocol() == header.TCPProtocolNumber && ip.FragmentOffset() == 0 && len(tcp) >= header.TCPMinimumSize
+}
+
 // heard takes note of an IPv4 packet that has arrived.
 func (r *repeater) heard(ip header.IPv4) {
-	tcp := header.TCP(ip[min(int(ip.HeaderLength()), len(ip)):])
-	if ip.TransportProtocol() != header.TCPProtocolNumber || ip.FragmentOffset() != 0 || len(tcp) < header.TCPMinimumSize {
+	tcp, ok := segmentOf(ip)
+	if !ok {
 		return
 	}
 	var id flowID

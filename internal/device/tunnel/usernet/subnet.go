@@ -6,7 +6,9 @@ import (
 	"net/netip"
 	"sync"
 
+	"gvisor.dev/gvisor/pkg/tcpip"
 	"gvisor.dev/gvisor/pkg/tcpip/adapters/gonet"
+	"gvisor.dev/gvisor/pkg/tcpip/header"
 	"gvisor.dev/gvisor/pkg/tcpip/stack"
 	"gvisor.dev/gvisor/pkg/tcpip/transport/tcp"
 	"gvisor.dev/gvisor/pkg/tcpip/transport/udp"
@@ -17,12 +19,16 @@ import (
 // that Relay has been given and has not accepted. Relay bounds those that it has.
 const maxOpening = 1024
 
+// openingShare is one caller's part of those connections, so that a scan of silent ports holds up nobody else.
+const openingShare = maxOpening / 8
+
 // newSubnetLayer returns a stack that ends every flow, whatever its address, and hands it to Relay.
 func (s *Stack) newSubnetLayer() *layer {
 	l := s.newLayer()
 	must(l.SetPromiscuousMode(nic, true))
 	must(l.SetSpoofing(nic, true))
-	l.SetTransportProtocolHandler(tcp.ProtocolNumber, tcp.NewForwarder(l.Stack, 0, maxOpening, func(r *tcp.ForwarderRequest) { s.relayTCP(l, r) }).HandlePacket)
+	dialling := &dials{byCaller: map[tcpip.Address]int{}}
+	l.SetTransportProtocolHandler(tcp.ProtocolNumber, tcp.NewForwarder(l.Stack, 0, maxOpening, func(r *tcp.ForwarderRequest) { s.relayTCP(l, r, dialling) }).HandlePacket)
 	opening := make(chan struct{}, maxOpening)
 	l.SetTransportProtocolHandler(udp.ProtocolNumber, udp.NewForwarder(l.Stack, func(r *udp.ForwarderRequest) {
 		select {
@@ -39,7 +45,13 @@ func target(id stack.TransportEndpointID) netip.AddrPort {
 }
 
 // relayTCP completes the handshake only once the host has answered, so that a closed port looks closed.
-func (s *Stack) relayTCP(l *layer, r *tcp.ForwarderRequest) {
+func (s *Stack) relayTCP(l *layer, r *tcp.ForwarderRequest, dialling *dials) {
+	dialled, ok := dialling.begin(r.ID().RemoteAddress)
+	if !ok {
+		r.Complete(false) // the SYN will come again
+		return
+	}
+	defer dialled()
 	accepted := false
 	s.cfg.Relay("tcp", target(r.ID()), func() (net.Conn, error) {
 		var queue waiter.Queue
@@ -48,6 +60,7 @@ func (s *Stack) relayTCP(l *layer, r *tcp.ForwarderRequest) {
 			return nil, errors.New(err.String())
 		}
 		accepted = true
+		dialled()
 		r.Complete(false)
 		return l.newConn(&queue, endpoint), nil
 	})
@@ -72,4 +85,39 @@ func (s *Stack) relayUDP(r *udp.ForwarderRequest, opened func()) {
 			return c, nil
 		})
 	}()
+}
+
+// makeWay ends the TIME_WAIT of a connection whose ports a SYN wants again. gVisor does that only for a listener, and a Forwarder is none.
+func (l *layer) makeWay(ip header.IPv4) {
+	segment, ok := segmentOf(ip)
+	if !ok || segment.Flags()&(header.TCPFlagSyn|header.TCPFlagAck) != header.TCPFlagSyn {
+		return
+	}
+	id := stack.TransportEndpointID{LocalAddress: ip.DestinationAddress(), LocalPort: segment.DestinationPort(), RemoteAddress: ip.SourceAddress(), RemotePort: segment.SourcePort()}
+	if old, ok := l.FindTransportEndpoint(header.IPv4ProtocolNumber, tcp.ProtocolNumber, id, nic).(*tcp.Endpoint); ok && old.EndpointState() == tcp.StateTimeWait {
+		old.Abort()
+	}
+}
+
+// dials counts the TCP connections being opened for each caller.
+type dials struct {
+	mu       sync.Mutex
+	byCaller map[tcpip.Address]int
+}
+
+// begin refuses a caller that has its share.
+func (d *dials) begin(caller tcpip.Address) (done func(), ok bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.byCaller[caller] >= openingShare {
+		return nil, false
+	}
+	d.byCaller[caller]++
+	return sync.OnceFunc(func() {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		if d.byCaller[caller]--; d.byCaller[caller] == 0 {
+			delete(d.byCaller, caller)
+		}
+	}), true
 }

@@ -1,0 +1,18 @@
+# A clinic's resolver was asked in the clear
+
+**Found by** an independent check (a model) of an earlier release. It had been made a limit.
+
+**How it showed.** A laptop that kept its clinic's resolver showed its queries to a hotel, which could answer them.
+
+**Cause.** DNS to any of the machine's resolvers is open, since a home's modem and a clinic's server look alike in `resolv.conf`.
+
+**Fix.** A resolver that the machine has had on a proved link, and has named ever since, is the clinic's. When it is far away, it is reached by the
+tunnel or not at all.
+
+**Cost.** Such a laptop has no DNS while its tunnel is down.
+
+**Test.** `TestALaptopThatKeepsItsClinicsResolverAsksItThroughTheMesh`.
+
+**Tried, or left.** It stays open for a machine that has never been on the clinic's LAN, where `status` warns, and on a LAN with the same numbers.
+Asking through the tunnel whether a server is there would take a home's DNS to any clinic whose router has the modem's address, and leave it none at
+boot.
