@@ -31,6 +31,8 @@ type remote struct {
 	// misses counts the rounds of packets since it was last heard. The next begins at due.
 	misses int
 	due    time.Time
+	// Until pinned, it hears only from the main port.
+	pinned time.Time
 
 	at     ingress
 	called bool
@@ -143,16 +145,27 @@ func (s *systemSocket) wayOut(data []byte, to netip.AddrPort) wayOut {
 	if s.proxy.standsIn(to.Addr()) {
 		return wayOut{to: to}
 	}
-	host, r := s.host.now(), s.remotes.get(to)
+	host, r, now := s.host.now(), s.remotes.get(to), time.Now()
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	w := wayOut{to: to, remote: r, port: r.port, source: r.sourceFor(to.Addr(), host)}
-	missed := !packet.IsPiece(data) && r.miss(time.Now()) // one piece draws no answer
+	missed := !packet.IsPiece(data) && r.miss(now) // one piece draws no answer
 	w.copied, w.first = missed && !host.isLocal(to.Addr()), r.misses == silentAfter
 	if !w.port.isOpen() {
 		w.port = s.usualPort(to.Addr(), host)
 	}
+	if now.Before(r.pinned) {
+		w.port, w.copied = s.main, false
+	}
 	return w
+}
+
+// pin is for what is about to be sent to a stock app. That would roam to a spare port, and never come back once it is closed.
+func (s *systemSocket) pin(to netip.AddrPort) {
+	r := s.remotes.get(to)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.pinned, r.misses = time.Now().Add(timing.MaxTimeout), 0
 }
 
 func (s *systemSocket) write(packets [][]byte, to netip.AddrPort) error {

@@ -43,6 +43,9 @@ func (m *Mux) SendTunnel(to packet.Remote, packets ...[]byte) {
 		t.phones.Store(to.Addr, true)
 	}
 	if m.mayContact(to.Addr) {
+		if s, ok := m.socket.(*systemSocket); ok {
+			s.pin(to.Addr)
+		}
 		m.writeAll(&entry{Snapshot: route.Snapshot{Hop: route.Hop{Addr: to.Addr}, Limit: largeBuffer}}, nil, packets, &m.counts.tunnel)
 	}
 }
