@@ -47,7 +47,7 @@ func (l *Ledger) unsettled(c roster.Change) bool {
 // whose changes it is not known to hold. The next opener must carry them (A4).
 func (l *Ledger) Stranded() (nodes []*Node) {
 	for _, n := range l.nodes {
-		if n.Saved && !n.live() && slices.ContainsFunc(n.Changes, l.unsettled) {
+		if n.Saved && !n.live() && (slices.ContainsFunc(n.Changes, l.unsettled) || len(l.Revivals(n)) > 0) {
 			nodes = append(nodes, n)
 		}
 	}

@@ -16,14 +16,20 @@ import (
 // same way on every device, and is reported, so that a tool can refuse the
 // proposal before anyone signs. Each problem is a [*Problem].
 func (r *Roster) Apply(changes ...Change) (next *Roster, problems []error) {
+	return r.Continue(r.Authority(), changes...)
+}
+
+// Continue is Apply for the rest of an entry, whose earlier changes have made r.
+// A change of admins is measured from judges, the admins who sign that entry.
+func (r *Roster) Continue(judges *Authority, changes ...Change) (next *Roster, problems []error) {
 	d := draft{Roster: new(*r), authority: *r.Authority(), work: entryBudget}
 	d.settings.Pools = slices.Clone(d.settings.Pools)
-	skipped := cancelled(changes)
+	skipped := Cancelled(changes)
 	for d.change = range changes {
 		if skipped[d.change] {
 			d.report("the whole change", ErrCancelled)
 		} else {
-			d.apply(&changes[d.change], r.Authority())
+			d.apply(&changes[d.change], judges)
 		}
 	}
 	d.giveAliases(r)

@@ -140,11 +140,20 @@ func CheckReason(reason string) error {
 // ShownReason returns the reason, cut short if its proposer did not check it. It still needs escaping.
 func (c *Change) ShownReason() string { return fmt.Sprintf("%.*s", MaxReason, c.Reason) }
 
-// Needs reports whether another change adds a device that c edits, or makes a gateway or a voucher.
+// Names returns the devices that must be members for c to do as it says.
+func (c *Change) Names() []wire.Key {
+	keys := slices.Clone(c.AddVouchers)
+	for _, e := range c.Edit {
+		keys = append(keys, e.Key, e.Via)
+	}
+	for _, m := range c.Add {
+		keys = append(keys, m.Via)
+	}
+	return slices.DeleteFunc(append(keys, c.Replaces), func(key wire.Key) bool { return key == wire.Key{} })
+}
+
+// Needs reports whether another change adds a device that c Names.
 func (c *Change) Needs(other Change) bool {
-	return slices.ContainsFunc(other.Add, func(m Member) bool {
-		return slices.Contains(c.AddVouchers, m.Key) ||
-			slices.ContainsFunc(c.Edit, func(e MemberEdit) bool { return e.Key == m.Key || e.Via == m.Key }) ||
-			slices.ContainsFunc(c.Add, func(phone Member) bool { return phone.Via == m.Key })
-	})
+	names := c.Names()
+	return slices.ContainsFunc(other.Add, func(m Member) bool { return slices.Contains(names, m.Key) })
 }

@@ -69,14 +69,14 @@ func (r *Roster) conflict(changes []Change, i, j int) (found []Conflict) {
 	return found
 }
 
-// Spoils returns the problems that a second change has only because a first lands before it, after r.
+// Spoils returns the problems that a second change has only because a first lands before it in the entry after r.
 func (r *Roster) Spoils(first, second Change) (problems []*Problem) {
 	_, alone := r.Apply(r.stamped(second))
 	between, _ := r.Apply(r.stamped(first))
 	seen := r.stamped(second).Seen
 	second = between.stamped(second)
 	second.Seen = seen
-	_, after := between.Apply(second)
+	_, after := between.Continue(r.Authority(), second)
 	for _, err := range after {
 		p, _ := errors.AsType[*Problem](err)
 		known := slices.ContainsFunc(alone, func(o error) bool { return o.Error() == err.Error() })

@@ -58,8 +58,14 @@ func Notes(problems []error) (notes []Note) {
 // ErrCancelled marks a change that a later one in its entry Cancels.
 const ErrCancelled wire.Refusal = "cancelled"
 
-// cancelled returns the places of the changes that later ones cancel.
-func cancelled(changes []Change) map[int]bool {
+// Cancel returns the change that keeps another, earlier in the same entry, from taking effect.
+// Those who signed a change can never deny it (A4), so this is how they get past one that they regret.
+func Cancel(base uint64, change wire.Hash) Change {
+	return Change{Nonce: UndoNonce(change), Base: base, Cancels: change}
+}
+
+// Cancelled returns the places of the changes in one entry that later ones cancel.
+func Cancelled(changes []Change) map[int]bool {
 	places, ids := map[int]bool{}, map[wire.Hash]bool{}
 	for i := len(changes) - 1; i >= 0; i-- {
 		c := &changes[i]

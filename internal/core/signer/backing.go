@@ -25,19 +25,21 @@ func (b *board) backed(h *held) bool {
 }
 
 // refused reports whether a quorum has turned a change down. For a removal that covers only the signers
-// whom they opposed, and proposals that were made by then, so that a new theft of the device is shown.
+// whom they opposed and who have not asked again, and proposals that were made by then, so that a new theft of the device is shown.
 func (b *board) refused(c *named) bool {
 	if !c.removal {
 		return b.TurnedDown(c.id)
 	}
+	return b.opposed(c, func(words []chain.Withdrawal) bool { return len(words) >= b.Head.Roster.Authority().K })
+}
+
+// opposed reports whether enough words reject each signature on a removal.
+func (b *board) opposed(c *named, enough func([]chain.Withdrawal) bool) bool {
 	return lists.Every(c.Remove, func(key wire.Key) bool {
 		r, _ := b.Ledger.Removal(key)
-		opposed := func(signer wire.Key) bool {
-			return len(lists.Filter(b.Ledger.WithdrawalsFor(key), func(w chain.Withdrawal) bool {
-				return !w.Renews && w.Position >= c.Base && slices.Contains(w.Opposes, signer)
-			})) >= b.Head.Roster.Authority().K
-		}
-		return !b.Ledger.Barred(key) && len(r.Signers) > 0 && lists.Every(r.Signers, opposed)
+		return !b.Ledger.Barred(key) && len(r.Signers) > 0 && lists.Every(r.Signers, func(signer wire.Key) bool {
+			return enough(lists.Filter(b.Opponents(signer, key), func(w chain.Withdrawal) bool { return w.Position >= c.Base }))
+		})
 	})
 }
 

@@ -20,7 +20,7 @@ type board struct {
 	order []*held // by first appearance
 	// undoable finds a held change by the nonce of the change that would undo it.
 	undoable map[[8]byte]*held
-	marked   map[[8]byte]*held // by their own nonces
+	undone   map[*chain.Node]map[wire.Hash]bool
 
 	// A long queue would make these cost its square if they were not remembered.
 	viability map[*chain.Node]bool
@@ -38,7 +38,7 @@ type held struct {
 func (h *held) reseat() bool { return h.Reseat && len(h.AddVouchers)+len(h.DropVouchers) > 0 }
 
 func read(v *safety.View, known names) *board {
-	b := &board{View: v, names: known, tops: map[wire.Key]chain.Slot{}, marked: map[[8]byte]*held{}}
+	b := &board{View: v, names: known, tops: map[wire.Key]chain.Slot{}, undone: map[*chain.Node]map[wire.Hash]bool{}}
 	b.held, b.undoable = make(map[wire.Hash]*held, len(b.Nodes)), make(map[[8]byte]*held, len(b.Nodes))
 	for _, n := range b.Nodes {
 		b.note(n)
@@ -58,13 +58,19 @@ func (b *board) count(nodes ...*chain.Node) {
 }
 
 func (b *board) note(n *chain.Node) {
-	for i, id := range n.IDs {
+	hold := func(c *roster.Change, id wire.Hash) {
 		h := b.held[id]
 		if h == nil {
-			h = &held{named: b.names.of(&n.Changes[i], id)}
-			b.held[id], b.undoable[h.undo], b.marked[h.Nonce], b.order = h, h, h, append(b.order, h)
+			h = &held{named: b.names.of(c, id)}
+			b.held[id], b.undoable[h.undo], b.order = h, h, append(b.order, h)
 		}
 		h.holders = append(h.holders, n)
+	}
+	for i, id := range n.IDs {
+		hold(&n.Changes[i], id)
+	}
+	for _, c := range b.Revivals[n] {
+		hold(&c, c.ID())
 	}
 }
 
@@ -178,8 +184,17 @@ func (b *board) inTheWay(h *held) bool {
 
 // undoneIn reports whether an entry holds something that is marked as undoing a change.
 func (b *board) undoneIn(n *chain.Node, h *held) bool {
-	undo := b.marked[h.undo]
-	return undo != nil && slices.Contains(undo.holders, n)
+	marked, known := b.undone[n]
+	if !known {
+		marked = map[wire.Hash]bool{}
+		for i := range n.Changes {
+			if target := b.undoable[n.Changes[i].Nonce]; target != nil {
+				marked[target.id] = true
+			}
+		}
+		b.undone[n] = marked
+	}
+	return marked[h.id]
 }
 
 // absent reports whether a change is known not to be in an entry or its ancestry.

@@ -20,3 +20,11 @@ func (s *Session) FalseAlarm(key wire.Key) (item Item, signed bool) {
 	}
 	return newItem(s.Head.Roster, false, name(&c, c.ID())), true
 }
+
+// Clears returns the devices whose reports are false alarms if the item is rejected. A replacement may be wrong though the old device is stolen.
+func (i Item) Clears() []wire.Key {
+	if c := i.Change(); c.OnlyRemoves() {
+		return c.Remove
+	}
+	return nil
+}

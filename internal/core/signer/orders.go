@@ -40,6 +40,21 @@ func (s *Session) Reject(item Item) {
 	s.look()
 }
 
+// TookEffect reports whether a quorum has signed an item by now, so that it is in force or will be.
+func (s *Session) TookEffect(item Item) bool {
+	c := item.Change()
+	switch id := c.ID(); {
+	case item.pardon || item.Reseat: // a recall has its own rounds
+		return false
+	case c.OnlyRemoves():
+		return lists.Every(c.Remove, s.Ledger.Barred)
+	case s.Ledger.Fate(id, c.Base, s.Head.Hash) == chain.Landed:
+		return !s.Ledger.Cancelled(&c)
+	default:
+		return s.Decided(id) || s.IsSaved(id) && !s.IsSaved(item.Cancellation())
+	}
+}
+
 // IDs returns what the other admins are to approve, once this one has signed an item. That is its id, unless it is
 // a removal that no entry holds and whose keys were signed apart. Then only the parts have ids at other desks.
 func (s *Session) IDs(item Item) (ids []string) {

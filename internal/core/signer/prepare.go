@@ -38,7 +38,7 @@ func (s *Session) Prepare(p Proposal) (Item, error) {
 	}
 	c, want, asked := p.Change, safety.Intent(p.Change), name(&p.Change, wire.Hash{})
 	sit := s.Survey()
-	if !asked.removal { // a change that its signers took back may still stand in the way of a new one
+	if !asked.removal && !s.Cancels() { // a change that its signers took back may then stand in the way of a new one
 		sit.Waiting = append(sit.Waiting, lists.Filter(sit.Abandoned, func(item Item) bool { return !s.TurnedDown(item.id) })...)
 	}
 	// Asking for the quorum that a replacement ends with is asking to finish it.
@@ -50,7 +50,7 @@ func (s *Session) Prepare(p Proposal) (Item, error) {
 		same := item.id == asked.public || (!asked.removal && !item.pardon && safety.Intent(other) == want)
 		// Nobody can sign a reseat that is older than the history in hand, and that history may be gone.
 		same = same && (!item.Reseat || s.Ledger.Fate(other.ID(), other.Base, s.Head.Hash) != chain.Unknown)
-		if same && item.Reseat == p.Reseat && !s.overtaken(&other) && !s.overruled(other) {
+		if same && item.Reseat == p.Reseat && !s.spent(item) {
 			item.asked = true
 			return item, nil
 		}
@@ -72,7 +72,7 @@ func (s *Session) Prepare(p Proposal) (Item, error) {
 	if err := s.addSecret(&c); err != nil {
 		return Item{}, err
 	}
-	item := newItem(before, p.Reseat, name(&c, c.ID()))
+	item := newItemIn(s.judges(p), before, p.Reseat, name(&c, c.ID()))
 	item.fresh, item.asked = true, true
 	s.foresee(&item, before)
 	return item, nil
@@ -93,6 +93,29 @@ func (s *Session) Reseating(keys []wire.Key) roster.Change {
 		c.M = new(0)
 	}
 	return c
+}
+
+// spent reports whether approving an item would no longer do what it says, so that asking for that means a new change.
+func (s *Session) spent(item Item) bool {
+	c := item.Change()
+	switch {
+	case c.OnlyRemoves():
+		return false
+	case item.Stage == Saved && len(c.Remove) == 0 && !rotates(&c) && !changesNothing(s.Tip.Roster, c): // it is cancelled or reversed
+		return true
+	}
+	return s.Cancels() && s.cancelling(c) || s.overtaken(&c) || s.overruled(c)
+}
+
+// Cancels reports whether the log has cancellations, so that a quorum's rejection gets any change out of the way.
+func (b *board) Cancels() bool {
+	return b.Head.Roster.CheckFormat(new(roster.Cancel(0, wire.Hash{1}))) == nil
+}
+
+// cancelling reports whether some admins have begun to cancel or undo a change that no quorum has signed.
+func (b *board) cancelling(c roster.Change) bool {
+	h := b.held[c.ID()]
+	return h != nil && !b.settled(h.named) && b.undoneIn(h.holders[len(h.holders)-1], h)
 }
 
 // overtaken reports whether the owner approved c and then something that may
@@ -141,16 +164,17 @@ func (s *Session) vet(p Proposal, before *roster.Roster) error {
 	if err := s.Head.Roster.CheckFormat(c); err != nil {
 		return err
 	}
-	after, problems := before.Apply(*c)
+	after, problems := before.Continue(s.judges(p), *c)
 	if p.Stolen {
 		problems = lists.Filter(problems, func(err error) bool { return wire.Reason(err) != roster.ErrLockout })
 	}
 	if c.Replaces != (wire.Key{}) { // the old device's removal may be waiting too
 		problems = slices.DeleteFunc(problems, removedTwice)
 	}
-	was, now := before.Authority(), after.Authority()
-	left := lists.Filter(lists.Without(was.Sealers(), c.Remove), func(key wire.Key) bool { return !s.Ledger.Barred(key) })
+	now := after.Authority()
 	switch {
+	case len(problems) > 0 && s.Crowded(*c, s.approvedItems()) != nil:
+		return s.Crowded(*c, s.approvedItems())
 	case len(problems) > 0:
 		return problems[0]
 	case !p.Reseat && len(c.Add)+len(c.Remove) == 0 && changesNothing(before, *c): // an ordinary entry may have carried the same change
@@ -159,10 +183,22 @@ func (s *Session) vet(p Proposal, before *roster.Roster) error {
 		return fmt.Errorf("%w: at most %d KiB of changes may wait at once, which is about 15,000 devices", wire.ErrOversized, maxBacklog>>10)
 	case len(c.DropAdmins) > 0 && now.WantK > len(now.Admins):
 		return fmt.Errorf("%w: this leaves %d admins, and the quorum is %d", roster.ErrLockout, len(now.Admins), now.WantK)
-	case len(lists.Among(c.Remove, was.Sealers())) > 0 && len(left) < was.Q() && !p.Stolen && !p.Reseat:
-		return fmt.Errorf("%w: this leaves %d vouchers, and sealing it takes %d", roster.ErrLockout, len(left), was.Q())
+	case p.Reseat:
+		return nil
+	case len(c.Remove) > 0 && !p.Stolen:
+		return s.Seals(*c, s.Beside()).Check(nil)
+	case s.Frozen: // a thaw waits for no other change
+		return nil
 	}
-	return nil
+	return s.Crowded(*c, s.Beside())
+}
+
+// judges returns the admins from whom a new change is measured. It may share its entry with all that is not saved.
+func (s *Session) judges(p Proposal) *roster.Authority {
+	if p.Reseat { // its motion follows the entries that wait
+		return s.Roster().Authority()
+	}
+	return s.Tip.Roster.Authority()
 }
 
 func removedTwice(err error) bool {
@@ -200,10 +236,23 @@ func (s *Session) addSecret(c *roster.Change) error {
 	return err
 }
 
-// PrepareUndo returns the item that carries an unwanted change and cancels it.
+// Cancellation returns the id under which a change is cancelled, once a quorum or all its signers have rejected it.
+// To approve that id is to reject the change. It is empty for what cannot be cancelled.
+func (i Item) Cancellation() wire.Hash {
+	c := i.Change()
+	if i.pardon || i.Reseat || !safety.Reversible(&c) || c.Cancels != (wire.Hash{}) {
+		return wire.Hash{}
+	}
+	return new(roster.Cancel(c.Base, i.id)).ID()
+}
+
+// ErrIrreversible refuses to undo what would leave a trace.
+var ErrIrreversible = fmt.Errorf("%w: a removal, a pardon, a reseat or a change of format cannot be undone, nor an address range in format 1", roster.ErrInvalid)
+
+// PrepareUndo returns the item that carries an unwanted change and undoes it. A log that Cancels has no need of it.
 func (s *Session) PrepareUndo(item Item) (Item, error) {
 	if len(item.changes) == 0 || !safety.Undoable(&item.changes[0]) || item.Reseat {
-		return Item{}, fmt.Errorf("%w: a removal, a pardon, a reseat or a change of format cannot be undone", roster.ErrInvalid)
+		return Item{}, ErrIrreversible
 	}
 	u := safety.Undo(s.Base().Roster, &item.changes[0])
 	if err := s.addSecret(&u); err != nil {

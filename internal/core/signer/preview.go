@@ -16,10 +16,16 @@ const previewed = 10
 // Preview says how access would differ if c landed after r, beyond what
 // Describe says, and where c would not do as it says. It also returns the roster after c.
 func Preview(r *roster.Roster, c roster.Change) (lines []string, after *roster.Roster) {
-	after, problems := r.Apply(c)
+	return PreviewIn(r.Authority(), r, c)
+}
+
+// PreviewIn is Preview for a change that follows others in an entry, which judges sign.
+func PreviewIn(judges *roster.Authority, r *roster.Roster, c roster.Change) (lines []string, after *roster.Roster) {
+	after, problems := r.Continue(judges, c)
 	p := previewer{before: r, after: after}
 	for _, edit := range c.Networks {
 		p.network(edit.Name)
+		p.reinstated(edit)
 	}
 	previewEach(&p, c.Remove, p.removal)
 	if c.Replaces != (wire.Key{}) {
@@ -30,6 +36,9 @@ func Preview(r *roster.Roster, c roster.Change) (lines []string, after *roster.R
 	previewEach(&p, c.Edit, func(e roster.MemberEdit) { p.member(e.Key) })
 	p.newNetworks(c)
 	p.subnets()
+	if a := after.Authority(); c.TouchesAdmins() && !judges.SameAdmins(r.Authority()) {
+		p.say("in one entry with the other changes of admins, a change then needs %d of %d", a.K, len(a.Admins))
+	}
 	for _, problem := range problems[:min(len(problems), previewed)] {
 		for _, line := range problemLines(after, problem) {
 			p.say("WARNING: %s", line)
@@ -113,6 +122,20 @@ func (p *previewer) network(name string) {
 	}
 	if unreachable != nil {
 		p.say("no rule of %s then lets anything reach %s", name, some(unreachable))
+	}
+}
+
+// reinstated names the rules that an edit brings back, because they were cleared while it waited.
+func (p *previewer) reinstated(edit roster.NetworkEdit) {
+	if !edit.EditsRules() {
+		return
+	}
+	was, _ := p.before.Network(edit.Name)
+	now, _ := p.after.Network(edit.Name)
+	for _, rule := range now.Rules {
+		if !slices.ContainsFunc(was.Rules, rule.Equal) && !slices.ContainsFunc(edit.Allow, rule.Equal) {
+			p.say("WARNING: the rules of %s were cleared while this waited, and it brings back: %s", edit.Name, policy.FormatRule(p.after, rule))
+		}
 	}
 }
 

@@ -104,10 +104,57 @@ func (s *Session) cargo() []*named {
 	if len(changes) == 0 || lacksADevice(base, changes...) {
 		changes = all
 	}
-	// Rivals may follow this order. An undoing has no time, and so stays behind its change.
-	made := func(c *named) int64 { return cmp.Or(c.Made, math.MaxInt64) }
+	return inOrder(s.withSeating(changes, all))
+}
+
+// withSeating keeps a seating that is due ahead of any other change of admins. Behind one it would raise the quorum (A5).
+func (s *Session) withSeating(changes, due []*named) []*named {
+	seat := slices.IndexFunc(due, func(c *named) bool { return c.Seat })
+	if seat < 0 || s.inTheWay(s.held[due[seat].id]) {
+		return changes
+	}
+	changesAdmins := func(c *named) bool { return c.TouchesAdmins() && !c.Seat }
+	others := lists.Without(changes, due[seat:seat+1])
+	switch {
+	case !slices.ContainsFunc(changes, changesAdmins):
+		return changes
+	case slices.ContainsFunc(changes, func(c *named) bool { return changesAdmins(c) && s.inTheWay(s.held[c.id]) }):
+		return others // that is carried first, so the seating waits for the next entry
+	}
+	return append(others, due[seat])
+}
+
+// inOrder sorts changes by when they were made, since rivals may follow that order. Whatever the clocks
+// say, a change stays behind the addition of a device that it names, and a seating ahead of the next change of admins.
+func inOrder(changes []*named) (sorted []*named) {
+	made := func(c *named) int64 {
+		if c.Seat {
+			return 0
+		}
+		return cmp.Or(c.Made, math.MaxInt64) // an undoing has no time, and so stays behind its change
+	}
 	slices.SortStableFunc(changes, func(a, b *named) int { return cmp.Compare(made(a), made(b)) })
-	return changes
+	adders, placed := map[wire.Key][]*named{}, map[*named]bool{}
+	for _, c := range changes {
+		for _, m := range c.Add {
+			adders[m.Key] = append(adders[m.Key], c)
+		}
+	}
+	var place func(...*named)
+	place = func(some ...*named) {
+		for _, c := range some {
+			if placed[c] {
+				continue
+			}
+			placed[c] = true
+			for _, key := range c.Names() {
+				place(adders[key]...)
+			}
+			sorted = append(sorted, c)
+		}
+	}
+	place(changes...)
+	return sorted
 }
 
 // opener plans an entry that starts a term after the base. It lists every later entry, so that any admin can
@@ -141,7 +188,7 @@ func (s *Session) opener() (p chain.Proposal, stuck error) {
 			case s.Void(h) || h.Reseat, c.removal && lists.Every(c.Remove, removed), s.rules.Abandons(c.Change, id):
 				p.Omit = append(p.Omit, id)
 			case s.cancels(c) && len(wire.Encode(c.Change)) <= room:
-				cancel := safety.Cancel(c.Base, id)
+				cancel := roster.Cancel(c.Base, id)
 				carried[id], carried[cancel.ID()], room = true, true, room-len(wire.Encode(c.Change))
 				p.Changes = append(p.Changes, cancel)
 			case s.rules.Allowed(c.Change, id) && !s.shelved(c):
@@ -183,8 +230,8 @@ const maxCancelled = 64 << 10
 
 // cancels reports whether a rejected change can be logged and cancelled, which needs no denials.
 func (s *Session) cancels(c *named) bool {
-	cancel := safety.Cancel(c.Base, c.id)
-	if !safety.Reversible(c.Change) || s.rules.Allowed(c.Change, c.id) || s.Head.Roster.CheckFormat(&cancel) != nil {
+	cancel := roster.Cancel(c.Base, c.id)
+	if !safety.Reversible(c.Change) || s.rules.Allowed(c.Change, c.id) || !s.Cancels() {
 		return false
 	}
 	return s.rules.Allowed(&cancel, cancel.ID()) && s.Ledger.Fate(cancel.ID(), c.Base, s.Base().Hash) == chain.Absent

@@ -142,7 +142,7 @@ func (s *Session) Published(item Item) bool {
 	if item.pardon {
 		return slices.ContainsFunc(s.Nodes, func(n *chain.Node) bool { return s.Thaws(&n.Header) && n.Roster != nil && n.Voted(s.rules.Self) })
 	}
-	if len(c.Remove) > 0 && len(lists.Without(c.Remove, s.rules.SignedRemovals())) == 0 || c.OnlyRemoves() && lists.Every(c.Remove, s.Ledger.Barred) {
+	if c.OnlyRemoves() && (len(lists.Without(c.Remove, s.rules.SignedRemovals())) == 0 || lists.Every(c.Remove, s.Ledger.Barred)) {
 		return true
 	}
 	h := s.held[c.ID()]

@@ -96,17 +96,27 @@ func (i Item) Change() roster.Change {
 
 // Settled reports whether a quorum has signed the item, so that it is past rejecting.
 func (i Item) Settled() bool {
-	return i.Stage == Saved || i.decided || i.Order != nil && i.Order.Complete
+	return i.Stage == Saved || i.decided || i.Ordered()
+}
+
+// Ordered reports whether a complete order has decided the item. That decides only a removal, and not a replacement's grant.
+func (i Item) Ordered() bool {
+	return i.Order != nil && i.Order.Complete && new(i.Change()).OnlyRemoves()
 }
 
 func newItem(r *roster.Roster, reseat bool, change *named) Item {
+	return newItemIn(r.Authority(), r, reseat, change)
+}
+
+// newItemIn describes a change that follows r in an entry which judges sign.
+func newItemIn(judges *roster.Authority, r *roster.Roster, reseat bool, change *named) Item {
 	c, id := *change.Change, change.public
 	item := Item{ID: id.Short(), Details: Describe(r, asDifference(r, c)), Reseat: reseat, id: id, changes: []roster.Change{c}}
 	if c.TouchesAdmins() {
-		after, _ := r.Apply(c)
+		after, _ := r.Continue(judges, c)
 		if a := after.Authority(); !a.SameAdmins(r.Authority()) {
 			item.Details = append(item.Details, fmt.Sprintf("a change then needs %d of %d admins", a.K, len(a.Admins)))
-			if a.K > max(a.AskedK(), r.Authority().K) && r.Format() >= 2 {
+			if a.K > max(a.AskedK(), judges.K) && r.Format() >= 2 {
 				item.Details = append(item.Details, fmt.Sprintf("once %d have signed the entry after that, a change needs %d", a.K, a.AskedK()))
 			}
 			for _, admin := range lists.Without(a.Incoming, r.Authority().Incoming) {
@@ -169,7 +179,9 @@ func (b *board) items(extra []*named, reseats map[wire.Hash]bool) (items []Item,
 	items, index = []Item{}, map[wire.Hash]int{}
 	put := func(item Item, nodes ...*chain.Node) {
 		if i, ok := index[item.id]; ok {
-			holders[i] = append(holders[i], nodes...)
+			if holders[i] = append(holders[i], nodes...); b.succeeds(item.Change(), items[i].Change()) {
+				items[i] = item
+			}
 			return
 		}
 		index[item.id], holders = len(holders), append(holders, nodes)
@@ -207,6 +219,11 @@ func (b *board) items(extra []*named, reseats map[wire.Hash]bool) (items []Item,
 		}
 	}
 	return items, holders, index
+}
+
+// succeeds reports whether a removal was proposed after an earlier proposal of it that a quorum has rejected.
+func (b *board) succeeds(c, earlier roster.Change) bool {
+	return c.Made > earlier.Made && len(b.Rejecters(&earlier, earlier.ID())) >= b.Head.Roster.Authority().K
 }
 
 func (b *board) survey(extra []*named, reseats map[wire.Hash]bool) Situation {
@@ -289,10 +306,19 @@ func (b *board) bareOrders(items []Item, holders [][]*chain.Node) (bare [][]wire
 	return bare
 }
 
+// undoneBy returns what an item's change undoes or cancels: one that is in the way, or one beside it in a saved entry.
+func (b *board) undoneBy(u *roster.Change) *held {
+	h := b.held[u.Cancels]
+	if h != nil && slices.ContainsFunc(h.holders, func(n *chain.Node) bool { return n.Saved && n.Roster != nil && safety.UndoneIn(n)[h.id] }) {
+		return h
+	}
+	return b.target(u)
+}
+
 func (b *board) linkUndos(items []Item, index map[wire.Hash]int) {
 	for i := range items {
 		u := items[i].Change()
-		if h := b.target(&u); h != nil {
+		if h := b.undoneBy(&u); h != nil {
 			items[i].undo(b.Head.Roster, h.Change)
 			if j, ok := index[h.id]; ok {
 				items[j].UndoneBy, items[j].Next = items[i].ID, items[i].Next

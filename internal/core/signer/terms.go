@@ -80,7 +80,8 @@ func (o *outlook) needsPlace(c *named, calm bool) bool {
 	case o.queueEnd(c) != nil:
 		return false
 	}
-	owed := o.settled(c) || slices.Contains(o.fresh, c.id)
+	undoes := o.asks(c.public) && c.Cancels == wire.Hash{} && o.target(c.Change) != nil // which must share an entry with its change
+	owed := o.settled(c) || slices.Contains(o.fresh, c.id) || undoes
 	return owed || slices.Contains(o.repeated, c.public) || free && o.asks(c.public)
 }
 

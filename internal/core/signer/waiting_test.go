@@ -156,7 +156,7 @@ func TestNobodySignsACancellationOfWhatASignerBacks(t *testing.T) {
 	w.approve(w.mesh, w.propose(1, w.mesh, w.add("x")), 2)
 	x := w.mesh.Nodes()[0]
 	w.reject(signer.ID(&x.Changes[0]).Short(), 1)
-	cancel := safety.Cancel(x.Changes[0].Base, x.IDs[0])
+	cancel := roster.Cancel(x.Changes[0].Base, x.IDs[0])
 	e, err := w.mesh.Draft(chain.Proposal{Parent: w.mesh.Head().Hash, Term: 1, Lists: []chain.Entry{x.Entry}, Changes: []roster.Change{cancel}})
 	w.must(err)
 	if err := safety.Open(w.key(3), &safety.Record{}, w.mesh).Vote(e); !errors.Is(err, safety.ErrUnapproved) {
@@ -170,7 +170,7 @@ func TestNobodySignsACancellationOfWhatASignerBacks(t *testing.T) {
 func TestACancelledCancellationSmugglesNothingIn(t *testing.T) {
 	w := newWorld(t, 9, 0)
 	x := w.add("x")
-	cancel := safety.Cancel(x.Base, x.ID())
+	cancel := roster.Cancel(x.Base, x.ID())
 	var earlier []chain.Entry
 	offer := func(changes ...roster.Change) chain.Entry {
 		e, err := w.mesh.Draft(chain.Proposal{Parent: w.mesh.Head().Hash, Term: uint64(len(earlier) + 1), Lists: earlier, Changes: changes})
@@ -185,7 +185,7 @@ func TestACancelledCancellationSmugglesNothingIn(t *testing.T) {
 	w.must(err)
 	_, err = w.mesh.Add(chain.Bundle{Withdrawals: []chain.Withdrawal{word}})
 	w.must(err)
-	smuggler := offer(safety.Cancel(x.Base, cancel.ID()))
+	smuggler := offer(roster.Cancel(x.Base, cancel.ID()))
 	if err := safety.Open(w.key(1), &safety.Record{}, w.mesh).Vote(smuggler); !errors.Is(err, safety.ErrUnapproved) {
 		t.Fatal(err)
 	}
@@ -285,7 +285,7 @@ func TestAnAbandonedChangeIsPassedOver(t *testing.T) {
 func TestACancellationCannotBeRejected(t *testing.T) {
 	w := newWorld(t, 9, 0)
 	x := w.add("x")
-	cancel := safety.Cancel(x.Base, x.ID())
+	cancel := roster.Cancel(x.Base, x.ID())
 	s := safety.Open(w.key(1), &safety.Record{}, w.mesh)
 	if s.Reject(cancel.ID(), cancel); s.OwesWords() || s.Record.Rejects(cancel.ID()) {
 		t.Error("the tool would withdraw a cancellation")

@@ -119,10 +119,12 @@ func (w *world) propose(admin int, at *chain.Ledger, c roster.Change) string {
 func (w *world) tryApprove(admin int, at *chain.Ledger, id string) error {
 	w.Helper()
 	s := w.begin(admin, at)
-	for _, item := range s.Survey().Waiting {
-		if item.ID == id || (id == "" && !item.Rejected && item.UndoneBy == "" && item.Stage != signer.Saved) {
-			w.must(s.Approve(item))
-		}
+	items, _ := s.Routine()
+	if id != "" {
+		items = slices.DeleteFunc(s.Survey().Waiting, func(item signer.Item) bool { return item.ID != id })
+	}
+	for _, item := range items {
+		w.must(s.Approve(item))
 	}
 	return w.finish(s, at, signer.Options{})
 }

@@ -17,6 +17,7 @@ import (
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/roster"
+	"qmesh/internal/core/signer"
 	"qmesh/internal/people/inventory"
 )
 
@@ -69,7 +70,8 @@ unless you pass --voucher=false. The other flags add to what it takes over.`,
 			if err != nil {
 				return err
 			}
-			if place.Voucher && !cmd.Flags().Changed("voucher") {
+			retires := func(item signer.Item) bool { return slices.Contains(item.Change().DropVouchers, place.Key) }
+			if place.Voucher && !cmd.Flags().Changed("voucher") && !slices.ContainsFunc(s.view.Beside(), retires) {
 				c.AddVouchers = []wire.Key{c.Add[0].Key}
 			}
 		}

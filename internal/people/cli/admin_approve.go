@@ -12,7 +12,6 @@ import (
 
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
-	"qmesh/internal/core/roster"
 	"qmesh/internal/core/signer"
 	"qmesh/internal/core/signer/safety"
 	"qmesh/internal/device/api"
@@ -216,14 +215,14 @@ report.`,
 		if err != nil || len(ids) == 0 && !all {
 			return err
 		}
-		items, leftOut, err := s.approvable(ctx, ids, all)
+		d, leftOut, err := s.approvable(ctx, ids, all)
 		if err != nil {
 			return err
 		}
-		if len(items) == 0 && !s.view.Unsent() && !slices.ContainsFunc(s.view.Survey().Waiting, s.view.Owes) {
+		if len(d.approve)+len(d.reject) == 0 && !s.view.Unsent() && !slices.ContainsFunc(s.view.Survey().Waiting, s.view.Owes) {
 			return s.nothingToApprove(ctx, all, leftOut)
 		}
-		return s.decide(ctx, decision{approve: items})
+		return s.decide(ctx, d)
 	})
 	cmd.Flags().BoolVar(&all, "all", false, "approve everything that waits")
 	destroyedFlag(cmd, &destroyed)
@@ -235,7 +234,7 @@ func (s *sitting) nothingToApprove(ctx context.Context, all bool, leftOut int) e
 	if leftOut > 0 {
 		return withNext(errUnpublished, "see above why what waits was left out")
 	}
-	if all && len(s.view.Survey().Waiting) == 0 {
+	if all {
 		if err := s.inTouch(ctx); err != nil {
 			return withNext(fmt.Errorf("nothing waits on this device, but changes may wait elsewhere: %w", err),
 				"run this at a connected device, or import an export from the proposer's")
@@ -245,58 +244,65 @@ func (s *sitting) nothingToApprove(ctx context.Context, all bool, leftOut int) e
 	return nil
 }
 
-func (s *sitting) approvable(ctx context.Context, ids []string, all bool) (items []signer.Item, leftOut int, err error) {
+func (s *sitting) approvable(ctx context.Context, ids []string, all bool) (d decision, leftOut int, err error) {
 	var candidates []signer.Item
 	if all {
-		candidates = s.allWaiting()
-	} else if candidates, err = s.find(ctx, ids); err != nil {
-		return nil, 0, err
+		candidates, leftOut = s.routine()
+	} else {
+		d.reject, ids = s.findCancellations(ids)
+		if candidates, err = s.find(ctx, ids); err != nil {
+			return d, 0, err
+		}
 	}
-	conflicts := signer.Conflicts(s.ledger, s.view.Survey().Waiting, candidates)
+	if slices.ContainsFunc(d.reject, s.pastRejecting) {
+		return d, 0, errPastRejecting
+	}
 	for _, item := range candidates {
 		err := s.checkVouchers(ctx, item, false)
-		if i := slices.IndexFunc(conflicts[item.Hash()], func(c signer.Conflict) bool { return c.Restores }); i >= 0 && all && !item.Approved {
-			err = withNext(errors.New(conflicts[item.Hash()][i].Text), "approve it by id if you mean that, and otherwise reject it")
+		if item.Stage == signer.Saved && item.UndoneBy != "" {
+			err = withNext(fmt.Errorf("%s is cancelled, in an entry that is saved", item.ID), "propose it afresh")
 		}
 		switch {
 		case err == nil:
-			items = append(items, item)
+			d.approve = append(d.approve, item)
 		case all && ctx.Err() == nil:
 			s.notef("Leaving out %s: %s.", item.ID, failureLine(err))
 			leftOut++
 		default:
-			return nil, 0, err
+			return d, 0, err
 		}
 	}
-	return items, leftOut, nil
+	return d, leftOut, nil
 }
 
-// allWaiting returns what "approve --all" covers.
-func (s *sitting) allWaiting() []signer.Item {
-	sit := s.view.Survey()
-	return slices.DeleteFunc(sit.Waiting, func(item signer.Item) bool {
-		signers := slices.Concat(item.Signed, item.Earlier)
-		if len(signers) > 0 && !slices.ContainsFunc(signers, func(name string) bool { return !slices.Contains(sit.Convicted, name) }) {
-			s.notef("Leaving out %s, which only a convicted admin has signed. Approve it by id if you want it.", item.ID)
-			return true
+// routine returns what "approve --all" covers, says what it leaves out, and counts how much of that wants a decision.
+func (s *sitting) routine() (items []signer.Item, open int) {
+	items, exceptions := s.view.Routine()
+	for _, e := range exceptions {
+		s.notef("Leaving out %s: %s. See 'qmesh pending %[1]s', and approve it by id if you want it.", e.ID, e.Why)
+		if e.Open {
+			open++
 		}
-		c, unsigned := item.Change(), item.Order != nil && !item.Order.Complete
-		if unsigned && c.Format == 0 && slices.ContainsFunc(c.Remove, s.unheardOf) { // a switch of format bars old WireGuard keys
-			s.notef("Leaving out %s, which removes a key that no device has. Approve it by id if you want it.", item.ID)
-			return true
-		}
-		return item.Rejected || item.UndoneBy != "" || item.Stage == signer.Saved
-	})
-}
-
-// unheardOf reports whether a key is no device's, and is not about to be.
-func (s *sitting) unheardOf(key wire.Key) bool {
-	adds := func(item signer.Item) bool {
-		return slices.ContainsFunc(item.Change().Add, func(m roster.Member) bool { return m.Key == key })
 	}
-	sit := s.view.Survey()
-	return s.view.Saved().Name(key) == "" && !slices.ContainsFunc(append(sit.Waiting, sit.Abandoned...), adds)
+	return items, open
 }
+
+// findCancellations returns the changes whose cancellations are among some ids, as "reject --undo" prints them, and the other ids.
+func (s *sitting) findCancellations(ids []string) (cancelled []signer.Item, others []string) {
+	sit := s.view.Survey()
+	others = slices.Clone(ids)
+	for _, item := range slices.Concat(sit.Waiting, sit.Abandoned) {
+		id := item.Cancellation()
+		names := func(text string) bool { return len(text) >= minID && startsID(text, id) }
+		// A reseat follows a cancellation that is in its way only if that is approved itself.
+		if id != (wire.Hash{}) && slices.ContainsFunc(others, names) && item.UndoneBy == "" {
+			cancelled, others = append(cancelled, item), slices.DeleteFunc(others, names)
+		}
+	}
+	return cancelled, others
+}
+
+var errPastRejecting = withNext(errors.New("a quorum has signed it, so it cannot be stopped"), "propose the opposite change")
 
 func (a *app) rejectCommand() *cobra.Command {
 	var undo bool
@@ -310,9 +316,10 @@ proposed again without it. To change your mind, approve it by its id.
 
 A removal that was completed before your word arrived stands all the same.
 
-Passing over a change takes enough admins who never signed it. When there are
-too few, --undo proposes to log the change and cancel it in the same entry, so
-that it never takes effect. A device added and undone must join with new keys.
+A change that a quorum rejects is cancelled, and never takes effect. --undo also
+prints an id, and whoever approves that rejects the change too. A log in format 1
+has no cancellations, so there --undo proposes to log the change and undo it in the
+same entry. A device that is added and undone must join with new keys.
 
 The id of a report dismisses it as a false alarm, for every admin, and takes back
 your own signature on the removal that it asked for. So does rejecting that removal.`,
@@ -329,14 +336,17 @@ your own signature on the removal that it asked for. So does rejecting that remo
 			return err
 		}
 		if len(items) < given || slices.ContainsFunc(items, s.pastRejecting) {
-			return withNext(errors.New("a quorum has signed it, so it cannot be stopped"), "propose the opposite change")
+			return errPastRejecting
 		}
 		d := decision{reject: items}
 		for _, item := range items {
 			if err := item.Rejectable(); err != nil {
 				return withNext(err, "to have that change after all, propose it again")
 			}
-			if undo {
+			if undo && item.Cancellation() == (wire.Hash{}) {
+				return withNext(signer.ErrIrreversible, "reject it without --undo")
+			}
+			if undo && !s.view.Cancels() {
 				u, err := s.view.PrepareUndo(item)
 				if err != nil {
 					return withNext(err, "reject it without --undo")
@@ -347,16 +357,21 @@ your own signature on the removal that it asked for. So does rejecting that remo
 		if err := s.decideAndName(ctx, d); err != nil {
 			return err
 		}
+		if undo && s.view.Cancels() {
+			for _, item := range items {
+				s.printf("%s", item.Cancellation().Short())
+			}
+		}
 		return s.dismissBehind(ctx, items)
 	})
-	cmd.Flags().BoolVar(&undo, "undo", false, "log the change and cancel it at once; prints the id for the others to approve")
+	cmd.Flags().BoolVar(&undo, "undo", false, "also print an id for the others to approve, which cancels the change")
 	return cmd
 }
 
 // pastRejecting goes by the device's ledger, since a signature that has not left this key's record can still be kept back.
 func (s *sitting) pastRejecting(item signer.Item) bool {
 	decided := func(held signer.Item) bool {
-		return held.Hash() == item.Hash() && (held.Stage == signer.Saved || held.Order != nil && held.Order.Complete)
+		return held.Hash() == item.Hash() && (held.Stage == signer.Saved && held.UndoneBy == "" || held.Ordered())
 	}
 	if c := item.Change(); item.Needs > 1 && safety.Read(s.ledger).Decided(c.ID()) {
 		return true

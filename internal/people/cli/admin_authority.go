@@ -180,13 +180,19 @@ vouchers is refused unless a quorum of the new set answers.`, list, add, remove)
 // a reseat while enough still do. An approver with no daemon cannot ask, and
 // relies on the proposer, who must.
 func (s *sitting) checkVouchers(ctx context.Context, item signer.Item, proposer bool) error {
-	c, before := item.Change(), s.view.Saved()
-	if c.Format != 0 && item.Stage != signer.Saved && !item.Approved {
+	c := item.Change()
+	if item.Stage == signer.Saved || item.Approved {
+		return nil
+	}
+	if c.Format != 0 {
 		if err := s.checkReaders(ctx, c.Format, proposer); err != nil {
 			return err
 		}
 	}
-	if len(c.AddVouchers)+len(c.DropVouchers) == 0 && c.M == nil || item.Stage == signer.Saved || item.Approved {
+	if len(c.AddVouchers)+len(c.DropVouchers) == 0 && c.M == nil {
+		if proposer {
+			return s.checkRemoval(ctx, item)
+		}
 		return nil
 	}
 	if !s.connected() && proposer {
@@ -195,16 +201,47 @@ func (s *sitting) checkVouchers(ctx context.Context, item signer.Item, proposer 
 		s.notef("With no daemon running, nothing here can check that the vouchers of %s answer.", item.ID)
 		return nil
 	}
+	if item.Reseat {
+		return s.checkReseat(ctx, item, proposer)
+	}
+	beside := s.view.Beside()
+	if item.Settled() { // it lands whatever else does
+		beside = nil
+	}
+	return withNext(s.checkSeals(ctx, s.view.Seals(c, beside)), promoteAdvice)
+}
+
+const promoteAdvice = "add a new gateway without --voucher, start it, and then run 'qmesh voucher add' on it"
+
+// checkRemoval refuses to propose removing a voucher, if too few of the others answer.
+// Approvers do not ask again, since nothing may delay a stolen device's cut-off.
+func (s *sitting) checkRemoval(ctx context.Context, item signer.Item) error {
+	c := item.Change()
+	if len(c.Remove) == 0 || item.Stage != "" || !s.connected() {
+		return nil
+	}
+	return s.checkSeals(ctx, s.view.Seals(c, s.view.Beside()))
+}
+
+func (s *sitting) checkSeals(ctx context.Context, seals signer.Seals) (err error) {
+	var answering []wire.Key
+	if asked := seals.Vouchers(); len(asked) > 0 {
+		if answering, err = s.svc.Answering(ctx, asked); err != nil {
+			return err
+		}
+	}
+	return seals.Check(func(key wire.Key) bool { return slices.Contains(answering, key) })
+}
+
+func (s *sitting) checkReseat(ctx context.Context, item signer.Item, proposer bool) error {
+	before := s.view.Saved()
 	if proposer {
 		before = s.view.Roster()
 	}
-	after, _ := before.Apply(c)
+	after, _ := before.Apply(item.Change())
 	old, next := s.ledger.Roster().Authority().Sealing(), after.Authority().Sealing()
-	asked := next.Vouchers
-	if item.Reseat {
-		asked = slices.Concat(asked, slices.DeleteFunc(slices.Clone(old.Vouchers), next.IsVoucher))
-	}
-	answering, err := s.svc.Answering(ctx, slices.DeleteFunc(slices.Clone(asked), s.ledger.Barred))
+	asked := slices.Concat(next.Vouchers, slices.DeleteFunc(slices.Clone(old.Vouchers), next.IsVoucher))
+	answering, err := s.svc.Answering(ctx, slices.DeleteFunc(asked, s.ledger.Barred))
 	if err != nil {
 		return err
 	}
@@ -212,20 +249,19 @@ func (s *sitting) checkVouchers(ctx context.Context, item signer.Item, proposer 
 		for _, key := range a.Vouchers {
 			// A device that a reseat enrols cannot be asked before the reseat is saved.
 			_, member := before.Member(key)
-			if !slices.Contains(answering, key) && (member || !item.Reseat || a == old) {
+			if !slices.Contains(answering, key) && (member || a == old) {
 				names = append(names, signer.DeviceName(after, key))
 			}
 		}
 		return names
 	}
-	if n := len(old.Vouchers) - len(silent(old)); item.Reseat && !item.Binding && n >= old.Q() {
+	if n := len(old.Vouchers) - len(silent(old)); !item.Binding && n >= old.Q() {
 		return withNext(fmt.Errorf("%d of the %d vouchers answer, which is a quorum", n, len(old.Vouchers)),
 			"change them with 'qmesh voucher' instead of a reseat")
 	}
 	if names := silent(next); len(next.Vouchers)-len(names) < next.Q() {
 		return withNext(fmt.Errorf("%w: the new vouchers need %d of %d to answer, and these do not: %.200s",
-			roster.ErrLockout, next.Q(), len(next.Vouchers), strings.Join(names, ", ")),
-			"add a new gateway without --voucher, start it, and then run 'qmesh voucher add' on it")
+			roster.ErrLockout, next.Q(), len(next.Vouchers), strings.Join(names, ", ")), promoteAdvice)
 	}
 	return nil
 }

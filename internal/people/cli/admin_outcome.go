@@ -45,6 +45,9 @@ func (s *sitting) conclude(ctx context.Context, d decision, held error, barred [
 		}
 	}
 	for _, rejected := range d.reject {
+		if s.view.TookEffect(rejected) {
+			return fmt.Errorf("%s: %w", rejected.ID, errPastRejecting)
+		}
 		if i := slices.IndexFunc(waiting, func(item signer.Item) bool { return item.Hash() == rejected.Hash() }); i >= 0 {
 			s.notef("%s still waits: %s", rejected.ID, signatures(waiting[i]))
 			if names := waiting[i].Suspended; len(names) > 0 {

@@ -32,7 +32,10 @@ func (s *sitting) show(d decision) {
 		}
 		var effects []string
 		if item.Stage != signer.Saved && len(d.reject) == 0 {
-			effects, r = signer.Preview(r, item.Change())
+			effects, r = signer.PreviewIn(s.view.Saved().Authority(), r, item.Change())
+		}
+		if len(item.Against) > 0 {
+			effects = append(effects, fmt.Sprintf("Rejected by %s.", strings.Join(item.Against, ", ")))
 		}
 		for _, line := range append(effects, conflictLines(conflicts[item.Hash()])...) {
 			writeLine(out, "    %s", line)

@@ -42,6 +42,9 @@ To retire a voucher, run "qmesh voucher remove" first.`,
 			return nil
 		}
 		item, err := s.prepare(signer.Proposal{Change: roster.Change{Remove: left}, Stolen: stolen})
+		if err == nil && !stolen {
+			err = s.checkRemoval(ctx, item)
+		}
 		if errors.Is(err, roster.ErrLockout) {
 			return withNext(err, "retire it first with 'qmesh voucher remove', or if it is stolen pass --stolen and then run 'qmesh reseat'")
 		} else if err != nil {

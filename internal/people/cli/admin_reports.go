@@ -96,6 +96,6 @@ func (s *sitting) rejectReports(ctx context.Context, ids []string) (others []str
 func (s *sitting) dismissBehind(ctx context.Context, rejected []signer.Item) error {
 	open, err := openReports(ctx, s.svc)
 	return cmp.Or(err, s.dismiss(ctx, slices.DeleteFunc(open, func(r api.Report) bool {
-		return !slices.ContainsFunc(rejected, func(item signer.Item) bool { return slices.Contains(item.Change().Remove, r.Key) })
+		return !slices.ContainsFunc(rejected, func(item signer.Item) bool { return slices.Contains(item.Clears(), r.Key) })
 	})))
 }

@@ -50,7 +50,8 @@ func TestABadSignatureNeverLeavesASitting(t *testing.T) {
 	}); err != nil {
 		t.Fatal(err)
 	}
-	result, _, err := s.sign(t.Context(), decision{approve: s.allWaiting()}, signer.Options{})
+	waiting, _ := s.routine()
+	result, _, err := s.sign(t.Context(), decision{approve: waiting}, signer.Options{})
 	if err != nil || len(result.Bundle.Orders) != 1 || len(result.Bundle.Records) != 1 || !device.Nodes()[0].Saved {
 		t.Fatalf("sent %d orders and %d votes: %v", len(result.Bundle.Orders), len(result.Bundle.Records), err)
 	}

@@ -7,6 +7,7 @@ import (
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
 	"qmesh/internal/core/replica"
+	"qmesh/internal/core/roster"
 	"qmesh/internal/core/view"
 )
 
@@ -298,6 +299,20 @@ func (o *oracle) suspects() bool {
 	return slices.ContainsFunc(o.w.admins, func(a *admin) bool { return a.suspect })
 }
 
+// logged reports whether the accepted log holds a change. One that was meant to take effect
+// does not count where it is cancelled, and is then owed under its next id.
+func (o *oracle) logged(c roster.Change, meant bool) bool {
+	id := c.ID()
+	i := slices.IndexFunc(o.chain, func(a *entry) bool { return slices.Contains(a.IDs, id) })
+	return i >= 0 && (!meant || !cancelled(o.chain[i], id) || o.logged(chain.Revive(c), true))
+}
+
+// meant reports whether an entry holds one of its changes for its effect.
+func meant(e *entry, i int) bool {
+	marked := func(u roster.Change) bool { return u.Nonce == roster.UndoNonce(e.IDs[i]) }
+	return e.Changes[i].Cancels == wire.Hash{} && !slices.ContainsFunc(e.Changes, marked)
+}
+
 // owed returns a saved change that must reach the log and has not. If nobody
 // signed twice, that holds even when the only disk that had it is gone.
 func (o *oracle) owed() (*entry, wire.Hash) {
@@ -308,11 +323,12 @@ func (o *oracle) owed() (*entry, wire.Hash) {
 		kept := slices.ContainsFunc(o.w.members(), func(n *node) bool { return slices.Contains(n.entries, e) })
 		for i, id := range e.IDs {
 			c := &e.Changes[i]
-			done := slices.ContainsFunc(o.chain, func(a *entry) bool { return slices.Contains(a.IDs, id) })
+			done := o.logged(*c, meant(e, i))
 			if c.OnlyRemoves() {
 				_, done = o.head().roster.Removed(c.Remove[0])
 			}
-			if !done && (kept || !o.suspects() && !c.OnlyRemoves()) {
+			// Admins who cancel a change ask for no denials, so it is lost with the only disk that shows it saved.
+			if !done && (kept || !o.suspects() && !c.OnlyRemoves() && !o.logged(*c, false)) {
 				return e, id
 			}
 		}

@@ -9,16 +9,12 @@ import (
 	"qmesh/internal/core/roster"
 )
 
-// Cancel returns the change that keeps another, earlier in the same entry, from taking effect.
-// Those who signed a change can never deny it (A4), so this is how they get past one that they regret.
-func Cancel(base uint64, change wire.Hash) roster.Change {
-	return roster.Change{Nonce: UndoNonce(change), Base: base, Cancels: change}
-}
-
-// A proposal is a change that some entries hold, with the admins who voted for it other than to cancel it.
+// A proposal is a change that some entries hold, with the admins in office who voted for it other than to be rid of it.
 type proposal struct {
 	change  *roster.Change
 	signers []wire.Key
+	// last is the highest entry that holds it.
+	last *chain.Node
 }
 
 // proposed finds a held change, or returns no change.
@@ -27,18 +23,43 @@ func (v *View) proposed(id wire.Hash) proposal {
 		return v.proposals[id]
 	}
 	v.proposals = map[wire.Hash]proposal{}
+	note := func(n *chain.Node, c *roster.Change, id wire.Hash, voters []wire.Key) {
+		signers := v.proposals[id].signers
+		v.proposals[id] = proposal{c, append(signers, lists.Without(voters, signers)...), n}
+	}
 	for _, n := range v.Nodes {
-		voters, cancelled := Voters(n), map[wire.Hash]bool{}
-		for i, held := range slices.Backward(n.IDs) {
-			p := v.proposals[held]
-			if !cancelled[held] {
-				p.signers, cancelled[n.Changes[i].Cancels] = append(p.signers, lists.Without(voters, p.signers)...), true
+		voters, undone := Voters(n), UndoneIn(n)
+		if n.Roster == nil { // a retired admin's rejections are not kept, so neither is its backing
+			voters = lists.Filter(voters, v.Head.Roster.Authority().IsAdmin)
+		}
+		for i, held := range n.IDs {
+			if undone[held] {
+				note(n, &n.Changes[i], held, nil)
+			} else {
+				note(n, &n.Changes[i], held, voters)
 			}
-			p.change = &n.Changes[i]
-			v.proposals[held] = p
+		}
+		for _, c := range v.Revivals[n] {
+			note(n, &c, c.ID(), voters)
 		}
 	}
 	return v.proposals[id]
+}
+
+// UndoneIn returns the changes of an entry that a later one there is marked as cancelling or undoing.
+// Its voters may have wanted only the two together.
+func UndoneIn(n *chain.Node) (undone map[wire.Hash]bool) {
+	if len(n.IDs) < 2 {
+		return nil
+	}
+	undone = map[wire.Hash]bool{}
+	marks := map[[8]byte]bool{}
+	for i, id := range slices.Backward(n.IDs) {
+		if undone[id] = marks[UndoNonce(id)]; !undone[id] {
+			marks[n.Changes[i].Nonce] = true
+		}
+	}
+	return undone
 }
 
 // Signers returns the admins who have voted for a held change, other than to cancel it.
@@ -46,7 +67,23 @@ func (v *View) Signers(id wire.Hash) []wire.Key { return v.proposed(id).signers 
 
 // TurnedDown reports whether a quorum has rejected a change by its id, and none has signed it. Approvals of it then lapse.
 func (v *View) TurnedDown(id wire.Hash) bool {
-	return len(v.Rejecters(&roster.Change{}, id)) >= v.Head.Roster.Authority().K && !v.signedByQuorum(id)
+	return v.quorumAgainst(id, v.Rejecters(&roster.Change{}, id)) && !v.signedByQuorum(id)
+}
+
+// quorumAgainst reports whether a change's rejecters are a quorum, or may have been one before the admins changed.
+// The words of those who have retired are not kept, so they count as against it. It can be proposed afresh.
+func (v *View) quorumAgainst(id wire.Hash, rejecters []wire.Key) bool {
+	now := v.Head.Roster.Authority()
+	if len(rejecters) == 0 || len(rejecters) >= now.K {
+		return len(rejecters) > 0
+	}
+	last := v.proposed(id).last
+	return last != nil && last.Roster == nil && len(rejecters)+Retired(last.Judges(), now) >= last.Judges().K
+}
+
+// Retired counts the admins of one time who are not admins at a later one.
+func Retired(then, now *roster.Authority) int {
+	return len(lists.Without(AdminKeys(then), AdminKeys(now)))
 }
 
 // Disowned reports whether a change has no quorum, and has been rejected by a quorum or by all who are known to have signed it.
@@ -56,7 +93,7 @@ func (v *View) Disowned(id wire.Hash) bool {
 		return false
 	}
 	rejecters := v.Rejecters(p.change, id)
-	return len(rejecters) >= v.Head.Roster.Authority().K || len(lists.Without(p.signers, rejecters)) == 0
+	return v.quorumAgainst(id, rejecters) || len(lists.Without(p.signers, rejecters)) == 0
 }
 
 // Root returns the change that a chain of cancellations starts from, or nil if that is not held.
@@ -109,7 +146,7 @@ func (s *Signer) Abandons(c *roster.Change, id wire.Hash) bool {
 		return s.Disowned(id) || !s.IsSaved(id) && len(lists.Without(s.Signers(id), s.Rejecters(c, id))) <= 1
 	}
 	mixed := len(c.Remove) > 0 && (len(c.Add) > 0 || c.Format > 0)
-	return mixed && s.approved[id] == nil && !slices.ContainsFunc(c.Remove, s.Ledger.Barred) && s.Disowned(id)
+	return mixed && s.approved[id] == nil && s.Disowned(id)
 }
 
 // Rejecters returns the admins whose last word is against a change.

@@ -37,6 +37,7 @@ func (s *Signer) Approve(approvals []Approval, pardons []wire.Hash) {
 	for _, a := range approvals {
 		id := a.Change.ID()
 		s.asked[id] = true
+		s.supersede(&a.Change, id)
 		if i := slices.Index(s.ids, id); i < 0 {
 			s.ids, s.Record.Approved = append(s.ids, id), append(s.Record.Approved, a)
 		} else if a.Reseat {
@@ -50,13 +51,22 @@ func (s *Signer) Approve(approvals []Approval, pardons []wire.Hash) {
 	s.readConsent()
 }
 
+// supersede forgets the earlier approvals of a removal that a quorum has turned down, so that a new proposal goes in their place.
+func (s *Signer) supersede(c *roster.Change, id wire.Hash) {
+	if !c.OnlyRemoves() || !slices.ContainsFunc(c.Remove, s.overruled) {
+		return
+	}
+	s.Record.Approved = lists.Filter(s.Record.Approved, func(a Approval) bool { return ID(&a.Change) != ID(c) || a.Change.ID() == id })
+	s.listApprovals()
+}
+
 // lapsed reports whether an approval no longer holds: a quorum has turned the change down, or
 // it never became a signature, and the others have begun to cancel the change.
 func (s *Signer) lapsed(a *Approval, id wire.Hash) bool {
 	if a.Reseat || !s.Disowned(id) {
 		return false
 	}
-	return s.TurnedDown(id) || !s.asked[id] && s.proposed(new(Cancel(a.Change.Base, id)).ID()).change != nil
+	return s.TurnedDown(id) || !s.asked[id] && s.proposed(new(roster.Cancel(a.Change.Base, id)).ID()).change != nil
 }
 
 // HasApproved reports whether the owner has approved a change, even if that has lapsed.
@@ -125,7 +135,7 @@ func (s *Signer) Allowed(c *roster.Change, id wire.Hash) bool {
 	case s.signedByQuorum(id):
 		return true
 	case c.Cancels != wire.Hash{}:
-		return id == new(Cancel(c.Base, c.Cancels)).ID() && s.mayCancel(c, id)
+		return id == new(roster.Cancel(c.Base, c.Cancels)).ID() && s.mayCancel(c, id)
 	case s.approved[id] != nil:
 		return true
 	}

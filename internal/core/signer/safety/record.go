@@ -51,6 +51,9 @@ type Record struct {
 	// Witnessed holds the votes that the admin has seen on entries above Seen: those that were saved, and those
 	// in Votes, of which it keeps only the header. So what one desk knew is never forgotten at the next.
 	Witnessed []chain.Record `cbor:"20,keyasint,omitempty"`
+	// Doubted holds the entries above Seen for which the admin may have voted before it lost its record. A device
+	// may drop a vote that is taken back, and then only the withdrawal is left to tell of it. They bind as votes do.
+	Doubted []chain.Entry `cbor:"21,keyasint,omitempty"`
 }
 
 // A Link names an entry and its parent.
@@ -90,7 +93,7 @@ func (r *Record) Clone() *Record {
 	c.Pardons, c.Rejected = slices.Clone(r.Pardons), slices.Clone(r.Rejected)
 	c.Lineage, c.Adopts = slices.Clone(r.Lineage), slices.Clone(r.Adopts)
 	c.Withdrawals, c.Foreseen = slices.Clone(r.Withdrawals), slices.Clone(r.Foreseen)
-	c.Witnessed, c.Dates = slices.Clone(r.Witnessed), slices.Clone(r.Dates)
+	c.Witnessed, c.Dates, c.Doubted = slices.Clone(r.Witnessed), slices.Clone(r.Dates), slices.Clone(r.Doubted)
 	return &c
 }
 
@@ -100,7 +103,21 @@ func (r *Record) Top() chain.Slot {
 	for _, b := range r.Votes {
 		top = Higher(top, b.Entry.Header.Slot)
 	}
+	for i := range r.Doubted {
+		top = Higher(top, r.Doubted[i].Header.Slot)
+	}
 	return top
+}
+
+// doubt takes in the entries on which a withdrawal that the record has forgotten may have taken a vote back.
+func (r *Record) doubt(l *chain.Ledger, w chain.Withdrawal) {
+	for _, n := range l.Nodes() {
+		known := r.Voted(n.Hash) || slices.ContainsFunc(r.Doubted, func(e chain.Entry) bool { return e.Header.Hash() == n.Hash })
+		named := len(lists.Among(n.IDs, w.Changes))+len(lists.Among(n.Removes, w.Keys)) > 0
+		if open := Above(n.Header.Slot, r.Seen) && !Above(n.Header.Slot, w.Through); open && named && !known && !n.Header.Reseat {
+			r.Doubted = append(r.Doubted, n.Entry)
+		}
+	}
 }
 
 // Voted reports whether the record holds a vote on an entry.
@@ -189,6 +206,7 @@ func (r *Record) forget(l *chain.Ledger) {
 	}
 	r.Votes = lists.Filter(r.Votes, func(b Ballot) bool { return Above(b.Entry.Header.Slot, r.Seen) })
 	r.Witnessed = lists.Filter(r.Witnessed, func(w chain.Record) bool { return len(w.Votes) > 0 && Above(w.Entry.Header.Slot, r.Seen) })
+	r.Doubted = lists.Filter(r.Doubted, func(e chain.Entry) bool { return Above(e.Header.Slot, r.Seen) })
 	if len(r.Votes) == 0 {
 		r.MotionVotes = nil
 	}

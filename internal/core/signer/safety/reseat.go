@@ -25,6 +25,11 @@ func (s *Signer) declaresVotes(c *candidate) error {
 			return fmt.Errorf("%w: it does not name the entry that this key voted for in slot %v", ErrUnaccounted, b.Entry.Header.Slot)
 		}
 	}
+	for _, e := range s.Record.Doubted {
+		if hash := e.Header.Hash(); s.Passes(c.parent, Ballot{Entry: e, Vote: chain.Vote{Entry: hash}}) && !slices.Contains(c.Header.Drops, hash) {
+			return fmt.Errorf("%w: it does not name the entry that this key may have voted for in slot %v", ErrUnaccounted, e.Header.Slot)
+		}
+	}
 	return nil
 }
 

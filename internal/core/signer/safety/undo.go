@@ -11,9 +11,8 @@ import (
 )
 
 // Undo returns the change that cancels c when both go into one entry after r.
-// It is the way past an unwanted change that too few admins can deny (A4).
-// An added device is removed, so its key never returns. A removal, a new
-// network and an address range stay.
+// In a log with no cancellations it is the way past an unwanted change that too few admins can deny (A4).
+// An added device is removed, so its key never returns. A new network stays.
 func Undo(r *roster.Roster, c *roster.Change) roster.Change {
 	u := roster.Change{Nonce: UndoNonce(c.ID()), Base: c.Base, Seen: c.Seen, Follows: c.Follows}
 	for _, edit := range c.Networks {
@@ -60,7 +59,10 @@ func Undo(r *roster.Roster, c *roster.Change) roster.Change {
 func Reversible(c *roster.Change) bool { return len(c.Remove) == 0 && c.Format == 0 }
 
 // Undoable reports whether Undo too cancels all that matters of c.
-func Undoable(c *roster.Change) bool { return Reversible(c) && c.Replaces == wire.Key{} }
+func Undoable(c *roster.Change) bool {
+	setsRange := slices.ContainsFunc(c.Networks, func(e roster.NetworkEdit) bool { return e.Range.IsValid() })
+	return Reversible(c) && c.Replaces == wire.Key{} && c.Quarantine == nil && !setsRange
+}
 
 func undoEdit(r *roster.Roster, e roster.MemberEdit) roster.MemberEdit {
 	before, ok := r.Member(e.Key)
@@ -85,7 +87,7 @@ func undoEdit(r *roster.Roster, e roster.MemberEdit) roster.MemberEdit {
 // Undoes reports whether u is the Undo of c.
 func Undoes(before *roster.Roster, u, c *roster.Change) bool {
 	marked := Reversible(c) && u.Base == c.Base && u.Nonce == UndoNonce(c.ID())
-	return marked && (u.ID() == new(Cancel(c.Base, c.ID())).ID() || Undoable(c) && u.Seen == c.Seen && Intent(*u) == Intent(Undo(before, c)))
+	return marked && (u.ID() == new(roster.Cancel(c.Base, c.ID())).ID() || Undoable(c) && u.Seen == c.Seen && Intent(*u) == Intent(Undo(before, c)))
 }
 
 // UndoNonce marks a change as the undoing of another. Anyone can write the

@@ -20,6 +20,8 @@ type View struct {
 	Frozen bool
 	// Unlogged holds the keys that are barred and not yet logged, in order.
 	Unlogged []wire.Key
+	// Revivals holds what is still owed to entries whose changes the log has cancelled unawares.
+	Revivals map[*chain.Node][]roster.Change
 
 	saved   map[wire.Hash]bool // the changes in saved entries
 	decided map[wire.Hash]bool
@@ -40,7 +42,7 @@ func Read(l *chain.Ledger) *View {
 			v.Lock = n
 		}
 	}
-	v.Tip = v.Lock
+	v.Tip, v.Revivals = v.Lock, map[*chain.Node][]roster.Change{}
 	v.count(v.Nodes...)
 	return v
 }
@@ -51,6 +53,9 @@ func (v *View) count(nodes ...*chain.Node) {
 	v.lines, v.denied, v.proposals = map[*chain.Node][]*chain.Node{}, map[wire.Hash][]wire.Key{}, nil
 	for _, n := range nodes {
 		v.noteDecided(n)
+		if owed := v.Ledger.Revivals(n); owed != nil {
+			v.Revivals[n] = owed
+		}
 		if !n.Saved || n.Void {
 			continue
 		}
@@ -60,6 +65,9 @@ func (v *View) count(nodes ...*chain.Node) {
 		}
 		for _, id := range n.IDs {
 			v.saved[id] = true
+		}
+		for _, c := range v.Revivals[n] {
+			v.saved[c.ID()] = true
 		}
 	}
 }
@@ -87,14 +95,9 @@ func (v *View) noteDecided(n *chain.Node) {
 	if len(lists.Without(backers, h.Convicts)) < min(n.Judges().K, len(n.Judges().Admins)-len(h.Convicts)) {
 		return
 	}
-	nonces, cancelled := map[[8]byte]bool{}, map[wire.Hash]bool{}
-	for i, c := range slices.Backward(n.Changes) {
-		if !cancelled[n.IDs[i]] {
-			nonces[c.Nonce], cancelled[c.Cancels] = true, true
-		}
-	}
+	undone := UndoneIn(n)
 	for _, id := range n.IDs {
-		if !nonces[UndoNonce(id)] { // or its voters may have wanted only the two together
+		if !undone[id] {
 			v.decided[id] = true
 		}
 	}

@@ -107,7 +107,8 @@ func (s *Signer) Duties(parent *chain.Node) []chain.Entry {
 			entries = append(entries, b.Entry)
 		}
 	}
-	return append(entries, s.Owed(parent)...)
+	doubted := lists.Filter(s.Record.Doubted, func(e chain.Entry) bool { return Above(e.Header.Slot, parent.Header.Slot) })
+	return slices.Concat(entries, doubted, s.Owed(parent))
 }
 
 // dutiesBelow leaves out the admin's votes in an opener's own term, which by A1 descend from it.
@@ -262,6 +263,13 @@ func (s *Signer) deniable(c *candidate) ([]wire.Hash, error) {
 			ids = nil
 		}
 		drops = lists.Without(drops, append(slices.Clip(ids), b.Vote.Entry))
+	}
+	for _, e := range s.Record.Doubted {
+		_, ids, err := s.Contents(e)
+		if err != nil {
+			return nil, err
+		}
+		drops = lists.Without(drops, append(slices.Clip(ids), e.Header.Hash()))
 	}
 	return drops, nil
 }

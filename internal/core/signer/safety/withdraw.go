@@ -13,6 +13,8 @@ import (
 // words holds the withdrawals that the owner's decisions call for, until they are signed.
 type words struct {
 	no, yes chain.Withdrawal
+	// opposes holds, for each key in no, the admins whose signatures against it the owner rejects.
+	opposes map[wire.Key][]wire.Key
 	// ahead means that what the record has yet to hand over waits behind them.
 	ahead bool
 }
@@ -42,22 +44,27 @@ func (s *Signer) Reject(id wire.Hash, changes ...roster.Change) {
 	s.readOrders()
 }
 
-// retract spares a key that the owner has approved removing without the others in c.
-// An approval that goes further than c loses c's keys.
+// retract takes back the owner's signatures on a change. It spares a key that the owner
+// wants removed apart from c. An approval that goes further than c loses c's keys.
 func (s *Signer) retract(c *roster.Change) {
-	keys := lists.Filter(c.Remove, func(key wire.Key) bool { return !s.device.Barred(key) })
-	for _, a := range s.Record.Approved {
-		if a.Change.OnlyRemoves() && len(lists.Without(c.Remove, a.Change.Remove)) > 0 {
-			keys = lists.Without(keys, a.Change.Remove)
-		}
-	}
-	// Saying no twice would also take back the votes cast in between, which undo the change.
 	id := c.ID()
+	keys := lists.Filter(c.Remove, func(key wire.Key) bool { return !s.device.Barred(key) && !s.removesApart(key, c) })
+	// Saying no twice would also take back the votes cast in between, which undo the change.
 	s.yes.Keys, s.yes.Changes = lists.Without(s.yes.Keys, keys), lists.Without(s.yes.Changes, []wire.Hash{id})
 	for _, key := range keys {
 		accusers := s.Ledger.Accusers(key)
-		if !s.withdrew(key) || len(lists.Without(accusers, s.opposed(key))) > 0 {
-			s.no.Keys, s.no.Opposes = append(s.no.Keys, key), append(s.no.Opposes, lists.Without(accusers, s.no.Opposes)...)
+		// To reject a replacement is to say nothing against a removal that others have asked for by itself.
+		if !c.OnlyRemoves() && len(lists.Without(s.accusersApart(key, id), []wire.Key{s.Self})) > 0 {
+			if !slices.Contains(accusers, s.Self) && !slices.Contains(s.SignedRemovals(), key) {
+				continue
+			}
+			accusers = nil
+		}
+		if !s.withdrew(key) || slices.ContainsFunc(accusers, func(admin wire.Key) bool { return !s.Opposes(s.Self, admin, key) }) {
+			if s.opposes == nil {
+				s.opposes = map[wire.Key][]wire.Key{}
+			}
+			s.no.Keys, s.opposes[key] = append(s.no.Keys, key), append(s.opposes[key], accusers...)
 		}
 	}
 	// Naming a removal's own id keeps the vote withdrawn, with its reason, if the device is removed after all.
@@ -67,6 +74,34 @@ func (s *Signer) retract(c *roster.Change) {
 		s.no.Changes = append(s.no.Changes, id)
 	}
 	s.Record.disown(lists.Set(keys))
+}
+
+// removesApart reports whether the owner backs the removal of a key by another change than c, whose rejection leaves that be.
+func (s *Signer) removesApart(key wire.Key, c *roster.Change) bool {
+	apart := func(a Approval) bool {
+		narrower := a.Change.OnlyRemoves() && len(lists.Without(c.Remove, a.Change.Remove)) > 0
+		return slices.Contains(a.Change.Remove, key) && (narrower || !c.OnlyRemoves())
+	}
+	return slices.ContainsFunc(s.Record.Approved, apart) || !c.OnlyRemoves() && slices.Contains(s.backersApart(key, c.ID()), s.Self)
+}
+
+// backersApart returns the admins who back a held change that removes a key, other than one.
+func (s *Signer) backersApart(key wire.Key, change wire.Hash) (admins []wire.Key) {
+	for _, n := range s.Nodes {
+		for i, id := range n.IDs {
+			if c := &n.Changes[i]; id != change && slices.Contains(c.Remove, key) && !s.Record.Rejects(ID(c)) {
+				admins = append(admins, lists.Without(s.Signers(id), s.Rejecters(c, id))...)
+			}
+		}
+	}
+	return admins
+}
+
+// accusersApart returns the admins whose signatures against a key did not come only with one change.
+func (s *Signer) accusersApart(key wire.Key, change wire.Hash) []wire.Key {
+	removal, _ := s.Ledger.Removal(key)
+	backers := lists.Without(s.Signers(change), s.Rejecters(&roster.Change{}, change))
+	return append(lists.Without(removal.Signers, backers), s.backersApart(key, change)...)
 }
 
 // disown takes some keys out of the approvals.
@@ -90,7 +125,39 @@ func (s *Signer) renew(c *roster.Change, id wire.Hash) {
 	if s.withdrewChange(id) {
 		s.yes.Changes = append(s.yes.Changes, id)
 	}
-	s.yes.Keys = append(s.yes.Keys, lists.Filter(c.Remove, s.withdrew)...)
+	s.yes.Keys = append(s.yes.Keys, lists.Filter(c.Remove, func(key wire.Key) bool { return s.withdrew(key) || s.overruled(key) })...)
+}
+
+// overruled reports whether a quorum has rejected this admin's signature against a key. To ask again it signs a renewal.
+func (s *Signer) overruled(key wire.Key) bool {
+	return !s.Ledger.Barred(key) && len(s.Opponents(s.Self, key)) >= s.Head.Roster.Authority().K
+}
+
+// Opponents returns the last words that reject an admin's signature against a key, and that it has not heard and then asked again.
+func (v *View) Opponents(signer, key wire.Key) []chain.Withdrawal {
+	words := v.Ledger.WithdrawalsFor(key)
+	own := slices.IndexFunc(words, func(w chain.Withdrawal) bool { return w.Admin == signer && w.Renews })
+	answered := func(w chain.Withdrawal) bool {
+		return own >= 0 && (words[own].Position > w.Position || v.heardBy(signer, key).Of(w.Admin) >= w.Serial)
+	}
+	return lists.Filter(words, func(w chain.Withdrawal) bool { return !w.Renews && slices.Contains(w.Opposes, signer) && !answered(w) })
+}
+
+// Opposes reports whether an admin is among the Opponents of a signer.
+func (v *View) Opposes(admin, signer, key wire.Key) bool {
+	return slices.ContainsFunc(v.Opponents(signer, key), func(w chain.Withdrawal) bool { return w.Admin == admin })
+}
+
+// heardBy returns what an admin's newest signature against a key says that it had heard.
+func (v *View) heardBy(signer, key wire.Key) (heard chain.Heard) {
+	for _, o := range v.Ledger.OrdersFor(key) {
+		for _, sig := range o.Sigs {
+			if sig.Admin == signer && sig.Heard.Of(signer) > heard.Of(signer) {
+				heard = sig.Heard
+			}
+		}
+	}
+	return heard
 }
 
 func (s *Signer) withdrew(key wire.Key) bool {
@@ -114,7 +181,10 @@ func (s *Signer) opposed(key wire.Key) []wire.Key {
 // restoreWords puts the admin's last words into both the ledger and the record, whichever
 // lacks them. A record from a backup then loses the approvals that were withdrawn since.
 func (s *Signer) restoreWords(l *chain.Ledger) {
-	r := s.Record
+	r, known := s.Record, map[wire.Sig]bool{}
+	for _, w := range r.Withdrawals {
+		known[w.Sig] = true
+	}
 	r.Withdrawals = lists.Filter(chain.InReadingOrder(r.Withdrawals), func(w chain.Withdrawal) bool {
 		_, err := s.send(l, chain.Bundle{Withdrawals: []chain.Withdrawal{w}})
 		return errors.Is(err, chain.ErrNotAdmin) && l.Outstanding(w) // the device may be behind the admin's appointment
@@ -122,7 +192,10 @@ func (s *Signer) restoreWords(l *chain.Ledger) {
 	gone := map[wire.Key]bool{}
 	for _, w := range l.Withdrawals() {
 		if w.Admin == s.Self {
-			r.Withdrawals = append(r.Withdrawals, w)
+			if r.Withdrawals = append(r.Withdrawals, w); !known[w.Sig] && !w.Renews {
+				r.recall(l, w)
+				r.doubt(l, w)
+			}
 			for _, key := range w.Keys {
 				gone[key] = l.Withdrew(s.Self, key) && !l.Barred(key)
 			}
@@ -134,6 +207,35 @@ func (s *Signer) restoreWords(l *chain.Ledger) {
 			return !slices.ContainsFunc(o.Keys, func(key wire.Key) bool { return gone[key] })
 		})
 		r.Approved = lists.Filter(r.Approved, func(a Approval) bool { return !l.Rejects(s.Self, &a.Change, a.Change.ID()) })
+	}
+}
+
+// recall takes in a rejection that the record has forgotten. The word does not say under which
+// ids the owner saw a removal, so all are rejected that remove one of its keys and nothing else.
+func (r *Record) recall(l *chain.Ledger, w chain.Withdrawal) {
+	ids := lists.Filter(w.Changes, func(id wire.Hash) bool { return l.Rejects(w.Admin, &roster.Change{}, id) })
+	keys := lists.Filter(w.Keys, func(key wire.Key) bool { return l.Withdrew(w.Admin, key) })
+	removals := [][]wire.Key{keys}
+	for _, key := range keys {
+		removals = append(removals, []wire.Key{key})
+	}
+	for _, o := range l.Orders() {
+		removals = append(removals, o.Keys)
+	}
+	for _, n := range l.Nodes() {
+		for _, c := range n.Changes {
+			removals = append(removals, c.Remove)
+		}
+	}
+	for _, removal := range removals {
+		if len(lists.Among(removal, keys)) > 0 {
+			ids = append(ids, ID(&roster.Change{Remove: removal}))
+		}
+	}
+	for _, id := range ids {
+		if !r.Rejects(id) {
+			r.Rejected = append(r.Rejected, Rejection{ID: id, At: w.Position})
+		}
 	}
 }
 
@@ -188,7 +290,7 @@ func (s *Signer) OwesWords() bool {
 // signWords signs the withdrawals that are due. A signature is taken back whole, so it
 // also signs again for the other keys in the orders that are affected.
 func (s *Signer) signWords() error {
-	no, yes, ahead := s.no, s.yes, s.ahead
+	no, yes, opposes, ahead := s.no, s.yes, s.opposes, s.ahead
 	if !s.OwesWords() {
 		return nil
 	}
@@ -200,7 +302,7 @@ func (s *Signer) signWords() error {
 	}
 	s.Record.Orders = lists.Filter(s.Record.Orders, func(o chain.Order) bool { return len(lists.Among(no.Keys, o.Keys)) == 0 })
 	s.words, yes.Renews = words{}, true
-	err := errors.Join(s.signWord(no), s.signWord(yes))
+	err := errors.Join(s.signApart(no, opposes), s.signApart(yes, nil))
 	if err == nil && ahead { // an earlier renewal may have revived the very signature that is now taken back
 		s.read(s.afresh())
 	}
@@ -255,6 +357,30 @@ func (s *Signer) ownOrders() []chain.Order {
 	return lists.Filter(s.Ledger.Orders(), func(o chain.Order) bool { return o.SignedBy(s.Self) })
 }
 
+// signApart signs a word in parts. What one opposes holds for all its keys, so those with different accusers are signed apart.
+func (s *Signer) signApart(w chain.Withdrawal, opposes map[wire.Key][]wire.Key) error {
+	var parts []chain.Withdrawal
+	for _, key := range w.Keys {
+		// A release from quarantine outlasts a change of mind.
+		admins := slices.Compact(slices.SortedFunc(slices.Values(slices.Concat(opposes[key], s.opposed(key))), wire.Key.Compare))
+		i := slices.IndexFunc(parts, func(part chain.Withdrawal) bool { return slices.Equal(part.Opposes, admins) })
+		if i < 0 {
+			i, parts = len(parts), append(parts, chain.Withdrawal{Renews: w.Renews, Opposes: admins})
+		}
+		parts[i].Keys = append(parts[i].Keys, key)
+	}
+	if len(parts) == 0 {
+		return s.signWord(w)
+	}
+	parts[0].Changes = w.Changes
+	for _, part := range parts {
+		if err := s.signWord(part); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (s *Signer) signWord(w chain.Withdrawal) error {
 	if len(w.Keys)+len(w.Changes) == 0 {
 		return nil
@@ -262,9 +388,6 @@ func (s *Signer) signWord(w chain.Withdrawal) error {
 	w.Serial, w.Through, w.Position = s.Record.Serial+1, s.Record.Top(), s.Head.Header.Position
 	for _, earlier := range s.Record.Withdrawals {
 		w.Serial, w.Position = max(w.Serial, earlier.Serial+1), max(w.Position, earlier.Position)
-	}
-	for _, key := range w.Keys { // a release from quarantine outlasts a change of mind
-		w.Opposes = append(w.Opposes, lists.Without(s.opposed(key), w.Opposes)...)
 	}
 	w, err := chain.SignWithdrawal(s.Ledger.Scope(), s.key, w)
 	if err != nil {

@@ -74,8 +74,12 @@ func Lay(l *chain.Ledger, admin wire.Key, record []byte, reports []Report) (*Tab
 	}
 	sit := s.Survey()
 	conflicts, named := signer.Conflicts(l, sit.Waiting, sit.Waiting), map[string]bool{}
+	_, exceptions := s.Routine()
 	for _, item := range sit.Waiting {
 		card := t.waiting(item, conflicts[item.Hash()])
+		if i := slices.IndexFunc(exceptions, func(e signer.Exception) bool { return e.ID == item.ID }); i >= 0 && card.Routine && !item.Rejected {
+			card.Routine, card.Warnings = false, append(card.Warnings, fmt.Sprintf("Look closely at this one: %s.", plain(exceptions[i].Why)))
+		}
 		if named[card.Name] {
 			card.Name = item.ID
 		}
@@ -107,8 +111,8 @@ func (t *Table) describe(item signer.Item, c roster.Change) Card {
 	if len(c.Remove) == 1 && c.OnlyRemoves() {
 		card.Name, card.Device = c.Remove[0].String(), new(device(r, c.Remove[0]))
 	}
-	card.Removed = len(c.Remove) > 0 && lists.Every(c.Remove, t.ledger.Barred)
-	card.Urgent = len(c.Remove) > 0 && !card.Removed
+	cutOff := lists.Every(c.Remove, t.ledger.Barred)
+	card.Removed, card.Urgent = cutOff && c.OnlyRemoves(), !cutOff // a replacement's grant is still to be decided
 	for _, line := range item.Details {
 		if reason, ok := strings.CutPrefix(line, "reason: "); ok {
 			card.Reasons = append(card.Reasons, reason)
@@ -214,7 +218,7 @@ func (t *Table) waiting(item signer.Item, conflicts []signer.Conflict) Card {
 		signers, card.Needs = item.Order.Signed, item.Order.Needs
 	}
 	card.Signed = len(signers)
-	dismiss := t.dismissing(c)
+	dismiss := t.dismissing(roster.Change{Remove: item.Clears()})
 	if !card.Removed {
 		card.Status = append(progress(item, card, signers), t.opposition(item, len(dismiss) > 0)...)
 	} else if card.Device != nil {

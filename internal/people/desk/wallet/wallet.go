@@ -125,7 +125,7 @@ func decided(item signer.Item) bool {
 	switch {
 	case item.Stage == signer.Saved || item.Rejectable() != nil:
 		return true
-	case item.Order != nil:
+	case item.Order != nil && item.Clears() != nil:
 		return item.Order.Complete
 	}
 	return len(item.Signed) >= item.Needs && !item.Reseat

@@ -1,0 +1,62 @@
+package chain
+
+import (
+	"slices"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/roster"
+)
+
+// Admins cancel a change on the word of the signers whom they know of. It may have been saved out of their sight
+// all the same. The log holds its id by then, and holds no id twice, so it is still owed under another.
+
+// Revivals returns the changes that are owed because a quorum signed an entry which the accepted log has passed by,
+// and the log holds them only as cancelled. Every device that holds the entry gives them the same ids.
+func (l *Ledger) Revivals(n *Node) (owed []roster.Change) {
+	if signed := n.Saved || n.Void && n.Quorate(); n.live() || !signed {
+		return nil
+	}
+	for i, c := range n.Changes {
+		if !l.Cancelled(&c) || !n.means(i) {
+			continue
+		}
+		for c = Revive(c); l.Cancelled(&c); {
+			c = Revive(c)
+		}
+		if !l.indexed(c.ID()) {
+			owed = append(owed, c)
+		}
+	}
+	return owed
+}
+
+// Revive returns a change under its next id. It keeps its stamp, so it is still concurrent with all that it had not seen.
+func Revive(c roster.Change) roster.Change {
+	nonce := wire.Digest("revival/1", c.ID())
+	c.Nonce = [8]byte(nonce[:8])
+	return c
+}
+
+// means reports whether an entry's voters signed for one of its changes to take effect, and not to be rid of it.
+func (n *Node) means(i int) bool {
+	undoes := func(u roster.Change) bool { return u.Cancels == wire.Hash{} && u.Nonce == roster.UndoNonce(n.IDs[i]) }
+	return n.Changes[i].Cancels == wire.Hash{} && !roster.Cancelled(n.Changes)[i] && !slices.ContainsFunc(n.Changes, undoes)
+}
+
+// Cancelled reports whether the accepted log holds a change, and it had no effect because it was cancelled.
+func (l *Ledger) Cancelled(c *roster.Change) bool {
+	id := c.ID()
+	if !l.indexed(new(roster.Cancel(c.Base, id)).ID()) {
+		return false
+	}
+	for position := l.head.Header.Position; position > c.Base; position-- {
+		n := l.acceptedNode(position)
+		if n == nil {
+			break
+		}
+		if i := slices.Index(n.IDs, id); i >= 0 {
+			return roster.Cancelled(n.Changes)[i]
+		}
+	}
+	return false
+}

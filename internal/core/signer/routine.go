@@ -1,0 +1,123 @@
+package signer
+
+import (
+	"errors"
+	"slices"
+
+	"qmesh/internal/base/lists"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
+	"qmesh/internal/core/roster"
+	"qmesh/internal/core/signer/safety"
+)
+
+// An Exception is an item that waits, and that its owner must approve by its id.
+type Exception struct {
+	Item
+	// Why is a clause that gives the reason.
+	Why string
+	// Open means that it still wants the owner's decision.
+	Open bool
+}
+
+// Routine returns what approving all that waits covers, and what that leaves out and the owner is to be told of.
+func (s *Session) Routine() (covered []Item, exceptions []Exception) {
+	sit := s.Survey()
+	conflicts, ahead := Conflicts(s.Ledger, sit.Waiting, sit.Waiting), s.approvedItems()
+	for _, item := range sit.Waiting {
+		if item.UndoneBy != "" || item.Stage == Saved || item.Rejected && item.Order == nil {
+			continue
+		}
+		e := Exception{Item: item, Why: s.suspect(item, sit)}
+		if e.Why == "" && item.Rejected {
+			e.Why, e.Open = "you have rejected that removal, and it still waits", s.proposedSinceRejection(item)
+		}
+		if e.Why == "" && !item.Approved {
+			if err := s.clash(item, ahead, conflicts[item.id]); err != nil {
+				e.Why, e.Open = err.Error(), true
+			}
+		}
+		switch {
+		case e.Why != "":
+			exceptions = append(exceptions, e)
+		case item.Approved || item.Settled():
+			covered = append(covered, item)
+		default:
+			covered, ahead = append(covered, item), append(ahead, item)
+		}
+	}
+	return covered, exceptions
+}
+
+// suspect says what is wrong with the backing of an item, if anything is.
+func (s *Session) suspect(item Item, sit Situation) string {
+	c, signers := item.Change(), slices.Concat(item.Signed, item.Earlier)
+	open := item.Order != nil && !item.Order.Complete
+	if open && c.OnlyRemoves() {
+		signers = append(signers, item.Order.Signed...)
+	}
+	switch {
+	case len(signers) > 0 && len(lists.Without(signers, sit.Convicted)) == 0 && !item.Ordered():
+		return "only a convicted admin has signed it"
+	case open && c.Format == 0 && slices.ContainsFunc(c.Remove, s.unheardOf): // a switch of format bars old WireGuard keys
+		return "it removes a key that no device has"
+	case open && c.OnlyRemoves() && !item.Approved && s.onceRefused(item):
+		return "a quorum may have rejected it before the admins changed"
+	}
+	return ""
+}
+
+// unheardOf reports whether a key is no device's, and is not about to be.
+func (s *Session) unheardOf(key wire.Key) bool {
+	adds := func(c *named) bool {
+		return slices.ContainsFunc(c.Add, func(m roster.Member) bool { return m.Key == key })
+	}
+	return s.Tip.Roster.Name(key) == "" && !slices.ContainsFunc(s.approvals, adds) &&
+		!slices.ContainsFunc(s.order, func(h *held) bool { return adds(h.named) })
+}
+
+// onceRefused reports whether a removal's rejecters were a quorum of earlier admins, if those who have retired since were among them.
+func (s *Session) onceRefused(item Item) bool {
+	c, now := item.Change(), s.Head.Roster.Authority()
+	if item.orderOnly {
+		c.Base = 0
+	}
+	return s.opposed(&named{Change: &c}, func(words []chain.Withdrawal) bool {
+		for ended, then := range s.Ledger.Predecessors() {
+			words = lists.Filter(words, func(w chain.Withdrawal) bool { return w.Position < ended })
+			if len(words) == 0 {
+				break
+			}
+			if len(words)+safety.Retired(then.Authority, now) >= then.Authority.K {
+				return true
+			}
+		}
+		return false
+	})
+}
+
+// proposedSinceRejection reports whether a removal has been asked for again, by an admin who had heard the owner reject it.
+func (s *Session) proposedSinceRejection(item Item) bool {
+	c := item.Change()
+	return slices.ContainsFunc(c.Remove, func(key wire.Key) bool {
+		removal, _ := s.Ledger.Removal(key)
+		return slices.ContainsFunc(removal.Signers, func(signer wire.Key) bool { return !s.Opposes(s.rules.Self, signer, key) })
+	})
+}
+
+// clash says what harm an item would do beside those ahead of it, that its proposer may not have been able to see.
+func (s *Session) clash(item Item, ahead []Item, conflicts []Conflict) error {
+	if i := slices.IndexFunc(conflicts, func(c Conflict) bool { return c.Restores }); i >= 0 {
+		return errors.New(conflicts[i].Text)
+	}
+	c := item.Change()
+	switch {
+	case item.Settled() || item.Reseat:
+		return nil
+	case !c.OnlyRemoves():
+		return s.Crowded(c, ahead)
+	case !slices.ContainsFunc(c.Remove, s.mayVouch) || s.Seals(c, nil).Check(nil) != nil: // its proposer has said that it is stolen
+		return nil
+	}
+	return s.Seals(c, ahead).Check(nil)
+}

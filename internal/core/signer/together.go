@@ -1,0 +1,148 @@
+package signer
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"qmesh/internal/base/lists"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/roster"
+)
+
+// A change is judged together with all that may land beside it, so that no two commands do what one is refused.
+
+// Beside returns the items that are not saved and may yet land, apart from those that the owner has rejected.
+func (s *Session) Beside() []Item {
+	return lists.Filter(s.Survey().Waiting, func(item Item) bool {
+		return item.Stage != Saved && !item.Rejected && item.UndoneBy == "" && !item.Reseat
+	})
+}
+
+func (s *Session) approvedItems() []Item {
+	return lists.Filter(s.Beside(), func(item Item) bool { return item.Approved || item.Settled() })
+}
+
+// others returns those of some items that are about something, and are not c.
+func others(items []Item, c *roster.Change, about func(*roster.Change) bool) []Item {
+	id := ID(c)
+	return lists.Filter(items, func(item Item) bool { return item.id != id && about(new(item.Change())) })
+}
+
+func changesOf(items []Item) []*named {
+	changes := make([]*named, len(items))
+	for i, item := range items {
+		changes[i] = &named{Change: new(item.Change())}
+	}
+	return changes
+}
+
+func idsOf(items []Item) string {
+	ids := make([]string, len(items))
+	for i, item := range items {
+		ids[i] = item.ID
+	}
+	return some(ids)
+}
+
+// Crowded refuses a change of admins that is a safe step by itself, but would do nothing in one entry with some items (A5).
+func (s *Session) Crowded(c roster.Change, ahead []Item) error {
+	if !c.TouchesAdmins() || c.Seat {
+		return nil
+	}
+	ahead = others(ahead, &c, (*roster.Change).TouchesAdmins)
+	before, _ := s.Tip.Roster.Apply(plain(inOrder(changesOf(ahead)))...)
+	_, apart := before.Apply(c)
+	_, together := before.Continue(s.Tip.Roster.Authority(), c)
+	if !errors.Is(errors.Join(together...), roster.ErrLockout) || errors.Is(errors.Join(apart...), roster.ErrLockout) {
+		return nil
+	}
+	return fmt.Errorf("%w: together with %s this changes too many admins at once; wait until that is accepted, or reject it", roster.ErrLockout, idsOf(ahead))
+}
+
+// Seals holds the sets of vouchers that may have to seal, before and after a change lands.
+type Seals struct {
+	sets []*roster.Authority
+	// lost holds the keys that are cut off, or will be once the orders that wait are complete.
+	lost   func(wire.Key) bool
+	names  *roster.Roster
+	beside []Item
+}
+
+// Seals returns the sets that c has a bearing on, whether it lands with what the owner has approved or with some other items too.
+func (s *Session) Seals(c roster.Change, beside []Item) Seals {
+	beside = others(beside, &c, func(o *roster.Change) bool {
+		return changesVouchers(o) || slices.ContainsFunc(o.Remove, s.mayVouch)
+	})
+	own, _ := s.Tip.Roster.Apply(lists.Filter(plain(s.wanted(s.Tip)), func(o roster.Change) bool { return ID(&o) != ID(&c) && !o.Reseat })...)
+	stages, lost := []*roster.Roster{own}, lists.Set(c.Remove)
+	for _, item := range beside {
+		for _, key := range item.Change().Remove {
+			lost[key] = true
+		}
+		if !item.Approved {
+			next, _ := stages[len(stages)-1].Apply(item.Change())
+			stages = append(stages, next)
+		}
+	}
+	seals := Seals{names: own, beside: beside, lost: func(key wire.Key) bool { return lost[key] || s.Ledger.Barred(key) }}
+	// An order bites before its entry is sealed, so the vouchers from before must do without the device.
+	for _, r := range append([]*roster.Roster{s.Head.Roster, s.Tip.Roster}, stages...) {
+		if slices.ContainsFunc(c.Remove, r.Authority().IsSealer) {
+			seals.sets = append(seals.sets, r.Authority())
+		}
+	}
+	for _, r := range stages {
+		if changesVouchers(&c) || slices.ContainsFunc(c.Remove, r.Authority().IsSealer) {
+			seals.names, _ = r.Apply(c)
+			seals.sets = append(seals.sets, seals.names.Authority())
+		}
+	}
+	return seals
+}
+
+func changesVouchers(c *roster.Change) bool {
+	return len(c.AddVouchers)+len(c.DropVouchers) > 0 || c.M != nil
+}
+
+// mayVouch reports whether a key is a voucher's, or a change that is held would make it one.
+func (b *board) mayVouch(key wire.Key) bool {
+	return b.Head.Roster.Authority().IsVoucher(key) || slices.ContainsFunc(b.order, func(h *held) bool { return slices.Contains(h.AddVouchers, key) })
+}
+
+// Vouchers returns those whose answers Check goes by. There are none if the change has no bearing on the seals.
+func (s Seals) Vouchers() (keys []wire.Key) {
+	for _, a := range s.sets {
+		keys = append(keys, lists.Without(a.Sealers(), keys)...)
+	}
+	return slices.DeleteFunc(keys, s.lost)
+}
+
+// Check refuses a change that leaves any of the sets short of its quorum. If answers is nil, every voucher is taken to.
+func (s Seals) Check(answers func(wire.Key) bool) error {
+	for _, a := range s.sets {
+		left := slices.DeleteFunc(slices.Clone(a.Sealers()), s.lost)
+		var silent []string
+		for _, key := range left {
+			if answers != nil && !answers(key) {
+				silent = append(silent, DeviceName(s.names, key))
+			}
+		}
+		switch {
+		case len(left) < a.Q():
+			return fmt.Errorf("%w: %sthis leaves %d vouchers, and sealing it takes %d", roster.ErrLockout, s.company(), len(left), a.Q())
+		case len(left)-len(silent) < a.Q():
+			return fmt.Errorf("%w: %sthe new vouchers need %d of %d to answer, and these do not: %.200s",
+				roster.ErrLockout, s.company(), a.Q(), len(left), strings.Join(silent, ", "))
+		}
+	}
+	return nil
+}
+
+func (s Seals) company() string {
+	if len(s.beside) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("together with %s, unless you reject that, ", idsOf(s.beside))
+}
