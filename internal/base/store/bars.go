@@ -34,6 +34,7 @@ type Bars struct {
 	wake chan struct{}
 	stop chan struct{}
 	done chan error
+	once sync.Once // starts the goroutine that writes
 
 	// These belong to the goroutine that writes.
 	file  *os.File
@@ -69,7 +70,7 @@ func (s barSlot) encode(log wire.Hash) []byte {
 	return binary.BigEndian.AppendUint32(data, checksum(log[:], data))
 }
 
-// OpenBars returns the keys in a file, which may be missing. Nothing is written until Start.
+// OpenBars returns the keys in a file, which may be missing. Nothing is written until Start or Add.
 func OpenBars(name string, log wire.Hash) (*Bars, []wire.Key, error) {
 	b := &Bars{name: name, log: log, wake: make(chan struct{}, 1), stop: make(chan struct{})}
 	slots, err := readBars(name, log)
@@ -82,13 +83,18 @@ func OpenBars(name string, log wire.Hash) (*Bars, []wire.Key, error) {
 
 // Start makes the file if need be, and begins to write. If the disk refuses, it keeps trying.
 // Each key is written and synced at once.
-func (b *Bars) Start() {
-	b.done = make(chan error, 1)
-	go b.run(b.write())
+func (b *Bars) Start() { b.start(b.write) }
+
+func (b *Bars) start(first func() error) {
+	b.once.Do(func() {
+		b.done = make(chan error, 1)
+		go b.run(first())
+	})
 }
 
-// Add returns at once.
+// Add returns at once. It needs no Start, so a command that runs without a daemon keeps its bars too.
 func (b *Bars) Add(key wire.Key) {
+	b.start(func() error { return nil })
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.waiting = append(b.waiting, key)
@@ -159,7 +165,7 @@ func (b *Bars) write() error {
 
 // Close writes what is waiting, if the disk allows.
 func (b *Bars) Close() error {
-	if b.done == nil {
+	if b.once.Do(func() {}); b.done == nil {
 		return nil
 	}
 	close(b.stop)

@@ -54,8 +54,10 @@ type DB struct {
 	doubted  *metaPage
 	pageSize int
 	fresh    string // the stamp that the next commit names
+	opened   tally  // of the records that Open found
 
-	restamp atomic.Bool
+	restamp, disown atomic.Bool
+	damage          atomic.Pointer[error]
 
 	// readers is held shared during each read of bolt, and guards snapshot.
 	readers  sync.RWMutex
@@ -99,11 +101,12 @@ func create(name string) error {
 		if err != nil {
 			return err
 		}
-		err = bolt.Update(func(tx *bbolt.Tx) error {
-			_, err := tx.CreateBucket(bucket)
+		makeBucket := func(tx *bbolt.Tx) error {
+			_, err := tx.CreateBucketIfNotExists(bucket)
 			return err
-		})
-		if err = errors.Join(err, bolt.Close()); err != nil {
+		}
+		// Once for each meta page.
+		if err = errors.Join(bolt.Update(makeBucket), bolt.Update(makeBucket), bolt.Close()); err != nil {
 			return err
 		}
 		return claim(temp, name)
@@ -138,9 +141,9 @@ func (db *DB) open(name string, patience time.Duration) (err error) {
 			return errors.Join(err, fmt.Errorf("%w: the file is cut short", wire.ErrDamaged))
 		}
 		if tx.Bucket(bucket) != nil {
-			return db.doubt(tx.ID())
+			return errors.Join(db.verify(tx), db.doubt(tx.ID()))
 		}
-		if other, _ := tx.Cursor().First(); bytes.HasPrefix(other, []byte("qmesh/")) {
+		if other, _ := tx.Cursor().First(); laterLayout(tx, other) {
 			return fmt.Errorf("%w: it has layout %q", wire.ErrNeedsUpgrade, other)
 		}
 		return fmt.Errorf("%w: it holds no qmesh data", wire.ErrDamaged)
@@ -150,8 +153,19 @@ func (db *DB) open(name string, patience time.Duration) (err error) {
 		// the page cache only. A disk that refuses must not stop removals, so the
 		// first commit tries again, and reports it.
 		_ = db.resolve()
+		_ = db.Release() // it only spares memory
 	}
 	return err
+}
+
+// laterLayout tells a later release's bucket from this one's with a spoiled name, which still has its tally.
+func laterLayout(tx *bbolt.Tx, name []byte) bool {
+	b := tx.Bucket(name)
+	if b == nil || !bytes.HasPrefix(name, []byte("qmesh/")) {
+		return false
+	}
+	_, ours := readTally(b, tx.ID())
+	return !ours
 }
 
 // guard names the damage on which bbolt panics or touches an unmapped page.
@@ -174,7 +188,7 @@ func checksum(key, value []byte) uint32 {
 func unpack(key, stored []byte) ([]byte, error) {
 	n := len(stored) - crc32.Size
 	if n < 0 || binary.BigEndian.Uint32(stored[n:]) != checksum(key, stored[:n]) {
-		return nil, fmt.Errorf("%w: record %q fails its checksum", wire.ErrDamaged, key)
+		return nil, fmt.Errorf("%w: record %q fails its checksum", wire.ErrDamaged, key[:min(len(key), 80)])
 	}
 	return stored[:n:n], nil
 }
@@ -261,19 +275,46 @@ func (db *DB) run() {
 	}
 }
 
-// commit writes everything queued as one transaction.
+// commit makes everything queued durable.
 func (db *DB) commit() (uint64, error) {
+	disown := db.disown.Swap(false)
 	db.newStamp()
 	db.mu.Lock()
 	db.syncing.Merge(db.pending)
 	db.pending = nil
 	batch, seq := db.syncing, db.seq
 	db.mu.Unlock()
-	if len(batch) == 0 {
-		return seq, nil
-	}
-	if err := db.resolve(); err != nil {
+	if err := db.save(batch); err != nil {
+		if disown {
+			db.removeStamps()
+		}
 		return seq, err
+	}
+	db.mu.Lock()
+	db.syncing = nil
+	db.mu.Unlock()
+	db.dropOldStamps()
+	return seq, nil
+}
+
+// save follows the batch's transaction with an empty one. bbolt keeps two meta pages, and if the
+// newer is spoiled it takes the older in silence, as after a torn write. So both must hold the batch.
+func (db *DB) save(batch Batch) error {
+	if damage := db.damage.Load(); damage != nil {
+		return *damage
+	}
+	if len(batch) == 0 {
+		return nil
+	}
+	if err := db.transact(batch); err != nil {
+		return err
+	}
+	return db.transact(nil)
+}
+
+func (db *DB) transact(batch Batch) error {
+	if err := db.resolve(); err != nil {
+		return err
 	}
 	var id int
 	err := guard(func() error {
@@ -285,32 +326,34 @@ func (db *DB) commit() (uint64, error) {
 					return err
 				}
 			}
-			return put(tx.Bucket(bucket), batch)
+			return db.put(tx.Bucket(bucket), batch)
 		})
 	})
 	if db.dropSnapshot(); err != nil {
-		return seq, errors.Join(err, db.doubt(id))
+		return errors.Join(db.spoil(err), db.doubt(id))
 	}
-	db.mu.Lock()
-	db.syncing = nil
-	db.mu.Unlock()
-	db.dropOldStamps()
-	return seq, nil
+	return nil
 }
 
 // put goes in key order, because bbolt inserts into a sorted slice until it commits.
-func put(b *bbolt.Bucket, batch Batch) (err error) {
+func (db *DB) put(b *bbolt.Bucket, batch Batch) (err error) {
+	sum, kept := readTally(b, b.Tx().ID()-1)
+	if !kept {
+		sum = db.opened
+	}
 	for _, name := range slices.Sorted(maps.Keys(batch)) {
-		if key, value := []byte(name), batch[name]; value == nil {
+		key, value := []byte(name), batch[name]
+		if sum -= tallyOf(b.Get(key)); value == nil {
 			err = b.Delete(key)
 		} else {
-			err = b.Put(key, binary.BigEndian.AppendUint32(slices.Clip(value), checksum(key, value)))
+			stored := binary.BigEndian.AppendUint32(slices.Clip(value), checksum(key, value))
+			sum, err = sum+tallyOf(stored), b.Put(key, stored)
 		}
 		if err != nil {
 			return fmt.Errorf("record %q: %w", name, err)
 		}
 	}
-	return nil
+	return sum.write(b)
 }
 
 // Close syncs what is queued, and reports whether that worked.

@@ -68,11 +68,15 @@ func TestLendNamesDamage(t *testing.T) {
 	check(t, db.Close())
 	whole, err := os.ReadFile(name)
 	check(t, err)
-	check(t, os.WriteFile(name, bytes.ReplaceAll(whole, []byte("marker"), []byte("marked")), 0o600))
 	db, err = openDB(name)
+	check(t, err)
+	_, err = db.file.WriteAt(bytes.ReplaceAll(whole, []byte("marker"), []byte("marked")), 0)
 	check(t, err)
 	if err := db.Lend(func(get Getter) (bool, error) { _, err := get("entry"); return false, err }); !errors.Is(err, wire.ErrDamaged) {
 		t.Error(err)
 	}
-	check(t, db.Close())
+	db.Write(Batch{"entry": []byte("made from what was read")}, 2)
+	if err := db.Close(); !errors.Is(err, wire.ErrDamaged) {
+		t.Errorf("a write after the damage gave %v", err)
+	}
 }

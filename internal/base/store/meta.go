@@ -2,7 +2,11 @@
 
 package store
 
-import "io"
+import (
+	"bytes"
+	"encoding/binary"
+	"io"
+)
 
 // bbolt commits transaction N by writing page N%2 and syncing it. If that sync fails,
 // the page cache holds N while the disk may hold N-1, and Linux does not write the
@@ -56,4 +60,13 @@ func (db *DB) resolve() error {
 		db.doubted = nil
 	}
 	return err
+}
+
+// headsMeta reports whether one of those pages starts as it should, with its number and its type.
+func (db *DB) headsMeta(index int) bool {
+	const metaType = 4
+	want := binary.NativeEndian.AppendUint16(binary.NativeEndian.AppendUint64(nil, uint64(index)), metaType)
+	got := make([]byte, len(want))
+	_, err := db.file.ReadAt(got, int64(index*db.pageSize))
+	return err == nil && bytes.Equal(got, want)
 }

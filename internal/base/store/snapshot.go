@@ -52,10 +52,10 @@ func (db *DB) dropSnapshot() {
 func (db *DB) view(f func(*bbolt.Bucket) error) error {
 	db.readers.RLock()
 	defer db.readers.RUnlock()
-	return guard(func() error {
+	return db.spoil(guard(func() error {
 		if db.snapshot != nil {
 			return f(db.snapshot.Bucket(bucket))
 		}
 		return db.bolt.View(func(tx *bbolt.Tx) error { return f(tx.Bucket(bucket)) })
-	})
+	}))
 }

@@ -50,6 +50,13 @@ func (db *DB) Origin() (Origin, error) {
 // Restamp has the next commit replace the stamp, so that every earlier state of the database is a Copy.
 func (db *DB) Restamp() { db.restamp.Store(true) }
 
+// Disown is Restamp for a batch, already written, without which the stored state must not be trusted. If the
+// disk refuses that batch, the old stamp goes all the same, which takes no room, and the database is a Copy.
+func (db *DB) Disown() {
+	db.Restamp()
+	db.disown.Store(true)
+}
+
 func (db *DB) stamps() ([]string, error) {
 	names, err := fs.Glob(os.DirFS(db.dir), stampPrefix+"*")
 	for i := range names {
@@ -80,9 +87,14 @@ func (db *DB) newStamp() {
 
 // dropOldStamps follows a commit. One that it fails to remove goes at the next Restamp.
 func (db *DB) dropOldStamps() {
-	if db.fresh == "" {
-		return
+	if db.fresh != "" {
+		db.removeStamps()
+		db.fresh = ""
 	}
+}
+
+// removeStamps leaves only the fresh one.
+func (db *DB) removeStamps() {
 	stamps, _ := db.stamps()
 	for _, name := range stamps {
 		if name != db.fresh {
@@ -90,5 +102,4 @@ func (db *DB) dropOldStamps() {
 		}
 	}
 	_ = SyncDir(db.dir) // or a power cut would bring them back
-	db.fresh = ""
 }

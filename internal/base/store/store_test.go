@@ -84,7 +84,7 @@ func TestDamageIsNamed(t *testing.T) {
 		"torn tail":    whole[:5*4096],
 		"zeroed":       make([]byte, len(whole)),
 		"zeroed pages": append(bytes.Clone(whole[:8192]), make([]byte, len(whole)-8192)...),
-		"flipped":      bytes.Replace(whole, []byte("marker"), []byte("marked"), 1),
+		"flipped":      bytes.ReplaceAll(whole, []byte("markermarker"), []byte("markermarked")),
 	} {
 		name := filepath.Join(t.TempDir(), DatabaseFile)
 		check(t, os.WriteFile(name, data, 0o600))

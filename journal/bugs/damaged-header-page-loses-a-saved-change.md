@@ -1,0 +1,15 @@
+# A spoiled header page lost a saved change
+
+**Found by** an independent tester (a model) who tried the limits that the manual admitted.
+
+**How it showed.** After one flipped bit in the newer header page of `state.db`, the daemon started with no word of damage, and a change that it had announced as saved was back at four signatures.
+
+**Cause.** bbolt falls back to the older of its two header pages in silence, since a torn write looks the same.
+
+**Fix.** Each commit is followed by an empty one before it counts as synced, so either page holds all that was announced.
+
+**Cost.** Four syncs for each commit, where there were two.
+
+**Test.** `TestEachSpoiledPageIsNamedOrHarmless` and `TestAFullDiskAtEachWriteLosesNothingThatWasSynced`.
+
+Copying the page would save one sync, but needs bbolt's checksum to tell which of two equal pages is sound. The first version of the check at the start refused a zeroed header page, and a new database had its bucket under one header only. The sweep found both.
