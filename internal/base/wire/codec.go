@@ -55,10 +55,17 @@ func Append[T any](dst []byte, v *T) []byte {
 // Decode is the inverse of Encode. It accepts only the bytes that Encode would
 // give, so one value has one hash and no field is silently padded or cut.
 func Decode[T any](data []byte) (T, error) {
-	var v, zero T
-	if err := measure[T](data); err != nil {
+	if err := Measure[T](data); err != nil {
+		var zero T
 		return zero, err
 	}
+	return DecodeVouched[T](data)
+}
+
+// DecodeVouched is Decode with no bound on memory. It is for data that is known to be the
+// encoding of a value once held, by a hash that a quorum signed or the checksum of one's own file.
+func DecodeVouched[T any](data []byte) (T, error) {
+	var v, zero T
 	if err := decoder.Unmarshal(data, &v); err != nil {
 		return zero, fmt.Errorf("%w: %w", ErrMalformed, err)
 	}

@@ -77,8 +77,8 @@ func fieldOf(t reflect.Type, key uint64) reflect.Type {
 	return untyped
 }
 
-// measure refuses data that would take far more memory as a T than its length.
-func measure[T any](data []byte) error {
+// Measure refuses data that would take far more memory as a T than its length.
+func Measure[T any](data []byte) error {
 	if len(data) <= measureAbove || decoder.Wellformed(data) != nil {
 		return nil //nolint:nilerr // the decoder names what is wrong, before it allocates
 	}

@@ -59,20 +59,19 @@ func (r *Roster) Part(i int) []byte {
 // hashPart hashes a shard of members by their digests, so that changing one
 // member does not mean encoding all its neighbours.
 func (r *Roster) hashPart(i int) (sum wire.Hash) {
-	h := sha256.New()
-	h.Write([]byte("qmesh/part/1\x00"))
 	if i <= SettingsPart {
-		h.Write(r.Part(i))
-	} else {
-		for _, m := range r.members[i-SettingsPart-1] {
-			h.Write(m.digest[:])
-		}
+		return wire.DigestEncoded(partLabel, r.Part(i))
+	}
+	h := sha256.New()
+	h.Write([]byte("qmesh/" + partLabel + "\x00"))
+	for _, m := range r.members[i-SettingsPart-1] {
+		h.Write(m.digest[:])
 	}
 	h.Sum(sum[:0])
 	return sum
 }
 
-const memberLabel = "member/1"
+const partLabel, memberLabel = "part/1", "member/1"
 
 func (m *Member) seal() { m.digest = wire.Digest(memberLabel, m) }
 
@@ -148,6 +147,8 @@ func (r *Roster) decodePart(p Part, want wire.Hash, members *memberDecoder) (err
 	switch i := p.Index; {
 	case i < SettingsPart:
 		r.removed[i], err = wire.Decode[[]Removed](p.Data)
+	case i == SettingsPart && wire.DigestEncoded(partLabel, p.Data) == want: // whatever was applied must be read back
+		r.settings, err = wire.DecodeVouched[settings](p.Data)
 	case i == SettingsPart:
 		r.settings, err = wire.Decode[settings](p.Data)
 	default:

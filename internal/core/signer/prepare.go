@@ -172,6 +172,9 @@ func (s *Session) vet(p Proposal, before *roster.Roster) error {
 		problems = slices.DeleteFunc(problems, removedTwice)
 	}
 	now := after.Authority()
+	if err := after.CheckGrowth(before); err != nil {
+		return err
+	}
 	switch {
 	case len(problems) > 0 && s.Crowded(*c, s.approvedItems()) != nil:
 		return s.Crowded(*c, s.approvedItems())
