@@ -133,11 +133,31 @@ func (l *Ledger) archive(n *Node, seal *Certificate) {
 	l.news.Accepted = append(l.news.Accepted, n)
 }
 
-func (l *Ledger) isVoucher() bool { return l.head.Roster.Authority().IsVoucher(l.self) }
+// noteHead brings what is kept in memory up to the head.
+func (l *Ledger) noteHead() {
+	d := &l.disk
+	var from uint64
+	if len(d.steps) > 0 {
+		from = d.steps[len(d.steps)-1].Header.Position + 1
+	}
+	d.steps = append(slices.Clip(d.steps), l.steps(from)...)
+	d.keepsAll = d.keepsAll || l.head.Roster.Authority().IsVoucher(l.self)
+}
+
+// Seated returns the position of the accepted entry that last changed the sealers or their quorum.
+func (l *Ledger) Seated() (position uint64) {
+	for _, step := range slices.Backward(l.disk.steps) {
+		if !step.Mandate.Authority.SameVouchers(l.head.mandate.Authority) {
+			break
+		}
+		position = step.Header.Position
+	}
+	return position
+}
 
 // keepsFrom returns the lowest position that this device has any use for.
 func (l *Ledger) keepsFrom() uint64 {
-	if l.self == (wire.Key{}) || l.isVoucher() {
+	if l.self == (wire.Key{}) || l.disk.keepsAll {
 		return 0
 	}
 	top := l.head.Header.Position
@@ -146,6 +166,9 @@ func (l *Ledger) keepsFrom() uint64 {
 
 // prune deletes old entries, a few at a time so that no call takes long.
 func (l *Ledger) prune() {
+	if l.noteHead(); l.disk.keepsAll && l.disk.get(keepsAllKey) == nil {
+		l.disk.put(keepsAllKey, []byte{1})
+	}
 	s := &l.state
 	for end := min(l.keepsFrom(), s.Floor+lately); s.Floor < end; s.Floor++ {
 		l.deleteRecord(s.Floor)

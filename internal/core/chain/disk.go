@@ -17,6 +17,7 @@ import (
 const (
 	stateKey    = "ch"
 	lockKey     = "ck"
+	keepsAllKey = "cv"
 	nodePrefix  = "cn"
 	orderPrefix = "co"
 	barPrefix   = "cb"
@@ -49,6 +50,11 @@ func subtreeKey(level int, start uint64) string {
 type disk struct {
 	store   store.Reader
 	pending store.Batch
+	// steps holds every accepted authority entry, so that no damage can hide who the admins are.
+	steps []Step
+	// keepsAll means that this device is or has been a voucher. It keeps the whole log for good,
+	// because it cannot know when the vouchers after it have fetched the log, or that they ever will.
+	keepsAll bool
 	// err is the first failure to read. From then on Add reports it.
 	err error
 }
@@ -224,6 +230,19 @@ func (l *Ledger) openHead() error {
 		return fmt.Errorf("an authority entry is %w", errGone)
 	}
 	l.head = n
+	return l.openHistory()
+}
+
+// openHistory checks the newest hashes, and the subtrees that sum up the rest, against the head.
+// An earlier release may have given a spoiled tile a good checksum.
+func (l *Ledger) openHistory() (err error) {
+	h := &l.head.Header
+	t := l.trail(h.Position-min(h.Position, lately), h.Position)
+	if l.head.earlier, err = t.check(h.Position, h.History); err != nil {
+		return fmt.Errorf("its entries' hashes are spoiled: %s", err) //nolint:errorlint // nobody forged them
+	}
+	l.disk.keepsAll = l.disk.get(keepsAllKey) != nil
+	l.noteHead()
 	return nil
 }
 

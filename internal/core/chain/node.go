@@ -36,7 +36,8 @@ type Node struct {
 	// The rest is set along with Roster, and describes the log after this entry.
 	mandate           *Mandate
 	authority, admins Ref
-	history           frontier
+	// earlier sums up the entries before this one, and history those and this one.
+	earlier, history frontier
 }
 
 // Ref names the entry.
@@ -140,7 +141,7 @@ func (n *Node) follow(parent *Node, body Body) {
 
 // place sets what n's children inherit, once its hash and mandates are known.
 func (n *Node) place(earlier frontier) {
-	n.history = earlier.with(n.Header.Position, n.Hash)
+	n.earlier, n.history = earlier, earlier.with(n.Header.Position, n.Hash)
 	n.authority, n.admins = n.Header.Authority, n.Header.Admins
 	if n.Header.IsAuthority() {
 		n.authority = n.Ref()

@@ -50,7 +50,7 @@ func (l *Ledger) gaps() (hashes, past Span) {
 		return Span{From: s.HashesBelow, To: s.HashesFrom}, Span{}
 	}
 	from := l.depth()
-	if l.isVoucher() {
+	if l.disk.keepsAll {
 		from = 0
 	}
 	if from < s.Floor {
@@ -207,6 +207,31 @@ func (l *Ledger) Snapshot() Bundle {
 		oldest = min(oldest, r.Entry.Header.Position)
 	}
 	b.Checkpoint.Trail = l.trail(oldest, top)
+	if l.lock != nil {
+		b.Locks = []Certificate{*l.lock}
+	}
+	return b
+}
+
+// Salvage is a Snapshot that reads nothing from the disk, and so lacks old entries. It is
+// enough to sign a removal, or to take one as text, on a device whose database is damaged.
+func (l *Ledger) Salvage() Bundle {
+	head, b := l.head.Record(), l.bundle()
+	head.Seal = l.state.Seal
+	b.Checkpoint = &Checkpoint{
+		Steps: l.disk.steps, Head: &head, Manifest: l.Roster().Manifest(),
+		Trail: Trail{From: head.Entry.Header.Position, Frontier: l.head.earlier},
+	}
+	for i := range roster.Parts {
+		b.Checkpoint.Parts = append(b.Checkpoint.Parts, roster.Part{Index: i, Data: l.Roster().Part(i)})
+	}
+	rest := l.Pending()
+	b.Orders, b.Proofs, b.Withdrawals = rest.Orders, rest.Proofs, rest.Withdrawals
+	for _, n := range l.nodes {
+		if n.live() {
+			b.Records = append(b.Records, n.Record())
+		}
+	}
 	if l.lock != nil {
 		b.Locks = []Certificate{*l.lock}
 	}
