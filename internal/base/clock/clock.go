@@ -30,6 +30,9 @@ type Machine struct {
 	// Battery is true if Wall comes from a hardware clock, and not from a time that
 	// was saved at shutdown. If that clock lost power, Wall has gone back.
 	Battery bool
+	// Lag is the most by which the hardware clock may be behind Wall just now, as after `date -s`.
+	// The next boot takes its time from that clock.
+	Lag time.Duration
 }
 
 // System is this machine's clock.

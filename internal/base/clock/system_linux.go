@@ -32,14 +32,35 @@ func (System) Machine() Machine { return machine(os.DirFS("/"), time.Now()) }
 // move the time on to the last shutdown, so that days without power look like seconds.
 // They leave the hardware clock alone, so it has to agree.
 func machine(root fs.FS, wall time.Time) Machine {
-	read := func(name string) string {
-		text, _ := fs.ReadFile(root, name)
-		return strings.TrimSpace(string(text))
+	m := Machine{BootID: readText(root, "proc/sys/kernel/random/boot_id")}
+	hardware, ok := hardwareTime(root)
+	if !ok {
+		return m
 	}
-	hardware, err := strconv.ParseInt(read("sys/class/rtc/rtc0/since_epoch"), 10, 64)
-	agrees := err == nil && wall.Sub(time.Unix(hardware, 0)).Abs() <= hardwareSlack
-	return Machine{
-		BootID:  read("proc/sys/kernel/random/boot_id"),
-		Battery: agrees && read("sys/class/rtc/rtc0/hctosys") == "1",
+	// A clock in local time, as beside Windows, misses a change to summer time while the machine is off.
+	var summer time.Duration
+	if strings.HasSuffix(readText(root, "etc/adjtime"), "LOCAL") {
+		_, offset := wall.Zone()
+		hardware, summer = hardware.Add(-time.Duration(offset)*time.Second), time.Hour
 	}
+	lag := wall.Sub(hardware)
+	m.Battery, m.Lag = lag.Abs() <= hardwareSlack, max(lag, 0)+summer
+	return m
+}
+
+// hardwareTime reads the clock from which the kernel set the time, as if it kept UTC.
+func hardwareTime(root fs.FS) (time.Time, bool) {
+	clocks, _ := fs.Glob(root, "sys/class/rtc/rtc*") // the pattern is sound
+	for _, dir := range clocks {
+		if readText(root, dir+"/hctosys") == "1" {
+			seconds, err := strconv.ParseInt(readText(root, dir+"/since_epoch"), 10, 64)
+			return time.Unix(seconds, 0), err == nil
+		}
+	}
+	return time.Time{}, false
+}
+
+func readText(root fs.FS, name string) string {
+	text, _ := fs.ReadFile(root, name)
+	return strings.TrimSpace(string(text))
 }

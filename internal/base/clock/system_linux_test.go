@@ -24,7 +24,31 @@ func TestBattery(t *testing.T) {
 			"sys/class/rtc/rtc0/hctosys":     {Data: []byte(c.hctosys)},
 			"sys/class/rtc/rtc0/since_epoch": {Data: []byte(c.hardware)},
 		}, wall)
-		if got != (Machine{BootID: "id", Battery: c.want}) {
+		if got.BootID != "id" || got.Battery != c.want {
+			t.Errorf("%s: got %+v", name, got)
+		}
+	}
+}
+
+func TestTheHardwareClocksLag(t *testing.T) {
+	wall := time.Unix(1_800_000_000, 0).In(time.FixedZone("", -6*3600))
+	for name, c := range map[string]struct {
+		hardware, adjtime string
+		want              Machine
+	}{
+		"in step":              {"1800000000", "UTC", Machine{Battery: true}},
+		"left behind":          {"1799999955", "UTC", Machine{Lag: 45 * time.Second}},
+		"ahead":                {"1800000045", "UTC", Machine{}},
+		"in local time":        {"1799978400", "LOCAL", Machine{Battery: true, Lag: time.Hour}},
+		"wrongly called local": {"1800000000", "LOCAL", Machine{Lag: time.Hour}},
+	} {
+		got := machine(fstest.MapFS{
+			"etc/adjtime":                    {Data: []byte("0.0 0 0\n0\n" + c.adjtime + "\n")},
+			"sys/class/rtc/rtc0/hctosys":     {Data: []byte("0")},
+			"sys/class/rtc/rtc1/hctosys":     {Data: []byte("1")},
+			"sys/class/rtc/rtc1/since_epoch": {Data: []byte(c.hardware)},
+		}, wall)
+		if got != c.want {
 			t.Errorf("%s: got %+v", name, got)
 		}
 	}

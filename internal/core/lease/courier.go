@@ -44,7 +44,9 @@ type Renewal struct {
 
 // A courier is the state at either end of a renewal by file.
 type courier struct {
+	// errand is the one in hand, as a relay keeps one request of this device's on file. The others wait their turn.
 	errand  *errand
+	waiting []*errand
 	done    []*errand // at most one for each petitioner
 	parcels map[wire.Key]*parcel
 	replies []Reply
@@ -83,15 +85,36 @@ func (k *Keeper) Petition(now clock.Time) Petition {
 }
 
 // Procure starts to get grants for another device's petition, in place of any
-// unfinished one. It keeps trying for a lease's length, so this device may
+// unfinished one of that device's. It keeps trying for a lease's length, so this device may
 // itself be what is carried to an uplink.
 func (k *Keeper) Procure(now clock.Time, p Petition) error {
 	root, _, err := p.merkle()
 	if err != nil {
 		return err
 	}
-	k.courier.errand = &errand{petition: p, root: root, began: now.Boot}
+	c, e := &k.courier, &errand{petition: p, root: root, began: now.Boot}
+	waiting := slices.Clone(c.waiting)
+	if c.errand != nil {
+		waiting = append(waiting, c.errand)
+	}
+	if waiting = slices.DeleteFunc(waiting, e.rivals); len(waiting) >= maxRenewals {
+		return fmt.Errorf("%w: this device carries the lease requests of %d sites already; take it to an uplink first", wire.ErrOversized, maxRenewals)
+	}
+	c.errand, c.waiting = e, waiting
 	return nil
+}
+
+// rivals reports whether two errands are for one petitioner.
+func (e *errand) rivals(o *errand) bool { return e.petition[0].Device == o.petition[0].Device }
+
+// next takes up the next errand, if there is one, and returns when to step it.
+func (c *courier) next(now time.Duration) time.Duration {
+	if c.errand = nil; len(c.waiting) == 0 {
+		return pace.Never
+	}
+	c.errand, c.waiting = c.waiting[0], c.waiting[1:]
+	c.errand.retry = pace.Retry{}
+	return now
 }
 
 // Procuring reports whether a petition awaits grants that may come at any
@@ -126,20 +149,20 @@ func (k *Keeper) nextErrand() time.Duration {
 	c := &k.courier
 	e := c.errand
 	if e == nil || k.now.Boot-e.began >= k.facts.length() {
-		c.errand = nil
-		return pace.Never
+		return c.next(k.now.Boot)
 	}
-	usable := slices.DeleteFunc(slices.Clone(e.replies), func(r Reply) bool {
-		return !k.facts.counts(r.Grant.Voucher) || !k.facts.holds(r.Grant.Standing)
-	})
+	usable := slices.DeleteFunc(slices.Clone(e.replies), func(r Reply) bool { return !k.facts.honours(&r.Grant) })
 	if len(usable) < k.facts.Roster.Authority().M() {
 		return e.retry.Next(errandRetry)
 	}
-	e.replies, c.errand = usable, nil
-	c.done = slices.DeleteFunc(c.done, func(old *errand) bool { return old.petition[0].Device == e.petition[0].Device })
+	e.replies = usable
+	c.done = slices.DeleteFunc(c.done, e.rivals)
 	c.done = append(c.done[max(0, len(c.done)-maxRenewals+1):], e)
-	return pace.Never
+	return c.next(k.now.Boot)
 }
+
+// redo asks again for the grants that a change of vouchers has outdated.
+func (c *courier) redo() { c.waiting, c.done = append(c.waiting, c.done...), nil }
 
 func (k *Keeper) errandReplied(from wire.Key, r *Reply) error {
 	if err := r.verify(k.cfg.Scope); err != nil {
@@ -194,7 +217,7 @@ func (k *Keeper) checkRenewal(root Nonce, renewal *Renewal) error {
 		if err := r.verify(k.cfg.Scope); err != nil {
 			return err
 		}
-		if k.facts.counts(r.Grant.Voucher) && k.facts.holds(r.Grant.Standing) {
+		if k.facts.honours(&r.Grant) {
 			signers[r.Grant.Voucher] = true
 		}
 	}

@@ -183,3 +183,25 @@ func TestATrueGrantForAnotherNonceOrAnOldOneIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestALaptopCarriesTheRequestsOfTwoSites(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 7, 3, long)
+	courier := w.laptop(3)
+	move(1, w.site(1)...)
+	move(2, w.site(2)...)
+	move(3, courier)
+	w.Run(30 * time.Hour)
+	for _, site := range []int{1, 2, 1} {
+		if err := courier.keeper.Procure(courier.now(), w.gateway(site).keeper.Petition(w.gateway(site).now())); err != nil {
+			t.Fatal(err)
+		}
+		courier.step()
+		w.Run(time.Hour)
+	}
+	move(0, courier)
+	w.Run(time.Minute)
+	if renewals := courier.keeper.Renewals(courier.now()); len(renewals) != 2 {
+		t.Errorf("it brings back %d renewals", len(renewals))
+	}
+}

@@ -144,6 +144,9 @@ func (k *Keeper) replied(from wire.Key, r *Reply) error {
 // countGrant takes in a grant from an unbarred voucher whose standing the device holds.
 func (k *Keeper) countGrant(w word) {
 	h, length, m := &k.holder, k.facts.length(), k.facts.Roster.Authority().M()
+	if k.facts.outdated(w.standing) {
+		return
+	}
 	k.witness(w)
 	k.calendar.granted(w, k.now.Boot, m)
 	// An aged grant may come from a voucher that is cut off and has missed a

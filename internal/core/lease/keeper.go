@@ -45,6 +45,8 @@ type Config struct {
 	Machine clock.Machine
 	Rand    io.Reader
 	Host    Host
+	// Lag reads clock.Machine.Lag afresh. If it is nil there is none.
+	Lag func() time.Duration
 	// Stored is the last that was saved, if any.
 	Stored Stored
 }
@@ -57,6 +59,8 @@ type Facts struct {
 	Roster   *roster.Roster
 	Standing Standing
 	Barred   func(wire.Key) bool
+	// Seated is the position of the entry that last changed the sealers or their quorum.
+	Seated uint64
 	// Recovered is true once a sealer has heard from Q sealers since it started (V6). Other vouchers have no votes to recover.
 	Recovered bool
 	// Stuck is true if the log holds an entry that this version cannot read.
@@ -84,6 +88,15 @@ func (f *Facts) holds(s Standing) bool {
 		return false
 	}
 	return !slices.ContainsFunc(s.Barred, func(k wire.Key) bool { return !f.Barred(k) })
+}
+
+// outdated reports whether a grant's voucher had yet to hear of the present sealers. It was confirmed by others,
+// who may have been replaced long ago, or by itself alone, if its disk is from when it was the only one.
+func (f *Facts) outdated(s Standing) bool { return s.Position < f.Seated }
+
+// honours reports whether a grant counts as it stands.
+func (f *Facts) honours(g *Grant) bool {
+	return f.counts(g.Voucher) && f.holds(g.Standing) && !f.outdated(g.Standing)
 }
 
 func (f *Facts) length() time.Duration { return f.Roster.Authority().Lease }
@@ -166,7 +179,11 @@ func (k *Keeper) Update(now clock.Time, facts Facts) {
 	}
 	if was, is := before.Roster.Authority(), facts.Roster.Authority(); was.Lease != is.Lease || !was.SameVouchers(is) {
 		k.holder.renewAt(now.Boot)
-		k.confirm.asked = min(k.confirm.asked, k.confirm.asOf) // a round under way has the wrong vouchers
+		k.confirm.asOf = min(k.confirm.asOf, k.confirm.answers.nth(is.Q())) // it must hold for these vouchers too
+		k.confirm.asked = min(k.confirm.asked, k.confirm.asOf)              // a round under way has the wrong vouchers
+	}
+	if facts.Seated != before.Seated {
+		k.courier.redo()
 	}
 	for _, w := range k.holder.backlog.release(&facts) {
 		k.countGrant(w)
@@ -176,6 +193,13 @@ func (k *Keeper) Update(now clock.Time, facts Facts) {
 	}
 	k.releaseEarly()
 	k.granter.changed = true
+}
+
+// Overtaken says that the log left this device's quorum of one without it, as when its disk is an old one.
+// It had confirmed itself on nobody else's word, so the lease that it gave itself counts for nothing.
+func (k *Keeper) Overtaken(now clock.Time) {
+	k.observe(now)
+	k.holder.lapse(now.Boot)
 }
 
 // Moved says that the surroundings have changed, so that a new source is asked at once.

@@ -145,14 +145,18 @@ func TestWhatAStoredLeaseIsWorth(t *testing.T) {
 		restart        bool
 		lasts          bool
 	}{
-		"restart":                  {restart: true, lasts: true},
-		"restart, clock in 1970":   {during: func(d *device) { d.skew = -57 * 365 * day }, restart: true, lasts: true},
-		"reboot":                   {lasts: true},
-		"reboot, no battery":       {during: func(d *device) { d.machine.Battery = false }},
-		"reboot, clock in 1970":    {during: func(d *device) { d.skew = -57 * 365 * day }},
-		"reboot, clock in 2099":    {during: func(d *device) { d.skew = 72 * 365 * day }},
-		"clock set back, reboot":   {before: func(d *device) { d.skew = -15 * time.Hour }, lasts: true},
-		"clock set ahead, reboot":  {before: func(d *device) { d.skew = 15 * time.Hour }, lasts: true},
+		"restart":                 {restart: true, lasts: true},
+		"restart, clock in 1970":  {during: func(d *device) { d.skew = -57 * 365 * day }, restart: true, lasts: true},
+		"reboot":                  {lasts: true},
+		"reboot, no battery":      {during: func(d *device) { d.machine.Battery = false }},
+		"reboot, clock in 1970":   {during: func(d *device) { d.skew = -57 * 365 * day }},
+		"reboot, clock in 2099":   {during: func(d *device) { d.skew = 72 * 365 * day }},
+		"clock set back, reboot":  {before: func(d *device) { d.skew = -15 * time.Hour }, lasts: true},
+		"clock set ahead, reboot": {before: func(d *device) { d.skew = 15 * time.Hour }, lasts: true},
+		"clock stepped, but not the hardware's, reboot": {
+			before: func(d *device) { d.skew, d.machine.Lag = 5*time.Hour, 5*time.Hour },
+			during: func(d *device) { d.skew, d.machine.Lag = 0, 0 }, lasts: true,
+		},
 		"clock in 1970 throughout": {before: func(d *device) { d.skew = -57 * 365 * day }, lasts: true},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -87,7 +87,11 @@ func (k *Keeper) stepRecord() time.Duration {
 		if was.Agreed = k.calendar.agreed; was.Agreed != 0 {
 			was.First = k.calendar.first
 		}
-		k.cfg.Host.Save(Stored{Record: wire.Encode(*was), Marks: wire.Encode(storedMarks{marksVersion, was.Wall, marks})})
+		stored := *was
+		if k.cfg.Lag != nil { // the next boot counts the time off by the hardware clock
+			stored.Wall = now.Wall.Add(-k.cfg.Lag()).UnixMilli()
+		}
+		k.cfg.Host.Save(Stored{Record: wire.Encode(stored), Marks: wire.Encode(storedMarks{marksVersion, stored.Wall, marks})})
 	}
 	if left == 0 {
 		return pace.Never
