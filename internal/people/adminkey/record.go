@@ -22,6 +22,9 @@ import (
 // for a key that has not voted: that is how an honest admin would sign twice.
 const ErrNoRecord wire.Refusal = "no vote record"
 
+// ErrUnrecorded means that an Update did all but save the record.
+var ErrUnrecorded = errors.New("the vote record could not be saved")
+
 // A record file is one of these lines, a recordFile, and the SHA-256 of both. Each marks
 // fields that an earlier release lacks, which would take the file for damaged and advise rebuilding it.
 const (
@@ -76,7 +79,7 @@ func decodeRecord(data []byte) (recordFile, error) {
 	if !slices.Contains([]string{firstVersion, secondVersion, thirdVersion}, version+"\n") {
 		return recordFile{}, fmt.Errorf("%w: written by another version", wire.ErrNeedsUpgrade)
 	}
-	f, err := wire.Decode[recordFile]([]byte(body))
+	f, err := wire.DecodeVouched[recordFile]([]byte(body))
 	if err != nil {
 		return recordFile{}, fmt.Errorf("%w: %w", wire.ErrDamaged, err)
 	}
@@ -119,7 +122,7 @@ func (k *Key) Record(log wire.Hash) (*safety.Record, error) {
 }
 
 // Update calls change with the key's record in one log, while no other process
-// can. Signatures made inside it may leave this process only if Update returns
+// can. Votes made inside it may leave this process only if Update returns
 // nil, which means that the record is durable.
 func (k *Key) Update(log wire.Hash, change func(*safety.Record) error) error {
 	return k.update(log, k.readRecords, change)
@@ -170,7 +173,7 @@ func (k *Key) update(log wire.Hash, read func() (recordFile, error), change func
 		err = store.SyncDir(filepath.Dir(path))
 	}
 	if err != nil {
-		return fmt.Errorf("nothing was sent, because the vote record could not be saved: %w", err)
+		return fmt.Errorf("%w: %w", ErrUnrecorded, err)
 	}
 	return nil
 }

@@ -260,7 +260,7 @@ func (s *sitting) sign(ctx context.Context, d decision, o signer.Options) (resul
 	if errors.Is(err, errUnpublished) {
 		return result, outcome, nil
 	} else if err != nil {
-		return result, outcome, recordAdvice(err, s.keyFile)
+		return result, outcome, s.unrecorded(ctx, result.Bundle, err)
 	}
 	if s.view = session; session.Adopted > 0 {
 		s.notef("Took back %s that the mesh held and this key's record lacked. Was it restored from a backup?", count(session.Adopted, "vote"))

@@ -1,0 +1,31 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"qmesh/internal/base/lists"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
+	"qmesh/internal/device/api"
+	"qmesh/internal/people/adminkey"
+)
+
+// unrecorded follows a round that failed. If only the vote record could not be saved, as on a full disk,
+// the removal orders go out all the same. The record keeps a key from voting twice, and no order can do that.
+func (s *sitting) unrecorded(ctx context.Context, signed chain.Bundle, failure error) error {
+	if !errors.Is(failure, adminkey.ErrUnrecorded) {
+		return recordAdvice(failure, s.keyFile)
+	}
+	if len(signed.Orders) == 0 {
+		return fmt.Errorf("nothing was sent, because %w", failure)
+	}
+	orders := chain.Bundle{Log: signed.Log, Orders: signed.Orders, Withdrawals: lists.Filter(signed.Withdrawals, chain.Withdrawal.IsDate)}
+	_, err := s.svc.Import(ctx, orders.Encode())
+	if err != nil && !errors.Is(err, api.ErrUnsaved) && !errors.Is(err, wire.ErrReplayed) {
+		return errors.Join(failure, err)
+	}
+	return withNext(fmt.Errorf("your signature on the removal was sent and counts, but no vote was, because %w", failure),
+		"see 'qmesh pending'; free some space, and run 'qmesh approve' to log the removal")
+}

@@ -1,0 +1,34 @@
+package cli
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"qmesh/internal/core/chain"
+	"qmesh/internal/core/chain/chaintest"
+	"qmesh/internal/core/signer"
+	"qmesh/internal/people/adminkey"
+)
+
+func TestARemovalNeedsNoRoomForTheVoteRecord(t *testing.T) {
+	org := chaintest.New(chaintest.Spec{Seed: 1, Admins: 3, Devices: chaintest.Clinics(2, 3)})
+	device, name := ledgerService{Ledger: org.Ledger()}, chaintest.AdminName(1)
+	short := filepath.Join(t.TempDir(), name)
+	_, err := device.Add(chain.Bundle{Records: []chain.Record{org.Vote(chaintest.Child(org.Head, org.Remove("clinic-1-device-1")).Entry, org.Admins[0])}})
+	// The record and its lock fit in a file's name, and the temporary file that replaces the record does not.
+	keyFile := filepath.Join(filepath.Dir(short), strings.Repeat("k", 244))
+	if err := errors.Join(err, adminkey.Write(short, name, chaintest.Key(1, name)), os.Rename(short, keyFile), os.Rename(adminkey.RecordPath(short), adminkey.RecordPath(keyFile))); err != nil {
+		t.Fatal(err)
+	}
+	s, err := newApp(Env{}).sit(t.Context(), device, keyFile)
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, _, err = s.sign(t.Context(), decision{approve: s.allWaiting()}, signer.Options{})
+	if barred := device.Barred(org.Key("clinic-1-device-1")); !errors.Is(err, adminkey.ErrUnrecorded) || !barred || device.Nodes()[0].Voted(s.key.Public()) {
+		t.Errorf("it gave %v; barred is %t, and the entry has %d votes", err, barred, len(device.Nodes()[0].Votes))
+	}
+}
