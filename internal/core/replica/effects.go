@@ -73,6 +73,7 @@ type outbox struct {
 
 	drained, synced uint64
 	promises        []promise // by seq
+	unsynced        unsynced
 }
 
 type promise struct {

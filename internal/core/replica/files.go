@@ -21,7 +21,7 @@ type What string
 const (
 	// Everything is a checkpoint, all that waits above it, and lease requests or grants.
 	Everything What = "everything"
-	// Signing is what an admin's tool needs.
+	// Signing is what an admin's tool needs. It shows nothing as saved that is not on the disk, and no damage keeps it back.
 	Signing What = "signing"
 	// History is every entry from genesis, which only vouchers are sure to hold.
 	History What = "history"
@@ -37,7 +37,7 @@ func (r *Replica) Export(now clock.Time, what What) ([]byte, error) {
 	var b chain.Bundle
 	switch what {
 	case Signing:
-		b = r.ledger.Snapshot()
+		return r.snapshot().Encode(), nil
 	case Everything:
 		b = r.ledger.Export(false)
 		b.Leases = r.v.exportFile(now)
@@ -53,4 +53,16 @@ func (r *Replica) Export(now clock.Time, what What) ([]byte, error) {
 		return nil, err
 	}
 	return b.Encode(), nil
+}
+
+func (r *Replica) snapshot() chain.Bundle {
+	b := r.ledger.Snapshot()
+	if err := r.ledger.Err(); err != nil {
+		r.problem(err)
+		b = r.ledger.Salvage()
+	}
+	if r.Saving() {
+		b.Records = r.unsynced.withhold(b.Records)
+	}
+	return b
 }

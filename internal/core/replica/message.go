@@ -40,6 +40,8 @@ const (
 	KindWithdrawals
 	// KindPass carries the Pass of a device that awaits admission.
 	KindPass
+	// KindSlice carries part of an answer that is too large for one message.
+	KindSlice
 )
 
 // Frame makes a message.

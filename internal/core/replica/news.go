@@ -117,6 +117,7 @@ func (r *Replica) reportEntries(news chain.News, moved bool) {
 	event := func(kind view.Kind, n *chain.Node) view.Event {
 		return view.Event{Kind: kind, Position: n.Header.Position, Hash: n.Hash}
 	}
+	r.awaitSync(news)
 	for _, n := range news.Saved {
 		r.emitDurable(event(view.Saved, n))
 	}

@@ -39,6 +39,8 @@ type request struct {
 	dryUntil, dryFor time.Duration
 	// reported is the last refusal of its answers that watchers were told of.
 	reported wire.Refusal
+	// sliced is the start of an answer that comes in slices.
+	sliced []byte
 }
 
 type puller struct {
@@ -166,7 +168,7 @@ func (r *Replica) serve(to wire.Key, body []byte, direct bool) {
 	if direct {
 		r.sendDirect(to, body)
 	} else {
-		r.send(to, body)
+		r.sendAnswer(to, body)
 	}
 }
 
@@ -205,6 +207,7 @@ func (r *Replica) receiveAnswer(from wire.Key, m answer) error {
 // answered ends a pull. Only an answer that was worth waiting for earns a longer wait next time.
 func (q *request) answered(now time.Duration, useful bool) {
 	if q.asked {
+		q.sliced = nil
 		q.asked, q.used = false, q.used+now-q.sentAt
 	}
 	if q.used >= turn {

@@ -109,9 +109,24 @@ func (v *vouching) stepSeats() time.Duration {
 	return wake
 }
 
+// noticeOvertaking voids what a sole sealer has earned on its own word, if the log has left its set by an
+// entry that it does not remember sealing. Then its disk is an old one, or the admins have reseated.
+func (v *vouching) noticeOvertaking() {
+	l := v.r.ledger
+	set, a := l.Pin().Authority.Hash, l.Roster().Authority()
+	if v.alone != (wire.Hash{}) && v.alone != set && v.sealed != set && v.keeper != nil {
+		v.keeper.Overtaken(v.r.now)
+		v.recovered = false
+	}
+	if v.alone = (wire.Hash{}); a.Q() == 1 && a.IsSealer(v.r.self) {
+		v.alone = set
+	}
+}
+
 // deliver hands the ledger a finished seal, or a lock that has got stuck.
 func (s *seat) deliver() error {
 	if c := s.voucher.Seal(); c != nil {
+		s.r.v.sealed = c.Ballot.Target.Hash
 		return s.r.absorb(s.r.self, chain.Bundle{Seals: []chain.Certificate{*c}})
 	}
 	if c := s.voucher.Lock(); c != nil && c != s.shown && s.voucher.Waiting(s.r.now.Boot) > stalled {

@@ -49,6 +49,8 @@ type vouching struct {
 	}
 	recovered bool // V6, for the voucher set at the head
 	published view.View
+	// alone is the set at the head while this device seals for it by itself, and sealed is what it last sealed.
+	alone, sealed wire.Hash
 }
 
 func openVouching(r *Replica, _ clock.Time) error {
@@ -66,6 +68,7 @@ func (v *vouching) refresh() error {
 	if l.Empty() {
 		return nil
 	}
+	v.noticeOvertaking()
 	barred, unlogged, stuck := l.BarredKeys(), l.Unlogged(), l.NeedsUpgrade() != 0
 	moved := told.head != l.Head().Hash || !slices.Equal(told.barred, barred)
 	if !moved && slices.Equal(told.unlogged, unlogged) && told.recovered == v.recovered && told.stuck == stuck {
@@ -73,7 +76,7 @@ func (v *vouching) refresh() error {
 	}
 	facts := lease.Facts{
 		Roster: l.Roster(), Standing: lease.NewStanding(v.r.position(), l.Head().Hash, unlogged),
-		Barred: l.Barred, Recovered: v.recovered, Stuck: stuck,
+		Barred: l.Barred, Recovered: v.recovered, Stuck: stuck, Seated: l.Seated(),
 	}
 	if v.keeper == nil {
 		if err := v.start(facts); err != nil {

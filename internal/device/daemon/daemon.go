@@ -157,7 +157,7 @@ func open(cfg Config, patience time.Duration) (*Daemon, error) {
 		}
 	}
 	if errors.Is(err, wire.ErrDamaged) {
-		return nil, fmt.Errorf("%w; move that file aside and run 'qmesh up' to fetch the log again", err)
+		return nil, fmt.Errorf("%w; %s", err, damageAdvice)
 	}
 	return d, err
 }
@@ -184,9 +184,13 @@ func (d *Daemon) openReplica() (err error) {
 		Witness:  d.witness,
 		Rand:     rand.Reader,
 		Machine:  d.cfg.Clock.Machine(),
+		Lag:      func() time.Duration { return d.cfg.Clock.Machine().Lag },
 		Pin:      chain.Pin{Position: invitation.Position, Authority: chain.Ref{Position: invitation.AuthorityPosition, Hash: invitation.Authority}},
 	}, now)
 	if err == nil {
+		if d.replica.Unproven() { // the database lacked those bars, and so do its copies
+			d.db.Restamp()
+		}
 		d.replica.Survey(now, lease.Surroundings{}) // so that it asks nobody before it has links
 		d.apply(now)
 	}

@@ -11,6 +11,7 @@ import (
 
 	"qmesh/internal/base/clock"
 	"qmesh/internal/base/store"
+	"qmesh/internal/base/wire"
 	"qmesh/internal/core/replica"
 	"qmesh/internal/core/view"
 	"qmesh/internal/device/api"
@@ -52,10 +53,27 @@ const copiedWarning = "the state directory was copied or restored, so this devic
 
 // restamp outdates every copy of the database from before a change in who belongs. It needs mu.
 func (d *Daemon) restamp(v *view.View) {
-	if was := d.disk.stamped; was != nil && (was.Position != v.Position || len(was.Barred) != len(v.Barred)) {
+	switch was := d.disk.stamped; {
+	case was == nil:
+	case overrulesLease(was, v):
+		d.db.Disown()
+	case was.Position != v.Position || len(was.Barred) != len(v.Barred) || len(was.Suspended) != len(v.Suspended):
+		d.db.Restamp()
+	case was.Frozen != v.Frozen || d.replica.Saving():
 		d.db.Restamp()
 	}
 	d.disk.stamped, d.disk.copied = v, d.disk.copied && v.LeaseEnd == 0
+}
+
+// overrulesLease reports whether a view takes away something that the stored lease would give back if
+// the disk lost that view: by a suspension or a shorter lease. Bars have a file of their own.
+func overrulesLease(was, v *view.View) bool {
+	for key := range v.Suspended {
+		if !was.IsSuspended(key) {
+			return true
+		}
+	}
+	return was.Roster.Len() > 0 && v.Roster.Authority().Lease < was.Roster.Authority().Lease
 }
 
 // startSync needs mu.
@@ -78,7 +96,12 @@ func (d *Daemon) synced(seq uint64, err error) {
 	})
 }
 
+const damageAdvice = "move that file aside and run 'qmesh up' to fetch the log again"
+
 func diskWarning(err error) string {
+	if errors.Is(err, wire.ErrDamaged) {
+		return fmt.Sprintf("nothing can be saved in %s (%v); removals still take effect; stop the daemon, %s", store.DatabaseFile, err, damageAdvice)
+	}
 	return fmt.Sprintf("nothing can be saved (%v); removals still take effect; free some space or replace the disk", err)
 }
 
@@ -106,4 +129,18 @@ func (d *Daemon) flush(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// savingPatience bounds how long a hung disk holds up an admin's tool.
+const savingPatience = 2 * time.Second
+
+// finishSaving waits for the entries that have their quorum to reach the disk, unless that is failing.
+func (d *Daemon) finishSaving(ctx context.Context) {
+	var saving bool
+	d.step(func(r *replica.Replica, _ clock.Time) { saving = r.Saving() && d.disk.err == nil })
+	if saving {
+		ctx, cancel := context.WithTimeout(ctx, savingPatience)
+		defer cancel()
+		_ = d.flush(ctx) // the replica shows as waiting whatever is still not saved
+	}
 }

@@ -52,7 +52,7 @@ func (d *Daemon) Status(context.Context) (api.Status, error) {
 func (d *Daemon) replicaStatus(r *replica.Replica, v *view.View, now clock.Time) api.Status {
 	stats, lease := r.Stats(), r.Lease(now)
 	s := api.Status{
-		Position: v.Position, Head: v.Head, Saved: v.Position, Durable: stats.Durable, Heard: stats.Heard,
+		Position: v.Position, Head: v.Head, Saved: r.Saved(), Durable: stats.Durable, Heard: stats.Heard,
 		Frozen: v.Frozen, Convicted: []string{}, Removing: []string{}, Links: []api.Link{}, Warnings: []string{}, Counters: d.counters.read(),
 		Lease: lease.State, LeaseLeft: lease.Left.Seconds(), LeaseLength: lease.Length.Seconds(),
 	}
@@ -85,11 +85,6 @@ func describeLedger(s *api.Status, l *chain.Ledger) {
 	}
 	if l.Empty() {
 		return
-	}
-	for _, n := range l.Nodes() {
-		if n.Saved && !n.Void {
-			s.Saved = max(s.Saved, n.Header.Position)
-		}
 	}
 	s.Waiting, s.Removing = signer.Count(l), beingRemoved(l)
 	for _, key := range l.Convicted() {

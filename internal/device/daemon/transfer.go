@@ -21,7 +21,10 @@ func (d *Daemon) Export(ctx context.Context, what api.What) ([]byte, error) {
 }
 
 // Stream implements api.Service.
-func (d *Daemon) Stream(_ context.Context, what api.What, take func(io.Reader, int) error) error {
+func (d *Daemon) Stream(ctx context.Context, what api.What, take func(io.Reader, int) error) error {
+	if what == api.Signing {
+		d.finishSaving(ctx)
+	}
 	if what == api.History {
 		if file, size, ok := d.history(); ok {
 			return take(file, size)

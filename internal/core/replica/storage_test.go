@@ -1,0 +1,153 @@
+package replica_test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"qmesh/internal/base/store"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
+	"qmesh/internal/core/chain/chaintest"
+	"qmesh/internal/core/replica"
+	"qmesh/internal/core/roster"
+)
+
+// shown returns the ledger that an admin's tool would see.
+func (d *device) shown() *chain.Ledger {
+	d.m.Helper()
+	data, err := d.Export(d.time(), replica.Signing)
+	b, decodeErr := chain.DecodeBundle(data)
+	l, loadErr := chain.Load(b, d.m.org.Scope.Scheme)
+	if err := errors.Join(err, decodeErr, loadErr); err != nil {
+		d.m.Fatal(err)
+	}
+	return l
+}
+
+func TestNothingIsShownAsSavedUntilItIsOnTheDisk(t *testing.T) {
+	m := newMesh(t, 4, 2)
+	d := m.start(laptop(1, 1))
+	first := chaintest.Child(m.org.Head, m.org.Add(newcomer("new")))
+	second := chaintest.Child(first, m.org.Add(newcomer("newer")))
+	quorum := m.org.Quorum(first)
+	d.take(records(m.org.Vote(first.Entry, quorum[1:]...)))
+	m.run(time.Second, nil)
+	d.full = true
+	d.take(records(m.org.Vote(first.Entry, quorum[0]), m.org.Vote(second.Entry, quorum...)))
+	m.run(time.Second, nil)
+	if nodes := d.shown().Nodes(); d.Saved() != 0 || len(nodes) != 1 || nodes[0].Saved || nodes[0].Voted(quorum[0].Public()) {
+		t.Errorf("with a full disk it has saved up to %d, and shows %d entries", d.Saved(), len(nodes))
+	}
+	d.full = false
+	d.sync()
+	if nodes := d.shown().Nodes(); d.Saved() != 2 || len(nodes) != 2 || !nodes[1].Saved {
+		t.Errorf("with room again it has saved up to %d, and shows %d entries", d.Saved(), len(nodes))
+	}
+}
+
+// An earlier release wrote zeros over a tile that it could not read.
+func TestSpoiledHashesWithAGoodChecksumAreNamed(t *testing.T) {
+	m := newMesh(t, 4, 2)
+	m.org.Fill(5, 0)
+	d := m.start(gateway(1))
+	for p, err := range d.disk.Scan("cl") {
+		if err != nil {
+			t.Fatal(err)
+		}
+		d.disk.Write(store.Batch{p.Key: make([]byte, len(p.Value))})
+	}
+	if _, err := d.open(); !errors.Is(err, wire.ErrDamaged) {
+		t.Errorf("it gave %v", err)
+	}
+}
+
+func TestAFormerVoucherKeepsTheHistoryForItsSuccessor(t *testing.T) {
+	m := newMesh(t, 1, 3)
+	m.org.Fill(chain.Recent+100, 0)
+	old, heir := m.start(gateway(1)), m.startOn(laptop(1, 1), m.org.Disk(m.org.Key(laptop(1, 1)), m.org.Checkpoint()))
+	old.propose(m.org.Change(roster.Change{AddVouchers: []wire.Key{heir.key}, DropVouchers: []wire.Key{old.key}}))
+	m.await("the seat has moved", time.Minute, old.atHead)
+	m.run(time.Second, nil)
+	old.crash()
+	old.boot()
+	old.take(records(m.org.Append(m.org.Add(newcomer("new")))))
+	m.link(old, heir)
+	m.await("the new voucher holds the whole log", time.Minute, func() bool { return heir.atHead() && heir.Ledger().Floor() == 0 })
+}
+
+func TestAGatewayRestoredFromWhenItWasTheOnlyVoucherRenewsNobody(t *testing.T) {
+	const length = 10 * time.Minute
+	for _, unheard := range []time.Duration{0, time.Minute} {
+		t.Run(fmt.Sprint("catching up after ", unheard), func(t *testing.T) {
+			m := newMesh(t, 1, 4)
+			m.org.Append(m.org.Change(roster.Change{Lease: length}))
+			gateways, laptops := m.clinics(1, 4)
+			g, archive := gateways[0], laptops[2]
+			backup := g.disk.Backup()
+			g.propose(m.org.Change(roster.Change{AddVouchers: []wire.Key{laptops[0].key, laptops[1].key}}))
+			if m.run(time.Minute, nil); !every((*device).atHead, m.devices...)() || len(g.saw("lapsed")) > 0 {
+				t.Fatalf("adding vouchers took the gateway to %d, and it lapsed %d times", g.view.Position, len(g.saw("lapsed")))
+			}
+			m.isolate(g, archive)
+			cut := m.tamper
+			m.run(length-2*time.Minute, nil)
+			g.crash()
+			g.disk = backup
+			g.disk.Write(store.Batch{replica.LeaseKey: nil})
+			m.tamper = func(from, to *device, body []byte) []byte { // leases pass, and the log does not
+				if kindOf(body) != replica.KindVoucher {
+					return nil
+				}
+				return cut(from, to, body)
+			}
+			g.boot()
+			m.run(unheard, nil)
+			m.tamper = cut
+			m.link(g, archive)
+			if m.run(3*time.Minute, nil); !g.atHead() || g.leased() || archive.leased() {
+				t.Errorf("past the lease the gateway is at %d and leased is %t, and at the archive %t", g.view.Position, g.leased(), archive.leased())
+			}
+		})
+	}
+}
+
+// Such rosters are refused before signing, but an earlier release's tool or a race can make them.
+func TestARosterPastItsLimitsIsReadBackAndServed(t *testing.T) {
+	for name, c := range map[string]struct{ networks, ports int }{"many short rules": {170, 0}, "over a message": {10, 64}} {
+		t.Run(name, func(t *testing.T) {
+			m := newMesh(t, 1, 3)
+			start, behind := m.org.Head.Roster, m.start(laptop(1, 1))
+			rules := make([]roster.Rule, 1000)
+			for i := range rules {
+				rules[i].From.Tag = fmt.Sprintf("%c%c", 'a'+i/36%26, 'a'+i%26)
+				for port := range uint16(c.ports) {
+					rules[i].Proto, rules[i].Ports = 6, append(rules[i].Ports, roster.PortRange{First: 1000 + 2*port, Last: 1000 + 2*port})
+				}
+			}
+			var edits []roster.NetworkEdit
+			for i := range c.networks {
+				edits = append(edits, roster.NetworkEdit{Name: fmt.Sprint("network-", i), Rules: &rules})
+			}
+			for half := range slices.Chunk(edits, c.networks/2) {
+				m.org.Append(m.org.Change(roster.Change{Networks: half}))
+			}
+			m.org.Fill(1, 0)
+			large := m.org.Head.Roster
+			if err := large.CheckGrowth(start); !errors.Is(err, wire.ErrOversized) {
+				t.Errorf("growing to that gave %v", err)
+			}
+			for _, mend := range []roster.Change{m.org.Remove(laptop(1, 2)), {Networks: []roster.NetworkEdit{{Name: "network-0", Rules: new(rules[:1])}}}} {
+				if after, _ := large.Apply(mend); after.CheckGrowth(large) != nil {
+					t.Errorf("taking something away gave %v", after.CheckGrowth(large))
+				}
+			}
+			g, fresh := m.start(gateway(1)), m.empty(laptop(1, 2))
+			g.shown()
+			m.link(g, behind, fresh)
+			m.await("both catch up", time.Minute, every((*device).atHead, behind, fresh))
+		})
+	}
+}

@@ -1,0 +1,62 @@
+package replica
+
+import (
+	"slices"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
+)
+
+// A ledger calls an entry saved once it has its quorum. A person may be told so only once it is on
+// the disk. Until then unsynced holds the entry's hash, with the votes that fell short of the quorum.
+type unsynced map[wire.Hash][]chain.Vote
+
+// awaitSync notes the entries that have just got their quorum.
+func (r *Replica) awaitSync(news chain.News) {
+	for _, n := range news.Saved {
+		fresh := func(v chain.Vote) bool {
+			return slices.ContainsFunc(news.Fresh.Votes, func(f chain.Vote) bool { return f.Entry == v.Entry && f.Admin == v.Admin })
+		}
+		short := slices.DeleteFunc(slices.Clone(n.Votes), fresh)
+		if r.unsynced == nil {
+			r.unsynced = unsynced{}
+		}
+		r.unsynced[n.Hash] = short[:min(len(short), max(n.Needs()-1, 0))]
+		r.afterSync(func() { delete(r.unsynced, n.Hash) })
+	}
+}
+
+// Saving reports whether some entry has its quorum and is not on the disk yet.
+func (r *Replica) Saving() bool { return len(r.unsynced) > 0 }
+
+// Saved returns the highest position that is accepted, or has its quorum on this device's disk.
+func (r *Replica) Saved() uint64 {
+	saved := r.position()
+	for _, n := range r.ledger.Nodes() {
+		if _, waits := r.unsynced[n.Hash]; n.Saved && !n.Void && !waits {
+			saved = max(saved, n.Header.Position)
+		}
+	}
+	return saved
+}
+
+// withhold takes out of some records, which hold parents before their children, the
+// votes that saved an unsynced entry, and the entries that follow it.
+func (u unsynced) withhold(records []chain.Record) (shown []chain.Record) {
+	cut := map[wire.Hash]bool{}
+	for _, record := range records {
+		hash := record.Entry.Header.Hash()
+		short, waits := u[hash]
+		orphan := cut[record.Entry.Header.Parent]
+		if cut[hash] = waits || orphan; waits {
+			record.Votes = short
+		}
+		if !orphan && (!waits || len(short) > 0) {
+			shown = append(shown, record)
+		}
+	}
+	return shown
+}
+
+// Unproven reports whether some of Config.Barred were not in the database, and their orders have yet to come again.
+func (r *Replica) Unproven() bool { return len(r.unproven) > 0 }

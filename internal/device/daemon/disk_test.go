@@ -1,0 +1,130 @@
+package daemon
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"qmesh/internal/base/store"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
+	"qmesh/internal/core/chain/chaintest"
+	"qmesh/internal/core/roster"
+	"qmesh/internal/core/signer"
+	"qmesh/internal/device/api"
+)
+
+func (m *testMesh) database(dir string) []byte {
+	data, err := os.ReadFile(filepath.Join(dir, store.DatabaseFile))
+	m.must(err)
+	return data
+}
+
+// overwrite writes in place, as a failing disk or a restore over the old files does.
+func (m *testMesh) overwrite(dir string, data []byte) {
+	f, err := os.OpenFile(filepath.Join(dir, store.DatabaseFile), os.O_WRONLY, 0)
+	m.must(err)
+	_, err = f.Write(data)
+	m.must(errors.Join(err, f.Close()))
+}
+
+// spoilHead damages the record of the newest entry, and the hashes that name it.
+func (m *testMesh) spoilHead(dir string) {
+	data := m.database(dir)
+	for _, part := range [][]byte{m.org.Head.Body, m.org.Head.Hash[:]} {
+		data = bytes.ReplaceAll(data, part, make([]byte, len(part)))
+	}
+	m.overwrite(dir, data)
+}
+
+func (d *testDevice) warns(text string) bool {
+	s, err := d.Status(context.Background())
+	return err == nil && slices.ContainsFunc(s.Warnings, func(w string) bool { return strings.Contains(w, text) })
+}
+
+func TestDamageToAnOldEntryStopsTheStart(t *testing.T) {
+	t.Parallel()
+	m := clinics(t)
+	m.org.Fill(5, 0)
+	dir, old := m.install("clinic-1-device-1"), m.org.Records[2].Entry.Body
+	m.overwrite(dir, bytes.ReplaceAll(m.database(dir), old, make([]byte, len(old))))
+	if _, err := Connect(dir); !errors.Is(err, wire.ErrDamaged) {
+		t.Errorf("it gave %v", err)
+	}
+}
+
+func TestADeviceThatIsDamagedAsItRunsSaysSoAndObeysAText(t *testing.T) {
+	t.Parallel()
+	m := clinics(t)
+	m.org.Fill(5, 1)
+	dir, stolen := m.install("clinic-1-device-1"), m.org.Key("clinic-1-device-2")
+	d := m.start(dir)
+	m.must(d.flush(t.Context()))
+	m.spoilHead(dir)
+	_, err := ImportOrders(t.Context(), d, []string{signer.Short(m.order(stolen).Orders[0])})
+	if !d.View().IsBarred(stolen) || !errors.Is(err, api.ErrUnsaved) || !d.warns("damaged") {
+		t.Errorf("the text gave %v, and barred is %t", err, d.View().IsBarred(stolen))
+	}
+}
+
+func TestACommandWithNoDaemonKeepsItsBarsApart(t *testing.T) {
+	t.Parallel()
+	m := clinics(t)
+	dir, stolen := m.install("clinic-1-device-1"), m.org.Key("clinic-1-device-2")
+	before := m.database(dir)
+	m.give(dir, m.order(stolen))
+	if m.overwrite(dir, before); !m.start(dir).View().IsBarred(stolen) {
+		t.Error("the bar went with the database's write")
+	}
+}
+
+func TestADatabaseThatLacksSomethingIsNoticed(t *testing.T) {
+	t.Parallel()
+	suspension := func(m *testMesh) chain.Bundle {
+		return chain.Bundle{Orders: []chain.Order{m.org.Order([]wire.Key{m.org.Key("phone")}, m.org.Admins[0])}}
+	}
+	for name, c := range map[string]struct {
+		news    func(*testMesh) chain.Bundle
+		refused bool
+	}{
+		"nothing":                            {},
+		"a suspension":                       {news: suspension},
+		"a suspension that the disk refused": {news: suspension, refused: true},
+		"a saved change": {news: func(m *testMesh) chain.Bundle {
+			n := chaintest.Child(m.org.Head, m.org.Change(roster.Change{Suffix: "other.internal"}))
+			return chain.Bundle{Records: []chain.Record{m.org.Vote(n.Entry, m.org.Quorum(n)...)}}
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m := clinics(t)
+			m.org.Append(m.org.Add(chaintest.Device{Name: "phone", Networks: []string{"clinic-1"}, Tags: []string{"phone"}}))
+			m.org.Append(m.org.Change(roster.Change{Quarantine: &roster.Quarantine{Signatures: 1, Most: 1, Tags: []string{"phone"}}}))
+			dir := m.install("clinic-1-device-1")
+			m.must(m.start(dir).Close())
+			backup, d := m.database(dir), m.start(dir)
+			if c.refused {
+				m.must(d.flush(t.Context()))
+				m.spoilHead(dir)
+				_, _ = d.Export(t.Context(), api.Signing) // which meets the damage
+			}
+			if c.news != nil {
+				b := c.news(m)
+				b.Log = m.org.Scope.Log
+				if _, err := d.Import(t.Context(), b.Encode()); (err != nil) != c.refused {
+					t.Fatal(err)
+				}
+			}
+			_ = d.Close()
+			m.overwrite(dir, backup)
+			if noticed := m.start(dir).warns("restored"); noticed != (c.news != nil) {
+				t.Errorf("taken for a copy: %t", noticed)
+			}
+		})
+	}
+}
