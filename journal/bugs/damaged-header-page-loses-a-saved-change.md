@@ -6,10 +6,10 @@
 
 **Cause.** bbolt falls back to the older of its two header pages in silence, since a torn write looks the same.
 
-**Fix.** Each commit is followed by an empty one before it counts as synced, so either page holds all that was announced.
+**Fix.** Each commit's header page is copied over the other before it counts as synced, so either page holds all that was announced.
 
-**Cost.** Four syncs for each commit, where there were two.
+**Cost.** Three syncs for each commit, where there were two.
 
 **Test.** `TestEachSpoiledPageIsNamedOrHarmless` and `TestAFullDiskAtEachWriteLosesNothingThatWasSynced`.
 
-Copying the page would save one sync, but needs bbolt's checksum to tell which of two equal pages is sound. The first version of the check at the start refused a zeroed header page, and a new database had its bucket under one header only. The sweep found both.
+The first fix followed each commit with an empty one. That nearly doubled the writes, and the test that ends a voucher at each of them ran out of devices to remove. The first version of the check at the start refused a zeroed header page, and a new database had its bucket under one header only. The sweep found both.

@@ -297,8 +297,7 @@ func (db *DB) commit() (uint64, error) {
 	return seq, nil
 }
 
-// save follows the batch's transaction with an empty one. bbolt keeps two meta pages, and if the
-// newer is spoiled it takes the older in silence, as after a torn write. So both must hold the batch.
+// save writes a batch as one transaction.
 func (db *DB) save(batch Batch) error {
 	if damage := db.damage.Load(); damage != nil {
 		return *damage
@@ -306,13 +305,6 @@ func (db *DB) save(batch Batch) error {
 	if len(batch) == 0 {
 		return nil
 	}
-	if err := db.transact(batch); err != nil {
-		return err
-	}
-	return db.transact(nil)
-}
-
-func (db *DB) transact(batch Batch) error {
 	if err := db.resolve(); err != nil {
 		return err
 	}
@@ -332,7 +324,7 @@ func (db *DB) transact(batch Batch) error {
 	if db.dropSnapshot(); err != nil {
 		return errors.Join(db.spoil(err), db.doubt(id))
 	}
-	return nil
+	return db.mirror(id)
 }
 
 // put goes in key order, because bbolt inserts into a sorted slice until it commits.

@@ -62,6 +62,18 @@ func (db *DB) resolve() error {
 	return err
 }
 
+// mirror copies the meta page of a transaction that is durable over the other. If the newer of the
+// two is spoiled, bbolt takes the older in silence, as after a torn write. So both must hold what is saved.
+func (db *DB) mirror(id int) error {
+	if err := db.doubt(id); err != nil {
+		return err
+	}
+	page := db.doubted
+	page.index = 1 - page.index
+	binary.NativeEndian.PutUint64(page.data, uint64(page.index)) // its number, which no checksum covers
+	return db.resolve()
+}
+
 // headsMeta reports whether one of those pages starts as it should, with its number and its type.
 func (db *DB) headsMeta(index int) bool {
 	const metaType = 4
