@@ -6,8 +6,10 @@
 
 **Cause.** The start read only the head and what waits. A text import loads a snapshot, and any failure to read failed every snapshot.
 
-**Fix.** Opening the database reads every record and page. A sum of the records' checksums shows one that has vanished, and bbolt's own check covers its list of free pages. For damage that comes later, the snapshot is made from memory, so a removal can still be signed or taken as text there.
+**Fix.** Opening the database reads every record and page. A sum of the records' checksums shows one that has vanished, and a count of the pages covers the tree's links and the list of free pages. For damage that comes later, the snapshot is made from memory, so a removal can still be signed or taken as text there.
 
 **Cost.** Each start, and each command without a daemon, reads the whole database. The authority entries stay in memory.
 
 **Test.** `TestDamageToAnOldEntryStopsTheStart`, `TestADeviceThatIsDamagedAsItRunsSaysSoAndObeysAText`, and the sweep `TestEachSpoiledPageIsNamedOrHarmless`.
+
+bbolt's own `Tx.Check` was tried first. The sweep crashed the process inside it, on a goroutine where no fault can be caught.

@@ -3,7 +3,6 @@
 package store
 
 import (
-	"bytes"
 	"encoding/binary"
 	"io"
 )
@@ -72,13 +71,4 @@ func (db *DB) mirror(id int) error {
 	page.index = 1 - page.index
 	binary.NativeEndian.PutUint64(page.data, uint64(page.index)) // its number, which no checksum covers
 	return db.resolve()
-}
-
-// headsMeta reports whether one of those pages starts as it should, with its number and its type.
-func (db *DB) headsMeta(index int) bool {
-	const metaType = 4
-	want := binary.NativeEndian.AppendUint16(binary.NativeEndian.AppendUint64(nil, uint64(index)), metaType)
-	got := make([]byte, len(want))
-	_, err := db.file.ReadAt(got, int64(index*db.pageSize))
-	return err == nil && bytes.Equal(got, want)
 }

@@ -39,13 +39,16 @@ func (sum tally) write(b *bbolt.Bucket) error {
 // verify reads every record and every page, so that damage stops the start and is never taken for absence.
 func (db *DB) verify(tx *bbolt.Tx) error {
 	b := tx.Bucket(bucket)
+	if err := db.verifyPages(tx); err != nil { // first, since a cursor would follow a loop for ever
+		return err
+	}
 	var last []byte
-	walk, seek := b.Cursor(), b.Cursor()
+	walk := b.Cursor()
 	for key, stored := walk.First(); key != nil; key, stored = walk.Next() {
 		if _, err := unpack(key, stored); err != nil {
 			return err
 		}
-		if found, _ := seek.Seek(key); !bytes.Equal(found, key) || bytes.Compare(last, key) >= 0 {
+		if b.Get(key) == nil || bytes.Compare(last, key) >= 0 {
 			return fmt.Errorf("%w: record %.80q is out of place", wire.ErrDamaged, key)
 		}
 		last, db.opened = key, db.opened+tallyOf(stored)
@@ -53,35 +56,7 @@ func (db *DB) verify(tx *bbolt.Tx) error {
 	if sum, kept := readTally(b, tx.ID()); kept && sum != db.opened {
 		return fmt.Errorf("%w: records are missing", wire.ErrDamaged)
 	}
-	return db.verifyPages(tx)
-}
-
-// verifyPages checks the list of free pages, which has no checksum, against the pages in use.
-func (db *DB) verifyPages(tx *bbolt.Tx) error {
-	if !db.headsMeta(0) || !db.headsMeta(1) {
-		return nil // Check would fail on that. It does no harm, and the next commit writes the page afresh
-	}
-	// Check runs on a goroutine that no guard covers, and believes the length that a page states.
-	pages := int(tx.Size()) / db.pageSize
-	for id := 2; id < pages; id++ {
-		page, err := tx.Page(id)
-		if err != nil {
-			return err
-		}
-		if page.Type != "free" {
-			id += page.OverflowCount
-		}
-		if id >= pages {
-			return fmt.Errorf("%w: page %d runs past the end", wire.ErrDamaged, page.ID)
-		}
-	}
-	var first error
-	for err := range tx.Check() {
-		if first == nil {
-			first = fmt.Errorf("%w: %.200w", wire.ErrDamaged, err)
-		}
-	}
-	return first
+	return nil
 }
 
 // spoil notes damage that shows while the database is open. No commit follows: it might
