@@ -42,6 +42,13 @@ func (m *testMesh) spoilHead(dir string) {
 	m.overwrite(dir, data)
 }
 
+// stop waits for the socket too, which a daemon that has only just started closes a moment later.
+func (m *testMesh) stop(d *testDevice) error {
+	err := d.Close()
+	m.await("the socket is closed", func() bool { _, err := api.Dial(d.cfg.Dir); return err != nil })
+	return err
+}
+
 func (d *testDevice) warns(text string) bool {
 	s, err := d.Status(context.Background())
 	return err == nil && slices.ContainsFunc(s.Warnings, func(w string) bool { return strings.Contains(w, text) })
@@ -106,7 +113,7 @@ func TestADatabaseThatLacksSomethingIsNoticed(t *testing.T) {
 			m.org.Append(m.org.Add(chaintest.Device{Name: "phone", Networks: []string{"clinic-1"}, Tags: []string{"phone"}}))
 			m.org.Append(m.org.Change(roster.Change{Quarantine: &roster.Quarantine{Signatures: 1, Most: 1, Tags: []string{"phone"}}}))
 			dir := m.install("clinic-1-device-1")
-			m.must(m.start(dir).Close())
+			m.must(m.stop(m.start(dir)))
 			backup, d := m.database(dir), m.start(dir)
 			if c.refused {
 				m.must(d.flush(t.Context()))
@@ -120,7 +127,7 @@ func TestADatabaseThatLacksSomethingIsNoticed(t *testing.T) {
 					t.Fatal(err)
 				}
 			}
-			_ = d.Close()
+			_ = m.stop(d)
 			m.overwrite(dir, backup)
 			if noticed := m.start(dir).warns("restored"); noticed != (c.news != nil) {
 				t.Errorf("taken for a copy: %t", noticed)
