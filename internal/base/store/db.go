@@ -15,6 +15,8 @@ import (
 	"path/filepath"
 	"runtime/debug"
 	"slices"
+	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -161,7 +163,7 @@ func (db *DB) open(name string, patience time.Duration) (err error) {
 // laterLayout tells a later release's bucket from this one's with a spoiled name, which still has its tally.
 func laterLayout(tx *bbolt.Tx, name []byte) bool {
 	b := tx.Bucket(name)
-	if b == nil || !bytes.HasPrefix(name, []byte("qmesh/")) {
+	if _, err := strconv.Atoi(strings.TrimPrefix(string(name), "qmesh/")); b == nil || err != nil {
 		return false
 	}
 	_, ours := readTally(b, tx.ID())
