@@ -27,7 +27,8 @@ func TestARemovalNeedsNoRoomForTheVoteRecord(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	_, _, err = s.sign(t.Context(), decision{approve: s.allWaiting()}, signer.Options{})
+	waiting, _ := s.routine()
+	_, _, err = s.sign(t.Context(), decision{approve: waiting}, signer.Options{})
 	if barred := device.Barred(org.Key("clinic-1-device-1")); !errors.Is(err, adminkey.ErrUnrecorded) || !barred || device.Nodes()[0].Voted(s.key.Public()) {
 		t.Errorf("it gave %v; barred is %t, and the entry has %d votes", err, barred, len(device.Nodes()[0].Votes))
 	}
