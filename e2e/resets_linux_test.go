@@ -171,3 +171,40 @@ func TestAForwardOnAHostsNameIsWarnedOf(t *testing.T) {
 	pc.Up("--userspace", "--forward", "tcp/reception:8080=gateway:104")
 	pc.Await("the warning", warns("--forward listens on 10.0.0.2:8080"))
 }
+
+func TestAUserspaceGatewayKeepsItsSubnetOnItsOwnLink(t *testing.T) {
+	t.Parallel()
+	ns.Need(t, "nft")
+	for name, behind := range map[string]bool{"attached": false, "behind a router": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m := ns.NewMesh(t, 1)
+			gateway, provider := m.Join("router", "clinic", "--userspace"), m.NewHost("provider")
+			impostor(t, provider)
+			clear := counter(provider, "prerouting", "ip daddr 192.168.1.9")
+			box, _ := routedBox(t, gateway, "box")
+			plug := "ip link set eth1 up"
+			if behind {
+				box.Shell("ip addr add 172.16.0.9/24 dev eth0")
+				gateway.Shell("ip addr flush dev eth1; ip addr add 172.16.0.1/24 dev eth1")
+				plug += "; ip route add 192.168.1.0/24 via 172.16.0.9"
+			}
+			gateway.Shell(plug + "; ip route add default via 10.0.0.3")
+			m.Change("route", "add", "router", "192.168.1.0/24")
+			awaitFenced(gateway, "eth1")
+			open := idlePair(t, m.Gateway.Host, box, "192.168.1.9")
+			gateway.Shell("ip link set eth1 down")
+			_, _ = open[0].Write([]byte("a result"))
+			awaitGreeter(t, m.Gateway.Host, "192.168.1.9:104", aRefusal)
+			gateway.Daemon.Stop(syscall.SIGTERM)
+			gateway.Up("--userspace")
+			gateway.Await("the advice", warns("no longer leads there"))
+			m.Settle()
+			awaitGreeter(t, m.Gateway.Host, "192.168.1.9:104", aRefusal)
+			gateway.Shell(plug)
+			if awaitGreeter(t, m.Gateway.Host, "192.168.1.9:104", "box"); clear() != 0 {
+				t.Errorf("%d packets left by the uplink", clear())
+			}
+		})
+	}
+}

@@ -101,7 +101,9 @@ func (t *Tunnel) ListenUDP(port uint16) (net.PacketConn, error) {
 
 // relayToSubnet carries a flow that the gate has passed to a host behind this device.
 func (t *Tunnel) relayToSubnet(proto string, target netip.AddrPort, accept func() (net.Conn, error)) {
-	t.relay.Carry(t.ctx, proto, accept, proxy.Outside(proto, target.String()))
+	if link, err := t.ways.To(target.Addr()); err == nil {
+		t.relay.Carry(t.ctx, proto, accept, proxy.OutsideBy(link, proto, target.String()))
+	}
 }
 
 // openPorts starts what the configuration asks to listen on.

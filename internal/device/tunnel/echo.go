@@ -50,6 +50,9 @@ func (t *Tunnel) relayEcho(packet []byte) {
 }
 
 func (t *Tunnel) echoes(host netip.Addr, request header.ICMPv4) bool {
+	if _, err := t.ways.To(host); err != nil {
+		return false
+	}
 	c, target, err := listenICMP(netip.IPv4Unspecified(), host)
 	if err != nil {
 		t.warn("echo", []string{"this device passes no ping on to its subnets, since it may not send one: add its group to the sysctl net.ipv4.ping_group_range"})

@@ -24,7 +24,7 @@ import (
 const (
 	fenceFile    = "fence"
 	fenceVersion = 1
-	// retryHost is the pause after a failure to save that file, or to listen for questions.
+	// retryHost is the pause after a failure to save that file or to listen for questions, and between a userspace gateway's looks at its links.
 	retryHost = 5 * time.Second
 )
 
@@ -97,6 +97,13 @@ func (t *Tunnel) followHost() {
 		} else if witness == nil {
 			witness = startJob(t.ctx, t.witness)
 		}
+		if t.ways != nil && ok {
+			var gone []string
+			t.homes, gone = t.ways.Follow(self.Routes)
+			if t.warn("ways", gone); len(self.Routes) > 0 {
+				retry = time.After(retryHost)
+			}
+		}
 		var warnings []string
 		if err := t.saveFence(l); err != nil {
 			warnings, retry = []string{fmt.Sprintf("cannot save the addresses to guard after a restart: %v", err)}, time.After(retryHost)
@@ -113,6 +120,8 @@ func (t *Tunnel) saveFence(l *policy.Layout) error {
 	if t.host != nil {
 		next.Fence = t.saved.Fence.Follow(l)
 		next.Fence.Learned = t.host.Learned()
+	} else {
+		next.Fence.Homes = t.homes
 	}
 	if t.cfg.Dir == "" || reflect.DeepEqual(next, t.saved) {
 		return nil

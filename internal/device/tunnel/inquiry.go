@@ -68,10 +68,17 @@ func (t *Tunnel) Inspect(f Flow) Finding {
 				found.Absent = append(found.Absent, m.Key)
 			}
 		}
-		if t.host != nil {
-			if end, _, ok := t.layout().Locate(address); ok && end.Member.Key == v.Self {
-				address = end.Hosts.Addr() // as this machine knows it
+		end, _, ok := t.layout().Locate(address)
+		own := ok && end.Member.Key == v.Self
+		if own {
+			address = end.Hosts.Addr() // as this machine knows it
+		}
+		if t.user != nil && own && end.Routed() {
+			if _, err := t.ways.To(address); err != nil {
+				found.Obstacles = append(found.Obstacles, err.Error())
 			}
+		}
+		if t.host != nil {
 			obstacles, suspected := t.host.Obstacles(address)
 			found.Obstacles, found.Suspected = append(found.Obstacles, lists.Without(obstacles, found.Obstacles)...), suspected
 		}

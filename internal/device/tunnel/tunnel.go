@@ -104,7 +104,9 @@ type Tunnel struct {
 	stack  stack
 	user   *usernet.Stack   // nil on TUN
 	host   *osnet.Interface // nil in userspace
-	// saved is followHost's, and moved wakes it.
+	ways   *osnet.Ways      // nil on TUN
+	// saved and homes are followHost's, and moved wakes it.
+	homes                  []osnet.Home
 	saved                  savedFence
 	moved                  chan struct{}
 	gate                   *gate
@@ -182,7 +184,7 @@ func open(cfg Config, openStack func(*Tunnel) error) (*Tunnel, error) {
 		cfg.Logger.Warn("the saved fence is lost, and is made afresh from the log", "cause", err)
 	}
 	t := &Tunnel{
-		cfg: cfg, start: time.Now(), policy: saved.Memory.Gate(), saved: saved, moved: make(chan struct{}, 1),
+		cfg: cfg, start: time.Now(), policy: saved.Memory.Gate(), saved: saved, homes: saved.Fence.Homes, moved: make(chan struct{}, 1),
 		changed: make(chan struct{}, 1), wanted: make(chan *peer, queuedControl), peopled: make(chan struct{}, 1),
 		replies: make(chan *receivedNote, queuedControl), initiations: make(chan *receivedNote, queuedControl), checks: make(chan *receivedNote, queuedControl),
 		warnings: map[string][]string{}, shrunk: make(chan struct{}, 1), inquiries: newInquiries(),
@@ -220,7 +222,7 @@ func open(cfg Config, openStack func(*Tunnel) error) (*Tunnel, error) {
 func (t *Tunnel) openStack() error {
 	if t.cfg.Userspace {
 		t.user = usernet.New(usernet.Config{MTU: t.cfg.MTU, Self: t.self, Relay: t.relayToSubnet, Echo: t.relayEcho})
-		t.stack = t.user
+		t.stack, t.ways = t.user, osnet.NewWays(t.saved.Fence.Homes)
 		return nil
 	}
 	return t.openHost()

@@ -161,11 +161,12 @@ func (s *systemSocket) wayOut(data []byte, to netip.AddrPort) wayOut {
 }
 
 // pin is for what is about to be sent to a stock app. That would roam to a spare port, and never come back once it is closed.
+// It always calls first, and knows no other address than the one that it dialled.
 func (s *systemSocket) pin(to netip.AddrPort) {
 	r := s.remotes.get(to)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.pinned, r.misses = time.Now().Add(timing.MaxTimeout), 0
+	r.pinned, r.misses, r.called = time.Now().Add(timing.MaxTimeout), 0, r.at.addr.IsGlobalUnicast()
 }
 
 func (s *systemSocket) write(packets [][]byte, to netip.AddrPort) error {

@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"net/netip"
 
 	"github.com/gaissmai/bart"
@@ -77,19 +76,10 @@ func (h *host) apply(plan Plan) []string {
 
 // survey takes the first host of each network for its router, which it usually is.
 func (h *host) survey(*bart.Lite) (Neighbourhood, error) {
-	n := Neighbourhood{}
-	interfaces, err := net.Interfaces()
-	for _, other := range interfaces {
-		addresses, err := other.Addrs()
-		if err != nil || other.Name == h.device.name || other.Flags&net.FlagUp == 0 {
-			continue // an interface that cannot be read has just gone
-		}
-		for _, address := range addresses {
-			if p, err := netip.ParsePrefix(address.String()); err == nil && p.Addr().Is4() {
-				n.Networks = append(n.Networks, Network{p.Masked(), Link{Name: other.Name, Index: other.Index}, p.Addr()})
-				n.Routers = append(n.Routers, p.Masked().Addr().Next())
-			}
-		}
+	networks, err := attachedNetworks(h.device.name)
+	n := Neighbourhood{Networks: networks}
+	for _, local := range networks {
+		n.Routers = append(n.Routers, local.Prefix.Addr().Next())
 	}
 	return n, err
 }

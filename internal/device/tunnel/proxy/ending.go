@@ -16,9 +16,18 @@ func Listen(address string) (net.Listener, error) {
 }
 
 // Outside connects from this machine's own network.
-func Outside(proto, address string) Dialer {
+func Outside(proto, address string) Dialer { return OutsideBy("", proto, address) }
+
+// OutsideBy is Outside by one link, unless that is "".
+func OutsideBy(link, proto, address string) Dialer {
+	control := func(network, address string, raw syscall.RawConn) error {
+		if link != "" {
+			_ = raw.Control(func(fd uintptr) { keepOnLink(fd, link) }) // the socket is open
+		}
+		return resetOnClose(network, address, raw)
+	}
 	return func(ctx context.Context) (net.Conn, error) {
-		return (&net.Dialer{Control: resetOnClose}).DialContext(ctx, proto, address)
+		return (&net.Dialer{Control: control}).DialContext(ctx, proto, address)
 	}
 }
 
