@@ -110,8 +110,11 @@ func TestAGatewayServesASubnetOfManyLinks(t *testing.T) {
 	m := ns.NewMesh(t, 1)
 	laptop := m.Join("laptop", "clinic")
 	routedBox(t, m.Gateway, "box")
-	m.Gateway.Shell("for i in $(seq 100 145); do ip link add guest$i up type veth; ip route add 192.168.1.$i dev guest$i; done")
+	m.Gateway.Shell("for i in $(seq 100 160); do ip link add guest$i up type veth; ip route add 192.168.1.$i dev guest$i; done")
 	m.Change("route", "add", "gateway", "192.168.1.0/24")
+	if s := m.Gateway.Status(); hasWarning(s, "packet filter") {
+		t.Fatal(s.Warnings)
+	}
 	awaitGreeter(t, laptop.Host, "192.168.1.9:104", "box")
 }
 
@@ -131,6 +134,24 @@ func TestAWitnessListensOnceItsPortIsFree(t *testing.T) {
 	other.Close()
 	laptop.Plug(clinic, "192.168.1.50/24")
 	awaitFenced(laptop, "proofs")
+}
+
+func TestAProofOnALANWithNoRouterEndsWithAMove(t *testing.T) {
+	t.Parallel()
+	ns.Need(t, "nft")
+	m, desk := ns.NewMesh(t, 1), ns.NewSwitch(t)
+	laptop, h := m.Join("laptop", "clinic"), newHome(t, m)
+	_, clinic := routedBox(t, m.Gateway, "box")
+	desk.Shell("ip link add wall type veth peer name cable netns " + clinic.PID() + "; ip link set wall master bridge0 up")
+	clinic.Shell("ip link set cable master bridge0 up")
+	laptop.Plug(desk, "192.168.1.50/24")
+	m.Change("route", "add", "gateway", "192.168.1.0/24")
+	awaitFenced(laptop, "proofs")
+	awaitGreeter(t, laptop.Host, "192.168.1.9:104", "box")
+	awaitFenced(laptop, "router_mac")
+	clinic.Shell("ip link set cable netns " + h.lan.PID())
+	h.lan.Shell("ip link set cable master bridge0 up")
+	laptop.Await("the proof to end", warns("has not proved itself"))
 }
 
 func TestASignInToAFarPageEndsWithItsUplink(t *testing.T) {

@@ -38,7 +38,9 @@ type randomHost struct {
 	atClinic bool
 	// senders try the mesh's addresses, and none of the witnesses may see that.
 	senders, witnesses []*ns.Host
-	renewed            func(*testing.T)
+	// stranger is on the LAN that the member routes for, and must not get into the mesh as the member.
+	stranger *ns.Host
+	renewed  func(*testing.T)
 }
 
 const (
@@ -177,7 +179,7 @@ func (r *randomHost) addDownstream() {
 		}
 	}
 	r.expect(scanner, webAddress+servicePort, network+".1"+servicePort)
-	r.witnesses = append(r.witnesses, scanner)
+	r.witnesses, r.stranger = append(r.witnesses, scanner), scanner
 }
 
 // addUplink gives the member a modem, by which alone it reaches one address.
@@ -212,6 +214,9 @@ func (r *randomHost) failures() error {
 
 // tryTheMesh sends to a member and to a machine of each routed subnet.
 func (r *randomHost) tryTheMesh() {
+	if r.stranger != nil {
+		sendFrom(r.stranger, 0, r.m.Gateway.Addr+":105")
+	}
 	for _, sender := range r.senders {
 		_, _ = ns.Inside(sender, func() (none int, _ error) {
 			targets := []string{r.m.Gateway.Addr}
@@ -222,6 +227,9 @@ func (r *randomHost) tryTheMesh() {
 			}
 			for _, host := range targets {
 				datagram(nil, host+":104", "a result")
+				for _, port := range []int{41819, 41820} {
+					datagram(&net.UDPAddr{Port: port}, host+":104", "from one of the daemon's ports")
+				}
 				datagram(&net.UDPAddr{IP: net.ParseIP(r.lan + ".50")}, host+":104", "from the LAN address")
 				if c, err := net.DialTimeout("tcp4", host+":104", 20*time.Millisecond); err == nil {
 					c.Close()
@@ -246,6 +254,7 @@ func TestOnRandomHostsTheGuardsStopTheMeshsPacketsAndNoOthers(t *testing.T) {
 			for _, w := range r.witnesses {
 				counters = append(counters, counter(w, "prerouting", "meta l4proto { tcp, udp } th dport 104"))
 			}
+			counters = append(counters, counter(r.m.Gateway.Host, "prerouting", "iifname qmesh0 udp dport 105"))
 			leaks := func() (n int) {
 				r.tryTheMesh()
 				for _, count := range counters {

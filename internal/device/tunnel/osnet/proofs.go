@@ -23,6 +23,8 @@ type Proof struct {
 	// A machine behind a switch or a hypervisor keeps its carrier when it is moved, but another MAC then answers for the router.
 	Router    netip.Addr `json:"router,omitzero"`
 	RouterMAC string     `json:"router_mac,omitempty"`
+	// StandIn is true if the link has no router, and Router is some other machine there.
+	StandIn bool `json:"stand_in,omitempty"`
 }
 
 func (p Proof) network() Network { return Network{p.Hosts, p.Link, p.Own} }
@@ -55,10 +57,17 @@ func (p Proof) follow(n Neighbourhood) (_ Proof, stands bool) {
 	}
 	routers = slices.DeleteFunc(routers, func(router netip.Addr) bool { return !here[0].Prefix.Contains(router) })
 	if len(routers) > 0 {
+		if p.StandIn { // a router is the better sign
+			p.Router, p.RouterMAC, p.StandIn = netip.Addr{}, "", false
+		}
 		p.Router = cmp.Or(p.Router, routers[0])
 		if !slices.Contains(routers, p.Router) {
 			return p, false
 		}
+	}
+	if !p.Router.IsValid() { // with no router, any machine that this one talks to there can show a move
+		p.Router = someNeighbour(p.Link, p.Hosts)
+		p.StandIn = p.Router.IsValid()
 	}
 	mac := routerMAC(p.Link, p.Router)
 	if mac == "" {

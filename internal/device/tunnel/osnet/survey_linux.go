@@ -120,6 +120,17 @@ func routerMAC(link Link, router netip.Addr) string {
 	return ask.HardwareAddr.String()
 }
 
+// someNeighbour returns a host whose MAC is known on a link, if there is one.
+func someNeighbour(link Link, hosts netip.Prefix) netip.Addr {
+	entries, _ := netlink.NeighList(link.Index, netlink.FAMILY_V4) // without them nothing is known
+	for _, e := range entries {
+		if host, _ := netipx.FromStdIP(e.IP); hosts.Contains(host) && e.HardwareAddr != nil && e.State&netlink.NUD_NOARP == 0 {
+			return host
+		}
+	}
+	return netip.Addr{}
+}
+
 var bootID = sync.OnceValue(func() string {
 	id, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
 	return cmp.Or(strings.TrimSpace(string(id)), rand.Text()) // without one, a proof ends with its process
