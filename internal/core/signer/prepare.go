@@ -164,6 +164,9 @@ func (s *Session) vet(p Proposal, before *roster.Roster) error {
 	if err := s.Head.Roster.CheckFormat(c); err != nil {
 		return err
 	}
+	if err := before.CheckReopening(*c); err != nil {
+		return err
+	}
 	after, problems := before.Continue(s.judges(p), *c)
 	if p.Stolen {
 		problems = lists.Filter(problems, func(err error) bool { return wire.Reason(err) != roster.ErrLockout })
