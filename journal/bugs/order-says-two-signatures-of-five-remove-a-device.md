@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `order_text.txtar` in the commands' scripts.
+**Test.** `order_progress.txtar` in the commands' scripts.

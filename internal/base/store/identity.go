@@ -64,7 +64,18 @@ func (id *Identity) Create(dir string) error {
 	if err := makeRoom(dir); err != nil {
 		return err
 	}
-	return CreateFile(filepath.Join(dir, IdentityFile), []byte(wire.Token(identityPrefix, id)+"\n"))
+	return CreateFile(filepath.Join(dir, IdentityFile), id.encode())
+}
+
+func (id *Identity) encode() []byte { return []byte(wire.Token(identityPrefix, id) + "\n") }
+
+// Reinvite stores another invitation to the same log in place of the identity's, unless it is older. The keys stay.
+func (id *Identity) Reinvite(dir string, in Invitation) error {
+	if in.Position < id.Invitation.Position || in.String() == id.Invitation.String() {
+		return nil
+	}
+	id.Invitation = in
+	return WriteFile(filepath.Join(dir, IdentityFile), id.encode())
 }
 
 func makeRoom(dir string) error {

@@ -70,6 +70,9 @@ func Candidates(r *roster.Roster, text string) (found []Candidate) {
 		text = addr.String()
 	} else {
 		text, _, _ = strings.Cut(strings.ToLower(text), ".")
+		if _, held := r.ByName(text); held && !ok { // the ending is wrong, and a removed namesake must not answer for the member
+			return nil
+		}
 	}
 	if ok {
 		found = append(found, Candidate{m.Key, m.Name, m})

@@ -19,3 +19,17 @@ func TestANameNeverStandsInForAKey(t *testing.T) {
 		t.Errorf("the start of a removed key means %+v", m)
 	}
 }
+
+func TestAWrongEndingFindsNoRemovedNamesake(t *testing.T) {
+	const name = "clinic-1-device-1"
+	org := chaintest.New(chaintest.Spec{Seed: 1, Admins: 3, Devices: chaintest.Clinics(1, 3)})
+	org.Append(org.Remove(name))
+	successor := org.Add(chaintest.Device{Name: "new", Networks: []string{"clinic-1"}})
+	successor.Add[0].Name = name
+	org.Append(successor)
+	for text, want := range map[string]int{name: 2, name + ".clinic-1": 2, name + ".qmesh.internal": 0, name + ".clinic-2": 0} {
+		if found := policy.Candidates(org.Head.Roster, text); len(found) != want {
+			t.Errorf("%s may mean %v", text, found)
+		}
+	}
+}

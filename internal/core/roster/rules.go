@@ -109,8 +109,10 @@ func missingFrom(have, rules []Rule) []Rule {
 // With only, what an open network allows besides counts as taken away. No rules at all open the network.
 func (n Network) Edit(rules []Rule, only bool) NetworkEdit {
 	e := NetworkEdit{Name: n.Name, Allow: missingFrom(n.Rules, rules), Revoke: missingFrom(rules, n.Rules), Only: only && n.Open()}
-	if len(rules) == 0 { // which takes nothing from its own members
-		e.Revoke = slices.DeleteFunc(e.Revoke, func(r Rule) bool { return r.in(n.Name).From.Network == n.Name })
+	if len(rules) == 0 { // which takes nothing from its own members, unless a rule for every network has that in common with theirs
+		own := func(r Rule) bool { return r.in(n.Name).From.Network == n.Name }
+		others := NetworkEdit{Name: n.Name, Revoke: slices.DeleteFunc(slices.Clone(e.Revoke), own)}
+		e.Revoke = slices.DeleteFunc(e.Revoke, func(r Rule) bool { return own(r) && !others.forbids(r, new(budget(editBudget))) })
 		e.Open, e.Only = true, false
 	}
 	e.Keep = slices.DeleteFunc(missingFrom(e.Allow, rules), func(r Rule) bool {

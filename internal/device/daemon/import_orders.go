@@ -65,6 +65,9 @@ func stillShort(l *chain.Ledger, keys []wire.Key) (notes []string) {
 		notes = append(notes, fmt.Sprintf("%s is NOT removed: it has %d of %d signatures by the admins that this device knows",
 			l.Roster().Label(key), len(removal.Signers), l.Roster().Authority().K))
 	}
+	if len(keys) > 0 {
+		notes = append(notes, "tell the sender: if the order is complete there, an admin of longer standing adds to it with 'qmesh order DEVICE --key KEY'")
+	}
 	return notes
 }
 

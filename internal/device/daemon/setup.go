@@ -62,7 +62,7 @@ func Init(dir string, o InitOptions) (wire.Hash, error) {
 }
 
 // Join makes a device in dir and returns its request for admission. Repeating
-// it gives the same request.
+// it gives the same request, and a fresher invitation replaces the first.
 func Join(dir, invitation, name string, endpoints []string) (roster.Request, error) {
 	in, err := store.ParseInvitation(invitation)
 	if err = errors.Join(err, roster.CheckName(name), directory.CheckAddrs(endpoints)); err != nil {
@@ -81,6 +81,8 @@ func Join(dir, invitation, name string, endpoints []string) (roster.Request, err
 		err = fmt.Errorf("%s already holds the device %s; use another --state", dir, id.Name)
 	case len(endpoints) > 0 && !slices.Equal(endpoints, id.Endpoints):
 		err = fmt.Errorf("%s has already joined with other endpoints; pass --endpoint to 'qmesh up' instead", dir)
+	default:
+		err = id.Reinvite(dir, in)
 	}
 	if err != nil {
 		return roster.Request{}, err

@@ -1,9 +1,11 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"net/netip"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -37,13 +39,17 @@ id. A device keeps its address. Networks that are new are created.`,
 			return c, err
 		}
 		keys, err := a.findDevices(r, args)
-		for _, edit.Key = range keys {
-			c.Edit = append(c.Edit, edit)
-		}
 		if err != nil {
 			return c, err
 		}
-		return c, r.CheckReopening(c)
+		edit.Join, edit.Leave, edit.Tag, edit.Untag = asLogged(edit.Join), asLogged(edit.Leave), asLogged(edit.Tag), asLogged(edit.Untag)
+		for _, edit.Key = range keys {
+			c.Edit = append(c.Edit, edit)
+		}
+		return c, cmp.Or(
+			takesAway(r, keys, "network", edit.Leave, func(m *roster.Member) []string { return m.Networks }),
+			takesAway(r, keys, "tag", edit.Untag, func(m *roster.Member) []string { return m.Tags }),
+			r.CheckReopening(c))
 	})
 	cmd.Flags().StringSliceVar(&edit.Join, "join", nil, "put them in a `NET`work; repeatable")
 	cmd.Flags().StringSliceVar(&edit.Leave, "leave", nil, "take them out of a `NET`work; repeatable")
@@ -53,6 +59,24 @@ id. A device keeps its address. Networks that are new are created.`,
 	cmd.Flags().StringVar(&expires, "expires", "", expiresHelp)
 	cmd.MarkFlagsOneRequired("join", "leave", "tag", "untag", "via", "expires")
 	return cmd
+}
+
+// asLogged returns the names of networks or tags as the log spells them, each once.
+func asLogged(names []string) []string {
+	logged, _ := parseSet(names, func(name string) (string, error) { return strings.ToLower(strings.TrimSpace(name)), nil })
+	return logged
+}
+
+// takesAway refuses to take from some members what none of them has. The log would
+// record the revocation and do nothing, and whatever was meant would stay.
+func takesAway[T comparable](r *roster.Roster, keys []wire.Key, kind string, taken []T, held func(*roster.Member) []T) error {
+	for _, thing := range taken {
+		has := func(key wire.Key) bool { m, ok := r.Member(key); return ok && slices.Contains(held(m), thing) }
+		if !slices.ContainsFunc(keys, has) {
+			return withNext(fmt.Errorf("%w: no device that you named has the %s %.70q", roster.ErrInvalid, kind, fmt.Sprint(thing)), "see 'qmesh devices'")
+		}
+	}
+	return nil
 }
 
 // findRouter is findDevice, except that routes can be taken from a removed gateway too, whose name a member may have by now.
@@ -72,10 +96,12 @@ func (a *app) findRouter(r *roster.Roster, text string, dropped []netip.Prefix) 
 			return v.Gateway, nil
 		}
 	}
-	switch len(gone) {
-	case 0:
+	switch {
+	case err == nil:
+		return m.Key, nil
+	case len(gone) == 0:
 		return wire.Key{}, err
-	case 1:
+	case len(gone) == 1:
 		return gone[0], nil
 	}
 	return wire.Key{}, withNext(fmt.Errorf("%d removed devices were called %.70q", len(gone), text), "give the key, which 'qmesh log' shows")
@@ -97,6 +123,9 @@ func (a *app) routeCommand() *cobra.Command {
 			var edit roster.MemberEdit
 			set(&edit, subnets)
 			edit.Key, err = a.findRouter(r, args[0], edit.DropRoutes)
+			if _, member := r.Member(edit.Key); member {
+				err = takesAway(r, []wire.Key{edit.Key}, "route", edit.DropRoutes, func(m *roster.Member) []netip.Prefix { return m.Routes })
+			}
 			return roster.Change{Edit: []roster.MemberEdit{edit}}, err
 		})
 	}

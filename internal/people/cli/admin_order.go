@@ -18,7 +18,7 @@ import (
 
 func (a *app) orderCommand() *cobra.Command {
 	var code qrOptions
-	var by string
+	var by, keyFile string
 	cmd := &cobra.Command{
 		Use:   "order DEVICE",
 		Short: "Print a removal's signatures for a text message or a QR code",
@@ -28,7 +28,10 @@ run "qmesh import LINE". Signatures add up however they arrive, and the device
 is cut off there once they make a quorum. Until then there is also a line for
 each admin who has rejected the removal. There is always one for each who has
 approved it again since. Send every line: a note may come first, which a site
-with other admins than this one needs.`,
+with other admins than this one needs.
+
+A site that has been dark since an admin took office cannot count that admin. An
+admin whom it knows then adds a signature to the complete order, with --key.`,
 		Example: `  qmesh order clinic-a-phone-3 --qr
   qmesh order clinic-a-phone-3 --by admin2`,
 		Args:              operands("DEVICE"),
@@ -37,6 +40,11 @@ with other admins than this one needs.`,
 			l, accused, said, err := a.findOrders(ctx, svc, args[0])
 			if err == nil && by != "" {
 				said, err = signedBy(l, said, by)
+			} else if err == nil && l.Barred(accused.Key) && len(said.Orders) == 1 && l.Roster().Format() == 1 {
+				said.Withdrawals = nil // a quorum on one line stands whatever was withdrawn, and the first release reads no other
+			}
+			if err == nil && keyFile != "" {
+				said.Orders, err = a.signSpare(ctx, l, accused, said.Orders, keyFile)
 			}
 			if err != nil {
 				return err
@@ -57,7 +65,36 @@ with other admins than this one needs.`,
 	cmd.Flags().StringVar(&by, "by", "", "print only the signature of the admin with this `NAME`")
 	cmd.Flags().BoolVar(&code.draw, "qr", false, "draw a QR code instead")
 	code.pngFlag(cmd)
+	keyFlag(cmd, &keyFile)
+	cmd.MarkFlagsMutuallyExclusive("by", "key")
 	return cmd
+}
+
+// signSpare adds an admin's signature to a complete order. It decides nothing, so it needs no vote record.
+func (a *app) signSpare(ctx context.Context, l *chain.Ledger, whom policy.Candidate, orders []chain.Order, keyFile string) ([]chain.Order, error) {
+	if !l.Barred(whom.Key) {
+		return nil, withNext(fmt.Errorf("%s is not removed, and --key only adds to a complete order", whom), "run 'qmesh remove %s'", whom.Key.Short())
+	}
+	key, err := a.openKey(ctx, keyFile)
+	if err != nil {
+		return nil, err
+	}
+	// It must fit any of the others, which may name this admin's withdrawals.
+	var heard chain.Heard
+	if serial := lastNamed(orders, key.Public()); serial > 0 {
+		heard = chain.Heard{{Admin: key.Public(), Serial: serial}}
+	}
+	spare, err := chain.SignOrder(l.Scope(), key, []wire.Key{whom.Key}, heard...)
+	return append(orders, spare), err
+}
+
+func lastNamed(orders []chain.Order, admin wire.Key) (serial uint64) {
+	for _, o := range orders {
+		for _, s := range o.Sigs {
+			serial = max(serial, s.Heard.Of(admin))
+		}
+	}
+	return serial
 }
 
 // findOrders returns the signatures and withdrawals on the removal of a device. Of several that have had
@@ -86,7 +123,7 @@ func (a *app) findOrders(ctx context.Context, svc api.Service, device string) (l
 	}
 	key = accused[0].Key
 	said.Orders, said.Withdrawals = l.OrdersFor(key), l.WithdrawalsFor(key)
-	if l.Barred(key) { // a site that has heard only the rejection needs the word that ended it
+	if l.Barred(key) { // a site that has heard only the rejection may need the word that ended it
 		said.Withdrawals = slices.DeleteFunc(said.Withdrawals, func(w chain.Withdrawal) bool { return !w.Renews })
 		if said.Orders == nil {
 			said.Orders, err = loggedOrder(ctx, svc, l, key)

@@ -53,6 +53,13 @@ func (s *sitting) proposeRules(ctx context.Context, verb string, edit rulesEdit,
 	if err != nil {
 		return err
 	}
+	// These sign the whole list, or its difference from a list that a rejection could still take away.
+	if whole := verb == "set" || verb == "clear" || s.ledger.Roster().Format() < 2; whole {
+		if id := s.approvedRules(network.Name); id != "" {
+			return withNext(fmt.Errorf("you have approved another change to the rules of %s, which waits", network.Name),
+				"let that land first, or run 'qmesh reject %s'", id)
+		}
+	}
 	rules, err := edit(r, slices.Clone(network.Rules), args[1:])
 	if err != nil {
 		return err
@@ -66,6 +73,17 @@ func (s *sitting) proposeRules(ctx context.Context, verb string, edit rulesEdit,
 		change = network.Edit(rules, verb == "set")
 	}
 	return s.propose(ctx, signer.Proposal{Change: roster.Change{Networks: []roster.NetworkEdit{change}}})
+}
+
+// approvedRules returns the id of an undecided change to a network's rules that this admin has approved, or "".
+func (s *sitting) approvedRules(network string) string {
+	edits := func(e roster.NetworkEdit) bool { return e.Name == network && (e.Rules != nil || e.EditsRules()) }
+	for _, item := range s.view.Survey().Waiting {
+		if item.Approved && item.Stage != signer.Saved && slices.ContainsFunc(item.Change().Networks, edits) {
+			return item.ID
+		}
+	}
+	return ""
 }
 
 func findNetwork(r *roster.Roster, name string) (roster.Network, error) {

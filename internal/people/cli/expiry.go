@@ -41,7 +41,8 @@ func parseWhen(text string, now time.Time) (time.Time, error) {
 			return now.Add(time.Duration(days) * 24 * time.Hour), nil
 		}
 	}
-	if wait, err := time.ParseDuration(text); err == nil {
+	// Go reads a bare 0 as a duration, and a spreadsheet saves that for a formula on an empty cell.
+	if wait, err := time.ParseDuration(text); err == nil && !strings.HasSuffix(text, "0") {
 		return now.Add(wait), nil
 	}
 	return now, errors.New("write a date as YEAR-MONTH-DAY, such as 2027-03-01, a time from now such as 14d or 8h, or never")

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"net"
 	"net/http"
@@ -49,7 +50,7 @@ needs neither, and programs use --forward, --expose and --socks5 instead.`,
   qmesh up --userspace --expose tcp/80=127.0.0.1:8000 --socks5 127.0.0.1:1080`,
 		Args: operands(),
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			if err := u.parse(); err != nil {
+			if err := u.parse(a); err != nil {
 				return usageError{err}
 			}
 			return a.up(cmd.Context(), &u)
@@ -66,7 +67,7 @@ needs neither, and programs use --forward, --expose and --socks5 instead.`,
 	f.StringVar(&t.Interface, "interface", "", "call the TUN interface `NAME` (default qmesh0)")
 	f.IntVar(&t.MTU, "mtu", 0, "the tunnels' MTU in `BYTES` (default 1280)")
 	f.StringVar(&u.metrics, "metrics", "", "serve Prometheus metrics on `ADDR:PORT`")
-	f.StringArrayVar(&u.hooks, "notify", nil, "POST what needs an admin to `URL`, until it is settled; repeatable")
+	f.StringArrayVar(&u.hooks, "notify", nil, "POST what needs an admin, until it is settled, to the URL in `FILE`; repeatable")
 	f.StringArrayVar(&u.links, "notify-link", nil, "have notifications open the page at `URL`; one for each --notify, in order")
 	f.DurationVar(&u.config.NotifyEvery, "notify-every", notify.DefaultEvery, "time before a report or a removal is first posted again")
 	f.TextVar(&u.level, "log-level", slog.LevelInfo, "log at `LEVEL` and above: debug, info, warn or error")
@@ -74,7 +75,7 @@ needs neither, and programs use --forward, --expose and --socks5 instead.`,
 	return cmd
 }
 
-func (u *upFlags) parse() (err error) {
+func (u *upFlags) parse(a *app) (err error) {
 	if u.listen != "" {
 		if strings.HasPrefix(u.listen, ":") {
 			u.listen = "[::]" + u.listen
@@ -83,7 +84,7 @@ func (u *upFlags) parse() (err error) {
 			return fmt.Errorf("cannot read --listen %.80q: write it like 0.0.0.0:%d", u.listen, transport.DefaultPort)
 		}
 	}
-	if u.config.Hooks, err = u.webhooks(); err != nil {
+	if u.config.Hooks, err = u.webhooks(a); err != nil {
 		return err
 	}
 	if u.config.Tunnel.Forwards, err = parseAll(u.forwards, tunnel.ParseForward); err != nil {
@@ -93,7 +94,7 @@ func (u *upFlags) parse() (err error) {
 	return err
 }
 
-func (u *upFlags) webhooks() (hooks []notify.Hook, err error) {
+func (u *upFlags) webhooks(a *app) (hooks []notify.Hook, err error) {
 	switch {
 	case u.config.NotifyEvery <= 0:
 		return nil, errors.New("--notify-every must be more than 0")
@@ -103,6 +104,9 @@ func (u *upFlags) webhooks() (hooks []notify.Hook, err error) {
 		return nil, errors.New(`give one --notify-link for each --notify, or "" for one that has no page`)
 	}
 	for i, target := range u.hooks {
+		if target, err = a.secretURL(target); err != nil {
+			return nil, err
+		}
 		hook, err := notify.NewHook(target, u.links[i])
 		if err != nil {
 			return nil, err
@@ -110,6 +114,19 @@ func (u *upFlags) webhooks() (hooks []notify.Hook, err error) {
 		hooks = append(hooks, hook)
 	}
 	return hooks, nil
+}
+
+// secretURL reads a webhook's URL from a file, since every user can read a command line. A URL in its place is taken as it is.
+func (a *app) secretURL(arg string) (string, error) {
+	if strings.Contains(arg, "://") {
+		a.notef("WARNING: every user of this machine can read a --notify URL. Put it in a file that only the daemon can read, and give that.")
+		return arg, nil
+	}
+	text, err := a.readText(arg)
+	if cause, ok := errors.AsType[*fs.PathError](err); ok { // which would show a mistyped URL
+		return "", fmt.Errorf("--notify takes a file that holds a URL that starts with https:// or http://: %w", cause.Err)
+	}
+	return strings.TrimSpace(text), err
 }
 
 func parseAll[T any](texts []string, parse func(string) (T, error)) (all []T, err error) {
