@@ -112,7 +112,7 @@ func (n Network) Edit(rules []Rule, only bool) NetworkEdit {
 	if len(rules) == 0 { // which takes nothing from its own members, unless a rule for every network has that in common with theirs
 		own := func(r Rule) bool { return r.in(n.Name).From.Network == n.Name }
 		others := NetworkEdit{Name: n.Name, Revoke: slices.DeleteFunc(slices.Clone(e.Revoke), own)}
-		e.Revoke = slices.DeleteFunc(e.Revoke, func(r Rule) bool { return own(r) && !others.forbids(r, new(budget(editBudget))) })
+		e.Revoke = slices.DeleteFunc(e.Revoke, func(r Rule) bool { return own(r) && !others.forbids(r, new(editBudget)) })
 		e.Open, e.Only = true, false
 	}
 	e.Keep = slices.DeleteFunc(missingFrom(e.Allow, rules), func(r Rule) bool {
