@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"time"
 
 	"golang.org/x/crypto/ssh/agent"
 
@@ -19,12 +20,16 @@ type agentKey struct {
 	public wire.Key
 }
 
+// An agent may be forwarded from a laptop that sleeps, or wait for a token to be touched.
+// The vote record is locked during a signature, so no removal by this key can go ahead meanwhile.
+var listPatience, signPatience = 5 * time.Second, 20 * time.Second
+
 func findInAgent(socket string, public wire.Key) (agentKey, error) {
 	k := agentKey{socket: socket, public: public}
 	if k.socket == "" {
-		return k, errors.New("SSH_AUTH_SOCK names no ssh-agent: start one, or give the private key file")
+		return k, errors.New("SSH_AUTH_SOCK names no ssh-agent: start one, or give the private key file; sudo hides it unless given --preserve-env=SSH_AUTH_SOCK")
 	}
-	conn, err := k.dial()
+	conn, err := k.dial(listPatience)
 	if err != nil {
 		return k, err
 	}
@@ -40,18 +45,18 @@ func findInAgent(socket string, public wire.Key) (agentKey, error) {
 	return k, nil
 }
 
-func (k agentKey) dial() (net.Conn, error) {
-	conn, err := net.Dial("unix", k.socket)
+func (k agentKey) dial(patience time.Duration) (net.Conn, error) {
+	conn, err := net.DialTimeout("unix", k.socket, patience)
 	if err != nil {
 		return nil, fmt.Errorf("ssh-agent does not answer: %w", err)
 	}
-	return conn, nil
+	return conn, conn.SetDeadline(time.Now().Add(patience))
 }
 
 func (k agentKey) Public() wire.Key { return k.public }
 
 func (k agentKey) Sign(message []byte) (wire.Sig, error) {
-	conn, err := k.dial()
+	conn, err := k.dial(signPatience)
 	if err != nil {
 		return wire.Sig{}, err
 	}

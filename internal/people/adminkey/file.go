@@ -18,6 +18,8 @@ import (
 const (
 	// maxKeyFile bounds a key file. An Ed25519 one is under 1 KiB.
 	maxKeyFile = 64 << 10
+	// maxRounds is the most that the SSH library spends on a passphrase.
+	maxRounds  = 2048
 	openSSHKey = "OPENSSH PRIVATE KEY"
 )
 
@@ -93,10 +95,18 @@ func notOpenSSH(path string) error {
 // checkCipher refuses, before its passphrase is asked for, a key that the SSH library cannot decrypt.
 func checkCipher(path string, key *pem.Block) error {
 	var header struct {
-		Cipher string
-		Rest   []byte `ssh:"rest"`
+		Cipher, KDF string
+		Options     []byte
+		Rest        []byte `ssh:"rest"`
+	}
+	var options struct {
+		Salt   string
+		Rounds uint32
 	}
 	_ = ssh.Unmarshal(bytes.TrimPrefix(key.Bytes, []byte("openssh-key-v1\x00")), &header) // it has been parsed once
+	if ssh.Unmarshal(header.Options, &options) == nil && options.Rounds > maxRounds {
+		return fmt.Errorf("%s is sound, but qmesh opens keys of up to %d rounds, and it has %d; load it with 'ssh-add %[1]s', or lower them with 'ssh-keygen -p -a 100 -f %[1]s'", path, maxRounds, options.Rounds)
+	}
 	if header.Cipher == "aes256-ctr" || header.Cipher == "aes256-cbc" {
 		return nil
 	}

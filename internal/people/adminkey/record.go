@@ -150,6 +150,11 @@ func (k *Key) Recover(log wire.Hash, change func(*safety.Record) error) (kept st
 }
 
 func (k *Key) update(log wire.Hash, read func() (recordFile, error), change func(*safety.Record) error) error {
+	if held, ok := k.unlocked.(agentKey); ok { // so that one which has fallen silent holds no lock
+		if _, err := findInAgent(held.socket, held.public); err != nil {
+			return err
+		}
+	}
 	path := RecordPath(k.path)
 	unlock, err := lockedfile.MutexAt(path + ".lock").Lock()
 	if err != nil {
