@@ -63,7 +63,7 @@ unit=$UNITS/$2.service
 if [ -e /run/$2.pid ] && kill $(cat /run/$2.pid); then while ps -o stat= -p $(cat /run/$2.pid) | grep -qv Z; do sleep 0.05; done; fi
 for file in $(sed -n 's/^EnvironmentFile=-//p' $unit); do [ ! -e $file ] || . $file; done
 grep -qx User=qmesh $unit
-eval "$(sed -n 's/qmesh:qmesh/61004:61004/; s/^ExecStartPre=+//p' $unit)"
+eval "$(sed -n 's/qmesh:qmesh/61004:61004/; s/-user qmesh/-user 61004/; s/^ExecStartPre=+//p' $unit)"
 eval "setpriv --reuid 61004 --regid 61004 --clear-groups --inh-caps +net_bind_service --ambient-caps +net_bind_service \
 	/run/bin$(sed -n 's#^ExecStart=/usr/bin##p' $unit) >>/run/$2.log 2>&1 &"
 echo $! >/run/$2.pid

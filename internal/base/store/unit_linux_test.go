@@ -1,0 +1,38 @@
+package store
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// Where files have no time of birth, a stamp is known by the time of its last change.
+func TestTheUnitLeavesItsOwnFilesAlone(t *testing.T) {
+	unit, err := os.ReadFile("../../../packaging/deb/qmesh.service")
+	check(t, err)
+	dir := t.TempDir()
+	stamp := filepath.Join(dir, stampPrefix+"1")
+	check(t, os.WriteFile(stamp, nil, 0o600))
+	var before, after unix.Stat_t
+	check(t, unix.Stat(stamp, &before))
+	time.Sleep(20 * time.Millisecond) // a tick of the kernel's clock
+
+	user, group := strconv.Itoa(os.Getuid()), strconv.Itoa(os.Getgid())
+	line := string(regexp.MustCompile(`(?m)^ExecStartPre=\+(.*)$`).FindSubmatch(unit)[1])
+	words := strings.Fields(strings.NewReplacer("/var/lib/qmesh", dir, "qmesh:qmesh", user+":"+group, "qmesh", user).Replace(line))
+	cmd := exec.Command(words[0], words[1:]...)
+	cmd.Env = []string{"PATH=/usr/bin:/bin"}
+	if out, err := cmd.CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	if check(t, unix.Stat(stamp, &after)); after.Ctim != before.Ctim {
+		t.Error("a start of the service changes the stamp")
+	}
+}
