@@ -33,6 +33,10 @@ func (System) Machine() Machine { return machine(os.DirFS("/"), time.Now()) }
 // They leave the hardware clock alone, so it has to agree.
 func machine(root fs.FS, wall time.Time) Machine {
 	m := Machine{BootID: readText(root, "proc/sys/kernel/random/boot_id")}
+	// A container may count from a boot of its own, and another at its next start.
+	if _, offset, _ := strings.Cut(readText(root, "proc/self/timens_offsets"), "boottime"); m.BootID != "" && strings.Trim(offset, " 0") != "" {
+		m.BootID += " " + strings.Join(strings.Fields(offset), " ")
+	}
 	hardware, ok := hardwareTime(root)
 	if !ok {
 		return m

@@ -53,3 +53,15 @@ func TestTheHardwareClocksLag(t *testing.T) {
 		}
 	}
 }
+
+func TestAnotherOffsetIsAnotherBoot(t *testing.T) {
+	id := func(offset string) string {
+		return machine(fstest.MapFS{
+			"proc/sys/kernel/random/boot_id": {Data: []byte("id\n")},
+			"proc/self/timens_offsets":       {Data: []byte("monotonic           0         0\nboottime " + offset + "         0\n")},
+		}, time.Time{}).BootID
+	}
+	if id("0") != "id" || id("-100") == "id" || id("-100") == id("-1000") {
+		t.Errorf("the ids are %q, %q and %q", id("0"), id("-100"), id("-1000"))
+	}
+}
