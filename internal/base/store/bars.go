@@ -127,7 +127,8 @@ func (b *Bars) run(err error) {
 
 func (b *Bars) open() (err error) {
 	if info, missing := os.Stat(b.name); missing != nil || info.Size() == 0 {
-		if err := WriteFile(b.name, make([]byte, KeptBars*barSize)); err != nil {
+		// A copy may leave holes for zeros, and so set no room aside.
+		if err := WriteFile(b.name, slices.Repeat([]byte{0xfe}, KeptBars*barSize)); err != nil {
 			return err
 		}
 	}

@@ -2,6 +2,12 @@
 
 package store
 
-import "os"
+import (
+	"os"
+	"time"
+)
 
 func syncData(f *os.File) error { return f.Sync() }
+
+// Born returns zero on this system.
+func Born(string) time.Time { return time.Time{} }

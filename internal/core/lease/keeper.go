@@ -45,6 +45,8 @@ type Config struct {
 	Machine clock.Machine
 	Rand    io.Reader
 	Host    Host
+	// Restored means that the disk is known to be an old one.
+	Restored bool
 	// Lag reads clock.Machine.Lag afresh. If it is nil there is none.
 	Lag func() time.Duration
 	// Stored is the last that was saved, if any.
@@ -220,6 +222,7 @@ func (k *Keeper) LinkUp(peer wire.Key) {
 func (k *Keeper) Receive(now clock.Time, from wire.Key, m Message) error {
 	k.observe(now)
 	switch {
+	case m.Ask != nil && k.forgetful(): // an answer would confirm the asker
 	case m.Ask != nil:
 		k.cfg.Host.Send(from, Message{Answer: &Answer{Nonce: *m.Ask, Standing: k.standingAt(k.ownClock(), now.Boot)}})
 	case m.Answer != nil:
@@ -239,6 +242,11 @@ func (k *Keeper) Receive(now clock.Time, from wire.Key, m Message) error {
 		return fmt.Errorf("%w: empty lease message", wire.ErrMalformed)
 	}
 	return nil
+}
+
+// forgetful reports whether this is a sealer that may have forgotten what it sealed, and has yet to recover.
+func (k *Keeper) forgetful() bool {
+	return k.cfg.Restored && k.facts.confirms(k.self) && !k.facts.Recovered
 }
 
 // Step does whatever is due, and returns when it next has work.

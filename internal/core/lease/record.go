@@ -45,6 +45,12 @@ func (r *record) elapsed(m clock.Machine, now clock.Time) (time.Duration, bool) 
 	return elapsed, m.Battery && m.BootID != "" && elapsed > now.Boot
 }
 
+// HeldAt returns when a stored record was written, if it holds a lease.
+func HeldAt(stored []byte) (time.Time, bool) {
+	r, err := wire.DecodeStored[record]("the lease", stored, recordVersion)
+	return time.UnixMilli(r.Wall), err == nil && r.Left > 0
+}
+
 func (k *Keeper) restore() error {
 	if k.cfg.Stored.Record == nil {
 		return nil

@@ -207,6 +207,8 @@ func (e *Explanation) lease(v *view.View, now clock.Time, from, to End) {
 	e.Carriers = slices.Compact([]wire.Key{near.Key, far.Key})
 	switch {
 	case !e.Crosses(v.Self): // each device holds its own lease
+	case v.Restored:
+		e.add(topic, false, "this device was restored, and opens no tunnel until it has renewed its lease")
 	case !v.Settled(now):
 		e.add(topic, false, "this device has just started or woken, and opens no tunnel until it has synced")
 	case v.Leased(now):

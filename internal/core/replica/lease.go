@@ -44,7 +44,7 @@ func (v *vouching) openKeeper(facts lease.Facts) (*lease.Keeper, error) {
 		return nil, fmt.Errorf("reading the lease: %w", err)
 	}
 	stored := lease.Stored{Record: record, Marks: marks}
-	cfg := lease.Config{Scope: r.cfg.Scope, Self: r.cfg.Self, Machine: r.cfg.Machine, Lag: r.cfg.Lag, Rand: r.cfg.Rand, Host: leaseHost{r}, Stored: stored}
+	cfg := lease.Config{Scope: r.cfg.Scope, Self: r.cfg.Self, Machine: r.cfg.Machine, Lag: r.cfg.Lag, Restored: r.cfg.Restored, Rand: r.cfg.Rand, Host: leaseHost{r}, Stored: stored}
 	return lease.Open(cfg, facts, r.now)
 }
 

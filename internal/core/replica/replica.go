@@ -39,9 +39,13 @@ type Config struct {
 	Pin chain.Pin
 	// Barred holds keys that were barred in an earlier run, and that Disk may have lost.
 	Barred []wire.Key
+	// Restored means that Disk is known to be a copy, or was lost, and that no lease has come since.
+	Restored bool
 	// Spent reads the processor time used so far, to charge it to the peer that causes it.
 	// If it is nil, peers are charged by estimate alone.
 	Spent func() time.Duration
+	// Arriving says how many bytes the link from a peer has brought, and whether a message has come only in part. It may be nil.
+	Arriving func(peer wire.Key) (bytes uint64, midway bool)
 	// Witness gives the times in this device's receipts. If it is nil they have none.
 	Witness Witness
 }

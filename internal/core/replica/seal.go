@@ -58,7 +58,7 @@ func (v *vouching) reviewSeats() error {
 
 func openSeat(r *Replica, set chain.VoucherSet) (*seat, error) {
 	s := &seat{r: r, set: set}
-	cfg := seal.Config{Scope: r.cfg.Scope, Self: r.cfg.Self, Set: set, Log: s, Host: s}
+	cfg := seal.Config{Scope: r.cfg.Scope, Self: r.cfg.Self, Set: set, Log: s, Host: s, Restored: r.cfg.Restored && !r.v.recovered}
 	var err error
 	if cfg.Stored, err = r.Get(seatKey(set.ID)); err != nil {
 		return nil, fmt.Errorf("reading the seal votes: %w", err)

@@ -151,3 +151,27 @@ func TestARosterPastItsLimitsIsReadBackAndServed(t *testing.T) {
 		})
 	}
 }
+
+func TestARestoredVoucherAndOneThatWasOffAreNoQuorum(t *testing.T) {
+	m := newMesh(t, 3, 2)
+	m.org.Append(m.org.Change(roster.Change{Lease: time.Minute}))
+	gateways, _ := m.clinics(3, 1)
+	restored, knows, wasOff := gateways[0], gateways[1], gateways[2]
+	backup := restored.disk.Backup()
+	wasOff.crash()
+	knows.propose(m.org.Remove(laptop(1, 1)))
+	m.await("two of three seal it", time.Minute, every((*device).atHead, restored, knows))
+	restored.crash()
+	m.isolate(knows)
+	m.run(time.Minute, nil)
+	restored.disk, restored.restored = backup, true
+	restored.boot()
+	wasOff.boot()
+	m.link(restored, wasOff)
+	if m.run(time.Minute, nil); restored.leased() || wasOff.leased() {
+		t.Errorf("without the removal, leased is %t at the restored voucher and %t at the other", restored.leased(), wasOff.leased())
+	}
+	m.tamper = nil
+	m.link(knows, restored, wasOff)
+	m.await("all renew", time.Minute, every(func(d *device) bool { return d.atHead() && d.leased() }, gateways...))
+}

@@ -20,7 +20,7 @@ type recovery struct {
 }
 
 func (v *Voucher) recover(now time.Duration) time.Duration {
-	r, missing := &v.recovery, v.cfg.Set.Q-1
+	r, missing := &v.recovery, v.witnesses()
 	for _, key := range v.others {
 		if !v.unheard(key) {
 			missing--
@@ -36,6 +36,16 @@ func (v *Voucher) recover(now time.Duration) time.Duration {
 		v.stall.open(now, v.pollOrder(), 2*pace.Trickle)
 	}
 	return v.poll(now, recoveryLimit, missing+pace.Spare(v.cfg.Set.Q), v.unheard)
+}
+
+// witnesses is how many others a recovery must hear from. They make a quorum with this voucher. If its own
+// word is worthless, they must also include one of every quorum that it was in, which of three takes both.
+func (v *Voucher) witnesses() int {
+	q := v.cfg.Set.Q
+	if !v.cfg.Restored {
+		return q - 1
+	}
+	return max(q-1, min(len(v.cfg.Set.Keys)-q+1, len(v.others)))
 }
 
 // stroll polls one voucher at a time, so slowly that the whole mesh polls at most 200 a second.

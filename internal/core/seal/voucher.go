@@ -55,6 +55,8 @@ type Config struct {
 	Nonce Nonce
 	// Stored is the last record saved for this set, or nil.
 	Stored []byte
+	// Restored means that the disk is known to be an old one, so Stored may lack votes.
+	Restored bool
 }
 
 // A peer is what another voucher has reported.

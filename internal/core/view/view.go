@@ -36,6 +36,8 @@ type View struct {
 	// Syncing is true from a start or a wake until the device has synced, or has
 	// waited long enough. Meanwhile it has no tunnels.
 	Syncing bool
+	// Restored is true from a restore until the next lease. Meanwhile too the device has no tunnels.
+	Restored bool
 	// Slept is the reading of clock.Time.Slept when the device last synced.
 	Slept time.Duration
 	// Origin is the vouchers' date when clock.Time.Boot read 0, in Unix milliseconds. It is 0 until they have told it.
@@ -110,7 +112,7 @@ func (v *View) IsVoucher(key wire.Key) bool {
 // Settled reports whether the device has tried to sync since it last started or
 // woke. Until then it uses no tunnel.
 func (v *View) Settled(now clock.Time) bool {
-	return !v.Syncing && now.Slept-v.Slept < WakeGap
+	return !v.Syncing && !v.Restored && now.Slept-v.Slept < WakeGap
 }
 
 // Leased reports whether the device may use tunnels to non-vouchers. It needs no

@@ -42,6 +42,9 @@ type Config struct {
 	OnEvent func(view.Event)
 	// Tamper lets the lab make a device misbehave.
 	Tamper Tamper
+
+	// fresh means that the device is being made, so it has lost no database.
+	fresh bool
 }
 
 // Tamper stands between the replica and everything else. Any field may be nil.

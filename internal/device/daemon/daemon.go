@@ -180,8 +180,10 @@ func (d *Daemon) openReplica() (err error) {
 		Exchange: key.Exchange(),
 		Disk:     d.db,
 		Barred:   barred,
+		Restored: d.disk.copied,
 		Spent:    clock.ThreadTime,
 		Witness:  d.witness,
+		Arriving: d.arriving,
 		Rand:     rand.Reader,
 		Machine:  d.cfg.Clock.Machine(),
 		Lag:      func() time.Duration { return d.cfg.Clock.Machine().Lag },
@@ -195,6 +197,14 @@ func (d *Daemon) openReplica() (err error) {
 		d.apply(now)
 	}
 	return err
+}
+
+// arriving is replica.Config.Arriving. The replica calls it under mu.
+func (d *Daemon) arriving(peer wire.Key) (bytes uint64, midway bool) {
+	if d.mesh == nil {
+		return 0, false
+	}
+	return d.mesh.Arriving(peer)
 }
 
 // Close stops the device, and reports whether everything reached the disk.

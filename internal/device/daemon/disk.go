@@ -12,6 +12,7 @@ import (
 	"qmesh/internal/base/clock"
 	"qmesh/internal/base/store"
 	"qmesh/internal/base/wire"
+	"qmesh/internal/core/lease"
 	"qmesh/internal/core/replica"
 	"qmesh/internal/core/view"
 	"qmesh/internal/device/api"
@@ -25,31 +26,66 @@ type diskState struct {
 	changed         chan struct{} // closed and replaced after each attempt
 	lost            bool          // the database was missing at the start
 	origin          store.Origin  // at the start
-	copied          bool          // it was a copy at the start, and no lease has come since
+	copied          bool          // it has been a copy or was lost, and no lease has come since
 	stamped         *view.View    // the replica's, as of the last Restamp
 }
 
 func (d *Daemon) openDisk(patience time.Duration) (err error) {
 	name := filepath.Join(d.cfg.Dir, store.DatabaseFile)
 	if _, err := os.Stat(name); errors.Is(err, fs.ErrNotExist) {
-		d.disk.lost = true
+		d.disk.lost = !d.cfg.fresh
 	}
 	d.disk.syncAt = replica.Never
 	if d.db, err = store.Open(name, patience, d.synced); err != nil {
 		return err
 	}
 	d.closers = append(d.closers, d.db)
-	if d.disk.origin, err = d.db.Origin(); err != nil {
+	if err := d.checkOrigin(name); err != nil {
 		return errors.Join(fmt.Errorf("%s: %w", name, err), d.Close())
-	}
-	d.disk.copied = d.disk.origin == store.Copy && !d.disk.lost
-	if d.disk.copied { // it may have forgotten removals since its lease was granted
-		d.db.Write(store.Batch{replica.LeaseKey: nil}, 0)
 	}
 	return nil
 }
 
-const copiedWarning = "the state directory was copied or restored, so this device has no lease until it renews; with no uplink, carry 'qmesh export' out and back"
+// restoredKey marks a database that may have forgotten removals, until the device's next lease shows that it has caught up.
+const restoredKey = "restored"
+
+// checkOrigin takes the lease from a database that is a copy, once, whether a daemon or a command opens it.
+func (d *Daemon) checkOrigin(name string) error {
+	origin, err := d.db.Origin()
+	record, recordErr := d.db.Get(replica.LeaseKey)
+	mark, markErr := d.db.Get(restoredKey)
+	if err := errors.Join(err, recordErr, markErr); err != nil {
+		return err
+	}
+	// An earlier release made no stamp, but no lease is older than the file that first held it.
+	if held, ok := lease.HeldAt(record); ok && origin == store.Unstamped && store.Born(name).After(held.Add(bornSlack)) {
+		origin = store.Copy
+	}
+	if d.disk.origin, d.disk.copied = origin, mark != nil; origin == store.Copy || d.disk.lost {
+		d.db.Write(store.Batch{replica.LeaseKey: nil, restoredKey: {1}}, 0)
+		d.db.Restamp()
+		d.disk.copied = true
+	}
+	return nil
+}
+
+// bornSlack allows for a hardware clock that is read in whole seconds.
+const bornSlack = 2 * time.Second
+
+const copiedWarning = "the state directory was copied or restored, or its disk lost a write, so this device has no lease and no tunnels until it renews; " +
+	"with no uplink, carry 'qmesh export' out and back"
+
+// holdBack keeps every tunnel of a restored device shut until it has a lease. If it
+// were only lapsed, it would serve a member or a voucher whose removal it has forgotten. It needs mu.
+func (d *Daemon) holdBack(v *view.View) {
+	if v == nil || !d.disk.copied {
+		return
+	}
+	if v.Restored = v.LeaseEnd == 0; !v.Restored {
+		d.disk.copied = false
+		d.db.Write(store.Batch{restoredKey: nil}, d.disk.written)
+	}
+}
 
 // restamp outdates every copy of the database from before a change in who belongs. It needs mu.
 func (d *Daemon) restamp(v *view.View) {
@@ -62,7 +98,7 @@ func (d *Daemon) restamp(v *view.View) {
 	case was.Frozen != v.Frozen || d.replica.Saving():
 		d.db.Restamp()
 	}
-	d.disk.stamped, d.disk.copied = v, d.disk.copied && v.LeaseEnd == 0
+	d.disk.stamped = v
 }
 
 // overrulesLease reports whether a view takes away something that the stored lease would give back if

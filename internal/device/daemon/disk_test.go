@@ -9,11 +9,14 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"qmesh/internal/base/clock"
 	"qmesh/internal/base/store"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
 	"qmesh/internal/core/chain/chaintest"
+	"qmesh/internal/core/replica"
 	"qmesh/internal/core/roster"
 	"qmesh/internal/core/signer"
 	"qmesh/internal/device/api"
@@ -133,5 +136,89 @@ func TestADatabaseThatLacksSomethingIsNoticed(t *testing.T) {
 				t.Errorf("taken for a copy: %t", noticed)
 			}
 		})
+	}
+}
+
+func TestARestoredDeviceHasNoTunnelsAndIsStampedOnce(t *testing.T) {
+	t.Parallel()
+	m := clinics(t)
+	original, dir := m.install("clinic-1-gateway"), filepath.Join(t.TempDir(), "restored")
+	m.must(m.stop(m.start(original)))
+	_ = os.Remove(filepath.Join(original, "api.sock")) // which cannot be copied, if it is left
+	m.must(os.CopyFS(dir, os.DirFS(original)))
+	for _, want := range []store.Origin{store.Copy, store.Original} { // or each command would drop the key of its lease requests
+		command, err := open(Config{Dir: dir}, diskPatience)
+		m.must(err)
+		if m.must(command.Close()); command.disk.origin != want {
+			t.Errorf("a command found origin %d, want %d", command.disk.origin, want)
+		}
+	}
+	m.contacts = nil
+	d := m.start(dir)
+	v := *d.View()
+	if v.Syncing = false; v.Settled(d.cfg.Clock.Now()) || !d.warns("restored") {
+		t.Error("it would serve its members before it has renewed")
+	}
+	m.up("clinic-2-gateway", d)
+	m.await("it reopens", func() bool { return d.View().Leased(d.cfg.Clock.Now()) && !d.warns("restored") })
+	if m.must(m.stop(d)); m.start(dir).warns("restored") {
+		t.Error("it is held back again after a restart")
+	}
+}
+
+// pastClock is an hour slow, so that what it stamps is older than any file of the test's.
+type pastClock struct{ clock.System }
+
+func (c pastClock) Now() clock.Time {
+	now := c.System.Now()
+	now.Wall = now.Wall.Add(-time.Hour)
+	return now
+}
+
+func TestABackupWithNoStampIsNoticed(t *testing.T) {
+	t.Parallel()
+	for backup, c := range map[bool]clock.Clock{false: clock.System{}, true: pastClock{}} {
+		cfg := newDevice(t)
+		if store.Born(cfg.Dir).IsZero() {
+			t.Skip("files have no time of birth here")
+		}
+		cfg.Clock = c
+		d, err := Start(cfg)
+		m := &testMesh{TB: t}
+		m.must(err)
+		m.await("it is leased and stamped", func() bool {
+			stamp, _ := d.db.Get("stamp")
+			return d.View().Leased(c.Now()) && stamp != nil
+		})
+		m.must(d.flush(t.Context()))
+		d.step(func(*replica.Replica, clock.Time) { d.db.Write(store.Batch{"stamp": nil}, d.disk.written) })
+		m.must(d.Close())
+		stamps, _ := filepath.Glob(filepath.Join(cfg.Dir, "stamp-*"))
+		for _, stamp := range stamps {
+			m.must(os.Remove(stamp))
+		}
+		d, err = open(Config{Dir: cfg.Dir}, diskPatience)
+		m.must(err)
+		if m.must(d.Close()); (d.disk.origin == store.Copy) != backup {
+			t.Errorf("with a lease from before the file was made: %t; its origin is %d", backup, d.disk.origin)
+		}
+	}
+}
+
+func TestARebuiltGatewaySaysWhatItsPhonesMayLack(t *testing.T) {
+	t.Parallel()
+	m := clinics(t)
+	key := wire.TunnelKey(chaintest.TunnelKey(1, "phone").PublicKey().Bytes())
+	phone := roster.Member{Key: roster.PhoneKey(key), Tunnel: key, Name: "phone", Networks: []string{"clinic-1"}, Via: m.org.Key("clinic-1-gateway")}
+	m.org.Append(m.org.Change(roster.Change{Add: []roster.Member{phone}}))
+	dir := m.install("clinic-1-gateway")
+	d := m.start(dir)
+	if d.warns("phone restore") {
+		t.Error("it warns before it is rebuilt")
+	}
+	m.must(errors.Join(m.stop(d), os.Remove(filepath.Join(dir, store.DatabaseFile))))
+	d = m.start(dir)
+	if m.must(m.importAt(d, bytes.NewReader(m.org.History().Encode()))); !d.warns("phone restore") {
+		t.Error("it does not warn")
 	}
 }

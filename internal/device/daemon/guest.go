@@ -114,6 +114,8 @@ func (r *reception) Notice(_ context.Context, q api.WhyQuery) (api.NoticeFor, er
 		return n, nil
 	case v.Leased(now):
 		return api.NoticeFor{}, nil
+	case v.Restored:
+		cause = copiedWarning
 	case !v.Settled(now):
 		cause = "this device has just started or woken, and is catching up; try again in a few seconds"
 	default:

@@ -45,7 +45,7 @@ func (m *testMesh) install(name string) (dir string) {
 		Name: name, Seed: chaintest.KeySeed(seed, name), TunnelSeed: [32]byte(chaintest.TunnelKey(seed, name).Bytes()),
 		Invitation: store.Invitation{Log: m.org.Scope.Log, Vouchers: m.contacts},
 	}
-	m.must(id.Create(dir))
+	m.must(create(dir, id, nil))
 	if _, member := m.org.Head.Roster.Member(m.org.Key(name)); member {
 		m.give(dir, m.org.History())
 	}

@@ -35,6 +35,7 @@ func (d *Daemon) goOnline() error {
 	d.bars.Start()
 	if d.disk.origin != store.Original {
 		d.db.Restamp()
+		d.db.Sync()
 	}
 	if err := d.openNetwork(); err != nil {
 		return err

@@ -93,7 +93,7 @@ func Join(dir, invitation, name string, endpoints []string) (roster.Request, err
 // create makes the database with the identity, so that a missing one later means a loss.
 func create(dir string, id store.Identity, log []byte) error {
 	return id.Install(dir, func(stage string) error {
-		d, err := open(Config{Dir: stage}, diskPatience)
+		d, err := open(Config{Dir: stage, fresh: true}, diskPatience)
 		if err != nil {
 			return err
 		}

@@ -203,7 +203,22 @@ func (d *Daemon) describeNetwork(s *api.Status, v *view.View) {
 	c.Tunnels, c.Handshakes, c.Drops = t.Peers, t.Handshakes, t.Drops
 	c.PacketsIn, c.PacketsOut, c.BytesIn, c.BytesOut = t.RxPackets, t.TxPackets, t.RxBytes, t.TxBytes
 	s.Warnings = append(s.Warnings, d.tunnel.Warnings()...)
+	if d.missesItsPhones(v) {
+		s.Warnings = append(s.Warnings, "none of this gateway's phones has been heard since it was rebuilt; "+
+			"if it once replaced another gateway they know it by that one's key, so run 'qmesh phone restore' again")
+	}
 	for _, name := range names(v.Roster, d.mux.Stats().Twins) {
 		s.Warnings = append(s.Warnings, fmt.Sprintf("two daemons are using the key of %s, as happens when a disk is cloned; remove it and enrol each machine by itself", name))
 	}
+}
+
+// missesItsPhones reports whether a gateway that was rebuilt may lack the keys that its phones know it by. The mesh never holds those.
+func (d *Daemon) missesItsPhones(v *view.View) bool {
+	phones := v.Roster.Phones(v.Self)
+	heard := func(m *roster.Member) bool { return !d.tunnel.LastAccepted(m.Key).IsZero() }
+	if !d.disk.lost || len(phones) == 0 || slices.ContainsFunc(phones, heard) {
+		return false
+	}
+	former, _ := store.LoadFormerKeys(d.cfg.Dir) // one that cannot be read is as good as none
+	return len(former) == 0
 }

@@ -31,6 +31,7 @@ type link struct {
 	since   time.Time
 	// dropped is set, under the Mesh's lock, once the node has hung up.
 	dropped bool
+	inflow  inflow
 
 	mu      sync.Mutex
 	backlog []byte
@@ -75,7 +76,10 @@ func (l *link) read(throttle func() *rate.Limiter, deliver func([]byte)) error {
 	if err != nil {
 		return err
 	}
-	return readMessages(l.conn.Context(), stream, throttle, deliver)
+	in := &l.inflow
+	in.stream = stream
+	begin := func() *rate.Limiter { in.midway.Store(true); return throttle() }
+	return readMessages(l.conn.Context(), in, begin, func(body []byte) { in.midway.Store(false); deliver(body) })
 }
 
 func readMessages(ctx context.Context, stream io.Reader, throttle func() *rate.Limiter, deliver func([]byte)) error {

@@ -1,0 +1,13 @@
+# Catching up over a thin uplink stalled for minutes
+
+**Found by** an independent tester (a model) of size and load.
+
+**How it showed.** Behind 256 kbit/s, with four vouchers up, a device had not joined a mesh of 9,800 after seven minutes.
+
+**Cause.** A piece took longer than the wait for it, so the next peer was asked for the same one. The copies shared the line, and each came later still.
+
+**Fix.** The link says whether a message is still coming in. While an answer does, at 1 KiB a second or more and for up to 4 minutes, nobody else is asked for it. After 12 s other peers also get small direct pulls, so that one which drips on purpose keeps no removal back. The same join now takes 50 s and 1.4 MB.
+
+**Cost.** A lying peer can hold a large piece up for 4 minutes in its turn, where it was 8 s.
+
+**Test.** `TestAThinUplinkFetchesEachPieceAboutOnce`, at 128 kbit/s, and `TestAnAnswerThatDripsKeepsNoRemovalBack`.
