@@ -104,6 +104,13 @@ func TestAnAnswerThatDripsKeepsNoRemovalBack(t *testing.T) {
 	m.org.Fill(40, 0)
 	gateways, _ := m.clinics(2, 1)
 	line := m.thin(d, 5<<10, gateways[0])
+	slowed := m.tamper
+	m.tamper = func(from, to *device, body []byte) []byte { // a renewal would fetch the removal too, but may be an hour away
+		if kindOf(body) == replica.KindVoucher {
+			return nil
+		}
+		return slowed(from, to, body)
+	}
 	m.link(d, gateways[0])
 	m.await("a large answer drips", time.Minute, func() bool { return line.partial[gateways[0]] > 1000 })
 	m.link(d, gateways[1])
