@@ -112,7 +112,7 @@ func TestAnAnswerThatDripsKeepsNoRemovalBack(t *testing.T) {
 		return slowed(from, to, body)
 	}
 	m.link(d, gateways[0])
-	m.await("a large answer drips", time.Minute, func() bool { return line.partial[gateways[0]] > 1000 })
+	m.await("a large answer drips", time.Minute, func() bool { return line.partial[gateways[0]] > 30_000 })
 	m.link(d, gateways[1])
 	m.await("the key is barred", 25*time.Second, func() bool { return d.view.IsBarred(m.org.Key(laptop(4, 1))) })
 }
