@@ -8,7 +8,6 @@ and the old vouchers renewed their region's leases without end.
 **Fix.** The directory remembers which members have been hubs, through a restart too, and counts the invitation's. Each voucher asks every former hub once in 10 s, until a link to it has stood for 5 minutes.
 
 **Cost.** One datagram in 10 s from each voucher to a former hub that is dead and has not been removed. One visit to each live one, after each start.
-An earlier release cannot read an `addresses` file that lists a former hub, and looks its addresses up again.
 
 **Tests.** `TestNewVouchersFindTheHubsThatAReseatPassedOver` and `TestAHubThatLosesItsSeatIsRememberedThroughARestart`.
 

@@ -319,3 +319,22 @@ func TestAnOldGrantIsNotSentAgain(t *testing.T) {
 		t.Errorf("it was sent %d times", len(w.tape))
 	}
 }
+
+// The site's router and gateway are dead, and the laptop with the highest key is tethered.
+func TestASiteRenewsThroughItsOnlyBorder(t *testing.T) {
+	t.Parallel()
+	w := build(t, plan{seed: 1, sites: 10, size: 16, m: 3, length: short})
+	w.gateway(1).keeper = nil
+	w.survey((*device).up)
+	site := w.borders(1)
+	hubs, tethered, rest := site[0].around.Hubs, site[len(site)-1], site[:len(site)-1]
+	for _, d := range rest {
+		d.around.Sources, d.around.Hubs = keep(d.around.Sources, d.around.isNearby), nil
+		d.around.Borders = append(d.around.Borders, tethered.key)
+	}
+	tethered.around.Sources = hubs[:3]
+	move(1, rest...)
+	tethered.bridging = true
+	w.powerUp(rest...)
+	w.wantLeases(t, 5*time.Second, rest...)
+}

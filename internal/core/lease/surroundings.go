@@ -15,7 +15,8 @@ type Surroundings struct {
 	// LAN's gateway, then its hubs, then neighbours on the LAN with lower keys.
 	Sources []wire.Key
 	// Nearby lists the devices heard on its LAN, sorted.
-	Nearby []wire.Key
+	// Borders lists those of them that say that a hub answers them.
+	Nearby, Borders []wire.Key
 	// Hubs lists the reachable vouchers that are not known to be silent, sorted. The device may be one.
 	Hubs []wire.Key
 }
@@ -35,7 +36,7 @@ func (k *Keeper) panel(around *Surroundings) (panel, rest []wire.Key) {
 }
 
 // relays returns whom the device asks for its own lease, best first: its gateway, and then the
-// devices of its LAN that have links to hubs, which are those with the lowest keys.
+// devices of its LAN that have links to hubs. Those say so, or else are the ones with the lowest keys.
 func (k *Keeper) relays() []wire.Key {
 	around := k.cfg.Host.Surroundings()
 	gateways := keep(around.Sources, func(v wire.Key) bool {
@@ -48,9 +49,16 @@ func (k *Keeper) relays() []wire.Key {
 	if len(k.uplinks(&around)) > 0 {
 		self = append(self, k.self)
 	}
-	lan := union(self, keep(around.Nearby, func(key wire.Key) bool { return key != k.self && k.plain(key) }))
-	slices.SortFunc(lan, wire.Key.Compare)
-	return union(gateways, lan[:min(len(lan), k.facts.Roster.Authority().M()+1)], self)
+	lowest := func(keys []wire.Key) []wire.Key {
+		lan := union(self, keep(keys, func(key wire.Key) bool { return key != k.self && k.plain(key) }))
+		slices.SortFunc(lan, wire.Key.Compare)
+		return lan[:min(len(lan), k.facts.Roster.Authority().M()+1)]
+	}
+	var borders []wire.Key
+	if len(around.Borders) > 0 {
+		borders = lowest(around.Borders)
+	}
+	return union(gateways, borders, lowest(around.Nearby), self)
 }
 
 // uplinks returns the sources that are hubs, or at any rate vouchers beyond the LAN.

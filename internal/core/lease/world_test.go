@@ -56,6 +56,8 @@ type device struct {
 	bytes, sent, offSite int
 	// stalling makes a liar answer every request with a word to wait.
 	stalling bool
+	// bridging puts an honest device on every side.
+	bridging bool
 
 	side                    int // only devices on one side reach each other
 	lying, asleep, recorded bool
@@ -271,10 +273,12 @@ func (d *device) learn(orders map[wire.Key]bool) {
 	d.step()
 }
 
+func (d *device) everywhere() bool { return d.lying || d.bridging }
+
 // carry runs deliver at a peer after a one-way trip. Liars sit on every side at once.
 func (d *device) carry(to *device, deliver func()) {
 	delay := time.Duration(30+d.w.rng.IntN(40)) * time.Millisecond
-	if (d.side == to.side || d.lying || to.lying) && d.w.rng.Float64() >= d.w.loss {
+	if (d.side == to.side || d.everywhere() || to.everywhere()) && d.w.rng.Float64() >= d.w.loss {
 		d.w.After(delay, func() {
 			if to.up() {
 				deliver()

@@ -24,10 +24,10 @@ func (d neighbours) LinkDown(peer wire.Key) {
 	d.step(func(r *replica.Replica, now clock.Time) { r.LinkDown(now, peer) })
 }
 
-func (d neighbours) Survey(sources, nearby, hubs []wire.Key) {
+func (d neighbours) Survey(sources, nearby, borders, hubs []wire.Key) {
 	d.fleet.survey(sources, nearby, hubs)
 	d.step(func(r *replica.Replica, now clock.Time) {
-		r.Survey(now, lease.Surroundings{Sources: sources, Nearby: nearby, Hubs: hubs})
+		r.Survey(now, lease.Surroundings{Sources: sources, Nearby: nearby, Borders: borders, Hubs: hubs})
 	})
 }
 

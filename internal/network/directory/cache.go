@@ -8,11 +8,10 @@ import (
 
 // saved is the cache that survives a restart.
 type saved struct {
-	Version int      `cbor:"1,keyasint"`
-	Seq     uint64   `cbor:"2,keyasint"`
+	Version int    `cbor:"1,keyasint"`
+	Seq     uint64 `cbor:"2,keyasint"`
+	// Records has a former hub's twice. Earlier releases would refuse a new field, and with it the whole cache.
 	Records []record `cbor:"3,keyasint,omitempty"`
-	// FormerHubs is left out unless there are any, so that earlier releases can read the rest.
-	FormerHubs []wire.Key `cbor:"4,keyasint,omitempty"`
 }
 
 const savedVersion = 1
@@ -29,12 +28,10 @@ func (d *Directory) restore(data []byte) {
 	d.own.seq = s.Seq
 	for _, r := range s.Records {
 		if r.Key != d.cfg.Key {
-			d.entry(r.Key).record = &r
+			e := d.entry(r.Key)
+			e.record, e.wasHub = &r, e.wasHub || e.record != nil
 			d.SetOpen(r.Key, r.Open)
 		}
-	}
-	for _, key := range s.FormerHubs {
-		d.entry(key).wasHub = true
 	}
 }
 
@@ -45,10 +42,13 @@ func (d *Directory) Unsaved() []byte {
 		return nil
 	}
 	d.unsaved = false
-	s, all := saved{Version: savedVersion, Seq: d.own.seq, FormerHubs: d.FormerHubs()}, d.voucher || len(d.anchors) == 0
+	s, all := saved{Version: savedVersion, Seq: d.own.seq}, d.voucher || len(d.anchors) == 0
 	for key, e := range d.entries {
 		kept := d.view.IsVoucher(key) || (all || e.wasHub) && !d.view.IsBarred(key)
 		if kept && e.record != nil {
+			s.Records = append(s.Records, *e.record)
+		}
+		if kept && e.record != nil && d.wasHub(key) {
 			s.Records = append(s.Records, *e.record)
 		}
 	}

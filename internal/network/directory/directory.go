@@ -193,10 +193,15 @@ func (d *Directory) noteHub(key wire.Key) {
 	}
 }
 
+func (d *Directory) wasHub(key wire.Key) bool {
+	e := d.get(key)
+	return e.wasHub && e.open && d.view.Known(key) && !d.view.IsVoucher(key)
+}
+
 // FormerHubs is Surroundings.FormerHubs.
 func (d *Directory) FormerHubs() (keys []wire.Key) {
-	for key, e := range d.entries {
-		if e.wasHub && e.open && d.view.Known(key) && !d.view.IsVoucher(key) {
+	for key := range d.entries {
+		if d.wasHub(key) {
 			keys = append(keys, key)
 		}
 	}

@@ -71,7 +71,7 @@ func (d *Directory) takeTurn() {
 	}
 }
 
-// audience lists those that should hold this device's record. A voucher's spreads from its sources, and it also tells
+// audience lists those that should hold this device's record. A voucher's spreads from its sources and followers, and it also tells
 // those in its invitation, so that a new organisation has somewhere to meet. So does a device that holds no log
 // yet: it is ignored until its key is admitted, which shows if a clone was admitted in its place.
 func (d *Directory) audience() []wire.Key {
@@ -82,7 +82,7 @@ func (d *Directory) audience() []wire.Key {
 	case !d.view.Known(d.cfg.Key):
 		return nil
 	case d.vouches(d.cfg.Key):
-		return AppendNew(sources, lists.Filter(d.hinted, d.view.IsVoucher)...)
+		return AppendNew(sources, slices.Concat(lists.Filter(d.hinted, d.view.IsVoucher), lists.Filter(d.links.Followers, d.view.Known))...)
 	}
 	var keys []wire.Key
 	answering := 0
@@ -107,7 +107,7 @@ func (d *Directory) publish() (next time.Duration) {
 	if !d.view.Known(d.cfg.Key) {
 		most = timing.PublishWaiting
 	}
-	if o.record == nil || len(d.links.Sources) == 0 && most != timing.PublishWaiting {
+	if o.record == nil || len(d.links.Sources)+len(d.links.Followers) == 0 && most != timing.PublishWaiting {
 		return pace.Never
 	}
 	published, next := map[wire.Key]*publication{}, pace.Never
@@ -139,6 +139,14 @@ func (d *Directory) publish() (next time.Duration) {
 func (d *Directory) acknowledged(holder wire.Key, seq uint64) {
 	if pub := d.own.published[holder]; pub != nil && seq == d.own.record.Seq {
 		*pub = publication{held: true, retry: timing.Backoff{At: d.now + timing.Republish}}
+	}
+}
+
+// republish follows a restart of a holder, which may have lost what it said that it held.
+func (d *Directory) republish(holder wire.Key) {
+	if pub := d.own.published[holder]; pub != nil && pub.held {
+		*pub = publication{}
+		d.takeTurn()
 	}
 }
 

@@ -147,6 +147,7 @@ func (d *Directory) take(from wire.Key, r *record) error {
 			d.noteTwin(r.Key)
 		}
 		d.tell(r.Key, ToPublisher, records{List: []record{*r}})
+		d.republish(r.Key)
 	}
 	return nil
 }

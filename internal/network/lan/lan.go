@@ -125,7 +125,11 @@ func (s *Site) Nearby(v *view.View) []wire.Key {
 
 // Borders lists those of Nearby that have lately said that they can be reached from outside.
 func (s *Site) Borders(now time.Duration, v *view.View) []wire.Key {
-	return s.list(v, func(n *neighbour) bool { return n.border && now-n.heard < 3*timing.BorderBeacon })
+	return s.list(v, func(n *neighbour) bool { return n.claims(now) })
+}
+
+func (n *neighbour) claims(now time.Duration) bool {
+	return n.border && now-n.heard < 3*timing.BorderBeacon
 }
 
 func (s *Site) list(v *view.View, wanted func(*neighbour) bool) (keys []wire.Key) {
@@ -272,6 +276,11 @@ func (s *Site) Expire(now time.Duration) {
 	before, silence := len(s.neighbours), 3*max(s.interval(), timing.BorderBeacon)
 	maps.DeleteFunc(s.neighbours, func(_ wire.Key, n *neighbour) bool { return now-n.heard > silence })
 	s.Changed = s.Changed || len(s.neighbours) < before
+	for _, n := range s.neighbours {
+		if n.border && !n.claims(now) {
+			n.border, s.BordersChanged = false, true
+		}
+	}
 }
 
 // Leave forgets every neighbour, as the machine has moved.

@@ -32,7 +32,7 @@ type Handler interface {
 	LinkUp(peer wire.Key)
 	LinkDown(peer wire.Key)
 	// Survey follows a change of sources, of neighbours on the LAN, or of the hubs that answer.
-	Survey(sources, nearby, hubs []wire.Key)
+	Survey(sources, nearby, borders, hubs []wire.Key)
 	Receive(from wire.Key, body []byte)
 	// ReceiveOrder must not block. An order that it drops is sent again, since the next check shows that it is missing.
 	ReceiveOrder(from wire.Key, body []byte) (held bool)
@@ -272,7 +272,7 @@ func (m *Mesh) tell() {
 	m.cfg.Port.SetLinks(chosen)
 	hubs := lists.Without(m.around.Hubs, chosen.Silent)
 	slices.SortFunc(hubs, wire.Key.Compare)
-	m.cfg.Handler.Survey(chosen.Sources, lists.Without(m.around.Nearby, chosen.Silent), hubs)
+	m.cfg.Handler.Survey(chosen.Sources, lists.Without(m.around.Nearby, chosen.Silent), lists.Without(m.around.Borders, chosen.Silent), hubs)
 }
 
 func signal(c chan struct{}) {

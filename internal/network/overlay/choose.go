@@ -25,6 +25,9 @@ type choice struct {
 	// border is set if it is one of those that link the site to the hubs. rank counts the neighbours before it, up to the last border.
 	border bool
 	rank   int
+	// standInAt is when it stops waiting to hear of a border, or 0. standsIn is set while it is one, and has been answered by a hub.
+	standInAt time.Duration
+	standsIn  bool
 	// toVisit says since when each former hub has been one, or holds pace.Never once it has been visited.
 	toVisit map[wire.Key]time.Duration
 	// told is the last Effects.Links.
@@ -126,9 +129,10 @@ func (n *Node) choose() {
 	default:
 		n.chooseAsDevice()
 	}
+	n.standsIn = n.border && (n.standsIn || slices.ContainsFunc(n.far, (*peer).answering))
 	n.joinLANs()
 	n.visitFormerHubs()
-	if n.lost || n.looksForSite() { // a hub that is not leads back to the rest
+	if n.lost || n.forSite { // a hub that is not leads back to the rest
 		n.far = append(n.far, n.take(source, n.shuffled(n.view.Self, keysOf(n.targets, n.sound)), n.m())...)
 	}
 	if n.lacking && len(n.far) == 0 || len(n.targets) == 0 && len(n.sources) == 0 {
@@ -189,10 +193,12 @@ func (n *Node) chooseAsDevice() {
 		p.linkable = false // two links on the LAN carry the log, and checks carry orders
 	}
 	n.sources, n.rank = n.sources[:here], len(lower)
+	standInAt := n.standInAt
+	n.standInAt = 0
 	switch {
 	case n.around.OwnWayOut:
 		n.takeHubs(n.order, n.m()+1)
-	case n.rank == links:
+	case n.rank == links && !n.mustStandIn(here > 0, standInAt):
 		n.border = false
 	case !n.due(n.movedAt + timing.Meet):
 		n.chosen = false
@@ -200,6 +206,21 @@ func (n *Node) chooseAsDevice() {
 		n.takeShare(skip, links)
 	}
 	n.sources = append(n.sources, lower...)
+}
+
+// mustStandIn reports whether a device with enough lower neighbours has to be a border all the same. Tunnels enter and leave by
+// a border that it can hear, and on a LAN with no broadcasts or with client isolation there may be none. In a lost site none is to be expected.
+// was is standInAt at the last choice.
+func (n *Node) mustStandIn(hasGateway bool, was time.Duration) bool {
+	heard := slices.ContainsFunc(n.around.Borders, func(key wire.Key) bool {
+		p := n.byKey[key]
+		return key.Compare(n.view.Self) < 0 && n.view.Known(key) && (p == nil || !p.silent)
+	})
+	if hasGateway || heard || len(n.around.Hubs) == 0 || n.lost && !n.standsIn {
+		return false
+	}
+	n.standInAt = cmp.Or(was, n.now+timing.IdleCheck)
+	return n.standsIn || n.standInAt <= n.now
 }
 
 // joinLANs has a device that is on several LANs take sources on each. Those that it takes among

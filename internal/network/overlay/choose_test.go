@@ -183,3 +183,25 @@ func TestARestartedGatewayIsLinkedAgainAtOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestADeviceThatHearsOfNoBorderBecomesOne(t *testing.T) {
+	t.Parallel()
+	w := settled(t, 4, 1, 1, 1, 1, 9)
+	d := w.plain(4)
+	w.sites[4][0].off = true
+	survey := func(s Surroundings) { d.do(func(now time.Duration) { d.Survey(now, s) }); w.pass(Promise) }
+	usual := w.around(d, firstN(4))
+	unheard := usual
+	unheard.Borders = nil
+	if survey(unheard); len(linksOffSite(d)) == 0 || !d.told.Border {
+		t.Error("it has no way in or out")
+	}
+	if survey(usual); len(linksOffSite(d)) > 0 {
+		t.Error("it is still a border")
+	}
+	w.drops = crossing(4)
+	w.pass(Promise)
+	if survey(unheard); d.border {
+		t.Error("it is a border in a lost site, where none claims to be")
+	}
+}

@@ -61,7 +61,7 @@ func TestAnOrderCrossesATunnelWhileTheOnlyHubWithholdsIt(t *testing.T) {
 // Each workstation is on the staff's LAN and on one that has no uplink.
 func TestAnOrderCrossesADeviceThatIsOnTwoLANs(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, 1, 70, 3, 3, 3, 3, 3, 3)
+	w := newWorld(t, 1, 70, 9, 9, 9, 9, 9, 9)
 	staff := slices.SortedFunc(slices.Values(w.sites[1][1:]), func(a, b *device) int { return b.key.Compare(a.key) })
 	for _, site := range w.sites[2:] { // which have no gateways
 		w.roster, _ = w.roster.Apply(roster.Change{DropVouchers: []wire.Key{site[0].key}})

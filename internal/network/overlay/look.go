@@ -26,7 +26,11 @@ type looking struct {
 	// touchedAt is when it was last in touch with that part.
 	touchedAt time.Duration
 	// silentHubs is Message.Silent.
+	// It has held some since namedAt.
 	silentHubs []byte
+	namedAt    time.Duration
+	// forSite is the last answer of looksForSite.
+	forSite bool
 	// The neighbours have yet to hear of lost or silentHubs if unannounced is set.
 	unannounced                                   bool
 	lookedAt, doubtedAt, announcedAt, recoveredAt time.Duration
@@ -72,12 +76,16 @@ func (n *Node) judge() {
 
 	lost, silentHubs := n.findLost(), n.findSilentHubs()
 	grown := !bytes.Equal(union(n.silentHubs, silentHubs), n.silentHubs)
-	turned := lost != n.lost || !n.hub() && (len(silentHubs) > 0) != (len(n.silentHubs) > 0)
-	n.unannounced = n.unannounced || grown || turned
-	if turned {
+	shrunk := !n.hub() && !bytes.Equal(n.silentHubs, silentHubs)
+	n.unannounced = n.unannounced || grown || shrunk || lost != n.lost
+	if len(n.silentHubs) == 0 {
+		n.namedAt = n.now
+	}
+	wasLost, wasForSite := n.lost, n.forSite
+	n.lost, n.silentHubs = lost, silentHubs
+	if n.forSite = n.looksForSite(); lost != wasLost || n.forSite != wasForSite {
 		n.rechoose()
 	}
-	n.lost, n.silentHubs = lost, silentHubs
 	if n.unannounced && n.due(n.announcedAt+time.Second) {
 		n.unannounced, n.announcedAt = false, n.now
 		for _, p := range n.peers {
@@ -128,6 +136,8 @@ func (n *Node) findSilentHubs() (set []byte) {
 	switch lower := n.lowerSources(); {
 	case n.hub(), n.scant():
 		names = func(p *peer) bool { return p.silent }
+	case n.border && !n.voucher:
+		names = func(p *peer) bool { return p.silent && p.named }
 	case !n.border && len(lower) > 0:
 		names = func(p *peer) bool { return lists.Every(lower, func(l *peer) bool { return n.has(l.names, p) }) }
 	default:
@@ -151,8 +161,16 @@ func (n *Node) scant() bool {
 	return len(keysOf(n.targets, func(p *peer) bool { return !p.silent })) < n.view.Roster.Authority().M()
 }
 
-// looksForSite reports whether this device is no border, and looks in case it has a way out that they lack.
-func (n *Node) looksForSite() bool { return !n.border && (n.lost || len(n.silentHubs) > 0) }
+// looksForSite reports whether this device is no border, and its site needs any way out that it may have.
+func (n *Node) looksForSite() bool {
+	if n.border || n.lost || len(n.silentHubs) == 0 {
+		return !n.border && n.lost
+	}
+	return len(keysOf(n.targets, func(p *peer) bool { return !n.has(n.silentHubs, p) })) < n.view.Roster.Authority().M()
+}
+
+// looksForHubs reports whether this device looks only for the sake of hubs that may be cut off from everyone else.
+func (n *Node) looksForHubs() bool { return !n.border && !n.short && !n.forSite }
 
 // has reports whether a set like Message.Silent holds a hub.
 func (n *Node) has(set []byte, hub *peer) bool {
@@ -243,7 +261,7 @@ func (n *Node) look() {
 	if len(sought) == 0 {
 		return
 	}
-	if n.crowded() {
+	if n.crowded() && n.forSite {
 		n.dialInTurn(sought)
 	}
 	next := slices.MinFunc(sought, func(a, b *peer) int {
@@ -253,7 +271,7 @@ func (n *Node) look() {
 		return
 	}
 	way := Wide
-	if routine := !n.short && !n.warned && !next.silent && !next.named && !n.lost && n.border; routine || n.crowded() {
+	if routine := !n.short && !n.warned && !next.silent && !next.named && !n.lost && n.border; routine || n.crowded() || n.looksForHubs() {
 		way = Direct
 	}
 	n.ask(next, way)
@@ -279,6 +297,9 @@ func (n *Node) dialInTurn(sought []*peer) {
 func (n *Node) turn(p *peer, sought int) time.Duration {
 	gap, quick := timing.Pass/time.Duration(sought), min(timing.FirstPass/time.Duration(len(n.targets)), timing.LookGap)
 	switch {
+	case n.looksForHubs():
+		all := time.Duration(n.view.Roster.Len()) * timing.MemberLook
+		return max(p.askedAt+max(all, timing.Pass), n.namedAt+all*time.Duration(p.salt%1024)/1024, n.lookedAt+n.leastGap(sought))
 	case n.crowded() && roomy(n.neighbours, len(n.targets)):
 		return max(p.askedAt+timing.Pass, n.lookedAt+timing.CrowdPass/time.Duration(len(n.targets)))
 	case n.crowded():
@@ -293,6 +314,14 @@ func (n *Node) turn(p *peer, sought int) time.Duration {
 		gap = min(gap, timing.OfflineLook)
 	}
 	return max(p.askedAt+timing.FirstPass, n.lookedAt+quick, min(n.lookedAt+gap, p.askedAt+timing.Pass))
+}
+
+// leastGap keeps a site whose NAT has no room for every pair to the pace of turns.
+func (n *Node) leastGap(sought int) time.Duration {
+	if roomy(n.neighbours, sought) {
+		return timing.LookGap
+	}
+	return crowdGap(n.neighbours)
 }
 
 // While a site is lost, the devices that are no borders look too, in case one has a way out that the borders lack. Each

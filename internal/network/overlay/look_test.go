@@ -174,7 +174,7 @@ func TestAFewDeadGatewaysCostOnlyALookEachPass(t *testing.T) {
 	}
 	w.pass(10 * time.Minute)
 	const while = 10 * time.Minute
-	most := (1 + borders) * 2 * int(while/timing.Pass+1) // for the two that are hubs
+	most := 70 * 2 * int(while/timing.Pass+1) // for the two that are hubs
 	if n := w.count(while, looksFrom(20)); n > most {
 		t.Errorf("a site sent %d datagrams, want at most %d", n, most)
 	}
@@ -385,4 +385,28 @@ func TestABorderWhoseHubLiesLearnsFromItsNeighboursThatItMustLook(t *testing.T) 
 		return (from.site == 8) != (to.site == 8) && !open
 	}
 	w.wantBarred(w.sites[9][0].sign(), Bound(Case{RTT: rtt, Split: true}), border)
+}
+
+func TestAHubThatOnlyOneLaptopCanReachHears(t *testing.T) {
+	w := coOp(t)
+	hub, laptop, opened := w.sites[3][0], w.plain(20), false
+	w.drops = func(from, to *device, _ Send) bool {
+		opened = opened || from == laptop && to == hub
+		through := opened && (from == laptop && to == hub || from == hub && to == laptop)
+		return (from.site == 3) != (to.site == 3) && !through
+	}
+	w.wantBarred(w.sites[30][1].sign(), Promise)
+	w.wantBarred(w.sites[3][1].sign(), Promise)
+}
+
+func TestALargeMeshAsksASilentHubAtAFixedRate(t *testing.T) {
+	t.Parallel()
+	w := settled(t, 6, slices.Repeat([]int{70}, 16)...)
+	hub := w.sites[3][0]
+	hub.off = true
+	const while = 2 * time.Minute
+	ordinary := func(from, to *device, _ Send) bool { return to == hub && from.site != 3 && !from.border }
+	if n, most := w.count(while, ordinary), int(while/timing.MemberLook); n < most/2 || n > most {
+		t.Errorf("it was asked %d times, want up to %d", n, most)
+	}
 }

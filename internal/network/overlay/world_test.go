@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/roster"
 	"qmesh/internal/core/view"
@@ -85,6 +86,8 @@ func sortedKeys(devices []*device) (keys []wire.Key) {
 // around says that the gateways of some sites are reachable, and the rest are not.
 func (w *world) around(d *device, reachable []int) Surroundings {
 	s := Surroundings{Nearby: slices.DeleteFunc(sortedKeys(w.sites[d.site]), func(key wire.Key) bool { return key == d.key })}
+	lowest := sortedKeys(w.sites[d.site][1:])
+	s.Borders = lists.Among(s.Nearby, lowest[:min(len(lowest), borders+1)])
 	for i, site := range w.sites {
 		if slices.Contains(reachable, i) {
 			s.Hubs = append(s.Hubs, site[0].key)

@@ -17,11 +17,13 @@ type improving struct {
 	// upgrade paces the tries for a cheaper path, and tries counts them.
 	upgrade timing.Backoff
 	tries   int
-	// avoid names the paths that passed probes and withheld the rest.
+	// avoid names the paths that passed probes and withheld the rest, the latest last.
 	avoid []packet.ID
 	// starved is when the first of the tunnel's packets left that no other has answered, or 0. starving counts them.
 	starved  time.Duration
 	starving int
+	// starvedOfData is set if data is among them. The peer may then owe nothing for longer, whatever notes went with it.
+	starvedOfData bool
 	// punched is when the peer last had this device probe its addresses.
 	punched time.Duration
 }
@@ -29,13 +31,14 @@ type improving struct {
 // improve tries now and then for a cheaper path, and leaves relays that withhold a tunnel's packets.
 func (n *Node) improve(p *peer, pkt *packet.Packet) {
 	if !pkt.Keepalive() {
+		p.starvedOfData = p.starvedOfData && p.starving > 0 || pkt.Type == packet.Tunnel
 		p.starving++
 	}
 	if p.starving <= doubtAfter {
 		p.starved = n.now
 	}
 	patience := timing.Early + 2*n.timeout(p)
-	if pkt.Type == packet.Tunnel {
+	if p.starvedOfData {
 		patience += timing.TunnelReply
 	}
 	if withheld := n.now-p.starved > patience; withheld && p.path.relayed() {

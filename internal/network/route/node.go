@@ -90,7 +90,7 @@ func (n *Node) Flush() Effects {
 		p.changed, n.out.Snapshots = false, append(n.out.Snapshots, n.snapshot(p))
 	}
 	out := n.out
-	out.Changed = out.Changed || n.site.Changed
+	out.Changed = out.Changed || n.site.Changed || n.site.BordersChanged
 	n.out, n.changed, n.site.Changed, n.site.BordersChanged = Effects{}, nil, false, false
 	return out
 }

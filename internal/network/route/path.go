@@ -61,7 +61,7 @@ func (n *Node) cost(p *peer, r path) int {
 	case !r.relayed():
 		return costNone
 	case slices.Contains(p.avoid, r.name()):
-		return costAvoided
+		return costAvoided + slices.Index(p.avoid, r.name()) // so that if all have been blamed, they take turns
 	}
 	return costTCP + len(r.through())
 }

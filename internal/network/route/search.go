@@ -89,6 +89,10 @@ func (n *Node) timeout(p *peer) time.Duration {
 // sendTunnel puts a packet on p's path, and has that checked if it is in doubt.
 func (n *Node) sendTunnel(p *peer, pkt packet.Packet) {
 	p.sentAt, p.usedAt = n.now, n.now
+	if slices.ContainsFunc(p.path.through(), n.barredRelay) {
+		n.adopt(p, path{})
+		p.search = nil
+	}
 	silence, message := n.now-p.heard, pkt.Type == packet.Message
 	// A flow that gets no replies is checked less often the more peers there are.
 	trusted := p.oneWay && silence < min(time.Second+time.Duration(len(n.peers))*2*timing.Grain, timing.Idle/2)
@@ -112,6 +116,11 @@ func (n *Node) sendTunnel(p *peer, pkt packet.Packet) {
 	if p.search == nil && !p.path.udp() {
 		n.improve(p, &pkt)
 	}
+}
+
+func (n *Node) barredRelay(id packet.ID) bool {
+	relay := n.peers[id]
+	return relay != nil && n.view.IsBarred(relay.key)
 }
 
 // seek starts a search for p, unless it is heard from in time.

@@ -1,6 +1,7 @@
 package route
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 	"time"
@@ -19,6 +20,8 @@ type self struct {
 	open, ownWayOut bool
 	// homes and borders are those of its record.
 	homes, borders []wire.Key
+	// displaceAt is when borders gives up one that is no longer on offer, or 0.
+	displaceAt time.Duration
 	// seen holds the last two addresses that outsiders saw this device at, newest first.
 	// Two, so that one liar cannot prevent punching. seen4 is the last IPv4 one.
 	seen   [2]netip.AddrPort
@@ -54,16 +57,32 @@ func (n *Node) describe() {
 	n.out.Changed = n.out.Changed || voucher && s.open != n.isOpen()
 	s.open = n.isOpen()
 	hubs := lists.Filter(n.links.Sources, func(key wire.Key) bool { return n.dir.Open(key) && !n.site.Near(key) })
-	s.homes, s.borders = renew(s.homes, hubs, directory.MaxHomes), renew(s.borders, n.borders(), directory.MaxBorders)
+	s.homes = renew(s.homes, hubs, directory.MaxHomes)
+	n.renewBorders()
 	if !n.links.Border || n.isHub() || n.loopback {
 		s.homes = nil
 	}
 	if voucher || n.site.Size() == 0 {
-		s.borders = nil
+		s.borders, s.displaceAt = nil, 0
 	}
-	n.site.SetBorder(n.now, n.isHub() || len(s.homes) > 0)
+	n.site.SetBorder(n.now, n.isHub() || len(s.homes) > 0 && len(hubs) > 0)
 	l := directory.Location{Open: s.open, Advertised: n.cfg.Advertise, Addrs: n.localAddrs(), Homes: s.homes, Borders: s.borders}
 	n.choresAt = min(n.choresAt, n.dir.Describe(l))
+}
+
+// renewBorders waits before it displaces any, since after an outage they return one by one.
+func (n *Node) renewBorders() {
+	s := &n.self
+	next := renew(s.borders, n.borders(), directory.MaxBorders)
+	if len(lists.Without(s.borders, next)) == 0 {
+		s.borders, s.displaceAt = next, 0
+		return
+	}
+	if s.displaceAt = cmp.Or(s.displaceAt, n.now+timing.Chores); s.displaceAt <= n.now+timing.Grain {
+		s.borders, s.displaceAt = next, 0
+	} else {
+		n.choresAt = min(n.choresAt, s.displaceAt)
+	}
 }
 
 // renew returns up to limit of the keys on offer, old ones first. Every change is a new record, so

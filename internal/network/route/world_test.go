@@ -43,6 +43,7 @@ type spec struct {
 
 type device struct {
 	*route.Node
+	cfg   route.Config
 	host  *simnet.Host
 	w     *world
 	key   wire.Key
@@ -99,13 +100,14 @@ func newWorld(t *testing.T, seed uint64, uplinks []simnet.Uplink, specs []spec) 
 	w.members = members
 	for i, d := range w.devices {
 		v := &view.View{Self: d.key, Roster: members}
-		d.Node = route.New(route.Config{
+		d.cfg = route.Config{
 			Config: directory.Config{
 				Key: d.key, Rand: rand.New(rand.NewPCG(seed, uint64(i))), Hints: hints,
 				Sign: func([]byte) wire.Sig { d.signed++; return wire.Sig{byte(d.signed)} }, Verify: func(wire.Claim) bool { return true },
 			},
 			Listen: netip.AddrPortFrom(netip.Addr{}, simnet.Port), Advertise: advertise[i], View: func() *view.View { return v },
-		}, 0)
+		}
+		d.Node = route.New(d.cfg, 0)
 		d.host.Start(program{d})
 		program{d}.Moved()
 	}

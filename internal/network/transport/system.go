@@ -28,7 +28,9 @@ func newSystem(endpoint bool, logger *slog.Logger) *system {
 	if err != nil { // a device that did not start would miss removals
 		logger.Warn("not using a proxy", "cause", err)
 	}
-	return &system{endpoint: endpoint, host: hostWatch{dials: newDialler()}, proxy: proxy}
+	n := &system{endpoint: endpoint, host: hostWatch{dials: newDialler()}, proxy: proxy}
+	proxy.isLocal = func(addr netip.Addr) bool { return n.host.now().isLocal(addr.Unmap()) }
+	return n
 }
 
 func (*system) ListenTCP(addr netip.AddrPort) (net.Listener, error) {

@@ -19,6 +19,8 @@ import (
 
 	"golang.org/x/net/http/httpproxy"
 	"golang.org/x/time/rate"
+
+	"qmesh/internal/base/lists"
 )
 
 const (
@@ -42,6 +44,8 @@ type webProxy struct {
 	choose   func(*url.URL) (*url.URL, error)
 	logger   *slog.Logger
 	warnings rate.Sometimes
+	// isLocal reports whether an address is one that routes never dial.
+	isLocal func(netip.Addr) bool
 
 	mu sync.Mutex
 	// names holds the name that each address was found by, since a proxy's rules go by name.
@@ -52,7 +56,7 @@ type webProxy struct {
 
 // newWebProxy returns one that dials directly, along with any error.
 func newWebProxy(config *httpproxy.Config, logger *slog.Logger) (*webProxy, error) {
-	p := &webProxy{logger: logger, warnings: rate.Sometimes{Interval: time.Minute}}
+	p := &webProxy{logger: logger, warnings: rate.Sometimes{Interval: time.Minute}, isLocal: netip.Addr.IsUnspecified}
 	if config.HTTPSProxy == "" {
 		return p, nil
 	}
@@ -67,7 +71,8 @@ func newWebProxy(config *httpproxy.Config, logger *slog.Logger) (*webProxy, erro
 
 func (p *webProxy) standsIn(addr netip.Addr) bool { return p.choose != nil && standIns.Contains(addr) }
 
-// resolve gives a name that has no address here a stand-in. A network that has only a proxy seldom resolves outside names.
+// resolve gives a stand-in to a name that has no address beyond this network. One that has only a proxy
+// seldom resolves outside names, or answers them all with the address of a page of its own.
 func (p *webProxy) resolve(ctx context.Context, host string, lookup lookupFunc) ([]netip.Addr, error) {
 	if p.choose == nil {
 		return lookup(ctx, "ip", host)
@@ -86,12 +91,12 @@ func (p *webProxy) resolve(ctx context.Context, host string, lookup lookupFunc) 
 		clear(p.standIn)
 		p.last = standIns.Addr()
 	}
-	if err != nil && proxy != nil {
+	if proxy != nil && lists.Every(addrs, p.isLocal) {
 		if !p.standIn[host].IsValid() {
 			p.last = p.last.Next()
 			p.standIn[host] = p.last
 		}
-		addrs, err = []netip.Addr{p.standIn[host]}, nil
+		addrs, err = append([]netip.Addr{p.standIn[host]}, addrs...), nil
 	}
 	for _, addr := range addrs {
 		p.names[addr.Unmap()] = host

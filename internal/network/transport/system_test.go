@@ -135,3 +135,18 @@ func TestAPacketOnItsWayToAnAddressJustLeftIsNoCall(t *testing.T) {
 		}
 	}
 }
+
+func TestANameThatTheLANAnswersItselfIsStillGivenToTheProxy(t *testing.T) {
+	t.Setenv("HTTPS_PROXY", "http://proxy.example:3128")
+	t.Setenv("NO_PROXY", "none.example")
+	n := newSystem(false, slog.New(slog.DiscardHandler))
+	n.host.state.Store(&hostState{prefixes: []netip.Prefix{netip.MustParsePrefix("10.9.0.5/24")}})
+	for answer, want := range map[string]bool{"10.9.0.1": true, "0.0.0.0": true, "192.0.2.1": false} {
+		addrs, err := n.proxy.resolve(t.Context(), "hub.example", func(context.Context, string, string) ([]netip.Addr, error) {
+			return []netip.Addr{netip.MustParseAddr(answer)}, nil
+		})
+		if err != nil || slices.ContainsFunc(addrs, n.proxy.standsIn) != want {
+			t.Errorf("the answer %s gave %v and %v", answer, addrs, err)
+		}
+	}
+}

@@ -77,3 +77,15 @@ func BenchmarkSeed(b *testing.B) {
 		Run(seed, Options{Design: Shipped})
 	}
 }
+
+// Each once had a connected device wait too long, most of them behind lying hubs and a partial heal.
+func TestSeedsThatMissedTheirCutOff(t *testing.T) {
+	for _, seed := range []uint64{110429, 126082, 127008, 143845, 164704, 196052} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			if r := Run(seed, Options{Design: Shipped}); r.Misses[CutOff] != "" {
+				t.Error(r)
+			}
+		})
+	}
+}

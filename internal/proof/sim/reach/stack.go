@@ -140,7 +140,9 @@ func (d *stack) survey() {
 func (d *stack) tell() {
 	hubs := lists.Without(d.around.Hubs, d.chosen.Silent)
 	slices.SortFunc(hubs, wire.Key.Compare)
-	d.replica.Survey(d.clock(), lease.Surroundings{Sources: d.chosen.Sources, Nearby: lists.Without(d.around.Nearby, d.chosen.Silent), Hubs: hubs})
+	d.replica.Survey(d.clock(), lease.Surroundings{
+		Sources: d.chosen.Sources, Nearby: lists.Without(d.around.Nearby, d.chosen.Silent), Borders: lists.Without(d.around.Borders, d.chosen.Silent), Hubs: hubs,
+	})
 	d.serveReplica()
 }
 

@@ -1,0 +1,12 @@
+# Removing a hub dropped other devices' packets
+
+**Found by** an independent tester (a model) of orders and routes under faults. Each tunnel that the hub relayed lost 0.4 s of packets.
+
+**Cause.** Packets for a barred relay were dropped in silence, until the tunnel doubted its route.
+
+**Fix.** The first such packet starts a search, and waits for it. It costs nothing. What has already left for the hub is still lost, as it must be.
+
+**Test.** `TestATunnelLeavesARemovedRelayAndLosesNothing`.
+
+**The reproduction** still counts three lost packets. It deafens the hub with a firewall that also drops what the hub should relay, some 60 ms before the last signature.
+With those let in it lost none in three runs, and 17 without the fix.
