@@ -66,7 +66,10 @@ func (d *Directory) LookUp(key wire.Key, turn int) {
 		w.Have = r.Seq
 	}
 	useful := func(k wire.Key) bool { return k != key && k != d.cfg.Key && d.view.Known(k) }
-	holders := lists.Without(lists.Filter(d.holders(key), useful), d.links.Silent)
+	holders := lists.Filter(d.holders(key), useful)
+	if answering := lists.Without(holders, d.links.Silent); slices.ContainsFunc(answering, d.Open) {
+		holders = answering // if no hub answers this device, one may yet answer its gateway
+	}
 	if len(holders) > 0 {
 		d.ask(holders[turn%len(holders)], w)
 		if turn >= copies { // the first is told before the others, which may have no copy at all

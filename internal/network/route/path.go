@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"slices"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/network/directory"
 	"qmesh/internal/network/packet"
@@ -106,14 +107,16 @@ func (n *Node) ways(key wire.Key) (ways [][]wire.Key, missing []wire.Key) {
 	return ways, missing
 }
 
-// homes lists the hubs that a device links to, but for this one and those that are silent.
-func (n *Node) homes(key wire.Key) (homes []wire.Key) {
-	if l := n.dir.Location(key); l != nil {
-		for _, home := range l.Homes {
-			if n.view.Known(home) && home != n.cfg.Key && !n.silent[home] {
-				homes = append(homes, home)
-			}
-		}
+// homes lists the hubs that a device links to, but for this one. Those that are silent count only
+// if all are, since a neighbour or another hub may reach what this device cannot.
+func (n *Node) homes(key wire.Key) []wire.Key {
+	l := n.dir.Location(key)
+	if l == nil {
+		return nil
+	}
+	homes := lists.Filter(l.Homes, func(home wire.Key) bool { return n.view.Known(home) && home != n.cfg.Key })
+	if answering := lists.Without(homes, n.links.Silent); len(answering) > 0 {
+		return answering
 	}
 	return homes
 }

@@ -105,3 +105,19 @@ func TestRelaysThatHaveAllBeenBlamedTakeTurns(t *testing.T) {
 		}
 	})
 }
+
+// The site's router lets only the gateway out.
+func TestABorderThatNoHubAnswersCallsThroughItsGateway(t *testing.T) {
+	eachSeed(t, []simnet.Uplink{public, hard, hard}, []spec{{0, true}, {1, true}, {site: 1}, {site: 2}}, func(_ *testing.T, w *world) {
+		hub, gateway, border, laptop := w.devices[0], w.devices[1], w.devices[2], w.devices[3]
+		w.link(gateway, hub)
+		w.link(border, gateway)
+		w.link(border, hub)
+		w.link(laptop, hub)
+		border.deaf = func(from route.Hop, _ packet.Packet) bool {
+			return from.Addr.Addr() == hub.host.Endpoint(simnet.Port).Addr()
+		}
+		w.wait(time.Minute)
+		w.settle(border, laptop, route.Relayed)
+	})
+}

@@ -77,13 +77,15 @@ func (n *Node) locate(p *peer) {
 	}
 }
 
-// tryWay sends by the way whose turn it is, and reports whether there was one.
+// tryWay sends by the way whose turn it is, and reports whether there was one that is not in doubt.
 func (n *Node) tryWay(p *peer, pkt packet.Packet) bool {
 	ways, _ := n.ways(p.key)
-	if len(ways) > 0 && !n.loopback {
-		n.sendVia(p, ways[p.turn%len(ways)], pkt)
+	if len(ways) == 0 || n.loopback {
+		return false
 	}
-	return len(ways) > 0 && !n.loopback
+	way := ways[p.turn%len(ways)]
+	n.sendVia(p, way, pkt)
+	return len(way) == 0 || !n.silent[way[0]]
 }
 
 // lookUp asks for p's record, and for those of its borders, at most once in a timeout.
