@@ -57,7 +57,7 @@ func TestAnAdminApprovesRejectsAndProposesFromAPhone(t *testing.T) {
 	removal := d.Sign("admin1", "clinic1-1", "remove", "clinic3-2", "--reason", "left in a taxi")
 	p.See("Remove clinic3-2")
 	p.open(p.url + "/#id=" + removal)
-	p.See("Remove clinic3-2", d.DeviceKey("clinic3-2").Public().Short(), "left in a taxi", "Signed by 1 of the 3", "imaging", "Approve all 2 above")
+	p.See("Remove clinic3-2", d.DeviceKey("clinic3-2").Public().Short(), "left in a taxi", "Signed by 1 of the 3", "imaging")
 	p.Shoot("waiting")
 
 	p.Click("Approve the removal")

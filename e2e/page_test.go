@@ -32,7 +32,7 @@ func (d labDesks) counts(id string, so bool) {
 
 // drop has the phone lose its requests that match a condition on path and init, or with "false" none.
 func (p *phone) drop(condition string) {
-	p.evaluate(`window.real ??= fetch; window.fetch = (path, init) => ` + condition + ` ? Promise.reject(new TypeError()) : real(path, init)`)
+	p.divert(condition, "Promise.reject(new TypeError())")
 }
 
 func TestATapIsKeptOrRefusedInPlainWords(t *testing.T) {
@@ -52,7 +52,7 @@ func TestATapIsKeptOrRefusedInPlainWords(t *testing.T) {
 	// The signal goes between the signing and the sending, and the page is closed meanwhile.
 	p.drop(`init.method === "POST"`)
 	p.Click("Approve")
-	p.See("Your answer is kept on this phone, and does not count yet")
+	p.See("Your answer is kept on this phone, and may not have arrived")
 	p.Shoot("kept")
 	d.counts(id, false)
 	p.open(p.url)
@@ -163,16 +163,13 @@ func TestThePageHidesNothingAndSaysItPlainly(t *testing.T) {
 // On an iPhone a notification opens another browser than the one on the home screen, with the same passkey.
 func TestThePasskeyOpensABrowserWithEmptyStorage(t *testing.T) {
 	d, p := openPage(t, deskOrg)
-	const swap = `const s = await import("./storage.js"), other = JSON.parse(sessionStorage.other ?? "null");
-		sessionStorage.other = JSON.stringify({deposit: await s.get("deposit"), token: await s.get("token")});
-		await s.put(other ?? {deposit: null, key: null, token: null, passkey: null, verified: null})`
 	first := d.Sign("admin1", atOffice, "edit", "clinic3-1", "--tag", "imaging")
 	p.See("Change clinic3-1")
 	p.drop(`init.method === "POST"`)
 	p.Click("Approve")
 	p.See("Your answer is kept")
 
-	p.evaluate(swap)
+	p.evaluate(swapBrowser)
 	p.open(p.url + "/#id=" + first)
 	p.See("Unlock your approvals")
 	p.Shoot("locked")
@@ -181,7 +178,7 @@ func TestThePasskeyOpensABrowserWithEmptyStorage(t *testing.T) {
 	p.See("You rejected it.")
 
 	// The first browser's approval was made from a record that has since moved on.
-	p.evaluate(swap)
+	p.evaluate(swapBrowser)
 	p.See("Your last answer was not counted")
 	d.counts(first, false)
 

@@ -1,6 +1,7 @@
 package desk
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -32,9 +33,13 @@ type room struct {
 	t       testing.TB
 	org     *chaintest.Org
 	key     wire.Key
+	locked  wallet.Locked
 	record  []byte
 	link    string
 	imports int
+	// ledger, if set, takes the imports, unless they fail with down.
+	ledger *chain.Ledger
+	down   error
 }
 
 func (r *room) Status(context.Context) (api.Status, error)                { return api.Status{}, nil }
@@ -44,12 +49,18 @@ func (r *room) Log(context.Context, api.LogQuery) ([]api.Entry, error)    { retu
 func (r *room) Answering(context.Context, []wire.Key) ([]wire.Key, error) { return nil, nil }
 
 func (r *room) Export(context.Context, api.What) ([]byte, error) {
+	if r.ledger != nil {
+		return r.ledger.Snapshot().Encode(), nil
+	}
 	return r.org.Checkpoint().Encode(), nil
 }
 
 func (r *room) Import(_ context.Context, data []byte) (api.Outcome, error) {
 	r.imports++
-	_, err := chain.DecodeBundle(data)
+	b, err := chain.DecodeBundle(data)
+	if err = cmp.Or(err, r.down); err == nil && r.ledger != nil {
+		_, err = r.ledger.Add(b)
+	}
 	return api.Outcome{}, err
 }
 
@@ -61,7 +72,7 @@ func newRoom(t testing.TB) *room {
 	r.route()
 	key, record, err := wallet.NewKey(r.log, wallet.Lock{Secret: make([]byte, 32)})
 	r.must(err)
-	r.key, r.record = key.Public, record
+	r.key, r.locked, r.record = key.Public, key, record
 	r.link, err = r.pairingDir.invitation()
 	r.must(err)
 	return r
@@ -157,6 +168,28 @@ func TestSignaturesFromAnOlderRecordGoNowhere(t *testing.T) {
 	r.want(http.StatusOK, "POST vault", browserToken, r.deposit(3, nil))
 	if r.want(http.StatusConflict, "POST vault", browserToken, r.deposit(2, r.org.Checkpoint().Encode())); r.imports != 0 {
 		t.Error("they reached the daemon")
+	}
+}
+
+func TestWhatTheVaultTookIsDeliveredBeforeItIsShown(t *testing.T) {
+	r := enrolled(t)
+	r.ledger = r.org.Ledger()
+	stolen := r.org.Key("clinic-1-device-1")
+	table, err := wallet.Lay(r.ledger, r.key, r.record, nil)
+	r.must(err)
+	w := wallet.Wallet{Key: r.locked}
+	_, err = w.Load(r.ledger.Snapshot().Encode(), nil)
+	r.must(err)
+	signed, err := w.Sign(wallet.Lock{Secret: make([]byte, 32)}, r.record, []wallet.Tap{*table.Removal(stolen, "").Approve})
+	r.must(err)
+
+	r.record, r.down = signed.Record, api.ErrNotRunning
+	r.want(http.StatusServiceUnavailable, "POST vault", browserToken, r.deposit(2, signed.Bundle))
+	r.want(http.StatusServiceUnavailable, "GET state", passkeyToken, "")
+	r.down = nil
+	r.want(http.StatusOK, "GET state", passkeyToken, "")
+	if removal, _ := r.ledger.Removal(stolen); len(removal.Signers) != 1 {
+		t.Errorf("the page shows an approval, and the daemon has %v", removal.Signers)
 	}
 }
 

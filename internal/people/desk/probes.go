@@ -16,13 +16,15 @@ import (
 type probe[T any] struct {
 	mu     sync.Mutex
 	value  *T
+	began  time.Time // when the question that gave value was put
 	asked  time.Time
 	asking bool
 }
 
+const patience = time.Minute
+
 // latest returns the last answer, or nil if there is none yet, and asks again if that is older than every.
 func (p *probe[T]) latest(every time.Duration, ask func(context.Context) (T, error)) *T {
-	const patience = time.Minute
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.asking || time.Since(p.asked) < every {
@@ -33,16 +35,26 @@ func (p *probe[T]) latest(every time.Duration, ask func(context.Context) (T, err
 	}
 	p.asking = true
 	go func() {
-		ctx, cancel := context.WithTimeout(context.Background(), patience)
-		defer cancel()
-		value, err := ask(ctx)
+		_ = p.ask(context.Background(), ask) // the last answer stands
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		if p.asking, p.asked = false, time.Now(); err == nil {
-			p.value = &value
-		}
+		p.asking, p.asked = false, time.Now()
 	}()
 	return p.value
+}
+
+// ask waits for an answer, and keeps it unless a later question has been answered.
+func (p *probe[T]) ask(ctx context.Context, ask func(context.Context) (T, error)) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	began := time.Now()
+	value, err := ask(ctx)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if err == nil && !began.Before(p.began) {
+		p.value, p.began, p.asked = &value, began, time.Now()
+	}
+	return err
 }
 
 type probes struct {
@@ -53,10 +65,30 @@ type probes struct {
 	removals map[wire.Key]*removal
 }
 
-// alone asks the vouchers that the device is linked to, since a dead link takes many seconds to end by itself.
-// If those are silent, a few others tell whose fault that is.
+// alone reports whether the device is out of touch with the other sites.
 func (d *Desk) alone(status api.Status, l *chain.Ledger) bool {
-	const asked, longUnheard = 4, 10 // seconds
+	const longUnheard = 10 // seconds
+	silent := d.probes.alone.latest(time.Second, d.silence(status, l))
+	return status.Unheard > longUnheard || silent != nil && *silent
+}
+
+// sound finds out afresh whether the device is alone, so that no state shows an answer as given that has not left it.
+func (d *Desk) sound(ctx context.Context) error {
+	status, err := d.cfg.Device.Status(ctx)
+	if err != nil {
+		return err
+	}
+	l, err := d.ledger(ctx)
+	if err != nil {
+		return err
+	}
+	return d.probes.alone.ask(ctx, d.silence(status, l))
+}
+
+// silence asks the vouchers that the device is linked to, since a dead link takes many seconds to end by itself.
+// If those are silent, a few others tell whose fault that is.
+func (d *Desk) silence(status api.Status, l *chain.Ledger) func(context.Context) (bool, error) {
+	const asked = 4
 	r := l.Roster()
 	elsewhere := func(key wire.Key) bool {
 		self, isMember := r.Member(status.Key)
@@ -70,15 +102,14 @@ func (d *Desk) alone(status api.Status, l *chain.Ledger) bool {
 	if far := lists.Filter(linked, elsewhere); far != nil {
 		linked = far
 	}
-	silent := d.probes.alone.latest(time.Second, func(ctx context.Context) (bool, error) {
+	return func(ctx context.Context) (bool, error) {
 		for _, keys := range [][]wire.Key{linked, lists.Filter(lists.Without(r.Authority().Vouchers, linked), elsewhere)} {
 			if answered, err := d.cfg.Device.Answering(ctx, keys[:min(len(keys), asked)]); len(answered) > 0 || err != nil {
 				return false, err
 			}
 		}
 		return len(linked) > 0 || len(status.Links) == 0 && status.Members > 1, nil
-	})
-	return status.Unheard > longUnheard || silent != nil && *silent
+	}
 }
 
 // vet withholds approval of a change that concerns the vouchers until they have been asked.
@@ -101,6 +132,8 @@ type cutOff struct {
 	Signed  int      `json:"signed"`
 	Total   int      `json:"total"`
 	Unheard []string `json:"unheard"`
+	// Missing names the first few devices that have sent none.
+	Missing []string `json:"missing,omitempty"`
 }
 
 type removal struct {
@@ -112,6 +145,8 @@ type removal struct {
 
 // countingTakes is how long a site has to answer before an admin is told to phone it.
 const countingTakes = 5 * time.Second
+
+const maxMissing = 5
 
 func (d *Desk) receipts(key wire.Key) *cutOff {
 	p := &d.probes
@@ -130,9 +165,10 @@ func (d *Desk) receipts(key wire.Key) *cutOff {
 	counting := time.Since(r.began) < countingTakes
 	return r.latest(time.Second/2, func(ctx context.Context) (cutOff, error) {
 		got, err := r.verifier.Receipts(ctx, key.String())
-		if counting {
-			got.Unheard = nil
+		count := cutOff{Signed: len(got.Signed), Total: len(got.Signed) + len(got.Missing)}
+		if !counting {
+			count.Unheard, count.Missing = got.Unheard, got.Missing[:min(len(got.Missing), maxMissing)]
 		}
-		return cutOff{Signed: len(got.Signed), Total: len(got.Signed) + len(got.Missing), Unheard: got.Unheard}, err
+		return count, err
 	})
 }

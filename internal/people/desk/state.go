@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"slices"
 	"sync"
@@ -18,15 +19,19 @@ import (
 
 // A state is all that the page shows. The page keeps nothing from one to the next.
 type state struct {
-	Warnings []string     `json:"warnings"`
-	Cards    []card       `json:"cards"`
-	Found    wallet.Found `json:"found"`
+	Warnings []string `json:"warnings"`
+	// Alone is set while the desk is cut off, and says so.
+	Alone string       `json:"alone,omitempty"`
+	Cards []card       `json:"cards"`
+	Found wallet.Found `json:"found"`
 }
 
 type card struct {
 	wallet.Card
 	// CutOff is nil until a removal's receipts have been counted.
 	CutOff *cutOff `json:"cut_off,omitempty"`
+	// Uncounted says why they never will be.
+	Uncounted string `json:"uncounted,omitempty"`
 }
 
 // A memo saves reading the membership, and laying out the cards, again while nothing has changed.
@@ -73,21 +78,50 @@ func (d *Desk) state(w http.ResponseWriter, r *http.Request, admin wire.Key) err
 		return err
 	}
 	if d.alone(status, l) {
-		s.Warnings = append(s.Warnings, "Your desk is cut off from the other clinics. It may have missed changes, and what you sign waits here until it is back. Tell your IT lead.")
+		s.Alone = "Your desk is cut off from the other clinics. It may have missed changes, and what you sign waits here until it is back. Tell your IT lead."
 	}
 	if err := d.cfg.Site.Trouble(); err != nil {
 		s.Warnings = append(s.Warnings, "Tell your IT lead: "+err.Error()+".")
 	}
 	for i := range s.Cards {
-		if c := &s.Cards[i]; c.Vetted {
-			d.vet(c, l)
-		} else if c.Removed && c.Device != nil {
-			c.CutOff = d.receipts(c.Device.Key)
-		}
+		d.annotate(&s.Cards[i], l, s.Alone != "")
 	}
 	s.Found = wallet.Find(l, r.FormValue("find"))
 	data, err := json.Marshal(s)
 	return unlessHeld(w, r, data, err)
+}
+
+// annotate adds to a card what only the desk can know.
+func (d *Desk) annotate(c *card, l *chain.Ledger, alone bool) {
+	if c.Vetted {
+		d.vet(c, l)
+	}
+	if slices.Contains(c.Removes, d.device) && !l.Barred(d.device) {
+		c.Warnings = append(slices.Clip(c.Warnings), "This removes your desk's own machine. This page then stops working until your IT lead has given you a new desk.")
+	}
+	if alone && (c.Answered || c.Removed && c.ID != "") {
+		c.Status = append(slices.Clip(c.Status), "Your answer may not have left your desk, which is cut off. Until it has, the other clinics go by what they heard before.")
+	}
+	switch {
+	case !c.Removed || c.Device == nil:
+	case l.Barred(d.device):
+		c.Uncounted = "Your desk has been removed, so it cannot count the devices that have cut it off."
+	default:
+		c.CutOff = d.receipts(c.Device.Key)
+	}
+}
+
+// redeliver hands over what the vault took just before the daemon or the desk stopped. The cards count it already.
+func (d *Desk) redeliver(ctx context.Context, t *wallet.Table) error {
+	if t.Undelivered.Empty() {
+		return nil
+	}
+	err := d.deliver(ctx, deposit{Bundle: t.Undelivered.Encode()})
+	if refused(err) {
+		t.Notes = append(t.Notes, fmt.Sprintf("Part of what you signed is shown here and does not count, because your desk refuses it: %v. Tell your IT lead.", err))
+		return nil
+	}
+	return err
 }
 
 func (d *Desk) lay(r *http.Request, admin wire.Key) (s state, l *chain.Ledger, err error) {
@@ -108,6 +142,9 @@ func (d *Desk) lay(r *http.Request, admin wire.Key) (s state, l *chain.Ledger, e
 	defer m.mu.Unlock()
 	if inputs := wire.Digest("table/1", [][]byte{m.snapshot[:], v.Record, wire.Encode(reports)}); inputs != m.inputs {
 		if m.table, err = wallet.Lay(m.ledger, admin, v.Record, reports); err == nil {
+			err = d.redeliver(r.Context(), m.table)
+		}
+		if err == nil {
 			m.removed, err = d.recentlyRemoved(r.Context())
 		}
 		if m.inputs = inputs; err != nil {
@@ -135,10 +172,11 @@ func (m *memo) choose(r *http.Request) []wallet.Card {
 	}
 	var key wire.Key
 	if key.UnmarshalText([]byte(r.FormValue("remove"))) == nil {
-		if i := find(key); i >= 0 {
+		reason := r.FormValue("reason")
+		if i := find(key); i >= 0 && (reason == "" || cards[i].ID != "" || cards[i].Removed) { // a proposal has its reason
 			return cards[i : i+1]
 		}
-		return []wallet.Card{m.table.Removal(key, r.FormValue("reason"))}
+		return []wallet.Card{m.table.Removal(key, reason)}
 	}
 	if key.UnmarshalText([]byte(r.FormValue("device"))) == nil && m.ledger.Barred(key) && find(key) < 0 {
 		cards = append(cards, m.table.Removal(key, ""))

@@ -71,18 +71,29 @@ func (d *Desk) keep(w http.ResponseWriter, r *http.Request, admin wire.Key) erro
 	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxSigned)).Decode(&in); err != nil {
 		return err
 	}
-	if err := d.advance(admin, in); err != nil || len(in.Bundle)+len(in.Dismissals) == 0 {
-		return err
+	if len(in.Bundle)+len(in.Dismissals) == 0 {
+		return d.advance(admin, in)
 	}
+	// What the vault has taken cannot be called back, so it takes nothing while the daemon is away.
 	ctx := context.WithoutCancel(r.Context())
 	if err := d.serves(ctx, admin); err != nil {
 		return err
 	}
-	err := d.deliver(ctx, in)
-	if reason := wire.Reason(err); reason != "" && reason != api.ErrUnsaved {
-		return fmt.Errorf("%w (%w)", errRefused, err)
+	if err := d.advance(admin, in); err != nil {
+		return err
 	}
-	return err
+	if err := d.deliver(ctx, in); refused(err) {
+		return fmt.Errorf("%w (%w)", errRefused, err)
+	} else if err != nil {
+		return err
+	}
+	return d.sound(ctx)
+}
+
+// refused reports whether the daemon would give the same error again.
+func refused(err error) bool {
+	reason := wire.Reason(err)
+	return reason != "" && reason != api.ErrUnsaved
 }
 
 func (d *Desk) advance(admin wire.Key, in deposit) error {

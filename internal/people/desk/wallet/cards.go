@@ -36,10 +36,14 @@ type Card struct {
 	// Approve and Reject are nil if they are not on offer.
 	Approve *Tap `json:"approve,omitempty"`
 	Reject  *Tap `json:"reject,omitempty"`
-	// Routine means that "Approve all" covers it.
+	// Answered means that Status tells of this admin's own answer.
+	Answered bool `json:"answered,omitempty"`
+	// Routine means that "Approve all" covers it once it has been on the screen. Nothing that removes a device is.
 	Routine bool `json:"routine,omitempty"`
 	// Vetted means that it should not be approved until the desk has asked the vouchers.
 	Vetted bool `json:"-"`
+	// Removes holds the devices that it would cut off.
+	Removes []wire.Key `json:"-"`
 }
 
 // A Report is a member's request to remove a device. Grounds is the reason that its removal would log.
@@ -59,6 +63,8 @@ type Table struct {
 	Notes []string
 	// Cards holds what waits: removals, with the newest report first, and then the rest.
 	Cards []Card
+	// Undelivered holds signatures of the admin's that the cards count and the ledger lacks.
+	Undelivered chain.Bundle
 }
 
 // Lay needs no secret. Reports are oldest first.
@@ -76,10 +82,11 @@ func Lay(l *chain.Ledger, admin wire.Key, record []byte, reports []Report) (*Tab
 	conflicts, named := signer.Conflicts(l, sit.Waiting, sit.Waiting), map[string]bool{}
 	_, exceptions := s.Routine()
 	for _, item := range sit.Waiting {
-		card := t.waiting(item, conflicts[item.Hash()])
-		if i := slices.IndexFunc(exceptions, func(e signer.Exception) bool { return e.ID == item.ID }); i >= 0 && card.Routine && !item.Rejected {
-			card.Routine, card.Warnings = false, append(card.Warnings, fmt.Sprintf("Look closely at this one: %s.", plain(exceptions[i].Why)))
+		var exception signer.Exception
+		if i := slices.IndexFunc(exceptions, func(e signer.Exception) bool { return e.ID == item.ID }); i >= 0 {
+			exception = exceptions[i]
 		}
+		card := t.waiting(item, conflicts[item.Hash()], exception)
 		if named[card.Name] {
 			card.Name = item.ID
 		}
@@ -100,14 +107,14 @@ func Lay(l *chain.Ledger, admin wire.Key, record []byte, reports []Report) (*Tab
 		return -newest[c.Device.Key]
 	}
 	slices.SortStableFunc(t.Cards, func(a, b Card) int { return place(a) - place(b) })
-	t.Notes = sit.Notes
+	t.Notes, t.Undelivered = sit.Notes, s.Undelivered()
 	return t, nil
 }
 
 // describe fills in what an item would do.
 func (t *Table) describe(item signer.Item, c roster.Change) Card {
 	r := t.session.Saved()
-	card := Card{Name: item.ID, ID: item.ID, Title: title(r, item, c), Needs: t.ledger.Roster().Authority().K}
+	card := Card{Name: item.ID, ID: item.ID, Title: title(r, item, c), Removes: c.Remove, Needs: t.ledger.Roster().Authority().K}
 	if len(c.Remove) == 1 && c.OnlyRemoves() {
 		card.Name, card.Device = c.Remove[0].String(), new(device(r, c.Remove[0]))
 	}
@@ -165,12 +172,36 @@ func (t *Table) Removal(key wire.Key, reason string) Card {
 		return card
 	}
 	t.foretell(&card, c, t.session.Suspensions([]signer.Item{item})...)
-	card.Status = []string{"No admin has approved it yet."}
-	card.Approve = &Tap{Label: "Approve the removal", Device: key, Reason: reason, Read: read(item)}
-	if dismiss := t.dismissing(c); dismiss != nil {
+	told := account.Now(t.ledger, key) // a change of several devices may have signatures on this one
+	signers, dismiss := told.Names(), t.dismissing(c)
+	card.Signed, card.Status = len(signers), []string{"No admin has approved it yet."}
+	if len(signers) > 0 {
+		card.Status = []string{signedBy(signers, card.Needs)}
+	}
+	if len(told.SuspendedBy) > 0 {
+		card.Status = append(card.Status, suspendedBy(told.SuspendedBy, []string{told.Device}))
+	}
+	if dismiss != nil {
 		card.Reject = &Tap{Label: "It is a false alarm", Rejects: true, Device: key, Dismiss: dismiss}
 	}
+	switch err := roster.CheckReason(reason); {
+	case slices.Contains(signers, t.admin):
+		card.Answered, card.Status = true, append(card.Status, "You approved it.")
+		card.Reject = &Tap{Label: takeBack, Rejects: true, Device: key, Dismiss: dismiss}
+		card.mindReports()
+	case err != nil:
+		card.Warnings = append(card.Warnings, fmt.Sprintf("Go back and change your reason: %v.", err))
+	default:
+		card.Approve = &Tap{Label: "Approve the removal", Device: key, Reason: reason, Read: read(item)}
+	}
 	return card
+}
+
+// mindReports says what a rejection does beyond what its label says.
+func (c *Card) mindReports() {
+	if c.Reject != nil && len(c.Reject.Dismiss) > 0 {
+		c.Status = append(c.Status, "Saying no also closes the report as a false alarm, for every admin.")
+	}
 }
 
 // Logged returns the card of a removal that the log holds.
@@ -210,21 +241,43 @@ func (t *Table) opposition(item signer.Item, reported bool) (status []string) {
 	return status
 }
 
-func (t *Table) waiting(item signer.Item, conflicts []signer.Conflict) Card {
+// closer names the devices in an item whose removal has more signatures than the card counts, so that a tap may be the last.
+func (t *Table) closer(c roster.Change, counted int) (status []string) {
+	const most = 5
+	for _, key := range c.Remove {
+		if r, _ := t.ledger.Removal(key); len(r.Signers) <= counted || t.ledger.Barred(key) {
+			continue
+		}
+		if len(status) == most {
+			return append(status, "More of its devices have signatures of their own.")
+		}
+		told := account.Now(t.ledger, key)
+		status = append(status, fmt.Sprintf("The removal of %s by itself: %s", told.Device, signedBy(told.Names(), t.ledger.Roster().Authority().K)))
+	}
+	return status
+}
+
+// waiting lays out an item. The exception is empty unless "approve --all" would leave it out.
+func (t *Table) waiting(item signer.Item, conflicts []signer.Conflict, exception signer.Exception) Card {
 	c := item.Change()
 	card := t.describe(item, c)
 	signers := item.Signed
-	if card.Needs = item.Needs; card.Urgent {
+	if card.Needs = item.Needs; card.Urgent && c.OnlyRemoves() { // an order decides no grant
 		signers, card.Needs = item.Order.Signed, item.Order.Needs
 	}
 	card.Signed = len(signers)
 	dismiss := t.dismissing(roster.Change{Remove: item.Clears()})
 	if !card.Removed {
-		card.Status = append(progress(item, card, signers), t.opposition(item, len(dismiss) > 0)...)
+		card.Status = slices.Concat(progress(item, card, signers), t.closer(c, card.Signed), t.opposition(item, len(dismiss) > 0))
 	} else if card.Device != nil {
 		card.Status = verdict(account.Now(t.ledger, card.Device.Key))
 	}
-	item.Rejected = item.Rejected && len(dismiss) == 0 // a rejection is older than any open report
+	if item.Rejected { // the exception then tells of the rejection, which is older than any open report
+		if item.Rejected = len(dismiss) == 0 && !exception.Open; exception.Open {
+			card.Status = append(card.Status, "It was proposed again after you said no.")
+		}
+		exception.Why = ""
+	}
 	if item.Stage == signer.Saved || item.UndoneBy != "" {
 		return card
 	}
@@ -237,8 +290,12 @@ func (t *Table) waiting(item signer.Item, conflicts []signer.Conflict) Card {
 	if warning := gravity(item, c); warning != "" {
 		card.Warnings = slices.Insert(card.Warnings, 0, warning)
 	}
+	said := func(warning string) bool { return strings.Contains(warning, plain(exception.Why)) }
+	if exception.Why != "" && !slices.ContainsFunc(card.Warnings, said) {
+		card.Warnings = append(card.Warnings, fmt.Sprintf("Look closely at this one: %s.", plain(exception.Why)))
+	}
 	choice := choose(item, card, slices.Contains(signers, t.admin), t.session.Owes(item))
-	if choice.status != "" {
+	if card.Answered = choice.status != ""; card.Answered {
 		card.Status = append(card.Status, choice.status)
 	}
 	if choice.approve != "" {
@@ -247,19 +304,21 @@ func (t *Table) waiting(item signer.Item, conflicts []signer.Conflict) Card {
 	if choice.reject != "" && !decided(item) {
 		card.Reject = &Tap{Label: choice.reject, Rejects: true, Item: item.Hash(), Dismiss: dismiss}
 	}
-	card.Routine = card.Approve != nil && !item.Rejected && len(card.Warnings) == 0
+	card.mindReports()
+	card.Routine = card.Approve != nil && !item.Rejected && len(card.Warnings)+len(c.Remove) == 0
 	card.Vetted = card.Approve != nil && touchesVouchers(c)
 	return card
 }
+
+const takeBack = "Take my approval back"
 
 // A choice is where an admin stands, and the labels of what they can do next.
 type choice struct{ status, approve, reject string }
 
 // choose goes by whether the admin's signature counts in the ledger, and only then by what they meant.
 func choose(item signer.Item, card Card, counts, owes bool) choice {
-	const takeBack = "Take my approval back"
-	approve := "Approve"
-	if card.Urgent {
+	c, approve := item.Change(), "Approve"
+	if c.OnlyRemoves() {
 		approve = "Approve the removal"
 	}
 	switch {
@@ -277,7 +336,7 @@ func choose(item signer.Item, card Card, counts, owes bool) choice {
 		return choice{"You rejected it.", approve, ""}
 	case item.Approved && card.Signed >= card.Needs && !owes:
 		return choice{}
-	case item.Approved:
+	case item.Approved && !c.Seat: // a seating is approved without asking
 		return choice{"Your approval does not count at present.", "Sign again", takeBack}
 	}
 	return choice{"", approve, "Reject"}
@@ -293,7 +352,7 @@ func progress(item signer.Item, card Card, signers []string) (status []string) {
 	case len(signers) == 0:
 		say("No approval of it counts at present. It needs %d.", card.Needs)
 	default:
-		say("Signed by %d of the %d admins that it needs: %s.", len(signers), card.Needs, strings.Join(signers, ", "))
+		say("%s", signedBy(signers, card.Needs))
 	}
 	if held := len(signers) >= card.Needs && item.Stage != signer.Saved; held || item.Reseat {
 		status = append(status, lists.Filter(item.Notes, func(note string) bool {
@@ -301,7 +360,15 @@ func progress(item signer.Item, card Card, signers []string) (status []string) {
 		})...)
 	}
 	if len(item.Suspended) > 0 {
-		say("Suspended by the approval of %s, until the admins decide or that is taken back: %s.", strings.Join(item.SuspendedBy, ", "), strings.Join(item.Suspended, ", "))
+		say("%s", suspendedBy(item.SuspendedBy, item.Suspended))
 	}
 	return status
+}
+
+func signedBy(admins []string, needs int) string {
+	return fmt.Sprintf("Signed by %d of the %d admins that it needs: %s.", len(admins), needs, strings.Join(admins, ", "))
+}
+
+func suspendedBy(admins, devices []string) string {
+	return fmt.Sprintf("Suspended by the approval of %s, until the admins decide or that is taken back: %s.", strings.Join(admins, ", "), strings.Join(devices, ", "))
 }

@@ -7,9 +7,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"qmesh/internal/base/wire"
+	"qmesh/internal/core/account"
 	"qmesh/internal/core/chain"
 	"qmesh/internal/core/reports"
 	"qmesh/internal/core/roster"
@@ -95,29 +97,59 @@ type Signed struct {
 	Dismissals [][]byte `json:"dismissals"`
 	// Held says why something approved could not be signed yet.
 	Held string `json:"held"`
+	// Outcome says what a rejection comes to once it is delivered, since that may take its card away.
+	Outcome string `json:"outcome"`
 }
 
 // decide records what some taps ask for, or refuses them all.
-func decide(s *signer.Session, taps []Tap) error {
+// It returns the devices whose removal was rejected.
+func decide(s *signer.Session, taps []Tap) (spared []wire.Key, _ error) {
 	waiting := s.Survey().Waiting
 	var approved []signer.Item
 	for _, tap := range taps {
 		if tap.Rejects && tap.Item == (wire.Hash{}) {
+			if s.Ledger.Barred(tap.Device) {
+				return nil, ErrChanged
+			}
+			if item, signed := s.FalseAlarm(tap.Device); signed {
+				s.Reject(item)
+			}
+			spared = append(spared, tap.Device)
 			continue
 		}
 		item, err := tap.find(s, waiting)
 		switch {
 		case err != nil:
-			return err
+			return nil, err
 		case tap.Rejects && decided(item), !tap.Rejects && read(item) != tap.Read:
-			return ErrChanged
+			return nil, ErrChanged
 		case tap.Rejects:
 			s.Reject(item)
+			spared = append(spared, item.Clears()...)
 		default:
 			approved = append(approved, item)
 		}
 	}
-	return s.Approve(approved...)
+	return spared, s.Approve(approved...)
+}
+
+// outcome tells what a rejection does to some devices, given the ledger before and after it.
+func outcome(before, after *chain.Ledger, tap Tap, spared []wire.Key) string {
+	const most = 3
+	lines := []string{"You rejected it."}
+	if len(tap.Dismiss) > 0 {
+		lines = append(lines, "The report is closed as a false alarm, for every admin.")
+	}
+	for _, key := range spared[:min(len(spared), most)] {
+		switch told := account.Now(after, key); {
+		case after.Barred(key):
+		case told.Standing() != "":
+			lines = append(lines, "But "+told.Standing()+".")
+		case len(before.Suspenders(key)) > 0:
+			lines = append(lines, told.Device+" works again.")
+		}
+	}
+	return strings.Join(lines, " ")
 }
 
 // decided reports whether it is too late to reject an item.
@@ -141,7 +173,8 @@ func (w *Wallet) Sign(lock Lock, record []byte, taps []Tap) (Signed, error) {
 	if err != nil {
 		return Signed{}, err
 	}
-	if err := decide(s, taps); err != nil {
+	spared, err := decide(s, taps)
+	if err != nil {
 		return Signed{}, err
 	}
 	result, err := s.Sign(signer.Options{})
@@ -153,6 +186,9 @@ func (w *Wallet) Sign(lock Lock, record []byte, taps []Tap) (Signed, error) {
 		signed.Bundle = result.Bundle.Encode()
 	}
 	for _, tap := range taps {
+		if tap.Rejects {
+			signed.Outcome = outcome(w.ledger, s.Ledger, tap, spared)
+		}
 		for _, report := range tap.Dismiss {
 			dismissal, err := reports.Dismiss(w.ledger.Scope(), key, report)
 			if err != nil {

@@ -1,6 +1,6 @@
 // Draws the cards of the desk's state. Nothing here outlasts the next state but the nodes of cards that are the same in it.
 import { bar, count, el, few, number, pills } from "./common/dom.js";
-import { action, sentence } from "./ui.js";
+import { action, alert, sentence } from "./ui.js";
 
 export const labels = (device) => [el("code.muted", `key ${device.key.slice(0, 12)}`), pills([device.networks, device.tags].flat().filter(Boolean), 6)];
 
@@ -10,17 +10,22 @@ function list(lines = [], most, word = (line) => line) {
   return [lines.length > 0 && items(lines.slice(0, most)), more.length > 0 && el("details", el("summary", `and ${count(more.length, "more line")}`), items(more))];
 }
 
-function cutOff({ device, cut_off: counted }) {
-  if (!counted) return el("p", device ? "Counting the devices that have cut it off…" : "They are removed.");
+function cutOff({ device, cut_off: counted, uncounted }) {
+  if (!counted) return el("p", uncounted ?? (device ? "Counting the devices that have cut it off…" : "They are removed."));
+  const unnamed = counted.total - counted.signed - (counted.missing?.length ?? 0);
   return [
     bar(counted.signed, counted.total, "good"),
     el("p", el("b", `${device.name} is cut off at ${number(counted.signed)} of ${count(counted.total, "device")}.`)),
     counted.unheard?.length > 0 && el("p.warning", `Not heard from, so phone them: ${counted.unheard.join(", ")}.`),
+    counted.missing && el("p.muted", `No word yet from ${counted.missing.join(", ")}${unnamed > 0 ? ` and ${number(unnamed)} more` : ""}.`),
   ];
 }
 
-function draw(card, decide) {
-  const offer = (spec, tap) => tap && action(spec, tap.label, () => decide([tap]));
+// draw makes a card. One with an unsent answer says so, and offers only to go back on it.
+function draw(card, { decide, recall }) {
+  const { note, rejects, recalled } = card.unsent ?? {};
+  const [approve, reject] = note && !recalled ? (rejects ? [card.approve] : [null, card.reject]) : [card.approve, card.reject];
+  const offer = (spec, tap) => tap && action(spec, tap.label, () => decide([tap], [card.name]));
   return el(card.urgent ? "div.card.alert.bad" : card.removed ? "div.card.alert.good" : "div.card",
     el("div.spread", el("h3", card.title), card.id && el("code.muted", card.id)),
     card.device && labels(card.device),
@@ -30,27 +35,59 @@ function draw(card, decide) {
     card.effects && el("div.muted", list(card.effects, 4)),
     card.removed ? cutOff(card) : bar(card.signed, card.needs, "warn"),
     (card.status ?? []).map((line) => el("p", line)),
-    offer(card.urgent ? "button.bad" : "button.good", card.approve), offer("button.quiet", card.reject));
+    note && el("p.warning", note),
+    offer(card.urgent ? "button.bad" : "button.good", approve), offer("button.quiet", reject),
+    note && !recalled && !approve && !reject && action("button.quiet", "Do not send it", recall));
 }
+
+// A card has been seen once both its title and its button have been on the screen, with the words that it has now.
+const seen = new Set();
+const parts = (card) => ["h3", "button"].map((part) => [part, `${part} ${card.approve.item} ${card.approve.read}`]);
+const wasSeen = (card) => parts(card).every(([, name]) => seen.has(name));
+let redraw;
+const watcher = new IntersectionObserver((entries) => {
+  for (const { target } of entries.filter((entry) => entry.intersectionRatio > 0.5)) seen.add(target.dataset.seen);
+  redraw();
+}, { threshold: 0.51 });
 
 let drawn = new Map();
 let places;
 
 // showCards fills a container. A button that is new or has moved rests for a moment, so that a tap signs what was read.
-export function showCards(container, cards, decide) {
-  const routine = cards.filter((card) => card.routine).map((card) => card.approve);
-  const others = cards.filter((card) => card.approve).length - routine.length;
+export function showCards(container, cards, taps) {
+  redraw = () => showCards(container, cards, taps);
+  container.onclick = ({ target, clientY }) => {
+    const under = (node) => node.getBoundingClientRect().top <= clientY && clientY <= node.getBoundingClientRect().bottom;
+    if (target === container && [...container.children].some(under)) alert("action", "warn", "the page had just changed, so nothing was signed. Read it, and tap again");
+  };
+  const ordinary = cards.filter((card) => card.routine && !card.unsent);
+  const routine = ordinary.filter(wasSeen);
+  const [unseen, others] = [ordinary.length - routine.length, cards.filter((card) => card.approve).length - ordinary.length];
   const next = new Map();
   const keep = (what, make) => {
     const key = JSON.stringify(what);
     return next.set(key, drawn.get(key) ?? make()).get(key);
   };
-  const nodes = cards.map((card) => Object.assign(keep(card, () => draw(card, decide)), { identity: JSON.stringify([card.approve, card.reject]) }));
+  const watched = (card) => {
+    const node = draw(card, taps);
+    for (const [part, name] of ordinary.includes(card) ? parts(card) : []) {
+      node.querySelector(part).dataset.seen = name;
+      watcher.observe(node.querySelector(part));
+    }
+    return node;
+  };
+  const nodes = cards.map((card) => Object.assign(keep(card, () => watched(card)), { identity: JSON.stringify([card.approve, card.reject]) }));
   if (routine.length > 1) {
-    nodes.push(Object.assign(keep([routine, others], () => el("div.stack", action("button.good", `Approve all ${routine.length} above`, () => decide(routine)),
-      others > 0 && el("p.muted", `That leaves out ${number(others)} with a warning, a report or your rejection.`))), { identity: JSON.stringify(routine) }));
+    const all = routine.map((card) => card.approve);
+    nodes.push(Object.assign(keep([all, others, unseen], () => el("div.stack", action("button.good", `Approve all ${all.length} above`, () => taps.decide(all, routine.map((card) => card.name))),
+      others > 0 && el("p.muted", `That leaves out ${number(others)} with a removal, a warning or your rejection.`),
+      unseen > 0 && el("p.muted", `That leaves out ${number(unseen)} that you have not seen: scroll up.`))), { identity: JSON.stringify(all) }));
   }
-  for (const node of [...container.children]) if (!nodes.includes(node)) node.remove();
+  for (const node of [...container.children]) {
+    if (nodes.includes(node)) continue;
+    for (const part of node.querySelectorAll("[data-seen]")) watcher.unobserve(part);
+    node.remove();
+  }
   nodes.forEach((node, i) => container.children[i] === node || container.insertBefore(node, container.children[i] ?? null));
   drawn = next;
 

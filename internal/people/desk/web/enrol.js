@@ -5,19 +5,26 @@ import { get, put } from "./storage.js";
 import { action, display, field } from "./ui.js";
 import { desk, forPasskey, recover, signer } from "./wallet.js";
 
-// enrol calls done once this browser holds a new key, and is the one that the desk serves.
+// pair gives the desk the key that was made for an invitation, and reports whether there is one. It is safe to repeat.
+export async function pair(invitation) {
+  if ((await get("invitation")) !== invitation) return false;
+  display(el("p.card.muted", "Your key is made. Telling your desk…"));
+  await desk("pair", { token: invitation, body: { key: (await get("key")).public, token: await get("token") } });
+  return true;
+}
+
+// enrol calls done once this browser holds a key for the invitation. It makes only one, since the desk may have paired with it.
 export async function enrol(invitation, { admin, log }, done) {
   const words = field("Passphrase, 12+ characters", { type: "password", autocomplete: "new-password" });
   const again = field("The same again", { type: "password", autocomplete: "new-password" });
   const earlier = await get("key");
-  async function create(lock, id) {
+  const create = (lock, id) => navigator.locks.request("record", async () => {
+    if ((await get("invitation")) === invitation) return;
     const { key, record } = await signer("create", { log, lock });
-    const token = crypto.randomUUID();
-    await put({ key, token, passkey: id, verified: [], deposit: { revision: 1, record, unsent: true, ...(await forPasskey(key, lock)) } });
+    const deposit = { revision: 1, record, unsent: true, ...(await forPasskey(key, lock)) };
+    await put({ invitation, key, token: crypto.randomUUID(), passkey: id, verified: [], deposit });
     navigator.storage.persist();
-    await desk("pair", { token: invitation, body: { key: key.public, token } });
-    done();
-  }
+  }).then(done);
   display(
     el("div.card",
       el("h3", `Make the key of ${admin}`),

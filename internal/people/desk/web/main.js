@@ -1,11 +1,11 @@
 // The page is a function of its address and the desk's last state, which it asks for again and again.
 import { labels, showCards } from "./cards.js";
 import { count, el, link, nothing } from "./common/dom.js";
-import { enrol, showLocked, showRequest } from "./enrol.js";
+import { enrol, pair, showLocked, showRequest } from "./enrol.js";
 import * as passkey from "./passkey.js";
 import { get } from "./storage.js";
 import { action, alert, askPassphrase, display, explain, field } from "./ui.js";
-import { desk, request, sign, sync, unsent, warm } from "./wallet.js";
+import { desk, recall, request, sign, sync, unanswered, unsent, warm } from "./wallet.js";
 
 const address = () => new URLSearchParams(location.hash.slice(1));
 const query = field("Name, site or tag", { type: "search", oninput: () => {
@@ -28,33 +28,71 @@ let screen, held, synced, passkeyID, signing;
 let entered;
 let wake = () => {};
 
-async function decide(taps) {
+// shown holds the cards of the last state, and trouble says why that may be out of date.
+let shown = [], trouble = "";
+// delivered is an answer whose outcome is to be told if its card does not, and told is how that card then stood.
+let delivered, told;
+
+function fate({ taps, recalled }) {
+  const what = taps[0].rejects ? "rejection" : "approval";
+  if (recalled) return `Your ${what} will not be sent again. Once your desk answers, this card shows whether it had arrived.`;
+  return trouble ? `Your ${what} may not have arrived. It is kept on this phone, and is sent as soon as your desk answers.` : `Your ${what} is being sent…`;
+}
+
+async function drawCards() {
+  const answer = await unanswered();
+  const mark = (card) => (answer?.cards.includes(card.name) ? { ...card, unsent: { note: fate(answer), rejects: answer.taps[0].rejects, recalled: Boolean(answer.recalled) } } : card);
+  showCards(cards, shown.map(mark), { decide, recall: () => recall().then(drawCards).then(() => wake()) });
+}
+
+// tell says what came of a rejection whose card has gone, until there is news of that device.
+function tell() {
+  const about = ({ cards: names }) => shown.filter((card) => names.includes(card.name));
+  if (delivered?.outcome && !about(delivered).some((card) => card.answered)) {
+    told = { cards: delivered.cards, stood: JSON.stringify(about(delivered)) };
+    alert("outcome", "good", delivered.outcome);
+  } else if (told && told.stood !== JSON.stringify(about(told))) {
+    alert("outcome");
+  }
+  delivered = undefined;
+}
+
+// decide signs some taps on the cards with the given names. It first calls back an unsent answer to any of those.
+async function decide(taps, names) {
   if (signing) throw new Error("wait until your last answer has been signed");
   signing = true;
+  alert("outcome");
   try {
+    if ((await unanswered())?.cards.some((name) => names.includes(name))) await recall().then(drawCards);
     const lock = passkeyID ? (await passkey.unlock(passkeyID)).lock : await askPassphrase();
     alert("action", "good", "signing…");
-    const withheld = await sign(lock, taps);
+    const withheld = await sign(lock, taps, names);
     alert("action", "warn", withheld && `not everything could be signed yet: ${withheld}`);
   } catch (error) {
     throw new Error(`nothing was signed: ${explain(error)}`);
   } finally {
     signing = false;
+    await drawCards();
     wake();
   }
 }
 
-function showState(asked, { warnings, cards: shown, found }) {
-  shown ??= [];
+async function showState(asked, { warnings, alone, cards: waiting, found }) {
+  shown = waiting ?? [];
+  alert("alone", "warn", alone);
+  tell();
   const named = (card) => card.id === asked.get("id") || card.name === asked.get("device");
   const gone = asked.has("id") && !shown.some(named);
   above.replaceChildren(el("div", (warnings ?? []).map((text) => el("p.warning", text)),
     gone && nothing("What the notification was about no longer waits.")));
-  showCards(cards, shown, decide);
+  await drawCards();
   below.replaceChildren(asked.has("remove") ? el("p.back", link("#", "Back to all that waits")) : el("div", !shown.some((card) => card.approve) && nothing("Nothing waits for you.")));
   search.hidden = asked.has("remove");
 
-  const choose = (device) => (location.hash = new URLSearchParams({ remove: device.key, reason: reason.value.trim() }));
+  const choose = (device) => {
+    location.hash = new URLSearchParams({ remove: device.key, reason: reason.value.trim() });
+    reason.value = "";
+  };
   if (entered === asked.get("find") && found.total === 1) choose(found.devices[0]);
   if (entered === asked.get("find")) entered = undefined;
   const rest = found.total - (found.devices?.length ?? 0);
@@ -73,37 +111,56 @@ async function refresh() {
   const invitation = address().get("pair");
   if (invitation) {
     const hello = await desk("hello", { token: invitation }).catch((error) => (error.status === 401 ? null : Promise.reject(error)));
-    if (hello) return show(invitation, () => enrol(invitation, hello, () => wake()));
+    if (hello && !(await pair(invitation))) return show(invitation, () => enrol(invitation, hello, () => wake()));
+    screen = synced = undefined;
     history.replaceState(null, "", location.pathname);
   }
   if (!synced || (await unsent())) {
     document.getElementById("whose").textContent = (await desk("hello")).admin;
     passkeyID = await get("passkey");
-    await sync();
+    delivered = (await sync()) ?? delivered;
     synced = true;
+    held = undefined;
   }
   const asked = new URLSearchParams([...address(), ["find", query.value]]);
   const current = screen === "cards" && entered === undefined && held?.asked === `${asked}`;
   const response = await request(`state?${asked}`, { held: current ? held.tag : undefined, patience: 8000 });
   if (response.status === 304) return;
-  const state = await response.json();
+  const state = response.json();
   await show("cards", () => {
     display(above, cards, below, search);
     warm().catch(() => {}); // a tap tries again, and says what is wrong
   });
-  showState(asked, state);
-  held = { asked: `${asked}`, tag: response.headers.get("etag") };
+  await showState(asked, state);
+  held = { asked: `${asked}`, tag: response.tag };
 }
 
 async function fail(error) {
   synced = false;
   if (error.status === 401) return show("locked", () => showLocked(() => wake()));
   if (error.status === 403) return show("request", async () => showRequest((await desk("hello")).request, await get("key")));
-  if (error.final) return alert("action", "bad", error.message);
-  const { unsent: kept, bundle, dismissals } = (await get("deposit")) ?? {};
-  const consequence = kept && (bundle || dismissals) ? "Your answer is kept on this phone, and does not count yet. Keep this page open" : "What is shown may be out of date";
-  return `${error.message}. ${consequence}`;
+  if (error.final) {
+    told = undefined;
+    return alert("outcome", "bad", error.message);
+  }
+  return withConsequence(error.message);
 }
+
+async function withConsequence(cause) {
+  const { unsent: kept, bundle, dismissals } = (await get("deposit")) ?? {};
+  const answer = kept && (bundle || dismissals) ? "Your answer is kept on this phone, and may not have arrived. Keep this page open. " : "";
+  return `${cause}. ${answer}What is shown may be out of date`;
+}
+
+async function showTrouble(text) {
+  trouble = text ?? "";
+  alert("desk", "bad", trouble);
+  cards.classList.toggle("stale", Boolean(trouble));
+  if (screen === "cards") await drawCards();
+}
+
+// slow is how many milliseconds the desk may take before the page says that it is waiting.
+const slow = 4000;
 
 onhashchange = () => {
   scrollTo(0, 0);
@@ -113,8 +170,9 @@ document.onvisibilitychange = () => wake();
 
 for (;;) {
   const woken = new Promise((resolve) => (wake = resolve));
-  const trouble = await refresh().then(() => "", fail).catch((error) => error.message);
-  alert("desk", "bad", trouble);
-  cards.classList.toggle("stale", Boolean(trouble));
+  const waiting = setTimeout(async () => trouble || showTrouble(await withConsequence("your desk is slow to answer")), slow);
+  const outcome = await refresh().then(() => "", fail).catch((error) => error.message);
+  clearTimeout(waiting);
+  await showTrouble(outcome);
   await Promise.race([woken, new Promise((resolve) => setTimeout(resolve, document.hidden ? 5000 : 1000))]);
 }

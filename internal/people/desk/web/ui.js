@@ -11,7 +11,7 @@ const alerts = new Map();
 // alert shows one message under each name, or with no text takes it away. The outcome of a tap can be tapped away.
 export function alert(name, tone, text) {
   if ((alerts.get(name)?.text ?? "") === (text || "")) return;
-  const node = text && Object.assign(notice(tone, sentence(text)), { onclick: () => name === "action" && alert(name) });
+  const node = text && Object.assign(notice(tone, sentence(text)), { onclick: () => ["action", "outcome"].includes(name) && alert(name) });
   alerts.set(name, { text: text || "", node });
   document.getElementById("alerts").replaceChildren(el("div", [...alerts.values()].map((a) => a.node)));
 }

@@ -1,7 +1,8 @@
 // The page's two helpers: the desk, which keeps the vote record, and the signer in its worker.
 //
 // This browser stores the locked key, its token, and a copy of the record as the "deposit". That is
-// marked unsent from a signing until the desk has answered it.
+// marked unsent from a signing until the desk has answered it. Meanwhile its "answer" holds the taps,
+// their cards' names and the record from before them, so that they can be shown and called back.
 import * as passkey from "./passkey.js";
 import { get, put } from "./storage.js";
 
@@ -21,16 +22,27 @@ export function signer(method, args, snapshot) {
   });
 }
 
-// request gives up on a desk that does not begin to answer, but lets a long answer take its time.
-export async function request(path, { token, body, held, patience = 20000 } = {}) {
+// request gives up on a desk that falls silent, before its answer or in the middle, but lets a long answer take its time.
+export async function request(path, { token, body, held, patience = 20000, timer = new AbortController() } = {}) {
   const headers = { authorization: `Bearer ${token ?? (await get("token"))}`, "if-none-match": held ?? '""' };
-  const timer = new AbortController();
-  const timeout = setTimeout(() => timer.abort(), patience);
-  const response = await fetch(`api/${path}`, { method: body ? "POST" : "GET", body: body && JSON.stringify(body), headers, signal: timer.signal })
-    .catch(() => Promise.reject(new Error("this phone cannot reach your desk")))
-    .finally(() => clearTimeout(timeout));
-  if (response.status >= 400) throw Object.assign(new Error((await response.text()).trim()), { status: response.status });
-  return response;
+  let timeout, response, data;
+  const wait = () => {
+    clearTimeout(timeout);
+    timeout = setTimeout(() => timer.abort(), patience);
+  };
+  try {
+    wait();
+    response = await fetch(`api/${path}`, { method: body ? "POST" : "GET", body: body && JSON.stringify(body), headers, signal: timer.signal });
+    const watched = response.body?.pipeThrough(new TransformStream({ transform: (chunk, out) => (wait(), out.enqueue(chunk)) }), { signal: timer.signal });
+    data = await new Response(watched).arrayBuffer();
+  } catch {
+    throw new Error("this phone cannot reach your desk");
+  } finally {
+    clearTimeout(timeout);
+  }
+  const text = () => new TextDecoder().decode(data);
+  if (response.status >= 400) throw Object.assign(new Error(text().trim()), { status: response.status });
+  return { status: response.status, tag: response.headers.get("etag"), data, json: () => JSON.parse(text()) };
 }
 
 export const desk = async (path, options) => (await request(path, options)).json();
@@ -41,10 +53,10 @@ let loaded;
 async function load() {
   const response = await request("snapshot", { held: worker && loaded });
   if (response.status === 304) return;
-  const snapshot = new Uint8Array(await response.arrayBuffer());
+  const snapshot = new Uint8Array(response.data);
   loaded = undefined;
   await put({ verified: await signer("load", { key: await get("key"), verified: await get("verified") }, snapshot) });
-  loaded = response.headers.get("etag");
+  loaded = response.tag;
 }
 
 // warm does the slow part of signing while the admin reads.
@@ -55,19 +67,42 @@ const stored = async () => (await get("deposit")) ?? { revision: 1, record: awai
 
 export const unsent = async () => (await stored()).unsent;
 
-// settle leaves the desk and this browser with the same record, which is the later one.
+// unanswered returns the answer that the desk has yet to acknowledge, if there is one.
+export const unanswered = async () => (await stored()).answer;
+
+// loss says what became of a deposit that the desk refused. The desk takes one record for each revision, and remembers only the last.
+function loss(mine, theirs, refusal) {
+  if (mine.answer?.recalled) return theirs.record === mine.answer.recalled ? "the answer that you called back had already reached your desk" : "the answer that you called back may have reached your desk first";
+  return theirs.revision === mine.revision && theirs.record !== mine.record ? `your last answer was not counted, because ${refusal}` : `your last answer may or may not have counted, because ${refusal}`;
+}
+
+let sending;
+
+// settle leaves the desk and this browser with the same record, which is the later one. It returns the answer that it delivered.
 async function settle() {
-  const mine = await stored();
+  const { answer, ...mine } = await stored();
   const { revision, record } = mine.unsent && mine.record ? { revision: 0 } : await desk("vault");
   if (!mine.record || revision >= mine.revision) return put({ deposit: { revision, record } });
   try {
-    await request("vault", { body: mine, patience: 60000 });
+    await request("vault", { body: mine, timer: (sending = new AbortController()), patience: 60000 });
   } catch (error) {
     if (error.status !== 409) throw error;
-    await put({ deposit: await desk("vault").then(({ revision, record }) => ({ revision, record })) });
-    throw Object.assign(new Error(`your last answer was not counted, because ${error.message}; look at it again`), { final: true });
+    const { revision, record } = await desk("vault");
+    await put({ deposit: { revision, record } });
+    throw Object.assign(new Error(`${loss({ ...mine, answer }, { revision, record }, error.message)}. Look at it again: the page shows what counts`), { final: true });
   }
   await put({ deposit: { revision: mine.revision, record: mine.record }, record: null });
+  return answer;
+}
+
+// recall stops an unsent answer. The record from before it takes its revision, so the desk refuses a copy that is still on its way.
+export async function recall() {
+  const recalled = navigator.locks.request("record", async () => {
+    const { answer, revision, record } = await stored();
+    if (answer && !answer.recalled) await put({ deposit: { revision, record: answer.before, unsent: true, answer: { ...answer, outcome: "", recalled: record } } });
+  });
+  const stopping = setInterval(() => sending?.abort(), 10); // whatever holds the lock may not have begun to send
+  await recalled.finally(() => clearInterval(stopping));
 }
 
 export const sync = () => navigator.locks.request("record", settle);
@@ -76,13 +111,13 @@ export const sync = () => navigator.locks.request("record", settle);
 export const forPasskey = async (key, lock) => (lock.secret ? { key, passkey_token: await passkey.token(lock) } : {});
 
 // sign either fails and has signed nothing, or stores what sync is to deliver. It returns why part was held back.
-export function sign(lock, taps) {
+export function sign(lock, taps, cards) {
   return navigator.locks.request("record", async () => {
     await settle();
     await load();
     const { revision, record } = await stored();
-    const { held, ...signed } = await signer("sign", { lock, taps, record });
-    await put({ deposit: { ...signed, ...(await forPasskey(await get("key"), lock)), revision: revision + 1, unsent: true } });
+    const { held, outcome, ...signed } = await signer("sign", { lock, taps, record });
+    await put({ deposit: { ...signed, ...(await forPasskey(await get("key"), lock)), revision: revision + 1, unsent: true, answer: { taps, cards, outcome, before: record } } });
     return held;
   });
 }
