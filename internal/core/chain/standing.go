@@ -38,7 +38,8 @@ func (l *Ledger) TookBack(n *Node, admin wire.Key) bool {
 			return true
 		}
 	}
-	return false
+	rejected := func(pardon wire.Hash) bool { return l.objects(admin, &roster.Change{}, pardon, n.Header.Slot) }
+	return !n.Saved && !n.Header.Reseat && slices.ContainsFunc(l.Pardons(n), rejected)
 }
 
 // meant returns those of some votes on an entry that are not withdrawn.

@@ -9,6 +9,7 @@ import (
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
 	"qmesh/internal/core/roster"
+	"qmesh/internal/core/signer/safety"
 )
 
 // backed reports whether a change still has a chance: somebody who signed it means it,
@@ -22,6 +23,11 @@ func (b *board) backed(h *held) bool {
 	}
 	meant := len(lists.Without(b.Signers(h.id), b.Rejecters(h.Change, h.id))) > 0
 	return b.Decided(h.id) || meant && !b.refused(h.named)
+}
+
+// backsPardon reports whether anyone who has voted for a thaw still means a pardon in it.
+func (b *board) backsPardon(thaw *chain.Node, id wire.Hash) bool {
+	return len(lists.Without(safety.Voters(thaw), b.Rejecters(&roster.Change{}, id))) > 0
 }
 
 // refused reports whether a quorum has turned a change down. For a removal that covers only the signers
@@ -69,15 +75,22 @@ func (b *board) unlisted(shown map[wire.Hash]int) (items []Item) {
 			put(b.removalOf(w.Keys))
 		}
 	}
+	for _, key := range b.Ledger.Convicted() {
+		item := b.pardonItem(key)
+		if _, waits := shown[item.id]; !waits && len(b.rejecters(&item)) > 0 {
+			item.Stage, item.Against = Displaced, adminNames(b.Head.Roster.Authority(), b.rejecters(&item))
+			items = append(items, item)
+		}
+	}
 	return items
 }
 
 // rejecters returns the admins whose last word is against an item.
 func (b *board) rejecters(item *Item) []wire.Key {
-	if item.pardon {
-		return nil
-	}
 	c := item.Change()
+	if item.pardon {
+		return b.Rejecters(&c, item.id)
+	}
 	return b.Rejecters(&c, c.ID())
 }
 

@@ -154,6 +154,9 @@ func (b *board) opponents(n *chain.Node) (admins []wire.Key) {
 	for _, id := range n.IDs {
 		admins = append(admins, lists.Without(b.against(n, id), admins)...)
 	}
+	for _, id := range b.Ledger.Pardons(n) {
+		admins = append(admins, lists.Without(b.Rejecters(&roster.Change{}, id), admins)...)
+	}
 	return admins
 }
 

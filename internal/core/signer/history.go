@@ -7,7 +7,6 @@ import (
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
 	"qmesh/internal/core/roster"
-	"qmesh/internal/core/signer/safety"
 )
 
 // A Deed is one thing in the history that admins approved by its id: a change or a pardon.
@@ -52,7 +51,7 @@ func Recount(e *chain.Entry, judges *roster.Authority, r *roster.Roster) (deeds 
 		}
 		pardon := describer{r: r, admins: judges}
 		pardon.say("pardon %s for signing twice, and thaw the log", pardon.admin(key))
-		deeds = append(deeds, Deed{ID: safety.PardonAfter(h.Authority.Hash, key), Lines: pardon.lines})
+		deeds = append(deeds, Deed{ID: chain.PardonAfter(h.Authority.Hash, key), Lines: pardon.lines})
 	}
 	d.procedure(h, body)
 	return deeds, d.lines, err

@@ -9,6 +9,7 @@ import (
 
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
+	"qmesh/internal/core/chain/chaintest"
 	"qmesh/internal/core/roster"
 	"qmesh/internal/core/signer"
 )
@@ -347,14 +348,60 @@ func TestAnUndoingIsPublishedThoughAChangeIsQueuedBehind(t *testing.T) {
 }
 
 func TestNothingIsUndoneThatWouldStay(t *testing.T) {
-	w := newWorld(t, 9, 0)
+	const phone = "clinic-1-device-2"
+	w, subnet := newWorld(t, 9, 0), []netip.Prefix{netip.MustParsePrefix("192.168.77.0/24")}
+	w.land(roster.Change{Edit: []roster.MemberEdit{{Key: w.org.Key(laptop), Join: []string{"clinic-2"}}, {Key: w.org.Key(phone), AddRoutes: subnet}}}, 1, 2, 3, 4, 5)
+	w.land(w.remove(phone), 1, 2, 3, 4, 5)
+	locum := w.add("locum")
+	w.propose(1, w.mesh, locum)
 	for _, c := range []roster.Change{
+		{Edit: []roster.MemberEdit{{Key: w.org.Key(laptop), Leave: []string{"clinic-1"}}}},
+		{Edit: []roster.MemberEdit{{Key: w.org.Key(phone), DropRoutes: subnet}}},
+		{Edit: []roster.MemberEdit{{Key: locum.Add[0].Key, Expires: 1 << 32}}},
 		{Quarantine: &roster.Quarantine{Signatures: 1, Tags: []string{"phone"}, Most: 1}},
 		{Networks: []roster.NetworkEdit{{Name: "clinic-1", Range: netip.MustParsePrefix("100.80.0.0/16")}}},
 	} {
 		if _, err := w.begin(2, w.mesh).PrepareUndo(w.item(w.propose(1, w.mesh, c))); !errors.Is(err, signer.ErrIrreversible) {
 			t.Errorf("undoing %+v: %v", c, err)
 		}
+	}
+}
+
+func TestFiveWhoAskCancelAChangeThatItsProposerStillWants(t *testing.T) {
+	w := newWorld(t, 9, 0)
+	id := w.propose(1, w.mesh, w.tag(laptop, "x"))
+	for admin := 2; admin <= 6; admin++ {
+		s := w.begin(admin, w.mesh)
+		w.must(s.Cancel(w.item(id)))
+		w.must(w.finish(s, w.mesh, signer.Options{}))
+	}
+	if !w.cancelled(id) || w.tagged(laptop, "x") {
+		t.Errorf("the log does not hold it as cancelled\n%s", w)
+	}
+}
+
+func TestARejectedSwitchOfFormatIsPassed(t *testing.T) {
+	w := newWorld(t, 9, 0)
+	w.org = chaintest.New(chaintest.Spec{Admins: 9, Devices: chaintest.Clinics(4, 4), Cheap: true, Format: 2})
+	w.mesh = w.org.Ledger()
+	id := w.propose(1, w.mesh, roster.Change{Format: 3})
+	w.approve(w.mesh, id, 2, 3, 4)
+	w.reject(id, 1, 2, 3, 4)
+	w.land(w.add("later"), 1, 2, 3, 4, 5)
+	if w.expect("later"); w.mesh.Roster().Format() != 2 {
+		t.Error("the log has switched")
+	}
+}
+
+func TestAReplacementThatNoEntryHoldsIsNotPublished(t *testing.T) {
+	w := newWorld(t, 9, 0)
+	w.pardonByFour()
+	s := w.begin(6, w.mesh)
+	item, err := s.Prepare(signer.Proposal{Change: w.replace(laptop, "new")})
+	w.must(err)
+	w.must(s.Approve(item))
+	if held := w.finish(s, w.mesh, signer.Options{}); held == nil || s.Published(item) {
+		t.Errorf("the log is frozen, and it counts as published (held by %v)", held)
 	}
 }
 

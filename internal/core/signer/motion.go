@@ -194,13 +194,22 @@ func (s *Session) refusal(n *chain.Node) error {
 	if !onTrust {
 		return err
 	}
-	better := lists.Filter(s.bases(anything), provable)
+	better := lists.Filter(s.bases(s.bearable), provable)
 	if len(better) == 0 {
 		return err
 	}
 	// The owner may have to be told of a change that nobody backs, and that is therefore not listed.
 	return cmp.Or(s.rules.ConsentsToAdopt(better[0], plain(s.approvals)),
 		fmt.Errorf("%w: it passes over an entry that a reseat could follow instead", ErrReseat))
+}
+
+// bearable reports whether a reseat could follow an entry and bring in nothing for good that the admins have taken back.
+func (s *Session) bearable(n *chain.Node) bool {
+	return !slices.ContainsFunc(n.IDs, func(id wire.Hash) bool {
+		c := s.held[id]
+		unwanted := !s.backed(c) || s.Record.Rejects(c.public)
+		return unwanted && !s.rules.Allowed(c.Change, id) && !s.undoneIn(n, c) && !safety.Restores(s.Parent(n).Roster, c.Change)
+	})
 }
 
 // deserted reports whether so many have voted past a confirmation that those who are present may be too few for it.

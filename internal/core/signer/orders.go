@@ -44,7 +44,11 @@ func (s *Session) Reject(item Item) {
 func (s *Session) TookEffect(item Item) bool {
 	c := item.Change()
 	switch id := c.ID(); {
-	case item.pardon || item.Reseat: // a recall has its own rounds
+	case item.pardon:
+		saved := func(n *chain.Node) bool { return n.Saved && slices.Contains(s.Ledger.Pardons(n), item.id) }
+		accepted := !slices.Contains(s.Ledger.Convicted(), item.convict) && s.Head.Roster.Authority().IsAdmin(item.convict)
+		return accepted || slices.ContainsFunc(s.Nodes, saved)
+	case item.Reseat: // a recall has its own rounds
 		return false
 	case c.OnlyRemoves():
 		return lists.Every(c.Remove, s.Ledger.Barred)

@@ -252,13 +252,30 @@ func (i Item) Cancellation() wire.Hash {
 	return new(roster.Cancel(c.Base, i.id)).ID()
 }
 
-// ErrIrreversible refuses to undo what would leave a trace.
-var ErrIrreversible = fmt.Errorf("%w: a removal, a pardon, a reseat or a change of format cannot be undone, nor an address range in format 1", roster.ErrInvalid)
+// ErrIrreversible refuses to undo what would leave a trace, such as a removal, a pardon, a reseat or a change of format.
+var ErrIrreversible = fmt.Errorf("%w: that cannot be undone", roster.ErrInvalid)
 
-// PrepareUndo returns the item that carries an unwanted change and undoes it. A log that Cancels has no need of it.
+// Undoes reports whether it takes an opposite change to get past an unwanted one. That is so in a log with no
+// cancellations, and during a reseat, which follows the entries that wait as they are.
+func (s *Session) Undoes() bool { return !s.Cancels() || len(s.Motions()) > 0 || s.wantsReseat() }
+
+// Cancel rejects an item, and asks for it to be logged as cancelled if it is in the way.
+func (s *Session) Cancel(item Item) error {
+	s.Reject(item)
+	if c := item.Change(); s.inTheWay(s.held[item.id]) {
+		cancel := roster.Cancel(c.Base, item.id)
+		return s.Approve(newItem(s.Head.Roster, false, name(&cancel, cancel.ID())))
+	}
+	return nil
+}
+
+// PrepareUndo returns the item that carries an unwanted change and undoes it. See Undoes.
 func (s *Session) PrepareUndo(item Item) (Item, error) {
-	if len(item.changes) == 0 || !safety.Undoable(&item.changes[0]) || item.Reseat {
+	if len(item.changes) == 0 || !safety.Reversible(&item.changes[0]) || item.Reseat {
 		return Item{}, ErrIrreversible
+	}
+	if !safety.Restores(s.Base().Roster, &item.changes[0]) {
+		return Item{}, fmt.Errorf("%w: no opposite change would leave everything as it was", ErrIrreversible)
 	}
 	u := safety.Undo(s.Base().Roster, &item.changes[0])
 	if err := s.addSecret(&u); err != nil {

@@ -70,6 +70,7 @@ type Item struct {
 	id                wire.Hash
 	changes           []roster.Change // none for a pardon
 	completes         []wire.Key      // the removals that it is shown to complete
+	convict           wire.Key        // whom a pardon keeps
 	pardon, orderOnly bool
 	decided           bool // a quorum has signed it in one entry
 	queued            bool // it has its quorum, and waits only for what is ahead
@@ -140,9 +141,9 @@ func (i *Item) undo(r *roster.Roster, c *roster.Change) {
 }
 
 func (b *board) pardonItem(admin wire.Key) Item {
-	id := b.PardonID(admin)
+	id := b.Ledger.PardonID(admin)
 	line := fmt.Sprintf("pardon %s for signing twice, and thaw the log", AdminName(b.Head.Roster.Authority(), admin))
-	return Item{ID: id.Short(), Summary: line, Details: []string{line}, id: id, pardon: true}
+	return Item{ID: id.Short(), Summary: line, Details: []string{line}, id: id, pardon: true, convict: admin}
 }
 
 // Survey explains what waits in a ledger.
@@ -213,7 +214,7 @@ func (b *board) items(extra []*named, reseats map[wire.Hash]bool) (items []Item,
 	}
 	for _, n := range b.Nodes {
 		for _, key := range lists.Among(n.Header.Convicts, b.Ledger.Convicted()) {
-			if n.Roster != nil && n.Roster.Authority().IsAdmin(key) {
+			if id := b.Ledger.PardonID(key); slices.Contains(b.Ledger.Pardons(n), id) && (n.Saved || b.backsPardon(n, id)) {
 				put(b.pardonItem(key), n)
 			}
 		}

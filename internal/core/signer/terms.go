@@ -80,7 +80,7 @@ func (o *outlook) needsPlace(c *named, calm bool) bool {
 	case o.queueEnd(c) != nil:
 		return false
 	}
-	undoes := o.asks(c.public) && c.Cancels == wire.Hash{} && o.target(c.Change) != nil // which must share an entry with its change
+	undoes := o.asks(c.public) && o.target(c.Change) != nil // which must share an entry with its change
 	owed := o.settled(c) || slices.Contains(o.fresh, c.id) || undoes
 	return owed || slices.Contains(o.repeated, c.public) || free && o.asks(c.public)
 }
@@ -151,7 +151,7 @@ func (o *outlook) insists(c *named, place *chain.Node, opt Options) bool {
 
 // lacksPardon reports whether the owner approved a pardon, and backs no thaw.
 func (o *outlook) lacksPardon() bool {
-	pardoned := func(admin wire.Key) bool { return slices.Contains(o.Record.Pardons, o.PardonID(admin)) }
+	pardoned := func(admin wire.Key) bool { return slices.Contains(o.Record.Pardons, o.Ledger.PardonID(admin)) }
 	thawed := o.Base() != o.Head && o.Thaws(&o.Base().Header) || slices.ContainsFunc(o.candidates, func(n *chain.Node) bool { return o.backs[n] })
 	return !thawed && slices.ContainsFunc(o.Ledger.Convicted(), pardoned)
 }

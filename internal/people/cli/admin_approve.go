@@ -236,7 +236,7 @@ func (s *sitting) nothingToApprove(ctx context.Context, all bool, leftOut int) e
 	}
 	if all {
 		if err := s.inTouch(ctx); err != nil {
-			return withNext(fmt.Errorf("nothing waits on this device, but changes may wait elsewhere: %w", err),
+			return withNext(fmt.Errorf("nothing waits for this key on this device, but changes may wait elsewhere: %w", err),
 				"run this at a connected device, or import an export from the proposer's")
 		}
 	}
@@ -250,6 +250,7 @@ func (s *sitting) approvable(ctx context.Context, ids []string, all bool) (d dec
 		candidates, leftOut = s.routine()
 	} else {
 		d.reject, ids = s.findCancellations(ids)
+		d.cancel = true
 		if candidates, err = s.find(ctx, ids); err != nil {
 			return d, 0, err
 		}
@@ -317,9 +318,9 @@ proposed again without it. To change your mind, approve it by its id.
 A removal that was completed before your word arrived stands all the same.
 
 A change that a quorum rejects is cancelled, and never takes effect. --undo also
-prints an id, and whoever approves that rejects the change too. A log in format 1
-has no cancellations, so there --undo proposes to log the change and undo it in the
-same entry. A device that is added and undone must join with new keys.
+proposes to log that now, and prints an id. Whoever approves it rejects the change
+too. In format 1, or during a reseat, --undo proposes the opposite change instead.
+A device that is added and undone that way must join with new keys.
 
 The id of a report dismisses it as a false alarm, for every admin, and takes back
 your own signature on the removal that it asked for. So does rejecting that removal.`,
@@ -338,7 +339,7 @@ your own signature on the removal that it asked for. So does rejecting that remo
 		if len(items) < given || slices.ContainsFunc(items, s.pastRejecting) {
 			return errPastRejecting
 		}
-		d := decision{reject: items}
+		d := decision{reject: items, cancel: undo && !s.view.Undoes()}
 		for _, item := range items {
 			if err := item.Rejectable(); err != nil {
 				return withNext(err, "to have that change after all, propose it again")
@@ -346,7 +347,7 @@ your own signature on the removal that it asked for. So does rejecting that remo
 			if undo && item.Cancellation() == (wire.Hash{}) {
 				return withNext(signer.ErrIrreversible, "reject it without --undo")
 			}
-			if undo && !s.view.Cancels() {
+			if undo && !d.cancel {
 				u, err := s.view.PrepareUndo(item)
 				if err != nil {
 					return withNext(err, "reject it without --undo")
@@ -357,14 +358,14 @@ your own signature on the removal that it asked for. So does rejecting that remo
 		if err := s.decideAndName(ctx, d); err != nil {
 			return err
 		}
-		if undo && s.view.Cancels() {
+		if d.cancel {
 			for _, item := range items {
 				s.printf("%s", item.Cancellation().Short())
 			}
 		}
 		return s.dismissBehind(ctx, items)
 	})
-	cmd.Flags().BoolVar(&undo, "undo", false, "also print an id for the others to approve, which cancels the change")
+	cmd.Flags().BoolVar(&undo, "undo", false, "log the change and cancel it at once; prints the id for the others to approve")
 	return cmd
 }
 

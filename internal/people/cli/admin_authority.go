@@ -13,6 +13,7 @@ import (
 
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
+	"qmesh/internal/core/receipt"
 	"qmesh/internal/core/roster"
 	"qmesh/internal/core/secret"
 	"qmesh/internal/core/signer"
@@ -208,7 +209,26 @@ func (s *sitting) checkVouchers(ctx context.Context, item signer.Item, proposer 
 	if item.Settled() { // it lands whatever else does
 		beside = nil
 	}
-	return withNext(s.checkSeals(ctx, s.view.Seals(c, beside)), promoteAdvice)
+	seals := s.view.Seals(c, beside)
+	if err := s.checkSeals(ctx, seals); err != nil {
+		return withNext(err, promoteAdvice)
+	}
+	return s.checkReleases(ctx, seals)
+}
+
+// checkReleases refuses vouchers of whom too few read the log. Since a switch of format,
+// a member that still runs an earlier release answers as before, and can never seal.
+func (s *sitting) checkReleases(ctx context.Context, seals signer.Seals) error {
+	r := s.ledger.Roster()
+	if s.ledger.FirstFormat() >= r.Format() || r.Format() < 2 {
+		return nil
+	}
+	readers, err := s.gatherReceipts(ctx, s.svc, receipt.ReadsFormat(r.Format()).String(), receiptPatience)
+	if err != nil {
+		return err
+	}
+	err = seals.Check(func(key wire.Key) bool { return slices.Contains(readers.Signed, r.Name(key)) })
+	return withNext(err, "upgrade them first, since they do not say that they read format %d", r.Format())
 }
 
 const promoteAdvice = "add a new gateway without --voucher, start it, and then run 'qmesh voucher add' on it"

@@ -18,6 +18,9 @@ func (s *sitting) show(d decision) {
 	for _, item := range d.reject {
 		decided[item.Hash()] = true
 		writeLine(out, "Reject %s, and take back any signature on it: %s", item.ID, item.Summary)
+		if d.cancel {
+			writeLine(out, "Approve %s: log that as cancelled, with no effect", item.Cancellation().Short())
+		}
 	}
 	r, waiting := s.view.Saved(), s.view.Survey().Waiting
 	if d.proposal && !new(d.approve[0].Change()).OnlyRemoves() && d.approve[0].Stage == "" {

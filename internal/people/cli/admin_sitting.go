@@ -53,13 +53,19 @@ func destroyedFlag(cmd *cobra.Command, destroyed *bool) {
 // A decision is what the owner says in a sitting.
 type decision struct {
 	approve, reject []signer.Item
+	// cancel also asks for what is rejected to be logged as cancelled.
+	cancel bool
 	// proposal means that the command exists to publish its one new change.
 	proposal bool
 }
 
 func (d decision) carryOut(session *signer.Session, o signer.Options) (signer.Result, error) {
 	for _, item := range d.reject {
-		session.Reject(item)
+		if !d.cancel {
+			session.Reject(item)
+		} else if err := session.Cancel(item); err != nil {
+			return signer.Result{}, err
+		}
 	}
 	if err := session.Approve(d.approve...); err != nil {
 		return signer.Result{}, err
@@ -185,7 +191,11 @@ func (s *sitting) check(ctx context.Context, p signer.Proposal) (signer.Item, er
 }
 
 func (s *sitting) publish(ctx context.Context, item signer.Item) error {
-	return s.decideAndName(ctx, decision{approve: []signer.Item{item}, proposal: true})
+	err := s.decideAndName(ctx, decision{approve: []signer.Item{item}, proposal: true})
+	if c := item.Change(); c.Replaces != (wire.Key{}) && len(c.Remove) > 0 && heldAdvice[wire.Reason(err)] != "" {
+		s.notef("Nothing was signed. To cut the old device off meanwhile, run 'qmesh remove %s'.", c.Replaces.Short())
+	}
+	return err
 }
 
 // decideAndName is decide, and then prints the ids that the other admins are to approve.

@@ -118,7 +118,9 @@ func (s *Signer) mayCancel(c *roster.Change, id wire.Hash) bool {
 	case s.signedByQuorum(c.Cancels):
 		return false
 	case c.Cancels == rootID:
-		return s.approved[rootID] == nil && s.Disowned(rootID)
+		// If each voter has asked for it and rejected the change, their quorum has Disowned that.
+		asked := s.approved[id] != nil && s.Record.Rejects(rootID)
+		return s.approved[rootID] == nil && (asked || s.Disowned(rootID))
 	}
 	before := s.proposed(c.Cancels).change.Cancels
 	return s.Allowed(s.proposed(before).change, before)
@@ -136,8 +138,8 @@ func cancelled(id wire.Hash, later []roster.Change) bool {
 	return false
 }
 
-// Abandons reports whether the admin may leave out, with no denials, a change that removes a device. It cannot be
-// cancelled, since a vote for it would sign its order. If it was saved after all, that bites, and the next opener carries it.
+// Abandons reports whether the admin may leave out, with no denials, a change that cannot be cancelled: one that removes
+// a device, since a vote for it would sign its order, or a switch of format. If it was saved after all, the next opener carries it.
 //
 // It must be Disowned, or a plain removal with one known vote that still counts. Otherwise whoever signs a removal alone
 // could be part of no other quorum until that was decided.
@@ -145,8 +147,8 @@ func (s *Signer) Abandons(c *roster.Change, id wire.Hash) bool {
 	if c.OnlyRemoves() {
 		return s.Disowned(id) || !s.IsSaved(id) && len(lists.Without(s.Signers(id), s.Rejecters(c, id))) <= 1
 	}
-	mixed := len(c.Remove) > 0 && (len(c.Add) > 0 || c.Format > 0)
-	return mixed && s.approved[id] == nil && s.Disowned(id)
+	replaces := len(c.Remove) > 0 && len(c.Add) > 0
+	return (replaces || c.Format > 0) && s.approved[id] == nil && s.Disowned(id)
 }
 
 // Rejecters returns the admins whose last word is against a change.

@@ -46,6 +46,9 @@ func (s *Signer) Approve(approvals []Approval, pardons []wire.Hash) {
 		decided = append(decided, ID(&a.Change))
 		s.renew(&a.Change, id)
 	}
+	for _, id := range pardons {
+		s.renew(&roster.Change{}, id)
+	}
 	s.Record.undecide(decided...)
 	s.Record.Pardons = append(s.Record.Pardons, pardons...)
 	s.readConsent()
@@ -229,6 +232,18 @@ func (s *Signer) MayAdopt(n *chain.Node, later []roster.Change) error {
 	return cmp.Or(s.approves(n.Changes, n.IDs, undoing, parent), s.verdicts(n.Header.Convicts, parent, n.Changes))
 }
 
+// pardonsIn returns the ids of the pardons that a candidate holds.
+func (s *Signer) pardonsIn(c *candidate) (ids []wire.Hash) {
+	if len(c.Header.Convicts) == 0 {
+		return nil
+	}
+	after, _ := c.parent.Roster.Apply(c.Changes...)
+	for _, key := range lists.Filter(c.Header.Convicts, after.Authority().IsAdmin) {
+		ids = append(ids, s.Ledger.PardonID(key))
+	}
+	return ids
+}
+
 // verdicts checks that each convict is either retired by changes, or pardoned by the owner.
 func (s *Signer) verdicts(convicts []wire.Key, parent *chain.Node, changes []roster.Change) error {
 	if len(convicts) == 0 {
@@ -236,24 +251,9 @@ func (s *Signer) verdicts(convicts []wire.Key, parent *chain.Node, changes []ros
 	}
 	after, _ := parent.Roster.Apply(changes...)
 	for _, key := range convicts {
-		if after.Authority().IsAdmin(key) && !slices.Contains(s.Record.Pardons, s.PardonID(key)) {
+		if after.Authority().IsAdmin(key) && !slices.Contains(s.Record.Pardons, s.Ledger.PardonID(key)) {
 			return s.errFrozen()
 		}
 	}
 	return nil
-}
-
-// PardonID names the pardon of an admin. It changes with every authority entry,
-// such as a thaw, so an approval never outlives the freeze that it was for.
-func (v *View) PardonID(admin wire.Key) wire.Hash {
-	last := v.Head.Header.Authority.Hash
-	if v.Head.Header.IsAuthority() {
-		last = v.Head.Hash
-	}
-	return PardonAfter(last, admin)
-}
-
-// PardonAfter is the PardonID while the entry with some hash is the last authority entry.
-func PardonAfter(last wire.Hash, admin wire.Key) wire.Hash {
-	return wire.Digest("pardon/1", [2]wire.Hash{last, wire.Hash(admin)})
 }

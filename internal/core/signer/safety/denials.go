@@ -44,11 +44,25 @@ func (v *View) DisproofAfter(parent, n *chain.Node, asked []wire.Key, lying Susp
 			needs = a.K
 		}
 		liars := max(lying(a), len(lists.Among(deniers, voted)))
+		if len(motions) == 0 && !n.Header.Reseat {
+			best = max(best, lacking(n, len(lists.Without(AdminKeys(a), slices.Concat(deniers, voted))))-liars)
+		}
 		if best = max(best, len(deniers)-liars-(len(a.Admins)-needs)); n.Header.Motion() {
 			motions = append(motions, n)
 		}
 	}
 	return best
+}
+
+// lacking returns how many denials an opener would still be short of for one of its drops, if some more admins voted and denied it.
+func lacking(n *chain.Node, more int) (most int) {
+	for _, drop := range n.Header.Drops {
+		most = max(most, n.Shortfall(drop))
+	}
+	if most == 0 {
+		return math.MinInt / 2
+	}
+	return most - more
 }
 
 // Deniers returns the admins whose votes show that, if they are honest, they never vote for an entry.

@@ -113,7 +113,7 @@ func (r *Record) Top() chain.Slot {
 func (r *Record) doubt(l *chain.Ledger, w chain.Withdrawal) {
 	for _, n := range l.Nodes() {
 		known := r.Voted(n.Hash) || slices.ContainsFunc(r.Doubted, func(e chain.Entry) bool { return e.Header.Hash() == n.Hash })
-		named := len(lists.Among(n.IDs, w.Changes))+len(lists.Among(n.Removes, w.Keys)) > 0
+		named := len(lists.Among(slices.Concat(n.IDs, l.Pardons(n)), w.Changes))+len(lists.Among(n.Removes, w.Keys)) > 0
 		if open := Above(n.Header.Slot, r.Seen) && !Above(n.Header.Slot, w.Through); open && named && !known && !n.Header.Reseat {
 			r.Doubted = append(r.Doubted, n.Entry)
 		}

@@ -2,6 +2,7 @@ package safety
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 
 	"qmesh/internal/base/lists"
@@ -62,6 +63,25 @@ func Reversible(c *roster.Change) bool { return len(c.Remove) == 0 && c.Format =
 func Undoable(c *roster.Change) bool {
 	setsRange := slices.ContainsFunc(c.Networks, func(e roster.NetworkEdit) bool { return e.Range.IsValid() })
 	return Reversible(c) && c.Replaces == wire.Key{} && c.Quarantine == nil && !setsRange
+}
+
+// Restores reports whether logging c and its Undo after r leaves all access as it was. An opposite
+// change cannot do that for everything: not for a device's home network, nor for a subnet that is closed.
+func Restores(r *roster.Roster, c *roster.Change) bool {
+	if !Undoable(c) {
+		return false
+	}
+	after, problems := r.Apply(*c, Undo(r, c))
+	closed := func(r *roster.Roster) []roster.Vacancy {
+		return lists.Filter(r.Vacancies(), func(v roster.Vacancy) bool { return !v.Released })
+	}
+	sameHome := func(e roster.MemberEdit) bool {
+		was, known := r.Member(e.Key)
+		is, kept := after.Member(e.Key)
+		return known && kept && slices.Equal(was.Networks, is.Networks)
+	}
+	lacksADevice := errors.Is(errors.Join(problems...), roster.ErrNotMember)
+	return !lacksADevice && roster.SameAccess(r, after) && lists.Every(c.Edit, sameHome) && slices.EqualFunc(closed(r), closed(after), roster.Vacancy.Same)
 }
 
 func undoEdit(r *roster.Roster, e roster.MemberEdit) roster.MemberEdit {

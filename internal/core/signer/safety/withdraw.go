@@ -37,6 +37,9 @@ func (s *Signer) Reject(id wire.Hash, changes ...roster.Change) {
 	for i := range changes {
 		s.retract(&changes[i])
 	}
+	if len(changes) == 0 { // a pardon
+		s.retractByID(id)
+	}
 	s.listApprovals()
 	// Any of it, even another admin's vote, could complete a quorum with a signature that the device holds.
 	s.ahead = s.ahead || unsent
@@ -49,7 +52,6 @@ func (s *Signer) Reject(id wire.Hash, changes ...roster.Change) {
 func (s *Signer) retract(c *roster.Change) {
 	id := c.ID()
 	keys := lists.Filter(c.Remove, func(key wire.Key) bool { return !s.device.Barred(key) && !s.removesApart(key, c) })
-	// Saying no twice would also take back the votes cast in between, which undo the change.
 	s.yes.Keys, s.yes.Changes = lists.Without(s.yes.Keys, keys), lists.Without(s.yes.Changes, []wire.Hash{id})
 	for _, key := range keys {
 		accusers := s.Ledger.Accusers(key)
@@ -70,10 +72,17 @@ func (s *Signer) retract(c *roster.Change) {
 	// Naming a removal's own id keeps the vote withdrawn, with its reason, if the device is removed after all.
 	voted := func(n *chain.Node) bool { return s.Record.Voted(n.Hash) && slices.Contains(n.IDs, id) }
 	open := !lists.Every(c.Remove, s.device.Barred)
-	if (!c.OnlyRemoves() || open && slices.ContainsFunc(s.Nodes, voted)) && !s.withdrewChange(id) {
-		s.no.Changes = append(s.no.Changes, id)
+	if !c.OnlyRemoves() || open && slices.ContainsFunc(s.Nodes, voted) {
+		s.retractByID(id)
 	}
 	s.Record.disown(lists.Set(keys))
+}
+
+// retractByID says no to a change or a pardon. Saying it twice would also take back the votes cast in between, which undo the change.
+func (s *Signer) retractByID(id wire.Hash) {
+	if s.yes.Changes = lists.Without(s.yes.Changes, []wire.Hash{id}); !s.withdrewChange(id) {
+		s.no.Changes = append(s.no.Changes, id)
+	}
 }
 
 // removesApart reports whether the owner backs the removal of a key by another change than c, whose rejection leaves that be.
@@ -203,6 +212,7 @@ func (s *Signer) restoreWords(l *chain.Ledger) {
 	}
 	if len(r.Withdrawals) > 0 {
 		r.disown(gone)
+		r.Pardons = lists.Filter(r.Pardons, func(id wire.Hash) bool { return !l.Rejects(s.Self, &roster.Change{}, id) })
 		r.Orders = lists.Filter(r.Orders, func(o chain.Order) bool {
 			return !slices.ContainsFunc(o.Keys, func(key wire.Key) bool { return gone[key] })
 		})
@@ -276,6 +286,9 @@ func (s *Signer) withholdsVote(l *chain.Ledger, e chain.Entry) bool {
 	if len(s.Record.Withdrawals)+len(s.no.Keys)+len(s.no.Changes) == 0 {
 		return false
 	}
+	if slices.ContainsFunc(e.Header.Convicts, func(key wire.Key) bool { return slices.Contains(s.no.Changes, l.PardonID(key)) }) {
+		return true
+	}
 	body, _ := e.Open() // the admin opened it before voting
 	return slices.ContainsFunc(body.Changes, func(c roster.Change) bool {
 		return s.withheld(l, c.Remove) || slices.Contains(s.no.Changes, c.ID())
@@ -333,10 +346,10 @@ func (s *Signer) voteAgain() error {
 	again := false
 	for i, b := range s.Record.Votes {
 		n := s.Ledger.Node(b.Vote.Entry)
-		if n == nil || n.Roster == nil || n.Header.Reseat || n.Quorate() || s.Ledger.TookBack(n, s.Self) {
+		if n == nil || n.Roster == nil || n.Header.Reseat || n.Quorate() || s.Ledger.TookBack(n, s.Self) || rivalled(s.Ledger, n) {
 			continue
 		}
-		heard := s.heard(s.Parent(n), n.Removes, n.IDs)
+		heard := s.heard(s.Parent(n), n.Removes, slices.Concat(n.IDs, s.Ledger.Pardons(n)))
 		if heard.Of(s.Self) <= b.Vote.Heard.Of(s.Self) {
 			continue
 		}
@@ -351,6 +364,14 @@ func (s *Signer) voteAgain() error {
 		s.read(s.Ledger)
 	}
 	return nil
+}
+
+// rivalled reports whether a rival of an entry is saved. Saving both would leave it to the vouchers
+// to choose, and no reseat would be safe if they were lost first. So a change of mind revives no vote there.
+func rivalled(l *chain.Ledger, n *chain.Node) bool {
+	return !n.Saved && slices.ContainsFunc(l.Nodes(), func(rival *chain.Node) bool {
+		return rival.Saved && rival.Roster != nil && !l.Extends(rival.Ref(), n.Ref()) && !l.Extends(n.Ref(), rival.Ref())
+	})
 }
 
 func (s *Signer) ownOrders() []chain.Order {

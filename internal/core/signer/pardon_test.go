@@ -1,0 +1,51 @@
+package signer_test
+
+import (
+	"testing"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/roster"
+	"qmesh/internal/core/signer"
+)
+
+// pardonByFour freezes the log, and has four admins sign the double-signer's pardon.
+func (w *world) pardonByFour() (id string) {
+	site := w.mesh.Clone()
+	w.propose(9, w.mesh, w.add("one"))
+	delete(w.records, 9)
+	w.propose(9, site, w.add("other"))
+	w.sync(site)
+	s := w.begin(1, w.mesh)
+	item, err := s.PreparePardon(w.key(9).Public())
+	w.must(err)
+	w.must(s.Approve(item))
+	w.must(w.finish(s, w.mesh, signer.Options{}))
+	w.approve(w.mesh, item.ID, 2, 3, 4)
+	return item.ID
+}
+
+func TestARejectedPardonCountsForNothing(t *testing.T) {
+	w := newWorld(t, 9, 0)
+	id := w.pardonByFour()
+	old := w.mesh.Clone()
+	if w.reject(id, 1, 2, 3, 4); w.listed(id) {
+		t.Error("all its signers have rejected it, and it waits")
+	}
+	w.decide(5, id, true)
+	if w.sync(old); !w.mesh.Frozen() {
+		t.Fatal("one standing signature has pardoned the double-signer")
+	}
+	for range 2 {
+		for admin := 1; admin <= 5; admin++ {
+			w.decide(admin, id, true)
+		}
+	}
+	w.expect()
+}
+
+func TestAThawFollowsARejectedPardon(t *testing.T) {
+	w := newWorld(t, 9, 0)
+	w.reject(w.pardonByFour(), 1, 2, 3, 4)
+	w.land(roster.Change{DropAdmins: []wire.Key{w.key(9).Public()}}, 1, 2, 3, 4, 5)
+	w.expect()
+}

@@ -1,0 +1,8 @@
+# An undone edit moved a laptop's home network
+
+- **Found by** an independent tester (a model) of the operator's tools.
+- **How it showed.** Undoing `edit --leave` put the network back last, so plain addresses led to another clinic.
+- **Cause.** An undoing is an opposite change, and some changes have none.
+- **Fix.** `reject --undo` cancels instead. In format 1 or during a reseat, where it cannot, it applies both changes first, and refuses unless all is as it was.
+- **Cost.** Some changes cannot be undone there. They can be approved, and reversed afterwards.
+- **Test.** `TestNothingIsUndoneThatWouldStay`, `TestFiveWhoAskCancelAChangeThatItsProposerStillWants` in `internal/core/signer`.
