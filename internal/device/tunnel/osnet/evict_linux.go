@@ -1,11 +1,14 @@
 package osnet
 
 import (
+	"encoding/binary"
 	"errors"
 	"net"
 	"net/netip"
+	"slices"
 
 	"github.com/vishvananda/netlink"
+	"github.com/vishvananda/netlink/nl"
 	"golang.org/x/sys/unix"
 )
 
@@ -23,10 +26,25 @@ func Evict(self netip.Addr, gone func(remote netip.Addr) bool) (err error) {
 			if remote.Port == 0 || local.AddrPort().Addr().Unmap() != self || !gone(remote.AddrPort().Addr().Unmap()) {
 				continue
 			}
-			if failure := netlink.SocketDestroy(local, remote); failure != nil && !errors.Is(failure, unix.ENOENT) {
+			if failure := destroy(s.ID); failure != nil && !errors.Is(failure, unix.ENOENT) {
 				err = failure
 			}
 		}
 	}
+	return err
+}
+
+// destroy is netlink.SocketDestroy, which names no interface, and so misses a socket that is bound to one.
+func destroy(id netlink.SocketID) error {
+	body := make([]byte, 56) // struct inet_diag_req_v2
+	body[0], body[1] = unix.AF_INET, unix.IPPROTO_TCP
+	binary.BigEndian.PutUint16(body[8:], id.SourcePort)
+	binary.BigEndian.PutUint16(body[10:], id.DestinationPort)
+	copy(body[12:], id.Source.To4())
+	copy(body[28:], id.Destination.To4())
+	copy(body[44:], slices.Concat(number(id.Interface), number(id.Cookie[0]), number(id.Cookie[1])))
+	request := nl.NewNetlinkRequest(nl.SOCK_DESTROY, unix.NLM_F_ACK)
+	request.AddRawData(body)
+	_, err := request.Execute(unix.NETLINK_INET_DIAG, 0)
 	return err
 }

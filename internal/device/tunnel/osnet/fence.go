@@ -140,9 +140,13 @@ func (f Fence) enclose(n Neighbourhood) (fenced, ranges *netipx.IPSet) {
 	for _, served := range f.Served {
 		b.RemovePrefix(served)
 	}
+	b.Remove(broadcast)
 	fenced, _ = b.IPSet()
 	return fenced, ranges
 }
+
+// broadcast is no host's, whatever route holds it.
+var broadcast = netip.AddrFrom4([4]byte{255, 255, 255, 255})
 
 func single(a netip.Addr) netip.Prefix { return netip.PrefixFrom(a, a.BitLen()) }
 

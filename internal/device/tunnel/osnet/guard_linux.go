@@ -70,6 +70,7 @@ func (k *keeper) standDown() {
 	}
 	k.host.interest.Store(nil)
 	k.fence = Fence{}
+	k.names.follow(Plan{}, 0)
 	_ = k.host.filter.close() // nothing is lost with it
 }
 

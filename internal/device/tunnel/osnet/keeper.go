@@ -68,8 +68,8 @@ func (k *keeper) look() {
 		}
 		k.surveyErr, k.unsurveyed, k.unplanned = err, err != nil, true
 	}
-	if servers := nameServers(); !slices.Equal(servers, k.local.NameServers) {
-		k.local.NameServers, k.unplanned = servers, true
+	if servers, search := resolverSettings(); !slices.Equal(servers, k.local.NameServers) || !slices.Equal(search, k.local.Search) {
+		k.local.NameServers, k.local.Search, k.unplanned = servers, search, true
 	}
 	if on := forwards(); on != k.local.Forwards {
 		k.local.Forwards, k.unplanned = on, true

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"net/netip"
+	"strings"
 	"sync/atomic"
 	"time"
 )
@@ -13,6 +14,8 @@ import (
 type zone struct {
 	Server netip.Addr
 	Suffix string
+	// Searched is Plan's, joined by spaces.
+	Searched string
 	// Spare is a mesh address that nobody has.
 	Spare netip.Addr
 	// generation is the interface's, with which the system forgets.
@@ -36,18 +39,22 @@ func newNames(link string, warn func([]string)) *names {
 
 // follow also has the claim checked, and made again if need be.
 func (n *names) follow(p Plan, generation int) {
-	n.wanted.Store(&zone{p.Resolver, p.Suffix, p.Spare, generation})
+	n.wanted.Store(&zone{p.Resolver, p.Suffix, strings.Join(p.Searched, " "), p.Spare, generation})
 	n.changed.send()
 }
 
 // keep tries again after a failure, since the system's resolver may start later than the daemon.
+// Nothing announces that another program has cleared the claim, so it looks as often.
 func (n *names) keep(ctx context.Context) {
 	const retry, never = 10 * time.Second, math.MaxInt64
 	var err error
 	repeat(ctx, n.changed, never, func() time.Duration {
 		z := *n.wanted.Load()
-		if z.Suffix == "" || err == nil && z == n.applied && n.intact() {
+		if z.Suffix == "" {
 			return never
+		}
+		if err == nil && z == n.applied && n.intact() {
+			return retry
 		}
 		var warnings []string
 		if err = n.set(z); err != nil && z.Server.IsValid() {

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
+	"strings"
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
@@ -26,7 +28,7 @@ func (n *names) set(z zone) error {
 	}
 	err := makeNamesLink(z)
 	if err == nil {
-		err = claimSuffix(namesLink, z.Suffix, deadServer)
+		err = claim(namesLink, deadServer, append(strings.Fields(z.Searched), z.Suffix)...)
 	}
 	switch {
 	case n.link == "":
@@ -34,13 +36,17 @@ func (n *names) set(z zone) error {
 	case !z.Server.IsValid():
 		return cmp.Or(run("resolvectl", "revert", n.link), err)
 	}
-	return cmp.Or(claimSuffix(n.link, z.Suffix, z.Server.String()), err)
+	return cmp.Or(claim(n.link, z.Server.String(), z.Suffix), err)
 }
 
-// claimSuffix overrides the machine's DNSOverTLS and DNSSEC, under which the mesh's names would fail.
-func claimSuffix(link, suffix, server string) error {
-	for _, setting := range [][2]string{{"domain", "~" + suffix}, {"default-route", "no"}, {"dnsovertls", "no"}, {"dnssec", "no"}, {"dns", server}} {
-		if err := run("resolvectl", setting[0], link, setting[1]); err != nil {
+// claim overrides the machine's DNSOverTLS and DNSSEC, under which the mesh's names would fail.
+func claim(link, server string, suffixes ...string) error {
+	domains := []string{"domain"}
+	for _, suffix := range suffixes {
+		domains = append(domains, "~"+suffix)
+	}
+	for _, setting := range [][]string{domains, {"default-route", "no"}, {"dnsovertls", "no"}, {"dnssec", "no"}, {"dns", server}} {
+		if err := run("resolvectl", slices.Insert(setting, 1, link)...); err != nil {
 			return err
 		}
 	}
@@ -79,7 +85,18 @@ func (n *names) intact() bool {
 		return false
 	}
 	addresses, _ := netlink.AddrList(link, netlink.FAMILY_V4) // in doubt it is made again
-	return len(addresses) > 0
+	z := n.applied
+	serves := n.link == "" || !z.Server.IsValid() || claims(n.link, z.Server.String(), z.Suffix)
+	return len(addresses) > 0 && claims(namesLink, deadServer, z.Suffix) && serves
+}
+
+// claims reports whether systemd-resolved still has what claim told it.
+func claims(link, server, suffix string) bool {
+	has := func(setting, value string) bool {
+		said, _ := output("resolvectl", setting, link) // in doubt it is made again
+		return slices.Contains(strings.Fields(said), value)
+	}
+	return has("domain", "~"+suffix) && has("dns", server)
 }
 
 func (n *names) forget() error { return nil }

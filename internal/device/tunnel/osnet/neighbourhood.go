@@ -1,10 +1,11 @@
 package osnet
 
 import (
-	"bytes"
 	"net/netip"
 	"os"
+	"regexp"
 	"slices"
+	"strings"
 )
 
 // A Neighbourhood is what this machine's other interfaces use, as far as it touches the fence.
@@ -16,6 +17,10 @@ type Neighbourhood struct {
 	Networks    []Network
 	Routers     []netip.Addr
 	NameServers []netip.Addr
+	// Search holds the domains that the resolver adds to a name that fails.
+	Search []string
+	// Metrics are those of the links' own routes, by index.
+	Metrics map[int]int
 	// Uplinks are the default routes' next hops, whatever their addresses.
 	Uplinks []Uplink
 	// Bridges are those with no wire among their ports, so that only this machine's containers and virtual machines are on them.
@@ -76,22 +81,36 @@ func (n Neighbourhood) onLink(a netip.Addr) bool {
 	return slices.ContainsFunc(n.Networks, func(local Network) bool { return local.attached() && local.Prefix.Contains(a) })
 }
 
-// uses reports whether the uplink needs an address for this machine, or for a router or name server beside it.
+// uses reports whether the uplink needs an address for this machine, or for a router.
 func (n Neighbourhood) uses(a netip.Addr) bool {
 	own := slices.ContainsFunc(n.Networks, func(local Network) bool { return local.Own == a })
-	return own || slices.Contains(n.Routers, a) || slices.Contains(n.NameServers, a) && n.onLink(a)
+	return own || slices.Contains(n.Routers, a)
 }
 
-func nameServers() (servers []netip.Addr) {
+// maxSearch bounds the claims and rules that DHCP can cause.
+const maxSearch = 8
+
+var domainName = regexp.MustCompile(`^[a-z0-9_-]{1,63}(\.[a-z0-9_-]{1,63})*$`)
+
+// resolverSettings returns the machine's name servers and search domains.
+func resolverSettings() (servers []netip.Addr, search []string) {
 	for _, file := range []string{"/etc/resolv.conf", "/run/systemd/resolve/resolv.conf", "/run/NetworkManager/no-stub-resolv.conf", "/run/dnsmasq/resolv.conf"} {
 		text, _ := os.ReadFile(file) // a system may have none
-		for line := range bytes.Lines(text) {
-			if words := bytes.Fields(line); len(words) >= 2 && string(words[0]) == "nameserver" {
-				if a, err := netip.ParseAddr(string(words[1])); err == nil && a.Is4() {
+		for line := range strings.Lines(strings.ToLower(string(text))) {
+			switch words := strings.Fields(line); {
+			case len(words) < 2:
+			case words[0] == "nameserver":
+				if a, err := netip.ParseAddr(words[1]); err == nil && a.Is4() {
 					servers = append(servers, a)
+				}
+			case words[0] == "search", words[0] == "domain":
+				for _, domain := range words[1:] {
+					if domain = strings.TrimSuffix(domain, "."); domainName.MatchString(domain) && !slices.Contains(search, domain) {
+						search = append(search, domain)
+					}
 				}
 			}
 		}
 	}
-	return servers
+	return servers, search[:min(len(search), maxSearch)]
 }

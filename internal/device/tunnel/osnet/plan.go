@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"strings"
 
 	"go4.org/netipx"
 
@@ -37,13 +38,15 @@ type Plan struct {
 	Guests   []int
 	Since    policy.Since
 	// These last only while a process keeps them: a sign-in, the daemon's own port,
-	// and the subnets whose gateways have proved themselves on a link.
+	// and the subnets whose gateways have proved themselves on a link, the machine's preferred link first.
 	SignIn []Opening
 	Port   uint16
 	Proved []Network
 	// Resolver answers for Suffix, unless it is zero.
 	Resolver netip.Addr
 	Suffix   string
+	// Searched are Suffix with each search domain after it.
+	Searched []string
 	// Spare is the mesh address before the resolver's, which nobody has.
 	Spare netip.Addr
 	// Warnings are about clashes that the mesh wins, and Obstacles about what stops it.
@@ -114,6 +117,8 @@ func NewPlan(f Fence, n Neighbourhood, s Situation) Plan {
 	for _, local := range p.Neighbours {
 		p.judge(local.Network, f, s)
 	}
+	slices.SortStableFunc(p.Proved, func(a, b Network) int { return n.Metrics[a.Link.Index] - n.Metrics[b.Link.Index] })
+	p.search(n.Search)
 	p.keepNameServers(n, fenced, ranges, s.NameServers)
 	for _, hosts := range f.Served {
 		p.serve(hosts, n, s.Homes)
@@ -178,19 +183,32 @@ func oncePerLink(networks []Network) []Network {
 }
 
 // keepNameServers opens no more than DNS, since a LAN can name any address as its router or resolver.
-// One that is far away is the mesh's if it has an address of the mesh's own ranges, or is known to be a clinic's.
+// One that is no router is the mesh's if it has a member's address, or is far away and known to be a clinic's.
 func (p *Plan) keepNameServers(n Neighbourhood, fenced, ranges *netipx.IPSet, clinics []netip.Addr) {
 	hosts := slices.Concat(n.Routers, n.NameServers)
 	slices.SortFunc(hosts, netip.Addr.Compare)
 	for _, host := range slices.Compact(hosts) {
-		inMesh := (ranges.Contains(host) || slices.Contains(clinics, host)) && !n.uses(host)
+		far := !n.uses(host) && !n.onLink(host)
+		inMesh := ranges.Contains(host) && !n.uses(host) || far && slices.Contains(clinics, host)
 		if !fenced.Contains(host) || inMesh || host == p.Resolver {
 			continue
 		}
 		p.NameServers = append(p.NameServers, Opening{host, policy.UDP, 0, 53}, Opening{host, policy.TCP, 0, 53}, Opening{host, policy.TCP, 0, 853})
-		if !n.uses(host) && p.Proved == nil {
+		if far && p.Proved == nil {
 			p.warn("the name server %s clashes with a routed subnet: DNS goes there by the local network, and all else by the mesh. "+
 				"To ask a name server across the mesh, name it by its mesh address", host)
+		}
+	}
+}
+
+// search adds the names that a mesh name becomes when its look-up fails.
+func (p *Plan) search(domains []string) {
+	const longestName = 253
+	for _, domain := range domains {
+		if strings.HasSuffix("."+domain, "."+p.Suffix) {
+			p.warn("the search domain %s lies within the mesh's suffix: if a LAN has set it, systemd-resolved asks that LAN for those names", domain)
+		} else if name := p.Suffix + "." + domain; len(name) <= longestName {
+			p.Searched = append(p.Searched, name)
 		}
 	}
 }

@@ -17,9 +17,24 @@ func queries(rest ...phrase) []phrase {
 	return []phrase{rule(proto(unix.IPPROTO_UDP), to.port(53), rule(rest...)), rule(proto(unix.IPPROTO_TCP), to.port(53), rule(rest...))}
 }
 
-// nameRules drop a DNS query for a name under suffix. nftables cannot search a packet, so there is a rule
-// for each place that the suffix can have. A search domain may follow it, unless it is a single label.
-func nameRules(suffix string) (rules []phrase) {
+// meshNames returns what marks a name as the mesh's. Anything may follow a suffix of several labels. One label alone
+// is common inside other names, so it must end the name or be followed by a search domain.
+func (p Plan) meshNames() []string {
+	if strings.Contains(p.Suffix, ".") {
+		return []string{p.Suffix}
+	}
+	return append([]string{p.Suffix + "."}, p.Searched...)
+}
+
+// nameRules drop a DNS query that holds some labels. nftables cannot search a packet, so there is a rule for each place that they can have.
+func nameRules(names []string) (rules []phrase) {
+	for _, labels := range names {
+		rules = append(rules, labelRules(labels)...)
+	}
+	return rules
+}
+
+func labelRules(labels string) (rules []phrase) {
 	const (
 		nearest  = 8 + 12                             // UDP's header and DNS's
 		furthest = 32 + 2 + 12 + 2*(1+roster.MaxName) // the same over TCP, a device and a network
@@ -27,11 +42,8 @@ func nameRules(suffix string) (rules []phrase) {
 		register = 16
 	)
 	var pattern []byte
-	for label := range strings.SplitSeq(suffix, ".") {
+	for label := range strings.SplitSeq(labels, ".") {
 		pattern = append(append(pattern, byte(len(label))), label...)
-	}
-	if !strings.Contains(suffix, ".") {
-		pattern = append(pattern, 0)
 	}
 	for offset := nearest; offset <= furthest; offset++ {
 		var r phrase

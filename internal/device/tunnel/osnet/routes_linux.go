@@ -14,13 +14,13 @@ const (
 	// ours marks every route and rule that we add.
 	ours = 113
 	// insideTable serves whatever comes from the mesh address, so that a connection
-	// stays in the tunnel when its subnet is proved to be local.
-	insideTable = 113
+	// stays in the tunnel when its subnet is proved to be local. Like provedTable, it has a number that no VLAN's table can.
+	insideTable = 1130113
 	// fenceTable leads each fenced prefix into the tunnel. Under that route lies
 	// an unreachable one, which outlives the interface.
 	fenceTable = 115
 	// provedTable leads each proved subnet to its link.
-	provedTable = 116
+	provedTable = 1130116
 
 	tunnelMetric, backstopMetric = 1, 2
 )
@@ -52,8 +52,8 @@ func wantedRoutes(plan Plan, tunnel int) (wanted []netlink.Route) {
 		}
 		wanted = append(wanted, r)
 	}
-	for _, local := range plan.Proved {
-		want(local.Prefix, provedTable, local.Link.Index, local.Link.Index, local.Own)
+	for rank, local := range plan.Proved {
+		want(local.Prefix, provedTable, rank+1, local.Link.Index, local.Own)
 	}
 	source := plan.Address
 	if plan.Off {

@@ -20,6 +20,7 @@ const usualPriority = 30
 
 // wantedRules takes up three priorities, around middle. A packet that jumps to the last is routed as if qmesh were absent.
 //
+//	to ADDRESS, or to this machine's address on a LAN that clashes: lookup local
 //	from ADDRESS lookup fence, and then inside
 //	what the filter or the transport has marked, and DNS to the machine's resolvers: goto last
 //	from ADDRESS or a served subnet: goto middle
@@ -34,9 +35,21 @@ const usualPriority = 30
 func wantedRules(plan Plan, daemon bool, middle int) []netlink.Rule {
 	first, last := max(middle-1, 0), middle+1
 	l := &ruleList{priority: first}
+	local := func(own netip.Addr) { // the kernel's own rule for that may have been moved behind ours, as for VRFs
+		if own.IsValid() {
+			l.add(func(r *netlink.Rule) { r.Dst, r.Table = ipNet(single(own)), unix.RT_TABLE_LOCAL })
+		}
+	}
+	for _, n := range plan.Neighbours {
+		local(n.Own)
+	}
 	if !plan.Off {
+		local(plan.Address)
 		// The kernel notes a path's MTU on the route that it finds from ADDRESS, and a socket with no address must find the same one.
-		l.add(func(r *netlink.Rule) { r.Src, r.Table = ipNet(single(plan.Address)), fenceTable })
+		// It suppresses another program's default route. With 0 the kernel would take the fence's own rule for a copy of this one.
+		l.add(func(r *netlink.Rule) {
+			r.Src, r.Table, r.SuppressPrefixlen = ipNet(single(plan.Address)), fenceTable, 1
+		})
 		l.add(func(r *netlink.Rule) { r.Src, r.Table = ipNet(single(plan.Address)), insideTable })
 	}
 	l.add(func(r *netlink.Rule) { r.Mark, r.Mask, r.Goto = packet.SocketMark, new(uint32(math.MaxUint32)), last })

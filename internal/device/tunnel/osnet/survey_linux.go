@@ -65,7 +65,7 @@ func (h *host) survey(extent *bart.Lite) (Neighbourhood, error) {
 			delete(links, index)
 		}
 	}
-	n, seen := Neighbourhood{Links: links}, map[Network]bool{}
+	n, seen := Neighbourhood{Links: links, Metrics: map[int]int{}}, map[Network]bool{}
 	for _, bridge := range slices.Sorted(maps.Keys(all.bridges)) {
 		if !all.wired[bridge] {
 			n.Bridges = append(n.Bridges, bridge)
@@ -90,6 +90,9 @@ func (h *host) survey(extent *bart.Lite) (Neighbourhood, error) {
 			add(prefixOf(route.Dst), hop.LinkIndex, netip.Addr{})
 			router, _ := netip.AddrFromSlice(hop.Gw.To4())
 			link, up := links[hop.LinkIndex]
+			if route.Protocol == unix.RTPROT_KERNEL && route.Table == unix.RT_TABLE_MAIN && extent.OverlapsPrefix(prefixOf(route.Dst)) {
+				n.Metrics[hop.LinkIndex] = route.Priority
+			}
 			if u := (Uplink{link, router}); up && isDefault(prefixOf(route.Dst)) && !slices.Contains(n.Uplinks, u) {
 				n.Uplinks = append(n.Uplinks, u)
 			}

@@ -42,8 +42,8 @@ func (f *filter) queue(t *nftables.Table, r ruleset, old *Plan) (err error) {
 		err = cmp.Or(err, fillSet(c, t, fencedSet, old.Fenced, r.Fenced), fillSet(c, t, rangesSet, old.Ranges, r.Ranges), fillSet(c, t, ownSet, nil, r.own()))
 	}
 	chains := r.chains(t.Family)
-	if old.Suffix != r.Suffix {
-		chains = append(chains, plain(namesChain, nameRules(r.Suffix)...))
+	if names := r.meshNames(); old.Suffix == "" || !slices.Equal(old.meshNames(), names) {
+		chains = append(chains, plain(namesChain, nameRules(names)...))
 	}
 	for _, chain := range chains {
 		chain.Table = t
@@ -93,6 +93,7 @@ func fillSet(c *nftables.Conn, t *nftables.Table, name string, held, prefixes []
 	for _, p := range prefixes {
 		b.AddPrefix(p)
 	}
+	b.Remove(broadcast) // nor has it a successor, to end an interval
 	merged, err := b.IPSet()
 	var elements []nftables.SetElement
 	for _, r := range merged.Ranges() {

@@ -1,0 +1,16 @@
+# A mesh name leaked over TLS with a search domain
+
+**Found by** an independent tester (a model) of the host's guards.
+
+**How it showed.** A name that failed was asked of the LAN as `NAME.hotel.example`, and a wildcard answered.
+
+**Cause.** Only the suffix was claimed.
+
+**Fix.** The link that leads nowhere also claims the suffix with each search domain after it.
+
+**Cost.** A new search domain is covered at the next look, within 5 s.
+
+**Test.** `TestTheClaimCoversSearchDomainsAndIsMadeAgain`.
+
+**Tried, or left.** A LAN's search domain within the suffix outranks the claim, or ties with it, and systemd-resolved then asks both. That only gets a
+warning.
