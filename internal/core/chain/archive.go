@@ -211,7 +211,7 @@ func (l *Ledger) addPast(records []Record) error {
 		}
 		l.examine(n, n.Votes, l.nodes)
 	}
-	l.news.Filled += len(nodes)
+	l.news.Kept += len(nodes)
 	if s.Floor -= uint64(len(nodes)); s.Floor <= s.Whole {
 		s.Floor, s.Whole = 0, 0
 	}

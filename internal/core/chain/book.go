@@ -67,12 +67,12 @@ func (l *Ledger) Unlogged() []wire.Key { return slices.Clip(l.book.unlogged) }
 // Undecided reports whether there are signatures against a key that are too few to remove it.
 func (l *Ledger) Undecided() bool { return len(l.book.naming) > len(l.book.unlogged) }
 
-// Orders returns every signature that counts towards an unlogged removal.
+// Orders returns every signature that counts towards an unlogged removal, and may be passed on.
 func (l *Ledger) Orders() (orders []Order) {
 	for _, id := range sortedKeys(l.book.orders) {
 		orders = append(orders, l.book.orders[id])
 	}
-	return orders
+	return slices.DeleteFunc(orders, l.keepsBack)
 }
 
 // Removals returns every unlogged key that is barred or has a signature against it, in order.
@@ -99,7 +99,7 @@ func (l *Ledger) completes(key wire.Key, extra []Signature) bool {
 	for _, id := range l.book.naming[key] {
 		count += len(l.book.orders[id].Sigs)
 	}
-	return count >= l.judge.leastQuorum() && l.judge.quorum(l.against(key, extra), key) != nil
+	return count >= l.judge.leastQuorum() && l.judge.quorum(l.meantAgainst(key, extra...), key) != nil
 }
 
 // against returns the signatures, held or among extra, whose admins may sign against a key.
@@ -146,10 +146,11 @@ func (l *Ledger) addOrder(o Order) error {
 	if fresh = l.tally(id, o.Keys, fresh); len(fresh) == 0 {
 		return fmt.Errorf("%w: an admin has signed over %d removals that still wait", ErrQuota, MaxOrders)
 	}
-	if fresh = lists.Filter(fresh, func(s Signature) bool { return l.holds(id, s) }); len(fresh) == 0 {
-		return fmt.Errorf("%w: this would make a quorum with signatures that were taken back; it counts once the removal that they completed is logged", ErrWithdrawn)
+	if l.keepsBack(o) {
+		l.news.Kept++
+	} else {
+		l.news.Fresh.Orders = append(l.news.Fresh.Orders, Order{Keys: o.Keys, Sigs: fresh})
 	}
-	l.news.Fresh.Orders = append(l.news.Fresh.Orders, Order{Keys: o.Keys, Sigs: fresh})
 	return nil
 }
 
@@ -247,13 +248,18 @@ func (l *Ledger) enforce(keys []wire.Key) {
 	keys = slices.DeleteFunc(slices.Clone(keys), func(key wire.Key) bool {
 		return has(l.book.unlogged, key) || !l.completes(key, nil)
 	})
+	l.obey(keys)
+}
+
+// obey is enforce for keys whose orders are known to be complete.
+func (l *Ledger) obey(keys []wire.Key) {
 	if len(keys) == 0 {
 		return
 	}
 	l.book.unlogged = sortedSet(slices.Concat(l.book.unlogged, keys))
-	keys = slices.DeleteFunc(keys, l.Barred)
-	l.news.Urgent.Orders = append(l.news.Urgent.Orders, l.OrdersFor(keys...)...)
+	keys = slices.DeleteFunc(slices.Clone(keys), l.Barred)
 	l.bar(keys)
+	l.news.Urgent.Orders = append(l.news.Urgent.Orders, l.OrdersFor(keys...)...)
 }
 
 // OrdersFor returns few and short held orders that together show what is signed against some keys.
@@ -288,7 +294,7 @@ func (l *Ledger) OrdersFor(keys ...wire.Key) (orders []Order) {
 	for _, id := range sortedKeys(chosen) {
 		orders = append(orders, l.book.orders[id])
 	}
-	return orders
+	return slices.DeleteFunc(orders, l.keepsBack)
 }
 
 // bar shuts keys out for good.

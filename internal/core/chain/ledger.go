@@ -85,8 +85,8 @@ type News struct {
 	Saved, Accepted []*Node
 	// Jumped means that Accepted has a checkpoint in it, which skipped entries.
 	Jumped bool
-	// Filled counts the entries that were taken from Bundle.Past.
-	Filled int
+	// Kept counts what was taken and is not to be passed on, such as old entries.
+	Kept int
 	// Verified counts the entries whose votes were checked, apart from Bundle.Past.
 	Verified int
 	// Wasted is the processor time that went on objects which were not taken, if a Budget measured it.

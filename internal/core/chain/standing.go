@@ -142,9 +142,11 @@ func (l *Ledger) addComplete(orders []Order) bool {
 			l.news.Fresh.Orders, named = append(l.news.Fresh.Orders, o), append(named, o.Keys...)
 		}
 	}
-	l.enforce(keys)
+	l.obey(keys)
 	l.shedSignatures(named)
 	l.enforce(sortedSet(named))
+	// A signature that has been passed on may have to be kept back from now on.
+	l.news.Uncounted = l.news.Uncounted || slices.ContainsFunc(named, func(key wire.Key) bool { return len(l.meantAgainst(key)) < len(l.against(key, nil)) })
 	return len(named) > 0
 }
 
@@ -168,42 +170,23 @@ func (l *Ledger) shedSignatures(keys []wire.Key) {
 			l.store(id, o)
 		}
 	}
-	for i := 0; i < len(keys) && len(l.words.byID) > 0; i++ {
-		l.forgo(keys[i])
-	}
 }
 
-// forgo is keepVotes for a key that shares a list with a barred one. The withdrawn signatures on that list must stay, so if
-// they would make up a quorum against this key too, just enough of the others go. They come again once that list is logged.
-func (l *Ledger) forgo(key wire.Key) {
-	for !l.Barred(key) && l.completes(key, nil) && l.judge.quorum(l.meantAgainst(key), key) == nil {
-		id, admin, ok := l.spare(key, l.judge.quorum(l.against(key, nil), key))
-		if !ok {
-			return
-		}
-		l.store(id, l.book.orders[id].without(admin))
-	}
-}
-
-// spare finds, among some signatures against a key, one that no barred key's order needs.
-func (l *Ledger) spare(key wire.Key, sigs []Signature) (list wire.Hash, admin wire.Key, ok bool) {
-	for _, s := range sigs {
-		for _, id := range l.book.naming[key] {
-			if l.holds(id, s) && !l.needed(id, s.Admin) {
-				return id, s.Admin, true
-			}
-		}
-	}
-	return wire.Hash{}, wire.Key{}, false
+// keepsBack reports whether some signatures must not leave this ledger. A barred key's order may need withdrawn signatures
+// on a list that names other keys too. Beside those, these would be a whole quorum against another key, which any reader obeys (W2).
+func (l *Ledger) keepsBack(o Order) bool {
+	revives := func(key wire.Key) bool { return !l.logged(key) && l.judge.quorum(l.against(key, nil), key) != nil }
+	ordered := func(key wire.Key) bool { return has(l.book.barred, key) }
+	return len(l.words.byID) > 0 && len(l.book.barred) > 0 && !slices.ContainsFunc(o.Keys, ordered) && slices.ContainsFunc(o.Keys, revives)
 }
 
 func (l *Ledger) holds(list wire.Hash, s Signature) bool {
 	return slices.ContainsFunc(l.book.orders[list].Sigs, s.equal)
 }
 
-// meantAgainst returns the signatures held against a key, less those that are withdrawn while it is not barred.
-func (l *Ledger) meantAgainst(key wire.Key) []Signature {
-	return slices.DeleteFunc(l.against(key, nil), func(s Signature) bool { return l.Withdrew(s.Admin, key) && !l.Barred(key) })
+// meantAgainst is against, less the signatures that are withdrawn while the key is not barred.
+func (l *Ledger) meantAgainst(key wire.Key, extra ...Signature) []Signature {
+	return slices.DeleteFunc(l.against(key, extra), func(s Signature) bool { return l.Withdrew(s.Admin, key) && !l.Barred(key) })
 }
 
 // needed reports whether the order against some barred key would be incomplete without an admin's
@@ -223,7 +206,7 @@ func (l *Ledger) needed(id wire.Hash, admin wire.Key, instead ...Signature) bool
 func (l *Ledger) CompletedUnder(a *roster.Authority) (keys []wire.Key) {
 	serves := func(s Signature) bool { return a.IsAdmin(s.Admin) }
 	for _, key := range sortedKeys(l.book.naming) {
-		if !l.Barred(key) && len(Standing(lists.Filter(l.against(key, nil), serves))) >= a.K {
+		if !l.Barred(key) && len(Standing(lists.Filter(l.meantAgainst(key), serves))) >= a.K {
 			keys = append(keys, key)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
 	"qmesh/internal/core/chain/chaintest"
 )
@@ -79,7 +80,9 @@ func TestWithdrawnSignaturesThatOneKeyNeedsCountAgainstNoOther(t *testing.T) {
 			slices.Reverse(arrivals)
 		}
 		for _, b := range arrivals {
-			_, _, _ = d.offer(b) // the sixth is refused for now
+			if news := d.take(b); len(news.Barred) > 0 && sixthFirst && !news.Uncounted {
+				t.Error("the order may be passed on in one batch with the sixth signature")
+			}
 		}
 		d.restart()
 		other := newDevice(t, o, laptop)
@@ -89,7 +92,13 @@ func TestWithdrawnSignaturesThatOneKeyNeedsCountAgainstNoOther(t *testing.T) {
 				t.Fatalf("sixth first %v: barred %v, want only the phone", sixthFirst, at.BarredKeys())
 			}
 		}
-		if d.take(orders(o.Order(keys(o, tablet), o.Admins[4:]...))); !d.Barred(o.Key(tablet)) {
+		for _, admin := range []wire.Signer{o.Admins[4], o.Admins[6], o.Admins[7], o.Admins[8]} {
+			if d.Barred(o.Key(tablet)) {
+				t.Fatal("four signatures that stand barred the tablet")
+			}
+			d.take(orders(o.Order(keys(o, tablet), admin)))
+		}
+		if !d.Barred(o.Key(tablet)) {
 			t.Error("five signatures that stand did not bar the tablet")
 		}
 	}

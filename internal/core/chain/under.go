@@ -1,11 +1,5 @@
 package chain
 
-import (
-	"slices"
-
-	"qmesh/internal/base/wire"
-)
-
 // An order names no position, so signatures that are short of today's quorum look complete to a device that
 // knows only an earlier, smaller one. So whatever carries such signatures states Bundle.Under.
 
@@ -29,12 +23,10 @@ func (c *Checkpoint) adminsEntry() (position uint64) {
 	return position
 }
 
-// UnderForText is Stating for a text, in which every byte counts. It returns the position that ended the last admins who would find
-// a quorum among the signatures held against some key in some orders that is not barred, or 0 if none would.
-func (l *Ledger) UnderForText(orders []Order) uint64 {
+// QuorumRose returns the position that ended the last admins whose quorum was smaller than the present one, or 0.
+func (l *Ledger) QuorumRose() uint64 {
 	for end, earlier := range l.Predecessors() {
-		fooled := func(key wire.Key) bool { return !l.Barred(key) && earlier.quorum(l.against(key, nil), key) != nil }
-		if slices.ContainsFunc(orders, func(o Order) bool { return slices.ContainsFunc(o.Keys, fooled) }) {
+		if earlier.Authority.K < l.head.mandate.Authority.K {
 			return end
 		}
 	}

@@ -105,7 +105,7 @@ func (r *Replica) ImportPiece(now clock.Time, in *Intake, b chain.Bundle, bar Ba
 	r.lodge(news.Fresh)
 
 	in.note(b, err)
-	out, taken := &in.out, count(news.Fresh)+news.Filled
+	out, taken := &in.out, count(news.Fresh)+news.Kept
 	if news.Jumped || taken == 0 && r.length() > length {
 		taken++
 	}

@@ -52,7 +52,7 @@ func TestReceiptsNameWhoHasNotBarredTheKey(t *testing.T) {
 
 	r := admin.inquire(stolen.key, 9*time.Second)
 	missing := []string{full.name, gateways[5].name, laptops[12].name, laptops[13].name, gateways[6].name}
-	if !slices.Equal(r.Missing, missing) || len(r.Signed) != 20-len(missing) || !slices.Equal(r.Unheard, []string{"clinic-7"}) {
+	if !slices.Equal(r.Missing, missing) || len(r.Signed) != 20-len(missing) || !slices.Equal(r.Unheard, []string{"clinic-6", "clinic-7"}) {
 		t.Errorf("%d signed, missing %v, unheard %v", len(r.Signed), r.Missing, r.Unheard)
 	}
 	if over := r.LeasesEnd.Sub(removed) - m.org.Head.Roster.Authority().Lease; over < 0 || over > time.Second {

@@ -23,6 +23,8 @@ type short struct {
 
 const hintSize = 2
 
+type adminHint [hintSize]byte
+
 // A hinted signature starts with the first bytes of its admin's key.
 type hinted [hintSize + len(wire.Sig{})]byte
 

@@ -9,6 +9,7 @@ import (
 
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
+	"qmesh/internal/core/roster"
 )
 
 // NotePrefix starts the line that tells a reader what the orders beside it cannot. Earlier
@@ -19,8 +20,9 @@ const NotePrefix = "qmesh-order-note1"
 type note struct {
 	// Lines names the lines that it is about.
 	Lines []lineID `cbor:"1,keyasint"`
-	// Under is that of a chain.Bundle.
+	// A reader whose head is below Under knows too small a quorum. It takes a line only beside Needs signers against each of its keys.
 	Under uint64 `cbor:"2,keyasint,omitzero"`
+	Needs int    `cbor:"5,keyasint,omitzero"`
 	// Whole means that the lines are a complete order together.
 	Whole bool        `cbor:"3,keyasint,omitzero"`
 	Dates []shortDate `cbor:"4,keyasint,omitempty"`
@@ -54,7 +56,9 @@ func Text(l *chain.Ledger, key wire.Key, said chain.Bundle) (lines []string) {
 	for _, o := range said.Orders {
 		lines, n.Lines = append(lines, Short(o)), append(n.Lines, idOfLine(shorten(o).Order))
 	}
-	n.Under = l.UnderForText(said.Orders)
+	if rose := l.QuorumRose(); rose > 0 && l.LeavesOpen(said.Orders) {
+		n.Under, n.Needs = rose, l.Roster().Authority().K
+	}
 	others := func(other wire.Key) bool { return other != key }
 	if barred, _, _ := l.Judge().Bars(l.Scope(), said.Orders, others); len(barred) > 0 {
 		n.Whole = len(said.Orders) > 1
@@ -75,7 +79,7 @@ func Text(l *chain.Ledger, key wire.Key, said chain.Bundle) (lines []string) {
 // A Reading is what a text holds for one device.
 type Reading struct {
 	// Bundles is to be imported in order. A device obeys a quorum in one bundle whatever was
-	// withdrawn, so a line with a withdrawn signature has its own, unless the sender holds it in a complete order.
+	// withdrawn, so a line with a withdrawn signature has its own, or shares one only with the rest of the sender's complete order.
 	Bundles []chain.Bundle
 	// Keys holds those that the orders name, in order.
 	Keys []wire.Key
@@ -100,24 +104,29 @@ func ReadText(device *chain.Ledger, lines []string) (r Reading, err error) {
 		}
 	}
 	_, _ = l.Add(joined) // the dates say which retired admins count, and the device names any refusal
+	signers, wholes := t.signers(l), make([][]chain.Order, len(t.notes))
 	for _, line := range t.orders {
-		about := t.about(idOfLine(line.Order))
+		id := idOfLine(line.Order)
 		o, err := signedOrder(l, line)
-		if at := l.Head().Header.Position; at < about.Under {
-			err = fmt.Errorf("%w: the admins changed at position %d, and this device is at %d. These signatures are too few for the new admins; send the order once it is complete, or carry a file",
-				chain.ErrMissing, about.Under, at)
-		}
-		switch {
+		whole := slices.IndexFunc(t.notes, func(n note) bool { return n.Whole && slices.Contains(n.Lines, id) })
+		switch err = cmp.Or(err, t.misleads(l, id, o.Keys, signers)); {
 		case errors.Is(err, wire.ErrOversized):
 			return Reading{}, err
 		case err != nil:
 			r.LeftOut = append(r.LeftOut, err)
-		case holdsWithdrawn(l, o) && !about.Whole:
-			r.Bundles = append(r.Bundles, chain.Bundle{Log: joined.Log, Orders: []chain.Order{o}})
+		case whole >= 0:
+			wholes[whole] = append(wholes[whole], o)
+		case holdsWithdrawn(l, o):
+			wholes = append(wholes, []chain.Order{o})
 		default:
 			joined.Orders = append(joined.Orders, o)
 		}
 		r.Keys = append(r.Keys, o.Keys...)
+	}
+	for _, orders := range wholes {
+		if len(orders) > 0 {
+			r.Bundles = append(r.Bundles, chain.Bundle{Log: joined.Log, Orders: orders})
+		}
 	}
 	if len(joined.Orders)+len(r.Bundles) == 0 { // dates are no news without their signatures
 		joined.Withdrawals = slices.DeleteFunc(joined.Withdrawals, chain.Withdrawal.IsDate)
@@ -174,14 +183,42 @@ func sortLines(lines []string) (t text, err error) {
 	return t, nil
 }
 
-// about sums up what the notes say of one line.
-func (t *text) about(line lineID) (sum note) {
-	for _, n := range t.notes {
-		if slices.Contains(n.Lines, line) {
-			sum.Under, sum.Whole = max(sum.Under, n.Under), sum.Whole || n.Whole
+// signers returns, for each key, the hints of the admins who have signed against it here or in a ledger. A reader that is behind cannot verify them all.
+func (t *text) signers(l *chain.Ledger) map[wire.Key][]adminHint {
+	found := map[wire.Key][]adminHint{}
+	add := func(key wire.Key, admin adminHint) {
+		if len(found[key]) < roster.MaxAdmins && !slices.Contains(found[key], admin) {
+			found[key] = append(found[key], admin)
 		}
 	}
-	return sum
+	for _, line := range t.orders {
+		for _, key := range line.Order.Keys {
+			for _, sig := range line.Order.Sigs[:min(len(line.Order.Sigs), roster.MaxAdmins)] {
+				add(key, adminHint(sig[:]))
+			}
+		}
+	}
+	for key := range found {
+		held, _ := l.Removal(key)
+		for _, admin := range held.Signers {
+			add(key, adminHint(admin[:]))
+		}
+	}
+	return found
+}
+
+// misleads says why a line could bar one of its keys, at a ledger that knows too small a quorum, with too few signatures.
+func (t *text) misleads(l *chain.Ledger, line lineID, keys []wire.Key, signers map[wire.Key][]adminHint) error {
+	for _, n := range t.notes {
+		if l.Head().Header.Position >= n.Under || !slices.Contains(n.Lines, line) {
+			continue
+		}
+		if i := slices.IndexFunc(keys, func(key wire.Key) bool { return !l.Barred(key) && len(signers[key]) < n.Needs }); i >= 0 {
+			return fmt.Errorf("%w: the quorum has risen to %d, which this device has not seen, and %s has %d signatures here; import all the messages together, or carry a file",
+				chain.ErrMissing, n.Needs, l.Roster().Label(keys[i]), len(signers[keys[i]]))
+		}
+	}
+	return nil
 }
 
 // dates returns those in the notes that are by admins in office. The others decide nothing.

@@ -84,7 +84,26 @@ func TestAnOrderOnTwoListsStandsAsTextDespiteWithdrawals(t *testing.T) {
 	if barred, _ := w.read(w.mesh, w.text(clinic)[1:]); barred {
 		t.Fatal("lines that came apart were joined with withdrawn signatures")
 	}
-	if barred, err := w.read(w.mesh, w.text(clinic)); !barred || w.mesh.Barred(both[1]) {
+	if barred, err := w.read(w.mesh, append(w.text(clinic), signer.Short(w.org.Order(both[1:], w.key(6))))); !barred || w.mesh.Barred(both[1]) {
 		t.Fatalf("barred %v, %v", w.mesh.BarredKeys(), err)
+	}
+}
+
+func TestTextsFromApartNeedTheRisenQuorumTogether(t *testing.T) {
+	w := newWorld(t, 9, 0)
+	clinic := w.mesh.Clone()
+	w.approve(w.mesh, w.propose(1, w.mesh, roster.Change{Quorum: new(6)}), 2, 3, 4, 5)
+	var all []string
+	for admin := 1; admin <= 6; admin++ {
+		laptop := w.mesh.Clone()
+		_, err := laptop.Add(chain.Bundle{Orders: []chain.Order{w.org.Order([]wire.Key{w.org.Key(texted)}, w.key(admin))}})
+		w.must(err)
+		all = append(all, w.text(laptop)...)
+		if barred, _ := w.read(clinic, w.text(laptop)); barred && admin < 6 {
+			t.Fatalf("%d messages barred it", admin)
+		}
+		if barred, err := w.read(clinic, all); barred != (admin == 6) {
+			t.Fatalf("%d messages together: barred %v, %v", admin, barred, err)
+		}
 	}
 }
