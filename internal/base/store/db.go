@@ -50,13 +50,14 @@ type DB struct {
 	stop   chan struct{}
 	done   chan error
 
-	// These belong to the goroutine that commits. Tests replace the first two.
-	file     file
-	update   func(func(*bbolt.Tx) error) error
-	doubted  *metaPage
-	pageSize int
-	fresh    string // the stamp that the next commit names
-	opened   tally  // of the records that Open found
+	// These belong to the goroutine that commits. Tests replace the first three.
+	writeFile func(string, []byte, fs.FileMode) error
+	file      file
+	update    func(func(*bbolt.Tx) error) error
+	doubted   *metaPage
+	pageSize  int
+	fresh     string // the stamp that the next commit names
+	opened    tally  // of the records that Open found
 
 	restamp, disown atomic.Bool
 	damage          atomic.Pointer[error]
@@ -81,7 +82,7 @@ func Open(name string, patience time.Duration, synced func(seq uint64, err error
 	case err == nil && info.Size() == 0: // bbolt would take it for a new database
 		err = fmt.Errorf("%w: the file is empty", wire.ErrDamaged)
 	}
-	db := &DB{dir: filepath.Dir(name), synced: synced, wake: make(chan struct{}, 1), stop: make(chan struct{}), done: make(chan error, 1)}
+	db := &DB{dir: filepath.Dir(name), synced: synced, writeFile: os.WriteFile, wake: make(chan struct{}, 1), stop: make(chan struct{}), done: make(chan error, 1)}
 	if err == nil {
 		err = guard(func() error { return db.open(name, patience) })
 	}
@@ -280,7 +281,7 @@ func (db *DB) run() {
 // commit makes everything queued durable.
 func (db *DB) commit() (uint64, error) {
 	disown := db.disown.Swap(false)
-	db.newStamp()
+	overdue := db.newStamp()
 	db.mu.Lock()
 	db.syncing.Merge(db.pending)
 	db.pending = nil
@@ -295,7 +296,10 @@ func (db *DB) commit() (uint64, error) {
 	db.mu.Lock()
 	db.syncing = nil
 	db.mu.Unlock()
-	db.dropOldStamps()
+	if db.dropOldStamps(); overdue && len(batch) > 0 {
+		db.removeStamps() // they would vouch for the state before this one. It also frees an inode for the next
+		db.Sync()
+	}
 	return seq, nil
 }
 

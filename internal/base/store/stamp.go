@@ -66,23 +66,24 @@ func (db *DB) stamps() ([]string, error) {
 }
 
 // newStamp queues the record of a new stamp, if one is due. A disk that has no room
-// for it may still take the commit, so the stamp then waits for a later one.
-func (db *DB) newStamp() {
+// for it may still take the commit, so the stamp then waits for a later one, and newStamp reports that.
+func (db *DB) newStamp() (overdue bool) {
 	if db.fresh != "" || !db.restamp.Swap(false) {
-		return
+		return false
 	}
 	name := filepath.Join(db.dir, stampPrefix+rand.Text())
-	err := os.WriteFile(name, nil, 0o600)
+	err := db.writeFile(name, nil, 0o600)
 	id, idErr := fileID(name)
 	if errors.Join(err, idErr, SyncDir(db.dir)) != nil {
 		_ = os.Remove(name)
 		db.Restamp()
-		return
+		return true
 	}
 	db.mu.Lock()
 	defer db.mu.Unlock()
 	db.pending.Put(stampKey, []byte(id))
 	db.fresh = name
+	return false
 }
 
 // dropOldStamps follows a commit. One that it fails to remove goes at the next Restamp.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -101,6 +102,29 @@ func TestAStampThatACrashLeftVouchesForNothingAfterTheNextStart(t *testing.T) {
 		t.Error("the crash made it look copied")
 	}
 	if overwrite(t, dir, backup, DatabaseFile); run(false) != Copy {
+		t.Error("the old database passes for the original")
+	}
+}
+
+func TestARestoreIsNoticedWhenNoStampCouldBeMade(t *testing.T) {
+	dir, backup := t.TempDir(), t.TempDir()
+	run := func(inodes bool) Origin {
+		db, err := openDB(filepath.Join(dir, DatabaseFile))
+		check(t, err)
+		origin, err := db.Origin()
+		check(t, err)
+		if !inodes {
+			db.writeFile = func(string, []byte, os.FileMode) error { return errors.New("no inode is free") }
+		}
+		db.Write(Batch{"entry": {1}}, 1)
+		db.Restamp()
+		check(t, db.Close())
+		return origin
+	}
+	run(true)
+	overwrite(t, backup, dir, DatabaseFile)
+	run(false)
+	if overwrite(t, dir, backup, DatabaseFile); run(true) != Copy {
 		t.Error("the old database passes for the original")
 	}
 }
