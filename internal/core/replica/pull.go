@@ -28,6 +28,8 @@ const (
 	pullBudget     = 512 << 10
 	backfillBudget = 32 << 10
 	directBudget   = MaxDirect / 2
+	// directItems leaves a direct message room for that budget.
+	directItems = 512
 )
 
 // A request is a link's part in pulling. Peers that have something to give
@@ -172,11 +174,20 @@ func (q *request) requeue(now time.Duration) { q.queued, q.used = now+1, 0 }
 
 // pullMessage makes a pull for a link, or with nil for sending direct.
 func (r *Replica) pullMessage(l *link, budget int) []byte {
-	m := pull{Want: r.ledger.Want(), Holds: r.summary(l), Budget: uint32(budget), Direct: l == nil}
+	m := pull{Want: r.ledger.Want(), Holds: r.summary(l).fit(l == nil), Budget: uint32(budget), Direct: l == nil}
 	if l != nil && !l.member && !r.ledger.Empty() {
 		m.Want.Head.Hash = r.cfg.Scope.Log // a stranger needs only the position
 	}
 	return Frame(KindPull, wire.Encode(m))
+}
+
+// fit cuts a long summary short for a direct message, which would otherwise not be sent at all.
+// The receiver then offers some items that are held.
+func (s summary) fit(direct bool) summary {
+	if direct {
+		s.Items = s.Items[:min(len(s.Items), directItems)]
+	}
+	return s
 }
 
 func (r *Replica) receivePull(from wire.Key, m pull) error {
@@ -200,7 +211,7 @@ func (r *Replica) receivePull(from wire.Key, m pull) error {
 		p.budget -= len(wire.Encode(p.Bundle))
 		r.holdings().packBeyond(&p, m.Holds.Items, m.Holds.Length <= r.length())
 	}
-	reply := answer{Objects: p.Bundle, Holds: r.summary(r.link(from)), Direct: m.Direct}
+	reply := answer{Objects: p.Bundle, Holds: r.summary(r.link(from)).fit(m.Direct), Direct: m.Direct}
 	r.serve(from, Frame(KindAnswer, wire.Encode(reply)), m.Direct)
 	return nil
 }

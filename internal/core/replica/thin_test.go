@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
 	"qmesh/internal/core/chain/chaintest"
 	"qmesh/internal/core/replica"
 )
@@ -115,4 +116,17 @@ func TestAnAnswerThatDripsKeepsNoRemovalBack(t *testing.T) {
 	m.await("a large answer drips", time.Minute, func() bool { return line.partial[gateways[0]] > 30_000 })
 	m.link(d, gateways[1])
 	m.await("the key is barred", 25*time.Second, func() bool { return d.view.IsBarred(m.org.Key(laptop(4, 1))) })
+}
+
+func TestADeviceThatHoldsALongQueueStillPullsWithoutALink(t *testing.T) {
+	m := newMesh(t, 2, 2)
+	d := m.start(laptop(1, 1))
+	var queue chain.Bundle
+	for i := range 4000 {
+		queue.Orders = append(queue.Orders, m.org.Order([]wire.Key{m.org.Key(fmt.Sprint("suspect-", i))}, m.org.Admins[i%4]))
+	}
+	d.take(queue)
+	m.org.Fill(2, 0)
+	m.clinics(2, 1)
+	m.await("a renewal brings the entries", time.Minute, d.atHead)
 }
