@@ -160,8 +160,9 @@ func (l *Ledger) checkpoint(w Want, budget int) *Checkpoint {
 	if budget -= head.size() + (roster.Parts+128+lately)*(hashSize+2); budget < 0 && len(c.Steps) > 0 {
 		return c
 	}
-	// Each piece repeats the head, so it brings twice as much that is new, if a message has room.
-	budget = max(budget, min(2*head.size(), MaxBody-head.size()))
+	if size := head.size(); size > largeHead {
+		budget = max(budget, min(2*size, MaxBody-size))
+	}
 	c.Head, c.Manifest = &head, new(*l.head.Roster.Manifest())
 	// With the newest hashes the asker can at once serve those who are a little behind,
 	// even if every older holder of them is destroyed before it fetches the rest.
@@ -187,6 +188,8 @@ func (l *Ledger) checkpoint(w Want, budget int) *Checkpoint {
 
 const (
 	unlimited = 1<<31 - 1
+	// Each piece repeats the head. Past largeHead it brings twice as much that is new, if a message has room.
+	largeHead = 64 << 10
 	// snapshotSpare bounds the bytes of old entries that a snapshot holds just in case.
 	snapshotSpare = 256 << 10
 )
