@@ -13,7 +13,7 @@ import (
 // Revivals returns the changes that are owed because a quorum signed an entry which the accepted log has passed by,
 // and the log holds them only as cancelled. Every device that holds the entry gives them the same ids.
 func (l *Ledger) Revivals(n *Node) (owed []roster.Change) {
-	if signed := n.Saved || n.Void && n.Quorate(); n.live() || !signed {
+	if n.live() || !n.Saved && !n.Quorate() { // it may take the history to show it saved
 		return nil
 	}
 	for i, c := range n.Changes {

@@ -2,6 +2,7 @@ package signer_test
 
 import (
 	"errors"
+	"fmt"
 	"net/netip"
 	"slices"
 	"strings"
@@ -277,6 +278,62 @@ func TestAChangeThatWasSavedOutOfSightOutlastsItsCancellation(t *testing.T) {
 				t.Errorf("it has landed, and is still owed: %+v", left)
 			}
 		})
+	}
+}
+
+// The tool reads a snapshot, in which only the old history shows that the entry was saved.
+func TestAChangeThatWasSavedOutOfSightLongAgoIsOwed(t *testing.T) {
+	w := newWorld(t, 3, 0)
+	w.land(w.add("first"), 1, 2)
+	id := w.propose(1, w.mesh, w.add("saved"))
+	site := w.mesh.Clone()
+	w.approve(site, id, 2)
+	w.reject(id, 1)
+	for i := range 70 {
+		w.land(w.add(fmt.Sprint("d", i)), 1, 3)
+	}
+	w.sync(site)
+	read, err := chain.Load(w.mesh.Snapshot(), w.mesh.Scope().Scheme)
+	w.must(err)
+	if waiting := signer.Survey(read).Waiting; len(waiting) != 1 || len(read.Stranded()) != 1 {
+		t.Errorf("%d entries are stranded, and these wait: %+v", len(read.Stranded()), waiting)
+	}
+}
+
+func TestWithdrawingAnotherChangeCostsARemovalNoSignature(t *testing.T) {
+	w := newWorld(t, 9, 0)
+	typo := w.propose(1, w.mesh, w.tag("clinic-2-device-1", "oops"))
+	w.approve(w.mesh, typo, 2)
+	id := w.propose(1, w.mesh, w.remove(laptop))
+	w.approve(w.mesh, id, 2)
+	w.reject(typo, 1, 2)
+	if w.approve(w.mesh, id, 3, 4, 5); !w.mesh.Barred(w.org.Key(laptop)) {
+		t.Errorf("five have signed, and %v count", w.item(id).Order.Signed)
+	}
+}
+
+func TestACancelledSeatingCanBeHadAfterAll(t *testing.T) {
+	w := newWorld(t, 9, 0)
+	w.land(w.succeed(9, "admin10"), 1, 2, 3, 4, 5)
+	seat := signer.Survey(w.mesh).Waiting[0].ID
+	w.approve(w.mesh, seat, 1)
+	w.reject(seat, 1, 2, 3, 4, 5)
+	w.land(w.add("later"), 1, 2, 3, 4, 5)
+	seated := func() bool { return w.mesh.Roster().Authority().IsAdmin(w.key(10).Public()) }
+	if w.routine(1, 2, 3, 4, 5, 6, 7, 8); seated() {
+		t.Fatal("a quorum rejected the seating, and it has landed unasked")
+	}
+	if w.approve(w.mesh, signer.Survey(w.mesh).Waiting[0].ID, 1, 2, 3, 4, 5); !seated() {
+		t.Errorf("five have approved it by its id\n%s", w)
+	}
+}
+
+func TestAskingForTheChosenQuorumSeatsASuccessor(t *testing.T) {
+	w := newWorld(t, 9, 5)
+	w.land(w.succeed(9, "admin10"), 1, 2, 3, 4, 5)
+	w.land(roster.Change{Quorum: new(5)}, 1, 2, 3, 4, 5)
+	if a := w.mesh.Roster().Authority(); !a.IsAdmin(w.key(10).Public()) || a.WantK != 5 {
+		t.Errorf("the admins are %+v", a)
 	}
 }
 

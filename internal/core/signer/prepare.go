@@ -42,7 +42,8 @@ func (s *Session) Prepare(p Proposal) (Item, error) {
 		sit.Waiting = append(sit.Waiting, lists.Filter(sit.Abandoned, func(item Item) bool { return !s.TurnedDown(item.id) })...)
 	}
 	// Asking for the quorum that a replacement ends with is asking to finish it.
-	if seat, due := s.Seating(); due && want == safety.Intent(roster.Change{Quorum: new(0), Seen: c.Seen}) && changesNothing(s.Roster(), c) {
+	setsQuorum := c.Quorum != nil && want == safety.Intent(roster.Change{Quorum: c.Quorum})
+	if seat, due := s.Seating(); due && setsQuorum && changesNothing(s.Roster(), c) {
 		want = safety.Intent(seat)
 	}
 	for _, item := range sit.Waiting {

@@ -72,7 +72,13 @@ func (s *sitting) thaw(ctx context.Context, retire, pardon []string, rest bool) 
 			}
 			d.approve = append(d.approve, item)
 		case rest || slices.Contains(retired, key):
-			c.DropAdmins = append(c.DropAdmins, key)
+			waiting := s.view.Beside()
+			retires := func(item signer.Item) bool { return item.Approved && slices.Contains(item.Change().DropAdmins, key) }
+			if i := slices.IndexFunc(waiting, retires); i < 0 {
+				c.DropAdmins = append(c.DropAdmins, key)
+			} else if !slices.ContainsFunc(d.approve, retires) { // signing that again is the thaw
+				d.approve = append(d.approve, waiting[i])
+			}
 		default:
 			return withNext(fmt.Errorf("%s signed twice too", name), "decide on them all at once, with 'qmesh thaw NAME --pardon NAME'")
 		}

@@ -97,17 +97,30 @@ func (s *Signer) readConsent() {
 		}
 	}
 	s.seating = nil
-	if c, due := s.Seating(); due && s.approved[c.ID()] == nil && !s.Record.Rejects(c.ID()) {
+	if c, due := s.Seating(); due && !s.PutOff(&c) && s.approved[c.ID()] == nil && !s.Record.Rejects(c.ID()) {
 		s.approved[c.ID()], s.seating = &Approval{Change: c}, []wire.Hash{c.ID()}
 	}
 }
 
 // Seating returns the change that finishes a change of admins, if one is due: it seats successors, and lets a quorum
-// that growth has raised fall back. A quorum has decided that already, so it needs nobody's approval.
+// that growth has raised fall back. A quorum has decided that already, so it needs nobody's approval unless it is PutOff.
 func (v *View) Seating() (c roster.Change, due bool) {
 	a := v.Head.Roster.Authority()
-	return roster.Change{Base: v.Head.AdminsEntry().Position, Seat: true}, len(a.Incoming) > 0 || v.raised(a)
+	c, due = roster.Change{Base: v.Head.AdminsEntry().Position, Seat: true}, len(a.Incoming) > 0 || v.raised(a)
+	open := func(c *roster.Change) bool { return v.Ledger.Fate(c.ID(), c.Base, v.Head.Hash) == chain.Absent }
+	if !due || open(&c) {
+		return c, due
+	}
+	for _, n := range v.Nodes {
+		if i := slices.IndexFunc(n.Changes, func(held roster.Change) bool { return held.Seat && v.PutOff(&held) && open(&held) }); i >= 0 {
+			return n.Changes[i], true
+		}
+	}
+	return roster.Change{Base: v.Head.Header.Position, Seat: true}, true
 }
+
+// PutOff reports whether a change is a seating under a new id, because the first was cancelled or is older than the history in hand.
+func (v *View) PutOff(c *roster.Change) bool { return c.Seat && c.Base > v.Head.AdminsEntry().Position }
 
 // raised reports whether the last change of admins took the quorum up, and beyond what anyone asked for (A5).
 func (v *View) raised(a *roster.Authority) bool {

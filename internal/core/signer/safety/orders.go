@@ -108,6 +108,28 @@ func (s *Signer) signOrder(keys []wire.Key) error {
 	return nil
 }
 
+// signOrderApart signs the order of a vote once more, if the vote names others' withdrawals of something else in its entry.
+// Its own signature on the order names them too, takes the place of the admin's earlier one, and would
+// count with none that those admins gave before. Devices keep this one instead, since it names fewer.
+func (s *Signer) signOrderApart(keys []wire.Key, v chain.Vote) error {
+	own := v.Heard.Of(s.Self)
+	if own == 0 || lists.Every(keys, s.Ledger.Barred) {
+		return nil
+	}
+	onKeys := s.Ledger.HeardOn(s.Self, keys, nil)
+	heard := lists.Filter(v.Heard, func(word chain.Serial) bool { return word.Admin == s.Self || onKeys.Of(word.Admin) > 0 })
+	if len(heard) == len(v.Heard) {
+		return nil
+	}
+	order, err := chain.SignOrder(s.Ledger.Scope(), s.key, keys, heard...)
+	if err != nil {
+		return KeyError{err}
+	}
+	_, _ = s.send(s.Ledger, chain.Bundle{Orders: []chain.Order{order}}) // the record offers it again
+	s.Record.Orders = append(s.Record.Orders, order)
+	return nil
+}
+
 // Unsigned reports whether any of some keys has neither this admin's signature nor a quorum's against it.
 func (s *Signer) Unsigned(keys []wire.Key) bool {
 	return !lists.Every(keys, func(key wire.Key) bool { return s.ordered()[key] || Removed(s.Head.Roster, key) })

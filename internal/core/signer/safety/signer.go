@@ -242,6 +242,9 @@ func (s *Signer) Vote(e chain.Entry) error {
 		return err
 	}
 	s.Record.note(s.View, Ballot{Entry: e, Vote: v}, c.parent)
+	if err := s.signOrderApart(c.removes(), v); err != nil {
+		return err
+	}
 
 	// A vote along a queue changes one entry. Reading them all each time would cost the queue's square.
 	savedOthers := len(news.Saved) > 1 || len(news.Saved) == 1 && news.Saved[0] != held

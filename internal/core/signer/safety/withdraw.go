@@ -359,6 +359,9 @@ func (s *Signer) voteAgain() error {
 		}
 		_, _ = s.send(s.Ledger, chain.Bundle{Records: []chain.Record{{Entry: n.Entry, Votes: []chain.Vote{v}}}}) // the record offers it again
 		s.Record.Votes[i].Vote, again = v, true
+		if err := s.signOrderApart(n.Removes, v); err != nil {
+			return err
+		}
 	}
 	if again {
 		s.read(s.Ledger)
