@@ -139,6 +139,7 @@ func TestASubnetIsLocalOnlyWhereItsGatewayHasProvedItself(t *testing.T) {
 			laptop.Plug(clinic, "192.168.1.50/24").Shell("ip route add default via 192.168.1.1")
 			greet(t, laptop.Host, ":104")
 			awaitGreeter(t, box, "192.168.1.50:104", "laptop")
+			awaitFenced(laptop, "proofs") // the box is answered with or without one
 			direct := counter(box, "input", "ip saddr 192.168.1.50 tcp dport 104")
 			if awaitGreeter(t, laptop.Host, "192.168.1.9:104", "box"); direct() == 0 || hasWarning(laptop.Status(), "clashes") {
 				t.Errorf("the clinic's own LAN is not local: %q", laptop.Status().Warnings)
