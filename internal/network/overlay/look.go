@@ -271,7 +271,7 @@ func (n *Node) look() {
 		return
 	}
 	way := Wide
-	if routine := !n.short && !n.warned && !next.silent && !next.named && !n.lost && n.border; routine || n.crowded() || n.looksForHubs() {
+	if routine := !n.short && !n.warned && !next.silent && !next.named && !n.lost && n.border; routine || n.crowded() {
 		way = Direct
 	}
 	n.ask(next, way)

@@ -11,6 +11,9 @@ import (
 // promised is the longest that an order may take by any route of the Offered kind.
 const promised = 30 * time.Second
 
+// smallSite is the most devices of which each must be found by TCP too.
+const smallSite = 9
+
 // promisedPairs is how many pairs of a device and a hub a site may have, and a Scarce route by UDP still be held to that.
 const promisedPairs = 110 * 14
 
@@ -32,9 +35,11 @@ const (
 	// Offered steps are opened by a device that is not outside, to an advertised voucher that is.
 	// The opener has an uplink to itself, or its whole site can take the same step.
 	Offered
+	// Single steps are the same, but only some devices of that site can take them, and they pass UDP or the site is small.
+	Single
 	// Scarce steps are Private ones that the design has to try more slowly, since their site has so many devices and hubs to pair.
 	Scarce
-	// Hidden steps are the rest: a hole for one device of a site that lacks nothing, or a
+	// Hidden steps are the rest: a hole by TCP for one device of a larger site that lacks nothing, or a
 	// step to a device that advertises no address. They are counted, and have no bound.
 	Hidden
 
@@ -44,7 +49,7 @@ const (
 )
 
 func (k Kind) String() string {
-	return [...]string{"plain", "searched", "private", "offered", "scarce", "hidden", "no"}[k]
+	return [...]string{"plain", "searched", "private", "offered", "single", "scarce", "hidden", "no"}[k]
 }
 
 // A debt is an order that a device should get.
@@ -178,6 +183,9 @@ func kindOfStep(opener, hub *Seat, lan []*Seat) Kind {
 	case opener.outside:
 		return Searched
 	case hub.outside && slices.ContainsFunc(lan, func(s *Seat) bool { return barred(s) && s.Host.Way() == opener.Host.Way() }):
+		if opener.Host.Ways(hub.Host).UDP || len(lan) <= smallSite {
+			return Single
+		}
 		return Hidden
 	case hub.outside:
 		return Offered
@@ -232,7 +240,7 @@ func (w *world) compound() bool {
 func (w *world) newDebt(c Case) debt {
 	d := debt{since: w.net.Now(), limit: promised, kind: c.Kind, busy: c.Busy, open: true}
 	switch c.Kind {
-	case Hidden:
+	case Single, Hidden:
 	case Scarce:
 		c.Neighbours, c.Hubs, c.OnlyTCP = w.scarce.Neighbours, w.scarce.Hubs, w.scarce.OnlyTCP
 		d.limit = w.Design.Bound(c)
