@@ -23,6 +23,8 @@ type consulting struct {
 	// agreed holds those that have shown the digest agreedOn.
 	agreed   map[wire.Key]bool
 	agreedOn Digest
+	// cameByTunnel is set if the newest order did.
+	cameByTunnel bool
 }
 
 // Consult takes the peers with which this device has a tunnel in use, in key order. Call it once a second.
@@ -34,13 +36,22 @@ func (n *Node) Consult(now time.Duration, partners []wire.Key) {
 		n.beginRound(agreed)
 		return // so that the links have a second's start
 	}
-	turns := max(leastConsults, len(partners)/int(timing.Consult/time.Second)+1)
+	turns := max(leastConsults, len(partners)/int(n.roundLength()/time.Second)+1)
 	for ; turns > 0 && len(n.round) > 0; n.round = n.round[1:] {
 		if key := n.round[0]; !agreed[key] {
 			n.send(key, n.report(Ask, key, 0), Routed)
 			turns--
 		}
 	}
+}
+
+// roundLength is short enough for one tunnel whatever this device believes. Where the links
+// are seen to have failed it is half that, since the order may have more tunnels to cross.
+func (n *Node) roundLength() time.Duration {
+	if !n.inTouch() || n.cameByTunnel {
+		return timing.Consult / 2
+	}
+	return timing.Consult
 }
 
 // beginRound starts after this device's own key, so that not all ask the same partner first.

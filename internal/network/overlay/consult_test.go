@@ -33,10 +33,10 @@ func TestAnOrderCrossesOneTunnelOfMany(t *testing.T) {
 	b.keepTunnels(append(slices.Clone(users), a)...)
 	w.pass(time.Minute)
 	for range 3 {
-		w.wantBarred(w.sites[25][1].sign(), timing.Consult+5*time.Second, w.sites[30]...)
+		w.wantBarred(w.sites[25][1].sign(), timing.Consult/2+5*time.Second, w.sites[30]...)
 	}
 	fromServer := func(from, to *device, _ Send) bool { return from == a && to.site != a.site && !a.isHub[to.key] }
-	if n, most := w.count(time.Minute, fromServer), len(users)*int(time.Minute/timing.Consult+1); n > most {
+	if n, most := w.count(time.Minute, fromServer), len(users)*int(2*time.Minute/timing.Consult+1); n > most {
 		t.Errorf("a server sent %d datagrams in a minute, want at most %d", n, most)
 	}
 }
@@ -152,5 +152,23 @@ func TestADeviceWithNoHubTurnsToAFormerOne(t *testing.T) {
 	})
 	if !slices.Contains(laptop.told.Sources, former.key) {
 		t.Error("it has nobody to ask for records")
+	}
+}
+
+// Every hub withholds, so nobody believes that anything is wrong. The server's other partners are out of reach.
+func TestABusyServerThatSuspectsNothingStillTellsEachPartnerInTime(t *testing.T) {
+	t.Parallel()
+	w := settled(t, 1, append([]int{1, 1, 1}, slices.Repeat([]int{50}, 8)...)...)
+	w.sites[0][0].lying = true
+	server, users := w.sites[1][0], w.devices[3:]
+	w.drops = func(from, to *device, _ Send) bool { return from == server && to.site > 2 }
+	server.keepTunnels(append(slices.Clone(users), w.sites[2][0])...)
+	w.sites[2][0].keepTunnels(server)
+	for range 3 {
+		w.wantBarred(server.sign(), Promise-2*time.Second, w.sites[2]...)
+	}
+	toUsers := func(from, to *device, _ Send) bool { return from == server && to.site > 2 }
+	if n, most := w.count(4*timing.Consult, toUsers), 5*len(users); n > most {
+		t.Errorf("it sent %d datagrams in four rounds, want at most %d", n, most)
 	}
 }

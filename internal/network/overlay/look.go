@@ -139,7 +139,10 @@ func (n *Node) findSilentHubs() (set []byte) {
 	case n.border && !n.voucher:
 		names = func(p *peer) bool { return p.silent && p.named }
 	case !n.border && len(lower) > 0:
-		names = func(p *peer) bool { return lists.Every(lower, func(l *peer) bool { return n.has(l.names, p) }) }
+		// One stolen neighbour can neither set the site looking nor keep it from doing so.
+		names = func(p *peer) bool {
+			return 2*len(keysOf(lower, func(l *peer) bool { return n.has(l.names, p) })) > len(lower)
+		}
 	default:
 		return nil
 	}

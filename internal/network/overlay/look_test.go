@@ -272,11 +272,11 @@ func TestFalseHintsCostOneAskOfEachInAPass(t *testing.T) {
 	}
 }
 
-// The gateways behind NAT lie, and so do all but one of the borders on each LAN.
-func TestHintsCountOnlyFromAHubOrFromAllOfADevicesNeighbours(t *testing.T) {
+// The gateways behind NAT lie, and so does the lowest key on each LAN.
+func TestHintsCountOnlyFromAHubOrFromMostOfADevicesNeighbours(t *testing.T) {
 	w := coOp(t)
 	w.forge = func(from *device, m *Message) {
-		if m.Kind == Answer && (!from.isGateway() && from.rank < borders-1 || from.isGateway() && from.site >= 14) {
+		if m.Kind == Answer && (!from.isGateway() && from.rank == 0 || from.isGateway() && from.site >= 14) {
 			m.Silent = bytes.Repeat([]byte{0xff}, 5)
 		}
 	}
@@ -409,4 +409,19 @@ func TestALargeMeshAsksASilentHubAtAFixedRate(t *testing.T) {
 	if n, most := w.count(while, ordinary), int(while/timing.MemberLook); n < most/2 || n > most {
 		t.Errorf("it was asked %d times, want up to %d", n, most)
 	}
+}
+
+func TestOneBorderThatSaysAllIsWellDoesNotKeepItsSiteFromLooking(t *testing.T) {
+	t.Parallel()
+	w := settled(t, 6, 1, 1, 1, 1, 1, 1, 5)
+	laptop := w.plain(6)
+	w.forge = func(from *device, m *Message) {
+		if from.site == 6 && !from.isGateway() && from.rank == 0 {
+			m.Flags, m.Silent = m.Flags&^(Lost|Lacking), nil
+		}
+	}
+	w.drops = func(from, to *device, _ Send) bool {
+		return (from.site == 6) != (to.site == 6) && from != laptop && to != laptop
+	}
+	w.wantBarred(w.sites[0][0].sign(), Promise)
 }

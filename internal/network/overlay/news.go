@@ -91,6 +91,9 @@ func (n *Node) Spread(now time.Duration, body []byte, from wire.Key, old bool) {
 	n.begin(now)
 	n.orders, n.spreadAt = append(n.orders[max(0, len(n.orders)-maxNames+1):], &order{name: nameOf(body), body: body, at: now}), now
 
+	sender := n.byKey[from]
+	n.cameByTunnel = among(n.partners, from) && !n.isHub[from] && (sender == nil || !n.neighbour(sender))
+
 	rising := n.rises(from)
 	up := lists.Filter(n.peers, func(p *peer) bool { return p.role >= guest && (rising || n.crossesBorder(from, p.key)) })
 	var across []*peer

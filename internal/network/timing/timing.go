@@ -38,7 +38,7 @@ const (
 	// A neighbour is checked AfterOrder once it has been sent one, or after Round if it is on the LAN.
 	AfterOrder, Round = 60 * time.Millisecond, 500 * time.Millisecond
 	// Consult is the longest that a device takes to check the other ends of all its tunnels.
-	Consult = 12 * time.Second
+	Consult = 24 * time.Second
 	// Recent is how long an order is named to a peer whose digest differs.
 	Recent = 30 * time.Second
 	// Stall is how late a timer must fire for the device to blame itself.

@@ -153,7 +153,7 @@ func (s *systemSocket) Broadcast(data []byte) {
 func (s *systemSocket) Serve(r Receiver) {
 	s.serve(s.main, r)
 	if !s.listen.IsLoopback() {
-		s.readers.Go(func() { watchHost(s.ctx, func() { s.host.survey(r.Moved) }) })
+		s.readers.Go(func() { watchHost(s.ctx, func() bool { return s.host.survey(r.Moved) }) })
 		s.hearBeacons(r)
 		s.allowSpares(r)
 	}

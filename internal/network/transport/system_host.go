@@ -78,12 +78,13 @@ func (w *hostWatch) heardOn(link int, moved func()) {
 }
 
 // survey looks at the host again, and calls moved if our addresses or its ways out have changed.
-func (w *hostWatch) survey(moved func()) {
+// It fails if a change cuts across the listing, or if the process is out of descriptors.
+func (w *hostWatch) survey(moved func()) (ok bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	links, err := listLinks()
-	if err != nil { // a listing fails when a change cuts across it, and that change prompts another
-		return
+	if err != nil {
+		return false
 	}
 	old, next := w.now(), w.describe(links)
 	w.state.Store(next)
@@ -92,6 +93,7 @@ func (w *hostWatch) survey(moved func()) {
 		w.surveyed(next.prefixes)
 		moved()
 	}
+	return true
 }
 
 func (w *hostWatch) describe(links []hostLink) *hostState {
@@ -139,7 +141,7 @@ func (l hostLink) everyone() netip.Addr {
 }
 
 // pollHost is for systems that do not announce changes.
-func pollHost(ctx context.Context, survey func()) {
+func pollHost(ctx context.Context, survey func() bool) {
 	for ctx.Err() == nil {
 		survey()
 		select {

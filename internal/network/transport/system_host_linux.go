@@ -63,8 +63,8 @@ func listLinks() (links []hostLink, err error) {
 	return links, nil
 }
 
-// watchHost calls survey after any change to this machine's links, addresses, routes or rules.
-func watchHost(ctx context.Context, survey func()) {
+// watchHost calls survey after any change to this machine's links, addresses, routes or rules, and again soon if that fails.
+func watchHost(ctx context.Context, survey func() bool) {
 	fd, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_RAW|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, unix.NETLINK_ROUTE)
 	if err != nil {
 		pollHost(ctx, survey)
@@ -84,7 +84,11 @@ func watchHost(ctx context.Context, survey func()) {
 	buf := make([]byte, 1)
 	for ctx.Err() == nil {
 		began := time.Now()
-		survey()
+		var retryAt time.Time
+		if !survey() {
+			retryAt = began.Add(time.Second)
+		}
+		_ = file.SetReadDeadline(retryAt) // it fails only once the file is closed
 		rested := began.Add(min(20*time.Since(began), time.Second)) // so endless changes get a twentieth of a core
 		_, _ = file.Read(buf)
 		select {

@@ -242,3 +242,22 @@ func TestADialThatWasGivenUpCostsNoHandshake(t *testing.T) {
 		conn.Close()
 	}
 }
+
+func TestASurveyThatFailsIsMadeAgainWithNoFurtherChange(t *testing.T) {
+	t.Parallel()
+	_, _, inside := newLaptop(t)
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	tries := 0
+	inside(func() {
+		watchHost(ctx, func() bool {
+			if tries++; tries == 3 {
+				cancel()
+			}
+			return false
+		})
+	})
+	if tries < 3 {
+		t.Errorf("it was tried %d times", tries)
+	}
+}

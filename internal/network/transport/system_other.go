@@ -33,7 +33,7 @@ func awaitRoom(net.Conn) {}
 
 func hungUp(net.Conn) bool { return false }
 
-func watchHost(ctx context.Context, survey func()) { pollHost(ctx, survey) }
+func watchHost(ctx context.Context, survey func() bool) { pollHost(ctx, survey) }
 
 // routeTo connects a socket and sends nothing. It cannot tell the link, so every link has the index zero.
 func routeTo(to, _ netip.Addr) hostRoute {
