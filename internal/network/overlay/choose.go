@@ -133,7 +133,9 @@ func (n *Node) choose() {
 	n.joinLANs()
 	n.visitFormerHubs()
 	if n.lost || n.forSite { // a hub that is not leads back to the rest
-		n.far = append(n.far, n.take(source, n.shuffled(n.view.Self, keysOf(n.targets, n.sound)), n.m())...)
+		sound := n.shuffled(n.view.Self, keysOf(n.targets, n.sound))
+		linked := lists.Filter(sound, func(key wire.Key) bool { return n.peer(key).link != unlinked })
+		n.far = append(n.far, n.take(source, directory.AppendNew(linked, sound...), n.m())...)
 	}
 	if n.lacking && len(n.far) == 0 || len(n.targets) == 0 && len(n.sources) == 0 {
 		n.take(guest, n.fallback(), 3)

@@ -319,9 +319,10 @@ func (n *Node) turn(p *peer, sought int) time.Duration {
 	return max(p.askedAt+timing.FirstPass, n.lookedAt+quick, min(n.lookedAt+gap, p.askedAt+timing.Pass))
 }
 
-// leastGap keeps a site whose NAT has no room for every pair to the pace of turns.
+// leastGap keeps a site that is not lost to the pace of turns, if it has more than sparePairs.
 func (n *Node) leastGap(sought int) time.Duration {
-	if roomy(n.neighbours, sought) {
+	const sparePairs = 150
+	if n.neighbours*sought <= sparePairs {
 		return timing.LookGap
 	}
 	return crowdGap(n.neighbours)

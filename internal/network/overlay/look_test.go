@@ -425,3 +425,33 @@ func TestOneBorderThatSaysAllIsWellDoesNotKeepItsSiteFromLooking(t *testing.T) {
 	}
 	w.wantBarred(w.sites[0][0].sign(), Promise)
 }
+
+func TestBordersThatAllLieCostNoMoreThanBeingLost(t *testing.T) {
+	w := coOp(t)
+	w.forge = func(from *device, m *Message) {
+		if from.site == 20 {
+			m.Silent = bytes.Repeat([]byte{0xff}, 5)
+		}
+	}
+	dials := w.dials
+	const while = 5 * time.Minute
+	most := int(70*14*(while/timing.Pass+1) + while/timing.CrowdDial)
+	if n := w.count(while, looksFrom(20)); n == 0 || n > most || w.dials-dials > 70*borders {
+		t.Errorf("the site sent %d datagrams, want 1 to %d, and made %d links", n, most, w.dials-dials)
+	}
+	if n := w.count(time.Minute, looksFrom(21)); n > 0 {
+		t.Errorf("another site sent %d", n)
+	}
+}
+
+func TestALargeSiteThatIsNotLostTakesTurnsAtManyDeadHubs(t *testing.T) {
+	w := coOp(t)
+	for _, site := range w.sites[:5] {
+		site[0].off = true
+	}
+	w.pass(2 * time.Minute)
+	ordinary := func(from, to *device, s Send) bool { return !from.border && looksFrom(20)(from, to, s) }
+	if n, most := w.count(time.Minute, ordinary), int(70*(time.Minute/timing.LongestLook+1)); n == 0 || n > most {
+		t.Errorf("it sent %d datagrams, want 1 to %d", n, most)
+	}
+}

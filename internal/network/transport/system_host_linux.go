@@ -88,7 +88,7 @@ func watchHost(ctx context.Context, survey func() bool) {
 		if !survey() {
 			retryAt = began.Add(time.Second)
 		}
-		_ = file.SetReadDeadline(retryAt) // it fails only once the file is closed
+		_ = file.SetReadDeadline(retryAt)                           // it fails only once the file is closed
 		rested := began.Add(min(20*time.Since(began), time.Second)) // so endless changes get a twentieth of a core
 		_, _ = file.Read(buf)
 		select {

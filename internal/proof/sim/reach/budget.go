@@ -16,12 +16,15 @@ const (
 // a lease and every entry within wholeWithin. The traffic is counted for calmFor, two rounds of checks.
 const calmWithin, wholeWithin, calmFor = 10 * time.Second, 20 * time.Second, 20 * time.Second
 
-// A site with no hub may put fewEntries in its NAT. One of more than fewDevices
-// may add one for each pair of a device and a hub, up to mostEntries in all.
+// A site with no hub may put fewEntries in its NAT. While one of more than fewDevices
+// is lost, it may add one for each pair of a device and a hub, up to mostEntries in all.
 const fewEntries, mostEntries, fewDevices = 300, 2000, 14
 
-func maxEntries(devices, hubs int) int {
-	if devices <= fewDevices {
+// entriesLast is the longest that a NAT keeps an unused entry.
+const entriesLast = 2 * time.Minute
+
+func maxEntries(devices, hubs int, lost bool) int {
+	if devices <= fewDevices || !lost {
 		return fewEntries
 	}
 	return min(fewEntries+devices*hubs, mostEntries)

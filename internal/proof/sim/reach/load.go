@@ -171,7 +171,10 @@ func (w *world) checkEntries(m *meter, site *simnet.Site) {
 		return
 	}
 	devices := lists.Filter(w.seats, func(s *Seat) bool { return s.Host.Site() == site })
-	if most := maxEntries(len(devices), len(w.hubs)); entries > most {
+	lost := slices.ContainsFunc(devices, func(s *Seat) bool { // or was, while its entries may last
+		return s.outside || s.outsideAt > 0 && w.net.Now()-s.outsideAt < entriesLast
+	})
+	if most := maxEntries(len(devices), len(w.hubs), lost); entries > most {
 		w.miss(NATEntries, "%s had %d entries in its NAT at %v; the budget is %d", m.name, entries, w.net.Now(), most)
 	}
 }
