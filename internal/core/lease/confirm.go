@@ -83,6 +83,15 @@ func (k *Keeper) answered(from wire.Key, a *Answer) error {
 	if len(a.Standing.Barred) > maxNamed {
 		return fmt.Errorf("%w: answer", wire.ErrOversized)
 	}
+	if a.Standing.Digest == unsure {
+		if k.facts.counts(from) {
+			k.recovering.raise(from, made)
+		}
+		return nil
+	}
+	if made >= k.recovering.at(from) {
+		delete(k.recovering, from)
+	}
 	if _, asked := k.roll[from]; asked {
 		k.roll.raise(from, made)
 	}
@@ -123,6 +132,9 @@ func (k *Keeper) countAnswer(w word) {
 func (k *Keeper) Answering(now time.Duration, keys []wire.Key, since time.Duration) (answering []wire.Key) {
 	nonce := k.mint.nonce(now)
 	for _, key := range keys {
+		if key == k.self && k.forgetful() {
+			continue
+		}
 		if key == k.self || k.roll.at(key) >= since {
 			answering = append(answering, key)
 			continue
@@ -131,4 +143,16 @@ func (k *Keeper) Answering(now time.Duration, keys []wire.Key, since time.Durati
 		k.send(key, Message{Ask: &nonce})
 	}
 	return answering
+}
+
+// Recovering returns the restored sealers that have lately said that they wait to hear from others.
+// They are not Answering, since they seal nothing in the present set, but they can in a new one.
+func (k *Keeper) Recovering(now time.Duration) (keys []wire.Key) {
+	const lately = 30 * time.Second
+	for _, key := range k.facts.Roster.Authority().Sealers() {
+		if key == k.self && k.forgetful() || now-k.recovering.at(key) < lately {
+			keys = append(keys, key)
+		}
+	}
+	return keys
 }

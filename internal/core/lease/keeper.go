@@ -142,12 +142,13 @@ type Keeper struct {
 	timekeeper timekeeper
 	calendar   calendar
 	clients    map[wire.Key]client
+	recovering tally // when each voucher last answered that it is unsure
 	roll       tally // when the devices that Answering asked about last answered
 }
 
 // Open restores what the stored record is still worth, and starts to settle.
 func Open(cfg Config, facts Facts, now clock.Time) (*Keeper, error) {
-	k := &Keeper{cfg: cfg, self: cfg.Self.Public(), facts: facts, now: now, roll: tally{}, clients: map[wire.Key]client{}}
+	k := &Keeper{cfg: cfg, self: cfg.Self.Public(), facts: facts, now: now, roll: tally{}, recovering: tally{}, clients: map[wire.Key]client{}}
 	var seed [48]byte
 	if _, err := io.ReadFull(cfg.Rand, seed[:]); err != nil {
 		return nil, fmt.Errorf("seed lease nonces: %w", err)
@@ -222,7 +223,8 @@ func (k *Keeper) LinkUp(peer wire.Key) {
 func (k *Keeper) Receive(now clock.Time, from wire.Key, m Message) error {
 	k.observe(now)
 	switch {
-	case m.Ask != nil && k.forgetful(): // an answer would confirm the asker
+	case m.Ask != nil && k.forgetful():
+		k.cfg.Host.Send(from, Message{Answer: &Answer{Nonce: *m.Ask, Standing: Standing{Digest: unsure}}})
 	case m.Ask != nil:
 		k.cfg.Host.Send(from, Message{Answer: &Answer{Nonce: *m.Ask, Standing: k.standingAt(k.ownClock(), now.Boot)}})
 	case m.Answer != nil:
@@ -243,6 +245,9 @@ func (k *Keeper) Receive(now clock.Time, from wire.Key, m Message) error {
 	}
 	return nil
 }
+
+// unsure is the Digest in a forgetful sealer's answers. No device holds it, so no release is confirmed by one.
+var unsure = wire.Digest("unsure/1", 0)
 
 // forgetful reports whether this is a sealer that may have forgotten what it sealed, and has yet to recover.
 func (k *Keeper) forgetful() bool {

@@ -81,6 +81,14 @@ func (r *Replica) Answering(now clock.Time, keys []wire.Key, since time.Duration
 	return r.v.keeper.Answering(now.Boot, members, since)
 }
 
+// Recovering is lease.Keeper.Recovering.
+func (r *Replica) Recovering(now clock.Time) []wire.Key {
+	if r.v.keeper == nil {
+		return nil
+	}
+	return r.v.keeper.Recovering(now.Boot)
+}
+
 // Procuring reports whether an imported lease request is likely to be granted
 // at any moment, so that an export is worth waiting with.
 func (r *Replica) Procuring() bool { return r.v.keeper != nil && r.v.keeper.Procuring() }

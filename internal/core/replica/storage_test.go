@@ -171,6 +171,14 @@ func TestARestoredVoucherAndOneThatWasOffAreNoQuorum(t *testing.T) {
 	if m.run(time.Minute, nil); restored.leased() || wasOff.leased() {
 		t.Errorf("without the removal, leased is %t at the restored voucher and %t at the other", restored.leased(), wasOff.leased())
 	}
+	for _, d := range []*device{restored, wasOff} { // or no reseat could name it, and none could pass it over
+		since, asked := m.now, []wire.Key{restored.key}
+		d.Answering(d.time(), asked, since)
+		d.drain()
+		if m.run(time.Second, nil); len(d.Answering(d.time(), asked, since)) > 0 || !slices.Equal(d.Recovering(d.time()), asked) {
+			t.Errorf("%s does not tell that the restored voucher is up and recovering", d.name)
+		}
+	}
 	m.tamper = nil
 	m.link(knows, restored, wasOff)
 	m.await("all renew", time.Minute, every(func(d *device) bool { return d.atHead() && d.leased() }, gateways...))
