@@ -8,6 +8,6 @@
 
 **Fix.** It is a copy if the file was made after the lease in it was last written.
 
-**Cost.** It needs Linux, and a file system that keeps times of birth. A clock that was set back since the install can lapse a device once, at its upgrade.
+**Cost.** It needs Linux, and a file system that keeps times of birth.
 
 **Test.** `TestABackupWithNoStampIsNoticed`.

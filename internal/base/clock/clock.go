@@ -33,6 +33,8 @@ type Machine struct {
 	// Lag is the most by which the hardware clock may be behind Wall just now, as after `date -s`.
 	// The next boot takes its time from that clock.
 	Lag time.Duration
+	// Missed is the most that the hardware clock may have fallen behind while the machine was off.
+	Missed time.Duration
 }
 
 // System is this machine's clock.

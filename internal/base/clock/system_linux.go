@@ -42,13 +42,12 @@ func machine(root fs.FS, wall time.Time) Machine {
 		return m
 	}
 	// A clock in local time, as beside Windows, misses a change to summer time while the machine is off.
-	var summer time.Duration
 	if strings.HasSuffix(readText(root, "etc/adjtime"), "LOCAL") {
 		_, offset := wall.Zone()
-		hardware, summer = hardware.Add(-time.Duration(offset)*time.Second), time.Hour
+		hardware, m.Missed = hardware.Add(-time.Duration(offset)*time.Second), time.Hour
 	}
 	lag := wall.Sub(hardware)
-	m.Battery, m.Lag = lag.Abs() <= hardwareSlack, max(lag, 0)+summer
+	m.Battery, m.Lag = lag.Abs() <= hardwareSlack, max(lag, 0)
 	return m
 }
 

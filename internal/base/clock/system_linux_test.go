@@ -39,8 +39,8 @@ func TestTheHardwareClocksLag(t *testing.T) {
 		"in step":              {"1800000000", "UTC", Machine{Battery: true}},
 		"left behind":          {"1799999955", "UTC", Machine{Lag: 45 * time.Second}},
 		"ahead":                {"1800000045", "UTC", Machine{}},
-		"in local time":        {"1799978400", "LOCAL", Machine{Battery: true, Lag: time.Hour}},
-		"wrongly called local": {"1800000000", "LOCAL", Machine{Lag: time.Hour}},
+		"in local time":        {"1799978400", "LOCAL", Machine{Battery: true, Missed: time.Hour}},
+		"wrongly called local": {"1800000000", "LOCAL", Machine{Missed: time.Hour}},
 	} {
 		got := machine(fstest.MapFS{
 			"etc/adjtime":                    {Data: []byte("0.0 0 0\n0\n" + c.adjtime + "\n")},

@@ -157,6 +157,11 @@ func TestWhatAStoredLeaseIsWorth(t *testing.T) {
 			before: func(d *device) { d.skew, d.machine.Lag = 5*time.Hour, 5*time.Hour },
 			during: func(d *device) { d.skew, d.machine.Lag = 0, 0 }, lasts: true,
 		},
+		"local time, and less than an hour left": {during: func(d *device) { d.skew, d.machine.Missed = 17*time.Hour+30*time.Minute, time.Hour }},
+		"local time, and the clock shows no time off": {
+			before: func(d *device) { d.skew, d.machine.Missed = time.Minute, time.Hour },
+			during: func(d *device) { d.skew = -off },
+		},
 		"clock in 1970 throughout": {before: func(d *device) { d.skew = -57 * 365 * day }, lasts: true},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -62,6 +62,8 @@ func (k *Keeper) restore() error {
 	if r.sameBoot(k.cfg.Machine, k.now) {
 		k.mint = r.Mint // a file that is being carried survives a restart
 		k.calendar.agreed, k.calendar.first = r.Agreed, cmp.Or(r.First, k.calendar.first)
+	} else {
+		r.Left -= k.cfg.Machine.Missed
 	}
 	if elapsed, ok := r.elapsed(k.cfg.Machine, k.now); ok && elapsed < r.Left {
 		k.holder.end = k.now.Boot + r.Left - elapsed

@@ -32,18 +32,19 @@ func TestNothingIsShownAsSavedUntilItIsOnTheDisk(t *testing.T) {
 	d := m.start(laptop(1, 1))
 	first := chaintest.Child(m.org.Head, m.org.Add(newcomer("new")))
 	second := chaintest.Child(first, m.org.Add(newcomer("newer")))
+	opener := second.Extend(chain.Header{Slot: chain.Slot{Term: 1}}, chain.Body{Changes: []roster.Change{m.org.Add(newcomer("newest"))}})
 	quorum := m.org.Quorum(first)
 	d.take(records(m.org.Vote(first.Entry, quorum[1:]...)))
 	m.run(time.Second, nil)
 	d.full = true
-	d.take(records(m.org.Vote(first.Entry, quorum[0]), m.org.Vote(second.Entry, quorum...)))
+	d.take(records(m.org.Vote(first.Entry, quorum[0]), m.org.Vote(second.Entry, quorum...), m.org.Vote(opener.Entry, quorum[0])))
 	m.run(time.Second, nil)
-	if nodes := d.shown().Nodes(); d.Saved() != 0 || len(nodes) != 1 || nodes[0].Saved || nodes[0].Voted(quorum[0].Public()) {
+	if nodes := d.shown().Nodes(); d.Saved() != 0 || len(nodes) != 3 || slices.ContainsFunc(nodes, func(n *chain.Node) bool { return n.Saved }) || nodes[0].Voted(quorum[0].Public()) {
 		t.Errorf("with a full disk it has saved up to %d, and shows %d entries", d.Saved(), len(nodes))
 	}
 	d.full = false
 	d.sync()
-	if nodes := d.shown().Nodes(); d.Saved() != 2 || len(nodes) != 2 || !nodes[1].Saved {
+	if nodes := d.shown().Nodes(); d.Saved() != 2 || len(nodes) != 3 || !nodes[1].Saved {
 		t.Errorf("with room again it has saved up to %d, and shows %d entries", d.Saved(), len(nodes))
 	}
 }

@@ -18,10 +18,13 @@ func (r *Replica) awaitSync(news chain.News) {
 			return slices.ContainsFunc(news.Fresh.Votes, func(f chain.Vote) bool { return f.Entry == v.Entry && f.Admin == v.Admin })
 		}
 		short := slices.DeleteFunc(slices.Clone(n.Votes), fresh)
+		if len(short) == 0 { // it came with its quorum
+			short = n.Votes
+		}
 		if r.unsynced == nil {
 			r.unsynced = unsynced{}
 		}
-		r.unsynced[n.Hash] = short[:min(len(short), max(n.Needs()-1, 0))]
+		r.unsynced[n.Hash] = slices.Clone(short[:min(len(short), max(n.Needs()-1, 0))])
 		r.afterSync(func() { delete(r.unsynced, n.Hash) })
 	}
 }
@@ -40,18 +43,17 @@ func (r *Replica) Saved() uint64 {
 	return saved
 }
 
-// withhold takes out of some records, which hold parents before their children, the
-// votes that saved an unsynced entry, and the entries that follow it.
+// withhold takes out of some records the votes that saved an unsynced entry. If that leaves
+// none, as with a quorum of one, the entry goes too, and so do those that follow it.
 func (u unsynced) withhold(records []chain.Record) (shown []chain.Record) {
-	cut := map[wire.Hash]bool{}
-	for _, record := range records {
+	gone := map[wire.Hash]bool{}
+	for _, record := range records { // parents come first
 		hash := record.Entry.Header.Hash()
 		short, waits := u[hash]
-		orphan := cut[record.Entry.Header.Parent]
-		if cut[hash] = waits || orphan; waits {
+		if waits {
 			record.Votes = short
 		}
-		if !orphan && (!waits || len(short) > 0) {
+		if gone[hash] = waits && len(short) == 0 || gone[record.Entry.Header.Parent]; !gone[hash] {
 			shown = append(shown, record)
 		}
 	}

@@ -57,8 +57,7 @@ func (d *Daemon) checkOrigin(name string) error {
 	if err := errors.Join(err, recordErr, markErr); err != nil {
 		return err
 	}
-	// An earlier release made no stamp, but no lease is older than the file that first held it.
-	if held, ok := lease.HeldAt(record); ok && origin == store.Unstamped && store.Born(name).After(held.Add(bornSlack)) {
+	if origin == store.Unstamped && madeSince(record, store.Born(name), d.started.Wall) {
 		origin = store.Copy
 	}
 	if d.disk.origin, d.disk.copied = origin, mark != nil; origin == store.Copy || d.disk.lost {
@@ -69,8 +68,13 @@ func (d *Daemon) checkOrigin(name string) error {
 	return nil
 }
 
-// bornSlack allows for a hardware clock that is read in whole seconds.
-const bornSlack = 2 * time.Second
+// madeSince reports whether a file was made after the lease in it was written. That tells the copies
+// of an earlier release, which made no stamp. A birth after now shows only that the date has fallen back.
+func madeSince(record []byte, born, now time.Time) bool {
+	const slack = 2 * time.Second // a hardware clock is read in whole seconds
+	held, ok := lease.HeldAt(record)
+	return ok && born.After(held.Add(slack)) && !born.After(now)
+}
 
 const copiedWarning = "the state directory was copied or restored, or its disk lost a write, so this device has no lease and no tunnels until it renews; " +
 	"with no uplink, carry 'qmesh export' out and back"

@@ -177,7 +177,9 @@ func (c pastClock) Now() clock.Time {
 
 func TestABackupWithNoStampIsNoticed(t *testing.T) {
 	t.Parallel()
-	for backup, c := range map[bool]clock.Clock{false: clock.System{}, true: pastClock{}} {
+	right, slow := clock.System{}, pastClock{}
+	for _, clocks := range [][2]clock.Clock{{right, right}, {slow, right}, {slow, slow}} {
+		c, backup := clocks[0], clocks[0] != clocks[1]
 		cfg := newDevice(t)
 		if store.Born(cfg.Dir).IsZero() {
 			t.Skip("files have no time of birth here")
@@ -197,7 +199,7 @@ func TestABackupWithNoStampIsNoticed(t *testing.T) {
 		for _, stamp := range stamps {
 			m.must(os.Remove(stamp))
 		}
-		d, err = open(Config{Dir: cfg.Dir}, diskPatience)
+		d, err = open(Config{Dir: cfg.Dir, Clock: clocks[1]}, diskPatience)
 		m.must(err)
 		if m.must(d.Close()); (d.disk.origin == store.Copy) != backup {
 			t.Errorf("with a lease from before the file was made: %t; its origin is %d", backup, d.disk.origin)

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 
-	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
 	"qmesh/internal/device/api"
@@ -13,7 +12,8 @@ import (
 )
 
 // unrecorded follows a round that failed. If only the vote record could not be saved, as on a full disk,
-// the removal orders go out all the same. The record keeps a key from voting twice, and no order can do that.
+// the removal orders go out all the same, with the words that date them or renew them after a withdrawal.
+// The record keeps a key from voting twice, and none of these is a vote. It takes the words back from the device.
 func (s *sitting) unrecorded(ctx context.Context, signed chain.Bundle, failure error) error {
 	if !errors.Is(failure, adminkey.ErrUnrecorded) {
 		return recordAdvice(failure, s.keyFile)
@@ -21,7 +21,7 @@ func (s *sitting) unrecorded(ctx context.Context, signed chain.Bundle, failure e
 	if len(signed.Orders) == 0 {
 		return fmt.Errorf("nothing was sent, because %w", failure)
 	}
-	orders := chain.Bundle{Log: signed.Log, Orders: signed.Orders, Withdrawals: lists.Filter(signed.Withdrawals, chain.Withdrawal.IsDate)}
+	orders := chain.Bundle{Log: signed.Log, Orders: signed.Orders, Withdrawals: signed.Withdrawals}
 	_, err := s.svc.Import(ctx, orders.Encode())
 	if err != nil && !errors.Is(err, api.ErrUnsaved) && !errors.Is(err, wire.ErrReplayed) {
 		return errors.Join(failure, err)

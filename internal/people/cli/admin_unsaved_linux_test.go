@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
 	"qmesh/internal/core/chain/chaintest"
 	"qmesh/internal/core/signer"
@@ -14,6 +15,11 @@ import (
 )
 
 func TestARemovalNeedsNoRoomForTheVoteRecord(t *testing.T) {
+	t.Run("at first", func(t *testing.T) { removeWithNoRoom(t, false) })
+	t.Run("after a false alarm", func(t *testing.T) { removeWithNoRoom(t, true) })
+}
+
+func removeWithNoRoom(t *testing.T, withdrew bool) {
 	org := chaintest.New(chaintest.Spec{Seed: 1, Admins: 3, Devices: chaintest.Clinics(2, 3)})
 	device, name := ledgerService{Ledger: org.Ledger()}, chaintest.AdminName(1)
 	short := filepath.Join(t.TempDir(), name)
@@ -23,11 +29,17 @@ func TestARemovalNeedsNoRoomForTheVoteRecord(t *testing.T) {
 	if err := errors.Join(err, adminkey.Write(short, name, chaintest.Key(1, name)), os.Rename(short, keyFile), os.Rename(adminkey.RecordPath(short), adminkey.RecordPath(keyFile))); err != nil {
 		t.Fatal(err)
 	}
+	if withdrew {
+		word := org.Withdrawal(org.Admins[1], chain.Withdrawal{Serial: 1, Keys: []wire.Key{org.Key("clinic-1-device-1")}})
+		if _, err := device.Add(chain.Bundle{Withdrawals: []chain.Withdrawal{word}}); err != nil {
+			t.Fatal(err)
+		}
+	}
 	s, err := newApp(Env{}).sit(t.Context(), device, keyFile)
 	if err != nil {
 		t.Fatal(err)
 	}
-	waiting, _ := s.routine()
+	waiting := s.view.Survey().Waiting
 	_, _, err = s.sign(t.Context(), decision{approve: waiting}, signer.Options{})
 	if barred := device.Barred(org.Key("clinic-1-device-1")); !errors.Is(err, adminkey.ErrUnrecorded) || !barred || device.Nodes()[0].Voted(s.key.Public()) {
 		t.Errorf("it gave %v; barred is %t, and the entry has %d votes", err, barred, len(device.Nodes()[0].Votes))
