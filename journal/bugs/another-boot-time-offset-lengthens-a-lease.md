@@ -8,6 +8,6 @@
 
 **Fix.** The offset is part of the id.
 
-**Cost.** A daemon that is upgraded in such a container counts that as a reboot, once.
+**Cost.** Going back to an earlier release in such a container counts as a reboot.
 
 **Test.** `TestAnotherOffsetIsAnotherBoot`.

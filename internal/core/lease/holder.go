@@ -158,6 +158,7 @@ func (k *Keeper) countGrant(w word) {
 	// After L is shortened, the old lease stands until a sound one can replace it.
 	if end := h.grants.nth(m) + length; end > max(h.end, k.now.Boot) || end > k.now.Boot+length/2 && h.end > k.now.Boot+length {
 		h.end, k.timekeeper.inherited = end, nil
+		k.cfg.Restored = k.forgetful() // any other device has now caught up
 	}
 	if h.canvass.open && w.age <= k.facts.usualAge() {
 		h.prompt.raise(w.voucher, w.made)

@@ -249,6 +249,9 @@ func (k *Keeper) Receive(now clock.Time, from wire.Key, m Message) error {
 // unsure is the Digest in a forgetful sealer's answers. No device holds it, so no release is confirmed by one.
 var unsure = wire.Digest("unsure/1", 0)
 
+// Restored reports whether the disk is an old one, and the device has yet to catch up.
+func (k *Keeper) Restored() bool { return k.cfg.Restored }
+
 // forgetful reports whether this is a sealer that may have forgotten what it sealed, and has yet to recover.
 func (k *Keeper) forgetful() bool {
 	return k.cfg.Restored && k.facts.confirms(k.self) && !k.facts.Recovered

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"qmesh/internal/base/clock"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/view"
 )
@@ -145,8 +146,12 @@ func TestWhatAStoredLeaseIsWorth(t *testing.T) {
 		restart        bool
 		lasts          bool
 	}{
-		"restart":                 {restart: true, lasts: true},
-		"restart, clock in 1970":  {during: func(d *device) { d.skew = -57 * 365 * day }, restart: true, lasts: true},
+		"restart":                         {restart: true, lasts: true},
+		"restart, clock in 1970":          {during: func(d *device) { d.skew = -57 * 365 * day }, restart: true, lasts: true},
+		"restart, the id gains an offset": {during: func(d *device) { d.machine = clock.Machine{BootID: d.machine.BootID + " -60 0"} }, restart: true, lasts: true},
+		"restart, with another offset": {during: func(d *device) {
+			d.machine, d.booted = clock.Machine{BootID: d.machine.BootID + " -60 0"}, d.booted+time.Minute
+		}, restart: true},
 		"reboot":                  {lasts: true},
 		"reboot, no battery":      {during: func(d *device) { d.machine.Battery = false }},
 		"reboot, clock in 1970":   {during: func(d *device) { d.skew = -57 * 365 * day }},

@@ -2,6 +2,7 @@ package lease
 
 import (
 	"cmp"
+	"strings"
 	"time"
 
 	"qmesh/internal/base/clock"
@@ -27,7 +28,9 @@ type record struct {
 }
 
 func (r *record) sameBoot(m clock.Machine, now clock.Time) bool {
-	return m.BootID != "" && m.BootID == r.BootID && now.Boot >= r.Boot
+	// An earlier release left a container's offset out of the id. Then the wall clock must show that it is the same.
+	bare := strings.HasPrefix(m.BootID, r.BootID+" ") && (r.wallElapsed(now)-(now.Boot-r.Boot)).Abs() < 2*time.Second
+	return m.BootID != "" && (m.BootID == r.BootID || bare) && now.Boot >= r.Boot
 }
 
 // wallElapsed errs on the long side of the millisecond that the record drops.

@@ -58,7 +58,7 @@ func (v *vouching) reviewSeats() error {
 
 func openSeat(r *Replica, set chain.VoucherSet) (*seat, error) {
 	s := &seat{r: r, set: set}
-	cfg := seal.Config{Scope: r.cfg.Scope, Self: r.cfg.Self, Set: set, Log: s, Host: s, Restored: r.cfg.Restored && !r.v.recovered}
+	cfg := seal.Config{Scope: r.cfg.Scope, Self: r.cfg.Self, Set: set, Log: s, Host: s, Restored: r.v.mayLackVotes()}
 	var err error
 	if cfg.Stored, err = r.Get(seatKey(set.ID)); err != nil {
 		return nil, fmt.Errorf("reading the seal votes: %w", err)
@@ -68,6 +68,11 @@ func openSeat(r *Replica, set chain.VoucherSet) (*seat, error) {
 	}
 	s.voucher, err = seal.Open(cfg)
 	return s, err
+}
+
+// mayLackVotes reports whether the disk is an old one, and nothing since has shown that the device has caught up.
+func (v *vouching) mayLackVotes() bool {
+	return v.r.cfg.Restored && !v.recovered && (v.keeper == nil || v.keeper.Restored())
 }
 
 func (v *vouching) seat(set wire.Hash) *seat {

@@ -184,3 +184,17 @@ func TestARestoredVoucherAndOneThatWasOffAreNoQuorum(t *testing.T) {
 	m.link(knows, restored, wasOff)
 	m.await("all renew", time.Minute, every(func(d *device) bool { return d.atHead() && d.leased() }, gateways...))
 }
+
+func TestARestoredDeviceThatHasRenewedIsAVoucherLikeAnyOther(t *testing.T) {
+	m := newMesh(t, 1, 3)
+	m.org.Append(m.org.Change(roster.Change{Lease: time.Minute}))
+	g, d := m.start(gateway(1)), m.start(laptop(1, 1))
+	d.restored = true
+	d.boot()
+	m.link(d, g)
+	m.await("it renews", time.Minute, d.leased)
+	g.propose(m.org.Change(roster.Change{AddVouchers: []wire.Key{d.key, m.org.Key(laptop(1, 2))}}))
+	if m.run(3*time.Minute, nil); !d.atHead() || !d.leased() || !g.leased() {
+		t.Error("two of three vouchers are up, and give no lease")
+	}
+}
