@@ -24,6 +24,8 @@ type Removal struct {
 	Proposed time.Time `json:"proposed,omitzero"`
 	// Signers holds the signatures that count, earliest first. Once the order is complete, they are those that completed it.
 	Signers []Signature `json:"signers"`
+	// SignersUnknown means that this device heard of the removal only from the log, and so does not know its Signers.
+	SignersUnknown bool `json:"signers_unknown,omitempty"`
 	// Withdrew names the admins who signed and took that back, and Rejected those who said no without having signed.
 	Withdrew []string `json:"withdrew,omitempty"`
 	Rejected []string `json:"rejected,omitempty"`
@@ -103,9 +105,19 @@ func Now(l *chain.Ledger, key wire.Key) Removal {
 	return Waiting(l, key, Decision{Withdrawals: l.WithdrawalsFor(key)})
 }
 
-// Logged accounts for a key that a change removes, in an entry with some votes. The entry's voters
-// stand for the signers only if the Decision has no order: any admin signs the entry once the order is complete.
+// Logged accounts for a key that a change removes, in an entry with some votes. Only the Decision's order
+// tells who decided it, since any admin signs the entry once that is complete.
 func Logged(c *roster.Change, votes []chain.Vote, judges *chain.Mandate, r *roster.Roster, key wire.Key, d Decision) Removal {
+	if d.signers(judges, key) != nil {
+		return ByVoters(c, votes, judges, r, key, d)
+	}
+	a := ByVoters(c, nil, judges, r, key, d)
+	a.SignersUnknown = true
+	return a
+}
+
+// ByVoters is Logged, but with the entry's voters for the signers if those are not known.
+func ByVoters(c *roster.Change, votes []chain.Vote, judges *chain.Mandate, r *roster.Roster, key wire.Key, d Decision) Removal {
 	a := Removal{Device: r.Label(key), Key: key, Reason: c.ShownReason(), Proposed: Instant(c.Made)}
 	var voters []wire.Key
 	for _, v := range votes {

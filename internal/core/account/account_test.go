@@ -108,12 +108,21 @@ func TestAWithdrawalThatLostItsRaceIsTold(t *testing.T) {
 	d.want(d.logged(), "signed [admin1 admin2 admin3] withdrew [] late [] rejected []")
 }
 
-func TestWithoutACompleteOrderTheVotersStandForTheSigners(t *testing.T) {
+func TestWithoutACompleteOrderTheSignersAreUnknown(t *testing.T) {
 	d := newDevice(t)
-	d.want(d.logged(), "signed [admin3 admin4 admin5] withdrew [] late [] rejected []")
+	if r := d.logged(); !r.SignersUnknown || len(r.Signers) > 0 {
+		t.Errorf("it names %v, who only logged it", r.Names())
+	}
+	n := chaintest.Child(d.Head, d.Remove(phone))
+	d.take(chain.Bundle{Records: []chain.Record{d.Sealed(n)}})
+	if r := d.logged(); !r.SignersUnknown {
+		t.Errorf("from the sealed entry alone it names %v", r.Names())
+	}
 	short := Decision{Version: version, Orders: []chain.Order{d.Order(d.keys, d.Admins[0], d.Admins[1], d.Signer("stranger"))}}
 	d.disk.Write(store.Batch{decisionPrefix + d.keys[0].String(): wire.Encode(short)})
-	d.want(d.logged(), "signed [admin3 admin4 admin5] withdrew [] late [] rejected []")
+	if r := d.logged(); !r.SignersUnknown || len(r.Signers) > 0 {
+		t.Errorf("it names %v, who only logged it", r.Names())
+	}
 }
 
 func TestEachSuspensionIsNotedUpToTheLimit(t *testing.T) {
@@ -143,5 +152,39 @@ func TestEachSuspensionIsNotedUpToTheLimit(t *testing.T) {
 	}
 	if s := list[len(list)-1]; s.End != Removed || s.From.Time().Unix() != began || s.Until.Time().Unix() != d.now || fmt.Sprint(s.By) != "[admin1 admin2]" {
 		t.Errorf("the newest is %+v", s)
+	}
+}
+
+func TestAnEntryTakesEffectWhenItIsAccepted(t *testing.T) {
+	d := newDevice(t)
+	n := chaintest.Child(d.Head, d.Change(roster.Change{Edit: []roster.MemberEdit{{Key: d.keys[0], Untag: []string{"phone"}}}}))
+	for _, record := range []chain.Record{d.Vote(n.Entry, d.Quorum(n)...), d.Sealed(n)} {
+		if at, err := Accepted(&d.disk, n.Header.Position); err != nil || !at.IsZero() {
+			t.Fatalf("it is not sealed, and took effect at %v (%v)", at, err)
+		}
+		d.now += 20
+		d.take(chain.Bundle{Records: []chain.Record{record}})
+	}
+	if at, err := Accepted(&d.disk, n.Header.Position); err != nil || at.Unix() != d.now {
+		t.Errorf("it took effect at %d, not %v (%v)", d.now, at, err)
+	}
+	if carried, _, err := Carried(&d.disk, &n.Header, &n.Changes[0]); carried || err != nil {
+		t.Errorf("its own voters decided it (%v)", err)
+	}
+}
+
+func TestACarriedChangeWasDecidedByThoseWhoSavedIt(t *testing.T) {
+	d := newDevice(t)
+	c := d.Change(roster.Change{Edit: []roster.MemberEdit{{Key: d.keys[0], Untag: []string{"phone"}}}})
+	saved := chaintest.Child(d.Head, c)
+	thaw := saved.Header
+	thaw.Convicts = []wire.Key{d.Admins[2].Public()}
+	if carried, votes, err := Carried(&d.disk, &thaw, &c); !carried || votes != nil || err != nil {
+		t.Errorf("with no note: %v, %v, %v", carried, votes, err)
+	}
+	record := d.Vote(saved.Entry, d.Admins[:3]...)
+	d.take(chain.Bundle{Records: []chain.Record{record}})
+	if carried, votes, err := Carried(&d.disk, &thaw, &c); !carried || !slices.Equal(wire.Encode(votes), wire.Encode(d.ledger.Node(saved.Hash).Votes)) || len(votes) != 3 || err != nil {
+		t.Errorf("with a note: %v, %v, %v", carried, votes, err)
 	}
 }

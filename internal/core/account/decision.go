@@ -109,12 +109,14 @@ func Note(disk store.Reader, l *chain.Ledger, news chain.News, now time.Time) (n
 			size += len(data)
 		}
 	}
-	return notes, noteSuspensions(disk, l, news, now, &notes)
+	err = errors.Join(noteEntries(disk, news, now, &notes), noteSuspensions(disk, l, news, now, &notes))
+	return notes, err
 }
 
-// With adds what a ledger holds on a key: its orders, if d has none, and each admin's last word that says no.
+// With adds what a ledger holds on a key: its orders, if d has none and the log has yet to remove it, and each admin's last word that says no.
 func (d Decision) With(l *chain.Ledger, key wire.Key) Decision {
-	if d.Version = version; len(d.Orders) == 0 {
+	_, logged := l.Roster().Removed(key) // its orders may then be those of the entry's voters
+	if d.Version = version; len(d.Orders) == 0 && !logged {
 		d.Orders = l.OrdersFor(key)
 	}
 	held := l.WithdrawalsFor(key)

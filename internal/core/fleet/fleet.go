@@ -59,6 +59,8 @@ type Node struct {
 	// tickedAt is the last Tick, and ledAt the last at which another device was there to speak for this one's site.
 	tickedAt, ledAt time.Duration
 	pulse           pulse
+	// leaseLength has been the log's since leaseSince.
+	leaseLength, leaseSince time.Duration
 
 	speaking
 	table
@@ -74,6 +76,9 @@ func New(release string, random uint32, now time.Duration) *Node {
 
 func (n *Node) begin(now time.Duration, v *view.View) {
 	n.now, n.view, n.out = now, v, Effects{}
+	if length := n.authority().Lease; length != n.leaseLength {
+		n.leaseLength, n.leaseSince = length, now
+	}
 	n.round = min(max(n.authority().Lease/roundsInLease, shortestRound), longestRound)
 }
 

@@ -302,3 +302,51 @@ func FuzzReceive(f *testing.F) {
 		w.want(w.gateways, w.gateways[6], OK)
 	})
 }
+
+func (w *world) setLease(lease time.Duration) {
+	var problems []error
+	if w.roster, problems = w.roster.Apply(roster.Change{Lease: lease}); len(problems) > 0 {
+		w.Fatal(problems)
+	}
+}
+
+func TestADarkSiteKeepsTheLeaseThatItHeardOf(t *testing.T) {
+	t.Parallel()
+	const lease = 2 * time.Minute
+	for _, later := range []time.Duration{lease / 4, time.Hour} {
+		w := settled(t, 4)
+		w.setLease(lease)
+		w.run(promise)
+		d := w.gateways[3]
+		d.off = true
+		w.run(lease / 2)
+		w.setLease(later)
+		w.run(lease / 2)
+		w.want(w.gateways, d, Dark, "site-dark site3")
+		w.run(lease / 2)
+		w.want(w.gateways, d, Lapsed)
+	}
+}
+
+func TestRestartsGiveALapsedSiteNoLease(t *testing.T) {
+	t.Parallel()
+	for down, health := range map[time.Duration]Health{time.Second: Lapsed, time.Hour: Dark} { // in an hour it may have renewed
+		w := settled(t, 4)
+		w.setLease(10 * time.Minute)
+		d := w.gateways[3]
+		w.run(promise)
+		d.off = true
+		w.run(15 * time.Minute)
+		w.want(w.gateways, d, Lapsed, "site-dark site3")
+		for _, g := range w.gateways[:3] {
+			m, _ := g.Remember()
+			w.restart(g)
+			g.Recall(w.now, w.viewOf(g), m, down)
+		}
+		w.run(promise)
+		w.want(w.gateways, d, health, "site-dark site3")
+		d.off = false
+		w.run(time.Minute)
+		w.want(w.gateways[:3], d, OK, "site-back site3")
+	}
+}

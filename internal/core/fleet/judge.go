@@ -28,8 +28,8 @@ type site struct {
 	// speakers holds its vouchers, and last whichever device stands in for them.
 	speakers []*speaker
 	listedAt time.Duration
-	// dark is set from the alert until the all-clear.
-	dark bool
+	// dark is set from the alert until the all-clear, and told once this run has raised that alert.
+	dark, told bool
 }
 
 type speaker struct {
@@ -40,6 +40,9 @@ type speaker struct {
 	known bool
 	// leasedAt is the last time that it was not known to lack a lease.
 	leasedAt time.Duration
+	// lease is the longest that its site can have been granted, and grace is for how long after it was heard.
+	// A site that is silent hears of no new length.
+	lease, grace time.Duration
 }
 
 // A speaker that keeps in touch is never older than three rounds here.
@@ -89,7 +92,9 @@ func (n *Node) silence(s *site, sp *speaker) time.Duration {
 	return n.now - sp.heard
 }
 
-func (n *Node) late(sp *speaker) bool { return !sp.known || n.now-sp.heard > n.lateAfter() }
+func (n *Node) late(sp *speaker) bool {
+	return !sp.known || n.now-sp.heard > min(n.lateAfter(), sp.grace)
+}
 
 func (sp *speaker) voucher() bool { return sp.key != wire.Key{} }
 
@@ -125,6 +130,12 @@ func (n *Node) update(sp *speaker) {
 		sp.word, sp.known = w, true
 	case w.heard > sp.heard-n.liveFor():
 		sp.heard, sp.pulse = max(sp.heard, w.heard), w.pulse
+	}
+	switch lease := n.authority().Lease; {
+	case sp.known && sp.heard > n.leaseSince+n.round:
+		sp.lease, sp.grace = lease, n.lateAfter()
+	case !sp.known || sp.lease == 0 || n.now-sp.heard <= sp.grace: // it may go by either
+		sp.lease, sp.grace = max(sp.lease, lease), max(sp.grace, n.lateAfter())
 	}
 }
 
@@ -166,10 +177,10 @@ func (n *Node) judge(lost bool) {
 		switch sp := n.best(s); {
 		case sp == nil:
 		case s.dark && !n.late(sp):
-			s.dark = false
+			s.dark, s.told = false, false
 			n.alert(view.SiteBack, s.network, "is answering again")
-		case !s.dark && n.silence(s, sp) > n.darkAfter() && n.now-n.doubtedAt > n.patience():
-			s.dark = true
+		case !s.told && n.silence(s, sp) > n.darkAfter() && n.now-n.doubtedAt > n.patience():
+			s.dark, s.told = true, true
 			n.alert(view.SiteDark, s.network, fmt.Sprintf("has not been heard for %v, and its leases end within %v; phone it, and check its power and uplink",
 				n.silence(s, sp).Round(time.Second), n.leaseLeft(s, sp).Round(time.Second)))
 		}
@@ -183,9 +194,9 @@ func (n *Node) alert(kind view.Kind, network, what string) {
 // leaseLeft is the longest that a site's leases can last if it is cut off. A silent one may have renewed just after its
 // last pulse, and its other devices may hold longer leases than the one that spoke.
 func (n *Node) leaseLeft(s *site, sp *speaker) time.Duration {
-	left := n.authority().Lease
+	left := cmp.Or(sp.lease, n.authority().Lease)
 	if sp.pulse.Up > 0 && !n.late(sp) {
 		left = left / eighths * time.Duration(sp.pulse.Lease)
 	}
-	return max(left-max(n.silence(s, sp)-n.lateAfter(), 0), 0)
+	return max(left-max(n.silence(s, sp)-cmp.Or(sp.grace, n.lateAfter()), 0), 0)
 }

@@ -76,6 +76,8 @@ func (n *Node) health(s *site, best *speaker) (_ Health, why string, pressing bo
 	switch left := n.leaseLeft(s, best); {
 	case s.dark && left == 0:
 		return Lapsed, "silent for longer than its leases", true
+	case s.dark && !best.known:
+		return Dark, "not answering since before this voucher started, so its leases may have ended", true
 	case s.dark:
 		return Dark, "not answering", true
 	case n.late(best) && n.cutOff:

@@ -10,7 +10,7 @@ import (
 	"qmesh/internal/core/view"
 )
 
-const reportPrefix = "report/"
+const reportPrefix, reportLengthPrefix = "report/", "report-length/"
 
 // reportHost is the replica as its book of reports sees it.
 type reportHost struct{ r *Replica }
@@ -24,19 +24,18 @@ func (h reportHost) Send(to wire.Key, m reports.Message) {
 func (h reportHost) Store(id wire.Hash, e *reports.Entry) {
 	if key := reportPrefix + id.String(); e == nil {
 		h.r.del(key)
+		h.r.del(reportLengthPrefix + id.String())
 	} else {
 		h.r.put(key, wire.Encode(e))
+		h.r.put(reportLengthPrefix+id.String(), wire.Encode(e.Length))
 	}
 }
 
 func (h reportHost) Dismissed(e reports.Entry) {
 	r, claim := h.r.ledger.Roster(), e.Report.Claim
 	event := view.Event{Kind: view.Dismissed, ID: claim.ID().Short(), Device: r.Label(claim.Device), Key: claim.Device}
-	for _, admin := range r.Authority().Admins {
-		if admin.Key == e.Dismissal.Admin {
-			event.Detail = fmt.Sprintf("%s dismissed the report on %s as a false alarm", admin.Name, event.Device)
-		}
-	}
+	admin, _ := h.r.v.reportFacts().Dismisser(&e, e.Dismissal.Admin)
+	event.Detail = fmt.Sprintf("%s dismissed the report on %s as a false alarm", admin.Name, event.Device)
 	if left := account.Now(h.r.ledger, claim.Device).Standing(); left != "" {
 		event.Detail += ", but " + left
 	}
@@ -44,7 +43,7 @@ func (h reportHost) Dismissed(e reports.Entry) {
 }
 
 func (v *vouching) reportFacts() reports.Facts {
-	return reports.Facts{Roster: v.r.ledger.Roster(), Barred: v.r.ledger.Barred}
+	return reports.Facts{Roster: v.r.ledger.Roster(), Barred: v.r.ledger.Barred, Length: v.r.length(), Past: v.r.ledger.Predecessors()}
 }
 
 func (v *vouching) openBook() (*reports.Book, error) {
@@ -56,6 +55,13 @@ func (v *vouching) openBook() (*reports.Book, error) {
 		e, err := wire.DecodeStored[reports.Entry]("a report", pair.Value, reports.Version)
 		if err != nil {
 			return nil, err
+		}
+		if data, err := v.r.Get(reportLengthPrefix + e.Report.Claim.ID().String()); err != nil {
+			return nil, fmt.Errorf("reading the reports: %w", err)
+		} else if data != nil {
+			if e.Length, err = wire.Decode[uint64](data); err != nil {
+				return nil, err
+			}
 		}
 		stored = append(stored, &e)
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
 	"qmesh/internal/core/roster"
 )
 
@@ -36,12 +37,38 @@ type Entry struct {
 	// Arrival counts this device's reports.
 	Arrival   uint64     `cbor:"2,keyasint"`
 	Dismissal *Dismissal `cbor:"3,keyasint,omitzero"`
+	// Length is that of the device's log when it took the report, or 0 if that is not known.
+	// A Host stores it beside the entry, which earlier releases must be able to read.
+	Length uint64 `cbor:"-"`
 }
 
 // Facts is what the device knows of the log.
 type Facts struct {
 	Roster *roster.Roster
 	Barred func(wire.Key) bool
+	// Length counts the entries in the log, and Past yields the earlier admins, each with the position at which their time ended.
+	Length uint64
+	Past   chain.Succession
+}
+
+// Dismisser returns the admin with a key, if that one may dismiss a report. One who has retired may
+// dismiss only what this device held before then, so a stolen key that was replaced hides no later theft.
+func (f Facts) Dismisser(e *Entry, key wire.Key) (roster.Admin, bool) {
+	if i, ok := f.Roster.Authority().AdminIndex(key); ok {
+		return f.Roster.Authority().Admins[i], true
+	}
+	if e.Length == 0 {
+		return roster.Admin{}, false
+	}
+	for ended, then := range f.Past {
+		if ended < e.Length {
+			break
+		}
+		if i, ok := then.Authority.AdminIndex(key); ok {
+			return then.Authority.Admins[i], true
+		}
+	}
+	return roster.Admin{}, false
 }
 
 func (f Facts) member(key wire.Key) bool {
@@ -154,7 +181,7 @@ func (b *Book) File(self wire.Signer, c Claim) (Report, error) {
 
 // take adds a report that is not held.
 func (b *Book) take(id wire.Hash, r Report) error {
-	e := &Entry{Version: Version, Report: r, Arrival: b.arrivals + 1}
+	e := &Entry{Version: Version, Report: r, Arrival: b.arrivals + 1, Length: b.facts.Length}
 	own := 0
 	for _, other := range b.open {
 		if other.Report.Claim.Reporter == r.Claim.Reporter {
@@ -179,7 +206,7 @@ func (b *Book) take(id wire.Hash, r Report) error {
 
 // dismiss closes an open report.
 func (b *Book) dismiss(e *Entry, d Dismissal) error {
-	if !b.facts.Roster.Authority().IsAdmin(d.Admin) {
+	if _, may := b.facts.Dismisser(e, d.Admin); !may {
 		return fmt.Errorf("%w: %s is not an admin, so it cannot dismiss a report", wire.ErrForged, d.Admin.Short())
 	}
 	if err := d.Verify(b.scope); err != nil {

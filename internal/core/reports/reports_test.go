@@ -186,3 +186,21 @@ func TestANewReportIsNotClosedByTheDismissalOfAnEarlierOne(t *testing.T) {
 		t.Errorf("open: %+v", open)
 	}
 }
+
+func TestARetiredAdminDismissesOnlyWhatWasHeldBefore(t *testing.T) {
+	d := newDevice()
+	follow := func() {
+		d.Update(Facts{Roster: d.org.Head.Roster, Barred: d.facts.Barred, Length: d.org.Head.Header.Position + 1, Past: d.org.Ledger().Predecessors()})
+	}
+	follow()
+	falseAlarm, theft := d.report(nurse, phone, 1), d.report(nurse, phone, 2)
+	want(t, d.hear(falseAlarm), nil)
+	d.org.Append(d.org.Change(roster.Change{DropAdmins: []wire.Key{d.org.Key("admin3")}}))
+	follow()
+	want(t, d.hear(theft), nil)
+	want(t, d.Receive(peer, d.dismissal("admin3", falseAlarm)), nil)
+	want(t, d.Receive(peer, d.dismissal("admin3", theft)), wire.ErrForged)
+	if open := d.Waiting(); len(open) != 1 || open[0] != theft {
+		t.Errorf("%v are open", open)
+	}
+}

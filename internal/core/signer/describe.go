@@ -306,7 +306,7 @@ func (d *describer) authority(c *roster.Change) {
 
 func (d *describer) seat() {
 	var who []string
-	for _, admin := range d.r.Authority().Incoming {
+	for _, admin := range d.admins.Incoming {
 		who = append(who, fmt.Sprintf("%s (key %s)", admin.Name, d.key(admin.Key)))
 	}
 	if who == nil {

@@ -181,6 +181,8 @@ type Entry struct {
 	// Signatures holds the same votes, and Time is when the quorum's last was made, if it says.
 	Signatures []account.Signature `json:"signatures"`
 	Time       time.Time           `json:"time,omitzero"`
+	// Accepted is when it took effect on this device, by its clock, if it noted that.
+	Accepted time.Time `json:"accepted,omitzero"`
 	// Changes also holds any pardon.
 	Changes []Change `json:"changes"`
 	// Notes says what else the signers decided, such as a thaw or a reseat. Its ID is the entry's hash.
@@ -201,6 +203,10 @@ func (e Entry) Parts() []Change {
 type Change struct {
 	ID   wire.Hash `json:"id"`
 	Text []string  `json:"text"`
+	// Carried means that an earlier entry saved it, or may have, so that this one's voters need not have approved it.
+	// SavedBy then holds that entry's votes, if this device saw them.
+	Carried bool                `json:"carried,omitempty"`
+	SavedBy []account.Signature `json:"saved_by,omitempty"`
 	// Removed names the devices that it removes.
 	Removed []string `json:"removed,omitempty"`
 	// Removals holds the account of each.

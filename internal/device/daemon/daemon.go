@@ -152,7 +152,10 @@ func open(cfg Config, patience time.Duration) (*Daemon, error) {
 	d.disk.changed = make(chan struct{})
 	d.counters.totals.Refusals = map[string]uint64{}
 	if err = d.openDisk(patience); err == nil {
-		if err = d.openReplica(); err != nil {
+		if err = d.attention.resume(d.db); err == nil {
+			err = d.openReplica()
+		}
+		if err != nil {
 			err = errors.Join(fmt.Errorf("%s: %w", filepath.Join(cfg.Dir, store.DatabaseFile), err), d.Close())
 		}
 	}

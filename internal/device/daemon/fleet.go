@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"qmesh/internal/base/clock"
+	"qmesh/internal/base/store"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/fleet"
 	"qmesh/internal/core/replica"
@@ -24,6 +25,9 @@ type fleetWatch struct {
 	node   *fleet.Node
 	around fleet.Surroundings
 	inbox  chan *message
+	// rememberAt is when the node's memory is next stored, and stored is set while the database holds one.
+	rememberAt time.Duration
+	stored     bool
 }
 
 // fleetBacklog is how many datagrams may wait. Their senders retry.
@@ -51,6 +55,7 @@ func (f *fleetWatch) enqueue(from wire.Key, body []byte) {
 func (d *Daemon) watchFleet() {
 	f, timer := d.fleet, time.NewTimer(0)
 	defer timer.Stop()
+	d.recallSites()
 	for {
 		var effects fleet.Effects
 		select {
@@ -66,6 +71,7 @@ func (d *Daemon) watchFleet() {
 			f.mu.Lock()
 			f.around.Peers, f.around.Lost = peers, len(peers) == 0 || unheard > 0
 			effects, again = f.node.Tick(d.cfg.Clock.Now().Boot, d.View(), f.around)
+			d.rememberSites()
 			f.mu.Unlock()
 			timer.Reset(again)
 		}
@@ -76,6 +82,41 @@ func (d *Daemon) watchFleet() {
 			d.reportAll(effects.Events)
 		}
 	}
+}
+
+const silentSitesKey, silentSitesVersion = "fleet/silent", 1
+
+type silentSites struct {
+	Version int `cbor:"1,keyasint"`
+	// Time is in Unix milliseconds.
+	Time  int64        `cbor:"2,keyasint"`
+	Sites fleet.Memory `cbor:"3,keyasint"`
+}
+
+func (d *Daemon) recallSites() {
+	data, _ := d.db.Get(silentSitesKey) // without it, a silent site's leases are bounded from now
+	last, err := wire.DecodeStored[silentSites](silentSitesKey, data, silentSitesVersion)
+	d.fleet.mu.Lock()
+	defer d.fleet.mu.Unlock()
+	if d.fleet.stored = data != nil; err == nil {
+		now := d.cfg.Clock.Now()
+		d.fleet.node.Recall(now.Boot, d.View(), last.Sites, now.Wall.Sub(time.UnixMilli(last.Time)))
+	}
+}
+
+// rememberSites writes nothing while every site is in touch. It needs the fleet's lock.
+func (d *Daemon) rememberSites() {
+	f, now := d.fleet, d.cfg.Clock.Now()
+	if now.Boot < f.rememberAt {
+		return
+	}
+	sites, again := f.node.Remember()
+	if len(sites) > 0 {
+		d.db.Keep(store.Batch{silentSitesKey: wire.Encode(silentSites{silentSitesVersion, now.Wall.UnixMilli(), sites})})
+	} else if f.stored {
+		d.db.Keep(store.Batch{silentSitesKey: nil})
+	}
+	f.rememberAt, f.stored = now.Boot+again, len(sites) > 0
 }
 
 func (d *Daemon) reportAll(events []view.Event) {

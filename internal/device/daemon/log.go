@@ -96,10 +96,23 @@ func (n Narrator) Describe(record chain.Record, judges *chain.Mandate) (api.Entr
 		e.Signers = append(e.Signers, s.Admin)
 	}
 	deeds, notes, err := signer.Recount(&record.Entry, judges.Authority, r)
+	if err != nil {
+		return e, err
+	}
+	if e.Accepted, err = account.Accepted(n.notes, h.Position); err != nil {
+		return e, err
+	}
 	for _, deed := range deeds {
 		c := inWords(deed.ID, deed.Lines, names(r, deed.Change.Remove))
 		c.Follows = deed.Change.Follows
 		c.Base, c.Reason, c.Proposed, c.Amended = deed.Change.Base, deed.Change.ShownReason(), deed.Change.Proposed(), deed.Amended
+		if pardon := deed.ID != signer.ID(&deed.Change); !pardon {
+			var votes []chain.Vote
+			if c.Carried, votes, err = account.Carried(n.notes, h, &deed.Change); err != nil {
+				return e, err
+			}
+			c.SavedBy, _ = signatures(votes, judges.Authority)
+		}
 		for _, key := range deed.Change.Remove {
 			decision, unread := account.ReadDecision(n.notes, key)
 			if unread != nil {

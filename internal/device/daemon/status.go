@@ -86,7 +86,7 @@ func describeLedger(s *api.Status, l *chain.Ledger) {
 	if l.Empty() {
 		return
 	}
-	s.Waiting, s.Removing = signer.Count(l), beingRemoved(l)
+	s.Waiting, s.Removing = signer.Count(l), names(l.Roster(), signer.Removing(l))
 	for _, key := range l.Convicted() {
 		s.Convicted = append(s.Convicted, signer.AdminName(l.Roster().Authority(), key))
 	}

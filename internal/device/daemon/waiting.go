@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"qmesh/internal/base/clock"
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wait"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
@@ -47,6 +48,14 @@ func (a *attention) pass(e view.Event) {
 			n.Tell(e)
 		}
 	}
+}
+
+// resume takes up what an earlier run had yet to post. A command that opens the state directory has no hooks, and leaves that alone.
+func (a *attention) resume(shelf notify.Shelf) error {
+	if len(a.notifiers) == 0 {
+		return nil
+	}
+	return notify.Resume(a.notifiers, shelf)
 }
 
 func (a *attention) stir() {
@@ -138,11 +147,11 @@ func waitingMatters(l *chain.Ledger, items []signer.Item, open []reports.Report)
 	var removals, rest []notify.Matter
 	proposed := map[wire.Key]bool{}
 	for _, item := range items {
-		keys := slices.DeleteFunc(slices.Clone(item.Change().Remove), l.Barred)
+		keys := item.CutsOff(l)
 		m := notify.Matter{Name: item.ID, Event: view.Event{Kind: view.Waiting, ID: item.ID, Detail: describeWaiting(item)}}
 		switch {
 		case item.Stage == signer.Saved || item.UndoneBy != "":
-		case len(keys) == 0 && item.Order != nil && !item.Order.Complete: // the survey is older than the order, and comes again
+		case item.Order != nil && !item.Order.Complete && lists.Every(item.Change().Remove, l.Barred): // the survey is older than the order, and comes again
 		case len(keys) == 0:
 			rest = append(rest, m)
 		case slices.ContainsFunc(keys, func(key wire.Key) bool { return !proposed[key] }):
@@ -202,15 +211,4 @@ func reported(r *replica.Replica) []string {
 		keys = append(keys, report.Claim.Device)
 	}
 	return slices.Compact(names(r.Ledger().Roster(), keys))
-}
-
-// beingRemoved names the devices whose removal some admin has signed, and too few.
-func beingRemoved(l *chain.Ledger) []string {
-	var keys []wire.Key
-	for _, removal := range l.Removals() {
-		if len(removal.Signers) > 0 && !l.Barred(removal.Key) {
-			keys = append(keys, removal.Key)
-		}
-	}
-	return names(l.Roster(), keys)
 }

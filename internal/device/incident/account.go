@@ -70,7 +70,11 @@ func newAccount(e Evidence, l *chain.Ledger) (*Account, error) {
 		first := trace.Entries[0]
 		judges, _ := l.MandateAt(first.Entry.Header.Admins) // the ledger has checked the votes against it
 		judges = e.Decision.Judges(l.Predecessors(), judges, e.Device)
-		a.Entry, a.Removal = first.Entry.Header.Position, account.Logged(Removal(first.Entry, e.Device), first.Votes, judges, r, e.Device, e.Decision)
+		tell := account.Logged
+		if e.Version < 3 {
+			tell = account.ByVoters
+		}
+		a.Entry, a.Removal = first.Entry.Header.Position, tell(Removal(first.Entry, e.Device), first.Votes, judges, r, e.Device, e.Decision)
 	case logged:
 		return nil, fmt.Errorf("%w: the entry that removed %s is too old for this device to hold; make the record at a voucher", chain.ErrMissing, r.Label(e.Device))
 	case !l.Barred(e.Device):
@@ -144,7 +148,8 @@ func (a *Account) Supersedes(old *Account) bool {
 		return ok && r.covers(earlier)
 	})
 	reports := lists.Every(old.Reports, func(earlier Report) bool { return slices.ContainsFunc(a.Reports, earlier.within) })
-	return a.Key == old.Key && receipts && reports && len(a.Suspensions) >= len(old.Suspensions) && len(a.Withdrew) >= len(old.Withdrew)
+	deciders := old.SignersUnknown || !a.SignersUnknown
+	return a.Key == old.Key && deciders && receipts && reports && len(a.Suspensions) >= len(old.Suspensions) && len(a.Withdrew) >= len(old.Withdrew)
 }
 
 // covers reports whether a receipt says all that an earlier one by its device does. A device that has lost its database signs later times.

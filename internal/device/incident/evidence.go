@@ -15,8 +15,8 @@ import (
 )
 
 // version covers the evidence and, to the byte, the words that Account.Text makes of it.
-// Version 1 has none of the fields after Sig.
-const version = 2
+// Version 1 has none of the fields after Sig. Up to version 2, an entry's voters stand for signers who are not known.
+const version = 3
 
 // Evidence is all that one device holds about a removal.
 type Evidence struct {
@@ -45,7 +45,9 @@ func (e Evidence) message(scope wire.Scope) []byte {
 
 // Seal signs and encodes the evidence.
 func (e Evidence) Seal(scope wire.Scope, gatherer wire.Signer) (_ []byte, err error) {
-	e.Version, e.Gatherer = version, gatherer.Public()
+	if e.Version, e.Gatherer = version, gatherer.Public(); len(e.Decision.Orders) > 0 {
+		e.Version = 2 // the words are the same, and earlier releases can check them
+	}
 	e.Sig, err = gatherer.Sign(e.message(scope))
 	return wire.Encode(e), err
 }
@@ -53,8 +55,8 @@ func (e Evidence) Seal(scope wire.Scope, gatherer wire.Signer) (_ []byte, err er
 // Examine checks every signature in sealed evidence, and says what it proves. Log may be zero, for any log.
 func Examine(sealed []byte, log wire.Hash) (*Account, error) {
 	e, err := wire.DecodeStored[Evidence]("an incident", sealed, 1)
-	if errors.Is(err, wire.ErrNeedsUpgrade) {
-		e, err = wire.DecodeStored[Evidence]("an incident", sealed, version)
+	for v := 2; v <= version && errors.Is(err, wire.ErrNeedsUpgrade); v++ {
+		e, err = wire.DecodeStored[Evidence]("an incident", sealed, v)
 	}
 	if err != nil {
 		return nil, err

@@ -84,7 +84,7 @@ func TestOnlyThoseWhoWereMembersOweAReceipt(t *testing.T) {
 		t.Fatalf("%+v, %v", a, err)
 	}
 	whole, _, err := examine(t, org, gather(t, org, org.Ledger(), append(others, "early")...), gatherer)
-	if err != nil || !whole.Complete || whole.Entry != 2 || len(whole.Signers) != 2 || fmt.Sprint(whole.Joined, whole.Left) != "[spare] [clinic-2-device-1]" {
+	if err != nil || !whole.Complete || whole.Entry != 2 || !whole.SignersUnknown || len(whole.Signers) != 0 || fmt.Sprint(whole.Joined, whole.Left) != "[spare] [clinic-2-device-1]" {
 		t.Fatalf("%+v, %v", whole, err)
 	}
 	for _, want := range []string{`"stolen\nReceipts"`, `from clinic-2-device-1  "left on the bus"`, "01:46:45.000  2001-09-09 01:46:44.990"} {

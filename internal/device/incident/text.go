@@ -78,7 +78,11 @@ func (a *Account) Text() string {
 		line("logged\tas entry %d", a.Entry)
 	}
 	a.listOpponents(line)
-	line("\nADMIN\tKEY\tSIGNED")
+	if a.SignersUnknown {
+		line("decided\tby a quorum, whose signatures %s did not see; a voucher that was connected then may have", a.Gatherer)
+	} else {
+		line("\nADMIN\tKEY\tSIGNED")
+	}
 	for _, s := range a.Signers {
 		line("%s\t%s\t%s", s.Admin, s.Key.Short(), strings.TrimSuffix(when(s.Time), ".000")) // a vote gives only the second
 	}

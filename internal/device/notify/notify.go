@@ -76,6 +76,7 @@ type Notifier struct {
 	waiting, passing []*pending
 	arrivals         int
 	failure          error
+	shelf            Shelf
 }
 
 // New returns a notifier for each hook, which does nothing until Run. Those with one server share its limits equally.
@@ -112,8 +113,8 @@ func (n *Notifier) Tell(e view.Event) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.arrivals++
-	kept := n.passing[max(len(n.passing)+1-mostPassing, 0):]
-	n.passing = append(kept, &pending{Matter: Matter{Event: e, Urgent: true, Once: true}, arrival: n.arrivals})
+	excess := max(len(n.passing)+1-mostPassing, 0)
+	n.pass(n.passing[excess:], n.passing[:excess], passingEvent(e, n.arrivals))
 	n.wake()
 }
 
@@ -234,7 +235,8 @@ func (n *Notifier) posted(batch []*pending) {
 		}
 		p.due = now.Add(min(now.Sub(p.told)+least, most))
 	}
-	n.failure, n.passing = nil, lists.Filter(n.passing, (*pending).untold)
+	n.failure = nil
+	n.pass(lists.Filter(n.passing, (*pending).untold), lists.Filter(n.passing, func(p *pending) bool { return !p.untold() }))
 	n.wake()
 }
 

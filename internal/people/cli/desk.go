@@ -103,7 +103,7 @@ func (a *app) useCertificate(site *desk.Site, o deskOptions) error {
 	switch {
 	case site.Local():
 	case o.acme != "":
-		site.UseACME(o.acme, a.state)
+		return site.UseACME(o.acme, a.state)
 	case o.cert == "" || o.certKey == "":
 		return usagef("https needs --acme, or --cert and --cert-key")
 	default:

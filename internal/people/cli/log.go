@@ -142,6 +142,9 @@ func (a *app) printLog(entries []api.Entry, brief bool) {
 			if lines = append(lines, change.Text...); change.Reason != "" {
 				lines = append(lines, "reason: "+change.Reason)
 			}
+			if change.Carried {
+				lines = append(lines, carriedLine(change.SavedBy))
+			}
 			for _, r := range change.Removals {
 				lines = append(lines, accountLines(r, e.Signers)...)
 			}
@@ -159,12 +162,22 @@ func (a *app) printLog(entries []api.Entry, brief bool) {
 	t.flush()
 }
 
+// carriedLine says who decided a change that an entry may only have carried.
+func carriedLine(savedBy []account.Signature) string {
+	if len(savedBy) == 0 {
+		return "this device did not see who decided that"
+	}
+	return "that was decided by " + strings.Join(account.Removal{Signers: savedBy}.Names(), ", ")
+}
+
 // accountLines gives what the votes on a removal's entry do not say.
 func accountLines(r account.Removal, voters []string) (lines []string) {
 	if !r.CutOff.IsZero() {
 		lines = append(lines, "cut off here at "+stamp(r.CutOff))
 	}
-	if signers := r.Names(); !slices.Equal(signers, voters) {
+	if signers := r.Names(); r.SignersUnknown {
+		lines = append(lines, "this device did not see who decided it")
+	} else if !slices.Equal(signers, voters) {
 		lines = append(lines, "decided by "+strings.Join(signers, ", "))
 	}
 	if lines = append(lines, r.Notes()...); len(lines) == 0 {

@@ -73,10 +73,13 @@ func changeRows(e api.Entry) (rows []row) {
 			removals[r.Key] = r
 		}
 		for i, line := range c.Text {
-			r := row{signers: e.Signatures, change: c.ID.String(), action: line, keys: c.Keys[i], time: e.Time, proposed: c.Proposed, reason: c.Reason, effective: e.Time}
+			r := row{signers: e.Signatures, change: c.ID.String(), action: line, keys: c.Keys[i], time: e.Time, proposed: c.Proposed, reason: c.Reason, effective: e.Accepted}
+			if c.Carried {
+				r.signers = c.SavedBy
+			}
 			if len(r.keys) == 1 && removals[r.keys[0]].Key == r.keys[0] {
 				a := removals[r.keys[0]]
-				r.signers, r.effective, r.withdrew, r.rejected = a.Signers, cmp.Or(a.CutOff, e.Time), a.Withdrew, a.Rejected
+				r.signers, r.effective, r.withdrew, r.rejected = a.Signers, cmp.Or(a.CutOff, e.Accepted), a.Withdrew, a.Rejected
 			}
 			rows = append(rows, r)
 		}

@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"golang.org/x/crypto/acme"
-	"golang.org/x/crypto/acme/autocert"
 	"golang.org/x/net/publicsuffix"
 
 	"qmesh/internal/base/wire"
@@ -28,7 +27,7 @@ type Site struct {
 	domain string
 	// load returns the newest certificate, and authority answers the challenges of the one that issues it.
 	load      func() (*tls.Certificate, error)
-	authority *autocert.Manager
+	authority *authority
 }
 
 // NewSite takes an address on http://localhost, or an https one, which then needs UseFiles or UseACME.
@@ -58,14 +57,10 @@ func (s *Site) UseFiles(certFile, keyFile string) {
 
 // UseACME gets and renews the certificate from the authority with a directory's URL, whose terms
 // it accepts, and keeps it in a state directory. The authority must reach the site on port 443.
-func (s *Site) UseACME(directory, dir string) {
-	s.authority = &autocert.Manager{
-		Prompt: autocert.AcceptTOS, Client: &acme.Client{DirectoryURL: directory},
-		Cache: autocert.DirCache(filepath.Join(dir, "desk-certificate")), HostPolicy: autocert.HostWhitelist(s.URL.Hostname()),
-	}
-	// The log records one key for a desk, so every browser gets the same kind.
-	hello := &tls.ClientHelloInfo{ServerName: s.URL.Hostname(), CipherSuites: []uint16{tls.TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256}}
-	s.load = func() (*tls.Certificate, error) { return s.authority.GetCertificate(hello) }
+func (s *Site) UseACME(directory, dir string) (err error) {
+	s.authority, err = openAuthority(directory, s.URL.Hostname(), filepath.Join(dir, "desk-certificate"))
+	s.load = s.authority.certificate
+	return err
 }
 
 // Local reports whether the page is for a browser on this machine.
@@ -109,7 +104,7 @@ func (s *Site) TLS() *tls.Config {
 	config := &tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return s.certificate() }}
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		if s.authority != nil && slices.Equal(hello.SupportedProtos, []string{acme.ALPNProto}) {
-			return s.authority.TLSConfig(), nil
+			return s.authority.current().TLSConfig(), nil
 		}
 		return nil, nil
 	}

@@ -48,9 +48,12 @@ export async function history(status, argument) {
   const end = Math.min(whole(argument, status.position), status.position);
   const entries = await entriesTo(status, end);
   const names = (label, list) => (list?.length ? [`${label} ${list.join(", ")}`] : []);
-  const removal = (r) => `${r.device}: ${[...names("decided by", r.signers.map((s) => s.admin)), ...names("withdrawn by", r.withdrew), ...names("rejected by", r.rejected)].join("; ")}`;
+  const deciders = (signatures) => names("decided by", signatures.map((s) => s.admin));
+  const unseen = ["this device did not see who decided it"];
+  const carried = (c) => (c.saved_by ? deciders(c.saved_by) : c.carried ? unseen : []);
+  const removal = (r) => `${r.device}: ${[...(r.signers_unknown ? unseen : deciders(r.signers)), ...names("withdrawn by", r.withdrew), ...names("rejected by", r.rejected)].join("; ")}`;
   const suspension = (s) => `later, ${s.device} was suspended by ${s.by.join(", ")}, and ${s.end ?? "still is"}`;
-  const lines = (e) => [...(e.changes ?? []).flatMap((c) => [...(c.text ?? []), ...(c.removals ?? []).map(removal)]), ...(e.suspensions ?? []).map(suspension)];
+  const lines = (e) => [...(e.changes ?? []).flatMap((c) => [...(c.text ?? []), ...carried(c), ...(c.removals ?? []).map(removal)]), ...(e.suspensions ?? []).map(suspension)];
   return [
     entries.length > 0 && table(["Position", "What it did", "Signed by", "Entry"], entries.map((e) => [
       number(e.position),

@@ -118,7 +118,7 @@ func (t *Table) describe(item signer.Item, c roster.Change) Card {
 	if len(c.Remove) == 1 && c.OnlyRemoves() {
 		card.Name, card.Device = c.Remove[0].String(), new(device(r, c.Remove[0]))
 	}
-	cutOff := lists.Every(c.Remove, t.ledger.Barred)
+	cutOff := len(item.CutsOff(t.ledger)) == 0
 	card.Removed, card.Urgent = cutOff && c.OnlyRemoves(), !cutOff // a replacement's grant is still to be decided
 	for _, line := range item.Details {
 		if reason, ok := strings.CutPrefix(line, "reason: "); ok {
@@ -207,14 +207,21 @@ func (c *Card) mindReports() {
 // Logged returns the card of a removal that the log holds.
 func (t *Table) Logged(told account.Removal) Card {
 	card := t.Removal(told.Key, told.Reason)
-	card.Status = verdict(told)
+	card.Status = verdict(told, true, card.Needs)
 	return card
 }
 
 // verdict says who removed a device. A bare rejection may be of an earlier proposal, and no longer matters here.
-func verdict(told account.Removal) []string {
+func verdict(told account.Removal, logged bool, needs int) []string {
 	told.Rejected = nil
-	status := []string{"Decided by " + strings.Join(told.Names(), ", ") + "."}
+	names := strings.Join(told.Names(), ", ")
+	status := []string{"Decided by " + names + "."}
+	switch {
+	case told.SignersUnknown:
+		status = []string{"Your desk heard of it only from the log, which does not say who decided it."}
+	case !logged && len(told.Signers) > needs: // some signed after it was decided
+		status = []string{"Signed by " + names + "."}
+	}
 	for _, note := range told.Notes() {
 		status = append(status, strings.ToUpper(note[:1])+note[1:]+".")
 	}
@@ -270,7 +277,7 @@ func (t *Table) waiting(item signer.Item, conflicts []signer.Conflict, exception
 	if !card.Removed {
 		card.Status = slices.Concat(progress(item, card, signers), t.closer(c, card.Signed), t.opposition(item, len(dismiss) > 0))
 	} else if card.Device != nil {
-		card.Status = verdict(account.Now(t.ledger, card.Device.Key))
+		card.Status = verdict(account.Now(t.ledger, card.Device.Key), false, card.Needs)
 	}
 	if item.Rejected { // the exception then tells of the rejection, which is older than any open report
 		if item.Rejected = len(dismiss) == 0 && !exception.Open; exception.Open {

@@ -15,6 +15,8 @@ func title(r *roster.Roster, item signer.Item, c roster.Change) string {
 		return "Replace admin " + signer.AdminName(r.Authority(), c.DropAdmins[0])
 	case c.TouchesAdmins():
 		return "Change who the admins are"
+	case c.Format != 0:
+		return "Switch the network to a newer format"
 	case len(c.Remove) == 1 && len(c.Add) == 1:
 		return "Replace " + signer.DeviceName(r, c.Remove[0])
 	case len(c.Remove) == 1:

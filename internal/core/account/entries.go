@@ -1,0 +1,76 @@
+package account
+
+import (
+	"slices"
+	"strconv"
+	"time"
+
+	"qmesh/internal/base/lists"
+	"qmesh/internal/base/store"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
+	"qmesh/internal/core/roster"
+)
+
+const (
+	acceptedPrefix = "account/accepted/"
+	savedPrefix    = "account/saved/"
+)
+
+// An acceptance says when an entry took effect on this device, in Unix milliseconds by its clock.
+type acceptance struct {
+	Version int   `cbor:"1,keyasint"`
+	Time    int64 `cbor:"2,keyasint"`
+}
+
+// A saving is the first quorum that a device saw for a change. It is kept only if another entry logs the change.
+type saving struct {
+	Version int          `cbor:"1,keyasint"`
+	Entry   wire.Hash    `cbor:"2,keyasint"`
+	Votes   []chain.Vote `cbor:"3,keyasint"`
+}
+
+func acceptedKey(position uint64) string { return acceptedPrefix + strconv.FormatUint(position, 10) }
+
+// noteEntries notes who saved each change that is not logged yet, and when each entry was accepted.
+func noteEntries(disk store.Reader, news chain.News, now time.Time, notes *store.Batch) error {
+	accepted := map[wire.Hash]bool{}
+	for _, n := range news.Accepted {
+		accepted[n.Hash] = true
+		notes.Put(acceptedKey(n.Header.Position), wire.Encode(acceptance{version, now.UnixMilli()}))
+	}
+	for _, n := range slices.Concat(news.Saved, news.Accepted) {
+		for i, id := range n.IDs {
+			name := savedPrefix + id.String()
+			if _, noted := (*notes)[name]; noted || n.Changes[i].OnlyRemoves() { // an order decides that
+				continue
+			}
+			switch s, err := read[saving](disk, name); {
+			case err != nil:
+				return err
+			case s.Version == 0 && !accepted[n.Hash]:
+				notes.Put(name, wire.Encode(saving{version, n.Hash, n.Votes}))
+			case s.Entry == n.Hash && accepted[n.Hash]:
+				notes.Delete(name)
+			}
+		}
+	}
+	return nil
+}
+
+// Accepted returns when the entry at a position took effect on this device, or the zero time if it has no note of that.
+func Accepted(disk store.Reader, position uint64) (time.Time, error) {
+	a, err := read[acceptance](disk, acceptedKey(position))
+	return Instant(a.Time), err
+}
+
+// Carried reports whether an accepted entry may only carry a change that an earlier one saved, and returns that one's votes if they are known.
+// A thaw carries what the freeze held up, so without a note only its retirements are known to be its voters' own.
+func Carried(disk store.Reader, h *chain.Header, c *roster.Change) (carried bool, savedBy []chain.Vote, _ error) {
+	s, err := read[saving](disk, savedPrefix+c.ID().String())
+	if err != nil || s.Version != 0 && s.Entry != h.Hash() {
+		return true, s.Votes, err
+	}
+	heldUp := len(h.Convicts) > 0 && len(lists.Among(c.DropAdmins, h.Convicts)) == 0 && !c.OnlyRemoves()
+	return heldUp, nil, nil
+}

@@ -1,0 +1,63 @@
+package fleet
+
+import (
+	"time"
+
+	"qmesh/internal/core/view"
+)
+
+// A Memory is what a voucher knows of the sites that are silent. Collectors forget that when they restart.
+type Memory map[string]silentSite
+
+type silentSite struct {
+	Dark bool `cbor:"1,keyasint"`
+	// Listened is for how long the voucher has listened for the site.
+	Listened time.Duration        `cbor:"2,keyasint"`
+	Speakers map[id]silentSpeaker `cbor:"3,keyasint"`
+}
+
+type silentSpeaker struct {
+	Known   bool          `cbor:"1,keyasint"`
+	Silence time.Duration `cbor:"2,keyasint"`
+	Lease   time.Duration `cbor:"3,keyasint"`
+	Grace   time.Duration `cbor:"4,keyasint"`
+}
+
+// Remember returns the Memory as of the last Tick, and how soon to ask again.
+func (n *Node) Remember() (m Memory, again time.Duration) {
+	m = Memory{}
+	for _, s := range n.sites {
+		if best := n.best(s); best == nil || !n.late(best) {
+			continue
+		}
+		site := silentSite{Dark: s.dark, Listened: n.now - s.listedAt, Speakers: map[id]silentSpeaker{}}
+		for _, sp := range s.speakers {
+			site.Speakers[sp.id] = silentSpeaker{Known: sp.known, Silence: n.silence(s, sp), Lease: sp.lease, Grace: sp.grace}
+		}
+		m[s.network] = site
+	}
+	return m, n.round
+}
+
+// Recall gives a new Node a Memory of some age. It takes none that is older than a site needs to go dark,
+// since one may have come back meanwhile, and renewed its leases unseen.
+func (n *Node) Recall(now time.Duration, v *view.View, m Memory, age time.Duration) {
+	if n.begin(now, v); age < 0 || age > n.darkAfter() {
+		return
+	}
+	n.list()
+	for _, s := range n.sites {
+		was, silent := m[s.network]
+		if !silent {
+			continue
+		}
+		s.dark, s.listedAt = was.Dark, now-age-was.Listened
+		for _, sp := range s.speakers {
+			if last, ok := was.Speakers[sp.id]; ok {
+				sp.known, sp.heard, sp.lease, sp.grace = last.Known, now-age-last.Silence, last.Lease, last.Grace
+			} else { // a new voucher, which has not been listened for
+				s.listedAt = now
+			}
+		}
+	}
+}

@@ -1,0 +1,79 @@
+package notify
+
+import (
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"qmesh/internal/base/store"
+	"qmesh/internal/core/view"
+)
+
+// A Shelf holds the events that no post has carried yet, so that they outlast a restart. Keep must not block.
+type Shelf interface {
+	store.Reader
+	Keep(store.Batch)
+}
+
+const shelfPrefix = "unposted/"
+
+// shelfKey names a hook by a hash, since its address is a secret.
+func (n *Notifier) shelfKey() string {
+	return fmt.Sprintf("%s%.8x/", shelfPrefix, sha256.Sum256([]byte(n.hook.url)))
+}
+
+// Resume has new notifiers take up what a shelf holds for them, and use it from then on. It drops what was for other hooks.
+func Resume(notifiers []*Notifier, shelf Shelf) error {
+	var orphans store.Batch
+	for pair, err := range shelf.Scan(shelfPrefix) {
+		if err != nil {
+			return err
+		}
+		i := slices.IndexFunc(notifiers, func(n *Notifier) bool { return strings.HasPrefix(pair.Key, n.shelfKey()) })
+		if i < 0 || !notifiers[i].resume(pair) {
+			orphans.Delete(pair.Key)
+		}
+	}
+	for _, n := range notifiers {
+		n.shelf = shelf
+		slices.SortFunc(n.passing, func(a, b *pending) int { return a.arrival - b.arrival })
+	}
+	if len(orphans) > 0 {
+		shelf.Keep(orphans)
+	}
+	return nil
+}
+
+func (n *Notifier) resume(pair store.Pair) bool {
+	var e view.Event
+	arrival, err := strconv.Atoi(strings.TrimPrefix(pair.Key, n.shelfKey()))
+	if err != nil || json.Unmarshal(pair.Value, &e) != nil {
+		return false
+	}
+	n.passing, n.arrivals = append(n.passing, passingEvent(e, arrival)), max(n.arrivals, arrival)
+	return true
+}
+
+func passingEvent(e view.Event, arrival int) *pending {
+	return &pending{Matter: Matter{Event: e, Urgent: true, Once: true}, arrival: arrival}
+}
+
+// pass replaces the events that are still to be posted, here and on the shelf. It needs mu.
+func (n *Notifier) pass(kept, dropped []*pending, added ...*pending) {
+	var changes store.Batch
+	prefix := n.shelfKey()
+	for _, p := range dropped {
+		changes.Delete(prefix + strconv.Itoa(p.arrival))
+	}
+	for _, p := range added {
+		if data, err := json.Marshal(p.Event); err == nil { // it could not be posted either
+			changes.Put(prefix+strconv.Itoa(p.arrival), data)
+		}
+	}
+	if n.passing = append(kept, added...); n.shelf != nil && len(changes) > 0 {
+		n.shelf.Keep(changes)
+	}
+}

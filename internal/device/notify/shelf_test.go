@@ -1,0 +1,40 @@
+package notify
+
+import (
+	"log/slog"
+	"net/http"
+	"testing"
+	"time"
+
+	"qmesh/internal/base/store"
+	"qmesh/internal/core/view"
+)
+
+type memoryShelf struct{ store.Memory }
+
+func (m *memoryShelf) Keep(b store.Batch) { m.Write(b) }
+
+func TestAnEventOutlastsARestartUntilItIsPosted(t *testing.T) {
+	var shelf memoryShelf
+	run := func(status int, test func(*Notifier, *server)) {
+		simulate(t, "https://hook.example/secret", func(t *testing.T, idle *Notifier, s *server) {
+			s.set(status, 0)
+			n := New([]Hook{idle.hook}, 0, slog.New(slog.DiscardHandler))[0]
+			if err := Resume([]*Notifier{n}, &shelf); err != nil {
+				t.Fatal(err)
+			}
+			go n.Run(t.Context())
+			test(n, s)
+		})
+	}
+	run(http.StatusServiceUnavailable, func(n *Notifier, _ *server) {
+		n.Tell(view.Event{Kind: view.Dismissed, ID: "theft"})
+		time.Sleep(time.Minute)
+	})
+	for _, posts := range [][]time.Duration{{0}, nil} {
+		run(http.StatusOK, func(_ *Notifier, s *server) {
+			time.Sleep(time.Minute)
+			s.want(t, "theft", posts...)
+		})
+	}
+}

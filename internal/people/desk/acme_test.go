@@ -1,0 +1,91 @@
+package desk
+
+import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"golang.org/x/crypto/acme/autocert"
+)
+
+const siteName = "approve.example.org"
+
+// issuer is an authority that refuses everything, and tells when it is asked.
+func issuer(t *testing.T) (url string, asked chan struct{}) {
+	asked = make(chan struct{}, 100)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		asked <- struct{}{}
+		w.WriteHeader(http.StatusForbidden)
+	}))
+	t.Cleanup(server.Close)
+	return server.URL, asked
+}
+
+// certified opens an authority whose cache holds a certificate of 90 days, with some of those left.
+func certified(t *testing.T, url, dir string, days time.Duration) *authority {
+	end := time.Now().Add(days * 24 * time.Hour)
+	leaf := &x509.Certificate{DNSNames: []string{siteName}, NotBefore: end.AddDate(0, 0, -90), NotAfter: end}
+	key, _ := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	secret, _ := x509.MarshalECPrivateKey(key)
+	der, signing := x509.CreateCertificate(rand.Reader, leaf, leaf, key.Public(), key)
+	a, opening := openAuthority(url, siteName, dir)
+	data := slices.Concat(pem.EncodeToMemory(&pem.Block{Type: "EC PRIVATE KEY", Bytes: secret}), pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der}))
+	if err := errors.Join(signing, opening, a.cache.Put(t.Context(), siteName, data)); err != nil {
+		t.Fatal(err)
+	}
+	return a
+}
+
+func TestEachAuthorityHasItsOwnCertificate(t *testing.T) {
+	dir := t.TempDir()
+	trial, _ := issuer(t)
+	other, _ := issuer(t)
+	certified(t, trial, dir, 80)
+	for url, has := range map[string]bool{trial: true, other: false} {
+		a, err := openAuthority(url, siteName, dir)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _, err := a.certificate(); (err == nil) != has {
+			t.Errorf("the authority that has issued one is %v, and it gives %v", has, err)
+		}
+	}
+}
+
+func TestAnAccountKeyThatAPowerCutEmptiedIsMadeAgain(t *testing.T) {
+	dir := t.TempDir()
+	url, asked := issuer(t)
+	a, err := openAuthority(url, siteName, dir)
+	if err = errors.Join(err, os.WriteFile(filepath.Join(dir, "acme_account+key"), nil, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := a.certificate(); len(asked) == 0 {
+		t.Errorf("it asked nobody: %v", err)
+	}
+}
+
+func TestARenewalThatIsOverdueIsTimedAgain(t *testing.T) {
+	url, asked := issuer(t)
+	a := certified(t, url, t.TempDir(), 20)
+	a.manager = &autocert.Manager{Cache: a.cache, Client: a.manager.Client, RenewBefore: time.Hour} // its timer runs long, as if set by a slow clock
+	for range 2 {
+		if _, err := a.certificate(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	select {
+	case <-asked:
+	case <-time.After(20 * time.Second):
+		t.Error("it has not asked for a renewal")
+	}
+}
