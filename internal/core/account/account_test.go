@@ -114,9 +114,12 @@ func TestWithoutACompleteOrderTheSignersAreUnknown(t *testing.T) {
 		t.Errorf("it names %v, who only logged it", r.Names())
 	}
 	n := chaintest.Child(d.Head, d.Remove(phone))
-	d.take(chain.Bundle{Records: []chain.Record{d.Sealed(n)}})
-	if r := d.logged(); !r.SignersUnknown {
-		t.Errorf("from the sealed entry alone it names %v", r.Names())
+	for _, record := range []chain.Record{d.Sealed(n), d.Vote(n.Entry, d.Admins[2:]...)} {
+		d := newDevice(t)
+		d.take(chain.Bundle{Records: []chain.Record{record}})
+		if r := d.logged(); !r.SignersUnknown {
+			t.Errorf("from the entry alone it names %v", r.Names())
+		}
 	}
 	short := Decision{Version: version, Orders: []chain.Order{d.Order(d.keys, d.Admins[0], d.Admins[1], d.Signer("stranger"))}}
 	d.disk.Write(store.Batch{decisionPrefix + d.keys[0].String(): wire.Encode(short)})

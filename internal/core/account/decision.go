@@ -3,6 +3,7 @@ package account
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -16,7 +17,8 @@ import (
 // is logged, and the withdrawals later.
 type Decision struct {
 	Version int `cbor:"1,keyasint"`
-	// Time is in Unix milliseconds, by the device's clock. It and Orders are empty if the device first heard of the removal from the log.
+	// Time is in Unix milliseconds, by the device's clock. Orders is empty if the device first heard of the removal from an entry
+	// with its quorum, and so may Time be.
 	Time        int64              `cbor:"2,keyasint,omitzero"`
 	Orders      []chain.Order      `cbor:"3,keyasint,omitempty"`
 	Withdrawals []chain.Withdrawal `cbor:"4,keyasint,omitempty"`
@@ -91,7 +93,7 @@ func read[T any](disk store.Reader, name string) (none T, _ error) {
 
 // Note returns what to write down, together with a ledger's own writes, after it has taken some news.
 func Note(disk store.Reader, l *chain.Ledger, news chain.News, now time.Time) (notes store.Batch, err error) {
-	keys := slices.Clone(news.Barred)
+	keys, secondHand := slices.Clone(news.Barred), cameSaved(l, news)
 	for _, w := range news.Fresh.Withdrawals { // one may come after the order that it raced
 		keys = append(keys, slices.DeleteFunc(slices.Clone(w.Keys), func(key wire.Key) bool { return !l.Barred(key) })...)
 	}
@@ -100,10 +102,14 @@ func Note(disk store.Reader, l *chain.Ledger, news chain.News, now time.Time) (n
 		if err != nil {
 			return nil, err
 		}
-		if d = d.With(l, keys[i]); i < len(news.Barred) && len(d.Orders) > 0 {
+		barredNow := i < len(news.Barred)
+		if barredNow && secondHand[keys[i]] {
 			d.Time = now.UnixMilli()
 		}
-		if len(d.Orders)+len(d.Withdrawals) > 0 {
+		if d = d.With(l, keys[i]); barredNow && len(d.Orders) > 0 {
+			d.Time = now.UnixMilli()
+		}
+		if d.Time != 0 || len(d.Orders)+len(d.Withdrawals) > 0 {
 			data := wire.Encode(d)
 			notes.Put(decisionPrefix+keys[i].String(), data)
 			size += len(data)
@@ -113,10 +119,23 @@ func Note(disk store.Reader, l *chain.Ledger, news chain.News, now time.Time) (n
 	return notes, err
 }
 
-// With adds what a ledger holds on a key: its orders, if d has none and the log has yet to remove it, and each admin's last word that says no.
+// cameSaved returns the keys that are removed by an entry which had its quorum when it first came. The ledger makes
+// an order of its votes, but other admins may have decided the removal before, unless a quorum is all of them.
+func cameSaved(l *chain.Ledger, news chain.News) map[wire.Key]bool {
+	keys := map[wire.Key]bool{}
+	for _, n := range lists.Filter(news.Saved, func(n *chain.Node) bool { return len(n.Removes) > 0 }) {
+		fresh := slices.ContainsFunc(news.Fresh.Records, func(r chain.Record) bool { return r.Entry.Header.Hash() == n.Hash })
+		if a := l.Roster().Authority(); fresh && a.K < len(a.Admins) {
+			maps.Copy(keys, lists.Set(n.Removes))
+		}
+	}
+	return keys
+}
+
+// With adds what a ledger holds on a key: its orders, if d tells of no bar and the log has yet to remove it, and each admin's last word that says no.
 func (d Decision) With(l *chain.Ledger, key wire.Key) Decision {
 	_, logged := l.Roster().Removed(key) // its orders may then be those of the entry's voters
-	if d.Version = version; len(d.Orders) == 0 && !logged {
+	if d.Version = version; len(d.Orders) == 0 && d.Time == 0 && !logged {
 		d.Orders = l.OrdersFor(key)
 	}
 	held := l.WithdrawalsFor(key)

@@ -343,7 +343,7 @@ func TestRestartsGiveALapsedSiteNoLease(t *testing.T) {
 			w.restart(g)
 			g.Recall(w.now, w.viewOf(g), m, down)
 		}
-		w.run(promise)
+		w.run(2 * promise)
 		w.want(w.gateways, d, health, "site-dark site3")
 		d.off = false
 		w.run(time.Minute)

@@ -32,8 +32,8 @@ func issuer(t *testing.T) (url string, asked chan struct{}) {
 }
 
 // certified opens an authority whose cache holds a certificate of 90 days, with some of those left.
-func certified(t *testing.T, url, dir string, days time.Duration) *authority {
-	end := time.Now().Add(days * 24 * time.Hour)
+func certified(t *testing.T, url, dir string, days int) *authority {
+	end := time.Now().AddDate(0, 0, days)
 	leaf := &x509.Certificate{DNSNames: []string{siteName}, NotBefore: end.AddDate(0, 0, -90), NotAfter: end}
 	key, _ := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	secret, _ := x509.MarshalECPrivateKey(key)
