@@ -50,6 +50,8 @@ type Status struct {
 	// Quarantined names the devices that are suspended while their removals wait.
 	Quarantined []string `json:"quarantined,omitempty"`
 	CatchUp     *CatchUp `json:"catch_up,omitempty"`
+	// Recovering holds the restored vouchers that are known to wait for others before they seal or grant.
+	Recovering []wire.Key `json:"recovering,omitempty"`
 
 	Lease string `json:"lease"`
 	// LeaseLeft and LeaseLength are in seconds.

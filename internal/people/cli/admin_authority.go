@@ -279,6 +279,11 @@ func (s *sitting) checkReseat(ctx context.Context, item signer.Item, proposer bo
 		return withNext(fmt.Errorf("%d of the %d vouchers answer, which is a quorum", n, len(old.Vouchers)),
 			"change them with 'qmesh voucher' instead of a reseat")
 	}
+	status, err := s.svc.Status(ctx)
+	if err != nil {
+		return err
+	}
+	answering = append(answering, status.Recovering...) // they have no votes to recover in a new set
 	if names := silent(next); len(next.Vouchers)-len(names) < next.Q() {
 		return withNext(fmt.Errorf("%w: the new vouchers need %d of %d to answer, and these do not: %.200s",
 			roster.ErrLockout, next.Q(), len(next.Vouchers), strings.Join(names, ", ")), promoteAdvice)
