@@ -36,6 +36,10 @@ func TestNATLendsTheMeshAddressOnlyToGuests(t *testing.T) {
 	m.Gateway.Shell(masquerades("ip saddr 192.168.1.0/24 ip daddr != 192.168.1.0/24") +
 		"nft 'table ip nat { chain pre { type nat hook prerouting priority -100; tcp dport 8104 dnat to 192.168.1.9:104; }; }'")
 	awaitGreeter(t, container(t, m.Gateway.Host), server.Addr+":104", "server")
+	pod := ns.NewHost(t, "pod")
+	m.Gateway.Shell("ip link add ve-pod up type veth peer name eth0 netns " + pod.PID() + "; ip addr add 172.17.9.1/28 dev ve-pod")
+	pod.Shell("ip addr add 172.17.9.2/28 dev eth0; ip link set eth0 up; ip route add default via 172.17.9.1")
+	awaitGreeter(t, pod, server.Addr+":104", "server")
 	awaitGreeter(t, server.Host, m.Gateway.Addr+":8104", "box")
 	keptOut := func(when string) {
 		if got := greeter(box, server.Addr+":104"); got == "server" {
@@ -253,6 +257,39 @@ func TestAHomesUDPAnswersStayOutOfTheMesh(t *testing.T) {
 	})
 	if mustEcho(t, laptop.Host, "udp", "192.168.1.9:7", 100); astray() != 0 {
 		t.Errorf("%d answers for the printer reached the clinic's box", astray())
+	}
+}
+
+func TestAPublishedPortsConnectionOutlivesABlipAndNoMove(t *testing.T) {
+	t.Parallel()
+	ns.Need(t, "nft")
+	m := ns.NewMesh(t, 1)
+	server, h := m.Join("server", "clinic"), newHome(t, m)
+	box, clinic := routedBox(t, m.Gateway, "box")
+	server.Plug(clinic, "192.168.1.50/24").Shell(`ip route add default via 192.168.1.1
+		nft 'table ip nat { chain pre { type nat hook prerouting priority -100; tcp dport 105 dnat to 172.17.0.2; }; }'`)
+	guest := container(t, server.Host)
+	m.Change("route", "add", "gateway", "192.168.1.0/24")
+	awaitFenced(server, "proofs")
+	ends := idlePair(t, box, guest, "192.168.1.50")
+	clinic.Shell("ip link set port2 down")
+	server.Shell("while grep -q proofs state/fence; do sleep 0.05; done")
+	clinic.Shell("ip link set port2 up")
+	awaitFenced(server, "proofs")
+	_, _ = ends[1].Write([]byte{1})
+	_ = ends[0].SetReadDeadline(time.Now().Add(10 * time.Second))
+	if _, err := ends[0].Read(make([]byte, 1)); err != nil {
+		t.Fatalf("after the cable was put back: %v", err)
+	}
+	clear := counter(h.printer, "prerouting", "tcp sport 105")
+	clinic.Shell("ip link set port2 netns " + h.lan.PID() + " name cable")
+	h.lan.Shell("ip link set cable master bridge0 up")
+	server.Shell("while grep -q proofs state/fence; do sleep 0.05; done")
+	_, _ = ends[1].Write([]byte{2})
+	greet(t, server.Host, ":104")
+	awaitGreeter(t, h.printer, "192.168.1.50:104", "server")
+	if time.Sleep(time.Second); clear() != 0 { // for a retransmission
+		t.Error("the home's printer got the container's answers")
 	}
 }
 

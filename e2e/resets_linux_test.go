@@ -172,10 +172,22 @@ func TestAForwardOnAHostsNameIsWarnedOf(t *testing.T) {
 	pc.Await("the warning", warns("--forward listens on 10.0.0.2:8080"))
 }
 
+func TestAUserspaceGatewayReachesAHostByItsOwnRoute(t *testing.T) {
+	t.Parallel()
+	m := ns.NewMesh(t, 1)
+	gateway, wire := m.Join("router", "clinic", "--userspace"), ns.NewSwitch(t)
+	routedBox(t, gateway, "box")
+	greet(t, ns.NewHost(t, "guest").Plug(wire, "192.168.1.200/24"), ":104")
+	gateway.Plug(wire, "192.168.1.223/32").Shell("ip route add 192.168.1.200 dev eth2")
+	m.Change("route", "add", "router", "192.168.1.0/24")
+	awaitFenced(gateway, "eth1")
+	awaitGreeter(t, m.Gateway.Host, "192.168.1.200:104", "guest")
+}
+
 func TestAUserspaceGatewayKeepsItsSubnetOnItsOwnLink(t *testing.T) {
 	t.Parallel()
 	ns.Need(t, "nft")
-	for name, behind := range map[string]bool{"attached": false, "behind a router": true} {
+	for name, behind := range map[string]string{"attached": "", "behind a router": "172.16.0", "behind a router inside it": "192.168.2"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			m := ns.NewMesh(t, 1)
@@ -184,13 +196,13 @@ func TestAUserspaceGatewayKeepsItsSubnetOnItsOwnLink(t *testing.T) {
 			clear := counter(provider, "prerouting", "ip daddr 192.168.1.9")
 			box, _ := routedBox(t, gateway, "box")
 			plug := "ip link set eth1 up"
-			if behind {
-				box.Shell("ip addr add 172.16.0.9/24 dev eth0")
-				gateway.Shell("ip addr flush dev eth1; ip addr add 172.16.0.1/24 dev eth1")
-				plug += "; ip route add 192.168.1.0/24 via 172.16.0.9"
+			if behind != "" {
+				box.Shell("ip addr add " + behind + ".9/24 dev eth0")
+				gateway.Shell("ip addr flush dev eth1; ip addr add " + behind + ".1/24 dev eth1")
+				plug += "; ip route add 192.168.0.0/22 via " + behind + ".9"
 			}
 			gateway.Shell(plug + "; ip route add default via 10.0.0.3")
-			m.Change("route", "add", "router", "192.168.1.0/24")
+			m.Change("route", "add", "router", "192.168.0.0/22")
 			awaitFenced(gateway, "eth1")
 			open := idlePair(t, m.Gateway.Host, box, "192.168.1.9")
 			gateway.Shell("ip link set eth1 down")
@@ -205,6 +217,13 @@ func TestAUserspaceGatewayKeepsItsSubnetOnItsOwnLink(t *testing.T) {
 			if awaitGreeter(t, m.Gateway.Host, "192.168.1.9:104", "box"); clear() != 0 {
 				t.Errorf("%d packets left by the uplink", clear())
 			}
+			gateway.Daemon.Stop(syscall.SIGTERM)
+			gateway.Shell("ip route replace default dev eth1")
+			gateway.Up("--userspace")
+			awaitGreeter(t, m.Gateway.Host, "192.168.1.9:104", "box") // though its link is now the uplink too
+			open = idlePair(t, m.Gateway.Host, box, "192.168.1.9")
+			gateway.Shell("ip link del eth1")
+			mustBeReset(t, open[0])
 		})
 	}
 }

@@ -10,8 +10,8 @@ own.
 **Fix.** A forwarded packet is marked by the link that it came by, before NAT. Only a bridge with no wire, no default route and no routed subnet may
 borrow the mesh address. A routed subnet's addresses are translated to themselves ahead of other NAT, so that rules which name them still work.
 
-**Cost.** A machine that forwards now tracks connections. Containers on bare veths, and a LAN that is masqueraded and not routed, no longer reach the
-mesh as their host. A new bridge causes a survey.
+**Cost.** A machine that forwards now tracks connections. A LAN that is masqueraded and not routed no longer reaches the mesh as its
+router. A new bridge causes a survey.
 
 **Test.** `TestNATLendsTheMeshAddressOnlyToGuests`.
 

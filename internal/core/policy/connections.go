@@ -55,25 +55,46 @@ type beginning uint8
 const (
 	byOpener beginning = iota
 	byOther
-	// byEither needs the rules to allow both.
+	// byEither needs the rules to allow both, or to name the port of one.
 	byEither
 )
 
-// firstEphemeral is the lowest port that a system picks for a caller: gVisor's. Linux starts at 32768, and others at 49152.
-const firstEphemeral = 16000
+// firstEphemeral is the lowest port that Linux picks for a caller by default. Other systems start at 49152.
+const firstEphemeral = 32768
 
-// began judges who opened the connection of a segment that belongs to no flow. A caller's port is nearly always ephemeral, and a service's is not.
+// began judges who opened the connection of a segment that belongs to no flow. A caller's port is nearly always ephemeral, and
+// a service's is not, unless a rule names it.
 func (p *Pass) began(h *header, from, to End) beginning {
 	calls, called := h.sport >= firstEphemeral, h.dport >= firstEphemeral
 	switch {
-	case h.role == opening, calls && !called:
+	case h.role == opening, calls && !called && !p.names(to, from, h.sport):
 		return byOpener
-	case called && !calls:
+	case called && !calls && !p.names(from, to, h.dport):
 		return byOther
 	case p.mayAnswer(h, from, to):
 		return byEither
 	}
 	return byOpener
+}
+
+// allows judges a flow again.
+func (p *Pass) allows(key tuple, began beginning, opener, other End) bool {
+	_, forth := Allows(p.layout.Roster, opener, other, key.service())
+	if began == byOpener {
+		return forth
+	}
+	_, back := Allows(p.layout.Roster, other, opener, key.reverse().service())
+	if began == byOther {
+		return back
+	}
+	return forth && back || p.names(opener, other, key.dport) || p.names(other, opener, key.sport)
+}
+
+// names reports whether the rules let one end call a TCP port of another's, and not just any port.
+func (p *Pass) names(from, to End, port uint16) bool {
+	_, that := Allows(p.layout.Roster, from, to, Service{TCP, port})
+	_, every := Allows(p.layout.Roster, from, to, Service{Proto: TCP})
+	return that && !every
 }
 
 // admitTCP judges a segment that belongs to no flow, given what the rules say of it. One that is no SYN began before this
@@ -86,10 +107,7 @@ func (p *Pass) admitTCP(h *header, from, to End, byRule wire.Refusal) wire.Refus
 		}
 		return byRule
 	}
-	forbidden := byRule != ""
-	if p.began(h, from, to) != byOpener {
-		forbidden = !p.mayAnswer(h, from, to)
-	}
+	forbidden := !p.mayAnswer(h, from, to) && (byRule != "" || p.began(h, from, to) == byOther)
 	if forbidden || p.doubts(h, h.dst, to, from) || p.doubts(h, h.src, from, to) {
 		return ErrEnded
 	}

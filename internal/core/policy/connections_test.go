@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain/chaintest"
 	"qmesh/internal/core/roster"
 )
 
@@ -119,7 +120,10 @@ func TestAConnectionFromBeforeARestartIsJudgedAsItBegan(t *testing.T) {
 		port  uint16
 		rules []string
 		want  wire.Refusal
-	}{{50000, []string{in}, ""}, {50000, []string{out}, ErrEnded}, {800, []string{in, out}, ""}, {800, []string{out}, ErrEnded}} {
+	}{
+		{50000, []string{in}, ""}, {50000, []string{out}, ErrEnded}, {800, []string{in, out}, ""}, {800, []string{out}, ErrEnded},
+		{5000, []string{in + "/104"}, ""}, {5000, []string{in}, ErrEnded}, {27017, []string{in}, ErrEnded},
+	} {
 		s := newSite(t, "archive")
 		answer := s.tcp("archive", 104, "laptop", c.port, flagACK)
 		s.want("", "", answer)
@@ -133,6 +137,38 @@ func TestAConnectionFromBeforeARestartIsJudgedAsItBegan(t *testing.T) {
 	s := newSite(t, "archive")
 	s.rules("north", out)
 	s.want(ErrEnded, "", s.tcp("archive", 104, "laptop", 50000, flagACK))
+}
+
+func TestAConnectionToAHighPortThatARuleNamesOutlivesARestart(t *testing.T) {
+	s := newSite(t, "archive")
+	s.rules("north", "device:laptop -> device:archive tcp/27017")
+	answer := s.tcp("archive", 27017, "laptop", 9000, flagACK)
+	s.want(ErrNoRule, "", answer)
+	s.want("", "laptop", s.tcp("laptop", 9000, "archive", 27017, flagACK))
+	s.want("", "", answer)
+}
+
+func TestAResetThatTheGateRefusesLeavesItsEndToBeTold(t *testing.T) {
+	s := newSite(t, "archive")
+	s.connect("laptop", "laptop", 1, "archive", "")
+	s.rules("north", "any -> any icmp")
+	s.want(ErrEnded, "laptop", s.tcp("laptop", 1, "archive", 104, flagRST))
+	if told := s.resets(); !slices.Contains(told, "here 2000") {
+		t.Errorf("the resets are %q", told)
+	}
+}
+
+func TestAReplacementReopensOnlyItsOwnSubnet(t *testing.T) {
+	s := twoClinics(t, 3)
+	north, south := s.key("gateway"), s.key("far-gateway")
+	s.change(roster.Change{Remove: []wire.Key{north, south}})
+	for old, refused := range map[wire.Key]bool{north: false, south: true} {
+		c := s.org.Add(chaintest.Device{Name: "new", Networks: []string{"north"}})
+		c.Replaces = old
+		if err := s.view.Roster.CheckReopening(c); (err != nil) != refused {
+			t.Errorf("in place of %s: %v", s.view.Roster.Label(old), err)
+		}
+	}
 }
 
 func TestADeviceThatIsSuspendedEndsItsOwnConnections(t *testing.T) {

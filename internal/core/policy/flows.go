@@ -132,8 +132,9 @@ func (p *Pass) carry(f *flow, h *header, reply bool) wire.Refusal {
 	if f.ends != nil {
 		p.sender = f.end(reply)
 	}
-	f.touch(h, reply, p.now.Boot)
-	if !f.allowed {
+	was := f.closed
+	if f.touch(h, reply, p.now.Boot); !f.allowed {
+		f.closed = was // the other end has not heard it, and is still to be told
 		return ErrEnded
 	}
 	return ""
@@ -154,11 +155,7 @@ func (p *Pass) flow(key tuple, opener, other End) *flow {
 	}
 	if f.layout != p.generation {
 		f.layout = p.generation
-		_, forth := Allows(p.layout.Roster, opener, other, key.service())
-		f.allowed = forth || f.began == byOther
-		if f.began != byOpener && f.allowed {
-			_, f.allowed = Allows(p.layout.Roster, other, opener, key.reverse().service())
-		}
+		f.allowed = p.allows(key, f.began, opener, other)
 		// What is left of a connection must not follow its address to another gateway.
 		moved := f.opener != holder(opener) || f.other != holder(other)
 		f.allowed = f.allowed && (key.proto != TCP || !moved)

@@ -103,13 +103,15 @@ func (d *draft) release(edit MemberEdit) error {
 func (r *Roster) CheckReopening(c Change) error {
 	after, _ := r.Apply(c)
 	for _, m := range after.Routers() {
-		old, ok := r.Member(m.Key)
-		if !ok {
-			old, ok = r.Member(c.Replaces)
+		key := m.Key
+		if _, member := r.Member(key); !member {
+			key = c.Replaces
 		}
+		place, ok := r.Place(key)
 		if !ok {
 			continue
 		}
+		old := &Member{Routes: place.Routes, Networks: place.Networks}
 		moved := Member{Routes: old.Routes, Networks: m.Networks}
 		for _, v := range r.Vacancies() {
 			if !v.Released && v.FilledBy(m) && v.FilledBy(&moved) && !v.FilledBy(old) {

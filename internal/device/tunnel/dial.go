@@ -101,9 +101,14 @@ func (t *Tunnel) ListenUDP(port uint16) (net.PacketConn, error) {
 
 // relayToSubnet carries a flow that the gate has passed to a host behind this device.
 func (t *Tunnel) relayToSubnet(proto string, target netip.AddrPort, accept func() (net.Conn, error)) {
-	if link, err := t.ways.To(target.Addr()); err == nil {
-		t.relay.Carry(t.ctx, proto, accept, proxy.OutsideBy(link, proto, target.String()))
+	way, err := t.ways.To(target.Addr())
+	if err != nil {
+		return
 	}
+	ctx, cancel := context.WithCancel(t.ctx)
+	defer cancel()
+	defer context.AfterFunc(way.Deleted, cancel)()
+	t.relay.Carry(ctx, proto, accept, proxy.OutsideBy(way.Link, proto, target.String()))
 }
 
 // openPorts starts what the configuration asks to listen on.

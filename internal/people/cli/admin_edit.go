@@ -48,8 +48,7 @@ id. A device keeps its address. Networks that are new are created.`,
 		}
 		return c, cmp.Or(
 			takesAway(r, keys, "network", edit.Leave, func(m *roster.Member) []string { return m.Networks }),
-			takesAway(r, keys, "tag", edit.Untag, func(m *roster.Member) []string { return m.Tags }),
-			r.CheckReopening(c))
+			takesAway(r, keys, "tag", edit.Untag, func(m *roster.Member) []string { return m.Tags }))
 	})
 	cmd.Flags().StringSliceVar(&edit.Join, "join", nil, "put them in a `NET`work; repeatable")
 	cmd.Flags().StringSliceVar(&edit.Leave, "leave", nil, "take them out of a `NET`work; repeatable")

@@ -14,9 +14,11 @@ import (
 type begunBy struct {
 	plan Plan
 	left []Network
+	// Flows to published ports match only with published. Otherwise spared notes that there was one.
+	published, spared bool
 }
 
-func (b begunBy) MatchConntrackFlow(f *netlink.ConntrackFlow) bool {
+func (b *begunBy) MatchConntrackFlow(f *netlink.ConntrackFlow) bool {
 	source, _ := netipx.FromStdIP(f.Forward.SrcIP)
 	target, _ := netipx.FromStdIP(f.Forward.DstIP)
 	began := slices.ContainsFunc(b.left, func(n Network) bool { return n.Prefix.Contains(source) })
@@ -24,16 +26,24 @@ func (b begunBy) MatchConntrackFlow(f *netlink.ConntrackFlow) bool {
 	tunnelled := slices.ContainsFunc(b.plan.own(), func(own netip.Prefix) bool { return own.Contains(target) })
 	// A router's LAN must find its connections to the internet again when its cable is put back.
 	masqueraded := !f.Reverse.DstIP.Equal(f.Forward.SrcIP)
-	return began && !ownFlow && !tunnelled && !masqueraded
+	if !began || ownFlow || tunnelled || masqueraded {
+		return false
+	}
+	if redirected := !f.Reverse.SrcIP.Equal(f.Forward.DstIP) || f.Reverse.SrcPort != f.Forward.DstPort; redirected && !b.published {
+		b.spared = true
+		return false
+	}
+	return true
 }
 
-// endFlows has the kernel forget who began the flows of some networks. One that is still there takes its flow up again with its next packet.
-func endFlows(plan Plan, left []Network) error {
-	_, err := whole(func() (uint, error) {
-		return netlink.ConntrackDeleteFilters(netlink.ConntrackTable, netlink.FAMILY_V4, begunBy{plan, left})
+// endFlows has the kernel forget who began the flows of some networks.
+func endFlows(plan Plan, left []Network, published bool) (spared bool, err error) {
+	match := &begunBy{plan: plan, left: left, published: published}
+	_, err = whole(func() (uint, error) {
+		return netlink.ConntrackDeleteFilters(netlink.ConntrackTable, netlink.FAMILY_V4, match)
 	})
 	if errors.Is(err, unix.ENOENT) { // it ended by itself
-		return nil
+		err = nil
 	}
-	return err
+	return match.spared, err
 }

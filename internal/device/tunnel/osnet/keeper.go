@@ -1,7 +1,6 @@
 package osnet
 
 import (
-	"fmt"
 	"reflect"
 	"slices"
 	"time"
@@ -19,31 +18,22 @@ type keeper struct {
 
 	fence Fence
 	// standing widens the fence until the log has caught up with it.
-	standing standing
-	// heard are the networks whose machines may have begun flows with this one, to be answered in the clear.
-	heard     []grant
-	extent    *bart.Lite
-	local     Neighbourhood
-	situation Situation
-	plan      Plan
-	problems  []string
+	standing   standing
+	departures departures
+	extent     *bart.Lite
+	local      Neighbourhood
+	situation  Situation
+	plan       Plan
+	problems   []string
 	// unsurveyed is true while local may be out of date, and unplanned while plan may be.
 	unsurveyed, unplanned bool
 	surveyErr             error
 	stirred, surveyed     time.Time
 }
 
-type grant struct {
-	Network
-	proved bool
-}
-
 // takeOver begins with what the last process left.
 func (k *keeper) takeOver(f Fence) {
-	k.standing, k.heard = k.host.standing(), nil
-	for _, p := range f.Proofs {
-		k.heard = append(k.heard, grant{p.network(), true})
-	}
+	k.standing, k.departures = k.host.standing(), departures{}
 	k.follow(f)
 }
 
@@ -79,6 +69,7 @@ func (k *keeper) look() {
 // keep returns what still holds of what was learned.
 func (k *keeper) keep(was Learned) Learned {
 	now := Learned{Proofs: keepProofs(was.Proofs, k.local), Homes: keepHomes(was.Homes, k.fence.Served, k.local)}
+	k.departures.lose(was.Proofs, now.Proofs)
 	for _, server := range k.local.NameServers {
 		proved := slices.ContainsFunc(now.Proofs, func(p Proof) bool { return p.Hosts.Contains(server) })
 		if proved || slices.Contains(was.NameServers, server) {
@@ -88,41 +79,15 @@ func (k *keeper) keep(was Learned) Learned {
 	return now
 }
 
-// leave ends the flows that were begun on a link as it no longer is, or under a proof that has ended.
-// Their answers would go to whoever has those addresses now.
-func (k *keeper) leave() (problems []string) {
-	var heard []grant
-	for _, n := range k.plan.Proved {
-		heard = append(heard, grant{n, true})
-	}
-	for _, n := range k.local.Networks {
-		if n.attached() || k.extent.LookupPrefix(n.Prefix) {
-			heard = append(heard, grant{n, false})
-		}
-	}
-	var left []Network
-	for _, was := range k.heard {
-		if !slices.Contains(heard, was) {
-			left = append(left, was.Network)
-		}
-	}
-	if len(left) > 0 {
-		if err := endFlows(k.plan, left); err != nil {
-			return []string{fmt.Sprintf("cannot end the flows of a network that this machine has left: %v", err)}
-		}
-	}
-	k.heard = heard
-	return nil
-}
-
 // enforce returns what stands in the mesh's way. Each call tries again what has failed.
 func (k *keeper) enforce(s Situation) []Obstacle {
-	if k.unplanned || k.problems != nil || !reflect.DeepEqual(s, k.situation) {
+	if k.unplanned || k.problems != nil || k.departures.pending() || !reflect.DeepEqual(s, k.situation) {
 		k.situation, k.plan, k.unplanned = s, NewPlan(k.fence, k.local, s), false
 		if k.surveyErr != nil {
 			k.plan.warn("cannot list the local networks: %v", k.surveyErr)
 		}
-		k.problems = append(k.leave(), k.host.apply(k.plan)...)
+		problems := k.departures.follow(&k.plan, k.local, k.extent)
+		k.problems = append(problems, k.host.apply(k.plan)...)
 		k.names.follow(k.plan, k.host.generation())
 	}
 	obstacles := slices.Clone(k.plan.Obstacles)

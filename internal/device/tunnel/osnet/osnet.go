@@ -214,7 +214,7 @@ func (i *Interface) update() (wait time.Duration) {
 // A firewall that has dropped some packets lately is only suspected, since it may be meant to.
 func (i *Interface) Obstacles(host netip.Addr) (texts, suspected []string) {
 	for _, o := range *i.obstacles.Load() {
-		if !o.Hosts.IsValid() || o.Hosts.Contains(host) {
+		if !o.Hosts.IsValid() || o.Hosts.Contains(host) && !slices.ContainsFunc(o.Except, single(host).Overlaps) {
 			texts = append(texts, o.Text)
 		}
 	}

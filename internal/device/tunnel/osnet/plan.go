@@ -30,13 +30,16 @@ type Plan struct {
 	// NameServers are those of the machine's that are fenced. They and DHCP are reached even with no daemon.
 	NameServers []Opening
 	Neighbours  []Neighbour
+	// Doubted are networks whose flows to published ports get no answers for now: see departures.
+	Doubted []netip.Prefix
 	// Served are the subnets behind this device. The first of Reaches that holds one of their hosts says where it is.
 	Served  []netip.Prefix
 	Reaches []Reach
-	// Forwards is true if the machine is a router. Only what comes by the links in Guests may enter the mesh under its address.
-	Forwards bool
-	Guests   []int
-	Since    policy.Since
+	// Forwards is true if the machine is a router. Only what comes by the links in Guests may enter the mesh under its address,
+	// and what comes by a container's own veth, unless that is one of Uplinks.
+	Forwards        bool
+	Guests, Uplinks []int
+	Since           policy.Since
 	// These last only while a process keeps them: a sign-in, the daemon's own port,
 	// and the subnets whose gateways have proved themselves on a link, the machine's preferred link first.
 	SignIn []Opening
@@ -65,7 +68,9 @@ type Neighbour struct {
 // An Obstacle is something on this machine that keeps packets from some hosts, or with none from all.
 type Obstacle struct {
 	Hosts netip.Prefix
-	Text  string
+	// Except are parts of Hosts that it leaves alone.
+	Except []netip.Prefix
+	Text   string
 }
 
 // An Opening lets one service cross the fence, in both directions. A zero field matches anything.
@@ -123,6 +128,9 @@ func NewPlan(f Fence, n Neighbourhood, s Situation) Plan {
 	for _, hosts := range f.Served {
 		p.serve(hosts, n, s.Homes)
 	}
+	for _, u := range n.Uplinks {
+		p.Uplinks = append(p.Uplinks, u.Link.Index)
+	}
 	for _, bridge := range n.Bridges {
 		serves := slices.ContainsFunc(p.Reaches, func(r Reach) bool { return slices.Contains(r.Links, bridge) })
 		if !serves && !n.uplink(n.Links[bridge]) {
@@ -153,7 +161,7 @@ func (p *Plan) warn(format string, args ...any) {
 }
 
 func (p *Plan) obstruct(hosts netip.Prefix, format string, args ...any) {
-	p.Obstacles = append(p.Obstacles, Obstacle{hosts, fmt.Sprintf(format, args...)})
+	p.Obstacles = append(p.Obstacles, Obstacle{Hosts: hosts, Text: fmt.Sprintf(format, args...)})
 }
 
 // warnOfMembers names each address that both the uplink and another member have.

@@ -129,3 +129,25 @@ func TestAProofWatchesARouterOutsideTheSubnet(t *testing.T) {
 		t.Errorf("it stands behind another router: %+v", kept)
 	}
 }
+
+func TestAServedSubnetsPartsAreJudgedEachByItself(t *testing.T) {
+	f, n := fence(2, 4), lan("10.20.1.2/24", "10.20.1.1")
+	f.Served = []netip.Prefix{netip.MustParsePrefix("10.20.0.0/16")}
+	home := n.Networks[0]
+	n.Networks = append(n.Networks, Network{Prefix: netip.MustParsePrefix("10.20.1.200/32"), Link: Link{Name: "guest", Index: 9}})
+	p := NewPlan(f, n, Situation{})
+	if len(p.Obstacles) != 1 || !covers(p.Obstacles[0].Except, "10.20.1.9") || covers(p.Obstacles[0].Except, "10.20.5.9") {
+		t.Errorf("what has no route is not named: %+v", p.Obstacles)
+	}
+	if !p.isHome(home.Link.Index, home.Prefix) {
+		t.Error("one guest's route keeps the LAN from being proved")
+	}
+}
+
+func TestAGatewayThatMovesWithinItsSubnetForgetsItsOldNetwork(t *testing.T) {
+	served := []netip.Prefix{netip.MustParsePrefix("10.20.0.0/16")}
+	homes := keepHomes(keepHomes(nil, served, lan("10.20.1.2/24", "10.20.1.1")), served, lan("10.20.2.2/24", "10.20.2.1"))
+	if away := keepHomes(homes, served, lan("172.16.0.2/24", "172.16.0.1")); len(homes) != 1 || !slices.Equal(away, homes) {
+		t.Errorf("it has %v, and elsewhere %v", homes, away)
+	}
+}

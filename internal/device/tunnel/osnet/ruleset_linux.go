@@ -164,14 +164,26 @@ func (r ruleset) lend() (rules []phrase) {
 	if r.tunnel == "" {
 		return nil
 	}
-	for _, bridge := range r.Guests {
-		rules = append(rules, rule(from.linkAt(bridge), accept))
-	}
+	stranger := rule(to.link(r.tunnel), setMark(strangerMark), accept)
 	if r.Forwards { // a member may have called a port that is published
 		rules = append(rules, rule(reply, accept))
 	}
-	return append(rules, rule(to.link(r.tunnel), setMark(strangerMark)))
+	rules = append(rules, rule(from.in(ownSet), stranger))
+	for _, uplink := range r.Uplinks {
+		rules = append(rules, rule(from.linkAt(uplink), stranger))
+	}
+	for _, bridge := range r.Guests {
+		rules = append(rules, rule(from.linkAt(bridge), accept))
+	}
+	for _, prefix := range containerLinks {
+		rules = append(rules, rule(meta(from.linkName), is([]byte(prefix)...), accept))
+	}
+	return append(rules, stranger)
 }
+
+// containerLinks begin the names that kind and CNI's ptp, systemd-nspawn, Calico and Cilium give the host's end of a
+// container's veth. Nothing else tells that from the veth by which a router in a container reaches its LAN.
+var containerLinks = []string{"veth", "ve-", "cali", "lxc"}
 
 // keepSources comes before any other NAT, and translates a served host's address to itself. So the gate sees who sent the packet.
 func (r ruleset) keepSources() *chain {
@@ -205,6 +217,9 @@ func (r ruleset) mayLeave() []phrase {
 		rules = append(rules, rule(from.host(r.Address), elsewhere, jump("stray")))
 	}
 	rules = slices.Concat(rules, r.openings(to), r.toServed(), []phrase{rule(to.notIn(fencedSet), accept)})
+	for _, hosts := range r.Doubted {
+		rules = append(rules, rule(to.hosts(hosts), answer, published, back))
+	}
 	for _, n := range r.Neighbours {
 		if rules = append(rules, rule(to.neighbour(n), answer, accept)); n.Downstream {
 			rules = append(rules, rule(to.neighbour(n), published, accept))

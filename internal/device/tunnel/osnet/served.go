@@ -2,9 +2,12 @@ package osnet
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"net/netip"
 	"slices"
+
+	"go4.org/netipx"
 )
 
 // A Home is a network that a link has had, and that held served hosts. While it is
@@ -35,7 +38,9 @@ func keepHomes(homes []Home, served []netip.Prefix, n Neighbourhood) (kept []Hom
 	present := slices.Clone(kept)
 	for _, was := range homes {
 		replaces := func(now Home) bool {
-			return now.Network == was.Network || now.Link == was.Link && now.Network.Overlaps(was.Network)
+			within := func(subnet netip.Prefix) bool { return holds(subnet, now.Network) && holds(subnet, was.Network) }
+			renumbered := now.Network.Overlaps(was.Network) || slices.ContainsFunc(served, within)
+			return now.Network == was.Network || now.Link == was.Link && renumbered
 		}
 		if serves(was.Network) && !slices.ContainsFunc(present, replaces) {
 			kept = append(kept, was)
@@ -62,33 +67,43 @@ func (p *Plan) serve(subnet netip.Prefix, n Neighbourhood, homes []Home) {
 		}
 		networks[home.Network] = Reach{Awaited: home.Link}
 	}
-	networks[netip.PrefixFrom(subnet.Addr(), 0)] = Reach{}
+	var known []netip.Prefix
+	var rest netipx.IPSetBuilder
+	rest.AddPrefix(subnet)
 	for _, network := range slices.SortedFunc(maps.Keys(networks), narrowestFirst) {
 		r := networks[network]
 		r.Hosts = common(network, subnet)
-		p.Reaches = append(p.Reaches, r)
-		switch {
-		case r.Links != nil || !guarded:
-		case network.Bits() > 0 && len(n.rivals(r.Hosts)) > 0:
+		p.Reaches, known = append(p.Reaches, r), append(known, r.Hosts)
+		rest.RemovePrefix(r.Hosts)
+		if wider := len(n.rivals(r.Hosts)) > 0; r.Links == nil && guarded && wider {
 			p.obstruct(r.Hosts, "this device routes %s, but the link that had it is down, so nothing is passed on: plug that network in, or run 'ip route add %[1]s dev LINK'", r.Hosts)
-		case len(n.rivals(r.Hosts)) == 0 && (network.Bits() > 0 || len(networks) == 1):
-			p.obstruct(r.Hosts, "this device routes %s, but only a default route leads there, or a wider one, so nothing is passed on: "+
-				"plug that network in, or run 'ip route add %[1]s via ROUTER'", r.Hosts)
+		} else if r.Links == nil && guarded {
+			p.obstruct(r.Hosts, noRoute, r.Hosts, "there")
 		}
 		if r.Hosts == subnet {
 			return
 		}
 	}
+	p.Reaches = append(p.Reaches, Reach{Hosts: subnet})
+	if unreached, _ := rest.IPSet(); len(unreached.Ranges()) > 0 && guarded { // all are valid
+		where := "there"
+		if known != nil {
+			where = fmt.Sprintf("to a part of it (%s)", unreached.Ranges()[len(unreached.Ranges())-1])
+		}
+		p.Obstacles = append(p.Obstacles, Obstacle{subnet, known, fmt.Sprintf(noRoute, subnet, where)})
+	}
 }
+
+const noRoute = "this device routes %s, but only a default route leads %s, or a wider one, so nothing is passed on: plug that network in, or run 'ip route add %[1]s via ROUTER'"
 
 func narrowestFirst(a, b netip.Prefix) int {
 	return cmp.Or(b.Bits()-a.Bits(), a.Addr().Compare(b.Addr()))
 }
 
-// isHome reports whether all the hosts are on a link itself.
+// isHome reports whether the hosts are on a link itself. One that has a route of its own, as a guest of this machine may, is no exception.
 func (p Plan) isHome(link int, hosts netip.Prefix) bool {
 	for _, r := range p.Reaches {
-		if !r.Hosts.Overlaps(hosts) {
+		if !r.Hosts.Overlaps(hosts) || r.Hosts.IsSingleIP() && r.Hosts != hosts {
 			continue
 		}
 		if !slices.Contains(r.Links, link) {

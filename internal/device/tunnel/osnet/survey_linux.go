@@ -123,6 +123,19 @@ func routerMAC(link Link, router netip.Addr) string {
 	return ask.HardwareAddr.String()
 }
 
+// routeTo returns the route that the kernel would take to a host.
+func routeTo(host netip.Addr) (_ Network, ok bool) {
+	routes, err := netlink.RouteGetWithOptions(host.AsSlice(), &netlink.RouteGetOptions{FIBMatch: true})
+	if err != nil || len(routes) == 0 {
+		return Network{}, false
+	}
+	link, err := netlink.LinkByIndex(routes[0].LinkIndex)
+	if err != nil {
+		return Network{}, false
+	}
+	return Network{Prefix: prefixOf(routes[0].Dst), Link: Link{Name: link.Attrs().Name, Index: link.Attrs().Index}}, true
+}
+
 // someNeighbour returns a host whose MAC is known on a link, if there is one.
 func someNeighbour(link Link, hosts netip.Prefix) netip.Addr {
 	entries, _ := netlink.NeighList(link.Index, netlink.FAMILY_V4) // without them nothing is known

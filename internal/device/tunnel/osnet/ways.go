@@ -1,6 +1,7 @@
 package osnet
 
 import (
+	"context"
 	"fmt"
 	"net"
 	"net/netip"
@@ -21,10 +22,33 @@ type Ways struct {
 	homes    []Home
 	local    Neighbourhood
 	surveyed time.Time
+	bound    map[Link]binding
+}
+
+// A Way is the link that a served host must be reached by, or with none any.
+type Way struct {
+	Link string
+	// Deleted ends when the link does. A socket that was bound to it is of no use with the next of that name.
+	Deleted context.Context
+}
+
+type binding struct {
+	Way
+	cancel context.CancelFunc
+}
+
+func (w *Ways) by(link Link) Way {
+	b, ok := w.bound[link]
+	if !ok {
+		b.Link = link.Name
+		b.Deleted, b.cancel = context.WithCancel(context.Background())
+		w.bound[link] = b
+	}
+	return b.Way
 }
 
 // NewWays begins with the homes that were saved.
-func NewWays(homes []Home) *Ways { return &Ways{homes: homes} }
+func NewWays(homes []Home) *Ways { return &Ways{homes: homes, bound: map[Link]binding{}} }
 
 // Follow looks at the machine's links. It returns the homes to save, and a warning for each that is gone.
 func (w *Ways) Follow(served []netip.Prefix) (homes []Home, warnings []string) {
@@ -42,7 +66,7 @@ func (w *Ways) Follow(served []netip.Prefix) (homes []Home, warnings []string) {
 
 func (h Home) gone() error {
 	return fmt.Errorf("this device routes hosts of %s, but %s no longer leads there, so nothing is passed on: "+
-		"plug that network in, or if it has moved, withdraw the route and add it again", h.Network, h.Link)
+		"plug that network in, or if it has moved, give this machine a route to it", h.Network, h.Link)
 }
 
 func (w *Ways) present(home Home) bool {
@@ -67,22 +91,33 @@ func (w *Ways) survey() {
 		return
 	}
 	w.local, w.surveyed = Neighbourhood{Networks: networks}, time.Now()
-	uplink := w.from(onlink.SourceFor(netip.AddrFrom4([4]byte{192, 0, 2, 1}))).Link
 	for _, subnet := range w.served {
-		host := netipx.PrefixLastIP(subnet)
-		way := w.from(onlink.SourceFor(host))
-		behindRouter := way.attached() && way.Link != uplink && !way.Prefix.IsSingleIP() && !way.Prefix.Overlaps(subnet)
-		elsewhere := func(home Home) bool { return home.Link != way.Link.Name && holds(subnet, home.Network) }
-		if behindRouter && !slices.ContainsFunc(w.homes, elsewhere) {
-			w.local.Networks = append(w.local.Networks, Network{subnet, way.Link, way.Own})
+		for _, host := range []netip.Addr{subnet.Addr(), netipx.PrefixLastIP(subnet)} {
+			if route, ok := routeTo(host); ok && w.leads(route, subnet) {
+				w.local.Networks = append(w.local.Networks, Network{common(route.Prefix, subnet), route.Link, netip.IPv4Unspecified()})
+			}
 		}
 	}
 	w.homes = keepHomes(w.homes, w.served, w.local)
+	for link, b := range w.bound {
+		if _, err := net.InterfaceByIndex(link.Index); err != nil && link.Index != 0 {
+			b.cancel()
+			delete(w.bound, link)
+		}
+	}
 }
 
-// To returns the link that a served host must be reached by, or "" if any will do. It fails if the system would use another.
-func (w *Ways) To(host netip.Addr) (link string, _ error) {
+// leads reports whether a route, other than an attached network's, is a subnet's own. A wider one is only if no other link has had any of it.
+func (w *Ways) leads(route Network, subnet netip.Prefix) bool {
+	attached := slices.ContainsFunc(w.local.Networks, func(n Network) bool { return n.Prefix == route.Prefix })
+	elsewhere := slices.ContainsFunc(w.homes, func(home Home) bool { return home.Link != route.Link.Name && home.Network.Overlaps(subnet) })
+	return !attached && !isDefault(route.Prefix) && (holds(subnet, route.Prefix) || !elsewhere)
+}
+
+// To fails if the system would reach a served host by another link than its own.
+func (w *Ways) To(host netip.Addr) (Way, error) {
 	source := onlink.SourceFor(host)
+	route, known := routeTo(host)
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if time.Since(w.surveyed) > time.Second || source.IsValid() && !w.from(source).attached() {
@@ -90,14 +125,17 @@ func (w *Ways) To(host netip.Addr) (link string, _ error) {
 	}
 	homes := slices.DeleteFunc(slices.Clone(w.homes), func(home Home) bool { return !home.Network.Contains(host) })
 	if len(homes) == 0 || source == host {
-		return "", nil
+		return w.by(Link{}), nil
+	}
+	if !known {
+		route = w.from(source)
 	}
 	narrowest := slices.MinFunc(homes, func(a, b Home) int { return narrowestFirst(a.Network, b.Network) })
-	used := Home{narrowest.Network, w.from(source).Link.Name}
-	if !slices.Contains(homes, used) || !w.present(used) {
-		return "", narrowest.gone()
+	used := Home{narrowest.Network, route.Link.Name}
+	if ownRoute := known && holds(narrowest.Network, route.Prefix); ownRoute || slices.Contains(homes, used) && w.present(used) {
+		return w.by(route.Link), nil
 	}
-	return used.Link, nil
+	return Way{}, narrowest.gone()
 }
 
 // attachedNetworks lists those of the links that are up, but for one.

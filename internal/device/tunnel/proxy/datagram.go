@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -54,11 +55,14 @@ func Datagrams(ctx context.Context, c net.PacketConn, dial Dialer, log *slog.Log
 	}
 }
 
+var stale = []syscall.Errno{syscall.ENETUNREACH, syscall.EINVAL, syscall.EADDRNOTAVAIL, syscall.ENODEV, syscall.ENXIO}
+
 // send keeps a flow alive, and like UDP itself drops what it cannot deliver.
-// It ends a flow whose socket has an address that this machine has lost, so that the next datagram makes another.
+// It ends a flow whose socket has an address or a link that this machine has lost, so that the next datagram makes another.
 func send(c net.Conn, datagram []byte) {
 	_ = c.SetReadDeadline(time.Now().Add(flowIdle))
-	if _, err := c.Write(datagram); errors.Is(err, syscall.ENETUNREACH) || errors.Is(err, syscall.EINVAL) || errors.Is(err, syscall.EADDRNOTAVAIL) {
+	_, err := c.Write(datagram)
+	if errno, ok := errors.AsType[syscall.Errno](err); ok && slices.Contains(stale, errno) {
 		c.Close()
 	}
 }
