@@ -1,0 +1,47 @@
+package overlay
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+// Each case is a connected device that waits longer than the Promise. docs/links.md says what it would cost to be in time.
+// The test passes for as long as they are late, so that whoever mends one takes it out of the known issues.
+func TestKnownIssueOneDevicesWayToOneHubIsFoundLate(t *testing.T) {
+	for name, c := range map[string]struct {
+		hubs, sites, devices int
+		// hubCutOff has the hub's site cut off, and not the device's.
+		hubCutOff, onlyTCP bool
+	}{
+		"by TCP alone from a large site": {hubs: 14, sites: 1, devices: 70, onlyTCP: true},
+		"from too many pairs":            {hubs: 30, sites: 1, devices: 70},
+		"to a hub of a very large mesh":  {hubs: 6, sites: 20, devices: 70, hubCutOff: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := settled(t, c.hubs, append(slices.Repeat([]int{1}, c.hubs), slices.Repeat([]int{c.devices}, c.sites)...)...)
+			laptop, cut, late := w.plain(c.hubs), c.hubs, w.plain(c.hubs)
+			hub := w.sites[0][0]
+			if c.hubCutOff {
+				cut, late = 0, hub
+			}
+			// The way opens just after the laptop has tried it by UDP, which is the worst moment.
+			tried, opened := false, false
+			w.drops = func(from, to *device, s Send) bool {
+				if from == laptop && to == hub {
+					opened, tried = opened || tried && (s.Way == Wide || !c.onlyTCP), true
+				}
+				through := opened && (from == laptop && to == hub || from == hub && to == laptop)
+				return (from.site == cut) != (to.site == cut) && !through
+			}
+			order := w.sites[1][0].sign()
+			for !tried {
+				w.pass(time.Second)
+			}
+			if w.pass(Promise); late.v.IsBarred(order) {
+				t.Error("the order came in time")
+			}
+		})
+	}
+}
