@@ -1,0 +1,91 @@
+package e2e
+
+import (
+	"net"
+	"os"
+	"testing"
+	"time"
+
+	ns "qmesh/internal/proof/netnstest"
+)
+
+// These show open bugs. Each passes while its bug shows, and fails once that is gone.
+
+func TestKnownAContainerCannotReachItsHostsMeshAddress(t *testing.T) {
+	t.Parallel()
+	ns.Need(t, "nft")
+	m := ns.NewMesh(t, 1)
+	greet(t, m.Gateway.Host, ":104")
+	guest := container(t, m.Gateway.Host)
+	awaitGreeter(t, guest, "172.17.0.1:104", "gateway")
+	if m.Gateway.Status(); greeter(guest, m.Gateway.Addr+":104") == "gateway" {
+		t.Error("fixed: it is reached")
+	}
+}
+
+func TestKnownAClashingHomeGetsNoAnswerFromAnUnboundUDPServer(t *testing.T) {
+	t.Parallel()
+	ns.Need(t, "nft")
+	m := ns.NewMesh(t, 1)
+	laptop, h := m.Join("laptop", "clinic"), newHome(t, m)
+	m.Change("route", "add", "gateway", "192.168.1.0/24")
+	h.goHome(laptop)
+	laptop.Await("the clash", warns("has not proved itself"))
+	laptop.Echo(":7")
+	if mustEcho(t, h.printer, "tcp", "192.168.1.50:7", 100); echoes(h.printer, "udp", "192.168.1.50:7", 100) == nil {
+		t.Error("fixed: it is answered")
+	}
+}
+
+func TestKnownWithNoProcessAnswersFollowAMove(t *testing.T) {
+	t.Parallel()
+	ns.Need(t, "nft")
+	m := ns.NewMesh(t, 1)
+	laptop, h := m.Join("laptop", "clinic"), newHome(t, m)
+	box, clinic := routedBox(t, m.Gateway, "box")
+	laptop.Plug(clinic, "192.168.1.50/24")
+	m.Change("route", "add", "gateway", "192.168.1.0/24")
+	awaitFenced(laptop, "proofs")
+	feed, err := ns.Inside(laptop.Host, func() (net.PacketConn, error) { return net.ListenPacket("udp4", "192.168.1.50:5004") })
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer feed.Close()
+	laptop.Daemon.Stop(os.Kill)
+	sendFrom(box, 5004, "192.168.1.50:5004")
+	_ = feed.SetReadDeadline(time.Now().Add(30 * time.Second))
+	_, subscriber, err := feed.ReadFrom(make([]byte, 100))
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, _ = feed.WriteTo([]byte("a result"), subscriber)
+	clear := counter(h.printer, "prerouting", "udp dport 5004")
+	clinic.Shell("ip link set port2 netns " + h.lan.PID() + " name cable")
+	h.lan.Shell("ip link set cable master bridge0 up")
+	ns.Eventually(t, "fixed: the home's printer gets nothing", func() error {
+		if _, _ = feed.WriteTo([]byte("a result"), subscriber); clear() == 0 {
+			return os.ErrNotExist
+		}
+		return nil
+	})
+}
+
+func TestKnownALANsSearchDomainWithinTheSuffixIsAskedOfThatLAN(t *testing.T) {
+	t.Parallel()
+	ns.Need(t, "nft")
+	m := ns.NewMesh(t, 1)
+	gateway, lan := m.Gateway, m.NewHost("resolver")
+	gateway.Daemon.Stop(os.Kill)
+	startResolved(t, gateway.Host, "DNSOverTLS=yes\n")
+	gateway.Shell("resolvectl dns eth0 10.0.0.2; resolvectl domain eth0 clinic.qmesh.internal")
+	gateway.Up()
+	gateway.Await("the warning", warns("lies within the mesh's suffix"))
+	gateway.Shell("until resolvectl dns qmesh0 | grep -q 10.52.0.1; do sleep 0.05; done")
+	asked := counter(lan, "input", "tcp dport 853")
+	ns.Eventually(t, "fixed: the LAN is not asked", func() error {
+		if _, _ = gateway.Try("dig", "+tries=1", "+time=1", "gateway.clinic.qmesh.internal"); asked() == 0 {
+			return os.ErrNotExist
+		}
+		return nil
+	})
+}

@@ -1,0 +1,23 @@
+package osnet
+
+import (
+	"net/netip"
+	"testing"
+)
+
+// These show open bugs. Each passes while its bug shows, and fails once that is gone.
+
+func TestKnownAResolverNeverSeenAtItsClinicIsAskedInTheClear(t *testing.T) {
+	if p := NewPlan(fence(2, 4), lan("10.0.0.5/24", "10.0.0.1", "192.168.1.53"), Situation{}); p.NameServers == nil {
+		t.Error("fixed: DNS for it stays in the mesh")
+	}
+}
+
+// The subnet's own port has been down ever since it was routed.
+func TestKnownAWiderUplinkIsTakenForASubnetNeverSeenOnItsOwnLink(t *testing.T) {
+	f := fence(2, 4)
+	f.Served = []netip.Prefix{netip.MustParsePrefix("10.0.5.0/24")}
+	if p := NewPlan(f, lan("10.0.0.7/16", "10.0.0.1"), Situation{}); p.Reaches[0].Links == nil {
+		t.Error("fixed: the subnet is closed")
+	}
+}
