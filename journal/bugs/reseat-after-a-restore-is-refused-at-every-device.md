@@ -8,6 +8,6 @@
 
 **Fix.** It answers with a standing that confirms nobody. The tools count it in the new set and not in the old, and `status` names it and the way out.
 
-**Cost.** `status --json` has a new field, `recovering`.
+**Cost.** `status --json` has two new fields, `restored` and `recovering`.
 
 **Test.** `TestARestoredVoucherAndOneThatWasOffAreNoQuorum`.

@@ -52,6 +52,8 @@ type Status struct {
 	Settling bool `json:"settling"`
 	// Ending is true once the lease has gone unrenewed for long enough to act on.
 	Ending bool `json:"ending"`
+	// Restored is true while a device with an old disk has yet to catch up.
+	Restored bool `json:"restored,omitempty"`
 	// Need is M.
 	Need int `json:"need"`
 	// Tolerates is how many lying vouchers cannot prolong the lease, even with
@@ -71,7 +73,7 @@ func (k *Keeper) Status(now clock.Time) Status {
 	var v view.View
 	k.Fill(&v)
 	s := Status{
-		State: Lapsed, Left: max(k.holder.end-now.Boot, 0), Length: a.Lease, Settling: !v.Settled(now),
+		State: Lapsed, Left: max(k.holder.end-now.Boot, 0), Length: a.Lease, Settling: !v.Settled(now), Restored: k.cfg.Restored && k.holder.lapsed(),
 		Need: a.M(), Tolerates: min(a.M()-1, a.F()), Vouchers: len(a.Vouchers), Voucher: k.facts.counts(k.self),
 	}
 	if v.Leased(now) {
@@ -88,6 +90,8 @@ const remedy = "restore the uplink, or carry a 'qmesh export' of the gateway to 
 func (s Status) summary() string {
 	left := s.Left.Round(time.Second)
 	switch {
+	case s.Restored:
+		return "the lease has lapsed, and after a restore no tunnel is open: " + remedy
 	case s.State == Lapsed && s.Voucher:
 		return "the lease has lapsed, so this voucher forwards no traffic: " + remedy
 	case s.State == Lapsed:

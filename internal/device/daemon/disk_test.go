@@ -159,6 +159,9 @@ func TestARestoredDeviceHasNoTunnelsAndIsStampedOnce(t *testing.T) {
 	if v.Syncing = false; v.Settled(d.cfg.Clock.Now()) || !d.warns("restored") {
 		t.Error("it would serve its members before it has renewed")
 	}
+	if s, err := d.Status(t.Context()); err != nil || !s.Restored {
+		t.Errorf("status does not say that it has no tunnels: %v", err)
+	}
 	m.up("clinic-2-gateway", d)
 	m.await("it reopens", func() bool { return d.View().Leased(d.cfg.Clock.Now()) && !d.warns("restored") })
 	if m.must(m.stop(d)); m.start(dir).warns("restored") {

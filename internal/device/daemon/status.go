@@ -67,7 +67,7 @@ func (d *Daemon) replicaStatus(r *replica.Replica, v *view.View, now clock.Time)
 	if d.disk.lost {
 		s.Warnings = append(s.Warnings, store.DatabaseFile+" was missing when the daemon started, so the log is taken from other devices")
 	}
-	if d.disk.copied {
+	if s.Restored = d.disk.copied; s.Restored {
 		s.Warnings = append(s.Warnings, copiedWarning)
 	}
 	if stats.Problem != "" {

@@ -150,6 +150,8 @@ func leaseInWords(s *api.Status) string {
 		return fmt.Sprintf("valid for %s of %s", span(s.LeaseLeft), span(s.LeaseLength))
 	case !s.Running:
 		return "lapsed, as the daemon is not running"
+	case s.Restored:
+		return "LAPSED: it was restored, and refuses every connection until it renews"
 	case s.Voucher:
 		return "LAPSED: it lets its own members in, and forwards nothing"
 	default:
