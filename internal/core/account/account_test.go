@@ -191,3 +191,25 @@ func TestACarriedChangeWasDecidedByThoseWhoSavedIt(t *testing.T) {
 		t.Errorf("with a note: %v, %v, %v", carried, votes, err)
 	}
 }
+
+func TestAnOrderThatWasMadeOfLoggedVotesNamesNobody(t *testing.T) {
+	for _, c := range []struct {
+		first, entries int
+		unknown        bool
+	}{{0, 0, false}, {2, 0, true}, {2, 200, true}} {
+		d := newDevice(t)
+		d.now = time.Now().Unix()
+		d.sign(d.Admins[c.first : c.first+3]...)
+		n := chaintest.Child(d.Head, d.Remove(phone))
+		news := chain.Bundle{Records: []chain.Record{d.Vote(n.Entry, d.Admins[2:]...)}}
+		if c.entries > 0 {
+			d.Accept(n)
+			d.Fill(c.entries, 0)
+			news = d.Checkpoint()
+		}
+		d.take(news)
+		if r := d.logged(); r.SignersUnknown != c.unknown || r.CutOff.IsZero() {
+			t.Errorf("%+v gives %+v", c, r)
+		}
+	}
+}

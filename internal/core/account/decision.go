@@ -3,7 +3,6 @@ package account
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -93,7 +92,7 @@ func read[T any](disk store.Reader, name string) (none T, _ error) {
 
 // Note returns what to write down, together with a ledger's own writes, after it has taken some news.
 func Note(disk store.Reader, l *chain.Ledger, news chain.News, now time.Time) (notes store.Batch, err error) {
-	keys, secondHand := slices.Clone(news.Barred), cameSaved(l, news)
+	keys, secondHand := slices.Clone(news.Barred), removedBy(cameSaved(l, news))
 	for _, w := range news.Fresh.Withdrawals { // one may come after the order that it raced
 		keys = append(keys, slices.DeleteFunc(slices.Clone(w.Keys), func(key wire.Key) bool { return !l.Barred(key) })...)
 	}
@@ -115,21 +114,8 @@ func Note(disk store.Reader, l *chain.Ledger, news chain.News, now time.Time) (n
 			size += len(data)
 		}
 	}
-	err = errors.Join(noteEntries(disk, news, now, &notes), noteSuspensions(disk, l, news, now, &notes))
+	err = errors.Join(dropSecondHand(disk, l, news, now, &notes), noteEntries(disk, news, now, &notes), noteSuspensions(disk, l, news, now, &notes))
 	return notes, err
-}
-
-// cameSaved returns the keys that are removed by an entry which had its quorum when it first came. The ledger makes
-// an order of its votes, but other admins may have decided the removal before, unless a quorum is all of them.
-func cameSaved(l *chain.Ledger, news chain.News) map[wire.Key]bool {
-	keys := map[wire.Key]bool{}
-	for _, n := range lists.Filter(news.Saved, func(n *chain.Node) bool { return len(n.Removes) > 0 }) {
-		fresh := slices.ContainsFunc(news.Fresh.Records, func(r chain.Record) bool { return r.Entry.Header.Hash() == n.Hash })
-		if a := l.Roster().Authority(); fresh && a.K < len(a.Admins) {
-			maps.Copy(keys, lists.Set(n.Removes))
-		}
-	}
-	return keys
 }
 
 // With adds what a ledger holds on a key: its orders, if d tells of no bar and the log has yet to remove it, and each admin's last word that says no.

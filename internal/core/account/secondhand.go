@@ -1,0 +1,80 @@
+package account
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"qmesh/internal/base/lists"
+	"qmesh/internal/base/store"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
+)
+
+// Any admin signs a removal's entry once its order is complete, and those votes add up to an order too. A device that is
+// behind gets that one, with the entry or just ahead of it. It does not tell who decided the removal, so it is not noted.
+
+// cameSaved returns the entries that remove a key and had their quorum when they first came, unless a quorum is all the admins.
+func cameSaved(l *chain.Ledger, news chain.News) []*chain.Node {
+	return lists.Filter(news.Saved, func(n *chain.Node) bool {
+		a := l.Roster().Authority()
+		isIt := func(r chain.Record) bool { return r.Entry.Header.Hash() == n.Hash }
+		return len(n.Removes) > 0 && a.K < len(a.Admins) && slices.ContainsFunc(news.Fresh.Records, isIt)
+	})
+}
+
+func removedBy(nodes []*chain.Node) map[wire.Key]bool {
+	keys := map[wire.Key]bool{}
+	for _, n := range nodes {
+		maps.Copy(keys, lists.Set(n.Removes))
+	}
+	return keys
+}
+
+// madeOf reports whether the orders may have been made of some votes: each signer had voted by the time that they came.
+func (d Decision) madeOf(votes []chain.Vote) bool {
+	voted := func(s chain.Signature) bool {
+		return slices.ContainsFunc(votes, func(v chain.Vote) bool { return v.Admin == s.Admin && !v.Time().After(Instant(d.Time)) })
+	}
+	return lists.Every(d.Orders, func(o chain.Order) bool { return lists.Every(o.Sigs, voted) })
+}
+
+// catchUp bounds how long ahead of a checkpoint the orders in the entries that it skips can have come.
+const catchUp = time.Hour
+
+// dropSecondHand takes such orders out of the decisions that were noted before some news.
+func dropSecondHand(disk store.Reader, l *chain.Ledger, news chain.News, now time.Time, notes *store.Batch) error {
+	drop := func(name string, d Decision) {
+		if len(d.Orders) > 0 {
+			d.Orders = nil
+			notes.Put(name, wire.Encode(d))
+		}
+	}
+	for _, n := range cameSaved(l, news) {
+		for _, key := range n.Removes {
+			if d, err := ReadDecision(disk, key); err != nil {
+				return err
+			} else if d.madeOf(n.Votes) {
+				drop(decisionPrefix+key.String(), d)
+			}
+		}
+	}
+	if !news.Jumped {
+		return nil
+	}
+	for pair, err := range disk.Scan(decisionPrefix) {
+		if err != nil {
+			return err
+		}
+		d, err := wire.DecodeStored[Decision](pair.Key, pair.Value, version)
+		if err != nil {
+			return err
+		}
+		var key wire.Key
+		recent := now.Sub(Instant(d.Time)) < catchUp && key.UnmarshalText([]byte(pair.Key[len(decisionPrefix):])) == nil
+		if _, logged := l.Roster().Removed(key); recent && logged {
+			drop(pair.Key, d)
+		}
+	}
+	return nil
+}
