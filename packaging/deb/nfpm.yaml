@@ -11,6 +11,7 @@ description: |
   qmesh connects devices over WireGuard with no coordination server. A quorum of
   admins signs each change of membership, and every device verifies it.
 depends: [adduser, init-system-helpers (>= 1.54)]
+recommends: [ca-certificates]
 suggests: [systemd-resolved, polkitd]
 umask: 0o022
 contents:

@@ -223,7 +223,7 @@ func (n *Notifier) compose(r rank, queue []*pending) []*pending {
 func (n *Notifier) posted(batch []*pending) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.budget.messages.Reserve()
+	n.spend()
 	now := time.Now()
 	for _, p := range batch {
 		if p.untold() {

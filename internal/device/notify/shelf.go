@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"qmesh/internal/base/store"
 	"qmesh/internal/core/view"
@@ -38,6 +39,9 @@ func Resume(notifiers []*Notifier, shelf Shelf) error {
 		}
 	}
 	for _, n := range notifiers {
+		if err := n.resumeBudget(shelf); err != nil {
+			return err
+		}
 		n.shelf = shelf
 		slices.SortFunc(n.passing, func(a, b *pending) int { return a.arrival - b.arrival })
 	}
@@ -55,6 +59,34 @@ func (n *Notifier) resume(pair store.Pair) bool {
 	}
 	n.passing, n.arrivals = append(n.passing, passingEvent(e, arrival)), max(n.arrivals, arrival)
 	return true
+}
+
+// A spending is how many of the day's messages were left at some time.
+type spending struct {
+	Left float64   `json:"left"`
+	Time time.Time `json:"time"`
+}
+
+func (n *Notifier) budgetKey() string { return "budget/" + n.shelfKey() }
+
+// resumeBudget keeps a crash loop, which posts all that waits each time, from spending the server's day.
+// A record that cannot be read, or is from the future, gives a whole budget.
+func (n *Notifier) resumeBudget(shelf Shelf) error {
+	data, err := shelf.Get(n.budgetKey())
+	var last spending
+	if json.Unmarshal(data, &last) == nil && !last.Time.After(time.Now()) {
+		messages := n.budget.messages
+		messages.ReserveN(last.Time, max(messages.Burst()-int(max(last.Left, 0)), 0))
+	}
+	return err
+}
+
+// spend takes one message from the budget. It needs mu.
+func (n *Notifier) spend() {
+	n.budget.messages.Reserve()
+	if data, err := json.Marshal(spending{n.budget.messages.Tokens(), time.Now()}); err == nil && n.shelf != nil {
+		n.shelf.Keep(store.Batch{n.budgetKey(): data})
+	}
 }
 
 func passingEvent(e view.Event, arrival int) *pending {

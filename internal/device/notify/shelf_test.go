@@ -1,6 +1,7 @@
 package notify
 
 import (
+	"context"
 	"log/slog"
 	"net/http"
 	"testing"
@@ -37,4 +38,25 @@ func TestAnEventOutlastsARestartUntilItIsPosted(t *testing.T) {
 			s.want(t, "theft", posts...)
 		})
 	}
+}
+
+func TestACrashLoopStaysWithinTheBudget(t *testing.T) {
+	simulate(t, "https://hook.example/secret", func(t *testing.T, idle *Notifier, s *server) {
+		var shelf memoryShelf
+		for range 2 * messagesADay {
+			n := New([]Hook{idle.hook}, 0, slog.New(slog.DiscardHandler))[0]
+			if err := Resume([]*Notifier{n}, &shelf); err != nil {
+				t.Fatal(err)
+			}
+			ctx, crash := context.WithTimeout(t.Context(), 3*time.Second)
+			n.Update([]Matter{{Name: "theft", Urgent: true, Event: view.Event{Kind: view.Waiting, ID: "theft"}}})
+			n.Run(ctx)
+			crash()
+		}
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if posts := len(s.taken); posts < messagesADay/2 || posts > messagesADay {
+			t.Errorf("it posted %d times", posts)
+		}
+	})
 }

@@ -2,6 +2,7 @@ package console
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"qmesh/internal/base/wire"
+	"qmesh/internal/core/account"
 	"qmesh/internal/core/signer"
 	"qmesh/internal/device/api"
 )
@@ -73,6 +75,7 @@ func (*coop) Log(_ context.Context, q api.LogQuery) (page []api.Entry, _ error) 
 		change := api.Change{Text: []string{"add " + name + " to clinic-7"}}
 		if p%10 == 0 {
 			change = api.Change{Text: []string{"remove " + name}, Removed: []string{name}}
+			change.Removals = []account.Removal{{Device: name, Key: wire.Key(wire.Digest("removed", p)), Signers: []account.Signature{}}}
 		}
 		page = append(page, api.Entry{Position: p, Hash: wire.Digest("test", p), Signers: admins[p%5:][:5], Changes: []api.Change{change}})
 	}
@@ -80,6 +83,12 @@ func (*coop) Log(_ context.Context, q api.LogQuery) (page []api.Entry, _ error) 
 }
 
 func (c *coop) Receipts(ctx context.Context, device string) (api.Receipts, error) {
+	switch device {
+	case "phone-25000":
+		return api.Receipts{}, errors.New("its replacement has that name too")
+	case wire.Key(wire.Digest("removed", uint64(25_000))).String():
+		device = "phone-25000"
+	}
 	r := api.Receipts{Device: device, Unheard: []string{"clinic-17", "clinic-88"}, LeasesEnd: time.Now().Add(31 * time.Hour)}
 	all, err := c.Devices(ctx)
 	for _, d := range all {

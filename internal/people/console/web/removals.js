@@ -27,15 +27,17 @@ function progress(r) {
 
 // Only one removal is followed at a time, because asking sets the vouchers gathering.
 export async function removals(status, chosen) {
-  const logged = (await entriesTo(status, status.position)).flatMap((e) => e.changes ?? []).flatMap((c) => c.removed ?? []);
-  const recent = [...new Set([...(status.barred ?? []), ...logged])].slice(0, 100);
-  const device = chosen || recent[0];
+  // A replacement may have the name of the device that it replaced, so those in the log go by their keys.
+  const removed = (c) => (c.removals ?? []).map((r) => [r.key, r.device]);
+  const logged = (await entriesTo(status, status.position)).flatMap((e) => e.changes ?? []).flatMap(removed);
+  const recent = [...new Map([...(status.barred ?? []).map((name) => [name, name]), ...logged])].slice(0, 100);
+  const device = chosen || recent[0]?.[0];
   if (!device) return nothing("No device has been removed lately.");
   return [
     await get("receipts", { device }).then(progress, (error) => nothing(error.message)),
     recent.length > 1 && [
       el("h2", "Recent removals"),
-      el("div.card.pills", recent.map((name) => link(`#removals/${name}`, pill(name, name === device ? "good" : "")))),
+      el("div.card.pills", recent.map(([id, name]) => link(`#removals/${id}`, pill(name, [id, name].includes(device) ? "good" : "")))),
     ],
   ];
 }
