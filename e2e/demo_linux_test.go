@@ -222,7 +222,7 @@ func TestDemoRunsFromTheDeb(t *testing.T) {
 	out := shell(t, clone, `dpkg-deb -x dist/qmesh_amd64.deb "$ROOT"; cd "$ROOT"; chmod 755 .
 		usr/bin/qmesh version; bash -n usr/share/bash-completion/completions/qmesh
 		if command -v systemd-analyze; then
-			for unit in lib/systemd/system/*.service; do sed "s#/usr/bin/#$ROOT&#" $unit > $(basename $unit); done
+			for unit in lib/systemd/system/*.service; do sed "s#/usr/bin/qmesh#$ROOT&#" $unit > $(basename $unit); done
 			systemd-analyze verify ./*.service
 			grep -x Before=network-pre.target lib/systemd/system/sysinit.target.wants/qmesh-guard.service
 			test -f lib/systemd/system/multi-user.target.wants/qmesh-guard-watch.service
