@@ -16,14 +16,21 @@ func (c coop) waits(device, id string) bool {
 	return slices.ContainsFunc(c.pending(device).Waiting, func(item signer.Item) bool { return item.ID == id })
 }
 
-// One of the five has signed a removal at a desk with no connection. The others never decide on that.
+// One of the five has signed a removal at a desk with no connection. It may be saved there, so it is passed only
+// once its signer has taken it back. The others never decide on it.
 func TestFiveApprovalsLandAChangePastALoneRemoval(t *testing.T) {
 	c := startCoop(t, `devices: [{on: clinic3-1, off: true}]`)
 	const desk, dark, phone = "clinic1-1", "clinic3-1", "clinic4-1"
 	removal := c.as(1, dark, "remove", phone)
 	id := c.as(2, desk, "admin", "remove", "admin9")
+	c.each([]int{3, 4, 5, 1, 2}, desk, "approve", id)
+	if !c.waits(desk, id) {
+		t.Fatal("it has passed a removal that may be saved")
+	}
+	c.each([]int{1}, desk, "reject", removal)
 	c.passes([]int{3, 4, 5, 1, 2}, desk, id)
 	c.stays(phone)
+	c.each([]int{1}, desk, "approve", removal)
 	c.passes([]int{1, 2, 3, 4, 5}, desk, removal)
 	c.goes(phone, "vouchers")
 	c.nobodyBlamed()
@@ -32,11 +39,12 @@ func TestFiveApprovalsLandAChangePastALoneRemoval(t *testing.T) {
 func TestEveryPrintedIDCanBeApproved(t *testing.T) {
 	c := startCoop(t, "")
 	const desk, other, stolen, found = "clinic1-1", "clinic2-1", "clinic4-1", "clinic4-2"
-	c.as(1, desk, "remove", stolen, found)
+	wider := c.as(1, desk, "remove", stolen, found)
 	narrower := c.as(1, desk, "remove", stolen)
 	c.each([]int{2, 3, 4, 5}, other, "approve", narrower)
 	c.goes(stolen, "vouchers")
 	c.stays(found)
+	c.each([]int{1}, desk, "reject", wider)
 
 	// So can that of a change which the log has passed over.
 	const laptop = "clinic4-3"

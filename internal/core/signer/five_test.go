@@ -71,21 +71,41 @@ func TestAnyFiveApprovalsLandAChange(t *testing.T) {
 }
 
 // One of the five has signed a wider removal, behind a rival, and so cannot sign where the others did.
+// That may be saved out of sight, so the entry waits for its signer's word. The cut-off does not.
 func TestACompleteRemovalIsLoggedPastAWiderOne(t *testing.T) {
 	w := newWorld(t, 9, 0)
 	site, wider := w.mesh.Clone(), w.remove("clinic-1-device-1")
 	wider.Remove = append(wider.Remove, w.org.Key("clinic-1-device-2"))
 	w.propose(9, site, w.add("rival"))
-	w.propose(5, site, wider)
+	inTheWay := w.propose(5, site, wider)
 	id := w.propose(1, w.mesh, w.remove("clinic-1-device-1"))
 	w.approve(w.mesh, id, 2, 3, 4)
-	w.sync(site)
+	if w.sync(site); !w.mesh.Barred(wider.Remove[0]) {
+		t.Error("five have signed against it, and it is not cut off")
+	}
+	w.decide(5, inTheWay, false)
 	for range 3 {
 		for admin := 1; admin <= 5; admin++ {
 			w.decide(admin, id, true)
 		}
 	}
 	w.expect("-clinic-1-device-1", "clinic-1-device-2")
+}
+
+// Only its proposer is known to have signed a removal that four others have saved out of sight.
+func TestALoneRemovalKeepsItsPlace(t *testing.T) {
+	w := newWorld(t, 9, 0)
+	removal := w.propose(1, w.mesh, w.remove("clinic-1-device-1"))
+	site := w.mesh.Clone()
+	w.approve(site, removal, 2, 3, 4, 5)
+	later := w.propose(6, w.mesh, w.add("later"))
+	for _, admin := range slices.Repeat([]int{7, 8, 9, 1, 6}, 3) {
+		w.decide(admin, later, true)
+	}
+	w.expect("-later")
+	w.sync(site)
+	w.routine(6, 7, 8, 9, 1)
+	w.expect("later", "-clinic-1-device-1")
 }
 
 // muddle plays a random history, and then lets all the desks meet.
@@ -195,8 +215,7 @@ func (w *world) decideObstacles(rng *rand.Rand, five []int, verdicts map[string]
 		for _, c := range n.Changes {
 			signers, id := safety.Voters(n), signer.ID(&c).Short()
 			_, decided := verdicts[id]
-			alone := c.OnlyRemoves() && len(view.Signers(c.ID())) == 1
-			if decided || alone || c.Cancels != (wire.Hash{}) || len(lists.Among(signers, keys)) == 0 || !safety.Above(n.Header.Slot, view.Head.Header.Slot) {
+			if decided || c.Cancels != (wire.Hash{}) || len(lists.Among(signers, keys)) == 0 || !safety.Above(n.Header.Slot, view.Head.Header.Slot) {
 				continue
 			}
 			verdicts[id] = rng.IntN(2) == 0

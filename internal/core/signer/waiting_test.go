@@ -212,9 +212,10 @@ func TestARemovalIsNotHiddenByAWiderOne(t *testing.T) {
 		id := w.propose(2, w.mesh, w.remove("clinic-1-device-1"))
 		w.item(id)
 		w.approve(w.mesh, id, 3, 4, 5, 6)
-		if len(backers) > 1 { // it may only be slow, so passing it takes a second approval
-			w.approve(w.mesh, id, 2, 3, 4, 5, 6)
+		if !w.mesh.Barred(wider.Remove[0]) {
+			t.Error("its order has waited for the wider one")
 		}
+		w.approve(w.mesh, id, 2, 3, 4, 5, 6) // that may only be slow, so passing it takes a second approval
 		w.expect("-clinic-1-device-1", "clinic-1-device-2")
 	}
 }

@@ -140,12 +140,10 @@ func cancelled(id wire.Hash, later []roster.Change) bool {
 
 // Abandons reports whether the admin may leave out, with no denials, a change that cannot be cancelled: one that removes
 // a device, since a vote for it would sign its order, or a switch of format. If it was saved after all, the next opener carries it.
-//
-// It must be Disowned, or a plain removal with one known vote that still counts. Otherwise whoever signs a removal alone
-// could be part of no other quorum until that was decided.
 func (s *Signer) Abandons(c *roster.Change, id wire.Hash) bool {
 	if c.OnlyRemoves() {
-		return s.Disowned(id) || !s.IsSaved(id) && len(lists.Without(s.Signers(id), s.Rejecters(c, id))) <= 1
+		unheard := s.proposed(id).change == nil // only this admin's record holds it
+		return s.Disowned(id) || unheard && s.Ledger.Rejects(s.Self, c, id)
 	}
 	replaces := len(c.Remove) > 0 && len(c.Add) > 0
 	return (replaces || c.Format > 0) && s.approved[id] == nil && s.Disowned(id)
