@@ -46,7 +46,7 @@ func (l *Ledger) Ballot(n *Node) (Ballot, bool) {
 }
 
 // MayEcho reports whether n has a ballot that a freeze, if there is one, lets
-// through: a reseat's, or that of a thaw which names every convicted admin.
+// through: a reseat's, that of a thaw which names every convicted admin, or one that frees a thaw.
 func (l *Ledger) MayEcho(n *Node) bool {
 	ballot, ok := l.Ballot(n)
 	if !ok || ballot.Set != l.head.authority.Hash {
@@ -54,10 +54,18 @@ func (l *Ledger) MayEcho(n *Node) bool {
 	}
 	for admin := range l.proofs {
 		if !has(n.Header.Convicts, admin) {
-			return false
+			return l.freesAThaw(n)
 		}
 	}
 	return true
+}
+
+// freesAThaw reports whether an entry only lets a raised quorum fall back, while that is so high that no thaw
+// could do without a convict's vote. A quorum had decided that before the freeze, which goes on afterwards.
+func (l *Ledger) freesAThaw(n *Node) bool {
+	a := l.Roster().Authority()
+	seats := len(n.Changes) == 1 && n.IDs[0] == new(roster.Change{Base: n.Changes[0].Base, Seat: true}).ID()
+	return seats && n.Header.Parent == l.head.Hash && a.K > len(a.Admins)-len(l.proofs) && n.Roster.Authority().K < a.K
 }
 
 // Lock returns the current set's highest lock above the head, or nil.

@@ -13,6 +13,7 @@ import (
 	"qmesh/internal/core/chain/chaintest"
 	"qmesh/internal/core/roster"
 	"qmesh/internal/core/signer"
+	"qmesh/internal/core/signer/safety"
 )
 
 // These are ordinary sequences among nine honest admins, after which the membership must be what they meant.
@@ -386,7 +387,10 @@ func TestApprovingAnUndoingDoesNotBackItsChange(t *testing.T) {
 	site := w.mesh.Clone()
 	grant := w.propose(1, site, w.tag(laptop, "x"))
 	undo, _ := w.undo(1, site, grant)
-	w.approve(site, undo.ID, 2)
+	id := signer.Survey(site).Abandoned[0].Hash()
+	if w.approve(site, undo.ID, 2); id.Short() != grant || !safety.Read(site).Disowned(id) {
+		t.Error("the vote for its undoing counts as backing the grant")
+	}
 	w.land(w.add("one"), 3, 4, 5, 6, 7)
 	w.sync(site)
 	w.land(w.add("other"), 3, 4, 5, 6, 7)

@@ -60,7 +60,7 @@ func TestAWithdrawnRemovalBlocksNoReseat(t *testing.T) {
 
 // While the vouchers are down, admins who all sign at one device keep a reseat possible.
 func TestOneDeskSavesNoRivals(t *testing.T) {
-	for seed := range *seeds / 2 {
+	for seed := range *seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			r := rand.New(rand.NewPCG(seed, 2))

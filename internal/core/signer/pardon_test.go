@@ -1,6 +1,7 @@
 package signer_test
 
 import (
+	"fmt"
 	"testing"
 
 	"qmesh/internal/base/wire"
@@ -48,4 +49,24 @@ func TestAThawFollowsARejectedPardon(t *testing.T) {
 	w.reject(w.pardonByFour(), 1, 2, 3, 4)
 	w.land(roster.Change{DropAdmins: []wire.Key{w.key(9).Public()}}, 1, 2, 3, 4, 5)
 	w.expect()
+}
+
+// Growth from one admin takes all nine to lower the quorum. The last of them signs that and a rival, and goes away.
+func TestAThawNeedsNoConvictOnceTheLowerQuorumIsSaved(t *testing.T) {
+	w := newWorld(t, 1, 0)
+	var growth roster.Change
+	for i := 2; i <= 9; i++ {
+		growth.AddAdmins = append(growth.AddAdmins, w.org.Admin(fmt.Sprint("admin", i)))
+	}
+	w.propose(1, w.mesh, growth)
+	one, other := w.mesh.Clone(), w.mesh.Clone()
+	w.approve(one, "", 1, 2, 3, 4, 5, 6, 7, 8, 9)
+	delete(w.records, 9)
+	w.propose(9, other, w.add("rival"))
+	pull(one, other)
+	if w.sync(one); !w.mesh.Frozen() {
+		t.Fatal("the log is not frozen")
+	}
+	w.land(roster.Change{DropAdmins: []wire.Key{w.key(9).Public()}}, 1, 2, 3, 4, 5)
+	w.expect("-rival")
 }

@@ -31,6 +31,7 @@ const (
 	firstVersion  = "qmesh vote record 1\n"
 	secondVersion = "qmesh vote record 2\n"
 	thirdVersion  = "qmesh vote record 3\n"
+	fourthVersion = "qmesh vote record 4\n"
 )
 
 type recordFile struct {
@@ -51,9 +52,12 @@ func RecordPath(keyPath string) string {
 
 func (f recordFile) encode() []byte {
 	version := firstVersion
-	if slices.ContainsFunc(f.Logs, func(r safety.Record) bool { return r.Format > 0 }) {
+	switch {
+	case slices.ContainsFunc(f.Logs, func(r safety.Record) bool { return len(r.Doubted) > 0 }):
+		version = fourthVersion
+	case slices.ContainsFunc(f.Logs, func(r safety.Record) bool { return r.Format > 0 }):
 		version = thirdVersion
-	} else if slices.ContainsFunc(f.Logs, usesLaterFields) {
+	case slices.ContainsFunc(f.Logs, usesLaterFields):
 		version = secondVersion
 	}
 	data := append([]byte(version), wire.Encode(f)...)
@@ -76,7 +80,7 @@ func decodeRecord(data []byte) (recordFile, error) {
 		return recordFile{}, fmt.Errorf("%w: its %d bytes do not match their checksum", wire.ErrDamaged, len(data))
 	}
 	version, body, _ := strings.Cut(string(data[:n]), "\n")
-	if !slices.Contains([]string{firstVersion, secondVersion, thirdVersion}, version+"\n") {
+	if !slices.Contains([]string{firstVersion, secondVersion, thirdVersion, fourthVersion}, version+"\n") {
 		return recordFile{}, fmt.Errorf("%w: written by another version", wire.ErrNeedsUpgrade)
 	}
 	f, err := wire.DecodeVouched[recordFile]([]byte(body))
