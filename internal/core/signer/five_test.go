@@ -225,3 +225,23 @@ func (w *world) decideObstacles(rng *rand.Rand, five []int, verdicts map[string]
 		}
 	}
 }
+
+// This is expected to fail, and so passes only while the fault shows. Its signers cannot know that it is
+// saved, and if they waited for denials, a false alarm could stop the log for good.
+func TestARejectedRemovalThatWasSavedIsStillLoggedLate(t *testing.T) {
+	w := newWorld(t, 9, 0)
+	removal := w.propose(1, w.mesh, w.remove("clinic-1-device-1"))
+	site := w.mesh.Clone()
+	w.approve(site, removal, 2, 3, 4, 5)
+	w.reject(removal, 1)
+	later := w.propose(6, w.mesh, w.add("later"))
+	for _, admin := range slices.Repeat([]int{7, 8, 9, 1, 6}, 3) {
+		w.decide(admin, later, true)
+	}
+	if !w.has("later") {
+		t.Fatal("the later change now waits: take this out of the known issues")
+	}
+	w.sync(site)
+	w.routine(6, 7, 8, 9, 1)
+	w.expect("-clinic-1-device-1")
+}
