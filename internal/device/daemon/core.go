@@ -32,6 +32,7 @@ func (d *Daemon) step(event func(r *replica.Replica, now clock.Time)) (ran bool)
 	now := d.cfg.Clock.Now()
 	event(d.replica, now)
 	d.apply(now)
+	d.steps.Add(1)
 	return true
 }
 

@@ -60,6 +60,8 @@ type Daemon struct {
 	unobeyed barQueue
 	direct   chan *message
 
+	// steps counts the events that the replica has finished.
+	steps atomic.Uint64
 	// mu is never held while waiting for the disk or the network.
 	mu       sync.Mutex
 	replica  *replica.Replica

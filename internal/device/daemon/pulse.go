@@ -10,18 +10,29 @@ import (
 
 // Open tunnels take no lock, so they would outlive the parts of the daemon that hear removals. These rules stop them.
 
-// The pulse is taken every pulseEvery, and the daemon has stalled if that takes stallAfter. The sum is well within 30 s.
+// The pulse is taken every pulseEvery, and the daemon has stalled if that takes stallAfter. A stuck port may take two pulses to show, which is still within 30 s.
 const pulseEvery, stallAfter = 3 * time.Second, 15 * time.Second
 
-// Pulse implements api.Pulser. It returns once the replica, the port and the links have each answered.
-// It holds the replica meanwhile, so that nothing reopens the gate while one of the others is stuck.
+// Pulse implements api.Pulser. It returns once the replica has finished any event, since a busy daemon has not stalled.
+// Its own event asks the port and the links, and so holds the replica and the gate while one of those is stuck.
 func (d *Daemon) Pulse() {
-	d.step(func(*replica.Replica, clock.Time) {
-		if d.mesh != nil {
-			d.mux.Route(d.View().Self)
-			d.mesh.Unheard()
+	before, answered := d.steps.Load(), make(chan struct{})
+	go func() {
+		defer close(answered)
+		d.step(func(*replica.Replica, clock.Time) {
+			if d.mesh != nil {
+				d.mux.Route(d.View().Self)
+				d.mesh.Unheard()
+			}
+		})
+	}()
+	for d.steps.Load() == before {
+		select {
+		case <-answered:
+			return
+		case <-time.After(glance / 4):
 		}
-	})
+	}
 }
 
 // watchPulse counts a stall as a sleep. That closes the gate at once, and it stays closed until the device has synced.

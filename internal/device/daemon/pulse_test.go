@@ -7,6 +7,7 @@ import (
 
 	"qmesh/internal/base/clock"
 	"qmesh/internal/core/chain/chaintest"
+	"qmesh/internal/core/replica"
 )
 
 func TestAStalledDaemonClosesItsGateUntilItRunsAgain(t *testing.T) {
@@ -47,5 +48,23 @@ func TestPacketsWaitForOrdersAfterAShortPause(t *testing.T) {
 	began := time.Now()
 	if d.gateView(); time.Since(began) < 400*time.Millisecond {
 		t.Errorf("the first packet waited %v", time.Since(began))
+	}
+}
+
+// Only one long event is a stall. A queue of them, as one admin's huge orders cause, is not.
+func TestABusyDaemonHasAPulse(t *testing.T) {
+	t.Parallel()
+	m := &testMesh{TB: t, org: chaintest.New(chaintest.Spec{Seed: 1, Admins: 1, Devices: chaintest.Clinics(1, 2)})}
+	d := m.up("clinic-1-gateway")
+	const queued = 20
+	var done atomic.Int32
+	release := d.occupy()
+	for range queued {
+		go d.step(func(*replica.Replica, clock.Time) { time.Sleep(glance / 4); done.Add(1) })
+	}
+	time.Sleep(glance / 4)
+	time.AfterFunc(glance/4, release)
+	if d.Pulse(); done.Load() == queued {
+		t.Error("the pulse waited for the whole queue")
 	}
 }
