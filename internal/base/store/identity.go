@@ -75,7 +75,9 @@ func (id *Identity) Reinvite(dir string, in Invitation) error {
 		return nil
 	}
 	id.Invitation = in
-	return WriteFile(filepath.Join(dir, IdentityFile), id.encode())
+	file := filepath.Join(dir, IdentityFile)
+	defer ShareOwner(dir, file)
+	return WriteFile(file, id.encode())
 }
 
 func makeRoom(dir string) error {

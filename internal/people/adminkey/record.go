@@ -165,7 +165,7 @@ func (k *Key) update(log wire.Hash, read func() (recordFile, error), change func
 		return fmt.Errorf("lock the vote record: %w", err)
 	}
 	defer unlock()
-	defer shareOwner(k.path, path, path+".lock")
+	defer store.ShareOwner(k.path, path, path+".lock")
 	f, err := read()
 	if err != nil {
 		return err

@@ -17,7 +17,7 @@ import (
 func (a *app) editCommand() *cobra.Command {
 	var edit roster.MemberEdit
 	var via, expires string
-	cmd := a.proposing(&cobra.Command{
+	cmd := a.proposingAt(&cobra.Command{
 		Use:   "edit DEVICE...",
 		Short: "Propose changing devices' networks, tags, expiry or gateway",
 		Long: `Propose and sign a change to the networks, tags or expiry of devices, and print its
@@ -27,7 +27,8 @@ id. A device keeps its address. Networks that are new are created.`,
   qmesh edit locum-laptop --expires 14d --key admin1.key`,
 		Args:              operands("DEVICE..."),
 		ValidArgsFunction: a.completeDevices,
-	}, func(r *roster.Roster, args []string) (c roster.Change, err error) {
+	}, func(s *sitting, args []string) (c roster.Change, err error) {
+		r := s.view.Roster()
 		if via != "" {
 			gateway, err := a.findDevice(r, via)
 			if err != nil {
@@ -47,8 +48,8 @@ id. A device keeps its address. Networks that are new are created.`,
 			c.Edit = append(c.Edit, edit)
 		}
 		return c, cmp.Or(
-			takesAway(r, keys, "network", edit.Leave, func(m *roster.Member) []string { return m.Networks }),
-			takesAway(r, keys, "tag", edit.Untag, func(m *roster.Member) []string { return m.Tags }))
+			takesAway(s, keys, "network", edit.Leave, func(m *roster.Member) []string { return m.Networks }),
+			takesAway(s, keys, "tag", edit.Untag, func(m *roster.Member) []string { return m.Tags }))
 	})
 	cmd.Flags().StringSliceVar(&edit.Join, "join", nil, "put them in a `NET`work; repeatable")
 	cmd.Flags().StringSliceVar(&edit.Leave, "leave", nil, "take them out of a `NET`work; repeatable")
@@ -67,11 +68,13 @@ func asLogged(names []string) []string {
 }
 
 // takesAway refuses to take from some members what none of them has. The log would
-// record the revocation and do nothing, and whatever was meant would stay.
-func takesAway[T comparable](r *roster.Roster, keys []wire.Key, kind string, taken []T, held func(*roster.Member) []T) error {
+// record the revocation and do nothing, and whatever was meant would stay. One that only waits may be asked for again.
+func takesAway[T comparable](s *sitting, keys []wire.Key, kind string, taken []T, held func(*roster.Member) []T) error {
 	for _, thing := range taken {
-		has := func(key wire.Key) bool { m, ok := r.Member(key); return ok && slices.Contains(held(m), thing) }
-		if !slices.ContainsFunc(keys, has) {
+		holds := func(r *roster.Roster) bool {
+			return slices.ContainsFunc(keys, func(key wire.Key) bool { m, ok := r.Member(key); return ok && slices.Contains(held(m), thing) })
+		}
+		if !holds(s.view.Roster()) && !holds(s.ledger.Roster()) {
 			return withNext(fmt.Errorf("%w: no device that you named has the %s %.70q", roster.ErrInvalid, kind, fmt.Sprint(thing)), "see 'qmesh devices'")
 		}
 	}
@@ -108,13 +111,14 @@ func (a *app) findRouter(r *roster.Roster, text string, dropped []netip.Prefix) 
 
 func (a *app) routeCommand() *cobra.Command {
 	member := func(verb, short string, set func(*roster.MemberEdit, []netip.Prefix)) *cobra.Command {
-		return a.proposing(&cobra.Command{
+		return a.proposingAt(&cobra.Command{
 			Use:               verb + " GATEWAY SUBNET...",
 			Short:             short,
 			Example:           "  qmesh route " + verb + " clinic-a-gateway 192.168.10.0/24 --key admin1.key",
 			Args:              operands("GATEWAY", "SUBNET..."),
 			ValidArgsFunction: a.completeDevices,
-		}, func(r *roster.Roster, args []string) (roster.Change, error) {
+		}, func(s *sitting, args []string) (roster.Change, error) {
+			r := s.view.Roster()
 			subnets, err := parseSet(args[1:], parseSubnet)
 			if err != nil {
 				return roster.Change{}, err
@@ -123,7 +127,7 @@ func (a *app) routeCommand() *cobra.Command {
 			set(&edit, subnets)
 			edit.Key, err = a.findRouter(r, args[0], edit.DropRoutes)
 			if _, member := r.Member(edit.Key); member {
-				err = takesAway(r, []wire.Key{edit.Key}, "route", edit.DropRoutes, func(m *roster.Member) []netip.Prefix { return m.Routes })
+				err = takesAway(s, []wire.Key{edit.Key}, "route", edit.DropRoutes, func(m *roster.Member) []netip.Prefix { return m.Routes })
 			}
 			return roster.Change{Edit: []roster.MemberEdit{edit}}, err
 		})

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -78,6 +79,10 @@ func (a *app) signSpare(ctx context.Context, l *chain.Ledger, whom policy.Candid
 	key, err := a.openKey(ctx, keyFile)
 	if err != nil {
 		return nil, err
+	}
+	signed := func(o chain.Order) bool { return o.SignedBy(key.Public()) }
+	if !l.Roster().Authority().IsAdmin(key.Public()) || slices.ContainsFunc(orders, signed) {
+		return nil, withNext(errors.New("this key is no admin's, or has signed that order already"), "ask another admin")
 	}
 	// It must fit any of the others, which may name this admin's withdrawals.
 	var heard chain.Heard

@@ -53,13 +53,6 @@ func (s *sitting) proposeRules(ctx context.Context, verb string, edit rulesEdit,
 	if err != nil {
 		return err
 	}
-	// These sign the whole list, or its difference from a list that a rejection could still take away.
-	if whole := verb == "set" || verb == "clear" || s.ledger.Roster().Format() < 2; whole {
-		if id := s.approvedRules(network.Name); id != "" {
-			return withNext(fmt.Errorf("you have approved another change to the rules of %s, which waits", network.Name),
-				"let that land first, or run 'qmesh reject %s'", id)
-		}
-	}
 	rules, err := edit(r, slices.Clone(network.Rules), args[1:])
 	if err != nil {
 		return err
@@ -67,6 +60,14 @@ func (s *sitting) proposeRules(ctx context.Context, verb string, edit rulesEdit,
 	if len(rules) == 0 && verb != "clear" {
 		return withNext(fmt.Errorf("with no rule left, the members of %s would reach each other freely", network.Name),
 			"run 'qmesh rules clear %s' if you mean that", network.Name)
+	}
+	// These sign the whole list, or its difference from a list that a rejection could still take away.
+	whole := verb == "set" || verb == "clear" || s.ledger.Roster().Format() < 2
+	differs := network.Edit(rules, false)
+	repeats := len(differs.Allow)+len(differs.Revoke) == 0 && network.Open() == differs.Open
+	if id := s.approvedRules(network.Name); id != "" && whole && !repeats {
+		return withNext(fmt.Errorf("you have approved another change to the rules of %s, which waits", network.Name),
+			"let that land first, or run 'qmesh reject %s'", id)
 	}
 	change := roster.NetworkEdit{Name: network.Name, Rules: &rules}
 	if s.ledger.Roster().Format() >= 2 {

@@ -102,8 +102,13 @@ func (a *app) signing(cmd *cobra.Command, run func(ctx context.Context, s *sitti
 // proposing makes cmd a command that proposes and signs one change. Build gets
 // the membership as it will be after all that this admin has approved.
 func (a *app) proposing(cmd *cobra.Command, build func(r *roster.Roster, args []string) (roster.Change, error)) *cobra.Command {
+	return a.proposingAt(cmd, func(s *sitting, args []string) (roster.Change, error) { return build(s.view.Roster(), args) })
+}
+
+// proposingAt is proposing, for a change that depends on more than that membership.
+func (a *app) proposingAt(cmd *cobra.Command, build func(s *sitting, args []string) (roster.Change, error)) *cobra.Command {
 	return a.signing(cmd, func(ctx context.Context, s *sitting, args []string) error {
-		c, err := build(s.view.Roster(), args)
+		c, err := build(s, args)
 		if err != nil {
 			return err
 		}

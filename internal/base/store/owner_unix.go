@@ -1,16 +1,16 @@
 //go:build unix
 
-package adminkey
+package store
 
 import (
 	"os"
 	"syscall"
 )
 
-// shareOwner gives files that root wrote under sudo to the key's owner, whose
+// ShareOwner gives files that root wrote under sudo to the owner of another, whose
 // next command without sudo could not read them otherwise.
-func shareOwner(key string, files ...string) {
-	info, err := os.Stat(key)
+func ShareOwner(like string, files ...string) {
+	info, err := os.Stat(like)
 	if err != nil || os.Geteuid() != 0 {
 		return
 	}

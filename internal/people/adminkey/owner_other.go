@@ -1,5 +1,0 @@
-//go:build !unix
-
-package adminkey
-
-func shareOwner(string, ...string) {}
