@@ -61,7 +61,13 @@ func TestAnOrderCrossesATunnelWhileTheOnlyHubWithholdsIt(t *testing.T) {
 // Each workstation is on the staff's LAN and on one that has no uplink.
 func TestAnOrderCrossesADeviceThatIsOnTwoLANs(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, 1, 70, 9, 9, 9, 9, 9, 9)
+	for _, size := range []int{3, 9} {
+		crossTwoLANs(t, size)
+	}
+}
+
+func crossTwoLANs(t *testing.T, size int) {
+	w := newWorld(t, append([]int{1, 70}, slices.Repeat([]int{size}, 6)...)...)
 	staff := slices.SortedFunc(slices.Values(w.sites[1][1:]), func(a, b *device) int { return b.key.Compare(a.key) })
 	for _, site := range w.sites[2:] { // which have no gateways
 		w.roster, _ = w.roster.Apply(roster.Change{DropVouchers: []wire.Key{site[0].key}})

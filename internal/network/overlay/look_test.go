@@ -178,6 +178,13 @@ func TestAFewDeadGatewaysCostOnlyALookEachPass(t *testing.T) {
 	if n := w.count(while, looksFrom(20)); n > most {
 		t.Errorf("a site sent %d datagrams, want at most %d", n, most)
 	}
+	most = (1 + borders) * 2 * int(while/timing.Pass+1)
+	ordinaryAtADeadHub := func(from, to *device) bool { return !from.border && to.off && to.site < 14 }
+	if n := w.count(while, func(from, to *device, s Send) bool {
+		return looksFrom(20)(from, to, s) && !ordinaryAtADeadHub(from, to)
+	}); n > most {
+		t.Errorf("its gateway and borders sent %d datagrams, want at most %d", n, most)
+	}
 	if i := slices.IndexFunc(w.devices, func(d *device) bool { return !d.off && (d.short || d.lost) }); i >= 0 {
 		t.Errorf("%s is looking", w.devices[i].name)
 	}
@@ -453,5 +460,18 @@ func TestALargeSiteThatIsNotLostTakesTurnsAtManyDeadHubs(t *testing.T) {
 	ordinary := func(from, to *device, s Send) bool { return !from.border && looksFrom(20)(from, to, s) }
 	if n, most := w.count(time.Minute, ordinary), int(70*(time.Minute/timing.LongestLook+1)); n == 0 || n > most {
 		t.Errorf("it sent %d datagrams, want 1 to %d", n, most)
+	}
+}
+
+// The other hubs name it, and the site's borders reach it.
+func TestOnlyBordersLookForAHubThatAnswersThem(t *testing.T) {
+	w := coOp(t)
+	w.drops = func(from, to *device, _ Send) bool {
+		return (from.site == 3) != (to.site == 3) && from.site != 20 && to.site != 20
+	}
+	w.wantBarred(w.sites[30][1].sign(), Promise)
+	ordinary := func(from, to *device, _ Send) bool { return from.site == 20 && to.site != 20 && !from.border }
+	if n := w.count(5*time.Minute, ordinary); n > 0 {
+		t.Errorf("the site's other devices sent %d datagrams", n)
 	}
 }
