@@ -1,4 +1,4 @@
-// Package known shows each bug in the README's known issues on the real program.
+// Package known shows some of the README's known issues on the real program.
 //
 // Each script here is expected to fail. It gets the program and then the second release, runs in namespaces
 // of its own, and exits 1 while its bug shows, 0 once it is gone, and 2 if its set-up failed.
@@ -17,18 +17,15 @@ import (
 	"qmesh/internal/proof/netnstest"
 )
 
-var known = flag.Bool("known", false, "run the scripts, which takes minutes")
-
-// tries allows for the bugs that depend on chance, such as the order of keys.
-const tries = 4
+var known = flag.Bool("known", false, "run the scripts, which takes a minute")
 
 func scripts(t *testing.T) []string {
 	t.Helper()
-	all, err := filepath.Glob("*/*")
+	all, err := filepath.Glob("*.py")
 	if err != nil {
 		t.Fatal(err)
 	}
-	return slices.DeleteFunc(all, func(name string) bool { return strings.HasPrefix(filepath.Base(name), "lib.") })
+	return slices.DeleteFunc(all, func(name string) bool { return name == "lib.py" })
 }
 
 func TestTheReadmeListsEachScript(t *testing.T) {
@@ -47,7 +44,7 @@ func TestEachKnownBugStillShows(t *testing.T) {
 	if !*known {
 		t.Skip("needs -known")
 	}
-	netnstest.Need(t, "python3", "nft")
+	netnstest.Need(t, "python3", "nft", "chromium")
 	program, second := netnstest.Build(t, "qmesh/cmd/qmesh"), builds.Second.Build(t, "qmesh")
 	signer := exec.CommandContext(t.Context(), "packaging/signer.sh", filepath.Join(filepath.Dir(program), "qmesh-signer"))
 	signer.Dir = builds.Root()
@@ -57,12 +54,7 @@ func TestEachKnownBugStillShows(t *testing.T) {
 	for _, script := range scripts(t) {
 		t.Run(script, func(t *testing.T) {
 			t.Parallel()
-			var out []byte
-			status := 0
-			for try := 0; try < tries && status != 1; try++ {
-				out, status = play(t, script, program, second)
-			}
-			switch status {
+			switch out, status := play(t, script, program, second); status {
 			case 0:
 				t.Errorf("the bug is gone: give it an ordinary test, and delete this script and its known issue\n%s", out)
 			case 1:
@@ -81,8 +73,6 @@ func play(t *testing.T, script string, programs ...string) (out []byte, status i
 	}
 	isolated := []string{"-k", "5", "400", "unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc", "bash", "-c", `ip link set lo up; "$@"`, "-", script}
 	cmd := exec.CommandContext(t.Context(), "timeout", append(isolated, programs...)...)
-	cmd.Dir = builds.Root()
-	cmd.Env = append(os.Environ(), "PYTHONDONTWRITEBYTECODE=1", "PATH="+os.Getenv("PATH")+":"+filepath.Join(cmd.Dir, "bin/debian/usr/bin"))
 	if out, err = cmd.CombinedOutput(); cmd.ProcessState == nil {
 		t.Fatal(err)
 	}
