@@ -109,6 +109,7 @@ func (w *week) rollOut() {
 	w.Change("add", "--csv", "inventory.csv")
 	w.Change(promotion...)
 	w.Change("set", "lease", weekLease.String())
+	shortened := time.Now()
 
 	var config string
 	ns.Eventually(w.t, "the phone's settings", func() (err error) {
@@ -125,6 +126,11 @@ func (w *week) rollOut() {
 			w.t.Errorf("%+v", site)
 		}
 		w.reachesRecords(c.laptop.Host)
+		// Until a site has been heard a round after that, a voucher must allow for its holding a lease of the old length.
+		w.Gateway.Await(c.name+" to be heard under the new lease", func(s api.Status) bool {
+			heard := siteOf(s, c.name).Heard
+			return heard != nil && time.Since(shortened).Seconds()-*heard > (weekLease/6).Seconds()
+		})
 	}
 }
 

@@ -8,6 +8,6 @@
 
 **Fix.** Each speaker keeps the longest length, and the grace, that it can have heard of.
 
-**Cost.** None.
+**Cost.** A site that goes dark within a round of a shorter lease is judged by the longer one, even if it had heard. `TestAWeekOfOneITLead` cut a clinic off that soon, and now waits until the clinic has been heard again.
 
 **Test.** `TestADarkSiteKeepsTheLeaseThatItHeardOf` in `internal/core/fleet`.

@@ -223,11 +223,20 @@ func TestADialThatWasGivenUpCostsNoHandshake(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer l.Close()
-	for patience, want := range map[time.Duration]error{200 * time.Millisecond: errAbandoned, time.Minute: nil} {
-		ended := make(chan net.Conn, 1)
+	for givesUp, want := range map[bool]error{true: errAbandoned, false: nil} {
+		ended := make(chan struct{})
+		dialled, err := net.Dial("tcp", l.Addr().String())
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer dialled.Close()
 		go func() {
-			conn, _ := (&tls.Dialer{NetDialer: &net.Dialer{Timeout: patience}, Config: conf}).Dial("tcp", l.Addr().String())
-			ended <- conn
+			defer close(ended)
+			if givesUp { // once it has sent its hello
+				_ = dialled.SetReadDeadline(time.Now())
+				defer dialled.Close()
+			}
+			_ = tls.Client(dialled, conf).Handshake()
 		}()
 		conn, err := l.Accept()
 		if err != nil {
@@ -237,7 +246,7 @@ func TestADialThatWasGivenUpCostsNoHandshake(t *testing.T) {
 			<-ended
 		}
 		if err := tls.Server(&corked{Conn: conn}, conf).Handshake(); !errors.Is(err, want) {
-			t.Errorf("with a dialler that waits %v: %v", patience, err)
+			t.Errorf("with a dialler that gives up (%v): %v", givesUp, err)
 		}
 		conn.Close()
 	}
