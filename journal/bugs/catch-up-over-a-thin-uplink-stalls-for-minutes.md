@@ -8,6 +8,6 @@
 
 **Fix.** The link says whether a message is still coming in. While an answer does, at 1 KiB a second or more and for up to 4 minutes, nobody else is asked for it. After 12 s other peers also get small direct pulls, so that one which drips on purpose keeps no removal back. The same join now takes 50 s and 1.4 MB.
 
-**Cost.** A lying peer can hold a large piece up for 4 minutes in its turn, where it was 8 s.
+**Cost.** A slow or lying peer holds a large piece up for 12 s, where it was 8 s, and for up to 4 minutes if [no other is much faster](slow-peer-is-waited-for-beside-a-fast-one.md).
 
 **Test.** `TestAThinUplinkFetchesEachPieceAboutOnce`, at 128 kbit/s, and `TestAnAnswerThatDripsKeepsNoRemovalBack`.

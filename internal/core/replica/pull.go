@@ -5,7 +5,6 @@ import (
 	"errors"
 	"time"
 
-	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/view"
 )
@@ -17,12 +16,6 @@ const (
 	maxPatience = 8 * turn
 	// abandon is when a pull that was never answered may be repeated to the same peer.
 	abandon = 3 * maxPatience
-	// An answer that brings leastFlow in each flowTurn is waited for, up to maxFlow in all.
-	// To ask another peer would only share a thin uplink between two copies.
-	leastFlow, flowTurn, maxFlow = 4 << 10, 4 * turn, 4 * time.Minute
-	// suspectAfter is when a slow answer may be meant to keep a removal from this device, which must hear of it in 30 s.
-	suspectAfter = 12 * turn
-
 	// The budgets of an answer. Old entries come a few at a time, because an
 	// order that arrives while their votes are being verified has to wait.
 	pullBudget     = 512 << 10
@@ -47,8 +40,7 @@ type request struct {
 	dryUntil, dryFor time.Duration
 	// reported is the last refusal of its answers that watchers were told of.
 	reported wire.Refusal
-	// arrived is what the link had brought when the pull was sent, or its wait last prolonged.
-	arrived uint64
+	flow     flow
 	// sliced is the start of an answer that comes in slices.
 	sliced []byte
 }
@@ -61,6 +53,8 @@ type puller struct {
 	hintAt time.Duration
 	// doubted counts the calls of doubt, so that the peers take turns.
 	doubted int
+	// raceAt is when another link may next be raced against a slow answer, and raceGap how long before that the last was.
+	raceAt, raceGap time.Duration
 }
 
 // pull fetches what a member holds and this device does not. It goes round a
@@ -126,40 +120,17 @@ func (r *Replica) fetchFrom(members bool) {
 		l, budget = old, backfillBudget
 	}
 	if l != nil {
-		l.asked, l.late, l.sentAt, l.patience = true, false, r.now.Boot, min(l.patience, maxPatience)
-		l.arrived, _ = r.arriving(l)
-		r.send(l.peer, r.pullMessage(l, budget))
-		r.due(l.sentAt + l.patience)
+		r.ask(l, budget)
+		r.raceAt, r.raceGap = r.now.Boot+suspectAfter, suspectAfter
 	}
 }
 
-func (r *Replica) arriving(l *link) (bytes uint64, midway bool) {
-	if r.cfg.Arriving == nil {
-		return 0, false
-	}
-	return r.cfg.Arriving(l.peer)
-}
-
-// prolong goes on waiting for an overdue answer that is still coming in.
-func (r *Replica) prolong(l *link) {
-	waited := r.now.Boot - l.sentAt
-	arrived, midway := r.arriving(l)
-	if !midway || arrived < l.arrived+leastFlow || waited >= maxFlow {
-		return
-	}
-	if waited >= suspectAfter {
-		r.doubt(l)
-	}
-	l.late, l.patience, l.arrived = false, waited+flowTurn, arrived
-}
-
-// doubt sends a small direct pull to the next of the other peers that are ahead. Its answer brings removals first.
-func (r *Replica) doubt(slow *link) {
-	others := lists.Filter(r.links, func(l *link) bool { return l != slow && l.member && !l.asked && r.ahead(l) })
-	if len(others) > 0 && r.hint == (wire.Key{}) {
-		r.doubted++
-		r.hint, r.hintAt = others[r.doubted%len(others)].peer, r.now.Boot
-	}
+func (r *Replica) ask(l *link, budget int) {
+	l.asked, l.late, l.sentAt, l.patience = true, false, r.now.Boot, min(l.patience, maxPatience)
+	arrived, _ := r.arriving(l)
+	l.flow = flow{began: arrived, arrived: arrived}
+	r.send(l.peer, r.pullMessage(l, budget))
+	r.due(l.sentAt + l.patience)
 }
 
 // sooner returns whichever link's turn comes first. a may be nil.
@@ -251,6 +222,9 @@ func (r *Replica) receiveAnswer(from wire.Key, m answer) error {
 	}
 	l.unsure = false
 	malformed := r.note(l, m.Holds)
+	if useful && l.asked {
+		r.outrun(l, &m)
+	}
 	l.answered(r.now.Boot, useful)
 	if l.notBefore = 0; !useful {
 		r.distrust(l, err)

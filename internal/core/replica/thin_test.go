@@ -130,3 +130,18 @@ func TestADeviceThatHoldsALongQueueStillPullsWithoutALink(t *testing.T) {
 	m.clinics(2, 1)
 	m.await("a renewal brings the entries", time.Minute, d.atHead)
 }
+
+// The head is the inventory, which no direct message can hold.
+func TestASlowPeerIsLeftForAFastOne(t *testing.T) {
+	m := newMesh(t, 4, 2)
+	behind := m.start(laptop(1, 1))
+	m.inventory()
+	gateways, _ := m.clinics(2, 1)
+	for _, d := range []*device{behind, m.empty(laptop(2, 1))} {
+		line := m.thin(d, 5<<10, gateways[0])
+		m.link(d, gateways[0])
+		m.await("a large answer drips", time.Minute, func() bool { return line.partial[gateways[0]] > 30_000 })
+		m.link(d, gateways[1])
+		m.await(d.name+" catches up", 20*time.Second, d.atHead)
+	}
+}

@@ -1,9 +1,11 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -11,12 +13,25 @@ import (
 	"qmesh/internal/core/chain"
 	"qmesh/internal/core/chain/chaintest"
 	"qmesh/internal/core/signer"
+	"qmesh/internal/device/api"
 	"qmesh/internal/people/adminkey"
 )
 
 func TestARemovalNeedsNoRoomForTheVoteRecord(t *testing.T) {
 	t.Run("at first", func(t *testing.T) { removeWithNoRoom(t, false) })
 	t.Run("after a false alarm", func(t *testing.T) { removeWithNoRoom(t, true) })
+}
+
+// A wordTap notes the withdrawals that a device is sent.
+type wordTap struct {
+	ledgerService
+	words *[]chain.Withdrawal
+}
+
+func (w wordTap) Import(ctx context.Context, data []byte) (api.Outcome, error) {
+	b, _ := chain.DecodeBundle(data) // the device names any fault
+	*w.words = append(*w.words, b.Withdrawals...)
+	return w.ledgerService.Import(ctx, data)
 }
 
 func removeWithNoRoom(t *testing.T, withdrew bool) {
@@ -35,7 +50,8 @@ func removeWithNoRoom(t *testing.T, withdrew bool) {
 			t.Fatal(err)
 		}
 	}
-	s, err := newApp(Env{}).sit(t.Context(), device, keyFile)
+	words := new([]chain.Withdrawal)
+	s, err := newApp(Env{}).sit(t.Context(), wordTap{device, words}, keyFile)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -43,5 +59,8 @@ func removeWithNoRoom(t *testing.T, withdrew bool) {
 	_, _, err = s.sign(t.Context(), decision{approve: waiting}, signer.Options{})
 	if barred := device.Barred(org.Key("clinic-1-device-1")); !errors.Is(err, adminkey.ErrUnrecorded) || !barred || device.Nodes()[0].Voted(s.key.Public()) {
 		t.Errorf("it gave %v; barred is %t, and the entry has %d votes", err, barred, len(device.Nodes()[0].Votes))
+	}
+	if withdrew && !slices.ContainsFunc(*words, func(w chain.Withdrawal) bool { return w.Renews }) {
+		t.Error("the order went without the word that renews it")
 	}
 }
