@@ -131,11 +131,16 @@ func TestADeviceThatHoldsALongQueueStillPullsWithoutALink(t *testing.T) {
 	m.await("a renewal brings the entries", time.Minute, d.atHead)
 }
 
-// The head is the inventory, which no direct message can hold.
 func TestASlowPeerIsLeftForAFastOne(t *testing.T) {
+	t.Run("the head is too large to go direct", func(t *testing.T) { leaveASlowPeer(t, 0) })
+	t.Run("there are many pieces", func(t *testing.T) { leaveASlowPeer(t, 40) })
+}
+
+func leaveASlowPeer(t *testing.T, laterEntries int) {
 	m := newMesh(t, 4, 2)
 	behind := m.start(laptop(1, 1))
 	m.inventory()
+	m.org.Fill(laterEntries, 0)
 	gateways, _ := m.clinics(2, 1)
 	for _, d := range []*device{behind, m.empty(laptop(2, 1))} {
 		line := m.thin(d, 5<<10, gateways[0])
