@@ -281,13 +281,16 @@ func TestAPublishedPortsConnectionOutlivesABlipAndNoMove(t *testing.T) {
 	if _, err := ends[0].Read(make([]byte, 1)); err != nil {
 		t.Fatalf("after the cable was put back: %v", err)
 	}
-	clear := counter(h.printer, "prerouting", "tcp sport 105")
+	clear := counter(h.printer, "prerouting", fmt.Sprint("tcp sport 105 tcp dport ", ends[0].LocalAddr().(*net.TCPAddr).Port))
 	clinic.Shell("ip link set port2 netns " + h.lan.PID() + " name cable")
 	h.lan.Shell("ip link set cable master bridge0 up")
 	server.Shell("while grep -q proofs state/fence; do sleep 0.05; done")
+	server.Daemon.Stop(os.Kill)
+	server.Up()
+	server.Status()
 	_, _ = ends[1].Write([]byte{2})
-	greet(t, server.Host, ":104")
-	awaitGreeter(t, h.printer, "192.168.1.50:104", "server")
+	greet(t, guest, ":105")
+	awaitGreeter(t, h.printer, "192.168.1.50:105", "container")
 	if time.Sleep(time.Second); clear() != 0 { // for a retransmission
 		t.Error("the home's printer got the container's answers")
 	}

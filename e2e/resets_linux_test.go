@@ -213,6 +213,10 @@ func TestAUserspaceGatewayKeepsItsSubnetOnItsOwnLink(t *testing.T) {
 			gateway.Await("the advice", warns("no longer leads there"))
 			m.Settle()
 			awaitGreeter(t, m.Gateway.Host, "192.168.1.9:104", aRefusal)
+			if gateway.Shell("ip link set eth1 up"); behind != "" { // its route is not back yet
+				time.Sleep(1100 * time.Millisecond) // for the daemon's next look
+				awaitGreeter(t, m.Gateway.Host, "192.168.1.9:104", aRefusal)
+			}
 			gateway.Shell(plug)
 			if awaitGreeter(t, m.Gateway.Host, "192.168.1.9:104", "box"); clear() != 0 {
 				t.Errorf("%d packets left by the uplink", clear())

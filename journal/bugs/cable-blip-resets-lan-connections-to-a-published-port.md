@@ -7,10 +7,11 @@ laptop](answers-for-the-clinic-follow-a-laptop-to-another-lan.md), which caused 
 
 **Cause.** Deleting a flow deletes its NAT, which only the caller's next packet makes again.
 
-**Fix.** Such flows of a proved link are held up, and deleted only if it is not proved again within a minute. Only a sign of a move ends any flow.
+**Fix.** Each such flow is marked as held in the kernel's table, and its answers are refused until its caller sends again or the link is proved. There
+is no timer, and no state in the daemon.
 
-**Cost.** For that minute published ports answer nobody with those numbers.
+**Cost.** The top byte of those flows' marks.
 
 **Test.** `TestAPublishedPortsConnectionOutlivesABlipAndNoMove`.
 
-**Tried, or left.** A published port's flows on a link that was never proved follow a move, as they would without qmesh.
+**Tried, or left.** The first fix [held the whole network for a minute](published-ports-held-by-network.md).

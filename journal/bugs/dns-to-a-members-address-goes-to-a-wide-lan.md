@@ -6,8 +6,9 @@
 
 **Cause.** A name server inside the LAN's mask was taken for the LAN's.
 
-**Fix.** A member's address is the LAN's only if it is this machine's own there, or a router's.
+**Fix.** A member's address is the LAN's only if it is this machine's own there, a router's, or on [a LAN within the mesh's
+range](lan-whose-resolver-has-a-members-address-cuts-a-laptop-off.md).
 
-**Cost.** A LAN whose name server has a member's address, and is not its router, gives this machine no DNS.
+**Cost.** A wide LAN whose name server has a member's address, and is not its router, gives this machine no DNS.
 
 **Test.** `TestPlan`.

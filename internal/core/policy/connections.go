@@ -2,6 +2,7 @@ package policy
 
 import (
 	"encoding/binary"
+	"math"
 	"net/netip"
 	"slices"
 	"sync/atomic"
@@ -90,11 +91,14 @@ func (p *Pass) allows(key tuple, began beginning, opener, other End) bool {
 	return forth && back || p.names(opener, other, key.dport) || p.names(other, opener, key.sport)
 }
 
-// names reports whether the rules let one end call a TCP port of another's, and not just any port.
+// names reports whether the rules let one end call a TCP port of another's, other than as one of a wide range.
 func (p *Pass) names(from, to End, port uint16) bool {
-	_, that := Allows(p.layout.Roster, from, to, Service{TCP, port})
-	_, every := Allows(p.layout.Roster, from, to, Service{Proto: TCP})
-	return that && !every
+	const wide = 256
+	allowed := func(port int) bool {
+		_, ok := Allows(p.layout.Roster, from, to, Service{TCP, uint16(port)})
+		return ok && port > 0 && port <= math.MaxUint16
+	}
+	return allowed(int(port)) && !allowed(int(port)-wide) && !allowed(int(port)+wide)
 }
 
 // admitTCP judges a segment that belongs to no flow, given what the rules say of it. One that is no SYN began before this

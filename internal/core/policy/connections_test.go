@@ -158,6 +158,16 @@ func TestAResetThatTheGateRefusesLeavesItsEndToBeTold(t *testing.T) {
 	}
 }
 
+func TestARangeOfCallersPortsNamesNoService(t *testing.T) {
+	s := newSite(t, "archive")
+	const back = "device:archive -> device:laptop tcp/49152-65535"
+	s.rules("north", "device:laptop -> device:archive tcp/5432", back)
+	segment := s.tcp("laptop", 50000, "archive", 5432, flagACK)
+	s.want("", "laptop", segment)
+	s.rules("north", back)
+	s.want(ErrEnded, "laptop", segment)
+}
+
 func TestAReplacementReopensOnlyItsOwnSubnet(t *testing.T) {
 	s := twoClinics(t, 3)
 	north, south := s.key("gateway"), s.key("far-gateway")

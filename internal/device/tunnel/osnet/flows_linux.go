@@ -1,6 +1,7 @@
 package osnet
 
 import (
+	"cmp"
 	"errors"
 	"net/netip"
 	"slices"
@@ -14,8 +15,8 @@ import (
 type begunBy struct {
 	plan Plan
 	left []Network
-	// Flows to published ports match only with published. Otherwise spared notes that there was one.
-	published, spared bool
+	// published collects those to published ports in place of matching them, since their NAT would go with them.
+	published []netlink.ConntrackFlow
 }
 
 func (b *begunBy) MatchConntrackFlow(f *netlink.ConntrackFlow) bool {
@@ -29,21 +30,28 @@ func (b *begunBy) MatchConntrackFlow(f *netlink.ConntrackFlow) bool {
 	if !began || ownFlow || tunnelled || masqueraded {
 		return false
 	}
-	if redirected := !f.Reverse.SrcIP.Equal(f.Forward.DstIP) || f.Reverse.SrcPort != f.Forward.DstPort; redirected && !b.published {
-		b.spared = true
+	if redirected := !f.Reverse.SrcIP.Equal(f.Forward.DstIP) || f.Reverse.SrcPort != f.Forward.DstPort; redirected && markable(f) {
+		b.published = append(b.published, *f)
 		return false
 	}
 	return true
 }
 
-// endFlows has the kernel forget who began the flows of some networks.
-func endFlows(plan Plan, left []Network, published bool) (spared bool, err error) {
-	match := &begunBy{plan: plan, left: left, published: published}
-	_, err = whole(func() (uint, error) {
+func markable(f *netlink.ConntrackFlow) bool {
+	return f.Zone == 0 && (f.Forward.Protocol == unix.IPPROTO_TCP || f.Forward.Protocol == unix.IPPROTO_UDP)
+}
+
+// endFlows has the kernel forget who began the flows of some networks, or else marks them as held.
+func endFlows(plan Plan, left []Network) error {
+	match := &begunBy{plan: plan, left: left}
+	_, err := whole(func() (uint, error) {
 		return netlink.ConntrackDeleteFilters(netlink.ConntrackTable, netlink.FAMILY_V4, match)
 	})
-	if errors.Is(err, unix.ENOENT) { // it ended by itself
-		err = nil
+	failures := []error{err}
+	for _, f := range match.published {
+		f.Mark, f.ProtoInfo = f.Mark&^markMask|heldMark, nil
+		f.Forward.SrcIP, f.Forward.DstIP, f.Reverse.SrcIP, f.Reverse.DstIP = f.Forward.SrcIP.To4(), f.Forward.DstIP.To4(), f.Reverse.SrcIP.To4(), f.Reverse.DstIP.To4()
+		failures = append(failures, netlink.ConntrackUpdate(netlink.ConntrackTable, netlink.FAMILY_V4, &f))
 	}
-	return match.spared, err
+	return cmp.Or(slices.DeleteFunc(failures, func(err error) bool { return errors.Is(err, unix.ENOENT) })...) // one may have ended by itself
 }

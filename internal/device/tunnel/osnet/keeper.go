@@ -86,7 +86,7 @@ func (k *keeper) enforce(s Situation) []Obstacle {
 		if k.surveyErr != nil {
 			k.plan.warn("cannot list the local networks: %v", k.surveyErr)
 		}
-		problems := k.departures.follow(&k.plan, k.local, k.extent)
+		problems := k.departures.follow(k.plan, k.local, k.extent)
 		k.problems = append(problems, k.host.apply(k.plan)...)
 		k.names.follow(k.plan, k.host.generation())
 	}

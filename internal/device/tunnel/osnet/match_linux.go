@@ -60,6 +60,8 @@ const (
 	othersMark = 0x74000000
 	// strangerMark is on a packet that another machine sends into the tunnel through this one.
 	strangerMark = 0x75000000
+	// heldMark is on a flow, not a packet: one to a published port, from a network that this machine may have left.
+	heldMark = 0x76000000
 )
 
 func hasMark(mark uint32) phrase {
@@ -92,6 +94,8 @@ var (
 	published = translated(destinationNAT, destinationNAT)
 	// masqueraded matches what another has sent, and will leave as this machine's own.
 	masqueraded = rule(original, translated(sourceNAT|destinationNAT, sourceNAT))
+	held        = rule(conntrack(expr.CtKeyMARK), masked(number(uint32(markMask))...), is(number(uint32(heldMark))...))
+	letGo       = rule(conntrack(expr.CtKeyMARK), masked(number(^uint32(markMask))...), phrase{&expr.Ct{Key: expr.CtKeyMARK, SourceRegister: true, Register: 1}})
 	// underWay matches every TCP segment but the first.
 	underWay    = tcpFlags(ack, ack)
 	opensTCP    = tcpFlags(syn|ack, syn)

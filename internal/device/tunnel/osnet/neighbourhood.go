@@ -6,6 +6,8 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"qmesh/internal/core/roster"
 )
 
 // A Neighbourhood is what this machine's other interfaces use, as far as it touches the fence.
@@ -85,6 +87,15 @@ func (n Neighbourhood) onLink(a netip.Addr) bool {
 func (n Neighbourhood) uses(a netip.Addr) bool {
 	own := slices.ContainsFunc(n.Networks, func(local Network) bool { return local.Own == a })
 	return own || slices.Contains(n.Routers, a)
+}
+
+// hasNameServer reports whether a name server at an address of the mesh's ranges is a LAN's own. It is if that LAN is numbered
+// from within the range. A LAN that is as wide as the range only happens to hold a member that was named on purpose.
+func (n Neighbourhood) hasNameServer(a netip.Addr, pools []roster.Pool) bool {
+	return slices.Contains(n.NameServers, a) && slices.ContainsFunc(n.Networks, func(local Network) bool {
+		within := func(pool roster.Pool) bool { return local.Prefix != pool.Range && holds(pool.Range, local.Prefix) }
+		return local.attached() && local.Prefix.Contains(a) && slices.ContainsFunc(pools, within)
+	})
 }
 
 // maxSearch bounds the claims and rules that DHCP can cause.

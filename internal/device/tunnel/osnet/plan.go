@@ -30,8 +30,6 @@ type Plan struct {
 	// NameServers are those of the machine's that are fenced. They and DHCP are reached even with no daemon.
 	NameServers []Opening
 	Neighbours  []Neighbour
-	// Doubted are networks whose flows to published ports get no answers for now: see departures.
-	Doubted []netip.Prefix
 	// Served are the subnets behind this device. The first of Reaches that holds one of their hosts says where it is.
 	Served  []netip.Prefix
 	Reaches []Reach
@@ -108,7 +106,7 @@ func NewPlan(f Fence, n Neighbourhood, s Situation) Plan {
 		p.Resolver = netip.Addr{}
 		p.obstruct(netip.Prefix{}, "this device's mesh address %s is in use on the local network, so the tunnel is off: "+
 			"move to another network, or give the mesh another range and add this device again", f.Address)
-	} else if n.uses(f.Resolver) && n.onLink(f.Resolver) {
+	} else if n.uses(f.Resolver) && n.onLink(f.Resolver) || n.hasNameServer(f.Resolver, f.Pools) {
 		p.Resolver = netip.Addr{}
 		p.warn("the mesh's name server is out of reach: the uplink needs its address, %s", f.Resolver)
 	}
@@ -124,7 +122,7 @@ func NewPlan(f Fence, n Neighbourhood, s Situation) Plan {
 	}
 	slices.SortStableFunc(p.Proved, func(a, b Network) int { return n.Metrics[a.Link.Index] - n.Metrics[b.Link.Index] })
 	p.search(n.Search)
-	p.keepNameServers(n, fenced, ranges, s.NameServers)
+	p.keepNameServers(n, f.Pools, fenced, ranges, s.NameServers)
 	for _, hosts := range f.Served {
 		p.serve(hosts, n, s.Homes)
 	}
@@ -191,13 +189,13 @@ func oncePerLink(networks []Network) []Network {
 }
 
 // keepNameServers opens no more than DNS, since a LAN can name any address as its router or resolver.
-// One that is no router is the mesh's if it has a member's address, or is far away and known to be a clinic's.
-func (p *Plan) keepNameServers(n Neighbourhood, fenced, ranges *netipx.IPSet, clinics []netip.Addr) {
+// One that is not the LAN's own is the mesh's if it has a member's address, or is far away and known to be a clinic's.
+func (p *Plan) keepNameServers(n Neighbourhood, pools []roster.Pool, fenced, ranges *netipx.IPSet, clinics []netip.Addr) {
 	hosts := slices.Concat(n.Routers, n.NameServers)
 	slices.SortFunc(hosts, netip.Addr.Compare)
 	for _, host := range slices.Compact(hosts) {
 		far := !n.uses(host) && !n.onLink(host)
-		inMesh := ranges.Contains(host) && !n.uses(host) || far && slices.Contains(clinics, host)
+		inMesh := ranges.Contains(host) && !n.uses(host) && !n.hasNameServer(host, pools) || far && slices.Contains(clinics, host)
 		if !fenced.Contains(host) || inMesh || host == p.Resolver {
 			continue
 		}

@@ -217,8 +217,8 @@ func (r ruleset) mayLeave() []phrase {
 		rules = append(rules, rule(from.host(r.Address), elsewhere, jump("stray")))
 	}
 	rules = slices.Concat(rules, r.openings(to), r.toServed(), []phrase{rule(to.notIn(fencedSet), accept)})
-	for _, hosts := range r.Doubted {
-		rules = append(rules, rule(to.hosts(hosts), answer, published, back))
+	if len(r.Neighbours) > 0 {
+		rules = append(rules, rule(answer, held, back))
 	}
 	for _, n := range r.Neighbours {
 		if rules = append(rules, rule(to.neighbour(n), answer, accept)); n.Downstream {
@@ -270,7 +270,7 @@ func (r ruleset) steer() []phrase {
 	mark, answer := rule(setMark(routeMark), accept), r.answer()
 	rules := r.throughTunnel(from)
 	for _, n := range r.Neighbours {
-		if r.watched() {
+		if rules = append(rules, rule(from.neighbour(n), original, held, letGo)); r.watched() {
 			note := phrase{&expr.Dynset{SrcRegKey: 1, SetName: callersSet, Operation: unix.NFT_DYNSET_OP_UPDATE}}
 			rules = append(rules, rule(from.neighbour(n), original, from.datagram(), note))
 		}

@@ -48,18 +48,18 @@ func openHost(d *device, _ func()) (*host, error) {
 	return &host{d, installer{setAddress: d.setAddress, route: d.route, source: onlink.SourceFor}}, nil
 }
 
-func (h *host) close() error                       { return nil }
-func (h *host) inspect() []string                  { return nil }
-func (h *host) dropped() []string                  { return nil }
-func (h *host) stirred() bool                      { return false }
-func (h *host) generation() int                    { return h.device.generation() }
-func routerMAC(Link, netip.Addr) string            { return "" }
-func (h *host) standing() standing                 { return standing{} }
-func someNeighbour(Link, netip.Prefix) netip.Addr  { return netip.Addr{} }
-func endFlows(Plan, []Network, bool) (bool, error) { return false, nil }
-func routeTo(netip.Addr) (Network, bool)           { return Network{}, false }
-func forwards() bool                               { return false }
-func (n *names) intact() bool                      { return true }
+func (h *host) close() error                      { return nil }
+func (h *host) inspect() []string                 { return nil }
+func (h *host) dropped() []string                 { return nil }
+func (h *host) stirred() bool                     { return false }
+func (h *host) generation() int                   { return h.device.generation() }
+func routerMAC(Link, netip.Addr) string           { return "" }
+func (h *host) standing() standing                { return standing{} }
+func someNeighbour(Link, netip.Prefix) netip.Addr { return netip.Addr{} }
+func endFlows(Plan, []Network) error              { return nil }
+func routeTo(netip.Addr) (Network, bool)          { return Network{}, false }
+func forwards() bool                              { return false }
+func (n *names) intact() bool                     { return true }
 
 // apply keeps the tunnel off unless every route is in force. Routes go with the interface.
 func (h *host) apply(plan Plan) []string {

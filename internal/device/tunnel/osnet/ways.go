@@ -98,7 +98,15 @@ func (w *Ways) survey() {
 			}
 		}
 	}
-	w.homes = keepHomes(w.homes, w.served, w.local)
+	was := w.homes
+	w.homes = keepHomes(was, w.served, w.local)
+	for _, home := range was { // a link that has lost its route to a subnet, and kept its address in it, has not been renumbered
+		routed := slices.ContainsFunc(w.served, func(subnet netip.Prefix) bool { return holds(subnet, home.Network) })
+		covered := slices.ContainsFunc(w.homes, func(now Home) bool { return holds(now.Network, home.Network) })
+		if routed && !covered && slices.ContainsFunc(w.homes, func(now Home) bool { return holds(home.Network, now.Network) }) {
+			w.homes = append(w.homes, home)
+		}
+	}
 	for link, b := range w.bound {
 		if _, err := net.InterfaceByIndex(link.Index); err != nil && link.Index != 0 {
 			b.cancel()
