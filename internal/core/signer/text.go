@@ -183,7 +183,7 @@ func sortLines(lines []string) (t text, err error) {
 	return t, nil
 }
 
-// signers returns, for each key, the hints of the admins who have signed against it here or in a ledger. A reader that is behind cannot verify them all.
+// signers returns, for each key, the hints of the admins who have signed against it here or in a ledger, and not withdrawn. A reader that is behind cannot verify them all.
 func (t *text) signers(l *chain.Ledger) map[wire.Key][]adminHint {
 	found := map[wire.Key][]adminHint{}
 	add := func(key wire.Key, admin adminHint) {
@@ -202,6 +202,9 @@ func (t *text) signers(l *chain.Ledger) map[wire.Key][]adminHint {
 		held, _ := l.Removal(key)
 		for _, admin := range held.Signers {
 			add(key, adminHint(admin[:]))
+		}
+		for _, w := range l.WithdrawalsFor(key) {
+			found[key] = slices.DeleteFunc(found[key], func(signer adminHint) bool { return !w.Renews && signer == adminHint(w.Admin[:]) })
 		}
 	}
 	return found

@@ -102,6 +102,12 @@ func TestTextsFromApartNeedTheRisenQuorumTogether(t *testing.T) {
 		if barred, _ := w.read(clinic, w.text(laptop)); barred && admin < 6 {
 			t.Fatalf("%d messages barred it", admin)
 		}
+		if admin == 6 {
+			no := w.org.Withdrawal(w.key(6), chain.Withdrawal{Serial: 1, Keys: []wire.Key{w.org.Key(texted)}})
+			if barred, _ := w.read(clinic.Clone(), append(slices.Clone(all), signer.ShortWithdrawal(no))); barred {
+				t.Fatal("a withdrawn signature made up the six")
+			}
+		}
 		if barred, err := w.read(clinic, all); barred != (admin == 6) {
 			t.Fatalf("%d messages together: barred %v, %v", admin, barred, err)
 		}
