@@ -154,8 +154,10 @@ func TestRunbookDarkClinic(t *testing.T) {
 func TestRunbookLocum(t *testing.T) {
 	d, blocks := threeClinics(t, "A locum")
 	const locum = "clinic-a-locum"
-	wantText(t, d.follow(blocks[0]), "until "+time.Now().AddDate(0, 0, 14).Format("2006-01-"))
+	d.follow(blocks[0])
 	d.awaitReach(locum, archiveA)
+	// The block's own listing may come before the seal, which no person types fast enough for.
+	wantText(t, d.on(gatewayA, "sudo qmesh devices --network clinic-a"), "until "+time.Now().AddDate(0, 0, 14).Format("2006-01-"))
 	d.follow(blocks[1:]...)
 	if d.reaches(locum, archiveA) {
 		t.Error("the locum still has a tunnel")
