@@ -213,3 +213,26 @@ func TestAnOrderThatWasMadeOfLoggedVotesNamesNobody(t *testing.T) {
 		}
 	}
 }
+
+func TestCatchingUpKeepsTheDecidersOfWhatWasLoggedBefore(t *testing.T) {
+	d := newDevice(t)
+	d.now = time.Now().Unix()
+	d.sign(d.Admins[:3]...)
+	record := d.Sealed(chaintest.Child(d.Head, d.Remove(phone)))
+	d.take(chain.Bundle{Records: []chain.Record{d.Vote(record.Entry, d.Admins[0])}})
+	d.take(chain.Bundle{Records: []chain.Record{d.Append(d.ledger.Node(record.Entry.Header.Hash()).Changes...)}})
+	d.Fill(200, 0)
+	d.take(d.Checkpoint())
+	d.want(d.logged(), "signed [admin1 admin2 admin3] withdrew [] late [] rejected []")
+}
+
+func TestAWordThatComesWithTheOrderKeepsItsTime(t *testing.T) {
+	d := newDevice(t)
+	d.take(chain.Bundle{
+		Orders:      []chain.Order{d.Order(d.keys, d.Admins[:3]...)},
+		Withdrawals: []chain.Withdrawal{d.Withdrawal(d.Admins[4], chain.Withdrawal{Serial: 1, Keys: d.keys})},
+	})
+	if r := d.logged(); r.CutOff.Unix() != d.now {
+		t.Errorf("it was cut off at %d, not %v", d.now, r.CutOff)
+	}
+}

@@ -3,6 +3,7 @@ package account
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -93,8 +94,14 @@ func read[T any](disk store.Reader, name string) (none T, _ error) {
 // Note returns what to write down, together with a ledger's own writes, after it has taken some news.
 func Note(disk store.Reader, l *chain.Ledger, news chain.News, now time.Time) (notes store.Batch, err error) {
 	keys, secondHand := slices.Clone(news.Barred), removedBy(cameSaved(l, news))
+	listed := map[wire.Key]bool{}
+	maps.Copy(listed, lists.Set(keys))
 	for _, w := range news.Fresh.Withdrawals { // one may come after the order that it raced
-		keys = append(keys, slices.DeleteFunc(slices.Clone(w.Keys), func(key wire.Key) bool { return !l.Barred(key) })...)
+		for _, key := range w.Keys {
+			if l.Barred(key) && !listed[key] { // a second note would overwrite the first
+				keys, listed[key] = append(keys, key), true
+			}
+		}
 	}
 	for i, size := 0, 0; i < len(keys) && size < maxNoted; i++ {
 		d, err := ReadDecision(disk, keys[i])

@@ -62,6 +62,11 @@ func dropSecondHand(disk store.Reader, l *chain.Ledger, news chain.News, now tim
 	if !news.Jumped {
 		return nil
 	}
+	since, err := lastAccepted(disk) // what it noted before then, it saw at first hand
+	if err != nil {
+		return err
+	}
+	since = max(since, now.Add(-catchUp).UnixMilli())
 	for pair, err := range disk.Scan(decisionPrefix) {
 		if err != nil {
 			return err
@@ -71,7 +76,7 @@ func dropSecondHand(disk store.Reader, l *chain.Ledger, news chain.News, now tim
 			return err
 		}
 		var key wire.Key
-		recent := now.Sub(Instant(d.Time)) < catchUp && key.UnmarshalText([]byte(pair.Key[len(decisionPrefix):])) == nil
+		recent := d.Time > since && key.UnmarshalText([]byte(pair.Key[len(decisionPrefix):])) == nil
 		if _, logged := l.Roster().Removed(key); recent && logged {
 			drop(pair.Key, d)
 		}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"qmesh/internal/base/store"
+	"qmesh/internal/base/wire"
 	"qmesh/internal/core/view"
 )
 
@@ -59,6 +60,25 @@ func (n *Notifier) resume(pair store.Pair) bool {
 	}
 	n.passing, n.arrivals = append(n.passing, passingEvent(e, arrival)), max(n.arrivals, arrival)
 	return true
+}
+
+// Conclude follows each unposted quarantine that is over with its release, which a run that did not use the shelf may have seen.
+func (n *Notifier) Conclude(released func(wire.Key) bool) {
+	n.mu.Lock()
+	open := map[wire.Key]view.Event{}
+	for _, p := range n.passing {
+		if e := p.Event; e.Kind == view.Quarantined {
+			open[e.Key] = e
+		} else if e.Kind == view.Released {
+			delete(open, e.Key)
+		}
+	}
+	n.mu.Unlock()
+	for key, e := range open {
+		if released(key) {
+			n.Tell(view.Event{Time: time.Now(), Kind: view.Released, Key: key, Device: e.Device, Detail: e.Device + " has since been released"})
+		}
+	}
 }
 
 // A spending is how many of the day's messages were left at some time.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"qmesh/internal/base/store"
+	"qmesh/internal/base/wire"
 	"qmesh/internal/core/view"
 )
 
@@ -57,6 +58,23 @@ func TestACrashLoopStaysWithinTheBudget(t *testing.T) {
 		defer s.mu.Unlock()
 		if posts := len(s.taken); posts < messagesADay/2 || posts > messagesADay {
 			t.Errorf("it posted %d times", posts)
+		}
+	})
+}
+
+func TestAQuarantineThatEndedUnseenIsNotTheLastWord(t *testing.T) {
+	simulate(t, "https://hook.example/secret", func(t *testing.T, n *Notifier, s *server) {
+		s.set(http.StatusServiceUnavailable, 0)
+		over, lasting := wire.Key{1}, wire.Key{2}
+		n.Tell(view.Event{Kind: view.Quarantined, Key: lasting})
+		n.Tell(view.Event{Kind: view.Quarantined, Key: over})
+		n.Conclude(func(key wire.Key) bool { return key == over })
+		s.set(http.StatusOK, 0)
+		time.Sleep(time.Hour)
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if len(s.taken) != 3 || s.taken[2].Kind != view.Released {
+			t.Errorf("it posted %+v", s.taken)
 		}
 	})
 }
