@@ -343,7 +343,9 @@ func TestRestartsGiveALapsedSiteNoLease(t *testing.T) {
 			w.restart(g)
 			g.Recall(w.now, w.viewOf(g), m, down)
 		}
-		w.run(2 * promise)
+		if w.run(promise); health == Dark { // with no memory, the five rounds begin at its first tick
+			w.run(longestRound)
+		}
 		w.want(w.gateways, d, health, "site-dark site3")
 		d.off = false
 		w.run(time.Minute)
