@@ -20,7 +20,7 @@ type recovery struct {
 }
 
 func (v *Voucher) recover(now time.Duration) time.Duration {
-	r, missing := &v.recovery, v.witnesses()
+	r, missing := &v.recovery, Witnesses(len(v.cfg.Set.Keys), v.cfg.Set.Q, v.cfg.Restored)
 	for _, key := range v.others {
 		if !v.unheard(key) {
 			missing--
@@ -38,14 +38,13 @@ func (v *Voucher) recover(now time.Duration) time.Duration {
 	return v.poll(now, recoveryLimit, missing+pace.Spare(v.cfg.Set.Q), v.unheard)
 }
 
-// witnesses is how many others a recovery must hear from. They make a quorum with this voucher. If its own
-// word is worthless, they must also include one of every quorum that it was in, which of three takes both.
-func (v *Voucher) witnesses() int {
-	q := v.cfg.Set.Q
-	if !v.cfg.Restored {
+// Witnesses is how many others a recovery must hear from. They make a quorum with the voucher. If it was
+// restored, they must also include one of every quorum that it was in, which of three takes both.
+func Witnesses(sealers, q int, restored bool) int {
+	if !restored {
 		return q - 1
 	}
-	return max(q-1, min(len(v.cfg.Set.Keys)-q+1, len(v.others)))
+	return max(q-1, min(sealers-q+1, sealers-1))
 }
 
 // stroll polls one voucher at a time, so slowly that the whole mesh polls at most 200 a second.

@@ -79,7 +79,7 @@ func (d *Daemon) replicaStatus(r *replica.Replica, v *view.View, now clock.Time)
 	}
 	if len(s.Recovering) > 0 && now.Boot-d.started.Boot > lonelyAfter && s.Lease != api.LeaseValid {
 		s.Warnings = append(s.Warnings, fmt.Sprintf("%s was restored, and seals and grants nothing until it has heard from enough other vouchers; "+
-			"start them, or if they are gone for good, run 'qmesh reseat'", strings.Join(names(v.Roster, s.Recovering), " and ")))
+			"start them, or if they are gone for good, run 'qmesh reseat' at this device", strings.Join(names(v.Roster, s.Recovering), " and ")))
 	}
 	return s
 }

@@ -283,10 +283,10 @@ func (s *sitting) checkReseat(ctx context.Context, item signer.Item, proposer bo
 	if err != nil {
 		return err
 	}
-	answering = append(answering, status.Recovering...) // they have no votes to recover in a new set
-	if names := silent(next); len(next.Vouchers)-len(names) < next.Q() {
+	answering = append(answering, status.Recovering...)
+	if names, need := silent(next), mustAnswer(next, status.Recovering); len(next.Vouchers)-len(names) < need {
 		return withNext(fmt.Errorf("%w: the new vouchers need %d of %d to answer, and these do not: %.200s",
-			roster.ErrLockout, next.Q(), len(next.Vouchers), strings.Join(names, ", ")), promoteAdvice)
+			roster.ErrLockout, need, len(next.Vouchers), strings.Join(names, ", ")), promoteAdvice)
 	}
 	return nil
 }
