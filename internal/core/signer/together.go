@@ -72,6 +72,9 @@ type Seals struct {
 
 // Seals returns the sets that c has a bearing on, whether it lands with what the owner has approved or with some other items too.
 func (s *Session) Seals(c roster.Change, beside []Item) Seals {
+	if !changesVouchers(&c) && !slices.ContainsFunc(c.Remove, s.mayVouch) { // so that no phone's removal waits for a long queue to be applied
+		return Seals{}
+	}
 	beside = others(beside, &c, func(o *roster.Change) bool {
 		return changesVouchers(o) || slices.ContainsFunc(o.Remove, s.mayVouch)
 	})
