@@ -60,12 +60,11 @@ func (l *Ledger) MayEcho(n *Node) bool {
 	return true
 }
 
-// freesAThaw reports whether an entry only lets a raised quorum fall back, while that is so high that no thaw
-// could do without a convict's vote. A quorum had decided that before the freeze, which goes on afterwards.
+// freesAThaw reports whether a saved entry lowers a quorum that is so high that no thaw could do without
+// a convict's vote. A thaw would have to carry all that it holds anyway, and the freeze goes on afterwards.
 func (l *Ledger) freesAThaw(n *Node) bool {
 	a := l.Roster().Authority()
-	seats := len(n.Changes) == 1 && n.IDs[0] == new(roster.Change{Base: n.Changes[0].Base, Seat: true}).ID()
-	return seats && n.Header.Parent == l.head.Hash && a.K > len(a.Admins)-len(l.proofs) && n.Roster.Authority().K < a.K
+	return a.K > len(a.Admins)-len(l.proofs) && n.Roster.Authority().K < a.K
 }
 
 // Lock returns the current set's highest lock above the head, or nil.

@@ -103,7 +103,8 @@ func (s *Session) stands(n *chain.Node) bool {
 	if s.Record.Voted(n.Hash) {
 		return n.Voted(s.rules.Self) && !s.Ledger.TookBack(n, s.rules.Self) && !s.rules.Outdated(n)
 	}
-	return len(s.unapproved(n)) == 0 && s.rules.Check(n.Entry) == nil
+	// A rejection takes back even a vote that is yet to be cast, if the admin goes back along its queue for that.
+	return !s.Ledger.TookBack(n, s.rules.Self) && len(s.unapproved(n)) == 0 && s.rules.Check(n.Entry) == nil
 }
 
 // unapproved returns the changes in an entry that this admin may not sign, and that nothing in it undoes.

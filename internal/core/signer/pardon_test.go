@@ -2,6 +2,7 @@ package signer_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"qmesh/internal/base/wire"
@@ -60,7 +61,8 @@ func TestAThawNeedsNoConvictOnceTheLowerQuorumIsSaved(t *testing.T) {
 	}
 	w.propose(1, w.mesh, growth)
 	one, other := w.mesh.Clone(), w.mesh.Clone()
-	w.approve(one, "", 1, 2, 3, 4, 5, 6, 7, 8, 9)
+	w.propose(1, one, w.add("beside"))
+	w.approve(one, "", slices.Repeat([]int{1, 2, 3, 4, 5, 6, 7, 8, 9}, 2)...)
 	delete(w.records, 9)
 	w.propose(9, other, w.add("rival"))
 	pull(one, other)
@@ -68,5 +70,5 @@ func TestAThawNeedsNoConvictOnceTheLowerQuorumIsSaved(t *testing.T) {
 		t.Fatal("the log is not frozen")
 	}
 	w.land(roster.Change{DropAdmins: []wire.Key{w.key(9).Public()}}, 1, 2, 3, 4, 5)
-	w.expect("-rival")
+	w.expect("beside", "-rival")
 }

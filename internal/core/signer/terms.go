@@ -146,7 +146,9 @@ func (o *outlook) insists(c *named, place *chain.Node, opt Options) bool {
 	front := o.front(place)
 	skippers := lists.Without(place.Backers(), safety.Voters(front))
 	skipped := len(skippers) > len(front.Judges().Admins)-front.Needs()
-	return slices.Contains(o.repeated, c.public) || opt.Unattended && skipped
+	// No vote in its place could back a change that is cancelled there, and an approval that is no vote lapses.
+	rescues := o.asks(c.public) && safety.UndoneIn(place)[c.id] && c.Cancels == wire.Hash{}
+	return slices.Contains(o.repeated, c.public) || rescues || opt.Unattended && skipped
 }
 
 // lacksPardon reports whether the owner approved a pardon, and backs no thaw.
