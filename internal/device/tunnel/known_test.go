@@ -18,7 +18,7 @@ func TestKnownAReplacementDoesNotFindAnIdlePhoneInThreeMinutes(t *testing.T) {
 		}
 		must(0, s.IpcSet(fmt.Sprintf("public_key=%x\npersistent_keepalive_interval=25\n", former.PublicKey().Bytes())))
 		s.gateway.Close()
-		s.gateway = s.gateway.w.up("gateway", former)
+		s.moveTo(s.gateway.w.up("gateway", former))
 		s.gateway.phone.Store(s)
 		if time.Sleep(3 * time.Minute); s.down(time.Second) {
 			t.Error("fixed: the phone is back in time")

@@ -112,9 +112,21 @@ func (b stockBind) Send(messages [][]byte, _ conn.Endpoint) error {
 		message, from := bytes.Clone(message), b.addr
 		b.sent[wg.KindOf(message)] = append(b.sent[wg.KindOf(message)], message)
 		b.mu.Unlock()
-		time.AfterFunc(time.Millisecond, func() { b.gateway.take(message, packet.Remote{Addr: from}) })
+		time.AfterFunc(time.Millisecond, func() {
+			b.mu.Lock()
+			gateway := b.gateway
+			b.mu.Unlock()
+			gateway.take(message, packet.Remote{Addr: from})
+		})
 	}
 	return nil
+}
+
+// moveTo has the phone's messages reach another run of its gateway.
+func (s *stock) moveTo(gateway *node) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.gateway = gateway
 }
 
 func (s *stock) hear(message []byte, at netip.AddrPort) {
@@ -190,7 +202,7 @@ func TestARestartedGatewayFindsAnIdlePhoneThatItHadCalled(t *testing.T) {
 		cfg := Config{FormerKeys: []*ecdh.PrivateKey{former}, Dir: t.TempDir()}
 		s.gateway.cfg.Dir = cfg.Dir
 		must(0, s.gateway.saveFence(s.gateway.layout()))
-		s.gateway = s.gateway.w.upWith("gateway", cfg)
+		s.moveTo(s.gateway.w.upWith("gateway", cfg))
 		if s.gateway.phone.Store(s); !s.down(time.Second) {
 			t.Error("it waits for the phone")
 		}
