@@ -245,7 +245,8 @@ func (k *Keeper) releaseEarly() {
 func (k *Keeper) passOn(f *flight, r *Reply) {
 	voucher := r.Grant.Voucher
 	delete(f.early, voucher)
-	if r.Grant.Age == 0 || !f.request.Fresh && r.Grant.Age <= k.facts.usualAge() {
+	young := r.Grant.Age == 0 || !f.request.Fresh && r.Grant.Age <= k.facts.usualAge()
+	if young && !k.facts.outdated(r.Grant.Standing) {
 		f.served = append(f.served, voucher)
 	} else if slices.Contains(f.passed, voucher) {
 		return

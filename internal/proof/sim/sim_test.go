@@ -111,3 +111,12 @@ func TestReplay(t *testing.T) {
 		})
 	}
 }
+
+// In these, liars' grants from before a change of vouchers took the place of honest ones at a relay.
+func TestSeedsThatOnceFailed(t *testing.T) {
+	for _, seed := range []uint64{101569, 103873, 104047} {
+		if r := Run(seed, nil); r.Failure != nil {
+			t.Errorf("seed %d: %v", seed, r.Failure)
+		}
+	}
+}
