@@ -13,3 +13,6 @@
 **Test.** `TestAnOrderStandsAsTextAfterASignerRetires`, `TestATextShortOfTheQuorumBarsNothingAtASiteThatIsBehind` and `TestAnOrderOnTwoListsStandsAsTextDespiteWithdrawals`.
 
 **Tried and dropped.** Printing the dates as `qmesh-word1` lines. An earlier release refuses the whole text for one line by an admin that it does not know, or of a kind that it does not know.
+
+The tester's script held after this fix. A later one, by which [a lone removal keeps its place](saved-removal-is-logged-behind-a-later-change.md), stops its set-up:
+an admin who has signed the removal can no longer propose the retirement past it. With the retirement first, the script holds, and still fails on the third release.
