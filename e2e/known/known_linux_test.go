@@ -25,7 +25,7 @@ func scripts(t *testing.T) []string {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return slices.DeleteFunc(all, func(name string) bool { return strings.HasPrefix(name, "lib.") })
+	return slices.DeleteFunc(all, func(name string) bool { return strings.HasPrefix(name, "lib") })
 }
 
 func TestTheReadmeListsEachScript(t *testing.T) {

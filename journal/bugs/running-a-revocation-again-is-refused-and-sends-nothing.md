@@ -6,7 +6,7 @@
 
 **Cause.** A fix caused it. The new refusals looked at the membership after the admin's own waiting approvals, which held this very change.
 
-**Fix.** What a device has in the accepted log may be taken away too, and a list of rules that repeats the waiting one is not refused.
+**Fix.** What a device has in the accepted log may be taken away too. That mends `edit` and `route`. A second `rules remove` or `rules set` still fails, as it did in the third release, and is a known issue.
 
 **Cost.** None.
 
