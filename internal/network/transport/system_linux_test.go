@@ -224,14 +224,12 @@ func TestADialThatWasGivenUpCostsNoHandshake(t *testing.T) {
 	}
 	defer l.Close()
 	for givesUp, want := range map[bool]error{true: errAbandoned, false: nil} {
-		ended := make(chan struct{})
 		dialled, err := net.Dial("tcp", l.Addr().String())
 		if err != nil {
 			t.Fatal(err)
 		}
 		defer dialled.Close()
 		go func() {
-			defer close(ended)
 			if givesUp { // once it has sent its hello
 				_ = dialled.SetReadDeadline(time.Now())
 				defer dialled.Close()
@@ -242,8 +240,13 @@ func TestADialThatWasGivenUpCostsNoHandshake(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if want != nil {
-			<-ended
+		if givesUp { // a process that another test is starting can keep the socket open for a moment
+			ns.Eventually(t, "the dialler's end", func() error {
+				if !hungUp(conn) {
+					return errors.New("it is still open")
+				}
+				return nil
+			})
 		}
 		if err := tls.Server(&corked{Conn: conn}, conf).Handshake(); !errors.Is(err, want) {
 			t.Errorf("with a dialler that gives up (%v): %v", givesUp, err)
