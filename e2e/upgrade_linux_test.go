@@ -40,6 +40,8 @@ func upgradeKernelMesh(t *testing.T, old, current string) {
 				m.Change("add", spare.Qmesh("join", m.Gateway.Qmesh("invite"), "--name", spare.Name), "--network", "clinic")
 			}
 			easy1.Echo(":104") // it is never upgraded
+			// It calls first, since the third release can stay on a relay at the end that was called.
+			kernelRoute(t, easy1, easy2, "direct 10.0.0.")
 			var transfers []*transfer
 			for _, d := range []*ns.Device{hard, easy2, devices[4]} {
 				transfers = append(transfers, startTransfer(t, d.Host, easy1.Addr+":104"))

@@ -53,6 +53,7 @@ func (n *Node) improve(p *peer, pkt *packet.Packet) {
 	if p.path.relayed() {
 		n.ping(p, p.path, probe{})
 		n.explore(p)
+		n.pingAll(p, p.provenByUDP()) // explore needs p's record, which the end that was called may lack
 	} else if n.dir.Open(p.key) { // it is for the end that dialled to try
 		n.pingAll(p, n.candidates(p, true))
 	}

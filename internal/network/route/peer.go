@@ -166,6 +166,16 @@ func (n *Node) prove(p *peer, hop Hop) {
 	n.touch(p)
 }
 
+// provenByUDP lists the paths straight to where p has answered from.
+func (p *peer) provenByUDP() (paths []path) {
+	for _, hop := range p.proven {
+		if r := (path{Hop: hop}); r.udp() {
+			paths = append(paths, r)
+		}
+	}
+	return paths
+}
+
 func (n *Node) disprove(p *peer, hop Hop) {
 	p.proven = slices.DeleteFunc(p.proven, func(o Hop) bool { return o == hop })
 	delete(n.owners, hop)
