@@ -15,14 +15,19 @@ import (
 // idlePair opens a connection to a port of a host, and returns its ends once a byte has gone each way.
 func idlePair(t *testing.T, from, to *ns.Host, address string) [2]net.Conn {
 	t.Helper()
-	l, err := ns.Inside(to, func() (net.Listener, error) { return net.Listen("tcp4", ":105") })
+	return idlePairAt(t, from, to, address, ":105")
+}
+
+func idlePairAt(t *testing.T, from, to *ns.Host, address, port string) [2]net.Conn {
+	t.Helper()
+	l, err := ns.Inside(to, func() (net.Listener, error) { return net.Listen("tcp4", port) })
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer l.Close()
 	var ends [2]net.Conn
 	ns.Eventually(t, "a connection", func() (err error) {
-		ends[0], err = from.Dial("tcp", address+":105", 10*time.Second)
+		ends[0], err = from.Dial("tcp", address+port, 10*time.Second)
 		return err
 	})
 	if ends[1], err = l.Accept(); err != nil {
@@ -230,4 +235,29 @@ func TestAUserspaceGatewayKeepsItsSubnetOnItsOwnLink(t *testing.T) {
 			mustBeReset(t, open[0])
 		})
 	}
+}
+
+// The ports are those by which a caller would be taken for the called.
+func TestAfterRestartsAConnectionIsJudgedByWhoOpenedIt(t *testing.T) {
+	t.Parallel()
+	m := ns.NewMesh(t, 1)
+	laptop, archive := m.Join("laptop", "clinic"), m.Join("archive", "clinic")
+	m.Change("rules", "add", "clinic", "device:laptop -> device:archive tcp")
+	laptop.Shell("sysctl -qw net.ipv4.ip_local_port_range='9000 9100'")
+	used, idle := idlePairAt(t, laptop.Host, archive.Host, archive.Addr, ":40000"), idlePairAt(t, laptop.Host, archive.Host, archive.Addr, ":40001")
+	for _, n := range []*ns.Device{laptop, archive} {
+		n.Shell("until [ $(wc -c <state/connections) -ge 58 ]; do sleep 0.02; done")
+		n.Daemon.Stop(syscall.SIGKILL)
+		n.Up()
+	}
+	m.Settle()
+	for _, i := range []int{1, 0} { // the called speaks first
+		_, _ = used[i].Write([]byte{0})
+		_ = used[1-i].SetReadDeadline(time.Now().Add(30 * time.Second))
+		if _, err := used[1-i].Read(make([]byte, 1)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	m.Change("rules", "set", "clinic", m.Gateway.Write("rules", "device:archive -> device:laptop tcp\n"))
+	mustBeReset(t, used[0], used[1], idle[0], idle[1])
 }

@@ -2,7 +2,6 @@ package policy
 
 import (
 	"encoding/binary"
-	"math"
 	"net/netip"
 	"slices"
 	"sync/atomic"
@@ -42,80 +41,27 @@ func (f *flow) end(other bool) *talker {
 	return &f.ends[0]
 }
 
-func (f *flow) open() bool { return f.answered && f.closed != [2]bool{true, true} }
+func (f *flow) open() bool { return f.answered && f.closed != both }
 
-// mayAnswer reports whether the rules would let a segment's destination have opened its connection.
-func (p *Pass) mayAnswer(h *header, from, to End) bool {
-	_, ok := Allows(p.layout.Roster, to, from, h.reverse().service())
-	return ok
-}
-
-// A beginning says which end a flow's rule must let open it. The opener is the end that it is filed under.
-type beginning uint8
-
-const (
-	byOpener beginning = iota
-	byOther
-	// byEither needs the rules to allow both, or to name the port of one.
-	byEither
-)
-
-// firstEphemeral is the lowest port that Linux picks for a caller by default. Other systems start at 49152.
-const firstEphemeral = 32768
-
-// began judges who opened the connection of a segment that belongs to no flow. A caller's port is nearly always ephemeral, and
-// a service's is not, unless a rule names it.
-func (p *Pass) began(h *header, from, to End) beginning {
-	calls, called := h.sport >= firstEphemeral, h.dport >= firstEphemeral
-	switch {
-	case h.role == opening, calls && !called && !p.names(to, from, h.sport):
-		return byOpener
-	case called && !calls && !p.names(from, to, h.dport):
-		return byOther
-	case p.mayAnswer(h, from, to):
-		return byEither
-	}
-	return byOpener
-}
-
-// allows judges a flow again.
-func (p *Pass) allows(key tuple, began beginning, opener, other End) bool {
-	_, forth := Allows(p.layout.Roster, opener, other, key.service())
-	if began == byOpener {
-		return forth
-	}
-	_, back := Allows(p.layout.Roster, other, opener, key.reverse().service())
-	if began == byOther {
-		return back
-	}
-	return forth && back || p.names(opener, other, key.dport) || p.names(other, opener, key.sport)
-}
-
-// names reports whether the rules let one end call a TCP port of another's, other than as one of a wide range.
-func (p *Pass) names(from, to End, port uint16) bool {
-	const wide = 256
-	allowed := func(port int) bool {
-		_, ok := Allows(p.layout.Roster, from, to, Service{TCP, uint16(port)})
-		return ok && port > 0 && port <= math.MaxUint16
-	}
-	return allowed(int(port)) && !allowed(int(port)-wide) && !allowed(int(port)+wide)
-}
-
-// admitTCP judges a segment that belongs to no flow, given what the rules say of it. One that is no SYN began before this
-// gate knew it, as before a restart. It goes on only if it is sure to reach the machine that it began with.
+// admitTCP judges a segment that belongs to no flow, given what the rules say of it. Nothing tells which end opened the connection
+// of one that is no SYN. It goes on only if either may have, and if it is sure to reach the machine that it began with.
 func (p *Pass) admitTCP(h *header, from, to End, byRule wire.Refusal) wire.Refusal {
 	if h.role == opening {
 		// A routed machine cannot tell two connections apart that differ only in the address by which they call it.
-		if f := p.flow(h.tuple, from, to); byRule == "" && h.intoSubnet && f != nil && f.allowed && f.open() && f.alias != h.alias {
+		if byRule == "" && h.intoSubnet && p.flow(h.tuple, from, to).callsOtherwise(h) {
 			return ErrEnded
 		}
 		return byRule
 	}
-	forbidden := !p.mayAnswer(h, from, to) && (byRule != "" || p.began(h, from, to) == byOther)
-	if forbidden || p.doubts(h, h.dst, to, from) || p.doubts(h, h.src, from, to) {
+	if !p.allows(h.reverse(), to, from) || p.doubts(h, h.dst, to, from) || p.doubts(h, h.src, from, to) {
 		return ErrEnded
 	}
 	return byRule
+}
+
+// callsOtherwise reports whether f, which may be nil, is in use, and knows its routed machine by another address than h does.
+func (f *flow) callsOtherwise(h *header) bool {
+	return f != nil && f.allowed && f.open() && f.alias != h.alias
 }
 
 // doubts reports whether this device, or a machine behind it, calls an end by a plain address that has meant another machine too.
@@ -124,18 +70,11 @@ func (p *Pass) doubts(h *header, address [4]byte, called, caller End) bool {
 	return plain && viewpoint(p.layout.Roster, caller.Member).Key == p.view.Self && p.layout.Memory.doubts(addr(address), caller.Member)
 }
 
-// otherName is for a connection that a routed machine has taken up after a restart, and whose other end knows nothing of it
-// under the address that was tried. It returns the alias for the machine's other address.
-func (p *Pass) otherName(f *flow, h *header) (alias [4]byte) {
-	self, _ := p.layout.Roster.Member(p.view.Self)
-	if host, ok := hostBehind(p.layout.Roster, self, addr(h.dst)); ok && f.alias == alias {
-		return host.Unique().As4()
-	}
-	return alias
-}
-
 // over reports whether a connection cannot go on, even after a renewal.
 func (p *Pass) over(key tuple, f *flow) bool {
+	if f.layout == 0 && !p.view.Settled(p.now) { // it may have begun under a newer log than this device has yet
+		return false
+	}
 	opener, _, _, refusal := p.place(key.src)
 	other, _, _, otherRefusal := p.place(key.dst)
 	if refusal == "" && otherRefusal == "" {
@@ -170,7 +109,7 @@ func (p *Pass) stranded(h header, verdict Verdict) bool {
 	defer p.gate.mu.Unlock()
 	for i, key := range []tuple{h.tuple, h.reverse()} {
 		if f := p.gate.table.flows[key]; f != nil && f.ends != nil && p.now.Boot < f.expires {
-			p.sender = &f.ends[i]
+			p.sender, f.ends[i].via = &f.ends[i], verdict.From
 			return p.over(key, f) && !p.evicted(h.src, h.dst)
 		}
 	}
@@ -191,6 +130,9 @@ type Reset struct {
 	Via *roster.Member
 	// Expects is the sequence number to send.
 	Expects uint32
+	// Unheard is true if To has been silent since a restart, so that the number is not known. It
+	// is sent an acknowledgement instead, as by a keepalive, and its answer draws the reset.
+	Unheard bool
 }
 
 // Ended returns a reset for each end of the open connections that are over. It returns each once, when that end can be reached.
@@ -201,19 +143,34 @@ func (p *Pass) Ended() (resets []Reset) {
 	p.gate.mu.Lock()
 	defer p.gate.mu.Unlock()
 	for key, f := range p.gate.table.flows {
-		if f.ends == nil || !f.open() || p.now.Boot >= f.expires || f.ends[0].told && f.ends[1].told || !p.over(key, f) {
+		if f.ends == nil || !f.untold() || p.now.Boot >= f.expires || !p.over(key, f) {
 			continue
 		}
 		for i, sent := range []tuple{key, key.reverse()} {
 			end, expects := &f.ends[i], f.ends[i].expects.Load()
-			if end.told || expects == 0 || end.via != nil && Tunnel(p.view, p.now, end.via.Key) != "" || p.evicted(sent.src, sent.dst) {
+			if end.told || !p.reaches(end, sent.src, [2][4]byte{f.opener, f.other}[i]) || p.evicted(sent.src, sent.dst) {
 				continue
 			}
 			if end.told = true; end.via != nil && f.alias != [4]byte{} {
 				sent.dst = f.alias
 			}
-			resets = append(resets, Reset{netip.AddrPortFrom(addr(sent.dst), sent.dport), netip.AddrPortFrom(addr(sent.src), sent.sport), end.via, uint32(expects)})
+			from, to := netip.AddrPortFrom(addr(sent.dst), sent.dport), netip.AddrPortFrom(addr(sent.src), sent.sport)
+			resets = append(resets, Reset{from, to, end.via, uint32(expects), expects == 0})
 		}
 	}
 	return resets
+}
+
+func (f *flow) untold() bool { return f.open() && (!f.ends[0].told || !f.ends[1].told) }
+
+// reaches reports whether an end can be sent a reset now. One that has not been heard is looked for at its address, if the same member still holds that.
+func (p *Pass) reaches(end *talker, address, heldBy [4]byte) bool {
+	if end.expects.Load() == 0 {
+		at, via, _, refusal := p.place(address)
+		if refusal != "" || holder(at) != heldBy {
+			return false
+		}
+		end.via = via
+	}
+	return end.via == nil || Tunnel(p.view, p.now, end.via.Key) == ""
 }

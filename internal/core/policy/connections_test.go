@@ -23,8 +23,13 @@ func (s *site) restart() {
 	if err != nil || json.Unmarshal(saved, &memory) != nil {
 		s.tb.Fatalf("%s: %v", saved, err)
 	}
+	notes, _ := s.gate.Notes(true, s.now.Boot)
 	s.gate = memory.Gate()
+	s.gate.Resume(notes, s.now.Boot, func() {})
 }
+
+// forget is a restart that loses the notes of who opened what.
+func (s *site) forget() { s.gate = s.gate.Layout(&s.view).Memory.Gate() }
 
 func (s *site) verdict(through string, packet []byte) Verdict {
 	pass := s.gate.Begin(&s.view, s.now)
@@ -107,36 +112,61 @@ func TestAMovedPhonesConnectionIsNotTakenUp(t *testing.T) {
 	s := clinics(t, 1, 3, 2, 2, "gw1")
 	s.gate.Layout(&s.view)
 	s.edit(roster.MemberEdit{Key: s.key("laptop0-1"), Via: s.key("gw1"), Join: []string{"c1"}, Leave: []string{"c0"}})
+	s.rules("c1", "any -> 192.168.7.9 tcp", "192.168.7.9 -> any tcp")
 	s.restart()
 	s.want(ErrEnded, "laptop0-1", s.tcp("laptop0-1", 1, box, 104, flagACK))
 	s.want("", "laptop1-1", s.tcp("laptop1-1", 1, box, 104, flagACK))
 	s.connect("laptop0-1", "laptop0-1", 2, box, "")
 }
 
-// The archive speaks first after a restart, on a connection that the laptop had opened.
+// The laptop has opened a connection. Whatever its ports, and whoever speaks first after a restart, only the laptop's right to call counts.
+// A gate that has lost its notes needs both ends to have that right.
 func TestAConnectionFromBeforeARestartIsJudgedAsItBegan(t *testing.T) {
+	t.Parallel()
 	const in, out = "any -> device:archive tcp", "device:archive -> any tcp"
-	for _, c := range []struct {
-		port  uint16
-		rules []string
-		want  wire.Refusal
-	}{
-		{50000, []string{in}, ""}, {50000, []string{out}, ErrEnded}, {800, []string{in, out}, ""}, {800, []string{out}, ErrEnded},
-		{5000, []string{in + "/104"}, ""}, {5000, []string{in}, ErrEnded}, {27017, []string{in}, ErrEnded},
-	} {
-		s := newSite(t, "archive")
-		answer := s.tcp("archive", 104, "laptop", c.port, flagACK)
-		s.want("", "", answer)
-		s.want("", "laptop", s.tcp("laptop", c.port, "archive", 104, flagACK))
-		s.rules("north", c.rules...)
-		if told := s.resets(); (len(told) == 2) != (c.want != "") {
-			t.Errorf("from port %d under %q the resets are %q", c.port, c.rules, told)
+	for _, ports := range [][2]uint16{{50000, 104}, {800, 104}, {9000, 27017}, {9000, 40000}, {50000, 5432}, {50000, 50001}} {
+		from, to := ports[0], ports[1]
+		for _, c := range []struct {
+			rules          []string
+			noted, unnoted bool
+		}{
+			{[]string{in}, true, false}, {[]string{fmt.Sprint(in, "/", to)}, true, false}, {[]string{in, out}, true, true},
+			{[]string{out}, false, false}, {[]string{fmt.Sprint(out, "/", from)}, false, false}, {[]string{out + "/49152-65535"}, false, false},
+		} {
+			for variant := range 8 {
+				lost, answerFirst, rulesFirst := variant&1 != 0, variant&2 != 0, variant&4 != 0
+				s := newSite(t, "archive")
+				s.want("", "laptop", s.tcp("laptop", from, "archive", to, flagSYN))
+				speak := func(goesOn bool) {
+					turns := []func() Verdict{
+						func() Verdict { return s.verdict("laptop", s.tcp("laptop", from, "archive", to, flagACK)) },
+						func() Verdict { return s.verdict("", s.tcp("archive", to, "laptop", from, flagACK)) },
+					}
+					if answerFirst {
+						slices.Reverse(turns)
+					}
+					for _, turn := range turns {
+						if v := turn(); (v.Refusal == "") != goesOn || v.Over == goesOn {
+							t.Errorf("ports %d under %q in variant %d: %q, over: %v", ports, c.rules, variant, v.Refusal, v.Over)
+						}
+					}
+				}
+				goesOn := c.noted
+				if s.restart(); lost {
+					s.forget()
+					goesOn = c.unnoted
+				}
+				if !rulesFirst {
+					speak(true)
+				}
+				s.rules("north", c.rules...)
+				if told := s.resets(); (len(told) == 2) == goesOn && (!lost || !rulesFirst) {
+					t.Errorf("ports %d under %q in variant %d: the resets are %q", ports, c.rules, variant, told)
+				}
+				speak(goesOn)
+			}
 		}
-		s.want(c.want, "", answer)
 	}
-	s := newSite(t, "archive")
-	s.rules("north", out)
-	s.want(ErrEnded, "", s.tcp("archive", 104, "laptop", 50000, flagACK))
 }
 
 func TestAConnectionToAHighPortThatARuleNamesOutlivesARestart(t *testing.T) {
@@ -144,8 +174,38 @@ func TestAConnectionToAHighPortThatARuleNamesOutlivesARestart(t *testing.T) {
 	s.rules("north", "device:laptop -> device:archive tcp/27017")
 	answer := s.tcp("archive", 27017, "laptop", 9000, flagACK)
 	s.want(ErrNoRule, "", answer)
-	s.want("", "laptop", s.tcp("laptop", 9000, "archive", 27017, flagACK))
+	s.want("", "laptop", s.tcp("laptop", 9000, "archive", 27017, flagSYN))
+	s.restart()
 	s.want("", "", answer)
+	s.want("", "laptop", s.tcp("laptop", 9000, "archive", 27017, flagACK))
+}
+
+func TestAGateThatIsStillSyncingEndsNoConnectionOfItsLastRun(t *testing.T) {
+	s := newSite(t, "archive")
+	s.connect("laptop", "laptop", 1, "archive", "")
+	s.rules("north", "any -> any icmp")
+	s.restart()
+	if s.view.Syncing = true; s.resets() != nil || s.verdict("", s.tcp("archive", 104, "laptop", 1, flagACK)).Over {
+		t.Error("it was judged by a log that may be old")
+	}
+	if s.view.Syncing = false; len(s.resets()) != 2 {
+		t.Error("it outlasts the sync")
+	}
+}
+
+func TestAMembersShortConnectionsDoNotDisplaceItsLongOnes(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, "archive")
+	s.rules("north", "any -> device:archive tcp")
+	for port := range uint16(20) {
+		s.connect("laptop", "laptop", port, "archive", "")
+	}
+	for i := range 3 * MaxMemberFlows {
+		s.want("", "laptop", s.tcp("laptop", uint16(i), "archive", uint16(1+i>>16), flagSYN))
+	}
+	for port := range uint16(20) {
+		s.want("", "", s.tcp("archive", 104, "laptop", port, flagACK))
+	}
 }
 
 func TestAResetThatTheGateRefusesLeavesItsEndToBeTold(t *testing.T) {
@@ -163,6 +223,8 @@ func TestARangeOfCallersPortsNamesNoService(t *testing.T) {
 	const back = "device:archive -> device:laptop tcp/49152-65535"
 	s.rules("north", "device:laptop -> device:archive tcp/5432", back)
 	segment := s.tcp("laptop", 50000, "archive", 5432, flagACK)
+	s.want("", "laptop", s.tcp("laptop", 50000, "archive", 5432, flagSYN))
+	s.restart()
 	s.want("", "laptop", segment)
 	s.rules("north", back)
 	s.want(ErrEnded, "laptop", segment)
@@ -195,12 +257,11 @@ func TestAfterARestartAGatewayFindsTheAddressThatWasCalled(t *testing.T) {
 	s.rules("c1", "any -> 192.168.7.9 any", "192.168.7.9 -> any tcp")
 	const laptop = "laptop1-0"
 	unique := s.unique("192-168-7-9.c1")
-	s.passes("", s.tcp(box, 104, laptop, 1, flagACK), s.tcp(box, 104, laptop, 1, flagACK))
-	for range 2 {
-		if s.check(laptop, s.tcp(laptop, 1, box, 104, flagRST)) == "" {
-			t.Fatal("the answer to a wrong guess reached the machine")
-		}
-	}
+	s.want("", laptop, s.tcp(laptop, 1, unique, 104, flagSYN))
+	s.want("", laptop, s.tcp(laptop, 2, box, 104, flagSYN))
+	s.restart()
+	s.passes("", s.tcp(box, 104, laptop, 2, flagACK), s.tcp(box, 104, laptop, 2, flagACK))
+	s.want(ErrEnded, laptop, s.tcp(laptop, 1, box, 104, flagRST))
 	s.passes("", s.tcp(box, 104, laptop, 1, flagACK), s.tcp(unique, 104, laptop, 1, flagACK))
 	s.want("", laptop, s.tcp(laptop, 1, unique, 104, flagRST))
 }

@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"math"
 	"time"
 
 	"qmesh/internal/base/wire"
@@ -25,20 +26,19 @@ const (
 // A flow is filed under the tuple of the end that opened it.
 type flow struct {
 	expires time.Duration
-	layout  uint32  // the generation of the layout that last judged it
+	layout  uint32  // the generation of the layout that last judged it, or 0
 	opener  [4]byte // the address of the member that it counts against
 	other   [4]byte // that of the member at its other end
 	alias   [4]byte // as in a header
 	allowed bool
-	// certain is set if the gate saw the TCP SYN, and so knows which end opened it.
+	// certain is set if this gate, or one before a restart, saw the TCP SYN, and so knows which end opened it.
 	certain, answered bool
 	closed            [2]bool // by the opener, and by the other end
-	began             beginning
-	// guessed is set while alias may not be the address by which the other end called.
-	guessed bool
 	// ends are set for TCP: the opener, and the other.
 	ends *[2]talker
 }
+
+var both = [2]bool{true, true}
 
 func (f *flow) touch(h *header, reply bool, now time.Duration) {
 	f.answered = f.answered || reply
@@ -49,14 +49,14 @@ func (f *flow) touch(h *header, reply bool, now time.Duration) {
 	f.alias = h.alias
 	switch {
 	case h.role == resetting:
-		f.closed = [2]bool{true, true}
+		f.closed = both
 	case h.role == closing && reply:
 		f.closed[1] = true
 	case h.role == closing:
 		f.closed[0] = true
 	}
 	f.expires = now + otherIdle
-	if h.proto == TCP && f.answered && f.closed != [2]bool{true, true} {
+	if h.proto == TCP && f.open() {
 		f.expires = now + tcpIdle
 	}
 }
@@ -66,6 +66,7 @@ type flowTable struct {
 	counts    map[[4]byte]int
 	fragments map[fragmentKey]fragmented
 	nextSweep time.Duration
+	diary     diary
 }
 
 type fragmentKey struct {
@@ -107,8 +108,7 @@ func (p *Pass) track(h *header, from, to End) wire.Refusal {
 	}
 	if h.proto == TCP {
 		f.ends = &[2]talker{{via: h.via[0]}, {via: h.via[1]}}
-		f.began, p.sender = p.began(h, from, to), &f.ends[0]
-		f.guessed = h.outOfSubnet && f.began != byOpener
+		p.sender = &f.ends[0]
 	}
 	f.touch(h, false, now)
 	t.insert(h.tuple, f, now)
@@ -118,30 +118,35 @@ func (p *Pass) track(h *header, from, to End) wire.Refusal {
 // carry keeps an ended flow on file for as long as its packets come, so that
 // they are not taken for a new flow in the other direction.
 func (p *Pass) carry(f *flow, h *header, reply bool) wire.Refusal {
-	// A segment that calls a routed machine by its other address is of another connection, unless the gate had to guess.
-	if h.proto == TCP && h.intoSubnet && h.alias != f.alias && (f.certain || h.role == resetting) {
+	// A segment that calls a routed machine by its other address is of another connection.
+	if h.proto == TCP && h.intoSubnet && h.alias != f.alias {
 		return ErrEnded
-	}
-	if f.guessed && reply {
-		if f.guessed = false; h.role == resetting && f.allowed {
-			p.repeatable = false
-			f.alias = p.otherName(f, h)
-			return ErrUnrelated
-		}
 	}
 	if f.ends != nil {
 		p.sender = f.end(reply)
+		p.sender.via = h.via[0]
 	}
 	was := f.closed
 	if f.touch(h, reply, p.now.Boot); !f.allowed {
 		f.closed = was // the other end has not heard it, and is still to be told
 		return ErrEnded
 	}
+	if key := h.tuple; f.certain && f.closed == both && was != both {
+		if reply {
+			key = key.reverse()
+		}
+		p.gate.table.diary.note(f.opening(key, p.now.Boot))
+	}
 	return ""
 }
 
+func (p *Pass) allows(key tuple, opener, other End) bool {
+	_, ok := Allows(p.layout.Roster, opener, other, key.service())
+	return ok
+}
+
 func (p *Pass) byRule(h *header, from, to End) wire.Refusal {
-	if _, ok := Allows(p.layout.Roster, from, to, h.service()); !ok {
+	if !p.allows(h.tuple, from, to) {
 		return ErrNoRule
 	}
 	return ""
@@ -155,10 +160,11 @@ func (p *Pass) flow(key tuple, opener, other End) *flow {
 	}
 	if f.layout != p.generation {
 		f.layout = p.generation
-		f.allowed = p.allows(key, f.began, opener, other)
-		// What is left of a connection must not follow its address to another gateway.
-		moved := f.opener != holder(opener) || f.other != holder(other)
-		f.allowed = f.allowed && (key.proto != TCP || !moved)
+		if f.allowed = p.allows(key, opener, other); key.proto == TCP {
+			// What is left of a connection must not follow its address to another gateway.
+			stayed := f.opener == holder(opener) && f.other == holder(other)
+			f.allowed = f.allowed && stayed && (f.certain || p.allows(key.reverse(), other, opener))
+		}
 	}
 	return f
 }
@@ -176,23 +182,28 @@ func (t *flowTable) insert(key tuple, f *flow, now time.Duration) {
 	}
 	if len(t.flows) < MaxFlows && t.counts[f.opener] < MaxMemberFlows {
 		t.flows[key] = f
-		t.counts[f.opener]++
+		if t.counts[f.opener]++; f.certain {
+			t.diary.note(f.opening(key, now))
+		}
 	}
 }
 
-// displace forgets one flow from a random sample: the first of opener's own or
-// of a member that holds more.
+// displace forgets one flow from a random sample of opener's own and those of members that hold more. It takes the one that
+// expires first, and so spares open connections, which may not survive being forgotten.
 func (t *flowTable) displace(opener [4]byte) {
-	sample := 256
+	var victim tuple
+	soonest, visits, sample := time.Duration(math.MaxInt64), 256, 16
 	for key, f := range t.flows {
 		if f.opener == opener || t.counts[opener] < MaxMemberFlows && t.counts[f.opener] > t.counts[opener] {
-			t.remove(key)
-			return
+			if sample--; f.expires < soonest {
+				victim, soonest = key, f.expires
+			}
 		}
-		if sample--; sample == 0 {
-			return
+		if visits--; visits == 0 || sample == 0 {
+			break
 		}
 	}
+	t.remove(victim)
 }
 
 func (t *flowTable) remove(key tuple) {

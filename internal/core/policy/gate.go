@@ -122,7 +122,8 @@ func (p *Pass) judge(h header, packet []byte, origin Origin) Verdict {
 	if verdict.Refusal == "" {
 		p.untranslate(&h, verdict, from, to)
 		verdict.Refusal = p.filter(&h, packet, from, to)
-		verdict.translation, verdict.Over = h.translation(), verdict.Refusal == ErrEnded && h.proto == TCP
+		stray := verdict.Refusal == ErrNoRule && h.role != opening && !h.later
+		verdict.translation, verdict.Over = h.translation(), h.proto == TCP && (stray || verdict.Refusal == ErrEnded)
 	} else if h.proto == TCP && !h.later && from.Member != nil && origin(verdict.From, verdict.Source) {
 		verdict.Over = p.stranded(h, verdict)
 	}

@@ -119,9 +119,8 @@ func prohibition(v *view.View, packet []byte) []byte {
 }
 
 // reset returns the RST that ends a forbidden TCP connection at once, so that
-// the program does not hang. A stray segment of an unknown flow gets none: after
-// a restart its connection lives on, once the end that opened it speaks. Nor does
-// an open connection during a lapse, which a renewal revives.
+// the program does not hang. An open connection gets none until the gate has found
+// that it is over: a renewal revives it after a lapse, and so may the entries that a device has yet to fetch.
 func reset(packet []byte, refusal wire.Refusal) []byte {
 	body, ok := payload(packet, policy.TCP, header.TCPMinimumSize)
 	if !ok {

@@ -22,8 +22,11 @@ func (t *Tunnel) endConnections() {
 	for _, c := range pass.Ended() {
 		src, dst := tcpip.AddrFrom4(c.From.Addr().As4()), tcpip.AddrFrom4(c.To.Addr().As4())
 		buf, segment := newPacket(src, dst, policy.TCP, header.TCPMinimumSize)
-		sealTCP(segment, header.PseudoHeaderChecksum(header.TCPProtocolNumber, src, dst, header.TCPMinimumSize),
-			header.TCPFields{SrcPort: c.From.Port(), DstPort: c.To.Port(), Flags: header.TCPFlagRst, SeqNum: c.Expects})
+		fields := header.TCPFields{SrcPort: c.From.Port(), DstPort: c.To.Port(), Flags: header.TCPFlagRst, SeqNum: c.Expects}
+		if c.Unheard {
+			fields.Flags = header.TCPFlagAck
+		}
+		sealTCP(segment, header.PseudoHeaderChecksum(header.TCPProtocolNumber, src, dst, header.TCPMinimumSize), fields)
 		if c.Via == nil {
 			t.deliver(buf)
 		} else if p := t.peers.find(c.Via.Key); p != nil {

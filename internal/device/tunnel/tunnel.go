@@ -67,7 +67,7 @@ type Config struct {
 	// WantSecret is told of a peer that holds a newer group secret. It must not block.
 	WantSecret func(peer wire.Key)
 	Logger     *slog.Logger
-	// Dir is where the fence is saved, unless it is empty.
+	// Dir is where the fence and the openers of connections are saved, unless it is empty.
 	Dir string
 
 	// Userspace keeps the network stack in this process, in place of a TUN interface.
@@ -198,6 +198,7 @@ func open(cfg Config, openStack func(*Tunnel) error) (*Tunnel, error) {
 	}
 	t.ctx, t.cancel = context.WithCancelCause(context.Background())
 	t.gate = &gate{t: t}
+	t.keepOpenings()
 	t.deliveries.New, t.departures.New = func() any { return t.newDelivery() }, func() any { return t.newDeparture() }
 	for _, key := range append([]*ecdh.PrivateKey{cfg.Key}, cfg.FormerKeys...) {
 		t.identities = append(t.identities, wg.NewIdentity(key))

@@ -88,17 +88,3 @@ func TestAStackThatClosesSendsEveryReset(t *testing.T) {
 		t.Errorf("%d of %d connections were reset", resets.Load(), open)
 	}
 }
-
-func TestACallersPortIsOneThatAGateTakesForACallers(t *testing.T) {
-	t.Parallel()
-	a, _ := pair(t)
-	for range 50 {
-		c, err := a.Dial(t.Context(), "udp", netip.AddrPortFrom(server, 9))
-		if err != nil {
-			t.Fatal(err)
-		}
-		if port := c.LocalAddr().(*net.UDPAddr).Port; c.Close() != nil || port < 32768 {
-			t.Fatalf("it called from port %d", port)
-		}
-	}
-}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"net"
 	"net/netip"
 	"sync"
@@ -28,8 +27,6 @@ const (
 	// gVisor's timeout starts at 6 s there, and two lost repairs stall a transfer for 18.
 	maxRTO   = 3 * time.Second
 	retryFor = 15 * time.Minute
-	// firstPort is Linux's. By it a gate that has restarted tells a caller from a service.
-	firstPort = 32768
 )
 
 // Config is what New needs.
@@ -99,7 +96,6 @@ func (s *Stack) newLayer() *layer {
 	must(l.SetTransportProtocolOption(tcp.ProtocolNumber, new(tcpip.TCPMaxRetriesOption(retryFor/maxRTO))))
 	// With RACK, a burst of loss can leave gVisor repairing one segment for each timeout.
 	must(l.SetTransportProtocolOption(tcp.ProtocolNumber, new(tcpip.TCPRecovery(0))))
-	must(l.SetPortRange(firstPort, math.MaxUint16))
 	must(l.CreateNIC(nic, l.link))
 	l.AddRoute(tcpip.Route{Destination: header.IPv4EmptySubnet, NIC: nic})
 	return l

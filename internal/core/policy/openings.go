@@ -1,0 +1,96 @@
+package policy
+
+import (
+	"encoding/binary"
+	"time"
+)
+
+// Only a SYN says which end opened a TCP connection, and the rules depend on that. So a gate notes each, for the gate that follows a restart.
+
+// An Opening says how a TCP connection began. It has a fixed size.
+type Opening struct {
+	// Key holds the opener's address and the other end's, and then their ports.
+	Key [12]byte
+	// Holders are the members that had those addresses, and Alias is as in a flow.
+	Holders [2][4]byte
+	Alias   [4]byte
+	// Silent is how long it had been silent, in seconds.
+	Silent uint32
+	// Closed is true if both ends have finished, though their last segments may have to be sent again.
+	Closed bool
+}
+
+func (t tuple) encode() (key [12]byte) {
+	copy(key[0:], t.src[:])
+	copy(key[4:], t.dst[:])
+	binary.BigEndian.PutUint16(key[8:], t.sport)
+	binary.BigEndian.PutUint16(key[10:], t.dport)
+	return key
+}
+
+func (o Opening) tuple() tuple {
+	return tuple{[4]byte(o.Key[0:]), [4]byte(o.Key[4:]), binary.BigEndian.Uint16(o.Key[8:]), binary.BigEndian.Uint16(o.Key[10:]), TCP}
+}
+
+func (f *flow) opening(key tuple, now time.Duration) Opening {
+	o := Opening{Key: key.encode(), Holders: [2][4]byte{f.opener, f.other}, Alias: f.alias, Closed: f.closed == both}
+	if f.open() {
+		o.Silent = uint32(max(tcpIdle-(f.expires-now), 0) / time.Second)
+	}
+	return o
+}
+
+// maxUnread bounds the notes that wait for a slow disk.
+const maxUnread = 1 << 16
+
+// A diary holds the notes that have not been taken yet. The zero value keeps none.
+type diary struct {
+	wake   func()
+	unread []Opening
+	// overrun is true if some were left out.
+	overrun bool
+}
+
+func (d *diary) note(o Opening) {
+	if d.wake == nil {
+		return
+	}
+	if d.overrun = len(d.unread) == maxUnread; !d.overrun {
+		d.unread = append(d.unread, o)
+	}
+	d.wake()
+}
+
+// Resume takes up the connections of an earlier gate's notes, given in order. From then on
+// the gate calls wake, which must not block, whenever it has notes of its own.
+func (g *Gate) Resume(notes []Opening, now time.Duration, wake func()) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for _, o := range notes {
+		f := &flow{opener: o.Holders[0], other: o.Holders[1], alias: o.Alias, certain: true, answered: true, ends: new([2]talker)}
+		if f.expires = now + tcpIdle - time.Duration(o.Silent)*time.Second; o.Closed {
+			f.closed, f.expires = both, now+otherIdle
+		}
+		g.table.insert(o.tuple(), f, now)
+	}
+	g.table.diary.wake = wake
+}
+
+// Notes returns those that have been made since it was last called. With afresh, or if
+// some have been lost, it returns one for each connection instead, and whole is true.
+func (g *Gate) Notes(afresh bool, now time.Duration) (notes []Opening, whole bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	d := &g.table.diary
+	notes, whole = d.unread, afresh || d.overrun
+	if d.unread, d.overrun = nil, false; !whole {
+		return notes, false
+	}
+	notes = nil
+	for key, f := range g.table.flows {
+		if f.certain && now < f.expires {
+			notes = append(notes, f.opening(key, now))
+		}
+	}
+	return notes, true
+}
