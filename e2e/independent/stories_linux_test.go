@@ -153,7 +153,13 @@ func TestReplacingAnAdmin(t *testing.T) {
 	id := w.propose(desk, []int{1, 2, 3, 4}, "admin", "add", w.keygen(10), "--replace", "admin9")
 	w.kill(desk, w.hubs[0])()
 	wait(3)
-	w.sign(5, desk, "approve", id)
+	for _, admin := range []int{5, 1, 2, 3, 4, 5} {
+		w.sign(admin, desk, "approve", id)
+	}
+	if out := w.run(desk, "pending"); !regexp.MustCompile(id + `.*\n\s+waiting`).MatchString(out) {
+		t.Fatalf("the replacement overtook a removal that may have been saved:\n%s", out)
+	}
+	w.sign(5, desk, "reject", first) // too late, which nobody here can know
 	w.note(event{Kind: approved, Text: id})
 	w.awaitLogged(desk, id, 1, 2, 3, 4, 5)
 	wakeHub()

@@ -1,9 +1,9 @@
 # The end that was called stayed on a relay
 
-**Found by** the test that upgrades a mesh behind NATs one device at a time, which failed about one run in fifteen.
+**Found by** the test that upgrades a mesh behind NATs one device at a time, which failed now and then.
 
 **How it showed.** Of two devices behind ordinary NATs, the caller went direct and the other went on sending through the relay for as long as the tunnel lasted.
-A cut-down copy of the test failed 3 of 60 runs with a new relay, and as often with the third release throughout.
+A cut-down copy of the test failed 3 of 60 runs with a new relay, and it failed with the third release throughout too.
 
 **Cause.** The called end probed the caller's address, and a millisecond later checked its relay. The newest answer wins, so the relay kept the path.
 Later tries punch by the peer's record, which only a caller looks up. The caller was direct already, and asked for no more punches.
@@ -15,4 +15,4 @@ Later tries punch by the peer's record, which only a caller looks up. The caller
 **Cost.** Up to four more probes in each try of a relayed tunnel, so four a minute, and none between devices that never met directly.
 
 **Tests.** `TestBothEndsLeaveTheRelayWheneverTheCalledOneAnswers`. The upgrade test asked the same of a called device of the third release, which cannot be mended.
-That device now calls first, as one more check before all the others.
+That device now calls first, as one more check before all the others. The cut-down copy then passed 180 of 180 runs, and without that call 120 of 120 on the fixed code.

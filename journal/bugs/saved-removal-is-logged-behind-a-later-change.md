@@ -8,3 +8,5 @@
 - **Test.** `TestALoneRemovalKeepsItsPlace` in `internal/core/signer`.
 - **Also tried.** Dropping the exception alone stalled admins whose withdrawn votes no device holds. Those are still left out.
 - **Still open.** A removal that is saved out of sight and then rejected by all its known signers is logged late, as in history 2812 of `TestRandomHistories`. Asking for denials there too would let a false alarm with five signers, never all at once, stop the log for good.
+- **A story asked for the bug.** `TestReplacingAnAdmin` had the replacement of an admin land ahead of a removal that was saved first, at a cut-off clinic. It now checks that the replacement waits.
+  The removal's one known signer then rejects it, too late, and the story goes on as before.
