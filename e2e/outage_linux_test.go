@@ -16,7 +16,8 @@ func TestKernelAnOutageLeavesTheRoutersTableSmall(t *testing.T) {
 	t.Parallel()
 	ns.Need(t, "nft")
 	const hubs, devices = 10, 20
-	const limit = 300 + devices*hubs // any device may be the one that can reach any hub
+	// The gateway and the three borders always looked. Any other device may be the one that can reach any hub, which takes an entry to find out.
+	const limit = 300 + (devices-4)*hubs
 	outage := time.Minute
 	if os.Getenv("QMESH_LONG") != "" {
 		outage = 150 * time.Second

@@ -252,10 +252,16 @@ func (n *Node) sought(p *peer) bool {
 		return false
 	case n.short, n.warned, p.doubted:
 		return true
-	case !n.border:
+	case !n.border && !n.wellServed():
 		return n.lost || n.has(n.silentHubs, p)
 	}
 	return p.named || n.hub() && (p.silent || p.askedAt == longAgo)
+}
+
+// wellServed reports whether this device has enough sound hubs of its own for one to be honest.
+// It then goes by their word on the others, as a border does, and no longer by its neighbours'.
+func (n *Node) wellServed() bool {
+	return len(keysOf(n.sources, func(p *peer) bool { return n.isHub[p.key] && n.sound(p) })) >= n.m()
 }
 
 // look asks the hub that has waited longest, if it is time.

@@ -174,16 +174,26 @@ func TestAFewDeadGatewaysCostOnlyALookEachPass(t *testing.T) {
 	}
 	w.pass(10 * time.Minute)
 	const while = 10 * time.Minute
-	most := 70 * 2 * int(while/timing.Pass+1) // for the two that are hubs
-	if n := w.count(while, looksFrom(20)); n > most {
+	// A dead hub cannot be told from one that only some laptop can reach, and no hub can open that laptop's NAT.
+	// So the Promise takes a try by each laptop at each such hub. Those are held to one in a pass, and to one datagram.
+	type pair struct{ from, to *device }
+	last := map[pair]time.Duration{}
+	needed := func(from, to *device, s Send) bool {
+		if from.border || !to.off || to.site >= 14 || s.Way != Direct {
+			return false
+		}
+		at, tried := last[pair{from, to}]
+		if last[pair{from, to}] = w.Now(); tried && (w.Now()-at < timing.Pass || w.Now()-at > Promise) {
+			t.Fatalf("%s tried %s again after %v", from.name, to.name, w.Now()-at)
+		}
+		return true
+	}
+	most := (1 + borders) * 2 * int(while/timing.Pass+1) // for the two that are hubs
+	if n := w.count(while, func(from, to *device, s Send) bool { return looksFrom(20)(from, to, s) && !needed(from, to, s) }); n > most {
 		t.Errorf("a site sent %d datagrams, want at most %d", n, most)
 	}
-	most = (1 + borders) * 2 * int(while/timing.Pass+1)
-	ordinaryAtADeadHub := func(from, to *device) bool { return !from.border && to.off && to.site < 14 }
-	if n := w.count(while, func(from, to *device, s Send) bool {
-		return looksFrom(20)(from, to, s) && !ordinaryAtADeadHub(from, to)
-	}); n > most {
-		t.Errorf("its gateway and borders sent %d datagrams, want at most %d", n, most)
+	if want := (70 - 1 - borders) * 2; len(last) != want {
+		t.Errorf("%d pairs of a laptop and a dead hub were tried, want %d", len(last), want)
 	}
 	if i := slices.IndexFunc(w.devices, func(d *device) bool { return !d.off && (d.short || d.lost) }); i >= 0 {
 		t.Errorf("%s is looking", w.devices[i].name)
@@ -276,6 +286,19 @@ func TestFalseHintsCostOneAskOfEachInAPass(t *testing.T) {
 	n := w.count(while, looksFrom(20))
 	if most := 2 * 13 * int(while/timing.Pass+1); n == 0 || n > most || w.dials > dials {
 		t.Errorf("the site sent %d datagrams to others, want 1 to %d, and %d links were made", n, most, w.dials-dials)
+	}
+}
+
+func TestOnlyALinkedReachableVouchersHintsCount(t *testing.T) {
+	w := coOp(t)
+	w.forge = func(from *device, m *Message) {
+		if m.Kind == Answer && (!from.isGateway() || from.site >= 14) {
+			m.Silent = bytes.Repeat([]byte{0xff}, 5)
+		}
+	}
+	w.wantBarred(w.sites[30][1].sign(), settling) // after which every neighbour has answered
+	if n := w.count(time.Minute, beyondLinks); n > 0 {
+		t.Errorf("%d datagrams", n)
 	}
 }
 
@@ -448,6 +471,9 @@ func TestBordersThatAllLieCostNoMoreThanBeingLost(t *testing.T) {
 	}
 	if n := w.count(time.Minute, looksFrom(21)); n > 0 {
 		t.Errorf("another site sent %d", n)
+	}
+	if n := w.count(time.Minute, looksFrom(20)); n > 0 {
+		t.Errorf("it still sent %d once its devices had hubs of their own", n)
 	}
 }
 

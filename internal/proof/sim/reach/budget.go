@@ -16,18 +16,20 @@ const (
 // a lease and every entry within wholeWithin. The traffic is counted for calmFor, two rounds of checks.
 const calmWithin, wholeWithin, calmFor = 10 * time.Second, 20 * time.Second, 20 * time.Second
 
-// A site with no hub may put fewEntries in its NAT. While one of more than fewDevices
-// is lost, it may add one for each pair of a device and a hub, up to mostEntries in all.
-const fewEntries, mostEntries, fewDevices = 300, 2000, 14
+// A site may put fewEntries in its NAT. One that is lost may use what it needs to find any one way out, up to mostEntries.
+const fewEntries, mostEntries = 300, 2000
 
 // entriesLast is the longest that a NAT keeps an unused entry.
 const entriesLast = 2 * time.Minute
 
+// maxEntries allows each device of a lost site one entry for each hub. The gateway and the borders look
+// by TCP too, and have two more, one for each port, and so has each turn that the others take.
 func maxEntries(devices, hubs int, lost bool) int {
+	const fewDevices, byTCP, turns = 14, 5, 15
 	if devices <= fewDevices || !lost {
 		return fewEntries
 	}
-	return min(fewEntries+devices*hubs, mostEntries)
+	return min(max(fewEntries, devices*hubs+2*(byTCP*hubs+turns)), mostEntries)
 }
 
 // A Place is what an uplink's budget depends on.
