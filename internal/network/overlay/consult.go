@@ -12,8 +12,9 @@ import (
 // other, in rounds, until they are seen to have barred the same keys, and again once it has barred more. Whoever holds an
 // order thus offers it to every partner, and tunnels cost nothing while there is none. A check that agrees leaves no peer behind.
 
-// leastConsults is how many partners a device may check in a second, however few it has.
-const leastConsults = 8
+// A device may check leastConsults partners in a second, however few it has. With news that the links
+// are seen not to have spread, it checks mostConsults, until it has been once round them.
+const leastConsults, mostConsults = 8, 200
 
 // consulting is how a device stands to the other ends of its tunnels.
 type consulting struct {
@@ -23,6 +24,8 @@ type consulting struct {
 	// agreed holds those that have shown the digest agreedOn.
 	agreed   map[wire.Key]bool
 	agreedOn Digest
+	// untold counts the turns that it takes to get once round since the newest order.
+	untold int
 	// cameByTunnel is set if the newest order did.
 	cameByTunnel bool
 }
@@ -32,29 +35,52 @@ func (n *Node) Consult(now time.Duration, partners []wire.Key) {
 	n.begin(now)
 	n.partners = partners
 	agreed := n.agreement()
+	if n.untold > 0 && n.linksFailed() {
+		n.hasten(agreed)
+		return
+	}
 	if len(n.round) == 0 {
 		n.beginRound(agreed)
 		return // so that the links have a second's start
 	}
 	turns := max(leastConsults, len(partners)/int(n.roundLength()/time.Second)+1)
-	for ; turns > 0 && len(n.round) > 0; n.round = n.round[1:] {
-		if key := n.round[0]; !agreed[key] {
-			n.send(key, n.report(Ask, key, 0), Routed)
-			turns--
+	for turns > 0 && len(n.round) > 0 {
+		turns -= n.takeTurn(agreed)
+	}
+}
+
+// hasten goes on from where the round stands, so that a run of orders starves no partner.
+func (n *Node) hasten(agreed map[wire.Key]bool) {
+	for turns := mostConsults; turns > 0 && n.untold > 0 && len(n.partners) > 0; turns -= n.takeTurn(agreed) {
+		if len(n.round) == 0 {
+			n.fillRound()
 		}
 	}
 }
 
-// roundLength is short enough for one tunnel whatever this device believes. Where the links
-// are seen to have failed it is half that, since the order may have more tunnels to cross.
+// takeTurn checks the next partner unless it agrees, and returns how many checks that took.
+func (n *Node) takeTurn(agreed map[wire.Key]bool) int {
+	key := n.round[0]
+	n.round, n.untold = n.round[1:], max(0, n.untold-1)
+	if agreed[key] {
+		return 0
+	}
+	n.send(key, n.report(Ask, key, 0), Routed)
+	return 1
+}
+
+// linksFailed reports whether the tunnels may be all that can spread an order, which may then have several to cross.
+func (n *Node) linksFailed() bool { return !n.inTouch() || n.cameByTunnel }
+
+// roundLength is short enough for one tunnel whatever this device believes.
 func (n *Node) roundLength() time.Duration {
-	if !n.inTouch() || n.cameByTunnel {
+	if n.linksFailed() {
 		return timing.Consult / 2
 	}
 	return timing.Consult
 }
 
-// beginRound starts after this device's own key, so that not all ask the same partner first.
+// beginRound starts a round if it is time, and some partner does not agree.
 func (n *Node) beginRound(agreed map[wire.Key]bool) {
 	if n.round = nil; len(n.partners) == 0 || n.now < n.roundAt {
 		return
@@ -63,9 +89,14 @@ func (n *Node) beginRound(agreed map[wire.Key]bool) {
 		delete(agreed, n.partners[n.cfg.Rand.IntN(len(n.partners))])
 	}
 	if slices.ContainsFunc(n.partners, func(key wire.Key) bool { return !agreed[key] }) {
-		i, _ := slices.BinarySearchFunc(n.partners, n.view.Self, wire.Key.Compare)
-		n.round, n.roundAt = slices.Concat(n.partners[i:], n.partners[:i]), n.now+timing.FirstPass
+		n.fillRound()
 	}
+}
+
+// fillRound starts after this device's own key, so that not all ask the same partner first.
+func (n *Node) fillRound() {
+	i, _ := slices.BinarySearchFunc(n.partners, n.view.Self, wire.Key.Compare)
+	n.round, n.roundAt = slices.Concat(n.partners[i:], n.partners[:i]), n.now+timing.FirstPass
 }
 
 // agreement returns the partners that have shown this device's digest.

@@ -178,3 +178,29 @@ func TestABusyServerThatSuspectsNothingStillTellsEachPartnerInTime(t *testing.T)
 		t.Errorf("it sent %d datagrams in four rounds, want at most %d", n, most)
 	}
 }
+
+// Each server's other partners are out of reach, and the next server comes last in its round.
+func TestAnOrderCrossesAChainOfBusyServersWithTheHubsDown(t *testing.T) {
+	t.Parallel()
+	const servers = 8
+	w := settled(t, 1, slices.Concat([]int{1}, slices.Repeat([]int{1}, servers), slices.Repeat([]int{50}, 8))...)
+	w.sites[0][0].off = true
+	chain, users := w.devices[1:1+servers], w.devices[1+servers:]
+	chain = slices.SortedFunc(slices.Values(chain), func(a, b *device) int { return b.key.Compare(a.key) })
+	w.drops = func(from, to *device, _ Send) bool {
+		i, j := slices.Index(chain, from), slices.Index(chain, to)
+		return from.site != to.site && (i < 0 || j < 0 || i-j != 1 && j-i != 1)
+	}
+	for i, d := range chain {
+		d.keepTunnels(slices.Concat(users, chain[max(0, i-1):i], chain[i+1:min(i+2, servers)])...)
+	}
+	w.pass(time.Minute)
+	for range 3 {
+		w.wantBarred(chain[0].sign(), Promise, chain...)
+	}
+	chain[0].sign()
+	toUsers := func(from, to *device, _ Send) bool { return from == chain[0] && to.site > servers }
+	if n := w.count(time.Second, toUsers); n > mostConsults {
+		t.Errorf("it sent %d checks in a second", n)
+	}
+}

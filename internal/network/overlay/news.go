@@ -92,6 +92,7 @@ func (n *Node) Spread(now time.Duration, body []byte, from wire.Key, old bool) {
 	n.orders, n.spreadAt = append(n.orders[max(0, len(n.orders)-maxNames+1):], &order{name: nameOf(body), body: body, at: now}), now
 
 	sender := n.byKey[from]
+	n.untold = len(n.partners)
 	n.cameByTunnel = among(n.partners, from) && !n.isHub[from] && (sender == nil || !n.neighbour(sender))
 
 	rising := n.rises(from)
