@@ -149,6 +149,7 @@ func (t *Tunnel) finish(p *peer, keys *wg.Session, life uint64, now time.Duratio
 	t.stopAsking(p)
 	t.adopt(p, s)
 	t.keepalive(p, now)
+	t.vetIfSuspect(p, now)
 }
 
 // checked starts a handshake if a daemon is sending on a session that we lack, or invites us to.

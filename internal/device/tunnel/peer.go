@@ -62,6 +62,7 @@ type peer struct {
 	answered   answered
 	crossed    crossed
 	nextInvite time.Duration
+	vetting
 	// identity is the key that it knows us by: for a phone, perhaps that of a gateway that this one replaced.
 	identity *wg.Identity
 	jar      wg.Jar

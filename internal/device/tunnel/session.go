@@ -110,6 +110,7 @@ func (t *Tunnel) heard(s *session, now time.Duration, data bool) {
 		})
 	}
 	p.answers()
+	p.vetted(s)
 	if data {
 		t.schedule(p, &p.keepaliveAt, now+wg.KeepaliveTimeout)
 	}

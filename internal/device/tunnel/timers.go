@@ -35,6 +35,7 @@ func (p *peer) deadline() (first time.Duration) {
 	}
 	consider(p.silentAt.get())
 	consider(p.keepaliveAt.get())
+	consider(p.vetAt.get())
 	if p.asking != nil {
 		consider(min(p.asking.repeatAt, p.asking.ends))
 	}
@@ -79,6 +80,7 @@ func (t *Tunnel) tend(p *peer, now time.Duration) {
 	switch a := p.asking; {
 	case a == nil:
 	case now >= a.ends:
+		t.complain(p, false)
 		if t.stopAsking(p); now-p.used.get() < giveUpAfter {
 			t.ask(p, now, maxUnanswered)
 		}
@@ -87,6 +89,9 @@ func (t *Tunnel) tend(p *peer, now time.Duration) {
 	}
 	if due(&p.keepaliveAt) {
 		t.keepalive(p, now)
+	}
+	if due(&p.vetAt) {
+		t.vet(p, now)
 	}
 	if due(&p.silentAt) {
 		p.silentAt.set(0)
@@ -99,6 +104,7 @@ func (t *Tunnel) silent(p *peer, now time.Duration) {
 	if s := p.live(now); s != nil && !p.phone && !p.doubted.Load() {
 		t.doubt(p, s, now)
 	} else {
+		p.suspect = true
 		t.renew(p, now)
 	}
 }

@@ -52,6 +52,7 @@ type Mux interface {
 	Handle(channel packet.Channel, f func(from wire.Key, body []byte))
 	SendTunnel(to packet.Remote, packets ...[]byte)
 	HandleTunnel(handler func(packet.Run) (rest func()))
+	Withheld(peer wire.Key, onlyData bool)
 	LocalAddr() netip.AddrPort
 }
 

@@ -111,6 +111,8 @@ type node struct {
 	host     *recorder
 	phone    atomic.Pointer[stock]
 	sent     int
+	// withheld counts its complaints of data alone, and ignored the others.
+	withheld, ignored atomic.Int64
 	// stall is how long the thread that has sent something stays off the CPU, as a time.Duration.
 	stall atomic.Int64
 }

@@ -179,27 +179,33 @@ func TestABusyServerThatSuspectsNothingStillTellsEachPartnerInTime(t *testing.T)
 	}
 }
 
-// Each server's other partners are out of reach, and the next server comes last in its round.
-func TestAnOrderCrossesAChainOfBusyServersWithTheHubsDown(t *testing.T) {
+// busyChain joins servers by tunnels, with the hub down. Each has 400 other partners,
+// which are out of reach, and the next server comes late in its round.
+func busyChain(t *testing.T, servers int) (w *world, chain []*device) {
 	t.Parallel()
-	const servers = 8
-	w := settled(t, 1, slices.Concat([]int{1}, slices.Repeat([]int{1}, servers), slices.Repeat([]int{50}, 8))...)
+	w = settled(t, 1, slices.Concat([]int{1}, slices.Repeat([]int{1}, servers), slices.Repeat([]int{50}, 8))...)
 	w.sites[0][0].off = true
-	chain, users := w.devices[1:1+servers], w.devices[1+servers:]
-	chain = slices.SortedFunc(slices.Values(chain), func(a, b *device) int { return b.key.Compare(a.key) })
+	users := w.devices[1+servers:]
+	chain = slices.SortedFunc(slices.Values(w.devices[1:1+servers]), func(a, b *device) int { return b.key.Compare(a.key) })
 	w.drops = func(from, to *device, _ Send) bool {
 		i, j := slices.Index(chain, from), slices.Index(chain, to)
-		return from.site != to.site && (i < 0 || j < 0 || i-j != 1 && j-i != 1)
+		linked := min(i, j) >= 0 && max(i-j, j-i) == 1
+		return from.site != to.site && !linked
 	}
 	for i, d := range chain {
 		d.keepTunnels(slices.Concat(users, chain[max(0, i-1):i], chain[i+1:min(i+2, servers)])...)
 	}
 	w.pass(time.Minute)
+	return w, chain
+}
+
+func TestAnOrderCrossesAChainOfBusyServersWithTheHubsDown(t *testing.T) {
+	w, chain := busyChain(t, 8)
 	for range 3 {
 		w.wantBarred(chain[0].sign(), Promise, chain...)
 	}
 	chain[0].sign()
-	toUsers := func(from, to *device, _ Send) bool { return from == chain[0] && to.site > servers }
+	toUsers := func(from, to *device, _ Send) bool { return from == chain[0] && to.site > len(chain) }
 	if n := w.count(time.Second, toUsers); n > mostConsults {
 		t.Errorf("it sent %d checks in a second", n)
 	}

@@ -45,3 +45,27 @@ func TestKnownIssueOneDevicesWayToOneHubIsFoundLate(t *testing.T) {
 		})
 	}
 }
+
+// The server would answer anyone, but advertises no address and has no tunnel in use. Only one laptop can reach it.
+func TestKnownIssueNobodyLooksForACutOffDeviceThatIsNoHub(t *testing.T) {
+	t.Parallel()
+	w := settled(t, 4, 1, 1, 1, 1, 5, 1)
+	laptop, server := w.plain(4), w.sites[5][0]
+	w.drops = func(from, to *device, _ Send) bool {
+		return from == server && to != laptop || to == server && from != laptop
+	}
+	order := w.sites[0][0].sign()
+	if w.pass(2 * Promise); server.v.IsBarred(order) {
+		t.Fatal("the order came")
+	}
+	laptop.keepTunnels(server)
+	w.wantBarred(order, 5*time.Second)
+}
+
+func TestKnownIssueAnOrderIsLateAlongAVeryLongChainOfBusyServers(t *testing.T) {
+	w, chain := busyChain(t, 40)
+	order := chain[0].sign()
+	if w.pass(Promise); chain[len(chain)-1].v.IsBarred(order) {
+		t.Error("the order came in time")
+	}
+}

@@ -1,7 +1,6 @@
 package route
 
 import (
-	"slices"
 	"time"
 
 	"qmesh/internal/network/directory"
@@ -12,7 +11,7 @@ import (
 // maxAvoided covers M-1 lying hubs at the default M, and one more.
 const maxAvoided = 3
 
-// improving is the state of a tunnel whose path is relayed, or a TCP connection.
+// improving is the state of a tunnel whose path is relayed, shunned, or a TCP connection.
 type improving struct {
 	// upgrade paces the tries for a cheaper path, and tries counts them.
 	upgrade timing.Backoff
@@ -26,6 +25,7 @@ type improving struct {
 	starvedOfData bool
 	// punched is when the peer last had this device probe its addresses.
 	punched time.Duration
+	shunning
 }
 
 // improve tries now and then for a cheaper path, and leaves relays that withhold a tunnel's packets.
@@ -42,22 +42,25 @@ func (n *Node) improve(p *peer, pkt *packet.Packet) {
 		patience += timing.TunnelReply
 	}
 	if withheld := n.now-p.starved > patience; withheld && p.path.relayed() {
-		others := slices.DeleteFunc(slices.Clone(p.avoid), func(name packet.ID) bool { return name == p.path.name() })
-		p.avoid = append(others[max(0, len(others)-maxAvoided+1):], p.path.name())
-		p.starving, p.upgrade = 0, timing.Backoff{}
-		n.lookUp(p) // it may have more ways by now
+		n.blameRelays(p)
 	}
+	n.tryOthers(p)
+}
+
+// tryOthers probes for a better path than p's, if it is time.
+func (n *Node) tryOthers(p *peer) {
 	if !p.upgrade.Take(n.now, n.timeout(p), timing.Upgrade) {
 		return
 	}
-	if p.path.relayed() {
+	roundabout := p.path.relayed() || p.path.udp() // which is then shunned
+	if roundabout {
 		n.ping(p, p.path, probe{})
 		n.explore(p)
 		n.pingAll(p, p.provenByUDP()) // explore needs p's record, which the end that was called may lack
 	} else if n.dir.Open(p.key) { // it is for the end that dialled to try
 		n.pingAll(p, n.candidates(p, true))
 	}
-	if udpFails := p.upgrade.Gap > 4*n.timeout(p); udpFails && p.path.relayed() {
+	if udpFails := p.upgrade.Gap > 4*n.timeout(p); udpFails && roundabout {
 		n.pingAll(p, n.dial(p, nil))
 	}
 }

@@ -15,10 +15,13 @@ import (
 // roundsPerSecond is shared by the searches that keep failing, so that a thousand dead peers cannot fill an uplink.
 const roundsPerSecond = 5
 
+// Overload drops data before probes too, so a device moves few tunnels at a time onto the relays.
+const shunEvery, shunBurst = 5 * time.Second, 16
+
 // limits bounds the work that searches and strangers cause.
 type limits struct {
-	rounds, newcomers *rate.Limiter
-	seed              uint64
+	rounds, newcomers, shuns *rate.Limiter
+	seed                     uint64
 	// sources is shared by hosts that hash alike, so that forging them costs no memory.
 	sources [256]*rate.Limiter
 	// asked is when a source, hashed likewise, was last asked who it is.
@@ -27,7 +30,10 @@ type limits struct {
 }
 
 func newLimits(seed uint64) limits {
-	return limits{seed: seed, rounds: rate.NewLimiter(roundsPerSecond, 10*roundsPerSecond), newcomers: rate.NewLimiter(1000, 2000)}
+	return limits{
+		seed: seed, rounds: rate.NewLimiter(roundsPerSecond, 10*roundsPerSecond), newcomers: rate.NewLimiter(1000, 2000),
+		shuns: rate.NewLimiter(rate.Every(shunEvery), shunBurst),
+	}
 }
 
 func (n *Node) clock() time.Time { return time.Unix(0, int64(n.now)) }

@@ -45,11 +45,19 @@ const (
 	costTCP
 	costRelay
 	costAvoided = 10
+	costShunned = 20
 	costNone    = 100
 )
 
 // cost ranks a path to p.
 func (n *Node) cost(p *peer, r path) int {
+	if r.udp() && n.shuns(p) {
+		return costShunned
+	}
+	return n.usualCost(p, r)
+}
+
+func (n *Node) usualCost(p *peer, r path) int {
 	switch l := n.dir.Location(p.key); {
 	case n.onLAN(r):
 		return costLAN
@@ -77,7 +85,7 @@ func (n *Node) kind(p *peer) Kind {
 	if p.path == (path{}) || p.lost || n.view.IsBarred(p.key) {
 		return None
 	}
-	return []Kind{LAN, Direct, Direct, TCP, Relayed}[min(n.cost(p, p.path), costRelay)]
+	return []Kind{LAN, Direct, Direct, TCP, Relayed}[min(n.usualCost(p, p.path), costRelay)]
 }
 
 // ways lists the relays by which a device says that it can be reached: a hub that it links to, or a border and a hub of

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"net/netip"
+	"slices"
 	"time"
 
 	"qmesh/internal/base/wire"
@@ -25,7 +26,7 @@ type probe struct {
 	Open bool `cbor:"6,keyasint,omitzero"`
 	// Punch, in a relayed probe, lists addresses that the receiver should probe now.
 	Punch []netip.AddrPort `cbor:"7,keyasint,omitempty"`
-	// Avoid names the relayed paths that the sender has stopped trusting with this pair.
+	// Avoid names the relayed paths that the sender has stopped trusting with this pair. In an answer by UDP it may name that path.
 	Avoid   []packet.ID `cbor:"8,keyasint,omitempty"`
 	Padding []byte      `cbor:"9,keyasint,omitempty"`
 }
@@ -69,6 +70,9 @@ func (n *Node) sendProbe(p *peer, r path, pr probe) {
 	}
 	n.stats.Probes++
 	pr.Open = n.self.open
+	if answers := pr.Answer != (challenge{}); answers && r.udp() && n.now < p.shun.At {
+		pr.Avoid = []packet.ID{straight}
+	}
 	message := n.message(p, packet.Probes, wire.Encode(pr))
 	if r.direct() {
 		n.sendWhole(r.Hop, message)
@@ -134,6 +138,12 @@ func (n *Node) answered(p *peer, r path, pr probe) {
 			return // the address has changed hands since
 		}
 		n.prove(p, r.Hop)
+	}
+	if r.udp() {
+		p.shunned = slices.Contains(pr.Avoid, straight)
+	}
+	if n.staysAway(p, r) {
+		return
 	}
 	// The newest answer wins, and of those to one round the cheapest. But whoever carries
 	// challenges faster than the network does holds the path only until the old one answers.

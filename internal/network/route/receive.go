@@ -152,7 +152,7 @@ func (n *Node) receiveMessage(pkt packet.Packet, from path) {
 	case !n.admit(p):
 		return
 	}
-	if from.udp() { // UDP has won any race
+	if from.udp() && !n.shuns(p) { // UDP has won any race
 		n.hangUpAll(func(d *dial) bool { return d.key == p.key && d.hop.Stream == 0 })
 	}
 	if d := n.findDial(from.Hop); d != nil && from.Stream != 0 {

@@ -113,8 +113,12 @@ func (n *Node) sendTunnel(p *peer, pkt packet.Packet) {
 	if p.search != nil && (message || stale || p.searching() || p.path == path{}) {
 		n.hold(p, pkt, p.path)
 	}
-	if p.search == nil && !p.path.udp() {
+	switch {
+	case p.search != nil:
+	case !p.path.udp():
 		n.improve(p, &pkt)
+	case n.shuns(p):
+		n.tryOthers(p)
 	}
 }
 
@@ -181,6 +185,9 @@ func (n *Node) round(p *peer) {
 		return
 	}
 	n.explore(p)
+	if n.shuns(p) {
+		n.pingAll(p, p.provenByUDP())
+	}
 	if s.rounds > 1 || !n.dir.Located(p.key) {
 		n.lookUp(p)
 	}
@@ -266,7 +273,7 @@ func (n *Node) learned(key wire.Key) {
 
 // found ends any search for p, now that its path has answered.
 func (n *Node) found(p *peer) {
-	retried := p.search != nil && p.search.rounds > 1
+	retried := p.unreached()
 	if p.search != nil { // probes pass where the tunnel's packets may not, as when the MTU has shrunk
 		n.remeasure(n.firstHop(p))
 	}

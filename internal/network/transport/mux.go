@@ -249,6 +249,11 @@ func (m *Mux) Surroundings() directory.Surroundings { return ask(m, (*route.Node
 // Partners is route.Node's.
 func (m *Mux) Partners() []wire.Key { return ask(m, (*route.Node).Partners) }
 
+// Withheld is route.Node's.
+func (m *Mux) Withheld(peer wire.Key, onlyData bool) {
+	m.step(func(now time.Duration) { m.node.Withheld(now, peer, onlyData) })
+}
+
 // Route is route.Node's.
 func (m *Mux) Route(peer wire.Key) route.Route {
 	return ask(m, func(n *route.Node) route.Route { return n.Route(peer) })

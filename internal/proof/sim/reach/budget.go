@@ -22,14 +22,14 @@ const fewEntries, mostEntries = 300, 2000
 // entriesLast is the longest that a NAT keeps an unused entry.
 const entriesLast = 2 * time.Minute
 
-// maxEntries allows each device of a lost site one entry for each hub. The gateway and the borders look
-// by TCP too, and have two more, one for each port, and so has each turn that the others take.
+// maxEntries allows each device of a lost site one entry for each hub, and one for its tunnels. The gateway and
+// the borders look by TCP too, and have two more, one for each port, and so has each turn that the others take.
 func maxEntries(devices, hubs int, lost bool) int {
 	const fewDevices, byTCP, turns = 14, 5, 15
 	if devices <= fewDevices || !lost {
 		return fewEntries
 	}
-	return min(max(fewEntries, devices*hubs+2*(byTCP*hubs+turns)), mostEntries)
+	return min(max(fewEntries, devices*(hubs+1)+2*(byTCP*hubs+turns)), mostEntries)
 }
 
 // A Place is what an uplink's budget depends on.

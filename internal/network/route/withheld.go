@@ -1,0 +1,73 @@
+package route
+
+import (
+	"slices"
+	"time"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/network/packet"
+	"qmesh/internal/network/timing"
+)
+
+// A path may pass probes and withhold a tunnel's data: a relay that lies, or a firewall that knows WireGuard by sight.
+// Only the tunnel can tell its peer's packets from replays and forgeries, so it has the last word on that.
+
+// shunning says whether UDP straight to a peer is the last resort.
+type shunning struct {
+	// shun ends at its At. Each lasts twice as long as the one before, since to try again may cost the tunnel its packets.
+	shun timing.Backoff
+	// shunned is what the peer last said of its own. Its packets may be those that are lost.
+	shunned bool
+}
+
+// straight stands in a probe's Avoid for the path that has no relays.
+const straight packet.ID = 0
+
+// Withheld says that a tunnel gets no answers. With onlyData its peer has just answered a handshake.
+// Otherwise the peer may be unwilling, and a direct path, which cannot tell handshakes from probes, is not blamed.
+func (n *Node) Withheld(now time.Duration, key wire.Key, onlyData bool) {
+	n.begin(now)
+	p := n.find(key)
+	switch {
+	case p == nil, n.loopback, p.unreached():
+		return
+	case p.path.relayed():
+		n.blameRelays(p)
+	case onlyData && p.path.udp() && n.limits.shuns.AllowN(n.clock(), 1):
+		p.shun.Take(n.now, timing.Linger, timing.MemberIdle)
+		p.upgrade = timing.Backoff{}
+		n.lookUp(p)
+	default:
+		return
+	}
+	n.tryOthers(p)
+}
+
+func (n *Node) blameRelays(p *peer) {
+	others := slices.DeleteFunc(slices.Clone(p.avoid), func(name packet.ID) bool { return name == p.path.name() })
+	p.avoid = append(others[max(0, len(others)-maxAvoided+1):], p.path.name())
+	p.starving, p.upgrade = 0, timing.Backoff{}
+	n.lookUp(p) // it may have more ways by now
+}
+
+// shuns reports whether either end has found that UDP straight to the other withholds data.
+func (n *Node) shuns(p *peer) bool { return p.shunned || n.now < p.shun.At }
+
+// staysAway reports whether an answer by r is to be passed over, as r is shunned and p has another path. That one must then
+// answer too: p may have had to leave it, and its packets would hide that.
+func (n *Node) staysAway(p *peer, r path) bool {
+	hasOther := p.path != path{} && !p.path.udp() && !p.unreached()
+	if !r.udp() || !n.shuns(p) || !hasOther {
+		return false
+	}
+	if !p.searching() {
+		p.search = nil
+		n.seek(p, 2*n.timeout(p))
+		p.search.rounds = 1
+		n.ping(p, p.path, probe{})
+	}
+	return true
+}
+
+// unreached reports whether p's path has left a round of probes unanswered.
+func (p *peer) unreached() bool { return p.search != nil && p.search.rounds > 1 }

@@ -1,0 +1,13 @@
+# An order was slow along a chain of busy devices
+
+**Found by** a developer (a model), by arithmetic. With the hubs down, eight servers with 400 tunnels each passed an order from one to the next, and it had not arrived after 30 s.
+
+**Cause.** Each took up to 12 s to get round its partners, and waited a second before it began.
+
+**Fix.** A device that is lost, or that had the order by a tunnel, goes once round at 200 partners a second, from where its round stands. Later rounds keep the old pace.
+
+**Cost.** The same checks as before, sooner: up to 180 kbit/s for a second for each 200 tunnels.
+
+**Limit.** No rate covers every chain. At this one, 30 s cover about 17 devices with up to 200 tunnels each, or 5 with 1,000.
+
+**Test.** `TestAnOrderCrossesAChainOfBusyServersWithTheHubsDown`.
