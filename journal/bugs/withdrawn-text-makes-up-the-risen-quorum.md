@@ -6,8 +6,8 @@
 
 **Cause.** [The count of signers in a text](separate-texts-still-bar-on-too-few-signatures.md) took no notice of withdrawals.
 
-**Fix.** It leaves out whoever has withdrawn. That misses a new admin, whose withdrawal the site cannot verify, as an independent tester (a model) of the last mends showed. That case is a known issue, which the third release does not have. A trial made its script hold, but has had neither a tester nor the full checks, and is not in the code: `ReadText` keeps the withdrawals that it cannot verify, and beside one of them `signers` counts no signer whom the site does not know.
+**Fix.** It leaves out whoever has withdrawn. That first missed a new admin, whose withdrawal the site cannot verify, as an independent tester (a model) of the last mends showed. Beside such a withdrawal, no signer counts whom the site does not know.
 
-**Cost.** None.
+**Cost.** Where one new admin has withdrawn, another new admin does not count at that site either, until the order is complete.
 
 **Test.** `TestTextsFromApartNeedTheRisenQuorumTogether`.

@@ -98,7 +98,7 @@ func ReadText(device *chain.Ledger, lines []string) (r Reading, err error) {
 	joined := chain.Bundle{Log: l.Scope().Log, Withdrawals: t.dates(l)}
 	for _, w := range t.words {
 		if w, err := signedWithdrawal(l, w); err != nil {
-			r.LeftOut = append(r.LeftOut, err)
+			r.LeftOut, t.unverified = append(r.LeftOut, err), append(t.unverified, w)
 		} else {
 			joined.Withdrawals = append(joined.Withdrawals, w)
 		}
@@ -154,6 +154,8 @@ type text struct {
 	notes  []note
 	words  []chain.Withdrawal
 	orders []heardShort
+	// unverified holds those of words that are by no admin whom the reader knows.
+	unverified []chain.Withdrawal
 }
 
 func sortLines(lines []string) (t text, err error) {
@@ -205,6 +207,12 @@ func (t *text) signers(l *chain.Ledger) map[wire.Key][]adminHint {
 		}
 		for _, w := range l.WithdrawalsFor(key) {
 			found[key] = slices.DeleteFunc(found[key], func(signer adminHint) bool { return !w.Renews && signer == adminHint(w.Admin[:]) })
+		}
+		// A withdrawal that cannot be verified may be by any signer that cannot.
+		if slices.ContainsFunc(t.unverified, func(w chain.Withdrawal) bool { return !w.Renews && slices.Contains(w.Keys, key) }) {
+			found[key] = slices.DeleteFunc(found[key], func(signer adminHint) bool {
+				return !slices.ContainsFunc(l.Roster().Authority().Admins, func(a roster.Admin) bool { return signer == adminHint(a.Key[:]) })
+			})
 		}
 	}
 	return found

@@ -103,9 +103,12 @@ func TestTextsFromApartNeedTheRisenQuorumTogether(t *testing.T) {
 			t.Fatalf("%d messages barred it", admin)
 		}
 		if admin == 6 {
-			no := w.org.Withdrawal(w.key(6), chain.Withdrawal{Serial: 1, Keys: []wire.Key{w.org.Key(texted)}})
-			if barred, _ := w.read(clinic.Clone(), append(slices.Clone(all), signer.ShortWithdrawal(no))); barred {
-				t.Fatal("a withdrawn signature made up the six")
+			keys, five := []wire.Key{w.org.Key(texted)}, all[:len(all)-len(w.text(laptop))]
+			for _, sixth := range []int{6, 10} { // the clinic does not know the tenth
+				no := w.org.Withdrawal(w.key(sixth), chain.Withdrawal{Serial: 1, Keys: keys})
+				if barred, _ := w.read(clinic.Clone(), append(slices.Clone(five), signer.Short(w.org.Order(keys, w.key(sixth))), signer.ShortWithdrawal(no))); barred {
+					t.Fatalf("admin%d's withdrawn signature made up the six", sixth)
+				}
 			}
 		}
 		if barred, err := w.read(clinic, all); barred != (admin == 6) {
