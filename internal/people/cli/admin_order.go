@@ -81,7 +81,7 @@ func (a *app) signSpare(ctx context.Context, l *chain.Ledger, whom policy.Candid
 		return nil, err
 	}
 	signed := func(o chain.Order) bool { return o.SignedBy(key.Public()) }
-	if !l.Roster().Authority().IsAdmin(key.Public()) || slices.ContainsFunc(orders, signed) {
+	if !everAdmin(l, key.Public()) || slices.ContainsFunc(orders, signed) {
 		return nil, withNext(errors.New("this key is no admin's, or has signed that order already"), "ask another admin")
 	}
 	// It must fit any of the others, which may name this admin's withdrawals.
@@ -91,6 +91,16 @@ func (a *app) signSpare(ctx context.Context, l *chain.Ledger, whom policy.Candid
 	}
 	spare, err := chain.SignOrder(l.Scope(), key, []wire.Key{whom.Key}, heard...)
 	return append(orders, spare), err
+}
+
+// everAdmin includes the retired, whom a site that is behind still counts.
+func everAdmin(l *chain.Ledger, key wire.Key) bool {
+	for _, earlier := range l.Predecessors() {
+		if earlier.Authority.IsAdmin(key) {
+			return true
+		}
+	}
+	return l.Roster().Authority().IsAdmin(key)
 }
 
 func lastNamed(orders []chain.Order, admin wire.Key) (serial uint64) {
