@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
 	"qmesh/internal/core/roster"
 	"qmesh/internal/core/signer"
 )
@@ -54,21 +55,34 @@ func TestAThawFollowsARejectedPardon(t *testing.T) {
 
 // Growth from one admin takes all nine to lower the quorum. The last of them signs that and a rival, and goes away.
 func TestAThawNeedsNoConvictOnceTheLowerQuorumIsSaved(t *testing.T) {
-	w := newWorld(t, 1, 0)
-	var growth roster.Change
-	for i := 2; i <= 9; i++ {
-		growth.AddAdmins = append(growth.AddAdmins, w.org.Admin(fmt.Sprint("admin", i)))
+	everyone := []int{1, 2, 3, 4, 5, 6, 7, 8, 9}
+	for name, c := range map[string]struct {
+		sign  func(w *world, at *chain.Ledger)
+		lands []string
+	}{
+		"alone": {func(w *world, at *chain.Ledger) { w.approve(at, "", everyone...) }, nil},
+		"beside a change": {func(w *world, at *chain.Ledger) {
+			w.propose(1, at, w.add("beside"))
+			w.approve(at, "", slices.Repeat(everyone, 2)...)
+		}, []string{"beside"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 1, 0)
+			var growth roster.Change
+			for _, i := range everyone[1:] {
+				growth.AddAdmins = append(growth.AddAdmins, w.org.Admin(fmt.Sprint("admin", i)))
+			}
+			w.propose(1, w.mesh, growth)
+			one, other := w.mesh.Clone(), w.mesh.Clone()
+			c.sign(w, one)
+			delete(w.records, 9)
+			w.propose(9, other, w.add("rival"))
+			pull(one, other)
+			if w.sync(one); !w.mesh.Frozen() {
+				t.Fatal("the log is not frozen")
+			}
+			w.land(roster.Change{DropAdmins: []wire.Key{w.key(9).Public()}}, 1, 2, 3, 4, 5)
+			w.expect(append(c.lands, "-rival")...)
+		})
 	}
-	w.propose(1, w.mesh, growth)
-	one, other := w.mesh.Clone(), w.mesh.Clone()
-	w.propose(1, one, w.add("beside"))
-	w.approve(one, "", slices.Repeat([]int{1, 2, 3, 4, 5, 6, 7, 8, 9}, 2)...)
-	delete(w.records, 9)
-	w.propose(9, other, w.add("rival"))
-	pull(one, other)
-	if w.sync(one); !w.mesh.Frozen() {
-		t.Fatal("the log is not frozen")
-	}
-	w.land(roster.Change{DropAdmins: []wire.Key{w.key(9).Public()}}, 1, 2, 3, 4, 5)
-	w.expect("beside", "-rival")
 }
