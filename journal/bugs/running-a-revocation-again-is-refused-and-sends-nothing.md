@@ -6,7 +6,7 @@
 
 **Cause.** A fix caused it. The new refusals looked at the membership after the admin's own waiting approvals, which held this very change.
 
-**Fix.** What a device has in the accepted log may be taken away too. That mends `edit` and `route`. A second `rules remove` or `rules set` still fails, as it did in the third release, and is a known issue.
+**Fix.** What a device has in the accepted log may be taken away too. That mends `edit` and `route`. The [other commands](running-rules-remove-again-is-still-refused-and-sends-nothing.md) were mended later.
 
 **Cost.** None.
 

@@ -36,19 +36,19 @@ takes office with the next entry, which needs signatures and no new approval.`,
 		Example: "  qmesh admin add admin10.key.pub --replace admin4 --key admin1.key",
 		Args:    operands("FILE.pub..."),
 	}, func(ctx context.Context, s *sitting, args []string) error {
-		r := s.view.Roster()
-		c, err := s.readAdmins(args)
-		if err == nil {
-			c.DropAdmins, err = findAdmins(r.Authority(), replace)
-		}
-		if after, _ := r.Apply(c); err == nil && len(replace) > 0 && r.Format() == 1 && after.Authority().K > r.Authority().K {
-			err = withNext(fmt.Errorf("%w: in format 1 this would raise the quorum to %d", roster.ErrOldFormat, after.Authority().K),
-				"run 'qmesh admin remove %s', and once that is accepted add the successor", strings.Join(replace, " "))
-		}
+		added, err := s.readAdmins(args)
 		if err != nil {
 			return err
 		}
-		return s.propose(ctx, signer.Proposal{Change: c})
+		return s.proposeBuilt(ctx, func(r *roster.Roster) (c roster.Change, err error) {
+			c = added
+			c.DropAdmins, err = findAdmins(r.Authority(), replace)
+			if after, _ := r.Apply(c); err == nil && len(replace) > 0 && r.Format() == 1 && after.Authority().K > r.Authority().K {
+				err = withNext(fmt.Errorf("%w: in format 1 this would raise the quorum to %d", roster.ErrOldFormat, after.Authority().K),
+					"run 'qmesh admin remove %s', and once that is accepted add the successor", strings.Join(replace, " "))
+			}
+			return c, err
+		})
 	})
 	add.Flags().StringSliceVar(&replace, "replace", nil, "also retire the admin with this `NAME`; repeatable")
 	remove := a.proposing(&cobra.Command{

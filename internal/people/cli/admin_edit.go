@@ -27,8 +27,7 @@ id. A device keeps its address. Networks that are new are created.`,
   qmesh edit locum-laptop --expires 14d --key admin1.key`,
 		Args:              operands("DEVICE..."),
 		ValidArgsFunction: a.completeDevices,
-	}, func(s *sitting, args []string) (c roster.Change, err error) {
-		r := s.view.Roster()
+	}, func(s *sitting, r *roster.Roster, args []string) (c roster.Change, err error) {
 		if via != "" {
 			gateway, err := a.findDevice(r, via)
 			if err != nil {
@@ -117,8 +116,7 @@ func (a *app) routeCommand() *cobra.Command {
 			Example:           "  qmesh route " + verb + " clinic-a-gateway 192.168.10.0/24 --key admin1.key",
 			Args:              operands("GATEWAY", "SUBNET..."),
 			ValidArgsFunction: a.completeDevices,
-		}, func(s *sitting, args []string) (roster.Change, error) {
-			r := s.view.Roster()
+		}, func(s *sitting, r *roster.Roster, args []string) (roster.Change, error) {
 			subnets, err := parseSet(args[1:], parseSubnet)
 			if err != nil {
 				return roster.Change{}, err

@@ -14,7 +14,6 @@ import (
 	"qmesh/internal/core/chain"
 	"qmesh/internal/core/receipt"
 	"qmesh/internal/core/roster"
-	"qmesh/internal/core/signer"
 	"qmesh/internal/device/api"
 )
 
@@ -29,21 +28,18 @@ func (a *app) formatCommand() *cobra.Command {
 		if err != nil || format == 0 {
 			return usagef("%.40q is not the number of a format, such as %d", args[0], roster.LatestFormat)
 		}
-		c := roster.Change{Format: format}
-		if format > s.view.Roster().Format() {
-			c.Remove, err = s.forgottenTunnels(ctx)
-		}
-		if err != nil {
-			return err
-		}
-		return s.propose(ctx, signer.Proposal{Change: c})
+		return s.proposeBuilt(ctx, func(r *roster.Roster) (c roster.Change, err error) {
+			if c.Format = format; format > r.Format() {
+				c.Remove, err = s.forgottenTunnels(ctx, r)
+			}
+			return c, err
+		})
 	})
 }
 
 // forgottenTunnels returns what the switch must remove so that no WireGuard key returns. Format 1
 // kept only the device key of a removed daemon, and the other is in the entry that added it.
-func (s *sitting) forgottenTunnels(ctx context.Context) (keys []wire.Key, err error) {
-	r := s.view.Roster()
+func (s *sitting) forgottenTunnels(ctx context.Context, r *roster.Roster) (keys []wire.Key, err error) {
 	if s.ledger.FirstFormat() > 1 || len(slices.Collect(r.AllRemoved())) == 0 {
 		return nil, nil
 	}

@@ -1,12 +1,12 @@
 package cli
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/spf13/cobra"
 
@@ -14,6 +14,7 @@ import (
 	"qmesh/internal/core/policy"
 	"qmesh/internal/core/roster"
 	"qmesh/internal/core/signer"
+	"qmesh/internal/core/signer/safety"
 )
 
 // A rulesEdit returns a network's new rules, given its present ones.
@@ -22,11 +23,11 @@ type rulesEdit func(r *roster.Roster, old []roster.Rule, args []string) ([]roste
 func (a *app) rulesCommand() *cobra.Command {
 	member := func(use, short, example string, edit rulesEdit) *cobra.Command {
 		words := strings.Fields(use)
-		return a.signing(&cobra.Command{
+		return a.proposingAt(&cobra.Command{
 			Use: use, Short: short, Args: operands(words[1:]...),
 			Example: fmt.Sprintf("  qmesh rules %s clinic-a %s--key admin1.key", words[0], example),
-		}, func(ctx context.Context, s *sitting, args []string) error {
-			return s.proposeRules(ctx, words[0], edit, args)
+		}, func(s *sitting, r *roster.Roster, args []string) (roster.Change, error) {
+			return s.rulesChange(r, words[0], edit, args)
 		})
 	}
 	quoted := "'" + policy.RuleExample + "' "
@@ -42,45 +43,46 @@ Check a flow with "qmesh why".`,
 		a.rulesShowCommand(),
 		member("add NETWORK RULE...", "Propose further rules", quoted, addRules),
 		member("remove NETWORK RULE...", "Propose withdrawing rules", quoted, removeRules),
-		member("set NETWORK FILE", "Propose the rules in a file, one to a line, in place of all others", "clinic-a.rules ", a.readRules),
+		member("set NETWORK FILE", "Propose the rules in a file, one to a line, in place of all others", "clinic-a.rules ", a.readRules()),
 		member("clear NETWORK", "Propose that a network's members reach each other freely", "",
 			func(*roster.Roster, []roster.Rule, []string) ([]roster.Rule, error) { return []roster.Rule{}, nil }))
 }
 
-func (s *sitting) proposeRules(ctx context.Context, verb string, edit rulesEdit, args []string) error {
-	r := s.view.Roster()
+func (s *sitting) rulesChange(r *roster.Roster, verb string, edit rulesEdit, args []string) (c roster.Change, err error) {
 	network, err := findNetwork(r, args[0])
 	if err != nil {
-		return err
+		return c, err
 	}
 	rules, err := edit(r, slices.Clone(network.Rules), args[1:])
 	if err != nil {
-		return err
+		return c, err
 	}
 	if len(rules) == 0 && verb != "clear" {
-		return withNext(fmt.Errorf("with no rule left, the members of %s would reach each other freely", network.Name),
+		return c, withNext(fmt.Errorf("with no rule left, the members of %s would reach each other freely", network.Name),
 			"run 'qmesh rules clear %s' if you mean that", network.Name)
-	}
-	// These sign the whole list, or its difference from a list that a rejection could still take away.
-	whole := verb == "set" || verb == "clear" || s.ledger.Roster().Format() < 2
-	differs := network.Edit(rules, false)
-	repeats := len(differs.Allow)+len(differs.Revoke) == 0 && network.Open() == differs.Open
-	if id := s.approvedRules(network.Name); id != "" && whole && !repeats {
-		return withNext(fmt.Errorf("you have approved another change to the rules of %s, which waits", network.Name),
-			"let that land first, or run 'qmesh reject %s'", id)
 	}
 	change := roster.NetworkEdit{Name: network.Name, Rules: &rules}
 	if s.ledger.Roster().Format() >= 2 {
 		change = network.Edit(rules, verb == "set")
 	}
-	return s.propose(ctx, signer.Proposal{Change: roster.Change{Networks: []roster.NetworkEdit{change}}})
+	c.Networks = []roster.NetworkEdit{change}
+	// These sign the whole list, or its difference from a list that a rejection could still take away.
+	whole := verb == "set" || verb == "clear" || s.ledger.Roster().Format() < 2
+	differs := network.Edit(rules, false)
+	same := len(differs.Allow)+len(differs.Revoke) == 0 && network.Open() == differs.Open
+	if id := s.approvedRules(network.Name, c); id != "" && whole && !same {
+		return c, withNext(fmt.Errorf("you have approved another change to the rules of %s, which waits", network.Name),
+			"let that land first, or run 'qmesh reject %s'", id)
+	}
+	return c, nil
 }
 
-// approvedRules returns the id of an undecided change to a network's rules that this admin has approved, or "".
-func (s *sitting) approvedRules(network string) string {
+// approvedRules returns the id of an undecided change to a network's rules that this admin has approved, other than c, or "".
+func (s *sitting) approvedRules(network string, c roster.Change) string {
 	edits := func(e roster.NetworkEdit) bool { return e.Name == network && (e.Rules != nil || e.EditsRules()) }
 	for _, item := range s.view.Survey().Waiting {
-		if item.Approved && item.Stage != signer.Saved && slices.ContainsFunc(item.Change().Networks, edits) {
+		other := slices.ContainsFunc(item.Change().Networks, edits) && safety.Intent(item.Change()) != safety.Intent(c)
+		if other && item.Approved && item.Stage != signer.Saved {
 			return item.ID
 		}
 	}
@@ -142,20 +144,27 @@ func removeRules(r *roster.Roster, rules []roster.Rule, texts []string) ([]roste
 // lineEnd takes a lone CR too, or a comment would swallow the rules after it.
 var lineEnd = regexp.MustCompile(`\r\n?|\n`)
 
-func (a *app) readRules(r *roster.Roster, _ []roster.Rule, args []string) (rules []roster.Rule, err error) {
-	text, err := a.readText(args[0])
-	if err != nil {
-		return nil, err
-	}
-	for i, line := range lineEnd.Split(text, -1) {
-		if line, _, _ = strings.Cut(line, "#"); strings.TrimSpace(line) == "" {
-			continue
+// readRules reads its file once, since that may be a pipe.
+func (a *app) readRules() rulesEdit {
+	var read func() (string, error)
+	return func(r *roster.Roster, _ []roster.Rule, args []string) (rules []roster.Rule, err error) {
+		if read == nil {
+			read = sync.OnceValues(func() (string, error) { return a.readText(args[0]) })
 		}
-		if rules, err = addRules(r, rules, []string{line}); err != nil {
-			return nil, fmt.Errorf("%s: line %d: %w", args[0], i+1, err)
+		text, err := read()
+		if err != nil {
+			return nil, err
 		}
+		for i, line := range lineEnd.Split(text, -1) {
+			if line, _, _ = strings.Cut(line, "#"); strings.TrimSpace(line) == "" {
+				continue
+			}
+			if rules, err = addRules(r, rules, []string{line}); err != nil {
+				return nil, fmt.Errorf("%s: line %d: %w", args[0], i+1, err)
+			}
+		}
+		return rules, nil
 	}
-	return rules, nil
 }
 
 func (a *app) rulesShowCommand() *cobra.Command {

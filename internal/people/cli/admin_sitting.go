@@ -43,6 +43,8 @@ type sitting struct {
 	wantLog string
 	// reason goes into the change that the sitting proposes.
 	reason string
+	// asked means that the sitting has come as far as its prompt.
+	asked bool
 }
 
 func destroyedFlag(cmd *cobra.Command, destroyed *bool) {
@@ -78,7 +80,8 @@ func (a *app) signing(cmd *cobra.Command, run func(ctx context.Context, s *sitti
 	var keyFile, log, reason string
 	keyFlag(a.withYes(cmd), &keyFile)
 	cmd.Flags().StringVar(&log, "log", "", "sign only if the device serves the log with this `ID`")
-	if proposes := !slices.Contains([]string{"approve", "reject", "thaw", "pardon"}, cmd.Name()); proposes {
+	proposes := !slices.Contains([]string{"approve", "reject", "thaw", "pardon"}, cmd.Name())
+	if proposes {
 		cmd.Flags().StringVar(&reason, "reason", "", "say why, in `TEXT` that is signed and logged")
 	}
 	require(cmd, "key")
@@ -94,7 +97,10 @@ func (a *app) signing(cmd *cobra.Command, run func(ctx context.Context, s *sitti
 		if log != "" && (len(log) < minID || !startsID(log, s.log)) {
 			return fmt.Errorf("%w: this device serves log %s, not %.70s", wire.ErrForeign, s.log.Short(), log)
 		}
-		return s.stillAMember(run(ctx, s, args))
+		if err = run(ctx, s, args); err != nil && proposes && !s.asked {
+			s.sendKept(ctx)
+		}
+		return s.stillAMember(err)
 	})
 	return cmd
 }
@@ -102,17 +108,13 @@ func (a *app) signing(cmd *cobra.Command, run func(ctx context.Context, s *sitti
 // proposing makes cmd a command that proposes and signs one change. Build gets
 // the membership as it will be after all that this admin has approved.
 func (a *app) proposing(cmd *cobra.Command, build func(r *roster.Roster, args []string) (roster.Change, error)) *cobra.Command {
-	return a.proposingAt(cmd, func(s *sitting, args []string) (roster.Change, error) { return build(s.view.Roster(), args) })
+	return a.proposingAt(cmd, func(_ *sitting, r *roster.Roster, args []string) (roster.Change, error) { return build(r, args) })
 }
 
 // proposingAt is proposing, for a change that depends on more than that membership.
-func (a *app) proposingAt(cmd *cobra.Command, build func(s *sitting, args []string) (roster.Change, error)) *cobra.Command {
+func (a *app) proposingAt(cmd *cobra.Command, build func(s *sitting, r *roster.Roster, args []string) (roster.Change, error)) *cobra.Command {
 	return a.signing(cmd, func(ctx context.Context, s *sitting, args []string) error {
-		c, err := build(s, args)
-		if err != nil {
-			return err
-		}
-		return s.propose(ctx, signer.Proposal{Change: c})
+		return s.proposeBuilt(ctx, func(r *roster.Roster) (roster.Change, error) { return build(s, r, args) })
 	})
 }
 
@@ -224,6 +226,7 @@ func (s *sitting) decide(ctx context.Context, d decision) error {
 	if err := s.checkLog(d); err != nil {
 		return err
 	}
+	s.asked = true
 	s.show(d)
 	if err := s.confirm(ctx, "Sign?"); err != nil {
 		return err
