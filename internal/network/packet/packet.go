@@ -21,6 +21,9 @@ const (
 	Introduce = 0x15
 	// Forwarded comes from a relay, with the origin's ID.
 	Forwarded = 0x16
+
+	// LinkBits are those of which QUIC sets one.
+	LinkBits = 0xc0
 )
 
 // Limits.
@@ -168,7 +171,7 @@ func TypeOf(data []byte) Type {
 		return Malformed
 	case data[0] >= 1 && data[0] <= 4 && len(data) >= 4:
 		return Tunnel
-	case data[0]&0xc0 != 0:
+	case data[0]&LinkBits != 0:
 		return Link
 	case data[0] == FirstSealed && len(data) >= Overhead && len(data) <= Overhead+MaxMessage:
 		return Sealed

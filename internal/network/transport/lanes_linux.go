@@ -13,7 +13,11 @@ import (
 	"qmesh/internal/network/udp"
 )
 
-// OpenLanes returns conn and a socket on the same port for each further lane, and has the kernel sort packets among them,
+// linkSocket comes after those of the lanes, and takes the links' packets. A hub that is short of processor time has long
+// queues of lookups, probes and handshakes, which grow with the tunnels. Signatures travel by link, and must not wait in them.
+const linkSocket = uint32(packet.Lanes)
+
+// OpenLanes returns conn, a socket on the same port for each further lane and one for links, and has the kernel sort packets among them,
 // so that no lane waits in another's buffer. Each packet lies offset bytes into its datagram. The first was bound alone,
 // so a second daemon cannot share the port. Every socket takes any packet, so failing here only loses the priority.
 func OpenLanes(conn *udp.Conn, offset uint32) []*udp.Conn {
@@ -27,7 +31,7 @@ func OpenLanes(conn *udp.Conn, offset uint32) []*udp.Conn {
 		return conns
 	}
 	_ = share("", "", first)
-	for range packet.Lanes - 1 {
+	for range linkSocket {
 		next, err := (&net.ListenConfig{Control: share}).ListenPacket(context.Background(), "udp", conn.LocalAddr().String())
 		if err != nil {
 			return conns
@@ -42,7 +46,7 @@ func OpenLanes(conn *udp.Conn, offset uint32) []*udp.Conn {
 	return conns
 }
 
-// laneProgram is packet.LaneOf for the kernel. X is the offset past the relays' headers.
+// laneProgram is packet.LaneOf for the kernel, but for links. X is the offset past the relays' headers.
 func laneProgram() (program []bpf.Instruction) {
 	for range packet.MaxRelays {
 		program = append(program,
@@ -58,6 +62,7 @@ func laneProgram() (program []bpf.Instruction) {
 	return append(program,
 		bpf.LoadIndirect{Size: 1},
 		bpf.JumpIf{Cond: bpf.JumpGreaterThan, Val: 4, SkipTrue: 1}, bpf.RetConstant{Val: uint32(packet.DataLane)},
+		bpf.JumpIf{Cond: bpf.JumpBitsNotSet, Val: packet.LinkBits, SkipTrue: 1}, bpf.RetConstant{Val: linkSocket},
 		bpf.JumpIf{Cond: bpf.JumpNotEqual, Val: packet.FirstPiece, SkipTrue: 3},
 		bpf.LoadIndirect{Off: 1, Size: 1}, bpf.ALUOpConstant{Op: bpf.ALUOpMod, Val: uint32(packet.Lanes)}, bpf.RetA{},
 		bpf.JumpIf{Cond: bpf.JumpNotEqual, Val: packet.FirstSealed, SkipTrue: 4},

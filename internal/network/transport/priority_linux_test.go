@@ -31,8 +31,12 @@ func TestTheKernelSortsPacketsAsLaneOfDoes(t *testing.T) {
 		body[0], body[1], body[6] = first, rapid.Byte().Draw(t, "serial"), 2
 		body[packet.MarkOffset] = rapid.OneOf(rapid.Byte(), rapid.ByteRange(packet.Mark-1, packet.Mark+4)).Draw(t, "mark")
 		data = append(data, body...)
-		if got, err := vm.Run(data); err != nil || packet.Lane(got) != packet.LaneOf(data) {
-			t.Fatalf("lane %d and not %d: %v", got, packet.LaneOf(data), err)
+		want := uint32(packet.LaneOf(data))
+		if packet.TypeOf(body) == packet.Link {
+			want = linkSocket
+		}
+		if got, err := vm.Run(data); err != nil || uint32(got) != want {
+			t.Fatalf("socket %d and not %d: %v", got, want, err)
 		}
 	})
 }

@@ -24,7 +24,7 @@ const (
 
 // A systemPort is one UDP port.
 type systemPort struct {
-	// conns has a socket for each lane, where the system can sort packets among them.
+	// conns has a socket for each lane and one for links, where the system can sort packets among them.
 	conns  []*udp.Conn
 	local  netip.AddrPort
 	opened time.Time

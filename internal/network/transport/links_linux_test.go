@@ -1,0 +1,58 @@
+package transport
+
+import (
+	"log/slog"
+	"net"
+	"net/netip"
+	"testing"
+	"time"
+
+	"qmesh/internal/network/packet"
+)
+
+// linksOnly is a Receiver that never finishes with anything but a link's packet.
+type linksOnly struct {
+	heard chan struct{}
+	done  <-chan struct{}
+}
+
+func (linksOnly) Moved() {}
+
+func (l linksOnly) Receive(data []byte, _ int, _ netip.AddrPort) {
+	if packet.TypeOf(data) == packet.Link {
+		signal(l.heard)
+	} else {
+		<-l.done
+	}
+}
+
+// Signatures meet over the links, so those must not wait at a hub behind what tunnels ask of it.
+func TestALinksPacketsWaitBehindNoOthers(t *testing.T) {
+	t.Parallel()
+	socket, err := newSystem(false, slog.Default()).ListenUDP(netip.MustParseAddrPort("127.0.0.1:0"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer socket.Close()
+	done := make(chan struct{})
+	defer close(done)
+	r := linksOnly{make(chan struct{}, 1), done}
+	go socket.Serve(r)
+	conn, err := net.DialUDP("udp", nil, &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1), Port: int(socket.Port())})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	for lane := range packet.DataLane {
+		message := make([]byte, packet.Overhead)
+		message[0], message[packet.MarkOffset] = packet.FirstSealed, packet.Mark+byte(lane)
+		_, _ = conn.Write(message)
+	}
+	_, _ = conn.Write([]byte{tunnelData, 0, 0, 0})
+	_, _ = conn.Write([]byte{0x40, 0, 0, 0})
+	select {
+	case <-r.heard:
+	case <-time.After(15 * time.Second):
+		t.Fatal("it is stuck")
+	}
+}
