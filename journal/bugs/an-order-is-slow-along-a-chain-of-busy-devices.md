@@ -6,6 +6,8 @@
 
 **Fix.** A device that is lost, or that had the order by a tunnel, goes once round at 200 partners a second, from where its round stands. Later rounds keep the old pace.
 
+The first version hastened every order. Overload makes devices believe that they are lost, so a burst of removals would have kept all at 200 a second. Haste may now outrun the old pace by only one round (`TestARunOfOrdersIsHastenedOnlyOnce`).
+
 **Cost.** The same checks as before, sooner: up to 180 kbit/s for a second for each 200 tunnels.
 
 **Limit.** No rate covers every chain. At this one, 30 s cover about 17 devices with up to 200 tunnels each, or 5 with 1,000.

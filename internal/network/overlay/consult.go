@@ -26,6 +26,8 @@ type consulting struct {
 	agreedOn Digest
 	// untold counts the turns that it takes to get once round since the newest order.
 	untold int
+	// ahead counts the checks by which haste has outrun the usual pace. It may do so by one round, however many orders come.
+	ahead int
 	// cameByTunnel is set if the newest order did.
 	cameByTunnel bool
 }
@@ -35,26 +37,29 @@ func (n *Node) Consult(now time.Duration, partners []wire.Key) {
 	n.begin(now)
 	n.partners = partners
 	agreed := n.agreement()
+	turns := max(leastConsults, len(partners)/int(n.roundLength()/time.Second)+1)
+	n.ahead = max(0, n.ahead-turns)
 	if n.untold > 0 && n.linksFailed() {
-		n.hasten(agreed)
+		n.hasten(agreed, max(turns, min(mostConsults, len(partners)-n.ahead)))
 		return
 	}
 	if len(n.round) == 0 {
 		n.beginRound(agreed)
 		return // so that the links have a second's start
 	}
-	turns := max(leastConsults, len(partners)/int(n.roundLength()/time.Second)+1)
 	for turns > 0 && len(n.round) > 0 {
 		turns -= n.takeTurn(agreed)
 	}
 }
 
 // hasten goes on from where the round stands, so that a run of orders starves no partner.
-func (n *Node) hasten(agreed map[wire.Key]bool) {
-	for turns := mostConsults; turns > 0 && n.untold > 0 && len(n.partners) > 0; turns -= n.takeTurn(agreed) {
+func (n *Node) hasten(agreed map[wire.Key]bool, turns int) {
+	for turns > 0 && n.untold > 0 && len(n.partners) > 0 {
 		if len(n.round) == 0 {
 			n.fillRound()
 		}
+		sent := n.takeTurn(agreed)
+		turns, n.ahead = turns-sent, n.ahead+sent
 	}
 }
 

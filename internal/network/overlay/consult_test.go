@@ -210,3 +210,15 @@ func TestAnOrderCrossesAChainOfBusyServersWithTheHubsDown(t *testing.T) {
 		t.Errorf("it sent %d checks in a second", n)
 	}
 }
+
+// Overload makes a device believe that it is lost, so a burst of orders must not keep it in haste.
+func TestARunOfOrdersIsHastenedOnlyOnce(t *testing.T) {
+	w, chain := busyChain(t, 2)
+	var sign func()
+	sign = func() { chain[0].sign(); w.After(2*time.Second, sign) }
+	sign()
+	asksUsers := func(from, to *device, s Send) bool { return from == chain[0] && to.site > 2 && s.Message.Kind == Ask }
+	if n, most := w.count(time.Minute, asksUsers), 400*int(2*time.Minute/timing.Consult+2); n > most {
+		t.Errorf("it sent %d checks in a minute, want at most %d", n, most)
+	}
+}
