@@ -70,22 +70,14 @@ func TestKnownWithNoProcessAnswersFollowAMove(t *testing.T) {
 	})
 }
 
-func TestKnownALANsSearchDomainWithinTheSuffixIsAskedOfThatLAN(t *testing.T) {
+func TestKnownASuffixOfOneLabelBlocksAPublicNameOfAMeshNamesShape(t *testing.T) {
 	t.Parallel()
-	ns.Need(t, "nft")
+	ns.Need(t, "dig", "nft")
 	m := ns.NewMesh(t, 1)
-	gateway, lan := m.Gateway, m.NewHost("resolver")
-	gateway.Daemon.Stop(os.Kill)
-	startResolved(t, gateway.Host, "DNSOverTLS=yes\n")
-	gateway.Shell("resolvectl dns eth0 10.0.0.2; resolvectl domain eth0 clinic.qmesh.internal")
-	gateway.Up()
-	gateway.Await("the warning", warns("lies within the mesh's suffix"))
-	gateway.Shell("until resolvectl dns qmesh0 | grep -q 10.52.0.1; do sleep 0.05; done")
-	asked := counter(lan, "input", "tcp dport 853")
-	ns.Eventually(t, "fixed: the LAN is not asked", func() error {
-		if _, _ = gateway.Try("dig", "+tries=1", "+time=1", "gateway.clinic.qmesh.internal"); asked() == 0 {
-			return os.ErrNotExist
-		}
-		return nil
-	})
+	heard := counter(m.NewHost("resolver"), "input", "udp dport 53")
+	m.Gateway.Write("resolv.conf", "nameserver 10.0.0.2\nsearch moraine.example\n")
+	m.Change("set", "suffix", "vpn")
+	if _, _ = m.Gateway.Try("dig", "+tries=1", "+time=1", "hub1.eu.vpn.moraine.example"); heard() != 0 {
+		t.Error("fixed: it is asked")
+	}
 }

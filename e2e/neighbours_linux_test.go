@@ -116,7 +116,8 @@ func TestASuffixOfOneLabelStaysOffTheLANWithASearchDomain(t *testing.T) {
 	heard := counter(m.NewHost("resolver"), "input", "udp dport 53")
 	m.Gateway.Write("resolv.conf", "nameserver 10.0.0.2\nsearch Hotel.example\n")
 	m.Change("set", "suffix", "internal")
-	for name, leaves := range map[string]bool{"a.b.internal": false, "a.b.internal.hotel.example": false, "a.b.internal.other.example": true} {
+	for name, leaves := range map[string]bool{"a.b.internal": false, "a.b.internal.hotel.example": false, "a.b.internal.other.example": true,
+		"internal.hotel.example": true, "hub1.internal.hotel.example": true, "internal.b.internal.hotel.example": false} {
 		before := heard()
 		if _, _ = m.Gateway.Try("dig", "+tries=1", "+time=1", name); (heard() > before) != leaves {
 			t.Errorf("%s leaves: %t", name, !leaves)

@@ -16,3 +16,8 @@ tunnel or not at all.
 **Tried, or left.** It stays open for a machine that has never been on the clinic's LAN, where `status` warns, and on a LAN with the same numbers.
 Asking through the tunnel whether a server is there would take a home's DNS to any clinic whose router has the modem's address, and leave it none at
 boot.
+
+**Second fix.** The daemon now does ask through the tunnel, but only about a resolver that no DHCP lease names, which spares the home. One that answers is the clinic's from then on.
+A modem that is named by hand, and has the address of a clinic's name server, is taken for that server. `TestAClinicsResolverIsAskedThroughTheMeshByAMachineThatWasNeverThere` shows it.
+Holding every such resolver back for 2 s while it is asked failed the test of random hosts, whose DNS stopped when a subnet was routed. Only a newly named one is held back now.
+Left open: the time until it first answers, and a LAN with the same numbers, whose resolver nothing tells from the clinic's.

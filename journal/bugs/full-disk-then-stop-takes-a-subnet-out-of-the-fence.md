@@ -14,3 +14,6 @@ table 115 carries that position too, so a process that takes over keeps what sta
 **Test.** `TestTheFenceDoesNotShrinkOnOlderKnowledge`.
 
 **Tried, or left.** A reboot empties the routes, and the device is then like one that has not heard of the subnet yet.
+
+**Second fix.** The file `fence-spare` sets room aside, 16 KiB and twice the fence. A fence that the disk refuses is written over it in place, behind a checksum, and the newer of the two counts.
+A file system that copies on write may refuse that too. `TestASubnetThatWasRoutedOnAFullDiskIsGuardedAfterAReboot` shows it.

@@ -14,3 +14,6 @@ through a router. The filter, in both tables, and the witness go by that.
 **Test.** `TestAServedSubnetIsOnlyOnItsOwnLink`.
 
 **Tried, or left.** A gateway that has never seen the subnet's own link cannot tell a wider attached network from a LAN of which it routes a part.
+
+**Second fix.** A link that is down and has an address in the subnet now counts as the subnet's, in userspace mode too (`TestASubnetWhosePortHasAlwaysBeenDownGoesByNoOther`). With no address anywhere, the two cases are the same machine.
+Refusing both would close every route to one host or a part of a LAN, and every gateway in a container. Refusing only where a port is unused would do that on most small routers.

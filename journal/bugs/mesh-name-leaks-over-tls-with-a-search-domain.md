@@ -14,3 +14,6 @@
 
 **Tried, or left.** A LAN's search domain within the suffix outranks the claim, or ties with it, and systemd-resolved then asks both. That only gets a
 warning.
+
+**Second fix.** No claim can outrank such a domain for every name, so it is moved from that link to qmesh's own, where it still serves as a search domain. That changes another program's setting, and needs one more right from polkit
+where systemd-networkd manages the link, which has not been run. One in `resolved.conf` cannot be moved. `TestASearchDomainWithinTheSuffixIsTakenFromItsLAN` shows it.

@@ -11,3 +11,6 @@
 **Cost.** The operator must still run `phone restore`.
 
 **Test.** `TestARebuiltGatewaySaysWhatItsPhonesMayLack`.
+
+**Second fix.** `phone restore` now puts the keys into `identity`, so a copy of that is enough (`TestAGatewayThatIsRebuiltFromItsIdentityKeepsItsFormerKeys`). The third release cannot read such an identity.
+The warning stays, for a copy that is older than the command.

@@ -13,3 +13,6 @@ it.
 **Cost.** The LAN still gets no answer. It can hold up a flow to the mesh whose ports it guesses.
 
 **Test.** `TestAHomesUDPAnswersStayOutOfTheMesh`.
+
+**Second fix.** Answers that came after 30 s still went astray. A second set keeps each caller for a day, renewed by every answer that is dropped, and is emptied when the machine leaves that LAN.
+`TestALateUDPAnswerForAHomeStaysOutOfTheMesh` shows it. Sending the answers to the LAN instead was rejected: a LAN that guessed the ports of a flow to the mesh would be given it in the clear.

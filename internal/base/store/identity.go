@@ -29,6 +29,8 @@ type Identity struct {
 	// Endpoints are the HOST:PORT addresses at which others can reach the device.
 	Endpoints  []string   `cbor:"4,keyasint,omitempty"`
 	Invitation Invitation `cbor:"5,keyasint"`
+	// FormerSeeds are the WireGuard keys of the gateways that this one has replaced, by which its phones know it.
+	FormerSeeds [][32]byte `cbor:"6,keyasint,omitempty"`
 }
 
 const identityPrefix = "qmesh-identity1"
@@ -45,8 +47,10 @@ func NewIdentity(name string, endpoints []string) Identity {
 func (id *Identity) Key() wire.PrivateKey { return wire.KeyFromSeed(id.Seed) }
 
 // TunnelKey returns the WireGuard key.
-func (id *Identity) TunnelKey() *ecdh.PrivateKey {
-	key, err := ecdh.X25519().NewPrivateKey(id.TunnelSeed[:])
+func (id *Identity) TunnelKey() *ecdh.PrivateKey { return tunnelKey(id.TunnelSeed) }
+
+func tunnelKey(seed [32]byte) *ecdh.PrivateKey {
+	key, err := ecdh.X25519().NewPrivateKey(seed[:])
 	if err != nil {
 		panic(err) // any 32 bytes are a key
 	}
@@ -75,6 +79,10 @@ func (id *Identity) Reinvite(dir string, in Invitation) error {
 		return nil
 	}
 	id.Invitation = in
+	return id.rewrite(dir)
+}
+
+func (id *Identity) rewrite(dir string) error {
 	file := filepath.Join(dir, IdentityFile)
 	defer ShareOwner(dir, file)
 	return WriteFile(file, id.encode())

@@ -13,7 +13,7 @@ import (
 	"qmesh/internal/base/wire"
 )
 
-// formerKeysFile holds the WireGuard keys of the gateways that this one has replaced.
+// formerKeysFile is where earlier releases kept Identity.FormerSeeds.
 const formerKeysFile = "former-keys"
 
 // MaxFormerKeys bounds them, since each takes a WireGuard device.
@@ -42,7 +42,14 @@ func ParseKeys(text string) (keys []*ecdh.PrivateKey, err error) {
 }
 
 // LoadFormerKeys returns what SaveFormerKeys last saved, if anything.
-func LoadFormerKeys(dir string) ([]*ecdh.PrivateKey, error) {
+func LoadFormerKeys(dir string) (keys []*ecdh.PrivateKey, _ error) {
+	id, err := LoadIdentity(dir)
+	for _, seed := range id.FormerSeeds {
+		keys = append(keys, tunnelKey(seed))
+	}
+	if err != nil || keys != nil {
+		return keys, err
+	}
 	text, err := os.ReadFile(filepath.Join(dir, formerKeysFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
@@ -53,9 +60,18 @@ func LoadFormerKeys(dir string) ([]*ecdh.PrivateKey, error) {
 }
 
 // SaveFormerKeys replaces the keys under which a gateway answers phones besides its own.
+// They go into its identity, since the mesh cannot give them back.
 func SaveFormerKeys(dir string, keys []*ecdh.PrivateKey) error {
 	if len(keys) > MaxFormerKeys {
 		return fmt.Errorf("%w: a gateway answers for at most %d others: delete the oldest, from the end of the file", wire.ErrOversized, MaxFormerKeys)
 	}
-	return WriteFile(filepath.Join(dir, formerKeysFile), []byte(FormatKeys(keys...)))
+	id, err := LoadIdentity(dir)
+	if err != nil {
+		return err
+	}
+	id.FormerSeeds = nil
+	for _, key := range keys {
+		id.FormerSeeds = append(id.FormerSeeds, [32]byte(key.Bytes()))
+	}
+	return id.rewrite(dir)
 }

@@ -2,17 +2,12 @@ package tunnel
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
 	"net/netip"
-	"os"
-	"path/filepath"
 	"reflect"
 	"time"
 
-	"qmesh/internal/base/store"
 	"qmesh/internal/base/wait"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/policy"
@@ -21,45 +16,8 @@ import (
 	"qmesh/internal/network/packet"
 )
 
-const (
-	fenceFile    = "fence"
-	fenceVersion = 1
-	// retryHost is the pause after a failure to save that file or to listen for questions, and between a userspace gateway's looks at its links.
-	retryHost = 5 * time.Second
-)
-
-// savedFence is the file that says which addresses are the mesh's when the log cannot.
-type savedFence struct {
-	Version int                   `json:"version"`
-	Fence   osnet.Fence           `json:"fence,omitzero"`
-	Memory  policy.Memory         `json:"memory,omitzero"`
-	Phones  map[wire.Key]sighting `json:"phones,omitempty"`
-}
-
-func loadFence(dir string) (savedFence, error) {
-	var saved savedFence
-	name := filepath.Join(dir, fenceFile)
-	data, err := os.ReadFile(name)
-	if dir == "" || errors.Is(err, fs.ErrNotExist) {
-		return savedFence{Version: fenceVersion}, nil
-	}
-	if err == nil {
-		err = json.Unmarshal(data, &saved)
-	}
-	if err == nil && saved.Version != fenceVersion {
-		err = fmt.Errorf("%w: version %d", wire.ErrNeedsUpgrade, saved.Version)
-	}
-	if err != nil {
-		return savedFence{}, fmt.Errorf("read %s: %w", name, err)
-	}
-	return saved, nil
-}
-
-// LoadFence returns the fence that the daemon last saved in a state directory. It is zero unless that daemon ran on TUN.
-func LoadFence(dir string) (osnet.Fence, error) {
-	saved, err := loadFence(dir)
-	return saved.Fence, err
-}
+// retryHost is the pause after a failure to save a file or to listen for questions, and between a userspace gateway's looks at its links.
+const retryHost = 5 * time.Second
 
 func (t *Tunnel) layout() *policy.Layout { return t.policy.Layout(t.cfg.View()) }
 
@@ -126,10 +84,7 @@ func (t *Tunnel) saveFence(l *policy.Layout) error {
 	if t.cfg.Dir == "" || reflect.DeepEqual(next, t.saved) {
 		return nil
 	}
-	data, err := json.Marshal(next)
-	if err == nil {
-		err = store.WriteFile(filepath.Join(t.cfg.Dir, fenceFile), append(data, '\n'))
-	}
+	err := next.save(t.cfg.Dir)
 	if err == nil {
 		t.saved = next
 	}

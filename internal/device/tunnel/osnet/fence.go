@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"reflect"
 	"slices"
+	"strings"
 
 	"github.com/gaissmai/bart"
 	"go4.org/netipx"
@@ -16,9 +17,11 @@ import (
 // stand before the daemon starts, after it stops, and when it has lost the log.
 type Fence struct {
 	// Address is this device's. It is zero if the device has never been a member on TUN.
-	Address  netip.Addr    `json:"address,omitzero"`
-	Resolver netip.Addr    `json:"resolver,omitzero"`
-	Suffix   string        `json:"suffix,omitempty"`
+	Address  netip.Addr `json:"address,omitzero"`
+	Resolver netip.Addr `json:"resolver,omitzero"`
+	Suffix   string     `json:"suffix,omitempty"`
+	// Networks are all of the log's, if Suffix has one label.
+	Networks []string      `json:"networks,omitempty"`
 	Pools    []roster.Pool `json:"pools,omitempty"`
 	// Subnets are behind other devices, and Served behind this one.
 	Subnets []Subnet       `json:"subnets,omitempty"`
@@ -31,7 +34,7 @@ type Fence struct {
 type Learned struct {
 	Proofs []Proof `json:"proofs,omitempty"`
 	Homes  []Home  `json:"homes,omitempty"`
-	// NameServers are the machine's that it has had on a proved link, and has named ever since. They are the clinic's.
+	// NameServers are the machine's that have been on a proved link or have answered through the tunnel, and that it has named ever since. They are a clinic's.
 	NameServers []netip.Addr `json:"name_servers,omitempty"`
 }
 
@@ -50,6 +53,11 @@ func (f Fence) Follow(l *policy.Layout) Fence {
 	next := Fence{
 		Address: self.Addr, Resolver: policy.PoolOf(l.Roster, self).Resolver(), Suffix: l.Roster.Suffix(),
 		Pools: l.Roster.Pools(), Served: self.Routes, Since: f.Since, Learned: f.Learned,
+	}
+	if !strings.Contains(next.Suffix, ".") {
+		for _, network := range l.Roster.Networks() {
+			next.Networks = append(next.Networks, network.Name)
+		}
 	}
 	seen := map[netip.Prefix]bool{}
 	for _, c := range l.Claims {

@@ -7,13 +7,14 @@ import (
 
 // These show open bugs. Each passes while its bug shows, and fails once that is gone.
 
+// Nor has it ever answered through the tunnel.
 func TestKnownAResolverNeverSeenAtItsClinicIsAskedInTheClear(t *testing.T) {
 	if p := NewPlan(fence(2, 4), lan("10.0.0.5/24", "10.0.0.1", "192.168.1.53"), Situation{}); p.NameServers == nil {
 		t.Error("fixed: DNS for it stays in the mesh")
 	}
 }
 
-// The subnet's own port has been down ever since it was routed.
+// The subnet's own port has had no address ever since it was routed.
 func TestKnownAWiderUplinkIsTakenForASubnetNeverSeenOnItsOwnLink(t *testing.T) {
 	f := fence(2, 4)
 	f.Served = []netip.Prefix{netip.MustParsePrefix("10.0.5.0/24")}

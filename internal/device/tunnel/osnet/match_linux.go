@@ -183,7 +183,7 @@ func (s side) opening(o Opening) phrase {
 	return rule(s.host(o.Host), proto(o.Proto), s.port(o.Port), s.opposite().port(o.OwnPort))
 }
 
-// datagram loads the key of callersSet: this side's address and port, and the other's port.
+// datagram loads the key of callerSets: this side's address and port, and the other's port.
 func (s side) datagram() phrase {
 	port := func(s side, register uint32) expr.Any {
 		return &expr.Payload{Base: expr.PayloadBaseTransportHeader, Offset: uint32(s.portOffset), Len: 2, DestRegister: register}

@@ -14,8 +14,8 @@ import (
 type zone struct {
 	Server netip.Addr
 	Suffix string
-	// Searched is Plan's, joined by spaces.
-	Searched string
+	// Claimed is Plan's, joined by spaces.
+	Claimed string
 	// Spare is a mesh address that nobody has.
 	Spare netip.Addr
 	// generation is the interface's, with which the system forgets.
@@ -29,6 +29,8 @@ type names struct {
 	wanted  atomic.Pointer[zone]
 	changed signal
 	applied zone
+	// unsafe are the links that have kept a domain within the suffix, in order.
+	unsafe []string
 }
 
 func newNames(link string, warn func([]string)) *names {
@@ -39,7 +41,7 @@ func newNames(link string, warn func([]string)) *names {
 
 // follow also has the claim checked, and made again if need be.
 func (n *names) follow(p Plan, generation int) {
-	n.wanted.Store(&zone{p.Resolver, p.Suffix, strings.Join(p.Searched, " "), p.Spare, generation})
+	n.wanted.Store(&zone{p.Resolver, p.Suffix, strings.Join(p.Claimed, " "), p.Spare, generation})
 	n.changed.send()
 }
 
@@ -59,6 +61,9 @@ func (n *names) keep(ctx context.Context) {
 		var warnings []string
 		if err = n.set(z); err != nil && z.Server.IsValid() {
 			warnings = []string{fmt.Sprintf("mesh names are not set up (%v): have this machine's resolver send %s to %s", err, z.Suffix, z.Server)}
+		}
+		for _, link := range n.unsafe {
+			warnings = append(warnings, fmt.Sprintf("a domain of systemd-resolved's (%s) lies within the mesh's suffix, so another server may be asked for mesh names: take it out", link))
 		}
 		n.applied = z
 		n.warn(warnings)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"slices"
 	"strings"
@@ -26,25 +27,33 @@ func (n *names) set(z zone) error {
 	if _, err := os.Stat("/run/systemd/resolve"); err != nil {
 		return errors.New("systemd-resolved is not running")
 	}
+	rivals := n.rivals(z.Suffix)
+	own := slices.Concat(routeOnly(z.Suffix), adopt(rivals, z.Suffix))
 	err := makeNamesLink(z)
 	if err == nil {
-		err = claim(namesLink, deadServer, append(strings.Fields(z.Searched), z.Suffix)...)
+		err = claim(namesLink, deadServer, slices.Concat(routeOnly(strings.Fields(z.Claimed)...), own))
 	}
 	switch {
 	case n.link == "":
-		return err
 	case !z.Server.IsValid():
-		return cmp.Or(run("resolvectl", "revert", n.link), err)
+		err = cmp.Or(run("resolvectl", "revert", n.link), err)
+	default:
+		err = cmp.Or(claim(n.link, z.Server.String(), own), err)
 	}
-	return cmp.Or(claim(n.link, z.Server.String(), z.Suffix), err)
+	n.unsafe = displace(rivals, z.Suffix)
+	return err
 }
 
-// claim overrides the machine's DNSOverTLS and DNSSEC, under which the mesh's names would fail.
-func claim(link, server string, suffixes ...string) error {
-	domains := []string{"domain"}
+func routeOnly(suffixes ...string) (domains []string) {
 	for _, suffix := range suffixes {
 		domains = append(domains, "~"+suffix)
 	}
+	return domains
+}
+
+// claim overrides the machine's DNSOverTLS and DNSSEC, under which the mesh's names would fail.
+func claim(link, server string, domains []string) error {
+	domains = slices.Insert(slices.Clone(domains), 0, "domain")
 	for _, setting := range [][]string{domains, {"default-route", "no"}, {"dnsovertls", "no"}, {"dnssec", "no"}, {"dns", server}} {
 		if err := run("resolvectl", slices.Insert(setting, 1, link)...); err != nil {
 			return err
@@ -87,16 +96,17 @@ func (n *names) intact() bool {
 	addresses, _ := netlink.AddrList(link, netlink.FAMILY_V4) // in doubt it is made again
 	z := n.applied
 	serves := n.link == "" || !z.Server.IsValid() || claims(n.link, z.Server.String(), z.Suffix)
-	return len(addresses) > 0 && claims(namesLink, deadServer, z.Suffix) && serves
+	unrivalled := slices.Equal(slices.Sorted(maps.Keys(n.rivals(z.Suffix))), n.unsafe)
+	return len(addresses) > 0 && claims(namesLink, deadServer, z.Suffix) && serves && unrivalled
 }
 
 // claims reports whether systemd-resolved still has what claim told it.
 func claims(link, server, suffix string) bool {
 	has := func(setting, value string) bool {
 		said, _ := output("resolvectl", setting, link) // in doubt it is made again
-		return slices.Contains(strings.Fields(said), value)
+		return slices.Contains(strings.Fields(strings.ReplaceAll(said, "~", "")), value)
 	}
-	return has("domain", "~"+suffix) && has("dns", server)
+	return has("domain", suffix) && has("dns", server)
 }
 
 func (n *names) forget() error { return nil }

@@ -16,7 +16,9 @@ type Neighbourhood struct {
 	// Links are all that are up, by index.
 	Links map[int]Link
 	// Networks include each default route.
-	Networks    []Network
+	Networks []Network
+	// Dormant are the networks in which a link that is down has an address.
+	Dormant     []Home
 	Routers     []netip.Addr
 	NameServers []netip.Addr
 	// Search holds the domains that the resolver adds to a name that fails.
@@ -82,6 +84,9 @@ func (n Neighbourhood) uplink(link Link) bool {
 func (n Neighbourhood) onLink(a netip.Addr) bool {
 	return slices.ContainsFunc(n.Networks, func(local Network) bool { return local.attached() && local.Prefix.Contains(a) })
 }
+
+// far reports whether a name server lies beyond a router.
+func (n Neighbourhood) far(a netip.Addr) bool { return !n.uses(a) && !n.onLink(a) }
 
 // uses reports whether the uplink needs an address for this machine, or for a router.
 func (n Neighbourhood) uses(a netip.Addr) bool {

@@ -55,12 +55,13 @@ type Config struct {
 // An Interface keeps the system's configuration in step with the layout and the local networks.
 type Interface struct {
 	*device
-	cfg     Config
-	asker   *onlink.Asker
-	signIn  signIn
-	changed signal
-	stop    context.CancelFunc
-	running sync.WaitGroup
+	cfg       Config
+	asker     *onlink.Asker
+	soundings soundings
+	signIn    signIn
+	changed   signal
+	stop      context.CancelFunc
+	running   sync.WaitGroup
 	// Open sets these, since a peer may ask before Start.
 	obstacles atomic.Pointer[[]Obstacle]
 	learned   atomic.Pointer[Learned]
@@ -94,7 +95,7 @@ func Open(cfg Config) (*Interface, error) {
 	} else if err != nil {
 		return nil, fmt.Errorf("create the TUN interface: %w; choose another --interface, or use --userspace", err)
 	}
-	i := &Interface{device: d, cfg: cfg, logged: cfg.Fence, changed: make(signal, 1), stop: func() {}}
+	i := &Interface{device: d, cfg: cfg, logged: cfg.Fence, soundings: soundings{}, changed: make(signal, 1), stop: func() {}}
 	i.learned.Store(&cfg.Fence.Learned)
 	i.inForce.Store(&Plan{})
 	i.obstacles.Store(new([]Obstacle))
@@ -154,6 +155,7 @@ func (i *Interface) Close() error {
 	i.updating.Lock()
 	defer i.updating.Unlock()
 	i.asker.Test(nil)
+	i.soundings.follow(netip.Addr{}, nil, nil)
 	return errors.Join(i.close(), i.host.close(), i.names.forget())
 }
 
@@ -192,6 +194,7 @@ func (i *Interface) update() (wait time.Duration) {
 	i.look()
 	s := Situation{Port: i.cfg.Port(), Learned: i.keep(i.Learned()), SignIn: i.signIn.current(i.cfg.Clock.Now(), i.local)}
 	s.Proofs, s.Pending = prove(i.asker, s.Proofs, layout, i.cfg.View(), i.local)
+	i.sound(&s, layout)
 	obstacles := i.enforce(s)
 	i.inForce.Store(new(i.plan))
 	if was := i.learned.Swap(&s.Learned); !reflect.DeepEqual(*was, s.Learned) {

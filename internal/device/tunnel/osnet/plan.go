@@ -46,8 +46,8 @@ type Plan struct {
 	// Resolver answers for Suffix, unless it is zero.
 	Resolver netip.Addr
 	Suffix   string
-	// Searched are Suffix with each search domain after it.
-	Searched []string
+	// Searched are Suffix with each search domain after it, and Claimed what systemd-resolved must not ask of those.
+	Searched, Claimed []string
 	// Spare is the mesh address before the resolver's, which nobody has.
 	Spare netip.Addr
 	// Warnings are about clashes that the mesh wins, and Obstacles about what stops it.
@@ -85,7 +85,9 @@ type Situation struct {
 	Learned
 	// Pending are the guesses whose answers may yet be on the way.
 	Pending []onlink.Guess
-	SignIn  []Opening
+	// Undecided are the name servers that may yet turn out to be a clinic's.
+	Undecided []netip.Addr
+	SignIn    []Opening
 }
 
 // dhcp opens the fence to a client, and to a server.
@@ -121,8 +123,8 @@ func NewPlan(f Fence, n Neighbourhood, s Situation) Plan {
 		p.judge(local.Network, f, s)
 	}
 	slices.SortStableFunc(p.Proved, func(a, b Network) int { return n.Metrics[a.Link.Index] - n.Metrics[b.Link.Index] })
-	p.search(n.Search)
-	p.keepNameServers(n, f.Pools, fenced, ranges, s.NameServers)
+	p.search(n.Search, f.Networks)
+	p.keepNameServers(n, f.Pools, fenced, ranges, slices.Concat(s.NameServers, s.Undecided))
 	for _, hosts := range f.Served {
 		p.serve(hosts, n, s.Homes)
 	}
@@ -190,13 +192,14 @@ func oncePerLink(networks []Network) []Network {
 
 // keepNameServers opens no more than DNS, since a LAN can name any address as its router or resolver.
 // One that is not the LAN's own is the mesh's if it has a member's address, or is far away and known to be a clinic's.
-func (p *Plan) keepNameServers(n Neighbourhood, pools []roster.Pool, fenced, ranges *netipx.IPSet, clinics []netip.Addr) {
+func (p *Plan) keepNameServers(n Neighbourhood, pools []roster.Pool, fenced, ranges *netipx.IPSet, known []netip.Addr) {
 	hosts := slices.Concat(n.Routers, n.NameServers)
 	slices.SortFunc(hosts, netip.Addr.Compare)
 	for _, host := range slices.Compact(hosts) {
-		far := !n.uses(host) && !n.onLink(host)
-		inMesh := ranges.Contains(host) && !n.uses(host) && !n.hasNameServer(host, pools) || far && slices.Contains(clinics, host)
-		if !fenced.Contains(host) || inMesh || host == p.Resolver {
+		far := n.far(host)
+		members := ranges.Contains(host) && !n.uses(host) && !n.hasNameServer(host, pools)
+		clinics := far && slices.Contains(known, host)
+		if !fenced.Contains(host) || members || clinics || host == p.Resolver {
 			continue
 		}
 		p.NameServers = append(p.NameServers, Opening{host, policy.UDP, 0, 53}, Opening{host, policy.TCP, 0, 53}, Opening{host, policy.TCP, 0, 853})
@@ -207,17 +210,28 @@ func (p *Plan) keepNameServers(n Neighbourhood, pools []roster.Pool, fenced, ran
 	}
 }
 
-// search adds the names that a mesh name becomes when its look-up fails.
-func (p *Plan) search(domains []string) {
-	const longestName = 253
+// search adds the names that a mesh name becomes when its look-up fails. A suffix of one label
+// is common in public names too, so there only the networks' names are claimed, if they fit.
+func (p *Plan) search(domains, networks []string) {
+	const longestName, mostClaims = 253, 240
 	for _, domain := range domains {
-		if strings.HasSuffix("."+domain, "."+p.Suffix) {
-			p.warn("the search domain %s lies within the mesh's suffix: if a LAN has set it, systemd-resolved asks that LAN for those names", domain)
-		} else if name := p.Suffix + "." + domain; len(name) <= longestName {
-			p.Searched = append(p.Searched, name)
+		name := p.Suffix + "." + domain
+		if within(domain, p.Suffix) || len(name) > longestName {
+			continue
+		}
+		p.Searched = append(p.Searched, name)
+		for _, network := range networks {
+			if len(network)+1+len(name) <= longestName {
+				p.Claimed = append(p.Claimed, network+"."+name)
+			}
 		}
 	}
+	if len(networks) == 0 || len(p.Claimed) > mostClaims {
+		p.Claimed = p.Searched
+	}
 }
+
+func within(name, suffix string) bool { return strings.HasSuffix("."+name, "."+suffix) }
 
 // meet fills in the neighbours.
 func (p *Plan) meet(n Neighbourhood, fenced *netipx.IPSet) {

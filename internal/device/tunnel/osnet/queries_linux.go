@@ -26,36 +26,61 @@ func (p Plan) meshNames() []string {
 	return append([]string{p.Suffix + "."}, p.Searched...)
 }
 
-// nameRules drop a DNS query that holds some labels. nftables cannot search a packet, so there is a rule for each place that they can have.
-func nameRules(names []string) (rules []phrase) {
-	for _, labels := range names {
-		rules = append(rules, labelRules(labels)...)
+const (
+	// These are where a query's name begins: behind UDP's header and DNS's, or behind TCP's with its timestamps and a length.
+	overUDP, overTCP = 8 + 12, 32 + 2 + 12
+	// furthest leaves room for a device and a network.
+	furthest = overTCP + 2*(1+roster.MaxName)
+)
+
+// nameRules drop a DNS query that holds the labels of meshNames. nftables cannot search a packet, so there is a rule for each place that they can have.
+func nameRules(p Plan) (rules []phrase) {
+	for i, labels := range p.meshNames() {
+		if i > 0 {
+			rules = append(rules, publicRules(labels)...)
+		}
+		for offset := overUDP; offset <= furthest; offset++ {
+			rules = append(rules, rule(labelsAt(labels, offset), jump(nameDropChain)))
+		}
 	}
 	return rules
 }
 
-func labelRules(labels string) (rules []phrase) {
+// publicRules let a name pass that has fewer than two labels before a searched suffix. A mesh name has a device's and a network's.
+func publicRules(labels string) (rules []phrase) {
+	const timestamps = 12
+	tcp := func(header byte) phrase {
+		return rule(proto(unix.IPPROTO_TCP), transport(12, 1), masked(0xf0), is(header/4<<4))
+	}
+	for _, over := range []struct {
+		match phrase
+		name  int
+	}{{proto(unix.IPPROTO_UDP), overUDP}, {tcp(32), overTCP}, {tcp(32 - timestamps), overTCP - timestamps}} {
+		rules = append(rules, rule(over.match, labelsAt(labels, over.name), back))
+		for length := 1; length <= longestLabel; length++ {
+			rules = append(rules, rule(over.match, transport(over.name, 1), is(byte(length)), labelsAt(labels, over.name+1+length), back))
+		}
+	}
+	return rules
+}
+
+const longestLabel = 63
+
+func labelsAt(labels string, at int) (r phrase) {
 	const (
-		nearest  = 8 + 12                             // UDP's header and DNS's
-		furthest = 32 + 2 + 12 + 2*(1+roster.MaxName) // the same over TCP, a device and a network
-		longest  = 64                                 // so that every offset fits a byte
+		longest  = 64 // so that every offset fits a byte
 		register = 16
 	)
 	var pattern []byte
 	for label := range strings.SplitSeq(labels, ".") {
 		pattern = append(append(pattern, byte(len(label))), label...)
 	}
-	for offset := nearest; offset <= furthest; offset++ {
-		var r phrase
-		at := offset
-		for part := range slices.Chunk(pattern[:min(len(pattern), longest)], register) {
-			upper, mask := bytes.ToUpper(part), make([]byte, len(part))
-			for i := range part {
-				mask[i] = ^(part[i] ^ upper[i])
-			}
-			r, at = rule(r, transport(at, len(part)), masked(mask...), is(upper...)), at+len(part)
+	for part := range slices.Chunk(pattern[:min(len(pattern), longest)], register) {
+		upper, mask := bytes.ToUpper(part), make([]byte, len(part))
+		for i := range part {
+			mask[i] = ^(part[i] ^ upper[i])
 		}
-		rules = append(rules, rule(r, jump(nameDropChain)))
+		r, at = rule(r, transport(at, len(part)), masked(mask...), is(upper...)), at+len(part)
 	}
-	return rules
+	return r
 }

@@ -18,9 +18,6 @@ const (
 	fencedSet, rangesSet, ownSet = "fenced", "ranges", "own"
 	// linksSet pairs each link's name with itself.
 	linksSet = "links"
-	// callersSet holds the address and ports of each datagram that a LAN with fenced numbers has lately sent.
-	callersSet = "callers"
-	callersFor = 30 * time.Second
 
 	leaveChain, comeChain, stayChain = "may-leave", "may-come", "stays-on-link"
 	toServedChain, fromServedChain   = "to-served", "from-served"
@@ -32,6 +29,21 @@ const (
 	beforeNAT = -199
 	loopback  = 1
 )
+
+// callerSets hold the address and ports of each datagram that a LAN with fenced numbers has sent, since answers may come late.
+// The second is emptied when the machine leaves that LAN. The first serves then, and for a busy server that has filled the second.
+var callerSets = [...]struct {
+	name string
+	kept time.Duration
+}{{"callers", 30 * time.Second}, {"past-callers", 24 * time.Hour}}
+
+// noteCaller renews the entries for the datagram that a phrase loads.
+func noteCaller(datagram phrase) (rules []phrase) {
+	for _, set := range callerSets {
+		rules = append(rules, rule(datagram, phrase{&expr.Dynset{SrcRegKey: 1, SetName: set.name, Operation: unix.NFT_DYNSET_OP_UPDATE}}))
+	}
+	return rules
+}
 
 // A ruleset is one table's rules.
 type ruleset struct {
@@ -78,7 +90,7 @@ func (r ruleset) chains(family nftables.TableFamily) []*chain {
 		plain(leaveChain, r.mayLeave()...),
 		plain("unwelcome", unwelcome...),
 		plain("stray", stray...),
-		plain("misdirected", r.drop(droppedAnswers, family)...),
+		plain("misdirected", append(r.keepCaller(), r.drop(droppedAnswers, family)...)...),
 		plain("posing", r.drop(droppedNAT, family)...),
 		plain(toServedChain, r.byOwnLink(to, accept, back)...),
 		plain(fromServedChain, r.byOwnLink(from, back, jump("unwelcome"))...),
@@ -271,8 +283,7 @@ func (r ruleset) steer() []phrase {
 	rules := r.throughTunnel(from)
 	for _, n := range r.Neighbours {
 		if rules = append(rules, rule(from.neighbour(n), original, held, letGo)); r.watched() {
-			note := phrase{&expr.Dynset{SrcRegKey: 1, SetName: callersSet, Operation: unix.NFT_DYNSET_OP_UPDATE}}
-			rules = append(rules, rule(from.neighbour(n), original, from.datagram(), note))
+			rules = append(rules, only(rule(from.neighbour(n), original), noteCaller(from.datagram()))...)
 		}
 		if !n.Downstream { // for the kernel's check of the source: see checkSourcesByMark
 			rules = append(rules, rule(from.neighbour(n), to.notHost(n.Own), original, mark))
@@ -294,13 +305,24 @@ func (r ruleset) steer() []phrase {
 }
 
 // misdirected drops a LAN's answers that routing has taken for new datagrams, and would send to the clinic's machine with that address.
-func (r ruleset) misdirected() []phrase {
+func (r ruleset) misdirected() (rules []phrase) {
 	if !r.watched() || len(r.Neighbours) == 0 {
 		return nil
 	}
 	// A flow that began in the mesh has one of this machine's own addresses there as its destination.
-	answers := rule(to.link(r.tunnel), to.datagram(), lookup(callersSet, false))
-	return []phrase{rule(answers, original, jump("misdirected")), rule(answers, r.answer(), jump("misdirected"))}
+	for _, set := range callerSets {
+		answers := rule(to.link(r.tunnel), to.datagram(), lookup(set.name, false))
+		rules = append(rules, rule(answers, original, jump("misdirected")), rule(answers, r.answer(), jump("misdirected")))
+	}
+	return rules
+}
+
+// keepCaller keeps a caller in mind for as long as its answers come.
+func (r ruleset) keepCaller() []phrase {
+	if !r.watched() {
+		return nil
+	}
+	return noteCaller(to.datagram())
 }
 
 // mayCome accepts, or returns to a chain that drops what poses as the mesh. A gateway

@@ -27,7 +27,7 @@ type Reach struct {
 	Awaited string
 }
 
-// keepHomes adds the networks that hold served hosts now, and drops those that have been renumbered or have moved to another link.
+// keepHomes adds the networks that hold served hosts now or on a link that is down, and drops those that have been renumbered or have moved to another link.
 func keepHomes(homes []Home, served []netip.Prefix, n Neighbourhood) (kept []Home) {
 	serves := func(network netip.Prefix) bool { return slices.ContainsFunc(served, network.Overlaps) }
 	for _, local := range n.Networks {
@@ -36,7 +36,8 @@ func keepHomes(homes []Home, served []netip.Prefix, n Neighbourhood) (kept []Hom
 		}
 	}
 	present := slices.Clone(kept)
-	for _, was := range homes {
+	dormant := slices.DeleteFunc(slices.Clone(n.Dormant), func(home Home) bool { return home.Network.IsSingleIP() || slices.Contains(homes, home) })
+	for _, was := range slices.Concat(homes, dormant) {
 		replaces := func(now Home) bool {
 			within := func(subnet netip.Prefix) bool { return holds(subnet, now.Network) && holds(subnet, was.Network) }
 			renumbered := now.Network.Overlaps(was.Network) || slices.ContainsFunc(served, within)

@@ -81,6 +81,9 @@ func (h *host) survey(extent *bart.Lite) (Neighbourhood, error) {
 	for _, address := range addresses {
 		p := prefixOf(address.IPNet)
 		add(p.Masked(), address.LinkIndex, p.Addr())
+		if name, down := all.down[address.LinkIndex]; down && next.covers(p.Masked()) {
+			n.Dormant = append(n.Dormant, Home{p.Masked(), name})
+		}
 	}
 	for _, route := range routes {
 		if route.Protocol == ours || route.Type != unix.RTN_UNICAST {
@@ -154,7 +157,8 @@ var bootID = sync.OnceValue(func() string {
 
 // A linkList is by index.
 type linkList struct {
-	up map[int]Link
+	up   map[int]Link
+	down map[int]string
 	// wired holds the bridges and bonds that have a wire among their ports.
 	bridges, wired map[int]bool
 }
@@ -173,7 +177,7 @@ func listLinks() (linkList, error) {
 	request := nl.NewNetlinkRequest(unix.RTM_GETLINK, unix.NLM_F_DUMP)
 	request.AddData(nl.NewIfInfomsg(unix.AF_UNSPEC))
 	messages, err := request.Execute(unix.NETLINK_ROUTE, unix.RTM_NEWLINK)
-	links := linkList{map[int]Link{}, map[int]bool{}, map[int]bool{}}
+	links := linkList{map[int]Link{}, map[int]string{}, map[int]bool{}, map[int]bool{}}
 	for _, m := range messages {
 		info := nl.DeserializeIfInfomsg(m)
 		attributes, parseErr := nl.ParseRouteAttr(m[info.Len():])
@@ -190,6 +194,8 @@ func listLinks() (linkList, error) {
 		}
 		if err = cmp.Or(err, parseErr); info.Flags&unix.IFF_UP != 0 {
 			links.up[link.Index] = link
+		} else {
+			links.down[link.Index] = link.Name
 		}
 		kind, wires := describeLink(m[info.Len():])
 		if links.wired[wires] = true; kind == "bridge" {

@@ -78,9 +78,8 @@ func (h *host) apply(plan Plan) []string {
 
 // survey takes the first host of each network for its router, which it usually is.
 func (h *host) survey(*bart.Lite) (Neighbourhood, error) {
-	networks, err := attachedNetworks(h.device.name)
-	n := Neighbourhood{Networks: networks}
-	for _, local := range networks {
+	n, err := attachedNetworks(h.device.name)
+	for _, local := range n.Networks {
 		n.Routers = append(n.Routers, local.Prefix.Addr().Next())
 	}
 	return n, err

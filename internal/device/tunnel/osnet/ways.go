@@ -86,11 +86,11 @@ func (w *Ways) survey() {
 		w.homes = nil
 		return
 	}
-	networks, err := attachedNetworks("")
+	local, err := attachedNetworks("")
 	if err != nil { // what was last known stands
 		return
 	}
-	w.local, w.surveyed = Neighbourhood{Networks: networks}, time.Now()
+	w.local, w.surveyed = local, time.Now()
 	for _, subnet := range w.served {
 		for _, host := range []netip.Addr{subnet.Addr(), netipx.PrefixLastIP(subnet)} {
 			if route, ok := routeTo(host); ok && w.leads(route, subnet) {
@@ -146,19 +146,23 @@ func (w *Ways) To(host netip.Addr) (Way, error) {
 	return Way{}, narrowest.gone()
 }
 
-// attachedNetworks lists those of the links that are up, but for one.
-func attachedNetworks(except string) (networks []Network, _ error) {
+// attachedNetworks lists those of all links but one.
+func attachedNetworks(except string) (n Neighbourhood, _ error) {
 	interfaces, err := net.Interfaces()
 	for _, other := range interfaces {
 		addresses, err := other.Addrs()
-		if err != nil || other.Name == except || other.Flags&net.FlagUp == 0 {
+		if err != nil || other.Name == except {
 			continue // an interface that cannot be read has just gone
 		}
 		for _, address := range addresses {
-			if p, err := netip.ParsePrefix(address.String()); err == nil && p.Addr().Is4() {
-				networks = append(networks, Network{p.Masked(), Link{Name: other.Name, Index: other.Index}, p.Addr()})
+			switch p, err := netip.ParsePrefix(address.String()); {
+			case err != nil || !p.Addr().Is4():
+			case other.Flags&net.FlagUp == 0:
+				n.Dormant = append(n.Dormant, Home{p.Masked(), other.Name})
+			default:
+				n.Networks = append(n.Networks, Network{p.Masked(), Link{Name: other.Name, Index: other.Index}, p.Addr()})
 			}
 		}
 	}
-	return networks, err
+	return n, err
 }

@@ -40,10 +40,13 @@ func (f *filter) queue(t *nftables.Table, r ruleset, old *Plan) (err error) {
 	}
 	if t.Family == nftables.TableFamilyIPv4 {
 		err = cmp.Or(err, fillSet(c, t, fencedSet, old.Fenced, r.Fenced), fillSet(c, t, rangesSet, old.Ranges, r.Ranges), fillSet(c, t, ownSet, nil, r.own()))
+		if r.watched() && r.hasLeft(old) {
+			c.FlushSet(&nftables.Set{Table: t, Name: callerSets[1].name})
+		}
 	}
 	chains := r.chains(t.Family)
 	if names := r.meshNames(); old.Suffix == "" || !slices.Equal(old.meshNames(), names) {
-		chains = append(chains, plain(namesChain, nameRules(names)...))
+		chains = append(chains, plain(namesChain, nameRules(r.Plan)...))
 	}
 	for _, chain := range chains {
 		chain.Table = t
@@ -64,6 +67,12 @@ func (f *filter) queue(t *nftables.Table, r ruleset, old *Plan) (err error) {
 	return err
 }
 
+// hasLeft reports whether the machine's LAN is another than in an older plan, or has turned out to be the subnet itself.
+func (r ruleset) hasLeft(old *Plan) bool {
+	gone := func(n Neighbour) bool { return !n.Downstream && !slices.Contains(r.Neighbours, n) }
+	return slices.ContainsFunc(old.Neighbours, gone) || !slices.Equal(old.Proved, r.Proved)
+}
+
 // begin queues what a table needs only once.
 func (f *filter) begin(t *nftables.Table, r ruleset) error {
 	c := f.conn
@@ -79,7 +88,9 @@ func (f *filter) begin(t *nftables.Table, r ruleset) error {
 	if t.Family == nftables.TableFamilyIPv4 {
 		addCounters(c, t)
 		key := nftables.MustConcatSetType(nftables.TypeIPAddr, nftables.TypeInetService, nftables.TypeInetService)
-		err = cmp.Or(err, c.AddSet(&nftables.Set{Table: t, Name: callersSet, KeyType: key, Dynamic: true, HasTimeout: true, Timeout: callersFor, Size: maxCallers}, nil))
+		for _, set := range callerSets {
+			err = cmp.Or(err, c.AddSet(&nftables.Set{Table: t, Name: set.name, KeyType: key, Dynamic: true, HasTimeout: true, Timeout: set.kept, Size: maxCallers}, nil))
+		}
 	}
 	return cmp.Or(err, addDropSets(c, t))
 }

@@ -1,0 +1,74 @@
+package osnet
+
+import (
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// systemd-resolved asks the link whose domain matches most of a name, and all that tie. So a domain
+// within the suffix is moved from any other link to ours, where it serves as a search domain just as well.
+
+// global stands for resolved.conf, which only its owner can change.
+const global = "Global"
+
+var domainsHeading = regexp.MustCompile(`(?m)^(?:Global|Link \d+ \((.+)\)):`)
+
+// linkDomains returns what systemd-resolved has for each link.
+func linkDomains() map[string][]string {
+	said, _ := output("resolvectl", "domain") // the claim fails too, and says why
+	all, lists := map[string][]string{}, domainsHeading.Split(said, -1)
+	for i, heading := range domainsHeading.FindAllStringSubmatch(said, -1) {
+		link := heading[1]
+		if link == "" {
+			link = global
+		}
+		all[link] = strings.Fields(lists[i+1])
+	}
+	return all
+}
+
+func inside(suffix string) func(domain string) bool {
+	return func(domain string) bool { return within(strings.ToLower(strings.TrimPrefix(domain, "~")), suffix) }
+}
+
+// rivals returns the other links that have a domain within the suffix, with all of their domains.
+func (n *names) rivals(suffix string) map[string][]string {
+	all := linkDomains()
+	maps.DeleteFunc(all, func(link string, domains []string) bool {
+		return link == namesLink || link == n.link || !slices.ContainsFunc(domains, inside(suffix))
+	})
+	return all
+}
+
+// adopt returns the domains that our links take over. Without new ones, the last stay.
+func adopt(rivals map[string][]string, suffix string) (adopted []string) {
+	for _, link := range slices.Sorted(maps.Keys(rivals)) {
+		adopted = append(adopted, rivals[link]...)
+	}
+	if _, stays := rivals[global]; len(rivals) == 0 || len(rivals) == 1 && stays {
+		adopted = append(linkDomains()[namesLink], adopted...)
+	}
+	var kept []string
+	for _, domain := range adopted {
+		if inside(suffix)(domain) && domain != "~"+suffix && !slices.Contains(kept, domain) {
+			kept = append(kept, domain)
+		}
+	}
+	return kept[:min(len(kept), maxSearch)]
+}
+
+// displace returns the rivals that have kept their domains.
+func displace(rivals map[string][]string, suffix string) (unsafe []string) {
+	for _, link := range slices.Sorted(maps.Keys(rivals)) {
+		rest := slices.DeleteFunc(slices.Clone(rivals[link]), inside(suffix))
+		if len(rest) == 0 {
+			rest = []string{""}
+		}
+		if link == global || run("resolvectl", slices.Concat([]string{"domain", "--", link}, rest)...) != nil {
+			unsafe = append(unsafe, link)
+		}
+	}
+	return unsafe
+}

@@ -1,0 +1,136 @@
+package osnet
+
+import (
+	"context"
+	"net"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"qmesh/internal/base/wait"
+	"qmesh/internal/core/policy"
+)
+
+// In resolv.conf, a clinic's name server looks like a modem with the same numbers behind a home's router.
+// One that no DHCP lease names is the clinic's if it answers through the tunnel.
+
+const (
+	// undecidedFor is how long a newly named server stays in the mesh without having answered there. One that is in use is not held up.
+	undecidedFor                = 2 * time.Second
+	firstSounding, lastSounding = 100 * time.Millisecond, 15 * time.Second
+)
+
+// rootQuery asks for the root's name servers, which tells nothing about this machine.
+var rootQuery = []byte{0, 1, 1, 0, 0, 1, 0, 0, 0, 0, 0, 0, 0, 0, 2, 0, 1}
+
+// soundings are the name servers that are being asked.
+type soundings map[netip.Addr]*sounding
+
+type sounding struct {
+	stop              context.CancelFunc
+	answered, overdue atomic.Bool
+}
+
+// sound adds to s what is known of the far name servers that have a routed subnet's plain address.
+func (i *Interface) sound(s *Situation, l *policy.Layout) {
+	var doubtful []netip.Addr
+	for _, server := range i.local.NameServers {
+		_, _, reached := l.Locate(server)
+		routed := slices.ContainsFunc(i.fence.Subnets, func(subnet Subnet) bool { return subnet.Hosts.Contains(server) })
+		if reached && routed && i.local.far(server) && !slices.Contains(s.NameServers, server) {
+			doubtful = append(doubtful, server)
+		}
+	}
+	if !guarded || !i.cfg.View().Leased(i.cfg.Clock.Now()) {
+		doubtful = nil
+	}
+	doubtful = slices.DeleteFunc(doubtful, fromDHCP)
+	i.soundings.follow(i.fence.Address, doubtful, i.Refresh)
+	for _, server := range doubtful {
+		if asked := i.soundings[server]; asked.answered.Load() {
+			s.NameServers = append(s.NameServers, server)
+		} else if !asked.overdue.Load() && i.plan.closes(server) {
+			s.Undecided = append(s.Undecided, server)
+		}
+	}
+}
+
+// closes reports whether DNS for an address is kept in the mesh.
+func (p Plan) closes(server netip.Addr) bool {
+	opened := slices.ContainsFunc(p.NameServers, func(o Opening) bool { return o.Host == server })
+	return !opened && slices.ContainsFunc(p.Fenced, single(server).Overlaps)
+}
+
+// follow asks these servers from the mesh address, and no others.
+func (all soundings) follow(from netip.Addr, servers []netip.Addr, changed func()) {
+	for _, server := range servers {
+		if all[server] == nil {
+			ctx, stop := context.WithCancel(context.Background())
+			all[server] = &sounding{stop: stop}
+			go all[server].ask(ctx, from, server, changed)
+		}
+	}
+	for server, s := range all {
+		if !slices.Contains(servers, server) {
+			s.stop()
+			delete(all, server)
+		}
+	}
+}
+
+func (s *sounding) ask(ctx context.Context, from, server netip.Addr, changed func()) {
+	overdue := time.AfterFunc(undecidedFor, func() {
+		s.overdue.Store(true)
+		changed()
+	})
+	defer overdue.Stop()
+	for pause := firstSounding; !servesNames(ctx, from, server); pause = min(2*pause, lastSounding) {
+		if wait.For(ctx, pause) != nil {
+			return
+		}
+	}
+	s.answered.Store(true)
+	changed()
+}
+
+func servesNames(ctx context.Context, from, server netip.Addr) bool {
+	udp := net.Dialer{LocalAddr: &net.UDPAddr{IP: from.AsSlice()}}
+	if c, err := udp.DialContext(ctx, "udp4", netip.AddrPortFrom(server, 53).String()); err == nil {
+		defer c.Close()
+		_ = c.SetDeadline(time.Now().Add(undecidedFor))
+		_, _ = c.Write(rootQuery) // the read fails too
+		if _, err := c.Read(make([]byte, 1)); err == nil {
+			return true
+		}
+	}
+	tcp := net.Dialer{LocalAddr: &net.TCPAddr{IP: from.AsSlice()}, Timeout: undecidedFor}
+	c, err := tcp.DialContext(ctx, "tcp4", netip.AddrPortFrom(server, 853).String())
+	if err == nil {
+		c.Close()
+	}
+	return err == nil
+}
+
+// leases are where systemd-networkd, NetworkManager, dhcpcd, resolvconf and dhclient keep what DHCP has said.
+var leases = []string{
+	"/run/systemd/netif/leases/*", "/run/NetworkManager/devices/*", "/run/dhcpcd/hook-state/resolv.conf/*",
+	"/run/resolvconf/interface/*.dhc*", "/var/lib/dhcp/dhclient*.leases",
+}
+
+// fromDHCP reports whether a lease names a name server.
+func fromDHCP(server netip.Addr) bool {
+	names := regexp.MustCompile(`(DNS=|domain.name.servers|nameserver).*\b` + regexp.QuoteMeta(server.String()) + `\b`)
+	for _, pattern := range leases {
+		files, _ := filepath.Glob(pattern) // the patterns are well formed
+		for _, file := range files {
+			if text, _ := os.ReadFile(file); names.Match(text) { // one that cannot be read names none
+				return true
+			}
+		}
+	}
+	return false
+}
