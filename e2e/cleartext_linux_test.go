@@ -2,6 +2,8 @@ package e2e
 
 import (
 	"errors"
+	"fmt"
+	"io"
 	"net"
 	"os"
 	"strings"
@@ -177,5 +179,60 @@ func TestASubnetWhosePortHasAlwaysBeenDownGoesByNoOther(t *testing.T) {
 				t.Errorf("%d packets left in the clear", clear())
 			}
 		})
+	}
+}
+
+// The server announces its address on the LAN, which the laptop shares.
+func TestMultipathTCPStaysInTheTunnel(t *testing.T) {
+	t.Parallel()
+	ns.Need(t, "nft")
+	m := ns.NewMesh(t, 1)
+	laptop, server := m.Join("laptop", "clinic"), m.Gateway
+	if _, err := server.Try("ip", "mptcp", "endpoint", "add", "10.0.0.1", "signal"); err != nil {
+		t.Skip("needs Multipath TCP")
+	}
+	laptop.Shell("ip mptcp limits set add_addr_accepted 2 subflows 2")
+	clear := counter(server.Host, "prerouting", "iif eth0 tcp dport 105")
+	var listener net.ListenConfig
+	dialer := net.Dialer{Timeout: 30 * time.Second}
+	listener.SetMultipathTCP(true)
+	dialer.SetMultipathTCP(true)
+	l, err := ns.Inside(server.Host, func() (net.Listener, error) { return listener.Listen(t.Context(), "tcp4", ":105") })
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer l.Close()
+	c, err := ns.Inside(laptop.Host, func() (net.Conn, error) { return dialer.Dial("tcp4", server.Addr+":105") })
+	if err != nil {
+		t.Fatal(err)
+	}
+	go func() {
+		defer c.Close()
+		_, _ = c.Write(make([]byte, 4<<20)) // the reader counts
+	}()
+	accepted, err := l.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer accepted.Close()
+	if n, err := io.Copy(io.Discard, accepted); n != 4<<20 || clear() != 0 {
+		t.Errorf("%d bytes arrived (%v), and %d packets came in the clear", n, err, clear())
+	}
+}
+
+func TestAPromptWarnsOfAMoveThatTakesAnotherWaitingChangeToo(t *testing.T) {
+	t.Parallel()
+	m := ns.NewMesh(t, 3)
+	m.Join("north", "north", "--userspace")
+	m.Join("south", "south", "--userspace")
+	m.Change("route", "add", "north", "192.168.1.0/24")
+	m.Change("route", "add", "south", "192.168.1.0/24")
+	const rule = "network:clinic -> 192.168.1.9 tcp/104"
+	m.Change("rules", "add", "north", "any -> any any", rule)
+	m.Sign(1, "rules", "remove", "north", rule)
+	const warning = "together with the other changes that wait, for gateway, 192.168.1.0/24 moves from north"
+	add := "QMESH_STATE=state $(readlink /proc/%d/exe) rules add south '%s' --yes --key %s 2>&1"
+	if prompt := m.Gateway.Shell(fmt.Sprintf(add, m.Gateway.Daemon.PID, rule, m.Admins[0])); !strings.Contains(prompt, warning) {
+		t.Error(prompt)
 	}
 }

@@ -81,3 +81,21 @@ func TestKnownASuffixOfOneLabelBlocksAPublicNameOfAMeshNamesShape(t *testing.T) 
 		t.Error("fixed: it is asked")
 	}
 }
+
+func TestKnownASpareThatIsNotYetAddedForwardsInTheClear(t *testing.T) {
+	t.Parallel()
+	ns.Need(t, "nft")
+	m := ns.NewMesh(t, 1)
+	spare, provider := m.NewDevice("spare"), m.NewHost("provider")
+	box, _ := routedBox(t, spare, "box")
+	spare.Shell("ip route add default via 10.0.0.3")
+	spare.Qmesh("join", spare.Write("invitation", m.Gateway.Qmesh("invite")), "--name", "spare")
+	spare.Up()
+	clear := counter(provider, "prerouting", "ip daddr "+m.Gateway.Addr)
+	ns.Eventually(t, "fixed: the provider gets nothing", func() error {
+		if sendFrom(box, 0, m.Gateway.Addr+":104"); clear() == 0 {
+			return os.ErrNotExist
+		}
+		return nil
+	})
+}

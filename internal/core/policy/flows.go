@@ -43,7 +43,7 @@ var both = [2]bool{true, true}
 func (f *flow) touch(h *header, reply bool, now time.Duration) {
 	f.answered = f.answered || reply
 	// A routed machine answers under the address that it was called by.
-	if h.outOfSubnet && (reply || h.proto == TCP) {
+	if h.outOfSubnet && (f.answered || h.proto == TCP) {
 		h.alias = f.alias
 	}
 	f.alias = h.alias

@@ -302,3 +302,28 @@ func BenchmarkTranslate(b *testing.B) {
 		verdict.Translate(packet)
 	}
 }
+
+func TestAMachineThatSendsFirstStillAnswersUnderTheAddressThatWasCalled(t *testing.T) {
+	s := clinics(t, 1, 3, 2, 1, "gw1")
+	s.rules("c1", "any -> 192.168.7.9 any", "192.168.7.9 -> any any")
+	const laptop = "laptop1-0"
+	unique := s.unique("192-168-7-9.c1")
+	s.passes("", s.udp(box, 7, laptop, 1), s.udp(box, 7, laptop, 1))
+	s.passes(laptop, s.udp(laptop, 1, unique, 7), s.udp(laptop, 1, box, 7))
+	s.passes("", s.udp(box, 7, laptop, 1), s.udp(unique, 7, laptop, 1))
+}
+
+func TestASYNLosesItsOfferOfOtherPathsAndNoMore(t *testing.T) {
+	s := newSite(t, "archive")
+	syn := func(options string) []byte {
+		body := append(ports(tcpHeader, 1, 104), options...)
+		body[12], body[13] = byte(len(body)/4<<4), flagSYN
+		return s.ip("laptop", "archive", TCP, body)
+	}
+	for sent, want := range map[string]string{
+		"\x02\x04\x1e\x1e\x01\x1e\x04\x01\x81\x03\x03\x07": "\x02\x04\x1e\x1e\x01\x01\x01\x01\x01\x03\x03\x07",
+		"\x01\x01\x1e\xff": "\x01\x01\x01\x01", "\x09\x00\x01\x1e": "\x09\x00\x01\x1e", "\x00\x00\x1e\x02": "\x00\x00\x1e\x02",
+	} {
+		s.passes("laptop", syn(sent), syn(want))
+	}
+}

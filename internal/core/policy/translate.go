@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"bytes"
 	"encoding/binary"
 
 	"qmesh/internal/core/roster"
@@ -45,6 +46,9 @@ func (h *header) translation() translation {
 
 // Translate rewrites the packet that the verdict has passed. The gate must not judge it again.
 func (v *Verdict) Translate(packet []byte) {
+	if packet[9] == TCP && fragmentOffset(packet) == 0 && packet[ipHeader+13]&flagSYN != 0 {
+		keepToOnePath(packet[ipHeader:])
+	}
 	t := v.translation
 	if t == (translation{}) {
 		return
@@ -57,6 +61,26 @@ func (v *Verdict) Translate(packet []byte) {
 		before := sum(message[8:])
 		readdress(message[8:], t.inner, t.address)
 		adjust(message[2:], before, sum(message[8:]))
+	}
+}
+
+// keepToOnePath blanks a SYN's offer of Multipath TCP. Its ends would go on by their other addresses too: in the clear, and after a removal.
+func keepToOnePath(segment []byte) {
+	const end, nop, multipath = 0, 1, 30
+	options := segment[tcpHeader:min(max(int(segment[12]>>4)*4, tcpHeader), len(segment))]
+	before := sum(options)
+	for rest := options; len(rest) > 1 && rest[0] != end; {
+		size := 1
+		if rest[0] != nop {
+			size = min(max(int(rest[1]), 2), len(rest))
+		}
+		if rest[0] == multipath {
+			copy(rest, bytes.Repeat([]byte{nop}, size))
+		}
+		rest = rest[size:]
+	}
+	if after := sum(options); after != before {
+		adjust(segment[16:], before, after)
 	}
 }
 

@@ -1,6 +1,7 @@
 package signer
 
 import (
+	"fmt"
 	"net/netip"
 	"slices"
 
@@ -58,4 +59,23 @@ func (p *previewer) alias(m *roster.Member, route netip.Prefix) (fresh bool) {
 		return true
 	}
 	return false
+}
+
+// MovesTogether warns of the plain addresses that some changes would move only together with others that wait.
+func MovesTogether(r *roster.Roster, approved, waiting []Item) (lines []string) {
+	moving := func(items []Item) (changes []roster.Change) {
+		for _, item := range items {
+			if c := item.Change(); item.Stage != Saved && !item.Rejected && len(c.Edit)+len(c.Networks) > 0 {
+				changes = append(changes, c)
+			}
+		}
+		return changes
+	}
+	ours := func(item Item) bool {
+		return slices.ContainsFunc(approved, func(a Item) bool { return a.id == item.id })
+	}
+	for _, move := range policy.MovesTogether(r, moving(approved), moving(slices.DeleteFunc(slices.Clone(waiting), ours))) {
+		lines = append(lines, fmt.Sprintf("WARNING: together with the other changes that wait, for %s, %s", some(move.Devices), move.Text))
+	}
+	return lines
 }

@@ -87,8 +87,12 @@ func badge(s policy.Since) netip.Prefix {
 
 // widen adds what f lacks only because it is older.
 func (s standing) widen(f Fence) Fence {
-	if s.badge != badge(f.Since) || s.position <= f.Since.Position {
+	undated := f.Since == policy.Since{} // as the third release saved it
+	if !undated && s.badge != badge(f.Since) || s.position <= f.Since.Position {
 		return f
+	}
+	if undated {
+		copy(f.Since.Device[:], s.badge.Addr().AsSlice()[1:])
 	}
 	var b netipx.IPSetBuilder
 	for _, p := range s.fenced {

@@ -152,3 +152,13 @@ func TestAGatewayThatMovesWithinItsSubnetForgetsItsOldNetwork(t *testing.T) {
 		t.Errorf("it has %v, and elsewhere %v", homes, away)
 	}
 }
+
+func TestAFenceOfTheThirdReleaseTakesNothingDown(t *testing.T) {
+	newer := fence(2, 4)
+	newer.Since.Position = 5
+	restored, left := newer, standing{badge(newer.Since), 5, NewPlan(newer, Neighbourhood{}, Situation{}).Fenced}
+	restored.Since, restored.Subnets = policy.Since{}, nil
+	if p := NewPlan(left.widen(restored), Neighbourhood{}, Situation{}); !slices.Equal(p.Fenced, left.fenced) || badge(p.Since) != left.badge || p.Since.Position != 5 {
+		t.Errorf("%+v", p)
+	}
+}
