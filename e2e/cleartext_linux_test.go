@@ -236,3 +236,31 @@ func TestAPromptWarnsOfAMoveThatTakesAnotherWaitingChangeToo(t *testing.T) {
 		t.Error(prompt)
 	}
 }
+
+func TestARestoredDirectoryLeavesTheNewerSuffixGuarded(t *testing.T) {
+	t.Parallel()
+	ns.Need(t, "dig", "nft")
+	m := ns.NewMesh(t, 1)
+	laptop := m.Join("laptop", "clinic")
+	heard := counter(m.NewHost("resolver"), "input", "udp dport 53")
+	awaitFenced(laptop, laptop.Addr)
+	laptop.Daemon.Stop(os.Interrupt)
+	laptop.Shell("cp -a state older; echo nameserver 10.0.0.3 >resolv.conf")
+	laptop.Up()
+	m.Change("set", "suffix", "mesh.moraine.example")
+	awaitFenced(laptop, "moraine")
+	laptop.Status()
+	m.Gateway.Daemon.Stop(os.Kill)
+	for range 2 {
+		laptop.Daemon.Stop(os.Kill)
+		laptop.Shell("rm -r state; cp -a older state")
+		laptop.Up()
+		laptop.Status()
+		if _, _ = laptop.Try("dig", "+tries=1", "+time=1", "gateway.clinic.mesh.moraine.example"); heard() != 0 {
+			t.Fatal("the LAN's resolver was asked")
+		}
+	}
+	if _, _ = laptop.Try("dig", "+tries=1", "+time=1", "www.example"); heard() == 0 {
+		t.Error("no name reaches it, so the test shows nothing")
+	}
+}

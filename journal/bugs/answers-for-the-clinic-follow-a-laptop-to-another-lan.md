@@ -16,3 +16,6 @@ that is still there takes its flow up again with its next packet.
 
 **Tried, or left.** A mark on each flow would share its bits with other programs, and would need a process to change the rules just the same. With no
 process, nothing notices the move.
+
+The filter could tie a flow to its peer's MAC with no process, but only in a table that is hooked to each link, from Linux 5.16 on. A saved ruleset that held it would fail to load while a link is absent,
+and the owner's firewall with it. Letting answers out only shortly after a question would stall a server's idle connections whenever the daemon is stopped. Neither was built.

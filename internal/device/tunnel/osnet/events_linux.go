@@ -40,7 +40,8 @@ func (in *interest) concerns(m mdl.Message) bool {
 		kind, wires := describeLink(m.Data[info.Len():])
 		newBridge := kind == "bridge" && !in.bridges[int(info.Index)]
 		newWire := in.bridges[wires] && info.Family != unix.AF_BRIDGE // a bridge's own news of a port names no kind
-		return in.hasLink(uint32(info.Index)) || newBridge || newWire || name == in.tunnel || name == namesLink
+		own := name == in.tunnel || name == namesLink
+		return own || in.hasLink(uint32(info.Index)) || newBridge || newWire
 	case unix.RTM_NEWADDR, unix.RTM_DELADDR:
 		info := nl.DeserializeIfAddrmsg(m.Data)
 		address := addressIn(m.Data[info.Len():], unix.IFA_LOCAL)

@@ -78,6 +78,8 @@ type standing struct {
 	badge    netip.Prefix
 	position uint64
 	fenced   []netip.Prefix
+	// suffix is empty if the filter has been flushed.
+	suffix string
 }
 
 // badge is an address in 0.0.0.0/8, which nobody has.
@@ -93,6 +95,9 @@ func (s standing) widen(f Fence) Fence {
 	}
 	if undated {
 		copy(f.Since.Device[:], s.badge.Addr().AsSlice()[1:])
+	}
+	if s.suffix != "" && s.suffix != f.Suffix {
+		f.Suffix, f.Networks = s.suffix, nil
 	}
 	var b netipx.IPSetBuilder
 	for _, p := range s.fenced {

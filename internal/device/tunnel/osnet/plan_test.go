@@ -156,7 +156,7 @@ func TestAGatewayThatMovesWithinItsSubnetForgetsItsOldNetwork(t *testing.T) {
 func TestAFenceOfTheThirdReleaseTakesNothingDown(t *testing.T) {
 	newer := fence(2, 4)
 	newer.Since.Position = 5
-	restored, left := newer, standing{badge(newer.Since), 5, NewPlan(newer, Neighbourhood{}, Situation{}).Fenced}
+	restored, left := newer, standing{badge: badge(newer.Since), position: 5, fenced: NewPlan(newer, Neighbourhood{}, Situation{}).Fenced}
 	restored.Since, restored.Subnets = policy.Since{}, nil
 	if p := NewPlan(left.widen(restored), Neighbourhood{}, Situation{}); !slices.Equal(p.Fenced, left.fenced) || badge(p.Since) != left.badge || p.Since.Position != 5 {
 		t.Errorf("%+v", p)

@@ -5,6 +5,8 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"github.com/vishvananda/netlink"
 )
 
 // systemd-resolved asks the link whose domain matches most of a name, and all that tie. So a domain
@@ -37,9 +39,18 @@ func inside(suffix string) func(domain string) bool {
 func (n *names) rivals(suffix string) map[string][]string {
 	all := linkDomains()
 	maps.DeleteFunc(all, func(link string, domains []string) bool {
-		return link == namesLink || link == n.link || !slices.ContainsFunc(domains, inside(suffix))
+		return !slices.ContainsFunc(domains, inside(suffix)) || n.mayOwn(link)
 	})
 	return all
+}
+
+// mayOwn reports whether a link may be qmesh's. The watch does not know the name of a daemon's that is just starting.
+func (n *names) mayOwn(name string) bool {
+	if name == namesLink || name == n.link {
+		return true
+	}
+	link, err := netlink.LinkByName(name)
+	return n.link == "" && err == nil && link.Type() == "tuntap"
 }
 
 // adopt returns the domains that our links take over. Without new ones, the last stay.

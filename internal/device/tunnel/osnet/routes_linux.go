@@ -74,6 +74,7 @@ func wantedRoutes(plan Plan, tunnel int) (wanted []netlink.Route) {
 }
 
 func (h *host) standing() (s standing) {
+	s.suffix = standingSuffix()
 	routes, _ := allRoutes() // without them the saved fence is all that is known
 	for _, r := range routes {
 		switch {

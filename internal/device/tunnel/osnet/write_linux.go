@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/google/nftables"
+	"github.com/google/nftables/userdata"
 	"go4.org/netipx"
 )
 
@@ -58,13 +59,26 @@ func (f *filter) queue(t *nftables.Table, r ruleset, old *Plan) (err error) {
 			if f.cramped && i%smallBatch == smallBatch-1 {
 				err = cmp.Or(err, c.Flush())
 			}
-			c.AddRule(&nftables.Rule{Table: t, Chain: &chain.Chain, Exprs: exprs})
+			added := &nftables.Rule{Table: t, Chain: &chain.Chain, Exprs: exprs}
+			if chain.Name == nameDropChain {
+				added.UserData = userdata.AppendString(nil, userdata.TypeComment, r.Suffix)
+			}
+			c.AddRule(added)
 		}
 		if f.cramped {
 			err = cmp.Or(err, c.Flush())
 		}
 	}
 	return err
+}
+
+// standingSuffix reads the comment by which the lasting table tells the next process which names it guards.
+func standingSuffix() (suffix string) {
+	rules, _ := new(nftables.Conn).GetRules(table(lastingTable), &nftables.Chain{Name: nameDropChain}) // there may be none
+	for _, r := range rules {
+		suffix, _ = userdata.GetString(r.UserData, userdata.TypeComment)
+	}
+	return suffix
 }
 
 // hasLeft reports whether the machine's LAN is another than in an older plan, or has turned out to be the subnet itself.
