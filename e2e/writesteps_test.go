@@ -35,6 +35,7 @@ type crashSeries struct {
 	t      *testing.T
 	victim string
 	how    scenario.Verb
+	plan   scenario.Scenario
 	trap   *disk.Trap
 	// ignored names the steps that are left to another series.
 	ignored []string
@@ -56,7 +57,11 @@ func eachCrashSeries(t *testing.T, victim, text string, test func(*crashSeries))
 				t.Fatal(err)
 			}
 			both.Go(func() {
-				t.Run(string(how), func(t *testing.T) { test(newCrashSeries(t, labtest.StartScenario(t, plan), victim, how)) })
+				t.Run(string(how), func(t *testing.T) {
+					s := newCrashSeries(t, labtest.StartScenario(t, plan), victim, how)
+					s.plan = plan
+					test(s)
+				})
 			})
 		}
 	})
@@ -64,6 +69,12 @@ func eachCrashSeries(t *testing.T, victim, text string, test func(*crashSeries))
 
 func newCrashSeries(t *testing.T, l *labtest.Lab, victim string, how scenario.Verb) *crashSeries {
 	return &crashSeries{Lab: l, t: t, victim: victim, how: how, trap: l.Trap(victim), ignored: []string{"addresses", "api.sock"}, step: 1, cuts: map[string]int{}}
+}
+
+// moveOn carries the series over to a new mesh of the same plan, at the step that it has reached.
+func (s *crashSeries) moveOn() {
+	s.Lab = labtest.StartScenario(s.t, s.plan)
+	s.trap = s.Trap(s.victim)
 }
 
 // more is false once the work has twice run out of steps. Their number varies with how writes are batched.
@@ -264,23 +275,39 @@ func TestEveryWriteStepOfAChange(t *testing.T) {
 			t.Parallel()
 			for _, victim := range []string{"clinic4-gateway", "clinic4-1"} {
 				eachCrashSeries(t, victim, fmt.Sprintf(`{seed: 74, lease: 48h, admins: 3, quorum: 2,
-					sites: [{name: clinic, count: 4, devices: 2}, {name: spare, devices: 140, no_gateway: true}],
-					devices: [{on: spare, joining: %t, off: true}, {VICTIM}]}`, change == "add"), func(s *crashSeries) { s.changes(change) })
+					sites: [{name: clinic, count: 4, devices: 2}, {name: spare, devices: %d, no_gateway: true}],
+					devices: [{on: spare, joining: %t, off: true}, {VICTIM}]}`, spares, change == "add"), func(s *crashSeries) { s.changes(change) })
 			}
 		})
 	}
 }
 
+// spares is how many devices one mesh has to add or remove. Each cut uses one.
+const spares = 140
+
+// changes takes as many meshes as it needs, since nothing bounds the number of steps.
 func (s *crashSeries) changes(change string) {
 	voucher := s.Status(s.victim).Voucher
+	votes := s.changeSpares(change, voucher)
+	for s.more() || s.againForSyncs() {
+		s.moveOn()
+		votes += s.changeSpares(change, voucher)
+	}
+	if voucher && votes == 0 {
+		s.t.Error("no cut fell between a vote and the seal")
+	}
+	s.covered("write state.db", "sync state.db")
+}
+
+// changeSpares goes on until the series ends or the mesh's spares do, and counts the victim's votes that a cut put to the test.
+func (s *crashSeries) changeSpares(change string, voucher bool) (votes int) {
 	if voucher {
 		s.Fault(scenario.Trace, s.victim)
 		s.Fault(scenario.Stop, "clinic3-gateway") // so that every seal needs the victim's votes
 	}
 	s.Fault(scenario.Restart, s.victim)
 	s.recovers()
-	votes := 0
-	for position := uint64(1); s.more() || s.againForSyncs(); position++ {
+	for position := uint64(1); position <= spares && (s.more() || s.againForSyncs()); position++ {
 		spare := fmt.Sprint("spare-", position)
 		args := []string{"remove", spare}
 		if change == "add" {
@@ -304,13 +331,10 @@ func (s *crashSeries) changes(change string) {
 		}
 		s.Wait("the change lands", 30*time.Second, accepted)
 	}
-	if voucher && votes == 0 {
-		s.t.Error("no cut fell between a vote and the seal")
-	}
-	s.covered("write state.db", "sync state.db")
 	s.Fault(scenario.Start, "vouchers")
 	s.Settle()
 	s.Finish(check.OneChain, check.Resume, check.NeverLost)
+	return votes
 }
 
 // disk opens a copy of what the cut left, and returns the log and the fields of the record of seal votes.
