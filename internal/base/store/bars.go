@@ -29,12 +29,17 @@ const (
 
 // Bars makes barred keys durable without waiting for the database, or for room on the disk.
 type Bars struct {
+	// Written, if it is set before Start or Add, is told of each attempt to sync some keys.
+	Written func(keys []wire.Key, err error)
+
 	name string
 	log  wire.Hash
 	wake chan struct{}
 	stop chan struct{}
 	done chan error
 	once sync.Once // starts the goroutine that writes
+
+	attempt attempt
 
 	// These belong to the goroutine that writes.
 	file  *os.File
@@ -72,7 +77,7 @@ func (s barSlot) encode(log wire.Hash) []byte {
 
 // OpenBars returns the keys in a file, which may be missing. Nothing is written until Start or Add.
 func OpenBars(name string, log wire.Hash) (*Bars, []wire.Key, error) {
-	b := &Bars{name: name, log: log, wake: make(chan struct{}, 1), stop: make(chan struct{})}
+	b := &Bars{Written: func([]wire.Key, error) {}, name: name, log: log, wake: make(chan struct{}, 1), stop: make(chan struct{})}
 	slots, err := readBars(name, log)
 	var keys []wire.Key
 	for _, s := range slots {
@@ -138,14 +143,23 @@ func (b *Bars) open() (err error) {
 
 // write leaves the keys waiting unless they are synced, so that a retry writes them again.
 func (b *Bars) write() error {
+	b.mu.Lock()
+	keys := b.waiting
+	b.mu.Unlock()
+	b.attempt.begin(0)
+	err := b.sync(keys)
+	if b.attempt.end(); len(keys) > 0 {
+		b.Written(keys, err)
+	}
+	return err
+}
+
+func (b *Bars) sync(keys []wire.Key) error {
 	if b.file == nil {
 		if err := b.open(); err != nil {
 			return err
 		}
 	}
-	b.mu.Lock()
-	keys := b.waiting
-	b.mu.Unlock()
 	if len(keys) == 0 {
 		return nil
 	}
@@ -170,5 +184,5 @@ func (b *Bars) Close() error {
 		return nil
 	}
 	close(b.stop)
-	return <-b.done
+	return b.attempt.await(b.done)
 }

@@ -56,11 +56,13 @@ type DB struct {
 	update    func(func(*bbolt.Tx) error) error
 	doubted   *metaPage
 	pageSize  int
+	mapped    int64
 	fresh     string // the stamp that the next commit names
 	opened    tally  // of the records that Open found
 
 	restamp, disown atomic.Bool
 	damage          atomic.Pointer[error]
+	attempt         attempt
 
 	// readers is held shared during each read of bolt, and guards snapshot.
 	readers  sync.RWMutex
@@ -84,6 +86,7 @@ func Open(name string, patience time.Duration, synced func(seq uint64, err error
 	}
 	db := &DB{dir: filepath.Dir(name), synced: synced, writeFile: os.WriteFile, wake: make(chan struct{}, 1), stop: make(chan struct{}), done: make(chan error, 1)}
 	if err == nil {
+		db.mapped = mapBytes(name)
 		err = guard(func() error { return db.open(name, patience) })
 	}
 	if err != nil {
@@ -122,7 +125,7 @@ func create(name string) error {
 
 func (db *DB) open(name string, patience time.Duration) (err error) {
 	db.bolt, err = bbolt.Open(name, 0o600, &bbolt.Options{
-		Timeout: max(patience, 1), InitialMmapSize: mapBytes(),
+		Timeout: max(patience, 1), InitialMmapSize: int(db.mapped),
 		OpenFile: func(name string, flag int, mode fs.FileMode) (*os.File, error) {
 			f, err := os.OpenFile(name, flag&^os.O_CREATE, mode)
 			db.file = f
@@ -132,7 +135,7 @@ func (db *DB) open(name string, patience time.Duration) (err error) {
 	if _, system := errors.AsType[*fs.PathError](err); system {
 		return err
 	} else if _, system := errors.AsType[syscall.Errno](err); system {
-		return fmt.Errorf("the system would not lock it, or map %d GiB of address space for it (see `ulimit -v`): %w", mapBytes()>>30, err)
+		return fmt.Errorf("the system would not lock it, or map %d GiB of address space for it (see `ulimit -v`): %w", db.mapped>>30, err)
 	} else if errors.Is(err, bolterrors.ErrTimeout) {
 		return ErrBusy
 	} else if err != nil {
@@ -280,6 +283,8 @@ func (db *DB) run() {
 
 // commit makes everything queued durable.
 func (db *DB) commit() (uint64, error) {
+	db.attempt.begin(0)
+	defer db.attempt.end()
 	disown := db.disown.Swap(false)
 	overdue := db.newStamp()
 	db.mu.Lock()
@@ -287,6 +292,7 @@ func (db *DB) commit() (uint64, error) {
 	db.pending = nil
 	batch, seq := db.syncing, db.seq
 	db.mu.Unlock()
+	db.attempt.begin(batch.bytes())
 	if err := db.save(batch); err != nil {
 		if disown {
 			db.removeStamps()
@@ -319,7 +325,7 @@ func (db *DB) save(batch Batch) error {
 		return db.update(func(tx *bbolt.Tx) error {
 			id = tx.ID()
 			db.bolt.AllocSize = int(min(tx.Size(), maxGrowth))
-			if fitsMap(tx, batch) {
+			if db.fitsMap(tx.Size(), batch) {
 				if err := db.holdSnapshot(); err != nil {
 					return err
 				}
@@ -357,5 +363,5 @@ func (db *DB) put(b *bbolt.Bucket, batch Batch) (err error) {
 // Close syncs what is queued, and reports whether that worked.
 func (db *DB) Close() error {
 	close(db.stop)
-	return <-db.done
+	return db.attempt.await(db.done)
 }

@@ -14,7 +14,7 @@ import (
 // Calling it damage would tell the owner to move a good database aside.
 func TestALimitOnAddressSpaceIsNotDamage(t *testing.T) {
 	const marker = "QMESH_TEST_LIMITED"
-	if mapBytes() < 8<<30 {
+	if mapBytes("") < 8<<30 {
 		t.Skip("the map is small here")
 	}
 	if os.Getenv(marker) == "" { // the limit would starve the other tests
@@ -25,7 +25,7 @@ func TestALimitOnAddressSpaceIsNotDamage(t *testing.T) {
 		}
 		return
 	}
-	name, limit := filepath.Join(t.TempDir(), DatabaseFile), uint64(mapBytes())
+	name, limit := filepath.Join(t.TempDir(), DatabaseFile), uint64(mapBytes(""))
 	if err := syscall.Setrlimit(syscall.RLIMIT_AS, &syscall.Rlimit{Cur: limit, Max: limit}); err != nil {
 		t.Fatal(err)
 	}

@@ -4,6 +4,7 @@ package store
 
 import (
 	"math"
+	"os"
 	"runtime"
 
 	"go.etcd.io/bbolt"
@@ -13,23 +14,34 @@ import (
 // there would stop whoever reads, and with them a removal. Reads therefore share one
 // transaction for as long as a commit lasts. It lacks only the batch in that commit.
 
-// mapBytes is the address space that the file is given, which costs no memory. bbolt
-// cannot enlarge the map during a read. Windows would make the file that long.
-func mapBytes() int {
+// mapShare is how many times its own size a database needs of its map.
+const mapShare = 8
+
+// mapBytes is the address space that a file is given, which costs no memory: room to grow by 2 GiB
+// in one run, since bbolt cannot enlarge the map during a read. Windows would make the file that long.
+func mapBytes(name string) int64 {
 	if runtime.GOOS == "windows" {
 		return 0
 	}
-	return min(16<<30, math.MaxInt/8)
+	room := int64(2 << 30)
+	if info, err := os.Stat(name); err == nil {
+		room += info.Size()
+	}
+	return min(mapShare*room, math.MaxInt/8)
 }
 
 // fitsMap reports whether a commit is sure to fit the map, even if it copies every page and fills each by half.
-func fitsMap(tx *bbolt.Tx, batch Batch) bool {
+func (db *DB) fitsMap(size int64, batch Batch) bool {
+	return mapShare*(size+batch.bytes()) < db.mapped
+}
+
+// bytes is the room that a batch's records take.
+func (b Batch) bytes() (size int64) {
 	const header = 32 // of a record in its page, and its checksum
-	size := tx.Size()
-	for key, value := range batch {
+	for key, value := range b {
 		size += int64(len(key) + len(value) + header)
 	}
-	return 8*size < int64(mapBytes())
+	return size
 }
 
 // holdSnapshot begins the shared transaction, once the reads under way have ended.

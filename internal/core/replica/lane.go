@@ -16,6 +16,9 @@ import (
 // the admins that the replica last published, and lays its bars over the replica's view until the
 // replica has obeyed them too. Any goroutine may use it, and none waits while another verifies.
 type Lane struct {
+	// Note, if it is set before any other use, is given each newly barred key before a view shows it. It must not block.
+	Note func(wire.Key)
+
 	scope   wire.Scope
 	publish func(*view.View)
 
@@ -66,7 +69,7 @@ const (
 
 // NewLane returns a lane that calls publish with each view, in order. publish must not block.
 func NewLane(scope wire.Scope, publish func(*view.View)) *Lane {
-	return &Lane{scope: scope, publish: publish, ahead: map[wire.Key]bool{}}
+	return &Lane{scope: scope, publish: publish, Note: func(wire.Key) {}, ahead: map[wire.Key]bool{}}
 }
 
 // Publish lays the lane's bars over the view in some effects, and takes out of them what the lane has done already.
@@ -86,6 +89,11 @@ func (l *Lane) Publish(e *Effects) {
 		_, announced := l.ahead[event.Key]
 		return announced && event.Kind == view.Barred
 	})
+	for _, event := range e.Events {
+		if event.Kind == view.Barred {
+			l.Note(event.Key)
+		}
+	}
 	maps.DeleteFunc(l.ahead, func(key wire.Key, _ bool) bool { return e.View.IsBarred(key) })
 	l.mandate = e.Mandate
 	l.show(e.View)
@@ -185,6 +193,7 @@ func (l *Lane) take(b chain.Bundle, arrival Arrival, body []byte) (Bar, error) {
 		return Bar{}, nil // another copy was quicker
 	}
 	for _, key := range bar.Keys {
+		l.Note(key)
 		l.ahead[key] = arrival == Hot
 		bar.Events = append(bar.Events, barredEvent(v.Roster, key))
 	}

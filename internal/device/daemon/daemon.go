@@ -35,6 +35,7 @@ type Daemon struct {
 	id        store.Identity
 	db        *store.DB
 	bars      *store.Bars
+	unsaved   unsavedBars
 	lane      *replica.Lane
 	view      atomic.Pointer[view.View]
 	events    hub
@@ -176,6 +177,7 @@ func (d *Daemon) openReplica() (err error) {
 	d.closers = append(d.closers, d.bars)
 	scope := chain.RememberOrders(wire.Scope{Log: invitation.Log})
 	d.lane = replica.NewLane(scope, d.publish)
+	d.lane.Note, d.bars.Written = d.noteBar, d.barsWritten
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	now := d.cfg.Clock.Now()

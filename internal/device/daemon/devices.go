@@ -36,8 +36,9 @@ func member(r *roster.Roster, device string) (*roster.Member, error) {
 }
 
 // Devices implements api.Service.
-func (d *Daemon) Devices(context.Context) ([]api.Device, error) {
+func (d *Daemon) Devices(ctx context.Context) ([]api.Device, error) {
 	v := d.View()
+	d.unsaved.awaitAll(ctx)
 	devices := make([]api.Device, 0, v.Roster.Len())
 	for m := range v.Roster.Members() {
 		if _, barred := v.Barred[m.Key]; barred {

@@ -142,10 +142,13 @@ func diskWarning(err error) string {
 	if errors.Is(err, wire.ErrDamaged) {
 		return fmt.Sprintf("nothing can be saved in %s (%v); removals still take effect; stop the daemon, %s", store.DatabaseFile, err, damageAdvice)
 	}
+	if errors.Is(err, store.ErrHung) {
+		return fmt.Sprintf("nothing can be saved (%v); removals still take effect; check the disk", err)
+	}
 	return fmt.Sprintf("nothing can be saved (%v); removals still take effect; free some space or replace the disk", err)
 }
 
-// flush waits until everything that the replica has written so far is durable.
+// flush waits until everything that the replica has written so far is durable, or the disk fails or hangs.
 func (d *Daemon) flush(ctx context.Context) error {
 	d.mu.Lock()
 	want, disk := d.disk.written, d.disk
@@ -156,6 +159,11 @@ func (d *Daemon) flush(ctx context.Context) error {
 	for disk.synced < want {
 		select {
 		case <-disk.changed:
+		case <-time.After(savingPatience):
+			if err := d.db.Hung(); err != nil {
+				return errors.New(diskWarning(err))
+			}
+			continue
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-d.done:

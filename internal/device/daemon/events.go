@@ -62,8 +62,8 @@ var levels = map[view.Kind]slog.Level{
 }
 
 func (d *Daemon) announce(e view.Event) {
-	if e.Kind == view.Barred {
-		d.bars.Add(e.Key)
+	if e.Kind == view.Saved {
+		d.unsaved.remove(e.Key)
 	}
 	if d.cfg.OnEvent != nil {
 		d.cfg.OnEvent(e)
@@ -81,7 +81,7 @@ func (d *Daemon) writeLog() {
 		select {
 		case events := <-d.unlogged:
 			for _, e := range events {
-				d.logEvent(e)
+				d.logEvent(d.unsaved.confirmed(context.Background(), e))
 			}
 		case <-d.done:
 			return
@@ -121,7 +121,7 @@ func (d *Daemon) Watch(ctx context.Context, each func(view.Event) error) error {
 			if !ok {
 				return errBehind
 			}
-			err = each(*e)
+			err = each(d.unsaved.confirmed(ctx, *e))
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-d.done:

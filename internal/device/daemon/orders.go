@@ -28,8 +28,8 @@ func (d neighbours) ReceiveOrder(from wire.Key, body []byte) (held bool) {
 	return closed
 }
 
-// enforce follows the closing of the gate: it passes the order on, reports it, notes it
-// on the disk, and leaves it for the replica to obey ahead of any other event. It never waits.
+// enforce follows the closing of the gate: it passes the order on, reports it,
+// and leaves it for the replica to obey ahead of any other event. It never waits.
 func (d *Daemon) enforce(bar replica.Bar) {
 	if len(bar.Keys) == 0 {
 		return

@@ -23,7 +23,7 @@ import (
 )
 
 // Status implements api.Service.
-func (d *Daemon) Status(context.Context) (api.Status, error) {
+func (d *Daemon) Status(ctx context.Context) (api.Status, error) {
 	var v *view.View
 	heard := map[wire.Key]time.Duration{}
 	s, err := ask(d, func(r *replica.Replica, now clock.Time) (api.Status, error) {
@@ -39,6 +39,9 @@ func (d *Daemon) Status(context.Context) (api.Status, error) {
 	})
 	if err != nil {
 		return s, err
+	}
+	if late := d.unsaved.awaitAll(ctx); len(late) > 0 {
+		s.Warnings = append(s.Warnings, unsavedWarning(v.Roster, late))
 	}
 	d.describeMembership(&s, v, heard)
 	if d.mesh != nil {
@@ -61,8 +64,8 @@ func (d *Daemon) replicaStatus(r *replica.Replica, v *view.View, now clock.Time)
 	describeLedger(&s, r.Ledger())
 	s.Reported = reported(r)
 	s.Warnings = append(s.Warnings, d.attention.webhookWarnings(d.cfg.Hooks)...)
-	if d.disk.err != nil {
-		s.Warnings = append(s.Warnings, diskWarning(d.disk.err))
+	if err := cmp.Or(d.db.Hung(), d.disk.err); err != nil {
+		s.Warnings = append(s.Warnings, diskWarning(err))
 	}
 	if d.disk.lost {
 		s.Warnings = append(s.Warnings, store.DatabaseFile+" was missing when the daemon started, so the log is taken from other devices")

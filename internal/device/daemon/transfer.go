@@ -34,6 +34,7 @@ func (d *Daemon) Stream(ctx context.Context, what api.What, take func(io.Reader,
 	if err != nil {
 		return err
 	}
+	d.unsaved.awaitAll(ctx)
 	return take(bytes.NewReader(data), len(data))
 }
 

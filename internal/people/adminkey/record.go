@@ -164,23 +164,29 @@ func (k *Key) update(log wire.Hash, read func() (recordFile, error), change func
 	if err != nil {
 		return fmt.Errorf("lock the vote record: %w", err)
 	}
-	defer unlock()
-	defer store.ShareOwner(k.path, path, path+".lock")
+	release := func() {
+		store.ShareOwner(k.path, path, path+".lock")
+		unlock()
+	}
 	f, err := read()
-	if err != nil {
-		return err
-	}
 	before := f.encode()
-	f.Verified = k.Verified
-	if err := change(f.of(log)); err != nil {
+	if err == nil {
+		f.Verified = k.Verified
+		err = change(f.of(log))
+	}
+	if err != nil {
+		release()
 		return err
 	}
-	if after := f.encode(); !slices.Equal(before, after) {
-		err = store.WriteFile(path, after)
-	} else {
-		// The last writer may have died between its rename and its sync.
-		err = store.SyncDir(filepath.Dir(path))
-	}
+	after := f.encode()
+	err = store.Patiently(func() error {
+		defer release() // no sooner, or a write that hung could land on a later one
+		if slices.Equal(before, after) {
+			// The last writer may have died between its rename and its sync.
+			return store.SyncDir(filepath.Dir(path))
+		}
+		return store.WriteFile(path, after)
+	})
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrUnrecorded, err)
 	}

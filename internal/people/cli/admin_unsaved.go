@@ -11,7 +11,7 @@ import (
 	"qmesh/internal/people/adminkey"
 )
 
-// unrecorded follows a round that failed. If only the vote record could not be saved, as on a full disk,
+// unrecorded follows a round that failed. If only the vote record could not be saved, as on a full or hung disk,
 // the removal orders go out all the same, with the words that date them or renew them after a withdrawal.
 // The record keeps a key from voting twice, and none of these is a vote. It takes the words back from the device.
 func (s *sitting) unrecorded(ctx context.Context, signed chain.Bundle, failure error) error {
@@ -27,5 +27,5 @@ func (s *sitting) unrecorded(ctx context.Context, signed chain.Bundle, failure e
 		return errors.Join(failure, err)
 	}
 	return withNext(fmt.Errorf("your signature on the removal was sent and counts, but no vote was, because %w", failure),
-		"see 'qmesh pending'; free some space, and run 'qmesh approve' to log the removal")
+		"see 'qmesh pending'; free some space or mend the disk, and run 'qmesh approve' to log the removal")
 }

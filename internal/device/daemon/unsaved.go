@@ -1,0 +1,113 @@
+package daemon
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/roster"
+	"qmesh/internal/core/view"
+)
+
+// The gate closes before the disk has a bar, and a power cut in between leaves no trace of it. So whatever
+// tells a person or a program of a bar first waits for its sync, and if that does not come, says so.
+
+// barPatience is how long after the gate closed a bar's sync is waited for.
+const barPatience = time.Second
+
+const notOnDisk = "not on this device's disk yet, so a power cut would undo it"
+
+// unsavedBars holds the barred keys that neither the bars' file nor the database has synced.
+type unsavedBars struct {
+	mu   sync.Mutex
+	keys map[wire.Key]unsavedBar
+}
+
+type unsavedBar struct {
+	overdue time.Time
+	saved   chan struct{}
+}
+
+func (u *unsavedBars) add(key wire.Key) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.keys == nil {
+		u.keys = map[wire.Key]unsavedBar{}
+	}
+	if _, waits := u.keys[key]; !waits {
+		u.keys[key] = unsavedBar{time.Now().Add(barPatience), make(chan struct{})}
+	}
+}
+
+func (u *unsavedBars) remove(keys ...wire.Key) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	for _, key := range keys {
+		if bar, waits := u.keys[key]; waits {
+			close(bar.saved)
+			delete(u.keys, key)
+		}
+	}
+}
+
+func (u *unsavedBars) all() []wire.Key {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return slices.Collect(maps.Keys(u.keys))
+}
+
+// await reports whether a key's bar is on the disk, or gets there in time.
+func (u *unsavedBars) await(ctx context.Context, key wire.Key) (saved bool) {
+	u.mu.Lock()
+	bar, waits := u.keys[key]
+	u.mu.Unlock()
+	if !waits {
+		return true
+	}
+	select {
+	case <-bar.saved:
+		return true
+	case <-time.After(time.Until(bar.overdue)):
+	case <-ctx.Done():
+	}
+	return false
+}
+
+// awaitAll returns the bars so far that do not reach the disk in time.
+func (u *unsavedBars) awaitAll(ctx context.Context) (late []wire.Key) {
+	return slices.DeleteFunc(u.all(), func(key wire.Key) bool { return u.await(ctx, key) })
+}
+
+// confirmed returns an event once it may be shown.
+func (u *unsavedBars) confirmed(ctx context.Context, e view.Event) view.Event {
+	if e.Kind == view.Barred && !u.await(ctx, e.Key) {
+		e.Detail = notOnDisk
+	}
+	return e
+}
+
+func unsavedWarning(r *roster.Roster, late []wire.Key) string {
+	return fmt.Sprintf("the removal of %s is in force, but %s", strings.Join(names(r, late[:min(len(late), mostNamed)]), ", "), notOnDisk)
+}
+
+// noteBar starts a bar on its way to the disk. It comes before any view shows the bar, and never waits.
+func (d *Daemon) noteBar(key wire.Key) {
+	d.unsaved.add(key)
+	d.bars.Add(key)
+}
+
+// barsWritten follows each attempt to sync the bars' file. A file system that never writes in place refuses
+// that when it is full. If the database then fails too, no restart may trust the lease that it holds.
+func (d *Daemon) barsWritten(keys []wire.Key, err error) {
+	if err == nil {
+		d.unsaved.remove(keys...)
+	} else if len(d.unsaved.all()) > 0 {
+		d.db.Disown()
+		d.db.Sync()
+	}
+}
