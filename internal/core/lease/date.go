@@ -6,13 +6,14 @@ import (
 	"slices"
 	"time"
 
+	"qmesh/internal/base/pace"
 	"qmesh/internal/base/wire"
 )
 
 // Access that expires needs the date, and no one clock is trusted for it. In format 3 a voucher's
 // answer gives its own clock, its grant gives the median of the clocks that answered it, and a
-// device takes the latest date among its M newest grantors.
-// M-1 liars can therefore end an access early, and cannot prolong it.
+// device takes the M-th earliest date among its newest grantors. M-1 liars therefore cannot prolong
+// an access. If the dates disagree it asks for 2M-1 grants, of which they cannot end one early either.
 
 // An origin is the date at which this device's clock.Time.Boot read 0, in Unix milliseconds. 0 is unknown.
 type origin int64
@@ -47,17 +48,34 @@ type dating struct {
 	voucher wire.Key
 	made    time.Duration
 	origin  origin
+	// least is what the grant means if it took no time to come.
+	least origin
 }
 
 // A calendar is what a device knows of the date.
 type calendar struct {
 	// first is by this machine's own clock, when the daemon first ran after the boot.
 	first origin
-	// clocks holds each voucher's latest answer, and grants the newest of each of M.
+	// clocks holds each voucher's latest answer, and grants the newest of each of M, and of any that are as new.
 	clocks map[wire.Key]origin
 	grants []dating
 	agreed origin
+	// dispute is nil unless the grants disagree, and are too few to outvote liars.
+	dispute *dispute
 }
+
+// A dispute keeps the date from going forward while other vouchers are asked.
+type dispute struct {
+	claimed   origin
+	due, ends time.Duration
+}
+
+const (
+	// dateSlack is how far dates may differ and still agree. Honest clocks do a little.
+	dateSlack = origin(10 * time.Second / time.Millisecond)
+	// disputeLength is how long other vouchers have to answer. The later date then stands.
+	disputeLength = 3 * lapsedRetry
+)
 
 // dated reports whether standings carry the date. No release that reads only earlier formats can decode one that does.
 func (f *Facts) dated() bool { return f.Roster.Format() >= 3 }
@@ -100,14 +118,52 @@ func (c *calendar) granted(w word, now time.Duration, m int) {
 		return
 	}
 	c.grants = slices.DeleteFunc(c.grants, func(g dating) bool { return g.voucher == w.voucher })
-	c.grants = append(c.grants, dating{w.voucher, w.made, c.agreed.refine(w, now)})
+	c.grants = append(c.grants, dating{w.voucher, w.made, c.agreed.refine(w, now), originOf(w.standing.Date, now)})
 	if len(c.grants) < m {
 		return
 	}
 	slices.SortStableFunc(c.grants, func(a, b dating) int { return cmp.Compare(b.made, a.made) })
-	c.grants, c.agreed = c.grants[:m], 0
-	for _, g := range c.grants {
-		c.agreed = max(c.agreed, g.origin)
+	newest := c.grants[m-1].made
+	c.grants = slices.DeleteFunc(c.grants, func(g dating) bool { return g.made < newest })
+	slices.SortStableFunc(c.grants, func(a, b dating) int { return cmp.Compare(a.origin, b.origin) })
+	claimed, disagree := c.grants[m-1].origin, c.grants[m-1].least-c.grants[0].origin > dateSlack
+	if !disagree || len(c.grants) >= 2*m-1 {
+		c.agreed, c.dispute = claimed, nil
+		return
+	}
+	if c.dispute == nil {
+		c.dispute = &dispute{due: now, ends: now + disputeLength}
+	}
+	if c.dispute.claimed = claimed; c.agreed == 0 || claimed < c.agreed {
+		c.agreed = claimed
+	}
+}
+
+func (k *Keeper) nextDispute() time.Duration {
+	if d := k.calendar.dispute; d != nil {
+		return d.due
+	}
+	return pace.Never
+}
+
+// stepDispute asks the panel itself, since the liar may be the relay.
+func (k *Keeper) stepDispute() {
+	c, now := &k.calendar, k.now.Boot
+	if now < k.nextDispute() {
+		return
+	}
+	if now >= c.dispute.ends {
+		c.agreed, c.dispute = c.dispute.claimed, nil
+		return
+	}
+	c.dispute.due = min(now+lapsedRetry, c.dispute.ends)
+	around := k.cfg.Host.Surroundings()
+	panel, _ := k.panel(&around)
+	request := Request{Nonce: k.mint.nonce(k.holder.nonceAt)}
+	for _, v := range panel {
+		if !slices.ContainsFunc(c.grants, func(g dating) bool { return g.voucher == v }) {
+			k.send(v, Message{Request: &request})
+		}
 	}
 }
 

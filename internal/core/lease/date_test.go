@@ -62,6 +62,32 @@ func TestLiarsCannotSetTheDateBack(t *testing.T) {
 	}
 }
 
+func TestLiarsCannotSetTheDateForward(t *testing.T) {
+	w := newWorld(t, 7, 3, short)
+	for i := range 2 {
+		w.gateway(1+i).lying, w.gateway(1+i).skew = true, day
+	}
+	for range 200 { // often enough to see a date that is wrong for a moment at each renewal
+		w.wantDates(t, short/100, time.Second)
+	}
+}
+
+func TestALaterDateStandsIfNobodyElseAnswers(t *testing.T) {
+	w := newWorld(t, 7, 3, long)
+	d := w.laptop(1)
+	move(1, d)
+	w.Run(time.Minute)
+	c, now := &d.keeper.calendar, d.now().Boot
+	for site, ahead := range []time.Duration{0, 0, day} {
+		c.granted(word{voucher: w.gateway(1 + site).key, made: now, standing: Standing{Date: c.agreed.date(now + ahead)}}, now, 3)
+	}
+	d.step()
+	w.Run(disputeLength)
+	if ahead, _ := d.ahead(); ahead < day-time.Second {
+		t.Errorf("two liars hold the date back: it is ahead of theirs by %v", ahead)
+	}
+}
+
 func TestALiarsLateDateEndsWithItsLies(t *testing.T) {
 	w := newWorld(t, 7, 3, short)
 	liar := w.gateway(1)

@@ -136,6 +136,7 @@ type Keeper struct {
 	holder     holder
 	confirm    confirmer
 	granter    granter
+	muster     muster
 	relay      relay
 	courier    courier
 	saved      record
@@ -158,6 +159,7 @@ func Open(cfg Config, facts Facts, now clock.Time) (*Keeper, error) {
 	k.holder = holder{end: longAgo, calledAt: longAgo, grants: tally{}, prompt: tally{}, backlog: backlog{}}
 	k.confirm = confirmer{asOf: longAgo, asked: longAgo, wanted: longAgo, answers: tally{}, backlog: backlog{}}
 	k.granter = granter{signed: longAgo, requests: map[asker]*request{}}
+	k.muster = muster{level: map[wire.Key]bool{}}
 	k.relay = relay{queue: map[asker]*request{}}
 	k.calendar = calendar{first: k.ownClock(), clocks: map[wire.Key]origin{}}
 	if err := k.restore(); err != nil {
@@ -187,6 +189,8 @@ func (k *Keeper) Update(now clock.Time, facts Facts) {
 	}
 	if facts.Seated != before.Seated {
 		k.courier.redo()
+		// It is the admins who have just left it alone, as by a reseat.
+		k.muster.done = before.Roster.Authority().Q() > 1
 	}
 	for _, w := range k.holder.backlog.release(&facts) {
 		k.countGrant(w)
@@ -262,14 +266,15 @@ func (k *Keeper) Step(now clock.Time) time.Duration {
 	k.observe(now)
 	k.finishRenewal()
 	k.stepRenewal()
+	k.stepDispute()
 	k.stepErrand()
 	k.stepRelay()
 	wake := pace.Never
 	if k.facts.counts(k.self) {
-		wake = min(k.stepConfirm(), k.stepGrants())
+		wake = min(k.stepMuster(), k.stepConfirm(), k.stepGrants())
 	}
 	k.finishRenewal() // a voucher's own grant may have been the last
-	return min(wake, k.nextFlight(), k.nextRenewal(), k.nextErrand(), k.stepPhase(), k.stepRecord())
+	return min(wake, k.nextFlight(), k.nextRenewal(), k.nextErrand(), k.nextDispute(), k.stepPhase(), k.stepRecord())
 }
 
 // observe applies the passing of time, which must come before any input is judged.

@@ -3,11 +3,6 @@ package replica_test
 import (
 	"testing"
 	"time"
-
-	"qmesh/internal/base/store"
-	"qmesh/internal/base/wire"
-	"qmesh/internal/core/replica"
-	"qmesh/internal/core/roster"
 )
 
 // These tests are expected to fail: each passes while its known bug shows. Once one
@@ -25,23 +20,6 @@ func TestKnownBugAPowerCutBeforeTheSyncForgetsARemoval(t *testing.T) {
 	d.crash()
 	if d.boot(); d.view.IsBarred(stolen.key) {
 		t.Error("the bug is gone: the bar outlived the power cut")
-	}
-}
-
-func TestKnownBugAVoucherRestoredFromWhenItWasAloneRenewsItself(t *testing.T) {
-	m := newMesh(t, 1, 3)
-	gateways, laptops := m.clinics(1, 3)
-	g := gateways[0]
-	backup := g.disk.Backup()
-	g.propose(m.org.Change(roster.Change{AddVouchers: []wire.Key{laptops[0].key, laptops[1].key}}))
-	m.await("there are three vouchers", time.Minute, every((*device).atHead, m.devices...))
-	g.crash()
-	m.isolate(g)
-	g.disk, g.restored = backup, true
-	g.disk.Write(store.Batch{replica.LeaseKey: nil})
-	g.boot()
-	if !m.run(time.Minute, g.leased) {
-		t.Error("the bug is gone: it has no lease")
 	}
 }
 

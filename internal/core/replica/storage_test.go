@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -111,6 +112,49 @@ func TestAGatewayRestoredFromWhenItWasTheOnlyVoucherRenewsNobody(t *testing.T) {
 			if m.run(3*time.Minute, nil); !g.atHead() || g.leased() || archive.leased() {
 				t.Errorf("past the lease the gateway is at %d and leased is %t, and at the archive %t", g.view.Position, g.leased(), archive.leased())
 			}
+		})
+	}
+}
+
+// restore starts a device again from a backup, as the daemon does once it has noticed.
+func (d *device) restore(backup *store.Memory) {
+	d.crash()
+	d.disk, d.restored = backup, true
+	d.disk.Write(store.Batch{replica.LeaseKey: nil})
+	d.boot()
+}
+
+func TestAVoucherRestoredFromWhenItWasAloneDoesNotRenewItself(t *testing.T) {
+	m := newMesh(t, 1, 4)
+	gateways, laptops := m.clinics(1, 4)
+	g, thief := gateways[0], laptops[2]
+	backup, thiefs := g.disk.Backup(), thief.disk.Backup()
+	g.propose(m.org.Change(roster.Change{AddVouchers: []wire.Key{laptops[0].key, laptops[1].key}}))
+	m.await("there are three vouchers", time.Minute, every((*device).atHead, m.devices...))
+	m.isolate(g, thief)
+	g.restore(backup)
+	thief.restore(thiefs)
+	if m.link(g, thief); m.run(time.Minute, func() bool { return g.leased() || thief.leased() }) {
+		t.Error("it grants leases on the word of one device as old as itself")
+	}
+}
+
+func TestARestoredSoleVoucherResumesOnTheWordOfMostDevicesOrOfTheAdmins(t *testing.T) {
+	for name, word := range map[string]func(m *mesh, g *device, laptops []*device){
+		"devices": func(m *mesh, g *device, laptops []*device) { m.isolate(g, laptops[0], laptops[1]) },
+		"admins":  func(m *mesh, g *device, _ []*device) { g.propose(m.org.Add(newcomer("new"))) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newMesh(t, 1, 4)
+			gateways, laptops := m.clinics(1, 4)
+			g := gateways[0]
+			m.isolate(g, laptops[0])
+			g.restore(g.disk.Backup())
+			if m.run(time.Minute, g.leased) || !strings.Contains(fmt.Sprint(g.VoucherWarnings(g.time())), "until 2 of its devices") {
+				t.Fatalf("with one device of three, leased is %t, and it warns %q", g.leased(), g.VoucherWarnings(g.time()))
+			}
+			word(m, g, laptops)
+			m.await("it has a lease", 5*time.Second, g.leased)
 		})
 	}
 }

@@ -51,6 +51,8 @@ type vouching struct {
 	published view.View
 	// alone is the set at the head while this device seals for it by itself, and sealed is what it last sealed.
 	alone, sealed wire.Hash
+	// endorsed is the position of an entry that admins have completed at this device, until it is accepted.
+	endorsed uint64
 }
 
 func openVouching(r *Replica, _ clock.Time) error {
@@ -89,6 +91,10 @@ func (v *vouching) refresh() error {
 		v.book.Update(v.reportFacts())
 	}
 	v.keeper.Update(v.r.now, facts)
+	if v.endorsed > 0 && v.r.position() >= v.endorsed {
+		v.endorsed = 0
+		v.keeper.Endorsed()
+	}
 	told.head, told.barred, told.unlogged, told.recovered, told.stuck = l.Head().Hash, barred, unlogged, v.recovered, stuck
 	return nil
 }
