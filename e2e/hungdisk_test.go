@@ -68,9 +68,10 @@ func TestCommandsReturnFromAHungDiskAndSayWhatItLacks(t *testing.T) {
 	s.recovers()
 	watching, barred := make(chan struct{}), make(chan view.Event, 1)
 	go s.Service(victim).Watch(t.Context(), func(e view.Event) error { //nolint:errcheck // it ends with the test
-		if e.Kind == api.Watching {
+		switch e.Kind {
+		case api.Watching:
 			close(watching)
-		} else if e.Kind == view.Barred {
+		case view.Barred:
 			barred <- e
 		}
 		return nil
