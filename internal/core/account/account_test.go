@@ -226,6 +226,22 @@ func TestCatchingUpKeepsTheDecidersOfWhatWasLoggedBefore(t *testing.T) {
 	d.want(d.logged(), "signed [admin1 admin2 admin3] withdrew [] late [] rejected []")
 }
 
+func TestCatchingUpKeepsTheDecidersOfARemovalThatWasSavedHere(t *testing.T) {
+	d := newDevice(t)
+	d.now = time.Now().Unix()
+	n := chaintest.Child(d.Head, d.Remove(phone))
+	for _, admin := range d.Admins[:3] {
+		d.take(chain.Bundle{Records: []chain.Record{d.Vote(n.Entry, admin)}})
+	}
+	d.Accept(n)
+	d.Fill(200, 0)
+	d.take(d.Checkpoint())
+	d.want(d.logged(), "signed [admin1 admin2 admin3] withdrew [] late [] rejected []")
+	for pair := range d.disk.Scan(comparedPrefix) {
+		t.Errorf("%s is left", pair.Key)
+	}
+}
+
 func TestAWordThatComesWithTheOrderKeepsItsTime(t *testing.T) {
 	d := newDevice(t)
 	d.take(chain.Bundle{

@@ -8,7 +8,8 @@ import (
 )
 
 // This passes while its fault shows. The first three admins decide a removal out of this device's
-// sight, and the last three log it. Nothing that the device gets tells that from their deciding it.
+// sight, and the last three log it. Nothing that the device gets tells that from their deciding it,
+// if the peer that it catches up from does not know either.
 func TestKnownIssueADeviceThatHeldTheEntryNamesItsVoters(t *testing.T) {
 	d := newDevice(t)
 	n := chaintest.Child(d.Head, d.Remove(phone))

@@ -13,6 +13,31 @@ import (
 
 // Any admin signs a removal's entry once its order is complete, and those votes add up to an order too. A device that is
 // behind gets that one, with the entry or just ahead of it. It does not tell who decided the removal, so it is not noted.
+// A peer that knows who did sends their order ahead of it.
+
+// Deciding returns the orders that this device noted as having decided some removals, where others have signed those given.
+func Deciding(disk store.Reader, l *chain.Ledger, given []chain.Order) (orders []chain.Order, _ error) {
+	for _, o := range given {
+		i := slices.IndexFunc(o.Keys, l.Barred)
+		if i < 0 {
+			continue
+		}
+		d, err := ReadDecision(disk, o.Keys[i])
+		if err != nil {
+			return nil, err
+		}
+		signedIt := func(s chain.Signature) bool {
+			return slices.ContainsFunc(o.Sigs, func(t chain.Signature) bool { return t.Admin == s.Admin })
+		}
+		same := lists.Every(d.Orders, func(first chain.Order) bool { return lists.Every(first.Sigs, signedIt) })
+		// A signature on a device that is still a member may have been withdrawn since.
+		spent := lists.Every(d.Orders, func(first chain.Order) bool { return lists.Every(first.Keys, l.Barred) })
+		if !same && spent {
+			orders = append(orders, lists.Filter(d.Orders, func(first chain.Order) bool { return !slices.ContainsFunc(orders, first.Equal) })...)
+		}
+	}
+	return orders, nil
+}
 
 // cameSaved returns the entries that remove a key and had their quorum when they first came, unless a quorum is all the admins.
 func cameSaved(l *chain.Ledger, news chain.News) []*chain.Node {
@@ -39,6 +64,47 @@ func (d Decision) madeOf(votes []chain.Vote) bool {
 	return lists.Every(d.Orders, func(o chain.Order) bool { return lists.Every(o.Sigs, voted) })
 }
 
+// A comparison lists the keys whose decisions a saved entry's votes have been held against, so that
+// a checkpoint casts no doubt on them. It is kept until that entry is accepted, or a checkpoint comes.
+type comparison struct {
+	Version int        `cbor:"1,keyasint"`
+	Keys    []wire.Key `cbor:"2,keyasint"`
+}
+
+const comparedPrefix = "account/compared/"
+
+func noteComparisons(news chain.News, notes *store.Batch) {
+	for _, n := range news.Saved {
+		if len(n.Removes) > 0 {
+			notes.Put(comparedPrefix+n.Hash.String(), wire.Encode(comparison{version, n.Removes}))
+		}
+	}
+	for _, n := range news.Accepted {
+		if len(n.Removes) > 0 {
+			notes.Delete(comparedPrefix + n.Hash.String())
+		}
+	}
+}
+
+// takeComparisons returns their keys, and deletes those that the log has caught up with.
+func takeComparisons(disk store.Reader, l *chain.Ledger, notes *store.Batch) (map[wire.Key]bool, error) {
+	keys := map[wire.Key]bool{}
+	for pair, err := range disk.Scan(comparedPrefix) {
+		if err != nil {
+			return nil, err
+		}
+		c, err := wire.DecodeStored[comparison](pair.Key, pair.Value, version)
+		if err != nil {
+			return nil, err
+		}
+		maps.Copy(keys, lists.Set(c.Keys))
+		if lists.Every(c.Keys, func(key wire.Key) bool { _, logged := l.Roster().Removed(key); return logged }) {
+			notes.Delete(pair.Key)
+		}
+	}
+	return keys, nil
+}
+
 // catchUp bounds how long ahead of a checkpoint the orders in the entries that it skips can have come.
 const catchUp = time.Hour
 
@@ -59,8 +125,12 @@ func dropSecondHand(disk store.Reader, l *chain.Ledger, news chain.News, now tim
 			}
 		}
 	}
-	if !news.Jumped {
+	if noteComparisons(news, notes); !news.Jumped {
 		return nil
+	}
+	compared, err := takeComparisons(disk, l, notes)
+	if err != nil {
+		return err
 	}
 	since, err := lastAccepted(disk) // what it noted before then, it saw at first hand
 	if err != nil {
@@ -77,7 +147,7 @@ func dropSecondHand(disk store.Reader, l *chain.Ledger, news chain.News, now tim
 		}
 		var key wire.Key
 		recent := d.Time > since && key.UnmarshalText([]byte(pair.Key[len(decisionPrefix):])) == nil
-		if _, logged := l.Roster().Removed(key); recent && logged {
+		if _, logged := l.Roster().Removed(key); recent && logged && !compared[key] {
 			drop(pair.Key, d)
 		}
 	}

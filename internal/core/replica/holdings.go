@@ -7,6 +7,7 @@ import (
 
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
+	"qmesh/internal/core/account"
 	"qmesh/internal/core/chain"
 )
 
@@ -153,7 +154,12 @@ func (r *Replica) urgentBeyond(theirs []item, logged []chain.Order) []chain.Bund
 		lists.Filter(logged, func(o chain.Order) bool { return slices.ContainsFunc(o.Keys, unbarred) }))
 	lacked := func(o chain.Order) bool { return exceeds(r.nameOrder(o, nil).items, theirs) }
 	b.Proofs = lists.Filter(r.holdings().pending.Proofs, func(p chain.Proof) bool { return !among(theirs, proofItem(p)) })
-	return r.urgentMessages(b, lists.Filter(r.ledger.SuspendingOrders(r.ledger.Suspended()), lacked))
+	deciding, err := account.Deciding(r, r.ledger, b.Orders)
+	if err != nil {
+		r.problem(err)
+	}
+	return append(r.urgentMessages(chain.Bundle{Orders: deciding}, nil),
+		r.urgentMessages(b, lists.Filter(r.ledger.SuspendingOrders(r.ledger.Suspended()), lacked))...)
 }
 
 // urgentMessages keeps signatures that only suspend apart from complete orders, which a peer that is behind must obey too.
