@@ -237,8 +237,8 @@ func TestCatchingUpKeepsTheDecidersOfARemovalThatWasSavedHere(t *testing.T) {
 	d.Fill(200, 0)
 	d.take(d.Checkpoint())
 	d.want(d.logged(), "signed [admin1 admin2 admin3] withdrew [] late [] rejected []")
-	for pair := range d.disk.Scan(comparedPrefix) {
-		t.Errorf("%s is left", pair.Key)
+	for pair, err := range d.disk.Scan(comparedPrefix) {
+		t.Errorf("%s is left (%v)", pair.Key, err)
 	}
 }
 

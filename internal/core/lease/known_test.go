@@ -1,0 +1,21 @@
+package lease
+
+import (
+	"testing"
+	"time"
+)
+
+// This is expected to fail: it passes while the bug shows. The device sees just what it
+// sees in TestAGrantorAgesALeaseFromABackup, where it must believe its gateway.
+func TestKnownIssueALyingGatewayEndsAStoredLease(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 7, 3, long)
+	d, liar := w.laptop(1), w.gateway(1)
+	move(1, w.site(1)...)
+	w.Run(time.Second)
+	liar.booted -= 2 * long // so that it says that so much time has passed
+	d.boot()
+	if w.Run(2 * Settle); d.leased() {
+		t.Error("the bug is gone: the lease stands")
+	}
+}
