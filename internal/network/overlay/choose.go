@@ -218,7 +218,7 @@ func (n *Node) mustStandIn(hasGateway bool, was time.Duration) bool {
 		p := n.byKey[key]
 		return key.Compare(n.view.Self) < 0 && n.view.Known(key) && (p == nil || !p.silent)
 	})
-	if hasGateway || heard || len(n.around.Hubs) == 0 || n.lost && !n.standsIn {
+	if futile := len(n.around.Hubs) == 0 || n.lost && !n.standsIn; hasGateway || heard || futile {
 		return false
 	}
 	n.standInAt = cmp.Or(was, n.now+timing.IdleCheck)

@@ -280,7 +280,8 @@ func (n *Node) look() {
 		return
 	}
 	way := Wide
-	if routine := !n.short && !n.warned && !next.silent && !next.named && !n.lost && n.border; routine || n.crowded() {
+	content, suspect := !n.short && !n.warned && !n.lost, next.silent || next.named
+	if routine := n.border && content && !suspect; routine || n.crowded() {
 		way = Direct
 	}
 	n.ask(next, way)
