@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"testing"
 
 	"qmesh/internal/base/wire"
@@ -96,6 +97,32 @@ func TestDamageIsNamed(t *testing.T) {
 		if !errors.Is(err, wire.ErrDamaged) {
 			t.Errorf("%s: got %v", damage, err)
 		}
+	}
+
+	// One wrong byte is named too, unless it is in a copy that is not read.
+	named := 0
+	for page := range slices.Chunk(whole, 4096) {
+		at := bytes.Index(page, []byte("marker"))
+		if at < 0 {
+			continue
+		}
+		page[at] ^= 1
+		check(t, os.WriteFile(name, whole, 0o600))
+		page[at] ^= 1
+		var got []byte
+		db, err := openDB(name)
+		if err == nil {
+			got, err = db.Get("entry")
+			check(t, db.Close())
+		}
+		if errors.Is(err, wire.ErrDamaged) {
+			named++
+		} else if err != nil || !bytes.Equal(got, bytes.Repeat([]byte("marker"), 5000)) {
+			t.Errorf("one wrong byte gave another value, and %v", err)
+		}
+	}
+	if named == 0 {
+		t.Error("one wrong byte is never named")
 	}
 }
 
