@@ -74,6 +74,20 @@ func TestAFullDiskNamesWhatItCannotSave(t *testing.T) {
 	}
 }
 
+func TestPendingNamesAChangeThatAFullDiskCouldNotSave(t *testing.T) {
+	l := labtest.Start(t, `{seed: 57, admins: 1, quorum: 1, sites: [{name: clinic, count: 4, devices: 2}], devices: [{on: clinic1-1, own_disk: true}]}`)
+	const device = "clinic1-1"
+	fillDisk(l, device)
+	l.Settle()
+	l.Fault(scenario.Partition, device)
+	if r := l.TrySign("admin1", device, "edit", "clinic2-1", "--tag", "lent"); !strings.Contains(r.Stderr, string(api.ErrUnsaved)) {
+		t.Fatalf("the change gave %+v", r)
+	}
+	if out := l.Run(device, "pending"); !strings.Contains(out, "NOT saved") || strings.Contains(out, "No change") {
+		t.Errorf("pending says %q", out)
+	}
+}
+
 func TestAFileThatAsksForLeasesHoldsUpNoSigning(t *testing.T) {
 	l := labtest.Start(t, `{seed: 57, lease: 20s, sites: [{name: clinic, count: 7, devices: 2}]}`)
 	const dark, desk = "clinic6-1", "clinic7-1"

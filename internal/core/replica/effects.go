@@ -22,6 +22,8 @@ type Effects struct {
 	// by the fastest means, without waiting for the disk.
 	Urgent []Urgent
 	Sends  []Send
+	// Invites names members to link to for a while, since what they lack is too large to send direct.
+	Invites []wire.Key
 	// Writes must be readable through Config.Disk before the next call. Once it
 	// and all earlier batches are durable, call Synced(Seq). If Writes is empty
 	// there is nothing to do.

@@ -1,13 +1,9 @@
 package replica_test
 
-import (
-	"testing"
-	"time"
-)
+import "testing"
 
-// These tests are expected to fail: each passes while its known bug shows. Once one
-// is fixed, turn its test round and delete its line from the README's known issues.
-
+// This is expected to fail: it passes while the bug shows. The gate must not wait for the disk, and a cut before
+// the first sync leaves no trace. The daemon tells nobody of such a bar without saying that it is not on the disk.
 func TestKnownBugAPowerCutBeforeTheSyncForgetsARemoval(t *testing.T) {
 	m := newMesh(t, 3, 3)
 	_, laptops := m.clinics(3, 3)
@@ -20,15 +16,5 @@ func TestKnownBugAPowerCutBeforeTheSyncForgetsARemoval(t *testing.T) {
 	d.crash()
 	if d.boot(); d.view.IsBarred(stolen.key) {
 		t.Error("the bug is gone: the bar outlived the power cut")
-	}
-}
-
-func TestKnownBugALargeEntryNeverComesWithoutALink(t *testing.T) {
-	m := newMesh(t, 2, 2)
-	d := m.start(laptop(1, 1))
-	m.inventory()
-	m.clinics(2, 1)
-	if m.run(time.Minute, d.atHead) {
-		t.Error("the bug is gone: it caught up")
 	}
 }

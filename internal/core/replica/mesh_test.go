@@ -178,6 +178,11 @@ func (d *device) drain() {
 			d.send(peers[i], s.Body)
 		}
 	}
+	for _, peer := range d.m.devices {
+		if slices.Contains(e.Invites, peer.key) {
+			d.at(d.m.now+hop, func() { d.m.link(d, peer) })
+		}
+	}
 	d.events = append(d.events, e.Events...)
 	if len(e.Writes) > 0 {
 		d.disk.Write(e.Writes)

@@ -23,6 +23,8 @@ const (
 	directBudget   = MaxDirect / 2
 	// directItems leaves a direct message room for that budget.
 	directItems = 512
+	// inviteGap bounds the links that are made for answers that do not fit one.
+	inviteGap = 5 * time.Second
 )
 
 // A request is a link's part in pulling. Peers that have something to give
@@ -51,6 +53,7 @@ type puller struct {
 	// hint is a member with no link that seems to be ahead, to be asked at hintAt.
 	hint   wire.Key
 	hintAt time.Duration
+	inviteAt time.Duration
 	// doubted counts the calls of doubt, so that the peers take turns.
 	doubted int
 	// raceAt is when another link may next be raced against a slow answer, and raceGap how long before that the last was.
@@ -190,10 +193,13 @@ func (r *Replica) receivePull(from wire.Key, m pull) error {
 // serve sends what a peer has asked for, at its expense.
 func (r *Replica) serve(to wire.Key, body []byte, direct bool) {
 	r.bill(to, costOfAnswer+time.Duration(len(body))*costOfByte)
-	if direct {
-		r.sendDirect(to, body)
-	} else {
+	switch {
+	case !direct:
 		r.sendAnswer(to, body)
+	case len(body) <= MaxDirect:
+		r.sendDirect(to, body)
+	case r.link(to) == nil && r.now.Boot >= r.inviteAt: // the others ask again
+		r.next.Invites, r.inviteAt = append(r.next.Invites, to), r.now.Boot+inviteGap
 	}
 }
 

@@ -159,6 +159,14 @@ func TestARestoredSoleVoucherResumesOnTheWordOfMostDevicesOrOfTheAdmins(t *testi
 	}
 }
 
+func TestALargeEntryComesToADeviceThatHadNoLink(t *testing.T) {
+	m := newMesh(t, 2, 2)
+	d := m.start(laptop(1, 1))
+	m.inventory()
+	m.clinics(2, 1)
+	m.await("it catches up", time.Minute, d.atHead)
+}
+
 // Such rosters are refused before signing, but an earlier release's tool or a race can make them.
 func TestARosterPastItsLimitsIsReadBackAndServed(t *testing.T) {
 	for name, c := range map[string]struct{ networks, ports int }{"many short rules": {170, 0}, "over a message": {10, 64}} {

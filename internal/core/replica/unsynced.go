@@ -5,6 +5,7 @@ import (
 
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
+	"qmesh/internal/core/roster"
 )
 
 // A ledger calls an entry saved once it has its quorum. A person may be told so only once it is on
@@ -31,6 +32,27 @@ func (r *Replica) awaitSync(news chain.News) {
 
 // Saving reports whether some entry has its quorum and is not on the disk yet.
 func (r *Replica) Saving() bool { return len(r.unsynced) > 0 }
+
+// Withheld returns the changes that an export for signing leaves out, because their only votes are not on the disk.
+func (r *Replica) Withheld() (changes []roster.Change) {
+	if !r.Saving() {
+		return nil
+	}
+	var records []chain.Record
+	for _, n := range r.ledger.Nodes() {
+		records = append(records, chain.Record{Entry: n.Entry})
+	}
+	shown := map[wire.Hash]bool{}
+	for _, record := range r.unsynced.withhold(records) {
+		shown[record.Entry.Header.Hash()] = true
+	}
+	for _, n := range r.ledger.Nodes() {
+		if !shown[n.Hash] {
+			changes = append(changes, n.Changes...)
+		}
+	}
+	return changes
+}
 
 // Saved returns the highest position that is accepted, or has its quorum on this device's disk.
 func (r *Replica) Saved() uint64 {

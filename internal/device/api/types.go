@@ -50,6 +50,8 @@ type Status struct {
 	// Quarantined names the devices that are suspended while their removals wait.
 	Quarantined []string `json:"quarantined,omitempty"`
 	CatchUp     *CatchUp `json:"catch_up,omitempty"`
+	// Unsaved holds the ids of the changes that a quorum of one has signed, and that the disk has yet to take. No export for signing shows them.
+	Unsaved []string `json:"unsaved,omitempty"`
 	// Restored means that the device has no tunnels until it renews, because its disk is an old one.
 	Restored bool `json:"restored,omitempty"`
 	// Recovering holds the restored vouchers that are known to wait for others before they seal or grant.

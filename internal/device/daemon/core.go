@@ -127,6 +127,9 @@ func (d *Daemon) transmit(effects *replica.Effects) {
 			d.Inject(s.To, body, s.Direct)
 		}
 	}
+	for _, peer := range effects.Invites {
+		go d.mesh.Invite(peer) // which may call back
+	}
 	d.owed.view = d.owed.view || effects.View != nil
 }
 

@@ -63,6 +63,9 @@ func (d *Daemon) replicaStatus(r *replica.Replica, v *view.View, now clock.Time)
 	s.Counters.EntriesVerified = stats.Verified
 	describeLedger(&s, r.Ledger())
 	s.Reported = reported(r)
+	for _, change := range r.Withheld() {
+		s.Unsaved = append(s.Unsaved, signer.ID(&change).Short())
+	}
 	s.Warnings = append(s.Warnings, d.attention.webhookWarnings(d.cfg.Hooks)...)
 	if err := cmp.Or(d.db.Hung(), d.disk.err); err != nil {
 		s.Warnings = append(s.Warnings, diskWarning(err))

@@ -17,7 +17,8 @@ import (
 )
 
 const (
-	postTimeout = 10 * time.Second
+	// A post is given postTimeout, and up to longestTimeout once the server has shown that it is slow.
+	postTimeout, longestTimeout = 10 * time.Second, 3 * time.Minute
 	// textField in a URL stands for the event in words, for a gateway that takes no JSON.
 	textField = "{text}"
 )
@@ -103,7 +104,7 @@ func merge(matters []Matter) view.Line {
 	return line
 }
 
-func (h Hook) post(ctx context.Context, matters []Matter) error {
+func (h Hook) post(ctx context.Context, matters []Matter, patience time.Duration) error {
 	m, line := matters[0], merge(matters)
 	line.Link = h.linkTo(m.Event)
 	body, err := json.Marshal(line)
@@ -128,7 +129,7 @@ func (h Hook) post(ctx context.Context, matters []Matter) error {
 	if line.Link != "" {
 		req.Header.Set("X-Click", line.Link)
 	}
-	client := http.Client{Transport: h.transport, Timeout: postTimeout, CheckRedirect: stayPut}
+	client := http.Client{Transport: h.transport, Timeout: patience, CheckRedirect: stayPut}
 	resp, err := client.Do(req)
 	if err != nil {
 		return errors.Unwrap(err) // without the URL

@@ -150,7 +150,7 @@ func (n *Notifier) Run(ctx context.Context) {
 }
 
 func (n *Notifier) serve(ctx context.Context, changed <-chan struct{}, lane ...rank) {
-	for retry := firstRetry; ctx.Err() == nil; {
+	for retry, patience := firstRetry, postTimeout; ctx.Err() == nil; {
 		batch, matters, wait := n.next(lane)
 		if len(batch) == 0 {
 			select {
@@ -160,7 +160,10 @@ func (n *Notifier) serve(ctx context.Context, changed <-chan struct{}, lane ...r
 			}
 			continue
 		}
-		err := n.hook.post(ctx, matters)
+		began := time.Now()
+		err := n.hook.post(ctx, matters, patience)
+		// A server that answers late may have taken the post, and would get it for ever.
+		patience = min(max(2*time.Since(began), postTimeout), longestTimeout)
 		if err == nil {
 			n.posted(batch)
 			retry = firstRetry

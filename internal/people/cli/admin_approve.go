@@ -37,6 +37,10 @@ changes in full. With --key, also show your own approvals and rejections.`,
 			if err != nil {
 				return err
 			}
+			unsaved, err := unsavedChanges(ctx, svc)
+			if err != nil {
+				return err
+			}
 			waiting := sit.Waiting
 			open, changes, err := findReports(ctx, svc, ids)
 			if len(ids) == 0 {
@@ -59,10 +63,14 @@ changes in full. With --key, also show your own approvals and rejections.`,
 			all := struct {
 				signer.Situation
 				Reports []api.Report `json:"reports"`
-			}{removalsFirst(sit), orEmpty(open)}
+				Unsaved []string     `json:"unsaved,omitempty"`
+			}{removalsFirst(sit), orEmpty(open), unsaved}
 			return report(a, all, func() {
 				a.printReports(open)
-				a.printSituation(all.Situation, len(ids) > 0)
+				if len(unsaved) == 0 || len(all.Notes)+len(all.Waiting) > 0 {
+					a.printSituation(all.Situation, len(ids) > 0)
+				}
+				a.printUnsaved(unsaved)
 			})
 		}),
 	})

@@ -29,3 +29,15 @@ func (s *sitting) unrecorded(ctx context.Context, signed chain.Bundle, failure e
 	return withNext(fmt.Errorf("your signature on the removal was sent and counts, but no vote was, because %w", failure),
 		"see 'qmesh pending'; free some space or mend the disk, and run 'qmesh approve' to log the removal")
 }
+
+// unsavedChanges returns the ids of what waits only for the device's disk, and so is in no ledger that it gives out.
+func unsavedChanges(ctx context.Context, svc api.Service) ([]string, error) {
+	s, err := svc.Status(ctx)
+	return s.Unsaved, err
+}
+
+func (a *app) printUnsaved(ids []string) {
+	for _, id := range ids {
+		a.printf("%s  is signed, but NOT saved: this device's disk has not taken it, and a restart would drop it. See 'qmesh status'.", id)
+	}
+}

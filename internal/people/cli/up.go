@@ -119,8 +119,8 @@ func (u *upFlags) webhooks(a *app) (hooks []notify.Hook, err error) {
 // secretURL reads a webhook's URL from a file, since every user can read a command line. A URL in its place is taken as it is.
 func (a *app) secretURL(arg string) (string, error) {
 	if strings.Contains(arg, "://") {
-		a.notef("WARNING: every user of this machine can read a --notify URL. Put it in a file that only the daemon can read, and give that.")
-		return arg, nil
+		a.notef("WARNING: every user of this machine can read a --notify URL as the daemon starts. Put it in a file that only the daemon can read, and give that.")
+		return conceal(arg), nil
 	}
 	text, err := a.readText(arg)
 	if cause, ok := errors.AsType[*fs.PathError](err); ok { // which would show a mistyped URL
