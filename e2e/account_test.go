@@ -160,7 +160,7 @@ func TestDismissingTakesBackOneSignatureAndEverySuspensionIsTold(t *testing.T) {
 	}
 }
 
-// The only voucher has lost its receipts in a restart, and has more devices to ask than it may in one second.
+// The only voucher has lost its receipts, and has more devices to ask than it may in one second.
 func TestReceiptsComeFromEveryOnlineDeviceWhenThousandsAreOff(t *testing.T) {
 	c := coop{labtest.Start(t, `{seed: 61, lease: 48h, admins: 1, quorum: 1, sites: [{name: clinic, count: 1, devices: 10}]}`), t}
 	const gateway, thief = "clinic1-gateway", "clinic1-1"
@@ -177,7 +177,15 @@ func TestReceiptsComeFromEveryOnlineDeviceWhenThousandsAreOff(t *testing.T) {
 	c.change([]int{1}, gateway, "remove", thief)
 	c.Settle("all", "!"+thief)
 	time.Sleep(2 * time.Second) // each device offers its receipt once, within a second
-	c.Fault(scenario.Restart, gateway)
+	c.Fault(scenario.Stop, gateway)
+	db, err := store.Open(filepath.Join(c.StateDir(gateway), store.DatabaseFile), time.Minute, func(uint64, error) {})
+	c.must(err)
+	for pair, err := range db.Scan("receipt/") {
+		c.must(err)
+		db.Keep(store.Batch{pair.Key: nil})
+	}
+	c.must(db.Close())
+	c.Fault(scenario.Start, gateway)
 	c.WaitStatus("it is back", adminPatience, leaseValid, gateway)
 	service := c.Service(gateway)
 	defer service.Close()

@@ -55,6 +55,8 @@ type Facts struct {
 	Barred func(wire.Key) bool
 	// Times gives what this device saw of a barred key. It may be nil.
 	Times func(wire.Key) Times
+	// PassedOver holds the sets of vouchers that reseats have replaced.
+	PassedOver []*roster.Authority
 	// Excused holds the members that Tally does not count as missing.
 	Excused map[wire.Key]bool
 }

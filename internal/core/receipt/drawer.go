@@ -1,6 +1,8 @@
 package receipt
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"qmesh/internal/base/pace"
@@ -9,18 +11,45 @@ import (
 
 const (
 	// maxFiled bounds the receipts that a voucher keeps. Those that it has
-	// dropped, or lost in a restart, are signed again on demand.
+	// dropped are signed again on demand.
 	maxFiled = 1 << 14
 	// A voucher sends up to demandsAtOnce demands in each demandGap, whatever it is asked. Up to maxDemands wait their turn.
 	demandsAtOnce, demandGap = 200, 100 * time.Millisecond
 	maxDemands               = 1 << 17
 )
 
+// A Shelf keeps a voucher's receipts through a restart, since a device that has signed may never be up again.
+type Shelf interface {
+	Put(Filed)
+	Delete(barred, device wire.Key)
+}
+
+// Filed is one receipt on a Shelf. Serial gives the order in which they came.
+type Filed struct {
+	_       struct{} `cbor:",toarray"`
+	Serial  uint64
+	Barred  wire.Key
+	Receipt Signed
+}
+
+// Resume takes back what a shelf holds, and keeps it up to date from then on.
+func (c *Clerk) Resume(shelf Shelf, held []Filed) {
+	slices.SortFunc(held, func(a, b Filed) int { return cmp.Compare(a.Serial, b.Serial) })
+	d := &c.drawer
+	d.shelf = shelf
+	for _, f := range held {
+		d.hold(f.Barred, f.Receipt)
+		d.serial = f.Serial
+	}
+}
+
 // A drawer is a voucher's file of receipts. It checks none: whoever asks does.
 type drawer struct {
 	sigs   map[wire.Key]map[wire.Key]Signed // by barred key, then by device
 	barred []wire.Key                       // oldest first
 	count  int
+	shelf  Shelf // may be nil
+	serial uint64
 	// formatsUntil is when the answers on file about formats go stale, unless somebody is still asking.
 	formatsUntil time.Duration
 
@@ -32,7 +61,16 @@ type drawer struct {
 
 type demand struct{ barred, device wire.Key }
 
+// file shelves only a device's first receipt for a key, so that repeating it costs no write. What it says of formats goes stale.
 func (d *drawer) file(barred wire.Key, s Signed) {
+	if _, again := d.sigs[barred][s.Key]; d.shelf != nil && !again && !KnownFormat(barred) {
+		d.serial++
+		d.shelf.Put(Filed{Serial: d.serial, Barred: barred, Receipt: s})
+	}
+	d.hold(barred, s)
+}
+
+func (d *drawer) hold(barred wire.Key, s Signed) {
 	if d.sigs == nil {
 		d.sigs = map[wire.Key]map[wire.Key]Signed{}
 	}
@@ -43,7 +81,11 @@ func (d *drawer) file(barred wire.Key, s Signed) {
 	d.sigs[barred][s.Key] = s
 	d.count += len(d.sigs[barred])
 	for len(d.barred) > 1 && (d.count > maxFiled || len(d.barred) > maxRemembered) {
-		d.count -= len(d.sigs[d.barred[0]])
+		for device := range d.sigs[d.barred[0]] {
+			if d.count--; d.shelf != nil {
+				d.shelf.Delete(d.barred[0], device)
+			}
+		}
 		delete(d.sigs, d.barred[0])
 		d.barred = d.barred[1:]
 	}

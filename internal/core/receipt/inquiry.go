@@ -25,7 +25,9 @@ type inquiry struct {
 	barred wire.Key
 	signed map[wire.Key]Signed
 	// held says by when each voucher had the order, on this device's clock.
-	held  map[wire.Key]time.Duration
+	held map[wire.Key]time.Duration
+	// came says when each receipt was verified, by which time its signer had the order.
+	came  map[wire.Key]time.Duration
 	until time.Duration
 	// A round is two canvasses of the same vouchers. again is when the second is due, or 0.
 	retry pace.Retry
@@ -52,7 +54,7 @@ type Report struct {
 func (c *Clerk) Inquire(now time.Duration, barred wire.Key) Report {
 	q := c.inquiry(barred)
 	if q == nil {
-		q = &inquiry{barred: barred, signed: map[wire.Key]Signed{}, held: map[wire.Key]time.Duration{}}
+		q = &inquiry{barred: barred, signed: map[wire.Key]Signed{}, held: map[wire.Key]time.Duration{}, came: map[wire.Key]time.Duration{}}
 		c.inquiries = append(c.inquiries[max(0, len(c.inquiries)-maxInquiries+1):], q)
 	}
 	if now >= q.until {
@@ -65,7 +67,7 @@ func (c *Clerk) Inquire(now time.Duration, barred wire.Key) Report {
 	self := c.self.Public()
 	if _, held := c.heldSince(barred); held && q.signed[self].Key != self {
 		if s, err := c.sign(barred); err == nil { // or else this device is missing
-			q.signed[self] = s
+			q.signed[self], q.came[self] = s, now
 		}
 	}
 	r := c.facts.Tally(q.signed)
@@ -140,7 +142,32 @@ func (c *Clerk) contained(q *inquiry) (time.Duration, bool) {
 	if _, logged := c.facts.Roster.Removed(q.barred); logged && c.unsynced == 0 {
 		since = min(since, c.syncedAt)
 	}
+	for _, former := range c.facts.PassedOver {
+		since = max(since, c.stopped(q, former))
+	}
 	return since, since != pace.Never
+}
+
+// stopped returns by when a set that a reseat passed over had no quorum without the order. The admins
+// have removed those of its vouchers that they know to be gone, and any other may only be cut off.
+func (c *Clerk) stopped(q *inquiry, former *roster.Authority) time.Duration {
+	var times []time.Duration
+	for _, voucher := range former.Sealers() {
+		at, told := q.held[voucher]
+		if !told {
+			at, told = q.came[voucher]
+		}
+		if _, member := c.facts.Roster.Member(voucher); !member {
+			continue
+		} else if !told {
+			at = pace.Never
+		}
+		times = append(times, at)
+	}
+	if slices.Sort(times); len(times) < former.Q() {
+		return 0
+	}
+	return times[len(times)-former.Q()]
 }
 
 func (c *Clerk) stepInquiries(now time.Duration) (time.Duration, error) {
@@ -214,7 +241,7 @@ func (c *Clerk) gathered(now time.Duration, from wire.Key, b *Batch) error {
 	})
 	good := Verify(c.scope, b.Barred, fresh)
 	for _, s := range good {
-		q.signed[s.Key] = s
+		q.signed[s.Key], q.came[s.Key] = s, now
 	}
 	if len(good) < len(fresh) {
 		return fmt.Errorf("%w: a receipt passed on by %s", wire.ErrForged, from.Short())

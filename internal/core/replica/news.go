@@ -46,6 +46,7 @@ func (r *Replica) follow(from wire.Key, news chain.News, length uint64, frozen b
 		r.problem(err)
 	}
 	moved := r.length() != length
+	r.v.noteRemovals(news)
 	r.held.valid, r.stepAt = false, r.now.Boot
 	if from == r.self || len(r.v.seats) > 0 {
 		r.haste = atOnce

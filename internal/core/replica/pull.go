@@ -51,8 +51,8 @@ type puller struct {
 	// fetchAt is when fetch next has something to do.
 	fetchAt time.Duration
 	// hint is a member with no link that seems to be ahead, to be asked at hintAt.
-	hint   wire.Key
-	hintAt time.Duration
+	hint     wire.Key
+	hintAt   time.Duration
 	inviteAt time.Duration
 	// doubted counts the calls of doubt, so that the peers take turns.
 	doubted int

@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"qmesh/internal/base/clock"
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
 	"qmesh/internal/core/receipt"
 )
 
@@ -15,15 +17,18 @@ const ErrNotBarred wire.Refusal = "not-removed"
 
 func (v *vouching) receiptFacts() receipt.Facts {
 	l := v.r.ledger
-	return receipt.Facts{Times: v.r.witnessed, Roster: l.Roster(), Barred: func(key wire.Key) bool { return l.Barred(key) || receipt.KnownFormat(key) }}
+	return receipt.Facts{Times: v.r.witnessed, Roster: l.Roster(), PassedOver: l.PassedOver(), Barred: func(key wire.Key) bool { return l.Barred(key) || receipt.KnownFormat(key) }}
 }
 
 func (v *vouching) newClerk() *receipt.Clerk {
 	r := v.r
 	v.told.barred = r.ledger.BarredKeys() // receipts for these were offered before the restart
-	return receipt.New(r.cfg.Scope, r.cfg.Self, v.receiptFacts(), r.now.Boot, func(to wire.Key, m receipt.Message) {
+	clerk := receipt.New(r.cfg.Scope, r.cfg.Self, v.receiptFacts(), r.now.Boot, func(to wire.Key, m receipt.Message) {
 		r.sendDirect(to, VoucherMessage{Receipt: &m}.Frame())
 	})
+	shelf := receiptShelf{r}
+	clerk.Resume(shelf, shelf.all())
+	return clerk
 }
 
 // tellClerk passes on a change to the ledger, given its sorted barred keys before and after.
@@ -33,11 +38,41 @@ func (v *vouching) tellClerk(before, after []wire.Key) {
 		return old
 	})
 	v.clerk.Update(v.receiptFacts(), fresh)
-	barred := v.r.now.Wall
+	barred, shut := v.r.now.Wall, slices.Concat(fresh, v.removedUnbarred(before))
 	v.r.afterSync(func() {
-		v.r.witness(fresh, barred)
+		v.r.witness(shut, barred)
 		v.clerk.Synced(v.r.now.Boot)
 	})
+}
+
+// removedUnbarred returns the members that the log has removed since the last change, with no bar
+// before that: their entries came sealed, as in a file or a checkpoint. It takes the bars that there were.
+func (v *vouching) removedUnbarred(barred []wire.Key) (keys []wire.Key) {
+	was, is := v.told.roster, v.r.ledger.Roster()
+	if v.told.roster = is; was == nil || was == is {
+		return nil
+	}
+	candidates := v.removed
+	if v.jumped {
+		for m := range was.Members() {
+			candidates = append(candidates, m.Key)
+		}
+	}
+	v.removed, v.jumped = nil, false
+	return lists.Filter(candidates, func(key wire.Key) bool {
+		_, removed := is.Removed(key)
+		_, member := was.Member(key)
+		_, known := slices.BinarySearchFunc(barred, key, wire.Key.Compare)
+		return removed && member && !known
+	})
+}
+
+// noteRemovals gathers what removedUnbarred is to look at.
+func (v *vouching) noteRemovals(news chain.News) {
+	for _, n := range news.Accepted {
+		v.removed = append(v.removed, n.Removes...)
+	}
+	v.jumped = v.jumped || news.Jumped
 }
 
 // Receipts is the proof so far that a key is cut off.

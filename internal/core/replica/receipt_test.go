@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
 	"qmesh/internal/core/receipt"
 	"qmesh/internal/core/replica"
 	"qmesh/internal/core/roster"
@@ -118,4 +119,75 @@ func TestReceiptsCostOneLateMessageForEachDevice(t *testing.T) {
 	if m.run(time.Minute, nil); sent[laptops[30]] != 1 {
 		t.Error("no receipt was sent")
 	}
+}
+
+func TestAReceiptOutlastsItsVouchersRestart(t *testing.T) {
+	m := newMesh(t, 1, 4)
+	gateways, laptops := m.clinics(1, 4)
+	admin, stolen, closed := laptops[0], laptops[1], laptops[2]
+	admin.take(m.order(stolen.name))
+	m.run(time.Minute, nil)
+	closed.crash()
+	gateways[0].crash()
+	gateways[0].boot()
+	if r := admin.inquire(stolen.key, 5*time.Second); len(r.Missing) > 0 {
+		t.Errorf("%v had signed, and are missing", r.Missing)
+	}
+}
+
+func TestWhatADeviceSawOfAKeyThatCameLoggedOutlastsARestart(t *testing.T) {
+	for _, later := range []int{0, 100} {
+		m := newMesh(t, 1, 3)
+		d, stolen := m.start(laptop(1, 1)), m.org.Key(laptop(1, 2))
+		last := d.time().Wall
+		d.witness = func(wire.Key) (_, _ time.Time) { return last.Add(-time.Hour), last }
+		d.crash()
+		d.boot()
+		m.org.Append(m.org.Remove(laptop(1, 2)))
+		m.org.Fill(later, 0)
+		d.take(m.org.Checkpoint())
+		m.run(time.Minute, nil)
+		d.witness = func(wire.Key) (_, _ time.Time) { return d.time().Wall, time.Time{} }
+		d.crash()
+		d.boot()
+		r, err := receiptOf(d, stolen)
+		if err != nil || r.Last != last.UnixMilli() || r.Barred != r.Last {
+			t.Errorf("%d entries later its receipt says %+v (%v)", later, r, err)
+		}
+	}
+}
+
+func receiptOf(d *device, key wire.Key) (receipt.Times, error) {
+	r, err := d.Receipts(d.time(), key)
+	if err != nil || len(r.Receipts) != 1 {
+		return receipt.Times{}, errors.Join(err, errors.New("it has no receipt of its own"))
+	}
+	return r.Receipts[0].Times, nil
+}
+
+func TestNoEndOfLeasesIsClaimedWhileVouchersThatAReseatPassedOverMayGrant(t *testing.T) {
+	m := newMesh(t, 3, 2)
+	gateways, laptops := m.clinics(3, 2)
+	g := gateways[0]
+	m.isolate(g, laptops[0])
+	change := m.org.Change(roster.Change{DropVouchers: sortedKeys(gateways[1].key, gateways[2].key)})
+	motion := m.org.Head.Extend(chain.Header{Slot: chain.Slot{Term: 1}, Reseat: true}, chain.Body{Changes: []roster.Change{change}})
+	confirmation := motion.Extend(chain.Header{Slot: chain.Slot{Term: 1, Step: 1}, Reseat: true}, chain.Body{})
+	g.take(records(m.org.Vote(motion.Entry, m.org.Admins...), m.org.Vote(confirmation.Entry, m.org.Admins...)))
+	m.await("the reseat is accepted", time.Minute, func() bool { return g.view.Position == 2 })
+	g.take(m.order(laptops[2].name))
+	if r := g.inquire(laptops[2].key, time.Minute); !r.LeasesEnd.IsZero() {
+		t.Errorf("two of the three go on granting, and leases are said to end at %v", r.LeasesEnd)
+	}
+	healed := g.time().Wall
+	m.tamper = nil
+	m.unlink(g, gateways[1])
+	m.link(g, gateways[1])
+	if r := g.inquire(laptops[2].key, time.Minute); r.LeasesEnd.Before(healed.Add(m.org.Head.Roster.Authority().Lease)) {
+		t.Errorf("they granted until %v, and leases are said to end at %v", healed, r.LeasesEnd)
+	}
+}
+
+func sortedKeys(keys ...wire.Key) []wire.Key {
+	return slices.SortedFunc(slices.Values(keys), wire.Key.Compare)
 }

@@ -10,6 +10,7 @@ import (
 	"qmesh/internal/core/lease"
 	"qmesh/internal/core/receipt"
 	"qmesh/internal/core/reports"
+	"qmesh/internal/core/roster"
 	"qmesh/internal/core/seal"
 	"qmesh/internal/core/secret"
 	"qmesh/internal/core/view"
@@ -44,9 +45,13 @@ type vouching struct {
 	// told is what the machines were last told of the ledger.
 	told struct {
 		head             wire.Hash
+		roster           *roster.Roster
 		barred, unlogged []wire.Key
 		recovered, stuck bool
 	}
+	// removed holds the keys in the entries accepted since, and jumped says that some were skipped.
+	removed   []wire.Key
+	jumped    bool
 	recovered bool // V6, for the voucher set at the head
 	published view.View
 	// alone is the set at the head while this device seals for it by itself, and sealed is what it last sealed.
