@@ -22,8 +22,7 @@ func (c *heldClock) Now() clock.Time {
 	return now
 }
 
-// This is expected to fail: it passes while the bug shows. The wait begins before the log is loaded.
-func TestKnownIssueASlowStartUsesUpTheWaitForNews(t *testing.T) {
+func TestASlowStartLeavesTheWaitForNewsWhole(t *testing.T) {
 	t.Parallel()
 	m, c, cfg := clinics(t), &heldClock{start: clock.System{}.Now()}, newDevice(t)
 	cfg.Dir, cfg.Clock = m.install("clinic-1-device-1"), c
@@ -31,7 +30,7 @@ func TestKnownIssueASlowStartUsesUpTheWaitForNews(t *testing.T) {
 	m.must(err)
 	defer d.Close()
 	c.ahead.Store(int64(lease.Settle + time.Second))
-	if m.must(d.goOnline()); d.View().Syncing {
-		t.Error("the bug is gone: it still waits")
+	if m.must(d.goOnline()); !d.View().Syncing {
+		t.Error("it has stopped waiting before it could hear anything")
 	}
 }

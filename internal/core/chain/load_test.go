@@ -1,7 +1,6 @@
 package chain_test
 
 import (
-	"errors"
 	"testing"
 
 	"qmesh/internal/core/chain"
@@ -9,9 +8,8 @@ import (
 	"qmesh/internal/core/roster"
 )
 
-// This is expected to fail, and so passes only while the fault shows.
 // A device leaves out of its snapshot a deciding vote that is not on its disk yet. The entries behind that one then lack a voter with a quota.
-func TestASnapshotWithAQueueBehindAnEntryThatIsOverQuotaStillFailsToLoad(t *testing.T) {
+func TestASnapshotLoadsWithoutTheEntriesBehindOneThatIsOverQuota(t *testing.T) {
 	o := chaintest.New(chaintest.Spec{Seed: 1, Admins: 1, Devices: chaintest.Clinics(1, 2)})
 	n := chaintest.Child(o.Head, o.Change(roster.Change{AddAdmins: []roster.Admin{o.Admin("newcomer")}}))
 	b := o.Checkpoint()
@@ -20,7 +18,11 @@ func TestASnapshotWithAQueueBehindAnEntryThatIsOverQuotaStillFailsToLoad(t *test
 		n = chaintest.Child(n, addition(o, name))
 		b.Records = append(b.Records, o.Vote(n.Entry, o.Signer("newcomer")))
 	}
-	if _, err := chain.Load(b, nil); !errors.Is(err, chain.ErrMissing) {
-		t.Fatalf("the snapshot now gives %v: take this out of the known issues", err)
+	if l, err := chain.Load(b, nil); err != nil || len(l.Nodes()) != 2 {
+		t.Fatal(err)
+	}
+	b.Records = append(b.Records[:len(b.Records)-2], b.Records[len(b.Records)-1])
+	if _, err := chain.Load(b, nil); err == nil {
+		t.Fatal("a snapshot with a gap was loaded")
 	}
 }
