@@ -6,7 +6,7 @@
 
 **Cause.** The wait began before the log was loaded.
 
-**Fix.** If loading took over a second, the wait begins again as the daemon goes online.
+**Fix.** If loading the log or opening the network took over a second, the wait begins again.
 
 **Cost.** Such a device, if it is cut off, opens that much later.
 

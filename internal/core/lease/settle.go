@@ -1,6 +1,10 @@
 package lease
 
-import "time"
+import (
+	"time"
+
+	"qmesh/internal/base/clock"
+)
 
 // Settle is how long a device waits for news after a start or a wake, before it
 // falls back on the lease that it had.
@@ -29,6 +33,14 @@ func (k *Keeper) settle() {
 	h.renewAt(k.now.Boot)
 	if k.facts.Roster.Authority().Q() == 1 && k.facts.Roster.Len() > 1 {
 		k.granter.heldTill = k.now.Boot + soleWait
+	}
+}
+
+// Online says that the device can only now hear news. If its start was slow, the wait for that begins again.
+func (k *Keeper) Online(now clock.Time) {
+	const slow = time.Second
+	if k.observe(now); now.Boot-k.holder.woke() > slow {
+		k.settle()
 	}
 }
 

@@ -56,6 +56,16 @@ func (r *Replica) Lease(now clock.Time) lease.Status {
 	return r.v.keeper.Status(now)
 }
 
+// Online is lease.Keeper.Online.
+func (r *Replica) Online(now clock.Time) {
+	r.begin(now)
+	if r.v.keeper != nil {
+		r.v.keeper.Online(now)
+	}
+	r.v.soon()
+	r.finish()
+}
+
 // Heard returns the reading of clock.Time.Boot as of which a voucher last answered this device.
 func (r *Replica) Heard(voucher wire.Key) (time.Duration, bool) {
 	if r.v.keeper == nil {

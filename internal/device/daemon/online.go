@@ -37,9 +37,11 @@ func (d *Daemon) goOnline() error {
 		d.db.Restamp()
 		d.db.Sync()
 	}
+	d.step((*replica.Replica).Online) // loading may have been slow, and the tunnels must open shut
 	if err := d.openNetwork(); err != nil {
 		return err
 	}
+	d.step((*replica.Replica).Online) // so may opening them
 	go d.writeLog()
 	go d.trimMemory()
 	go d.watchPulse(pulseEvery, stallAfter)
