@@ -58,6 +58,7 @@ func TestAnAdminApprovesRejectsAndProposesFromAPhone(t *testing.T) {
 	p.See("Remove clinic3-2")
 	p.open(p.url + "/#id=" + removal)
 	p.See("Remove clinic3-2", d.DeviceKey("clinic3-2").Public().Short(), "left in a taxi", "Signed by 1 of the 3", "imaging")
+	p.Miss("Approve all")
 	p.Shoot("waiting")
 
 	p.Click("Approve the removal")

@@ -24,7 +24,7 @@ func TestFiveApprovalsLandAChangePastALoneRemoval(t *testing.T) {
 	removal := c.as(1, dark, "remove", phone)
 	id := c.as(2, desk, "admin", "remove", "admin9")
 	c.each([]int{3, 4, 5, 1, 2}, desk, "approve", id)
-	if !c.waits(desk, id) {
+	if !slices.ContainsFunc(c.pending(desk).Waiting, func(item signer.Item) bool { return item.ID == id && item.Stage != signer.Saved }) {
 		t.Fatal("it has passed a removal that may be saved")
 	}
 	c.each([]int{1}, desk, "reject", removal)

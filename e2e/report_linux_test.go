@@ -216,6 +216,11 @@ func TestAReportThatIsAFalseAlarm(t *testing.T) {
 	nurse.Await("the dismissals", func(s api.Status) bool { return len(s.Reported) == 0 })
 	id = nurse.Qmesh("report", "phone0", "--reason", strings.Repeat("é", reports.MaxReason/2))
 	hook.await(t, view.Waiting, id, 1)
+	if other := nurse.Qmesh("report", "phone0", "--reason", "still missing"); other == id {
+		t.Error("a report in other words was taken for the last")
+	} else {
+		hook.await(t, view.Waiting, other, 1)
+	}
 	m.Sign(0, "approve", id) // the longest report fits in the log
 }
 

@@ -20,12 +20,12 @@ func TestKernelMeshIsUpgradedOneDeviceAtATime(t *testing.T) {
 	for _, release := range builds.Releases {
 		t.Run(release.Commit, func(t *testing.T) {
 			t.Parallel()
-			upgradeKernelMesh(t, release.Build(t, "qmesh"), ns.Build(t, "qmesh/cmd/qmesh"))
+			upgradeKernelMesh(t, release.Build(t, "qmesh"), ns.Build(t, "qmesh/cmd/qmesh"), release == builds.Third)
 		})
 	}
 }
 
-func upgradeKernelMesh(t *testing.T, old, current string) {
+func upgradeKernelMesh(t *testing.T, old, current string, callsFirst bool) {
 	for name, order := range map[string][]int{"the relay first": {0, 1, 3, 4}, "the relay last": {1, 3, 4, 0}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -40,8 +40,9 @@ func upgradeKernelMesh(t *testing.T, old, current string) {
 				m.Change("add", spare.Qmesh("join", m.Gateway.Qmesh("invite"), "--name", spare.Name), "--network", "clinic")
 			}
 			easy1.Echo(":104") // it is never upgraded
-			// It calls first, since the third release can stay on a relay at the end that was called.
-			kernelRoute(t, easy1, easy2, "direct 10.0.0.")
+			if callsFirst { // the third release can stay on a relay at the end that was called
+				kernelRoute(t, easy1, easy2, "direct 10.0.0.")
+			}
 			var transfers []*transfer
 			for _, d := range []*ns.Device{hard, easy2, devices[4]} {
 				transfers = append(transfers, startTransfer(t, d.Host, easy1.Addr+":104"))

@@ -15,4 +15,5 @@ Later tries punch by the peer's record, which only a caller looks up. The caller
 **Cost.** Up to four more probes in each try of a relayed tunnel, so four a minute, and none between devices that never met directly.
 
 **Tests.** `TestBothEndsLeaveTheRelayWheneverTheCalledOneAnswers`. The upgrade test asked the same of a called device of the third release, which cannot be mended.
-That device now calls first, as one more check before all the others. The cut-down copy then passed 180 of 180 runs, and without that call 120 of 120 on the fixed code.
+In a mesh of that release the device now calls first, as one more check before all the others. The cut-down copy then passed 180 of 180 runs, and without that call 120 of 120 on the fixed code.
+An independent checker (a model) found that the first version of this excused the two older releases too, which do not need it.

@@ -43,7 +43,8 @@ func scriptParams() testscript.Params {
 }
 
 // Scripts take ports below the range from which the kernel gives them to other
-// tests, since a port is free between being chosen and being used.
+// tests, since a port is free between being chosen and being used. Each holds the
+// port above its own, which keeps off another run of these tests on the machine.
 const firstPort = 7000
 
 var portsTaken atomic.Int32
@@ -54,11 +55,17 @@ func setUpScript(env *testscript.Env) error {
 	env.Setenv("QMESH_STATE", "gateway")
 	env.Setenv("GOMAXPROCS", "2")
 	for i := 1; i <= 4; {
-		l, err := new(net.ListenConfig).Listen(context.Background(), "tcp", fmt.Sprint("127.0.0.1:", firstPort+portsTaken.Add(1)))
+		port := firstPort + 2*portsTaken.Add(1)
+		claim, err := new(net.ListenConfig).Listen(context.Background(), "tcp", fmt.Sprint("127.0.0.1:", port+1))
 		if errors.Is(err, syscall.EADDRINUSE) {
 			continue
 		} else if err != nil {
 			return err
+		}
+		env.Defer(func() { _ = claim.Close() })
+		l, err := new(net.ListenConfig).Listen(context.Background(), "tcp", fmt.Sprint("127.0.0.1:", port))
+		if err != nil {
+			continue
 		}
 		defer l.Close()
 		if udp, err := new(net.ListenConfig).ListenPacket(context.Background(), "udp", l.Addr().String()); err == nil {
