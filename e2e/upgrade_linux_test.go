@@ -40,7 +40,8 @@ func upgradeKernelMesh(t *testing.T, old, current string, callsFirst bool) {
 				m.Change("add", spare.Qmesh("join", m.Gateway.Qmesh("invite"), "--name", spare.Name), "--network", "clinic")
 			}
 			easy1.Echo(":104") // it is never upgraded
-			if callsFirst { // the third release can stay on a relay at the end that was called
+			// The third release can stay on a relay at the end that was called.
+			if callsFirst {
 				kernelRoute(t, easy1, easy2, "direct 10.0.0.")
 			}
 			var transfers []*transfer
