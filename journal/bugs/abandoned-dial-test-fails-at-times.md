@@ -10,3 +10,6 @@ holds a copy of every socket until it executes, so the end came late. Alone it p
 **Fix.** It waits for the end to arrive. Beside the same goroutines it passes 1,000 of 1,000.
 
 **Cost.** None.
+
+**The same mistake elsewhere.** `TestIdleConnectionsThatAreOverEndBehindFirewallsAndGateways` closes a listener and opens it again, and once got "address already in use" on a loaded machine.
+`netnstest.Inside`, which opens every test's sockets in a namespace, now waits for such an address.

@@ -7,6 +7,7 @@ package netnstest
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -186,7 +187,8 @@ func (p *Process) Stop(s os.Signal) string {
 	return p.Output()
 }
 
-// Inside runs f in h's network, where the sockets that it opens stay.
+// Inside runs f in h's network, where the sockets that it opens stay. It waits for an address that is in use,
+// since a process that another test is starting holds every socket, closed ones too, until it executes.
 func Inside[T any](h *Host, f func() (T, error)) (none T, _ error) {
 	runtime.LockOSThread()
 	home, err := os.Open("/proc/thread-self/ns/net")
@@ -207,7 +209,11 @@ func Inside[T any](h *Host, f func() (T, error)) (none T, _ error) {
 			runtime.UnlockOSThread()
 		}
 	}()
-	return f()
+	for deadline := time.Now().Add(5 * time.Second); ; time.Sleep(10 * time.Millisecond) {
+		if made, err := f(); !errors.Is(err, unix.EADDRINUSE) || time.Now().After(deadline) {
+			return made, err
+		}
+	}
 }
 
 // Dial connects from h to a literal address.
