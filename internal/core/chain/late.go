@@ -56,11 +56,30 @@ func (l *Ledger) tooLate(keys []wire.Key) (found []LateWithdrawal) {
 		sigs = Standing(l.against(key, sigs))
 		withdrew := func(admin wire.Key) bool { return l.Withdrew(admin, key) }
 		willing := lists.Filter(sigs, func(s Signature) bool { return !withdrew(s.Admin) })
-		if len(willing) < len(sigs) && l.judge.quorum(willing, key) == nil {
+		if len(willing) < len(sigs) && l.judge.quorum(willing, key) == nil && !l.loggedInSpiteOfAWord(key) {
 			found = append(found, LateWithdrawal{Key: key, Admins: lists.Filter(signersOf(sigs), withdrew)})
 		}
 	}
 	return found
+}
+
+// loggedInSpiteOfAWord reports whether an admin voted to log a removal after it had said no to that. It does
+// so only for an order that is complete already, so the entry's votes are not those that decided the removal.
+func (l *Ledger) loggedInSpiteOfAWord(key wire.Key) bool {
+	if !l.logged(key) {
+		return false
+	}
+	for position := range l.newest(near) {
+		r, _ := l.Record(position)
+		afterItsWord := func(s Signature) bool {
+			w := l.lastNo(s.Admin, key)
+			return w != nil && (r.Entry.Header.Slot.Compare(w.Through) > 0 || s.Heard.Of(s.Admin) >= w.Serial)
+		}
+		if o := r.Order(); has(o.Keys, key) && slices.ContainsFunc(o.Sigs, afterItsWord) {
+			return true
+		}
+	}
+	return false
 }
 
 // LateChanges is TooLate for the changes that remove no device.
