@@ -140,6 +140,7 @@ func TestLockoutsAreRefusedAndFiveReplaceFour(t *testing.T) {
 	}
 	c.Fault(scenario.Stop, "clinic4-gateway")
 	c.refused(1, at, "clinic4-gateway", "voucher", "remove", "clinic3-gateway")
+	c.refused(1, at, "--stolen", "approve", strings.TrimSpace(c.Run(at, "report", "clinic3-gateway")))
 	c.Fault(scenario.Start, "clinic4-gateway")
 	if sit := c.pending(at); len(sit.Waiting) > 0 {
 		t.Fatalf("%+v", sit)

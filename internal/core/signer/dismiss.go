@@ -2,6 +2,7 @@ package signer
 
 import (
 	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
 	"qmesh/internal/core/roster"
 )
 
@@ -19,6 +20,18 @@ func (s *Session) FalseAlarm(key wire.Key) (item Item, signed bool) {
 		}
 	}
 	return newItem(s.Head.Roster, false, name(&c, c.ID())), true
+}
+
+// Spare records that the owner dismisses a report on a key against which nobody has signed here.
+// Somebody may have elsewhere, or may yet, and approving all that waits must not cover that.
+func (s *Session) Spare(key wire.Key) {
+	s.rules.Withhold(chain.RemovalID([]wire.Key{key}))
+	s.look()
+}
+
+// spared reports whether the owner's last word on the removal of a key is no, whatever change that was about.
+func (s *Session) spared(key wire.Key) bool {
+	return s.Ledger.Withdrew(s.rules.Self, key) || s.Record.Rejects(chain.RemovalID([]wire.Key{key})) && !s.rules.Doomed(key)
 }
 
 // Clears returns the devices whose reports are false alarms if the item is rejected. A replacement may be wrong though the old device is stolen.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
@@ -15,7 +16,7 @@ import (
 // explain fills in an item's stage, who has signed, what happened and what to do.
 func (b *board) explain(item *Item, holders []*chain.Node) {
 	a := b.Head.Roster.Authority()
-	item.Stage, item.Needs, item.Signed, item.Next = Displaced, a.K, []string{}, "qmesh approve "+item.ID
+	item.Stage, item.Needs, item.Signed, item.Next = Displaced, a.K, []string{}, approving(item.ID)
 	var signers []wire.Key
 	for _, n := range holders {
 		signers = append(signers, lists.Without(safety.Voters(n), signers)...)
@@ -59,6 +60,8 @@ func (b *board) explain(item *Item, holders []*chain.Node) {
 	}
 	b.countOrder(item)
 }
+
+func approving(ids ...string) string { return "qmesh approve " + strings.Join(ids, " ") }
 
 func (i *Item) say(format string, args ...any) {
 	i.Notes = append(i.Notes, fmt.Sprintf(format, args...))

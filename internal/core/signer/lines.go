@@ -95,7 +95,10 @@ func (s *Session) hopeless(n *chain.Node) bool {
 	if len(n.IDs)+len(n.Header.Convicts) == 0 || len(n.Backers()) == 0 || !s.viable(n) {
 		return true
 	}
-	return slices.ContainsFunc(n.IDs, func(id wire.Hash) bool { return len(s.against(n, id)) > 0 && s.shelved(s.held[id].named) })
+	return slices.ContainsFunc(n.IDs, func(id wire.Hash) bool {
+		c := s.held[id].named
+		return len(s.against(n, id)) > 0 && s.shelved(c) || s.successor(c) != c
+	})
 }
 
 // stands reports whether this admin's vote on an entry is still meant, or could be given.

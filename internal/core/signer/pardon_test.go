@@ -11,13 +11,17 @@ import (
 	"qmesh/internal/core/signer"
 )
 
+func (w *world) doubleSign(admin int) {
+	site := w.mesh.Clone()
+	w.propose(admin, w.mesh, w.add("one"))
+	delete(w.records, admin)
+	w.propose(admin, site, w.add("other"))
+	w.sync(site)
+}
+
 // pardonByFour freezes the log, and has four admins sign the double-signer's pardon.
 func (w *world) pardonByFour() (id string) {
-	site := w.mesh.Clone()
-	w.propose(9, w.mesh, w.add("one"))
-	delete(w.records, 9)
-	w.propose(9, site, w.add("other"))
-	w.sync(site)
+	w.doubleSign(9)
 	s := w.begin(1, w.mesh)
 	item, err := s.PreparePardon(w.key(9).Public())
 	w.must(err)

@@ -1,6 +1,8 @@
 package signer
 
 import (
+	"slices"
+
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
@@ -15,6 +17,13 @@ func (i Item) CutsOff(l *chain.Ledger) []wire.Key {
 		_, member := l.Roster().Member(key)
 		return !l.Barred(key) && (member || c.Format == 0)
 	})
+}
+
+// Asking reports whether the other admins are asked to join the owner's signature against a key:
+// a change that removes it waits, and no quorum has rejected that signature.
+func (s *Session) Asking(key wire.Key) bool {
+	removes := func(item Item) bool { return item.UndoneBy == "" && slices.Contains(item.Change().Remove, key) }
+	return !s.rules.Overruled(key) && slices.ContainsFunc(s.Survey().Waiting, removes)
 }
 
 // Removing returns the devices whose removal some admin has signed, and that an item of a Survey would cut off.

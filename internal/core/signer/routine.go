@@ -2,6 +2,7 @@ package signer
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 
 	"qmesh/internal/base/lists"
@@ -31,6 +32,10 @@ func (s *Session) Routine() (covered []Item, exceptions []Exception) {
 		e := Exception{Item: item, Why: s.suspect(item, sit)}
 		if e.Why == "" && item.Rejected {
 			e.Why, e.Open = "you have rejected that removal, and it still waits", s.proposedSinceRejection(item)
+		}
+		if spared := lists.Filter(item.CutsOff(s.Ledger), s.spared); e.Why == "" && !item.Approved && len(spared) > 0 {
+			e.Why = fmt.Sprintf("it removes %s, and you have rejected that", DeviceName(s.Head.Roster, spared[0]))
+			e.Open = s.proposedSinceRejection(item)
 		}
 		if e.Why == "" && !item.Approved {
 			if err := s.clash(item, ahead, conflicts[item.id]); err != nil {

@@ -162,6 +162,9 @@ func (s *Session) Survey() Situation {
 		for i := range s.surveyed.Waiting {
 			item := &s.surveyed.Waiting[i]
 			item.Approved, item.Rejected = approved[item.id], s.Record.Rejects(item.id)
+			if item.Approved && item.Next == approving(item.ID) {
+				item.Next = approving(s.IDs(*item)...)
+			}
 		}
 	}
 	sit := *s.surveyed
@@ -220,11 +223,6 @@ func (b *board) items(extra []*named, reseats map[wire.Hash]bool) (items []Item,
 		}
 	}
 	return items, holders, index
-}
-
-// succeeds reports whether a removal was proposed after an earlier proposal of it that a quorum has rejected.
-func (b *board) succeeds(c, earlier roster.Change) bool {
-	return c.Made > earlier.Made && len(b.Rejecters(&earlier, earlier.ID())) >= b.Head.Roster.Authority().K
 }
 
 func (b *board) survey(extra []*named, reseats map[wire.Hash]bool) Situation {

@@ -1,14 +1,17 @@
 package signer
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/roster"
+	"qmesh/internal/core/signer/safety"
 )
 
 // A change is judged together with all that may land beside it, so that no two commands do what one is refused.
@@ -61,7 +64,7 @@ func (s *Session) Crowded(c roster.Change, ahead []Item) error {
 	return fmt.Errorf("%w: together with %s this changes too many admins at once; wait until that is accepted, or reject it", roster.ErrLockout, idsOf(ahead))
 }
 
-// Seals holds the sets of vouchers that may have to seal, before and after a change lands.
+// Seals holds the sets of vouchers that may have to seal, before and after a change lands. It outlasts its Session.
 type Seals struct {
 	sets []*roster.Authority
 	// lost holds the keys that are cut off, or will be once the orders that wait are complete.
@@ -89,7 +92,9 @@ func (s *Session) Seals(c roster.Change, beside []Item) Seals {
 			stages = append(stages, next)
 		}
 	}
-	seals := Seals{names: own, beside: beside, lost: func(key wire.Key) bool { return lost[key] || s.Ledger.Barred(key) }}
+	maps.Copy(lost, lists.Set(s.Ledger.BarredKeys()))
+	accepted := s.Head.Roster
+	seals := Seals{names: own, beside: beside, lost: func(key wire.Key) bool { return lost[key] || safety.Removed(accepted, key) }}
 	// An order bites before its entry is sealed, so the vouchers from before must do without the device.
 	for _, r := range append([]*roster.Roster{s.Head.Roster, s.Tip.Roster}, stages...) {
 		if slices.ContainsFunc(c.Remove, r.Authority().IsSealer) {
@@ -105,6 +110,18 @@ func (s *Session) Seals(c roster.Change, beside []Item) Seals {
 	return seals
 }
 
+// FirstAgainst returns the Seals that an admin must ask about before it signs an item: those of a removal that does not wait
+// yet, whether it comes from a command, a report or an id that everyone had given up. Whoever joins one that waits asks
+// nobody, since nothing may delay a stolen device's cut-off.
+func (s *Session) FirstAgainst(item Item) Seals {
+	c := item.Change()
+	waits := func(other Item) bool { return other.id == item.id }
+	if !slices.ContainsFunc(item.CutsOff(s.Ledger), s.mayVouch) || slices.ContainsFunc(s.Survey().Waiting, waits) {
+		return Seals{}
+	}
+	return s.Seals(c, s.Beside())
+}
+
 func changesVouchers(c *roster.Change) bool {
 	return len(c.AddVouchers)+len(c.DropVouchers) > 0 || c.M != nil
 }
@@ -114,7 +131,7 @@ func (b *board) mayVouch(key wire.Key) bool {
 	return b.Head.Roster.Authority().IsVoucher(key) || slices.ContainsFunc(b.order, func(h *held) bool { return slices.Contains(h.AddVouchers, key) })
 }
 
-// Vouchers returns those whose answers Check goes by. There are none if the change has no bearing on the seals.
+// Vouchers returns those whose answers Check goes by.
 func (s Seals) Vouchers() (keys []wire.Key) {
 	for _, a := range s.sets {
 		keys = append(keys, lists.Without(a.Sealers(), keys)...)
@@ -142,6 +159,20 @@ func (s Seals) Check(answers func(wire.Key) bool) error {
 	}
 	return nil
 }
+
+// Ask is Check, by the answers that a device gets now.
+func (s Seals) Ask(ctx context.Context, answering func(context.Context, []wire.Key) ([]wire.Key, error)) (err error) {
+	var answered []wire.Key
+	if asked := s.Vouchers(); len(asked) > 0 {
+		if answered, err = answering(ctx, asked); err != nil {
+			return err
+		}
+	}
+	return s.Check(func(key wire.Key) bool { return slices.Contains(answered, key) })
+}
+
+// Empty reports whether the change has no bearing on the seals.
+func (s Seals) Empty() bool { return len(s.sets) == 0 }
 
 func (s Seals) company() string {
 	if len(s.beside) == 0 {

@@ -66,6 +66,7 @@ func (s *Session) wanted(after *chain.Node) (changes []*named) {
 		}
 	}
 	wantWithTarget := func(c *named) {
+		c = s.successor(c)
 		if h := s.target(c.Change); h != nil {
 			want(h.named, false)
 		} else if c.Cancels != (wire.Hash{}) && !s.Decided(c.id) {

@@ -191,10 +191,7 @@ func (s *sitting) checkVouchers(ctx context.Context, item signer.Item, proposer 
 		}
 	}
 	if len(c.AddVouchers)+len(c.DropVouchers) == 0 && c.M == nil {
-		if proposer {
-			return s.checkRemoval(ctx, item)
-		}
-		return nil
+		return s.checkRemoval(ctx, item)
 	}
 	if !s.connected() && proposer {
 		return withNext(errors.New("a change of vouchers needs a check of which of them answer"), "start the daemon with 'qmesh up'")
@@ -210,7 +207,7 @@ func (s *sitting) checkVouchers(ctx context.Context, item signer.Item, proposer 
 		beside = nil
 	}
 	seals := s.view.Seals(c, beside)
-	if err := s.checkSeals(ctx, seals); err != nil {
+	if err := seals.Ask(ctx, s.svc.Answering); err != nil {
 		return withNext(err, promoteAdvice)
 	}
 	return s.checkReleases(ctx, seals)
@@ -233,24 +230,22 @@ func (s *sitting) checkReleases(ctx context.Context, seals signer.Seals) error {
 
 const promoteAdvice = "add a new gateway without --voucher, start it, and then run 'qmesh voucher add' on it"
 
-// checkRemoval refuses to propose removing a voucher, if too few of the others answer.
-// Approvers do not ask again, since nothing may delay a stolen device's cut-off.
+// checkRemoval refuses the first signature against a voucher, if too few of the others answer.
 func (s *sitting) checkRemoval(ctx context.Context, item signer.Item) error {
-	c := item.Change()
-	if len(c.Remove) == 0 || item.Stage != "" || !s.connected() {
-		return nil
+	seals := s.view.FirstAgainst(item)
+	err := seals.Check(nil)
+	if s.connected() {
+		err = seals.Ask(ctx, s.svc.Answering)
 	}
-	return s.checkSeals(ctx, s.view.Seals(c, s.view.Beside()))
+	return lockoutAdvice(err)
 }
 
-func (s *sitting) checkSeals(ctx context.Context, seals signer.Seals) (err error) {
-	var answering []wire.Key
-	if asked := seals.Vouchers(); len(asked) > 0 {
-		if answering, err = s.svc.Answering(ctx, asked); err != nil {
-			return err
-		}
+// lockoutAdvice says how to remove a voucher all the same.
+func lockoutAdvice(err error) error {
+	if errors.Is(err, roster.ErrLockout) {
+		return withNext(err, "retire it first with 'qmesh voucher remove', or if it is stolen run 'qmesh remove' with --stolen and then 'qmesh reseat'")
 	}
-	return seals.Check(func(key wire.Key) bool { return slices.Contains(answering, key) })
+	return err
 }
 
 func (s *sitting) checkReseat(ctx context.Context, item signer.Item, proposer bool) error {

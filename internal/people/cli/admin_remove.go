@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -41,22 +40,27 @@ To retire a voucher, run "qmesh voucher remove" first.`,
 			s.printf("%s", signer.ID(&roster.Change{Remove: keys}).Short())
 			return nil
 		}
-		item, err := s.prepare(signer.Proposal{Change: roster.Change{Remove: left}, Stolen: stolen})
-		if err == nil && !stolen {
-			err = s.checkRemoval(ctx, item)
-		}
-		if errors.Is(err, roster.ErrLockout) {
-			return withNext(err, "retire it first with 'qmesh voucher remove', or if it is stolen pass --stolen and then run 'qmesh reseat'")
-		} else if err != nil {
-			return err
-		}
-		if err := s.publish(ctx, item); err != nil {
+		if err := s.remove(ctx, signer.Proposal{Change: roster.Change{Remove: left}, Stolen: stolen}); err != nil {
 			return err
 		}
 		return s.confirmRemoved(ctx, done)
 	})
 	cmd.Flags().BoolVar(&stolen, "stolen", false, "remove a voucher even if that stops the log and the leases until a reseat")
 	return cmd
+}
+
+// remove proposes a removal, or joins it.
+func (s *sitting) remove(ctx context.Context, p signer.Proposal) error {
+	item, err := s.prepare(p)
+	if err != nil {
+		return lockoutAdvice(err)
+	}
+	if !p.Stolen {
+		if err := s.checkRemoval(ctx, item); err != nil {
+			return err
+		}
+	}
+	return s.publish(ctx, item)
 }
 
 // skipRemoved returns the keys that the log has yet to remove, and the names that were given for the others.

@@ -57,12 +57,8 @@ func (s *sitting) approveReports(ctx context.Context, ids []string) (others []st
 		if s.ledger.Roster().Format() >= 2 {
 			c.Reason = r.Grounds()
 		}
-		item, err := s.view.Prepare(signer.Proposal{Change: c})
-		if err == nil {
-			err = s.publish(ctx, item)
-		}
-		if err != nil {
-			return nil, withNext(err, "see 'qmesh remove --help'")
+		if err := s.remove(ctx, signer.Proposal{Change: c}); err != nil {
+			return nil, err
 		}
 	}
 	return others, err
@@ -75,9 +71,12 @@ func (s *sitting) rejectReports(ctx context.Context, ids []string) (others []str
 		return others, err
 	}
 	var d decision
+	var unsigned []wire.Key
 	for _, r := range named {
 		s.notef("Dismiss as a false alarm, for every admin: the report by %s on %s (key %s)", r.Reporter, r.Device, r.Key.Short())
-		if item, signed := s.view.FalseAlarm(r.Key); signed && !slices.ContainsFunc(d.reject, func(o signer.Item) bool { return o.ID == item.ID }) {
+		if item, signed := s.view.FalseAlarm(r.Key); !signed {
+			unsigned = append(unsigned, r.Key)
+		} else if !slices.ContainsFunc(d.reject, func(o signer.Item) bool { return o.ID == item.ID }) {
 			d.reject = append(d.reject, item)
 		}
 	}
@@ -86,10 +85,27 @@ func (s *sitting) rejectReports(ctx context.Context, ids []string) (others []str
 	} else {
 		err = s.decide(ctx, d)
 	}
+	if err == nil && unsigned != nil {
+		err = s.spare(unsigned)
+	}
 	if err != nil {
 		return nil, err
 	}
 	return others, s.dismiss(ctx, named)
+}
+
+// spare keeps the owner's word against removals that nobody has signed here.
+func (s *sitting) spare(keys []wire.Key) error {
+	if err := s.view.IsAdmin(); err != nil {
+		return withNext(err, "see 'qmesh admin list'")
+	}
+	return s.key.Update(s.log, func(record *signer.Record) error {
+		session := s.begin(record, s.ledger)
+		for _, key := range keys {
+			session.Spare(key)
+		}
+		return nil
+	})
 }
 
 // dismissBehind closes the reports that asked for some rejected removals, which would otherwise ask again.

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -165,12 +166,12 @@ func (s *sitting) await(ctx context.Context, done func() (bool, error)) error {
 
 // prepare returns the item that makes a change, with the owner's reason if it can have that.
 func (s *sitting) prepare(p signer.Proposal) (signer.Item, error) {
-	if p.Change.Reason = s.reason; s.reason != "" && s.ledger.Roster().Format() < 2 { // which must not hold up a removal
+	if p.Change.Reason = cmp.Or(s.reason, p.Change.Reason); s.reason != "" && s.ledger.Roster().Format() < 2 { // which must not hold up a removal
 		s.notef("WARNING: the reason is not logged, because that needs format 2 of the log.")
 		p.Change.Reason = ""
 	}
 	item, err := s.view.Prepare(p)
-	if err == nil && p.Change.Reason != "" && !item.Explain(p.Change.Reason) {
+	if err == nil && p.Change.Reason != "" && !item.Explain(p.Change.Reason) && s.reason != "" {
 		s.notef("This has been proposed already. The log keeps the proposer's reason, so yours is not logged.")
 	}
 	return item, err

@@ -2,6 +2,7 @@ package desk
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"sync"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
+	"qmesh/internal/core/signer"
 	"qmesh/internal/device/api"
 )
 
@@ -63,6 +65,7 @@ type probes struct {
 
 	mu       sync.Mutex
 	removals map[wire.Key]*removal
+	seals    map[wire.Key]*probe[string] // by the voucher that a card would remove
 }
 
 // alone reports whether the device is out of touch with the other sites.
@@ -112,11 +115,14 @@ func (d *Desk) silence(status api.Status, l *chain.Ledger) func(context.Context)
 	}
 }
 
+const vetEvery = 3 * time.Second
+
 // vet withholds approval of a change that concerns the vouchers until they have been asked.
 func (d *Desk) vet(c *card, l *chain.Ledger) {
 	hold, known := "", false
-	holds := d.probes.holds.latest(3*time.Second, func(ctx context.Context) (map[string]string, error) { return d.cfg.Device.Holds(ctx, l.Clone()) })
-	if holds != nil {
+	if !c.Seals.Empty() {
+		hold, known = d.holdsRemoval(c.Device.Key, c.Seals)
+	} else if holds := d.probes.holds.latest(vetEvery, func(ctx context.Context) (map[string]string, error) { return d.cfg.Device.Holds(ctx, l.Clone()) }); holds != nil {
 		hold, known = (*holds)[c.ID]
 	}
 	if !known {
@@ -125,6 +131,29 @@ func (d *Desk) vet(c *card, l *chain.Ledger) {
 	if hold != "" {
 		c.Warnings, c.Approve = append([]string{hold}, c.Warnings...), nil
 	}
+}
+
+// holdsRemoval says why the page must not be the first to sign against a voucher, once that is known.
+func (d *Desk) holdsRemoval(voucher wire.Key, seals signer.Seals) (hold string, known bool) {
+	p := &d.probes
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.seals == nil {
+		p.seals = map[wire.Key]*probe[string]{}
+	}
+	if p.seals[voucher] == nil {
+		p.seals[voucher] = &probe[string]{}
+	}
+	latest := p.seals[voucher].latest(vetEvery, func(ctx context.Context) (string, error) {
+		if err := seals.Ask(ctx, d.cfg.Device.Answering); err != nil {
+			return fmt.Sprintf("Removing this gateway now could stop every clinic (%v). If it is stolen, phone your IT lead, who can go ahead with 'qmesh remove --stolen'.", err), nil
+		}
+		return "", nil
+	})
+	if latest == nil {
+		return "", false
+	}
+	return *latest, true
 }
 
 // A cutOff counts the receipts for a removal, and names the sites that have sent none.

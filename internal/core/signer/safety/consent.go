@@ -56,7 +56,7 @@ func (s *Signer) Approve(approvals []Approval, pardons []wire.Hash) {
 
 // supersede forgets the earlier approvals of a removal that a quorum has turned down, so that a new proposal goes in their place.
 func (s *Signer) supersede(c *roster.Change, id wire.Hash) {
-	if !c.OnlyRemoves() || !slices.ContainsFunc(c.Remove, s.overruled) {
+	if !c.OnlyRemoves() || !slices.ContainsFunc(c.Remove, s.Overruled) {
 		return
 	}
 	s.Record.Approved = lists.Filter(s.Record.Approved, func(a Approval) bool { return ID(&a.Change) != ID(c) || a.Change.ID() == id })

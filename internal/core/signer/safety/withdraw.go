@@ -31,8 +31,7 @@ func (s *Signer) Reject(id wire.Hash, changes ...roster.Change) {
 	if unsent {
 		s.read(s.afresh())
 	}
-	s.Record.undecide(id)
-	s.Record.Rejected = append(s.Record.Rejected, Rejection{ID: id, At: s.Head.Header.Position})
+	s.Withhold(id)
 	s.Record.Approved = lists.Filter(s.Record.Approved, func(a Approval) bool { return ID(&a.Change) != id })
 	for i := range changes {
 		s.retract(&changes[i])
@@ -45,6 +44,12 @@ func (s *Signer) Reject(id wire.Hash, changes ...roster.Change) {
 	s.ahead = s.ahead || unsent
 	s.readConsent()
 	s.readOrders()
+}
+
+// Withhold records the owner's no to an ID. It takes nothing back, and tells nobody.
+func (s *Signer) Withhold(id wire.Hash) {
+	s.Record.undecide(id)
+	s.Record.Rejected = append(s.Record.Rejected, Rejection{ID: id, At: s.Head.Header.Position})
 }
 
 // retract takes back the owner's signatures on a change. It spares a key that the owner
@@ -134,11 +139,11 @@ func (s *Signer) renew(c *roster.Change, id wire.Hash) {
 	if s.withdrewChange(id) {
 		s.yes.Changes = append(s.yes.Changes, id)
 	}
-	s.yes.Keys = append(s.yes.Keys, lists.Filter(c.Remove, func(key wire.Key) bool { return s.withdrew(key) || s.overruled(key) })...)
+	s.yes.Keys = append(s.yes.Keys, lists.Filter(c.Remove, func(key wire.Key) bool { return s.withdrew(key) || s.Overruled(key) })...)
 }
 
-// overruled reports whether a quorum has rejected this admin's signature against a key. To ask again it signs a renewal.
-func (s *Signer) overruled(key wire.Key) bool {
+// Overruled reports whether a quorum has rejected this admin's signature against a key. To ask again it signs a renewal.
+func (s *Signer) Overruled(key wire.Key) bool {
 	return !s.Ledger.Barred(key) && len(s.Opponents(s.Self, key)) >= s.Head.Roster.Authority().K
 }
 

@@ -42,6 +42,8 @@ type Card struct {
 	Routine bool `json:"routine,omitempty"`
 	// Vetted means that it should not be approved until the desk has asked the vouchers.
 	Vetted bool `json:"-"`
+	// Seals are those that the desk must ask about first, if Approve would be the first signature against a voucher.
+	Seals signer.Seals `json:"-"`
 	// Removes holds the devices that it would cut off.
 	Removes []wire.Key `json:"-"`
 }
@@ -184,15 +186,26 @@ func (t *Table) Removal(key wire.Key, reason string) Card {
 	if dismiss != nil {
 		card.Reject = &Tap{Label: "It is a false alarm", Rejects: true, Device: key, Dismiss: dismiss}
 	}
-	switch err := roster.CheckReason(reason); {
-	case slices.Contains(signers, t.admin):
-		card.Answered, card.Status = true, append(card.Status, "You approved it.")
+	signed := slices.Contains(signers, t.admin)
+	if signed {
 		card.Reject = &Tap{Label: takeBack, Rejects: true, Device: key, Dismiss: dismiss}
+	}
+	if card.Answered = signed && t.session.Asking(key); card.Answered {
+		card.Status = append(card.Status, "You approved it.")
+	} else if signed {
+		card.Status = append(card.Status, "Your approval is from before, and the other admins are no longer asked to join it. Approve again to ask them.")
+	}
+	if signed {
 		card.mindReports()
+	}
+	switch err := roster.CheckReason(reason); {
+	case card.Answered:
 	case err != nil:
 		card.Warnings = append(card.Warnings, fmt.Sprintf("Go back and change your reason: %v.", err))
 	default:
 		card.Approve = &Tap{Label: "Approve the removal", Device: key, Reason: reason, Read: read(item)}
+		card.Seals = t.session.FirstAgainst(item)
+		card.Vetted = !card.Seals.Empty()
 	}
 	return card
 }

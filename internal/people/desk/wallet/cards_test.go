@@ -38,3 +38,49 @@ func TestAReplacementShowsItsGrantItsOwnCountAndReject(t *testing.T) {
 		}
 	}
 }
+
+func TestATheftCanBeApprovedAfterOnesOwnFalseAlarm(t *testing.T) {
+	org := chaintest.New(chaintest.Spec{Seed: 1, Admins: 5, Devices: chaintest.Clinics(1, 3)})
+	phone, l := org.Key("clinic-1-device-1"), org.Ledger()
+	key := Locked{Public: org.Admins[0].Public()}
+	records := make([][]byte, len(org.Admins))
+	for i, admin := range org.Admins {
+		records[i] = (&Locked{Public: admin.Public()}).encodeRecord(&signer.Record{Log: org.Scope.Log})
+	}
+	must := func(err error) {
+		if t.Helper(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	tap := func(admin int, tap Tap) {
+		s, err := begin(l, org.Admins[admin], records[admin])
+		must(err)
+		_, err = decide(s, []Tap{tap})
+		must(err)
+		result, err := s.Sign(signer.Options{})
+		must(err)
+		_, err = l.Add(result.Bundle)
+		must(err)
+		records[admin] = (&Locked{Public: org.Admins[admin].Public()}).encodeRecord(s.Record)
+	}
+	card := func(reason string) Card {
+		table, err := Lay(l, key.Public, records[0], nil)
+		must(err)
+		return table.Removal(phone, reason)
+	}
+	tap(0, *card("mislaid").Approve)
+	if c := card(""); !c.Answered || c.Approve != nil {
+		t.Errorf("while the alarm waits: %+v", c)
+	}
+	for admin := 1; admin <= 3; admin++ {
+		tap(admin, Tap{Rejects: true, Device: phone})
+	}
+	c := card("stolen")
+	if c.Answered || c.Approve == nil || slices.Contains(c.Status, "You approved it.") {
+		t.Fatalf("once a quorum has rejected it: %+v", c)
+	}
+	tap(0, *c.Approve)
+	if waiting := signer.Survey(l).Waiting; len(waiting) != 1 || waiting[0].Change().Reason != "stolen" {
+		t.Errorf("the other admins see %+v", waiting)
+	}
+}

@@ -113,6 +113,8 @@ func decide(s *signer.Session, taps []Tap) (spared []wire.Key, _ error) {
 			}
 			if item, signed := s.FalseAlarm(tap.Device); signed {
 				s.Reject(item)
+			} else {
+				s.Spare(tap.Device)
 			}
 			spared = append(spared, tap.Device)
 			continue

@@ -1,0 +1,50 @@
+package desk
+
+import (
+	"context"
+	"strings"
+	"testing"
+	"testing/synctest"
+
+	"qmesh/internal/base/lists"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain/chaintest"
+	"qmesh/internal/people/desk/wallet"
+)
+
+// gateways is a daemon at which all but some answer.
+type gateways struct {
+	Device
+	silent []wire.Key
+}
+
+func (g gateways) Answering(_ context.Context, keys []wire.Key) ([]wire.Key, error) {
+	return lists.Without(keys, g.silent), nil
+}
+
+func TestThePageRemovesAGatewayOnlyIfTheOthersAnswer(t *testing.T) {
+	r := newRoom(t)
+	org := chaintest.New(chaintest.Spec{Seed: 1, Admins: 3, Devices: chaintest.Clinics(3, 2)})
+	key, record, err := wallet.NewKey(org.Scope.Log, wallet.Lock{Secret: make([]byte, 32)})
+	r.must(err)
+	l := org.Ledger()
+	table, err := wallet.Lay(l, key.Public, record, []wallet.Report{{Device: org.Key("clinic-1-gateway")}})
+	r.must(err)
+	for silent, offered := range map[string]bool{"clinic-1-gateway": true, "clinic-2-gateway": false} {
+		synctest.Test(t, func(t *testing.T) {
+			d := &Desk{cfg: Config{Device: gateways{silent: []wire.Key{org.Key(silent)}}}}
+			shown := func() card {
+				c := card{Card: table.Cards[0]}
+				d.annotate(&c, l, false)
+				return c
+			}
+			if shown().Approve != nil {
+				t.Error("it is on offer before anyone has answered")
+			}
+			synctest.Wait()
+			if c := shown(); (c.Approve != nil) != offered || strings.Contains(strings.Join(c.Warnings, " "), "--stolen") == offered {
+				t.Errorf("with %s silent the card offers %v, and warns %q", silent, c.Approve, c.Warnings)
+			}
+		})
+	}
+}
