@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"qmesh/internal/base/wire"
+	"qmesh/internal/core/account"
 	"qmesh/internal/core/chain"
 	"qmesh/internal/core/policy"
 	"qmesh/internal/core/signer"
@@ -39,6 +40,10 @@ admin whom it knows then adds a signature to the complete order, with --key.`,
 		ValidArgsFunction: a.completeDevices,
 		RunE: a.onDevice(func(ctx context.Context, svc api.Service, args []string) error {
 			l, accused, said, err := a.findOrders(ctx, svc, args[0])
+			partial := errors.Is(err, errPartOfOrder) && by+keyFile != ""
+			if partial {
+				err = nil
+			}
 			if err == nil && by != "" {
 				said, err = signedBy(l, said, by)
 			} else if err == nil && l.Barred(accused.Key) && len(said.Orders) == 1 && l.Roster().Format() == 1 {
@@ -53,6 +58,8 @@ admin whom it knows then adds a signature to the complete order, with --key.`,
 			switch removal, _ := l.Removal(accused.Key); {
 			case l.Barred(accused.Key) && by != "":
 				a.notef("This is one of the signatures that remove %s.", accused)
+			case partial:
+				a.notef("These are some of the signatures that remove %s. It takes %d admins' in all.", accused, l.Roster().Authority().K)
 			case l.Barred(accused.Key):
 				a.notef("These signatures remove %s.", accused)
 			case len(said.Withdrawals) > 0:
@@ -147,7 +154,32 @@ func (a *app) findOrders(ctx context.Context, svc api.Service, device string) (l
 	return l, accused[0], said, err
 }
 
-// loggedOrder returns the signatures that came with the votes on the entry that removed a key.
+// errPartOfOrder comes with signatures that are good, and too few.
+var errPartOfOrder = fmt.Errorf("%w: this device heard of that removal from a reseat, and holds only part of its order", wire.ErrUnderSigned)
+
+// withDecision completes the order in an entry that a reseat adopted while it was short of votes, by what the device noted when it barred the key.
+func withDecision(ctx context.Context, svc api.Service, l *chain.Ledger, judges *chain.Mandate, logged chain.Order, key wire.Key) ([]chain.Order, error) {
+	complete := func(orders []chain.Order) bool {
+		by := account.Decision{Orders: orders}.Judges(l.Predecessors(), judges, key)
+		barred, _, _ := by.Bars(l.Scope(), orders, func(other wire.Key) bool { return other != key })
+		return len(barred) > 0
+	}
+	orders := []chain.Order{logged}
+	if err := logged.Verify(l.Scope()); err != nil || complete(orders) {
+		return orders, err
+	}
+	notes, err := loadNotes(ctx, svc)
+	if err != nil {
+		return nil, err
+	}
+	d, err := account.ReadDecision(notes, key)
+	if err != nil || complete(d.Orders) {
+		return d.Orders, err
+	}
+	return orders, withNext(errPartOfOrder, "run this at another device, carry a file, or have more admins each run it with --key and send all their lines")
+}
+
+// loggedOrder returns the signatures that removed a key which the log holds.
 func loggedOrder(ctx context.Context, svc api.Service, l *chain.Ledger, key wire.Key) ([]chain.Order, error) {
 	for _, what := range []api.What{api.Everything, api.History} {
 		data, err := svc.Export(ctx, what)
@@ -159,9 +191,15 @@ func loggedOrder(ctx context.Context, svc api.Service, l *chain.Ledger, key wire
 			return nil, err
 		}
 		for _, r := range slices.Backward(append(b.Past, l.Head().Record())) {
-			if o := r.Order(); slices.Contains(o.Keys, key) {
-				return []chain.Order{o}, o.Verify(l.Scope())
+			o := r.Order()
+			if !slices.Contains(o.Keys, key) {
+				continue
 			}
+			judges, held := l.MandateAt(r.Entry.Header.Admins)
+			if !held {
+				judges = l.Judge()
+			}
+			return withDecision(ctx, svc, l, judges, o, key)
 		}
 	}
 	return nil, withNext(fmt.Errorf("this device holds no removal of key %s", key.Short()), "ask a voucher")

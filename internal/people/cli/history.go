@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"qmesh/internal/base/store"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/account"
 	"qmesh/internal/core/chain"
@@ -92,12 +93,16 @@ func describeHistory(ctx context.Context, svc api.Service, h *chain.HistoryReade
 	return entries, cmp.Or(decodeEach(h, describe), describe(h.Count, *c.Head))
 }
 
-func loadNarrator(ctx context.Context, svc api.Service, members *roster.Roster, past chain.Succession) (daemon.Narrator, error) {
+func loadNotes(ctx context.Context, svc api.Service) (store.Reader, error) {
 	data, err := svc.Export(ctx, api.Notes)
 	if err != nil {
-		return daemon.Narrator{}, err
+		return nil, err
 	}
-	notes, err := account.Import(data)
+	return account.Import(data)
+}
+
+func loadNarrator(ctx context.Context, svc api.Service, members *roster.Roster, past chain.Succession) (daemon.Narrator, error) {
+	notes, err := loadNotes(ctx, svc)
 	if err != nil {
 		return daemon.Narrator{}, err
 	}
