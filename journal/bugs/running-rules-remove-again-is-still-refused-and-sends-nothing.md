@@ -6,9 +6,9 @@
 
 **Cause.** A command builds its change on the membership after the admin's own approvals, which hold the first run's effect.
 
-**Fix.** A command that fails there is built again on the membership before each of those approvals. If it then makes that very change, it signs and names it (`Session.Repeated`). A proposal that is still refused hands the device whatever the key's record holds and the device lacks.
+**Fix.** A command that fails there is built again on the membership before each of those approvals. If it then makes that very change, it signs and names it (`Session.Repeated`). A proposal that is still refused names what the device lacks. [Sending that unasked was a bug](mistyped-command-removes-a-device-with-no-prompt.md).
 
-**Cost.** `add` with an expiry that counts from now asks for another time when it is run again. It still fails, but the first run's change goes out, and it says so.
+**Cost.** `add` with an expiry that counts from now asks for another time when it is run again. It still fails, and says how to send the first run's change.
 
 **Test.** `admin_again.txtar` in the commands' scripts.
 

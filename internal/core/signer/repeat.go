@@ -3,7 +3,6 @@ package signer
 import (
 	"slices"
 
-	"qmesh/internal/core/chain"
 	"qmesh/internal/core/roster"
 	"qmesh/internal/core/signer/safety"
 )
@@ -26,6 +25,3 @@ func (s *Session) Repeated(build func(*roster.Roster) (roster.Change, error)) (c
 	}
 	return c, ok
 }
-
-// Kept returns what this admin has signed before and the ledger lacked. It must not leave until the record is durable.
-func (s *Session) Kept() chain.Bundle { return s.rules.Unsent() }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"io"
 
-	"qmesh/internal/core/chain"
 	"qmesh/internal/core/roster"
 	"qmesh/internal/core/signer"
 )
@@ -32,21 +31,10 @@ func (s *sitting) proposeBuilt(ctx context.Context, build func(*roster.Roster) (
 	return err
 }
 
-// sendKept follows a command that was refused, perhaps because of what its first run did. It hands the device
-// the signatures that the key's record holds and the device lacks, and makes none.
-func (s *sitting) sendKept(ctx context.Context) {
-	if kept := s.view.Kept(); kept.Empty() || s.view.IsAdmin() != nil {
-		return
-	}
-	var kept chain.Bundle
-	err := s.key.Update(s.log, func(record *signer.Record) error {
-		kept = s.begin(record.Clone(), s.ledger).Kept()
-		return nil
-	})
-	if err == nil {
-		_, err = s.svc.Import(ctx, kept.Encode())
-	}
-	if err == nil {
-		s.notef("This device lacked signatures that you had made before, and now has them. See 'qmesh pending'.")
+// tellUndelivered follows a command that was refused, perhaps because of what its first run did.
+// It sends nothing: the owner may have come to take that signature back, and has been asked nothing.
+func (s *sitting) tellUndelivered() {
+	for _, item := range s.view.UndeliveredItems() {
+		s.notef("This device lacks your signature on %s: %s. To send it, run 'qmesh approve %[1]s'.", item.ID, item.Summary)
 	}
 }

@@ -47,6 +47,12 @@ func (s *sitting) show(d decision) {
 	for _, line := range append(signer.MovesTogether(s.view.Saved(), d.approve, waiting), s.view.Suspensions(d.approve)...) {
 		writeLine(out, "%s", line)
 	}
+	for _, item := range s.view.UndeliveredItems() {
+		if !decided[item.Hash()] {
+			decided[item.Hash()] = true
+			writeLine(out, "Also send the signature that you gave at another device to %s: %s", item.ID, item.Summary)
+		}
+	}
 	for _, item := range waiting {
 		if !decided[item.Hash()] && s.view.Owes(item) {
 			why := "Sign again, as it is approved or saved already,"

@@ -99,7 +99,7 @@ func (a *app) signing(cmd *cobra.Command, run func(ctx context.Context, s *sitti
 			return fmt.Errorf("%w: this device serves log %s, not %.70s", wire.ErrForeign, s.log.Short(), log)
 		}
 		if err = run(ctx, s, args); err != nil && proposes && !s.asked {
-			s.sendKept(ctx)
+			s.tellUndelivered()
 		}
 		return s.stillAMember(err)
 	})
