@@ -122,10 +122,9 @@ func (t *Table) describe(item signer.Item, c roster.Change) Card {
 	}
 	cutOff := len(item.CutsOff(t.ledger)) == 0
 	card.Removed, card.Urgent = cutOff && c.OnlyRemoves(), !cutOff // a replacement's grant is still to be decided
-	for _, line := range item.Details {
-		if reason, ok := strings.CutPrefix(line, "reason: "); ok {
-			card.Reasons = append(card.Reasons, reason)
-		} else if card.Device == nil {
+	lines, reasons := partReasons(item)
+	if card.Reasons = reasons; card.Device == nil {
+		for _, line := range lines {
 			card.Lines = append(card.Lines, plain(line))
 		}
 	}
@@ -203,7 +202,7 @@ func (t *Table) Removal(key wire.Key, reason string) Card {
 	case err != nil:
 		card.Warnings = append(card.Warnings, fmt.Sprintf("Go back and change your reason: %v.", err))
 	default:
-		card.Approve = &Tap{Label: "Approve the removal", Device: key, Reason: reason, Read: read(item)}
+		card.Approve = &Tap{Label: "Approve the removal", Device: key, Reason: reason, Read: read(item), Shown: card.Reasons}
 		card.Seals = t.session.FirstAgainst(item)
 		card.Vetted = !card.Seals.Empty()
 	}
@@ -319,7 +318,7 @@ func (t *Table) waiting(item signer.Item, conflicts []signer.Conflict, exception
 		card.Status = append(card.Status, choice.status)
 	}
 	if choice.approve != "" {
-		card.Approve = &Tap{Label: choice.approve, Item: item.Hash(), Read: read(item)}
+		card.Approve = &Tap{Label: choice.approve, Item: item.Hash(), Read: read(item), Shown: card.Reasons}
 	}
 	if choice.reject != "" && !decided(item) {
 		card.Reject = &Tap{Label: choice.reject, Rejects: true, Item: item.Hash(), Dismiss: dismiss}

@@ -1,6 +1,7 @@
 package wallet
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -82,5 +83,26 @@ func TestATheftCanBeApprovedAfterOnesOwnFalseAlarm(t *testing.T) {
 	tap(0, *c.Approve)
 	if waiting := signer.Survey(l).Waiting; len(waiting) != 1 || waiting[0].Change().Reason != "stolen" {
 		t.Errorf("the other admins see %+v", waiting)
+	}
+}
+
+func TestATapOutlastsAReasonThatItsCardShowed(t *testing.T) {
+	const grounds = "left on a bus"
+	org := chaintest.New(chaintest.Spec{Seed: 1, Admins: 5, Devices: chaintest.Clinics(1, 3)})
+	phone, key := org.Key("clinic-1-device-1"), Locked{Public: org.Admins[4].Public()}
+	record := key.encodeRecord(&signer.Record{Log: org.Scope.Log})
+	for reason, want := range map[string]error{grounds: nil, "another reason": ErrChanged} {
+		l, c := org.Ledger(), org.Remove("clinic-1-device-1")
+		_, orderErr := l.Add(chain.Bundle{Orders: []chain.Order{org.Order([]wire.Key{phone}, org.Admins[0])}})
+		table, layErr := Lay(l, key.Public, record, []Report{{Device: phone, Grounds: grounds}})
+		c.Reason = reason
+		_, entryErr := l.Add(chain.Bundle{Records: []chain.Record{org.Vote(chaintest.Child(org.Head, c).Entry, org.Admins[0])}})
+		s, err := begin(l, org.Admins[4], record)
+		if err = errors.Join(orderErr, layErr, entryErr, err); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := decide(s, []Tap{*table.Cards[0].Approve}); !errors.Is(err, want) {
+			t.Errorf("after an entry with %q the tap gives %v, want %v", reason, err, want)
+		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/account"
 	"qmesh/internal/core/chain"
@@ -59,15 +60,35 @@ type Tap struct {
 	Item   wire.Hash `json:"item,omitzero"`
 	Device wire.Key  `json:"device,omitzero"`
 	Reason string    `json:"reason,omitempty"`
-	// Read is the digest of the words that an approval is of.
-	Read wire.Hash `json:"read,omitzero"`
+	// Read is the digest of the words that an approval is of, and Shown holds the reasons that stood beside them.
+	Read  wire.Hash `json:"read,omitzero"`
+	Shown []string  `json:"shown,omitempty"`
 	// Dismiss names the reports that a rejection closes, which would otherwise ask again.
 	Dismiss []wire.Hash `json:"dismiss,omitempty"`
 }
 
 // read covers whether the item was approved, since approving again is a request to pass what is ahead of it.
 func read(item signer.Item) wire.Hash {
-	return wire.Digest("read/1", append([]string{fmt.Sprint(item.Approved)}, item.Details...))
+	lines, _ := partReasons(item)
+	return wire.Digest("read/1", append([]string{fmt.Sprint(item.Approved)}, lines...))
+}
+
+// partReasons parts what an item does from its proposer's words for why.
+func partReasons(item signer.Item) (lines, reasons []string) {
+	for _, line := range item.Details {
+		if reason, ok := strings.CutPrefix(line, "reason: "); ok {
+			reasons = append(reasons, reason)
+		} else {
+			lines = append(lines, line)
+		}
+	}
+	return lines, reasons
+}
+
+// saw reports whether the tap's card showed all that an item says. A reason can come later than its order, and a report may have shown it.
+func (t Tap) saw(item signer.Item) bool {
+	_, reasons := partReasons(item)
+	return read(item) == t.Read && len(lists.Without(reasons, t.Shown)) == 0
 }
 
 // ErrChanged refuses a tap on a card that the log has overtaken.
@@ -123,7 +144,7 @@ func decide(s *signer.Session, taps []Tap) (spared []wire.Key, _ error) {
 		switch {
 		case err != nil:
 			return nil, err
-		case tap.Rejects && decided(item), !tap.Rejects && read(item) != tap.Read:
+		case tap.Rejects && decided(item), !tap.Rejects && !tap.saw(item):
 			return nil, ErrChanged
 		case tap.Rejects:
 			s.Reject(item)
