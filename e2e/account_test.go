@@ -180,10 +180,15 @@ func TestReceiptsComeFromEveryOnlineDeviceWhenThousandsAreOff(t *testing.T) {
 	c.Fault(scenario.Stop, gateway)
 	db, err := store.Open(filepath.Join(c.StateDir(gateway), store.DatabaseFile), time.Minute, func(uint64, error) {})
 	c.must(err)
+	lost := store.Batch{}
 	for pair, err := range db.Scan("receipt/") {
 		c.must(err)
-		db.Keep(store.Batch{pair.Key: nil})
+		lost[pair.Key] = nil
 	}
+	if len(lost) == 0 {
+		t.Fatal("no receipt was found to lose, so the gateway may need to ask nobody")
+	}
+	db.Keep(lost)
 	c.must(db.Close())
 	c.Fault(scenario.Start, gateway)
 	c.WaitStatus("it is back", adminPatience, leaseValid, gateway)

@@ -63,7 +63,7 @@ func (k *Keeper) stepMuster() time.Duration {
 			silent = append(silent, member.Key)
 		}
 	}
-	if m.need = (m.have+len(silent))/2 + 1; m.have >= m.need || len(silent) == 0 {
+	if m.need = (m.have+len(silent))/2 + 1; m.have >= m.need {
 		k.Endorsed()
 		return pace.Never
 	}
@@ -82,5 +82,5 @@ func (k *Keeper) musterNotice() string {
 		return ""
 	}
 	return fmt.Sprintf("this is the only voucher that its restored disk knows of, so it grants no lease until %d of its devices have shown that it lacks nothing, and %d have; "+
-		"start more of them, or have the admins approve any change at this device, such as the removal of one that is gone", k.muster.need, k.muster.have)
+		"start more of them, or have a whole quorum sign one new change at this device while it runs, such as the removal of one that is gone", k.muster.need, k.muster.have)
 }

@@ -105,8 +105,8 @@ func (r *Replica) ImportPiece(now clock.Time, in *Intake, b chain.Bundle, bar Ba
 	r.lodge(news.Fresh)
 
 	in.note(b, err)
-	if signedHere := len(news.Saved) > 0 && !in.checkpoint; signedHere { // an export may be of any age
-		r.v.endorsed = news.Saved[0].Header.Position
+	if !in.checkpoint { // an export may be of any age
+		r.v.countEndorsements(news)
 	}
 	out, taken := &in.out, count(news.Fresh)+news.Kept
 	if news.Jumped || taken == 0 && r.length() > length {

@@ -167,6 +167,33 @@ func TestALargeEntryComesToADeviceThatHadNoLink(t *testing.T) {
 	m.await("it catches up", time.Minute, d.atHead)
 }
 
+func TestARestoredSoleVoucherThatKnewNoDeviceStillWaitsForThem(t *testing.T) {
+	m := newMesh(t, 1, 1)
+	gateways, _ := m.clinics(1, 1)
+	g := gateways[0]
+	if g.restore(g.disk.Backup()); m.run(time.Minute, g.leased) {
+		t.Error("it has a lease on nobody's word")
+	}
+	g.propose(m.org.Add(newcomer("new")))
+	m.await("it has a lease", 5*time.Second, g.leased)
+}
+
+func TestVotesFromBeforeARestoreDoNotWakeASoleVoucher(t *testing.T) {
+	m := newMesh(t, 1, 4)
+	gateways, _ := m.clinics(1, 4)
+	g, admins := gateways[0], m.org.Quorum(m.org.Head)
+	entry := chaintest.Child(m.org.Head, m.org.Add(newcomer("new"))).Entry
+	m.isolate(g)
+	g.take(records(m.org.Vote(entry, admins[1:]...)))
+	m.run(time.Second, nil)
+	g.restore(g.disk.Backup())
+	g.take(records(m.org.Vote(entry, admins[0])))
+	m.await("the entry is accepted", time.Minute, func() bool { _, ok := g.view.Roster.ByName("new"); return ok })
+	if m.run(time.Minute, g.leased) {
+		t.Error("it has a lease on the word of one admin")
+	}
+}
+
 // Such rosters are refused before signing, but an earlier release's tool or a race can make them.
 func TestARosterPastItsLimitsIsReadBackAndServed(t *testing.T) {
 	for name, c := range map[string]struct{ networks, ports int }{"many short rules": {170, 0}, "over a message": {10, 64}} {

@@ -7,6 +7,7 @@ import (
 
 	"qmesh/internal/base/clock"
 	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
 	"qmesh/internal/core/lease"
 	"qmesh/internal/core/receipt"
 	"qmesh/internal/core/reports"
@@ -56,12 +57,36 @@ type vouching struct {
 	published view.View
 	// alone is the set at the head while this device seals for it by itself, and sealed is what it last sealed.
 	alone, sealed wire.Hash
-	// endorsed is the position of an entry that admins have completed at this device, until it is accepted.
+	// endorsers holds, by entry, the admins who have voted at this restored device since it started.
+	endorsers map[wire.Hash][]wire.Key
+	// endorsed is the position of a saved entry that only they have signed, until it is accepted.
 	endorsed uint64
 }
 
+// countEndorsements takes the news of a local command. Votes that the disk held, or that a peer brought, may be older than what it has forgotten.
+func (v *vouching) countEndorsements(news chain.News) {
+	if v.keeper == nil || !v.keeper.Restored() {
+		return
+	}
+	votes := slices.Clone(news.Fresh.Votes)
+	for _, record := range news.Fresh.Records {
+		votes = append(votes, record.Votes...)
+	}
+	for _, vote := range votes {
+		if admins := v.endorsers[vote.Entry]; !slices.Contains(admins, vote.Admin) {
+			v.endorsers[vote.Entry] = append(admins, vote.Admin)
+		}
+	}
+	for _, n := range news.Saved {
+		old := func(vote chain.Vote) bool { return !slices.Contains(v.endorsers[n.Hash], vote.Admin) }
+		if !slices.ContainsFunc(n.Votes, old) {
+			v.endorsed = n.Header.Position
+		}
+	}
+}
+
 func openVouching(r *Replica, _ clock.Time) error {
-	r.v = &vouching{r: r}
+	r.v = &vouching{r: r, endorsers: map[wire.Hash][]wire.Key{}}
 	if err := r.v.refresh(); err != nil {
 		return err
 	}
