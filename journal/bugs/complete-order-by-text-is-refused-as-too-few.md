@@ -6,8 +6,8 @@
 
 **Cause.** A fix caused it. A signature covers its whole list, and the clinic would have barred the tablet on five, so it left the line out.
 
-**Fix.** It takes as few signatures of such a line as bar the complete order's keys, and none that would bar another: here four, beside the sixth.
+**Still open.** The clinic leaves the line out, and says to send `order --key`. The list's own signers can now add such a signature too, on the phone alone, so those who completed the order are always enough. Once the removal is logged, its entry's votes do.
 
-**Cost.** The clinic then holds four signatures against the tablet. If the fifth signer's own tool hands it the fifth while it is still dark, it bars the tablet by the quorum that it knows. If the sixth signer is an admin whom it does not know, it takes nothing, and needs `order --key`.
+**Tried and undone.** Taking as few signatures of the line as bar the phone: four, beside the sixth. A second independent tester (a model) pasted the texts in two orders at two devices. Each took another four, and when they met both barred the tablet for good. A fixed order would not do: the clinic is then always one signature short of the quorum that it knows, and the fifth signer's tool can bring that. No rule at the reader can split a signature.
 
-**Test.** `TestACompleteOrderOnAMixedListBarsOnlyItsOwnKey`.
+**Test.** `TestATextLeavesNoSignatureAgainstADeviceWithTooFew` in `internal/core/signer`, and `order_mixed.txtar` in the commands' scripts. `TestASiteThatKnowsTooSmallAQuorumStillLeavesOutAMixedList` is expected to fail.

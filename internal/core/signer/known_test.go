@@ -26,3 +26,11 @@ func TestAReseatPastAWithdrawnRemovalStillTakesTheOwnersWord(t *testing.T) {
 		t.Fatalf("it is held up by something else: %v", err)
 	}
 }
+
+func TestASiteThatKnowsTooSmallAQuorumStillLeavesOutAMixedList(t *testing.T) {
+	w := newWorld(t, 9, 0)
+	_, clinic := w.mixedList()
+	if barred, _ := w.read(clinic, w.text(w.mesh)); barred {
+		t.Fatal("the text is now enough: take this out of the known issues")
+	}
+}

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 
-	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
 	"qmesh/internal/core/roster"
@@ -106,16 +105,11 @@ func ReadText(device *chain.Ledger, lines []string) (r Reading, err error) {
 	}
 	_, _ = l.Add(joined) // the dates say which retired admins count, and the device names any refusal
 	signers, wholes := t.signers(l), make([][]chain.Order, len(t.notes))
-	var mixed []mixedLine
 	for _, line := range t.orders {
 		id := idOfLine(line.Order)
 		o, err := signedOrder(l, line)
 		whole := slices.IndexFunc(t.notes, func(n note) bool { return n.Whole && slices.Contains(n.Lines, id) })
-		open, tooFew := t.misleads(l, id, o.Keys, signers)
-		if len(open) > 0 && len(open) < len(o.Keys) {
-			mixed = append(mixed, mixedLine{o, open})
-		}
-		switch err = cmp.Or(err, tooFew); {
+		switch err = cmp.Or(err, t.misleads(l, id, o.Keys, signers)); {
 		case errors.Is(err, wire.ErrOversized):
 			return Reading{}, err
 		case err != nil:
@@ -133,9 +127,6 @@ func ReadText(device *chain.Ledger, lines []string) (r Reading, err error) {
 		if len(orders) > 0 {
 			r.Bundles = append(r.Bundles, chain.Bundle{Log: joined.Log, Orders: orders})
 		}
-	}
-	if part := safePart(l, append([]chain.Bundle{joined}, r.Bundles...), mixed); len(part) > 0 {
-		r.Bundles = append(r.Bundles, chain.Bundle{Log: joined.Log, Orders: part})
 	}
 	if len(joined.Orders)+len(r.Bundles) == 0 { // dates are no news without their signatures
 		joined.Withdrawals = slices.DeleteFunc(joined.Withdrawals, chain.Withdrawal.IsDate)
@@ -227,55 +218,18 @@ func (t *text) signers(l *chain.Ledger) map[wire.Key][]adminHint {
 	return found
 }
 
-// misleads returns the keys that a line could bar with too few signatures, at a ledger that knows too small a quorum, and says so.
-func (t *text) misleads(l *chain.Ledger, line lineID, keys []wire.Key, signers map[wire.Key][]adminHint) (open []wire.Key, err error) {
-	needs := 0
+// misleads says why a line could bar one of its keys, at a ledger that knows too small a quorum, with too few signatures.
+func (t *text) misleads(l *chain.Ledger, line lineID, keys []wire.Key, signers map[wire.Key][]adminHint) error {
 	for _, n := range t.notes {
-		if l.Head().Header.Position < n.Under && slices.Contains(n.Lines, line) {
-			needs = max(needs, n.Needs)
+		if l.Head().Header.Position >= n.Under || !slices.Contains(n.Lines, line) {
+			continue
+		}
+		if i := slices.IndexFunc(keys, func(key wire.Key) bool { return !l.Barred(key) && len(signers[key]) < n.Needs }); i >= 0 {
+			return fmt.Errorf("%w: the quorum has risen to %d, which this device has not seen, and %s has %d signatures here; import all the messages together, or carry a file",
+				chain.ErrMissing, n.Needs, l.Roster().Label(keys[i]), len(signers[keys[i]]))
 		}
 	}
-	if open = lists.Filter(keys, func(key wire.Key) bool { return !l.Barred(key) && len(signers[key]) < needs }); len(open) == 0 {
-		return nil, nil
-	}
-	return open, fmt.Errorf("%w: the quorum has risen to %d, which this device has not seen, and %s has %d signatures here; import all the messages together, or carry a file",
-		chain.ErrMissing, needs, l.Roster().Label(open[0]), len(signers[open[0]]))
-}
-
-// A mixedLine names keys that have the real quorum against them, and open ones that have too few.
-type mixedLine struct {
-	chain.Order
-	open []wire.Key
-}
-
-// safePart returns as few signatures of some mixed lines as bar their other keys, after some bundles, and bar no open key.
-// It takes them in the order of the text, so that devices which read one text hold no more together than each does.
-func safePart(l *chain.Ledger, after []chain.Bundle, mixed []mixedLine) (part []chain.Order) {
-	if len(mixed) == 0 {
-		return nil
-	}
-	l = l.Clone()
-	for _, b := range after {
-		_, _ = l.Add(b) // the device names any refusal
-	}
-	needed := 0
-	for _, line := range mixed {
-		for _, sig := range line.Sigs {
-			one := chain.Order{Keys: line.Keys, Sigs: []chain.Signature{sig}}
-			if lists.Every(lists.Without(line.Keys, line.open), l.Barred) || holdsWithdrawn(l, one) {
-				continue
-			}
-			next := l.Clone()
-			if _, err := next.Add(chain.Bundle{Log: l.Scope().Log, Orders: []chain.Order{one}}); err != nil || slices.ContainsFunc(line.open, next.Barred) {
-				continue
-			}
-			if part = append(part, one); len(next.BarredKeys()) > len(l.BarredKeys()) {
-				needed = len(part)
-			}
-			l = next
-		}
-	}
-	return part[:needed]
+	return nil
 }
 
 // dates returns those in the notes that are by admins in office. The others decide nothing.

@@ -117,30 +117,27 @@ func TestTextsFromApartNeedTheRisenQuorumTogether(t *testing.T) {
 	}
 }
 
-// Five signed against two devices, and a sixth against one. The clinic knows a quorum of five.
-func TestACompleteOrderOnAMixedListBarsOnlyItsOwnKey(t *testing.T) {
-	for _, sixth := range []int{6, 10} { // the clinic does not know the tenth
-		w := newWorld(t, 9, 0)
-		clinic, neighbour, both := w.mesh.Clone(), w.mesh.Clone(), []wire.Key{w.org.Key(texted), w.org.Key("clinic-2-device-2")}
-		w.approve(w.mesh, w.propose(1, w.mesh, roster.Change{AddAdmins: []roster.Admin{{Key: w.key(10).Public(), Name: "admin10"}}}), 2, 3, 4, 5)
-		_, err := w.mesh.Add(chain.Bundle{Orders: []chain.Order{w.org.Order(both, w.org.Admins[:5]...), w.org.Order(both[:1], w.key(sixth))}})
-		if w.must(err); !slices.Equal(w.mesh.BarredKeys(), both[:1]) {
-			t.Fatalf("the mesh bars %v", w.mesh.BarredKeys())
-		}
-		text := w.text(w.mesh)
-		if sixth == 10 {
-			if _, _ = w.read(clinic, text); len(clinic.Orders()) > 0 {
-				t.Fatal("the clinic took signatures that it cannot use")
-			}
-			text = append(text, signer.Short(w.org.Order(both[:1], w.key(7))))
-		}
-		for _, at := range []*chain.Ledger{clinic, clinic, neighbour} {
-			if barred, err := w.read(at, text); !barred {
-				t.Fatalf("admin%d completed it, and it is not barred: %v", sixth, err)
-			}
-		}
-		if _, _ = clinic.Add(chain.Bundle{Orders: neighbour.Orders()}); clinic.Barred(both[1]) {
-			t.Fatal("five signatures of six barred the other device")
-		}
+// mixedList has five admins sign against two devices, and a sixth against the first. It returns those, and a clinic that knows a quorum of five.
+func (w *world) mixedList() (both []wire.Key, clinic *chain.Ledger) {
+	clinic, both = w.mesh.Clone(), []wire.Key{w.org.Key(texted), w.org.Key("clinic-2-device-2")}
+	w.approve(w.mesh, w.propose(1, w.mesh, roster.Change{Quorum: new(6)}), 2, 3, 4, 5)
+	_, err := w.mesh.Add(chain.Bundle{Orders: []chain.Order{w.org.Order(both, w.org.Admins[:5]...), w.org.Order(both[:1], w.org.Admins[5])}})
+	if w.must(err); !slices.Equal(w.mesh.BarredKeys(), both[:1]) {
+		w.Fatalf("the mesh bars %v", w.mesh.BarredKeys())
+	}
+	return both, clinic
+}
+
+func TestATextLeavesNoSignatureAgainstADeviceWithTooFew(t *testing.T) {
+	w := newWorld(t, 9, 0)
+	both, clinic := w.mixedList()
+	said := w.mesh.OrdersFor(both[0])
+	var barred bool
+	for _, admin := range w.org.Admins[:4] { // as "order --key" adds one
+		orders := append(slices.Clone(said), w.org.Order(both[:1], admin))
+		barred, _ = w.read(clinic, signer.Text(w.mesh, both[0], chain.Bundle{Orders: orders}))
+	}
+	if other, _ := clinic.Removal(both[1]); !barred || len(other.Signers) > 0 {
+		t.Errorf("the stolen device is barred: %t, and the other has %d signatures against it", barred, len(other.Signers))
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/account"
 	"qmesh/internal/core/chain"
@@ -87,7 +88,8 @@ func (a *app) signSpare(ctx context.Context, l *chain.Ledger, whom policy.Candid
 	if err != nil {
 		return nil, err
 	}
-	signed := func(o chain.Order) bool { return o.SignedBy(key.Public()) }
+	// A site that is behind may have to leave out a list that names a device with too few signatures.
+	signed := func(o chain.Order) bool { return o.SignedBy(key.Public()) && lists.Every(o.Keys, l.Barred) }
 	if !everAdmin(l, key.Public()) || slices.ContainsFunc(orders, signed) {
 		return nil, withNext(errors.New("this key is no admin's, or has signed that order already"), "ask another admin")
 	}
