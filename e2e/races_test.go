@@ -14,6 +14,7 @@ import (
 	"qmesh/internal/core/chain"
 	"qmesh/internal/core/signer"
 	"qmesh/internal/device/api"
+	"qmesh/internal/people/adminkey"
 	"qmesh/internal/proof/lab"
 	"qmesh/internal/proof/lab/check"
 	"qmesh/internal/proof/lab/labtest"
@@ -122,6 +123,18 @@ func (c coop) backUp(admin int) (restore func()) {
 	return func() { c.must(os.WriteFile(record, old, 0o600)) }
 }
 
+// forget is backUp for an admin who then tells the tool, falsely, that the copy lacks no vote.
+func (c coop) forget(admin int) (restore func()) {
+	putBack := c.backUp(admin)
+	return func() {
+		putBack()
+		key, err := adminkey.Open(c.KeyFile(fmt.Sprint("admin", admin)), "", nil)
+		c.must(err)
+		_, err = key.Recover(c.Status("clinic1-1").Log, func(*signer.Record) error { return nil })
+		c.must(err)
+	}
+}
+
 func TestRivalCandidatesBothLand(t *testing.T) {
 	c := startCoop(t, threeJoining)
 	c.Fault(scenario.Partition, "clinic2")
@@ -192,7 +205,7 @@ func TestSplitVotesResolve(t *testing.T) {
 
 // signTwice has admin5 complete a quorum on each side of a partition.
 func (c coop) signTwice() {
-	restore := c.backUp(5)
+	restore := c.forget(5)
 	c.Fault(scenario.Partition, "clinic2")
 	c.backs([]int{1, 2, 3, 4, 5}, "clinic1-1", "clinic1-3")
 	c.admitted("clinic1-3")

@@ -215,7 +215,7 @@ func TestRunbookWeekWithoutUplink(t *testing.T) {
 // freeze has admin3 sign with two copies of one key, on either side of a cut.
 func (d *deployment) freeze() {
 	d.uplink(gatewayC, "down")
-	d.on(gatewayC, "mkdir copy; cp admin3.key* copy; qmesh edit clinic-a-laptop --tag one --key copy/admin3.key; rm -r copy")
+	d.on(gatewayC, "mkdir copy; cp admin3.key* copy; qmesh recover --key copy/admin3.key; qmesh edit clinic-a-laptop --tag one --key copy/admin3.key; rm -r copy")
 	d.on(gatewayA, "qmesh edit clinic-a-laptop --tag other --key admin3.key")
 	d.uplink(gatewayC, "up")
 	d.awaitAll("freezes", func(s api.Status) bool { return s.Frozen })

@@ -154,7 +154,7 @@ func TestAChangeDecidedUnawareStandsAndIsReported(t *testing.T) {
 func TestARetiredKeysVoteDecidesNothing(t *testing.T) {
 	c := startCoop(t, `devices: [{on: clinic3-1, off: true}]`)
 	const desk, dark, device = "clinic1-1", "clinic3-1", "clinic4-1"
-	restore := c.backUp(9)
+	restore := c.forget(9)
 	c.as(6, dark, "edit", device, "--tag", "other")
 	late := c.as(6, dark, "edit", device, "--tag", "late")
 	c.each([]int{7, 8, 1}, dark, "approve", late)
@@ -190,7 +190,7 @@ func TestAThawKeepsSavedChangesInTheirOrder(t *testing.T) {
 	for round := range 6 {
 		c.carryFile(desk, here)
 		c.carryFile(desk, there)
-		restore := c.backUp(5)
+		restore := c.forget(5)
 		first := save(here, fmt.Sprint("first", round), 1, 2, 3, 4, 5)
 		restore()
 		second := save(there, fmt.Sprint("second", round), 6, 7, 8, 9, 5)

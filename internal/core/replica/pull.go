@@ -58,6 +58,8 @@ type puller struct {
 	doubted int
 	// raceAt is when another link may next be raced against a slow answer, and raceGap how long before that the last was.
 	raceAt, raceGap time.Duration
+	// levelled holds the members that Level has asked.
+	levelled map[wire.Key]levelling
 }
 
 // pull fetches what a member holds and this device does not. It goes round a
@@ -221,6 +223,7 @@ func (r *Replica) receiveAnswer(from wire.Key, m answer) error {
 		err = nil
 	}
 	if l == nil || m.Direct {
+		r.noteLevel(from, m.Holds)
 		if useful && m.Holds.Length > r.length() {
 			r.hint, r.hintAt = from, r.now.Boot
 		}

@@ -17,6 +17,8 @@ type Options struct {
 	FollowOnly bool
 	// Unattended passes over a change that a quorum has skipped, which otherwise takes the owner's word.
 	Unattended bool
+	// MayBeOld means that the record is a copy that has not caught up. It signs orders and withdrawals, and no new vote.
+	MayBeOld bool
 }
 
 // A Result is what one round of signing did.
@@ -37,6 +39,7 @@ func (s *Session) Sign(o Options) (Result, error) {
 	if err := s.IsAdmin(); err != nil {
 		return r, err
 	}
+	s.rules.MayBeOld = o.MayBeOld
 	err := s.signOrders()
 	for more := true; more && !errors.As(err, new(safety.KeyError)); o.Again = false {
 		r.Held = cmp.Or(r.Held, err)

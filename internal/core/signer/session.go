@@ -39,6 +39,7 @@ const (
 	ErrFrozen        = safety.ErrFrozen
 	ErrUnapproved    = safety.ErrUnapproved
 	ErrUnforeseen    = safety.ErrUnforeseen
+	ErrOldRecord     = safety.ErrOldRecord
 )
 
 // An Admin is a key and its record. Sessions change the record in place.

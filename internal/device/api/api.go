@@ -61,6 +61,8 @@ type Service interface {
 	Receipts(ctx context.Context, device string) (Receipts, error)
 	// Answering returns the devices among keys that answer within a few seconds.
 	Answering(ctx context.Context, keys []wire.Key) ([]wire.Key, error)
+	// Level fetches what some devices hold, and returns those that show within a few seconds that they hold nothing more.
+	Level(ctx context.Context, keys []wire.Key) ([]wire.Key, error)
 	// Endpoints returns the addresses at which a device says it can be reached.
 	Endpoints(ctx context.Context, device string) (Endpoints, error)
 	// AddPeer syncs with whichever device of this log is at HOST:PORT.

@@ -156,6 +156,11 @@ func (c *Client) Answering(ctx context.Context, keys []wire.Key) ([]wire.Key, er
 	return call[[]wire.Key](ctx, c, "answering", keys)
 }
 
+// Level implements Service.
+func (c *Client) Level(ctx context.Context, keys []wire.Key) ([]wire.Key, error) {
+	return call[[]wire.Key](ctx, c, "level", keys)
+}
+
 // Endpoints implements Service.
 func (c *Client) Endpoints(ctx context.Context, device string) (Endpoints, error) {
 	return call[Endpoints](ctx, c, "endpoints", device)

@@ -51,6 +51,7 @@ func Handler(s Service) http.Handler {
 		"why":       answer(s.Why),
 		"receipts":  answer(s.Receipts),
 		"answering": answer(s.Answering),
+		"level":     answer(s.Level),
 		"endpoints": answer(s.Endpoints),
 		"introduce": answer(s.Introduce),
 		"peer":      answer(s.AddPeer),

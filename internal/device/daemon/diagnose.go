@@ -46,13 +46,25 @@ func (d *Daemon) Ping(ctx context.Context, device string) (api.Pong, error) {
 const answerPatience = 3 * time.Second
 
 // Answering implements api.Service.
-func (d *Daemon) Answering(ctx context.Context, keys []wire.Key) (answered []wire.Key, err error) {
+func (d *Daemon) Answering(ctx context.Context, keys []wire.Key) ([]wire.Key, error) {
+	return d.callRoll(ctx, keys, (*replica.Replica).Answering)
+}
+
+// Level implements api.Service.
+func (d *Daemon) Level(ctx context.Context, keys []wire.Key) ([]wire.Key, error) {
+	return d.callRoll(ctx, keys, (*replica.Replica).Level)
+}
+
+// A rollCall returns those of keys that have answered since some time, and asks the others.
+type rollCall func(r *replica.Replica, now clock.Time, keys []wire.Key, since time.Duration) []wire.Key
+
+func (d *Daemon) callRoll(ctx context.Context, keys []wire.Key, call rollCall) (answered []wire.Key, err error) {
 	if d.mesh == nil {
 		return nil, api.ErrNotRunning
 	}
 	since := d.cfg.Clock.Now().Boot
 	err = d.poll(ctx, answerPatience, func(r *replica.Replica, now clock.Time) bool {
-		answered = r.Answering(now, keys, since)
+		answered = call(r, now, keys, since)
 		return len(answered) >= len(keys)
 	})
 	return answered, err

@@ -67,7 +67,7 @@ func write(path, name string, private ed25519.PrivateKey, passphrase []byte) (pu
 	}
 	pub = Public{Key: wire.PrivateKey(private).Public(), Name: name}
 	// The key goes last, so that a crash never leaves one without its record.
-	if err := store.CreateFile(RecordPath(path), recordFile{Admin: pub.Key}.encode()); err != nil {
+	if err := (recordFile{Admin: pub.Key}).writeAfresh(RecordPath(path), store.CreateFile); err != nil {
 		return Public{}, err
 	}
 	if err := store.CreateFile(path+".pub", []byte(pub.String()+"\n")); err != nil {
@@ -107,7 +107,8 @@ type Key struct {
 	passphrase  func() ([]byte, error)
 	unlocked    wire.Signer
 	// sound means that the key is in memory, and that a signature has shown its halves to match.
-	sound bool
+	sound  bool
+	copied bool
 }
 
 // Open reads a private key file, or the .pub file of a key held in ssh-agent.
@@ -119,7 +120,7 @@ func Open(path, agent string, passphrase func() ([]byte, error)) (*Key, error) {
 		return nil, err
 	}
 	f, _ := k.readRecords() // Record and Update report a bad one
-	k.Verified = f.Verified
+	k.Verified = f.verified()
 	return k, nil
 }
 

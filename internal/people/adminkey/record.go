@@ -129,13 +129,13 @@ func (k *Key) Record(log wire.Hash) (*safety.Record, error) {
 // can. Votes made inside it may leave this process only if Update returns
 // nil, which means that the record is durable.
 func (k *Key) Update(log wire.Hash, change func(*safety.Record) error) error {
-	return k.update(log, k.readRecords, change)
+	return k.update(log, false, k.readRecords, change)
 }
 
-// Recover is Update for a record that may be missing or damaged. It starts an
-// empty one then, and keeps the damaged file under the name that it returns.
+// Recover is Update for a record that may be a copy, missing or damaged. It takes a copy for the original. It starts an
+// empty one for the others, and keeps the damaged file under the name that it returns.
 func (k *Key) Recover(log wire.Hash, change func(*safety.Record) error) (kept string, err error) {
-	err = k.update(log, func() (recordFile, error) {
+	err = k.update(log, true, func() (recordFile, error) {
 		f, err := k.readRecords()
 		if errors.Is(err, wire.ErrDamaged) {
 			path := RecordPath(k.path)
@@ -153,7 +153,7 @@ func (k *Key) Recover(log wire.Hash, change func(*safety.Record) error) (kept st
 	return kept, err
 }
 
-func (k *Key) update(log wire.Hash, read func() (recordFile, error), change func(*safety.Record) error) error {
+func (k *Key) update(log wire.Hash, caughtUp bool, read func() (recordFile, error), change func(*safety.Record) error) error {
 	if held, ok := k.unlocked.(agentKey); ok { // so that one which has fallen silent holds no lock
 		if _, err := findInAgent(held.socket, held.public); err != nil {
 			return err
@@ -169,9 +169,12 @@ func (k *Key) update(log wire.Hash, read func() (recordFile, error), change func
 		unlock()
 	}
 	f, err := read()
-	before := f.encode()
+	before, copied := f.encode(), f.copied(path) && !caughtUp
 	if err == nil {
-		f.Verified = k.Verified
+		stamp, stamped := f.stamp()
+		if f.Verified, k.copied = k.Verified, copied; stamped {
+			f = f.stamped(stamp)
+		}
 		err = change(f.of(log))
 	}
 	if err != nil {
@@ -181,11 +184,14 @@ func (k *Key) update(log wire.Hash, read func() (recordFile, error), change func
 	after := f.encode()
 	err = store.Patiently(func() error {
 		defer release() // no sooner, or a write that hung could land on a later one
-		if slices.Equal(before, after) {
+		switch {
+		case slices.Equal(before, after) && !caughtUp:
 			// The last writer may have died between its rename and its sync.
 			return store.SyncDir(filepath.Dir(path))
+		case copied: // which it stays
+			return store.WriteFile(path, after)
 		}
-		return store.WriteFile(path, after)
+		return f.writeAfresh(path, store.WriteFile)
 	})
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrUnrecorded, err)

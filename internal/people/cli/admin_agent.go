@@ -81,7 +81,7 @@ func (s *sitting) agentRound(ctx context.Context, pace *signer.Pace) error {
 		return err
 	}
 	s.loaded = time.Time{} // so that the round reads the ledger afresh
-	result, _, err := s.sign(ctx, decision{}, pace.Options(status.Position))
+	result, _, err := s.signCaughtUp(ctx, decision{}, pace.Options(status.Position))
 	if err != nil {
 		return err
 	}

@@ -11,6 +11,7 @@ import (
 	"qmesh/internal/core/signer"
 	"qmesh/internal/device/api"
 	"qmesh/internal/people/adminkey"
+	"qmesh/internal/people/desk"
 )
 
 func (a *app) keygenCommand() *cobra.Command {
@@ -65,12 +66,14 @@ func (a *app) newPassphrase(ctx context.Context) (string, error) {
 
 func (a *app) recoverCommand() *cobra.Command {
 	var keyFile string
+	var ofDesk bool
 	cmd := a.withYes(&cobra.Command{
-		Use:   "recover --key FILE",
+		Use:   "recover {--key FILE | --desk}",
 		Short: "Rebuild a key's vote record from the mesh",
 		Long: `Start a vote record for a key that has none, or whose record is damaged, and fill
 it with the key's votes that this device holds. A key made by ssh-keygen or on a
-hardware token needs this once.
+hardware token needs this once. So does one that was restored or copied, unless
+every device answers when it next signs.
 
 A vote that has not reached this device cannot be recovered, and signing over it
 freezes the log until the admins pardon you. So use a connected device, after
@@ -78,11 +81,14 @@ every device at which you signed lately has been in touch.`,
 		Example: "  qmesh recover --key admin1.key",
 		Args:    operands(),
 		RunE: a.onDevice(func(ctx context.Context, svc api.Service, _ []string) error {
+			if ofDesk {
+				return a.recoverDesk(ctx, svc)
+			}
 			key, err := a.openKey(ctx, keyFile)
 			if err != nil {
 				return err
 			}
-			if err := a.confirm(ctx, "Has every vote made with this key reached this device?"); err != nil {
+			if err := a.vouchForVotes(ctx, svc, "Has every vote made with this key reached this device?"); err != nil {
 				return err
 			}
 			s := &sitting{app: a, svc: svc, key: key}
@@ -100,6 +106,19 @@ every device at which you signed lately has been in touch.`,
 		}),
 	})
 	keyFlag(cmd, &keyFile)
-	require(cmd, "key")
+	cmd.Flags().BoolVar(&ofDesk, "desk", false, "let this device's desk vote again, after a restore")
+	cmd.MarkFlagsOneRequired("key", "desk")
+	cmd.MarkFlagsMutuallyExclusive("key", "desk")
 	return cmd
+}
+
+func (a *app) recoverDesk(ctx context.Context, svc api.Service) error {
+	admin := desk.Admin(a.state)
+	if admin == "" {
+		return withNext(errors.New("no desk is paired here"), "check --state")
+	}
+	if err := a.vouchForVotes(ctx, svc, "Has every vote that "+admin+" made at this desk reached this device?"); err != nil {
+		return err
+	}
+	return desk.Recover(a.state)
 }

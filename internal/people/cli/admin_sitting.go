@@ -245,7 +245,7 @@ func (s *sitting) decide(ctx context.Context, d decision) error {
 		if tried == s.ledger.Head().Hash {
 			return false, nil
 		}
-		result, outcome, err := s.sign(ctx, d, signer.Options{})
+		result, outcome, err := s.signCaughtUp(ctx, d, signer.Options{})
 		held, barred, tried = result.Held, append(barred, outcome.Barred...), s.ledger.Head().Hash
 		// A removal's order is out already, and must not wait for a seal.
 		soon := errors.Is(held, signer.ErrUnsealed) || errors.Is(held, signer.ErrBehind)
@@ -269,7 +269,7 @@ func (s *sitting) sign(ctx context.Context, d decision, o signer.Options) (resul
 			}
 		}
 		var err error
-		session = s.begin(record, s.ledger)
+		session, o.MayBeOld = s.begin(record, s.ledger), s.key.Copied()
 		result, err = d.carryOut(session, o)
 		if err == nil && d.proposal && result.Held != nil && !session.Published(d.approve[0]) {
 			return errUnpublished // or a later command would surprise its owner by signing it
@@ -281,9 +281,8 @@ func (s *sitting) sign(ctx context.Context, d decision, o signer.Options) (resul
 	} else if err != nil {
 		return result, outcome, s.unrecorded(ctx, result.Bundle, err)
 	}
-	if s.view = session; session.Adopted > 0 {
-		s.notef("Took back %s that the mesh held and this key's record lacked. Was it restored from a backup?", count(session.Adopted, "vote"))
-	}
+	s.view = session
+	s.noteAdopted(session)
 	if !result.Bundle.Empty() {
 		outcome, err = s.svc.Import(ctx, result.Bundle.Encode())
 	}

@@ -184,6 +184,8 @@ type deskDevice struct {
 
 func (d deskDevice) Verifier() api.Service { return &receiptChecker{Service: d.Service} }
 
+func (d deskDevice) GatherVotes(ctx context.Context) error { return gatherVotes(ctx, d.Service) }
+
 // Holds runs the checks that "qmesh approve" does, for an admin who has signed nothing.
 func (d deskDevice) Holds(ctx context.Context, l *chain.Ledger) (map[string]string, error) {
 	s := &sitting{app: d.app, svc: d.Service, ledger: l, log: l.Scope().Log}

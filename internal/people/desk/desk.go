@@ -37,6 +37,8 @@ type Device interface {
 	Holds(ctx context.Context, l *chain.Ledger) (map[string]string, error)
 	// Verifier returns the daemon behind a check of every receipt, for one removal.
 	Verifier() api.Service
+	// GatherVotes has the daemon fetch what waits at every device, or says why some vote may not have reached it.
+	GatherVotes(ctx context.Context) error
 }
 
 // Config is what Serve needs.
@@ -62,9 +64,10 @@ type Desk struct {
 	mux        *http.ServeMux
 
 	// keeping is held while the vault changes.
-	keeping sync.Mutex
-	memo    memo
-	probes  probes
+	keeping  sync.Mutex
+	recovery recovery
+	memo     memo
+	probes   probes
 }
 
 const signerFile, loaderFile = "signer.wasm.gz", "wasm_exec.js"
@@ -104,7 +107,10 @@ func (d *Desk) open(ctx context.Context) error {
 		return err
 	}
 	switch p, err := d.pairingDir.paired(); {
-	case err != nil || p.Request.Name == d.cfg.Admin:
+	case err != nil:
+		return nil
+	case p.Request.Name == d.cfg.Admin:
+		d.copied(p.Request.Desk.Admin) // which stamps the vault of an earlier release
 		return nil
 	case d.cfg.Afresh:
 		return d.pairingDir.forget()

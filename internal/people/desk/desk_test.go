@@ -40,6 +40,8 @@ type room struct {
 	// ledger, if set, takes the imports, unless they fail with down.
 	ledger *chain.Ledger
 	down   error
+	// silence is why the votes cannot be gathered.
+	silence error
 }
 
 func (r *room) Status(context.Context) (api.Status, error)                { return api.Status{}, nil }
@@ -47,6 +49,7 @@ func (r *room) Dismiss(context.Context, reports.Dismissal) error          { retu
 func (r *room) Reports(context.Context) ([]api.Report, error)             { return nil, nil }
 func (r *room) Log(context.Context, api.LogQuery) ([]api.Entry, error)    { return nil, nil }
 func (r *room) Answering(context.Context, []wire.Key) ([]wire.Key, error) { return nil, nil }
+func (r *room) GatherVotes(context.Context) error                         { return r.silence }
 
 func (r *room) Export(context.Context, api.What) ([]byte, error) {
 	if r.ledger != nil {

@@ -82,7 +82,9 @@ func Admin(dir string) string {
 	return p.Request.Name
 }
 
-func (d pairingDir) forget() error { return d.remove(pairingFile, invitationFile, vaultFile) }
+func (d pairingDir) forget() error {
+	return d.remove(pairingFile, invitationFile, vaultFile, stampedFile)
+}
 
 // invitation returns the secret for the link, or nothing if a browser is paired.
 func (d pairingDir) invitation() (string, error) {

@@ -83,8 +83,15 @@ func (d *Desk) state(w http.ResponseWriter, r *http.Request, admin wire.Key) err
 	if err := d.cfg.Site.Trouble(); err != nil {
 		s.Warnings = append(s.Warnings, "Tell your IT lead: "+err.Error()+".")
 	}
+	behind := d.caughtUp(r.Context(), admin)
+	if behind != nil {
+		s.Warnings = append(s.Warnings, restoredWarning(behind))
+	}
 	for i := range s.Cards {
-		d.annotate(&s.Cards[i], l, s.Alone != "")
+		c := &s.Cards[i]
+		if d.annotate(c, l, s.Alone != ""); behind != nil {
+			c.Approve, c.Reject = withoutVotes(c.Approve), withoutVotes(c.Reject)
+		}
 	}
 	s.Found = wallet.Find(l, r.FormValue("find"))
 	data, err := json.Marshal(s)

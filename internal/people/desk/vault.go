@@ -79,6 +79,9 @@ func (d *Desk) keep(w http.ResponseWriter, r *http.Request, admin wire.Key) erro
 	if err := d.serves(ctx, admin); err != nil {
 		return err
 	}
+	if err := d.checkVotes(ctx, admin, in.Bundle); err != nil {
+		return err
+	}
 	if err := d.advance(admin, in); err != nil {
 		return err
 	}
@@ -104,14 +107,20 @@ func (d *Desk) advance(admin wire.Key, in deposit) error {
 	case err != nil:
 		return err
 	case in.Revision == v.Revision && bytes.Equal(in.Record, v.Record):
-		return nil
+		return d.pairingDir.stamp(v)
 	case in.Revision <= v.Revision:
 		return errOvertaken
 	case in.PasskeyToken != "":
 		v.Key, v.Token = in.Key, hashOf(in.PasskeyToken)
 	}
+	if err := d.pairingDir.keepACopy(v); err != nil {
+		return err
+	}
 	v.Version, v.Admin, v.Revision, v.Record = vaultVersion, admin, in.Revision, in.Record
-	return store.WriteFile(d.pairingDir.file(vaultFile), wire.Encode(v))
+	if err := store.WriteFile(d.pairingDir.file(vaultFile), wire.Encode(v)); err != nil {
+		return err
+	}
+	return d.pairingDir.stamp(v)
 }
 
 // unlessLate passes over a refusal of what the device has already, or no longer needs.

@@ -42,6 +42,7 @@ const (
 	ErrFrozen        wire.Refusal = "frozen"
 	ErrUnapproved    wire.Refusal = "unapproved"
 	ErrUnforeseen    wire.Refusal = "completes-a-removal"
+	ErrOldRecord     wire.Refusal = "old-record"
 )
 
 // A KeyError is a failure of the key, as against a refusal by the rules.
@@ -60,6 +61,8 @@ type Signer struct {
 	// VouchersDestroyed is the owner's word that the old vouchers' keys are gone.
 	// It lets the admin confirm a reseat that is safe only if no admin lies (R2).
 	VouchersDestroyed bool
+	// MayBeOld means that the record is a copy, and may lack votes that the ledger lacks too. It then casts none (A1).
+	MayBeOld bool
 	// Now is the time that votes state, in Unix seconds, if it is above 0. No rule reads it.
 	Now int64
 
@@ -224,6 +227,9 @@ func (s *Signer) Vote(e chain.Entry) error {
 	c, err := s.apply(e, s.rules()...)
 	if err != nil {
 		return err
+	}
+	if s.MayBeOld {
+		return fmt.Errorf("%w: this key's vote record was restored or copied, and may lack a vote", ErrOldRecord)
 	}
 	denied, err := s.deniable(c)
 	if err != nil {

@@ -65,6 +65,8 @@ type Tap struct {
 	Shown []string  `json:"shown,omitempty"`
 	// Dismiss names the reports that a rejection closes, which would otherwise ask again.
 	Dismiss []wire.Hash `json:"dismiss,omitempty"`
+	// MayBeOld is the desk's word that its record is a copy, from which no vote may be cast.
+	MayBeOld bool `json:"may_be_old,omitempty"`
 }
 
 // read covers whether the item was approved, since approving again is a request to pass what is ahead of it.
@@ -200,7 +202,8 @@ func (w *Wallet) Sign(lock Lock, record []byte, taps []Tap) (Signed, error) {
 	if err != nil {
 		return Signed{}, err
 	}
-	result, err := s.Sign(signer.Options{})
+	mayBeOld := slices.ContainsFunc(taps, func(t Tap) bool { return t.MayBeOld })
+	result, err := s.Sign(signer.Options{MayBeOld: mayBeOld})
 	if err != nil {
 		return Signed{}, err
 	}

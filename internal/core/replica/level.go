@@ -1,0 +1,49 @@
+package replica
+
+import (
+	"time"
+
+	"qmesh/internal/base/clock"
+	"qmesh/internal/base/wire"
+)
+
+// A levelling is one member's part in Level.
+type levelling struct {
+	// askAt is when it may next be asked.
+	askAt time.Duration
+	// level means that it held nothing more than this device when it answered at levelAt.
+	level   bool
+	levelAt time.Duration
+}
+
+// Level fetches what each of some members holds, with or without a link. It returns those that have shown,
+// at since or later, that they hold nothing more than this device. Poll it, with since the time of the first call.
+func (r *Replica) Level(now clock.Time, keys []wire.Key, since time.Duration) (level []wire.Key) {
+	r.begin(now)
+	defer r.finish()
+	if r.levelled == nil {
+		r.levelled = map[wire.Key]levelling{}
+	}
+	for _, key := range keys {
+		switch g := r.levelled[key]; {
+		case g.level && g.levelAt >= since:
+			level = append(level, key)
+		case r.known(key) && now.Boot >= g.askAt:
+			g.askAt = now.Boot + turn/2
+			r.levelled[key] = g
+			r.sendDirect(key, r.pullMessage(nil, directBudget))
+		}
+	}
+	return level
+}
+
+// noteLevel follows a direct answer. A summary that was cut to fit shows nothing, nor does that of a
+// member who is behind: its votes may be for entries that it can only offer once it has caught up.
+func (r *Replica) noteLevel(from wire.Key, theirs summary) {
+	g, asked := r.levelled[from]
+	whole := theirs.Length == r.length() && len(theirs.Items) < directItems
+	if asked && whole && !exceeds(theirs.Items, r.holdings().items) {
+		g.level, g.levelAt = true, r.now.Boot
+		r.levelled[from] = g
+	}
+}

@@ -1,0 +1,105 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/signer"
+	"qmesh/internal/device/api"
+)
+
+// mostAsked bounds the devices that are asked for the sake of one record. Of more, some are always off.
+const mostAsked = 256
+
+// signCaughtUp is sign, and if that held a vote back because the record is a copy, sign again once it has caught up.
+// So an order never waits for that.
+func (s *sitting) signCaughtUp(ctx context.Context, d decision, o signer.Options) (signer.Result, api.Outcome, error) {
+	result, first, err := s.sign(ctx, d, o)
+	if err != nil || !errors.Is(result.Held, signer.ErrOldRecord) {
+		return result, first, err
+	}
+	if why := s.catchUp(ctx); why != nil {
+		result.Held = fmt.Errorf("%w; %s", result.Held, failureLine(why))
+		return result, first, nil
+	}
+	result, outcome, err := s.sign(ctx, d, o)
+	outcome.Barred = append(outcome.Barred, first.Barred...)
+	return result, outcome, err
+}
+
+// catchUp takes a copied vote record for the original, or says why it may still lack a vote.
+func (s *sitting) catchUp(ctx context.Context) error {
+	logs, err := s.key.Logs()
+	if err != nil {
+		return err
+	} else if slices.ContainsFunc(logs, func(log wire.Hash) bool { return log != s.log }) {
+		return errors.New("it signs in other logs too")
+	}
+	if err := gatherVotes(ctx, s.svc); err != nil {
+		return err
+	}
+	if err := s.load(ctx); err != nil {
+		return err
+	}
+	_, err = s.key.Recover(s.log, func(record *signer.Record) error {
+		s.noteAdopted(s.begin(record, s.ledger))
+		return nil
+	})
+	return err
+}
+
+func (s *sitting) noteAdopted(session *signer.Session) {
+	if session.Adopted > 0 {
+		s.notef("Took back %s that the mesh held and this key's record lacked. Was it restored from a backup?", count(session.Adopted, "vote"))
+	}
+}
+
+// gatherVotes has a device fetch what waits at every other, or says why some vote may not have reached it. An admin can sign at any daemon.
+func gatherVotes(ctx context.Context, svc api.Service) error {
+	status, err := svc.Status(ctx)
+	if err != nil {
+		return err
+	}
+	for heard := []wire.Key{status.Key}; ; { // again, because what it fetches may admit more
+		l, err := peekLedger(ctx, svc)
+		if err != nil {
+			return err
+		}
+		var unheard []wire.Key
+		for m := range l.Roster().Members() {
+			if isDaemon := m.Via == (wire.Key{}); isDaemon && !l.Barred(m.Key) && !slices.Contains(heard, m.Key) {
+				unheard = append(unheard, m.Key)
+			}
+		}
+		if len(unheard) == 0 {
+			return nil
+		} else if len(unheard) > mostAsked {
+			return errors.New("the mesh is too large to ask every device")
+		}
+		level, err := svc.Level(ctx, unheard)
+		if err != nil && !errors.Is(err, api.ErrNotRunning) {
+			return fmt.Errorf("the other devices could not be asked: %w", err)
+		}
+		var silent []string
+		for _, key := range unheard {
+			if !slices.Contains(level, key) {
+				silent = append(silent, l.Roster().Label(key))
+			}
+		}
+		if slices.Sort(silent); len(silent) > 0 {
+			return fmt.Errorf("these have not shown what they hold: %s", someOf(silent, 5))
+		}
+		heard = append(heard, level...)
+	}
+}
+
+// vouchForVotes asks the owner whether a device holds every vote of theirs, having fetched what it can.
+func (a *app) vouchForVotes(ctx context.Context, svc api.Service, question string) error {
+	if why := gatherVotes(ctx, svc); why != nil {
+		a.notef("WARNING: a vote may wait elsewhere, since %s.", failureLine(why))
+	}
+	return a.confirm(ctx, question)
+}

@@ -1,0 +1,106 @@
+package desk
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"qmesh/internal/base/store"
+	"qmesh/internal/core/chain"
+	"qmesh/internal/core/chain/chaintest"
+	"qmesh/internal/core/roster"
+	"qmesh/internal/people/desk/wallet"
+)
+
+// approve signs the one card on the page as a browser with the vault's record would, and deposits it.
+func (r *room) approve(stalePage bool) (status int, signed wallet.Signed) {
+	r.t.Helper()
+	request, w := httptest.NewRequestWithContext(context.Background(), http.MethodGet, "http://localhost:8080/api/state", nil), httptest.NewRecorder()
+	request.Header.Set("Authorization", "Bearer "+browserToken)
+	r.ServeHTTP(w, request)
+	var page state
+	r.must(json.Unmarshal(w.Body.Bytes(), &page))
+	tap := *page.Cards[slices.IndexFunc(page.Cards, func(c card) bool { return c.Approve != nil })].Approve
+	tap.MayBeOld = tap.MayBeOld && !stalePage
+	v, err := r.pairingDir.vault(r.key)
+	r.must(err)
+	browser := wallet.Wallet{Key: r.locked}
+	_, err = browser.Load(r.ledger.Snapshot().Encode(), nil)
+	r.must(err)
+	signed, err = browser.Sign(wallet.Lock{Secret: make([]byte, 32)}, v.Record, []wallet.Tap{tap})
+	r.must(err)
+	r.record = signed.Record
+	return r.call("POST vault", browserToken, r.deposit(v.Revision+1, signed.Bundle)), signed
+}
+
+func TestARestoredDeskCastsNoVoteUntilItHasCaughtUp(t *testing.T) {
+	for name, restore := range map[string]func(r *room, backup string){
+		"the directory": func(r *room, backup string) {
+			made := store.Born(pairingDir(backup).file(vaultFile))
+			for later := false; !later; later = made.IsZero() || store.Born(string(r.pairingDir)).After(made) { // files' times are coarse
+				r.pairingDir = pairingDir(r.t.TempDir())
+			}
+			r.must(os.CopyFS(string(r.pairingDir), os.DirFS(backup)))
+		},
+		"the vault alone": func(r *room, backup string) {
+			r.must(os.Rename(pairingDir(backup).file(vaultFile), r.pairingDir.file(vaultFile)))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, backup := enrolled(t), t.TempDir()
+			r.must(os.CopyFS(backup, os.DirFS(string(r.pairingDir))))
+			waits := func(c roster.Change) {
+				r.ledger = r.org.Ledger()
+				_, err := r.ledger.Add(chain.Bundle{Records: []chain.Record{r.org.Vote(chaintest.Child(r.org.Head, c).Entry, r.org.Admins[0])}})
+				r.must(err)
+			}
+			voted := func() bool {
+				return slices.ContainsFunc(r.ledger.Nodes(), func(n *chain.Node) bool { return n.Voted(r.key) })
+			}
+			if waits(r.org.Change(roster.Change{Suffix: "one.internal"})); r.copied(r.key) {
+				t.Fatal("the original is taken for a copy")
+			}
+			if status, _ := r.approve(false); status != http.StatusOK || !voted() {
+				t.Fatalf("the first vote: %d", status)
+			}
+
+			restore(r, backup)
+			r.silence = errors.New("a gateway is silent")
+			waits(r.org.Remove("clinic-1-device-1")) // for the same slot
+			if status, _ := r.approve(true); status != http.StatusConflict || voted() {
+				t.Fatalf("a second vote from a page that was open: %d", status)
+			}
+			status, signed := r.approve(false)
+			if removal, _ := r.ledger.Removal(r.org.Key("clinic-1-device-1")); status != http.StatusOK || voted() || !slices.Contains(removal.Signers, r.key) {
+				t.Fatalf("want the order signed, and no vote: %d, %s", status, signed.Held)
+			}
+
+			r.silence, r.recovery.ended = nil, time.Time{}
+			if status, _ := r.approve(false); status != http.StatusOK || !voted() {
+				t.Fatalf("once caught up: %d", status)
+			}
+		})
+	}
+}
+
+// The browser signed before the desk had fetched its earlier vote, and the desk catches up as the answer arrives.
+func TestADeskPassesOnNoVoteThatWouldConvictItsAdmin(t *testing.T) {
+	r := enrolled(t)
+	r.ledger = r.org.Ledger()
+	voteOn := func(suffix string) []byte {
+		record := r.org.Vote(chaintest.Child(r.org.Head, r.org.Change(roster.Change{Suffix: suffix})).Entry, r.org.Admins[0])
+		return chain.Bundle{Log: r.log, Records: []chain.Record{record}}.Encode()
+	}
+	admin := r.org.Admins[0].Public()
+	_, err := r.Import(t.Context(), voteOn("one.internal"))
+	r.must(err)
+	if err := r.checkVotes(t.Context(), admin, voteOn("two.internal")); !errors.Is(err, errRestored) {
+		t.Fatalf("a second vote in one slot gave %v", err)
+	}
+}
