@@ -6,7 +6,7 @@
 
 **Cause.** No wait for a sync had an end. The database's map had one size.
 
-**Fix.** A write has 15 s, and a second for each MiB. After that commands go on as with a full disk, and `status` warns. The vote record stays locked until its write ends. The map is sized by the file. A disk that hangs before the key or its record can be read or locked still holds up that admin's tool.
+**Fix.** A write has 15 s, and a second for each MiB. After that commands go on as with a full disk, and `status` warns. The vote record stays locked until its write ends. The map is sized by the file.
 
 **Cost.** A disk that is merely that slow gets "unsaved". A large database takes more address space.
 

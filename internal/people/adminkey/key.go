@@ -115,11 +115,14 @@ type Key struct {
 // Agent is that agent's socket, or empty. Open calls passphrase only for an
 // encrypted key that the agent does not hold.
 func Open(path, agent string, passphrase func() ([]byte, error)) (*Key, error) {
-	k, err := open(path, agent, passphrase)
+	k, err := readInTime(path, func() (*Key, error) { return open(path, agent, passphrase) })
 	if err != nil {
 		return nil, err
 	}
-	f, _ := k.readRecords() // Record and Update report a bad one
+	f, err := k.readRecords()
+	if errors.Is(err, store.ErrHung) { // Record and Update report a bad one
+		return nil, err
+	}
 	k.Verified = f.verified()
 	return k, nil
 }

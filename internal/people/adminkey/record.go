@@ -2,6 +2,7 @@ package adminkey
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -10,8 +11,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-
-	"github.com/rogpeppe/go-internal/lockedfile"
 
 	"qmesh/internal/base/store"
 	"qmesh/internal/base/wire"
@@ -91,6 +90,10 @@ func decodeRecord(data []byte) (recordFile, error) {
 }
 
 func (k *Key) readRecords() (recordFile, error) {
+	return readInTime("the vote record of "+k.path, k.loadRecords)
+}
+
+func (k *Key) loadRecords() (recordFile, error) {
 	path := RecordPath(k.path)
 	data, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -160,8 +163,10 @@ func (k *Key) update(log wire.Hash, caughtUp bool, read func() (recordFile, erro
 		}
 	}
 	path := RecordPath(k.path)
-	unlock, err := lockedfile.MutexAt(path + ".lock").Lock()
-	if err != nil {
+	unlock, err := lock(path)
+	if errors.Is(err, ErrLocked) && !caughtUp {
+		return k.updateUnlocked(log, change)
+	} else if err != nil {
 		return fmt.Errorf("lock the vote record: %w", err)
 	}
 	release := func() {
@@ -197,4 +202,13 @@ func (k *Key) update(log wire.Hash, caughtUp bool, read func() (recordFile, erro
 		return fmt.Errorf("%w: %w", ErrUnrecorded, err)
 	}
 	return nil
+}
+
+// updateUnlocked is an Update that can save nothing. It is worth making, since an order needs no record.
+func (k *Key) updateUnlocked(log wire.Hash, change func(*safety.Record) error) error {
+	record, err := k.Record(log)
+	if err == nil {
+		err = change(record)
+	}
+	return cmp.Or(err, fmt.Errorf("%w: %w", ErrUnrecorded, ErrLocked))
 }

@@ -26,8 +26,12 @@ func (s *sitting) unrecorded(ctx context.Context, signed chain.Bundle, failure e
 	if err != nil && !errors.Is(err, api.ErrUnsaved) && !errors.Is(err, wire.ErrReplayed) {
 		return errors.Join(failure, err)
 	}
+	mend := "free some space or mend the disk"
+	if errors.Is(failure, adminkey.ErrLocked) {
+		mend = "end that command"
+	}
 	return withNext(fmt.Errorf("your signature on the removal was sent and counts, but no vote was, because %w", failure),
-		"see 'qmesh pending'; free some space or mend the disk, and run 'qmesh approve' to log the removal")
+		"see 'qmesh pending'; %s, and run 'qmesh approve' to log the removal", mend)
 }
 
 // unsavedChanges returns the ids of what waits only for the device's disk, and so is in no ledger that it gives out.

@@ -1,0 +1,58 @@
+//go:build unix
+
+package adminkey
+
+import (
+	"errors"
+	"os"
+	"syscall"
+	"testing"
+	"time"
+
+	"qmesh/internal/base/store"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/signer/safety"
+)
+
+// shorten cuts a patience short until the test ends, or it is restored.
+func shorten(t *testing.T, patience *time.Duration) (restore func()) {
+	was := *patience
+	*patience, restore = 50*time.Millisecond, func() { *patience = was }
+	t.Cleanup(restore)
+	return restore
+}
+
+func TestAHeldLockIsGivenUpOnAndTheRoundIsUnrecorded(t *testing.T) {
+	k, path := newKey(t)
+	unlock, err := lock(RecordPath(path))
+	must(t, err)
+	restore, rounds := shorten(t, &lockPatience), 0
+	step := func(r *safety.Record) error { rounds++; r.Seen.Step++; return nil }
+	if err := k.Update(wire.Hash{1}, step); !errors.Is(err, ErrUnrecorded) || !errors.Is(err, ErrLocked) || rounds != 1 {
+		t.Fatalf("it gave %v after %d rounds", err, rounds)
+	}
+	if _, err := k.Recover(wire.Hash{1}, step); !errors.Is(err, ErrLocked) || rounds != 1 {
+		t.Fatalf("recovering gave %v after %d rounds", err, rounds)
+	}
+	restore()
+	unlock()
+	must(t, k.Update(wire.Hash{1}, step)) // so those that gave up have let the lock go
+	if r, err := k.Record(wire.Hash{1}); err != nil || r.Seen.Step != 1 {
+		t.Fatalf("the record was written without its lock: %+v, %v", r, err)
+	}
+}
+
+// A pipe with no writer stands in for a disk that hangs.
+func TestAKeyOrARecordThatCannotBeReadIsGivenUpOn(t *testing.T) {
+	k, path := newKey(t)
+	shorten(t, &readPatience)
+	for _, name := range []string{RecordPath(path), path} {
+		must(t, errors.Join(os.Remove(name), syscall.Mkfifo(name, 0o600)))
+		if _, err := Open(path, "", nil); !errors.Is(err, store.ErrHung) {
+			t.Errorf("with %s hung, opening gave %v", name, err)
+		}
+	}
+	if _, err := k.Record(wire.Hash{1}); !errors.Is(err, store.ErrHung) {
+		t.Errorf("reading the record gave %v", err)
+	}
+}
