@@ -62,6 +62,17 @@ func TestThePageSaysWhenSomethingIsWrong(t *testing.T) {
 	tab.See("Not up to date: the daemon is not running")
 }
 
+func TestThePageShowsWhoIsShutOutWithoutARemoval(t *testing.T) {
+	t.Parallel()
+	c := new(coop)
+	tab, url := open(t, c)
+	tab.Go(url + "/#token=" + token)
+	tab.Click("Devices")
+	tab.See("expired", "until ", "2099")
+	c.quarantine.Store(true) // which changes neither the head nor the bars
+	tab.See("In quarantine: clinic-1-laptop-1", "quarantined")
+}
+
 func BenchmarkLoad9800Devices(b *testing.B) {
 	tab, url := open(b, new(coop))
 	tab.Go(url + "/#token=" + token)

@@ -24,7 +24,7 @@ const (
 )
 
 // coop is a made-up device in an organisation of 140 sites and 9,800 devices.
-type coop struct{ frozen, down atomic.Bool }
+type coop struct{ frozen, down, quarantine atomic.Bool }
 
 var admins = strings.Fields("admin1 admin2 admin3 admin4 admin5 admin6 admin7 admin8 admin9")
 
@@ -46,13 +46,16 @@ func (c *coop) Status(context.Context) (api.Status, error) {
 		}
 		s.Sites = append(s.Sites, site)
 	}
+	if c.quarantine.Load() {
+		s.Quarantined = []string{"clinic-1-laptop-1"}
+	}
 	if s.Frozen = c.frozen.Load(); s.Frozen {
 		s.Convicted, s.Warnings = admins[3:4], []string{markup}
 	}
 	return s, nil
 }
 
-func (*coop) Devices(context.Context) (all []api.Device, _ error) {
+func (c *coop) Devices(context.Context) (all []api.Device, _ error) {
 	for i := range 9800 {
 		network := fmt.Sprint("clinic-", i/70+1)
 		d := api.Device{
@@ -66,6 +69,9 @@ func (*coop) Devices(context.Context) (all []api.Device, _ error) {
 		}
 		all = append(all, d)
 	}
+	all[1].Quarantined = c.quarantine.Load()
+	all[2].Expires, all[2].Expired = time.Date(2020, 6, 15, 12, 0, 0, 0, time.UTC), true
+	all[4].Expires = time.Date(2099, 6, 15, 12, 0, 0, 0, time.UTC)
 	return all, nil
 }
 

@@ -19,9 +19,9 @@ export async function get(name, query = {}) {
 
 const held = new Map();
 
-// getList is get for a list that changes only with the head or with an order.
-export async function getList(status, name, query = {}) {
-  const version = JSON.stringify([status.head, status.barred, query]);
+// getList is get for a list that changes only with the head, an order, a quarantine or the caller's period.
+export async function getList(status, name, query = {}, period = 0) {
+  const version = JSON.stringify([status.head, status.barred, status.quarantined, query, period]);
   if (held.get(name)?.version !== version) held.set(name, { version, list: (await get(name, query)) ?? [] });
   return held.get(name).list;
 }

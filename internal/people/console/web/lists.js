@@ -3,25 +3,28 @@ import { getList } from "./data.js";
 import { button, count, el, few, nothing, number, pill, pills, short, table } from "./dom.js";
 
 const devicesPage = 100;
+const expiryCheck = 30_000; // access ends by itself, with no change of the log
 const historyPage = 50; // as the server sends them
 
 const go = (hash) => () => (location.hash = hash);
 const whole = (text, otherwise) => (/^\d{1,15}$/.test(text) ? Number(text) : otherwise);
 
 function searchText(d) {
-  d.text ??= [d.name, d.address, d.key.slice(0, 12), d.networks, d.tags, d.routes, d.via, d.voucher ? "voucher" : ""].flat().join(" ");
+  d.text ??= [d.name, d.address, d.key.slice(0, 12), d.networks, d.tags, d.routes, d.via, ["voucher", "quarantined", "expires", "expired"].filter((word) => d[word])].flat().join(" ");
   return d.text;
 }
 
 function notes(d) {
   return el("div.pills",
     d.voucher && pill("voucher", "good"),
+    d.quarantined && pill("quarantined", "bad"),
+    d.expired ? pill("expired", "bad") : d.expires && pill(`until ${new Date(d.expires).toLocaleString("en-GB", { dateStyle: "medium", timeStyle: "long" })}`, "warn"),
     d.via && pill(`phone via ${d.via}`, "warn"),
     few([...(d.tags ?? []).map((t) => `tag:${t}`), ...(d.routes ?? []).map((r) => `routes ${r}`)], 6, pill));
 }
 
 export async function devices(status, argument) {
-  const all = await getList(status, "devices");
+  const all = await getList(status, "devices", {}, Math.floor(Date.now() / expiryCheck));
   const words = document.getElementById("search").value.toLowerCase().split(/\s+/);
   const found = all.filter((d) => words.every((word) => searchText(d).includes(word)));
   if (found.length === 0) return nothing("No device matches.");

@@ -16,6 +16,7 @@ function alerts(s) {
       : "This device is in touch with no other, so it cannot tell whether the admins have added it."),
     s.reported?.length > 0 && notice("bad", el("strong", "Reported, to be removed: "), `${s.reported.join(", ")}. Run qmesh pending.`),
     s.removing?.length > 0 && notice("bad", el("strong", "A removal waits for more admins: "), `${s.removing.join(", ")}.`),
+    s.quarantined?.length > 0 && notice("bad", el("strong", "In quarantine: "), `${s.quarantined.join(", ")}.`),
     s.catch_up && notice("warn", `Catching up to position ${number(s.catch_up.target)}: ${s.catch_up.stage}, ${s.catch_up.done} of ${s.catch_up.total}.`),
     (s.warnings ?? []).map((text) => notice("warn", text)),
   ];
