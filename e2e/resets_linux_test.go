@@ -246,7 +246,7 @@ func TestAfterRestartsAConnectionIsJudgedByWhoOpenedIt(t *testing.T) {
 	laptop.Shell("sysctl -qw net.ipv4.ip_local_port_range='9000 9100'")
 	used, idle := idlePairAt(t, laptop.Host, archive.Host, archive.Addr, ":40000"), idlePairAt(t, laptop.Host, archive.Host, archive.Addr, ":40001")
 	for _, n := range []*ns.Device{laptop, archive} {
-		n.Shell("until [ $(wc -c <state/connections) -ge 58 ]; do sleep 0.02; done")
+		n.Shell("until [ $(wc -c <state/connections) -ge 116 ]; do sleep 0.02; done")
 		n.Daemon.Stop(syscall.SIGKILL)
 		n.Up()
 	}
@@ -260,4 +260,29 @@ func TestAfterRestartsAConnectionIsJudgedByWhoOpenedIt(t *testing.T) {
 	}
 	m.Change("rules", "set", "clinic", m.Gateway.Write("rules", "device:archive -> device:laptop tcp\n"))
 	mustBeReset(t, used[0], used[1], idle[0], idle[1])
+}
+
+func TestConnectionsThatSatOutARestartAreResetBehindFirewalls(t *testing.T) {
+	t.Parallel()
+	ns.Need(t, "nft")
+	m := ns.NewMesh(t, 1)
+	laptop := m.Join("laptop", "clinic")
+	for _, d := range m.Devices {
+		firewall(d.Host, "input", "ct state invalid drop")
+	}
+	var ends []net.Conn
+	for range 10 {
+		pair := idlePair(t, laptop.Host, m.Gateway.Host, m.Gateway.Addr)
+		for _, c := range pair {
+			_ = c.(*net.TCPConn).SetKeepAlive(false) // or they would not be idle
+		}
+		ends = append(ends, pair[:]...)
+	}
+	for _, d := range m.Devices {
+		d.Daemon.Stop(syscall.SIGTERM)
+		d.Up()
+	}
+	m.Settle()
+	m.Change("rules", "add", "clinic", "any -> any icmp")
+	mustBeReset(t, ends...)
 }

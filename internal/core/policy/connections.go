@@ -70,6 +70,24 @@ func (p *Pass) doubts(h *header, address [4]byte, called, caller End) bool {
 	return plain && viewpoint(p.layout.Roster, caller.Member).Key == p.view.Self && p.layout.Memory.doubts(addr(address), caller.Member)
 }
 
+// guessesAgain takes the first answer to a routed machine whose connection has no note. A reset under the address
+// that was tried may only mean that the other end called by the other one, which is tried next.
+func (p *Pass) guessesAgain(f *flow, h *header) bool {
+	if h.role != resetting {
+		f.guessed, f.alias = false, h.alias
+		return false
+	}
+	self, _ := p.layout.Roster.Member(p.view.Self)
+	host, ok := hostBehind(p.layout.Roster, self, addr(h.dst))
+	if !ok || h.alias != f.alias {
+		return false
+	}
+	if f.guessed, f.alias, p.repeatable = false, [4]byte{}, false; h.alias == f.alias {
+		f.alias = host.Unique().As4()
+	}
+	return true
+}
+
 // over reports whether a connection cannot go on, even after a renewal.
 func (p *Pass) over(key tuple, f *flow) bool {
 	if f.layout == 0 && !p.view.Settled(p.now) { // it may have begun under a newer log than this device has yet
@@ -161,7 +179,10 @@ func (p *Pass) Ended() (resets []Reset) {
 	return resets
 }
 
-func (f *flow) untold() bool { return f.open() && (!f.ends[0].told || !f.ends[1].told) }
+func (f *flow) untold() bool {
+	mayBeOpen := f.open() || f.resumed && f.stage() == unanswered
+	return mayBeOpen && (!f.ends[0].told || !f.ends[1].told)
+}
 
 // reaches reports whether an end can be sent a reset now. One that has not been heard is looked for at its address, if the same member still holds that.
 func (p *Pass) reaches(end *talker, address, heldBy [4]byte) bool {

@@ -137,6 +137,7 @@ func TestAConnectionFromBeforeARestartIsJudgedAsItBegan(t *testing.T) {
 				lost, answerFirst, rulesFirst := variant&1 != 0, variant&2 != 0, variant&4 != 0
 				s := newSite(t, "archive")
 				s.want("", "laptop", s.tcp("laptop", from, "archive", to, flagSYN))
+				mayCallBack := !c.noted && (c.rules[0] != out+"/49152-65535" || from >= 49152)
 				speak := func(goesOn bool) {
 					turns := []func() Verdict{
 						func() Verdict { return s.verdict("laptop", s.tcp("laptop", from, "archive", to, flagACK)) },
@@ -145,8 +146,16 @@ func TestAConnectionFromBeforeARestartIsJudgedAsItBegan(t *testing.T) {
 					if answerFirst {
 						slices.Reverse(turns)
 					}
-					for _, turn := range turns {
-						if v := turn(); (v.Refusal == "") != goesOn || v.Over == goesOn {
+					for i, turn := range turns {
+						// Only a stray that goes against the one direction that is allowed is refused for want of a rule.
+						fromCaller := (i == 0) != answerFirst
+						want, stray := ErrEnded, lost && rulesFirst
+						if goesOn {
+							want = ""
+						} else if stray && (fromCaller && mayCallBack || !fromCaller && c.noted) {
+							want = ErrNoRule
+						}
+						if v := turn(); v.Refusal != want || v.Over == goesOn {
 							t.Errorf("ports %d under %q in variant %d: %q, over: %v", ports, c.rules, variant, v.Refusal, v.Over)
 						}
 					}
@@ -180,6 +189,24 @@ func TestAConnectionToAHighPortThatARuleNamesOutlivesARestart(t *testing.T) {
 	s.want("", "laptop", s.tcp("laptop", 9000, "archive", 27017, flagACK))
 }
 
+func TestARestartRenewsNeitherAClosedConnectionNorASilentOne(t *testing.T) {
+	s := newSite(t, "archive")
+	s.rules("north", "any -> device:archive tcp")
+	s.restart()
+	s.connect("laptop", "laptop", 1, "archive", "")
+	s.want("", "laptop", s.tcp("laptop", 1, "archive", 104, flagRST))
+	added, _ := s.gate.Notes(false, s.now.Boot)
+	s.forget()
+	s.gate.Resume(added, s.now.Boot, func() {})
+	s.connect("laptop", "laptop", 2, "archive", "")
+	s.now.Boot += otherIdle
+	s.view.LeaseEnd = s.now.Boot + 2*tcpIdle
+	s.want(ErrNoRule, "", s.tcp("archive", 104, "laptop", 1, flagACK))
+	s.restart()
+	s.now.Boot += tcpIdle - otherIdle
+	s.want(ErrNoRule, "", s.tcp("archive", 104, "laptop", 2, flagACK))
+}
+
 func TestAGateThatIsStillSyncingEndsNoConnectionOfItsLastRun(t *testing.T) {
 	s := newSite(t, "archive")
 	s.connect("laptop", "laptop", 1, "archive", "")
@@ -203,6 +230,26 @@ func TestAMembersShortConnectionsDoNotDisplaceItsLongOnes(t *testing.T) {
 	for i := range 3 * MaxMemberFlows {
 		s.want("", "laptop", s.tcp("laptop", uint16(i), "archive", uint16(1+i>>16), flagSYN))
 	}
+	for port := range uint16(20) {
+		s.want("", "", s.tcp("archive", 104, "laptop", port, flagACK))
+	}
+}
+
+func TestAScansNotesDisplaceNoConnectionAtARestart(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, "archive")
+	s.rules("north", "any -> device:archive tcp")
+	s.gate.Resume(nil, s.now.Boot, func() {})
+	for port := range uint16(20) {
+		s.connect("laptop", "laptop", port, "archive", "")
+	}
+	for port := range uint16(2*MaxMemberFlows - 100) {
+		s.want("", "laptop", s.tcp("laptop", port, "archive", 1, flagSYN))
+	}
+	notes, _ := s.gate.Notes(false, s.now.Boot)
+	s.forget()
+	s.gate.Resume(notes, s.now.Boot, func() {})
+	s.now.Boot += otherIdle
 	for port := range uint16(20) {
 		s.want("", "", s.tcp("archive", 104, "laptop", port, flagACK))
 	}
@@ -264,6 +311,25 @@ func TestAfterARestartAGatewayFindsTheAddressThatWasCalled(t *testing.T) {
 	s.want(ErrEnded, laptop, s.tcp(laptop, 1, box, 104, flagRST))
 	s.passes("", s.tcp(box, 104, laptop, 1, flagACK), s.tcp(unique, 104, laptop, 1, flagACK))
 	s.want("", laptop, s.tcp(laptop, 1, unique, 104, flagRST))
+}
+
+func TestWithNoNoteAGatewayTriesBothAddresses(t *testing.T) {
+	s := clinics(t, 1, 3, 2, 1, "gw1")
+	s.rules("c1", "any -> 192.168.7.9 any", "192.168.7.9 -> any tcp")
+	const laptop = "laptop1-0"
+	unique := s.unique("192-168-7-9.c1")
+	for port := range uint16(3) {
+		s.passes("", s.tcp(box, 104, laptop, port, flagACK), s.tcp(box, 104, laptop, port, flagACK))
+	}
+	s.want("", laptop, s.tcp(laptop, 0, box, 104, flagACK))
+	s.want("", laptop, s.tcp(laptop, 0, box, 104, flagRST))
+	s.want(ErrUnrelated, laptop, s.tcp(laptop, 1, box, 104, flagRST))
+	s.want(ErrEnded, laptop, s.tcp(laptop, 1, box, 104, flagRST))
+	s.want("", laptop, s.tcp(laptop, 2, unique, 104, flagACK))
+	for _, port := range []uint16{1, 2} {
+		s.passes("", s.tcp(box, 104, laptop, port, flagACK), s.tcp(unique, 104, laptop, port, flagACK))
+		s.want("", laptop, s.tcp(laptop, port, unique, 104, flagRST))
+	}
 }
 
 func TestASecondCallByAnotherAddressLeavesTheFirst(t *testing.T) {

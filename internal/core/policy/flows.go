@@ -34,6 +34,10 @@ type flow struct {
 	// certain is set if this gate, or one before a restart, saw the TCP SYN, and so knows which end opened it.
 	certain, answered bool
 	closed            [2]bool // by the opener, and by the other end
+	// resumed is set if it is known from a note, and a later one may have been lost.
+	resumed bool
+	// guessed is set while alias may not be the address by which the other end called.
+	guessed bool
 	// ends are set for TCP: the opener, and the other.
 	ends *[2]talker
 }
@@ -108,7 +112,7 @@ func (p *Pass) track(h *header, from, to End) wire.Refusal {
 	}
 	if h.proto == TCP {
 		f.ends = &[2]talker{{via: h.via[0]}, {via: h.via[1]}}
-		p.sender = &f.ends[0]
+		p.sender, f.guessed = &f.ends[0], h.outOfSubnet && !f.certain
 	}
 	f.touch(h, false, now)
 	t.insert(h.tuple, f, now)
@@ -118,6 +122,9 @@ func (p *Pass) track(h *header, from, to End) wire.Refusal {
 // carry keeps an ended flow on file for as long as its packets come, so that
 // they are not taken for a new flow in the other direction.
 func (p *Pass) carry(f *flow, h *header, reply bool) wire.Refusal {
+	if f.guessed && reply && f.allowed && p.guessesAgain(f, h) {
+		return ErrUnrelated
+	}
 	// A segment that calls a routed machine by its other address is of another connection.
 	if h.proto == TCP && h.intoSubnet && h.alias != f.alias {
 		return ErrEnded
@@ -126,12 +133,12 @@ func (p *Pass) carry(f *flow, h *header, reply bool) wire.Refusal {
 		p.sender = f.end(reply)
 		p.sender.via = h.via[0]
 	}
-	was := f.closed
+	was, stage := f.closed, f.stage()
 	if f.touch(h, reply, p.now.Boot); !f.allowed {
 		f.closed = was // the other end has not heard it, and is still to be told
 		return ErrEnded
 	}
-	if key := h.tuple; f.certain && f.closed == both && was != both {
+	if key := h.tuple; f.certain && f.stage() != stage {
 		if reply {
 			key = key.reverse()
 		}

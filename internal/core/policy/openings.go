@@ -16,8 +16,27 @@ type Opening struct {
 	Alias   [4]byte
 	// Silent is how long it had been silent, in seconds.
 	Silent uint32
-	// Closed is true if both ends have finished, though their last segments may have to be sent again.
-	Closed bool
+	Stage  Stage
+}
+
+// A Stage is how far a TCP connection has got.
+type Stage uint8
+
+const (
+	established Stage = iota
+	// finished is by both ends, though their last segments may have to be sent again.
+	finished
+	unanswered
+)
+
+func (f *flow) stage() Stage {
+	switch {
+	case f.closed == both:
+		return finished
+	case f.answered:
+		return established
+	}
+	return unanswered
 }
 
 func (t tuple) encode() (key [12]byte) {
@@ -33,7 +52,7 @@ func (o Opening) tuple() tuple {
 }
 
 func (f *flow) opening(key tuple, now time.Duration) Opening {
-	o := Opening{Key: key.encode(), Holders: [2][4]byte{f.opener, f.other}, Alias: f.alias, Closed: f.closed == both}
+	o := Opening{Key: key.encode(), Holders: [2][4]byte{f.opener, f.other}, Alias: f.alias, Stage: f.stage()}
 	if f.open() {
 		o.Silent = uint32(max(tcpIdle-(f.expires-now), 0) / time.Second)
 	}
@@ -67,9 +86,13 @@ func (g *Gate) Resume(notes []Opening, now time.Duration, wake func()) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for _, o := range notes {
-		f := &flow{opener: o.Holders[0], other: o.Holders[1], alias: o.Alias, certain: true, answered: true, ends: new([2]talker)}
-		if f.expires = now + tcpIdle - time.Duration(o.Silent)*time.Second; o.Closed {
-			f.closed, f.expires = both, now+otherIdle
+		f := &flow{opener: o.Holders[0], other: o.Holders[1], alias: o.Alias, certain: true, resumed: true, ends: new([2]talker), expires: now + otherIdle}
+		switch o.Stage {
+		case established:
+			f.answered, f.expires = true, now+tcpIdle-time.Duration(o.Silent)*time.Second
+		case finished:
+			f.answered, f.closed = true, both
+		case unanswered:
 		}
 		g.table.insert(o.tuple(), f, now)
 	}

@@ -8,7 +8,7 @@ import (
 )
 
 func TestADamagedNoteCostsNoOther(t *testing.T) {
-	notes := []policy.Opening{{Key: [12]byte{1}, Silent: 7}, {Key: [12]byte{2}, Alias: [4]byte{9}}, {Key: [12]byte{3}, Closed: true}}
+	notes := []policy.Opening{{Key: [12]byte{1}, Silent: 7}, {Key: [12]byte{2}, Alias: [4]byte{9}}, {Key: [12]byte{3}, Stage: 1}}
 	data := encodeOpenings(notes)
 	if read, intact := decodeOpenings(data); !intact || !slices.Equal(read, notes) {
 		t.Errorf("read %v", read)

@@ -20,15 +20,16 @@ var phoneRepeats = [...]time.Duration{time.Second, 5 * time.Second}
 func (t *Tunnel) endConnections() {
 	pass := t.pass()
 	for _, c := range pass.Ended() {
-		src, dst := tcpip.AddrFrom4(c.From.Addr().As4()), tcpip.AddrFrom4(c.To.Addr().As4())
-		buf, segment := newPacket(src, dst, policy.TCP, header.TCPMinimumSize)
-		fields := header.TCPFields{SrcPort: c.From.Port(), DstPort: c.To.Port(), Flags: header.TCPFlagRst, SeqNum: c.Expects}
+		flags := header.TCPFlagRst
 		if c.Unheard {
-			fields.Flags = header.TCPFlagAck
+			flags = header.TCPFlagAck
 		}
-		sealTCP(segment, header.PseudoHeaderChecksum(header.TCPProtocolNumber, src, dst, header.TCPMinimumSize), fields)
-		if c.Via == nil {
-			t.deliver(buf)
+		if buf := bareSegment(c, flags); c.Via == nil {
+			if t.deliver(buf); c.Unheard && !t.cfg.Userspace {
+				// A stateful firewall drops an acknowledgement with wrong numbers. It passes one of these, which draws the same answer (RFC 5961).
+				t.deliver(bareSegment(c, header.TCPFlagSyn))
+				t.deliver(bareSegment(c, header.TCPFlagSyn|header.TCPFlagAck))
+			}
 		} else if p := t.peers.find(c.Via.Key); p != nil {
 			if t.sendReset(p, buf); p.phone {
 				for _, later := range phoneRepeats {
@@ -37,6 +38,14 @@ func (t *Tunnel) endConnections() {
 			}
 		}
 	}
+}
+
+func bareSegment(c policy.Reset, flags header.TCPFlags) []byte {
+	src, dst := tcpip.AddrFrom4(c.From.Addr().As4()), tcpip.AddrFrom4(c.To.Addr().As4())
+	buf, segment := newPacket(src, dst, policy.TCP, header.TCPMinimumSize)
+	fields := header.TCPFields{SrcPort: c.From.Port(), DstPort: c.To.Port(), Flags: flags, SeqNum: c.Expects}
+	sealTCP(segment, header.PseudoHeaderChecksum(header.TCPProtocolNumber, src, dst, header.TCPMinimumSize), fields)
+	return buf
 }
 
 // resetSender answers a segment that came from a peer, or with nil from this device's stack.
