@@ -317,12 +317,12 @@ func (r ruleset) misdirected() (rules []phrase) {
 	return rules
 }
 
-// keepCaller keeps a caller in mind for as long as its answers come.
+// keepCaller keeps a caller in mind for as long as its answers come, unless the machine has left its LAN.
 func (r ruleset) keepCaller() []phrase {
 	if !r.watched() {
 		return nil
 	}
-	return noteCaller(to.datagram())
+	return only(rule(to.datagram(), lookup(callerSets[1].name, false)), noteCaller(to.datagram()))
 }
 
 // mayCome accepts, or returns to a chain that drops what poses as the mesh. A gateway
