@@ -155,9 +155,8 @@ func waitingMatters(l *chain.Ledger, items []signer.Item, open []reports.Report)
 		case item.Order != nil && !item.Order.Complete && lists.Every(item.Change().Remove, l.Barred): // the survey is older than the order, and comes again
 		case len(keys) == 0:
 			rest = append(rest, m)
-		case slices.ContainsFunc(keys, func(key wire.Key) bool { return !proposed[key] }):
-			// An order's id changes with the head, and when an entry takes it up.
-			m.Name, m.Urgent = wire.Digest("matter/1", keys).String(), true
+		default: // a theft is news, though a planned change that waits would remove the device too
+			m.Name, m.Urgent = "cut-off/"+item.ID, true // what is left to do once the order is complete is another matter
 			m.Event.Device, m.Event.Key = l.Roster().Label(keys[0]), keys[0]
 			removals = append(removals, m)
 			for _, key := range keys {

@@ -1,0 +1,37 @@
+package daemon
+
+import (
+	"testing"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
+	"qmesh/internal/core/chain/chaintest"
+	"qmesh/internal/core/roster"
+	"qmesh/internal/core/signer"
+)
+
+func TestATheftIsAMatterThoughAPlannedChangeRemovesTheDevice(t *testing.T) {
+	const laptop = "clinic-1-device-1"
+	org := chaintest.New(chaintest.Spec{Seed: 1, Admins: 5, Devices: chaintest.Clinics(1, 3)})
+	replacement := org.Remove(laptop)
+	replacement.Replaces, replacement.Add = org.Key(laptop), []roster.Member{chaintest.Device{Name: "new"}.Member(1)}
+	wider := org.Remove(laptop)
+	wider.Remove = append(wider.Remove, org.Key("clinic-1-device-2"))
+	for _, planned := range []roster.Change{replacement, wider} {
+		l, names := org.Ledger(), map[string]bool{}
+		for i, news := range []chain.Bundle{
+			{Records: []chain.Record{org.Vote(chaintest.Child(org.Head, planned).Entry, org.Admins[0])}},
+			{Orders: []chain.Order{org.Order([]wire.Key{org.Key(laptop)}, org.Admins[1])}},
+		} {
+			if _, err := l.Add(news); err != nil {
+				t.Fatal(err)
+			}
+			for _, m := range waitingMatters(l, signer.Survey(l).Waiting, nil) {
+				names[m.Name] = m.Urgent
+			}
+			if len(names) != i+1 {
+				t.Errorf("after %d proposals the matters are %v", i+1, names)
+			}
+		}
+	}
+}
