@@ -25,7 +25,7 @@ import (
 const shownProblems = 20
 
 func (a *app) addCommand() *cobra.Command {
-	var defaults inventory.Row
+	defaults := inventory.Row{Voucher: new(false)}
 	var csv, replace, keyDir string
 	var cmd *cobra.Command
 	cmd = a.signing(&cobra.Command{
@@ -84,7 +84,7 @@ unless you pass --voucher=false. The other flags add to what it takes over.`,
 	cmd.Flags().StringSliceVar(&defaults.Networks, "network", nil, "the devices' `NET`work, home network first; repeatable")
 	cmd.Flags().StringSliceVar(&defaults.Tags, "tag", nil, "a `TAG` for access rules; repeatable")
 	cmd.Flags().StringVar(&defaults.Name, "name", "", "a `NAME` in place of the one in the request")
-	cmd.Flags().BoolVar(&defaults.Voucher, "voucher", false, "also make them vouchers")
+	cmd.Flags().BoolVar(defaults.Voucher, "voucher", false, "also make them vouchers")
 	cmd.Flags().StringVar(&csv, "csv", "", "read the devices from an inventory `FILE`")
 	cmd.Flags().StringVar(&defaults.Expires, "expires", "", expiresHelp)
 	cmd.Flags().StringVar(&keyDir, "phone-keys", "phones", phoneKeysHelp)
@@ -147,7 +147,10 @@ func (s *sitting) enrolment(table inventory.Table, defaults inventory.Row, csv, 
 	r, problems := s.view.Saved(), table.Problems
 	var lines []int
 	for i, row := range rows {
-		m, voucher := members[i], row.Voucher || defaults.Voucher && !row.Phone()
+		m, voucher := members[i], *defaults.Voucher && !row.Phone()
+		if row.Voucher != nil {
+			voucher = *row.Voucher
+		}
 		errs[i] = cmp.Or(errs[i], checkUnlikeKeys(r, m.Name))
 		if errs[i] != nil {
 			problems = append(problems, inventory.Problem{Line: row.Line, Err: errs[i]})

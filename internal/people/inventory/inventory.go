@@ -32,7 +32,8 @@ type Row struct {
 	Routes   []string
 	Expires  string
 	Via      string
-	Voucher  bool
+	// Voucher is nil if the cell is empty.
+	Voucher *bool
 }
 
 // Phone reports whether the row is a stock WireGuard phone.
@@ -187,8 +188,10 @@ func (h header) row(line int, cells []string) (Row, error) {
 	}
 	switch strings.ToLower(cell(voucher)) {
 	case "yes", "y", "true", "1", "x":
-		row.Voucher = true
-	case "", "no", "n", "false", "0":
+		row.Voucher = new(true)
+	case "no", "n", "false", "0":
+		row.Voucher = new(false)
+	case "":
 	default:
 		return Row{}, fmt.Errorf("voucher is %q: write yes or no", cell(voucher))
 	}

@@ -11,7 +11,7 @@ import (
 
 func TestSpreadsheetForms(t *testing.T) {
 	want := []Row{
-		{Request: "r1", Name: "gateway", Networks: []string{"clinic-a", "core"}, Voucher: true},
+		{Request: "r1", Name: "gateway", Networks: []string{"clinic-a", "core"}, Voucher: new(true)},
 		{Request: "r2", Name: "laptop", Networks: []string{"clinic-a"}, Tags: []string{"clinician"}},
 	}
 	forms := map[string]string{
