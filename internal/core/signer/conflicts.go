@@ -59,24 +59,21 @@ func Conflicts(l *chain.Ledger, waiting, items []Item) map[wire.Hash][]Conflict 
 		if changes[i].Seen == 0 && (changes[i].Merges() || changes[i].Networks != nil) {
 			found[item.id] = append(found[item.id], overtakenBy(l, tip, changes[i])...)
 		}
-		if inheritsASeat(&changes[i]) {
-			rivals := savedSince(l, tip, changes[i].Base)
-			for j := range all {
-				rivals = append(rivals, savedChange{changes[j], all[j].id})
-			}
-			for _, rival := range rivals {
-				if slices.Contains(rival.DropVouchers, changes[i].Replaces) {
-					text := fmt.Sprintf("%s retires %s as a voucher, and %s gives that seat to its successor", rival.id.Short(), DeviceName(tip.Roster, changes[i].Replaces), item.ID)
-					found[item.id] = append(found[item.id], Conflict{With: rival.id, Text: text, Restores: true})
-				}
+		if changes[i].Replaces == (wire.Key{}) {
+			continue
+		}
+		rivals := savedSince(l, tip, changes[i].Base)
+		for j := range all {
+			rivals = append(rivals, savedChange{changes[j], all[j].id})
+		}
+		for _, rival := range rivals {
+			for _, text := range givenBack(tip.Roster, item, rival) {
+				found[item.id] = append(found[item.id], Conflict{With: rival.id, Text: text, Restores: true})
 			}
 		}
 	}
 	return found
 }
-
-// inheritsASeat reports whether a replacement makes a voucher. The log does not see that as the old device's seat, so no retirement overrules it.
-func inheritsASeat(c *roster.Change) bool { return c.Replaces != wire.Key{} && len(c.AddVouchers) > 0 }
 
 func conflictLines(r *roster.Roster, c roster.Conflict, first, second string, settled bool) (lines []string) {
 	if c.Reason != roster.ErrOverruled && c.Reason != roster.ErrOverrules {

@@ -1,6 +1,7 @@
 package signer
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -176,7 +177,7 @@ func (s *Session) vet(p Proposal, before *roster.Roster) error {
 		problems = slices.DeleteFunc(problems, removedTwice)
 	}
 	now := after.Authority()
-	if err := after.CheckGrowth(before); err != nil {
+	if err := cmp.Or(after.CheckGrowth(before), strandedRoutes(before, after, c)); err != nil {
 		return err
 	}
 	switch {

@@ -31,6 +31,9 @@ func PreviewIn(judges *roster.Authority, r *roster.Roster, c roster.Change) (lin
 	if c.Replaces != (wire.Key{}) {
 		previewEach(&p, c.Add, p.replacement)
 		problems = slices.DeleteFunc(problems, removedTwice)
+		if err := strandedRoutes(r, after, &c); err != nil {
+			problems = append(problems, err)
+		}
 	}
 	previewEach(&p, c.Add, func(m roster.Member) { p.member(m.Key) })
 	previewEach(&p, c.Edit, func(e roster.MemberEdit) { p.member(e.Key) })
