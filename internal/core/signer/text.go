@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
 	"qmesh/internal/core/roster"
@@ -123,6 +124,9 @@ func ReadText(device *chain.Ledger, lines []string) (r Reading, err error) {
 		}
 		r.Keys = append(r.Keys, o.Keys...)
 	}
+	if joined.Orders, err = beforeHeardFormat(l, joined.Orders); err != nil {
+		r.LeftOut = append(r.LeftOut, err)
+	}
 	for _, orders := range wholes {
 		if len(orders) > 0 {
 			r.Bundles = append(r.Bundles, chain.Bundle{Log: joined.Log, Orders: orders})
@@ -139,6 +143,28 @@ func ReadText(device *chain.Ledger, lines []string) (r Reading, err error) {
 		return r, cmp.Or(append(r.LeftOut, errNoOrder)...)
 	}
 	return r, nil
+}
+
+// beforeHeardFormat fits some orders to a ledger whose format is too old for signatures that name withdrawals. Its neighbours may run
+// a release that cannot read those, so it takes them only in a quorum, which those that it holds may help to make.
+func beforeHeardFormat(l *chain.Ledger, orders []chain.Order) (taken []chain.Order, leftOut error) {
+	if l.Head().Header.Format >= chain.HeardFormat || lists.Every(orders, chain.Order.Plain) {
+		return orders, nil
+	}
+	var keys []wire.Key
+	for _, o := range orders {
+		keys = append(keys, o.Keys...)
+	}
+	barred, _, _ := l.Judge().Bars(l.Scope(), slices.Concat(orders, l.OrdersFor(keys...)), l.Barred) // the device names any refusal
+	for _, o := range orders {
+		if o.Plain() || len(lists.Among(o.Keys, barred)) > 0 || lists.Every(o.Keys, l.Barred) {
+			taken = append(taken, o)
+		} else {
+			leftOut = fmt.Errorf("%w: this device has missed the switch to format %d, and can count a signature that follows a rejection only in a quorum; "+
+				"keep this message and import it together with the others, or ask for the whole order", chain.ErrMissing, chain.HeardFormat)
+		}
+	}
+	return append(taken, l.OrdersFor(barred...)...), leftOut
 }
 
 var errNoOrder = fmt.Errorf("%w: this holds no order; copy the whole message", wire.ErrTruncated)

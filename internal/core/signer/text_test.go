@@ -9,6 +9,7 @@ import (
 	"qmesh/internal/base/paste"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
+	"qmesh/internal/core/chain/chaintest"
 	"qmesh/internal/core/roster"
 	"qmesh/internal/core/signer"
 )
@@ -139,5 +140,26 @@ func TestATextLeavesNoSignatureAgainstADeviceWithTooFew(t *testing.T) {
 	}
 	if other, _ := clinic.Removal(both[1]); !barred || len(other.Signers) > 0 {
 		t.Errorf("the stolen device is barred: %t, and the other has %d signatures against it", barred, len(other.Signers))
+	}
+}
+
+func TestTextsThatFollowARejectionAddToWhatASiteInFormat2Holds(t *testing.T) {
+	w := newWorld(t, 9, 0)
+	w.org = chaintest.New(chaintest.Spec{Admins: 9, Format: 2, Devices: chaintest.Clinics(4, 4), Cheap: true})
+	clinic, key := w.org.Ledger(), []wire.Key{w.org.Key(texted)}
+	if _, err := w.read(clinic, []string{signer.Short(w.org.Order(key, w.key(1)))}); err != nil {
+		t.Fatal(err)
+	}
+	var lines []string
+	for admin := 2; admin <= 5; admin++ {
+		o, err := chain.SignOrder(w.org.Scope, w.key(admin), key, chain.Serial{Admin: w.key(9).Public(), Serial: 1})
+		w.must(err)
+		lines = append(lines, signer.Short(o))
+	}
+	if barred, err := w.read(clinic, lines[1:]); barred || err == nil || !strings.Contains(err.Error(), "together") {
+		t.Errorf("with four signatures it is barred: %t, and the reader is told %v", barred, err)
+	}
+	if barred, err := w.read(clinic, lines); !barred {
+		t.Errorf("one signature is held and four are in the text: %v", err)
 	}
 }
