@@ -27,7 +27,7 @@ func (s *Stack) Push(record []byte) (err error) {
 		_ = os.Remove(s.file.Name()) // so that a crash leaves nothing. Windows refuses until Close
 	}
 	if _, err := s.file.WriteAt(record, s.end); err != nil {
-		return fmt.Errorf("no room to set the old entries aside: %w", errors.Unwrap(err))
+		return fmt.Errorf("no room to set part of the file aside: %w", errors.Unwrap(err))
 	}
 	s.sizes, s.end = append(s.sizes, len(record)), s.end+int64(len(record))
 	return nil
@@ -42,6 +42,23 @@ func (s *Stack) Pop() ([]byte, error) {
 		return nil, err
 	}
 	return record, s.file.Truncate(s.end)
+}
+
+// Drain takes every record off, oldest first.
+func (s *Stack) Drain(visit func(record []byte) error) error {
+	sizes, at := s.sizes, int64(0)
+	s.sizes, s.end = nil, 0
+	for _, size := range sizes {
+		record := make([]byte, size)
+		if _, err := s.file.ReadAt(record, at); err != nil {
+			return err
+		}
+		if err := visit(record); err != nil {
+			return err
+		}
+		at += int64(size)
+	}
+	return nil
 }
 
 // Close deletes the file.

@@ -176,6 +176,16 @@ func (l *Ledger) prune() {
 	}
 }
 
+// adjoins reports whether an entry is the parent of the oldest that is held, and is wanted.
+func (l *Ledger) adjoins(r *Record) bool {
+	h := &r.Entry.Header
+	if l.Empty() || l.state.Floor == 0 || h.Position != l.state.Floor-1 || h.Position < l.keepsFrom() {
+		return false
+	}
+	lowest, _ := l.Record(l.state.Floor)
+	return lowest.Entry.Header.Parent == h.Hash()
+}
+
 // addPast takes accepted entries from below the floor. The hash chain proves
 // them. Their votes are checked too, since they are the audit record.
 func (l *Ledger) addPast(records []Record) error {

@@ -282,3 +282,24 @@ func BenchmarkCatchUp(b *testing.B) {
 		})
 	}
 }
+
+func TestAHistoryThatEndsJustBelowWhatIsHeldIsTaken(t *testing.T) {
+	o := cheapOrg()
+	o.Fill(5, 0)
+	backup := newDevice(t, o, gateway).Export(true)
+	backup.Past = o.History().Past
+	o.Fill(1, 0)
+	checkpoint, past := chain.Bundle{Checkpoint: backup.Checkpoint}, chain.Bundle{Past: backup.Past}
+	for name, pieces := range map[string][]chain.Bundle{"whole": {backup}, "in pieces": {checkpoint, past}} {
+		d := emptyDevice(t, o, gateway, chain.Pin{})
+		d.take(o.Checkpoint())
+		for _, b := range pieces {
+			if _, err := d.Add(b); chain.Grave(err) {
+				t.Fatal(err)
+			}
+		}
+		if _, err := chain.VerifyHistory(d.Export(true), o.Scope.Scheme, nil); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}

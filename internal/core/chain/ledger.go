@@ -151,6 +151,9 @@ func (l *Ledger) AddWithin(b Bundle, budget Budget) (News, error) {
 	v := newVerdict(budget)
 	if b.Checkpoint != nil {
 		v.note(l.addCheckpoint(b.Checkpoint))
+		if head := b.Checkpoint.Head; head != nil && l.adjoins(head) { // a history's newest entry is not in its Past
+			v.note(l.addPast([]Record{*head}))
+		}
 	}
 	early, late := l.partWords(b.unwrapped())
 	each(v, early, l.addWithdrawal)

@@ -27,8 +27,8 @@ const (
 
 // ReadPieces hands take an exported file as a run of bundles, in the order of its fields, and stops at
 // the first that is not sound. A small file is one piece. In a large one each list is cut into runs,
-// and the checkpoint is repeated with each run of its parts. Only the pieces of Past need another
-// order than the file's, since a ledger takes old entries newest first.
+// and the checkpoint is repeated with each run of its parts. Some pieces need another
+// order than the file's: a ledger takes old entries newest first, and must hear withdrawals, which Locks may hide, before votes.
 func ReadPieces(file io.Reader, take func(b Bundle, whole bool) error) error {
 	start, err := io.ReadAll(io.LimitReader(file, int64(bundlePrefix)))
 	if err != nil {
@@ -188,6 +188,22 @@ func (s *splitter) emit(key uint64, value []byte) error {
 		}
 		s.past = e.Header.Hash()
 	}
+	// Votes wait too, for the withdrawals that follow them.
+	if len(b.Records) > 0 && !b.Records[0].plausible(wire.Scope{Log: s.log}) {
+		return fmt.Errorf("%w: entry %d or a vote on it is not genuine", wire.ErrForged, b.Records[0].Entry.Header.Position)
+	}
 	b.Log = s.log
 	return s.take(b, false)
+}
+
+// plausible checks what it takes no ledger to: an entry's body, and that its first vote was signed by the key that it names.
+func (r *Record) plausible(scope wire.Scope) bool {
+	if hashBody(r.Entry.Body) != r.Entry.Header.Body {
+		return false
+	}
+	if len(r.Votes) == 0 {
+		return true
+	}
+	v := &r.Votes[0]
+	return scope.Verify(wire.Claim{Key: v.Admin, Message: voteMessage(scope, r.Entry.Header.Hash(), v.Denied, v.Heard), Sig: v.Sig})
 }

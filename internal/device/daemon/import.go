@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -55,35 +56,49 @@ func (d *Daemon) ImportFrom(ctx context.Context, file io.Reader) (api.Outcome, e
 
 // importPieces returns what stopped it short of the file's end.
 func (d *Daemon) importPieces(ctx context.Context, in *replica.Intake, file io.Reader) error {
-	past, withdrawals := store.Stack{Dir: d.cfg.Dir}, store.Stack{Dir: d.cfg.Dir}
+	past, withdrawals, votes := store.Stack{Dir: d.cfg.Dir}, store.Stack{Dir: d.cfg.Dir}, store.Stack{Dir: d.cfg.Dir}
 	defer past.Close()
 	defer withdrawals.Close()
-	err := chain.ReadPieces(file, func(b chain.Bundle, whole bool) error {
-		switch {
-		case !whole && len(b.Past) > 0:
-			return past.Push(wire.Encode(b))
-		case !whole && len(b.Withdrawals) > 0: // they wait for the checkpoint, which names their admins
+	defer votes.Close()
+	var under uint64
+	var noRoom error // for the votes, which must not keep out the orders behind them
+	take := func(piece []byte) error { return d.importStacked(ctx, in, piece, under) }
+	err := chain.ReadPieces(file, func(b chain.Bundle, whole bool) (err error) {
+		switch under = b.Under; {
+		case whole || b.Checkpoint != nil:
+		case len(b.Withdrawals) > 0: // they wait for the checkpoint, which names their admins
 			return withdrawals.Push(wire.Encode(b))
-		case b.Checkpoint == nil:
-			if err := d.importAll(ctx, in, &withdrawals); err != nil {
-				return err
+		case len(b.Records)+len(b.Votes)+len(b.Seals) > 0: // they wait for the locks, among which an export hides its withdrawals
+			if noRoom == nil {
+				noRoom = votes.Push(wire.Encode(b))
 			}
+			return nil
+		case len(b.Locks)+len(b.Orders)+len(b.Proofs) > 0:
+			err = withdrawals.Drain(take)
+		default:
+			if err = withdrawals.Drain(take); err == nil {
+				err = votes.Drain(take)
+			}
+		}
+		if err != nil {
+			return err
+		} else if !whole && len(b.Past) > 0 {
+			return past.Push(wire.Encode(b))
 		}
 		return d.importPiece(ctx, in, b)
 	})
-	for _, rest := range []*store.Stack{&withdrawals, &past} {
+	for _, rest := range []*store.Stack{&withdrawals, &votes} {
 		if err == nil {
-			err = d.importAll(ctx, in, rest)
+			err = rest.Drain(take)
 		}
 	}
-	return err
-}
-
-func (d *Daemon) importAll(ctx context.Context, in *replica.Intake, pieces *store.Stack) (err error) {
-	for err == nil && pieces.Len() > 0 {
-		err = d.importStacked(ctx, in, pieces)
+	for err == nil && past.Len() > 0 {
+		var piece []byte
+		if piece, err = past.Pop(); err == nil {
+			err = take(piece)
+		}
 	}
-	return err
+	return cmp.Or(err, noRoom)
 }
 
 func (d *Daemon) importPiece(ctx context.Context, in *replica.Intake, b chain.Bundle) error {
@@ -102,15 +117,12 @@ func (d *Daemon) importPiece(ctx context.Context, in *replica.Intake, b chain.Bu
 }
 
 // importStacked waits for the disk, or a long history would pile up in memory.
-func (d *Daemon) importStacked(ctx context.Context, in *replica.Intake, pieces *store.Stack) error {
-	data, err := pieces.Pop()
+func (d *Daemon) importStacked(ctx context.Context, in *replica.Intake, piece []byte, under uint64) error {
+	b, err := wire.Decode[chain.Bundle](piece)
 	if err != nil {
 		return err
 	}
-	b, err := wire.Decode[chain.Bundle](data)
-	if err != nil {
-		return err
-	}
+	b.Under = under // which is not encoded
 	if err := d.importPiece(ctx, in, b); err != nil {
 		return err
 	}

@@ -123,3 +123,40 @@ func TestAStalledImportHoldsUpNoOther(t *testing.T) {
 		t.Errorf("an order gave %+v, %v", out, err)
 	}
 }
+
+// An export hides its withdrawals among the locks, which follow its votes.
+func TestALargeFilesWithdrawalsAreHeardBeforeItsVotes(t *testing.T) {
+	t.Parallel()
+	m := clinics(t)
+	d := m.up("clinic-1-gateway")
+	m.org = longHistory(t).org
+	o, found := m.org, m.org.Key("clinic-1-device-1")
+	entry := chaintest.Child(o.Head, o.Remove("clinic-1-device-1"))
+	quorum := o.Quorum(entry)
+	source := o.Ledger()
+	_, err := source.Add(chain.Bundle{
+		Withdrawals: []chain.Withdrawal{o.Withdrawal(quorum[0], chain.Withdrawal{Serial: 1, Keys: []wire.Key{found}, Through: entry.Header.Slot})},
+		Records:     []chain.Record{o.Vote(entry.Entry, quorum[1:]...)},
+	})
+	m.must(err)
+	_, err = d.Import(t.Context(), o.Checkpoint().Encode())
+	m.must(err)
+	_, err = d.Import(t.Context(), chain.Bundle{Records: []chain.Record{o.Vote(entry.Entry, quorum[0])}}.Encode())
+	m.must(err)
+
+	file := source.Export(true).Encode()
+	m.must(chain.ReadPieces(bytes.NewReader(file), func(_ chain.Bundle, whole bool) error {
+		if whole {
+			t.Fatalf("%d bytes are read in one piece", len(file))
+		}
+		return nil
+	}))
+	if _, err := d.Import(t.Context(), file); err != nil || d.View().IsBarred(found) {
+		t.Fatalf("barred on a signature that the file withdraws: %t, %v", d.View().IsBarred(found), err)
+	}
+	l, err := LoadLedger(t.Context(), d)
+	m.must(err)
+	if n := l.Node(entry.Hash); n == nil || len(n.Backers()) != len(quorum)-1 {
+		t.Error("the file's votes were not taken")
+	}
+}

@@ -80,6 +80,11 @@ func (a *app) audit(data []byte, want wire.Hash) (verdict, error) {
 				progress.show(fmt.Sprintf("checking entry %d of %d", v.Position, len(b.Past)+1))
 			}
 		})
+		if err == nil { // a restore needs the rest of the file too
+			rest := b
+			rest.Log, rest.Past = v.Log, nil
+			_, err = chain.Load(rest, scheme)
+		}
 	})
 	return v, err
 }
