@@ -110,7 +110,8 @@ func (a *app) installDesk(ctx context.Context, site *desk.Site, admin string, o 
 		err = a.applyDeskHook(ctx, hook)
 	}
 	if err == nil {
-		err = errors.Join(systemctl(ctx, "enable", "qmesh-desk"), systemctl(ctx, "restart", "qmesh-desk"))
+		err = errors.Join(systemctl(ctx, "enable", "qmesh"), systemctl(ctx, "start", "qmesh"),
+			systemctl(ctx, "enable", "qmesh-desk"), systemctl(ctx, "restart", "qmesh-desk"))
 	}
 	if err == nil {
 		a.notef("Waiting for the desk to start.")
