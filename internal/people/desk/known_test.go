@@ -1,0 +1,23 @@
+package desk
+
+import (
+	"encoding/json"
+	"net/http"
+	"testing"
+
+	"qmesh/internal/base/wire"
+)
+
+// This is expected to fail: it passes while the bug shows. A browser that loses its storage has nowhere to get such a key back from.
+func TestKnownIssueAKeyUnderAPassphraseHasNoCopyAtItsDesk(t *testing.T) {
+	r := enrolled(t)
+	r.must(r.pairingDir.remove(vaultFile))
+	key, err := json.Marshal(r.locked)
+	r.must(err)
+	body, err := json.Marshal(deposit{vault: vault{Revision: 2, Record: r.record, Key: key}})
+	r.must(err)
+	r.want(http.StatusOK, "POST vault", browserToken, string(body))
+	if v, err := r.pairingDir.vault(r.key); err != nil || v.Revision != 2 || len(v.Key) > 0 || v.Token != (wire.Hash{}) {
+		t.Errorf("the bug is gone: the vault is %+v, %v", v, err)
+	}
+}
