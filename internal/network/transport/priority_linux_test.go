@@ -33,6 +33,9 @@ func TestTheKernelSortsPacketsAsLaneOfDoes(t *testing.T) {
 		data = append(data, body...)
 		want := uint32(packet.LaneOf(data))
 		if packet.TypeOf(body) == packet.Link {
+			if want != uint32(packet.SetupLane) { // by which it is sent, split and queued on TCP
+				t.Fatalf("a link's packet is in lane %d", want)
+			}
 			want = linkSocket
 		}
 		if got, err := vm.Run(data); err != nil || uint32(got) != want {

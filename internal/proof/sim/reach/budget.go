@@ -29,7 +29,7 @@ func maxEntries(devices, hubs int, lost bool) int {
 	if devices <= fewDevices || !lost {
 		return fewEntries
 	}
-	return min(max(fewEntries, devices*(hubs+1)+2*(byTCP*hubs+turns)), mostEntries)
+	return min(max(fewEntries, devices*(hubs+1)+2*(byTCP*hubs+turns)), fewEntries+devices*hubs, mostEntries)
 }
 
 // A Place is what an uplink's budget depends on.
