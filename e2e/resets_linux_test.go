@@ -286,3 +286,21 @@ func TestConnectionsThatSatOutARestartAreResetBehindFirewalls(t *testing.T) {
 	m.Change("rules", "add", "clinic", "any -> any icmp")
 	mustBeReset(t, ends...)
 }
+
+func TestAKilledUserspaceDaemonResetsItsPeersWhenItIsBack(t *testing.T) {
+	t.Parallel()
+	ns.Need(t, "nft")
+	m := ns.NewMesh(t, 1)
+	options := []string{"--userspace", "--expose", "tcp/105=127.0.0.1:105"}
+	laptop, server := m.Join("laptop", "clinic"), m.Join("server", "clinic", options...)
+	firewall(laptop.Host, "input", "ct state invalid drop")
+	var readers []net.Conn
+	for range 5 {
+		readers = append(readers, idlePair(t, laptop.Host, server.Host, server.Addr)[0])
+	}
+	server.Shell("until [ $(wc -c <state/connections) -ge 290 ]; do sleep 0.02; done")
+	server.Daemon.Stop(syscall.SIGKILL)
+	server.Up(options...)
+	m.Settle()
+	mustBeReset(t, readers...)
+}

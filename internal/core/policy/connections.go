@@ -88,6 +88,11 @@ func (p *Pass) guessesAgain(f *flow, h *header) bool {
 	return true
 }
 
+// orphaned reports whether one end of a connection died with the last daemon.
+func (p *Pass) orphaned(f *flow, opener, other End) bool {
+	return f.outlivedStack && (opener.Member.Key == p.view.Self || other.Member.Key == p.view.Self)
+}
+
 // over reports whether a connection cannot go on, even after a renewal.
 func (p *Pass) over(key tuple, f *flow) bool {
 	if f.layout == 0 && !p.view.Settled(p.now) { // it may have begun under a newer log than this device has yet
@@ -149,8 +154,12 @@ type Reset struct {
 	// Expects is the sequence number to send.
 	Expects uint32
 	// Unheard is true if To has been silent since a restart, so that the number is not known. It
-	// is sent an acknowledgement instead, as by a keepalive, and its answer draws the reset.
+	// is prompted instead, and its answer draws the reset.
 	Unheard bool
+	// Opener is true if To opened the connection.
+	Opener bool
+	// Unforeseen is true if the log may not show that it is over, so that no other gate would tell To.
+	Unforeseen bool
 }
 
 // Ended returns a reset for each end of the open connections that are over. It returns each once, when that end can be reached.
@@ -169,11 +178,14 @@ func (p *Pass) Ended() (resets []Reset) {
 			if end.told || !p.reaches(end, sent.src, [2][4]byte{f.opener, f.other}[i]) || p.evicted(sent.src, sent.dst) {
 				continue
 			}
-			if end.told = true; end.via != nil && f.alias != [4]byte{} {
+			if end.told = true; end.via == nil && f.outlivedStack {
+				continue
+			}
+			if end.via != nil && f.alias != [4]byte{} {
 				sent.dst = f.alias
 			}
 			from, to := netip.AddrPortFrom(addr(sent.dst), sent.dport), netip.AddrPortFrom(addr(sent.src), sent.sport)
-			resets = append(resets, Reset{from, to, end.via, uint32(expects), expects == 0})
+			resets = append(resets, Reset{From: from, To: to, Via: end.via, Expects: uint32(expects), Unheard: expects == 0, Opener: i == 0, Unforeseen: f.outlivedStack})
 		}
 	}
 	return resets

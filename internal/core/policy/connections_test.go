@@ -25,7 +25,7 @@ func (s *site) restart() {
 	}
 	notes, _ := s.gate.Notes(true, s.now.Boot)
 	s.gate = memory.Gate()
-	s.gate.Resume(notes, s.now.Boot, func() {})
+	s.gate.Resume(notes, false, s.now.Boot, func() {})
 }
 
 // forget is a restart that loses the notes of who opened what.
@@ -197,7 +197,7 @@ func TestARestartRenewsNeitherAClosedConnectionNorASilentOne(t *testing.T) {
 	s.want("", "laptop", s.tcp("laptop", 1, "archive", 104, flagRST))
 	added, _ := s.gate.Notes(false, s.now.Boot)
 	s.forget()
-	s.gate.Resume(added, s.now.Boot, func() {})
+	s.gate.Resume(added, false, s.now.Boot, func() {})
 	s.connect("laptop", "laptop", 2, "archive", "")
 	s.now.Boot += otherIdle
 	s.view.LeaseEnd = s.now.Boot + 2*tcpIdle
@@ -205,6 +205,47 @@ func TestARestartRenewsNeitherAClosedConnectionNorASilentOne(t *testing.T) {
 	s.restart()
 	s.now.Boot += tcpIdle - otherIdle
 	s.want(ErrNoRule, "", s.tcp("archive", 104, "laptop", 2, flagACK))
+}
+
+// crash is a restart from the notes that were saved before, and those that have been added since.
+func (s *site) crash(saved []Opening) {
+	added, _ := s.gate.Notes(false, s.now.Boot)
+	s.forget()
+	s.gate.Resume(append(saved, added...), false, s.now.Boot, func() {})
+}
+
+func TestAConnectionThatSpeaksAgainIsNotedAgain(t *testing.T) {
+	for _, restarted := range []bool{false, true} {
+		s := newSite(t, "archive")
+		s.view.LeaseEnd = s.now.Boot + 3*tcpIdle
+		s.rules("north", "any -> device:archive tcp")
+		s.restart()
+		s.connect("laptop", "laptop", 1, "archive", "")
+		s.now.Boot += tcpIdle - otherIdle
+		saved, _ := s.gate.Notes(true, s.now.Boot)
+		if restarted {
+			s.crash(saved)
+		}
+		s.want("", "laptop", s.tcp("laptop", 1, "archive", 104, flagACK))
+		s.crash(saved)
+		s.now.Boot += tcpIdle - otherIdle
+		s.want("", "", s.tcp("archive", 104, "laptop", 1, flagACK))
+	}
+}
+
+func TestADaemonsOwnStackTakesItsConnectionsWithIt(t *testing.T) {
+	s := newSite(t, "gateway")
+	s.connect("laptop", "laptop", 1, "gateway", "")
+	s.connect("laptop", "laptop", 2, box, "")
+	s.connect("phone", "phone", 3, "archive", "archive")
+	notes, _ := s.gate.Notes(true, s.now.Boot)
+	s.forget()
+	s.gate.Resume(notes, true, s.now.Boot, func() {})
+	if told := s.resets(); !slices.Equal(told, []string{"laptop 0", "laptop 0"}) {
+		t.Errorf("the resets are %q", told)
+	}
+	s.want("", "archive", s.tcp("archive", 104, "phone", 3, flagACK))
+	s.connect("laptop", "laptop", 1, "gateway", "")
 }
 
 func TestAGateThatIsStillSyncingEndsNoConnectionOfItsLastRun(t *testing.T) {
@@ -239,7 +280,7 @@ func TestAScansNotesDisplaceNoConnectionAtARestart(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, "archive")
 	s.rules("north", "any -> device:archive tcp")
-	s.gate.Resume(nil, s.now.Boot, func() {})
+	s.gate.Resume(nil, false, s.now.Boot, func() {})
 	for port := range uint16(20) {
 		s.connect("laptop", "laptop", port, "archive", "")
 	}
@@ -248,7 +289,7 @@ func TestAScansNotesDisplaceNoConnectionAtARestart(t *testing.T) {
 	}
 	notes, _ := s.gate.Notes(false, s.now.Boot)
 	s.forget()
-	s.gate.Resume(notes, s.now.Boot, func() {})
+	s.gate.Resume(notes, false, s.now.Boot, func() {})
 	s.now.Boot += otherIdle
 	for port := range uint16(20) {
 		s.want("", "", s.tcp("archive", 104, "laptop", port, flagACK))

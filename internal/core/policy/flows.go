@@ -38,6 +38,10 @@ type flow struct {
 	resumed bool
 	// guessed is set while alias may not be the address by which the other end called.
 	guessed bool
+	// notedSilent is set while its last note has it fall silent, so that the next gate would forget it early.
+	notedSilent bool
+	// outlivedStack is set if it dates from before this daemon, and so before the network stack in it.
+	outlivedStack bool
 	// ends are set for TCP: the opener, and the other.
 	ends *[2]talker
 }
@@ -138,7 +142,7 @@ func (p *Pass) carry(f *flow, h *header, reply bool) wire.Refusal {
 		f.closed = was // the other end has not heard it, and is still to be told
 		return ErrEnded
 	}
-	if key := h.tuple; f.certain && f.stage() != stage {
+	if key := h.tuple; f.certain && (f.stage() != stage || f.notedSilent) {
 		if reply {
 			key = key.reverse()
 		}
@@ -170,7 +174,7 @@ func (p *Pass) flow(key tuple, opener, other End) *flow {
 		if f.allowed = p.allows(key, opener, other); key.proto == TCP {
 			// What is left of a connection must not follow its address to another gateway.
 			stayed := f.opener == holder(opener) && f.other == holder(other)
-			f.allowed = f.allowed && stayed && (f.certain || p.allows(key.reverse(), other, opener))
+			f.allowed = f.allowed && stayed && !p.orphaned(f, opener, other) && (f.certain || p.allows(key.reverse(), other, opener))
 		}
 	}
 	return f

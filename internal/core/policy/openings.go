@@ -51,11 +51,13 @@ func (o Opening) tuple() tuple {
 	return tuple{[4]byte(o.Key[0:]), [4]byte(o.Key[4:]), binary.BigEndian.Uint16(o.Key[8:]), binary.BigEndian.Uint16(o.Key[10:]), TCP}
 }
 
+// opening returns a note that is to be saved.
 func (f *flow) opening(key tuple, now time.Duration) Opening {
 	o := Opening{Key: key.encode(), Holders: [2][4]byte{f.opener, f.other}, Alias: f.alias, Stage: f.stage()}
 	if f.open() {
 		o.Silent = uint32(max(tcpIdle-(f.expires-now), 0) / time.Second)
 	}
+	f.notedSilent = o.Silent > 0
 	return o
 }
 
@@ -82,11 +84,13 @@ func (d *diary) note(o Opening) {
 
 // Resume takes up the connections of an earlier gate's notes, given in order. From then on
 // the gate calls wake, which must not block, whenever it has notes of its own.
-func (g *Gate) Resume(notes []Opening, now time.Duration, wake func()) {
+// With ownStack, the connections of this device and its subnets had their ends in the last daemon, and are over.
+func (g *Gate) Resume(notes []Opening, ownStack bool, now time.Duration, wake func()) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for _, o := range notes {
 		f := &flow{opener: o.Holders[0], other: o.Holders[1], alias: o.Alias, certain: true, resumed: true, ends: new([2]talker), expires: now + otherIdle}
+		f.notedSilent, f.outlivedStack = o.Silent > 0, ownStack
 		switch o.Stage {
 		case established:
 			f.answered, f.expires = true, now+tcpIdle-time.Duration(o.Silent)*time.Second

@@ -65,7 +65,7 @@ func (t *Tunnel) keepOpenings() {
 	if file.room = max(spareOpenings-len(notes), 0); !intact || err != nil && !errors.Is(err, fs.ErrNotExist) {
 		file.room = -1
 	}
-	t.policy.Resume(notes, t.cfg.Clock.Now().Boot, func() { signal(noted) })
+	t.policy.Resume(notes, t.user != nil, t.cfg.Clock.Now().Boot, func() { signal(noted) })
 	go func() {
 		defer close(done)
 		for stopped := false; !stopped; {

@@ -1,11 +1,15 @@
 package tunnel
 
 import (
+	"maps"
+	"slices"
+	"sync"
 	"time"
 
 	"gvisor.dev/gvisor/pkg/tcpip"
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
+	"qmesh/internal/base/wire"
 	"qmesh/internal/core/policy"
 	"qmesh/internal/device/tunnel/wg"
 )
@@ -16,36 +20,91 @@ import (
 // phoneRepeats are when a phone is sent a reset again. A daemon has a gate of its own to tell it.
 var phoneRepeats = [...]time.Duration{time.Second, 5 * time.Second}
 
+// owedResets are the packets that wait for a session, for however long, by the neighbour that they go to.
+type owedResets struct {
+	mu      sync.Mutex
+	packets map[wire.Key][][]byte
+}
+
+func (o *owedResets) add(to wire.Key, bufs [][]byte) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.packets == nil {
+		o.packets = map[wire.Key][][]byte{}
+	}
+	o.packets[to] = append(o.packets[to], bufs...)
+}
+
+func (o *owedResets) take(to wire.Key) [][]byte {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	defer delete(o.packets, to)
+	return o.packets[to]
+}
+
+func (o *owedResets) neighbours() []wire.Key {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return slices.Collect(maps.Keys(o.packets))
+}
+
 // endConnections resets the ends that have not been told yet.
 func (t *Tunnel) endConnections() {
 	pass := t.pass()
 	for _, c := range pass.Ended() {
-		flags := header.TCPFlagRst
-		if c.Unheard {
-			flags = header.TCPFlagAck
-		}
-		if buf := bareSegment(c, flags); c.Via == nil {
-			if t.deliver(buf); c.Unheard && !t.cfg.Userspace {
-				// A stateful firewall drops an acknowledgement with wrong numbers. It passes one of these, which draws the same answer (RFC 5961).
-				t.deliver(bareSegment(c, header.TCPFlagSyn))
-				t.deliver(bareSegment(c, header.TCPFlagSyn|header.TCPFlagAck))
+		bufs := endings(c)
+		if c.Via == nil {
+			for _, buf := range bufs {
+				t.deliver(buf)
 			}
+		} else if c.Via.Phone() || c.Unforeseen {
+			t.owed.add(c.Via.Key, bufs)
 		} else if p := t.peers.find(c.Via.Key); p != nil {
-			if t.sendReset(p, buf); p.phone {
-				for _, later := range phoneRepeats {
-					time.AfterFunc(later, func() { t.sendReset(p, buf) })
-				}
-			}
+			t.sendReset(p, bufs...)
+		}
+	}
+	for _, key := range t.owed.neighbours() {
+		m, _ := t.cfg.View().Member(key)
+		if refusal := t.refuses(key); m == nil || final(refusal) {
+			t.owed.take(key)
+		} else if p, now := t.ensure(m), t.uptime(); p.usable(now) {
+			t.sendOwed(p)
+		} else if refusal == "" {
+			t.want(p, now)
 		}
 	}
 }
 
-func bareSegment(c policy.Reset, flags header.TCPFlags) []byte {
+// sendOwed sends p its resets, if they can go now.
+func (t *Tunnel) sendOwed(p *peer) {
+	if !p.usable(t.uptime()) || t.refuses(p.key) != "" {
+		return
+	}
+	bufs := t.owed.take(p.key)
+	if t.sendReset(p, bufs...); p.phone && bufs != nil {
+		for _, later := range phoneRepeats {
+			time.AfterFunc(later, func() { t.sendReset(p, bufs...) })
+		}
+	}
+}
+
+// endings returns the reset, or the prompts for an end whose numbers are not known. Any TCP answers an acknowledgement that is out of its window,
+// but a firewall that tracks connections drops one. That lets the handshake's segment come again, whatever its numbers, and RFC 5961 has it answered too.
+func endings(c policy.Reset) (bufs [][]byte) {
+	kinds := []header.TCPFlags{header.TCPFlagRst}
+	if c.Unheard && c.Opener {
+		kinds = []header.TCPFlags{header.TCPFlagAck, header.TCPFlagSyn | header.TCPFlagAck}
+	} else if c.Unheard {
+		kinds = []header.TCPFlags{header.TCPFlagAck, header.TCPFlagSyn}
+	}
 	src, dst := tcpip.AddrFrom4(c.From.Addr().As4()), tcpip.AddrFrom4(c.To.Addr().As4())
-	buf, segment := newPacket(src, dst, policy.TCP, header.TCPMinimumSize)
-	fields := header.TCPFields{SrcPort: c.From.Port(), DstPort: c.To.Port(), Flags: flags, SeqNum: c.Expects}
-	sealTCP(segment, header.PseudoHeaderChecksum(header.TCPProtocolNumber, src, dst, header.TCPMinimumSize), fields)
-	return buf
+	for _, flags := range kinds {
+		buf, segment := newPacket(src, dst, policy.TCP, header.TCPMinimumSize)
+		fields := header.TCPFields{SrcPort: c.From.Port(), DstPort: c.To.Port(), Flags: flags, SeqNum: c.Expects}
+		sealTCP(segment, header.PseudoHeaderChecksum(header.TCPProtocolNumber, src, dst, header.TCPMinimumSize), fields)
+		bufs = append(bufs, buf)
+	}
+	return bufs
 }
 
 // resetSender answers a segment that came from a peer, or with nil from this device's stack.
@@ -60,10 +119,12 @@ func (t *Tunnel) resetSender(p *peer, packet []byte) {
 }
 
 // sendReset goes round the gate, which would refuse it. It carries no data, and needs a tunnel that may be used.
-func (t *Tunnel) sendReset(p *peer, buf []byte) {
-	if s := p.live(t.uptime()); s != nil && t.ctx.Err() == nil && t.refuses(p.key) == "" {
-		message := [][]byte{append(make([]byte, 0, wg.Room(len(buf)-headroom, t.cfg.MTU)), buf...)}
-		s.Seal(message, t.cfg.MTU)
-		t.cfg.Mux.SendTunnel(*p.remote.Load(), message...)
+func (t *Tunnel) sendReset(p *peer, bufs ...[]byte) {
+	for _, buf := range bufs {
+		if s := p.live(t.uptime()); s != nil && t.ctx.Err() == nil && t.refuses(p.key) == "" {
+			message := [][]byte{append(make([]byte, 0, wg.Room(len(buf)-headroom, t.cfg.MTU)), buf...)}
+			s.Seal(message, t.cfg.MTU)
+			t.cfg.Mux.SendTunnel(*p.remote.Load(), message...)
+		}
 	}
 }

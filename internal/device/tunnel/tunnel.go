@@ -129,6 +129,7 @@ type Tunnel struct {
 	served      map[uint16]*moment
 	resolver    resolver
 	whereabouts whereabouts
+	owed        owedResets
 	// shrunk is signalled when a device may have been removed.
 	shrunk chan struct{}
 

@@ -1,0 +1,46 @@
+package tunnel
+
+import (
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"gvisor.dev/gvisor/pkg/tcpip"
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+
+	"qmesh/internal/core/policy"
+	"qmesh/internal/core/roster"
+	"qmesh/internal/device/tunnel/wg"
+)
+
+func tcpSegment(source, target netip.Addr, flags header.TCPFlags) []byte {
+	buf, body := newPacket(tcpip.AddrFrom4(source.As4()), tcpip.AddrFrom4(target.As4()), policy.TCP, header.TCPMinimumSize)
+	sealTCP(body, 0, header.TCPFields{SrcPort: 7, DstPort: 7, Flags: flags, AckNum: 1})
+	return buf[headroom:]
+}
+
+func TestAPhonesResetWaitsForItsNextSession(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		s := newStock(t)
+		phone, gateway := s.member.Addr, s.gateway.member.Addr
+		s.tun.Outbound <- tcpSegment(phone, gateway, header.TCPFlagSyn)
+		time.Sleep(time.Second)
+		s.gateway.host.out <- tcpSegment(gateway, phone, header.TCPFlagSyn|header.TCPFlagAck)
+		time.Sleep(time.Second)
+		s.tun.Outbound <- tcpSegment(phone, gateway, header.TCPFlagAck)
+		time.Sleep(10 * time.Minute)
+		s.mu.Lock()
+		s.addr = netip.MustParseAddrPort("192.0.2.3:1") // so that it cannot be called
+		s.mu.Unlock()
+		s.gateway.w.change(roster.Change{Networks: []roster.NetworkEdit{{Name: "clinic", Rules: &[]roster.Rule{{Proto: policy.UDP}}}}}, s.gateway)
+		time.Sleep(10 * time.Minute)
+		before := len(s.messages(s.heard, wg.Transport))
+		if !s.up(time.Second) {
+			t.Fatal("the phone has not come back")
+		}
+		if !slices.ContainsFunc(s.messages(s.heard, wg.Transport)[before:], func(message []byte) bool { return len(message) > wg.Overhead }) {
+			t.Error("it was sent no packet")
+		}
+	})
+}
