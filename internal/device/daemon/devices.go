@@ -74,7 +74,7 @@ func (d *Daemon) Endpoints(_ context.Context, device string) (found api.Endpoint
 	case d.mux != nil:
 		found.Announced, found.Own = d.mux.AddressesOf(m.Key)
 	case m.Key == v.Self:
-		found.Announced = d.endpoints()
+		found.Announced, err = d.endpoints(), api.ErrNotRunning // only a running one knows its own
 	default:
 		err = api.ErrNotRunning
 	}

@@ -125,6 +125,9 @@ func (a *app) gatewayEndpoint(ctx context.Context, svc api.Service, r *roster.Ro
 		return known, nil
 	}
 	endpoints, err := svc.Endpoints(ctx, gateway.String())
+	if err != nil && !o.outside {
+		return "", withNext(fmt.Errorf("the gateway's address on its LAN is not known here: %w", err), "or pass --outside or --endpoint HOST:PORT")
+	}
 	ranked := phone.Rank(endpoints.Announced, endpoints.Own, o.outside)
 	if len(ranked) == 0 {
 		return "", withNext(errors.Join(errors.New("the gateway's address is not known here"), err), "pass --endpoint HOST:PORT")

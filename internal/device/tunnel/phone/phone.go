@@ -91,9 +91,8 @@ func Peer(r *roster.Roster, m *roster.Member, endpoint string) (string, error) {
 	if err := CheckEndpoint(endpoint); err != nil {
 		return "", err
 	}
-	layout := policy.NewLayout(r, m.Key)
 	var allowed []string
-	for _, p := range slices.Concat(layout.Ranges, layout.Subnets()) {
+	for _, p := range tunnelled(policy.NewLayout(r, m.Key), gateway) {
 		for _, part := range without(p, endpoint) {
 			allowed = append(allowed, part.String())
 		}
@@ -104,6 +103,17 @@ Endpoint = %s
 AllowedIPs = %s
 PersistentKeepalive = 25
 `, base64.StdEncoding.EncodeToString(gateway.Tunnel[:]), endpoint, strings.Join(allowed, ", ")), nil
+}
+
+// tunnelled lists what a phone must not send in the clear: all that a daemon would fence, and its gateway's subnets.
+// The app's list is fixed, so it has those that no rule opens yet.
+func tunnelled(layout *policy.Layout, gateway *roster.Member) []netip.Prefix {
+	subnets := slices.Concat(layout.Subnets(), gateway.Routes)
+	for _, claim := range layout.Claims {
+		subnets = append(subnets, claim.Hosts)
+	}
+	slices.SortFunc(subnets, netipx.ComparePrefix)
+	return slices.Concat(layout.Ranges, slices.Compact(subnets))
 }
 
 // without leaves the endpoint's address out of a prefix, or wg-quick would route the tunnel into itself.

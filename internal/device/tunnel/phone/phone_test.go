@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"qmesh/internal/core/chain/chaintest"
+	"qmesh/internal/core/policy"
 	"qmesh/internal/core/roster"
 )
 
@@ -42,6 +43,28 @@ func TestTheEndpointStaysOutOfTheTunnel(t *testing.T) {
 	org.Append(org.Change(roster.Change{Edit: []roster.MemberEdit{{Key: org.Key("gateway"), AddRoutes: []netip.Prefix{netip.MustParsePrefix("192.168.1.0/30")}}}}))
 	text, err := Config(org.Head.Roster, chaintest.TunnelKey(1, "phone"), "192.168.1.2:41820")
 	if err != nil || !strings.Contains(text, "/12, 192.168.1.0/31, 192.168.1.3/32\n") {
+		t.Errorf("%v\n%s", err, text)
+	}
+}
+
+// ruledOut returns a mesh in which a clinic's gateway routes a subnet, and no rule lets the phone reach it.
+func ruledOut(t *testing.T, clinic string) *chaintest.Org {
+	org := chaintest.New(chaintest.Spec{Seed: 1, Admins: 1, Cheap: true, Devices: []chaintest.Device{
+		{Name: "gateway", Networks: []string{"home"}, Voucher: true}, {Name: "phone", Networks: []string{"home"}, Via: "gateway"},
+		{Name: "router", Networks: []string{clinic}},
+	}})
+	org.Append(org.Change(roster.Change{Edit: []roster.MemberEdit{{Key: org.Key("router"), AddRoutes: []netip.Prefix{netip.MustParsePrefix("192.168.1.0/24")}}}}))
+	rule, err := policy.ParseRule(org.Head.Roster, "tag:clinician -> 192.168.1.50 tcp/104")
+	if err != nil {
+		t.Fatal(err)
+	}
+	org.Append(org.Change(roster.Change{Networks: []roster.NetworkEdit{{Name: clinic, Allow: []roster.Rule{rule}}}}))
+	return org
+}
+
+func TestItsOwnClinicsSubnetIsListedBeforeAnyRuleAllowsIt(t *testing.T) {
+	text, err := Config(ruledOut(t, "home").Head.Roster, chaintest.TunnelKey(1, "phone"), "192.0.2.7:1")
+	if err != nil || !strings.Contains(text, "/12, 192.168.1.0/24\n") {
 		t.Errorf("%v\n%s", err, text)
 	}
 }
