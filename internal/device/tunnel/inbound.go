@@ -121,7 +121,9 @@ func (t *Tunnel) accept(s *session, opened [][]byte, from packet.Remote) {
 	}
 	// Daemons roam beneath the Mux.
 	if p := s.peer; p.phone && *p.remote.Load() != from {
-		p.remote.Store(&packet.Remote{Key: from.Key, Addr: from.Addr})
+		if p.remote.Store(&packet.Remote{Key: from.Key, Addr: from.Addr}); s.ours {
+			t.act(p, func(time.Duration) { t.sight(p, from) })
+		}
 	}
 	now := t.uptime()
 	if t.heard(s, now, len(bufs) > 0); len(bufs) > 0 {

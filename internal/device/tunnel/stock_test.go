@@ -191,6 +191,19 @@ func TestStockWireGuardRekeysWithNoLoss(t *testing.T) {
 }
 
 func TestARestartedGatewayFindsAnIdlePhoneThatItHadCalled(t *testing.T) {
+	restartBesideAnIdlePhone(t, func(*stock) {})
+}
+
+func TestARestartedGatewayFindsAnIdlePhoneThatHasRoamedSince(t *testing.T) {
+	restartBesideAnIdlePhone(t, func(s *stock) {
+		s.mu.Lock()
+		s.addr = netip.MustParseAddrPort("192.0.2.3:1")
+		s.mu.Unlock()
+		s.up(time.Second)
+	})
+}
+
+func restartBesideAnIdlePhone(t *testing.T, meanwhile func(*stock)) {
 	simulate(t, func(t *testing.T) {
 		former := chaintest.TunnelKey(1, "old")
 		s := newStock(t, former)
@@ -198,6 +211,7 @@ func TestARestartedGatewayFindsAnIdlePhoneThatItHadCalled(t *testing.T) {
 		if !s.down(time.Second) {
 			t.Fatal("the gateway cannot call the phone")
 		}
+		meanwhile(s)
 		s.gateway.Close()
 		cfg := Config{FormerKeys: []*ecdh.PrivateKey{former}, Dir: t.TempDir()}
 		s.gateway.cfg.Dir = cfg.Dir

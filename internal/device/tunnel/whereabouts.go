@@ -11,7 +11,7 @@ import (
 	"qmesh/internal/network/packet"
 )
 
-// A sighting is where a phone last answered this gateway's handshake. Its app does not renew a session
+// A sighting is where a phone last was on a session that this gateway asked for. Its app does not renew a session
 // that it did not ask for until that has run out, so after a restart the gateway must be able to ask again.
 type sighting struct {
 	Via  wire.Key       `json:"via,omitzero"`
