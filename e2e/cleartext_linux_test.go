@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"qmesh/internal/device/api"
 	ns "qmesh/internal/proof/netnstest"
 )
 
@@ -144,7 +145,7 @@ func TestSendingDoesNotKeepACallerOfAFormerLANInMind(t *testing.T) {
 	ns.Need(t, "nft")
 	m := ns.NewMesh(t, 1)
 	laptop, h := m.Join("laptop", "clinic"), newHome(t, m)
-	box, _ := routedBox(t, m.Gateway, "box")
+	routedBox(t, m.Gateway, "box")
 	m.Change("route", "add", "gateway", "192.168.1.0/24")
 	h.goHome(laptop)
 	laptop.Await("the clash", warns("has not proved itself"))
@@ -153,8 +154,10 @@ func TestSendingDoesNotKeepACallerOfAFormerLANInMind(t *testing.T) {
 	sendFrom(h.printer, 5060, "192.168.1.50:5060")
 	laptop.Shell("until " + past + "; do sleep 0.02; done; ip addr flush dev eth1; ip addr add 192.168.1.77/24 dev eth1; ip route add default via 192.168.1.1")
 	laptop.Shell("while " + past + "; do sleep 0.02; done")
-	awaitGreeter(t, laptop.Host, "192.168.1.9:104", box.Name)
-	sendFrom(laptop.Host, 5060, "192.168.1.9:5060")
+	laptop.Await("a datagram to be held back", func(s api.Status) bool {
+		sendFrom(laptop.Host, 5060, "192.168.1.9:5060")
+		return hasWarning(s, "UDP answers for a LAN")
+	})
 	if _, err := laptop.Try("sh", "-c", past); err == nil {
 		t.Error("the caller is kept in mind for another day")
 	}
@@ -285,4 +288,35 @@ func TestARestoredDirectoryLeavesTheNewerSuffixGuarded(t *testing.T) {
 	if _, _ = laptop.Try("dig", "+tries=1", "+time=1", "www.example"); heard() == 0 {
 		t.Error("no name reaches it, so the test shows nothing")
 	}
+}
+
+func TestASpareGuardsTheMeshsRangesBeforeItIsAdded(t *testing.T) {
+	t.Parallel()
+	ns.Need(t, "nft")
+	m := ns.NewMesh(t, 1)
+	spare, provider := m.NewDevice("spare"), m.NewHost("provider")
+	box, _ := routedBox(t, spare, "box")
+	impostor(t, provider)
+	greet(t, spare.Host, ":104")
+	greet(t, m.Gateway.Host, ":104")
+	spare.Shell("ip route add default via 10.0.0.3; " + masquerades("oif eth0"))
+	request := spare.Qmesh("join", spare.Write("invitation", m.Gateway.Qmesh("invite")), "--name", "spare")
+	clear := counter(provider, "prerouting", "ip daddr "+m.Gateway.Addr)
+	guarded := func(when string) {
+		sendFrom(box, 0, m.Gateway.Addr+":104")
+		awaitGreeter(t, box, "192.168.1.1:104", "spare")
+		if awaitGreeter(t, box, "10.0.0.3:104", "provider"); clear() != 0 {
+			t.Fatalf("%s, the provider got the mesh's packets", when)
+		}
+	}
+	spare.Up()
+	guarded("while it waits")
+	awaitFenced(spare, "pools")
+	reboot(spare)
+	spare.Shell(masquerades("oif eth0"))
+	spare.Qmesh("guard")
+	guarded("after a reboot")
+	spare.Up()
+	m.Change("add", request, "--network", "clinic")
+	awaitGreeter(t, spare.Host, m.Gateway.Addr+":104", "gateway")
 }

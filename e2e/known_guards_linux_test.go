@@ -1,10 +1,8 @@
 package e2e
 
 import (
-	"net"
 	"os"
 	"testing"
-	"time"
 
 	ns "qmesh/internal/proof/netnstest"
 )
@@ -37,39 +35,6 @@ func TestKnownAClashingHomeGetsNoAnswerFromAnUnboundUDPServer(t *testing.T) {
 	}
 }
 
-func TestKnownWithNoProcessAnswersFollowAMove(t *testing.T) {
-	t.Parallel()
-	ns.Need(t, "nft")
-	m := ns.NewMesh(t, 1)
-	laptop, h := m.Join("laptop", "clinic"), newHome(t, m)
-	box, clinic := routedBox(t, m.Gateway, "box")
-	laptop.Plug(clinic, "192.168.1.50/24")
-	m.Change("route", "add", "gateway", "192.168.1.0/24")
-	awaitFenced(laptop, "proofs")
-	feed, err := ns.Inside(laptop.Host, func() (net.PacketConn, error) { return net.ListenPacket("udp4", "192.168.1.50:5004") })
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer feed.Close()
-	laptop.Daemon.Stop(os.Kill)
-	sendFrom(box, 5004, "192.168.1.50:5004")
-	_ = feed.SetReadDeadline(time.Now().Add(30 * time.Second))
-	_, subscriber, err := feed.ReadFrom(make([]byte, 100))
-	if err != nil {
-		t.Fatal(err)
-	}
-	_, _ = feed.WriteTo([]byte("a result"), subscriber)
-	clear := counter(h.printer, "prerouting", "udp dport 5004")
-	clinic.Shell("ip link set port2 netns " + h.lan.PID() + " name cable")
-	h.lan.Shell("ip link set cable master bridge0 up")
-	ns.Eventually(t, "fixed: the home's printer gets nothing", func() error {
-		if _, _ = feed.WriteTo([]byte("a result"), subscriber); clear() == 0 {
-			return os.ErrNotExist
-		}
-		return nil
-	})
-}
-
 func TestKnownASuffixOfOneLabelBlocksAPublicNameOfAMeshNamesShape(t *testing.T) {
 	t.Parallel()
 	ns.Need(t, "dig", "nft")
@@ -82,7 +47,7 @@ func TestKnownASuffixOfOneLabelBlocksAPublicNameOfAMeshNamesShape(t *testing.T) 
 	}
 }
 
-func TestKnownASpareThatIsNotYetAddedForwardsInTheClear(t *testing.T) {
+func TestKnownAGatewayWithOnlyItsIdentityForwardsInTheClear(t *testing.T) {
 	t.Parallel()
 	ns.Need(t, "nft")
 	m := ns.NewMesh(t, 1)
@@ -90,6 +55,7 @@ func TestKnownASpareThatIsNotYetAddedForwardsInTheClear(t *testing.T) {
 	box, _ := routedBox(t, spare, "box")
 	spare.Shell("ip route add default via 10.0.0.3")
 	spare.Qmesh("join", spare.Write("invitation", m.Gateway.Qmesh("invite")), "--name", "spare")
+	spare.Shell("rm state/fence")
 	spare.Up()
 	clear := counter(provider, "prerouting", "ip daddr "+m.Gateway.Addr)
 	ns.Eventually(t, "fixed: the provider gets nothing", func() error {

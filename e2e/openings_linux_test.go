@@ -212,6 +212,44 @@ func TestAnswersDoNotFollowALaptopToAnotherLAN(t *testing.T) {
 	}
 }
 
+func TestWithNoProcessOnlyAPortThatHasJustSentIsAnswered(t *testing.T) {
+	t.Parallel()
+	ns.Need(t, "nft")
+	m := ns.NewMesh(t, 1)
+	laptop, h := m.Join("laptop", "clinic"), newHome(t, m)
+	box, clinic := routedBox(t, m.Gateway, "box")
+	laptop.Plug(clinic, "192.168.1.50/24")
+	m.Change("route", "add", "gateway", "192.168.1.0/24")
+	awaitFenced(laptop, "proofs")
+	feed, err := ns.Inside(laptop.Host, func() (net.PacketConn, error) { return net.ListenPacket("udp4", "192.168.1.50:5004") })
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer feed.Close()
+	laptop.Daemon.Stop(os.Kill)
+	answers := counter(box, "prerouting", "udp dport 5004")
+	sendFrom(box, 5004, "192.168.1.50:5004")
+	_ = feed.SetReadDeadline(time.Now().Add(30 * time.Second))
+	_, subscriber, err := feed.ReadFrom(make([]byte, 100))
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, _ = feed.WriteTo([]byte("a result"), subscriber)
+	greet(t, laptop.Host, ":104")
+	if awaitGreeter(t, box, "192.168.1.50:104", "laptop"); answers() != 1 {
+		t.Errorf("the clinic's box got %d answers", answers())
+	}
+	clear := counter(h.printer, "prerouting", "udp dport 5004")
+	clinic.Shell("ip link set port2 netns " + h.lan.PID() + " name cable")
+	h.lan.Shell("ip link set cable master bridge0 up")
+	laptop.Shell("nft list table ip qmesh >saved; nft -c -f saved; while nft list table ip qmesh | grep -q 'udp . 5004'; do sleep 0.1; done")
+	awaitGreeter(t, h.printer, "192.168.1.50:104", "laptop")
+	_, _ = feed.WriteTo([]byte("a result"), subscriber) // it should be refused
+	if awaitGreeter(t, h.printer, "192.168.1.50:104", "laptop"); clear() != 0 {
+		t.Error("the home's printer got what the clinic's box had asked for")
+	}
+}
+
 func TestALaptopThatKeepsItsClinicsResolverAsksItThroughTheMesh(t *testing.T) {
 	t.Parallel()
 	ns.Need(t, "nft")

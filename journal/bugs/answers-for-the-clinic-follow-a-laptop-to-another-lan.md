@@ -18,4 +18,7 @@ that is still there takes its flow up again with its next packet.
 process, nothing notices the move.
 
 The filter could tie a flow to its peer's MAC with no process, but only in a table that is hooked to each link, from Linux 5.16 on. A saved ruleset that held it would fail to load while a link is absent,
-and the owner's firewall with it. Letting answers out only shortly after a question would stall a server's idle connections whenever the daemon is stopped. Neither was built.
+and the owner's firewall with it. That was not built.
+
+**Second fix.** With no process, the lasting table answers a neighbour's port only for 5 s after that has sent, which is as long as a process may take to notice a move. `TestWithNoProcessOnlyAPortThatHasJustSentIsAnswered` shows it.
+A later answer waits for the caller's next packet, but only while both the daemon and the watch are down. Each packet from a LAN with fenced numbers costs one update of a set. Refusing every answer would lock an admin out of the machine.

@@ -21,3 +21,7 @@ boot.
 A modem that is named by hand, and has the address of a clinic's name server, is taken for that server. `TestAClinicsResolverIsAskedThroughTheMeshByAMachineThatWasNeverThere` shows it.
 Holding every such resolver back for 2 s while it is asked failed the test of random hosts, whose DNS stopped when a subnet was routed. Only a newly named one is held back now.
 Left open: the time until it first answers, and a LAN with the same numbers, whose resolver nothing tells from the clinic's.
+
+**Third fix.** One thing does tell them apart: a lease that offers other resolvers and not this one. It was then named by hand, and stays the clinic's on a LAN with the same numbers. A member that is so named stays the mesh's on a LAN within the range.
+Such a machine has no DNS on its clinic's LAN until that is proved. `TestAResolverThatIsNamedByHandStaysTheClinicsOnALANWithItsNumbers` shows it.
+Closing every far resolver that no lease names, before it has ever answered, was rejected: another VPN's resolver looks the same, and the machine would have no DNS to find its hubs by.

@@ -1,4 +1,4 @@
-# A spare gateway sends its subnet's traffic to the internet
+# A spare gateway sent its subnet's traffic to the internet
 
 **Found by** an independent tester (a model) of upgrades and restores in a clinic.
 
@@ -6,7 +6,11 @@
 
 **Cause.** A device that awaits admission has no log, and its invitation names no range.
 
-**Not fixed.** The runbook now turns forwarding on last. Earlier releases refuse an invitation with another field, so adding the ranges would stop enrolment in a mesh that is half upgraded.
-Guarding the default range would be wrong just where an organisation has chosen another because it uses that one. A voucher could tell a waiting device the ranges, which needs a new message.
+**Fix.** The ranges follow the invitation on its line. The second and third releases pass over what follows a checksum, where they would refuse another field. `join` saves the ranges, and a daemon on TUN guards them from its first start.
 
-**Test.** `TestKnownASpareThatIsNotYetAddedForwardsInTheClear`.
+**Cost.** About 25 more characters. The first release refuses the line unless its end is left off.
+
+**Test.** `TestASpareGuardsTheMeshsRangesBeforeItIsAdded`.
+
+**Tried, or left.** Guarding the default range would be wrong just where an organisation has chosen another because it uses that one. Hiding the ranges among a voucher's addresses would suit every release, and put them
+in `identity`, but an earlier release could then give one to a phone as its endpoint. So a device with only its `identity` still has no fence: `TestKnownAGatewayWithOnlyItsIdentityForwardsInTheClear`.

@@ -48,3 +48,13 @@ func OfKind(text string, wanted func(kind string) bool) (tokens []string) {
 	}
 	return tokens
 }
+
+// Postscript returns the form with a prefix that follows a token of text, or "". Tokens leaves it out.
+func Postscript(text, token, prefix string) string {
+	_, body, _ := strings.Cut(token, ":")
+	_, rest, found := strings.Cut(notBase64.ReplaceAllString(tidy(text), ""), body+prefix)
+	if !found {
+		return ""
+	}
+	return prefix + ":" + wire.TrimToken(rest[:min(len(rest), wire.MaxToken)])
+}

@@ -6,8 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 
 	"qmesh/internal/base/wire"
 )
@@ -139,10 +142,26 @@ type Contact struct {
 
 const invitationPrefix = "qmesh-invite1"
 
-// String returns the one line that `qmesh invite` prints.
+// RangesPrefix begins the mesh's address ranges, which follow an invitation after a full stop.
+// Earlier releases pass over them there, and would refuse another field.
+const RangesPrefix = "ranges1"
+
 func (in Invitation) String() string { return wire.Token(invitationPrefix, in) }
 
-// ParseInvitation reads such a line.
-func ParseInvitation(text string) (Invitation, error) {
-	return wire.ParseToken[Invitation](invitationPrefix, text)
+// Line returns the one line that `qmesh invite` prints.
+func (in Invitation) Line(ranges []netip.Prefix) string {
+	return in.String() + "." + wire.Token(RangesPrefix, ranges)
+}
+
+// ParseInvitation reads such a line. One of an earlier release has no ranges.
+func ParseInvitation(line string) (in Invitation, ranges []netip.Prefix, err error) {
+	token, postscript, _ := strings.Cut(line, ".")
+	if in, err = wire.ParseToken[Invitation](invitationPrefix, token); err != nil || postscript == "" {
+		return in, nil, err
+	}
+	ranges, err = wire.ParseToken[[]netip.Prefix](RangesPrefix, postscript)
+	if err != nil || slices.ContainsFunc(ranges, func(r netip.Prefix) bool { return !r.IsValid() || !r.Addr().Is4() }) {
+		return in, nil, fmt.Errorf("%w: the %s line was cut short or mistyped; copy all of it again", wire.ErrTruncated, invitationPrefix)
+	}
+	return in, ranges, nil
 }

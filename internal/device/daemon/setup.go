@@ -14,6 +14,7 @@ import (
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
 	"qmesh/internal/core/roster"
+	"qmesh/internal/device/tunnel"
 	"qmesh/internal/network/directory"
 )
 
@@ -64,7 +65,7 @@ func Init(dir string, o InitOptions) (wire.Hash, error) {
 // Join makes a device in dir and returns its request for admission. Repeating
 // it gives the same request, and a fresher invitation replaces the first.
 func Join(dir, invitation, name string, endpoints []string) (roster.Request, error) {
-	in, err := store.ParseInvitation(invitation)
+	in, ranges, err := store.ParseInvitation(invitation)
 	if err = errors.Join(err, roster.CheckName(name), directory.CheckAddrs(endpoints)); err != nil {
 		return roster.Request{}, err
 	}
@@ -83,6 +84,9 @@ func Join(dir, invitation, name string, endpoints []string) (roster.Request, err
 		err = fmt.Errorf("%s has already joined with other endpoints; pass --endpoint to 'qmesh up' instead", dir)
 	default:
 		err = id.Reinvite(dir, in)
+	}
+	if err == nil {
+		err = tunnel.SaveInvited(dir, ranges)
 	}
 	if err != nil {
 		return roster.Request{}, err

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"net/netip"
 	"slices"
 
 	"qmesh/internal/base/clock"
@@ -98,5 +99,9 @@ func (d *Daemon) Invite(context.Context) (string, error) {
 	if len(in.Vouchers) == 0 {
 		return "", errors.New("this device knows no voucher's address; run this on a voucher whose daemon is up")
 	}
-	return in.String(), nil
+	var ranges []netip.Prefix
+	for _, pool := range v.Roster.Pools() {
+		ranges = append(ranges, pool.Range)
+	}
+	return in.Line(ranges), nil
 }

@@ -7,12 +7,14 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io/fs"
+	"net/netip"
 	"os"
 	"path/filepath"
 
 	"qmesh/internal/base/store"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/policy"
+	"qmesh/internal/core/roster"
 	"qmesh/internal/device/tunnel/osnet"
 )
 
@@ -31,6 +33,27 @@ type savedFence struct {
 	Fence   osnet.Fence           `json:"fence,omitzero"`
 	Memory  policy.Memory         `json:"memory,omitzero"`
 	Phones  map[wire.Key]sighting `json:"phones,omitempty"`
+	// Invited are the ranges that the invitation named. Only a daemon on TUN makes a fence of them.
+	Invited []netip.Prefix `json:"invited,omitempty"`
+}
+
+// SaveInvited notes the mesh's ranges for a device that has no fence yet.
+func SaveInvited(dir string, ranges []netip.Prefix) error {
+	name := filepath.Join(dir, fenceFile)
+	if _, err := os.Stat(name); err == nil || len(ranges) == 0 {
+		return nil
+	}
+	defer store.ShareOwner(dir, name)
+	return savedFence{Version: fenceVersion, Invited: ranges}.save(dir)
+}
+
+// onTUN returns the fence that a daemon on TUN begins with.
+func (s savedFence) onTUN() osnet.Fence {
+	f := s.Fence
+	for _, r := range s.Invited {
+		f.Pools = append(f.Pools, roster.Pool{Range: r})
+	}
+	return f
 }
 
 // LoadFence returns the fence that the daemon last saved in a state directory. It is zero unless that daemon ran on TUN.

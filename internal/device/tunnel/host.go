@@ -23,7 +23,7 @@ func (t *Tunnel) layout() *policy.Layout { return t.policy.Layout(t.cfg.View()) 
 
 func (t *Tunnel) openHost() (err error) {
 	t.host, err = osnet.Open(osnet.Config{
-		Name: t.cfg.Interface, MTU: t.cfg.MTU, Clock: t.cfg.Clock, Fence: t.saved.Fence,
+		Name: t.cfg.Interface, MTU: t.cfg.MTU, Clock: t.cfg.Clock, Fence: t.saved.onTUN(),
 		View: t.cfg.View, Layout: t.layout, Port: func() uint16 { return t.port }, Warn: t.warn, LearnedChanged: func() { signal(t.moved) },
 	})
 	if err == nil {
@@ -76,7 +76,7 @@ func (t *Tunnel) saveFence(l *policy.Layout) error {
 		next.Memory = l.Memory
 	}
 	if t.host != nil {
-		next.Fence = t.saved.Fence.Follow(l)
+		next.Fence = t.saved.onTUN().Follow(l)
 		next.Fence.Learned = t.host.Learned()
 	} else {
 		next.Fence.Homes = t.homes

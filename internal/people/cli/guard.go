@@ -36,7 +36,7 @@ It needs Linux, and root or CAP_NET_ADMIN.`,
 			if err != nil {
 				return withNext(err, "start the daemon, which writes it afresh")
 			}
-			if !fence.Address.IsValid() {
+			if fence.Empty() {
 				a.notef("Nothing to guard: the device in %s has not been a member on TUN.", a.state)
 			}
 			return osnet.Guard(fence)

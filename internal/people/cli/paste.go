@@ -4,12 +4,19 @@ import (
 	"slices"
 
 	"qmesh/internal/base/paste"
+	"qmesh/internal/base/store"
 )
 
 // A message may hold several kinds of token, as a reply quotes what it answers.
 
 func pastedInvitations(text string) []string {
-	return paste.OfKind(text, func(kind string) bool { return kind == "invite" })
+	lines := paste.OfKind(text, func(kind string) bool { return kind == "invite" })
+	for i, token := range lines {
+		if ranges := paste.Postscript(text, token, store.RangesPrefix); ranges != "" {
+			lines[i] += "." + ranges
+		}
+	}
+	return lines
 }
 
 func pastedRequests(text string) []string {

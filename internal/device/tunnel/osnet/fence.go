@@ -16,7 +16,7 @@ import (
 // A Fence is all that the guards need from the log. It is saved, so that they can
 // stand before the daemon starts, after it stops, and when it has lost the log.
 type Fence struct {
-	// Address is this device's. It is zero if the device has never been a member on TUN.
+	// Address is this device's. It is zero if the device has never been a member on TUN, and the fence then has only its invitation's Pools.
 	Address  netip.Addr `json:"address,omitzero"`
 	Resolver netip.Addr `json:"resolver,omitzero"`
 	Suffix   string     `json:"suffix,omitempty"`
@@ -29,6 +29,9 @@ type Fence struct {
 	Since   policy.Since   `json:"since,omitzero"`
 	Learned
 }
+
+// Empty reports whether there is nothing to guard.
+func (f Fence) Empty() bool { return len(f.Pools) == 0 }
 
 // Learned is what the machine's links have shown. It passes from the daemon to the watch, and to the next daemon.
 type Learned struct {
@@ -89,6 +92,9 @@ func badge(s policy.Since) netip.Prefix {
 
 // widen adds what f lacks only because it is older.
 func (s standing) widen(f Fence) Fence {
+	if !f.Address.IsValid() && s.position > 0 { // a member's guards hold more than an invitation names
+		return Fence{}
+	}
 	undated := f.Since == policy.Since{} // as the third release saved it
 	if !undated && s.badge != badge(f.Since) || s.position <= f.Since.Position {
 		return f

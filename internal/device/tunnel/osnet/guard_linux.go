@@ -14,7 +14,7 @@ import (
 
 // Guard puts up both guards with no daemon, as at boot. It leaves a running daemon's alone.
 func Guard(f Fence) error {
-	if !f.Address.IsValid() || holder(standInRole) != "" || daemonRuns() {
+	if f.Empty() || holder(standInRole) != "" || daemonRuns() {
 		return nil
 	}
 	k := keeper{host: &host{filter: newFilter(standInRole)}, names: newNames("", nil)}
@@ -40,12 +40,12 @@ func KeepGuard(ctx context.Context, fence func() Fence, warn func(warnings []str
 	go k.names.keep(ctx)
 	var learned Learned
 	repeat(ctx, changed, 0, func() time.Duration {
-		if daemonRuns() {
+		if k.relieved() {
 			k.standDown()
 			return k.pause()
 		}
 		f := fence()
-		if !k.fence.Address.IsValid() { // it takes over
+		if k.fence.Empty() { // it takes over
 			learned = f.Learned
 			k.takeOver(f)
 		}
@@ -56,14 +56,23 @@ func KeepGuard(ctx context.Context, fence func() Fence, warn func(warnings []str
 		warn(k.problems)
 		return k.pause()
 	})
-	if learned.Proofs != nil && !daemonRuns() { // nobody will watch their links
+	if learned.Proofs != nil && !k.relieved() { // nobody will watch their links
 		learned.Proofs = nil
 		k.enforce(Situation{Learned: learned})
 	}
 	return h.close()
 }
 
-// standDown leaves the guards to the daemon, and listens only for signs of its end.
+// relieved reports whether another process keeps the guards. Two would undo each other's work for ever,
+// so of two watches that have begun at once, the one whose table sorts first goes on.
+func (k *keeper) relieved() bool {
+	own := k.host.filter
+	ahead := func(t *nftables.Table) bool { return t.Name != own.live && (own.conn == nil || t.Name < own.live) }
+	held, _ := liveTables(standInRole)
+	return daemonRuns() || slices.ContainsFunc(held, ahead)
+}
+
+// standDown leaves the guards to another process, and listens only for signs of its end.
 func (k *keeper) standDown() {
 	if k.host.stirred() {
 		k.stirred = time.Now()

@@ -66,7 +66,7 @@ func (h *host) close() error {
 
 // apply compares the plan with what the kernel holds, so it also repairs, and clears up after a crash.
 func (h *host) apply(plan Plan) (problems []string) {
-	if !plan.Address.IsValid() {
+	if !plan.Address.IsValid() && !plan.Off {
 		return nil // whatever stands is left standing
 	}
 	if h.device != nil && h.filter.conn == nil && holder(daemonRole) != "" {

@@ -1,6 +1,7 @@
 package osnet
 
 import (
+	"net/netip"
 	"reflect"
 	"slices"
 	"time"
@@ -54,29 +55,38 @@ func (k *keeper) look() {
 		k.surveyed = time.Now()
 		local, err := k.host.survey(k.extent)
 		if err == nil {
+			local.NameServers, local.ByHand, local.Search, local.Forwards = k.local.NameServers, k.local.ByHand, k.local.Search, k.local.Forwards
 			k.local = local
 		}
 		k.surveyErr, k.unsurveyed, k.unplanned = err, err != nil, true
 	}
-	if servers, search := resolverSettings(); !slices.Equal(servers, k.local.NameServers) || !slices.Equal(search, k.local.Search) {
-		k.local.NameServers, k.local.Search, k.unplanned = servers, search, true
+	servers, search, err := resolverSettings()
+	if err != nil { // what was last known stands
+		return
 	}
-	if on := forwards(); on != k.local.Forwards {
-		k.local.Forwards, k.unplanned = on, true
-	}
+	was := k.local
+	k.local.NameServers, k.local.Search, k.local.Forwards = servers, search, forwards()
+	k.local.ByHand = byHand(slices.DeleteFunc(slices.Clone(servers), func(a netip.Addr) bool { return !k.extent.Contains(a) }))
+	k.unplanned = k.unplanned || !reflect.DeepEqual(was, k.local)
 }
 
 // keep returns what still holds of what was learned.
 func (k *keeper) keep(was Learned) Learned {
 	now := Learned{Proofs: keepProofs(was.Proofs, k.local), Homes: keepHomes(was.Homes, k.fence.Served, k.local)}
 	k.departures.lose(was.Proofs, now.Proofs)
+	now.NameServers = k.clinicsServers(was.NameServers, now.Proofs)
+	return now
+}
+
+// clinicsServers returns those of the machine's name servers that are known to be a clinic's, or are on a proved link.
+func (k *keeper) clinicsServers(known []netip.Addr, proofs []Proof) (servers []netip.Addr) {
 	for _, server := range k.local.NameServers {
-		proved := slices.ContainsFunc(now.Proofs, func(p Proof) bool { return p.Hosts.Contains(server) })
-		if proved || slices.Contains(was.NameServers, server) {
-			now.NameServers = append(now.NameServers, server)
+		proved := slices.ContainsFunc(proofs, func(p Proof) bool { return p.Hosts.Contains(server) })
+		if proved || slices.Contains(known, server) {
+			servers = append(servers, server)
 		}
 	}
-	return now
+	return servers
 }
 
 // enforce returns what stands in the mesh's way. Each call tries again what has failed.

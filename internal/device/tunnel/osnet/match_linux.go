@@ -78,6 +78,10 @@ func lookup(set string, invert bool) phrase {
 	return phrase{&expr.Lookup{SourceRegister: 1, SetName: set, Invert: invert}}
 }
 
+func renew(set string) phrase {
+	return phrase{&expr.Dynset{SrcRegKey: 1, SetName: set, Operation: unix.NFT_DYNSET_OP_UPDATE}}
+}
+
 func conntrack(key expr.CtKey) phrase { return phrase{&expr.Ct{Key: key, Register: 1}} }
 
 // The bits of a flow's status that say how it is translated.
@@ -189,4 +193,10 @@ func (s side) datagram() phrase {
 		return &expr.Payload{Base: expr.PayloadBaseTransportHeader, Offset: uint32(s.portOffset), Len: 2, DestRegister: register}
 	}
 	return append(rule(proto(unix.IPPROTO_UDP), s.address()), port(s, unix.NFT_REG32_01), port(s.opposite(), unix.NFT_REG32_02))
+}
+
+// endpoint loads the key of heardSet: this side's address, the protocol, and this side's port.
+func (s side) endpoint() phrase {
+	return append(s.address(), &expr.Meta{Key: expr.MetaKeyL4PROTO, Register: unix.NFT_REG32_01},
+		&expr.Payload{Base: expr.PayloadBaseTransportHeader, Offset: uint32(s.portOffset), Len: 2, DestRegister: unix.NFT_REG32_02})
 }

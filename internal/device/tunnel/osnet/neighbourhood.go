@@ -1,11 +1,13 @@
 package osnet
 
 import (
+	"errors"
 	"net/netip"
 	"os"
 	"regexp"
 	"slices"
 	"strings"
+	"syscall"
 
 	"qmesh/internal/core/roster"
 )
@@ -21,6 +23,8 @@ type Neighbourhood struct {
 	Dormant     []Home
 	Routers     []netip.Addr
 	NameServers []netip.Addr
+	// ByHand are the name servers that this machine keeps in place of those that DHCP offers, so that no LAN has chosen them.
+	ByHand []netip.Addr
 	// Search holds the domains that the resolver adds to a name that fails.
 	Search []string
 	// Metrics are those of the links' own routes, by index.
@@ -97,7 +101,7 @@ func (n Neighbourhood) uses(a netip.Addr) bool {
 // hasNameServer reports whether a name server at an address of the mesh's ranges is a LAN's own. It is if that LAN is numbered
 // from within the range. A LAN that is as wide as the range only happens to hold a member that was named on purpose.
 func (n Neighbourhood) hasNameServer(a netip.Addr, pools []roster.Pool) bool {
-	return slices.Contains(n.NameServers, a) && slices.ContainsFunc(n.Networks, func(local Network) bool {
+	return slices.Contains(n.NameServers, a) && !slices.Contains(n.ByHand, a) && slices.ContainsFunc(n.Networks, func(local Network) bool {
 		within := func(pool roster.Pool) bool { return local.Prefix != pool.Range && holds(pool.Range, local.Prefix) }
 		return local.attached() && local.Prefix.Contains(a) && slices.ContainsFunc(pools, within)
 	})
@@ -108,10 +112,13 @@ const maxSearch = 8
 
 var domainName = regexp.MustCompile(`^[a-z0-9_-]{1,63}(\.[a-z0-9_-]{1,63})*$`)
 
-// resolverSettings returns the machine's name servers and search domains.
-func resolverSettings() (servers []netip.Addr, search []string) {
+// resolverSettings returns the machine's name servers and search domains. It fails if this process cannot open any file just now.
+func resolverSettings() (servers []netip.Addr, search []string, _ error) {
 	for _, file := range []string{"/etc/resolv.conf", "/run/systemd/resolve/resolv.conf", "/run/NetworkManager/no-stub-resolv.conf", "/run/dnsmasq/resolv.conf"} {
-		text, _ := os.ReadFile(file) // a system may have none
+		text, err := os.ReadFile(file)
+		if starved := errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE); starved { // otherwise the system has no such file
+			return nil, nil, err
+		}
 		for line := range strings.Lines(strings.ToLower(string(text))) {
 			switch words := strings.Fields(line); {
 			case len(words) < 2:
@@ -128,5 +135,5 @@ func resolverSettings() (servers []netip.Addr, search []string) {
 			}
 		}
 	}
-	return servers, search[:min(len(search), maxSearch)]
+	return servers, search[:min(len(search), maxSearch)], nil
 }

@@ -23,7 +23,7 @@ const maxNeighbours = 64
 // What they own goes by the tunnel, by a way that the plan lists, or not at all.
 type Plan struct {
 	Address netip.Addr
-	// Off is true if the uplink needs Address, so that the tunnel cannot have it.
+	// Off is true if the device awaits its Address, or the uplink needs that, so that the tunnel cannot have it.
 	Off bool
 	// Ranges is the part of Fenced that only the mesh gives out. The rest are subnets, whose numbers any LAN may have.
 	Fenced, Ranges []netip.Prefix
@@ -95,20 +95,22 @@ var dhcp = []Opening{{Proto: policy.UDP, OwnPort: 68, Port: 67}, {Proto: policy.
 
 // NewPlan fits a fence to the local networks.
 func NewPlan(f Fence, n Neighbourhood, s Situation) Plan {
-	if !f.Address.IsValid() {
+	if f.Empty() {
 		return Plan{}
 	}
 	fenced, ranges := f.enclose(n)
 	p := Plan{
-		Address: f.Address, Off: n.uses(f.Address), Fenced: fenced.Prefixes(), Ranges: ranges.Prefixes(),
+		Address: f.Address, Off: !f.Address.IsValid() || n.uses(f.Address), Fenced: fenced.Prefixes(), Ranges: ranges.Prefixes(),
 		Resolver: f.Resolver, Suffix: f.Suffix, Spare: f.Resolver.Prev(), SignIn: s.SignIn, Port: s.Port,
 		Served: f.Served, Forwards: n.Forwards, Since: f.Since,
 	}
-	if p.Off {
+	switch {
+	case !f.Address.IsValid():
+	case p.Off:
 		p.Resolver = netip.Addr{}
 		p.obstruct(netip.Prefix{}, "this device's mesh address %s is in use on the local network, so the tunnel is off: "+
 			"move to another network, or give the mesh another range and add this device again", f.Address)
-	} else if n.uses(f.Resolver) && n.onLink(f.Resolver) || n.hasNameServer(f.Resolver, f.Pools) {
+	case n.uses(f.Resolver) && n.onLink(f.Resolver), n.hasNameServer(f.Resolver, f.Pools):
 		p.Resolver = netip.Addr{}
 		p.warn("the mesh's name server is out of reach: the uplink needs its address, %s", f.Resolver)
 	}
@@ -191,14 +193,14 @@ func oncePerLink(networks []Network) []Network {
 }
 
 // keepNameServers opens no more than DNS, since a LAN can name any address as its router or resolver.
-// One that is not the LAN's own is the mesh's if it has a member's address, or is far away and known to be a clinic's.
+// One that is not the LAN's own is the mesh's if it has a member's address, or is known to be a clinic's and is far away or named by hand.
 func (p *Plan) keepNameServers(n Neighbourhood, pools []roster.Pool, fenced, ranges *netipx.IPSet, known []netip.Addr) {
 	hosts := slices.Concat(n.Routers, n.NameServers)
 	slices.SortFunc(hosts, netip.Addr.Compare)
 	for _, host := range slices.Compact(hosts) {
 		far := n.far(host)
 		members := ranges.Contains(host) && !n.uses(host) && !n.hasNameServer(host, pools)
-		clinics := far && slices.Contains(known, host)
+		clinics := (far || slices.Contains(n.ByHand, host)) && slices.Contains(known, host)
 		if !fenced.Contains(host) || members || clinics || host == p.Resolver {
 			continue
 		}

@@ -162,3 +162,12 @@ func TestAFenceOfTheThirdReleaseTakesNothingDown(t *testing.T) {
 		t.Errorf("%+v", p)
 	}
 }
+
+func TestANameServerThatNoLANChoseIsNotTheLANs(t *testing.T) {
+	for _, n := range []Neighbourhood{lan("192.168.1.5/24", "192.168.1.1", "192.168.1.1"), lan("100.96.0.200/24", "100.96.0.254", "100.96.0.2")} {
+		n.ByHand = n.NameServers
+		if p := NewPlan(fence(2, 4), n, Situation{Learned: Learned{NameServers: n.NameServers}}); !p.closes(n.ByHand[0]) {
+			t.Errorf("%s is asked in the clear", n.ByHand[0])
+		}
+	}
+}

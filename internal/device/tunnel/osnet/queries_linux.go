@@ -20,6 +20,9 @@ func queries(rest ...phrase) []phrase {
 // meshNames returns what marks a name as the mesh's. Anything may follow a suffix of several labels. One label alone
 // is common inside other names, so it must end the name or be followed by a search domain.
 func (p Plan) meshNames() []string {
+	if p.Suffix == "" {
+		return nil
+	}
 	if strings.Contains(p.Suffix, ".") {
 		return []string{p.Suffix}
 	}

@@ -18,6 +18,8 @@ const (
 	fencedSet, rangesSet, ownSet = "fenced", "ranges", "own"
 	// linksSet pairs each link's name with itself.
 	linksSet = "links"
+	// heardSet holds each address, protocol and port from which a neighbour has sent within heardFor.
+	heardSet, heardFor = "heard", longestPause
 
 	leaveChain, comeChain, stayChain = "may-leave", "may-come", "stays-on-link"
 	toServedChain, fromServedChain   = "to-served", "from-served"
@@ -40,7 +42,7 @@ var callerSets = [...]struct {
 // noteCaller renews the entries for the datagram that a phrase loads.
 func noteCaller(datagram phrase) (rules []phrase) {
 	for _, set := range callerSets {
-		rules = append(rules, rule(datagram, phrase{&expr.Dynset{SrcRegKey: 1, SetName: set.name, Operation: unix.NFT_DYNSET_OP_UPDATE}}))
+		rules = append(rules, rule(datagram, renew(set.name)))
 	}
 	return rules
 }
@@ -219,7 +221,7 @@ func (r ruleset) answer() phrase {
 func (r ruleset) mayLeave() []phrase {
 	elsewhere, answer := to.notLoopback(), r.answer()
 	rules := append(r.throughTunnel(to),
-		rule(to.loopback(), to.host(r.Address), accept),
+		rule(to.loopback(), to.host(r.Address), accept), // with no address, whatever stays on this machine
 		rule(to.loopback(), to.notIn(rangesSet), accept),
 		rule(to.loopback(), tcpFlags(rst, rst), accept),
 		rule(to.loopback(), unreachable, accept),
@@ -233,7 +235,7 @@ func (r ruleset) mayLeave() []phrase {
 		rules = append(rules, rule(answer, held, back))
 	}
 	for _, n := range r.Neighbours {
-		if rules = append(rules, rule(to.neighbour(n), answer, accept)); n.Downstream {
+		if rules = append(rules, r.answersTo(n)...); n.Downstream {
 			rules = append(rules, rule(to.neighbour(n), published, accept))
 		}
 	}
@@ -241,6 +243,19 @@ func (r ruleset) mayLeave() []phrase {
 		rules = append(rules, rule(to.linkAt(local.Link.Index), answer, setMark(passMark), accept))
 	}
 	return rules
+}
+
+// answersTo accepts the replies of a neighbour's flows. With no process nothing would notice a move, so the
+// lasting table alone answers only a port that it has just heard from.
+func (r ruleset) answersTo(n Neighbour) []phrase {
+	answer := rule(to.neighbour(n), r.answer())
+	switch {
+	case r.live:
+		return []phrase{rule(answer, setMark(passMark), accept)}
+	case slices.Contains(r.Guests, n.Link.Index):
+		return []phrase{rule(answer, accept)}
+	}
+	return []phrase{rule(answer, proto(unix.IPPROTO_ICMP), accept), rule(answer, to.endpoint(), lookup(heardSet, false), accept)}
 }
 
 // toServed keeps what is for a served host on that host's link. Where it has none, a machine with
@@ -284,6 +299,9 @@ func (r ruleset) steer() []phrase {
 	for _, n := range r.Neighbours {
 		if rules = append(rules, rule(from.neighbour(n), original, held, letGo)); r.watched() {
 			rules = append(rules, only(rule(from.neighbour(n), original), noteCaller(from.datagram()))...)
+		}
+		if !r.live {
+			rules = append(rules, rule(from.neighbour(n), original, from.endpoint(), renew(heardSet)))
 		}
 		if !n.Downstream { // for the kernel's check of the source: see checkSourcesByMark
 			rules = append(rules, rule(from.neighbour(n), to.notHost(n.Own), original, mark))
@@ -344,7 +362,7 @@ func (r ruleset) mayCome() []phrase {
 
 // acceptOwn lets only replies reach the mesh address while the LAN has given it to the uplink.
 func (r ruleset) acceptOwn() []phrase {
-	if !r.Off {
+	if !r.Off || !r.Address.IsValid() {
 		return nil
 	}
 	known := rule(conntrack(expr.CtKeySTATE), masked(number(expr.CtStateBitESTABLISHED|expr.CtStateBitRELATED)...), isNot(number(0)...))

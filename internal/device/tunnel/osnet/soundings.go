@@ -1,6 +1,7 @@
 package osnet
 
 import (
+	"bytes"
 	"context"
 	"net"
 	"net/netip"
@@ -121,16 +122,33 @@ var leases = []string{
 	"/run/resolvconf/interface/*.dhc*", "/var/lib/dhcp/dhclient*.leases",
 }
 
-// fromDHCP reports whether a lease names a name server.
-func fromDHCP(server netip.Addr) bool {
-	names := regexp.MustCompile(`(DNS=|domain.name.servers|nameserver).*\b` + regexp.QuoteMeta(server.String()) + `\b`)
+var (
+	leasedServers = regexp.MustCompile(`(DNS=|domain.name.servers|nameserver).*`)
+	dottedQuad    = regexp.MustCompile(`\d+(\.\d+){3}`)
+)
+
+// offered returns the name servers that leases name.
+func offered() (servers []netip.Addr) {
 	for _, pattern := range leases {
 		files, _ := filepath.Glob(pattern) // the patterns are well formed
 		for _, file := range files {
-			if text, _ := os.ReadFile(file); names.Match(text) { // one that cannot be read names none
-				return true
+			text, _ := os.ReadFile(file) // one that cannot be read names none
+			for _, word := range dottedQuad.FindAll(bytes.Join(leasedServers.FindAll(text, -1), []byte(" ")), -1) {
+				if a, err := netip.ParseAddr(string(word)); err == nil {
+					servers = append(servers, a)
+				}
 			}
 		}
 	}
-	return false
+	return servers
+}
+
+func fromDHCP(server netip.Addr) bool { return slices.Contains(offered(), server) }
+
+// byHand returns the servers that no lease names. Where none names any, the DHCP client may be one that is not known here.
+func byHand(servers []netip.Addr) []netip.Addr {
+	if len(servers) == 0 || offered() == nil {
+		return nil
+	}
+	return slices.DeleteFunc(servers, fromDHCP)
 }

@@ -96,6 +96,10 @@ func (f *filter) begin(t *nftables.Table, r ruleset) error {
 	}
 	pair := nftables.MustConcatSetType(nftables.TypeIFName, nftables.TypeIFName)
 	err := c.AddSet(&nftables.Set{Table: t, Name: linksSet, KeyType: pair, Dynamic: true, Size: maxLinks}, nil)
+	if !r.live && t.Family == nftables.TableFamilyIPv4 {
+		key := nftables.MustConcatSetType(nftables.TypeIPAddr, nftables.TypeInetProto, nftables.TypeInetService)
+		err = cmp.Or(err, c.AddSet(&nftables.Set{Table: t, Name: heardSet, KeyType: key, Dynamic: true, HasTimeout: true, Timeout: heardFor, Size: maxCallers}, nil))
+	}
 	if !r.watched() {
 		return err
 	}
