@@ -194,6 +194,7 @@ func (i *Interface) update() (wait time.Duration) {
 	i.look()
 	s := Situation{Port: i.cfg.Port(), Learned: i.keep(i.Learned()), SignIn: i.signIn.current(i.cfg.Clock.Now(), i.local)}
 	s.Proofs, s.Pending = prove(i.asker, s.Proofs, layout, i.cfg.View(), i.local)
+	s.NameServers = i.clinicsServers(s.NameServers, s.Proofs) // the link may be gone by the next turn
 	i.sound(&s, layout)
 	obstacles := i.enforce(s)
 	i.inForce.Store(new(i.plan))
