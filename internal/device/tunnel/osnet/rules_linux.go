@@ -63,6 +63,8 @@ func wantedRules(plan Plan, daemon bool, middle int) []netlink.Rule {
 	l.open(dhcp, last)
 	if first < middle {
 		l.neighbours(plan, middle, last)
+	} else {
+		l.ownAnswers(plan, last)
 	}
 	l.priority = middle
 	if daemon {
@@ -146,6 +148,15 @@ func (l *ruleList) neighbours(plan Plan, middle, last int) {
 				r.IifName = "lo"
 			}
 		})
+	}
+}
+
+// ownAnswers is the part of neighbours that needs no jump to middle, for when other programs' rules have left only one priority.
+func (l *ruleList) ownAnswers(plan Plan, last int) {
+	for _, n := range plan.Neighbours {
+		if n.attached() {
+			l.add(func(r *netlink.Rule) { r.Src, r.Dst, r.Goto = ipNet(single(n.Own)), ipNet(n.Prefix), last })
+		}
 	}
 }
 
