@@ -12,4 +12,4 @@
 
 **Test.** `TestAClashingLANIsStillAnsweredOnceRulesHaveReachedPriorityZero`.
 
-**Tried, or left.** Starting at a later priority would put qmesh behind other VPNs' fixed rules whenever no process runs. At 0, machines behind this one still lose that LAN.
+**Tried, or left.** Starting at a later priority would put qmesh behind other VPNs' fixed rules whenever no process runs. At 0, most UDP is still not routed to such a LAN behind this machine: `TestKnownAtPriorityZeroNothingIsRoutedOnToALANThatClashes`.

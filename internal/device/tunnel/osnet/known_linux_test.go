@@ -1,0 +1,24 @@
+package osnet
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/vishvananda/netlink"
+)
+
+// This shows an open bug. It passes while the bug shows, and fails once that is gone.
+func TestKnownAtPriorityZeroNothingIsRoutedOnToALANThatClashes(t *testing.T) {
+	n := lan("192.168.1.1/24", "10.0.0.1")
+	n.Networks = n.Networks[:1] // no default route uses it
+	plan := NewPlan(fence(2, 4), n, Situation{})
+	routesOn := func(r netlink.Rule) bool {
+		return r.Src == nil && r.IPProto == 0 && prefixOf(r.Dst) == n.Networks[0].Prefix
+	}
+	if !slices.ContainsFunc(wantedRules(plan, true, usualPriority), routesOn) {
+		t.Fatal("nothing is at the usual priority either")
+	}
+	if slices.ContainsFunc(wantedRules(plan, true, 0), routesOn) {
+		t.Error("fixed: it is")
+	}
+}
