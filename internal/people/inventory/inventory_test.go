@@ -25,6 +25,7 @@ func TestSpreadsheetForms(t *testing.T) {
 		for i := range table.Rows {
 			table.Rows[i].Line = 0
 		}
+		want[1].Voucher = map[string]*bool{"semicolons": new(false)}[name] // the others leave the cell empty
 		if err != nil || table.Problems != nil || !reflect.DeepEqual(table.Rows, want) {
 			t.Errorf("%s: got %+v, %v", name, table, err)
 		}
