@@ -34,3 +34,12 @@ func TestASiteThatKnowsTooSmallAQuorumStillLeavesOutAMixedList(t *testing.T) {
 		t.Fatal("the text is now enough: take this out of the known issues")
 	}
 }
+
+func TestNoReseatFollowsAThawThatWasSavedAsTheVouchersWereLost(t *testing.T) {
+	w := frozenOverASavedEntry(t)
+	w.must(w.pardonChecking(nil))
+	w.destroyed = true
+	if _, held := w.tryReseat(1, w.mesh, "clinic-1-device-1"); !errors.Is(held, signer.ErrReseat) {
+		t.Fatalf("the reseat is no longer refused (%v): take this out of the known issues", held)
+	}
+}

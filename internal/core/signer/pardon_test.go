@@ -1,6 +1,7 @@
 package signer_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -89,4 +90,51 @@ func TestAThawNeedsNoConvictOnceTheLowerQuorumIsSaved(t *testing.T) {
 			w.expect(append(c.lands, "-rival")...)
 		})
 	}
+}
+
+var errSilent = errors.New("the vouchers do not answer")
+
+// frozenOverASavedEntry has the vouchers fall silent before they seal an entry, and then freezes the log.
+func frozenOverASavedEntry(t *testing.T) *world {
+	w := bereft(t, 9)
+	w.approve(w.mesh, w.propose(1, w.mesh, w.add("saved")), 2, 3, 4, 5)
+	w.doubleSign(9)
+	return w
+}
+
+// pardonChecking has five admins pardon admin9 with tools that get one answer about the vouchers.
+func (w *world) pardonChecking(vouchers error) (held error) {
+	for admin := 1; admin <= 5; admin++ {
+		s := w.begin(admin, w.mesh)
+		s.CheckVouchers = func(bool) error { return vouchers }
+		item, err := s.PreparePardon(w.key(9).Public())
+		w.must(err)
+		w.must(s.Approve(item))
+		held = w.finish(s, w.mesh, signer.Options{})
+	}
+	return held
+}
+
+func TestAThawWaitsForAReseatIfItWouldRivalASavedEntry(t *testing.T) {
+	w := frozenOverASavedEntry(t)
+	if held := w.pardonChecking(errSilent); !errors.Is(held, errSilent) {
+		t.Errorf("the thaw is held by: %v", held)
+	}
+	s := w.begin(6, w.mesh)
+	if pardon, _ := s.PreparePardon(w.key(9).Public()); !s.RivalsASavedEntry(pardon) {
+		t.Error("a desk would not ask the vouchers")
+	}
+	w.reseat(1)
+	w.persist(1, 2, 3, 4, 5, 6, 7, 8)
+	w.stalled = false
+	w.persist(1, 2, 3, 4, 5, 6, 7, 8)
+	w.expectReseated(true)
+	w.expect("saved")
+}
+
+func TestAThawRivalsASavedEntryWhileTheVouchersAnswer(t *testing.T) {
+	w := frozenOverASavedEntry(t)
+	w.stalled = false
+	w.must(w.pardonChecking(nil))
+	w.expect("saved")
 }

@@ -110,6 +110,9 @@ func nextSlot(n *chain.Node) chain.Slot {
 
 // vote asks for a vote on an entry, and takes in the outcome.
 func (s *Session) vote(e chain.Entry) error {
+	if err := s.leavesAWayOn(e); err != nil {
+		return err
+	}
 	if err := s.rules.Vote(e); err != nil {
 		return err
 	}

@@ -64,6 +64,9 @@ type Session struct {
 	Record *Record
 	// Adopted counts the admin's votes that the ledger held and the record lacked.
 	Adopted int
+	// CheckVouchers says why the vouchers may be unable to seal. If set, it is asked before
+	// a vote on the rival of a saved entry. Proposer means that the rival is this admin's draft.
+	CheckVouchers func(proposer bool) error
 
 	rules *safety.Signer
 	now   time.Time

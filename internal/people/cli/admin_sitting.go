@@ -270,6 +270,7 @@ func (s *sitting) sign(ctx context.Context, d decision, o signer.Options) (resul
 		}
 		var err error
 		session, o.MayBeOld = s.begin(record, s.ledger), s.key.Copied()
+		s.askVouchers(ctx, session)
 		result, err = d.carryOut(session, o)
 		if err == nil && d.proposal && result.Held != nil && !session.Published(d.approve[0]) {
 			return errUnpublished // or a later command would surprise its owner by signing it

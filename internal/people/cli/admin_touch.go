@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"qmesh/internal/base/wire"
+	"qmesh/internal/core/signer"
 )
 
 // linkPatience allows for two round trips over a satellite.
@@ -87,15 +89,45 @@ func (s *sitting) upToDate(ctx context.Context) error {
 	if sole || err != nil {
 		return err
 	}
-	a := s.ledger.Roster().Authority().Sealing()
-	answered, err := s.svc.Answering(ctx, slices.DeleteFunc(slices.Clone(a.Vouchers), s.ledger.Barred))
-	if err != nil {
+	if err := s.quorumAnswers(ctx); err != nil {
 		return err
-	} else if len(answered) < a.Q() {
-		return fmt.Errorf("only %d of the %d vouchers answer this device", len(answered), len(a.Vouchers))
 	}
 	if _, err := s.lacksNews(ctx); err != nil {
 		return err
 	}
 	return s.refresh(ctx)
+}
+
+// quorumAnswers says so if too few vouchers answer this device to seal an entry.
+func (s *sitting) quorumAnswers(ctx context.Context) error {
+	a := s.ledger.Roster().Authority().Sealing()
+	answered, err := s.svc.Answering(ctx, slices.DeleteFunc(slices.Clone(a.Vouchers), s.ledger.Barred))
+	if err == nil && len(answered) < a.Q() {
+		err = fmt.Errorf("only %d of the %d vouchers answer this device", len(answered), len(a.Vouchers))
+	}
+	return err
+}
+
+// checkRival refuses to pass over a saved entry unless the vouchers are there to choose. As with a change of
+// vouchers, an approver with no daemon relies on the proposer's check.
+func (s *sitting) checkRival(ctx context.Context, proposer bool) error {
+	sole, _ := s.lacksNews(ctx)
+	if sole || !proposer && !s.connected() {
+		return nil
+	}
+	if err := s.quorumAnswers(ctx); err != nil {
+		return withNext(fmt.Errorf("this would be the rival of a saved entry, and only a quorum of vouchers can choose between two: %w", err),
+			"run this again where they answer, or if they are gone for good run 'qmesh reseat' first")
+	}
+	return nil
+}
+
+// askVouchers has a session call checkRival, at most once.
+func (s *sitting) askVouchers(ctx context.Context, session *signer.Session) {
+	var once sync.Once
+	var err error
+	session.CheckVouchers = func(proposer bool) error {
+		once.Do(func() { err = s.checkRival(ctx, proposer) })
+		return err
+	}
 }

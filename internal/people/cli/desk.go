@@ -190,10 +190,15 @@ func (d deskDevice) GatherVotes(ctx context.Context) error { return gatherVotes(
 func (d deskDevice) Holds(ctx context.Context, l *chain.Ledger) (map[string]string, error) {
 	s := &sitting{app: d.app, svc: d.Service, ledger: l, log: l.Scope().Log}
 	s.view = signer.Admin{Key: wire.KeyFromSeed([32]byte{}), Record: &signer.Record{Log: s.log}}.Begin(l)
+	s.askVouchers(ctx, s.view)
 	holds := map[string]string{}
 	for _, item := range s.view.Survey().Waiting {
 		holds[item.ID] = ""
-		if err := s.checkVouchers(ctx, item, false); err != nil {
+		err := s.checkVouchers(ctx, item, false)
+		if err == nil && s.view.RivalsASavedEntry(item) {
+			err = s.view.CheckVouchers(false)
+		}
+		if err != nil {
 			holds[item.ID] = failureLine(err)
 		}
 	}

@@ -1,0 +1,33 @@
+package signer
+
+import (
+	"slices"
+
+	"qmesh/internal/core/chain"
+)
+
+// Only the vouchers can choose between two saved entries, and if they are gone no reseat is safe. So an
+// admin passes over a saved entry, as a thaw does, only while they are there to choose.
+
+// rivalsTheTip reports whether a child of parent, once saved, would be the first saved rival of the tip.
+func (b *board) rivalsTheTip(parent *chain.Node) bool {
+	rival := func(n *chain.Node) bool { return n.Saved && n.Roster != nil && !b.Extends(b.Tip, n) }
+	return parent != nil && !b.Extends(parent, b.Tip) && !slices.ContainsFunc(b.Nodes, rival)
+}
+
+// RivalsASavedEntry reports whether all that approving an item does is a vote for which Session.CheckVouchers is asked.
+func (s *Session) RivalsASavedEntry(item Item) bool {
+	return !item.Reseat && len(item.Change().Remove) == 0 && s.rivalsTheTip(s.Base())
+}
+
+// leavesAWayOn refuses a vote that could leave the log with neither a seal nor a reseat.
+func (s *Session) leavesAWayOn(e chain.Entry) error {
+	h := &e.Header
+	if h.Reseat || s.CheckVouchers == nil || !s.rivalsTheTip(s.Ledger.Node(h.Parent)) {
+		return nil
+	}
+	if err := s.rules.Check(e); err != nil { // asking takes time, and an order may be waiting to leave
+		return err
+	}
+	return s.CheckVouchers(s.Ledger.Node(h.Hash()) == nil)
+}

@@ -1,0 +1,19 @@
+# A pardon before a reseat stopped the log for good
+
+- **Found by** an independent tester (a model) of freezes, reseats and history.
+- **How it showed.** One of two vouchers was stolen, so its removal was saved and not sealed. The log then froze, and five admins ran the `pardon` that `pending` advised, all at one device. Every reseat was refused from then on.
+- **Cause.** A thaw starts from the vouchers' lock, so that it accounts for every rival that the double-signer may have completed. It is thus a saved rival of any saved entry. Only the vouchers can choose between two, and nothing checked that they were there.
+- **Fix.** The commands and the agent cast no vote on what would be the first saved rival of a saved entry, thaw or not, unless a quorum of vouchers answers. They say to reseat first. A desk withholds the card's button likewise.
+- **Cost.** Such a thaw cannot be signed at a cut-off site, or proposed with no daemon. Asking takes 3 s if a voucher is silent, and a removal that an admin signs in the same command waits for it.
+- **Test.** `TestAThawWaitsForAReseatIfItWouldRivalASavedEntry` in `internal/core/signer`, and `admin_thaw_reseat.txtar` in the commands' scripts.
+
+## Still open
+
+The two entries can still both be saved: if the vouchers are lost after the last check, if the approvers have no daemon, if a phone signs an earlier approval again along with a removal,
+or by an earlier release's tool. `TestNoReseatFollowsAThawThatWasSavedAsTheVouchersWereLost` shows it. The log goes on if a quorum of the old vouchers returns. These were weighed, on paper:
+
+| way out | why not |
+|---|---|
+| Let `--vouchers-destroyed` follow the thaw, which carries all of the other entry's changes | The lost vouchers may have sealed the other entry just before the freeze. A device that accepted it would be on a fork, though nobody lied |
+| Ask the surviving vouchers whether they committed | Ruling out a seal takes more than V−Q of them. Only a set of two leaves that many, and it would need a new, durable promise never to commit |
+| Draft the thaw on the saved entry | It frees no mesh that is stuck. And the thaw would not list a rival in that entry's slot, whose change is lost once the double-signer is retired |
