@@ -142,7 +142,9 @@ func TestAVoucherRestoredFromWhenItWasAloneDoesNotRenewItself(t *testing.T) {
 func TestARestoredSoleVoucherResumesOnTheWordOfMostDevicesOrOfTheAdmins(t *testing.T) {
 	for name, word := range map[string]func(m *mesh, g *device, laptops []*device){
 		"devices": func(m *mesh, g *device, laptops []*device) { m.isolate(g, laptops[0], laptops[1]) },
-		"admins":  func(m *mesh, g *device, _ []*device) { g.propose(m.org.Add(newcomer("new"))) },
+		"admins": func(m *mesh, g *device, _ []*device) {
+			g.approveInTurn(chaintest.Child(m.org.Head, m.org.Add(newcomer("new"))), g.time().Wall)
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			m := newMesh(t, 1, 4)
@@ -174,8 +176,41 @@ func TestARestoredSoleVoucherThatKnewNoDeviceStillWaitsForThem(t *testing.T) {
 	if g.restore(g.disk.Backup()); m.run(time.Minute, g.leased) {
 		t.Error("it has a lease on nobody's word")
 	}
-	g.propose(m.org.Add(newcomer("new")))
+	g.approveInTurn(chaintest.Child(m.org.Head, m.org.Add(newcomer("new"))), g.time().Wall)
 	m.await("it has a lease", 5*time.Second, g.leased)
+}
+
+// approveInTurn has each admin of a quorum bring a vote that states some time.
+func (d *device) approveInTurn(n *chain.Node, cast time.Time) {
+	for _, admin := range d.m.org.Quorum(n) {
+		vote, err := chain.SignVote(d.m.org.Scope, admin, n.Header, []wire.Hash{chain.TimeMark(cast.Unix())})
+		if err != nil {
+			d.m.Fatal(err)
+		}
+		d.take(records(chain.Record{Entry: n.Entry, Votes: []chain.Vote{vote}}))
+	}
+	d.m.org.Accept(n)
+}
+
+func TestVotesThatToolsSendAgainDoNotWakeASoleVoucher(t *testing.T) {
+	for name, send := range map[string]func(*device, *chain.Node){
+		"one tool sends all":      (*device).save,
+		"each sends its own":      func(g *device, n *chain.Node) { g.approveInTurn(n, g.time().Wall.Add(-time.Hour)) },
+		"the clock has gone back": func(g *device, n *chain.Node) { g.approveInTurn(n, g.time().Wall.Add(time.Hour)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newMesh(t, 1, 4)
+			gateways, _ := m.clinics(1, 4)
+			g := gateways[0]
+			m.isolate(g)
+			g.restore(g.disk.Backup())
+			send(g, chaintest.Child(m.org.Head, m.org.Add(newcomer("new"))))
+			m.await("the entry is accepted", time.Minute, func() bool { _, ok := g.view.Roster.ByName("new"); return ok })
+			if m.run(time.Minute, g.leased) {
+				t.Error("it has a lease on old votes")
+			}
+		})
+	}
 }
 
 func TestVotesFromBeforeARestoreDoNotWakeASoleVoucher(t *testing.T) {

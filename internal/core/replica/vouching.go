@@ -59,6 +59,7 @@ type vouching struct {
 	alone, sealed wire.Hash
 	// endorsers holds, by entry, the admins who have voted at this restored device since it started.
 	endorsers map[wire.Hash][]wire.Key
+	started   time.Duration
 	// endorsed is the position of a saved entry that only they have signed, until it is accepted.
 	endorsed uint64
 }
@@ -72,8 +73,11 @@ func (v *vouching) countEndorsements(news chain.News) {
 	for _, record := range news.Fresh.Records {
 		votes = append(votes, record.Votes...)
 	}
+	// A command is one admin's, and its tool also sends old votes that the device lacks: others', and its own.
+	votes = slices.DeleteFunc(votes, v.castBeforeTheStart)
 	for _, vote := range votes {
-		if admins := v.endorsers[vote.Entry]; !slices.Contains(admins, vote.Admin) {
+		anothers := func(other chain.Vote) bool { return other.Entry == vote.Entry && other.Admin != vote.Admin }
+		if admins := v.endorsers[vote.Entry]; !slices.Contains(admins, vote.Admin) && !slices.ContainsFunc(votes, anothers) {
 			v.endorsers[vote.Entry] = append(admins, vote.Admin)
 		}
 	}
@@ -85,8 +89,17 @@ func (v *vouching) countEndorsements(news chain.News) {
 	}
 }
 
-func openVouching(r *Replica, _ clock.Time) error {
-	r.v = &vouching{r: r, endorsers: map[wire.Hash][]wire.Key{}}
+// castBeforeTheStart goes by the time that a vote states, if any. A local command reads this machine's
+// clock, so a vote from the future is an old one on a machine whose clock has gone back.
+func (v *vouching) castBeforeTheStart(vote chain.Vote) bool {
+	const phonesLead = time.Minute
+	cast, now := vote.Time(), v.r.now
+	age := now.Wall.Truncate(time.Second).Sub(cast)
+	return !cast.IsZero() && (age > now.Boot-v.started+time.Second || age < -phonesLead)
+}
+
+func openVouching(r *Replica, now clock.Time) error {
+	r.v = &vouching{r: r, started: now.Boot, endorsers: map[wire.Hash][]wire.Key{}}
 	if err := r.v.refresh(); err != nil {
 		return err
 	}
