@@ -2,8 +2,10 @@ package chain
 
 import (
 	"fmt"
+	"iter"
 	"slices"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 )
 
@@ -57,6 +59,21 @@ func adopts(motion []Vote, judges *Mandate, own []Vote) bool {
 		}
 	}
 	return votes >= judges.Authority.K
+}
+
+// Deciders returns the votes that saved an accepted entry. If it is short of its own, they include
+// those of the motion that adopted it, whose position is returned too. Only then is later read.
+func (r Record) Deciders(judges *Mandate, later iter.Seq[Record]) (votes []Vote, motion uint64) {
+	if quorate(&r.Entry.Header, judges, r.Votes) {
+		return r.Votes, 0
+	}
+	for m := range later {
+		if h := &m.Entry.Header; h.Motion() && !h.Recall && adopts(m.Votes, judges, r.Votes) {
+			added := lists.Filter(m.Votes, func(v Vote) bool { return judges.isAdmin(v.Admin) && !voted(r.Votes, v.Admin) })
+			return slices.Concat(r.Votes, added), h.Position
+		}
+	}
+	return r.Votes, 0
 }
 
 // A backlog holds the entries of one chain that are short of votes, until a motion adopts them.

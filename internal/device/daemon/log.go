@@ -1,7 +1,10 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
+	"fmt"
+	"iter"
 	"slices"
 	"strings"
 	"time"
@@ -59,13 +62,23 @@ func (d *Daemon) Log(ctx context.Context, q api.LogQuery) ([]api.Entry, error) {
 		} else if !ok {
 			continue
 		}
-		entry, err := narrator.Describe(record, mandate)
-		if err != nil {
+		entry, err := narrator.Describe(record, mandate, recordsFrom(archive, next+1))
+		if err = cmp.Or(archive.Err(), err); err != nil {
 			return nil, err
 		}
 		entries = append(entries, entry)
 	}
 	return entries, ctx.Err()
+}
+
+func recordsFrom(archive *chain.Archive, position uint64) iter.Seq[chain.Record] {
+	return func(yield func(chain.Record) bool) {
+		for next := position; ; next++ {
+			if r, ok := archive.Record(next); !ok || !yield(r) {
+				return
+			}
+		}
+	}
 }
 
 // A Narrator puts entries in words. Any number of goroutines may use one.
@@ -82,15 +95,18 @@ func NewNarrator(names *roster.Roster, past chain.Succession, notes store.Reader
 	return Narrator{names, past, notes, suspensions}, err
 }
 
-// Describe puts one entry in words. Genesis has no judges.
-func (n Narrator) Describe(record chain.Record, judges *chain.Mandate) (api.Entry, error) {
+// Describe puts one entry in words. Genesis has no judges. Later must yield at least the motions that follow it, in order.
+func (n Narrator) Describe(record chain.Record, judges *chain.Mandate, later iter.Seq[chain.Record]) (api.Entry, error) {
 	h, r := &record.Entry.Header, n.names
 	e := api.Entry{Position: h.Position, Hash: h.Hash(), Term: h.Slot.Term, Step: h.Slot.Step, Signers: []string{}, Signatures: []account.Signature{}, Changes: []api.Change{}}
 	e.Suspensions = n.suspensions[h.Position]
+	var motion uint64
 	if judges == nil {
 		judges = &chain.Mandate{Authority: new(roster.Authority)}
 	} else {
-		e.Signatures, e.Time = signatures(record.Votes, judges.Authority)
+		var votes []chain.Vote
+		votes, motion = record.Deciders(judges, later)
+		e.Signatures, e.Time = signatures(votes, judges.Authority)
 	}
 	for _, s := range e.Signatures {
 		e.Signers = append(e.Signers, s.Admin)
@@ -121,6 +137,9 @@ func (n Narrator) Describe(record chain.Record, judges *chain.Mandate) (api.Entr
 			c.Removals = append(c.Removals, account.Logged(&deed.Change, record.Votes, decision.Judges(n.past, judges, key), r, key, decision))
 		}
 		e.Changes = append(e.Changes, c)
+	}
+	if motion > 0 {
+		notes = append(notes, signer.Line{Text: fmt.Sprintf("adopted by the reseat at position %d, whose signers count for it", motion)})
 	}
 	if notes != nil {
 		e.Notes = new(inWords(e.Hash, notes, nil))

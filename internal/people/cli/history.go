@@ -6,6 +6,7 @@ import (
 	"context"
 	"io"
 	"runtime"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -86,11 +87,30 @@ func describeHistory(ctx context.Context, svc api.Service, h *chain.HistoryReade
 		return nil, err
 	}
 	judges, entries := c.Mandates(), make([]api.Entry, h.Count+1)
+	// An entry that a reseat adopted is described again once the motions have been read.
+	motions, adopted := make([]*chain.Record, len(entries)), make([]*chain.Record, len(entries))
 	describe := func(i int, r chain.Record) (err error) {
-		entries[i], err = narrator.Describe(r, judges[r.Entry.Header.Admins])
+		if r.Entry.Header.Motion() {
+			motions[i] = new(r)
+		}
+		entries[i], err = narrator.Describe(r, judges[r.Entry.Header.Admins], func(func(chain.Record) bool) { adopted[i] = new(r) })
 		return err
 	}
-	return entries, cmp.Or(decodeEach(h, describe), describe(h.Count, *c.Head))
+	if err := cmp.Or(decodeEach(h, describe), describe(h.Count, *c.Head)); err != nil {
+		return nil, err
+	}
+	var later []chain.Record
+	for i, r := range slices.Backward(adopted) {
+		if r != nil {
+			if entries[i], err = narrator.Describe(*r, judges[r.Entry.Header.Admins], slices.Values(later)); err != nil {
+				return nil, err
+			}
+		}
+		if motions[i] != nil {
+			later = slices.Insert(later, 0, *motions[i])
+		}
+	}
+	return entries, nil
 }
 
 func loadNotes(ctx context.Context, svc api.Service) (store.Reader, error) {
