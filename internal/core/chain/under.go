@@ -1,5 +1,11 @@
 package chain
 
+import (
+	"slices"
+
+	"qmesh/internal/core/roster"
+)
+
 // An order names no position, so signatures that are short of today's quorum look complete to a device that
 // knows only an earlier, smaller one. So whatever carries such signatures states Bundle.Under.
 
@@ -23,12 +29,18 @@ func (c *Checkpoint) adminsEntry() (position uint64) {
 	return position
 }
 
-// QuorumRose returns the position that ended the last admins whose quorum was smaller than the present one, or 0.
-func (l *Ledger) QuorumRose() uint64 {
+// LaxerUntil returns the position that ended the last admins who could make a quorum of signatures that are none
+// today, or 0. Theirs was smaller, or one of them has retired, which is reported too.
+func (l *Ledger) LaxerUntil() (position uint64, retired bool) {
+	now := l.head.mandate
 	for end, earlier := range l.Predecessors() {
-		if earlier.Authority.K < l.head.mandate.Authority.K {
-			return end
+		retired = slices.ContainsFunc(earlier.Authority.Admins, func(a roster.Admin) bool { return !now.isAdmin(a.Key) })
+		if retired || earlier.Authority.K < now.Authority.K {
+			position = max(position, end)
+		}
+		if retired {
+			break
 		}
 	}
-	return 0
+	return position, retired
 }

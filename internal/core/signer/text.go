@@ -21,9 +21,11 @@ const NotePrefix = "qmesh-order-note1"
 type note struct {
 	// Lines names the lines that it is about.
 	Lines []lineID `cbor:"1,keyasint"`
-	// A reader whose head is below Under knows too small a quorum. It takes a line only beside Needs signers against each of its keys.
-	Under uint64 `cbor:"2,keyasint,omitzero"`
-	Needs int    `cbor:"5,keyasint,omitzero"`
+	// A reader whose head is below Under knows too small a quorum, or an admin who has retired. It takes a line only beside
+	// Needs signers against each of its keys. If any admin has retired, those must be among Serving.
+	Under   uint64      `cbor:"2,keyasint,omitzero"`
+	Needs   int         `cbor:"5,keyasint,omitzero"`
+	Serving []adminHint `cbor:"6,keyasint,omitempty"`
 	// Whole means that the lines are a complete order together.
 	Whole bool        `cbor:"3,keyasint,omitzero"`
 	Dates []shortDate `cbor:"4,keyasint,omitempty"`
@@ -57,8 +59,12 @@ func Text(l *chain.Ledger, key wire.Key, said chain.Bundle) (lines []string) {
 	for _, o := range said.Orders {
 		lines, n.Lines = append(lines, Short(o)), append(n.Lines, idOfLine(shorten(o).Order))
 	}
-	if rose := l.QuorumRose(); rose > 0 && l.LeavesOpen(said.Orders) {
-		n.Under, n.Needs = rose, l.Roster().Authority().K
+	if until, retired := l.LaxerUntil(); until > 0 && l.LeavesOpen(said.Orders) {
+		a := l.Roster().Authority()
+		n.Under, n.Needs = until, a.K
+		for i := 0; retired && i < len(a.Admins); i++ {
+			n.Serving = append(n.Serving, adminHint(a.Admins[i].Key[:]))
+		}
 	}
 	others := func(other wire.Key) bool { return other != key }
 	if barred, _, _ := l.Judge().Bars(l.Scope(), said.Orders, others); len(barred) > 0 {
@@ -244,18 +250,26 @@ func (t *text) signers(l *chain.Ledger) map[wire.Key][]adminHint {
 	return found
 }
 
-// misleads says why a line could bar one of its keys, at a ledger that knows too small a quorum, with too few signatures.
+// misleads says why a line could bar one of its keys, at a ledger that knows earlier admins, with too few signatures.
 func (t *text) misleads(l *chain.Ledger, line lineID, keys []wire.Key, signers map[wire.Key][]adminHint) error {
 	for _, n := range t.notes {
 		if l.Head().Header.Position >= n.Under || !slices.Contains(n.Lines, line) {
 			continue
 		}
-		if i := slices.IndexFunc(keys, func(key wire.Key) bool { return !l.Barred(key) && len(signers[key]) < n.Needs }); i >= 0 {
-			return fmt.Errorf("%w: the quorum has risen to %d, which this device has not seen, and %s has %d signatures here; import all the messages together, or carry a file",
-				chain.ErrMissing, n.Needs, l.Roster().Label(keys[i]), len(signers[keys[i]]))
+		if i := slices.IndexFunc(keys, func(key wire.Key) bool { return !l.Barred(key) && n.counts(signers[key]) < n.Needs }); i >= 0 {
+			return fmt.Errorf("%w: this device has missed a change of the admins or their quorum, and %s has %d of the %d signatures that it now takes; import all the messages together, or carry a file",
+				chain.ErrMissing, l.Roster().Label(keys[i]), n.counts(signers[keys[i]]), n.Needs)
 		}
 	}
 	return nil
+}
+
+// counts returns how many of some signers were admins when the note was written.
+func (n note) counts(signers []adminHint) int {
+	if len(n.Serving) == 0 {
+		return len(signers)
+	}
+	return len(lists.Among(signers, n.Serving))
 }
 
 // dates returns those in the notes that are by admins in office. The others decide nothing.

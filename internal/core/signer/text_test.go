@@ -163,3 +163,21 @@ func TestTextsThatFollowARejectionAddToWhatASiteInFormat2Holds(t *testing.T) {
 		t.Errorf("one signature is held and four are in the text: %v", err)
 	}
 }
+
+func TestATextAddsNothingToARetiredAdminsSignatureAtASiteThatIsBehind(t *testing.T) {
+	w := newWorld(t, 9, 0)
+	keys, clinic := []wire.Key{w.org.Key(texted)}, w.mesh.Clone()
+	_, err := clinic.Add(chain.Bundle{Orders: []chain.Order{w.org.Order(keys, w.key(9))}})
+	w.must(err)
+	w.approve(w.mesh, w.propose(1, w.mesh, roster.Change{DropAdmins: []wire.Key{w.key(9).Public()}}), 2, 3, 4, 5)
+	var all []string
+	for admin := 1; admin <= 5; admin++ {
+		laptop := w.mesh.Clone()
+		_, err := laptop.Add(chain.Bundle{Orders: []chain.Order{w.org.Order(keys, w.key(admin))}})
+		w.must(err)
+		all = append(all, w.text(laptop)...)
+		if barred, err := w.read(clinic, all); barred != (admin == 5) {
+			t.Fatalf("%d serving admins and a retired one: barred %v, %v", admin, barred, err)
+		}
+	}
+}
