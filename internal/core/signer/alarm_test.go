@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
 	"qmesh/internal/core/roster"
 	"qmesh/internal/core/signer"
 )
@@ -173,5 +174,17 @@ func TestLoggingARemovalThatOneHasRejectedMakesNothingLate(t *testing.T) {
 		if late := w.mesh.TooLate(); late != nil {
 			t.Errorf("five willing admins completed it, and it is called too late: %v", signer.Survey(w.mesh).Notes)
 		}
+	}
+}
+
+func TestHelpingToLogARemovalAfterDismissingItsReportWithdrawsNothing(t *testing.T) {
+	w := newWorld(t, 9, 0)
+	w.dismiss(1, laptop)
+	if _, err := w.mesh.Add(chain.Bundle{Orders: []chain.Order{w.org.Order(w.remove(laptop).Remove, w.org.Admins[4:]...)}}); err != nil {
+		t.Fatal(err)
+	}
+	w.routine(1, 2, 3, 4, 5)
+	if w.expect("-" + laptop); len(w.mesh.Withdrawals()) > 0 {
+		t.Errorf("admin1 has signed a withdrawal: %v", signer.Survey(w.mesh).Notes)
 	}
 }
