@@ -184,10 +184,15 @@ func (b *board) explainWaiting(item *Item, n *chain.Node) {
 	}
 	for _, drop := range line[0].Header.Drops {
 		short, deniers := line[0].Shortfall(drop), list(adminNames(a, b.MayDeny(b.maySign(line[0]), drop)))
-		if short > 0 && b.held[drop] != nil {
-			item.say("It passes over %s, so it needs %d more from admins who never signed that: %s. "+
-				"If they cannot, approve that too, have its signers or a quorum reject it, or run 'qmesh reject --undo %[1]s'.", drop.Short(), short, deniers)
+		passed := b.held[drop]
+		if short <= 0 || passed == nil {
+			continue
 		}
+		remedy := "approve that too, or have its signers or a quorum reject it"
+		if safety.Reversible(passed.Change) {
+			remedy = fmt.Sprintf("approve that too, have its signers or a quorum reject it, or run 'qmesh reject --undo %s'", passed.public.Short())
+		}
+		item.say("It passes over %s, so it needs %d more from admins who never signed that: %s. If they cannot, %s.", passed.public.Short(), short, deniers, remedy)
 	}
 }
 

@@ -33,6 +33,9 @@ func (s *Session) Routine() (covered []Item, exceptions []Exception) {
 		if e.Why == "" && item.Rejected {
 			e.Why, e.Open = "you have rejected that removal, and it still waits", s.proposedSinceRejection(item)
 		}
+		if e.Why == "" && s.rules.HoldsBack(item.CutsOff(s.Ledger)) {
+			e.Why, e.Open = "you signed it at a device that is further on, and this one may know too small a quorum", true
+		}
 		if spared := lists.Filter(item.CutsOff(s.Ledger), s.spared); e.Why == "" && !item.Approved && len(spared) > 0 {
 			e.Why = fmt.Sprintf("it removes %s, and you have rejected that", DeviceName(s.Head.Roster, spared[0]))
 			e.Open = s.proposedSinceRejection(item)

@@ -136,6 +136,9 @@ func (s *Session) Unsent() bool {
 func (s *Session) Owes(item Item) bool {
 	c := item.Change()
 	signed := slices.Contains(item.Signed, AdminName(s.Head.Roster.Authority(), s.rules.Self))
+	if s.rules.HoldsBack(c.Remove) {
+		return false
+	}
 	return item.Stage != Saved && !item.queued && !signed && (item.Approved || s.rules.Allowed(&c, c.ID()))
 }
 

@@ -42,6 +42,7 @@ func (s *Signer) SignOrders(reseating bool) error {
 	if err := s.voteAgain(); err != nil {
 		return err
 	}
+	s.sendAskedOrders()
 	signed := len(s.Record.Orders)
 	defer func() {
 		if len(s.Record.Orders) > signed {
@@ -61,6 +62,49 @@ func (s *Signer) SignOrders(reseating bool) error {
 		maps.Copy(s.ordered(), lists.Set(a.Change.Remove))
 	}
 	return nil
+}
+
+// newerThan reports whether one of the admin's orders may have been signed under a larger quorum than a ledger knows.
+// Such a ledger could bar a device on too few signatures, so it gets the order only if the owner asks for that removal there.
+func (s *Signer) newerThan(l *chain.Ledger, o chain.Order) bool {
+	head := l.Head().Header
+	datedBefore := func(key wire.Key) bool {
+		return slices.ContainsFunc(s.Record.Dates, func(date chain.Withdrawal) bool {
+			return date.Position <= head.Position && slices.Contains(date.Keys, key)
+		})
+	}
+	settled := func(key wire.Key) bool { return l.Barred(key) || datedBefore(key) }
+	return Above(s.Record.Seen, head.Slot) && !lists.Every(o.Keys, settled)
+}
+
+// HoldsBack reports whether the admin has signed against any of some keys, and hands that to this device only if its owner asks.
+func (s *Signer) HoldsBack(keys []wire.Key) bool {
+	return slices.ContainsFunc(s.Record.Orders, func(o chain.Order) bool {
+		unknown := func(key wire.Key) bool {
+			held, _ := s.Ledger.Removal(key)
+			return !slices.Contains(held.Signers, s.Self)
+		}
+		return s.newerThan(s.Ledger, o) && slices.ContainsFunc(lists.Among(keys, o.Keys), unknown)
+	})
+}
+
+// sendAskedOrders hands over the orders that were held back, and whose removals the owner has now approved.
+func (s *Signer) sendAskedOrders() {
+	var asked []wire.Key
+	for id, a := range s.Approvals() {
+		if s.asked[id] {
+			asked = append(asked, a.Change.Remove...)
+		}
+	}
+	if !s.HoldsBack(asked) {
+		return
+	}
+	for _, o := range s.Record.Orders {
+		if len(lists.Without(o.Keys, asked)) == 0 && !s.withheld(s.Ledger, o.Keys) {
+			_, _ = s.send(s.Ledger, chain.Bundle{Orders: []chain.Order{o}}) // what it refuses it holds
+		}
+	}
+	s.read(s.Ledger)
 }
 
 // unnamed reports whether this admin has signed an open removal only as part of a wider one. The others find its id by its own order.

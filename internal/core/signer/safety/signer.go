@@ -126,7 +126,7 @@ func (s *Signer) resend(l *chain.Ledger) {
 		}
 	}
 	for _, o := range s.Record.Orders {
-		if !s.withheld(l, o.Keys) {
+		if !s.withheld(l, o.Keys) && !s.newerThan(l, o) {
 			_, _ = s.send(l, chain.Bundle{Orders: []chain.Order{o}})
 		}
 	}
