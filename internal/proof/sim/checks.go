@@ -8,6 +8,7 @@ import (
 	"qmesh/internal/core/chain"
 	"qmesh/internal/core/replica"
 	"qmesh/internal/core/roster"
+	"qmesh/internal/core/signer/safety"
 	"qmesh/internal/core/view"
 )
 
@@ -271,13 +272,19 @@ func (o *oracle) checkLog(recovered bool) {
 
 // checkOrder checks that a saved change lands no later than any proposed after
 // it was saved, and that the changes of a saved chain keep their order even
-// inside one opener. A removal is exempt: it bit when it was saved.
+// inside one opener. A removal that is queued again may be saved in an earlier place too.
 func (o *oracle) checkOrder(landed map[wire.Hash]place) {
 	precede := func(earlier *entry, later wire.Hash, strictly bool) {
 		then, ok := landed[later]
 		for i, id := range earlier.IDs {
-			if at := landed[id]; ok && !earlier.Changes[i].OnlyRemoves() &&
-				(at.position > then.position || strictly && at.position == then.position && at.index > then.index) {
+			at, c := landed[id], &earlier.Changes[i]
+			if c.OnlyRemoves() {
+				if at = o.placeOfRemoval(c.Remove); at != landed[id] { // another proposal of it has its own place in an entry
+					at.index = 0
+				}
+			}
+			after := at.position > then.position || strictly && at.position == then.position && at.index > then.index
+			if ok && after && !o.rejectedRemoval(c) {
 				o.w.fail(InOrder, "change %s was saved in %s ahead of %s, and lands after it", id.Short(), earlier.name, later.Short())
 			}
 		}
@@ -325,10 +332,10 @@ func (o *oracle) owed() (*entry, wire.Hash) {
 			c := &e.Changes[i]
 			done := o.logged(*c, meant(e, i))
 			if c.OnlyRemoves() {
-				_, done = o.head().roster.Removed(c.Remove[0])
+				done = safety.Removed(o.head().roster, c.Remove...)
 			}
 			// Admins who cancel a change ask for no denials, so it is lost with the only disk that shows it saved.
-			if !done && (kept || !o.suspects() && !c.OnlyRemoves() && !o.logged(*c, false)) {
+			if !done && (kept || !o.suspects() && !o.rejectedRemoval(c) && !o.logged(*c, false)) {
 				return e, id
 			}
 		}

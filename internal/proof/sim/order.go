@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
 	"qmesh/internal/core/roster"
@@ -73,7 +74,7 @@ func (o *oracle) checkOrderWithin(e *entry) {
 			for j := i + 1; j < len(e.IDs); j++ {
 				first, second := &e.Changes[i], &e.Changes[j]
 				// A change may be made long before a tool can first sign it. One that any tool makes unasked has no time.
-				later := first.Made > second.Made && second.Made > 0 && !first.OnlyRemoves() && !second.OnlyRemoves()
+				later := first.Made > second.Made && second.Made > 0
 				// A cancellation works backwards, so it has the same effect anywhere behind its change.
 				cancels := slices.Contains(e.IDs[:j], second.Cancels)
 				if later && !cancels && slices.Contains(earlier.IDs, e.IDs[j]) {
@@ -128,4 +129,26 @@ func (o *oracle) compareOrders(after *entry, ids []wire.Hash, landed map[wire.Ha
 		o.w.say("as saved: %+v %v; as logged: %+v %v", saved.Authority(), refused, final.Authority(), refusedToo)
 		o.w.fail(SameEitherWay, "the changes up to %s give other access in the log's order", e.name)
 	}
+}
+
+// placeOfRemoval returns where the log has removed the last of some keys. A removal may land under any id.
+func (o *oracle) placeOfRemoval(keys []wire.Key) (at place) {
+	for position, e := range o.chain {
+		for i := range e.Changes {
+			if left := lists.Without(keys, e.Changes[i].Remove); len(left) < len(keys) && !cancelled(e, e.IDs[i]) {
+				keys, at = left, place{position, i}
+			}
+		}
+	}
+	return at
+}
+
+// rejectedRemoval reports whether an admin has had a word against a removal. One that is saved out of sight meanwhile is logged late, which is a known issue.
+func (o *oracle) rejectedRemoval(c *roster.Change) bool {
+	for word := range o.no {
+		if c.OnlyRemoves() && slices.Contains(c.Remove, word.subject) {
+			return true
+		}
+	}
+	return false
 }
