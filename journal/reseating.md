@@ -153,6 +153,8 @@ That is the limit of too few admins. The oracle does not excuse it, and is right
 With the simulated admins changed to reseat regardless, the seed recovered. But the command refuses a reseat while the vouchers answer, and the simulated admins do likewise.
 The planner cannot mend this. It takes either an exception to that refusal or another rule for a thaw's quorum, and neither has been tried beyond that one run.
 
+Seed 4249 of 8a3566e stalls likewise. Two retirements leave three admins and a quorum of three, and one of them signs twice and goes before the successors are seated.
+
 ## Why one case cannot be solved
 
 Take nine admins. Three voted for X and three for a rival Y, and then the vouchers fell silent. Suppose that all nine answer, and that

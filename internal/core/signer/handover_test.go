@@ -25,3 +25,29 @@ func TestAnApprovalIsNotSignedAgainOnceItWouldCompleteARemoval(t *testing.T) {
 		t.Error("once shown, the change did not complete the removal")
 	}
 }
+
+// Passing over a removal takes five admins who never signed it, so five of whom one did must decide it.
+func TestARetirementBesideAWaitingRemovalLandsOnceThatIsDecided(t *testing.T) {
+	for name, decide := range map[string]func(w *world, removal string){
+		"rejected by its signer": func(w *world, removal string) { w.reject(removal, 3) },
+		"approved":               func(w *world, _ string) { w.persist(1, 2, 3, 4, 5) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 9, 0)
+			removal := w.propose(3, w.mesh, w.remove("clinic-1-device-1"))
+			id := w.propose(1, w.mesh, roster.Change{DropAdmins: []wire.Key{w.key(9).Public()}})
+			retired := func() bool {
+				for i := range 15 {
+					_ = w.tryApprove(1+i%5, w.mesh, id)
+				}
+				return !w.mesh.Roster().Authority().IsAdmin(w.key(9).Public())
+			}
+			if retired() {
+				t.Fatal("it passed a removal that may be saved elsewhere")
+			}
+			if decide(w, removal); !retired() {
+				t.Fatalf("the retirement still waits\n%s", w)
+			}
+		})
+	}
+}
