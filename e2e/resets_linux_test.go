@@ -304,3 +304,26 @@ func TestAKilledUserspaceDaemonResetsItsPeersWhenItIsBack(t *testing.T) {
 	m.Settle()
 	mustBeReset(t, readers...)
 }
+
+func TestAGatewayWithNoNotesResetsTheEndThatWaitsToo(t *testing.T) {
+	t.Parallel()
+	ns.Need(t, "nft")
+	m := ns.NewMesh(t, 1)
+	laptop := m.Join("laptop", "clinic")
+	box, _ := routedBox(t, m.Gateway, "box")
+	firewall(box, "input", "ct state invalid drop")
+	firewall(laptop.Host, "input", "ct state invalid drop")
+	m.Change("route", "add", "gateway", "192.168.1.0/24")
+	upload, download := idlePair(t, laptop.Host, box, "192.168.1.9"), idlePair(t, laptop.Host, box, "192.168.1.9")
+	for _, c := range append(upload[:], download[:]...) {
+		_ = c.(*net.TCPConn).SetKeepAlive(false)
+	}
+	m.Gateway.Daemon.Stop(syscall.SIGTERM)
+	m.Gateway.Shell("rm state/connections")
+	m.Gateway.Up()
+	m.Settle()
+	awaitGreeter(t, laptop.Host, "192.168.1.9:104", "box")
+	_, _ = upload[0].Write([]byte{0})
+	_, _ = download[1].Write([]byte{0})
+	mustBeReset(t, upload[0], upload[1], download[0], download[1])
+}

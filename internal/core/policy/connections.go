@@ -53,10 +53,38 @@ func (p *Pass) admitTCP(h *header, from, to End, byRule wire.Refusal) wire.Refus
 		}
 		return byRule
 	}
-	if !p.allows(h.reverse(), to, from) || p.doubts(h, h.dst, to, from) || p.doubts(h, h.src, from, to) {
+	if p.doubts(h, h.dst, to, from) || p.doubts(h, h.src, from, to) {
 		return ErrEnded
 	}
+	if !p.allows(h.reverse(), to, from) {
+		h.abandoned = byRule == ""
+		return ErrEnded
+	}
+	// No rule lets the sender reach the receiver, so that is left to a gate which may have a note.
+	h.abandoned = byRule != "" && remote(h.via[1])
 	return byRule
+}
+
+// Receivers returns the resets for the other end of a segment that is Abandoned: one for each address by which it may know the sender.
+// They bear the segment's own number, which is only near to what that end expects.
+func (p *Pass) Receivers(packet []byte, verdict Verdict) (resets []Reset) {
+	h, _ := parse(packet)
+	from, _, _ := p.layout.Locate(addr(h.src))
+	to, _, _ := p.layout.Locate(addr(h.dst))
+	sources, target := []netip.Addr{addr(h.src)}, addr(h.dst)
+	if verdict.To == nil && to.Routed() {
+		target = to.Hosts.Addr()
+	} else if verdict.From == nil && from.Routed() {
+		if host, ok := hostBehind(p.layout.Roster, from.Member, from.Hosts.Addr()); ok {
+			sources = append(sources, host.Unique())
+		}
+	}
+	for _, source := range sources {
+		r := Reset{From: netip.AddrPortFrom(source, h.sport), To: netip.AddrPortFrom(target, h.dport), Via: verdict.To}
+		r.Expects = binary.BigEndian.Uint32(packet[ipHeader+4:])
+		resets = append(resets, r)
+	}
+	return resets
 }
 
 // callsOtherwise reports whether f, which may be nil, is in use, and knows its routed machine by another address than h does.

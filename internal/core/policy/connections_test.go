@@ -248,6 +248,33 @@ func TestADaemonsOwnStackTakesItsConnectionsWithIt(t *testing.T) {
 	s.connect("laptop", "laptop", 1, "gateway", "")
 }
 
+func TestTheReceiverOfAStrayIsToldOnlyByRuleOrThroughItsOwnGate(t *testing.T) {
+	s := newSite(t, "gateway")
+	s.rules("north", "any -> 192.168.7.9 tcp/104", "any -> device:gateway tcp/104")
+	receivers := func(through string, packet []byte) (told []string) {
+		if v, pass := s.verdict(through, packet), s.gate.Begin(&s.view, s.now); v.Abandoned {
+			for _, r := range pass.Receivers(packet, v) {
+				told = append(told, fmt.Sprint(r.From.Addr(), ">", r.To.Addr()))
+			}
+		}
+		return told
+	}
+	member, _ := s.view.Member(s.key("laptop"))
+	laptop, unique := member.Addr.String(), s.unique("192-168-7-9.north")
+	for name, c := range map[string]struct{ got, want []string }{
+		"an upload":         {receivers("laptop", s.tcp("laptop", 1, unique, 104, flagACK)), []string{laptop + ">" + box}},
+		"a download":        {receivers("", s.tcp(box, 104, "laptop", 1, flagACK)), []string{box + ">" + laptop, unique + ">" + laptop}},
+		"a closed port":     {receivers("laptop", s.tcp("laptop", 1, box, 22, flagACK)), nil},
+		"against the rule":  {receivers("", s.tcp(box, 104, "phone", 1, flagACK)), nil},
+		"a reset":           {receivers("laptop", s.tcp("laptop", 1, box, 104, flagRST)), nil},
+		"allowed to nobody": {receivers("", s.tcp(box, 22, "laptop", 1, flagACK)), nil},
+	} {
+		if !slices.Equal(c.got, c.want) {
+			t.Errorf("%s: %q, want %q", name, c.got, c.want)
+		}
+	}
+}
+
 func TestAGateThatIsStillSyncingEndsNoConnectionOfItsLastRun(t *testing.T) {
 	s := newSite(t, "archive")
 	s.connect("laptop", "laptop", 1, "archive", "")

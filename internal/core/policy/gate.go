@@ -52,6 +52,8 @@ type Verdict struct {
 	Refusal wire.Refusal
 	// Over is true of a refused TCP segment whose connection cannot go on, so that its sender is to be reset.
 	Over bool
+	// Abandoned adds that the gate has no note of the connection, and that its receiver is to be told too. It is set for the first of a run.
+	Abandoned bool
 	// From and To are tunnel neighbours. Nil is this device or one of its subnets.
 	From, To *roster.Member
 	// Source and Target are the prefixes by which From and To hold the packet's addresses.
@@ -90,6 +92,8 @@ func (p *Pass) Check(packet []byte, origin Origin) Verdict {
 	if !p.repeatable || h != p.last {
 		p.last, p.repeatable, p.sender = h, h.role != complaint, nil
 		p.lastVerdict = p.judge(h, packet, origin)
+	} else {
+		p.lastVerdict.Abandoned = false
 	}
 	if p.sender != nil && !h.later {
 		p.sender.said(packet[ipHeader:])
@@ -124,6 +128,7 @@ func (p *Pass) judge(h header, packet []byte, origin Origin) Verdict {
 		verdict.Refusal = p.filter(&h, packet, from, to)
 		stray := verdict.Refusal == ErrNoRule && h.role != opening && !h.later
 		verdict.translation, verdict.Over = h.translation(), h.proto == TCP && (stray || verdict.Refusal == ErrEnded)
+		verdict.Abandoned = h.abandoned && !h.later && h.role != resetting
 	} else if h.proto == TCP && !h.later && from.Member != nil && origin(verdict.From, verdict.Source) {
 		verdict.Over = p.stranded(h, verdict)
 	}

@@ -60,6 +60,8 @@ type header struct {
 	alias                   [4]byte
 	// via holds the tunnel neighbours of the source and the destination, as in a Verdict.
 	via [2]*roster.Member
+	// abandoned is set by admitTCP, as in a Verdict.
+	abandoned bool
 }
 
 // parse reads an IPv4 packet. It refuses options, because source routing would

@@ -156,6 +156,7 @@ func (t *Tunnel) admit(p *peer, bufs [][]byte, now time.Duration) {
 				t.decline(v, p.key, packet)
 			} else if verdict.Over {
 				t.resetSender(p, packet)
+				t.resetReceiver(&pass, verdict, packet)
 			}
 			continue
 		}

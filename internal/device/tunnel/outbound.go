@@ -102,6 +102,7 @@ func (d *departure) judge(bufs [][]byte, parcels []parcel) {
 		if verdict.Over && parcels == nil {
 			t.counts.drop(verdict.Refusal, 1)
 			t.resetSender(nil, packet)
+			t.resetReceiver(&pass, verdict, packet)
 			continue
 		}
 		if verdict.Refusal != "" || verdict.To == nil {

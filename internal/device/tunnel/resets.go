@@ -20,6 +20,9 @@ import (
 // phoneRepeats are when a phone is sent a reset again. A daemon has a gate of its own to tell it.
 var phoneRepeats = [...]time.Duration{time.Second, 5 * time.Second}
 
+// maxOwedForStrays bounds what waits for one neighbour on account of segments that belong to no flow, which anyone may make up.
+const maxOwedForStrays = 1024
+
 // owedResets are the packets that wait for a session, for however long, by the neighbour that they go to.
 type owedResets struct {
 	mu      sync.Mutex
@@ -40,6 +43,12 @@ func (o *owedResets) take(to wire.Key) [][]byte {
 	defer o.mu.Unlock()
 	defer delete(o.packets, to)
 	return o.packets[to]
+}
+
+func (o *owedResets) count(to wire.Key) int {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return len(o.packets[to])
 }
 
 func (o *owedResets) neighbours() []wire.Key {
@@ -97,14 +106,42 @@ func endings(c policy.Reset) (bufs [][]byte) {
 	} else if c.Unheard {
 		kinds = []header.TCPFlags{header.TCPFlagAck, header.TCPFlagSyn}
 	}
-	src, dst := tcpip.AddrFrom4(c.From.Addr().As4()), tcpip.AddrFrom4(c.To.Addr().As4())
 	for _, flags := range kinds {
-		buf, segment := newPacket(src, dst, policy.TCP, header.TCPMinimumSize)
-		fields := header.TCPFields{SrcPort: c.From.Port(), DstPort: c.To.Port(), Flags: flags, SeqNum: c.Expects}
-		sealTCP(segment, header.PseudoHeaderChecksum(header.TCPProtocolNumber, src, dst, header.TCPMinimumSize), fields)
-		bufs = append(bufs, buf)
+		bufs = append(bufs, bareSegment(c, header.TCPFields{Flags: flags, SeqNum: c.Expects}))
 	}
 	return bufs
+}
+
+func bareSegment(c policy.Reset, fields header.TCPFields) []byte {
+	src, dst := tcpip.AddrFrom4(c.From.Addr().As4()), tcpip.AddrFrom4(c.To.Addr().As4())
+	buf, segment := newPacket(src, dst, policy.TCP, header.TCPMinimumSize)
+	fields.SrcPort, fields.DstPort = c.From.Port(), c.To.Port()
+	sealTCP(segment, header.PseudoHeaderChecksum(header.TCPProtocolNumber, src, dst, header.TCPMinimumSize), fields)
+	return buf
+}
+
+// resetReceiver tells the other end of an abandoned connection, which may only be waiting to read. If that end expects
+// a later number than the segment's it answers the keepalive, and if an earlier one the reset. Its answer draws the right reset.
+func (t *Tunnel) resetReceiver(pass *policy.Pass, verdict policy.Verdict, packet []byte) {
+	if !verdict.Abandoned {
+		return
+	}
+	var bufs [][]byte
+	for _, c := range pass.Receivers(packet, verdict) {
+		keepalive := header.TCPFields{Flags: header.TCPFlagAck, SeqNum: c.Expects - 1, AckNum: header.TCP(header.IPv4(packet).Payload()).AckNumber()}
+		bufs = append(bufs, bareSegment(c, keepalive), bareSegment(c, header.TCPFields{Flags: header.TCPFlagRst, SeqNum: c.Expects}))
+	}
+	if verdict.To == nil {
+		for _, buf := range bufs {
+			t.deliver(buf)
+		}
+	} else if p, now := t.ensure(verdict.To), t.uptime(); p.usable(now) {
+		t.sendReset(p, bufs...)
+	} else if t.owed.count(p.key) < maxOwedForStrays {
+		t.owed.add(p.key, bufs)
+		t.want(p, now)
+		t.sendOwed(p) // a session may have begun meanwhile
+	}
 }
 
 // resetSender answers a segment that came from a peer, or with nil from this device's stack.

@@ -1,0 +1,14 @@
+package policy
+
+import "testing"
+
+// This is expected to fail: it passes while the bug shows. The phone had called the archive, through a gateway that had the note.
+func TestKnownIssueAPhoneThatOnlyReadsIsNotResetByAGatewayWithNoNote(t *testing.T) {
+	s := newSite(t, "gateway")
+	s.rules("north", "any -> device:archive tcp/104")
+	s.connect("phone", "phone", 1, "archive", "archive")
+	s.forget()
+	if v := s.verdict("archive", s.tcp("archive", 104, "phone", 1, flagACK)); v.Refusal == "" || v.Abandoned || s.resets() != nil {
+		t.Error("the bug is gone: the phone hears")
+	}
+}

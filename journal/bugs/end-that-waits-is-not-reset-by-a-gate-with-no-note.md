@@ -1,0 +1,18 @@
+# A gate with no note reset only the end that sent
+
+**Found by** a developer (a model), following a lead that TCP hangs across a gateway's restart or replacement. It was never released.
+
+**How it showed.** A gateway came back without its notes. Of an upload to a routed machine and a download from it, the senders were reset, and both readers waited for good.
+
+**Cause.** The gate answered the refused segment and did nothing else. A reader sends nothing that would draw a reset.
+
+**Fix.** The receiver is sent a keepalive and a reset with the segment's own numbers, so that a firewall passes them. One of them ends it or draws its answer.
+They carry no data, and go only where a rule lets the sender call, or to another daemon, whose gate judges them.
+
+**Cost.** Two packets for each run of such segments, four from a routed machine, and a handshake if there is no session.
+
+**Test.** `TestAGatewayWithNoNotesResetsTheEndThatWaitsToo`, `TestTheReceiverOfAStrayIsToldOnlyByRuleOrThroughItsOwnGate`.
+
+**Left open.** An opener that only reads, with no gate in front of it that has a note: a phone, or a device that has lost its notes too. Telling it would let any server or routed machine
+send segments against the rules. `TestKnownIssueAPhoneThatOnlyReadsIsNotResetByAGatewayWithNoNote` shows it. By reading, a routed machine that only reads is not told after a replacement either,
+since the caller's gate resets the caller before it can send. That gate could send its reset to the successor. That was not tried.
