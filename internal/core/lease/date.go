@@ -64,7 +64,7 @@ type calendar struct {
 	dispute *dispute
 }
 
-// A dispute keeps the date from going forward while other vouchers are asked.
+// A dispute keeps the date from going forward while other vouchers are asked. One that is unknown stays so.
 type dispute struct {
 	claimed   origin
 	due, ends time.Duration
@@ -134,7 +134,7 @@ func (c *calendar) granted(w word, now time.Duration, m int) {
 	if c.dispute == nil {
 		c.dispute = &dispute{due: now, ends: now + disputeLength}
 	}
-	if c.dispute.claimed = claimed; c.agreed == 0 || claimed < c.agreed {
+	if c.dispute.claimed = claimed; claimed < c.agreed {
 		c.agreed = claimed
 	}
 }

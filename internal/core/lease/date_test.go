@@ -72,6 +72,23 @@ func TestLiarsCannotSetTheDateForward(t *testing.T) {
 	}
 }
 
+func TestALiarCannotSetTheDateForwardAtADeviceThatHasNone(t *testing.T) {
+	w := newWorld(t, 7, 3, short)
+	w.gateway(1).lying, w.gateway(1).skew = true, day
+	d := w.laptop(1)
+	d.stored = Stored{}
+	d.boot()
+	for range 5000 {
+		w.Run(5 * time.Millisecond)
+		if ahead, known := d.ahead(); known && ahead > time.Minute {
+			t.Fatalf("the date is ahead by %v", ahead)
+		}
+	}
+	if _, known := d.ahead(); !known {
+		t.Error("it has no date")
+	}
+}
+
 func TestALaterDateStandsIfNobodyElseAnswers(t *testing.T) {
 	w := newWorld(t, 7, 3, long)
 	d := w.laptop(1)
