@@ -13,9 +13,13 @@ import (
 )
 
 // swapBrowser exchanges the page's storage with that of a second browser, which starts empty.
-const swapBrowser = `const s = await import("./storage.js"), other = JSON.parse(sessionStorage.other ?? "null");
+// It leaves the page first, or that would act on the other browser's storage.
+func (p *phone) swapBrowser() {
+	p.open(p.url + "/desk.css")
+	p.evaluate(`const s = await import("./storage.js"), other = JSON.parse(sessionStorage.other ?? "null");
 	sessionStorage.other = JSON.stringify({deposit: await s.get("deposit"), token: await s.get("token")});
-	await s.put(other ?? {deposit: null, key: null, token: null, passkey: null, verified: null})`
+	await s.put(other ?? {deposit: null, key: null, token: null, passkey: null, verified: null})`)
+}
 
 // divert gives the requests that match a condition to an expression on real, path and init.
 func (p *phone) divert(condition, instead string) {
@@ -69,7 +73,7 @@ func TestAnotherBrowserTellsTheTruthOfAnUnsentAnswer(t *testing.T) {
 	p.evaluate(`while (!window.release) await new Promise((resume) => setTimeout(resume, 10))`)
 	d.Fault(scenario.Stop, atDesk)
 	p.evaluate(`await release()`)
-	p.evaluate(swapBrowser)
+	p.swapBrowser()
 	d.Fault(scenario.Start, atDesk)
 	p.open(p.url)
 	p.Click("Unlock with my passkey")
@@ -83,12 +87,13 @@ func TestAnotherBrowserTellsTheTruthOfAnUnsentAnswer(t *testing.T) {
 	p.Click("Approve")
 	p.See("may not have arrived")
 	d.counts(id, true)
-	p.evaluate(swapBrowser)
+	p.swapBrowser()
 	p.open(p.url)
 	p.See("Your last answer was not counted")
 	p.Click("Take my approval back")
 	p.See("You rejected it.")
-	p.evaluate(swapBrowser)
+	p.swapBrowser()
+	p.open(p.url)
 	p.See("Your last answer may or may not have counted")
 }
 

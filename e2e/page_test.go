@@ -169,7 +169,7 @@ func TestThePasskeyOpensABrowserWithEmptyStorage(t *testing.T) {
 	p.Click("Approve")
 	p.See("Your answer is kept")
 
-	p.evaluate(swapBrowser)
+	p.swapBrowser()
 	p.open(p.url + "/#id=" + first)
 	p.See("Unlock your approvals")
 	p.Shoot("locked")
@@ -178,7 +178,8 @@ func TestThePasskeyOpensABrowserWithEmptyStorage(t *testing.T) {
 	p.See("You rejected it.")
 
 	// The first browser's approval was made from a record that has since moved on.
-	p.evaluate(swapBrowser)
+	p.swapBrowser()
+	p.open(p.url + "/#id=" + first)
 	p.See("Your last answer was not counted")
 	d.counts(first, false)
 

@@ -56,7 +56,8 @@ func stampsBeside(file string) (names []string) {
 func (s FileStamp) Beside(file string) bool {
 	for _, name := range stampsBeside(file) {
 		if found, err := stampOf(name); err == nil && found == s {
-			return true
+			info, err := os.Stat(name)
+			return err == nil && info.Size() == 0
 		}
 	}
 	return false
@@ -68,6 +69,7 @@ func DropStamps(file string) error { return dropStampsBut(file, "") }
 func dropStampsBut(file, kept string) (err error) {
 	for _, name := range stampsBeside(file) {
 		if filepath.Base(name) != filepath.Base(kept) {
+			_ = os.Truncate(name, 1) // which spoils it in a backup of hard links too
 			err = errors.Join(err, os.Remove(name))
 		}
 	}

@@ -181,3 +181,27 @@ func TestATextAddsNothingToARetiredAdminsSignatureAtASiteThatIsBehind(t *testing
 		}
 	}
 }
+
+// The clinic knows neither the tenth admin nor the quorum of six that came with them.
+func TestAMixedListCompletedByAnUnknownAdminBarsOnlyItsOwnKey(t *testing.T) {
+	w := newWorld(t, 9, 0)
+	clinic, neighbour, both := w.mesh.Clone(), w.mesh.Clone(), []wire.Key{w.org.Key(texted), w.org.Key("clinic-2-device-2")}
+	w.approve(w.mesh, w.propose(1, w.mesh, roster.Change{AddAdmins: []roster.Admin{{Key: w.key(10).Public(), Name: "admin10"}}}), 2, 3, 4, 5)
+	_, err := w.mesh.Add(chain.Bundle{Orders: []chain.Order{w.org.Order(both, w.org.Admins[:5]...), w.org.Order(both[:1], w.key(10))}})
+	w.must(err)
+	text := w.text(w.mesh)
+	if _, _ = w.read(clinic, text); len(clinic.Orders()) > 0 {
+		t.Fatal("the clinic took signatures that it cannot use")
+	}
+	for admin := 1; admin <= 5; admin++ {
+		text = append(text, signer.Short(w.org.Order(both[:1], w.key(admin))))
+	}
+	for _, at := range []*chain.Ledger{clinic, clinic, neighbour} {
+		if barred, err := w.read(at, text); !barred {
+			t.Fatalf("it is not barred: %v", err)
+		}
+	}
+	if _, _ = clinic.Add(chain.Bundle{Orders: neighbour.Orders()}); clinic.Barred(both[1]) {
+		t.Fatal("five signatures of six barred the other device")
+	}
+}

@@ -135,11 +135,12 @@ func (k *Key) Update(log wire.Hash, change func(*safety.Record) error) error {
 	return k.update(log, false, k.readRecords, change)
 }
 
-// Recover is Update for a record that may be a copy, missing or damaged. It takes a copy for the original. It starts an
+// Recover is Update for a record that may be a copy, missing or damaged. It takes a copy for the original in that log. It starts an
 // empty one for the others, and keeps the damaged file under the name that it returns.
 func (k *Key) Recover(log wire.Hash, change func(*safety.Record) error) (kept string, err error) {
 	err = k.update(log, true, func() (recordFile, error) {
 		f, err := k.readRecords()
+		empty := recordFile{Admin: k.public, Verified: []wire.Hash{recoveredIn(log)}}
 		if errors.Is(err, wire.ErrDamaged) {
 			path := RecordPath(k.path)
 			data, err := os.ReadFile(path)
@@ -147,9 +148,9 @@ func (k *Key) Recover(log wire.Hash, change func(*safety.Record) error) (kept st
 				return f, err
 			}
 			kept = path + ".damaged-" + wire.Hash(sha256.Sum256(data)).Short()
-			return recordFile{Admin: k.public}, store.WriteFile(kept, data)
+			return empty, store.WriteFile(kept, data)
 		} else if errors.Is(err, ErrNoRecord) {
-			return recordFile{Admin: k.public}, nil
+			return empty, nil
 		}
 		return f, err
 	}, change)
@@ -174,10 +175,18 @@ func (k *Key) update(log wire.Hash, caughtUp bool, read func() (recordFile, erro
 		unlock()
 	}
 	f, err := read()
-	before, copied := f.encode(), f.copied(path) && !caughtUp
+	before, copied, recovered := f.encode(), f.copied(path), f.recovered()
+	recoveredElsewhere := len(recovered) > 0 && !slices.Contains(recovered, recoveredIn(log))
+	switch {
+	case caughtUp && copied:
+		copied, recovered = false, []wire.Hash{recoveredIn(log)}
+	case caughtUp && recoveredElsewhere:
+		recovered = append(recovered, recoveredIn(log))
+	}
 	if err == nil {
 		stamp, stamped := f.stamp()
-		if f.Verified, k.copied = k.Verified, copied; stamped {
+		k.copied = copied || recoveredElsewhere && !caughtUp
+		if f.Verified = slices.Concat(k.Verified, recovered); stamped {
 			f = f.stamped(stamp)
 		}
 		err = change(f.of(log))

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/store"
 	"qmesh/internal/base/wire"
 )
@@ -22,19 +23,28 @@ func (f recordFile) stamp() (stamp store.FileStamp, ok bool) {
 	return stamp, ok
 }
 
+// recoveredMark starts a hash that names a log. A record with any of these is a copy in all other logs.
+const recoveredMark = "\xff\xff\xff\xffrecovered in"
+
+func recoveredIn(log wire.Hash) wire.Hash { return wire.Hash(append([]byte(recoveredMark), log[:]...)) }
+
+func marked(mark string) func(wire.Hash) bool {
+	return func(h wire.Hash) bool { return bytes.HasPrefix(h[:], []byte(mark)) }
+}
+
+func (f recordFile) recovered() []wire.Hash { return lists.Filter(f.Verified, marked(recoveredMark)) }
+
 func (f recordFile) verified() []wire.Hash {
-	if _, stamped := f.stamp(); stamped {
-		return slices.Clip(f.Verified[:len(f.Verified)-1])
-	}
-	return slices.Clip(f.Verified)
+	return slices.Clip(lists.Without(slices.DeleteFunc(slices.Clone(f.Verified), marked(stampMark)), f.recovered()))
 }
 
 func (f recordFile) stamped(stamp store.FileStamp) recordFile {
-	f.Verified = append(f.verified(), wire.Hash(append([]byte(stampMark), stamp[:]...)))
+	others := slices.DeleteFunc(slices.Clone(f.Verified), marked(stampMark))
+	f.Verified = append(others, wire.Hash(append([]byte(stampMark), stamp[:]...)))
 	return f
 }
 
-// copied reports whether the record has been copied or restored to a path, and so may lack votes.
+// copied reports whether the record has been copied or restored to a path, and has been recovered in no log since.
 func (f recordFile) copied(path string) bool {
 	stamp, stamped := f.stamp()
 	return stamped && !stamp.Beside(path)
@@ -45,5 +55,5 @@ func (f recordFile) writeAfresh(path string, write func(string, []byte) error) e
 	return store.Stamp(path, func(stamp store.FileStamp) error { return write(path, f.stamped(stamp).encode()) })
 }
 
-// Copied reports whether the record, as Update last read it, came from a backup or another place. It must not vote until Recover.
+// Copied reports whether the record, as Update last read it, came from a backup or another place. It must not vote in that log until Recover.
 func (k *Key) Copied() bool { return k.copied }

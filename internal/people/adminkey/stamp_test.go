@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"qmesh/internal/base/store"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/signer/safety"
 )
@@ -37,6 +38,17 @@ func TestARecordKnowsThatItIsACopyUntilItIsRecovered(t *testing.T) {
 			must(t, os.WriteFile(RecordPath(key), backup, 0o600))
 			return key
 		}},
+		"restored from hard links": {true, func(t *testing.T, key string, _ []byte) string {
+			backup := t.TempDir()
+			files, _ := filepath.Glob(key + "*")
+			for _, name := range files {
+				must(t, os.Link(name, filepath.Join(backup, filepath.Base(name))))
+			}
+			k, err := Open(key, "", nil)
+			must(t, err)
+			must(t, k.Update(wire.Hash{1}, step))
+			return filepath.Join(backup, filepath.Base(key))
+		}},
 		"restored elsewhere": {true, func(t *testing.T, key string, backup []byte) string {
 			elsewhere := filepath.Join(t.TempDir(), filepath.Base(key))
 			must(t, os.Rename(key, elsewhere))
@@ -62,6 +74,29 @@ func TestARecordKnowsThatItIsACopyUntilItIsRecovered(t *testing.T) {
 			must(t, k.Update(wire.Hash{1}, step))
 			if stamps, _ := filepath.Glob(RecordPath(path) + ".stamp-*"); k.Copied() || len(stamps) != 1 {
 				t.Fatalf("once recovered, a copy: %t, with stamps %v", k.Copied(), stamps)
+			}
+		})
+	}
+}
+
+func TestARecordIsRecoveredInOneLogAtATime(t *testing.T) {
+	step := func(r *safety.Record) error { r.Seen.Step++; return nil }
+	for name, lose := range map[string]func(record string) error{"copied": store.DropStamps, "missing": os.Remove} {
+		t.Run(name, func(t *testing.T) {
+			k, path := newKey(t)
+			must(t, k.Update(wire.Hash{2}, step))
+			must(t, lose(RecordPath(path)))
+			logs := []wire.Hash{{1}, {2}, {3}}
+			for recovered, log := range logs {
+				_, err := k.Recover(log, step)
+				must(t, err)
+				k, err = Open(path, "", nil)
+				must(t, err)
+				for i, log := range logs {
+					if must(t, k.Update(log, step)); k.Copied() != (i > recovered) {
+						t.Fatalf("with %d logs recovered, a copy in log %d: %t", recovered+1, i+1, k.Copied())
+					}
+				}
 			}
 		})
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
 	"qmesh/internal/core/signer"
 	"qmesh/internal/device/api"
 )
@@ -32,19 +33,13 @@ func (s *sitting) signCaughtUp(ctx context.Context, d decision, o signer.Options
 
 // catchUp takes a copied vote record for the original, or says why it may still lack a vote.
 func (s *sitting) catchUp(ctx context.Context) error {
-	logs, err := s.key.Logs()
-	if err != nil {
-		return err
-	} else if slices.ContainsFunc(logs, func(log wire.Hash) bool { return log != s.log }) {
-		return errors.New("it signs in other logs too")
-	}
 	if err := gatherVotes(ctx, s.svc); err != nil {
 		return err
 	}
 	if err := s.load(ctx); err != nil {
 		return err
 	}
-	_, err = s.key.Recover(s.log, func(record *signer.Record) error {
+	_, err := s.key.Recover(s.log, func(record *signer.Record) error {
 		s.noteAdopted(s.begin(record, s.ledger))
 		return nil
 	})
@@ -75,7 +70,7 @@ func gatherVotes(ctx context.Context, svc api.Service) error {
 			}
 		}
 		if len(unheard) == 0 {
-			return nil
+			return askedAll(l)
 		} else if len(unheard) > mostAsked {
 			return errors.New("the mesh is too large to ask every device")
 		}
@@ -94,6 +89,14 @@ func gatherVotes(ctx context.Context, svc api.Service) error {
 		}
 		heard = append(heard, level...)
 	}
+}
+
+// askedAll says why the answers of all the members may not be enough: a lost laptop holds what was signed at it.
+func askedAll(l *chain.Ledger) error {
+	if len(l.BarredKeys()) > 0 || len(slices.Collect(l.Roster().AllRemoved())) > 0 {
+		return errors.New("removed devices cannot be asked what they hold")
+	}
+	return nil
 }
 
 // vouchForVotes asks the owner whether a device holds every vote of theirs, having fetched what it can.
