@@ -43,3 +43,11 @@ func TestNoReseatFollowsAThawThatWasSavedAsTheVouchersWereLost(t *testing.T) {
 		t.Fatalf("the reseat is no longer refused (%v): take this out of the known issues", held)
 	}
 }
+
+func TestARiseByAnEarlierReleaseStillLeavesTheLowerQuorumAgainstAKey(t *testing.T) {
+	w := newWorld(t, 9, 0)
+	w.riseAsEarlierReleasesDo(1, 2, 3, 4, 5)
+	if w.signAgainst(w.mesh, 1, 2, 3, 4, 5); w.quorum() != 7 || !w.mesh.Barred(w.org.Key(laptop)) {
+		t.Fatalf("five signatures no longer remove it at a quorum of %d: take this out of the known issues", w.quorum())
+	}
+}
