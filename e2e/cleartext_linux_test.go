@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"qmesh/internal/device/api"
 	ns "qmesh/internal/proof/netnstest"
 )
 
@@ -136,30 +135,6 @@ func TestALateUDPAnswerForAHomeStaysOutOfTheMesh(t *testing.T) {
 	_, _ = feed.WriteTo([]byte("a result"), subscriber) // it should be refused
 	if mustEcho(t, laptop.Host, "udp", "192.168.1.9:7", 100); astray() != 0 {
 		t.Error("the answer for the printer reached the clinic's box")
-	}
-}
-
-// It reads the filter's set, in place of a wait of 30 s for the datagrams to pass.
-func TestSendingDoesNotKeepACallerOfAFormerLANInMind(t *testing.T) {
-	t.Parallel()
-	ns.Need(t, "nft")
-	m := ns.NewMesh(t, 1)
-	laptop, h := m.Join("laptop", "clinic"), newHome(t, m)
-	routedBox(t, m.Gateway, "box")
-	m.Change("route", "add", "gateway", "192.168.1.0/24")
-	h.goHome(laptop)
-	laptop.Await("the clash", warns("has not proved itself"))
-	awaitGreeter(t, laptop.Host, "192.168.1.9:104", "box")
-	const past = "nft list set ip $(nft list tables ip | grep -o 'daemon-.*') past-callers | grep -q 5060"
-	sendFrom(h.printer, 5060, "192.168.1.50:5060")
-	laptop.Shell("until " + past + "; do sleep 0.02; done; ip addr flush dev eth1; ip addr add 192.168.1.77/24 dev eth1; ip route add default via 192.168.1.1")
-	laptop.Shell("while " + past + "; do sleep 0.02; done")
-	laptop.Await("a datagram to be held back", func(s api.Status) bool {
-		sendFrom(laptop.Host, 5060, "192.168.1.9:5060")
-		return hasWarning(s, "UDP answers for a LAN")
-	})
-	if _, err := laptop.Try("sh", "-c", past); err == nil {
-		t.Error("the caller is kept in mind for another day")
 	}
 }
 

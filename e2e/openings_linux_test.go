@@ -242,6 +242,7 @@ func TestWithNoProcessOnlyAPortThatHasJustSentIsAnswered(t *testing.T) {
 	clear := counter(h.printer, "prerouting", "udp dport 5004")
 	clinic.Shell("ip link set port2 netns " + h.lan.PID() + " name cable")
 	h.lan.Shell("ip link set cable master bridge0 up")
+	laptop.Shell("nft list set ip qmesh heard | grep -q 'timeout 5s'")
 	laptop.Shell("nft list table ip qmesh >saved; nft -c -f saved; while nft list table ip qmesh | grep -q 'udp . 5004'; do sleep 0.1; done")
 	awaitGreeter(t, h.printer, "192.168.1.50:104", "laptop")
 	_, _ = feed.WriteTo([]byte("a result"), subscriber) // it should be refused

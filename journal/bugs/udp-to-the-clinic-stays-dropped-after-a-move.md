@@ -6,8 +6,10 @@
 
 **Cause.** Each drop renewed both sets of callers. So the 30 s entry that outlasts a move filled the emptied set again, for a day.
 
-**Fix.** Only a caller that is still in the day's set is renewed.
+**Fix.** A caller on a proved link is not noted, and a proof forgets those that were heard before it.
 
-**Cost.** With over 65,536 callers, a stream of answers is kept out of the mesh for only 30 s after the last question.
+**Cost.** It stays dropped if the clinic's LAN was never proved.
 
-**Test.** `TestSendingDoesNotKeepACallerOfAFormerLANInMind`.
+**Test.** `TestAClinicsCallerIsReachedByTheTunnelAfterAMove`.
+
+**Tried, or left.** Renewing only a caller that was still in the day's set [sent a home's answers to the clinic](udp-feed-for-a-home-reaches-the-clinic-after-30-s.md). Its test took a new address on the same home LAN for a move, and required that the caller be forgotten, so it was replaced.

@@ -22,6 +22,7 @@ const (
 	heardSet, heardFor = "heard", longestPause
 
 	leaveChain, comeChain, stayChain = "may-leave", "may-come", "stays-on-link"
+	callerChain                      = "note-caller"
 	toServedChain, fromServedChain   = "to-served", "from-served"
 	// readyChain is empty, and is added last.
 	readyChain = "ready"
@@ -32,8 +33,8 @@ const (
 	loopback  = 1
 )
 
-// callerSets hold the address and ports of each datagram that a LAN with fenced numbers has sent, since answers may come late.
-// The second is emptied when the machine leaves that LAN. The first serves then, and for a busy server that has filled the second.
+// callerSets hold the address and ports of each datagram that an unproved LAN with fenced numbers has sent, since answers may come late.
+// The first serves a busy server that has filled the second. A move empties neither, since it does not make those callers the clinic's.
 var callerSets = [...]struct {
 	name string
 	kept time.Duration
@@ -54,6 +55,8 @@ type ruleset struct {
 	tunnel string
 	mtu    int
 	live   bool
+	// called is true if answers for a neighbour may be on their way.
+	called bool
 }
 
 type chain struct {
@@ -93,6 +96,7 @@ func (r ruleset) chains(family nftables.TableFamily) []*chain {
 		plain("unwelcome", unwelcome...),
 		plain("stray", stray...),
 		plain("misdirected", append(r.keepCaller(), r.drop(droppedAnswers, family)...)...),
+		plain(callerChain, r.hearCaller()...),
 		plain("posing", r.drop(droppedNAT, family)...),
 		plain(toServedChain, r.byOwnLink(to, accept, back)...),
 		plain(fromServedChain, r.byOwnLink(from, back, jump("unwelcome"))...),
@@ -298,7 +302,7 @@ func (r ruleset) steer() []phrase {
 	rules := r.throughTunnel(from)
 	for _, n := range r.Neighbours {
 		if rules = append(rules, rule(from.neighbour(n), original, held, letGo)); r.watched() {
-			rules = append(rules, only(rule(from.neighbour(n), original), noteCaller(from.datagram()))...)
+			rules = append(rules, rule(from.neighbour(n), original, proto(unix.IPPROTO_UDP), jump(callerChain)))
 		}
 		if !r.live {
 			rules = append(rules, rule(from.neighbour(n), original, from.endpoint(), renew(heardSet)))
@@ -324,7 +328,7 @@ func (r ruleset) steer() []phrase {
 
 // misdirected drops a LAN's answers that routing has taken for new datagrams, and would send to the clinic's machine with that address.
 func (r ruleset) misdirected() (rules []phrase) {
-	if !r.watched() || len(r.Neighbours) == 0 {
+	if !r.watched() || !r.called {
 		return nil
 	}
 	// A flow that began in the mesh has one of this machine's own addresses there as its destination.
@@ -335,12 +339,23 @@ func (r ruleset) misdirected() (rules []phrase) {
 	return rules
 }
 
-// keepCaller keeps a caller in mind for as long as its answers come, unless the machine has left its LAN.
+// hearCaller notes a caller, unless a proof shows it to be the very machine that the tunnel leads to.
+func (r ruleset) hearCaller() (rules []phrase) {
+	if !r.watched() {
+		return nil
+	}
+	for _, local := range r.Proved {
+		rules = append(rules, rule(from.hosts(local.Prefix), from.linkAt(local.Link.Index), back))
+	}
+	return append(rules, noteCaller(from.datagram())...)
+}
+
+// keepCaller keeps a caller in mind for as long as its answers come.
 func (r ruleset) keepCaller() []phrase {
 	if !r.watched() {
 		return nil
 	}
-	return only(rule(to.datagram(), lookup(callerSets[1].name, false)), noteCaller(to.datagram()))
+	return noteCaller(to.datagram())
 }
 
 // mayCome accepts, or returns to a chain that drops what poses as the mesh. A gateway

@@ -22,7 +22,7 @@ const (
 // write replaces the rules of a table and its twin in one transaction. Through a cramped
 // socket they go in batches, and the other table covers for them meanwhile.
 func (f *filter) write(name string, plan Plan, old *Plan) error {
-	r := ruleset{Plan: plan, tunnel: f.tunnel, mtu: f.mtu, live: name != lastingTable}
+	r := ruleset{Plan: plan, tunnel: f.tunnel, mtu: f.mtu, live: name != lastingTable, called: f.called}
 	var err error
 	for _, t := range tables(name) {
 		err = cmp.Or(err, f.queue(t, r, old))
@@ -41,8 +41,10 @@ func (f *filter) queue(t *nftables.Table, r ruleset, old *Plan) (err error) {
 	}
 	if t.Family == nftables.TableFamilyIPv4 {
 		err = cmp.Or(err, fillSet(c, t, fencedSet, old.Fenced, r.Fenced), fillSet(c, t, rangesSet, old.Ranges, r.Ranges), fillSet(c, t, ownSet, nil, r.own()))
-		if r.watched() && r.hasLeft(old) {
-			c.FlushSet(&nftables.Set{Table: t, Name: callerSets[1].name})
+		if r.watched() && r.clearsCallers(old) {
+			for _, set := range callerSets {
+				c.FlushSet(&nftables.Set{Table: t, Name: set.name})
+			}
 		}
 	}
 	chains := r.chains(t.Family)
@@ -81,10 +83,28 @@ func standingSuffix() (suffix string) {
 	return suffix
 }
 
-// hasLeft reports whether the machine's LAN is another than in an older plan, or has turned out to be the subnet itself.
-func (r ruleset) hasLeft(old *Plan) bool {
-	gone := func(n Neighbour) bool { return !n.Downstream && !slices.Contains(r.Neighbours, n) }
-	return slices.ContainsFunc(old.Neighbours, gone) || !slices.Equal(old.Proved, r.Proved)
+// clearsCallers reports whether a new proof has shown that whoever can call this machine from a fenced address is the clinic's.
+func (p Plan) clearsCallers(old *Plan) bool {
+	fresh := func(proved Network) bool { return !slices.Contains(old.Proved, proved) }
+	return slices.ContainsFunc(p.Proved, fresh) && !slices.ContainsFunc(p.Neighbours, p.doubts)
+}
+
+// doubts reports whether a neighbour has addresses that the tunnel leads elsewhere.
+func (p Plan) doubts(n Neighbour) bool {
+	var b netipx.IPSetBuilder
+	for _, fenced := range p.Fenced {
+		b.AddPrefix(fenced)
+	}
+	for _, hosts := range p.Served {
+		b.RemovePrefix(hosts)
+	}
+	for _, proved := range p.Proved {
+		if proved.Link == n.Link {
+			b.RemovePrefix(proved.Prefix)
+		}
+	}
+	doubted, _ := b.IPSet() // all are valid
+	return doubted.OverlapsPrefix(n.Prefix)
 }
 
 // begin queues what a table needs only once.
