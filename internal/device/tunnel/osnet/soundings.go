@@ -1,13 +1,9 @@
 package osnet
 
 import (
-	"bytes"
 	"context"
 	"net"
 	"net/netip"
-	"os"
-	"path/filepath"
-	"regexp"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -114,41 +110,4 @@ func servesNames(ctx context.Context, from, server netip.Addr) bool {
 		c.Close()
 	}
 	return err == nil
-}
-
-// leases are where systemd-networkd, NetworkManager, dhcpcd, resolvconf and dhclient keep what DHCP has said.
-var leases = []string{
-	"/run/systemd/netif/leases/*", "/run/NetworkManager/devices/*", "/run/dhcpcd/hook-state/resolv.conf/*",
-	"/run/resolvconf/interface/*.dhc*", "/var/lib/dhcp/dhclient*.leases",
-}
-
-var (
-	leasedServers = regexp.MustCompile(`(DNS=|domain.name.servers|nameserver).*`)
-	dottedQuad    = regexp.MustCompile(`\d+(\.\d+){3}`)
-)
-
-// offered returns the name servers that leases name.
-func offered() (servers []netip.Addr) {
-	for _, pattern := range leases {
-		files, _ := filepath.Glob(pattern) // the patterns are well formed
-		for _, file := range files {
-			text, _ := os.ReadFile(file) // one that cannot be read names none
-			for _, word := range dottedQuad.FindAll(bytes.Join(leasedServers.FindAll(text, -1), []byte(" ")), -1) {
-				if a, err := netip.ParseAddr(string(word)); err == nil {
-					servers = append(servers, a)
-				}
-			}
-		}
-	}
-	return servers
-}
-
-func fromDHCP(server netip.Addr) bool { return slices.Contains(offered(), server) }
-
-// byHand returns the servers that no lease names. Where none names any, the DHCP client may be one that is not known here.
-func byHand(servers []netip.Addr) []netip.Addr {
-	if len(servers) == 0 || offered() == nil {
-		return nil
-	}
-	return slices.DeleteFunc(servers, fromDHCP)
 }

@@ -1,0 +1,89 @@
+package osnet
+
+import (
+	"net"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// leases are where systemd-networkd, NetworkManager, dhcpcd, resolvconf and dhclient keep what DHCP has said.
+var leases = []string{
+	"/run/systemd/netif/leases/*", "/run/NetworkManager/devices/*", "/run/dhcpcd/hook-state/resolv.conf/*",
+	"/run/resolvconf/interface/*.dhc*", "/var/lib/dhcp/dhclient*.leases",
+}
+
+var (
+	leasedServers = regexp.MustCompile(`(DNS=|domain.name.servers|nameserver).*`)
+	dottedQuad    = regexp.MustCompile(`\d+(\.\d+){3}`)
+	dhclientLease = regexp.MustCompile(`(?ms)^lease \{.*?interface "([^"]*)";\s*fixed-address ([\d.]+);.*?^\}`)
+)
+
+// offered returns the name servers that current leases name, and whether any lease has named one.
+func offered() (servers []netip.Addr, ever bool) {
+	for _, pattern := range leases {
+		files, _ := filepath.Glob(pattern) // the patterns are well formed
+		for _, file := range files {
+			text, _ := os.ReadFile(file) // one that cannot be read names none
+			ever = ever || serversIn(string(text)) != nil
+			servers = append(servers, serversIn(currentLeases(string(text), linkHas))...)
+		}
+	}
+	return servers, ever
+}
+
+func serversIn(text string) (servers []netip.Addr) {
+	for _, word := range dottedQuad.FindAllString(strings.Join(leasedServers.FindAllString(text, -1), " "), -1) {
+		if a, err := netip.ParseAddr(word); err == nil {
+			servers = append(servers, a)
+		}
+	}
+	return servers
+}
+
+// currentLeases leaves out the leases of other LANs, which only dhclient keeps. A link's last one is current while the link has its address.
+func currentLeases(text string, has func(link, address string) bool) (current string) {
+	all := dhclientLease.FindAllStringSubmatch(text, -1)
+	if all == nil {
+		return text
+	}
+	seen := map[string]bool{}
+	for _, match := range slices.Backward(all) {
+		lease, link, address := match[0], match[1], match[2]
+		if !seen[link] && has(link, address) {
+			current += lease + "\n"
+		}
+		seen[link] = true
+	}
+	return current
+}
+
+// linkHas reports whether a link is plugged in, and has an address.
+func linkHas(name, address string) bool {
+	link, err := net.InterfaceByName(name)
+	if err != nil || link.Flags&net.FlagRunning == 0 {
+		return false
+	}
+	held, _ := link.Addrs() // without them no lease is known to be current
+	return slices.ContainsFunc(held, func(a net.Addr) bool { return strings.HasPrefix(a.String(), address+"/") })
+}
+
+func fromDHCP(server netip.Addr) bool {
+	servers, _ := offered()
+	return slices.Contains(servers, server)
+}
+
+// byHand returns the servers that no current lease names. Where none has named any, the DHCP client may be one that is not known here.
+func byHand(servers []netip.Addr) []netip.Addr {
+	if len(servers) == 0 {
+		return nil
+	}
+	leased, ever := offered()
+	if !ever {
+		return nil
+	}
+	return slices.DeleteFunc(servers, func(server netip.Addr) bool { return slices.Contains(leased, server) })
+}
