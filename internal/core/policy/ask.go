@@ -55,3 +55,12 @@ func (g *Gate) Progress(from, to netip.AddrPort) (sent, answered bool) {
 	f := g.table.flows[tuple{from.Addr().As4(), to.Addr().As4(), from.Port(), to.Port(), TCP}]
 	return f != nil, f != nil && f.answered
 }
+
+// Reopened reports whether a newer connection has the addresses and ports that a reset is for.
+func (g *Gate) Reopened(r Reset) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	key := tuple{r.From.Addr().As4(), r.To.Addr().As4(), r.From.Port(), r.To.Port(), TCP}
+	newer := func(f *flow) bool { return f != nil && f.certain && !f.ends[0].told && !f.ends[1].told }
+	return newer(g.table.flows[key]) || newer(g.table.flows[key.reverse()])
+}

@@ -17,59 +17,64 @@ import (
 // A TCP connection that is over is reset at both ends, whichever gate finds that out: at once,
 // so that a program which waits to read does not hang, and again for each segment that still comes.
 
-// phoneRepeats are when a phone is sent a reset again. A daemon has a gate of its own to tell it.
-var phoneRepeats = [...]time.Duration{time.Second, 5 * time.Second}
+// resetRepeats are when an owed reset is sent again. Its end has no gate that would tell it, and may never send.
+var resetRepeats = [...]time.Duration{time.Second, 2 * time.Second, 5 * time.Second, 10 * time.Second, 20 * time.Second, 30 * time.Second}
 
 // maxOwedForStrays bounds what waits for one neighbour on account of segments that belong to no flow, which anyone may make up.
-const maxOwedForStrays = 1024
+const maxOwedForStrays = 512
 
-// owedResets are the packets that wait for a session, for however long, by the neighbour that they go to.
+// An owedReset is the packets that tell one end.
+type owedReset struct {
+	policy.Reset
+	bufs [][]byte
+}
+
+// owedResets are those that wait for a session, for however long, by the neighbour that they go to.
 type owedResets struct {
-	mu      sync.Mutex
-	packets map[wire.Key][][]byte
+	mu     sync.Mutex
+	resets map[wire.Key][]owedReset
 }
 
-func (o *owedResets) add(to wire.Key, bufs [][]byte) {
+func (o *owedResets) add(to wire.Key, resets ...owedReset) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if o.packets == nil {
-		o.packets = map[wire.Key][][]byte{}
+	if o.resets == nil {
+		o.resets = map[wire.Key][]owedReset{}
 	}
-	o.packets[to] = append(o.packets[to], bufs...)
+	o.resets[to] = append(o.resets[to], resets...)
 }
 
-func (o *owedResets) take(to wire.Key) [][]byte {
+func (o *owedResets) take(to wire.Key) []owedReset {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	defer delete(o.packets, to)
-	return o.packets[to]
+	defer delete(o.resets, to)
+	return o.resets[to]
 }
 
 func (o *owedResets) count(to wire.Key) int {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return len(o.packets[to])
+	return len(o.resets[to])
 }
 
 func (o *owedResets) neighbours() []wire.Key {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return slices.Collect(maps.Keys(o.packets))
+	return slices.Collect(maps.Keys(o.resets))
 }
 
 // endConnections resets the ends that have not been told yet.
 func (t *Tunnel) endConnections() {
 	pass := t.pass()
 	for _, c := range pass.Ended() {
-		bufs := endings(c)
 		if c.Via == nil {
-			for _, buf := range bufs {
+			for _, buf := range endings(c) {
 				t.deliver(buf)
 			}
 		} else if c.Via.Phone() || c.Unforeseen {
-			t.owed.add(c.Via.Key, bufs)
+			t.owed.add(c.Via.Key, owedReset{c, endings(c)})
 		} else if p := t.peers.find(c.Via.Key); p != nil {
-			t.sendReset(p, bufs...)
+			t.sendReset(p, endings(c)...)
 		}
 	}
 	for _, key := range t.owed.neighbours() {
@@ -89,11 +94,21 @@ func (t *Tunnel) sendOwed(p *peer) {
 	if !p.usable(t.uptime()) || t.refuses(p.key) != "" {
 		return
 	}
-	bufs := t.owed.take(p.key)
-	if t.sendReset(p, bufs...); p.phone && bufs != nil {
-		for _, later := range phoneRepeats {
-			time.AfterFunc(later, func() { t.sendReset(p, bufs...) })
-		}
+	owed := t.owed.take(p.key)
+	if owed == nil {
+		return
+	}
+	for _, c := range owed {
+		t.sendReset(p, c.bufs...)
+	}
+	for _, later := range resetRepeats {
+		time.AfterFunc(later, func() {
+			for _, c := range owed {
+				if !t.policy.Reopened(c.Reset) {
+					t.sendReset(p, c.bufs...)
+				}
+			}
+		})
 	}
 }
 
@@ -127,9 +142,11 @@ func (t *Tunnel) resetReceiver(pass *policy.Pass, verdict policy.Verdict, packet
 		return
 	}
 	var bufs [][]byte
+	var resets []owedReset
 	for _, c := range pass.Receivers(packet, verdict) {
 		keepalive := header.TCPFields{Flags: header.TCPFlagAck, SeqNum: c.Expects - 1, AckNum: header.TCP(header.IPv4(packet).Payload()).AckNumber()}
-		bufs = append(bufs, bareSegment(c, keepalive), bareSegment(c, header.TCPFields{Flags: header.TCPFlagRst, SeqNum: c.Expects}))
+		both := [][]byte{bareSegment(c, keepalive), bareSegment(c, header.TCPFields{Flags: header.TCPFlagRst, SeqNum: c.Expects})}
+		bufs, resets = append(bufs, both...), append(resets, owedReset{c, both})
 	}
 	if verdict.To == nil {
 		for _, buf := range bufs {
@@ -138,7 +155,7 @@ func (t *Tunnel) resetReceiver(pass *policy.Pass, verdict policy.Verdict, packet
 	} else if p, now := t.ensure(verdict.To), t.uptime(); p.usable(now) {
 		t.sendReset(p, bufs...)
 	} else if t.owed.count(p.key) < maxOwedForStrays {
-		t.owed.add(p.key, bufs)
+		t.owed.add(p.key, resets...)
 		t.want(p, now)
 		t.sendOwed(p) // a session may have begun meanwhile
 	}
