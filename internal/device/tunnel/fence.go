@@ -10,6 +10,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"qmesh/internal/base/store"
 	"qmesh/internal/base/wire"
@@ -33,18 +34,30 @@ type savedFence struct {
 	Fence   osnet.Fence           `json:"fence,omitzero"`
 	Memory  policy.Memory         `json:"memory,omitzero"`
 	Phones  map[wire.Key]sighting `json:"phones,omitempty"`
-	// Invited are the ranges that the invitation named. Only a daemon on TUN makes a fence of them.
+	// Invited are the ranges that invitations have named, and Fence lacks. Only a daemon on TUN makes a fence of them.
 	Invited []netip.Prefix `json:"invited,omitempty"`
 }
 
-// SaveInvited notes the mesh's ranges for a device that has no fence yet.
+// SaveInvited adds an invitation's ranges to the fence of a device that has yet to be a member.
 func SaveInvited(dir string, ranges []netip.Prefix) error {
-	name := filepath.Join(dir, fenceFile)
-	if _, err := os.Stat(name); err == nil || len(ranges) == 0 {
+	saved, err := loadFence(dir)
+	if err != nil { // the daemon reports it, and makes it afresh
 		return nil
 	}
-	defer store.ShareOwner(dir, name)
-	return savedFence{Version: fenceVersion, Invited: ranges}.save(dir)
+	lacking := slices.DeleteFunc(slices.Clone(ranges), func(r netip.Prefix) bool {
+		return slices.ContainsFunc(saved.onTUN().Pools, func(pool roster.Pool) bool { return pool.Range == r })
+	})
+	if len(lacking) == 0 || saved.wasMember() {
+		return nil
+	}
+	defer store.ShareOwner(dir, filepath.Join(dir, fenceFile))
+	saved.Invited = append(saved.Invited, lacking...)
+	return saved.save(dir)
+}
+
+// wasMember reports whether the file holds anything from the log, on TUN or in userspace.
+func (s savedFence) wasMember() bool {
+	return s.Fence.Address.IsValid() || len(s.Memory.Subnets)+len(s.Memory.Used)+len(s.Phones)+len(s.Fence.Homes) > 0
 }
 
 // onTUN returns the fence that a daemon on TUN begins with.

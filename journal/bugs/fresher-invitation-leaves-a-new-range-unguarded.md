@@ -1,0 +1,13 @@
+# A fresher invitation left a new range unguarded
+
+**Found by** an independent tester (a model) of the fence of a device that waits to be added.
+
+**How it showed.** A spare joined again with an invitation that named a new range, and forwarded that range's packets to its provider in the clear.
+
+**Cause.** `join` saved the ranges only if there was no fence file.
+
+**Fix.** It adds the missing ranges, unless the file is a member's.
+
+**Cost.** None. A daemon that is already running guards them from its next start.
+
+**Test.** `TestAFresherInvitationWidensTheFenceOfADeviceThatWaits`.
