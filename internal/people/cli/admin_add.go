@@ -151,7 +151,12 @@ func (s *sitting) enrolment(table inventory.Table, defaults inventory.Row, csv, 
 		if row.Voucher != nil {
 			voucher = *row.Voucher
 		}
-		errs[i] = cmp.Or(errs[i], checkUnlikeKeys(r, m.Name))
+		// Adding a member again as a voucher promotes it.
+		known, member := r.Member(m.Key)
+		promoted := member && voucher
+		if errs[i] = cmp.Or(errs[i], checkUnlikeKeys(r, m.Name)); errs[i] == nil && promoted {
+			errs[i] = checkOnlyPromotes(known, &m, cmp.Or(row.Name, defaults.Name) != "")
+		}
 		if errs[i] != nil {
 			problems = append(problems, inventory.Problem{Line: row.Line, Err: errs[i]})
 			continue
@@ -159,8 +164,7 @@ func (s *sitting) enrolment(table inventory.Table, defaults inventory.Row, csv, 
 		if voucher {
 			c.AddVouchers = append(c.AddVouchers, m.Key)
 		}
-		// Adding a member again as a voucher promotes it.
-		if _, member := r.Member(m.Key); !member || !voucher {
+		if !promoted {
 			c.Add, lines = append(c.Add, m), append(lines, row.Line)
 		}
 	}
@@ -168,6 +172,16 @@ func (s *sitting) enrolment(table inventory.Table, defaults inventory.Row, csv, 
 		problems = append(problems, clashes(r, c.Add, lines, shownProblems+1)...)
 	}
 	return c, s.refuseRows(problems, len(table.Rows), csv)
+}
+
+// checkOnlyPromotes refuses a row that asks anything for a member that it lacks, since a promotion would drop that.
+func checkOnlyPromotes(known, asked *roster.Member, named bool) error {
+	lacks := len(lists.Without(asked.Networks, known.Networks))+len(lists.Without(asked.Tags, known.Tags))+len(lists.Without(asked.Routes, known.Routes)) > 0
+	if lacks || named && asked.Name != known.Name || asked.Expires != 0 && asked.Expires != known.Expires {
+		return withNext(fmt.Errorf("%s is a member already, so this could only make it a voucher, and not change its name, networks, tags, routes or expiry", known.Name),
+			"use 'qmesh voucher add', and 'qmesh edit' or 'qmesh route add' for the rest")
+	}
+	return nil
 }
 
 func indices(n int) []int {
