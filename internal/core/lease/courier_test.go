@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"qmesh/internal/base/wire"
+	"qmesh/internal/core/view"
 )
 
 // errandFor takes the gateway's petition to a connected device, an hour away.
@@ -58,6 +59,25 @@ func TestAFileRenewsAWholeSite(t *testing.T) {
 		if _, err := gateway.keeper.Deliver(gateway.now(), renewal); !errors.Is(err, wire.ErrOlder) || gateway.leased() {
 			t.Errorf("a lease later the file gives %v, and leased is %v", err, gateway.leased())
 		}
+	}
+}
+
+func TestALeaseThatIsEndingAsItStartsIsAnnounced(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 7, 3, long)
+	gateway := w.gateway(1)
+	move(1, w.site(1)...)
+	w.Run(long + time.Hour)
+	renewal := w.errandFor(t, gateway, w.laptop(2))
+	w.Run(long / 3)
+	gateway.events = nil
+	if _, err := gateway.keeper.Deliver(gateway.now(), renewal); err != nil {
+		t.Fatal(err)
+	}
+	gateway.step()
+	w.Run(2 * Settle)
+	if want := []view.Kind{view.Leased, view.LeaseEnding}; !slices.Equal(gateway.events, want) {
+		t.Errorf("events %v, want %v", gateway.events, want)
 	}
 }
 

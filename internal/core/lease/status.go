@@ -29,11 +29,18 @@ func (k *Keeper) stepPhase() time.Duration {
 	} else if now >= until {
 		is, until = view.LeaseEnding, h.end
 	}
+	if is == view.LeaseEnding && h.phase == view.Lapsed { // a lease that came by a slow file starts all the same
+		k.announce(view.Leased)
+	}
 	if is != h.phase {
-		h.phase = is
-		k.cfg.Host.Emit(view.Event{Kind: is, Detail: k.Status(k.now).summary()})
+		k.announce(is)
 	}
 	return until
+}
+
+func (k *Keeper) announce(is phase) {
+	k.holder.phase = is
+	k.cfg.Host.Emit(view.Event{Kind: is, Detail: k.Status(k.now).summary()})
 }
 
 // The values of Status.State.
