@@ -48,6 +48,8 @@ type Report struct {
 	// device that lacks it has no lease beyond Since + L.
 	Contained bool
 	Since     time.Duration
+	// PassedOver names the vouchers that a reseat replaced, and whose silence keeps Contained false.
+	PassedOver []string
 }
 
 // Inquire reports on a barred key, and gathers further for a while.
@@ -72,7 +74,33 @@ func (c *Clerk) Inquire(now time.Duration, barred wire.Key) Report {
 	}
 	r := c.facts.Tally(q.signed)
 	r.Since, r.Contained = c.contained(q)
+	r.PassedOver = c.awaited(q)
 	return r
+}
+
+// awaited names the silent members of each set that a reseat passed over, and that may still be granting.
+func (c *Clerk) awaited(q *inquiry) (names []string) {
+	for _, former := range c.facts.PassedOver {
+		if c.stopped(q, former) != pace.Never {
+			continue
+		}
+		for _, voucher := range former.Sealers() {
+			_, told := q.heldBy(voucher)
+			if m, member := c.facts.Roster.Member(voucher); member && !told {
+				names = append(names, m.Name)
+			}
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+// heldBy returns by when a voucher, or a former one, had the order.
+func (q *inquiry) heldBy(voucher wire.Key) (at time.Duration, told bool) {
+	if at, told = q.held[voucher]; !told {
+		at, told = q.came[voucher]
+	}
+	return at, told
 }
 
 // Tally sorts the members by whether they are among the signers of some verified receipts.
@@ -153,10 +181,7 @@ func (c *Clerk) contained(q *inquiry) (time.Duration, bool) {
 func (c *Clerk) stopped(q *inquiry, former *roster.Authority) time.Duration {
 	var times []time.Duration
 	for _, voucher := range former.Sealers() {
-		at, told := q.held[voucher]
-		if !told {
-			at, told = q.came[voucher]
-		}
+		at, told := q.heldBy(voucher)
 		if _, member := c.facts.Roster.Member(voucher); !member {
 			continue
 		} else if !told {

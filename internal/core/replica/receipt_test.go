@@ -178,6 +178,8 @@ func TestNoEndOfLeasesIsClaimedWhileVouchersThatAReseatPassedOverMayGrant(t *tes
 	g.take(m.order(laptops[2].name))
 	if r := g.inquire(laptops[2].key, time.Minute); !r.LeasesEnd.IsZero() {
 		t.Errorf("two of the three go on granting, and leases are said to end at %v", r.LeasesEnd)
+	} else if want := []string{gateways[1].name, gateways[2].name}; !slices.Equal(r.PassedOver, want) {
+		t.Errorf("it is said to wait for %v, want %v", r.PassedOver, want)
 	}
 	healed := g.time().Wall
 	m.tamper = nil

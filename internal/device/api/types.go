@@ -263,6 +263,8 @@ type Receipts struct {
 	// LeasesEnd is the latest time, by this device's clock, at which a device that
 	// has not heard of the removal can hold a lease. It is zero until that is known.
 	LeasesEnd time.Time `json:"leases_end,omitzero"`
+	// PassedOver names the vouchers that a reseat replaced, and whose silence keeps LeasesEnd unknown.
+	PassedOver []string `json:"passed_over,omitempty"`
 	// Signatures holds the receipts themselves, as a CBOR list of receipt.Signed.
 	Signatures []byte `json:"signatures"`
 }

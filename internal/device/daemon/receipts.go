@@ -45,7 +45,7 @@ func (d *Daemon) Receipts(_ context.Context, device string) (api.Receipts, error
 		return api.Receipts{
 			Device: d.View().Roster.Label(key), Key: key,
 			Signed: report.Signed, Missing: report.Missing, Unheard: report.Unheard, LeasesEnd: report.LeasesEnd,
-			Signatures: wire.Encode(report.Receipts),
+			PassedOver: report.PassedOver, Signatures: wire.Encode(report.Receipts),
 		}, err
 	})
 }

@@ -100,6 +100,8 @@ func (a *app) printReceipts(r api.Receipts, all bool) {
 	}
 	switch {
 	case len(r.Missing) == 0:
+	case len(r.PassedOver) > 0:
+		t.row("their leases", "have no known end until the vouchers that a reseat passed over have signed, or are removed: "+someOf(r.PassedOver, few))
 	case r.LeasesEnd.IsZero():
 		t.row("their leases", "have no known end until a quorum of vouchers has signed")
 	case time.Until(r.LeasesEnd) > 0:

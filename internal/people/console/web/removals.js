@@ -4,6 +4,7 @@ import { bar, count, el, link, nothing, number, pill, pills, span } from "./dom.
 import { entriesTo } from "./lists.js";
 
 function leases(r) {
+  if (r.passed_over) return `Their leases have no known end until the vouchers that a reseat passed over have signed, or are removed: ${r.passed_over.join(", ")}.`;
   if (!r.leases_end) return "Their leases have no known end until a quorum of vouchers has signed.";
   const end = new Date(r.leases_end);
   const left = (end - Date.now()) / 1000;
