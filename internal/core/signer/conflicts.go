@@ -70,6 +70,9 @@ func Conflicts(l *chain.Ledger, waiting, items []Item) map[wire.Hash][]Conflict 
 			for _, text := range givenBack(tip.Roster, item, rival) {
 				found[item.id] = append(found[item.id], Conflict{With: rival.id, Text: text, Restores: true})
 			}
+			if text, lost := lostSeat(tip.Roster, item, rival); lost {
+				found[item.id] = append(found[item.id], Conflict{With: rival.id, Text: text})
+			}
 		}
 	}
 	return found

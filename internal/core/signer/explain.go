@@ -14,7 +14,7 @@ import (
 )
 
 // explain fills in an item's stage, who has signed, what happened and what to do.
-func (b *board) explain(item *Item, holders []*chain.Node) {
+func (b *board) explain(item *Item, holders []*chain.Node, toUndo *held) {
 	a := b.Head.Roster.Authority()
 	item.Stage, item.Needs, item.Signed, item.Next = Displaced, a.K, []string{}, approving(item.ID)
 	var signers []wire.Key
@@ -46,6 +46,9 @@ func (b *board) explain(item *Item, holders []*chain.Node) {
 		item.Stage = Waiting
 		b.explainWaiting(item, best)
 	}
+	if item.Stage != Saved && !item.Reseat {
+		b.explainImpasse(item, best, toUndo)
+	}
 	if against := b.rejecters(item); len(against) > 0 && item.Stage != Saved {
 		item.Against, signers = adminNames(b.Head.Roster.Authority(), against), lists.Without(signers, against)
 		item.say("Rejected by %s.", list(item.Against))
@@ -59,6 +62,32 @@ func (b *board) explain(item *Item, holders []*chain.Node) {
 		item.Next = ""
 	}
 	b.countOrder(item)
+}
+
+// explainImpasse corrects the next step where approving all that waits would not do. H is that of toUndo.
+func (b *board) explainImpasse(item *Item, best *chain.Node, h *held) {
+	if b.Frozen { // that would sign the rivals that froze the log
+		item.Next = approving(item.ID)
+		return
+	}
+	if h != nil && h.public != item.id && (best == nil || slices.ContainsFunc(b.Line(best), func(n *chain.Node) bool { return slices.Contains(n.IDs, h.id) })) {
+		item.say("%s is rejected, but may have been saved somewhere, and a log in format 1 can get past that only by undoing it.", h.public.Short())
+		item.Next = "qmesh reject --undo " + h.public.Short()
+	}
+}
+
+// toUndo returns an unwanted change that is in the way, can be neither cancelled nor left out, and that nobody has begun to undo.
+func (b *board) toUndo() *held {
+	if b.Cancels() {
+		return nil
+	}
+	for _, h := range b.order {
+		if b.inTheWay(h) && safety.Reversible(h.Change) && b.TurnedDown(h.id) && !b.Droppable(b.Head.Roster.Authority(), h.id) &&
+			!slices.ContainsFunc(h.holders, func(n *chain.Node) bool { return b.undoneIn(n, h) }) {
+			return h
+		}
+	}
+	return nil
 }
 
 func approving(ids ...string) string { return "qmesh approve " + strings.Join(ids, " ") }
@@ -164,7 +193,8 @@ func (b *board) explainWaiting(item *Item, n *chain.Node) {
 		item.Next = "qmesh approve --all"
 	}
 	if others := b.someOf(item, 1, n); others != "" {
-		item.say("One signature covers it together with %s. To go without, reject that, or approve only this and then once more.", others)
+		item.say("One signature covers it together with %s. To go without, reject that, "+
+			"or have %d admins who never signed that approve only this and then once more.", others, len(a.Admins)-a.K+1)
 		item.Next = "qmesh approve --all"
 	}
 	item.queued = len(n.Backers()) >= n.Needs() && len(line) > 1

@@ -31,6 +31,16 @@ func givenBack(r *roster.Roster, replacement Item, rival savedChange) (lines []s
 	return lines
 }
 
+// lostSeat says that a replacement does not hand on a seat that a rival gives the old device. Its proposer decides on that, by what was saved.
+func lostSeat(r *roster.Roster, replacement Item, rival savedChange) (text string, lost bool) {
+	c := replacement.Change()
+	if len(c.AddVouchers) > 0 || !slices.Contains(rival.AddVouchers, c.Replaces) {
+		return "", false
+	}
+	return fmt.Sprintf("%s makes %s a voucher, and after %s its successor is no voucher, until you run 'qmesh voucher add' on that",
+		rival.id.Short(), DeviceName(r, c.Replaces), replacement.ID), true
+}
+
 // strandedRoutes refuses a replacement that leaves part of the old device's subnets to nobody.
 // The log drops a whole route if another gateway has any of it.
 func strandedRoutes(before, after *roster.Roster, c *roster.Change) error {

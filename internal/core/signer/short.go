@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"strings"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
 	"qmesh/internal/core/roster"
+	"qmesh/internal/core/signer/safety"
 )
 
 // ShortPrefix starts the short form of a removal order.
@@ -79,8 +81,23 @@ func signedOrder(l *chain.Ledger, s heardShort) (chain.Order, error) {
 	if len(s.Order.Sigs) > roster.MaxAdmins {
 		return chain.Order{}, fmt.Errorf("%w: %d signatures, and the limit is %d", wire.ErrOversized, len(s.Order.Sigs), roster.MaxAdmins)
 	}
+	if order := s.signedBy(l.Scope(), l.Judge().Signers()); len(order.Sigs) > 0 {
+		return order, nil
+	}
+	var former []wire.Key
+	for _, earlier := range l.Predecessors() {
+		former = append(former, lists.Without(safety.AdminKeys(earlier.Authority), former)...)
+	}
+	if len(s.signedBy(l.Scope(), lists.Without(former, l.Judge().Signers())).Sigs) > 0 {
+		return chain.Order{}, fmt.Errorf("%w: only a former admin signed that order, which counts at a device that is behind, and not here", chain.ErrRetired)
+	}
+	return chain.Order{}, fmt.Errorf("%w: no admin of this log signed that order, as far as this device knows them", wire.ErrForged)
+}
+
+// signedBy returns a line's order with the good signatures of some admins.
+func (s heardShort) signedBy(scope wire.Scope, admins []wire.Key) chain.Order {
 	order := chain.Order{Keys: s.Order.Keys}
-	for _, admin := range l.Judge().Signers() {
+	for _, admin := range admins {
 		// Only so many are tried for each admin, or a line could cost a verification for each pair.
 		tries := 2
 		for i, raw := range s.Order.Sigs {
@@ -88,15 +105,12 @@ func signedOrder(l *chain.Ledger, s heardShort) (chain.Order, error) {
 				continue
 			}
 			sig := []chain.Signature{{Admin: admin, Sig: raw.sig(), Heard: s.Heard[i]}}
-			if tries--; (chain.Order{Keys: order.Keys, Sigs: sig}).Verify(l.Scope()) == nil {
+			if tries--; (chain.Order{Keys: order.Keys, Sigs: sig}).Verify(scope) == nil {
 				order.Sigs, tries = append(order.Sigs, sig...), 0
 			}
 		}
 	}
-	if len(order.Sigs) == 0 {
-		return chain.Order{}, fmt.Errorf("%w: no admin of this log signed that order, as far as this device knows them", wire.ErrForged)
-	}
-	return order, nil
+	return order
 }
 
 // WithdrawalPrefix starts the short form of a withdrawal.

@@ -229,8 +229,9 @@ func (b *board) survey(extra []*named, reseats map[wire.Hash]bool) Situation {
 	items, holders, index := b.items(extra, reseats)
 	a := b.Head.Roster.Authority()
 	sit := Situation{Frozen: b.Frozen, Convicted: adminNames(a, b.Ledger.Convicted()), Notes: []string{}, Waiting: items}
+	toUndo := b.toUndo()
 	for i := range sit.Waiting {
-		b.explain(&sit.Waiting[i], holders[i])
+		b.explain(&sit.Waiting[i], holders[i], toUndo)
 		b.foresee(&sit.Waiting[i], b.Tip.Roster)
 		b.explainQuarantine(&sit.Waiting[i])
 	}

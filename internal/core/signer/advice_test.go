@@ -1,0 +1,92 @@
+package signer_test
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
+	"qmesh/internal/core/chain/chaintest"
+	"qmesh/internal/core/roster"
+	"qmesh/internal/core/signer"
+)
+
+func TestAReplacementSaysThatItHandsOnNoSeatThatCameLater(t *testing.T) {
+	w := newWorld(t, 9, 0)
+	seat := w.propose(1, w.mesh, roster.Change{AddVouchers: []wire.Key{w.org.Key(laptop)}})
+	id := w.propose(2, w.mesh, w.replace(laptop, "new"))
+	check := func(when string) {
+		conflicts := signer.Conflicts(w.mesh, signer.Survey(w.mesh).Waiting, []signer.Item{w.item(id)})[w.item(id).Hash()]
+		if !slices.ContainsFunc(conflicts, func(c signer.Conflict) bool { return strings.Contains(c.Text, "successor is no voucher") }) {
+			t.Errorf("%s, the conflicts are %+v", when, conflicts)
+		}
+	}
+	check("while the promotion waits")
+	if w.approve(w.mesh, seat, 3, 4, 5, 6); w.listed(seat) {
+		t.Fatalf("the promotion does not land\n%s", w)
+	}
+	check("once the promotion has landed")
+}
+
+func TestAdviceToGoWithoutAChangeNamesThoseWhoCan(t *testing.T) {
+	w := newWorld(t, 9, 0)
+	ids := w.split([]int{1}, []int{2})
+	w.approve(w.mesh, "", 1)
+	const want = "have 5 admins who never signed that approve only this and then once more"
+	if notes := strings.Join(w.item(ids[1]).Notes, "\n"); !strings.Contains(notes, want) {
+		t.Errorf("admin1 has signed both, and the advice is: %s", notes)
+	}
+	w.approve(w.mesh, ids[1], 2, 3, 4, 5, 6, 2, 3, 4, 5, 6)
+	w.expect("d1", "-d0")
+}
+
+func TestInFormat1ARejectedChangeThatMayBeSavedIsToBeUndone(t *testing.T) {
+	w := newWorld(t, 9, 0)
+	w.org = chaintest.New(chaintest.Spec{Admins: 9, Format: 1, Devices: chaintest.Clinics(4, 4), Cheap: true})
+	w.mesh = w.org.Ledger()
+	ids := w.split([]int{1, 2, 3}, []int{4, 5}, []int{6, 7})
+	w.approve(w.mesh, "", 4, 5)
+	w.reject(ids[0], 5, 6, 7, 8, 9)
+	if w.routine(5, 6, 7, 8, 9); !w.listed(ids[1]) {
+		t.Fatalf("approving all is enough\n%s", w)
+	}
+	if item := w.item(ids[1]); item.Next != "qmesh reject --undo "+ids[0] {
+		t.Errorf("the advice is %q: %s\n%s", item.Next, item.Notes, w)
+	}
+	s := w.begin(5, w.mesh)
+	undo, err := s.PrepareUndo(w.item(ids[0]))
+	w.must(err)
+	w.must(s.Approve(undo))
+	w.must(w.finish(s, w.mesh, signer.Options{}))
+	if next := w.item(ids[1]).Next; strings.Contains(next, "--undo") {
+		t.Errorf("the undoing waits, and the advice is still %q", next)
+	}
+	w.routine(5, 6, 7, 8, 9)
+	w.expect("d1", "-d0")
+}
+
+func TestNoAdviceInAFreezeIsToApproveAll(t *testing.T) {
+	w := newWorld(t, 9, 0)
+	w.propose(1, w.mesh, w.add("mine"))
+	id := w.pardonByFour()
+	w.approve(w.mesh, id, 1)
+	for _, item := range signer.Survey(w.mesh).Waiting {
+		if item.Next != "qmesh approve "+item.ID {
+			t.Errorf("for %q the advice is %q", item.Summary, item.Next)
+		}
+	}
+	w.approve(w.mesh, id, 2, 3, 4, 5, 6, 2, 3, 4, 5, 6)
+	w.expect("-one", "-other")
+}
+
+func TestARetiredAdminsLineIsNotCalledForged(t *testing.T) {
+	w := newWorld(t, 9, 0)
+	site := w.mesh.Clone()
+	w.propose(9, site, w.remove(texted))
+	w.land(w.succeed(9, "admin10"), 1, 2, 3, 4, 5)
+	if _, err := w.read(w.mesh, w.text(site)); !errors.Is(err, chain.ErrRetired) {
+		t.Errorf("the line is refused as: %v", err)
+	}
+}
