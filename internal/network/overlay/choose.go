@@ -137,6 +137,7 @@ func (n *Node) choose() {
 		linked := lists.Filter(sound, func(key wire.Key) bool { return n.peer(key).link != unlinked })
 		n.far = append(n.far, n.take(source, directory.AppendNew(linked, sound...), n.m())...)
 	}
+	n.holdOn()
 	if n.lacking && len(n.far) == 0 || len(n.targets) == 0 && len(n.sources) == 0 {
 		n.take(guest, n.fallback(), 3)
 	}
@@ -146,6 +147,14 @@ func (n *Node) choose() {
 	}
 	n.markNamed()
 	n.tellLinks()
+}
+
+// holdOn keeps a hub that has answered since the device was stranded, until one of its own choices has too.
+// Those change as its neighbours fall silent one by one, and may all be out of reach.
+func (n *Node) holdOn() {
+	if !slices.ContainsFunc(n.sources, n.proven) {
+		n.far = append(n.far, n.take(source, keysOf(n.targets, n.proven), 1)...)
+	}
 }
 
 // take gives a role to the first count candidates that are not silent, and returns those that it has made sources.

@@ -19,6 +19,9 @@ import (
 type looking struct {
 	// short is set while the device lacks hubs that answer, and offline while it has none.
 	short, offline bool
+	// stranded is the last answer of findStranded, which last became true at strandedAt.
+	stranded   bool
+	strandedAt time.Duration
 	// warned is set on a border while another on its LAN lacks hubs. Its own may be lying that all is well.
 	warned bool
 	// lost is set while too few hubs are in reach to be sure that this is the main part of the mesh.
@@ -58,18 +61,17 @@ func (n *Node) judge() {
 	if n.inTouch() {
 		n.touchedAt = n.now
 	}
-	counted := n.far
-	if !n.border {
-		counted = n.sources
-	}
-	late := slices.ContainsFunc(counted, func(p *peer) bool { return n.owes(p, n.patience()) })
-	stranded := late && lists.Every(counted, func(p *peer) bool { return n.owes(p, 1) })
+	stranded := n.findStranded()
 	unproven := slices.ContainsFunc(n.far, func(p *peer) bool { return !p.best && !n.lately(p) })
 	if stranded && !n.border && !n.short { // its rank may have changed
 		for _, key := range n.lower {
 			n.prompt(n.peer(key))
 		}
 	}
+	if stranded && !n.stranded {
+		n.strandedAt = n.now
+	}
+	n.stranded = stranded
 	n.short = stranded || unproven || n.lacking
 	n.warned = n.border && slices.ContainsFunc(n.peers, func(p *peer) bool { return p.lacking && !p.silent && n.neighbour(p) })
 	n.offline = n.short && (stranded || !slices.ContainsFunc(n.far, n.lately))
@@ -95,6 +97,22 @@ func (n *Node) judge() {
 		}
 	}
 }
+
+// findStranded reports whether all the sources that count owe answers, or none has been heard since they did.
+func (n *Node) findStranded() bool {
+	counted := n.far
+	if !n.border {
+		counted = n.sources
+	}
+	late := slices.ContainsFunc(n.sources, func(p *peer) bool { return n.owes(p, n.patience()) })
+	if late && len(counted) > 0 && lists.Every(counted, func(p *peer) bool { return n.owes(p, 1) }) {
+		return true
+	}
+	return n.stranded && len(counted) > 0 && !slices.ContainsFunc(counted, n.proven)
+}
+
+// proven reports whether a peer has been heard since this device was last stranded.
+func (n *Node) proven(p *peer) bool { return p.heard > n.strandedAt && n.lately(p) }
 
 // patience is how many timeouts a device gives its sources before it looks for others.
 func (n *Node) patience() int {

@@ -85,7 +85,7 @@ type Node struct {
 // New returns a Node with no links.
 func New(cfg Config, now time.Duration) *Node {
 	n := &Node{cfg: cfg, now: now, movedAt: now, view: cfg.View(), byKey: map[wire.Key]*peer{}, farRTT: timing.RTT(timing.Settle)}
-	n.out.Wake, n.touchedAt, n.toVisit = now, now, map[wire.Key]time.Duration{}
+	n.out.Wake, n.touchedAt, n.strandedAt, n.toVisit = now, now, pace.Never, map[wire.Key]time.Duration{}
 	n.chosenAt, n.spreadAt, n.lookedAt, n.doubtedAt, n.announcedAt = longAgo, longAgo, longAgo, longAgo, longAgo
 	return n
 }
