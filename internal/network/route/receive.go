@@ -153,7 +153,10 @@ func (n *Node) receiveMessage(pkt packet.Packet, from path) {
 		return
 	}
 	if from.udp() && !n.shuns(p) { // UDP has won any race
-		n.hangUpAll(func(d *dial) bool { return d.key == p.key && d.hop.Stream == 0 })
+		n.hangUpAll(func(d *dial) bool {
+			unanswered := d.first != nil && pkt.Channel == packet.Probes // the answer itself may be lost
+			return d.key == p.key && d.hop.Stream == 0 && !unanswered
+		})
 	}
 	if d := n.findDial(from.Hop); d != nil && from.Stream != 0 {
 		d.heard = n.now

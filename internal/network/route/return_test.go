@@ -121,3 +121,16 @@ func TestABorderThatNoHubAnswersCallsThroughItsGateway(t *testing.T) {
 		w.settle(border, laptop, route.Relayed)
 	})
 }
+
+// The hub probes the path by which the first message came, which shows nothing of the second or its answer.
+func TestAProbeByUDPDoesNotCallOffAMessagesCopyByTCP(t *testing.T) {
+	eachSeed(t, []simnet.Uplink{public, easy}, []spec{{0, true}, {site: 1}}, func(t *testing.T, w *world) {
+		hub, laptop := w.devices[0], w.devices[1]
+		laptop.deaf = func(from route.Hop, pkt packet.Packet) bool { return from.Stream == 0 && pkt.Channel == packet.Replica }
+		hub.deaf = laptop.deaf
+		laptop.Try(w.Now(), hub.key, packet.Gossip, []byte("hello"), false)
+		laptop.Try(w.Now(), hub.key, packet.Replica, []byte("wide"), true)
+		laptop.flush()
+		w.until("the copy by TCP arrives", func() bool { return hub.inbox["wide"] == laptop.key })
+	})
+}
