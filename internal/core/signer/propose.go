@@ -104,7 +104,7 @@ func (s *Session) cargo() []*named {
 	if len(changes) == 0 || lacksADevice(base, changes...) {
 		changes = all
 	}
-	return inOrder(s.withSeating(changes, all))
+	return inOrder(s.withLeadingRemovals(s.withSeating(changes, all)))
 }
 
 // withSeating keeps a seating that is due ahead of any other change of admins. Behind one it would raise the quorum (A5).

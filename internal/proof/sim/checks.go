@@ -279,9 +279,7 @@ func (o *oracle) checkOrder(landed map[wire.Hash]place) {
 		for i, id := range earlier.IDs {
 			at, c := landed[id], &earlier.Changes[i]
 			if c.OnlyRemoves() {
-				if at = o.placeOfRemoval(c.Remove); at != landed[id] { // another proposal of it has its own place in an entry
-					at.index = 0
-				}
+				at = o.placeOfRemoval(c.Remove)
 			}
 			after := at.position > then.position || strictly && at.position == then.position && at.index > then.index
 			if ok && after && !o.rejectedRemoval(c) {

@@ -1,0 +1,34 @@
+package signer_test
+
+import (
+	"testing"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/roster"
+)
+
+func TestALaterProposalOfARemovalTakesTheSavedOnesPlace(t *testing.T) {
+	for name, others := range map[string][]string{"the same": nil, "a wider one": {"clinic-3-device-1"}} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 9, 0)
+			dark, successor := w.mesh.Clone(), w.add("successor")
+			successor.Add[0].Name = texted
+			removal, addition := w.propose(5, dark, w.remove(texted)), w.propose(5, dark, successor)
+			early := dark.Clone()
+			w.approve(dark, removal, 1, 2, 3, 4)
+			w.approve(dark, addition, 1, 2, 3, 4)
+			keys := []wire.Key{w.org.Key(texted)}
+			for _, other := range others {
+				keys = append(keys, w.org.Key(other))
+			}
+			w.approve(w.mesh, w.propose(6, w.mesh, roster.Change{Remove: keys}), 7, 8, 9)
+			pull(w.mesh, early)
+			w.routine(6, 7, 8, 9, 5)
+			w.sync(dark)
+			w.routine(1, 2, 3, 4, 5, 6, 7, 8, 9)
+			if m, ok := w.mesh.Roster().ByName(texted); !ok || m.Key != successor.Add[0].Key {
+				t.Fatalf("the addition did not follow the removal, and lost its name\n%s", w)
+			}
+		})
+	}
+}
