@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
 	"qmesh/internal/core/signer"
 )
 
@@ -89,7 +90,7 @@ func (s *sitting) upToDate(ctx context.Context) error {
 	if sole || err != nil {
 		return err
 	}
-	if err := s.quorumAnswers(ctx); err != nil {
+	if err := s.quorumAnswers(ctx, s.ledger); err != nil {
 		return err
 	}
 	if _, err := s.lacksNews(ctx); err != nil {
@@ -98,10 +99,10 @@ func (s *sitting) upToDate(ctx context.Context) error {
 	return s.refresh(ctx)
 }
 
-// quorumAnswers says so if too few vouchers answer this device to seal an entry.
-func (s *sitting) quorumAnswers(ctx context.Context) error {
-	a := s.ledger.Roster().Authority().Sealing()
-	answered, err := s.svc.Answering(ctx, slices.DeleteFunc(slices.Clone(a.Vouchers), s.ledger.Barred))
+// quorumAnswers says so if too few vouchers answer this device to seal an entry. Those that a ledger bars do not count.
+func (s *sitting) quorumAnswers(ctx context.Context, l *chain.Ledger) error {
+	a := l.Roster().Authority().Sealing()
+	answered, err := s.svc.Answering(ctx, slices.DeleteFunc(slices.Clone(a.Vouchers), l.Barred))
 	if err == nil && len(answered) < a.Q() {
 		err = fmt.Errorf("only %d of the %d vouchers answer this device", len(answered), len(a.Vouchers))
 	}
@@ -109,13 +110,15 @@ func (s *sitting) quorumAnswers(ctx context.Context) error {
 }
 
 // checkRival refuses to pass over a saved entry unless the vouchers are there to choose. As with a change of
-// vouchers, an approver with no daemon relies on the proposer's check.
-func (s *sitting) checkRival(ctx context.Context, proposer bool) error {
-	sole, _ := s.lacksNews(ctx)
-	if sole || !proposer && !s.connected() {
-		return nil
+// vouchers, an approver with no daemon relies on the proposer's check. The ledger is the session's, with any order that it has just completed.
+func (s *sitting) checkRival(ctx context.Context, l *chain.Ledger, proposer bool) (err error) {
+	a := l.Roster().Authority().Sealing()
+	if left := slices.DeleteFunc(slices.Clone(a.Vouchers), l.Barred); len(left) < a.Q() {
+		err = fmt.Errorf("only %d of the %d vouchers are not cut off", len(left), len(a.Vouchers))
+	} else if sole, _ := s.lacksNews(ctx); !sole && (proposer || s.connected()) {
+		err = s.quorumAnswers(ctx, l)
 	}
-	if err := s.quorumAnswers(ctx); err != nil {
+	if err != nil {
 		return withNext(fmt.Errorf("this would be the rival of a saved entry, and only a quorum of vouchers can choose between two: %w", err),
 			"run this again where they answer, or if they are gone for good run 'qmesh reseat' first")
 	}
@@ -127,7 +130,7 @@ func (s *sitting) askVouchers(ctx context.Context, session *signer.Session) {
 	var once sync.Once
 	var err error
 	session.CheckVouchers = func(proposer bool) error {
-		once.Do(func() { err = s.checkRival(ctx, proposer) })
+		once.Do(func() { err = s.checkRival(ctx, session.Ledger, proposer) })
 		return err
 	}
 }
