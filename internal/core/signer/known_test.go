@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
+	"qmesh/internal/core/roster"
 	"qmesh/internal/core/signer"
 )
 
@@ -49,5 +51,21 @@ func TestARiseByAnEarlierReleaseStillLeavesTheLowerQuorumAgainstAKey(t *testing.
 	w.riseAsEarlierReleasesDo(1, 2, 3, 4, 5)
 	if w.signAgainst(w.mesh, 1, 2, 3, 4, 5); w.quorum() != 7 || !w.mesh.Barred(w.org.Key(laptop)) {
 		t.Fatalf("five signatures no longer remove it at a quorum of %d: take this out of the known issues", w.quorum())
+	}
+}
+
+func TestASiteThatMissedARetirementStillLeavesOutAMixedList(t *testing.T) {
+	w := newWorld(t, 9, 0)
+	clinic, both := w.mesh.Clone(), []wire.Key{w.org.Key(texted), w.org.Key("clinic-2-device-2")}
+	w.approve(w.mesh, w.propose(1, w.mesh, roster.Change{DropAdmins: []wire.Key{w.key(9).Public()}}), 2, 3, 4, 5)
+	_, err := w.mesh.Add(chain.Bundle{Orders: []chain.Order{w.org.Order(both, w.key(1)), w.org.Order(both[:1], w.org.Admins[1:5]...)}})
+	if w.must(err); !slices.Equal(signer.LostBehind(w.mesh, w.mesh.OrdersFor(both[0])), []string{"admin1"}) {
+		t.Error("the sender is not told whose signature is lost")
+	}
+	if barred, _ := w.read(clinic, w.text(w.mesh)); barred {
+		t.Fatal("the text is now enough: take this out of the known issues")
+	}
+	if barred, err := w.read(clinic, append(w.text(w.mesh), signer.Short(w.org.Order(both[:1], w.key(1))))); !barred {
+		t.Fatalf("a signature on that device alone does not help: %v", err)
 	}
 }

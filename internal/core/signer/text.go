@@ -83,6 +83,27 @@ func Text(l *chain.Ledger, key wire.Key, said chain.Bundle) (lines []string) {
 	return lines
 }
 
+// LostBehind returns the admins whose signatures a complete order needs, and which a site that has missed a change of
+// admins must leave out of its text, because they also name a device that has too few.
+func LostBehind(l *chain.Ledger, orders []chain.Order) (names []string) {
+	if until, _ := l.LaxerUntil(); until == 0 {
+		return nil
+	}
+	a, taken := l.Roster().Authority(), 0
+	for _, admin := range a.Admins {
+		signed := lists.Filter(orders, func(o chain.Order) bool { return o.SignedBy(admin.Key) })
+		if slices.ContainsFunc(signed, func(o chain.Order) bool { return lists.Every(o.Keys, l.Barred) }) {
+			taken++
+		} else if len(signed) > 0 {
+			names = append(names, admin.Name)
+		}
+	}
+	if taken >= a.K {
+		return nil
+	}
+	return names
+}
+
 // A Reading is what a text holds for one device.
 type Reading struct {
 	// Bundles is to be imported in order. A device obeys a quorum in one bundle whatever was
@@ -257,8 +278,12 @@ func (t *text) misleads(l *chain.Ledger, line lineID, keys []wire.Key, signers m
 			continue
 		}
 		if i := slices.IndexFunc(keys, func(key wire.Key) bool { return !l.Barred(key) && n.counts(signers[key]) < n.Needs }); i >= 0 {
-			return fmt.Errorf("%w: this device has missed a change of the admins or their quorum, and %s has %d of the %d signatures that it now takes; import all the messages together, or carry a file",
-				chain.ErrMissing, l.Roster().Label(keys[i]), n.counts(signers[keys[i]]), n.Needs)
+			next := "import all the messages together"
+			if slices.ContainsFunc(keys, func(key wire.Key) bool { return !l.Barred(key) && n.counts(signers[key]) >= n.Needs }) {
+				next = "ask that list's signers each to run 'qmesh order --key' for the other device, and import all their lines together"
+			}
+			return fmt.Errorf("%w: this device has missed a change of the admins or their quorum, and %s has %d of the %d signatures that it now takes; %s, or carry a file",
+				chain.ErrMissing, l.Roster().Label(keys[i]), n.counts(signers[keys[i]]), n.Needs, next)
 		}
 	}
 	return nil
