@@ -282,7 +282,7 @@ func (o *oracle) checkOrder(landed map[wire.Hash]place) {
 				at = o.placeOfRemoval(c.Remove)
 			}
 			after := at.position > then.position || strictly && at.position == then.position && at.index > then.index
-			if ok && after && !o.rejectedRemoval(c) {
+			if ok && after && !o.rejectedRemoval(earlier, c) {
 				o.w.fail(InOrder, "change %s was saved in %s ahead of %s, and lands after it", id.Short(), earlier.name, later.Short())
 			}
 		}
@@ -333,7 +333,7 @@ func (o *oracle) owed() (*entry, wire.Hash) {
 				done = safety.Removed(o.head().roster, c.Remove...)
 			}
 			// Admins who cancel a change ask for no denials, so it is lost with the only disk that shows it saved.
-			if !done && (kept || !o.suspects() && !o.rejectedRemoval(c) && !o.logged(*c, false)) {
+			if !done && (kept || !o.suspects() && !o.rejectedRemoval(e, c) && !o.logged(*c, false)) {
 				return e, id
 			}
 		}

@@ -2,12 +2,14 @@ package sim
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
 	"qmesh/internal/core/roster"
+	"qmesh/internal/core/signer/safety"
 )
 
 // cancelled reports whether a later change in an entry keeps one from taking effect.
@@ -47,6 +49,12 @@ const SameEitherWay Promise = "same-either-way"
 // checkSameEitherWay is the weaker promise beside checkOrder, and has no exception for
 // the inside of an opener, for a chain that the vouchers passed by, or for a double-signer.
 func (o *oracle) checkSameEitherWay(landed map[wire.Hash]place) {
+	landed = maps.Clone(landed)
+	for id, c := range o.changes { // a removal may land under another proposal's id
+		if _, ok := landed[id]; !ok && c.OnlyRemoves() && safety.Removed(o.head().roster, c.Remove...) {
+			landed[id] = o.placeOfRemoval(c.Remove)
+		}
+	}
 	for _, e := range o.order[len(o.w.past):] {
 		switch {
 		case o.accepted(e):
@@ -143,10 +151,10 @@ func (o *oracle) placeOfRemoval(keys []wire.Key) (at place) {
 	return at
 }
 
-// rejectedRemoval reports whether an admin has had a word against a removal. One that is saved out of sight meanwhile is logged late, which is a known issue.
-func (o *oracle) rejectedRemoval(c *roster.Change) bool {
+// rejectedRemoval reports whether one of an entry's signers has had a word against a removal. One that is saved out of sight meanwhile is logged late, which is a known issue.
+func (o *oracle) rejectedRemoval(e *entry, c *roster.Change) bool {
 	for word := range o.no {
-		if c.OnlyRemoves() && slices.Contains(c.Remove, word.subject) {
+		if c.OnlyRemoves() && slices.Contains(c.Remove, word.subject) && slices.Contains(e.voters, word.admin) {
 			return true
 		}
 	}
