@@ -179,7 +179,7 @@ func (l *Ledger) prune() {
 // adjoins reports whether an entry is the parent of the oldest that is held, and is wanted.
 func (l *Ledger) adjoins(r *Record) bool {
 	h := &r.Entry.Header
-	if l.Empty() || l.state.Floor == 0 || h.Position != l.state.Floor-1 || h.Position < l.keepsFrom() {
+	if justBelow := l.state.Floor > 0 && h.Position == l.state.Floor-1; l.Empty() || !justBelow || h.Position < l.keepsFrom() {
 		return false
 	}
 	lowest, _ := l.Record(l.state.Floor)

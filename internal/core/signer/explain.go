@@ -70,7 +70,10 @@ func (b *board) explainImpasse(item *Item, best *chain.Node, h *held) {
 		item.Next = approving(item.ID)
 		return
 	}
-	if h != nil && h.public != item.id && (best == nil || slices.ContainsFunc(b.Line(best), func(n *chain.Node) bool { return slices.Contains(n.IDs, h.id) })) {
+	if h == nil || h.public == item.id {
+		return
+	}
+	if heldUp := best == nil || slices.ContainsFunc(b.Line(best), func(n *chain.Node) bool { return slices.Contains(n.IDs, h.id) }); heldUp {
 		item.say("%s is rejected, but may have been saved somewhere, and a log in format 1 can get past that only by undoing it.", h.public.Short())
 		item.Next = "qmesh reject --undo " + h.public.Short()
 	}
@@ -82,8 +85,8 @@ func (b *board) toUndo() *held {
 		return nil
 	}
 	for _, h := range b.order {
-		if b.inTheWay(h) && safety.Reversible(h.Change) && b.TurnedDown(h.id) && !b.Droppable(b.Head.Roster.Authority(), h.id) &&
-			!slices.ContainsFunc(h.holders, func(n *chain.Node) bool { return b.undoneIn(n, h) }) {
+		stuck := b.inTheWay(h) && b.TurnedDown(h.id) && !b.Droppable(b.Head.Roster.Authority(), h.id)
+		if stuck && safety.Reversible(h.Change) && !slices.ContainsFunc(h.holders, func(n *chain.Node) bool { return b.undoneIn(n, h) }) {
 			return h
 		}
 	}

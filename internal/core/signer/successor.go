@@ -31,7 +31,7 @@ func (b *board) wasFalseAlarm(c *roster.Change, id wire.Hash) bool {
 
 // successor returns the newest proposal, held or approved, that takes a false alarm's place. For any other change it returns that.
 func (s *Session) successor(c *named) *named {
-	if !c.removal || !s.wasFalseAlarm(c.Change, c.id) || s.IsSaved(c.id) || s.Decided(c.id) {
+	if falseAlarm := c.removal && s.wasFalseAlarm(c.Change, c.id); !falseAlarm || s.IsSaved(c.id) || s.Decided(c.id) {
 		return c
 	}
 	later := func(other *named) bool { return other.public == c.public && other.Made > c.Made }

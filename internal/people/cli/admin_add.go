@@ -177,7 +177,8 @@ func (s *sitting) enrolment(table inventory.Table, defaults inventory.Row, csv, 
 // checkOnlyPromotes refuses a row that asks anything for a member that it lacks, since a promotion would drop that.
 func checkOnlyPromotes(known, asked *roster.Member, named bool) error {
 	lacks := len(lists.Without(asked.Networks, known.Networks))+len(lists.Without(asked.Tags, known.Tags))+len(lists.Without(asked.Routes, known.Routes)) > 0
-	if lacks || named && asked.Name != known.Name || asked.Expires != 0 && asked.Expires != known.Expires {
+	renames, reschedules := named && asked.Name != known.Name, asked.Expires != 0 && asked.Expires != known.Expires
+	if lacks || renames || reschedules {
 		return withNext(fmt.Errorf("%s is a member already, so this could only make it a voucher, and not change its name, networks, tags, routes or expiry", known.Name),
 			"use 'qmesh voucher add', and 'qmesh edit' or 'qmesh route add' for the rest")
 	}

@@ -171,7 +171,7 @@ func (s *sitting) prepare(p signer.Proposal) (signer.Item, error) {
 		p.Change.Reason = ""
 	}
 	item, err := s.view.Prepare(p)
-	if err == nil && p.Change.Reason != "" && !item.Explain(p.Change.Reason) && s.reason != "" {
+	if reasonLost := err == nil && p.Change.Reason != "" && !item.Explain(p.Change.Reason); reasonLost && s.reason != "" {
 		s.notef("This has been proposed already. The log keeps the proposer's reason, so yours is not logged.")
 	}
 	return item, err
