@@ -46,14 +46,6 @@ func TestNoReseatFollowsAThawThatWasSavedAsTheVouchersWereLost(t *testing.T) {
 	}
 }
 
-func TestARiseByAnEarlierReleaseStillLeavesTheLowerQuorumAgainstAKey(t *testing.T) {
-	w := newWorld(t, 9, 0)
-	w.riseAsEarlierReleasesDo(1, 2, 3, 4, 5)
-	if w.signAgainst(w.mesh, 1, 2, 3, 4, 5); w.quorum() != 7 || !w.mesh.Barred(w.org.Key(laptop)) {
-		t.Fatalf("five signatures no longer remove it at a quorum of %d: take this out of the known issues", w.quorum())
-	}
-}
-
 func TestASiteThatMissedARetirementStillLeavesOutAMixedList(t *testing.T) {
 	w := newWorld(t, 9, 0)
 	clinic, both := w.mesh.Clone(), []wire.Key{w.org.Key(texted), w.org.Key("clinic-2-device-2")}

@@ -105,19 +105,3 @@ func (s *Session) handOver(p *chain.Proposal) {
 		}
 	}
 }
-
-// draftHandingOver drafts an entry whose handover leaves out what its changes, carried ones included, may not hand over.
-func (s *Session) draftHandingOver(parent *chain.Node, p chain.Proposal) (chain.Entry, error) {
-	s.handOver(&p)
-	e, err := s.Ledger.Draft(p)
-	if err != nil || len(p.Handover) == 0 {
-		return e, err
-	}
-	body, err := e.Open()
-	undecided := s.Undecided(body.Handover, parent, body.Changes...)
-	if len(undecided) == 0 {
-		return e, err
-	}
-	p.Handover = lists.Without(p.Handover, undecided)
-	return s.Ledger.Draft(p)
-}

@@ -275,6 +275,7 @@ func (s *Session) superseded(base *chain.Node) []chain.Entry {
 // draft completes a proposal with the handover, and gives each removal that lacks one a group secret.
 func (s *Session) draft(parent *chain.Node, p chain.Proposal) (chain.Entry, error) {
 	p.Parent, p.Fresh = parent.Hash, s.fresh
+	s.handOver(&p)
 	for i := range p.Changes {
 		if c := &p.Changes[i]; c.OnlyRemoves() && c.Secret == nil && s.held[c.ID()] == nil {
 			if err := s.addSecret(c); err != nil {
@@ -282,7 +283,7 @@ func (s *Session) draft(parent *chain.Node, p chain.Proposal) (chain.Entry, erro
 			}
 		}
 	}
-	return s.draftHandingOver(parent, p)
+	return s.Ledger.Draft(p)
 }
 
 func (s *Session) propose(parent *chain.Node, p chain.Proposal) error {

@@ -105,7 +105,6 @@ func (a *admin) sit(at *node, decide func(*signer.Session) signer.Options) error
 
 func (a *admin) submit(at *node, b chain.Bundle) {
 	a.w.oracle.signed(b, a.name+" at "+at.name)
-	a.w.oracle.handed(a, b.Orders, 0) // it may repeat a signature of the tool's, to a device that is behind
 	a.deliver(at, b)
 }
 

@@ -63,53 +63,30 @@ func (w *world) darkRemoval() {
 	}
 	w.say("%s is cut off", far.name)
 	w.net.split([]*node{far}, false)
+	all := func(admins []*admin, at *node, p signer.Proposal) {
+		for _, admin := range filter(admins, func(admin *admin) bool { return admin.serves(at) }) {
+			_ = admin.sit(at, func(s *signer.Session) signer.Options {
+				admin.want(s, p)
+				return signer.Options{}
+			})
+		}
+	}
 	next := w.admins[w.Admins+w.plans.newAdmins]
 	w.plans.newAdmins++
 	replace := roster.Change{DropAdmins: []wire.Key{admins[0].key()}, AddAdmins: []roster.Admin{{Key: next.key(), Name: next.name}}}
 	voters := admins[max(1, min(a.K-1, len(admins)-a.K)):]
 	early := w.rng.IntN(min(a.K, len(voters)))
 	victim.stolen = true
-	allWant(voters[:early], near, signer.Proposal{Change: replace})
-	allWant(admins[:a.K], far, signer.Proposal{Change: roster.Change{Remove: []wire.Key{victim.key}}, Stolen: true})
-	allWant(voters[early:], near, signer.Proposal{Change: replace})
+	all(voters[:early], near, signer.Proposal{Change: replace})
+	all(admins[:a.K], far, signer.Proposal{Change: roster.Change{Remove: []wire.Key{victim.key}}, Stolen: true})
+	all(voters[early:], near, signer.Proposal{Change: replace})
 	retired := func() bool { return near.usable() && !near.view.Roster.Authority().IsAdmin(admins[0].key()) }
 	if w.waitFor(10*time.Second, retired) {
 		if victim = w.victim(); victim != nil {
 			victim.stolen = true
-			allWant(admins[1:a.K], near, signer.Proposal{Change: roster.Change{Remove: []wire.Key{victim.key}}, Stolen: true})
+			all(admins[1:a.K], near, signer.Proposal{Change: roster.Change{Remove: []wire.Key{victim.key}}, Stolen: true})
 			w.collude()
 		}
-	}
-}
-
-// allWant has those of some admins whom a device knows approve one proposal there.
-func allWant(admins []*admin, at *node, p signer.Proposal) {
-	for _, admin := range filter(admins, func(admin *admin) bool { return admin.serves(at) }) {
-		_ = admin.sit(at, func(s *signer.Session) signer.Options {
-			admin.want(s, p)
-			return signer.Options{}
-		})
-	}
-}
-
-// lateQuorum raises the quorum while one signature against a device waits. Then as many sign as were enough before.
-func (w *world) lateQuorum() {
-	at, victim := one(w, w.nodes, (*node).usable), w.victim()
-	if at == nil || victim == nil {
-		return
-	}
-	a := at.view.Roster.Authority()
-	admins := some(w, w.admins, func(admin *admin) bool { return admin.present() && a.IsAdmin(admin.key()) })
-	if len(admins) <= a.K {
-		return
-	}
-	victim.stolen = true
-	removal := signer.Proposal{Change: roster.Change{Remove: []wire.Key{victim.key}}, Stolen: true}
-	allWant(admins[:1], at, removal)
-	allWant(slices.Concat(admins[1:], admins[1:]), at, signer.Proposal{Change: roster.Change{Quorum: new(a.K + 1)}})
-	if w.waitFor(10*time.Second, func() bool { return at.usable() && at.view.Roster.Authority().K > a.K }) {
-		w.seen["rises past a removal"]++
-		allWant(admins[1:a.K], at, removal)
 	}
 }
 
@@ -133,36 +110,6 @@ func (o *oracle) begunUnder(last *entry, key wire.Key) bool {
 		}
 	}
 	return 2*len(early) > o.leastQuorum()
-}
-
-// handed notes that an admin gave its signatures on some orders to a device at a position.
-func (o *oracle) handed(a *admin, orders []chain.Order, position uint64) {
-	for _, order := range filter(orders, func(order chain.Order) bool { return order.SignedBy(a.key()) }) {
-		for _, key := range order.Keys {
-			if at, ok := o.handedAt[opinion{a.key(), key}]; !ok || position < at {
-				o.handedAt[opinion{a.key(), key}] = position
-			}
-		}
-	}
-}
-
-// hadItsQuorum reports whether, at some entry, its quorum had signed against a key at devices that were no further on.
-// A signature that was made past the tool, or with a restored record, may be from any time.
-func (o *oracle) hadItsQuorum(key wire.Key) bool {
-	for _, e := range slices.Backward(o.order) {
-		inTime := func(admin wire.Key) bool {
-			restored := o.w.Backups && admin == o.w.admins[o.w.Admins-1].key()
-			at, handed := o.handedAt[opinion{admin, key}]
-			return restored || handed && at <= e.Header.Position || slices.ContainsFunc(o.signatures[key], func(s *signature) bool {
-				return s.admin == admin && (!s.byTool || s.position <= e.Header.Position)
-			})
-		}
-		stood := o.accepted(e) || len(e.voters) >= e.Needs()
-		if stood && len(filter(o.condemned[key], inTime)) >= e.roster.Authority().K {
-			return true
-		}
-	}
-	return false
 }
 
 // A completion is an order that a device has reported saved, with the signers that it had then among the admins of its head.

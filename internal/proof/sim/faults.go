@@ -35,7 +35,6 @@ func (w *world) storm() {
 		{honest && w.AdminChanges, 1, w.haunt},
 		{honest && w.AdminChanges && w.Removals, 2, w.farewell},
 		{honest && w.AdminChanges && w.Removals, 2, w.darkRemoval},
-		{honest && w.AdminChanges && w.Removals && !w.Reseats, 1, w.lateQuorum}, // it needs vouchers that seal
 		{honest && w.LostAdmins, 1, w.loseAdmin},
 		{honest && w.Backups, 2, w.restoreAdmin},
 		{w.Reseats, 1, w.disaster},

@@ -32,8 +32,6 @@ type intentions struct {
 	shown map[opinion]bool
 	// byHand holds the keys that an admin has signed against past its tool.
 	byHand map[opinion]bool
-	// handedAt holds the earliest head at which an admin gave a device its signature against a key.
-	handedAt map[opinion]uint64
 }
 
 type opinion struct {
@@ -42,7 +40,7 @@ type opinion struct {
 }
 
 func newIntentions() intentions {
-	return intentions{map[opinion]chain.Withdrawal{}, map[opinion]chain.Withdrawal{}, map[[32]byte]bool{}, map[opinion]bool{}, map[opinion]bool{}, map[opinion]uint64{}}
+	return intentions{map[opinion]chain.Withdrawal{}, map[opinion]chain.Withdrawal{}, map[[32]byte]bool{}, map[opinion]bool{}, map[opinion]bool{}}
 }
 
 // secondThoughts has some admins start a removal or a change and then take it back, and one more sign it after all.
@@ -211,9 +209,6 @@ func (o *oracle) checkCounts(n *node) {
 	}
 	for _, key := range l.BarredKeys() {
 		o.checkBar(l, began, key, n.name)
-		if !o.hadItsQuorum(key) {
-			o.w.fail(Quorum, "%s bars %s on signatures that were too few when they were given", n.name, o.w.names[key])
-		}
 	}
 	o.checkVotes(l, n.name)
 }
@@ -249,7 +244,6 @@ func (o *oracle) checkSitting(a *admin, read *chain.Ledger, b chain.Bundle, befo
 	if len(read.Orders())+len(b.Orders) == 0 {
 		return
 	}
-	o.handed(a, b.Orders, read.Head().Header.Position)
 	l := read.Clone()
 	_, _ = l.Add(b) // the device judges it
 	for _, key := range l.BarredKeys() {

@@ -98,9 +98,7 @@ func (s *Signer) readConsent() {
 	}
 	s.seating = nil
 	if c, due := s.Seating(); due && !s.PutOff(&c) && s.approved[c.ID()] == nil && !s.Record.Rejects(c.ID()) {
-		if len(s.Undecided(s.SignedRemovals(), s.Head, c)) == 0 { // or it would hold up all else that this admin proposes
-			s.approved[c.ID()], s.seating = &Approval{Change: c}, []wire.Hash{c.ID()}
-		}
+		s.approved[c.ID()], s.seating = &Approval{Change: c}, []wire.Hash{c.ID()}
 	}
 }
 

@@ -209,9 +209,6 @@ func (s *Signer) handsOver(c *candidate) error {
 	if !admins {
 		return nil
 	}
-	if err := s.raisesCleanly(c); err != nil {
-		return err
-	}
 	after, _ := c.parent.Roster.Apply(c.Changes...)
 	named := c.Handover
 	if after.Format() > 1 && !after.Authority().IsAdmin(s.Self) {
