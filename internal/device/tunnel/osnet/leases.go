@@ -22,17 +22,17 @@ var (
 	dhclientLease = regexp.MustCompile(`(?ms)^lease \{.*?interface "([^"]*)";\s*fixed-address ([\d.]+);.*?^\}`)
 )
 
-// offered returns the name servers that current leases name, and whether any lease has named one.
-func offered() (servers []netip.Addr, ever bool) {
+// offered returns the name servers that current leases name, and those that any lease names.
+func offered() (current, ever []netip.Addr) {
 	for _, pattern := range leases {
 		files, _ := filepath.Glob(pattern) // the patterns are well formed
 		for _, file := range files {
 			text, _ := os.ReadFile(file) // one that cannot be read names none
-			ever = ever || serversIn(string(text)) != nil
-			servers = append(servers, serversIn(currentLeases(string(text), linkHas))...)
+			ever = append(ever, serversIn(string(text))...)
+			current = append(current, serversIn(currentLeases(string(text), linkHas))...)
 		}
 	}
-	return servers, ever
+	return current, ever
 }
 
 func serversIn(text string) (servers []netip.Addr) {
@@ -71,9 +71,10 @@ func linkHas(name, address string) bool {
 	return slices.ContainsFunc(held, func(a net.Addr) bool { return strings.HasPrefix(a.String(), address+"/") })
 }
 
+// fromDHCP counts old leases too: a server stays named while its link is unplugged, and dhclient records a lease only after its hooks.
 func fromDHCP(server netip.Addr) bool {
-	servers, _ := offered()
-	return slices.Contains(servers, server)
+	_, ever := offered()
+	return slices.Contains(ever, server)
 }
 
 // byHand returns the servers that no current lease names. Where none has named any, the DHCP client may be one that is not known here.
@@ -82,7 +83,7 @@ func byHand(servers []netip.Addr) []netip.Addr {
 		return nil
 	}
 	leased, ever := offered()
-	if !ever {
+	if len(ever) == 0 {
 		return nil
 	}
 	return slices.DeleteFunc(servers, func(server netip.Addr) bool { return slices.Contains(leased, server) })

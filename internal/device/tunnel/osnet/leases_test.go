@@ -2,6 +2,9 @@ package osnet
 
 import (
 	"fmt"
+	"net/netip"
+	"os"
+	"path/filepath"
 	"testing"
 )
 
@@ -21,5 +24,27 @@ func TestOnlyALinksLastLeaseCountsAndOnlyWhileItHasTheAddress(t *testing.T) {
 		if got := fmt.Sprint(serversIn(currentLeases(text, has))); got != want {
 			t.Errorf("%s offers %s, want %s", text, got, want)
 		}
+	}
+}
+
+func TestAServerIsNotSoundedWhileItsLeaseIsNotCurrent(t *testing.T) {
+	file := filepath.Join(t.TempDir(), "dhclient.leases")
+	lease := "lease {\n  interface \"unplugged\";\n  fixed-address 192.168.1.77;\n  option domain-name-servers 192.168.1.9;\n}\n"
+	if err := os.WriteFile(file, []byte(lease), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	usual := leases
+	t.Cleanup(func() { leases = usual })
+	leases = []string{file}
+
+	modem := netip.MustParseAddr("192.168.1.9")
+	if !fromDHCP(modem) {
+		t.Error("a server that an old lease names would be asked through the tunnel")
+	}
+	if fromDHCP(modem.Next()) {
+		t.Error("a server that no lease names would not be asked")
+	}
+	if len(byHand([]netip.Addr{modem})) == 0 {
+		t.Error("an old lease opens its server on this LAN")
 	}
 }
