@@ -39,6 +39,10 @@ func TestAHomesCallerIsKeptInMindWhenTheLaptopReconnects(t *testing.T) {
 			t.Fatalf("at %s an answer for the printer reached the clinic's box", address)
 		}
 	}
+	laptop.Await("a warning of the answers that were held back", func(s api.Status) bool {
+		sendFrom(laptop.Host, 5060, "192.168.1.9:5060")
+		return hasWarning(s, "UDP answers for a LAN")
+	})
 }
 
 func TestAClinicsCallerIsReachedByTheTunnelAfterAMove(t *testing.T) {
