@@ -78,6 +78,7 @@ func TestPhonesFromASpreadsheetOutliveTheirGateway(t *testing.T) {
 	study := startTransfer(t, ward, records.Addr+":104")
 	replace("gw2")
 	mustEcho(t, ward, "tcp", records.Addr+":104", 1_000_000)
+	study.advances(t) // or TCP's back-off could run on through the next replacement
 	mustEcho(t, records.Host, "tcp", wardAddr+":80", 100_000)
 	mustEcho(t, stolen, "tcp", records.Addr+":104", 1000)
 	m.Change("remove", "stolen")
