@@ -78,3 +78,27 @@ func TestAClinicsCallerIsReachedByTheTunnelAfterAMove(t *testing.T) {
 		return nil
 	})
 }
+
+func TestAHomesCallerIsKeptInMindOnAnUplinkThatDoesNotClash(t *testing.T) {
+	t.Parallel()
+	ns.Need(t, "nft")
+	m := ns.NewMesh(t, 1)
+	laptop, h := m.Join("laptop", "clinic"), newHome(t, m)
+	box, _ := routedBox(t, m.Gateway, "box")
+	box.Echo(":7")
+	m.Change("route", "add", "gateway", "192.168.1.0/24")
+	laptop.Shell("ip route add default via 10.0.0.1 metric 700")
+	laptop.Plug(h.lan, "192.168.1.50/24").Shell("ip route add default via 192.168.1.1")
+	clash := warns("has not proved itself")
+	laptop.Await("the clash", clash)
+	astray := counter(box, "prerouting", "udp sport 5060")
+	sendFrom(h.printer, 5060, "192.168.1.50:5060")
+	laptop.Shell("until nft list set ip $(nft list tables ip | grep -o 'daemon-.*') past-callers | grep -q 5060; do sleep 0.02; done")
+	laptop.Shell("ip link del eth1")
+	laptop.Await("the LAN to go", func(s api.Status) bool { return !clash(s) })
+	awaitGreeter(t, laptop.Host, "192.168.1.9:104", "box")
+	sendFrom(laptop.Host, 5060, "192.168.1.9:5060")
+	if mustEcho(t, laptop.Host, "udp", "192.168.1.9:7", 100); astray() != 0 {
+		t.Error("an answer for the printer reached the clinic's box")
+	}
+}

@@ -6,6 +6,8 @@
 
 **Cause.** The filter keeps its rules for such callers only while a LAN clashes, or there is no uplink at all.
 
-**Fix.** None was tried: it was found too late to test one. The rules could stay while their sets hold any caller.
+**Fix.** Once the machine has been on such a LAN, the rules stay for as long as the daemon runs. The sets' own timeouts say who is a caller. Taking the rules away when the sets are empty would save two look-ups a datagram, and add a race.
 
-**Test.** `e2e/known/homes-udp-feed-reaches-the-clinic-while-wifi-reconnects.sh` and `homes-udp-feed-reaches-the-clinic-from-another-uplink.sh`, expected to fail.
+**Cost.** The kernel goes on tracking connections after the move. On any uplink, a datagram for the clinic's machine with a caller's address and both of its ports is dropped, until that flow has been silent for a day, the clinic's LAN is proved, or the daemon restarts. `status` names it.
+
+**Test.** `TestAHomesCallerIsKeptInMindOnAnUplinkThatDoesNotClash`.

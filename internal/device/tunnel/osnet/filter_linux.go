@@ -43,7 +43,7 @@ type filter struct {
 	// cramped is true if the socket cannot hold a whole table.
 	cramped       bool
 	lasting, held *Plan
-	// called is true from when the machine has a neighbour until it has an uplink with none, and so while it reconnects.
+	// called is true once the machine has had a neighbour. Its callers may be answered from any later uplink.
 	called bool
 }
 
@@ -116,7 +116,7 @@ func (f *filter) close() error {
 // apply reports whether the live table is in force, whatever became of the other.
 func (f *filter) apply(plan Plan) (filtered bool, err error) {
 	plan.Warnings, plan.Obstacles, plan.Claimed, plan.Since = nil, nil, nil, policy.Since{}
-	f.called = len(plan.Neighbours) > 0 || f.called && len(plan.Uplinks) == 0
+	f.called = f.called || len(plan.Neighbours) > 0
 	lasting := plan
 	lasting.SignIn, lasting.Port, lasting.Proved = nil, 0, nil
 	if f.touched.Swap(false) {
