@@ -6,6 +6,10 @@
 
 **Cause.** A resolver that any old lease names is never sounded. One that is sounded before dhclient has recorded its lease is saved as the clinic's, and nothing overrules that.
 
-**Not fixed.** Untried: sound unless a current lease names it, and let a current lease cancel a mere sounding.
+**Fix.** Old leases no longer count. A resolver that has answered through the tunnel is the clinic's, except while a current lease names it. The answer is kept apart from a proved link, which no far lease overrules.
+A lease suspends the answer and does not cancel it, or the next LAN would be asked in the clear until the resolver had answered again.
 
-**Tests.** `old-lease-keeps-a-clinics-resolver-in-the-clear.sh` and `first-visit-with-a-slow-hook-makes-a-homes-resolver-the-clinics.sh` in `e2e/known`.
+**Cost.** While no lease is current, as during a slow hook or with Wi-Fi down beside a spare uplink, a home's queries go through the tunnel to the clinic's resolver with its modem's address. That ends with the lease.
+A LAN that offers that very address gets the queries of a machine that has never been at the clinic.
+
+**Tests.** `TestOnlyACurrentLeaseTakesAResolverFromTheClinic` and `TestAServerThatHasAnsweredThroughTheTunnelIsOpenOnlyWhileACurrentLeaseNamesIt`. Both cases were also run with the real dhclient.

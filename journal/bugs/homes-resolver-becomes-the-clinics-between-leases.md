@@ -10,4 +10,4 @@
 
 **Cost.** A clinic's resolver that an old lease names is known as the clinic's only once it has been on a proved link.
 
-**Test.** `TestAServerIsNotSoundedWhileItsLeaseIsNotCurrent`. Both cases, and that of the earlier fix, were run by hand with the real dhclient.
+**Replaced.** That brought an older leak back. [The next fix](dhclients-leases-mislead-the-sounding.md) sounds such a server again, lets the lease overrule the answer, and has the tests.

@@ -55,7 +55,8 @@ func (k *keeper) look() {
 		k.surveyed = time.Now()
 		local, err := k.host.survey(k.extent)
 		if err == nil {
-			local.NameServers, local.ByHand, local.Search, local.Forwards = k.local.NameServers, k.local.ByHand, k.local.Search, k.local.Forwards
+			local.NameServers, local.Leased, local.ByHand = k.local.NameServers, k.local.Leased, k.local.ByHand
+			local.Search, local.Forwards = k.local.Search, k.local.Forwards
 			k.local = local
 		}
 		k.surveyErr, k.unsurveyed, k.unplanned = err, err != nil, true
@@ -66,7 +67,7 @@ func (k *keeper) look() {
 	}
 	was := k.local
 	k.local.NameServers, k.local.Search, k.local.Forwards = servers, search, forwards()
-	k.local.ByHand = byHand(slices.DeleteFunc(slices.Clone(servers), func(a netip.Addr) bool { return !k.extent.Contains(a) }))
+	k.local.Leased, k.local.ByHand = byOrigin(slices.DeleteFunc(slices.Clone(servers), func(a netip.Addr) bool { return !k.extent.Contains(a) }))
 	k.unplanned = k.unplanned || !reflect.DeepEqual(was, k.local)
 }
 
@@ -75,6 +76,7 @@ func (k *keeper) keep(was Learned) Learned {
 	now := Learned{Proofs: keepProofs(was.Proofs, k.local), Homes: keepHomes(was.Homes, k.fence.Served, k.local)}
 	k.departures.lose(was.Proofs, now.Proofs)
 	now.NameServers = k.clinicsServers(was.NameServers, now.Proofs)
+	now.Answered = k.clinicsServers(was.Answered, nil)
 	return now
 }
 

@@ -71,20 +71,19 @@ func linkHas(name, address string) bool {
 	return slices.ContainsFunc(held, func(a net.Addr) bool { return strings.HasPrefix(a.String(), address+"/") })
 }
 
-// fromDHCP counts old leases too: a server stays named while its link is unplugged, and dhclient records a lease only after its hooks.
-func fromDHCP(server netip.Addr) bool {
-	_, ever := offered()
-	return slices.Contains(ever, server)
-}
-
-// byHand returns the servers that no current lease names. Where none has named any, the DHCP client may be one that is not known here.
-func byHand(servers []netip.Addr) []netip.Addr {
+// byOrigin returns the servers that a current lease names, and those that were named by hand.
+// Where no lease has ever named any, the DHCP client may be one that is not known here, so it returns neither.
+func byOrigin(servers []netip.Addr) (leased, byHand []netip.Addr) {
 	if len(servers) == 0 {
-		return nil
+		return nil, nil
 	}
-	leased, ever := offered()
-	if len(ever) == 0 {
-		return nil
+	current, ever := offered()
+	for _, server := range servers {
+		if slices.Contains(current, server) {
+			leased = append(leased, server)
+		} else if len(ever) > 0 {
+			byHand = append(byHand, server)
+		}
 	}
-	return slices.DeleteFunc(servers, func(server netip.Addr) bool { return slices.Contains(leased, server) })
+	return leased, byHand
 }

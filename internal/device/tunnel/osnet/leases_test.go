@@ -27,24 +27,26 @@ func TestOnlyALinksLastLeaseCountsAndOnlyWhileItHasTheAddress(t *testing.T) {
 	}
 }
 
-func TestAServerIsNotSoundedWhileItsLeaseIsNotCurrent(t *testing.T) {
-	file := filepath.Join(t.TempDir(), "dhclient.leases")
-	lease := "lease {\n  interface \"unplugged\";\n  fixed-address 192.168.1.77;\n  option domain-name-servers 192.168.1.9;\n}\n"
-	if err := os.WriteFile(file, []byte(lease), 0o600); err != nil {
-		t.Fatal(err)
-	}
-	usual := leases
+func TestAServerThatHasAnsweredThroughTheTunnelIsOpenOnlyWhileACurrentLeaseNamesIt(t *testing.T) {
+	file, usual := filepath.Join(t.TempDir(), "leases"), leases
 	t.Cleanup(func() { leases = usual })
 	leases = []string{file}
-
-	modem := netip.MustParseAddr("192.168.1.9")
-	if !fromDHCP(modem) {
-		t.Error("a server that an old lease names would be asked through the tunnel")
-	}
-	if fromDHCP(modem.Next()) {
-		t.Error("a server that no lease names would not be asked")
-	}
-	if len(byHand([]netip.Addr{modem})) == 0 {
-		t.Error("an old lease opens its server on this LAN")
+	servers := []netip.Addr{netip.MustParseAddr("192.168.1.9")}
+	const old = "lease {\n  interface \"unplugged\";\n  fixed-address 192.168.1.77;\n  option domain-name-servers 192.168.1.9;\n}\n"
+	for lease, current := range map[string]bool{old: false, "DNS=10.0.0.1\n": false, "DNS=192.168.1.9\n": true} {
+		if err := os.WriteFile(file, []byte(lease), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		n := lan("10.0.0.5/24", "10.0.0.1", "192.168.1.9")
+		if n.Leased, n.ByHand = byOrigin(servers); (n.Leased != nil) != current || (n.ByHand == nil) != current {
+			t.Errorf("under %q, %v is leased and %v named by hand", lease, n.Leased, n.ByHand)
+		}
+		closes := func(l Learned) bool { return NewPlan(fence(2, 4), n, Situation{Learned: l}).closes(servers[0]) }
+		if closes(Learned{Answered: servers}) == current {
+			t.Errorf("under %q, a server that has answered is closed: %v", lease, current)
+		}
+		if !closes(Learned{NameServers: servers}) {
+			t.Errorf("%q opens a server that has been on a proved link", lease)
+		}
 	}
 }

@@ -23,6 +23,8 @@ type Neighbourhood struct {
 	Dormant     []Home
 	Routers     []netip.Addr
 	NameServers []netip.Addr
+	// Leased are the name servers that DHCP offers on a link that the machine is on now.
+	Leased []netip.Addr
 	// ByHand are the name servers that this machine keeps in place of those that DHCP offers, so that no LAN has chosen them.
 	ByHand []netip.Addr
 	// Search holds the domains that the resolver adds to a name that fails.

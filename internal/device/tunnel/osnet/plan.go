@@ -126,7 +126,7 @@ func NewPlan(f Fence, n Neighbourhood, s Situation) Plan {
 	}
 	slices.SortStableFunc(p.Proved, func(a, b Network) int { return n.Metrics[a.Link.Index] - n.Metrics[b.Link.Index] })
 	p.search(n.Search, f.Networks)
-	p.keepNameServers(n, f.Pools, fenced, ranges, slices.Concat(s.NameServers, s.Undecided))
+	p.keepNameServers(n, f.Pools, fenced, ranges, s.clinics(n))
 	for _, hosts := range f.Served {
 		p.serve(hosts, n, s.Homes)
 	}

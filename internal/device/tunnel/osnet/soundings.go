@@ -13,7 +13,7 @@ import (
 )
 
 // In resolv.conf, a clinic's name server looks like a modem with the same numbers behind a home's router.
-// One that no DHCP lease names is the clinic's if it answers through the tunnel.
+// One that has answered through the tunnel is the clinic's, except while a current DHCP lease names it.
 
 const (
 	// undecidedFor is how long a newly named server stays in the mesh without having answered there. One that is in use is not held up.
@@ -38,22 +38,28 @@ func (i *Interface) sound(s *Situation, l *policy.Layout) {
 	for _, server := range i.local.NameServers {
 		_, _, reached := l.Locate(server)
 		routed := slices.ContainsFunc(i.fence.Subnets, func(subnet Subnet) bool { return subnet.Hosts.Contains(server) })
-		if reached && routed && i.local.far(server) && !slices.Contains(s.NameServers, server) {
+		settled := slices.Contains(slices.Concat(s.NameServers, s.Answered, i.local.Leased), server)
+		if reached && routed && i.local.far(server) && !settled {
 			doubtful = append(doubtful, server)
 		}
 	}
 	if !guarded || !i.cfg.View().Leased(i.cfg.Clock.Now()) {
 		doubtful = nil
 	}
-	doubtful = slices.DeleteFunc(doubtful, fromDHCP)
 	i.soundings.follow(i.fence.Address, doubtful, i.Refresh)
 	for _, server := range doubtful {
 		if asked := i.soundings[server]; asked.answered.Load() {
-			s.NameServers = append(s.NameServers, server)
+			s.Answered = append(s.Answered, server)
 		} else if !asked.overdue.Load() && i.plan.closes(server) {
 			s.Undecided = append(s.Undecided, server)
 		}
 	}
+}
+
+// clinics returns the name servers that count as a clinic's on these networks.
+func (s Situation) clinics(n Neighbourhood) []netip.Addr {
+	unleased := slices.DeleteFunc(slices.Clone(s.Answered), func(server netip.Addr) bool { return slices.Contains(n.Leased, server) })
+	return slices.Concat(s.NameServers, unleased, s.Undecided)
 }
 
 // closes reports whether DNS for an address is kept in the mesh.

@@ -1,0 +1,51 @@
+package e2e
+
+import (
+	"errors"
+	"os"
+	"testing"
+
+	ns "qmesh/internal/proof/netnstest"
+)
+
+// Leases are known by their form, so one in dhclient's may stand where each test host has a folder of its own.
+func TestOnlyACurrentLeaseTakesAResolverFromTheClinic(t *testing.T) {
+	t.Parallel()
+	ns.Need(t, "nft")
+	m := ns.NewMesh(t, 1)
+	laptop, home := m.Join("laptop", "clinic"), m.NewHost("home")
+	box, _ := routedBox(t, m.Gateway, "box")
+	impostor(t, home)
+	greet(t, home, ":53")
+	greet(t, box, ":53")
+	serveUDP(t, box, ":53")
+	m.Change("route", "add", "gateway", "192.168.1.0/24")
+	awaitGreeter(t, laptop.Host, "192.168.1.9:53", "box")
+	lease := func(address string) {
+		laptop.Write("lease", "lease {\n  interface \"eth0\";\n  fixed-address "+address+";\n  option domain-name-servers 192.168.1.9;\n}\n")
+		laptop.Shell("mkdir -p /run/systemd/netif/leases; mv lease /run/systemd/netif/leases/2")
+	}
+	comesTo := func(want string) {
+		t.Helper()
+		ns.Eventually(t, "the laptop to get "+want, func() error {
+			if got := greeter(laptop.Host, "192.168.1.9:53"); got != want {
+				return errors.New(got)
+			}
+			return nil
+		})
+	}
+	lease("192.168.1.77")
+	laptop.Shell("echo nameserver 192.168.1.9 >resolv.conf; ip route add default via 10.0.0.3")
+	ns.Eventually(t, "it to be known for the clinic's in spite of an old lease", func() error {
+		_, err := laptop.Try("grep", "name_servers", "state/fence")
+		return err
+	})
+	awaitGreeter(t, laptop.Host, "192.168.1.9:53", "box")
+	lease("10.0.0.2") // as when dhclient records it after a slow hook
+	comesTo("home")
+	laptop.Daemon.Stop(os.Kill)
+	startWatch(t, laptop)
+	awaitGreeter(t, laptop.Host, "192.168.1.9:53", "home")
+	lease("192.168.1.77")
+	comesTo(aRefusal)
+}
