@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"os"
 	"testing"
 
 	ns "qmesh/internal/proof/netnstest"
@@ -47,21 +46,13 @@ func TestKnownASuffixOfOneLabelBlocksAPublicNameOfAMeshNamesShape(t *testing.T) 
 	}
 }
 
-func TestKnownAGatewayWithOnlyItsIdentityForwardsInTheClear(t *testing.T) {
+func TestKnownAGatewayWithOnlyItsIdentityForwardsAChosenRangeInTheClear(t *testing.T) {
 	t.Parallel()
-	ns.Need(t, "nft")
-	m := ns.NewMesh(t, 1)
-	spare, provider := m.NewDevice("spare"), m.NewHost("provider")
-	box, _ := routedBox(t, spare, "box")
-	spare.Shell("ip route add default via 10.0.0.3")
-	spare.Qmesh("join", spare.Write("invitation", m.Gateway.Qmesh("invite")), "--name", "spare")
-	spare.Shell("rm state/fence")
-	spare.Up()
-	clear := counter(provider, "prerouting", "ip daddr "+m.Gateway.Addr)
-	ns.Eventually(t, "fixed: the provider gets nothing", func() error {
-		if sendFrom(box, 0, m.Gateway.Addr+":104"); clear() == 0 {
-			return os.ErrNotExist
-		}
-		return nil
-	})
+	s := newSpareGateway(t)
+	s.mesh.Change("set", "range", "100.80.0.0/24", "--network", "clinic")
+	s.join()
+	s.Shell("find state -type f ! -name identity -delete")
+	if s.Up(); !s.leaks(t, "100.80.0.2") {
+		t.Error("fixed: the provider gets nothing")
+	}
 }

@@ -8,6 +8,6 @@
 
 **Fix.** It adds the missing ranges, unless the file is a member's.
 
-**Cost.** None. A daemon that is already running guards them from its next start.
+**Cost.** None. A daemon that was already running [needed another fix](running-spare-leaves-a-newly-invited-range-unguarded.md).
 
 **Test.** `TestAFresherInvitationWidensTheFenceOfADeviceThatWaits`.

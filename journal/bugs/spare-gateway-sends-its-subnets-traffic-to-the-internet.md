@@ -13,4 +13,8 @@
 **Test.** `TestASpareGuardsTheMeshsRangesBeforeItIsAdded`.
 
 **Tried, or left.** Guarding the default range would be wrong just where an organisation has chosen another because it uses that one. Hiding the ranges among a voucher's addresses would suit every release, and put them
-in `identity`, but an earlier release could then give one to a phone as its endpoint. So a device with only its `identity` still has no fence: `TestKnownAGatewayWithOnlyItsIdentityForwardsInTheClear`.
+in `identity`, but an earlier release could then give one to a phone as its endpoint.
+
+**Second fix.** A device that knows no range now guards the default ones after all. Where that is wrong it costs those addresses until the device holds the log, and where it is right it stops a leak.
+`TestAGatewayWithOnlyItsIdentityGuardsTheUsualRanges` shows it. Putting the ranges after the identity's checksum was tried on paper: only the command line passes over such an ending, so the third release could not open the file.
+A range that the founder chose stays open: `TestKnownAGatewayWithOnlyItsIdentityForwardsAChosenRangeInTheClear`.

@@ -29,10 +29,6 @@ type InitOptions struct {
 	Suffix        string
 }
 
-// newLogsRange keeps clear of 100.64.0.0/10, which carriers and most other mesh VPNs use, and of the usual
-// ranges of home routers and containers. Genesis names it, since roster.DefaultRange is fixed by the logs that name none.
-var newLogsRange = netip.MustParsePrefix("10.52.0.0/14")
-
 // Init starts a log whose first voucher is a new device in dir, and returns the log's id.
 func Init(dir string, o InitOptions) (wire.Hash, error) {
 	if err := directory.CheckAddrs(o.Endpoints); err != nil {
@@ -41,7 +37,7 @@ func Init(dir string, o InitOptions) (wire.Hash, error) {
 	id := store.NewIdentity(o.Name, o.Endpoints)
 	key := id.Key().Public()
 	change := roster.Change{
-		Networks:    []roster.NetworkEdit{{Range: cmp.Or(o.Range, newLogsRange)}},
+		Networks:    []roster.NetworkEdit{{Range: cmp.Or(o.Range, tunnel.NewLogsRange)}},
 		Add:         []roster.Member{{Key: key, Tunnel: id.TunnelPublic(), Name: o.Name, Networks: []string{o.Network}}},
 		AddVouchers: []wire.Key{key},
 		AddAdmins:   o.Admins,

@@ -7,15 +7,12 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io/fs"
-	"net/netip"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"qmesh/internal/base/store"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/policy"
-	"qmesh/internal/core/roster"
 	"qmesh/internal/device/tunnel/osnet"
 )
 
@@ -34,45 +31,15 @@ type savedFence struct {
 	Fence   osnet.Fence           `json:"fence,omitzero"`
 	Memory  policy.Memory         `json:"memory,omitzero"`
 	Phones  map[wire.Key]sighting `json:"phones,omitempty"`
-	// Invited are the ranges that invitations have named, and Fence lacks. Only a daemon on TUN makes a fence of them.
-	Invited []netip.Prefix `json:"invited,omitempty"`
-}
-
-// SaveInvited adds an invitation's ranges to the fence of a device that has yet to be a member.
-func SaveInvited(dir string, ranges []netip.Prefix) error {
-	saved, err := loadFence(dir)
-	if err != nil { // the daemon reports it, and makes it afresh
-		return nil
-	}
-	lacking := slices.DeleteFunc(slices.Clone(ranges), func(r netip.Prefix) bool {
-		return slices.ContainsFunc(saved.onTUN().Pools, func(pool roster.Pool) bool { return pool.Range == r })
-	})
-	if len(lacking) == 0 || saved.wasMember() {
-		return nil
-	}
-	defer store.ShareOwner(dir, filepath.Join(dir, fenceFile))
-	saved.Invited = append(saved.Invited, lacking...)
-	return saved.save(dir)
-}
-
-// wasMember reports whether the file holds anything from the log, on TUN or in userspace.
-func (s savedFence) wasMember() bool {
-	return s.Fence.Address.IsValid() || len(s.Memory.Subnets)+len(s.Memory.Used)+len(s.Phones)+len(s.Fence.Homes) > 0
-}
-
-// onTUN returns the fence that a daemon on TUN begins with.
-func (s savedFence) onTUN() osnet.Fence {
-	f := s.Fence
-	for _, r := range s.Invited {
-		f.Pools = append(f.Pools, roster.Pool{Range: r})
-	}
-	return f
 }
 
 // LoadFence returns the fence that the daemon last saved in a state directory. It is zero unless that daemon ran on TUN.
 func LoadFence(dir string) (osnet.Fence, error) {
 	saved, err := loadFence(dir)
-	return saved.Fence, err
+	if err != nil || saved.Fence.Empty() {
+		return saved.Fence, err
+	}
+	return untilAdmitted(dir, saved.Fence), nil
 }
 
 func loadFence(dir string) (savedFence, error) {

@@ -21,9 +21,11 @@ const retryHost = 5 * time.Second
 
 func (t *Tunnel) layout() *policy.Layout { return t.policy.Layout(t.cfg.View()) }
 
+func (t *Tunnel) untilAdmitted(f osnet.Fence) osnet.Fence { return untilAdmitted(t.cfg.Dir, f) }
+
 func (t *Tunnel) openHost() (err error) {
 	t.host, err = osnet.Open(osnet.Config{
-		Name: t.cfg.Interface, MTU: t.cfg.MTU, Clock: t.cfg.Clock, Fence: t.saved.onTUN(),
+		Name: t.cfg.Interface, MTU: t.cfg.MTU, Clock: t.cfg.Clock, Fence: t.saved.Fence, UntilAdmitted: t.untilAdmitted,
 		View: t.cfg.View, Layout: t.layout, Port: func() uint16 { return t.port }, Warn: t.warn, LearnedChanged: func() { signal(t.moved) },
 	})
 	if err == nil {
@@ -76,7 +78,7 @@ func (t *Tunnel) saveFence(l *policy.Layout) error {
 		next.Memory = l.Memory
 	}
 	if t.host != nil {
-		next.Fence = t.saved.onTUN().Follow(l)
+		next.Fence = t.untilAdmitted(t.saved.Fence).Follow(l)
 		next.Fence.Learned = t.host.Learned()
 	} else {
 		next.Fence.Homes = t.homes

@@ -41,9 +41,11 @@ type Config struct {
 	MTU   int
 	Clock clock.Clock
 	// Fence is the one that was last saved.
-	Fence  Fence
-	View   func() *view.View
-	Layout func() *policy.Layout
+	Fence Fence
+	// UntilAdmitted gives the present ranges to a fence that is not a member's. Nothing announces a change in them.
+	UntilAdmitted func(Fence) Fence
+	View          func() *view.View
+	Layout        func() *policy.Layout
 	// Port returns the daemon's own UDP port.
 	Port func() uint16
 	// Warn is given every current problem of one source.
@@ -190,6 +192,11 @@ func (i *Interface) update() (wait time.Duration) {
 		i.logged = i.logged.Follow(layout)
 		i.follow(i.logged)
 	}
+	awaitsLog := !i.logged.Address.IsValid()
+	if awaitsLog {
+		i.logged = i.cfg.UntilAdmitted(i.logged)
+		i.follow(i.logged)
+	}
 	defer i.layout.Store(layout)
 	i.look()
 	s := Situation{Port: i.cfg.Port(), Learned: i.keep(i.Learned()), SignIn: i.signIn.current(i.cfg.Clock.Now(), i.local)}
@@ -208,7 +215,7 @@ func (i *Interface) update() (wait time.Duration) {
 	}
 	i.cfg.Warn("routes", warnings)
 	i.warnOfForwarding()
-	if s.SignIn != nil {
+	if s.SignIn != nil || awaitsLog {
 		return min(i.pause(), time.Second)
 	}
 	return i.pause()

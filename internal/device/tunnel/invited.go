@@ -1,0 +1,68 @@
+package tunnel
+
+import (
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"qmesh/internal/base/store"
+	"qmesh/internal/core/roster"
+	"qmesh/internal/device/tunnel/osnet"
+)
+
+// invitedFile holds the ranges that invitations have named. Only 'join' writes it, so a daemon may be running meanwhile.
+const invitedFile = "ranges"
+
+// NewLogsRange keeps clear of 100.64.0.0/10, which carriers and most other mesh VPNs use, and of the usual
+// ranges of home routers and containers. Genesis names it, since roster.DefaultRange is fixed by the logs that name none.
+var NewLogsRange = netip.MustParsePrefix("10.52.0.0/14")
+
+// SaveInvited adds an invitation's ranges to those that a device guards until it holds the log.
+func SaveInvited(dir string, ranges []netip.Prefix) error {
+	held, err := loadInvited(dir)
+	lacking := slices.DeleteFunc(slices.Clone(ranges), func(r netip.Prefix) bool { return slices.Contains(held, r) })
+	if err != nil || len(lacking) == 0 {
+		return err
+	}
+	data, _ := json.Marshal(append(held, lacking...)) // any prefix has a text
+	name := filepath.Join(dir, invitedFile)
+	defer store.ShareOwner(dir, name)
+	return store.WriteFile(name, append(data, '\n'))
+}
+
+// loadInvited finds no ranges in a file that is missing or damaged.
+func loadInvited(dir string) (ranges []netip.Prefix, _ error) {
+	data, err := os.ReadFile(filepath.Join(dir, invitedFile))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	unusable := func(r netip.Prefix) bool { return !r.Addr().Is4() }
+	if json.Unmarshal(data, &ranges) != nil || slices.ContainsFunc(ranges, unusable) {
+		return nil, nil
+	}
+	return ranges, nil
+}
+
+// untilAdmitted returns a member's fence as it is. Any other device guards its invitations' ranges,
+// or if it knows of none, those that a log has unless its founder chose another.
+func untilAdmitted(dir string, f osnet.Fence) osnet.Fence {
+	if f.Address.IsValid() || dir == "" {
+		return f
+	}
+	ranges, err := loadInvited(dir)
+	if err != nil && !f.Empty() { // what was last known stands
+		return f
+	}
+	if len(ranges) == 0 {
+		ranges = []netip.Prefix{NewLogsRange, roster.DefaultRange}
+	}
+	f.Pools = nil
+	for _, r := range ranges {
+		f.Pools = append(f.Pools, roster.Pool{Range: r})
+	}
+	return f
+}
