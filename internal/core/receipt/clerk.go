@@ -79,11 +79,12 @@ type Clerk struct {
 
 	drawer    drawer
 	inquiries []*inquiry
+	readings  map[demand]reading
 }
 
 // New returns a clerk for a device whose facts are on disk. send is unreliable.
 func New(scope wire.Scope, self wire.Signer, facts Facts, now time.Duration, send func(wire.Key, Message)) *Clerk {
-	return &Clerk{scope: scope, self: self, send: send, facts: facts, syncedAt: now, since: map[wire.Key]time.Duration{}}
+	return &Clerk{scope: scope, self: self, send: send, facts: facts, syncedAt: now, since: map[wire.Key]time.Duration{}, readings: map[demand]reading{}}
 }
 
 // Update takes in a change that has barred some keys, or none. Call Synced once it is on disk.
@@ -127,6 +128,7 @@ func (c *Clerk) Receive(now time.Duration, from wire.Key, m Message) error {
 	case len(m.Offer) > maxList, m.Canvass != nil && len(m.Canvass.Devices) > maxList, m.Batch != nil && len(m.Batch.Receipts) > maxList:
 		return fmt.Errorf("%w: a message holds at most %d receipts", wire.ErrOversized, maxList)
 	case len(m.Offer) > 0:
+		c.noteReader(now, from, m.Offer)
 		c.offered(from, m.Offer)
 	case m.Demand != nil:
 		return c.offer(now, from, []wire.Key{*m.Demand})

@@ -1,6 +1,8 @@
 package receipt
 
 import (
+	"time"
+
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/roster"
 )
@@ -19,3 +21,46 @@ var knownFormats = func() map[wire.Key]bool {
 	}
 	return known
 }()
+
+// askAgain is how long a member gets to answer a roll call before it is asked again.
+const askAgain = 250 * time.Millisecond
+
+// A reading is one member's part in the roll call of a format.
+type reading struct {
+	askAt time.Duration
+	// said means that it has answered, last at saidAt.
+	said   bool
+	saidAt time.Duration
+}
+
+// Readers returns those of some members that have said, at since or later, that they read a format, and asks
+// the others. Poll it. Unlike an inquiry it asks each member itself, so it needs no voucher.
+func (c *Clerk) Readers(now time.Duration, format uint64, members []wire.Key, since time.Duration) (readers []wire.Key) {
+	subject := ReadsFormat(format)
+	for _, member := range members {
+		question := demand{subject, member}
+		switch r := c.readings[question]; {
+		case member == c.self.Public():
+			if KnownFormat(subject) {
+				readers = append(readers, member)
+			}
+		case r.said && r.saidAt >= since:
+			readers = append(readers, member)
+		case now >= r.askAt:
+			r.askAt = now + askAgain
+			c.readings[question] = r
+			c.send(member, Message{Demand: &subject})
+		}
+	}
+	return readers
+}
+
+// noteReader takes the answers to a roll call. They come first hand, so their signatures add nothing.
+func (c *Clerk) noteReader(now time.Duration, from wire.Key, offer []Signed) {
+	for _, s := range offer {
+		if r, asked := c.readings[demand{s.Key, from}]; asked {
+			r.said, r.saidAt = true, now
+			c.readings[demand{s.Key, from}] = r
+		}
+	}
+}

@@ -184,3 +184,29 @@ func TestADeviceMustSayAgainThatItReadsAFormat(t *testing.T) {
 		t.Errorf("these say that they read it: %v", r.Signed)
 	}
 }
+
+func TestARollCallOfAFormatNeedsNoVoucherAndTakesNoOldAnswer(t *testing.T) {
+	const upgraded, earlier = "clinic-2-device-1", "clinic-2-device-2"
+	m := newMesh(t, chaintest.Clinics(2, 3), asker, upgraded, earlier)
+	m.clerks[m.Key(upgraded)].facts.Barred = KnownFormat
+	keys := []wire.Key{m.Key(asker), m.Key(upgraded), m.Key(earlier)}
+	call := func() (readers []wire.Key) {
+		for since := m.now; m.now < since+time.Second; m.inquire(tick) {
+			readers = m.clerks[m.Key(asker)].Readers(m.now, 3, keys, since)
+		}
+		return readers
+	}
+	lost := false
+	m.tamper = func(l *packet) bool {
+		first := !lost && len(l.Offer) > 0
+		lost = lost || first
+		return !first
+	}
+	if got := call(); !slices.Equal(got, keys[:2]) {
+		t.Errorf("of %v, these read it: %v", keys, got)
+	}
+	m.clerks[m.Key(upgraded)].facts = m.facts()
+	if got := call(); !slices.Equal(got, keys[:1]) {
+		t.Errorf("after going back to an earlier release, these read it: %v", got)
+	}
+}

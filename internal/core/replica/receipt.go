@@ -102,3 +102,13 @@ func (r *Replica) Receipts(now clock.Time, key wire.Key) (Receipts, error) {
 	}
 	return out, nil
 }
+
+// Readers is receipt.Clerk.Readers, for the members among keys.
+func (r *Replica) Readers(now clock.Time, format uint64, keys []wire.Key, since time.Duration) []wire.Key {
+	r.begin(now)
+	defer r.finish()
+	if r.v.clerk == nil {
+		return nil
+	}
+	return r.v.clerk.Readers(now.Boot, format, lists.Filter(keys, r.v.member), since)
+}

@@ -71,6 +71,8 @@ type Seals struct {
 	lost   func(wire.Key) bool
 	names  *roster.Roster
 	beside []Item
+	// format is the one that they must say that they read, or 0.
+	format uint64
 }
 
 // Seals returns the sets that c has a bearing on, whether it lands with what the owner has approved or with some other items too.
@@ -79,7 +81,7 @@ func (s *Session) Seals(c roster.Change, beside []Item) Seals {
 		return Seals{}
 	}
 	beside = others(beside, &c, func(o *roster.Change) bool {
-		return changesVouchers(o) || slices.ContainsFunc(o.Remove, s.mayVouch)
+		return o.Format != 0 || changesVouchers(o) || slices.ContainsFunc(o.Remove, s.mayVouch)
 	})
 	own, _ := s.Tip.Roster.Apply(lists.Filter(plain(s.wanted(s.Tip)), func(o roster.Change) bool { return ID(&o) != ID(&c) && !o.Reseat })...)
 	stages, lost := []*roster.Roster{own}, lists.Set(c.Remove)
@@ -95,6 +97,7 @@ func (s *Session) Seals(c roster.Change, beside []Item) Seals {
 	maps.Copy(lost, lists.Set(s.Ledger.BarredKeys()))
 	accepted := s.Head.Roster
 	seals := Seals{names: own, beside: beside, lost: func(key wire.Key) bool { return lost[key] || safety.Removed(accepted, key) }}
+	seals.format = s.SwitchedFormat(stages[len(stages)-1])
 	// An order bites before its entry is sealed, so the vouchers from before must do without the device.
 	for _, r := range append([]*roster.Roster{s.Head.Roster, s.Tip.Roster}, stages...) {
 		if slices.ContainsFunc(c.Remove, r.Authority().IsSealer) {
@@ -160,15 +163,63 @@ func (s Seals) Check(answers func(wire.Key) bool) error {
 	return nil
 }
 
+// A RollCall asks members now, and returns those that answer.
+type RollCall interface {
+	Answering(ctx context.Context, keys []wire.Key) ([]wire.Key, error)
+	Readers(ctx context.Context, format uint64, keys []wire.Key) ([]wire.Key, error)
+}
+
+// SwitchedFormat returns the format of r if the log began in an earlier one, and otherwise 0.
+// Since such a switch, a member that still runs an earlier release answers as before, and can never seal.
+func (s *Session) SwitchedFormat(r *roster.Roster) uint64 {
+	if r.Format() <= max(1, s.Ledger.FirstFormat()) {
+		return 0
+	}
+	return r.Format()
+}
+
+// CheckReaders has check judge those of some vouchers that say that they read a format, unless that is 0.
+func CheckReaders(ctx context.Context, roll RollCall, format uint64, vouchers []wire.Key, check func(readers []wire.Key) error) error {
+	if format == 0 || len(vouchers) == 0 {
+		return nil
+	}
+	readers, err := roll.Readers(ctx, format, vouchers)
+	if err != nil {
+		return err
+	}
+	if err := check(readers); err != nil {
+		return UnreadError{err, format}
+	}
+	return nil
+}
+
+// An UnreadError is a lockout by vouchers that answer, and do not say that they read a format.
+type UnreadError struct {
+	error
+	format uint64
+}
+
+func (e UnreadError) Error() string {
+	return fmt.Sprintf("%v (they run, and do not say that they read format %d)", e.error, e.format)
+}
+
+func (e UnreadError) Unwrap() error { return e.error }
+
 // Ask is Check, by the answers that a device gets now.
-func (s Seals) Ask(ctx context.Context, answering func(context.Context, []wire.Key) ([]wire.Key, error)) (err error) {
+func (s Seals) Ask(ctx context.Context, roll RollCall) (err error) {
+	check := func(answered []wire.Key) error {
+		return s.Check(func(key wire.Key) bool { return slices.Contains(answered, key) })
+	}
 	var answered []wire.Key
 	if asked := s.Vouchers(); len(asked) > 0 {
-		if answered, err = answering(ctx, asked); err != nil {
+		if answered, err = roll.Answering(ctx, asked); err != nil {
 			return err
 		}
 	}
-	return s.Check(func(key wire.Key) bool { return slices.Contains(answered, key) })
+	if err := check(answered); err != nil {
+		return err
+	}
+	return CheckReaders(ctx, roll, s.format, answered, check)
 }
 
 // Empty reports whether the change has no bearing on the seals.

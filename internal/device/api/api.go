@@ -61,6 +61,8 @@ type Service interface {
 	Receipts(ctx context.Context, device string) (Receipts, error)
 	// Answering returns the devices among keys that answer within a few seconds.
 	Answering(ctx context.Context, keys []wire.Key) ([]wire.Key, error)
+	// Readers returns the members among keys that say within a few seconds that they read a format of the log.
+	Readers(ctx context.Context, format uint64, keys []wire.Key) ([]wire.Key, error)
 	// Level fetches what some devices hold, and returns those that show within a few seconds that they hold nothing more.
 	Level(ctx context.Context, keys []wire.Key) ([]wire.Key, error)
 	// Endpoints returns the addresses at which a device says it can be reached.
@@ -119,6 +121,11 @@ type LogQuery struct {
 	From  uint64 `json:"from"`
 	Limit int    `json:"limit"`
 	Last  bool   `json:"last"`
+}
+
+type readersQuery struct {
+	Format uint64     `json:"format"`
+	Keys   []wire.Key `json:"keys"`
 }
 
 // A WhyQuery names a flow. Proto and Port may be empty.

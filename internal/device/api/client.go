@@ -156,6 +156,11 @@ func (c *Client) Answering(ctx context.Context, keys []wire.Key) ([]wire.Key, er
 	return call[[]wire.Key](ctx, c, "answering", keys)
 }
 
+// Readers implements Service.
+func (c *Client) Readers(ctx context.Context, format uint64, keys []wire.Key) ([]wire.Key, error) {
+	return call[[]wire.Key](ctx, c, "readers", readersQuery{format, keys})
+}
+
 // Level implements Service.
 func (c *Client) Level(ctx context.Context, keys []wire.Key) ([]wire.Key, error) {
 	return call[[]wire.Key](ctx, c, "level", keys)

@@ -42,6 +42,7 @@ type line struct {
 
 // Handler serves s to a Client.
 func Handler(s Service) http.Handler {
+	readers := func(ctx context.Context, q readersQuery) ([]wire.Key, error) { return s.Readers(ctx, q.Format, q.Keys) }
 	return route(s, incidentHandlers(s), map[string]http.HandlerFunc{
 		"status":    ask(s.Status),
 		"devices":   ask(s.Devices),
@@ -51,6 +52,7 @@ func Handler(s Service) http.Handler {
 		"why":       answer(s.Why),
 		"receipts":  answer(s.Receipts),
 		"answering": answer(s.Answering),
+		"readers":   answer(readers),
 		"level":     answer(s.Level),
 		"endpoints": answer(s.Endpoints),
 		"introduce": answer(s.Introduce),

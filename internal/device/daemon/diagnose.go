@@ -50,6 +50,13 @@ func (d *Daemon) Answering(ctx context.Context, keys []wire.Key) ([]wire.Key, er
 	return d.callRoll(ctx, keys, (*replica.Replica).Answering)
 }
 
+// Readers implements api.Service.
+func (d *Daemon) Readers(ctx context.Context, format uint64, keys []wire.Key) ([]wire.Key, error) {
+	return d.callRoll(ctx, keys, func(r *replica.Replica, now clock.Time, keys []wire.Key, since time.Duration) []wire.Key {
+		return r.Readers(now, format, keys, since)
+	})
+}
+
 // Level implements api.Service.
 func (d *Daemon) Level(ctx context.Context, keys []wire.Key) ([]wire.Key, error) {
 	return d.callRoll(ctx, keys, (*replica.Replica).Level)

@@ -13,7 +13,6 @@ import (
 
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
-	"qmesh/internal/core/receipt"
 	"qmesh/internal/core/roster"
 	"qmesh/internal/core/secret"
 	"qmesh/internal/core/signer"
@@ -206,36 +205,25 @@ func (s *sitting) checkVouchers(ctx context.Context, item signer.Item, proposer 
 	if item.Settled() { // it lands whatever else does
 		beside = nil
 	}
-	seals := s.view.Seals(c, beside)
-	if err := seals.Ask(ctx, s.svc.Answering); err != nil {
-		return withNext(err, promoteAdvice)
-	}
-	return s.checkReleases(ctx, seals)
+	return seatingAdvice(s.view.Seals(c, beside).Ask(ctx, s.svc))
 }
 
-// checkReleases refuses vouchers of whom too few read the log. Since a switch of format,
-// a member that still runs an earlier release answers as before, and can never seal.
-func (s *sitting) checkReleases(ctx context.Context, seals signer.Seals) error {
-	r := s.ledger.Roster()
-	if s.ledger.FirstFormat() >= r.Format() || r.Format() < 2 {
-		return nil
+// seatingAdvice says how to get vouchers that can seal.
+func seatingAdvice(err error) error {
+	if errors.As(err, new(signer.UnreadError)) {
+		return withNext(err, "upgrade them first")
+	} else if errors.Is(err, roster.ErrLockout) {
+		return withNext(err, "add a new gateway without --voucher, start it, and then run 'qmesh voucher add' on it")
 	}
-	readers, err := s.gatherReceipts(ctx, s.svc, receipt.ReadsFormat(r.Format()).String(), receiptPatience)
-	if err != nil {
-		return err
-	}
-	err = seals.Check(func(key wire.Key) bool { return slices.Contains(readers.Signed, r.Name(key)) })
-	return withNext(err, "upgrade them first, since they do not say that they read format %d", r.Format())
+	return err
 }
-
-const promoteAdvice = "add a new gateway without --voucher, start it, and then run 'qmesh voucher add' on it"
 
 // checkRemoval refuses the first signature against a voucher, if too few of the others answer.
 func (s *sitting) checkRemoval(ctx context.Context, item signer.Item) error {
 	seals := s.view.FirstAgainst(item)
 	err := seals.Check(nil)
 	if s.connected() {
-		err = seals.Ask(ctx, s.svc.Answering)
+		err = seals.Ask(ctx, s.svc)
 	}
 	return lockoutAdvice(err)
 }
@@ -246,44 +234,6 @@ func lockoutAdvice(err error) error {
 		return withNext(err, "retire it first with 'qmesh voucher remove', or if it is stolen run 'qmesh remove' with --stolen and then 'qmesh reseat'")
 	}
 	return err
-}
-
-func (s *sitting) checkReseat(ctx context.Context, item signer.Item, proposer bool) error {
-	before := s.view.Saved()
-	if proposer {
-		before = s.view.Roster()
-	}
-	after, _ := before.Apply(item.Change())
-	old, next := s.ledger.Roster().Authority().Sealing(), after.Authority().Sealing()
-	asked := slices.Concat(next.Vouchers, slices.DeleteFunc(slices.Clone(old.Vouchers), next.IsVoucher))
-	answering, err := s.svc.Answering(ctx, slices.DeleteFunc(asked, s.ledger.Barred))
-	if err != nil {
-		return err
-	}
-	silent := func(a *roster.Authority) (names []string) {
-		for _, key := range a.Vouchers {
-			// A device that a reseat enrols cannot be asked before the reseat is saved.
-			_, member := before.Member(key)
-			if !slices.Contains(answering, key) && (member || a == old) {
-				names = append(names, signer.DeviceName(after, key))
-			}
-		}
-		return names
-	}
-	if n := len(old.Vouchers) - len(silent(old)); !item.Binding && n >= old.Q() {
-		return withNext(fmt.Errorf("%d of the %d vouchers answer, which is a quorum", n, len(old.Vouchers)),
-			"change them with 'qmesh voucher' instead of a reseat")
-	}
-	status, err := s.svc.Status(ctx)
-	if err != nil {
-		return err
-	}
-	answering = append(answering, status.Recovering...)
-	if names, need := silent(next), mustAnswer(next, status.Recovering); len(next.Vouchers)-len(names) < need {
-		return withNext(fmt.Errorf("%w: the new vouchers need %d of %d to answer, and these do not: %.200s",
-			roster.ErrLockout, need, len(next.Vouchers), strings.Join(names, ", ")), promoteAdvice)
-	}
-	return nil
 }
 
 func (a *app) setCommand() *cobra.Command {

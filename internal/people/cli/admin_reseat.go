@@ -3,9 +3,12 @@ package cli
 import (
 	"context"
 	"fmt"
+	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/roster"
 	"qmesh/internal/core/signer"
@@ -70,4 +73,49 @@ func obstructs(item signer.Item, a *roster.Authority) error {
 	}
 	return withNext(fmt.Errorf("%s waits with %s, and only a reseat that follows it can be signed by any %d admins",
 		item.ID, count(len(item.Signed), "signature"), a.ReseatK()), "approve it first, or reject it")
+}
+
+// checkReseat refuses a reseat while the old vouchers can seal, or if the new ones could not.
+func (s *sitting) checkReseat(ctx context.Context, item signer.Item, proposer bool) error {
+	before := s.view.Saved()
+	if proposer {
+		before = s.view.Roster()
+	}
+	after, _ := before.Apply(item.Change())
+	old, next := s.ledger.Roster().Authority().Sealing(), after.Authority().Sealing()
+	asked := slices.Concat(next.Vouchers, lists.Without(old.Vouchers, next.Vouchers))
+	answering, err := s.svc.Answering(ctx, slices.DeleteFunc(asked, s.ledger.Barred))
+	if err != nil {
+		return err
+	}
+	if n := len(lists.Filter(answering, old.IsVoucher)); !item.Binding && n >= old.Q() {
+		return withNext(fmt.Errorf("%d of the %d vouchers answer, which is a quorum", n, len(old.Vouchers)),
+			"change them with 'qmesh voucher' instead of a reseat")
+	}
+	status, err := s.svc.Status(ctx)
+	if err != nil {
+		return err
+	}
+	// A device that a reseat enrols cannot be asked before the reseat is saved.
+	members := lists.Filter(next.Vouchers, func(key wire.Key) bool { _, member := before.Member(key); return member })
+	enough := func(able []wire.Key) error {
+		var silent []string
+		for _, key := range lists.Without(members, able) {
+			silent = append(silent, signer.DeviceName(after, key))
+		}
+		if need := mustAnswer(next, status.Recovering); len(next.Vouchers)-len(silent) < need {
+			return fmt.Errorf("%w: the new vouchers need %d of %d to answer, and these do not: %.200s",
+				roster.ErrLockout, need, len(next.Vouchers), strings.Join(silent, ", "))
+		}
+		return nil
+	}
+	answering = slices.Concat(answering, status.Recovering)
+	able, format := lists.Filter(members, func(key wire.Key) bool { return slices.Contains(answering, key) }), s.view.SwitchedFormat(after)
+	if err = enough(able); err == nil {
+		err = signer.CheckReaders(ctx, s.svc, format, able, enough)
+	}
+	if err == nil && format != 0 && len(members) < len(next.Vouchers) {
+		s.notef("Nothing can check that the devices which this enrols read format %d. See that they run this release.", format)
+	}
+	return seatingAdvice(err)
 }

@@ -17,7 +17,7 @@ func TestUpgradeFromTheFirstRelease(t *testing.T) {
 }
 
 func TestUpgradeFromTheSecondRelease(t *testing.T) {
-	besideRelease(t, builds.Second, "qmesh2", "testdata/upgrade-2.txtar", "testdata/known-reseat.txtar")
+	besideRelease(t, builds.Second, "qmesh2", "testdata/upgrade-2.txtar", "testdata/reseat-2.txtar")
 }
 
 // besideRelease gives a release's program a name, for scripts that run its real daemons beside this one's.

@@ -145,7 +145,7 @@ func (d *Desk) holdsRemoval(voucher wire.Key, seals signer.Seals) (hold string, 
 		p.seals[voucher] = &probe[string]{}
 	}
 	latest := p.seals[voucher].latest(vetEvery, func(ctx context.Context) (string, error) {
-		if err := seals.Ask(ctx, d.cfg.Device.Answering); err != nil {
+		if err := seals.Ask(ctx, d.cfg.Device); err != nil {
 			return fmt.Sprintf("Removing this gateway now could stop every clinic (%v). If it is stolen, phone your IT lead, who can go ahead with 'qmesh remove --stolen'.", err), nil
 		}
 		return "", nil
