@@ -155,7 +155,7 @@ func (s *sitting) enrolment(table inventory.Table, defaults inventory.Row, csv, 
 		known, member := r.Member(m.Key)
 		promoted := member && voucher
 		if errs[i] = cmp.Or(errs[i], checkUnlikeKeys(r, m.Name)); errs[i] == nil && promoted {
-			errs[i] = checkOnlyPromotes(known, &m, cmp.Or(row.Name, defaults.Name) != "")
+			errs[i] = checkOnlyPromotes(known, &m, cmp.Or(row.Name, defaults.Name) != "", cmp.Or(row.Expires, defaults.Expires) != "")
 		}
 		if errs[i] != nil {
 			problems = append(problems, inventory.Problem{Line: row.Line, Err: errs[i]})
@@ -175,10 +175,11 @@ func (s *sitting) enrolment(table inventory.Table, defaults inventory.Row, csv, 
 }
 
 // checkOnlyPromotes refuses a row that asks anything for a member that it lacks, since a promotion would drop that.
-func checkOnlyPromotes(known, asked *roster.Member, named bool) error {
+func checkOnlyPromotes(known, asked *roster.Member, named, timed bool) error {
 	lacks := len(lists.Without(asked.Networks, known.Networks))+len(lists.Without(asked.Tags, known.Tags))+len(lists.Without(asked.Routes, known.Routes)) > 0
-	renames, reschedules := named && asked.Name != known.Name, asked.Expires != 0 && asked.Expires != known.Expires
-	if lacks || renames || reschedules {
+	renames, reschedules := named && asked.Name != known.Name, timed && asked.Expires != known.Expires
+	rehomes := len(asked.Networks) > 1 && asked.Networks[0] != known.Networks[0]
+	if lacks || renames || reschedules || rehomes {
 		return withNext(fmt.Errorf("%s is a member already, so this could only make it a voucher, and not change its name, networks, tags, routes or expiry", known.Name),
 			"use 'qmesh voucher add', and 'qmesh edit' or 'qmesh route add' for the rest")
 	}

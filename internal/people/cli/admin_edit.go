@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/roster"
 )
@@ -43,6 +44,9 @@ id. A device keeps its address. Networks that are new are created.`,
 			return c, err
 		}
 		edit.Join, edit.Leave, edit.Tag, edit.Untag = asLogged(edit.Join), asLogged(edit.Leave), asLogged(edit.Tag), asLogged(edit.Untag)
+		if both := slices.Concat(lists.Among(edit.Join, edit.Leave), lists.Among(edit.Tag, edit.Untag)); len(both) > 0 {
+			return c, usagef("%.70q is both given and taken away", both[0])
+		}
 		for _, edit.Key = range keys {
 			c.Edit = append(c.Edit, edit)
 		}

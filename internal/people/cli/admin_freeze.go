@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
 	"qmesh/internal/core/roster"
@@ -55,6 +56,9 @@ func (s *sitting) thaw(ctx context.Context, retire, pardon []string, rest bool) 
 	pardoned, err2 := findAdmins(auth, pardon)
 	if err = errors.Join(err, err2); err != nil {
 		return err
+	}
+	if both := lists.Among(retired, pardoned); len(both) > 0 {
+		return usagef("%s is named both to be retired and to be pardoned", signer.AdminName(auth, both[0]))
 	}
 	for _, key := range slices.Concat(retired, pardoned) {
 		if !slices.Contains(convicts, key) {

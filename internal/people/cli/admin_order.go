@@ -80,6 +80,7 @@ admin whom it knows then adds a signature to the complete order, with --key.`,
 	code.pngFlag(cmd)
 	keyFlag(cmd, &keyFile)
 	cmd.MarkFlagsMutuallyExclusive("by", "key")
+	cmd.MarkFlagsMutuallyExclusive("qr", "png")
 	return cmd
 }
 

@@ -56,6 +56,9 @@ those may have sealed something that this device has not seen.`,
 			}
 			keys = append(keys, m.Key)
 		}
+		if len(added) == 0 && len(defaults.Networks) > 0 {
+			return usagef("--network is only for devices given by request, and moves no member")
+		}
 		c := s.view.Reseating(keys)
 		c.Add = added
 		return s.propose(ctx, signer.Proposal{Change: c, Reseat: true})

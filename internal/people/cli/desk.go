@@ -58,6 +58,7 @@ that key. So none of them may serve a second admin, and that is refused.`,
 	cmd.Flags().StringVar(&o.notify, "notify", "", "with --install, notify the admin by a new secret topic at the ntfy server `URL`")
 	require(cmd, "url")
 	cmd.MarkFlagsMutuallyExclusive("acme", "cert")
+	cmd.MarkFlagsMutuallyExclusive("acme", "cert-key")
 	return cmd
 }
 
@@ -66,6 +67,9 @@ func (a *app) openDesk(cmd *cobra.Command, admin string, o deskOptions) error {
 	site, err := desk.NewSite(o.url)
 	if err != nil {
 		return withNext(err, "check --url")
+	}
+	if site.Local() && o.acme+o.cert+o.certKey != "" {
+		return usagef("a page at %s has no certificate, so give it an https address or leave out --acme and --cert", site.URL)
 	}
 	if o.install {
 		return a.installDesk(cmd.Context(), site, admin, o)

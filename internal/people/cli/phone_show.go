@@ -79,7 +79,7 @@ phone has moved to another gateway, or a route or an address range is added.`,
 	cmd.Flags().StringVar(&dir, "png-dir", "", "write each QR code to NAME.png in a `DIR`ectory")
 	o.code.pngFlag(cmd)
 	cmd.MarkFlagsMutuallyExclusive("endpoint", "outside")
-	cmd.MarkFlagsMutuallyExclusive("png-dir", "png")
+	cmd.MarkFlagsMutuallyExclusive("png-dir", "png", "text")
 	return cmd
 }
 

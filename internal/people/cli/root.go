@@ -117,7 +117,7 @@ To see it work, run "qmesh demo". To start a real one, see "qmesh init --help".`
 	addGroup(root, "Look", a.statusCommand(), a.devicesCommand(), a.logCommand(), a.pingCommand(), a.whyCommand(),
 		a.watchCommand(), a.receiptsCommand(), a.consoleCommand(), a.metricsCommand())
 	addGroup(root, "A device is stolen", a.reportCommand())
-	addGroup(root, "Admins", a.adminCommands()...)
+	addGroup(root, "Admins", dropNoValue(a.adminCommands())...)
 	addGroup(root, "Without the mesh", a.exportCommand(), a.importCommand(), a.peerCommand())
 	root.AddCommand(a.versionCommand())
 	return root

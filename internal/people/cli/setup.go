@@ -33,6 +33,9 @@ can reach. First have each admin run "qmesh keygen" and send you the .pub file.`
       --name clinic-a-gateway --network clinic-a --endpoint 192.0.2.7:41820`,
 		Args: operands(),
 		RunE: func(*cobra.Command, []string) (err error) {
+			if o.Lease <= 0 {
+				return usagef("--lease must be more than 0")
+			}
 			if o.Admins, err = readAdmins(files); err != nil {
 				return err
 			}

@@ -210,6 +210,7 @@ func (a *app) devicesCommand() *cobra.Command {
 			if len(devices) == 0 {
 				a.notef("This device holds no log until the admins add it. See 'qmesh status'.")
 			}
+			network, tag := strings.ToLower(network), strings.ToLower(tag)
 			devices = slices.DeleteFunc(orEmpty(devices), func(d api.Device) bool {
 				return (network != "" && !slices.Contains(d.Networks, network)) || (tag != "" && !slices.Contains(d.Tags, tag))
 			})

@@ -84,6 +84,9 @@ func (u *upFlags) parse(a *app) (err error) {
 			return fmt.Errorf("cannot read --listen %.80q: write it like 0.0.0.0:%d", u.listen, transport.DefaultPort)
 		}
 	}
+	if t := u.config.Tunnel; t.Userspace && t.Interface != "" { // which must not keep a service from starting
+		a.notef("WARNING: --interface does nothing with --userspace.")
+	}
 	if u.config.Hooks, err = u.webhooks(a); err != nil {
 		return err
 	}
