@@ -16,6 +16,11 @@ import (
 // It leaves the page first, or that would act on the other browser's storage.
 func (p *phone) swapBrowser() {
 	p.open(p.url + "/desk.css")
+	p.swapStorage()
+}
+
+// swapStorage does so under the page that is open.
+func (p *phone) swapStorage() {
 	p.evaluate(`const s = await import("./storage.js"), other = JSON.parse(sessionStorage.other ?? "null");
 	sessionStorage.other = JSON.stringify({deposit: await s.get("deposit"), token: await s.get("token")});
 	await s.put(other ?? {deposit: null, key: null, token: null, passkey: null, verified: null})`)

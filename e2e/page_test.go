@@ -178,8 +178,8 @@ func TestThePasskeyOpensABrowserWithEmptyStorage(t *testing.T) {
 	p.See("You rejected it.")
 
 	// The first browser's approval was made from a record that has since moved on.
-	p.swapBrowser()
-	p.open(p.url + "/#id=" + first)
+	// A page that is already open must find that out by itself.
+	p.swapStorage()
 	p.See("Your last answer was not counted")
 	d.counts(first, false)
 
