@@ -189,8 +189,6 @@ func (k *Keeper) Update(now clock.Time, facts Facts) {
 	}
 	if facts.Seated != before.Seated {
 		k.courier.redo()
-		// It is the admins who have just left it alone, as by a reseat.
-		k.muster.done = before.Roster.Authority().Q() > 1
 	}
 	for _, w := range k.holder.backlog.release(&facts) {
 		k.countGrant(w)

@@ -139,6 +139,28 @@ func TestAVoucherRestoredFromWhenItWasAloneDoesNotRenewItself(t *testing.T) {
 	}
 }
 
+func TestARestoredVoucherThatLearnsThatItIsAloneWaitsForItsDevices(t *testing.T) {
+	m := newMesh(t, 1, 6)
+	gateways, laptops := m.clinics(1, 6)
+	old, heir, thief := gateways[0], laptops[0], laptops[1]
+	old.propose(m.org.Change(roster.Change{AddVouchers: []wire.Key{heir.key}}))
+	m.await("there are two vouchers", time.Minute, every((*device).atHead, m.devices...))
+	m.run(time.Second, nil)
+	backup := heir.disk.Backup()
+	old.propose(m.org.Change(roster.Change{DropVouchers: []wire.Key{old.key}}))
+	m.await("the heir is alone", time.Minute, every((*device).atHead, m.devices...))
+	m.isolate(heir, thief)
+	heir.restore(backup)
+	m.link(heir, thief)
+	m.await("it hears that it is alone", time.Minute, heir.atHead)
+	if m.run(time.Minute, heir.leased) {
+		t.Fatal("it has a lease on the word of one device of five")
+	}
+	m.isolate(heir, thief, laptops[2], laptops[3])
+	m.link(heir, laptops[2], laptops[3])
+	m.await("it has a lease", 5*time.Second, heir.leased)
+}
+
 func TestARestoredSoleVoucherResumesOnTheWordOfMostDevicesOrOfTheAdmins(t *testing.T) {
 	for name, word := range map[string]func(m *mesh, g *device, laptops []*device){
 		"devices": func(m *mesh, g *device, laptops []*device) { m.isolate(g, laptops[0], laptops[1]) },
