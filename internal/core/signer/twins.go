@@ -21,7 +21,7 @@ func (s *Session) withLeadingRemovals(changes []*named) []*named {
 			continue
 		}
 		twin := sharing[0]
-		inTime := s.IsSaved(twin.id) || twin.Made > 0 && twin.Made <= lead.Made
+		inTime := s.IsSaved(twin.id) || twin.Made > 0 && twin.Made < lead.Made
 		if !inTime && s.rules.Allowed(lead.Change, lead.id) && !s.wasFalseAlarm(lead.Change, lead.id) {
 			changes[slices.Index(changes, twin)] = lead
 		}

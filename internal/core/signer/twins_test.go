@@ -5,6 +5,7 @@ import (
 
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/roster"
+	"qmesh/internal/core/signer"
 )
 
 func TestALaterProposalOfARemovalTakesTheSavedOnesPlace(t *testing.T) {
@@ -30,5 +31,41 @@ func TestALaterProposalOfARemovalTakesTheSavedOnesPlace(t *testing.T) {
 				t.Fatalf("the addition did not follow the removal, and lost its name\n%s", w)
 			}
 		})
+	}
+}
+
+func TestProposalsOfOneRemovalInTheSameMillisecondKeepTheSavedOrder(t *testing.T) {
+	w := newWorld(t, 9, 0)
+	w.tick = 0
+	dark, successor := w.mesh.Clone(), w.add("successor")
+	successor.Add[0].Name = texted
+	removal, addition := w.propose(5, dark, w.remove(texted)), w.propose(5, dark, successor)
+	early := dark.Clone()
+	w.approve(dark, removal, 1, 2, 3, 4)
+	w.approve(dark, addition, 1, 2, 3, 4)
+	w.approve(w.mesh, w.propose(6, w.mesh, w.add("other")), 7, 8)
+	w.approve(w.mesh, w.propose(6, w.mesh, w.remove(texted)), 7, 8, 9)
+	pull(w.mesh, early)
+	w.routine(6, 7, 8, 9, 5)
+	w.sync(dark)
+	w.routine(1, 2, 3, 4, 5, 6, 7, 8, 9)
+	if m, ok := w.mesh.Roster().ByName(texted); !ok || m.Key != successor.Add[0].Key {
+		t.Fatalf("the addition did not follow the removal, and lost its name\n%s", w)
+	}
+}
+
+func TestARemovalThatIsRejectedTooLateKeepsItsPlace(t *testing.T) {
+	w := newWorld(t, 1, 0)
+	dark, successor := w.mesh.Clone(), w.add("successor")
+	successor.Add[0].Name = texted
+	w.propose(1, dark, w.remove(texted))
+	w.propose(1, dark, successor)
+	s := w.begin(1, dark)
+	s.Reject(signer.Survey(dark).Waiting[0])
+	_ = w.finish(s, dark, signer.Options{})
+	w.propose(1, w.mesh, w.add("other"))
+	w.routine(1)
+	if m, ok := w.mesh.Roster().ByName(texted); !ok || m.Key != successor.Add[0].Key {
+		t.Fatalf("the addition did not follow the removal, and lost its name\n%s", w)
 	}
 }

@@ -26,6 +26,11 @@ func (s *Signer) Reject(id wire.Hash, changes ...roster.Change) {
 	if slices.ContainsFunc(changes, func(c roster.Change) bool { return c.Cancels != wire.Hash{} }) {
 		return
 	}
+	// It is too late for a complete removal, which the record must go on carrying to devices that lack it.
+	complete := func(c roster.Change) bool { return c.OnlyRemoves() && lists.Every(c.Remove, s.device.Barred) }
+	if len(changes) > 0 && lists.Every(changes, complete) {
+		return
+	}
 	// What the record has yet to hand over may be just what the owner now takes back.
 	unsent := len(s.out.Records)+len(s.out.Orders) > 0
 	if unsent {
