@@ -1,13 +1,16 @@
 package e2e
 
 import (
+	"encoding/json"
 	"fmt"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/chromedp/chromedp"
 
+	"qmesh/internal/core/signer"
 	"qmesh/internal/people/console/browser"
 	"qmesh/internal/proof/lab/scenario"
 )
@@ -216,4 +219,49 @@ func TestPairingOutlastsALostReplyAndASecondTap(t *testing.T) {
 	p.evaluate(`await lock.onclick(new Event("click"))`)
 	p.drop("false")
 	p.See("qmesh-admin1:")
+}
+
+func TestThePageGoesOnWhileItsDeskCannotSave(t *testing.T) {
+	d, p := openPage(t, deskOrg)
+	refuse := func(status int) {
+		p.divert(isPost, fmt.Sprintf(`Promise.resolve(new Response("your desk could not save your answer", {status: %d}))`, status))
+	}
+	id := d.Sign("admin1", atDesk, "remove", "clinic3-2")
+	p.See("Signed by 1 of the 3")
+	refuse(http.StatusInsufficientStorage)
+	p.Click("Approve the removal")
+	p.See("could not save your answer")
+	p.Miss("is being sent", "may not have arrived")
+
+	// An answer that stays on the phone hides no theft either.
+	refuse(http.StatusUnprocessableEntity)
+	p.Click("Approve the removal")
+	p.See("may not have arrived")
+	d.Run("clinic1-2", "report", "clinic4-2")
+	p.See("clinic4-2", "may not have arrived")
+	p.drop("false")
+	d.counts(id, true)
+}
+
+func TestATheftIsApprovedOnThePageAfterItsAdminsOwnFalseAlarm(t *testing.T) {
+	d, p := openPage(t, deskOrg)
+	const phone = "clinic3-2"
+	d.Run("clinic1-2", "report", phone, "--reason", "mislaid")
+	p.Click("Approve the removal")
+	p.See("You approved it.")
+	var sit signer.Situation
+	d.must(json.Unmarshal([]byte(d.Run(atDesk, "pending", "--json")), &sit))
+	for _, admin := range adminRange(1, 3) {
+		d.Sign(admin, atDesk, "reject", sit.Waiting[0].ID)
+	}
+	p.Miss("mislaid")
+
+	d.Run("clinic1-2", "report", phone, "--reason", "stolen from a car")
+	p.See("stolen from a car")
+	p.Miss("You approved it.")
+	p.Click("Approve the removal")
+	p.See("You approved it.", "Signed by 1 of the 3")
+	d.Sign("admin1", atDesk, "remove", phone)
+	d.Sign("admin2", atDesk, "remove", phone)
+	p.See(phone+" is removed", "Decided by admin1, admin2, admin4.")
 }

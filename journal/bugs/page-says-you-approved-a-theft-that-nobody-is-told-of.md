@@ -5,4 +5,4 @@
 - **Cause.** The card took any signature of the admin's for an answer, though no change waited.
 - **Fix.** It is an answer only while a change that removes the device waits, and no quorum has rejected that signature (`Session.Asking`).
 - **Cost.** None.
-- **Test.** `TestATheftCanBeApprovedAfterOnesOwnFalseAlarm` in `internal/people/desk/wallet`.
+- **Test.** `TestATheftCanBeApprovedAfterOnesOwnFalseAlarm` in `internal/people/desk/wallet`, and in a browser `TestATheftIsApprovedOnThePageAfterItsAdminsOwnFalseAlarm`.

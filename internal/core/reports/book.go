@@ -155,6 +155,16 @@ func (b *Book) About(device wire.Key) (found []Report, dismissals []Dismissal) {
 	return found, dismissals
 }
 
+// Spared returns the members on which an admin has dismissed a report.
+func (b *Book) Spared(admin wire.Key) (devices []wire.Key) {
+	for _, e := range b.closed {
+		if device := e.Report.Claim.Device; e.Dismissal != nil && e.Dismissal.Admin == admin && b.facts.member(device) {
+			devices = append(devices, device)
+		}
+	}
+	return devices
+}
+
 // File signs and spreads this device's report. One that is open here may have been dismissed out of
 // sight, so it stands for no later one, unless that only repeats it at once.
 func (b *Book) File(self wire.Signer, c Claim) (Report, error) {

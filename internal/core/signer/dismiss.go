@@ -1,6 +1,8 @@
 package signer
 
 import (
+	"slices"
+
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
 	"qmesh/internal/core/roster"
@@ -29,9 +31,13 @@ func (s *Session) Spare(key wire.Key) {
 	s.look()
 }
 
+// Dismissed tells the session of devices on which the owner has dismissed a report, whether or not its record knows.
+func (s *Session) Dismissed(keys []wire.Key) { s.dismissed = keys }
+
 // spared reports whether the owner's last word on the removal of a key is no, whatever change that was about.
 func (s *Session) spared(key wire.Key) bool {
-	return s.Ledger.Withdrew(s.rules.Self, key) || s.Record.Rejects(chain.RemovalID([]wire.Key{key})) && !s.rules.Doomed(key)
+	dismissed := s.Record.Rejects(chain.RemovalID([]wire.Key{key})) || slices.Contains(s.dismissed, key)
+	return s.Ledger.Withdrew(s.rules.Self, key) || dismissed && !s.rules.Doomed(key)
 }
 
 // Clears returns the devices whose reports are false alarms if the item is rejected. A replacement may be wrong though the old device is stolen.

@@ -256,7 +256,7 @@ func (b *board) countOrder(item *Item) {
 		return
 	}
 	a := b.Head.Roster.Authority()
-	item.Order = &OrderCount{Needs: a.K, Signed: []string{}, Complete: true}
+	item.Order = &OrderCount{Needs: a.K, Signed: []string{}, Complete: true, Decides: new(item.Change()).OnlyRemoves()}
 	var removals []chain.Removal
 	for _, key := range keys {
 		item.Order.Complete = item.Order.Complete && b.Ledger.Barred(key)

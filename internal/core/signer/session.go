@@ -74,6 +74,7 @@ type Session struct {
 	wrap  func(wire.Scope, secret.Secret, []wire.Key) (secret.Envelope, error)
 
 	approvals []*named // those that may be signed now, oldest first
+	dismissed []wire.Key
 	request
 	surveyed *Situation
 	opened   *chain.Node // the tip at which this sitting last proposed on the base

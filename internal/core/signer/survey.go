@@ -83,6 +83,8 @@ type OrderCount struct {
 	Signed   []string `json:"signed"`
 	Needs    int      `json:"needs"`
 	Complete bool     `json:"complete"`
+	// Decides means that the change only removes, so that the order decides all of it, and no grant is left to the entry's signers.
+	Decides bool `json:"decides"`
 	// Withdrew names the admins who signed it and took that back.
 	Withdrew []string `json:"withdrew,omitempty"`
 }
@@ -102,7 +104,7 @@ func (i Item) Settled() bool {
 
 // Ordered reports whether a complete order has decided the item. That decides only a removal, and not a replacement's grant.
 func (i Item) Ordered() bool {
-	return i.Order != nil && i.Order.Complete && new(i.Change()).OnlyRemoves()
+	return i.Order != nil && i.Order.Complete && i.Order.Decides
 }
 
 func newItem(r *roster.Roster, reseat bool, change *named) Item {

@@ -18,6 +18,8 @@ type Incidents interface {
 	Reports(ctx context.Context) ([]Report, error)
 	// Dismiss closes a report everywhere.
 	Dismiss(ctx context.Context, d reports.Dismissal) error
+	// Spared returns the members on which an admin has dismissed a report.
+	Spared(ctx context.Context, admin wire.Key) ([]wire.Key, error)
 	// Evidence returns what this device holds about a removal, under its own signature, for package incident.
 	Evidence(ctx context.Context, device string) ([]byte, error)
 }
@@ -50,6 +52,7 @@ func incidentHandlers(s Service) map[string]http.HandlerFunc {
 	return map[string]http.HandlerFunc{
 		"report":   answer(s.Report),
 		"reports":  ask(s.Reports),
+		"spared":   answer(s.Spared),
 		"evidence": answer(s.Evidence),
 		"dismiss": answer(func(ctx context.Context, encoded []byte) (none struct{}, _ error) {
 			d, err := wire.Decode[reports.Dismissal](encoded)
@@ -75,6 +78,11 @@ func (c *Client) Reports(ctx context.Context) ([]Report, error) {
 func (c *Client) Dismiss(ctx context.Context, d reports.Dismissal) error {
 	_, err := call[struct{}](ctx, c, "dismiss", wire.Encode(d))
 	return err
+}
+
+// Spared implements Service.
+func (c *Client) Spared(ctx context.Context, admin wire.Key) ([]wire.Key, error) {
+	return call[[]wire.Key](ctx, c, "spared", admin)
 }
 
 // Evidence implements Service.

@@ -81,3 +81,14 @@ func (d *Daemon) Reports(context.Context) ([]api.Report, error) {
 		return open, nil
 	})
 }
+
+// Spared implements api.Service.
+func (d *Daemon) Spared(_ context.Context, admin wire.Key) ([]wire.Key, error) {
+	return ask(d, func(r *replica.Replica, now clock.Time) (devices []wire.Key, err error) {
+		err = r.Reports(now, func(b *reports.Book) error {
+			devices = b.Spared(admin)
+			return nil
+		})
+		return devices, err
+	})
+}

@@ -178,10 +178,14 @@ func waitingMatters(l *chain.Ledger, items []signer.Item, open []reports.Report)
 
 func describeWaiting(item signer.Item) string {
 	progress := fmt.Sprintf("signed by %d of %d", len(item.Signed), item.Needs)
-	if o := item.Order; o != nil && o.Complete {
+	switch o := item.Order; {
+	case item.Ordered():
 		progress = "in force by the order of " + strings.Join(o.Signed, ", ") + ", and waiting to be logged"
-	} else if o != nil {
+	case o == nil:
+	case o.Decides:
 		progress = fmt.Sprintf("signed by %d of %d", len(o.Signed), o.Needs)
+	case o.Complete:
+		progress += ", and only its removal is in force"
 	}
 	return fmt.Sprintf("%s: %s; run 'qmesh approve %s'", item.Summary, progress, item.ID)
 }

@@ -1,6 +1,8 @@
 package daemon
 
 import (
+	"slices"
+	"strings"
 	"testing"
 
 	"qmesh/internal/base/wire"
@@ -32,6 +34,27 @@ func TestATheftIsAMatterThoughAPlannedChangeRemovesTheDevice(t *testing.T) {
 			if len(names) != i+1 {
 				t.Errorf("after %d proposals the matters are %v", i+1, names)
 			}
+		}
+	}
+}
+
+func TestAnOrderIsNotCountedForTheGrantBesideIt(t *testing.T) {
+	const laptop = "clinic-1-device-1"
+	org := chaintest.New(chaintest.Spec{Seed: 1, Admins: 5, Devices: chaintest.Clinics(1, 3)})
+	replacement := org.Remove(laptop)
+	replacement.Replaces, replacement.Add = org.Key(laptop), []roster.Member{chaintest.Device{Name: "new"}.Member(1)}
+	for signers := 1; signers <= 3; signers++ {
+		l := org.Ledger()
+		if _, err := l.Add(chain.Bundle{
+			Records: []chain.Record{org.Vote(chaintest.Child(org.Head, replacement).Entry, org.Admins[4])},
+			Orders:  []chain.Order{org.Order([]wire.Key{org.Key(laptop)}, org.Admins[:signers]...)},
+		}); err != nil {
+			t.Fatal(err)
+		}
+		items := signer.Survey(l).Waiting
+		item := items[slices.IndexFunc(items, func(item signer.Item) bool { return len(item.Change().Add) > 0 })]
+		if got := describeWaiting(item); !strings.Contains(got, "signed by 1 of 3") {
+			t.Errorf("with %d signatures on the order: %s", signers, got)
 		}
 	}
 }

@@ -255,6 +255,9 @@ func (s *sitting) nothingToApprove(ctx context.Context, all bool, leftOut int) e
 func (s *sitting) approvable(ctx context.Context, ids []string, all bool) (d decision, leftOut int, err error) {
 	var candidates []signer.Item
 	if all {
+		if err := s.recallDismissals(ctx); err != nil {
+			return d, 0, err
+		}
 		candidates, leftOut = s.routine()
 	} else {
 		d.reject, ids = s.findCancellations(ids)
@@ -363,6 +366,10 @@ your own signature on the removal that it asked for. So does rejecting that remo
 				d.approve = append(d.approve, u)
 			}
 		}
+		behind, err := s.reportsBehind(ctx, items)
+		if err != nil {
+			return err
+		}
 		if err := s.decideAndName(ctx, d); err != nil {
 			return err
 		}
@@ -371,7 +378,7 @@ your own signature on the removal that it asked for. So does rejecting that remo
 				s.printf("%s", item.Cancellation().Short())
 			}
 		}
-		return s.dismissBehind(ctx, items)
+		return s.dismiss(ctx, behind)
 	})
 	cmd.Flags().BoolVar(&undo, "undo", false, "log the change and cancel it at once; prints the id for the others to approve")
 	return cmd

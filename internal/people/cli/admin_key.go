@@ -120,5 +120,8 @@ func (a *app) recoverDesk(ctx context.Context, svc api.Service) error {
 	if err := a.vouchForVotes(ctx, svc, "Has every vote that "+admin+" made at this desk reached this device?"); err != nil {
 		return err
 	}
+	if err := becomeOwner(a.state); err != nil {
+		return err
+	}
 	return desk.Recover(a.state)
 }

@@ -125,8 +125,11 @@ func signatures(item signer.Item) string {
 	switch o := item.Order; {
 	case o != nil && o.Complete:
 		return "order complete; its entry is " + line
-	case o != nil && !slices.Equal(o.Signed, item.Signed):
+	case o == nil || slices.Equal(o.Signed, item.Signed):
+		return line
+	case o.Decides:
 		return "order incomplete, signed by " + signed(o.Signed, o.Needs)
+	default:
+		return "order incomplete, signed by " + signed(o.Signed, o.Needs) + "; its entry is " + line
 	}
-	return line
 }

@@ -1,8 +1,8 @@
 package cli
 
 import (
-	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"qmesh/internal/base/wire"
@@ -72,8 +72,8 @@ func (s *sitting) rejectReports(ctx context.Context, ids []string) (others []str
 	}
 	var d decision
 	var unsigned []wire.Key
+	s.showDismissals(named)
 	for _, r := range named {
-		s.notef("Dismiss as a false alarm, for every admin: the report by %s on %s (key %s)", r.Reporter, r.Device, r.Key.Short())
 		if item, signed := s.view.FalseAlarm(r.Key); !signed {
 			unsigned = append(unsigned, r.Key)
 		} else if !slices.ContainsFunc(d.reject, func(o signer.Item) bool { return o.ID == item.ID }) {
@@ -108,10 +108,33 @@ func (s *sitting) spare(keys []wire.Key) error {
 	})
 }
 
-// dismissBehind closes the reports that asked for some rejected removals, which would otherwise ask again.
-func (s *sitting) dismissBehind(ctx context.Context, rejected []signer.Item) error {
+// recallDismissals gives the view the dismissals that the device holds of this admin's, since a restored record may lack them.
+func (s *sitting) recallDismissals(ctx context.Context) error {
+	cutsOff := func(item signer.Item) bool { return len(item.CutsOff(s.ledger)) > 0 }
+	if !slices.ContainsFunc(s.view.Survey().Waiting, cutsOff) {
+		return nil
+	}
+	spared, err := s.svc.Spared(ctx, s.key.Public())
+	if errors.Is(err, wire.ErrNeedsUpgrade) { // the daemon is of an earlier release
+		return nil
+	}
+	s.view.Dismissed(spared)
+	return err
+}
+
+// reportsBehind returns the open reports that ask for some removals, and would ask again if those alone were rejected.
+// It says that they will be dismissed, so it comes before the prompt.
+func (s *sitting) reportsBehind(ctx context.Context, rejected []signer.Item) ([]api.Report, error) {
 	open, err := openReports(ctx, s.svc)
-	return cmp.Or(err, s.dismiss(ctx, slices.DeleteFunc(open, func(r api.Report) bool {
+	open = slices.DeleteFunc(open, func(r api.Report) bool {
 		return !slices.ContainsFunc(rejected, func(item signer.Item) bool { return slices.Contains(item.Clears(), r.Key) })
-	})))
+	})
+	s.showDismissals(open)
+	return open, err
+}
+
+func (s *sitting) showDismissals(open []api.Report) {
+	for _, r := range open {
+		s.notef("Dismiss as a false alarm, for every admin: the report by %s on %s (key %s)", r.Reporter, r.Device, r.Key.Short())
+	}
 }

@@ -7,21 +7,21 @@ import (
 
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
+	"qmesh/internal/core/signer"
 	"qmesh/internal/device/api"
 	"qmesh/internal/people/adminkey"
 )
 
 // unrecorded follows a round that failed. If only the vote record could not be saved, as on a full or hung disk,
-// the removal orders go out all the same, with the words that date them or renew them after a withdrawal.
-// The record keeps a key from voting twice, and none of these is a vote. It takes the words back from the device.
+// the removal orders go out all the same.
 func (s *sitting) unrecorded(ctx context.Context, signed chain.Bundle, failure error) error {
 	if !errors.Is(failure, adminkey.ErrUnrecorded) {
 		return recordAdvice(failure, s.keyFile)
 	}
-	if len(signed.Orders) == 0 {
+	orders, ok := signer.Unrecorded(signed)
+	if !ok {
 		return fmt.Errorf("nothing was sent, because %w", failure)
 	}
-	orders := chain.Bundle{Log: signed.Log, Orders: signed.Orders, Withdrawals: signed.Withdrawals}
 	_, err := s.svc.Import(ctx, orders.Encode())
 	if err != nil && !errors.Is(err, api.ErrUnsaved) && !errors.Is(err, wire.ErrReplayed) {
 		return errors.Join(failure, err)

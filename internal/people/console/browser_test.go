@@ -19,7 +19,7 @@ func TestEveryPageAt9800Devices(t *testing.T) {
 	t.Parallel()
 	tab, url := open(t, new(coop))
 	tab.Go(url + "/#token=" + token)
-	tab.See("9,800", "3 of 5 signed", "✓ admin3", "clinic-140-gateway", "Leases end within\nclinic-17", "not answering", "? of 70", "41 of 70", "0.3.0")
+	tab.See("9,800", "3 of 5 signed", "1 of 5 signed", "✓ admin3", "clinic-140-gateway", "Leases end within\nclinic-17", "not answering", "? of 70", "41 of 70", "0.3.0")
 	tab.Shoot("overview")
 
 	tab.Click("Devices")

@@ -110,6 +110,9 @@ func (c *coop) Receipts(ctx context.Context, device string) (api.Receipts, error
 func (*coop) Waiting(context.Context) (signer.Situation, error) {
 	return signer.Situation{Waiting: []signer.Item{{
 		ID: "5d41402abc4b", Summary: "remove clinic-7-phone-2", Stage: signer.Waiting, Signed: admins[:3], Needs: 5, Next: "qmesh approve 5d41402abc4b",
+	}, {
+		ID: "7d793037a076", Summary: "replace clinic-9-laptop-1", Stage: signer.Waiting, Signed: admins[5:6], Needs: 5,
+		Order: &signer.OrderCount{Signed: admins[:5], Needs: 5, Complete: true},
 	}}}, nil
 }
 

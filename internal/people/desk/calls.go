@@ -52,6 +52,8 @@ func (d *Desk) handle(c call) http.HandlerFunc {
 			http.Error(w, err.Error(), http.StatusForbidden)
 		case errors.Is(err, errOvertaken), errors.Is(err, errRefused), errors.Is(err, errRestored):
 			http.Error(w, err.Error(), http.StatusConflict)
+		case errors.Is(err, errUnrecorded):
+			http.Error(w, err.Error(), http.StatusInsufficientStorage)
 		case errors.Is(err, api.ErrNotRunning), errors.Is(err, api.ErrSilent):
 			http.Error(w, "the mesh is not running on your desk's machine; tell your IT lead", http.StatusServiceUnavailable)
 		case err != nil:

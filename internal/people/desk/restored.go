@@ -62,8 +62,19 @@ func (d pairingDir) keepACopy(v vault) error {
 	return nil
 }
 
-// Recover takes the vault in a state directory for the original, whether or not its desk runs. The desk then stamps it.
-func Recover(dir string) error { return pairingDir(dir).remove(stampedFile) }
+// Recover takes the vault in a state directory for the original, whether or not its desk runs. Call it as the directory's owner.
+func Recover(dir string) error {
+	d := pairingDir(dir)
+	p, err := d.paired()
+	if err != nil {
+		return err
+	}
+	v, err := d.vault(p.Request.Desk.Admin)
+	if err != nil {
+		return err
+	}
+	return d.stampAfresh(v)
+}
 
 // catchUpEvery spaces the attempts to catch up, each of which holds up a call for a few seconds if a device is off.
 const catchUpEvery = 20 * time.Second
@@ -116,8 +127,8 @@ func (d *Desk) withVault(admin wire.Key, use func(vault) error) error {
 var errRestored = errors.New("your desk was restored from a backup")
 
 func restoredWarning(why error) string {
-	return fmt.Sprintf("Your desk was restored from a backup, and may not know all that you have signed (%v). Until every device has been in touch, "+
-		"only your answers on removals count. Your IT lead can end this with 'qmesh recover --desk'.", why)
+	return fmt.Sprintf("Your desk was restored from a backup, and may not know all that you have signed (%v). "+
+		"Only your answers on removals count. Ask your IT lead to run 'qmesh recover --desk'.", why)
 }
 
 // withoutVotes has the browser cast no vote for a tap.

@@ -39,15 +39,32 @@ func (r *room) approve(stalePage bool) (status int, signed wallet.Signed) {
 	return r.call("POST vault", browserToken, r.deposit(v.Revision+1, signed.Bundle)), signed
 }
 
+// restore moves the desk to a copy of a directory.
+func (r *room) restore(backup string) {
+	made := store.Born(r.t.TempDir())
+	for later := false; !later; later = made.IsZero() || store.Born(string(r.pairingDir)).After(made) { // files' times are coarse
+		r.pairingDir = pairingDir(r.t.TempDir())
+	}
+	r.must(os.CopyFS(string(r.pairingDir), os.DirFS(backup)))
+}
+
+func TestABackupMadeJustAfterRecoveringIsACopy(t *testing.T) {
+	r := enrolled(t)
+	r.restore(string(r.pairingDir))
+	r.must(Recover(string(r.pairingDir)))
+	backup := t.TempDir()
+	r.must(os.CopyFS(backup, os.DirFS(string(r.pairingDir))))
+	if r.copied(r.key) {
+		t.Error("the vault is still a copy")
+	}
+	if r.restore(backup); !r.copied(r.key) {
+		t.Error("its backup passes for the original")
+	}
+}
+
 func TestARestoredDeskCastsNoVoteUntilItHasCaughtUp(t *testing.T) {
 	for name, restore := range map[string]func(r *room, backup string){
-		"the directory": func(r *room, backup string) {
-			made := store.Born(pairingDir(backup).file(vaultFile))
-			for later := false; !later; later = made.IsZero() || store.Born(string(r.pairingDir)).After(made) { // files' times are coarse
-				r.pairingDir = pairingDir(r.t.TempDir())
-			}
-			r.must(os.CopyFS(string(r.pairingDir), os.DirFS(backup)))
-		},
+		"the directory": (*room).restore,
 		"the vault alone": func(r *room, backup string) {
 			r.must(os.Rename(pairingDir(backup).file(vaultFile), r.pairingDir.file(vaultFile)))
 		},

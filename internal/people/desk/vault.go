@@ -12,7 +12,9 @@ import (
 
 	"qmesh/internal/base/store"
 	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
 	"qmesh/internal/core/reports"
+	"qmesh/internal/core/signer"
 	"qmesh/internal/device/api"
 )
 
@@ -60,8 +62,9 @@ type deposit struct {
 }
 
 var (
-	errOvertaken = errors.New("you signed in another browser meanwhile")
-	errRefused   = errors.New("the log has moved on")
+	errOvertaken  = errors.New("you signed in another browser meanwhile")
+	errRefused    = errors.New("the log has moved on")
+	errUnrecorded = errors.New("your desk could not save your answer")
 )
 
 // keep lets no signature go further until its record is on the disk. So those that were made from an
@@ -82,8 +85,10 @@ func (d *Desk) keep(w http.ResponseWriter, r *http.Request, admin wire.Key) erro
 	if err := d.checkVotes(ctx, admin, in.Bundle); err != nil {
 		return err
 	}
-	if err := d.advance(admin, in); err != nil {
+	if err := d.advance(admin, in); errors.Is(err, errOvertaken) {
 		return err
+	} else if err != nil {
+		return d.unrecorded(ctx, in.Bundle, err)
 	}
 	if err := d.deliver(ctx, in); refused(err) {
 		return fmt.Errorf("%w (%w)", errRefused, err)
@@ -91,6 +96,25 @@ func (d *Desk) keep(w http.ResponseWriter, r *http.Request, admin wire.Key) erro
 		return err
 	}
 	return d.sound(ctx)
+}
+
+// unrecorded passes on the removal orders of a deposit that the disk did not take, since a removal needs no disk.
+func (d *Desk) unrecorded(ctx context.Context, bundle []byte, cause error) error {
+	failure := fmt.Errorf("%w (%w)", errUnrecorded, cause)
+	signed, _ := chain.DecodeBundle(bundle) // dismissals come with none
+	orders, ok := signer.Unrecorded(signed)
+	if !ok {
+		return fmt.Errorf("nothing was sent, because %w. Tell your IT lead", failure)
+	}
+	if _, err := d.cfg.Device.Import(ctx, orders.Encode()); refused(unlessLate(err)) {
+		return fmt.Errorf("%w (%w)", errRefused, err)
+	} else if unlessLate(err) != nil && !errors.Is(err, api.ErrUnsaved) {
+		return err
+	}
+	if err := d.sound(ctx); err != nil {
+		return err
+	}
+	return fmt.Errorf("only your answers on removals were sent, because %w. Tell your IT lead", failure)
 }
 
 // refused reports whether the daemon would give the same error again.

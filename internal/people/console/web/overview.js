@@ -23,9 +23,10 @@ function figures(s) {
 }
 
 function change(item, admins) {
-  const { signed, needs } = item.order ?? item;
+  const order = item.order?.decides ? item.order : undefined; // an order decides no grant
+  const { signed, needs } = order ?? item;
   const names = signed ?? [];
-  const stage = item.order?.complete ? pill("cut off; not logged yet", "good")
+  const stage = order?.complete ? pill("cut off; not logged yet", "good")
     : item.stage === "saved" ? pill("approved; waits for the seal", "good")
     : pill(`${names.length} of ${needs} signed`, "warn");
   return el("div.card",

@@ -115,10 +115,11 @@ async function refresh() {
     screen = synced = undefined;
     history.replaceState(null, "", location.pathname);
   }
+  let unsettled; // a desk that takes no record can still show a theft
   if (!synced || (await unsent())) {
     document.getElementById("whose").textContent = (await desk("hello")).admin;
     passkeyID = await get("passkey");
-    delivered = (await sync()) ?? delivered;
+    delivered = (await sync().catch((error) => (error.status === 422 ? void (unsettled = error) : Promise.reject(error)))) ?? delivered;
     synced = true;
     held = undefined;
   }
@@ -133,6 +134,7 @@ async function refresh() {
   });
   await showState(asked, state);
   held = { asked: `${asked}`, tag: response.tag };
+  if (unsettled) throw unsettled;
 }
 
 async function fail(error) {

@@ -86,6 +86,10 @@ async function settle() {
   try {
     await request("vault", { body: mine, timer: (sending = new AbortController()), patience: 60000 });
   } catch (error) {
+    if (error.status === 507 && answer) { // no vote of this answer has left, so the next starts from the record before it
+      await put({ deposit: { revision: mine.revision - 1, record: answer.before } });
+      throw Object.assign(error, { final: true });
+    }
     if (error.status !== 409) throw error;
     const { revision, record } = await desk("vault");
     await put({ deposit: { revision, record } });
