@@ -150,7 +150,12 @@ func (l *Ledger) AddWithin(b Bundle, budget Budget) (News, error) {
 	l.news = News{Fresh: l.bundle(), Urgent: l.bundle()}
 	v := newVerdict(budget)
 	if b.Checkpoint != nil {
+		began := l.Empty()
 		v.note(l.addCheckpoint(b.Checkpoint))
+		if began && !l.Empty() && len(b.Past) > 0 { // it tells whether an entry that was passed by is saved, and still owed
+			v.note(l.addPast(b.Past))
+			b.Past = nil
+		}
 		if head := b.Checkpoint.Head; head != nil && l.adjoins(head) { // a history's newest entry is not in its Past
 			v.note(l.addPast([]Record{*head}))
 		}

@@ -1,6 +1,7 @@
 package chain_test
 
 import (
+	"fmt"
 	"testing"
 
 	"qmesh/internal/core/chain"
@@ -24,5 +25,33 @@ func TestASnapshotLoadsWithoutTheEntriesBehindOneThatIsOverQuota(t *testing.T) {
 	b.Records = append(b.Records[:len(b.Records)-2], b.Records[len(b.Records)-1])
 	if _, err := chain.Load(b, nil); err == nil {
 		t.Fatal("a snapshot with a gap was loaded")
+	}
+}
+
+func TestASnapshotKeepsSavedEntriesThatWerePassedByLongAgo(t *testing.T) {
+	o := chaintest.New(chaintest.Spec{Seed: 1, Admins: 9, Devices: chaintest.Clinics(1, 2), Cheap: true})
+	o.Fill(3, 0)
+	l, landed := o.Ledger(), addition(o, "landed")
+	first := chaintest.Child(o.Head, addition(o, "first"))
+	second := chaintest.Child(first, landed)
+	third := chaintest.Child(second, addition(o, "third"))
+	add := func(records ...chain.Record) {
+		if _, err := l.Add(chain.Bundle{Records: records}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for _, n := range []*chain.Node{first, second, third} {
+		add(o.Vote(n.Entry, o.Quorum(n)...))
+	}
+	add(o.Accept(o.Head.Extend(chain.Header{Slot: chain.Slot{Term: 1}}, chain.Body{Changes: []roster.Change{landed}})))
+	for i := range chain.Recent + 10 {
+		add(o.Append(addition(o, fmt.Sprint("later-", i))))
+	}
+	shown, err := chain.Load(l.Snapshot(), o.Scope.Scheme)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if held, loaded := len(l.Stranded()), len(shown.Stranded()); held != 2 || loaded != 2 {
+		t.Errorf("of two saved entries, the device holds %d and a tool sees %d", held, loaded)
 	}
 }
