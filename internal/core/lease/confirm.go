@@ -98,7 +98,7 @@ func (k *Keeper) answered(from wire.Key, a *Answer) error {
 	if k.mustering() {
 		k.mustered(from, a.Standing)
 	}
-	if !k.facts.counts(from) {
+	if !k.facts.counts(from) || k.facts.outdated(a.Standing) {
 		return nil
 	}
 	w := word{voucher: from, made: made, standing: a.Standing}

@@ -92,8 +92,8 @@ func (f *Facts) holds(s Standing) bool {
 	return !slices.ContainsFunc(s.Barred, func(k wire.Key) bool { return !f.Barred(k) })
 }
 
-// outdated reports whether a grant's voucher had yet to hear of the present sealers. It was confirmed by others,
-// who may have been replaced long ago, or by itself alone, if its disk is from when it was the only one.
+// outdated reports whether the voucher behind a grant or an answer had yet to hear of the present sealers. It was confirmed by others,
+// who may have been replaced long ago, or by itself alone. Its disk may be from before its seat, and lack all that it has sealed there.
 func (f *Facts) outdated(s Standing) bool { return s.Position < f.Seated }
 
 // honours reports whether a grant counts as it stands.
@@ -162,6 +162,9 @@ func Open(cfg Config, facts Facts, now clock.Time) (*Keeper, error) {
 	k.muster = muster{level: map[wire.Key]bool{}}
 	k.relay = relay{queue: map[asker]*request{}}
 	k.calendar = calendar{first: k.ownClock(), clocks: map[wire.Key]origin{}}
+	if cfg.Restored {
+		k.timekeeper = timekeeper{stint: now.Boot.String(), began: now.Boot}
+	}
 	if err := k.restore(); err != nil {
 		return nil, err
 	}

@@ -248,6 +248,21 @@ func TestAGrantorAgesALeaseFromABackup(t *testing.T) {
 	}
 }
 
+func TestAGatewayThatIsMovedToARunningMachineEndsNoStoredLease(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 7, 3, long)
+	d, g := w.laptop(1), w.gateway(1)
+	move(1, w.site(1)...)
+	w.Run(time.Second)
+	g.machine.BootID, g.booted, g.restored = "the spare", w.Now-2*long, true
+	g.restart()
+	d.boot()
+	w.Run(Settle)
+	if lasts := w.lasts(d, 2*long); lasts < long*9/10 {
+		t.Errorf("it lasted %v", lasts)
+	}
+}
+
 // With three vouchers, one grant is a lease. The one that grants it may have been stolen.
 func TestOneVouchersWordDoesNotEndTheWait(t *testing.T) {
 	t.Parallel()

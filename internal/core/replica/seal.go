@@ -71,8 +71,10 @@ func openSeat(r *Replica, set chain.VoucherSet) (*seat, error) {
 }
 
 // mayLackVotes reports whether the disk is an old one, and nothing since has shown that the device has caught up.
+// A sole sealer recovers on its own word, which shows nothing.
 func (v *vouching) mayLackVotes() bool {
-	return v.r.cfg.Restored && !v.recovered && (v.keeper == nil || v.keeper.Restored())
+	briefed := v.recovered && v.alone == wire.Hash{}
+	return v.r.cfg.Restored && !briefed && (v.keeper == nil || v.keeper.Restored())
 }
 
 func (v *vouching) seat(set wire.Hash) *seat {
@@ -115,13 +117,15 @@ func (v *vouching) stepSeats() time.Duration {
 }
 
 // noticeOvertaking voids what a sole sealer has earned on its own word, if the log has left its set by an
-// entry that it does not remember sealing. Then its disk is an old one, or the admins have reseated.
+// entry that it does not remember sealing, or may have sealed once before. Then its disk is an old one, or the admins have reseated.
 func (v *vouching) noticeOvertaking() {
 	l := v.r.ledger
 	set, a := l.Pin().Authority.Hash, l.Roster().Authority()
-	if v.alone != (wire.Hash{}) && v.alone != set && v.sealed != set && v.keeper != nil {
+	left := v.alone != (wire.Hash{}) && v.alone != set
+	if left && v.keeper != nil && (v.sealed != set || v.mayLackVotes()) {
 		v.keeper.Overtaken(v.r.now)
 		v.recovered = false
+		v.soon()
 	}
 	if v.alone = (wire.Hash{}); a.Q() == 1 && a.IsSealer(v.r.self) {
 		v.alone = set

@@ -321,6 +321,42 @@ func TestARestoredVoucherAndOneThatWasOffAreNoQuorum(t *testing.T) {
 	m.await("all renew", time.Minute, every(func(d *device) bool { return d.atHead() && d.leased() }, gateways...))
 }
 
+func TestAVoucherRestoredFromWhenItWasAloneHearsFromBothOthers(t *testing.T) {
+	for _, sealed := range []bool{true, false} {
+		t.Run(fmt.Sprint("the seating comes with its seal: ", sealed), func(t *testing.T) {
+			m := newMesh(t, 1, 6)
+			m.org.Append(m.org.Change(roster.Change{Lease: time.Minute}))
+			gateways, laptops := m.clinics(1, 6)
+			restored, knows, wasOff := gateways[0], laptops[0], laptops[1]
+			backup := restored.disk.Backup()
+			seating := chaintest.Child(m.org.Head, m.org.Change(roster.Change{AddVouchers: []wire.Key{knows.key, wasOff.key}}))
+			unsealed := records(m.org.Vote(seating.Entry, m.org.Quorum(seating)...))
+			restored.save(seating)
+			m.link(knows, wasOff)
+			m.await("there are three vouchers", time.Minute, every((*device).atHead, m.devices...))
+			m.run(time.Second, nil)
+			wasOff.crash()
+			knows.propose(m.org.Remove(laptops[2].name))
+			m.await("two of three seal it", time.Minute, every((*device).atHead, restored, knows))
+			m.isolate(restored, wasOff)
+			m.run(time.Minute, nil)
+			restored.restore(backup)
+			if m.run(time.Second, nil); !sealed {
+				restored.take(unsealed)
+				m.run(time.Second, nil)
+			}
+			wasOff.boot()
+			m.link(restored, wasOff)
+			if m.run(time.Minute, func() bool { return restored.leased() || wasOff.leased() }) {
+				t.Fatalf("without the removal, leased is %t at the restored voucher and %t at the other", restored.leased(), wasOff.leased())
+			}
+			m.tamper = nil
+			m.link(knows, restored, wasOff)
+			m.await("all renew", time.Minute, every(func(d *device) bool { return d.atHead() && d.leased() }, restored, knows, wasOff))
+		})
+	}
+}
+
 func TestARestoredDeviceThatHasRenewedIsAVoucherLikeAnyOther(t *testing.T) {
 	m := newMesh(t, 1, 3)
 	m.org.Append(m.org.Change(roster.Change{Lease: time.Minute}))
