@@ -21,6 +21,8 @@ type watch struct {
 	doubtedAt, touchedAt time.Duration
 	// touched is set once they have not, and cutOff once this voucher has said that it is.
 	touched, cutOff bool
+	// raised holds the sites of which the last word, in this run or an earlier one, was that they are dark.
+	raised map[string]bool
 }
 
 type site struct {
@@ -160,7 +162,8 @@ func (n *Node) listen() (mostLate bool) {
 func (n *Node) judge(lost bool) {
 	n.list()
 	self, _ := n.view.Member(n.view.Self)
-	if n.listen() {
+	mostLate := n.listen()
+	if mostLate {
 		n.doubtedAt = n.now
 		// One that has never heard most of the others, and has news from them, is among the first to be upgraded.
 		if !n.cutOff && n.now-n.touchedAt > 2*n.round && (n.touched || lost) {
@@ -168,9 +171,6 @@ func (n *Node) judge(lost bool) {
 			n.alert(view.SiteDark, self.Networks[0], "cannot hear most other sites: its own uplink is down, or most of theirs are; see 'qmesh status --sites'")
 		}
 	} else {
-		if n.cutOff {
-			n.alert(view.SiteBack, self.Networks[0], "hears most other sites again")
-		}
 		n.touchedAt, n.touched, n.cutOff = n.now, true, false
 	}
 	for _, s := range n.sites {
@@ -178,17 +178,13 @@ func (n *Node) judge(lost bool) {
 		case sp == nil:
 		case s.dark && !n.late(sp):
 			s.dark, s.told = false, false
-			n.alert(view.SiteBack, s.network, "is answering again")
 		case !s.told && n.silence(s, sp) > n.darkAfter() && n.now-n.doubtedAt > n.patience():
 			s.dark, s.told = true, true
 			n.alert(view.SiteDark, s.network, fmt.Sprintf("has not been heard for %v, and its leases end within %v; phone it, and check its power and uplink",
 				n.silence(s, sp).Round(time.Second), n.leaseLeft(s, sp).Round(time.Second)))
 		}
 	}
-}
-
-func (n *Node) alert(kind view.Kind, network, what string) {
-	n.out.Events = append(n.out.Events, view.Event{Kind: kind, Site: network, Detail: network + " " + what})
+	n.endAlarms(self.Networks[0], mostLate)
 }
 
 // leaseLeft is the longest that a site's leases can last if it is cut off. A silent one may have renewed just after its

@@ -51,7 +51,9 @@ func (n *Node) Recall(now time.Duration, v *view.View, m Memory, age time.Durati
 		if !silent {
 			continue
 		}
-		s.dark, s.listedAt = was.Dark, now-age-was.Listened
+		if s.dark, s.listedAt = was.Dark, now-age-was.Listened; s.dark {
+			n.Inherit(s.network)
+		}
 		for _, sp := range s.speakers {
 			if last, ok := was.Speakers[sp.id]; ok {
 				sp.known, sp.heard, sp.lease, sp.grace = last.Known, now-age-last.Silence, last.Lease, last.Grace

@@ -56,6 +56,7 @@ func (d *Daemon) watchFleet() {
 	f, timer := d.fleet, time.NewTimer(0)
 	defer timer.Stop()
 	d.recallSites()
+	d.recallAlarms()
 	for {
 		var effects fleet.Effects
 		select {
@@ -80,6 +81,7 @@ func (d *Daemon) watchFleet() {
 		}
 		if len(effects.Events) > 0 {
 			d.reportAll(effects.Events)
+			d.rememberAlarms()
 		}
 	}
 }
@@ -117,6 +119,31 @@ func (d *Daemon) rememberSites() {
 		d.db.Keep(store.Batch{silentSitesKey: nil})
 	}
 	f.rememberAt, f.stored = now.Boot+again, len(sites) > 0
+}
+
+const alarmsKey, alarmsVersion = "fleet/alarms", 1
+
+type siteAlarms struct {
+	Version int      `cbor:"1,keyasint"`
+	Sites   []string `cbor:"2,keyasint"`
+}
+
+// recallAlarms has the node end those that are open in the log, and those that are at a webhook, which may have missed a run.
+func (d *Daemon) recallAlarms() {
+	data, _ := d.db.Get(alarmsKey)
+	last, _ := wire.DecodeStored[siteAlarms](alarmsKey, data, alarmsVersion) // there may be none
+	for _, n := range d.attention.notifiers {
+		last.Sites = append(last.Sites, n.DarkSites()...)
+	}
+	d.fleet.mu.Lock()
+	defer d.fleet.mu.Unlock()
+	d.fleet.node.Inherit(last.Sites...)
+}
+
+func (d *Daemon) rememberAlarms() {
+	d.fleet.mu.Lock()
+	defer d.fleet.mu.Unlock()
+	d.db.Keep(store.Batch{alarmsKey: wire.Encode(siteAlarms{alarmsVersion, d.fleet.node.Alarms()})})
 }
 
 func (d *Daemon) reportAll(events []view.Event) {

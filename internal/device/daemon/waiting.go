@@ -70,7 +70,7 @@ func (d *Daemon) attend() {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	for _, n := range d.attention.notifiers {
-		n.Conclude(func(key wire.Key) bool { v := d.View(); return !v.IsSuspended(key) && !v.IsBarred(key) })
+		n.Conclude(func(key wire.Key) bool { return !d.View().IsSuspended(key) }, func(key wire.Key) bool { return d.View().IsBarred(key) })
 		go n.Run(ctx)
 	}
 	var last survey

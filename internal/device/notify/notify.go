@@ -77,6 +77,8 @@ type Notifier struct {
 	arrivals         int
 	failure          error
 	shelf            Shelf
+	// unended holds the alarms that the hook has been told of, or will be, and not of their end. Its keys are the shelf's.
+	unended map[string]view.Event
 }
 
 // New returns a notifier for each hook, which does nothing until Run. Those with one server share its limits equally.
@@ -85,7 +87,7 @@ func New(hooks []Hook, every time.Duration, log *slog.Logger) (notifiers []*Noti
 		sharers := lists.Filter(hooks, func(other Hook) bool { return other.Host() == hook.Host() })
 		notifiers = append(notifiers, &Notifier{
 			hook: hook, every: cmp.Or(every, DefaultEvery), log: log, budget: newBudget(len(sharers)),
-			alarms: make(chan struct{}, 1), others: make(chan struct{}, 1),
+			alarms: make(chan struct{}, 1), others: make(chan struct{}, 1), unended: map[string]view.Event{},
 		})
 	}
 	return notifiers

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"qmesh/internal/base/store"
-	"qmesh/internal/base/wire"
 	"qmesh/internal/core/view"
 )
 
@@ -29,15 +28,18 @@ func (n *Notifier) shelfKey() string {
 
 // Resume has new notifiers take up what a shelf holds for them, and use it from then on. It drops what was for other hooks.
 func Resume(notifiers []*Notifier, shelf Shelf) error {
-	var orphans store.Batch
+	var changes store.Batch
 	for pair, err := range shelf.Scan(shelfPrefix) {
 		if err != nil {
 			return err
 		}
 		i := slices.IndexFunc(notifiers, func(n *Notifier) bool { return strings.HasPrefix(pair.Key, n.shelfKey()) })
 		if i < 0 || !notifiers[i].resume(pair) {
-			orphans.Delete(pair.Key)
+			changes.Delete(pair.Key)
 		}
+	}
+	if err := resumeUnended(notifiers, shelf, &changes); err != nil {
+		return err
 	}
 	for _, n := range notifiers {
 		if err := n.resumeBudget(shelf); err != nil {
@@ -45,9 +47,12 @@ func Resume(notifiers []*Notifier, shelf Shelf) error {
 		}
 		n.shelf = shelf
 		slices.SortFunc(n.passing, func(a, b *pending) int { return a.arrival - b.arrival })
+		for _, p := range n.passing { // an earlier release kept only these
+			n.follow(p.Event, &changes)
+		}
 	}
-	if len(orphans) > 0 {
-		shelf.Keep(orphans)
+	if len(changes) > 0 {
+		shelf.Keep(changes)
 	}
 	return nil
 }
@@ -60,25 +65,6 @@ func (n *Notifier) resume(pair store.Pair) bool {
 	}
 	n.passing, n.arrivals = append(n.passing, passingEvent(e, arrival)), max(n.arrivals, arrival)
 	return true
-}
-
-// Conclude follows each unposted quarantine that is over with its release, which a run that did not use the shelf may have seen.
-func (n *Notifier) Conclude(released func(wire.Key) bool) {
-	n.mu.Lock()
-	open := map[wire.Key]view.Event{}
-	for _, p := range n.passing {
-		if e := p.Event; e.Kind == view.Quarantined {
-			open[e.Key] = e
-		} else if e.Kind == view.Released {
-			delete(open, e.Key)
-		}
-	}
-	n.mu.Unlock()
-	for key, e := range open {
-		if released(key) {
-			n.Tell(view.Event{Time: time.Now(), Kind: view.Released, Key: key, Device: e.Device, Detail: e.Device + " has since been released"})
-		}
-	}
 }
 
 // A spending is how many of the day's messages were left at some time.
@@ -124,6 +110,7 @@ func (n *Notifier) pass(kept, dropped []*pending, added ...*pending) {
 		if data, err := json.Marshal(p.Event); err == nil { // it could not be posted either
 			changes.Put(prefix+strconv.Itoa(p.arrival), data)
 		}
+		n.follow(p.Event, &changes)
 	}
 	if n.passing = append(kept, added...); n.shelf != nil && len(changes) > 0 {
 		n.shelf.Keep(changes)

@@ -1,0 +1,48 @@
+package fleet
+
+import (
+	"testing"
+	"time"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/roster"
+)
+
+func TestAnAlarmOutlastsARestartAndEndsWithItsCause(t *testing.T) {
+	t.Parallel()
+	for _, lasts := range []time.Duration{0, 2 * longestRound} {
+		w := settled(t, 10)
+		cut, other := w.gateways[9], w.gateways[8]
+		both := []*device{cut, other}
+		w.cut(cut)
+		w.run(promise)
+		w.want([]*device{cut}, other, Dark, "site-dark site9")
+		w.want([]*device{other}, cut, Dark, "site-dark site9")
+		for _, d := range both {
+			alarms := d.Alarms()
+			w.restart(d)
+			d.Inherit(alarms...)
+		}
+		if w.run(lasts); len(cut.alerts)+len(other.alerts) > 0 {
+			t.Fatalf("nothing has changed, and they say %q and %q", cut.alerts, other.alerts)
+		}
+		w.drops = nil
+		w.run(2 * promise)
+		w.want(both, cut, OK, "site-back site9")
+	}
+}
+
+func TestAnAlarmEndsWhenItsSiteIsRemoved(t *testing.T) {
+	t.Parallel()
+	w := settled(t, 10)
+	d := w.gateways[9]
+	d.off = true
+	w.run(promise)
+	w.want(w.gateways, d, Dark, "site-dark site9")
+	var problems []error
+	if w.roster, problems = w.roster.Apply(roster.Change{Remove: []wire.Key{d.key, w.laptops[18].key, w.laptops[19].key}}); len(problems) > 0 {
+		t.Fatal(problems)
+	}
+	w.run(promise)
+	w.want(w.gateways, d, "", "site-back site9")
+}
