@@ -41,7 +41,8 @@ type Removal struct {
 type Signature struct {
 	Admin string   `json:"admin"`
 	Key   wire.Key `json:"key"`
-	// Time is that of the admin's vote on the entry, by its own clock. A signature on the order alone has none, nor has a vote in format 1.
+	// Time is that of the admin's vote, by its own clock: for a removal, the vote that went into its order.
+	// A signature on the order alone has none, nor has a vote in format 1.
 	Time time.Time `json:"time,omitzero"`
 }
 
@@ -152,13 +153,7 @@ func (r *Removal) readDecision(judges *chain.Mandate, d Decision, signers []wire
 	r.Withdrew, r.Rejected, r.TooLate, r.CutOff = names(admins, withdrew), names(admins, rejected), names(admins, late), Instant(d.Time)
 	r.Signers = []Signature{}
 	for _, admin := range signers {
-		s := Signature{Admin: AdminName(admins, admin), Key: admin}
-		for _, v := range votes {
-			if v.Admin == admin {
-				s.Time = Instant(v.Time().UnixMilli())
-			}
-		}
-		r.Signers = append(r.Signers, s)
+		r.Signers = append(r.Signers, Signature{AdminName(admins, admin), admin, d.signedAt(admin, votes)})
 	}
 	slices.SortFunc(r.Signers, func(x, y Signature) int { return cmp.Or(x.Time.Compare(y.Time), cmp.Compare(x.Admin, y.Admin)) })
 }

@@ -22,6 +22,8 @@ type Decision struct {
 	Time        int64              `cbor:"2,keyasint,omitzero"`
 	Orders      []chain.Order      `cbor:"3,keyasint,omitempty"`
 	Withdrawals []chain.Withdrawal `cbor:"4,keyasint,omitempty"`
+	// Signing is nil if an earlier release noted the orders. It is stored apart, so that such a release can read the rest.
+	Signing *Signing `cbor:"5,keyasint,omitempty"`
 }
 
 const (
@@ -44,7 +46,7 @@ func (d Decision) Verify(scope wire.Scope, key wire.Key) (err error) {
 			return stray
 		}
 	}
-	return err
+	return errors.Join(err, d.verifySigning(scope))
 }
 
 // signers returns the admins who signed the orders, or nil unless those remove key. It checks no signature.
@@ -80,7 +82,20 @@ func (d Decision) Judges(past chain.Succession, given *chain.Mandate, key wire.K
 
 // ReadDecision returns the zero Decision for a key of which none was noted.
 func ReadDecision(disk store.Reader, key wire.Key) (Decision, error) {
-	return read[Decision](disk, decisionPrefix+key.String())
+	d, err := read[Decision](disk, decisionPrefix+key.String())
+	if len(d.Orders) == 0 {
+		return d, err
+	}
+	s, err := read[Signing](disk, signingPrefix+key.String())
+	if s.Version != 0 {
+		d.Signing = &s
+	}
+	return d, err
+}
+
+func (d Decision) stored() []byte {
+	d.Signing = nil
+	return wire.Encode(d)
 }
 
 func read[T any](disk store.Reader, name string) (none T, _ error) {
@@ -94,7 +109,7 @@ func read[T any](disk store.Reader, name string) (none T, _ error) {
 // Note returns what to write down, together with a ledger's own writes, after it has taken some news.
 func Note(disk store.Reader, l *chain.Ledger, news chain.News, now time.Time) (notes store.Batch, err error) {
 	keys, secondHand := slices.Clone(news.Barred), removedBy(cameSaved(l, news))
-	listed := map[wire.Key]bool{}
+	listed, begun := map[wire.Key]bool{}, map[wire.Key]Decision{}
 	maps.Copy(listed, lists.Set(keys))
 	for _, w := range news.Fresh.Withdrawals { // one may come after the order that it raced
 		for _, key := range w.Keys {
@@ -114,14 +129,16 @@ func Note(disk store.Reader, l *chain.Ledger, news chain.News, now time.Time) (n
 		}
 		if d = d.With(l, keys[i]); barredNow && len(d.Orders) > 0 {
 			d.Time = now.UnixMilli()
+			begun[keys[i]] = d
 		}
 		if d.Time != 0 || len(d.Orders)+len(d.Withdrawals) > 0 {
-			data := wire.Encode(d)
+			data := d.stored()
 			notes.Put(decisionPrefix+keys[i].String(), data)
 			size += len(data)
 		}
 	}
 	err = errors.Join(dropSecondHand(disk, l, news, now, &notes), noteEntries(disk, news, now, &notes), noteSuspensions(disk, l, news, now, &notes))
+	err = errors.Join(err, noteSignings(disk, l, news, begun, &notes))
 	return notes, err
 }
 

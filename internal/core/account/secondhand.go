@@ -113,7 +113,7 @@ func dropSecondHand(disk store.Reader, l *chain.Ledger, news chain.News, now tim
 	drop := func(name string, d Decision) {
 		if len(d.Orders) > 0 {
 			d.Orders = nil
-			notes.Put(name, wire.Encode(d))
+			notes.Put(name, d.stored())
 		}
 	}
 	for _, n := range cameSaved(l, news) {

@@ -61,6 +61,11 @@ func SignVote(scope wire.Scope, admin wire.Signer, h Header, denied []wire.Hash,
 	return v, nil
 }
 
+// Claim is the vote's signature on its entry, which covers its time.
+func (v *Vote) Claim(scope wire.Scope) wire.Claim {
+	return wire.Claim{Key: v.Admin, Message: voteMessage(scope, v.Entry, v.Denied, v.Heard), Sig: v.Sig}
+}
+
 // checkVotes verifies votes on the entry with the given header and hash, as
 // judged by a mandate. It does not count them.
 func checkVotes(scope wire.Scope, h *Header, hash wire.Hash, judges *Mandate, votes []Vote) error {
@@ -84,7 +89,7 @@ func checkVotes(scope wire.Scope, h *Header, hash wire.Hash, judges *Mandate, vo
 		if err := v.Heard.checkShape(); err != nil {
 			return err
 		}
-		claims = append(claims, wire.Claim{Key: v.Admin, Message: voteMessage(scope, hash, v.Denied, v.Heard), Sig: v.Sig})
+		claims = append(claims, v.Claim(scope))
 		if removes {
 			claims = append(claims, wire.Claim{Key: v.Admin, Message: orderMessage(scope, h.Removes, v.Heard), Sig: *v.Order})
 		}

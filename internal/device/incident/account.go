@@ -65,6 +65,10 @@ func newAccount(e Evidence, l *chain.Ledger) (*Account, error) {
 		Gatherer: r.Label(e.Gatherer), Time: account.Instant(e.Time), LeasesEnd: account.Instant(e.LeasesEnd),
 		Reports: []Report{}, Receipts: []Receipt{}, Joined: labels(r, trace.Joined), Left: labels(r, trace.Left),
 	}
+	cutOff := account.Instant(e.Decision.Time)
+	if e.Version < 4 {
+		e.Decision.Time, e.Decision.Signing = 0, nil // so that the entry's votes date the signatures, however late
+	}
 	switch _, logged := r.Removed(e.Device); {
 	case trace.Entries != nil:
 		first := trace.Entries[0]
@@ -82,7 +86,7 @@ func newAccount(e Evidence, l *chain.Ledger) (*Account, error) {
 	default:
 		a.Removal = account.Waiting(l, e.Device, e.Decision)
 	}
-	if e.Version == 1 {
+	if a.CutOff = cutOff; e.Version == 1 {
 		a.asInVersion1(l, trace.Entries)
 	}
 	dismissers := map[wire.Hash]string{}
@@ -148,14 +152,15 @@ func (a *Account) Supersedes(old *Account) bool {
 		return ok && r.covers(earlier)
 	})
 	reports := lists.Every(old.Reports, func(earlier Report) bool { return slices.ContainsFunc(a.Reports, earlier.within) })
-	deciders := old.SignersUnknown || !a.SignersUnknown
-	return a.Key == old.Key && deciders && receipts && reports && len(a.Suspensions) >= len(old.Suspensions) && len(a.Withdrew) >= len(old.Withdrew)
+	suspensions := lists.Every(old.Suspensions, func(earlier account.Suspension) bool { return slices.ContainsFunc(a.Suspensions, earlier.Within) })
+	logged := old.Entry == 0 || old.Entry == a.Entry
+	decision := logged && a.Covers(old.Removal)
+	return decision && receipts && reports && suspensions
 }
 
 // covers reports whether a receipt says all that an earlier one by its device does. A device that has lost its database signs later times.
 func (r Receipt) covers(earlier Receipt) bool {
-	noLater := func(t, than time.Time) bool { return than.IsZero() || !t.IsZero() && !t.After(than) }
-	return noLater(r.Barred, earlier.Barred) && noLater(r.Started, earlier.Started) && !r.LastPacket.Before(earlier.LastPacket)
+	return account.NoLater(r.Barred, earlier.Barred) && account.NoLater(r.Started, earlier.Started) && !r.LastPacket.Before(earlier.LastPacket)
 }
 
 // within reports whether a later record has the same report, and its dismissal if it had one.

@@ -16,7 +16,8 @@ import (
 
 // version covers the evidence and, to the byte, the words that Account.Text makes of it.
 // Version 1 has none of the fields after Sig. Up to version 2, an entry's voters stand for signers who are not known.
-const version = 3
+// Up to version 3, the entry's votes date the signatures.
+const version = 4
 
 // Evidence is all that one device holds about a removal.
 type Evidence struct {
@@ -45,11 +46,33 @@ func (e Evidence) message(scope wire.Scope) []byte {
 
 // Seal signs and encodes the evidence.
 func (e Evidence) Seal(scope wire.Scope, gatherer wire.Signer) (_ []byte, err error) {
-	if e.Version, e.Gatherer = version, gatherer.Public(); len(e.Decision.Orders) > 0 {
-		e.Version = 2 // the words are the same, and earlier releases can check them
-	}
+	e.Version, e.Gatherer = version, gatherer.Public()
+	e = e.earliest()
 	e.Sig, err = gatherer.Sign(e.message(scope))
 	return wire.Encode(e), err
+}
+
+// earliest returns the evidence in an earlier version if the words are the same, so that earlier releases can check them.
+func (e Evidence) earliest() Evidence {
+	old := e
+	if old.Version, old.Decision.Signing = 3, nil; len(e.Decision.Orders) == 0 {
+		return old
+	}
+	old.Version = 2
+	b, err := chain.DecodeBundle(e.Log)
+	if err != nil {
+		return e // Examine says what is wrong
+	}
+	l, err := chain.Load(b, nil)
+	if err != nil {
+		return e
+	}
+	now, err := newAccount(e, l)
+	then, oldErr := newAccount(old, l)
+	if errors.Join(err, oldErr) != nil || now.Text() != then.Text() {
+		return e
+	}
+	return old
 }
 
 // Examine checks every signature in sealed evidence, and says what it proves. Log may be zero, for any log.
