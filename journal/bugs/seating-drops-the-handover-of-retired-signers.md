@@ -1,11 +1,14 @@
-# A seating drops the handover of retired signers
+# A seating dropped the handover of retired signers
 
 **Found by** an independent tester (a model) of changes of the quorum.
 
-**How it shows.** Three admins sign against a thief and text it to a dark clinic, and are then replaced. Two who stay complete the order there. When the uplink returns only that clinic bars the thief, and head office's `pending` is empty.
+**How it showed.** Three admins signed against a thief and texted it to a dark clinic, and were then replaced. Two who stayed completed the order there. When the uplink returned only that clinic barred the thief, and head office's `pending` was empty.
 
-**Cause.** By reading: the retirement hands the removal over, and the seating that must follow does not. `handOver` names only the orders that the ledger shows, and it no longer shows the retired admins'.
+**Cause.** A change of admins keeps earlier handovers only for the keys that it names. The tool named the removals that its ledger showed, and a ledger drops a retired admin's signatures. So any second change lost the handover: a seating, a new admin, a retirement or another quorum.
 
-**Not fixed.** Nothing has been tried yet. Carrying the last handover's keys into the next is the first thing to try.
+**Fix.** The tool names every member who is handed over already, and a voter refuses an entry that omits one, so an earlier release's proposal is drafted afresh. Devices judge entries as before.
+Reseats, thaws and checkpoints that change no admin copy the handover, and those that do are drafted by the same code.
 
-**Test.** `e2e/known/seating-drops-the-handover-of-retired-signers.py`.
+**Cost.** A handover lasts until its device is removed, or too few of its admins are left. That is 34 bytes for each such member in each change of admins, and the earlier admins' keys in each mandate. A quorum of tools of the third release still drops it.
+
+**Tests.** `TestAHandoverOutlastsLaterChangesOfAdmins` and `TestNoAdminVotesForAnEntryThatDropsAHandover` in `internal/core/signer`.

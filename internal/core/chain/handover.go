@@ -21,6 +21,18 @@ func handsOver(all []Handover, admin, key wire.Key) bool {
 	return slices.ContainsFunc(all, func(h Handover) bool { return has(h.Admins, admin) && has(h.Keys, key) })
 }
 
+// HandedOver returns the members against whom an earlier quorum still stands after n, which must have a Roster.
+// The next change of admins ends that unless it names them again. No ledger need hold a signature that says so.
+func (n *Node) HandedOver() (keys []wire.Key) {
+	for _, h := range n.mandate.Outgoing {
+		keys = append(keys, h.Keys...)
+	}
+	return slices.DeleteFunc(sortedSet(keys), func(key wire.Key) bool {
+		_, member := n.Roster.Member(key)
+		return !member
+	})
+}
+
 // handOver adds m's admins to some earlier ones, and keeps them all only for the keys that are named.
 func (m *Mandate) handOver(earlier []Handover, named []wire.Key) (kept []Handover) {
 	outgoing := Handover{Keys: named, K: m.Authority.K}

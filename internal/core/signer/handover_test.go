@@ -51,3 +51,66 @@ func TestARetirementBesideAWaitingRemovalLandsOnceThatIsDecided(t *testing.T) {
 		})
 	}
 }
+
+// handedOverToADarkClinic retires three of a removal's signers, whose signatures are then held only at a clinic that is cut off.
+func handedOverToADarkClinic(t *testing.T) (w *world, clinic *chain.Ledger) {
+	w = newWorld(t, 9, 0)
+	_, err := w.mesh.Add(chain.Bundle{Orders: []chain.Order{w.org.Order(w.remove(laptop).Remove, w.key(7), w.key(8), w.key(9))}})
+	w.must(err)
+	clinic = w.mesh.Clone()
+	retire := roster.Change{DropAdmins: []wire.Key{w.key(7).Public(), w.key(8).Public(), w.key(9).Public()}}
+	w.approve(w.mesh, w.propose(1, w.mesh, retire), 2, 3, 4, 5)
+	if len(w.mesh.Roster().Authority().Admins) != 6 || len(w.mesh.Orders()) > 0 {
+		t.Fatalf("they have not retired\n%s", w)
+	}
+	return w, clinic
+}
+
+// expectObeyed has two admins complete the order at the clinic, which then returns.
+func (w *world) expectObeyed(clinic *chain.Ledger) {
+	w.Helper()
+	thief := w.org.Key(laptop)
+	_, err := clinic.Add(chain.Bundle{Orders: []chain.Order{w.org.Order([]wire.Key{thief}, w.key(1), w.key(2))}})
+	w.must(err)
+	_, _ = w.mesh.Add(chain.Bundle{Orders: clinic.OrdersFor(thief)})
+	if !clinic.Barred(thief) || !w.mesh.Barred(thief) {
+		w.Fatalf("barred at the clinic: %v, and elsewhere: %v", clinic.Barred(thief), w.mesh.Barred(thief))
+	}
+}
+
+func TestAHandoverOutlastsLaterChangesOfAdmins(t *testing.T) {
+	add := func(w *world, name string) roster.Change {
+		return roster.Change{AddAdmins: []roster.Admin{w.org.Admin(name)}}
+	}
+	for name, later := range map[string]func(*world) []roster.Change{
+		"a new admin":  func(w *world) []roster.Change { return []roster.Change{add(w, "admin10")} },
+		"two in a row": func(w *world) []roster.Change { return []roster.Change{add(w, "admin10"), add(w, "admin11")} },
+		"a quorum":     func(*world) []roster.Change { return []roster.Change{{Quorum: new(6)}} },
+		"a retirement": func(w *world) []roster.Change { return []roster.Change{{DropAdmins: []wire.Key{w.key(6).Public()}}} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, clinic := handedOverToADarkClinic(t)
+			for _, c := range later(w) {
+				before := w.mesh.Head().AdminsEntry()
+				w.propose(1, w.mesh, c)
+				if w.persist(2, 3, 4, 5, 1); w.mesh.Head().AdminsEntry() == before {
+					t.Fatalf("the admins have not changed\n%s", w)
+				}
+			}
+			w.expectObeyed(clinic)
+		})
+	}
+}
+
+func TestNoAdminVotesForAnEntryThatDropsAHandover(t *testing.T) {
+	w, clinic := handedOverToADarkClinic(t)
+	c := roster.Change{Base: w.mesh.Head().Header.Position, Quorum: new(6)}
+	asEarlierReleasesDo, err := w.mesh.Draft(chain.Proposal{Parent: w.mesh.Head().Hash, Changes: []roster.Change{c}})
+	w.must(err)
+	_, err = w.mesh.Add(chain.Bundle{Records: []chain.Record{w.org.Vote(asEarlierReleasesDo, w.key(6))}})
+	w.must(err)
+	if w.persist(1, 2, 3, 4, 5); w.mesh.Roster().Authority().K != 6 {
+		t.Fatalf("the change has not landed\n%s", w)
+	}
+	w.expectObeyed(clinic)
+}

@@ -82,10 +82,10 @@ func (s *Session) IDs(item Item) (ids []string) {
 // maxHandover bounds the keys that an entry hands over for admins other than its proposer.
 const maxHandover = 4096
 
-// handOver names the removals that the entry's voters have signed, so that they can all vote for it.
+// handOver names the removals that were handed over before, and those that the entry's voters have signed, so that they can all vote for it.
 // It takes those with the fewest first: one who signs thousands only keeps itself from voting.
-func (s *Session) handOver(p *chain.Proposal) {
-	p.Handover, p.Signed = s.rules.SignedRemovals(), nil
+func (s *Session) handOver(parent *chain.Node, p *chain.Proposal) {
+	p.Handover, p.Signed = append(s.rules.SignedRemovals(), parent.HandedOver()...), nil
 	orders, size := s.Ledger.Orders(), map[wire.Key]int{}
 	for _, o := range orders {
 		for _, sig := range o.Sigs {

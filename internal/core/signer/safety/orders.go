@@ -214,7 +214,8 @@ func (s *Signer) handsOver(c *candidate) error {
 	if after.Format() > 1 && !after.Authority().IsAdmin(s.Self) {
 		named = lists.Among(named, signedBy(c.Signed, s.Self))
 	}
-	left := lists.Filter(lists.Without(s.SignedRemovals(), named), func(key wire.Key) bool { return !Removed(after, key) })
+	omitted := slices.Concat(lists.Without(s.SignedRemovals(), named), lists.Without(c.parent.HandedOver(), c.Handover))
+	left := lists.Filter(omitted, func(key wire.Key) bool { return !Removed(after, key) })
 	if len(left) > 0 && !after.Authority().SameAdmins(c.parent.Roster.Authority()) {
 		return fmt.Errorf("%w: it omits the removal of %s", ErrHandover, left[0].Short())
 	}
