@@ -10,6 +10,15 @@ import (
 // barred already, and the orders that show it. It needs no ledger, so any goroutine may call it.
 // It checks no signature until it has counted a quorum, and stops at the first bad one.
 func (m *Mandate) Bars(scope wire.Scope, orders []Order, barred func(wire.Key) bool) (keys []wire.Key, proof []Order, err error) {
+	return m.bars(scope, orders, barred, func(wire.Key) bool { return true })
+}
+
+// BarsIn is Bars for a bundle's orders. An outgrown quorum counts only where their sender has obeyed it.
+func (m *Mandate) BarsIn(scope wire.Scope, b Bundle, barred func(wire.Key) bool) (keys []wire.Key, proof []Order, err error) {
+	return m.bars(scope, b.Orders, barred, b.obeyed())
+}
+
+func (m *Mandate) bars(scope wire.Scope, orders []Order, barred, obeyed func(wire.Key) bool) (keys []wire.Key, proof []Order, err error) {
 	signers := map[wire.Key]bool{}
 	for _, o := range orders {
 		if err := o.checkShape(); err != nil {
@@ -32,7 +41,8 @@ func (m *Mandate) Bars(scope wire.Scope, orders []Order, barred func(wire.Key) b
 	}
 	verified := make([][]Signature, len(orders))
 	for _, key := range sortedKeys(naming) {
-		shares := m.sharesAgainst(key, orders, naming[key])
+		judge := m.following(obeyed(key))
+		shares := judge.sharesAgainst(key, orders, naming[key])
 		var sigs []Signature
 		for _, part := range shares {
 			sigs = append(sigs, part.sigs...)
@@ -45,7 +55,7 @@ func (m *Mandate) Bars(scope wire.Scope, orders []Order, barred func(wire.Key) b
 			}
 			verified[part.order] = append(verified[part.order], fresh...)
 		}
-		if m.quorum(sigs, key) != nil {
+		if judge.quorum(sigs, key) != nil {
 			keys = append(keys, key)
 		}
 	}

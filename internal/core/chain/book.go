@@ -99,8 +99,11 @@ func (l *Ledger) completes(key wire.Key, extra []Signature) bool {
 	for _, id := range l.book.naming[key] {
 		count += len(l.book.orders[id].Sigs)
 	}
-	return count >= l.judge.leastQuorum() && l.judge.quorum(l.meantAgainst(key, extra...), key) != nil
+	return count >= l.judge.leastQuorum() && l.judgeOf(key).quorum(l.meantAgainst(key, extra...), key) != nil
 }
+
+// judgeOf returns what judges the held signatures against a key.
+func (l *Ledger) judgeOf(key wire.Key) *Mandate { return l.judge.following(l.Barred(key)) }
 
 // against returns the signatures, held or among extra, whose admins may sign against a key.
 func (l *Ledger) against(key wire.Key, extra []Signature) []Signature {
@@ -170,7 +173,7 @@ func (l *Ledger) tallyVotes(nodes ...*Node) {
 		o := orderIn(n.Removes, n.Votes)
 		if quorate(&n.Header, n.judges, n.Votes) {
 			fresh := l.news.Fresh.Orders // they travel with the votes
-			l.addComplete([]Order{o})
+			l.addComplete(Bundle{Orders: []Order{o}})
 			l.news.Fresh.Orders = fresh
 		}
 		if n.Header.Admins.Position > l.head.Header.Position { // they count once those admins are in office here
@@ -275,7 +278,11 @@ func (l *Ledger) OrdersFor(keys ...wire.Key) (orders []Order) {
 		for _, id := range ids {
 			sigs = append(sigs, l.book.orders[id].Sigs...)
 		}
-		shown := l.judge.quorum(sigs, key)
+		judge := l.judge.following(false) // today's quorum, if it is held, needs no date or handover at the reader
+		if judge.quorum(sigs, key) == nil {
+			judge = l.judgeOf(key)
+		}
+		shown := judge.quorum(sigs, key)
 		if shown == nil {
 			shown = Standing(lists.Filter(sigs, func(s Signature) bool { return l.judge.mayRemove(s.Admin, key) }))
 		}
@@ -286,7 +293,7 @@ func (l *Ledger) OrdersFor(keys ...wire.Key) (orders []Order) {
 					taken, chosen[id] = append(taken, s), struct{}{}
 				}
 			}
-			if len(taken) == len(shown) || l.judge.quorum(taken, key) != nil {
+			if len(taken) == len(shown) || judge.quorum(taken, key) != nil {
 				break
 			}
 		}

@@ -226,7 +226,7 @@ func (l *Ledger) addOrders(b *Bundle, v *verdict) {
 		v.note(fmt.Errorf("%w: these signatures count under the admins of entry %d, and this device is at %d", ErrMissing, b.Under, at))
 		return
 	}
-	if l.addComplete(b.Orders) {
+	if l.addComplete(*b) {
 		v.note(nil)
 	}
 	each(v, b.Orders, l.addOrder)
@@ -315,5 +315,5 @@ func (l *Ledger) Pending() Bundle {
 		}
 	}
 	b.Orders, b.Proofs, b.Withdrawals = l.Orders(), l.Proofs(), append(l.Withdrawals(), l.current(l.dates)...)
-	return b
+	return l.Qualify(b)
 }

@@ -20,6 +20,9 @@ type Mandate struct {
 	// Outgoing takes its place in format 2. A retired admin is in it only for what it signed in office.
 	Outgoing []Handover `cbor:"4,keyasint,omitempty"`
 	Strikes  []Strike   `cbor:"5,keyasint,omitempty"`
+
+	// strict is set only in a copy that counts no outgrown quorum (W4).
+	strict bool
 }
 
 // A Pardon covers every proof against an admin whose votes lie below a thaw's slot.
@@ -120,6 +123,9 @@ func (m *Mandate) quorum(sigs []Signature, key wire.Key) []Signature {
 		}
 	}
 	for _, h := range slices.Concat(m.Handovers, m.Outgoing) {
+		if m.strict && m.outgrown(h) {
+			continue
+		}
 		if found == nil && has(h.Keys, key) {
 			found = among(h.K, func(admin wire.Key) bool { return has(h.Admins, admin) })
 		}

@@ -28,17 +28,17 @@ func (b Bundle) EncodeUrgent() []byte {
 // DecodeUrgent is the inverse of EncodeUrgent, and leaves out any other object.
 func DecodeUrgent(data []byte) (Bundle, error) {
 	b, err := wire.Decode[Bundle](data)
-	urgent := Bundle{Log: b.Log, Orders: b.Orders, Proofs: b.Proofs}
+	urgent := Bundle{Log: b.Log, Locks: b.qualification(), Orders: b.Orders, Proofs: b.Proofs}
 	if b.Trail != nil {
 		urgent.Under = b.Trail.From
 	}
 	return urgent, err
 }
 
-// ReadOrders is a quick DecodeUrgent for Log, Orders and Under. It passes over
+// ReadOrders is a quick DecodeUrgent for all but Proofs. It passes over
 // any other field without judging it, and reports whether there was more than Log and Orders.
 func ReadOrders(data []byte) (b Bundle, more bool, err error) {
-	const logField, ordersField, trailField = 1, 7, 10
+	const logField, locksField, ordersField, trailField = 1, 6, 7, 10
 	r := wire.NewReader(data)
 	var least uint64
 	for range r.Map() {
@@ -55,12 +55,15 @@ func ReadOrders(data []byte) (b Bundle, more bool, err error) {
 			for i := range b.Orders {
 				err = cmp.Or(err, b.Orders[i].read(r))
 			}
+		case locksField:
+			b.Locks, _ = wire.Decode[[]Certificate](r.Item()) // a bad one states nothing
+			b.Locks, more = b.qualification(), true
+		case trailField:
+			trail, _ := wire.Decode[Trail](r.Item()) // likewise
+			b.Under, more = trail.From, true
 		default:
-			item := r.Item()
-			if more = true; field == trailField {
-				trail, _ := wire.Decode[Trail](item) // a bad one states nothing
-				b.Under = trail.From
-			}
+			r.Item()
+			more = true
 		}
 	}
 	if err = cmp.Or(r.Close(), err); err != nil {

@@ -54,10 +54,16 @@ func ReadPieces(file io.Reader, take func(b Bundle, whole bool) error) error {
 	return take(b, true)
 }
 
-// underItsAdmins sets Under in the pieces of a file, from its checkpoint.
+// underItsAdmins sets Under in the pieces of a file, from its checkpoint, and qualifies each run of its orders as the file is.
 func underItsAdmins(take func(Bundle, bool) error) func(Bundle, bool) error {
 	var under uint64
+	var qualification []Certificate
 	return func(b Bundle, whole bool) error {
+		if own := b.qualification(); len(own) > 0 {
+			qualification = own
+		} else if len(b.Orders) > 0 {
+			b.Locks = slices.Concat(b.Locks, qualification)
+		}
 		under = max(under, b.Checkpoint.adminsEntry())
 		b.Under = under
 		return take(b, whole)

@@ -213,7 +213,7 @@ func (l *Ledger) Snapshot() Bundle {
 	}
 	b.Checkpoint.Trail = l.trail(oldest, top)
 	if l.lock != nil {
-		b.Locks = []Certificate{*l.lock}
+		b.Locks = append(b.Locks, *l.lock)
 	}
 	return b
 }
@@ -231,14 +231,14 @@ func (l *Ledger) Salvage() Bundle {
 		b.Checkpoint.Parts = append(b.Checkpoint.Parts, roster.Part{Index: i, Data: l.Roster().Part(i)})
 	}
 	rest := l.Pending()
-	b.Orders, b.Proofs, b.Withdrawals = rest.Orders, rest.Proofs, rest.Withdrawals
+	b.Orders, b.Locks, b.Proofs, b.Withdrawals = rest.Orders, rest.Locks, rest.Proofs, rest.Withdrawals
 	for _, n := range l.nodes {
 		if n.live() {
 			b.Records = append(b.Records, n.Record())
 		}
 	}
 	if l.lock != nil {
-		b.Locks = []Certificate{*l.lock}
+		b.Locks = append(b.Locks, *l.lock)
 	}
 	return b
 }

@@ -131,8 +131,10 @@ func (l *Ledger) standing(admin wire.Key, keys []wire.Key) error {
 
 // addComplete takes the signatures by which some orders are a quorum by themselves, whether they stand or
 // not and whatever the quotas, and reports whether there were any. addOrder names what is wrong with a bad one.
-func (l *Ledger) addComplete(orders []Order) bool {
-	keys, proof, _ := l.judge.Bars(l.scope, orders, func(key wire.Key) bool { return has(l.book.unlogged, key) || l.logged(key) })
+func (l *Ledger) addComplete(b Bundle) bool {
+	complete := func(key wire.Key) bool { return has(l.book.unlogged, key) || l.logged(key) }
+	bySender := b.obeyed()
+	keys, proof, _ := l.judge.bars(l.scope, b.Orders, complete, func(key wire.Key) bool { return bySender(key) || l.Barred(key) })
 	var named []wire.Key
 	for _, o := range proof {
 		id := RemovalID(o.Keys)
@@ -147,7 +149,7 @@ func (l *Ledger) addComplete(orders []Order) bool {
 	l.enforce(sortedSet(named))
 	// A signature that has been passed on may have to be kept back from now on.
 	l.news.Uncounted = l.news.Uncounted || slices.ContainsFunc(named, func(key wire.Key) bool { return len(l.meantAgainst(key)) < len(l.against(key, nil)) })
-	return len(named) > 0
+	return len(named)+len(keys) > 0
 }
 
 // shedSignatures drops from the orders that name some keys the signatures that no longer
@@ -175,7 +177,10 @@ func (l *Ledger) shedSignatures(keys []wire.Key) {
 // keepsBack reports whether some signatures must not leave this ledger. A barred key's order may need withdrawn signatures
 // on a list that names other keys too. Beside those, these would be a whole quorum against another key, which any reader obeys (W2).
 func (l *Ledger) keepsBack(o Order) bool {
-	revives := func(key wire.Key) bool { return !l.logged(key) && l.judge.quorum(l.against(key, nil), key) != nil }
+	revives := func(key wire.Key) bool {
+		judge := l.judge.following(l.judge.quorum(l.meantAgainst(key), key) == nil) // an outgrown quorum that stands is on its way to today's
+		return !l.logged(key) && judge.quorum(l.against(key, nil), key) != nil
+	}
 	ordered := func(key wire.Key) bool { return has(l.book.barred, key) }
 	return len(l.words.byID) > 0 && len(l.book.barred) > 0 && !slices.ContainsFunc(o.Keys, ordered) && slices.ContainsFunc(o.Keys, revives)
 }

@@ -9,13 +9,13 @@ import (
 // An order names no position, so signatures that are short of today's quorum look complete to a device that
 // knows only an earlier, smaller one. So whatever carries such signatures states Bundle.Under.
 
-// Stating returns a bundle with Under set, unless its orders are complete for every key that they name.
+// Stating returns a bundle that is qualified and has Under set, unless its orders are complete for every key that they name.
 // Those are obeyed by any device that finds them a quorum, however far behind it is.
 func (l *Ledger) Stating(b Bundle) Bundle {
 	if l.LeavesOpen(b.Orders) {
 		b.Under = l.head.admins.Position
 	}
-	return b
+	return l.Qualify(b)
 }
 
 // adminsEntry returns the position of the entry that installed the last admins in a checkpoint, which may be nil. It checks no signature.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"qmesh/internal/base/clock"
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
 	"qmesh/internal/core/view"
@@ -146,13 +147,9 @@ func (l *Lane) Receive(now clock.Time, from wire.Key, body []byte, arrival Arriv
 		l.limits.forgive(now.Boot)
 		l.limits.owe(now.Boot, payer{key: from}, laneShare*cost)
 	}
-	closed = err == nil && len(b.Orders) > 0 && !more && !slices.ContainsFunc(b.Orders, l.leavesOpen)
+	closed = err == nil && len(b.Orders) > 0 && !more && !namesOthers(b.Orders, l.view.IsBarred)
 	bar.From, bar.At, bar.Done = from, now, closed && arrival == Hot
 	return bar, closed
-}
-
-func (l *Lane) leavesOpen(o chain.Order) bool {
-	return slices.ContainsFunc(o.Keys, func(key wire.Key) bool { return !l.view.IsBarred(key) })
 }
 
 func (l *Lane) admits(now clock.Time, from wire.Key) bool {
@@ -172,15 +169,15 @@ func (l *Lane) take(b chain.Bundle, arrival Arrival, body []byte) (Bar, error) {
 	if foreign := b.Log != (wire.Hash{}) && b.Log != l.scope.Log; foreign || mandate == nil || v.Position < b.Under {
 		return Bar{}, nil
 	}
-	keys, orders, err := mandate.Bars(l.scope, b.Orders, v.IsBarred)
+	keys, orders, err := mandate.BarsIn(l.scope, b, v.IsBarred)
 	if len(keys) == 0 {
 		return Bar{}, err
 	}
-	bar := Bar{Orders: orders}
+	bar, barred := Bar{Orders: orders}, barredWith(keys, v.IsBarred)
 	switch {
 	case arrival == Repair:
-	case namesOthers(orders, keys, v):
-		bar.Body = Frame(KindUrgent, chain.Bundle{Log: l.scope.Log, Orders: orders, Under: admins}.EncodeUrgent())
+	case namesOthers(orders, barred):
+		bar.Body = Frame(KindUrgent, mandate.Qualify(chain.Bundle{Log: l.scope.Log, Orders: orders, Under: admins}, barred).EncodeUrgent())
 	case body != nil && slices.EqualFunc(orders, b.Orders, chain.Order.Equal):
 		bar.Body = body
 	default:
@@ -204,13 +201,17 @@ func (l *Lane) take(b chain.Bundle, arrival Arrival, body []byte) (Bar, error) {
 	return bar, nil
 }
 
-// namesOthers reports whether some orders name a key that is neither among those that they bar, which are in order, nor barred already.
-func namesOthers(orders []chain.Order, bars []wire.Key, v *view.View) bool {
-	other := func(key wire.Key) bool {
-		_, among := slices.BinarySearchFunc(bars, key, wire.Key.Compare)
-		return !among && !v.IsBarred(key)
+// barredWith adds some keys, which are in order, to those that are barred already.
+func barredWith(keys []wire.Key, already func(wire.Key) bool) func(wire.Key) bool {
+	return func(key wire.Key) bool {
+		_, among := slices.BinarySearchFunc(keys, key, wire.Key.Compare)
+		return among || already(key)
 	}
-	return slices.ContainsFunc(orders, func(o chain.Order) bool { return slices.ContainsFunc(o.Keys, other) })
+}
+
+// namesOthers reports whether some orders name a key that is not barred.
+func namesOthers(orders []chain.Order, barred func(wire.Key) bool) bool {
+	return slices.ContainsFunc(orders, func(o chain.Order) bool { return !lists.Every(o.Keys, barred) })
 }
 
 // Obey takes in what a lane has received, as of the moment that it did. Like any order, it leaves other work to a later Tick.
@@ -219,7 +220,8 @@ func (r *Replica) Obey(bar Bar) {
 		r.begin(bar.At)
 	}
 	stepAt := r.stepAt
-	_, _ = r.add(bar.From, chain.Bundle{Orders: bar.Orders}) // the admins may have changed since, and the bar stands
+	proof := r.ledger.Qualify(chain.Bundle{Orders: bar.Orders}, bar.Keys...)
+	_, _ = r.add(bar.From, proof) // the admins may have changed since, and the bar stands
 	r.bar(bar.Keys)
 	r.deferWork(stepAt)
 }

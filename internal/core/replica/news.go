@@ -54,6 +54,9 @@ func (r *Replica) follow(from wire.Key, news chain.News, length uint64, frozen b
 		r.haste = max(r.haste, soon)
 	}
 
+	if len(r.pressing(news.Fresh.Withdrawals)) > 0 { // an order that came ahead of its dates is worth reading again
+		r.urgent = recent{}
+	}
 	r.spreadWithdrawals(from, news)
 	for _, b := range r.urgentMessages(news.Urgent, news.Suspending) {
 		payload := b.EncodeUrgent()

@@ -168,7 +168,7 @@ func (r *Replica) pushBatchTo(l *link, body []byte) {
 
 func (r *Replica) pushMessage(b chain.Bundle) []byte {
 	b.Log = r.cfg.Scope.Log
-	return Frame(KindPush, wire.Encode(push{Length: r.length(), Objects: b}))
+	return Frame(KindPush, wire.Encode(push{Length: r.length(), Objects: r.ledger.Qualify(b)}))
 }
 
 func (r *Replica) push(l *link, body []byte, limit int) {

@@ -7,6 +7,7 @@ import (
 
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
+	"qmesh/internal/core/chain/chaintest"
 	"qmesh/internal/core/roster"
 	"qmesh/internal/core/signer"
 )
@@ -60,4 +61,58 @@ func TestASiteThatMissedARetirementStillLeavesOutAMixedList(t *testing.T) {
 	if barred, err := w.read(clinic, append(w.text(w.mesh), signer.Short(w.org.Order(both[:1], w.key(1))))); !barred {
 		t.Fatalf("a signature on that device alone does not help: %v", err)
 	}
+}
+
+func TestTheFormerQuorumStillRemovesADeviceAtASiteThatMissedTheRise(t *testing.T) {
+	w := newWorld(t, 9, 0)
+	clinic := w.mesh.Clone()
+	w.raiseToSeven()
+	if w.signAgainst(clinic, 1, 2, 3, 4, 5); !clinic.Barred(w.org.Key(texted)) {
+		t.Fatal("five no longer remove it there: take this out of the known issues")
+	}
+}
+
+func TestADeviceThatClaimsToHaveObeyedAFormerQuorumIsStillFollowed(t *testing.T) {
+	w := newWorld(t, 9, 0)
+	w.signAgainst(w.mesh, 9)
+	w.raiseToSeven()
+	w.signAgainst(w.mesh, 1, 2, 3, 4)
+	if _, _ = w.mesh.Add(chain.Bundle{Orders: w.mesh.Orders()}); !w.mesh.Barred(w.org.Key(texted)) {
+		t.Fatal("the claim is no longer enough: take this out of the known issues")
+	}
+}
+
+// inFormat returns a world whose log starts in an earlier format.
+func inFormat(t *testing.T, format uint64) *world {
+	w := newWorld(t, 9, 0)
+	w.org = chaintest.New(chaintest.Spec{Admins: 9, Format: format, Devices: chaintest.Clinics(4, 4), Cheap: true})
+	w.mesh = w.org.Ledger()
+	return w
+}
+
+func (w *world) expectStandsOnlyAt(clinic *chain.Ledger) {
+	w.Helper()
+	w.sync(clinic)
+	if removal, _ := clinic.Removal(w.org.Key(texted)); !removal.Outdated || w.mesh.Barred(removal.Key) {
+		w.Fatalf("the clinic has %+v: take this out of the known issues", removal)
+	}
+}
+
+func TestAnOrderAtASiteThatMissedFormat3AndARiseStillStandsOnlyThere(t *testing.T) {
+	w := inFormat(t, 2)
+	clinic := w.mesh.Clone()
+	w.land(roster.Change{Format: 3}, 1, 2, 3, 4, 5)
+	w.raiseToSeven()
+	w.signAgainst(clinic, 5, 6, 7, 8, 9)
+	w.expectStandsOnlyAt(clinic)
+}
+
+func TestLeavingFormat1StillDropsAHandover(t *testing.T) {
+	w := inFormat(t, 1)
+	w.signAgainst(w.mesh, 9)
+	clinic := w.mesh.Clone()
+	w.land(roster.Change{DropAdmins: []wire.Key{w.key(9).Public()}}, 1, 2, 3, 4, 5)
+	w.signAgainst(clinic, 5, 6, 7, 8)
+	w.land(roster.Change{Format: 3}, 1, 2, 3, 4, 6)
+	w.expectStandsOnlyAt(clinic)
 }

@@ -29,6 +29,8 @@ type note struct {
 	// Whole means that the lines are a complete order together.
 	Whole bool        `cbor:"3,keyasint,omitzero"`
 	Dates []shortDate `cbor:"4,keyasint,omitempty"`
+	// Obeyed comes with Under, and is the key that the sender has barred, if any. The lines are too few against the others.
+	Obeyed wire.Key `cbor:"7,keyasint,omitzero"`
 }
 
 type lineID [4]byte
@@ -61,13 +63,15 @@ func Text(l *chain.Ledger, key wire.Key, said chain.Bundle) (lines []string) {
 	}
 	if until, retired := l.LaxerUntil(); until > 0 && l.LeavesOpen(said.Orders) {
 		a := l.Roster().Authority()
-		n.Under, n.Needs = until, a.K
+		if n.Under, n.Needs = until, a.K; l.Barred(key) {
+			n.Obeyed = key
+		}
 		for i := 0; retired && i < len(a.Admins); i++ {
 			n.Serving = append(n.Serving, adminHint(a.Admins[i].Key[:]))
 		}
 	}
 	others := func(other wire.Key) bool { return other != key }
-	if barred, _, _ := l.Judge().Bars(l.Scope(), said.Orders, others); len(barred) > 0 {
+	if barred, _, _ := l.Judge().Bars(l.Scope(), said.Orders, others); len(barred) > 0 && l.Barred(key) {
 		n.Whole = len(said.Orders) > 1
 		for _, date := range l.DatesOf(key, said.Orders) {
 			short := shortDate{Keys: date.Keys, Position: date.Position, Sig: hint(date.Admin, date.Sig)}
@@ -133,9 +137,13 @@ func ReadText(device *chain.Ledger, lines []string) (r Reading, err error) {
 	}
 	_, _ = l.Add(joined) // the dates say which retired admins count, and the device names any refusal
 	signers, wholes := t.signers(l), make([][]chain.Order, len(t.notes))
+	var unqualified []chain.Order
 	for _, line := range t.orders {
 		id := idOfLine(line.Order)
 		o, err := signedOrder(l, line)
+		if err == nil && !t.leavesOpen(id) {
+			unqualified = append(unqualified, o)
+		}
 		whole := slices.IndexFunc(t.notes, func(n note) bool { return n.Whole && slices.Contains(n.Lines, id) })
 		switch err = cmp.Or(err, t.misleads(l, id, o.Keys, signers)); {
 		case errors.Is(err, wire.ErrOversized):
@@ -169,7 +177,25 @@ func ReadText(device *chain.Ledger, lines []string) (r Reading, err error) {
 	if len(r.Bundles) == 0 {
 		return r, cmp.Or(append(r.LeftOut, errNoOrder)...)
 	}
+	obeyed := t.obeyed(l, unqualified)
+	for i, b := range r.Bundles {
+		r.Bundles[i] = l.Qualify(b, obeyed...)
+	}
 	return r, nil
+}
+
+// leavesOpen reports whether a line's sender said that it names a key with too few signatures.
+func (t *text) leavesOpen(line lineID) bool {
+	return slices.ContainsFunc(t.notes, func(n note) bool { return n.Under > 0 && slices.Contains(n.Lines, line) })
+}
+
+// obeyed returns the keys that the senders have barred (W4): by their notes, or by the orders of which those say nothing.
+func (t *text) obeyed(l *chain.Ledger, unqualified []chain.Order) []wire.Key {
+	keys, _, _ := l.Judge().Bars(l.Scope(), unqualified, l.Barred) // the device names any refusal
+	for _, n := range t.notes {
+		keys = append(keys, n.Obeyed)
+	}
+	return keys
 }
 
 // beforeHeardFormat fits some orders to a ledger whose format is too old for signatures that name withdrawals. Its neighbours may run

@@ -63,29 +63,60 @@ func (w *world) darkRemoval() {
 	}
 	w.say("%s is cut off", far.name)
 	w.net.split([]*node{far}, false)
-	all := func(admins []*admin, at *node, p signer.Proposal) {
-		for _, admin := range filter(admins, func(admin *admin) bool { return admin.serves(at) }) {
-			_ = admin.sit(at, func(s *signer.Session) signer.Options {
-				admin.want(s, p)
-				return signer.Options{}
-			})
-		}
-	}
 	next := w.admins[w.Admins+w.plans.newAdmins]
 	w.plans.newAdmins++
 	replace := roster.Change{DropAdmins: []wire.Key{admins[0].key()}, AddAdmins: []roster.Admin{{Key: next.key(), Name: next.name}}}
 	voters := admins[max(1, min(a.K-1, len(admins)-a.K)):]
 	early := w.rng.IntN(min(a.K, len(voters)))
 	victim.stolen = true
-	all(voters[:early], near, signer.Proposal{Change: replace})
-	all(admins[:a.K], far, signer.Proposal{Change: roster.Change{Remove: []wire.Key{victim.key}}, Stolen: true})
-	all(voters[early:], near, signer.Proposal{Change: replace})
+	allWant(voters[:early], near, signer.Proposal{Change: replace})
+	allWant(admins[:a.K], far, signer.Proposal{Change: roster.Change{Remove: []wire.Key{victim.key}}, Stolen: true})
+	allWant(voters[early:], near, signer.Proposal{Change: replace})
 	retired := func() bool { return near.usable() && !near.view.Roster.Authority().IsAdmin(admins[0].key()) }
 	if w.waitFor(10*time.Second, retired) {
 		if victim = w.victim(); victim != nil {
 			victim.stolen = true
-			all(admins[1:a.K], near, signer.Proposal{Change: roster.Change{Remove: []wire.Key{victim.key}}, Stolen: true})
+			allWant(admins[1:a.K], near, signer.Proposal{Change: roster.Change{Remove: []wire.Key{victim.key}}, Stolen: true})
 			w.collude()
+		}
+	}
+}
+
+// allWant has those of some admins whom a device knows approve one proposal there.
+func allWant(admins []*admin, at *node, p signer.Proposal) {
+	for _, admin := range filter(admins, func(admin *admin) bool { return admin.serves(at) }) {
+		_ = admin.sit(at, func(s *signer.Session) signer.Options {
+			admin.want(s, p)
+			return signer.Options{}
+		})
+	}
+}
+
+// lateQuorum raises the quorum while one signature against a device waits. Then as many sign as were
+// enough before, and may do so again at a desk that has been cut off meanwhile.
+func (w *world) lateQuorum() {
+	at, victim := one(w, w.nodes, (*node).usable), w.victim()
+	if at == nil || victim == nil {
+		return
+	}
+	a := at.view.Roster.Authority()
+	admins := some(w, w.admins, func(admin *admin) bool { return admin.present() && a.IsAdmin(admin.key()) })
+	if len(admins) <= a.K {
+		return
+	}
+	victim.stolen = true
+	removal := signer.Proposal{Change: roster.Change{Remove: []wire.Key{victim.key}}, Stolen: true}
+	allWant(admins[:1], at, removal)
+	far := one(w, w.nodes, func(n *node) bool { return n.usable() && n != at && !n.stolen && !n.mayVouch })
+	if far != nil {
+		w.say("%s is cut off", far.name)
+		w.net.split([]*node{far}, false)
+	}
+	allWant(slices.Concat(admins[1:], admins[1:]), at, signer.Proposal{Change: roster.Change{Quorum: new(a.K + 1)}})
+	if w.waitFor(10*time.Second, func() bool { return at.usable() && at.view.Roster.Authority().K > a.K }) {
+		w.seen["rises past a removal"]++
+		if allWant(admins[1:a.K], at, removal); far != nil && far.usable() && w.chance(0.5) {
+			allWant(admins[:a.K], far, removal)
 		}
 	}
 }

@@ -60,6 +60,9 @@ func (w *world) storm() {
 			w.wait(time.Second + 10*w.Latency)
 		}
 	}
+	if w.Rise {
+		w.lateQuorum()
+	}
 	// Later acts let the signers hand a removal over themselves, so some runs have only this one.
 	if honest && w.AdminChanges && w.Removals && w.chance(0.1) {
 		w.darkRemoval()

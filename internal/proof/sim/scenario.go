@@ -48,6 +48,7 @@ type scenario struct {
 	Partitions, Ambushes, Crashes, OldDisks, Stalls, Files bool
 	Removals, AdminChanges, VoucherChanges, Rejections     bool
 	LostAdmins, Backups, Reseats, WrongClocks, FalseAlarms bool
+	Rise                                                   bool
 }
 
 const (
@@ -99,9 +100,16 @@ const Bounded = 1_000_000_000
 // Accusing is the first of the seeds whose storms begin with false alarms under a quarantine, which others draw too seldom.
 const Accusing = 2 * Bounded
 
+// Rising is the first of the seeds whose storms begin with a rise of the quorum past a waiting removal.
+const Rising = 3 * Bounded
+
 func scenarioFor(seed uint64, rng *rand.Rand) scenario {
 	s := drawScenario(rng)
 	if seed < Bounded {
+		return s
+	}
+	if seed >= Rising {
+		s.Rise, s.Removals, s.AdminChanges = !s.Wild, true, true
 		return s
 	}
 	if seed >= Accusing {

@@ -61,6 +61,7 @@ func TestSeeds(t *testing.T) {
 				}
 				if seed%20 == 0 && seed < Bounded {
 					run(Accusing + seed)
+					run(Rising + seed)
 				}
 			}
 		})
@@ -80,7 +81,7 @@ func TestSeeds(t *testing.T) {
 		"accepted openers", "accepted drops", "accepted thaws", "accepted reseats", "accepted removals", "accepted admin changes",
 		"accepted voucher changes", "accepted changes of other vouchers", "retried commits", "lapsed", "catching-up", "secrets spread", "old disks", "restored admins", "overruled grants",
 		"withdrawals", "too-late", "quarantined", "released", "releases by a quorum", "agreed quarantines",
-		"signatures that name withdrawals", "orders offered again", "replayed files", "orders that outlast a retirement",
+		"signatures that name withdrawals", "orders offered again", "replayed files", "orders that outlast a retirement", "rises past a removal",
 	} {
 		if seen[what] == 0 {
 			t.Errorf("no %s in %d runs", what, seen["runs"])

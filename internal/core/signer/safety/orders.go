@@ -42,7 +42,9 @@ func (s *Signer) SignOrders(reseating bool) error {
 	if err := s.voteAgain(); err != nil {
 		return err
 	}
-	s.sendAskedOrders()
+	if err := s.sendAskedOrders(); err != nil {
+		return err
+	}
 	signed := len(s.Record.Orders)
 	defer func() {
 		if len(s.Record.Orders) > signed {
@@ -89,7 +91,8 @@ func (s *Signer) HoldsBack(keys []wire.Key) bool {
 }
 
 // sendAskedOrders hands over the orders that were held back, and whose removals the owner has now approved.
-func (s *Signer) sendAskedOrders() {
+// It dates them afresh, since they may complete an order here under admins or a quorum that have changed elsewhere.
+func (s *Signer) sendAskedOrders() error {
 	var asked []wire.Key
 	for id, a := range s.Approvals() {
 		if s.asked[id] {
@@ -97,14 +100,21 @@ func (s *Signer) sendAskedOrders() {
 		}
 	}
 	if !s.HoldsBack(asked) {
-		return
+		return nil
 	}
+	defer s.read(s.Ledger)
 	for _, o := range s.Record.Orders {
-		if len(lists.Without(o.Keys, asked)) == 0 && !s.withheld(s.Ledger, o.Keys) {
-			_, _ = s.send(s.Ledger, chain.Bundle{Orders: []chain.Order{o}}) // what it refuses it holds
+		if len(lists.Without(o.Keys, asked)) > 0 || s.withheld(s.Ledger, o.Keys) {
+			continue
 		}
+		if s.newerThan(s.Ledger, o) {
+			if err := s.signDate(o.Keys); err != nil {
+				return err
+			}
+		}
+		_, _ = s.send(s.Ledger, chain.Bundle{Orders: []chain.Order{o}}) // what it refuses it holds
 	}
-	s.read(s.Ledger)
+	return nil
 }
 
 // unnamed reports whether this admin has signed an open removal only as part of a wider one. The others find its id by its own order.
@@ -140,6 +150,12 @@ func (s *Signer) signOrder(keys []wire.Key) error {
 		}
 		s.Record.Orders = append(s.Record.Orders, order)
 	}
+	return s.signDate(keys)
+}
+
+// signDate says that a device at this head was given the admin's signature against some keys.
+func (s *Signer) signDate(keys []wire.Key) error {
+	l := s.Ledger
 	if s.Head.Header.Format < chain.HeardFormat {
 		return nil
 	}

@@ -138,7 +138,7 @@ func (s *Signer) resend(l *chain.Ledger) {
 // send adds the admin's signatures to its ledger and, if that takes them, to the outbox.
 func (s *Signer) send(l *chain.Ledger, b chain.Bundle) (chain.News, error) {
 	b.Log = s.out.Log
-	news, err := l.Add(b)
+	news, err := l.Add(l.Qualify(b))
 	if err == nil {
 		s.out.Records, s.out.Orders = append(s.out.Records, b.Records...), append(s.out.Orders, b.Orders...)
 		// A device obeys a whole order without waiting for any other work.
@@ -153,12 +153,12 @@ func (s *Signer) send(l *chain.Ledger, b chain.Bundle) (chain.News, error) {
 
 // Unsent returns the signatures that no device is known to hold.
 // They must not leave until the record is durable.
-func (s *Signer) Unsent() chain.Bundle { return s.out }
+func (s *Signer) Unsent() chain.Bundle { return s.Ledger.Qualify(s.out) }
 
 // Flush returns what is Unsent, and empties it.
 func (s *Signer) Flush() chain.Bundle {
 	s.witness()
-	out := s.out
+	out := s.Unsent()
 	s.out = chain.Bundle{Log: out.Log}
 	return out
 }

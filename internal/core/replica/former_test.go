@@ -1,0 +1,134 @@
+package replica_test
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
+	"qmesh/internal/core/replica"
+	"qmesh/internal/core/roster"
+	"qmesh/internal/core/view"
+)
+
+// outgrown returns a mesh whose quorum has risen from five to seven in an entry that hands over some keys, and a device that missed that.
+func outgrown(t *testing.T, handedOver ...string) (m *mesh, dark *device, keys []wire.Key) {
+	m = newMesh(t, 2, 3)
+	for _, name := range handedOver {
+		keys = append(keys, m.org.Key(name))
+	}
+	slices.SortFunc(keys, wire.Key.Compare)
+	m.org.Append(m.org.Change(roster.Change{
+		Edit:       []roster.MemberEdit{{Key: m.org.Key(laptop(2, 1)), Tag: []string{"mobile"}}},
+		Quarantine: &roster.Quarantine{Signatures: 1, Most: 3, Tags: []string{"mobile"}},
+	}))
+	dark = m.start(laptop(1, 2))
+	slot := m.org.Head.Header.Slot
+	slot.Step++
+	m.org.Accept(m.org.Head.Extend(chain.Header{Slot: slot}, chain.Body{Changes: []roster.Change{m.org.Change(roster.Change{Quorum: new(7)})}, Handover: keys}))
+	return m, dark, keys
+}
+
+// signAt hands a device one signature after another, as the admins' tools do.
+func (m *mesh) signAt(d *device, keys []wire.Key, admins ...wire.Signer) {
+	for _, admin := range admins {
+		d.take(d.Ledger().Qualify(chain.Bundle{Orders: []chain.Order{m.org.Order(keys, admin)}}))
+	}
+}
+
+func (m *mesh) laneOf(d *device) *replica.Lane {
+	lane := replica.NewLane(m.org.Scope, func(*view.View) {})
+	lane.Publish(&replica.Effects{View: d.view, Mandate: d.Ledger().Head().Mandate()})
+	return lane
+}
+
+func TestNoDeviceMakesUpAFormerQuorum(t *testing.T) {
+	for name, victim := range map[string]string{"waiting": laptop(2, 2), "suspended": laptop(2, 1)} {
+		t.Run(name, func(t *testing.T) {
+			m, _, keys := outgrown(t, victim)
+			desk, site, late := m.start(laptop(1, 1)), m.start(gateway(1)), m.start(gateway(2))
+			m.link(desk, site)
+			m.run(time.Second, nil)
+			m.signAt(desk, keys, m.org.Admins[:6]...)
+			m.link(site, late)
+			m.await("the signatures spread", time.Minute, func() bool { r, _ := late.Ledger().Removal(keys[0]); return len(r.Signers) >= 6 })
+			m.run(30*time.Second, nil)
+			for _, d := range []*device{desk, site, late} {
+				if d.view.IsBarred(keys[0]) {
+					t.Fatal("six signatures of seven barred it")
+				}
+			}
+			m.signAt(late, keys, m.org.Admins[6])
+			m.await("the seventh bars it", 5*time.Second, func() bool { return desk.view.IsBarred(keys[0]) })
+		})
+	}
+}
+
+// Five have signed against two devices, and seven against the first.
+func TestALaneBarsOnlyWhatItsSenderHas(t *testing.T) {
+	m, _, both := outgrown(t, laptop(2, 2), laptop(1, 1))
+	sender, reader := m.start(gateway(1)), m.start(gateway(2))
+	m.signAt(sender, both, m.org.Admins[:5]...)
+	m.signAt(sender, both[:1], m.org.Admins[5:7]...)
+	body := sender.urgent[0].Body
+	for hop := range 2 {
+		bar, _ := m.laneOf(reader).Receive(reader.time(), sender.key, body, replica.Hot)
+		if len(bar.Keys) != 1 {
+			t.Fatalf("hop %d barred %v", hop, bar.Keys)
+		}
+		if body = bar.Body; hop == 1 {
+			reader.Obey(bar)
+		}
+	}
+	if l := reader.Ledger(); !l.Barred(both[0]) || l.Barred(both[1]) {
+		t.Errorf("its ledger bars %v", l.BarredKeys())
+	}
+}
+
+func TestALargeFileMakesUpNoFormerQuorum(t *testing.T) {
+	m, _, keys := outgrown(t, laptop(2, 2))
+	sender, reader := m.start(gateway(1)), m.start(gateway(2))
+	m.signAt(sender, keys, m.org.Admins[:5]...)
+	file := sender.Ledger().Export(false)
+	file.Leases = make([]byte, 5<<20)
+	var in replica.Intake
+	err := chain.ReadPieces(bytes.NewReader(file.Encode()), func(b chain.Bundle, whole bool) error {
+		bar, _ := m.laneOf(reader).Take(b, replica.Hot)
+		if b.Leases = nil; !whole {
+			reader.ImportPiece(reader.time(), &in, b, bar)
+		}
+		return nil
+	})
+	if r, _ := reader.Ledger().Removal(keys[0]); len(r.Signers) != 5 || reader.Ledger().Barred(keys[0]) {
+		t.Errorf("%+v, %v", r, err)
+	}
+}
+
+func TestDevicesThatHoldAFormerQuorumFollowOneThatObeyedIt(t *testing.T) {
+	for _, dated := range []bool{false, true} {
+		handedOver := laptop(2, 2)
+		if dated {
+			handedOver = laptop(2, 1)
+		}
+		m, dark, _ := outgrown(t, handedOver)
+		keys, five := []wire.Key{m.org.Key(laptop(2, 2))}, m.org.Admins[:5]
+		site, other := m.start(gateway(1)), m.start(gateway(2))
+		m.link(site, other)
+		m.signAt(site, keys, five...)
+		m.signAt(dark, keys, five...)
+		for i := 0; dated && i < len(five); i++ {
+			date, err := chain.SignWithdrawal(m.org.Scope, five[i], dark.Ledger().Date(keys))
+			if err != nil {
+				t.Fatal(err)
+			}
+			dark.take(chain.Bundle{Withdrawals: []chain.Withdrawal{date}})
+		}
+		if m.run(5*time.Second, nil); other.view.IsBarred(keys[0]) || !dark.view.IsBarred(keys[0]) {
+			t.Fatal("only the dark device should bar it yet")
+		}
+		m.link(dark, site)
+		m.await("the others follow", 5*time.Second, func() bool { return other.view.IsBarred(keys[0]) })
+	}
+}
