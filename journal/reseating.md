@@ -153,7 +153,7 @@ That is the limit of too few admins. The oracle does not excuse it, and is right
 With the simulated admins changed to reseat regardless, the seed recovered. But the command refuses a reseat while the vouchers answer, and the simulated admins do likewise.
 The planner cannot mend this. It takes either an exception to that refusal or another rule for a thaw's quorum, and neither has been tried beyond that one run.
 
-Seed 4249 of 8a3566e stalls likewise. Two retirements leave three admins and a quorum of three, and one of them signs twice and goes before the successors are seated.
+Seed 4249 of 8a3566e stalls likewise. Two retirements leave three admins and a quorum of three, and one of them signs twice and goes before the successors are seated. The vouchers now [seal such an entry](bugs/thaw-needs-the-double-signers-vote.md).
 
 ## Why one case cannot be solved
 

@@ -1,11 +1,13 @@
-# A thaw needs the double-signer's own vote
+# A thaw needed the double-signer's own vote
 
 **Found by** the simulator, at seed 4249.
 
-**How it shows.** Two replacements of admins wait, one of them saved, and the log freezes. The thaw then needs the vote of the convicted admin, who is absent, and no new change lands.
+**How it showed.** Two of five admins were replaced, which left three and a quorum of three until the seating. That was saved, and one of the three signed twice and went away. No thaw could get its votes.
 
-**Cause.** From the trace: in a freeze, devices accept a saved entry only if it lowers the quorum (`freesAThaw`), and not if it seats the admin whose vote would do.
+**Cause.** In a freeze the vouchers sealed a saved entry only if it [lowered the quorum](double-signer-stops-the-log-while-the-quorum-is-raised.md), and not if it seated the admins whose votes would do.
 
-**Not fixed.** Widening that rule changes which entries a device accepts in a freeze, so it needs a check that a half-upgraded mesh stays whole. It has not been tried. Removals still take effect meanwhile.
+**Fix.** They seal any saved entry after which a thaw needs fewer convicts' votes. Only what vouchers echo changes: devices of every release accept a seal, so the mesh stays whole.
 
-**Test.** `TestKnownBugAThawNeedsTheDoubleSignersOwnVote` in `internal/proof/sim`.
+**Cost.** It takes a quorum of upgraded vouchers. If the entry retires the convict, the freeze ends with no thaw. A double-signer who never signed the seating still stops the log, as any absent admin does while the quorum is all of them.
+
+**Tests.** `TestAThawNeedsNoConvictOnceASeatingIsSaved` in `internal/core/signer`, and that seed in `TestSeedsThatOnceFailed`.

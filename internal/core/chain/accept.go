@@ -60,11 +60,16 @@ func (l *Ledger) MayEcho(n *Node) bool {
 	return true
 }
 
-// freesAThaw reports whether a saved entry lowers a quorum that is so high that no thaw could do without
-// a convict's vote. A thaw would have to carry all that it holds anyway, and the freeze goes on afterwards.
+// freesAThaw reports whether a thaw needs convicts' votes now, and fewer after a saved entry, which lowers the quorum
+// or changes the admins. A thaw would have to carry all that it holds anyway, and the freeze goes on while a convict serves.
 func (l *Ledger) freesAThaw(n *Node) bool {
-	a := l.Roster().Authority()
-	return a.K > len(a.Admins)-len(l.proofs) && n.Roster.Authority().K < a.K
+	return l.convictsNeeded(n.Roster.Authority()) < l.convictsNeeded(l.Roster().Authority())
+}
+
+// convictsNeeded returns by how many the admins who are not convicted fall short of a quorum.
+func (l *Ledger) convictsNeeded(a *roster.Authority) int {
+	clean := countFunc(a.Admins, func(admin roster.Admin) bool { return l.proofs[admin.Key] == nil })
+	return max(0, a.K-clean)
 }
 
 // Lock returns the current set's highest lock above the head, or nil.

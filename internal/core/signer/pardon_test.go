@@ -92,6 +92,24 @@ func TestAThawNeedsNoConvictOnceTheLowerQuorumIsSaved(t *testing.T) {
 	}
 }
 
+func TestAThawNeedsNoConvictOnceASeatingIsSaved(t *testing.T) {
+	w := newWorld(t, 5, 0)
+	replace := roster.Change{
+		DropAdmins: []wire.Key{w.key(4).Public(), w.key(5).Public()}, AddAdmins: []roster.Admin{w.org.Admin("admin6"), w.org.Admin("admin7")},
+	}
+	w.approve(w.mesh, w.propose(1, w.mesh, replace), 2, 3)
+	one, other := w.mesh.Clone(), w.mesh.Clone()
+	w.approve(one, "", 1, 2, 3)
+	delete(w.records, 3)
+	w.propose(3, other, w.add("rival"))
+	pull(one, other)
+	if w.sync(one); !w.mesh.Frozen() {
+		t.Fatal("the log is not frozen")
+	}
+	w.land(roster.Change{DropAdmins: []wire.Key{w.key(3).Public()}}, 1, 2, 6, 7)
+	w.expect("-rival")
+}
+
 var errSilent = errors.New("the vouchers do not answer")
 
 // frozenOverASavedEntry has the vouchers fall silent before they seal an entry, and then freezes the log.
