@@ -332,11 +332,16 @@ func (o *oracle) owed() (*entry, wire.Hash) {
 			if c.OnlyRemoves() {
 				done = safety.Removed(o.head().roster, c.Remove...)
 			}
-			// Admins who cancel a change ask for no denials, so it is lost with the only disk that shows it saved.
-			if !done && (kept || !o.suspects() && !o.rejectedRemoval(e, c) && !o.logged(*c, false)) {
+			if !done && (kept || o.outlivesItsDisk(e, c)) {
 				return e, id
 			}
 		}
 	}
 	return nil, wire.Hash{}
+}
+
+// outlivesItsDisk reports whether a change is owed even if the only disk that shows it saved is gone.
+// That rests on honest denials, and admins who reject or cancel a change ask for none.
+func (o *oracle) outlivesItsDisk(e *entry, c *roster.Change) bool {
+	return !o.suspects() && !o.rejectedRemoval(e, c) && !o.logged(*c, false)
 }

@@ -112,12 +112,21 @@ func (r *Record) Top() chain.Slot {
 // doubt takes in the entries on which a withdrawal that the record has forgotten may have taken a vote back.
 func (r *Record) doubt(l *chain.Ledger, w chain.Withdrawal) {
 	for _, n := range l.Nodes() {
-		known := r.Voted(n.Hash) || slices.ContainsFunc(r.Doubted, func(e chain.Entry) bool { return e.Header.Hash() == n.Hash })
-		named := len(lists.Among(slices.Concat(n.IDs, l.Pardons(n)), w.Changes))+len(lists.Among(n.Removes, w.Keys)) > 0
-		if open := Above(n.Header.Slot, r.Seen) && !Above(n.Header.Slot, w.Through); open && named && !known && !n.Header.Reseat {
+		if Above(n.Header.Slot, r.Seen) && !r.boundBy(n.Hash) && takesBack(l, w, n) {
 			r.Doubted = append(r.Doubted, n.Entry)
 		}
 	}
+}
+
+// boundBy reports whether the record holds a vote on an entry, or doubts it.
+func (r *Record) boundBy(entry wire.Hash) bool {
+	return r.Voted(entry) || slices.ContainsFunc(r.Doubted, func(e chain.Entry) bool { return e.Header.Hash() == entry })
+}
+
+// takesBack reports whether a withdrawal would take back its admin's vote on an entry.
+func takesBack(l *chain.Ledger, w chain.Withdrawal, n *chain.Node) bool {
+	named := len(lists.Among(slices.Concat(n.IDs, l.Pardons(n)), w.Changes))+len(lists.Among(n.Removes, w.Keys)) > 0
+	return named && !Above(n.Header.Slot, w.Through) && !n.Header.Reseat
 }
 
 // Voted reports whether the record holds a vote on an entry.

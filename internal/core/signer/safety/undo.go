@@ -107,7 +107,12 @@ func undoEdit(r *roster.Roster, e roster.MemberEdit) roster.MemberEdit {
 // Undoes reports whether u is the Undo of c.
 func Undoes(before *roster.Roster, u, c *roster.Change) bool {
 	marked := Reversible(c) && u.Base == c.Base && u.Nonce == UndoNonce(c.ID())
-	return marked && (u.ID() == new(roster.Cancel(c.Base, c.ID())).ID() || Undoable(c) && u.Seen == c.Seen && Intent(*u) == Intent(Undo(before, c)))
+	return marked && (u.ID() == new(roster.Cancel(c.Base, c.ID())).ID() || reverses(before, u, c))
+}
+
+// reverses reports whether u does the opposite of c, as against cancelling it.
+func reverses(before *roster.Roster, u, c *roster.Change) bool {
+	return Undoable(c) && u.Seen == c.Seen && Intent(*u) == Intent(Undo(before, c))
 }
 
 // UndoNonce marks a change as the undoing of another. Anyone can write the

@@ -356,7 +356,7 @@ func (s *Signer) voteAgain() error {
 	again := false
 	for i, b := range s.Record.Votes {
 		n := s.Ledger.Node(b.Vote.Entry)
-		if n == nil || n.Roster == nil || n.Header.Reseat || n.Quorate() || s.Ledger.TookBack(n, s.Self) || rivalled(s.Ledger, n) {
+		if !awaitsVotes(n) || s.Ledger.TookBack(n, s.Self) || rivalled(s.Ledger, n) {
 			continue
 		}
 		heard := s.heard(s.Parent(n), n.Removes, slices.Concat(n.IDs, s.Ledger.Pardons(n)))
@@ -377,6 +377,11 @@ func (s *Signer) voteAgain() error {
 		s.read(s.Ledger)
 	}
 	return nil
+}
+
+// awaitsVotes reports whether n is an ordinary entry that extends the head and is short of its quorum.
+func awaitsVotes(n *chain.Node) bool {
+	return n != nil && n.Roster != nil && !n.Header.Reseat && !n.Quorate()
 }
 
 // rivalled reports whether a rival of an entry is saved. Saving both would leave it to the vouchers
