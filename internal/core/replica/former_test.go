@@ -118,12 +118,8 @@ func TestDevicesThatHoldAFormerQuorumFollowOneThatObeyedIt(t *testing.T) {
 		m.link(site, other)
 		m.signAt(site, keys, five...)
 		m.signAt(dark, keys, five...)
-		for i := 0; dated && i < len(five); i++ {
-			date, err := chain.SignWithdrawal(m.org.Scope, five[i], dark.Ledger().Date(keys))
-			if err != nil {
-				t.Fatal(err)
-			}
-			dark.take(chain.Bundle{Withdrawals: []chain.Withdrawal{date}})
+		if dated {
+			dark.take(m.dates(dark, keys, five))
 		}
 		if m.run(5*time.Second, nil); other.view.IsBarred(keys[0]) || !dark.view.IsBarred(keys[0]) {
 			t.Fatal("only the dark device should bar it yet")
@@ -131,4 +127,32 @@ func TestDevicesThatHoldAFormerQuorumFollowOneThatObeyedIt(t *testing.T) {
 		m.link(dark, site)
 		m.await("the others follow", 5*time.Second, func() bool { return other.view.IsBarred(keys[0]) })
 	}
+}
+
+func TestAFormerQuorumThatCameAheadOfItsDatesIsReadAgain(t *testing.T) {
+	m, dark, _ := outgrown(t, laptop(2, 1))
+	site, keys := m.start(gateway(1)), []wire.Key{m.org.Key(laptop(2, 2))}
+	dark.take(m.order(laptop(2, 2)))
+	offer := func() bool {
+		_ = site.Receive(site.time(), dark.key, dark.urgent[0].Body)
+		return site.Ledger().Barred(keys[0])
+	}
+	if offer() {
+		t.Fatal("it stands with no dates")
+	}
+	if site.take(m.dates(dark, keys, m.org.Admins[:5])); !offer() {
+		t.Error("it does not stand with them")
+	}
+}
+
+// dates returns the dates of some admins' signatures at a device.
+func (m *mesh) dates(at *device, keys []wire.Key, admins []wire.Signer) (b chain.Bundle) {
+	for _, admin := range admins {
+		date, err := chain.SignWithdrawal(m.org.Scope, admin, at.Ledger().Date(keys))
+		if err != nil {
+			m.Fatal(err)
+		}
+		b.Withdrawals = append(b.Withdrawals, date)
+	}
+	return b
 }
