@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"io"
-	"maps"
 	"math"
 	"slices"
 
@@ -165,15 +164,14 @@ func (s *Session) opener() (p chain.Proposal, stuck error) {
 	if s.Frozen {
 		p.Proofs = s.Ledger.Proofs()
 	}
-	carried, passed, gone := map[wire.Hash]bool{}, map[wire.Hash]bool{}, map[wire.Key]bool{}
+	carried, passed, removals := map[wire.Hash]bool{}, map[wire.Hash]bool{}, s.newHaul()
 	carry := func(c *named) {
 		carried[c.id] = true
-		maps.Copy(gone, lists.Set(c.Remove))
+		removals.add(c)
 	}
 	for _, c := range changes {
 		carry(c)
 	}
-	removed := func(key wire.Key) bool { return gone[key] || safety.Removed(base.Roster, key) }
 	a, room := base.Roster.Authority(), maxCancelled
 	for _, e := range s.affordable(base, carried) {
 		h := &e.Header
@@ -185,7 +183,7 @@ func (s *Session) opener() (p chain.Proposal, stuck error) {
 		for i, id := range ids {
 			switch c := s.names.of(&held[i], id); {
 			case carried[id] || passed[id] || s.Ledger.Fate(id, c.Base, base.Hash) == chain.Landed:
-			case s.Void(h) || h.Reseat, c.removal && lists.Every(c.Remove, removed), s.rules.Abandons(c.Change, id):
+			case s.Void(h) || h.Reseat, removals.spares(c), s.rules.Abandons(c.Change, id):
 				p.Omit = append(p.Omit, id)
 			case s.cancels(c) && len(wire.Encode(c.Change)) <= room:
 				cancel := roster.Cancel(c.Base, id)

@@ -1,35 +1,67 @@
 package signer
 
 import (
+	"maps"
 	"slices"
 
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
+	"qmesh/internal/core/roster"
+	"qmesh/internal/core/signer/safety"
 )
 
 // An opener omits a removal whose work another does. But a change that was queued behind the omitted one may
 // rest on it, and the two may be saved out of sight. So of several proposals, it carries the one that keeps their order.
 
 // withLeadingRemovals replaces a removal among some changes by an earlier proposal of it that a change is queued behind.
-// It leaves alone those that share a key, since one that is moved ahead could make the other a repeat, which no entry may hold.
 func (s *Session) withLeadingRemovals(changes []*named) []*named {
 	changes = slices.Clone(changes)
 	for _, lead := range s.leadingRemovals() {
-		sharing := lists.Filter(changes, func(c *named) bool { return len(lists.Among(c.Remove, lead.Remove)) > 0 })
-		if len(sharing) != 1 || sharing[0].public != lead.public {
+		i := slices.IndexFunc(changes, func(c *named) bool { return c.public == lead.public })
+		if i < 0 {
 			continue
 		}
-		twin := sharing[0]
-		inTime := s.IsSaved(twin.id) || twin.Made > 0 && twin.Made < lead.Made
-		if !inTime && s.rules.Allowed(lead.Change, lead.id) && !s.wasFalseAlarm(lead.Change, lead.id) {
-			changes[slices.Index(changes, twin)] = lead
+		twin := changes[i]
+		if inTime := s.IsSaved(twin.id) || twin.Made > 0 && twin.Made < lead.Made; !inTime {
+			changes[i] = lead
 		}
 	}
 	return changes
 }
 
-// leadingRemovals returns the removals that are not in the base's chain, and that another kind of change is queued behind.
+// A haul is the removals that an opener carries.
+type haul struct {
+	base    *roster.Roster
+	leading []*named
+	ids     map[wire.Hash]bool // by which admins know them
+	gone    map[wire.Key]bool
+}
+
+func (s *Session) newHaul() haul {
+	return haul{base: s.Base().Roster, leading: s.leadingRemovals(), ids: map[wire.Hash]bool{}, gone: map[wire.Key]bool{}}
+}
+
+func (h haul) add(c *named) {
+	h.ids[c.public] = true
+	maps.Copy(h.gone, lists.Set(c.Remove))
+}
+
+// spares reports whether c is a removal whose work is done without it. Wider
+// or narrower removals do not do that of a leading one, which is also to come first.
+func (h haul) spares(c *named) bool {
+	switch {
+	case !c.removal:
+		return false
+	case h.ids[c.public] || safety.Repeats(h.base, c.Change):
+		return true
+	case slices.ContainsFunc(h.leading, func(lead *named) bool { return lead.id == c.id }):
+		return false
+	}
+	return lists.Every(c.Remove, func(key wire.Key) bool { return h.gone[key] || safety.Removed(h.base, key) })
+}
+
+// leadingRemovals returns the removals that are not in the base's chain, that another kind of change is queued behind, and that this admin would sign.
 func (s *Session) leadingRemovals() (leading []*named) {
 	base, followed := s.Base(), map[wire.Hash]bool{}
 	lastFirst := func(a, b *chain.Node) int { return b.Header.Slot.Compare(a.Header.Slot) }
@@ -48,5 +80,7 @@ func (s *Session) leadingRemovals() (leading []*named) {
 			followed[n.Header.Parent] = true
 		}
 	}
-	return leading
+	return lists.Filter(leading, func(c *named) bool {
+		return s.rules.Allowed(c.Change, c.id) && !s.shelved(c) && !s.wasFalseAlarm(c.Change, c.id)
+	})
 }
