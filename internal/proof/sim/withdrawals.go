@@ -177,6 +177,14 @@ func (o *oracle) checkBar(l *chain.Ledger, began wire.Hash, key wire.Key, who st
 	}
 	o.whole[key] = true
 	m := l.Judge()
+	// A former quorum is enough only if it saves an entry that was its to judge.
+	needs := m.Authority.K
+	for _, h := range m.Outgoing {
+		saves := func(n *chain.Node) bool { return n.Quorate() && n.Judges().K == h.K && slices.Contains(n.Removes, key) }
+		if slices.ContainsFunc(l.Nodes(), saves) {
+			needs = min(needs, h.K)
+		}
+	}
 	// A signature on several keys stands whole if it is part of a complete order against one. A reseat has its own rules.
 	_, logged := l.Roster().Removed(key)
 	entangled := slices.ContainsFunc(l.OrdersFor(key), func(order chain.Order) bool {
@@ -191,7 +199,7 @@ func (o *oracle) checkBar(l *chain.Ledger, began wire.Hash, key wire.Key, who st
 		return
 	}
 	meant := filter(willing, m.Authority.IsAdmin)
-	if len(meant) < m.Authority.K && slices.Contains(l.Unlogged(), key) && !logged && !entangled && !o.w.plans.disaster {
+	if len(meant) < needs && slices.Contains(l.Unlogged(), key) && !logged && !entangled && !o.w.plans.disaster {
 		o.w.fail(StillMeant, "%s bars %s, and knows that only %v mean it", who, o.w.names[key], o.w.nameAll(meant))
 	}
 }
