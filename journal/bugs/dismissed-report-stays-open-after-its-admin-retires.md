@@ -8,6 +8,6 @@
 
 **Fix.** A device notes the length of its log with each report, and takes a dismissal from anyone who has been an admin since. Taking one from any former admin would let a stolen key hide later thefts.
 
-**Cost.** A report that was stored by an earlier release, or first heard of after the retirement, needs a present admin.
+**Cost.** A report that was stored by an earlier release, or first heard of after the retirement, needed a present admin, until [a later fix](dismissed-report-returns-after-its-admin-is-replaced.md).
 
 **Test.** `TestARetiredAdminDismissesOnlyWhatWasHeldBefore` in `internal/core/reports`.

@@ -192,6 +192,21 @@ func TestACarriedChangeWasDecidedByThoseWhoSavedIt(t *testing.T) {
 	}
 }
 
+func TestAChangeThatHadItsQuorumInAQueueWasDecidedByThose(t *testing.T) {
+	d := newDevice(t)
+	grant := d.Change(roster.Change{Edit: []roster.MemberEdit{{Key: d.keys[0], Tag: []string{"imaging"}}}})
+	ahead := chaintest.Child(d.Head, d.Change(roster.Change{Suffix: "typo.internal"}))
+	queued, logged := chaintest.Child(ahead, grant), chaintest.Child(d.Head, grant)
+	d.take(chain.Bundle{Records: []chain.Record{d.Vote(ahead.Entry, d.Admins[4])}})
+	for _, admin := range d.Admins[:3] {
+		d.take(chain.Bundle{Records: []chain.Record{d.Vote(queued.Entry, admin)}})
+	}
+	carried, votes, err := Carried(&d.disk, &logged.Header, &grant)
+	if !carried || len(votes) != 3 || !slices.Equal(wire.Encode(votes), wire.Encode(d.ledger.Node(queued.Hash).Votes)) || err != nil {
+		t.Errorf("it gave %v, %v, %v", carried, votes, err)
+	}
+}
+
 func TestAnOrderThatWasMadeOfLoggedVotesNamesNobody(t *testing.T) {
 	for _, c := range []struct {
 		first, entries int

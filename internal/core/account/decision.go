@@ -137,7 +137,7 @@ func Note(disk store.Reader, l *chain.Ledger, news chain.News, now time.Time) (n
 			size += len(data)
 		}
 	}
-	err = errors.Join(dropSecondHand(disk, l, news, now, &notes), noteEntries(disk, news, now, &notes), noteSuspensions(disk, l, news, now, &notes))
+	err = errors.Join(dropSecondHand(disk, l, news, now, &notes), noteEntries(disk, l, news, now, &notes), noteSuspensions(disk, l, news, now, &notes))
 	err = errors.Join(err, noteSignings(disk, l, news, begun, &notes))
 	return notes, err
 }

@@ -32,14 +32,30 @@ type saving struct {
 
 func acceptedKey(position uint64) string { return acceptedPrefix + strconv.FormatUint(position, 10) }
 
-// noteEntries notes who saved each change that is not logged yet, and when each entry was accepted.
-func noteEntries(disk store.Reader, news chain.News, now time.Time, notes *store.Batch) error {
+// decidedBy returns the entries to which some news has brought a quorum, though they may wait for their parents. Any admin signs their changes again.
+func decidedBy(l *chain.Ledger, news chain.News) (nodes []*chain.Node) {
+	consider := func(entry wire.Hash) {
+		if n := l.Node(entry); n != nil && !n.Header.Reseat && len(n.Backers()) >= n.Needs() && l.Accepted(n.Header.Admins) {
+			nodes = append(nodes, n)
+		}
+	}
+	for _, r := range news.Fresh.Records {
+		consider(r.Entry.Header.Hash())
+	}
+	for _, v := range news.Fresh.Votes {
+		consider(v.Entry)
+	}
+	return slices.Compact(nodes)
+}
+
+// noteEntries notes who decided each change that is not logged yet, and when each entry was accepted.
+func noteEntries(disk store.Reader, l *chain.Ledger, news chain.News, now time.Time, notes *store.Batch) error {
 	accepted := map[wire.Hash]bool{}
 	for _, n := range news.Accepted {
 		accepted[n.Hash] = true
 		notes.Put(acceptedKey(n.Header.Position), wire.Encode(acceptance{version, now.UnixMilli()}))
 	}
-	for _, n := range slices.Concat(news.Saved, news.Accepted) {
+	for _, n := range slices.Concat(lists.Without(decidedBy(l, news), news.Saved), news.Saved, news.Accepted) {
 		for i, id := range n.IDs {
 			name := savedPrefix + id.String()
 			if _, noted := (*notes)[name]; noted || n.Changes[i].OnlyRemoves() { // an order decides that

@@ -43,7 +43,8 @@ func (h reportHost) Dismissed(e reports.Entry) {
 }
 
 func (v *vouching) reportFacts() reports.Facts {
-	return reports.Facts{Roster: v.r.ledger.Roster(), Barred: v.r.ledger.Barred, Length: v.r.length(), Past: v.r.ledger.Predecessors()}
+	l := v.r.ledger
+	return reports.Facts{Roster: l.Roster(), Barred: l.Barred, Length: v.r.length(), Past: l.Predecessors(), Signed: l.Signed}
 }
 
 func (v *vouching) openBook() (*reports.Book, error) {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
 	"qmesh/internal/core/roster"
@@ -20,11 +21,16 @@ const (
 	perDevice = 3
 	// sameReport is how soon the same words are the same report, as when a command is run twice.
 	sameReport = time.Minute
-	// MaxClosed is how many closed reports are kept, newest first: as evidence, and to answer a replay.
+	// MaxClosed is how many reports that a removal has closed are kept as evidence, newest first.
 	MaxClosed = 1024
+	// MaxDismissed is how many of a member's reports may be dismissed before it can file no more.
+	// Each is kept while it could be replayed, which is until one of its two devices is removed.
+	MaxDismissed = 2048
+	// staleClock is how long before a retirement a report must claim to be, for that to be put down to a clock that has lost its date.
+	staleClock = 3 * 365 * 24 * time.Hour
 )
 
-// ErrQuota refuses a report past Quota or MaxOpen.
+// ErrQuota refuses a report past Quota, MaxOpen or MaxDismissed.
 const ErrQuota wire.Refusal = "over-quota"
 
 // Version is that of a stored Entry.
@@ -49,26 +55,32 @@ type Facts struct {
 	// Length counts the entries in the log, and Past yields the earlier admins, each with the position at which their time ended.
 	Length uint64
 	Past   chain.Succession
+	// Signed is chain.Ledger.Signed.
+	Signed func(position uint64) time.Time
 }
 
 // Dismisser returns the admin with a key, if that one may dismiss a report. One who has retired may
-// dismiss only what this device held before then, so a stolen key that was replaced hides no later theft.
+// dismiss only what is from before then, so a stolen key that was replaced hides no later theft.
 func (f Facts) Dismisser(e *Entry, key wire.Key) (roster.Admin, bool) {
 	if i, ok := f.Roster.Authority().AdminIndex(key); ok {
 		return f.Roster.Authority().Admins[i], true
 	}
-	if e.Length == 0 {
-		return roster.Admin{}, false
-	}
 	for ended, then := range f.Past {
-		if ended < e.Length {
-			break
-		}
 		if i, ok := then.Authority.AdminIndex(key); ok {
-			return then.Authority.Admins[i], true
+			return then.Authority.Admins[i], f.predates(e, ended)
 		}
 	}
 	return roster.Admin{}, false
+}
+
+// predates reports whether this device held a report before the entry at a position, or its reporter dated it before that was signed.
+func (f Facts) predates(e *Entry, position uint64) bool {
+	if e.Length > 0 && e.Length <= position {
+		return true
+	}
+	signed := f.Signed(position)
+	ahead := signed.Sub(time.UnixMilli(e.Report.Claim.Time).Truncate(time.Second)) // as a vote's time is
+	return !signed.IsZero() && 0 <= ahead && ahead < staleClock
 }
 
 func (f Facts) member(key wire.Key) bool {
@@ -76,10 +88,12 @@ func (f Facts) member(key wire.Key) bool {
 	return ok && !f.Barred(key)
 }
 
-// keepsOpen lets a stolen device's own reports end with it.
-func (f Facts) keepsOpen(e *Entry) bool {
-	return e.Dismissal == nil && f.member(e.Report.Claim.Device) && f.member(e.Report.Claim.Reporter)
+// current lets a stolen device's own reports end with it.
+func (f Facts) current(e *Entry) bool {
+	return f.member(e.Report.Claim.Device) && f.member(e.Report.Claim.Reporter)
 }
+
+func (f Facts) keepsOpen(e *Entry) bool { return e.Dismissal == nil && f.current(e) }
 
 // A Host is the device that keeps a Book.
 type Host interface {
@@ -125,11 +139,18 @@ func (b *Book) Update(facts Facts) {
 		b.closed = append(b.closed, e)
 		return true
 	})
-	for len(b.closed) > MaxClosed {
-		id := b.closed[0].Report.Claim.ID()
-		b.closed = b.closed[1:]
+	if len(b.closed) <= MaxClosed {
+		return
+	}
+	spent := lists.Filter(b.closed, func(e *Entry) bool { return !facts.current(e) })
+	forgotten := spent[:max(0, len(spent)-MaxClosed)]
+	for _, e := range forgotten {
+		id := e.Report.Claim.ID()
 		delete(b.byID, id)
 		b.host.Store(id, nil)
+	}
+	if len(forgotten) > 0 {
+		b.closed = lists.Without(b.closed, forgotten)
 	}
 }
 
@@ -167,20 +188,32 @@ func (b *Book) Spared(admin wire.Key) (devices []wire.Key) {
 
 // File signs and spreads this device's report. One that is open here may have been dismissed out of
 // sight, so it stands for no later one, unless that only repeats it at once.
-func (b *Book) File(self wire.Signer, c Claim) (Report, error) {
-	open := 0
+func (b *Book) File(self wire.Signer, c Claim) (Report, error) { return b.FileIf(self, c, nil) }
+
+// FileIf is File, but admit may refuse a new report, given the ids of this device's that are open.
+func (b *Book) FileIf(self wire.Signer, c Claim, admit func(open []wire.Hash) error) (Report, error) {
+	var open []wire.Hash
+	alike := 0
 	for _, e := range b.open {
 		held := e.Report.Claim
-		if held.Reporter != self.Public() || held.Device != c.Device {
+		if held.Reporter != self.Public() {
+			continue
+		}
+		if open = append(open, held.ID()); held.Device != c.Device {
 			continue
 		}
 		if since := c.Time - held.Time; held.Reason == c.Reason && 0 <= since && since < sameReport.Milliseconds() {
 			return e.Report, nil
 		}
-		open++
+		alike++
 	}
-	if open >= perDevice {
-		return Report{}, fmt.Errorf("%w: this device has reported that one %d times and has heard no answer, so nothing was sent; phone an admin", ErrQuota, open)
+	if alike >= perDevice {
+		return Report{}, fmt.Errorf("%w: this device has reported that one %d times and has heard no answer, so nothing was sent; phone an admin", ErrQuota, alike)
+	}
+	if admit != nil {
+		if err := admit(open); err != nil {
+			return Report{}, err
+		}
 	}
 	r, err := Sign(b.scope, self, c)
 	if err != nil {
@@ -192,17 +225,16 @@ func (b *Book) File(self wire.Signer, c Claim) (Report, error) {
 // take adds a report that is not held.
 func (b *Book) take(id wire.Hash, r Report) error {
 	e := &Entry{Version: Version, Report: r, Arrival: b.arrivals + 1, Length: b.facts.Length}
-	own := 0
-	for _, other := range b.open {
-		if other.Report.Claim.Reporter == r.Claim.Reporter {
-			own++
-		}
+	own := func(other *Entry) bool {
+		return other.Report.Claim.Reporter == r.Claim.Reporter && b.facts.current(other)
 	}
 	switch {
 	case !b.facts.keepsOpen(e):
 		return fmt.Errorf("%w: a report is by one current member, on another", roster.ErrNotMember)
-	case own >= Quota:
+	case len(lists.Filter(b.open, own)) >= Quota:
 		return fmt.Errorf("%w: this device has %d reports open, which is the most; phone an admin", ErrQuota, Quota)
+	case len(lists.Filter(b.closed, own)) >= MaxDismissed:
+		return fmt.Errorf("%w: %d of this device's reports were false alarms, which is the most; phone an admin", ErrQuota, MaxDismissed)
 	case len(b.open) >= MaxOpen:
 		return fmt.Errorf("%w: %d reports are open, which is the most; phone an admin", ErrQuota, MaxOpen)
 	}

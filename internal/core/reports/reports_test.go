@@ -11,6 +11,7 @@ import (
 
 	"qmesh/internal/base/pace"
 	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
 	"qmesh/internal/core/chain/chaintest"
 	"qmesh/internal/core/roster"
 )
@@ -53,7 +54,7 @@ func (d *device) restart() {
 		stored = append(stored, &e)
 	}
 	d.sent = map[wire.Key][]Message{}
-	d.Book = Open(d.org.Scope, d, Facts{Roster: d.org.Head.Roster, Barred: func(key wire.Key) bool { return d.barred[key] }}, stored)
+	d.Book = Open(d.org.Scope, d, Facts{Roster: d.org.Head.Roster, Barred: func(key wire.Key) bool { return d.barred[key] }, Past: d.org.Ledger().Predecessors()}, stored)
 }
 
 func (d *device) report(by, on string, time int) Report {
@@ -133,15 +134,25 @@ func TestADismissalOutlastsARestartAndAnswersAReplay(t *testing.T) {
 	}
 }
 
-func TestOnlyTheNewestClosedReportsAreKept(t *testing.T) {
+func TestADismissalIsKeptWhileItsReportCouldReturn(t *testing.T) {
 	d := newDevice()
-	for i := range MaxClosed + 3 {
+	for i := range MaxDismissed {
 		r := d.report(nurse, phone, i)
 		want(t, errors.Join(d.hear(r), d.Receive(peer, d.dismissal("admin1", r))), nil)
 	}
-	if reports, _ := d.About(d.org.Key(phone)); len(d.disk) != MaxClosed || reports[0].Claim.Time != 3 {
-		t.Errorf("it stores %d, from number %d", len(d.disk), reports[0].Claim.Time)
+	d.restart()
+	first := d.report(nurse, phone, 0)
+	if want(t, d.hear(first), nil); len(d.Waiting()) > 0 || fmt.Sprint(d.sent[peer]) != fmt.Sprint([]Message{d.dismissal("admin1", first)}) {
+		t.Errorf("after a replay %v wait, and it answered %v", d.Waiting(), d.sent[peer])
 	}
+	want(t, d.hear(d.report(nurse, "clinic-1-device-3", 0)), ErrQuota)
+
+	d.barred[d.org.Key(phone)] = true
+	d.Update(d.facts)
+	if reports, _ := d.About(d.org.Key(phone)); len(d.disk) != MaxClosed || reports[0].Claim.Time != MaxDismissed-MaxClosed {
+		t.Errorf("once the device is removed it stores %d, from number %d", len(d.disk), reports[0].Claim.Time)
+	}
+	want(t, d.hear(d.report(nurse, "clinic-1-device-3", 0)), nil)
 }
 
 func TestOpenReportsAreRepeatedEverMoreRarely(t *testing.T) {
@@ -190,7 +201,8 @@ func TestANewReportIsNotClosedByTheDismissalOfAnEarlierOne(t *testing.T) {
 func TestARetiredAdminDismissesOnlyWhatWasHeldBefore(t *testing.T) {
 	d := newDevice()
 	follow := func() {
-		d.Update(Facts{Roster: d.org.Head.Roster, Barred: d.facts.Barred, Length: d.org.Head.Header.Position + 1, Past: d.org.Ledger().Predecessors()})
+		l := d.org.Ledger()
+		d.Update(Facts{Roster: d.org.Head.Roster, Barred: d.facts.Barred, Length: d.org.Head.Header.Position + 1, Past: l.Predecessors(), Signed: l.Signed})
 	}
 	follow()
 	falseAlarm, theft := d.report(nurse, phone, 1), d.report(nurse, phone, 2)
@@ -202,5 +214,28 @@ func TestARetiredAdminDismissesOnlyWhatWasHeldBefore(t *testing.T) {
 	want(t, d.Receive(peer, d.dismissal("admin3", theft)), wire.ErrForged)
 	if open := d.Waiting(); len(open) != 1 || open[0] != theft {
 		t.Errorf("%v are open", open)
+	}
+}
+
+func TestARetiredAdminsDismissalReachesADeviceThatHeardOfTheReportLate(t *testing.T) {
+	d, retired := newDevice(), time.Date(2027, 3, 1, 0, 0, 0, 0, time.UTC)
+	n := chaintest.Child(d.org.Head, d.org.Change(roster.Change{DropAdmins: []wire.Key{d.org.Key("admin3")}}))
+	record, l := d.org.Sealed(n), d.org.Ledger()
+	record.Votes = nil
+	for admin, at := range map[string]time.Time{"admin1": retired, "admin3": retired.AddDate(1, 0, 0)} { // the key that retires may lie
+		v, err := chain.SignVote(d.org.Scope, d.org.Signer(admin), n.Header, []wire.Hash{chain.TimeMark(at.Unix())})
+		want(t, err, nil)
+		record.Votes = append(record.Votes, v)
+	}
+	_, err := l.Add(chain.Bundle{Records: []chain.Record{record}})
+	want(t, err, nil)
+	d.Update(Facts{Roster: l.Roster(), Barred: l.Barred, Length: n.Header.Position + 1, Past: l.Predecessors(), Signed: l.Signed})
+	for made, refusal := range map[time.Time]error{retired.Add(-time.Hour): nil, retired.Add(time.Second / 2): nil, retired.Add(time.Minute): wire.ErrForged, time.Unix(1, 0): wire.ErrForged} {
+		r := d.report(nurse, phone, int(made.UnixMilli()))
+		want(t, d.hear(r), nil)
+		want(t, d.Receive(peer, d.dismissal("admin3", r)), refusal)
+	}
+	if len(d.Waiting()) != 2 {
+		t.Errorf("%v are open", d.Waiting())
 	}
 }

@@ -51,6 +51,50 @@ type Filed struct {
 	Linked bool   `json:"linked"`
 }
 
+// A User is the id of a guest's account. All whose ids cannot be read share one.
+type User int64
+
+const unknownUser User = -1
+
+type callerKey struct{}
+
+// Caller returns the guest who made the call of a Reception that has a context.
+func Caller(ctx context.Context) User {
+	if user, ok := ctx.Value(callerKey{}).(User); ok {
+		return user
+	}
+	return unknownUser
+}
+
+// WithCaller is the inverse of Caller.
+func WithCaller(ctx context.Context, user User) context.Context {
+	return context.WithValue(ctx, callerKey{}, user)
+}
+
+// A guestListener keeps in each connection who made it.
+type guestListener struct{ net.Listener }
+
+// A guestAddr passes for the address of a connection, since the limit on connections hides all else about them.
+type guestAddr struct {
+	net.Addr
+	user User
+}
+
+type guestConn struct {
+	net.Conn
+	user User
+}
+
+func (c guestConn) LocalAddr() net.Addr { return guestAddr{c.Conn.LocalAddr(), c.user} }
+
+func (l guestListener) Accept() (net.Conn, error) {
+	c, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return guestConn{c, peerOf(c)}, nil
+}
+
 // ServeGuests answers on l until the server that it returns is closed.
 func ServeGuests(l net.Listener, r Reception) *http.Server {
 	server := &http.Server{ReadTimeout: guestPatience, MaxHeaderBytes: maxGuestHeader, Handler: route(r, map[string]http.HandlerFunc{
@@ -59,7 +103,10 @@ func ServeGuests(l net.Listener, r Reception) *http.Server {
 		"orders": answer(r.ImportOrders),
 	})}
 	server.SetKeepAlivesEnabled(false)
-	go server.Serve(netutil.LimitListener(l, maxGuests)) //nolint:errcheck // it ends only when closed
+	server.ConnContext = func(ctx context.Context, c net.Conn) context.Context {
+		return WithCaller(ctx, c.LocalAddr().(guestAddr).user)
+	}
+	go server.Serve(netutil.LimitListener(guestListener{l}, maxGuests)) //nolint:errcheck // it ends only when closed
 	return server
 }
 

@@ -37,16 +37,23 @@ func dialAsGuest(ctx context.Context, dir string) (net.Conn, error) {
 	if err != nil {
 		return nil, errNoReception
 	}
-	var peer *unix.Ucred
-	if raw, err := c.(*net.UnixConn).SyscallConn(); err == nil {
-		_ = raw.Control(func(fd uintptr) { // a failure leaves peer nil
-			if found, err := unix.GetsockoptUcred(int(fd), unix.SOL_SOCKET, unix.SO_PEERCRED); err == nil {
-				peer = found
-			}
-		})
-	}
-	if peer == nil || peer.Uid != owner && peer.Uid != 0 {
+	if peer := peerOf(c); peer != User(owner) && peer != 0 {
 		return nil, errors.Join(errNoReception, c.Close())
 	}
 	return c, nil
+}
+
+// peerOf returns the user at the other end of a Unix socket.
+func peerOf(c net.Conn) User {
+	user := unknownUser
+	if socket, ok := c.(*net.UnixConn); !ok {
+		return user
+	} else if raw, err := socket.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { // a failure leaves the user unknown
+			if peer, err := unix.GetsockoptUcred(int(fd), unix.SOL_SOCKET, unix.SO_PEERCRED); err == nil {
+				user = User(peer.Uid)
+			}
+		})
+	}
+	return user
 }

@@ -1,7 +1,9 @@
 package api
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"net"
 	"os"
 	"runtime"
@@ -41,5 +43,24 @@ func TestAGuestBelievesOnlyTheDirectorysOwner(t *testing.T) {
 		} else if err == nil {
 			conn.Close()
 		}
+	}
+}
+
+// callers is a reception that reports in the name of whoever calls.
+type callers struct{ Reception }
+
+func (callers) Report(ctx context.Context, _ ReportQuery) (Filed, error) {
+	return Filed{Report: Report{Reporter: fmt.Sprint(Caller(ctx))}}, nil
+}
+
+func TestAReceptionKnowsWhoCalls(t *testing.T) {
+	dir := t.TempDir()
+	l, err := ListenForGuests(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer ServeGuests(l, callers{}).Close()
+	if filed, err := Visit(dir).Report(t.Context(), ReportQuery{}); err != nil || filed.Report.Reporter != fmt.Sprint(os.Geteuid()) {
+		t.Errorf("it was called by user %s: %v", filed.Report.Reporter, err)
 	}
 }

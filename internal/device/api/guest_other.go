@@ -13,3 +13,5 @@ import (
 func ListenForGuests(string) (net.Listener, error) { return nil, errors.ErrUnsupported }
 
 func dialAsGuest(context.Context, string) (net.Conn, error) { return nil, fs.ErrPermission }
+
+func peerOf(net.Conn) User { return unknownUser }

@@ -14,6 +14,7 @@ import (
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/policy"
+	"qmesh/internal/core/reports"
 	"qmesh/internal/core/roster"
 	"qmesh/internal/device/api"
 )
@@ -26,12 +27,19 @@ const (
 	guestEvery = 2 * time.Second
 )
 
+// Of a device's open reports, one guest may file so many, and none the last, which is left to the daemon's owner.
+const guestReports = 3
+
 // A reception serves the other users of this machine.
 type reception struct {
 	daemon  *Daemon
 	limiter *rate.Limiter
 	// turn is held by an import, which reads a copy of the membership.
 	turn sync.Mutex
+
+	filing sync.Mutex
+	// filers holds who filed the reports that may be open, since the daemon started.
+	filers map[wire.Hash]api.User
 }
 
 func (d *Daemon) receiveGuests() {
@@ -51,11 +59,37 @@ func (r *reception) Report(ctx context.Context, q api.ReportQuery) (api.Filed, e
 	if !r.limiter.Allow() {
 		return api.Filed{}, errCrowded
 	}
-	report, err := r.daemon.Report(ctx, q)
+	report, err := r.file(ctx, q)
 	if errors.Is(err, roster.ErrNotMember) {
 		err = fmt.Errorf("%w: no device is called %.80q; %s", roster.ErrNotMember, q.Device, r.suggest(q.Device))
 	}
 	return api.Filed{Report: report, Linked: len(r.daemon.mesh.Peers()) > 0}, err
+}
+
+// file keeps any one guest, and all of them together, from using up the device's reports.
+func (r *reception) file(ctx context.Context, q api.ReportQuery) (api.Report, error) {
+	r.filing.Lock()
+	defer r.filing.Unlock()
+	user, admitted := api.Caller(ctx), map[wire.Hash]api.User(nil)
+	report, err := r.daemon.reportIf(ctx, q, func(open []wire.Hash) error {
+		known, own := map[wire.Hash]api.User{}, 0
+		for _, id := range open {
+			if filer, ok := r.filers[id]; ok {
+				if known[id] = filer; filer == user {
+					own++
+				}
+			}
+		}
+		if own >= guestReports || len(open) >= reports.Quota-1 {
+			return fmt.Errorf("%w: %d reports from this computer wait for the admins, so nothing was sent; use sudo or another computer, or phone an admin", reports.ErrQuota, len(open))
+		}
+		admitted = known
+		return nil
+	})
+	if admitted != nil {
+		admitted[report.Hash], r.filers = user, admitted
+	}
+	return report, err
 }
 
 // suggest stands in for "qmesh devices", and names only devices of this one's own site.

@@ -39,13 +39,18 @@ func (d *Daemon) reportable(device string) (*roster.Member, error) {
 
 // Report implements api.Service.
 func (d *Daemon) Report(ctx context.Context, q api.ReportQuery) (api.Report, error) {
+	return d.reportIf(ctx, q, nil)
+}
+
+// reportIf is Report with reports.Book.FileIf.
+func (d *Daemon) reportIf(ctx context.Context, q api.ReportQuery, admit func(open []wire.Hash) error) (api.Report, error) {
 	m, err := d.reportable(q.Device)
 	if err != nil {
 		return api.Report{}, err
 	}
 	var filed reports.Report
 	err = d.withReports(ctx, func(b *reports.Book, now clock.Time) (err error) {
-		filed, err = b.File(d.id.Key(), reports.Claim{Device: m.Key, Reason: strings.Join(strings.Fields(q.Reason), " "), Time: now.Wall.UnixMilli()})
+		filed, err = b.FileIf(d.id.Key(), reports.Claim{Device: m.Key, Reason: strings.Join(strings.Fields(q.Reason), " "), Time: now.Wall.UnixMilli()}, admit)
 		return err
 	})
 	return describeReport(d.View().Roster, filed.Claim), err

@@ -1,0 +1,36 @@
+package daemon
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"golang.org/x/time/rate"
+
+	"qmesh/internal/core/reports"
+	"qmesh/internal/device/api"
+)
+
+func TestNoGuestUsesUpADevicesReports(t *testing.T) {
+	t.Parallel()
+	m := clinics(t)
+	d := m.up("clinic-1-device-1")
+	guests := reception{daemon: d.Daemon, limiter: rate.NewLimiter(rate.Every(guestEvery), guestBurst)}
+	report := func(user api.User, n int, want error) {
+		t.Helper()
+		q := api.ReportQuery{Device: fmt.Sprint("clinic-2-device-", 1+n%3), Reason: fmt.Sprint("number ", n)}
+		if _, err := guests.Report(api.WithCaller(t.Context(), user), q); !errors.Is(err, want) {
+			t.Fatalf("report %d, by user %d, gave %v", n, user, err)
+		}
+	}
+	const prankster, nurse, porter = 1001, 1002, 1003
+	for n := range guestReports {
+		report(prankster, n, nil)
+	}
+	report(prankster, 0, nil) // the same command again
+	report(prankster, 3, reports.ErrQuota)
+	report(nurse, 4, nil)
+	report(porter, 5, reports.ErrQuota)
+	_, err := d.Report(t.Context(), api.ReportQuery{Device: "clinic-1-device-2"})
+	m.must(err)
+}
