@@ -207,6 +207,28 @@ func TestAChangeThatHadItsQuorumInAQueueWasDecidedByThose(t *testing.T) {
 	}
 }
 
+func TestAChangeThatAThawDecidesHasItsVotersWhereTheyWereSeen(t *testing.T) {
+	for _, seen := range []bool{true, false} {
+		d := newDevice(t)
+		grant := d.Change(roster.Change{Edit: []roster.MemberEdit{{Key: d.keys[0], Tag: []string{"imaging"}}}})
+		for _, suffix := range []string{"one.internal", "two.internal"} {
+			d.take(chain.Bundle{Records: []chain.Record{d.Vote(chaintest.Child(d.Head, d.Change(roster.Change{Suffix: suffix})).Entry, d.Admins[4])}})
+		}
+		thaw, err := d.ledger.Draft(chain.Proposal{Parent: d.Head.Hash, Term: 1, Proofs: d.ledger.Proofs(), Changes: []roster.Change{grant}})
+		d.must(err)
+		if seen {
+			d.take(chain.Bundle{Records: []chain.Record{d.Vote(thaw, d.Admins[0])}})
+		}
+		d.take(chain.Bundle{Records: []chain.Record{d.Vote(thaw, d.Admins[:3]...)}})
+		if !d.ledger.Node(thaw.Header.Hash()).Saved || len(thaw.Header.Convicts) == 0 {
+			t.Fatal("no thaw is saved")
+		}
+		if carried, _, err := Carried(&d.disk, &thaw.Header, &grant); carried == seen || err != nil {
+			t.Errorf("with seen %t, carried is %t: %v", seen, carried, err)
+		}
+	}
+}
+
 func TestAnOrderThatWasMadeOfLoggedVotesNamesNobody(t *testing.T) {
 	for _, c := range []struct {
 		first, entries int

@@ -23,7 +23,7 @@ type acceptance struct {
 	Time    int64 `cbor:"2,keyasint"`
 }
 
-// A saving is the first quorum that a device saw for a change. It is kept only if another entry logs the change.
+// A saving is the first quorum that a device saw for a change. It is kept only if another entry logs the change, or a thaw does.
 type saving struct {
 	Version int          `cbor:"1,keyasint"`
 	Entry   wire.Hash    `cbor:"2,keyasint"`
@@ -56,6 +56,10 @@ func noteEntries(disk store.Reader, l *chain.Ledger, news chain.News, now time.T
 		notes.Put(acceptedKey(n.Header.Position), wire.Encode(acceptance{version, now.UnixMilli()}))
 	}
 	for _, n := range slices.Concat(lists.Without(decidedBy(l, news), news.Saved), news.Saved, news.Accepted) {
+		thaw, first := len(n.Header.Convicts) > 0, !accepted[n.Hash]
+		if thaw { // a device that was out of touch while it was signed may have missed the quorums of what it carries
+			first = slices.Contains(news.Saved, n) && !isFresh(news, n)
+		}
 		for i, id := range n.IDs {
 			name := savedPrefix + id.String()
 			if _, noted := (*notes)[name]; noted || n.Changes[i].OnlyRemoves() { // an order decides that
@@ -64,14 +68,19 @@ func noteEntries(disk store.Reader, l *chain.Ledger, news chain.News, now time.T
 			switch s, err := read[saving](disk, name); {
 			case err != nil:
 				return err
-			case s.Version == 0 && !accepted[n.Hash]:
+			case s.Version == 0 && first:
 				notes.Put(name, wire.Encode(saving{version, n.Hash, n.Votes}))
-			case s.Entry == n.Hash && accepted[n.Hash]:
+			case s.Entry == n.Hash && accepted[n.Hash] && !thaw:
 				notes.Delete(name)
 			}
 		}
 	}
 	return nil
+}
+
+// isFresh reports whether some news is the first of an entry.
+func isFresh(news chain.News, n *chain.Node) bool {
+	return slices.ContainsFunc(news.Fresh.Records, func(r chain.Record) bool { return r.Entry.Header.Hash() == n.Hash })
 }
 
 // Accepted returns when the entry at a position took effect on this device, or the zero time if it has no note of that.
@@ -102,6 +111,7 @@ func Carried(disk store.Reader, h *chain.Header, c *roster.Change) (carried bool
 	if err != nil || s.Version != 0 && s.Entry != h.Hash() {
 		return true, s.Votes, err
 	}
-	heldUp := len(h.Convicts) > 0 && len(lists.Among(c.DropAdmins, h.Convicts)) == 0 && !c.OnlyRemoves()
+	unseenThaw := s.Version == 0 && len(h.Convicts) > 0
+	heldUp := unseenThaw && len(lists.Among(c.DropAdmins, h.Convicts)) == 0 && !c.OnlyRemoves()
 	return heldUp, nil, nil
 }

@@ -43,8 +43,7 @@ func Deciding(disk store.Reader, l *chain.Ledger, given []chain.Order) (orders [
 func cameSaved(l *chain.Ledger, news chain.News) []*chain.Node {
 	return lists.Filter(news.Saved, func(n *chain.Node) bool {
 		a := l.Roster().Authority()
-		isIt := func(r chain.Record) bool { return r.Entry.Header.Hash() == n.Hash }
-		return len(n.Removes) > 0 && a.K < len(a.Admins) && slices.ContainsFunc(news.Fresh.Records, isIt)
+		return len(n.Removes) > 0 && a.K < len(a.Admins) && isFresh(news, n)
 	})
 }
 

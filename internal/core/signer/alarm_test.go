@@ -80,6 +80,18 @@ func TestApprovingAllRemovesNoDeviceThatItsAdminHasSpared(t *testing.T) {
 	}
 }
 
+func TestARejectedPairIsNotAskedForAgainByThoseWhoCutOneOff(t *testing.T) {
+	w := newWorld(t, 9, 0)
+	pair := w.propose(2, w.mesh, w.removeAll(laptop, "clinic-1-device-2"))
+	if _, err := w.mesh.Add(chain.Bundle{Orders: []chain.Order{w.org.Order([]wire.Key{w.org.Key(laptop)}, w.org.Admins[2:7]...)}}); err != nil {
+		t.Fatal(err)
+	}
+	w.reject(pair, 1)
+	if e, left := w.leftOut(1, pair); !left || e.Open {
+		t.Errorf("left out is %t, and wanting a decision is %t", left, e.Open)
+	}
+}
+
 func TestATheftKeepsItsOwnReasonAfterAFalseAlarm(t *testing.T) {
 	// admin1 raises the alarm, and admins 2 to 6 reject it. The first of each five proposes the theft.
 	for _, five := range [][]int{{2, 8, 9, 3, 4}, {2, 3, 4, 5, 6}, {7, 2, 3, 1, 8}, {1, 2, 3, 4, 5}, {2, 1, 7, 8, 9}} {

@@ -108,8 +108,7 @@ func (s *Session) onceRefused(item Item) bool {
 
 // proposedSinceRejection reports whether a removal has been asked for again, by an admin who had heard the owner reject it.
 func (s *Session) proposedSinceRejection(item Item) bool {
-	c := item.Change()
-	return slices.ContainsFunc(c.Remove, func(key wire.Key) bool {
+	return slices.ContainsFunc(item.CutsOff(s.Ledger), func(key wire.Key) bool {
 		removal, _ := s.Ledger.Removal(key)
 		return slices.ContainsFunc(removal.Signers, func(signer wire.Key) bool { return !s.Opposes(s.rules.Self, signer, key) })
 	})

@@ -45,7 +45,7 @@ type Report struct {
 	Reporter string    `json:"reporter"`
 	Reason   string    `json:"reason"`
 	Time     time.Time `json:"time,omitzero"`
-	// DismissedBy names the admin who called it a false alarm, unless that one has retired.
+	// DismissedBy names the admin who called it a false alarm. Up to version 3 it leaves out one who has retired.
 	DismissedBy string `json:"dismissed_by,omitempty"`
 }
 
@@ -60,6 +60,11 @@ type Receipt struct {
 
 func newAccount(e Evidence, l *chain.Ledger) (*Account, error) {
 	r, trace := l.Roster(), Follow(l, e.Device)
+	for _, key := range l.BarredKeys() {
+		if _, member := r.Member(key); member && key != e.Device && e.Version >= 4 { // its removal is not logged yet
+			trace.Left[key] = true
+		}
+	}
 	a := &Account{
 		Log: l.Scope().Log, Position: l.Head().Header.Position, Head: l.Head().Hash, Suspensions: e.Suspensions,
 		Gatherer: r.Label(e.Gatherer), Time: account.Instant(e.Time), LeasesEnd: account.Instant(e.LeasesEnd),
@@ -91,8 +96,8 @@ func newAccount(e Evidence, l *chain.Ledger) (*Account, error) {
 	}
 	dismissers := map[wire.Hash]string{}
 	for _, d := range e.Dismissals {
-		if r.Authority().IsAdmin(d.Admin) {
-			dismissers[d.Report] = account.AdminName(r.Authority(), d.Admin)
+		if admins := lastServed(l, d.Admin); admins == r.Authority() || admins != nil && e.Version >= 4 {
+			dismissers[d.Report] = account.AdminName(admins, d.Admin)
 		}
 	}
 	for _, report := range e.Reports {
@@ -100,6 +105,19 @@ func newAccount(e Evidence, l *chain.Ledger) (*Account, error) {
 	}
 	a.readReceipts(l, trace, e.Receipts)
 	return a, nil
+}
+
+// lastServed returns the latest admins among whom a key was, or nil.
+func lastServed(l *chain.Ledger, key wire.Key) *roster.Authority {
+	if present := l.Roster().Authority(); present.IsAdmin(key) {
+		return present
+	}
+	for _, earlier := range l.Predecessors() {
+		if earlier.Authority.IsAdmin(key) {
+			return earlier.Authority
+		}
+	}
+	return nil
 }
 
 // asInVersion1 gives the words that such a record has: the whole reason, from the last entry to propose the removal while none is logged.

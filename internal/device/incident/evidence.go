@@ -16,7 +16,7 @@ import (
 
 // version covers the evidence and, to the byte, the words that Account.Text makes of it.
 // Version 1 has none of the fields after Sig. Up to version 2, an entry's voters stand for signers who are not known.
-// Up to version 3, the entry's votes date the signatures.
+// Up to version 3, the entry's votes date the signatures, and a retired admin's dismissal and the other removals that are not logged go unsaid.
 const version = 4
 
 // Evidence is all that one device holds about a removal.
@@ -55,10 +55,9 @@ func (e Evidence) Seal(scope wire.Scope, gatherer wire.Signer) (_ []byte, err er
 // earliest returns the evidence in an earlier version if the words are the same, so that earlier releases can check them.
 func (e Evidence) earliest() Evidence {
 	old := e
-	if old.Version, old.Decision.Signing = 3, nil; len(e.Decision.Orders) == 0 {
-		return old
+	if old.Version, old.Decision.Signing = 2, nil; len(e.Decision.Orders) == 0 {
+		old.Version = 3
 	}
-	old.Version = 2
 	b, err := chain.DecodeBundle(e.Log)
 	if err != nil {
 		return e // Examine says what is wrong

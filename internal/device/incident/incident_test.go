@@ -15,6 +15,7 @@ import (
 	"qmesh/internal/core/chain/chaintest"
 	"qmesh/internal/core/receipt"
 	"qmesh/internal/core/reports"
+	"qmesh/internal/core/roster"
 )
 
 const stolen, gatherer = "clinic-1-device-1", "clinic-1-gateway"
@@ -122,6 +123,27 @@ func TestARemovalThatIsNotLoggedHasARecord(t *testing.T) {
 		if a, _, err := examine(t, org, gather(t, org, l, gatherer), gatherer); !errors.Is(err, want) || err == nil && (a.Entry != 0 || len(a.Signers) != 2) {
 			t.Errorf("with %d signers: %+v, %v", signers+1, a, err)
 		}
+	}
+}
+
+func TestARecordKeepsADismissalAfterItsAdminRetires(t *testing.T) {
+	org := theft()
+	before, _, err := examine(t, org, decided(t, org), gatherer)
+	org.Append(org.Change(roster.Change{DropAdmins: []wire.Key{org.Admins[2].Public()}}))
+	after, _, afterErr := examine(t, org, decided(t, org), gatherer)
+	if err := errors.Join(err, afterErr); err != nil || after.Reports[0].DismissedBy != "admin3" || !after.Supersedes(before) {
+		t.Errorf("%+v, %v", after, err)
+	}
+}
+
+func TestARecordListsADeviceWhoseOwnRemovalIsNotLogged(t *testing.T) {
+	org := theft()
+	l := org.Ledger()
+	if _, err := l.Add(chain.Bundle{Orders: []chain.Order{org.Order([]wire.Key{org.Key("early")}, org.Admins[:2]...)}}); err != nil {
+		t.Fatal(err)
+	}
+	if a, _, err := examine(t, org, gather(t, org, l, others...), gatherer); err != nil || fmt.Sprint(a.Left) != "[clinic-2-device-1 early]" {
+		t.Errorf("%+v, %v", a, err)
 	}
 }
 
