@@ -39,10 +39,7 @@ func TestAnAlarmEndsWhenItsSiteIsRemoved(t *testing.T) {
 	d.off = true
 	w.run(promise)
 	w.want(w.gateways, d, Dark, "site-dark site9")
-	var problems []error
-	if w.roster, problems = w.roster.Apply(roster.Change{Remove: []wire.Key{d.key, w.laptops[18].key, w.laptops[19].key}}); len(problems) > 0 {
-		t.Fatal(problems)
-	}
+	w.apply(roster.Change{Remove: []wire.Key{d.key, w.laptops[18].key, w.laptops[19].key}})
 	w.run(promise)
 	w.want(w.gateways, d, "", "site-back site9")
 }

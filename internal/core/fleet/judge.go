@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/roster"
 	"qmesh/internal/core/view"
@@ -29,7 +30,10 @@ type site struct {
 	network string
 	// speakers holds its vouchers, and last whichever device stands in for them.
 	speakers []*speaker
-	listedAt time.Duration
+	// former has the last word of the vouchers that the site has lost, since its silence and its leases are its own.
+	former speaker
+	// handedAt is when it last lost one that was in touch.
+	listedAt, handedAt time.Duration
 	// dark is set from the alert until the all-clear, and told once this run has raised that alert.
 	dark, told bool
 }
@@ -61,8 +65,9 @@ func (n *Node) list() {
 	}
 	n.listed = n.view.Roster
 	was, now, speakers := map[string]*site{}, map[string]*site{}, map[id]*speaker{}
+	spoke, wasDark := map[*site][]*speaker{}, map[*site]bool{}
 	for _, s := range n.sites {
-		was[s.network] = s
+		was[s.network], spoke[s], wasDark[s] = s, s.speakers, s.dark && n.best(s) != nil
 		for _, sp := range s.speakers {
 			speakers[sp.id] = sp
 		}
@@ -78,12 +83,41 @@ func (n *Node) list() {
 		if m, ok := n.listed.Member(key); ok {
 			s, sp := now[m.Networks[0]], speakers[idOf(key)]
 			if sp == nil {
-				s.listedAt, sp = n.now, &speaker{id: idOf(key), key: key}
+				sp = &speaker{id: idOf(key), key: key}
+				if !wasDark[s] {
+					s.listedAt = n.now
+				}
 			}
 			s.speakers = slices.Insert(s.speakers, 0, sp)
 		}
 	}
 	n.sites = slices.SortedFunc(maps.Values(now), func(a, b *site) int { return cmp.Compare(a.network, b.network) })
+	for _, s := range n.sites {
+		n.succeed(s, lists.Without(spoke[s], s.speakers))
+	}
+}
+
+// succeed keeps the last word of those who have left a site, for as long as anyone is to speak for it.
+func (n *Node) succeed(s *site, left []*speaker) {
+	for _, sp := range left {
+		if !n.late(sp) {
+			s.handedAt = n.now
+		}
+		if sp.heardAfter(&s.former) {
+			s.former = *sp
+			s.former.key = wire.Key{}
+		}
+	}
+	if n.best(s) == nil {
+		s.former = speaker{}
+	}
+}
+
+// formerID names a site's former speaker in a Memory. No network has that name.
+var formerID = idOf("")
+
+func (sp *speaker) heardAfter(other *speaker) bool {
+	return sp.known && (!other.known || sp.heard > other.heard)
 }
 
 // silence is how long ago a speaker was heard, or if it never was, for how long this voucher has listened for it.
@@ -107,9 +141,12 @@ func (n *Node) best(s *site) (best *speaker) {
 		switch {
 		case sp.voucher() && !n.late(sp):
 			return sp
-		case best == nil && (sp.voucher() || sp.known), sp.known && (!best.known || sp.heard > best.heard):
+		case best == nil && (sp.voucher() || sp.known), best != nil && sp.heardAfter(best):
 			best = sp
 		}
+	}
+	if best != nil && s.former.heardAfter(best) {
+		return &s.former
 	}
 	return best
 }
@@ -133,6 +170,10 @@ func (n *Node) update(sp *speaker) {
 	case w.heard > sp.heard-n.liveFor():
 		sp.heard, sp.pulse = max(sp.heard, w.heard), w.pulse
 	}
+	n.boundLease(sp)
+}
+
+func (n *Node) boundLease(sp *speaker) {
 	switch lease := n.authority().Lease; {
 	case sp.known && sp.heard > n.leaseSince+n.round:
 		sp.lease, sp.grace = lease, n.lateAfter()
@@ -145,6 +186,7 @@ func (n *Node) update(sp *speaker) {
 func (n *Node) listen() (mostLate bool) {
 	late, vouchers := 0, 0
 	for _, s := range n.sites {
+		n.boundLease(&s.former)
 		for _, sp := range s.speakers {
 			n.update(sp)
 			if n.view.IsVoucher(sp.key) {
@@ -178,13 +220,19 @@ func (n *Node) judge(lost bool) {
 		case sp == nil:
 		case s.dark && !n.late(sp):
 			s.dark, s.told = false, false
-		case !s.told && n.silence(s, sp) > n.darkAfter() && n.now-n.doubtedAt > n.patience():
+		case !s.told && n.overdue(s, sp) && n.now-n.doubtedAt > n.patience():
 			s.dark, s.told = true, true
 			n.alert(view.SiteDark, s.network, fmt.Sprintf("has not been heard for %v, and its leases end within %v; phone it, and check its power and uplink",
 				n.silence(s, sp).Round(time.Second), n.leaseLeft(s, sp).Round(time.Second)))
 		}
 	}
 	n.endAlarms(self.Networks[0], mostLate)
+}
+
+// overdue gives whoever takes over from a voucher that was in touch as long to be heard as any speaker has.
+func (n *Node) overdue(s *site, sp *speaker) bool {
+	takingOver := s.handedAt != 0 && n.now-s.handedAt <= n.darkAfter()
+	return n.silence(s, sp) > n.darkAfter() && !takingOver
 }
 
 // leaseLeft is the longest that a site's leases can last if it is cut off. A silent one may have renewed just after its

@@ -32,11 +32,22 @@ func (n *Node) Remember() (m Memory, again time.Duration) {
 		}
 		site := silentSite{Dark: s.dark, Listened: n.now - s.listedAt, Speakers: map[id]silentSpeaker{}}
 		for _, sp := range s.speakers {
-			site.Speakers[sp.id] = silentSpeaker{Known: sp.known, Silence: n.silence(s, sp), Lease: sp.lease, Grace: sp.grace}
+			site.Speakers[sp.id] = n.silent(s, sp)
+		}
+		if s.former.known {
+			site.Speakers[formerID] = n.silent(s, &s.former)
 		}
 		m[s.network] = site
 	}
 	return m, n.round
+}
+
+func (n *Node) silent(s *site, sp *speaker) silentSpeaker {
+	return silentSpeaker{Known: sp.known, Silence: n.silence(s, sp), Lease: sp.lease, Grace: sp.grace}
+}
+
+func (last silentSpeaker) restore(sp *speaker, asOf time.Duration) {
+	sp.known, sp.heard, sp.lease, sp.grace = last.Known, asOf-last.Silence, last.Lease, last.Grace
 }
 
 // Recall gives a new Node a Memory of some age. It takes none that is older than a site needs to go dark,
@@ -54,9 +65,10 @@ func (n *Node) Recall(now time.Duration, v *view.View, m Memory, age time.Durati
 		if s.dark, s.listedAt = was.Dark, now-age-was.Listened; s.dark {
 			n.Inherit(s.network)
 		}
+		was.Speakers[formerID].restore(&s.former, now-age)
 		for _, sp := range s.speakers {
 			if last, ok := was.Speakers[sp.id]; ok {
-				sp.known, sp.heard, sp.lease, sp.grace = last.Known, now-age-last.Silence, last.Lease, last.Grace
+				last.restore(sp, now-age)
 			} else { // a new voucher, which has not been listened for
 				s.listedAt = now
 			}
