@@ -254,6 +254,8 @@ type Pong struct {
 type Receipts struct {
 	Device string   `json:"device"`
 	Key    wire.Key `json:"key"`
+	// Head is the accepted entry whose members are counted. A daemon of an earlier release leaves it zero.
+	Head wire.Hash `json:"head,omitzero"`
 	// Signed names the members whose signed receipts this device has verified.
 	Signed []string `json:"signed"`
 	// Missing names the other members that run qmesh.

@@ -43,7 +43,7 @@ func (d *Daemon) Receipts(_ context.Context, device string) (api.Receipts, error
 	return ask(d, func(r *replica.Replica, now clock.Time) (api.Receipts, error) {
 		report, err := r.Receipts(now, key)
 		return api.Receipts{
-			Device: d.View().Roster.Label(key), Key: key,
+			Device: d.View().Roster.Label(key), Key: key, Head: r.Ledger().Head().Hash,
 			Signed: report.Signed, Missing: report.Missing, Unheard: report.Unheard, LeasesEnd: report.LeasesEnd,
 			PassedOver: report.PassedOver, Signatures: wire.Encode(report.Receipts),
 		}, err

@@ -19,6 +19,7 @@ type receiptChecker struct {
 	api.Service
 	mu     sync.Mutex
 	ledger *chain.Ledger
+	head   wire.Hash
 	owing  int
 	joined map[wire.Key]bool
 	// verified holds the good receipts for the key that was last asked about.
@@ -44,12 +45,12 @@ func (c *receiptChecker) Receipts(ctx context.Context, device string) (api.Recei
 	if c.verified == nil || c.barred != r.Key {
 		c.ledger, c.barred, c.verified = nil, r.Key, map[wire.Key]receipt.Signed{}
 	}
-	// The log is read again when the daemon counts another number of members.
-	if owing := len(r.Signed) + len(r.Missing); c.ledger == nil || c.owing != owing {
+	// The log is read again when it has grown, or an order has changed the number of members that the daemon counts.
+	if owing := len(r.Signed) + len(r.Missing); c.ledger == nil || c.head != r.Head || c.owing != owing {
 		if c.ledger, err = loadSince(ctx, c.Service, r.Key); err != nil {
 			return api.Receipts{}, err
 		}
-		c.owing, c.joined = owing, incident.Follow(c.ledger, r.Key).Joined
+		c.head, c.owing, c.joined = r.Head, owing, incident.Follow(c.ledger, r.Key).Joined
 	}
 	c.verify(slices.DeleteFunc(claimed, func(s receipt.Signed) bool { return c.verified[s.Key] == s }))
 	t := receipt.Facts{Roster: c.ledger.Roster(), Barred: c.ledger.Barred, Excused: c.joined}.Tally(c.verified)

@@ -44,3 +44,22 @@ func TestOnlyVerifiedReceiptsCount(t *testing.T) {
 		t.Fatalf("%+v: %v", r, err)
 	}
 }
+
+func TestReceiptsAreCountedAgainAfterAReplacement(t *testing.T) {
+	org := chaintest.New(chaintest.Spec{Seed: 1, Admins: 3, Devices: chaintest.Clinics(2, 3)})
+	const dead = "clinic-2-device-1"
+	says := api.Receipts{Key: org.Key("clinic-1-device-1"), Signatures: wire.Encode([]receipt.Signed{})}
+	org.Append(org.Remove("clinic-1-device-1"))
+	var checker receiptChecker
+	want := func(missed bool) {
+		t.Helper()
+		says.Head = org.Head.Hash
+		checker.Service = boaster{ledgerService{Ledger: org.Ledger()}, says}
+		if r, err := checker.Receipts(t.Context(), says.Key.String()); err != nil || slices.Contains(r.Missing, dead) != missed {
+			t.Errorf("%+v: %v", r, err)
+		}
+	}
+	want(true)
+	org.Append(org.Remove(dead), org.Add(chaintest.Device{Name: "spare", Networks: []string{"clinic-2"}}))
+	want(false)
+}
