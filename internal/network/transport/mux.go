@@ -53,6 +53,7 @@ type Mux struct {
 	joining sync.Mutex
 	pieces  packet.Joiner[route.Hop]
 
+	turnstiles turnstiles
 	// mu is held only while node decides. Nothing is sealed, sent or delivered under it.
 	mu      sync.Mutex
 	node    *route.Node
@@ -215,7 +216,7 @@ func (m *Mux) Handle(channel packet.Channel, f func(from wire.Key, body []byte))
 
 // Send is route.Node's. It never blocks, and on a known route the message leaves before it returns.
 func (m *Mux) Send(to wire.Key, channel packet.Channel, body []byte) {
-	m.step(func(now time.Duration) { m.node.Send(now, to, channel, body) })
+	m.stepFor(&packet.Packet{Type: packet.Message, Channel: channel}, func(now time.Duration) { m.node.Send(now, to, channel, body) })
 }
 
 // SendEach is Send to several devices, in that order and as a rule in one system call.
@@ -251,7 +252,7 @@ func (m *Mux) Partners() []wire.Key { return ask(m, (*route.Node).Partners) }
 
 // Withheld is route.Node's.
 func (m *Mux) Withheld(peer wire.Key, onlyData bool) {
-	m.step(func(now time.Duration) { m.node.Withheld(now, peer, onlyData) })
+	m.stepIn(packet.SetupLane, func(now time.Duration) { m.node.Withheld(now, peer, onlyData) })
 }
 
 // Route is route.Node's.

@@ -51,7 +51,7 @@ func (m *Mux) receive(data []byte, segment int, from route.Hop, w *worker) {
 	default:
 		m.counts.of(&pkt, !pkt.Arrived()).received(1, len(data))
 		if pkt.Type != packet.Sealed || !pkt.Arrived() || m.open(&pkt, from) {
-			m.step(func(now time.Duration) { m.node.Receive(now, from, pkt) })
+			m.stepFor(&pkt, func(now time.Duration) { m.node.Receive(now, from, pkt) })
 		}
 	}
 }

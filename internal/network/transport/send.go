@@ -18,7 +18,7 @@ func (m *Mux) send(to wire.Key, kind packet.Type, bodies ...[]byte) {
 	e := m.table.byID.get(packet.IDOf(to))
 	next, headers := m.table.way(m.config.View(), e)
 	if next == nil || e.Key != to {
-		m.step(func(now time.Duration) {
+		m.stepFor(&packet.Packet{Type: kind}, func(now time.Duration) {
 			for _, body := range bodies {
 				m.node.SendPacket(now, to, packet.Packet{Type: kind, Body: body})
 			}
