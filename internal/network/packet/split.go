@@ -15,17 +15,26 @@ const (
 	maxPartial = 256
 )
 
+// LinkPiece is the second byte of the serial in the pieces of a link's packet. A sender that draws it at random matches once in 256 times.
+const LinkPiece = 0x51
+
 // IsPiece reports whether a datagram is a well-formed part of a larger packet.
 func IsPiece(data []byte) bool {
 	return len(data) > pieceHeader && data[0] == FirstPiece && data[5] < data[6]
 }
 
 // Split cuts a packet into even pieces that each fit limit. IP fragments would do the same job, but
-// the networks that have small MTUs often drop those. The serial's first byte shows the packet's lane.
+// the networks that have small MTUs often drop those. The serial's first byte shows the packet's lane, and its second whether it is a link's.
 func Split(data []byte, limit int, serial uint32) [][]byte {
 	count := (len(data)-1)/(limit-pieceHeader) + 1
 	header := binary.BigEndian.AppendUint32([]byte{FirstPiece}, serial)
 	header[1] += byte(LaneOf(data)) - header[1]%byte(Lanes)
+	switch {
+	case Parse(data, nil).Type == Link:
+		header[2] = LinkPiece
+	case header[2] == LinkPiece:
+		header[2]++
+	}
 	var pieces [][]byte
 	for part := range slices.Chunk(data, (len(data)-1)/count+1) {
 		pieces = append(pieces, slices.Concat(header, []byte{byte(len(pieces)), byte(count)}, part))

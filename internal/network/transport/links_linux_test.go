@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bytes"
 	"log/slog"
 	"net"
 	"net/netip"
@@ -19,8 +20,8 @@ type linksOnly struct {
 func (linksOnly) Moved() {}
 
 func (l linksOnly) Receive(data []byte, _ int, _ netip.AddrPort) {
-	if packet.TypeOf(data) == packet.Link {
-		signal(l.heard)
+	if packet.TypeOf(data) == packet.Link || packet.IsPiece(data) && data[len(data)-1] == 0x40 {
+		l.heard <- struct{}{}
 	} else {
 		<-l.done
 	}
@@ -36,7 +37,7 @@ func TestALinksPacketsWaitBehindNoOthers(t *testing.T) {
 	defer socket.Close()
 	done := make(chan struct{})
 	defer close(done)
-	r := linksOnly{make(chan struct{}, 1), done}
+	r := linksOnly{make(chan struct{}, 3), done}
 	go socket.Serve(r)
 	conn, err := net.DialUDP("udp", nil, &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1), Port: int(socket.Port())})
 	if err != nil {
@@ -50,9 +51,15 @@ func TestALinksPacketsWaitBehindNoOthers(t *testing.T) {
 	}
 	_, _ = conn.Write([]byte{tunnelData, 0, 0, 0})
 	_, _ = conn.Write([]byte{0x40, 0, 0, 0})
-	select {
-	case <-r.heard:
-	case <-time.After(15 * time.Second):
-		t.Fatal("it is stuck")
+	// QUIC's handshake, and any large message before the path has been measured, comes in pieces.
+	for _, piece := range packet.Split(bytes.Repeat([]byte{0x40}, 1200), packet.SafeSize, 0) {
+		_, _ = conn.Write(piece)
+	}
+	for heard := range cap(r.heard) {
+		select {
+		case <-r.heard:
+		case <-time.After(15 * time.Second):
+			t.Fatalf("all but %d are stuck", heard)
+		}
 	}
 }
