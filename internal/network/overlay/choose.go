@@ -220,18 +220,29 @@ func (n *Node) chooseAsDevice() {
 }
 
 // mustStandIn reports whether a device with enough lower neighbours has to be a border all the same. Tunnels enter and leave by
-// a border that it can hear, and on a LAN with no broadcasts or with client isolation there may be none. In a lost site none is to be expected.
+// a border that it can hear, and on a LAN with no broadcasts or with client isolation there may be none.
 // was is standInAt at the last choice.
 func (n *Node) mustStandIn(hasGateway bool, was time.Duration) bool {
-	heard := slices.ContainsFunc(n.around.Borders, func(key wire.Key) bool {
-		p := n.byKey[key]
-		return key.Compare(n.view.Self) < 0 && n.view.Known(key) && (p == nil || !p.silent)
-	})
-	if futile := len(n.around.Hubs) == 0 || n.lost && !n.standsIn; hasGateway || heard || futile {
+	if hasGateway || n.hearsOfBorder() || !n.expectsBorder() {
 		return false
 	}
 	n.standInAt = cmp.Or(was, n.now+timing.IdleCheck)
 	return n.standsIn || n.standInAt <= n.now
+}
+
+// hearsOfBorder reports whether a lower neighbour says that it is one, and has not fallen silent.
+func (n *Node) hearsOfBorder() bool {
+	return slices.ContainsFunc(n.around.Borders, func(key wire.Key) bool {
+		p := n.byKey[key]
+		silent := p != nil && p.silent
+		return key.Compare(n.view.Self) < 0 && n.view.Known(key) && !silent
+	})
+}
+
+// expectsBorder reports whether the site could have one. That takes a hub to link to, and a
+// lost site is taken to have none, unless one has answered this device as it stood in.
+func (n *Node) expectsBorder() bool {
+	return len(n.around.Hubs) > 0 && (!n.lost || n.standsIn)
 }
 
 // joinLANs has a device that is on several LANs take sources on each. Those that it takes among
