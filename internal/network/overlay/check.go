@@ -123,10 +123,19 @@ func (n *Node) report(kind Kind, to wire.Key, nonce uint32) Message {
 	if n.lacking && !n.voucher && n.near(to) {
 		m.Flags |= Lacking
 	}
-	if concerned := n.hub() || n.near(to); concerned && p != nil && n.neighbour(p) {
+	if p != nil && n.tellsNames(p) {
 		m.Silent = n.silentHubs
 	}
 	return m
+}
+
+// tellsNames reports whether a peer is told which hubs are silent. A device that is no border
+// only repeats what its sources say, which would come back to them as a second witness.
+func (n *Node) tellsNames(p *peer) bool {
+	if !n.border {
+		return n.near(p.key) && n.follows(p)
+	}
+	return (n.hub() || n.near(p.key)) && n.neighbour(p)
 }
 
 // asked answers. An ask may be a replay, so it can add to what this device does, and never excuses any of it.

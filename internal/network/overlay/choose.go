@@ -216,6 +216,9 @@ func (n *Node) chooseAsDevice() {
 	default:
 		n.takeShare(skip, links)
 	}
+	if n.contradicted() { // of M hubs one is honest
+		n.takeHubs(n.order, n.m())
+	}
 	n.sources = append(n.sources, lower...)
 }
 

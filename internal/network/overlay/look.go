@@ -182,6 +182,24 @@ func (n *Node) scant() bool {
 	return len(keysOf(n.targets, func(p *peer) bool { return !p.silent })) < n.view.Roster.Authority().M()
 }
 
+// contradicted reports whether this is a border whose own few hubs may all be lying: they answer, and leave out a silent
+// hub that another border names. Its site looks for that hub only if most of the borders name it.
+func (n *Node) contradicted() bool {
+	if len(n.far) == 0 || len(n.far) >= n.m() || !lists.Every(n.far, n.lately) {
+		return false
+	}
+	// One that lacks hubs names them on its own word, and has warned this device.
+	borders := lists.Filter(n.peers, func(p *peer) bool { return n.near(p.key) && !n.isHub[p.key] && !p.lacking })
+	ours, theirs, omitted := n.namedBy(n.far), n.namedBy(borders), false
+	for _, p := range n.targets {
+		if n.has(ours, p) {
+			p.staleUntil = n.now + timing.Idle
+		}
+		omitted = omitted || n.has(theirs, p) && n.now > p.staleUntil
+	}
+	return omitted
+}
+
 // looksForSite reports whether this device is no border, and its site needs any way out that it may have.
 func (n *Node) looksForSite() bool {
 	if n.border || n.lost || len(n.silentHubs) == 0 {
@@ -228,15 +246,20 @@ func (n *Node) takeLack(p *peer, flags Flags) {
 
 // markNamed marks the hubs that any neighbour names.
 func (n *Node) markNamed() {
-	var names []byte
+	names := n.namedBy(n.targets)
 	for _, p := range n.targets {
+		p.named = n.has(names, p)
+	}
+}
+
+// namedBy returns the hubs that any neighbour among some peers names.
+func (n *Node) namedBy(peers []*peer) (names []byte) {
+	for _, p := range peers {
 		if len(p.names) > 0 && !p.silent && n.neighbour(p) {
 			names = union(names, p.names)
 		}
 	}
-	for _, p := range n.targets {
-		p.named = n.has(names, p)
-	}
+	return names
 }
 
 // doubtAll has a hub ask every other once, since one that it counted on has gone.

@@ -501,3 +501,30 @@ func TestOnlyBordersLookForAHubThatAnswersThem(t *testing.T) {
 		t.Errorf("the site's other devices sent %d datagrams", n)
 	}
 }
+
+// The laptop goes by most of its borders, and two of the three have a liar for their only hub.
+func TestLyingHubsDoNotKeepALaptopFromAHubThatOnlyItCanReach(t *testing.T) {
+	w := coOp(t)
+	laptop, liars := w.plain(20), map[*device]bool{}
+	for _, d := range w.sites[20][1:] {
+		if d.border && d.rank > 0 {
+			liars[linksOffSite(d)[0]] = true
+		}
+	}
+	if len(liars) != laptop.m()-1 {
+		t.Fatalf("%d liars", len(liars))
+	}
+	w.forge = func(from *device, m *Message) {
+		if liars[from] {
+			m.Silent = nil
+		}
+	}
+	others := linksOffSite(w.sites[20]...)
+	hub, opened := w.sites[slices.IndexFunc(w.sites, func(s []*device) bool { return !slices.Contains(others, s[0]) })][0], false
+	w.drops = func(from, to *device, _ Send) bool {
+		opened = opened || from == laptop && to == hub
+		through := opened && (from == laptop && to == hub || from == hub && to == laptop)
+		return (from.site == hub.site) != (to.site == hub.site) && !through
+	}
+	w.wantBarred(w.sites[30][1].sign(), Promise)
+}
