@@ -2,10 +2,12 @@ package tunnel
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
 	"qmesh/internal/core/chain/chaintest"
+	"qmesh/internal/device/tunnel/wg"
 )
 
 // This shows an open bug. It passes while the bug shows, and fails once that is gone.
@@ -25,6 +27,27 @@ func TestKnownAReplacementDoesNotFindAnIdlePhoneInThreeMinutes(t *testing.T) {
 		}
 		if time.Sleep(time.Minute); !s.down(time.Second) {
 			t.Error("the phone never comes back")
+		}
+	})
+}
+
+// This shows an open bug. Every packet that does arrive counts as an answer, so the path is never put to the test.
+func TestKnownAPathThatLosesMostDataIsKept(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w, random := newWorld(t, "a", "b"), rand.New(rand.NewPCG(1, 0))
+		a, b := w.up("a"), w.up("b")
+		passes(a, b)
+		w.setLoss(func(_, _ *node, body []byte) bool { return wg.KindOf(body) == wg.Transport && random.IntN(5) > 0 })
+		for range 1000 {
+			a.send(b)
+			b.send(a)
+			time.Sleep(100 * time.Millisecond)
+		}
+		if got := b.got(a); got < 100 || got > 300 {
+			t.Fatalf("%d of 1,000 packets arrived", got)
+		}
+		if a.withheld.Load()+b.withheld.Load() > 0 {
+			t.Error("fixed: the Mux was told")
 		}
 	})
 }

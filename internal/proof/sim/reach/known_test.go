@@ -18,3 +18,11 @@ func TestKnownIssueAMeshWithSlowHubsIsLateInFallingIdle(t *testing.T) {
 		t.Error("it was idle in time")
 	}
 }
+
+// The vouchers retried for 100 s without a quorum for one entry, so each round had come to last 20 s when the faults ended.
+func TestKnownIssueASealCanBeLateAfterALongStall(t *testing.T) {
+	t.Parallel()
+	if r := Run(520146, Options{Design: Shipped}); r.Misses[Sealed] == "" {
+		t.Error("it was sealed in time")
+	}
+}
