@@ -7,7 +7,7 @@
 **Still open.** Three ways were weighed, and none was built.
 
 - To refuse would leave no desk beside a daemon that runs as root. To give the directory to another user instead would let that user swap files under a root daemon.
-- To drop only the capabilities leaves the owner of `/etc`.
+- To drop only the capabilities leaves the owner of `/etc`, and a rule on paths still leaves it the service manager's socket.
 - A root parent that passes on the socket and the certificate's files to a child would do, with the desk's files in a directory of their own. That moves stored files, and is too large for a fix.
 
 **Test.** `desk_known_linux_test.go` in `internal/people/cli`, which is expected to fail.

@@ -7,3 +7,5 @@
   - A reason in the order, or in a new object beside it. Every release refuses a message with a field that it does not know, so a half upgraded mesh would drop the order.
   - Having the proposer's tool pass over an entry that lacks its reason. That costs the thaw a round, and does nothing once the others are a quorum.
   - Filing a report with the same words. A device and not an admin signs that, so any member could then choose the logged reason of such a removal.
+  - A report that the admin's key signs, which earlier releases would refuse harmlessly. It must end with that admin's signature, or a false alarm's reason would be logged for a later theft, and a report names no signature. It would also reach no file, and no browser that drafts the entry.
+- **Meanwhile** `remove` says when its reason reaches nobody, and how the others can give it (`admin_thaw.txtar`). That is no fix.

@@ -9,6 +9,7 @@ import (
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
+	"qmesh/internal/core/signer/safety"
 )
 
 // signOrders signs the withdrawals and the orders of the approved removals, which wait for no entry.
@@ -77,6 +78,13 @@ func (s *Session) IDs(item Item) (ids []string) {
 		return []string{item.ID}
 	}
 	return ids
+}
+
+// KeepsReason reports whether a removal that the owner has signed has a reason that only its record holds. An order carries none.
+func (s *Session) KeepsReason(item Item) bool {
+	c := item.Change()
+	carried := slices.ContainsFunc(s.order, func(h *held) bool { return h.public == item.id })
+	return c.Reason != "" && !carried && slices.ContainsFunc(c.Remove, func(key wire.Key) bool { return !safety.Removed(s.Head.Roster, key) })
 }
 
 // maxHandover bounds the keys that an entry hands over for admins other than its proposer.

@@ -60,7 +60,13 @@ func (s *sitting) remove(ctx context.Context, p signer.Proposal) error {
 			return err
 		}
 	}
-	return s.publish(ctx, item)
+	if err := s.publish(ctx, item); err != nil {
+		return err
+	}
+	if s.view.KeepsReason(item) {
+		s.notef("WARNING: no entry can hold this removal yet, so your reason reaches nobody. For it to be logged, have the others run 'qmesh remove' with the same --reason.")
+	}
+	return nil
 }
 
 // skipRemoved returns the keys that the log has yet to remove, and the names that were given for the others.
