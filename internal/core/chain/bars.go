@@ -10,15 +10,15 @@ import (
 // barred already, and the orders that show it. It needs no ledger, so any goroutine may call it.
 // It checks no signature until it has counted a quorum, and stops at the first bad one.
 func (m *Mandate) Bars(scope wire.Scope, orders []Order, barred func(wire.Key) bool) (keys []wire.Key, proof []Order, err error) {
-	return m.bars(scope, orders, barred, func(wire.Key) bool { return true })
+	return m.bars(scope, orders, barred, noFloor)
 }
 
-// BarsIn is Bars for a bundle's orders. An outgrown quorum counts only where their sender has obeyed it.
+// BarsIn is Bars for a bundle's orders. A smaller, former quorum counts only where their sender has obeyed it.
 func (m *Mandate) BarsIn(scope wire.Scope, b Bundle, barred func(wire.Key) bool) (keys []wire.Key, proof []Order, err error) {
-	return m.bars(scope, b.Orders, barred, b.obeyed())
+	return m.bars(scope, b.Orders, barred, b.floor())
 }
 
-func (m *Mandate) bars(scope wire.Scope, orders []Order, barred, obeyed func(wire.Key) bool) (keys []wire.Key, proof []Order, err error) {
+func (m *Mandate) bars(scope wire.Scope, orders []Order, barred func(wire.Key) bool, least floor) (keys []wire.Key, proof []Order, err error) {
 	signers := map[wire.Key]bool{}
 	for _, o := range orders {
 		if err := o.checkShape(); err != nil {
@@ -41,7 +41,7 @@ func (m *Mandate) bars(scope wire.Scope, orders []Order, barred, obeyed func(wir
 	}
 	verified := make([][]Signature, len(orders))
 	for _, key := range sortedKeys(naming) {
-		judge := m.following(obeyed(key))
+		judge := m.from(least(key))
 		shares := judge.sharesAgainst(key, orders, naming[key])
 		var sigs []Signature
 		for _, part := range shares {

@@ -103,7 +103,12 @@ func (l *Ledger) completes(key wire.Key, extra []Signature) bool {
 }
 
 // judgeOf returns what judges the held signatures against a key.
-func (l *Ledger) judgeOf(key wire.Key) *Mandate { return l.judge.following(l.Barred(key)) }
+func (l *Ledger) judgeOf(key wire.Key) *Mandate {
+	if l.Barred(key) {
+		return l.judge
+	}
+	return l.judge.strict()
+}
 
 // against returns the signatures, held or among extra, whose admins may sign against a key.
 func (l *Ledger) against(key wire.Key, extra []Signature) []Signature {
@@ -278,7 +283,7 @@ func (l *Ledger) OrdersFor(keys ...wire.Key) (orders []Order) {
 		for _, id := range ids {
 			sigs = append(sigs, l.book.orders[id].Sigs...)
 		}
-		judge := l.judge.following(false) // today's quorum, if it is held, needs no date or handover at the reader
+		judge := l.judge.strict() // today's quorum, if it is held, needs no date or handover at the reader
 		if judge.quorum(sigs, key) == nil {
 			judge = l.judgeOf(key)
 		}

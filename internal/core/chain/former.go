@@ -5,6 +5,7 @@ import (
 
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
+	"qmesh/internal/core/roster"
 )
 
 // After the quorum rises, the former one still stands against a key that was handed over or dated, since a device that
@@ -12,13 +13,13 @@ import (
 // an order, and never makes one up itself (W4).
 //
 // Signatures on their way to today's quorum look just like such an order. So a bundle that leaves
-// a key open is qualified: it lists the keys on which its sender did obey a former quorum. Earlier
+// a key open is qualified: it states its sender's quorum, and lists the keys on which that did obey a smaller one. Earlier
 // releases make up such orders themselves, so all that they send unqualified is what they have obeyed.
 
-// qualifier marks the lock that holds the list. It is of no voucher set, so every release passes over it.
-var qualifier = Ballot{Set: wire.Digest("obeyed/1", 0)}
+// qualifier marks the lock that says so, in its target's position and its bitmap. It is no voucher set, so every release passes over it.
+var qualifier = wire.Digest("obeyed/1", 0)
 
-func qualifies(c Certificate) bool { return c.Ballot == qualifier }
+func qualifies(c Certificate) bool { return c.Ballot.Set == qualifier }
 
 // Qualify returns a bundle whose orders tell no reader to bar a key by a former quorum, unless its sender has.
 func (m *Mandate) Qualify(b Bundle, barred func(wire.Key) bool) Bundle {
@@ -27,7 +28,7 @@ func (m *Mandate) Qualify(b Bundle, barred func(wire.Key) bool) Bundle {
 	}
 	var obeyed []wire.Key
 	for _, h := range slices.Concat(m.Handovers, m.Outgoing) {
-		if m.outgrown(h) {
+		if h.K < m.Authority.K {
 			obeyed = append(obeyed, lists.Filter(h.Keys, barred)...)
 		}
 	}
@@ -37,7 +38,8 @@ func (m *Mandate) Qualify(b Bundle, barred func(wire.Key) bool) Bundle {
 			list = append(list, key[:]...)
 		}
 	}
-	b.Locks = append(slices.DeleteFunc(slices.Clone(b.Locks), qualifies), Certificate{Ballot: qualifier, Signers: list})
+	said := Certificate{Ballot: Ballot{Set: qualifier, Target: Ref{Position: uint64(m.Authority.K)}}, Signers: list}
+	b.Locks = append(slices.DeleteFunc(slices.Clone(b.Locks), qualifies), said)
 	return b
 }
 
@@ -53,31 +55,40 @@ func (l *Ledger) Qualify(b Bundle, obeyed ...wire.Key) Bundle {
 // qualification returns the locks that qualify a bundle.
 func (b *Bundle) qualification() []Certificate { return lists.Filter(b.Locks, qualifies) }
 
-// obeyed returns whether the sender stands by a former quorum against a key, if the bundle holds one.
-func (b *Bundle) obeyed() func(wire.Key) bool {
+// A floor gives the smallest quorum that a sender may have obeyed against a key.
+type floor func(wire.Key) int
+
+func noFloor(wire.Key) int { return 0 }
+
+func (b *Bundle) floor() floor {
 	i := slices.IndexFunc(b.Locks, qualifies)
 	if i < 0 {
-		return func(wire.Key) bool { return true }
+		return noFloor
 	}
-	listed := map[wire.Key]bool{}
+	quorum, listed := int(min(b.Locks[i].Ballot.Target.Position, roster.MaxAdmins)), map[wire.Key]bool{}
 	for list := b.Locks[i].Signers; len(list) >= len(wire.Key{}); list = list[len(wire.Key{}):] {
 		listed[wire.Key(list)] = true
 	}
-	return func(key wire.Key) bool { return listed[key] }
+	return func(key wire.Key) int {
+		if listed[key] {
+			return 0
+		}
+		return quorum
+	}
 }
 
-// outgrown reports whether an earlier quorum is smaller than m's.
-func (m *Mandate) outgrown(h Handover) bool { return h.K < m.Authority.K }
-
-// following returns m if some device has obeyed an order, and otherwise a judge that counts no outgrown quorum.
-func (m *Mandate) following(obeyed bool) *Mandate {
-	if obeyed || len(m.Handovers)+len(m.Outgoing) == 0 {
+// from returns a judge that counts no former quorum which is smaller than both k and its own.
+func (m *Mandate) from(k int) *Mandate {
+	if k == 0 || len(m.Handovers)+len(m.Outgoing) == 0 {
 		return m
 	}
-	strict := *m
-	strict.strict = true
-	return &strict
+	judge := *m
+	judge.floor = min(k, m.Authority.K)
+	return &judge
 }
+
+// strict returns a judge that counts no smaller quorum than its own.
+func (m *Mandate) strict() *Mandate { return m.from(m.Authority.K) }
 
 // hasRisen reports whether the quorum was ever smaller than it is.
 func (l *Ledger) hasRisen() bool {

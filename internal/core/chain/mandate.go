@@ -21,8 +21,8 @@ type Mandate struct {
 	Outgoing []Handover `cbor:"4,keyasint,omitempty"`
 	Strikes  []Strike   `cbor:"5,keyasint,omitempty"`
 
-	// strict is set only in a copy that counts no outgrown quorum (W4).
-	strict bool
+	// floor is set only in a copy, which counts no former quorum below it (W4).
+	floor int
 }
 
 // A Pardon covers every proof against an admin whose votes lie below a thaw's slot.
@@ -123,10 +123,7 @@ func (m *Mandate) quorum(sigs []Signature, key wire.Key) []Signature {
 		}
 	}
 	for _, h := range slices.Concat(m.Handovers, m.Outgoing) {
-		if m.strict && m.outgrown(h) {
-			continue
-		}
-		if found == nil && has(h.Keys, key) {
+		if found == nil && h.K >= m.floor && has(h.Keys, key) {
 			found = among(h.K, func(admin wire.Key) bool { return has(h.Admins, admin) })
 		}
 	}

@@ -133,8 +133,7 @@ func (l *Ledger) standing(admin wire.Key, keys []wire.Key) error {
 // not and whatever the quotas, and reports whether there were any. addOrder names what is wrong with a bad one.
 func (l *Ledger) addComplete(b Bundle) bool {
 	complete := func(key wire.Key) bool { return has(l.book.unlogged, key) || l.logged(key) }
-	bySender := b.obeyed()
-	keys, proof, _ := l.judge.bars(l.scope, b.Orders, complete, func(key wire.Key) bool { return bySender(key) || l.Barred(key) })
+	keys, proof, _ := l.judge.BarsIn(l.scope, b, complete)
 	var named []wire.Key
 	for _, o := range proof {
 		id := RemovalID(o.Keys)
@@ -178,7 +177,10 @@ func (l *Ledger) shedSignatures(keys []wire.Key) {
 // on a list that names other keys too. Beside those, these would be a whole quorum against another key, which any reader obeys (W2).
 func (l *Ledger) keepsBack(o Order) bool {
 	revives := func(key wire.Key) bool {
-		judge := l.judge.following(l.judge.quorum(l.meantAgainst(key), key) == nil) // an outgrown quorum that stands is on its way to today's
+		judge := l.judge
+		if judge.quorum(l.meantAgainst(key), key) != nil { // a former quorum that stands is on its way to today's
+			judge = judge.strict()
+		}
 		return !l.logged(key) && judge.quorum(l.against(key, nil), key) != nil
 	}
 	ordered := func(key wire.Key) bool { return has(l.book.barred, key) }

@@ -156,3 +156,13 @@ func (m *mesh) dates(at *device, keys []wire.Key, admins []wire.Signer) (b chain
 	}
 	return b
 }
+
+func TestALaneThatMissedTheRiseIsFollowedOnAListThatNamesAnother(t *testing.T) {
+	m, dark, both := outgrown(t, laptop(2, 2), laptop(1, 1))
+	site := m.start(gateway(1))
+	orders := []chain.Order{m.org.Order(both, m.org.Admins[:3]...), m.org.Order(both[:1], m.org.Admins[3:5]...)}
+	bar, err := m.laneOf(dark).Take(chain.Bundle{Orders: orders}, replica.Hot)
+	if followed, _ := m.laneOf(site).Receive(site.time(), dark.key, bar.Body, replica.Hot); !slices.Equal(followed.Keys, both[:1]) {
+		t.Errorf("it barred %v, %v", followed.Keys, err)
+	}
+}

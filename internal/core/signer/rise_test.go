@@ -149,3 +149,17 @@ func TestATextSaysWhichKeyOfAListAFormerQuorumRemoved(t *testing.T) {
 		t.Errorf("barred %v: %v", w.mesh.BarredKeys(), err)
 	}
 }
+
+// The clinic's own quorum is the former one, so its file names no key as removed by a former quorum.
+func TestAFileFromAClinicThatMissedOnlyTheLastRiseIsFollowed(t *testing.T) {
+	w := newWorld(t, 9, 0)
+	w.land(roster.Change{Quorum: new(6)}, 1, 2, 3, 4, 5)
+	clinic := w.mesh.Clone()
+	w.land(roster.Change{Quorum: new(7)}, 1, 2, 3, 4, 5, 6)
+	w.signAgainst(clinic, 1, 2, 3, 4, 5, 6)
+	_, err := clinic.Add(chain.Bundle{Orders: []chain.Order{w.org.Order(w.remove(laptop).Remove, w.key(1))}})
+	w.must(err)
+	if _, _ = w.mesh.Add(clinic.Export(false)); !w.mesh.Barred(w.org.Key(texted)) {
+		t.Error("its order stands only there")
+	}
+}
