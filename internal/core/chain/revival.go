@@ -9,15 +9,16 @@ import (
 
 // Admins cancel a change on the word of the signers whom they know of. It may have been saved out of their sight
 // all the same. The log holds its id by then, and holds no id twice, so it is still owed under another.
+// One that they leave out instead is owed under its own id, unless its entry is void. Their rejections would then bury it.
 
 // Revivals returns the changes that are owed because a quorum signed an entry which the accepted log has passed by,
-// and the log holds them only as cancelled. Every device that holds the entry gives them the same ids.
+// and the log holds them only as cancelled, or has left them out. Every device that holds the entry gives them the same ids.
 func (l *Ledger) Revivals(n *Node) (owed []roster.Change) {
 	if n.live() || !n.Saved && !n.Quorate() { // it may take the history to show it saved
 		return nil
 	}
 	for i, c := range n.Changes {
-		if !l.Cancelled(&c) || !n.means(i) {
+		if ended := l.Cancelled(&c) || l.leftOut(n, &c); !ended || !n.means(i) {
 			continue
 		}
 		for c = Revive(c); l.Cancelled(&c); {
@@ -28,6 +29,11 @@ func (l *Ledger) Revivals(n *Node) (owed []roster.Change) {
 		}
 	}
 	return owed
+}
+
+// leftOut reports whether an accepted opener has superseded a void entry without one of its changes that cannot be cancelled.
+func (l *Ledger) leftOut(n *Node, c *roster.Change) bool {
+	return n.Void && c.Uncancellable() && l.indexed(n.Hash) && l.Fate(c.ID(), c.Base, l.head.Hash) == Absent
 }
 
 // Revive returns a change under its next id. It keeps its stamp, so it is still concurrent with all that it had not seen.

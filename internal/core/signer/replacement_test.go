@@ -2,10 +2,12 @@ package signer_test
 
 import (
 	"errors"
+	"fmt"
 	"net/netip"
 	"strings"
 	"testing"
 
+	"qmesh/internal/base/wire"
 	"qmesh/internal/core/roster"
 	"qmesh/internal/core/signer"
 )
@@ -44,6 +46,38 @@ func TestAReplacementLeavesNoSubnetToNobody(t *testing.T) {
 		shown, _ := signer.Preview(w.mesh.Roster(), c)
 		if warned := strings.Contains(strings.Join(shown, "\n"), "none of it"); !errors.Is(err, want) || warned != (want != nil) {
 			t.Errorf("beside %s the proposer gets %v, and an approver %q", stopgap, err, shown)
+		}
+	}
+}
+
+func TestAReplacementThatWasSavedOutOfSightKeepsItsGrant(t *testing.T) {
+	for name, rejecters := range map[string][]int{"its other signers": {1, 2, 3, 4}, "a quorum": {1, 2, 3, 4, 6}} {
+		for _, retires := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, retires), func(t *testing.T) {
+				w := newWorld(t, 9, 0)
+				id := w.propose(1, w.mesh, w.replace(laptop, "new"))
+				w.approve(w.mesh, id, 2, 3, 4)
+				site := w.mesh.Clone()
+				w.approve(site, id, 5)
+				w.reject(id, rejecters...)
+				w.land(w.add("later"), 6, 1, 2, 3, 4)
+				if retires {
+					w.land(roster.Change{DropAdmins: []wire.Key{w.key(9).Public()}}, 1, 2, 3, 4, 6)
+					w.land(w.add("last"), 1, 2, 3, 4, 6)
+				}
+				pull(site, w.mesh)
+				w.sync(site)
+				for _, item := range signer.Survey(w.mesh).Waiting {
+					if len(item.Change().Add) > 0 {
+						w.approve(w.mesh, item.ID, 5, 6, 7, 8, 1)
+					}
+				}
+				w.routine(5, 6, 7, 8, 1)
+				w.expect("new", "-"+laptop)
+				if left := signer.Survey(w.mesh).Waiting; len(left) > 0 {
+					t.Errorf("it has landed, and is still owed: %+v", left)
+				}
+			})
 		}
 	}
 }

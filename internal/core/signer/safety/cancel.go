@@ -145,8 +145,7 @@ func (s *Signer) Abandons(c *roster.Change, id wire.Hash) bool {
 		unheard := s.proposed(id).change == nil // only this admin's record holds it
 		return s.Disowned(id) || unheard && s.Ledger.Rejects(s.Self, c, id)
 	}
-	replaces := len(c.Remove) > 0 && len(c.Add) > 0
-	return (replaces || c.Format > 0) && s.approved[id] == nil && s.Disowned(id)
+	return c.Uncancellable() && s.approved[id] == nil && s.Disowned(id)
 }
 
 // Rejecters returns the admins whose last word is against a change.
