@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"qmesh/internal/device/api"
+	"qmesh/internal/people/cli"
 	"qmesh/internal/proof/lab/check"
 	"qmesh/internal/proof/lab/labtest"
 	"qmesh/internal/proof/lab/record"
@@ -193,5 +195,31 @@ func BenchmarkCatchUp(b *testing.B) {
 			b.ReportMetric(times[len(times)-1].Seconds()*1000, "worst-ms")
 			b.ReportMetric(float64(verified), "entries-verified")
 		})
+	}
+}
+
+func TestAProposalFailsIfItsDeviceJumpsAheadAtThePrompt(t *testing.T) {
+	l := labtest.Start(t, `{seed: 44, history: {entries: 300}, sites: [{name: clinic, count: 3, devices: 3}], devices: [{on: clinic1-1, behind: 200, off: true}]}`)
+	const desk = "clinic1-1"
+	l.Fault(scenario.Stop, "*-gateway", "*-2", "clinic[23]-1")
+	l.Fault(scenario.Start, desk)
+	stdin, keyboard := io.Pipe()
+	var out strings.Builder
+	exit, args := make(chan int, 1), []string{"edit", "clinic2-2", "--tag", "late", "--key", l.KeyFile("admin1"), "--state", l.StateDir(desk)}
+	go func() {
+		exit <- cli.Run(t.Context(), cli.Env{Stdin: stdin, Stdout: &out, Stderr: &out}, args...)
+		stdin.Close()
+	}()
+	_, _ = keyboard.Write([]byte("y")) // which returns once the prompt is open
+	l.Fault(scenario.Start, "*-gateway")
+	l.WaitStatus("it catches up", 30*time.Second, func(s api.Status) bool { return s.Position == 300 }, desk)
+	time.Sleep(time.Second) // the command then reads the log again
+	_, _ = keyboard.Write([]byte("\n"))
+	if status := <-exit; status != 1 || !strings.Contains(out.String(), "run the command again") {
+		t.Fatalf("it exits with %d:\n%s", status, &out)
+	}
+	id := l.Sign("admin1", desk, "edit", "clinic2-2", "--tag", "late")
+	if waiting := l.Run(desk, "pending"); !strings.Contains(waiting, id) {
+		t.Errorf("run again, it does not wait:\n%s", waiting)
 	}
 }

@@ -55,3 +55,24 @@ func TestASnapshotKeepsSavedEntriesThatWerePassedByLongAgo(t *testing.T) {
 		t.Errorf("of two saved entries, the device holds %d and a tool sees %d", held, loaded)
 	}
 }
+
+func TestAnExportHoldsASavedEntryWhoseFateItsDeviceCannotTell(t *testing.T) {
+	o := chaintest.New(chaintest.Spec{Seed: 1, Admins: 9, Devices: chaintest.Clinics(1, 2), Cheap: true})
+	dark, voucher := o.Ledger(), o.Ledger()
+	saved := chaintest.Child(o.Head, addition(o, "saved"))
+	add := func(l *chain.Ledger, b chain.Bundle) {
+		if _, err := l.Add(b); err != nil {
+			t.Fatal(err)
+		}
+	}
+	add(dark, chain.Bundle{Records: []chain.Record{o.Vote(saved.Entry, o.Quorum(saved)...)}})
+	add(voucher, chain.Bundle{Records: []chain.Record{o.Accept(o.Head.Extend(chain.Header{Slot: chain.Slot{Term: 1}}, chain.Body{}))}})
+	for i := range 100 {
+		add(voucher, chain.Bundle{Records: []chain.Record{o.Append(addition(o, fmt.Sprint("later-", i)))}})
+	}
+	add(dark, voucher.Export(false))
+	_, err := voucher.Add(dark.Export(false))
+	if len(voucher.Stranded()) != 1 {
+		t.Errorf("the file lacks the saved entry: %v", err)
+	}
+}

@@ -250,6 +250,11 @@ func (l *Ledger) Export(history bool) Bundle {
 		return l.bundle()
 	}
 	b := l.Snapshot()
+	for _, n := range l.nodes {
+		if !l.offers(n) { // a device that works by files may never get the history, and may be this entry's only holder
+			b.Records = append(b.Records, n.Record())
+		}
+	}
 	if history {
 		b.Past = l.past(Span{To: l.head.Header.Position}, unlimited)
 	}

@@ -257,7 +257,10 @@ func (s *sitting) decide(ctx context.Context, d decision) error {
 	return s.conclude(ctx, d, held, barred, <-linked)
 }
 
-var errUnpublished = errors.New("nothing was signed")
+var (
+	errUnpublished = errors.New("nothing was signed")
+	errOvertaken   = errors.New("the log moved on while this change was being made, so nothing was signed; run the command again")
+)
 
 // sign runs one round under the record's lock, and hands the signatures over once that is durable.
 func (s *sitting) sign(ctx context.Context, d decision, o signer.Options) (result signer.Result, outcome api.Outcome, err error) {
@@ -272,7 +275,8 @@ func (s *sitting) sign(ctx context.Context, d decision, o signer.Options) (resul
 		session, o.MayBeOld = s.begin(record, s.ledger), s.key.Copied()
 		s.askVouchers(ctx, session)
 		result, err = d.carryOut(session, o)
-		if err == nil && d.proposal && result.Held != nil && !session.Published(d.approve[0]) {
+		if err == nil && d.proposal && !session.Published(d.approve[0]) {
+			result.Held = cmp.Or(result.Held, errOvertaken)
 			return errUnpublished // or a later command would surprise its owner by signing it
 		}
 		return err
