@@ -84,6 +84,23 @@ func TestASearchDomainWithinTheSuffixIsTakenFromItsLAN(t *testing.T) {
 	}
 }
 
+func TestTheWatchTakesADomainWithinTheSuffixFromAnotherVPN(t *testing.T) {
+	t.Parallel()
+	ns.Need(t, "nft")
+	gateway := ns.NewMesh(t, 1).Gateway
+	awaitFenced(gateway, "suffix")
+	gateway.Daemon.Stop(os.Kill)
+	startResolved(t, gateway.Host, "")
+	gateway.Shell("ip tuntap add tun0 mode tun; ip link set tun0 up; until resolvectl domain tun0 clinic.qmesh.internal other.example; do sleep 0.05; done")
+	startWatch(t, gateway)
+	ns.Eventually(t, "the domain to be moved", func() error {
+		if left := gateway.Run("resolvectl", "domain", "tun0"); !strings.HasSuffix(left, ": other.example") {
+			return errors.New(left)
+		}
+		return nil
+	})
+}
+
 func TestASuffixOfOneLabelLeavesPublicNamesToSystemdResolved(t *testing.T) {
 	t.Parallel()
 	ns.Need(t, "nft")

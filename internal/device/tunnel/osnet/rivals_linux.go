@@ -44,13 +44,14 @@ func (n *names) rivals(suffix string) map[string][]string {
 	return all
 }
 
-// mayOwn reports whether a link may be qmesh's. The watch does not know the name of a daemon's that is just starting.
+// mayOwn reports whether a link may be qmesh's. The watch does not know the name of a daemon's that is just starting,
+// but that puts up its guards before it claims anything.
 func (n *names) mayOwn(name string) bool {
 	if name == namesLink || name == n.link {
 		return true
 	}
 	link, err := netlink.LinkByName(name)
-	return n.link == "" && err == nil && link.Type() == "tuntap"
+	return n.link == "" && err == nil && link.Type() == "tuntap" && daemonRuns()
 }
 
 // adopt returns the domains that our links take over. Without new ones, the last stay.
