@@ -5,6 +5,7 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	ns "qmesh/internal/proof/netnstest"
 )
@@ -76,6 +77,7 @@ func TestPhonesFromASpreadsheetOutliveTheirGateway(t *testing.T) {
 		}
 	}
 	study := startTransfer(t, ward, records.Addr+":104")
+	unseen := silentPair(t, ward, records.Host, records.Addr) // the second gateway never sees it
 	replace("gw2")
 	mustEcho(t, ward, "tcp", records.Addr+":104", 1_000_000)
 	study.advances(t) // or TCP's back-off could run on through the next replacement
@@ -93,6 +95,13 @@ func TestPhonesFromASpreadsheetOutliveTheirGateway(t *testing.T) {
 	mustEcho(t, late, "tcp", wardAddr+":80", 100_000)
 	mustNotEcho(t, stolen, "tcp", records.Addr+":104")
 	study.advances(t)
+	for i, c := range unseen {
+		_, _ = c.Write([]byte{0})
+		_ = unseen[1-i].SetReadDeadline(time.Now().Add(30 * time.Second))
+		if _, err := unseen[1-i].Read(make([]byte, 1)); err != nil {
+			t.Errorf("a connection that sat out both replacements reads %v", err)
+		}
+	}
 	if err := study.stop(); err != nil {
 		t.Errorf("the study ended with %v", err)
 	}

@@ -13,6 +13,6 @@ They carry no data, and go only where a rule lets the sender call, or to another
 
 **Test.** `TestAGatewayWithNoNotesResetsTheEndThatWaitsToo`, `TestTheReceiverOfAStrayIsToldOnlyByRuleOrThroughItsOwnGate`.
 
-**Left open.** An opener that only reads, with no gate in front of it that has a note: a phone, or a device that has lost its notes too. Telling it would let any server or routed machine
-send segments against the rules. `TestKnownIssueAPhoneThatOnlyReadsIsNotResetByAGatewayWithNoNote` shows it. By reading, a routed machine that only reads is not told after a replacement either,
-since the caller's gate resets the caller before it can send. That gate could send its reset to the successor. That was not tried.
+**Left open.** An opener that only reads, with no gate in front of it that has a note: a phone, a routed machine, a container, or a program on macOS or Windows whose device has lost its notes. Telling it would let any server or routed machine
+send segments against the rules. `TestKnownIssueAPhoneThatOnlyReadsIsNotResetByAGatewayWithNoNote` shows it.
+[A program on Linux](download-hangs-when-a-laptop-is-upgraded.md) and [a routed machine that was called](routed-reader-waits-after-its-gateway-is-replaced.md) are now told.

@@ -12,4 +12,4 @@
 
 **Test.** `TestAKilledUserspaceDaemonRepeatsAResetThatIsLost`, `TestAResetIsNotForANewerConnectionBetweenItsPorts`.
 
-**Tried, or left.** Nothing acknowledges a reset, so a path that loses everything for those 30 s still leaves the reader waiting until it sends.
+**Later.** A path that lost everything for those 30 s [needed another fix](reader-waits-after-30-s-of-loss.md).

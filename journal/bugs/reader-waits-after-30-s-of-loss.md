@@ -6,6 +6,8 @@
 
 **Cause.** The reset is sent seven times in 30 s, and never again.
 
-**Fix.** None was tried: it was found too late to test one.
+**Fix.** The repeats go on for a day, each pause being half of the time so far, and ask for a new session if the last has ended. They stop once that end answers with a reset, as one that has closed does to the next prompt.
 
-**Test.** `e2e/known/reader-waits-after-30-s-of-loss.sh`, expected to fail.
+**Cost.** An end that never answers gets about 30 repeats, and its daemon up to 15 more handshakes. After an outage a reader waits up to half as long again. A phone is not called for a repeat.
+
+**Tests.** `TestAKilledUserspaceDaemonsResetOutlastsAnyLoss`, `TestAResetIsNotRepeatedToAnEndThatHasAnsweredWithOne`.

@@ -9,4 +9,4 @@ With the least retransmission timeout forced to seven values from 230 to 480 ms,
 
 **Fix.** It now also requires the transfer to resume after the first replacement, and passes at all seven values. No limit has changed.
 
-**Cost.** None.
+**Cost.** A connection that is still stalled at the second replacement is no longer exercised. In its place the test holds one that is silent through both, which the second gateway never sees either. It must then carry data both ways.

@@ -56,11 +56,23 @@ func (g *Gate) Progress(from, to netip.AddrPort) (sent, answered bool) {
 	return f != nil, f != nil && f.answered
 }
 
-// Reopened reports whether a newer connection has the addresses and ports that a reset is for.
-func (g *Gate) Reopened(r Reset) bool {
+// Moot reports whether a reset is not to be sent again: its end has answered with a reset, or a newer connection has those addresses and ports.
+func (g *Gate) Moot(r Reset) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	key := tuple{r.From.Addr().As4(), r.To.Addr().As4(), r.From.Port(), r.To.Port(), TCP}
-	newer := func(f *flow) bool { return f != nil && f.certain && !f.ends[0].told && !f.ends[1].told }
-	return newer(g.table.flows[key]) || newer(g.table.flows[key.reverse()])
+	for i, key := range []tuple{r.sent, r.sent.reverse()} {
+		if f := g.table.flows[key]; f != nil && (f.ends[i].gone || f.certain && !f.told()) {
+			return true
+		}
+	}
+	return false
+}
+
+func (f *flow) told() bool { return f.ends[0].told || f.ends[1].told }
+
+// Knows reports whether the gate has a TCP connection between two ends on file.
+func (g *Gate) Knows(a, b netip.AddrPort) bool {
+	there, _ := g.Progress(a, b)
+	back, _ := g.Progress(b, a)
+	return there || back
 }

@@ -21,6 +21,8 @@ type talker struct {
 	expects atomic.Uint64
 	// told is set by Ended.
 	told bool
+	// gone is set once it has sent a reset on a connection that is over.
+	gone bool
 }
 
 const heard = 1 << 32
@@ -80,7 +82,7 @@ func (p *Pass) Receivers(packet []byte, verdict Verdict) (resets []Reset) {
 		}
 	}
 	for _, source := range sources {
-		r := Reset{From: netip.AddrPortFrom(source, h.sport), To: netip.AddrPortFrom(target, h.dport), Via: verdict.To}
+		r := Reset{From: netip.AddrPortFrom(source, h.sport), To: netip.AddrPortFrom(target, h.dport), Via: verdict.To, sent: h.reverse()}
 		r.Expects = binary.BigEndian.Uint32(packet[ipHeader+4:])
 		resets = append(resets, r)
 	}
@@ -116,6 +118,15 @@ func (p *Pass) guessesAgain(f *flow, h *header) bool {
 	return true
 }
 
+// continues reports whether a connection that its seeming opener may still open is the one that it was, whoever opened it.
+func (p *Pass) continues(key tuple, f *flow, opener, other End) bool {
+	// What is left of a connection must not follow its address to another gateway.
+	if moved := f.opener != holder(opener) || f.other != holder(other); moved || p.orphaned(f, opener, other) {
+		return false
+	}
+	return f.certain || p.allows(key.reverse(), other, opener)
+}
+
 // orphaned reports whether one end of a connection died with the last daemon.
 func (p *Pass) orphaned(f *flow, opener, other End) bool {
 	return f.outlivedStack && (opener.Member.Key == p.view.Self || other.Member.Key == p.view.Self)
@@ -149,8 +160,9 @@ func (p *Pass) evicted(own, far [4]byte) bool {
 }
 
 // stranded reports whether a segment that was refused for its addresses, or for a lapse, belongs to a connection that is over.
-func (p *Pass) stranded(h header, verdict Verdict) bool {
-	if h.role == opening || h.role == stateless || p.Holder(addr(h.src)) != "" {
+func (p *Pass) stranded(h header, from End, verdict Verdict) bool {
+	cutOff := from.Member.Key != p.view.Self && p.Holder(addr(h.src)) != ""
+	if h.role == opening || h.role == stateless || cutOff {
 		return false
 	}
 	if to, _, ok := p.layout.Locate(addr(h.dst)); ok && to.Member.Key == p.view.Self {
@@ -188,6 +200,13 @@ type Reset struct {
 	Opener bool
 	// Unforeseen is true if the log may not show that it is over, so that no other gate would tell To.
 	Unforeseen bool
+	// BySuccessor is true if Via has taken the place of To's gateway, and has no note of the connection. A segment
+	// that From might have sent, acknowledging Acks, makes it tell To.
+	BySuccessor bool
+	Acks        uint32
+
+	// sent is the tuple of To's own segments, as the gate files them.
+	sent tuple
 }
 
 // Ended returns a reset for each end of the open connections that are over. It returns each once, when that end can be reached.
@@ -202,21 +221,47 @@ func (p *Pass) Ended() (resets []Reset) {
 			continue
 		}
 		for i, sent := range []tuple{key, key.reverse()} {
-			end, expects := &f.ends[i], f.ends[i].expects.Load()
-			if end.told || !p.reaches(end, sent.src, [2][4]byte{f.opener, f.other}[i]) || p.evicted(sent.src, sent.dst) {
+			end, heldBy := &f.ends[i], [2][4]byte{f.opener, f.other}[i]
+			if end.told || p.evicted(sent.src, sent.dst) {
+				continue
+			}
+			successor := p.successor(end, sent, heldBy)
+			if successor != nil {
+				end.via = successor
+			} else if !p.reaches(end, sent.src, heldBy) {
 				continue
 			}
 			if end.told = true; end.via == nil && f.outlivedStack {
 				continue
 			}
+			from, expects := sent.dst, end.expects.Load()
 			if end.via != nil && f.alias != [4]byte{} {
-				sent.dst = f.alias
+				from = f.alias
 			}
-			from, to := netip.AddrPortFrom(addr(sent.dst), sent.dport), netip.AddrPortFrom(addr(sent.src), sent.sport)
-			resets = append(resets, Reset{From: from, To: to, Via: end.via, Expects: uint32(expects), Unheard: expects == 0, Opener: i == 0, Unforeseen: f.outlivedStack})
+			resets = append(resets, Reset{
+				From: netip.AddrPortFrom(addr(from), sent.dport), To: netip.AddrPortFrom(addr(sent.src), sent.sport), Via: end.via,
+				Expects: uint32(expects), Unheard: expects == 0, Opener: i == 0, Unforeseen: f.outlivedStack || successor != nil,
+				BySuccessor: successor != nil, Acks: uint32(f.ends[1-i].expects.Load()), sent: sent,
+			})
 		}
 	}
 	return resets
+}
+
+// successor returns the gateway that now leads to a routed end, if the one that held it has left the log. It is never another clinic's.
+func (p *Pass) successor(end *talker, sent tuple, heldBy [4]byte) *roster.Member {
+	if _, stays := p.layout.Roster.ByAddr(addr(heldBy)); stays {
+		return nil
+	}
+	at, via, _, refusal := p.place(sent.src)
+	caller, _, known := p.layout.Locate(addr(sent.dst))
+	if refusal != "" || via == nil || !at.Routed() || !known {
+		return nil
+	}
+	if end.via != nil && end.via.Shares(via) || !p.layout.Memory.doubts(addr(sent.src), caller.Member) {
+		return via
+	}
+	return nil
 }
 
 func (f *flow) untold() bool {
@@ -228,7 +273,8 @@ func (f *flow) untold() bool {
 func (p *Pass) reaches(end *talker, address, heldBy [4]byte) bool {
 	if end.expects.Load() == 0 {
 		at, via, _, refusal := p.place(address)
-		if refusal != "" || holder(at) != heldBy {
+		here := at.Member != nil && at.Member.Key == p.view.Self // even if this device is shut out
+		if refusal != "" && !here || holder(at) != heldBy {
 			return false
 		}
 		end.via = via

@@ -136,11 +136,15 @@ func (p *Pass) carry(f *flow, h *header, reply bool) wire.Refusal {
 	if f.ends != nil {
 		p.sender = f.end(reply)
 		p.sender.via = h.via[0]
+		p.sender.gone = p.sender.gone || h.role == resetting && !f.allowed
 	}
 	was, stage := f.closed, f.stage()
 	if f.touch(h, reply, p.now.Boot); !f.allowed {
 		f.closed = was // the other end has not heard it, and is still to be told
 		return ErrEnded
+	}
+	if p.gate.stackEnding && h.role == resetting {
+		f.closed = was // if it is lost, only the next gate can send it again
 	}
 	if key := h.tuple; f.certain && (f.stage() != stage || f.notedSilent) {
 		if reply {
@@ -171,11 +175,7 @@ func (p *Pass) flow(key tuple, opener, other End) *flow {
 	}
 	if f.layout != p.generation {
 		f.layout = p.generation
-		if f.allowed = p.allows(key, opener, other); key.proto == TCP {
-			// What is left of a connection must not follow its address to another gateway.
-			stayed := f.opener == holder(opener) && f.other == holder(other)
-			f.allowed = f.allowed && stayed && !p.orphaned(f, opener, other) && (f.certain || p.allows(key.reverse(), other, opener))
-		}
+		f.allowed = p.allows(key, opener, other) && (key.proto != TCP || p.continues(key, f, opener, other))
 	}
 	return f
 }

@@ -20,6 +20,8 @@ type Gate struct {
 	layout     *Layout
 	generation uint32
 	table      flowTable
+	// stackEnding is set by EndStack.
+	stackEnding bool
 }
 
 // NewGate returns a gate that knows no flows.
@@ -130,7 +132,7 @@ func (p *Pass) judge(h header, packet []byte, origin Origin) Verdict {
 		verdict.translation, verdict.Over = h.translation(), h.proto == TCP && (stray || verdict.Refusal == ErrEnded)
 		verdict.Abandoned = h.abandoned && !h.later && h.role != resetting
 	} else if h.proto == TCP && !h.later && from.Member != nil && origin(verdict.From, verdict.Source) {
-		verdict.Over = p.stranded(h, verdict)
+		verdict.Over = p.stranded(h, from, verdict)
 	}
 	return verdict
 }

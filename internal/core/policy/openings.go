@@ -103,6 +103,13 @@ func (g *Gate) Resume(notes []Opening, ownStack bool, now time.Duration, wake fu
 	g.table.diary.wake = wake
 }
 
+// EndStack comes before a daemon aborts its own stack's connections. Their notes stay as they are, as if it had been killed.
+func (g *Gate) EndStack() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.stackEnding = true
+}
+
 // Notes returns those that have been made since it was last called. With afresh, or if
 // some have been lost, it returns one for each connection instead, and whole is true.
 func (g *Gate) Notes(afresh bool, now time.Duration) (notes []Opening, whole bool) {

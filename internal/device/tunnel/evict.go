@@ -37,9 +37,10 @@ func (t *Tunnel) evict() {
 		passed = sort.Search(len(ends), func(i int) bool { return date.Before(ends[i].Time()) })
 		same := v.Roster == last.Roster && maps.Equal(v.Barred, last.Barred) && maps.Equal(v.Suspended, last.Suspended)
 		now := t.cfg.Clock.Now()
-		renewed := v.Leased(now) && !last.Leased(now)
+		// Phones could not be told during a lapse, and nobody while the log might be behind.
+		renewed := v.Leased(now) && !last.Leased(now) || v.Settled(now) && !last.Settled(now)
 		if last = v; same && passed <= before {
-			if renewed { // phones could not be told during the lapse
+			if renewed {
 				t.endConnections()
 			}
 			continue
@@ -72,8 +73,8 @@ func (t *Tunnel) endRemoved() {
 		t.user.Evict(func(remote netip.Addr) bool { return pass.Gone(remote) != "" })
 	} else if !t.cfg.Userspace {
 		// Programs outside the mesh, such as containers, may use this device's address too.
-		err := osnet.Evict(t.self(), func(remote netip.Addr) bool {
-			refusal := pass.Gone(remote)
+		err := osnet.Evict(t.self(), func(_, remote netip.AddrPort) bool {
+			refusal := pass.Gone(remote.Addr())
 			return refusal != "" && refusal != policy.ErrNotMember
 		})
 		if err != nil {

@@ -157,6 +157,7 @@ func (t *Tunnel) admit(p *peer, bufs [][]byte, now time.Duration) {
 			} else if verdict.Over {
 				t.resetSender(p, packet)
 				t.resetReceiver(&pass, verdict, packet)
+				t.noteStray(verdict, packet)
 			}
 			continue
 		}

@@ -1,11 +1,6 @@
 package tunnel
 
 import (
-	"maps"
-	"slices"
-	"sync"
-	"time"
-
 	"gvisor.dev/gvisor/pkg/tcpip"
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
@@ -17,104 +12,35 @@ import (
 // A TCP connection that is over is reset at both ends, whichever gate finds that out: at once,
 // so that a program which waits to read does not hang, and again for each segment that still comes.
 
-// resetRepeats are when an owed reset is sent again. Its end has no gate that would tell it, and may never send.
-var resetRepeats = [...]time.Duration{time.Second, 2 * time.Second, 5 * time.Second, 10 * time.Second, 20 * time.Second, 30 * time.Second}
-
-// maxOwedForStrays bounds what waits for one neighbour on account of segments that belong to no flow, which anyone may make up.
-const maxOwedForStrays = 512
-
-// An owedReset is the packets that tell one end.
-type owedReset struct {
-	policy.Reset
-	bufs [][]byte
-}
-
-// owedResets are those that wait for a session, for however long, by the neighbour that they go to.
-type owedResets struct {
-	mu     sync.Mutex
-	resets map[wire.Key][]owedReset
-}
-
-func (o *owedResets) add(to wire.Key, resets ...owedReset) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	if o.resets == nil {
-		o.resets = map[wire.Key][]owedReset{}
-	}
-	o.resets[to] = append(o.resets[to], resets...)
-}
-
-func (o *owedResets) take(to wire.Key) []owedReset {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	defer delete(o.resets, to)
-	return o.resets[to]
-}
-
-func (o *owedResets) count(to wire.Key) int {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	return len(o.resets[to])
-}
-
-func (o *owedResets) neighbours() []wire.Key {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	return slices.Collect(maps.Keys(o.resets))
-}
-
 // endConnections resets the ends that have not been told yet.
 func (t *Tunnel) endConnections() {
-	pass := t.pass()
+	pass, owed := t.pass(), map[wire.Key][]policy.Reset{}
 	for _, c := range pass.Ended() {
 		if c.Via == nil {
 			for _, buf := range endings(c) {
 				t.deliver(buf)
 			}
 		} else if c.Via.Phone() || c.Unforeseen {
-			t.owed.add(c.Via.Key, owedReset{c, endings(c)})
+			owed[c.Via.Key] = append(owed[c.Via.Key], c)
 		} else if p := t.peers.find(c.Via.Key); p != nil {
 			t.sendReset(p, endings(c)...)
 		}
 	}
-	for _, key := range t.owed.neighbours() {
-		m, _ := t.cfg.View().Member(key)
-		if refusal := t.refuses(key); m == nil || final(refusal) {
-			t.owed.take(key)
-		} else if p, now := t.ensure(m), t.uptime(); p.usable(now) {
-			t.sendOwed(p)
-		} else if refusal == "" {
-			t.want(p, now)
-		}
-	}
-}
-
-// sendOwed sends p its resets, if they can go now.
-func (t *Tunnel) sendOwed(p *peer) {
-	if !p.usable(t.uptime()) || t.refuses(p.key) != "" {
-		return
-	}
-	owed := t.owed.take(p.key)
-	if owed == nil {
-		return
-	}
-	for _, c := range owed {
-		t.sendReset(p, c.bufs...)
-	}
-	for _, later := range resetRepeats {
-		time.AfterFunc(later, func() {
-			for _, c := range owed {
-				if !t.policy.Reopened(c.Reset) {
-					t.sendReset(p, c.bufs...)
-				}
-			}
-		})
+	t.owed.wakeAll()
+	for key, resets := range owed {
+		t.owe(debt{key, resets, endings, repeatResetsFor})
 	}
 }
 
 // endings returns the reset, or the prompts for an end whose numbers are not known. Any TCP answers an acknowledgement that is out of its window,
 // but a firewall that tracks connections drops one. That lets the handshake's segment come again, whatever its numbers, and RFC 5961 has it answered too.
 func endings(c policy.Reset) (bufs [][]byte) {
+	if c.BySuccessor {
+		return [][]byte{
+			bareSegment(c, header.TCPFields{Flags: header.TCPFlagAck, SeqNum: c.Expects, AckNum: c.Acks}),
+			bareSegment(c, header.TCPFields{Flags: header.TCPFlagRst, SeqNum: c.Expects}),
+		}
+	}
 	kinds := []header.TCPFlags{header.TCPFlagRst}
 	if c.Unheard && c.Opener {
 		kinds = []header.TCPFlags{header.TCPFlagAck, header.TCPFlagSyn | header.TCPFlagAck}
@@ -141,23 +67,24 @@ func (t *Tunnel) resetReceiver(pass *policy.Pass, verdict policy.Verdict, packet
 	if !verdict.Abandoned {
 		return
 	}
+	acks := header.TCP(header.IPv4(packet).Payload()).AckNumber()
+	packets := func(c policy.Reset) [][]byte {
+		keepalive := header.TCPFields{Flags: header.TCPFlagAck, SeqNum: c.Expects - 1, AckNum: acks}
+		return [][]byte{bareSegment(c, keepalive), bareSegment(c, header.TCPFields{Flags: header.TCPFlagRst, SeqNum: c.Expects})}
+	}
 	var bufs [][]byte
-	var resets []owedReset
-	for _, c := range pass.Receivers(packet, verdict) {
-		keepalive := header.TCPFields{Flags: header.TCPFlagAck, SeqNum: c.Expects - 1, AckNum: header.TCP(header.IPv4(packet).Payload()).AckNumber()}
-		both := [][]byte{bareSegment(c, keepalive), bareSegment(c, header.TCPFields{Flags: header.TCPFlagRst, SeqNum: c.Expects})}
-		bufs, resets = append(bufs, both...), append(resets, owedReset{c, both})
+	resets := pass.Receivers(packet, verdict)
+	for _, c := range resets {
+		bufs = append(bufs, packets(c)...)
 	}
 	if verdict.To == nil {
 		for _, buf := range bufs {
 			t.deliver(buf)
 		}
-	} else if p, now := t.ensure(verdict.To), t.uptime(); p.usable(now) {
+	} else if p := t.ensure(verdict.To); p.usable(t.uptime()) {
 		t.sendReset(p, bufs...)
 	} else if t.owed.count(p.key) < maxOwedForStrays {
-		t.owed.add(p.key, resets...)
-		t.want(p, now)
-		t.sendOwed(p) // a session may have begun meanwhile
+		t.owe(debt{p.key, resets, packets, repeatForStrays})
 	}
 }
 

@@ -2,6 +2,7 @@ package tunnel
 
 import (
 	"net/netip"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -43,4 +44,33 @@ func TestAPhonesResetWaitsForItsNextSession(t *testing.T) {
 			t.Error("it was sent no packet")
 		}
 	})
+}
+
+func TestAKilledUserspaceDaemonsResetOutlastsAnyLoss(t *testing.T) {
+	for _, outage := range []time.Duration{35 * time.Second, time.Hour} {
+		simulateCase(t, outage.String(), func(t *testing.T) {
+			w := newWorld(t, "laptop", "server")
+			laptop, dir := w.up("laptop"), t.TempDir()
+			member, _ := w.org.Head.Roster.ByName("server")
+			ends := [2][4]byte{laptop.member.Addr.As4(), member.Addr.As4()}
+			note := policy.Opening{Key: [12]byte(slices.Concat(ends[0][:], ends[1][:], []byte{0, 7, 0, 7})), Holders: ends}
+			if err := appendFile(filepath.Join(dir, openingsFile), encodeOpenings([]policy.Opening{note})); err != nil {
+				t.Fatal(err)
+			}
+			server := w.upUserspace("server", Config{Dir: dir})
+			time.Sleep(500 * time.Millisecond)
+			w.setLoss(func(_, _ *node, _ []byte) bool { return true })
+			time.Sleep(outage)
+			before := laptop.got(server)
+			w.setLoss(nil)
+			time.Sleep(outage/2 + 5*time.Second)
+			if before == 0 || laptop.got(server) == before {
+				t.Errorf("the laptop got %d prompts before the outage, and %d after", before, laptop.got(server)-before)
+			}
+			time.Sleep(2 * repeatResetsFor)
+			if server.owed.count(laptop.member.Key) != 0 {
+				t.Error("it never ends")
+			}
+		})
+	}
 }

@@ -60,7 +60,7 @@ func (t *Tunnel) adopt(p *peer, s *session) {
 	p.answers()
 	t.counts.handshakes.Add(1)
 	t.gate.release(p)
-	p.outbox = append(p.outbox, func() { t.sendOwed(p) })
+	p.outbox = append(p.outbox, func() { t.owed.wake(p.key) })
 }
 
 // keepalive sends an empty packet, if there is a session.

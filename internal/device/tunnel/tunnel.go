@@ -129,7 +129,8 @@ type Tunnel struct {
 	served      map[uint16]*moment
 	resolver    resolver
 	whereabouts whereabouts
-	owed        owedResets
+	owed        debts
+	strays      strays
 	// shrunk is signalled when a device may have been removed.
 	shrunk chan struct{}
 
@@ -193,6 +194,7 @@ func open(cfg Config, openStack func(*Tunnel) error) (*Tunnel, error) {
 		declines: rate.NewLimiter(100, 100), bare: make(chan *bare, queuedControl), port: cfg.Mux.LocalAddr().Port(),
 	}
 	t.peers.byKey, t.peers.byIndex, t.peers.waiting = map[wire.Key]*peer{}, map[uint32]indexed{}, map[*peer]struct{}{}
+	t.strays.noted = make(chan struct{}, 1)
 	t.whereabouts.phones = map[wire.Key]sighting{}
 	maps.Copy(t.whereabouts.phones, saved.Phones)
 	if err := openStack(t); err != nil {
@@ -218,6 +220,7 @@ func open(cfg Config, openStack func(*Tunnel) error) (*Tunnel, error) {
 	}
 	t.running.Go(t.control)
 	t.running.Go(t.evict)
+	t.running.Go(t.endStrays)
 	t.ViewChanged()
 	return t, nil
 }
@@ -249,6 +252,9 @@ func signal(c chan<- struct{}) {
 // returns the failure that stopped the tunnel earlier, if one did.
 func (t *Tunnel) Close() error {
 	t.closing.Do(func() {
+		if t.user != nil {
+			t.policy.EndStack()
+		}
 		t.cancel(nil)
 		t.running.Wait()
 		t.resolver.close()

@@ -9,21 +9,21 @@ import (
 
 	"github.com/vishvananda/netlink"
 	"github.com/vishvananda/netlink/nl"
+	"go4.org/netipx"
 	"golang.org/x/sys/unix"
 )
 
-// Evict has the kernel abort each TCP connection between self and an address that is gone.
-// A forged reset would do as well, but would look like a packet from the removed device.
-func Evict(self netip.Addr, gone func(remote netip.Addr) bool) (err error) {
+// Evict has the kernel abort each TCP connection of self's that is over.
+// A forged reset would do as well, but would look like a packet from a removed device, or one against the rules.
+func Evict(self netip.Addr, over func(local, remote netip.AddrPort) bool) (err error) {
 	for _, family := range []uint8{unix.AF_INET, unix.AF_INET6} { // a dual-stack socket is of the second
 		sockets, failure := netlink.SocketDiagTCP(family)
 		if family == unix.AF_INET && !errors.Is(failure, netlink.ErrDumpInterrupted) {
 			err = failure
 		}
 		for _, s := range sockets {
-			local := &net.TCPAddr{IP: s.ID.Source, Port: int(s.ID.SourcePort)}
-			remote := &net.TCPAddr{IP: s.ID.Destination, Port: int(s.ID.DestinationPort)}
-			if remote.Port == 0 || local.AddrPort().Addr().Unmap() != self || !gone(remote.AddrPort().Addr().Unmap()) {
+			local, remote := endOf(s.ID.Source, s.ID.SourcePort), endOf(s.ID.Destination, s.ID.DestinationPort)
+			if remote.Port() == 0 || local.Addr() != self || !over(local, remote) {
 				continue
 			}
 			if failure := destroy(s.ID); failure != nil && !errors.Is(failure, unix.ENOENT) {
@@ -32,6 +32,11 @@ func Evict(self netip.Addr, gone func(remote netip.Addr) bool) (err error) {
 		}
 	}
 	return err
+}
+
+func endOf(ip net.IP, port uint16) netip.AddrPort {
+	address, _ := netipx.FromStdIP(ip) // the kernel's are whole
+	return netip.AddrPortFrom(address, port)
 }
 
 // destroy is netlink.SocketDestroy, which names no interface, and so misses a socket that is bound to one.

@@ -5,4 +5,4 @@ package osnet
 import "net/netip"
 
 // Evict does nothing here. A connection to an address that is gone is reset when it next sends.
-func Evict(netip.Addr, func(remote netip.Addr) bool) error { return nil }
+func Evict(netip.Addr, func(local, remote netip.AddrPort) bool) error { return nil }
