@@ -1,6 +1,13 @@
 package account
 
-import "testing"
+import (
+	"testing"
+	"time"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
+	"qmesh/internal/core/chain/chaintest"
+)
 
 // This passes while its fault shows. The first three admins decide a removal out of this device's
 // sight, and the last three log it. Nothing that the device gets tells that from their deciding it,
@@ -10,4 +17,17 @@ func TestKnownIssueADeviceThatHeldTheEntryNamesItsVoters(t *testing.T) {
 	d.want(d.hearLate(1, inTouch/2, true), "signed [admin3 admin4 admin5] withdrew [] late [] rejected []")
 	d = newDevice(t)
 	d.want(d.hearLate(2, 2*inTouch, true), "signed [admin3 admin4 admin5] withdrew [] late [] rejected []")
+}
+
+// This passes while its fault shows. The order was complete long before the first admin signed its entry again, and both come together.
+func TestKnownIssueADeviceThatWasCutOffDatesASignatureByALaterVote(t *testing.T) {
+	d, again := newDevice(t), time.Date(2027, 3, 1, 0, 0, 0, 0, time.UTC)
+	entry := chaintest.Child(d.Head, d.Remove(phone)).Entry
+	vote, err := chain.SignVote(d.Scope, d.Admins[0], entry.Header, []wire.Hash{chain.TimeMark(again.Unix())})
+	d.must(err)
+	d.now = again.Add(time.Hour).Unix()
+	d.take(chain.Bundle{Orders: []chain.Order{d.Order(d.keys, d.Admins[:3]...)}, Records: []chain.Record{{Entry: entry, Votes: []chain.Vote{vote}}}})
+	if signers := d.logged().Signers; !signers[len(signers)-1].Time.Equal(again) {
+		t.Errorf("the bug is gone: %+v", signers)
+	}
 }

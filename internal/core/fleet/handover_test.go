@@ -59,6 +59,23 @@ func TestASiteWhoseNewGatewayNeverSpeaksIsDarkSinceTheOldOneDid(t *testing.T) {
 	}
 }
 
+func TestAVoucherThatMissedAChangeOfGatewayTakesNoStaleWordOfAStandIn(t *testing.T) {
+	t.Parallel()
+	w, old, laptop := stoodIn(t)
+	w.apply(roster.Change{Remove: []wire.Key{old.key}, AddVouchers: []wire.Key{laptop.key}})
+	old.off = true
+	back := w.gateways[8]
+	w.restart(back)
+	w.run(4 * longestRound)
+	if seen := w.seen(back, old); seen.Health != Degraded {
+		t.Errorf("before the new gateway is overdue, its site is %+v", seen)
+	}
+	w.run(2 * promise)
+	if seen := w.seen(back, old); seen.Health != Dark || seen.LeaseLeft < w.roster.Authority().Lease-4*promise {
+		t.Errorf("afterwards it is %+v", seen)
+	}
+}
+
 func TestALapsedSiteStaysSoWhenItsGatewayIsReplaced(t *testing.T) {
 	t.Parallel()
 	w := settled(t, 4)

@@ -141,6 +141,7 @@ func (n *Node) best(s *site) (best *speaker) {
 		switch {
 		case sp.voucher() && !n.late(sp):
 			return sp
+		case best != nil && !best.known && n.bygone(s, sp):
 		case best == nil && (sp.voucher() || sp.known), best != nil && sp.heardAfter(best):
 			best = sp
 		}
@@ -149,6 +150,12 @@ func (n *Node) best(s *site) (best *speaker) {
 		return &s.former
 	}
 	return best
+}
+
+// bygone reports whether a stand-in's word is from before this voucher listened, with none of a former voucher's to hold
+// it against. The site may have spoken long after that, by a gateway that it has since lost.
+func (n *Node) bygone(s *site, sp *speaker) bool {
+	return !sp.voucher() && !s.former.known && sp.heard < s.listedAt-n.lateAfter()
 }
 
 func (n *Node) update(sp *speaker) {

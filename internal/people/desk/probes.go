@@ -89,7 +89,7 @@ func (d *Desk) sound(ctx context.Context) error {
 }
 
 // silence asks the vouchers that the device is linked to, since a dead link takes many seconds to end by itself.
-// If those are silent, a few others tell whose fault that is.
+// If those are silent, a few others tell whose fault that is. Its own site's tell nothing, unless no other site has one.
 func (d *Desk) silence(status api.Status, l *chain.Ledger) func(context.Context) (bool, error) {
 	const asked = 4
 	r := l.Roster()
@@ -102,16 +102,17 @@ func (d *Desk) silence(status api.Status, l *chain.Ledger) func(context.Context)
 	for _, link := range lists.Filter(status.Links, func(link api.Link) bool { return link.Voucher }) {
 		linked = append(linked, link.Key)
 	}
-	if far := lists.Filter(linked, elsewhere); far != nil {
-		linked = far
+	far := lists.Filter(r.Authority().Vouchers, func(key wire.Key) bool { return elsewhere(key) && !l.Barred(key) })
+	if len(far) > 0 {
+		linked = lists.Among(linked, far)
 	}
 	return func(ctx context.Context) (bool, error) {
-		for _, keys := range [][]wire.Key{linked, lists.Filter(lists.Without(r.Authority().Vouchers, linked), elsewhere)} {
+		for _, keys := range [][]wire.Key{linked, lists.Without(far, linked)} {
 			if answered, err := d.cfg.Device.Answering(ctx, keys[:min(len(keys), asked)]); len(answered) > 0 || err != nil {
 				return false, err
 			}
 		}
-		return len(linked) > 0 || len(status.Links) == 0 && status.Members > 1, nil
+		return len(linked)+len(far) > 0 || len(status.Links) == 0 && status.Members > 1, nil
 	}
 }
 

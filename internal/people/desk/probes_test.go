@@ -9,6 +9,7 @@ import (
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain/chaintest"
+	"qmesh/internal/device/api"
 	"qmesh/internal/people/desk/wallet"
 )
 
@@ -46,5 +47,20 @@ func TestThePageRemovesAGatewayOnlyIfTheOthersAnswer(t *testing.T) {
 				t.Errorf("with %s silent the card offers %v, and warns %q", silent, c.Approve, c.Warnings)
 			}
 		})
+	}
+}
+
+func TestADeskThatReachesOnlyItsOwnGatewayIsCutOff(t *testing.T) {
+	for clinics, cutOff := range map[int]bool{1: false, 3: true} {
+		org := chaintest.New(chaintest.Spec{Seed: 1, Admins: 3, Devices: chaintest.Clinics(clinics, 2)})
+		gateway := org.Key("clinic-1-gateway")
+		status := api.Status{Key: org.Key("clinic-1-device-1"), Members: 2 * clinics, Links: []api.Link{{Key: gateway, Voucher: true}}}
+		far := lists.Without(org.Head.Roster.Authority().Vouchers, []wire.Key{gateway})
+		for silent := range len(far) + 1 {
+			d := &Desk{cfg: Config{Device: gateways{silent: far[:silent]}}}
+			if alone, err := d.silence(status, org.Ledger())(t.Context()); alone != (cutOff && silent == len(far)) || err != nil {
+				t.Errorf("with %d of %d other clinics silent, alone is %t: %v", silent, len(far), alone, err)
+			}
+		}
 	}
 }
