@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/store"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
@@ -198,11 +199,14 @@ func TestAChangeThatHadItsQuorumInAQueueWasDecidedByThose(t *testing.T) {
 	ahead := chaintest.Child(d.Head, d.Change(roster.Change{Suffix: "typo.internal"}))
 	queued, logged := chaintest.Child(ahead, grant), chaintest.Child(d.Head, grant)
 	d.take(chain.Bundle{Records: []chain.Record{d.Vote(ahead.Entry, d.Admins[4])}})
+	d.take(chain.Bundle{Records: []chain.Record{d.Vote(queued.Entry, d.Admins[3])}})
+	d.take(chain.Bundle{Withdrawals: []chain.Withdrawal{d.Withdrawal(d.Admins[3], chain.Withdrawal{Serial: 1, Changes: []wire.Hash{grant.ID()}, Through: queued.Header.Slot})}})
 	for _, admin := range d.Admins[:3] {
 		d.take(chain.Bundle{Records: []chain.Record{d.Vote(queued.Entry, admin)}})
 	}
 	carried, votes, err := Carried(&d.disk, &logged.Header, &grant)
-	if !carried || len(votes) != 3 || !slices.Equal(wire.Encode(votes), wire.Encode(d.ledger.Node(queued.Hash).Votes)) || err != nil {
+	backed := func(v chain.Vote) bool { return v.Entry == queued.Hash && v.Admin != d.Admins[3].Public() }
+	if !carried || len(votes) != 3 || !lists.Every(votes, backed) || err != nil {
 		t.Errorf("it gave %v, %v, %v", carried, votes, err)
 	}
 }

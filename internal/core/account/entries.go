@@ -69,13 +69,18 @@ func noteEntries(disk store.Reader, l *chain.Ledger, news chain.News, now time.T
 			case err != nil:
 				return err
 			case s.Version == 0 && first:
-				notes.Put(name, wire.Encode(saving{version, n.Hash, n.Votes}))
+				notes.Put(name, wire.Encode(saving{version, n.Hash, deciding(n)}))
 			case s.Entry == n.Hash && accepted[n.Hash] && !thaw:
 				notes.Delete(name)
 			}
 		}
 	}
 	return nil
+}
+
+// deciding returns an entry's votes without those that were withdrawn in time.
+func deciding(n *chain.Node) []chain.Vote {
+	return lists.Filter(n.Votes, func(v chain.Vote) bool { return !slices.Contains(n.Withdrawn, v.Admin) })
 }
 
 // isFresh reports whether some news is the first of an entry.
