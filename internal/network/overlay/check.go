@@ -54,8 +54,8 @@ func (n *Node) check(p *peer) {
 // nextAsk is the whole schedule of checks, but for looking.
 func (n *Node) nextAsk(p *peer) time.Duration {
 	at := pace.Never
-	switch insist := n.neighbour(p) || n.hub() && n.isHub[p.key]; {
-	case p.tries > 0 && !p.silent && insist:
+	switch {
+	case p.tries > 0 && !p.silent && n.insistsOn(p):
 		at = p.askedAt + n.timeout(p)
 	case p.role == passedOver && n.isHub[p.key] && !n.near(p.key): // looking finds it sooner, if it is needed
 		at = p.askedAt + timing.Upgrade
@@ -71,6 +71,12 @@ func (n *Node) nextAsk(p *peer) time.Duration {
 		at = max(p.heard, p.followedAt, p.askedAt) + timing.Idle
 	}
 	return min(at, p.due)
+}
+
+// insistsOn reports whether an ask is repeated until it is answered, or the peer is silent.
+// A hub whose last answer differed may have no other way to hear of an order.
+func (n *Node) insistsOn(p *peer) bool {
+	return n.neighbour(p) || n.isHub[p.key] && (n.hub() || p.repeats > 0)
 }
 
 // prompt has a peer asked soon. It is safe to call on a peer's word.

@@ -528,3 +528,23 @@ func TestLyingHubsDoNotKeepALaptopFromAHubThatOnlyItCanReach(t *testing.T) {
 	}
 	w.wantBarred(w.sites[30][1].sign(), Promise)
 }
+
+// A burst of loss takes the order, and the check that follows it. The laptop's next look is a whole pass away.
+func TestAHubThatWasFoundBehindIsAskedAgainAfterALoss(t *testing.T) {
+	w := coOp(t)
+	hub, laptop, foundAt := w.sites[3][0], w.plain(20), time.Duration(0)
+	w.drops = func(from, to *device, s Send) bool {
+		if from == laptop && to == hub && s.Message.Kind == Offer && foundAt == 0 {
+			foundAt = w.Now()
+		}
+		burst := foundAt > 0 && w.Now() < foundAt+timing.Round
+		through := from == laptop && to == hub || from == hub && to == laptop && s.Message.Kind == Answer
+		return (from.site == 3) != (to.site == 3) && (burst || !through)
+	}
+	w.pass(time.Second)
+	order := w.sites[30][1].sign()
+	for began := w.Now(); foundAt == 0 && w.Now()-began < Promise; {
+		w.pass(rtt)
+	}
+	w.wantBarred(order, 2*time.Second)
+}

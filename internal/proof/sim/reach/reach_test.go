@@ -80,7 +80,7 @@ func BenchmarkSeed(b *testing.B) {
 
 // Each once had a connected device wait too long, most of them behind lying hubs and a partial heal.
 func TestSeedsThatMissedTheirCutOff(t *testing.T) {
-	for _, seed := range []uint64{110429, 126082, 127008, 143845, 164704, 196052, 511114} {
+	for _, seed := range []uint64{110429, 126082, 127008, 143845, 164704, 196052, 511114, 614931} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			if r := Run(seed, Options{Design: Shipped}); r.Misses[CutOff] != "" {
