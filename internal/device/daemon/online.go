@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -49,17 +50,37 @@ func (d *Daemon) goOnline() error {
 	if err := d.mesh.Start(); err != nil {
 		return err
 	}
-	listener, err := api.Listen(d.cfg.Dir)
-	if err != nil {
+	if err := d.receiveCommands(); err != nil {
 		return err
 	}
-	server := &http.Server{Handler: api.Handler(d), ReadHeaderTimeout: 10 * time.Second}
-	d.closers = append(d.closers, server)
-	go server.Serve(listener) //nolint:errcheck // it ends only when closed
 	d.receiveGuests()
 	go d.attend()
 	go d.watchFleet()
 	d.tick()
+	return nil
+}
+
+// receiveCommands opens the local socket. Tunnels and orders do not wait for a full disk to have room for it.
+func (d *Daemon) receiveCommands() error {
+	listener, err := api.Listen(d.cfg.Dir)
+	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+		d.cfg.Logger.Warn("no command can reach this daemon until its disk has room", "cause", err)
+	} else if err != nil {
+		return err
+	}
+	server := &http.Server{Handler: api.Handler(d), ReadHeaderTimeout: 10 * time.Second}
+	d.closers = append(d.closers, server)
+	go func() {
+		for listener == nil {
+			select {
+			case <-d.done:
+				return
+			case <-time.After(time.Second):
+				listener, _ = api.Listen(d.cfg.Dir)
+			}
+		}
+		_ = server.Serve(listener) // it ends only when closed
+	}()
 	return nil
 }
 
