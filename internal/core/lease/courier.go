@@ -185,7 +185,7 @@ func (k *Keeper) errandReplied(from wire.Key, r *Reply) error {
 // came with it first.
 func (k *Keeper) Deliver(now clock.Time, renewal *Renewal) (int, error) {
 	k.observe(now)
-	root, paths, err := renewal.Petition.merkle()
+	root, _, err := renewal.Petition.merkle()
 	if err != nil {
 		return 0, err
 	}
@@ -195,14 +195,23 @@ func (k *Keeper) Deliver(now clock.Time, renewal *Renewal) (int, error) {
 	if err := k.checkRenewal(root, renewal); err != nil {
 		return 0, err
 	}
-	k.courier.parcels, k.courier.replies = map[wire.Key]*parcel{}, renewal.Replies
-	for i, t := range renewal.Petition {
-		if _, member := k.facts.Roster.Member(t.Device); member && !k.facts.Barred(t.Device) {
-			k.courier.parcels[t.Device] = &parcel{nonce: t.Nonce, path: paths[i]}
-			k.redeliver(t.Device)
-		}
+	k.Hold(renewal)
+	for _, t := range renewal.Petition {
+		k.redeliver(t.Device)
 	}
 	return len(k.courier.parcels), nil
+}
+
+// Hold keeps a renewal that Deliver has taken, for the devices that ask. Call it again after a restart.
+func (k *Keeper) Hold(renewal *Renewal) {
+	_, paths, _ := renewal.Petition.merkle()
+	k.courier.parcels, k.courier.replies = map[wire.Key]*parcel{}, renewal.Replies
+	for i, path := range paths {
+		t := renewal.Petition[i]
+		if _, member := k.facts.Roster.Member(t.Device); member && !k.facts.Barred(t.Device) {
+			k.courier.parcels[t.Device] = &parcel{nonce: t.Nonce, path: path}
+		}
+	}
 }
 
 func (k *Keeper) checkRenewal(root Nonce, renewal *Renewal) error {

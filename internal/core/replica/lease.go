@@ -14,7 +14,17 @@ import (
 // LeaseKey is where the lease is stored. A device that starts without that record is lapsed until it renews.
 const LeaseKey = "lease/record"
 
-const marksKey = "lease/marks"
+const (
+	marksKey   = "lease/marks"
+	carriedKey = "lease/carried"
+)
+
+// carried is the last renewal that a file brought to this site. It is stored for the devices that were away.
+type carried struct {
+	// Until is in Unix seconds. It only saves sending grants that are of no more use.
+	Until   int64         `cbor:"1,keyasint"`
+	Renewal lease.Renewal `cbor:"2,keyasint"`
+}
 
 // leaseHost is a lease.Host. Everything goes direct, because after an outage a
 // link may take seconds to notice that it works again.
@@ -40,12 +50,17 @@ func (v *vouching) openKeeper(facts lease.Facts) (*lease.Keeper, error) {
 	r := v.r
 	record, recordErr := r.Get(LeaseKey)
 	marks, marksErr := r.Get(marksKey)
-	if err := errors.Join(recordErr, marksErr); err != nil {
+	parcels, parcelsErr := r.Get(carriedKey)
+	if err := errors.Join(recordErr, marksErr, parcelsErr); err != nil {
 		return nil, fmt.Errorf("reading the lease: %w", err)
 	}
 	stored := lease.Stored{Record: record, Marks: marks}
 	cfg := lease.Config{Scope: r.cfg.Scope, Self: r.cfg.Self, Machine: r.cfg.Machine, Lag: r.cfg.Lag, Restored: r.cfg.Restored, Rand: r.cfg.Rand, Host: leaseHost{r}, Stored: stored}
-	return lease.Open(cfg, facts, r.now)
+	keeper, err := lease.Open(cfg, facts, r.now)
+	if c, unread := wire.Decode[carried](parcels); err == nil && unread == nil && r.now.Wall.Unix() < c.Until {
+		keeper.Hold(&c.Renewal)
+	}
+	return keeper, err
 }
 
 // Lease describes this device's lease. It changes nothing.
@@ -139,6 +154,8 @@ func (v *vouching) importFile(now clock.Time, data []byte) (notes []string, err 
 	for i := range file.Renewals {
 		devices, refusal := v.keeper.Deliver(now, &file.Renewals[i])
 		if err = errors.Join(err, refusal); devices > 0 {
+			until := now.Wall.Add(v.r.ledger.Roster().Authority().Lease)
+			v.r.put(carriedKey, wire.Encode(carried{Until: until.Unix(), Renewal: file.Renewals[i]}))
 			notes = append(notes, fmt.Sprintf("passed on lease grants for %d of this site's devices", devices))
 		}
 	}

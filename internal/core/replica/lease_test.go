@@ -58,6 +58,34 @@ func TestAnExportThereAndBackRenewsASiteAndBringsItsRemovals(t *testing.T) {
 	})
 }
 
+func TestCarriedGrantsOutlastARestartOfTheGateway(t *testing.T) {
+	m := newMesh(t, 7, 3)
+	gateways, laptops := m.clinics(7, 3)
+	g, courier, away := gateways[0], laptops[5], laptops[1]
+	courier.propose(m.org.Change(roster.Change{Lease: 10 * time.Minute}))
+	m.run(time.Second, nil)
+	m.isolate(g, away)
+	m.run(10*time.Minute, nil)
+	m.carry(g, courier)
+	m.await("the grants come", time.Second, func() bool { return !courier.Procuring() })
+	m.isolate(g)
+	cut := m.tamper
+	m.tamper = func(from, to *device, body []byte) []byte {
+		if from == away || to == away {
+			return nil
+		}
+		return cut(from, to, body)
+	}
+	m.carry(courier, g)
+	m.await("the gateway is leased", time.Second, g.leased)
+	m.run(time.Second, nil)
+	g.crash()
+	g.boot()
+	m.isolate(g, away)
+	m.link(g, away)
+	m.await("the laptop gets its grants", time.Minute, away.leased)
+}
+
 func TestChangingTheLeasesLengthLapsesNobody(t *testing.T) {
 	m := newMesh(t, 4, 2)
 	_, laptops := m.clinics(4, 2)
