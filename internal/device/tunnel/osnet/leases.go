@@ -16,7 +16,11 @@ var leases = []string{
 	"/run/resolvconf/interface/*.dhc*", "/var/lib/dhcp/dhclient*.leases",
 }
 
+// clientSettings are where a user tells dhcpcd or dhclient to use other servers. Those two then record them as if DHCP had.
+var clientSettings = []string{"/etc/dhcpcd.conf", "/etc/dhcp/dhclient*.conf", "/etc/dhclient*.conf"}
+
 var (
+	comment       = regexp.MustCompile(`#.*`)
 	leasedServers = regexp.MustCompile(`(DNS=|domain.name.servers|nameserver).*`)
 	dottedQuad    = regexp.MustCompile(`\d+(\.\d+){3}`)
 	dhclientLease = regexp.MustCompile(`(?ms)^lease \{.*?interface "([^"]*)";\s*fixed-address ([\d.]+);.*?^\}`)
@@ -24,15 +28,23 @@ var (
 
 // offered returns the name servers that current leases name, and those that any lease names.
 func offered() (current, ever []netip.Addr) {
-	for _, pattern := range leases {
+	for _, text := range readAll(leases) {
+		ever = append(ever, serversIn(text)...)
+		current = append(current, serversIn(currentLeases(text, linkHas))...)
+	}
+	own := serversIn(comment.ReplaceAllString(strings.Join(readAll(clientSettings), "\n"), ""))
+	return slices.DeleteFunc(current, func(server netip.Addr) bool { return slices.Contains(own, server) }), ever
+}
+
+func readAll(patterns []string) (texts []string) {
+	for _, pattern := range patterns {
 		files, _ := filepath.Glob(pattern) // the patterns are well formed
 		for _, file := range files {
 			text, _ := os.ReadFile(file) // one that cannot be read names none
-			ever = append(ever, serversIn(string(text))...)
-			current = append(current, serversIn(currentLeases(string(text), linkHas))...)
+			texts = append(texts, string(text))
 		}
 	}
-	return current, ever
+	return texts
 }
 
 func serversIn(text string) (servers []netip.Addr) {

@@ -1,6 +1,7 @@
 package osnet
 
 import (
+	"errors"
 	"fmt"
 	"net/netip"
 	"os"
@@ -47,6 +48,26 @@ func TestAServerThatHasAnsweredThroughTheTunnelIsOpenOnlyWhileACurrentLeaseNames
 		}
 		if !closes(Learned{NameServers: servers}) {
 			t.Errorf("%q opens a server that has been on a proved link", lease)
+		}
+	}
+}
+
+func TestAServerThatTheDHCPClientIsSetToUseIsNamedByHand(t *testing.T) {
+	lease, settings := filepath.Join(t.TempDir(), "lease"), filepath.Join(t.TempDir(), "settings")
+	usualLeases, usualSettings := leases, clientSettings
+	t.Cleanup(func() { leases, clientSettings = usualLeases, usualSettings })
+	leases, clientSettings = []string{lease}, []string{settings}
+	for text, want := range map[string]bool{
+		"static domain_name_servers=192.168.1.9 9.9.9.9":                          true,
+		"supersede domain-name-servers 192.168.1.9;":                              true,
+		"prepend domain-name-servers 9.9.9.9, 192.168.1.9;":                       true,
+		"request domain-name-servers;\n#prepend domain-name-servers 192.168.1.9;": false,
+	} {
+		if err := errors.Join(os.WriteFile(lease, []byte("nameserver 192.168.1.9\n"), 0o600), os.WriteFile(settings, []byte(text), 0o600)); err != nil {
+			t.Fatal(err)
+		}
+		if leased, byHand := byOrigin([]netip.Addr{netip.MustParseAddr("192.168.1.9")}); (byHand != nil) != want || (leased == nil) != want {
+			t.Errorf("with %q, %v is leased and %v named by hand", text, leased, byHand)
 		}
 	}
 }
