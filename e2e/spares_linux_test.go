@@ -79,3 +79,18 @@ func TestAGatewayWithOnlyItsIdentityGuardsTheUsualRanges(t *testing.T) {
 		}
 	}
 }
+
+func TestADeviceThatGuessesItsRangesStillDialsAGatewayWithinThem(t *testing.T) {
+	t.Parallel()
+	ns.Need(t, "nft")
+	m := ns.NewMesh(t, 1, "--range", "172.28.0.0/16", "--endpoint", "10.52.1.10:41820")
+	m.Gateway.Shell("ip addr add 10.52.1.10/32 dev lo")
+	laptop := m.NewDevice("laptop")
+	laptop.Shell("ip route add default via 10.0.0.1; echo 1 >/proc/sys/net/ipv4/conf/all/rp_filter")
+	firewall(laptop.Host, "output", "meta l4proto udp drop")
+	firewall(laptop.Host, "output", "ip daddr 10.0.0.1 drop")
+	request := laptop.Qmesh("join", m.Gateway.Qmesh("invite"), "--name", "laptop")
+	laptop.Shell("rm state/ranges")
+	laptop.Up()
+	m.Change("add", request, "--network", "clinic")
+}

@@ -136,12 +136,12 @@ func (h *host) setLink(plan Plan) error {
 // way back to that LAN leads to the mesh, and drops what the LAN sends to a container or through this machine.
 func checkSourcesByMark(plan Plan) (err error) {
 	const inetSettings, srcValidMark = 1, 24 // IFLA_INET_CONF, IPV4_DEVCONF_SRC_VMARK
-	for _, n := range plan.Neighbours {
-		if n.Downstream || isOn("conf/"+n.Link.Name+"/src_valid_mark") { // setting it again would be announced as a change
+	for _, uplink := range plan.fencedSourcesBy() {
+		if isOn("conf/" + uplink.Name + "/src_valid_mark") { // setting it again would be announced as a change
 			continue
 		}
 		link, settings := nl.NewIfInfomsg(unix.AF_UNSPEC), nl.NewRtAttr(unix.IFLA_AF_SPEC, nil)
-		link.Index = int32(n.Link.Index)
+		link.Index = int32(uplink.Index)
 		settings.AddRtAttr(unix.AF_INET, nil).AddRtAttr(inetSettings, nil).AddRtAttr(srcValidMark, nl.Uint32Attr(1))
 		request := nl.NewNetlinkRequest(unix.RTM_SETLINK, unix.NLM_F_ACK) // the service cannot write /proc/sys
 		request.AddData(link)
@@ -150,6 +150,25 @@ func checkSourcesByMark(plan Plan) (err error) {
 		err = cmp.Or(err, failed)
 	}
 	return err
+}
+
+// fencedSourcesBy returns the uplinks that clash. For a device with no address it adds those that check
+// sources strictly, since the gateway that it dials may be in a range that it has only guessed.
+func (p Plan) fencedSourcesBy() (uplinks []Link) {
+	for _, n := range p.Neighbours {
+		if !n.Downstream {
+			uplinks = append(uplinks, n.Link)
+		}
+	}
+	if p.Address.IsValid() {
+		return uplinks
+	}
+	for _, index := range p.Uplinks {
+		if link, err := net.InterfaceByIndex(index); err == nil && (isOn("conf/all/rp_filter") || isOn("conf/"+link.Name+"/rp_filter")) {
+			uplinks = append(uplinks, Link{Name: link.Name, Index: index})
+		}
+	}
+	return uplinks
 }
 
 func isOn(setting string) bool {

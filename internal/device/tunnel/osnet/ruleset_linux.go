@@ -103,7 +103,7 @@ func (r ruleset) chains(family nftables.TableFamily) []*chain {
 		hooked("arrive", nftables.ChainHookPrerouting, r.at(early), r.arrive()...),
 		hooked("steer", nftables.ChainHookPrerouting, r.at(late), r.steer()...),
 		hooked("accept-own", nftables.ChainHookInput, r.at(late), r.acceptOwn()...),
-		hooked("take", nftables.ChainHookInput, r.at(early), append(r.pass(from, r.listening()), jump(comeChain), jump("unwelcome"))...),
+		hooked("take", nftables.ChainHookInput, r.at(early), r.take()...),
 		hooked("send", nftables.ChainHookOutput, r.at(late), slices.Concat(r.misdirected(), []phrase{rule(opensTCP, jump(leaveChain))}, only(opensTCP, refuse))...),
 		hooked("sort", nftables.ChainHookForward, r.at(late), r.sort()...),
 		hooked("take-on", nftables.ChainHookForward, r.at(late+2), r.takeOn()...),
@@ -289,7 +289,20 @@ func (r ruleset) arrive() []phrase {
 	for _, n := range r.Neighbours {
 		rules = append(rules, rule(from.neighbour(n), accept))
 	}
+	if !r.Address.IsValid() {
+		rules = append(rules, rule(underWay, setMark(routeMark)))
+	}
 	return append(rules, rule(from.notIn(rangesSet), setMark(routeMark)))
+}
+
+// take judges the source of a packet for this machine. The ranges of a device with no address
+// may be a guess, and hold the very gateway or proxy that it has dialled for the log.
+func (r ruleset) take() []phrase {
+	rules := r.pass(from, r.listening())
+	if !r.Address.IsValid() {
+		rules = append(rules, rule(underWay, accept))
+	}
+	return append(rules, jump(comeChain), jump("unwelcome"))
 }
 
 // steer routes the answers of machines behind this one back the way that their flows came. A LAN that
