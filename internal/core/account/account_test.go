@@ -233,37 +233,6 @@ func TestAChangeThatAThawDecidesHasItsVotersWhereTheyWereSeen(t *testing.T) {
 	}
 }
 
-// The device holds a removal's entry with some of the votes of the last three admins. They then save it, and their order comes some time later.
-func (d *device) hearLate(held int, lag time.Duration, orderFirst bool) Removal {
-	d.now = time.Date(2027, 3, 1, 0, 0, 0, 0, time.UTC).Unix()
-	record := chain.Record{Entry: chaintest.Child(d.Head, d.Remove(phone)).Entry}
-	for _, admin := range d.Admins[2:] {
-		v, err := chain.SignVote(d.Scope, admin, record.Entry.Header, []wire.Hash{chain.TimeMark(d.now)})
-		d.must(err)
-		record.Votes = append(record.Votes, v)
-	}
-	d.take(chain.Bundle{Records: []chain.Record{{Entry: record.Entry, Votes: record.Votes[:held]}}})
-	if d.now += int64(lag.Seconds()); orderFirst {
-		d.sign(d.Admins[2:]...)
-		d.now += int64(time.Hour.Seconds()) // which casts no doubt on an order that came in time
-	}
-	d.take(chain.Bundle{Records: []chain.Record{record}})
-	return d.logged()
-}
-
-func TestADeviceThatFellBehindAnEntryDoesNotNameItsVoters(t *testing.T) {
-	for _, orderFirst := range []bool{true, false} {
-		if r := newDevice(t).hearLate(2, time.Hour, orderFirst); r.SignersUnknown {
-			t.Error("a fast clock alone loses the signers")
-		}
-		for lag, unknown := range map[time.Duration]bool{0: false, 2 * inTouch: true} {
-			if r := newDevice(t).hearLate(1, lag, orderFirst); r.SignersUnknown != unknown || r.CutOff.IsZero() {
-				t.Errorf("after %v, with the order first %t: %+v", lag, orderFirst, r)
-			}
-		}
-	}
-}
-
 func TestAnOrderThatWasMadeOfLoggedVotesNamesNobody(t *testing.T) {
 	for _, c := range []struct {
 		first, entries int

@@ -108,8 +108,7 @@ func read[T any](disk store.Reader, name string) (none T, _ error) {
 
 // Note returns what to write down, together with a ledger's own writes, after it has taken some news.
 func Note(disk store.Reader, l *chain.Ledger, news chain.News, now time.Time) (notes store.Batch, err error) {
-	keys := slices.Clone(news.Barred)
-	secondHand := removedBy(lists.Filter(toldApart(l, news), func(n *chain.Node) bool { return missed(news, n, now) }))
+	keys, secondHand := slices.Clone(news.Barred), removedBy(cameSaved(l, news))
 	listed, begun := map[wire.Key]bool{}, map[wire.Key]Decision{}
 	maps.Copy(listed, lists.Set(keys))
 	for _, w := range news.Fresh.Withdrawals { // one may come after the order that it raced

@@ -39,26 +39,12 @@ func Deciding(disk store.Reader, l *chain.Ledger, given []chain.Order) (orders [
 	return orders, nil
 }
 
-// toldApart returns the saved entries that remove a key and whose voters need not be those who decided that, which they are if a quorum is all the admins.
-func toldApart(l *chain.Ledger, news chain.News) []*chain.Node {
-	a := l.Roster().Authority()
-	return lists.Filter(news.Saved, func(n *chain.Node) bool { return len(n.Removes) > 0 && a.K < len(a.Admins) })
-}
-
-// cameSaved returns those of them that had their quorum when they first came.
+// cameSaved returns the entries that remove a key and had their quorum when they first came, unless a quorum is all the admins.
 func cameSaved(l *chain.Ledger, news chain.News) []*chain.Node {
-	return lists.Filter(toldApart(l, news), func(n *chain.Node) bool { return isFresh(news, n) })
-}
-
-// inTouch is how long after its last vote a device that is in touch has a removal, with room for the clocks.
-const inTouch = time.Minute
-
-// missed reports whether a device that barred a saved entry's keys at some time was out of touch while that was signed.
-// A late time alone may be its own fast clock, so several votes must have come at once too.
-func missed(news chain.News, n *chain.Node, barred time.Time) bool {
-	longBefore := func(v chain.Vote) bool { return !v.Time().IsZero() && barred.Sub(v.Time()) > inTouch }
-	brought := lists.Filter(news.Fresh.Votes, func(v chain.Vote) bool { return v.Entry == n.Hash })
-	return isFresh(news, n) || len(brought) > 1 && lists.Every(n.Votes, longBefore)
+	return lists.Filter(news.Saved, func(n *chain.Node) bool {
+		a := l.Roster().Authority()
+		return len(n.Removes) > 0 && a.K < len(a.Admins) && isFresh(news, n)
+	})
 }
 
 func removedBy(nodes []*chain.Node) map[wire.Key]bool {
@@ -129,11 +115,11 @@ func dropSecondHand(disk store.Reader, l *chain.Ledger, news chain.News, now tim
 			notes.Put(name, d.stored())
 		}
 	}
-	for _, n := range toldApart(l, news) {
+	for _, n := range cameSaved(l, news) {
 		for _, key := range n.Removes {
 			if d, err := ReadDecision(disk, key); err != nil {
 				return err
-			} else if missed(news, n, Instant(d.Time)) && d.madeOf(n.Votes) {
+			} else if d.madeOf(n.Votes) {
 				drop(decisionPrefix+key.String(), d)
 			}
 		}
