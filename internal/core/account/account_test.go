@@ -201,9 +201,7 @@ func TestAChangeThatHadItsQuorumInAQueueWasDecidedByThose(t *testing.T) {
 	d.take(chain.Bundle{Records: []chain.Record{d.Vote(ahead.Entry, d.Admins[4])}})
 	d.take(chain.Bundle{Records: []chain.Record{d.Vote(queued.Entry, d.Admins[3])}})
 	d.take(chain.Bundle{Withdrawals: []chain.Withdrawal{d.Withdrawal(d.Admins[3], chain.Withdrawal{Serial: 1, Changes: []wire.Hash{grant.ID()}, Through: queued.Header.Slot})}})
-	for _, admin := range d.Admins[:3] {
-		d.take(chain.Bundle{Records: []chain.Record{d.Vote(queued.Entry, admin)}})
-	}
+	d.take(chain.Bundle{Records: []chain.Record{d.Vote(queued.Entry, d.Admins[:3]...)}})
 	carried, votes, err := Carried(&d.disk, &logged.Header, &grant)
 	backed := func(v chain.Vote) bool { return v.Entry == queued.Hash && v.Admin != d.Admins[3].Public() }
 	if !carried || len(votes) != 3 || !lists.Every(votes, backed) || err != nil {

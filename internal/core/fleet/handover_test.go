@@ -97,6 +97,29 @@ func TestALapsedSiteStaysSoWhenItsGatewayIsReplaced(t *testing.T) {
 	w.want(w.gateways, old, Lapsed, "site-dark site3")
 }
 
+func TestALapsedSiteStaysSoWhenItsGatewayIsRemovedAndLaterReplaced(t *testing.T) {
+	t.Parallel()
+	w := settled(t, 4)
+	w.setLease(10 * time.Minute)
+	old := w.gateways[3]
+	w.run(promise)
+	old.off = true
+	w.run(15 * time.Minute)
+	w.apply(roster.Change{Remove: []wire.Key{old.key}})
+	w.run(promise)
+	g := w.gateways[0]
+	m, _ := g.Remember()
+	w.restart(g)
+	g.Recall(w.now, w.viewOf(g), m, time.Second)
+	w.apply(roster.Change{AddVouchers: []wire.Key{w.laptops[6].key}})
+	w.run(longestRound)
+	for _, g := range w.gateways[:3] {
+		if seen := w.seen(g, old); seen.Health != Lapsed {
+			t.Errorf("it is %+v", seen)
+		}
+	}
+}
+
 func TestANetworkThatLosesItsOnlySpeakerHasNoHealth(t *testing.T) {
 	t.Parallel()
 	w := settled(t, 10)

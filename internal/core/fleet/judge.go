@@ -97,7 +97,7 @@ func (n *Node) list() {
 	}
 }
 
-// succeed keeps the last word of those who have left a site, for as long as anyone is to speak for it.
+// succeed keeps the last word of those who have left a site, for as long as anyone is to speak for it, or it is dark.
 func (n *Node) succeed(s *site, left []*speaker) {
 	for _, sp := range left {
 		if !n.late(sp) {
@@ -108,7 +108,7 @@ func (n *Node) succeed(s *site, left []*speaker) {
 			s.former.key = wire.Key{}
 		}
 	}
-	if n.best(s) == nil {
+	if n.best(s) == nil && !s.dark {
 		s.former = speaker{}
 	}
 }

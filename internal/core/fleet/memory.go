@@ -27,7 +27,7 @@ type silentSpeaker struct {
 func (n *Node) Remember() (m Memory, again time.Duration) {
 	m = Memory{}
 	for _, s := range n.sites {
-		if best := n.best(s); best == nil || !n.late(best) {
+		if best := n.best(s); best == nil && !s.former.known || best != nil && !n.late(best) {
 			continue
 		}
 		site := silentSite{Dark: s.dark, Listened: n.now - s.listedAt, Speakers: map[id]silentSpeaker{}}
