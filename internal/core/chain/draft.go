@@ -89,11 +89,14 @@ func (l *Ledger) carry(h *Header, p Proposal) ([]roster.Change, error) {
 		h.Lists = append(h.Lists, listed.Hash())
 	}
 	h.Lists = sortedSet(append(h.Lists, p.Unheld...))
+	skip := sortedSet(slices.Concat(p.Drops, p.Omit))
 	changes, ids, saved, err := l.inCarryOrder(p.Lists, nil)
+	if preferred := withStandIns(changes, ids, skip); !slices.Equal(preferred, ids) {
+		changes, ids, saved, err = l.inCarryOrder(p.Lists, preferred)
+	}
 	if err != nil {
 		return nil, err
 	}
-	skip := sortedSet(slices.Concat(p.Drops, p.Omit))
 	placed := lists.Set(slices.Concat(ids, p.Fresh))
 	older := lists.Filter(p.Changes, func(c roster.Change) bool { return !placed[c.ID()] })
 	var carried []roster.Change
@@ -111,4 +114,27 @@ func (l *Ledger) carry(h *Header, p Proposal) ([]roster.Change, error) {
 		}
 	}
 	return carried, nil
+}
+
+// withStandIns returns the ids of some changes, with each removal that is carried moved up to the place
+// of any proposal of it that is skipped, and was made no earlier. What was queued behind that may rest on it.
+func withStandIns(changes []roster.Change, ids, skip []wire.Hash) (order []wire.Hash) {
+	moved := map[wire.Hash]bool{}
+	for i, id := range ids {
+		for j := i + 1; j < len(ids) && has(skip, id) && changes[i].OnlyRemoves(); j++ {
+			if !has(skip, ids[j]) && !moved[ids[j]] && standsIn(&changes[j], &changes[i]) {
+				order, moved[ids[j]] = append(order, ids[j]), true
+			}
+		}
+		if !moved[id] {
+			order = append(order, id)
+		}
+	}
+	return order
+}
+
+// standsIn counts a removal with no time as the later one, since a tool makes it only for an order that is complete.
+func standsIn(c, skipped *roster.Change) bool {
+	noLater := c.Made <= skipped.Made || skipped.Made == 0
+	return noLater && c.OnlyRemoves() && slices.Equal(c.Remove, skipped.Remove)
 }
