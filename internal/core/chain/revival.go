@@ -11,24 +11,68 @@ import (
 // all the same. The log holds its id by then, and holds no id twice, so it is still owed under another.
 // One that they leave out instead is owed under its own id, unless its entry is void. Their rejections would then bury it.
 
-// Revivals returns the changes that are owed because a quorum signed an entry which the accepted log has passed by,
-// and the log holds them only as cancelled, or has left them out. Every device that holds the entry gives them the same ids.
+// Revivals returns the changes that are owed because a quorum signed an entry which the accepted log has passed by. The log holds them
+// only as cancelled, has left them out, or applied them without a device that the entry adds. Every device that holds the entry gives them the same ids.
 func (l *Ledger) Revivals(n *Node) (owed []roster.Change) {
 	if n.live() || !n.Saved && !n.Quorate() { // it may take the history to show it saved
 		return nil
 	}
-	for i, c := range n.Changes {
-		if ended := l.Cancelled(&c) || l.leftOut(n, &c); !ended || !n.means(i) {
-			continue
-		}
+	owe := func(c roster.Change) {
 		for c = Revive(c); l.Cancelled(&c); {
 			c = Revive(c)
 		}
-		if !l.indexed(c.ID()) {
+		id := c.ID()
+		if !l.indexed(id) && !slices.ContainsFunc(owed, func(o roster.Change) bool { return o.ID() == id }) {
 			owed = append(owed, c)
 		}
 	}
+	var additions []roster.Change
+	for i, c := range n.Changes {
+		if ended := l.Cancelled(&c) || l.leftOut(n, &c); ended && n.means(i) {
+			owe(c)
+		}
+		if len(c.Add) > 0 && n.means(i) {
+			additions = append(additions, c)
+		}
+	}
+	for _, c := range l.cameTooSoon(additions) {
+		owe(c)
+	}
 	return owed
+}
+
+// cameTooSoon returns, in order, the accepted changes that did not do as written because some additions had yet to take effect.
+// One may be all that limits the device's access.
+func (l *Ledger) cameTooSoon(additions []roster.Change) (early []roster.Change) {
+	missing, from := map[wire.Key]bool{}, l.head.Header.Position+1
+	for _, c := range additions {
+		for _, m := range c.Add {
+			missing[m.Key] = true
+		}
+		from = min(from, c.Base+1)
+	}
+	for position := max(from, l.state.Floor); position <= l.head.Header.Position && len(missing) > 0; position++ {
+		r, _ := l.Record(position)
+		body, _ := r.Entry.Open() // an entry that cannot be read holds no change
+		cancelled := roster.Cancelled(body.Changes)
+		for i, c := range body.Changes {
+			if cancelled[i] {
+				continue
+			}
+			tooSoon := roster.MayLackADevice(body.Notes, i) && slices.ContainsFunc(c.Names(), func(key wire.Key) bool { return missing[key] })
+			if tooSoon {
+				early = append(early, c)
+			}
+			for _, m := range c.Add {
+				if tooSoon { // a phone or a successor, which is late in its turn
+					missing[m.Key] = true
+				} else {
+					delete(missing, m.Key)
+				}
+			}
+		}
+	}
+	return early
 }
 
 // leftOut reports whether an accepted opener has superseded a void entry without one of its changes that cannot be cancelled.

@@ -3,6 +3,7 @@ package roster
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"qmesh/internal/base/wire"
 )
@@ -53,6 +54,12 @@ func Notes(problems []error) (notes []Note) {
 		}
 	}
 	return notes
+}
+
+// MayLackADevice reports whether an entry's notes say that one of its changes named no member, or had no room to say so.
+func MayLackADevice(notes []Note, change int) bool {
+	cutShort := len(notes) == maxNotes && notes[maxNotes-1].Change <= change
+	return cutShort || slices.ContainsFunc(notes, func(n Note) bool { return n.Change == change && n.Reason == ErrNotMember })
 }
 
 // ErrCancelled marks a change that a later one in its entry Cancels.
