@@ -47,6 +47,9 @@ type Config struct {
 	Host    Host
 	// Restored means that the disk is known to be an old one.
 	Restored bool
+	// Arrived is when the disk was restored, if that was since the machine booted. It may have come from
+	// another machine, whose readings are later than this one's boot, so its run counts from then.
+	Arrived time.Duration
 	// Lag reads clock.Machine.Lag afresh. If it is nil there is none.
 	Lag func() time.Duration
 	// Stored is the last that was saved, if any.
@@ -162,9 +165,6 @@ func Open(cfg Config, facts Facts, now clock.Time) (*Keeper, error) {
 	k.muster = muster{level: map[wire.Key]bool{}}
 	k.relay = relay{queue: map[asker]*request{}}
 	k.calendar = calendar{first: k.ownClock(), clocks: map[wire.Key]origin{}}
-	if cfg.Restored {
-		k.timekeeper = timekeeper{stint: now.Boot.String(), began: now.Boot}
-	}
 	if err := k.restore(); err != nil {
 		return nil, err
 	}

@@ -254,7 +254,7 @@ func TestAGatewayThatIsMovedToARunningMachineEndsNoStoredLease(t *testing.T) {
 	d, g := w.laptop(1), w.gateway(1)
 	move(1, w.site(1)...)
 	w.Run(time.Second)
-	g.machine.BootID, g.booted, g.restored = "the spare", w.Now-2*long, true
+	g.machine.BootID, g.booted, g.arrived = "the spare", w.Now-2*long, 2*long
 	g.restart()
 	d.boot()
 	w.Run(Settle)

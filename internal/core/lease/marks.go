@@ -48,9 +48,11 @@ func (k *Keeper) tellTime(to wire.Key, nonce Nonce) {
 	if to == k.self || id == "" {
 		return
 	}
-	t := &k.timekeeper
-	run := wire.Digest("run/1", id+t.stint)
-	c := Clock{Run: [8]byte(run[:]), Boot: k.now.Boot - t.began}
+	if k.cfg.Arrived != 0 {
+		id += k.cfg.Arrived.String()
+	}
+	run := wire.Digest("run/1", id)
+	c := Clock{Run: [8]byte(run[:]), Boot: k.now.Boot - k.cfg.Arrived}
 	if k.cfg.Machine.Battery {
 		c.Wall = k.now.Wall.UnixMilli()
 	}
@@ -91,10 +93,6 @@ type timekeeper struct {
 	inherited []mark
 	// saved counts the marks on disk.
 	saved int
-	// A restored disk may be on another machine, which was up before the last one's readings. So its
-	// run is this daemon's: stint tells that from the machine's own, and began is when it did.
-	stint string
-	began time.Duration
 }
 
 func (k *Keeper) toldTime(from wire.Key, r *Reading) {

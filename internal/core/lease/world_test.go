@@ -61,7 +61,7 @@ type device struct {
 
 	side                    int // only devices on one side reach each other
 	lying, asleep, recorded bool
-	restored                bool
+	arrived                 time.Duration
 	lieAge                  time.Duration
 
 	machine             clock.Machine
@@ -243,7 +243,7 @@ func (d *device) boot() {
 }
 
 func (d *device) restart() {
-	cfg := Config{Scope: d.w.org.Scope, Self: d.w.org.Signer(d.name), Machine: d.machine, Rand: d.w.source, Host: d, Stored: d.stored, Restored: d.restored}
+	cfg := Config{Scope: d.w.org.Scope, Self: d.w.org.Signer(d.name), Machine: d.machine, Rand: d.w.source, Host: d, Stored: d.stored, Arrived: d.arrived}
 	cfg.Lag = func() time.Duration { return d.machine.Lag }
 	var err error
 	if d.keeper, err = Open(cfg, d.facts(), d.now()); err != nil {

@@ -17,6 +17,7 @@ const LeaseKey = "lease/record"
 const (
 	marksKey   = "lease/marks"
 	carriedKey = "lease/carried"
+	arrivalKey = "lease/arrival"
 )
 
 // carried is the last renewal that a file brought to this site. It is stored for the devices that were away.
@@ -46,16 +47,38 @@ func (h leaseHost) Save(s lease.Stored) {
 	h.r.put(marksKey, s.Marks)
 }
 
+// An arrival is when a restored disk was first opened in one boot of a machine.
+type arrival struct {
+	BootID string        `cbor:"1,keyasint"`
+	At     time.Duration `cbor:"2,keyasint"`
+}
+
+// arrived returns lease.Config.Arrived, which must be the same for every daemon until the next boot.
+func (r *Replica) arrived() (time.Duration, error) {
+	stored, err := r.Get(arrivalKey)
+	if a, unread := wire.Decode[arrival](stored); unread == nil && a.BootID == r.cfg.Machine.BootID {
+		return a.At, nil
+	} else if err != nil || !r.cfg.Restored {
+		return 0, err
+	}
+	r.put(arrivalKey, wire.Encode(arrival{BootID: r.cfg.Machine.BootID, At: r.now.Boot}))
+	return r.now.Boot, nil
+}
+
 func (v *vouching) openKeeper(facts lease.Facts) (*lease.Keeper, error) {
 	r := v.r
 	record, recordErr := r.Get(LeaseKey)
 	marks, marksErr := r.Get(marksKey)
 	parcels, parcelsErr := r.Get(carriedKey)
-	if err := errors.Join(recordErr, marksErr, parcelsErr); err != nil {
+	arrived, arrivalErr := r.arrived()
+	if err := errors.Join(recordErr, marksErr, parcelsErr, arrivalErr); err != nil {
 		return nil, fmt.Errorf("reading the lease: %w", err)
 	}
 	stored := lease.Stored{Record: record, Marks: marks}
-	cfg := lease.Config{Scope: r.cfg.Scope, Self: r.cfg.Self, Machine: r.cfg.Machine, Lag: r.cfg.Lag, Restored: r.cfg.Restored, Rand: r.cfg.Rand, Host: leaseHost{r}, Stored: stored}
+	cfg := lease.Config{
+		Scope: r.cfg.Scope, Self: r.cfg.Self, Machine: r.cfg.Machine, Lag: r.cfg.Lag,
+		Restored: r.cfg.Restored, Arrived: arrived, Rand: r.cfg.Rand, Host: leaseHost{r}, Stored: stored,
+	}
 	keeper, err := lease.Open(cfg, facts, r.now)
 	if c, unread := wire.Decode[carried](parcels); err == nil && unread == nil && r.now.Wall.Unix() < c.Until {
 		keeper.Hold(&c.Renewal)

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"qmesh/internal/base/clock"
 	"qmesh/internal/core/replica"
 	"qmesh/internal/core/roster"
 )
@@ -84,6 +85,31 @@ func TestCarriedGrantsOutlastARestartOfTheGateway(t *testing.T) {
 	m.isolate(g, away)
 	m.link(g, away)
 	m.await("the laptop gets its grants", time.Minute, away.leased)
+}
+
+// The machines have been up for an hour, which is longer than a lease.
+func TestTheNextDaemonOfARestoredGatewayEndsNoStoredLease(t *testing.T) {
+	m := newMesh(t, 7, 3)
+	gateways, laptops := m.clinics(7, 3)
+	g, d := gateways[0], laptops[0]
+	g.propose(m.org.Change(roster.Change{Lease: 10 * time.Minute}))
+	m.run(time.Second, nil)
+	restart := func(d *device, peers ...*device) {
+		d.crash()
+		d.boot()
+		m.link(d, peers...)
+	}
+	g.machine, d.machine, g.restored = clock.Machine{BootID: "gateway"}, clock.Machine{BootID: "laptop"}, true
+	restart(d)
+	restart(g, append([]*device{d}, gateways[1:]...)...)
+	m.run(5*time.Minute, nil)
+	m.isolate(g, d)
+	g.restored = false
+	restart(g)
+	restart(d, g)
+	if m.run(2*time.Minute, nil); !d.leased() {
+		t.Error("the laptop has lapsed")
+	}
 }
 
 func TestChangingTheLeasesLengthLapsesNobody(t *testing.T) {
