@@ -101,6 +101,15 @@ func TestARoutedMachineThatOnlyReadsIsResetByTheNextGateway(t *testing.T) {
 
 func TestAGatewayThatExpiresWhileItIsDownResetsItsRoutedMachines(t *testing.T) {
 	t.Parallel()
+	expireAroundARestart(t, true)
+}
+
+func TestAGatewayThatExpiresAfterARestartResetsItsRoutedMachines(t *testing.T) {
+	t.Parallel()
+	expireAroundARestart(t, false)
+}
+
+func expireAroundARestart(t *testing.T, whileDown bool) {
 	ns.Need(t, "nft")
 	m := ns.NewMesh(t, 1)
 	branch := m.Join("branch", "clinic")
@@ -110,8 +119,10 @@ func TestAGatewayThatExpiresWhileItIsDownResetsItsRoutedMachines(t *testing.T) {
 	ends := silentPair(t, m.Gateway.Host, box, "192.168.1.9")
 	end := time.Now().Add(10 * time.Second).Truncate(time.Second)
 	m.Change("edit", "branch", "--expires", end.Format(time.RFC3339))
-	branch.Daemon.Stop(syscall.SIGTERM)
-	time.Sleep(time.Until(end))
+	if branch.Daemon.Stop(syscall.SIGTERM); whileDown {
+		time.Sleep(time.Until(end))
+	}
 	branch.Up()
+	time.Sleep(time.Until(end))
 	mustBeReset(t, ends[:]...)
 }

@@ -8,6 +8,6 @@
 
 **Fix.** A server that their settings name counts as named by hand. Reading dhcpcd's raw lease would not help dhclient, which keeps none.
 
-**Cost.** Settings are read only from `/etc/dhcpcd.conf`, `/etc/dhcp/dhclient*.conf` and `/etc/dhclient*.conf`. A client that is started with another file still misleads the guard.
+**Cost.** Settings are read only from `/etc/dhcpcd.conf`, `/etc/dhcp/dhclient*.conf` and `/etc/dhclient*.conf`. A client that is started with another file still misleads the guard: `e2e/known/dhclients-other-settings-file-opens-a-clinics-resolver.sh`.
 
 **Test.** `TestAServerThatTheDHCPClientIsSetToUseIsNamedByHand`. Both clients were also run.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `TestAGatewayThatExpiresWhileItIsDownResetsItsRoutedMachines`.
+**Test.** `TestAGatewayThatExpiresWhileItIsDownResetsItsRoutedMachines`, and `TestAGatewayThatExpiresAfterARestartResetsItsRoutedMachines` for one that was back in time.

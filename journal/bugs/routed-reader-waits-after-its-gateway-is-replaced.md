@@ -8,6 +8,6 @@
 
 **Fix.** The gate sends the new gateway an empty segment with the connection's numbers, and a reset. That gate judges them like any stray, and tells the machine. They never go to another clinic's gateway.
 
-**Cost.** Two small packets for each such connection, repeated until they are answered.
+**Cost.** Two small packets for each such connection, about 30 times in a day. At first they stopped once answered, and an independent tester (a model) showed that the new gate answers before its LAN is plugged in.
 
 **Test.** `TestARoutedMachineThatOnlyReadsIsResetByTheNextGateway`, `TestOnlyItsOwnClinicsNextGatewayIsAskedToResetARoutedMachine`.

@@ -57,11 +57,16 @@ func (g *Gate) Progress(from, to netip.AddrPort) (sent, answered bool) {
 }
 
 // Moot reports whether a reset is not to be sent again: its end has answered with a reset, or a newer connection has those addresses and ports.
+// A successor's gate answers whether or not it could reach that end.
 func (g *Gate) Moot(r Reset) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for i, key := range []tuple{r.sent, r.sent.reverse()} {
-		if f := g.table.flows[key]; f != nil && (f.ends[i].gone || f.certain && !f.told()) {
+		f := g.table.flows[key]
+		if f == nil {
+			continue
+		}
+		if answered, newer := f.ends[i].gone && !r.BySuccessor, f.certain && !f.told(); answered || newer {
 			return true
 		}
 	}

@@ -64,6 +64,10 @@ func TestOnlyItsOwnClinicsNextGatewayIsAskedToResetARoutedMachine(t *testing.T) 
 			if replaced {
 				right = len(asked) == 1 && asked[0].Via.Name == "next" && asked[0].BySuccessor
 			}
+			if right && replaced {
+				s.want(ErrEnded, "next", s.tcp(box, 104, laptop, 1000, flagRST))
+				right = !s.gate.Moot(asked[0]) // that gateway's LAN may be plugged in only later
+			}
 			if !right {
 				t.Errorf("restarted: %v, replaced: %v: the resets are %+v", restarts, replaced, asked)
 			}

@@ -12,3 +12,16 @@ func TestKnownIssueAPhoneThatOnlyReadsIsNotResetByAGatewayWithNoNote(t *testing.
 		t.Error("the bug is gone: the phone hears")
 	}
 }
+
+// So is this. The laptop's own gate has a note, and sends these when the rule is withdrawn.
+func TestKnownIssueARoutedMachineIsNotResetByAGatewayWithNeitherNoteNorRule(t *testing.T) {
+	s := newSite(t, "gateway")
+	s.connect("laptop", "laptop", 1, box, "")
+	s.forget()
+	s.rules("north", "any -> any icmp")
+	for _, flags := range []byte{flagRST, flagACK} {
+		if v := s.verdict("laptop", s.tcp("laptop", 1, box, 104, flags)); v.Refusal == "" || v.Abandoned || s.resets() != nil {
+			t.Error("the bug is gone: the machine hears")
+		}
+	}
+}
