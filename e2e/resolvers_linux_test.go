@@ -8,9 +8,8 @@ import (
 	ns "qmesh/internal/proof/netnstest"
 )
 
-// Leases are known by their form, so one in dhclient's may stand where each test host has a folder of its own.
-func TestOnlyACurrentLeaseTakesAResolverFromTheClinic(t *testing.T) {
-	t.Parallel()
+// laptopBesideAResolver can reach a clinic's resolver at 192.168.1.9. The router at 10.0.0.3 leads to a home's with that address.
+func laptopBesideAResolver(t *testing.T) (*ns.Mesh, *ns.Device) {
 	ns.Need(t, "nft")
 	m := ns.NewMesh(t, 1)
 	laptop, home := m.Join("laptop", "clinic"), m.NewHost("home")
@@ -21,6 +20,13 @@ func TestOnlyACurrentLeaseTakesAResolverFromTheClinic(t *testing.T) {
 	serveUDP(t, box, ":53")
 	m.Change("route", "add", "gateway", "192.168.1.0/24")
 	awaitGreeter(t, laptop.Host, "192.168.1.9:53", "box")
+	return m, laptop
+}
+
+// Leases are known by their form, so one in dhclient's may stand where each test host has a folder of its own.
+func TestOnlyACurrentLeaseTakesAResolverFromTheClinic(t *testing.T) {
+	t.Parallel()
+	_, laptop := laptopBesideAResolver(t)
 	lease := func(address string) {
 		laptop.Write("lease", "lease {\n  interface \"eth0\";\n  fixed-address "+address+";\n  option domain-name-servers 192.168.1.9;\n}\n")
 		laptop.Shell("mkdir -p /run/systemd/netif/leases; mv lease /run/systemd/netif/leases/2")
@@ -48,4 +54,21 @@ func TestOnlyACurrentLeaseTakesAResolverFromTheClinic(t *testing.T) {
 	awaitGreeter(t, laptop.Host, "192.168.1.9:53", "home")
 	lease("192.168.1.77")
 	comesTo(aRefusal)
+}
+
+// A DHCP client may record its user's own choice as a lease.
+func TestNoLaterLeaseOpensAResolverThatWasPlainlyNamedByHand(t *testing.T) {
+	t.Parallel()
+	m, laptop := laptopBesideAResolver(t)
+	laptop.Shell("mkdir -p /run/systemd/netif/leases; echo DNS=10.0.0.3 >/run/systemd/netif/leases/2")
+	laptop.Shell("ip route add default via 10.0.0.3")
+	laptop.Daemon.Stop(os.Kill)
+	laptop.Shell("echo nameserver 192.168.1.9 >resolv.conf")
+	laptop.Up()
+	awaitFenced(laptop, "name_servers")
+	laptop.Daemon.Stop(os.Kill)
+	laptop.Shell("echo DNS=192.168.1.9 >/run/systemd/netif/leases/2")
+	laptop.Up()
+	m.Settle()
+	awaitGreeter(t, laptop.Host, "192.168.1.9:53", "box")
 }

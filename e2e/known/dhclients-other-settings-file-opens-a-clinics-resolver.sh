@@ -1,7 +1,7 @@
 #!/bin/bash
-# A laptop under dhclient, at a cafe whose DHCP names only its router. Its user names the clinic's resolver in resolv.conf, and it answers through the tunnel.
-# To keep that past a renewal, the user adds "supersede domain-name-servers" to the file that dhclient is given by -cf. No DHCP server ever offers it, so its queries must stay in the tunnel.
-# Control: a hook keeps resolv.conf instead.
+# A laptop under dhclient, at a cafe whose DHCP names only its router. To use the clinic's resolver,
+# the user adds "supersede domain-name-servers" to the file that dhclient is given by -cf. No DHCP server ever offers it, so its queries must stay in the tunnel.
+# Control: the user names it in resolv.conf instead.
 . "$(dirname "$(realpath "$0")")/lib.sh"
 mount -t tmpfs none /var/lib/dhcp || die "no dhclient"
 box gw lap dns; plug gw eth0 inet 198.51.100.10/24 198.51.100.1; switch wire; plug gw eth1 wire 192.168.1.1/24; forwards gw
@@ -18,8 +18,7 @@ renew() { echo "$1" >dhclient.conf; rm -f dhclient.pid
   x lap timeout 40 dhclient -1 -cf $W/dhclient.conf -sf $W/script -pf $W/dhclient.pid eth0 && await 5 test -s dhclient.pid && kill "$(cat dhclient.pid)" || die dhclient; }
 ask() { : >cafe.tap; : >dns.asked; for _ in 1 2 3; do x lap timeout 2 getent ahostsv4 patient-db.clinic.example; done >/dev/null; }
 renew ""; found gw 198.51.100.10:41820; enrol lap clinic; sign route add gw 192.168.1.0/24; await 25 answers lap 192.168.1.9 dns || die "no tunnel"; tap cafe lan patient-db
-echo nameserver 192.168.1.9 >resolv.conf; await 20 grep -q name_servers lap/fence || die "never sounded"; sleep 1
-ask; (($(clear cafe) == 0)) && grep -q patient-db dns.asked || die "in the clear before the trigger"
+if control; then echo nameserver 192.168.1.9 >resolv.conf; await 20 grep -q name_servers lap/fence || die "never sounded"; fi
 if control; then : >keep; renew ""; else renew "supersede domain-name-servers 192.168.1.9;"; fi
 sleep 12; ask; warnings lap
 (($(clear cafe))) && fault "the cafe saw $(clear cafe) queries in the clear ($(head -1 cafe.tap)), and the clinic's resolver got $(grep -c patient-db dns.asked)"

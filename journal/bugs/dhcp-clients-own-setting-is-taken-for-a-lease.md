@@ -7,7 +7,8 @@
 **Cause.** Both clients record such a server as if DHCP had offered it.
 
 **Fix.** A server that their settings name counts as named by hand. Reading dhcpcd's raw lease would not help dhclient, which keeps none.
+That alone left the old protection lost where the settings are in another file. So an answer is final again if DHCP cannot have named that server: the only uplink has a lease, and none has ever named it.
 
-**Cost.** Settings are read only from `/etc/dhcpcd.conf`, `/etc/dhcp/dhclient*.conf` and `/etc/dhclient*.conf`. A client that is started with another file still misleads the guard: `e2e/known/dhclients-other-settings-file-opens-a-clinics-resolver.sh`.
+**Cost.** Settings are read only from `/etc/dhcpcd.conf`, `/etc/dhcp/dhclient*.conf` and `/etc/dhclient*.conf`. A client that is started with another file still misleads the guard about a resolver that is not yet known: `e2e/known/dhclients-other-settings-file-opens-a-clinics-resolver.sh`.
 
-**Test.** `TestAServerThatTheDHCPClientIsSetToUseIsNamedByHand`. Both clients were also run.
+**Test.** `TestAServerThatTheDHCPClientIsSetToUseIsNamedByHand`, `TestNoLaterLeaseOpensAResolverThatWasPlainlyNamedByHand`. Both clients were also run.

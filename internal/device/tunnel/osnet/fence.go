@@ -37,9 +37,10 @@ func (f Fence) Empty() bool { return len(f.Pools) == 0 }
 type Learned struct {
 	Proofs []Proof `json:"proofs,omitempty"`
 	Homes  []Home  `json:"homes,omitempty"`
-	// NameServers are the machine's that have been on a proved link, and that it has named ever since. They are a clinic's.
+	// NameServers are the machine's that are known to be a clinic's, and that it has named ever since. They have been
+	// on a proved link, or have answered through the tunnel when DHCP cannot have named them.
 	NameServers []netip.Addr `json:"name_servers,omitempty"`
-	// Answered are those that have answered through the tunnel instead. That shows only that a clinic has a server with the same address.
+	// Answered are the others that have answered. That may only show that a clinic has a server with the same address.
 	Answered []netip.Addr `json:"answered_name_servers,omitempty"`
 }
 

@@ -13,7 +13,7 @@ import (
 )
 
 // In resolv.conf, a clinic's name server looks like a modem with the same numbers behind a home's router.
-// One that has answered through the tunnel is the clinic's, except while a current DHCP lease names it.
+// One that has answered through the tunnel is the clinic's. If DHCP may have named it, that holds only while no current lease does.
 
 const (
 	// undecidedFor is how long a newly named server stays in the mesh without having answered there. One that is in use is not held up.
@@ -48,9 +48,12 @@ func (i *Interface) sound(s *Situation, l *policy.Layout) {
 	}
 	i.soundings.follow(i.fence.Address, doubtful, i.Refresh)
 	for _, server := range doubtful {
-		if asked := i.soundings[server]; asked.answered.Load() {
+		switch asked := i.soundings[server]; {
+		case asked.answered.Load() && i.local.passesOver(server):
+			s.NameServers = append(s.NameServers, server)
+		case asked.answered.Load():
 			s.Answered = append(s.Answered, server)
-		} else if !asked.overdue.Load() && i.plan.closes(server) {
+		case !asked.overdue.Load() && i.plan.closes(server):
 			s.Undecided = append(s.Undecided, server)
 		}
 	}
