@@ -26,3 +26,11 @@ func TestKnownIssueASealCanBeLateAfterALongStall(t *testing.T) {
 		t.Error("it was sealed in time")
 	}
 }
+
+// All four hubs of 29 sites are thinned to 256 kbit/s. Two removals fill that, and the sites' dials, records and seals keep it full.
+func TestKnownIssueARemovalIsLateWhenEveryHubsUplinkIsThin(t *testing.T) {
+	t.Parallel()
+	if r := Run(707443, Options{Design: Shipped}); r.Misses[CutOff] == "" {
+		t.Error("it was in time")
+	}
+}
