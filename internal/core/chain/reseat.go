@@ -61,11 +61,11 @@ func adopts(motion []Vote, judges *Mandate, own []Vote) bool {
 	return votes >= judges.Authority.K
 }
 
-// Deciders returns the votes that saved an accepted entry. If it is short of its own, they include
+// Deciders returns the votes that saved an accepted entry, less any that the others show to be withdrawn. If it is short of its own, they include
 // those of the motion that adopted it, whose position is returned too. Only then is later read.
 func (r Record) Deciders(judges *Mandate, later iter.Seq[Record]) (votes []Vote, motion uint64) {
 	if quorate(&r.Entry.Header, judges, r.Votes) {
-		return r.Votes, 0
+		return counted(&r.Entry.Header, r.Votes), 0
 	}
 	for m := range later {
 		if h := &m.Entry.Header; h.Motion() && !h.Recall && adopts(m.Votes, judges, r.Votes) {

@@ -45,3 +45,17 @@ func TestKnownIssueAFormerVoucherEndsNoneOfItsAlarms(t *testing.T) {
 		t.Errorf("the bug is gone: it says %q", former.alerts)
 	}
 }
+
+// A laptop that is by itself does not speak for its site.
+func TestKnownIssueAnAlarmOutlastsTheGatewayOfASiteThatNobodySpeaksFor(t *testing.T) {
+	t.Parallel()
+	w := settled(t, 10)
+	d := w.gateways[9]
+	d.off = true
+	w.run(promise)
+	w.want(w.gateways[:9], d, Dark, "site-dark site9")
+	w.apply(roster.Change{Remove: []wire.Key{d.key}})
+	w.laptops[18].off = false
+	w.run(2 * promise)
+	w.want(w.gateways[:9], d, "")
+}
