@@ -3,6 +3,7 @@
 - **Found by** an independent tester (a model) of the clients and connectors.
 - **How it showed.** A gateway was off during a false alarm, a laptop missed the dismissal, and the admin got a new key. The laptop handed the gateway the report, and its webhook sounded the alarm for ever.
 - **Cause.** A retired admin's dismissal counted only at a device that had held the report before the retirement.
-- **Fix.** It also counts if the reporter dated the report before the retirement was signed, by that entry's middle vote. The retired key chooses neither time. A first version compared milliseconds with a vote's whole seconds, and the tester's script, which does both within a second, still failed. A date over three years earlier is taken for a clock that was lost. Taking a voucher's word instead was ruled out, since one that lies could then hide a theft.
-- **Cost.** A stolen, retired key can dismiss a later report whose reporter's clock is set before the retirement. The admins are told of that, as of any dismissal. In format 1 votes have no time, so the old rule stands there.
-- **Test.** `TestARetiredAdminsDismissalReachesADeviceThatHeardOfTheReportLate` in `internal/core/reports`.
+- **Fix.** It also counts once M vouchers have sent it, since one of them is honest and has taken it by the same rule. **Still open** at a device with links to fewer, as most laptops have.
+- **Tried and undone.** Going by whether the reporter dated the report before the retirement closed it everywhere. But a stolen, retired key could then dismiss a later theft that a machine with a slow clock reported, which is worse.
+- **Cost.** A signature check before a stranger's dismissal is refused.
+- **Test.** `TestARetiredAdminsDismissalCountsOnTheWordOfMVouchers` in `internal/core/reports`, and `known_test.go` there for what is left.

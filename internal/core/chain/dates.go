@@ -3,7 +3,6 @@ package chain
 import (
 	"iter"
 	"slices"
-	"time"
 
 	"qmesh/internal/base/wire"
 )
@@ -68,16 +67,6 @@ func (l *Ledger) Predecessors() Succession {
 		return succession(Ref{}, l.step)
 	}
 	return succession(l.head.admins, l.step)
-}
-
-// Signed returns when the accepted authority entry at a position was signed, by its middle vote, or the zero time if that is not known.
-func (l *Ledger) Signed(position uint64) time.Time {
-	step, _ := l.step(position)
-	if len(step.Votes) == 0 {
-		return time.Time{}
-	}
-	votes := slices.SortedFunc(slices.Values(step.Votes), func(a, b Vote) int { return a.Time().Compare(b.Time()) })
-	return votes[(len(votes)-1)/2].Time()
 }
 
 // Predecessors is the ledger's.

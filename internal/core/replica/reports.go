@@ -44,7 +44,7 @@ func (h reportHost) Dismissed(e reports.Entry) {
 
 func (v *vouching) reportFacts() reports.Facts {
 	l := v.r.ledger
-	return reports.Facts{Roster: l.Roster(), Barred: l.Barred, Length: v.r.length(), Past: l.Predecessors(), Signed: l.Signed}
+	return reports.Facts{Roster: l.Roster(), Barred: l.Barred, Length: v.r.length(), Past: l.Predecessors()}
 }
 
 func (v *vouching) openBook() (*reports.Book, error) {

@@ -26,8 +26,6 @@ const (
 	// MaxDismissed is how many of a member's reports may be dismissed before it can file no more.
 	// Each is kept while it could be replayed, which is until one of its two devices is removed.
 	MaxDismissed = 2048
-	// staleClock is how long before a retirement a report must claim to be, for that to be put down to a clock that has lost its date.
-	staleClock = 3 * 365 * 24 * time.Hour
 )
 
 // ErrQuota refuses a report past Quota, MaxOpen or MaxDismissed.
@@ -46,6 +44,8 @@ type Entry struct {
 	// Length is that of the device's log when it took the report, or 0 if that is not known.
 	// A Host stores it beside the entry, which earlier releases must be able to read.
 	Length uint64 `cbor:"-"`
+	// witnesses holds, by retired admin, the vouchers that have sent its dismissal.
+	witnesses map[wire.Key][]wire.Key
 }
 
 // Facts is what the device knows of the log.
@@ -55,32 +55,25 @@ type Facts struct {
 	// Length counts the entries in the log, and Past yields the earlier admins, each with the position at which their time ended.
 	Length uint64
 	Past   chain.Succession
-	// Signed is chain.Ledger.Signed.
-	Signed func(position uint64) time.Time
 }
 
 // Dismisser returns the admin with a key, if that one may dismiss a report. One who has retired may
-// dismiss only what is from before then, so a stolen key that was replaced hides no later theft.
+// dismiss only what this device held before then, or M vouchers did, so a stolen key that was replaced hides no later theft.
 func (f Facts) Dismisser(e *Entry, key wire.Key) (roster.Admin, bool) {
 	if i, ok := f.Roster.Authority().AdminIndex(key); ok {
 		return f.Roster.Authority().Admins[i], true
 	}
 	for ended, then := range f.Past {
 		if i, ok := then.Authority.AdminIndex(key); ok {
-			return then.Authority.Admins[i], f.predates(e, ended)
+			heldBefore := e.Length > 0 && e.Length <= ended
+			return then.Authority.Admins[i], heldBefore || len(lists.Filter(e.witnesses[key], f.voucher)) >= f.Roster.Authority().M()
 		}
 	}
 	return roster.Admin{}, false
 }
 
-// predates reports whether this device held a report before the entry at a position, or its reporter dated it before that was signed.
-func (f Facts) predates(e *Entry, position uint64) bool {
-	if e.Length > 0 && e.Length <= position {
-		return true
-	}
-	signed := f.Signed(position)
-	ahead := signed.Sub(time.UnixMilli(e.Report.Claim.Time).Truncate(time.Second)) // as a vote's time is
-	return !signed.IsZero() && 0 <= ahead && ahead < staleClock
+func (f Facts) voucher(key wire.Key) bool {
+	return f.Roster.Authority().IsVoucher(key) && f.member(key)
 }
 
 func (f Facts) member(key wire.Key) bool {
@@ -247,16 +240,30 @@ func (b *Book) take(id wire.Hash, r Report) error {
 }
 
 // dismiss closes an open report.
-func (b *Book) dismiss(e *Entry, d Dismissal) error {
-	if _, may := b.facts.Dismisser(e, d.Admin); !may {
-		return fmt.Errorf("%w: %s is not an admin, so it cannot dismiss a report", wire.ErrForged, d.Admin.Short())
-	}
+func (b *Book) dismiss(e *Entry, from wire.Key, d Dismissal) error {
 	if err := d.Verify(b.scope); err != nil {
 		return err
+	}
+	if admin, may := b.facts.Dismisser(e, d.Admin); admin.Key == d.Admin && !may { // it has retired
+		b.witness(e, from, d.Admin)
+	}
+	if _, may := b.facts.Dismisser(e, d.Admin); !may {
+		return fmt.Errorf("%w: %s is not an admin, so it cannot dismiss a report", wire.ErrForged, d.Admin.Short())
 	}
 	e.Dismissal = &d
 	b.host.Store(d.Report, e)
 	b.host.Dismissed(*e)
 	b.Update(b.facts)
 	return nil
+}
+
+// witness notes that a peer has taken a retired admin's dismissal, if it is a voucher. One that is honest sends no other.
+func (b *Book) witness(e *Entry, from, admin wire.Key) {
+	if !b.facts.voucher(from) || !slices.Contains(b.host.Links(), from) || slices.Contains(e.witnesses[admin], from) {
+		return
+	}
+	if e.witnesses == nil {
+		e.witnesses = map[wire.Key][]wire.Key{}
+	}
+	e.witnesses[admin] = append(e.witnesses[admin], from)
 }

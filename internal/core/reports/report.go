@@ -21,7 +21,7 @@ type Claim struct {
 	Reporter wire.Key
 	Device   wire.Key
 	Reason   string
-	// Time is in Unix milliseconds, by the reporter's clock. It only tells whether an admin who has retired could have dismissed it.
+	// Time is in Unix milliseconds, by the reporter's clock. Nothing depends on it.
 	Time int64
 }
 

@@ -11,7 +11,6 @@ import (
 
 	"qmesh/internal/base/pace"
 	"qmesh/internal/base/wire"
-	"qmesh/internal/core/chain"
 	"qmesh/internal/core/chain/chaintest"
 	"qmesh/internal/core/roster"
 )
@@ -26,11 +25,13 @@ type device struct {
 	disk      map[wire.Hash][]byte
 	sent      map[wire.Key][]Message
 	dismissed int
+	// more holds its other links.
+	more []wire.Key
 }
 
 var peer, otherPeer = wire.Key{1}, wire.Key{2}
 
-func (d *device) Links() []wire.Key           { return []wire.Key{peer, otherPeer} }
+func (d *device) Links() []wire.Key           { return append([]wire.Key{peer, otherPeer}, d.more...) }
 func (d *device) Send(to wire.Key, m Message) { d.sent[to] = append(d.sent[to], m) }
 func (d *device) Dismissed(Entry)             { d.dismissed++ }
 
@@ -201,8 +202,7 @@ func TestANewReportIsNotClosedByTheDismissalOfAnEarlierOne(t *testing.T) {
 func TestARetiredAdminDismissesOnlyWhatWasHeldBefore(t *testing.T) {
 	d := newDevice()
 	follow := func() {
-		l := d.org.Ledger()
-		d.Update(Facts{Roster: d.org.Head.Roster, Barred: d.facts.Barred, Length: d.org.Head.Header.Position + 1, Past: l.Predecessors(), Signed: l.Signed})
+		d.Update(Facts{Roster: d.org.Head.Roster, Barred: d.facts.Barred, Length: d.org.Head.Header.Position + 1, Past: d.org.Ledger().Predecessors()})
 	}
 	follow()
 	falseAlarm, theft := d.report(nurse, phone, 1), d.report(nurse, phone, 2)
@@ -217,25 +217,29 @@ func TestARetiredAdminDismissesOnlyWhatWasHeldBefore(t *testing.T) {
 	}
 }
 
-func TestARetiredAdminsDismissalReachesADeviceThatHeardOfTheReportLate(t *testing.T) {
-	d, retired := newDevice(), time.Date(2027, 3, 1, 0, 0, 0, 0, time.UTC)
-	n := chaintest.Child(d.org.Head, d.org.Change(roster.Change{DropAdmins: []wire.Key{d.org.Key("admin3")}}))
-	record, l := d.org.Sealed(n), d.org.Ledger()
-	record.Votes = nil
-	for admin, at := range map[string]time.Time{"admin1": retired, "admin3": retired.AddDate(1, 0, 0)} { // the key that retires may lie
-		v, err := chain.SignVote(d.org.Scope, d.org.Signer(admin), n.Header, []wire.Hash{chain.TimeMark(at.Unix())})
-		want(t, err, nil)
-		record.Votes = append(record.Votes, v)
+// heardLate returns a device that is linked to two vouchers of five, which is M, and first hears of a report after admin3 has retired.
+func heardLate(t *testing.T) (*device, Report) {
+	d := newDevice()
+	d.org = chaintest.New(chaintest.Spec{Seed: 1, Admins: 3, Devices: chaintest.Clinics(5, 3)})
+	d.org.Append(d.org.Change(roster.Change{DropAdmins: []wire.Key{d.org.Key("admin3")}}))
+	d.more = []wire.Key{d.org.Key("clinic-2-gateway"), d.org.Key("clinic-3-gateway")}
+	d.restart()
+	d.facts.Length = d.org.Head.Header.Position + 1
+	r := d.report(nurse, phone, 1)
+	want(t, d.hear(r), nil)
+	return d, r
+}
+
+func TestARetiredAdminsDismissalCountsOnTheWordOfMVouchers(t *testing.T) {
+	d, r := heardLate(t)
+	own := d.org.Key("clinic-1-gateway")
+	for _, from := range []wire.Key{peer, otherPeer, own, d.more[0], d.more[0]} {
+		want(t, d.Receive(from, d.dismissal("admin3", r)), wire.ErrForged)
 	}
-	_, err := l.Add(chain.Bundle{Records: []chain.Record{record}})
-	want(t, err, nil)
-	d.Update(Facts{Roster: l.Roster(), Barred: l.Barred, Length: n.Header.Position + 1, Past: l.Predecessors(), Signed: l.Signed})
-	for made, refusal := range map[time.Time]error{retired.Add(-time.Hour): nil, retired.Add(time.Second / 2): nil, retired.Add(time.Minute): wire.ErrForged, time.Unix(1, 0): wire.ErrForged} {
-		r := d.report(nurse, phone, int(made.UnixMilli()))
-		want(t, d.hear(r), nil)
-		want(t, d.Receive(peer, d.dismissal("admin3", r)), refusal)
+	for _, from := range d.more {
+		want(t, d.Receive(from, d.dismissal(nurse, r)), wire.ErrForged)
 	}
-	if len(d.Waiting()) != 2 {
+	if want(t, d.Receive(d.more[1], d.dismissal("admin3", r)), nil); len(d.Waiting()) > 0 {
 		t.Errorf("%v are open", d.Waiting())
 	}
 }

@@ -53,7 +53,7 @@ func (b *Book) Receive(from wire.Key, m Message) (refusal error) {
 	}
 	for _, d := range m.Dismissals {
 		if e := b.byID[d.Report]; e != nil && b.facts.keepsOpen(e) {
-			err := b.dismiss(e, d)
+			err := b.dismiss(e, from, d)
 			if refusal = cmp.Or(refusal, err); err == nil {
 				news.Dismissals = append(news.Dismissals, d)
 			}
