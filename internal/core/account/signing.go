@@ -43,7 +43,7 @@ func (d Decision) verifySigning(scope wire.Scope) error {
 		return nil
 	}
 	for _, b := range d.Signing.Ballots {
-		if !d.madeBy(b) || b.Vote.Entry != b.Header.Hash() || !scope.Verify(b.Vote.Claim(scope)) {
+		if !d.madeBy(b) || b.Vote.Entry != b.Header.Hash() || !scope.Verify(b.Vote.Claim(scope, b.Vote.Entry)) {
 			return fmt.Errorf("%w: a vote in the decision", wire.ErrForged)
 		}
 	}

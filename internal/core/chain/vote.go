@@ -61,9 +61,9 @@ func SignVote(scope wire.Scope, admin wire.Signer, h Header, denied []wire.Hash,
 	return v, nil
 }
 
-// Claim is the vote's signature on its entry, which covers its time.
-func (v *Vote) Claim(scope wire.Scope) wire.Claim {
-	return wire.Claim{Key: v.Admin, Message: voteMessage(scope, v.Entry, v.Denied, v.Heard), Sig: v.Sig}
+// Claim is that the vote is on an entry. Its signature covers its time.
+func (v *Vote) Claim(scope wire.Scope, entry wire.Hash) wire.Claim {
+	return wire.Claim{Key: v.Admin, Message: voteMessage(scope, entry, v.Denied, v.Heard), Sig: v.Sig}
 }
 
 // checkVotes verifies votes on the entry with the given header and hash, as
@@ -89,7 +89,7 @@ func checkVotes(scope wire.Scope, h *Header, hash wire.Hash, judges *Mandate, vo
 		if err := v.Heard.checkShape(); err != nil {
 			return err
 		}
-		claims = append(claims, v.Claim(scope))
+		claims = append(claims, v.Claim(scope, hash))
 		if removes {
 			claims = append(claims, wire.Claim{Key: v.Admin, Message: orderMessage(scope, h.Removes, v.Heard), Sig: *v.Order})
 		}
