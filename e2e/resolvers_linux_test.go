@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"testing"
+	"time"
 
 	ns "qmesh/internal/proof/netnstest"
 )
@@ -56,19 +57,39 @@ func TestOnlyACurrentLeaseTakesAResolverFromTheClinic(t *testing.T) {
 	comesTo(aRefusal)
 }
 
+// askedBesideALease has the resolver answer while the only uplink's lease offers another.
+func askedBesideALease(t *testing.T) (offerIt func(), laptop *ns.Device) {
+	m, laptop := laptopBesideAResolver(t)
+	laptop.Daemon.Stop(os.Kill)
+	laptop.Shell("mkdir -p /run/systemd/netif/leases; echo DNS=10.0.0.3 >/run/systemd/netif/leases/2")
+	laptop.Shell("ip route add default via 10.0.0.3; echo nameserver 192.168.1.9 >resolv.conf")
+	laptop.Up()
+	awaitFenced(laptop, "name_servers")
+	return func() {
+		laptop.Daemon.Stop(os.Kill)
+		laptop.Shell("echo DNS=192.168.1.9 >/run/systemd/netif/leases/2")
+		laptop.Up()
+		m.Settle()
+	}, laptop
+}
+
+// During a slow hook, the last LAN's lease looks current if it gave the same address.
+func TestALeaseThatIsRecordedLateTakesItsResolverBack(t *testing.T) {
+	t.Parallel()
+	offerIt, laptop := askedBesideALease(t)
+	offerIt()
+	awaitGreeter(t, laptop.Host, "192.168.1.9:53", "home")
+}
+
 // A DHCP client may record its user's own choice as a lease.
 func TestNoLaterLeaseOpensAResolverThatWasPlainlyNamedByHand(t *testing.T) {
 	t.Parallel()
-	m, laptop := laptopBesideAResolver(t)
-	laptop.Shell("mkdir -p /run/systemd/netif/leases; echo DNS=10.0.0.3 >/run/systemd/netif/leases/2")
-	laptop.Shell("ip route add default via 10.0.0.3")
-	laptop.Daemon.Stop(os.Kill)
-	laptop.Shell("echo nameserver 192.168.1.9 >resolv.conf")
-	laptop.Up()
-	awaitFenced(laptop, "name_servers")
-	laptop.Daemon.Stop(os.Kill)
-	laptop.Shell("echo DNS=192.168.1.9 >/run/systemd/netif/leases/2")
-	laptop.Up()
-	m.Settle()
+	offerIt, laptop := askedBesideALease(t)
+	time.Sleep(time.Minute)
+	ns.Eventually(t, "the answer to be final", func() error {
+		_, err := laptop.Try("grep", `"name_servers`, "state/fence")
+		return err
+	})
+	offerIt()
 	awaitGreeter(t, laptop.Host, "192.168.1.9:53", "box")
 }

@@ -8,7 +8,8 @@
 
 **Fix.** A server that their settings name counts as named by hand. Reading dhcpcd's raw lease would not help dhclient, which keeps none.
 That alone left the old protection lost where the settings are in another file. So an answer is final again if DHCP cannot have named that server: the only uplink has a lease, and none has ever named it.
+That must hold for a minute. Without the wait, the same tester brought the slow hook's bug back with two LANs that gave one address.
 
 **Cost.** Settings are read only from `/etc/dhcpcd.conf`, `/etc/dhcp/dhclient*.conf` and `/etc/dhclient*.conf`. A client that is started with another file still misleads the guard about a resolver that is not yet known: `e2e/known/dhclients-other-settings-file-opens-a-clinics-resolver.sh`.
 
-**Test.** `TestAServerThatTheDHCPClientIsSetToUseIsNamedByHand`, `TestNoLaterLeaseOpensAResolverThatWasPlainlyNamedByHand`. Both clients were also run.
+**Test.** `TestAServerThatTheDHCPClientIsSetToUseIsNamedByHand`, `TestNoLaterLeaseOpensAResolverThatWasPlainlyNamedByHand`, `TestALeaseThatIsRecordedLateTakesItsResolverBack`. Both clients were also run.

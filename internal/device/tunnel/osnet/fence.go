@@ -40,7 +40,7 @@ type Learned struct {
 	// NameServers are the machine's that are known to be a clinic's, and that it has named ever since. They have been
 	// on a proved link, or have answered through the tunnel when DHCP cannot have named them.
 	NameServers []netip.Addr `json:"name_servers,omitempty"`
-	// Answered are the others that have answered. That may only show that a clinic has a server with the same address.
+	// Answered are those that have answered through the tunnel. That may only show that a clinic has a server with the same address.
 	Answered []netip.Addr `json:"answered_name_servers,omitempty"`
 }
 

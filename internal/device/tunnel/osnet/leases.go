@@ -100,7 +100,7 @@ func byOrigin(servers []netip.Addr) (leased, byHand []netip.Addr) {
 	return leased, byHand
 }
 
-// passesOver reports whether DHCP cannot have named a server: the only uplink has its lease, and no lease has ever named it.
+// passesOver reports whether DHCP seems not to have named a server: the only uplink has its lease, and no lease has ever named it.
 func (n Neighbourhood) passesOver(server netip.Addr) bool {
 	current, ever := offered()
 	return len(n.Uplinks) == 1 && len(current) > 0 && !slices.Contains(ever, server)

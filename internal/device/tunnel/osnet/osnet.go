@@ -76,6 +76,8 @@ type Interface struct {
 	// updating guards the rest.
 	updating sync.Mutex
 	logged   Fence
+	// passedOver says since when, of each server that has answered through the tunnel.
+	passedOver map[netip.Addr]time.Time
 	keeper
 }
 

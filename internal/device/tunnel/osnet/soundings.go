@@ -1,6 +1,7 @@
 package osnet
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"net/netip"
@@ -19,6 +20,8 @@ const (
 	// undecidedFor is how long a newly named server stays in the mesh without having answered there. One that is in use is not held up.
 	undecidedFor                = 2 * time.Second
 	firstSounding, lastSounding = 100 * time.Millisecond, 15 * time.Second
+	// slowestHook is how long dhclient may take to record a lease whose servers it has already named.
+	slowestHook = time.Minute
 )
 
 // rootQuery asks for the root's name servers, which tells nothing about this machine.
@@ -49,14 +52,27 @@ func (i *Interface) sound(s *Situation, l *policy.Layout) {
 	i.soundings.follow(i.fence.Address, doubtful, i.Refresh)
 	for _, server := range doubtful {
 		switch asked := i.soundings[server]; {
-		case asked.answered.Load() && i.local.passesOver(server):
-			s.NameServers = append(s.NameServers, server)
 		case asked.answered.Load():
 			s.Answered = append(s.Answered, server)
 		case !asked.overdue.Load() && i.plan.closes(server):
 			s.Undecided = append(s.Undecided, server)
 		}
 	}
+	i.confirm(s)
+}
+
+// confirm makes an answer final once DHCP has passed its server over for longer than a lease takes to be recorded.
+func (i *Interface) confirm(s *Situation) {
+	since := map[netip.Addr]time.Time{}
+	for _, server := range s.Answered {
+		if slices.Contains(s.NameServers, server) || !i.local.passesOver(server) {
+			continue
+		}
+		if since[server] = cmp.Or(i.passedOver[server], time.Now()); time.Since(since[server]) >= slowestHook {
+			s.NameServers = append(s.NameServers, server)
+		}
+	}
+	i.passedOver = since
 }
 
 // clinics returns the name servers that count as a clinic's on these networks.
