@@ -106,7 +106,10 @@ func (b stockBind) Close() error {
 	return nil
 }
 
-func (b stockBind) Send(messages [][]byte, _ conn.Endpoint) error {
+func (b stockBind) Send(messages [][]byte, to conn.Endpoint) error {
+	if to != gatewayEndpoint {
+		return nil
+	}
 	for _, message := range messages {
 		b.mu.Lock()
 		message, from := bytes.Clone(message), b.addr
@@ -341,6 +344,7 @@ func TestALoadedPhoneGetsItsCookieBack(t *testing.T) {
 			if close(stall.resume); !loaded {
 				t.Fatal("wireguard-go is not under load")
 			}
+			synctest.Wait() // Its workers race to draw the first secret for cookies, and a late one would spoil ours. The load lasts a second.
 			if time.Since(began) > 2*wg.RekeyTimeout {
 				t.Fatal("no session")
 			}
