@@ -5,5 +5,5 @@
 - **Cause.** The change was made for the old head. The device no longer held the entries that would show that it had not landed, so the tool passed over it. The command failed only if the tool had given a reason.
 - **Fix.** A proposal that nobody can see fails, with a reason or without, and leaves no approval behind.
 - **Cost.** The admin runs the command again, and reads a prompt that is true of the newer log.
-- **Not fixed.** An independent tester (a model) of the fix saw the new error in 6 of 12 random runs, for a change that already waited in a queue with rejections and changes of admins. Nothing had moved, and a repeat failed too. That has no test yet.
+- **It caused** [a false error](proposing-a-change-that-waits-says-the-log-moved-on.md), which is fixed.
 - **Test.** `TestAProposalFailsIfItsDeviceJumpsAheadAtThePrompt` in `e2e`.

@@ -163,6 +163,13 @@ func (s *Session) Published(item Item) bool {
 	}) || best != nil && best.Voted(s.rules.Self)
 }
 
+// Waits reports whether the other admins can see that an item waits, whether or not this one has signed it.
+func (s *Session) Waits(item Item) bool {
+	_, holders, index := s.items(s.approvals, nil)
+	i, listed := index[item.id]
+	return listed && len(holders[i]) > 0
+}
+
 // Approve records the owner's approval. It signs nothing.
 func (s *Session) Approve(items ...Item) error {
 	var approvals []safety.Approval

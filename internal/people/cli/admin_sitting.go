@@ -275,11 +275,14 @@ func (s *sitting) sign(ctx context.Context, d decision, o signer.Options) (resul
 		session, o.MayBeOld = s.begin(record, s.ledger), s.key.Copied()
 		s.askVouchers(ctx, session)
 		result, err = d.carryOut(session, o)
-		if err == nil && d.proposal && !session.Published(d.approve[0]) {
-			result.Held = cmp.Or(result.Held, errOvertaken)
-			return errUnpublished // or a later command would surprise its owner by signing it
+		if err != nil || !d.proposal || session.Published(d.approve[0]) {
+			return err
 		}
-		return err
+		if result.Held == nil && session.Waits(d.approve[0]) {
+			return nil // the owner has joined it, and the approval stands as one by "approve" would
+		}
+		result.Held = cmp.Or(result.Held, errOvertaken)
+		return errUnpublished // or a later command would surprise its owner by signing it
 	})
 	if errors.Is(err, errUnpublished) {
 		return result, outcome, nil

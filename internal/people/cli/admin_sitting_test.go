@@ -4,11 +4,15 @@ import (
 	"context"
 	"errors"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
 	"qmesh/internal/core/chain/chaintest"
+	"qmesh/internal/core/roster"
 	"qmesh/internal/core/signer"
 	"qmesh/internal/device/api"
 	"qmesh/internal/people/adminkey"
@@ -57,5 +61,30 @@ func TestABadSignatureNeverLeavesASitting(t *testing.T) {
 	}
 	if record, err := s.key.Record(s.log); err != nil || len(record.Votes) != 1 || len(record.Orders) != 2 {
 		t.Errorf("the record is not that of one round: %v", err)
+	}
+}
+
+// One signature covers both changes of the entry, so a first approval of one casts no vote, and a second passes the other.
+func TestProposingAChangeThatSharesItsEntryJoinsIt(t *testing.T) {
+	org := chaintest.New(chaintest.Spec{Seed: 1, Admins: 5, Devices: chaintest.Clinics(1, 3)})
+	device, name := ledgerService{Ledger: org.Ledger()}, chaintest.AdminName(1)
+	keyFile, wanted := filepath.Join(t.TempDir(), name), roster.Change{Suffix: "wanted.internal"}
+	shared := chaintest.Child(org.Head, org.Change(roster.Change{Lease: time.Hour}), org.Change(wanted))
+	_, err := device.Add(chain.Bundle{Records: []chain.Record{org.Vote(shared.Entry, org.Admins[0])}})
+	if err := errors.Join(err, adminkey.Write(keyFile, name, chaintest.Key(1, name))); err != nil {
+		t.Fatal(err)
+	}
+	for _, wantVote := range []bool{false, true} {
+		var out strings.Builder
+		s, err := newApp(Env{Stdin: strings.NewReader("y\n"), Stdout: &out, Stderr: &out}).sit(t.Context(), device, keyFile)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if err := s.propose(t.Context(), signer.Proposal{Change: wanted}); err != nil {
+			t.Fatalf("%v\n%s", err, &out)
+		}
+		if voted := slices.ContainsFunc(device.Nodes(), func(n *chain.Node) bool { return n.Voted(s.key.Public()) }); voted != wantVote {
+			t.Fatalf("voted: %v\n%s", voted, &out)
+		}
 	}
 }
