@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"strings"
 	"time"
@@ -80,9 +81,13 @@ func (c *Client) Dismiss(ctx context.Context, d reports.Dismissal) error {
 	return err
 }
 
-// Spared implements Service.
+// Spared implements Service. A daemon of an earlier release cannot say, and so names none.
 func (c *Client) Spared(ctx context.Context, admin wire.Key) ([]wire.Key, error) {
-	return call[[]wire.Key](ctx, c, "spared", admin)
+	devices, err := call[[]wire.Key](ctx, c, "spared", admin)
+	if errors.Is(err, wire.ErrNeedsUpgrade) {
+		return nil, nil
+	}
+	return devices, err
 }
 
 // Evidence implements Service.

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"slices"
 
 	"qmesh/internal/base/wire"
@@ -115,9 +114,6 @@ func (s *sitting) recallDismissals(ctx context.Context) error {
 		return nil
 	}
 	spared, err := s.svc.Spared(ctx, s.key.Public())
-	if errors.Is(err, wire.ErrNeedsUpgrade) { // the daemon is of an earlier release
-		return nil
-	}
 	s.view.Dismissed(spared)
 	return err
 }

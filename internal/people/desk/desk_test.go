@@ -42,6 +42,8 @@ type room struct {
 	down   error
 	// silence is why the votes cannot be gathered.
 	silence error
+	// spared holds the devices on which the daemon has a dismissal by the admin.
+	spared []wire.Key
 }
 
 func (r *room) Status(context.Context) (api.Status, error)                { return api.Status{}, nil }
@@ -49,6 +51,7 @@ func (r *room) Dismiss(context.Context, reports.Dismissal) error          { retu
 func (r *room) Reports(context.Context) ([]api.Report, error)             { return nil, nil }
 func (r *room) Log(context.Context, api.LogQuery) ([]api.Entry, error)    { return nil, nil }
 func (r *room) Answering(context.Context, []wire.Key) ([]wire.Key, error) { return nil, nil }
+func (r *room) Spared(context.Context, wire.Key) ([]wire.Key, error)      { return r.spared, nil }
 func (r *room) GatherVotes(context.Context) error                         { return r.silence }
 
 func (r *room) Export(context.Context, api.What) ([]byte, error) {

@@ -8,24 +8,31 @@ import (
 	"net/http/httptest"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"qmesh/internal/base/store"
+	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
 	"qmesh/internal/core/chain/chaintest"
 	"qmesh/internal/core/roster"
 	"qmesh/internal/people/desk/wallet"
 )
 
-// approve signs the one card on the page as a browser with the vault's record would, and deposits it.
-func (r *room) approve(stalePage bool) (status int, signed wallet.Signed) {
+func (r *room) page() (page state) {
 	r.t.Helper()
 	request, w := httptest.NewRequestWithContext(context.Background(), http.MethodGet, "http://localhost:8080/api/state", nil), httptest.NewRecorder()
 	request.Header.Set("Authorization", "Bearer "+browserToken)
 	r.ServeHTTP(w, request)
-	var page state
 	r.must(json.Unmarshal(w.Body.Bytes(), &page))
+	return page
+}
+
+// approve signs the one card on the page as a browser with the vault's record would, and deposits it.
+func (r *room) approve(stalePage bool) (status int, signed wallet.Signed) {
+	r.t.Helper()
+	page := r.page()
 	tap := *page.Cards[slices.IndexFunc(page.Cards, func(c card) bool { return c.Approve != nil })].Approve
 	tap.MayBeOld = tap.MayBeOld && !stalePage
 	v, err := r.pairingDir.vault(r.key)
@@ -103,6 +110,21 @@ func TestARestoredDeskCastsNoVoteUntilItHasCaughtUp(t *testing.T) {
 				t.Fatalf("once caught up: %d", status)
 			}
 		})
+	}
+}
+
+// The vault is from before the dismissal, which only the daemon holds.
+func TestARestoredDeskRecallsItsAdminsDismissals(t *testing.T) {
+	r := enrolled(t)
+	r.restore(string(r.pairingDir))
+	r.ledger = r.org.Ledger()
+	_, err := r.ledger.Add(chain.Bundle{Records: []chain.Record{r.org.Vote(chaintest.Child(r.org.Head, r.org.Remove("clinic-1-device-1")).Entry, r.org.Admins[0])}})
+	r.must(err)
+	for _, r.spared = range [][]wire.Key{nil, {r.org.Key("clinic-1-device-1")}} {
+		warnings := strings.Join(r.page().Cards[0].Warnings, " ")
+		if strings.Contains(warnings, "you have rejected that") != (r.spared != nil) {
+			t.Errorf("with %d dismissals the card warns: %q", len(r.spared), warnings)
+		}
 	}
 }
 

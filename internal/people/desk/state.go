@@ -140,6 +140,10 @@ func (d *Desk) lay(r *http.Request, admin wire.Key) (s state, l *chain.Ledger, e
 	if err != nil {
 		return s, nil, err
 	}
+	spared, err := d.cfg.Device.Spared(r.Context(), admin)
+	if err != nil {
+		return s, nil, err
+	}
 	var reports []wallet.Report
 	for _, report := range open {
 		reports = append(reports, wallet.Report{Hash: report.Hash, Device: report.Key, Grounds: report.Grounds()})
@@ -147,8 +151,8 @@ func (d *Desk) lay(r *http.Request, admin wire.Key) (s state, l *chain.Ledger, e
 	m := &d.memo
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if inputs := wire.Digest("table/1", [][]byte{m.snapshot[:], v.Record, wire.Encode(reports)}); inputs != m.inputs {
-		if m.table, err = wallet.Lay(m.ledger, admin, v.Record, reports); err == nil {
+	if inputs := wire.Digest("table/1", [][]byte{m.snapshot[:], v.Record, wire.Encode(reports), wire.Encode(spared)}); inputs != m.inputs {
+		if m.table, err = wallet.Lay(m.ledger, admin, v.Record, reports, spared...); err == nil {
 			err = d.redeliver(r.Context(), m.table)
 		}
 		if err == nil {

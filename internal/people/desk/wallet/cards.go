@@ -69,12 +69,13 @@ type Table struct {
 	Undelivered chain.Bundle
 }
 
-// Lay needs no secret. Reports are oldest first.
-func Lay(l *chain.Ledger, admin wire.Key, record []byte, reports []Report) (*Table, error) {
+// Lay needs no secret. Reports are oldest first. Spared holds the devices on which the admin has dismissed one, which a restored record may not know.
+func Lay(l *chain.Ledger, admin wire.Key, record []byte, reports []Report, spared ...wire.Key) (*Table, error) {
 	s, err := begin(l, shut(admin), record)
 	if err != nil {
 		return nil, err
 	}
+	s.Dismissed(spared)
 	t := &Table{session: s, ledger: l, admin: signer.AdminName(l.Roster().Authority(), admin), reports: map[wire.Key][]Report{}}
 	newest := map[wire.Key]int{}
 	for i, r := range reports {
