@@ -31,9 +31,17 @@ type Client struct {
 
 var _ Service = (*Client)(nil)
 
-// Dial reaches the daemon of a state directory, or fails with ErrNotRunning.
+// Dial reaches the daemon of a state directory, or fails with ErrNotRunning or ErrNoSocket.
 func Dial(dir string) (*Client, error) {
+	const tries = 20 // a daemon that had no room for its socket makes it within a second of there being some
 	conn, err := dial(context.Background(), dir)
+	for try := 0; errors.Is(err, ErrNotRunning) && receivesGuests(dir); try++ {
+		if try == tries {
+			return nil, ErrNoSocket
+		}
+		time.Sleep(100 * time.Millisecond)
+		conn, err = dial(context.Background(), dir)
+	}
 	if err != nil {
 		return nil, err
 	}

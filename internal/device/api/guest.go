@@ -110,6 +110,12 @@ func ServeGuests(l net.Listener, r Reception) *http.Server {
 	return server
 }
 
+// receivesGuests reports whether a daemon listens for guests. That needs no disk, and begins after its own socket is made.
+func receivesGuests(dir string) bool {
+	conn, err := dialAsGuest(context.Background(), dir)
+	return err == nil && conn.Close() == nil
+}
+
 type guest struct{ client *Client }
 
 // Visit returns the Reception of the daemon in another user's state directory.

@@ -64,3 +64,16 @@ func TestAReceptionKnowsWhoCalls(t *testing.T) {
 		t.Errorf("it was called by user %s: %v", filed.Report.Reporter, err)
 	}
 }
+
+func TestADaemonWithNoSocketIsNotTakenForStopped(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	l, err := ListenForGuests(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer ServeGuests(l, callers{}).Close()
+	if _, err := Dial(dir); !errors.Is(err, ErrNoSocket) {
+		t.Errorf("it gave %v", err)
+	}
+}

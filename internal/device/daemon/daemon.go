@@ -105,6 +105,8 @@ func openAlone(cfg Config) (*Daemon, error) {
 	for {
 		if client, err := api.Dial(cfg.Dir); err == nil {
 			return nil, errors.Join(fmt.Errorf("a daemon is already running on %s", cfg.Dir), client.Close())
+		} else if errors.Is(err, api.ErrNoSocket) {
+			return nil, fmt.Errorf("a daemon is already running on %s, with no socket for commands", cfg.Dir)
 		}
 		d, err := open(cfg, diskPatience)
 		if !errors.Is(err, store.ErrBusy) {
