@@ -78,13 +78,15 @@ type Table struct {
 	Rows []Row
 	// Problems names every bad row. Nothing should be enrolled if there is one.
 	Problems []Problem
-	// Ignored lists the headings of the columns that were not read.
+	// Ignored lists the headings of the columns that were not read. One that has values and no heading goes by its number.
 	Ignored []string
 }
 
 type header struct {
 	cells []string
 	index map[column]int
+	// unheaded holds the columns with no heading in which a value has been seen.
+	unheaded map[int]bool
 }
 
 // Parse reads an inventory. The header is the first row with a "request" or a "via"
@@ -126,7 +128,7 @@ func findHeader(r *csv.Reader) []string {
 
 func readTable(r *csv.Reader, cells []string) (Table, error) {
 	var t Table
-	h := header{cells: cells, index: map[column]int{}}
+	h := header{cells: cells, index: map[column]int{}, unheaded: map[int]bool{}}
 	line, _ := r.FieldPos(0)
 	for i, cell := range cells {
 		c := columnOf(cell)
@@ -150,6 +152,7 @@ func readTable(r *csv.Reader, cells []string) (Table, error) {
 		if blank(cells...) || slices.Equal(cells, h.cells) {
 			continue
 		}
+		t.Ignored = append(t.Ignored, h.firstUnheaded(cells)...)
 		line, _ := r.FieldPos(0)
 		if row, err := h.row(line, cells); err != nil {
 			t.Problems = append(t.Problems, Problem{line, err})
@@ -158,6 +161,16 @@ func readTable(r *csv.Reader, cells []string) (Table, error) {
 		}
 	}
 	return Table{}, fmt.Errorf("%w: an inventory holds at most %d rows: split it", wire.ErrOversized, MaxRows)
+}
+
+// firstUnheaded names the columns with no heading in which a row has the first value.
+func (h header) firstUnheaded(cells []string) (names []string) {
+	for i, cell := range cells[:min(len(cells), len(h.cells))] {
+		if blank(h.cells[i]) && !blank(cell) && !h.unheaded[i] {
+			h.unheaded[i], names = true, append(names, fmt.Sprintf("column %d (no heading)", i+1))
+		}
+	}
+	return names
 }
 
 func blank(cells ...string) bool {

@@ -46,6 +46,13 @@ func TestEveryBadRowIsNamedByLine(t *testing.T) {
 	}
 }
 
+func TestAColumnWithValuesAndNoHeadingIsListed(t *testing.T) {
+	table, err := Parse("request,room,, ,\nr1,1,,\nr2,2,,2027-02-01,\nr3,3, ,2027-03-01\n")
+	if want := []string{"room", "column 4 (no heading)"}; err != nil || len(table.Rows) != 3 || !reflect.DeepEqual(table.Ignored, want) {
+		t.Errorf("got %+v, %v", table, err)
+	}
+}
+
 func TestRefusals(t *testing.T) {
 	for text, want := range map[string]error{
 		"":                               wire.ErrMalformed,
