@@ -41,7 +41,7 @@ func dropNoValue(commands []*cobra.Command) []*cobra.Command {
 	for _, cmd := range commands {
 		cmd.Flags().VisitAll(func(f *pflag.Flag) {
 			switch f.Value.Type() {
-			case "string":
+			case "string", "int":
 				f.Value = single{f.Value, f}
 			case "stringSlice":
 				f.Value, f.DefValue = several{f.Value}, "" // or the help would show "[]"
