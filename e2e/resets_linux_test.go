@@ -9,10 +9,12 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	ns "qmesh/internal/proof/netnstest"
 )
 
-// idlePair opens a connection to a port of a host, and returns its ends once a byte has gone each way.
+// idlePair opens a connection to a port of a host, and returns its ends once a byte has gone each way and been acknowledged.
 func idlePair(t *testing.T, from, to *ns.Host, address string) [2]net.Conn {
 	t.Helper()
 	return idlePairAt(t, from, to, address, ":105")
@@ -40,7 +42,24 @@ func idlePairAt(t *testing.T, from, to *ns.Host, address, port string) [2]net.Co
 			t.Fatal(err)
 		}
 	}
+	for _, c := range ends {
+		ns.Eventually(t, "the connection to fall idle", func() error { return acknowledged(c) })
+	}
 	return ends
+}
+
+// acknowledged fails while an end has something to send again. That would draw a reset by itself, which a write might take before any read.
+func acknowledged(c net.Conn) error {
+	raw, err := c.(*net.TCPConn).SyscallConn()
+	if err != nil {
+		return err
+	}
+	var waiting int
+	closed := raw.Control(func(fd uintptr) { waiting, err = unix.IoctlGetInt(int(fd), unix.SIOCOUTQ) })
+	if waiting > 0 {
+		return fmt.Errorf("%s has %d bytes under way", c.LocalAddr(), waiting)
+	}
+	return errors.Join(closed, err)
 }
 
 // mustBeReset waits less than the 15 s after which a keepalive would draw a reset.
