@@ -42,6 +42,10 @@ func TestAServerThatHasAnsweredThroughTheTunnelIsOpenOnlyWhileACurrentLeaseNames
 		if n.Leased, n.ByHand = byOrigin(servers); (n.Leased != nil) != current || (n.ByHand == nil) != current {
 			t.Errorf("under %q, %v is leased and %v named by hand", lease, n.Leased, n.ByHand)
 		}
+		k := keeper{fence: fence(2, 4), local: n}
+		if sounded := k.doubtful(Learned{}, clinicsLayout(2, 4)) != nil; sounded == current {
+			t.Errorf("under %q, a server that has yet to answer is sounded: %v", lease, sounded)
+		}
 		closes := func(l Learned) bool { return NewPlan(fence(2, 4), n, Situation{Learned: l}).closes(servers[0]) }
 		if closes(Learned{Answered: servers}) == current {
 			t.Errorf("under %q, a server that has answered is closed: %v", lease, current)

@@ -13,10 +13,12 @@ import (
 )
 
 // fence is seen from 100.96.0.3. The gateway is 100.96.0.2, and routes 192.168.1.0/24.
-func fence(sites, size int) Fence {
+func fence(sites, size int) Fence { return Fence{}.Follow(clinicsLayout(sites, size)) }
+
+func clinicsLayout(sites, size int) *policy.Layout {
 	org := chaintest.New(chaintest.Spec{Seed: 1, Admins: 1, Cheap: true, Devices: chaintest.Clinics(sites, size)})
 	org.Append(org.Change(roster.Change{Edit: []roster.MemberEdit{{Key: org.Key("clinic-1-gateway"), AddRoutes: []netip.Prefix{netip.MustParsePrefix("192.168.1.0/24")}}}}))
-	return Fence{}.Follow(policy.NewLayout(org.Head.Roster, org.Key("clinic-1-device-1")))
+	return policy.NewLayout(org.Head.Roster, org.Key("clinic-1-device-1"))
 }
 
 func lan(own, router string, nameServers ...string) Neighbourhood {

@@ -35,17 +35,22 @@ type sounding struct {
 	answered, overdue atomic.Bool
 }
 
-// sound adds to s what is known of the far name servers that have a routed subnet's plain address.
-func (i *Interface) sound(s *Situation, l *policy.Layout) {
-	var doubtful []netip.Addr
-	for _, server := range i.local.NameServers {
+// doubtful returns the far name servers that have a routed subnet's plain address, and are not yet known for a LAN's or a clinic's.
+func (k *keeper) doubtful(known Learned, l *policy.Layout) (servers []netip.Addr) {
+	for _, server := range k.local.NameServers {
 		_, _, reached := l.Locate(server)
-		routed := slices.ContainsFunc(i.fence.Subnets, func(subnet Subnet) bool { return subnet.Hosts.Contains(server) })
-		settled := slices.Contains(slices.Concat(s.NameServers, s.Answered, i.local.Leased), server)
-		if reached && routed && i.local.far(server) && !settled {
-			doubtful = append(doubtful, server)
+		routed := slices.ContainsFunc(k.fence.Subnets, func(subnet Subnet) bool { return subnet.Hosts.Contains(server) })
+		settled := slices.Contains(slices.Concat(known.NameServers, known.Answered, k.local.Leased), server)
+		if reached && routed && k.local.far(server) && !settled {
+			servers = append(servers, server)
 		}
 	}
+	return servers
+}
+
+// sound asks the doubtful name servers through the tunnel, and adds to s what is known of them.
+func (i *Interface) sound(s *Situation, l *policy.Layout) {
+	doubtful := i.doubtful(s.Learned, l)
 	if !guarded || !i.cfg.View().Leased(i.cfg.Clock.Now()) {
 		doubtful = nil
 	}
