@@ -1,7 +1,10 @@
 package tunnel
 
 import (
+	"errors"
 	"net/netip"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -44,6 +47,31 @@ func TestAFresherInvitationWidensTheFenceOfADeviceThatWaits(t *testing.T) {
 			daemons = osnet.Fence{}
 		}
 		if watchs, err := LoadFence(dir); err != nil || !slices.Equal(watchs.Pools, daemons.Pools) {
+			t.Errorf("%s: the watch guards %v, %v", name, watchs.Pools, err)
+		}
+	}
+}
+
+func TestAFencesSavedPoolsOutlastTheInvitationsFile(t *testing.T) {
+	pools := []roster.Pool{{Range: netip.MustParsePrefix("100.80.0.0/24")}}
+	for name, spoil := range map[string]func(file string) error{
+		"whole":   func(string) error { return nil },
+		"missing": os.Remove,
+		"damaged": func(file string) error { return os.Truncate(file, 5) },
+	} {
+		dir := t.TempDir()
+		waiting := savedFence{Version: fenceVersion, Fence: osnet.Fence{Pools: pools}}
+		if err := errors.Join(waiting.save(dir), SaveInvited(dir, []netip.Prefix{pools[0].Range}), spoil(filepath.Join(dir, invitedFile))); err != nil {
+			t.Fatal(err)
+		}
+		saved, err := loadFence(dir)
+		if err != nil || !slices.Equal(saved.Fence.Pools, pools) {
+			t.Errorf("%s: the saved fence has %v, %v", name, saved.Fence.Pools, err)
+		}
+		if daemons := untilAdmitted(dir, saved.Fence); !slices.Equal(daemons.Pools, pools) {
+			t.Errorf("%s: the daemon guards %v", name, daemons.Pools)
+		}
+		if watchs, err := LoadFence(dir); err != nil || !slices.Equal(watchs.Pools, pools) {
 			t.Errorf("%s: the watch guards %v, %v", name, watchs.Pools, err)
 		}
 	}

@@ -53,8 +53,8 @@ func untilAdmitted(dir string, f osnet.Fence) osnet.Fence {
 	if f.Address.IsValid() || dir == "" {
 		return f
 	}
-	ranges, err := loadInvited(dir)
-	if err != nil && !f.Empty() { // what was last known stands
+	ranges, _ := loadInvited(dir)       // a file that cannot be read names none
+	if len(ranges) == 0 && !f.Empty() { // what was last known stands
 		return f
 	}
 	if len(ranges) == 0 {
