@@ -98,6 +98,11 @@ func (p *Pass) track(h *header, from, to End) wire.Refusal {
 	if h.role != opening {
 		if f := p.flow(h.reverse(), to, from); f != nil && (f.allowed || h.proto == TCP) {
 			return p.carry(f, h, true)
+		} else if f != nil && h.sport != h.dport {
+			// It may be a reply on a flow that has ended, so it opens none, or the forbidden packets would pass as replies to it.
+			// Between equal ports both ends are the same service, and either may call.
+			f.touch(h, true, now)
+			return p.byRule(h, from, to)
 		}
 		if f := p.flow(h.tuple, from, to); f != nil {
 			return p.carry(f, h, false)

@@ -217,6 +217,33 @@ func TestTightenedRuleEndsItsFlows(t *testing.T) {
 	}
 }
 
+func TestAnEndedFlowsRepliesDoNotOpenItAgain(t *testing.T) {
+	for self, via := range map[string][2]string{"archive": {"laptop", ""}, "laptop": {"", "archive"}} {
+		s := newSite(t, self)
+		command, frame := s.udp("laptop", 5000, "archive", 3389), s.udp("archive", 3389, "laptop", 5000)
+		s.want("", via[0], command)
+		s.rules("north", "device:archive -> any any")
+		for range 3 {
+			s.want("", via[1], frame)
+			s.now.Boot += otherIdle / 2
+		}
+		s.want(ErrEnded, via[0], command)
+		s.now.Boot += otherIdle
+		s.want("", via[1], frame)
+		s.want("", via[0], command) // as a reply to a new flow
+	}
+}
+
+func TestAPeerMayCallTheServiceWhoseOwnCallWasEnded(t *testing.T) {
+	s := newSite(t, "archive")
+	call := s.udp("laptop", 5060, "archive", 5060)
+	s.want("", "laptop", call)
+	s.rules("north", "device:archive -> any udp/5060")
+	s.want(ErrEnded, "laptop", call)
+	s.want("", "", s.udp("archive", 5060, "laptop", 5060))
+	s.want("", "laptop", call)
+}
+
 func TestFragmentsAndErrors(t *testing.T) {
 	s := newSite(t, "laptop")
 	s.rules("north", "device:laptop -> any udp/7", "device:laptop -> 192.168.7.0/24 any")
