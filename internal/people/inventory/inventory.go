@@ -87,6 +87,7 @@ type header struct {
 	index map[column]int
 	// unheaded holds the columns with no heading in which a value has been seen.
 	unheaded map[int]bool
+	comma    string
 }
 
 // Parse reads an inventory. The header is the first row with a "request" or a "via"
@@ -128,7 +129,7 @@ func findHeader(r *csv.Reader) []string {
 
 func readTable(r *csv.Reader, cells []string) (Table, error) {
 	var t Table
-	h := header{cells: cells, index: map[column]int{}, unheaded: map[int]bool{}}
+	h := header{cells: cells, index: map[column]int{}, unheaded: map[int]bool{}, comma: string(r.Comma)}
 	line, _ := r.FieldPos(0)
 	for i, cell := range cells {
 		c := columnOf(cell)
@@ -177,7 +178,25 @@ func blank(cells ...string) bool {
 	return !slices.ContainsFunc(cells, func(c string) bool { return strings.TrimSpace(c) != "" })
 }
 
+// swallowsRows reports whether a cell is what lay between two stray quotes, such as ditto marks, on different lines.
+func (h header) swallowsRows(cell, heading string) bool {
+	if !strings.Contains(cell, "\n") || !strings.Contains(cell, h.comma) {
+		return false
+	}
+	cell = strings.Trim(cell, " ")
+	switch cell[:1] + cell[len(cell)-1:] {
+	case h.comma + h.comma, h.comma + "\n", "\n" + h.comma: // each quote was a whole cell
+		return true
+	}
+	return columnOf(heading) != request && strings.Contains(cell, "qmesh-request")
+}
+
 func (h header) row(line int, cells []string) (Row, error) {
+	for i, cell := range cells[:min(len(cells), len(h.cells))] {
+		if h.swallowsRows(cell, h.cells[i]) {
+			return Row{}, fmt.Errorf("a quote under %q runs on into a later row: take out ditto marks and other stray quotes", h.cells[i])
+		}
+	}
 	if len(cells) > len(h.cells) && !blank(cells[len(h.cells):]...) {
 		return Row{}, fmt.Errorf("%d cells under %d headings: put quotes round a cell that holds a list", len(cells), len(h.cells))
 	}

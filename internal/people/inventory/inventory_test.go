@@ -81,3 +81,19 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestStrayQuotesMergeNoRows(t *testing.T) {
+	for text, bad := range map[string]bool{
+		"name\troom\trequest\nxray\t\"\tr1\nkiosk\t\"\tr2\n":                                 true,
+		"room,name,via\n\",ward,gw1\n\",guest,gw2\n":                                         true,
+		"name;via;room\nward;gw1;\"\nguest;gw2; \"\n":                                        true,
+		"name,room,request\nxray,\"big,qmesh-request1:a\nkiosk,rack 19\",qmesh-request1:b\n": true,
+		"name,room,request\nxray,\"Flat 2, High St,\nTown,\",r1\n":                           false,
+		"name,room,request\nxray,\"\nFlat 2, High St\n\",r1\n":                               false,
+		"name,room,request\nxray,1,\"Here, as asked:\nqmesh-request1:a\"\n":                  false,
+	} {
+		if table, err := Parse(text); err != nil || (len(table.Problems) == 1) != bad || (len(table.Rows) == 0) != bad {
+			t.Errorf("%q: got %+v, %v", text, table, err)
+		}
+	}
+}

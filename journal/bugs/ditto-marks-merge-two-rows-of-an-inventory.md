@@ -1,0 +1,13 @@
+# Ditto marks merged two rows of an inventory
+
+**Found by** an independent tester (a model) of inventories.
+
+**How it showed.** Two rows had `"` for their room. A guests' kiosk was enrolled with the x-ray machine's name, network and tags, and that machine was left out with no word.
+
+**Cause.** To a CSV reader the two marks quote one cell, which holds the end of one row and the start of the other. Nothing looked at an ignored column.
+
+**Fix.** A row is bad if a cell of several lines begins and ends where a cell would, or holds a request under another heading. Refusing every cell of several lines with separators in it would refuse postal addresses.
+
+**Cost.** None. Two quotes that open and close ordinary text in a list of phones still read as one cell, as CSV defines.
+
+**Test.** `TestStrayQuotesMergeNoRows`.
