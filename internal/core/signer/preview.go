@@ -35,6 +35,9 @@ func PreviewIn(judges *roster.Authority, r *roster.Roster, c roster.Change) (lin
 			problems = append(problems, err)
 		}
 	}
+	if err := foreignAlias(r, after, &c); err != nil {
+		problems = append(problems, err)
+	}
 	previewEach(&p, c.Add, func(m roster.Member) { p.member(m.Key) })
 	previewEach(&p, c.Edit, func(e roster.MemberEdit) { p.member(e.Key) })
 	p.newNetworks(c)

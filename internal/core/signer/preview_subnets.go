@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"slices"
 
+	"qmesh/internal/base/wire"
 	"qmesh/internal/core/policy"
 	"qmesh/internal/core/roster"
 )
@@ -40,11 +41,9 @@ func (p *previewer) subnets() {
 
 // alias reports whether a route gets a new one. It says so if the route gets none, or takes one over.
 func (p *previewer) alias(m *roster.Member, route netip.Prefix) (fresh bool) {
-	var had roster.Alias
 	old, routed := p.before.Member(m.Key)
-	if routed = routed && slices.Contains(old.Routes, route); routed {
-		had, _ = p.before.Alias(old, route)
-	}
+	routed = routed && slices.Contains(old.Routes, route)
+	had := aliasHeld(p.before, m.Key, route)
 	alias, ok := p.after.Alias(m, route)
 	if had.Range.IsValid() && alias != had {
 		p.say("WARNING: %s, the unique addresses of %s in %s, stop leading through %s", had.Range, route, had.Network, m.Name)
@@ -59,6 +58,31 @@ func (p *previewer) alias(m *roster.Member, route netip.Prefix) (fresh bool) {
 		return true
 	}
 	return false
+}
+
+// foreignAlias refuses a change after which one clinic's unique addresses lead to a subnet of a gateway whose home is another.
+// The log gives a route the first alias that any of its gateway's networks has. A successor only keeps what its predecessor had.
+func foreignAlias(before, after *roster.Roster, c *roster.Change) error {
+	if c.Replaces != (wire.Key{}) {
+		return nil
+	}
+	for _, m := range after.Routers() {
+		for _, route := range m.Routes {
+			if alias, ok := after.Alias(m, route); ok && alias.Network != m.Networks[0] && alias != aliasHeld(before, m.Key, route) {
+				return fmt.Errorf("%w: %s, the unique addresses of %s in %s, would lead to machines behind %s, whose home is %s; give it that route while it is not in %[4]s, and then let it join",
+					roster.ErrTaken, alias.Range, route, alias.Network, m.Name, m.Networks[0])
+			}
+		}
+	}
+	return nil
+}
+
+// aliasHeld returns the zero alias unless a device has that route.
+func aliasHeld(r *roster.Roster, key wire.Key, route netip.Prefix) (alias roster.Alias) {
+	if m, ok := r.Member(key); ok && slices.Contains(m.Routes, route) {
+		alias, _ = r.Alias(m, route)
+	}
+	return alias
 }
 
 // MovesTogether warns of the plain addresses that some changes would move only together with others that wait.

@@ -1,0 +1,60 @@
+package signer_test
+
+import (
+	"errors"
+	"net/netip"
+	"strings"
+	"testing"
+
+	"qmesh/internal/core/roster"
+	"qmesh/internal/core/signer"
+)
+
+var sharedNumbers = []netip.Prefix{netip.MustParsePrefix("192.168.1.0/24")}
+
+func (w *world) edit(device string, e roster.MemberEdit) roster.Change {
+	e.Key = w.org.Key(device)
+	return roster.Change{Edit: []roster.MemberEdit{e}}
+}
+
+// withdrawnSubnet leaves the first clinic with unique addresses that lead nowhere.
+func withdrawnSubnet(t *testing.T) *world {
+	w := newWorld(t, 1, 0)
+	w.land(w.edit("clinic-1-gateway", roster.MemberEdit{AddRoutes: sharedNumbers}), 1)
+	w.land(w.edit("clinic-1-gateway", roster.MemberEdit{DropRoutes: sharedNumbers}), 1)
+	return w
+}
+
+func TestNoRouteIsProposedThatTakesAnotherClinicsUniqueAddresses(t *testing.T) {
+	const gateway = "clinic-2-gateway"
+	w, other := withdrawnSubnet(t), []string{"clinic-1"}
+	w.land(w.edit(gateway, roster.MemberEdit{Join: other}), 1)
+	route := w.edit(gateway, roster.MemberEdit{AddRoutes: sharedNumbers})
+	if _, err := w.begin(1, w.mesh).Prepare(signer.Proposal{Change: route}); !errors.Is(err, roster.ErrTaken) {
+		t.Errorf("the proposer gets %v", err)
+	}
+	if shown, _ := signer.Preview(w.mesh.Roster(), route); !strings.Contains(strings.Join(shown, "\n"), "WARNING: taken") {
+		t.Errorf("an approver sees %q", shown)
+	}
+	if _, err := w.begin(1, w.mesh).Prepare(signer.Proposal{Change: w.edit("clinic-1-device-1", roster.MemberEdit{AddRoutes: sharedNumbers})}); err != nil {
+		t.Errorf("a device of the clinic itself gets %v", err)
+	}
+	for _, advised := range []roster.MemberEdit{{Leave: other}, {AddRoutes: sharedNumbers}, {Join: other}} {
+		w.land(w.edit(gateway, advised), 1)
+	}
+	m, _ := w.mesh.Roster().ByName(gateway)
+	if alias, _ := w.mesh.Roster().Alias(m, sharedNumbers[0]); alias.Network != "clinic-2" {
+		t.Errorf("it ends with %v", alias)
+	}
+}
+
+// This is expected to fail: it passes while the bug shows. Each change is harmless when it is proposed.
+func TestKnownARouteThatLandsBehindAJoinTakesAnotherClinicsUniqueAddresses(t *testing.T) {
+	w := withdrawnSubnet(t)
+	r, _ := w.mesh.Roster().Apply(w.edit("clinic-2-gateway", roster.MemberEdit{Join: []string{"clinic-1"}}))
+	r, _ = r.Apply(w.edit("clinic-2-gateway", roster.MemberEdit{AddRoutes: sharedNumbers}))
+	m, _ := r.ByName("clinic-2-gateway")
+	if alias, _ := r.Alias(m, sharedNumbers[0]); alias.Network != "clinic-1" {
+		t.Errorf("the bug is gone: it gets %v", alias)
+	}
+}

@@ -1,0 +1,16 @@
+# A gateway took another clinic's unique addresses
+
+**Found by** an independent tester (a model) of names and routed subnets.
+
+**How it showed.** Headquarters withdrew its subnet. A clinic's gateway, which was in both networks, then routed the same numbers. The old names and unique addresses led to the clinic's machine, which took a record.
+
+**Cause.** The log gives a route the first alias that any of its gateway's networks has, and makes a new one only if none has.
+
+**Fix.** The tools refuse a change that newly gives a gateway the alias of a network that is not its home, and warn an approver of one. They say how to get an alias of its own: add the route first, and join afterwards. A replacement keeps what its predecessor had.
+
+**Cost.** A gateway that is meant to take over another network's subnet must have that network as its home.
+
+**Left open.** The log itself applies such a change as before, since a new rule would give released logs other addresses, and split a mesh that is half upgraded. So a join and a route that are proposed at once, or by an earlier tool, can still do it:
+`TestKnownARouteThatLandsBehindAJoinTakesAnotherClinicsUniqueAddresses`.
+
+**Test.** `TestNoRouteIsProposedThatTakesAnotherClinicsUniqueAddresses`.
