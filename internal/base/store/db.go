@@ -57,8 +57,8 @@ type DB struct {
 	doubted   *metaPage
 	pageSize  int
 	mapped    int64
-	fresh     string // the stamp that the next commit names
-	opened    tally  // of the records that Open found
+	fresh     nextStamp
+	opened    tally // of the records that Open found
 
 	restamp, disown atomic.Bool
 	damage          atomic.Pointer[error]
@@ -303,7 +303,7 @@ func (db *DB) commit() (uint64, error) {
 	db.syncing = nil
 	db.mu.Unlock()
 	if db.dropOldStamps(); overdue && len(batch) > 0 {
-		db.removeStamps() // they would vouch for the state before this one. It also frees an inode for the next
+		db.removeStamps() // they would vouch for the state before this one
 		db.Sync()
 	}
 	return seq, nil

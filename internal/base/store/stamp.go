@@ -8,6 +8,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 )
 
 // A stamp is an empty file beside the database, which records the identity that the file system gave it.
@@ -17,6 +19,23 @@ import (
 // A new stamp is durable before the commit that names it, and the old one is removed after,
 // so no crash makes a database look copied.
 const stampKey, stampPrefix = "stamp", "stamp-"
+
+// A disk that has no room for a new stamp can still rename the old one. The commit then records its identity, its old
+// name and its new one, and the renaming follows. The new name has another prefix, so it vouches for no record of the identity alone.
+const renamedPrefix = "stamp+"
+
+// vouches reports whether a stamp is the one in a record, and whether it has yet to be renamed.
+func vouches(stamp string, record []byte) (ok, stale bool) {
+	id, err := fileID(stamp)
+	fields, name := strings.Split(string(record), "/"), filepath.Base(stamp)
+	switch {
+	case err != nil || id != fields[0]:
+		return false, false
+	case len(fields) == 1:
+		return strings.HasPrefix(name, stampPrefix), false
+	}
+	return slices.Contains(fields[1:], name), name == fields[1]
+}
 
 // An Origin is what a database's stamp says of it.
 type Origin int
@@ -40,7 +59,10 @@ func (db *DB) Origin() (Origin, error) {
 		db.Restamp()
 	}
 	for _, name := range stamps {
-		if id, idErr := fileID(name); idErr == nil && id == string(named) {
+		if ok, stale := vouches(name, named); ok {
+			if stale {
+				db.Restamp()
+			}
 			return Original, err
 		}
 	}
@@ -58,47 +80,84 @@ func (db *DB) Disown() {
 }
 
 func (db *DB) stamps() ([]string, error) {
-	names, err := fs.Glob(os.DirFS(db.dir), stampPrefix+"*")
+	names, err := fs.Glob(os.DirFS(db.dir), `stamp[+\-]*`)
 	for i := range names {
 		names[i] = filepath.Join(db.dir, names[i])
 	}
 	return names, err
 }
 
-// newStamp queues the record of a new stamp, if one is due. A disk that has no room
-// for it may still take the commit, so the stamp then waits for a later one, and newStamp reports that.
+// A nextStamp is the stamp that the next commit names.
+type nextStamp struct {
+	name   string
+	record []byte
+	from   string // the stamp that takes this name after the commit, if no new one could be made
+}
+
+// newStamp queues the record of a new stamp, if one is due. A disk that has no room for it and
+// none to rename may still take the commit, so the stamp then waits for a later one, and newStamp reports that.
 func (db *DB) newStamp() (overdue bool) {
-	if db.fresh != "" || !db.restamp.Swap(false) {
+	if db.fresh.name != "" || !db.restamp.Swap(false) {
 		return false
 	}
-	name := filepath.Join(db.dir, stampPrefix+rand.Text())
-	err := db.writeFile(name, nil, 0o600)
-	id, idErr := fileID(name)
-	if errors.Join(err, idErr, SyncDir(db.dir)) != nil {
-		_ = os.Remove(name)
+	next, err := db.makeStamp()
+	if err != nil {
+		next, err = db.reuseStamp()
+	}
+	if err != nil {
 		db.Restamp()
 		return true
 	}
 	db.mu.Lock()
 	defer db.mu.Unlock()
-	db.pending.Put(stampKey, []byte(id))
-	db.fresh = name
+	db.pending.Put(stampKey, next.record)
+	db.fresh = next
 	return false
+}
+
+func (db *DB) makeStamp() (nextStamp, error) {
+	name := filepath.Join(db.dir, stampPrefix+rand.Text())
+	err := db.writeFile(name, nil, 0o600)
+	id, idErr := fileID(name)
+	if err = errors.Join(err, idErr, SyncDir(db.dir)); err != nil {
+		_ = os.Remove(name)
+	}
+	return nextStamp{name: name, record: []byte(id)}, err
+}
+
+func (db *DB) reuseStamp() (nextStamp, error) {
+	stamps, _ := db.stamps()
+	if len(stamps) == 0 {
+		return nextStamp{}, fs.ErrNotExist
+	}
+	from, name := stamps[0], renamedPrefix+rand.Text()
+	id, err := fileID(from)
+	return nextStamp{name: filepath.Join(db.dir, name), record: []byte(id + "/" + filepath.Base(from) + "/" + name), from: from}, err
 }
 
 // dropOldStamps follows a commit. One that it fails to remove goes at the next Restamp.
 func (db *DB) dropOldStamps() {
-	if db.fresh != "" {
-		db.removeStamps()
-		db.fresh = ""
+	next := db.fresh
+	if next.name == "" {
+		return
 	}
+	if next.from != "" {
+		_ = os.Rename(next.from, next.name) // which, where files have no time of birth, changes its identity
+		if ok, _ := vouches(next.name, next.record); !ok {
+			db.fresh = nextStamp{} // so that it goes too, and frees an inode for a new one
+			db.Restamp()
+			db.Sync()
+		}
+	}
+	db.removeStamps()
+	db.fresh = nextStamp{}
 }
 
 // removeStamps leaves only the fresh one.
 func (db *DB) removeStamps() {
 	stamps, _ := db.stamps()
 	for _, name := range stamps {
-		if name != db.fresh {
+		if name != db.fresh.name {
 			_ = os.Remove(name)
 		}
 	}

@@ -128,3 +128,78 @@ func TestARestoreIsNoticedWhenNoStampCouldBeMade(t *testing.T) {
 		t.Error("the old database passes for the original")
 	}
 }
+
+// runFull opens a database on a disk where no file can be made, as on a full XFS one, and logs a change.
+func runFull(t *testing.T, dir string) Origin {
+	db, err := openDB(filepath.Join(dir, DatabaseFile))
+	check(t, err)
+	origin, err := db.Origin()
+	check(t, err)
+	db.writeFile = func(string, []byte, os.FileMode) error { return errors.New("no space left") }
+	db.Write(Batch{"entry": {1}}, 1)
+	db.Restamp()
+	check(t, db.Close())
+	return origin
+}
+
+// stamped returns the directory of a database with a stamp that keeps its identity when it is renamed.
+func stamped(t *testing.T) (dir string) {
+	dir = t.TempDir()
+	if Born(dir).IsZero() {
+		t.Skip("files here have no time of birth")
+	}
+	db, err := openDB(filepath.Join(dir, DatabaseFile))
+	check(t, err)
+	db.Restamp()
+	check(t, db.Close())
+	return dir
+}
+
+func TestAChangeOnAFullDiskLeavesTheDatabaseItsOwn(t *testing.T) {
+	dir := stamped(t)
+	for changes := range 4 {
+		if runFull(t, dir) != Original {
+			t.Fatalf("after %d changes it passes for a copy", changes)
+		}
+	}
+	if files, _ := os.ReadDir(dir); len(files) != 2 {
+		t.Errorf("it has old stamps: %v", files)
+	}
+}
+
+func TestARestoreIsNoticedOnAFullDisk(t *testing.T) {
+	for _, restored := range []string{"*", DatabaseFile} {
+		for earlier := range 3 {
+			dir, backup := stamped(t), t.TempDir()
+			for range earlier {
+				runFull(t, dir)
+			}
+			overwrite(t, backup, dir, "*")
+			runFull(t, dir)
+			if overwrite(t, dir, backup, restored); runFull(t, dir) != Copy || runFull(t, backup) != Copy {
+				t.Errorf("a backup of %s from after %d changes passes for the original", restored, earlier)
+			}
+		}
+	}
+}
+
+func TestACrashBeforeAStampIsRenamedIsMadeUpForAtTheNextStart(t *testing.T) {
+	dir, backup := stamped(t), t.TempDir()
+	overwrite(t, backup, dir, DatabaseFile)
+	old, _ := filepath.Glob(filepath.Join(dir, "stamp*"))
+	runFull(t, dir)
+	renamed, _ := filepath.Glob(filepath.Join(dir, "stamp*"))
+	if len(renamed) != 1 {
+		t.Fatalf("it has the stamps %v", renamed)
+	}
+	check(t, os.Rename(renamed[0], old[0]))
+	db, err := openDB(filepath.Join(dir, DatabaseFile))
+	check(t, err)
+	if origin, _ := db.Origin(); origin != Original {
+		t.Error("the crash made it look copied")
+	}
+	check(t, db.Close())
+	if overwrite(t, dir, backup, DatabaseFile); runFull(t, dir) != Copy {
+		t.Error("the old database passes for the original")
+	}
+}
