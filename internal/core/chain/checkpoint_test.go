@@ -132,6 +132,15 @@ func TestOnlyVouchersKeepEverything(t *testing.T) {
 	}
 }
 
+func TestAJumpFetchesNoOldEntryThatNothingWaitsOn(t *testing.T) {
+	o := cheapOrg()
+	d := newDevice(t, o, laptop)
+	o.Fill(100, 0)
+	if d.catchUp(newDevice(t, o, gateway), 1<<20); d.Floor() != 100 || d.Wants() {
+		t.Errorf("it holds the entries from %d, and wants %+v", d.Floor(), d.Want())
+	}
+}
+
 func TestBadCheckpoints(t *testing.T) {
 	o, fork := newOrg(), newOrg()
 	o.Append(addition(o, "ours"))

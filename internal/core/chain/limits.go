@@ -23,7 +23,7 @@ const (
 	MaxOrders    = 4096
 	MaxOrderKeys = 400_000
 
-	// Recent is how many accepted entries a device other than a voucher keeps.
+	// Recent is the most accepted entries that a device other than a voucher keeps. It fetches none to make them up after a jump.
 	Recent = 1024
 
 	// near is how far behind a device may be and still get entries, not a checkpoint.
