@@ -30,7 +30,7 @@ func RemovalID(keys []wire.Key) wire.Hash {
 	if len(keys) == 0 {
 		return wire.Hash{}
 	}
-	encoded := wire.AppendArray(make([]byte, 0, 128), len(keys))
+	encoded := wire.AppendArray(slices.Grow(make([]byte, 0, 128), 5+len(keys)*(2+hashSize)), len(keys))
 	for i := range keys {
 		encoded = wire.AppendBytes(encoded, keys[i][:])
 	}

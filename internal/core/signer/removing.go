@@ -26,22 +26,23 @@ func (s *Session) Asking(key wire.Key) bool {
 	return !s.rules.Overruled(key) && slices.ContainsFunc(s.Survey().Waiting, removes)
 }
 
-// Removing returns the devices whose removal some admin has signed, and that an item of a Survey would cut off.
-func Removing(l *chain.Ledger) (keys []wire.Key) {
-	for _, r := range l.Removals() {
-		if len(r.Signers) > 0 && !l.Barred(r.Key) {
-			keys = append(keys, r.Key)
-		}
-	}
-	if keys == nil {
-		return nil
-	}
+// A Backlog is a Survey in brief.
+type Backlog struct {
+	Items int
+	// Removing holds the devices whose removal some admin has signed, and that an item would cut off: once for each such item.
+	Removing []wire.Key
+}
+
+// Count sums up a Survey in a fraction of its time. A daemon stands still meanwhile, and one order may name MaxOrderList keys.
+func Count(l *chain.Ledger) Backlog {
 	items, _, _ := read(safety.Read(l), names{}).items(nil, nil)
-	waits := map[wire.Key]bool{}
-	for _, item := range items {
-		for _, key := range item.CutsOff(l) {
-			waits[key] = true
-		}
+	signed := func(key wire.Key) bool {
+		r, _ := l.Removal(key)
+		return len(r.Signers) > 0
 	}
-	return lists.Filter(keys, func(key wire.Key) bool { return waits[key] })
+	b := Backlog{Items: len(items)}
+	for _, item := range items {
+		b.Removing = append(b.Removing, lists.Filter(item.CutsOff(l), signed)...)
+	}
+	return b
 }

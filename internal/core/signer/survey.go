@@ -174,12 +174,6 @@ func (s *Session) Survey() Situation {
 	return sit
 }
 
-// Count returns how many items a Survey would hold, in a fraction of its time.
-func Count(l *chain.Ledger) int {
-	items, _, _ := read(safety.Read(l), names{}).items(nil, nil)
-	return len(items)
-}
-
 // items returns what waits, unexplained, with the entries that hold each item, and its index by id.
 func (b *board) items(extra []*named, reseats map[wire.Hash]bool) (items []Item, holders [][]*chain.Node, index map[wire.Hash]int) {
 	items, index = []Item{}, map[wire.Hash]int{}
@@ -303,7 +297,9 @@ func (b *board) bareOrders(items []Item, holders [][]*chain.Node) (bare [][]wire
 			continue
 		}
 		bare = append(bare, o.Keys)
-		maps.Copy(alone, lists.Set(o.Keys))
+		for _, key := range o.Keys {
+			alone[key] = true
+		}
 	}
 	return bare
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"qmesh/internal/base/clock"
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/store"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
@@ -25,6 +26,7 @@ import (
 // Status implements api.Service.
 func (d *Daemon) Status(ctx context.Context) (api.Status, error) {
 	var v *view.View
+	var backlog signer.Backlog
 	heard := map[wire.Key]time.Duration{}
 	s, err := ask(d, func(r *replica.Replica, now clock.Time) (api.Status, error) {
 		v = d.View()
@@ -35,11 +37,15 @@ func (d *Daemon) Status(ctx context.Context) (api.Status, error) {
 				heard[key] = now.Boot - at
 			}
 		}
+		if !r.Ledger().Empty() {
+			backlog = signer.Count(r.Ledger())
+		}
 		return d.replicaStatus(r, v, now), nil
 	})
 	if err != nil {
 		return s, err
 	}
+	s.Waiting, s.Removing = backlog.Items, names(v.Roster, slices.Collect(maps.Keys(lists.Set(backlog.Removing))))
 	if late := d.unsaved.awaitAll(ctx); len(late) > 0 {
 		s.Warnings = append(s.Warnings, unsavedWarning(v.Roster, late))
 	}
@@ -56,7 +62,7 @@ func (d *Daemon) replicaStatus(r *replica.Replica, v *view.View, now clock.Time)
 	stats, lease := r.Stats(), r.Lease(now)
 	s := api.Status{
 		Position: v.Position, Head: v.Head, Saved: r.Saved(), Durable: stats.Durable, Heard: stats.Heard,
-		Frozen: v.Frozen, Convicted: []string{}, Removing: []string{}, Links: []api.Link{}, Warnings: []string{}, Counters: d.counters.read(),
+		Frozen: v.Frozen, Convicted: []string{}, Links: []api.Link{}, Warnings: []string{}, Counters: d.counters.read(),
 		Lease: lease.State, LeaseLeft: lease.Left.Seconds(), LeaseLength: lease.Length.Seconds(),
 	}
 	s.Thresholds.Liars = lease.Tolerates
@@ -97,7 +103,6 @@ func describeLedger(s *api.Status, l *chain.Ledger) {
 	if l.Empty() {
 		return
 	}
-	s.Waiting, s.Removing = signer.Count(l), names(l.Roster(), signer.Removing(l))
 	for _, key := range l.Convicted() {
 		s.Convicted = append(s.Convicted, signer.AdminName(l.Roster().Authority(), key))
 	}

@@ -146,7 +146,10 @@ func waitingMatters(l *chain.Ledger, items []signer.Item, open []reports.Report)
 		return nil
 	}
 	var removals, rest []notify.Matter
-	proposed := map[wire.Key]bool{}
+	proposed := map[wire.Key]bool{} // of the reported devices alone, as the replica stands still and an order may be long
+	for _, report := range open {
+		proposed[report.Claim.Device] = false
+	}
 	for _, item := range items {
 		keys := item.CutsOff(l)
 		m := notify.Matter{Name: item.ID, Event: view.Event{Kind: view.Waiting, ID: item.ID, Detail: describeWaiting(item)}}
@@ -160,7 +163,9 @@ func waitingMatters(l *chain.Ledger, items []signer.Item, open []reports.Report)
 			m.Event.Device, m.Event.Key = l.Roster().Label(keys[0]), keys[0]
 			removals = append(removals, m)
 			for _, key := range keys {
-				proposed[key] = true
+				if _, reported := proposed[key]; reported {
+					proposed[key] = true
+				}
 			}
 		}
 	}
