@@ -124,7 +124,11 @@ func TestApprovingAllSignsOnlyWhatWasOnTheScreen(t *testing.T) {
 	d.counts(removal, false)
 
 	// A tap on a card that has only just come to its place gets a reply.
-	p.evaluate(`const card = document.querySelector(".cards > .card"); card.scrollIntoView({block: "center"}); card.inert = true`)
+	// The end of the signing would clear that reply, and the page's own timer would wake the card.
+	p.Miss("Signing…", "Approve all")
+	p.evaluate(`const rest = () => (document.querySelector(".cards > .card").inert ||= true);
+		new MutationObserver(rest).observe(document.querySelector(".cards"), {childList: true, attributes: true, subtree: true});
+		rest(); document.querySelector(".cards > .card").scrollIntoView({block: "center"})`)
 	p.Do(chromedp.MouseClickXY(195, 422))
 	p.See("The page had just changed, so nothing was signed")
 }
