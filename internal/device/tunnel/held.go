@@ -21,6 +21,9 @@ const (
 	// Past its first few packets a peer may fill only half of the room, so that
 	// floods towards dead peers leave some for the rest.
 	assuredHeld = 4
+	// A peer that has not answered for overdueAfter is probably off. A small packet's record costs as much
+	// as its bytes, so such a peer gets no more than its first few while manyHeld wait in all.
+	overdueAfter, manyHeld = 5 * time.Second, 8 * maxHeldForPeer
 )
 
 // A parcel is a packet that the gate has passed, and will judge again before it
@@ -48,11 +51,15 @@ func (t *peerTable) hold(p *peer, c parcel) bool {
 	room := maxHeldBytes
 	if len(p.held) >= assuredHeld {
 		room /= 2
+		if t.heldPackets >= manyHeld && c.made-p.held[0].made > overdueAfter {
+			return false
+		}
 	}
 	if p.gone || len(p.held) >= maxHeldForPeer || t.heldBytes+len(c.packet) > room {
 		return false
 	}
 	p.held, t.waiting[p] = append(p.held, c), struct{}{}
+	t.heldPackets++
 	t.heldBytes += len(c.packet)
 	return true
 }
@@ -69,6 +76,7 @@ func (t *peerTable) release(p *peer) []parcel {
 	held := p.held
 	p.held = nil
 	delete(t.waiting, p)
+	t.heldPackets -= len(held)
 	for _, c := range held {
 		t.heldBytes -= len(c.packet)
 	}
@@ -84,6 +92,7 @@ func (t *Tunnel) discard(p *peer, stale func(parcel) bool) {
 		if !stale(c) {
 			return false
 		}
+		t.peers.heldPackets--
 		t.peers.heldBytes -= len(c.packet)
 		return true
 	})

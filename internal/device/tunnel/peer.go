@@ -89,9 +89,10 @@ type peerTable struct {
 	mu      sync.RWMutex
 	byKey   map[wire.Key]*peer
 	byIndex map[uint32]indexed
-	// waiting holds the peers that have parcels, and heldBytes their size.
-	waiting   map[*peer]struct{}
-	heldBytes int
+	// waiting holds the peers that have parcels, heldPackets their number and heldBytes their size.
+	waiting     map[*peer]struct{}
+	heldPackets int
+	heldBytes   int
 }
 
 // indexed is what an index in a message names. The session is nil during the handshake.

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+
 	"golang.zx2c4.com/wireguard/device"
 
 	"qmesh/internal/base/wire"
@@ -283,6 +285,46 @@ func TestHeldPacketsAreCapped(t *testing.T) {
 		time.Sleep(giveUpAfter + 2*sweepEvery)
 		if peers := a.peers.all(); len(peers) != 1 || a.peers.heldBytes != 0 {
 			t.Errorf("%d peers and %d bytes remain", len(peers), a.peers.heldBytes)
+		}
+	})
+}
+
+func TestPeersThatStayOffHoldFewPackets(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		const off, perSecond = 100, 2
+		names := []string{"a", "b"}
+		for i := range off {
+			names = append(names, fmt.Sprint("off", i))
+		}
+		w := newWorld(t, names...)
+		a, b := w.up("a"), w.up("b")
+		for range perSecond * (giveUpAfter / time.Second) {
+			for _, name := range names[2:] {
+				m, _ := w.org.Head.Roster.ByName(name)
+				a.host.out <- tcpSegment(a.member.Addr, m.Addr, header.TCPFlagSyn)
+			}
+			time.Sleep(time.Second / perSecond)
+		}
+		held := func() (packets int) {
+			a.peers.mu.Lock()
+			defer a.peers.mu.Unlock()
+			for p := range a.peers.waiting {
+				packets += len(p.held)
+			}
+			if packets != a.peers.heldPackets {
+				t.Errorf("%d packets are held, and %d counted", packets, a.peers.heldPackets)
+			}
+			return packets
+		}
+		if n := held(); n < off*assuredHeld || n > manyHeld {
+			t.Errorf("%d packets are held", n)
+		}
+		if !passes(a, b) {
+			t.Error("packets for dead peers crowded out a live one's")
+		}
+		time.Sleep(giveUpAfter + 2*sweepEvery)
+		if n := held(); n != 0 {
+			t.Errorf("%d packets remain", n)
 		}
 	})
 }

@@ -64,7 +64,7 @@ func (n *Node) hold(p *peer, pkt packet.Packet, left path) {
 	if pkt.Type == packet.Tunnel && n.leased(n.view) {
 		h.lease = n.view
 	}
-	p.held = append(p.held[max(0, len(p.held)-maxHeld+1):], h)
+	p.held = append(slices.Delete(p.held, 0, max(0, len(p.held)-maxHeld+1)), h) // in place, or the array would double
 }
 
 // release sends the held packets that may have been lost.
