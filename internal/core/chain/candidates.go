@@ -333,7 +333,7 @@ func (l *Ledger) obsolete(n *Node) error {
 		return nil // the next opener may have to list it (A3)
 	case n.Saved && slices.ContainsFunc(n.Changes, l.unsettled):
 		return nil
-	case slices.ContainsFunc(l.Revivals(n), func(c roster.Change) bool { return !n.Void || c.Base+Recent > l.head.Header.Position }):
+	case slices.ContainsFunc(l.Revivals(n), func(c Revival) bool { return !n.Void || c.Base+Recent > l.head.Header.Position }):
 		return nil
 	// A loser stays for a while, so that its changes can still be approved.
 	// A cancellation is of no use once an opener has passed it over.

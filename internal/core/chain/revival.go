@@ -11,68 +11,34 @@ import (
 // all the same. The log holds its id by then, and holds no id twice, so it is still owed under another.
 // One that they leave out instead is owed under its own id, unless its entry is void. Their rejections would then bury it.
 
-// Revivals returns the changes that are owed because a quorum signed an entry which the accepted log has passed by. The log holds them
-// only as cancelled, has left them out, or applied them without a device that the entry adds. Every device that holds the entry gives them the same ids.
-func (l *Ledger) Revivals(n *Node) (owed []roster.Change) {
+// A Revival is a change that is owed under a new id, with the votes on the entry that first held it.
+type Revival struct {
+	roster.Change
+	Votes []Vote
+}
+
+// Revivals returns the changes that are owed because a quorum signed an entry which the accepted log has passed by. The log holds them only as
+// cancelled, has left them out, or applied them without a device that the entry adds. Devices at one head that hold the entry give them the same ids.
+func (l *Ledger) Revivals(n *Node) (owed []Revival) {
 	if n.live() || !n.Saved && !n.Quorate() { // it may take the history to show it saved
 		return nil
 	}
-	owe := func(c roster.Change) {
-		for c = Revive(c); l.Cancelled(&c); {
-			c = Revive(c)
-		}
-		id := c.ID()
-		if !l.indexed(id) && !slices.ContainsFunc(owed, func(o roster.Change) bool { return o.ID() == id }) {
-			owed = append(owed, c)
-		}
-	}
 	var additions []roster.Change
 	for i, c := range n.Changes {
-		if ended := l.Cancelled(&c) || l.leftOut(n, &c); ended && n.means(i) {
-			owe(c)
-		}
 		if len(c.Add) > 0 && n.means(i) {
 			additions = append(additions, c)
 		}
-	}
-	for _, c := range l.cameTooSoon(additions) {
-		owe(c)
-	}
-	return owed
-}
-
-// cameTooSoon returns, in order, the accepted changes that did not do as written because some additions had yet to take effect.
-// One may be all that limits the device's access.
-func (l *Ledger) cameTooSoon(additions []roster.Change) (early []roster.Change) {
-	missing, from := map[wire.Key]bool{}, l.head.Header.Position+1
-	for _, c := range additions {
-		for _, m := range c.Add {
-			missing[m.Key] = true
+		if ended := l.Cancelled(&c) || l.leftOut(n, &c); !ended || !n.means(i) {
+			continue
 		}
-		from = min(from, c.Base+1)
-	}
-	for position := max(from, l.state.Floor); position <= l.head.Header.Position && len(missing) > 0; position++ {
-		r, _ := l.Record(position)
-		body, _ := r.Entry.Open() // an entry that cannot be read holds no change
-		cancelled := roster.Cancelled(body.Changes)
-		for i, c := range body.Changes {
-			if cancelled[i] {
-				continue
-			}
-			tooSoon := roster.MayLackADevice(body.Notes, i) && slices.ContainsFunc(c.Names(), func(key wire.Key) bool { return missing[key] })
-			if tooSoon {
-				early = append(early, c)
-			}
-			for _, m := range c.Add {
-				if tooSoon { // a phone or a successor, which is late in its turn
-					missing[m.Key] = true
-				} else {
-					delete(missing, m.Key)
-				}
-			}
+		for c = Revive(c); l.Cancelled(&c); {
+			c = Revive(c)
+		}
+		if !l.indexed(c.ID()) {
+			owed = append(owed, Revival{c, n.Votes})
 		}
 	}
-	return early
+	return append(owed, l.cameTooSoon(additions)...)
 }
 
 // leftOut reports whether an accepted opener has superseded a void entry without one of its changes that cannot be cancelled.

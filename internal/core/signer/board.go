@@ -70,7 +70,7 @@ func (b *board) note(n *chain.Node) {
 		hold(&n.Changes[i], id)
 	}
 	for _, c := range b.Revivals[n] {
-		hold(&c, c.ID())
+		hold(&c.Change, c.ID())
 	}
 }
 

@@ -19,7 +19,7 @@ func (b *board) explain(item *Item, holders []*chain.Node, toUndo *held) {
 	item.Stage, item.Needs, item.Signed, item.Next = Displaced, a.K, []string{}, approving(item.ID)
 	var signers []wire.Key
 	for _, n := range holders {
-		signers = append(signers, lists.Without(safety.Voters(n), signers)...)
+		signers = append(signers, lists.Without(b.VotersFor(n, item.id), signers)...)
 	}
 	item.Binding = item.Reseat && b.binding(holders)
 	best := b.bestHolder(holders)

@@ -40,7 +40,7 @@ func (v *View) proposed(id wire.Hash) proposal {
 			}
 		}
 		for _, c := range v.Revivals[n] {
-			note(n, &c, c.ID(), voters)
+			note(n, &c.Change, c.ID(), lists.Filter(votersIn(c.Votes), v.Head.Roster.Authority().IsAdmin))
 		}
 	}
 	return v.proposals[id]

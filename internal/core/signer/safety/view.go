@@ -21,7 +21,7 @@ type View struct {
 	// Unlogged holds the keys that are barred and not yet logged, in order.
 	Unlogged []wire.Key
 	// Revivals holds what is still owed to entries whose changes the log has cancelled unawares.
-	Revivals map[*chain.Node][]roster.Change
+	Revivals map[*chain.Node][]chain.Revival
 
 	saved   map[wire.Hash]bool // the changes in saved entries
 	decided map[wire.Hash]bool
@@ -42,7 +42,7 @@ func Read(l *chain.Ledger) *View {
 			v.Lock = n
 		}
 	}
-	v.Tip, v.Revivals = v.Lock, map[*chain.Node][]roster.Change{}
+	v.Tip, v.Revivals = v.Lock, map[*chain.Node][]chain.Revival{}
 	v.count(v.Nodes...)
 	return v
 }
@@ -198,12 +198,24 @@ func Repeats(r *roster.Roster, c *roster.Change) bool {
 }
 
 // Voters returns the admins whose votes on an entry are held.
-func Voters(n *chain.Node) []wire.Key {
-	keys := make([]wire.Key, len(n.Votes))
-	for i, v := range n.Votes {
+func Voters(n *chain.Node) []wire.Key { return votersIn(n.Votes) }
+
+func votersIn(votes []chain.Vote) []wire.Key {
+	keys := make([]wire.Key, len(votes))
+	for i, v := range votes {
 		keys[i] = v.Admin
 	}
 	return keys
+}
+
+// VotersFor is Voters for one of the changes that an entry holds or is owed. What is owed may have been signed in another.
+func (v *View) VotersFor(n *chain.Node, id wire.Hash) []wire.Key {
+	for _, owed := range v.Revivals[n] {
+		if owed.ID() == id {
+			return votersIn(owed.Votes)
+		}
+	}
+	return Voters(n)
 }
 
 // AdminKeys returns the keys of some admins.

@@ -1,0 +1,69 @@
+package roster
+
+import (
+	"slices"
+
+	"qmesh/internal/base/lists"
+	"qmesh/internal/base/wire"
+)
+
+// Missing returns the part of a change that has no effect while some devices are no members. It keeps the change's stamp.
+func (c *Change) Missing(absent map[wire.Key]bool) Change {
+	part := Change{Base: c.Base, Seen: c.Seen, Follows: c.Follows, Made: c.Made, Reason: c.Reason}
+	part.AddVouchers = lists.Filter(c.AddVouchers, func(key wire.Key) bool { return absent[key] })
+	if part.Add = lists.Filter(c.Add, func(m Member) bool { return absent[m.Via] }); len(part.Add) > 0 {
+		part.Replaces = c.Replaces
+	}
+	for _, e := range c.Edit {
+		switch {
+		case absent[e.Key], absent[e.Via] && c.Seen == 0:
+			part.Edit = append(part.Edit, e)
+		case absent[e.Via]: // editMember has taken away all the same
+			part.Edit = append(part.Edit, MemberEdit{Key: e.Key, Join: e.Join, Tag: e.Tag, AddRoutes: e.AddRoutes, Via: e.Via})
+		}
+	}
+	return part
+}
+
+// Yielding returns what is left of a Missing part beside a change that was made after it: nothing on
+// a device which that adds afresh, and nothing on a network, tag, route, gateway, end or voucher that it names.
+func (c *Change) Yielding(later *Change) Change {
+	afresh := map[wire.Key]bool{}
+	for _, m := range later.Add {
+		afresh[m.Key] = true
+	}
+	rest := *c
+	rest.AddVouchers = lists.Filter(c.AddVouchers, func(key wire.Key) bool {
+		return !afresh[key] && !slices.Contains(later.AddVouchers, key) && !slices.Contains(later.DropVouchers, key)
+	})
+	rest.Edit = nil
+	for _, e := range c.Edit {
+		for _, newer := range later.Edit {
+			if newer.Key == e.Key {
+				e = e.yielding(newer)
+			}
+		}
+		if !afresh[e.Key] && len(e.Join)+len(e.Tag)+len(e.AddRoutes)+e.items() > 0 {
+			rest.Edit = append(rest.Edit, e)
+		}
+	}
+	if rest.Add = lists.Filter(c.Add, func(m Member) bool { return !afresh[m.Key] }); len(rest.Add) == 0 {
+		rest.Replaces = wire.Key{}
+	}
+	return rest
+}
+
+func (e *MemberEdit) yielding(newer MemberEdit) MemberEdit {
+	rest := *e
+	networks, tags, routes := slices.Concat(newer.Leave, newer.Join), slices.Concat(newer.Untag, newer.Tag), slices.Concat(newer.DropRoutes, newer.AddRoutes)
+	rest.Leave, rest.Join = amend(e.Leave, networks, nil), amend(e.Join, networks, nil)
+	rest.Untag, rest.Tag = amend(e.Untag, tags, nil), amend(e.Tag, tags, nil)
+	rest.DropRoutes, rest.AddRoutes = amend(e.DropRoutes, routes, nil), amend(e.AddRoutes, routes, nil)
+	if newer.Via != (wire.Key{}) {
+		rest.Via = wire.Key{}
+	}
+	if newer.Expires != 0 {
+		rest.Expires = 0
+	}
+	return rest
+}
