@@ -23,6 +23,8 @@ type talker struct {
 	told bool
 	// gone is set once it has sent a reset on a connection that is over.
 	gone bool
+	// guest is set by Lent.
+	guest bool
 }
 
 const heard = 1 << 32
@@ -159,6 +161,18 @@ func (p *Pass) evicted(own, far [4]byte) bool {
 	return addr(own) == self.Addr
 }
 
+// Lent says that a connection's end at this device's address is a guest's, such as a container's. Only a reset can end that.
+func (g *Gate) Lent(local, remote netip.AddrPort) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	sent := tuple{local.Addr().As4(), remote.Addr().As4(), local.Port(), remote.Port(), TCP}
+	for i, key := range []tuple{sent, sent.reverse()} {
+		if f := g.table.flows[key]; f != nil {
+			f.ends[i].guest = true
+		}
+	}
+}
+
 // stranded reports whether a segment that was refused for its addresses, or for a lapse, belongs to a connection that is over.
 func (p *Pass) stranded(h header, from End, verdict Verdict) bool {
 	cutOff := from.Member.Key != p.view.Self && p.Holder(addr(h.src)) != ""
@@ -173,7 +187,7 @@ func (p *Pass) stranded(h header, from End, verdict Verdict) bool {
 	for i, key := range []tuple{h.tuple, h.reverse()} {
 		if f := p.gate.table.flows[key]; f != nil && f.ends != nil && p.now.Boot < f.expires {
 			p.sender, f.ends[i].via = &f.ends[i], verdict.From
-			return p.over(key, f) && !p.evicted(h.src, h.dst)
+			return p.over(key, f) && (p.sender.guest || !p.evicted(h.src, h.dst))
 		}
 	}
 	switch verdict.Refusal { // it began before this gate did
@@ -222,7 +236,7 @@ func (p *Pass) Ended() (resets []Reset) {
 		}
 		for i, sent := range []tuple{key, key.reverse()} {
 			end, heldBy := &f.ends[i], [2][4]byte{f.opener, f.other}[i]
-			if end.told || p.evicted(sent.src, sent.dst) {
+			if end.told || !end.guest && p.evicted(sent.src, sent.dst) {
 				continue
 			}
 			successor := p.successor(end, sent, heldBy)

@@ -42,6 +42,9 @@ type flow struct {
 	notedSilent bool
 	// outlivedStack is set if it dates from before this daemon, and so before the network stack in it.
 	outlivedStack bool
+	// lingers is set while the FIN of this daemon's stack has not been acknowledged. afterFIN is what a talker expects once it has.
+	lingers  bool
+	afterFIN uint64
 	// ends are set for TCP: the opener, and the other.
 	ends *[2]talker
 }
@@ -142,6 +145,9 @@ func (p *Pass) carry(f *flow, h *header, reply bool) wire.Refusal {
 		p.sender = f.end(reply)
 		p.sender.via = h.via[0]
 		p.sender.gone = p.sender.gone || h.role == resetting && !f.allowed
+	}
+	if p.gate.ownStack && f.ends != nil && f.allowed {
+		p.linger(f, h, reply)
 	}
 	was, stage := f.closed, f.stage()
 	if f.touch(h, reply, p.now.Boot); !f.allowed {

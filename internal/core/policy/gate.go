@@ -20,8 +20,8 @@ type Gate struct {
 	layout     *Layout
 	generation uint32
 	table      flowTable
-	// stackEnding is set by EndStack.
-	stackEnding bool
+	// ownStack is set by Resume, and stackEnding by EndStack.
+	ownStack, stackEnding bool
 }
 
 // NewGate returns a gate that knows no flows.
@@ -46,6 +46,8 @@ type Pass struct {
 	repeatable  bool
 	// sender is the end of a TCP connection that they come from, if that is known.
 	sender *talker
+	// lingering has no flow unless theirs lingers.
+	lingering lingering
 }
 
 // A Verdict says where a packet comes from and where it goes.
@@ -92,13 +94,15 @@ func (p *Pass) Check(packet []byte, origin Origin) Verdict {
 		return Verdict{Refusal: wire.ErrMalformed}
 	}
 	if !p.repeatable || h != p.last {
-		p.last, p.repeatable, p.sender = h, h.role != complaint, nil
+		p.last, p.repeatable, p.sender, p.lingering.flow = h, h.role != complaint, nil, nil
 		p.lastVerdict = p.judge(h, packet, origin)
 	} else {
 		p.lastVerdict.Abandoned = false
 	}
 	if p.sender != nil && !h.later {
-		p.sender.said(packet[ipHeader:])
+		if p.sender.said(packet[ipHeader:]); p.lingering.flow != nil {
+			p.followFIN(packet[ipHeader:])
+		}
 	}
 	return p.lastVerdict
 }

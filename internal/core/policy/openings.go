@@ -100,7 +100,7 @@ func (g *Gate) Resume(notes []Opening, ownStack bool, now time.Duration, wake fu
 		}
 		g.table.insert(o.tuple(), f, now)
 	}
-	g.table.diary.wake = wake
+	g.ownStack, g.table.diary.wake = ownStack, wake
 }
 
 // EndStack comes before a daemon aborts its own stack's connections. Their notes stay as they are, as if it had been killed.

@@ -80,5 +80,8 @@ func (t *Tunnel) endRemoved() {
 		if err != nil {
 			t.cfg.Logger.Warn("a removed device's connections carry nothing, but stay open until they time out", "cause", err)
 		}
+		if err := osnet.Guests(t.self(), t.policy.Lent); err != nil {
+			t.cfg.Logger.Debug("a removed device's connections to containers stay open until they time out", "cause", err)
+		}
 	}
 }

@@ -34,6 +34,26 @@ func Evict(self netip.Addr, over func(local, remote netip.AddrPort) bool) (err e
 	return err
 }
 
+// Guests names each TCP connection that NAT passes on under self's address. Evict cannot see a container's sockets.
+func Guests(self netip.Addr, found func(local, remote netip.AddrPort)) error {
+	if !forwards() {
+		return nil
+	}
+	flows, err := whole(func() ([]*netlink.ConntrackFlow, error) {
+		return netlink.ConntrackTableList(netlink.ConntrackTable, netlink.FAMILY_V4)
+	})
+	for _, f := range flows {
+		// What the mesh sends is for self, and is answered from another address.
+		for _, way := range [][2]netlink.IPTuple{{f.Forward, f.Reverse}, {f.Reverse, f.Forward}} {
+			in, out := way[0], way[1]
+			if local := endOf(in.DstIP, in.DstPort); in.Protocol == unix.IPPROTO_TCP && local.Addr() == self && !out.SrcIP.Equal(in.DstIP) {
+				found(local, endOf(in.SrcIP, in.SrcPort))
+			}
+		}
+	}
+	return err
+}
+
 func endOf(ip net.IP, port uint16) netip.AddrPort {
 	address, _ := netipx.FromStdIP(ip) // the kernel's are whole
 	return netip.AddrPortFrom(address, port)
