@@ -53,14 +53,15 @@ func hasPeer[H handle](name func(H) (syscall.Sockaddr, error), fd uintptr) bool 
 	return err == nil
 }
 
-// connected is true of any connection that is not the kernel's.
-func connected(c net.Conn) (ok bool) {
+// reallyEnded follows a read that has found the end. The kernel reports a failure once, so if a write was told, a read finds only an end.
+// After a clean one the socket is still connected, or has a later failure that nobody was told of. It is true of any connection that is not the kernel's.
+func reallyEnded(c net.Conn) (ok bool) {
 	socket, kernels := c.(syscall.Conn)
 	if !kernels {
 		return true
 	}
 	if raw, err := socket.SyscallConn(); err == nil {
-		_ = raw.Control(func(fd uintptr) { ok = hasPeer(syscall.Getpeername, fd) }) // a closed one is not connected
+		_ = raw.Control(func(fd uintptr) { ok = hasPeer(syscall.Getpeername, fd) || failureWaits(fd) }) // a closed one is not connected
 	}
 	return ok
 }

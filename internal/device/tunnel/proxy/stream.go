@@ -134,8 +134,7 @@ func (s *side) copyFrom(from *side) error {
 	if _, err := io.CopyBuffer(s, from, buf[:]); err != nil {
 		return err
 	}
-	// The kernel reports a reset once. If a write was told, a read finds only an end. After a clean one the socket is still connected, until both sides have shut.
-	if !connected(from.Conn) && !from.shut.Load() {
+	if !reallyEnded(from.Conn) && !from.shut.Load() { // a socket that both sides have shut shows nothing
 		return syscall.ECONNRESET
 	}
 	s.shut.Store(true)

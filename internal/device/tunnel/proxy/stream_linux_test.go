@@ -69,6 +69,25 @@ func TestAResetThatAWriteHasTakenIsNoCleanEnd(t *testing.T) {
 	}
 }
 
+// A writer's kernel forgets a connection a minute after its close, and then answers a keepalive with a reset.
+func TestAResetAfterAWholeStreamCutsNothing(t *testing.T) {
+	client, near := ends(t)
+	far, service := ends(t)
+	const text = "a whole file"
+	_, _ = io.WriteString(service, text)
+	_ = service.(*net.TCPConn).CloseWrite()
+	abort(service)
+	_ = must(far.(*net.TCPConn).SyscallConn()).Control(func(fd uintptr) {
+		for hasPeer(syscall.Getpeername, fd) {
+			time.Sleep(time.Millisecond)
+		}
+	})
+	go splice(t.Context(), near, far)
+	if got, err := io.ReadAll(client); string(got) != text || err != nil {
+		t.Errorf("the client reads %q, and %v", got, err)
+	}
+}
+
 func TestAConnectionHasNoBuffersOfItsOwn(t *testing.T) {
 	const connections = 200
 	var before, after runtime.MemStats

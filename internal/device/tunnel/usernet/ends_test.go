@@ -11,7 +11,9 @@ import (
 	"testing"
 	"time"
 
+	"gvisor.dev/gvisor/pkg/tcpip"
 	"gvisor.dev/gvisor/pkg/tcpip/header"
+	"gvisor.dev/gvisor/pkg/tcpip/transport/tcp"
 )
 
 // Under the race detector this also shows that no frame is touched by two goroutines.
@@ -52,6 +54,39 @@ func TestEachFrameHasOneOwnerUnderLoadAndLoss(t *testing.T) {
 		})
 	}
 	running.Wait()
+}
+
+func TestAReusedPortLeavesAFinishedUploadToBeRead(t *testing.T) {
+	t.Parallel()
+	accepted := make(chan conn, 1)
+	a := fast.open(t, 1, new(atomic.Int64), func(c net.Conn) { accepted <- c.(conn) })
+	upload, err := a.Dial(t.Context(), "tcp", netip.AddrPortFrom(server, 9))
+	if err != nil {
+		t.Fatal(err)
+	}
+	const text = "a whole file"
+	_, _ = io.WriteString(upload, text)
+	sink := <-accepted
+	_ = sink.CloseWrite()
+	_, _ = io.ReadAll(upload)
+	for upload.Close(); tcp.EndpointState(sink.endpoint.State()) != tcp.StateTimeWait; {
+		time.Sleep(time.Millisecond)
+	}
+	again := header.IPv4(make([]byte, header.IPv4MinimumSize+header.TCPMinimumSize))
+	again.Encode(&header.IPv4Fields{
+		TotalLength: uint16(len(again)), Protocol: uint8(header.TCPProtocolNumber), SrcAddr: tcpip.AddrFrom4(client.As4()), DstAddr: tcpip.AddrFrom4(server.As4()),
+	})
+	header.TCP(again.Payload()).Encode(&header.TCPFields{
+		SrcPort: uint16(upload.LocalAddr().(*net.TCPAddr).Port), DstPort: 9, DataOffset: header.TCPMinimumSize, Flags: header.TCPFlagSyn,
+	})
+	sink.layer.makeWay(again)
+	if got, err := io.ReadAll(sink); string(got) != text || err != nil {
+		t.Errorf("the service reads %q, and %v", got, err)
+	}
+	sink.Close()
+	if sink.layer.makeWay(again); tcp.EndpointState(sink.endpoint.State()) == tcp.StateTimeWait {
+		t.Error("the port is not freed even then")
+	}
 }
 
 func TestAStackThatClosesSendsEveryReset(t *testing.T) {

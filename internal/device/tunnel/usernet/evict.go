@@ -33,6 +33,12 @@ func (r *register) remove(e tcpip.Endpoint) {
 	delete(r.conns, e)
 }
 
+func (r *register) holds(e tcpip.Endpoint) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.conns[e] != nil
+}
+
 // Evict aborts every flow whose other end is gone, and drops what it had received.
 // That includes connections that wait to be accepted.
 func (s *Stack) Evict(gone func(remote netip.Addr) bool) {

@@ -88,13 +88,15 @@ func (s *Stack) relayUDP(r *udp.ForwarderRequest, opened func()) {
 }
 
 // makeWay ends the TIME_WAIT of a connection whose ports a SYN wants again. gVisor does that only for a listener, and a Forwarder is none.
+// One that the program still holds may have bytes to be read, which would go with it. The SYN then has to come again.
 func (l *layer) makeWay(ip header.IPv4) {
 	segment, ok := segmentOf(ip)
 	if !ok || segment.Flags()&(header.TCPFlagSyn|header.TCPFlagAck) != header.TCPFlagSyn {
 		return
 	}
 	id := stack.TransportEndpointID{LocalAddress: ip.DestinationAddress(), LocalPort: segment.DestinationPort(), RemoteAddress: ip.SourceAddress(), RemotePort: segment.SourcePort()}
-	if old, ok := l.FindTransportEndpoint(header.IPv4ProtocolNumber, tcp.ProtocolNumber, id, nic).(*tcp.Endpoint); ok && old.EndpointState() == tcp.StateTimeWait {
+	old, ok := l.FindTransportEndpoint(header.IPv4ProtocolNumber, tcp.ProtocolNumber, id, nic).(*tcp.Endpoint)
+	if ok && old.EndpointState() == tcp.StateTimeWait && !l.open.holds(old) {
 		old.Abort()
 	}
 }

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package proxy
+
+func failureWaits(uintptr) bool { return false }
