@@ -86,7 +86,9 @@ func TestAReplayedMessageIsNotDeliveredAgain(t *testing.T) {
 func TestHailAMemberBehindNAT(t *testing.T) {
 	m, _, a, b := trio(t, easy, easy)
 	m.settle(a, b, route.Direct)
-	if key, err := a.Hail(t.Context(), a.Route(b.key).Addr.String()); err != nil || key != b.key {
+	var r route.Route // a relayed one, as on a busy machine it may be again for a moment, has the relay's address
+	m.until("it is direct", func() bool { m.shake(a, b, 100); r = a.Route(b.key); return r.Kind == route.Direct })
+	if key, err := a.Hail(t.Context(), r.Addr.String()); err != nil || key != b.key {
 		t.Errorf("got %v, %v", key, err)
 	}
 }
