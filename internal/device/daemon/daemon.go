@@ -217,8 +217,11 @@ func (d *Daemon) arriving(peer wire.Key) (bytes uint64, midway bool) {
 }
 
 // Close stops the device, and reports whether everything reached the disk.
-func (d *Daemon) Close() error {
+func (d *Daemon) Close() error { return d.stop(nil) }
+
+func (d *Daemon) stop(cause error) error {
 	d.once.Do(func() {
+		d.err = cause
 		if d.mesh != nil {
 			d.step(func(*replica.Replica, clock.Time) {}) // so that the lane's last orders are saved
 		}

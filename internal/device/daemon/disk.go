@@ -25,6 +25,7 @@ type diskState struct {
 	err             error         // of the last attempt
 	changed         chan struct{} // closed and replaced after each attempt
 	lost            bool          // the database was missing at the start
+	file            fs.FileInfo   // the one that was opened
 	origin          store.Origin  // at the start
 	copied          bool          // it has been a copy or was lost, and no lease has come since
 	stamped         *view.View    // the replica's, as of the last Restamp
@@ -40,10 +41,33 @@ func (d *Daemon) openDisk(patience time.Duration) (err error) {
 		return err
 	}
 	d.closers = append(d.closers, d.db)
-	if err := d.checkOrigin(name); err != nil {
+	if d.disk.file, err = os.Stat(name); err == nil {
+		err = d.checkOrigin(name)
+	}
+	if err != nil {
 		return errors.Join(fmt.Errorf("%s: %w", name, err), d.Close())
 	}
 	return nil
+}
+
+const watchDiskEvery = time.Second
+
+// watchDisk stops a daemon whose database has been deleted or replaced, as by a restore. Commands would
+// open the new one, and a removal that was signed there would never reach this gate.
+func (d *Daemon) watchDisk() {
+	name := filepath.Join(d.cfg.Dir, store.DatabaseFile)
+	for {
+		select {
+		case <-d.done:
+			return
+		case <-time.After(watchDiskEvery):
+		}
+		now, err := os.Stat(name)
+		gone := errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) // as in a new directory of root's
+		if gone || err == nil && !os.SameFile(now, d.disk.file) {
+			_ = d.stop(fmt.Errorf("%s was deleted or replaced while the daemon ran; start it again", name)) // Err reports it
+		}
+	}
 }
 
 // restoredKey marks a database that may have forgotten removals, until the device's next lease shows that it has caught up.

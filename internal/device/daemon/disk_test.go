@@ -57,6 +57,20 @@ func (d *testDevice) warns(text string) bool {
 	return err == nil && slices.ContainsFunc(s.Warnings, func(w string) bool { return strings.Contains(w, text) })
 }
 
+func TestADaemonStopsOnceCommandsWouldOpenAnotherDatabase(t *testing.T) {
+	t.Parallel()
+	m := clinics(t)
+	deleted, restored, kept := m.up("clinic-1-device-1"), m.up("clinic-1-gateway"), m.up("clinic-2-gateway")
+	m.must(os.Remove(filepath.Join(deleted.cfg.Dir, store.DatabaseFile)))
+	m.must(store.WriteFile(filepath.Join(restored.cfg.Dir, store.DatabaseFile), m.database(restored.cfg.Dir)))
+	m.await("both stop", func() bool { return deleted.Err() != nil && restored.Err() != nil })
+	select {
+	case <-kept.Done():
+		t.Errorf("the third stopped too: %v", kept.Err())
+	case <-time.After(watchDiskEvery):
+	}
+}
+
 func TestDamageToAnOldEntryStopsTheStart(t *testing.T) {
 	t.Parallel()
 	m := clinics(t)

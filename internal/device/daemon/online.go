@@ -56,6 +56,7 @@ func (d *Daemon) goOnline() error {
 	d.receiveGuests()
 	go d.attend()
 	go d.watchFleet()
+	go d.watchDisk()
 	d.tick()
 	return nil
 }
