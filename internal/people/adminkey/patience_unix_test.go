@@ -56,3 +56,13 @@ func TestAKeyOrARecordThatCannotBeReadIsGivenUpOn(t *testing.T) {
 		t.Errorf("reading the record gave %v", err)
 	}
 }
+
+// A read-only disk refuses the lock's file as a directory in its place does.
+func TestARoundIsUnrecordedIfItsLockCannotBeMade(t *testing.T) {
+	k, path := newKey(t)
+	must(t, errors.Join(os.RemoveAll(RecordPath(path)+".lock"), os.Mkdir(RecordPath(path)+".lock", 0o700)))
+	rounds := 0
+	if err := k.Update(wire.Hash{1}, func(*safety.Record) error { rounds++; return nil }); !errors.Is(err, ErrUnrecorded) || rounds != 1 {
+		t.Errorf("it gave %v after %d rounds", err, rounds)
+	}
+}

@@ -165,8 +165,8 @@ func (k *Key) update(log wire.Hash, caughtUp bool, read func() (recordFile, erro
 	}
 	path := RecordPath(k.path)
 	unlock, err := lock(path)
-	if errors.Is(err, ErrLocked) && !caughtUp {
-		return k.updateUnlocked(log, change)
+	if err != nil && !caughtUp {
+		return k.updateUnlocked(log, change, err)
 	} else if err != nil {
 		return fmt.Errorf("lock the vote record: %w", err)
 	}
@@ -214,10 +214,10 @@ func (k *Key) update(log wire.Hash, caughtUp bool, read func() (recordFile, erro
 }
 
 // updateUnlocked is an Update that can save nothing. It is worth making, since an order needs no record.
-func (k *Key) updateUnlocked(log wire.Hash, change func(*safety.Record) error) error {
+func (k *Key) updateUnlocked(log wire.Hash, change func(*safety.Record) error, cause error) error {
 	record, err := k.Record(log)
 	if err == nil {
 		err = change(record)
 	}
-	return cmp.Or(err, fmt.Errorf("%w: %w", ErrUnrecorded, ErrLocked))
+	return cmp.Or(err, fmt.Errorf("%w: %w", ErrUnrecorded, cause))
 }
