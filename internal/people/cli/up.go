@@ -11,6 +11,7 @@ import (
 	"net/netip"
 	"os"
 	"os/signal"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"time"
@@ -107,6 +108,10 @@ func (u *upFlags) webhooks(a *app) (hooks []notify.Hook, err error) {
 		return nil, errors.New(`give one --notify-link for each --notify, or "" for one that has no page`)
 	}
 	for i, target := range u.hooks {
+		if _, err := os.Stat(target); filepath.IsAbs(target) && errors.Is(err, fs.ErrNotExist) { // as in a rebuilt state directory
+			a.notef("WARNING: %s is missing, so its admin will not be notified.", target) // care must not stop for this
+			continue
+		}
 		if target, err = a.secretURL(target); err != nil {
 			return nil, err
 		}

@@ -3,6 +3,7 @@ package cli
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 )
@@ -16,5 +17,18 @@ func TestAWebhooksURLNeedNotBeOnTheCommandLine(t *testing.T) {
 	u.config.NotifyEvery = time.Minute
 	if hooks, err := u.webhooks(new(app)); err != nil || hooks[0].Host() != "sms.example" {
 		t.Fatalf("%v, %v", hooks, err)
+	}
+}
+
+func TestOnlyAMissingFileOfAWebhookLetsTheDaemonStart(t *testing.T) {
+	missing := filepath.Join(t.TempDir(), "webhook")
+	for target, starts := range map[string]bool{missing: true, "ntfy.example/secret": false} {
+		var said strings.Builder
+		u := upFlags{hooks: []string{target}}
+		u.config.NotifyEvery = time.Minute
+		hooks, err := u.webhooks(newApp(Env{Stderr: &said}))
+		if len(hooks) > 0 || (err == nil) != starts || strings.Contains(said.String(), target) != starts {
+			t.Errorf("%s gave %v and %v, and it said %q", target, hooks, err, said.String())
+		}
 	}
 }
