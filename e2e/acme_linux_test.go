@@ -116,4 +116,6 @@ func TestADeskInOneCommand(t *testing.T) {
 	if lost := run(command + " --new-browser"); strings.Contains(lost, secret) || strings.Contains(lost, topic) {
 		t.Errorf("a lost phone keeps its link or its topic: %s", lost)
 	}
+	// This restarts no daemon, whose service would take over what root has made.
+	wantText(t, run("rm -r /var/lib/qmesh/desk-certificate; "+command), "#pair=")
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 )
@@ -16,7 +17,12 @@ func WriteFile(name string, data []byte) error { return CopyToFile(name, bytes.N
 func CopyToFile(name string, data io.Reader) error { return publish(name, data, rename) }
 
 // CreateFile is like WriteFile, but fails with fs.ErrExist instead of replacing a file.
-func CreateFile(name string, data []byte) error { return publish(name, bytes.NewReader(data), claim) }
+func CreateFile(name string, data []byte) error {
+	if _, err := os.Lstat(name); err == nil { // which a full disk must not hide
+		return &fs.PathError{Op: "create", Path: name, Err: fs.ErrExist}
+	}
+	return publish(name, bytes.NewReader(data), claim)
+}
 
 func publish(name string, data io.Reader, place func(temp, name string) error) error {
 	dir := filepath.Dir(name)

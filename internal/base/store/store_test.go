@@ -11,6 +11,7 @@ import (
 	"reflect"
 	"slices"
 	"testing"
+	"time"
 
 	"qmesh/internal/base/wire"
 )
@@ -142,5 +143,17 @@ func TestIdentityIsWrittenOnce(t *testing.T) {
 	check(t, os.Truncate(filepath.Join(dir, IdentityFile), 0))
 	if err := second.Create(dir); !errors.Is(err, wire.ErrDamaged) {
 		t.Errorf("an empty identity file gave %v", err)
+	}
+}
+
+// So a caller that only makes sure of a file gets the same answer from a full disk.
+func TestCreatingAFileThatExistsWritesNothing(t *testing.T) {
+	dir, long := t.TempDir(), time.Unix(1e9, 0)
+	name := filepath.Join(dir, "file")
+	check(t, errors.Join(CreateFile(name, nil), os.Chtimes(dir, long, long)))
+	again := CreateFile(name, []byte("other"))
+	info, err := os.Stat(dir)
+	if check(t, err); !errors.Is(again, fs.ErrExist) || !info.ModTime().Equal(long) {
+		t.Errorf("it gave %v, and the directory changed at %v", again, info.ModTime())
 	}
 }

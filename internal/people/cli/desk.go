@@ -103,13 +103,20 @@ func (a *app) openDesk(cmd *cobra.Command, admin string, o deskOptions) error {
 	})(cmd, nil)
 }
 
+func (o deskOptions) checkCertificate(site *desk.Site) error {
+	if hasFiles := o.cert != "" && o.certKey != ""; site.Local() || o.acme != "" || hasFiles {
+		return nil
+	}
+	return usagef("https needs --acme, or --cert and --cert-key")
+}
+
+// useCertificate makes files in the state directory, so it must run as that directory's owner.
 func (a *app) useCertificate(site *desk.Site, o deskOptions) error {
-	switch {
-	case site.Local():
+	switch err := o.checkCertificate(site); {
+	case err != nil || site.Local():
+		return err
 	case o.acme != "":
 		return site.UseACME(o.acme, a.state)
-	case o.cert == "" || o.certKey == "":
-		return usagef("https needs --acme, or --cert and --cert-key")
 	default:
 		site.UseFiles(o.cert, o.certKey)
 	}

@@ -4,12 +4,10 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -93,7 +91,7 @@ func (a *app) installDesk(ctx context.Context, site *desk.Site, admin string, o 
 	if _, err := store.LoadIdentity(a.state); err != nil {
 		return err
 	}
-	if err := a.useCertificate(site, o); err != nil {
+	if err := o.checkCertificate(site); err != nil {
 		return err
 	}
 	if other := desk.Admin(a.state); other != "" && other != admin {
@@ -162,20 +160,18 @@ func systemctl(ctx context.Context, verb, unit string) error {
 	return nil
 }
 
-// awaitDesk returns once the desk on this machine listens, and has a certificate if it needs one.
+// awaitDesk returns once the desk on this machine answers, and so has a certificate if it needs one.
 func awaitDesk(ctx context.Context, site *desk.Site, listen string) error {
 	ctx, cancel := context.WithTimeout(ctx, certificatePatience)
 	defer cancel()
-	dial := new(net.Dialer).DialContext
-	if name := site.URL.Hostname(); !site.Local() { // nothing is sent, so the name only has to tell the desk from another program
-		named := func(s tls.ConnectionState) error { return s.PeerCertificates[0].VerifyHostname(name) }
-		dial = (&tls.Dialer{Config: &tls.Config{ServerName: name, InsecureSkipVerify: true, VerifyConnection: named}}).DialContext
-	}
 	for wait.For(ctx, time.Second/4) == nil {
-		if conn, err := dial(ctx, "tcp", deskAddress(site, listen)); err == nil {
-			return conn.Close()
+		if site.AnswersAt(ctx, deskAddress(site, listen)) {
+			return nil
 		}
 	}
-	return withNext(errors.New("the desk has not started, though its service will keep trying"),
-		"check that %s leads to this machine on port 443, and see 'journalctl -u qmesh-desk'", site.URL.Hostname())
+	next := fmt.Sprintf("check that %s leads to this machine on port 443", site.URL.Hostname())
+	if site.Local() {
+		next = "check that no other program has its port"
+	}
+	return withNext(errors.New("the desk has not started, though its service will keep trying"), "%s, and see 'journalctl -u qmesh-desk'", next)
 }

@@ -36,14 +36,12 @@ func openAuthority(directory, name, dir string) (*authority, error) {
 		return nil, err
 	}
 	owner := filepath.Join(dir, "authority")
-	if err := store.CreateFile(owner, []byte(directory)); err != nil && !errors.Is(err, fs.ErrExist) {
-		return nil, err
-	}
+	_ = store.CreateFile(owner, []byte(directory)) // It may be there already, and a full disk must not stop a desk that has its certificate.
 	first, err := os.ReadFile(owner)
-	if err != nil {
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	if string(first) != directory {
+	if err == nil && string(first) != directory {
 		dir = filepath.Join(dir, fmt.Sprintf("%.8x", sha256.Sum256([]byte(directory))))
 	}
 	a := &authority{directory: directory, name: name, cache: durableCache{autocert.DirCache(dir)}}

@@ -16,6 +16,8 @@ import (
 	"time"
 
 	"golang.org/x/crypto/acme/autocert"
+
+	"qmesh/internal/proof/lab/disk"
 )
 
 const siteName = "approve.example.org"
@@ -60,6 +62,31 @@ func TestEachAuthorityHasItsOwnCertificate(t *testing.T) {
 			t.Errorf("the authority that has issued one is %v, and it gives %v", has, err)
 		}
 	}
+}
+
+func TestACertificateIsServedFromAFullDisk(t *testing.T) {
+	home := t.TempDir()
+	dir := filepath.Join(home, "disk")
+	d, err := disk.Mount(filepath.Join(home, "image"), dir, 32<<20)
+	if errors.Is(err, disk.ErrUnavailable) {
+		t.Skip(err)
+	}
+	must := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	must(err)
+	t.Cleanup(func() { must(d.Unmount()) })
+	url, _ := issuer(t)
+	certified(t, url, dir, 80)
+	must(os.Remove(filepath.Join(dir, "authority"))) // as the third release left it
+	must(d.Fill())
+	a, err := openAuthority(url, siteName, dir)
+	must(err)
+	_, err = a.certificate()
+	must(err)
 }
 
 func TestAnAccountKeyThatAPowerCutEmptiedIsMadeAgain(t *testing.T) {

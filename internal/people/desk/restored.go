@@ -21,6 +21,8 @@ import (
 // stampedFile is apart from the vault, which an earlier release must be able to read.
 const stampedFile, stampedVersion = "desk-stamped", 1
 
+const damagedVaultFile = vaultFile + ".damaged"
+
 // stamped names the vault's stamp, and the revision that the vault had then.
 type stamped struct {
 	Version  int             `cbor:"1,keyasint"`
@@ -70,6 +72,9 @@ func Recover(dir string) error {
 		return err
 	}
 	v, err := d.vault(p.Request.Desk.Admin)
+	if errors.Is(err, wire.ErrDamaged) { // the browser that signed last has the record
+		err = os.Rename(d.file(vaultFile), d.file(damagedVaultFile))
+	}
 	if err != nil {
 		return err
 	}
@@ -107,6 +112,11 @@ func (d *Desk) caughtUp(ctx context.Context, admin wire.Key) error {
 
 // copied reports whether an admin's vault is a copy, and stamps an original that has no stamp.
 func (d *Desk) copied(admin wire.Key) (copied bool) {
+	if v, err := d.pairingDir.vault(admin); err == nil {
+		if copied, current := d.pairingDir.origin(v); current && !copied {
+			return false // with no lock, which a write to a hung disk may hold
+		}
+	}
 	_ = d.withVault(admin, func(v vault) error { // a vault that cannot be read or stamped takes no deposit either
 		copied, _ = d.pairingDir.origin(v)
 		return d.pairingDir.stamp(v)

@@ -69,6 +69,16 @@ func TestABackupMadeJustAfterRecoveringIsACopy(t *testing.T) {
 	}
 }
 
+func TestRecoveringPutsADamagedVaultAside(t *testing.T) {
+	r := enrolled(t)
+	r.must(os.Truncate(r.pairingDir.file(vaultFile), 20))
+	r.must(Recover(string(r.pairingDir)))
+	r.want(http.StatusOK, "POST vault", browserToken, r.deposit(2, nil))
+	if kept, err := os.ReadFile(r.pairingDir.file(damagedVaultFile)); len(kept) != 20 || r.copied(r.key) {
+		t.Errorf("%d bytes were kept (%v), or the browser's record is taken for a copy", len(kept), err)
+	}
+}
+
 func TestARestoredDeskCastsNoVoteUntilItHasCaughtUp(t *testing.T) {
 	for name, restore := range map[string]func(r *room, backup string){
 		"the directory": (*room).restore,

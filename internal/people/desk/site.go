@@ -1,11 +1,15 @@
 package desk
 
 import (
+	"context"
 	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"io"
+	"net"
+	"net/http"
 	"net/netip"
 	"net/url"
 	"path/filepath"
@@ -61,6 +65,27 @@ func (s *Site) UseACME(directory, dir string) (err error) {
 	s.authority, err = openAuthority(directory, s.URL.Hostname(), filepath.Join(dir, "desk-certificate"))
 	s.load = s.authority.certificate
 	return err
+}
+
+// AnswersAt tells this site's desk from another program that has its port on this machine. It sends no secret.
+func (s *Site) AnswersAt(ctx context.Context, address string) bool {
+	named := func(c tls.ConnectionState) error { return c.PeerCertificates[0].VerifyHostname(s.URL.Hostname()) }
+	here := &http.Transport{
+		DialContext: func(ctx context.Context, network, _ string) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, network, address)
+		},
+		TLSClientConfig:   &tls.Config{InsecureSkipVerify: true, VerifyConnection: named},
+		DisableKeepAlives: true,
+	}
+	request, _ := http.NewRequestWithContext(ctx, http.MethodGet, s.URL.JoinPath("api/vault").String(), nil) // the address is parsed already
+	response, err := here.RoundTrip(request)
+	if err != nil {
+		return false
+	}
+	defer response.Body.Close()
+	refusal := errUnknown.Error()
+	text, _ := io.ReadAll(io.LimitReader(response.Body, int64(len(refusal))))
+	return string(text) == refusal
 }
 
 // Local reports whether the page is for a browser on this machine.

@@ -1,45 +1,71 @@
 package desk
 
 import (
+	"bytes"
+	"cmp"
+	"errors"
 	"net/http"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
+	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
+	"qmesh/internal/base/store"
 	"qmesh/internal/core/chain"
 	"qmesh/internal/core/chain/chaintest"
 )
 
-// refuseWrites has the desk's directory take no file from this goroutine, though it be root's.
+// refuseWrites has the desk's directory take no file, even from root.
 func (r *room) refuseWrites() (mend func()) {
-	dir := string(r.pairingDir)
-	files, err := filepath.Glob(filepath.Join(dir, "*"))
-	r.must(err)
-	for _, name := range append(files, dir, filepath.Dir(dir)) {
-		r.must(os.Chmod(name, 0o555))
+	dir, err := os.Open(string(r.pairingDir))
+	r.must(errors.Join(err, dir.Chmod(0o555)))
+	if os.Geteuid() != 0 {
+		return func() { r.must(errors.Join(dir.Chmod(0o700), dir.Close())) }
 	}
-	const nobody = 65534
-	runtime.LockOSThread()
-	r.must(unix.Setfsuid(nobody)) // which does nothing unless this is root
+	const immutable = 0x10
+	flags, err := unix.IoctlGetInt(int(dir.Fd()), unix.FS_IOC_GETFLAGS)
+	set := func(flags int) error { return unix.IoctlSetPointerInt(int(dir.Fd()), unix.FS_IOC_SETFLAGS, flags) }
+	if err = cmp.Or(err, set(flags|immutable)); err != nil {
+		r.t.Skipf("nothing here can refuse root: %v", err)
+	}
+	return func() { r.must(errors.Join(set(flags), dir.Close())) }
+}
+
+// hang is what an earlier write to a hung disk does.
+func (r *room) hang() (mend func()) {
+	r.page() // which stamps the vault
+	r.keeping.Lock()
+	unlock := sync.OnceFunc(r.keeping.Unlock)
+	time.AfterFunc(3*store.HungAfter, unlock)
 	return func() {
-		r.must(unix.Setfsuid(os.Geteuid()))
-		runtime.UnlockOSThread()
-		r.must(os.Chmod(dir, 0o700))
-		r.must(os.Chmod(filepath.Dir(dir), 0o700))
+		unlock()
+		for v := (vault{}); !bytes.Equal(v.Record, r.record) || r.copied(r.key); time.Sleep(time.Millisecond) { // the write goes on by itself
+			r.must(r.withVault(r.key, func(now vault) error { v = now; return nil }))
+		}
 	}
 }
 
 func TestADeskThatCannotSavePassesOnARemovalAndNoVote(t *testing.T) {
+	passesOnARemovalAndNoVote(t, (*room).refuseWrites)
+}
+
+func TestADeskWhoseDiskHangsPassesOnARemovalAndNoVote(t *testing.T) {
+	t.Parallel()
+	passesOnARemovalAndNoVote(t, (*room).hang)
+}
+
+func passesOnARemovalAndNoVote(t *testing.T, fault func(*room) (mend func())) {
 	const thief = "clinic-1-device-1"
 	r := enrolled(t)
 	r.ledger = r.org.Ledger()
 	_, err := r.ledger.Add(chain.Bundle{Records: []chain.Record{r.org.Vote(chaintest.Child(r.org.Head, r.org.Remove(thief)).Entry, r.org.Admins[0])}})
 	r.must(err)
-	defer r.refuseWrites()()
+	defer fault(r)()
 	status, signed := r.approve(false)
 	if b, _ := chain.DecodeBundle(signed.Bundle); len(b.Records) == 0 {
 		t.Fatal("the browser cast no vote")
@@ -48,5 +74,22 @@ func TestADeskThatCannotSavePassesOnARemovalAndNoVote(t *testing.T) {
 	voted := slices.ContainsFunc(r.ledger.Nodes(), func(n *chain.Node) bool { return n.Voted(r.key) })
 	if status != http.StatusInsufficientStorage || voted || !slices.Contains(removal.Signers, r.key) {
 		t.Errorf("it gave %d; voted is %t, and the order is signed by %v", status, voted, removal.Signers)
+	}
+}
+
+// A vote that the vault has taken leaves with the next look at the page.
+func TestAnAnswerThatMayBeInTheVaultIsNotCalledUnsent(t *testing.T) {
+	r := enrolled(t)
+	r.page() // which stamps the vault
+	// An old stamp that cannot be deleted fails the stamping that follows the write.
+	r.must(os.MkdirAll(filepath.Join(r.pairingDir.file(vaultFile+".stamp-old"), "full"), 0o700))
+	unstamped := r.advance(r.key, deposit{vault: vault{Revision: 2, Record: r.record}})
+	if v, err := r.pairingDir.vault(r.key); unstamped == nil || v.Revision != 2 {
+		t.Fatalf("it gave %v, and the vault has revision %d, %v", unstamped, v.Revision, err)
+	}
+	for cause, mayCount := range map[error]bool{unstamped: true, store.ErrHung: true, unix.ENOSPC: false} {
+		if said := r.unrecorded(t.Context(), nil, cause).Error(); strings.Contains(said, "may still count") != mayCount {
+			t.Errorf("for %v it says %q", cause, said)
+		}
 	}
 }

@@ -65,6 +65,7 @@ var (
 	errOvertaken  = errors.New("you signed in another browser meanwhile")
 	errRefused    = errors.New("the log has moved on")
 	errUnrecorded = errors.New("your desk could not save your answer")
+	errUnstamped  = errors.New("it was written, and not stamped")
 )
 
 // keep lets no signature go further until its record is on the disk. So those that were made from an
@@ -85,7 +86,7 @@ func (d *Desk) keep(w http.ResponseWriter, r *http.Request, admin wire.Key) erro
 	if err := d.checkVotes(ctx, admin, in.Bundle); err != nil {
 		return err
 	}
-	if err := d.advance(admin, in); errors.Is(err, errOvertaken) {
+	if err := store.Patiently(func() error { return d.advance(admin, in) }); errors.Is(err, errOvertaken) {
 		return err
 	} else if err != nil {
 		return d.unrecorded(ctx, in.Bundle, err)
@@ -103,7 +104,11 @@ func (d *Desk) unrecorded(ctx context.Context, bundle []byte, cause error) error
 	failure := fmt.Errorf("%w (%w)", errUnrecorded, cause)
 	signed, _ := chain.DecodeBundle(bundle) // dismissals come with none
 	orders, ok := signer.Unrecorded(signed)
-	if !ok {
+	mayBeKept := errors.Is(cause, errUnstamped) || errors.Is(cause, store.ErrHung) // and then redelivered
+	switch {
+	case !ok && mayBeKept:
+		return fmt.Errorf("%w. It may still count, as its card will show. Tell your IT lead", failure)
+	case !ok:
 		return fmt.Errorf("nothing was sent, because %w. Tell your IT lead", failure)
 	}
 	if _, err := d.cfg.Device.Import(ctx, orders.Encode()); refused(unlessLate(err)) {
@@ -113,6 +118,9 @@ func (d *Desk) unrecorded(ctx context.Context, bundle []byte, cause error) error
 	}
 	if err := d.sound(ctx); err != nil {
 		return err
+	}
+	if mayBeKept {
+		return fmt.Errorf("your answers on removals were sent, though %w. The rest may still count, as the cards will show. Tell your IT lead", failure)
 	}
 	return fmt.Errorf("only your answers on removals were sent, because %w. Tell your IT lead", failure)
 }
@@ -131,7 +139,7 @@ func (d *Desk) advance(admin wire.Key, in deposit) error {
 	case err != nil:
 		return err
 	case in.Revision == v.Revision && bytes.Equal(in.Record, v.Record):
-		return d.pairingDir.stamp(v)
+		return d.stampKept(v)
 	case in.Revision <= v.Revision:
 		return errOvertaken
 	case in.PasskeyToken != "":
@@ -144,7 +152,14 @@ func (d *Desk) advance(admin wire.Key, in deposit) error {
 	if err := store.WriteFile(d.pairingDir.file(vaultFile), wire.Encode(v)); err != nil {
 		return err
 	}
-	return d.pairingDir.stamp(v)
+	return d.stampKept(v)
+}
+
+func (d *Desk) stampKept(v vault) error {
+	if err := d.pairingDir.stamp(v); err != nil {
+		return fmt.Errorf("%w: %w", errUnstamped, err)
+	}
+	return nil
 }
 
 // unlessLate passes over a refusal of what the device has already, or no longer needs.
