@@ -6,6 +6,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"net/netip"
 	"os"
 	"slices"
 	"sync"
@@ -25,15 +26,15 @@ func Datagrams(ctx context.Context, c net.PacketConn, dial Dialer, log *slog.Log
 		running sync.WaitGroup
 	)
 	defer running.Wait()
-	buf := make([]byte, maxDatagram)
+	local, buf := openPort(c), make([]byte, maxDatagram)
 	for {
-		n, sender, err := c.ReadFrom(buf)
+		n, sender, called, err := local.read(buf)
 		if ctx.Err() != nil || over(err) {
 			return
 		} else if err != nil {
 			continue
 		}
-		key := flowKey{from: addrPort(sender)}
+		key := flowKey{from: addrPort(sender), to: netip.AddrPortFrom(called, 0)}
 		f := flows.find(key)
 		if f == nil {
 			far, err := dial.within(ctx)
@@ -46,7 +47,7 @@ func Datagrams(ctx context.Context, c net.PacketConn, dial Dialer, log *slog.Log
 				defer flows.remove(f)
 				copyDatagrams(ctx, far, func(reply []byte) {
 					f.touch()
-					_, _ = c.WriteTo(reply, sender)
+					local.answer(reply, sender, called)
 				})
 			})
 		}
