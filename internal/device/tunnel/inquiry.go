@@ -22,6 +22,8 @@ const (
 	lately = 5 * time.Second
 	// A finding must fit in a note.
 	maxObstacles, maxObstacleBytes = 2, 420
+	// unservedField is the key of Finding.Unserved. An earlier release drops a whole finding that has it.
+	unservedField = 7
 )
 
 // A Flow is what `qmesh why` asks about. With no protocol it is any traffic.
@@ -106,7 +108,7 @@ func (t *Tunnel) Inquire(ctx context.Context, peer wire.Key, f Flow) (Finding, e
 	t.inquiries.waiting.Store(key, answer)
 	defer t.inquiries.waiting.Delete(key)
 	for {
-		t.cfg.Mux.Send(peer, packet.Handshakes, wire.Encode(note{Version: noteVersion, Kind: inquiry, Nonce: key.nonce, Flow: f}))
+		t.cfg.Mux.Send(peer, packet.Handshakes, wire.Encode(note{Version: noteVersion, Kind: inquiry, Nonce: key.nonce, Flow: f, Newest: unservedField}))
 		select {
 		case found := <-answer:
 			return found, nil
@@ -143,6 +145,7 @@ func (t *Tunnel) answerInquiry(from wire.Key, n note) {
 	if !self.Shares(asker) && !t.carries(from, n.Flow, found) {
 		found.Obstacles, found.Suspected = nil, nil
 	}
+	found.Unserved = found.Unserved && n.Newest >= unservedField
 	found.Obstacles = shorten(found.Obstacles, maxObstacles)
 	found.Suspected = shorten(found.Suspected, maxObstacles-len(found.Obstacles))
 	t.cfg.Mux.Send(from, packet.Handshakes, wire.Encode(note{Version: noteVersion, Kind: finding, Nonce: n.Nonce, Finding: found}))

@@ -51,7 +51,7 @@ type note struct {
 	// Stamp is the initiator's wall clock in nanoseconds, as inside the initiation.
 	Stamp  int64    `cbor:"4,keyasint,omitempty"`
 	Epochs []uint64 `cbor:"5,keyasint,omitempty"`
-	// Newest is the sender's newest epoch.
+	// Newest is the sender's newest epoch. In an inquiry it is the last field of a finding that the sender reads.
 	Newest uint64   `cbor:"6,keyasint,omitempty"`
 	Nonce  [16]byte `cbor:"7,keyasint,omitzero"`
 	Index  uint32   `cbor:"8,keyasint,omitempty"`
