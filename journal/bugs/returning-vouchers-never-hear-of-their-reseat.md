@@ -11,4 +11,4 @@ and the old vouchers renewed their region's leases without end.
 
 **Tests.** `TestNewVouchersFindTheHubsThatAReseatPassedOver` and `TestAHubThatLosesItsSeatIsRememberedThroughARestart`.
 
-**What is left.** A voucher knows a former hub only if its daemon ran across the reseat, or if its invitation names it. One such voucher is enough.
+**What is left.** A voucher knows a former hub only if its daemon ran across the reseat, or if its invitation names it. One such voucher is enough, or [one such border](region-is-never-found-once-a-reseats-voucher-is-replaced.md).

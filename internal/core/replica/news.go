@@ -190,12 +190,16 @@ func (r *Replica) refreshMembers() {
 			}
 		}
 	}
-	r.guests = setOf(guests)
+	var passedOver []wire.Key
+	for _, set := range r.ledger.PassedOver() {
+		passedOver = append(passedOver, set.Vouchers...)
+	}
+	r.guests, r.passedOver = setOf(guests), setOf(passedOver)
 }
 
 // standing is the view without what r.v adds to it.
 func (r *Replica) standing() view.View {
-	return view.View{Self: r.self, Roster: r.ledger.Roster(), Barred: r.barred, Suspended: r.suspended, Guests: r.guests}
+	return view.View{Self: r.self, Roster: r.ledger.Roster(), Barred: r.barred, Suspended: r.suspended, Guests: r.guests, PassedOver: r.passedOver}
 }
 
 func (r *Replica) isBarred(key wire.Key) bool {

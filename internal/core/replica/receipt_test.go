@@ -175,6 +175,9 @@ func TestNoEndOfLeasesIsClaimedWhileVouchersThatAReseatPassedOverMayGrant(t *tes
 	confirmation := motion.Extend(chain.Header{Slot: chain.Slot{Term: 1, Step: 1}, Reseat: true}, chain.Body{})
 	g.take(records(m.org.Vote(motion.Entry, m.org.Admins...), m.org.Vote(confirmation.Entry, m.org.Admins...)))
 	m.await("the reseat is accepted", time.Minute, func() bool { return g.view.Position == 2 })
+	if _, named := g.view.PassedOver[gateways[1].key]; !named {
+		t.Error("the view does not name a voucher that was passed over")
+	}
 	g.take(m.order(laptops[2].name))
 	if r := g.inquire(laptops[2].key, time.Minute); !r.LeasesEnd.IsZero() {
 		t.Errorf("two of the three go on granting, and leases are said to end at %v", r.LeasesEnd)

@@ -66,6 +66,7 @@ type Replica struct {
 	held              holdings
 	barred            map[wire.Key]struct{} // shared with the view, so replaced and never changed
 	guests, suspended map[wire.Key]struct{} // likewise
+	passedOver        map[wire.Key]struct{} // likewise
 	urgent            recent
 	stats             Stats
 	// unproven holds the keys whose bars outlasted a power cut and whose orders did not.

@@ -28,7 +28,9 @@ type View struct {
 	// Guests are members under a saved reseat that are not in Roster yet. They
 	// may sync and vote, and get no tunnel.
 	Guests map[wire.Key]struct{}
-	Frozen bool
+	// PassedOver holds the keys that were vouchers until a reseat.
+	PassedOver map[wire.Key]struct{}
+	Frozen     bool
 
 	// LeaseEnd is the reading of clock.Time.Boot at which the lease lapses. It is
 	// 0 while the device has none, or has yet to sync after a start or a wake.

@@ -261,11 +261,15 @@ func (n *Node) joinLANs() {
 
 // visitFormerHubs has a voucher link to each member that used to be a hub, until one link has stood long enough to bring
 // it the log. One that was cut off when it lost its seat is still a hub by its own log, and has no cause to look for the new ones.
+// Borders visit those that a reseat passed over, since by then every voucher may be too new to know where they are.
 func (n *Node) visitFormerHubs() {
-	if !n.voucher {
+	if !n.voucher && !n.border {
 		return
 	}
 	for _, key := range n.usable(n.around.FormerHubs) {
+		if _, passedOver := n.view.PassedOver[key]; !passedOver && !n.voucher {
+			continue
+		}
 		if _, noted := n.toVisit[key]; !noted {
 			n.toVisit[key] = n.now
 		}

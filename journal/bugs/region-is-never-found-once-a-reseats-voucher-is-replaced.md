@@ -1,0 +1,10 @@
+# A region that a reseat passed over was never found, once the reseat's voucher was replaced
+
+- **Found by** an independent tester (a model) of the core.
+- **How it showed.** The only voucher's clinic was cut off. The admins reseated onto a spare, enrolled a new gateway, gave it the spare's seat and removed a thief. When the uplink returned nobody asked the old gateway, which went on renewing the thief's lease.
+- **Cause.** [Only vouchers visited former hubs](returning-vouchers-never-hear-of-their-reseat.md), and the new one had never known this one's address. Every device that knew it was no voucher.
+- **Fix.** The view names the vouchers that a reseat passed over, and every border that knew one as a hub visits it too. The tester's clinic now hears 1 s after its uplink returns.
+- **Weighed.** To have only the reseat's vouchers go on visiting fails once the spare is switched off. To have borders visit every former hub would cost traffic in meshes that never had a reseat.
+- **Cost.** After a reseat, a datagram in 10 s from each border to each lost voucher until it is removed, and one visit to each live one after each start.
+- **What is left.** It takes one voucher or border whose daemon knew the old hub, from before the reseat or from its invitation. With none, run `qmesh peer`.
+- **Test.** `TestBordersFindAPassedOverHubThatNoVoucherKnows` in `internal/network/overlay`.
