@@ -143,31 +143,36 @@ func TestNewVouchersFindTheHubsThatAReseatPassedOver(t *testing.T) {
 	}
 }
 
-// The only voucher was enrolled after the reseat, and has never heard where the first site's gateway is.
+// meetsTheOldHub heals a cut during which the first site's gateway lost its seat. The only voucher was enrolled
+// after that, and has never heard where the gateway is. The second site may have.
+func meetsTheOldHub(t *testing.T, reseated, remembered bool) bool {
+	w := newWorld(t, 2, 2, 2)
+	old, spare, seated := w.sites[0][0], w.sites[1][0], w.sites[2][0]
+	before, _ := w.roster.Apply(roster.Change{DropVouchers: sortedKeys([]*device{spare, seated})})
+	after, _ := w.roster.Apply(roster.Change{DropVouchers: sortedKeys([]*device{old, spare})})
+	w.drops = func(from, to *device, _ Send) bool { return (from.site == 0) != (to.site == 0) }
+	for _, d := range w.devices {
+		s := w.around(d, firstN(3))
+		if d.site == 0 {
+			d.start(before, s)
+			continue
+		} else if d.site == 1 && remembered {
+			s.FormerHubs = []wire.Key{old.key}
+		}
+		if d.start(after, s); reseated {
+			d.v.PassedOver = map[wire.Key]struct{}{old.key: {}}
+		}
+	}
+	w.pass(2 * timing.Linger)
+	w.drops = nil
+	w.pass(timing.IdleCheck + 2*time.Second)
+	return slices.ContainsFunc(w.devices, func(d *device) bool { return d.site != 0 && old.links[d.key] })
+}
+
 func TestBordersFindAPassedOverHubThatNoVoucherKnows(t *testing.T) {
 	t.Parallel()
 	for _, reseated := range []bool{true, false} {
-		w := newWorld(t, 2, 2, 2)
-		old, spare, seated := w.sites[0][0], w.sites[1][0], w.sites[2][0]
-		before, _ := w.roster.Apply(roster.Change{DropVouchers: sortedKeys([]*device{spare, seated})})
-		after, _ := w.roster.Apply(roster.Change{DropVouchers: sortedKeys([]*device{old, spare})})
-		w.drops = func(from, to *device, _ Send) bool { return (from.site == 0) != (to.site == 0) }
-		for _, d := range w.devices {
-			s := w.around(d, firstN(3))
-			if d.site == 0 {
-				d.start(before, s)
-				continue
-			} else if d.site == 1 {
-				s.FormerHubs = []wire.Key{old.key}
-			}
-			if d.start(after, s); reseated {
-				d.v.PassedOver = map[wire.Key]struct{}{old.key: {}}
-			}
-		}
-		w.pass(2 * timing.Linger)
-		w.drops = nil
-		w.pass(timing.IdleCheck + 2*time.Second)
-		if met := old.links[spare.key] || old.links[w.sites[1][1].key]; met != reseated {
+		if met := meetsTheOldHub(t, reseated, true); met != reseated {
 			t.Errorf("reseated is %t, and met is %t", reseated, met)
 		}
 	}

@@ -91,3 +91,11 @@ func TestKnownIssueAnOlderOrderIsLateThroughAHubThatLosesMostPackets(t *testing.
 		t.Error("the order came in time")
 	}
 }
+
+// This is expected to fail: it passes while the bug shows. The log holds no address.
+func TestKnownAPassedOverHubThatNoVoucherOrBorderRemembersIsNotFound(t *testing.T) {
+	t.Parallel()
+	if meetsTheOldHub(t, true, false) {
+		t.Error("the halves have met, so the bug is gone: make this a test of that")
+	}
+}
