@@ -13,9 +13,10 @@ import (
 )
 
 // backed reports whether a change still has a chance: somebody who signed it means it,
-// and no quorum has turned it down. A reseat stays until it is recalled.
+// and no quorum has turned it down. A reseat stays until it is turned down and the log has gone on.
 func (b *board) backed(h *held) bool {
-	if b.IsSaved(h.id) || slices.ContainsFunc(h.holders, func(n *chain.Node) bool { return n.Header.Reseat }) {
+	reseats := func(n *chain.Node) bool { return n.Header.Reseat && (!b.TurnedDown(h.id) || n.Roster != nil) }
+	if b.IsSaved(h.id) || slices.ContainsFunc(h.holders, reseats) {
 		return true
 	}
 	if root, id := b.Root(h.Change); root != nil && root != h.Change {

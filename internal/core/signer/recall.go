@@ -51,7 +51,8 @@ func (s *Session) toRecall() []*chain.Node {
 			return false
 		}
 		unwanted := s.KeepsVouchers(n.Roster) || slices.ContainsFunc(s.publicIDs(n), s.Record.Rejects)
-		return s.recalled(n) || s.Record.Voted(n.Hash) || unwanted && !s.Droppable(n.Judges(), n.Hash)
+		inTheWay := !s.Droppable(n.Judges(), n.Hash) || slices.ContainsFunc(n.IDs, s.TurnedDown) // its voters are bound until it is denied
+		return s.recalled(n) || s.Record.Voted(n.Hash) || unwanted && inTheWay
 	})
 }
 

@@ -66,7 +66,9 @@ func (s *Signer) supersede(c *roster.Change, id wire.Hash) {
 // lapsed reports whether an approval no longer holds: a quorum has turned the change down, or
 // it never became a signature, and the others have begun to cancel the change.
 func (s *Signer) lapsed(a *Approval, id wire.Hash) bool {
-	if a.Reseat || !s.Disowned(id) {
+	if a.Reseat { // which no cancellation takes back
+		return s.TurnedDown(id)
+	} else if !s.Disowned(id) {
 		return false
 	}
 	return s.TurnedDown(id) || !s.asked[id] && s.proposed(new(roster.Cancel(a.Change.Base, id)).ID()).change != nil
