@@ -6,7 +6,7 @@
 - **Cause.** A change of admins hands over every removal that waits, in case a dark site has completed it. Devices then counted by the outgoing quorum, whenever and wherever the signatures were given.
 - **Fix.** Rule W4: a device follows another that has obeyed a smaller, former quorum, and makes none up itself. Messages, files and texts that leave a key open say so.
   Entries and handovers are unchanged, so this protects existing logs. Earlier releases say nothing, and hold no such quorum without obeying it, so they are followed and the mesh stays whole.
-- **Cost.** Once the quorum has risen, about 90 bytes on each message with an incomplete order. Signatures that were given before a rise and first meet after it need the new quorum.
+- **Cost.** About 90 bytes on each message with an incomplete order. Signatures that were given before a rise and first meet after it need the new quorum.
   A former quorum's order must arrive whole: one text for each signature no longer adds up to it at a site that knows of the rise.
 - **A mistake on the way.** At first a sender did not state its own quorum. One that had missed the rise then seemed to say that it had not obeyed, and its file was not followed.
 - **Tests.** `rise_test.go` in `internal/core/signer`, `former_test.go` in `internal/core/replica`, and `still-meant` in the simulator, which now holds the first device to bar a key to its own quorum.

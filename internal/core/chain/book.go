@@ -254,7 +254,8 @@ func (l *Ledger) file(id wire.Hash, o Order) {
 // enforce bars those of some keys whose orders are complete, and queues the orders to pass on.
 func (l *Ledger) enforce(keys []wire.Key) {
 	keys = slices.DeleteFunc(slices.Clone(keys), func(key wire.Key) bool {
-		return has(l.book.unlogged, key) || !l.completes(key, nil)
+		waits := l.passing() && !l.Barred(key)
+		return waits || has(l.book.unlogged, key) || !l.completes(key, nil)
 	})
 	l.obey(keys)
 }

@@ -43,9 +43,10 @@ func (m *Mandate) Qualify(b Bundle, barred func(wire.Key) bool) Bundle {
 	return b
 }
 
-// Qualify is the judge's, for what this ledger has barred and some other keys. If the quorum was never smaller, there is nothing to say.
+// Qualify is the judge's, for what this ledger has barred and some other keys. Even a ledger that
+// knows of no smaller quorum says so, since it may have missed both a fall and the rise after it.
 func (l *Ledger) Qualify(b Bundle, obeyed ...wire.Key) Bundle {
-	if len(b.Orders) == 0 || !l.hasRisen() {
+	if len(b.Orders) == 0 || l.Empty() {
 		return b
 	}
 	also := lists.Set(obeyed)
@@ -90,7 +91,23 @@ func (m *Mandate) from(k int) *Mandate {
 // strict returns a judge that counts no smaller quorum than its own.
 func (m *Mandate) strict() *Mandate { return m.from(m.Authority.K) }
 
-// hasRisen reports whether the quorum was ever smaller than it is.
-func (l *Ledger) hasRisen() bool {
-	return slices.ContainsFunc(l.disk.steps, func(s Step) bool { return s.Mandate.Authority.K < l.head.mandate.Authority.K })
+// A bundle may take the head through a quorum that its later entries raise again. So a fall
+// completes no order until the whole bundle has been read, just as if the ledger had jumped.
+
+// passing reports whether the quorum has fallen in the bundle that is being read.
+func (l *Ledger) passing() bool { return l.head.mandate.Authority.K < l.quorumBefore }
+
+// depart notes the quorum under which a bundle is begun.
+func (l *Ledger) depart() {
+	if !l.Empty() {
+		l.quorumBefore = l.head.mandate.Authority.K
+	}
+}
+
+// arrive obeys the orders that are complete under the quorum at which a bundle has left the head.
+func (l *Ledger) arrive() {
+	fell := !l.Empty() && l.passing()
+	if l.quorumBefore = 0; fell {
+		l.enforce(sortedKeys(l.book.naming))
+	}
 }

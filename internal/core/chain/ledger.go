@@ -63,7 +63,9 @@ type Ledger struct {
 	stage      stage
 	lately     loggedOrders
 	unreadable uint64
-	news       News // of the call to Add under way
+	// These are of the call to Add under way.
+	news         News
+	quorumBefore int
 }
 
 // News says what a call to Add changed.
@@ -149,6 +151,7 @@ func (l *Ledger) AddWithin(b Bundle, budget Budget) (News, error) {
 	}
 	l.news = News{Fresh: l.bundle(), Urgent: l.bundle()}
 	v := newVerdict(budget)
+	l.depart()
 	if b.Checkpoint != nil {
 		began := l.Empty()
 		v.note(l.addCheckpoint(b.Checkpoint))
@@ -173,6 +176,7 @@ func (l *Ledger) AddWithin(b Bundle, budget Budget) (News, error) {
 	} else if b.Checkpoint == nil && len(b.Records) == 0 && !b.Empty() {
 		v.note(errNoLog)
 	}
+	l.arrive()
 	news := l.takeNews()
 	news.Wasted = v.wasted
 	v.taken += len(news.Convicted)

@@ -166,3 +166,32 @@ func TestALaneThatMissedTheRiseIsFollowedOnAListThatNamesAnother(t *testing.T) {
 		t.Errorf("it barred %v, %v", followed.Keys, err)
 	}
 }
+
+// dipped returns a mesh whose quorum has gone from six to five and back, and a site of two that missed both and holds five signatures.
+func dipped(t *testing.T) (m *mesh, dark, beside *device, keys []wire.Key) {
+	m = newMesh(t, 2, 3)
+	setQuorum := func(k int) { m.org.Append(m.org.Change(roster.Change{Quorum: new(k)})) }
+	setQuorum(6)
+	dark, beside, keys = m.start(gateway(1)), m.start(laptop(1, 2)), []wire.Key{m.org.Key(laptop(2, 2))}
+	setQuorum(5)
+	setQuorum(6)
+	m.link(dark, beside)
+	dark.take(m.dates(dark, keys, m.org.Admins[:5]))
+	m.signAt(dark, keys, m.org.Admins[:5]...)
+	m.run(5*time.Second, nil)
+	return m, dark, beside, keys
+}
+
+func TestASiteThatMissedADipOfTheQuorumRemovesNothingByIt(t *testing.T) {
+	m, dark, beside, keys := dipped(t)
+	office := m.start(gateway(2))
+	m.link(dark, office)
+	m.run(time.Minute, nil)
+	for _, d := range []*device{dark, beside, office} {
+		if r, _ := d.Ledger().Removal(keys[0]); d.view.IsBarred(keys[0]) || len(r.Signers) != 5 || d.view.Position != 3 {
+			t.Fatalf("five of six, at position %d: %+v", d.view.Position, r)
+		}
+	}
+	m.signAt(office, keys, m.org.Admins[5])
+	m.await("the sixth bars it", 5*time.Second, func() bool { return beside.view.IsBarred(keys[0]) })
+}

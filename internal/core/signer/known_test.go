@@ -117,26 +117,18 @@ func TestLeavingFormat1StillDropsAHandover(t *testing.T) {
 	w.expectStandsOnlyAt(clinic)
 }
 
-// dipAtHeadOffice has five of a quorum of six sign at a clinic that has missed both its fall to five and its return.
-func dipAtHeadOffice(t *testing.T) (w *world, clinic *chain.Ledger) {
-	w = newWorld(t, 9, 6)
-	clinic = w.mesh.Clone()
-	w.land(roster.Change{Quorum: new(5)}, 1, 2, 3, 4, 5, 6)
-	w.land(roster.Change{Quorum: new(6)}, 1, 2, 3, 4, 5)
-	w.signAgainst(clinic, 1, 2, 3, 4, 5)
-	return w, clinic
-}
-
-func TestAFileStillRemovesADeviceByAQuorumThatItsSenderNeverKnew(t *testing.T) {
+func TestSingleTextsFromASiteThatMissedADipStillAddUpToIt(t *testing.T) {
 	w, clinic := dipAtHeadOffice(t)
-	if _, _ = w.mesh.Add(clinic.Export(false)); !w.mesh.Barred(w.org.Key(texted)) {
-		t.Fatal("five of six no longer remove it: take this out of the known issues")
+	_, _ = w.mesh.Add(clinic.Export(false))
+	key := w.org.Key(texted)
+	var lines []string
+	for _, admin := range w.org.Admins[:5] {
+		lines = append(lines, signer.Text(clinic, key, chain.Bundle{Orders: []chain.Order{w.org.Order([]wire.Key{key}, admin)}})...)
 	}
-}
-
-func TestASiteThatCatchesUpThroughALowerQuorumStillObeysIt(t *testing.T) {
-	w, clinic := dipAtHeadOffice(t)
-	if pull(clinic, w.mesh); !clinic.Barred(w.org.Key(texted)) {
+	if w.mesh.Barred(key) {
+		t.Fatal("the file alone has removed it")
+	}
+	if barred, _ := w.read(w.mesh, lines); !barred {
 		t.Fatal("five of six no longer remove it: take this out of the known issues")
 	}
 }

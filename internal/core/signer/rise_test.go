@@ -163,3 +163,70 @@ func TestAFileFromAClinicThatMissedOnlyTheLastRiseIsFollowed(t *testing.T) {
 		t.Error("its order stands only there")
 	}
 }
+
+// dipAtHeadOffice has five of a quorum of six sign at a clinic that has missed both its fall to five and its return.
+func dipAtHeadOffice(t *testing.T) (w *world, clinic *chain.Ledger) {
+	w = newWorld(t, 9, 6)
+	clinic = w.mesh.Clone()
+	w.land(roster.Change{Quorum: new(5)}, 1, 2, 3, 4, 5, 6)
+	w.land(roster.Change{Quorum: new(6)}, 1, 2, 3, 4, 5)
+	w.signAgainst(clinic, 1, 2, 3, 4, 5)
+	return w, clinic
+}
+
+func TestNothingRemovesADeviceByAQuorumThatCameAndWent(t *testing.T) {
+	for name, meet := range map[string]func(w *world, clinic *chain.Ledger){
+		"the clinic's file":     func(w *world, clinic *chain.Ledger) { _, _ = w.mesh.Add(clinic.Export(false)) },
+		"the clinic catches up": func(w *world, clinic *chain.Ledger) { pull(clinic, w.mesh) },
+		"its file and its text": func(w *world, clinic *chain.Ledger) {
+			_, _ = w.mesh.Add(clinic.Export(false))
+			_, _ = w.read(w.mesh, w.text(clinic))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, clinic := dipAtHeadOffice(t)
+			key := w.org.Key(texted)
+			meet(w, clinic)
+			w.sync(clinic)
+			for _, l := range []*chain.Ledger{clinic, w.mesh} {
+				if removal, _ := l.Removal(key); len(removal.Signers) != 5 || l.Barred(key) {
+					t.Fatalf("five of six: %+v", removal)
+				}
+			}
+			w.signAgainst(clinic, 6)
+			if w.sync(clinic); !clinic.Barred(key) || !w.mesh.Barred(key) {
+				t.Error("the sixth does not remove it everywhere")
+			}
+		})
+	}
+}
+
+func TestAQuorumThatFallsAndStaysCompletesAnOrder(t *testing.T) {
+	w := newWorld(t, 9, 6)
+	clinic := w.mesh.Clone()
+	w.land(roster.Change{Quorum: new(5)}, 1, 2, 3, 4, 5, 6)
+	w.signAgainst(clinic, 1, 2, 3, 4, 5)
+	if news, _ := clinic.Add(w.mesh.Answer(clinic.Want(), 1<<24)); len(news.Barred) != 1 || len(news.Urgent.Orders) == 0 {
+		t.Errorf("it barred %v, and passes on %d orders", news.Barred, len(news.Urgent.Orders))
+	}
+}
+
+func TestASiteThatPassesADipFollowsAnOrderThatWasObeyedInIt(t *testing.T) {
+	w := newWorld(t, 9, 6)
+	clinic, other := w.mesh.Clone(), w.mesh.Clone()
+	w.land(roster.Change{Quorum: new(5)}, 1, 2, 3, 4, 5, 6)
+	pull(other, w.mesh)
+	w.land(roster.Change{Quorum: new(6)}, 1, 2, 3, 4, 5)
+	w.signAgainst(clinic, 1, 2, 3, 4, 5)
+	pull(other, clinic)
+	pull(clinic, w.mesh)
+	key := w.org.Key(texted)
+	if clinic.Barred(key) || !other.Barred(key) {
+		t.Fatal("only the site that stopped at the quorum of five should bar it yet")
+	}
+	for _, l := range []*chain.Ledger{clinic, w.mesh} {
+		if pull(l, other); !l.Barred(key) {
+			t.Error("its order is not followed")
+		}
+	}
+}

@@ -29,7 +29,7 @@ type note struct {
 	// Whole means that the lines are a complete order together.
 	Whole bool        `cbor:"3,keyasint,omitzero"`
 	Dates []shortDate `cbor:"4,keyasint,omitempty"`
-	// Obeyed comes with Under, and is the key that the sender has barred, if any. The lines are too few against the others.
+	// Obeyed comes with Needs, and is the key that the sender has barred, if any. The lines are too few against the others.
 	Obeyed wire.Key `cbor:"7,keyasint,omitzero"`
 }
 
@@ -61,7 +61,9 @@ func Text(l *chain.Ledger, key wire.Key, said chain.Bundle) (lines []string) {
 	for _, o := range said.Orders {
 		lines, n.Lines = append(lines, Short(o)), append(n.Lines, idOfLine(shorten(o).Order))
 	}
-	if until, retired := l.LaxerUntil(); until > 0 && l.LeavesOpen(said.Orders) {
+	// Several signatures may be a quorum of which this ledger has not heard (W4). One alone must fit in a text message.
+	several := slices.ContainsFunc(said.Orders, func(o chain.Order) bool { return len(said.Orders) > 1 || len(o.Sigs) > 1 })
+	if until, retired := l.LaxerUntil(); (until > 0 || several) && l.LeavesOpen(said.Orders) {
 		a := l.Roster().Authority()
 		if n.Under, n.Needs = until, a.K; l.Barred(key) {
 			n.Obeyed = key
@@ -81,7 +83,7 @@ func Text(l *chain.Ledger, key wire.Key, said chain.Bundle) (lines []string) {
 			n.Dates = append(n.Dates, short)
 		}
 	}
-	if n.Under > 0 || n.Whole || len(n.Dates) > 0 {
+	if n.Needs > 0 || n.Whole || len(n.Dates) > 0 {
 		return slices.Insert(lines, 0, wire.Token(NotePrefix, n))
 	}
 	return lines
@@ -186,7 +188,7 @@ func ReadText(device *chain.Ledger, lines []string) (r Reading, err error) {
 
 // leavesOpen reports whether a line's sender said that it names a key with too few signatures.
 func (t *text) leavesOpen(line lineID) bool {
-	return slices.ContainsFunc(t.notes, func(n note) bool { return n.Under > 0 && slices.Contains(n.Lines, line) })
+	return slices.ContainsFunc(t.notes, func(n note) bool { return n.Needs > 0 && slices.Contains(n.Lines, line) })
 }
 
 // obeyed returns the keys that the senders have barred (W4): by their notes, or by the orders of which those say nothing.
