@@ -29,7 +29,10 @@ type carried struct {
 
 // leaseHost is a lease.Host. Everything goes direct, because after an outage a
 // link may take seconds to notice that it works again.
-type leaseHost struct{ r *Replica }
+type leaseHost struct {
+	r       *Replica
+	arrival arrival
+}
 
 func (h leaseHost) Send(to wire.Key, m lease.Message) {
 	if !h.r.isBarred(h.r.self) {
@@ -45,24 +48,23 @@ func (h leaseHost) Surroundings() lease.Surroundings { return h.r.v.surroundings
 func (h leaseHost) Save(s lease.Stored) {
 	h.r.put(LeaseKey, s.Record)
 	h.r.put(marksKey, s.Marks)
+	h.r.put(arrivalKey, wire.Encode(h.arrival))
 }
 
-// An arrival is when a restored disk was first opened in one boot of a machine.
+// An arrival is when a disk was first opened in one boot of a machine.
 type arrival struct {
 	BootID string        `cbor:"1,keyasint"`
 	At     time.Duration `cbor:"2,keyasint"`
 }
 
-// arrived returns lease.Config.Arrived, which must be the same for every daemon until the next boot.
-func (r *Replica) arrived() (time.Duration, error) {
+// arrived gives lease.Config.Arrived. It is saved with the lease, so a start needs no room on the disk. Until then
+// the next daemon takes a later one, which only tells less of the time that has passed.
+func (r *Replica) arrived() (arrival, error) {
 	stored, err := r.Get(arrivalKey)
 	if a, unread := wire.Decode[arrival](stored); unread == nil && a.BootID == r.cfg.Machine.BootID {
-		return a.At, nil
-	} else if err != nil || !r.cfg.Restored {
-		return 0, err
+		return a, nil
 	}
-	r.put(arrivalKey, wire.Encode(arrival{BootID: r.cfg.Machine.BootID, At: r.now.Boot}))
-	return r.now.Boot, nil
+	return arrival{BootID: r.cfg.Machine.BootID, At: r.now.Boot}, err
 }
 
 func (v *vouching) openKeeper(facts lease.Facts) (*lease.Keeper, error) {
@@ -77,7 +79,7 @@ func (v *vouching) openKeeper(facts lease.Facts) (*lease.Keeper, error) {
 	stored := lease.Stored{Record: record, Marks: marks}
 	cfg := lease.Config{
 		Scope: r.cfg.Scope, Self: r.cfg.Self, Machine: r.cfg.Machine, Lag: r.cfg.Lag,
-		Restored: r.cfg.Restored, Arrived: arrived, Rand: r.cfg.Rand, Host: leaseHost{r}, Stored: stored,
+		Restored: r.cfg.Restored, Arrived: arrived.At, Rand: r.cfg.Rand, Host: leaseHost{r, arrived}, Stored: stored,
 	}
 	keeper, err := lease.Open(cfg, facts, r.now)
 	if c, unread := wire.Decode[carried](parcels); err == nil && unread == nil && r.now.Wall.Unix() < c.Until {

@@ -94,22 +94,24 @@ func TestTheNextDaemonOfARestoredGatewayEndsNoStoredLease(t *testing.T) {
 	g, d := gateways[0], laptops[0]
 	g.propose(m.org.Change(roster.Change{Lease: 10 * time.Minute}))
 	m.run(time.Second, nil)
-	restart := func(d *device, peers ...*device) {
-		d.crash()
-		d.boot()
-		m.link(d, peers...)
-	}
 	g.machine, d.machine, g.restored = clock.Machine{BootID: "gateway"}, clock.Machine{BootID: "laptop"}, true
-	restart(d)
-	restart(g, append([]*device{d}, gateways[1:]...)...)
+	m.restart(d)
+	m.restart(g, append([]*device{d}, gateways[1:]...)...)
 	m.run(5*time.Minute, nil)
 	m.isolate(g, d)
 	g.restored = false
-	restart(g)
-	restart(d, g)
+	m.restart(g)
+	m.restart(d, g)
 	if m.run(2*time.Minute, nil); !d.leased() {
 		t.Error("the laptop has lapsed")
 	}
+}
+
+// restart starts a device's daemon again, linked to some peers.
+func (m *mesh) restart(d *device, peers ...*device) {
+	d.crash()
+	d.boot()
+	m.link(d, peers...)
 }
 
 func TestChangingTheLeasesLengthLapsesNobody(t *testing.T) {
@@ -123,6 +125,28 @@ func TestChangingTheLeasesLengthLapsesNobody(t *testing.T) {
 			if s := d.Lease(d.time()); len(d.saw("lapsed")) > 0 || s.Left > length || s.Left < length*9/10 {
 				t.Errorf("at L = %v, %s has %v left and lapsed %d times", length, d.name, s.Left, len(d.saw("lapsed")))
 			}
+		}
+	}
+}
+
+// The spare has been up for an hour, and the disk's files are the same ones, so nothing shows it as restored.
+func TestAGatewaysDiskInARunningMachineEndsNoStoredLease(t *testing.T) {
+	m := newMesh(t, 7, 3)
+	gateways, laptops := m.clinics(7, 3)
+	g, d := gateways[0], laptops[0]
+	g.propose(m.org.Change(roster.Change{Lease: 10 * time.Minute}))
+	m.run(time.Second, nil)
+	g.machine, d.machine = clock.Machine{BootID: "gateway"}, clock.Machine{BootID: "laptop"}
+	m.restart(d)
+	m.restart(g, append([]*device{d}, gateways[1:]...)...)
+	m.run(5*time.Minute, nil)
+	m.isolate(g, d)
+	g.machine.BootID = "spare"
+	for range 2 {
+		m.restart(g)
+		m.restart(d, g)
+		if m.run(time.Minute, nil); !d.leased() {
+			t.Fatal("the laptop has lapsed")
 		}
 	}
 }
