@@ -9,5 +9,6 @@
 - **Fix.** Only the part that missed the device is owed: its edits, its seat as a voucher, and phones behind it. It has no removal and no secret, and is credited to the voters of the entry that held it.
   Whatever a later change names, of the same device's networks, tags, routes, gateway or end, is taken out of it. So is everything on a device that was added afresh.
 - **A mistake on the way.** A part first counted as paid once the log held its nonce. With two late additions, the first one's part then lost the second its own.
+- **Another.** A second such tester showed that an owed move of a phone was applied to the phone that had replaced it since. The part now passes to the successor, less what the replacement gave that.
 - **Cost.** A part that shrinks while it waits gets another id, and needs approving again if the admins have changed.
 - **Tests.** `revival_test.go` in `internal/core/signer`.

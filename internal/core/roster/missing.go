@@ -27,6 +27,7 @@ func (c *Change) Missing(absent map[wire.Key]bool) Change {
 
 // Yielding returns what is left of a Missing part beside a change that was made after it: nothing on
 // a device which that adds afresh, and nothing on a network, tag, route, gateway, end or voucher that it names.
+// The edit of a device that it replaces passes to the successor, less what that is given.
 func (c *Change) Yielding(later *Change) Change {
 	afresh := map[wire.Key]bool{}
 	for _, m := range later.Add {
@@ -38,12 +39,18 @@ func (c *Change) Yielding(later *Change) Change {
 	})
 	rest.Edit = nil
 	for _, e := range c.Edit {
+		dropped := afresh[e.Key]
+		if e.Key == later.Replaces && len(later.Add) == 1 {
+			m := later.Add[0]
+			e = e.yielding(MemberEdit{Join: m.Networks, Tag: m.Tags, AddRoutes: m.Routes, Via: m.Via, Expires: m.Expires})
+			e.Key = m.Key
+		}
 		for _, newer := range later.Edit {
 			if newer.Key == e.Key {
 				e = e.yielding(newer)
 			}
 		}
-		if !afresh[e.Key] && len(e.Join)+len(e.Tag)+len(e.AddRoutes)+e.items() > 0 {
+		if !dropped && len(e.Join)+len(e.Tag)+len(e.AddRoutes)+e.items() > 0 {
 			rest.Edit = append(rest.Edit, e)
 		}
 	}

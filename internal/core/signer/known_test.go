@@ -132,3 +132,28 @@ func TestSingleTextsFromASiteThatMissedADipStillAddUpToIt(t *testing.T) {
 		t.Fatal("five of six no longer remove it: take this out of the known issues")
 	}
 }
+
+func TestACorrectionStillLosesToTheRevivalOfWhatItFollows(t *testing.T) {
+	w := newWorld(t, 9, 0)
+	key := w.org.Key(laptop)
+	w.land(roster.Change{Edit: []roster.MemberEdit{{Key: key, Tag: []string{"staff"}}}}, 1, 2, 3, 4, 5)
+	edit := w.propose(1, w.mesh, roster.Change{Edit: []roster.MemberEdit{{Key: key, Untag: []string{"staff"}}}})
+	w.approve(w.mesh, edit, 2, 3, 4)
+	site := w.mesh.Clone()
+	w.approve(site, edit, 5)
+	correction := w.propose(5, site, roster.Change{Edit: []roster.MemberEdit{{Key: key, Tag: []string{"staff"}}}})
+	w.reject(edit, 1, 2, 3, 4)
+	w.propose(1, w.mesh, w.add("later"))
+	w.persist(1, 2, 3, 4, 6)
+	pull(site, w.mesh)
+	w.sync(site)
+	w.persist(5, 6, 7, 8, 1)
+	if w.listed(correction) {
+		w.approve(w.mesh, correction, 5, 6, 7, 8, 1)
+	}
+	if w.persist(5, 6, 7, 8, 1); w.listed(correction) {
+		t.Fatalf("the correction has not landed\n%s", w)
+	} else if w.tagged(laptop, "staff") {
+		t.Fatal("the correction now holds: take this out of the known issues")
+	}
+}

@@ -199,3 +199,23 @@ func TestOneEditIsOwedToEachOfTwoLateAdditions(t *testing.T) {
 		t.Errorf("one has lost the edit, or it is still owed\n%s", w)
 	}
 }
+
+func TestAMoveThatIsOwedLeavesAPhonesSuccessorWhereItIs(t *testing.T) {
+	w := newWorld(t, 9, 0)
+	add, home := w.add("gateway"), w.org.Key("clinic-1-gateway")
+	behindHome := func(c roster.Change) roster.Change {
+		c.Add[0].Via, c.Add[0].Key = home, roster.PhoneKey(c.Add[0].Tunnel)
+		return c
+	}
+	old, successor := behindHome(w.add("old")), behindHome(w.add("new"))
+	w.land(old, 1, 2, 3, 4, 5)
+	key := old.Add[0].Key
+	site := w.saveOutOfSight(add, roster.Change{Edit: []roster.MemberEdit{{Key: key, Via: add.Add[0].Key, Tag: []string{"guest"}}}})
+	replacement := w.replace(laptop, "new")
+	replacement.Remove, replacement.Replaces, replacement.Add = []wire.Key{key}, key, successor.Add
+	w.land(replacement, 1, 6, 7, 8, 9)
+	w.returns(site)
+	if m, ok := w.mesh.Roster().ByName("new"); !ok || m.Via != home || !w.tagged("new", "guest") {
+		t.Errorf("the successor is %+v", m)
+	}
+}
