@@ -8,9 +8,12 @@
 
 **Fix.** The tools refuse a change that newly gives a gateway the alias of a network that is not its home, and warn an approver of one. They say how to get an alias of its own: add the route first, and join afterwards. A replacement keeps what its predecessor had.
 
+A tester of that fix found two faults in it. It refused the manual's way to reassign a removed gateway's subnet to a spare in two networks, which is allowed again until the subnet is released.
+And it missed a move, after which a gateway's second network is its home: the network that is joined now counts.
+
 **Cost.** A gateway that is meant to take over another network's subnet must have that network as its home.
 
 **Left open.** The log itself applies such a change as before, since a new rule would give released logs other addresses, and split a mesh that is half upgraded. So a join and a route that are proposed at once, or by an earlier tool, can still do it:
 `TestKnownARouteThatLandsBehindAJoinTakesAnotherClinicsUniqueAddresses`.
 
-**Test.** `TestNoRouteIsProposedThatTakesAnotherClinicsUniqueAddresses`.
+**Test.** `TestNoRouteIsProposedThatTakesAnotherClinicsUniqueAddresses`, `TestAMoveDoesNotGiveAGatewayItsSecondNetworksUniqueAddresses`, `TestASpareInTwoNetworksTakesOverARemovedGatewaysSubnetUntilItIsReleased`.

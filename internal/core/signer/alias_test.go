@@ -48,6 +48,35 @@ func TestNoRouteIsProposedThatTakesAnotherClinicsUniqueAddresses(t *testing.T) {
 	}
 }
 
+func TestAMoveDoesNotGiveAGatewayItsSecondNetworksUniqueAddresses(t *testing.T) {
+	const gateway = "clinic-2-gateway"
+	for joined, want := range map[string]error{"clinic-1": roster.ErrTaken, "clinic-4": nil} {
+		w := withdrawnSubnet(t)
+		w.land(w.edit(gateway, roster.MemberEdit{AddRoutes: sharedNumbers}), 1)
+		w.land(w.edit(gateway, roster.MemberEdit{Join: []string{joined}}), 1)
+		move := w.edit(gateway, roster.MemberEdit{Leave: []string{"clinic-2"}, Join: []string{"clinic-3"}})
+		if _, err := w.begin(1, w.mesh).Prepare(signer.Proposal{Change: move}); !errors.Is(err, want) {
+			t.Errorf("in %s too, it gets %v", joined, err)
+		}
+	}
+}
+
+func TestASpareInTwoNetworksTakesOverARemovedGatewaysSubnetUntilItIsReleased(t *testing.T) {
+	const gateway, spare = "clinic-1-device-1", "clinic-2-device-1"
+	for released, want := range map[bool]error{false: nil, true: roster.ErrTaken} {
+		w := newWorld(t, 1, 0)
+		w.land(w.edit(spare, roster.MemberEdit{Join: []string{"clinic-1"}}), 1)
+		w.land(w.edit(gateway, roster.MemberEdit{AddRoutes: sharedNumbers}), 1)
+		if w.land(w.remove(gateway), 1); released {
+			w.land(w.edit(gateway, roster.MemberEdit{DropRoutes: sharedNumbers}), 1)
+		}
+		route := w.edit(spare, roster.MemberEdit{AddRoutes: sharedNumbers})
+		if _, err := w.begin(1, w.mesh).Prepare(signer.Proposal{Change: route}); !errors.Is(err, want) {
+			t.Errorf("released %v: %v", released, err)
+		}
+	}
+}
+
 // This is expected to fail: it passes while the bug shows. Each change is harmless when it is proposed.
 func TestKnownARouteThatLandsBehindAJoinTakesAnotherClinicsUniqueAddresses(t *testing.T) {
 	w := withdrawnSubnet(t)

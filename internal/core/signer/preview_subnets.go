@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"slices"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/policy"
 	"qmesh/internal/core/roster"
@@ -60,21 +61,42 @@ func (p *previewer) alias(m *roster.Member, route netip.Prefix) (fresh bool) {
 	return false
 }
 
-// foreignAlias refuses a change after which one clinic's unique addresses lead to a subnet of a gateway whose home is another.
-// The log gives a route the first alias that any of its gateway's networks has. A successor only keeps what its predecessor had.
+// foreignAlias refuses a change after which one clinic's unique addresses lead to a subnet of a gateway at another.
+// The log gives a route the first alias that any of its gateway's networks has. Only a removed gateway's successor is meant to take that over.
 func foreignAlias(before, after *roster.Roster, c *roster.Change) error {
 	if c.Replaces != (wire.Key{}) {
 		return nil
 	}
 	for _, m := range after.Routers() {
+		clinic := clinicMeant(before, m)
 		for _, route := range m.Routes {
-			if alias, ok := after.Alias(m, route); ok && alias.Network != m.Networks[0] && alias != aliasHeld(before, m.Key, route) {
-				return fmt.Errorf("%w: %s, the unique addresses of %s in %s, would lead to machines behind %s, whose home is %s; give it that route while it is not in %[4]s, and then let it join",
-					roster.ErrTaken, alias.Range, route, alias.Network, m.Name, m.Networks[0])
+			alias, ok := after.Alias(m, route)
+			foreign := ok && alias.Network != clinic && slices.Contains(before.Aliases(), alias)
+			if foreign && alias != aliasHeld(before, m.Key, route) && !vacant(before, alias) {
+				return fmt.Errorf("%w: %s, the unique addresses of %s in %s, would lead to machines behind %s, at %s; "+
+					"make this change while it is not in %[4]s, and then let it join. If they are the same machines, make %[4]s its home first",
+					roster.ErrTaken, alias.Range, route, alias.Network, m.Name, clinic)
 			}
 		}
 	}
 	return nil
+}
+
+// clinicMeant returns a gateway's home, or if it has just moved, the network that it joined. The log puts that last.
+func clinicMeant(before *roster.Roster, m *roster.Member) string {
+	if old, ok := before.Member(m.Key); ok && old.Networks[0] != m.Networks[0] {
+		if joined := lists.Without(m.Networks, old.Networks); len(joined) > 0 {
+			return joined[0]
+		}
+	}
+	return m.Networks[0]
+}
+
+// vacant reports whether an alias's subnet is a removed gateway's, and waits to be reassigned.
+func vacant(r *roster.Roster, alias roster.Alias) bool {
+	return slices.ContainsFunc(r.Vacancies(), func(v roster.Vacancy) bool {
+		return !v.Released && v.Subnet == alias.Subnet && slices.Contains(v.Networks, alias.Network)
+	})
 }
 
 // aliasHeld returns the zero alias unless a device has that route.
