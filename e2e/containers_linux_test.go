@@ -2,10 +2,12 @@ package e2e
 
 import (
 	"net"
+	"path/filepath"
 	"syscall"
 	"testing"
 	"time"
 
+	"qmesh/internal/device/api"
 	ns "qmesh/internal/proof/netnstest"
 )
 
@@ -39,6 +41,38 @@ func TestARemovalEndsAContainersConnections(t *testing.T) {
 		t.Error("the host itself got a reset in the thief's name")
 	}
 	mustCarry(t, others)
+}
+
+func TestARemovalThatIsOnDiskAtTheStartEndsItsConnections(t *testing.T) {
+	t.Parallel()
+	m := ns.NewMesh(t, 1)
+	host, guest := containerHost(t, m)
+	thief := m.Join("thief", "clinic")
+	called, own := silentPair(t, thief.Host, guest, host.Addr), idlePairAt(t, thief.Host, host.Host, host.Addr, ":106")
+	host.Daemon.Stop(syscall.SIGTERM)
+	m.Forget(host)
+	m.Forget(thief)
+	m.Change("remove", "thief")
+	log := filepath.Join(host.Dir, "log")
+	m.Gateway.Qmesh("export", log)
+	host.Qmesh("import", log)
+	host.Up()
+	host.Await("a lease", func(s api.Status) bool { return s.Lease == "valid" })
+	mustBeReset(t, called[1], own[1])
+}
+
+// This shows an open bug. A container's packet gets the mesh address only after routing, so it follows the proved link.
+func TestKnownDockingResetsAContainersConnection(t *testing.T) {
+	t.Parallel()
+	m := ns.NewMesh(t, 1)
+	host, guest := containerHost(t, m)
+	box, lan := routedBox(t, m.Gateway, "box")
+	m.Change("route", "add", "gateway", "192.168.1.0/24")
+	session := silentPair(t, guest, box, "192.168.1.9")
+	host.Plug(lan, "192.168.1.20/24")
+	awaitFenced(host, "proofs")
+	_, _ = session[0].Write([]byte{0})
+	mustBeReset(t, session[0]) // or it is fixed
 }
 
 // This shows an open bug. The kernel forgets what it has masqueraded to an interface when that goes.

@@ -36,3 +36,14 @@ func TestAStackThatDiesWithItsFINUnacknowledgedOwesAReset(t *testing.T) {
 		}
 	}
 }
+
+func TestAResetForTheLastConnectionDoesNotEndTheNextFromThatPort(t *testing.T) {
+	s := newSite(t, "archive")
+	s.rules("north", "any -> device:archive tcp/104")
+	s.want("", "laptop", s.tcp("laptop", 1, "archive", 104, flagSYN))
+	for _, flags := range []byte{flagRST | flagACK, flagSYN | flagACK} {
+		s.want("", "", s.tcp("archive", 104, "laptop", 1, flags))
+	}
+	s.now.Boot += 2 * otherIdle
+	s.want("", "laptop", s.tcp("laptop", 1, "archive", 104, flagACK))
+}

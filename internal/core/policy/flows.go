@@ -61,6 +61,8 @@ func (f *flow) touch(h *header, reply bool, now time.Duration) {
 	switch {
 	case h.role == resetting:
 		f.closed = both
+	case h.role == accepting && reply: // a reset before it was for the last connection between these ports
+		f.closed = [2]bool{}
 	case h.role == closing && reply:
 		f.closed[1] = true
 	case h.role == closing:

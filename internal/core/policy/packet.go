@@ -40,6 +40,7 @@ type role uint8
 const (
 	ordinary  role = iota
 	opening        // never a reply: a TCP SYN or an echo request
+	accepting      // a TCP SYN-ACK
 	closing        // a TCP FIN
 	resetting      // a TCP RST
 	stateless      // judged by the rules alone
@@ -87,6 +88,8 @@ func parse(packet []byte) (h header, ok bool) {
 		h.role = resetting
 	case flags&flagFIN != 0:
 		h.role = closing
+	case flags&flagSYN != 0:
+		h.role = accepting
 	}
 	return h, true
 }

@@ -18,6 +18,8 @@ import (
 func (t *Tunnel) evict() {
 	last := t.cfg.View()
 	ends, passed := expiries(last.Roster), 0
+	// The kernel's connections outlive a daemon, which may start with a removal that none has acted on.
+	unswept := t.host != nil
 	for {
 		var due <-chan time.Time
 		if date, known := last.Date(t.cfg.Clock.Now()); known && passed < len(ends) {
@@ -39,6 +41,10 @@ func (t *Tunnel) evict() {
 		now := t.cfg.Clock.Now()
 		// Phones could not be told during a lapse, and nobody while the log might be behind.
 		renewed := v.Leased(now) && !last.Leased(now) || v.Settled(now) && !last.Settled(now)
+		if unswept && v.Settled(now) {
+			unswept, renewed = false, true
+			t.endRemoved()
+		}
 		if last = v; same && passed <= before {
 			if renewed {
 				t.endConnections()
