@@ -6,8 +6,10 @@
 
 **Cause.** To a CSV reader the two marks quote one cell, which holds the end of one row and the start of the other. Nothing looked at an ignored column.
 
-**Fix.** A row is bad if a cell of several lines begins and ends where a cell would, or holds a request under another heading. Refusing every cell of several lines with separators in it would refuse postal addresses.
+**Fix.** A row is bad if a cell begins and ends where a cell would, or has several lines and holds a request under another heading. Refusing every cell of several lines with separators in it would refuse postal addresses.
 
-**Cost.** None. Two quotes that open and close ordinary text in a list of phones still read as one cell, as CSV defines.
+**The first fix was incomplete.** It looked only at cells of several lines. A tester of it (a model) put two marks in one row, which moved a locum's `14d` out of its column, and enrolled it for good.
 
-**Test.** `TestStrayQuotesMergeNoRows`.
+**Cost.** A quoted cell that begins and ends with the separator is refused. Two quotes that open and close ordinary text in a list of phones still read as one cell, as CSV defines.
+
+**Test.** `TestStrayQuotesMergeNoRows` and `TestTwoDittoMarksInOneRowMoveNoCell`.

@@ -178,9 +178,9 @@ func blank(cells ...string) bool {
 	return !slices.ContainsFunc(cells, func(c string) bool { return strings.TrimSpace(c) != "" })
 }
 
-// swallowsRows reports whether a cell is what lay between two stray quotes, such as ditto marks, on different lines.
-func (h header) swallowsRows(cell, heading string) bool {
-	if !strings.Contains(cell, "\n") || !strings.Contains(cell, h.comma) {
+// swallowsCells reports whether a cell is what lay between two stray quotes, such as ditto marks.
+func (h header) swallowsCells(cell, heading string) bool {
+	if !strings.Contains(cell, h.comma) {
 		return false
 	}
 	cell = strings.Trim(cell, " ")
@@ -188,13 +188,13 @@ func (h header) swallowsRows(cell, heading string) bool {
 	case h.comma + h.comma, h.comma + "\n", "\n" + h.comma: // each quote was a whole cell
 		return true
 	}
-	return columnOf(heading) != request && strings.Contains(cell, "qmesh-request")
+	return strings.Contains(cell, "\n") && columnOf(heading) != request && strings.Contains(cell, "qmesh-request")
 }
 
 func (h header) row(line int, cells []string) (Row, error) {
 	for i, cell := range cells[:min(len(cells), len(h.cells))] {
-		if h.swallowsRows(cell, h.cells[i]) {
-			return Row{}, fmt.Errorf("a quote under %q runs on into a later row: take out ditto marks and other stray quotes", h.cells[i])
+		if h.swallowsCells(cell, h.cells[i]) {
+			return Row{}, fmt.Errorf("a quote under %q runs on into a later cell: take out ditto marks and other stray quotes", h.cells[i])
 		}
 	}
 	if len(cells) > len(h.cells) && !blank(cells[len(h.cells):]...) {

@@ -82,6 +82,15 @@ func FuzzParse(f *testing.F) {
 	})
 }
 
+func TestTwoDittoMarksInOneRowMoveNoCell(t *testing.T) {
+	for _, comma := range []string{",", "\t", ";"} {
+		table, err := Parse(strings.ReplaceAll("name,request,room,owner,expires\nlocum,qmesh-request1:a,\",\",14d\n", ",", comma))
+		if err != nil || len(table.Problems) != 1 || len(table.Rows) != 0 {
+			t.Errorf("with %q it gave %+v, %v", comma, table, err)
+		}
+	}
+}
+
 func TestStrayQuotesMergeNoRows(t *testing.T) {
 	for text, bad := range map[string]bool{
 		"name\troom\trequest\nxray\t\"\tr1\nkiosk\t\"\tr2\n":                                 true,
