@@ -6,10 +6,12 @@
 
 **Cause.** `Recover` read the vault as every other caller does.
 
-**Fix.** It puts a damaged one aside, as `recover --key` does. The browser that signed last deposits its record again.
+**Fix.** It puts a damaged one aside, as `recover --key` does. It then takes a spare copy, which each answer writes. Without one, the browser that signed last deposits its record again.
+
+**The first fix was incomplete.** It had no spare. A tester of it (a model) found that a browser which had once come in by its passkey was then shut out, since only the vault knows that token.
 
 The tester also read that the vault has no checksum, so damage that leaves it well formed goes unseen. That was not tried.
 
-**Cost.** A passkey's copy of the key goes aside with it, until a browser that has the key deposits it again.
+**Cost.** One more synced write for each answer. An upgraded desk has no spare until its next answer.
 
-**Test.** `TestRecoveringPutsADamagedVaultAside` in `internal/people/desk`.
+**Test.** `TestRecoveringPutsADamagedVaultAside` and `TestRecoveringStillAdmitsABrowserThatCameInByItsPasskey` in `internal/people/desk`.

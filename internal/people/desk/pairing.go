@@ -83,7 +83,7 @@ func Admin(dir string) string {
 }
 
 func (d pairingDir) forget() error {
-	return d.remove(pairingFile, invitationFile, vaultFile, stampedFile)
+	return d.remove(pairingFile, invitationFile, vaultFile, spareVaultFile, damagedVaultFile, stampedFile)
 }
 
 // invitation returns the secret for the link, or nothing if a browser is paired.

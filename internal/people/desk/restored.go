@@ -21,7 +21,8 @@ import (
 // stampedFile is apart from the vault, which an earlier release must be able to read.
 const stampedFile, stampedVersion = "desk-stamped", 1
 
-const damagedVaultFile = vaultFile + ".damaged"
+// The spare is a copy of the vault, which alone knows a passkey's token and its key. Recover reads it.
+const spareVaultFile, damagedVaultFile = vaultFile + ".spare", vaultFile + ".damaged"
 
 // stamped names the vault's stamp, and the revision that the vault had then.
 type stamped struct {
@@ -72,13 +73,23 @@ func Recover(dir string) error {
 		return err
 	}
 	v, err := d.vault(p.Request.Desk.Admin)
-	if errors.Is(err, wire.ErrDamaged) { // the browser that signed last has the record
-		err = os.Rename(d.file(vaultFile), d.file(damagedVaultFile))
+	if errors.Is(err, wire.ErrDamaged) {
+		v, err = d.takeSpare(p.Request.Desk.Admin)
 	}
 	if err != nil {
 		return err
 	}
 	return d.stampAfresh(v)
+}
+
+// takeSpare puts a damaged vault aside. If the spare is old or damaged too, the browser that signed last has the record.
+func (d pairingDir) takeSpare(admin wire.Key) (vault, error) {
+	err := os.Rename(d.file(vaultFile), d.file(damagedVaultFile))
+	spare, _ := d.vaultIn(spareVaultFile, admin)
+	if err != nil || spare.Revision == 0 {
+		return vault{}, err
+	}
+	return spare, store.WriteFile(d.file(vaultFile), wire.Encode(spare))
 }
 
 // catchUpEvery spaces the attempts to catch up, each of which holds up a call for a few seconds if a device is off.

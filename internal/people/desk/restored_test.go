@@ -79,6 +79,20 @@ func TestRecoveringPutsADamagedVaultAside(t *testing.T) {
 	}
 }
 
+func TestRecoveringStillAdmitsABrowserThatCameInByItsPasskey(t *testing.T) {
+	const token = "the token that its passkey gives"
+	r := enrolled(t)
+	r.must(r.advance(r.key, deposit{vault: vault{Revision: 2, Record: r.record, Key: json.RawMessage(`"locked"`)}, PasskeyToken: token}))
+	r.must(errors.Join(os.Truncate(r.pairingDir.file(vaultFile), 20), Recover(string(r.pairingDir))))
+	r.want(http.StatusOK, "GET vault", token, "")
+	r.must(ShutOut(string(r.pairingDir), Admin(string(r.pairingDir))))
+	for _, name := range []string{spareVaultFile, damagedVaultFile} {
+		if _, err := os.Stat(r.pairingDir.file(name)); err == nil {
+			t.Errorf("%s outlasts its browser", name)
+		}
+	}
+}
+
 func TestARestoredDeskCastsNoVoteUntilItHasCaughtUp(t *testing.T) {
 	for name, restore := range map[string]func(r *room, backup string){
 		"the directory": (*room).restore,

@@ -34,8 +34,10 @@ type vault struct {
 }
 
 // vault returns an empty one if there is none for the key.
-func (d pairingDir) vault(admin wire.Key) (vault, error) {
-	data, err := os.ReadFile(d.file(vaultFile))
+func (d pairingDir) vault(admin wire.Key) (vault, error) { return d.vaultIn(vaultFile, admin) }
+
+func (d pairingDir) vaultIn(name string, admin wire.Key) (vault, error) {
+	data, err := os.ReadFile(d.file(name))
 	if errors.Is(err, fs.ErrNotExist) {
 		return vault{}, nil
 	} else if err != nil {
@@ -152,7 +154,9 @@ func (d *Desk) advance(admin wire.Key, in deposit) error {
 	if err := store.WriteFile(d.pairingDir.file(vaultFile), wire.Encode(v)); err != nil {
 		return err
 	}
-	return d.stampKept(v)
+	err = d.stampKept(v)
+	_ = store.WriteFile(d.pairingDir.file(spareVaultFile), wire.Encode(v)) // an older one would still serve
+	return err
 }
 
 func (d *Desk) stampKept(v vault) error {
