@@ -54,7 +54,7 @@ func TestInstallingThePackageStartsWhatRemovingItStopped(t *testing.T) {
 	} {
 		dir := t.TempDir()
 		standIns := fmt.Sprintf(`getent() { :; }
-			invoke() { [ $1 != start ] || echo invoke "$@"; }
+			invoke() { [ $1 = start ] && echo invoke "$@"; } # a restart fails, as where the database is damaged
 			systemctl() { case $1 in start) echo systemctl "$@";; is-active) %v;; esac; }
 			! %v || touch fence
 			`, c.watching, c.member)
