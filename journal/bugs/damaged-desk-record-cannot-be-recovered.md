@@ -10,8 +10,8 @@
 
 **The first fix was incomplete.** It had no spare. A tester of it (a model) found that a browser which had once come in by its passkey was then shut out, since only the vault knows that token.
 
-The tester also read that the vault has no checksum, so damage that leaves it well formed goes unseen. That was not tried.
+The same tester flipped a bit inside the record, which `Recover` passed, and which the page then took in place of its own sound copy. Both now read the record. The vault has no checksum, since the third release must read it, so damage that leaves the record well formed goes unseen.
 
 **Cost.** One more synced write for each answer. An upgraded desk has no spare until its next answer.
 
-**Test.** `TestRecoveringPutsADamagedVaultAside` and `TestRecoveringStillAdmitsABrowserThatCameInByItsPasskey` in `internal/people/desk`.
+**Test.** `TestRecoveringPutsADamagedVaultAside`, `TestARecordThatIsDamagedInsideTheVaultReachesNoBrowser` and `TestRecoveringStillAdmitsABrowserThatCameInByItsPasskey` in `internal/people/desk`.

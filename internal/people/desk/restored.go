@@ -72,9 +72,9 @@ func Recover(dir string) error {
 	if err != nil {
 		return err
 	}
-	v, err := d.vault(p.Request.Desk.Admin)
+	v, err := d.soundVault(vaultFile, p.Request.Desk.Admin, p.Request.Log)
 	if errors.Is(err, wire.ErrDamaged) {
-		v, err = d.takeSpare(p.Request.Desk.Admin)
+		v, err = d.takeSpare(p.Request)
 	}
 	if err != nil {
 		return err
@@ -83,9 +83,9 @@ func Recover(dir string) error {
 }
 
 // takeSpare puts a damaged vault aside. If the spare is old or damaged too, the browser that signed last has the record.
-func (d pairingDir) takeSpare(admin wire.Key) (vault, error) {
+func (d pairingDir) takeSpare(r Request) (vault, error) {
 	err := os.Rename(d.file(vaultFile), d.file(damagedVaultFile))
-	spare, _ := d.vaultIn(spareVaultFile, admin)
+	spare, _ := d.soundVault(spareVaultFile, r.Desk.Admin, r.Log)
 	if err != nil || spare.Revision == 0 {
 		return vault{}, err
 	}

@@ -79,6 +79,22 @@ func TestRecoveringPutsADamagedVaultAside(t *testing.T) {
 	}
 }
 
+func TestARecordThatIsDamagedInsideTheVaultReachesNoBrowser(t *testing.T) {
+	r := enrolled(t)
+	r.want(http.StatusOK, "POST vault", browserToken, r.deposit(2, nil))
+	v, err := r.pairingDir.vault(r.key)
+	r.must(err)
+	v.Record[len(v.Record)/4] ^= 1
+	r.must(store.WriteFile(r.pairingDir.file(vaultFile), wire.Encode(v)))
+	if r.call("GET vault", browserToken, "") == http.StatusOK {
+		t.Error("a browser would put it in the place of its own")
+	}
+	r.must(Recover(string(r.pairingDir)))
+	if v, err := r.pairingDir.vault(r.key); err != nil || !slices.Equal(v.Record, r.record) {
+		t.Errorf("it is not mended, or gave %v", err)
+	}
+}
+
 func TestRecoveringStillAdmitsABrowserThatCameInByItsPasskey(t *testing.T) {
 	const token = "the token that its passkey gives"
 	r := enrolled(t)

@@ -16,6 +16,7 @@ import (
 	"qmesh/internal/core/reports"
 	"qmesh/internal/core/signer"
 	"qmesh/internal/device/api"
+	"qmesh/internal/people/desk/wallet"
 )
 
 const vaultVersion = 1
@@ -50,8 +51,17 @@ func (d pairingDir) vaultIn(name string, admin wire.Key) (vault, error) {
 	return v, err
 }
 
+// soundVault looks inside the record too, which a browser would take in place of its own.
+func (d pairingDir) soundVault(name string, admin wire.Key, log wire.Hash) (vault, error) {
+	v, err := d.vaultIn(name, admin)
+	if len(v.Record) > 0 && errors.Is(wallet.CheckRecord(admin, log, v.Record), wallet.ErrNoRecord) {
+		return vault{}, fmt.Errorf("%w: this desk's vote record; run 'qmesh recover --desk' on its machine", wire.ErrDamaged)
+	}
+	return v, err
+}
+
 func (d *Desk) openVault(w http.ResponseWriter, _ *http.Request, admin wire.Key) error {
-	v, err := d.pairingDir.vault(admin)
+	v, err := d.pairingDir.soundVault(vaultFile, admin, d.log)
 	return answer(w, v, err)
 }
 

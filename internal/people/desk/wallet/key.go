@@ -109,6 +109,12 @@ func (k *Locked) encodeRecord(r *signer.Record) []byte {
 	return wire.Encode(storedRecord{Version: recordVersion, Admin: k.Public, Record: *r})
 }
 
+// CheckRecord fails with ErrNoRecord if no browser could sign from a record.
+func CheckRecord(admin wire.Key, log wire.Hash, data []byte) error {
+	_, err := decodeRecord(admin, log, data)
+	return err
+}
+
 func decodeRecord(admin wire.Key, log wire.Hash, data []byte) (*signer.Record, error) {
 	stored, err := wire.DecodeStored[storedRecord]("this key's votes", data, recordVersion)
 	if errors.Is(err, wire.ErrNeedsUpgrade) {
