@@ -195,10 +195,9 @@ func (a *app) up(ctx context.Context, u *upFlags) (err error) {
 	}
 	select {
 	case <-ctx.Done():
-		return nil
 	case <-d.Done():
-		return d.Err()
 	}
+	return nil // closing gives the cause
 }
 
 // serveMetrics waits for an address that the machine does not have yet, as its mesh address is until it is admitted.
