@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"regexp"
 	"slices"
+	"strings"
 
 	"qmesh/internal/base/paste"
 	"qmesh/internal/base/store"
@@ -30,4 +32,23 @@ func pastedAdmins(text string) []string {
 // pastedTokens finds what import takes.
 func pastedTokens(text string) []string {
 	return paste.OfKind(text, func(kind string) bool { return !slices.Contains([]string{"invite", "request", "admin"}, kind) })
+}
+
+// flagShape fits every flag, and of a token's pieces only a very short one.
+var flagShape = regexp.MustCompile(`^-[a-z-]*(=|$)`)
+
+// shieldWrapped keeps the rest of a token from being read as a flag, where a shell has split a wrapped line before a hyphen.
+func shieldWrapped(args []string) []string {
+	args = append([]string{}, args...) // given nil, cobra reads os.Args
+	inToken := false
+	for i, arg := range args {
+		if flagShape.MatchString(arg) {
+			inToken = false
+		} else if inToken && strings.HasPrefix(arg, "-") {
+			args[i] = " " + arg
+		} else if len(paste.Tokens(arg)) > 0 {
+			inToken = true
+		}
+	}
+	return args
 }

@@ -52,7 +52,7 @@ func Main() int {
 func Run(ctx context.Context, env Env, args ...string) int {
 	a := newApp(env)
 	root := a.rootCommand()
-	root.SetArgs(append([]string{}, args...)) // given nil, cobra reads os.Args
+	root.SetArgs(shieldWrapped(args))
 	cmd, err := root.ExecuteContextC(ctx)
 	switch {
 	case err == nil:
