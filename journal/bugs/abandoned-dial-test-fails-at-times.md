@@ -13,3 +13,4 @@ holds a copy of every socket until it executes, so the end came late. Alone it p
 
 **The same mistake elsewhere.** `TestIdleConnectionsThatAreOverEndBehindFirewallsAndGateways` closes a listener and opens it again, and once got "address already in use" on a loaded machine.
 `netnstest.Inside`, which opens every test's sockets in a namespace, now waits for such an address.
+`TestAHomesUDPAnswersStayOutOfTheMesh` once failed in its set-up at a load average over 300: a command had succeeded, and its output did not end within a second, probably because such a process held its pipe. `Host.Try` now waits for that as long as for the command.

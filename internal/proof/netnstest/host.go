@@ -119,6 +119,7 @@ func (h *Host) Try(args ...string) (string, error) {
 	var stderr bytes.Buffer
 	cmd := h.command(ctx, args)
 	cmd.Stderr = &stderr
+	cmd.WaitDelay = commandTimeout // a process that a parallel test is starting holds a copy of the pipes until it executes
 	out, err := cmd.Output()
 	if err != nil {
 		err = fmt.Errorf("%s: %.200q: %w\n%s%s", h.Name, args, err, out, &stderr)
