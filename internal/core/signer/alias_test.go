@@ -61,6 +61,31 @@ func TestAMoveDoesNotGiveAGatewayItsSecondNetworksUniqueAddresses(t *testing.T) 
 	}
 }
 
+func TestAGatewayThatLeavesItsHomeTakesNoOtherNetworksUniqueAddresses(t *testing.T) {
+	const gateway = "clinic-2-gateway"
+	w := withdrawnSubnet(t)
+	for _, e := range []roster.MemberEdit{{AddRoutes: sharedNumbers}, {Join: []string{"clinic-1"}}, {Join: []string{"clinic-3"}}} {
+		w.land(w.edit(gateway, e), 1)
+	}
+	leave := w.edit(gateway, roster.MemberEdit{Leave: []string{"clinic-2"}})
+	if _, err := w.begin(1, w.mesh).Prepare(signer.Proposal{Change: leave}); !errors.Is(err, roster.ErrTaken) {
+		t.Errorf("it gets %v", err)
+	}
+}
+
+func TestARemovedGatewayLeavesOnlyTheUniqueAddressesThatItHad(t *testing.T) {
+	const removed, gateway = "clinic-3-device-1", "clinic-2-gateway"
+	w, join := withdrawnSubnet(t), roster.MemberEdit{Join: []string{"clinic-1"}}
+	w.land(w.edit(removed, roster.MemberEdit{AddRoutes: sharedNumbers}), 1)
+	w.land(w.edit(removed, join), 1)
+	w.land(w.remove(removed), 1)
+	w.land(w.edit(gateway, join), 1)
+	route := w.edit(gateway, roster.MemberEdit{AddRoutes: sharedNumbers})
+	if _, err := w.begin(1, w.mesh).Prepare(signer.Proposal{Change: route}); !errors.Is(err, roster.ErrTaken) {
+		t.Errorf("it gets %v", err)
+	}
+}
+
 func TestASpareInTwoNetworksTakesOverARemovedGatewaysSubnetUntilItIsReleased(t *testing.T) {
 	const gateway, spare = "clinic-1-device-1", "clinic-2-device-1"
 	for released, want := range map[bool]error{false: nil, true: roster.ErrTaken} {

@@ -83,11 +83,13 @@ func foreignAlias(before, after *roster.Roster, c *roster.Change) error {
 }
 
 // clinicMeant returns a gateway's home, or if it has just moved, the network that it joined. The log puts that last.
+// One that only leaves its home has named no other.
 func clinicMeant(before *roster.Roster, m *roster.Member) string {
 	if old, ok := before.Member(m.Key); ok && old.Networks[0] != m.Networks[0] {
 		if joined := lists.Without(m.Networks, old.Networks); len(joined) > 0 {
 			return joined[0]
 		}
+		return old.Networks[0]
 	}
 	return m.Networks[0]
 }
@@ -95,7 +97,8 @@ func clinicMeant(before *roster.Roster, m *roster.Member) string {
 // vacant reports whether an alias's subnet is a removed gateway's, and waits to be reassigned.
 func vacant(r *roster.Roster, alias roster.Alias) bool {
 	return slices.ContainsFunc(r.Vacancies(), func(v roster.Vacancy) bool {
-		return !v.Released && v.Subnet == alias.Subnet && slices.Contains(v.Networks, alias.Network)
+		held, _ := r.Alias(&roster.Member{Networks: v.Networks}, v.Subnet)
+		return !v.Released && held == alias
 	})
 }
 
