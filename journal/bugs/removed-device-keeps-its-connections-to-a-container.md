@@ -8,6 +8,6 @@
 
 **Fix.** The kernel's table of NAT says which of those connections are a guest's, in either direction. Those are reset, as a routed machine's are.
 
-**Cost.** A host that forwards lists that table at each change of the roster.
+**Cost.** A host that forwards lists that table at each change of the roster. With 30,000 entries a tester (a model) measured 0.2 s of processor time for each, and 58 MB resident against 32, in one run.
 
 **Test.** `TestARemovalEndsAContainersConnections`.

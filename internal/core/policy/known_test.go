@@ -25,3 +25,15 @@ func TestKnownIssueARoutedMachineIsNotResetByAGatewayWithNeitherNoteNorRule(t *t
 		}
 	}
 }
+
+// This is expected to fail too. The archive's datagram may be a reply or a call, and a rule allows it to call.
+func TestKnownIssueAUDPSessionBetweenEqualPortsOutlivesItsRule(t *testing.T) {
+	s := newSite(t, "archive")
+	command := s.udp("laptop", 3389, "archive", 3389)
+	s.want("", "laptop", command)
+	s.rules("north", "device:archive -> any any")
+	s.want("", "", s.udp("archive", 3389, "laptop", 3389))
+	if v := s.verdict("laptop", command); v.Refusal != "" {
+		t.Errorf("the bug is gone: %v", v.Refusal)
+	}
+}
