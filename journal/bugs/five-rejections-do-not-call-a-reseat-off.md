@@ -14,6 +14,8 @@ The approval of that change by any of the three proposed the reseat again, unann
 **Fix.** Once a quorum has turned a reseat down, its last rejecter begins the recall, which the others join with their next command. Approvals of it lapse, and it leaves `pending` with the next entry. Until then it shows as called off: hiding it sooner failed the test that expects those words.
 Only the tools change. One rejection still begins no recall, or one admin could spoil every round.
 
-**Cost.** Those who agreed are free only when five have denied the motion, so the earlier rejecters must each run one more command, such as the approval of the next change.
+**Left open.** Those who agreed are free only when five have denied the motion, so the earlier rejecters must each run one more command, such as the approval of the next change: `TestKnownThoseWhoAgreedToARejectedReseatWaitForItsFirstRejecters`.
+
+**Cost.** None.
 
 **Test.** `TestFiveRejectionsFreeThoseWhoAgreedToAReseat` in `internal/core/signer`. `TestAReseatThatWasTurnedDownCanBeProposedAgain` guards the way back, and passed before too.

@@ -1,6 +1,7 @@
 package signer_test
 
 import (
+	"errors"
 	"testing"
 
 	"qmesh/internal/core/signer"
@@ -46,5 +47,14 @@ func TestAReseatThatWasTurnedDownCanBeProposedAgain(t *testing.T) {
 			}
 		}
 		w.expectReseated(true)
+	}
+}
+
+// This is expected to fail: it passes while the bug shows. Only the last to reject it has denied the motion.
+func TestKnownThoseWhoAgreedToARejectedReseatWaitForItsFirstRejecters(t *testing.T) {
+	w, id := turnedDown(t)
+	w.reject(id, 1)
+	if _, held := w.tryPropose(1, w.mesh, signer.Proposal{Change: w.add("d")}); !errors.Is(held, signer.ErrReseat) {
+		t.Errorf("the bug is gone: %v", held)
 	}
 }
