@@ -5,5 +5,6 @@
 - **Cause.** An opener can carry only one of the proposals. The change behind the other was then placed by its time alone, and its proposer's clock was slow.
 - **Fix.** The proposal that is carried takes the omitted one's place, if that is earlier and the listed entries allow it. Voters of every release accept that order. One that was made later, as after a false alarm, does not move.
 - **A wrong guess.** That the two were made in the same millisecond. The omitted one had no time, because a tool had made it for a complete order.
+- **Found again** at seed 81022306. A listed opener had the stand-in behind changes that had landed since, and those, ranked late, held it back. What an opener leaves out now comes first, as it does for the voters.
 - **Cost.** None.
-- **Test.** That seed, in `TestSeedsThatOnceFailed`.
+- **Test.** Those seeds, in `TestSeedsThatOnceFailed`.

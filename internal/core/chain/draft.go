@@ -92,7 +92,9 @@ func (l *Ledger) carry(h *Header, p Proposal) ([]roster.Change, error) {
 	skip := sortedSet(slices.Concat(p.Drops, p.Omit))
 	changes, ids, saved, err := l.inCarryOrder(p.Lists, nil)
 	if preferred := withStandIns(changes, ids, skip); !slices.Equal(preferred, ids) {
-		changes, ids, saved, err = l.inCarryOrder(p.Lists, preferred)
+		// What is not preferred comes first, so that nothing which the opener leaves out holds a stand-in back.
+		leftOut := func(id wire.Hash) bool { return has(skip, id) || l.Fate(id, 0, p.Parent) == Landed }
+		changes, ids, saved, err = l.inCarryOrder(p.Lists, slices.DeleteFunc(preferred, leftOut))
 	}
 	if err != nil {
 		return nil, err

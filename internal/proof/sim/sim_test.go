@@ -114,10 +114,10 @@ func TestReplay(t *testing.T) {
 }
 
 // In the first, a saved seating waited in a freeze, and the thaw needed the double-signer's vote.
-// In the last, two proposals of one removal each had a change behind them, and the clocks were wrong.
+// In the last two, two proposals of one removal each had a change behind them, and the clocks were wrong.
 // In the others, liars' grants from before a change of vouchers took the place of honest ones at a relay.
 func TestSeedsThatOnceFailed(t *testing.T) {
-	for _, seed := range []uint64{4249, 101569, 103873, 104047, 73003293} {
+	for _, seed := range []uint64{4249, 101569, 103873, 104047, 73003293, 81022306} {
 		if r := Run(seed, nil); r.Failure != nil {
 			t.Errorf("seed %d: %v", seed, r.Failure)
 		}
