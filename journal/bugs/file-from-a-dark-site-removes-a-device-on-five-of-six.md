@@ -10,4 +10,5 @@
 - **Tried first.** Qualifying only files, which left the clinic's return. Then a note beside every text: one signature no longer fitted in one text message, as the manual promises.
 - **Still open.** So five texts of one signature each, imported together where their dates or a handover are held, still pass for an order that was obeyed: `TestSingleTextsFromASiteThatMissedADipStillAddUpToIt`.
   And a site that catches up from a peer which stopped at the lower quorum has [missed the rise](five-signatures-remove-a-device-after-the-quorum-rose.md#what-no-rule-can-give) like any other.
+  So has one that hears the two entries in two messages. An independent tester (a model) of this fix showed that after an outage of 10 s, which its links outlived, and not after 40 s: `TestASiteThatHearsADipInTwoMessagesStillObeysIt`.
 - **Tests.** `TestNothingRemovesADeviceByAQuorumThatCameAndWent` and the two after it in `internal/core/signer`, and `TestASiteThatMissedADipOfTheQuorumRemovesNothingByIt` in `internal/core/replica`.

@@ -47,7 +47,7 @@ type Config struct {
 	Host    Host
 	// Restored means that the disk is known to be an old one.
 	Restored bool
-	// Arrived is when the disk was first opened since the machine booted. It may have come from
+	// Arrived is when the disk was restored or may have moved, if that was since the machine booted. It may have come from
 	// another machine, whose readings are later than this one's boot, so its run counts from then.
 	Arrived time.Duration
 	// Lag reads clock.Machine.Lag afresh. If it is nil there is none.

@@ -54,6 +54,15 @@ func HeldAt(stored []byte) (time.Time, bool) {
 	return time.UnixMilli(r.Wall), err == nil && r.Left > 0
 }
 
+// bootTime is how long a machine may take to start its daemon.
+const bootTime = 10 * time.Minute
+
+// MayHaveMoved reports whether a stored record is first opened in a boot that began long ago, as on a machine that was running without its disk.
+func MayHaveMoved(stored []byte, m clock.Machine, now clock.Time) bool {
+	r, err := wire.DecodeStored[record]("the lease", stored, recordVersion)
+	return err == nil && !r.sameBoot(m, now) && now.Boot > bootTime
+}
+
 func (k *Keeper) restore() error {
 	if k.cfg.Stored.Record == nil {
 		return nil

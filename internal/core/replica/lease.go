@@ -51,7 +51,8 @@ func (h leaseHost) Save(s lease.Stored) {
 	h.r.put(arrivalKey, wire.Encode(h.arrival))
 }
 
-// An arrival is when a disk was first opened in one boot of a machine.
+// An arrival is when a disk that was restored or may have moved was first opened in one boot of a machine.
+// Any other counts from the boot, as earlier releases do.
 type arrival struct {
 	BootID string        `cbor:"1,keyasint"`
 	At     time.Duration `cbor:"2,keyasint"`
@@ -59,12 +60,16 @@ type arrival struct {
 
 // arrived gives lease.Config.Arrived. It is saved with the lease, so a start needs no room on the disk. Until then
 // the next daemon takes a later one, which only tells less of the time that has passed.
-func (r *Replica) arrived() (arrival, error) {
+func (r *Replica) arrived(record []byte) (arrival, error) {
 	stored, err := r.Get(arrivalKey)
 	if a, unread := wire.Decode[arrival](stored); unread == nil && a.BootID == r.cfg.Machine.BootID {
 		return a, nil
 	}
-	return arrival{BootID: r.cfg.Machine.BootID, At: r.now.Boot}, err
+	a := arrival{BootID: r.cfg.Machine.BootID}
+	if r.cfg.Restored || lease.MayHaveMoved(record, r.cfg.Machine, r.now) {
+		a.At = r.now.Boot
+	}
+	return a, err
 }
 
 func (v *vouching) openKeeper(facts lease.Facts) (*lease.Keeper, error) {
@@ -72,7 +77,7 @@ func (v *vouching) openKeeper(facts lease.Facts) (*lease.Keeper, error) {
 	record, recordErr := r.Get(LeaseKey)
 	marks, marksErr := r.Get(marksKey)
 	parcels, parcelsErr := r.Get(carriedKey)
-	arrived, arrivalErr := r.arrived()
+	arrived, arrivalErr := r.arrived(record)
 	if err := errors.Join(recordErr, marksErr, parcelsErr, arrivalErr); err != nil {
 		return nil, fmt.Errorf("reading the lease: %w", err)
 	}

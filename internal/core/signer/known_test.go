@@ -157,3 +157,13 @@ func TestACorrectionStillLosesToTheRevivalOfWhatItFollows(t *testing.T) {
 		t.Fatal("the correction now holds: take this out of the known issues")
 	}
 }
+
+func TestASiteThatHearsADipInTwoMessagesStillObeysIt(t *testing.T) {
+	w, clinic := dipAtHeadOffice(t)
+	for _, r := range w.mesh.Answer(clinic.Want(), 1<<24).Records {
+		_, _ = clinic.Add(chain.Bundle{Records: []chain.Record{r}})
+	}
+	if !clinic.Barred(w.org.Key(texted)) {
+		t.Fatal("five of six no longer remove it: take this out of the known issues")
+	}
+}
