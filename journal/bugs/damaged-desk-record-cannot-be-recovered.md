@@ -8,10 +8,10 @@
 
 **Fix.** It puts a damaged one aside, as `recover --key` does. It then takes a spare copy, which each answer writes. Without one, the browser that signed last deposits its record again.
 
-**The first fix was incomplete.** It had no spare. A tester of it (a model) found that a browser which had once come in by its passkey was then shut out, since only the vault knows that token.
+**The first fix was incomplete.** It had no spare. A tester of it (a model) found that a browser which had once come in by its passkey was then shut out, since only the vault knows that token. A second found that a vault which was missing, or named another key, did not count as damaged, so the spare is now taken whenever it is the newer.
 
-The same tester flipped a bit inside the record, which `Recover` passed, and which the page then took in place of its own sound copy. Both now read the record. The vault has no checksum, since the third release must read it, so damage that leaves the record well formed goes unseen.
+The same tester flipped a bit inside the record, which `Recover` passed, and which the page then took in place of its own sound copy. Both now read the record. The vault has no checksum, since the third release must read it, so damage that leaves the record well formed goes unseen: `TestKnownIssueDamageThatLeavesAVaultWellFormedIsNotMended`.
 
 **Cost.** One more synced write for each answer. An upgraded desk has no spare until its next answer.
 
-**Test.** `TestRecoveringPutsADamagedVaultAside`, `TestARecordThatIsDamagedInsideTheVaultReachesNoBrowser` and `TestRecoveringStillAdmitsABrowserThatCameInByItsPasskey` in `internal/people/desk`.
+**Test.** `TestRecoveringPutsADamagedVaultAside`, `TestRecoveringTakesTheSpareOfAVaultThatIsGoneOrAnothers`, `TestARecordThatIsDamagedInsideTheVaultReachesNoBrowser` and `TestRecoveringStillAdmitsABrowserThatCameInByItsPasskey` in `internal/people/desk`.

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"testing"
 
+	"qmesh/internal/base/store"
 	"qmesh/internal/base/wire"
 )
 
@@ -35,5 +36,18 @@ func TestKnownIssueEachStartAsksAnAuthorityThatHasJustRefused(t *testing.T) {
 		if _, err := a.certificate(); len(asked) == before {
 			t.Errorf("the bug is gone: it asked nobody, and gave %v", err)
 		}
+	}
+}
+
+// So is this. The vault has no checksum.
+func TestKnownIssueDamageThatLeavesAVaultWellFormedIsNotMended(t *testing.T) {
+	r := enrolled(t)
+	r.want(http.StatusOK, "POST vault", browserToken, r.deposit(2, nil))
+	v, err := r.pairingDir.vault(r.key)
+	r.must(err)
+	v.Token[0] ^= 1
+	r.must(store.WriteFile(r.pairingDir.file(vaultFile), wire.Encode(v)))
+	if r.must(Recover(string(r.pairingDir))); r.call("GET vault", passkeyToken, "") == http.StatusOK {
+		t.Error("the bug is gone: the passkey gets in")
 	}
 }

@@ -73,8 +73,9 @@ func Recover(dir string) error {
 		return err
 	}
 	v, err := d.soundVault(vaultFile, p.Request.Desk.Admin, p.Request.Log)
-	if errors.Is(err, wire.ErrDamaged) {
-		v, err = d.takeSpare(p.Request)
+	spare, _ := d.soundVault(spareVaultFile, p.Request.Desk.Admin, p.Request.Log)
+	if lacking := err == nil && v.Revision < spare.Revision; lacking || errors.Is(err, wire.ErrDamaged) {
+		v, err = spare, d.replaceVault(spare)
 	}
 	if err != nil {
 		return err
@@ -82,14 +83,15 @@ func Recover(dir string) error {
 	return d.stampAfresh(v)
 }
 
-// takeSpare puts a damaged vault aside. If the spare is old or damaged too, the browser that signed last has the record.
-func (d pairingDir) takeSpare(r Request) (vault, error) {
-	err := os.Rename(d.file(vaultFile), d.file(damagedVaultFile))
-	spare, _ := d.soundVault(spareVaultFile, r.Desk.Admin, r.Log)
-	if err != nil || spare.Revision == 0 {
-		return vault{}, err
+// replaceVault keeps the old one aside. If the spare is empty or old, the browser that signed last has the record.
+func (d pairingDir) replaceVault(spare vault) error {
+	if err := os.Rename(d.file(vaultFile), d.file(damagedVaultFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
 	}
-	return spare, store.WriteFile(d.file(vaultFile), wire.Encode(spare))
+	if spare.Revision == 0 {
+		return nil
+	}
+	return store.WriteFile(d.file(vaultFile), wire.Encode(spare))
 }
 
 // catchUpEvery spaces the attempts to catch up, each of which holds up a call for a few seconds if a device is off.

@@ -95,6 +95,22 @@ func TestARecordThatIsDamagedInsideTheVaultReachesNoBrowser(t *testing.T) {
 	}
 }
 
+func TestRecoveringTakesTheSpareOfAVaultThatIsGoneOrAnothers(t *testing.T) {
+	for name, spoil := range map[string]func(file string) error{
+		"gone": os.Remove,
+		"another's": func(file string) error {
+			return store.WriteFile(file, wire.Encode(vault{Version: vaultVersion, Revision: 2}))
+		},
+	} {
+		r := enrolled(t)
+		r.want(http.StatusOK, "POST vault", browserToken, r.deposit(2, nil))
+		r.must(errors.Join(spoil(r.pairingDir.file(vaultFile)), Recover(string(r.pairingDir))))
+		if r.call("GET vault", passkeyToken, "") != http.StatusOK {
+			t.Errorf("%s: the passkey is shut out", name)
+		}
+	}
+}
+
 func TestRecoveringStillAdmitsABrowserThatCameInByItsPasskey(t *testing.T) {
 	const token = "the token that its passkey gives"
 	r := enrolled(t)
