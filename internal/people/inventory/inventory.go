@@ -193,7 +193,8 @@ func (h header) swallowsCells(cell, heading string) bool {
 
 func (h header) row(line int, cells []string) (Row, error) {
 	for i, cell := range cells[:min(len(cells), len(h.cells))] {
-		if h.swallowsCells(cell, h.cells[i]) {
+		opensShortRow := len(cells) < len(h.cells) && strings.HasPrefix(cell, h.comma) // a ditto mark, and later an inch mark
+		if opensShortRow || h.swallowsCells(cell, h.cells[i]) {
 			return Row{}, fmt.Errorf("a quote under %q runs on into a later cell: take out ditto marks and other stray quotes", h.cells[i])
 		}
 	}

@@ -91,6 +91,13 @@ func TestTwoDittoMarksInOneRowMoveNoCell(t *testing.T) {
 	}
 }
 
+func TestADittoMarkAndAnInchMarkMoveNoCell(t *testing.T) {
+	table, err := Parse("name,request,room,model,expires\nlocum,qmesh-request1:a,\",iPad 11\",14d\n")
+	if err != nil || len(table.Problems) != 1 || len(table.Rows) != 0 {
+		t.Errorf("it gave %+v, %v", table, err)
+	}
+}
+
 func TestStrayQuotesMergeNoRows(t *testing.T) {
 	for text, bad := range map[string]bool{
 		"name\troom\trequest\nxray\t\"\tr1\nkiosk\t\"\tr2\n":                                 true,
