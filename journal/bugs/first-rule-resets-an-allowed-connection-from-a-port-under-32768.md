@@ -11,4 +11,4 @@ which caused it. It was never released.
 
 **Cost.** A third fewer ports. A caller on the last release still has the old ones.
 
-**Test.** `TestACallersPortIsOneThatAGateTakesForACallers`.
+**Test.** Its own went with the guess from ports, when gates began to note who opened each connection.

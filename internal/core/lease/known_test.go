@@ -34,3 +34,25 @@ func TestKnownIssueAGatewayThatReturnsFromAStandInEndsAStoredLease(t *testing.T)
 		t.Error("the bug is gone: the lease stands")
 	}
 }
+
+// The third release counts from the boot, wherever this one counted from the disk's arrival.
+func TestKnownIssueAGatewayThatGoesBackAReleaseAfterALateStartEndsAStoredLease(t *testing.T) {
+	t.Parallel()
+	for _, goesBack := range []bool{false, true} {
+		w := newWorld(t, 7, 3, long)
+		g := w.gateway(1)
+		g.booted, g.arrived = w.Now-2*long, 2*long
+		g.restart()
+		w.Run(long)
+		d := w.laptop(1)
+		move(1, w.site(1)...)
+		if w.Run(time.Second); goesBack {
+			g.arrived = 0
+		}
+		g.restart()
+		d.boot()
+		if w.Run(2 * Settle); d.leased() == goesBack {
+			t.Errorf("with going back %v, the lease stands or ends wrongly: the bug may be gone", goesBack)
+		}
+	}
+}
