@@ -11,6 +11,7 @@
 A tester of that fix found two faults in it. It refused the manual's way to reassign a removed gateway's subnet to a spare in two networks, which is allowed again until the subnet is released.
 And it missed a move, after which a gateway's second network is its home: the network that is joined now counts.
 It then found a move in two steps, and that any network of a removed gateway lifted the refusal. A gateway that only leaves its home is now judged by that home, and a vacancy stands only for the alias that it had.
+A second tester found that the refusal then advised the very step that it refused. It now names the change that passes.
 
 **Cost.** A gateway that is meant to take over another network's subnet must have that network as its home.
 

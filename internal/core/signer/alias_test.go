@@ -68,7 +68,7 @@ func TestAGatewayThatLeavesItsHomeTakesNoOtherNetworksUniqueAddresses(t *testing
 		w.land(w.edit(gateway, e), 1)
 	}
 	leave := w.edit(gateway, roster.MemberEdit{Leave: []string{"clinic-2"}})
-	if _, err := w.begin(1, w.mesh).Prepare(signer.Proposal{Change: leave}); !errors.Is(err, roster.ErrTaken) {
+	if _, err := w.begin(1, w.mesh).Prepare(signer.Proposal{Change: leave}); !errors.Is(err, roster.ErrTaken) || !strings.Contains(err.Error(), "join clinic-1 in one change") {
 		t.Errorf("it gets %v", err)
 	}
 }

@@ -74,7 +74,7 @@ func foreignAlias(before, after *roster.Roster, c *roster.Change) error {
 			foreign := ok && alias.Network != clinic && slices.Contains(before.Aliases(), alias)
 			if foreign && alias != aliasHeld(before, m.Key, route) && !vacant(before, alias) {
 				return fmt.Errorf("%w: %s, the unique addresses of %s in %s, would lead to machines behind %s, at %s; "+
-					"make this change while it is not in %[4]s, and then let it join. If they are the same machines, make %[4]s its home first",
+					"make this change while it is not in %[4]s, and then let it join. If they are the same machines, have it leave %[4]s, and then leave its other networks and join %[4]s in one change",
 					roster.ErrTaken, alias.Range, route, alias.Network, m.Name, clinic)
 			}
 		}
