@@ -13,6 +13,7 @@ import (
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
 	"qmesh/internal/core/chain/chaintest"
+	"qmesh/internal/core/roster"
 	"qmesh/internal/device/api"
 	"qmesh/internal/proof/lab/check"
 	"qmesh/internal/proof/lab/labtest"
@@ -130,7 +131,7 @@ func TestAnEntryFromANewerReleaseIsNeverSkipped(t *testing.T) {
 	const old = "clinic1-1"
 	org := twinOf(t, l, 63, 15*time.Second)
 	n := chaintest.Child(org.Head, org.Add(chaintest.Device{Name: "new", Networks: []string{"clinic1"}}))
-	n.Header.Format++
+	n.Header.Format = roster.MaxFormat + 1
 	n.Hash = n.Header.Hash()
 	sealed := chain.Bundle{Log: org.Scope.Log, Records: []chain.Record{org.Sealed(n)}}
 	if r := l.Try(old, "import", tempFileOf(t, sealed.Encode())); r.Exit == 0 || !strings.Contains(r.Stderr, string(wire.ErrNeedsUpgrade)) {

@@ -20,11 +20,11 @@ func TestALogKeepsItsFormatUntilAChangeSwitchesIt(t *testing.T) {
 	}{
 		{change: roster.Change{Suffix: "one.internal"}, format: 1},
 		{change: roster.Change{Format: 1}, refusal: chain.ErrInvalid}, // format 1 has no such field
-		{change: roster.Change{Format: roster.LatestFormat + 1}, refusal: chain.ErrInvalid},
+		{change: roster.Change{Format: roster.MaxFormat + 1}, refusal: chain.ErrInvalid},
 		{change: roster.Change{Format: 2}, format: 2, authority: true},
 		{change: roster.Change{Suffix: "two.internal"}, format: 2},
 		{change: roster.Change{Format: 1}, format: 2},
-		{change: roster.Change{Format: roster.LatestFormat + 1}, refusal: chain.ErrInvalid},
+		{change: roster.Change{Format: roster.MaxFormat + 1}, refusal: chain.ErrInvalid},
 	} {
 		n := chaintest.Child(o.Head, o.Change(step.change))
 		if _, err := l.Add(chain.Bundle{Records: []chain.Record{o.Sealed(n)}}); !errors.Is(err, step.refusal) {

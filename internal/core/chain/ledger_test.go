@@ -83,7 +83,7 @@ func TestRefusalsChangeNothing(t *testing.T) {
 		"false authority":       {resigned(func(h *chain.Header) { h.Authority.Hash[0]++ }), chain.ErrInvalid},
 		"hidden removal":        {resigned(func(h *chain.Header) { h.Removes = wire.Hash{} }), chain.ErrInvalid},
 		"skipped step":          {resigned(func(h *chain.Header) { h.Slot.Step++ }), chain.ErrInvalid},
-		"newer format":          {resigned(func(h *chain.Header) { h.Format++ }), wire.ErrNeedsUpgrade},
+		"newer format":          {resigned(func(h *chain.Header) { h.Format = roster.MaxFormat + 1 }), wire.ErrNeedsUpgrade},
 		"unknown parent":        {records(o.Sealed(chaintest.Child(n))), chain.ErrMissing},
 		"seal alone":            {chain.Bundle{Seals: []chain.Certificate{*o.Certify(chain.Commit, n)}}, chain.ErrMissing},
 		"replayed entry":        {records(past), wire.ErrReplayed},
@@ -135,7 +135,7 @@ func TestOtherSignersNameTheSameEntry(t *testing.T) {
 func TestUnreadableEntryStopsTheLogAndNotOrders(t *testing.T) {
 	o := newOrg()
 	d, e := newDevice(t, o, laptop), chaintest.Child(o.Head).Entry
-	e.Header.Format++
+	e.Header.Format = roster.MaxFormat + 1
 	if d.refuse(records(o.Vote(e, o.Admins[:4]...)), wire.ErrNeedsUpgrade); d.NeedsUpgrade() != 0 {
 		t.Error("a minority made the device ask for an upgrade")
 	}

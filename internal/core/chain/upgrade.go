@@ -11,8 +11,8 @@ import (
 // checkFormat refuses an entry that this build cannot read. A later release gives
 // no entry a lower format than its parent's, so no checkpoint leads past one.
 func (h *Header) checkFormat() error {
-	if h.Format == 0 || h.Format > roster.LatestFormat {
-		return fmt.Errorf("%w: entry %d has format %d, and this build reads %d", wire.ErrNeedsUpgrade, h.Position, h.Format, roster.LatestFormat)
+	if h.Format == 0 || h.Format > roster.MaxFormat {
+		return fmt.Errorf("%w: entry %d has format %d, and this build reads %d", wire.ErrNeedsUpgrade, h.Position, h.Format, roster.MaxFormat)
 	}
 	return nil
 }

@@ -16,7 +16,7 @@ func KnownFormat(key wire.Key) bool { return knownFormats[key] }
 
 var knownFormats = func() map[wire.Key]bool {
 	known := map[wire.Key]bool{}
-	for format := uint64(2); format <= roster.LatestFormat; format++ {
+	for format := uint64(2); format <= roster.MaxFormat; format++ {
 		known[ReadsFormat(format)] = true
 	}
 	return known

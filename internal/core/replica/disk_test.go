@@ -12,6 +12,7 @@ import (
 	"qmesh/internal/core/chain"
 	"qmesh/internal/core/chain/chaintest"
 	"qmesh/internal/core/replica"
+	"qmesh/internal/core/roster"
 	"qmesh/internal/core/view"
 )
 
@@ -113,7 +114,7 @@ func TestAnUnreadableEntryIsNeverSkipped(t *testing.T) {
 			m.link(d, g)
 			o.Fill(later, 0)
 			n := chaintest.Child(o.Head, o.Add(newcomer("new")))
-			n.Header.Format++
+			n.Header.Format = roster.MaxFormat + 1
 			n.Hash = n.Header.Hash()
 			b := records(o.Accept(n))
 			if later > 0 {

@@ -10,21 +10,24 @@ import (
 	"qmesh/internal/base/wire"
 )
 
-// LatestFormat is the newest format of the log that this build reads, and the one in which a new log starts.
+// LatestFormat is the format in which a new log starts, and to which the tools advise switching.
 const LatestFormat = 3
+
+// MaxFormat is the newest format of the log that this build reads.
+const MaxFormat = 4
 
 // ErrOldFormat refuses a change that the log's format cannot hold.
 const ErrOldFormat wire.Refusal = "old-format"
 
-// lastKeys holds the highest CBOR key that formats 1 and 2 gave each type in a change.
+// lastKeys holds the highest CBOR key that formats 1, 2 and 3 gave each type in a change.
 // Any field with a higher key belongs to a later format.
-var lastKeys = map[reflect.Type][2]int{
-	reflect.TypeFor[Change]():      {16, 60},
-	reflect.TypeFor[NetworkEdit](): {3, 8},
-	reflect.TypeFor[Member]():      {8, 8},
-	reflect.TypeFor[MemberEdit]():  {8, 8},
-	reflect.TypeFor[Rule]():        {4, 4},
-	reflect.TypeFor[Selector]():    {4, 4},
+var lastKeys = map[reflect.Type][3]int{
+	reflect.TypeFor[Change]():      {16, 60, 70},
+	reflect.TypeFor[NetworkEdit](): {3, 8, 8},
+	reflect.TypeFor[Member]():      {8, 8, 9},
+	reflect.TypeFor[MemberEdit]():  {8, 8, 9},
+	reflect.TypeFor[Rule]():        {4, 4, 4},
+	reflect.TypeFor[Selector]():    {4, 4, 5},
 }
 
 // Format returns the format of the entry that made r. No later entry has a lower one.
@@ -78,8 +81,8 @@ func (d *draft) changeFormat(format uint64) error {
 	case format == 0 || format == d.Format():
 	case format < d.Format():
 		return fmt.Errorf("%w: a log never returns to an earlier format", ErrInvalid)
-	case format > LatestFormat:
-		return fmt.Errorf("%w: this build knows formats up to %d", wire.ErrNeedsUpgrade, LatestFormat)
+	case format > MaxFormat:
+		return fmt.Errorf("%w: this build knows formats up to %d", wire.ErrNeedsUpgrade, MaxFormat)
 	default:
 		d.settings.Format = format
 	}
