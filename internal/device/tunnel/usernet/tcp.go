@@ -23,8 +23,9 @@ const (
 	backlog    = 1024
 	leastShare = 128 << 10
 	bulkWrite  = 8 << 10
-	// Keepalives end a silent connection whose peer has gone.
-	keepaliveIdle = 10 * time.Minute
+	// Keepalives find a peer that has lost a silent connection, since it answers with a reset. No answer may only be an outage,
+	// and the programs' own keepalives stop at their daemons. So a connection waits for as long as a gate remembers a silent one.
+	keepaliveIdle, keepaliveEvery, keepaliveFor = 10 * time.Minute, 5 * time.Minute, 24 * time.Hour
 )
 
 // A conn is gonet's, which cannot be reset, with the means to be.
@@ -41,6 +42,8 @@ type conn struct {
 func (l *layer) newConn(queue *waiter.Queue, endpoint tcpip.Endpoint) conn {
 	endpoint.SocketOptions().SetKeepAlive(true)
 	_ = endpoint.SetSockOpt(new(tcpip.KeepaliveIdleOption(keepaliveIdle))) // TCP accepts any value
+	_ = endpoint.SetSockOpt(new(tcpip.KeepaliveIntervalOption(keepaliveEvery)))
+	_ = endpoint.SetSockOptInt(tcpip.KeepaliveCountOption, int(keepaliveFor/keepaliveEvery))
 	return conn{gonet.NewTCPConn(queue, endpoint), endpoint, queue, l, new(int64), l.open.add(endpoint)}
 }
 

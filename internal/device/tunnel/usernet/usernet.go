@@ -39,6 +39,9 @@ type Config struct {
 	Relay func(proto string, target netip.AddrPort, accept func() (net.Conn, error))
 	// Echo is lent each ICMP packet for another address. It must not block.
 	Echo func(packet []byte)
+
+	// clock runs gVisor's timers. Nil is real time.
+	clock tcpip.Clock
 }
 
 // A Stack costs almost nothing until its first use.
@@ -88,6 +91,7 @@ func (s *Stack) newLayer() *layer {
 	l := &layer{link: s.newLink(), Stack: stack.New(stack.Options{
 		NetworkProtocols:   []stack.NetworkProtocolFactory{ipv4.NewProtocol},
 		TransportProtocols: []stack.TransportProtocolFactory{tcp.NewProtocol, udp.NewProtocol},
+		Clock:              s.cfg.clock,
 	})}
 	must(l.SetTransportProtocolOption(tcp.ProtocolNumber, new(tcpip.TCPSACKEnabled(true))))
 	must(l.SetTransportProtocolOption(tcp.ProtocolNumber, &tcpip.TCPReceiveBufferSizeRangeOption{Min: tcp.MinBufferSize, Default: tcpBuffer, Max: tcpBuffer}))
