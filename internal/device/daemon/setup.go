@@ -14,7 +14,7 @@ import (
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
 	"qmesh/internal/core/roster"
-	"qmesh/internal/device/tunnel"
+	"qmesh/internal/device/tunnel/fence"
 	"qmesh/internal/network/directory"
 )
 
@@ -37,7 +37,7 @@ func Init(dir string, o InitOptions) (wire.Hash, error) {
 	id := store.NewIdentity(o.Name, o.Endpoints)
 	key := id.Key().Public()
 	change := roster.Change{
-		Networks:    []roster.NetworkEdit{{Range: cmp.Or(o.Range, tunnel.NewLogsRange)}},
+		Networks:    []roster.NetworkEdit{{Range: cmp.Or(o.Range, fence.NewLogsRange)}},
 		Add:         []roster.Member{{Key: key, Tunnel: id.TunnelPublic(), Name: o.Name, Networks: []string{o.Network}}},
 		AddVouchers: []wire.Key{key},
 		AddAdmins:   o.Admins,
@@ -82,7 +82,7 @@ func Join(dir, invitation, name string, endpoints []string) (roster.Request, err
 		err = id.Reinvite(dir, in)
 	}
 	if err == nil {
-		err = tunnel.SaveInvited(dir, ranges)
+		err = fence.SaveInvited(dir, ranges)
 	}
 	if err != nil {
 		return roster.Request{}, err

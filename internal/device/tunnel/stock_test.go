@@ -52,10 +52,14 @@ var gatewayEndpoint = &conn.StdNetEndpoint{AddrPort: netip.MustParseAddrPort("19
 
 // newStock starts a gateway, and a phone that knows it by its own key or else by former.
 func newStock(t *testing.T, former ...*ecdh.PrivateKey) *stock {
+	return newStockWith(t, Config{FormerKeys: former})
+}
+
+func newStockWith(t *testing.T, cfg Config) *stock {
 	w := newWorld(t, "gateway")
 	w.change(w.org.Add(chaintest.Device{Name: "phone", Networks: []string{"clinic"}, Via: "gateway"}))
 	s := &stock{
-		gateway: w.up("gateway", former...), tun: tuntest.NewChannelTUN(), inbox: make(chan delivered, 1<<12),
+		gateway: w.upWith("gateway", cfg), tun: tuntest.NewChannelTUN(), inbox: make(chan delivered, 1<<12),
 		addr: netip.MustParseAddrPort("192.0.2.2:1"), sent: map[wg.Kind][][]byte{}, heard: map[wg.Kind][][]byte{},
 	}
 	s.member, _ = w.org.Head.Roster.ByName("phone")
@@ -63,7 +67,7 @@ func newStock(t *testing.T, former ...*ecdh.PrivateKey) *stock {
 	synctest.Wait()
 	s.Device = device.NewDevice(s.tun.TUN(), stockBind{s}, device.NewLogger(device.LogLevelSilent, ""))
 	t.Cleanup(s.Device.Close)
-	known := append(former, chaintest.TunnelKey(1, "gateway"))[0].PublicKey().Bytes()
+	known := append(cfg.FormerKeys, chaintest.TunnelKey(1, "gateway"))[0].PublicKey().Bytes()
 	must(0, s.IpcSet(fmt.Sprintf("private_key=%x\npublic_key=%x\nendpoint=192.0.2.1:1\nallowed_ip=0.0.0.0/0\n", chaintest.TunnelKey(1, "phone").Bytes(), known)))
 	must(0, s.Up())
 	go func() {
@@ -208,17 +212,16 @@ func TestARestartedGatewayFindsAnIdlePhoneThatHasRoamedSince(t *testing.T) {
 
 func restartBesideAnIdlePhone(t *testing.T, meanwhile func(*stock)) {
 	simulate(t, func(t *testing.T) {
-		former := chaintest.TunnelKey(1, "old")
-		s := newStock(t, former)
+		cfg := Config{FormerKeys: []*ecdh.PrivateKey{chaintest.TunnelKey(1, "old")}, Dir: t.TempDir()}
+		s := newStockWith(t, cfg)
+		s.gateway.running.Go(s.gateway.keepFence)
 		s.up(10 * time.Minute)
 		if !s.down(time.Second) {
 			t.Fatal("the gateway cannot call the phone")
 		}
 		meanwhile(s)
+		synctest.Wait()
 		s.gateway.Close()
-		cfg := Config{FormerKeys: []*ecdh.PrivateKey{former}, Dir: t.TempDir()}
-		s.gateway.cfg.Dir = cfg.Dir
-		must(0, s.gateway.saveFence(s.gateway.layout()))
 		s.moveTo(s.gateway.w.upWith("gateway", cfg))
 		if s.gateway.phone.Store(s); !s.down(time.Second) {
 			t.Error("it waits for the phone")

@@ -32,6 +32,7 @@ import (
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/policy"
 	"qmesh/internal/core/view"
+	"qmesh/internal/device/tunnel/fence"
 	"qmesh/internal/device/tunnel/osnet"
 	"qmesh/internal/device/tunnel/proxy"
 	"qmesh/internal/device/tunnel/usernet"
@@ -106,9 +107,8 @@ type Tunnel struct {
 	user   *usernet.Stack   // nil on TUN
 	host   *osnet.Interface // nil in userspace
 	ways   *osnet.Ways      // nil on TUN
-	// saved and homes are followHost's, and moved wakes it.
-	homes                  []osnet.Home
-	saved                  savedFence
+	// saved is what the last run left, and moved has the fence saved again.
+	saved                  fence.State
 	moved                  chan struct{}
 	gate                   *gate
 	inbound, outbound      batch.Order
@@ -168,7 +168,7 @@ func Open(cfg Config) (*Tunnel, error) {
 	if t.host != nil {
 		t.host.Start()
 	}
-	t.running.Go(t.followHost)
+	t.running.Go(t.keepFence)
 	return t, nil
 }
 
@@ -182,12 +182,12 @@ func open(cfg Config, openStack func(*Tunnel) error) (*Tunnel, error) {
 	if !cfg.Userspace && (len(cfg.Forwards)+len(cfg.Exposes) > 0 || cfg.Socks5 != "") {
 		return nil, errors.New("--forward, --expose and --socks5 need --userspace: on TUN, programs use mesh addresses directly")
 	}
-	saved, err := loadFence(cfg.Dir)
+	saved, err := fence.Read(cfg.Dir)
 	if err != nil {
 		cfg.Logger.Warn("the saved fence is lost, and is made afresh from the log", "cause", err)
 	}
 	t := &Tunnel{
-		cfg: cfg, start: time.Now(), policy: saved.Memory.Gate(), saved: saved, homes: saved.Fence.Homes, moved: make(chan struct{}, 1),
+		cfg: cfg, start: time.Now(), policy: saved.Memory.Gate(), saved: saved, moved: make(chan struct{}, 1),
 		changed: make(chan struct{}, 1), wanted: make(chan *peer, queuedControl), peopled: make(chan struct{}, 1),
 		replies: make(chan *receivedNote, queuedControl), initiations: make(chan *receivedNote, queuedControl), checks: make(chan *receivedNote, queuedControl),
 		warnings: map[string][]string{}, shrunk: make(chan struct{}, 1), inquiries: newInquiries(),
@@ -195,7 +195,7 @@ func open(cfg Config, openStack func(*Tunnel) error) (*Tunnel, error) {
 	}
 	t.peers.byKey, t.peers.byIndex, t.peers.waiting = map[wire.Key]*peer{}, map[uint32]indexed{}, map[*peer]struct{}{}
 	t.strays.noted = make(chan struct{}, 1)
-	t.whereabouts.phones = map[wire.Key]sighting{}
+	t.whereabouts.phones = map[wire.Key]fence.Endpoint{}
 	maps.Copy(t.whereabouts.phones, saved.Phones)
 	if err := openStack(t); err != nil {
 		return nil, err

@@ -2,32 +2,24 @@ package tunnel
 
 import (
 	"maps"
-	"net/netip"
 	"slices"
 	"sync"
 
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/roster"
+	"qmesh/internal/device/tunnel/fence"
 	"qmesh/internal/network/packet"
 )
 
-// A sighting is where a phone last was on a session that this gateway asked for. Its app does not renew a session
-// that it did not ask for until that has run out, so after a restart the gateway must be able to ask again.
-type sighting struct {
-	Via  wire.Key       `json:"via,omitzero"`
-	Addr netip.AddrPort `json:"addr"`
-	// Identity counts the gateway's former keys up to the one that the phone knows.
-	Identity int `json:"identity,omitempty"`
-}
-
-// whereabouts are saved with the fence.
+// whereabouts are where phones last were on sessions that this gateway asked for, and are saved with the fence. A phone's app does not
+// renew a session that it did not ask for until that has run out, so after a restart the gateway must be able to ask again.
 type whereabouts struct {
 	mu     sync.Mutex
-	phones map[wire.Key]sighting
+	phones map[wire.Key]fence.Endpoint
 }
 
 func (t *Tunnel) sight(p *peer, at packet.Remote) {
-	w, now := &t.whereabouts, sighting{at.Key, at.Addr, slices.Index(t.identities, p.identity)}
+	w, now := &t.whereabouts, fence.Endpoint{Via: at.Key, Addr: at.Addr, Identity: slices.Index(t.identities, p.identity)}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.phones[p.key] != now {
@@ -48,10 +40,10 @@ func (t *Tunnel) recall(p *peer) {
 }
 
 // current leaves out the phones that have been removed. It is nil if there are none.
-func (w *whereabouts) current(r *roster.Roster) map[wire.Key]sighting {
+func (w *whereabouts) current(r *roster.Roster) map[wire.Key]fence.Endpoint {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	maps.DeleteFunc(w.phones, func(key wire.Key, _ sighting) bool {
+	maps.DeleteFunc(w.phones, func(key wire.Key, _ fence.Endpoint) bool {
 		_, removed := r.Removed(key)
 		return removed
 	})

@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"qmesh/internal/device/api"
-	"qmesh/internal/device/tunnel"
+	"qmesh/internal/device/tunnel/fence"
 	"qmesh/internal/device/tunnel/osnet"
 )
 
@@ -32,14 +32,14 @@ It needs Linux, and root or CAP_NET_ADMIN.`,
 			if watch {
 				return a.keepGuard(cmd.Context())
 			}
-			fence, err := tunnel.LoadFence(a.state)
+			saved, err := fence.Load(a.state)
 			if err != nil {
 				return withNext(err, "start the daemon, which writes it afresh")
 			}
-			if fence.Empty() {
+			if saved.Empty() {
 				a.notef("Nothing to guard: the device in %s has not been a member on TUN.", a.state)
 			}
-			return osnet.Guard(fence)
+			return osnet.Guard(saved)
 		},
 	}
 	cmd.Flags().BoolVar(&watch, "watch", false, "keep running, and repair the guards whenever the daemon is not there to")
@@ -49,15 +49,15 @@ It needs Linux, and root or CAP_NET_ADMIN.`,
 }
 
 func (a *app) keepGuard(ctx context.Context) error {
-	var fence osnet.Fence
+	var saved osnet.Fence
 	var unread, told []string
 	return osnet.KeepGuard(ctx, func() osnet.Fence {
-		if next, err := tunnel.LoadFence(a.state); err != nil {
+		if next, err := fence.Load(a.state); err != nil {
 			unread = []string{err.Error()}
 		} else {
-			fence, unread = next, nil
+			saved, unread = next, nil
 		}
-		return fence
+		return saved
 	}, func(warnings []string) {
 		warnings = append(warnings, unread...)
 		for _, text := range warnings {

@@ -1,4 +1,4 @@
-package tunnel
+package fence
 
 import (
 	"net/netip"
@@ -15,12 +15,12 @@ func TestARestartRemembersSubnetsInFormat1(t *testing.T) {
 	org := chaintest.New(chaintest.Spec{Seed: 1, Admins: 1, Cheap: true, Format: 1, Devices: chaintest.Clinics(2, 3)})
 	gateway, self := org.Key("clinic-1-gateway"), org.Key("clinic-1-device-1")
 	org.Append(org.Change(roster.Change{Edit: []roster.MemberEdit{{Key: gateway, AddRoutes: []netip.Prefix{netip.MustParsePrefix("192.168.7.0/24")}}}}))
-	before := &Tunnel{cfg: Config{Dir: t.TempDir()}}
-	if err := before.saveFence(policy.NewLayout(org.Head.Roster, self)); err != nil {
+	before := &Keeper{Dir: t.TempDir(), Phones: func(*roster.Roster) map[wire.Key]Endpoint { return nil }}
+	if err := before.save(policy.NewLayout(org.Head.Roster, self)); err != nil {
 		t.Fatal(err)
 	}
 	org.Append(org.Change(roster.Change{Remove: []wire.Key{gateway}}))
-	saved, err := loadFence(before.cfg.Dir)
+	saved, err := Read(before.Dir)
 	box := netip.MustParseAddr("192.168.7.9")
 	_, remembered := saved.Memory.Layout(org.Head.Roster, self).Vacancy(box)
 	_, logged := policy.NewLayout(org.Head.Roster, self).Vacancy(box)

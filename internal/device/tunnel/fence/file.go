@@ -1,4 +1,5 @@
-package tunnel
+// Package fence keeps on disk which addresses are the mesh's, so that they stay protected while no daemon runs or the log cannot be read.
+package fence
 
 import (
 	"bytes"
@@ -7,6 +8,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io/fs"
+	"net/netip"
 	"os"
 	"path/filepath"
 
@@ -25,35 +27,44 @@ const (
 	spareRoom = 16 << 10
 )
 
-// savedFence is the file that says which addresses are the mesh's when the log cannot.
-type savedFence struct {
+// State is the file that says which addresses are the mesh's when the log cannot.
+type State struct {
 	Version int                   `json:"version"`
 	Fence   osnet.Fence           `json:"fence,omitzero"`
 	Memory  policy.Memory         `json:"memory,omitzero"`
-	Phones  map[wire.Key]sighting `json:"phones,omitempty"`
+	Phones  map[wire.Key]Endpoint `json:"phones,omitempty"`
 }
 
-// LoadFence returns the fence that the daemon last saved in a state directory. It is zero unless that daemon ran on TUN.
-func LoadFence(dir string) (osnet.Fence, error) {
-	saved, err := loadFence(dir)
+// An Endpoint is where a gateway can call one of its phones after a restart.
+type Endpoint struct {
+	Via  wire.Key       `json:"via,omitzero"`
+	Addr netip.AddrPort `json:"addr"`
+	// Identity counts the gateway's former keys up to the one that the phone knows.
+	Identity int `json:"identity,omitempty"`
+}
+
+// Load returns the fence that the daemon last saved in a state directory. It is zero unless that daemon ran on TUN.
+func Load(dir string) (osnet.Fence, error) {
+	saved, err := Read(dir)
 	if err != nil || saved.Fence.Empty() {
 		return saved.Fence, err
 	}
-	return untilAdmitted(dir, saved.Fence), nil
+	return UntilAdmitted(dir, saved.Fence), nil
 }
 
-func loadFence(dir string) (savedFence, error) {
+// Read returns all that the file holds. It is empty if there is no file, or dir is "".
+func Read(dir string) (State, error) {
 	name := filepath.Join(dir, fenceFile)
 	data, err := os.ReadFile(name)
 	if dir == "" || errors.Is(err, fs.ErrNotExist) {
-		return savedFence{Version: fenceVersion}, nil
+		return State{Version: fenceVersion}, nil
 	}
-	var saved savedFence
+	var saved State
 	if err == nil {
-		saved, err = decodeFence(data)
+		saved, err = decode(data)
 	}
 	if err != nil {
-		return savedFence{}, fmt.Errorf("read %s: %w", name, err)
+		return State{}, fmt.Errorf("read %s: %w", name, err)
 	}
 	if spare, held := loadSpare(dir), saved.Fence.Since; spare.Fence.Since.Device == held.Device && spare.Fence.Since.Position > held.Position {
 		return spare, nil
@@ -61,7 +72,7 @@ func loadFence(dir string) (savedFence, error) {
 	return saved, nil
 }
 
-func decodeFence(data []byte) (saved savedFence, err error) {
+func decode(data []byte) (saved State, err error) {
 	if err = json.Unmarshal(data, &saved); err == nil && saved.Version != fenceVersion {
 		err = fmt.Errorf("%w: version %d", wire.ErrNeedsUpgrade, saved.Version)
 	}
@@ -71,18 +82,18 @@ func decodeFence(data []byte) (saved savedFence, err error) {
 func lineSum(data []byte) []byte { return fmt.Appendf(nil, "%08x", crc32.ChecksumIEEE(data)) }
 
 // loadSpare returns the zero value if the spare is unused or torn.
-func loadSpare(dir string) savedFence {
+func loadSpare(dir string) State {
 	text, _ := os.ReadFile(filepath.Join(dir, spareFile)) // there may be none
 	line, _, _ := bytes.Cut(text, []byte("\n"))
 	sum, data, _ := bytes.Cut(line, []byte(" "))
-	if spare, err := decodeFence(data); err == nil && bytes.Equal(sum, lineSum(data)) {
+	if spare, err := decode(data); err == nil && bytes.Equal(sum, lineSum(data)) {
 		return spare
 	}
-	return savedFence{}
+	return State{}
 }
 
 // save fails on a full disk, although the spare then holds the fence.
-func (s savedFence) save(dir string) error {
+func (s State) save(dir string) error {
 	data, err := json.Marshal(s)
 	if err != nil {
 		return err

@@ -1,4 +1,4 @@
-package tunnel
+package fence
 
 import (
 	"encoding/json"
@@ -47,9 +47,9 @@ func loadInvited(dir string) (ranges []netip.Prefix, _ error) {
 	return ranges, nil
 }
 
-// untilAdmitted returns a member's fence as it is. Any other device guards its invitations' ranges,
+// UntilAdmitted returns a member's fence as it is. Any other device guards its invitations' ranges,
 // or if it knows of none, those that a log has unless its founder chose another.
-func untilAdmitted(dir string, f osnet.Fence) osnet.Fence {
+func UntilAdmitted(dir string, f osnet.Fence) osnet.Fence {
 	if f.Address.IsValid() || dir == "" {
 		return f
 	}

@@ -1,4 +1,4 @@
-package tunnel
+package fence
 
 import (
 	"errors"
@@ -27,7 +27,7 @@ func TestAFresherInvitationWidensTheFenceOfADeviceThatWaits(t *testing.T) {
 		"and then told the mesh's ranges": {osnet.Fence{Pools: []roster.Pool{{Range: NewLogsRange}}}, [][]netip.Prefix{nil, {second}}, []netip.Prefix{second}},
 	} {
 		dir := t.TempDir()
-		if err := (savedFence{Version: fenceVersion, Fence: c.saved}).save(dir); err != nil {
+		if err := (State{Version: fenceVersion, Fence: c.saved}).save(dir); err != nil {
 			t.Fatal(err)
 		}
 		for _, ranges := range c.invitations {
@@ -35,7 +35,7 @@ func TestAFresherInvitationWidensTheFenceOfADeviceThatWaits(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		daemons := untilAdmitted(dir, c.saved)
+		daemons := UntilAdmitted(dir, c.saved)
 		var got []netip.Prefix
 		for _, pool := range daemons.Pools {
 			got = append(got, pool.Range)
@@ -46,7 +46,7 @@ func TestAFresherInvitationWidensTheFenceOfADeviceThatWaits(t *testing.T) {
 		if c.saved.Empty() { // it may be meant for userspace mode
 			daemons = osnet.Fence{}
 		}
-		if watchs, err := LoadFence(dir); err != nil || !slices.Equal(watchs.Pools, daemons.Pools) {
+		if watchs, err := Load(dir); err != nil || !slices.Equal(watchs.Pools, daemons.Pools) {
 			t.Errorf("%s: the watch guards %v, %v", name, watchs.Pools, err)
 		}
 	}
@@ -60,18 +60,18 @@ func TestAFencesSavedPoolsOutlastTheInvitationsFile(t *testing.T) {
 		"damaged": func(file string) error { return os.Truncate(file, 5) },
 	} {
 		dir := t.TempDir()
-		waiting := savedFence{Version: fenceVersion, Fence: osnet.Fence{Pools: pools}}
+		waiting := State{Version: fenceVersion, Fence: osnet.Fence{Pools: pools}}
 		if err := errors.Join(waiting.save(dir), SaveInvited(dir, []netip.Prefix{pools[0].Range}), spoil(filepath.Join(dir, invitedFile))); err != nil {
 			t.Fatal(err)
 		}
-		saved, err := loadFence(dir)
+		saved, err := Read(dir)
 		if err != nil || !slices.Equal(saved.Fence.Pools, pools) {
 			t.Errorf("%s: the saved fence has %v, %v", name, saved.Fence.Pools, err)
 		}
-		if daemons := untilAdmitted(dir, saved.Fence); !slices.Equal(daemons.Pools, pools) {
+		if daemons := UntilAdmitted(dir, saved.Fence); !slices.Equal(daemons.Pools, pools) {
 			t.Errorf("%s: the daemon guards %v", name, daemons.Pools)
 		}
-		if watchs, err := LoadFence(dir); err != nil || !slices.Equal(watchs.Pools, pools) {
+		if watchs, err := Load(dir); err != nil || !slices.Equal(watchs.Pools, pools) {
 			t.Errorf("%s: the watch guards %v, %v", name, watchs.Pools, err)
 		}
 	}
