@@ -17,15 +17,7 @@ import (
 func TestKernelMeshIsUpgradedOneDeviceAtATime(t *testing.T) {
 	t.Parallel()
 	ns.Need(t, "nft")
-	for _, release := range builds.Releases {
-		t.Run(release.Commit, func(t *testing.T) {
-			t.Parallel()
-			upgradeKernelMesh(t, release.Build(t, "qmesh"), ns.Build(t, "qmesh/cmd/qmesh"), release == builds.Third)
-		})
-	}
-}
-
-func upgradeKernelMesh(t *testing.T, old, current string, callsFirst bool) {
+	old, current := builds.Previous.Build(t, "qmesh"), ns.Build(t, "qmesh/cmd/qmesh")
 	for name, order := range map[string][]int{"the relay first": {0, 1, 3, 4}, "the relay last": {1, 3, 4, 0}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -40,10 +32,6 @@ func upgradeKernelMesh(t *testing.T, old, current string, callsFirst bool) {
 				m.Change("add", spare.Qmesh("join", m.Gateway.Qmesh("invite"), "--name", spare.Name), "--network", "clinic")
 			}
 			easy1.Echo(":104") // it is never upgraded
-			// The third release can stay on a relay at the end that was called.
-			if callsFirst {
-				kernelRoute(t, easy1, easy2, "direct 10.0.0.")
-			}
 			var transfers []*transfer
 			for _, d := range []*ns.Device{hard, easy2, devices[4]} {
 				transfers = append(transfers, startTransfer(t, d.Host, easy1.Addr+":104"))
@@ -65,38 +53,31 @@ func upgradeKernelMesh(t *testing.T, old, current string, callsFirst bool) {
 	}
 }
 
-// The releases run wireguard-go's own device.
-func TestTunnelsToEarlierReleases(t *testing.T) {
+func TestTunnelsToThePreviousRelease(t *testing.T) {
 	t.Parallel()
 	ns.Need(t, "ping")
-	current := ns.Build(t, "qmesh/cmd/qmesh")
-	for _, release := range builds.Releases {
-		t.Run(release.Commit, func(t *testing.T) {
-			t.Parallel()
-			old := release.Build(t, "qmesh")
-			m := ns.NewMeshOf(t, old, 1)
-			a, b := m.Gateway, m.Join("laptop", "clinic")
-			a.Echo(":104")
-			b.Echo(":104")
-			// Whichever end restarts has no session, and either may be the first to send.
-			for _, restarted := range []*ns.Device{b, a} {
-				for _, pair := range [][2]*ns.Device{{a, b}, {b, a}} {
-					restarted.Upgrade(map[*ns.Device]string{a: old, b: current}[restarted])
-					m.Settle()
-					startPing(t, pair[0].Host, pair[1].Addr).Stop(os.Interrupt)
-					c, err := pair[1].Dial("tcp", pair[0].Addr+":104", 30*time.Second)
-					if err != nil {
-						t.Fatal(err)
-					}
-					sent, got := make([]byte, 1<<20), make([]byte, 1<<20)
-					rand.Read(sent)
-					go func() { _, _ = c.Write(sent) }()
-					_ = c.SetDeadline(time.Now().Add(30 * time.Second))
-					if _, err := io.ReadFull(c, got); errors.Join(err, c.Close()) != nil || !bytes.Equal(got, sent) {
-						t.Fatalf("the echo failed or differs: %v", err)
-					}
-				}
+	old, current := builds.Previous.Build(t, "qmesh"), ns.Build(t, "qmesh/cmd/qmesh")
+	m := ns.NewMeshOf(t, old, 1)
+	a, b := m.Gateway, m.Join("laptop", "clinic")
+	a.Echo(":104")
+	b.Echo(":104")
+	// Whichever end restarts has no session, and either may be the first to send.
+	for _, restarted := range []*ns.Device{b, a} {
+		for _, pair := range [][2]*ns.Device{{a, b}, {b, a}} {
+			restarted.Upgrade(map[*ns.Device]string{a: old, b: current}[restarted])
+			m.Settle()
+			startPing(t, pair[0].Host, pair[1].Addr).Stop(os.Interrupt)
+			c, err := pair[1].Dial("tcp", pair[0].Addr+":104", 30*time.Second)
+			if err != nil {
+				t.Fatal(err)
 			}
-		})
+			sent, got := make([]byte, 1<<20), make([]byte, 1<<20)
+			rand.Read(sent)
+			go func() { _, _ = c.Write(sent) }()
+			_ = c.SetDeadline(time.Now().Add(30 * time.Second))
+			if _, err := io.ReadFull(c, got); errors.Join(err, c.Close()) != nil || !bytes.Equal(got, sent) {
+				t.Fatalf("the echo failed or differs: %v", err)
+			}
+		}
 	}
 }

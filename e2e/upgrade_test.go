@@ -22,8 +22,10 @@ var upgradeSeed = flag.Uint64("upgrade-seed", 1, "the `seed` of the order in whi
 
 func TestARunningMeshIsUpgradedInAnyOrder(t *testing.T) {
 	t.Parallel()
-	for _, release := range builds.Releases {
-		t.Run(release.Commit, func(t *testing.T) { upgradeRunningMesh(t, release) })
+	for format := uint64(1); format <= builds.Previous.Format; format++ {
+		t.Run(fmt.Sprint("format ", format), func(t *testing.T) {
+			upgradeRunningMesh(t, builds.Release{Commit: builds.Previous.Commit, Format: format})
+		})
 	}
 }
 
@@ -106,8 +108,9 @@ func removeWithout(l *labtest.Lab, off, thief string) {
 // A clinic may be upgraded while its uplink is down, with a removal that only it has heard of.
 func TestAnUpgradeOutOfTouchKeepsTheLeaseAndTheBars(t *testing.T) {
 	t.Parallel()
-	for _, release := range builds.Releases {
-		t.Run(release.Commit, func(t *testing.T) {
+	for format := uint64(1); format <= builds.Previous.Format; format++ {
+		t.Run(fmt.Sprint("format ", format), func(t *testing.T) {
+			release := builds.Release{Commit: builds.Previous.Commit, Format: format}
 			l := labtest.StartOn(t, release, `{seed: 5, lease: 48h, admins: 3, quorum: 2, sites: [{name: clinic, count: 4, devices: 4}]}`)
 			const desk, thief = "clinic1-1", "clinic1-3"
 			site := l.Select("clinic1", "!"+thief)

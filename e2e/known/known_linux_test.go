@@ -1,7 +1,7 @@
 // Package known shows some of the README's known issues on the real program.
 //
-// Each script here is expected to fail. It gets the program and then the second and third releases, runs in namespaces
-// of its own, and exits 1 while its bug shows, 0 once it is gone, and 2 if its set-up failed.
+// Each script here is expected to fail. It gets the program and then the second release, with which to start a log
+// in format 2. It runs in namespaces of its own, and exits 1 while its bug shows, 0 once it is gone, and 2 if its set-up failed.
 package known
 
 import (
@@ -45,7 +45,7 @@ func TestEachKnownBugStillShows(t *testing.T) {
 		t.Skip("needs -known")
 	}
 	netnstest.Need(t, "python3", "nft", "chromium")
-	program, second, third := netnstest.Build(t, "qmesh/cmd/qmesh"), builds.Second.Build(t, "qmesh"), builds.Third.Build(t, "qmesh")
+	program, second := netnstest.Build(t, "qmesh/cmd/qmesh"), builds.Second.Build(t, "qmesh")
 	signer := exec.CommandContext(t.Context(), "packaging/signer.sh", filepath.Join(filepath.Dir(program), "qmesh-signer"))
 	signer.Dir = builds.Root()
 	if out, err := signer.CombinedOutput(); err != nil {
@@ -54,7 +54,7 @@ func TestEachKnownBugStillShows(t *testing.T) {
 	for _, script := range scripts(t) {
 		t.Run(script, func(t *testing.T) {
 			t.Parallel()
-			switch out, status := play(t, script, program, second, third); status {
+			switch out, status := play(t, script, program, second); status {
 			case 0:
 				t.Errorf("the bug is gone: give it an ordinary test, and delete this script and its known issue\n%s", out)
 			case 1:

@@ -5,4 +5,4 @@
 - **Cause.** Any answer counted.
 - **Fix.** In a log that has switched its format, a quorum of the new set must also sign that they read it.
 - **Cost.** There, a change of vouchers waits a few seconds for any device that is off.
-- **Test.** `upgrade-2.txtar` in `internal/people/cli`.
+- **Test.** `TestARollCallOfAFormatNeedsNoVoucherAndTakesNoOldAnswer`.

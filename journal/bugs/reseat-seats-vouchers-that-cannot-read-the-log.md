@@ -6,4 +6,4 @@
 - **Fix.** One roll call of formats serves all three. The device sends each member the demand for a receipt that a voucher would, and takes the answer itself. Every release that reads format 2 or 3 answers that from any member, so no message is new. It asks for the format that holds once all that waits has landed.
 - **Ruled out by reading.** Receipts are gathered by vouchers, so with those gone the old check would refuse every reseat. `Level` fails for a healthy device whose summary was cut to fit.
 - **Cost.** One more round trip, only in a log that has switched format. There the tool needs a daemon of this release. A device that the reseat itself enrols is no member yet and cannot be asked anything, which the tool says.
-- **Test.** `reseat-2.txtar` in `internal/people/cli/testdata`, and `TestARollCallOfAFormatNeedsNoVoucherAndTakesNoOldAnswer`.
+- **Test.** `TestARollCallOfAFormatNeedsNoVoucherAndTakesNoOldAnswer`.

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"encoding/hex"
 	"encoding/json"
 	"flag"
 	"fmt"
@@ -14,6 +15,9 @@ import (
 
 	"github.com/rogpeppe/go-internal/testscript"
 
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/signer/safety"
+	"qmesh/internal/people/adminkey"
 	"qmesh/internal/proof/builds"
 )
 
@@ -44,6 +48,7 @@ func TestFixtures(t *testing.T) {
 				params.Files = append(params.Files, filepath.Join(fixtures, "use-withdrawal.txtar"))
 			}
 			params.Cmds["includes"] = includesJSON
+			params.Cmds["restamp"] = restampRecords
 			params.Condition = func(c string) (bool, error) { return wrote(version, strings.TrimPrefix(c, "wrote:")), nil }
 			params.Setup = func(env *testscript.Env) error {
 				if err := copyPrivately(env.WorkDir, dir); err != nil {
@@ -74,6 +79,20 @@ func writeFixture(t *testing.T, version string) {
 		}
 		testscript.Run(t, params)
 	})
+}
+
+// restamp LOG makes the vote records pass for the originals, which is what an upgrade finds. A copy would cast no vote.
+func restampRecords(ts *testscript.TestScript, _ bool, args []string) {
+	log, err := hex.DecodeString(args[0])
+	ts.Check(err)
+	stamps, _ := filepath.Glob(ts.MkAbs("*.votes.stamp-*"))
+	for _, stamp := range stamps {
+		path, _, _ := strings.Cut(stamp, ".votes.stamp-")
+		key, err := adminkey.Open(path, "", nil)
+		ts.Check(err)
+		_, err = key.Recover(wire.Hash(log), func(*safety.Record) error { return nil })
+		ts.Check(err)
+	}
 }
 
 // includes FILE checks that the last output has every value of a JSON file, in the same place, but for its wording.

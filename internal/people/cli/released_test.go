@@ -13,14 +13,18 @@ import (
 )
 
 func TestUpgradeFromTheFirstRelease(t *testing.T) {
-	besideRelease(t, builds.First, "qmesh1", "testdata/upgrade.txtar", "testdata/mixed-links.txtar")
+	besideRelease(t, builds.First, "qmesh1", "testdata/upgrade.txtar")
 }
 
 func TestUpgradeFromTheSecondRelease(t *testing.T) {
-	besideRelease(t, builds.Second, "qmesh2", "testdata/upgrade-2.txtar", "testdata/reseat-2.txtar")
+	besideRelease(t, builds.Second, "qmesh2", "testdata/upgrade-2.txtar")
 }
 
-// besideRelease gives a release's program a name, for scripts that run its real daemons beside this one's.
+func TestBesideThePreviousRelease(t *testing.T) {
+	besideRelease(t, builds.Previous, "previous", "testdata/mixed-links.txtar")
+}
+
+// besideRelease gives a release's program a name, for scripts that run it as well as this one.
 func besideRelease(t *testing.T, release builds.Release, name string, scripts ...string) {
 	t.Parallel()
 	dir := t.TempDir()

@@ -23,8 +23,12 @@ var (
 	First    = Release{"044c252", 1}
 	Second   = Release{"56a1ef9", 2}
 	Third    = Release{"f160537", 3}
-	Releases = []Release{First, Second, Third}
+	Fourth   = Release{"58bc3ff", 3}
+	Releases = []Release{First, Second, Third, Fourth}
 )
+
+// Previous is the only release whose daemons work beside this tree's. Of the others, this tree reads what they stored.
+var Previous = Releases[len(Releases)-1]
 
 // Root returns the top of the repository.
 func Root() string {
@@ -41,10 +45,6 @@ func (r Release) Build(tb testing.TB, name string) (program string) {
 		tb.Skipf("this copy has no commit %s: %s", r.Commit, out)
 	}
 	run(tb, source, "tar", "xf", archive)
-	if r == First && name == "qmesh-lab" { // its emulated network can't join a later one, and is no part of the product
-		run(tb, source, "sh", "-ec", `git -C "$0" archive "$1" internal/lab/wan | tar x
-			sed -i 's|"qmesh/internal/transport"|transport "qmesh/internal/path"|' internal/lab/wan/*.go`, Root(), Second.Commit)
-	}
 	run(tb, source, "go", "build", "-buildvcs=false", "-trimpath", "-o", program, "./cmd/"+name)
 	return program
 }
