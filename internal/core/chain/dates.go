@@ -97,8 +97,15 @@ func succession(present Ref, stepAt func(position uint64) (Step, bool)) Successi
 }
 
 // datedQuorum returns who counts against a key among some admins whose time ended at a position.
+//
+// Admins date their own signatures, so dates never make a few of them a quorum. Those who still serve must be most of
+// today's quorum too, and any quorum but the last one, which shares an admin with each of today's (A5), must be as large as a majority is today.
 func (l *Ledger) datedQuorum(key wire.Key, earlier *Mandate, end uint64) (quorum Handover, stands bool) {
+	today := l.head.mandate.Authority
 	quorum.K = earlier.Authority.K
+	if end < l.head.admins.Position {
+		quorum.K = max(quorum.K, len(today.Admins)/2+1)
+	}
 	serving := 0
 	for _, admin := range earlier.Authority.Admins {
 		switch date := l.dates.last[matter{admin.Key, key}]; {
@@ -110,7 +117,7 @@ func (l *Ledger) datedQuorum(key wire.Key, earlier *Mandate, end uint64) (quorum
 		}
 		quorum.Admins = append(quorum.Admins, admin.Key)
 	}
-	return quorum, 2*serving > quorum.K
+	return quorum, 2*serving > max(earlier.Authority.K, today.K)
 }
 
 // weighDate draws the consequences of a new date.

@@ -159,7 +159,7 @@ func (n *node) noteCompletion(key wire.Key) {
 }
 
 // outlasts reports whether an order must stand although the admins have changed: most
-// of any quorum of its signers still serve, and the dates of those have reached some devices.
+// of any quorum of its signers still serve, the dates of those have reached some devices, and the admins have not outgrown it.
 func (w *world) outlasts(c completion, devices []*node) bool {
 	then, now := c.under.roster.Authority(), w.oracle.head().roster.Authority()
 	serving := filter(c.signers, now.IsAdmin)
@@ -172,6 +172,11 @@ func (w *world) outlasts(c completion, devices []*node) bool {
 	}
 	retired := len(c.signers) - len(serving)
 	if then.SameAdmins(now) || 2*retired >= then.K || slices.ContainsFunc(serving, undated) {
+		return false
+	}
+	last := w.oracle.entries[w.oracle.head().AdminsEntry().Hash].Header.Admins == c.under.AdminsEntry()
+	if outgrown := !last && 2*len(c.signers) <= len(now.Admins); outgrown || 2*len(serving) <= now.K {
+		w.seen["orders that the admins outgrew"]++
 		return false
 	}
 	if retired > 0 {
