@@ -37,3 +37,14 @@ func (v *Vote) denials(h *Header) []wire.Hash {
 	}
 	return v.Denied
 }
+
+// SignedAt returns the earliest time that the entry's votes state, or the zero time.
+// It is in the past unless every one of those admins' clocks was fast.
+func (n *Node) SignedAt() (earliest time.Time) {
+	for i := range n.Votes {
+		if at := n.Votes[i].Time(); i == 0 || at.Before(earliest) {
+			earliest = at
+		}
+	}
+	return earliest
+}

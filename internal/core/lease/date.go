@@ -60,14 +60,21 @@ type calendar struct {
 	clocks map[wire.Key]origin
 	grants []dating
 	agreed origin
+	// doubt is the most by which a slow grant or a liar can have put agreed ahead of the honest vouchers.
+	doubt origin
 	// dispute is nil unless the grants disagree, and are too few to outvote liars.
 	dispute *dispute
+	past
+	// unsaved is true if an expiry has ended since the last save.
+	unsaved bool
+	// undated counts the renewals that brought no date.
+	undated int
 }
 
 // A dispute keeps the date from going forward while other vouchers are asked. One that is unknown stays so.
 type dispute struct {
-	claimed   origin
-	due, ends time.Duration
+	claimed, sure origin
+	due, ends     time.Duration
 }
 
 const (
@@ -77,7 +84,7 @@ const (
 	disputeLength = 3 * lapsedRetry
 )
 
-// dated reports whether standings carry the date. No release that reads only earlier formats can decode one that does.
+// dated reports whether standings carry the date. Earlier formats have no expiries.
 func (f *Facts) dated() bool { return f.Roster.Format() >= 3 }
 
 func (k *Keeper) lacksDate() bool { return k.facts.dated() && k.calendar.agreed == 0 }
@@ -127,16 +134,43 @@ func (c *calendar) granted(w word, now time.Duration, m int) {
 	c.grants = slices.DeleteFunc(c.grants, func(g dating) bool { return g.made < newest })
 	slices.SortStableFunc(c.grants, func(a, b dating) int { return cmp.Compare(a.origin, b.origin) })
 	claimed, disagree := c.grants[m-1].origin, c.grants[m-1].least-c.grants[0].origin > dateSlack
+	// At least one of any M is honest, so the M-th latest is never ahead.
+	sure := slices.SortedFunc(slices.Values(c.grants), func(a, b dating) int { return cmp.Compare(b.least, a.least) })[m-1].least
 	if !disagree || len(c.grants) >= 2*m-1 {
-		c.agreed, c.dispute = claimed, nil
+		c.accept(claimed, sure)
+		c.dispute = nil
 		return
 	}
 	if c.dispute == nil {
 		c.dispute = &dispute{due: now, ends: now + disputeLength}
 	}
-	if c.dispute.claimed = claimed; claimed < c.agreed {
-		c.agreed = claimed
+	if c.dispute.claimed, c.dispute.sure = claimed, sure; claimed < c.agreed {
+		c.accept(claimed, sure)
 	}
+}
+
+// accept takes the vouchers' date, unless the log shows that their clocks have not been set.
+func (c *calendar) accept(claimed, sure origin) {
+	if claimed >= c.logged-unsetGap {
+		c.agreed, c.doubt = claimed, max(claimed-sure, 0)
+	}
+}
+
+// inForce is the date by which access ends. It is unknown until the vouchers have told one, since the log may be months old.
+func (c *calendar) inForce() origin {
+	if c.agreed == 0 {
+		return 0
+	}
+	return max(c.agreed, c.logged)
+}
+
+// dateRetry returns the longest gap after a renewal. One that brought no date is soon repeated, since clocks are soon set.
+func (k *Keeper) dateRetry() time.Duration {
+	if !k.lacksDate() {
+		return pace.Never
+	}
+	k.calendar.undated++
+	return disputeLength << min(k.calendar.undated-1, 20)
 }
 
 func (k *Keeper) nextDispute() time.Duration {
@@ -153,7 +187,8 @@ func (k *Keeper) stepDispute() {
 		return
 	}
 	if now >= c.dispute.ends {
-		c.agreed, c.dispute = c.dispute.claimed, nil
+		c.accept(c.dispute.claimed, c.dispute.sure)
+		c.dispute = nil
 		return
 	}
 	c.dispute.due = min(now+lapsedRetry, c.dispute.ends)

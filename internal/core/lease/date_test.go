@@ -169,7 +169,7 @@ func TestTheDateComesWithTheSwitchToFormat3(t *testing.T) {
 	w.wantLeases(t, 10*time.Second, w.devices...)
 	w.Run(time.Minute)
 	if _, known := w.laptop(1).ahead(); known {
-		t.Fatal("a grant in format 2 has a date, which earlier releases cannot decode")
+		t.Fatal("a grant in format 2 has a date")
 	}
 	w.org = latest
 	for _, d := range w.devices {

@@ -172,6 +172,6 @@ func (k *Keeper) finishRenewal() {
 	if renewed && (!h.settling || len(h.witnesses) >= k.witnessesNeeded()) {
 		h.settling = false
 		k.relay.withdraw(k.self)
-		h.renewAt(k.now.Boot + k.renewalGap())
+		h.renewAt(k.now.Boot + min(k.renewalGap(), k.dateRetry()))
 	}
 }

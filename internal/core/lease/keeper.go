@@ -11,6 +11,7 @@ package lease
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -56,14 +57,16 @@ type Config struct {
 	Stored Stored
 }
 
-// Stored is what a Keeper has on disk. Marks may be missing.
-type Stored struct{ Record, Marks []byte }
+// Stored is what a Keeper has on disk. Any part may be missing.
+type Stored struct{ Record, Marks, Past []byte }
 
 // Facts is what the device knows of the log.
 type Facts struct {
 	Roster   *roster.Roster
 	Standing Standing
 	Barred   func(wire.Key) bool
+	// Signed is when the admins signed the accepted head, if it says so.
+	Signed time.Time
 	// Seated is the position of the entry that last changed the sealers or their quorum.
 	Seated uint64
 	// Recovered is true once a sealer has heard from Q sealers since it started (V6). Other vouchers have no votes to recover.
@@ -165,7 +168,7 @@ func Open(cfg Config, facts Facts, now clock.Time) (*Keeper, error) {
 	k.muster = muster{level: map[wire.Key]bool{}}
 	k.relay = relay{queue: map[asker]*request{}}
 	k.calendar = calendar{first: k.ownClock(), clocks: map[wire.Key]origin{}}
-	if err := k.restore(); err != nil {
+	if err := errors.Join(k.restore(), k.restorePast()); err != nil {
 		return nil, err
 	}
 	k.settle()
@@ -182,6 +185,7 @@ func (k *Keeper) Update(now clock.Time, facts Facts) {
 	}
 	k.confirm.answers.keep(facts.confirms)
 	k.calendar.keep(facts.counts)
+	k.calendar.follow(&before, &facts, now.Boot)
 	if facts.dated() && !before.dated() {
 		k.holder.renewAt(now.Boot)
 	}
@@ -275,7 +279,7 @@ func (k *Keeper) Step(now clock.Time) time.Duration {
 		wake = min(k.stepMuster(), k.stepConfirm(), k.stepGrants())
 	}
 	k.finishRenewal() // a voucher's own grant may have been the last
-	return min(wake, k.nextFlight(), k.nextRenewal(), k.nextErrand(), k.nextDispute(), k.stepPhase(), k.stepRecord())
+	return min(wake, k.nextFlight(), k.nextRenewal(), k.nextErrand(), k.nextDispute(), k.stepPhase(), k.calendar.step(now.Boot), k.stepRecord())
 }
 
 // observe applies the passing of time, which must come before any input is judged.
@@ -293,7 +297,7 @@ func (k *Keeper) observe(now clock.Time) {
 // Fill sets the lease's part of a view.
 func (k *Keeper) Fill(v *view.View) {
 	h := &k.holder
-	v.Origin = int64(k.calendar.agreed)
+	v.Origin, v.Ended = int64(k.calendar.inForce()), k.calendar.ended
 	v.LeaseEnd, v.Slept, v.Syncing = 0, h.slept, h.settling
 	if !h.settling {
 		v.LeaseEnd = max(h.end, 0)

@@ -101,8 +101,8 @@ func (k *Keeper) stepRecord() time.Duration {
 	stale := was.Version == 0 || was.Agreed != k.calendar.agreed || left != max(was.Left-ran, 0) ||
 		was.Left > 0 && (left == 0 || ran >= every || (was.wallElapsed(now)-ran).Abs() > wallSlack)
 	marks := k.marks()
-	if stale || len(marks) > k.timekeeper.saved { // a reading may come after its grant
-		k.timekeeper.saved = len(marks)
+	if stale || k.calendar.unsaved || len(marks) > k.timekeeper.saved { // a reading may come after its grant
+		k.timekeeper.saved, k.calendar.unsaved = len(marks), false
 		*was = record{Version: recordVersion, BootID: k.cfg.Machine.BootID, Mint: k.mint, Boot: now.Boot, Wall: now.Wall.UnixMilli(), Left: left}
 		if was.Agreed = k.calendar.agreed; was.Agreed != 0 {
 			was.First = k.calendar.first
@@ -111,7 +111,11 @@ func (k *Keeper) stepRecord() time.Duration {
 		if k.cfg.Lag != nil { // the next boot counts the time off by the hardware clock
 			stored.Wall = now.Wall.Add(-k.cfg.Lag()).UnixMilli()
 		}
-		k.cfg.Host.Save(Stored{Record: wire.Encode(stored), Marks: wire.Encode(storedMarks{marksVersion, stored.Wall, marks})})
+		k.cfg.Host.Save(Stored{
+			Record: wire.Encode(stored),
+			Marks:  wire.Encode(storedMarks{marksVersion, stored.Wall, marks}),
+			Past:   wire.Encode(storedPast{pastVersion, k.calendar.ended, k.calendar.doubt}),
+		})
 	}
 	if left == 0 {
 		return pace.Never

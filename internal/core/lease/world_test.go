@@ -35,6 +35,8 @@ type world struct {
 	paths map[[2]*device]bool
 	// tape holds every grant sent to a device while it records.
 	tape []func()
+	// signed is the date of the log's head.
+	signed time.Time
 }
 
 // A device is a keeper's machine, clocks and disk.
@@ -232,7 +234,7 @@ func (d *device) leased() bool {
 func (d *device) facts() Facts {
 	orders := maps.Clone(d.orders)
 	return Facts{
-		Roster: d.w.org.Head.Roster, Recovered: true, Barred: func(k wire.Key) bool { return orders[k] },
+		Roster: d.w.org.Head.Roster, Signed: d.w.signed, Recovered: true, Barred: func(k wire.Key) bool { return orders[k] },
 		Standing: NewStanding(0, d.w.org.Scope.Log, slices.Collect(maps.Keys(orders))),
 	}
 }

@@ -16,6 +16,7 @@ const LeaseKey = "lease/record"
 
 const (
 	marksKey   = "lease/marks"
+	pastKey    = "lease/past"
 	carriedKey = "lease/carried"
 	arrivalKey = "lease/arrival"
 )
@@ -48,11 +49,12 @@ func (h leaseHost) Surroundings() lease.Surroundings { return h.r.v.surroundings
 func (h leaseHost) Save(s lease.Stored) {
 	h.r.put(LeaseKey, s.Record)
 	h.r.put(marksKey, s.Marks)
+	h.r.put(pastKey, s.Past)
 	h.r.put(arrivalKey, wire.Encode(h.arrival))
 }
 
 // An arrival is when a disk that was restored or may have moved was first opened in one boot of a machine.
-// Any other counts from the boot, as earlier releases do.
+// Any other counts from the boot.
 type arrival struct {
 	BootID string        `cbor:"1,keyasint"`
 	At     time.Duration `cbor:"2,keyasint"`
@@ -76,12 +78,13 @@ func (v *vouching) openKeeper(facts lease.Facts) (*lease.Keeper, error) {
 	r := v.r
 	record, recordErr := r.Get(LeaseKey)
 	marks, marksErr := r.Get(marksKey)
+	past, pastErr := r.Get(pastKey)
 	parcels, parcelsErr := r.Get(carriedKey)
 	arrived, arrivalErr := r.arrived(record)
-	if err := errors.Join(recordErr, marksErr, parcelsErr, arrivalErr); err != nil {
+	if err := errors.Join(recordErr, marksErr, pastErr, parcelsErr, arrivalErr); err != nil {
 		return nil, fmt.Errorf("reading the lease: %w", err)
 	}
-	stored := lease.Stored{Record: record, Marks: marks}
+	stored := lease.Stored{Record: record, Marks: marks, Past: past}
 	cfg := lease.Config{
 		Scope: r.cfg.Scope, Self: r.cfg.Self, Machine: r.cfg.Machine, Lag: r.cfg.Lag,
 		Restored: r.cfg.Restored, Arrived: arrived.At, Rand: r.cfg.Rand, Host: leaseHost{r, arrived}, Stored: stored,

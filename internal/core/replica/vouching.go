@@ -121,7 +121,7 @@ func (v *vouching) refresh() error {
 	}
 	facts := lease.Facts{
 		Roster: l.Roster(), Standing: lease.NewStanding(v.r.position(), l.Head().Hash, unlogged),
-		Barred: l.Barred, Recovered: v.recovered, Stuck: stuck, Seated: l.Seated(),
+		Barred: l.Barred, Recovered: v.recovered, Stuck: stuck, Seated: l.Seated(), Signed: l.Head().SignedAt(),
 	}
 	if v.keeper == nil {
 		if err := v.start(facts); err != nil {

@@ -1,6 +1,9 @@
 package roster
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // An Expiry is when a member's access ends, in Unix seconds. Format 3 has it. A member that
 // has none holds 0, and an edit takes one away with Never.
@@ -23,4 +26,15 @@ func (e Expiry) after(edit Expiry) Expiry {
 		return 0
 	}
 	return edit
+}
+
+// Expiries returns the moments at which members' access ends, in order and each once.
+func (r *Roster) Expiries() (all []Expiry) {
+	for m := range r.Members() {
+		if m.Expires != 0 {
+			all = append(all, m.Expires)
+		}
+	}
+	slices.Sort(all)
+	return slices.Compact(all)
 }

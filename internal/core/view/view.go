@@ -4,6 +4,7 @@
 package view
 
 import (
+	"slices"
 	"time"
 
 	"qmesh/internal/base/clock"
@@ -44,6 +45,8 @@ type View struct {
 	Slept time.Duration
 	// Origin is the vouchers' date when clock.Time.Boot read 0, in Unix milliseconds. It is 0 until they have told it.
 	Origin int64
+	// Ended holds, in order, the expiries that this device has seen pass. They stay passed if the date goes back.
+	Ended []roster.Expiry
 
 	// Secrets holds the newest group secrets that this device has, newest first.
 	Secrets []Secret
@@ -83,6 +86,9 @@ func (v *View) Date(now clock.Time) (time.Time, bool) {
 func (v *View) Expired(m *roster.Member, now clock.Time) bool {
 	if m.Expires == 0 {
 		return false
+	}
+	if _, ended := slices.BinarySearch(v.Ended, m.Expires); ended {
+		return true
 	}
 	date, known := v.Date(now)
 	return !known || !date.Before(m.Expires.Time())
