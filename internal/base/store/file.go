@@ -39,3 +39,26 @@ func publish(name string, data io.Reader, place func(temp, name string) error) e
 	}
 	return SyncDir(dir)
 }
+
+type rewritable interface {
+	io.WriterAt
+	Truncate(size int64) error
+	Sync() error
+}
+
+// rewriteLine makes a file of some size hold one line, without replacing the file. It first puts the line
+// past the end, so after a crash the last whole line is the old or the new. Lines must carry a checksum.
+func rewriteLine(f rewritable, size int, line []byte) error {
+	put := func(data []byte, at int) error {
+		_, err := f.WriteAt(data, int64(at))
+		return errors.Join(err, f.Sync())
+	}
+	gap := bytes.Repeat([]byte{'\n'}, max(len(line)-size, 1))
+	if err := put(append(gap, line...), size); err != nil {
+		return err
+	}
+	if err := put(line, 0); err != nil {
+		return err
+	}
+	return errors.Join(f.Truncate(int64(len(line))), f.Sync())
+}

@@ -85,10 +85,18 @@ func (id *Identity) Reinvite(dir string, in Invitation) error {
 	return id.rewrite(dir)
 }
 
+// rewrite keeps the file itself, and makes no other. The desk's service hides
+// it with a mount, which the kernel would drop if the file were replaced.
 func (id *Identity) rewrite(dir string) error {
-	file := filepath.Join(dir, IdentityFile)
-	defer ShareOwner(dir, file)
-	return WriteFile(file, id.encode())
+	f, err := os.OpenFile(filepath.Join(dir, IdentityFile), os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	info, err := f.Stat()
+	if err == nil {
+		err = rewriteLine(f, int(info.Size()), id.encode())
+	}
+	return errors.Join(err, f.Close())
 }
 
 func makeRoom(dir string) error {
@@ -115,11 +123,21 @@ func LoadIdentity(dir string) (Identity, error) {
 	} else if err != nil {
 		return Identity{}, err
 	}
-	id, err := wire.ParseToken[Identity](identityPrefix, string(text))
-	if err != nil { // its text could quote the key
+	id, ok := parseIdentity(string(text))
+	if !ok {
 		return Identity{}, fmt.Errorf("%s: %w, or from a newer qmesh; restore it, or join again in a new directory", name, wire.ErrDamaged)
 	}
 	return id, id.finishInstall(dir)
+}
+
+// parseIdentity reads the whole text, which may be wrapped, or else the last whole line that a crash in rewriteLine has left.
+func parseIdentity(text string) (Identity, bool) {
+	for _, token := range slices.Backward(append(strings.Fields(text), text)) {
+		if id, err := wire.ParseToken[Identity](identityPrefix, token); err == nil {
+			return id, true
+		}
+	}
+	return Identity{}, false
 }
 
 // An Invitation tells a new device which log to trust and where to find it. It grants nothing.
@@ -143,7 +161,6 @@ type Contact struct {
 const invitationPrefix = "qmesh-invite1"
 
 // RangesPrefix begins the mesh's address ranges, which follow an invitation after a full stop.
-// Earlier releases pass over them there, and would refuse another field.
 const RangesPrefix = "ranges1"
 
 func (in Invitation) String() string { return wire.Token(invitationPrefix, in) }
