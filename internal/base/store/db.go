@@ -63,6 +63,7 @@ type DB struct {
 	restamp, disown atomic.Bool
 	damage          atomic.Pointer[error]
 	attempt         attempt
+	committed       atomic.Int64 // the newest transaction
 
 	// readers is held shared during each read of bolt, and guards snapshot.
 	readers  sync.RWMutex
@@ -127,7 +128,7 @@ func (db *DB) open(name string, patience time.Duration) (err error) {
 	db.bolt, err = bbolt.Open(name, 0o600, &bbolt.Options{
 		Timeout: max(patience, 1), InitialMmapSize: int(db.mapped),
 		OpenFile: func(name string, flag int, mode fs.FileMode) (*os.File, error) {
-			f, err := os.OpenFile(name, flag&^os.O_CREATE, mode)
+			f, err := db.openNewest(name, flag&^os.O_CREATE, mode)
 			db.file = f
 			return f, err
 		},
@@ -147,6 +148,7 @@ func (db *DB) open(name string, patience time.Duration) (err error) {
 			return errors.Join(err, fmt.Errorf("%w: the file is cut short", wire.ErrDamaged))
 		}
 		if tx.Bucket(bucket) != nil {
+			db.committed.Store(int64(tx.ID()))
 			return errors.Join(db.verify(tx), db.doubt(tx.ID()))
 		}
 		if other, _ := tx.Cursor().First(); laterLayout(tx, other) {
@@ -317,6 +319,9 @@ func (db *DB) save(batch Batch) error {
 	if len(batch) == 0 {
 		return nil
 	}
+	if db.Rewound() {
+		return ErrRewound
+	}
 	if err := db.resolve(); err != nil {
 		return err
 	}
@@ -336,6 +341,7 @@ func (db *DB) save(batch Batch) error {
 	if db.dropSnapshot(); err != nil {
 		return errors.Join(db.spoil(err), db.doubt(id))
 	}
+	db.committed.Store(int64(id))
 	return db.mirror(id)
 }
 

@@ -4,6 +4,7 @@ package store
 
 import (
 	"encoding/binary"
+	"errors"
 	"io"
 )
 
@@ -71,4 +72,22 @@ func (db *DB) mirror(id int) error {
 	page.index = 1 - page.index
 	binary.NativeEndian.PutUint64(page.data, uint64(page.index)) // its number, which no checksum covers
 	return db.resolve()
+}
+
+// ErrRewound means that an older copy of the database has been written over the open one.
+var ErrRewound = errors.New("a backup was written over the database")
+
+// txidOffset is where a meta page holds its transaction's number.
+const txidOffset = 64
+
+// Rewound reports whether the file has gone back past a transaction that this process has read or committed.
+func (db *DB) Rewound() bool {
+	committed := db.committed.Load() // first, since a commit may be under way
+	for index := range 2 {
+		var id [8]byte
+		if _, err := db.file.ReadAt(id[:], int64(index*db.pageSize+txidOffset)); err != nil || int64(binary.NativeEndian.Uint64(id[:])) >= committed {
+			return false
+		}
+	}
+	return true
 }

@@ -69,6 +69,17 @@ func (db *DB) Origin() (Origin, error) {
 	return Copy, err
 }
 
+// openNewest opens the database for writing. An overlay then makes a new file of one in its read-only layer.
+// An earlier upper layer, as in memory, may have held a later state. So that database is a Copy, and loses its stamps.
+func (db *DB) openNewest(name string, flag int, mode fs.FileMode) (*os.File, error) {
+	before, _ := fileID(name) // the opening reports what is wrong
+	f, err := os.OpenFile(name, flag, mode)
+	if after, _ := fileID(name); err == nil && after != before && onOverlay(name) {
+		db.removeStamps()
+	}
+	return f, err
+}
+
 // Restamp has the next commit replace the stamp, so that every earlier state of the database is a Copy.
 func (db *DB) Restamp() { db.restamp.Store(true) }
 

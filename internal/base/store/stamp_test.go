@@ -203,3 +203,24 @@ func TestACrashBeforeAStampIsRenamedIsMadeUpForAtTheNextStart(t *testing.T) {
 		t.Error("the old database passes for the original")
 	}
 }
+
+func TestNothingIsCommittedOnTopOfABackupThatWasWrittenOverAnOpenDatabase(t *testing.T) {
+	dir, backup, synced := t.TempDir(), t.TempDir(), make(chan error, 100)
+	db, err := Open(filepath.Join(dir, DatabaseFile), 0, func(_ uint64, err error) { synced <- err })
+	check(t, err)
+	commit := func() error {
+		db.Write(Batch{"key": {1}}, 1)
+		db.Sync()
+		return <-synced
+	}
+	check(t, commit())
+	overwrite(t, backup, dir, DatabaseFile)
+	if check(t, commit()); db.Rewound() {
+		t.Error("its own commit counts as a restore")
+	}
+	overwrite(t, dir, backup, DatabaseFile)
+	if err := commit(); !db.Rewound() || !errors.Is(err, ErrRewound) {
+		t.Errorf("rewound is %t, and a commit gave %v", db.Rewound(), err)
+	}
+	_ = db.Close()
+}

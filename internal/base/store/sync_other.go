@@ -11,3 +11,5 @@ func syncData(f *os.File) error { return f.Sync() }
 
 // Born returns zero on this system.
 func Born(string) time.Time { return time.Time{} }
+
+func onOverlay(string) bool { return false }

@@ -30,3 +30,8 @@ func Born(name string) time.Time {
 	}
 	return time.Unix(s.Btime.Sec, int64(s.Btime.Nsec))
 }
+
+func onOverlay(name string) bool {
+	var s unix.Statfs_t
+	return unix.Statfs(name, &s) == nil && s.Type == unix.OVERLAYFS_SUPER_MAGIC
+}

@@ -52,8 +52,8 @@ func (d *Daemon) openDisk(patience time.Duration) (err error) {
 
 const watchDiskEvery = time.Second
 
-// watchDisk stops a daemon whose database has been deleted or replaced, as by a restore. Commands would
-// open the new one, and a removal that was signed there would never reach this gate.
+// watchDisk stops a daemon whose database has been deleted, replaced or written over, as by a restore.
+// Commands would open the new one, and a removal that was signed there would never reach this gate.
 func (d *Daemon) watchDisk() {
 	name := filepath.Join(d.cfg.Dir, store.DatabaseFile)
 	for {
@@ -64,7 +64,7 @@ func (d *Daemon) watchDisk() {
 		}
 		now, err := os.Stat(name)
 		gone := errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) // as in a new directory of root's
-		if gone || err == nil && !os.SameFile(now, d.disk.file) {
+		if gone || d.db.Rewound() || err == nil && !os.SameFile(now, d.disk.file) {
 			_ = d.stop(fmt.Errorf("%s was deleted or replaced while the daemon ran; start it again", name)) // Err reports it
 		}
 	}
@@ -100,7 +100,7 @@ func madeSince(record []byte, born, now time.Time) bool {
 	return ok && born.After(held.Add(slack)) && !born.After(now)
 }
 
-const copiedWarning = "the state directory was copied or restored, or its disk lost a write, so this device has no lease and no tunnels until it renews; " +
+const copiedWarning = "the state directory was copied or restored, or its disk lost writes, as an overlay in memory does at each boot, so this device has no lease and no tunnels until it renews; " +
 	"with no uplink, carry 'qmesh export' out and back"
 
 // holdBack keeps every tunnel of a restored device shut until it has a lease. If it

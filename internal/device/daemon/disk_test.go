@@ -241,3 +241,15 @@ func TestARebuiltGatewaySaysWhatItsPhonesMayLack(t *testing.T) {
 		t.Error("it does not warn")
 	}
 }
+
+func TestADaemonStopsWhenABackupIsWrittenOverItsDatabase(t *testing.T) {
+	t.Parallel()
+	m := clinics(t)
+	dir, stolen := m.install("clinic-1-device-1"), m.org.Key("clinic-1-device-2")
+	backup := m.database(dir)
+	d := m.start(dir)
+	_, err := ImportOrders(t.Context(), d, []string{signer.Short(m.order(stolen).Orders[0])})
+	m.must(errors.Join(err, d.flush(t.Context())))
+	m.overwrite(dir, backup)
+	m.await("it stops", func() bool { return d.Err() != nil })
+}

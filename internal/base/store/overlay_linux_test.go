@@ -1,0 +1,41 @@
+package store
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
+
+func TestADatabaseUnderAnOverlayThatLostItsUpperLayerIsACopy(t *testing.T) {
+	card, merged := t.TempDir(), t.TempDir()
+	run := func(dir string) Origin {
+		db, err := openDB(filepath.Join(dir, DatabaseFile))
+		check(t, err)
+		origin, err := db.Origin()
+		check(t, err)
+		db.Restamp()
+		check(t, db.Close())
+		return origin
+	}
+	boot := func(upper string) Origin {
+		for _, dir := range []string{"up", "work"} {
+			check(t, os.MkdirAll(filepath.Join(upper, dir), 0o700))
+		}
+		if err := unix.Mount("overlay", merged, "overlay", 0, fmt.Sprintf("lowerdir=%s,upperdir=%s/up,workdir=%[2]s/work", card, upper)); err != nil {
+			t.Skipf("no overlay can be mounted: %v", err)
+		}
+		defer func() { check(t, unix.Unmount(merged, unix.MNT_DETACH)) }()
+		return run(merged)
+	}
+	run(card)
+	upper := t.TempDir()
+	if boot(upper); boot(upper) != Original {
+		t.Error("an overlay that kept its upper layer counts as a copy")
+	}
+	if boot(t.TempDir()) != Copy {
+		t.Error("the state that the card held before passes for the newest")
+	}
+}
