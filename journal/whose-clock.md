@@ -36,3 +36,26 @@ That would let one gateway with a fast clock do the same by accident. But a vouc
 - An unknown date refuses. The alternative is the wall clock, in just the case where it has been lost.
 
 `TestLiarsCannotSetTheDateBack` shows the edge: two liars with M = 3 move no device's date back by 5 ms, and three move one's by hours.
+
+## When every clock goes back
+
+The median protects against a few wrong clocks. A regional power cut makes them all wrong in the same way, and [an expired locum came back](bugs/expired-member-returns-when-clocks-go-back.md).
+A device cannot tell "the clocks were right and are now slow" from "they were fast and are now right", so every rule trades one fault for the other. Only the chosen rules were built. The others fell to the case beside them.
+
+| option | fails when |
+|---|---|
+| store the latest date, and never go below it | one jump to 2099 ends every access that is ever given again |
+| the same, reset by each new entry of the log | a device that was cut off catches up on entries from before the expiry, while the clocks are slow |
+| raise a date that is too early to the log's | the locum's access ended after the last entry, during the power cut |
+| refuse any date before the log's | a sole admin's clock is a minute fast, and a device that has just booted refuses every locum |
+| **raise the date to the log's, and take none from clocks that are over a day behind it** | the clocks are slow, yet later than the last entry |
+| **store the expiries that have passed** | no device was running when the access ended |
+
+The last two cover each other, except for an access that ends during a power cut after which the clocks resume where they stopped. Nothing in the mesh knows that time.
+
+The log's date is the earliest that the head's votes state, so it is ahead only if a whole quorum's clocks are. Only the head counts, so the next entry corrects it.
+
+My first plan stored an expiry once the agreed date had passed it. But that date errs on the late side: a liar's stands if nobody else answers. The liar could then have ended every access for good.
+An expiry is now stored only by the M-th latest grant, counted from its arrival, which is never ahead of an honest voucher. `TestALiarEndsNoAccessForGood` shows that.
+
+A device with no date would have waited 72 minutes for its next renewal, refusing valid locums. It now renews after 6 s, then 12 s, and so on.

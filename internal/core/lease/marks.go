@@ -72,7 +72,7 @@ const (
 	maxMarks     = 8
 )
 
-// storedMarks is kept apart from the record, which older releases can therefore still read.
+// storedMarks is saved with each record.
 type storedMarks struct {
 	Version int `cbor:"1,keyasint"`
 	// Wall is that of the record which they belong to.

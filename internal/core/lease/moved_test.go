@@ -8,7 +8,6 @@ import (
 	"qmesh/internal/base/wire"
 )
 
-// An earlier release counts from the boot, so going back to it looks like a long time wherever this one counted from later.
 func TestOnlyADiskThatMayHaveMovedCountsFromItsArrival(t *testing.T) {
 	t.Parallel()
 	stored := wire.Encode(record{Version: recordVersion, BootID: "first", Boot: time.Hour})

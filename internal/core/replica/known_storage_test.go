@@ -8,9 +8,9 @@ import (
 	"qmesh/internal/core/roster"
 )
 
-// This is expected to fail: it passes while the bug shows. The gate must not wait for the disk, and a cut before
+// This shows a limit. The gate must not wait for the disk, and a cut before
 // the first sync leaves no trace. The daemon tells nobody of such a bar without saying that it is not on the disk.
-func TestKnownBugAPowerCutBeforeTheSyncForgetsARemoval(t *testing.T) {
+func TestLimitAPowerCutBeforeTheSyncForgetsARemoval(t *testing.T) {
 	m := newMesh(t, 3, 3)
 	_, laptops := m.clinics(3, 3)
 	d, stolen := laptops[0], laptops[1]
@@ -21,11 +21,11 @@ func TestKnownBugAPowerCutBeforeTheSyncForgetsARemoval(t *testing.T) {
 	}
 	d.crash()
 	if d.boot(); d.view.IsBarred(stolen.key) {
-		t.Error("the bug is gone: the bar outlived the power cut")
+		t.Error("the limit is gone: the bar outlived the power cut")
 	}
 }
 
-// This is expected to fail too. Nothing that these devices hold tells them from a mesh that has not changed.
+// This is expected to fail: it passes while the bug shows. Nothing that these devices hold tells them from a mesh that has not changed.
 func TestKnownBugASoleVoucherAndMostOfItsDevicesAreAllAsOld(t *testing.T) {
 	m := newMesh(t, 1, 6)
 	gateways, laptops := m.clinics(1, 6)
