@@ -103,7 +103,7 @@ So the removals cost [no handshake](extra-handshakes.md) and no packet. A daemon
 Opening 5,900 tunnels a second is at the limit of the large machine, and the two bad runs are those with the busiest host. When openings fall behind, first packets expire after their 30 s, and the late
 handshakes run into the count. A quarter of that work is X25519, and no other part stands out. [Pacing lookups](pacing-searches.md#lookups-fed-their-own-overload) keeps it from feeding on itself.
 
-TCP through TUN with 100 rules, medians of nine rounds in one run (`go test ./e2e -run '^$' -bench 'TUN$' -benchtime 9x`, fast, at 6dabbc0):
+TCP through TUN with 100 rules, medians of nine rounds in one run (`go test ./e2e/bench -run '^$' -bench 'TUN$' -benchtime 9x`, fast, at 6dabbc0):
 
 | | Gbit/s | range | CPU seconds for a GB | ping | qmesh over this |
 |---|---|---|---|---|---|

@@ -16,7 +16,7 @@ routes sees one port, and a short list of addresses. The price is that the simul
 | TCP dials while three containers and their bridges come and go | 4 | 0 |
 | joining through a proxy | never | 0.7 s |
 
-The tests are in `e2e/hostroute_linux_test.go`. The options below that have no figure were rejected by reasoning, and not built.
+The tests are in `e2e/paths/hostroute_linux_test.go`. The options below that have no figure were rejected by reasoning, and not built.
 
 ## Which source address
 

@@ -24,7 +24,7 @@ simulated time, with round trips of 40 ms, or 260 ms for the rotations.
 | answering WireGuard's cookie locally | no session while its handshake queue is long | one repeat |
 
 On real daemons with TUN, 140 removals in 190 s lost none of 7,939 pings, broke no TCP connection, and left two
-handshakes: the first and WireGuard's rekey (`QMESH_LONG=1 go test ./e2e -run PastARekey`).
+handshakes: the first and WireGuard's rekey (`QMESH_LONG=1 go test ./e2e/tunnels -run PastARekey`).
 
 **Mistakes.**
 - The first rotation test could not catch the second row. Its bursts were so fast that the ends shared no secret at all. Taking the code out showed that.

@@ -38,4 +38,4 @@ invented port spells out the host.
 
 Unimpaired, a message's round trip took 43 to 56 µs on it, against 35 to 54 µs on plain sockets (`-bench LabOverhead`).
 The price is that a NAT forgets a host's mappings when its daemon restarts, and has only 63 ports for each host.
-The tests in `e2e/nat_linux_test.go` repeat the main cases through Linux's own NAT.
+The tests in `e2e/paths/nat_linux_test.go` repeat the main cases through Linux's own NAT.

@@ -45,7 +45,7 @@ func (r Release) Build(tb testing.TB, name string) (program string) {
 		tb.Skipf("this copy has no commit %s: %s", r.Commit, out)
 	}
 	run(tb, source, "tar", "xf", archive)
-	run(tb, source, "go", "build", "-buildvcs=false", "-trimpath", "-o", program, "./cmd/"+name)
+	run(tb, source, "go", "run", "-buildvcs=false", "-trimpath", "-exec", "cp", "./cmd/"+name, program) // unlike `go build`, this caches the linked program
 	return program
 }
 

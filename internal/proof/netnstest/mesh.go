@@ -16,10 +16,11 @@ import (
 )
 
 // Build compiles a main package, and returns the program's path.
+// Unlike `go build`, `go run` keeps the linked program in Go's cache, so that hundreds of tests need not each link it.
 func Build(tb testing.TB, pkg string) string {
 	tb.Helper()
 	program := filepath.Join(tb.TempDir(), filepath.Base(pkg))
-	if out, err := exec.Command("go", "build", "-o", program, pkg).CombinedOutput(); err != nil {
+	if out, err := exec.Command("go", "run", "-exec", "cp", pkg, program).CombinedOutput(); err != nil {
 		tb.Fatalf("build %s: %v\n%s", pkg, err, out)
 	}
 	return program

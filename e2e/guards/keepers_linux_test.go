@@ -1,0 +1,105 @@
+package guards
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+
+	"qmesh/e2e/rig"
+	ns "qmesh/internal/proof/netnstest"
+)
+
+func TestASecondWatchWaitsForTheFirstToEnd(t *testing.T) {
+	t.Parallel()
+	ns.Need(t, "nft")
+	d := ns.NewMesh(t, 1).Gateway
+	awaitFenced(d, d.Addr)
+	d.Daemon.Stop(os.Kill)
+	first := startWatch(t, d)
+	const watches = "nft list tables ip | grep ' guard-'"
+	held := d.Shell(watches)
+	d.Background(bootCommand(t, "qmesh-guard-watch.service")...)
+	for range 10 {
+		d.Shell("nft delete table ip qmesh; until nft list chain ip qmesh ready; do sleep 0.02; done")
+		if now := d.Shell(watches); now != held {
+			t.Fatalf("both keep the guards:\n%s", now)
+		}
+	}
+	first.Stop(os.Kill)
+	d.Shell("nft delete table ip qmesh; until nft list chain ip qmesh ready; do sleep 0.02; done")
+}
+
+// clinicsResolver leaves a laptop on its clinic's LAN, by a second link, with a machine there as its name server.
+func clinicsResolver(t *testing.T) (m *ns.Mesh, laptop *ns.Device) {
+	ns.Need(t, "nft")
+	m = ns.NewMesh(t, 1)
+	laptop = m.Join("laptop", "clinic")
+	box, clinic := routedBox(t, m.Gateway, "box")
+	greet(t, box, ":53")
+	laptop.Plug(clinic, "192.168.1.50/24").Shell("echo nameserver 192.168.1.9 >resolv.conf")
+	laptop.Start("sh", "-c", "until grep proofs state/fence >first; do :; done; mv first proved")
+	m.Change("route", "add", "gateway", "192.168.1.0/24")
+	laptop.Shell("until test -e proved; do sleep 0.02; done; grep name_servers proved") // the first proof comes with its resolver
+	return m, laptop
+}
+
+func TestAResolverThatIsNamedByHandStaysTheClinicsOnALANWithItsNumbers(t *testing.T) {
+	t.Parallel()
+	m, laptop := clinicsResolver(t)
+	h := newHome(t, m)
+	greet(t, h.printer, ":53")
+	laptop.Shell("mkdir -p /run/systemd/netif/leases; echo DNS=192.168.1.1 >/run/systemd/netif/leases/2; ip link del eth1")
+	laptop.Plug(h.lan, "192.168.1.50/24")
+	laptop.Await("the clash", rig.Warns("has not proved itself"))
+	awaitGreeter(t, laptop.Host, "192.168.1.9:53", "box")
+	laptop.Shell("echo DNS=192.168.1.9 >/run/systemd/netif/leases/2")
+	ns.Eventually(t, "the one that DHCP names to be the LAN's", func() error {
+		if got := greeter(laptop.Host, "192.168.1.9:53"); got != "printer" {
+			return errors.New(got)
+		}
+		return nil
+	})
+}
+
+func TestADaemonWithNoDescriptorFreeLosesNeitherAChangeNorItsClinicsResolver(t *testing.T) {
+	t.Parallel()
+	m, laptop := clinicsResolver(t)
+	hotel := m.NewHost("hotel")
+	impostor(t, hotel)
+	greet(t, hotel, ":53")
+	laptop.Shell("ip link del eth1; while grep -q proofs state/fence; do sleep 0.05; done; ip route add default via 10.0.0.3")
+	awaitGreeter(t, laptop.Host, "192.168.1.9:53", "box")
+	laptop.Shell(fmt.Sprintf("prlimit --pid %d --nofile=3:; ip addr add 10.52.9.9/24 dev eth0", laptop.Daemon.PID))
+	ns.Eventually(t, "a survey to fail", func() error {
+		if !strings.Contains(laptop.Daemon.Output(), "cannot list the local networks") {
+			return errors.New("none has")
+		}
+		return nil
+	})
+	laptop.Shell(fmt.Sprintf("prlimit --pid %d --nofile=1024:", laptop.Daemon.PID))
+	laptop.Await("the new address", rig.Warns("clashes with 10.52.9.0/24"))
+	m.Change("route", "add", "gateway", "192.168.2.0/24") // so that it saves what it knows now
+	awaitFenced(laptop, "192.168.2.0")
+	laptop.Run("grep", "name_servers", "state/fence")
+	awaitGreeter(t, laptop.Host, "192.168.1.9:53", "box")
+}
+
+// The kernel gives a rule with no priority the one before qmesh's, and qmesh then moves ahead of it.
+func TestAClashingLANIsStillAnsweredOnceRulesHaveReachedPriorityZero(t *testing.T) {
+	t.Parallel()
+	ns.Need(t, "nft")
+	m := ns.NewMesh(t, 1)
+	laptop, h := m.Join("laptop", "clinic"), newHome(t, m)
+	routedBox(t, m.Gateway, "box")
+	m.Change("route", "add", "gateway", "192.168.1.0/24")
+	h.goHome(laptop)
+	greet(t, laptop.Host, ":104")
+	laptop.Await("the clash", rig.Warns("has not proved itself"))
+	awaitGreeter(t, h.printer, "192.168.1.50:104", "laptop")
+	laptop.Shell(`for i in $(seq 10); do ip rule add from 172.20.0.$i lookup 52; until ip rule | sed -n 2p | grep -q 'proto 113'; do sleep 0.02; done; done`)
+	laptop.Shell("while ip rule | grep -v '^[01]:' | grep -q 'proto 113'; do sleep 0.02; done")
+	awaitGreeter(t, h.printer, "192.168.1.50:104", "laptop")
+	awaitGreeter(t, laptop.Host, "192.168.1.9:104", "box")
+}
