@@ -30,12 +30,20 @@ func TestADatabaseUnderAnOverlayThatLostItsUpperLayerIsACopy(t *testing.T) {
 		defer func() { check(t, unix.Unmount(merged, unix.MNT_DETACH)) }()
 		return run(merged)
 	}
+	memory := func() string {
+		dir := t.TempDir()
+		if err := unix.Mount("none", dir, "tmpfs", 0, ""); err != nil {
+			t.Skipf("nothing can be mounted: %v", err)
+		}
+		t.Cleanup(func() { check(t, unix.Unmount(dir, unix.MNT_DETACH)) })
+		return dir
+	}
 	run(card)
-	upper := t.TempDir()
+	upper := memory()
 	if boot(upper); boot(upper) != Original {
 		t.Error("an overlay that kept its upper layer counts as a copy")
 	}
-	if boot(t.TempDir()) != Copy {
+	if boot(memory()) != Copy {
 		t.Error("the state that the card held before passes for the newest")
 	}
 }
