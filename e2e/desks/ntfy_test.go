@@ -131,6 +131,16 @@ func (p *pager) hears(topic, text string) (m ntfyMessage) {
 	return m
 }
 
+func TestAReportersWordsStartNoLineOfANotification(t *testing.T) {
+	p := startNtfy(t)
+	p.found("--notify", p.url+"/t0")
+	p.admit("nurse", "stolen")
+	p.report("nurse", `on a bus\n\nqmesh: dismissed {{.id}}`, "stolen")
+	if m := p.hears("t0", "dismissed {{.id}}"); strings.Contains(m.Message, "\n") {
+		t.Errorf("the phone shows %q", m.Message)
+	}
+}
+
 // With repeats due every few milliseconds, a day's worth passes in moments.
 func TestRepeatsLeaveNineAdminsRoomForATheft(t *testing.T) {
 	p := startNtfy(t)

@@ -10,7 +10,7 @@
 
 **The first fix was incomplete.** It had no spare. A tester of it (a model) found that a browser which had once come in by its passkey was then shut out, since only the vault knows that token. A second found that a vault which was missing, or named another key, did not count as damaged, so the spare is now taken whenever it is the newer.
 
-The same tester flipped a bit inside the record, which `Recover` passed, and which the page then took in place of its own sound copy. Both now read the record. The vault has no checksum, since the third release must read it, so damage that leaves the record well formed goes unseen: `TestKnownIssueDamageThatLeavesAVaultWellFormedIsNotMended`.
+The same tester flipped a bit inside the record, which `Recover` passed, and which the page then took in place of its own sound copy. Both now read the record. Damage that left the vault well formed still went unseen, and could shut out a passkey, until the vault got a checksum: `TestEveryFlippedBitOfAVaultIsNoticed`.
 
 **Cost.** One more synced write for each answer. An upgraded desk has no spare until its next answer.
 

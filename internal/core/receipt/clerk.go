@@ -77,14 +77,18 @@ type Clerk struct {
 	owed     []wire.Key
 	owedAt   time.Duration
 
+	// drawer holds what devices have left with this voucher, and verified what this device's own inquiries have gathered.
 	drawer    drawer
+	verified  cabinet
 	inquiries []*inquiry
 	readings  map[demand]reading
 }
 
 // New returns a clerk for a device whose facts are on disk. send is unreliable.
 func New(scope wire.Scope, self wire.Signer, facts Facts, now time.Duration, send func(wire.Key, Message)) *Clerk {
-	return &Clerk{scope: scope, self: self, send: send, facts: facts, syncedAt: now, since: map[wire.Key]time.Duration{}, readings: map[demand]reading{}}
+	c := &Clerk{scope: scope, self: self, send: send, facts: facts, syncedAt: now, since: map[wire.Key]time.Duration{}, readings: map[demand]reading{}}
+	c.drawer.room, c.verified.room = maxFiled, maxVerified
+	return c
 }
 
 // Update takes in a change that has barred some keys, or none. Call Synced once it is on disk.

@@ -13,12 +13,14 @@ const (
 	// maxFiled bounds the receipts that a voucher keeps. Those that it has
 	// dropped are signed again on demand.
 	maxFiled = 1 << 14
+	// maxVerified bounds the receipts that a device keeps from its own inquiries.
+	maxVerified = 1 << 16
 	// A voucher sends up to demandsAtOnce demands in each demandGap, whatever it is asked. Up to maxDemands wait their turn.
 	demandsAtOnce, demandGap = 200, 100 * time.Millisecond
 	maxDemands               = 1 << 17
 )
 
-// A Shelf keeps a voucher's receipts through a restart, since a device that has signed may never be up again.
+// A Shelf keeps receipts through a restart, since a device that has signed may never be up again.
 type Shelf interface {
 	Put(Filed)
 	Delete(barred, device wire.Key)
@@ -32,10 +34,23 @@ type Filed struct {
 	Receipt Signed
 }
 
-// Resume takes back what a shelf holds, and keeps it up to date from then on.
-func (c *Clerk) Resume(shelf Shelf, held []Filed) {
+// Resume takes back what a voucher's shelf holds, and keeps it up to date from then on.
+func (c *Clerk) Resume(shelf Shelf, held []Filed) { c.drawer.resume(shelf, held) }
+
+// ResumeVerified is Resume for the shelf of the receipts that this device's inquiries have verified.
+func (c *Clerk) ResumeVerified(shelf Shelf, held []Filed) { c.verified.resume(shelf, held) }
+
+// A cabinet holds up to room receipts. Past that it drops those of the oldest removal.
+type cabinet struct {
+	sigs        map[wire.Key]map[wire.Key]Signed // by barred key, then by device
+	barred      []wire.Key                       // oldest first
+	count, room int
+	shelf       Shelf // may be nil
+	serial      uint64
+}
+
+func (d *cabinet) resume(shelf Shelf, held []Filed) {
 	slices.SortFunc(held, func(a, b Filed) int { return cmp.Compare(a.Serial, b.Serial) })
-	d := &c.drawer
 	d.shelf = shelf
 	for _, f := range held {
 		d.hold(f.Barred, f.Receipt)
@@ -45,11 +60,7 @@ func (c *Clerk) Resume(shelf Shelf, held []Filed) {
 
 // A drawer is a voucher's file of receipts. It checks none: whoever asks does.
 type drawer struct {
-	sigs   map[wire.Key]map[wire.Key]Signed // by barred key, then by device
-	barred []wire.Key                       // oldest first
-	count  int
-	shelf  Shelf // may be nil
-	serial uint64
+	cabinet
 	// formatsUntil is when the answers on file about formats go stale, unless somebody is still asking.
 	formatsUntil time.Duration
 
@@ -62,7 +73,7 @@ type drawer struct {
 type demand struct{ barred, device wire.Key }
 
 // file shelves only a device's first receipt for a key, so that repeating it costs no write. What it says of formats goes stale.
-func (d *drawer) file(barred wire.Key, s Signed) {
+func (d *cabinet) file(barred wire.Key, s Signed) {
 	if _, again := d.sigs[barred][s.Key]; d.shelf != nil && !again && !KnownFormat(barred) {
 		d.serial++
 		d.shelf.Put(Filed{Serial: d.serial, Barred: barred, Receipt: s})
@@ -70,7 +81,7 @@ func (d *drawer) file(barred wire.Key, s Signed) {
 	d.hold(barred, s)
 }
 
-func (d *drawer) hold(barred wire.Key, s Signed) {
+func (d *cabinet) hold(barred wire.Key, s Signed) {
 	if d.sigs == nil {
 		d.sigs = map[wire.Key]map[wire.Key]Signed{}
 	}
@@ -80,7 +91,7 @@ func (d *drawer) hold(barred wire.Key, s Signed) {
 	d.count -= len(d.sigs[barred])
 	d.sigs[barred][s.Key] = s
 	d.count += len(d.sigs[barred])
-	for len(d.barred) > 1 && (d.count > maxFiled || len(d.barred) > maxRemembered) {
+	for len(d.barred) > 1 && (d.count > d.room || len(d.barred) > maxRemembered) {
 		for device := range d.sigs[d.barred[0]] {
 			if d.count--; d.shelf != nil {
 				d.shelf.Delete(d.barred[0], device)

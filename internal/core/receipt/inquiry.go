@@ -18,6 +18,8 @@ const (
 	canvassLimit = 20 * time.Second
 	// callBack is how long a voucher gets to obtain the receipts that it lacked.
 	callBack = 700 * time.Millisecond
+	// countingTakes is how long a device has to answer before its silence means anything.
+	countingTakes = 5 * time.Second
 )
 
 // An inquiry is the gathering of receipts for one key.
@@ -27,8 +29,9 @@ type inquiry struct {
 	// held says by when each voucher had the order, on this device's clock.
 	held map[wire.Key]time.Duration
 	// came says when each receipt was verified, by which time its signer had the order.
-	came  map[wire.Key]time.Duration
-	until time.Duration
+	came map[wire.Key]time.Duration
+	// The gathering has gone on since began, and goes on until until.
+	began, until time.Duration
 	// A round is two canvasses of the same vouchers. again is when the second is due, or 0.
 	retry pace.Retry
 	again time.Duration
@@ -41,6 +44,8 @@ type Report struct {
 	Signed, Missing []string
 	// Unheard names the home networks that may not have the order: a voucher of theirs has not signed, or if they have none, any member.
 	Unheard []string
+	// Counting is set for the first seconds of asking, in which Missing and Unheard still hold devices that are about to answer.
+	Counting bool
 	// Receipts holds the receipt of each member in Signed, in the roster's order.
 	Receipts []Signed
 	// Contained is true once a quorum of vouchers is known to have held the order,
@@ -58,8 +63,12 @@ func (c *Clerk) Inquire(now time.Duration, barred wire.Key) Report {
 	if q == nil {
 		q = &inquiry{barred: barred, signed: map[wire.Key]Signed{}, held: map[wire.Key]time.Duration{}, came: map[wire.Key]time.Duration{}}
 		c.inquiries = append(c.inquiries[max(0, len(c.inquiries)-maxInquiries+1):], q)
+		for device, s := range c.verified.sigs[barred] {
+			q.signed[device], q.came[device] = s, now
+		}
 	}
 	if now >= q.until {
+		q.began = now
 		q.retry.Reset()
 		if KnownFormat(barred) { // a bar is for good, but a device may have gone back to an earlier release
 			clear(q.signed)
@@ -74,7 +83,7 @@ func (c *Clerk) Inquire(now time.Duration, barred wire.Key) Report {
 	}
 	r := c.facts.Tally(q.signed)
 	r.Since, r.Contained = c.contained(q)
-	r.PassedOver = c.awaited(q)
+	r.PassedOver, r.Counting = c.awaited(q), len(r.Missing) > 0 && now-q.began < countingTakes
 	return r
 }
 
@@ -267,6 +276,9 @@ func (c *Clerk) gathered(now time.Duration, from wire.Key, b *Batch) error {
 	good := Verify(c.scope, b.Barred, fresh)
 	for _, s := range good {
 		q.signed[s.Key], q.came[s.Key] = s, now
+		if !KnownFormat(b.Barred) {
+			c.verified.file(b.Barred, s)
+		}
 	}
 	if len(good) < len(fresh) {
 		return fmt.Errorf("%w: a receipt passed on by %s", wire.ErrForged, from.Short())

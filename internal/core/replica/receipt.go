@@ -26,8 +26,9 @@ func (v *vouching) newClerk() *receipt.Clerk {
 	clerk := receipt.New(r.cfg.Scope, r.cfg.Self, v.receiptFacts(), r.now.Boot, func(to wire.Key, m receipt.Message) {
 		r.sendDirect(to, VoucherMessage{Receipt: &m}.Frame())
 	})
-	shelf := receiptShelf{r}
-	clerk.Resume(shelf, shelf.all())
+	filed, verified := receiptShelf{r, receiptPrefix}, receiptShelf{r, verifiedPrefix}
+	clerk.Resume(filed, filed.all())
+	clerk.ResumeVerified(verified, verified.all())
 	return clerk
 }
 

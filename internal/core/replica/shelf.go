@@ -5,24 +5,28 @@ import (
 	"qmesh/internal/core/receipt"
 )
 
-const receiptPrefix = "receipt/"
+// A voucher files the receipts that devices leave with it under receiptPrefix. Any device keeps those that it has asked for under verifiedPrefix.
+const receiptPrefix, verifiedPrefix = "receipt/", "receipt-verified/"
 
 // receiptShelf is a receipt.Shelf. No sync waits for it, since a device that is up signs again on demand.
-type receiptShelf struct{ r *Replica }
+type receiptShelf struct {
+	r      *Replica
+	prefix string
+}
 
-func receiptKey(barred, device wire.Key) string {
-	return receiptPrefix + string(barred[:]) + string(device[:])
+func (s receiptShelf) key(barred, device wire.Key) string {
+	return s.prefix + string(barred[:]) + string(device[:])
 }
 
 func (s receiptShelf) Put(f receipt.Filed) {
-	s.r.next.Writes.Put(receiptKey(f.Barred, f.Receipt.Key), wire.Encode(f))
+	s.r.next.Writes.Put(s.key(f.Barred, f.Receipt.Key), wire.Encode(f))
 }
 
-func (s receiptShelf) Delete(barred, device wire.Key) { s.r.del(receiptKey(barred, device)) }
+func (s receiptShelf) Delete(barred, device wire.Key) { s.r.del(s.key(barred, device)) }
 
 // all leaves out what it cannot read, which only makes a device count as missing.
 func (s receiptShelf) all() (filed []receipt.Filed) {
-	for pair, err := range s.r.Scan(receiptPrefix) {
+	for pair, err := range s.r.Scan(s.prefix) {
 		if f, unread := wire.Decode[receipt.Filed](pair.Value); err == nil && unread == nil {
 			filed = append(filed, f)
 		}

@@ -41,14 +41,17 @@ func (e Event) Line() Line {
 
 // Escape spells out whatever could move the cursor, start a line or reorder text,
 // so that nothing another person wrote can pose as qmesh's own words.
+// It keeps a joiner that follows a letter or an emoji outside ASCII, since Persian, Hindi and emoji are spelt with those.
 func Escape(s string) string {
 	var b strings.Builder
+	joinable := false
 	for _, r := range s {
-		if unicode.IsGraphic(r) {
+		if unicode.IsGraphic(r) || joinable && unicode.Is(unicode.Join_Control, r) {
 			b.WriteRune(r)
 		} else {
 			b.WriteString(strings.Trim(strconv.QuoteRune(r), "'"))
 		}
+		joinable = r > unicode.MaxASCII && unicode.IsPrint(r)
 	}
 	return b.String()
 }

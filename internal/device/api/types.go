@@ -254,7 +254,7 @@ type Pong struct {
 type Receipts struct {
 	Device string   `json:"device"`
 	Key    wire.Key `json:"key"`
-	// Head is the accepted entry whose members are counted. A daemon of an earlier release leaves it zero.
+	// Head is the accepted entry whose members are counted.
 	Head wire.Hash `json:"head,omitzero"`
 	// Signed names the members whose signed receipts this device has verified.
 	Signed []string `json:"signed"`
@@ -262,6 +262,8 @@ type Receipts struct {
 	Missing []string `json:"missing"`
 	// Unheard names the home networks that may not have the order: a voucher of theirs has not signed, or if they have none, any member.
 	Unheard []string `json:"unheard"`
+	// Counting is set for the first seconds of asking, in which Missing and Unheard still hold devices that are about to answer.
+	Counting bool `json:"counting,omitempty"`
 	// LeasesEnd is the latest time, by this device's clock, at which a device that
 	// has not heard of the removal can hold a lease. It is zero until that is known.
 	LeasesEnd time.Time `json:"leases_end,omitzero"`

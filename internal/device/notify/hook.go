@@ -77,7 +77,8 @@ func words(e view.Event) string {
 		e.Detail = e.Device + ": " + e.Detail
 	}
 	const mostBytes = 800
-	text := view.Escape(e.Detail)
+	// ntfy starts a line at a backslash and an n, and has no way to quote them. A full-width backslash reads the same.
+	text := strings.ReplaceAll(view.Escape(e.Detail), `\n`, "\uff3cn")
 	return strings.ToValidUTF8(text[:min(len(text), mostBytes)], "")
 }
 

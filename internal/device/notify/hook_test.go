@@ -3,7 +3,10 @@ package notify
 import (
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
+
+	"qmesh/internal/core/view"
 )
 
 // A connection that is kept may die unseen, as when the machine gets a new address.
@@ -21,5 +24,13 @@ func TestEachPostHasAConnectionOfItsOwn(t *testing.T) {
 	}
 	if first, second := <-from, <-from; first == second || first[:6] != "HTTP/2" {
 		t.Errorf("the posts came by %s and %s", first, second)
+	}
+}
+
+func TestNoWordsHoldWhatNtfyTakesForALineBreak(t *testing.T) {
+	for _, reason := range []string{`a\nb`, `a\\nb`, "a\nb"} {
+		if got := words(view.Event{Detail: reason}); strings.Contains(got, `\n`) || !strings.HasSuffix(got, "nb") {
+			t.Errorf("%q is posted as %q", reason, got)
+		}
 	}
 }

@@ -37,6 +37,9 @@ Other users of a Linux machine see only why their connections are refused, if th
 					if sites {
 						a.printSites(s.Sites)
 					}
+					if sites && !s.Voucher {
+						a.notef("This device is not a voucher, so it is not told which sites are dark. Run this command on a voucher.")
+					}
 				})
 			})(cmd, args)
 			if n, told := a.noticeInstead(cmd.Context(), err, api.WhyQuery{}); told {

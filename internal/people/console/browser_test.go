@@ -60,6 +60,30 @@ func TestThePageSaysWhenSomethingIsWrong(t *testing.T) {
 
 	c.down.Store(true)
 	tab.See("Not up to date: the daemon is not running")
+	tab.Miss(`\u000a`)
+}
+
+func TestThePageRaisesNoFalseAlarmAndSaysWhereToLook(t *testing.T) {
+	t.Parallel()
+	c := new(coop)
+	c.laptop.Store(true)
+	c.counting.Store(true)
+	tab, url := open(t, c)
+	tab.Go(url + "/#token=" + token)
+	tab.See("qmesh status --sites on a voucher, such as clinic-1-gateway")
+	tab.Miss("unknown", "Health")
+	tab.Shoot("laptop")
+
+	tab.Click("Removals")
+	tab.See("Counting the devices")
+	tab.Miss("Not heard from")
+	tab.Shoot("counting")
+	c.counting.Store(false)
+	tab.See("Not heard from 2 sites")
+
+	tab.Click("Devices")
+	tab.Do(chromedp.SendKeys("#search", "clinic 140, tag:clinician"))
+	tab.See("1 to 23 of 23 devices")
 }
 
 func TestThePageShowsWhoIsShutOutWithoutARemoval(t *testing.T) {

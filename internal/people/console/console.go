@@ -49,7 +49,10 @@ func Assets() fs.FS {
 func Handler(d Device, token string) http.Handler {
 	data := http.NewServeMux()
 	data.Handle("/data/status", answer(func(r *http.Request) (api.Status, error) { return d.Status(r.Context()) }))
-	data.Handle("/data/devices", answer(func(r *http.Request) ([]api.Device, error) { return d.Devices(r.Context()) }))
+	data.Handle("/data/devices", answer(func(r *http.Request) ([]api.Device, error) {
+		all, err := d.Devices(r.Context())
+		return find(all, r.FormValue("find")), err
+	}))
 	data.Handle("/data/waiting", answer(func(r *http.Request) (signer.Situation, error) { return d.Waiting(r.Context()) }))
 	data.Handle("/data/receipts", answer(func(r *http.Request) (api.Receipts, error) {
 		return d.Receipts(r.Context(), r.FormValue("device"))

@@ -24,7 +24,7 @@ const (
 )
 
 // coop is a made-up device in an organisation of 140 sites and 9,800 devices.
-type coop struct{ frozen, down, quarantine atomic.Bool }
+type coop struct{ frozen, down, quarantine, laptop, counting atomic.Bool }
 
 var admins = strings.Fields("admin1 admin2 admin3 admin4 admin5 admin6 admin7 admin8 admin9")
 
@@ -33,7 +33,7 @@ func (c *coop) Status(context.Context) (api.Status, error) {
 		return api.Status{}, api.ErrNotRunning
 	}
 	s := api.Status{
-		Name: "clinic-1-gateway", Member: true, Position: 25_000, Head: wire.Digest("test", 25_000), Members: 9800, Waiting: 1, Admins: admins,
+		Name: "clinic-1-gateway", Member: true, Voucher: !c.laptop.Load(), Position: 25_000, Head: wire.Digest("test", 25_000), Members: 9800, Waiting: 1, Admins: admins,
 		Lease: api.LeaseValid, LeaseLeft: 171_000, LeaseLength: 172_800, Thresholds: api.Thresholds{K: 5, V: 140, Q: 74},
 	}
 	for i := 1; i <= 140; i++ {
@@ -95,7 +95,7 @@ func (c *coop) Receipts(ctx context.Context, device string) (api.Receipts, error
 	case wire.Key(wire.Digest("removed", uint64(25_000))).String():
 		device = "phone-25000"
 	}
-	r := api.Receipts{Device: device, Unheard: []string{"clinic-17", "clinic-88"}, LeasesEnd: time.Now().Add(31 * time.Hour)}
+	r := api.Receipts{Device: device, Counting: c.counting.Load(), Unheard: []string{"clinic-17", "clinic-88"}, LeasesEnd: time.Now().Add(31 * time.Hour)}
 	all, err := c.Devices(ctx)
 	for _, d := range all {
 		if d.Networks[0] == r.Unheard[0] || d.Networks[0] == r.Unheard[1] {

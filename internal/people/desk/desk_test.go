@@ -91,12 +91,14 @@ func (r *room) must(err error) {
 }
 
 // call takes a method and a path.
-func (r *room) call(what, token, body string) int {
+func (r *room) call(what, token, body string) int { return r.reply(what, token, body).Code }
+
+func (r *room) reply(what, token, body string) *httptest.ResponseRecorder {
 	method, path, _ := strings.Cut(what, " ")
 	request, w := httptest.NewRequestWithContext(context.Background(), method, "http://localhost:8080/api/"+path, strings.NewReader(body)), httptest.NewRecorder()
 	request.Header.Set("Authorization", "Bearer "+token)
 	r.ServeHTTP(w, request)
-	return w.Code
+	return w
 }
 
 func (r *room) want(status int, what, token, body string) {
@@ -214,7 +216,7 @@ func FuzzCalls(f *testing.F) {
 		r.want(http.StatusUnauthorized, what, "a stranger", body)
 		r.call(what, browserToken, body)
 		r.want(http.StatusOK, "GET vault", browserToken, "")
-		r.must(os.WriteFile(r.pairingDir.file(vaultFile), wire.Encode(kept), 0o600))
+		r.must(os.WriteFile(r.pairingDir.file(vaultFile), kept.encode(), 0o600))
 	})
 }
 

@@ -116,13 +116,16 @@ func (d pairingDir) invited(token string) bool {
 	return err == nil && Admin(string(d)) == "" && matches(token, hashOf(string(secret)))
 }
 
-// admits returns the pairing's request to a browser that has its token, or the one that its passkey gives.
+// admits returns the pairing's request to a browser that has its token, or the one that its passkey or its spare link gives.
 func (d pairingDir) admits(token string) (Request, bool) {
 	p, err := d.paired()
 	if err != nil || matches(token, p.Token) {
 		return p.Request, err == nil
 	}
 	v, err := d.vault(p.Request.Desk.Admin)
+	if errors.Is(err, wire.ErrDamaged) { // let its admin in, to be told so
+		v, err = d.vaultIn(spareVaultFile, p.Request.Desk.Admin)
+	}
 	return p.Request, err == nil && matches(token, v.Token)
 }
 

@@ -169,12 +169,9 @@ type cutOff struct {
 type removal struct {
 	probe[cutOff]
 	verifier api.Service
-	// A page has wanted the count ever since began, and last at wanted.
-	began, wanted time.Time
+	// wanted is when a page last wanted the count.
+	wanted time.Time
 }
-
-// countingTakes is how long a site has to answer before an admin is told to phone it.
-const countingTakes = 5 * time.Second
 
 const maxMissing = 5
 
@@ -188,15 +185,11 @@ func (d *Desk) receipts(key wire.Key) *cutOff {
 		r = &removal{verifier: d.cfg.Device.Verifier()}
 		p.removals[key] = r
 	}
-	if time.Since(r.wanted) > 2*countingTakes { // the daemon has stopped asking
-		r.began = time.Now()
-	}
 	r.wanted = time.Now()
-	counting := time.Since(r.began) < countingTakes
 	return r.latest(time.Second/2, func(ctx context.Context) (cutOff, error) {
 		got, err := r.verifier.Receipts(ctx, key.String())
 		count := cutOff{Signed: len(got.Signed), Total: len(got.Signed) + len(got.Missing)}
-		if !counting {
+		if !got.Counting {
 			count.Unheard, count.Missing = got.Unheard, got.Missing[:min(len(got.Missing), maxMissing)]
 		}
 		return count, err

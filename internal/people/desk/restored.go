@@ -18,7 +18,7 @@ import (
 
 // A vault that comes back from a backup may lack votes. No new one leaves the desk until it has caught up.
 
-// stampedFile is apart from the vault, which an earlier release must be able to read.
+// stampedFile is apart from the vault, so that it shows up a vault that is restored by itself.
 const stampedFile, stampedVersion = "desk-stamped", 1
 
 // The spare is a copy of the vault, which alone knows a passkey's token and its key. Recover reads it.
@@ -91,7 +91,7 @@ func (d pairingDir) replaceVault(spare vault) error {
 	if spare.Revision == 0 {
 		return nil
 	}
-	return store.WriteFile(d.file(vaultFile), wire.Encode(spare))
+	return store.WriteFile(d.file(vaultFile), spare.encode())
 }
 
 // catchUpEvery spaces the attempts to catch up, each of which holds up a call for a few seconds if a device is off.

@@ -85,7 +85,7 @@ func TestARecordThatIsDamagedInsideTheVaultReachesNoBrowser(t *testing.T) {
 	v, err := r.pairingDir.vault(r.key)
 	r.must(err)
 	v.Record[len(v.Record)/4] ^= 1
-	r.must(store.WriteFile(r.pairingDir.file(vaultFile), wire.Encode(v)))
+	r.must(store.WriteFile(r.pairingDir.file(vaultFile), v.encode()))
 	if r.call("GET vault", browserToken, "") == http.StatusOK {
 		t.Error("a browser would put it in the place of its own")
 	}
@@ -99,7 +99,7 @@ func TestRecoveringTakesTheSpareOfAVaultThatIsGoneOrAnothers(t *testing.T) {
 	for name, spoil := range map[string]func(file string) error{
 		"gone": os.Remove,
 		"another's": func(file string) error {
-			return store.WriteFile(file, wire.Encode(vault{Version: vaultVersion, Revision: 2}))
+			return store.WriteFile(file, vault{Revision: 2}.encode())
 		},
 	} {
 		r := enrolled(t)

@@ -41,7 +41,7 @@ type memo struct {
 	ledger   *chain.Ledger
 	inputs   wire.Hash
 	table    *wallet.Table
-	removed  []account.Removal
+	removed  []loggedRemoval
 }
 
 // ledger returns what the device holds now, on its word. The browser verifies it before it signs.
@@ -178,7 +178,7 @@ func (m *memo) choose(r *http.Request) []wallet.Card {
 	}
 	for _, told := range m.removed {
 		if find(told.Key) < 0 && m.ledger.Barred(told.Key) { // the log may be newer than the ledger
-			cards = append(cards, m.table.Logged(told))
+			cards = append(cards, m.table.Logged(told.Removal))
 		}
 	}
 	var key wire.Key
@@ -194,22 +194,35 @@ func (m *memo) choose(r *http.Request) []wallet.Card {
 	}
 	place := func(c wallet.Card) int {
 		named := c.Name == r.FormValue("device") || c.ID != "" && c.ID == r.FormValue("id")
-		return slices.Index([]bool{named, c.Urgent, c.Removed, true}, true)
+		news := c.Removed && (c.ID != "" || m.justLogged(c))
+		return slices.Index([]bool{named, c.Urgent, news, !c.Removed, true}, true)
 	}
 	slices.SortStableFunc(cards, func(a, b wallet.Card) int { return place(a) - place(b) })
 	return cards
 }
 
+type loggedRemoval struct {
+	account.Removal
+	logged time.Time
+}
+
+// justLogged reports whether a card is of the newest removal, for as long as its admins may be watching it spread.
+func (m *memo) justLogged(c wallet.Card) bool {
+	const watched = 10 * time.Minute
+	return len(m.removed) > 0 && c.Name == m.removed[0].Key.String() && time.Since(m.removed[0].logged) < watched
+}
+
 // recentlyRemoved returns the last few devices that the log has removed in the past days, newest first.
-func (d *Desk) recentlyRemoved(ctx context.Context) (removals []account.Removal, err error) {
+func (d *Desk) recentlyRemoved(ctx context.Context) (removals []loggedRemoval, err error) {
 	const entries, most, lately = 64, 5, 72 * time.Hour
 	logged, err := d.cfg.Device.Log(ctx, api.LogQuery{Last: true, Limit: entries})
 	for _, entry := range slices.Backward(logged) {
 		for _, c := range entry.Changes {
-			if time.Since(entry.Time) < lately {
-				removals = append(removals, c.Removals...)
+			for _, r := range c.Removals {
+				removals = append(removals, loggedRemoval{r, entry.Time})
 			}
 		}
 	}
+	removals = slices.DeleteFunc(removals, func(r loggedRemoval) bool { return time.Since(r.logged) >= lately })
 	return removals[:min(len(removals), most)], err
 }

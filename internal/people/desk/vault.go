@@ -10,6 +10,8 @@ import (
 	"net/http"
 	"os"
 
+	"github.com/fxamacker/cbor/v2"
+
 	"qmesh/internal/base/store"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
@@ -19,7 +21,8 @@ import (
 	"qmesh/internal/people/desk/wallet"
 )
 
-const vaultVersion = 1
+// A vault of version 1 has no checksum.
+const vaultVersion = 2
 
 // A vault is the one true copy of a key's vote record, whichever browsers hold the key.
 type vault struct {
@@ -28,10 +31,39 @@ type vault struct {
 	// Revision rises with each signing.
 	Revision uint64 `cbor:"3,keyasint" json:"revision"`
 	Record   []byte `cbor:"4,keyasint" json:"record"`
-	// Key is the locked key, and Token the hash of the token that its passkey gives. A key
-	// under a passphrase stays in its browser, since anyone could guess at it here.
+	// Key is the locked key, and Token the hash of the token that its passkey or its spare link gives. A key
+	// under a passphrase is also sealed with that link's secret, or anyone could guess at the passphrase here.
 	Key   json.RawMessage `cbor:"5,keyasint,omitempty" json:"key,omitempty"`
 	Token wire.Hash       `cbor:"6,keyasint,omitzero" json:"-"`
+	// Checksum covers all of the above.
+	Checksum wire.Hash `cbor:"7,keyasint,omitzero" json:"-"`
+}
+
+func (v vault) sum() wire.Hash {
+	v.Checksum = wire.Hash{}
+	return wire.Digest("vault/2", v)
+}
+
+func (v vault) encode() []byte {
+	v.Version = vaultVersion
+	v.Checksum = v.sum()
+	return wire.Encode(v)
+}
+
+var errDamagedVault = fmt.Errorf("%w: this desk's vote record; run 'qmesh recover --desk' on its machine", wire.ErrDamaged)
+
+func decodeVault(data []byte) (vault, error) {
+	v, err := wire.Decode[vault](data)
+	var head struct {
+		Version int `cbor:"1,keyasint"`
+	}
+	switch {
+	case err == nil && v.Version == 1 && v.Checksum == (wire.Hash{}):
+		return v, nil
+	case err == nil && v.Checksum == v.sum(), err != nil && cbor.Unmarshal(data, &head) == nil && head.Version > vaultVersion:
+		return wire.DecodeStored[vault]("this desk's vote record", data, vaultVersion)
+	}
+	return vault{}, errDamagedVault
 }
 
 // vault returns an empty one if there is none for the key.
@@ -44,7 +76,7 @@ func (d pairingDir) vaultIn(name string, admin wire.Key) (vault, error) {
 	} else if err != nil {
 		return vault{}, err
 	}
-	v, err := wire.DecodeStored[vault]("this desk's vote record", data, vaultVersion)
+	v, err := decodeVault(data)
 	if v.Admin != admin {
 		return vault{}, err
 	}
@@ -55,7 +87,7 @@ func (d pairingDir) vaultIn(name string, admin wire.Key) (vault, error) {
 func (d pairingDir) soundVault(name string, admin wire.Key, log wire.Hash) (vault, error) {
 	v, err := d.vaultIn(name, admin)
 	if len(v.Record) > 0 && errors.Is(wallet.CheckRecord(admin, log, v.Record), wallet.ErrNoRecord) {
-		return vault{}, fmt.Errorf("%w: this desk's vote record; run 'qmesh recover --desk' on its machine", wire.ErrDamaged)
+		return vault{}, errDamagedVault
 	}
 	return v, err
 }
@@ -96,6 +128,9 @@ func (d *Desk) keep(w http.ResponseWriter, r *http.Request, admin wire.Key) erro
 		return err
 	}
 	if err := d.checkVotes(ctx, admin, in.Bundle); err != nil {
+		if v, _ := d.pairingDir.vault(admin); v.overtook(in) { // the other browser's vote is what it clashes with
+			return errOvertaken
+		}
 		return err
 	}
 	if err := store.Patiently(func() error { return d.advance(admin, in) }); errors.Is(err, errOvertaken) {
@@ -143,6 +178,12 @@ func refused(err error) bool {
 	return reason != "" && reason != api.ErrUnsaved
 }
 
+// overtook reports whether a deposit was made from an older record than the vault's. A repeat of the last deposit was not.
+func (v vault) overtook(in deposit) bool {
+	repeat := in.Revision == v.Revision && bytes.Equal(in.Record, v.Record)
+	return in.Revision <= v.Revision && !repeat
+}
+
 func (d *Desk) advance(admin wire.Key, in deposit) error {
 	d.keeping.Lock()
 	defer d.keeping.Unlock()
@@ -150,22 +191,22 @@ func (d *Desk) advance(admin wire.Key, in deposit) error {
 	switch {
 	case err != nil:
 		return err
-	case in.Revision == v.Revision && bytes.Equal(in.Record, v.Record):
-		return d.stampKept(v)
-	case in.Revision <= v.Revision:
+	case v.overtook(in):
 		return errOvertaken
+	case in.Revision == v.Revision:
+		return d.stampKept(v)
 	case in.PasskeyToken != "":
 		v.Key, v.Token = in.Key, hashOf(in.PasskeyToken)
 	}
 	if err := d.pairingDir.keepACopy(v); err != nil {
 		return err
 	}
-	v.Version, v.Admin, v.Revision, v.Record = vaultVersion, admin, in.Revision, in.Record
-	if err := store.WriteFile(d.pairingDir.file(vaultFile), wire.Encode(v)); err != nil {
+	v.Admin, v.Revision, v.Record = admin, in.Revision, in.Record
+	if err := store.WriteFile(d.pairingDir.file(vaultFile), v.encode()); err != nil {
 		return err
 	}
 	err = d.stampKept(v)
-	_ = store.WriteFile(d.pairingDir.file(spareVaultFile), wire.Encode(v)) // an older one would still serve
+	_ = store.WriteFile(d.pairingDir.file(spareVaultFile), v.encode()) // an older one would still serve
 	return err
 }
 

@@ -13,7 +13,7 @@ export async function get(name, query = {}) {
   }).catch(() => {
     throw new Error("'qmesh console' is not answering");
   });
-  if (!response.ok) throw new Error(await response.text());
+  if (!response.ok) throw new Error((await response.text()).trim());
   return response.json();
 }
 
@@ -22,6 +22,7 @@ const held = new Map();
 // getList is get for a list that changes only with the head, an order, a quarantine or the caller's period.
 export async function getList(status, name, query = {}, period = 0) {
   const version = JSON.stringify([status.head, status.barred, status.quarantined, query, period]);
-  if (held.get(name)?.version !== version) held.set(name, { version, list: (await get(name, query)) ?? [] });
-  return held.get(name).list;
+  const list = held.get(name)?.version === version ? held.get(name).list : ((await get(name, query)) ?? []);
+  held.set(name, { version, list });
+  return list;
 }

@@ -1,7 +1,8 @@
 // The pieces that pages are built from. Strings only ever become text nodes.
 
 // plain spells out whatever could start a line or reorder text, so that nobody's words can pose as the page's.
-const plain = (text) => text.replace(/[\p{Cc}\p{Cf}\p{Zl}\p{Zp}]/gu, (c) => `\\u${c.codePointAt(0).toString(16).padStart(4, "0")}`);
+// It keeps a joiner that follows a letter or an emoji outside ASCII, since Persian, Hindi and emoji are spelt with those.
+const plain = (text) => text.replace(/(?!(?<=[^\p{ASCII}\p{C}\p{Z}])\p{Join_Control})[\p{Cc}\p{Cf}\p{Zl}\p{Zp}]/gu, (c) => `\\u${c.codePointAt(0).toString(16).padStart(4, "0")}`);
 
 // el makes an element from "tag.class.class". Empty children are left out.
 export function el(spec, ...children) {

@@ -9,11 +9,6 @@ const historyPage = 50; // as the server sends them
 const go = (hash) => () => (location.hash = hash);
 const whole = (text, otherwise) => (/^\d{1,15}$/.test(text) ? Number(text) : otherwise);
 
-function searchText(d) {
-  d.text ??= [d.name, d.address, d.key.slice(0, 12), d.networks, d.tags, d.routes, d.via, ["voucher", "quarantined", "expires", "expired"].filter((word) => d[word])].flat().join(" ");
-  return d.text;
-}
-
 function notes(d) {
   return el("div.pills",
     d.voucher && pill("voucher", "good"),
@@ -24,9 +19,7 @@ function notes(d) {
 }
 
 export async function devices(status, argument) {
-  const all = await getList(status, "devices", {}, Math.floor(Date.now() / expiryCheck));
-  const words = document.getElementById("search").value.toLowerCase().split(/\s+/);
-  const found = all.filter((d) => words.every((word) => searchText(d).includes(word)));
+  const found = await getList(status, "devices", { find: document.getElementById("search").value }, Math.floor(Date.now() / expiryCheck));
   if (found.length === 0) return nothing("No device matches.");
   const start = Math.min(whole(argument, 0), found.length - 1);
   const page = found.slice(start, start + devicesPage);

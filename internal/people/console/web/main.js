@@ -6,7 +6,7 @@ import { overview } from "./overview.js";
 import { removals } from "./removals.js";
 
 const pages = new Map(Object.entries({ overview, devices, removals, history }));
-const every = 2000;
+const every = 2000, typingPause = 150;
 
 function alerts(s) {
   return [
@@ -53,7 +53,9 @@ addEventListener("hashchange", refresh);
 document.addEventListener("visibilitychange", refresh);
 document.getElementById("search").addEventListener("input", () => {
   window.history.replaceState(null, "", "#devices");
-  refresh();
+  latest++; // an answer to the earlier words is of no use
+  clearTimeout(timer);
+  timer = setTimeout(refresh, typingPause);
 });
 document.getElementById("removed").addEventListener("change", (event) => {
   location.hash = `removals/${encodeURIComponent(event.target.value.trim())}`;

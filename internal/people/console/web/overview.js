@@ -57,6 +57,16 @@ function sites(s) {
   ]));
 }
 
+// Only vouchers are told which sites are dark, since that is where a stolen device would still get in.
+function whereToLook(s) {
+  const voucher = s.links?.find((peer) => peer.voucher)?.name ?? s.sites.find((site) => site.voucher)?.voucher;
+  return [
+    el("div.card", el("p", "This device is not a voucher, so it is not told which sites are dark."),
+      el("p", "To see that, run ", el("code", "qmesh console"), " or ", el("code", "qmesh status --sites"), ` on a voucher${voucher ? `, such as ${voucher}` : ""}.`)),
+    table(["Site", "Voucher", "Devices"], s.sites.map((site) => [site.network, site.voucher || "none", number(site.devices)])),
+  ];
+}
+
 export async function overview(s) {
   if (!s.admins?.length) return nothing("This device does not hold the log yet.");
   // Explaining costs the device a copy of its membership, so ask only if there is something to explain.
@@ -69,6 +79,6 @@ export async function overview(s) {
     el("h2", "Waiting changes"),
     waiting.notes?.length > 0 && el("div.card", waiting.notes.map((note) => el("p", note))),
     changes.length ? few(changes, shownChanges, (item) => change(item, s.admins)) : nothing("Nothing waits for the admins."),
-    s.sites?.length > 0 && [el("h2", "Sites"), sites(s)],
+    s.sites?.length > 0 && [el("h2", "Sites"), s.voucher ? sites(s) : whereToLook(s)],
   ];
 }

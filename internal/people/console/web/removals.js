@@ -15,12 +15,14 @@ function leases(r) {
 function progress(r) {
   const [signed, missing, unheard] = [r.signed ?? [], r.missing ?? [], r.unheard ?? []];
   const total = signed.length + missing.length;
+  const counting = r.counting && missing.length > 0;
   const tone = missing.length ? "warn" : "good";
   return el("div.card",
     el("div.spread", el("h3", r.device), pill(`cut off at ${number(signed.length)} of ${count(total, "device")}`, tone)),
     bar(signed.length, total, tone),
-    unheard.length > 0 && [el("p", `Not heard from ${count(unheard.length, "site")}:`), pills(unheard, 30, "bad")],
-    missing.length > 0 && [
+    counting && el("p.muted", "Counting the devices that have cut it off…"),
+    !counting && unheard.length > 0 && [el("p", `Not heard from ${count(unheard.length, "site")}:`), pills(unheard, 30, "bad")],
+    !counting && missing.length > 0 && [
       Object.assign(el("details", el("summary", `${count(missing.length, "device")} without a receipt`), pills(missing, 300)), { id: `missing-${r.key}` }),
       el("p.muted", leases(r)),
     ]);

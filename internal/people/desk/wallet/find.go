@@ -1,15 +1,14 @@
 package wallet
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 
-	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
 	"qmesh/internal/core/roster"
 	"qmesh/internal/core/signer"
+	"qmesh/internal/people/search"
 )
 
 // A Device is a member, as an admin would recognise it.
@@ -37,26 +36,22 @@ type Found struct {
 	Total   int      `json:"total"`
 }
 
-// Find returns the members that have each word of a query in their name, key, a network or a tag.
-// Those for which a word is the whole of one come first, so that "clinic-1" is not lost in "clinic-10".
+// Find returns the members that match a query, as package search reads it. An empty query matches none.
 func Find(l *chain.Ledger, query string) (found Found) {
-	words := strings.Fields(strings.ToLower(query))
-	if len(words) == 0 {
+	if strings.TrimSpace(query) == "" {
 		return found
 	}
-	whole := map[wire.Key]int{}
+	var members []search.Device
 	for m := range l.Roster().Members() {
-		labels := slices.Concat([]string{m.Name}, m.Networks, m.Tags)
-		text := strings.Join(labels, " ")
-		lacks := func(word string) bool {
-			return !strings.Contains(text, word) && (len(word) < len(m.Key.Short()) || !strings.HasPrefix(m.Key.String(), word))
-		}
-		if !slices.ContainsFunc(words, lacks) && !l.Barred(m.Key) {
-			found.Devices = append(found.Devices, device(l.Roster(), m.Key))
-			whole[m.Key] = len(lists.Among(words, labels))
+		if !l.Barred(m.Key) {
+			members = append(members, search.Device{Name: m.Name, Key: m.Key, Networks: m.Networks, Tags: m.Tags})
 		}
 	}
-	slices.SortFunc(found.Devices, func(a, b Device) int { return cmp.Or(whole[b.Key]-whole[a.Key], strings.Compare(a.Name, b.Name)) })
-	found.Total, found.Devices = len(found.Devices), found.Devices[:min(len(found.Devices), maxFound)]
+	slices.SortFunc(members, func(a, b search.Device) int { return strings.Compare(a.Name, b.Name) })
+	matches := search.Find(members, query)
+	found.Total = len(matches)
+	for _, i := range matches[:min(len(matches), maxFound)] {
+		found.Devices = append(found.Devices, device(l.Roster(), members[i].Key))
+	}
 	return found
 }

@@ -3,7 +3,7 @@ import { el } from "./common/dom.js";
 import * as passkey from "./passkey.js";
 import { get, put } from "./storage.js";
 import { action, display, field } from "./ui.js";
-import { desk, forPasskey, recover, signer } from "./wallet.js";
+import { desk, forRecovery, recover, signer } from "./wallet.js";
 
 // pair gives the desk the key that was made for an invitation, and reports whether there is one. It is safe to repeat.
 export async function pair(invitation) {
@@ -21,7 +21,8 @@ export async function enrol(invitation, { admin, log }, done) {
   const create = (lock, id) => navigator.locks.request("record", async () => {
     if ((await get("invitation")) === invitation) return;
     const { key, record } = await signer("create", { log, lock });
-    const deposit = { revision: 1, record, unsent: true, ...(await forPasskey(key, lock)) };
+    await put({ spare: null, spareKept: false }); // an earlier key's link must not open this one
+    const deposit = { revision: 1, record, unsent: true, ...(await forRecovery(key, lock)) };
     await put({ invitation, key, token: crypto.randomUUID(), passkey: id, verified: [], deposit });
     navigator.storage.persist();
   }).then(done);
@@ -34,7 +35,7 @@ export async function enrol(invitation, { admin, log }, done) {
         const { id, lock } = await passkey.create(admin);
         await create(lock, id);
       })),
-    el("form.card", el("p.muted", "Or, if this phone has no passkeys. The key then works only in this browser."), words, again,
+    el("form.card", el("p.muted", "Or, if this phone has no passkeys. You then get a spare link to keep."), words, again,
       action("button", "Lock it with a passphrase", async () => {
         if (words.value !== again.value) throw new Error("the two passphrases differ");
         await create({ passphrase: words.value.normalize() }, null);
@@ -47,15 +48,27 @@ export function showLocked(done) {
     el("h3", "Unlock your approvals"),
     el("p", "This browser is not paired with this desk. If you locked your key with a passkey, that opens it here too."),
     action("button.good", "Unlock with my passkey", () => recover().then(done)),
-    el("p.muted", "Otherwise use the browser in which you made your key, or ask your IT lead for a new link.")));
+    el("p.muted", "If you locked it with a passphrase, open your spare link. Otherwise ask your IT lead for a new link.")));
 }
 
-export function showRequest(request, key) {
+export function showRequest(request, key, spare) {
+  spare.querySelector("details")?.setAttribute("open", "");
   display(el("div.card",
     el("h3", "Your key is not an admin's"),
     el("p", "To enrol it, send this line to another admin. If it was retired, it signs nothing any more."),
     el("code.request", request),
     action("button.good", "Copy the line", () => navigator.clipboard.writeText(request)),
     el("p", "Then phone each admin who approves it, and read them your key:"),
-    el("p.fingerprint", key.public.slice(0, 12))));
+    el("p.fingerprint", key.public.slice(0, 12))), spare);
+}
+
+// spareLink returns the card with the spare link, once the desk holds what that link opens.
+export async function spareLink() {
+  if (!(await get("spareKept"))) return null;
+  const link = `${location.origin}/#spare=${await get("spare")}`;
+  return el("details.card",
+    el("summary", "Keep your spare link"),
+    el("p", "A browser can lose your key: Safari does after a week without a visit. This link brings it back, still locked by your passphrase. Save it in your notes or password manager, and send it to nobody."),
+    el("code.spare", link),
+    action("button", "Copy my spare link", () => navigator.clipboard.writeText(link)));
 }

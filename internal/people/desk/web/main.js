@@ -1,11 +1,11 @@
 // The page is a function of its address and the desk's last state, which it asks for again and again.
 import { labels, showCards } from "./cards.js";
 import { count, el, link, nothing } from "./common/dom.js";
-import { enrol, pair, showLocked, showRequest } from "./enrol.js";
+import { enrol, pair, showLocked, showRequest, spareLink } from "./enrol.js";
 import * as passkey from "./passkey.js";
 import { get } from "./storage.js";
-import { action, alert, askPassphrase, display, explain, field } from "./ui.js";
-import { desk, recall, request, sign, sync, unanswered, unsent, warm } from "./wallet.js";
+import { action, alert, alerted, askPassphrase, display, explain, field } from "./ui.js";
+import { desk, recall, recoverBySpare, request, sign, sync, unanswered, unsent, warm } from "./wallet.js";
 
 const address = () => new URLSearchParams(location.hash.slice(1));
 const query = field("Name, site or tag", { type: "search", oninput: () => {
@@ -14,6 +14,7 @@ const query = field("Name, site or tag", { type: "search", oninput: () => {
 } });
 const reason = field("Why (optional)", { maxLength: 200 });
 const [above, cards, below, results] = [el("div.above"), el("div.cards"), el("div"), el("div.stack")];
+const spare = el("div");
 const search = el("form", el("h2", "Remove a device"), el("div.stack", query, reason), results, Object.assign(el("button"), { hidden: true }));
 search.onsubmit = (event) => {
   event.preventDefault();
@@ -32,6 +33,8 @@ let wake = () => {};
 let shown = [], trouble = "";
 // delivered is an answer whose outcome is to be told if its card does not, and told is how that card then stood.
 let delivered, told;
+// outage is what the page said of a tap that failed because the desk or its daemon was away.
+let outage;
 
 function fate({ taps, recalled }) {
   const what = taps[0].rejects ? "rejection" : "approval";
@@ -46,21 +49,27 @@ async function drawCards() {
 }
 
 // tell says what came of a rejection whose card has gone, until there is news of that device.
-function tell() {
+// Nothing has come of it at the other clinics until the desk has been in touch with them.
+function tell(alone) {
   const about = ({ cards: names }) => shown.filter((card) => names.includes(card.name));
   if (delivered?.outcome && !about(delivered).some((card) => card.answered)) {
-    told = { cards: delivered.cards, stood: JSON.stringify(about(delivered)) };
-    alert("outcome", "good", delivered.outcome);
+    told = { cards: delivered.cards, stood: JSON.stringify(about(delivered)), untold: delivered.outcome };
   } else if (told && told.stood !== JSON.stringify(about(told))) {
+    told = undefined;
     alert("outcome");
   }
   delivered = undefined;
+  if (!told?.untold) return;
+  if (alone) return alert("outcome", "warn", "your rejection may not have left your desk. Until it has, the other clinics go by what they heard before, and a suspended device stays suspended");
+  alert("outcome", "good", told.untold);
+  told.untold = "";
 }
 
 // decide signs some taps on the cards with the given names. It first calls back an unsent answer to any of those.
 async function decide(taps, names) {
   if (signing) throw new Error("wait until your last answer has been signed");
   signing = true;
+  told = undefined;
   alert("outcome");
   try {
     if ((await unanswered())?.cards.some((name) => names.includes(name))) await recall().then(drawCards);
@@ -69,7 +78,9 @@ async function decide(taps, names) {
     const withheld = await sign(lock, taps, names);
     alert("action", "warn", withheld && `not everything could be signed yet: ${withheld}`);
   } catch (error) {
-    throw new Error(`nothing was signed: ${explain(error)}`);
+    const text = `nothing was signed: ${explain(error)}`;
+    if (error.outage) outage = text;
+    throw new Error(text);
   } finally {
     signing = false;
     await drawCards();
@@ -80,7 +91,7 @@ async function decide(taps, names) {
 async function showState(asked, { warnings, alone, cards: waiting, found }) {
   shown = waiting ?? [];
   alert("alone", "warn", alone);
-  tell();
+  tell(alone);
   const named = (card) => card.id === asked.get("id") || card.name === asked.get("device");
   const gone = asked.has("id") && !shown.some(named);
   above.replaceChildren(el("div", (warnings ?? []).map((text) => el("p.warning", text)),
@@ -115,11 +126,18 @@ async function refresh() {
     screen = synced = undefined;
     history.replaceState(null, "", location.pathname);
   }
+  if (address().has("spare")) {
+    await recoverBySpare(address().get("spare"));
+    synced = false;
+    history.replaceState(null, "", location.pathname);
+  }
   let unsettled; // a desk that takes no record can still show a theft
   if (!synced || (await unsent())) {
     document.getElementById("whose").textContent = (await desk("hello")).admin;
     passkeyID = await get("passkey");
     delivered = (await sync().catch((error) => (error.status === 422 ? void (unsettled = error) : Promise.reject(error)))) ?? delivered;
+    const card = el("div", await spareLink());
+    if (card.textContent !== spare.textContent) spare.replaceChildren(card);
     synced = true;
     held = undefined;
   }
@@ -129,7 +147,7 @@ async function refresh() {
   if (response.status === 304) return;
   const state = response.json();
   await show("cards", () => {
-    display(above, cards, below, search);
+    display(above, cards, below, search, spare);
     warm().catch(() => {}); // a tap tries again, and says what is wrong
   });
   await showState(asked, state);
@@ -140,7 +158,7 @@ async function refresh() {
 async function fail(error) {
   synced = false;
   if (error.status === 401) return show("locked", () => showLocked(() => wake()));
-  if (error.status === 403) return show("request", async () => showRequest((await desk("hello")).request, await get("key")));
+  if (error.status === 403) return show("request", async () => showRequest((await desk("hello")).request, await get("key"), spare));
   if (error.final) {
     told = undefined;
     return alert("outcome", "bad", error.message);
@@ -161,6 +179,13 @@ async function showTrouble(text) {
   if (screen === "cards") await drawCards();
 }
 
+// endOutage follows a state that was asked for after a tap had failed.
+function endOutage(failedTap) {
+  if (!failedTap) return;
+  outage = undefined;
+  if (alerted("action") === failedTap) alert("action", "warn", "nothing was signed by your last tap. Your desk answers again, so tap once more");
+}
+
 // slow is how many milliseconds the desk may take before the page says that it is waiting.
 const slow = 4000;
 
@@ -173,7 +198,8 @@ document.onvisibilitychange = () => wake();
 for (;;) {
   const woken = new Promise((resolve) => (wake = resolve));
   const waiting = setTimeout(async () => trouble || showTrouble(await withConsequence("your desk is slow to answer")), slow);
-  const outcome = await refresh().then(() => "", fail).catch((error) => error.message);
+  const failedTap = outage;
+  const outcome = await refresh().then(() => endOutage(failedTap), fail).catch((error) => error.message);
   clearTimeout(waiting);
   await showTrouble(outcome);
   await Promise.race([woken, new Promise((resolve) => setTimeout(resolve, document.hidden ? 5000 : 1000))]);

@@ -16,6 +16,8 @@ export function alert(name, tone, text) {
   document.getElementById("alerts").replaceChildren(el("div", [...alerts.values()].map((a) => a.node)));
 }
 
+export const alerted = (name) => alerts.get(name)?.text;
+
 export const explain = (error) => (error.name === "NotAllowedError" ? "the passkey was not unlocked" : error.message);
 
 // action is a button that can't be pressed twice, and shows what went wrong.

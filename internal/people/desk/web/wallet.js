@@ -4,6 +4,7 @@
 // marked unsent from a signing until the desk has answered it. Meanwhile its "answer" holds the taps,
 // their cards' names and the record from before them, so that they can be shown and called back.
 import * as passkey from "./passkey.js";
+import * as spare from "./spare.js";
 import { get, put } from "./storage.js";
 
 let worker;
@@ -36,12 +37,12 @@ export async function request(path, { token, body, held, patience = 20000, timer
     const watched = response.body?.pipeThrough(new TransformStream({ transform: (chunk, out) => (wait(), out.enqueue(chunk)) }), { signal: timer.signal });
     data = await new Response(watched).arrayBuffer();
   } catch {
-    throw new Error("this phone cannot reach your desk");
+    throw Object.assign(new Error("this phone cannot reach your desk"), { outage: true });
   } finally {
     clearTimeout(timeout);
   }
   const text = () => new TextDecoder().decode(data);
-  if (response.status >= 400) throw Object.assign(new Error(text().trim()), { status: response.status });
+  if (response.status >= 400) throw Object.assign(new Error(text().trim()), { status: response.status, outage: response.status === 503 });
   return { status: response.status, tag: response.headers.get("etag"), data, json: () => JSON.parse(text()) };
 }
 
@@ -95,7 +96,7 @@ async function settle() {
     await put({ deposit: { revision, record } });
     throw Object.assign(new Error(`${loss({ ...mine, answer }, { revision, record }, error.message)}. Look at it again: the page shows what counts`), { final: true });
   }
-  await put({ deposit: { revision: mine.revision, record: mine.record }, record: null });
+  await put({ deposit: { revision: mine.revision, record: mine.record }, record: null, ...(mine.key?.sealed && { spareKept: true }) });
   return answer;
 }
 
@@ -111,8 +112,13 @@ export async function recall() {
 
 export const sync = () => navigator.locks.request("record", settle);
 
-// forPasskey is what lets a browser with empty storage get the key back.
-export const forPasskey = async (key, lock) => (lock.secret ? { key, passkey_token: await passkey.token(lock) } : {});
+// forRecovery is what lets a browser with empty storage get the key back, by its passkey or else by its spare link.
+export async function forRecovery(key, lock) {
+  if (lock.secret) return { key, passkey_token: await passkey.token(lock) };
+  const secret = (await get("spare")) ?? crypto.randomUUID();
+  await put({ spare: secret });
+  return { key: await spare.seal(secret, key), passkey_token: await passkey.token({ secret }) };
+}
 
 // sign either fails and has signed nothing, or stores what sync is to deliver. It returns why part was held back.
 export function sign(lock, taps, cards) {
@@ -121,7 +127,7 @@ export function sign(lock, taps, cards) {
     await load();
     const { revision, record } = await stored();
     const { held, outcome, ...signed } = await signer("sign", { lock, taps, record });
-    await put({ deposit: { ...signed, ...(await forPasskey(await get("key"), lock)), revision: revision + 1, unsent: true, answer: { taps, cards, outcome, before: record } } });
+    await put({ deposit: { ...signed, ...(await forRecovery(await get("key"), lock)), revision: revision + 1, unsent: true, answer: { taps, cards, outcome, before: record } } });
     return held;
   });
 }
@@ -132,4 +138,12 @@ export async function recover() {
   const token = await passkey.token(lock);
   const { key, revision, record } = await desk("vault", { token });
   await put({ key, token, passkey: id, verified: [], deposit: { revision, record } });
+}
+
+// recoverBySpare fetches the locked key into a browser that has only the spare link.
+export async function recoverBySpare(secret) {
+  if ((await get("spare")) === secret) return;
+  const token = await passkey.token({ secret });
+  const { key, revision, record } = await desk("vault", { token });
+  await put({ key: await spare.open(secret, key), token, spare: secret, spareKept: true, passkey: null, verified: [], deposit: { revision, record } });
 }

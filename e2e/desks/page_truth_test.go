@@ -1,0 +1,102 @@
+package desks
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/chromedp/chromedp"
+
+	"qmesh/e2e/rig"
+	"qmesh/internal/people/console/browser"
+	"qmesh/internal/proof/lab/scenario"
+)
+
+// change has the three admins with key files approve a change.
+func (d labDesks) change(args ...string) {
+	d.t.Helper()
+	id := d.Sign("admin1", atOffice, args...)
+	d.Sign("admin2", atOffice, "approve", id)
+	d.Sign("admin3", atOffice, "approve", id)
+}
+
+func TestACutOffDeskDoesNotSayThatAPhoneWorksAgain(t *testing.T) {
+	d, p := openPage(t, deskOrg)
+	d.change("edit", "clinic3-2", "--tag", "phone")
+	d.Settle()
+	d.change("set", "quarantine", "1", "--tag", "phone")
+	d.Settle()
+	const persian = "\u06af\u0645\u200c\u0634\u062f\u0647" // "lost", which is spelt with a joiner
+	d.Run("clinic1-2", "report", "clinic3-2", "--reason", persian)
+	p.Click("Approve the removal")
+	p.See("Suspended by the approval of admin4")
+	d.Wait("the phone's clinic suspends it", rig.AdminPatience, func() bool { return len(d.Status("clinic3-1").Quarantined) == 1 })
+
+	d.Fault(scenario.Partition, "clinic2")
+	p.Click("Take my approval back")
+	p.See("Your rejection may not have left your desk")
+	if p.Shoot("taken-back-alone"); p.shows("works again") {
+		t.Errorf("the phone is still suspended:\n%s", p.Text())
+	}
+	d.Do(scenario.Step{Do: scenario.Heal})
+	d.Wait("the suspension ends", rig.AdminPatience, func() bool { return len(d.Status("clinic3-1").Quarantined) == 0 })
+	p.See("clinic3-2 works again")
+
+	d.Run("clinic1-2", "report", "clinic4-2", "--reason", persian)
+	p.See(persian)
+}
+
+func TestFinishedRemovalsStayCompleteAndOutOfTheWay(t *testing.T) {
+	d, p := openPage(t, deskOrg)
+	d.change("remove", "clinic3-2")
+	d.Settle("all", "!clinic3-2")
+	d.change("remove", "clinic3-3")
+	d.Settle("all", "!clinic3-2", "!clinic3-3")
+	d.Sign("admin1", atOffice, "edit", "clinic3-1", "--tag", "imaging")
+	complete := []string{"clinic3-2 is cut off at 14 of 14 devices", "clinic3-3 is cut off at 14 of 14 devices"}
+	p.See(append(complete, "Change clinic3-1")...)
+	p.Shoot("finished")
+	if above, _, _ := strings.Cut(p.Text(), "Change clinic3-1"); strings.Contains(above, "clinic3-2 is removed") || !strings.Contains(above, "clinic3-3 is removed") {
+		t.Errorf("want only the newest removal above what waits:\n%s", p.Text())
+	}
+
+	d.Fault(scenario.Stop, "clinic4")
+	d.Fault(scenario.Stop, atDesk)
+	p.See("mesh is not running")
+	p.Click("Approve")
+	p.See("Nothing was signed: the mesh is not running")
+	p.stop()
+	d.Fault(scenario.Start, atDesk)
+	d.serve(atDesk, append([]string{"desk", "admin4"}, p.flags...)...)
+	p.See("Your desk answers again")
+	p.Miss("mesh is not running")
+	p.Shoot("back")
+	p.open(p.url)
+	p.See(complete...)
+}
+
+// Safari clears a site's storage after a week without a visit.
+func TestTheSpareLinkBringsBackAKeyUnderAPassphrase(t *testing.T) {
+	const passphrase = "four unrelated long words"
+	d := startDesks(t, deskOrg)
+	p := d.pair("admin4", atDesk, d.site("approve.admin4.test"), passphrase)
+	p.See("Keep your spare link")
+	p.Shoot("spare")
+	link := browser.Read(p.Tab, chromedp.Evaluate[string](`document.querySelector(".spare").textContent`))
+	d.enrol(p, "admin4")
+
+	p.evaluate(`const {box, salt} = await (await import("./storage.js")).get("key"), kept = JSON.stringify(await (await import("./wallet.js")).desk("vault"));
+		window.guessable = kept.includes(box) || kept.includes(salt)`)
+	if browser.Read(p.Tab, chromedp.Evaluate[bool]("guessable")) {
+		t.Error("whoever reads the desk's disk can guess at the passphrase")
+	}
+
+	id := d.Sign("admin1", atOffice, "edit", "clinic3-1", "--tag", "imaging")
+	p.open(p.url + "/desk.css")
+	p.evaluate(`await new Promise((done) => (indexedDB.deleteDatabase("qmesh").onsuccess = done))`)
+	p.open(link + "x")
+	p.See("Unlock your approvals")
+	p.open(link)
+	p.Click("Approve")
+	p.Type("Your passphrase", passphrase+"\r")
+	d.counts(id, true)
+}
