@@ -4,7 +4,7 @@
 - **How it shows.** An edit is saved at a dark clinic, where an admin then proposes its correction. The other signers reject the edit, or the addition ahead of it, unawares. When the clinic returns the edit is owed under a new id and lands first.
   The correction is logged as not done, and the stricter of the two holds, which can leave a device in no network. Proposing it again mends that.
 - **Cause.** The correction follows the edit's first id, so its revival counts as a concurrent change.
-- **Not fixed.** Each way was rejected on paper, and none was built:
+- **Partly fixed.** A rejected edit is now left out and keeps its id, so its correction holds. An edit behind a late addition, or one that the previous release cancelled, still gets a new id. For those, each way was rejected on paper, and none was built:
 
 | way | why not |
 |---|---|

@@ -7,9 +7,9 @@ import (
 	"qmesh/internal/core/roster"
 )
 
-// Admins cancel a change on the word of the signers whom they know of. It may have been saved out of their sight
-// all the same. The log holds its id by then, and holds no id twice, so it is still owed under another.
-// One that they leave out instead is owed under its own id, unless its entry is void. Their rejections would then bury it.
+// Admins leave a rejected change out on the word of the signers whom they know of. It may have been saved out of their sight
+// all the same, and is then owed under its own id. It needs another if its entry is void, since their rejections
+// would bury it, or if the log holds it as cancelled, since the log holds no id twice.
 
 // A Revival is a change that is owed under a new id, with the votes on the entry that first held it.
 type Revival struct {
@@ -41,9 +41,9 @@ func (l *Ledger) Revivals(n *Node) (owed []Revival) {
 	return append(owed, l.cameTooSoon(additions)...)
 }
 
-// leftOut reports whether an accepted opener has superseded a void entry without one of its changes that cannot be cancelled.
+// leftOut reports whether an accepted opener has superseded a void entry without one of its changes.
 func (l *Ledger) leftOut(n *Node, c *roster.Change) bool {
-	return n.Void && c.Uncancellable() && l.indexed(n.Hash) && l.Fate(c.ID(), c.Base, l.head.Hash) == Absent
+	return n.Void && !c.OnlyRemoves() && l.indexed(n.Hash) && l.Fate(c.ID(), c.Base, l.head.Hash) == Absent
 }
 
 // Revive returns a change under its next id. It keeps its stamp, so it is still concurrent with all that it had not seen.

@@ -75,9 +75,10 @@ type Change struct {
 	Seats int `cbor:"70,keyasint,omitempty" json:",omitempty"`
 }
 
-// Uncancellable reports whether the change replaces a device or switches the format. A vote for an entry that held it would
-// sign the device's order, or need the new format, so an opener that is to be rid of it leaves it out.
-func (c *Change) Uncancellable() bool { return len(c.Remove) > 0 && len(c.Add) > 0 || c.Format > 0 }
+// IsCancellation reports whether the change cancels another, and does nothing else.
+func (c *Change) IsCancellation() bool {
+	return c.Cancels != wire.Hash{} && c.ID() == new(Cancel(c.Base, c.Cancels)).ID()
+}
 
 // OnlyRemoves reports whether the change removes devices and, apart from
 // rotating the secret, does nothing else.

@@ -66,7 +66,7 @@ func MayLackADevice(notes []Note, change int) bool {
 const ErrCancelled wire.Refusal = "cancelled"
 
 // Cancel returns the change that keeps another, earlier in the same entry, from taking effect.
-// Those who signed a change can never deny it (A4), so this is how they get past one that they regret.
+// Stored logs hold such changes. This release makes none.
 func Cancel(base uint64, change wire.Hash) Change {
 	return Change{Nonce: UndoNonce(change), Base: base, Cancels: change}
 }

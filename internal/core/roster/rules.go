@@ -124,15 +124,6 @@ func (n Network) Edit(rules []Rule, only bool) NetworkEdit {
 	return e
 }
 
-// Revert returns the edit that makes the network as it was before.
-func (n Network) Revert(before Network) NetworkEdit {
-	e := n.Edit(before.Rules, false)
-	if before.Closed {
-		e.Open, e.Only, e.Revoke = false, true, n.Rules
-	}
-	return e
-}
-
 // EditsRules reports whether the edit changes rules by their difference.
 func (e *NetworkEdit) EditsRules() bool { return len(e.Allow)+len(e.Revoke) > 0 || e.Open || e.Only }
 

@@ -8,7 +8,6 @@ import (
 
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
-	"qmesh/internal/core/chain/chaintest"
 	"qmesh/internal/core/roster"
 	"qmesh/internal/core/signer"
 )
@@ -39,31 +38,6 @@ func TestAdviceToGoWithoutAChangeNamesThoseWhoCan(t *testing.T) {
 		t.Errorf("admin1 has signed both, and the advice is: %s", notes)
 	}
 	w.approve(w.mesh, ids[1], 2, 3, 4, 5, 6, 2, 3, 4, 5, 6)
-	w.expect("d1", "-d0")
-}
-
-func TestInFormat1ARejectedChangeThatMayBeSavedIsToBeUndone(t *testing.T) {
-	w := newWorld(t, 9, 0)
-	w.org = chaintest.New(chaintest.Spec{Admins: 9, Format: 1, Devices: chaintest.Clinics(4, 4), Cheap: true})
-	w.mesh = w.org.Ledger()
-	ids := w.split([]int{1, 2, 3}, []int{4, 5}, []int{6, 7})
-	w.approve(w.mesh, "", 4, 5)
-	w.reject(ids[0], 5, 6, 7, 8, 9)
-	if w.routine(5, 6, 7, 8, 9); !w.listed(ids[1]) {
-		t.Fatalf("approving all is enough\n%s", w)
-	}
-	if item := w.item(ids[1]); item.Next != "qmesh reject --undo "+ids[0] {
-		t.Errorf("the advice is %q: %s\n%s", item.Next, item.Notes, w)
-	}
-	s := w.begin(5, w.mesh)
-	undo, err := s.PrepareUndo(w.item(ids[0]))
-	w.must(err)
-	w.must(s.Approve(undo))
-	w.must(w.finish(s, w.mesh, signer.Options{}))
-	if next := w.item(ids[1]).Next; strings.Contains(next, "--undo") {
-		t.Errorf("the undoing waits, and the advice is still %q", next)
-	}
-	w.routine(5, 6, 7, 8, 9)
 	w.expect("d1", "-d0")
 }
 

@@ -19,9 +19,6 @@ func (b *board) backed(h *held) bool {
 	if b.IsSaved(h.id) || slices.ContainsFunc(h.holders, reseats) {
 		return true
 	}
-	if root, id := b.Root(h.Change); root != nil && root != h.Change {
-		return h.Cancels == id && b.Disowned(id) && b.inTheWay(b.held[id]) // otherwise the root is what admins decide
-	}
 	meant := len(lists.Without(b.Signers(h.id), b.Rejecters(h.Change, h.id))) > 0
 	return b.Decided(h.id) || meant && !b.refused(h.named)
 }

@@ -29,7 +29,7 @@ func TestARemovalThatIsPassedOverIsNamedByItsID(t *testing.T) {
 	removal := w.propose(1, w.mesh, w.remove(laptop))
 	edit := w.propose(5, w.mesh, w.tag("clinic-2-device-1", "y"))
 	w.approve(w.mesh, edit, 6, 7, 8, 9, 6)
-	if notes := strings.Join(w.item(edit).Notes, "\n"); !strings.Contains(notes, "It passes over "+removal) || strings.Contains(notes, "--undo") {
-		t.Errorf("%s cannot be undone, and the advice is: %s", removal, notes)
+	if notes := strings.Join(w.item(edit).Notes, "\n"); !strings.Contains(notes, "It passes over "+removal) {
+		t.Errorf("%s is passed over, and the advice is: %s", removal, notes)
 	}
 }

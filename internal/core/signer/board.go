@@ -18,9 +18,7 @@ type board struct {
 	tops  map[wire.Key]chain.Slot
 	held  map[wire.Hash]*held
 	order []*held // by first appearance
-	// undoable finds a held change by the nonce of the change that would undo it.
-	undoable map[[8]byte]*held
-	undone   map[*chain.Node]map[wire.Hash]bool
+	inert map[*chain.Node]map[wire.Hash]bool
 
 	// A long queue would make these cost its square if they were not remembered.
 	viability map[*chain.Node]bool
@@ -38,8 +36,8 @@ type held struct {
 func (h *held) reseat() bool { return h.Reseat && len(h.AddVouchers)+len(h.DropVouchers) > 0 }
 
 func read(v *safety.View, known names) *board {
-	b := &board{View: v, names: known, tops: map[wire.Key]chain.Slot{}, undone: map[*chain.Node]map[wire.Hash]bool{}}
-	b.held, b.undoable = make(map[wire.Hash]*held, len(b.Nodes)), make(map[[8]byte]*held, len(b.Nodes))
+	b := &board{View: v, names: known, tops: map[wire.Key]chain.Slot{}, inert: map[*chain.Node]map[wire.Hash]bool{}}
+	b.held = make(map[wire.Hash]*held, len(b.Nodes))
 	for _, n := range b.Nodes {
 		b.note(n)
 	}
@@ -62,7 +60,7 @@ func (b *board) note(n *chain.Node) {
 		h := b.held[id]
 		if h == nil {
 			h = &held{named: b.names.of(c, id)}
-			b.held[id], b.undoable[h.undo], b.order = h, h, append(b.order, h)
+			b.held[id], b.order = h, append(b.order, h)
 		}
 		h.holders = append(h.holders, n)
 	}
@@ -160,11 +158,10 @@ func (b *board) opponents(n *chain.Node) (admins []wire.Key) {
 	return admins
 }
 
-// against returns the admins who have rejected a change in an entry, unless it is past rejecting or is undone there.
+// against returns the admins who have rejected a change in an entry, unless it is past rejecting or has no effect there.
 func (b *board) against(n *chain.Node, id wire.Hash) []wire.Key {
 	h := b.held[id]
-	unasked := h.Cancels != wire.Hash{} && b.Disowned(h.Cancels) // every tool signs it, whatever its owner says
-	if b.settled(h.named) || b.undoneIn(n, h) || unasked {
+	if b.settled(h.named) || b.inertIn(n, id) {
 		return nil
 	}
 	return b.Rejecters(h.Change, id)
@@ -185,31 +182,18 @@ func (b *board) inTheWay(h *held) bool {
 	return h != nil && safety.Above(h.holders[len(h.holders)-1].Header.Slot, b.Base().Header.Slot)
 }
 
-// undoneIn reports whether an entry holds something that is marked as undoing a change.
-func (b *board) undoneIn(n *chain.Node, h *held) bool {
-	marked, known := b.undone[n]
-	if !known {
-		marked = map[wire.Hash]bool{}
-		for i := range n.Changes {
-			if target := b.undoable[n.Changes[i].Nonce]; target != nil {
-				marked[target.id] = true
-			}
+// inertIn reports whether an entry holds a change to no effect.
+func (b *board) inertIn(n *chain.Node, id wire.Hash) bool {
+	if b.inert[n] == nil {
+		b.inert[n] = map[wire.Hash]bool{}
+		for i := range safety.Inert(n.Changes) {
+			b.inert[n][n.IDs[i]] = true
 		}
-		b.undone[n] = marked
 	}
-	return marked[h.id]
+	return b.inert[n][id]
 }
 
 // absent reports whether a change is known not to be in an entry or its ancestry.
 func (b *board) absent(h *held, from *chain.Node) bool {
 	return b.Ledger.Fate(h.id, h.Base, from.Hash) == chain.Absent
-}
-
-// target returns the change that u undoes, for as long as that is in the way.
-func (b *board) target(u *roster.Change) *held {
-	h := b.undoable[u.Nonce]
-	if !b.inTheWay(h) || !safety.Undoes(b.Base().Roster, u, h.Change) {
-		return nil
-	}
-	return h
 }

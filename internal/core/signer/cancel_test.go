@@ -3,38 +3,58 @@ package signer_test
 import (
 	"testing"
 
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
+	"qmesh/internal/core/roster"
 	"qmesh/internal/core/signer"
 )
 
-// cancel is "reject --undo", or approving the id that it prints.
-func (w *world) cancel(id string, admins ...int) {
+// cancelAsBefore has an admin's tool of the previous release open a term that cancels a rejected change, and makes another.
+func (w *world) cancelAsBefore(admin int, id string, next roster.Change) string {
 	w.Helper()
-	for _, admin := range admins {
-		s := w.begin(admin, w.mesh)
-		w.must(s.Cancel(w.item(id)))
-		_ = w.finish(s, w.mesh, signer.Options{})
+	c := w.item(id).Change()
+	p := chain.Proposal{Parent: w.mesh.Head().Hash, Term: 1, Changes: []roster.Change{roster.Cancel(c.Base, c.ID()), next}}
+	for _, n := range w.mesh.Nodes() {
+		p.Lists = append(p.Lists, n.Entry)
 	}
+	e, err := w.mesh.Draft(p)
+	w.must(err)
+	vote, err := chain.SignVote(w.org.Scope, w.key(admin), e.Header, nil, w.mesh.HeardOn(w.key(admin).Public(), nil, []wire.Hash{c.ID()})...)
+	w.must(err)
+	_, err = w.mesh.Add(chain.Bundle{Records: []chain.Record{{Entry: e, Votes: []chain.Vote{vote}}}})
+	w.must(err)
+	return signer.ID(&next).Short()
 }
 
-// Their rejections cover the slot of the cancellation, so those who have signed behind it cannot go back to it.
-func TestAChangeQueuedBehindACancellationLands(t *testing.T) {
-	w := newWorld(t, 9, 0)
+// That tool would sign no entry that only leaves out what its admin voted for.
+func TestAnEntryThatCancelsARejectedChangeIsFollowed(t *testing.T) {
+	w := inFormat(t, 3)
 	typo := w.propose(1, w.mesh, w.tag(laptop, "oops"))
-	w.approve(w.mesh, typo, 2)
-	w.cancel(typo, 1, 3)
-	w.approve(w.mesh, w.propose(5, w.mesh, w.add("later")), 6, 7, 8, 9)
-	for _, admin := range []int{2, 4, 5, 6, 7, 8, 9} {
-		if !w.cancelled(typo) {
-			w.cancel(typo, admin)
-		}
+	w.reject(typo, 1)
+	w.cancelAsBefore(1, typo, w.add("later"))
+	if waiting := signer.Survey(w.mesh).Waiting; len(waiting) != 1 {
+		t.Errorf("these wait: %+v", waiting)
 	}
-	w.routine(1, 2, 3, 4, 5, 6, 7, 8, 9)
+	w.approve(w.mesh, "", 2, 3, 4, 5)
 	if w.expect("later"); w.tagged(laptop, "oops") {
 		t.Error("the cancelled change has taken effect")
 	}
 }
 
-func TestAQuorumGetsAChangeThatIsBeingCancelled(t *testing.T) {
+func TestAChangeThatWasSavedOutOfSightOutlastsItsCancellation(t *testing.T) {
+	w := inFormat(t, 3)
+	id := w.propose(1, w.mesh, w.add("saved"))
+	w.approve(w.mesh, id, 2, 3, 4)
+	site := w.mesh.Clone()
+	w.approve(site, id, 5)
+	w.reject(id, 1, 2, 3, 4)
+	w.approve(w.mesh, w.cancelAsBefore(6, id, w.add("later")), 1, 2, 3, 4)
+	w.expect("later", "-saved")
+	w.returns(site)
+	w.expect("saved")
+}
+
+func TestAQuorumGetsAChangeThatIsBeingLeftOut(t *testing.T) {
 	w := newWorld(t, 5, 0)
 	first, second := w.propose(5, w.mesh, w.tag(laptop, "a")), w.propose(5, w.mesh, w.add("second"))
 	w.reject(first, 5)
@@ -44,5 +64,11 @@ func TestAQuorumGetsAChangeThatIsBeingCancelled(t *testing.T) {
 	}
 	if w.routine(3, 4, 1); !w.tagged(laptop, "a") {
 		t.Errorf("three of five approved it by its id\n%s", w)
+	}
+}
+
+func TestACorrectionOutlastsALateChangeThatItFollows(t *testing.T) {
+	if !correctionHolds(t, func(w *world, _ string) { w.propose(1, w.mesh, w.add("later")) }) {
+		t.Error("the late edit has beaten its correction")
 	}
 }

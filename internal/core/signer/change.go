@@ -3,6 +3,7 @@ package signer
 import (
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/roster"
+	"qmesh/internal/core/secret"
 	"qmesh/internal/core/signer/safety"
 )
 
@@ -14,12 +15,11 @@ func ID(c *roster.Change) wire.Hash { return safety.ID(c) }
 type named struct {
 	*roster.Change
 	id, public wire.Hash
-	removal    bool    // it only removes devices
-	undo       [8]byte // the nonce of the change that would undo it
+	removal    bool // it only removes devices
 }
 
 func name(c *roster.Change, id wire.Hash) *named {
-	n := &named{Change: c, id: id, public: id, removal: c.OnlyRemoves(), undo: safety.UndoNonce(id)}
+	n := &named{Change: c, id: id, public: id, removal: c.OnlyRemoves()}
 	if n.removal {
 		n.public = safety.ID(c)
 	}
@@ -45,4 +45,16 @@ func plain(changes []*named) []roster.Change {
 		list[i] = *c.Change
 	}
 	return list
+}
+
+// Intent hashes what a change does, without what tells two proposals of it apart.
+func Intent(c roster.Change) wire.Hash {
+	c.Nonce, c.Base, c.Seen = [8]byte{}, 0, 0
+	c.Reason, c.Made, c.Follows = "", 0, nil
+	if rotates(&c) {
+		c.Secret = &secret.Envelope{}
+	} else {
+		c.Secret = nil
+	}
+	return c.ID()
 }

@@ -25,7 +25,7 @@ type Conflict struct {
 func Conflicts(l *chain.Ledger, waiting, items []Item) map[wire.Hash][]Conflict {
 	tip := read(safety.Read(l), names{}).Tip
 	live := func(item Item) bool {
-		return item.Stage != Saved && !item.Rejected && item.UndoneBy == "" && !item.Reseat
+		return item.Stage != Saved && !item.Rejected && !item.Reseat
 	}
 	all := slices.DeleteFunc(slices.Clone(items), func(item Item) bool { return item.Stage == Saved || item.Reseat })
 	asked, place := len(all), map[wire.Hash]int{}

@@ -14,7 +14,7 @@ import (
 )
 
 // explain fills in an item's stage, who has signed, what happened and what to do.
-func (b *board) explain(item *Item, holders []*chain.Node, toUndo *held) {
+func (b *board) explain(item *Item, holders []*chain.Node) {
 	a := b.Head.Roster.Authority()
 	item.Stage, item.Needs, item.Signed, item.Next = Displaced, a.K, []string{}, approving(item.ID)
 	var signers []wire.Key
@@ -46,8 +46,8 @@ func (b *board) explain(item *Item, holders []*chain.Node, toUndo *held) {
 		item.Stage = Waiting
 		b.explainWaiting(item, best)
 	}
-	if item.Stage != Saved && !item.Reseat {
-		b.explainImpasse(item, best, toUndo)
+	if item.Stage != Saved && !item.Reseat && b.Frozen { // approving all would sign the rivals that froze the log
+		item.Next = approving(item.ID)
 	}
 	if against := b.rejecters(item); len(against) > 0 && item.Stage != Saved {
 		item.Against, signers = adminNames(b.Head.Roster.Authority(), against), lists.Without(signers, against)
@@ -62,35 +62,6 @@ func (b *board) explain(item *Item, holders []*chain.Node, toUndo *held) {
 		item.Next = ""
 	}
 	b.countOrder(item)
-}
-
-// explainImpasse corrects the next step where approving all that waits would not do. H is that of toUndo.
-func (b *board) explainImpasse(item *Item, best *chain.Node, h *held) {
-	if b.Frozen { // that would sign the rivals that froze the log
-		item.Next = approving(item.ID)
-		return
-	}
-	if h == nil || h.public == item.id {
-		return
-	}
-	if heldUp := best == nil || slices.ContainsFunc(b.Line(best), func(n *chain.Node) bool { return slices.Contains(n.IDs, h.id) }); heldUp {
-		item.say("%s is rejected, but may have been saved somewhere, and a log in format 1 can get past that only by undoing it.", h.public.Short())
-		item.Next = "qmesh reject --undo " + h.public.Short()
-	}
-}
-
-// toUndo returns an unwanted change that is in the way, can be neither cancelled nor left out, and that nobody has begun to undo.
-func (b *board) toUndo() *held {
-	if b.Cancels() {
-		return nil
-	}
-	for _, h := range b.order {
-		stuck := b.inTheWay(h) && b.TurnedDown(h.id) && !b.Droppable(b.Head.Roster.Authority(), h.id)
-		if stuck && safety.Reversible(h.Change) && !slices.ContainsFunc(h.holders, func(n *chain.Node) bool { return b.undoneIn(n, h) }) {
-			return h
-		}
-	}
-	return nil
 }
 
 func approving(ids ...string) string { return "qmesh approve " + strings.Join(ids, " ") }
@@ -222,9 +193,6 @@ func (b *board) explainWaiting(item *Item, n *chain.Node) {
 			continue
 		}
 		remedy := "approve that too, or have its signers or a quorum reject it"
-		if safety.Reversible(passed.Change) {
-			remedy = fmt.Sprintf("approve that too, have its signers or a quorum reject it, or run 'qmesh reject --undo %s'", passed.public.Short())
-		}
 		item.say("It passes over %s, so it needs %d more from admins who never signed that: %s. If they cannot, %s.", passed.public.Short(), short, deniers, remedy)
 	}
 }
@@ -235,7 +203,7 @@ func (b *board) someOf(item *Item, own int, nodes ...*chain.Node) string {
 	for _, n := range nodes {
 		for _, id := range n.IDs {
 			h := b.held[id]
-			if cancelled := h.Cancels != (wire.Hash{}) || b.undoneIn(n, h); cancelled && h.public != item.id {
+			if b.inertIn(n, id) && h.public != item.id {
 				continue // it needs nobody's approval
 			}
 			if count++; first == "" && h.public != item.id {

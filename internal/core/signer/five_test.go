@@ -36,7 +36,7 @@ func TestAnyFiveApprovalsLandAChange(t *testing.T) {
 			w, rng := newWorld(t, 9, 0), rand.New(rand.NewPCG(seed, 6))
 			open := lists.Filter(w.muddle(rng), func(p printed) bool {
 				cutOff := len(p.keys) > 0 && lists.Every(p.keys, w.mesh.Barred) // other orders may have done that, under other ids
-				return !cutOff && !p.done() && !w.cancelled(p.id)
+				return !cutOff && !p.done()
 			})
 			if len(open) == 0 {
 				t.Skip("everything has landed")
@@ -46,12 +46,12 @@ func TestAnyFiveApprovalsLandAChange(t *testing.T) {
 				five = append(five, 1+admin)
 			}
 			round, verdicts := 0, map[string]bool{goal.id: true}
-			for ; !goal.done() && !w.cancelled(goal.id); round++ {
+			for ; !goal.done(); round++ {
 				if round == patience {
 					t.Fatalf("admins %v cannot land %s\n%s", five, goal.id, w)
 				}
 				for _, admin := range five {
-					if !goal.done() && !w.decide(admin, goal.id, true) && !w.cancelled(goal.id) {
+					if !goal.done() && !w.decide(admin, goal.id, true) {
 						t.Fatalf("admin%d does not know %s\n%s", admin, goal.id, w)
 					}
 				}
@@ -129,7 +129,7 @@ func (w *world) muddle(rng *rand.Rand) (ids []printed) {
 				made = item
 			}
 		case choice < 5:
-			if item := waiting[rng.IntN(len(waiting))]; !item.Settled() && item.Rejectable() == nil {
+			if item := waiting[rng.IntN(len(waiting))]; !item.Settled() {
 				s.Reject(item)
 			}
 		case choice < 9:
@@ -173,19 +173,6 @@ func (w *world) someChange(rng *rand.Rand, step int) (c roster.Change, done func
 	}
 }
 
-// cancelled reports whether the log holds a change as cancelled, which its id then shows.
-func (w *world) cancelled(id string) bool {
-	for position := range w.mesh.Head().Header.Position {
-		record, _ := w.mesh.Record(position + 1)
-		body, err := record.Entry.Open()
-		w.must(err)
-		if slices.ContainsFunc(body.Changes, func(c roster.Change) bool { return c.Cancels.Short() == id }) {
-			return true
-		}
-	}
-	return false
-}
-
 // decide is "approve ID" or "reject ID". It reports whether the admin's desk knows the id.
 func (w *world) decide(admin int, id string, yes bool) bool {
 	s := w.begin(admin, w.mesh)
@@ -197,7 +184,7 @@ func (w *world) decide(admin int, id string, yes bool) bool {
 		return false
 	case yes:
 		w.must(s.Approve(known[i]))
-	case !known[i].Settled() && known[i].Rejectable() == nil:
+	case !known[i].Settled():
 		s.Reject(known[i])
 	}
 	_ = w.finish(s, w.mesh, signer.Options{})
@@ -215,7 +202,7 @@ func (w *world) decideObstacles(rng *rand.Rand, five []int, verdicts map[string]
 		for _, c := range n.Changes {
 			signers, id := safety.Voters(n), signer.ID(&c).Short()
 			_, decided := verdicts[id]
-			if decided || c.Cancels != (wire.Hash{}) || len(lists.Among(signers, keys)) == 0 || !safety.Above(n.Header.Slot, view.Head.Header.Slot) {
+			if decided || len(lists.Among(signers, keys)) == 0 || !safety.Above(n.Header.Slot, view.Head.Header.Slot) {
 				continue
 			}
 			verdicts[id] = rng.IntN(2) == 0

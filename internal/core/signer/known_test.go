@@ -111,7 +111,12 @@ func TestLeavingFormat1StillDropsAHandover(t *testing.T) {
 	w := inFormat(t, 1)
 	w.signAgainst(w.mesh, 9)
 	clinic := w.mesh.Clone()
-	w.land(roster.Change{DropAdmins: []wire.Key{w.key(9).Public()}}, 1, 2, 3, 4, 5)
+	retirement := roster.Change{DropAdmins: []wire.Key{w.key(9).Public()}} // which only an earlier release proposes in format 1
+	e, err := w.mesh.Draft(chain.Proposal{Parent: w.mesh.Head().Hash, Term: 1, Changes: []roster.Change{retirement}, Handover: []wire.Key{w.org.Key(texted)}})
+	w.must(err)
+	_, err = w.mesh.Add(chain.Bundle{Records: []chain.Record{w.org.Vote(e, w.org.Admins[:5]...)}})
+	w.must(err)
+	w.seal()
 	w.signAgainst(clinic, 5, 6, 7, 8)
 	w.land(roster.Change{Format: 3}, 1, 2, 3, 4, 6)
 	w.expectStandsOnlyAt(clinic)
@@ -134,7 +139,14 @@ func TestSingleTextsFromASiteThatMissedADipStillAddUpToIt(t *testing.T) {
 }
 
 func TestACorrectionStillLosesToTheRevivalOfWhatItFollows(t *testing.T) {
-	w := newWorld(t, 9, 0)
+	if correctionHolds(t, func(w *world, edit string) { w.cancelAsBefore(1, edit, w.add("later")) }) {
+		t.Fatal("the correction now holds: take this out of the known issues")
+	}
+}
+
+// correctionHolds has a dark site save an edit and propose its correction, while the other admins reject the edit and pass it.
+func correctionHolds(t *testing.T, pass func(w *world, edit string)) bool {
+	w := inFormat(t, 3)
 	key := w.org.Key(laptop)
 	w.land(roster.Change{Edit: []roster.MemberEdit{{Key: key, Tag: []string{"staff"}}}}, 1, 2, 3, 4, 5)
 	edit := w.propose(1, w.mesh, roster.Change{Edit: []roster.MemberEdit{{Key: key, Untag: []string{"staff"}}}})
@@ -143,7 +155,7 @@ func TestACorrectionStillLosesToTheRevivalOfWhatItFollows(t *testing.T) {
 	w.approve(site, edit, 5)
 	correction := w.propose(5, site, roster.Change{Edit: []roster.MemberEdit{{Key: key, Tag: []string{"staff"}}}})
 	w.reject(edit, 1, 2, 3, 4)
-	w.propose(1, w.mesh, w.add("later"))
+	pass(w, edit)
 	w.persist(1, 2, 3, 4, 6)
 	pull(site, w.mesh)
 	w.sync(site)
@@ -153,9 +165,8 @@ func TestACorrectionStillLosesToTheRevivalOfWhatItFollows(t *testing.T) {
 	}
 	if w.persist(5, 6, 7, 8, 1); w.listed(correction) {
 		t.Fatalf("the correction has not landed\n%s", w)
-	} else if w.tagged(laptop, "staff") {
-		t.Fatal("the correction now holds: take this out of the known issues")
 	}
+	return w.tagged(laptop, "staff")
 }
 
 func TestASiteThatHearsADipInTwoMessagesStillObeysIt(t *testing.T) {

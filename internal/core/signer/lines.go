@@ -110,9 +110,9 @@ func (s *Session) stands(n *chain.Node) bool {
 	return !s.Ledger.TookBack(n, s.rules.Self) && len(s.unapproved(n)) == 0 && s.rules.Check(n.Entry) == nil
 }
 
-// unapproved returns the changes in an entry that this admin may not sign, and that nothing in it undoes.
+// unapproved returns the changes that an entry makes, and that this admin may not sign.
 func (s *Session) unapproved(n *chain.Node) []wire.Hash {
-	return lists.Filter(n.IDs, func(id wire.Hash) bool { return !s.rules.Allowed(s.held[id].Change, id) && !s.undoneIn(n, s.held[id]) })
+	return lists.Filter(n.IDs, func(id wire.Hash) bool { return !s.rules.Allowed(s.held[id].Change, id) && !s.inertIn(n, id) })
 }
 
 // toSign returns the candidates to vote for, by slot. Opens means that the admin will start a term afterwards.

@@ -3,7 +3,6 @@ package signer_test
 import (
 	"errors"
 	"fmt"
-	"net/netip"
 	"slices"
 	"strings"
 	"testing"
@@ -13,7 +12,6 @@ import (
 	"qmesh/internal/core/chain/chaintest"
 	"qmesh/internal/core/roster"
 	"qmesh/internal/core/signer"
-	"qmesh/internal/core/signer/safety"
 )
 
 // These are ordinary sequences among nine honest admins, after which the membership must be what they meant.
@@ -255,7 +253,7 @@ func TestApprovingAllLeavesOutAConvictsOrder(t *testing.T) {
 	w.expect(laptop)
 }
 
-func TestAChangeThatWasSavedOutOfSightOutlastsItsCancellation(t *testing.T) {
+func TestAChangeThatWasSavedOutOfSightOutlastsItsRejection(t *testing.T) {
 	for name, retires := range map[string]bool{"among the same admins": false, "after a retirement": true} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, 9, 0)
@@ -265,8 +263,8 @@ func TestAChangeThatWasSavedOutOfSightOutlastsItsCancellation(t *testing.T) {
 			w.approve(site, id, 5)
 			w.reject(id, 1, 2, 3, 4)
 			w.land(w.add("later"), 6, 1, 2, 3, 4)
-			if !w.cancelled(id) {
-				t.Fatal("the log does not hold it as cancelled")
+			if w.has("saved") {
+				t.Fatal("the log has not left it out")
 			}
 			if retires {
 				w.land(roster.Change{DropAdmins: []wire.Key{w.key(9).Public()}}, 1, 2, 3, 4, 6)
@@ -313,7 +311,7 @@ func TestWithdrawingAnotherChangeCostsARemovalNoSignature(t *testing.T) {
 	}
 }
 
-func TestACancelledSeatingCanBeHadAfterAll(t *testing.T) {
+func TestARejectedSeatingCanBeHadAfterAll(t *testing.T) {
 	w := newWorld(t, 9, 0)
 	w.land(w.succeed(9, "admin10"), 1, 2, 3, 4, 5)
 	seat := signer.Survey(w.mesh).Waiting[0].ID
@@ -338,20 +336,20 @@ func TestAskingForTheChosenQuorumSeatsASuccessor(t *testing.T) {
 	}
 }
 
-func TestANewProposalIsNotTakenForACancelledOne(t *testing.T) {
+func TestANewProposalIsNotTakenForARejectedOne(t *testing.T) {
 	w := newWorld(t, 9, 0)
 	w.stalled = true
 	old := w.propose(1, w.mesh, w.tag(laptop, "x"))
 	w.reject(old, 1)
 	w.approve(w.mesh, w.propose(2, w.mesh, w.add("other")), 3, 4, 5, 6)
-	if item := w.item(old); item.UndoneBy == "" {
-		t.Errorf("it is cancelled, and shown as %s: %v", item.Stage, item.Notes)
+	if w.listed(old) {
+		t.Errorf("it is left out, and still waits: %v", w.item(old).Notes)
 	}
 	id := w.propose(7, w.mesh, w.tag(laptop, "x"))
 	w.stalled = false
 	w.approve(w.mesh, id, 2, 3, 4, 5)
 	if id == old || !w.tagged(laptop, "x") {
-		t.Errorf("five admins signed %s, after %s was cancelled, and the tag is given: %t", id, old, w.tagged(laptop, "x"))
+		t.Errorf("five admins signed %s, after %s was rejected, and the tag is given: %t", id, old, w.tagged(laptop, "x"))
 	}
 }
 
@@ -368,88 +366,25 @@ func TestANewProposalIsNotTakenForOneThatIsReversed(t *testing.T) {
 	}
 }
 
-// undo is "reject --undo" by a tool that makes no use of cancellations.
-func (w *world) undo(admin int, at *chain.Ledger, id string) (undo signer.Item, published bool) {
-	w.Helper()
-	s := w.begin(admin, at)
-	waiting := s.Survey().Waiting
-	item := waiting[slices.IndexFunc(waiting, func(item signer.Item) bool { return item.ID == id })]
-	undo, err := s.PrepareUndo(item)
-	w.must(err)
-	s.Reject(item)
-	w.must(s.Approve(undo))
-	w.must(w.finish(s, at, signer.Options{}))
-	return undo, s.Published(undo)
-}
-
-func TestApprovingAnUndoingDoesNotBackItsChange(t *testing.T) {
-	w := newWorld(t, 9, 0)
-	site := w.mesh.Clone()
-	grant := w.propose(1, site, w.tag(laptop, "x"))
-	undo, _ := w.undo(1, site, grant)
-	id := signer.Survey(site).Abandoned[0].Hash()
-	if w.approve(site, undo.ID, 2); id.Short() != grant || !safety.Read(site).Disowned(id) {
-		t.Error("the vote for its undoing counts as backing the grant")
-	}
-	w.land(w.add("one"), 3, 4, 5, 6, 7)
-	w.sync(site)
-	w.land(w.add("other"), 3, 4, 5, 6, 7)
-	if w.routine(3, 4, 5, 6, 7); w.tagged(laptop, "x") {
-		t.Error("its only signer rejected the grant, and it has landed")
-	}
-}
-
-func TestAnUndoingIsPublishedThoughAChangeIsQueuedBehind(t *testing.T) {
+func TestFiveWhoRejectAChangeGetPastItThoughItsProposerStillWantsIt(t *testing.T) {
 	w := newWorld(t, 9, 0)
 	id := w.propose(1, w.mesh, w.tag(laptop, "x"))
-	w.propose(2, w.mesh, w.add("behind"))
-	if undo, published := w.undo(1, w.mesh, id); !published || !w.listed(undo.ID) {
-		t.Errorf("nobody can approve %s\n%s", undo.ID, w)
-	}
-}
-
-func TestNothingIsUndoneThatWouldStay(t *testing.T) {
-	const phone = "clinic-1-device-2"
-	w, subnet := newWorld(t, 9, 0), []netip.Prefix{netip.MustParsePrefix("192.168.77.0/24")}
-	w.land(roster.Change{Edit: []roster.MemberEdit{{Key: w.org.Key(laptop), Join: []string{"clinic-2"}}, {Key: w.org.Key(phone), AddRoutes: subnet}}}, 1, 2, 3, 4, 5)
-	w.land(w.remove(phone), 1, 2, 3, 4, 5)
-	locum := w.add("locum")
-	w.propose(1, w.mesh, locum)
-	for _, c := range []roster.Change{
-		{Edit: []roster.MemberEdit{{Key: w.org.Key(laptop), Leave: []string{"clinic-1"}}}},
-		{Edit: []roster.MemberEdit{{Key: w.org.Key(phone), DropRoutes: subnet}}},
-		{Edit: []roster.MemberEdit{{Key: locum.Add[0].Key, Expires: 1 << 32}}},
-		{Quarantine: &roster.Quarantine{Signatures: 1, Tags: []string{"phone"}, Most: 1}},
-		{Networks: []roster.NetworkEdit{{Name: "clinic-1", Range: netip.MustParsePrefix("100.80.0.0/16")}}},
-	} {
-		if _, err := w.begin(2, w.mesh).PrepareUndo(w.item(w.propose(1, w.mesh, c))); !errors.Is(err, signer.ErrIrreversible) {
-			t.Errorf("undoing %+v: %v", c, err)
-		}
-	}
-}
-
-func TestFiveWhoAskCancelAChangeThatItsProposerStillWants(t *testing.T) {
-	w := newWorld(t, 9, 0)
-	id := w.propose(1, w.mesh, w.tag(laptop, "x"))
-	for admin := 2; admin <= 6; admin++ {
-		s := w.begin(admin, w.mesh)
-		w.must(s.Cancel(w.item(id)))
-		w.must(w.finish(s, w.mesh, signer.Options{}))
-	}
-	if !w.cancelled(id) || w.tagged(laptop, "x") {
-		t.Errorf("the log does not hold it as cancelled\n%s", w)
+	w.reject(id, 2, 3, 4, 5, 6)
+	w.approve(w.mesh, w.propose(2, w.mesh, w.add("later")), 1, 3, 4, 5)
+	if w.expect("later"); w.tagged(laptop, "x") || len(w.mesh.Head().Changes) != 1 {
+		t.Errorf("the log has not left it out\n%s", w)
 	}
 }
 
 func TestARejectedSwitchOfFormatIsPassed(t *testing.T) {
 	w := newWorld(t, 9, 0)
-	w.org = chaintest.New(chaintest.Spec{Admins: 9, Devices: chaintest.Clinics(4, 4), Cheap: true, Format: 2})
+	w.org = chaintest.New(chaintest.Spec{Admins: 9, Devices: chaintest.Clinics(4, 4), Cheap: true, Format: 3})
 	w.mesh = w.org.Ledger()
-	id := w.propose(1, w.mesh, roster.Change{Format: 3})
+	id := w.propose(1, w.mesh, roster.Change{Format: 4})
 	w.approve(w.mesh, id, 2, 3, 4)
 	w.reject(id, 1, 2, 3, 4)
 	w.land(w.add("later"), 1, 2, 3, 4, 5)
-	if w.expect("later"); w.mesh.Roster().Format() != 2 {
+	if w.expect("later"); w.mesh.Roster().Format() != 3 {
 		t.Error("the log has switched")
 	}
 }

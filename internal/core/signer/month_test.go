@@ -76,7 +76,7 @@ func (m *month) answer(admin int, id string) {
 	all := m.rng.Float64() >= m.choosy
 	for _, item := range waiting {
 		switch meant := news && (all || item.ID == id); {
-		case !meant || item.Rejected || item.Approved || item.UndoneBy != "":
+		case !meant || item.Rejected || item.Approved:
 		case m.mistakes[item.ID]:
 			s.Reject(item)
 		default:

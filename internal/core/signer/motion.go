@@ -151,7 +151,7 @@ func (s *Session) keptApart(o Options) error {
 	})
 	for _, n := range motions {
 		if stuck && s.margin(s.Parent(n)) > 0 {
-			return s.rules.ConsentsToAdopt(s.Parent(n), plain(s.approvals))
+			return s.rules.ConsentsToAdopt(s.Parent(n))
 		}
 	}
 	return nil
@@ -199,16 +199,16 @@ func (s *Session) refusal(n *chain.Node) error {
 		return err
 	}
 	// The owner may have to be told of a change that nobody backs, and that is therefore not listed.
-	return cmp.Or(s.rules.ConsentsToAdopt(better[0], plain(s.approvals)),
+	return cmp.Or(s.rules.ConsentsToAdopt(better[0]),
 		fmt.Errorf("%w: it passes over an entry that a reseat could follow instead", ErrReseat))
 }
 
-// bearable reports whether a reseat could follow an entry and bring in nothing for good that the admins have taken back.
+// bearable reports whether a reseat could follow an entry and bring in nothing that the admins have taken back.
 func (s *Session) bearable(n *chain.Node) bool {
 	return !slices.ContainsFunc(n.IDs, func(id wire.Hash) bool {
 		c := s.held[id]
 		unwanted := !s.backed(c) || s.Record.Rejects(c.public)
-		return unwanted && !s.rules.Allowed(c.Change, id) && !s.undoneIn(n, c) && !safety.Restores(s.Parent(n).Roster, c.Change)
+		return unwanted && !s.rules.Allowed(c.Change, id) && !s.inertIn(n, id)
 	})
 }
 

@@ -39,7 +39,7 @@ func (s *Session) move(parent *chain.Node, recall bool) error {
 		}
 		return s.vote(e)
 	}
-	for _, c := range s.consented(parent, s.motionChanges(parent)) {
+	for _, c := range s.allowed(s.motionChanges(parent)) {
 		p.Changes, p.Omit = append(p.Changes, *c.Change), lists.Without(p.Omit, []wire.Hash{c.id})
 	}
 	return s.propose(parent, p)
@@ -59,7 +59,7 @@ func (s *Session) motionChanges(parent *chain.Node) []*named {
 		}
 	}
 	return lists.Filter(changes, func(c *named) bool {
-		undone := s.target(c.Change)
-		return s.rules.Reseats(c.id) || c.removal && s.settled(c) || slices.Contains(owed, c.id) || stranded(s.held[c.id]) || stranded(undone) || undone != nil && !s.absent(undone, parent)
+		ordered := c.removal && s.settled(c)
+		return s.rules.Reseats(c.id) || ordered || slices.Contains(owed, c.id) || stranded(s.held[c.id])
 	})
 }

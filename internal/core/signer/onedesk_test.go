@@ -1,6 +1,7 @@
 package signer_test
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -77,24 +78,17 @@ func TestOneDeskSavesNoRivals(t *testing.T) {
 	}
 }
 
-func TestAReseatFollowsAWithdrawnChangeAndUndoesIt(t *testing.T) {
+// One of three admins has voted for it, and another may be lying, so the old vouchers may have sealed it.
+func TestAReseatPassesAWithdrawnChangeOnTheOwnersWord(t *testing.T) {
 	w := newWorld(t, 3, 0)
 	w.stalled = true
-	id := w.propose(1, w.mesh, w.tag(laptop, "oops"))
-	w.reject(id, 1)
+	w.reject(w.propose(1, w.mesh, w.tag(laptop, "oops")), 1)
 	keys := []wire.Key{w.org.Key("clinic-2-gateway")}
 	_, _ = w.tryPropose(1, w.mesh, signer.Proposal{Change: w.begin(1, w.mesh).Reseating(keys), Reseat: true})
-	w.routine(1, 2, 3)
-	for admin := 1; admin <= 3; admin++ {
-		s := w.begin(admin, w.mesh)
-		if !s.Undoes() {
-			t.Fatal("the tool would cancel it, which no reseat can follow")
-		}
-		undo, err := s.PrepareUndo(w.item(id))
-		w.must(err)
-		w.must(s.Approve(undo))
-		_ = w.finish(s, w.mesh, signer.Options{})
+	if w.routine(1, 2, 3); !errors.Is(w.held, signer.ErrTrustsDenials) {
+		t.Fatalf("the tool does not ask for the owner's word\n%s", w)
 	}
+	w.destroyed = true
 	if w.routine(1, 2, 3); !slices.Equal(w.mesh.Roster().Authority().Vouchers, keys) || w.tagged(laptop, "oops") {
 		t.Errorf("the vouchers are %v\n%s", w.mesh.Roster().Authority().Vouchers, w)
 	}

@@ -2,7 +2,6 @@ package signer
 
 import (
 	"cmp"
-	"fmt"
 	"maps"
 	"slices"
 
@@ -19,14 +18,6 @@ func (s *Session) signOrders() error {
 		s.look()
 	}
 	return err
-}
-
-// Rejectable refuses a cancellation. No entry can follow a rejected change without it, so rejecting both would stop the log.
-func (i Item) Rejectable() error {
-	if i.Change().Cancels != (wire.Hash{}) {
-		return fmt.Errorf("%w: %s changes nothing, and only clears a rejected change out of the way", ErrNoEffect, i.ID)
-	}
-	return nil
 }
 
 // Reject takes back the owner's approval, or withholds it. Sign then signs the withdrawal.
@@ -56,7 +47,7 @@ func (s *Session) TookEffect(item Item) bool {
 	case s.Ledger.Fate(id, c.Base, s.Head.Hash) == chain.Landed:
 		return !s.Ledger.Cancelled(&c)
 	default:
-		return s.Decided(id) || s.IsSaved(id) && !s.IsSaved(item.Cancellation())
+		return s.Decided(id) || s.IsSaved(id) && !s.Cancelled(&c, id)
 	}
 }
 

@@ -13,7 +13,6 @@ import (
 	"qmesh/internal/core/roster"
 	"qmesh/internal/core/secret"
 	"qmesh/internal/core/signer"
-	"qmesh/internal/core/signer/safety"
 )
 
 func TestOneCommandEachForAQueue(t *testing.T) {
@@ -125,40 +124,15 @@ func TestRejectedChangeIsPassedOver(t *testing.T) {
 	w.expect("good", "-bad")
 }
 
-func TestUndoGetsPastWhatTooFewCanDeny(t *testing.T) {
+func TestAQuorumsRejectionGetsPastWhatTooFewCanDeny(t *testing.T) {
 	w := newWorld(t, 9, 0)
 	ids := w.split([]int{1, 2, 3, 4}, []int{5, 6, 7, 8})
-	w.reject(ids[1], 1, 2, 3, 4) // one more would cancel it
+	w.reject(ids[1], 1, 2, 3, 4)
 	w.approve(w.mesh, ids[0], 5, 1, 2, 3, 4)
 	w.expect("-d0") // four can deny d1, and the ninth key is lost
-
-	s := w.begin(1, w.mesh)
-	undo, err := s.PrepareUndo(w.item(ids[1]))
-	w.must(err)
-	w.must(s.Approve(undo))
-	w.must(w.finish(s, w.mesh, signer.Options{}))
-	w.approve(w.mesh, "", 2, 3, 4, 5)
+	w.reject(ids[1], 5)
+	w.approve(w.mesh, "", 1, 2, 3, 4)
 	w.expect("d0", "-d1")
-	if _, gone := w.mesh.Roster().Removed(w.org.Key("d1")); !gone {
-		t.Fatal("d1 was dropped without denials")
-	}
-}
-
-func TestUndoRestoresEverySetting(t *testing.T) {
-	w := newWorld(t, 9, 0)
-	before := w.mesh.Roster()
-	c := roster.Change{
-		Networks:    []roster.NetworkEdit{{Name: "clinic-1", Rules: &[]roster.Rule{{Proto: 6}}}},
-		Edit:        []roster.MemberEdit{{Key: w.org.Key("clinic-1-device-1"), Leave: []string{"clinic-1"}, Join: []string{"clinic-2"}, Tag: []string{"x"}}},
-		AddVouchers: []wire.Key{w.org.Key("clinic-1-device-2")}, DropVouchers: []wire.Key{w.org.Key("clinic-2-gateway")},
-		AddAdmins: []roster.Admin{w.org.Admin("admin10")}, DropAdmins: []wire.Key{w.key(1).Public()},
-		Quorum: new(8), M: new(3), Lease: roster.MaxLease, Suffix: "other",
-	}
-	changed, problems := before.Apply(c)
-	after, more := before.Apply(c, safety.Undo(before, &c))
-	if len(problems)+len(more) > 0 || changed.Root() == before.Root() || after.Root() != before.Root() {
-		t.Fatalf("%v %v %+v", problems, more, after.Authority())
-	}
 }
 
 func TestOneRemovalInTwoRivalEntries(t *testing.T) {

@@ -37,19 +37,16 @@ func (s *Session) Prepare(p Proposal) (Item, error) {
 		p.Change.Seen = s.Head.Roster.Stamp()
 		p.Change.Follows = s.overridden(p.Change)
 	}
-	c, want, asked := p.Change, safety.Intent(p.Change), name(&p.Change, wire.Hash{})
+	c, want, asked := p.Change, Intent(p.Change), name(&p.Change, wire.Hash{})
 	sit := s.Survey()
-	if !asked.removal && !s.Cancels() { // a change that its signers took back may then stand in the way of a new one
-		sit.Waiting = append(sit.Waiting, lists.Filter(sit.Abandoned, func(item Item) bool { return !s.TurnedDown(item.id) })...)
-	}
 	// Asking for the quorum that a replacement ends with is asking to finish it.
-	setsQuorum := c.Quorum != nil && want == safety.Intent(roster.Change{Quorum: c.Quorum})
+	setsQuorum := c.Quorum != nil && want == Intent(roster.Change{Quorum: c.Quorum})
 	if seat, due := s.Seating(); due && setsQuorum && changesNothing(s.Roster(), c) {
-		want = safety.Intent(seat)
+		want = Intent(seat)
 	}
 	for _, item := range sit.Waiting {
 		other := item.Change()
-		same := item.id == asked.public || (!asked.removal && !item.pardon && safety.Intent(other) == want)
+		same := item.id == asked.public || (!asked.removal && !item.pardon && Intent(other) == want)
 		// Nobody can sign a reseat that is older than the history in hand, and that history may be gone.
 		same = same && (!item.Reseat || s.Ledger.Fate(other.ID(), other.Base, s.Head.Hash) != chain.Unknown)
 		if same && item.Reseat == p.Reseat && !s.spent(item) {
@@ -103,21 +100,10 @@ func (s *Session) spent(item Item) bool {
 	switch {
 	case c.OnlyRemoves():
 		return false
-	case item.Stage == Saved && len(c.Remove) == 0 && !rotates(&c) && !changesNothing(s.Tip.Roster, c): // it is cancelled or reversed
+	case item.Stage == Saved && len(c.Remove) == 0 && !rotates(&c) && !changesNothing(s.Tip.Roster, c): // it is reversed
 		return true
 	}
-	return s.Cancels() && s.cancelling(c) || s.overtaken(&c) || s.overruled(c)
-}
-
-// Cancels reports whether the log has cancellations, so that a quorum's rejection gets any change out of the way.
-func (b *board) Cancels() bool {
-	return b.Head.Roster.CheckFormat(new(roster.Cancel(0, wire.Hash{1}))) == nil
-}
-
-// cancelling reports whether some admins have begun to cancel or undo a change that no quorum has signed.
-func (b *board) cancelling(c roster.Change) bool {
-	h := b.held[c.ID()]
-	return h != nil && !b.settled(h.named) && b.undoneIn(h.holders[len(h.holders)-1], h)
+	return s.overtaken(&c) || s.overruled(c)
 }
 
 // overtaken reports whether the owner approved c and then something that may
@@ -163,7 +149,7 @@ func changesNothing(r *roster.Roster, c roster.Change) bool {
 func (s *Session) vet(p Proposal, before *roster.Roster) error {
 	c := &p.Change
 	// Only an accepted switch counts, since an opener may drop any other and carry c.
-	if err := s.Head.Roster.CheckFormat(c); err != nil {
+	if err := cmp.Or(s.checkProposable(p), s.Head.Roster.CheckFormat(c)); err != nil {
 		return err
 	}
 	if err := before.CheckReopening(*c); err != nil {
@@ -199,6 +185,19 @@ func (s *Session) vet(p Proposal, before *roster.Roster) error {
 		return nil
 	}
 	return s.Crowded(*c, s.Beside())
+}
+
+// firstProposable is the oldest format of a log in which the tool proposes every kind of change.
+const firstProposable = 3
+
+// checkProposable lets an older log take only removals, the switch, and what the switch may have to wait for: a reseat or a thaw.
+func (s *Session) checkProposable(p Proposal) error {
+	c, format := &p.Change, s.Head.Roster.Format()
+	unblocks := p.Reseat || s.Frozen && len(c.DropAdmins) > 0
+	if format >= firstProposable || c.Format > 0 || c.OnlyRemoves() || unblocks {
+		return nil
+	}
+	return fmt.Errorf("%w: a log in format %d takes only removals until it is switched", roster.ErrOldFormat, format)
 }
 
 // judges returns the admins from whom a new change is measured. It may share its entry with all that is not saved.
@@ -242,50 +241,6 @@ func (s *Session) addSecret(c *roster.Change) error {
 	envelope, err := s.wrap(s.Ledger.Scope(), fresh, vouchers)
 	c.Secret = &envelope
 	return err
-}
-
-// Cancellation returns the id under which a change is cancelled, once a quorum or all its signers have rejected it.
-// To approve that id is to reject the change. It is empty for what cannot be cancelled.
-func (i Item) Cancellation() wire.Hash {
-	c := i.Change()
-	if i.pardon || i.Reseat || !safety.Reversible(&c) || c.Cancels != (wire.Hash{}) {
-		return wire.Hash{}
-	}
-	return new(roster.Cancel(c.Base, i.id)).ID()
-}
-
-// ErrIrreversible refuses to undo what would leave a trace, such as a removal, a pardon, a reseat or a change of format.
-var ErrIrreversible = fmt.Errorf("%w: that cannot be undone", roster.ErrInvalid)
-
-// Undoes reports whether it takes an opposite change to get past an unwanted one. That is so in a log with no
-// cancellations, and during a reseat, which follows the entries that wait as they are.
-func (s *Session) Undoes() bool { return !s.Cancels() || len(s.Motions()) > 0 || s.wantsReseat() }
-
-// Cancel rejects an item, and asks for it to be logged as cancelled if it is in the way.
-func (s *Session) Cancel(item Item) error {
-	s.Reject(item)
-	if c := item.Change(); s.inTheWay(s.held[item.id]) {
-		cancel := roster.Cancel(c.Base, item.id)
-		return s.Approve(newItem(s.Head.Roster, false, name(&cancel, cancel.ID())))
-	}
-	return nil
-}
-
-// PrepareUndo returns the item that carries an unwanted change and undoes it. See Undoes.
-func (s *Session) PrepareUndo(item Item) (Item, error) {
-	if len(item.changes) == 0 || !safety.Reversible(&item.changes[0]) || item.Reseat {
-		return Item{}, ErrIrreversible
-	}
-	if !safety.Restores(s.Base().Roster, &item.changes[0]) {
-		return Item{}, fmt.Errorf("%w: no opposite change would leave everything as it was", ErrIrreversible)
-	}
-	u := safety.Undo(s.Base().Roster, &item.changes[0])
-	if err := s.addSecret(&u); err != nil {
-		return Item{}, err
-	}
-	undo := newItem(s.Head.Roster, false, name(&u, u.ID()))
-	undo.undo(s.Head.Roster, &item.changes[0])
-	return undo, nil
 }
 
 // PreparePardon returns the item that pardons a convicted admin.

@@ -96,7 +96,7 @@ func lacksADevice(after *chain.Node, changes ...*named) bool {
 func (s *Session) cargo() []*named {
 	base := s.Base()
 	all := s.due(base)
-	changes := s.consented(base, lists.Filter(all, func(c *named) bool {
+	changes := s.allowed(lists.Filter(all, func(c *named) bool {
 		asked := !s.standing(c) || slices.Contains(s.repeated, c.public)
 		return asked || s.inTheWay(s.held[c.id]) && !s.rules.Abandons(c.Change, c.id)
 	}))
@@ -130,7 +130,7 @@ func inOrder(changes []*named) (sorted []*named) {
 		if c.Seat {
 			return 0
 		}
-		return cmp.Or(c.Made, math.MaxInt64) // an undoing has no time, and so stays behind its change
+		return cmp.Or(c.Made, math.MaxInt64)
 	}
 	slices.SortStableFunc(changes, func(a, b *named) int { return cmp.Compare(made(a), made(b)) })
 	adders, placed := map[wire.Key][]*named{}, map[*named]bool{}
@@ -157,7 +157,7 @@ func inOrder(changes []*named) (sorted []*named) {
 }
 
 // opener plans an entry that starts a term after the base. It lists every later entry, so that any admin can
-// sign it, and carries, cancels, omits or drops each change in those. The error is for one that it cannot pass.
+// sign it, and carries, omits or drops each change in those. The error is for one that it cannot pass.
 func (s *Session) opener() (p chain.Proposal, stuck error) {
 	base, changes := s.Base(), s.cargo()
 	p = chain.Proposal{Term: max(s.Record.Top().Term, s.Bar.Term) + 1, Changes: plain(changes)}
@@ -172,7 +172,7 @@ func (s *Session) opener() (p chain.Proposal, stuck error) {
 	for _, c := range changes {
 		carry(c)
 	}
-	a, room := base.Roster.Authority(), maxCancelled
+	a := base.Roster.Authority()
 	for _, e := range s.affordable(base, carried) {
 		h := &e.Header
 		p.Lists, p.Term = append(p.Lists, e), max(p.Term, h.Slot.Term+1)
@@ -185,10 +185,6 @@ func (s *Session) opener() (p chain.Proposal, stuck error) {
 			case carried[id] || passed[id] || s.Ledger.Fate(id, c.Base, base.Hash) == chain.Landed:
 			case s.Void(h) || h.Reseat, removals.spares(c), s.rules.Abandons(c.Change, id):
 				p.Omit = append(p.Omit, id)
-			case s.cancels(c) && len(wire.Encode(c.Change)) <= room:
-				cancel := roster.Cancel(c.Base, id)
-				carried[id], carried[cancel.ID()], room = true, true, room-len(wire.Encode(c.Change))
-				p.Changes = append(p.Changes, cancel)
 			case s.rules.Allowed(c.Change, id) && !s.shelved(c):
 				carry(c)
 			default:
@@ -221,18 +217,6 @@ func (s *Session) othersUnheld(listed []chain.Entry) (hashes []wire.Hash) {
 		}
 	}
 	return hashes
-}
-
-// maxCancelled bounds the bytes that an opener carries only to cancel them. The rest needs denials.
-const maxCancelled = 64 << 10
-
-// cancels reports whether a rejected change can be logged and cancelled, which needs no denials.
-func (s *Session) cancels(c *named) bool {
-	cancel := roster.Cancel(c.Base, c.id)
-	if !safety.Reversible(c.Change) || s.rules.Allowed(c.Change, c.id) || !s.Cancels() {
-		return false
-	}
-	return s.rules.Allowed(&cancel, cancel.ID()) && s.Ledger.Fate(cancel.ID(), c.Base, s.Base().Hash) == chain.Absent
 }
 
 // affordable is superseded, less the largest entries if there is no room to drop all their changes.

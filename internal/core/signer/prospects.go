@@ -120,7 +120,7 @@ func anything(*chain.Node) bool { return true }
 // adoptable reports whether this admin would have a motion adopt an entry. One with no
 // changes needs nobody's approval, but the motion must be able to stand above it (A1).
 func (s *Session) adoptable(n *chain.Node) bool {
-	return n.Header.Slot.Term < s.rules.MaxTerm() && s.rules.MayAdopt(n, plain(s.approvals)) == nil
+	return n.Header.Slot.Term < s.rules.MaxTerm() && s.rules.MayAdopt(n) == nil
 }
 
 // bestBase returns the entry after which this admin would move to reseat, and its grade.
@@ -147,7 +147,7 @@ func (s *Session) bestBase() (best *chain.Node, grade int, err error) {
 	}
 	for _, n := range s.bases(anything) {
 		if s.gradeBase(n) > 0 {
-			return nil, 0, cmp.Or(s.rules.ConsentsToAdopt(n, plain(s.approvals)), errAmbiguous)
+			return nil, 0, cmp.Or(s.rules.ConsentsToAdopt(n), errAmbiguous)
 		}
 	}
 	return nil, 0, errAmbiguous

@@ -22,7 +22,7 @@ func (i Item) CutsOff(l *chain.Ledger) []wire.Key {
 // Asking reports whether the other admins are asked to join the owner's signature against a key:
 // a change that removes it waits, and no quorum has rejected that signature.
 func (s *Session) Asking(key wire.Key) bool {
-	removes := func(item Item) bool { return item.UndoneBy == "" && slices.Contains(item.Change().Remove, key) }
+	removes := func(item Item) bool { return slices.Contains(item.Change().Remove, key) }
 	return !s.rules.Overruled(key) && slices.ContainsFunc(s.Survey().Waiting, removes)
 }
 

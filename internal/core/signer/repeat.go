@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"qmesh/internal/core/roster"
-	"qmesh/internal/core/signer/safety"
 )
 
 // Repeated returns the change that a command made when its owner ran it before, if that is not accepted yet.
@@ -17,7 +16,7 @@ func (s *Session) Repeated(build func(*roster.Roster) (roster.Change, error)) (c
 	r := s.Head.Roster
 	for _, earlier := range append(saved, plain(s.wanted(s.Tip))...) {
 		if s.rules.HasApproved(earlier.ID()) {
-			if again, err := build(r); err == nil && safety.Intent(again) == safety.Intent(earlier) {
+			if again, err := build(r); err == nil && Intent(again) == Intent(earlier) {
 				c, ok = again, true
 			}
 		}

@@ -342,7 +342,7 @@ func TestAReseatFollowsACancellationThatIsRegretted(t *testing.T) {
 	w := bereft(t, 5)
 	x := w.propose(1, w.mesh, w.add("x"))
 	w.reject(x, 1)
-	w.approve(w.mesh, w.propose(2, w.mesh, w.add("y")), 3)
+	w.approve(w.mesh, w.cancelAsBefore(2, x, w.add("y")), 3)
 	for admin := 1; admin <= 5; admin++ {
 		s := w.begin(admin, w.mesh)
 		w.must(s.Approve(w.item(x)))

@@ -26,7 +26,7 @@ func (s *Session) Routine() (covered []Item, exceptions []Exception) {
 	sit := s.Survey()
 	conflicts, ahead := Conflicts(s.Ledger, sit.Waiting, sit.Waiting), s.approvedItems()
 	for _, item := range sit.Waiting {
-		if item.UndoneBy != "" || item.Stage == Saved || item.Rejected && item.Order == nil {
+		if item.Stage == Saved || item.Rejected && item.Order == nil {
 			continue
 		}
 		e := Exception{Item: item, Why: s.suspect(item, sit)}

@@ -127,12 +127,12 @@ func TestAnOpenerMustCarryWhatIsSaved(t *testing.T) {
 func TestAMarkAloneUndoesNothing(t *testing.T) {
 	w := newWorld(t, 9, 0)
 	x, lease := w.add("x"), roster.Change{Lease: roster.MaxLease}
-	lease.Nonce = safety.Undo(w.mesh.Roster(), &x).Nonce
+	lease.Nonce = roster.UndoNonce(x.ID())
 	e, err := w.mesh.Draft(chain.Proposal{Parent: w.mesh.Head().Hash, Changes: []roster.Change{x, lease}})
 	w.must(err)
 	_, err = w.mesh.Add(chain.Bundle{Records: []chain.Record{w.org.Vote(e, w.key(9))}})
 	w.must(err)
-	w.approve(w.mesh, signer.ID(&lease).Short(), 1, 2, 3, 4, 5)
+	w.approve(w.mesh, signer.ID(&lease).Short(), 1, 2, 3, 4, 5, 1, 2, 3, 4, 5) // passing x takes a second command
 	if w.expect("-x"); w.mesh.Roster().Authority().Lease != roster.MaxLease {
 		t.Fatal("the approved change did not land")
 	}

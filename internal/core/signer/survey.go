@@ -64,8 +64,6 @@ type Item struct {
 	// Approved and Rejected are one admin's decisions, in a Session's survey.
 	Approved bool `json:"approved,omitempty"`
 	Rejected bool `json:"rejected,omitempty"`
-	// UndoneBy is the id of the item that carries this one and cancels it.
-	UndoneBy string `json:"undone_by,omitempty"`
 
 	id                wire.Hash
 	changes           []roster.Change // none for a pardon
@@ -134,14 +132,6 @@ func newItemIn(judges *roster.Authority, r *roster.Roster, reseat bool, change *
 	return item
 }
 
-func (i *Item) undo(r *roster.Roster, c *roster.Change) {
-	line := fmt.Sprintf("log %s (%s) and undo it at once", ID(c).Short(), Summary(r, c))
-	if i.Change().Cancels != (wire.Hash{}) {
-		line = fmt.Sprintf("log %s (%s) as cancelled, with no effect, because it was rejected", ID(c).Short(), Summary(r, c))
-	}
-	i.Details, i.Summary = slices.Insert(i.Details, 0, line), line
-}
-
 func (b *board) pardonItem(admin wire.Key) Item {
 	id := b.Ledger.PardonID(admin)
 	line := fmt.Sprintf("pardon %s for signing twice, and thaw the log", AdminName(b.Head.Roster.Authority(), admin))
@@ -189,10 +179,8 @@ func (b *board) items(extra []*named, reseats map[wire.Hash]bool) (items []Item,
 	}
 	extra = lists.Filter(extra, func(c *named) bool { return reseats[c.id] || !b.refused(c) })
 	approved := lists.Set(extra)
-	reseating := len(b.Motions()) > 0 || slices.ContainsFunc(extra, func(c *named) bool { return reseats[c.id] })
 	for _, h := range b.order {
-		adoptable := reseating && h.Cancels != wire.Hash{} && b.inTheWay(h) // only an approval lets a reseat follow it
-		if (approved[h.named] || adoptable || b.backed(h)) && b.outstanding(h) {
+		if (approved[h.named] || b.backed(h)) && b.outstanding(h) {
 			item := newItem(b.Tip.Roster, h.reseat() || reseats[h.id], h.named)
 			item.decided = b.Decided(h.id)
 			put(item, h.holders...)
@@ -225,14 +213,12 @@ func (b *board) survey(extra []*named, reseats map[wire.Hash]bool) Situation {
 	items, holders, index := b.items(extra, reseats)
 	a := b.Head.Roster.Authority()
 	sit := Situation{Frozen: b.Frozen, Convicted: adminNames(a, b.Ledger.Convicted()), Notes: []string{}, Waiting: items}
-	toUndo := b.toUndo()
 	for i := range sit.Waiting {
-		b.explain(&sit.Waiting[i], holders[i], toUndo)
+		b.explain(&sit.Waiting[i], holders[i])
 		b.foresee(&sit.Waiting[i], b.Tip.Roster)
 		b.explainQuarantine(&sit.Waiting[i])
 	}
 	sit.Abandoned, sit.Notes = b.unlisted(index), append(sit.Notes, b.lateWithdrawals()...)
-	b.linkUndos(sit.Waiting, index)
 	if len(b.IdleMotions()) > 0 {
 		sit.Notes = append(sit.Notes, "A spare round of a reseat is still open. To close it, each admin runs 'qmesh approve --all'.")
 	}
@@ -247,6 +233,9 @@ func (b *board) survey(extra []*named, reseats map[wire.Hash]bool) Situation {
 
 // outstanding reports whether a change has yet to take effect.
 func (b *board) outstanding(h *held) bool {
+	if h.IsCancellation() || b.Cancelled(h.Change, h.id) {
+		return false
+	}
 	switch b.Ledger.Fate(h.id, h.Base, b.Head.Hash) {
 	case chain.Landed:
 		return false
@@ -302,29 +291,4 @@ func (b *board) bareOrders(items []Item, holders [][]*chain.Node) (bare [][]wire
 		}
 	}
 	return bare
-}
-
-// undoneBy returns what an item's change undoes or cancels: one that is in the way, or one beside it in a saved entry.
-func (b *board) undoneBy(u *roster.Change) *held {
-	h := b.held[u.Cancels]
-	if h != nil && slices.ContainsFunc(h.holders, func(n *chain.Node) bool { return n.Saved && n.Roster != nil && safety.UndoneIn(n)[h.id] }) {
-		return h
-	}
-	return b.target(u)
-}
-
-func (b *board) linkUndos(items []Item, index map[wire.Hash]int) {
-	for i := range items {
-		u := items[i].Change()
-		if h := b.undoneBy(&u); h != nil {
-			items[i].undo(b.Head.Roster, h.Change)
-			if j, ok := index[h.id]; ok {
-				items[j].UndoneBy, items[j].Next = items[i].ID, items[i].Next
-				if u.Cancels != (wire.Hash{}) { // those who signed the two together never approved it
-					items[j].Signed, items[j].Earlier = []string{}, nil
-				}
-				items[j].Notes = []string{fmt.Sprintf("It is unwanted, and %s cancels it.", items[i].ID)}
-			}
-		}
-	}
 }

@@ -80,8 +80,7 @@ func (o *outlook) needsPlace(c *named, calm bool) bool {
 	case o.queueEnd(c) != nil:
 		return false
 	}
-	undoes := o.asks(c.public) && o.target(c.Change) != nil // which must share an entry with its change
-	owed := o.settled(c) || slices.Contains(o.fresh, c.id) || undoes
+	owed := o.settled(c) || slices.Contains(o.fresh, c.id)
 	return owed || slices.Contains(o.repeated, c.public) || free && o.asks(c.public)
 }
 
@@ -146,9 +145,7 @@ func (o *outlook) insists(c *named, place *chain.Node, opt Options) bool {
 	front := o.front(place)
 	skippers := lists.Without(place.Backers(), safety.Voters(front))
 	skipped := len(skippers) > len(front.Judges().Admins)-front.Needs()
-	// No vote in its place could back a change that is cancelled there, and an approval that is no vote lapses.
-	rescues := o.asks(c.public) && safety.UndoneIn(place)[c.id] && c.Cancels == wire.Hash{}
-	return slices.Contains(o.repeated, c.public) || rescues || opt.Unattended && skipped
+	return slices.Contains(o.repeated, c.public) || opt.Unattended && skipped
 }
 
 // lacksPardon reports whether the owner approved a pardon, and backs no thaw.

@@ -19,7 +19,7 @@ import (
 // Beside returns the items that are not saved and may yet land, apart from those that the owner has rejected.
 func (s *Session) Beside() []Item {
 	return lists.Filter(s.Survey().Waiting, func(item Item) bool {
-		return item.Stage != Saved && !item.Rejected && item.UndoneBy == "" && !item.Reseat
+		return item.Stage != Saved && !item.Rejected && !item.Reseat
 	})
 }
 

@@ -282,17 +282,6 @@ func TestAnAbandonedChangeIsPassedOver(t *testing.T) {
 	}
 }
 
-// Nothing can follow a rejected change without its cancellation, so no rejection may reach that.
-func TestACancellationCannotBeRejected(t *testing.T) {
-	w := newWorld(t, 9, 0)
-	x := w.add("x")
-	cancel := roster.Cancel(x.Base, x.ID())
-	s := safety.Open(w.key(1), &safety.Record{}, w.mesh)
-	if s.Reject(cancel.ID(), cancel); s.OwesWords() || s.Record.Rejects(cancel.ID()) {
-		t.Error("the tool would withdraw a cancellation")
-	}
-}
-
 func TestAWithdrawalCountsWhileAChangeWaitsForItsParent(t *testing.T) {
 	w := newWorld(t, 9, 0)
 	x, y := w.propose(1, w.mesh, w.add("x")), w.propose(2, w.mesh, w.add("y"))

@@ -3,7 +3,6 @@ package signer
 import (
 	"maps"
 	"slices"
-	"sync"
 
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
@@ -65,15 +64,6 @@ func (s *Session) wanted(after *chain.Node) (changes []*named) {
 			maps.Copy(gone, lists.Set(c.Remove))
 		}
 	}
-	wantWithTarget := func(c *named) {
-		c = s.successor(c)
-		if h := s.target(c.Change); h != nil {
-			want(h.named, false)
-		} else if c.Cancels != (wire.Hash{}) && !s.Decided(c.id) {
-			return // alone it would do nothing, and could not be used again
-		}
-		want(c, false)
-	}
 	for _, h := range s.order {
 		if s.IsSaved(h.id) {
 			want(h.named, true)
@@ -82,11 +72,11 @@ func (s *Session) wanted(after *chain.Node) (changes []*named) {
 	// A complete removal that the owner asks for must not hide behind a wider one that only the owner wants.
 	asked := lists.Filter(s.approvals, func(c *named) bool { return c.removal && s.asks(c.public) && s.settled(c) })
 	for _, c := range slices.Concat(asked, s.approvals) {
-		wantWithTarget(c)
+		want(s.successor(c), false)
 	}
 	for _, h := range s.order {
 		if s.Decided(h.id) || h.removal && s.settled(h.named) && s.backed(h) {
-			wantWithTarget(h.named)
+			want(s.successor(h.named), false)
 		}
 	}
 	if keys := lists.Filter(s.Unlogged, stays); len(keys) > 0 {
@@ -103,13 +93,10 @@ func (b *board) removalOf(keys []wire.Key) *named {
 
 // due is wanted, less what is shelved.
 func (s *Session) due(after *chain.Node) []*named {
-	return s.consented(after, lists.Filter(s.wanted(after), func(c *named) bool { return !s.standing(c) || !s.shelved(c) }))
+	return s.allowed(lists.Filter(s.wanted(after), func(c *named) bool { return !s.standing(c) || !s.shelved(c) }))
 }
 
-// consented leaves out each change that was there only to be undone, if nothing is left among the others that undoes it.
-func (s *Session) consented(after *chain.Node, changes []*named) []*named {
-	all := sync.OnceValue(func() []roster.Change { return plain(changes) })
-	return lists.Filter(changes, func(c *named) bool {
-		return s.rules.Allowed(c.Change, c.id) || s.rules.Undone(c.Change, all(), after.Roster)
-	})
+// allowed returns those of some changes that this admin may sign.
+func (s *Session) allowed(changes []*named) []*named {
+	return lists.Filter(changes, func(c *named) bool { return s.rules.Allowed(c.Change, c.id) })
 }

@@ -154,7 +154,7 @@ func waitingMatters(l *chain.Ledger, items []signer.Item, open []reports.Report)
 		keys := item.CutsOff(l)
 		m := notify.Matter{Name: item.ID, Event: view.Event{Kind: view.Waiting, ID: item.ID, Detail: describeWaiting(item)}}
 		switch {
-		case item.Stage == signer.Saved || item.UndoneBy != "":
+		case item.Stage == signer.Saved:
 		case item.Order != nil && !item.Order.Complete && lists.Every(item.Change().Remove, l.Barred): // the survey is older than the order, and comes again
 		case len(keys) == 0:
 			rest = append(rest, m)

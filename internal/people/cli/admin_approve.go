@@ -227,7 +227,7 @@ report.`,
 		if err != nil {
 			return err
 		}
-		if len(d.approve)+len(d.reject) == 0 && !s.view.Unsent() && !slices.ContainsFunc(s.view.Survey().Waiting, s.view.Owes) {
+		if len(d.approve) == 0 && !s.view.Unsent() && !slices.ContainsFunc(s.view.Survey().Waiting, s.view.Owes) {
 			return s.nothingToApprove(ctx, all, leftOut)
 		}
 		return s.decide(ctx, d)
@@ -259,22 +259,11 @@ func (s *sitting) approvable(ctx context.Context, ids []string, all bool) (d dec
 			return d, 0, err
 		}
 		candidates, leftOut = s.routine()
-	} else {
-		d.reject, ids = s.findCancellations(ids)
-		d.cancel = true
-		if candidates, err = s.find(ctx, ids); err != nil {
-			return d, 0, err
-		}
-	}
-	if slices.ContainsFunc(d.reject, s.pastRejecting) {
-		return d, 0, errPastRejecting
+	} else if candidates, err = s.find(ctx, ids); err != nil {
+		return d, 0, err
 	}
 	for _, item := range candidates {
-		err := s.checkVouchers(ctx, item, false)
-		if item.Stage == signer.Saved && item.UndoneBy != "" {
-			err = withNext(fmt.Errorf("%s is cancelled, in an entry that is saved", item.ID), "propose it afresh")
-		}
-		switch {
+		switch err := s.checkVouchers(ctx, item, false); {
 		case err == nil:
 			d.approve = append(d.approve, item)
 		case all && ctx.Err() == nil:
@@ -299,25 +288,9 @@ func (s *sitting) routine() (items []signer.Item, open int) {
 	return items, open
 }
 
-// findCancellations returns the changes whose cancellations are among some ids, as "reject --undo" prints them, and the other ids.
-func (s *sitting) findCancellations(ids []string) (cancelled []signer.Item, others []string) {
-	sit := s.view.Survey()
-	others = slices.Clone(ids)
-	for _, item := range slices.Concat(sit.Waiting, sit.Abandoned) {
-		id := item.Cancellation()
-		names := func(text string) bool { return len(text) >= minID && startsID(text, id) }
-		// A reseat follows a cancellation that is in its way only if that is approved itself.
-		if id != (wire.Hash{}) && slices.ContainsFunc(others, names) && item.UndoneBy == "" {
-			cancelled, others = append(cancelled, item), slices.DeleteFunc(others, names)
-		}
-	}
-	return cancelled, others
-}
-
 var errPastRejecting = withNext(errors.New("a quorum has signed it, so it cannot be stopped"), "propose the opposite change")
 
 func (a *app) rejectCommand() *cobra.Command {
-	var undo bool
 	cmd := a.signing(&cobra.Command{
 		Use:   "reject ID...",
 		Short: "Take back or withhold your approval of a change",
@@ -328,10 +301,7 @@ proposed again without it. To change your mind, approve it by its id.
 
 A removal that was completed before your word arrived stands all the same.
 
-A change that a quorum rejects is cancelled, and never takes effect. --undo also
-proposes to log that now, and prints an id. Whoever approves it rejects the change
-too. In format 1, or during a reseat, --undo proposes the opposite change instead.
-A device that is added and undone that way must join with new keys.
+A change that a quorum rejects is left out of the log.
 
 The id of a report dismisses it as a false alarm, for every admin, and takes back
 your own signature on the removal that it asked for. So does rejecting that removal.`,
@@ -350,44 +320,23 @@ your own signature on the removal that it asked for. So does rejecting that remo
 		if len(items) < given || slices.ContainsFunc(items, s.pastRejecting) {
 			return errPastRejecting
 		}
-		d := decision{reject: items, cancel: undo && !s.view.Undoes()}
-		for _, item := range items {
-			if err := item.Rejectable(); err != nil {
-				return withNext(err, "to have that change after all, propose it again")
-			}
-			if undo && item.Cancellation() == (wire.Hash{}) {
-				return withNext(signer.ErrIrreversible, "reject it without --undo")
-			}
-			if undo && !d.cancel {
-				u, err := s.view.PrepareUndo(item)
-				if err != nil {
-					return withNext(err, "reject it without --undo")
-				}
-				d.approve = append(d.approve, u)
-			}
-		}
 		behind, err := s.reportsBehind(ctx, items)
 		if err != nil {
 			return err
 		}
-		if err := s.decideAndName(ctx, d); err != nil {
+		if err := s.decide(ctx, decision{reject: items}); err != nil {
 			return err
-		}
-		if d.cancel {
-			for _, item := range items {
-				s.printf("%s", item.Cancellation().Short())
-			}
 		}
 		return s.dismiss(ctx, behind)
 	})
-	cmd.Flags().BoolVar(&undo, "undo", false, "log the change and cancel it at once; prints the id for the others to approve")
+	cmd.Flags().Bool("undo", false, "has no effect, and is kept for scripts")
 	return cmd
 }
 
 // pastRejecting goes by the device's ledger, since a signature that has not left this key's record can still be kept back.
 func (s *sitting) pastRejecting(item signer.Item) bool {
 	decided := func(held signer.Item) bool {
-		return held.Hash() == item.Hash() && (held.Stage == signer.Saved && held.UndoneBy == "" || held.Ordered())
+		return held.Hash() == item.Hash() && (held.Stage == signer.Saved || held.Ordered())
 	}
 	if c := item.Change(); item.Needs > 1 && safety.Read(s.ledger).Decided(c.ID()) {
 		return true

@@ -42,10 +42,6 @@ takes office with the next entry, which needs signatures and no new approval.`,
 		return s.proposeBuilt(ctx, func(r *roster.Roster) (c roster.Change, err error) {
 			c = added
 			c.DropAdmins, err = findAdmins(r.Authority(), replace)
-			if after, _ := r.Apply(c); err == nil && len(replace) > 0 && r.Format() == 1 && after.Authority().K > r.Authority().K {
-				err = withNext(fmt.Errorf("%w: in format 1 this would raise the quorum to %d", roster.ErrOldFormat, after.Authority().K),
-					"run 'qmesh admin remove %s', and once that is accepted add the successor", strings.Join(replace, " "))
-			}
 			return c, err
 		})
 	})

@@ -17,7 +17,7 @@ var heldAdvice = map[wire.Refusal]string{
 	signer.ErrBehind:        "let it catch up, or import a newer export, and run this again",
 	signer.ErrUnsealed:      "run this again once 'qmesh pending' no longer lists that",
 	signer.ErrFrozen:        "see 'qmesh pending'",
-	signer.ErrUndroppable:   "approve it too, or run 'qmesh reject --undo' on it",
+	signer.ErrUndroppable:   "a quorum must approve or reject it",
 	signer.ErrUnforeseen:    "approve the change again if you mean that, or have the signers reject the removal",
 	signer.ErrRetiring:      "ask the other admins",
 	signer.ErrTrustsDenials: "if you know that their keys are destroyed, run this again with --vouchers-destroyed",

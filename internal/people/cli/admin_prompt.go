@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"qmesh/internal/base/wire"
-	"qmesh/internal/core/roster"
 	"qmesh/internal/core/signer"
 )
 
@@ -18,9 +17,6 @@ func (s *sitting) show(d decision) {
 	for _, item := range d.reject {
 		decided[item.Hash()] = true
 		writeLine(out, "Reject %s, and take back any signature on it: %s", item.ID, item.Summary)
-		if d.cancel {
-			writeLine(out, "Approve %s: log that as cancelled, with no effect", item.Cancellation().Short())
-		}
 	}
 	r, waiting := s.view.Saved(), s.view.Survey().Waiting
 	if d.proposal && !new(d.approve[0].Change()).OnlyRemoves() && d.approve[0].Stage == "" {
@@ -55,11 +51,7 @@ func (s *sitting) show(d decision) {
 	}
 	for _, item := range waiting {
 		if !decided[item.Hash()] && s.view.Owes(item) {
-			why := "Sign again, as it is approved or saved already,"
-			if item.Change().Cancels != (wire.Hash{}) {
-				why = "Also sign"
-			}
-			writeLine(out, "%s %s: %s", why, item.ID, item.Summary)
+			writeLine(out, "Sign again, as it is approved or saved already, %s: %s", item.ID, item.Summary)
 		}
 	}
 	_ = out.Flush()
@@ -74,31 +66,6 @@ func conflictLines(conflicts []signer.Conflict) (lines []string) {
 		lines = append(lines, fmt.Sprintf("CONFLICT: and %d more", len(conflicts)-most))
 	}
 	return lines
-}
-
-// checkMerges refuses to propose a change that, in format 1, would undo one that waits or be
-// undone by it. It was made on top of those that the owner has approved, so they are excused.
-func (s *sitting) checkMerges(item signer.Item) error {
-	if item.Stage != "" || s.ledger.Roster().Format() >= 2 {
-		return nil
-	}
-	waiting, c := s.view.Survey().Waiting, item.Change()
-	for _, other := range waiting {
-		if other.Approved || other.Rejected || other.Stage == signer.Saved {
-			continue
-		}
-		rewrites := func(e roster.NetworkEdit) bool {
-			return e.Rules != nil && slices.ContainsFunc(other.Change().Networks, func(o roster.NetworkEdit) bool { return o.Name == e.Name && o.Rules != nil })
-		}
-		undoes := slices.ContainsFunc(s.view.Saved().Conflicts([]roster.Change{other.Change(), c}, 1), func(c roster.Conflict) bool {
-			return c.First == 0 && c.Reason == roster.ErrOverruled
-		})
-		if undoes || slices.ContainsFunc(c.Networks, rewrites) {
-			return withNext(fmt.Errorf("%w: in format 1 of the log this would undo %s, which waits: %.200s", roster.ErrOldFormat, other.ID, other.Summary),
-				"approve or reject that first, and run this again")
-		}
-	}
-	return nil
 }
 
 // checkLog guards against a device that serves another organisation's log, with the same admins and names.

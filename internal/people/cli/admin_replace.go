@@ -19,9 +19,7 @@ func (s *sitting) replacing(c *roster.Change, device string) (roster.Place, erro
 		return roster.Place{}, err
 	}
 	r := s.view.Saved()
-	if c.Replaces = old; s.ledger.Roster().Format() < 2 {
-		return roster.Place{}, withNext(s.ledger.Roster().CheckFormat(c), "remove the old device, and add the new one with --network and --tag")
-	}
+	c.Replaces = old
 	if _, member := r.Member(old); member {
 		c.Remove = []wire.Key{old}
 	}

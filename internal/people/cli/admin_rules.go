@@ -14,7 +14,6 @@ import (
 	"qmesh/internal/core/policy"
 	"qmesh/internal/core/roster"
 	"qmesh/internal/core/signer"
-	"qmesh/internal/core/signer/safety"
 )
 
 // A rulesEdit returns a network's new rules, given its present ones.
@@ -61,13 +60,9 @@ func (s *sitting) rulesChange(r *roster.Roster, verb string, edit rulesEdit, arg
 		return c, withNext(fmt.Errorf("with no rule left, the members of %s would reach each other freely", network.Name),
 			"run 'qmesh rules clear %s' if you mean that", network.Name)
 	}
-	change := roster.NetworkEdit{Name: network.Name, Rules: &rules}
-	if s.ledger.Roster().Format() >= 2 {
-		change = network.Edit(rules, verb == "set")
-	}
-	c.Networks = []roster.NetworkEdit{change}
+	c.Networks = []roster.NetworkEdit{network.Edit(rules, verb == "set")}
 	// These sign the whole list, or its difference from a list that a rejection could still take away.
-	whole := verb == "set" || verb == "clear" || s.ledger.Roster().Format() < 2
+	whole := verb == "set" || verb == "clear"
 	differs := network.Edit(rules, false)
 	same := len(differs.Allow)+len(differs.Revoke) == 0 && network.Open() == differs.Open
 	if id := s.approvedRules(network.Name, c); id != "" && whole && !same {
@@ -81,7 +76,7 @@ func (s *sitting) rulesChange(r *roster.Roster, verb string, edit rulesEdit, arg
 func (s *sitting) approvedRules(network string, c roster.Change) string {
 	edits := func(e roster.NetworkEdit) bool { return e.Name == network && (e.Rules != nil || e.EditsRules()) }
 	for _, item := range s.view.Survey().Waiting {
-		other := slices.ContainsFunc(item.Change().Networks, edits) && safety.Intent(item.Change()) != safety.Intent(c)
+		other := slices.ContainsFunc(item.Change().Networks, edits) && signer.Intent(item.Change()) != signer.Intent(c)
 		if other && item.Approved && item.Stage != signer.Saved {
 			return item.ID
 		}

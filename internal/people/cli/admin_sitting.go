@@ -56,19 +56,13 @@ func destroyedFlag(cmd *cobra.Command, destroyed *bool) {
 // A decision is what the owner says in a sitting.
 type decision struct {
 	approve, reject []signer.Item
-	// cancel also asks for what is rejected to be logged as cancelled.
-	cancel bool
 	// proposal means that the command exists to publish its one new change.
 	proposal bool
 }
 
 func (d decision) carryOut(session *signer.Session, o signer.Options) (signer.Result, error) {
 	for _, item := range d.reject {
-		if !d.cancel {
-			session.Reject(item)
-		} else if err := session.Cancel(item); err != nil {
-			return signer.Result{}, err
-		}
+		session.Reject(item)
 	}
 	if err := session.Approve(d.approve...); err != nil {
 		return signer.Result{}, err
@@ -189,11 +183,10 @@ func (s *sitting) propose(ctx context.Context, p signer.Proposal) error {
 // check prepares a proposal, unless there is any reason to refuse it.
 func (s *sitting) check(ctx context.Context, p signer.Proposal) (signer.Item, error) {
 	item, err := s.prepare(p)
-	if err != nil {
-		return item, withNext(err, "nothing was signed")
-	}
-	if err := s.checkMerges(item); err != nil {
+	if errors.Is(err, roster.ErrOldFormat) { // which has its own advice
 		return item, err
+	} else if err != nil {
+		return item, withNext(err, "nothing was signed")
 	}
 	return item, s.checkVouchers(ctx, item, true)
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/rogpeppe/go-internal/testscript"
 
 	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
 	"qmesh/internal/core/signer/safety"
 	"qmesh/internal/people/adminkey"
 	"qmesh/internal/proof/builds"
@@ -49,7 +50,12 @@ func TestFixtures(t *testing.T) {
 			}
 			params.Cmds["includes"] = includesJSON
 			params.Cmds["restamp"] = restampRecords
-			params.Condition = func(c string) (bool, error) { return wrote(version, strings.TrimPrefix(c, "wrote:")), nil }
+			params.Condition = func(c string) (bool, error) {
+				if c == "unswitched" {
+					return formatOf(t, dir) < 3, nil
+				}
+				return wrote(version, strings.TrimPrefix(c, "wrote:")), nil
+			}
 			params.Setup = func(env *testscript.Env) error {
 				if err := copyPrivately(env.WorkDir, dir); err != nil {
 					return err
@@ -59,6 +65,17 @@ func TestFixtures(t *testing.T) {
 			testscript.Run(t, params)
 		})
 	}
+}
+
+// formatOf returns the format of a fixture's log.
+func formatOf(t *testing.T, dir string) uint64 {
+	data, _ := os.ReadFile(filepath.Join(dir, "history.qmesh"))
+	history, err := chain.DecodeBundle(data)
+	if err != nil {
+		t.Error(err)
+		return 0
+	}
+	return history.Checkpoint.Head.Entry.Header.Format
 }
 
 func wrote(version, file string) bool {

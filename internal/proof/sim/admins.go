@@ -33,9 +33,8 @@ type plans struct {
 	enrolled        []*node
 	retired         []*node
 	disaster        bool
-	// unwanted holds the changes that no honest admin approves, and undone those
-	// of them that had to be carried and cancelled.
-	unwanted, undone []wire.Hash
+	// unwanted holds the changes that no honest admin approves.
+	unwanted []wire.Hash
 }
 
 func (a *admin) key() wire.Key { return a.Key.Public() }

@@ -199,7 +199,7 @@ func (a *admin) pushOn(at *node, c roster.Change, stuck int) {
 	a.Record.Rejected = nil
 	held := a.sit(at, func(s *signer.Session) signer.Options {
 		a.approveAll(s)
-		// A reseat cannot cancel an entry that may be sealed, so the tool asks for it by name.
+		// A reseat cannot leave out an entry that may be sealed, so the tool asks for it by name.
 		if stuck > 0 && w.leaderless() {
 			a.judge(s, s.Survey().Abandoned)
 		}
@@ -214,22 +214,11 @@ func (a *admin) pushOn(at *node, c roster.Change, stuck int) {
 		}
 		return signer.Options{}
 	})
-	if wire.Reason(held) != signer.ErrUndroppable && stuck <= 1 {
+	if wire.Reason(held) != signer.ErrUndroppable {
 		return
 	}
 	_ = a.sit(at, func(s *signer.Session) signer.Options {
-		// The tool names a change that nobody backs, if it can neither cancel it nor pass it over.
-		if wire.Reason(held) == signer.ErrUndroppable {
-			a.judge(s, s.Survey().Abandoned)
-		}
-		for _, item := range slices.Concat(s.Survey().Waiting, s.Survey().Abandoned) {
-			if id := new(item.Change()).ID(); slices.Contains(w.plans.unwanted, id) && item.UndoneBy == "" {
-				if undo, err := s.PrepareUndo(item); err == nil {
-					w.plans.undone = append(w.plans.undone, id)
-					a.accept(s, undo)
-				}
-			}
-		}
+		a.judge(s, s.Survey().Abandoned) // the tool names a change that nobody backs, if it cannot pass that over
 		return signer.Options{}
 	})
 }

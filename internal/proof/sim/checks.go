@@ -257,7 +257,7 @@ func (o *oracle) checkLog(recovered bool) {
 		}
 	}
 	for _, id := range w.plans.unwanted {
-		if at, ok := landed[id]; ok && !slices.Contains(w.plans.undone, id) && !cancelled(o.chain[at.position], id) {
+		if at, ok := landed[id]; ok && !cancelled(o.chain[at.position], id) {
 			w.fail(Approved, "change %s landed, and no honest admin approved it", id.Short())
 		}
 	}

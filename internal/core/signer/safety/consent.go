@@ -63,17 +63,6 @@ func (s *Signer) supersede(c *roster.Change, id wire.Hash) {
 	s.listApprovals()
 }
 
-// lapsed reports whether an approval no longer holds: a quorum has turned the change down, or
-// it never became a signature, and the others have begun to cancel the change.
-func (s *Signer) lapsed(a *Approval, id wire.Hash) bool {
-	if a.Reseat { // which no cancellation takes back
-		return s.TurnedDown(id)
-	} else if !s.Disowned(id) {
-		return false
-	}
-	return s.TurnedDown(id) || !s.asked[id] && s.proposed(new(roster.Cancel(a.Change.Base, id)).ID()).change != nil
-}
-
 // HasApproved reports whether the owner has approved a change, even if that has lapsed.
 func (s *Signer) HasApproved(id wire.Hash) bool { return slices.Contains(s.ids, id) }
 
@@ -90,7 +79,7 @@ func (s *Signer) readConsent() {
 	for i, id := range s.ids {
 		// A change older than the history in hand may have landed unseen, and must not land twice.
 		a := &s.Record.Approved[i]
-		open := s.Ledger.Fate(id, a.Change.Base, s.Head.Hash) == chain.Absent && !s.lapsed(a, id)
+		open := s.Ledger.Fate(id, a.Change.Base, s.Head.Hash) == chain.Absent && !s.TurnedDown(id)
 		if open || a.Change.OnlyRemoves() {
 			s.approved[id], s.wantsReseat = a, s.wantsReseat || a.Reseat
 			for _, key := range a.Change.Remove {
@@ -121,8 +110,10 @@ func (v *View) Seating() (c roster.Change, due bool) {
 	return roster.Change{Base: v.Head.Header.Position, Seat: true}, true
 }
 
-// PutOff reports whether a change is a seating under a new id, because the first was cancelled or is older than the history in hand.
-func (v *View) PutOff(c *roster.Change) bool { return c.Seat && c.Base > v.Head.AdminsEntry().Position }
+// PutOff reports whether a change is a seating that the admins have rejected, or one under a new id because the first is too old to sign.
+func (v *View) PutOff(c *roster.Change) bool {
+	return c.Seat && (c.Base > v.Head.AdminsEntry().Position || v.TurnedDown(c.ID()) || v.Disowned(c.ID()))
+}
 
 // raised reports whether the last change of admins took the quorum up, and beyond what anyone asked for (A5).
 func (v *View) raised(a *roster.Authority) bool {
@@ -146,15 +137,9 @@ func (s *Signer) Approvals() iter.Seq2[wire.Hash, *Approval] {
 	}
 }
 
-// Allowed reports whether the admin may sign a change: a quorum has, its owner approved it, it
-// cancels one that is unwanted, or it removes only keys that are Doomed or gone.
+// Allowed reports whether the admin may sign a change: a quorum has, its owner approved it, or it removes only keys that are Doomed or gone.
 func (s *Signer) Allowed(c *roster.Change, id wire.Hash) bool {
-	switch {
-	case s.signedByQuorum(id):
-		return true
-	case c.Cancels != wire.Hash{}:
-		return id == new(roster.Cancel(c.Base, c.Cancels)).ID() && s.mayCancel(c, id)
-	case s.approved[id] != nil:
+	if s.signedByQuorum(id) || s.approved[id] != nil {
 		return true
 	}
 	return c.OnlyRemoves() && lists.Every(c.Remove, func(key wire.Key) bool { return s.Doomed(key) || Removed(s.Head.Roster, key) })
@@ -171,7 +156,7 @@ func (s *Signer) Reseats(id wire.Hash) bool { return s.approved[id] != nil && s.
 
 // approvedByOwner lets through only what is Allowed.
 func (s *Signer) approvedByOwner(c *candidate) error {
-	if err := s.approves(c.Changes, c.ids, nil, c.parent); err != nil {
+	if err := s.approves(c.Changes, c.ids, c.parent); err != nil {
 		return err
 	}
 	switch h := &c.Header; {
@@ -185,11 +170,15 @@ func (s *Signer) approvedByOwner(c *candidate) error {
 	return s.verdicts(c.Header.Convicts, c.parent, c.Changes)
 }
 
-// approves checks the changes of one entry. Later ones, in a motion that adopts it, may undo them.
-func (s *Signer) approves(changes []roster.Change, ids []wire.Hash, later []roster.Change, parent *chain.Node) error {
+// approves checks the changes of one entry.
+func (s *Signer) approves(changes []roster.Change, ids []wire.Hash, parent *chain.Node) error {
+	inert := Inert(changes)
 	for i, id := range ids {
-		change := &changes[i]
-		if !s.Allowed(change, id) && !s.Undone(change, append(slices.Clip(changes[i+1:]), later...), parent.Roster) {
+		change, allowed := &changes[i], s.Allowed
+		if inert[i] {
+			allowed = s.mayLogInert
+		}
+		if !allowed(change, id) {
 			return fmt.Errorf("%w: change %s", ErrUnapproved, ID(change).Short())
 		}
 		// A removal does no harm twice.
@@ -200,21 +189,10 @@ func (s *Signer) approves(changes []roster.Change, ids []wire.Hash, later []rost
 	return nil
 }
 
-// Undone reports whether one of some later changes cancels c, and is allowed and not cancelled itself.
-func (s *Signer) Undone(c *roster.Change, later []roster.Change, before *roster.Roster) bool {
-	mark := UndoNonce(c.ID())
-	for i := range later {
-		if u := &later[i]; u.Nonce == mark && Undoes(before, u, c) && s.Allowed(u, u.ID()) && !cancelled(u.ID(), later[i+1:]) {
-			return true
-		}
-	}
-	return false
-}
-
 // Consents checks that the owner wants all that a held motion would bring into the log.
 func (s *Signer) Consents(motion *chain.Node) error {
 	parent := s.Parent(motion)
-	return cmp.Or(s.approves(motion.Changes, motion.IDs, nil, parent), s.consentsToMotion(parent, motion.Changes, motion.IDs))
+	return cmp.Or(s.approves(motion.Changes, motion.IDs, parent), s.consentsToMotion(parent, motion.Changes, motion.IDs))
 }
 
 func (s *Signer) consentsToMotion(parent *chain.Node, changes []roster.Change, ids []wire.Hash) error {
@@ -223,28 +201,23 @@ func (s *Signer) consentsToMotion(parent *chain.Node, changes []roster.Change, i
 	if after, _ := parent.Roster.Apply(changes...); !approved && (!s.KeepsVouchers(after) || !s.LeftOver()) {
 		return fmt.Errorf("%w: a reseat", ErrUnapproved)
 	}
-	return s.ConsentsToAdopt(parent, changes)
+	return s.ConsentsToAdopt(parent)
 }
 
 // ConsentsToAdopt checks the unsaved entries up to parent, for which a vote on a motion counts too.
-func (s *Signer) ConsentsToAdopt(parent *chain.Node, later []roster.Change) error {
+func (s *Signer) ConsentsToAdopt(parent *chain.Node) error {
 	for _, n := range s.Adopts(parent) {
-		if err := s.MayAdopt(n, later); err != nil {
+		if err := s.MayAdopt(n); err != nil {
 			return fmt.Errorf("%w: a reseat must follow the entry in slot %v, which may have been sealed (%s)", ErrUndroppable, n.Header.Slot, err.Error())
 		}
 	}
 	return nil
 }
 
-// MayAdopt checks one such entry, whose changes the later ones may undo.
-func (s *Signer) MayAdopt(n *chain.Node, later []roster.Change) error {
+// MayAdopt checks one such entry.
+func (s *Signer) MayAdopt(n *chain.Node) error {
 	parent := s.Parent(n)
-	// A cancellation works only inside one entry.
-	cancels := func(u roster.Change) bool {
-		return slices.ContainsFunc(later, func(c roster.Change) bool { return c.Cancels != wire.Hash{} && c.Cancels == u.ID() })
-	}
-	undoing := lists.Filter(later, func(u roster.Change) bool { return u.Cancels == wire.Hash{} && !cancels(u) })
-	return cmp.Or(s.approves(n.Changes, n.IDs, undoing, parent), s.verdicts(n.Header.Convicts, parent, n.Changes))
+	return cmp.Or(s.approves(n.Changes, n.IDs, parent), s.verdicts(n.Header.Convicts, parent, n.Changes))
 }
 
 // pardonsIn returns the ids of the pardons that a candidate holds.

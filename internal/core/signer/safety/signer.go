@@ -12,7 +12,7 @@
 //	record.go   what an admin remembers, with witness.go
 //	view.go     what a ledger shows
 //	votes.go    rules A1 to A6 of docs/protocol.md
-//	consent.go  what the owner approved, with undo.go and cancel.go
+//	consent.go  what the owner approved, with rejected.go and cancelled.go
 //	orders.go   removal orders
 //	withdraw.go taking an approval back
 //	reseat.go   rules R1 to R3, with denials.go

@@ -95,9 +95,9 @@ func (v *View) noteDecided(n *chain.Node) {
 	if len(lists.Without(backers, h.Convicts)) < min(n.Judges().K, len(n.Judges().Admins)-len(h.Convicts)) {
 		return
 	}
-	undone := UndoneIn(n)
-	for _, id := range n.IDs {
-		if !undone[id] {
+	inert := Inert(n.Changes)
+	for i, id := range n.IDs {
+		if !inert[i] {
 			v.decided[id] = true
 		}
 	}

@@ -22,10 +22,6 @@ type words struct {
 // Reject takes back the owner's approval of some changes that share an ID, or of a pardon.
 // The next SignOrders signs the withdrawal.
 func (s *Signer) Reject(id wire.Hash, changes ...roster.Change) {
-	// No entry can follow a rejected change without its cancellation, so rejecting both would stop the log.
-	if slices.ContainsFunc(changes, func(c roster.Change) bool { return c.Cancels != wire.Hash{} }) {
-		return
-	}
 	// It is too late for a complete removal, which the record must go on carrying to devices that lack it.
 	complete := func(c roster.Change) bool { return c.OnlyRemoves() && lists.Every(c.Remove, s.device.Barred) }
 	if len(changes) > 0 && lists.Every(changes, complete) {
@@ -88,7 +84,7 @@ func (s *Signer) retract(c *roster.Change) {
 	s.Record.disown(lists.Set(keys))
 }
 
-// retractByID says no to a change or a pardon. Saying it twice would also take back the votes cast in between, which undo the change.
+// retractByID says no to a change or a pardon. Saying it twice would also take back the votes cast in between, on a quorum's word.
 func (s *Signer) retractByID(id wire.Hash) {
 	if s.yes.Changes = lists.Without(s.yes.Changes, []wire.Hash{id}); !s.withdrewChange(id) {
 		s.no.Changes = append(s.no.Changes, id)

@@ -298,7 +298,7 @@ func (t *Table) waiting(item signer.Item, conflicts []signer.Conflict, exception
 		}
 		exception.Why = ""
 	}
-	if item.Stage == signer.Saved || item.UndoneBy != "" {
+	if item.Stage == signer.Saved {
 		return card
 	}
 	if !card.Removed {
@@ -365,8 +365,6 @@ func choose(item signer.Item, card Card, counts, owes bool) choice {
 func progress(item signer.Item, card Card, signers []string) (status []string) {
 	say := func(format string, args ...any) { status = append(status, fmt.Sprintf(format, args...)) }
 	switch {
-	case item.UndoneBy != "":
-		say("It is unwanted, and change %s cancels it.", item.UndoneBy)
 	case item.Stage == signer.Saved:
 		say("Enough admins have approved it. It takes effect once most of the clinics' gateways can reach each other.")
 	case len(signers) == 0:

@@ -180,7 +180,7 @@ func outcome(before, after *chain.Ledger, tap Tap, spared []wire.Key) string {
 // decided reports whether it is too late to reject an item.
 func decided(item signer.Item) bool {
 	switch {
-	case item.Stage == signer.Saved || item.Rejectable() != nil:
+	case item.Stage == signer.Saved:
 		return true
 	case item.Order != nil && item.Clears() != nil:
 		return item.Order.Complete
