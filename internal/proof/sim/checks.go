@@ -257,7 +257,7 @@ func (o *oracle) checkLog(recovered bool) {
 		}
 	}
 	for _, id := range w.plans.unwanted {
-		if at, ok := landed[id]; ok && !cancelled(o.chain[at.position], id) {
+		if _, ok := landed[id]; ok {
 			w.fail(Approved, "change %s landed, and no honest admin approved it", id.Short())
 		}
 	}
@@ -282,7 +282,7 @@ func (o *oracle) checkOrder(landed map[wire.Hash]place) {
 				at = o.placeOfRemoval(c.Remove)
 			}
 			after := at.position > then.position || strictly && at.position == then.position && at.index > then.index
-			if ok && after && !o.rejectedRemoval(earlier, c) {
+			if ok && after && !o.takenBackIn(earlier, c) {
 				o.w.fail(InOrder, "change %s was saved in %s ahead of %s, and lands after it", id.Short(), earlier.name, later.Short())
 			}
 		}
@@ -304,18 +304,9 @@ func (o *oracle) suspects() bool {
 	return slices.ContainsFunc(o.w.admins, func(a *admin) bool { return a.suspect })
 }
 
-// logged reports whether the accepted log holds a change. One that was meant to take effect
-// does not count where it is cancelled, and is then owed under its next id.
-func (o *oracle) logged(c roster.Change, meant bool) bool {
-	id := c.ID()
-	i := slices.IndexFunc(o.chain, func(a *entry) bool { return slices.Contains(a.IDs, id) })
-	return i >= 0 && (!meant || !cancelled(o.chain[i], id) || o.logged(chain.Revive(c), true))
-}
-
-// meant reports whether an entry holds one of its changes for its effect.
-func meant(e *entry, i int) bool {
-	marked := func(u roster.Change) bool { return u.Nonce == roster.UndoNonce(e.IDs[i]) }
-	return e.Changes[i].Cancels == wire.Hash{} && !slices.ContainsFunc(e.Changes, marked)
+// logged reports whether the accepted log holds a change.
+func (o *oracle) logged(id wire.Hash) bool {
+	return slices.ContainsFunc(o.chain, func(a *entry) bool { return slices.Contains(a.IDs, id) })
 }
 
 // owed returns a saved change that must reach the log and has not. If nobody
@@ -328,7 +319,7 @@ func (o *oracle) owed() (*entry, wire.Hash) {
 		kept := slices.ContainsFunc(o.w.members(), func(n *node) bool { return slices.Contains(n.entries, e) })
 		for i, id := range e.IDs {
 			c := &e.Changes[i]
-			done := o.logged(*c, meant(e, i))
+			done := o.logged(id) || o.void(e) && o.logged(new(chain.Revive(*c)).ID())
 			if c.OnlyRemoves() {
 				done = safety.Removed(o.head().roster, c.Remove...)
 			}
@@ -341,7 +332,7 @@ func (o *oracle) owed() (*entry, wire.Hash) {
 }
 
 // outlivesItsDisk reports whether a change is owed even if the only disk that shows it saved is gone.
-// That rests on honest denials, and admins who reject or cancel a change ask for none.
+// That rests on honest denials, and admins who reject a change ask for none.
 func (o *oracle) outlivesItsDisk(e *entry, c *roster.Change) bool {
-	return !o.suspects() && !o.rejectedRemoval(e, c) && !o.logged(*c, false)
+	return !o.suspects() && !o.takenBackIn(e, c)
 }

@@ -89,9 +89,6 @@ func (o *oracle) checkMerges(e *entry) {
 		o.granted, o.taken = map[string]bool{}, map[string][]chain.Ref{}
 	}
 	for i := range e.Changes {
-		if cancelled(e, e.IDs[i]) {
-			continue
-		}
 		grants, takes := stances(&e.Changes[i])
 		for _, thing := range takes {
 			o.granted[thing], o.taken[thing] = false, append(o.taken[thing], chain.Ref{Position: e.Header.Position, Hash: e.IDs[i]})

@@ -12,16 +12,6 @@ import (
 	"qmesh/internal/core/signer/safety"
 )
 
-// cancelled reports whether a later change in an entry keeps one from taking effect.
-func cancelled(e *entry, id wire.Hash) bool {
-	for i := slices.Index(e.IDs, id) + 1; i < len(e.IDs); i++ {
-		if e.Changes[i].Cancels == id && !cancelled(e, e.IDs[i]) {
-			return true
-		}
-	}
-	return false
-}
-
 // checkRemovalsOnce checks that no change in an entry only repeats removals, under another id.
 func (o *oracle) checkRemovalsOnce(e *entry) {
 	var earlier []wire.Hash
@@ -83,9 +73,7 @@ func (o *oracle) checkOrderWithin(e *entry) {
 				first, second := &e.Changes[i], &e.Changes[j]
 				// A change may be made long before a tool can first sign it. One that any tool makes unasked has no time.
 				later := first.Made > second.Made && second.Made > 0
-				// A cancellation works backwards, so it has the same effect anywhere behind its change.
-				cancels := slices.Contains(e.IDs[:j], second.Cancels)
-				if later && !cancels && slices.Contains(earlier.IDs, e.IDs[j]) {
+				if later && slices.Contains(earlier.IDs, e.IDs[j]) {
 					o.w.fail(InOrder, "change %s was saved in %s before %s was proposed, and follows it in %s", e.IDs[j].Short(), earlier.name, id.Short(), e.name)
 				}
 			}
@@ -99,15 +87,11 @@ func (o *oracle) asProposed(e *entry) []wire.Hash {
 }
 
 // compareOrders applies some changes after an entry, as they come and as the log has them.
-// It leaves out those that never landed, and any undoing, which is bound to follow its change.
+// It leaves out those that never landed.
 func (o *oracle) compareOrders(after *entry, ids []wire.Hash, landed map[wire.Hash]place, e *entry) {
-	undoing := map[[8]byte]bool{}
-	for _, id := range ids {
-		undoing[roster.UndoNonce(id)] = true
-	}
 	ids = filter(ids, func(id wire.Hash) bool {
 		_, ok := landed[id]
-		return ok && !undoing[o.changes[id].Nonce]
+		return ok
 	})
 	logged := slices.SortedFunc(slices.Values(ids), func(a, b wire.Hash) int {
 		return cmp.Or(landed[a].position-landed[b].position, landed[a].index-landed[b].index)
@@ -143,7 +127,7 @@ func (o *oracle) compareOrders(after *entry, ids []wire.Hash, landed map[wire.Ha
 func (o *oracle) placeOfRemoval(keys []wire.Key) (at place) {
 	for position, e := range o.chain {
 		for i := range e.Changes {
-			if left := lists.Without(keys, e.Changes[i].Remove); len(left) < len(keys) && !cancelled(e, e.IDs[i]) {
+			if left := lists.Without(keys, e.Changes[i].Remove); len(left) < len(keys) {
 				keys, at = left, place{position, i}
 			}
 		}
@@ -151,10 +135,13 @@ func (o *oracle) placeOfRemoval(keys []wire.Key) (at place) {
 	return at
 }
 
-// rejectedRemoval reports whether one of an entry's signers has had a word against a removal. One that is saved out of sight meanwhile is logged late, which is a known issue.
-func (o *oracle) rejectedRemoval(e *entry, c *roster.Change) bool {
+// takenBackIn reports whether one of an entry's signers has had a word against a change in it.
+// A change that is saved out of sight meanwhile is logged late, which docs/limits.md states.
+func (o *oracle) takenBackIn(e *entry, c *roster.Change) bool {
+	id := c.ID()
 	for word := range o.no {
-		if c.OnlyRemoves() && slices.Contains(c.Remove, word.subject) && slices.Contains(e.voters, word.admin) {
+		named := word.subject == id || c.OnlyRemoves() && slices.Contains(c.Remove, word.subject)
+		if named && slices.Contains(e.voters, word.admin) {
 			return true
 		}
 	}
