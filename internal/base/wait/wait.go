@@ -19,3 +19,11 @@ func For(ctx context.Context, d time.Duration) error {
 
 // Until is For up to a moment.
 func Until(ctx context.Context, t time.Time) error { return For(ctx, time.Until(t)) }
+
+// Signal wakes the goroutine that receives from c, and never blocks. c must have room for one, so that signals merge and none is lost.
+func Signal(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}

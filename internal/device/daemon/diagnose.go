@@ -32,7 +32,7 @@ func (d *Daemon) Ping(ctx context.Context, device string) (api.Pong, error) {
 	if err != nil {
 		return api.Pong{}, err
 	}
-	rtt, err := d.tunnel.Ping(ctx, m.Addr)
+	rtt, err := d.tunnel.Prober().Ping(ctx, m.Addr)
 	pong := api.Pong{Device: m.Name, Address: m.Addr, Time: rtt, Path: d.describeRoute(m.Key)}
 	if m.Key == d.View().Self {
 		pong.Path = "this device"

@@ -11,7 +11,7 @@ import (
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/policy"
 	"qmesh/internal/device/api"
-	"qmesh/internal/device/tunnel"
+	"qmesh/internal/device/tunnel/diag"
 )
 
 // trialPatience allows for a lookup, a handshake and a connection over a satellite link.
@@ -95,20 +95,20 @@ func (g *diagnosis) investigate(ctx context.Context) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	findings := make([]*tunnel.Finding, len(g.why.Carriers))
+	findings := make([]*diag.Finding, len(g.why.Carriers))
 	answering := make([]bool, len(g.why.Carriers))
 	var asking sync.WaitGroup
 	for i, key := range g.why.Carriers {
 		asking.Go(func() { findings[i], answering[i] = g.consult(ctx, key) })
 	}
 	trial, tried := g.try(ctx)
-	unserved := tried && trial == tunnel.Answered && g.unserved(ctx)
-	if tried && trial == tunnel.Answered {
+	unserved := tried && trial == diag.Answered && g.unserved(ctx)
+	if tried && trial == diag.Answered {
 		cancel()
 	}
 	asking.Wait()
 	for i, key := range g.why.Carriers {
-		if tried && trial == tunnel.Answered {
+		if tried && trial == diag.Answered {
 			g.describeWay(key, true)
 		} else {
 			g.describeWay(key, answering[i])
@@ -135,7 +135,7 @@ func (g *diagnosis) unserved(ctx context.Context) (waiting bool) {
 	ctx, cancel := context.WithTimeout(ctx, servicePatience)
 	defer cancel()
 	for {
-		found, err := g.tunnel.Inquire(ctx, to.Member.Key, g.flow())
+		found, err := g.tunnel.Prober().Inquire(ctx, to.Member.Key, g.flow())
 		if err != nil { // an earlier release may not answer
 			return waiting
 		}
@@ -145,15 +145,15 @@ func (g *diagnosis) unserved(ctx context.Context) (waiting bool) {
 	}
 }
 
-func (g *diagnosis) flow() tunnel.Flow {
-	return tunnel.Flow{From: g.why.Source.As4(), To: g.why.Target.As4(), Proto: g.why.Service.Proto, Port: g.why.Service.Port}
+func (g *diagnosis) flow() diag.Flow {
+	return diag.Flow{From: g.why.Source.As4(), To: g.why.Target.As4(), Proto: g.why.Service.Proto, Port: g.why.Service.Port}
 }
 
 // consult returns a daemon's finding, or nil. One of an earlier release answers only a ping.
-func (g *diagnosis) consult(ctx context.Context, key wire.Key) (found *tunnel.Finding, answering bool) {
+func (g *diagnosis) consult(ctx context.Context, key wire.Key) (found *diag.Finding, answering bool) {
 	flow := g.flow()
 	if key == g.View().Self {
-		return new(g.tunnel.Inspect(flow)), true
+		return new(g.tunnel.Prober().Inspect(flow)), true
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -162,7 +162,7 @@ func (g *diagnosis) consult(ctx context.Context, key wire.Key) (found *tunnel.Fi
 		answered, _ := g.Answering(ctx, []wire.Key{key}) // it fails only with ctx or the daemon
 		pinged <- answered
 	}()
-	if finding, err := g.tunnel.Inquire(ctx, key, flow); err == nil {
+	if finding, err := g.tunnel.Prober().Inquire(ctx, key, flow); err == nil {
 		return &finding, true
 	}
 	return nil, len(<-pinged) > 0
@@ -173,15 +173,15 @@ func (g *diagnosis) fromHere() bool {
 }
 
 // try opens the flow if it starts here and draws an answer: TCP to a port, or else an echo, if the rules allow one.
-func (g *diagnosis) try(ctx context.Context) (trial tunnel.Trial, tried bool) {
+func (g *diagnosis) try(ctx context.Context) (trial diag.Trial, tried bool) {
 	to, service := g.why.Target, g.why.Service
 	_, echoes := policy.Allows(g.View().Roster, g.why.From, g.why.To, policy.Service{Proto: policy.ICMP})
 	switch {
 	case !g.fromHere():
 	case service.Proto == policy.TCP && service.Port != 0:
-		return g.tunnel.TryConnect(ctx, netip.AddrPortFrom(to, service.Port)), true
+		return g.tunnel.Prober().TryConnect(ctx, netip.AddrPortFrom(to, service.Port)), true
 	case echoes && (service.Proto == 0 || service.Proto == policy.ICMP):
-		return g.tunnel.TryEcho(ctx, to), true
+		return g.tunnel.Prober().TryEcho(ctx, to), true
 	}
 	return trial, false
 }

@@ -4,7 +4,7 @@ import (
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/policy"
 	"qmesh/internal/device/api"
-	"qmesh/internal/device/tunnel"
+	"qmesh/internal/device/tunnel/diag"
 )
 
 func (g *diagnosis) describeWay(key wire.Key, answering bool) {
@@ -29,7 +29,7 @@ func (g *diagnosis) silence(format, name string) {
 	}
 }
 
-func (g *diagnosis) describeFinding(key wire.Key, found *tunnel.Finding) {
+func (g *diagnosis) describeFinding(key wire.Key, found *diag.Finding) {
 	if found == nil {
 		return
 	}
@@ -53,32 +53,32 @@ func (g *diagnosis) describeFinding(key wire.Key, found *tunnel.Finding) {
 	}
 }
 
-func (g *diagnosis) describeTrial(trial tunnel.Trial, userspace bool) {
+func (g *diagnosis) describeTrial(trial diag.Trial, userspace bool) {
 	const topic = "trial"
 	to, service := g.why.To, g.why.Service
 	connecting := service.Proto == policy.TCP
 	switch {
-	case trial == tunnel.Answered && connecting:
+	case trial == diag.Answered && connecting:
 		g.Reach = api.ReachSeen
 		g.pass(topic, "%s accepted a connection to %s", to, service)
-	case trial == tunnel.Answered:
+	case trial == diag.Answered:
 		g.Reach = api.ReachSeen
 		g.pass(topic, "%s answered an echo", to)
-	case trial == tunnel.Refused && userspace && to.Routed(): // such a gateway answers in the machine's name
+	case trial == diag.Refused && userspace && to.Routed(): // such a gateway answers in the machine's name
 		g.fail(topic, "%s could not connect to %s: it is off, or nothing listens on %s", to.Member.Name, to.Hosts.Addr(), service)
-	case trial == tunnel.Refused && userspace && !to.Member.Phone():
+	case trial == diag.Refused && userspace && !to.Member.Phone():
 		g.Reach = api.ReachClosed
 		g.pass(topic, "%s runs with --userspace, and has no --expose for %s, or the service behind that is down", to, service)
-	case trial == tunnel.Refused:
+	case trial == diag.Refused:
 		g.Reach = api.ReachClosed
 		g.pass(topic, "%s refused the connection: nothing listens on %s, or its firewall rejects it", to, service)
-	case trial == tunnel.Diverted && to.Routed():
+	case trial == diag.Diverted && to.Routed():
 		g.doubt(topic, "this machine sends packets for %s to a local network, not through the mesh, so whatever has that address there answers", g.why.Target)
-	case trial == tunnel.Diverted:
+	case trial == diag.Diverted:
 		g.fail("host", "this machine sends packets for %s elsewhere than into the tunnel; see 'qmesh status' and 'ip route get %[1]s'", to.Hosts.Addr())
-	case trial == tunnel.Stopped:
+	case trial == diag.Stopped:
 		g.fail("host", "this machine's own firewall or routes stop the traffic between its programs and the tunnel")
-	case trial == tunnel.Unproven:
+	case trial == diag.Unproven:
 		g.doubt(topic, "%s answers the daemon's echo, but this machine's firewall was not tried; name a TCP port", to)
 	case !connecting:
 		g.doubt(topic, "%s does not answer an echo, though many machines never do; name a TCP port", to)

@@ -15,8 +15,8 @@ type arrivals struct {
 	last sync.Map // wire.Key to *atomic.Int64, in Unix milliseconds
 }
 
-// note counts a packet as its tunnel's, and also as the phone's if a gateway relayed it.
-func (h *arrivals) note(r *roster.Roster, verdict policy.Verdict, now time.Time) {
+// record counts a packet as its tunnel's, and also as the phone's if a gateway relayed it.
+func (h *arrivals) record(r *roster.Roster, verdict policy.Verdict, now time.Time) {
 	h.stamp(verdict.From.Key, now)
 	if source := verdict.Source.Addr(); source != verdict.From.Addr {
 		if phone, ok := r.ByAddr(source); ok {

@@ -1,48 +1,70 @@
-package tunnel
+package tunnel_test
 
 import (
-	"fmt"
-	"runtime"
+	"bytes"
 	"testing"
-	"time"
 
-	"qmesh/internal/base/wire"
-	"qmesh/internal/core/chain/chaintest"
-	"qmesh/internal/device/tunnel/wg"
+	"qmesh/internal/device/tunnel"
+	. "qmesh/internal/device/tunnel/tunneltest"
+	"qmesh/internal/network/packet"
 )
 
-// BenchmarkAnswering has a server that has just started answer 9,800 devices, from the note that it is given to the one that it sends.
-func BenchmarkAnswering(b *testing.B) {
-	var names []string
-	for i := range 9800 {
-		names = append(names, fmt.Sprint("n", i))
+const burst = 32
+
+// A bulkStack turns each packet that it is given into a burst, and signals each burst that arrives.
+type bulkStack struct {
+	*Recorder
+	arrived chan int
+}
+
+func (bulkStack) BatchSize() int { return burst }
+
+func (s bulkStack) Read(bufs [][]byte, sizes []int, offset int) (int, error) {
+	n, err := s.Recorder.Read(bufs, sizes, offset)
+	for i := 1; i < n*burst; i++ {
+		sizes[i] = copy(bufs[i][offset:], bufs[0][offset:][:sizes[0]])
 	}
-	w := newWorld(b, append(names, "server")...)
-	target, _ := w.org.Head.Roster.ByName("server")
-	notes := map[wire.Key][]byte{}
-	for _, name := range names {
-		_, message := wg.NewIdentity(chaintest.TunnelKey(1, name)).Initiate(target.Tunnel, 1, wg.NextStamp(wg.Stamp{}), true)
-		notes[w.org.Key(name)] = wire.Encode(note{Version: noteVersion, Kind: initiation, Packet: message, Stamp: 1, Epochs: []uint64{1}})
+	return n * burst, err
+}
+
+func (s bulkStack) Write(bufs [][]byte, _ int) (int, error) {
+	s.arrived <- len(bufs)
+	return len(bufs), nil
+}
+
+// A cable hands each batch straight to the other end, as one run.
+type cable struct {
+	tunnel.Mux
+	far *Node
+}
+
+func (c cable) SendTunnel(_ packet.Remote, messages ...[]byte) {
+	if rest := (*c.far.Receiver.Load())(packet.Run{Data: bytes.Join(messages, nil), Segment: len(messages[0])}); rest != nil {
+		rest()
 	}
-	heap := func() float64 {
-		var stats runtime.MemStats
-		runtime.GC()
-		runtime.ReadMemStats(&stats)
-		return float64(stats.HeapAlloc)
+}
+
+// BenchmarkPackets carries bursts of 1,020-byte packets from one stack to another, through both gates and the cipher.
+func BenchmarkPackets(b *testing.B) {
+	w, arrived := NewWorld(b, "near", "far"), make(chan int, burst)
+	var nearCfg, farCfg tunnel.Config
+	near, far := w.Prepare("near", &nearCfg), w.Prepare("far", &farCfg)
+	nearCfg.Mux = cable{near, far}
+	for n, cfg := range map[*Node]tunnel.Config{near: nearCfg, far: farCfg} {
+		cfg.Stack = bulkStack{n.Host, arrived}
+		n.Opened(tunnel.Open(cfg))
 	}
+	sent := Datagram(near.Member.Addr, far.Member.Addr)
+	carry := func() {
+		near.Host.Out <- sent
+		for left := burst; left > 0; {
+			left -= <-arrived
+		}
+	}
+	carry()
+	b.SetBytes(int64(burst * len(sent)))
+	b.ReportAllocs()
 	for b.Loop() {
-		server := w.up("server")
-		before, sent, began := heap(), w.notes.Load(), time.Now()
-		for from, body := range notes {
-			for server.queueNote(from, body) == ErrQueueFull {
-				time.Sleep(time.Millisecond)
-			}
-		}
-		for w.notes.Load() < sent+int64(len(notes)) {
-			time.Sleep(time.Millisecond)
-		}
-		b.ReportMetric(float64(len(notes))/time.Since(began).Seconds(), "handshakes/s")
-		b.ReportMetric((heap()-before)/float64(len(notes)), "B/peer")
-		server.Close()
+		carry()
 	}
 }

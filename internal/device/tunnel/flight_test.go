@@ -1,4 +1,4 @@
-package tunnel
+package tunnel_test
 
 import (
 	"testing"
@@ -6,43 +6,44 @@ import (
 
 	"qmesh/internal/base/batch"
 	"qmesh/internal/core/view"
-	"qmesh/internal/device/tunnel/wg"
+	"qmesh/internal/device/tunnel/ippacket"
+	. "qmesh/internal/device/tunnel/tunneltest"
 )
 
 func TestNoBatchOutlastsABarALapseOrASleep(t *testing.T) {
 	for name, c := range map[string]struct {
-		happen func(w *world, judge, peer *node)
+		happen func(w *World, judge, peer *Node)
 		passes bool
 	}{
-		"a bar":            {happen: func(_ *world, judge, peer *node) { judge.quietly(bar(peer)) }},
-		"a shorter lease":  {happen: func(_ *world, judge, _ *node) { judge.quietly(leaseUntil(1)) }},
-		"the lease's end":  {happen: func(*world, *node, *node) { time.Sleep(time.Minute) }},
-		"a sleep":          {happen: func(w *world, _, peer *node) { sleepBeside(w, peer) }},
-		"any other change": {happen: func(_ *world, judge, _ *node) { judge.quietly(leaseUntil(time.Hour)) }, passes: true},
+		"a bar":            {happen: func(_ *World, judge, peer *Node) { judge.Quietly(Bar(peer)) }},
+		"a shorter lease":  {happen: func(_ *World, judge, _ *Node) { judge.Quietly(LeaseUntil(1)) }},
+		"the lease's end":  {happen: func(*World, *Node, *Node) { time.Sleep(time.Minute) }},
+		"a sleep":          {happen: func(w *World, _, peer *Node) { sleepBeside(w, peer) }},
+		"any other change": {happen: func(_ *World, judge, _ *Node) { judge.Quietly(LeaseUntil(time.Hour)) }, passes: true},
 	} {
 		for _, direction := range []string{"leaving", "arriving", "half written"} {
-			simulateCase(t, name+", "+direction, func(t *testing.T) {
-				w := newWorld(t, "gateway", "a", "b")
-				a, b := w.up("a"), w.up("b")
-				stream(a, b)
-				before, order, judge, peer := b.got(a), &b.inbound, b, a
+			SimulateCase(t, name+", "+direction, func(t *testing.T) {
+				w := NewWorld(t, "gateway", "a", "b")
+				a, b := w.Up("a"), w.Up("b")
+				Stream(a, b)
+				before, order, judge, peer := b.Got(a), b.Inbound(), b, a
 				if direction == "leaving" {
-					order, judge, peer = &a.outbound, a, b
+					order, judge, peer = a.Outbound(), a, b
 				}
-				judge.quietly(leaseUntil(w.Now().Boot + time.Minute))
+				judge.Quietly(LeaseUntil(w.Now().Boot + time.Minute))
 				if direction == "half written" {
-					b.host.written = func() { c.happen(w, b, a) }
-					b.admit(b.peers.find(a.member.Key), [][]byte{room(a, b), room(a, b)}, 0)
+					b.Host.Written = func() { c.happen(w, b, a) }
+					b.Admit(a.Member, room(a, b), room(a, b))
 					before++
 				} else {
 					ahead := order.Take(batch.AllFlows)
-					a.send(b)
+					a.SendTo(b)
 					time.Sleep(time.Second)
 					c.happen(w, judge, peer)
 					order.Finish(ahead, batch.AllFlows, func() {})
 				}
 				time.Sleep(time.Second)
-				if passed := b.got(a) > before; passed != c.passes {
+				if passed := b.Got(a) > before; passed != c.passes {
 					t.Errorf("the packet passed: %v", passed)
 				}
 			})
@@ -51,37 +52,11 @@ func TestNoBatchOutlastsABarALapseOrASleep(t *testing.T) {
 }
 
 // sleepBeside has every device sleep, and only one sync again.
-func sleepBeside(w *world, synced *node) {
-	w.slept.Store(int64(view.WakeGap))
-	synced.quietly(func(v *view.View) { v.Slept = view.WakeGap })
+func sleepBeside(w *World, synced *Node) {
+	w.Slept.Store(int64(view.WakeGap))
+	synced.Quietly(func(v *view.View) { v.Slept = view.WakeGap })
 }
 
-func room(from, to *node) []byte {
-	return append(make([]byte, headroom), datagram(from.member.Addr, to.member.Addr)...)
-}
-
-func TestDaemonsAgreeOnAES(t *testing.T) {
-	simulate(t, func(t *testing.T) {
-		w := newWorld(t, "a", "b")
-		a, b := w.up("a"), w.up("b")
-		if !passes(a, b) || !passes(b, a) || a.peers.find(b.member.Key).current.Load().AES != wg.HardwareAES {
-			t.Error("the session does not follow the hardware")
-		}
-	})
-}
-
-func TestARestartedServerAnswersTheFirstStrayPacket(t *testing.T) {
-	simulate(t, func(t *testing.T) {
-		w := newWorld(t, "client", "server")
-		client, server := w.up("client"), w.up("server")
-		stream(client, server)
-		time.Sleep(20 * time.Second)
-		server.Close()
-		server = w.up("server")
-		client.send(server)
-		time.Sleep(5 * w.delay)
-		if !passes(client, server) {
-			t.Error("the second packet was lost")
-		}
-	})
+func room(from, to *Node) []byte {
+	return append(make([]byte, ippacket.Headroom), Datagram(from.Member.Addr, to.Member.Addr)...)
 }

@@ -1,65 +1,57 @@
 package tunnel
 
 import (
-	"net/netip"
 	"sync"
-	"time"
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
-	"qmesh/internal/core/roster"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/policy"
+	"qmesh/internal/device/tunnel/session"
 )
 
 // maxResubmitted bounds the packets that wait for the stack's reader: those
 // relayed for phones, and those released when a session starts.
 const maxResubmitted = 8192
 
-// A gate is the way back in for packets that have been judged once, and must be again before they leave.
-type gate struct {
-	t *Tunnel
-
+// A requeue is the way back in for packets that have been judged once, and must be again before they leave.
+type requeue struct {
 	mu    sync.Mutex
-	again []parcel
+	again []session.Staged
 }
 
 // resubmit takes over packets whose origin has been checked.
-func (g *gate) resubmit(parcels ...parcel) {
-	if len(parcels) == 0 {
+func (t *Tunnel) resubmit(staged ...session.Staged) {
+	if len(staged) == 0 {
 		return
 	}
-	g.mu.Lock()
-	room := min(len(parcels), maxResubmitted-len(g.again))
-	g.again = append(g.again, parcels[:room]...)
-	g.mu.Unlock()
-	g.t.counts.drop(ErrQueueFull, len(parcels)-room)
-	g.t.stack.Wake()
+	q := &t.resubmitted
+	q.mu.Lock()
+	room := min(len(staged), maxResubmitted-len(q.again))
+	q.again = append(q.again, staged[:room]...)
+	q.mu.Unlock()
+	t.counts.drop(session.ErrQueueFull, len(staged)-room)
+	t.stack.Wake()
 }
 
-func (g *gate) release(p *peer) { g.resubmit(g.t.peers.release(p)...) }
-
-func (g *gate) take(most int) []parcel {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	taken := g.again[:min(most, len(g.again))]
-	if g.again = g.again[len(taken):]; len(g.again) == 0 {
-		g.again = nil
+func (q *requeue) take(most int) []session.Staged {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	taken := q.again[:min(most, len(q.again))]
+	if q.again = q.again[len(taken):]; len(q.again) == 0 {
+		q.again = nil
 	}
 	return taken
 }
 
-func checkedBefore(*roster.Member, netip.Prefix) bool { return true }
-
-// hold keeps a packet for a peer with no session, and asks for one.
-func (g *gate) hold(p *peer, c parcel, now time.Duration) {
-	p.used.set(now)
-	if !g.t.peers.hold(p, c) {
-		g.t.counts.drop(ErrQueueFull, 1)
+// inject sends a packet that the daemon has made, as if it came from the stack.
+func (t *Tunnel) inject(packet []byte) wire.Refusal {
+	pass := t.filter.Pass()
+	refusal := pass.Check(packet, policy.Local).Refusal
+	if refusal == "" {
+		t.resubmit(session.NewStaged(&pass, packet))
 	}
-	if p.usable(now) { // a session began meanwhile, and has released only the others
-		g.release(p)
-	} else {
-		g.t.want(p, now)
-	}
+	return refusal
 }
 
 // A clearance is the two addresses between which some packets passed.
@@ -73,7 +65,7 @@ func clearanceOf(packet header.IPv4) clearance {
 // stands is asked before each system call that moves such packets, so that no batch outlasts a bar, a suspension,
 // a lapse or a sleep. The last two change only the clock, and not the view. If it is false, they are counted as dropped.
 func (t *Tunnel) stands(c clearance, packets int) bool {
-	pass := t.pass()
+	pass := t.filter.Pass()
 	refusal := pass.Carries(c.src, c.dst)
 	if refusal != "" {
 		t.counts.drop(refusal, packets)

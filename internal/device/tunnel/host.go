@@ -5,25 +5,21 @@ import (
 	"net/netip"
 	"time"
 
+	"qmesh/internal/base/wait"
 	"qmesh/internal/base/wire"
-	"qmesh/internal/core/policy"
+	"qmesh/internal/device/tunnel/envelope"
 	"qmesh/internal/device/tunnel/fence"
 	"qmesh/internal/device/tunnel/onlink"
 	"qmesh/internal/device/tunnel/osnet"
 	"qmesh/internal/network/packet"
 )
 
-// retryHost is the pause after a failure to save a file.
-const retryHost = 5 * time.Second
-
-func (t *Tunnel) layout() *policy.Layout { return t.policy.Layout(t.cfg.View()) }
-
 func (t *Tunnel) untilAdmitted(f osnet.Fence) osnet.Fence { return fence.UntilAdmitted(t.cfg.Dir, f) }
 
 func (t *Tunnel) openHost() (err error) {
 	t.host, err = osnet.Open(osnet.Config{
 		Name: t.cfg.Interface, MTU: t.cfg.MTU, Clock: t.cfg.Clock, Fence: t.saved.Fence, UntilAdmitted: t.untilAdmitted,
-		View: t.cfg.View, Layout: t.layout, Port: func() uint16 { return t.port }, Warn: t.warn, LearnedChanged: func() { signal(t.moved) },
+		View: t.cfg.View, Layout: t.filter.Layout, Port: func() uint16 { return t.port }, Warn: t.warn, LearnedChanged: func() { wait.Signal(t.moved) },
 	})
 	if err == nil {
 		t.stack = t.host
@@ -33,14 +29,14 @@ func (t *Tunnel) openHost() (err error) {
 
 func (t *Tunnel) keepFence() {
 	keeper := fence.Keeper{
-		Dir: t.cfg.Dir, Saved: t.saved, View: t.cfg.View, Layout: t.layout, Host: t.host, Ways: t.ways,
-		Phones: t.whereabouts.current, Prove: t.prove, Warn: t.warn,
+		Dir: t.cfg.Dir, Saved: t.saved, View: t.cfg.View, Layout: t.filter.Layout, Host: t.host, Ways: t.ways,
+		Phones: t.sessions.Endpoints, Prove: t.prove, Warn: t.warn,
 	}
 	keeper.Run(t.ctx, t.moved)
 }
 
 func (t *Tunnel) prove(to wire.Key, answer onlink.Answer) {
-	t.cfg.Mux.Send(to, packet.Handshakes, wire.Encode(note{Version: noteVersion, Kind: proof, Nonce: answer}))
+	t.cfg.Mux.Send(to, packet.Handshakes, envelope.Message{Kind: envelope.Proof, Nonce: answer}.Encode())
 }
 
 // SignIn is osnet.Interface's.
@@ -49,4 +45,28 @@ func (t *Tunnel) SignIn(host netip.Addr, ports []uint16, d time.Duration) (netip
 		return host, errors.New("with --userspace the mesh is in nothing's way")
 	}
 	return t.host.SignIn(host, ports, d)
+}
+
+// obstacles is for diag.Config.
+func (t *Tunnel) obstacles(address netip.Addr, behind bool) (certain, suspected []string) {
+	if t.host != nil {
+		return t.host.Obstacles(address)
+	}
+	if t.ways != nil && behind {
+		if _, err := t.ways.To(address); err != nil {
+			return []string{err.Error()}, nil
+		}
+	}
+	return nil, nil
+}
+
+// kernelSockets is this machine's teardown.Kernel.
+type kernelSockets struct{ self func() netip.Addr }
+
+func (k kernelSockets) Abort(over func(local, remote netip.AddrPort) bool) error {
+	return osnet.Evict(k.self(), over)
+}
+
+func (k kernelSockets) Translated(found func(local, remote netip.AddrPort)) error {
+	return osnet.Guests(k.self(), found)
 }

@@ -1,16 +1,19 @@
 package tunnel
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 	"time"
-
-	"gvisor.dev/gvisor/pkg/tcpip/header"
 
 	"qmesh/internal/base/batch"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/policy"
 	"qmesh/internal/core/roster"
+	"qmesh/internal/device/tunnel/envelope"
+	"qmesh/internal/device/tunnel/filter"
+	"qmesh/internal/device/tunnel/ippacket"
+	"qmesh/internal/device/tunnel/session"
 	"qmesh/internal/device/tunnel/wg"
 	"qmesh/internal/network/packet"
 )
@@ -23,7 +26,7 @@ type delivery struct {
 	// opened lies in space, and sessions holds the one that each came on.
 	space    []byte
 	opened   [][]byte
-	sessions []*session
+	sessions []*session.Session
 	// These are its own methods, bound once.
 	opening, delivering func()
 }
@@ -45,10 +48,10 @@ func (t *Tunnel) receive(run packet.Run) (rest func()) {
 }
 
 func (d *delivery) open() {
-	t, now := d.t, d.t.uptime()
+	t, now := d.t, d.t.sessions.Uptime()
 	d.space = slices.Grow(d.space[:0], len(d.run.Data))
 	space := d.space[:len(d.run.Data)]
-	var s *session
+	var s *session.Session
 	for message := range d.run.Bodies() {
 		var refusal wire.Refusal
 		switch wg.KindOf(message) {
@@ -56,43 +59,22 @@ func (d *delivery) open() {
 			refusal = wire.ErrMalformed
 		case wg.Transport:
 			if index := wg.Receiver(message); s == nil || s.Local != index {
-				s = t.peers.findByIndex(index).session
+				s = t.sessions.Find(index)
 			}
-			refusal, space = d.openOne(s, space[:len(message)], message, now), space[len(message):]
+			var opened []byte
+			if opened, refusal = t.sessions.Decrypt(s, space[:len(message)], message, &d.run.From, now); refusal == "" {
+				d.opened, d.sessions = append(d.opened, opened), append(d.sessions, s)
+			}
+			space = space[len(message):]
 		default:
-			refusal = t.queueBare(message, d.run.From)
+			refusal = t.sessions.ReceiveBare(message, d.run.From)
 		}
 		if refusal != "" {
 			t.counts.drop(refusal, 1)
 		}
 	}
 	d.run.Data = nil
-	t.inbound.Finish(d.ticket, flowsOf(d.opened), d.delivering)
-}
-
-func (d *delivery) openOne(s *session, buf, message []byte, now time.Duration) wire.Refusal {
-	if s == nil || now >= s.ends() {
-		if len(message) > wg.Overhead {
-			d.t.stray(d.run.From.Key, now)
-		}
-		return ErrNoSession
-	}
-	opened, ok := s.Open(buf, message)
-	if !ok {
-		return wire.ErrForged
-	}
-	d.opened, d.sessions = append(d.opened, opened), append(d.sessions, s)
-	return ""
-}
-
-// stray takes a packet on a session that we lack, as after a restart, for a sign that its sender wants one.
-// Anyone can forge that, so it starts a handshake only with a daemon that has no session.
-func (t *Tunnel) stray(from wire.Key, now time.Duration) {
-	if m, ok := t.cfg.View().Member(from); ok && !m.Phone() && t.refuses(from) == "" {
-		if p := t.ensure(m); p.current.Load() == nil {
-			t.want(p, now)
-		}
-	}
+	t.inbound.Finish(d.ticket, ippacket.Flows(d.opened), d.delivering)
 }
 
 func (d *delivery) deliver() {
@@ -100,78 +82,47 @@ func (d *delivery) deliver() {
 		for end < len(d.opened) && d.sessions[end] == d.sessions[start] {
 			end++
 		}
-		d.t.accept(d.sessions[start], d.opened[start:end], d.run.From)
+		s, now := d.sessions[start], d.t.sessions.Uptime()
+		if bufs := s.Accept(d.opened[start:end], d.run.From, now); len(bufs) > 0 {
+			d.t.admit(s, bufs, now)
+		}
 	}
 	clear(d.sessions)
 	d.opened, d.sessions = d.opened[:0], d.sessions[:0]
 	d.t.deliveries.Put(d)
 }
 
-// accept takes authentic messages, and passes on the packets in those that are new.
-func (t *Tunnel) accept(s *session, opened [][]byte, from packet.Remote) {
-	fresh := s.Fresh(opened)
-	if t.counts.drop(wire.ErrReplayed, len(opened)-len(fresh)); len(fresh) == 0 {
-		return
-	}
-	bufs := fresh[:0]
-	for _, buf := range fresh {
-		if len(buf) > headroom {
-			bufs = append(bufs, unpadded(buf))
-		}
-	}
-	// Daemons roam beneath the Mux.
-	if p := s.peer; p.phone && *p.remote.Load() != from {
-		if p.remote.Store(&packet.Remote{Key: from.Key, Addr: from.Addr}); s.ours {
-			t.act(p, func(time.Duration) { t.sight(p, from) })
-		}
-	}
-	now := t.uptime()
-	if t.heard(s, now, len(bufs) > 0); len(bufs) > 0 {
-		t.admit(s.peer, bufs, now)
-	}
-}
-
-// unpadded leaves a packet with a wrong length for the gate to refuse.
-func unpadded(buf []byte) []byte {
-	if len(buf) < headroom+header.IPv4MinimumSize {
-		return buf
-	}
-	return buf[:min(len(buf), headroom+int(header.IPv4(buf[headroom:]).TotalLength()))]
-}
-
 // admit asks the gate about each of a peer's packets.
-func (t *Tunnel) admit(p *peer, bufs [][]byte, now time.Duration) {
-	v := t.cfg.View()
-	pass := t.policy.Begin(v, t.cfg.Clock.Now())
-	origin := func(from *roster.Member, _ netip.Prefix) bool { return from != nil && from.Key == p.key }
+func (t *Tunnel) admit(s *session.Session, bufs [][]byte, now time.Duration) {
+	v, peer := t.cfg.View(), s.PeerKey()
+	pass := t.filter.Gate.Begin(v, t.cfg.Clock.Now())
+	origin := func(from *roster.Member, _ netip.Prefix) bool { return from != nil && from.Key == peer }
 	var last policy.Verdict
 	var cleared clearance
 	local := bufs[:0]
 	for i, buf := range bufs {
-		packet := buf[headroom:]
+		packet := buf[ippacket.Headroom:]
 		verdict := pass.Check(packet, origin)
 		if verdict.Refusal != "" {
 			t.counts.drop(verdict.Refusal, 1)
-			if verdict.Refusal == policy.ErrLapsed && !p.phone && opensConnection(packet) {
-				t.decline(v, p.key, packet)
+			if verdict.Refusal == policy.ErrLapsed {
+				s.Decline(packet)
 			} else if verdict.Over {
-				t.resetSender(p, packet)
-				t.resetReceiver(&pass, verdict, packet)
-				t.noteStray(verdict, packet)
+				t.reaper.RefuseInbound(peer, &pass, verdict, packet)
 			}
 			continue
 		}
 		if verdict != last {
 			t.write(local, cleared)
 			last, cleared, local = verdict, clearanceOf(packet), local[:0]
-			p.used.set(now)
-			t.accepted.note(v.Roster, verdict, pass.Now().Wall)
+			s.Admitted(now)
+			t.accepted.record(v.Roster, verdict, pass.Now().Wall)
 		}
 		switch {
 		case verdict.To != nil:
 			t.counts.rx.add(bufs[i : i+1])
-			t.gate.resubmit(newParcel(&pass, packet))
-		case t.pings.answer(packet):
+			t.resubmit(session.NewStaged(&pass, packet))
+		case t.prober.TakeReply(packet):
 			t.counts.rx.add(bufs[i : i+1])
 		default:
 			verdict.Translate(packet)
@@ -184,10 +135,40 @@ func (t *Tunnel) admit(p *peer, bufs [][]byte, now time.Duration) {
 func (t *Tunnel) write(bufs [][]byte, c clearance) {
 	t.counts.rx.add(bufs)
 	for len(bufs) > 0 && t.stands(c, len(bufs)) {
-		n, err := t.stack.Write(bufs, headroom)
+		n, err := t.stack.Write(bufs, ippacket.Headroom)
 		if err != nil {
 			return
 		}
 		bufs = bufs[n:]
 	}
+}
+
+// receiveEnvelope runs on the Mux's reader, so it only queues.
+func (t *Tunnel) receiveEnvelope(from wire.Key, body []byte) {
+	if refusal := t.dispatch(from, body); refusal != "" {
+		t.counts.drop(refusal, 1)
+	}
+}
+
+func (t *Tunnel) dispatch(from wire.Key, body []byte) wire.Refusal {
+	if len(body) > envelope.MaxBytes {
+		return wire.ErrOversized
+	}
+	m, err := envelope.Decode(body)
+	if err != nil {
+		return cmp.Or(t.filter.Refuses(from), wire.ErrMalformed)
+	}
+	switch m.Kind {
+	case envelope.Proof: // it needs no lease, so that a lapse does not take the LAN away
+		if t.host != nil {
+			t.host.Heard(from, m.Nonce)
+		}
+		return ""
+	case envelope.Inquiry, envelope.Reply:
+		if refusal := t.filter.Refuses(from); filter.Final(refusal) {
+			return refusal
+		}
+		return t.prober.Receive(from, m)
+	}
+	return t.sessions.Receive(from, m)
 }

@@ -5,6 +5,8 @@ import (
 
 	"qmesh/internal/base/batch"
 	"qmesh/internal/core/policy"
+	"qmesh/internal/device/tunnel/ippacket"
+	"qmesh/internal/device/tunnel/session"
 	"qmesh/internal/device/tunnel/wg"
 )
 
@@ -26,7 +28,7 @@ type departure struct {
 // A stretch is a part of a batch that has one verdict.
 type stretch struct {
 	clearance
-	session    *session
+	session    *session.Session
 	start, end int
 }
 
@@ -35,7 +37,7 @@ func (t *Tunnel) newDeparture() *departure {
 	d := &departure{t: t, slots: make([][]byte, n), sizes: make([]int, n)}
 	space := make([]byte, n*room)
 	for i := range d.slots {
-		d.slots[i] = space[i*room:][:headroom+t.cfg.MTU]
+		d.slots[i] = space[i*room:][:ippacket.Headroom+t.cfg.MTU]
 	}
 	d.sealing, d.sending = d.seal, d.send
 	return d
@@ -48,9 +50,9 @@ func (t *Tunnel) serveStack() {
 
 func (t *Tunnel) readStack() (rest func(), ok bool) {
 	d := t.departures.Get().(*departure)
-	if parcels := t.gate.take(len(d.slots)); len(parcels) > 0 {
-		d.judge(d.unpack(parcels), parcels)
-	} else if n, err := t.stack.Read(d.slots, d.sizes, headroom); err != nil {
+	if staged := t.resubmitted.take(len(d.slots)); len(staged) > 0 {
+		d.judge(d.unpack(staged), staged)
+	} else if n, err := t.stack.Read(d.slots, d.sizes, ippacket.Headroom); err != nil {
 		t.cancel(fmt.Errorf("the TUN interface failed: %w", err))
 		return nil, false
 	} else if n > 0 {
@@ -60,49 +62,48 @@ func (t *Tunnel) readStack() (rest func(), ok bool) {
 		t.departures.Put(d)
 		return nil, true
 	}
-	d.flows = flowsOf(d.passed)
+	d.flows = ippacket.Flows(d.passed)
 	d.ticket = t.outbound.Take(d.flows)
 	return d.sealing, true
 }
 
-// unpack returns buffers that hold the parcels. One that is relayed may exceed this device's MTU.
-func (d *departure) unpack(parcels []parcel) (bufs [][]byte) {
-	for i, c := range parcels {
+// unpack returns buffers that hold the staged packets. One that is relayed may exceed this device's MTU.
+func (d *departure) unpack(staged []session.Staged) (bufs [][]byte) {
+	for i, c := range staged {
 		buf := d.slots[i]
-		if mtu := d.t.cfg.MTU; len(c.packet) > mtu {
-			buf = make([]byte, wg.Room(len(c.packet), mtu))
+		if mtu := d.t.cfg.MTU; len(c.Packet) > mtu {
+			buf = make([]byte, wg.Room(len(c.Packet), mtu))
 		}
-		bufs, d.sizes[i] = append(bufs, buf), copy(buf[headroom:], c.packet)
+		bufs, d.sizes[i] = append(bufs, buf), copy(buf[ippacket.Headroom:], c.Packet)
 	}
 	return bufs
 }
 
-// judge asks the gate about each packet. They come from the stack, unless parcels is set.
-func (d *departure) judge(bufs [][]byte, parcels []parcel) {
+// judge asks the gate about each packet. They come from the stack, unless staged is set.
+func (d *departure) judge(bufs [][]byte, staged []session.Staged) {
 	t, origin := d.t, policy.Origin(policy.Local)
-	if parcels != nil {
-		origin = checkedBefore
+	if staged != nil {
+		origin = session.CheckedBefore
 	}
-	v, now := t.cfg.View(), t.uptime()
-	pass := t.policy.Begin(v, t.cfg.Clock.Now())
+	v, now := t.cfg.View(), t.sessions.Uptime()
+	pass := t.filter.Gate.Begin(v, t.cfg.Clock.Now())
 	var last policy.Verdict
-	var p *peer
-	var s *session
+	var p *session.Peer
+	var s *session.Session
 	for i, buf := range bufs {
-		buf = buf[:headroom+d.sizes[i]]
-		packet := buf[headroom:]
-		if parcels != nil && parcels[i].expired(pass.Now()) {
-			t.counts.drop(ErrNoSession, 1)
+		buf = buf[:ippacket.Headroom+d.sizes[i]]
+		packet := buf[ippacket.Headroom:]
+		if staged != nil && staged[i].Expired(pass.Now()) {
+			t.counts.drop(session.ErrNoSession, 1)
 			continue
 		}
 		verdict := pass.Check(packet, origin)
 		if verdict.Refusal == "" && !t.cfg.Userspace && t.looped(packet) {
 			verdict.Refusal = ErrLoop
 		}
-		if verdict.Over && parcels == nil {
+		if verdict.Over && staged == nil {
 			t.counts.drop(verdict.Refusal, 1)
-			t.resetSender(nil, packet)
-			t.resetReceiver(&pass, verdict, packet)
+			t.reaper.RefuseOutbound(&pass, verdict, packet)
 			continue
 		}
 		if verdict.Refusal != "" || verdict.To == nil {
@@ -110,9 +111,9 @@ func (d *departure) judge(bufs [][]byte, parcels []parcel) {
 			continue
 		}
 		if verdict != last {
-			last, p = verdict, t.ensure(verdict.To)
-			if s = p.live(now); s != nil {
-				t.sending(s, now)
+			last, p = verdict, t.sessions.Peer(verdict.To)
+			if s = p.Current(now); s != nil {
+				s.Sending(now)
 				d.stretches = append(d.stretches, stretch{clearanceOf(packet), s, len(d.passed), 0})
 			}
 		}
@@ -121,10 +122,10 @@ func (d *departure) judge(bufs [][]byte, parcels []parcel) {
 			verdict.Translate(packet)
 			d.passed = append(d.passed, buf)
 			d.stretches[len(d.stretches)-1].end = len(d.passed)
-		case parcels != nil:
-			t.gate.hold(p, parcels[i], now)
+		case staged != nil:
+			p.Stage(staged[i], now)
 		default:
-			t.gate.hold(p, newParcel(&pass, packet), now)
+			p.Stage(session.NewStaged(&pass, packet), now)
 		}
 	}
 }
@@ -141,7 +142,7 @@ func (d *departure) send() {
 	t := d.t
 	for _, s := range d.stretches {
 		if messages := d.passed[s.start:s.end]; t.stands(s.clearance, len(messages)) {
-			t.cfg.Mux.SendTunnel(*s.session.peer.remote.Load(), messages...)
+			s.session.Send(messages)
 		}
 	}
 	clear(d.stretches)

@@ -7,17 +7,11 @@ import (
 	"sync/atomic"
 
 	"qmesh/internal/base/wire"
+	"qmesh/internal/device/tunnel/ippacket"
 )
 
-// The reasons for a drop besides those of package policy.
-const (
-	// ErrQueueFull is for a packet that waited for a session behind too many others.
-	ErrQueueFull wire.Refusal = "queue-full"
-	// ErrNoSession is for a packet whose peer never answered, or that belongs to no session.
-	ErrNoSession wire.Refusal = "no-session"
-	// ErrLoop is for the daemon's own packet, which a route led into its tunnel.
-	ErrLoop wire.Refusal = "routing-loop"
-)
+// ErrLoop is the reason for dropping the daemon's own packet, which a route led into its tunnel.
+const ErrLoop wire.Refusal = "routing-loop"
 
 // Stats counts what a tunnel has done since it opened.
 type Stats struct {
@@ -37,15 +31,14 @@ type traffic struct{ packets, bytes atomic.Uint64 }
 func (t *traffic) add(bufs [][]byte) {
 	total := 0
 	for _, buf := range bufs {
-		total += len(buf) - headroom
+		total += len(buf) - ippacket.Headroom
 	}
 	t.packets.Add(uint64(len(bufs)))
 	t.bytes.Add(uint64(total))
 }
 
 type counters struct {
-	handshakes atomic.Uint64
-	rx, tx     traffic
+	rx, tx traffic
 
 	mu    sync.Mutex
 	drops map[string]uint64
@@ -67,21 +60,18 @@ func (c *counters) drop(reason wire.Refusal, packets int) {
 func (t *Tunnel) Stats() Stats {
 	c := &t.counts
 	s := Stats{
-		Handshakes: c.handshakes.Load(),
-		RxPackets:  c.rx.packets.Load(), RxBytes: c.rx.bytes.Load(),
+		RxPackets: c.rx.packets.Load(), RxBytes: c.rx.bytes.Load(),
 		TxPackets: c.tx.packets.Load(), TxBytes: c.tx.bytes.Load(),
 	}
-	now := t.uptime()
-	for _, p := range t.peers.all() {
-		if p.usable(now) {
-			s.Peers++
-		}
-	}
+	s.Peers, s.Handshakes = t.sessions.Count()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	s.Drops = maps.Clone(c.drops)
 	return s
 }
+
+// Packets counts the packets that have passed the gate, either way. Unlike Stats it costs nothing.
+func (t *Tunnel) Packets() uint64 { return t.counts.rx.packets.Load() + t.counts.tx.packets.Load() }
 
 // Warnings lists what a user should put right, such as an address clash.
 func (t *Tunnel) Warnings() []string {

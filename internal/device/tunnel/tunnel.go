@@ -2,12 +2,11 @@
 //
 //	network stack <-> gate <-> sessions <-> transport.Mux
 //
-// Packets move in batches (inbound.go, outbound.go), and wait for no handshake or timer.
-// Those change one peer at a time (ask.go, answer.go, stock.go, timers.go).
+// Packets move in batches (inbound.go, outbound.go), and wait for no handshake or timer. The gate asks package
+// policy about every packet in both directions, so that publishing a view is all it takes to cut a device off.
 //
-// The gate asks package policy about every packet in both directions, so that
-// publishing a view is all it takes to cut a device off. Everything else here,
-// from making peers on demand to dropping them, is housekeeping that may lag.
+// Everything else may lag, and has a package of its own, which Open wires in: session makes
+// handshakes, teardown ends connections, diag explains failures, and fence saves the mesh's addresses.
 package tunnel
 
 import (
@@ -17,26 +16,25 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
 	"net/netip"
-	"runtime"
 	"sync"
 	"sync/atomic"
-	"time"
-
-	"golang.org/x/time/rate"
-	"golang.zx2c4.com/wireguard/ratelimiter"
 
 	"qmesh/internal/base/batch"
 	"qmesh/internal/base/clock"
+	"qmesh/internal/base/wait"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/policy"
 	"qmesh/internal/core/view"
+	"qmesh/internal/device/tunnel/diag"
 	"qmesh/internal/device/tunnel/fence"
+	"qmesh/internal/device/tunnel/filter"
+	"qmesh/internal/device/tunnel/flowlog"
 	"qmesh/internal/device/tunnel/osnet"
-	"qmesh/internal/device/tunnel/proxy"
-	"qmesh/internal/device/tunnel/usernet"
-	"qmesh/internal/device/tunnel/wg"
+	"qmesh/internal/device/tunnel/resolver"
+	"qmesh/internal/device/tunnel/session"
+	"qmesh/internal/device/tunnel/teardown"
+	"qmesh/internal/device/tunnel/userspace"
 	"qmesh/internal/network/packet"
 )
 
@@ -49,11 +47,9 @@ const (
 
 // A Mux is what a tunnel needs of a *transport.Mux.
 type Mux interface {
-	Send(to wire.Key, channel packet.Channel, body []byte)
+	session.Mux
 	Handle(channel packet.Channel, f func(from wire.Key, body []byte))
-	SendTunnel(to packet.Remote, packets ...[]byte)
 	HandleTunnel(handler func(packet.Run) (rest func()))
-	Withheld(peer wire.Key, onlyData bool)
 	LocalAddr() netip.AddrPort
 }
 
@@ -74,19 +70,21 @@ type Config struct {
 
 	// Userspace keeps the network stack in this process, in place of a TUN interface.
 	Userspace bool
+	// Stack takes the place of either, if it is set. The tunnel closes it.
+	Stack Stack
 	// Interface names the TUN interface.
 	Interface string
 	MTU       int
 	// Forwards, Exposes and Socks5 are the ways in and out of a userspace stack.
-	Forwards []Forward
-	Exposes  []Expose
+	Forwards []userspace.Forward
+	Exposes  []userspace.Expose
 	Socks5   string
 	// DNS is a local address on which to answer for the mesh's names as well.
 	DNS string
 }
 
-// A stack is the network stack at this end: the kernel's or our own.
-type stack interface {
+// A Stack is the network stack at this end: the kernel's or our own.
+type Stack interface {
 	// Read is tun.Device's, except that it returns no packets after Wake.
 	Read(bufs [][]byte, sizes []int, offset int) (int, error)
 	Wake()
@@ -100,54 +98,31 @@ type stack interface {
 
 // A Tunnel is one device's end of all its tunnels.
 type Tunnel struct {
-	cfg    Config
-	start  time.Time
-	policy *policy.Gate
-	stack  stack
-	user   *usernet.Stack   // nil on TUN
-	host   *osnet.Interface // nil in userspace
-	ways   *osnet.Ways      // nil on TUN
+	cfg      Config
+	filter   *filter.Filter
+	sessions *session.Table
+	reaper   *teardown.Reaper
+	prober   *diag.Prober
+	resolver *resolver.Resolver
+
+	stack Stack
+	user  *userspace.Stack // nil on TUN
+	host  *osnet.Interface // nil in userspace
+	ways  *osnet.Ways      // nil on TUN
 	// saved is what the last run left, and moved has the fence saved again.
-	saved                  fence.State
-	moved                  chan struct{}
-	gate                   *gate
+	saved fence.State
+	moved chan struct{}
+
 	inbound, outbound      batch.Order
 	deliveries, departures sync.Pool
-	// identities holds this device's key, and then the former ones.
-	identities []*wg.Identity
-	port       uint16
-	peers      peerTable
-	term       term
-	lag        lag
-	pings      pingTable
-	counts     counters
-	declines   *rate.Limiter
-	inquiries  *inquiries
-	accepted   arrivals
-	relay      proxy.Relay
-	// served says, for each exposed TCP port, until when its service counts as having answered lately.
-	served      map[uint16]*moment
-	resolver    resolver
-	whereabouts whereabouts
-	owed        debts
-	strays      strays
-	// shrunk is signalled when a device may have been removed.
-	shrunk chan struct{}
+	resubmitted            requeue
+	port                   uint16
+	counts                 counters
+	accepted               arrivals
 
-	// What the control goroutine waits for: a new view, and a first peer.
-	changed, peopled chan struct{}
-
-	// What handshakes wait in.
-	wanted chan *peer
-	// Notes queue by kind, so that new work cannot crowd out what is half done.
-	replies, initiations, checks chan *receivedNote
-	bare                         chan *bare
-	// unanswered counts the daemons that are being asked, and have no session.
-	unanswered atomic.Int32
-	// These guard against floods of bare messages.
-	hasPhones   atomic.Bool
-	loadedUntil moment
-	shares      ratelimiter.Ratelimiter
+	// changed wakes followRoster, which sets hasPhones.
+	changed   chan struct{}
+	hasPhones atomic.Bool
 
 	ctx     context.Context
 	cancel  context.CancelCauseFunc
@@ -161,18 +136,6 @@ type Tunnel struct {
 
 // Open starts a tunnel. It passes nothing until the view admits this device.
 func Open(cfg Config) (*Tunnel, error) {
-	t, err := open(cfg, (*Tunnel).openStack)
-	if err != nil {
-		return nil, err
-	}
-	if t.host != nil {
-		t.host.Start()
-	}
-	t.running.Go(t.keepFence)
-	return t, nil
-}
-
-func open(cfg Config, openStack func(*Tunnel) error) (*Tunnel, error) {
 	cfg.MTU = cmp.Or(cfg.MTU, DefaultMTU)
 	cfg.Clock = cmp.Or[clock.Clock](cfg.Clock, clock.System{})
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
@@ -187,64 +150,129 @@ func open(cfg Config, openStack func(*Tunnel) error) (*Tunnel, error) {
 		cfg.Logger.Warn("the saved fence is lost, and is made afresh from the log", "cause", err)
 	}
 	t := &Tunnel{
-		cfg: cfg, start: time.Now(), policy: saved.Memory.Gate(), saved: saved, moved: make(chan struct{}, 1),
-		changed: make(chan struct{}, 1), wanted: make(chan *peer, queuedControl), peopled: make(chan struct{}, 1),
-		replies: make(chan *receivedNote, queuedControl), initiations: make(chan *receivedNote, queuedControl), checks: make(chan *receivedNote, queuedControl),
-		warnings: map[string][]string{}, shrunk: make(chan struct{}, 1), inquiries: newInquiries(),
-		declines: rate.NewLimiter(100, 100), bare: make(chan *bare, queuedControl), port: cfg.Mux.LocalAddr().Port(),
-	}
-	t.peers.byKey, t.peers.byIndex, t.peers.waiting = map[wire.Key]*peer{}, map[uint32]indexed{}, map[*peer]struct{}{}
-	t.strays.noted = make(chan struct{}, 1)
-	t.whereabouts.phones = map[wire.Key]fence.Endpoint{}
-	maps.Copy(t.whereabouts.phones, saved.Phones)
-	if err := openStack(t); err != nil {
-		return nil, err
+		cfg: cfg, filter: &filter.Filter{Gate: saved.Memory.Gate(), View: cfg.View, Clock: cfg.Clock}, saved: saved, port: cfg.Mux.LocalAddr().Port(),
+		moved: make(chan struct{}, 1), changed: make(chan struct{}, 1), warnings: map[string][]string{},
 	}
 	t.ctx, t.cancel = context.WithCancelCause(context.Background())
-	t.gate = &gate{t: t}
-	t.keepOpenings()
 	t.deliveries.New, t.departures.New = func() any { return t.newDelivery() }, func() any { return t.newDeparture() }
-	for _, key := range append([]*ecdh.PrivateKey{cfg.Key}, cfg.FormerKeys...) {
-		t.identities = append(t.identities, wg.NewIdentity(key))
+	t.sessions = t.newSessions()
+	if err := t.openStack(); err != nil {
+		t.cancel(nil)
+		return nil, err
 	}
-	t.shares.Init()
+	t.attachToStack()
 	if err := t.openPorts(); err != nil {
 		t.Close()
 		return nil, err
 	}
-	cfg.Mux.Handle(packet.Handshakes, t.receiveNote)
+	cfg.Mux.Handle(packet.Handshakes, t.receiveEnvelope)
 	cfg.Mux.HandleTunnel(t.receive)
 	t.reading.Go(t.serveStack)
-	for range min(max(runtime.GOMAXPROCS(0)-1, 1), maxShakers) {
-		t.running.Go(t.shake)
-	}
-	t.running.Go(t.control)
-	t.running.Go(t.evict)
-	t.running.Go(t.endStrays)
+	t.running.Go(t.sessions.Run)
+	t.running.Go(t.reaper.Run)
+	t.running.Go(t.followRoster)
 	t.ViewChanged()
+	if t.host != nil {
+		t.host.Start()
+	}
+	if cfg.Stack == nil || cfg.Dir != "" { // or else nothing on this machine is the tunnel's
+		t.running.Go(t.keepFence)
+	}
 	return t, nil
 }
 
-func (t *Tunnel) openStack() error {
-	if t.cfg.Userspace {
-		t.user = usernet.New(usernet.Config{MTU: t.cfg.MTU, Self: t.self, Relay: t.relayToSubnet, Echo: t.relayEcho})
-		t.stack, t.ways = t.user, osnet.NewWays(t.saved.Fence.Homes)
-		return nil
-	}
-	return t.openHost()
+func (t *Tunnel) newSessions() *session.Table {
+	return session.New(t.ctx, session.Config{
+		Filter: t.filter, Keys: append([]*ecdh.PrivateKey{t.cfg.Key}, t.cfg.FormerKeys...), Mux: t.cfg.Mux, MTU: t.cfg.MTU,
+		Endpoints: t.saved.Phones, HasPhones: t.hasPhones.Load, WantSecret: t.cfg.WantSecret, Resubmit: t.resubmit, Dropped: t.counts.drop,
+		Roamed:      func() { wait.Signal(t.moved) },
+		Established: func(peer wire.Key) { t.reaper.SessionEstablished(peer) },
+		Reject:      func(syn []byte, reason wire.Refusal) { t.refuseLocal(t.cfg.View(), syn, reason) },
+	})
 }
+
+func (t *Tunnel) openStack() error {
+	switch cfg := t.cfg; {
+	case cfg.Stack != nil:
+		t.stack = cfg.Stack
+	case cfg.Userspace:
+		t.ways = osnet.NewWays(t.saved.Fence.Homes)
+		t.user = userspace.New(t.ctx, userspace.Config{
+			Filter: t.filter, MTU: cfg.MTU, Forwards: cfg.Forwards, Exposes: cfg.Exposes, Socks5: cfg.Socks5, Ways: t.ways,
+			Inject: t.inject, DeclinedBy: t.sessions.DeclinedBy, Dropped: t.counts.drop, Warn: t.warn, Logger: cfg.Logger, Running: &t.running,
+		})
+		t.stack = t.user
+	default:
+		return t.openHost()
+	}
+	return nil
+}
+
+// attachToStack makes the parts that depend on which stack is open.
+func (t *Tunnel) attachToStack() {
+	reaping := teardown.Config{Filter: t.filter, Sessions: t.sessions, Deliver: t.deliver, Logger: t.cfg.Logger}
+	probing := diag.Config{Filter: t.filter, Mux: t.cfg.Mux, Connected: t.sessions.Connected, Inject: t.inject, Obstacles: t.obstacles}
+	if t.user != nil {
+		reaping.Userspace, probing.Userspace = t.user, t.user
+	}
+	if t.host != nil {
+		reaping.Kernel = kernelSockets{t.filter.Self}
+	}
+	t.reaper, t.prober = teardown.New(t.ctx, reaping), diag.New(probing)
+	t.resolver = resolver.New(t.ctx, t.cfg.View, t.cfg.MTU, t.deliver)
+	if t.cfg.Dir != "" {
+		t.running.Go(flowlog.Open(t.ctx, flowlog.Config{Filter: t.filter, Dir: t.cfg.Dir, Userspace: t.user != nil, Warn: t.warn}))
+	}
+}
+
+// openPorts starts what the configuration asks to listen on.
+func (t *Tunnel) openPorts() error {
+	if t.user != nil {
+		if err := t.user.OpenPorts(); err != nil {
+			return err
+		}
+	}
+	if t.cfg.DNS != "" {
+		serve, err := t.resolver.Listen(userspace.OnLoopback(t.cfg.DNS))
+		if err != nil {
+			return fmt.Errorf("dns: %w", err)
+		}
+		t.running.Go(serve)
+	}
+	return nil
+}
+
+// Gate returns what judges this device's packets.
+func (t *Tunnel) Gate() *policy.Gate { return t.filter.Gate }
+
+// Sessions returns this device's peers and their sessions.
+func (t *Tunnel) Sessions() *session.Table { return t.sessions }
+
+// Prober returns what tries and explains flows from this device.
+func (t *Tunnel) Prober() *diag.Prober { return t.prober }
 
 // ViewChanged prompts the housekeeping that follows a new view. It never blocks.
 func (t *Tunnel) ViewChanged() {
-	signal(t.changed)
-	signal(t.shrunk)
-	signal(t.moved)
+	t.sessions.ViewChanged()
+	wait.Signal(t.changed)
+	t.reaper.ViewChanged()
+	wait.Signal(t.moved)
 }
 
-func signal(c chan<- struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
+func (t *Tunnel) followRoster() {
+	for last := (*policy.Layout)(nil); ; {
+		select {
+		case <-t.ctx.Done():
+			return
+		case <-t.changed:
+		}
+		if l := t.filter.Layout(); l != last {
+			last = l
+			t.hasPhones.Store(len(l.Phones(l.Self)) > 0)
+			t.warn("layout", l.Warnings)
+			t.stack.Refresh()
+			t.reaper.ResetEnded()
+		}
 	}
 }
 
@@ -253,19 +281,16 @@ func signal(c chan<- struct{}) {
 func (t *Tunnel) Close() error {
 	t.closing.Do(func() {
 		if t.user != nil {
-			t.policy.EndStack()
+			t.filter.Gate.EndStack()
 		}
 		t.cancel(nil)
 		t.running.Wait()
-		t.resolver.close()
-		t.shares.Close()
+		t.resolver.Close()
 		if err := t.stack.Close(); err != nil {
 			t.cfg.Logger.Debug("cannot close the interface", "cause", err)
 		}
 		t.reading.Wait()
-		for _, p := range t.peers.all() {
-			t.drop(p)
-		}
+		t.sessions.Close()
 	})
 	if err := context.Cause(t.ctx); !errors.Is(err, context.Canceled) {
 		return err
@@ -275,11 +300,3 @@ func (t *Tunnel) Close() error {
 
 // Done is closed when the tunnel has stopped: by Close, or because its interface failed.
 func (t *Tunnel) Done() <-chan struct{} { return t.ctx.Done() }
-
-// uptime is the clock that sessions and their timers run on. It stands still in a suspend.
-func (t *Tunnel) uptime() time.Duration { return time.Since(t.start) }
-
-// refuses says why this device may not have a tunnel to peer now, or "".
-func (t *Tunnel) refuses(peer wire.Key) wire.Refusal {
-	return policy.Tunnel(t.cfg.View(), t.cfg.Clock.Now(), peer)
-}

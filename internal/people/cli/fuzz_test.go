@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"qmesh/internal/core/roster"
-	"qmesh/internal/device/tunnel"
+	"qmesh/internal/device/tunnel/userspace"
 )
 
 // FuzzArguments gives one text to each small parser of the command line.
@@ -27,10 +27,10 @@ func FuzzArguments(f *testing.F) {
 		if n, err := parseThreshold(text); err == nil && *n < 0 {
 			t.Errorf("the threshold %d", *n)
 		}
-		if forward, err := tunnel.ParseForward(text); err == nil && (forward.Port == 0 || forward.Local[0] == ':') {
+		if forward, err := userspace.ParseForward(text); err == nil && (forward.Port == 0 || forward.Local[0] == ':') {
 			t.Errorf("the forward %+v", forward)
 		}
-		if expose, err := tunnel.ParseExpose(text); err == nil && (expose.Port == 0 || expose.Target[0] == ':') {
+		if expose, err := userspace.ParseExpose(text); err == nil && (expose.Port == 0 || expose.Target[0] == ':') {
 			t.Errorf("the expose %+v", expose)
 		}
 	})

@@ -23,7 +23,7 @@ import (
 	"qmesh/internal/device/api"
 	"qmesh/internal/device/daemon"
 	"qmesh/internal/device/notify"
-	"qmesh/internal/device/tunnel"
+	"qmesh/internal/device/tunnel/userspace"
 	"qmesh/internal/network/transport"
 	"qmesh/internal/people/metrics"
 )
@@ -91,10 +91,10 @@ func (u *upFlags) parse(a *app) (err error) {
 	if u.config.Hooks, err = u.webhooks(a); err != nil {
 		return err
 	}
-	if u.config.Tunnel.Forwards, err = parseAll(u.forwards, tunnel.ParseForward); err != nil {
+	if u.config.Tunnel.Forwards, err = parseAll(u.forwards, userspace.ParseForward); err != nil {
 		return err
 	}
-	u.config.Tunnel.Exposes, err = parseAll(u.exposes, tunnel.ParseExpose)
+	u.config.Tunnel.Exposes, err = parseAll(u.exposes, userspace.ParseExpose)
 	return err
 }
 

@@ -1,0 +1,55 @@
+// Package diag finds out why a flow does not pass, for `qmesh why` and `qmesh ping`.
+package diag
+
+import (
+	"context"
+	"net"
+	"net/netip"
+	"sync"
+
+	"golang.org/x/time/rate"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/device/tunnel/envelope"
+	"qmesh/internal/device/tunnel/filter"
+	"qmesh/internal/network/packet"
+)
+
+// A Flow is what `qmesh why` asks about, and a Finding is one daemon's answer.
+type (
+	Flow    = envelope.Flow
+	Finding = envelope.Finding
+)
+
+// Userspace is what a Prober needs of a *userspace.Stack.
+type Userspace interface {
+	DialTCP(ctx context.Context, to netip.AddrPort) (net.Conn, error)
+	Unserved(port uint16) bool
+}
+
+// Config is what New needs.
+type Config struct {
+	*filter.Filter
+	Mux interface {
+		Send(to wire.Key, channel packet.Channel, body []byte)
+	}
+	// Connected reports whether a member has a session.
+	Connected func(wire.Key) bool
+	// Inject sends a packet of this device's through the gate.
+	Inject func(packet []byte) wire.Refusal
+	// Obstacles says what is in the way of an address on this machine, and what may be. behind is true of a host in this device's subnets.
+	Obstacles func(address netip.Addr, behind bool) (certain, suspected []string)
+	// Userspace is nil on TUN.
+	Userspace Userspace
+}
+
+// A Prober tries flows from this device, and asks other daemons about them.
+type Prober struct {
+	cfg       Config
+	pings     pingTable
+	inquiries sync.Map // inquiryKey to chan Finding
+	answers   *rate.Limiter
+}
+
+// New returns a prober that answers ten inquiries a second, however many members ask.
+func New(cfg Config) *Prober { return &Prober{cfg: cfg, answers: rate.NewLimiter(10, 30)} }

@@ -1,0 +1,116 @@
+package diag
+
+import (
+	"context"
+	"crypto/rand"
+	"net/netip"
+	"strings"
+	"time"
+
+	"qmesh/internal/base/lists"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/policy"
+	"qmesh/internal/device/tunnel/envelope"
+	"qmesh/internal/network/packet"
+)
+
+const (
+	inquireEvery = 500 * time.Millisecond
+	// A finding must fit in an envelope.
+	maxObstacles, maxObstacleBytes = 2, 420
+	// unservedField is the key of Finding.Unserved. A daemon of the last release sends that field only if the inquiry names it.
+	unservedField = 7
+)
+
+// Inspect gives this device's finding.
+func (p *Prober) Inspect(f Flow) Finding {
+	v, pass := p.cfg.View(), p.cfg.Pass()
+	from, to := netip.AddrFrom4(f.From), netip.AddrFrom4(f.To)
+	found := Finding{Refusal: pass.Opens(from, to, policy.Service{Proto: f.Proto, Port: f.Port}), Position: v.Position, Userspace: p.cfg.Userspace != nil}
+	if found.Refusal == policy.ErrNoRule && f.Proto == 0 {
+		found.Refusal = ""
+	}
+	if found.Userspace && f.Proto == policy.TCP && to == p.cfg.Self() {
+		found.Unserved = p.cfg.Userspace.Unserved(f.Port)
+	}
+	for _, address := range []netip.Addr{from, to} {
+		if m, ok := v.Roster.ByAddr(address); ok && m.Via == v.Self && !p.cfg.Connected(m.Key) {
+			found.Absent = append(found.Absent, m.Key)
+		}
+		end, _, ok := p.cfg.Layout().Locate(address)
+		own := ok && end.Member.Key == v.Self
+		if own {
+			address = end.Hosts.Addr() // as this machine knows it
+		}
+		obstacles, suspected := p.cfg.Obstacles(address, own && end.Routed())
+		found.Obstacles, found.Suspected = append(found.Obstacles, lists.Without(obstacles, found.Obstacles)...), suspected
+	}
+	return found
+}
+
+type inquiryKey struct {
+	peer  wire.Key
+	nonce [16]byte
+}
+
+// Inquire asks another daemon for its finding, until ctx ends. It needs no tunnel, so a lapsed device answers too.
+func (p *Prober) Inquire(ctx context.Context, peer wire.Key, f Flow) (Finding, error) {
+	key, answer := inquiryKey{peer: peer}, make(chan Finding, 1)
+	rand.Read(key.nonce[:])
+	p.inquiries.Store(key, answer)
+	defer p.inquiries.Delete(key)
+	for {
+		p.cfg.Mux.Send(peer, packet.Handshakes, envelope.Message{Kind: envelope.Inquiry, Nonce: key.nonce, Flow: f, Newest: unservedField}.Encode())
+		select {
+		case found := <-answer:
+			return found, nil
+		case <-ctx.Done():
+			return Finding{}, ctx.Err()
+		case <-time.After(inquireEvery):
+		}
+	}
+}
+
+// Receive takes an inquiry or its reply. It runs on the Mux's reader.
+func (p *Prober) Receive(from wire.Key, n envelope.Message) wire.Refusal {
+	switch {
+	case n.Kind == envelope.Inquiry && !p.answers.Allow():
+		return wire.ErrRateLimited
+	case n.Kind == envelope.Inquiry:
+		go p.answerInquiry(from, n)
+	default:
+		if answer, ok := p.inquiries.LoadAndDelete(inquiryKey{from, n.Nonce}); ok {
+			answer.(chan Finding) <- n.Finding
+		}
+	}
+	return ""
+}
+
+// answerInquiry describes this machine only to a member that has some business with it.
+func (p *Prober) answerInquiry(from wire.Key, n envelope.Message) {
+	v, found := p.cfg.View(), p.Inspect(n.Flow)
+	self, admitted := v.Member(v.Self)
+	asker, known := v.Member(from)
+	if !admitted || !known {
+		return
+	}
+	if !self.Shares(asker) && !p.carries(from, n.Flow, found) {
+		found.Obstacles, found.Suspected = nil, nil
+	}
+	found.Obstacles = shorten(found.Obstacles, maxObstacles)
+	found.Suspected = shorten(found.Suspected, maxObstacles-len(found.Obstacles))
+	p.cfg.Mux.Send(from, packet.Handshakes, envelope.Message{Kind: envelope.Reply, Nonce: n.Nonce, Finding: found}.Encode())
+}
+
+func shorten(texts []string, most int) (short []string) {
+	for _, text := range texts[:min(len(texts), most)] {
+		short = append(short, strings.ToValidUTF8(text[:min(len(text), maxObstacleBytes)], ""))
+	}
+	return short
+}
+
+// carries reports whether a member is the source of a flow that the rules let in.
+func (p *Prober) carries(member wire.Key, f Flow, found Finding) bool {
+	source, _, ok := p.cfg.Layout().Locate(netip.AddrFrom4(f.From))
+	return ok && found.Refusal == "" && f.Proto != 0 && (source.Member.Key == member || source.Member.Via == member)
+}

@@ -1,0 +1,43 @@
+package diag_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"qmesh/internal/core/policy"
+	"qmesh/internal/device/tunnel"
+	"qmesh/internal/device/tunnel/diag"
+	. "qmesh/internal/device/tunnel/tunneltest"
+	"qmesh/internal/device/tunnel/userspace"
+)
+
+func TestAnInquiryLearnsThatAnExposedPortHasServedNobody(t *testing.T) {
+	w := NewWorld(t, "laptop", "archive")
+	laptop := w.Up("laptop")
+	archive := w.UpUserspace("archive", tunnel.Config{Exposes: []userspace.Expose{{Proto: "tcp", Port: 80, Target: "127.0.0.1:1"}}})
+	for port, unserved := range map[uint16]bool{80: true, 81: false} {
+		flow := diag.Flow{From: laptop.Member.Addr.As4(), To: archive.Member.Addr.As4(), Proto: policy.TCP, Port: port}
+		if found, err := laptop.Prober().Inquire(t.Context(), archive.Member.Key, flow); err != nil || found.Unserved != unserved || !found.Userspace {
+			t.Errorf("port %d: %+v, %v", port, found, err)
+		}
+	}
+}
+
+func TestALapsedDeviceAnswersAnInquiryButNotOneFromABarredDevice(t *testing.T) {
+	Simulate(t, func(t *testing.T) {
+		w := NewWorld(t, "gateway", "laptop", "archive")
+		laptop, archive := w.Up("laptop"), w.Up("archive")
+		flow := diag.Flow{From: laptop.Member.Addr.As4(), To: archive.Member.Addr.As4()}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		archive.Publish(LeaseUntil(0))
+		if found, err := laptop.Prober().Inquire(ctx, archive.Member.Key, flow); found.Refusal != policy.ErrLapsed {
+			t.Errorf("the lapsed archive says %+v, %v", found, err)
+		}
+		archive.Publish(Bar(laptop))
+		if found, err := laptop.Prober().Inquire(ctx, archive.Member.Key, flow); err == nil {
+			t.Errorf("a barred device is told %+v", found)
+		}
+	})
+}

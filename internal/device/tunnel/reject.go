@@ -1,0 +1,88 @@
+package tunnel
+
+import (
+	"runtime"
+
+	"gvisor.dev/gvisor/pkg/tcpip"
+	"gvisor.dev/gvisor/pkg/tcpip/checksum"
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/policy"
+	"qmesh/internal/core/view"
+	"qmesh/internal/device/tunnel/ippacket"
+)
+
+// looped reports whether a packet that has passed the gate comes from the daemon's own socket.
+func (t *Tunnel) looped(packet []byte) bool {
+	if packet[9] != policy.UDP {
+		return false
+	}
+	body, ok := ippacket.Payload(packet, policy.UDP, header.UDPMinimumSize)
+	return ok && header.UDP(body).SourcePort() == t.port && ippacket.Addr(header.IPv4(packet).SourceAddress()) == t.filter.Self()
+}
+
+// refuseLocal disposes of a packet from this device's stack that cannot leave.
+func (t *Tunnel) refuseLocal(v *view.View, packet []byte, refusal wire.Refusal) {
+	// The kernel's IPv6 chatter on every new interface is not worth counting.
+	if header.IPVersion(packet) == header.IPv6Version || refusal == policy.ErrNotMember && t.resolver.Take(v, packet) {
+		return
+	}
+	t.counts.drop(refusal, 1)
+	if reply := t.rejection(v, packet, refusal); reply != nil {
+		t.deliver(reply)
+	}
+}
+
+// deliver gives this device's stack a packet that lies behind headroom.
+func (t *Tunnel) deliver(buf []byte) {
+	_, _ = t.stack.Write([][]byte{buf}, ippacket.Headroom) // as good as lost on the way
+}
+
+// rejection returns the packet that makes the sender fail at once, and not hang, or nil.
+func (t *Tunnel) rejection(v *view.View, packet []byte, refusal wire.Refusal) []byte {
+	switch refusal {
+	case wire.ErrMalformed, policy.ErrSpoofed, policy.ErrUnrelated, ErrLoop:
+		return nil
+	case policy.ErrNoGateway:
+		if pass := t.filter.Pass(); pass.Gone(ippacket.Addr(header.IPv4(packet).DestinationAddress())) == "" { // it may be replaced in a moment
+			return prohibition(v, packet)
+		}
+	case policy.ErrLapsed:
+		if !v.Settled(t.cfg.Clock.Now()) { // the lease may be a moment away, and the sender tries again
+			return nil
+		}
+	}
+	// Only Linux fails a connection on an ICMP error. There it is the better answer, because
+	// others watch the interface, and nothing may seem to come from a device that is cut off.
+	heedsICMP := !t.cfg.Userspace && runtime.GOOS == "linux"
+	byRule := refusal == policy.ErrEnded || refusal == policy.ErrNoRule || refusal == policy.ErrAmbiguous
+	if header.IPv4(packet).Protocol() == policy.TCP && (byRule || !heedsICMP) {
+		return ippacket.Reset(packet, refusal)
+	}
+	return prohibition(v, packet)
+}
+
+// prohibition returns an ICMP error from the mesh's own address on this device, the resolver's.
+// An established TCP connection ignores it, and so outlives a short lapse.
+func prohibition(v *view.View, packet []byte) []byte {
+	h := header.IPv4(packet)
+	if h.FragmentOffset() != 0 || !ippacket.Addr(h.DestinationAddress()).IsGlobalUnicast() {
+		return nil
+	}
+	if body, ok := ippacket.Payload(packet, policy.ICMP, 1); ok && header.ICMPv4(body).Type() != header.ICMPv4Echo {
+		return nil
+	}
+	quoted := packet[:min(len(packet), header.IPv4MinimumSize+header.TCPMinimumSize)]
+	from := h.DestinationAddress() // for a device that has been removed, or has lost its log
+	if self, ok := v.Roster.Member(v.Self); ok {
+		from = tcpip.AddrFrom4(policy.PoolOf(v.Roster, self).Resolver().As4())
+	}
+	buf, body := ippacket.New(from, h.SourceAddress(), policy.ICMP, header.ICMPv4MinimumSize+len(quoted))
+	message := header.ICMPv4(body)
+	message.SetType(header.ICMPv4DstUnreachable)
+	message.SetCode(header.ICMPv4AdminProhibited)
+	copy(message.Payload(), quoted)
+	message.SetChecksum(^checksum.Checksum(message, 0))
+	return buf
+}

@@ -1,0 +1,123 @@
+// Package resolver carries this device's DNS queries to package names, from inside the tunnel or from a local port.
+package resolver
+
+import (
+	"context"
+	"net"
+	"net/netip"
+	"sync"
+
+	"gvisor.dev/gvisor/pkg/tcpip/checksum"
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+
+	"qmesh/internal/core/policy"
+	"qmesh/internal/core/view"
+	"qmesh/internal/device/names"
+	"qmesh/internal/device/tunnel/ippacket"
+	"qmesh/internal/device/tunnel/proxy"
+	"qmesh/internal/device/tunnel/usernet"
+)
+
+// A Resolver answers at the resolver's address. Few devices ever ask by TCP, so the network stack for that is built by the first segment.
+type Resolver struct {
+	ctx     context.Context
+	view    func() *view.View
+	mtu     int
+	deliver func(buf []byte)
+
+	once    sync.Once
+	stack   *usernet.Stack // nil if Close came first
+	running sync.WaitGroup
+}
+
+// New returns a resolver that gives its answers to deliver, as packets behind headroom.
+func New(ctx context.Context, view func() *view.View, mtu int, deliver func(buf []byte)) *Resolver {
+	return &Resolver{ctx: ctx, view: view, mtu: mtu, deliver: deliver}
+}
+
+// Take takes a packet from this device to the resolver's address, and reports
+// whether it was one. No socket listens there, so nothing outside the device can ask.
+func (r *Resolver) Take(v *view.View, packet []byte) bool {
+	self, admitted := v.Member(v.Self)
+	if !admitted {
+		return false
+	}
+	h, address := header.IPv4(packet), policy.PoolOf(v.Roster, self).Resolver()
+	if ippacket.Addr(h.SourceAddress()) != self.Addr || ippacket.Addr(h.DestinationAddress()) != address {
+		return false
+	}
+	if h.Protocol() == policy.TCP {
+		r.once.Do(func() { r.start(address) })
+		if r.stack != nil {
+			_, _ = r.stack.Write([][]byte{append(make([]byte, ippacket.Headroom), packet...)}, ippacket.Headroom) // it fails only once closed
+		}
+		return true
+	}
+	body, ok := ippacket.Payload(packet, policy.UDP, header.UDPMinimumSize)
+	if !ok || header.UDP(body).DestinationPort() != names.Port {
+		return false
+	}
+	if answer := names.Answer(v, header.UDP(body).Payload()); answer != nil {
+		buf, reply, sum := ippacket.NewReply(h, header.UDPMinimumSize+len(answer))
+		header.UDP(reply).Encode(&header.UDPFields{SrcPort: names.Port, DstPort: header.UDP(body).SourcePort(), Length: uint16(len(reply))})
+		copy(reply[header.UDPMinimumSize:], answer)
+		header.UDP(reply).SetChecksum(^checksum.Checksum(reply, sum))
+		r.deliver(buf)
+	}
+	return true
+}
+
+func (r *Resolver) start(address netip.Addr) {
+	r.stack = usernet.New(usernet.Config{MTU: r.mtu, Self: func() netip.Addr { return address }})
+	l, _ := r.stack.Listen(names.Port) // a new stack has every port free
+	r.running.Go(func() { proxy.AcceptAll(r.ctx, l, func(c net.Conn) { names.Converse(r.ctx, c, r.view) }) })
+	r.running.Go(func() {
+		defer l.Close()
+		for buf, size := make([]byte, ippacket.Headroom+r.mtu), []int{0}; ; {
+			n, err := r.stack.Read([][]byte{buf}, size, ippacket.Headroom)
+			if err != nil {
+				return
+			}
+			if n > 0 {
+				r.deliver(buf[:ippacket.Headroom+size[0]])
+			}
+		}
+	})
+}
+
+// Close ends the conversations over TCP.
+func (r *Resolver) Close() {
+	r.once.Do(func() {})
+	if r.stack != nil {
+		r.stack.Close()
+	}
+	r.running.Wait()
+}
+
+// Listen opens one of this machine's own addresses, for UDP and TCP. serve answers there until the resolver's context ends.
+func (r *Resolver) Listen(address string) (serve func(), _ error) {
+	c, err := net.ListenPacket("udp", address)
+	if err != nil {
+		return nil, err
+	}
+	l, err := net.Listen("tcp", c.LocalAddr().String())
+	if err != nil {
+		c.Close()
+		return nil, err
+	}
+	return func() {
+		var running sync.WaitGroup
+		running.Go(func() { names.Serve(c, r.view) })
+		running.Go(func() {
+			proxy.AcceptAll(r.ctx, l, func(c net.Conn) {
+				if c.RemoteAddr().(*net.TCPAddr).IP.IsLoopback() {
+					names.Converse(r.ctx, c, r.view)
+				}
+			})
+		})
+		<-r.ctx.Done()
+		c.Close()
+		l.Close()
+		running.Wait()
+	}, nil
+}

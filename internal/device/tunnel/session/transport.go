@@ -1,0 +1,121 @@
+package session
+
+import (
+	"cmp"
+	"time"
+
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/device/tunnel/ippacket"
+	"qmesh/internal/device/tunnel/wg"
+	"qmesh/internal/network/packet"
+)
+
+// This file is all that a packet meets on its way through a session. Any number of threads may run it at once.
+
+// Find returns the session that a transport message names, or nil.
+func (t *Table) Find(index uint32) *Session { return t.peers.findByIndex(index).session }
+
+// Decrypt opens a transport message into buf. s is what Find returned for it.
+func (t *Table) Decrypt(s *Session, buf, message []byte, from *packet.Remote, now time.Duration) ([]byte, wire.Refusal) {
+	if s == nil || now >= s.ends() {
+		if len(message) > wg.Overhead {
+			t.unknownSession(from.Key, now)
+		}
+		return nil, ErrNoSession
+	}
+	opened, ok := s.Open(buf, message)
+	if !ok {
+		return nil, wire.ErrForged
+	}
+	return opened, ""
+}
+
+// unknownSession takes a packet on a session that we lack, as after a restart, for a sign that its sender wants one.
+// Anyone can forge that, so it starts a handshake only with a daemon that has no session.
+func (t *Table) unknownSession(from wire.Key, now time.Duration) {
+	if m, ok := t.cfg.View().Member(from); ok && !m.Phone() && t.cfg.Refuses(from) == "" {
+		if p := t.Peer(m); p.current.Load() == nil {
+			p.request(now)
+		}
+	}
+}
+
+// Accept takes what Decrypt opened, and returns the packets in the messages that are new. The gate has yet to judge them.
+func (s *Session) Accept(opened [][]byte, from packet.Remote, now time.Duration) [][]byte {
+	p := s.peer
+	fresh := s.Fresh(opened)
+	if p.table.cfg.Dropped(wire.ErrReplayed, len(opened)-len(fresh)); len(fresh) == 0 {
+		return nil
+	}
+	bufs := fresh[:0]
+	for _, buf := range fresh {
+		if len(buf) > ippacket.Headroom {
+			bufs = append(bufs, unpadded(buf))
+		}
+	}
+	// Daemons roam beneath the Mux.
+	if p.phone && *p.remote.Load() != from {
+		if p.remote.Store(&packet.Remote{Key: from.Key, Addr: from.Addr}); s.ours {
+			p.act(func(time.Duration) { p.saveEndpoint(from) })
+		}
+	}
+	s.heard(now, len(bufs) > 0)
+	return bufs
+}
+
+// unpadded leaves a packet with a wrong length for the gate to refuse.
+func unpadded(buf []byte) []byte {
+	if len(buf) < ippacket.Headroom+header.IPv4MinimumSize {
+		return buf
+	}
+	return buf[:min(len(buf), ippacket.Headroom+int(header.IPv4(buf[ippacket.Headroom:]).TotalLength()))]
+}
+
+// PeerKey returns the member at the other end.
+func (s *Session) PeerKey() wire.Key { return s.peer.key }
+
+// Admitted records that the gate has passed a packet that arrived on s.
+func (s *Session) Admitted(now time.Duration) { s.peer.used.set(now) }
+
+// Send transmits messages that s has sealed.
+func (s *Session) Send(messages [][]byte) {
+	s.peer.table.cfg.Mux.SendTunnel(*s.peer.remote.Load(), messages...)
+}
+
+// Sending notes packets that are about to leave on s.
+func (s *Session) Sending(now time.Duration) {
+	p := s.peer
+	p.used.set(now)
+	p.keepaliveAt.set(0)
+	p.schedule(&p.silentAt, now+silentAfter)
+	if due := p.nextCheck.get(); due == 0 {
+		p.nextCheck.set(now + checkAfter)
+	} else if now >= due && !p.phone {
+		p.act(func(now time.Duration) { p.sendCheck(s, now) })
+	}
+	if s.needsRenewal(now, wg.RekeyAfterTime) {
+		p.request(now)
+	}
+}
+
+// heard notes messages on s that are authentic and new.
+func (s *Session) heard(now time.Duration, data bool) {
+	p := s.peer
+	if p.unproven.Load() == s {
+		p.act(func(time.Duration) {
+			if p.unproven.Load() == s {
+				p.adopt(s)
+			}
+		})
+	}
+	p.answers()
+	p.probeAnswered(s)
+	if data {
+		p.schedule(&p.keepaliveAt, now+wg.KeepaliveTimeout)
+	}
+	if cmp.Or(p.current.Load(), s).needsRenewal(now, lastCall) {
+		p.request(now)
+	}
+}

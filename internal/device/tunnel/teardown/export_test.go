@@ -1,0 +1,3 @@
+package teardown
+
+const RepeatResetsFor = repeatResetsFor
