@@ -11,7 +11,7 @@ With a time stamp on each message, those to hubs came 4 s late at the median, 30
 
 **Not taken.** Moving links to the leases' lane would put a catch-up ahead of leases on the way out.
 
-**Test.** `TestALinksPacketsWaitBehindNoOthers`.
+**Test.** `TestNoQueueWaitsBehindAnother`.
 
 ## The second try: two more queues
 
@@ -38,4 +38,4 @@ Each admin's command takes 5 to 10 s, so that shape still fails `stable`.
 **`burst` is another matter.** In a copy with 170 daemons on four cores, every completed removal reached every device within 2.5 s. Each admin runs 100 commands in turn, and each took 1.3 s on the full processors.
 A profile had no peak, as [before](../bursts.md). Nothing was changed for it.
 
-**Tests.** `TestARemovalWaitsBehindFewOfTheTunnelsCallers`, and the pieces in `TestALinksPacketsWaitBehindNoOthers`.
+**Tests.** `TestARemovalWaitsBehindFewOfTheTunnelsCallers`, and the pieces in `TestNoQueueWaitsBehindAnother`.

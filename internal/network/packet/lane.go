@@ -5,7 +5,7 @@ type Lane uint8
 
 // The lanes.
 const (
-	// OrderLane carries removal orders.
+	// OrderLane carries removals, and checks.
 	OrderLane Lane = iota
 	// LeaseLane carries leases, votes and questions, and the probes that find routes for them.
 	LeaseLane
@@ -19,8 +19,7 @@ const (
 )
 
 // A message's channel is encrypted, so the byte at MarkOffset, the first of its nonce, tells
-// relays and the kernel its lane: Mark plus the lane. A sender that draws the whole nonce at
-// random is thus in SetupLane, but for one message in 128.
+// relays and the kernel its lane: Mark plus the lane.
 const (
 	MarkOffset = 1 + keySize
 	Mark       = 0xa0
@@ -38,6 +37,9 @@ func (p *Packet) Lane() Lane {
 		case Urgent:
 			return OrderLane
 		case Replica, Gossip, Probes:
+			if p.IsRemoval() {
+				return OrderLane
+			}
 			return LeaseLane
 		}
 	}

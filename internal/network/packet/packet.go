@@ -21,6 +21,8 @@ const (
 	Introduce = 0x15
 	// Forwarded comes from a relay, with the origin's ID.
 	Forwarded = 0x16
+	// FirstRequest is followed by a removal's serial, and the indexes of the pieces that its receiver lacks.
+	FirstRequest = 0x17
 
 	// LinkBits are those of which QUIC sets one.
 	LinkBits = 0xc0

@@ -108,3 +108,36 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestOnlyTheSameOrderBetweenTheSameEndsRepeatsANonce(t *testing.T) {
+	nonce := func(from, to wire.PrivateKey, channel Channel, body ...byte) string {
+		p := Packet{Type: Message, From: from.Public(), Channel: channel, Body: body}
+		return string(p.Append(nil, pairOf(t, from, to.Public()))[MarkOffset:sealedHeader])
+	}
+	order := nonce(a, b, Urgent, OrderKind, SignatureKind)
+	if order != nonce(a, b, Urgent, OrderKind, SignatureKind) {
+		t.Error("two tries of one order differ")
+	}
+	seen := map[string]bool{order: true}
+	for i, other := range []string{
+		nonce(b, a, Urgent, OrderKind, SignatureKind), nonce(a, b, Urgent, OrderKind, 0),
+		nonce(a, b, Replica, OrderKind, SignatureKind), nonce(a, b, Replica, OrderKind, SignatureKind), nonce(a, b, Urgent, 5), nonce(a, b, Urgent, 5),
+	} {
+		if seen[other] {
+			t.Errorf("message %d repeats a nonce", i)
+		}
+		seen[other] = true
+	}
+}
+
+func TestOneSourceCannotDisplaceAnothersPieces(t *testing.T) {
+	var j Joiner[int]
+	pieces := Split(make([]byte, 2000), SafeSize, 0)
+	j.Add(0, 1, pieces[0])
+	for serial := range uint32(10 * maxPartial) {
+		j.Add(0, 2, Split(make([]byte, 2000), SafeSize, serial)[0])
+	}
+	if len(j.partials) > maxPartial || j.Add(0, 1, pieces[1]) == nil {
+		t.Errorf("it was displaced, or %d are held", len(j.partials))
+	}
+}

@@ -4,8 +4,10 @@ import (
 	"crypto/cipher"
 	"crypto/ecdh"
 	"crypto/hkdf"
+	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"slices"
 
@@ -21,7 +23,12 @@ const (
 )
 
 // A Pair is the key that two devices of one log share without having met.
-type Pair struct{ aead cipher.AEAD }
+type Pair struct {
+	aead cipher.AEAD
+	// nonces keys the nonces of orders.
+	nonces [16]byte
+	Ticket Ticket
+}
 
 // NewPair derives it. It covers both devices' keys, since several Ed25519 keys give one X25519 secret.
 func NewPair(own *ecdh.PrivateKey, self, other wire.Key, log wire.Hash) (Pair, error) {
@@ -35,22 +42,36 @@ func NewPair(own *ecdh.PrivateKey, self, other wire.Key, log wire.Hash) (Pair, e
 	}
 	keys := []wire.Key{self, other}
 	slices.SortFunc(keys, wire.Key.Compare)
-	key, err := hkdf.Key(sha256.New, shared, slices.Concat(log[:], keys[0][:], keys[1][:]), "qmesh/path/pair/1", chacha20poly1305.KeySize)
+	var p Pair
+	key, err := hkdf.Key(sha256.New, shared, slices.Concat(log[:], keys[0][:], keys[1][:]), "qmesh/path/pair/1", chacha20poly1305.KeySize+len(p.nonces)+2)
 	if err != nil {
 		return Pair{}, err
 	}
-	aead, err := chacha20poly1305.New(key)
-	return Pair{aead}, err
+	key, rest := key[:chacha20poly1305.KeySize], key[chacha20poly1305.KeySize:]
+	p.Ticket = Ticket(binary.BigEndian.Uint16(rest[copy(p.nonces[:], rest):]))
+	p.aead, err = chacha20poly1305.New(key)
+	return p, err
 }
 
 // seal encrypts a message. The nonce is random because the pair's key outlives restarts and
 // lost disks. The sender's key is authenticated, so a packet cannot be reflected to its sender.
+//
+// An order's nonce is a MAC of the order, so each try gives the same bytes and the pieces of several add up.
 func (k Pair) seal(b []byte, p *Packet) []byte {
 	start := len(b)
 	b = append(append(slices.Grow(b, Overhead+len(p.Body)), FirstSealed), p.From[:]...)[:start+sealedHeader]
 	nonce := b[start+MarkOffset:]
-	_, _ = rand.Read(nonce) // never fails
-	nonce[0] = Mark + byte(p.Lane())
+	if p.IsOrder() {
+		mac := hmac.New(sha256.New, slices.Clone(k.nonces[:]))
+		mac.Write(b[start : start+MarkOffset])
+		mac.Write(p.Body)
+		copy(nonce, mac.Sum(nil))
+	} else {
+		_, _ = rand.Read(nonce) // never fails
+	}
+	if nonce[0] = Mark + byte(p.Lane()); p.IsRemoval() {
+		binary.BigEndian.PutUint16(b[start+TicketOffset:], uint16(k.Ticket))
+	}
 	plain := append(append(b[len(b):], byte(p.Channel)), p.Body...)
 	return k.aead.Seal(b, nonce, plain, b[start:start+MarkOffset])
 }

@@ -9,7 +9,7 @@ import (
 
 // AddressesOf is route.Node's.
 func (m *Mux) AddressesOf(key wire.Key) (announced []string, own []netip.AddrPort) {
-	m.mu.Lock()
+	m.lock(otherWork)
 	defer m.mu.Unlock()
 	announced, own = m.node.At(m.now()).AddressesOf(key)
 	return slices.Clone(announced), slices.Clone(own)

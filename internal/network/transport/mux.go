@@ -50,8 +50,10 @@ type Mux struct {
 	// ticking lets Close wait for the timer's goroutines.
 	ticking sync.RWMutex
 
-	joining sync.Mutex
-	pieces  packet.Joiner[route.Hop]
+	// removals joins members' removals, so that no other pieces can displace theirs.
+	pieces, removals joiner
+	repairs          repairs
+	links            atomic.Pointer[route.Links]
 
 	turnstiles turnstiles
 	// mu is held only while node decides. Nothing is sealed, sent or delivered under it.
@@ -77,6 +79,8 @@ func Open(config Config) (*Mux, error) {
 	m := &Mux{config: config, key: config.Key.Public(), started: time.Now(), socket: socket, changed: make(chan struct{}, 1), slept: config.Clock.Now().Slept}
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	m.tunnels.queue, m.quic, m.keys.own, m.config.Saved = newQueue(), newPacketConn(m), config.Key.Exchange(), nil
+	m.removals.Asks, m.repairs.serial = true, rand.Uint32()
+	m.links.Store(new(route.Links))
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // never fails
 	m.node = route.New(route.Config{
@@ -119,12 +123,6 @@ func (m *Mux) Close() error {
 }
 
 func (m *Mux) now() time.Duration { return time.Since(m.started) }
-
-// step gives the node one event, and carries out its effects.
-func (m *Mux) step(event func(now time.Duration)) {
-	m.mu.Lock()
-	m.stepAndUnlock(event)
-}
 
 func (m *Mux) stepAndUnlock(event func(now time.Duration)) {
 	if m.ctx.Err() != nil {
@@ -171,6 +169,7 @@ func (m *Mux) stepAndUnlock(event func(now time.Duration)) {
 func (m *Mux) tick() {
 	m.ticking.RLock()
 	defer m.ticking.RUnlock()
+	m.repairs.expire(m.now())
 	m.step(func(now time.Duration) {
 		if slept := m.config.Clock.Now().Slept; slept-m.slept >= view.WakeGap {
 			m.slept = slept
@@ -202,7 +201,7 @@ func (m *Mux) resolve(host string) {
 
 // ask puts a question to the node.
 func ask[T any](m *Mux, question func(*route.Node) T) T {
-	m.mu.Lock()
+	m.lock(otherWork)
 	defer m.mu.Unlock()
 	return question(m.node.At(m.now()))
 }
@@ -216,12 +215,12 @@ func (m *Mux) Handle(channel packet.Channel, f func(from wire.Key, body []byte))
 
 // Send is route.Node's. It never blocks, and on a known route the message leaves before it returns.
 func (m *Mux) Send(to wire.Key, channel packet.Channel, body []byte) {
-	m.stepFor(&packet.Packet{Type: packet.Message, Channel: channel}, func(now time.Duration) { m.node.Send(now, to, channel, body) })
+	m.stepToSend(channel, body, func(now time.Duration) { m.node.Send(now, to, channel, body) })
 }
 
 // SendEach is Send to several devices, in that order and as a rule in one system call.
 func (m *Mux) SendEach(to []wire.Key, channel packet.Channel, body []byte) {
-	m.step(func(now time.Duration) {
+	m.stepToSend(channel, body, func(now time.Duration) {
 		for _, key := range to {
 			m.node.Send(now, key, channel, body)
 		}
@@ -230,11 +229,12 @@ func (m *Mux) SendEach(to []wire.Key, channel packet.Channel, body []byte) {
 
 // Try is route.Node's.
 func (m *Mux) Try(to wire.Key, channel packet.Channel, body []byte, wide bool) {
-	m.step(func(now time.Duration) { m.node.Try(now, to, channel, body, wide) })
+	m.stepToSend(channel, body, func(now time.Duration) { m.node.Try(now, to, channel, body, wide) })
 }
 
 // SetLinks is route.Node's.
 func (m *Mux) SetLinks(links route.Links) {
+	m.links.Store(&links)
 	m.step(func(now time.Duration) { m.node.SetLinks(now, links) })
 }
 
@@ -252,7 +252,7 @@ func (m *Mux) Partners() []wire.Key { return ask(m, (*route.Node).Partners) }
 
 // Withheld is route.Node's.
 func (m *Mux) Withheld(peer wire.Key, onlyData bool) {
-	m.stepIn(packet.SetupLane, func(now time.Duration) { m.node.Withheld(now, peer, onlyData) })
+	m.stepIn(tunnelWork, func(now time.Duration) { m.node.Withheld(now, peer, onlyData) })
 }
 
 // Route is route.Node's.

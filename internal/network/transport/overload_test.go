@@ -55,6 +55,8 @@ type slowHost struct {
 	heard    sync.Map
 	// toll is called before each batch leaves.
 	toll atomic.Pointer[func()]
+	// loses says which of the datagrams that it sends are lost.
+	loses atomic.Pointer[func(data []byte) bool]
 }
 
 var errNoTCP = errors.New("no TCP here")
@@ -98,7 +100,7 @@ func (s slowSocket) Broadcast(data []byte) {
 }
 
 func (s slowSocket) Send(data []byte, to netip.AddrPort) {
-	if !to.IsValid() {
+	if loses := s.h.loses.Load(); !to.IsValid() || loses != nil && (*loses)(data) {
 		return
 	}
 	c := s.h.crowd

@@ -39,24 +39,51 @@ func newQueue() *queue { return &queue{ready: make(chan struct{}, 1)} }
 
 // handOver gives a run of packets to WireGuard or QUIC. With no worker, it copies them into a queue.
 func (m *Mux) handOver(kind packet.Type, run packet.Run, from packet.Remote, w *worker) {
-	q, room := m.tunnels.queue, queueRoom
+	q, room := m.tunnels.queue, m.tunnelRoom()
 	if run.From = from; kind == packet.Link {
-		q = m.quic.queue
+		q, room = m.quic.queue, queueRoom
 	} else if w != nil {
 		w.take(&m.tunnels, run)
 		return
-	} else if m.config.Small {
-		room = smallRoom
 	}
+	if !q.put(packet.IDOf(from.Key), run, room) {
+		m.counts.drop(errQueueFull)
+	}
+}
+
+func (m *Mux) tunnelRoom() int {
+	if m.config.Small {
+		return smallRoom
+	}
+	return queueRoom
+}
+
+// put copies a run into the queue, unless its sender has used up its share of room.
+func (q *queue) put(sender packet.ID, run packet.Run, room int) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	sender := packet.IDOf(from.Key)
 	if !q.waiting.admits(sender, room) {
-		m.counts.drop(errQueueFull)
-		return
+		return false
 	}
 	q.waiting.push(sender, newArrival(run), len(run.Data))
 	signal(q.ready)
+	return true
+}
+
+// drain gives each run to a worker, until done.
+func (q *queue) drain(done <-chan struct{}, each func(*worker, packet.Run)) {
+	for w := new(worker); ; {
+		select {
+		case <-q.ready:
+			if a, ok := q.take(); ok {
+				each(w, a.Run)
+				w.finish()
+				freeBuffer(a.buf)
+			}
+		case <-done:
+			return
+		}
+	}
 }
 
 // take is for whoever has got ready's token.

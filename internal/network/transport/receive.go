@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"qmesh/internal/base/wire"
 	"qmesh/internal/network/packet"
 	"qmesh/internal/network/route"
 )
@@ -20,6 +19,17 @@ func (r receiver) Moved() {
 		prefixes = r.m.socket.Prefixes()
 	}
 	r.m.step(func(now time.Duration) { r.m.node.SetPrefixes(now, prefixes) })
+}
+
+func (r receiver) Regulars() (regulars []Regular) {
+	l, v := r.m.links.Load(), r.m.config.View()
+	keys := slices.Concat(l.Sources, l.Silent, l.Followers) // a flood drowns checks, so a source may seem silent
+	for _, key := range keys[:min(len(keys), maxRegulars)] {
+		if p := r.m.pair(key); p != nil && v.Known(key) {
+			regulars = append(regulars, Regular{key, p.Ticket})
+		}
+	}
+	return regulars
 }
 
 func (r receiver) Receive(data []byte, segment int, from netip.AddrPort) {
@@ -47,13 +57,27 @@ func (m *Mux) receive(data []byte, segment int, from route.Hop, w *worker) {
 		}
 	case packet.IsPiece(data):
 		m.receivePiece(data, from, w)
+	case packet.Requested(data) != nil:
+		m.receiveRequest(data, from)
 	case pkt.Type == packet.Link && m.pass(pkt, run, from, w):
 	default:
 		m.counts.of(&pkt, !pkt.Arrived()).received(1, len(data))
 		if pkt.Type != packet.Sealed || !pkt.Arrived() || m.open(&pkt, from) {
-			m.stepFor(&pkt, func(now time.Duration) { m.node.Receive(now, from, pkt) })
+			m.take(pkt, from)
 		}
 	}
+}
+
+// take gives a packet to the node. A member's removal is delivered first, and waits for no lock.
+func (m *Mux) take(pkt packet.Packet, from route.Hop) {
+	show := func(now time.Duration) { m.node.Receive(now, from, pkt) }
+	if pkt.Type != packet.Message || !pkt.IsRemoval() || !m.config.View().Known(pkt.From) {
+		m.stepFor(&pkt, show)
+		return
+	}
+	m.deliver(&pkt)
+	pkt.Sample, pkt.Body = true, nil
+	m.sample(new(atomic.Int64), true, show)
 }
 
 func isTunnel(run packet.Run) bool {
@@ -105,21 +129,6 @@ func (m *Mux) pass(first packet.Packet, run packet.Run, hop route.Hop, w *worker
 	}
 	m.counts.of(&first, false).received((len(run.Data)-1)/run.Segment+1, len(run.Data))
 	return true
-}
-
-func (m *Mux) receivePiece(piece []byte, from route.Hop, w *worker) {
-	if m.table.byHop.get(from) == nil && !m.admit(from, false) {
-		return
-	}
-	m.joining.Lock()
-	whole := m.pieces.Add(m.now(), from, piece)
-	m.joining.Unlock()
-	switch {
-	case packet.IsPiece(whole):
-		m.counts.drop(wire.ErrMalformed)
-	case whole != nil:
-		m.receive(whole, len(whole), from, w)
-	}
 }
 
 func (m *Mux) admit(from route.Hop, newcomer bool) (ok bool) {

@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -107,7 +106,7 @@ func (m *Mux) write(to route.Hop, limit int, data []byte) {
 	case !m.mayContact(to.Addr):
 	case len(data) > limit:
 		m.counts.split.Add(1)
-		for _, piece := range packet.Split(data, limit, rand.Uint32()) {
+		for _, piece := range m.split(data, limit, to) {
 			m.socket.Send(piece, to.Addr)
 		}
 	default:

@@ -21,6 +21,8 @@ type system struct {
 	host     hostWatch
 	nat64    nat64
 	proxy    *webProxy
+	// newSorter lets tests on Linux run what other systems do.
+	newSorter func(*udp.Conn, uint32) *Sorter
 }
 
 func newSystem(endpoint bool, logger *slog.Logger) *system {
@@ -28,7 +30,7 @@ func newSystem(endpoint bool, logger *slog.Logger) *system {
 	if err != nil { // a device that did not start would miss removals
 		logger.Warn("not using a proxy", "cause", err)
 	}
-	n := &system{endpoint: endpoint, host: hostWatch{dials: newDialler()}, proxy: proxy}
+	n := &system{endpoint: endpoint, host: hostWatch{dials: newDialler()}, proxy: proxy, newSorter: NewSorter}
 	proxy.isLocal = func(addr netip.Addr) bool { return n.host.now().isLocal(addr.Unmap()) }
 	return n
 }
@@ -160,28 +162,6 @@ func (s *systemSocket) Serve(r Receiver) {
 	<-s.ctx.Done()
 	s.allowSpares(nil)
 	s.readers.Wait()
-}
-
-func (s *systemSocket) serve(p *systemPort, r Receiver) {
-	origin := func(d datagram) netip.AddrPort {
-		s.host.heardOn(d.at.link, r.Moved)
-		s.heard(p, d)
-		return s.nat64.origin(d.from)
-	}
-	mux, isMux := r.(receiver)
-	for lane, conn := range p.conns {
-		s.readers.Go(func() {
-			read := func() { readUDP(conn, largeBuffer, func(d datagram) { r.Receive(d.data, d.segment, origin(d)) }) }
-			switch {
-			case isMux && packet.Lane(lane) == packet.DataLane:
-				serveTunnels(conn, func(w *worker, d datagram) { mux.receiveAs(w, d.data, d.segment, origin(d)) })
-			case packet.Lane(lane) == packet.OrderLane:
-				udp.OnLargeStack(read)
-			default:
-				read()
-			}
-		})
-	}
 }
 
 // hearBeacons does without a family that the machine lacks.

@@ -36,8 +36,7 @@ func tuneBeacons(conn *net.UDPConn) {
 }
 
 func (p *systemPort) tune() error {
-	p.conns = OpenLanes(p.conns[0], 0)
-	for i, conn := range p.conns {
+	for i, conn := range p.Conns {
 		raw, err := conn.SyscallConn()
 		if err != nil {
 			return err
@@ -46,7 +45,7 @@ func (p *systemPort) tune() error {
 		if p.local.Addr().IsUnspecified() {
 			askForIngress(raw)
 		}
-		if len(p.conns) > 1 && packet.Lane(i) <= packet.LeaseLane {
+		if len(p.Conns) > 1 && packet.Lane(i) <= packet.LeaseLane {
 			setOption(raw, unix.SOL_SOCKET, unix.SO_PRIORITY, 6) // the first band of the interface's queue
 		}
 		for _, option := range []int{unix.SO_RCVBUF, unix.SO_SNDBUF, unix.SO_RCVBUFFORCE, unix.SO_SNDBUFFORCE} {
@@ -100,7 +99,7 @@ func (p *systemPort) write(packets [][]byte, source netip.Addr, to netip.AddrPor
 		binary.NativeEndian.PutUint16(d.Control[unix.CmsgLen(0):], uint16(len(packets[0])))
 	}
 	if to.Addr().Zone() != "" {
-		_, _, err = p.conns[0].WriteMsgUDPAddrPort(d.Data, d.Control, to)
+		_, _, err = p.Conns[0].WriteMsgUDPAddrPort(d.Data, d.Control, to)
 		return err
 	}
 	switch {

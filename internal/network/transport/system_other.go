@@ -4,6 +4,7 @@ package transport
 
 import (
 	"context"
+	"errors"
 	"net"
 	"net/netip"
 	"syscall"
@@ -12,7 +13,7 @@ import (
 )
 
 func (p *systemPort) tune() error {
-	_, _ = p.conns[0].SetReadBuffer(socketBuffer), p.conns[0].SetWriteBuffer(socketBuffer) // smaller ones only cost packets in a burst
+	_, _ = p.Conns[0].SetReadBuffer(socketBuffer), p.Conns[0].SetWriteBuffer(socketBuffer) // smaller ones only cost packets in a burst
 	return nil
 }
 
@@ -23,7 +24,7 @@ func tuneTCP(string, string, syscall.RawConn) error { return nil }
 func runLength([][]byte) int { return 1 }
 
 func (p *systemPort) write(packets [][]byte, _ netip.Addr, to netip.AddrPort) error {
-	_, err := p.conns[0].WriteToUDPAddrPort(packets[0], to)
+	_, err := p.Conns[0].WriteToUDPAddrPort(packets[0], to)
 	return err
 }
 
@@ -63,5 +64,7 @@ func listLinks() (links []hostLink, err error) {
 	return links, err
 }
 
-// OpenLanes returns conn alone, since only Linux can sort one port's packets among several sockets.
-func OpenLanes(conn *udp.Conn, _ uint32) []*udp.Conn { return []*udp.Conn{conn} }
+// shareInKernel returns conn alone, since only Linux can sort one port's packets among several sockets.
+func shareInKernel(conn *udp.Conn, _ program) []*udp.Conn { return []*udp.Conn{conn} }
+
+func attach(*udp.Conn, program) error { return errors.ErrUnsupported }

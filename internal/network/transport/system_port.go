@@ -24,8 +24,7 @@ const (
 
 // A systemPort is one UDP port.
 type systemPort struct {
-	// conns has a socket for each lane and one for links, where the system can sort packets among them.
-	conns  []*udp.Conn
+	*Sorter
 	local  netip.AddrPort
 	opened time.Time
 	// proved is set once it has got an answer that no other port got, and used by each packet after that.
@@ -51,7 +50,7 @@ func (s *systemSocket) openPort(number uint16) (*systemPort, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &systemPort{conns: []*udp.Conn{udp.Wrap(conn)}, local: conn.LocalAddr().(*net.UDPAddr).AddrPort(), opened: time.Now()}
+	p := &systemPort{Sorter: s.newSorter(udp.Wrap(conn), 0), local: conn.LocalAddr().(*net.UDPAddr).AddrPort(), opened: time.Now()}
 	if err := p.tune(); err != nil {
 		return nil, errors.Join(err, p.close())
 	}
@@ -61,12 +60,12 @@ func (s *systemSocket) openPort(number uint16) (*systemPort, error) {
 func (p *systemPort) isOpen() bool { return p != nil && !p.closed.Load() }
 
 func (p *systemPort) connFor(data []byte) *udp.Conn {
-	return p.conns[min(int(packet.LaneOf(data)), len(p.conns)-1)]
+	return p.Conns[min(int(packet.LaneOf(data)), len(p.Conns)-1)]
 }
 
 func (p *systemPort) close() (err error) {
 	p.closed.Store(true)
-	for _, conn := range p.conns {
+	for _, conn := range p.Conns {
 		err = errors.Join(err, conn.Close())
 	}
 	return err

@@ -86,6 +86,8 @@ type Receiver interface {
 	Receive(data []byte, segment int, from netip.AddrPort)
 	// Moved says that Prefixes may have changed, or the route by which packets leave.
 	Moved()
+	// Regulars is for a Sorter, and lists the most needed first.
+	Regulars() []Regular
 }
 
 // Stats counts what a Mux has done since it opened.

@@ -69,16 +69,5 @@ func (w *worker) finish() {
 
 // drainTunnels is the worker for the queue.
 func (m *Mux) drainTunnels() {
-	for w, q := new(worker), m.tunnels.queue; ; {
-		select {
-		case <-q.ready:
-			if a, ok := q.take(); ok {
-				w.take(&m.tunnels, a.Run)
-				w.finish()
-				freeBuffer(a.buf)
-			}
-		case <-m.ctx.Done():
-			return
-		}
-	}
+	m.tunnels.queue.drain(m.ctx.Done(), func(w *worker, run packet.Run) { w.take(&m.tunnels, run) })
 }

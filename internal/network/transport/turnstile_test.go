@@ -17,8 +17,9 @@ func TestARemovalWaitsBehindFewOfTheTunnelsCallers(t *testing.T) {
 	const crowd = 400
 	peer, body := keyOf(1).Public(), []byte{0x40, 0, 0, 0}
 	for name, send := range map[string]func(*transport.Mux){
-		"order":     func(m *transport.Mux) { m.Send(peer, packet.Urgent, body) },
-		"signature": func(m *transport.Mux) { m.Send(peer, packet.Replica, body) },
+		"order":     func(m *transport.Mux) { m.Send(peer, packet.Urgent, []byte{packet.OrderKind, 0}) },
+		"signature": func(m *transport.Mux) { m.Send(peer, packet.Replica, []byte{0, packet.SignatureKind}) },
+		"vote":      func(m *transport.Mux) { m.Send(peer, packet.Replica, body) },
 		"link":      func(m *transport.Mux) { _, _ = m.PacketConn().WriteTo(body, transport.Addr(peer)) },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -45,6 +46,7 @@ func TestARemovalWaitsBehindFewOfTheTunnelsCallers(t *testing.T) {
 			for range crowd / 2 {
 				callers.Go(func() { mux.Send(peer, packet.Handshakes, body) })
 				callers.Go(func() { mux.Withheld(peer, false) })
+				callers.Go(func() { mux.Try(peer, packet.Urgent, body, false) })
 			}
 			time.Sleep(100 * time.Millisecond)
 			callers.Go(func() { send(mux); close(sent) })

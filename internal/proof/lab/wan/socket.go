@@ -62,8 +62,8 @@ func (h *host) ListenUDP(addr netip.AddrPort) (transport.Socket, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &socket{host: h, conns: transport.OpenLanes(udp.Wrap(conn), headerSize), port: cmp.Or(addr.Port(), Listen.Port())}
-	for _, conn := range s.conns {
+	s := &socket{host: h, Sorter: transport.NewSorter(udp.Wrap(conn), headerSize), port: cmp.Or(addr.Port(), Listen.Port())}
+	for _, conn := range s.Conns {
 		if err = errors.Join(conn.SetReadBuffer(4<<20), conn.SetWriteBuffer(4<<20)); err != nil {
 			return nil, errors.Join(err, s.Close())
 		}
@@ -95,14 +95,14 @@ type packet struct {
 
 type socket struct {
 	*host
-	// conns has one for each lane, as the product's own socket does.
-	conns []*udp.Conn
-	port  uint16
+	*transport.Sorter
+	port uint16
 }
 
-// A lane is the reader of one of those.
+// A lane is the reader of one of the Sorter's sockets.
 type lane struct {
 	*socket
+	removals bool
 	// waiting holds the packets in flight to it, soonest first.
 	waiting []packet
 }
@@ -110,7 +110,7 @@ type lane struct {
 func (s *socket) Port() uint16 { return s.port }
 
 func (s *socket) Close() (err error) {
-	for _, conn := range s.conns {
+	for _, conn := range s.Conns {
 		err = errors.Join(err, conn.Close())
 	}
 	return err
@@ -200,7 +200,7 @@ func (s *socket) frame(f *framer, target int, pk packet, wait time.Duration) {
 
 func (s *socket) flush(f *framer) {
 	for left := f.datagrams; len(left) > 0; {
-		sent, _ := s.conns[0].Send(left...) // one that fails is lost
+		sent, _ := s.Conns[0].Send(left...) // one that fails is lost
 		left = left[min(sent+1, len(left)):]
 	}
 	f.bytes, f.datagrams = f.bytes[:0], f.datagrams[:0]
@@ -209,10 +209,14 @@ func (s *socket) flush(f *framer) {
 
 func (s *socket) Serve(r transport.Receiver) {
 	var readers sync.WaitGroup
-	for _, conn := range s.conns[1:] {
-		readers.Go(func() { (&lane{socket: s}).serve(conn, r) })
+	for i, conn := range s.Conns {
+		l := &lane{socket: s, removals: i == transport.RemovalQueue}
+		if read := func() { l.serve(conn, r) }; l.removals {
+			readers.Go(func() { udp.OnLargeStack(read) })
+		} else {
+			readers.Go(read)
+		}
 	}
-	udp.OnLargeStack(func() { (&lane{socket: s}).serve(s.conns[0], r) }) // the orders' lane
 	readers.Wait()
 }
 
@@ -274,6 +278,8 @@ func (s *lane) advance(pk packet, wait time.Duration, r transport.Receiver) {
 	}
 	if ok && (pk.stage == broadcast || pk.to == netip.AddrPortFrom(own, s.port)) {
 		s.table.hosts[s.index].meter[in].Add(uint64(size))
-		r.Receive(pk.data, len(pk.data), pk.from)
+		if !s.removals || s.Admit(pk.data, len(pk.data), r) {
+			r.Receive(pk.data, len(pk.data), pk.from)
+		}
 	}
 }

@@ -26,7 +26,9 @@ type end struct {
 }
 
 func (e *end) Receive(data []byte, _ int, from netip.AddrPort) { e.arrived <- arrival{from, len(data)} }
-func (e *end) Moved()                                          { e.moved <- struct{}{} }
+func (*end) Regulars() []transport.Regular                     { return nil }
+
+func (e *end) Moved() { e.moved <- struct{}{} }
 
 // open makes a network with one host for each of the given site numbers.
 func open(tb testing.TB, seed uint64, sites []Site, at ...int) (*WAN, []*end) {

@@ -1,0 +1,199 @@
+package transport
+
+import (
+	"encoding/binary"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/net/bpf"
+	"golang.org/x/time/rate"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/network/packet"
+	"qmesh/internal/network/udp"
+)
+
+// A port has a queue and a reader for each lane, and two more.
+const (
+	// linkQueue takes the links' packets. A hub that is short of processor time has long queues of lookups,
+	// probes and handshakes, which grow with the tunnels. Signatures travel by link too, and must not wait in them.
+	linkQueue = int(packet.Lanes) + iota
+	// RemovalQueue takes orders and signatures, and leaves the checks in their lane's queue.
+	RemovalQueue
+	queues
+)
+
+const (
+	// Each Regular may put removalRate packets a second into RemovalQueue, and so may all other senders together.
+	removalRate, removalBurst = 100, 500
+	// Whoever sends more goes to the checks' queue for shutFor.
+	shutFor = time.Minute
+	// maxRegulars keeps the program within what any kernel allows.
+	maxRegulars = 250
+)
+
+// A Regular is a peer from which this device expects removals.
+type Regular struct {
+	Key    wire.Key
+	Ticket packet.Ticket
+}
+
+// A pass lets packets into RemovalQueue. It is a Regular's Ticket or, since release 58bc3ff sends none, the start
+// of its key. Anyone can forge that, so the two have a budget each. The zero value is the pass of all other senders.
+type pass struct {
+	by    passKind
+	value uint32
+}
+
+type passKind uint8
+
+const (
+	byTicket passKind = iota + 1
+	byKey
+)
+
+func (r Regular) passes() []pass {
+	return []pass{{byTicket, uint32(r.Ticket)}, {byKey, binary.BigEndian.Uint32(r.Key[:])}}
+}
+
+// A Sorter divides one port's packets among queues, so that none waits behind another kind. It writes the
+// rule as a BPF program, which Linux runs in the kernel. Elsewhere the port's one reader runs it.
+type Sorter struct {
+	// Conns has a socket for each queue if the kernel sorts, and otherwise just one.
+	Conns  []*udp.Conn
+	offset uint32
+	vm     atomic.Pointer[bpf.VM]
+
+	mu sync.Mutex
+	// budgets has an entry for each pass. Until all other senders have overrun theirs, there is no other.
+	budgets map[pass]*budget
+}
+
+type budget struct {
+	*rate.Limiter
+	shutUntil time.Time
+}
+
+func newBudget() *budget { return &budget{Limiter: rate.NewLimiter(removalRate, removalBurst)} }
+
+func (b *budget) shut() bool { return !b.shutUntil.IsZero() }
+
+// NewSorter takes over conn. Each packet lies offset bytes into its datagram.
+func NewSorter(conn *udp.Conn, offset uint32) *Sorter {
+	s := newSorter(conn, offset)
+	s.Conns = shareInKernel(conn, s.program())
+	return s
+}
+
+func newSorter(conn *udp.Conn, offset uint32) *Sorter {
+	s := &Sorter{Conns: []*udp.Conn{conn}, offset: offset, budgets: map[pass]*budget{{}: newBudget()}}
+	s.install()
+	return s
+}
+
+// queueOf does what the kernel cannot.
+func (s *Sorter) queueOf(data []byte) int {
+	queue, _ := s.vm.Load().Run(data) // a packet that is too short is in the first
+	return queue
+}
+
+func (s *Sorter) install() {
+	if len(s.Conns) > 1 {
+		_ = attach(s.Conns[0], s.program()) // the last program stays, and Admit still drops the excess
+		return
+	}
+	vm, _ := bpf.NewVM(s.program()) // a test runs it
+	s.vm.Store(vm)
+}
+
+// Admit is for the reader of RemovalQueue. It charges a run of packets to their sender, and reports whether to take them.
+func (s *Sorter) Admit(data []byte, segment int, r Receiver) bool {
+	claim := Regular{Key: packet.Parse(data[:segment], make([]packet.Header, 0, packet.MaxRelays)).From, Ticket: packet.TicketOf(data[:segment])}
+	now, cost := time.Now(), max(len(data)/max(segment, 1), len(data)/packet.SafeSize)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for {
+		b := s.budgetOf(claim)
+		if b.shut() || b.AllowN(now, cost) {
+			return !b.shut()
+		}
+		if !s.flooded() {
+			time.AfterFunc(time.Second, func() { s.review(r) })
+		}
+		b.shutUntil = now.Add(shutFor)
+		s.list(r.Regulars())
+		s.install()
+	}
+}
+
+func (s *Sorter) budgetOf(claim Regular) *budget {
+	for _, p := range claim.passes() {
+		if b := s.budgets[p]; b != nil {
+			return b
+		}
+	}
+	return s.budgets[pass{}]
+}
+
+func (s *Sorter) flooded() bool {
+	for _, b := range s.budgets {
+		if b.shut() {
+			return true
+		}
+	}
+	return false
+}
+
+// list gives passes to just these regulars.
+func (s *Sorter) list(regulars []Regular) {
+	old := s.budgets
+	s.budgets = map[pass]*budget{{}: old[pass{}]}
+	for _, r := range regulars[:min(len(regulars), maxRegulars)] {
+		for _, p := range r.passes() {
+			if s.budgets[p] = old[p]; old[p] == nil {
+				s.budgets[p] = newBudget()
+			}
+		}
+	}
+}
+
+// review runs each second while any sender is shut out.
+func (s *Sorter) review(r Receiver) {
+	regulars := r.Regulars()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	before := s.program()
+	s.list(regulars)
+	for _, b := range s.budgets {
+		if time.Now().After(b.shutUntil) {
+			b.shutUntil = time.Time{}
+		}
+	}
+	if s.flooded() {
+		time.AfterFunc(time.Second, func() { s.review(r) })
+	} else {
+		s.list(nil)
+	}
+	if !slices.Equal(before, s.program()) {
+		s.install()
+	}
+}
+
+func (s *Sorter) program() []bpf.Instruction {
+	rules := admission{others: !s.budgets[pass{}].shut()}
+	for p, b := range s.budgets {
+		switch {
+		case p.by == byTicket && b.shut():
+			rules.shutTickets = append(rules.shutTickets, p.value)
+		case p.by == byTicket:
+			rules.tickets = append(rules.tickets, p.value)
+		case p.by == byKey && b.shut():
+			rules.shutKeys = append(rules.shutKeys, p.value)
+		case p.by == byKey:
+			rules.keys = append(rules.keys, p.value)
+		}
+	}
+	return sortProgram(s.offset, rules)
+}
