@@ -114,7 +114,7 @@ func cutOffCommand(out *output) *cobra.Command {
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return out.produce(cmd, []check.Promise{check.CutOff, check.MembersOnly}, func(o lab.Options) (*record.Record, check.Report, error) {
 				r, report, err := lab.CutOff(cmd.Context(), b, o)
-				if void := b.Removals - len(report.CutOffs()); err == nil && void > 0 {
+				if void := b.Removals - report.Measured(); err == nil && void > 0 {
 					err = fmt.Errorf("the run is void: in %d of %d removals the stolen packets were not getting through beforehand", void, b.Removals)
 				}
 				return r, report, err

@@ -59,7 +59,7 @@ func TestLabMeasuresTheCutOffBesideTheFloor(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if len(report.Problems(check.CutOff)) > 0 || len(report.CutOffs()) != 2 || len(report.Floor) != 2 || slices.Min(report.Floor) <= 0 {
+	if len(report.Problems(check.CutOff)) > 0 || report.Measured() != 2 || len(report.Floor) != 2 || slices.Min(report.Floor) <= 0 {
 		t.Error(report)
 	}
 }
@@ -124,5 +124,20 @@ duration: 22s`
 	}
 	if last := report.Removals[len(report.Removals)-1]; len(last.Each) < 22 || last.Unfinished > 0 {
 		t.Errorf("the last removal reached %d devices: %+v", len(last.Each), last)
+	}
+}
+
+func TestLabsIPv6OnlyDevicesReachHubsThatHaveBothFamilies(t *testing.T) {
+	t.Parallel()
+	r, err := lab.Run(t.Context(), labPlan(t, `
+sites:
+  - {name: office, count: 2, devices: 1, uplink: {family: dual}}
+  - {name: van, devices: 3, no_gateway: true, uplink: {family: ipv6, nat: easy}}
+steps: [{at: 1s, do: remove, on: van-3}]`), lab.Options{Dir: t.TempDir()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if problems := check.Check(r).Problems(check.CutOff); len(problems) > 0 {
+		t.Error(problems)
 	}
 }

@@ -61,6 +61,8 @@ type Lab struct {
 	// replaying is true while a resumed run goes over past steps, and quiet for those that are on record already.
 	replaying, quiet bool
 
+	// begun is true once the steps have.
+	begun atomic.Bool
 	// lent is true once a test has an admin's key, with which it may remove any device.
 	lent atomic.Bool
 	// proposed holds the ids that each step's proposal printed, by its label.
@@ -111,7 +113,7 @@ func open(plan *scenario.Plan, o Options) (*Lab, error) {
 			l.nodes, l.byName[d.Name] = append(l.nodes, n), n
 		}
 	}
-	err := errors.Join(os.MkdirAll(l.path("devices"), 0o700), os.MkdirAll(o.State, 0o700))
+	err := errors.Join(l.shareProcessors(), os.MkdirAll(l.path("devices"), 0o700), os.MkdirAll(o.State, 0o700))
 	if err != nil {
 		return nil, err
 	}
@@ -210,6 +212,7 @@ func everyNode(*node) bool { return true }
 // begin starts the scenario's time and its traffic.
 func (l *Lab) begin() error {
 	l.note(record.Event{Kind: record.Began})
+	l.begun.Store(true)
 	return l.startFlows()
 }
 

@@ -15,6 +15,8 @@ import (
 type launcher struct {
 	program atomic.Pointer[string]
 	trap    atomic.Pointer[disk.Trap]
+	// cores are those that its processes may use, or nil for any.
+	cores []int
 	// newest is the last daemon, from before it serves.
 	newest atomic.Pointer[process]
 }
@@ -26,7 +28,7 @@ func (l *launcher) launch(cmd *exec.Cmd) error {
 	if trap := l.trap.Load(); trap != nil {
 		return trap.Start(cmd)
 	}
-	return startAsService(cmd)
+	return startAsService(cmd, l.cores)
 }
 
 // Install makes a device's later daemons and commands those of another build of

@@ -38,6 +38,8 @@ type node struct {
 	launcher
 	// live is the process while it runs and is not paused.
 	live atomic.Pointer[process]
+	// resting is held while throttle has stopped it.
+	resting sync.Mutex
 
 	mu       sync.Mutex
 	wanted   bool // to be started by boot
@@ -104,7 +106,9 @@ func (n *node) start() error {
 		n.lab.note(record.Event{Kind: record.Unstarted, Device: n.Name, Text: err.Error()})
 		return fmt.Errorf("%w: %w", errUnstarted, err)
 	}
-	n.live.Store(p)
+	if n.live.Store(p); n.CPU > 0 {
+		go n.throttle(p)
+	}
 	return nil
 }
 
@@ -239,7 +243,7 @@ func (n *node) stop() error {
 
 func (n *node) pause() error {
 	n.flush(false)
-	p := n.live.Swap(nil)
+	p := n.leave()
 	if p == nil {
 		return nil
 	}
@@ -249,7 +253,7 @@ func (n *node) pause() error {
 
 func (n *node) suspend(skip time.Duration) error {
 	n.flush(false)
-	p := n.live.Swap(nil)
+	p := n.leave()
 	if p == nil {
 		return nil
 	}

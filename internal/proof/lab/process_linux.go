@@ -2,6 +2,7 @@ package lab
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -21,10 +22,40 @@ func detach(cmd *exec.Cmd) {
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 }
 
-// startAsService gives a process the TimerSlackNSec of packaging/deb/qmesh.service, which it inherits from this thread.
-func startAsService(cmd *exec.Cmd) error {
+// allowedCores lists those that this process may use.
+func allowedCores() (cores []int) {
+	var set unix.CPUSet
+	_ = unix.SchedGetaffinity(0, &set) // none is the right answer to an error
+	for core := 0; len(cores) < set.Count(); core++ {
+		if set.IsSet(core) {
+			cores = append(cores, core)
+		}
+	}
+	return cores
+}
+
+// processorTime returns what a process has used.
+func processorTime(pid int) (time.Duration, error) {
+	const scheduler = 2 // CPUCLOCK_SCHED, as in clock_getcpuclockid(3)
+	var used unix.Timespec
+	err := unix.ClockGettime(int32(^pid<<3|scheduler), &used)
+	return time.Duration(used.Nano()), err
+}
+
+// startAsService gives a process some cores, and the TimerSlackNSec of packaging/deb/qmesh.service. It inherits both from this thread.
+func startAsService(cmd *exec.Cmd, cores []int) error {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
+	if cores != nil {
+		var before, set unix.CPUSet
+		for _, core := range cores {
+			set.Set(core)
+		}
+		if err := errors.Join(unix.SchedGetaffinity(0, &before), unix.SchedSetaffinity(0, &set)); err != nil {
+			return err
+		}
+		defer unix.SchedSetaffinity(0, &before) //nolint:errcheck // it cannot fail if the first call did not
+	}
 	if err := unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(time.Millisecond), 0, 0, 0); err != nil {
 		return err
 	}

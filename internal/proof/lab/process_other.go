@@ -3,13 +3,16 @@
 package lab
 
 import (
+	"errors"
 	"os/exec"
 	"time"
 )
 
 const memoryDir = ""
 
-func startAsService(cmd *exec.Cmd) error { return cmd.Start() }
-func detach(*exec.Cmd)                   {}
-func awaitStopped(int)                   { time.Sleep(100 * time.Millisecond) }
-func memory(int) (pss, peak uint64)      { return 0, 0 }
+func allowedCores() []int                         { return nil }
+func processorTime(int) (time.Duration, error)    { return 0, errors.ErrUnsupported }
+func startAsService(cmd *exec.Cmd, _ []int) error { return cmd.Start() }
+func detach(*exec.Cmd)                            {}
+func awaitStopped(int)                            { time.Sleep(100 * time.Millisecond) }
+func memory(int) (pss, peak uint64)               { return 0, 0 }

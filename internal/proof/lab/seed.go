@@ -164,14 +164,17 @@ func (l *Lab) endpoints(d *scenario.Device) []string {
 }
 
 func (l *Lab) gatewayEndpoints(d *scenario.Device) []string {
-	site, addr := l.Plan.Sites[d.Site], l.Endpoint(d.Name)
-	switch {
-	case !site.Uplink.Open():
+	site := l.Plan.Sites[d.Site]
+	if !site.Uplink.Open() {
 		return nil
-	case site.TCPEndpoint != 0:
-		return []string{addr.String(), "tcp://" + netip.AddrPortFrom(addr.Addr(), site.TCPEndpoint).String()}
 	}
-	return []string{addr.String()}
+	var endpoints []string
+	for _, addr := range l.network.Endpoints(d.Index) {
+		if endpoints = append(endpoints, addr.String()); site.TCPEndpoint != 0 {
+			endpoints = append(endpoints, "tcp://"+netip.AddrPortFrom(addr.Addr(), site.TCPEndpoint).String())
+		}
+	}
+	return endpoints
 }
 
 // invitation names the device's own gateway and a few others, if they can be reached.

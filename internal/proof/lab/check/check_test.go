@@ -234,8 +234,12 @@ func TestCutOffIsTheLaterOfBarAndLastPacket(t *testing.T) {
 		t.Errorf("by the last packet: %+v", r)
 	}
 	s.drop(record.Heard, "a-1")
-	if report := s.check(); !report.Removals[0].Void || len(report.CutOffs()) > 0 {
-		t.Error("a removal whose stolen packets had not reached a victim counts")
+	report := s.check()
+	if !report.Removals[0].Void || report.Measured() > 0 {
+		t.Error("a removal whose stolen packets had not reached a victim is not void")
+	}
+	if times := report.CutOffs(); len(times) != 1 || times[0] != report.Removals[0].Time {
+		t.Errorf("the headline leaves out a void removal: %v", times)
 	}
 }
 

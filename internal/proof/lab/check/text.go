@@ -9,15 +9,25 @@ import (
 	"time"
 )
 
-// CutOffs returns the times of the removals that are not void.
+// CutOffs returns the times of the removals of stolen devices. Void ones count, since a collapse makes the slowest void.
 func (f Figures) CutOffs() []time.Duration {
 	var times []time.Duration
 	for _, r := range f.Removals {
-		if !r.Void {
+		if r.Stolen || !r.Void {
 			times = append(times, r.Time)
 		}
 	}
 	return times
+}
+
+// Measured counts the removals that are not void.
+func (f Figures) Measured() (count int) {
+	for _, r := range f.Removals {
+		if !r.Void {
+			count++
+		}
+	}
+	return count
 }
 
 // Median returns the middle time, or the upper of two. There must be one.

@@ -80,7 +80,7 @@ func CutOff(r check.Report) []byte {
 	return c.finish()
 }
 
-// A kind says whether a removal counts for the figure.
+// A kind says how well a removal was measured.
 type kind struct{ name, colour string }
 
 var (

@@ -41,7 +41,8 @@ type Device struct {
 	Networks    []string
 	Voucher     bool
 
-	Behind, Threads                  int
+	Behind, Threads, Cores           int
+	CPU                              float64
 	Joining, Off, OwnDisk, NoBattery bool
 }
 
@@ -205,8 +206,12 @@ func (p *Plan) setUp() error {
 		if setup.Behind < 0 || setup.Behind > p.History.Entries-p.History.Enrolments() {
 			return fmt.Errorf("devices, item %d: a history of %d entries leaves nobody %d behind", i+1, p.History.Entries, setup.Behind)
 		}
+		if setup.CPU != 0 && !(setup.CPU >= 0.01 && setup.CPU <= 255) {
+			return fmt.Errorf("devices, item %d: 'cpu' is a number of cores from 0.01 to 255, such as 0.04", i+1)
+		}
 		for _, name := range names {
 			d := p.Device(name)
+			d.CPU, d.Cores = cmp.Or(setup.CPU, d.CPU), max(d.Cores, int(setup.Cores))
 			d.Networks = slices.Concat(d.Networks, setup.Networks)
 			d.Behind = max(d.Behind, setup.Behind)
 			d.Threads = max(d.Threads, int(setup.Threads))

@@ -132,6 +132,10 @@ type Setup struct {
 	NoBattery bool `yaml:"no_battery"`
 	// Threads is how many cores the daemon may use. The default is 2.
 	Threads uint8 `yaml:"threads"`
+	// CPU is the share of one core that the daemon gets once the steps begin, such as 0.04.
+	CPU float64 `yaml:"cpu"`
+	// Cores is how many cores the daemon has to itself.
+	Cores uint8 `yaml:"cores"`
 }
 
 // Load reads a scenario file.

@@ -245,10 +245,16 @@ func (w *WAN) keepBlocks(mask uint64) {
 
 // Endpoint returns a host's own address, or its NAT's if that forwards to it. Other sites can
 // reach it only then, or if its site is Public.
-func (w *WAN) Endpoint(host int) netip.AddrPort {
+func (w *WAN) Endpoint(host int) netip.AddrPort { return w.Endpoints(host)[0] }
+
+// Endpoints is Endpoint for each family that the host has, IPv4 first.
+func (w *WAN) Endpoints(host int) (all []netip.AddrPort) {
 	p := w.table.placeOf(host)
 	site := w.table.settingsOf(p.site())
-	return netip.AddrPortFrom(w.table.exposed(p, site, p.prefixes(site)[0].Addr()), Listen.Port())
+	for _, prefix := range p.prefixes(site) {
+		all = append(all, netip.AddrPortFrom(w.table.exposed(p, site, prefix.Addr()), Listen.Port()))
+	}
+	return all
 }
 
 // Traffic returns what a host has sent and received, on its LAN too.
