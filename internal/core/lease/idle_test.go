@@ -55,6 +55,9 @@ func TestLeasesStayFull(t *testing.T) {
 
 // The dead are the whole panel and those next in line, and nobody has been told.
 func TestLeasesGetPastTheDead(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes many seconds of processor time")
+	}
 	t.Parallel()
 	for _, cutOff := range []bool{false, true} {
 		w := newWorld(t, 40, 3, 41*time.Minute)

@@ -216,6 +216,9 @@ func TestAClockThatShowsLessThanTheUptimeIsNotTrusted(t *testing.T) {
 }
 
 func TestAGrantorAgesALeaseFromABackup(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes many seconds of processor time")
+	}
 	t.Parallel()
 	for name, c := range map[string]struct {
 		age       time.Duration // of the backup
@@ -432,6 +435,9 @@ func TestAnswering(t *testing.T) {
 
 // Whatever happens, a device that lacks an order is not leased L after a quorum held it.
 func TestNoFaultOutlastsALease(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes many seconds of processor time")
+	}
 	t.Parallel()
 	for seed := range byte(12) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {

@@ -119,6 +119,9 @@ func attack(seed uint64, vouchers, f, liars int) error {
 }
 
 func TestNoAttackForksOrStopsTheLog(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes many seconds of processor time")
+	}
 	for _, size := range [][2]int{{1, 0}, {2, 0}, {3, 0}, {4, 1}, {5, 1}, {7, 2}, {10, 3}} {
 		t.Run(fmt.Sprint(size[0], " vouchers"), func(t *testing.T) {
 			t.Parallel()
@@ -133,6 +136,9 @@ func TestNoAttackForksOrStopsTheLog(t *testing.T) {
 
 // Among these the panel has five to seven members, of which up to four lie.
 func TestNoAttackThroughAPanelForksOrStopsTheLog(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes many seconds of processor time")
+	}
 	t.Parallel()
 	for seed := range *seeds / 4 {
 		if err := attack(seed, 14, 4, 4-int(seed%3/2)*4); err != nil {

@@ -61,6 +61,9 @@ func TestOneAdminCannotReorderSavedChanges(t *testing.T) {
 
 // An opener has room to drop only so many changes, and admin1 proposes more.
 func TestOneAdminCannotCrowdOutAnOpener(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes many seconds of processor time")
+	}
 	for _, entries := range []int{1, 4} {
 		t.Run(fmt.Sprint(entries), func(t *testing.T) {
 			t.Parallel()

@@ -28,6 +28,9 @@ type printed struct {
 // Nine admins propose, approve and reject at three desks that are seldom in touch. Then any five approve any id that was printed.
 // They decide nothing else, except a change that one of them has signed, which may be saved where they cannot see.
 func TestAnyFiveApprovalsLandAChange(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes many seconds of processor time")
+	}
 	const patience = 4
 	var rounds [patience + 1]atomic.Int64
 	for seed := range *quorums {

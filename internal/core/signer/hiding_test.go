@@ -108,6 +108,9 @@ var hidingTricks = map[string]func(h *hider, next int){
 
 // Two changes wait as rivals. Admin1 acts before every command, and the others come in turn or at random.
 func TestAnAdminWhoHidesWhatItListsIsOutrun(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes many seconds of processor time")
+	}
 	for name, trick := range hidingTricks {
 		for honest := 5; honest <= 8; honest++ {
 			for seed := range *hidings {

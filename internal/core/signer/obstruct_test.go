@@ -69,6 +69,9 @@ func (w *world) obstruct(rng *rand.Rand) {
 
 // With odd seeds the vouchers are gone, and the others want a reseat.
 func TestOneAdminCannotStopTheLog(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes many seconds of processor time")
+	}
 	seeds := []uint64{2887, 2977, 12327} // each of which once did
 	for seed := range *obstructions {
 		seeds = append(seeds, seed)

@@ -61,6 +61,9 @@ func TestAWithdrawnRemovalBlocksNoReseat(t *testing.T) {
 
 // While the vouchers are down, admins who all sign at one device keep a reseat possible.
 func TestOneDeskSavesNoRivals(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes many seconds of processor time")
+	}
 	for seed := range *seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

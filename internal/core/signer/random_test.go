@@ -18,6 +18,9 @@ var seeds = flag.Uint64("seeds", 400, "how many random histories to try")
 // TestRandomHistories has honest admins act at random at cut-off sites. Then
 // all but a bare quorum lose their keys, and those left must finish everything.
 func TestRandomHistories(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes many seconds of processor time")
+	}
 	var rounds [4]atomic.Int64
 	for seed := range *seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

@@ -97,6 +97,9 @@ func (w *world) harass(play trick) {
 
 // Admin1 acts after every command. The others come in turn, and with odd seeds those who have been keep an agent running.
 func TestAnAdminWhoKeepsOpeningTermsIsOutrun(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes many seconds of processor time")
+	}
 	for _, c := range []struct {
 		name              string
 		honest            int

@@ -26,6 +26,9 @@ func TestBesideThePreviousRelease(t *testing.T) {
 
 // besideRelease gives a release's program a name, for scripts that run it as well as this one.
 func besideRelease(t *testing.T, release builds.Release, name string, scripts ...string) {
+	if testing.Short() {
+		t.Skip("compiles a release")
+	}
 	t.Parallel()
 	dir := t.TempDir()
 	if err := os.Rename(release.Build(t, "qmesh"), filepath.Join(dir, name)); err != nil {

@@ -136,6 +136,9 @@ func TestMistakesAreNamed(t *testing.T) {
 }
 
 func TestShippedScenariosPlanAndShareEvenly(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes many seconds of processor time")
+	}
 	files, _ := filepath.Glob("../../../../scenarios/*.yaml")
 	reach, _ := filepath.Glob("../../../../scenarios/reach/*.yaml")
 	files = append(files, reach...)

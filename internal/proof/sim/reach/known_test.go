@@ -6,6 +6,9 @@ import "testing"
 
 // The site has no UDP, so few of the dozens of hubs answer it, and it goes on trying the rest.
 func TestKnownIssueASiteThatIsNotLostCanPassItsNATBudget(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes many seconds of processor time")
+	}
 	t.Parallel()
 	if r := Run(402481, Options{Design: Shipped}); r.Misses[NATEntries] == "" {
 		t.Error("it kept to the budget")
@@ -29,6 +32,9 @@ func TestKnownIssueASealCanBeLateAfterALongStall(t *testing.T) {
 
 // All four hubs of 29 sites are thinned to 256 kbit/s. Two removals fill that, and the sites' dials, records and seals keep it full.
 func TestKnownIssueARemovalIsLateWhenEveryHubsUplinkIsThin(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes many seconds of processor time")
+	}
 	t.Parallel()
 	if r := Run(707443, Options{Design: Shipped}); r.Misses[CutOff] == "" {
 		t.Error("it was in time")

@@ -114,6 +114,9 @@ func TestTheOracleAsksForNothingImpossible(t *testing.T) {
 }
 
 func TestTheOracleCatchesADesignThatLacksAHabit(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes many seconds of processor time")
+	}
 	for _, lacks := range []string{"LAN", "TCP", "addresses"} {
 		t.Run(lacks, func(t *testing.T) {
 			t.Parallel()

@@ -26,6 +26,9 @@ func needs(t *testing.T, check Check, fault string, w weakness) {
 }
 
 func TestEachRuleIsNeeded(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes many seconds of processor time")
+	}
 	t.Parallel()
 	for rule, spoil := range map[string]func(*overlay.Send) bool{
 		"asking needs no link": func(s *overlay.Send) bool { return s.Way == overlay.Routed },
@@ -77,6 +80,9 @@ func forsake(p Purpose) func(*stack, *route.Effects) {
 }
 
 func TestEachCheckCanFail(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes many seconds of processor time")
+	}
 	t.Parallel()
 	for _, c := range []struct {
 		check  Check
