@@ -124,3 +124,10 @@ func (t *Table) consumePhoneResponse(b *bare) wire.Refusal {
 	})
 	return refusal
 }
+
+// mayShake reports whether messages that hold no packet may go to p. A phone keeps its
+// session through a lapse, because its app is slow to make another.
+func (p *Peer) mayShake() bool {
+	refusal := p.table.cfg.Refuses(p.key)
+	return refusal == "" || p.phone && !filter.Final(refusal)
+}

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"qmesh/internal/device/tunnel/envelope"
-	"qmesh/internal/device/tunnel/filter"
 	"qmesh/internal/device/tunnel/wg"
 )
 
@@ -77,13 +76,6 @@ func (p *Peer) keepalive(now time.Duration) {
 
 func (p *Peer) transmit(message []byte) {
 	p.outbox = append(p.outbox, func() { p.table.cfg.Mux.SendTunnel(*p.remote.Load(), message) })
-}
-
-// mayShake reports whether messages that hold no packet may go to p. A phone keeps its
-// session through a lapse, because its app is slow to make another.
-func (p *Peer) mayShake() bool {
-	refusal := p.table.cfg.Refuses(p.key)
-	return refusal == "" || p.phone && !filter.Final(refusal)
 }
 
 func (p *Peer) answers() {
