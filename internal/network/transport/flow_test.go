@@ -78,17 +78,19 @@ func TestAnAddressChangeLeavesAGapUnderThreeSeconds(t *testing.T) {
 		"onto the voucher's network": {hard, hard, move(0)},
 	} {
 		t.Run(name, func(t *testing.T) {
-			m, _, a, b := trio(t, c.far, c.near)
-			d := m.download(a, b)
-			time.Sleep(time.Second)
-			if err := c.change(m); err != nil {
-				t.Fatal(err)
-			}
-			m.flowing(d)
-			gap := time.Duration(d.gap.Load())
-			if t.Log(gap); gap >= 3*time.Second {
-				t.Errorf("the gap was %v", gap)
-			}
+			inVirtualTime(t, func(t *testing.T) {
+				m, _, a, b := trio(t, c.far, c.near)
+				d := m.download(a, b)
+				time.Sleep(time.Second)
+				if err := c.change(m); err != nil {
+					t.Fatal(err)
+				}
+				m.flowing(d)
+				gap := time.Duration(d.gap.Load())
+				if t.Log(gap); gap >= 3*time.Second {
+					t.Errorf("the gap was %v", gap)
+				}
+			})
 		})
 	}
 }
@@ -100,20 +102,22 @@ func TestLargePacketsCrossASmallMTU(t *testing.T) {
 		mtu int
 	}{"direct": {public, 1100}, "relayed": {hard, 1100}, "tiny": {public, 576}} {
 		t.Run(name, func(t *testing.T) {
-			m, _, a, b := trio(t, hard, c.far)
-			heard := m.echoes(a, b, 1312)
-			m.until("whole packets are measured to fit", func() bool { return a.Route(b.key).MaxPacket >= 1312 })
+			inVirtualTime(t, func(t *testing.T) {
+				m, _, a, b := trio(t, hard, c.far)
+				heard := m.echoes(a, b, 1312)
+				m.until("whole packets are measured to fit", func() bool { return a.Route(b.key).MaxPacket >= 1312 })
 
-			small := hard
-			small.MTU = c.mtu
-			m.SetSite(1, small)
-			time.Sleep(100 * time.Millisecond)
-			before := heard.Load()
-			m.until("packets pass again", func() bool { return heard.Load() > before+20 })
-			if r := a.Route(b.key); r.MaxPacket > c.mtu-28 {
-				t.Errorf("the route %+v does not show the small MTU", r)
-			}
-			m.shake(b, a, 20_000)
+				small := hard
+				small.MTU = c.mtu
+				m.SetSite(1, small)
+				time.Sleep(100 * time.Millisecond)
+				before := heard.Load()
+				m.until("packets pass again", func() bool { return heard.Load() > before+20 })
+				if r := a.Route(b.key); r.MaxPacket > c.mtu-28 {
+					t.Errorf("the route %+v does not show the small MTU", r)
+				}
+				m.shake(b, a, 20_000)
+			})
 		})
 	}
 }

@@ -12,6 +12,7 @@ import (
 )
 
 func TestASearchResendsNoTunnelPacketFromBeforeALapse(t *testing.T) {
+	t.Parallel() // in real time, since leases go by the system's clock
 	m := newMesh(t, []wan.Site{{}}, spec{voucher: true}, spec{})
 	to, from := m.devices[0], m.devices[1]
 	to.tap.dropIf(func([]byte) bool { return true })

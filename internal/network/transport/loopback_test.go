@@ -98,19 +98,21 @@ func TestMembersMeetOverIPv6(t *testing.T) {
 }
 
 func TestAMuxOnLoopbackSendsNothingElsewhere(t *testing.T) {
-	m := newMesh(t, []wan.Site{public}, spec{voucher: true}, spec{})
-	voucher, d := m.devices[0], m.devices[1]
-	m.deliver(voucher, d)
-	d.Close()
-	d.config.Listen = netip.MustParseAddrPort("127.0.0.1:1")
-	before := m.Traffic(d.index).Out
-	m.start(d)
-	d.Send(voucher.key, packet.Replica, nil)
-	voucher.Send(d.key, packet.Replica, nil)
-	time.Sleep(1500 * time.Millisecond)
-	if sent := m.Traffic(d.index).Out - before; sent > 0 || before == 0 {
-		t.Errorf("it sent %d bytes, and %d before it moved to loopback", sent, before)
-	}
+	inVirtualTime(t, func(t *testing.T) {
+		m := newMesh(t, []wan.Site{public}, spec{voucher: true}, spec{})
+		voucher, d := m.devices[0], m.devices[1]
+		m.deliver(voucher, d)
+		d.Close()
+		d.config.Listen = netip.MustParseAddrPort("127.0.0.1:1")
+		before := m.Traffic(d.index).Out
+		m.start(d)
+		d.Send(voucher.key, packet.Replica, nil)
+		voucher.Send(d.key, packet.Replica, nil)
+		time.Sleep(1500 * time.Millisecond)
+		if sent := m.Traffic(d.index).Out - before; sent > 0 || before == 0 {
+			t.Errorf("it sent %d bytes, and %d before it moved to loopback", sent, before)
+		}
+	})
 }
 
 func TestBadAddressesAreRefused(t *testing.T) {

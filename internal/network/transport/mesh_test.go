@@ -4,14 +4,13 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"qmesh/internal/base/wire"
@@ -82,25 +81,28 @@ func rosterOf(tb testing.TB, specs []spec) *roster.Roster {
 	return r
 }
 
-func newMesh(t *testing.T, sites []wan.Site, specs ...spec) *mesh {
+// inVirtualTime runs a test on a clock that a busy machine cannot hurry.
+func inVirtualTime(t *testing.T, test func(*testing.T)) {
 	t.Parallel()
-	dir := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		t.Cleanup(func() { time.Sleep(time.Minute) }) // the clock stops with the test, so let what sleeps end first
+		test(t)
+	})
+}
+
+func newMesh(t *testing.T, sites []wan.Site, specs ...spec) *mesh {
 	var hosts []wan.Host
 	for i, addr := range wan.Loopback(len(specs)) {
 		hosts = append(hosts, wan.Host{Site: specs[i].site, Real: addr})
 	}
-	w, err := wan.Create(dir, 1, sites, hosts)
+	w, err := wan.Create(t.TempDir(), 1, sites, hosts)
 	if err != nil {
 		t.Fatal(err)
 	}
 	m, members := &mesh{WAN: w, t: t}, rosterOf(t, specs)
 	var hints []directory.Hint
 	for i, s := range specs {
-		network, err := wan.Attach(dir, i)
-		if err != nil {
-			t.Fatal(err)
-		}
-		d := &device{index: i, site: s.site, key: keyOf(i).Public(), inbox: map[string]wire.Key{}, tap: &tap{Network: network}}
+		d := &device{index: i, site: s.site, key: keyOf(i).Public(), inbox: map[string]wire.Key{}, tap: &tap{Network: w.AttachInMemory(i)}}
 		d.view.Store(&view.View{Self: d.key, Roster: members})
 		d.config = transport.Config{Key: keyOf(i), Log: testLog, Listen: wan.Listen, View: d.view.Load, Network: d.tap, Save: d.save}
 		if s.voucher && sites[s.site].NAT == wan.Public {
@@ -127,10 +129,7 @@ func (d *device) save(data []byte) {
 
 func (m *mesh) start(d *device) {
 	d.config.Saved = d.saved
-	var mux *transport.Mux
-	var err error
-	// A program that another test is starting holds a copy of the old socket until it runs.
-	retry(m.t, patience, func() bool { mux, err = transport.Open(d.config); return !errors.Is(err, syscall.EADDRINUSE) })
+	mux, err := transport.Open(d.config)
 	if err != nil {
 		m.t.Fatal(err)
 	}

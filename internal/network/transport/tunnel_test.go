@@ -57,8 +57,10 @@ func TestMessagesPassATunnelThatIsNotBeingRead(t *testing.T) {
 		try(t, muxes[1], muxes[0], keys[0], func() bool { return muxes[1].Stats().Tunnel.TxBytes > beyondAnyBuffer })
 	})
 	t.Run("with one reader for everything", func(t *testing.T) {
-		m := newMesh(t, []wan.Site{{}}, spec{voucher: true}, spec{})
-		to := m.devices[0]
-		try(t, m.devices[1].Mux, to.Mux, to.key, func() bool { return to.Stats().Drops["queue-full"] > 0 })
+		inVirtualTime(t, func(t *testing.T) {
+			m := newMesh(t, []wan.Site{{}}, spec{voucher: true}, spec{})
+			to := m.devices[0]
+			try(t, m.devices[1].Mux, to.Mux, to.key, func() bool { return to.Stats().Drops["queue-full"] > 0 })
+		})
 	})
 }

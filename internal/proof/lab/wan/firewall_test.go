@@ -28,7 +28,7 @@ func TestRatesUpAndDownDiffer(t *testing.T) {
 		e[0].Send(make([]byte, 172), w.Endpoint(1))
 		e[1].Send(make([]byte, 172), w.Endpoint(0))
 	}
-	if up, down := len(e[0].drain()), len(e[1].drain()); up > 5 || down != 20 {
+	if up, down := len(e[0].drain(0)), len(e[1].drain(20)); up > 5 || down != 20 {
 		t.Errorf("of 20 packets, %d went up and %d came down", up, down)
 	}
 }

@@ -30,6 +30,9 @@ type host struct {
 	// listeners holds the invented TCP ports, which share one real listener.
 	listeners map[uint16]*listener
 	acceptor  net.Listener
+
+	listenReal func(netip.AddrPort) (net.Listener, error)
+	dialReal   func(context.Context, netip.AddrPort) (net.Conn, error)
 }
 
 // Attach returns the network for one host of the WAN that was created in dir.
@@ -41,7 +44,17 @@ func Attach(dir string, index int) (transport.Network, error) {
 	if t.version != tableVersion || index < 0 || index >= MaxHosts || t.hosts[index].port == 0 {
 		return nil, errors.Join(fmt.Errorf("the network in %s has no host %d", dir, index), unmapTable(t))
 	}
-	return &host{table: t, index: index, random: rand.New(rand.NewPCG(t.seed, uint64(index))), listeners: map[uint16]*listener{}}, nil
+	return newHost(t, index), nil
+}
+
+func newHost(t *table, index int) *host {
+	return &host{
+		table: t, index: index, random: rand.New(rand.NewPCG(t.seed, uint64(index))), listeners: map[uint16]*listener{},
+		listenReal: func(addr netip.AddrPort) (net.Listener, error) { return net.Listen("tcp4", addr.String()) },
+		dialReal: func(ctx context.Context, to netip.AddrPort) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, "tcp4", to.String())
+		},
+	}
 }
 
 func (h *host) locate() (place, *Site) {
@@ -63,6 +76,7 @@ func (h *host) ListenUDP(addr netip.AddrPort) (transport.Socket, error) {
 		return nil, err
 	}
 	s := &socket{host: h, Sorter: transport.NewSorter(udp.Wrap(conn), headerSize), port: cmp.Or(addr.Port(), Listen.Port())}
+	s.sendReal = s.Conns[0].Send
 	for _, conn := range s.Conns {
 		if err = errors.Join(conn.SetReadBuffer(4<<20), conn.SetWriteBuffer(4<<20)); err != nil {
 			return nil, errors.Join(err, s.Close())
@@ -96,7 +110,8 @@ type packet struct {
 type socket struct {
 	*host
 	*transport.Sorter
-	port uint16
+	port     uint16
+	sendReal func(...udp.Datagram) (int, error)
 }
 
 // A lane is the reader of one of the Sorter's sockets.
@@ -200,7 +215,7 @@ func (s *socket) frame(f *framer, target int, pk packet, wait time.Duration) {
 
 func (s *socket) flush(f *framer) {
 	for left := f.datagrams; len(left) > 0; {
-		sent, _ := s.Conns[0].Send(left...) // one that fails is lost
+		sent, _ := s.sendReal(left...) // one that fails is lost
 		left = left[min(sent+1, len(left)):]
 	}
 	f.bytes, f.datagrams = f.bytes[:0], f.datagrams[:0]
@@ -225,30 +240,39 @@ func (s *lane) serve(conn *udp.Conn, r transport.Receiver) {
 	var deadline time.Time
 	for reader := udp.NewReader(64 << 10); ; {
 		m, err := reader.Read(conn)
-		switch buf := m.Data; {
-		case errors.Is(err, net.ErrClosed):
+		if errors.Is(err, net.ErrClosed) {
 			return
-		case err != nil:
-		case len(buf) <= headerSize:
-			r.Moved()
-		default:
-			pk := packet{stage: stage(buf[0]), from: readAddr(buf[1:]), to: readAddr(buf[1+packedSize:]), data: buf[headerSize:]}
-			s.advance(pk, time.Duration(binary.BigEndian.Uint32(buf[headerSize-4:]))*time.Microsecond, r)
+		} else if err == nil {
+			s.take(m.Data, r)
 		}
-		for len(s.waiting) > 0 && !s.waiting[0].due.After(time.Now()) {
-			pk := s.waiting[0]
-			s.waiting[0], s.waiting = packet{}, s.waiting[1:]
-			s.advance(pk, 0, r)
-		}
-		var next time.Time
-		if len(s.waiting) > 0 {
-			next = s.waiting[0].due
-		}
-		if !next.Equal(deadline) {
+		if next := s.release(r); !next.Equal(deadline) {
 			deadline = next
 			_ = conn.SetReadDeadline(next) // fails only once closed, which Read reports
 		}
 	}
+}
+
+// take reads one real datagram.
+func (s *lane) take(buf []byte, r transport.Receiver) {
+	if len(buf) <= headerSize {
+		r.Moved()
+		return
+	}
+	pk := packet{stage: stage(buf[0]), from: readAddr(buf[1:]), to: readAddr(buf[1+packedSize:]), data: buf[headerSize:]}
+	s.advance(pk, time.Duration(binary.BigEndian.Uint32(buf[headerSize-4:]))*time.Microsecond, r)
+}
+
+// release advances the packets that are due, and returns when the next will be, if any waits.
+func (s *lane) release(r transport.Receiver) (next time.Time) {
+	for len(s.waiting) > 0 && !s.waiting[0].due.After(time.Now()) {
+		pk := s.waiting[0]
+		s.waiting[0], s.waiting = packet{}, s.waiting[1:]
+		s.advance(pk, 0, r)
+	}
+	if len(s.waiting) > 0 {
+		next = s.waiting[0].due
+	}
+	return next
 }
 
 // advance takes a packet through its stages, once it has waited.

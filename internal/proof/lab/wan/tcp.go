@@ -39,7 +39,7 @@ func (h *host) ListenTCP(addr netip.AddrPort) (net.Listener, error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.acceptor == nil {
-		acceptor, err := net.Listen("tcp4", h.table.hosts[h.index].real().String())
+		acceptor, err := h.listenReal(h.table.hosts[h.index].real())
 		if err != nil {
 			return nil, err
 		}
@@ -119,7 +119,7 @@ func (h *host) DialTCP(ctx context.Context, to netip.AddrPort) (net.Conn, error)
 	if err := wait.For(ctx, 2*h.delayTo(target)); err != nil {
 		return nil, err
 	}
-	conn, err := new(net.Dialer).DialContext(ctx, "tcp4", h.table.hosts[target].real().String())
+	conn, err := h.dialReal(ctx, h.table.hosts[target].real())
 	if err != nil {
 		return nil, err
 	}

@@ -22,6 +22,8 @@ import (
 	"sync"
 	"time"
 
+	"qmesh/internal/network/udp"
+
 	"qmesh/internal/network/transport"
 )
 
@@ -121,6 +123,7 @@ type WAN struct {
 	table        *table
 	sites, hosts int
 	blocks       uint64
+	memory       *memory
 }
 
 // Create lays out a network in dir, for daemons to Attach to.
@@ -133,7 +136,7 @@ func Create(dir string, seed uint64, sites []Site, hosts []Host) (*WAN, error) {
 		return nil, err
 	}
 	t.version, t.seed, t.began = tableVersion, seed, time.Now().UnixNano()
-	w := &WAN{table: t, sites: len(sites), hosts: len(hosts)}
+	w := &WAN{table: t, sites: len(sites), hosts: len(hosts), memory: newMemory()}
 	for i, site := range sites {
 		w.SetSite(i, site)
 	}
@@ -203,6 +206,7 @@ func (w *WAN) Renumber(site int) { w.table.sites[site].generation.Add(1) }
 // poke makes a host's socket look at its addresses. A host that is not running reads
 // them when it starts.
 func (w *WAN) poke(host int) {
+	_, _ = w.memory.send(udp.Datagram{Data: []byte{0}, To: w.table.hosts[host].real()})
 	if conn, err := net.DialUDP("udp4", nil, net.UDPAddrFromAddrPort(w.table.hosts[host].real())); err == nil {
 		_, _ = conn.Write([]byte{0})
 		conn.Close()

@@ -57,13 +57,17 @@ func open(tb testing.TB, seed uint64, sites []Site, at ...int) (*WAN, []*end) {
 	return w, ends
 }
 
-// drain returns what arrives until there is a pause.
-func (e *end) drain() (all []arrival) {
+// drain waits for as many packets as are expected, and returns them with any that follow before a pause.
+func (e *end) drain(expected int) (all []arrival) {
 	for {
+		pause := 300 * time.Millisecond
+		if len(all) < expected {
+			pause = 10 * time.Second
+		}
 		select {
 		case a := <-e.arrived:
 			all = append(all, a)
-		case <-time.After(300 * time.Millisecond):
+		case <-time.After(pause):
 			return all
 		}
 	}
@@ -84,7 +88,7 @@ func passes(t *testing.T, from *end, addr netip.AddrPort, to *end) netip.AddrPor
 
 func dropped(t *testing.T, from *end, addr netip.AddrPort, to *end) {
 	t.Helper()
-	if from.Send([]byte{1}, addr); len(to.drain()) > 0 {
+	if from.Send([]byte{1}, addr); len(to.drain(0)) > 0 {
 		t.Errorf("a packet arrived at %v", addr)
 	}
 }
@@ -121,7 +125,7 @@ func TestALANWorksWithNoUplinkAndIsCountedApart(t *testing.T) {
 	t.Parallel()
 	w, e := open(t, 1, []Site{{}, {NAT: Hard, Down: true, Family: IPv6}}, 0, 1, 1)
 	e[1].Broadcast([]byte{1})
-	if got := e[2].drain(); len(got) != 1 || got[0].from != w.Endpoint(1) || len(e[0].arrived)+len(e[1].arrived) > 0 {
+	if got := e[2].drain(1); len(got) != 1 || got[0].from != w.Endpoint(1) || len(e[0].arrived)+len(e[1].arrived) > 0 {
 		t.Errorf("the broadcast gave %v", got)
 	}
 	passes(t, e[2], w.Endpoint(1), e[1])
@@ -188,9 +192,7 @@ func TestLossFollowsTheSeed(t *testing.T) {
 		for size := 1; size <= 400; size++ {
 			e[0].Send(make([]byte, size), w.Endpoint(1))
 		}
-		got := make([]arrival, 1)
-		got[0] = <-e[1].arrived
-		return append(got, e[1].drain()...)
+		return e[1].drain(260)
 	}
 	if a := survivors(1); len(a) < 260 || len(a) > 340 || !slices.Equal(a, survivors(1)) || slices.Equal(a, survivors(2)) {
 		t.Errorf("%d of 400 survived, or the seed does not decide which", len(a))
