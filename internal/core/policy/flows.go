@@ -2,9 +2,11 @@ package policy
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"qmesh/internal/base/wire"
+	"qmesh/internal/core/roster"
 )
 
 // Limits on what the gate remembers. Past one, a member's new flow displaces
@@ -103,9 +105,8 @@ func (p *Pass) track(h *header, from, to End) wire.Refusal {
 	if h.role != opening {
 		if f := p.flow(h.reverse(), to, from); f != nil && (f.allowed || h.proto == TCP) {
 			return p.carry(f, h, true)
-		} else if f != nil && h.sport != h.dport {
+		} else if f != nil && !p.callsBack(h, from, to) {
 			// It may be a reply on a flow that has ended, so it opens none, or the forbidden packets would pass as replies to it.
-			// Between equal ports both ends are the same service, and either may call.
 			f.touch(h, true, now)
 			return p.byRule(h, from, to)
 		}
@@ -131,6 +132,18 @@ func (p *Pass) track(h *header, from, to End) wire.Refusal {
 	f.touch(h, false, now)
 	t.insert(h.tuple, f, now)
 	return ""
+}
+
+// callsBack reports whether a packet that looks like a reply on an ended flow is a call of its own. That takes equal ports, as in SIP,
+// so that both ends are the same service. For UDP it also takes a rule for that one port, which shows that the admins mean such calls.
+func (p *Pass) callsBack(h *header, from, to End) bool {
+	if h.sport != h.dport || h.proto != UDP {
+		return h.sport == h.dport
+	}
+	_, named := findGrant(p.layout.Roster, from, to, func(rule *roster.Rule) bool {
+		return serves(rule, h.service()) && slices.Contains(rule.Ports, roster.PortRange{First: h.dport, Last: h.dport})
+	})
+	return named
 }
 
 // carry keeps an ended flow on file for as long as its packets come, so that
