@@ -57,7 +57,7 @@ func (t *peerTable) newIndex(p *Peer) uint32 {
 	defer t.mu.Unlock()
 	for random := make([]byte, 4); ; {
 		rand.Read(random)
-		if index := binary.LittleEndian.Uint32(random); index != 0 && t.byIndex[index].peer == nil {
+		if index := p.tag(binary.LittleEndian.Uint32(random)); index != 0 && t.byIndex[index].peer == nil {
 			t.byIndex[index] = indexed{peer: p}
 			return index
 		}

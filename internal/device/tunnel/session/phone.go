@@ -20,7 +20,7 @@ const (
 	loadedFor = time.Second
 )
 
-// A bare message is a handshake's that came in no envelope.
+// A bare message is a handshake's that came in no envelope, or the start of one on an unknown session.
 type bare struct {
 	message []byte
 	from    packet.Remote
@@ -41,6 +41,10 @@ func (t *Table) ReceiveBare(message []byte, from packet.Remote) wire.Refusal {
 
 func (t *Table) readBare(b *bare) wire.Refusal {
 	kind := wg.KindOf(b.message)
+	if kind == wg.Transport {
+		t.callLostPhone(wg.Receiver(b.message), b.from)
+		return ""
+	}
 	if kind == wg.CookieReply {
 		if p := t.peers.findByIndex(wg.Receiver(b.message)).peer; p == nil || !p.phone || !p.jar.Take(b.message) {
 			return wire.ErrForged

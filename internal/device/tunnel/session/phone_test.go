@@ -3,6 +3,7 @@ package session_test
 import (
 	"bytes"
 	"crypto/ecdh"
+	"fmt"
 	"net/netip"
 	"runtime"
 	"testing"
@@ -73,6 +74,62 @@ func restartBesideAnIdlePhone(t *testing.T, meanwhile func(*Stock)) {
 		s.MoveTo(s.Gateway.World.UpWith("gateway", cfg))
 		if s.Gateway.Phone.Store(s); !s.SendDown(time.Second) {
 			t.Error("it waits for the phone")
+		}
+	})
+}
+
+// replaceGateway leaves an idle phone on a session of a gateway that another has replaced. The replacement has only the old one's key.
+func replaceGateway(t *testing.T, gatewayCalls bool) *Stock {
+	former := chaintest.TunnelKey(1, "old")
+	s := NewStock(t, former)
+	if s.SendUp(time.Second); gatewayCalls {
+		time.Sleep(10 * time.Minute)
+	}
+	if !s.SendDown(time.Second) {
+		t.Fatal("the gateway cannot reach the phone")
+	}
+	Must(0, s.IpcSet(fmt.Sprintf("public_key=%x\npersistent_keepalive_interval=25\n", former.PublicKey().Bytes())))
+	time.Sleep(time.Second)
+	s.Gateway.Close()
+	replacement := s.Gateway.World.Up("gateway", former)
+	replacement.Phone.Store(s)
+	s.MoveTo(replacement)
+	synctest.Wait()
+	return s
+}
+
+func TestAReplacementFindsAnIdlePhoneAtItsNextKeepalive(t *testing.T) {
+	for _, gatewayCalls := range []bool{true, false} {
+		Simulate(t, func(t *testing.T) {
+			s := replaceGateway(t, gatewayCalls)
+			if time.Sleep(25 * time.Second); !s.SendDown(time.Second) || !s.SendUp(time.Second) {
+				t.Errorf("the phone is not back; the old gateway made the last handshake: %t", gatewayCalls)
+			}
+		})
+	}
+}
+
+func TestOnlyALostPhonesOwnIndexDrawsAnInitiation(t *testing.T) {
+	Simulate(t, func(t *testing.T) {
+		s := replaceGateway(t, true)
+		sent, stranger := s.Messages(s.Sent, wg.Transport), packet.Remote{Addr: netip.MustParseAddrPort("192.0.2.66:1")}
+		last := sent[len(sent)-1]
+		for bit := range 24 {
+			madeUp := bytes.Clone(last)
+			madeUp[5+bit/8] ^= 1 << (bit % 8)
+			s.Gateway.Take(madeUp, stranger)
+		}
+		if time.Sleep(time.Second); s.Gateway.Sessions().HasPeers() {
+			t.Error("a made-up index started a handshake")
+		}
+		s.Gateway.Take(last, stranger)
+		if time.Sleep(30 * time.Second); !s.SendDown(time.Second) {
+			t.Error("a replay kept the phone from being found")
+		}
+		s.Gateway.Take(sent[0], stranger)
+		s.Gateway.Take(last, stranger)
+		if synctest.Wait(); !s.SendDown(time.Second) {
+			t.Error("a replay moved a phone that had been found")
 		}
 	})
 }

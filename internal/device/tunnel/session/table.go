@@ -78,6 +78,8 @@ type Table struct {
 	endpoints  endpoints
 	term       term
 	rtt        rtt
+	// lookups limits the unknown indices that are compared with every phone's.
+	lookups    *rate.Limiter
 	declines   *rate.Limiter
 	handshakes atomic.Uint64
 
@@ -98,7 +100,7 @@ type Table struct {
 // New returns a table that works until ctx ends. It makes no session before Run.
 func New(ctx context.Context, cfg Config) *Table {
 	t := &Table{
-		cfg: cfg, ctx: ctx, start: time.Now(), declines: rate.NewLimiter(100, 100),
+		cfg: cfg, ctx: ctx, start: time.Now(), declines: rate.NewLimiter(100, 100), lookups: rate.NewLimiter(100, 100),
 		changed: make(chan struct{}, 1), peopled: make(chan struct{}, 1), wanted: make(chan *Peer, queuedControl), bare: make(chan *bare, queuedControl),
 		replies: make(chan *received, queuedControl), initiations: make(chan *received, queuedControl), checks: make(chan *received, queuedControl),
 	}

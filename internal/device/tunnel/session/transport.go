@@ -23,6 +23,9 @@ func (t *Table) Decrypt(s *Session, buf, message []byte, from *packet.Remote, no
 		if len(message) > wg.Overhead {
 			t.unknownSession(from.Key, now)
 		}
+		if t.cfg.HasPhones() && t.lookups.Allow() {
+			_ = t.ReceiveBare(message[:wg.Overhead], *from) // it is dropped either way
+		}
 		return nil, ErrNoSession
 	}
 	opened, ok := s.Open(buf, message)

@@ -1,0 +1,56 @@
+package session
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/network/packet"
+)
+
+// After its gateway is restarted or replaced, an idle phone sends keepalives on the lost session for up to 205 s.
+// They show only the index that the gateway chose. So a phone's index holds one random byte and three that are a
+// keyed hash of that byte and the phone's key. Any gateway with the same private key can tell whose it is, and call that phone.
+
+// tag makes an index for p from random bits. It is for use inside act.
+func (p *Peer) tag(random uint32) uint32 {
+	if !p.phone {
+		return random
+	}
+	return p.table.phoneIndex(slices.Index(p.table.identities, p.identity), p.tunnel, byte(random))
+}
+
+func (t *Table) phoneIndex(identity int, phone wire.TunnelKey, salt byte) uint32 {
+	sum := sha256.Sum256(slices.Concat([]byte("qmesh/phone-index/1"), t.cfg.Keys[identity].Bytes(), phone[:], []byte{salt}))
+	return binary.LittleEndian.Uint32(sum[:])<<8 | uint32(salt)
+}
+
+// callLostPhone takes the index of a message that belongs to no session.
+func (t *Table) callLostPhone(index uint32, from packet.Remote) {
+	v := t.cfg.View()
+	for _, m := range v.Roster.Phones(v.Self) {
+		if p := t.peers.find(m.Key); p != nil && p.met.Load() {
+			continue
+		}
+		for i := range t.identities {
+			if t.phoneIndex(i, m.Tunnel, byte(index)) == index && t.cfg.Refuses(m.Key) == "" {
+				t.Peer(m).callAt(from, i)
+			}
+		}
+	}
+}
+
+// callAt starts a handshake at an address that nothing proves, since an index can be replayed. So it moves no phone that has been heard.
+func (p *Peer) callAt(at packet.Remote, identity int) {
+	p.act(func(now time.Duration) {
+		if p.met.Load() || p.unproven.Load() != nil {
+			return
+		}
+		p.identity = p.table.identities[identity]
+		p.remote.Store(&at)
+		p.used.set(now)
+		p.initiate(now, maxUnanswered)
+	})
+}
