@@ -20,9 +20,12 @@ import (
 	"qmesh/internal/device/tunnel/phone"
 )
 
+// maxCodeBytes is what the largest QR code holds.
+const maxCodeBytes = 2953
+
 // phoneOptions say how phones' configurations are made and shown.
 type phoneOptions struct {
-	endpoint      string
+	phone.Options
 	outside, text bool
 	code          qrOptions
 	// chosen holds each gateway's endpoint.
@@ -73,8 +76,10 @@ phone has moved to another gateway, or a route or an address range is added.`,
 			return nil
 		}),
 	}
-	cmd.Flags().StringVar(&o.endpoint, "endpoint", "", "the `HOST:PORT` at which the phone reaches its gateway (default: its address on its LAN)")
+	cmd.Flags().StringVar(&o.Endpoint, "endpoint", "", "the `HOST:PORT` at which the phone reaches its gateway (default: its address on its LAN)")
 	cmd.Flags().BoolVar(&o.outside, "outside", false, "use the address that the gateway announces to other sites, for a phone away from the clinic")
+	cmd.Flags().BoolVar(&o.OwnSubnets, "own-subnets", false, "leave out other clinics' subnets that no rule opens yet; the phone sends to those in the clear")
+	cmd.Flags().StringVar(&o.DNS, "dns", "", "the `ADDRESS` of a resolver outside the mesh, for a Wi-Fi whose own resolver is in a routed subnet")
 	cmd.Flags().BoolVar(&o.text, "text", false, "print the configuration file instead")
 	cmd.Flags().StringVar(&dir, "png-dir", "", "write each QR code to NAME.png in a `DIR`ectory")
 	o.code.pngFlag(cmd)
@@ -100,8 +105,10 @@ func (a *app) showPhone(ctx context.Context, svc api.Service, l *chain.Ledger, a
 		return withNext(errors.New("this phone is not a member: it still waits for approval, or was removed"), "see 'qmesh pending'")
 	case !m.Phone():
 		return fmt.Errorf("%s runs qmesh, and needs no settings", m.Name)
+	case key == nil && o.DNS != "":
+		return usagef("--dns needs the phone's key file: without it, type the resolver into the app under DNS servers")
 	}
-	endpoint, err := a.gatewayEndpoint(ctx, svc, r, m.Via, o)
+	o.Endpoint, err = a.gatewayEndpoint(ctx, svc, r, m.Via, o)
 	if err != nil {
 		return err
 	}
@@ -109,19 +116,23 @@ func (a *app) showPhone(ctx context.Context, svc api.Service, l *chain.Ledger, a
 	if key == nil {
 		a.notef("Without the phone's key there is no QR code. Edit the tunnel in the app, and give its peer these settings.")
 		o.code = qrOptions{}
-		config, err = phone.Peer(r, m, endpoint)
+		config, err = phone.Peer(r, m, o.Options)
 	} else {
 		o.code.draw = !o.text
-		config, err = phone.Config(r, key, endpoint)
+		config, err = phone.Config(r, key, o.Options)
 	}
 	if err != nil {
 		return err
+	}
+	if drawn := o.code.draw || o.code.png != ""; drawn && len(config) > maxCodeBytes {
+		return withNext(fmt.Errorf("the list of the mesh's subnets makes %d bytes, and a QR code holds %d", len(config), maxCodeBytes),
+			"import the file from --text into the app, or pass --own-subnets")
 	}
 	return a.emit(config, o.code)
 }
 
 func (a *app) gatewayEndpoint(ctx context.Context, svc api.Service, r *roster.Roster, gateway wire.Key, o phoneOptions) (string, error) {
-	if known := cmp.Or(o.endpoint, o.chosen[gateway]); known != "" {
+	if known := cmp.Or(o.Endpoint, o.chosen[gateway]); known != "" {
 		return known, nil
 	}
 	endpoints, err := svc.Endpoints(ctx, gateway.String())

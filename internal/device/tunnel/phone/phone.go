@@ -59,18 +59,28 @@ func Rank(announced []string, own []netip.AddrPort, outside bool) (ranked []stri
 	return ranked
 }
 
+// Options are an admin's choices for one phone.
+type Options struct {
+	// Endpoint is where its gateway listens.
+	Endpoint string
+	// OwnSubnets leaves out the other clinics' addresses that no rule opens to the phone yet.
+	OwnSubnets bool
+	// DNS is the address of a resolver to use in place of each Wi-Fi's own, or empty.
+	DNS string
+}
+
 // Config returns the text that the app imports from a file or a QR code. The
-// phone must be in r, because its address is settled only by the log. Endpoint
-// is where its gateway listens.
-//
-// It sets no DNS server: the app would send every look-up there, and ordinary
-// names would stop resolving whenever the gateway is out of reach.
-func Config(r *roster.Roster, key *ecdh.PrivateKey, endpoint string) (string, error) {
+// phone must be in r, because its address is settled only by the log.
+func Config(r *roster.Roster, key *ecdh.PrivateKey, o Options) (string, error) {
 	m, ok := r.ByTunnel(wire.TunnelKey(key.PublicKey().Bytes()))
 	if !ok || !m.Phone() {
 		return "", fmt.Errorf("%w: no phone in the log has this key", roster.ErrNotMember)
 	}
-	peer, err := Peer(r, m, endpoint)
+	peer, err := Peer(r, m, o)
+	if err != nil {
+		return "", err
+	}
+	dns, err := dnsLine(r, m, o)
 	if err != nil {
 		return "", err
 	}
@@ -78,42 +88,78 @@ func Config(r *roster.Roster, key *ecdh.PrivateKey, endpoint string) (string, er
 PrivateKey = %s
 Address = %s/32
 MTU = 1280
-
-%s`, base64.StdEncoding.EncodeToString(key.Bytes()), m.Addr, peer), nil
+%s
+%s`, base64.StdEncoding.EncodeToString(key.Bytes()), m.Addr, dns, peer), nil
 }
 
 // Peer returns the part of a phone's configuration that can change, which holds no secret.
-func Peer(r *roster.Roster, m *roster.Member, endpoint string) (string, error) {
+func Peer(r *roster.Roster, m *roster.Member, o Options) (string, error) {
 	gateway, ok := r.Member(m.Via)
 	if !ok {
 		return "", fmt.Errorf("%w: the gateway of %s", roster.ErrNotMember, m.Name)
 	}
-	if err := CheckEndpoint(endpoint); err != nil {
+	if err := CheckEndpoint(o.Endpoint); err != nil {
 		return "", err
 	}
 	var allowed []string
-	for _, p := range tunnelled(policy.NewLayout(r, m.Key), gateway) {
-		for _, part := range without(p, endpoint) {
-			allowed = append(allowed, part.String())
-		}
+	for _, p := range tunnelled(r, m, o) {
+		allowed = append(allowed, p.String())
 	}
 	return fmt.Sprintf(`[Peer]
 PublicKey = %s
 Endpoint = %s
 AllowedIPs = %s
 PersistentKeepalive = 25
-`, base64.StdEncoding.EncodeToString(gateway.Tunnel[:]), endpoint, strings.Join(allowed, ", ")), nil
+`, base64.StdEncoding.EncodeToString(gateway.Tunnel[:]), o.Endpoint, strings.Join(allowed, ", ")), nil
 }
 
-// tunnelled lists what a phone must not send in the clear: all that a daemon would fence, and its gateway's subnets.
-// The app's list is fixed, so it has those that no rule opens yet.
-func tunnelled(layout *policy.Layout, gateway *roster.Member) []netip.Prefix {
-	subnets := slices.Concat(layout.Subnets(), gateway.Routes)
+// dnsLine refuses a resolver inside the tunnel, or ordinary names would stop resolving whenever the gateway is out of reach.
+func dnsLine(r *roster.Roster, m *roster.Member, o Options) (string, error) {
+	if o.DNS == "" {
+		return "", nil
+	}
+	resolver, err := netip.ParseAddr(o.DNS)
+	if err != nil || resolver.Zone() != "" {
+		return "", fmt.Errorf("the resolver %.80q is not an IP address", o.DNS)
+	}
+	for _, p := range tunnelled(r, m, o) {
+		if p.Contains(resolver.Unmap()) {
+			return "", fmt.Errorf("the resolver %s is in %s, which the phone sends through the tunnel: choose a resolver outside the mesh", resolver, p)
+		}
+	}
+	return fmt.Sprintf("DNS = %s\n", resolver.Unmap()), nil
+}
+
+// tunnelled lists what a phone must not send in the clear. The app's list is fixed, and a later rule
+// may open any of the mesh's ranges and subnets to the phone, so the list holds them all.
+func tunnelled(r *roster.Roster, m *roster.Member, o Options) (list []netip.Prefix) {
+	layout := policy.NewLayout(r, m.Key)
+	ranges, subnets := layout.Ranges, layout.Subnets()
 	for _, claim := range layout.Claims {
 		subnets = append(subnets, claim.Hosts)
 	}
+	for _, router := range r.Routers() {
+		if !o.OwnSubnets || router.Key == m.Via {
+			subnets = append(subnets, router.Routes...)
+		}
+	}
+	if !o.OwnSubnets {
+		ranges = nil
+		for _, pool := range r.Pools() {
+			ranges = append(ranges, pool.Range)
+		}
+		for _, v := range r.Vacancies() {
+			if !v.Released {
+				subnets = append(subnets, v.Subnet)
+			}
+		}
+	}
+	// Neighbouring subnets are not merged, since a Wi-Fi's own route would win over a wider one.
 	slices.SortFunc(subnets, netipx.ComparePrefix)
-	return slices.Concat(layout.Ranges, slices.Compact(subnets))
+	for _, p := range slices.Concat(ranges, slices.Compact(subnets)) {
+		list = append(list, without(p, o.Endpoint)...)
+	}
+	return list
 }
 
 // without leaves the endpoint's address out of a prefix, or wg-quick would route the tunnel into itself.
