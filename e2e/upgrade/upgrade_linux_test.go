@@ -82,3 +82,30 @@ func TestTunnelsToThePreviousRelease(t *testing.T) {
 		}
 	}
 }
+
+// Only one end may open each of these connections, so each gate must still know which end did.
+func TestAnUpgradeResetsNoTransferUnderOneWayRules(t *testing.T) {
+	t.Parallel()
+	ns.Need(t, "nft")
+	old, current := builds.Previous.Build(t, "qmesh"), ns.Build(t, "qmesh/cmd/qmesh")
+	m := ns.NewMeshOf(t, old, 1)
+	laptop, archive, wiring := m.Join("laptop", "clinic"), m.Join("archive", "clinic"), ns.NewSwitch(t)
+	m.Gateway.Plug(wiring, "192.168.1.1/24").Shell("echo 1 >/proc/sys/net/ipv4/ip_forward")
+	scanner := ns.NewHost(t, "scanner").Plug(wiring, "192.168.1.9/24")
+	scanner.Shell("ip route add default via 192.168.1.1")
+	scanner.Echo(":104")
+	archive.Echo(":104")
+	m.Change("route", "add", "gateway", "192.168.1.0/24")
+	m.Change("rules", "add", "clinic", "any -> device:archive tcp/104", "any -> 192.168.1.9 tcp/104", "192.168.1.9 -> device:archive tcp/104")
+	transfers := []*rig.Transfer{
+		rig.StartTransfer(t, laptop.Host, archive.Addr+":104"),
+		rig.StartTransfer(t, laptop.Host, "192.168.1.9:104"),
+		rig.StartTransfer(t, scanner, archive.Addr+":104"),
+	}
+	for _, d := range []*ns.Device{m.Gateway, archive, laptop} {
+		d.Upgrade(current)
+		for _, x := range transfers {
+			x.Advances(t)
+		}
+	}
+}
