@@ -13,7 +13,7 @@ They carry no data, and go only where a rule lets the sender call, or to another
 
 **Test.** `TestAGatewayWithNoNotesResetsTheEndThatWaitsToo`, `TestTheReceiverOfAStrayIsToldOnlyByRuleOrThroughItsOwnGate`.
 
-**Left open.** An opener that only reads, with no gate in front of it that has a note: a phone, a routed machine, a container, or a program on macOS or Windows whose device has lost its notes. Telling it would let any server or routed machine
-send segments against the rules. `TestKnownIssueAPhoneThatOnlyReadsIsNotResetByAGatewayWithNoNote` shows it.
+**What no gate can do.** An opener that only reads, with no gate in front of it that has a note: a phone, a routed machine, a container, or a program on macOS or Windows whose device has lost its notes. Telling it would let any server or routed machine
+send segments against the rules. `TestAnUntrackedSegmentSendsAPhoneNothingAgainstTheRules` shows it.
 [A program on Linux](download-hangs-when-a-laptop-is-upgraded.md) and [a routed machine that was called](routed-reader-waits-after-its-gateway-is-replaced.md) are now told.
-Nor is a routed machine told by a gateway with no note once the rule is withdrawn, as after a restore: `TestKnownIssueARoutedMachineIsNotResetByAGatewayWithNeitherNoteNorRule`.
+Nor is a routed machine told by a gateway with no note once the rule is withdrawn, as after a restore: `TestAnUntrackedSegmentSendsARoutedMachineNothingAgainstTheRules`.

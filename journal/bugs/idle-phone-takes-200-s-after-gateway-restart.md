@@ -12,12 +12,15 @@
 
 **Test.** `TestARestartedGatewayFindsAnIdlePhoneThatItHadCalled`.
 
-**Tried, or left.** A replacement has no such file, so 205 s remain there. Calling whatever address sends an unreadable keepalive would cover that,
+**Tried, or left.** A replacement has no such file, so 205 s remained there. Calling whatever address sends an unreadable keepalive would cover that,
 but lets anyone aim the gateway's packets.
 
 **Second fix.** A phone that had roamed since that handshake was asked at its old address, as an independent tester (a model) of phones found. Roaming on a session that the gateway asked for is now saved too.
 `TestARestartedGatewayFindsAnIdlePhoneThatHasRoamedSince` shows it.
 
-**Why a replacement cannot do better.** The stock app begins a handshake in three cases: a session that it asked for is 120 s old, its data goes unanswered, or it has no session. An idle phone on the old gateway's session meets only the last, at
-180 s and its next keepalive. No packet without that session's keys changes this, except an initiation. That needs the phone's address, and a keepalive does not say whose it is. So the replacement would send one for each of its phones and each
-former key to any address that a forged packet names.
+**Third fix.** We had argued that a replacement cannot do better, since a keepalive does not say whose it is. That was wrong: it bears an index that the gateway chose.
+A phone's index is now one random byte and three bytes of a hash of that byte, the phone's key and the gateway's private key, which the replacement has too. The replacement calls the phone at its next keepalive, within 25 s.
+`TestAReplacementFindsAnIdlePhoneAtItsNextKeepalive` and `TestOnlyALostPhonesOwnIndexDrawsAnInitiation` show it.
+
+**Its cost.** A phone has only 256 indices, so an observer of many sessions can tell that two are one phone's. Whoever replays an index before the phone has been heard draws an initiation every 5 s,
+and can hold the phone to its own 205 s. A gateway compares at most 100 indices a second.

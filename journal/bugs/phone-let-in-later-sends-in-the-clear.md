@@ -8,8 +8,11 @@
 
 **Fix.** The list has what a daemon would fence, and the gateway's own subnets.
 
-**What is left.** Another clinic's subnet that a rule opens later. Listing every subnet of the mesh would take a home's printer and modem from every phone, and not fit in a QR code. Nothing can change the app's list from outside.
+**Second fix.** Another clinic's subnet that a rule opened later still leaked. The list now has every range and subnet in the log. That takes a home's printer from a phone if any clinic has the home's numbers,
+and past about 150 different subnets it needs a file in place of a QR code. `--own-subnets` gives the short list. Listing the three private blocks instead would be short, but a Wi-Fi's own narrower route would win, and that is the case that leaks.
+
+**What is left.** A subnet that is routed after the code was made. Nothing can change the app's list from outside.
 
 **Cost.** More phones meet [the resolver of a routed Wi-Fi](phone-loses-dns-on-a-routed-wifi.md).
 
-**Tests.** `TestItsOwnClinicsSubnetIsListedBeforeAnyRuleAllowsIt`, and for what is left `TestKnownBugAnotherClinicsSubnetIsNotListedUntilARuleAllowsIt`, in `internal/device/tunnel/phone`.
+**Tests.** `TestItsOwnClinicsSubnetIsListedBeforeAnyRuleAllowsIt`, and `TestAnotherClinicsSubnetIsListedBeforeAnyRuleAllowsIt`, in `internal/device/tunnel/phone`.
