@@ -55,6 +55,7 @@ the day, often from a busy machine, and serve to compare options. [Performance](
 | [bursty-loss](bursty-loss.md) | Why did a cut-off take 4.4 s at 20% loss, and why did transfers stall? |
 | [following-the-host](following-the-host.md) | Which address and port does a packet leave from, and which changes on the machine matter? |
 | [relays](relays.md) | How is a device behind NAT reached, with no server and few keepalives? |
+| [the tunnel's packages](tunnel-packages.md) | Where is the tunnel divided, and what does that cost a packet? |
 | [pacing-searches](pacing-searches.md) | How fast may a device look for 999 routes? |
 | [search-storms](search-storms.md) | Why could a mesh with few reachable gateways collapse as it started, and why did no small change help? |
 | [constant-work](constant-work.md) | How does the network layer do the same work whatever fails? |

@@ -5,4 +5,4 @@
 - **Cause.** An earlier fix added a field to a finding, and that release drops a whole message with a field that it does not know.
 - **Fix.** An inquiry names the last field that its sender reads, in a field that earlier releases know and pass over. The answer has no later one. The tunnel's messages have no other new field.
 - **Cost.** Two bytes in an inquiry.
-- **Test.** `TestAFindingHasOnlyTheFieldsThatItsAskerReads` in `internal/device/tunnel`.
+- **Test.** None now: the check and its test went with the support for that release. An inquiry still names the field, because the fourth release reads it.
