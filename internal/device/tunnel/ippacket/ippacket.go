@@ -39,7 +39,7 @@ func New(src, dst tcpip.Address, proto uint8, size int) (buf, body []byte) {
 	return buf, h[header.IPv4MinimumSize:]
 }
 
-// NewReply is newPacket back to the sender of request. It also returns the sum of the pseudo-header.
+// NewReply is New back to the sender of request. It also returns the sum of the pseudo-header.
 func NewReply(request header.IPv4, size int) (buf, body []byte, sum uint16) {
 	src, dst := request.DestinationAddress(), request.SourceAddress()
 	buf, body = New(src, dst, request.Protocol(), size)

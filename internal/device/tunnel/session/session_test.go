@@ -312,7 +312,7 @@ func TestPeersThatStayOffHoldFewPackets(t *testing.T) {
 		for range perSecond * (session.GiveUpAfter / time.Second) {
 			for _, name := range names[2:] {
 				m, _ := w.Org.Head.Roster.ByName(name)
-				a.Host.Out <- TcpSegment(a.Member.Addr, m.Addr, header.TCPFlagSyn)
+				a.Host.Out <- TCPSegment(a.Member.Addr, m.Addr, header.TCPFlagSyn)
 			}
 			time.Sleep(time.Second / perSecond)
 		}

@@ -23,11 +23,11 @@ func TestAPhonesResetWaitsForItsNextSession(t *testing.T) {
 	Simulate(t, func(t *testing.T) {
 		s := NewStock(t)
 		phone, gateway := s.Member.Addr, s.Gateway.Member.Addr
-		s.TUN.Outbound <- TcpSegment(phone, gateway, header.TCPFlagSyn)
+		s.TUN.Outbound <- TCPSegment(phone, gateway, header.TCPFlagSyn)
 		time.Sleep(time.Second)
-		s.Gateway.Host.Out <- TcpSegment(gateway, phone, header.TCPFlagSyn|header.TCPFlagAck)
+		s.Gateway.Host.Out <- TCPSegment(gateway, phone, header.TCPFlagSyn|header.TCPFlagAck)
 		time.Sleep(time.Second)
-		s.TUN.Outbound <- TcpSegment(phone, gateway, header.TCPFlagAck)
+		s.TUN.Outbound <- TCPSegment(phone, gateway, header.TCPFlagAck)
 		time.Sleep(10 * time.Minute)
 		s.Roam() // so that it cannot be called
 		s.Gateway.World.Change(roster.Change{Networks: []roster.NetworkEdit{{Name: "clinic", Rules: &[]roster.Rule{{Proto: policy.UDP}}}}}, s.Gateway)

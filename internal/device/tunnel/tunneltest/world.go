@@ -170,6 +170,9 @@ func Secrets(epochs ...uint64) (list []view.Secret) {
 	return list
 }
 
+// View returns the view in force.
+func (n *Node) View() *view.View { return n.view.Load() }
+
 // Quietly publishes a view without telling the tunnel, so that only the gate can act on it.
 func (n *Node) Quietly(edit func(*view.View)) {
 	v := *n.view.Load()
@@ -334,7 +337,7 @@ func LeaseUntil(end time.Duration) func(*view.View) {
 	return func(v *view.View) { v.LeaseEnd = end }
 }
 
-func TcpSegment(source, target netip.Addr, flags header.TCPFlags) []byte {
+func TCPSegment(source, target netip.Addr, flags header.TCPFlags) []byte {
 	buf, body := ippacket.New(tcpip.AddrFrom4(source.As4()), tcpip.AddrFrom4(target.As4()), policy.TCP, header.TCPMinimumSize)
 	ippacket.EncodeTCP(body, 0, header.TCPFields{SrcPort: 7, DstPort: 7, Flags: flags, AckNum: 1})
 	return buf[ippacket.Headroom:]
