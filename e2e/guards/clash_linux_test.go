@@ -49,6 +49,7 @@ func TestAClashingHomeKeepsItsRouterAndResolverAndNoMore(t *testing.T) {
 	h := newHome(t, m)
 	clear := rig.Counter(h.printer, "prerouting", "ip daddr 192.168.1.9")
 	h.goHome(laptop)
+	laptop.Qmesh("local", "dns", "192.168.1.1")
 	uplinkWorks := func() {
 		t.Helper()
 		rig.MustEcho(t, laptop.Host, "udp", "192.168.1.1:53", 100)

@@ -14,53 +14,6 @@ import (
 	ns "qmesh/internal/proof/netnstest"
 )
 
-func TestAClinicsResolverIsAskedThroughTheMeshByAMachineThatWasNeverThere(t *testing.T) {
-	t.Parallel()
-	ns.Need(t, "nft")
-	m := ns.NewMesh(t, 1)
-	laptop, hotel := m.Join("laptop", "clinic"), m.NewHost("hotel")
-	box, _ := routedBox(t, m.Gateway, "box")
-	impostor(t, hotel)
-	greet(t, hotel, ":53")
-	greet(t, box, ":53")
-	serveUDP(t, box, ":53")
-	m.Change("route", "add", "gateway", "192.168.1.0/24")
-	awaitGreeter(t, laptop.Host, "192.168.1.9:53", "box")
-	laptop.Shell("echo nameserver 192.168.1.9 >resolv.conf; ip route add default via 10.0.0.3")
-	ns.Eventually(t, "it to be known for the clinic's", func() error {
-		_, err := laptop.Try("grep", "name_servers", "state/fence")
-		return err
-	})
-	awaitGreeter(t, laptop.Host, "192.168.1.9:53", "box")
-	reboot(laptop)
-	laptop.Qmesh("guard")
-	mustBeRefused(t, laptop.Host, "192.168.1.9:53")
-
-	// One that DHCP names is the local network's, though the clinic has one there too.
-	laptop.Shell("rm state/fence; mkdir -p /run/systemd/netif/leases; echo DNS=192.168.1.90 192.168.1.9 >/run/systemd/netif/leases/2")
-	laptop.Up()
-	awaitGreeter(t, laptop.Host, "192.168.1.9:104", "box")
-	awaitGreeter(t, laptop.Host, "192.168.1.9:53", "hotel")
-}
-
-// serveUDP echoes datagrams.
-func serveUDP(t *testing.T, h *ns.Host, address string) {
-	c, err := ns.Inside(h, func() (net.PacketConn, error) { return net.ListenPacket("udp4", address) })
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { c.Close() })
-	go func() {
-		for buf := make([]byte, 512); ; {
-			n, from, err := c.ReadFrom(buf)
-			if err != nil {
-				return
-			}
-			_, _ = c.WriteTo(buf[:n], from)
-		}
-	}()
-}
-
 func TestASearchDomainWithinTheSuffixIsTakenFromItsLAN(t *testing.T) {
 	t.Parallel()
 	ns.Need(t, "nft")
@@ -102,7 +55,7 @@ func TestTheWatchTakesADomainWithinTheSuffixFromAnotherVPN(t *testing.T) {
 	})
 }
 
-func TestASuffixOfOneLabelLeavesPublicNamesToSystemdResolved(t *testing.T) {
+func TestASuffixOfOneLabelKeepsEveryNetworksNamesFromDNSOverTLS(t *testing.T) {
 	t.Parallel()
 	ns.Need(t, "nft")
 	m := ns.NewMesh(t, 1)
@@ -114,11 +67,14 @@ func TestASuffixOfOneLabelLeavesPublicNamesToSystemdResolved(t *testing.T) {
 	asked := rig.Counter(lan, "input", "tcp dport 853")
 	gateway.Up()
 	gateway.Shell("until resolvectl dns qmesh0 | grep -q 10.52.0.1; do sleep 0.05; done")
-	if _, _ = gateway.Try("dig", "+tries=1", "+time=1", "former.clinic.vpn.moraine.example"); asked() != 0 {
-		t.Error("a mesh name left")
+	for _, name := range []string{"former.clinic.vpn.moraine.example", "archive.annex.vpn.moraine.example"} {
+		if _, _ = gateway.Try("dig", "+tries=1", "+time=1", name); asked() != 0 {
+			t.Errorf("%s left", name)
+		}
 	}
+	gateway.Await("the way out", rig.Warns("qmesh set suffix"))
 	ns.Eventually(t, "a public name to be asked", func() error {
-		if _, _ = gateway.Try("dig", "+tries=1", "+time=1", "hub1.vpn.moraine.example"); asked() == 0 {
+		if _, _ = gateway.Try("dig", "+tries=1", "+time=1", "hub1.moraine.example"); asked() == 0 {
 			return errors.New("not yet")
 		}
 		return nil
@@ -177,7 +133,7 @@ func TestASubnetThatWasRoutedOnAFullDiskIsGuardedAfterAReboot(t *testing.T) {
 	mustBeRefused(t, laptop.Host, "192.168.1.9:104")
 }
 
-func TestASubnetWhosePortHasAlwaysBeenDownGoesByNoOther(t *testing.T) {
+func TestASubnetWhosePortHasNeverHadAnAddressGoesByNoOther(t *testing.T) {
 	t.Parallel()
 	ns.Need(t, "nft")
 	for uplink, mode := range map[string][]string{"ip addr add 192.168.200.1/16 dev eth0": nil, "ip route add default via 10.0.0.3": {"--userspace"}} {
@@ -188,12 +144,40 @@ func TestASubnetWhosePortHasAlwaysBeenDownGoesByNoOther(t *testing.T) {
 			impostor(t, tenant)
 			clear := rig.Counter(tenant, "prerouting", "ip daddr 192.168.1.9")
 			routedBox(t, gateway, "box")
-			gateway.Shell("ip link set eth1 down; " + uplink)
+			gateway.Shell("ip addr flush dev eth1; " + uplink)
 			m.Change("route", "add", "router", "192.168.1.0/24")
 			gateway.Await("the advice", rig.Warns("nothing is passed on"))
 			awaitGreeter(t, m.Gateway.Host, "192.168.1.9:104", aRefusal)
-			gateway.Shell("ip link set eth1 up")
+			gateway.Shell("ip addr add 192.168.1.1/24 dev eth1")
 			if awaitGreeter(t, m.Gateway.Host, "192.168.1.9:104", "box"); clear() != 0 {
+				t.Errorf("%d packets left in the clear", clear())
+			}
+		})
+	}
+}
+
+func TestAGatewayRoutesAPartOfItsLANOnceItsLinkIsNamed(t *testing.T) {
+	t.Parallel()
+	ns.Need(t, "nft")
+	for _, mode := range [][]string{nil, {"--userspace"}} {
+		t.Run(fmt.Sprint("gateway", mode), func(t *testing.T) {
+			t.Parallel()
+			m := ns.NewMesh(t, 1)
+			gateway, laptop, provider := m.Join("router", "clinic", mode...), m.Gateway, m.NewHost("provider")
+			impostor(t, provider)
+			clear := rig.Counter(provider, "prerouting", "ip daddr 192.168.1.9")
+			_, lan := routedBox(t, gateway, "box")
+			m.Change("route", "add", "router", "192.168.1.8/29")
+			gateway.Await("the advice", rig.Warns("qmesh local subnet 192.168.1.8/29 LINK"))
+			awaitGreeter(t, laptop.Host, "192.168.1.9:104", aRefusal)
+			gateway.Qmesh("local", "subnet", "192.168.1.8/29", "eth1")
+			awaitGreeter(t, laptop.Host, "192.168.1.9:104", "box")
+			laptop.Plug(lan, "192.168.1.50/24")
+			awaitFenced(laptop, "proofs")
+			laptop.Shell("ip link del eth1")
+			gateway.Shell("ip route add default via 10.0.0.3; ip link set eth1 down")
+			gateway.Await("the advice", rig.Warns("eth1 no longer leads there"))
+			if awaitGreeter(t, laptop.Host, "192.168.1.9:104", aRefusal); clear() != 0 {
 				t.Errorf("%d packets left in the clear", clear())
 			}
 		})

@@ -31,46 +31,11 @@ func TestASecondWatchWaitsForTheFirstToEnd(t *testing.T) {
 	d.Shell("nft delete table ip qmesh; until nft list chain ip qmesh ready; do sleep 0.02; done")
 }
 
-// clinicsResolver leaves a laptop on its clinic's LAN, by a second link, with a machine there as its name server.
-func clinicsResolver(t *testing.T) (m *ns.Mesh, laptop *ns.Device) {
-	ns.Need(t, "nft")
-	m = ns.NewMesh(t, 1)
-	laptop = m.Join("laptop", "clinic")
-	box, clinic := routedBox(t, m.Gateway, "box")
-	greet(t, box, ":53")
-	laptop.Plug(clinic, "192.168.1.50/24").Shell("echo nameserver 192.168.1.9 >resolv.conf")
-	laptop.Start("sh", "-c", "until grep proofs state/fence >first; do :; done; mv first proved")
-	m.Change("route", "add", "gateway", "192.168.1.0/24")
-	laptop.Shell("until test -e proved; do sleep 0.02; done; grep name_servers proved") // the first proof comes with its resolver
-	return m, laptop
-}
-
-func TestAResolverThatIsNamedByHandStaysTheClinicsOnALANWithItsNumbers(t *testing.T) {
-	t.Parallel()
-	m, laptop := clinicsResolver(t)
-	h := newHome(t, m)
-	greet(t, h.printer, ":53")
-	laptop.Shell("mkdir -p /run/systemd/netif/leases; echo DNS=192.168.1.1 >/run/systemd/netif/leases/2; ip link del eth1")
-	laptop.Plug(h.lan, "192.168.1.50/24")
-	laptop.Await("the clash", rig.Warns("has not proved itself"))
-	awaitGreeter(t, laptop.Host, "192.168.1.9:53", "box")
-	laptop.Shell("echo DNS=192.168.1.9 >/run/systemd/netif/leases/2")
-	ns.Eventually(t, "the one that DHCP names to be the LAN's", func() error {
-		if got := greeter(laptop.Host, "192.168.1.9:53"); got != "printer" {
-			return errors.New(got)
-		}
-		return nil
-	})
-}
-
 func TestADaemonWithNoDescriptorFreeLosesNeitherAChangeNorItsClinicsResolver(t *testing.T) {
 	t.Parallel()
-	m, laptop := clinicsResolver(t)
-	hotel := m.NewHost("hotel")
-	impostor(t, hotel)
-	greet(t, hotel, ":53")
-	laptop.Shell("ip link del eth1; while grep -q proofs state/fence; do sleep 0.05; done; ip route add default via 10.0.0.3")
-	awaitGreeter(t, laptop.Host, "192.168.1.9:53", "box")
+	m, laptop, _ := laptopBesideAResolver(t)
+	laptop.Shell("echo nameserver 192.168.1.9 >resolv.conf; ip route add default via 10.0.0.3")
+	laptop.Await("the advice", rig.Warns("qmesh local dns"))
 	laptop.Shell(fmt.Sprintf("prlimit --pid %d --nofile=3:; ip addr add 10.52.9.9/24 dev eth0", laptop.Daemon.PID))
 	ns.Eventually(t, "a survey to fail", func() error {
 		if !strings.Contains(laptop.Daemon.Output(), "cannot list the local networks") {
@@ -82,7 +47,6 @@ func TestADaemonWithNoDescriptorFreeLosesNeitherAChangeNorItsClinicsResolver(t *
 	laptop.Await("the new address", rig.Warns("clashes with 10.52.9.0/24"))
 	m.Change("route", "add", "gateway", "192.168.2.0/24") // so that it saves what it knows now
 	awaitFenced(laptop, "192.168.2.0")
-	laptop.Run("grep", "name_servers", "state/fence")
 	awaitGreeter(t, laptop.Host, "192.168.1.9:53", "box")
 }
 

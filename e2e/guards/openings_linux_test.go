@@ -93,7 +93,7 @@ func TestAServedSubnetIsOnlyOnItsOwnLink(t *testing.T) {
 				awaitGreeter(t, m.Gateway.Host, "192.168.1.9:104", want)
 			}
 			both("box")
-			awaitFenced(m.Gateway, "eth1")
+			awaitFenced(m.Gateway, "served")
 			m.Gateway.Shell("ip addr flush dev eth1")
 			both(aRefusal)
 			m.Gateway.Await("the advice", rig.Warns("nothing is passed on"))

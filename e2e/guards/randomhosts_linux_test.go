@@ -284,6 +284,7 @@ func TestOnRandomHostsTheGuardsStopTheMeshsPacketsAndNoOthers(t *testing.T) {
 			}
 			r.m.Devices = append(r.m.Devices, r.member)
 			rig.AdmitPlugged(r.m, r.member)
+			r.member.Qmesh("local", "dns", "192.168.0.0/16")
 			awaitFenced(r.member, "192.168.77.0")
 			rig.RoutedToMesh(t, r.member.Host, "192.168.77.9")
 			if r.atClinic {

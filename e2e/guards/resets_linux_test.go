@@ -155,7 +155,6 @@ func TestAUserspaceGatewayReachesAHostByItsOwnRoute(t *testing.T) {
 	greet(t, ns.NewHost(t, "guest").Plug(wire, "192.168.1.200/24"), ":104")
 	gateway.Plug(wire, "192.168.1.223/32").Shell("ip route add 192.168.1.200 dev eth2")
 	m.Change("route", "add", "router", "192.168.1.0/24")
-	awaitFenced(gateway, "eth1")
 	awaitGreeter(t, m.Gateway.Host, "192.168.1.200:104", "guest")
 }
 
@@ -178,18 +177,16 @@ func TestAUserspaceGatewayKeepsItsSubnetOnItsOwnLink(t *testing.T) {
 			}
 			gateway.Shell(plug + "; ip route add default via 10.0.0.3")
 			m.Change("route", "add", "router", "192.168.0.0/22")
-			awaitFenced(gateway, "eth1")
 			open := rig.IdlePair(t, m.Gateway.Host, box, "192.168.1.9")
 			gateway.Shell("ip link set eth1 down")
 			_, _ = open[0].Write([]byte("a result"))
 			awaitGreeter(t, m.Gateway.Host, "192.168.1.9:104", aRefusal)
 			gateway.Daemon.Stop(syscall.SIGTERM)
 			gateway.Up("--userspace")
-			gateway.Await("the advice", rig.Warns("no longer leads there"))
+			gateway.Await("the advice", rig.Warns("nothing is passed on"))
 			m.Settle()
 			awaitGreeter(t, m.Gateway.Host, "192.168.1.9:104", aRefusal)
 			if gateway.Shell("ip link set eth1 up"); behind != "" { // its route is not back yet
-				time.Sleep(1100 * time.Millisecond) // for the daemon's next look
 				awaitGreeter(t, m.Gateway.Host, "192.168.1.9:104", aRefusal)
 			}
 			gateway.Shell(plug)

@@ -4,92 +4,100 @@ import (
 	"errors"
 	"os"
 	"testing"
-	"time"
 
+	"qmesh/e2e/rig"
 	ns "qmesh/internal/proof/netnstest"
 )
 
-// laptopBesideAResolver can reach a clinic's resolver at 192.168.1.9. The router at 10.0.0.3 leads to a home's with that address.
-func laptopBesideAResolver(t *testing.T) (*ns.Mesh, *ns.Device) {
+// laptopBesideAResolver can reach a clinic's resolver at 192.168.1.9. The router at 10.0.0.3 leads to a hotel's with that address.
+func laptopBesideAResolver(t *testing.T) (m *ns.Mesh, laptop *ns.Device, hotel *ns.Host) {
 	ns.Need(t, "nft")
-	m := ns.NewMesh(t, 1)
-	laptop, home := m.Join("laptop", "clinic"), m.NewHost("home")
+	m = ns.NewMesh(t, 1)
+	laptop, hotel = m.Join("laptop", "clinic"), m.NewHost("hotel")
 	box, _ := routedBox(t, m.Gateway, "box")
-	impostor(t, home)
-	greet(t, home, ":53")
+	impostor(t, hotel)
+	greet(t, hotel, ":53")
 	greet(t, box, ":53")
-	serveUDP(t, box, ":53")
 	m.Change("route", "add", "gateway", "192.168.1.0/24")
-	awaitGreeter(t, laptop.Host, "192.168.1.9:53", "box")
-	return m, laptop
+	awaitGreeter(t, laptop.Host, "192.168.1.9:104", "box")
+	awaitFenced(laptop, "192.168.1.0")
+	return m, laptop, hotel
 }
 
-// Leases are known by their form, so one in dhclient's may stand where each test host has a folder of its own.
-func TestOnlyACurrentLeaseTakesAResolverFromTheClinic(t *testing.T) {
+func TestAResolverWithAClinicsAddressIsLocalOnlyOnTheOwnersWord(t *testing.T) {
 	t.Parallel()
-	_, laptop := laptopBesideAResolver(t)
-	lease := func(address string) {
-		laptop.Write("lease", "lease {\n  interface \"eth0\";\n  fixed-address "+address+";\n  option domain-name-servers 192.168.1.9;\n}\n")
-		laptop.Shell("mkdir -p /run/systemd/netif/leases; mv lease /run/systemd/netif/leases/2")
-	}
-	comesTo := func(want string) {
-		t.Helper()
-		ns.Eventually(t, "the laptop to get "+want, func() error {
-			if got := greeter(laptop.Host, "192.168.1.9:53"); got != want {
-				return errors.New(got)
+	for _, where := range []string{"hotel", "printer"} {
+		t.Run(where, func(t *testing.T) {
+			t.Parallel()
+			m, laptop, local := laptopBesideAResolver(t)
+			laptop.Shell("ip route add default via 10.0.0.3")
+			if where == "printer" { // on a LAN with the clinic's numbers
+				h := newHome(t, m)
+				local = h.printer
+				greet(t, local, ":53")
+				h.goHome(laptop)
 			}
-			return nil
+			const server = "192.168.1.9:53"
+			clear := rig.Counter(local, "prerouting", "th dport { 53, 853 }")
+			closed := func(when, want string) {
+				t.Helper()
+				sendFrom(laptop.Host, 0, server)
+				greeter(laptop.Host, "192.168.1.9:853")
+				if awaitGreeter(t, laptop.Host, server, want); clear() != 0 {
+					t.Fatalf("%s, %d packets left in the clear", when, clear())
+				}
+			}
+			// A lease is no evidence, since DHCP clients record their users' own choices as leases.
+			laptop.Shell("mkdir -p /run/systemd/netif/leases; echo DNS=192.168.1.9 >/run/systemd/netif/leases/2; echo nameserver 192.168.1.9 >resolv.conf")
+			laptop.Await("the way out", rig.Warns("qmesh local dns 192.168.1.9"))
+			closed("with the daemon", "box")
+			reboot(laptop)
+			laptop.Qmesh("guard")
+			closed("at boot", aRefusal)
+
+			startWatch(t, laptop)
+			laptop.Qmesh("local", "dns", "192.168.1.9")
+			ns.Eventually(t, "the watch to follow", func() error {
+				if got := greeter(laptop.Host, server); got != where {
+					return errors.New(got)
+				}
+				return nil
+			})
+			laptop.Up()
+			awaitGreeter(t, laptop.Host, "192.168.1.9:104", "box")
+			if awaitGreeter(t, laptop.Host, server, where); rig.HasWarning(laptop.Status(), "qmesh local dns") {
+				t.Error("the advice stays after it is taken")
+			}
+			laptop.Qmesh("local", "dns", "192.168.1.9", "--remove")
+			awaitGreeter(t, laptop.Host, server, "box")
 		})
 	}
-	lease("192.168.1.77")
-	laptop.Shell("echo nameserver 192.168.1.9 >resolv.conf; ip route add default via 10.0.0.3")
-	ns.Eventually(t, "it to be known for the clinic's in spite of an old lease", func() error {
-		_, err := laptop.Try("grep", "name_servers", "state/fence")
-		return err
-	})
-	awaitGreeter(t, laptop.Host, "192.168.1.9:53", "box")
-	lease("10.0.0.2") // as when dhclient records it after a slow hook
-	comesTo("home")
-	laptop.Daemon.Stop(os.Kill)
-	startWatch(t, laptop)
-	awaitGreeter(t, laptop.Host, "192.168.1.9:53", "home")
-	lease("192.168.1.77")
-	comesTo(aRefusal)
 }
 
-// askedBesideALease has the resolver answer while the only uplink's lease offers another.
-func askedBesideALease(t *testing.T) (offerIt func(), laptop *ns.Device) {
-	m, laptop := laptopBesideAResolver(t)
-	laptop.Daemon.Stop(os.Kill)
-	laptop.Shell("mkdir -p /run/systemd/netif/leases; echo DNS=10.0.0.3 >/run/systemd/netif/leases/2")
-	laptop.Shell("ip route add default via 10.0.0.3; echo nameserver 192.168.1.9 >resolv.conf")
-	laptop.Up()
-	awaitFenced(laptop, "name_servers")
-	return func() {
-		laptop.Daemon.Stop(os.Kill)
-		laptop.Shell("echo DNS=192.168.1.9 >/run/systemd/netif/leases/2")
-		laptop.Up()
-		m.Settle()
-	}, laptop
-}
-
-// During a slow hook, the last LAN's lease looks current if it gave the same address.
-func TestALeaseThatIsRecordedLateTakesItsResolverBack(t *testing.T) {
+// The laptop knows its hub only by name, and the hub has moved.
+func TestADaemonFindsItsHubThroughAResolverThatTheGuardsKeepInTheMesh(t *testing.T) {
 	t.Parallel()
-	offerIt, laptop := askedBesideALease(t)
-	offerIt()
-	awaitGreeter(t, laptop.Host, "192.168.1.9:53", "home")
-}
-
-// A DHCP client may record its user's own choice as a lease.
-func TestNoLaterLeaseOpensAResolverThatWasPlainlyNamedByHand(t *testing.T) {
-	t.Parallel()
-	offerIt, laptop := askedBesideALease(t)
-	time.Sleep(time.Minute)
-	ns.Eventually(t, "the answer to be final", func() error {
-		_, err := laptop.Try("grep", `"name_servers`, "state/fence")
-		return err
-	})
-	offerIt()
-	awaitGreeter(t, laptop.Host, "192.168.1.9:53", "box")
+	ns.Need(t, "nft")
+	for name, server := range map[string]string{"its router": "192.168.1.1", "beyond its router": "192.168.2.1", "behind systemd-resolved": "192.168.1.1"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m := ns.NewMesh(t, 1, "--endpoint", "hub.example:41820")
+			laptop, h := m.Join("laptop", "clinic"), newHome(t, m)
+			m.Change("route", "add", "gateway", "192.168.0.0/22")
+			awaitFenced(laptop, "192.168.0.0")
+			laptop.Daemon.Stop(os.Kill)
+			m.Gateway.Shell("ip addr flush dev eth0; ip addr add 10.0.0.77/24 dev eth0")
+			h.router.Shell("ip addr add 192.168.2.1/32 dev lo; nft 'table ip nat { chain pre { type nat hook prerouting priority -100; udp dport 53 redirect to 54; }; }'")
+			serveLAN(t, h.router, "192.168.1.50", "--port=54", "--host-record=hub.example,10.0.0.77", "--local=/example/")
+			h.goHome(laptop)
+			laptop.Write("resolv.conf", "nameserver "+server+"\n")
+			if name == "behind systemd-resolved" {
+				rig.StartResolved(t, laptop.Host, "DNS="+server+"\n")
+			}
+			laptop.Up()
+			laptop.Await("the advice", rig.Warns("qmesh local dns"))
+			greet(t, m.Gateway.Host, ":104")
+			awaitGreeter(t, laptop.Host, m.Gateway.Addr+":104", "gateway")
+		})
+	}
 }

@@ -69,15 +69,47 @@ func TestASpareGuardsANewlyInvitedRangeWithNoRestart(t *testing.T) {
 	s.mustComeToGuard(t, "100.81.0.2")
 }
 
-func TestAGatewayWithOnlyItsIdentityGuardsTheUsualRanges(t *testing.T) {
+func TestAGatewayWithOnlyItsIdentityForwardsNothingThatCouldBeTheMeshs(t *testing.T) {
 	t.Parallel()
 	s := newSpareGateway(t)
+	s.mesh.Change("set", "range", "100.80.0.0/24", "--network", "clinic")
+	s.join()
 	s.Shell("find state -type f ! -name identity -delete")
-	s.Up()
-	for _, address := range []string{s.mesh.Gateway.Addr, "100.96.0.2"} {
-		if s.leaks(t, address) {
-			t.Errorf("the provider got a packet for %s", address)
+	beside := s.mesh.NewHost("beside") // for which it routes by one port
+	beside.Shell("ip route add default via 10.0.0.2")
+	guarded := func(when string) {
+		t.Helper()
+		clear := rig.Counter(s.provider, "prerouting", "udp dport 105")
+		for _, address := range []string{s.mesh.Gateway.Addr, "100.96.0.2", "100.80.0.2", "192.168.7.9"} {
+			sendFrom(s.Host, 0, address+":105")
+			sendFrom(beside, 0, address+":105")
+			if s.leaks(t, address) || clear() != 0 {
+				t.Errorf("%s, the provider got a packet for %s", when, address)
+			}
 		}
+		if s.leaks(t, "203.0.113.2") {
+			t.Errorf("%s, the provider got a packet for a public range, which a founder may choose", when)
+		}
+	}
+	s.Up()
+	guarded("with the daemon")
+	s.Await("the way out", rig.Warns("qmesh join"))
+	awaitFenced(s.Device, "pools")
+	reboot(s.Device)
+	s.Shell(masquerades("oif eth0"))
+	s.Qmesh("guard")
+	s.Shell("nft list ruleset >saved; nft -c -f saved")
+	guarded("after a reboot")
+	s.Up()
+	s.join()
+	ns.Eventually(t, "the internet to come back", func() error {
+		if !s.leaks(t, "203.0.113.2") {
+			return errors.New("it is refused")
+		}
+		return nil
+	})
+	if s.leaks(t, "100.80.0.2") {
+		t.Error("the invitation's range is open")
 	}
 }
 

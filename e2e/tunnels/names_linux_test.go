@@ -142,6 +142,10 @@ func TestMeshNamesAreNeverAskedOfTheLANsResolver(t *testing.T) {
 					_, _ = gateway.Try("timeout", "0.3", "dig", "+tries=1", name)
 					_, _ = gateway.Try("timeout", "0.3", "dig", "+tries=1", "+tcp", name)
 				}
+				for _, address := range []string{"10.52.0.2", "10.55.254.150"} {
+					_, _ = gateway.Try("timeout", "0.3", "dig", "+tries=1", "-x", address)
+					_, _ = gateway.Try("timeout", "0.3", "dig", "+tries=1", "+tcp", "-x", address)
+				}
 				return heard() + heardByTCP() - before
 			}
 			running := ask()
@@ -184,5 +188,25 @@ func TestNamesThroughSystemdResolved(t *testing.T) {
 		if left := laptop.Run("resolvectl", "dns"); strings.Contains(left, "10.52.0.1") {
 			t.Errorf("a dead name server remains:\n%s", left)
 		}
+	}
+}
+
+func TestAMembersAddressIsLookedUpInTheMeshAlone(t *testing.T) {
+	t.Parallel()
+	ns.Need(t, "nft")
+	m := ns.NewMesh(t, 1)
+	laptop, lan := m.Join("laptop", "clinic"), m.NewHost("resolver")
+	laptop.Daemon.Stop(os.Kill)
+	rig.StartResolved(t, laptop.Host, "DNSOverTLS=yes\n")
+	laptop.Run("resolvectl", "dns", "eth0", "10.0.0.3")
+	laptop.Up()
+	rig.Resolves(t, laptop.Host, "gateway.clinic.qmesh.internal.", "-x", m.Gateway.Addr)
+	laptop.Daemon.Stop(os.Kill)
+	asked := rig.Counter(lan, "input", "th dport { 53, 853 }")
+	if _, _ = laptop.Try("dig", "+tries=1", "+time=1", "-x", "10.55.0.9"); asked() != 0 {
+		t.Errorf("with no daemon the LAN's resolver got %d packets", asked())
+	}
+	if _, _ = laptop.Try("dig", "+tries=1", "+time=1", "-x", "10.56.0.9"); asked() == 0 {
+		t.Error("an address outside the mesh was kept in too")
 	}
 }

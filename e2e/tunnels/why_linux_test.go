@@ -165,13 +165,10 @@ func TestWhyKnowsWhatStatusKnowsOfASubnet(t *testing.T) {
 
 	wantWhy(t, laptop, "192.168.1.9 laptop:104", api.ReachBlocked, "only answers")
 
-	// At home the box's address is the router's, which stays local and answers in its place.
+	// At home the box's address is the router's, which would answer in its place.
 	ns.NewHost(t, "router").Plug(home, "192.168.1.9/24").Echo(":104")
 	laptop.Plug(home, "192.168.1.50/24").Shell("ip route add default via 192.168.1.9")
-	ns.Eventually(t, "the router to stay local", func() error {
-		_, err := laptop.Try("sh", "-c", "ip route get 192.168.1.9 ipproto udp dport 53 | grep eth1")
-		return err
-	})
+	laptop.Await("the clash", rig.Warns("has not proved itself"))
 	box.Shell("ip link set eth0 down")
 	if out := laptop.Qmesh("why", "192.168.1.9:104"); strings.Contains(out, "can reach") {
 		t.Errorf("another machine was taken for the box:\n%s", out)
@@ -183,6 +180,7 @@ func TestWhyKnowsThatARemovedGatewaysSubnetIsClosed(t *testing.T) {
 	m := ns.NewMesh(t, 1)
 	laptop, router := m.Join("laptop", "clinic"), m.Join("router", "clinic", "--userspace")
 	m.Join("elsewhere", "other", "--userspace")
+	router.Plug(ns.NewSwitch(t), "192.168.1.1/24")
 	m.Change("route", "add", "router", "192.168.1.0/24")
 	m.Change("route", "add", "elsewhere", "192.168.1.0/24")
 	wantWhy(t, laptop, "192.168.1.9:104", api.ReachBlocked, "router could not connect")

@@ -25,3 +25,5 @@ Left open: the time until it first answers, and a LAN with the same numbers, who
 **Third fix.** One thing does tell them apart: a lease that offers other resolvers and not this one. It was then named by hand, and stays the clinic's on a LAN with the same numbers. A member that is so named stays the mesh's on a LAN within the range.
 Such a machine has no DNS on its clinic's LAN until that is proved. `TestAResolverThatIsNamedByHandStaysTheClinicsOnALANWithItsNumbers` shows it.
 Closing every far resolver that no lease names, before it has ever answered, was rejected: another VPN's resolver looks the same, and the machine would have no DNS to find its hubs by.
+
+**Last fix.** What was left open is closed, and [the guess is gone](../no-guesses.md), with the tests that showed it.

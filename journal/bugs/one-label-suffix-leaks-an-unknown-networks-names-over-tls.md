@@ -9,3 +9,5 @@
 **Not fixed.** systemd-resolved routes by a name's end alone, so it cannot tell `archive.annex.vpn.example` from `hub1.vpn.example`. Claiming both, as before that fix, keeps a device from finding a hub that is so named, and so from hearing of removals. The third release leaked every network's names.
 
 **Test.** `TestKnownASuffixOfOneLabelLeavesAnUnknownNetworksNamesUnclaimed`.
+
+**Last fix.** What was left open is closed, and [the guess is gone](../no-guesses.md), with the tests that showed it.

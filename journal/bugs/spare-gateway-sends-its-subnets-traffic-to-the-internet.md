@@ -18,3 +18,5 @@ in `identity`, but an earlier release could then give one to a phone as its endp
 **Second fix.** A device that knows no range now guards the default ones after all. Where that is wrong it costs those addresses until the device holds the log, and where it is right it stops a leak.
 `TestAGatewayWithOnlyItsIdentityGuardsTheUsualRanges` shows it. Putting the ranges after the identity's checksum was tried on paper: only the command line passes over such an ending, so the third release could not open the file.
 A range that the founder chose stays open: `TestKnownAGatewayWithOnlyItsIdentityForwardsAChosenRangeInTheClear`.
+
+**Last fix.** What was left open is closed, and [the guess is gone](../no-guesses.md), with the tests that showed it.

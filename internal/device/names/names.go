@@ -149,10 +149,14 @@ func Of(r *roster.Roster, m *roster.Member) string {
 	return m.Name + "." + m.Networks[0] + "." + r.Suffix()
 }
 
-// visible hides the machines that this device could exchange nothing with: it may
-// have no route for their addresses, so packets for them could leave in the clear.
+// visible hides the machines that neither this device nor its subnets could exchange anything with:
+// it may have no route for their addresses, so packets for them could leave in the clear.
 func visible(v *view.View, self *roster.Member, e policy.End) bool {
-	return !v.IsBarred(e.Member.Key) && (self.Shares(e.Member) || policy.Touches(v.Roster, policy.Own(self), e))
+	touches := func(hosts netip.Prefix) bool {
+		return policy.Touches(v.Roster, policy.End{Member: self, Hosts: hosts}, e)
+	}
+	related := self.Shares(e.Member) || policy.Touches(v.Roster, policy.Own(self), e) || slices.ContainsFunc(self.Routes, touches)
+	return !v.IsBarred(e.Member.Key) && related
 }
 
 func only(q dns.Question, kind dns.Type, record dns.Resource) []dns.Resource {

@@ -2,12 +2,14 @@ package names
 
 import (
 	"fmt"
+	"net/netip"
 	"testing"
 
 	dns "golang.org/x/net/dns/dnsmessage"
 
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain/chaintest"
+	"qmesh/internal/core/roster"
 	"qmesh/internal/core/view"
 )
 
@@ -53,6 +55,23 @@ func TestAnswers(t *testing.T) {
 	var reply dns.Message
 	if err := reply.Unpack(Answer(v, query("clinic-1-gateway.clinic-1.qmesh.internal.", dns.TypeA))); err != nil || reply.RCode != dns.RCodeRefused {
 		t.Errorf("a removed device answered: %v, %v", reply.RCode, err)
+	}
+}
+
+func TestAGatewayResolvesWhatOnlyItsSubnetMayCall(t *testing.T) {
+	org := chaintest.New(chaintest.Spec{Seed: 1, Admins: 1, Cheap: true, Devices: chaintest.Clinics(2, 2)})
+	gateway, hosts := org.Key("clinic-1-gateway"), netip.MustParsePrefix("192.168.1.0/24")
+	rule := roster.Rule{From: roster.Selector{Network: "clinic-1", Subnet: hosts}}
+	org.Append(org.Change(roster.Change{
+		Edit:     []roster.MemberEdit{{Key: gateway, AddRoutes: []netip.Prefix{hosts}}},
+		Networks: []roster.NetworkEdit{{Name: "clinic-2", Rules: &[]roster.Rule{rule}}},
+	}))
+	for self, want := range map[string]int{"clinic-1-gateway": 1, "clinic-1-device-1": 0} {
+		var reply dns.Message
+		err := reply.Unpack(Answer(&view.View{Self: org.Key(self), Roster: org.Head.Roster}, query("clinic-2-gateway.clinic-2.qmesh.internal.", dns.TypeA)))
+		if err != nil || len(reply.Answers) != want {
+			t.Errorf("%s got %v, %v", self, reply.Answers, err)
+		}
 	}
 }
 

@@ -18,7 +18,7 @@ func (t *Tunnel) untilAdmitted(f osnet.Fence) osnet.Fence { return fence.UntilAd
 
 func (t *Tunnel) openHost() (err error) {
 	t.host, err = osnet.Open(osnet.Config{
-		Name: t.cfg.Interface, MTU: t.cfg.MTU, Clock: t.cfg.Clock, Fence: t.saved.Fence, UntilAdmitted: t.untilAdmitted,
+		Name: t.cfg.Interface, Dir: t.cfg.Dir, MTU: t.cfg.MTU, Clock: t.cfg.Clock, Fence: t.saved.Fence, UntilAdmitted: t.untilAdmitted,
 		View: t.cfg.View, Layout: t.filter.Layout, Port: func() uint16 { return t.port }, Warn: t.warn, LearnedChanged: func() { wait.Signal(t.moved) },
 	})
 	if err == nil {

@@ -196,7 +196,7 @@ func (t *Tunnel) openStack() error {
 	case cfg.Stack != nil:
 		t.stack = cfg.Stack
 	case cfg.Userspace:
-		t.ways = osnet.NewWays(t.saved.Fence.Homes)
+		t.ways = osnet.NewWays(t.cfg.Dir, t.cfg.View)
 		t.user = userspace.New(t.ctx, userspace.Config{
 			Filter: t.filter, MTU: cfg.MTU, Forwards: cfg.Forwards, Exposes: cfg.Exposes, Socks5: cfg.Socks5, Ways: t.ways,
 			Inject: t.inject, DeclinedBy: t.sessions.DeclinedBy, Dropped: t.counts.drop, Warn: t.warn, Logger: cfg.Logger, Running: &t.running,

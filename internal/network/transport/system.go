@@ -10,6 +10,7 @@ import (
 	"golang.org/x/net/http/httpproxy"
 	"golang.org/x/time/rate"
 
+	"qmesh/internal/network/netmon"
 	"qmesh/internal/network/packet"
 	"qmesh/internal/network/udp"
 )
@@ -50,7 +51,7 @@ func (n *system) DialTCP(ctx context.Context, addr netip.AddrPort) (net.Conn, er
 }
 
 func (n *system) Resolve(ctx context.Context, host string) ([]netip.Addr, error) {
-	return n.proxy.resolve(ctx, host, net.DefaultResolver.LookupNetIP)
+	return n.proxy.resolve(ctx, host, netmon.LookupIP)
 }
 
 func (*system) Source(addr netip.AddrPort) netip.Addr {

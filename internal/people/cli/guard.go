@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"net/netip"
@@ -12,6 +13,7 @@ import (
 
 	"qmesh/internal/device/api"
 	"qmesh/internal/device/tunnel/fence"
+	"qmesh/internal/device/tunnel/hostconf"
 	"qmesh/internal/device/tunnel/osnet"
 )
 
@@ -39,7 +41,8 @@ It needs Linux, and root or CAP_NET_ADMIN.`,
 			if saved.Empty() {
 				a.notef("Nothing to guard: the device in %s has not been a member on TUN.", a.state)
 			}
-			return osnet.Guard(saved)
+			settings, err := hostconf.Load(a.state) // without them the guards are only stricter
+			return errors.Join(osnet.Guard(saved, settings), err)
 		},
 	}
 	cmd.Flags().BoolVar(&watch, "watch", false, "keep running, and repair the guards whenever the daemon is not there to")
@@ -51,13 +54,18 @@ It needs Linux, and root or CAP_NET_ADMIN.`,
 func (a *app) keepGuard(ctx context.Context) error {
 	var saved osnet.Fence
 	var unread, told []string
-	return osnet.KeepGuard(ctx, func() osnet.Fence {
+	local := hostconf.File{Dir: a.state}
+	return osnet.KeepGuard(ctx, func() (osnet.Fence, hostconf.Settings) {
 		if next, err := fence.Load(a.state); err != nil {
 			unread = []string{err.Error()}
 		} else {
 			saved, unread = next, nil
 		}
-		return saved
+		settings, err := local.Read()
+		if err != nil {
+			unread = append(unread, err.Error())
+		}
+		return saved, settings
 	}, func(warnings []string) {
 		warnings = append(warnings, unread...)
 		for _, text := range warnings {
@@ -77,7 +85,8 @@ func (a *app) signInCommand() *cobra.Command {
 		Short: "Open a hotel's sign-in page, whose address is one of the mesh's",
 		Long: `Lets web connections to one address go to the local network, outside the tunnel,
 for a few minutes. With no address it takes the router's. It ends by itself, and
-sooner if this machine changes networks or the daemon stops.`,
+sooner if this machine changes networks or the daemon stops. If names do not
+resolve there either, see 'qmesh local dns'.`,
 		Example: "  sudo qmesh sign-in\n  sudo qmesh sign-in 192.168.10.5 --port 8080",
 		Args:    operands("[ADDRESS]"),
 		RunE: a.onDevice(func(ctx context.Context, svc api.Service, args []string) (err error) {

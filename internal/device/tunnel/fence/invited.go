@@ -47,20 +47,20 @@ func loadInvited(dir string) (ranges []netip.Prefix, _ error) {
 	return ranges, nil
 }
 
-// UntilAdmitted returns a member's fence as it is. Any other device guards its invitations' ranges,
-// or if it knows of none, those that a log has unless its founder chose another.
+// UntilAdmitted returns a member's fence as it is. Any other device guards its invitations' ranges.
+// One that knows of none is Unsure, and guards those that a log has unless its founder chose another.
 func UntilAdmitted(dir string, f osnet.Fence) osnet.Fence {
 	if f.Address.IsValid() || dir == "" {
 		return f
 	}
-	ranges, _ := loadInvited(dir)       // a file that cannot be read names none
-	if len(ranges) == 0 && !f.Empty() { // what was last known stands
-		return f
+	usual := []roster.Pool{{Range: NewLogsRange}, {Range: roster.DefaultRange}}
+	ranges, _ := loadInvited(dir) // a file that cannot be read names none, and what was last known stands
+	if len(ranges) > 0 {
+		f.Pools = nil
+	} else if f.Empty() {
+		f.Pools = usual
 	}
-	if len(ranges) == 0 {
-		ranges = []netip.Prefix{NewLogsRange, roster.DefaultRange}
-	}
-	f.Pools = nil
+	f.Unsure = slices.Equal(f.Pools, usual)
 	for _, r := range ranges {
 		f.Pools = append(f.Pools, roster.Pool{Range: r})
 	}

@@ -35,13 +35,10 @@ type Keeper struct {
 	// Prove sends a member the answer to its question.
 	Prove func(to wire.Key, answer onlink.Answer)
 	Warn  func(source string, warnings []string)
-
-	homes []osnet.Home
 }
 
 // Run works at once, and again at each signal, until ctx ends.
 func (k *Keeper) Run(ctx context.Context, changed <-chan struct{}) {
-	k.homes = k.Saved.Fence.Homes
 	var witness *job
 	for retry := time.After(0); ; {
 		select {
@@ -63,9 +60,7 @@ func (k *Keeper) Run(ctx context.Context, changed <-chan struct{}) {
 			witness = startJob(ctx, k.witness)
 		}
 		if k.Ways != nil && ok {
-			var gone []string
-			k.homes, gone = k.Ways.Follow(self.Routes)
-			if k.Warn("ways", gone); len(self.Routes) > 0 {
+			if k.Warn("ways", k.Ways.Follow()); len(self.Routes) > 0 {
 				retry = time.After(retryAfter)
 			}
 		}
@@ -85,8 +80,6 @@ func (k *Keeper) save(l *policy.Layout) error {
 	if k.Host != nil {
 		next.Fence = UntilAdmitted(k.Dir, k.Saved.Fence).Follow(l)
 		next.Fence.Learned = k.Host.Learned()
-	} else {
-		next.Fence.Homes = k.homes
 	}
 	if k.Dir == "" || reflect.DeepEqual(next, k.Saved) {
 		return nil
@@ -109,9 +102,12 @@ func (k *Keeper) witness(ctx context.Context) {
 	}
 }
 
-// isHome reports whether the guards, if there are any, take a link for the one that some served hosts are on.
+// isHome reports whether a link is the one that some served hosts are on.
 func (k *Keeper) isHome(link int, hosts netip.Prefix) bool {
-	return k.Host == nil || k.Host.IsHome(link, hosts)
+	if k.Host == nil {
+		return k.Ways.IsHome(link, hosts)
+	}
+	return k.Host.IsHome(link, hosts)
 }
 
 // A job is a goroutine that can be stopped. A nil one has been.

@@ -4,7 +4,6 @@ import (
 	"net/netip"
 	"reflect"
 	"slices"
-	"strings"
 
 	"github.com/gaissmai/bart"
 	"go4.org/netipx"
@@ -17,12 +16,12 @@ import (
 // stand before the daemon starts, after it stops, and when it has lost the log.
 type Fence struct {
 	// Address is this device's. It is zero if the device has never been a member on TUN, and the fence then has only its invitation's Pools.
-	Address  netip.Addr `json:"address,omitzero"`
-	Resolver netip.Addr `json:"resolver,omitzero"`
-	Suffix   string     `json:"suffix,omitempty"`
-	// Networks are all of the log's, if Suffix has one label.
-	Networks []string      `json:"networks,omitempty"`
+	Address  netip.Addr    `json:"address,omitzero"`
+	Resolver netip.Addr    `json:"resolver,omitzero"`
+	Suffix   string        `json:"suffix,omitempty"`
 	Pools    []roster.Pool `json:"pools,omitempty"`
+	// Unsure is true if no invitation has named the Pools either, so that they are only the usual ones.
+	Unsure bool `json:"unsure,omitempty"`
 	// Subnets are behind other devices, and Served behind this one.
 	Subnets []Subnet       `json:"subnets,omitempty"`
 	Served  []netip.Prefix `json:"served,omitempty"`
@@ -36,12 +35,6 @@ func (f Fence) Empty() bool { return len(f.Pools) == 0 }
 // Learned is what the machine's links have shown. It passes from the daemon to the watch, and to the next daemon.
 type Learned struct {
 	Proofs []Proof `json:"proofs,omitempty"`
-	Homes  []Home  `json:"homes,omitempty"`
-	// NameServers are the machine's that are known to be a clinic's, and that it has named ever since. They have been
-	// on a proved link, or have answered through the tunnel when DHCP cannot have named them.
-	NameServers []netip.Addr `json:"name_servers,omitempty"`
-	// Answered are those that have answered through the tunnel. That may only show that a clinic has a server with the same address.
-	Answered []netip.Addr `json:"answered_name_servers,omitempty"`
 }
 
 // A Subnet lies behind a gateway, present or removed.
@@ -59,11 +52,6 @@ func (f Fence) Follow(l *policy.Layout) Fence {
 	next := Fence{
 		Address: self.Addr, Resolver: policy.PoolOf(l.Roster, self).Resolver(), Suffix: l.Roster.Suffix(),
 		Pools: l.Roster.Pools(), Served: self.Routes, Since: f.Since, Learned: f.Learned,
-	}
-	if !strings.Contains(next.Suffix, ".") {
-		for _, network := range l.Roster.Networks() {
-			next.Networks = append(next.Networks, network.Name)
-		}
 	}
 	seen := map[netip.Prefix]bool{}
 	for _, c := range l.Claims {
@@ -105,8 +93,8 @@ func (s standing) widen(f Fence) Fence {
 	if undated {
 		copy(f.Since.Device[:], s.badge.Addr().AsSlice()[1:])
 	}
-	if s.suffix != "" && s.suffix != f.Suffix {
-		f.Suffix, f.Networks = s.suffix, nil
+	if s.suffix != "" {
+		f.Suffix = s.suffix
 	}
 	var b netipx.IPSetBuilder
 	for _, p := range s.fenced {
@@ -126,6 +114,9 @@ func (s standing) widen(f Fence) Fence {
 // extent holds every address that the guards could have an opinion on.
 func (f Fence) extent() *bart.Lite {
 	extent := new(bart.Lite)
+	if f.Unsure {
+		extent.Insert(everywhere)
+	}
 	for _, pool := range f.Pools {
 		extent.Insert(pool.Range)
 	}
@@ -173,6 +164,24 @@ func (f Fence) enclose(n Neighbourhood) (fenced, ranges *netipx.IPSet) {
 
 // broadcast is no host's, whatever route holds it.
 var broadcast = netip.AddrFrom4([4]byte{255, 255, 255, 255})
+
+var everywhere = netip.PrefixFrom(netip.IPv4Unspecified(), 0)
+
+// private are the ranges that the internet does not route, from which nearly every mesh and clinic is numbered.
+var private = []netip.Prefix{
+	netip.MustParsePrefix("10.0.0.0/8"), netip.MustParsePrefix("100.64.0.0/10"), netip.MustParsePrefix("172.16.0.0/12"),
+	netip.MustParsePrefix("192.168.0.0/16"), netip.MustParsePrefix("198.18.0.0/15"),
+}
+
+// setOf leaves out a prefix that is not valid.
+func setOf(prefixes []netip.Prefix) *netipx.IPSet {
+	var b netipx.IPSetBuilder
+	for _, p := range prefixes {
+		b.AddPrefix(p)
+	}
+	set, _ := b.IPSet()
+	return set
+}
 
 func single(a netip.Addr) netip.Prefix { return netip.PrefixFrom(a, a.BitLen()) }
 

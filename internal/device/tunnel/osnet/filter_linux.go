@@ -115,7 +115,7 @@ func (f *filter) close() error {
 
 // apply reports whether the live table is in force, whatever became of the other.
 func (f *filter) apply(plan Plan) (filtered bool, err error) {
-	plan.Warnings, plan.Obstacles, plan.Claimed, plan.Since = nil, nil, nil, policy.Since{}
+	plan.Warnings, plan.Obstacles, plan.Since = nil, nil, policy.Since{}
 	f.called = f.called || len(plan.Neighbours) > 0
 	lasting := plan
 	lasting.SignIn, lasting.Port, lasting.Proved = nil, 0, nil

@@ -10,10 +10,12 @@ import (
 	"github.com/google/nftables"
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
+
+	"qmesh/internal/device/tunnel/hostconf"
 )
 
 // Guard puts up both guards with no daemon, as at boot. It leaves a running daemon's alone.
-func Guard(f Fence) error {
+func Guard(f Fence, settings hostconf.Settings) error {
 	if f.Empty() || holder(standInRole) != "" || daemonRuns() {
 		return nil
 	}
@@ -21,7 +23,7 @@ func Guard(f Fence) error {
 	k.takeOver(f)
 	k.look()
 	f.Proofs = nil
-	k.enforce(Situation{Learned: k.keep(f.Learned)})
+	k.enforce(Situation{Learned: k.keep(f.Learned), Settings: settings})
 	if err := k.host.close(); len(k.problems) == 0 {
 		return err
 	}
@@ -29,8 +31,8 @@ func Guard(f Fence) error {
 }
 
 // KeepGuard does what Guard does until ctx ends, whenever no daemon runs. So even then
-// the guards are repaired, a LAN that clashes keeps its resolver, and a proved one stays local.
-func KeepGuard(ctx context.Context, fence func() Fence, warn func(warnings []string)) error {
+// the guards are repaired, and a proved LAN stays local.
+func KeepGuard(ctx context.Context, load func() (Fence, hostconf.Settings), warn func(warnings []string)) error {
 	changed := make(signal, 1)
 	h, err := openHost(nil, changed.send)
 	if err != nil {
@@ -44,7 +46,7 @@ func KeepGuard(ctx context.Context, fence func() Fence, warn func(warnings []str
 			k.standDown()
 			return k.pause()
 		}
-		f := fence()
+		f, settings := load()
 		if k.fence.Empty() { // it takes over
 			learned = f.Learned
 			k.takeOver(f)
@@ -52,13 +54,12 @@ func KeepGuard(ctx context.Context, fence func() Fence, warn func(warnings []str
 		k.follow(f)
 		k.look()
 		learned = k.keep(learned)
-		k.enforce(Situation{Learned: learned})
+		k.enforce(Situation{Learned: learned, Settings: settings})
 		warn(k.problems)
 		return k.pause()
 	})
 	if learned.Proofs != nil && !k.relieved() { // nobody will watch their links
-		learned.Proofs = nil
-		k.enforce(Situation{Learned: learned})
+		k.enforce(Situation{Settings: k.situation.Settings})
 	}
 	return h.close()
 }

@@ -152,15 +152,15 @@ func checkSourcesByMark(plan Plan) (err error) {
 	return err
 }
 
-// fencedSourcesBy returns the uplinks that clash. For a device with no address it adds those that check
-// sources strictly, since the gateway that it dials may be in a range that it has only guessed.
+// fencedSourcesBy returns the uplinks that clash. It adds those that check sources strictly if the daemon
+// may dial a fenced address beyond them: a withheld name server, or a gateway in a range that it has only guessed.
 func (p Plan) fencedSourcesBy() (uplinks []Link) {
 	for _, n := range p.Neighbours {
 		if !n.Downstream {
 			uplinks = append(uplinks, n.Link)
 		}
 	}
-	if p.Address.IsValid() {
+	if p.Address.IsValid() && len(p.Withheld) == 0 {
 		return uplinks
 	}
 	for _, index := range p.Uplinks {

@@ -18,6 +18,8 @@ type installer struct {
 
 	address netip.Addr
 	routes  []netip.Prefix
+	// kept are the addresses for which the system may have routes of its own, which no other overrides.
+	kept []netip.Addr
 }
 
 // wholeHostRoutes is the plan for a system that cannot tell one port from another.
@@ -33,7 +35,17 @@ func wholeHostRoutes(plan Plan) []netip.Prefix {
 		b.Remove(o.Host)
 	}
 	set, _ := b.IPSet() // it leaves out a host that is zero
-	return set.Prefixes()
+	routes := set.Prefixes()
+	for _, lan := range plan.Neighbours { // the system prefers its own route to a LAN, unless ours is narrower
+		if set.ContainsPrefix(lan.Prefix) && !lan.Prefix.IsSingleIP() {
+			routes = slices.DeleteFunc(routes, func(p netip.Prefix) bool { return p == lan.Prefix })
+			for _, end := range []netip.Addr{lan.Prefix.Addr(), netipx.PrefixLastIP(lan.Prefix)} {
+				routes = append(routes, netip.PrefixFrom(end, lan.Prefix.Bits()+1).Masked())
+			}
+		}
+	}
+	slices.SortFunc(routes, narrowestFirst)
+	return slices.Compact(routes)
 }
 
 // apply returns nil only if every route of the plan is in force. Each call tries again those that are not.
@@ -53,7 +65,10 @@ func (in *installer) apply(plan Plan) (err error) {
 			_ = in.route("delete", prefix) // one that stays leads to the gate, which refuses
 		}
 	}
-	in.routes = wanted
+	in.routes, in.kept = wanted, slices.Clone(plan.Routers)
+	for _, lan := range plan.Neighbours {
+		in.kept = append(in.kept, lan.Own, lastHost(lan.Prefix)) // the last host is the router if the first is not
+	}
 	for _, prefix := range wanted {
 		if in.holds(prefix) {
 			continue
@@ -75,6 +90,12 @@ func (in *installer) holds(prefix netip.Prefix) bool {
 	first, last := prefix.Addr(), netipx.PrefixLastIP(prefix)
 	if prefix.Bits() < 31 {
 		first, last = first.Next(), last.Prev()
+	}
+	for slices.Contains(in.kept, first) && first.Less(last) {
+		first = first.Next()
+	}
+	for slices.Contains(in.kept, last) && first.Less(last) {
+		last = last.Prev()
 	}
 	return in.source(first) == in.address && in.source(last) == in.address
 }

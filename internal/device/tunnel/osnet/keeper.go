@@ -1,12 +1,13 @@
 package osnet
 
 import (
-	"net/netip"
 	"reflect"
 	"slices"
 	"time"
 
 	"github.com/gaissmai/bart"
+
+	"qmesh/internal/network/netmon"
 )
 
 // longestTrust is how long the kernel's silence is taken to mean that nothing has changed.
@@ -55,40 +56,25 @@ func (k *keeper) look() {
 		k.surveyed = time.Now()
 		local, err := k.host.survey(k.extent)
 		if err == nil {
-			local.NameServers, local.Leased, local.ByHand = k.local.NameServers, k.local.Leased, k.local.ByHand
-			local.Search, local.Forwards = k.local.Search, k.local.Forwards
+			local.NameServers, local.Search, local.Forwards = k.local.NameServers, k.local.Search, k.local.Forwards
 			k.local = local
 		}
 		k.surveyErr, k.unsurveyed, k.unplanned = err, err != nil, true
 	}
-	servers, search, err := resolverSettings()
+	servers, search, err := netmon.Resolvers()
 	if err != nil { // what was last known stands
 		return
 	}
 	was := k.local
 	k.local.NameServers, k.local.Search, k.local.Forwards = servers, search, forwards()
-	k.local.Leased, k.local.ByHand = byOrigin(slices.DeleteFunc(slices.Clone(servers), func(a netip.Addr) bool { return !k.extent.Contains(a) }))
 	k.unplanned = k.unplanned || !reflect.DeepEqual(was, k.local)
 }
 
 // keep returns what still holds of what was learned.
 func (k *keeper) keep(was Learned) Learned {
-	now := Learned{Proofs: keepProofs(was.Proofs, k.local), Homes: keepHomes(was.Homes, k.fence.Served, k.local)}
+	now := Learned{Proofs: keepProofs(was.Proofs, k.local)}
 	k.departures.lose(was.Proofs, now.Proofs)
-	now.NameServers = k.clinicsServers(was.NameServers, now.Proofs)
-	now.Answered = k.clinicsServers(was.Answered, nil)
 	return now
-}
-
-// clinicsServers returns those of the machine's name servers that are known to be a clinic's, or are on a proved link.
-func (k *keeper) clinicsServers(known []netip.Addr, proofs []Proof) (servers []netip.Addr) {
-	for _, server := range k.local.NameServers {
-		proved := slices.ContainsFunc(proofs, func(p Proof) bool { return p.Hosts.Contains(server) })
-		if proved || slices.Contains(known, server) {
-			servers = append(servers, server)
-		}
-	}
-	return servers
 }
 
 // enforce returns what stands in the mesh's way. Each call tries again what has failed.

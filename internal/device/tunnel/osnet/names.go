@@ -14,8 +14,8 @@ import (
 type zone struct {
 	Server netip.Addr
 	Suffix string
-	// Claimed is Plan's, joined by spaces.
-	Claimed string
+	// Searched and Reverse are Plan's, joined by spaces.
+	Searched, Reverse string
 	// Spare is a mesh address that nobody has.
 	Spare netip.Addr
 	// generation is the interface's, with which the system forgets.
@@ -41,7 +41,7 @@ func newNames(link string, warn func([]string)) *names {
 
 // follow also has the claim checked, and made again if need be.
 func (n *names) follow(p Plan, generation int) {
-	n.wanted.Store(&zone{p.Resolver, p.Suffix, strings.Join(p.Claimed, " "), p.Spare, generation})
+	n.wanted.Store(&zone{p.Resolver, p.Suffix, strings.Join(p.Searched, " "), strings.Join(p.Reverse, " "), p.Spare, generation})
 	n.changed.send()
 }
 

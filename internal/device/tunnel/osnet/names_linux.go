@@ -28,10 +28,10 @@ func (n *names) set(z zone) error {
 		return errors.New("systemd-resolved is not running")
 	}
 	rivals := n.rivals(z.Suffix)
-	own := slices.Concat(routeOnly(z.Suffix), adopt(rivals, z.Suffix))
+	own := slices.Concat(routeOnly(z.Suffix), adopt(rivals, z.Suffix), routeOnly(strings.Fields(z.Reverse)...))
 	err := makeNamesLink(z)
 	if err == nil {
-		err = claim(namesLink, deadServer, slices.Concat(routeOnly(strings.Fields(z.Claimed)...), own))
+		err = claim(namesLink, deadServer, slices.Concat(routeOnly(strings.Fields(z.Searched)...), own))
 	}
 	switch {
 	case n.link == "":

@@ -1,15 +1,8 @@
 package osnet
 
 import (
-	"errors"
 	"net/netip"
-	"os"
-	"regexp"
 	"slices"
-	"strings"
-	"syscall"
-
-	"qmesh/internal/core/roster"
 )
 
 // A Neighbourhood is what this machine's other interfaces use, as far as it touches the fence.
@@ -18,15 +11,9 @@ type Neighbourhood struct {
 	// Links are all that are up, by index.
 	Links map[int]Link
 	// Networks include each default route.
-	Networks []Network
-	// Dormant are the networks in which a link that is down has an address.
-	Dormant     []Home
+	Networks    []Network
 	Routers     []netip.Addr
 	NameServers []netip.Addr
-	// Leased are the name servers that DHCP offers on a link that the machine is on now.
-	Leased []netip.Addr
-	// ByHand are the name servers that this machine keeps in place of those that DHCP offers, so that no LAN has chosen them.
-	ByHand []netip.Addr
 	// Search holds the domains that the resolver adds to a name that fails.
 	Search []string
 	// Metrics are those of the links' own routes, by index.
@@ -91,51 +78,23 @@ func (n Neighbourhood) onLink(a netip.Addr) bool {
 	return slices.ContainsFunc(n.Networks, func(local Network) bool { return local.attached() && local.Prefix.Contains(a) })
 }
 
-// far reports whether a name server lies beyond a router.
-func (n Neighbourhood) far(a netip.Addr) bool { return !n.uses(a) && !n.onLink(a) }
+func (n Neighbourhood) owns(a netip.Addr) bool {
+	return slices.ContainsFunc(n.Networks, func(local Network) bool { return local.Own == a })
+}
 
 // uses reports whether the uplink needs an address for this machine, or for a router.
-func (n Neighbourhood) uses(a netip.Addr) bool {
-	own := slices.ContainsFunc(n.Networks, func(local Network) bool { return local.Own == a })
-	return own || slices.Contains(n.Routers, a)
-}
+func (n Neighbourhood) uses(a netip.Addr) bool { return n.owns(a) || slices.Contains(n.Routers, a) }
 
-// hasNameServer reports whether a name server at an address of the mesh's ranges is a LAN's own. It is if that LAN is numbered
-// from within the range. A LAN that is as wide as the range only happens to hold a member that was named on purpose.
-func (n Neighbourhood) hasNameServer(a netip.Addr, pools []roster.Pool) bool {
-	return slices.Contains(n.NameServers, a) && !slices.Contains(n.ByHand, a) && slices.ContainsFunc(n.Networks, func(local Network) bool {
-		within := func(pool roster.Pool) bool { return local.Prefix != pool.Range && holds(pool.Range, local.Prefix) }
-		return local.attached() && local.Prefix.Contains(a) && slices.ContainsFunc(pools, within)
-	})
-}
-
-// maxSearch bounds the claims and rules that DHCP can cause.
-const maxSearch = 8
-
-var domainName = regexp.MustCompile(`^[a-z0-9_-]{1,63}(\.[a-z0-9_-]{1,63})*$`)
-
-// resolverSettings returns the machine's name servers and search domains. It fails if this process cannot open any file just now.
-func resolverSettings() (servers []netip.Addr, search []string, _ error) {
-	for _, file := range []string{"/etc/resolv.conf", "/run/systemd/resolve/resolv.conf", "/run/NetworkManager/no-stub-resolv.conf", "/run/dnsmasq/resolv.conf"} {
-		text, err := os.ReadFile(file)
-		if starved := errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE); starved { // otherwise the system has no such file
-			return nil, nil, err
-		}
-		for line := range strings.Lines(strings.ToLower(string(text))) {
-			switch words := strings.Fields(line); {
-			case len(words) < 2:
-			case words[0] == "nameserver":
-				if a, err := netip.ParseAddr(words[1]); err == nil && a.Is4() {
-					servers = append(servers, a)
-				}
-			case words[0] == "search", words[0] == "domain":
-				for _, domain := range words[1:] {
-					if domain = strings.TrimSuffix(domain, "."); domainName.MatchString(domain) && !slices.Contains(search, domain) {
-						search = append(search, domain)
-					}
-				}
-			}
+// nearby returns what the machine reaches without a default route, and its name servers.
+func (n Neighbourhood) nearby() []netip.Prefix {
+	near := []netip.Prefix{netip.MustParsePrefix("224.0.0.0/4")}
+	for _, local := range n.Networks {
+		if !isDefault(local.Prefix) {
+			near = append(near, local.Prefix)
 		}
 	}
-	return servers, search[:min(len(search), maxSearch)], nil
+	for _, server := range n.NameServers {
+		near = append(near, single(server))
+	}
+	return setOf(near).Prefixes()
 }

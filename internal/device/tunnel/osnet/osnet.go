@@ -22,6 +22,7 @@ import (
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/policy"
 	"qmesh/internal/core/view"
+	"qmesh/internal/device/tunnel/hostconf"
 	"qmesh/internal/device/tunnel/onlink"
 )
 
@@ -40,6 +41,8 @@ type Config struct {
 	Name  string
 	MTU   int
 	Clock clock.Clock
+	// Dir is the state directory, which holds the owner's settings.
+	Dir string
 	// Fence is the one that was last saved.
 	Fence Fence
 	// UntilAdmitted gives the present ranges to a fence that is not a member's. Nothing announces a change in them.
@@ -57,27 +60,26 @@ type Config struct {
 // An Interface keeps the system's configuration in step with the layout and the local networks.
 type Interface struct {
 	*device
-	cfg       Config
-	asker     *onlink.Asker
-	soundings soundings
-	signIn    signIn
-	changed   signal
-	stop      context.CancelFunc
-	running   sync.WaitGroup
+	cfg      Config
+	asker    *onlink.Asker
+	settings hostconf.File
+	signIn   signIn
+	changed  signal
+	stop     context.CancelFunc
+	running  sync.WaitGroup
 	// Open sets these, since a peer may ask before Start.
 	obstacles atomic.Pointer[[]Obstacle]
 	learned   atomic.Pointer[Learned]
 	// inForce is the last plan.
 	inForce atomic.Pointer[Plan]
 
-	// layout is the last that the machine has been made to follow.
+	// layout and obeyed are the last that the machine has been made to follow.
 	layout atomic.Pointer[policy.Layout]
+	obeyed atomic.Pointer[hostconf.Settings]
 
 	// updating guards the rest.
 	updating sync.Mutex
 	logged   Fence
-	// passedOver says since when, of each server that has answered through the tunnel.
-	passedOver map[netip.Addr]time.Time
 	keeper
 }
 
@@ -99,7 +101,7 @@ func Open(cfg Config) (*Interface, error) {
 	} else if err != nil {
 		return nil, fmt.Errorf("create the TUN interface: %w; choose another --interface, or use --userspace", err)
 	}
-	i := &Interface{device: d, cfg: cfg, logged: cfg.Fence, soundings: soundings{}, changed: make(signal, 1), stop: func() {}}
+	i := &Interface{device: d, cfg: cfg, logged: cfg.Fence, settings: hostconf.File{Dir: cfg.Dir}, changed: make(signal, 1), stop: func() {}}
 	i.learned.Store(&cfg.Fence.Learned)
 	i.inForce.Store(&Plan{})
 	i.obstacles.Store(new([]Obstacle))
@@ -137,9 +139,9 @@ func (i *Interface) IsHome(link int, hosts netip.Prefix) bool {
 }
 
 // Inspect warns of what the guards and the machine's firewall have been seen to drop. It first waits for
-// the machine to follow the layout, so that a program can connect as soon as a status has shown a change.
+// the machine to follow the layout and the settings, so that a program can connect as soon as a status has shown a change.
 func (i *Interface) Inspect() {
-	if i.layout.Load() != i.cfg.Layout() {
+	if settings, _ := i.settings.Read(); i.layout.Load() != i.cfg.Layout() || !reflect.DeepEqual(i.obeyed.Load(), &settings) {
 		i.update()
 	}
 	i.cfg.Warn("drops", slices.Concat(i.host.dropped(), i.host.inspect()))
@@ -159,7 +161,6 @@ func (i *Interface) Close() error {
 	i.updating.Lock()
 	defer i.updating.Unlock()
 	i.asker.Test(nil)
-	i.soundings.follow(netip.Addr{}, nil, nil)
 	return errors.Join(i.close(), i.host.close(), i.names.forget())
 }
 
@@ -201,10 +202,10 @@ func (i *Interface) update() (wait time.Duration) {
 	}
 	defer i.layout.Store(layout)
 	i.look()
-	s := Situation{Port: i.cfg.Port(), Learned: i.keep(i.Learned()), SignIn: i.signIn.current(i.cfg.Clock.Now(), i.local)}
+	settings, unread := i.settings.Read()
+	defer i.obeyed.Store(&settings)
+	s := Situation{Port: i.cfg.Port(), Settings: settings, NoProofs: !guarded, Learned: i.keep(i.Learned()), SignIn: i.signIn.current(i.cfg.Clock.Now(), i.local)}
 	s.Proofs, s.Pending = prove(i.asker, s.Proofs, layout, i.cfg.View(), i.local)
-	s.NameServers = i.clinicsServers(s.NameServers, s.Proofs) // the link may be gone by the next turn
-	i.sound(&s, layout)
 	obstacles := i.enforce(s)
 	i.inForce.Store(new(i.plan))
 	if was := i.learned.Swap(&s.Learned); !reflect.DeepEqual(*was, s.Learned) {
@@ -214,6 +215,9 @@ func (i *Interface) update() (wait time.Duration) {
 	warnings := slices.Concat(i.plan.Warnings, i.signIn.warnings())
 	for _, o := range obstacles {
 		warnings = append(warnings, o.Text)
+	}
+	if unread != nil {
+		warnings = append(warnings, unread.Error())
 	}
 	i.cfg.Warn("routes", warnings)
 	i.warnOfForwarding()

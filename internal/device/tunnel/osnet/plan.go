@@ -4,12 +4,12 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
-	"strings"
 
 	"go4.org/netipx"
 
 	"qmesh/internal/core/policy"
 	"qmesh/internal/core/roster"
+	"qmesh/internal/device/tunnel/hostconf"
 	"qmesh/internal/device/tunnel/onlink"
 )
 
@@ -27,9 +27,17 @@ type Plan struct {
 	Off bool
 	// Ranges is the part of Fenced that only the mesh gives out. The rest are subnets, whose numbers any LAN may have.
 	Fenced, Ranges []netip.Prefix
-	// NameServers are those of the machine's that are fenced. They and DHCP are reached even with no daemon.
+	// Unsure is true while the device does not know the mesh's ranges. Beyond Nearby, it then passes
+	// nothing on for others, and its own programs open nothing to a private address.
+	Unsure bool
+	Nearby []netip.Prefix
+	// NameServers are fenced, and the owner has said that they are local. They and DHCP are reached even with no daemon.
 	NameServers []Opening
-	Neighbours  []Neighbour
+	// Withheld are the machine's other fenced name servers. Only the daemon asks them directly, for the names of hubs.
+	Withheld []netip.Addr
+	// Routers are those of the machine's that are fenced, or while it is Unsure all. One of them may be its DHCP server.
+	Routers    []netip.Addr
+	Neighbours []Neighbour
 	// Served are the subnets behind this device. The first of Reaches that holds one of their hosts says where it is.
 	Served  []netip.Prefix
 	Reaches []Reach
@@ -46,8 +54,8 @@ type Plan struct {
 	// Resolver answers for Suffix, unless it is zero.
 	Resolver netip.Addr
 	Suffix   string
-	// Searched are Suffix with each search domain after it, and Claimed what systemd-resolved must not ask of those.
-	Searched, Claimed []string
+	// Searched are Suffix with each search domain after it, and Reverse the zones of Ranges in in-addr.arpa.
+	Searched, Reverse []string
 	// Spare is the mesh address before the resolver's, which nobody has.
 	Spare netip.Addr
 	// Warnings are about clashes that the mesh wins, and Obstacles about what stops it.
@@ -84,10 +92,11 @@ type Situation struct {
 	Port uint16
 	Learned
 	// Pending are the guesses whose answers may yet be on the way.
-	Pending []onlink.Guess
-	// Undecided are the name servers that may yet turn out to be a clinic's.
-	Undecided []netip.Addr
-	SignIn    []Opening
+	Pending  []onlink.Guess
+	SignIn   []Opening
+	Settings hostconf.Settings
+	// NoProofs is true on a system that cannot see a move to another link. The owner's word for a subnet's link stands in for a proof there.
+	NoProofs bool
 }
 
 // dhcp opens the fence to a client, and to a server.
@@ -103,6 +112,7 @@ func NewPlan(f Fence, n Neighbourhood, s Situation) Plan {
 		Address: f.Address, Off: !f.Address.IsValid() || n.uses(f.Address), Fenced: fenced.Prefixes(), Ranges: ranges.Prefixes(),
 		Resolver: f.Resolver, Suffix: f.Suffix, Spare: f.Resolver.Prev(), SignIn: s.SignIn, Port: s.Port,
 		Served: f.Served, Forwards: n.Forwards, Since: f.Since,
+		Unsure: f.Unsure, Routers: slices.DeleteFunc(slices.Clone(n.Routers), func(a netip.Addr) bool { return !fenced.Contains(a) && !f.Unsure }),
 	}
 	switch {
 	case !f.Address.IsValid():
@@ -110,7 +120,7 @@ func NewPlan(f Fence, n Neighbourhood, s Situation) Plan {
 		p.Resolver = netip.Addr{}
 		p.obstruct(netip.Prefix{}, "this device's mesh address %s is in use on the local network, so the tunnel is off: "+
 			"move to another network, or give the mesh another range and add this device again", f.Address)
-	case n.uses(f.Resolver) && n.onLink(f.Resolver), n.hasNameServer(f.Resolver, f.Pools):
+	case s.Settings.OpensDNS(f.Resolver) && slices.Contains(n.NameServers, f.Resolver) && n.onLink(f.Resolver):
 		p.Resolver = netip.Addr{}
 		p.warn("the mesh's name server is out of reach: the uplink needs its address, %s", f.Resolver)
 	}
@@ -125,10 +135,14 @@ func NewPlan(f Fence, n Neighbourhood, s Situation) Plan {
 		p.judge(local.Network, f, s)
 	}
 	slices.SortStableFunc(p.Proved, func(a, b Network) int { return n.Metrics[a.Link.Index] - n.Metrics[b.Link.Index] })
-	p.search(n.Search, f.Networks)
-	p.keepNameServers(n, f.Pools, fenced, ranges, s.clinics(n))
-	for _, hosts := range f.Served {
-		p.serve(hosts, n, s.Homes)
+	p.search(n.Search)
+	p.Reverse = reverseZones(p.Ranges)
+	p.keepNameServers(n, s, fenced, ranges)
+	p.serve(n, s.Settings.Subnets)
+	if p.Unsure {
+		p.Nearby = n.nearby()
+		p.warn("this device does not know the mesh's addresses yet, so it forwards nothing by its default route, and opens nothing to a private address there. " +
+			"That ends when it holds the log, or when you run 'qmesh join' with a new invitation")
 	}
 	for _, u := range n.Uplinks {
 		p.Uplinks = append(p.Uplinks, u.Link.Index)
@@ -150,12 +164,16 @@ func (p Plan) own() (own []netip.Prefix) {
 	return append(own, p.Served...)
 }
 
-// listening returns the daemon's own ports. They are open only to what is for this machine: what the daemon sends is known by its mark.
-func (p Plan) listening() []Opening {
+// listening returns the daemon's own ports, and the answers to its look-ups.
+// They are open only to what is for this machine: what the daemon sends is known by its mark.
+func (p Plan) listening() (open []Opening) {
 	if p.Port == 0 {
 		return nil
 	}
-	return []Opening{{Proto: policy.UDP, OwnPort: p.Port}, {Proto: policy.UDP, OwnPort: onlink.Port}}
+	for _, server := range p.Withheld {
+		open = append(open, Opening{Host: server, Proto: policy.UDP, Port: 53})
+	}
+	return append(open, Opening{Proto: policy.UDP, OwnPort: p.Port}, Opening{Proto: policy.UDP, OwnPort: onlink.Port})
 }
 
 func (p *Plan) warn(format string, args ...any) {
@@ -177,8 +195,8 @@ func (p *Plan) warnOfMembers(f Fence, n Neighbourhood) {
 		}
 	}
 	for _, router := range n.Routers {
-		if given(router) && guarded {
-			p.warn("the router at %s is out of reach, apart from its DNS and DHCP: that address leads to a member", router)
+		if given(router) {
+			p.warn("the router at %s is out of reach, apart from its DHCP: that address leads to a member", router)
 		}
 	}
 }
@@ -191,49 +209,6 @@ func oncePerLink(networks []Network) []Network {
 		return seen[n.Link]
 	})
 }
-
-// keepNameServers opens no more than DNS, since a LAN can name any address as its router or resolver.
-// One that is not the LAN's own is the mesh's if it has a member's address, or is known to be a clinic's and is far away or named by hand.
-func (p *Plan) keepNameServers(n Neighbourhood, pools []roster.Pool, fenced, ranges *netipx.IPSet, known []netip.Addr) {
-	hosts := slices.Concat(n.Routers, n.NameServers)
-	slices.SortFunc(hosts, netip.Addr.Compare)
-	for _, host := range slices.Compact(hosts) {
-		far := n.far(host)
-		members := ranges.Contains(host) && !n.uses(host) && !n.hasNameServer(host, pools)
-		clinics := (far || slices.Contains(n.ByHand, host)) && slices.Contains(known, host)
-		if !fenced.Contains(host) || members || clinics || host == p.Resolver {
-			continue
-		}
-		p.NameServers = append(p.NameServers, Opening{host, policy.UDP, 0, 53}, Opening{host, policy.TCP, 0, 53}, Opening{host, policy.TCP, 0, 853})
-		if far && p.Proved == nil {
-			p.warn("the name server %s clashes with a routed subnet: DNS goes there by the local network, and all else by the mesh. "+
-				"To ask a name server across the mesh, name it by its mesh address", host)
-		}
-	}
-}
-
-// search adds the names that a mesh name becomes when its look-up fails. A suffix of one label
-// is common in public names too, so there only the networks' names are claimed, if they fit.
-func (p *Plan) search(domains, networks []string) {
-	const longestName, mostClaims = 253, 240
-	for _, domain := range domains {
-		name := p.Suffix + "." + domain
-		if within(domain, p.Suffix) || len(name) > longestName {
-			continue
-		}
-		p.Searched = append(p.Searched, name)
-		for _, network := range networks {
-			if len(network)+1+len(name) <= longestName {
-				p.Claimed = append(p.Claimed, network+"."+name)
-			}
-		}
-	}
-	if len(networks) == 0 || len(p.Claimed) > mostClaims {
-		p.Claimed = p.Searched
-	}
-}
-
-func within(name, suffix string) bool { return strings.HasSuffix("."+name, "."+suffix) }
 
 // meet fills in the neighbours.
 func (p *Plan) meet(n Neighbourhood, fenced *netipx.IPSet) {
@@ -262,14 +237,17 @@ func (p *Plan) judge(local Network, f Fence, s Situation) {
 		served := slices.ContainsFunc(f.Served, func(own netip.Prefix) bool { return holds(own, hosts) })
 		proved := slices.ContainsFunc(s.Proofs, func(proof Proof) bool { return proof.network() == Network{hosts, local.Link, local.Own} })
 		pending := slices.ContainsFunc(s.Pending, func(g onlink.Guess) bool { return g.Hosts == hosts && g.Link == local.Link.Index })
+		named := func(e hostconf.Subnet) bool { return holds(e.Hosts, hosts) && e.Link == local.Link.Name }
 		switch {
 		case served || slices.ContainsFunc(p.Proved, here):
-		case !guarded && local.attached():
-			p.warn("the route to %s through %s clashes with %s on %s: those addresses stay local", subnet.Hosts, subnet.Gateway, local.Prefix, local.Link.Name)
-			fallthrough
-		case proved:
+		case proved, s.NoProofs && slices.ContainsFunc(s.Settings.Subnets, named):
 			p.Proved = append(p.Proved, Network{hosts, local.Link, local.Own})
-		case !pending && !warned:
+		case pending || warned:
+		case s.NoProofs:
+			warned = true
+			p.warn("the route to %s through %s clashes with %s on %s: those addresses go only to the mesh. "+
+				"If this machine never leaves that clinic's LAN, run 'qmesh local subnet %[1]s %[4]q'", subnet.Hosts, subnet.Gateway, local.Prefix, local.Link.Name)
+		default:
 			warned = true
 			p.warn("the route to %s through %s clashes with %s on %s, where that gateway has not proved itself: this machine's own connections to those addresses go only to the mesh. "+
 				"To open a sign-in page there, run 'qmesh sign-in'", subnet.Hosts, subnet.Gateway, local.Prefix, local.Link.Name)

@@ -2,6 +2,7 @@ package osnet
 
 import (
 	"errors"
+	"fmt"
 	"net/netip"
 	"slices"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"qmesh/internal/core/chain/chaintest"
 	"qmesh/internal/core/policy"
 	"qmesh/internal/core/roster"
+	"qmesh/internal/device/tunnel/hostconf"
 	"qmesh/internal/device/tunnel/onlink"
 )
 
@@ -45,12 +47,12 @@ func TestPlan(t *testing.T) {
 		fenced, free, dns []string
 	}{
 		"no clash":                   {lan("10.0.0.5/24", "10.0.0.1"), 0, []string{"100.96.0.1", "100.111.255.255", "192.168.1.9"}, []string{"10.0.0.1"}, nil},
-		"the subnet's numbers":       {lan("192.168.1.5/24", "192.168.1.1", "192.168.1.53"), 1, []string{"192.168.1.1", "192.168.1.9"}, nil, []string{"192.168.1.1", "192.168.1.53"}},
-		"uplink in the range":        {lan("100.96.0.200/24", "100.96.0.4"), 2, []string{"100.96.0.2", "100.96.0.4", "100.96.1.1"}, []string{"100.96.0.99"}, []string{"100.96.0.4"}},
+		"the subnet's numbers":       {lan("192.168.1.5/24", "192.168.1.1", "192.168.1.53"), 2, []string{"192.168.1.1", "192.168.1.9"}, nil, []string{"192.168.1.53"}},
+		"uplink in the range":        {lan("100.96.0.200/24", "100.96.0.4"), 2, []string{"100.96.0.2", "100.96.0.4", "100.96.1.1"}, []string{"100.96.0.99"}, nil},
 		"uplink round the range":     {lan("100.64.9.9/10", "100.64.0.1"), 1, []string{"100.96.0.2"}, []string{"100.64.0.1", "100.100.0.1"}, nil},
-		"router at own address":      {lan("100.96.0.200/24", "100.96.0.3"), 2, []string{"100.96.0.2"}, []string{"100.96.0.99"}, []string{"100.96.0.3"}},
-		"a member as name server":    {lan("100.64.9.9/10", "100.64.0.1", "100.96.0.2"), 1, []string{"100.96.0.2"}, nil, nil},
-		"a name server in the range": {lan("100.96.0.200/24", "100.96.0.254", "100.96.0.2"), 1, []string{"100.96.0.2"}, nil, []string{"100.96.0.2"}},
+		"router at own address":      {lan("100.96.0.200/24", "100.96.0.3"), 2, []string{"100.96.0.2"}, []string{"100.96.0.99"}, nil},
+		"a member as name server":    {lan("100.64.9.9/10", "100.64.0.1", "100.96.0.2"), 2, []string{"100.96.0.2"}, nil, []string{"100.96.0.2"}},
+		"a name server in the range": {lan("100.96.0.200/24", "100.96.0.254", "100.96.0.2"), 2, []string{"100.96.0.2"}, nil, []string{"100.96.0.2"}},
 		"far name servers": {
 			lan("10.0.0.5/24", "10.0.0.1", "100.100.2.136", "100.96.0.1", "192.168.1.53"), 1,
 			[]string{"100.96.0.1", "100.100.2.137", "192.168.1.53"}, []string{"100.100.2.136"}, []string{"192.168.1.53"},
@@ -58,10 +60,10 @@ func TestPlan(t *testing.T) {
 	} {
 		p := NewPlan(f, c.local, Situation{})
 		var dns []string
-		for _, o := range p.NameServers {
-			dns = append(dns, o.Host.String())
+		for _, server := range p.Withheld {
+			dns = append(dns, server.String())
 		}
-		if len(p.Warnings)+len(p.Obstacles) != c.warnings || p.Off != (name == "router at own address") || p.Proved != nil || !slices.Equal(slices.Compact(dns), c.dns) {
+		if len(p.Warnings)+len(p.Obstacles) != c.warnings || p.Off != (name == "router at own address") || len(p.Proved)+len(p.NameServers) > 0 || !slices.Equal(slices.Compact(dns), c.dns) {
 			t.Errorf("%s: %+v", name, p)
 		}
 		for _, address := range slices.Concat(c.fenced, c.free) {
@@ -147,14 +149,6 @@ func TestAServedSubnetsPartsAreJudgedEachByItself(t *testing.T) {
 	}
 }
 
-func TestAGatewayThatMovesWithinItsSubnetForgetsItsOldNetwork(t *testing.T) {
-	served := []netip.Prefix{netip.MustParsePrefix("10.20.0.0/16")}
-	homes := keepHomes(keepHomes(nil, served, lan("10.20.1.2/24", "10.20.1.1")), served, lan("10.20.2.2/24", "10.20.2.1"))
-	if away := keepHomes(homes, served, lan("172.16.0.2/24", "172.16.0.1")); len(homes) != 1 || !slices.Equal(away, homes) {
-		t.Errorf("it has %v, and elsewhere %v", homes, away)
-	}
-}
-
 func TestAFenceOfTheThirdReleaseTakesNothingDown(t *testing.T) {
 	newer := fence(2, 4)
 	newer.Since.Position = 5
@@ -165,11 +159,82 @@ func TestAFenceOfTheThirdReleaseTakesNothingDown(t *testing.T) {
 	}
 }
 
-func TestANameServerThatNoLANChoseIsNotTheLANs(t *testing.T) {
-	for _, n := range []Neighbourhood{lan("192.168.1.5/24", "192.168.1.1", "192.168.1.1"), lan("100.96.0.200/24", "100.96.0.254", "100.96.0.2")} {
-		n.ByHand = n.NameServers
-		if p := NewPlan(fence(2, 4), n, Situation{Learned: Learned{NameServers: n.NameServers}}); !p.closes(n.ByHand[0]) {
-			t.Errorf("%s is asked in the clear", n.ByHand[0])
+func TestOnlyTheOwnersWordOpensDNSToAFencedAddress(t *testing.T) {
+	n := lan("192.168.1.5/24", "192.168.1.1", "192.168.1.1", "192.168.1.53", "9.9.9.9")
+	for word, want := range map[string]string{
+		"10.0.0.0/8":      "[]",
+		"192.168.1.53/32": "[192.168.1.53]",
+		"192.168.1.7/32":  "[192.168.1.7]",
+		"0.0.0.0/0":       "[192.168.1.1 192.168.1.53]",
+	} {
+		var open []netip.Addr
+		for _, o := range NewPlan(fence(2, 4), n, Situation{Settings: hostconf.Settings{DNS: []netip.Prefix{netip.MustParsePrefix(word)}}}).NameServers {
+			open = append(open, o.Host)
+		}
+		if got := fmt.Sprint(slices.Compact(open)); got != want {
+			t.Errorf("%s opens %s, want %s", word, got, want)
+		}
+	}
+}
+
+func named(hosts, link string) hostconf.Settings {
+	return hostconf.Settings{Subnets: []hostconf.Subnet{{Hosts: netip.MustParsePrefix(hosts), Link: link}}}
+}
+
+func TestAWiderNetworkLeadsToAServedSubnetOnlyOnTheOwnersWord(t *testing.T) {
+	f, subnet := fence(2, 4), netip.MustParsePrefix("10.0.5.0/24")
+	f.Served = []netip.Prefix{subnet}
+	for _, c := range []struct {
+		word hostconf.Settings
+		open bool
+	}{{}, {named("10.0.5.0/24", "eth1"), false}, {named("10.0.6.0/24", "eth0"), false}, {named("10.0.5.0/24", "eth0"), true}, {named("10.0.0.0/8", "eth0"), true}} {
+		p := NewPlan(f, lan("10.0.0.7/16", "10.0.0.1"), Situation{Settings: c.word})
+		if (p.Reaches[0].Links != nil) != c.open || (p.Obstacles == nil) != c.open || p.isHome(2, subnet) != c.open {
+			t.Errorf("with %v: %+v, %+v", c.word, p.Reaches, p.Obstacles)
+		}
+	}
+}
+
+func TestReverseZonesHoldJustTheRanges(t *testing.T) {
+	for ranges, want := range map[string]string{
+		"10.52.0.0/15":  "[52.10.in-addr.arpa 53.10.in-addr.arpa]",
+		"100.80.3.0/24": "[3.80.100.in-addr.arpa]",
+		"10.0.0.254/31": "[254.0.0.10.in-addr.arpa 255.0.0.10.in-addr.arpa]",
+	} {
+		if got := fmt.Sprint(reverseZones([]netip.Prefix{netip.MustParsePrefix(ranges)})); got != want {
+			t.Errorf("%s has %s, want %s", ranges, got, want)
+		}
+	}
+}
+
+// The routing table here is a model: the longest prefix wins, the LAN's own route wins a tie, and the router and this machine have routes of their own.
+func TestWithRoutesAloneALANWithAClinicsNumbersGetsNoneOfItsTraffic(t *testing.T) {
+	for _, own := range []string{"192.168.1.5/24", "192.168.1.254/24", "192.168.1.2/25", "192.168.1.5/16"} {
+		n := lan(own, "192.168.1.1")
+		var held []netip.Prefix
+		in := installer{setAddress: func(_, _ netip.Addr) error { return nil }}
+		in.route = func(verb string, prefix netip.Prefix) error {
+			if held = slices.DeleteFunc(held, func(p netip.Prefix) bool { return p == prefix }); verb == "add" {
+				held = append(held, prefix)
+			}
+			return nil
+		}
+		in.source = func(host netip.Addr) netip.Addr {
+			home := n.Networks[0]
+			wins := func(p netip.Prefix) bool {
+				return p.Contains(host) && (!home.Prefix.Contains(host) || p.Bits() > home.Prefix.Bits())
+			}
+			if n.uses(host) || !slices.ContainsFunc(held, wins) {
+				return home.Own
+			}
+			return in.address
+		}
+		for _, link := range []string{"wifi", "eth0", "wifi"} {
+			plan := NewPlan(fence(2, 4), n, Situation{NoProofs: true, Settings: named("192.168.1.0/24", link)})
+			err := in.apply(plan)
+			if tunnelled := in.source(netip.MustParseAddr("192.168.1.9")) == plan.Address; err != nil || tunnelled != (link != "eth0") {
+				t.Errorf("at %s with the clinic on %s, the routes are %v: %v", own, link, held, err)
+			}
 		}
 	}
 }

@@ -32,6 +32,9 @@ func (p Plan) meshNames() []string {
 const (
 	// These are where a query's name begins: behind UDP's header and DNS's, or behind TCP's with its timestamps and a length.
 	overUDP, overTCP = 8 + 12, 32 + 2 + 12
+	timestamps       = 12
+	// maxFilteredZones bounds the rules for reverse look-ups, of which a zone has up to 21.
+	maxFilteredZones = 32
 	// furthest leaves room for a device and a network.
 	furthest = overTCP + 2*(1+roster.MaxName)
 )
@@ -46,12 +49,22 @@ func nameRules(p Plan) (rules []phrase) {
 			rules = append(rules, rule(labelsAt(labels, offset), jump(nameDropChain)))
 		}
 	}
+	if p.Suffix == "" {
+		return rules
+	}
+	for _, zone := range p.Reverse[:min(len(p.Reverse), maxFilteredZones)] {
+		octets := 5 - strings.Count(zone, ".") // that come before the zone, each of 2 to 4 bytes
+		for _, name := range []int{overUDP, overTCP - timestamps, overTCP} {
+			for offset := name + 2*octets; offset <= name+4*octets; offset++ {
+				rules = append(rules, rule(labelsAt(zone, offset), jump(nameDropChain)))
+			}
+		}
+	}
 	return rules
 }
 
 // publicRules let a name pass that has fewer than two labels before a searched suffix. A mesh name has a device's and a network's.
 func publicRules(labels string) (rules []phrase) {
-	const timestamps = 12
 	tcp := func(header byte) phrase {
 		return rule(proto(unix.IPPROTO_TCP), transport(12, 1), masked(0xf0), is(header/4<<4))
 	}

@@ -7,6 +7,8 @@ import (
 	"strings"
 
 	"github.com/vishvananda/netlink"
+
+	"qmesh/internal/network/netmon"
 )
 
 // systemd-resolved asks the link whose domain matches most of a name, and all that tie. So a domain
@@ -68,7 +70,7 @@ func adopt(rivals map[string][]string, suffix string) (adopted []string) {
 			kept = append(kept, domain)
 		}
 	}
-	return kept[:min(len(kept), maxSearch)]
+	return kept[:min(len(kept), netmon.MaxSearch)]
 }
 
 // displace returns the rivals that have kept their domains.

@@ -115,7 +115,7 @@ func (l *ruleList) open(openings []Opening, last int) {
 // neighbours lets out what cannot be for the mesh, and leaves it to the filter to tell an answer from a new flow.
 // A program that wants the mesh leaves its source to the kernel, so the look-up is from 0.0.0.0.
 func (l *ruleList) neighbours(plan Plan, middle, last int) {
-	if len(plan.Neighbours)+len(plan.NameServers) == 0 {
+	if len(plan.Neighbours)+len(plan.Routers) == 0 {
 		return
 	}
 	unbound, anyPort := ipNet(single(netip.IPv4Unspecified())), netlink.NewRulePortRange(1, math.MaxUint16-1)
@@ -127,8 +127,8 @@ func (l *ruleList) neighbours(plan Plan, middle, last int) {
 			r.Src, r.Dst, r.IPProto, r.Goto = unbound, ipNet(servers), unix.IPPROTO_UDP, last
 		})
 	}
-	for _, o := range plan.NameServers {
-		raw(single(o.Host))
+	for _, router := range plan.Routers {
+		raw(single(router))
 	}
 	for _, n := range plan.Neighbours {
 		if !slices.ContainsFunc(plan.Ranges, n.Prefix.Overlaps) {

@@ -14,15 +14,15 @@ import (
 )
 
 const (
-	// These sets hold Plan.Fenced, Plan.Ranges and Plan.own.
-	fencedSet, rangesSet, ownSet = "fenced", "ranges", "own"
+	// These sets hold Plan.Fenced, Plan.Ranges, Plan.own and Plan.Nearby.
+	fencedSet, rangesSet, ownSet, nearbySet = "fenced", "ranges", "own", "nearby"
 	// linksSet pairs each link's name with itself.
 	linksSet = "links"
 	// heardSet holds each address, protocol and port from which a neighbour has sent within heardFor.
 	heardSet, heardFor = "heard", longestPause
 
 	leaveChain, comeChain, stayChain = "may-leave", "may-come", "stays-on-link"
-	callerChain                      = "note-caller"
+	callerChain, unsureChain         = "note-caller", "unsure"
 	toServedChain, fromServedChain   = "to-served", "from-served"
 	// readyChain is empty, and is added last.
 	readyChain = "ready"
@@ -47,6 +47,9 @@ func noteCaller(datagram phrase) (rules []phrase) {
 	}
 	return rules
 }
+
+// fromDaemon matches what the daemon's own sockets send.
+var fromDaemon = rule(meta(expr.MetaKeyMARK), is(number(packet.SocketMark)...))
 
 // A ruleset is one table's rules.
 type ruleset struct {
@@ -93,6 +96,7 @@ func (r ruleset) chains(family nftables.TableFamily) []*chain {
 	chains = append(chains,
 		plain(comeChain, r.mayCome()...),
 		plain(leaveChain, r.mayLeave()...),
+		plain(unsureChain, r.unsure(refuse)...),
 		plain("unwelcome", unwelcome...),
 		plain("stray", stray...),
 		plain("misdirected", append(r.keepCaller(), r.drop(droppedAnswers, family)...)...),
@@ -104,10 +108,11 @@ func (r ruleset) chains(family nftables.TableFamily) []*chain {
 		hooked("steer", nftables.ChainHookPrerouting, r.at(late), r.steer()...),
 		hooked("accept-own", nftables.ChainHookInput, r.at(late), r.acceptOwn()...),
 		hooked("take", nftables.ChainHookInput, r.at(early), r.take()...),
-		hooked("send", nftables.ChainHookOutput, r.at(late), slices.Concat(r.misdirected(), []phrase{rule(opensTCP, jump(leaveChain))}, only(opensTCP, refuse))...),
+		hooked("send", nftables.ChainHookOutput, r.at(late), slices.Concat(r.whileUnsure(toPrivate()...), r.misdirected(), []phrase{rule(opensTCP, jump(leaveChain))}, only(opensTCP, refuse))...),
 		hooked("sort", nftables.ChainHookForward, r.at(late), r.sort()...),
 		hooked("take-on", nftables.ChainHookForward, r.at(late+2), r.takeOn()...),
-		hooked("pass-on", nftables.ChainHookForward, r.at(late+4), slices.Concat(r.passOn(), []phrase{rule(hasMark(othersMark), accept), jump(leaveChain)}, refuse)...),
+		hooked("pass-on", nftables.ChainHookForward, r.at(late+4), slices.Concat(
+			r.whileUnsure(jump(stayChain), jump(unsureChain)), r.passOn(), []phrase{rule(hasMark(othersMark), accept), jump(leaveChain)}, refuse)...),
 		hooked("lend", nftables.ChainHookForward, r.at(late+6), r.lend()...),
 		hooked("leave", nftables.ChainHookPostrouting, r.at(late), slices.Concat(r.release(), []phrase{
 			rule(hasMark(strangerMark), from.host(r.Address), jump("posing")), jump(leaveChain), jump("stray"),
@@ -120,6 +125,30 @@ func (r ruleset) chains(family nftables.TableFamily) []*chain {
 		chains = append(chains, r.probeChains()...)
 	}
 	return chains
+}
+
+// whileUnsure returns rules that apply only while the device does not know the mesh's ranges.
+func (r ruleset) whileUnsure(rules ...phrase) []phrase {
+	if !r.Unsure {
+		return nil
+	}
+	return rules
+}
+
+func toPrivate() (rules []phrase) {
+	for _, hosts := range private {
+		rules = append(rules, rule(to.hosts(hosts), to.notLoopback(), jump(unsureChain)))
+	}
+	return rules
+}
+
+// unsure refuses a flow that could be the mesh's, for all that the device knows.
+func (r ruleset) unsure(refuse []phrase) []phrase {
+	rules := []phrase{rule(to.in(nearbySet), back), rule(reply, back), rule(fromDaemon, back), rule(to.opening(dhcp[0]), back)}
+	for _, router := range r.Routers { // a gateway with one port routes a packet back out by the link that it came by
+		rules = append(rules, only(rule(phrase{&expr.Rt{Register: 1, Key: expr.RtNexthop4}}, is(router.AsSlice()...)), refuse)...)
+	}
+	return r.whileUnsure(slices.Concat(rules, []phrase{rule(hasMark(othersMark), back)}, refuse)...)
 }
 
 func only(match phrase, rules []phrase) (matched []phrase) {
@@ -169,8 +198,8 @@ func (r ruleset) byOwnLink(s side, right, wrong phrase) (rules []phrase) {
 		for _, link := range reach.Links {
 			rules = append(rules, rule(s.hosts(reach.Hosts), s.linkAt(link), right))
 		}
-		if reach.Awaited != "" {
-			rules = append(rules, rule(s.hosts(reach.Hosts), s.link(reach.Awaited), right))
+		if reach.Named != "" {
+			rules = append(rules, rule(s.hosts(reach.Hosts), s.link(reach.Named), right))
 		}
 		rules = append(rules, rule(s.hosts(reach.Hosts), wrong))
 	}
@@ -229,7 +258,7 @@ func (r ruleset) mayLeave() []phrase {
 		rule(to.loopback(), to.notIn(rangesSet), accept),
 		rule(to.loopback(), tcpFlags(rst, rst), accept),
 		rule(to.loopback(), unreachable, accept),
-		rule(meta(expr.MetaKeyMARK), is(number(packet.SocketMark)...), accept))
+		rule(fromDaemon, accept))
 	rules = append(rules, queries(elsewhere, jump(namesChain))...)
 	if !r.Off {
 		rules = append(rules, rule(from.host(r.Address), elsewhere, jump("stray")))
@@ -288,6 +317,9 @@ func (r ruleset) arrive() []phrase {
 	rules = append(rules, rule(from.notIn(fencedSet), accept))
 	for _, n := range r.Neighbours {
 		rules = append(rules, rule(from.neighbour(n), accept))
+	}
+	for _, server := range r.Withheld {
+		rules = append(rules, rule(from.host(server), proto(unix.IPPROTO_UDP), from.port(53), setMark(routeMark)))
 	}
 	if !r.Address.IsValid() {
 		rules = append(rules, rule(underWay, setMark(routeMark)))

@@ -8,14 +8,9 @@ import (
 	"slices"
 
 	"go4.org/netipx"
-)
 
-// A Home is a network that a link has had, and that held served hosts. While it is
-// gone they are out of reach, although a wider network on another link has their numbers too.
-type Home struct {
-	Network netip.Prefix `json:"network"`
-	Link    string       `json:"link"`
-}
+	"qmesh/internal/device/tunnel/hostconf"
+)
 
 // A Reach is some served hosts and the links that lead to them, which may be none.
 type Reach struct {
@@ -23,79 +18,76 @@ type Reach struct {
 	Links []int
 	// Attached is true if the hosts are on those links themselves, and behind no router.
 	Attached bool
-	// Awaited names a link that had them, and may have them again before the next plan, as at boot.
-	Awaited string
+	// Named is the link that the owner has given for them. It may come up before the next plan, as at boot.
+	Named string
 }
 
-// keepHomes adds the networks that hold served hosts now or on a link that is down, and drops those that have been renumbered or have moved to another link.
-func keepHomes(homes []Home, served []netip.Prefix, n Neighbourhood) (kept []Home) {
-	serves := func(network netip.Prefix) bool { return slices.ContainsFunc(served, network.Overlaps) }
+// serve works out which links lead to the served subnets: those that the owner has named, and those of networks and routes
+// that hold served hosts alone. A wider network may be an uplink that only happens to have their numbers. As in routing, the narrowest wins.
+func (p *Plan) serve(n Neighbourhood, named []hostconf.Subnet) {
+	served, reaches := setOf(p.Served), map[netip.Prefix]Reach{}
 	for _, local := range n.Networks {
-		if home := (Home{local.Prefix, local.Link.Name}); local.attached() && !local.Prefix.IsSingleIP() && serves(local.Prefix) && !slices.Contains(kept, home) {
-			kept = append(kept, home)
+		if r := reaches[local.Prefix]; served.ContainsPrefix(local.Prefix) {
+			reaches[local.Prefix] = Reach{Hosts: local.Prefix, Links: append(r.Links, local.Link.Index), Attached: r.Attached || local.attached()}
 		}
 	}
-	present := slices.Clone(kept)
-	dormant := slices.DeleteFunc(slices.Clone(n.Dormant), func(home Home) bool { return home.Network.IsSingleIP() || slices.Contains(homes, home) })
-	for _, was := range slices.Concat(homes, dormant) {
-		replaces := func(now Home) bool {
-			within := func(subnet netip.Prefix) bool { return holds(subnet, now.Network) && holds(subnet, was.Network) }
-			renumbered := now.Network.Overlaps(was.Network) || slices.ContainsFunc(served, within)
-			return now.Network == was.Network || now.Link == was.Link && renumbered
-		}
-		if serves(was.Network) && !slices.ContainsFunc(present, replaces) {
-			kept = append(kept, was)
+	widestFirst := func(a, b hostconf.Subnet) int { return narrowestFirst(b.Hosts, a.Hosts) }
+	for _, entry := range slices.SortedFunc(slices.Values(named), widestFirst) {
+		for _, subnet := range p.Served {
+			if hosts := common(entry.Hosts, subnet); entry.Hosts.Overlaps(subnet) {
+				reaches[hosts] = n.reachBy(entry.Link, hosts)
+			}
 		}
 	}
-	return kept[:min(len(kept), maxNeighbours)]
+	known := slices.SortedFunc(maps.Keys(reaches), narrowestFirst)
+	for _, hosts := range known {
+		r := reaches[hosts]
+		if p.Reaches = append(p.Reaches, r); r.Links == nil {
+			p.obstruct(hosts, namedLinkGone, hosts, r.Named)
+		}
+	}
+	for _, subnet := range p.Served {
+		p.closeRest(subnet, known)
+	}
 }
 
-// serve works out which links lead to a served subnet. As in routing, the narrowest network wins, but
-// one that has gone still counts, and a wider route through a router does not.
-func (p *Plan) serve(subnet netip.Prefix, n Neighbourhood, homes []Home) {
-	networks := map[netip.Prefix]Reach{}
-	for _, local := range n.rivals(subnet) {
-		r := networks[local.Prefix]
-		r.Links, r.Attached = append(r.Links, local.Link.Index), r.Attached || local.attached()
-		networks[local.Prefix] = r
+// reachBy finds the way to some hosts by the link that the owner has named.
+func (n Neighbourhood) reachBy(link string, hosts netip.Prefix) Reach {
+	r, bits := Reach{Hosts: hosts, Named: link}, -1
+	for _, local := range n.Networks {
+		if local.Link.Name == link && holds(local.Prefix, hosts) && local.Prefix.Bits() > bits {
+			r.Links, r.Attached, bits = []int{local.Link.Index}, local.attached(), local.Prefix.Bits()
+		}
 	}
-	for _, home := range homes {
-		if _, present := networks[home.Network]; present || !home.Network.Overlaps(subnet) {
-			continue
-		}
-		if slices.ContainsFunc(n.Networks, func(local Network) bool { return local.Link.Name == home.Link && isDefault(local.Prefix) }) {
-			home.Link = "" // it is on some other network
-		}
-		networks[home.Network] = Reach{Awaited: home.Link}
-	}
-	var known []netip.Prefix
-	var rest netipx.IPSetBuilder
-	rest.AddPrefix(subnet)
-	for _, network := range slices.SortedFunc(maps.Keys(networks), narrowestFirst) {
-		r := networks[network]
-		r.Hosts = common(network, subnet)
-		p.Reaches, known = append(p.Reaches, r), append(known, r.Hosts)
-		rest.RemovePrefix(r.Hosts)
-		if wider := len(n.rivals(r.Hosts)) > 0; r.Links == nil && guarded && wider {
-			p.obstruct(r.Hosts, "this device routes %s, but the link that had it is down, so nothing is passed on: plug that network in, or run 'ip route add %[1]s dev LINK'", r.Hosts)
-		} else if r.Links == nil && guarded {
-			p.obstruct(r.Hosts, noRoute, r.Hosts, "there")
-		}
-		if r.Hosts == subnet {
-			return
-		}
+	return r
+}
+
+// closeRest refuses the hosts of a served subnet that lie in no known part.
+func (p *Plan) closeRest(subnet netip.Prefix, known []netip.Prefix) {
+	var b netipx.IPSetBuilder
+	b.AddPrefix(subnet)
+	b.RemoveSet(setOf(known))
+	rest, _ := b.IPSet() // all are valid
+	gaps := rest.Prefixes()
+	if len(gaps) == 0 {
+		return
 	}
 	p.Reaches = append(p.Reaches, Reach{Hosts: subnet})
-	if unreached, _ := rest.IPSet(); len(unreached.Ranges()) > 0 && guarded { // all are valid
-		where := "there"
-		if known != nil {
-			where = fmt.Sprintf("to a part of it (%s)", unreached.Ranges()[len(unreached.Ranges())-1])
-		}
-		p.Obstacles = append(p.Obstacles, Obstacle{subnet, known, fmt.Sprintf(noRoute, subnet, where)})
-	}
+	p.Obstacles = append(p.Obstacles, Obstacle{subnet, known, noLink(subnet, slices.MaxFunc(gaps, narrowestFirst)).Error()})
 }
 
-const noRoute = "this device routes %s, but only a default route leads %s, or a wider one, so nothing is passed on: plug that network in, or run 'ip route add %[1]s via ROUTER'"
+// noLink says that a part of a served subnet, or all of it, has no link.
+func noLink(subnet, part netip.Prefix) error {
+	where := "there"
+	if part != subnet {
+		where = fmt.Sprintf("to a part of it (%s)", part)
+	}
+	return fmt.Errorf("this device routes %s, but only a default route leads %s, or a wider network, so nothing is passed on: "+
+		"plug that network in, or name the link that leads there with 'qmesh local subnet %s LINK'", subnet, where, part)
+}
+
+const namedLinkGone = "this device routes %s, but %s no longer leads there, so nothing is passed on: " +
+	"plug that network in, or name another link with 'qmesh local subnet %[1]s LINK'"
 
 func narrowestFirst(a, b netip.Prefix) int {
 	return cmp.Or(b.Bits()-a.Bits(), a.Addr().Compare(b.Addr()))

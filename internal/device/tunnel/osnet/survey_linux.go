@@ -20,8 +20,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-var everywhere = netip.PrefixFrom(netip.IPv4Unspecified(), 0)
-
 func ipNet(p netip.Prefix) *net.IPNet {
 	return &net.IPNet{IP: p.Addr().AsSlice(), Mask: net.CIDRMask(p.Bits(), 32)}
 }
@@ -81,9 +79,6 @@ func (h *host) survey(extent *bart.Lite) (Neighbourhood, error) {
 	for _, address := range addresses {
 		p := prefixOf(address.IPNet)
 		add(p.Masked(), address.LinkIndex, p.Addr())
-		if name, down := all.down[address.LinkIndex]; down && next.covers(p.Masked()) {
-			n.Dormant = append(n.Dormant, Home{p.Masked(), name})
-		}
 	}
 	for _, route := range routes {
 		if route.Protocol == ours || route.Type != unix.RTN_UNICAST {
@@ -126,17 +121,23 @@ func routerMAC(link Link, router netip.Addr) string {
 	return ask.HardwareAddr.String()
 }
 
-// routeTo returns the route that the kernel would take to a host.
-func routeTo(host netip.Addr) (_ Network, ok bool) {
+// routeTo returns the route that the kernel would take to a host, or the zero value. Own is set only if the host is this machine.
+func routeTo(host netip.Addr) Network {
 	routes, err := netlink.RouteGetWithOptions(host.AsSlice(), &netlink.RouteGetOptions{FIBMatch: true})
 	if err != nil || len(routes) == 0 {
-		return Network{}, false
+		return Network{}
+	}
+	if routes[0].Type == unix.RTN_LOCAL {
+		return Network{Own: host}
 	}
 	link, err := netlink.LinkByIndex(routes[0].LinkIndex)
-	if err != nil {
-		return Network{}, false
+	if hops := routes[0].MultiPath; len(hops) > 0 {
+		link, err = netlink.LinkByIndex(hops[0].LinkIndex)
 	}
-	return Network{Prefix: prefixOf(routes[0].Dst), Link: Link{Name: link.Attrs().Name, Index: link.Attrs().Index}}, true
+	if err != nil {
+		return Network{}
+	}
+	return Network{Prefix: prefixOf(routes[0].Dst), Link: Link{Name: link.Attrs().Name, Index: link.Attrs().Index}}
 }
 
 // someNeighbour returns a host whose MAC is known on a link, if there is one.
@@ -157,8 +158,7 @@ var bootID = sync.OnceValue(func() string {
 
 // A linkList is by index.
 type linkList struct {
-	up   map[int]Link
-	down map[int]string
+	up map[int]Link
 	// wired holds the bridges and bonds that have a wire among their ports.
 	bridges, wired map[int]bool
 }
@@ -177,7 +177,7 @@ func listLinks() (linkList, error) {
 	request := nl.NewNetlinkRequest(unix.RTM_GETLINK, unix.NLM_F_DUMP)
 	request.AddData(nl.NewIfInfomsg(unix.AF_UNSPEC))
 	messages, err := request.Execute(unix.NETLINK_ROUTE, unix.RTM_NEWLINK)
-	links := linkList{map[int]Link{}, map[int]string{}, map[int]bool{}, map[int]bool{}}
+	links := linkList{map[int]Link{}, map[int]bool{}, map[int]bool{}}
 	for _, m := range messages {
 		info := nl.DeserializeIfInfomsg(m)
 		attributes, parseErr := nl.ParseRouteAttr(m[info.Len():])
@@ -194,8 +194,6 @@ func listLinks() (linkList, error) {
 		}
 		if err = cmp.Or(err, parseErr); info.Flags&unix.IFF_UP != 0 {
 			links.up[link.Index] = link
-		} else {
-			links.down[link.Index] = link.Name
 		}
 		kind, wires := describeLink(m[info.Len():])
 		if links.wired[wires] = true; kind == "bridge" {

@@ -11,10 +11,11 @@ import (
 	"github.com/gaissmai/bart"
 	"golang.zx2c4.com/wireguard/tun"
 
+	"qmesh/internal/device/tunnel/hostconf"
 	"qmesh/internal/device/tunnel/onlink"
 )
 
-// These systems have no guards, and take an attached network on trust.
+// These systems have only routes, which go with the daemon.
 const guarded = false
 
 type host struct {
@@ -57,7 +58,6 @@ func routerMAC(Link, netip.Addr) string           { return "" }
 func (h *host) standing() standing                { return standing{} }
 func someNeighbour(Link, netip.Prefix) netip.Addr { return netip.Addr{} }
 func endFlows(Plan, []Network) error              { return nil }
-func routeTo(netip.Addr) (Network, bool)          { return Network{}, false }
 func forwards() bool                              { return false }
 func (n *names) intact() bool                     { return true }
 
@@ -85,6 +85,23 @@ func (h *host) survey(*bart.Lite) (Neighbourhood, error) {
 	return n, err
 }
 
+// routeTo knows only the attached networks, so any other route counts as the default. Own is set only if the host is this machine.
+func routeTo(host netip.Addr) Network {
+	source := onlink.SourceFor(host)
+	if source == host || host.IsLoopback() {
+		return Network{Own: host}
+	}
+	n, _ := attachedNetworks("") // without them there is no route
+	for _, local := range n.Networks {
+		if local.Own == source && local.Prefix.Contains(host) {
+			return Network{Prefix: local.Prefix, Link: local.Link}
+		} else if local.Own == source {
+			return Network{Prefix: everywhere, Link: local.Link}
+		}
+	}
+	return Network{}
+}
+
 func forwardingProblems(serves bool) []string {
 	if !serves {
 		return nil
@@ -95,10 +112,12 @@ func forwardingProblems(serves bool) []string {
 var errNoGuard = errors.New("only Linux has guards")
 
 // Guard fails here.
-func Guard(Fence) error { return errNoGuard }
+func Guard(Fence, hostconf.Settings) error { return errNoGuard }
 
 // KeepGuard fails here.
-func KeepGuard(context.Context, func() Fence, func([]string)) error { return errNoGuard }
+func KeepGuard(context.Context, func() (Fence, hostconf.Settings), func([]string)) error {
+	return errNoGuard
+}
 
 // RemoveGuard fails here.
 func RemoveGuard() error { return errNoGuard }

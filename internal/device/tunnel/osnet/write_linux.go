@@ -41,6 +41,9 @@ func (f *filter) queue(t *nftables.Table, r ruleset, old *Plan) (err error) {
 	}
 	if t.Family == nftables.TableFamilyIPv4 {
 		err = cmp.Or(err, fillSet(c, t, fencedSet, old.Fenced, r.Fenced), fillSet(c, t, rangesSet, old.Ranges, r.Ranges), fillSet(c, t, ownSet, nil, r.own()))
+		if r.Unsure {
+			err = cmp.Or(err, fillSet(c, t, nearbySet, old.Nearby, r.Nearby))
+		}
 		if r.watched() && r.clearsCallers(old) {
 			for _, set := range callerSets {
 				c.FlushSet(&nftables.Set{Table: t, Name: set.name})
@@ -48,7 +51,7 @@ func (f *filter) queue(t *nftables.Table, r ruleset, old *Plan) (err error) {
 		}
 	}
 	chains := r.chains(t.Family)
-	if names := r.meshNames(); old.Suffix == "" || !slices.Equal(old.meshNames(), names) {
+	if names := r.meshNames(); old.Suffix == "" || !slices.Equal(old.meshNames(), names) || !slices.Equal(old.Reverse, r.Reverse) {
 		chains = append(chains, plain(namesChain, nameRules(r.Plan)...))
 	}
 	for _, chain := range chains {
