@@ -41,8 +41,7 @@ type Removal struct {
 type Signature struct {
 	Admin string   `json:"admin"`
 	Key   wire.Key `json:"key"`
-	// Time is that of the admin's vote, by its own clock: for a removal, the vote that went into its order.
-	// A signature on the order alone has none, nor has a vote in format 1.
+	// Time is by the admin's own clock. For a removal it is that of its approval, or in format 3 of the vote that went into its order.
 	Time time.Time `json:"time,omitzero"`
 }
 
@@ -82,6 +81,7 @@ func (r Removal) Standing() string {
 
 // Waiting accounts for a removal that is not logged, whether or not its order is complete.
 func Waiting(l *chain.Ledger, key wire.Key, d Decision) Removal {
+	d = d.withCertificate(l, key)
 	judges, a := d.Judges(l.Predecessors(), l.Head().Mandate(), key), Removal{Device: l.Roster().Label(key), Key: key}
 	var votes []chain.Vote
 	most := 0
@@ -96,7 +96,12 @@ func Waiting(l *chain.Ledger, key wire.Key, d Decision) Removal {
 		}
 	}
 	standing, _ := l.Removal(key)
+	if a.SignersUnknown = len(d.Certificate)+len(d.Orders) == 0 && l.Certificates(key) != nil; a.SignersUnknown {
+		standing.Signers = nil
+	}
+	d.loose = chain.SignaturesIn(l.Signed(key))
 	a.readDecision(judges, d, standing.Signers, votes)
+	a.Reason = cmp.Or(a.Reason, l.Reason(key))
 	a.SuspendedBy = names(judges.Authority, l.Suspenders(key))
 	return a
 }
@@ -132,6 +137,9 @@ func ByVoters(c *roster.Change, votes []chain.Vote, judges *chain.Mandate, r *ro
 func (r *Removal) readDecision(judges *chain.Mandate, d Decision, signers []wire.Key, votes []chain.Vote) {
 	if deciders := d.signers(judges, r.Key); deciders != nil {
 		signers = deciders
+	}
+	if s, ok := chain.StatedReason(chain.SignaturesIn(d.Certificate)); ok {
+		r.Reason = cmp.Or(r.Reason, s.Reason.Text)
 	}
 	var withdrew, rejected, late []wire.Key
 	for _, w := range d.Withdrawals {

@@ -1,6 +1,7 @@
 package account
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -22,8 +23,14 @@ type Decision struct {
 	Time        int64              `cbor:"2,keyasint,omitzero"`
 	Orders      []chain.Order      `cbor:"3,keyasint,omitempty"`
 	Withdrawals []chain.Withdrawal `cbor:"4,keyasint,omitempty"`
-	// Signing is nil if an earlier release noted the orders. It is stored apart, so that such a release can read the rest.
+	// Signing is nil if an earlier release noted the orders. It is stored apart.
 	Signing *Signing `cbor:"5,keyasint,omitempty"`
+	// Certificate takes the place of Orders and Signing from format 4 on. It is stored apart, under its id.
+	Certificate   chain.RemovalCertificate `cbor:"6,keyasint,omitzero"`
+	CertificateID wire.Hash                `cbor:"7,keyasint,omitzero"`
+
+	// loose holds the signatures against a key that is not logged, for their times.
+	loose []chain.Signature
 }
 
 const (
@@ -34,8 +41,11 @@ const (
 )
 
 // Verify checks every signature in a decision that another device supplied, and that each bears on key.
-func (d Decision) Verify(scope wire.Scope, key wire.Key) (err error) {
-	stray := fmt.Errorf("%w: a signature in the decision is on another device", wire.ErrForged)
+func (d Decision) Verify(l *chain.Ledger, key wire.Key) (err error) {
+	scope, stray := l.Scope(), fmt.Errorf("%w: a signature in the decision is on another device", wire.ErrForged)
+	if c := d.Certificate; c != nil && (!c.Removes(key) || !c.Deciding() || c.Verify(scope, l.JudgesEver()) != nil) {
+		return fmt.Errorf("%w: the certificate in the decision did not decide this removal", wire.ErrForged)
+	}
 	for _, o := range d.Orders {
 		if err = errors.Join(err, o.Verify(scope)); !slices.Contains(o.Keys, key) {
 			return stray
@@ -51,6 +61,12 @@ func (d Decision) Verify(scope wire.Scope, key wire.Key) (err error) {
 
 // signers returns the admins who signed the orders, or nil unless those remove key. It checks no signature.
 func (d Decision) signers(judges *chain.Mandate, key wire.Key) (admins []wire.Key) {
+	for _, s := range chain.SignaturesIn(d.Certificate) {
+		admins = append(admins, s.Admin)
+	}
+	if admins != nil {
+		return admins
+	}
 	verified := wire.Scope{Scheme: func([]wire.Claim) bool { return true }}
 	if keys, _, _ := judges.Bars(verified, d.Orders, func(other wire.Key) bool { return other != key }); len(keys) == 0 {
 		return nil
@@ -69,6 +85,9 @@ func (d Decision) signers(judges *chain.Mandate, key wire.Key) (admins []wire.Ke
 // Judges returns the admins among whom the orders are a quorum against key: those given, or
 // earlier ones if the removal has outlasted a retirement, which takes most of its signers to be among those given.
 func (d Decision) Judges(past chain.Succession, given *chain.Mandate, key wire.Key) *chain.Mandate {
+	if d.Certificate != nil {
+		return d.certifiers(past, given)
+	}
 	if len(d.Orders) == 0 || d.signers(given, key) != nil {
 		return given
 	}
@@ -81,7 +100,10 @@ func (d Decision) Judges(past chain.Succession, given *chain.Mandate, key wire.K
 }
 
 // ReadDecision returns the zero Decision for a key of which none was noted.
-func ReadDecision(disk store.Reader, key wire.Key) (Decision, error) {
+func ReadDecision(disk store.Reader, key wire.Key) (Decision, error) { return Decisions(disk)(key) }
+
+// readNote is ReadDecision without the Certificate.
+func readNote(disk store.Reader, key wire.Key) (Decision, error) {
 	d, err := read[Decision](disk, decisionPrefix+key.String())
 	if len(d.Orders) == 0 {
 		return d, err
@@ -94,7 +116,7 @@ func ReadDecision(disk store.Reader, key wire.Key) (Decision, error) {
 }
 
 func (d Decision) stored() []byte {
-	d.Signing = nil
+	d.Signing, d.Certificate = nil, nil
 	return wire.Encode(d)
 }
 
@@ -111,27 +133,34 @@ func Note(disk store.Reader, l *chain.Ledger, news chain.News, now time.Time) (n
 	keys, secondHand := slices.Clone(news.Barred), removedBy(cameSaved(l, news))
 	listed, begun := map[wire.Key]bool{}, map[wire.Key]Decision{}
 	maps.Copy(listed, lists.Set(keys))
+	certified := noteCertificates(news, &notes)
+	later := slices.SortedFunc(maps.Keys(certified), wire.Key.Compare)
 	for _, w := range news.Fresh.Withdrawals { // one may come after the order that it raced
-		for _, key := range w.Keys {
-			if l.Barred(key) && !listed[key] { // a second note would overwrite the first
-				keys, listed[key] = append(keys, key), true
-			}
+		later = append(later, w.Keys...)
+	}
+	for _, key := range later {
+		if l.Barred(key) && !listed[key] { // a second note would overwrite the first
+			keys, listed[key] = append(keys, key), true
 		}
 	}
 	for i, size := 0, 0; i < len(keys) && size < maxNoted; i++ {
-		d, err := ReadDecision(disk, keys[i])
+		d, err := readNote(disk, keys[i])
 		if err != nil {
 			return nil, err
 		}
 		barredNow := i < len(news.Barred)
-		if barredNow && secondHand[keys[i]] {
+		id, byCertificate := certified[keys[i]]
+		if barredNow && (byCertificate || secondHand[keys[i]]) {
 			d.Time = now.UnixMilli()
+		}
+		if len(d.Orders) == 0 {
+			d.CertificateID = cmp.Or(d.CertificateID, id)
 		}
 		if d = d.With(l, keys[i]); barredNow && len(d.Orders) > 0 {
 			d.Time = now.UnixMilli()
 			begun[keys[i]] = d
 		}
-		if d.Time != 0 || len(d.Orders)+len(d.Withdrawals) > 0 {
+		if d.Time != 0 || len(d.Orders)+len(d.Withdrawals) > 0 || byCertificate {
 			data := d.stored()
 			notes.Put(decisionPrefix+keys[i].String(), data)
 			size += len(data)
@@ -142,10 +171,12 @@ func Note(disk store.Reader, l *chain.Ledger, news chain.News, now time.Time) (n
 	return notes, err
 }
 
-// With adds what a ledger holds on a key: its orders, if d tells of no bar and the log has yet to remove it, and each admin's last word that says no.
+// With adds what a ledger holds on a key: its certificate or its orders, if d tells of no bar and the log has yet to remove it, and each admin's last word that says no.
 func (d Decision) With(l *chain.Ledger, key wire.Key) Decision {
 	_, logged := l.Roster().Removed(key) // its orders may then be those of the entry's voters
-	if d.Version = version; len(d.Orders) == 0 && d.Time == 0 && !logged {
+	if d.Version = version; l.Head().Header.Format >= chain.CertificateFormat || l.Certificates(key) != nil {
+		d = d.withCertificate(l, key)
+	} else if len(d.Orders) == 0 && d.Time == 0 && !logged {
 		d.Orders = l.OrdersFor(key)
 	}
 	held := l.WithdrawalsFor(key)

@@ -22,7 +22,7 @@ func Deciding(disk store.Reader, l *chain.Ledger, given []chain.Order) (orders [
 		if i < 0 {
 			continue
 		}
-		d, err := ReadDecision(disk, o.Keys[i])
+		d, err := readNote(disk, o.Keys[i])
 		if err != nil {
 			return nil, err
 		}
@@ -117,7 +117,7 @@ func dropSecondHand(disk store.Reader, l *chain.Ledger, news chain.News, now tim
 	}
 	for _, n := range cameSaved(l, news) {
 		for _, key := range n.Removes {
-			if d, err := ReadDecision(disk, key); err != nil {
+			if d, err := readNote(disk, key); err != nil {
 				return err
 			} else if d.madeOf(n.Votes) {
 				drop(decisionPrefix+key.String(), d)

@@ -13,7 +13,7 @@ import (
 	"qmesh/internal/core/chain"
 )
 
-// Only a vote has a time, and the entry that logs a removal may have been signed again long after its order was complete.
+// In format 3 only a vote has a time, and the entry that logs a removal may have been signed again long after its order was complete.
 // So a device notes the votes that made the order, and dates the signatures by those.
 
 // A Signing holds the first vote that a device saw of each admin who signed an order.
@@ -55,6 +55,11 @@ func (d Decision) after(v chain.Vote) bool { return d.Time != 0 && v.Time().Afte
 
 // signedAt returns when an admin signed, or the zero time. It goes by the entry's votes only if no Signing was noted.
 func (d Decision) signedAt(admin wire.Key, votes []chain.Vote) (at time.Time) {
+	for _, s := range append(chain.SignaturesIn(d.Certificate), d.loose...) {
+		if s.Admin == admin && (s.Under != nil || d.Certificate != nil) {
+			return s.When()
+		}
+	}
 	votes = lists.Filter(votes, func(v chain.Vote) bool { return d.Signing == nil && !d.after(v) })
 	if d.Signing != nil {
 		for _, b := range d.Signing.Ballots {
@@ -126,7 +131,7 @@ func noteSignings(disk store.Reader, l *chain.Ledger, news chain.News, begun map
 		delete(ballots, key)
 	}
 	for key, later := range ballots {
-		d, err := ReadDecision(disk, key)
+		d, err := readNote(disk, key)
 		if err != nil {
 			return err
 		}

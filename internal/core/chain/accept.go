@@ -155,6 +155,7 @@ func (l *Ledger) moveHead(n *Node, seal *Certificate, encoded ...roster.Part) {
 	l.stage.trim(n.Header.Position)
 	l.reviewWords()
 	l.reviewDates()
+	l.reviewJudges()
 	l.review()
 	l.reviewOrders()
 	l.dropProofs()

@@ -85,7 +85,7 @@ func (m *Mandate) sharesAgainst(key wire.Key, orders []Order, naming []int) (sha
 		part := share{order: i, sigs: make([]Signature, 0, len(orders[i].Sigs))}
 		for _, s := range orders[i].Sigs {
 			repeats := s.plain() && Order{Sigs: plain}.SignedBy(s.Admin)
-			if repeats || versions[s.Admin] == maxVersions || !m.mayRemove(s.Admin, key) {
+			if s.named() || repeats || versions[s.Admin] == maxVersions || !m.mayRemove(s.Admin, key) {
 				continue
 			}
 			versions[s.Admin]++

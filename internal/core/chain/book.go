@@ -15,6 +15,8 @@ type Removal struct {
 	Key wire.Key
 	// Signers holds the admins whose signatures count, in order.
 	Signers []wire.Key
+	// Needs is how many it takes: the present quorum, or a larger one that most of them know of.
+	Needs int
 	// Complete means that they are a quorum.
 	Complete bool
 	// Outdated means that the key is barred here by an order that no longer
@@ -30,16 +32,18 @@ type orderBook struct {
 	barred []wire.Key               // in order
 	// unlogged holds those of barred whose orders are complete at this head, in order.
 	unlogged []wire.Key
+	// certified holds the best certificate against each of barred that has one.
+	certified map[wire.Key]*heldCertificate
 	// changed means that who is suspended must be worked out again.
 	changed bool
 }
 
 func newOrderBook() orderBook {
-	return orderBook{orders: map[wire.Hash]Order{}, naming: map[wire.Key][]wire.Hash{}, changed: true}
+	return orderBook{orders: map[wire.Hash]Order{}, naming: map[wire.Key][]wire.Hash{}, certified: map[wire.Key]*heldCertificate{}, changed: true}
 }
 
 func (b orderBook) clone() orderBook {
-	b.orders, b.naming = maps.Clone(b.orders), maps.Clone(b.naming)
+	b.orders, b.naming, b.certified = maps.Clone(b.orders), maps.Clone(b.naming), maps.Clone(b.certified)
 	return b
 }
 
@@ -65,7 +69,14 @@ func (l *Ledger) BarredKeys() []wire.Key { return l.book.barred }
 func (l *Ledger) Unlogged() []wire.Key { return slices.Clip(l.book.unlogged) }
 
 // Undecided reports whether there are signatures against a key that are too few to remove it.
-func (l *Ledger) Undecided() bool { return len(l.book.naming) > len(l.book.unlogged) }
+func (l *Ledger) Undecided() bool {
+	for key := range l.book.naming {
+		if !has(l.book.unlogged, key) {
+			return true
+		}
+	}
+	return false
+}
 
 // Orders returns every signature that counts towards an unlogged removal, and may be passed on.
 func (l *Ledger) Orders() (orders []Order) {
@@ -87,7 +98,8 @@ func (l *Ledger) Removals() (removals []Removal) {
 
 // Removal is Removals for one key.
 func (l *Ledger) Removal(key wire.Key) (r Removal, waits bool) {
-	r = Removal{Key: key, Signers: signersOf(Standing(l.meantAgainst(key))), Complete: has(l.book.unlogged, key)}
+	r = Removal{Key: key, Signers: signersOf(append(Standing(l.meantAgainst(key)), l.certifying(key)...)), Complete: has(l.book.unlogged, key)}
+	r.Needs = l.quorumFor(key)
 	r.Outdated = !r.Complete && has(l.book.barred, key)
 	return r, r.Outdated || len(r.Signers) > 0
 }
@@ -99,7 +111,7 @@ func (l *Ledger) completes(key wire.Key, extra []Signature) bool {
 	for _, id := range l.book.naming[key] {
 		count += len(l.book.orders[id].Sigs)
 	}
-	return count >= l.judge.leastQuorum() && l.judgeOf(key).quorum(l.meantAgainst(key, extra...), key) != nil
+	return !l.certifies() && count >= l.judge.leastQuorum() && l.judgeOf(key).quorum(l.meantAgainst(key, extra...), key) != nil
 }
 
 // judgeOf returns what judges the held signatures against a key.
@@ -137,8 +149,6 @@ func (l *Ledger) addOrder(o Order) error {
 		case Order{Sigs: o.Sigs[:i]}.SignedBy(s.Admin):
 			return fmt.Errorf("%w: %s is counted twice on a removal order", wire.ErrDuplicateSigner, s.Admin.Short())
 		case !l.takes(id, s):
-		case !s.plain() && l.head.Header.Format < HeardFormat: // an earlier release would refuse any message that held it
-			refusal = fmt.Errorf("%w: a signature that needs format %d of the log", ErrMissing, HeardFormat)
 		case l.standing(s.Admin, o.Keys) == nil:
 			fresh = append(fresh, s)
 		case unsettled: // the others may be a quorum without this one
@@ -175,6 +185,10 @@ func (l *Ledger) tallyVotes(nodes ...*Node) {
 		if len(n.Removes) == 0 {
 			continue
 		}
+		if n.Header.Format >= CertificateFormat && n.Header.Removes != RemovalID(n.Removes) {
+			l.certifyVotes(n)
+			continue
+		}
 		o := orderIn(n.Removes, n.Votes)
 		if quorate(&n.Header, n.judges, n.Votes) {
 			fresh := l.news.Fresh.Orders // they travel with the votes
@@ -195,8 +209,12 @@ func (l *Ledger) tally(id wire.Hash, keys []wire.Key, sigs []Signature) []Signat
 	if len(sigs) == 0 {
 		return nil
 	}
-	if !slices.ContainsFunc(keys, func(key wire.Key) bool { return l.completes(key, sigs) && !l.Barred(key) }) {
-		if sigs = slices.DeleteFunc(sigs, func(s Signature) bool { return l.overQuota(s.Admin, len(keys)) }); len(sigs) == 0 {
+	overQuota := func(s Signature) bool { return l.overQuota(s.Admin, len(keys)) }
+	decides := func(key wire.Key) bool {
+		return !l.Barred(key) && (l.completes(key, sigs) || l.makeCertificate(key, Order{Keys: keys, Sigs: sigs}) != nil)
+	}
+	if slices.ContainsFunc(sigs, overQuota) && !slices.ContainsFunc(keys, decides) {
+		if sigs = slices.DeleteFunc(sigs, overQuota); len(sigs) == 0 {
 			return nil
 		}
 	}
@@ -253,11 +271,11 @@ func (l *Ledger) file(id wire.Hash, o Order) {
 
 // enforce bars those of some keys whose orders are complete, and queues the orders to pass on.
 func (l *Ledger) enforce(keys []wire.Key) {
-	keys = slices.DeleteFunc(slices.Clone(keys), func(key wire.Key) bool {
+	l.obey(slices.DeleteFunc(slices.Clone(keys), func(key wire.Key) bool {
 		waits := l.passing() && !l.Barred(key)
 		return waits || has(l.book.unlogged, key) || !l.completes(key, nil)
-	})
-	l.obey(keys)
+	}))
+	l.certify(keys)
 }
 
 // obey is enforce for keys whose orders are known to be complete.
@@ -341,6 +359,8 @@ func (l *Ledger) reviewOrders() {
 			l.file(id, o)
 		}
 	}
+	l.refileCertificates(old.certified)
+	l.certify(l.book.barred) // an order of format 3 becomes a certificate at the switch
 	l.shedSignatures(sortedKeys(l.book.naming))
 	// Votes by incoming admins start to count, and a lower quorum may complete an order.
 	l.enforce(sortedKeys(l.book.naming))

@@ -30,6 +30,8 @@ type Bundle struct {
 	Trail *Trail `cbor:"10,keyasint,omitzero"`
 	// Leases carries lease requests and grants in a file. A ledger ignores it.
 	Leases []byte `cbor:"11,keyasint,omitempty"`
+	// Removals holds complete removals, where Orders holds signatures that may add up to one.
+	Removals []RemovalCertificate `cbor:"40,keyasint,omitempty"`
 
 	// Under is a position by which the admins that the sender counts Orders under were in office. A reader
 	// whose head stays below it leaves them, since an earlier quorum may be smaller. It is not encoded: each carrier states it.
@@ -39,7 +41,7 @@ type Bundle struct {
 // Empty reports whether the bundle holds no object for a ledger.
 func (b Bundle) Empty() bool {
 	return b.Checkpoint == nil && b.Trail == nil &&
-		len(b.Withdrawals)+len(b.Records)+len(b.Votes)+len(b.Seals)+len(b.Locks)+len(b.Orders)+len(b.Proofs)+len(b.Past) == 0
+		len(b.Withdrawals)+len(b.Records)+len(b.Votes)+len(b.Seals)+len(b.Locks)+len(b.Orders)+len(b.Removals)+len(b.Proofs)+len(b.Past) == 0
 }
 
 // An encoded bundle starts with these bytes, a version byte and a 32-bit length.

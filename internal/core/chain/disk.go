@@ -24,6 +24,8 @@ const (
 	proofPrefix = "ce"
 	wordPrefix  = "cw"
 
+	certificatePrefix = "cx"
+
 	diskVersion = 1
 )
 
@@ -41,6 +43,8 @@ func orderKey(id wire.Hash) string     { return orderPrefix + string(id[:]) }
 func wordKey(id wire.Hash) string      { return wordPrefix + string(id[:]) }
 func barKey(key wire.Key) string       { return barPrefix + string(key[:]) }
 func proofKey(admin wire.Key) string   { return proofPrefix + string(admin[:]) }
+
+func certificateKey(id wire.Hash) string { return certificatePrefix + string(id[:]) }
 
 func subtreeKey(level int, start uint64) string {
 	return numbered("cm", uint64(tlog.StoredHashIndex(level, int64(start>>level))))
@@ -260,6 +264,10 @@ func (l *Ledger) openPending() error {
 		l.fileWord(&word{w, w.ID()})
 	}
 	l.reviewDates()
+	l.reviewJudges()
+	for _, c := range readAll[RemovalCertificate](&l.disk, certificatePrefix) {
+		l.fileCertificate(l.weigh(c, c.ID()))
+	}
 	for _, p := range readAll[Proof](&l.disk, proofPrefix) {
 		l.proofs[p.Admin] = &p
 	}

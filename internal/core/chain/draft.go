@@ -64,7 +64,7 @@ func (l *Ledger) Draft(p Proposal) (Entry, error) {
 	body.Proofs = slices.DeleteFunc(body.Proofs, func(p Proof) bool { return !parent.mandate.isAdmin(p.Admin) })
 	slices.SortStableFunc(body.Proofs, func(a, b Proof) int { return a.Admin.Compare(b.Admin) })
 	n := parent.Extend(h, body)
-	if n.admins != parent.admins && len(p.Handover) > 0 {
+	if n.admins != parent.admins && len(p.Handover) > 0 && n.Header.Format < CertificateFormat {
 		body.Handover, body.Signed = sortedSet(p.Handover), retirees(n, p.Signed)
 		n = parent.Extend(h, body)
 	}

@@ -78,7 +78,7 @@ type Header struct {
 
 	// Body is the hash of the body's bytes.
 	Body wire.Hash `cbor:"11,keyasint"`
-	// Removes identifies the device keys that the body removes, if there are any.
+	// Removes identifies the device keys that the body removes, if there are any. From format 4 on it covers the judges too.
 	Removes wire.Hash `cbor:"12,keyasint,omitzero"`
 
 	// Lists holds the entries that an opener supersedes, in order of hash.

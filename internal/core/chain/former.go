@@ -23,7 +23,7 @@ func qualifies(c Certificate) bool { return c.Ballot.Set == qualifier }
 
 // Qualify returns a bundle whose orders tell no reader to bar a key by a former quorum, unless its sender has.
 func (m *Mandate) Qualify(b Bundle, barred func(wire.Key) bool) Bundle {
-	if lists.Every(b.Orders, func(o Order) bool { return lists.Every(o.Keys, barred) }) {
+	if lists.Every(b.Orders, func(o Order) bool { return lists.Every(o.Sigs, Signature.named) || lists.Every(o.Keys, barred) }) {
 		return b
 	}
 	var obeyed []wire.Key

@@ -102,6 +102,8 @@ func (hs *handovers) sorted() []Handover {
 // checkHandover verifies what an entry says of the removals that wait.
 func checkHandover(scope wire.Scope, h *Header, body *Body) error {
 	switch {
+	case len(body.Handover)+len(body.Signed) > 0 && h.Format >= CertificateFormat:
+		return fmt.Errorf("%w: entry %d hands removals over, which its format does not", ErrInvalid, h.Position)
 	case !ascending(body.Handover):
 		return fmt.Errorf("%w: entry %d names removals out of order", wire.ErrMalformed, h.Position)
 	case len(body.Signed) > 0 && h.Format == 1:

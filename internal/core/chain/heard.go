@@ -49,9 +49,17 @@ func (h Heard) checkShape() error {
 }
 
 // HeardOn returns what an admin must say in signing against some keys, or for some changes, at this ledger.
-// It is empty if nothing was withdrawn, and then the signature has the bytes that every release reads.
+// It is empty if nothing was withdrawn.
 func (l *Ledger) HeardOn(self wire.Key, keys []wire.Key, changes []wire.Hash) (heard Heard) {
-	if l.head.Header.Format < HeardFormat || len(l.words.byID) == 0 {
+	if l.head.Header.Format < HeardFormat {
+		return nil
+	}
+	return l.HeardInAnyFormat(self, keys, changes)
+}
+
+// HeardInAnyFormat is HeardOn for an admin who knows that the log has switched, though this ledger may not.
+func (l *Ledger) HeardInAnyFormat(self wire.Key, keys []wire.Key, changes []wire.Hash) (heard Heard) {
+	if len(l.words.byID) == 0 {
 		return nil
 	}
 	for _, admin := range l.head.mandate.Authority.Admins {
@@ -86,13 +94,13 @@ func (s Signature) fits(other Signature) bool {
 }
 
 // supersedes says which of one admin's signatures on the same thing to keep: the one
-// after its later word, and else the one that fits more others. Every device chooses alike.
+// after its later word, then the one of higher rank, and else the one that fits more others. Every device chooses alike.
 func (s Signature) supersedes(held Signature) bool {
 	if slices.Equal(s.Heard, held.Heard) {
-		return false
+		return s.named() && cmp.Or(cmp.Compare(s.rank(), held.rank()), cmp.Compare(held.Time, s.Time), bytes.Compare(s.Sig[:], held.Sig[:])) > 0
 	}
-	return cmp.Or(cmp.Compare(s.Heard.Of(s.Admin), held.Heard.Of(s.Admin)), cmp.Compare(len(held.Heard), len(s.Heard)),
-		bytes.Compare(wire.Encode(s.Heard), wire.Encode(held.Heard))) > 0
+	return cmp.Or(cmp.Compare(s.Heard.Of(s.Admin), held.Heard.Of(s.Admin)), cmp.Compare(s.rank(), held.rank()),
+		cmp.Compare(len(held.Heard), len(s.Heard)), bytes.Compare(wire.Encode(s.Heard), wire.Encode(held.Heard))) > 0
 }
 
 func (s Signature) equal(other Signature) bool { return s.Admin == other.Admin && s.Sig == other.Sig }

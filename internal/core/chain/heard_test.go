@@ -97,7 +97,6 @@ func TestALogOfFormat2HoldsNothingThatItsReleaseCannotRead(t *testing.T) {
 	d.take(no(o, phone, o.Admins[0]))
 	d.take(signsAt(d, o.Admins[1], victim))
 	heard := chain.Serial{Admin: o.Admins[0].Public(), Serial: 1}
-	d.refuse(orders(must(chain.SignOrder(o.Scope, o.Admins[2], victim, heard))), chain.ErrMissing)
 	vote := must(chain.SignVote(o.Scope, o.Admins[2], n.Header, nil, heard))
 	d.refuse(records(chain.Record{Entry: n.Entry, Votes: []chain.Vote{vote}}), wire.ErrMalformed)
 }

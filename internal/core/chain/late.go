@@ -47,7 +47,7 @@ func (l *Ledger) tooLate(keys []wire.Key) (found []LateWithdrawal) {
 		if logged == nil && l.logged(key) {
 			logged = append(l.LoggedOrders(l.head.Header.Position-min(l.head.Header.Position, near)), Order{})
 		}
-		var sigs []Signature
+		sigs := l.certifying(key)
 		for _, o := range logged {
 			if has(o.Keys, key) {
 				sigs = append(sigs, o.Sigs...)
@@ -56,11 +56,16 @@ func (l *Ledger) tooLate(keys []wire.Key) (found []LateWithdrawal) {
 		sigs = Standing(l.against(key, sigs))
 		withdrew := func(admin wire.Key) bool { return l.Withdrew(admin, key) }
 		willing := lists.Filter(sigs, func(s Signature) bool { return !withdrew(s.Admin) })
-		if len(willing) < len(sigs) && l.judge.quorum(willing, key) == nil && !l.loggedInSpiteOfAWord(key) {
+		if len(willing) < len(sigs) && !l.enough(willing, key) && !l.loggedInSpiteOfAWord(key) {
 			found = append(found, LateWithdrawal{Key: key, Admins: lists.Filter(signersOf(sigs), withdrew)})
 		}
 	}
 	return found
+}
+
+// enough reports whether some signatures, which count together, are a quorum against a key.
+func (l *Ledger) enough(sigs []Signature, key wire.Key) bool {
+	return l.judge.quorum(sigs, key) != nil || slices.ContainsFunc(sigs, func(s Signature) bool { return s.named() && s.Under.K <= len(sigs) })
 }
 
 // loggedInSpiteOfAWord reports whether an admin voted to log a removal after it had said no to that. It does
@@ -75,7 +80,7 @@ func (l *Ledger) loggedInSpiteOfAWord(key wire.Key) bool {
 			w := l.lastNo(s.Admin, key)
 			return w != nil && (r.Entry.Header.Slot.Compare(w.Through) > 0 || s.Heard.Of(s.Admin) >= w.Serial)
 		}
-		if o := r.Order(); has(o.Keys, key) && slices.ContainsFunc(o.Sigs, afterItsWord) {
+		if o := l.OrderIn(r); has(o.Keys, key) && slices.ContainsFunc(o.Sigs, afterItsWord) {
 			return true
 		}
 	}

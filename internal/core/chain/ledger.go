@@ -12,6 +12,7 @@ import (
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/store"
 	"qmesh/internal/base/wire"
+	"qmesh/internal/core/removal"
 	"qmesh/internal/core/roster"
 )
 
@@ -55,7 +56,11 @@ type Ledger struct {
 	words  wordBook
 	dates  wordBook
 	// judge is the head's mandate, with the earlier quorums that the dates keep in force.
-	judge      *Mandate
+	judge  *Mandate
+	judges *removal.Judges
+	// switchedAt is the position of the first entry in format 4, or maxPosition.
+	switchedAt uint64
+	tenure     tenure
 	suspended  []wire.Key // in order
 	suspenders map[wire.Key][]wire.Key
 	proofs     map[wire.Key]*Proof
@@ -72,7 +77,7 @@ type Ledger struct {
 type News struct {
 	// Fresh holds the entries, votes, seals and order signatures that were new, to pass on.
 	Fresh Bundle
-	// Urgent holds the orders that barred a key and the proofs that convicted an admin.
+	// Urgent holds the orders and certificates that barred a key and the proofs that convicted an admin.
 	Urgent Bundle
 	// Suspending holds the signatures that suspended a key, which are as urgent.
 	Suspending []Order
@@ -94,6 +99,11 @@ type News struct {
 	Verified int
 	// Wasted is the processor time that went on objects which were not taken, if a Budget measured it.
 	Wasted time.Duration
+}
+
+// Pressing reports whether the news has signatures that bar or suspend a key.
+func (n *News) Pressing() bool {
+	return len(n.Urgent.Orders)+len(n.Urgent.Removals)+len(n.Suspending) > 0
 }
 
 // Load returns a ledger in memory that holds what a self-contained bundle
@@ -165,6 +175,7 @@ func (l *Ledger) AddWithin(b Bundle, budget Budget) (News, error) {
 	}
 	early, late := l.partWords(b.unwrapped())
 	each(v, early, l.addWithdrawal)
+	b.Removals = l.addRemovals(b.Removals, v)
 	for i := range b.Records {
 		if !v.hopeless() {
 			v.note(l.addRecord(&b.Records[i]))
@@ -218,6 +229,7 @@ func (l *Ledger) addRest(b *Bundle, v *verdict) {
 		votes = votes[n:]
 	}
 	each(v, b.Seals, l.addSeal)
+	each(v, b.Removals, l.addRemoval)
 	if behind {
 		l.addOrders(b, v)
 	}
@@ -318,6 +330,7 @@ func (l *Ledger) Pending() Bundle {
 			b.Records = append(b.Records, n.Record())
 		}
 	}
-	b.Orders, b.Proofs, b.Withdrawals = l.Orders(), l.Proofs(), append(l.Withdrawals(), l.current(l.dates)...)
+	b.Removals = l.Certificates(l.book.unlogged...)
+	b.Orders, b.Proofs, b.Withdrawals = l.Uncertified(), l.Proofs(), append(l.Withdrawals(), l.current(l.dates)...)
 	return l.Qualify(b)
 }

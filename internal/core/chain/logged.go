@@ -1,6 +1,10 @@
 package chain
 
-import "qmesh/internal/base/wire"
+import (
+	"slices"
+
+	"qmesh/internal/base/wire"
+)
 
 // orderIn returns the order that the votes on an entry which removes keys add up to.
 func orderIn(keys []wire.Key, votes []Vote) Order {
@@ -13,13 +17,25 @@ func orderIn(keys []wire.Key, votes []Vote) Order {
 	return o
 }
 
-// Order returns the removal order in a record's votes. It has no keys if the entry removes nobody.
-func (r Record) Order() Order {
+// Order returns the removal order in the votes that some judges gave a record. It has no keys if the entry removes nobody.
+func (r Record) Order(judges *Mandate) Order {
 	if r.Entry.Header.Removes == (wire.Hash{}) {
 		return Order{}
 	}
 	body, _ := r.Entry.Open() // an entry that cannot be read gives no keys
-	return orderIn(newNode(r.Entry, body.Changes).Removes, r.Votes)
+	keys := newNode(r.Entry, body.Changes).Removes
+	if named := votedOrder(&r.Entry.Header, judges, keys, r.Votes); named != nil {
+		return named[0]
+	}
+	return orderIn(keys, r.Votes)
+}
+
+// OrderIn is Record.Order for an accepted entry.
+func (l *Ledger) OrderIn(r Record) Order {
+	if h := &r.Entry.Header; h.Removes != (wire.Hash{}) && l.mandateOf(h.Admins) != nil {
+		return r.Order(l.mandateOf(h.Admins))
+	}
+	return Order{}
 }
 
 // LoggedOrders returns the removal orders that came with the votes on the newest
@@ -31,7 +47,7 @@ func (l *Ledger) LoggedOrders(from uint64) (orders []Order) {
 		*c = loggedOrders{head: l.head.Hash, floor: l.state.Floor, depth: depth}
 		for position := range l.newest(depth) {
 			r, _ := l.Record(position)
-			if o := r.Order(); len(o.Sigs) > 0 {
+			if o := l.OrderIn(r); len(o.Sigs) > 0 {
 				c.positions, c.orders = append(c.positions, position), append(c.orders, o)
 			}
 		}
@@ -42,6 +58,15 @@ func (l *Ledger) LoggedOrders(from uint64) (orders []Order) {
 		}
 	}
 	return orders
+}
+
+// AsCertificate returns the certificate in the order that an entry's votes make. It is nil
+// in format 3, and for an entry that a reseat adopted while it was short of votes.
+func (o Order) AsCertificate() RemovalCertificate {
+	if o.Sigs = Standing(o.Sigs); !slices.ContainsFunc(o.Sigs, func(s Signature) bool { return s.named() && s.Under.K <= len(o.Sigs) }) {
+		return nil
+	}
+	return RemovalCertificate{o}
 }
 
 // loggedOrders keeps the orders in the newest entries, so that a peer cannot have them read again and again.

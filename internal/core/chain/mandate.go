@@ -54,6 +54,8 @@ func (m *Mandate) next(h, parent *Header, a *roster.Authority, body *Body) *Mand
 		next.Pardons = append(next.Pardons, Pardon{Admin: admin, Below: h.Slot})
 	}
 	switch same := a.SameAdmins(old); {
+	case h.Format >= CertificateFormat:
+		next.Outgoing, next.Strikes = nil, nil
 	case h.Format == 1 && same:
 		next.Handovers = m.Handovers
 	case h.Format == 1:
@@ -109,7 +111,7 @@ func (m *Mandate) quorum(sigs []Signature, key wire.Key) []Signature {
 		if len(sigs) < k {
 			return nil
 		}
-		standing := Standing(lists.Filter(sigs, func(s Signature) bool { return counts(s.Admin) && !m.struck(s, key, k) }))
+		standing := Standing(lists.Filter(sigs, func(s Signature) bool { return s.unnamed() && counts(s.Admin) && !m.struck(s, key, k) }))
 		if len(standing) < k || !slices.ContainsFunc(standing, func(s Signature) bool { return m.isAdmin(s.Admin) }) {
 			return nil
 		}

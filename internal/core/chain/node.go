@@ -96,7 +96,7 @@ func openNode(e Entry) (*Node, Body, error) {
 	n := newNode(e, body.Changes)
 	n.Hash = e.Header.Hash()
 	switch {
-	case RemovalID(n.Removes) != e.Header.Removes:
+	case !e.Header.declares(n.Removes):
 		err = fmt.Errorf("%w: entry %d hides what it removes", ErrInvalid, e.Header.Position)
 	case len(sortedSet(n.IDs)) != len(n.IDs):
 		err = fmt.Errorf("%w: entry %d holds one change twice", ErrInvalid, e.Header.Position)
@@ -115,7 +115,7 @@ func (n *Node) follow(parent *Node, body Body) {
 	h := &n.Header
 	h.Position, h.Parent, h.ParentSlot = parent.Header.Position+1, parent.Hash, parent.Header.Slot
 	h.History, h.Authority, h.Admins = parent.history.root(), parent.authority, parent.admins
-	h.Convicts = nil
+	h.Removes, h.Convicts = removesAfter(parent, n.Removes), nil
 	for i := range body.Proofs {
 		h.Convicts = append(h.Convicts, body.Proofs[i].Admin)
 	}
@@ -156,7 +156,7 @@ func (n *Node) place(earlier frontier) {
 // applies the rules for what an entry may hold.
 func (n *Node) Extend(h Header, body Body) *Node {
 	child := newNode(Entry{Header: h, Body: wire.Encode(body)}, body.Changes)
-	child.Header.Body, child.Header.Removes = hashBody(child.Body), RemovalID(child.Removes)
+	child.Header.Body = hashBody(child.Body)
 	child.follow(n, body)
 	return child
 }

@@ -6,6 +6,7 @@ import (
 
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
+	"qmesh/internal/core/removal"
 )
 
 // An Order holds admins' signatures on "remove these keys". It names no
@@ -23,6 +24,12 @@ type Signature struct {
 	Admin wire.Key
 	Sig   wire.Sig
 	Heard Heard
+	// Under is the authority that it names, in which Admin sits. It and the rest are absent in format 3.
+	Under *removal.Authority
+	// Time is when the admin approved, in Unix seconds by its own clock. No rule reads it. It is 0 in a
+	// signature that may only second the others' decision: one that comes with a vote, or is added to a complete order.
+	Time   uint32
+	Reason *Reason
 }
 
 // RemovalID identifies a sorted set of keys. It is zero for none.
@@ -50,7 +57,7 @@ func orderMessage(scope wire.Scope, removal wire.Hash, heard Heard) []byte {
 	return wire.MessageEncoded(scope, "order/1", wire.AppendBytes(make([]byte, 0, keyBytes), removal[:]))
 }
 
-// SignOrder returns an order with one signature.
+// SignOrder returns an order with one signature of format 3. Statement.Sign makes a later one.
 func SignOrder(scope wire.Scope, admin wire.Signer, keys []wire.Key, heard ...Serial) (Order, error) {
 	keys = sortedSet(keys)
 	sig, err := admin.Sign(orderMessage(scope, RemovalID(keys), heard))
@@ -63,10 +70,19 @@ func SignOrder(scope wire.Scope, admin wire.Signer, keys []wire.Key, heard ...Se
 // Verify checks the signatures, and not whether the signers are admins.
 func (o Order) Verify(scope wire.Scope) error { return verifyOrder(scope, RemovalID(o.Keys), o.Sigs) }
 
+// Verifier returns a check of one signature against some keys, which hashes those only once.
+func Verifier(scope wire.Scope, keys []wire.Key) func(Signature) bool {
+	id := RemovalID(keys)
+	return func(s Signature) bool { return verifyOrder(scope, id, []Signature{s}) == nil }
+}
+
 func verifyOrder(scope wire.Scope, id wire.Hash, sigs []Signature) error {
-	claims := make([]wire.Claim, len(sigs))
-	for i, s := range sigs {
-		claims[i] = wire.Claim{Key: s.Admin, Message: orderMessage(scope, id, s.Heard), Sig: s.Sig}
+	claims := make([]wire.Claim, 0, len(sigs)+1)
+	for _, s := range sigs {
+		claims = append(claims, wire.Claim{Key: s.Admin, Message: s.message(scope, id), Sig: s.Sig})
+		if s.Reason != nil {
+			claims = append(claims, wire.Claim{Key: s.Admin, Message: s.reasonMessage(scope), Sig: s.Reason.Sig})
+		}
 	}
 	if !scope.Verify(claims...) {
 		return fmt.Errorf("%w: a signature on a removal order is bad", wire.ErrForged)
@@ -98,7 +114,7 @@ func (o Order) without(admin wire.Key) Order {
 	return o
 }
 
-// Plain reports whether every release can read the order.
+// Plain reports whether the order names no withdrawal.
 func (o Order) Plain() bool { return lists.Every(o.Sigs, Signature.plain) }
 
 // signersOf returns the admins of some signatures, in order.

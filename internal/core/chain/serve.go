@@ -231,6 +231,7 @@ func (l *Ledger) Salvage() Bundle {
 		b.Checkpoint.Parts = append(b.Checkpoint.Parts, roster.Part{Index: i, Data: l.Roster().Part(i)})
 	}
 	rest := l.Pending()
+	b.Removals = rest.Removals
 	b.Orders, b.Locks, b.Proofs, b.Withdrawals = rest.Orders, rest.Locks, rest.Proofs, rest.Withdrawals
 	for _, n := range l.nodes {
 		if n.live() {

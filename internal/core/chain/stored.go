@@ -48,8 +48,8 @@ func (a *Archive) EncodeWithPast(b Bundle) (file io.Reader, size int, ok bool) {
 			return nil, 0, false
 		}
 	}
-	start := b.encodeUpToPast(int(past.end), size)
-	return io.MultiReader(bytes.NewReader(start), &past), len(start) + size, a.Err() == nil
+	start, end := b.encodeAroundPast(int(past.end), size)
+	return io.MultiReader(bytes.NewReader(start), &past, bytes.NewReader(end)), len(start) + size + len(end), a.Err() == nil
 }
 
 // A pastReader yields entries as they are stored, which is in their encoding.

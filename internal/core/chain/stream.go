@@ -2,7 +2,6 @@ package chain
 
 import (
 	"bytes"
-	"cmp"
 	"fmt"
 	"io"
 	"slices"
@@ -10,69 +9,101 @@ import (
 	"qmesh/internal/base/wire"
 )
 
-// A whole history is an encoded bundle that ends with its Past. That is nearly all
-// of it, so it is written and read a record at a time.
+// A whole history is an encoded bundle of which nearly all is its Past. So that is written and read a record at a time.
 
 // pastField is the key of Bundle.Past.
 const pastField = 9
 
-// encodeUpToPast encodes b as far as the first record of a Past of so many records and bytes.
-func (b Bundle) encodeUpToPast(records, size int) []byte {
-	b.Past, b.Trail, b.Leases = nil, nil, nil
-	out := b.Encode()
-	if records > 0 {
-		out[bundlePrefix]++ // the number of fields
-		out = append(append(out, pastField), wire.ArrayHead(records)...)
+// fieldsBelowPast reads a bundle's encoding up to where its Past belongs, and then any next key.
+// It returns the fields before that key, and how many there are from it on.
+func fieldsBelowPast(r *wire.Reader) (below []byte, key uint64, left int) {
+	r.Skip(bundlePrefix)
+	left = r.Map()
+	for start := r.Mark(); left > 0; left-- {
+		if key = r.Uint(); key >= pastField {
+			break
+		}
+		r.Item()
+		below = r.Since(start)
 	}
-	return stateLength(out, size)
+	return below, key, left
+}
+
+// encodeAroundPast encodes what comes before and after the records of b, given a Past of so many records and bytes.
+func (b Bundle) encodeAroundPast(records, size int) (before, after []byte) {
+	b.Past = nil
+	all := b.Encode()
+	below, _, _ := fieldsBelowPast(wire.NewReader(all))
+	split := bundlePrefix + 1 + len(below)
+	if before, after = all[:split], bytes.Clone(all[split:]); records > 0 {
+		before[bundlePrefix]++ // the number of fields
+		before = append(append(before, pastField), wire.ArrayHead(records)...)
+	}
+	return stateLength(before, size+len(after)), after
 }
 
 // A HistoryReader takes a whole history apart as it arrives, so that the caller can
 // share out the decoding. If wire.Decode takes each record, DecodeBundle takes the file.
 type HistoryReader struct {
-	// Bundle lacks only its Past, of Count records.
+	// Bundle lacks its Past, of Count records, and until the last is read also the fields after that.
 	Bundle Bundle
 	Count  int
 
 	in          *wire.Stream
-	read, bytes int // records so far, and bytes to come
+	start       []byte // the file up to its first record
+	read, bytes int    // records so far, and their bytes
+	size        int
 }
 
 var errNoHistory = fmt.Errorf("%w: not a whole history", wire.ErrMalformed)
 
 // ReadHistory reads a file of a given size as far as its Past.
-func ReadHistory(file io.Reader, size int) (*HistoryReader, error) {
-	h := &HistoryReader{in: wire.NewStream(file)}
-	var fields []byte
+func ReadHistory(file io.Reader, size int) (_ *HistoryReader, err error) {
+	h := &HistoryReader{in: wire.NewStream(file), size: size}
 	start, err := h.in.Next(func(r *wire.Reader) {
-		r.Skip(bundlePrefix)
-		body := r.Mark()
-		for range r.Map() - 1 {
-			r.Item()
-			r.Item()
-		}
-		fields = r.Since(body)
-		r.Require(r.Uint() == pastField)
+		_, key, left := fieldsBelowPast(r)
+		r.Require(key == pastField && left > 0)
 		h.Count = r.Array(0)
 	})
 	if err != nil {
 		return nil, err
 	}
-	if h.Bundle, err = wire.Decode[Bundle](slices.Concat([]byte{fields[0] - 1}, fields[1:])); err != nil {
-		return nil, err
-	}
-	h.bytes = size - len(start)
-	if size > MaxBundle || h.Count*2*hashSize > h.bytes || !bytes.Equal(start, h.Bundle.encodeUpToPast(h.Count, h.bytes)) {
+	h.start = bytes.Clone(start)
+	if stated, err := bundleSize(start); err != nil || int(stated)+bundlePrefix != size || h.Count == 0 || h.Count*2*hashSize > size-len(start) {
 		return nil, errNoHistory
+	}
+	if err := h.decode(nil, 0); err != nil {
+		return nil, err
 	}
 	return h, nil
 }
 
+// decode sets Bundle from the fields before the Past, and so many after it.
+func (h *HistoryReader) decode(after []byte, fields int) (err error) {
+	below, _, left := fieldsBelowPast(wire.NewReader(h.start))
+	fields += wire.NewReader(h.start[bundlePrefix:]).Map() - left
+	h.Bundle, err = wire.Decode[Bundle](slices.Concat(wire.MapHead(fields), below, after))
+	return err
+}
+
 // Next returns the next of Count records, still encoded.
 func (h *HistoryReader) Next() ([]byte, error) {
-	record, err := h.in.Next(func(r *wire.Reader) { r.Item() })
-	if h.read, h.bytes = h.read+1, h.bytes-len(record); h.read == h.Count && h.bytes != 0 {
-		return nil, cmp.Or(err, errNoHistory)
+	var fields, length int
+	if h.read++; h.read == h.Count {
+		_, _, left := fieldsBelowPast(wire.NewReader(h.start))
+		fields = left - 1
 	}
-	return record, err
+	data, err := h.in.Next(func(r *wire.Reader) {
+		length = len(r.Item())
+		for range 2 * fields {
+			r.Item()
+		}
+	})
+	switch h.bytes += len(data); {
+	case err != nil || h.read != h.Count:
+		return data, err
+	case len(h.start)+h.bytes != h.size:
+		return nil, errNoHistory
+	}
+	return data[:length], h.decode(data[length:], fields)
 }

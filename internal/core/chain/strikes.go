@@ -25,7 +25,7 @@ type Strike struct {
 
 // LowersQuorum reports whether an entry is one that holds withdrawals.
 func (n *Node) LowersQuorum() bool {
-	return n.live() && n.Header.Format >= HeardFormat && n.mandate.Authority.K < n.judges.Authority.K
+	return n.live() && n.Header.Format == HeardFormat && n.mandate.Authority.K < n.judges.Authority.K
 }
 
 // withdrawnOrders returns the last words against removals that are not complete, as many as an entry may hold.
@@ -44,7 +44,7 @@ func (l *Ledger) withdrawnOrders() (words []Withdrawal) {
 // Unstruck returns the keys that an entry's lower quorum, which is that of after, would leave to signatures known here to be
 // withdrawn. The entry's proposer had not heard of that, and an old file could bring them back.
 func (l *Ledger) Unstruck(h *Header, body *Body, before, after *roster.Authority) (keys []wire.Key) {
-	if h.Format < HeardFormat || after.K >= before.K {
+	if h.Format != HeardFormat || after.K >= before.K {
 		return nil
 	}
 	for _, w := range l.withdrawnOrders() {

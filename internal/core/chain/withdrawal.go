@@ -111,6 +111,9 @@ func (l *Ledger) bookFor(w *Withdrawal) wordBook {
 // matters returns those of a withdrawal's that are still open. A signature on a removal
 // is good for ever, so the word against it stays until the key is logged.
 func (l *Ledger) matters(w *Withdrawal) (open []matter) {
+	if w.IsDate() && l.certifies() {
+		return nil
+	}
 	recent := !w.IsDate() && w.Position+Recent > l.head.Header.Position
 	for _, key := range w.Keys {
 		if recent || !l.logged(key) {

@@ -16,8 +16,8 @@ import (
 type Effects struct {
 	// View is nil unless it has changed.
 	View *view.View
-	// Mandate comes with View once the log is held, for a Lane to judge orders by.
-	Mandate *chain.Mandate
+	// Judge comes with View once the log is held, for a Lane to judge orders by.
+	Judge *chain.Judge
 	// Urgent holds new removal orders and proofs, to be spread to every member
 	// by the fastest means, without waiting for the disk.
 	Urgent []Urgent

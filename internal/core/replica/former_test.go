@@ -40,7 +40,7 @@ func (m *mesh) signAt(d *device, keys []wire.Key, admins ...wire.Signer) {
 
 func (m *mesh) laneOf(d *device) *replica.Lane {
 	lane := replica.NewLane(m.org.Scope, func(*view.View) {})
-	lane.Publish(&replica.Effects{View: d.view, Mandate: d.Ledger().Head().Mandate()})
+	lane.Publish(&replica.Effects{View: d.view, Judge: d.Ledger().FastJudge()})
 	return lane
 }
 

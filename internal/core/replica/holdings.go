@@ -25,12 +25,17 @@ func entryItem(entry wire.Hash) item { return itemOf('e', entry, wire.Hash{}) }
 func barItem(key wire.Key) item      { return itemOf('b', key, wire.Hash{}) }
 func proofItem(p chain.Proof) item   { return itemOf('p', p.Admin, wire.Hash{}) }
 
-func voteItem(v chain.Vote) item { return signatureItem('v', v.Entry, v.Admin, v.Heard) }
+// decidersItem stands for a certificate that names those who decided its removal. A peer may hold only one that votes made.
+func decidersItem(c chain.RemovalCertificate) item { return itemOf('d', c.Keys()[0], wire.Hash{}) }
+
+func voteItem(v chain.Vote) item {
+	return signatureItem('v', v.Entry, v.Admin, chain.Signature{Heard: v.Heard}.Version())
+}
 
 // signatureItem tells apart an admin's signatures on one thing, since one may fit a quorum that another does not.
-func signatureItem(kind byte, on wire.Hash, admin wire.Key, heard chain.Heard) item {
-	if len(heard) > 0 {
-		on = wire.Digest("holdings/1", []wire.Hash{on, wire.Digest("heard/1", heard)})
+func signatureItem(kind byte, on wire.Hash, admin wire.Key, version wire.Hash) item {
+	if version != (wire.Hash{}) {
+		on = wire.Digest("holdings/1", []wire.Hash{on, version})
 	}
 	return itemOf(kind, on, admin)
 }
@@ -82,6 +87,9 @@ func (r *Replica) holdings() *holdings {
 	for _, key := range r.ledger.Unlogged() {
 		h.items = append(h.items, barItem(key))
 	}
+	for _, c := range lists.Filter(h.pending.Removals, chain.RemovalCertificate.Deciding) {
+		h.items = append(h.items, decidersItem(c))
+	}
 	h.nameWithdrawals()
 	slices.Sort(h.items)
 	h.items = slices.Compact(h.items)
@@ -111,7 +119,7 @@ func (r *Replica) nameOrder(o chain.Order, unlogged map[wire.Key]struct{}) order
 	}
 	keys := wire.Digest("holdings/1", o.Keys)
 	for _, s := range o.Sigs {
-		items = append(items, signatureItem('s', keys, s.Admin, s.Heard))
+		items = append(items, signatureItem('s', keys, s.Admin, s.Version()))
 	}
 	return orderItems{items: items}
 }
@@ -147,19 +155,31 @@ func pack[T any](p *packer, into *[]T, object T) bool {
 // urgentBeyond returns the messages with the orders that bar or suspend a key, and the proofs, that a peer lacks.
 // logged holds the orders in the entries that it lacks.
 func (r *Replica) urgentBeyond(theirs []item, logged []chain.Order) []chain.Bundle {
-	var b chain.Bundle
 	unbarred := func(key wire.Key) bool { return !among(theirs, barItem(key)) }
-	b.Orders = slices.Concat(
-		r.ledger.OrdersFor(lists.Filter(r.ledger.Unlogged(), unbarred)...),
-		lists.Filter(logged, func(o chain.Order) bool { return slices.ContainsFunc(o.Keys, unbarred) }))
+	b := r.ledger.Against(lists.Filter(r.ledger.Unlogged(), unbarred))
+	for _, o := range lists.Filter(logged, func(o chain.Order) bool { return slices.ContainsFunc(o.Keys, unbarred) }) {
+		r.addLogged(&b, o)
+	}
 	lacked := func(o chain.Order) bool { return exceeds(r.nameOrder(o, nil).items, theirs) }
 	b.Proofs = lists.Filter(r.holdings().pending.Proofs, func(p chain.Proof) bool { return !among(theirs, proofItem(p)) })
 	deciding, err := account.Deciding(r, r.ledger, b.Orders)
 	if err != nil {
 		r.problem(err)
 	}
-	return append(r.urgentMessages(chain.Bundle{Orders: deciding}, nil),
-		r.urgentMessages(b, lists.Filter(r.ledger.SuspendingOrders(r.ledger.Suspended()), lacked))...)
+	loose := append(r.ledger.Illegible(r.holdings().pending.Orders), r.ledger.SuspendingOrders(r.ledger.Suspended())...)
+	return append(r.urgentMessages(chain.Bundle{Orders: deciding}, nil), r.urgentMessages(b, lists.Filter(loose, lacked))...)
+}
+
+// addLogged adds to a bundle what removes the keys of an accepted entry, given the order in its votes.
+func (r *Replica) addLogged(b *chain.Bundle, voted chain.Order) {
+	if !voted.Named() {
+		b.Orders = append(b.Orders, voted)
+		return
+	}
+	certificates, err := account.Certificates(r, voted)
+	if b.Removals = append(b.Removals, certificates...); err != nil {
+		r.problem(err)
+	}
 }
 
 // urgentMessages keeps signatures that only suspend apart from complete orders, which a peer that is behind must obey too.
@@ -182,10 +202,6 @@ func inMessages(b chain.Bundle) (bundles []chain.Bundle) {
 			bundles, p = append(bundles, p.Bundle), packer{budget: budget}
 		}
 	}
-	// An earlier release refuses a whole message for one signature that names withdrawals.
-	if plain := lists.Filter(b.Orders, chain.Order.Plain); len(plain) < len(b.Orders) {
-		bundles = inMessages(chain.Bundle{Orders: plain})
-	}
 	for _, o := range b.Orders {
 		for !pack(&p, &p.Orders, o) {
 			flush()
@@ -196,6 +212,12 @@ func inMessages(b chain.Bundle) (bundles []chain.Bundle) {
 			flush()
 		}
 	}
+	flush() // a device that cannot read format 4 would refuse the orders along with a certificate
+	for _, c := range b.Removals {
+		for !pack(&p, &p.Removals, c) {
+			flush()
+		}
+	}
 	flush()
 	return bundles
 }
@@ -203,6 +225,12 @@ func inMessages(b chain.Bundle) (bundles []chain.Bundle) {
 // packBeyond packs what a peer lacks: orders and proofs, and then, if entries is
 // true, the entries and votes, parents first.
 func (h *holdings) packBeyond(p *packer, theirs []item, entries bool) {
+	unbarred := func(key wire.Key) bool { return h.has(barItem(key)) && !among(theirs, barItem(key)) }
+	for _, c := range h.pending.Removals {
+		if c.Deciding() && !among(theirs, decidersItem(c)) || slices.ContainsFunc(c.Keys(), unbarred) {
+			pack(p, &p.Removals, c)
+		}
+	}
 	for _, complete := range []bool{true, false} {
 		for i, o := range h.orders {
 			if o.complete == complete && exceeds(o.items, theirs) {

@@ -94,7 +94,7 @@ func (r *Replica) ImportPiece(now clock.Time, in *Intake, b chain.Bundle, bar Ba
 	length, stepAt := r.length(), r.stepAt
 	news, err := r.add(r.self, b)
 	r.bar(bar.Keys)
-	urgent := len(news.Urgent.Orders)+len(news.Suspending)+len(bar.Keys) > 0
+	urgent := news.Pressing() || len(bar.Keys) > 0
 	if urgent {
 		// The entry that came with an order would race it to every device.
 		r.spreadWithheld()
@@ -135,7 +135,7 @@ func (r *Replica) ImportPiece(now clock.Time, in *Intake, b chain.Bundle, bar Ba
 }
 
 func count(b chain.Bundle) int {
-	n := len(b.Withdrawals) + len(b.Records) + len(b.Votes) + len(b.Seals) + len(b.Orders) + len(b.Proofs) + len(b.Past)
+	n := len(b.Withdrawals) + len(b.Records) + len(b.Votes) + len(b.Seals) + len(b.Orders) + len(b.Removals) + len(b.Proofs) + len(b.Past)
 	if b.Checkpoint != nil {
 		n++
 	}

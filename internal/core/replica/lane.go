@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"qmesh/internal/base/clock"
-	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
 	"qmesh/internal/core/view"
@@ -23,9 +22,9 @@ type Lane struct {
 	scope   wire.Scope
 	publish func(*view.View)
 
-	mu      sync.Mutex
-	view    *view.View // the last that was published
-	mandate *chain.Mandate
+	mu    sync.Mutex
+	view  *view.View // the last that was published
+	judge *chain.Judge
 	// ahead holds the keys that only the lane has barred, and whether their orders were passed on.
 	ahead  map[wire.Key]bool
 	held   recent
@@ -34,8 +33,9 @@ type Lane struct {
 
 // A Bar is what a lane has done. Give it to Replica.Obey.
 type Bar struct {
-	Keys   []wire.Key
-	Orders []chain.Order
+	Keys []wire.Key
+	// Proof holds the orders and certificates that remove them.
+	Proof chain.Bundle
 	// Body is the message that passes the orders on, if that is for the caller to do.
 	Body   []byte
 	Events []view.Event
@@ -96,7 +96,7 @@ func (l *Lane) Publish(e *Effects) {
 		}
 	}
 	maps.DeleteFunc(l.ahead, func(key wire.Key, _ bool) bool { return e.View.IsBarred(key) })
-	l.mandate = e.Mandate
+	l.judge = e.Judge
 	l.show(e.View)
 }
 
@@ -147,7 +147,7 @@ func (l *Lane) Receive(now clock.Time, from wire.Key, body []byte, arrival Arriv
 		l.limits.forgive(now.Boot)
 		l.limits.owe(now.Boot, payer{key: from}, laneShare*cost)
 	}
-	closed = err == nil && len(b.Orders) > 0 && !more && !namesOthers(b.Orders, l.view.IsBarred)
+	closed = err == nil && len(b.Orders)+len(b.Removals) > 0 && !more && b.Spent(l.view.IsBarred)
 	bar.From, bar.At, bar.Done = from, now, closed && arrival == Hot
 	return bar, closed
 }
@@ -164,24 +164,22 @@ func (l *Lane) Take(b chain.Bundle, arrival Arrival) (Bar, error) { return l.tak
 // take passes on the message that held just b, if there is one and all of it was needed.
 func (l *Lane) take(b chain.Bundle, arrival Arrival, body []byte) (Bar, error) {
 	l.mu.Lock()
-	v, mandate, admins := l.view, l.mandate, l.view.Admins
+	v, judge := l.view, l.judge
 	l.mu.Unlock()
-	if foreign := b.Log != (wire.Hash{}) && b.Log != l.scope.Log; foreign || mandate == nil || v.Position < b.Under {
+	if foreign := b.Log != (wire.Hash{}) && b.Log != l.scope.Log; foreign || judge == nil || v.Position < b.Under {
 		return Bar{}, nil
 	}
-	keys, orders, err := mandate.BarsIn(l.scope, b, v.IsBarred)
+	keys, proof, err := judge.Bars(l.scope, b, v.IsBarred)
 	if len(keys) == 0 {
 		return Bar{}, err
 	}
-	bar, barred := Bar{Orders: orders}, barredWith(keys, v.IsBarred)
-	switch {
+	bar := Bar{Proof: proof}
+	switch whole := len(proof.Removals) == len(b.Removals) && slices.EqualFunc(proof.Orders, b.Orders, chain.Order.Equal); {
 	case arrival == Repair:
-	case namesOthers(orders, barred):
-		bar.Body = Frame(KindUrgent, mandate.Qualify(chain.Bundle{Log: l.scope.Log, Orders: orders, Under: admins}, barred).EncodeUrgent())
-	case body != nil && slices.EqualFunc(orders, b.Orders, chain.Order.Equal):
+	case body != nil && whole && proof.Locks == nil:
 		bar.Body = body
 	default:
-		bar.Body = Frame(KindUrgent, chain.Bundle{Log: l.scope.Log, Orders: orders}.EncodeUrgent())
+		bar.Body = Frame(KindUrgent, proof.EncodeUrgent())
 	}
 
 	l.mu.Lock()
@@ -201,26 +199,13 @@ func (l *Lane) take(b chain.Bundle, arrival Arrival, body []byte) (Bar, error) {
 	return bar, nil
 }
 
-// barredWith adds some keys, which are in order, to those that are barred already.
-func barredWith(keys []wire.Key, already func(wire.Key) bool) func(wire.Key) bool {
-	return func(key wire.Key) bool {
-		_, among := slices.BinarySearchFunc(keys, key, wire.Key.Compare)
-		return among || already(key)
-	}
-}
-
-// namesOthers reports whether some orders name a key that is not barred.
-func namesOthers(orders []chain.Order, barred func(wire.Key) bool) bool {
-	return slices.ContainsFunc(orders, func(o chain.Order) bool { return !lists.Every(o.Keys, barred) })
-}
-
 // Obey takes in what a lane has received, as of the moment that it did. Like any order, it leaves other work to a later Tick.
 func (r *Replica) Obey(bar Bar) {
 	if bar.At.Boot > r.now.Boot {
 		r.begin(bar.At)
 	}
 	stepAt := r.stepAt
-	proof := r.ledger.Qualify(chain.Bundle{Orders: bar.Orders}, bar.Keys...)
+	proof := r.ledger.Qualify(chain.Bundle{Orders: bar.Proof.Orders, Removals: bar.Proof.Removals}, bar.Keys...)
 	_, _ = r.add(bar.From, proof) // the admins may have changed since, and the bar stands
 	r.bar(bar.Keys)
 	r.deferWork(stepAt)

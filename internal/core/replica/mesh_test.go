@@ -63,8 +63,10 @@ type device struct {
 	refusals map[wire.Refusal]int
 }
 
-func newMesh(t testing.TB, sites, size int) *mesh {
-	spec := chaintest.Spec{Seed: 1, Admins: 9, Devices: chaintest.Clinics(sites, size), Cheap: true}
+func newMesh(t testing.TB, sites, size int) *mesh { return newMeshIn(t, 0, sites, size) }
+
+func newMeshIn(t testing.TB, format uint64, sites, size int) *mesh {
+	spec := chaintest.Spec{Format: format, Seed: 1, Admins: 9, Devices: chaintest.Clinics(sites, size), Cheap: true}
 	return &mesh{TB: t, org: chaintest.New(spec), now: time.Hour}
 }
 

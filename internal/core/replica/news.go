@@ -58,7 +58,7 @@ func (r *Replica) follow(from wire.Key, news chain.News, length uint64, frozen b
 		r.urgent = recent{}
 	}
 	r.spreadWithdrawals(from, news)
-	for _, b := range r.urgentMessages(news.Urgent, news.Suspending) {
+	for _, b := range r.urgentMessages(news.Urgent, append(r.ledger.Illegible(news.Fresh.Orders), news.Suspending...)) {
 		payload := b.EncodeUrgent()
 		r.urgent.add(payload)
 		l := r.link(from)

@@ -73,7 +73,7 @@ func TestTheLaneWorksOnlyForMembers(t *testing.T) {
 	m := newMesh(t, 1, 3)
 	g := m.start(gateway(1))
 	lane := replica.NewLane(m.org.Scope, func(*view.View) {})
-	lane.Publish(&replica.Effects{View: g.view, Mandate: g.Ledger().Judge()})
+	lane.Publish(&replica.Effects{View: g.view, Judge: g.Ledger().FastJudge()})
 	order := replica.Frame(replica.KindUrgent, wire.Encode(m.order(laptop(1, 2))))
 	if _, closed := lane.Receive(g.time(), m.org.Key("stranger"), order, replica.Hot); closed {
 		t.Error("it verified a stranger's message")

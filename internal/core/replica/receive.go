@@ -140,7 +140,7 @@ func (r *Replica) receivePush(from wire.Key, m push) error {
 	news, err := r.offered(from, m.Objects, m.Length)
 	if r.fromGateway(from) {
 		r.fedAt = r.now.Boot
-	} else if len(news.Urgent.Orders)+len(news.Suspending) > 0 { // the signatures met here, so the sender may hold only its own
+	} else if news.Pressing() { // the signatures met here, so the sender may hold only its own
 		for _, u := range r.next.Urgent[before:] {
 			r.send(from, u.Body)
 		}

@@ -161,7 +161,7 @@ func (r *Replica) Drain() Effects {
 		r.stale = false
 		e.View = r.view()
 		if !r.ledger.Empty() {
-			e.Mandate = r.ledger.Head().Mandate()
+			e.Judge = r.ledger.FastJudge()
 		}
 	}
 	e.Wake = min(r.stepAt, r.digestAt, r.fetchAt, r.pushAt())
@@ -173,7 +173,7 @@ func (r *Replica) view() *view.View {
 	v.Frozen = r.ledger.Frozen()
 	if !r.ledger.Empty() {
 		head := r.ledger.Head()
-		v.Position, v.Head, v.Admins = r.position(), head.Hash, head.AdminsEntry().Position
+		v.Position, v.Head = r.position(), head.Hash
 	}
 	r.v.fill(v)
 	return v

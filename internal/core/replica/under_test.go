@@ -58,7 +58,7 @@ func TestSignaturesShortOfTheQuorumBarNothingAtADeviceThatIsBehind(t *testing.T)
 func TestTheFastPathLeavesSignaturesThatCountUnderLaterAdmins(t *testing.T) {
 	m, behind, ahead, key := raisedQuorum(t, true)
 	lane := replica.NewLane(m.org.Scope, func(*view.View) {})
-	lane.Publish(&replica.Effects{View: behind.view, Mandate: behind.Ledger().Head().Mandate()})
+	lane.Publish(&replica.Effects{View: behind.view, Judge: behind.Ledger().FastJudge()})
 	ahead.take(m.order(laptop(2, 1)))
 	ahead.take(chain.Bundle{Orders: []chain.Order{m.org.Order([]wire.Key{key}, m.org.Admins[5])}})
 	for i, complete := range []bool{false, true} {
@@ -76,7 +76,7 @@ func TestAFileIsJudgedByTheAdminsThatItProves(t *testing.T) {
 		t.Fatal(err)
 	}
 	lane := replica.NewLane(m.org.Scope, func(*view.View) {})
-	lane.Publish(&replica.Effects{View: behind.view, Mandate: behind.Ledger().Head().Mandate()})
+	lane.Publish(&replica.Effects{View: behind.view, Judge: behind.Ledger().FastJudge()})
 	var in replica.Intake
 	_, err = in.Result(chain.ReadPieces(strings.NewReader(string(file)), func(b chain.Bundle, _ bool) error {
 		bar, _ := lane.Take(b, replica.Hot)

@@ -85,6 +85,9 @@ func (d *draft) apply(c *Change, parent *Authority) {
 	for _, desk := range c.Desks {
 		d.report("desk", d.addDesk(desk))
 	}
+	if c.Close {
+		d.settings.ClosedBy = max(d.settings.ClosedBy, c.Base)
+	}
 	d.report("sealers", d.changeSeats(c.Seats, parent))
 	d.note("lease", Change{Lease: c.Lease}, d.changeLease(c.Lease))
 	d.note("quarantine", Change{Quarantine: c.Quarantine}, d.changeQuarantine(c.Quarantine))

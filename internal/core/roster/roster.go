@@ -46,7 +46,11 @@ type settings struct {
 	Vacancies  []Vacancy `cbor:"20,keyasint,omitempty"`
 	Desks      []Desk    `cbor:"30,keyasint,omitempty"`
 	Aliases    []Alias   `cbor:"40,keyasint,omitempty"` // sorted by network and subnet
+	ClosedBy   uint64    `cbor:"50,keyasint,omitempty"`
 }
+
+// ClosedBy returns the position by which a former quorum must have been replaced, for the admins to have closed it.
+func (r *Roster) ClosedBy() uint64 { return r.settings.ClosedBy }
 
 // phone keeps the phones of one gateway together in a table.
 type phone struct{ via, key wire.Key }

@@ -294,6 +294,9 @@ func (d *describer) authority(c *roster.Change) {
 	if c.Seat {
 		d.seat()
 	}
+	if c.Close {
+		d.say("close the former admins' authority: only the admins of entry %d and later can then remove a device, also at a site that is cut off", c.Base)
+	}
 	for _, desk := range c.Desks {
 		d.say("keep key %s in a browser, with its page served by %s under %s", desk.Admin.Short(), d.device(desk.Device), cmp.Or(desk.Domain, "localhost"))
 	}

@@ -235,6 +235,9 @@ func (b *board) countOrder(item *Item) {
 	if len(removals) > 0 {
 		least := slices.MinFunc(removals, func(x, y chain.Removal) int { return len(x.Signers) - len(y.Signers) })
 		told := account.Now(b.Ledger, least.Key)
+		if item.Order.Needs = least.Needs; len(least.Signers) >= least.Needs && !b.Ledger.Barred(least.Key) {
+			item.say("Its signatures were given before the admins changed, or under admins whom this device does not know. One more approval may complete it.")
+		}
 		if item.Order.Signed, item.Order.Withdrew = told.Names(), told.Withdrew; len(told.Withdrew) > 0 {
 			item.say("%s had signed its order, and withdrew.", list(told.Withdrew))
 		}

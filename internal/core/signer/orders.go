@@ -71,10 +71,11 @@ func (s *Session) IDs(item Item) (ids []string) {
 	return ids
 }
 
-// KeepsReason reports whether a removal that the owner has signed has a reason that only its record holds. An order carries none.
+// KeepsReason reports whether a removal that the owner has signed has a reason that only its record holds. An order of format 3 carries none.
 func (s *Session) KeepsReason(item Item) bool {
 	c := item.Change()
 	carried := slices.ContainsFunc(s.order, func(h *held) bool { return h.public == item.id })
+	carried = carried || s.Record.Authority != nil
 	return c.Reason != "" && !carried && slices.ContainsFunc(c.Remove, func(key wire.Key) bool { return !safety.Removed(s.Head.Roster, key) })
 }
 

@@ -148,6 +148,9 @@ func changesNothing(r *roster.Roster, c roster.Change) bool {
 
 func (s *Session) vet(p Proposal, before *roster.Roster) error {
 	c := &p.Change
+	if c.Close { // what it closes depends on its base
+		c.Base = s.Head.Header.Position
+	}
 	// Only an accepted switch counts, since an opener may drop any other and carry c.
 	if err := cmp.Or(s.checkProposable(p), s.Head.Roster.CheckFormat(c)); err != nil {
 		return err

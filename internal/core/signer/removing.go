@@ -1,11 +1,13 @@
 package signer
 
 import (
+	"fmt"
 	"slices"
 
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
+	"qmesh/internal/core/removal"
 	"qmesh/internal/core/signer/safety"
 )
 
@@ -45,4 +47,22 @@ func Count(l *chain.Ledger) Backlog {
 		b.Removing = append(b.Removing, lists.Filter(item.CutsOff(l), signed)...)
 	}
 	return b
+}
+
+// FormerPower warns that a former quorum can still remove devices, and says how to end that. It is empty if none can.
+func FormerPower(l *chain.Ledger) string {
+	if l.Empty() || len(l.Judges().Open) == 1 {
+		return ""
+	}
+	weakest := slices.MinFunc(l.Judges().Open[1:], func(a, b *removal.Authority) int { return a.K - b.K })
+	return fmt.Sprintf("a former quorum, %d of %d admins, can still remove devices; once every site is connected, end that with 'qmesh admin close'", weakest.K, len(weakest.Admins))
+}
+
+// offerClosing is FormerPower as a note, unless a closing waits among some items.
+func (b *board) offerClosing(waiting []Item) []string {
+	warning := FormerPower(b.Ledger)
+	if warning == "" || slices.ContainsFunc(waiting, func(item Item) bool { return item.Change().Close }) {
+		return nil
+	}
+	return []string{"The admins have changed, and " + warning + "."}
 }

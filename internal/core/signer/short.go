@@ -89,10 +89,15 @@ func signedOrder(l *chain.Ledger, s heardShort) (chain.Order, error) {
 		former = append(former, lists.Without(safety.AdminKeys(earlier.Authority), former)...)
 	}
 	if len(s.signedBy(l.Scope(), lists.Without(former, l.Judge().Signers())).Sigs) > 0 {
-		return chain.Order{}, fmt.Errorf("%w: only a former admin signed that order, which counts at a device that is behind, and not here", chain.ErrRetired)
+		return chain.Order{}, errFormerAdmin
 	}
-	return chain.Order{}, fmt.Errorf("%w: no admin of this log signed that order, as far as this device knows them", wire.ErrForged)
+	return chain.Order{}, errNoAdminSigned
 }
+
+var (
+	errFormerAdmin   = fmt.Errorf("%w: only a former admin signed that order, which counts at a device that is behind, and not here", chain.ErrRetired)
+	errNoAdminSigned = fmt.Errorf("%w: no admin of this log signed that order, as far as this device knows them", wire.ErrForged)
+)
 
 // signedBy returns a line's order with the good signatures of some admins.
 func (s heardShort) signedBy(scope wire.Scope, admins []wire.Key) chain.Order {

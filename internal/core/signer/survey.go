@@ -219,6 +219,7 @@ func (b *board) survey(extra []*named, reseats map[wire.Hash]bool) Situation {
 		b.explainQuarantine(&sit.Waiting[i])
 	}
 	sit.Abandoned, sit.Notes = b.unlisted(index), append(sit.Notes, b.lateWithdrawals()...)
+	sit.Notes = append(sit.Notes, b.offerClosing(sit.Waiting)...)
 	if len(b.IdleMotions()) > 0 {
 		sit.Notes = append(sit.Notes, "A spare round of a reseat is still open. To close it, each admin runs 'qmesh approve --all'.")
 	}
@@ -273,7 +274,8 @@ func (b *board) bareOrders(items []Item, holders [][]*chain.Node) (bare [][]wire
 			maps.Copy(alone, lists.Set(c.Remove))
 		}
 		for _, n := range holders[i] {
-			voted[n.Header.Removes] = append(voted[n.Header.Removes], safety.Voters(n)...)
+			list := chain.RemovalID(n.Removes)
+			voted[list] = append(voted[list], safety.Voters(n)...)
 		}
 	}
 	shown := func(key wire.Key) bool { return alone[key] || safety.Removed(b.Head.Roster, key) }
@@ -288,6 +290,14 @@ func (b *board) bareOrders(items []Item, holders [][]*chain.Node) (bare [][]wire
 		bare = append(bare, o.Keys)
 		for _, key := range o.Keys {
 			alone[key] = true
+		}
+	}
+	for _, item := range items {
+		maps.Copy(alone, lists.Set(item.Change().Remove))
+	}
+	for _, c := range b.Ledger.Certificates(b.Unlogged...) { // one may be held without any loose signature
+		if keys := slices.DeleteFunc(slices.Clone(c.Keys()), shown); len(keys) > 0 {
+			bare = append(bare, keys)
 		}
 	}
 	return bare

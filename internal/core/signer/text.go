@@ -13,8 +13,7 @@ import (
 	"qmesh/internal/core/roster"
 )
 
-// NotePrefix starts the line that tells a reader what the orders beside it cannot. Earlier
-// releases refuse a text with a line that they do not know, and the second hyphen hides this one from them.
+// NotePrefix starts the line that tells a reader what the orders beside it cannot. Only format 3 has it.
 const NotePrefix = "qmesh-order-note1"
 
 // A note is trusted no more than the message of a peer, who can leave signatures out or send them together too.
@@ -58,6 +57,9 @@ func Text(l *chain.Ledger, key wire.Key, said chain.Bundle) (lines []string) {
 	for _, w := range said.Withdrawals {
 		lines = append(lines, ShortWithdrawal(w))
 	}
+	if slices.ContainsFunc(said.Orders, chain.Order.Named) {
+		return append(lines, approvalLines(l, key, said.Orders)...)
+	}
 	for _, o := range said.Orders {
 		lines, n.Lines = append(lines, Short(o)), append(n.Lines, idOfLine(shorten(o).Order))
 	}
@@ -92,7 +94,7 @@ func Text(l *chain.Ledger, key wire.Key, said chain.Bundle) (lines []string) {
 // LostBehind returns the admins whose signatures a complete order needs, and which a site that has missed a change of
 // admins must leave out of its text, because they also name a device that has too few.
 func LostBehind(l *chain.Ledger, orders []chain.Order) (names []string) {
-	if until, _ := l.LaxerUntil(); until == 0 {
+	if until, _ := l.LaxerUntil(); until == 0 || slices.ContainsFunc(orders, chain.Order.Named) {
 		return nil
 	}
 	a, taken := l.Roster().Authority(), 0
@@ -161,9 +163,7 @@ func ReadText(device *chain.Ledger, lines []string) (r Reading, err error) {
 		}
 		r.Keys = append(r.Keys, o.Keys...)
 	}
-	if joined.Orders, err = beforeHeardFormat(l, joined.Orders); err != nil {
-		r.LeftOut = append(r.LeftOut, err)
-	}
+	t.named.read(l, &r)
 	for _, orders := range wholes {
 		if len(orders) > 0 {
 			r.Bundles = append(r.Bundles, chain.Bundle{Log: joined.Log, Orders: orders})
@@ -200,28 +200,6 @@ func (t *text) obeyed(l *chain.Ledger, unqualified []chain.Order) []wire.Key {
 	return keys
 }
 
-// beforeHeardFormat fits some orders to a ledger whose format is too old for signatures that name withdrawals. Its neighbours may run
-// a release that cannot read those, so it takes them only in a quorum, which those that it holds may help to make.
-func beforeHeardFormat(l *chain.Ledger, orders []chain.Order) (taken []chain.Order, leftOut error) {
-	if l.Head().Header.Format >= chain.HeardFormat || lists.Every(orders, chain.Order.Plain) {
-		return orders, nil
-	}
-	var keys []wire.Key
-	for _, o := range orders {
-		keys = append(keys, o.Keys...)
-	}
-	barred, _, _ := l.Judge().Bars(l.Scope(), slices.Concat(orders, l.OrdersFor(keys...)), l.Barred) // the device names any refusal
-	for _, o := range orders {
-		if o.Plain() || len(lists.Among(o.Keys, barred)) > 0 || lists.Every(o.Keys, l.Barred) {
-			taken = append(taken, o)
-		} else {
-			leftOut = fmt.Errorf("%w: this device has missed the switch to format %d, and can count a signature that follows a rejection only in a quorum; "+
-				"keep this message and import it together with the others, or ask for the whole order", chain.ErrMissing, chain.HeardFormat)
-		}
-	}
-	return append(taken, l.OrdersFor(barred...)...), leftOut
-}
-
 var errNoOrder = fmt.Errorf("%w: this holds no order; copy the whole message", wire.ErrTruncated)
 
 func holdsWithdrawn(l *chain.Ledger, o chain.Order) bool {
@@ -235,6 +213,7 @@ type text struct {
 	notes  []note
 	words  []chain.Withdrawal
 	orders []heardShort
+	named  approvalText
 	// unverified holds those of words that are by no admin whom the reader knows.
 	unverified []chain.Withdrawal
 }
@@ -247,6 +226,12 @@ func sortLines(lines []string) (t text, err error) {
 			var n note
 			n, err = wire.ParseToken[note](NotePrefix, line)
 			t.notes, dates = append(t.notes, n), dates+len(n.Dates)
+		case strings.HasPrefix(line, ApprovalPrefix):
+			err = t.named.addOne(line)
+		case strings.HasPrefix(line, ApprovalsPrefix):
+			err = t.named.addSeveral(line)
+		case strings.HasPrefix(line, AdminsPrefix):
+			err = t.named.addAdmins(line)
 		case strings.HasPrefix(line, WithdrawalPrefix):
 			var w chain.Withdrawal
 			w, err = wire.ParseToken[chain.Withdrawal](WithdrawalPrefix, line)

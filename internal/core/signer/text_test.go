@@ -19,7 +19,7 @@ const texted = "clinic-2-device-1"
 // text returns what a device would send of a removal, as another finds it in a message.
 func (w *world) text(from *chain.Ledger) []string {
 	key := w.org.Key(texted)
-	return paste.Tokens(strings.Join(signer.Text(from, key, chain.Bundle{Orders: from.OrdersFor(key)}), "\n"))
+	return paste.Tokens(strings.Join(signer.Text(from, key, chain.Bundle{Orders: from.Signed(key)}), "\n"))
 }
 
 func (w *world) read(at *chain.Ledger, lines []string) (barred bool, err error) {
@@ -156,11 +156,11 @@ func TestTextsThatFollowARejectionAddToWhatASiteInFormat2Holds(t *testing.T) {
 		w.must(err)
 		lines = append(lines, signer.Short(o))
 	}
-	if barred, err := w.read(clinic, lines[1:]); barred || err == nil || !strings.Contains(err.Error(), "together") {
+	if barred, err := w.read(clinic, lines[1:]); barred || err != nil {
 		t.Errorf("with four signatures it is barred: %t, and the reader is told %v", barred, err)
 	}
-	if barred, err := w.read(clinic, lines); !barred {
-		t.Errorf("one signature is held and four are in the text: %v", err)
+	if barred, err := w.read(clinic, lines[:1]); !barred {
+		t.Errorf("four signatures are held and one is in the text: %v", err)
 	}
 }
 

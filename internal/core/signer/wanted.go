@@ -88,6 +88,7 @@ func (s *Session) wanted(after *chain.Node) (changes []*named) {
 // removalOf returns the change that logs an order. It gets its group secret when it is proposed.
 func (b *board) removalOf(keys []wire.Key) *named {
 	c := roster.Change{Base: b.Head.Header.Position, Remove: keys}
+	c.Reason = b.Ledger.SharedReason(keys)
 	return name(&c, c.ID())
 }
 

@@ -20,8 +20,6 @@ type View struct {
 	Roster   *roster.Roster
 	Position uint64
 	Head     wire.Hash
-	// Admins is the position of the entry that installed the present admins.
-	Admins uint64
 	// Barred holds the barred keys that Roster may not list as removed yet.
 	Barred map[wire.Key]struct{}
 	// Suspended holds the members in quarantine. They sync as usual, and have no tunnels.

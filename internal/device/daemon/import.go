@@ -73,7 +73,7 @@ func (d *Daemon) importPieces(ctx context.Context, in *replica.Intake, file io.R
 				noRoom = votes.Push(wire.Encode(b))
 			}
 			return nil
-		case len(b.Locks)+len(b.Orders)+len(b.Proofs) > 0:
+		case len(b.Locks)+len(b.Orders)+len(b.Removals)+len(b.Proofs) > 0:
 			err = withdrawals.Drain(take)
 		default:
 			if err = withdrawals.Drain(take); err == nil {

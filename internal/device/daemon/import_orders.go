@@ -41,7 +41,7 @@ func ImportOrders(ctx context.Context, svc api.Service, lines []string) (all api
 			all.Notes = append(all.Notes, "left out a signature that its admin has taken back")
 		case errors.Is(err, wire.ErrReplayed):
 			refusals = append(refusals, err)
-			all.Known += len(b.Orders) + len(b.Withdrawals)
+			all.Known += len(b.Orders) + len(b.Removals) + len(b.Withdrawals)
 		case err != nil:
 			return all, err
 		default:
@@ -63,7 +63,7 @@ func stillShort(l *chain.Ledger, keys []wire.Key) (notes []string) {
 	for _, key := range keys[:min(len(keys), mostNamed)] {
 		removal, _ := l.Removal(key)
 		notes = append(notes, fmt.Sprintf("%s is NOT removed: it has %d of %d signatures by the admins that this device knows",
-			l.Roster().Label(key), len(removal.Signers), l.Roster().Authority().K))
+			l.Roster().Label(key), len(removal.Signers), removal.Needs))
 	}
 	if len(keys) > 0 {
 		notes = append(notes, "tell the sender: if the order is complete there, an admin of longer standing adds to it with 'qmesh order DEVICE --key KEY'")

@@ -129,8 +129,9 @@ func (n Narrator) Describe(record chain.Record, judges *chain.Mandate, later ite
 			}
 			c.SavedBy, _ = signatures(votes, judges.Authority)
 		}
+		readDecision := account.Decisions(n.notes)
 		for _, key := range deed.Change.Remove {
-			decision, unread := account.ReadDecision(n.notes, key)
+			decision, unread := readDecision(key)
 			if unread != nil {
 				return e, unread
 			}

@@ -85,6 +85,9 @@ func (d *Daemon) replicaStatus(r *replica.Replica, v *view.View, now clock.Time)
 	if stats.Problem != "" {
 		s.Warnings = append(s.Warnings, stats.Problem)
 	}
+	if warning := signer.FormerPower(r.Ledger()); warning != "" {
+		s.Warnings = append(s.Warnings, warning)
+	}
 	if d.mesh != nil {
 		s.Warnings = append(s.Warnings, r.VoucherWarnings(now)...)
 		s.Recovering = r.Recovering(now)

@@ -47,31 +47,8 @@ func (e Evidence) message(scope wire.Scope) []byte {
 // Seal signs and encodes the evidence.
 func (e Evidence) Seal(scope wire.Scope, gatherer wire.Signer) (_ []byte, err error) {
 	e.Version, e.Gatherer = version, gatherer.Public()
-	e = e.earliest()
 	e.Sig, err = gatherer.Sign(e.message(scope))
 	return wire.Encode(e), err
-}
-
-// earliest returns the evidence in an earlier version if the words are the same, so that earlier releases can check them.
-func (e Evidence) earliest() Evidence {
-	old := e
-	if old.Version, old.Decision.Signing = 2, nil; len(e.Decision.Orders) == 0 {
-		old.Version = 3
-	}
-	b, err := chain.DecodeBundle(e.Log)
-	if err != nil {
-		return e // Examine says what is wrong
-	}
-	l, err := chain.Load(b, nil)
-	if err != nil {
-		return e
-	}
-	now, err := newAccount(e, l)
-	then, oldErr := newAccount(old, l)
-	if errors.Join(err, oldErr) != nil || now.Text() != then.Text() {
-		return e
-	}
-	return old
 }
 
 // Examine checks every signature in sealed evidence, and says what it proves. Log may be zero, for any log.
@@ -129,7 +106,7 @@ func (e Evidence) verify(l *chain.Ledger) error {
 			return err
 		}
 	}
-	return e.Decision.Verify(scope, e.Device)
+	return e.Decision.Verify(l, e.Device)
 }
 
 const blockType = "QMESH EVIDENCE"

@@ -66,7 +66,7 @@ takes office with the next entry, which needs signatures and no new approval.`,
 		}
 		return rows, footer
 	})
-	return family("admin", "List admins, or propose changing them", "", list, add, remove)
+	return family("admin", "List admins, or propose changing them", "", list, add, remove, a.closeCommand())
 }
 
 // readAdmins returns the change that adds admins, each given as a .pub file, a browser's request, or a file that holds one.

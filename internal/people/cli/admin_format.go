@@ -86,6 +86,9 @@ func (s *sitting) checkReaders(ctx context.Context, format uint64, proposer bool
 			"and lapses within %s with the phones behind it, until it is upgraded: %s.",
 			count(len(r.Missing), "device"), format, a.Lease, strings.Join(r.Missing, ", "))
 	}
+	if len(r.Missing) > 0 && members.Format() < chain.CertificateFormat && format >= chain.CertificateFormat {
+		s.notef("WARNING: until it is upgraded, such a device obeys no removal that is signed after the switch, not even by text.")
+	}
 	// The present sealers seal the switch, which may leave fewer to seal what follows.
 	after, _ := members.Apply(roster.Change{Format: format})
 	for _, a := range []*roster.Authority{a.Sealing(), after.Authority().Sealing()} {

@@ -14,6 +14,7 @@ import (
 	"qmesh/internal/core/account"
 	"qmesh/internal/core/chain"
 	"qmesh/internal/core/policy"
+	"qmesh/internal/core/removal"
 	"qmesh/internal/core/signer"
 	"qmesh/internal/device/api"
 	"qmesh/internal/device/daemon"
@@ -47,8 +48,6 @@ admin whom it knows then adds a signature to the complete order, with --key.`,
 			}
 			if err == nil && by != "" {
 				said, err = signedBy(l, said, by)
-			} else if err == nil && l.Barred(accused.Key) && len(said.Orders) == 1 && l.Roster().Format() == 1 {
-				said.Withdrawals = nil // a quorum on one line stands whatever was withdrawn, and the first release reads no other
 			}
 			if err == nil && keyFile != "" {
 				said.Orders, err = a.signSpare(ctx, l, accused, said.Orders, keyFile)
@@ -66,7 +65,7 @@ admin whom it knows then adds a signature to the complete order, with --key.`,
 			case len(said.Withdrawals) > 0:
 				a.notef("These lines say who is for and who against the removal of %s.", accused)
 			default:
-				a.notef("These signatures count towards the removal of %s, which has %d of %d here.", accused, len(removal.Signers), l.Roster().Authority().K)
+				a.notef("These signatures count towards the removal of %s, which has %d of %d here.", accused, len(removal.Signers), removal.Needs)
 			}
 			if lost := signer.LostBehind(l, said.Orders); len(lost) > 0 && l.Barred(accused.Key) && by == "" {
 				a.notef("WARNING: this text will not do at a site that has missed a change of the admins or their quorum, since it also names a device with too few signatures. "+
@@ -95,7 +94,8 @@ func (a *app) signSpare(ctx context.Context, l *chain.Ledger, whom policy.Candid
 	}
 	// A site that is behind may have to leave out a list that names a device with too few signatures.
 	signed := func(o chain.Order) bool { return o.SignedBy(key.Public()) && lists.Every(o.Keys, l.Barred) }
-	if !everAdmin(l, key.Public()) || slices.ContainsFunc(orders, signed) {
+	served := lists.Filter(l.Authorities(), func(a *removal.Authority) bool { return a.Has(key.Public()) }) // a site that is behind still counts the retired
+	if len(served) == 0 || slices.ContainsFunc(orders, signed) {
 		return nil, withNext(errors.New("this key is no admin's, or has signed that order already"), "ask another admin")
 	}
 	// It must fit any of the others, which may name this admin's withdrawals.
@@ -103,18 +103,12 @@ func (a *app) signSpare(ctx context.Context, l *chain.Ledger, whom policy.Candid
 	if serial := lastNamed(orders, key.Public()); serial > 0 {
 		heard = chain.Heard{{Admin: key.Public(), Serial: serial}}
 	}
+	if slices.ContainsFunc(orders, chain.Order.Named) {
+		spare, err := chain.Statement{Keys: []wire.Key{whom.Key}, Under: served[0], Heard: heard}.Sign(l.Scope(), key)
+		return append(orders, spare), err
+	}
 	spare, err := chain.SignOrder(l.Scope(), key, []wire.Key{whom.Key}, heard...)
 	return append(orders, spare), err
-}
-
-// everAdmin includes the retired, whom a site that is behind still counts.
-func everAdmin(l *chain.Ledger, key wire.Key) bool {
-	for _, earlier := range l.Predecessors() {
-		if earlier.Authority.IsAdmin(key) {
-			return true
-		}
-	}
-	return l.Roster().Authority().IsAdmin(key)
 }
 
 func lastNamed(orders []chain.Order, admin wire.Key) (serial uint64) {
@@ -138,7 +132,7 @@ func (a *app) findOrders(ctx context.Context, svc api.Service, device string) (l
 		found = []policy.Candidate{{Key: key, Name: key.Short()}}
 	}
 	accused := slices.DeleteFunc(slices.Clone(found), func(c policy.Candidate) bool {
-		return c.Member != nil && len(l.OrdersFor(c.Key))+len(l.WithdrawalsFor(c.Key)) == 0
+		return c.Member != nil && len(l.Signed(c.Key))+len(l.WithdrawalsFor(c.Key)) == 0
 	})
 	switch {
 	case len(found) == 0:
@@ -151,7 +145,7 @@ func (a *app) findOrders(ctx context.Context, svc api.Service, device string) (l
 		a.notef("WARNING: this does not remove the present %s, which has key %s.", found[0].Name, found[0].Key.Short())
 	}
 	key = accused[0].Key
-	said.Orders, said.Withdrawals = l.OrdersFor(key), l.WithdrawalsFor(key)
+	said.Orders, said.Withdrawals = l.Signed(key), l.WithdrawalsFor(key)
 	if l.Barred(key) { // a site that has heard only the rejection may need the word that ended it
 		said.Withdrawals = slices.DeleteFunc(said.Withdrawals, func(w chain.Withdrawal) bool { return !w.Renews })
 		if said.Orders == nil {
@@ -165,29 +159,32 @@ func (a *app) findOrders(ctx context.Context, svc api.Service, device string) (l
 var errPartOfOrder = fmt.Errorf("%w: this device heard of that removal from a reseat, and holds only part of its order", wire.ErrUnderSigned)
 
 // withDecision completes the order in an entry that a reseat adopted while it was short of votes, by what the device noted when it barred the key.
-func withDecision(ctx context.Context, svc api.Service, l *chain.Ledger, judges *chain.Mandate, logged chain.Order, key wire.Key) ([]chain.Order, error) {
+func withDecision(l *chain.Ledger, judges *chain.Mandate, logged chain.Order, d account.Decision, key wire.Key) ([]chain.Order, error) {
 	complete := func(orders []chain.Order) bool {
 		by := account.Decision{Orders: orders}.Judges(l.Predecessors(), judges, key)
 		barred, _, _ := by.Bars(l.Scope(), orders, func(other wire.Key) bool { return other != key })
 		return len(barred) > 0
 	}
 	orders := []chain.Order{logged}
-	if err := logged.Verify(l.Scope()); err != nil || complete(orders) {
+	if err := logged.Verify(l.Scope()); err != nil || complete(orders) || logged.AsCertificate() != nil {
 		return orders, err
 	}
-	notes, err := loadNotes(ctx, svc)
-	if err != nil {
-		return nil, err
-	}
-	d, err := account.ReadDecision(notes, key)
-	if err != nil || complete(d.Orders) {
-		return d.Orders, err
+	if complete(d.Orders) {
+		return d.Orders, nil
 	}
 	return orders, withNext(errPartOfOrder, "run this at another device, carry a file, or have more admins each run it with --key and send all their lines")
 }
 
 // loggedOrder returns the signatures that removed a key which the log holds.
 func loggedOrder(ctx context.Context, svc api.Service, l *chain.Ledger, key wire.Key) ([]chain.Order, error) {
+	notes, err := loadNotes(ctx, svc)
+	if err != nil {
+		return nil, err
+	}
+	decided, err := account.ReadDecision(notes, key)
+	if err != nil || decided.Certificate != nil {
+		return decided.Certificate, err
+	}
 	for _, what := range []api.What{api.Everything, api.History} {
 		data, err := svc.Export(ctx, what)
 		if err != nil {
@@ -198,7 +195,7 @@ func loggedOrder(ctx context.Context, svc api.Service, l *chain.Ledger, key wire
 			return nil, err
 		}
 		for _, r := range slices.Backward(append(b.Past, l.Head().Record())) {
-			o := r.Order()
+			o := l.OrderIn(r)
 			if !slices.Contains(o.Keys, key) {
 				continue
 			}
@@ -206,7 +203,7 @@ func loggedOrder(ctx context.Context, svc api.Service, l *chain.Ledger, key wire
 			if !held {
 				judges = l.Judge()
 			}
-			return withDecision(ctx, svc, l, judges, o, key)
+			return withDecision(l, judges, o, decided, key)
 		}
 	}
 	return nil, withNext(fmt.Errorf("this device holds no removal of key %s", key.Short()), "ask a voucher")

@@ -50,10 +50,10 @@ func decodeEach(h *chain.HistoryReader, take func(int, chain.Record) error) (err
 // decodeHistory is chain.DecodeBundle, on all processors if data is a sound history.
 func decodeHistory(data []byte) (chain.Bundle, error) {
 	if h, err := chain.ReadHistory(bytes.NewReader(data), len(data)); err == nil {
-		b := h.Bundle
-		b.Past = make([]chain.Record, h.Count)
-		if decodeEach(h, func(i int, r chain.Record) error { b.Past[i] = r; return nil }) == nil {
-			return b, nil
+		past := make([]chain.Record, h.Count)
+		if decodeEach(h, func(i int, r chain.Record) error { past[i] = r; return nil }) == nil {
+			h.Bundle.Past = past
+			return h.Bundle, nil
 		}
 	}
 	return chain.DecodeBundle(data)

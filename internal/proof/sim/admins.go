@@ -22,6 +22,8 @@ type admin struct {
 	backup *signer.Record
 	texts  bool          // it hands over only its signatures on orders
 	skew   time.Duration // of its clock
+	// seenAdmins is signature.seenAdmins.
+	seenAdmins uint64
 	// A cheat signs whatever it likes. A suspect may have signed twice, perhaps by accident.
 	cheat, suspect, gone bool
 }
@@ -378,7 +380,7 @@ func (w *world) restoreAdmin() {
 	}
 	w.say("%s is restored from a backup (the mesh knows its votes: %v)", a.name, known)
 	w.seen["restored admins"]++
-	a.Record, a.suspect = a.backup.Clone(), a.suspect || !known
+	a.Record, a.suspect, a.seenAdmins = a.backup.Clone(), a.suspect || !known, 0
 	_ = a.sit(at, func(s *signer.Session) signer.Options {
 		a.want(s, signer.Proposal{Change: w.plainChange()})
 		return signer.Options{}

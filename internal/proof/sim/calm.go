@@ -77,14 +77,17 @@ func (w *world) checkSpread() {
 			keys = append(keys, gone.Key)
 		}
 	}
-	// An order or a proof may be overtaken by a change of admins, or by a thaw.
-	authority := w.oracle.head().Mandate()
+	// An order or a proof may be overtaken by a change of admins, a closing or a thaw.
+	authority, closedBy := w.oracle.head().Mandate(), w.oracle.head().roster.ClosedBy()
+	unchanged := func() bool {
+		return w.oracle.head().Mandate() == authority && w.oracle.head().roster.ClosedBy() == closedBy
+	}
 	var late *node
 	var key wire.Key
 	spread := func() bool {
 		for _, late = range linked {
 			for _, key = range keys {
-				if _, logged := w.oracle.removedAt[key]; !late.view.IsBarred(key) && (logged || w.oracle.head().Mandate() == authority) {
+				if _, logged := w.oracle.removedAt[key]; !late.view.IsBarred(key) && (logged || unchanged()) {
 					return false
 				}
 			}

@@ -23,9 +23,8 @@ func (w *world) farewell() {
 		return
 	}
 	victim.stolen = true
-	sign := func(admin *admin) {
-		admin.submit(at, chain.Bundle{Orders: []chain.Order{must(chain.SignOrder(w.scope, admin.Key, []wire.Key{victim.key}))}})
-	}
+	head := at.ledger().Head()
+	sign := func(admin *admin) { admin.submit(at, admin.byHand(head, victim)) }
 	for _, admin := range admins[:a.K-1] {
 		sign(admin)
 	}
@@ -158,11 +157,17 @@ func (n *node) noteCompletion(key wire.Key) {
 	}
 }
 
-// outlasts reports whether an order must stand although the admins have changed: most
+// outlasts reports whether an order must stand although the admins have changed. From format 4 on, it must until its authority is closed. Before that, most
 // of any quorum of its signers still serve, the dates of those have reached some devices, and the admins have not outgrown it.
 func (w *world) outlasts(c completion, devices []*node) bool {
 	then, now := c.under.roster.Authority(), w.oracle.head().roster.Authority()
 	serving := filter(c.signers, now.IsAdmin)
+	if w.oracle.certifies() {
+		if len(serving) < len(c.signers) && w.oracle.open(c.under) {
+			w.seen["orders that outlast a retirement"]++
+		}
+		return w.oracle.open(c.under)
+	}
 	undated := func(admin wire.Key) bool {
 		return !slices.ContainsFunc(devices, func(n *node) bool {
 			return slices.ContainsFunc(n.ledger().Pending().Withdrawals, func(d chain.Withdrawal) bool {

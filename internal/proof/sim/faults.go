@@ -35,6 +35,8 @@ func (w *world) storm() {
 		{honest && w.AdminChanges, 1, w.haunt},
 		{honest && w.AdminChanges && w.Removals, 2, w.farewell},
 		{honest && w.AdminChanges && w.Removals, 2, w.darkRemoval},
+		{w.Switch, 3, w.switchFormat},
+		{honest && w.AdminChanges && (w.Switch || w.oracle.certifies()), 1, w.closeFormer},
 		{honest && w.LostAdmins, 1, w.loseAdmin},
 		{honest && w.Backups, 2, w.restoreAdmin},
 		{w.Reseats, 1, w.disaster},

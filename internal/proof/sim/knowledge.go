@@ -25,6 +25,8 @@ type signature struct {
 	byTool bool
 	// remade is the same signature as its admin's tool later made and dated it, if it was first made by hand.
 	remade *signature
+	// seenAdmins is the position of the newest admins that the tool had read in format 4.
+	seenAdmins uint64
 	// serial is that of the admin's last word.
 	serial uint64
 	// read holds the other admins' words, and subjects what the signature is about.
@@ -38,8 +40,12 @@ func (o *oracle) knew(a *admin, read *chain.Ledger, b chain.Bundle) {
 	for _, ballot := range a.Record.Votes {
 		b.Records = append(b.Records, chain.Record{Entry: ballot.Entry, Votes: []chain.Vote{ballot.Vote}})
 	}
+	if head := read.Head(); head.Header.Format >= chain.CertificateFormat {
+		a.seenAdmins = max(a.seenAdmins, head.AdminsEntry().Position)
+	}
 	o.record(b, signature{
-		admin: a.key(), byTool: true, position: read.Head().Header.Position, serial: a.Record.Serial, read: read.Withdrawals(),
+		seenAdmins: a.seenAdmins,
+		admin:      a.key(), byTool: true, position: read.Head().Header.Position, serial: a.Record.Serial, read: read.Withdrawals(),
 	})
 }
 
@@ -70,7 +76,7 @@ func (o *oracle) record(b chain.Bundle, how signature) {
 				put(hash, chain.Signature{Admin: v.Admin, Sig: v.Sig, Heard: v.Heard}, chain.Order{}, subjectsOf(r.Entry)...)
 			}
 		}
-		orders = append(orders, r.Order())
+		orders = append(orders, r.Order(o.judgesOf(&r.Entry.Header, b.Records)))
 	}
 	for _, order := range orders {
 		for i, s := range order.Sigs {
@@ -79,6 +85,19 @@ func (o *oracle) record(b chain.Bundle, how signature) {
 			}
 		}
 	}
+}
+
+// judgesOf returns the mandate before an entry, whose parent may be among some records that the oracle has yet to learn.
+func (o *oracle) judgesOf(h *chain.Header, records []chain.Record) *chain.Mandate {
+	var place func(hash wire.Hash) *chain.Node
+	place = func(hash wire.Hash) *chain.Node {
+		if known := o.entries[hash]; known != nil {
+			return known.Node
+		}
+		e := records[slices.IndexFunc(records, func(r chain.Record) bool { return r.Entry.Header.Hash() == hash })].Entry
+		return place(e.Header.Parent).Extend(e.Header, must(e.Open()))
+	}
+	return place(h.Parent).Mandate()
 }
 
 func subjectsOf(e chain.Entry) (subjects [][32]byte) {

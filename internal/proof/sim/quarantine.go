@@ -43,10 +43,11 @@ func (w *world) accuse() {
 	if a == nil {
 		return
 	}
+	head := at.ledger().Head()
 	for _, n := range some(w, w.nodes, func(n *node) bool { return n.stolen || n.index > w.Vouchers && !n.mayVouch }) {
 		if n.stolen = true; w.chance(0.6) {
 			w.oracle.byHand[opinion{a.key(), n.key}] = true
-			a.submit(at, chain.Bundle{Orders: []chain.Order{must(chain.SignOrder(w.scope, a.Key, []wire.Key{n.key}))}})
+			a.submit(at, a.byHand(head, n))
 		}
 	}
 	share := pick(w.rng, 0, 0.5, 1)

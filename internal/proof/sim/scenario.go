@@ -25,6 +25,8 @@ type shape struct {
 	Lease time.Duration
 	// History is how many entries follow genesis.
 	History int
+	// Format is the one in which the log begins, or 0 for that of new logs.
+	Format uint64
 }
 
 // tolerated returns how many vouchers may lie or forget.
@@ -48,7 +50,7 @@ type scenario struct {
 	Partitions, Ambushes, Crashes, OldDisks, Stalls, Files bool
 	Removals, AdminChanges, VoucherChanges, Rejections     bool
 	LostAdmins, Backups, Reseats, WrongClocks, FalseAlarms bool
-	Rise                                                   bool
+	Rise, Switch                                           bool
 }
 
 const (
@@ -103,7 +105,26 @@ const Accusing = 2 * Bounded
 // Rising is the first of the seeds whose storms begin with a rise of the quorum past a waiting removal.
 const Rising = 3 * Bounded
 
+// Switching is the first of the seeds whose logs begin in format 3, and switch during the storm.
+const Switching = 10 * Bounded
+
+// Unswitched and Certifying, added to any lower seed, run its scenario in format 3 and in format 4.
+const Unswitched, Certifying = 2 * Switching, 3 * Switching
+
 func scenarioFor(seed uint64, rng *rand.Rand) scenario {
+	s := stormFor(seed%Switching, rng)
+	switch seed / Switching * Switching {
+	case Switching:
+		s.Format, s.Switch, s.Removals = chain.HeardFormat, !s.Wild, true
+	case Unswitched:
+		s.Format = chain.HeardFormat
+	case Certifying:
+		s.Format = chain.CertificateFormat
+	}
+	return s
+}
+
+func stormFor(seed uint64, rng *rand.Rand) scenario {
 	s := drawScenario(rng)
 	if seed < Bounded {
 		return s
@@ -160,7 +181,7 @@ func newCast(s shape) *cast {
 			})
 		}
 	}
-	o := chaintest.New(chaintest.Spec{Admins: s.Admins, Lease: s.Lease, Seats: s.Seats, Devices: all[:len(all)-newcomers], Cheap: true})
+	o := chaintest.New(chaintest.Spec{Admins: s.Admins, Format: s.Format, Lease: s.Lease, Seats: s.Seats, Devices: all[:len(all)-newcomers], Cheap: true})
 	c := &cast{scope: o.Scope, oldest: o.Disk(wire.Key{}, o.History()), names: map[wire.Key]string{}}
 	if s.History > 0 {
 		o.Fill(s.History-1, 2)

@@ -56,12 +56,15 @@ func TestSeeds(t *testing.T) {
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for seed := next.Add(1) - 1; seed < to && failed.Load() < uint64(*failures); seed = next.Add(1) - 1 {
-				if run(seed); seed%4 == 0 && seed < Bounded {
+				if run(seed); seed%4 == 0 && seed%Switching < Bounded {
 					run(Bounded + seed)
 				}
-				if seed%20 == 0 && seed < Bounded {
+				if seed%20 == 0 && seed%Switching < Bounded {
 					run(Accusing + seed)
 					run(Rising + seed)
+				}
+				if seed%20 == 10 && seed < Bounded {
+					run(Switching + seed)
 				}
 			}
 		})

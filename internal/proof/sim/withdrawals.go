@@ -32,6 +32,8 @@ type intentions struct {
 	shown map[opinion]bool
 	// byHand holds the keys that an admin has signed against past its tool.
 	byHand map[opinion]bool
+	// timely holds the keys that have passed checkInTime.
+	timely map[wire.Key]bool
 }
 
 type opinion struct {
@@ -40,7 +42,7 @@ type opinion struct {
 }
 
 func newIntentions() intentions {
-	return intentions{map[opinion]chain.Withdrawal{}, map[opinion]chain.Withdrawal{}, map[[32]byte]bool{}, map[opinion]bool{}, map[opinion]bool{}}
+	return intentions{map[opinion]chain.Withdrawal{}, map[opinion]chain.Withdrawal{}, map[[32]byte]bool{}, map[opinion]bool{}, map[opinion]bool{}, map[wire.Key]bool{}}
 }
 
 // secondThoughts has some admins start a removal or a change and then take it back, and one more sign it after all.
@@ -117,8 +119,12 @@ func (w *world) collude() {
 	}
 	for _, a := range w.admins {
 		if last := o.lastInOffice(a.key()); last != nil && last != o.head() {
-			late := chain.Bundle{Orders: []chain.Order{must(chain.SignOrder(w.scope, a.Key, []wire.Key{victim.key}))}}
-			if orders = append(orders, late.Orders...); o.begunUnder(last, victim.key) {
+			late := a.byHand(last.Node, victim)
+			counts := o.begunUnder(last, victim.key)
+			if o.certifies() {
+				counts = o.open(last)
+			}
+			if orders = append(orders, late.Orders...); counts {
 				o.signed(late, "the retired "+a.name)
 			}
 		}
@@ -132,7 +138,13 @@ func (w *world) collude() {
 			o.whole[key] = o.whole[key] || len(filter(o.condemned[key], given)) >= o.leastQuorum()
 		}
 	}
-	at.take(chain.Bundle{Orders: orders}.Encode())
+	b, ever := chain.Bundle{Orders: orders}, at.ledger().JudgesEver()
+	for _, base := range ever.Open {
+		if c := chain.Certify(orders, ever, base); c != nil && o.certifies() {
+			b.Removals = append(b.Removals, c)
+		}
+	}
+	at.take(b.Encode())
 }
 
 // spoke records an admin's withdrawals as they leave it.
@@ -172,6 +184,10 @@ func (o *oracle) heardNo(l *chain.Ledger, table map[opinion]chain.Withdrawal, ad
 // checkBar judges the first party to have a quorum against a key. Any other may have had it from that one.
 // began is the party's head when its step began: one step can complete an order, and then accept a signer's retirement.
 func (o *oracle) checkBar(l *chain.Ledger, began wire.Hash, key wire.Key, who string) {
+	if !o.timely[key] {
+		o.timely[key] = true
+		o.checkInTime(key, who)
+	}
 	if o.whole[key] {
 		return
 	}
@@ -185,9 +201,14 @@ func (o *oracle) checkBar(l *chain.Ledger, began wire.Hash, key wire.Key, who st
 			needs = min(needs, h.K)
 		}
 	}
-	// A signature on several keys stands whole if it is part of a complete order against one. A reseat has its own rules.
+	for _, n := range l.Nodes() {
+		if o.certifies() && n.Quorate() && slices.Contains(n.Removes, key) && n.Header.Admins != l.Head().AdminsEntry() {
+			return // checkVotes judges it
+		}
+	}
+	// In format 3 a signature on several keys stands whole if it is part of a complete order against one. A reseat has its own rules.
 	_, logged := l.Roster().Removed(key)
-	entangled := slices.ContainsFunc(l.OrdersFor(key), func(order chain.Order) bool {
+	entangled := l.Certificates(key) == nil && slices.ContainsFunc(l.OrdersFor(key), func(order chain.Order) bool {
 		return slices.ContainsFunc(order.Keys, func(other wire.Key) bool { return other != key && o.whole[other] })
 	})
 	willing := filter(o.condemned[key], func(admin wire.Key) bool { return !o.heardNo(l, o.no, admin, key) || o.racedALowerQuorum(admin, key) })

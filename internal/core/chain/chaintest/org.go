@@ -15,6 +15,7 @@ import (
 	"qmesh/internal/base/store"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
+	"qmesh/internal/core/removal"
 	"qmesh/internal/core/roster"
 )
 
@@ -167,13 +168,37 @@ func (o *Org) Quorum(n *chain.Node) (admins []wire.Signer) {
 	return admins
 }
 
-// Order returns a removal order signed by some admins.
+// Order returns a removal order signed by some admins, who know the head.
 func (o *Org) Order(keys []wire.Key, admins ...wire.Signer) (order chain.Order) {
 	for _, admin := range admins {
-		one, err := chain.SignOrder(o.Scope, admin, keys)
-		check(err)
+		one := Sign(o.Scope, o.Head, admin, keys)
 		order.Keys, order.Sigs = one.Keys, append(order.Sigs, one.Sigs...)
 	}
+	return order
+}
+
+// Removal returns what a device passes on once it has obeyed such an Order.
+func (o *Org) Removal(keys []wire.Key, admins ...wire.Signer) chain.Bundle {
+	order := o.Order(keys, admins...)
+	if order.Named() {
+		return chain.Bundle{Log: o.Scope.Log, Removals: []chain.RemovalCertificate{{order}}}
+	}
+	return chain.Bundle{Log: o.Scope.Log, Orders: []chain.Order{order}}
+}
+
+// Sign signs against some keys in the format of an accepted entry. A key that is no admin's there invents an authority of its own.
+func Sign(scope wire.Scope, head *chain.Node, admin wire.Signer, keys []wire.Key, heard ...chain.Serial) chain.Order {
+	if head.Header.Format < chain.CertificateFormat {
+		order, err := chain.SignOrder(scope, admin, keys, heard...)
+		check(err)
+		return order
+	}
+	under := removal.Installed(head.AdminsEntry().Position, head.Mandate().Authority)
+	if !under.Has(admin.Public()) {
+		under.K, under.Admins = 1, []wire.Key{admin.Public()}
+	}
+	order, err := chain.Statement{Keys: keys, Under: under, Time: chain.ApprovalTime(0), Heard: heard}.Sign(scope, admin)
+	check(err)
 	return order
 }
 

@@ -10,7 +10,7 @@ import (
 func TestImportsNeitherThePlannerNorTheOutsideWorld(t *testing.T) {
 	allowed := []string{
 		"cmp", "errors", "fmt", "iter", "maps", "math", "slices", "strings", "sync",
-		"qmesh/internal/core/chain", "qmesh/internal/base/lists", "qmesh/internal/core/roster", "qmesh/internal/core/secret", "qmesh/internal/base/wire",
+		"qmesh/internal/core/chain", "qmesh/internal/base/lists", "qmesh/internal/core/removal", "qmesh/internal/core/roster", "qmesh/internal/core/secret", "qmesh/internal/base/wire",
 	}
 	p, err := build.ImportDir(".", 0)
 	if err != nil {

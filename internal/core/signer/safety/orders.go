@@ -24,13 +24,14 @@ type orders struct {
 
 func (s *Signer) readOrders() {
 	s.ordered = sync.OnceValue(func() map[wire.Key]bool { return lists.Set(slices.Concat(s.SignedRemovals(), s.Unlogged)) })
-	s.retiring = slices.ContainsFunc(s.Nodes, func(n *chain.Node) bool {
+	s.retiring = s.Record.Authority == nil && slices.ContainsFunc(s.Nodes, func(n *chain.Node) bool {
 		retires := n.Roster != nil && !n.Roster.Authority().IsAdmin(s.Self)
 		return retires && s.Record.Voted(n.Hash) && (s.Extends(s.Tip, n) || s.Line(n) != nil)
 	})
 }
 
 // Retiring reports whether the admin has voted for its own retirement, in an entry that could be accepted.
+// From format 4 on that does not matter, since its approvals stand until its authority is closed.
 func (s *Signer) Retiring() bool { return s.retiring }
 
 // SignOrders signs any withdrawal that is due, and then the order for each approved removal that lacks this admin's signature.
@@ -43,6 +44,9 @@ func (s *Signer) SignOrders(reseating bool) error {
 		return err
 	}
 	if err := s.sendAskedOrders(); err != nil {
+		return err
+	}
+	if err := s.nameNewAuthority(); err != nil {
 		return err
 	}
 	signed := len(s.Record.Orders)
@@ -76,7 +80,7 @@ func (s *Signer) newerThan(l *chain.Ledger, o chain.Order) bool {
 		})
 	}
 	settled := func(key wire.Key) bool { return l.Barred(key) || datedBefore(key) }
-	return Above(s.Record.Seen, head.Slot) && !lists.Every(o.Keys, settled)
+	return !o.Named() && Above(s.Record.Seen, head.Slot) && !lists.Every(o.Keys, settled)
 }
 
 // HoldsBack reports whether the admin has signed against any of some keys, and hands that to this device only if its owner asks.
@@ -99,7 +103,7 @@ func (s *Signer) sendAskedOrders() error {
 			asked = append(asked, a.Change.Remove...)
 		}
 	}
-	if !s.HoldsBack(asked) {
+	if s.Record.Authority != nil || !s.HoldsBack(asked) {
 		return nil
 	}
 	defer s.read(s.Ledger)
@@ -134,14 +138,21 @@ func (s *Signer) unnamed(c *roster.Change) bool {
 // signOrder signs against some keys, and dates the signature. What a signature says of withdrawals
 // holds for all its keys, so those on which the admin has heard different things are signed apart.
 func (s *Signer) signOrder(keys []wire.Key) error {
+	return s.signOrderAt(keys, chain.ApprovalTime(s.Now))
+}
+
+func (s *Signer) signOrderAt(keys []wire.Key, at uint32) error {
+	if s.retired() {
+		return fmt.Errorf("%w: key %s cannot sign a removal order", chain.ErrNotAdmin, s.Self.Short())
+	}
 	l := s.Ledger
 	groups := map[string][]wire.Key{}
 	for _, key := range keys {
-		heard := string(wire.Encode(l.HeardOn(s.Self, []wire.Key{key}, nil)))
+		heard := string(wire.Encode(s.heardOn([]wire.Key{key})))
 		groups[heard] = append(groups[heard], key)
 	}
 	for _, heard := range slices.Sorted(maps.Keys(groups)) {
-		order, err := chain.SignOrder(l.Scope(), s.key, groups[heard], l.HeardOn(s.Self, groups[heard], nil)...)
+		order, err := s.sign(groups[heard], at)
 		if err != nil {
 			return KeyError{err}
 		}
@@ -150,13 +161,16 @@ func (s *Signer) signOrder(keys []wire.Key) error {
 		}
 		s.Record.Orders = append(s.Record.Orders, order)
 	}
+	if s.Record.Authority != nil {
+		return nil
+	}
 	return s.signDate(keys)
 }
 
 // signDate says that a device at this head was given the admin's signature against some keys.
 func (s *Signer) signDate(keys []wire.Key) error {
 	l := s.Ledger
-	if s.Head.Header.Format < chain.HeardFormat {
+	if s.Head.Header.Format != chain.HeardFormat {
 		return nil
 	}
 	date, err := chain.SignWithdrawal(l.Scope(), s.key, l.Date(keys))
@@ -173,7 +187,7 @@ func (s *Signer) signDate(keys []wire.Key) error {
 // count with none that those admins gave before. Devices keep this one instead, since it names fewer.
 func (s *Signer) signOrderApart(keys []wire.Key, v chain.Vote) error {
 	own := v.Heard.Of(s.Self)
-	if own == 0 || lists.Every(keys, s.Ledger.Barred) {
+	if own == 0 || s.Record.Authority != nil || lists.Every(keys, s.Ledger.Barred) {
 		return nil
 	}
 	onKeys := s.Ledger.HeardOn(s.Self, keys, nil)
@@ -222,7 +236,7 @@ func (s *Signer) handsOver(c *candidate) error {
 	if c.Header.Motion() && slices.ContainsFunc(s.Adopts(c.parent), func(n *chain.Node) bool { return s.Unsigned(n.Removes) }) {
 		return fmt.Errorf("%w: it adopts a removal whose order this key has not signed", ErrUnapproved)
 	}
-	if !admins {
+	if !admins || c.Header.Format >= chain.CertificateFormat {
 		return nil
 	}
 	after, _ := c.parent.Roster.Apply(c.Changes...)

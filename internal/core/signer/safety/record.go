@@ -6,6 +6,7 @@ import (
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
+	"qmesh/internal/core/removal"
 	"qmesh/internal/core/roster"
 )
 
@@ -54,6 +55,8 @@ type Record struct {
 	// Doubted holds the entries above Seen for which the admin may have voted before it lost its record. A device
 	// may drop a vote that is taken back, and then only the withdrawal is left to tell of it. They bind as votes do.
 	Doubted []chain.Entry `cbor:"21,keyasint,omitempty"`
+	// Authority is the newest that the admin has seen accepted, once it has seen the log in format 4.
+	Authority *removal.Authority `cbor:"40,keyasint,omitzero"`
 }
 
 // A Link names an entry and its parent.
@@ -223,6 +226,7 @@ func (r *Record) forget(l *chain.Ledger) {
 	r.Adopts = lists.Filter(r.Adopts, func(kept chain.Record) bool { return len(r.Votes) > 0 && !r.offChain(l, &kept.Entry.Header) })
 	r.Orders = lists.Filter(r.Orders, func(o chain.Order) bool { return !Removed(head.Roster, o.Keys...) })
 	r.Dates = lists.Filter(r.Dates, l.Outstanding)
+	r.noteAuthority(l)
 	if head.Header.Format >= chain.HeardFormat {
 		r.Format = max(r.Format, head.Header.Format)
 	}

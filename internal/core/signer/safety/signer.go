@@ -146,6 +146,7 @@ func (s *Signer) send(l *chain.Ledger, b chain.Bundle) (chain.News, error) {
 			part := func(o chain.Order) bool { return slices.Equal(o.Keys, whole.Keys) }
 			s.out.Orders = append(slices.DeleteFunc(s.out.Orders, part), whole)
 		}
+		s.out.Removals = append(s.out.Removals, news.Fresh.Removals...)
 		s.out.Withdrawals = append(s.out.Withdrawals, b.Withdrawals...)
 	}
 	return news, err

@@ -1,0 +1,69 @@
+package safety
+
+import (
+	"slices"
+
+	"qmesh/internal/base/lists"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
+	"qmesh/internal/core/roster"
+)
+
+// From format 4 on, an admin's signature against a key names the newest authority that the admin has seen accepted.
+// The record keeps that one, so that the signature means the same at a device which is behind.
+
+// noteAuthority keeps a ledger's authority, if it is the newest that the admin has seen.
+func (r *Record) noteAuthority(l *chain.Ledger) {
+	present := l.Judges().Present()
+	if l.Head().Header.Format >= chain.CertificateFormat && (r.Authority == nil || r.Authority.Position < present.Position) {
+		r.Authority = present
+	}
+}
+
+// sign signs against some keys, in the newest format that the admin has seen.
+func (s *Signer) sign(keys []wire.Key, at uint32) (chain.Order, error) {
+	scope, under := s.Ledger.Scope(), s.Record.Authority
+	if under == nil {
+		return chain.SignOrder(scope, s.key, keys, s.heardOn(keys)...)
+	}
+	return chain.Statement{Keys: keys, Under: under, Time: at, Heard: s.heardOn(keys), Reason: s.reasonFor(keys[0])}.Sign(scope, s.key)
+}
+
+func (s *Signer) heardOn(keys []wire.Key) chain.Heard {
+	if s.Record.Authority != nil {
+		return s.Ledger.HeardInAnyFormat(s.Self, keys, nil)
+	}
+	return s.Ledger.HeardOn(s.Self, keys, nil)
+}
+
+// reasonFor returns the reason in the last removal of a key that the owner approved with one.
+func (s *Signer) reasonFor(key wire.Key) string {
+	for _, a := range slices.Backward(s.Record.Approved) {
+		if c := &a.Change; c.Reason != "" && roster.CheckReason(c.Reason) == nil && slices.Contains(c.Remove, key) {
+			return c.Reason
+		}
+	}
+	return ""
+}
+
+// retired reports whether the admin has seen itself out of office, whatever this ledger says.
+func (s *Signer) retired() bool { return s.Record.Authority != nil && !s.Record.Authority.Has(s.Self) }
+
+// nameNewAuthority signs again each of the admin's open orders that names an earlier authority than it knows, and keeps its time.
+// Approvals that all predate a change of admins would otherwise never add up under it.
+func (s *Signer) nameNewAuthority() error {
+	if s.Record.Authority == nil || s.retired() || !s.Head.Roster.Authority().IsAdmin(s.Self) {
+		return nil
+	}
+	stale := func(o chain.Order) bool {
+		return !o.Sigs[0].Under.Equal(s.Record.Authority) && !s.withheld(s.Ledger, o.Keys) && !Removed(s.Head.Roster, lists.Without(o.Keys, s.Unlogged)...)
+	}
+	for _, o := range lists.Filter(s.Record.Orders, stale) {
+		if err := s.signOrderAt(o.Keys, chain.ApprovalTime(int64(o.Sigs[0].Time))); err != nil {
+			return err
+		}
+		s.Record.Orders = lists.Filter(s.Record.Orders, func(other chain.Order) bool { return !other.Equal(o) })
+		s.read(s.Ledger)
+	}
+	return nil
+}
