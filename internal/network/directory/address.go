@@ -126,8 +126,10 @@ func (d *Directory) Places(key wire.Key) (places []Place) {
 
 // A resolution is the last answer for a name, which is kept when DNS fails.
 type resolution struct {
-	ips     []netip.Addr
+	ips []netip.Addr
+	// at is when it was last asked for. retry paces that until an answer comes.
 	at      time.Duration
+	retry   timing.Backoff
 	waiting []wire.Key
 }
 
@@ -136,7 +138,7 @@ func (d *Directory) resolve(key wire.Key, host string) []netip.Addr {
 		d.names[host] = &resolution{}
 	}
 	r := d.names[host]
-	if d.now-r.at >= timing.Resolve {
+	if r.retry.Take(d.now, timing.ResolveAgain, timing.Resolve) {
 		r.at, d.Out.Resolve = d.now, append(d.Out.Resolve, host)
 	}
 	r.waiting = AppendNew(r.waiting, key)
@@ -146,7 +148,11 @@ func (d *Directory) resolve(key wire.Key, host string) []netip.Addr {
 // Resolved takes the addresses of a name that was in Outbox.Resolve.
 func (d *Directory) Resolved(host string, ips []netip.Addr) {
 	ips = ips[:min(len(ips), maxResolved)]
-	if r := d.names[host]; r != nil && !slices.Equal(ips, r.ips) {
+	r := d.names[host]
+	if r == nil {
+		return
+	}
+	if r.retry = (timing.Backoff{At: r.at + timing.Resolve}); !slices.Equal(ips, r.ips) {
 		d.Out.Learned = append(d.Out.Learned, r.waiting...)
 		r.ips, r.waiting = ips, nil
 	}

@@ -68,7 +68,11 @@ func (d *Directory) LookUp(key wire.Key, turn int) {
 	useful := func(k wire.Key) bool { return k != key && k != d.cfg.Key && d.view.Known(k) }
 	holders := lists.Filter(d.holders(key), useful)
 	if answering := lists.Without(holders, d.links.Silent); slices.ContainsFunc(answering, d.Open) {
-		holders = answering // if no hub answers this device, one may yet answer its gateway
+		// A holder that is silent here may have the only copy, and a relay may reach it.
+		if silent := lists.Among(holders, d.links.Silent); turn > 0 && len(silent) > 0 {
+			d.ask(silent[(turn-1)%len(silent)], w)
+		}
+		holders = answering
 	}
 	if len(holders) > 0 {
 		d.ask(holders[turn%len(holders)], w)

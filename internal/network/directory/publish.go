@@ -160,8 +160,11 @@ func (d *Directory) Retry() {
 	}
 }
 
-// Moved has it sent to every holder, and lets a new one be signed at once.
+// Moved has it sent to every holder, and lets a new one be signed at once. Names are looked up afresh.
 func (d *Directory) Moved() {
+	for _, r := range d.names {
+		r.retry = timing.Backoff{}
+	}
 	d.own.published, d.own.signing, d.own.eager = nil, timing.Backoff{}, true
 }
 

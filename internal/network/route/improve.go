@@ -82,3 +82,9 @@ func (n *Node) joinPunch(p *peer, pr probe) {
 		}
 	}
 }
+
+// lags reports whether an answer by other relays, to a challenge made at some time, was much slower than one that p's own have just given.
+func (n *Node) lags(p *peer, r path, at time.Duration) bool {
+	rivals := r != p.path && r.relayed() && p.path.relayed()
+	return rivals && at-p.confirmed < n.now-at && n.now-at > timing.RTT(p.took).Timeout()
+}

@@ -45,7 +45,7 @@ func initialLimit(r Hop) int {
 func (n *Node) sizeUp(p *peer, pkt *packet.Packet) int {
 	u, size := &p.mtu, pkt.Size()
 	if size > packet.FloorSize && u.limit != packet.MaxSize && p.path.udp() {
-		n.countLarge(p, size)
+		n.countLarge(p, size, pkt.Type == packet.Tunnel)
 	}
 	if isOrder := pkt.Channel == packet.Urgent && size > packet.FloorSize; u.wanted && !isOrder {
 		u.wanted = false
@@ -54,11 +54,11 @@ func (n *Node) sizeUp(p *peer, pkt *packet.Packet) int {
 	return u.limit
 }
 
-func (n *Node) countLarge(p *peer, size int) {
+func (n *Node) countLarge(p *peer, size int, ofTunnel bool) {
 	u := &p.mtu
 	u.large, u.largest = u.large+1, max(u.largest, min(size, jumbo))
 	age := n.now - u.began
-	if !u.unchecked && size > packet.SafeSize && size <= u.limit { // no more may follow if this one is lost
+	if risky := ofTunnel || size > packet.SafeSize; risky && !u.unchecked && size <= u.limit { // no more may follow if this one is lost
 		u.unchecked = true
 		n.setBusy(p, u.began+timing.MTUCheck)
 	}

@@ -194,10 +194,13 @@ func (n *Node) chores() {
 	}
 }
 
-// ViewChanged prompts the Node to publish its address to any new holders. Barring
-// a key needs no call: every packet is checked against the view.
+// ViewChanged prompts the Node to publish its address to any new holders, and to move tunnels off
+// removed relays. Barring a key needs no call: every packet is checked against the view.
 func (n *Node) ViewChanged(now time.Duration) {
 	n.begin(now)
+	for _, p := range n.sorted(n.hasBarredRelay) {
+		n.leaveBarred(p)
+	}
 	if n.dir.Outdated() {
 		n.review(timing.Settle)
 	}

@@ -101,12 +101,14 @@ func (n *Node) ways(key wire.Key) (ways [][]wire.Key, missing []wire.Key) {
 			}
 			if n.view.IsVoucher(border) {
 				ways = append(ways, []wire.Key{border})
-				continue
+			} else {
+				for _, home := range n.homes(border) {
+					ways = append(ways, []wire.Key{home, border})
+				}
 			}
-			for _, home := range n.homes(border) {
-				ways = append(ways, []wire.Key{home, border})
+			if !n.view.IsVoucher(border) || !n.dir.Open(border) { // every device is told of a hub's record
+				missing = append(missing, border)
 			}
-			missing = append(missing, border)
 		}
 	}
 	if n.view.IsVoucher(key) {

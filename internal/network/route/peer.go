@@ -19,6 +19,8 @@ type peer struct {
 	path  path
 	heard time.Duration
 	rtt   timing.RTT
+	// took is how long path's last answer took.
+	took time.Duration
 	// confirmed is when the newest challenge that path answered was made. prior was the path until one made at priorAt.
 	confirmed, priorAt time.Duration
 	prior              path
@@ -27,6 +29,8 @@ type peer struct {
 	// back is the way by which its last message came, at backAt. That may have been a replay.
 	back                 path
 	backAt, challengedAt time.Duration
+	// askedAt is when the first of openPath's probes left, of those since it was heard.
+	askedAt time.Duration
 	// publisher is where it last published its record from.
 	publisher path
 
@@ -62,7 +66,7 @@ func (n *Node) touch(p *peer) {
 }
 
 func (n *Node) snapshot(p *peer) Snapshot {
-	s := Snapshot{Key: p.key, Limit: p.mtu.limit, Hops: slices.Clone(p.proven), Gone: n.find(p.key) != p}
+	s := Snapshot{Key: p.key, Limit: p.mtu.limit, Relayed: p.path.relayed(), Hops: slices.Clone(p.proven), Gone: n.find(p.key) != p}
 	if !p.searching() {
 		s.Hop, s.Relays = p.path.Hop, slices.Clone(p.path.through())
 	}
@@ -195,6 +199,9 @@ func (n *Node) adopt(p *peer, r path) {
 	}
 	if r.udp() || p.path.udp() {
 		p.upgrade = timing.Backoff{}
+	}
+	if r.direct() {
+		p.spares, p.sparedAt = nil, 0
 	}
 	p.path, p.mtu, p.seen = r, mtu{limit: initialLimit(r.Hop)}, netip.AddrPort{}
 	n.touch(p)

@@ -149,6 +149,8 @@ func (n *Node) answered(p *peer, r path, pr probe) {
 	// challenges faster than the network does holds the path only until the old one answers.
 	gain, contested := n.cost(p, was)-n.cost(p, r), p.prior != path{} && n.now-p.priorAt < timing.MaxTimeout
 	switch {
+	case gain == 0 && n.lags(p, r, at):
+		return
 	case contested && r == p.prior && at >= p.priorAt && gain >= 0:
 		p.prior = path{}
 	case at < p.confirmed, at == p.confirmed && r != was && gain <= 0:
@@ -161,6 +163,7 @@ func (n *Node) answered(p *peer, r path, pr probe) {
 	}
 	p.oneWay = p.oneWay || r == was && p.search != nil && p.search.rounds == 1
 	n.adopt(p, r)
+	p.took = n.now - at
 	n.dir.SetOpen(p.key, pr.Open)
 	p.confirmed, p.heard, p.unanswered = max(at, p.confirmed), n.now, 0
 	p.mtu.crossed(pr.Size, at)

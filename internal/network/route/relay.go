@@ -26,29 +26,48 @@ func (n *Node) forward(pkt packet.Packet, from *peer, trail []packet.Header) {
 func (n *Node) pass(pkt packet.Packet, from *peer, turn int) {
 	key, inner := n.named(pkt.Relays[0]), pkt
 	inner.Relays = pkt.Relays[1:]
-	switch known := n.view.Known(key); {
+	known := n.view.Known(key)
+	switch {
 	case n.view.IsBarred(key):
 		n.drop(wire.ErrBarred)
 		return
-	case known && len(inner.Relays) <= packet.MaxRelays:
-		if next := n.peer(key); next != nil && next != from && n.hand(next, inner) {
-			return
-		}
-	case pkt.Relays[0].Kind == packet.Introduce:
+	case !known && pkt.Relays[0].Kind == packet.Introduce:
 		n.drop(wire.ErrStranger)
 		return
 	}
-	steps := n.exits()
-	if n.isHub() && !n.dir.Open(key) {
-		steps = n.homes(key)
-	}
-	for i := 0; i < len(steps) && len(pkt.Relays) <= packet.MaxRelays; i++ {
-		step := n.peer(steps[(turn+i)%len(steps)])
-		if step != nil && step != from && step.key != key && n.hand(step, pkt) {
+	for _, doubted := range []bool{false, true} {
+		give := func(to wire.Key, pkt packet.Packet) bool {
+			next := n.peer(to)
+			fit := next != nil && next != from && len(pkt.Relays) <= packet.MaxRelays
+			return fit && n.doubts(next) == doubted && n.hand(next, pkt)
+		}
+		if known && give(key, inner) {
 			return
+		}
+		for _, steps := range n.stepsTo(key) {
+			for i := range steps {
+				if step := steps[(turn+i)%len(steps)]; step != key && give(step, pkt) {
+					return
+				}
+			}
 		}
 	}
 	n.drop(ErrNoRoute)
+}
+
+// stepsTo lists the devices that are nearer to a key than this one, in groups of equals, the best first.
+func (n *Node) stepsTo(key wire.Key) [][]wire.Key {
+	switch {
+	case !n.isHub():
+		return [][]wire.Key{n.bridges(n.exits(), key), n.exits(), n.borders()}
+	case n.dir.Open(key):
+		return [][]wire.Key{n.bridges(n.exits(), key), n.bridges(n.dir.Reachable(), key), n.exits()}
+	}
+	homes := n.homes(key)
+	if len(homes) == 0 || slices.ContainsFunc(homes, n.sharesFamily) {
+		return [][]wire.Key{homes}
+	}
+	return [][]wire.Key{n.bridges(n.dir.Reachable(), homes[0]), homes}
 }
 
 // named returns the key that a header stands for, or just its ID if this device has had no dealings with it and it is no voucher.

@@ -69,6 +69,8 @@ type Snapshot struct {
 	Hop    Hop
 	Relays []packet.ID
 	Limit  int
+	// Relayed is set if the route has relays, in doubt or not.
+	Relayed bool
 	// Hops lists where the peer has proved to be.
 	Hops []Hop
 	// Gone is set once the peer is forgotten.
@@ -82,6 +84,8 @@ type Effects struct {
 	Dials      []Dial
 	// Hangups lists connections to close, and with no Stream the dials to abandon.
 	Hangups []Hop
+	// Resends follow the removal of a relay.
+	Resends []Resend
 	// Resolves lists host names, for Resolved.
 	Resolves []string
 	// Delivered holds the messages, and the tunnel and link packets, that are for this device.

@@ -36,12 +36,14 @@ type tunnel struct {
 	lookups  int
 	lookedUp time.Duration
 	improving
+	sparing
 }
 
 // A search looks for a path to one peer, in rounds. The first waits for a timeout if there is a path to doubt.
 type search struct {
 	began, next time.Duration
-	rounds      int
+	// swept counts the ways that sweepWays has tried, and copied the bytes sent by spares.
+	rounds, swept, copied int
 }
 
 func (p *peer) searching() bool { return p.search != nil && p.search.rounds > 0 }
@@ -89,10 +91,10 @@ func (n *Node) timeout(p *peer) time.Duration {
 // sendTunnel puts a packet on p's path, and has that checked if it is in doubt.
 func (n *Node) sendTunnel(p *peer, pkt packet.Packet) {
 	p.sentAt, p.usedAt = n.now, n.now
-	if slices.ContainsFunc(p.path.through(), n.barredRelay) {
-		n.adopt(p, path{})
-		p.search = nil
+	if pkt.Type == packet.Tunnel && !pkt.Keepalive() {
+		n.noteData(p)
 	}
+	n.leaveBarred(p)
 	silence, message := n.now-p.heard, pkt.Type == packet.Message
 	// A flow that gets no replies is checked less often the more peers there are.
 	trusted := p.oneWay && silence < min(time.Second+time.Duration(len(n.peers))*2*timing.Grain, timing.Idle/2)
@@ -104,9 +106,12 @@ func (n *Node) sendTunnel(p *peer, pkt packet.Packet) {
 	case p.path == path{} || p.lost:
 		n.seek(p, 0)
 	case stale || p.unanswered >= doubtAfter:
-		n.seek(p, n.timeout(p))
+		n.seek(p, n.grace(p))
 	}
 	n.sendOn(p, p.path, pkt)
+	if p.search != nil && p.needsSpare() && !p.lost {
+		n.sendBySpares(p, pkt)
+	}
 	if reply := message && n.now-p.backAt < timing.MinTimeout; reply && p.back != p.path {
 		n.sendOn(p, p.back, pkt)
 	}
@@ -116,15 +121,23 @@ func (n *Node) sendTunnel(p *peer, pkt packet.Packet) {
 	switch {
 	case p.search != nil:
 	case !p.path.udp():
-		n.improve(p, &pkt)
+		if n.improve(p, &pkt); p.path.relayed() && n.flows(p) {
+			n.keepSpares(p)
+		}
 	case n.shuns(p):
 		n.tryOthers(p)
 	}
 }
 
-func (n *Node) barredRelay(id packet.ID) bool {
-	relay := n.peers[id]
-	return relay != nil && n.view.IsBarred(relay.key)
+// grace is how long a reply may still take before p's path is checked. A one-way flow expects none.
+func (n *Node) grace(p *peer) time.Duration {
+	if !n.flows(p) || !p.path.relayed() {
+		return n.timeout(p)
+	}
+	if p.oneWay {
+		return 0
+	}
+	return n.patience(p)
 }
 
 // seek starts a search for p, unless it is heard from in time.
@@ -165,6 +178,9 @@ func (n *Node) serveBusy() {
 func (n *Node) round(p *peer) {
 	s := p.search
 	s.next = n.now + min(max(n.timeout(p)<<min(s.rounds/2, 2), (n.now-s.began)/16), timing.Persist)
+	if s.rounds == 0 && n.flows(p) {
+		s.next = n.now + n.patience(p)
+	}
 	n.wake(s.next)
 	if s.rounds >= freeRounds && !n.limits.rounds.AllowN(n.clock(), 1) {
 		return
@@ -199,16 +215,23 @@ func (n *Node) round(p *peer) {
 // explore probes p at its addresses, and by the next of its ways. That probe asks p to punch.
 func (n *Node) explore(p *peer) {
 	n.pingAll(p, n.candidates(p, false))
+	if urgent := p.searching() && p.search.rounds <= lastSweep && n.flows(p); urgent && n.sweepWays(p) {
+		return
+	}
 	ways, _ := n.ways(p.key)
 	if len(ways) == 0 || n.loopback {
 		return
 	}
-	p.turn++
 	way := n.shorten(ways[p.tries%len(ways)])
 	if exits := lists.Without(n.exits(), []wire.Key{p.key}); len(way) == 0 && len(exits) > 0 { // or it would go straight to a hub again
 		way = []wire.Key{exits[p.tries/len(ways)%len(exits)]}
 	}
 	p.tries++
+	n.probeVia(p, way)
+}
+
+func (n *Node) probeVia(p *peer, way []wire.Key) {
+	p.turn++
 	n.stats.Probes++
 	pr := probe{Ask: n.newChallenge(p, Hop{}, n.now), Opening: true, Open: n.self.open, Punch: n.whereabouts(), Avoid: p.avoid}
 	n.sendVia(p, way, n.message(p, packet.Probes, wire.Encode(pr)))
@@ -228,12 +251,7 @@ func (n *Node) shorten(way []wire.Key) []wire.Key {
 		}
 		way = append([]wire.Key{homes[n.cfg.Rand.IntN(len(homes))]}, way...)
 	}
-	hub := n.peer(way[0])
-	if hub != nil && n.now-hub.confirmed > timing.Idle/2 && n.now-hub.challengedAt > n.timeout(hub) {
-		hub.challengedAt = n.now
-		n.ping(hub, hub.path, probe{})
-		n.pingAll(hub, n.candidates(hub, true))
-	}
+	n.openPath(way[0], n.now-timing.Idle/2)
 	return way
 }
 
@@ -254,6 +272,9 @@ func (n *Node) Resolved(now time.Duration, host string, ips []netip.Addr) {
 
 // learned follows news of where a device is.
 func (n *Node) learned(key wire.Key) {
+	if p := n.find(key); p != nil {
+		p.sparedAt = 0
+	}
 	switch p := n.find(key); {
 	case p == nil:
 	case p.searching():
@@ -274,6 +295,9 @@ func (n *Node) learned(key wire.Key) {
 // found ends any search for p, now that its path has answered.
 func (n *Node) found(p *peer) {
 	retried := p.unreached()
+	if retried && p.path.relayed() && n.flows(p) { // the fault may be brief, and this way the worst
+		p.upgrade = timing.Backoff{At: n.now + time.Second, Gap: time.Second}
+	}
 	if p.search != nil { // probes pass where the tunnel's packets may not, as when the MTU has shrunk
 		n.remeasure(n.firstHop(p))
 	}

@@ -56,8 +56,8 @@ func (n *Node) sendControl(p *peer, pkt packet.Packet) {
 		p.owed = n.now
 	}
 	roaming := p.back.relayed() && n.now-p.backAt < timing.Idle && p.backAt-p.heard > timing.IdleCheck
-	switch {
-	case roaming:
+	switch replying := p.back.relayed() && p.backAt == n.now; {
+	case roaming, replying:
 		n.sendOn(p, p.back, pkt)
 	case n.hand(p, pkt):
 	case p.path.relayed() && n.now-p.heard < timing.IdleCheck:

@@ -124,8 +124,8 @@ const (
 	Republish = 7 * 24 * time.Hour
 	// Refresh is the longest wait between two comparisons of the hubs' records.
 	Refresh = 4 * time.Hour
-	// Resolve is how often a name may be looked up.
-	Resolve = 10 * time.Second
+	// Resolve is how often a name may be looked up. One that got no answer is first tried again after ResolveAgain.
+	Resolve, ResolveAgain = 10 * time.Second, time.Second
 	// Save is the longest that the cache waits to be written.
 	Save = 30 * time.Second
 	// A key with two daemons is reported for Twins, and each signs at most every TwinQuiet.

@@ -42,6 +42,7 @@ type Mux struct {
 	table    table
 	streams  streams
 	relay    relay
+	recent   recent
 	counts   counters
 	// unsaved is the cache that is next to be written. saving is held while one is.
 	unsaved atomic.Pointer[[]byte]
@@ -154,6 +155,9 @@ func (m *Mux) stepAndUnlock(event func(now time.Duration)) {
 	m.mu.Unlock()
 
 	m.emit(effects.Sends)
+	for _, r := range effects.Resends {
+		m.resend(r)
+	}
 	for _, beacon := range effects.Broadcasts {
 		m.counts.control.sent(1, beacon.Size())
 		m.socket.Broadcast(beacon.Append(nil, packet.Pair{}))
@@ -170,6 +174,7 @@ func (m *Mux) tick() {
 	m.ticking.RLock()
 	defer m.ticking.RUnlock()
 	m.repairs.expire(m.now())
+	m.recent.expire(m.now())
 	m.step(func(now time.Duration) {
 		if slept := m.config.Clock.Now().Slept; slept-m.slept >= view.WakeGap {
 			m.slept = slept

@@ -3,9 +3,9 @@ package transport
 import (
 	"context"
 	"errors"
-	"net"
 	"net/netip"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -17,16 +17,34 @@ import (
 // route to one, it asks the network's resolver for the translator's prefix (RFC 7050), which must be a /96.
 type nat64 struct {
 	prefix atomic.Pointer[netip.Prefix]
-	// due is when the resolver may next be asked. It is nil while this machine has no IPv6 address.
-	due atomic.Pointer[time.Time]
+	lookUp func(ctx context.Context, network, host string) ([]netip.Addr, error)
+
+	mu sync.Mutex
+	// since is when this machine last got new addresses, and is zero while none is IPv6. asking paces the questions from then on.
+	since  time.Time
+	asking timing.Backoff
 }
 
 func (n *nat64) setPrefixes(all []netip.Prefix) {
-	var due *time.Time
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.since, n.asking = time.Time{}, timing.Backoff{}
 	if slices.ContainsFunc(all, func(p netip.Prefix) bool { return p.Addr().Is6() && p.Addr().IsGlobalUnicast() }) {
-		due = new(time.Time)
+		n.since = time.Now()
 	}
-	n.due.Store(due)
+}
+
+func (n *nat64) mayAsk() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return !n.since.IsZero() && n.asking.Take(time.Since(n.since), timing.ResolveAgain, timing.Resolve)
+}
+
+func (n *nat64) found(prefix netip.Prefix) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.prefix.Store(&prefix)
+	n.asking = timing.Backoff{At: time.Since(n.since) + timing.Sweep}
 }
 
 // detour returns where else to send what failed with err, if anywhere.
@@ -34,8 +52,7 @@ func (n *nat64) detour(to netip.AddrPort, err error) (_ netip.AddrPort, ok bool)
 	if err == nil || !to.Addr().Is4() || !noRoute(err) {
 		return to, false
 	}
-	due := n.due.Load()
-	if due != nil && time.Now().After(*due) && n.due.CompareAndSwap(due, new(time.Now().Add(timing.Sweep))) {
+	if n.mayAsk() {
 		go n.discover()
 	}
 	prefix := n.prefix.Load()
@@ -50,10 +67,10 @@ func (n *nat64) detour(to netip.AddrPort, err error) (_ netip.AddrPort, ok bool)
 func (n *nat64) discover() {
 	ctx, cancel := context.WithTimeout(context.Background(), timing.Resolve)
 	defer cancel()
-	ips, _ := net.DefaultResolver.LookupNetIP(ctx, "ip6", "ipv4only.arpa.") // none is the right answer to an error
+	ips, _ := n.lookUp(ctx, "ip6", "ipv4only.arpa.") // none is the right answer to an error
 	for _, ip := range ips {
 		if b := ip.As16(); !ip.Is4In6() && [3]byte(b[12:]) == [3]byte{192, 0, 0} {
-			n.prefix.Store(new(netip.PrefixFrom(ip, 96).Masked()))
+			n.found(netip.PrefixFrom(ip, 96).Masked())
 			return
 		}
 	}
@@ -69,5 +86,7 @@ func (n *nat64) origin(from netip.AddrPort) netip.AddrPort {
 }
 
 func noRoute(err error) bool {
-	return errors.Is(err, syscall.ENETUNREACH) || errors.Is(err, syscall.EHOSTUNREACH)
+	const winsockNoNetwork, winsockNoHost = 10051, 10065
+	errno, _ := errors.AsType[syscall.Errno](err)
+	return slices.Contains([]syscall.Errno{syscall.ENETUNREACH, syscall.EHOSTUNREACH, winsockNoNetwork, winsockNoHost}, errno)
 }

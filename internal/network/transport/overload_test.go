@@ -30,6 +30,7 @@ var overloadSeeds = flag.Int("seeds", 4, "how many overloads to simulate")
 // A crowd is hosts with public addresses, in simulated time.
 type crowd struct {
 	hosts []*slowHost
+	began time.Time
 	mu    sync.Mutex
 	rng   *rand.Rand
 	// ailing holds how the packets from one host to another are treated, unless they arrive at once.
@@ -50,6 +51,7 @@ type slowHost struct {
 	addr     netip.AddrPort
 	links    []*slowHost
 	overlay  *overlay
+	view     atomic.Pointer[view.View]
 	receiver atomic.Pointer[transport.Receiver]
 	closed   chan struct{}
 	heard    sync.Map
@@ -126,7 +128,7 @@ type bubbleClock struct {
 func (c bubbleClock) Now() clock.Time { return clock.Time{Wall: time.Now(), Boot: time.Since(c.began)} }
 
 func newCrowd(t *testing.T, seed uint64, sites, each int) *crowd {
-	c, specs := &crowd{rng: rand.New(rand.NewPCG(seed, 0)), ailing: map[[2]int]ailment{}}, []spec{}
+	c, specs := &crowd{began: time.Now(), rng: rand.New(rand.NewPCG(seed, 0)), ailing: map[[2]int]ailment{}}, []spec{}
 	var hints []directory.Hint
 	for i := range sites * each {
 		site := i % sites
@@ -139,9 +141,9 @@ func newCrowd(t *testing.T, seed uint64, sites, each int) *crowd {
 	}
 	members := rosterOf(t, specs)
 	for i, h := range c.hosts {
-		v := &view.View{Self: h.key, Roster: members}
+		h.view.Store(&view.View{Self: h.key, Roster: members})
 		config := transport.Config{
-			Key: keyOf(i), Log: testLog, View: func() *view.View { return v }, Network: h, Hints: hints, Clock: bubbleClock{began: time.Now()},
+			Key: keyOf(i), Log: testLog, View: h.view.Load, Network: h, Hints: hints, Clock: bubbleClock{began: time.Now()},
 		}
 		if i < sites {
 			config.Advertise = hints[i].Addrs

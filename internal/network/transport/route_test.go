@@ -230,3 +230,14 @@ func TestARelayThatWithholdsOnlyMessagesIsReplaced(t *testing.T) {
 		t.Error("the liar is still the relay")
 	}
 }
+
+func TestHubsWithNoFamilyInCommonTalkThroughOneThatHasBoth(t *testing.T) {
+	hubs := []spec{{voucher: true}, {site: 1, voucher: true}, {site: 2, voucher: true}, {site: 3, voucher: true}}
+	m := newMesh(t, []wan.Site{{Family: wan.Dual}, {Family: wan.IPv6}, {}, {}}, hubs...)
+	both, six, four, other := m.devices[0], m.devices[1], m.devices[2], m.devices[3]
+	m.link(both, six)
+	m.link(other, both)
+	m.link(four, other)
+	m.deliver(four, six)
+	m.deliver(six, other)
+}

@@ -14,8 +14,11 @@ import (
 
 // send sends a tunnel's or a link's packets, which carry no header of ours but for relays.
 func (m *Mux) send(to wire.Key, kind packet.Type, bodies ...[]byte) {
-	e := m.table.byID.get(packet.IDOf(to))
-	next, headers := m.table.way(m.config.View(), e)
+	v, e := m.config.View(), m.table.byID.get(packet.IDOf(to))
+	next, headers := m.table.way(v, e)
+	if kind == packet.Tunnel && e != nil && e.Relayed {
+		m.recent.keep(m.now(), v, to, bodies)
+	}
 	if next == nil || e.Key != to {
 		m.stepFor(&packet.Packet{Type: kind}, func(now time.Duration) {
 			for _, body := range bodies {

@@ -32,6 +32,7 @@ func newSystem(endpoint bool, logger *slog.Logger) *system {
 		logger.Warn("not using a proxy", "cause", err)
 	}
 	n := &system{endpoint: endpoint, host: hostWatch{dials: newDialler()}, proxy: proxy, newSorter: NewSorter}
+	n.nat64.lookUp = net.DefaultResolver.LookupNetIP
 	proxy.isLocal = func(addr netip.Addr) bool { return n.host.now().isLocal(addr.Unmap()) }
 	return n
 }
