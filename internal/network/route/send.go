@@ -125,7 +125,7 @@ func (n *Node) hand(p *peer, pkt packet.Packet) bool {
 		for _, r := range paths {
 			n.write(p, r.Hop, pkt)
 		}
-		return len(paths) > 0
+		return len(paths) > 0 && n.sharesFamily(p.key)
 	}
 	return moved && harmless
 }

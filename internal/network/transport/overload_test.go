@@ -370,8 +370,10 @@ func TestASlowHolderIsAskedAgainAfterALostLookup(t *testing.T) {
 		// seek reports whether one of site 1's laptops is found, with only its gateway to ask.
 		seek := func(laptop int, way ailment) bool {
 			c.mu.Lock()
-			for gateway := range sites {
-				c.ailing[[2]int{asker.index, gateway}] = ailment{}
+			for other := range c.hosts {
+				if gateway, neighbour := other < sites, other%sites == 0; gateway || neighbour {
+					c.ailing[[2]int{asker.index, other}] = ailment{}
+				}
 			}
 			c.ailing[[2]int{asker.index, 1}] = way
 			c.mu.Unlock()
