@@ -102,12 +102,7 @@ func (n *Node) sendTunnel(p *peer, pkt packet.Packet) {
 		p.unanswered++
 	}
 	stale := silence > timing.Idle && !pkt.Keepalive()
-	switch {
-	case p.path == path{} || p.lost:
-		n.seek(p, 0)
-	case stale || p.unanswered >= doubtAfter:
-		n.seek(p, n.grace(p))
-	}
+	n.checkIfDue(p, stale)
 	n.sendOn(p, p.path, pkt)
 	if p.search != nil && p.needsSpare() && !p.lost {
 		n.sendBySpares(p, pkt)
@@ -129,15 +124,18 @@ func (n *Node) sendTunnel(p *peer, pkt packet.Packet) {
 	}
 }
 
-// grace is how long a reply may still take before p's path is checked. A one-way flow expects none.
-func (n *Node) grace(p *peer) time.Duration {
-	if !n.flows(p) || !p.path.relayed() {
-		return n.timeout(p)
+// checkIfDue starts a search if p's path is in doubt. A relayed flow is checked sooner, as it has spare ways.
+func (n *Node) checkIfDue(p *peer, stale bool) {
+	switch eager := p.path.relayed() && n.flows(p); {
+	case p.path == path{} || p.lost:
+		n.seek(p, 0)
+	case eager && p.oneWay && p.unanswered > 0: // no reply is on its way
+		n.seek(p, 0)
+	case eager && p.unanswered >= doubtAfter:
+		n.seek(p, n.patience(p))
+	case stale || p.unanswered >= doubtAfter:
+		n.seek(p, n.timeout(p))
 	}
-	if p.oneWay {
-		return 0
-	}
-	return n.patience(p)
 }
 
 // seek starts a search for p, unless it is heard from in time.
