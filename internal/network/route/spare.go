@@ -80,6 +80,9 @@ func (n *Node) detours(p *peer) (ordered [][]wire.Key) {
 		for _, key := range way {
 			count += used[packet.IDOf(key)]
 		}
+		if n.startsInDoubt(way) {
+			count += 4 * packet.MaxRelays
+		}
 		return count + used[packet.IDOf(way[0])] // a shared hub counts twice
 	}
 	for len(all) > 0 {
@@ -92,6 +95,11 @@ func (n *Node) detours(p *peer) (ordered [][]wire.Key) {
 	return ordered
 }
 
+func (n *Node) startsInDoubt(way []wire.Key) bool {
+	hub := n.find(way[0])
+	return hub != nil && n.doubts(hub)
+}
+
 // keepSpares chooses p's spare ways again now and then, and keeps paths open to their hubs.
 func (n *Node) keepSpares(p *peer) {
 	if p.spareOf == p.path && n.now-p.sparedAt < timing.Chores {
@@ -99,7 +107,7 @@ func (n *Node) keepSpares(p *peer) {
 	}
 	if _, borders := n.ways(p.key); !n.dir.Located(p.key) || !lists.Every(borders, n.dir.Located) {
 		n.locate(p)
-	} else if n.now-p.lookedUp > timing.Upgrade {
+	} else if n.now-p.lookedUp > timing.Upgrade || slices.ContainsFunc(p.spares, n.startsInDoubt) {
 		n.lookUp(p)
 	}
 	n.chooseSpares(p)
