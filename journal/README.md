@@ -47,6 +47,8 @@ the day, often from a busy machine, and serve to compare options. [Performance](
 | [pulling-from-bad-peers](pulling-from-bad-peers.md) | Whom does a device ask next, when peers stall or lie? |
 | [disk](disk.md) | How does a removal bite while the disk is slow or full? |
 | [inside-one-device](inside-one-device.md) | What does an order cost one daemon, and should the deciding message be short? |
+| [removals-first](removals-first.md) | How does an order get past checks, floods and a full uplink? |
+| [spare-ways](spare-ways.md) | How does a relayed flow outlive its hub, without waiting for a timeout? |
 | [order-lane](order-lane.md) | How does an order get past costly messages, large imports and a full disk? |
 | **Routes** | |
 | [one-socket](one-socket.md) | How do tunnels, links and orders share one port without waiting for each other? |

@@ -26,7 +26,7 @@ Longest silence of any flow, in seconds, on a shared machine. Each figure is one
 | one spare, four ways in a round, and going round a hub in doubt | 2.5 | 3.1 | 2.9 |
 | two spares | 3.1 | 2.6 | 2.9 |
 | a one-way flow is checked without waiting for three packets | 2.7, 2.6 | 3.3, 1.9 | |
-| a hub in doubt is no spare | FINAL
+| a hub in doubt is no spare | 2.6, 2.2 | 2.7, 2.7 | |
 
 The three changes of the second row were not measured apart.
 

@@ -25,9 +25,12 @@ func TestKnownIssueAMeshWithSlowHubsIsLateInFallingIdle(t *testing.T) {
 // The vouchers retried for 100 s without a quorum for one entry, so each round had come to last 20 s when the faults ended.
 func TestKnownIssueASealCanBeLateAfterALongStall(t *testing.T) {
 	t.Parallel()
-	if r := Run(520146, Options{Design: Shipped}); r.Misses[Sealed] == "" {
-		t.Error("it was sealed in time")
+	for _, seed := range []uint64{520146, 606172} { // any change to the routes moves the round against the faults' end
+		if r := Run(seed, Options{Design: Shipped}); r.Misses[Sealed] != "" {
+			return
+		}
 	}
+	t.Error("both were sealed in time")
 }
 
 // All four hubs of 29 sites are thinned to 256 kbit/s. Two removals fill that, and the sites' dials, records and seals keep it full.
