@@ -24,6 +24,9 @@ var (
 )
 
 func TestSeeds(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes many seconds of processor time")
+	}
 	var from, to uint64
 	if _, err := fmt.Sscanf(*seedRange, "%d:%d", &from, &to); err != nil {
 		t.Fatalf("-seeds wants FROM:TO: %v", err)
