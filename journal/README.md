@@ -89,6 +89,7 @@ the day, often from a busy machine, and serve to compare options. [Performance](
 | [monitoring](monitoring.md) | How do metrics and a console cost an idle daemon nothing? |
 | [seeing-the-fleet](seeing-the-fleet.md) | How does every voucher know of a dark clinic in two minutes, when hubs may lie? |
 | [tests-that-can-fail](tests-that-can-fail.md) | Which security checks could be deleted with no test failing? |
+| [quick-ci](quick-ci.md) | What did the checks run twice or leave idle, and which may overlap? |
 | [simulator](simulator.md) | What makes the simulator able to fail, and what did it find? |
 | [judging-reach](judging-reach.md) | How do we know that an order reaches every connected device, whatever has failed? |
 | [simulating-overload](simulating-overload.md) | What must the simulator charge for to see a collapse, and which one was left? |

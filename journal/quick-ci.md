@@ -1,0 +1,45 @@
+# Making the checks quick
+
+**Problem.** At 58bc3ff `.ci/run` took 36 minutes on 32 cores, one step after another. It stopped at the first failure and printed no times.
+Unit tests that go by the clock failed now and then.
+
+## Where the time went
+
+These figures are from four cores of a busy machine, so they give processor time.
+
+| finding | how it showed |
+|---|---|
+| Every unit test and both simulators ran twice, the second time beside `e2e` | Go's cache of results is keyed by `-timeout`, and only the second command had one. The first was there to keep the simulators away from `e2e`, and did not. One pass costs over 1,300 s |
+| Each test on TUN linked the program again | `go build` caches packages, and not programs |
+| The scenarios and stories mostly wait, for about 17 minutes in all | `churn` used 70 s in its 90, `eclipse` 44 in 86, `hostile` 87 in 45, `rural` 300 in 105 and `hubs-stall` 378 in 125. The largest story used over 600 s, and a small one 92 |
+| A sync can wait many seconds while compilers write | a package whose tests use 0.08 s took 30 s, with 3 GB of unwritten files on the machine |
+
+## The order
+
+First comes everything that only computes, all at once. Then the disk is synced, and the steps that go by the clock follow.
+The small scenarios, the independent ones and the stories run side by side, which by the figures above needs about 20 of the 32 cores.
+
+| change | gains by itself, as estimated from those figures |
+|---|---|
+| the same `-timeout` everywhere | 1 to 2 minutes, and `e2e` no longer competes with the simulators |
+| linting, vetting, simulating and weakening at once | about 3 minutes, in which each used to end on a few cores |
+| scenarios and stories side by side | about 10 minutes |
+| copying the program out of `go run`'s cache | one link for each test on TUN |
+| a cache in memory for the 237 weakened builds, deleted afterwards | no time: it compiles the libraries once more. Those builds no longer stay on the disk |
+
+## What lost
+
+- **Simulators at idle priority beside the timed steps.** That would hide the whole first phase. But priority does not cover the disk, and the weakened builds write gigabytes.
+- **More scenarios at once.** With three scenarios, two stories and a compiler on four cores, `rural` and `hubs-stall` failed, and the largest story had not ended after 10 minutes.
+- **The two scenarios of 1,000 daemons beside anything else.** Not tried: they have limits on time, and starting them takes every core.
+
+## Splitting `e2e`
+
+Go runs packages side by side, and gives each as many tests at once as there are cores. Nine packages would have run nine times the load of one, so each takes a sixth of the cores.
+
+## Looking for flaky tests
+
+Seventeen packages that use real sockets, disks or timers were run while their processes were stopped at random, for up to 0.8 s at a time and half of the time in all.
+The slower ones ran once, and the quickest 29 times. `transport` failed two tests, which measure a gap and count bytes by the real clock.
+The lab's network can now carry packets in memory, so that package's tests on it run under `testing/synctest`, with the same limits. One that reads the system's clock for a lease stays in real time.
+The run of `cli` showed nothing: its scripts were edited meanwhile, and one of its tests pauses a daemon, which this method wakes.
