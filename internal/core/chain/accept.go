@@ -131,7 +131,7 @@ func (l *Ledger) checkSeal(n *Node, saved bool, c *Certificate) error {
 // accept moves the head up to a sealed entry.
 func (l *Ledger) accept(n *Node, seal *Certificate) {
 	for _, step := range l.path(n) {
-		if step == n {
+		if step.tallies = l.auditTallies(step); step == n {
 			l.archive(step, seal)
 		} else {
 			l.archive(step, nil)
@@ -160,5 +160,6 @@ func (l *Ledger) moveHead(n *Node, seal *Certificate, encoded ...roster.Part) {
 	l.reviewOrders()
 	l.dropProofs()
 	l.prune()
+	l.reviewTallies()
 	l.storeState()
 }

@@ -61,7 +61,7 @@ func (l *Ledger) acceptedNode(position uint64) *Node {
 	if l.disk.fail(err); err != nil {
 		return nil
 	}
-	n.Votes, n.Saved = r.Votes, true
+	n.Votes, n.tallies, n.Saved = r.Votes, r.Tallies, true
 	return n
 }
 
@@ -226,6 +226,7 @@ func (l *Ledger) addPast(records []Record) error {
 		s.Floor, s.Whole = 0, 0
 	}
 	l.review()
+	l.reviewTallies()
 	l.storeState()
 	return nil
 }
@@ -243,6 +244,9 @@ func (l *Ledger) checkPast(r Record, want Ref, judges *Mandate, later []*Node) (
 		return nil, fmt.Errorf("%w: old entry %d names unknown admins", ErrInvalid, h.Position)
 	}
 	n.Votes = r.Votes
+	if err := n.keepTallies(l.scope, judges, r.Tallies); err != nil {
+		return nil, err
+	}
 	if !quorate(h, judges, r.Votes) && l.adoptedLater(r, judges, later) {
 		return n, checkVotes(l.scope, h, n.Hash, judges, r.Votes)
 	}

@@ -40,6 +40,9 @@ func (a *Audit) Next(r Record) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := n.keepTallies(a.Scope, a.head.mandate, r.Tallies); err != nil {
+		return nil, err
+	}
 	switch {
 	case r.Seal != nil && a.unsealed != nil && !h.Reseat:
 		return nil, fmt.Errorf("%w: authority entry %v has no seal", wire.ErrUnderSigned, a.unsealed)

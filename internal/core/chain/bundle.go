@@ -33,6 +33,8 @@ type Bundle struct {
 	// Removals holds complete removals, where Orders holds signatures that may add up to one.
 	Removals []RemovalCertificate `cbor:"40,keyasint,omitempty"`
 
+	// Tallies holds approvals of changes that wait. They are encoded among the Locks: see Wrapped.
+	Tallies []Tally `cbor:"-"`
 	// Under is a position by which the admins that the sender counts Orders under were in office. A reader
 	// whose head stays below it leaves them, since an earlier quorum may be smaller. It is not encoded: each carrier states it.
 	Under uint64 `cbor:"-"`
@@ -41,7 +43,7 @@ type Bundle struct {
 // Empty reports whether the bundle holds no object for a ledger.
 func (b Bundle) Empty() bool {
 	return b.Checkpoint == nil && b.Trail == nil &&
-		len(b.Withdrawals)+len(b.Records)+len(b.Votes)+len(b.Seals)+len(b.Locks)+len(b.Orders)+len(b.Removals)+len(b.Proofs)+len(b.Past) == 0
+		len(b.Withdrawals)+len(b.Records)+len(b.Votes)+len(b.Seals)+len(b.Locks)+len(b.Orders)+len(b.Removals)+len(b.Proofs)+len(b.Past)+len(b.Tallies) == 0
 }
 
 // An encoded bundle starts with these bytes, a version byte and a 32-bit length.
@@ -52,7 +54,9 @@ const (
 )
 
 // Encode returns the bundle as `qmesh export` writes it.
-func (b Bundle) Encode() []byte {
+func (b Bundle) Encode() []byte { return b.Wrapped().encode() }
+
+func (b Bundle) encode() []byte {
 	out := make([]byte, bundlePrefix, b.room())
 	out[copy(out, bundleMagic)] = bundleVersion
 	return stateLength(wire.Append(out, &b), 0)
@@ -91,8 +95,11 @@ func DecodeBundle(data []byte) (Bundle, error) {
 		return Bundle{}, err
 	}
 	b, err := wire.Decode[Bundle](data[bundlePrefix:])
+	if err != nil {
+		return Bundle{}, err
+	}
 	b.Under = b.Checkpoint.adminsEntry()
-	return b, err
+	return b.Unwrapped()
 }
 
 // bundleSize reads the length of what follows the prefix.

@@ -59,7 +59,10 @@ func (l *Ledger) addRecord(r *Record) error {
 		l.passOnVotes(n, fresh)
 		l.count(n, fresh)
 	case r.Seal == nil:
-		return wire.ErrReplayed
+		return cmp.Or(l.addTallies(r.Tallies), error(wire.ErrReplayed))
+	}
+	if err := l.addTallies(r.Tallies); err != nil {
+		return err
 	}
 	if r.Seal != nil {
 		l.accept(n, r.Seal)
@@ -311,6 +314,7 @@ func (l *Ledger) evict(admin wire.Key, n *Node) bool {
 	for _, old := range l.nodes {
 		if old.Header.Opener() && !old.Saved && len(old.Votes) == 1 && old.Voted(admin) && !parents[old.Hash] && bySlot(old, n) < 0 {
 			l.forget(old)
+			l.reviewTallies()
 			return true
 		}
 	}

@@ -290,7 +290,7 @@ func (l *Ledger) checkHead(c *Checkpoint, steps []Step) (*Node, *Certificate, er
 		n.judges = after
 	}
 	n.place(earlier)
-	return n, seal, nil
+	return n, seal, n.keepTallies(l.scope, n.judges, c.Head.Tallies)
 }
 
 // sealedIn reports whether an authority entry has its seal, if it is among steps.
@@ -320,6 +320,7 @@ func (l *Ledger) jump(n *Node, seal *Certificate, trail *Trail, parts []roster.P
 	if !l.Empty() {
 		next = l.head.Header.Position + 1
 		for _, held := range l.savedIn(trail) {
+			held.tallies = l.auditTallies(held)
 			l.archive(held, nil)
 			next++
 		}

@@ -23,6 +23,7 @@ const (
 	barPrefix   = "cb"
 	proofPrefix = "ce"
 	wordPrefix  = "cw"
+	tallyPrefix = "ct"
 
 	certificatePrefix = "cx"
 
@@ -41,6 +42,7 @@ func indexKey(id wire.Hash) string     { return "ci" + string(id[:]) }
 func nodeKey(hash wire.Hash) string    { return nodePrefix + string(hash[:]) }
 func orderKey(id wire.Hash) string     { return orderPrefix + string(id[:]) }
 func wordKey(id wire.Hash) string      { return wordPrefix + string(id[:]) }
+func tallyKey(id wire.Hash) string     { return tallyPrefix + string(id[:]) }
 func barKey(key wire.Key) string       { return barPrefix + string(key[:]) }
 func proofKey(admin wire.Key) string   { return proofPrefix + string(admin[:]) }
 
@@ -179,6 +181,7 @@ func Open(c Config) (*Ledger, error) {
 	l := &Ledger{
 		scope: c.Scope, pin: c.Pin, self: c.Self, disk: disk{store: c.Disk},
 		byHash: map[wire.Hash]*Node{}, book: newOrderBook(), words: newWordBook(), dates: newWordBook(), proofs: map[wire.Key]*Proof{},
+		boxes: map[wire.Hash]ballotBox{},
 	}
 	switch stored := l.disk.get(stateKey); {
 	case stored == nil && (l.disk.get(stepKey(0)) != nil):
@@ -292,6 +295,11 @@ func (l *Ledger) openPending() error {
 		}
 		n.Votes = r.Votes
 		l.hold(n)
+	}
+	for _, t := range readAll[Tally](&l.disk, tallyPrefix) {
+		if c := l.HeldChange(t.Change); c != nil {
+			l.boxes[t.Change] = ballotBox{t, c}
+		}
 	}
 	l.markSaved()
 	l.enforce(sortedKeys(l.book.naming))

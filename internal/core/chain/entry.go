@@ -178,6 +178,8 @@ type Record struct {
 	Entry Entry        `cbor:"1,keyasint"`
 	Votes []Vote       `cbor:"2,keyasint,omitempty"`
 	Seal  *Certificate `cbor:"3,keyasint,omitzero"`
+	// Tallies says who approved an accepted entry's changes. No rule depends on it.
+	Tallies []Tally `cbor:"30,keyasint,omitempty"`
 }
 
 // size estimates the encoded length from above.
@@ -186,6 +188,12 @@ func (r *Record) size() int {
 	n := 400 + len(r.Entry.Body) + 34*(len(h.Lists)+len(h.Drops)+len(h.Convicts)) + len(r.Votes)*(210+34*len(h.Drops))
 	for i := range r.Votes {
 		n += 44 * len(r.Votes[i].Heard)
+	}
+	for _, t := range r.Tallies {
+		n += 150
+		for _, a := range t.Approvals {
+			n += 130 + 44*len(a.Heard)
+		}
 	}
 	if r.Seal != nil {
 		n += 120 + 67*len(r.Seal.Sigs) + len(r.Seal.Signers)

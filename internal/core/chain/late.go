@@ -99,7 +99,7 @@ func (l *Ledger) LateChanges() []LateWithdrawal {
 // lateAmong looks for some changes in the held entries and the newest accepted ones.
 func (l *Ledger) lateAmong(ids []wire.Hash) (found []LateWithdrawal) {
 	ids = sortedSet(ids)
-	nodes := l.Nodes()
+	nodes, found := l.Nodes(), l.lateApprovals(ids)
 	if slices.ContainsFunc(ids, l.indexed) {
 		for position := range l.newest(near) {
 			if n := l.acceptedNode(position); n != nil && position > 0 {

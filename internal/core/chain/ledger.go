@@ -55,6 +55,7 @@ type Ledger struct {
 	book   orderBook
 	words  wordBook
 	dates  wordBook
+	boxes  map[wire.Hash]ballotBox // by change
 	// judge is the head's mandate, with the earlier quorums that the dates keep in force.
 	judge  *Mandate
 	judges *removal.Judges
@@ -133,6 +134,7 @@ func (l *Ledger) Clone() *Ledger {
 	c.disk.pending = maps.Clone(l.disk.pending)
 	c.book, c.proofs, c.stage = l.book.clone(), maps.Clone(l.proofs), stage{}
 	c.words, c.dates = l.words.clone(), l.dates.clone()
+	c.boxes = maps.Clone(l.boxes)
 	c.nodes, c.byHash = nil, make(map[wire.Hash]*Node, len(l.nodes))
 	for _, n := range l.nodes {
 		c.nodes = append(c.nodes, new(*n))
@@ -183,6 +185,7 @@ func (l *Ledger) AddWithin(b Bundle, budget Budget) (News, error) {
 	}
 	if !l.Empty() {
 		each(v, late, l.addWithdrawal)
+		each(v, b.Tallies, l.addTally)
 		l.addRest(&b, v)
 	} else if b.Checkpoint == nil && len(b.Records) == 0 && !b.Empty() {
 		v.note(errNoLog)
@@ -322,7 +325,7 @@ func (l *Ledger) path(n *Node) (path []*Node) {
 	return path
 }
 
-// Pending returns everything that waits: entries with their votes, orders, proofs and withdrawals.
+// Pending returns everything that waits: entries with their votes, approvals, orders, proofs and withdrawals.
 func (l *Ledger) Pending() Bundle {
 	b := l.bundle()
 	for _, n := range l.nodes {
@@ -330,7 +333,7 @@ func (l *Ledger) Pending() Bundle {
 			b.Records = append(b.Records, n.Record())
 		}
 	}
-	b.Removals = l.Certificates(l.book.unlogged...)
+	b.Removals, b.Tallies = l.Certificates(l.book.unlogged...), l.pendingTallies()
 	b.Orders, b.Proofs, b.Withdrawals = l.Uncertified(), l.Proofs(), append(l.Withdrawals(), l.current(l.dates)...)
 	return l.Qualify(b)
 }

@@ -33,6 +33,8 @@ type Node struct {
 	Roster *roster.Roster
 
 	judges *Mandate
+	// tallies is set once the entry is accepted.
+	tallies []Tally
 	// The rest is set along with Roster, and describes the log after this entry.
 	mandate           *Mandate
 	authority, admins Ref
@@ -44,7 +46,7 @@ type Node struct {
 func (n *Node) Ref() Ref { return Ref{Position: n.Header.Position, Hash: n.Hash} }
 
 // Record returns the entry with its votes.
-func (n *Node) Record() Record { return Record{Entry: n.Entry, Votes: n.Votes} }
+func (n *Node) Record() Record { return Record{Entry: n.Entry, Votes: n.Votes, Tallies: n.tallies} }
 
 // Voted reports whether an admin's vote on the entry is held.
 func (n *Node) Voted(admin wire.Key) bool { return voted(n.Votes, admin) }

@@ -59,6 +59,10 @@ func underItsAdmins(take func(Bundle, bool) error) func(Bundle, bool) error {
 	var under uint64
 	var qualification []Certificate
 	return func(b Bundle, whole bool) error {
+		b, err := b.Unwrapped()
+		if err != nil {
+			return err
+		}
 		if own := b.qualification(); len(own) > 0 {
 			qualification = own
 		} else if len(b.Orders) > 0 {

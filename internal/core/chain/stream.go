@@ -32,7 +32,9 @@ func fieldsBelowPast(r *wire.Reader) (below []byte, key uint64, left int) {
 // encodeAroundPast encodes what comes before and after the records of b, given a Past of so many records and bytes.
 func (b Bundle) encodeAroundPast(records, size int) (before, after []byte) {
 	b.Past = nil
-	all := b.Encode()
+	b.Locks = slices.Clip(b.Locks)
+	b.wrapTallies(0, b.Tallies)
+	all := b.encode()
 	below, _, _ := fieldsBelowPast(wire.NewReader(all))
 	split := bundlePrefix + 1 + len(below)
 	if before, after = all[:split], bytes.Clone(all[split:]); records > 0 {

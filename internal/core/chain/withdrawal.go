@@ -216,6 +216,7 @@ func (l *Ledger) addWithdrawal(in Withdrawal) error {
 		l.tallyVotes(l.nodes...)
 	} else {
 		l.shedSignatures(w.Keys)
+		l.reviewTallies()
 		l.noteTooLate(append(l.tooLate(w.Keys), l.lateAmong(w.Changes)...), w.Admin)
 	}
 	return nil

@@ -12,7 +12,7 @@ import (
 )
 
 // An item is a short name for one thing held above the accepted head: an entry,
-// a vote, a signature on an order, an order's effect on one key, a proof or a withdrawal.
+// a vote, an approval, a signature on an order, an order's effect on one key, a proof or a withdrawal.
 // It only says what to send, and nothing is trusted because of it.
 type item uint64
 
@@ -52,8 +52,10 @@ type holdings struct {
 	// withdrawals holds the item of each of pending.Withdrawals, and quorate says which of pending.Records are.
 	withdrawals []item
 	quorate     []bool
-	items       []item
-	digest      digest
+	// tallies holds the items of each of pending.Tallies.
+	tallies [][]item
+	items   []item
+	digest  digest
 }
 
 type orderItems struct {
@@ -75,6 +77,10 @@ func (r *Replica) holdings() *holdings {
 		for _, v := range rec.Votes {
 			h.items = append(h.items, voteItem(v))
 		}
+	}
+	for _, t := range h.pending.Tallies {
+		named := r.nameTally(t)
+		h.tallies, h.items = append(h.tallies, named), append(h.items, named...)
 	}
 	unlogged := setOf(r.ledger.Unlogged())
 	for _, o := range h.pending.Orders {
@@ -100,6 +106,21 @@ func (r *Replica) holdings() *holdings {
 	}{r.ledger.Head().Hash, h.items})
 	h.digest = digest(sum[:])
 	return h
+}
+
+// nameTally names each approval of an undecided change. Once the change is decided, it no longer
+// matters which of an admin's approvals a device holds, or whether it holds a withdrawn one.
+func (r *Replica) nameTally(t chain.Tally) (items []item) {
+	if _, decided := r.ledger.Tally(t.Change); decided {
+		for _, admin := range r.ledger.Willing(t.Change) {
+			items = append(items, itemOf('d', t.Change, admin))
+		}
+		return append(items, itemOf('d', t.Change, wire.Key{}))
+	}
+	for _, a := range t.Approvals {
+		items = append(items, itemOf('a', t.Change, sha256.Sum256(a.Sig[:])))
+	}
+	return items
 }
 
 // nameOrder names a complete order by the keys that it bars, so that it does
@@ -223,7 +244,7 @@ func inMessages(b chain.Bundle) (bundles []chain.Bundle) {
 }
 
 // packBeyond packs what a peer lacks: orders and proofs, and then, if entries is
-// true, the entries and votes, parents first.
+// true, the entries and votes, parents first, and the approvals.
 func (h *holdings) packBeyond(p *packer, theirs []item, entries bool) {
 	unbarred := func(key wire.Key) bool { return h.has(barItem(key)) && !among(theirs, barItem(key)) }
 	for _, c := range h.pending.Removals {
@@ -256,6 +277,11 @@ func (h *holdings) packBeyond(p *packer, theirs []item, entries bool) {
 		}
 		for _, v := range lacking {
 			pack(p, &p.Votes, v)
+		}
+	}
+	for i, items := range h.tallies {
+		if entries && exceeds(items, theirs) {
+			pack(p, &p.Tallies, h.pending.Tallies[i])
 		}
 	}
 }

@@ -135,7 +135,7 @@ func (r *Replica) ImportPiece(now clock.Time, in *Intake, b chain.Bundle, bar Ba
 }
 
 func count(b chain.Bundle) int {
-	n := len(b.Withdrawals) + len(b.Records) + len(b.Votes) + len(b.Seals) + len(b.Orders) + len(b.Removals) + len(b.Proofs) + len(b.Past)
+	n := len(b.Withdrawals) + len(b.Records) + len(b.Votes) + len(b.Seals) + len(b.Orders) + len(b.Removals) + len(b.Proofs) + len(b.Past) + len(b.Tallies)
 	if b.Checkpoint != nil {
 		n++
 	}

@@ -122,6 +122,7 @@ func (r *Replica) signsOpenRemoval(b *chain.Bundle) bool {
 func gather(b, fresh *chain.Bundle) {
 	b.Records, b.Orders, b.Proofs = append(b.Records, fresh.Records...), append(b.Orders, fresh.Orders...), append(b.Proofs, fresh.Proofs...)
 	b.Withdrawals, b.Removals = append(b.Withdrawals, fresh.Withdrawals...), append(b.Removals, fresh.Removals...)
+	b.Tallies = append(b.Tallies, fresh.Tallies...)
 	for _, v := range fresh.Votes {
 		i := slices.IndexFunc(b.Records, func(r chain.Record) bool { return len(r.Votes) > 0 && r.Votes[0].Entry == v.Entry })
 		// A withdrawn vote is fresh a second time if the ledger sheds it and hears it again.
@@ -168,7 +169,7 @@ func (r *Replica) pushBatchTo(l *link, body []byte) {
 
 func (r *Replica) pushMessage(b chain.Bundle) []byte {
 	b.Log = r.cfg.Scope.Log
-	return Frame(KindPush, wire.Encode(push{Length: r.length(), Objects: r.ledger.Qualify(r.ledger.Legible(b))}))
+	return Frame(KindPush, wire.Encode(push{Length: r.length(), Objects: r.ledger.Qualify(r.ledger.Legible(b)).Wrapped()}))
 }
 
 func (r *Replica) push(l *link, body []byte, limit int) {

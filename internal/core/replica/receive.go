@@ -155,6 +155,10 @@ func (r *Replica) receivePush(from wire.Key, m push) error {
 
 // offered adds what a peer sent from a log of some length. A stranger may only advance the head.
 func (r *Replica) offered(from wire.Key, b chain.Bundle, length uint64) (chain.News, error) {
+	b, err := b.Unwrapped()
+	if err != nil {
+		return chain.News{}, err
+	}
 	b.Under = max(length, 1) - 1
 	if !r.syncs(from) {
 		b = chain.Bundle{Log: b.Log, Checkpoint: b.Checkpoint, Records: b.Records, Seals: b.Seals}

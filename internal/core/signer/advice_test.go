@@ -30,7 +30,7 @@ func TestAReplacementSaysThatItHandsOnNoSeatThatCameLater(t *testing.T) {
 }
 
 func TestAdviceToGoWithoutAChangeNamesThoseWhoCan(t *testing.T) {
-	w := newWorld(t, 9, 0)
+	w := inFormat(t, 3)
 	ids := w.split([]int{1}, []int{2})
 	w.approve(w.mesh, "", 1)
 	const want = "have 5 admins who never signed that approve only this and then once more"

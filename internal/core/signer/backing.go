@@ -19,7 +19,7 @@ func (b *board) backed(h *held) bool {
 	if b.IsSaved(h.id) || slices.ContainsFunc(h.holders, reseats) {
 		return true
 	}
-	meant := len(lists.Without(b.Signers(h.id), b.Rejecters(h.Change, h.id))) > 0
+	meant := len(b.Backers(h.Change, h.id)) > 0
 	return b.Decided(h.id) || meant && !b.refused(h.named)
 }
 

@@ -25,11 +25,11 @@ func TestSigningAtASiteThatIsBehindBarsOnlyWhatWasAskedFor(t *testing.T) {
 }
 
 func TestARemovalThatIsPassedOverIsNamedByItsID(t *testing.T) {
-	w := newWorld(t, 9, 0)
+	w := withApprovals(t, 9, 0)
 	removal := w.propose(1, w.mesh, w.remove(laptop))
 	edit := w.propose(5, w.mesh, w.tag("clinic-2-device-1", "y"))
 	w.approve(w.mesh, edit, 6, 7, 8, 9, 6)
-	if notes := strings.Join(w.item(edit).Notes, "\n"); !strings.Contains(notes, "It passes over "+removal) {
+	if notes := strings.Join(w.item(edit).Notes, "\n"); !strings.Contains(notes, "It waits behind change "+removal) {
 		t.Errorf("%s is passed over, and the advice is: %s", removal, notes)
 	}
 }

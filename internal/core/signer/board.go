@@ -2,6 +2,7 @@ package signer
 
 import (
 	"slices"
+	"sync"
 
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
@@ -24,6 +25,8 @@ type board struct {
 	viability map[*chain.Node]bool
 	signers   map[*chain.Node][]wire.Key // who may sign an opener
 	queues    map[wire.Key]map[*chain.Node]bool
+	open      map[*chain.Node]bool
+	obstacles func() []*held
 }
 
 // A held change is one that an entry on the board holds.
@@ -48,6 +51,7 @@ func read(v *safety.View, known names) *board {
 // count takes in the votes on some of the board's entries.
 func (b *board) count(nodes ...*chain.Node) {
 	b.viability, b.signers, b.queues = map[*chain.Node]bool{}, map[*chain.Node][]wire.Key{}, map[wire.Key]map[*chain.Node]bool{}
+	b.open, b.obstacles = map[*chain.Node]bool{}, sync.OnceValue(b.findObstacles)
 	for _, n := range nodes {
 		for _, v := range n.Votes {
 			b.tops[v.Admin] = safety.Higher(b.tops[v.Admin], n.Header.Slot)

@@ -28,7 +28,10 @@ func (b *board) explain(item *Item, holders []*chain.Node) {
 		item.Needs, item.Signed = best.Needs(), adminNames(a, best.Backers())
 		signers = lists.Without(signers, best.Backers())
 	}
-	switch {
+	item.Voted = item.Signed
+	switch unsaved := best == nil || !best.Saved && !best.Header.Reseat; {
+	case unsaved && b.hasApprovals() && !b.Frozen && !item.Reseat:
+		b.explainPlace(item, best, holders)
 	case best == nil:
 		b.explainDisplaced(item, holders)
 	case best.Saved:
@@ -49,12 +52,18 @@ func (b *board) explain(item *Item, holders []*chain.Node) {
 	if item.Stage != Saved && !item.Reseat && b.Frozen { // approving all would sign the rivals that froze the log
 		item.Next = approving(item.ID)
 	}
+	if t, decided := b.Ledger.Tally(item.id); decided || len(t.Approvals) > 0 && len(t.Approvals) >= len(item.Signed) {
+		item.Signed, signers = adminNames(b.Head.Roster.Authority(), t.Admins()), lists.Without(signers, t.Admins())
+	}
+	if item.placed && item.Decided {
+		signers = nil
+	}
 	if against := b.rejecters(item); len(against) > 0 && item.Stage != Saved {
 		item.Against, signers = adminNames(b.Head.Roster.Authority(), against), lists.Without(signers, against)
 		item.say("Rejected by %s.", list(item.Against))
 	}
 	item.Earlier = adminNames(a, signers)
-	if len(signers) > 0 {
+	if ordered := item.placed && new(item.Change()).OnlyRemoves(); len(signers) > 0 && !ordered {
 		item.say("%s signed it before it moved, and must sign again to count.", list(item.Earlier))
 	}
 	if c := item.Change(); !item.pardon && item.Stage != Saved && b.Ledger.Fate(item.id, c.Base, b.Head.Hash) == chain.Unknown && !c.OnlyRemoves() {
@@ -63,6 +72,39 @@ func (b *board) explain(item *Item, holders []*chain.Node) {
 	}
 	b.countOrder(item)
 }
+
+// explainPlace is for a log with approvals, where losing a place costs a change no consent. Best is its likeliest entry, or nil.
+func (b *board) explainPlace(item *Item, best *chain.Node, holders []*chain.Node) {
+	c := item.Change()
+	if item.placed = true; best != nil {
+		item.Stage = Waiting
+	}
+	switch {
+	case b.unasked(name(&c, c.ID())):
+		b.explainDecided(item, best)
+	case len(holders) == 0:
+		item.say("No entry holds it yet.")
+		item.placed = false
+	case best == nil:
+		item.say("It has lost its place in the queue. Its approvals still count.")
+		if slices.ContainsFunc(holders, func(n *chain.Node) bool { return b.Line(n) != nil }) { // so have its rivals
+			item.Next = "qmesh approve --all"
+		}
+	case b.front(best) != best:
+		line := b.Line(best)
+		item.say("It is queued behind %s.", b.someOf(item, 0, line[:len(line)-1]...))
+		item.Next = "qmesh approve --all"
+	case b.rivalled(best) || len(best.IDs) > 1: // approving them together saves a round of votes
+		item.Next = "qmesh approve --all"
+	}
+}
+
+// rivalled reports whether another candidate has an entry's slot.
+func (b *board) rivalled(n *chain.Node) bool {
+	return slices.ContainsFunc(b.Nodes, func(o *chain.Node) bool { return o != n && o.Header.Slot == n.Header.Slot && b.Line(o) != nil })
+}
+
+func rejecting(ids ...string) string { return "qmesh reject " + strings.Join(ids, " ") }
 
 func approving(ids ...string) string { return "qmesh approve " + strings.Join(ids, " ") }
 
@@ -176,9 +218,7 @@ func (b *board) explainWaiting(item *Item, n *chain.Node) {
 		item.say("It has its signatures, and lands as soon as what is ahead of it does. "+
 			"To go ahead instead, %d admins approve it again, and what it passes must be signed again too.", n.Needs())
 	}
-	if slices.ContainsFunc(b.Nodes, func(o *chain.Node) bool {
-		return o != line[0] && o.Header.Slot == line[0].Header.Slot && b.Line(o) != nil
-	}) {
+	if b.rivalled(line[0]) {
 		item.say("Admins signed another change at the same time. Nobody is at fault, and approving both joins them.")
 		item.Next = "qmesh approve --all"
 	}

@@ -51,7 +51,7 @@ func TestAnyFiveApprovalsLandAChange(t *testing.T) {
 			round, verdicts := 0, map[string]bool{goal.id: true}
 			for ; !goal.done(); round++ {
 				if round == patience {
-					t.Fatalf("admins %v cannot land %s\n%s", five, goal.id, w)
+					t.Fatalf("admins %v cannot land %s: %v\n%s", five, goal.id, w.item(goal.id).Notes, w)
 				}
 				for _, admin := range five {
 					if !goal.done() && !w.decide(admin, goal.id, true) {

@@ -24,11 +24,14 @@ type outlook struct {
 	places     map[wire.Hash]*chain.Node // the best candidate for each change, by the id that admins know
 }
 
-func (s *Session) outlook() *outlook {
+func (s *Session) outlook() *outlook { return s.outlookOver(anything) }
+
+// outlookOver reads only the lines that consist of some entries.
+func (s *Session) outlookOver(among func(*chain.Node) bool) *outlook {
 	o := &outlook{Session: s, backs: map[*chain.Node]bool{}, rank: map[*chain.Node][]int{}, places: map[wire.Hash]*chain.Node{}}
 	var best *chain.Node
 	for _, n := range s.Nodes {
-		if !o.reachable(n) {
+		if !o.reachable(n) || !among(n) {
 			continue
 		}
 		o.candidates, o.backs[n] = append(o.candidates, n), !s.hopeless(n) && s.stands(n)

@@ -32,7 +32,7 @@ type Result struct {
 	Proposed bool
 }
 
-// Sign signs whatever moves the approved changes on: removal orders first, then
+// Sign signs whatever moves the approved changes on: removal orders and approvals first, then
 // votes. After an error, discard both the session and its record.
 func (s *Session) Sign(o Options) (Result, error) {
 	var r Result
@@ -41,6 +41,9 @@ func (s *Session) Sign(o Options) (Result, error) {
 	}
 	s.rules.MayBeOld = o.MayBeOld
 	err := s.signOrders()
+	if !errors.As(err, new(safety.KeyError)) {
+		err = cmp.Or(s.signApprovals(), err)
+	}
 	for more := true; more && !errors.As(err, new(safety.KeyError)); o.Again = false {
 		r.Held = cmp.Or(r.Held, err)
 		more, err = s.step(o, &r)
@@ -49,8 +52,19 @@ func (s *Session) Sign(o Options) (Result, error) {
 		return Result{}, err
 	}
 	r.Held = cmp.Or(r.Held, err)
+	if err := s.signApprovals(); err != nil { // of the changes that this round has put into entries
+		return Result{}, err
+	}
 	r.Bundle = s.rules.Flush()
 	return r, nil
+}
+
+func (s *Session) signApprovals() error {
+	err := s.rules.SignApprovals()
+	if s.View != s.rules.View {
+		s.look()
+	}
+	return err
 }
 
 // step casts the next votes, and reports whether to look again afterwards.
@@ -62,6 +76,9 @@ func (s *Session) step(o Options, r *Result) (more bool, err error) {
 		return more && err == nil, err
 	}
 	view := s.outlook()
+	if d := view.drive(o); d != nil {
+		return d.step(o, r)
+	}
 	opens := view.needsTerm(o)
 	willOpen := opens && !o.FollowOnly && s.opened != s.Tip
 	if more, err = s.voteAll(view.toSign(willOpen && !o.Again)); more || err != nil {
@@ -78,9 +95,9 @@ func (s *Session) step(o Options, r *Result) (more bool, err error) {
 	}
 	if r.Proposed = r.Proposed || opens; willOpen {
 		s.opened = s.Tip
-		return true, view.proposeOnBase(o.Again)
+		return true, view.proposeOnBase(s.opener, o.Again)
 	}
-	return view.enqueue(o, r)
+	return view.enqueue(s.seeksAPlace, o, r)
 }
 
 // voteAll signs a long queue in one go, and reports whether it signed anything.
@@ -121,6 +138,6 @@ func (s *Session) vote(e chain.Entry) error {
 		return nil
 	}
 	s.count(s.Ledger.Node(e.Header.Hash()))
-	s.surveyed = nil
+	s.forgetAdvice()
 	return nil
 }

@@ -62,7 +62,7 @@ func BenchmarkBurstOf100(b *testing.B) {
 }
 
 func TestLoserOfARaceLandsAfterwards(t *testing.T) {
-	w := newWorld(t, 9, 0)
+	w := inFormat(t, 3)
 	ids := w.split([]int{1, 2, 3, 4, 5}, []int{6, 7, 8, 9})
 	w.expect("d0", "-d1")
 	if item := w.item(ids[1]); item.Stage != signer.Displaced || len(item.Earlier) != 4 {

@@ -15,12 +15,12 @@ import (
 )
 
 // proposeOnBase drafts and signs an entry on a saved parent. That is an opener, unless it has nothing to supersede.
-func (o *outlook) proposeOnBase(again bool) error {
+func (o *outlook) proposeOnBase(plan func() (chain.Proposal, error), again bool) error {
 	base := o.Base()
 	if o.Frozen && o.Thaws(&base.Header) && base != o.Head {
 		return fmt.Errorf("%w: the thaw must be accepted before anything can follow it", ErrUnsealed)
 	}
-	p, stuck := o.opener()
+	p, stuck := plan()
 	if stuck != nil {
 		return stuck
 	}
@@ -39,9 +39,9 @@ func (s *Session) isFree(slot chain.Slot) bool {
 	return safety.Above(slot, safety.Higher(s.Bar, s.Record.Top()))
 }
 
-// enqueue puts one change that has no place behind the best line, in an entry of its own, and reports whether it did.
-func (o *outlook) enqueue(opt Options, r *Result) (more bool, err error) {
-	for _, c := range o.due(o.end()) {
+// enqueue puts one of the eligible changes that have no place behind the best line, in an entry of its own, and reports whether it did.
+func (o *outlook) enqueue(eligible func(*named) bool, opt Options, r *Result) (more bool, err error) {
+	for _, c := range lists.Filter(o.due(o.end()), eligible) {
 		end := o.queueEnd(c)
 		if end == nil || o.place(c, true) != nil || slices.Contains(o.queued, c.public) {
 			continue
@@ -156,10 +156,15 @@ func inOrder(changes []*named) (sorted []*named) {
 	return sorted
 }
 
-// opener plans an entry that starts a term after the base. It lists every later entry, so that any admin can
-// sign it, and carries, omits or drops each change in those. The error is for one that it cannot pass.
+// opener plans a term for all that this admin wants, and would keep in the queue.
 func (s *Session) opener() (p chain.Proposal, stuck error) {
-	base, changes := s.Base(), s.cargo()
+	return s.openerOf(s.cargo(), func(c *named) bool { return !s.shelved(c) })
+}
+
+// openerOf plans an entry that starts a term after the base. It lists every later entry, so that any admin can
+// sign it, and carries, omits or drops each change in those. The error is for one that it cannot pass.
+func (s *Session) openerOf(changes []*named, keeps func(*named) bool) (p chain.Proposal, stuck error) {
+	base := s.Base()
 	p = chain.Proposal{Term: max(s.Record.Top().Term, s.Bar.Term) + 1, Changes: plain(changes)}
 	if s.Frozen {
 		p.Proofs = s.Ledger.Proofs()
@@ -185,7 +190,7 @@ func (s *Session) opener() (p chain.Proposal, stuck error) {
 			case carried[id] || passed[id] || s.Ledger.Fate(id, c.Base, base.Hash) == chain.Landed:
 			case s.Void(h) || h.Reseat, removals.spares(c), s.rules.Abandons(c.Change, id):
 				p.Omit = append(p.Omit, id)
-			case s.rules.Allowed(c.Change, id) && !s.shelved(c):
+			case s.rules.Allowed(c.Change, id) && keeps(c):
 				carry(c)
 			default:
 				p.Drops, passed[id] = append(p.Drops, id), true

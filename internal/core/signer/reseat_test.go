@@ -340,6 +340,8 @@ func BenchmarkReseatAfterLongQueues(b *testing.B) {
 // The admins sign a change and its cancellation, and then want the change after all. No motion can leave that entry out.
 func TestAReseatFollowsACancellationThatIsRegretted(t *testing.T) {
 	w := bereft(t, 5)
+	w.org = chaintest.New(chaintest.Spec{Admins: 5, Format: 3, Devices: chaintest.Clinics(4, 4), Cheap: true})
+	w.mesh = w.org.Ledger()
 	x := w.propose(1, w.mesh, w.add("x"))
 	w.reject(x, 1)
 	w.approve(w.mesh, w.cancelAsBefore(2, x, w.add("y")), 3)

@@ -123,7 +123,7 @@ func TestALateAdditionRepeatsNoRemovalAndNoGroupSecret(t *testing.T) {
 }
 
 func TestAnEditThatIsOwedIsCreditedToItsOwnSigners(t *testing.T) {
-	w := newWorld(t, 9, 0)
+	w := inFormat(t, 3)
 	add := w.add("locum")
 	site := w.saveOutOfSight(add, roster.Change{Edit: []roster.MemberEdit{{Key: add.Add[0].Key, Tag: []string{"guest"}}}})
 	pull(site, w.mesh)

@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 	"time"
 
 	"qmesh/internal/base/lists"
@@ -77,10 +78,12 @@ type Session struct {
 	dismissed []wire.Key
 	request
 	surveyed *Situation
-	opened   *chain.Node // the tip at which this sitting last proposed on the base
-	queued   []wire.Hash // what this sitting has queued, by the ids that admins know
-	moved    bool        // this sitting has proposed a motion
-	insists  bool        // this sitting has asked for a reseat by naming its vouchers
+	// unpressed and pressed say how this admin can help the decided changes.
+	unpressed, pressed func() help
+	opened             *chain.Node // the tip at which this sitting last proposed on the base
+	queued             []wire.Hash // what this sitting has queued, by the ids that admins know
+	moved              bool        // this sitting has proposed a motion
+	insists            bool        // this sitting has asked for a reseat by naming its vouchers
 }
 
 // Begin brings the record up to date with a ledger, which it does not change.
@@ -96,10 +99,17 @@ func (a Admin) Begin(l *chain.Ledger) *Session {
 
 // look reads the ledger and the record again, after either has changed.
 func (s *Session) look() {
-	s.board, s.surveyed, s.approvals = read(s.rules.View, s.names), nil, nil
+	s.board, s.approvals = read(s.rules.View, s.names), nil
+	s.forgetAdvice()
 	for id, a := range s.rules.Approvals() {
 		s.approvals = append(s.approvals, s.names.of(new(a.Change), id))
 	}
+}
+
+func (s *Session) forgetAdvice() {
+	s.surveyed = nil
+	s.unpressed = sync.OnceValue(func() help { return s.help(Options{}) })
+	s.pressed = sync.OnceValue(func() help { return s.help(Options{Unattended: true}) })
 }
 
 // Roster returns the membership as it will be once every saved change, and
@@ -129,16 +139,19 @@ func (s *Session) IsAdmin() error {
 // Unsent reports whether Sign has work that no surveyed item stands for: signatures
 // that the ledger lacked, or a vote on a motion that is left over from a reseat.
 func (s *Session) Unsent() bool {
-	unsent := s.rules.Unsent()
-	return !unsent.Empty() || s.rules.OwesWords() || s.LeftOver() || len(lists.Among(s.toRecall(), s.IdleMotions())) > 0
+	owes := !s.rules.Unsent().Empty() || s.rules.OwesWords() || s.rules.OwesApprovals()
+	return owes || s.LeftOver() || len(lists.Among(s.toRecall(), s.IdleMotions())) > 0
 }
 
 // Owes reports whether a surveyed item waits for this admin's vote, and needs no new approval.
 func (s *Session) Owes(item Item) bool {
 	c := item.Change()
-	signed := slices.Contains(item.Signed, AdminName(s.Head.Roster.Authority(), s.rules.Self))
+	signed := slices.Contains(item.Voted, AdminName(s.Head.Roster.Authority(), s.rules.Self))
 	if s.rules.HoldsBack(c.Remove) {
 		return false
+	}
+	if item.placed {
+		return s.unpressed().votes[item.id] || s.unasked(name(&c, c.ID())) && s.unpressed().drafts
 	}
 	return item.Stage != Saved && !item.queued && !signed && (item.Approved || s.rules.Allowed(&c, c.ID()))
 }
@@ -156,6 +169,9 @@ func (s *Session) Published(item Item) bool {
 	h := s.held[c.ID()]
 	if h == nil {
 		return s.Ledger.Fate(c.ID(), c.Base, s.Head.Hash) == chain.Landed
+	}
+	if _, approved := s.Ledger.Approval(s.rules.Self, h.id); approved && !s.Frozen && !s.rules.MayBeOld {
+		return true
 	}
 	best := s.bestHolder(h.holders)
 	return (best != nil && best.Saved) || slices.ContainsFunc(h.holders, func(n *chain.Node) bool {
@@ -188,10 +204,14 @@ func (s *Session) Approve(items ...Item) error {
 			}
 		}
 		s.insists = s.insists || item.Reseat && item.asked
+		if item.Outvoted() {
+			s.Press(item)
+			continue
+		}
 		if item.Approved || s.rules.HasApproved(item.id) {
 			s.repeated = append(s.repeated, item.id)
 		} else {
-			s.approved = append(s.approved, item.id)
+			s.approved, s.decides = append(s.approved, item.id), s.decides || c.OnlyRemoves() || !item.Settled()
 		}
 		if item.fresh {
 			s.fresh = append(s.fresh, c.ID())

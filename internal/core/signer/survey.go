@@ -42,9 +42,15 @@ type Item struct {
 	Summary string   `json:"summary"`
 	Details []string `json:"details"`
 	Stage   Stage    `json:"stage"`
-	// Signed names the admins whose votes count now, of the Needs that save it.
+	// Signed names the admins whose consent counts now, of the Needs that decide it. Before format 4 that is their votes on one entry.
 	Signed []string `json:"signed"`
 	Needs  int      `json:"needs"`
+	// Decided means that a quorum has approved it, so that every admin's tool votes for it.
+	Decided bool `json:"decided,omitempty"`
+	// Voted names the admins whose votes count on its likeliest entry.
+	Voted []string `json:"voted,omitempty"`
+	// WaitsFor holds the undecided changes that hold up a decided one.
+	WaitsFor []Obstacle `json:"waits_for,omitempty"`
 	// Earlier names the admins who signed it only in a place that it has lost.
 	Earlier []string `json:"signed_earlier,omitempty"`
 	// Against names the admins who have rejected it. Any signatures of theirs no longer count.
@@ -61,6 +67,8 @@ type Item struct {
 	// Notes say what happened, and Next is the one command that moves it on.
 	Notes []string `json:"notes,omitempty"`
 	Next  string   `json:"next,omitempty"`
+	// Or is the other answer, where Next approves a change that is in the way.
+	Or string `json:"or,omitempty"`
 	// Approved and Rejected are one admin's decisions, in a Session's survey.
 	Approved bool `json:"approved,omitempty"`
 	Rejected bool `json:"rejected,omitempty"`
@@ -70,7 +78,7 @@ type Item struct {
 	completes         []wire.Key      // the removals that it is shown to complete
 	convict           wire.Key        // whom a pardon keeps
 	pardon, orderOnly bool
-	decided           bool // a quorum has signed it in one entry
+	placed            bool // only its place in the log takes votes, since its approvals outlast any entry
 	queued            bool // it has its quorum, and waits only for what is ahead
 	fresh             bool // made by Prepare, and so in no entry anywhere
 	asked             bool // returned by Prepare, though it may have been waiting
@@ -97,8 +105,14 @@ func (i Item) Change() roster.Change {
 
 // Settled reports whether a quorum has signed the item, so that it is past rejecting.
 func (i Item) Settled() bool {
-	return i.Stage == Saved || i.decided || i.Ordered()
+	return i.Stage == Saved || i.Decided || i.Ordered()
 }
+
+// NeedsOnlyVotes reports whether nobody has anything left to decide about an unsaved item.
+func (i Item) NeedsOnlyVotes() bool { return i.placed && i.Settled() }
+
+// Outvoted reports whether a quorum has decided the item against its owner's word. Approving it then gives a vote, and no consent.
+func (i Item) Outvoted() bool { return i.NeedsOnlyVotes() && i.Rejected && i.Order == nil }
 
 // Ordered reports whether a complete order has decided the item. That decides only a removal, and not a replacement's grant.
 func (i Item) Ordered() bool {
@@ -182,7 +196,7 @@ func (b *board) items(extra []*named, reseats map[wire.Hash]bool) (items []Item,
 	for _, h := range b.order {
 		if (approved[h.named] || b.backed(h)) && b.outstanding(h) {
 			item := newItem(b.Tip.Roster, h.reseat() || reseats[h.id], h.named)
-			item.decided = b.Decided(h.id)
+			item.Decided = b.Decided(h.id)
 			put(item, h.holders...)
 		}
 	}

@@ -25,7 +25,7 @@ func (o *outlook) needsTerm(opt Options) bool {
 	for _, c := range o.due(o.end()) {
 		missing[c.public] = true
 	}
-	return slices.ContainsFunc(o.due(o.Base()), func(c *named) bool {
+	return slices.ContainsFunc(lists.Filter(o.due(o.Base()), o.seeksAPlace), func(c *named) bool {
 		place := o.place(c, missing[c.public])
 		if place == nil {
 			return o.needsPlace(c, calm)
@@ -39,6 +39,16 @@ func (o *outlook) needsTerm(opt Options) bool {
 		}
 		return o.insists(c, place, opt) || free[front] && o.pressing(c, calm)
 	})
+}
+
+// seeksAPlace reports whether this sitting would draft an entry for a change. Where approvals outlast an entry, an undecided
+// change loses nothing by staying out of the queue, where it could hold others up. So only a command that approves it puts it back.
+func (s *Session) seeksAPlace(c *named) bool {
+	if !s.hasApprovals() || s.Frozen || s.unasked(c) {
+		return true
+	}
+	h := s.held[c.id]
+	return h == nil || s.inTheWay(h) || slices.Contains(s.approved, c.public) || slices.Contains(s.repeated, c.public)
 }
 
 // end returns the last entry of the best line, or the base if there is no line.

@@ -21,6 +21,9 @@ func (s *Session) UndeliveredItems() []Item {
 			}
 		}
 	}
+	for _, t := range unsent.Tallies {
+		ids[t.Change] = true
+	}
 	for _, o := range unsent.Orders {
 		for _, key := range o.Keys {
 			keys[key] = true

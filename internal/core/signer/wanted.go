@@ -16,6 +16,8 @@ type request struct {
 	fresh    []wire.Hash // made in this sitting
 	approved []wire.Hash // approved for the first time, the fresh ones among them, by the ids that admins know
 	repeated []wire.Hash // approved again, likewise
+	// decides means that the owner has approved a removal, or a change that was not decided.
+	decides bool
 }
 
 // asks reports whether the sitting is about a change. Approving all that waits is about what is new, if anything is.
@@ -23,7 +25,7 @@ func (r *request) asks(id wire.Hash) bool {
 	return slices.Contains(r.approved, id) || len(r.approved) == 0 && slices.Contains(r.repeated, id)
 }
 
-// settled reports whether a quorum has signed a change, in one entry or as an order.
+// settled reports whether a quorum has signed a change: by approvals, in one entry or as an order.
 func (b *board) settled(c *named) bool {
 	return b.IsSaved(c.id) || b.Decided(c.id) || c.removal && lists.Every(c.Remove, b.Ledger.Barred)
 }
@@ -40,7 +42,7 @@ func (s *Session) shelved(c *named) bool {
 	if len(against) == 0 || s.settled(c) || s.asks(c.public) {
 		return false
 	}
-	wanting := lists.Set(lists.Without(s.Signers(c.id), against))
+	wanting := lists.Set(s.Backers(c.Change, c.id))
 	if s.rules.Allowed(c.Change, c.id) {
 		wanting[s.rules.Self] = true
 	}

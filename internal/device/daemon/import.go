@@ -64,7 +64,12 @@ func (d *Daemon) importPieces(ctx context.Context, in *replica.Intake, file io.R
 	var noRoom error // for the votes, which must not keep out the orders behind them
 	take := func(piece []byte) error { return d.importStacked(ctx, in, piece, under) }
 	err := chain.ReadPieces(file, func(b chain.Bundle, whole bool) (err error) {
+		if !whole && len(b.Tallies) > 0 && noRoom == nil { // they wait for the entries that hold their changes
+			noRoom, b.Tallies = votes.Push(wire.Encode(chain.Bundle{Log: b.Log, Tallies: b.Tallies}.Wrapped())), nil
+		}
 		switch under = b.Under; {
+		case !whole && b.Empty() && len(b.Leases) == 0:
+			return nil
 		case whole || b.Checkpoint != nil:
 		case len(b.Withdrawals) > 0: // they wait for the checkpoint, which names their admins
 			return withdrawals.Push(wire.Encode(b))
@@ -119,6 +124,9 @@ func (d *Daemon) importPiece(ctx context.Context, in *replica.Intake, b chain.Bu
 // importStacked waits for the disk, or a long history would pile up in memory.
 func (d *Daemon) importStacked(ctx context.Context, in *replica.Intake, piece []byte, under uint64) error {
 	b, err := wire.Decode[chain.Bundle](piece)
+	if err == nil {
+		b, err = b.Unwrapped()
+	}
 	if err != nil {
 		return err
 	}

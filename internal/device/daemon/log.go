@@ -118,11 +118,18 @@ func (n Narrator) Describe(record chain.Record, judges *chain.Mandate, later ite
 	if e.Accepted, err = account.Accepted(n.notes, h.Position); err != nil {
 		return e, err
 	}
+	tallies := map[wire.Hash]chain.Tally{}
+	for _, t := range record.Tallies {
+		tallies[t.Change] = t
+	}
 	for _, deed := range deeds {
 		c := inWords(deed.ID, deed.Lines, names(r, deed.Change.Remove))
 		c.Follows = deed.Change.Follows
 		c.Base, c.Reason, c.Proposed, c.Amended = deed.Change.Base, deed.Change.ShownReason(), deed.Change.Proposed(), deed.Amended
-		if pardon := deed.ID != signer.ID(&deed.Change); !pardon {
+		if t, tallied := tallies[deed.ID]; tallied {
+			c.Approvals = approvals(t, judges.Authority)
+			c.Carried = c.Approvals == nil
+		} else if pardon := deed.ID != signer.ID(&deed.Change); !pardon {
 			var votes []chain.Vote
 			if c.Carried, votes, err = account.Carried(n.notes, h, &deed.Change); err != nil {
 				return e, err
@@ -146,6 +153,18 @@ func (n Narrator) Describe(record chain.Record, judges *chain.Mandate, later ite
 		e.Notes = new(inWords(e.Hash, notes, nil))
 	}
 	return e, err
+}
+
+// approvals lists a change's approvals by their admins' names. It returns nil if this device has missed part of the quorum.
+func approvals(t chain.Tally, admins *roster.Authority) (all []account.Signature) {
+	if len(t.Approvals) < admins.K {
+		return nil
+	}
+	for _, a := range t.Approvals {
+		all = append(all, account.Signature{Admin: signer.AdminName(admins, a.Admin), Key: a.Admin, Time: a.Time()})
+	}
+	slices.SortFunc(all, func(a, b account.Signature) int { return strings.Compare(a.Admin, b.Admin) })
+	return all
 }
 
 // signatures lists votes by their admins' names, and says when they first made a quorum.

@@ -192,6 +192,9 @@ func describeWaiting(item signer.Item) string {
 	case o.Complete:
 		progress += ", and only its removal is in force"
 	}
+	if item.Or != "" {
+		return fmt.Sprintf("%s: %s, behind an undecided change; see 'qmesh pending %s'", item.Summary, progress, item.ID)
+	}
 	return fmt.Sprintf("%s: %s; run 'qmesh approve %s'", item.Summary, progress, item.ID)
 }
 

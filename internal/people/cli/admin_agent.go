@@ -17,11 +17,10 @@ func (a *app) agentCommand() *cobra.Command {
 	var every time.Duration
 	cmd := a.withYes(&cobra.Command{
 		Use:   "agent --key FILE",
-		Short: "Keep your approvals signed when races move them",
-		Long: `Hold an unlocked key, and sign again when a change that you approved loses its
-place in a race. It also signs changes that are saved already, and logs removals
-whose orders are complete. It never approves anything: you still do that, with
-the same key file, while it runs.`,
+		Short: "Vote, without being asked, for what you or a quorum have approved",
+		Long: `Hold an unlocked key, and vote for each change that you or a quorum have approved,
+so that it gets its place in the log after a race. It never approves anything:
+you still do that, with the same key file, while it runs.`,
 		Example: "  qmesh agent --key admin1.key",
 		Args:    operands(),
 		RunE: a.onDaemon(func(ctx context.Context, svc api.Service, _ []string) error {

@@ -115,8 +115,11 @@ func (a *app) printSituation(sit signer.Situation, full bool) {
 		case item.Approved:
 			lines = append(lines, "You approved it.")
 		}
-		if item.Next != "" && !item.Rejected {
+		if item.Next != "" && (!item.Rejected || item.Outvoted()) {
 			lines = append(lines, "Next: "+item.Next)
+		}
+		if item.Or != "" {
+			lines = append(lines, "Or: "+item.Or)
 		}
 		for _, line := range lines {
 			a.printf("    %s", line)
@@ -204,8 +207,8 @@ func (a *app) approveCommand() *cobra.Command {
 		Use:   "approve {ID... | --all}",
 		Short: "Sign changes that other admins proposed",
 		Long: `Sign waiting changes. One command covers any number of them, and it finds its
-own way after a race or a split vote. It also signs again whatever you approved
-earlier that has lost its place. --all leaves out what you have rejected.
+own way after a race or a split vote. It also votes for whatever a quorum has
+approved, to give that a place in the log. --all leaves out what you have rejected.
 
 A removal takes effect the moment enough admins have approved it, whatever else
 is waiting. The id of a report signs the removal that it asks for. --all covers no

@@ -33,15 +33,13 @@ func (s *sitting) conclude(ctx context.Context, d decision, held error, barred [
 	if held != nil && len(d.approve) > 0 && !slices.ContainsFunc(d.approve, s.view.Published) {
 		return held
 	}
-	waiting := s.view.Survey().Waiting
+	waiting, told := s.view.Survey().Waiting, false
 	for _, asked := range d.approve {
 		if i := slices.IndexFunc(waiting, func(item signer.Item) bool { return item.Hash() == asked.Hash() }); i >= 0 {
 			s.notef("%s: %s", asked.ID, signatures(waiting[i]))
 			if waiting[i].Stage != signer.Saved && len(d.approve) == 1 {
-				for _, note := range waiting[i].Notes {
-					s.notef("%s", note)
-				}
-				s.notef("Next, each other admin runs '%s'.", waiting[i].Next)
+				told = len(waiting[i].WaitsFor) > 0
+				s.advise(waiting[i])
 			}
 		}
 	}
@@ -58,6 +56,10 @@ func (s *sitting) conclude(ctx context.Context, d decision, held error, barred [
 			s.notef("Nobody backs %s any more, as far as this device has heard.", rejected.ID)
 		}
 	}
+	if i := slices.IndexFunc(waiting, func(item signer.Item) bool { return item.Or != "" }); i >= 0 && !told {
+		s.notef("%s: %s", waiting[i].ID, signatures(waiting[i]))
+		s.advise(waiting[i])
+	}
 	if held != nil {
 		s.notef("Not everything could be signed: %s.", failureLine(held))
 	}
@@ -70,6 +72,21 @@ func (s *sitting) conclude(ctx context.Context, d decision, held error, barred [
 		s.followOrders(ctx, s.completed(d, barred))
 	}
 	return nil
+}
+
+// advise says what has happened to an item, and what moves it on.
+func (s *sitting) advise(item signer.Item) {
+	for _, note := range item.Notes {
+		s.notef("%s", note)
+	}
+	switch {
+	case item.Or != "":
+		s.notef("Next, the admins agree on '%s' or '%s'.", item.Next, item.Or)
+	case item.NeedsOnlyVotes():
+		s.notef("Next, each admin runs '%s', until it is saved.", item.Next)
+	case item.Next != "":
+		s.notef("Next, each other admin runs '%s'.", item.Next)
+	}
 }
 
 const carryThem = "Run this again at a connected device, or carry them there with 'qmesh export FILE'."
@@ -122,7 +139,12 @@ func signatures(item signer.Item) string {
 		return fmt.Sprintf("%d of %d (%s)", len(names), needs, strings.Join(names, ", "))
 	}
 	line := fmt.Sprintf("%s, signed by %s", item.Stage, signed(item.Signed, item.Needs))
+	if item.NeedsOnlyVotes() && !item.Ordered() {
+		line = fmt.Sprintf("approved, signed by %s; its entry has %d of %d votes", signed(item.Signed, item.Needs), len(item.Voted), item.Needs)
+	}
 	switch o := item.Order; {
+	case o != nil && o.Complete && !o.Decides && item.NeedsOnlyVotes():
+		return "order complete; " + line
 	case o != nil && o.Complete:
 		return "order complete; its entry is " + line
 	case o == nil || slices.Equal(o.Signed, item.Signed):

@@ -25,6 +25,10 @@ func (s *sitting) show(d decision) {
 	conflicts := signer.Conflicts(s.ledger, waiting, d.approve)
 	for _, item := range d.approve {
 		decided[item.Hash()] = true
+		if item.Outvoted() {
+			writeLine(out, "Vote for %s, which a quorum has approved. Your rejection stands: %s", item.ID, item.Summary)
+			continue
+		}
 		writeLine(out, "Approve %s:", item.ID)
 		for _, line := range item.Brief() {
 			writeLine(out, "  %s", line)
@@ -50,7 +54,11 @@ func (s *sitting) show(d decision) {
 		}
 	}
 	for _, item := range waiting {
-		if !decided[item.Hash()] && s.view.Owes(item) {
+		switch {
+		case decided[item.Hash()] || !s.view.Owes(item):
+		case item.NeedsOnlyVotes():
+			writeLine(out, "Also vote for %s, which a quorum has approved: %s", item.ID, item.Summary)
+		default:
 			writeLine(out, "Sign again, as it is approved or saved already, %s: %s", item.ID, item.Summary)
 		}
 	}

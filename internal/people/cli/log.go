@@ -144,6 +144,8 @@ func (a *app) printLog(entries []api.Entry, brief bool) {
 			}
 			if change.Carried {
 				lines = append(lines, carriedLine(change.SavedBy))
+			} else if approvers := (account.Removal{Signers: change.Approvals}).Names(); len(approvers) > 0 && !slices.Equal(approvers, e.Signers) {
+				lines = append(lines, carriedLine(change.Approvals))
 			}
 			for _, r := range change.Removals {
 				lines = append(lines, accountLines(r, e.Signers)...)

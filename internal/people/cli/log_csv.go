@@ -76,6 +76,8 @@ func changeRows(e api.Entry) (rows []row) {
 			r := row{signers: e.Signatures, change: c.ID.String(), action: line, keys: c.Keys[i], time: e.Time, proposed: c.Proposed, reason: c.Reason, effective: e.Accepted}
 			if c.Carried {
 				r.signers = c.SavedBy
+			} else if len(c.Approvals) > 0 {
+				r.signers = c.Approvals
 			}
 			if len(r.keys) == 1 && removals[r.keys[0]].Key == r.keys[0] {
 				a := removals[r.keys[0]]

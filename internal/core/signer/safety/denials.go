@@ -83,7 +83,7 @@ func (v *View) Deniers(n *chain.Node) []wire.Key {
 			found = Voters(other)
 		case len(h.Drops) > 0:
 			found = lists.Filter(Voters(other), func(key wire.Key) bool {
-				return denies(other, key, n.Hash) || !n.Header.Motion() && denies(other, key, n.IDs...)
+				return Denies(other, key, n.Hash) || !n.Header.Motion() && Denies(other, key, n.IDs...)
 			})
 		}
 		// Whoever builds on n may have seen it accepted, and forgotten a vote on it.
@@ -95,7 +95,8 @@ func (v *View) Deniers(n *chain.Node) []wire.Key {
 	return keys
 }
 
-func denies(n *chain.Node, admin wire.Key, drops ...wire.Hash) bool {
+// Denies reports whether an admin's vote on an entry denies any of some drops.
+func Denies(n *chain.Node, admin wire.Key, drops ...wire.Hash) bool {
 	return slices.ContainsFunc(n.Votes, func(v chain.Vote) bool { return v.Admin == admin && len(lists.Among(v.Denied, drops)) > 0 })
 }
 

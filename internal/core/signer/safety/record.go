@@ -55,6 +55,8 @@ type Record struct {
 	// Doubted holds the entries above Seen for which the admin may have voted before it lost its record. A device
 	// may drop a vote that is taken back, and then only the withdrawal is left to tell of it. They bind as votes do.
 	Doubted []chain.Entry `cbor:"21,keyasint,omitempty"`
+	// Tallies holds the approvals that the admin has seen, its own among them, of the changes in Approved, Votes and Witnessed.
+	Tallies []chain.Tally `cbor:"30,keyasint,omitempty"`
 	// Authority is the newest that the admin has seen accepted, once it has seen the log in format 4.
 	Authority *removal.Authority `cbor:"40,keyasint,omitzero"`
 }
@@ -97,6 +99,7 @@ func (r *Record) Clone() *Record {
 	c.Lineage, c.Adopts = slices.Clone(r.Lineage), slices.Clone(r.Adopts)
 	c.Withdrawals, c.Foreseen = slices.Clone(r.Withdrawals), slices.Clone(r.Foreseen)
 	c.Witnessed, c.Dates, c.Doubted = slices.Clone(r.Witnessed), slices.Clone(r.Dates), slices.Clone(r.Doubted)
+	c.Tallies = slices.Clone(r.Tallies)
 	return &c
 }
 
@@ -231,11 +234,12 @@ func (r *Record) forget(l *chain.Ledger) {
 		r.Format = max(r.Format, head.Header.Format)
 	}
 	r.Approved = lists.Filter(r.Approved, func(a Approval) bool {
-		c := &a.Change
+		c, id := &a.Change, a.Change.ID()
 		logged := c.OnlyRemoves() && Removed(head.Roster, c.Remove...)
-		fate := l.Fate(c.ID(), c.Base, head.Hash)
+		fate := l.Fate(id, c.Base, head.Hash)
 		untraceable := fate == chain.Unknown && !c.OnlyRemoves() && c.Base+chain.Recent < head.Header.Position
-		return !logged && !untraceable && fate != chain.Landed && (!a.Reseat || !Outvoted(l, c))
+		outvoted := a.Reseat && Outvoted(l, c)
+		return !logged && !untraceable && fate != chain.Landed && !outvoted
 	})
 	if !slices.ContainsFunc(r.Approved, func(a Approval) bool { return a.Change.TouchesAdmins() }) {
 		r.Foreseen = nil

@@ -1,6 +1,8 @@
 package safety
 
 import (
+	"slices"
+
 	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
@@ -75,7 +77,13 @@ func (v *View) Disowned(id wire.Hash) bool {
 		return false
 	}
 	rejecters := v.Rejecters(p.change, id)
-	return v.quorumAgainst(id, rejecters) || len(lists.Without(p.signers, rejecters)) == 0
+	return v.quorumAgainst(id, rejecters) || len(v.Backers(p.change, id)) == 0
+}
+
+// Backers returns the admins who have approved or voted for a held change, and have not rejected it since.
+func (v *View) Backers(c *roster.Change, id wire.Hash) []wire.Key {
+	signers := v.Signers(id)
+	return lists.Without(slices.Concat(signers, lists.Without(v.Ledger.Willing(id), signers)), v.Rejecters(c, id))
 }
 
 func (v *View) signedByQuorum(id wire.Hash) bool { return v.IsSaved(id) || v.Decided(id) }
@@ -85,11 +93,10 @@ func (s *Signer) Abandons(c *roster.Change, id wire.Hash) bool {
 	switch {
 	case c.IsCancellation():
 		return !s.IsSaved(id)
-	case c.OnlyRemoves():
-		unheard := s.proposed(id).change == nil // only this admin's record holds it
-		return s.Disowned(id) || unheard && s.Ledger.Rejects(s.Self, c, id)
+	case s.proposed(id).change == nil: // only this admin's record holds it
+		return s.Ledger.Rejects(s.Self, c, id)
 	}
-	return s.approved[id] == nil && s.Disowned(id)
+	return s.Disowned(id) && (c.OnlyRemoves() || s.approved[id] == nil)
 }
 
 // Rejecters returns the admins whose last word is against a change.

@@ -97,7 +97,7 @@ func (v *View) Proven(motion *chain.Node, lying Suspicion) bool {
 		return false
 	}
 	for _, drop := range motion.Header.Drops {
-		deniers := lists.Filter(Voters(motion), func(key wire.Key) bool { return denies(motion, key, drop) })
+		deniers := lists.Filter(Voters(motion), func(key wire.Key) bool { return Denies(motion, key, drop) })
 		if v.Ledger.Node(drop) == nil && v.Overlap(parent, deniers, lying) <= 0 {
 			return false
 		}

@@ -12,7 +12,7 @@
 //	record.go   what an admin remembers, with witness.go
 //	view.go     what a ledger shows
 //	votes.go    rules A1 to A6 of docs/protocol.md
-//	consent.go  what the owner approved, with rejected.go and cancelled.go
+//	consent.go  what the owner approved, with approvals.go, rejected.go and cancelled.go
 //	orders.go   removal orders
 //	withdraw.go taking an approval back
 //	reseat.go   rules R1 to R3, with denials.go
@@ -125,6 +125,7 @@ func (s *Signer) resend(l *chain.Ledger) {
 			offer(chain.Record{Entry: n.Entry, Votes: votes})
 		}
 	}
+	s.resendTallies(l)
 	for _, o := range s.Record.Orders {
 		if !s.withheld(l, o.Keys) && !s.newerThan(l, o) {
 			_, _ = s.send(l, chain.Bundle{Orders: []chain.Order{o}})
@@ -148,6 +149,7 @@ func (s *Signer) send(l *chain.Ledger, b chain.Bundle) (chain.News, error) {
 		}
 		s.out.Removals = append(s.out.Removals, news.Fresh.Removals...)
 		s.out.Withdrawals = append(s.out.Withdrawals, b.Withdrawals...)
+		s.out.Tallies = append(s.out.Tallies, b.Tallies...)
 	}
 	return news, err
 }
@@ -159,6 +161,7 @@ func (s *Signer) Unsent() chain.Bundle { return s.Ledger.Qualify(s.out) }
 // Flush returns what is Unsent, and empties it.
 func (s *Signer) Flush() chain.Bundle {
 	s.witness()
+	s.witnessTallies()
 	out := s.Unsent()
 	s.out = chain.Bundle{Log: out.Log}
 	return out

@@ -36,7 +36,7 @@ type View struct {
 func Read(l *chain.Ledger) *View {
 	head := l.Head()
 	v := &View{Ledger: l, Head: head, Lock: head, Bar: head.Header.Slot, Nodes: l.Nodes()}
-	v.saved, v.decided = map[wire.Hash]bool{}, map[wire.Hash]bool{}
+	v.saved, v.decided = map[wire.Hash]bool{}, l.Approved()
 	if lock := l.Lock(); lock != nil {
 		if n := l.Node(lock.Ballot.Target.Hash); n != nil && n.Roster != nil {
 			v.Lock = n
@@ -75,8 +75,8 @@ func (v *View) count(nodes ...*chain.Node) {
 // IsSaved reports whether a saved entry that is not accepted holds a change.
 func (v *View) IsSaved(change wire.Hash) bool { return v.saved[change] }
 
-// Decided reports whether a quorum backs a change in one entry, which may yet wait for
-// its parent or for denials. Too few admins are left to deny the change, so it will land.
+// Decided reports whether a quorum has approved a change, or backs it in one entry
+// that may yet wait for its parent or for denials. Every admin's tool votes for such a change.
 func (v *View) Decided(change wire.Hash) bool { return v.decided[change] }
 
 func (v *View) noteDecided(n *chain.Node) {

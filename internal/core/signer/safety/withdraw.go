@@ -28,7 +28,7 @@ func (s *Signer) Reject(id wire.Hash, changes ...roster.Change) {
 		return
 	}
 	// What the record has yet to hand over may be just what the owner now takes back.
-	unsent := len(s.out.Records)+len(s.out.Orders) > 0
+	unsent := len(s.out.Records)+len(s.out.Orders)+len(s.out.Tallies) > 0
 	if unsent {
 		s.read(s.afresh())
 	}
@@ -76,9 +76,10 @@ func (s *Signer) retract(c *roster.Change) {
 		}
 	}
 	// Naming a removal's own id keeps the vote withdrawn, with its reason, if the device is removed after all.
+	// It is also all that tells of the rejection if the owner wants the keys removed by other changes.
 	voted := func(n *chain.Node) bool { return s.Record.Voted(n.Hash) && slices.Contains(n.IDs, id) }
-	open := !lists.Every(c.Remove, s.device.Barred)
-	if !c.OnlyRemoves() || open && slices.ContainsFunc(s.Nodes, voted) {
+	open, untold := !lists.Every(c.Remove, s.device.Barred), len(keys) == 0 && s.proposed(id).change != nil
+	if !c.OnlyRemoves() || open && (untold || slices.ContainsFunc(s.Nodes, voted)) {
 		s.retractByID(id)
 	}
 	s.Record.disown(lists.Set(keys))

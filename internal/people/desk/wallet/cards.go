@@ -36,6 +36,8 @@ type Card struct {
 	// Approve and Reject are nil if they are not on offer.
 	Approve *Tap `json:"approve,omitempty"`
 	Reject  *Tap `json:"reject,omitempty"`
+	// WaitsFor holds the ids of the undecided changes that hold this one up. Their cards offer both answers.
+	WaitsFor []string `json:"waits_for,omitempty"`
 	// Answered means that Status tells of this admin's own answer.
 	Answered bool `json:"answered,omitempty"`
 	// Routine means that "Approve all" covers it once it has been on the screen. Nothing that removes a device is.
@@ -84,12 +86,21 @@ func Lay(l *chain.Ledger, admin wire.Key, record []byte, reports []Report, spare
 	sit := s.Survey()
 	conflicts, named := signer.Conflicts(l, sit.Waiting, sit.Waiting), map[string]bool{}
 	_, exceptions := s.Routine()
+	inTheWay := map[string]bool{}
+	for _, item := range sit.Waiting {
+		for _, o := range item.WaitsFor {
+			inTheWay[o.ID] = true
+		}
+	}
 	for _, item := range sit.Waiting {
 		var exception signer.Exception
 		if i := slices.IndexFunc(exceptions, func(e signer.Exception) bool { return e.ID == item.ID }); i >= 0 {
 			exception = exceptions[i]
 		}
 		card := t.waiting(item, conflicts[item.Hash()], exception)
+		if inTheWay[item.ID] {
+			card.Status = append(card.Status, "An approved change waits behind this one, until the admins approve or reject it.")
+		}
 		if named[card.Name] {
 			card.Name = item.ID
 		}
@@ -301,6 +312,10 @@ func (t *Table) waiting(item signer.Item, conflicts []signer.Conflict, exception
 	if item.Stage == signer.Saved {
 		return card
 	}
+	for _, o := range item.WaitsFor {
+		card.WaitsFor = append(card.WaitsFor, o.ID)
+		card.Status = append(card.Status, o.Explain(item.Needs, "approve it", "reject it", "sign this one into the log")...)
+	}
 	if !card.Removed {
 		t.foretell(&card, c, t.session.Suspensions([]signer.Item{item})...)
 	}
@@ -314,12 +329,12 @@ func (t *Table) waiting(item signer.Item, conflicts []signer.Conflict, exception
 	if exception.Why != "" && !slices.ContainsFunc(card.Warnings, said) {
 		card.Warnings = append(card.Warnings, fmt.Sprintf("Look closely at this one: %s.", plain(exception.Why)))
 	}
-	choice := choose(item, card, slices.Contains(signers, t.admin), t.session.Owes(item))
+	choice := choose(item, card, slices.Contains(signers, t.admin), t.session.Owes(item) || t.session.CanPress(item))
 	if card.Answered = choice.status != ""; card.Answered {
 		card.Status = append(card.Status, choice.status)
 	}
 	if choice.approve != "" {
-		card.Approve = &Tap{Label: choice.approve, Item: item.Hash(), Read: read(item), Shown: card.Reasons}
+		card.Approve = &Tap{Label: choice.approve, Item: item.Hash(), Read: read(item), Shown: card.Reasons, Votes: item.NeedsOnlyVotes() && !card.Removed}
 	}
 	if choice.reject != "" && !decided(item) {
 		card.Reject = &Tap{Label: choice.reject, Rejects: true, Item: item.Hash(), Dismiss: dismiss}
@@ -330,7 +345,10 @@ func (t *Table) waiting(item signer.Item, conflicts []signer.Conflict, exception
 	return card
 }
 
-const takeBack = "Take my approval back"
+const (
+	takeBack = "Take my approval back"
+	signIn   = "Sign it into the log"
+)
 
 // A choice is where an admin stands, and the labels of what they can do next.
 type choice struct{ status, approve, reject string }
@@ -342,10 +360,12 @@ func choose(item signer.Item, card Card, counts, owes bool) choice {
 		approve = "Approve the removal"
 	}
 	switch {
+	case item.NeedsOnlyVotes():
+		return chooseVote(item, counts && !card.Removed, owes)
 	case card.Removed && (counts || !owes && item.Approved):
 		return choice{}
 	case card.Removed:
-		return choice{approve: "Sign it into the log"}
+		return choice{approve: signIn}
 	case counts && item.Rejected:
 		return choice{"Your approval still counts.", "", takeBack}
 	case counts && owes:
@@ -362,6 +382,20 @@ func choose(item signer.Item, card Card, counts, owes bool) choice {
 	return choice{"", approve, "Reject"}
 }
 
+// chooseVote is for what a quorum has decided. It offers a vote only if one would move that on.
+func chooseVote(item signer.Item, approved, owes bool) (c choice) {
+	switch {
+	case item.Outvoted():
+		c.status = "You rejected it, and enough other admins have approved it."
+	case approved:
+		c.status = "You approved it."
+	}
+	if owes {
+		c.approve = signIn
+	}
+	return c
+}
+
 func progress(item signer.Item, card Card, signers []string) (status []string) {
 	say := func(format string, args ...any) { status = append(status, fmt.Sprintf(format, args...)) }
 	switch {
@@ -372,7 +406,7 @@ func progress(item signer.Item, card Card, signers []string) (status []string) {
 	default:
 		say("%s", signedBy(signers, card.Needs))
 	}
-	if held := len(signers) >= card.Needs && item.Stage != signer.Saved; held || item.Reseat {
+	if held := len(signers) >= card.Needs && item.Stage != signer.Saved; held && item.WaitsFor == nil || item.Reseat {
 		status = append(status, lists.Filter(item.Notes, func(note string) bool {
 			return !strings.Contains(note, "'qmesh ") && !strings.HasPrefix(note, "Rejected by")
 		})...)

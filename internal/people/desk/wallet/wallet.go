@@ -56,6 +56,8 @@ func begin(l *chain.Ledger, key wire.Signer, record []byte) (*signer.Session, er
 type Tap struct {
 	Label   string `json:"label"`
 	Rejects bool   `json:"rejects,omitempty"`
+	// Votes means that a quorum has decided Item. The tap then helps to give that a place, and approves nothing.
+	Votes bool `json:"votes,omitempty"`
 	// Item is a change that waits. Without one, the tap is about removing Device.
 	Item   wire.Hash `json:"item,omitzero"`
 	Device wire.Key  `json:"device,omitzero"`
@@ -151,6 +153,8 @@ func decide(s *signer.Session, taps []Tap) (spared []wire.Key, _ error) {
 		case tap.Rejects:
 			s.Reject(item)
 			spared = append(spared, item.Clears()...)
+		case tap.Votes:
+			s.Press(item)
 		default:
 			approved = append(approved, item)
 		}
@@ -180,7 +184,7 @@ func outcome(before, after *chain.Ledger, tap Tap, spared []wire.Key) string {
 // decided reports whether it is too late to reject an item.
 func decided(item signer.Item) bool {
 	switch {
-	case item.Stage == signer.Saved:
+	case item.Stage == signer.Saved || item.NeedsOnlyVotes():
 		return true
 	case item.Order != nil && item.Clears() != nil:
 		return item.Order.Complete

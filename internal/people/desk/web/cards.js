@@ -27,7 +27,7 @@ function draw(card, { decide, recall }) {
   const [approve, reject] = note && !recalled ? (rejects ? [card.approve] : [null, card.reject]) : [card.approve, card.reject];
   const offer = (spec, tap) => tap && action(spec, tap.label, () => decide([tap], [card.name]));
   return el(card.urgent ? "div.card.alert.bad" : card.removed ? "div.card.alert.good" : "div.card",
-    el("div.spread", el("h3", card.title), card.id && el("code.muted", card.id)),
+    el("div.spread", el("h3", card.title), card.id && Object.assign(el("code.muted", card.id), { id: card.id })),
     card.device && labels(card.device),
     list(card.lines, 12, sentence),
     few(card.reasons ?? [], 5, (reason) => el("blockquote", reason)),
@@ -37,6 +37,7 @@ function draw(card, { decide, recall }) {
     (card.status ?? []).map((line) => el("p", line)),
     note && el("p.warning", note),
     offer(card.urgent ? "button.bad" : "button.good", approve), offer("button.quiet", reject),
+    (card.waits_for ?? []).map((id) => action("button.quiet", `Go to change ${id}`, () => document.getElementById(id)?.scrollIntoView())),
     note && !recalled && !approve && !reject && action("button.quiet", "Do not send it", recall));
 }
 

@@ -1,0 +1,91 @@
+package upgrade
+
+import (
+	"encoding/json"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"qmesh/e2e/rig"
+	"qmesh/internal/core/chain"
+	"qmesh/internal/core/signer"
+	"qmesh/internal/device/api"
+	"qmesh/internal/proof/builds"
+	"qmesh/internal/proof/lab"
+	"qmesh/internal/proof/lab/check"
+	"qmesh/internal/proof/lab/labtest"
+	"qmesh/internal/proof/lab/scenario"
+)
+
+// One site is dark from before the upgrade until after the switch, and comes back on the previous release.
+func TestAMeshSwitchesFormatWithChangesWaitingAndASiteDark(t *testing.T) {
+	l := labtest.StartOn(t, builds.Previous, `{seed: 7, lease: 48h, admins: 5, quorum: 3, sites: [{name: clinic, count: 5, devices: 3}],
+		traffic: [{kind: probes, from: [all, "!clinic1-2"], to: [all, "!clinic1-2"]}]}`)
+	const desk, darkDesk, stolen, patience = "clinic1-1", "clinic5-1", "clinic1-2", time.Minute
+	dark, lit := l.Select("clinic5"), l.Select("all", "!clinic5")
+	upgrade := func(devices ...string) {
+		for _, device := range devices {
+			l.Install("", device)
+			l.Fault(scenario.Restart, device)
+		}
+	}
+	tagged := func(at, tag string) bool { return strings.Contains(l.Run(at, "devices"), "tag:"+tag) }
+	awaitCount := func(at, id string, approvals int) {
+		t.Helper()
+		l.Wait(fmt.Sprint(at, " counts ", approvals, " for ", id), patience, func() bool {
+			var sit signer.Situation
+			counts := func(item signer.Item) bool { return item.ID == id && len(item.Signed)+len(item.Earlier) == approvals }
+			return json.Unmarshal([]byte(l.Run(at, "pending", "--json")), &sit) == nil && slices.ContainsFunc(sit.Waiting, counts)
+		})
+	}
+
+	// The previous release's tools leave one change waiting at the dark site, and two at head office.
+	l.Fault(scenario.Partition, "clinic5")
+	fromTheDark := l.Sign("admin5", darkDesk, "edit", darkDesk, "--tag", "dark")
+	ahead := l.Sign("admin1", desk, "edit", desk, "--tag", "ahead")
+	l.Sign("admin2", desk, "approve", ahead)
+	passed := l.Sign("admin4", desk, "edit", desk, "--tag", "passed")
+
+	upgrade(lit...)
+	var proposal lab.Result
+	l.Wait("the vouchers say that they read the new format", patience, func() bool {
+		proposal = l.TrySign("admin1", desk, "set", "format", fmt.Sprint(chain.ApprovalFormat))
+		return proposal.Exit == 0
+	})
+	id := strings.TrimSpace(proposal.Stdout)
+	l.Sign("admin3", desk, "approve", ahead, id)
+	for _, admin := range []string{"admin2", "admin1", "admin2", "admin3"} { // the last three leave the undecided change for later
+		l.Sign(admin, desk, "approve", id)
+	}
+	l.WaitStatus("the log is switched", patience, func(s api.Status) bool { return s.Position == 2 }, lit...)
+	l.Sign("admin4", desk, "approve", passed)
+	l.Sign("admin1", desk, "approve", passed)
+	awaitCount("clinic2-1", passed, 2)
+
+	l.Fault(scenario.Steal, stolen)
+	removal := l.Sign("admin1", desk, "remove", stolen)
+	l.Sign("admin2", desk, "approve", removal)
+	l.Sign("admin3", desk, "approve", removal)
+
+	l.Fault(scenario.Heal, "clinic5")
+	l.WaitStatus("the site says that it needs an upgrade", patience, func(s api.Status) bool { return rig.HasWarning(s, "newer qmesh") }, "clinic5-gateway")
+	upgrade(dark...)
+	l.Wait("the site drops the stolen device", patience, func() bool { return !strings.Contains(l.Run(darkDesk, "devices"), stolen) })
+	awaitCount(darkDesk, passed, 2)
+	awaitCount(desk, fromTheDark, 1)
+	for _, admin := range []string{"admin5", "admin2", "admin3", "admin5", "admin2"} {
+		l.Sign(admin, desk, "approve", "--all")
+	}
+	for _, at := range []string{desk, darkDesk} {
+		l.Wait("every change has landed at "+at, patience, func() bool { return tagged(at, "ahead") && tagged(at, "passed") && tagged(at, "dark") })
+		if audit := l.Run(at, "log", "--csv"); !regexp.MustCompile(`,admin1 .*admin4 admin5,.*as passed`).MatchString(audit) {
+			t.Errorf("%s does not name the approvers:\n%s", at, audit)
+		}
+	}
+	l.Settle()
+	l.Run("clinic5-gateway", "log", "verify")
+	l.Finish(check.OneChain, check.NeverLost, check.Quorum, check.CutOff, check.MembersOnly, check.Tunnels, check.Resume)
+}

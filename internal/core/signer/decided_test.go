@@ -1,0 +1,148 @@
+package signer_test
+
+import (
+	"slices"
+	"testing"
+
+	"qmesh/internal/core/chain"
+	"qmesh/internal/core/roster"
+	"qmesh/internal/core/signer"
+)
+
+// approversOf returns the admins whom the log names as approving the change that added a device.
+func (w *world) approversOf(device string) (names []string) {
+	for position := range w.mesh.Head().Header.Position {
+		record, _ := w.mesh.Record(position + 1)
+		body, err := record.Entry.Open()
+		w.must(err)
+		for _, t := range record.Tallies {
+			adds := func(c roster.Change) bool { return c.ID() == t.Change && len(c.Add) > 0 && c.Add[0].Name == device }
+			for i := 0; i < len(t.Approvals) && slices.ContainsFunc(body.Changes, adds); i++ {
+				names = append(names, signer.AdminName(w.mesh.Roster().Authority(), t.Approvals[i].Admin))
+			}
+		}
+	}
+	return slices.Sorted(slices.Values(names))
+}
+
+// Three admins reject one of two crossed proposals, and two others the other. Only four approve both.
+func TestTwoMinoritiesStopNothing(t *testing.T) {
+	w := withApprovals(t, 9, 0)
+	ids := w.split([]int{1}, []int{2})
+	against := map[int]string{5: ids[0], 6: ids[1], 7: ids[0], 8: ids[1], 9: ids[0]}
+	for admin := 3; admin <= 9; admin++ {
+		if id := against[admin]; id != "" {
+			w.decide(admin, id, false)
+		}
+		_ = w.tryApprove(admin, w.mesh, "")
+	}
+	w.approve(w.mesh, "", 1, 2)
+	w.expect("d0", "d1")
+}
+
+func TestRejectersVoteForWhatAQuorumApprovedAndAreNotItsApprovers(t *testing.T) {
+	w := withApprovals(t, 9, 0)
+	loser := w.split([]int{1, 2, 3, 4, 5}, []int{6, 7, 8, 9})[1]
+	w.expectSigned(loser, 4)
+	w.reject(loser, 2, 3)
+	w.agents(1, 2, 3, 4, 5, 6, 7, 8, 9)
+	w.expect("d0", "-d1")
+	w.approve(w.mesh, loser, 1, 2) // as pending advises even those who rejected it
+	w.agents(3, 4, 5)
+	w.expect("d1")
+	if got := w.approversOf("d1"); !slices.Equal(got, []string{"admin1", "admin6", "admin7", "admin8", "admin9"}) {
+		t.Errorf("the log says that %v approved it", got)
+	}
+}
+
+// Admin1 has voted for the change ahead, and the four who are away may have saved it.
+func TestEachPrintedWayPastAnUndecidedChangeWorks(t *testing.T) {
+	for name, way := range map[string]func(w *world, dull, urgent string){
+		"approve it": func(w *world, dull, urgent string) {
+			w.approve(w.mesh, dull, 2, 3, 4, 5)
+			w.approve(w.mesh, urgent, 1, 2, 3, 4)
+			w.expect("dull")
+		},
+		"its backer drops": func(w *world, dull, urgent string) { w.reject(dull, 1); w.approve(w.mesh, urgent, 2, 3, 4, 5) },
+		"five others drop": func(w *world, dull, urgent string) {
+			w.reject(dull, 2, 3, 4, 5, 6)
+			w.approve(w.mesh, urgent, 1, 2, 3, 4)
+		},
+		"leave it for later": func(w *world, dull, urgent string) { w.approve(w.mesh, urgent, 6); w.expectSigned(dull, 1) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := withApprovals(t, 9, 0)
+			dull, urgent := w.propose(1, w.mesh, w.add("dull")), w.propose(1, w.mesh, w.add("urgent"))
+			w.approve(w.mesh, urgent, slices.Repeat([]int{2, 3, 4, 5, 1}, 3)...)
+			w.expect("-urgent")
+			w.expectSigned(urgent, 5)
+			item := w.item(urgent)
+			if len(item.WaitsFor) != 1 || item.WaitsFor[0].Lacks != 4 || item.Next != "qmesh approve "+dull || item.Or != "qmesh reject "+dull {
+				t.Fatalf("the advice is %+v", item)
+			}
+			if len(w.mesh.Nodes()) > 3 {
+				t.Errorf("asking again and again piles up terms\n%s", w)
+			}
+			way(w, dull, urgent)
+			w.expect("urgent")
+		})
+	}
+}
+
+func TestNoQuorumGoesAheadOfAChangeThatIsSavedOutOfSight(t *testing.T) {
+	w := withApprovals(t, 9, 0)
+	first := w.propose(1, w.mesh, w.add("first"))
+	dark := w.mesh.Clone()
+	w.approve(dark, first, 6, 7, 8, 9)
+	w.approve(w.mesh, w.propose(1, w.mesh, w.add("second")), slices.Repeat([]int{2, 3, 4, 5, 1}, 3)...)
+	w.agents(1, 2, 3, 4, 5)
+	w.expect("-second")
+	w.sync(dark)
+	w.expect("first", "second")
+}
+
+func TestAnApprovedEditWaitsForTheAdditionOfItsDevice(t *testing.T) {
+	w := withApprovals(t, 9, 0)
+	add := w.add("locum")
+	addition := w.propose(1, w.mesh, add)
+	edit := w.propose(1, w.mesh, roster.Change{Edit: []roster.MemberEdit{{Key: add.Add[0].Key, Tag: []string{"guest"}}}})
+	w.approve(w.mesh, edit, 2, 3, 4, 5, 6)
+	w.agents(2, 3, 4, 5, 6)
+	if item := w.item(edit); item.WaitsFor[0].Denials > 0 {
+		t.Errorf("the advice is to go ahead: %v", item.Notes)
+	}
+	if w.approve(w.mesh, addition, 2, 3, 4, 5); !w.tagged("locum", "guest") {
+		t.Errorf("the edit is lost\n%s", w)
+	}
+}
+
+func TestApprovalsFromBeforeTheSwitchStillCount(t *testing.T) {
+	w := inFormat(t, 3)
+	dark := w.mesh.Clone()
+	id := w.propose(6, dark, w.add("waiting"))
+	w.approve(dark, id, 7, 8, 9)
+	w.land(roster.Change{Format: chain.ApprovalFormat}, 1, 2, 3, 4, 5)
+	w.sync(dark)
+	w.agents(6, 7, 8, 9)
+	w.expectSigned(id, 4)
+	w.approve(w.mesh, id, 1)
+	w.agents(2, 3, 4, 5)
+	w.expect("waiting")
+}
+
+func TestALowerQuorumAsksNobodyToApproveAgain(t *testing.T) {
+	w := withApprovals(t, 9, 6)
+	dark := w.mesh.Clone()
+	id := w.propose(9, dark, w.add("waiting"))
+	w.stalled = true
+	w.approve(w.mesh, w.propose(1, w.mesh, roster.Change{Quorum: new(5)}), 2, 3, 4, 5, 6)
+	w.sync(dark)
+	for admin := 5; admin <= 8; admin++ {
+		w.decide(admin, id, true)
+	}
+	w.stalled = false
+	w.seal()
+	w.expectSigned(id, 5)
+	w.agents(5, 6, 7, 8, 9)
+	w.expect("waiting")
+}

@@ -1,0 +1,152 @@
+package signer
+
+import (
+	"fmt"
+	"slices"
+
+	"qmesh/internal/base/lists"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
+	"qmesh/internal/core/signer/safety"
+)
+
+// An Obstacle is an undecided change that holds up a decided one, because it may have been saved out of sight.
+type Obstacle struct {
+	ID      string `json:"id"`
+	Summary string `json:"summary"`
+	// Backers names the admins who back it. It is out of the way once they have all rejected it, or a quorum has.
+	Backers []string `json:"backers"`
+	// Lacks counts the approvals that would decide it, which Others can give.
+	Lacks  int      `json:"lacks"`
+	Others []string `json:"others"`
+	// Denials of the Deniers, who never voted for it, can go ahead of it. Both are empty if too few are left.
+	Denials int      `json:"denials,omitempty"`
+	Deniers []string `json:"deniers,omitempty"`
+}
+
+// Explain says who can clear the obstacle. The caller says how an admin approves it, rejects it, and votes for the change behind it.
+func (o Obstacle) Explain(quorum int, approve, reject, vote string) []string {
+	rejecters := fmt.Sprintf("any %d admins", quorum)
+	if len(o.Backers) < quorum {
+		rejecters = fmt.Sprintf("all its backers (%s), or %s,", list(o.Backers), rejecters)
+	}
+	lines := []string{
+		fmt.Sprintf("It waits behind change %s, which is not decided: %.200s.", o.ID, o.Summary),
+		fmt.Sprintf("To have that change, %d more of %s must %s.", o.Lacks, list(o.Others), approve),
+		fmt.Sprintf("To drop that change, %s must %s.", rejecters, reject),
+	}
+	if o.Denials > 0 {
+		lines = append(lines, fmt.Sprintf("To leave that change for later, %d of %s must %s.", o.Denials, list(o.Deniers), vote))
+	}
+	return lines
+}
+
+// shownObstacles bounds those that one item names. Deciding them brings up the next.
+const shownObstacles = 8
+
+// approvers returns the admins whose consent to a change counts now.
+func (b *board) approvers(c *named) []wire.Key {
+	if !c.removal {
+		t, _ := b.Ledger.Tally(c.id)
+		return t.Admins()
+	}
+	admins := safety.AdminKeys(b.Head.Roster.Authority())
+	for _, key := range c.Remove {
+		if r, waits := b.Ledger.Removal(key); waits && (b.settled(c) || !b.Ledger.Barred(key)) {
+			admins = lists.Among(admins, r.Signers)
+		}
+	}
+	return admins
+}
+
+// explainDecided says what keeps a decided change from being saved. Best is its likeliest entry, or nil.
+func (b *board) explainDecided(item *Item, best *chain.Node) {
+	a, c := b.Head.Roster.Authority(), item.Change()
+	active, obstacles := b.approvers(name(&c, c.ID())), b.inTheWayOf(best)
+	if best != nil {
+		active = append(active, best.Backers()...)
+	}
+	if len(obstacles) == 0 {
+		item.say("It is approved, and needs only votes for its place in the log. Any admin's next command or agent casts one.")
+		return
+	}
+	item.say("It is approved.")
+	var firm []string
+	for _, proposals := range obstacles[:min(len(obstacles), shownObstacles)] {
+		o, deniers := b.obstacle(proposals)
+		if o.Denials == 0 || len(lists.Among(deniers, active)) < o.Denials {
+			firm = append(firm, o.ID)
+		}
+		item.WaitsFor = append(item.WaitsFor, o)
+		item.Notes = append(item.Notes, o.Explain(a.K, "run '"+approving(o.ID)+"'", "run '"+rejecting(o.ID)+"'", "run '"+approving(item.ID)+"'")...)
+	}
+	if more := len(obstacles) - shownObstacles; more > 0 {
+		item.say("It waits behind %d more.", more)
+	}
+	if len(firm) > 0 { // the admins who have shown up are too few to go ahead
+		item.Next, item.Or = approving(firm...), rejecting(firm...)
+	}
+}
+
+// obstacle describes the proposals that share an id, and returns the admins who can deny them all.
+func (b *board) obstacle(proposals []*held) (o Obstacle, deniers []wire.Key) {
+	a, first := b.Head.Roster.Authority(), proposals[0]
+	approvers, deniers := b.approvers(first.named), safety.AdminKeys(a)
+	var backers []wire.Key
+	for _, h := range proposals {
+		deniers, backers = b.mayYetDeny(deniers, h.id), append(backers, lists.Without(b.Backers(h.Change, h.id), backers)...)
+	}
+	o = Obstacle{
+		ID: first.public.Short(), Summary: Summary(b.Tip.Roster, first.Change), Backers: adminNames(a, backers),
+		Lacks: max(a.K-len(approvers), 1), Others: adminNames(a, lists.Without(safety.AdminKeys(a), approvers)),
+	}
+	if len(deniers) >= denials(a) && !b.needed(first) {
+		o.Denials, o.Deniers = denials(a), adminNames(a, deniers)
+	}
+	return o, deniers
+}
+
+// mayYetDeny is MayDeny, less the admins who were asked to deny a change and did not. They have voted for it out of sight.
+func (b *board) mayYetDeny(admins []wire.Key, id wire.Hash) []wire.Key {
+	for _, n := range b.Nodes {
+		if b.Line(n) != nil && slices.Contains(n.Header.Drops, id) {
+			admins = lists.Filter(admins, func(admin wire.Key) bool { return !n.Voted(admin) || safety.Denies(n, admin, id) })
+		}
+	}
+	return b.MayDeny(admins, id)
+}
+
+// inTheWayOf returns the obstacles to saving a change through an entry, which may be nil, and through a new term.
+func (b *board) inTheWayOf(n *chain.Node) (obstacles [][]*held) {
+	if n != nil && b.unobstructed(n) {
+		return nil
+	}
+	place := map[wire.Hash]int{}
+	for _, h := range b.obstacles() {
+		if i, seen := place[h.public]; seen {
+			obstacles[i] = append(obstacles[i], h)
+		} else {
+			place[h.public], obstacles = len(obstacles), append(obstacles, []*held{h})
+		}
+	}
+	return obstacles
+}
+
+// unobstructed reports whether any quorum's votes would save a candidate.
+func (b *board) unobstructed(n *chain.Node) bool {
+	ok, known := b.open[n]
+	if !known {
+		denied := func(drop wire.Hash) bool { return n.Shortfall(drop) == 0 }
+		everyone := n.Quorate() || len(b.reach(n)) == len(n.Judges().Admins) && lists.Every(n.Header.Drops, denied)
+		ok = everyone && len(b.undecidedIn(n)) == 0 && (b.front(n) == n || b.unobstructed(b.Parent(n)))
+		b.open[n] = ok
+	}
+	return ok
+}
+
+// needed reports whether a decided change names a device that an undecided one adds. Going ahead would spoil the former.
+func (b *board) needed(h *held) bool {
+	return h != nil && len(h.Add) > 0 && slices.ContainsFunc(b.order, func(other *held) bool {
+		return b.settled(other.named) && other.Needs(*h.Change) && b.absent(other, b.Base())
+	})
+}

@@ -1,0 +1,109 @@
+package wallet
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/chain"
+	"qmesh/internal/core/chain/chaintest"
+	"qmesh/internal/core/roster"
+	"qmesh/internal/core/signer"
+)
+
+// An office is five admins, of whom three decide, at one desk.
+type office struct {
+	*testing.T
+	org     *chaintest.Org
+	ledger  *chain.Ledger
+	records [][]byte
+}
+
+func newOffice(t *testing.T) *office {
+	org := chaintest.New(chaintest.Spec{Seed: 1, Admins: 5, Format: chain.ApprovalFormat, Devices: chaintest.Clinics(1, 5)})
+	o := &office{T: t, org: org, ledger: org.Ledger()}
+	for _, admin := range org.Admins {
+		o.records = append(o.records, (&Locked{Public: admin.Public()}).encodeRecord(&signer.Record{Log: org.Scope.Log}))
+	}
+	return o
+}
+
+func (o *office) must(err error) {
+	if o.Helper(); err != nil {
+		o.Fatal(err)
+	}
+}
+
+func (o *office) sit(admin int, do func(*signer.Session)) {
+	s, err := begin(o.ledger, o.org.Admins[admin], o.records[admin])
+	o.must(err)
+	do(s)
+	result, err := s.Sign(signer.Options{})
+	o.must(err)
+	_, err = o.ledger.Add(result.Bundle)
+	o.must(err)
+	o.records[admin] = (&Locked{Public: o.org.Admins[admin].Public()}).encodeRecord(s.Record)
+}
+
+func (o *office) propose(admin int, c roster.Change) (id string) {
+	o.sit(admin, func(s *signer.Session) {
+		item, err := s.Prepare(signer.Proposal{Change: c})
+		o.must(err)
+		o.must(s.Approve(item))
+		id = item.ID
+	})
+	return id
+}
+
+func (o *office) card(admin int, id string) Card {
+	table, err := Lay(o.ledger, o.org.Admins[admin].Public(), o.records[admin], nil)
+	o.must(err)
+	return table.Cards[slices.IndexFunc(table.Cards, func(c Card) bool { return c.ID == id })]
+}
+
+// tap does nothing if the button is not on offer.
+func (o *office) tap(admin int, tap *Tap) {
+	if tap != nil {
+		o.sit(admin, func(s *signer.Session) {
+			_, err := decide(s, []Tap{*tap})
+			o.must(err)
+		})
+	}
+}
+
+// Admins 0 and 1 have each voted for a removal that nobody else approves, and that the two who are away may have saved.
+func TestAnApprovedCardKeepsItsCountAndNamesWhatIsInTheWay(t *testing.T) {
+	for _, wanted := range []bool{true, false} {
+		o := newOffice(t)
+		removal := func(name string) roster.Change { return roster.Change{Remove: []wire.Key{o.org.Key(name)}} }
+		obstacle := o.propose(0, removal("clinic-1-device-1"))
+		o.tap(0, o.card(0, o.propose(0, removal("clinic-1-device-2"))).Reject)
+		add := o.propose(1, roster.Change{Add: []roster.Member{chaintest.Device{Name: "new", Networks: []string{"clinic-1"}}.Member(1)}})
+		second := o.propose(1, removal("clinic-1-device-3"))
+		o.tap(0, o.card(0, second).Reject)
+		for _, admin := range []int{0, 2, 1, 0, 2, 1} {
+			o.tap(admin, o.card(admin, add).Approve)
+		}
+		for admin := range 3 {
+			card := o.card(admin, add)
+			named := slices.Equal(card.WaitsFor, []string{obstacle, second}) && strings.Contains(strings.Join(card.Status, " "), "all its backers (admin1)")
+			if card.Signed != 3 || card.Approve != nil || !named {
+				t.Fatalf("admin %d sees %+v", admin, card)
+			}
+		}
+		o.tap(1, o.card(1, second).Reject)
+		if wanted {
+			o.tap(1, o.card(1, obstacle).Approve)
+			o.tap(2, o.card(2, obstacle).Approve)
+		} else {
+			o.tap(0, o.card(0, obstacle).Reject)
+		}
+		for _, admin := range []int{3, 4} { // who have approved nothing
+			o.tap(admin, o.card(admin, add).Approve)
+		}
+		if card := o.card(0, add); card.Signed != 3 || !strings.Contains(card.Status[0], "Enough admins have approved it") {
+			t.Errorf("with the removal decided (%t), the card is %+v", wanted, card)
+		}
+	}
+}
