@@ -41,7 +41,7 @@ func randomHistory(t *testing.T, seed uint64) (rounds int) {
 	k := min(n, n/2+1+r.IntN(4)/3)
 	w := newWorld(t, n, k)
 	sites := []*chain.Ledger{w.mesh, w.mesh.Clone(), w.mesh.Clone()}
-	saved := savedOrder{after: map[wire.Hash][]wire.Hash{}, precedes: map[[2]wire.Hash]bool{}}
+	saved := savedOrder{after: map[wire.Hash][]wire.Hash{}, precedes: map[[2]wire.Hash]bool{}, rank: map[wire.Hash]int{}}
 	removals := map[wire.Hash][]wire.Key{}
 	for step := range 10 + r.IntN(12*n) {
 		admin, at := 1+r.IntN(n), sites[r.IntN(len(sites))]
@@ -87,6 +87,8 @@ type savedOrder struct {
 	after map[wire.Hash][]wire.Hash
 	// precedes holds the pairs in the order that was saved first, inside one entry too.
 	precedes map[[2]wire.Hash]bool
+	// rank numbers the changes as they were first saved. One owes no precedence to another that was saved only later.
+	rank map[wire.Hash]int
 }
 
 // note takes in a saved entry. It may not turn round a pair that another saved before it.
@@ -99,10 +101,13 @@ func (o savedOrder) note(l *chain.Ledger, node *chain.Node) {
 		for _, earlier := range node.IDs[:i] {
 			first(earlier, id)
 		}
-		after := o.after[id]
+		after, known := o.after[id]
+		if !known {
+			o.rank[id] = len(o.after)
+		}
 		for p := l.Node(node.Header.Parent); p != nil; p = l.Node(p.Header.Parent) {
 			for _, earlier := range p.IDs {
-				if first(earlier, id) {
+				if o.rank[earlier] <= o.rank[id] && first(earlier, id) {
 					after = append(after, earlier)
 				}
 			}

@@ -20,6 +20,7 @@ type admin struct {
 	name   string
 	home   *node
 	backup *signer.Record
+	wanted []wire.Hash   // the changes that it has ever approved, or voted for past its tool
 	texts  bool          // it hands over only its signatures on orders
 	skew   time.Duration // of its clock
 	// seenAdmins is signature.seenAdmins.
@@ -106,6 +107,9 @@ func (a *admin) sit(at *node, decide func(*signer.Session) signer.Options) error
 
 func (a *admin) submit(at *node, b chain.Bundle) {
 	a.w.oracle.signed(b, a.name+" at "+at.name)
+	for _, r := range b.Records {
+		a.wanted = append(a.wanted, a.w.oracle.entries[r.Entry.Header.Hash()].IDs...)
+	}
 	a.deliver(at, b)
 }
 
@@ -149,6 +153,7 @@ func (a *admin) want(s *signer.Session, p signer.Proposal) signer.Item {
 
 func (a *admin) accept(s *signer.Session, items ...signer.Item) {
 	for _, item := range items {
+		a.wanted = append(a.wanted, item.Hash())
 		a.w.oracle.show(a, item)
 	}
 	if err := s.Approve(items...); err != nil {

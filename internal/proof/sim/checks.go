@@ -254,6 +254,7 @@ func (o *oracle) checkLog(recovered bool) {
 		}
 		if position >= len(w.past) {
 			o.checkRemovalsOnce(e)
+			o.checkApprovals(e)
 		}
 	}
 	for _, id := range w.plans.unwanted {
@@ -293,11 +294,23 @@ func (o *oracle) checkOrder(landed map[wire.Hash]place) {
 				precede(earlier, id, false)
 			}
 			for earlier := e.parent; e.saved && !o.accepted(earlier) && !e.Changes[i].OnlyRemoves(); earlier = earlier.parent {
+				if o.savedAndPassed(&e.Changes[i], earlier) {
+					continue
+				}
 				// An opener cannot know of the order in a chain from a later slot.
 				precede(earlier, id, o.chain[landed[id].position].Header.Slot.Compare(e.Header.Slot) > 0)
 			}
 		}
 	}
+}
+
+// savedAndPassed reports whether an entry has passed a rejected change that was saved in a lower slot, and the log
+// has accepted the change there. A chain through the entry then holds it a second time, which gives it no second place.
+func (o *oracle) savedAndPassed(c *roster.Change, passer *entry) bool {
+	id := c.ID()
+	return slices.ContainsFunc(o.chain, func(first *entry) bool {
+		return first.Header.Slot.Compare(passer.Header.Slot) < 0 && slices.Contains(first.IDs, id) && o.takenBackIn(first, c)
+	})
 }
 
 func (o *oracle) suspects() bool {

@@ -244,6 +244,7 @@ func (s *stage) vote(a *admin, n *chain.Node) {
 }
 
 func approve(a *admin, n *chain.Node) {
+	a.wanted = append(a.wanted, n.IDs...)
 	for _, c := range n.Changes {
 		if !slices.ContainsFunc(a.Record.Approved, func(old safety.Approval) bool { return old.Change.ID() == c.ID() }) {
 			a.Record.Approved = append(a.Record.Approved, safety.Approval{Change: c, Reseat: n.Header.Reseat && len(c.AddVouchers) > 0})

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
 	"qmesh/internal/core/roster"
@@ -94,6 +95,10 @@ func (o *oracle) signed(b chain.Bundle, who string) {
 		for _, sig := range order.Sigs {
 			o.condemn(order.Keys, sig.Admin)
 		}
+	}
+	for _, t := range b.Tallies {
+		o.w.say("%s hands over approvals of %.4s by %v", who, t.Change.Short(), o.w.nameAll(t.Admins()))
+		o.approvers[t.Change] = append(o.approvers[t.Change], lists.Without(t.Admins(), o.approvers[t.Change])...)
 	}
 	for _, r := range b.Records {
 		e := o.entries[r.Entry.Header.Hash()]

@@ -34,6 +34,8 @@ type intentions struct {
 	byHand map[opinion]bool
 	// timely holds the keys that have passed checkInTime.
 	timely map[wire.Key]bool
+	// approvers holds the admins who have signed an approval of each change.
+	approvers map[wire.Hash][]wire.Key
 }
 
 type opinion struct {
@@ -42,7 +44,7 @@ type opinion struct {
 }
 
 func newIntentions() intentions {
-	return intentions{map[opinion]chain.Withdrawal{}, map[opinion]chain.Withdrawal{}, map[[32]byte]bool{}, map[opinion]bool{}, map[opinion]bool{}, map[wire.Key]bool{}}
+	return intentions{map[opinion]chain.Withdrawal{}, map[opinion]chain.Withdrawal{}, map[[32]byte]bool{}, map[opinion]bool{}, map[opinion]bool{}, map[wire.Key]bool{}, map[wire.Hash][]wire.Key{}}
 }
 
 // secondThoughts has some admins start a removal or a change and then take it back, and one more sign it after all.
@@ -316,6 +318,17 @@ func (o *oracle) show(a *admin, item signer.Item) {
 	}
 }
 
+// checkApprovals checks that a quorum has consented to each change that honest tools have voted into the log.
+// A cheat's vote stands for its approval.
+func (o *oracle) checkApprovals(e *entry) {
+	for _, id := range e.IDs {
+		consents := func(a *admin) bool { return a.cheat || slices.Contains(a.wanted, id) }
+		if n := len(filter(o.w.admins, consents)); len(o.approvers[id]) > 0 && n < o.leastQuorum() {
+			o.w.fail(Approved, "change %s landed in %s, and only %d admins approved it", id.Short(), e.name, n)
+		}
+	}
+}
+
 // checkAbandoned checks, after healing, that the devices at one head come to hold the
 // same withdrawals, and then list no change that all its signers have taken back.
 func (w *world) checkAbandoned() {
@@ -359,6 +372,6 @@ func (o *oracle) disowned(l *chain.Ledger, c *roster.Change) bool {
 	}
 	return len(holders) > 0 && !slices.ContainsFunc(o.order, revives) && !slices.ContainsFunc(holders, func(e *entry) bool {
 		backs := func(admin wire.Key) bool { return !o.heardNo(l, o.no, admin, id) }
-		return e.Header.Reseat || len(e.voters) >= e.Needs() || slices.ContainsFunc(e.voters, backs)
+		return e.Header.Reseat || max(len(e.voters), len(o.approvers[id])) >= e.Needs() || slices.ContainsFunc(slices.Concat(e.voters, o.approvers[id]), backs)
 	})
 }
