@@ -44,3 +44,18 @@ The first version passed the plain cases and failed four others, in a world of p
 
 I first showed a dark site's lease from its last pulse. But a gateway that has just booted may have none while its laptops hold two days, and admins use that column after a theft.
 A silent site now shows the bound.
+
+## A site that reaches one collector
+
+Such a site showed as dark, since one collector's word could be a liar's. The figures are arithmetic, for one such site among 140, with five collectors.
+
+| option | messages in a round | why it lost |
+|---|---|---|
+| believe one collector | 0 | one liar hides a dark site |
+| each voucher asks the site itself | 280, all on the site's uplink | it needs the very paths that have failed |
+| the site signs the time | 5 | clocks must agree, and a site whose clock is ahead signs for the future |
+| the site signs the collectors' stamps | 6 | stamps are clock readings, so a carrier can have tomorrow's signed today |
+| **the site signs a challenge from each collector** | 20, of which 8 on the site's uplink | |
+
+I first chose the stamps, and saw the attack only when I asked what a lying carrier could put in its offer. `TestACarrierCannotHideADarkSite` plays it. A challenge has a tag that only its collector can make, so the collector keeps no state for it.
+A fleet in which M collectors hear every site sends none of these messages.

@@ -6,7 +6,6 @@
 
 **Cause.** It takes M collectors to say that a site is there. And the answer to a knock, which is all that such a release gives, is the same each time.
 
-**Still open.** Both are the price of a promise. To believe one collector would let one liar hide a dark site, and to believe a knock after a pulse would let a relay hide one by a replay.
-`TestTwoLiarsCannotHideADarkSiteAndThreeCan` and `TestReplaysDoNotHideADarkSite` forbid those. The first case could be mended by pulses that their site signs, which is a new message. The alarm errs on the safe side.
+**Fix.** The voucher that does hear the site [carries its signed pulse](../seeing-the-fleet.md#a-site-that-reaches-one-collector) to the collectors. Knocks have gone, with the releases that gave no pulse.
 
-**Test.** `known_test.go` in `internal/core/fleet`, which is expected to fail.
+**Test.** `carry_test.go` in `internal/core/fleet`.

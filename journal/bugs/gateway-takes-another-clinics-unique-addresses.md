@@ -15,7 +15,7 @@ A second tester found that the refusal then advised the very step that it refuse
 
 **Cost.** A gateway that is meant to take over another network's subnet must have that network as its home.
 
-**Left open.** The log itself applies such a change as before, since a new rule would give released logs other addresses, and split a mesh that is half upgraded. So a join and a route that are proposed at once, or by an earlier tool, can still do it:
-`TestKnownARouteThatLandsBehindAJoinTakesAnotherClinicsUniqueAddresses`.
+**In the log.** A join and a route that are proposed at once still pass the tools. From format 4 the log gives such a route an alias of its gateway's home, or with no room for one drops the route: `TestInFormat4NoGatewayTakesAnotherClinicsUniqueAddresses`.
+Refusing the edit in the log lost, because leaving a network can also shift an alias, and a revocation must always land. Format 3 applies such a change as before, since a new rule would give released logs other addresses.
 
 **Test.** `TestNoRouteIsProposedThatTakesAnotherClinicsUniqueAddresses`, `TestAMoveDoesNotGiveAGatewayItsSecondNetworksUniqueAddresses`, `TestAGatewayThatLeavesItsHomeTakesNoOtherNetworksUniqueAddresses`, `TestARemovedGatewayLeavesOnlyTheUniqueAddressesThatItHad`, `TestASpareInTwoNetworksTakesOverARemovedGatewaysSubnetUntilItIsReleased`.

@@ -43,3 +43,37 @@ func TestAnAlarmEndsWhenItsSiteIsRemoved(t *testing.T) {
 	w.run(promise)
 	w.want(w.gateways, d, "", "site-back site9")
 }
+
+func TestAFormerVoucherEndsItsAlarmWhenTheGatewayIsBack(t *testing.T) {
+	t.Parallel()
+	w := settled(t, 10)
+	d, former := w.gateways[9], w.gateways[8:9]
+	d.off = true
+	w.run(promise)
+	w.want(w.gateways, d, Dark, "site-dark site9")
+	w.apply(roster.Change{DropVouchers: []wire.Key{former[0].key}})
+	w.laptops[18].off = false // which may be far from its clinic
+	w.run(promise)
+	w.want(former, d, "")
+	d.off = false
+	w.run(promise)
+	w.want(w.gateways[:8], d, OK, "site-back site9")
+	w.want(former, d, "", "site-back site9")
+}
+
+func TestOneLaptopEndsTheAlarmOfASiteThatHasLostItsGateway(t *testing.T) {
+	t.Parallel()
+	w := settled(t, 10)
+	d, laptop := w.gateways[9], w.laptops[18]
+	stale := encode(kindPong, w.gateways[0].stamp())
+	d.off = true
+	w.run(promise)
+	w.want(w.gateways, d, Dark, "site-dark site9")
+	w.apply(roster.Change{Remove: []wire.Key{d.key}})
+	w.run(promise)
+	w.deliver(laptop, w.gateways[0], stale)
+	w.want(w.gateways, d, "")
+	laptop.off = false
+	w.run(promise)
+	w.want(w.gateways, d, "", "site-back site9")
+}

@@ -14,8 +14,6 @@ type table struct {
 	entries map[id]*entry
 	// version counts the changes.
 	version uint64
-	// knockedAt is when it last looked for vouchers that give no pulse.
-	knockedAt time.Duration
 }
 
 type entry struct {
@@ -26,6 +24,11 @@ type entry struct {
 	version uint64
 	// countedAt is when pulse.Up last changed.
 	countedAt time.Duration
+	// sender is the device that last gave this pulse at first hand, at directAt.
+	sender   wire.Key
+	directAt time.Duration
+	// carriedAt is when this voucher last carried its signed pulse to a collector.
+	carriedAt time.Duration
 }
 
 // changesInRound bounds how often the counts of devices change, over all sites. Each change is sent to every voucher.
@@ -33,31 +36,33 @@ const changesInRound = 7
 
 // asked takes a pulse, and gives a voucher the next page of changes.
 func (n *Node) asked(sender *roster.Member, q question) answer {
-	voucher := n.view.IsVoucher(sender.Key)
 	a := answer{Stamp: n.stamp(), Echo: q.Stamp, Place: place{Run: n.run}}
 	// A pulse counts from when it should have come, so that a relay gains nothing by holding it back or repeating it.
 	echoed, recent := n.when(q.Echo)
-	switch at := min(n.now, echoed+n.round+n.tick()); {
-	case !recent:
-		a.More = true
-	case voucher:
-		n.note(idOf(sender.Key), at, q.Pulse)
-	default:
-		n.note(idOf(sender.Networks[0]), at, q.Pulse)
+	if a.More = !recent; recent {
+		e := n.note(n.speakerID(sender), min(n.now, echoed+n.round+n.tick()), q.Pulse)
+		e.sender, e.directAt = sender.Key, n.now
 	}
-	if voucher {
+	if n.view.IsVoucher(sender.Key) {
 		n.fill(&a, q.Place)
 	}
 	return a
 }
 
-func (n *Node) note(speaker id, at time.Duration, p pulse) {
+func (n *Node) speakerID(m *roster.Member) id {
+	if n.view.IsVoucher(m.Key) {
+		return idOf(m.Key)
+	}
+	return idOf(m.Networks[0])
+}
+
+func (n *Node) note(speaker id, at time.Duration, p pulse) *entry {
 	e := cmp.Or(n.entries[speaker], &entry{id: speaker})
 	if at < e.heard {
-		return
+		return e
 	}
 	hold := n.round * time.Duration(len(n.authority().Vouchers)/changesInRound)
-	if e.live && e.pulse.Up > 0 && n.now-e.countedAt < hold {
+	if e.live && n.now-e.countedAt < hold {
 		p.Up = e.pulse.Up
 	}
 	if p.Up != e.pulse.Up {
@@ -67,6 +72,7 @@ func (n *Node) note(speaker id, at time.Duration, p pulse) {
 		n.touch(e)
 	}
 	e.heard, e.live, e.pulse, n.entries[speaker] = at, true, p, e
+	return e
 }
 
 func (n *Node) touch(e *entry) {
@@ -102,30 +108,5 @@ func (n *Node) fill(a *answer, since place) {
 			return
 		}
 		a.Rows = append(a.Rows, r)
-	}
-}
-
-// knock asks each voucher that has never given a pulse whether it is there, since it may run an earlier release.
-func (n *Node) knock() {
-	if n.now-n.knockedAt < n.round {
-		return
-	}
-	n.knockedAt = n.now
-	for _, key := range n.authority().Vouchers {
-		if n.pulseless(key) && key != n.view.Self {
-			n.send(key, []byte{kindKnock})
-		}
-	}
-}
-
-func (n *Node) pulseless(key wire.Key) bool {
-	e := n.entries[idOf(key)]
-	return n.view.IsVoucher(key) && (e == nil || e.pulse.Up == 0)
-}
-
-// knockAnswered notes a sign of life that could be a replay, and so never makes a site ok.
-func (n *Node) knockAnswered(from wire.Key) {
-	if n.pulseless(from) && n.knockedAt > 0 && n.now-n.knockedAt < n.round {
-		n.note(idOf(from), n.now, pulse{})
 	}
 }

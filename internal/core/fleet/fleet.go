@@ -45,10 +45,19 @@ type Effects struct {
 	Events []view.Event
 }
 
+// Config is what a Node needs.
+type Config struct {
+	Release string
+	Scope   wire.Scope
+	Self    wire.Signer
+	// Secret is random, and differs from run to run.
+	Secret [32]byte
+}
+
 // A Node is one device's part. It is not safe for concurrent use.
 type Node struct {
-	release string
-	run     stamp
+	cfg Config
+	run stamp
 
 	// These are of the call in progress. Times are readings of clock.Time.Boot.
 	now   time.Duration
@@ -65,11 +74,13 @@ type Node struct {
 	speaking
 	table
 	watch
+	alarms
 }
 
-// New returns a Node that has heard nothing. random must differ from run to run.
-func New(release string, random uint32, now time.Duration) *Node {
-	n := &Node{release: strings.ToValidUTF8(release[:min(len(release), maxRelease)], ""), run: stamp(random), tickedAt: now, ledAt: now}
+// New returns a Node that has heard nothing.
+func New(cfg Config, now time.Duration) *Node {
+	cfg.Release = strings.ToValidUTF8(cfg.Release[:min(len(cfg.Release), maxRelease)], "")
+	n := &Node{cfg: cfg, run: stamp(idOf(wire.Key(cfg.Secret))), tickedAt: now, ledAt: now}
 	n.collectors, n.entries, n.doubtedAt, n.touchedAt = map[wire.Key]*collector{}, map[id]*entry{}, now, now
 	return n
 }
@@ -109,10 +120,13 @@ func (n *Node) Tick(now time.Duration, v *view.View, around Surroundings) (Effec
 		n.speak(around.Hubs)
 	}
 	if voucher {
+		n.introduce()
 		n.judge(around.Lost)
 	} else {
 		n.watch = watch{doubtedAt: now, touchedAt: now}
+		n.endOwnAlarm(self.Networks[0], around.Lost)
 	}
+	n.pingDarkSites()
 	return n.out, n.tick()
 }
 
@@ -137,7 +151,7 @@ func (n *Node) takePulse(self *roster.Member, around Surroundings) pulse {
 	left := min(max(n.view.LeaseEnd-n.now, 0), length)
 	return pulse{
 		Up:    n.atHome(self, slices.Concat(around.Nearby, around.Peers, []wire.Key{self.Key})),
-		Lease: uint8((eighths*left + length - 1) / length), Release: n.release,
+		Lease: uint8((eighths*left + length - 1) / length), Release: n.cfg.Release,
 	}
 }
 
@@ -149,18 +163,33 @@ func (n *Node) Receive(now time.Duration, v *view.View, from wire.Key, body []by
 		return n.out
 	}
 	switch body[0] {
-	case kindKnockAnswer:
-		n.knockAnswered(from)
 	case kindQuestion:
-		if q, err := wire.Decode[question](body[1:]); err == nil && q.Pulse.valid() && q.Pulse.Up > 0 && v.IsVoucher(v.Self) {
+		if q, err := wire.Decode[question](body[1:]); err == nil && q.Pulse.valid() && v.IsVoucher(v.Self) {
 			n.send(from, encode(kindAnswer, n.asked(sender, q)))
 		}
 	case kindAnswer:
 		if a, err := wire.Decode[answer](body[1:]); err == nil && n.collectors[from] != nil {
 			n.answered(n.collectors[from], a)
 		}
+	case kindIntroduction:
+		decoded(body, func(speaker wire.Key) { n.introduced(from, speaker) })
+	case kindChallenge:
+		decoded(body, func(c challenge) { n.challenged(from, c) })
+	case kindSignedPulse:
+		decoded(body, func(p signedPulse) { n.carried(from, p) })
+	case kindPing:
+		decoded(body, func(s stamp) { n.send(from, encode(kindPong, s)) })
+	case kindPong:
+		decoded(body, func(s stamp) { n.ponged(sender, s) })
 	}
 	return n.out
+}
+
+// decoded hands on a datagram's message, unless it is malformed.
+func decoded[T any](body []byte, handle func(T)) {
+	if message, err := wire.Decode[T](body[1:]); err == nil {
+		handle(message)
+	}
 }
 
 func (n *Node) send(to wire.Key, body []byte) { n.out.Sends = append(n.out.Sends, Send{to, body}) }

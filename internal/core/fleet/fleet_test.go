@@ -234,25 +234,6 @@ func TestDevicesSpeakForADeadGatewayAndALoneLaptopDoesNot(t *testing.T) {
 	w.want(w.gateways, d, Dark, "site-dark site9")
 }
 
-func TestAnUpgradeRaisesNoAlert(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t, 40)
-	for _, d := range w.gateways {
-		d.old = true
-	}
-	for _, i := range w.rand.Perm(39) {
-		w.gateways[i].old = false
-		w.restart(w.gateways[i])
-		w.run(time.Minute)
-	}
-	w.run(promise)
-	last := w.gateways[39]
-	w.want(w.gateways, last, Degraded)
-	last.old, last.off = false, true
-	w.run(promise)
-	w.want(w.gateways, last, Dark, "site-dark site39")
-}
-
 // idle returns the traffic in a day of a voucher that is no collector, and of one that is.
 func idle(t testing.TB, sites int) (plain, collector device) {
 	w := settled(t, sites)
@@ -293,6 +274,10 @@ func BenchmarkIdleTraffic(b *testing.B) {
 func FuzzReceive(f *testing.F) {
 	f.Add(encode(kindQuestion, question{Pulse: pulse{Up: 1}}))
 	f.Add(encode(kindAnswer, answer{Rows: []row{{Silence: 1<<32 - 1}}, More: true}))
+	f.Add(encode(kindIntroduction, wire.Key{}))
+	f.Add(encode(kindChallenge, challenge{}))
+	f.Add(encode(kindSignedPulse, signedPulse{Pulse: pulse{Up: 1}}))
+	f.Add(encode(kindPong, stamp(0)))
 	f.Fuzz(func(t *testing.T, body []byte) {
 		w := settled(t, 7)
 		for _, d := range w.gateways[1:] {

@@ -22,8 +22,6 @@ type watch struct {
 	doubtedAt, touchedAt time.Duration
 	// touched is set once they have not, and cutOff once this voucher has said that it is.
 	touched, cutOff bool
-	// raised holds the sites of which the last word, in this run or an earlier one, was that they are dark.
-	raised map[string]bool
 }
 
 type site struct {
@@ -162,11 +160,7 @@ func (n *Node) update(sp *speaker) {
 	if !sp.known || sp.pulse.Lease > 0 {
 		sp.leasedAt = n.now
 	}
-	words := n.words(sp.id)
-	if sp.pulse.Up > 0 { // it has given a pulse, so the answer to a knock, which may be a replay, no longer counts
-		words = slices.DeleteFunc(words, func(w word) bool { return w.pulse.Up == 0 })
-	}
-	w, ok := n.agreed(words)
+	w, ok := n.agreed(n.words(sp.id))
 	if sp.key == n.view.Self {
 		w, ok = word{heard: n.now, pulse: n.pulse}, n.pulse.Up > 0
 	}
@@ -214,7 +208,7 @@ func (n *Node) judge(lost bool) {
 	mostLate := n.listen()
 	if mostLate {
 		n.doubtedAt = n.now
-		// One that has never heard most of the others, and has news from them, is among the first to be upgraded.
+		// One that has never heard most of the others, and has news from them, is among the first to be started.
 		if !n.cutOff && n.now-n.touchedAt > 2*n.round && (n.touched || lost) {
 			n.cutOff = true
 			n.alert(view.SiteDark, self.Networks[0], "cannot hear most other sites: its own uplink is down, or most of theirs are; see 'qmesh status --sites'")

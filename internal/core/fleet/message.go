@@ -8,10 +8,15 @@ import (
 	"qmesh/internal/base/wire"
 )
 
-// A datagram's first byte. Every release answers a knock, and ignores the kinds that it does not know.
+// A datagram's first byte. Every release ignores the kinds that it does not know.
 const (
-	kindKnock, kindKnockAnswer = 1, 2
-	kindQuestion, kindAnswer   = 32, 33
+	kindQuestion = iota + 32
+	kindAnswer
+	kindIntroduction
+	kindChallenge
+	kindSignedPulse
+	kindPing
+	kindPong
 )
 
 const (
@@ -30,7 +35,7 @@ func idOf[T wire.Key | string](speaker T) id {
 	return id(binary.BigEndian.Uint64(digest[:]))
 }
 
-// A pulse is what a site says of itself. It is zero for a voucher that has only answered a knock.
+// A pulse is what a site says of itself.
 type pulse struct {
 	// Up counts its devices that are running, the speaker included.
 	Up uint32
@@ -40,7 +45,7 @@ type pulse struct {
 	_       struct{} `cbor:",toarray"`
 }
 
-func (p pulse) valid() bool { return p.Lease <= eighths && len(p.Release) <= maxRelease }
+func (p pulse) valid() bool { return p.Up > 0 && p.Lease <= eighths && len(p.Release) <= maxRelease }
 
 // A stamp is a reading of one device's clock in tenths of a second, from an origin that is random for each run.
 type stamp uint32
@@ -90,6 +95,6 @@ type row struct {
 	_       struct{} `cbor:",toarray"`
 }
 
-func encode[T question | answer](kind byte, message T) []byte {
+func encode[T question | answer | wire.Key | challenge | signedPulse | stamp](kind byte, message T) []byte {
 	return slices.Concat([]byte{kind}, wire.Encode(message))
 }

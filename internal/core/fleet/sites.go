@@ -87,7 +87,7 @@ func (n *Node) health(s *site, best *speaker) (_ Health, why string, pressing bo
 	case n.late(best):
 		return Degraded, "late", false
 	case best.pulse.Up == 0:
-		return Degraded, "runs an earlier release, which tells nothing", false
+		return Degraded, "not heard since this voucher started", false
 	case left == 0 && n.now-best.leasedAt > n.patience(): // a gateway may have none for a moment after it boots
 		return Lapsed, "answers, but has no lease", true
 	case slices.ContainsFunc(s.speakers, gone):

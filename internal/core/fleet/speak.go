@@ -62,7 +62,6 @@ func (n *Node) speak(hubs []wire.Key) {
 		switch {
 		case key == n.view.Self:
 			n.note(idOf(key), n.now, n.pulse)
-			n.knock()
 		case c.silent():
 			passed = append(passed, c)
 			// Everyone must come back to the same ones.
@@ -83,7 +82,7 @@ func (n *Node) speak(hubs []wire.Key) {
 
 // rumoured reports whether any collector says that a voucher is giving its pulse.
 func (n *Node) rumoured(key wire.Key) bool {
-	return slices.ContainsFunc(n.words(idOf(key)), func(w word) bool { return w.pulse.Up > 0 && n.now-w.heard < n.lateAfter() })
+	return slices.ContainsFunc(n.words(idOf(key)), func(w word) bool { return n.now-w.heard < n.lateAfter() })
 }
 
 func (n *Node) ask(c *collector) {

@@ -29,11 +29,12 @@ type world struct {
 type device struct {
 	*Node
 	key    wire.Key
+	signer wire.Signer
 	site   string
 	around Surroundings
 	tickAt time.Duration
-	// An off device does nothing, and an old one only answers knocks. leaseEnd is 0 while it renews.
-	off, old bool
+	// An off device does nothing. leaseEnd is 0 while it renews.
+	off      bool
 	leaseEnd time.Duration
 	lie      func(*answer)
 	alerts   []string
@@ -46,13 +47,19 @@ const step = 500 * time.Millisecond
 // newWorld makes sites of a gateway and two laptops. Only the gateways run.
 func newWorld(t testing.TB, sites int) *world {
 	w := &world{TB: t, now: time.Hour, rand: rand.New(rand.NewPCG(1, 2)), byKey: map[wire.Key]*device{}}
+	signers := map[wire.Key]wire.Signer{}
+	newKey := func(name string) wire.Key {
+		signer := wire.KeyFromSeed(wire.Digest("test/1", name))
+		signers[signer.Public()] = signer
+		return signer.Public()
+	}
 	for i := range sites {
-		w.hubs = append(w.hubs, wire.Key(wire.Digest("test/1", i)))
+		w.hubs = append(w.hubs, newKey(fmt.Sprint(i)))
 	}
 	slices.SortFunc(w.hubs, wire.Key.Compare)
 	c := roster.Change{AddVouchers: w.hubs}
 	add := func(key wire.Key, site string) *device {
-		d := &device{key: key, site: site, around: Surroundings{Hubs: w.hubs}}
+		d := &device{key: key, signer: signers[key], site: site, around: Surroundings{Hubs: w.hubs}}
 		c.Add = append(c.Add, roster.Member{Key: key, Tunnel: wire.TunnelKey(key), Name: fmt.Sprint("d", len(c.Add)), Networks: []string{site}})
 		w.byKey[key] = d
 		w.restart(d)
@@ -62,7 +69,7 @@ func newWorld(t testing.TB, sites int) *world {
 		site := fmt.Sprint("site", i)
 		w.gateways = append(w.gateways, add(key, site))
 		for j := range 2 {
-			laptop := add(wire.Key(wire.Digest("test/1", fmt.Sprint(site, "/", j))), site)
+			laptop := add(newKey(fmt.Sprint(site, "/", j)), site)
 			laptop.off, w.laptops = true, append(w.laptops, laptop)
 		}
 	}
@@ -74,7 +81,7 @@ func newWorld(t testing.TB, sites int) *world {
 }
 
 func (w *world) restart(d *device) {
-	d.Node, d.tickAt = New("1.2.3", w.rand.Uint32(), w.now), w.now+time.Duration(w.rand.Int64N(int64(longestRound)))
+	d.Node, d.tickAt = New(Config{Release: "1.2.3", Self: d.signer, Secret: wire.Digest("test/1", w.rand.Uint32())}, w.now), w.now+time.Duration(w.rand.Int64N(int64(longestRound)))
 }
 
 func (w *world) viewOf(d *device) *view.View {
@@ -88,7 +95,7 @@ func (w *world) viewOf(d *device) *view.View {
 func (w *world) run(span time.Duration) {
 	for end := w.now + span; w.now < end; w.now += step {
 		for _, d := range slices.Concat(w.gateways, w.laptops) {
-			if !d.off && !d.old && d.tickAt <= w.now {
+			if !d.off && d.tickAt <= w.now {
 				effects, again := d.Tick(w.now, w.viewOf(d), d.around)
 				d.tickAt = w.now + again
 				w.carry(d, effects)
@@ -121,11 +128,7 @@ func (w *world) carry(from *device, effects Effects) {
 }
 
 func (w *world) deliver(from, to *device, body []byte) {
-	switch {
-	case to.off:
-	case body[0] == kindKnock:
-		w.carry(to, Effects{Sends: []Send{{from.key, []byte{kindKnockAnswer}}}})
-	case !to.old:
+	if !to.off {
 		w.carry(to, to.Receive(w.now, w.viewOf(to), from.key, body))
 	}
 }
@@ -139,7 +142,7 @@ func (w *world) seen(by, of *device) Site {
 func (w *world) want(by []*device, of *device, health Health, alerts ...string) {
 	w.Helper()
 	for _, d := range by {
-		if d.off || d.old || d.lie != nil {
+		if d.off || d.lie != nil {
 			continue
 		}
 		if got := w.seen(d, of); got.Health != health || !slices.Equal(slices.Sorted(slices.Values(d.alerts)), alerts) {

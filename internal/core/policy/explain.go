@@ -148,7 +148,7 @@ func (e *Explanation) member(v *view.View, now clock.Time, name, other string) (
 		return end, e.add(topic, false, "%s was removed: a quorum signed the order", end.Member.Name)
 	}
 	text := fmt.Sprintf("%s is in %s", end, strings.Join(end.Member.Networks, ", "))
-	if len(end.Member.Tags) > 0 {
+	if len(end.Member.Tags) > 0 && !end.Routed() {
 		text += ", tagged " + strings.Join(end.Member.Tags, ", ")
 	}
 	if end.Member.Phone() {
@@ -191,6 +191,8 @@ func (e *Explanation) rule(r *roster.Roster, from, to End, proto string, port ui
 		return e.add(topic, false, "they share no network, and no rule of %s lets %s in from %s", strings.Join(to.Member.Networks, " or "), what, from)
 	case !ok && from.Routed():
 		return e.add(topic, false, "no rule of %s allows %s from %s to %s, and without one a routed machine only answers", strings.Join(to.Member.Networks, " or "), what, from, to)
+	case !ok && to.Routed():
+		return e.add(topic, false, "no rule of %s allows %s from %s to %s, and only a rule that names its address or subnet matches a routed machine", strings.Join(to.Member.Networks, " or "), what, from, to)
 	case !ok:
 		return e.add(topic, false, "no rule of %s allows %s from %s to %s", strings.Join(to.Member.Networks, " or "), what, from, to)
 	case grant.Rule == 0:

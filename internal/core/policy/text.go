@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 
+	"qmesh/internal/base/wire"
 	"qmesh/internal/core/roster"
 )
 
@@ -23,8 +24,8 @@ var protoNames = map[uint8]string{0: "any", ICMP: "icmp", TCP: "tcp", UDP: "udp"
 // a routed subnet or address. SERVICE is any, icmp, tcp, udp or a protocol
 // number, and tcp and udp may add /PORT,FIRST-LAST.
 func ParseRule(r *roster.Roster, text string) (roster.Rule, error) {
-	words := strings.Fields(text)
-	if len(text) > maxRuleText || len(words) != 4 || words[1] != "->" {
+	words := ruleWords(text)
+	if len(words) != 4 || words[1] != "->" {
 		return roster.Rule{}, fmt.Errorf("cannot read rule %.80q: write it like %q", text, RuleExample)
 	}
 	from, errFrom := parseSelector(r, words[0])
@@ -39,6 +40,18 @@ func ParseRule(r *roster.Roster, text string) (roster.Rule, error) {
 		}
 	}
 	return roster.Rule{From: from, To: to, Proto: proto, Ports: ports}, nil
+}
+
+// arrows holds the arrow, and what a word processor makes of it.
+var arrows = strings.NewReplacer("->", " -> ", "\u2013>", " -> ", "\u2014>", " -> ", "\u2192", " -> ")
+
+// ruleWords splits a rule whatever its case, and its spaces around the arrow and after commas.
+func ruleWords(text string) []string {
+	if len(text) > maxRuleText {
+		return nil
+	}
+	spaced := strings.Join(strings.Fields(arrows.Replace(strings.ToLower(text))), " ")
+	return strings.Fields(strings.ReplaceAll(spaced, ", ", ","))
 }
 
 func parseSelector(r *roster.Roster, text string) (s roster.Selector, err error) {
@@ -56,11 +69,7 @@ func parseSelector(r *roster.Roster, text string) (s roster.Selector, err error)
 		case "tag":
 			s.Tag, err = name, roster.CheckName(name)
 		case "device":
-			m, ok := r.ByName(name)
-			if !ok {
-				return s, fmt.Errorf("%w: %.70q", roster.ErrNotMember, name)
-			}
-			s.Device = m.Key
+			s.Device, err = parseDevice(r, name)
 		default:
 			kind = "subnet"
 			s.Subnet, err = parseSubnet(part)
@@ -77,6 +86,19 @@ func parseSelector(r *roster.Roster, text string) (s roster.Selector, err error)
 		seen[kind] = true
 	}
 	return s, nil
+}
+
+// parseDevice takes a member's name, or the start of any device's key. A device chooses its own name, so a key comes first.
+func parseDevice(r *roster.Roster, text string) (wire.Key, error) {
+	if found := Keyed(r, text); len(found) > 1 {
+		return wire.Key{}, Ambiguous(text, found)
+	} else if len(found) == 1 {
+		return found[0].Key, nil
+	}
+	if m, ok := r.ByName(text); ok {
+		return m.Key, nil
+	}
+	return wire.Key{}, fmt.Errorf("%w: %.70q", roster.ErrNotMember, text)
 }
 
 func parseSubnet(text string) (netip.Prefix, error) {
@@ -129,7 +151,7 @@ func parseService(text string) (uint8, []roster.PortRange, error) {
 	return proto, ports, nil
 }
 
-// FormatRule is the inverse of ParseRule. A device that r lacks is shown by key.
+// FormatRule is the inverse of ParseRule. A device is shown by key if r lacks it, or if its name is the start of a key.
 func FormatRule(r *roster.Roster, rule roster.Rule) string {
 	service, separator := protoName(rule.Proto), "/"
 	for _, p := range rule.Ports {
@@ -167,7 +189,7 @@ func formatSelector(r *roster.Roster, s roster.Selector) string {
 	if s.Tag != "" {
 		parts = append(parts, "tag:"+s.Tag)
 	}
-	if m, ok := r.Member(s.Device); ok {
+	if m, ok := r.Member(s.Device); ok && Keyed(r, m.Name) == nil {
 		parts = append(parts, "device:"+m.Name)
 	} else if s.Device != [32]byte{} {
 		parts = append(parts, "device:"+s.Device.Short())

@@ -42,7 +42,7 @@ type Entry struct {
 	Arrival   uint64     `cbor:"2,keyasint"`
 	Dismissal *Dismissal `cbor:"3,keyasint,omitzero"`
 	// Length is that of the device's log when it took the report, or 0 if that is not known.
-	// A Host stores it beside the entry, which earlier releases must be able to read.
+	// A Host stores it beside the entry.
 	Length uint64 `cbor:"-"`
 	// witnesses holds, by retired admin, the vouchers that have sent its dismissal.
 	witnesses map[wire.Key][]wire.Key
@@ -58,14 +58,16 @@ type Facts struct {
 }
 
 // Dismisser returns the admin with a key, if that one may dismiss a report. One who has retired may
-// dismiss only what this device held before then, or M vouchers did, so a stolen key that was replaced hides no later theft.
+// dismiss only a report from before then, so a stolen key that was replaced hides no later theft. That is
+// shown by the reporter's own signature, by when this device took the report, or by the word of M vouchers.
 func (f Facts) Dismisser(e *Entry, key wire.Key) (roster.Admin, bool) {
 	if i, ok := f.Roster.Authority().AdminIndex(key); ok {
 		return f.Roster.Authority().Admins[i], true
 	}
 	for ended, then := range f.Past {
 		if i, ok := then.Authority.AdminIndex(key); ok {
-			heldBefore := e.Length > 0 && e.Length <= ended
+			before := func(length uint64) bool { return length > 0 && length <= ended }
+			heldBefore := before(e.Report.Claim.Length) || before(e.Length)
 			return then.Authority.Admins[i], heldBefore || len(lists.Filter(e.witnesses[key], f.voucher)) >= f.Roster.Authority().M()
 		}
 	}
@@ -207,6 +209,9 @@ func (b *Book) FileIf(self wire.Signer, c Claim, admit func(open []wire.Hash) er
 		if err := admit(open); err != nil {
 			return Report{}, err
 		}
+	}
+	if b.facts.Roster.Format() >= 4 {
+		c.Length = b.facts.Length
 	}
 	r, err := Sign(b.scope, self, c)
 	if err != nil {

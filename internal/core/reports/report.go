@@ -17,12 +17,49 @@ const MaxReason = 200
 
 // A Claim is what a reporter signs.
 type Claim struct {
-	_        struct{} `cbor:",toarray"`
 	Reporter wire.Key
 	Device   wire.Key
 	Reason   string
 	// Time is in Unix milliseconds, by the reporter's clock. Nothing depends on it.
 	Time int64
+	// Length counts the entries in the reporter's log. It is 0 before format 4, whose devices may be unable to read it.
+	Length uint64
+}
+
+// A claim is encoded as an array, which leaves out a Length of 0.
+type (
+	shortClaim struct {
+		_                struct{} `cbor:",toarray"`
+		Reporter, Device wire.Key
+		Reason           string
+		Time             int64
+	}
+	longClaim struct {
+		_                struct{} `cbor:",toarray"`
+		Reporter, Device wire.Key
+		Reason           string
+		Time             int64
+		Length           uint64
+	}
+)
+
+// MarshalCBOR leaves out a Length of 0.
+func (c Claim) MarshalCBOR() ([]byte, error) {
+	if c.Length == 0 {
+		return wire.Encode(shortClaim{Reporter: c.Reporter, Device: c.Device, Reason: c.Reason, Time: c.Time}), nil
+	}
+	return wire.Encode(longClaim{Reporter: c.Reporter, Device: c.Device, Reason: c.Reason, Time: c.Time, Length: c.Length}), nil
+}
+
+// UnmarshalCBOR is the inverse of MarshalCBOR.
+func (c *Claim) UnmarshalCBOR(data []byte) error {
+	if s, err := wire.Decode[shortClaim](data); err == nil {
+		*c = Claim{Reporter: s.Reporter, Device: s.Device, Reason: s.Reason, Time: s.Time}
+		return nil
+	}
+	l, err := wire.Decode[longClaim](data)
+	*c = Claim{l.Reporter, l.Device, l.Reason, l.Time, l.Length}
+	return err
 }
 
 // ID names a report.

@@ -243,3 +243,46 @@ func TestARetiredAdminsDismissalCountsOnTheWordOfMVouchers(t *testing.T) {
 		t.Errorf("%v are open", d.Waiting())
 	}
 }
+
+func TestARetiredAdminDismissesWhatWasReportedInTheirTime(t *testing.T) {
+	reporter, late := newDevice(), newDevice()
+	org := chaintest.New(chaintest.Spec{Seed: 1, Admins: 3, Format: 4, Devices: chaintest.Clinics(5, 3)})
+	follow := func(d *device) {
+		d.org = org
+		d.restart()
+		d.facts.Length = org.Head.Header.Position + 1
+	}
+	file := func(reason string) Report {
+		follow(reporter)
+		r, err := reporter.File(org.Signer(nurse), Claim{Device: org.Key(phone), Reason: reason})
+		want(t, err, nil)
+		r, err = wire.Decode[Report](wire.Encode(r))
+		want(t, err, nil)
+		return r
+	}
+	falseAlarm := file("mislaid")
+	org.Append(org.Change(roster.Change{DropAdmins: []wire.Key{org.Key("admin3")}}))
+	theft := file("stolen")
+	backdated := theft
+	backdated.Claim.Length--
+
+	follow(late)
+	want(t, late.hear(falseAlarm, theft), nil)
+	want(t, late.hear(backdated), wire.ErrForged)
+	want(t, late.Receive(peer, late.dismissal("admin3", falseAlarm)), nil)
+	want(t, late.Receive(peer, late.dismissal("admin3", theft)), wire.ErrForged)
+	if open := late.Waiting(); !slices.Equal(open, []Report{theft}) {
+		t.Errorf("%v are open", open)
+	}
+}
+
+func TestAReportInFormat3IsAsTheFourthReleaseReadsIt(t *testing.T) {
+	d := newDevice()
+	d.org = chaintest.New(chaintest.Spec{Seed: 1, Admins: 3, Format: 3, Devices: chaintest.Clinics(1, 3)})
+	d.restart()
+	d.facts.Length = 1
+	r, err := d.File(d.org.Signer(nurse), Claim{Device: d.org.Key(phone), Reason: "lost", Time: 7})
+	if want(t, err, nil); !slices.Equal(wire.Encode(r.Claim), wire.Encode([]any{d.org.Key(nurse), d.org.Key(phone), "lost", 7})) {
+		t.Errorf("it is %x", wire.Encode(r.Claim))
+	}
+}

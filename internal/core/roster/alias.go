@@ -2,6 +2,7 @@ package roster
 
 import (
 	"cmp"
+	"fmt"
 	"net/netip"
 	"slices"
 	"strings"
@@ -64,13 +65,46 @@ func (d *draft) giveAliases(parent *Roster) {
 		return
 	}
 	d.settings.Aliases = slices.Clone(d.settings.Aliases)
-	for _, m := range d.routers {
+	for _, m := range slices.Clone(d.routers) {
 		for _, route := range m.Routes {
-			if _, has := d.Alias(m, route); !has && len(d.settings.Aliases) < MaxAliases {
+			if _, has := d.Alias(m, route); (!has || d.misleads(parent, m, route)) && len(d.settings.Aliases) < MaxAliases {
 				d.giveAlias(m.Networks[0], route)
+			}
+			if d.misleads(parent, m, route) {
+				now, _ := d.Member(m.Key)
+				without := *now
+				without.Routes = amend(now.Routes, []netip.Prefix{route}, nil)
+				d.put(now, &without)
+				d.report("device "+m.Key.Short(), fmt.Errorf("%w: there is no room for unique addresses of its own for %s, and it must not take another network's", ErrLimit, route))
 			}
 		}
 	}
+}
+
+// misleads reports whether a route would newly take the alias of a network other than its gateway's home, whose
+// names would then lead to another site's machines. From format 4, only a removed gateway's successor takes one over.
+func (d *draft) misleads(parent *Roster, m *Member, route netip.Prefix) bool {
+	alias, has := d.Alias(m, route)
+	if !has || d.Format() < 4 || alias.Network == m.Networks[0] {
+		return false
+	}
+	inherited := slices.ContainsFunc(parent.routers, func(holder *Member) bool {
+		if !slices.Contains(holder.Routes, route) {
+			return false
+		}
+		held, _ := parent.Alias(holder, route)
+		_, stays := d.Member(holder.Key)
+		return held == alias && (holder.Key == m.Key || !stays)
+	})
+	return !inherited && !parent.Vacant(alias)
+}
+
+// Vacant reports whether an alias's subnet is a removed gateway's, and waits to be reassigned.
+func (r *Roster) Vacant(alias Alias) bool {
+	return slices.ContainsFunc(r.Vacancies(), func(v Vacancy) bool {
+		held, _ := r.Alias(&Member{Networks: v.Networks}, v.Subnet)
+		return !v.Released && held == alias
+	})
 }
 
 func (d *draft) giveAlias(network string, subnet netip.Prefix) {

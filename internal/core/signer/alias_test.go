@@ -101,14 +101,3 @@ func TestASpareInTwoNetworksTakesOverARemovedGatewaysSubnetUntilItIsReleased(t *
 		}
 	}
 }
-
-// This is expected to fail: it passes while the bug shows. Each change is harmless when it is proposed.
-func TestKnownARouteThatLandsBehindAJoinTakesAnotherClinicsUniqueAddresses(t *testing.T) {
-	w := withdrawnSubnet(t)
-	r, _ := w.mesh.Roster().Apply(w.edit("clinic-2-gateway", roster.MemberEdit{Join: []string{"clinic-1"}}))
-	r, _ = r.Apply(w.edit("clinic-2-gateway", roster.MemberEdit{AddRoutes: sharedNumbers}))
-	m, _ := r.ByName("clinic-2-gateway")
-	if alias, _ := r.Alias(m, sharedNumbers[0]); alias.Network != "clinic-1" {
-		t.Errorf("the bug is gone: it gets %v", alias)
-	}
-}

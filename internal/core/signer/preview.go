@@ -27,6 +27,7 @@ func PreviewIn(judges *roster.Authority, r *roster.Roster, c roster.Change) (lin
 		p.network(edit.Name)
 		p.reinstated(edit)
 	}
+	p.unmatched(c)
 	previewEach(&p, c.Remove, p.removal)
 	if c.Replaces != (wire.Key{}) {
 		previewEach(&p, c.Add, p.replacement)

@@ -72,7 +72,7 @@ func foreignAlias(before, after *roster.Roster, c *roster.Change) error {
 		for _, route := range m.Routes {
 			alias, ok := after.Alias(m, route)
 			foreign := ok && alias.Network != clinic && slices.Contains(before.Aliases(), alias)
-			if foreign && alias != aliasHeld(before, m.Key, route) && !vacant(before, alias) {
+			if foreign && alias != aliasHeld(before, m.Key, route) && !before.Vacant(alias) {
 				return fmt.Errorf("%w: %s, the unique addresses of %s in %s, would lead to machines behind %s, at %s; "+
 					"make this change while it is not in %[4]s, and then let it join. If they are the same machines, have it leave %[4]s, and then leave its other networks and join %[4]s in one change",
 					roster.ErrTaken, alias.Range, route, alias.Network, m.Name, clinic)
@@ -92,14 +92,6 @@ func clinicMeant(before *roster.Roster, m *roster.Member) string {
 		return old.Networks[0]
 	}
 	return m.Networks[0]
-}
-
-// vacant reports whether an alias's subnet is a removed gateway's, and waits to be reassigned.
-func vacant(r *roster.Roster, alias roster.Alias) bool {
-	return slices.ContainsFunc(r.Vacancies(), func(v roster.Vacancy) bool {
-		held, _ := r.Alias(&roster.Member{Networks: v.Networks}, v.Subnet)
-		return !v.Released && held == alias
-	})
 }
 
 // aliasHeld returns the zero alias unless a device has that route.

@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"errors"
 	"net/http"
 	"strings"
 	"time"
@@ -81,13 +80,9 @@ func (c *Client) Dismiss(ctx context.Context, d reports.Dismissal) error {
 	return err
 }
 
-// Spared implements Service. A daemon of an earlier release cannot say, and so names none.
+// Spared implements Service.
 func (c *Client) Spared(ctx context.Context, admin wire.Key) ([]wire.Key, error) {
-	devices, err := call[[]wire.Key](ctx, c, "spared", admin)
-	if errors.Is(err, wire.ErrNeedsUpgrade) {
-		return nil, nil
-	}
-	return devices, err
+	return call[[]wire.Key](ctx, c, "spared", admin)
 }
 
 // Evidence implements Service.

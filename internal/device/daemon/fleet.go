@@ -1,9 +1,9 @@
 package daemon
 
 import (
+	"crypto/rand"
 	"fmt"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
@@ -33,8 +33,10 @@ type fleetWatch struct {
 // fleetBacklog is how many datagrams may wait. Their senders retry.
 const fleetBacklog = 256
 
-func newFleetWatch(version string, now clock.Time) *fleetWatch {
-	return &fleetWatch{node: fleet.New(version, rand.Uint32(), now.Boot), inbox: make(chan *message, fleetBacklog)}
+func (d *Daemon) newFleetWatch() *fleetWatch {
+	cfg := fleet.Config{Release: d.cfg.Version, Scope: wire.Scope{Log: d.id.Invitation.Log}, Self: d.id.Key()}
+	_, _ = rand.Read(cfg.Secret[:]) // it never fails
+	return &fleetWatch{node: fleet.New(cfg, d.cfg.Clock.Now().Boot), inbox: make(chan *message, fleetBacklog)}
 }
 
 func (f *fleetWatch) survey(sources, nearby, hubs []wire.Key) {

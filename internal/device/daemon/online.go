@@ -116,7 +116,7 @@ func (d *Daemon) openNetwork() error {
 	for _, c := range d.id.Invitation.Vouchers {
 		contacts = append(contacts, c.Key)
 	}
-	d.fleet = newFleetWatch(d.cfg.Version, d.cfg.Clock.Now())
+	d.fleet = d.newFleetWatch()
 	mesh, err := links.New(links.Config{
 		Key: d.id.Key(), Log: d.id.Invitation.Log, Port: mux, View: d.View, Packets: tun.Packets,
 		Contacts: contacts, Handler: neighbours{d}, Gossip: d.fleet.enqueue, Logger: d.cfg.Logger,

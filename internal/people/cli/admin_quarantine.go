@@ -42,20 +42,6 @@ device again.`,
 			return c, usagef("name the devices that may be suspended, with --tag")
 		}
 		q.Tags = slices.Compact(slices.Sorted(slices.Values(q.Tags)))
-		for _, tag := range q.Tags {
-			if !tagged(r, tag) {
-				a.notef("WARNING: no device has the tag %.70q yet.", tag)
-			}
-		}
 		return roster.Change{Quarantine: &q}, nil
 	})
-}
-
-func tagged(r *roster.Roster, tag string) bool {
-	for m := range r.Members() {
-		if slices.Contains(m.Tags, tag) {
-			return true
-		}
-	}
-	return false
 }

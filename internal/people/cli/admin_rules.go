@@ -56,6 +56,9 @@ func (s *sitting) rulesChange(r *roster.Roster, verb string, edit rulesEdit, arg
 	if err != nil {
 		return c, err
 	}
+	if len(rules)+len(network.Rules) == 0 && verb == "set" {
+		return c, fmt.Errorf("neither %s nor %s has a rule, so this would change nothing", args[1], network.Name)
+	}
 	if len(rules) == 0 && verb != "clear" {
 		return c, withNext(fmt.Errorf("with no rule left, the members of %s would reach each other freely", network.Name),
 			"run 'qmesh rules clear %s' if you mean that", network.Name)
@@ -139,10 +142,13 @@ func removeRules(r *roster.Roster, rules []roster.Rule, texts []string) ([]roste
 // lineEnd takes a lone CR too, or a comment would swallow the rules after it.
 var lineEnd = regexp.MustCompile(`\r\n?|\n`)
 
+// everyNetwork heads a listing that "rules set" must not take for one network's rules.
+const everyNetwork = "# the rules of every network"
+
 // readRules reads its file once, since that may be a pipe.
 func (a *app) readRules() rulesEdit {
 	var read func() (string, error)
-	return func(r *roster.Roster, _ []roster.Rule, args []string) (rules []roster.Rule, err error) {
+	return func(r *roster.Roster, present []roster.Rule, args []string) (rules []roster.Rule, err error) {
 		if read == nil {
 			read = sync.OnceValues(func() (string, error) { return a.readText(args[0]) })
 		}
@@ -150,11 +156,24 @@ func (a *app) readRules() rulesEdit {
 		if err != nil {
 			return nil, err
 		}
+		if strings.Contains(text, everyNetwork) {
+			return nil, withNext(fmt.Errorf("%s holds the rules of every network", args[0]), "save one network's with 'qmesh rules show NETWORK'")
+		}
+		// A rule in force is read back as it is shown, even if it could no longer be written.
+		shown := map[string]roster.Rule{}
+		for _, rule := range present {
+			shown[policy.FormatRule(r, rule)] = rule
+		}
 		for i, line := range lineEnd.Split(text, -1) {
 			if line, _, _ = strings.Cut(line, "#"); strings.TrimSpace(line) == "" {
 				continue
 			}
-			if rules, err = addRules(r, rules, []string{line}); err != nil {
+			if rule, inForce := shown[strings.TrimSpace(line)]; !inForce {
+				rules, err = addRules(r, rules, []string{line})
+			} else if !slices.ContainsFunc(rules, rule.Equal) {
+				rules = append(rules, rule)
+			}
+			if err != nil {
 				return nil, fmt.Errorf("%s: line %d: %w", args[0], i+1, err)
 			}
 		}
@@ -167,6 +186,8 @@ func (a *app) rulesShowCommand() *cobra.Command {
 		Network string   `json:"network"`
 		Rules   []string `json:"rules"`
 		Closed  bool     `json:"closed,omitempty"`
+		// Unmatched says, by rule, why that one matches nothing.
+		Unmatched map[string]string `json:"unmatched,omitempty"`
 	}
 	return a.withJSON(&cobra.Command{
 		Use:     "show [NETWORK]",
@@ -185,12 +206,19 @@ func (a *app) rulesShowCommand() *cobra.Command {
 			}
 			all := make([]shown, len(networks))
 			for i, network := range networks {
-				all[i] = shown{network.Name, []string{}, network.Closed}
+				all[i] = shown{network.Name, []string{}, network.Closed, map[string]string{}}
 				for _, rule := range network.Rules {
-					all[i].Rules = append(all[i].Rules, policy.FormatRule(r, rule))
+					text := policy.FormatRule(r, rule)
+					all[i].Rules = append(all[i].Rules, text)
+					if why := policy.Unmatched(r, network.Name, rule); why != "" {
+						all[i].Unmatched[text] = why
+					}
 				}
 			}
 			return report(a, all, func() {
+				if len(all) > 1 {
+					a.printf(everyNetwork)
+				}
 				for _, n := range all {
 					if a.printf("# %s", n.Network); n.Closed {
 						a.printf("# closed: no rule is left, and nothing gets in")
@@ -198,6 +226,9 @@ func (a *app) rulesShowCommand() *cobra.Command {
 						a.printf("# no rules: its members reach each other freely")
 					}
 					for _, rule := range n.Rules {
+						if why := n.Unmatched[rule]; why != "" {
+							a.printf("# %s, so the next rule matches nothing", why)
+						}
 						a.printf("%s", rule)
 					}
 				}

@@ -155,6 +155,9 @@ func (a *app) serveDesk(ctx context.Context, svc api.Service, l net.Listener, cf
 		a.notef("A browser has made the key %s. Another admin enrols it by giving this line to 'qmesh admin add':", r.Desk.Admin.Short())
 		a.printf("%s", r)
 	}
+	cfg.Uncertified = func(err error) {
+		a.notef("Warning: %v. Check that %s leads to this machine on port 443.", err, cfg.Site.URL.Hostname())
+	}
 	d, err := desk.Serve(ctx, l, cfg)
 	if errors.Is(err, desk.ErrCertificate) {
 		return withNext(err, "use --acme with port 443 open, or give --cert and --cert-key current files that the owner of %s can read", a.state)

@@ -173,5 +173,5 @@ func awaitDesk(ctx context.Context, site *desk.Site, listen string) error {
 	if site.Local() {
 		next = "check that no other program has its port"
 	}
-	return withNext(errors.New("the desk has not started, though its service will keep trying"), "%s, and see 'journalctl -u qmesh-desk'", next)
+	return withNext(errors.New("the desk has not started, though its service will keep trying"), "%s, run this again, and see 'journalctl -u qmesh-desk'", next)
 }

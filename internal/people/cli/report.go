@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -10,7 +9,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"qmesh/internal/base/lists"
-	"qmesh/internal/base/wire"
 	"qmesh/internal/core/reports"
 	"qmesh/internal/core/signer"
 	"qmesh/internal/device/api"
@@ -81,12 +79,8 @@ func (a *app) printReports(open []api.Report) {
 	}
 }
 
-// openReports lists none for a daemon of an earlier release, so that its admin can still sign.
 func openReports(ctx context.Context, svc api.Service) ([]api.Report, error) {
 	open, err := svc.Reports(ctx)
-	if errors.Is(err, wire.ErrNeedsUpgrade) {
-		err = nil
-	}
 	return orEmpty(open), err
 }
 

@@ -1,6 +1,7 @@
 package desk
 
 import (
+	"context"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
@@ -13,6 +14,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"golang.org/x/crypto/acme/autocert"
@@ -115,4 +117,44 @@ func TestARenewalThatIsOverdueIsTimedAgain(t *testing.T) {
 	case <-time.After(20 * time.Second):
 		t.Error("it has not asked for a renewal")
 	}
+}
+
+// A distantAuthority refuses everything, or cannot be reached.
+type distantAuthority struct {
+	reachable bool
+	asked     int
+}
+
+func (d *distantAuthority) RoundTrip(*http.Request) (*http.Response, error) {
+	if d.asked++; !d.reachable {
+		return nil, errors.New("the uplink is down")
+	}
+	return &http.Response{StatusCode: http.StatusForbidden, Body: http.NoBody}, nil
+}
+
+func TestADeskWithNoCertificateStaysWithinItsAuthoritysHourlyLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		site, _ := NewSite("https://" + siteName)
+		if err := site.UseACME("https://authority.test", t.TempDir()); err != nil {
+			t.Fatal(err)
+		}
+		attempts := func(reachable bool, span time.Duration) int {
+			distant := &distantAuthority{reachable: reachable}
+			site.authority.transport = distant
+			ctx, cancel := context.WithTimeout(t.Context(), span)
+			defer cancel()
+			if err := site.awaitCertificate(ctx, func(error) {}); !errors.Is(err, context.DeadlineExceeded) {
+				t.Fatalf("it stopped waiting: %v", err)
+			}
+			return distant.asked
+		}
+		if asked := attempts(false, time.Minute); asked < 10 {
+			t.Errorf("with its uplink down it tried only %d times in a minute", asked)
+		}
+		for hour := range 3 {
+			if asked := attempts(true, time.Hour); asked < 2 || asked > 4 {
+				t.Errorf("it asked %d times in hour %d", asked, hour)
+			}
+		}
+	})
 }

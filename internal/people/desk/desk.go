@@ -53,6 +53,8 @@ type Config struct {
 	Afresh bool
 	// Paired is told when a browser has made its key.
 	Paired func(Request)
+	// Uncertified is told why Serve is still waiting for a certificate.
+	Uncertified func(error)
 }
 
 // A Desk is an http.Handler.
@@ -103,6 +105,9 @@ func Serve(ctx context.Context, l net.Listener, cfg Config) (io.Closer, error) {
 }
 
 func (d *Desk) open(ctx context.Context) error {
+	if err := d.cfg.Site.awaitCertificate(ctx, d.cfg.Uncertified); err != nil {
+		return err
+	}
 	if err := d.checkAlone(ctx); err != nil {
 		return err
 	}

@@ -20,6 +20,7 @@ import (
 	"golang.org/x/crypto/acme"
 	"golang.org/x/net/publicsuffix"
 
+	"qmesh/internal/base/wait"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/roster"
 )
@@ -110,6 +111,23 @@ func (s *Site) certificate() (*tls.Certificate, error) {
 		}
 	}
 	return cert, nil
+}
+
+// awaitCertificate returns once the site's authority has issued one, if it has an authority. It tells of each new failure.
+func (s *Site) awaitCertificate(ctx context.Context, failed func(error)) error {
+	for said := ""; ; {
+		err := s.Trouble()
+		if !errors.Is(err, errNotIssued) {
+			return nil
+		}
+		if err.Error() != said {
+			said = err.Error()
+			failed(err)
+		}
+		if err := wait.For(ctx, time.Second); err != nil {
+			return err
+		}
+	}
 }
 
 // Trouble says why the certificate does not serve, or soon will not. A renewal is due with a third of its life left.
