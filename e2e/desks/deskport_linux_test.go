@@ -16,6 +16,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"syscall"
 	"testing"
@@ -203,4 +204,31 @@ func TestADeskStartedByRootGivesItUp(t *testing.T) {
 	d.must(err)
 	rig.WantText(t, string(status), "Uid:\t61003\t61003\t61003", "Gid:\t61003\t61003\t61003", "CapPrm:\t0000000000000000")
 	d.pair(d.run("gateway", append(d.flags, "--new-browser")...))
+}
+
+func TestNoProcessOfRootsHoldsADesksPort(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("needs root")
+	}
+	d := newDeskPort(t)
+	d.found()
+	desk := d.command("gateway", d.certify(time.Hour)...)
+	d.watch(desk)("#pair=")
+	conn, token := d.pair(d.run("gateway", append(d.flags, "--new-browser")...))
+	if status := d.call(conn, "hello", token, ""); status != http.StatusOK {
+		t.Fatalf("the admin got %d", status)
+	}
+	sockets, err := exec.Command("ss", "-Htanp", "src", d.addr).Output()
+	d.must(err)
+	holders := regexp.MustCompile(`pid=(\d+)`).FindAllStringSubmatch(string(sockets), -1)
+	if len(holders) == 0 {
+		t.Fatalf("nobody holds the port: %s", sockets)
+	}
+	for _, holder := range holders {
+		status, err := os.ReadFile("/proc/" + holder[1] + "/status")
+		d.must(err)
+		rig.WantText(t, string(status), "Uid:\t65534\t65534\t65534", "CapPrm:\t0000000000000000")
+	}
+	d.must(desk.Process.Kill())
+	d.wait("a killed desk leaves its port free", func() bool { _, err := net.Dial("tcp", d.addr); return err != nil })
 }

@@ -4,11 +4,16 @@
 
 **Cause.** A desk keeps its files and finds the daemon's socket in that directory, which only its owner may enter.
 
-**Still open.** Four ways were weighed, and none was built.
+**Fix.** Such a desk hands its port to a front, which is a second process that runs as `nobody`. The front ends TLS and parses HTTP, and passes requests to the desk over a pair of sockets. It exits when the desk does.
+The desk itself is still root. For a stranger it serves the page's files and checks a token. What an admin sends, the root daemon beside it parses in any case.
+
+Four other ways lost.
 
 - To refuse would leave no desk beside a daemon that runs as root. To give the directory to another user instead would let that user swap files under a root daemon.
 - To drop only the capabilities leaves the owner of `/etc`, and a rule on paths still leaves it the service manager's socket.
 - To drop them and change root to that directory closes both. But the desk then loses the resolver's settings, the authorities' certificates, its own renewed certificate and the signer, and can still swap the daemon's files.
-- A root parent that passes on the socket and the certificate's files to a child would do, with the desk's files in a directory of their own. That moves stored files, and is too large for a fix.
+- To run the whole desk as the child would move its stored files, stop it reading a certificate that only root may read, and give every process of `nobody` the daemon's socket.
 
-**Test.** `desk_known_linux_test.go` in `internal/people/cli`, which is expected to fail.
+**Cost.** One more process. A container that has no user 65534 must give the state directory to a user other than root.
+
+**Test.** `TestNoProcessOfRootsHoldsADesksPort` in `e2e/desks`.

@@ -28,7 +28,7 @@ const packagedSigner = "/usr/share/qmesh/signer"
 
 type deskOptions struct {
 	url, listen, cert, certKey, acme, signer, notify string
-	afresh, install                                  bool
+	afresh, install, front                           bool
 }
 
 func (a *app) deskCommand() *cobra.Command {
@@ -56,6 +56,8 @@ that key. So none of them may serve a second admin, and that is refused.`,
 	cmd.Flags().BoolVar(&o.afresh, "new-browser", false, "shut out the paired browser, and print a link for another")
 	cmd.Flags().BoolVar(&o.install, "install", false, "have the packaged service run this desk, from now on")
 	cmd.Flags().StringVar(&o.notify, "notify", "", "with --install, notify the admin by a new secret topic at the ntfy server `URL`")
+	cmd.Flags().BoolVar(&o.front, "front", false, "face the network for the desk that started this process")
+	cmd.Flags().Lookup("front").Hidden = true
 	require(cmd, "url")
 	cmd.MarkFlagsMutuallyExclusive("acme", "cert")
 	cmd.MarkFlagsMutuallyExclusive("acme", "cert-key")
@@ -67,6 +69,9 @@ func (a *app) openDesk(cmd *cobra.Command, admin string, o deskOptions) error {
 	site, err := desk.NewSite(o.url)
 	if err != nil {
 		return withNext(err, "check --url")
+	}
+	if o.front {
+		return serveDeskFront(cmd.Context(), site)
 	}
 	if site.Local() && o.acme+o.cert+o.certKey != "" {
 		return usagef("a page at %s has no certificate, so give it an https address or leave out --acme and --cert", site.URL)
@@ -146,6 +151,8 @@ func findSigner(given string) (string, error) {
 	return "", withNext(errors.New("the browser's signer is not installed"), "run 'packaging/signer.sh %s' in qmesh's source", places[0])
 }
 
+var errFrontEnded = errors.New("the process that holds the desk's port has failed")
+
 func (a *app) serveDesk(ctx context.Context, svc api.Service, l net.Listener, cfg desk.Config) (err error) {
 	if cfg.Signer, err = findSigner(cfg.Signer); err != nil {
 		return err
@@ -155,6 +162,9 @@ func (a *app) serveDesk(ctx context.Context, svc api.Service, l net.Listener, cf
 		a.notef("A browser has made the key %s. Another admin enrols it by giving this line to 'qmesh admin add':", r.Desk.Admin.Short())
 		a.printf("%s", r)
 	}
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	cfg.Front = a.deskFront(cfg.Site, stop)
 	cfg.Uncertified = func(err error) {
 		a.notef("Warning: %v. Check that %s leads to this machine on port 443.", err, cfg.Site.URL.Hostname())
 	}
@@ -173,6 +183,9 @@ func (a *app) serveDesk(ctx context.Context, svc api.Service, l net.Listener, cf
 			said = trouble.Error()
 			a.notef("Warning: %s.", said)
 		}
+	}
+	if cause := context.Cause(ctx); errors.Is(cause, errFrontEnded) {
+		return cause
 	}
 	return nil
 }

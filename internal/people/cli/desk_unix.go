@@ -18,5 +18,9 @@ func becomeOwner(dir string) error {
 	if owner.Uid == 0 {
 		return nil
 	}
-	return errors.Join(syscall.Setgroups(nil), syscall.Setgid(int(owner.Gid)), syscall.Setuid(int(owner.Uid)))
+	return become(int(owner.Uid), int(owner.Gid))
+}
+
+func become(user, group int) error {
+	return errors.Join(syscall.Setgroups(nil), syscall.Setgid(group), syscall.Setuid(user))
 }

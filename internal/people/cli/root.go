@@ -31,6 +31,8 @@ type Env struct {
 	Stdin          io.Reader
 	Stdout, Stderr io.Writer
 	Getenv         func(string) string
+	// Program is this program's file. It is empty where commands run inside another program.
+	Program string
 	// Configure sees the daemon's configuration just before "up" starts it.
 	Configure func(*daemon.Config)
 }
@@ -45,7 +47,8 @@ func Main() int {
 	ctx, stop := signal.NotifyContext(context.Background(), signals...)
 	defer stop()
 	context.AfterFunc(ctx, stop)
-	return Run(ctx, Env{Stdin: os.Stdin, Stdout: os.Stdout, Stderr: os.Stderr, Getenv: os.Getenv}, os.Args[1:]...)
+	program, _ := os.Executable() // a desk that needs it then looks for the name that it was started by
+	return Run(ctx, Env{Program: cmp.Or(program, os.Args[0]), Stdin: os.Stdin, Stdout: os.Stdout, Stderr: os.Stderr, Getenv: os.Getenv}, os.Args[1:]...)
 }
 
 // Run runs one command and returns its exit code. Calls may run concurrently.

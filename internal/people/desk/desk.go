@@ -7,7 +7,6 @@ package desk
 
 import (
 	"context"
-	"crypto/tls"
 	"embed"
 	"errors"
 	"fmt"
@@ -55,6 +54,8 @@ type Config struct {
 	Paired func(Request)
 	// Uncertified is told why Serve is still waiting for a certificate.
 	Uncertified func(error)
+	// Front, if set, starts the process that is to face the network in this one's place.
+	Front StartFront
 }
 
 // A Desk is an http.Handler.
@@ -92,15 +93,26 @@ func Serve(ctx context.Context, l net.Listener, cfg Config) (io.Closer, error) {
 	d := &Desk{cfg: cfg, pairingDir: pairingDir(cfg.Dir), log: status.Log, device: status.Key}
 	d.probes.removals = map[wire.Key]*removal{}
 	d.route()
-	if !cfg.Site.Local() {
-		l = tls.NewListener(l, cfg.Site.TLS())
-	}
 	// It listens first, since an authority calls back before it issues a certificate. Each call makes its own checks.
-	server := newServer(d)
-	go server.Serve(l) //nolint:errcheck // it ends only when closed
+	server, err := d.listen(l)
+	if err != nil {
+		return nil, err
+	}
 	if err := d.open(ctx); err != nil {
 		return nil, errors.Join(err, server.Close())
 	}
+	return server, nil
+}
+
+func (d *Desk) listen(l net.Listener) (io.Closer, error) {
+	if d.cfg.Front != nil {
+		return d.serveBehind(d.cfg.Front, l)
+	}
+	if !d.cfg.Site.Local() {
+		l = listenTLS(l, d.cfg.Site.handshake)
+	}
+	server := newServer(d)
+	go server.Serve(l) //nolint:errcheck // it ends only when closed
 	return server, nil
 }
 

@@ -142,16 +142,26 @@ func (s *Site) Trouble() error {
 	return err
 }
 
-// TLS returns how to serve a site that is not Local.
-func (s *Site) TLS() *tls.Config {
-	config := &tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return s.certificate() }}
-	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		if s.authority != nil && slices.Equal(hello.SupportedProtos, []string{acme.ALPNProto}) {
-			return s.authority.current().TLSConfig(), nil
-		}
-		return nil, nil
+// handshake returns the certificate for a visitor, or the one that answers the authority's challenge.
+func (s *Site) handshake(challenge bool) (*tls.Certificate, error) {
+	if challenge && s.authority != nil {
+		return s.authority.current().GetCertificate(&tls.ClientHelloInfo{ServerName: s.URL.Hostname(), SupportedProtos: []string{acme.ALPNProto}})
 	}
-	return config
+	return s.certificate()
+}
+
+// listenTLS serves the certificates that handshake gives.
+func listenTLS(l net.Listener, handshake func(challenge bool) (*tls.Certificate, error)) net.Listener {
+	return tls.NewListener(l, &tls.Config{
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return handshake(false) },
+		GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+			if !slices.Equal(hello.SupportedProtos, []string{acme.ALPNProto}) {
+				return nil, nil
+			}
+			answer := func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return handshake(true) }
+			return &tls.Config{NextProtos: hello.SupportedProtos, GetCertificate: answer}, nil
+		},
+	})
 }
 
 // ErrCertificate wraps the reason why a site has no certificate that it can serve.
