@@ -36,7 +36,7 @@ func reachCommand(out *output) *cobra.Command {
 	cmd.Flags().IntVar(&o.Hubs, "hubs", 0, "how many gateways advertise an address (default: drawn by the seed)")
 	cmd.Flags().IntVar(&o.Slowness, "slowness", 0, "how many times slower than a quick machine the hubs are (default: 1, 2 or 4)")
 	cmd.PersistentFlags().DurationVar(&o.Lease, "lease", 0, "the length of a lease (default: 48h, or 2m in a tenth of the seeds)")
-	cmd.PersistentFlags().StringVar((*string)(&o.Size), "size", "", "tiny, small, medium, wide or crowded (default: drawn by the seed)")
+	cmd.PersistentFlags().StringVar((*string)(&o.Size), "size", "", "tiny, small, medium, wide, crowded or campus (default: drawn by the seed)")
 	cmd.PersistentPreRunE = func(*cobra.Command, []string) error {
 		debug.SetGCPercent(400) // a run makes much garbage and keeps little
 		if o.Size != "" && !slices.Contains(reach.Sizes, o.Size) {

@@ -12,10 +12,24 @@ import (
 // renews, it calls those that it relays for to renew with it. They keep timers of their own,
 // which run a little longer than its does, so a call that never comes changes nothing.
 
-// A client is a device that has asked this one for its own lease.
-type client struct {
-	nonce  Nonce
-	called bool // since it last asked
+// A clientele is the devices that ask this one for their leases.
+type clientele struct {
+	// nonces holds the latest of each, for a renewal by file.
+	nonces map[wire.Key]Nonce
+	// toCall holds those that have asked since the last call, and awaited those that were called and have not.
+	toCall, awaited map[wire.Key]bool
+	calledAt        time.Duration
+}
+
+// asked notes a request to relay.
+func (c *clientele) asked(r *request) {
+	if r.Purpose == Own {
+		c.nonces[r.device] = r.Nonce
+	}
+	if r.Purpose == Own || r.Purpose == ForTiers {
+		c.toCall[r.device] = true
+		delete(c.awaited, r.device)
+	}
 }
 
 // renewalGap returns the time from one renewal to the next, unless a call comes first.
@@ -32,12 +46,10 @@ func (k *Keeper) callClients() {
 	if h := &k.holder; h.lapsed() || h.settling {
 		return
 	}
-	for _, key := range slices.SortedFunc(maps.Keys(k.clients), wire.Key.Compare) {
-		if c := k.clients[key]; !c.called {
-			k.clients[key] = client{nonce: c.nonce, called: true}
-			k.relay.notBefore = k.now.Boot + relayGap // the next flight waits for their nonces
-			k.send(key, Message{Call: true})
-		}
+	c := &k.clientele
+	c.awaited, c.toCall, c.calledAt = c.toCall, map[wire.Key]bool{}, k.now.Boot
+	for _, key := range slices.SortedFunc(maps.Keys(c.awaited), wire.Key.Compare) {
+		k.send(key, Message{Call: true})
 	}
 }
 
@@ -56,9 +68,9 @@ func (k *Keeper) called(from wire.Key) {
 
 // tickets returns the latest nonce of each client.
 func (k *Keeper) tickets() (tickets []Ticket) {
-	for _, key := range slices.SortedFunc(maps.Keys(k.clients), wire.Key.Compare) {
+	for _, key := range slices.SortedFunc(maps.Keys(k.clientele.nonces), wire.Key.Compare) {
 		if !k.facts.Barred(key) {
-			tickets = append(tickets, Ticket{Device: key, Nonce: k.clients[key].nonce})
+			tickets = append(tickets, Ticket{Device: key, Nonce: k.clientele.nonces[key]})
 		}
 	}
 	return tickets

@@ -138,7 +138,7 @@ func (k *Keeper) Renewals(now clock.Time) (renewals []Renewal) {
 
 func (k *Keeper) stepErrand() {
 	if e := k.courier.errand; e != nil && e.retry.Try(k.now.Boot, errandRetry) {
-		for _, v := range k.relays() {
+		for _, v := range k.siteRelays() {
 			k.send(v, Message{Request: &Request{Nonce: e.root, Fresh: true, Purpose: ForFile, Relay: true}})
 		}
 	}

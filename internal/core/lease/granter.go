@@ -45,7 +45,7 @@ type granter struct {
 
 func (k *Keeper) requested(from wire.Key, m Request) {
 	k.redeliver(from)
-	if k.facts.Stuck || m.Purpose > ForSite {
+	if k.facts.Stuck || m.Purpose > CheckIn {
 		return // silence sends the asker to those who can help, or who show it that it is stuck too
 	}
 	r := &request{Request: m, asker: asker{from, m.Purpose}, arrived: k.now.Boot}
@@ -54,6 +54,8 @@ func (k *Keeper) requested(from wire.Key, m Request) {
 		k.tellTime(from, m.Nonce)
 	}
 	switch {
+	case m.Purpose == CheckIn:
+		k.checkedIn(from, m.Nonce)
 	case m.Relay:
 		k.enqueue(r)
 	case voucher:

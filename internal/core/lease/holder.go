@@ -92,10 +92,17 @@ func (k *Keeper) stepRenewal() {
 		h.since, h.nonceAt = h.nonceAt, now
 		clear(h.canvass.quiet)
 	}
-	request := Request{Nonce: k.mint.nonce(h.nonceAt), Fresh: h.lapsed() || k.lacksDate(), Relay: true}
+	if k.gathers() {
+		relays = union([]wire.Key{k.self}, relays)
+	}
+	request := k.ownRequest()
 	for _, relay := range h.canvass.ask(now, relays, 1, min(patience, k.facts.nonceLife()), k.retryLimit()) {
 		k.send(relay, Message{Request: &request})
 	}
+}
+
+func (k *Keeper) ownRequest() Request {
+	return Request{Nonce: k.mint.nonce(k.holder.nonceAt), Fresh: k.holder.lapsed() || k.lacksDate(), Relay: true}
 }
 
 func (k *Keeper) toldToWait(from wire.Key, nonce Nonce) {

@@ -148,14 +148,15 @@ type Keeper struct {
 	saved      record
 	timekeeper timekeeper
 	calendar   calendar
-	clients    map[wire.Key]client
+	clientele  clientele
+	checkIns   checkIns
 	recovering tally // when each voucher last answered that it is unsure
 	roll       tally // when the devices that Answering asked about last answered
 }
 
 // Open restores what the stored record is still worth, and starts to settle.
 func Open(cfg Config, facts Facts, now clock.Time) (*Keeper, error) {
-	k := &Keeper{cfg: cfg, self: cfg.Self.Public(), facts: facts, now: now, roll: tally{}, recovering: tally{}, clients: map[wire.Key]client{}}
+	k := &Keeper{cfg: cfg, self: cfg.Self.Public(), facts: facts, now: now, roll: tally{}, recovering: tally{}}
 	var seed [48]byte
 	if _, err := io.ReadFull(cfg.Rand, seed[:]); err != nil {
 		return nil, fmt.Errorf("seed lease nonces: %w", err)
@@ -166,6 +167,7 @@ func Open(cfg Config, facts Facts, now clock.Time) (*Keeper, error) {
 	k.confirm = confirmer{asOf: longAgo, asked: longAgo, wanted: longAgo, answers: tally{}, backlog: backlog{}}
 	k.granter = granter{signed: longAgo, requests: map[asker]*request{}}
 	k.muster = muster{level: map[wire.Key]bool{}}
+	k.clientele = clientele{nonces: map[wire.Key]Nonce{}, toCall: map[wire.Key]bool{}, awaited: map[wire.Key]bool{}}
 	k.relay = relay{queue: map[asker]*request{}}
 	k.calendar = calendar{first: k.ownClock(), clocks: map[wire.Key]origin{}}
 	if err := errors.Join(k.restore(), k.restorePast()); err != nil {
@@ -244,7 +246,6 @@ func (k *Keeper) Receive(now clock.Time, from wire.Key, m Message) error {
 		return k.replied(from, m.Reply)
 	case m.Wait != nil:
 		k.toldToWait(from, *m.Wait)
-	case m.Refer != nil:
 	case m.Call:
 		k.called(from)
 	case m.Reading != nil:
@@ -279,7 +280,7 @@ func (k *Keeper) Step(now clock.Time) time.Duration {
 		wake = min(k.stepMuster(), k.stepConfirm(), k.stepGrants())
 	}
 	k.finishRenewal() // a voucher's own grant may have been the last
-	return min(wake, k.nextFlight(), k.nextRenewal(), k.nextErrand(), k.nextDispute(), k.stepPhase(), k.calendar.step(now.Boot), k.stepRecord())
+	return min(wake, k.stepCheckIn(), k.nextFlight(), k.nextRenewal(), k.nextErrand(), k.nextDispute(), k.stepPhase(), k.calendar.step(now.Boot), k.stepRecord())
 }
 
 // observe applies the passing of time, which must come before any input is judged.

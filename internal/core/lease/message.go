@@ -18,8 +18,6 @@ type Message struct {
 	Reply   *Reply   `cbor:"4,keyasint,omitempty"`
 	// Wait says that a request is on file, and that grants will follow unasked.
 	Wait *Nonce `cbor:"5,keyasint,omitempty"`
-	// Refer comes only from earlier releases, and is ignored.
-	Refer *wire.Key `cbor:"6,keyasint,omitempty"`
 	// Call invites a relay's clients to renew now, along with it.
 	Call bool `cbor:"7,keyasint,omitempty"`
 	// Reading answers a Request, whether or not a grant can.
@@ -54,6 +52,10 @@ const (
 	ForFile
 	// ForSite is the root of a batch that the sender relays.
 	ForSite
+	// ForTiers is the same, on its way up the tiers of one site.
+	ForTiers
+	// CheckIn is the sender's, for its gateway to keep. It asks for no grant.
+	CheckIn
 )
 
 // A Reply shows that a grant covers a nonce. Anyone may pass one on.

@@ -27,6 +27,8 @@ type relay struct {
 	notBefore time.Duration
 	// hubTill is until when others are known to take this voucher for a hub.
 	hubTill time.Duration
+	// hurryTill is until when flights up the tiers do not wait for their first choice, since it has just failed one.
+	hurryTill time.Duration
 	// turn is how far down the vouchers a search beyond the list has got.
 	turn int
 	// flown holds the roots of the last few flights, newest first.
@@ -52,8 +54,8 @@ func (f *flight) favour() bool { return f.downhill && !f.own }
 
 func (k *Keeper) enqueue(r *request) {
 	rl := &k.relay
-	if r.Purpose == Own && r.device != k.self {
-		k.clients[r.device] = client{nonce: r.Nonce}
+	if r.device != k.self {
+		k.clientele.asked(r)
 	}
 	if r.Purpose == ForSite && k.facts.counts(k.self) {
 		rl.hubTill = r.arrived + k.facts.onFile()
@@ -83,10 +85,16 @@ func (k *Keeper) stepRelay() {
 	rl, now := &k.relay, k.now.Boot
 	if f := rl.flight; f != nil && (k.landed(f) || f.favour() && now >= rl.canvass.due) {
 		rl.flight, rl.canvass.open, rl.turn = nil, false, 0
+		if rl.canvass.tries > 1 && f.request.Fresh {
+			rl.hurryTill = now + lapsedRetry
+		}
+		if slices.ContainsFunc(f.batch, func(r *request) bool { return r.Purpose == ForTiers }) {
+			rl.notBefore = max(rl.notBefore, now+k.linger())
+		}
 	} else if f != nil && now >= rl.canvass.next() && now-f.left > k.facts.nonceLife() {
 		k.recall(f)
 	}
-	if rl.flight == nil && len(rl.queue) > 0 && now >= rl.notBefore {
+	if rl.flight == nil && len(rl.queue) > 0 && now >= k.takeOffAt() {
 		k.takeOff()
 	}
 	if rl.flight != nil && now >= rl.canvass.next() {
@@ -102,9 +110,17 @@ func (k *Keeper) nextFlight() time.Duration {
 	case rl.flight != nil:
 		return rl.canvass.next()
 	case len(rl.queue) > 0:
-		return rl.notBefore
+		return k.takeOffAt()
 	}
 	return pace.Never
+}
+
+// takeOffAt is the earliest that the next flight may leave. It waits a little for the nonces of those that were called.
+func (k *Keeper) takeOffAt() time.Duration {
+	if c := &k.clientele; len(c.awaited) > 0 {
+		return max(k.relay.notBefore, c.calledAt+relayGap+k.linger())
+	}
+	return k.relay.notBefore
 }
 
 // landed reports whether a flight has M grants. Unless another is waiting to leave, it also
@@ -184,14 +200,25 @@ func (k *Keeper) fetch(f *flight) {
 			list, reason = k.downhill(&around), true // they may be too old to read the log
 		}
 		reason = reason && len(c.working) < min(m, len(list))
+		if len(around.Above) > 0 {
+			list, patience, f.downhill = k.upTheTiers(&around, list), tierPatience, false
+			reason = reason && (around.Tier == 0 || len(c.working) == 0)
+			if now < k.relay.hurryTill {
+				first = len(list)
+			}
+		}
 	}
 	if f.favour() {
 		patience = lapsedRetry
 	}
 	for _, v := range c.ask(now, list, max(first, 0), patience, lapsedRetry) {
+		request := request
+		if slices.Contains(around.Above, v) {
+			request.Purpose = ForTiers
+		}
 		k.send(v, Message{Request: &request})
 	}
-	widen := c.tries >= widenFrom && reason || c.tries%widenEvery == 0
+	widen := c.tries >= widenFrom && reason || c.tries%widenEvery == 0 && around.Tier == 0
 	if beyond = keep(beyond, unserved); !widen || c.tries == before || len(list) == 0 {
 		return
 	}
@@ -203,12 +230,7 @@ func (k *Keeper) fetch(f *flight) {
 
 func (k *Keeper) relayReplied(from wire.Key, r *Reply) error {
 	f, voucher := k.relay.flight, r.Grant.Voucher
-	// A grant that the next device would refuse must not count here.
-	room := maxPath - maxDepth
-	if k.now.Boot < k.relay.hubTill {
-		room -= maxDepth
-	}
-	if !k.facts.counts(voucher) || slices.Contains(f.served, voucher) || len(r.Path) > room {
+	if !k.facts.counts(voucher) || slices.Contains(f.served, voucher) || len(r.Path) > k.pathRoom() {
 		return nil
 	}
 	if err := r.verify(k.cfg.Scope); err != nil {
@@ -225,6 +247,17 @@ func (k *Keeper) relayReplied(from wire.Key, r *Reply) error {
 		f.early[voucher] = r
 	}
 	return nil
+}
+
+// pathRoom is the longest path that this relay takes. A grant that the next device would refuse must not count here.
+func (k *Keeper) pathRoom() int {
+	switch around := k.cfg.Host.Surroundings(); {
+	case k.now.Boot < k.relay.hubTill:
+		return maxDepth
+	case len(around.Above) > 0:
+		return maxPath - tierDepth*max(mostTiers-around.Tier, 1)
+	}
+	return maxPath - maxDepth
 }
 
 // releaseEarly passes on the grants whose standing the device has come to hold.

@@ -19,6 +19,9 @@ type Surroundings struct {
 	Nearby, Borders []wire.Key
 	// Hubs lists the reachable vouchers that are not known to be silent, sorted. The device may be one.
 	Hubs []wire.Key
+	// A large site has tiers. Above lists the device's sources in the tiers above its own that are answering. Above tier 0 is the gateway.
+	Tier  int
+	Above []wire.Key
 }
 
 // panel returns the unbarred vouchers that are asked for grants, in the order in which this device
@@ -35,9 +38,17 @@ func (k *Keeper) panel(around *Surroundings) (panel, rest []wire.Key) {
 	return union(keep(panel, func(v wire.Key) bool { return v == k.self || around.isHub(v) }), panel), rest
 }
 
-// relays returns whom the device asks for its own lease, best first: its gateway, and then the
-// devices of its LAN that have links to hubs. Those say so, or else are the ones with the lowest keys.
+// relays returns whom the device asks for its own lease, best first.
 func (k *Keeper) relays() []wire.Key {
+	if around := k.cfg.Host.Surroundings(); around.Tier > 0 && (len(around.Above) > 0 || !k.holder.settling) {
+		return around.Above
+	}
+	return k.siteRelays()
+}
+
+// siteRelays returns the site's gateway, and then the devices of its LAN that have links to hubs.
+// Those say so, or else are the ones with the lowest keys.
+func (k *Keeper) siteRelays() []wire.Key {
 	around := k.cfg.Host.Surroundings()
 	gateways := keep(around.Sources, func(v wire.Key) bool {
 		return k.facts.counts(v) && (around.isNearby(v) || k.shares(v))
@@ -50,9 +61,14 @@ func (k *Keeper) relays() []wire.Key {
 		self = append(self, k.self)
 	}
 	lowest := func(keys []wire.Key) []wire.Key {
-		lan := union(self, keep(keys, func(key wire.Key) bool { return key != k.self && k.plain(key) }))
+		lan, most := slices.Clone(self), k.facts.Roster.Authority().M()+1
+		for i := 0; i < len(keys) && len(lan) <= most; i++ {
+			if keys[i] != k.self && k.plain(keys[i]) {
+				lan = append(lan, keys[i])
+			}
+		}
 		slices.SortFunc(lan, wire.Key.Compare)
-		return lan[:min(len(lan), k.facts.Roster.Authority().M()+1)]
+		return lan[:min(len(lan), most)]
 	}
 	var borders []wire.Key
 	if len(around.Borders) > 0 {

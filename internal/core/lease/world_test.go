@@ -28,7 +28,9 @@ type world struct {
 	devices []*device
 	byKey   map[wire.Key]*device
 	loss    float64
-	size    int // of the first site
+	// lanDelay, if set, is the trip within a site.
+	lanDelay time.Duration
+	size     int // of the first site
 	// hubs is how many sites, counting from the last, have a reachable gateway.
 	hubs int
 	// paths holds who has sent to whom at another site.
@@ -53,8 +55,8 @@ type device struct {
 	events []view.Kind
 	// uplink counts the bytes to and from other sites.
 	uplink int
-	// requests counts those for its own lease.
-	requests             int
+	// requests counts those for its own lease, and asked those that it has had.
+	requests, asked      int
 	bytes, sent, offSite int
 	// stalling makes a liar answer every request with a word to wait.
 	stalling bool
@@ -281,6 +283,9 @@ func (d *device) everywhere() bool { return d.lying || d.bridging }
 // carry runs deliver at a peer after a one-way trip. Liars sit on every side at once.
 func (d *device) carry(to *device, deliver func()) {
 	delay := time.Duration(30+d.w.rng.IntN(40)) * time.Millisecond
+	if d.site == to.site {
+		delay = cmp.Or(d.w.lanDelay, delay)
+	}
 	if (d.side == to.side || d.everywhere() || to.everywhere()) && d.w.rng.Float64() >= d.w.loss {
 		d.w.After(delay, func() {
 			if to.up() {
@@ -321,7 +326,9 @@ func (d *device) Send(key wire.Key, m Message) {
 		d.requests++
 	}
 	deliver := func() {
-		to.bytes += size
+		if to.bytes += size; m.Request != nil {
+			to.asked++
+		}
 		to.receive(d, m)
 	}
 	if to.recorded && m.Reply != nil {

@@ -18,6 +18,8 @@ const (
 	maxList = 128
 	// quiet is the least time that a receipt waits, so that it never competes with its order.
 	quiet = 500 * time.Millisecond
+	// turn is each device's share of the time over which a large site leaves its receipts.
+	turn = 5 * time.Millisecond
 	// maxRemembered is how many recent removals a device knows the time of.
 	maxRemembered = 1024
 )
@@ -55,6 +57,8 @@ type Facts struct {
 	Barred func(wire.Key) bool
 	// Times gives what this device saw of a barred key. It may be nil.
 	Times func(wire.Key) Times
+	// Neighbours counts the devices on this one's LAN.
+	Neighbours int
 	// PassedOver holds the sets of vouchers that reseats have replaced.
 	PassedOver []*roster.Authority
 	// Excused holds the members that Tally does not count as missing.
@@ -111,7 +115,7 @@ func (c *Clerk) Synced(now time.Duration) {
 	}
 	if len(c.owed) == 0 {
 		self := c.self.Public()
-		c.owedAt = now + quiet + quiet*time.Duration(self[0])/256
+		c.owedAt = now + quiet + max(quiet, turn*time.Duration(c.facts.Neighbours))*time.Duration(self[0])/256
 	}
 	// Past one message's worth, receipts are signed only on demand.
 	c.owed = append(c.owed, c.fresh[:min(len(c.fresh), maxList-len(c.owed))]...)

@@ -31,6 +31,8 @@ type neighbours struct {
 	links []*link // by key, so that a simulation replays exactly
 	// feed is the voucher or other member that this device follows first, or zero.
 	feed wire.Key
+	// soleFeed is set if it follows no other.
+	soleFeed bool
 	// fedAt is when the feed last delivered.
 	fedAt time.Duration
 	// pass is what this device shows its neighbours while it awaits admission.
@@ -113,12 +115,21 @@ func (r *Replica) reviewLinks() {
 
 // chooseFeed decides whom to follow. Vouchers follow each other, and any other
 // device follows its nearest voucher alone, so that it receives each object
-// once. A device with no voucher in reach follows every neighbour.
+// once. Below the top tier of a large site, one device in the tier above takes
+// that voucher's place. A device with neither follows every neighbour.
 func (r *Replica) chooseFeed() (follows func(wire.Key) bool) {
 	ros := r.ledger.Roster()
 	members := r.members()
 	isVoucher := ros.Authority().IsVoucher
 	vouchers := lists.Filter(members, isVoucher)
+	var above []wire.Key
+	if around := r.v.around; around != nil && around.Tier > 0 {
+		above = lists.Among(around.Above, members)
+	}
+	if r.soleFeed = len(above)+len(vouchers) > 0 && !isVoucher(r.self); r.soleFeed && len(vouchers) == 0 {
+		r.feed = above[0]
+		return func(peer wire.Key) bool { return peer == r.feed }
+	}
 	if len(vouchers) == 0 {
 		if r.feed = (wire.Key{}); len(members) > 0 {
 			r.feed = members[0]
@@ -148,11 +159,8 @@ type claim struct {
 	notBefore time.Duration
 }
 
-// fromGateway reports whether peer is the one voucher that this device follows.
-func (r *Replica) fromGateway(peer wire.Key) bool {
-	a := r.ledger.Roster().Authority()
-	return peer == r.feed && a.IsVoucher(peer) && !a.IsVoucher(r.self)
-}
+// fromGateway reports whether peer is the one that this device follows: its voucher, or a device that passes on that voucher's news.
+func (r *Replica) fromGateway(peer wire.Key) bool { return peer == r.feed && r.soleFeed }
 
 // pullAt returns when to pull what a peer has announced.
 func (r *Replica) pullAt(l *link) time.Duration {

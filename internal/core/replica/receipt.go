@@ -17,7 +17,11 @@ const ErrNotBarred wire.Refusal = "not-removed"
 
 func (v *vouching) receiptFacts() receipt.Facts {
 	l := v.r.ledger
-	return receipt.Facts{Times: v.r.witnessed, Roster: l.Roster(), PassedOver: l.PassedOver(), Barred: func(key wire.Key) bool { return l.Barred(key) || receipt.KnownFormat(key) }}
+	facts := receipt.Facts{Times: v.r.witnessed, Roster: l.Roster(), PassedOver: l.PassedOver(), Barred: func(key wire.Key) bool { return l.Barred(key) || receipt.KnownFormat(key) }}
+	if v.around != nil {
+		facts.Neighbours = len(v.around.Nearby)
+	}
+	return facts
 }
 
 func (v *vouching) newClerk() *receipt.Clerk {

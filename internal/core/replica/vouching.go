@@ -206,8 +206,12 @@ func (v *vouching) linkUp(_ clock.Time, peer wire.Key) {
 // Survey reports a change in the device's surroundings. The replica keeps the slices.
 func (r *Replica) Survey(now clock.Time, s lease.Surroundings) {
 	r.begin(now)
+	was := r.v.around
 	if r.v.around = &s; r.v.keeper != nil {
 		r.v.keeper.Moved()
+	}
+	if was != nil && !slices.Equal(was.Above, s.Above) {
+		r.reviewLinks()
 	}
 	r.v.soon()
 	r.finish()

@@ -19,6 +19,15 @@ const glance = time.Second
 // step gives the replica the lane's bars and one event, and carries out what follows. It does nothing
 // once the device is stopping, and reports that.
 func (d *Daemon) step(event func(r *replica.Replica, now clock.Time)) (ran bool) {
+	return d.stepAs(false, event)
+}
+
+// stepAs is step. An event that is first goes ahead of all the others that wait.
+func (d *Daemon) stepAs(first bool, event func(r *replica.Replica, now clock.Time)) (ran bool) {
+	if !first {
+		d.turnstile.Lock()
+		defer d.turnstile.Unlock()
+	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	select {

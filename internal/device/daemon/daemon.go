@@ -59,10 +59,15 @@ type Daemon struct {
 
 	// These wait for the replica. It takes all the bars before each other event.
 	unobeyed barQueue
-	direct   chan *message
+	inbox    *inbox
+	// around is the links' last word on the surroundings. surveyWaits is set while the inbox holds an event for it.
+	around      atomic.Pointer[lease.Surroundings]
+	surveyWaits atomic.Bool
 
 	// steps counts the events that the replica has finished.
 	steps atomic.Uint64
+	// turnstile is held by the one caller that may have or wait for mu on any other business than a removal's.
+	turnstile sync.Mutex
 	// mu is never held while waiting for the disk or the network.
 	mu       sync.Mutex
 	replica  *replica.Replica
@@ -152,7 +157,7 @@ func open(cfg Config, patience time.Duration) (*Daemon, error) {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	cfg.Clock = clock.Watch(cmp.Or[clock.Clock](cfg.Clock, clock.System{}))
 	d := &Daemon{cfg: cfg, id: id, done: make(chan struct{}), unlogged: make(chan []view.Event, logBacklog)}
-	d.direct = make(chan *message, directBacklog)
+	d.inbox = newInbox()
 	d.started, d.attention = cfg.Clock.Now(), newAttention(cfg)
 	d.disk.changed = make(chan struct{})
 	d.counters.totals.Refusals = map[string]uint64{}

@@ -23,6 +23,8 @@ type testMesh struct {
 	testing.TB
 	org      *chaintest.Org
 	contacts []store.Contact
+	// tamper is for the devices that start from now on.
+	tamper Tamper
 }
 
 type testDevice struct {
@@ -66,6 +68,7 @@ func (m *testMesh) start(dir string) *testDevice {
 	var err error
 	d.Daemon, err = Start(Config{
 		Dir: dir, Listen: netip.MustParseAddrPort("127.0.0.1:0"), Tunnel: tunnel.Config{Userspace: true},
+		Tamper: m.tamper,
 		OnEvent: func(e view.Event) {
 			if d.seen.Lock(); e.Kind == view.Barred {
 				d.barred = append(d.barred, e.Key)

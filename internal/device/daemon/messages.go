@@ -3,6 +3,7 @@ package daemon
 import (
 	"maps"
 	"runtime"
+	"slices"
 	"sync"
 
 	"qmesh/internal/base/clock"
@@ -16,26 +17,34 @@ import (
 // neighbours is the daemon as its links see it.
 type neighbours struct{ *Daemon }
 
-func (d neighbours) LinkUp(peer wire.Key) {
-	d.step(func(r *replica.Replica, now clock.Time) { r.LinkUp(now, peer) })
+func (d neighbours) LinkUp(peer wire.Key)   { d.relink(peer, (*replica.Replica).LinkUp) }
+func (d neighbours) LinkDown(peer wire.Key) { d.relink(peer, (*replica.Replica).LinkDown) }
+
+func (d neighbours) relink(peer wire.Key, change func(*replica.Replica, clock.Time, wire.Key)) {
+	d.inbox.fromLink(peer, event{class: d.classOf(peer, nil), run: func(first bool) {
+		d.stepAs(first, func(r *replica.Replica, now clock.Time) { change(r, now, peer) })
+	}})
 }
 
-func (d neighbours) LinkDown(peer wire.Key) {
-	d.step(func(r *replica.Replica, now clock.Time) { r.LinkDown(now, peer) })
+// Survey does not wait for the replica, which is given only the latest.
+func (d neighbours) Survey(s lease.Surroundings) {
+	d.around.Store(&s)
+	d.fleet.survey(s.Sources, s.Nearby, s.Hubs)
+	if d.surveyWaits.Swap(true) {
+		return
+	}
+	d.inbox.fromLink(d.View().Self, event{class: upstream, run: func(bool) {
+		d.surveyWaits.Store(false)
+		d.step(func(r *replica.Replica, now clock.Time) { r.Survey(now, *d.around.Load()) })
+	}})
 }
 
-func (d neighbours) Survey(sources, nearby, borders, hubs []wire.Key) {
-	d.fleet.survey(sources, nearby, hubs)
-	d.step(func(r *replica.Replica, now clock.Time) {
-		r.Survey(now, lease.Surroundings{Sources: sources, Nearby: nearby, Borders: borders, Hubs: hubs})
-	})
-}
-
-// Receive waits for the replica, so each link has at most one message in the queue.
+// Receive waits while the link has too much in the inbox.
 func (d neighbours) Receive(from wire.Key, body []byte) {
 	if body = d.incoming(from, body); body != nil {
 		d.takeRepairs(from, body)
-		d.deliver(from, body)
+		d.inbox.fromLink(from, d.delivery(from, body))
+		d.inbox.awaitRoom(from)
 	}
 }
 
@@ -44,33 +53,48 @@ func (d *Daemon) takeRepairs(from wire.Key, body []byte) {
 	d.enforce(bar)
 }
 
-func (d *Daemon) deliver(from wire.Key, body []byte) {
-	d.metered(func(r *replica.Replica, now clock.Time) { d.count(r.Receive(now, from, body)) })
+// classOf goes by a message's kind and its sender, since nothing in it has been verified.
+func (d *Daemon) classOf(from wire.Key, body []byte) class {
+	kind, _, _ := replica.Unframe(body) // the replica names any refusal
+	switch v, around := d.View(), d.around.Load(); {
+	case !v.Known(from):
+		return rest
+	case kind == replica.KindUrgent, kind == replica.KindPush, kind == replica.KindWithdrawals:
+		return removals
+	case v.IsVoucher(from), around != nil && slices.Contains(around.Sources, from):
+		return upstream
+	}
+	return rest
 }
 
-// metered is step for an event whose processor time the replica measures.
+func (d *Daemon) delivery(from wire.Key, body []byte) event {
+	return event{class: d.classOf(from, body), size: len(body), run: func(first bool) {
+		d.stepAs(first, onOneThread(func(r *replica.Replica, now clock.Time) { d.count(r.Receive(now, from, body)) }))
+	}}
+}
+
+// metered is step for a piece of an import, which may hold a removal's signature.
 func (d *Daemon) metered(event func(r *replica.Replica, now clock.Time)) (ran bool) {
-	return d.step(func(r *replica.Replica, now clock.Time) {
+	return d.stepAs(true, onOneThread(event))
+}
+
+// onOneThread lets the replica measure an event's processor time.
+func onOneThread(event func(*replica.Replica, clock.Time)) func(*replica.Replica, clock.Time) {
+	return func(r *replica.Replica, now clock.Time) {
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
 		event(r, now)
-	})
+	}
 }
-
-// directBacklog is how many messages that came without a link may wait for the replica. Their senders retry.
-const directBacklog = 1024
 
 type message struct {
 	from wire.Key
 	body []byte
 }
 
-// enqueue keeps the port's reader from waiting for the replica.
+// enqueue keeps the port's reader from waiting for the replica. The sender retries what is dropped.
 func (d *Daemon) enqueue(from wire.Key, body []byte) {
-	select {
-	case d.direct <- &message{from, body}:
-	default:
-	}
+	d.inbox.direct(from, d.View().Known(from), d.delivery(from, body))
 }
 
 func (d *Daemon) serveDirect() {
@@ -80,16 +104,8 @@ func (d *Daemon) serveDirect() {
 			d.enqueue(from, body)
 		}
 	})
-	go func() {
-		for {
-			select {
-			case m := <-d.direct:
-				d.deliver(m.from, m.body)
-			case <-d.done:
-				return
-			}
-		}
-	}()
+	d.closers = append(d.closers, d.inbox)
+	go d.inbox.serve()
 }
 
 // Inject sends a message as the replica's, over a link or directly. It never blocks.

@@ -35,7 +35,7 @@ func (d *Daemon) Pulse() {
 	}
 }
 
-// watchPulse counts a stall as a sleep. That closes the gate at once, and it stays closed until the device has synced.
+// watchPulse counts a stall as a sleep, unless the daemon still hears orders. That closes the gate at once, and it stays closed until the device has synced.
 func (d *Daemon) watchPulse(every, patience time.Duration) {
 	for {
 		select {
@@ -47,8 +47,28 @@ func (d *Daemon) watchPulse(every, patience time.Duration) {
 			d.watched().Stand(patience + view.WakeGap)
 			d.cfg.Logger.Error("the daemon has stalled and may miss removals, so its tunnels are closed; restart it if this lasts")
 		})
+		pulsed := make(chan struct{})
+		overdue := time.AfterFunc(every, func() { d.putOff(alarm, every, patience, pulsed) })
 		d.Pulse()
+		close(pulsed)
+		overdue.Stop()
 		alarm.Stop()
+	}
+}
+
+// putOff keeps an alarm from ringing while the fast path is seen to do without the replica. A stuck port or overlay holds it up too.
+func (d *Daemon) putOff(alarm *time.Timer, every, patience time.Duration, pulsed <-chan struct{}) {
+	defer alarm.Stop()
+	for {
+		d.cfg.Clock.Now() // which only the replica reads on an idle device, and which takes a gap for a standstill
+		if d.mux.Route(d.View().Self); d.mesh.Abreast() && alarm.Stop() {
+			alarm.Reset(patience)
+		}
+		select {
+		case <-pulsed:
+			return
+		case <-time.After(every):
+		}
 	}
 }
 

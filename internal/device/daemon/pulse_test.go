@@ -1,11 +1,13 @@
 package daemon
 
 import (
+	"bytes"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"qmesh/internal/base/clock"
+	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain/chaintest"
 	"qmesh/internal/core/replica"
 )
@@ -26,6 +28,36 @@ func TestAStalledDaemonClosesItsGateUntilItRunsAgain(t *testing.T) {
 	}
 	release()
 	m.await("the gate opens again", open)
+}
+
+func TestAStalledReplicaClosesNoTunnelUntilARemovalIsMissed(t *testing.T) {
+	t.Parallel()
+	m := &testMesh{TB: t, org: chaintest.New(chaintest.Spec{Seed: 1, Admins: 1, Devices: chaintest.Clinics(1, 4)})}
+	gateway := m.up("clinic-1-gateway")
+	var deaf atomic.Bool
+	m.tamper.Incoming = func(_ wire.Key, body []byte) []byte {
+		if deaf.Load() {
+			return nil
+		}
+		return body
+	}
+	d := m.up("clinic-1-device-1", gateway)
+	open := func() bool { return d.View().Settled(d.cfg.Clock.Now()) }
+	m.await("the gate opens", func() bool { return open() && d.mesh.Abreast() })
+	defer d.occupy()()
+	const patience = 3 * time.Second
+	go d.watchPulse(10*time.Millisecond, patience)
+
+	stolen := m.org.Key("clinic-1-device-2")
+	m.must(m.importAt(gateway, bytes.NewReader(m.order(stolen).Encode())))
+	m.await("it bars the thief", func() bool { return d.View().IsBarred(stolen) })
+	if time.Sleep(patience * 4 / 3); !open() {
+		t.Fatal("the gate has closed, though the daemon hears orders")
+	}
+
+	deaf.Store(true)
+	m.must(m.importAt(gateway, bytes.NewReader(m.order(m.org.Key("clinic-1-device-3")).Encode())))
+	m.await("the gate closes", func() bool { return !open() })
 }
 
 // A skippingClock jumps ahead, as a clock does for a process that was stopped.

@@ -17,8 +17,8 @@ import (
 	"github.com/quic-go/quic-go"
 	"golang.org/x/time/rate"
 
-	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
+	"qmesh/internal/core/lease"
 	"qmesh/internal/core/view"
 	"qmesh/internal/network/directory"
 	"qmesh/internal/network/overlay"
@@ -32,7 +32,7 @@ type Handler interface {
 	LinkUp(peer wire.Key)
 	LinkDown(peer wire.Key)
 	// Survey follows a change of sources, of neighbours on the LAN, or of the hubs that answer.
-	Survey(sources, nearby, borders, hubs []wire.Key)
+	Survey(lease.Surroundings)
 	Receive(from wire.Key, body []byte)
 	// ReceiveOrder must not block. An order that it drops is sent again, since the next check shows that it is missing.
 	ReceiveOrder(from wire.Key, body []byte) (held bool)
@@ -92,7 +92,7 @@ type Mesh struct {
 	wakeAt time.Duration
 	links  map[wire.Key]*link
 	// chosen is the node's last word on its links.
-	chosen directory.Links
+	chosen overlay.Links
 }
 
 // New prepares a Mesh, which does nothing until Start.
@@ -269,10 +269,8 @@ func (m *Mesh) tell() {
 	m.mu.Lock()
 	chosen := m.chosen
 	m.mu.Unlock()
-	m.cfg.Port.SetLinks(chosen)
-	hubs := lists.Without(m.around.Hubs, chosen.Silent)
-	slices.SortFunc(hubs, wire.Key.Compare)
-	m.cfg.Handler.Survey(chosen.Sources, lists.Without(m.around.Nearby, chosen.Silent), lists.Without(m.around.Borders, chosen.Silent), hubs)
+	m.cfg.Port.SetLinks(chosen.Links)
+	m.cfg.Handler.Survey(chosen.ForReplica(m.around))
 }
 
 func signal(c chan struct{}) {
@@ -308,6 +306,12 @@ func (m *Mesh) Unheard() time.Duration {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return m.node.Unheard(time.Since(m.started))
+}
+
+// Abreast is overlay.Node.Abreast.
+func (m *Mesh) Abreast() (abreast bool) {
+	m.step(func(n *overlay.Node, now time.Duration) { abreast = n.Abreast(now) })
+	return abreast
 }
 
 // Peers returns the keys at the other ends of the links, sorted.

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"qmesh/internal/base/wire"
+	"qmesh/internal/core/lease"
 	"qmesh/internal/core/roster"
 	"qmesh/internal/core/view"
 	"qmesh/internal/network/directory"
@@ -136,7 +137,7 @@ func (h *host) note(f func()) {
 func (h *host) LinkUp(wire.Key)                  { h.note(func() { h.ups++ }) }
 func (h *host) LinkDown(wire.Key)                { h.note(func() { h.downs++ }) }
 func (h *host) Receive(_ wire.Key, body []byte)  { h.note(func() { h.got = append(h.got, body) }) }
-func (*host) Survey(_, _, _, _ []wire.Key)       {}
+func (*host) Survey(lease.Surroundings)          {}
 func (*host) ReceiveOrder(wire.Key, []byte) bool { return true }
 
 // take returns the messages that have come since it was last called.

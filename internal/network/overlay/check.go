@@ -43,7 +43,7 @@ func (n *Node) check(p *peer) {
 		switch late := n.owes(p, lateAfter); {
 		case n.byTunnel(p):
 			way = Routed
-		case late && p.role != unwanted:
+		case late && p.role != unwanted && !n.spares(p):
 			way = Wide
 		}
 		n.ask(p, way)
@@ -57,6 +57,8 @@ func (n *Node) nextAsk(p *peer) time.Duration {
 	switch {
 	case p.tries > 0 && !p.silent && n.insistsOn(p):
 		at = p.askedAt + n.timeout(p)
+	case p.role != unwanted && n.spares(p):
+		at = p.askedAt + n.standbyCheck()
 	case p.role == passedOver && n.isHub[p.key] && !n.near(p.key): // looking finds it sooner, if it is needed
 		at = p.askedAt + timing.Upgrade
 	case p.role == passedOver:
@@ -76,6 +78,9 @@ func (n *Node) nextAsk(p *peer) time.Duration {
 // insistsOn reports whether an ask is repeated until it is answered, or the peer is silent.
 // A hub whose last answer differed may have no other way to hear of an order.
 func (n *Node) insistsOn(p *peer) bool {
+	if n.spares(p) {
+		return p.heard == longAgo
+	}
 	return n.neighbour(p) || n.isHub[p.key] && (n.hub() || p.repeats > 0)
 }
 
@@ -129,6 +134,9 @@ func (n *Node) report(kind Kind, to wire.Key, nonce uint32) Message {
 	if n.lacking && !n.voucher && n.near(to) {
 		m.Flags |= Lacking
 	}
+	if m.Flags |= Tiered; n.noGateway && n.near(to) {
+		m.Flags |= NoGateway
+	}
 	if p != nil && n.tellsNames(p) {
 		m.Silent = n.silentHubs
 	}
@@ -163,8 +171,8 @@ func (n *Node) asked(from wire.Key, m Message) {
 		n.hurry()
 	}
 	restarted := p.linked() && m.Flags&Linked == 0 && n.now-p.linkedAt > timing.Early
-	changed := p.role == source && (p.lost != (m.Flags&Lost != 0) || !bytes.Equal(p.names, m.Silent))
-	if p.silent || restarted || changed {
+	changed := p.lost != (m.Flags&Lost != 0) || p.noGateway != (m.Flags&NoGateway != 0) || !bytes.Equal(p.names, m.Silent)
+	if p.silent || restarted || changed && p.role == source {
 		n.prompt(p)
 	}
 	if p.role != source {
@@ -200,6 +208,7 @@ func (n *Node) answered(from wire.Key, m Message) {
 	n.hear(p)
 	n.takeNames(p, m.Silent)
 	n.takeLack(p, m.Flags)
+	n.takeTiers(p, m)
 	if restarted := m.Flags&Linked == 0 && askedAt-p.linkedAt > timing.Early; restarted && p.linked() {
 		n.hangUp(p)
 	}

@@ -18,6 +18,7 @@ import (
 // A choice is whom a device turns to.
 type choice struct {
 	plan
+	tiers
 	// sources are the peers that it counts on for news, the first of them before the others. far holds the hubs among them.
 	sources, far []*peer
 	// lacking is set if too few hubs answer to fill far.
@@ -31,7 +32,7 @@ type choice struct {
 	// toVisit says since when each former hub has been one, or holds pace.Never once it has been visited.
 	toVisit map[wire.Key]time.Duration
 	// told is the last Effects.Links.
-	told directory.Links
+	told Links
 	// planned and chosen are cleared when the plan or the choice must be made again.
 	planned, chosen bool
 	chosenAt        time.Duration
@@ -42,7 +43,11 @@ type plan struct {
 	voucher bool
 	// gateways are the vouchers on this LAN, and lower the other members here with lower keys, in an order of this device's own.
 	gateways, lower []wire.Key
-	// neighbours counts the members on this LAN that are no vouchers.
+	// upper is the start of lower that lies in the tiers above tierByKey.
+	upper     []wire.Key
+	tierByKey int
+	// site lists the other members on this LAN that are no vouchers, in key order, and neighbours counts them.
+	site       []wire.Key
 	neighbours int
 	// isHub may hold this device. targets holds the others in the order in which to look for them, and order
 	// those off site in the order in which the site links to them.
@@ -68,23 +73,24 @@ func (n *Node) m() int { return max(n.view.Roster.Authority().M(), 2) }
 func (n *Node) makePlan() {
 	v := n.view
 	n.plan = plan{voucher: v.IsVoucher(v.Self)}
-	site := v.Self
+	site, lower := v.Self, []wire.Key(nil)
 	for _, key := range n.usable(n.around.Nearby) {
 		_, member := v.Member(key)
 		switch {
 		case v.IsVoucher(key):
 			n.gateways = append(n.gateways, key)
 		case member && key.Compare(v.Self) < 0:
-			n.lower = append(n.lower, key)
+			lower = append(lower, key)
 			fallthrough
 		case member:
-			n.neighbours++
+			n.site, n.neighbours = append(n.site, key), n.neighbours+1
 		}
 	}
-	if others := slices.Concat(n.gateways, n.lower); len(others) > 0 && !n.voucher && !n.around.OwnWayOut {
+	if others := slices.Concat(n.gateways, lower); len(others) > 0 && !n.voucher && !n.around.OwnWayOut {
 		site = others[0]
 	}
-	n.lower, n.gateways = n.shuffled(v.Self, n.lower), n.shuffled(v.Self, n.gateways)
+	n.gateways = n.shuffled(v.Self, n.gateways)
+	n.rankLower(lower)
 	hubs := lists.Filter(n.around.Hubs, v.IsVoucher)
 	switch {
 	case !n.member():
@@ -117,6 +123,7 @@ func (n *Node) choose() {
 	was := n.sources
 	n.planned, n.chosen, n.chosenAt = true, true, n.now
 	n.sources, n.far, n.lacking, n.border, n.rank = nil, nil, false, true, 0
+	n.tiers = tiers{noGateway: n.noGateway && !n.voucher}
 	switch {
 	case !n.member():
 		n.takeHubs(n.order, 2)
@@ -195,7 +202,7 @@ func (n *Node) chooseAsHub() {
 func (n *Node) chooseAsDevice() {
 	// The gateway links to the first M hubs of the site's order. If it lies, M more get round the other liars and a stolen border.
 	skip, links := n.m(), n.m()
-	if len(n.take(source, n.gateways, 1)) == 0 {
+	if n.takeGateway(); n.gateway == nil {
 		skip, links = 0, n.m()+1
 	}
 	here := len(n.sources)
@@ -209,7 +216,7 @@ func (n *Node) chooseAsDevice() {
 	switch {
 	case n.around.OwnWayOut:
 		n.takeHubs(n.order, n.m()+1)
-	case n.rank == links && !n.mustStandIn(here > 0, standInAt):
+	case n.rank == links && !n.mustStandIn(standInAt):
 		n.border = false
 	case !n.due(n.movedAt + timing.Meet):
 		n.chosen = false
@@ -225,8 +232,8 @@ func (n *Node) chooseAsDevice() {
 // mustStandIn reports whether a device with enough lower neighbours has to be a border all the same. Tunnels enter and leave by
 // a border that it can hear, and on a LAN with no broadcasts or with client isolation there may be none.
 // was is standInAt at the last choice.
-func (n *Node) mustStandIn(hasGateway bool, was time.Duration) bool {
-	if hasGateway || n.hearsOfBorder() || !n.expectsBorder() {
+func (n *Node) mustStandIn(was time.Duration) bool {
+	if n.gateway != nil || n.hearsOfBorder() || !n.expectsBorder() {
 		return false
 	}
 	n.standInAt = cmp.Or(was, n.now+timing.IdleCheck)
@@ -322,21 +329,6 @@ func (n *Node) fallback() (keys []wire.Key) {
 
 // maxFallback bounds each group of those.
 const maxFallback = 16
-
-// tellLinks passes a change of links on to the routes.
-func (n *Node) tellLinks() {
-	guests := keysOf(n.peers, func(p *peer) bool { return p.role == guest && p.answering() })
-	l := directory.Links{
-		Sources:   append(keysOf(n.sources, (*peer).answering), guests...),
-		Followers: keysOf(n.peers, n.follows),
-		Silent:    keysOf(n.peers, func(p *peer) bool { return p.silent && (p.role != unwanted || n.hub() && n.isHub[p.key]) }),
-		Border:    n.border || len(n.far) > 0,
-	}
-	same := slices.Equal(l.Sources, n.told.Sources) && slices.Equal(l.Followers, n.told.Followers)
-	if !same || !slices.Equal(l.Silent, n.told.Silent) || l.Border != n.told.Border {
-		n.told, n.out.Links = l, &l
-	}
-}
 
 // first returns the source that a busy device checks, or nil.
 func (n *Node) first() *peer {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"qmesh/internal/base/pace"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/network/timing"
 )
@@ -70,7 +71,11 @@ func (n *Node) takeTurn(agreed map[wire.Key]bool) int {
 	if agreed[key] {
 		return 0
 	}
-	n.send(key, n.report(Ask, key, 0), Routed)
+	if p := n.byKey[key]; p == nil || !n.spares(p) {
+		n.send(key, n.report(Ask, key, 0), Routed)
+	} else if p.due == pace.Never { // the whole site may have tunnels to it
+		n.recheck(p, n.now+time.Duration(n.cfg.Rand.Int64N(int64(min(n.standbyCheck(), timing.Consult)))))
+	}
 	return 1
 }
 

@@ -67,6 +67,9 @@ func (n *Node) judge() {
 		for _, key := range n.lower {
 			n.prompt(n.peer(key))
 		}
+		if n.tier > 0 && n.gateway != nil {
+			n.prompt(n.gateway)
+		}
 	}
 	if stranded && !n.stranded {
 		n.strandedAt = n.now
@@ -103,6 +106,9 @@ func (n *Node) findStranded() bool {
 	counted := n.far
 	if !n.border {
 		counted = n.sources
+	}
+	if !n.border && n.standbyAnswers() {
+		return false
 	}
 	late := slices.ContainsFunc(n.sources, func(p *peer) bool { return n.owes(p, n.patience()) })
 	if late && len(counted) > 0 && lists.Every(counted, func(p *peer) bool { return n.owes(p, 1) }) {

@@ -37,12 +37,15 @@ const (
 	Lost
 	// Busy: the sender is carrying tunnel traffic, or checks for a device that is.
 	Busy
-	_
+	// NoGateway: no gateway answers the top tier of the sender's LAN.
+	NoGateway
 	_
 	// Source: the sender counts on the receiver for news.
 	Source
 	// Lacking: the sender is a border on the receiver's LAN, and too few hubs answer it.
 	Lacking
+	// Tiered: the sender serves the tiers of a large site. Release 58bc3ff does not.
+	Tiered
 )
 
 // A Name stands for an order's bytes.

@@ -84,6 +84,15 @@ func (n *Node) digest() Digest {
 	return n.ofView
 }
 
+// Abreast reports whether the device is seen to hear of removals: it is in touch, some source has
+// answered its last check, and none has barred more than it has, or suspended other keys.
+func (n *Node) Abreast(now time.Duration) bool {
+	n.begin(now)
+	answered := func(p *peer) bool { return p.answering() && !n.owes(p, 1) }
+	ahead := func(p *peer) bool { return p.answering() && p.digest != n.digest() && p.digest.beyond(n.digest()) >= 0 }
+	return n.inTouch() && slices.ContainsFunc(n.sources, answered) && !slices.ContainsFunc(n.sources, ahead)
+}
+
 // Spread passes on an order or a proof that from brought, or that began here if from is this device. The view must already
 // show it. It rises to the hubs on every link, each hub that gets it from below tells all the others, and it falls on every link
 // from there, crossing at the borders. Checks follow. An old order, which the hubs have had, goes only to neighbours.
@@ -96,13 +105,18 @@ func (n *Node) Spread(now time.Duration, body []byte, from wire.Key, old bool) {
 	n.cameByTunnel = among(n.partners, from) && !n.isHub[from] && (sender == nil || !n.neighbour(sender))
 
 	rising := n.rises(from)
-	up := lists.Filter(n.peers, func(p *peer) bool { return p.role >= guest && (rising || n.crossesBorder(from, p.key)) })
-	var across []*peer
+	up := keysOf(n.peers, func(p *peer) bool {
+		if p.role == standby {
+			return !n.near(from)
+		}
+		return p.role >= guest && (rising || n.crossesBorder(from, p.key))
+	})
+	var across []wire.Key
 	if rising && n.hub() && !old {
-		across = n.targets
+		across = keysOf(n.targets, func(*peer) bool { return true })
 	}
-	toldByGateway := !n.voucher && slices.Contains(n.gateways, from)
-	down := lists.Filter(n.peers, func(p *peer) bool {
+	toldByGateway := !n.voucher && slices.Contains(n.gateways, from) && n.neighbours <= allTold
+	down := keysOf(n.peers, func(p *peer) bool {
 		hasIt := !rising && n.isHub[p.key] || toldByGateway && n.near(p.key)
 		return !hasIt && (n.follows(p) || rising && p.linked())
 	})
@@ -110,6 +124,7 @@ func (n *Node) Spread(now time.Duration, body []byte, from wire.Key, old bool) {
 	if from == n.view.Self || n.near(from) { // no other path is as short, and of 139 datagrams one is usually lost
 		n.offer(body, from, across)
 	}
+	n.offer(body, from, lists.Without(n.beyondFollowers(), down))
 	for _, p := range n.peers {
 		if n.neighbour(p) && n.view.Known(p.key) {
 			n.recheck(p, now+n.afterOrder(p))
@@ -141,12 +156,12 @@ func (n *Node) crossesBorder(from, to wire.Key) bool {
 }
 
 // offer sends an order to each member in some groups once, in that order.
-func (n *Node) offer(body []byte, from wire.Key, groups ...[]*peer) {
+func (n *Node) offer(body []byte, from wire.Key, groups ...[]wire.Key) {
 	told := map[wire.Key]bool{from: true}
-	for _, p := range slices.Concat(groups...) {
-		if !told[p.key] && n.view.Known(p.key) {
-			told[p.key] = true
-			n.send(p.key, Message{Kind: Offer, Order: body}, Routed)
+	for _, key := range slices.Concat(groups...) {
+		if !told[key] && n.view.Known(key) {
+			told[key] = true
+			n.send(key, Message{Kind: Offer, Order: body}, Routed)
 		}
 	}
 }

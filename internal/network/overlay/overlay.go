@@ -52,7 +52,7 @@ type Send struct {
 // Effects is what the caller must do for a Node.
 type Effects struct {
 	// Links is nil unless they have changed.
-	Links *directory.Links
+	Links *Links
 	Sends []Send
 	// Each Dial must end in LinkUp or LinkDown.
 	Dial, HangUp []wire.Key

@@ -29,6 +29,8 @@ const (
 	unwanted role = iota
 	// passedOver would be chosen if it answered.
 	passedOver
+	// standby is a gateway that the tiers above follow. It is checked now and then, and keeps no note of this device.
+	standby
 	// guest is linked to for the sake of what it may hold, and is not counted on.
 	guest
 	// source is checked, and passes orders on to this device.
@@ -74,12 +76,11 @@ type peer struct {
 	dialledAt time.Duration
 
 	// These are from its checks. repeats counts the answers in a row with one digest that is not this device's.
-	lost     bool
-	lacking  bool
-	digest   Digest
-	names    []byte
-	repeats  int
-	tradedAt time.Duration
+	lost, lacking, flat, noGateway bool
+	digest                         Digest
+	names                          []byte
+	repeats                        int
+	tradedAt                       time.Duration
 }
 
 const lateAfter, silentAfter = 2, 4
@@ -99,6 +100,8 @@ func (n *Node) neighbour(p *peer) bool { return p.linked() || p.role >= guest ||
 
 func (n *Node) timeout(p *peer) time.Duration {
 	switch {
+	case n.spares(p) && p.heard != longAgo: // so it is silent once it has missed two checks
+		return n.standbyCheck() / 3
 	case p.rtt != 0:
 		return p.rtt.Timeout()
 	case n.near(p.key):

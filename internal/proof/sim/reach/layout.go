@@ -25,12 +25,13 @@ const (
 	Medium  Size = "medium"  // 17 to 60 sites of up to 9
 	Wide    Size = "wide"    // 140 sites of up to 7
 	Crowded Size = "crowded" // 8 sites of 28 to 112
+	Campus  Size = "campus"  // 6 sites of up to 4, but for a hub's of 240, whose busy devices all call that hub
 )
 
 // Sizes lists them, the smallest first.
-var Sizes = []Size{Tiny, Small, Medium, Wide, Crowded}
+var Sizes = []Size{Tiny, Small, Medium, Wide, Crowded, Campus}
 
-// drawSize favours the small, since each size costs about six times the one before. Crowded is run only when asked for.
+// drawSize favours the small, since each size costs about six times the one before. Crowded and Campus are run only when asked for.
 func drawSize(r *rand.Rand, given Size) Size {
 	switch n := r.IntN(1000); {
 	case given != "":
@@ -48,6 +49,8 @@ func drawSize(r *rand.Rand, given Size) Size {
 // A shape says what to lay out.
 type shape struct {
 	sites, fewest, most int
+	// first, if set, is the number of devices at the first site.
+	first int
 	// reachable is how many gateways advertise an address, and on443 how many of those offer that port too.
 	reachable, on443 int
 	// lone is how many laptops are away from any site.
@@ -71,11 +74,16 @@ func (w *world) drawShape() shape {
 		s = shape{sites: between(r, 17, 60), fewest: 1, most: 9}
 	case Wide:
 		s = shape{sites: 140, fewest: 1, most: 7}
+	case Campus:
+		s = shape{sites: 6, fewest: 1, most: 4, first: 240}
 	}
 	// The manual asks for at least four reachable vouchers, and one in ten.
 	s.reachable = max(4, int(float64(s.sites)*oneOf(r, 0.1, 0.1, 0.25, 0.5, 1)))
 	s.on443, s.lone = between(r, 1, 4), r.IntN(2+s.sites/5)
 	s.walled, s.tethered, s.busy = oneOf(r, 0, 0.1, 0.3), oneOf(r, 0, 0, 0.15), oneOf(r, 0, 0.1, 0.3)
+	if s.first > 0 {
+		s.busy = 0.1
+	}
 	s.lease, s.sudden = roster.DefaultLease, w.chance(0.25)
 	if w.chance(0.1) {
 		s.lease = 2 * time.Minute
@@ -148,7 +156,11 @@ func (w *world) layOut(s shape) {
 		if i < s.reachable {
 			w.advertise(gateway, i < s.on443)
 		}
-		for j := range between(w.random, s.fewest, s.most) - 1 {
+		devices := between(w.random, s.fewest, s.most)
+		if i == 0 {
+			devices = cmp.Or(s.first, devices)
+		}
+		for j := range devices - 1 {
 			w.addSeat(at, fmt.Sprint(at.name, "-", j+1))
 		}
 		if len(at.seats) > 1 && w.chance(s.tethered) {
@@ -266,7 +278,9 @@ func (w *world) connect(share float64) {
 		if !w.chance(share) {
 			continue
 		}
-		if s.peer = oneOf(w.random, s.home.seats...); s.peer == s || w.chance(0.2) {
+		if w.Result.Size == Campus {
+			s.peer = w.hubs[0]
+		} else if s.peer = oneOf(w.random, s.home.seats...); s.peer == s || w.chance(0.2) {
 			s.peer = oneOf(w.random, w.seats...)
 		}
 	}

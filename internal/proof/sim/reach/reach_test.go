@@ -71,6 +71,12 @@ func TestLargeSitesAreIdleSoonAfterTheyStart(t *testing.T) {
 	passes(t, 1, Options{Size: Crowded, Fault: "hubs stall"}, CutOff, Recovery, Leased, Sealed, NATEntries, NoCrash)
 }
 
+// The gateway is a hub too, and takes 1 ms over each packet.
+func TestAStarvedGatewayOfALargeSiteCutsOffAndRenews(t *testing.T) {
+	t.Parallel()
+	passes(t, 1, Options{Size: Campus, Fault: "laptops die", Slowness: 40, Lease: time.Minute}, CutOff, Leased, Sealed, NoCrash)
+}
+
 // BenchmarkSeed gives the cost of one seed, of the sizes that seeds draw.
 func BenchmarkSeed(b *testing.B) {
 	for seed := uint64(0); b.Loop(); seed++ {

@@ -3,12 +3,9 @@ package reach
 import (
 	"cmp"
 	"net/netip"
-	"slices"
 	"time"
 
-	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
-	"qmesh/internal/core/lease"
 	"qmesh/internal/core/view"
 	"qmesh/internal/network/directory"
 	"qmesh/internal/network/overlay"
@@ -46,7 +43,7 @@ type stack struct {
 	consultAt time.Duration
 	// around and chosen are the last words of the routes and of the overlay.
 	around overlay.Surroundings
-	chosen directory.Links
+	chosen overlay.Links
 	streams
 	links
 	core
@@ -138,11 +135,7 @@ func (d *stack) survey() {
 
 // tell gives the replica its surroundings.
 func (d *stack) tell() {
-	hubs := lists.Without(d.around.Hubs, d.chosen.Silent)
-	slices.SortFunc(hubs, wire.Key.Compare)
-	d.replica.Survey(d.clock(), lease.Surroundings{
-		Sources: d.chosen.Sources, Nearby: lists.Without(d.around.Nearby, d.chosen.Silent), Borders: lists.Without(d.around.Borders, d.chosen.Silent), Hubs: hubs,
-	})
+	d.replica.Survey(d.clock(), d.chosen.ForReplica(d.around))
 	d.serveReplica()
 }
 
@@ -163,7 +156,7 @@ func (d *stack) serveOverlay(e overlay.Effects) {
 	}
 	if e.Links != nil {
 		d.Trace("sources %v, silent %v, border %v", d.labels(e.Links.Sources), d.labels(e.Links.Silent), e.Links.Border)
-		d.routes.SetLinks(d.now(), *e.Links)
+		d.routes.SetLinks(d.now(), e.Links.Links)
 		d.chosen = *e.Links
 		d.tell()
 	}

@@ -1,0 +1,51 @@
+package overlay
+
+import (
+	"reflect"
+	"slices"
+
+	"qmesh/internal/base/lists"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/lease"
+	"qmesh/internal/network/directory"
+)
+
+// Links is whom a device has chosen to turn to.
+type Links struct {
+	directory.Links
+	// Tier and Above are those of lease.Surroundings.
+	Tier  int
+	Above []wire.Key
+}
+
+// ForReplica returns what the replica is to know of a device's place.
+func (l Links) ForReplica(around Surroundings) lease.Surroundings {
+	hubs := lists.Without(around.Hubs, l.Silent)
+	slices.SortFunc(hubs, wire.Key.Compare)
+	return lease.Surroundings{
+		Sources: l.Sources, Hubs: hubs, Tier: l.Tier, Above: l.Above,
+		Nearby: lists.Without(around.Nearby, l.Silent), Borders: lists.Without(around.Borders, l.Silent),
+	}
+}
+
+// tellLinks passes a change of links on to the routes and the replica.
+func (n *Node) tellLinks() {
+	answering := func(r role) []wire.Key {
+		return keysOf(n.peers, func(p *peer) bool { return p.role == r && p.answering() })
+	}
+	l := Links{Tier: n.tier, Above: n.keysAbove(), Links: directory.Links{
+		Sources:   slices.Concat(answering(standby), keysOf(n.sources, (*peer).answering), answering(guest)),
+		Followers: keysOf(n.peers, n.follows),
+		Silent:    keysOf(n.peers, n.missed),
+		Border:    n.border || len(n.far) > 0,
+	}}
+	if !reflect.DeepEqual(l, n.told) {
+		n.told, n.out.Links = l, &l
+	}
+}
+
+// missed reports whether a peer that this device has a use for is silent.
+func (n *Node) missed(p *peer) bool {
+	wanted := p.role != unwanted || n.hub() && n.isHub[p.key]
+	return p.role == passedOver || p.silent && wanted
+}

@@ -1,0 +1,144 @@
+package overlay
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"qmesh/internal/base/lists"
+	"qmesh/internal/base/wire"
+	"qmesh/internal/core/view"
+	"qmesh/internal/network/timing"
+)
+
+// campus has eight hubs, and a large site behind NAT, which it returns.
+func campus(t *testing.T, size int) (*world, []*device) {
+	t.Parallel()
+	w := settled(t, 8, append(slices.Repeat([]int{1}, 8), size)...)
+	return w, w.sites[8]
+}
+
+func (d *device) linksOnLAN() int { return len(d.links) - len(linksOffSite(d)) }
+
+func TestNoDevicesWorkGrowsWithItsSite(t *testing.T) {
+	for _, size := range []int{70, 700} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			w, site := campus(t, size)
+			for _, d := range site {
+				d.keepBusy()
+			}
+			const while, mostLinks, mostAsksEachSecond = 30 * time.Second, 24, 25
+			asks := map[*device]int{}
+			w.count(while, func(_, to *device, s Send) bool {
+				if s.Message.Kind == Ask {
+					asks[to]++
+				}
+				return false
+			})
+			for _, d := range site {
+				if rate := asks[d] / int(while/time.Second); rate > mostAsksEachSecond || d.linksOnLAN() > mostLinks {
+					t.Fatalf("%s is asked %d times a second, and has %d links on its LAN", d.name, rate, d.linksOnLAN())
+				}
+			}
+			w.wantBarred(w.sites[0][0].sign(), rtt+10*time.Millisecond)
+			w.wantBarred(w.plain(8).sign(), rtt+10*time.Millisecond)
+		})
+	}
+}
+
+func TestLiarsAndAThiefCannotCutOffAnyTier(t *testing.T) {
+	w, site := campus(t, 60)
+	hubs := linksOffSite(site[1:]...)
+	for _, hub := range hubs {
+		for _, thief := range site[1:] {
+			honest := func(d *device) bool { return d != site[0] && d != hub && d != thief }
+			reached := w.reach(lists.Filter(hubs, honest)[0], honest)
+			if i := slices.IndexFunc(site, func(d *device) bool { return honest(d) && !reached[d] }); i >= 0 {
+				t.Fatalf("the gateway, %s and %s cut off %s", hub.name, thief.name, site[i].name)
+			}
+		}
+	}
+}
+
+// A LAN remembers its dead for minutes.
+func TestTheNextTierFollowsTheGatewayWhenTheTopOneIsOff(t *testing.T) {
+	w, site := campus(t, 100)
+	for _, key := range sortedKeys(site[1:])[:topTier] {
+		w.byKey[key].off = true
+	}
+	w.pass(2 * time.Minute)
+	if n := site[0].linksOnLAN(); n != topTier*fanOut {
+		t.Errorf("the gateway has %d links on its LAN", n)
+	}
+	site[0].lying = true
+	w.wantBarred(w.sites[0][0].sign(), 2*rtt)
+}
+
+func TestEveryTierSoonKnowsThatTheGatewayHasGoneOrIsBack(t *testing.T) {
+	w, site := campus(t, 300)
+	gateway, d := site[0], w.plain(8)
+	d.keepBusy()
+	w.pass(time.Minute)
+	gateway.off = true
+	lower := func(from, to *device, _ Send) bool { return to == gateway && from.tier > 0 }
+	const while = 5 * time.Second
+	if n := w.count(while, lower); n > len(site) || !slices.Contains(d.told.Silent, gateway.key) {
+		t.Errorf("the lower tiers sent it %d datagrams, and one of them misses %v", n, d.told.Silent)
+	}
+	gateway.off = false
+	gateway.start(w.roster, w.around(gateway, firstN(8)))
+	if w.pass(while); d.told.Sources[0] != gateway.key {
+		t.Error("it is not back in use")
+	}
+}
+
+// Removed devices are sent no order, so they pass none on.
+func TestAnOrderReachesADeviceWhoseSourcesItAllRemoves(t *testing.T) {
+	w, site := campus(t, 300)
+	gateway, d := site[0], w.plain(8)
+	gateway.v = &view.View{Self: gateway.key, Roster: w.roster, Barred: map[wire.Key]struct{}{}}
+	for _, p := range d.sources {
+		w.byKey[p.key].lying, gateway.v.Barred[p.key] = true, struct{}{}
+	}
+	order := d.sources[0].key
+	gateway.do(func(now time.Duration) { gateway.Spread(now, order[:], gateway.key, false) })
+	w.wantBarred(order, 5*time.Millisecond, d)
+}
+
+func TestADeviceWhoseSourcesAllLieHearsFromItsGateway(t *testing.T) {
+	w, _ := campus(t, 70)
+	d := w.plain(8)
+	for _, p := range d.sources {
+		w.byKey[p.key].lying = true
+	}
+	w.drops = func(_, to *device, _ Send) bool { return to == d }
+	order := w.sites[0][0].sign()
+	w.pass(2 * rtt)
+	w.drops = nil
+	w.wantBarred(order, timing.IdleCheck+time.Second, d)
+}
+
+// Release 58bc3ff passes on nothing that its gateway tells it, and as a gateway tells only its followers.
+func TestADeviceFollowsItsGatewayBesideAReleaseWithNoTiers(t *testing.T) {
+	for name, isOld := range map[string]func(*device) bool{
+		"gateway":    (*device).isGateway,
+		"neighbours": func(d *device) bool { return !d.isGateway() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, site := campus(t, 30)
+			w.forge = func(from *device, m *Message) {
+				if isOld(from) {
+					m.Flags &^= Tiered | NoGateway
+				}
+			}
+			if w.pass(settling); site[0].linksOnLAN() != len(site)-1 {
+				t.Errorf("the gateway has %d links on its LAN", site[0].linksOnLAN())
+			}
+			w.forge = nil
+			if w.pass(settling); site[0].linksOnLAN() != topTier {
+				t.Errorf("after the upgrade it has %d", site[0].linksOnLAN())
+			}
+		})
+	}
+}
