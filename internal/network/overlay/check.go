@@ -55,7 +55,7 @@ func (n *Node) check(p *peer) {
 func (n *Node) nextAsk(p *peer) time.Duration {
 	at := pace.Never
 	switch {
-	case p.tries > 0 && !p.silent && n.insistsOn(p):
+	case p.owing() && n.insistsOn(p):
 		at = p.askedAt + n.timeout(p)
 	case p.role != unwanted && n.spares(p):
 		at = p.askedAt + n.standbyCheck()
@@ -200,7 +200,7 @@ func (n *Node) answered(from wire.Key, m Message) {
 	} else {
 		n.farRTT += (p.rtt - n.farRTT) / 2
 	}
-	if lost := m.Flags&Lost != 0; lost != p.lost || n.short || n.lost {
+	if lost := m.Flags&Lost != 0; lost != p.lost || n.footing != served || n.lost {
 		p.lost = lost
 		n.rechoose()
 	}

@@ -139,7 +139,7 @@ func (n *Node) choose() {
 	n.standsIn = n.border && (n.standsIn || slices.ContainsFunc(n.far, (*peer).answering))
 	n.joinLANs()
 	n.visitFormerHubs()
-	if n.lost || n.forSite { // a hub that is not leads back to the rest
+	if n.lost || n.alarm == enlisted { // a hub that is not leads back to the rest
 		sound := n.shuffled(n.view.Self, keysOf(n.targets, n.sound))
 		linked := lists.Filter(sound, func(key wire.Key) bool { return n.peer(key).link != unlinked })
 		n.far = append(n.far, n.take(source, directory.AppendNew(linked, sound...), n.m())...)

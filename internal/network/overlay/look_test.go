@@ -195,7 +195,7 @@ func TestAFewDeadGatewaysCostOnlyALookEachPass(t *testing.T) {
 	if want := (70 - 1 - borders) * 2; len(last) != want {
 		t.Errorf("%d pairs of a laptop and a dead hub were tried, want %d", len(last), want)
 	}
-	if i := slices.IndexFunc(w.devices, func(d *device) bool { return !d.off && (d.short || d.lost) }); i >= 0 {
+	if i := slices.IndexFunc(w.devices, func(d *device) bool { return !d.off && (d.footing != served || d.lost) }); i >= 0 {
 		t.Errorf("%s is looking", w.devices[i].name)
 	}
 }

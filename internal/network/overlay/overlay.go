@@ -73,6 +73,8 @@ type Node struct {
 	byKey map[wire.Key]*peer
 
 	choice
+	standing
+	naming
 	looking
 	consulting
 	news

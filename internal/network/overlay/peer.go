@@ -90,6 +90,9 @@ func (p *peer) linked() bool { return p.link >= outbound }
 // answering reports whether the peer has been heard, and has not fallen silent since.
 func (p *peer) answering() bool { return p.heard != longAgo && !p.silent }
 
+// owing reports whether the peer has yet to answer an ask, and still has time to.
+func (p *peer) owing() bool { return p.tries > 0 && !p.silent }
+
 // follows reports whether the peer counts on this device for news.
 func (n *Node) follows(p *peer) bool {
 	return !p.silent && (p.link == inbound || n.now-p.followedAt < timing.Idle)
@@ -215,4 +218,22 @@ func (n *Node) steadyAfter(p *peer) time.Duration {
 func (n *Node) hangUp(p *peer) {
 	n.out.HangUp = append(n.out.HangUp, p.key)
 	n.unlink(p)
+}
+
+func keysOf(peers []*peer, match func(*peer) bool) (keys []wire.Key) {
+	for _, p := range peers {
+		if match(p) {
+			keys = append(keys, p.key)
+		}
+	}
+	return keys
+}
+
+func count(peers []*peer, match func(*peer) bool) (n int) {
+	for _, p := range peers {
+		if match(p) {
+			n++
+		}
+	}
+	return n
 }

@@ -56,7 +56,7 @@ func TestALaptopThatIsCutFromEverythingSoonLooksForAHub(t *testing.T) {
 		w.drops = func(from, to *device, _ Send) bool { return from == d || to == d }
 		w.pass(timing.BusyCheck + timing.MinTimeout + d.farRTT.Timeout() + timing.Prompt)
 		for range 30 {
-			if w.pass(timing.Prompt); !d.short {
+			if w.pass(timing.Prompt); d.footing == served {
 				t.Fatalf("laptop %d is not looking at %v", laptop, w.Now())
 			}
 		}

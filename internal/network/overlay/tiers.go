@@ -53,7 +53,7 @@ func (n *Node) takeGateway() {
 	if n.above = n.findAbove(); n.above != nil {
 		n.tier, r = n.tierByKey, standby
 		// One stolen neighbour can neither hide the gateway nor keep a dead one in use.
-		n.noGateway = 2*len(keysOf(n.above, func(p *peer) bool { return p.noGateway })) > len(n.above)
+		n.noGateway = 2*count(n.above, func(p *peer) bool { return p.noGateway }) > len(n.above)
 	}
 	for _, key := range n.gateways {
 		p := n.peer(key)
