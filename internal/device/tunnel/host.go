@@ -9,16 +9,20 @@ import (
 	"qmesh/internal/base/wire"
 	"qmesh/internal/device/tunnel/envelope"
 	"qmesh/internal/device/tunnel/fence"
+	"qmesh/internal/device/tunnel/guard"
+	"qmesh/internal/device/tunnel/netplan"
 	"qmesh/internal/device/tunnel/onlink"
 	"qmesh/internal/device/tunnel/osnet"
 	"qmesh/internal/network/packet"
 )
 
-func (t *Tunnel) untilAdmitted(f osnet.Fence) osnet.Fence { return fence.UntilAdmitted(t.cfg.Dir, f) }
+func (t *Tunnel) untilAdmitted(f netplan.Fence) netplan.Fence {
+	return fence.UntilAdmitted(t.cfg.Dir, f)
+}
 
 func (t *Tunnel) openHost() (err error) {
-	t.host, err = osnet.Open(osnet.Config{
-		Name: t.cfg.Interface, Dir: t.cfg.Dir, MTU: t.cfg.MTU, Clock: t.cfg.Clock, Fence: t.saved.Fence, UntilAdmitted: t.untilAdmitted,
+	t.host, err = osnet.Open(t.cfg.Interface, t.cfg.MTU, guard.Config{
+		Monitor: t.cfg.Monitor, Dir: t.cfg.Dir, Clock: t.cfg.Clock, Fence: t.saved.Fence, UntilAdmitted: t.untilAdmitted,
 		View: t.cfg.View, Layout: t.filter.Layout, Port: func() uint16 { return t.port }, Warn: t.warn, LearnedChanged: func() { wait.Signal(t.moved) },
 	})
 	if err == nil {

@@ -30,11 +30,13 @@ import (
 	"qmesh/internal/device/tunnel/fence"
 	"qmesh/internal/device/tunnel/filter"
 	"qmesh/internal/device/tunnel/flowlog"
+	"qmesh/internal/device/tunnel/guard"
 	"qmesh/internal/device/tunnel/osnet"
 	"qmesh/internal/device/tunnel/resolver"
 	"qmesh/internal/device/tunnel/session"
 	"qmesh/internal/device/tunnel/teardown"
 	"qmesh/internal/device/tunnel/userspace"
+	"qmesh/internal/network/netmon"
 	"qmesh/internal/network/packet"
 )
 
@@ -72,6 +74,8 @@ type Config struct {
 	Userspace bool
 	// Stack takes the place of either, if it is set. The tunnel closes it.
 	Stack Stack
+	// Monitor may be nil.
+	Monitor *netmon.Monitor
 	// Interface names the TUN interface.
 	Interface string
 	MTU       int
@@ -108,7 +112,7 @@ type Tunnel struct {
 	stack Stack
 	user  *userspace.Stack // nil on TUN
 	host  *osnet.Interface // nil in userspace
-	ways  *osnet.Ways      // nil on TUN
+	ways  *guard.Ways      // nil on TUN
 	// saved is what the last run left, and moved has the fence saved again.
 	saved fence.State
 	moved chan struct{}
@@ -196,7 +200,7 @@ func (t *Tunnel) openStack() error {
 	case cfg.Stack != nil:
 		t.stack = cfg.Stack
 	case cfg.Userspace:
-		t.ways = osnet.NewWays(t.cfg.Dir, t.cfg.View)
+		t.ways = guard.NewWays(t.cfg.Dir, t.cfg.View)
 		t.user = userspace.New(t.ctx, userspace.Config{
 			Filter: t.filter, MTU: cfg.MTU, Forwards: cfg.Forwards, Exposes: cfg.Exposes, Socks5: cfg.Socks5, Ways: t.ways,
 			Inject: t.inject, DeclinedBy: t.sessions.DeclinedBy, Dropped: t.counts.drop, Warn: t.warn, Logger: cfg.Logger, Running: &t.running,

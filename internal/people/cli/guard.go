@@ -13,8 +13,9 @@ import (
 
 	"qmesh/internal/device/api"
 	"qmesh/internal/device/tunnel/fence"
+	"qmesh/internal/device/tunnel/guard"
 	"qmesh/internal/device/tunnel/hostconf"
-	"qmesh/internal/device/tunnel/osnet"
+	"qmesh/internal/device/tunnel/netplan"
 )
 
 func (a *app) guardCommand() *cobra.Command {
@@ -29,7 +30,7 @@ It needs Linux, and root or CAP_NET_ADMIN.`,
 		Args:    operands(),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if remove {
-				return osnet.RemoveGuard()
+				return guard.Remove()
 			}
 			if watch {
 				return a.keepGuard(cmd.Context())
@@ -42,7 +43,7 @@ It needs Linux, and root or CAP_NET_ADMIN.`,
 				a.notef("Nothing to guard: the device in %s has not been a member on TUN.", a.state)
 			}
 			settings, err := hostconf.Load(a.state) // without them the guards are only stricter
-			return errors.Join(osnet.Guard(saved, settings), err)
+			return errors.Join(guard.Raise(saved, settings), err)
 		},
 	}
 	cmd.Flags().BoolVar(&watch, "watch", false, "keep running, and repair the guards whenever the daemon is not there to")
@@ -52,10 +53,10 @@ It needs Linux, and root or CAP_NET_ADMIN.`,
 }
 
 func (a *app) keepGuard(ctx context.Context) error {
-	var saved osnet.Fence
+	var saved netplan.Fence
 	var unread, told []string
 	local := hostconf.File{Dir: a.state}
-	return osnet.KeepGuard(ctx, func() (osnet.Fence, hostconf.Settings) {
+	return guard.Watch(ctx, func() (netplan.Fence, hostconf.Settings) {
 		if next, err := fence.Load(a.state); err != nil {
 			unread = []string{err.Error()}
 		} else {
@@ -105,7 +106,7 @@ resolve there either, see 'qmesh local dns'.`,
 			return err
 		}),
 	}
-	cmd.Flags().UintSliceVar(&ports, "port", []uint{80, 443}, fmt.Sprintf("the page's TCP `PORTS`, at most %d", osnet.MaxSignInPorts))
-	cmd.Flags().DurationVar(&s.For, "for", 5*time.Minute, fmt.Sprintf("keep it open for `TIME`, at most %v; 0 closes it now", osnet.MaxSignIn))
+	cmd.Flags().UintSliceVar(&ports, "port", []uint{80, 443}, fmt.Sprintf("the page's TCP `PORTS`, at most %d", guard.MaxSignInPorts))
+	cmd.Flags().DurationVar(&s.For, "for", 5*time.Minute, fmt.Sprintf("keep it open for `TIME`, at most %v; 0 closes it now", guard.MaxSignIn))
 	return cmd
 }

@@ -15,7 +15,7 @@ import (
 	"qmesh/internal/base/store"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/policy"
-	"qmesh/internal/device/tunnel/osnet"
+	"qmesh/internal/device/tunnel/netplan"
 )
 
 const (
@@ -30,7 +30,7 @@ const (
 // State is the file that says which addresses are the mesh's when the log cannot.
 type State struct {
 	Version int                   `json:"version"`
-	Fence   osnet.Fence           `json:"fence,omitzero"`
+	Fence   netplan.Fence         `json:"fence,omitzero"`
 	Memory  policy.Memory         `json:"memory,omitzero"`
 	Phones  map[wire.Key]Endpoint `json:"phones,omitempty"`
 }
@@ -44,7 +44,7 @@ type Endpoint struct {
 }
 
 // Load returns the fence that the daemon last saved in a state directory. It is zero unless that daemon ran on TUN.
-func Load(dir string) (osnet.Fence, error) {
+func Load(dir string) (netplan.Fence, error) {
 	saved, err := Read(dir)
 	if err != nil || saved.Fence.Empty() {
 		return saved.Fence, err

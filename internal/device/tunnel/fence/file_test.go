@@ -9,22 +9,22 @@ import (
 	"testing"
 
 	"qmesh/internal/core/roster"
-	"qmesh/internal/device/tunnel/osnet"
+	"qmesh/internal/device/tunnel/netplan"
 )
 
 func TestAFresherInvitationWidensTheFenceOfADeviceThatWaits(t *testing.T) {
 	first, second := netip.MustParsePrefix("10.60.0.0/14"), netip.MustParsePrefix("100.80.0.0/24")
 	pools, invitations := []roster.Pool{{Range: first}}, [][]netip.Prefix{{first}, {first, second}, {first, second}, {first}}
 	for name, c := range map[string]struct {
-		saved       osnet.Fence
+		saved       netplan.Fence
 		invitations [][]netip.Prefix
 		want        []netip.Prefix
 	}{
-		"before its first start":          {osnet.Fence{}, invitations, []netip.Prefix{first, second}},
-		"after it":                        {osnet.Fence{Pools: pools}, invitations, []netip.Prefix{first, second}},
-		"a member":                        {osnet.Fence{Address: first.Addr().Next(), Pools: pools}, invitations, []netip.Prefix{first}},
-		"invited by an earlier release":   {osnet.Fence{}, [][]netip.Prefix{nil}, []netip.Prefix{NewLogsRange, roster.DefaultRange}},
-		"and then told the mesh's ranges": {osnet.Fence{Pools: []roster.Pool{{Range: NewLogsRange}}}, [][]netip.Prefix{nil, {second}}, []netip.Prefix{second}},
+		"before its first start":          {netplan.Fence{}, invitations, []netip.Prefix{first, second}},
+		"after it":                        {netplan.Fence{Pools: pools}, invitations, []netip.Prefix{first, second}},
+		"a member":                        {netplan.Fence{Address: first.Addr().Next(), Pools: pools}, invitations, []netip.Prefix{first}},
+		"invited by an earlier release":   {netplan.Fence{}, [][]netip.Prefix{nil}, []netip.Prefix{NewLogsRange, roster.DefaultRange}},
+		"and then told the mesh's ranges": {netplan.Fence{Pools: []roster.Pool{{Range: NewLogsRange}}}, [][]netip.Prefix{nil, {second}}, []netip.Prefix{second}},
 	} {
 		dir := t.TempDir()
 		if err := (State{Version: fenceVersion, Fence: c.saved}).save(dir); err != nil {
@@ -44,7 +44,7 @@ func TestAFresherInvitationWidensTheFenceOfADeviceThatWaits(t *testing.T) {
 			t.Errorf("%s: the daemon guards %v", name, got)
 		}
 		if c.saved.Empty() { // it may be meant for userspace mode
-			daemons = osnet.Fence{}
+			daemons = netplan.Fence{}
 		}
 		if watchs, err := Load(dir); err != nil || !slices.Equal(watchs.Pools, daemons.Pools) {
 			t.Errorf("%s: the watch guards %v, %v", name, watchs.Pools, err)
@@ -60,7 +60,7 @@ func TestAFencesSavedPoolsOutlastTheInvitationsFile(t *testing.T) {
 		"damaged": func(file string) error { return os.Truncate(file, 5) },
 	} {
 		dir := t.TempDir()
-		waiting := State{Version: fenceVersion, Fence: osnet.Fence{Pools: pools}}
+		waiting := State{Version: fenceVersion, Fence: netplan.Fence{Pools: pools}}
 		if err := errors.Join(waiting.save(dir), SaveInvited(dir, []netip.Prefix{pools[0].Range}), spoil(filepath.Join(dir, invitedFile))); err != nil {
 			t.Fatal(err)
 		}

@@ -11,7 +11,7 @@ import (
 
 	"qmesh/internal/base/store"
 	"qmesh/internal/core/roster"
-	"qmesh/internal/device/tunnel/osnet"
+	"qmesh/internal/device/tunnel/netplan"
 )
 
 // invitedFile holds the ranges that invitations have named. Only 'join' writes it, so a daemon may be running meanwhile.
@@ -49,7 +49,7 @@ func loadInvited(dir string) (ranges []netip.Prefix, _ error) {
 
 // UntilAdmitted returns a member's fence as it is. Any other device guards its invitations' ranges.
 // One that knows of none is Unsure, and guards those that a log has unless its founder chose another.
-func UntilAdmitted(dir string, f osnet.Fence) osnet.Fence {
+func UntilAdmitted(dir string, f netplan.Fence) netplan.Fence {
 	if f.Address.IsValid() || dir == "" {
 		return f
 	}

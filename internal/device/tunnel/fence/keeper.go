@@ -12,6 +12,7 @@ import (
 	"qmesh/internal/core/policy"
 	"qmesh/internal/core/roster"
 	"qmesh/internal/core/view"
+	"qmesh/internal/device/tunnel/guard"
 	"qmesh/internal/device/tunnel/onlink"
 	"qmesh/internal/device/tunnel/osnet"
 )
@@ -29,7 +30,7 @@ type Keeper struct {
 	Layout func() *policy.Layout
 	// Host is nil in userspace, and Ways is nil on TUN.
 	Host *osnet.Interface
-	Ways *osnet.Ways
+	Ways *guard.Ways
 	// Phones returns the endpoints to save, or nil.
 	Phones func(*roster.Roster) map[wire.Key]Endpoint
 	// Prove sends a member the answer to its question.

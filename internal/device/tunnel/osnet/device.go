@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"runtime"
 	"sync/atomic"
 )
 
@@ -15,6 +16,7 @@ type device struct {
 	// off drops every packet.
 	off    atomic.Bool
 	closed chan struct{}
+	linkState
 }
 
 type incarnation struct {
@@ -30,12 +32,16 @@ func openDevice(name string, mtu int) (*device, error) {
 		return nil, err
 	}
 	d := &device{name: name, mtu: mtu, closed: make(chan struct{})}
+	d.off.Store(runtime.GOOS != "linux") // where there is no filter, until the routes are in force
 	d.current.Store(&incarnation{reader: t, replaced: make(chan struct{})})
 	return d, nil
 }
 
-func (d *device) generation() int { return d.current.Load().generation }
-func (d *device) failed() bool    { return d.current.Load().failed.Load() }
+// These implement guard.Device.
+func (d *device) Name() string    { return d.name }
+func (d *device) MTU() int        { return d.mtu }
+func (d *device) Generation() int { return d.current.Load().generation }
+func (d *device) Failed() bool    { return d.current.Load().failed.Load() }
 
 // remake replaces the interface with a new one of the same name.
 func (d *device) remake() error {
@@ -82,7 +88,8 @@ func (d *device) Wake() { d.current.Load().Wake() }
 // BatchSize is tun.Device's.
 func (d *device) BatchSize() int { return d.current.Load().BatchSize() }
 
-func (d *device) close() error {
+// Close implements guard.Device.
+func (d *device) Close() error {
 	close(d.closed)
 	if err := d.current.Load().Close(); !errors.Is(err, os.ErrClosed) {
 		return err

@@ -5,12 +5,14 @@ import (
 	"errors"
 	"net"
 	"net/netip"
-	"slices"
 
 	"github.com/vishvananda/netlink"
 	"github.com/vishvananda/netlink/nl"
 	"go4.org/netipx"
 	"golang.org/x/sys/unix"
+
+	"qmesh/internal/device/tunnel/router"
+	"qmesh/internal/network/netmon"
 )
 
 // Evict has the kernel abort each TCP connection of self's that is over.
@@ -36,10 +38,10 @@ func Evict(self netip.Addr, over func(local, remote netip.AddrPort) bool) (err e
 
 // Guests names each TCP connection that NAT passes on under self's address. Evict cannot see a container's sockets.
 func Guests(self netip.Addr, found func(local, remote netip.AddrPort)) error {
-	if !forwards() {
+	if !router.Forwards() {
 		return nil
 	}
-	flows, err := whole(func() ([]*netlink.ConntrackFlow, error) {
+	flows, err := netmon.Whole(func() ([]*netlink.ConntrackFlow, error) {
 		return netlink.ConntrackTableList(netlink.ConntrackTable, netlink.FAMILY_V4)
 	})
 	for _, f := range flows {
@@ -67,7 +69,9 @@ func destroy(id netlink.SocketID) error {
 	binary.BigEndian.PutUint16(body[10:], id.DestinationPort)
 	copy(body[12:], id.Source.To4())
 	copy(body[28:], id.Destination.To4())
-	copy(body[44:], slices.Concat(number(id.Interface), number(id.Cookie[0]), number(id.Cookie[1])))
+	for i, word := range []uint32{id.Interface, id.Cookie[0], id.Cookie[1]} {
+		binary.NativeEndian.PutUint32(body[44+4*i:], word)
+	}
 	request := nl.NewNetlinkRequest(nl.SOCK_DESTROY, unix.NLM_F_ACK)
 	request.AddRawData(body)
 	_, err := request.Execute(unix.NETLINK_INET_DIAG, 0)

@@ -7,6 +7,7 @@ import (
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/policy"
 	"qmesh/internal/core/roster"
+	"qmesh/internal/device/tunnel/guard"
 	ns "qmesh/internal/proof/netnstest"
 )
 
@@ -15,7 +16,7 @@ func TestAnInterfaceAnswersAnInquiryBeforeItStarts(t *testing.T) {
 	ns.Need(t, "nft")
 	layout := policy.NewLayout(roster.Empty(), wire.Key{})
 	texts, err := ns.Inside(ns.NewHost(t, "server"), func() ([]string, error) {
-		i, err := Open(Config{MTU: 1280, Layout: func() *policy.Layout { return layout }, Warn: func(string, []string) {}})
+		i, err := Open("", 1280, guard.Config{Layout: func() *policy.Layout { return layout }, Warn: func(string, []string) {}})
 		if err != nil {
 			return nil, err
 		}

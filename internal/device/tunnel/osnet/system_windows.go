@@ -6,6 +6,8 @@ import (
 	"net/netip"
 
 	"golang.org/x/sys/windows"
+
+	"qmesh/internal/base/command"
 )
 
 const defaultName = "qmesh0"
@@ -19,31 +21,14 @@ func explainTUN(err error) error {
 
 func (d *device) setAddress(old, next netip.Addr) error {
 	if !next.IsValid() {
-		return run("netsh", "interface", "ipv4", "delete", "address", d.name, old.String())
+		return command.Run("netsh", "interface", "ipv4", "delete", "address", d.name, old.String())
 	}
-	if err := run("netsh", "interface", "ipv4", "set", "address", d.name, "static", next.String(), "255.255.255.255"); err != nil {
+	if err := command.Run("netsh", "interface", "ipv4", "set", "address", d.name, "static", next.String(), "255.255.255.255"); err != nil {
 		return err
 	}
-	return run("netsh", "interface", "ipv4", "set", "subinterface", d.name, fmt.Sprintf("mtu=%d", d.mtu), "store=active")
+	return command.Run("netsh", "interface", "ipv4", "set", "subinterface", d.name, fmt.Sprintf("mtu=%d", d.mtu), "store=active")
 }
 
 func (d *device) route(verb string, prefix netip.Prefix) error {
-	return run("netsh", "interface", "ipv4", verb, "route", prefix.String(), d.name, "store=active")
-}
-
-// set adds a name resolution policy rule. One that a crash leaves affects
-// only the mesh's names. The roster limits a suffix to letters, digits, hyphens and dots.
-func (n *names) set(z zone) error {
-	if err := n.forget(); err != nil || !z.Server.IsValid() {
-		return err
-	}
-	return powershell(fmt.Sprintf("Add-DnsClientNrptRule -Namespace '.%s' -NameServers '%s' -Comment qmesh", z.Suffix, z.Server))
-}
-
-func (n *names) forget() error {
-	return powershell("Get-DnsClientNrptRule | Where-Object Comment -eq qmesh | Remove-DnsClientNrptRule -Force")
-}
-
-func powershell(command string) error {
-	return run("powershell", "-NoProfile", "-NonInteractive", "-Command", command)
+	return command.Run("netsh", "interface", "ipv4", verb, "route", prefix.String(), d.name, "store=active")
 }

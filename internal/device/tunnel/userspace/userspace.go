@@ -11,7 +11,7 @@ import (
 
 	"qmesh/internal/base/wire"
 	"qmesh/internal/device/tunnel/filter"
-	"qmesh/internal/device/tunnel/osnet"
+	"qmesh/internal/device/tunnel/guard"
 	"qmesh/internal/device/tunnel/proxy"
 	"qmesh/internal/device/tunnel/usernet"
 )
@@ -24,7 +24,7 @@ type Config struct {
 	Exposes  []Expose
 	Socks5   string
 	// Ways finds the link that leads to a host in this device's subnets.
-	Ways *osnet.Ways
+	Ways *guard.Ways
 	// Inject sends a packet of this device's through the gate.
 	Inject func(packet []byte) wire.Refusal
 	// DeclinedBy reports whether the daemon that carries an address has just said that it has lapsed.

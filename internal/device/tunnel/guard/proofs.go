@@ -1,0 +1,120 @@
+package guard
+
+import (
+	"cmp"
+	"net/netip"
+	"slices"
+
+	"qmesh/internal/core/policy"
+	"qmesh/internal/core/view"
+	"qmesh/internal/device/tunnel/netplan"
+	"qmesh/internal/device/tunnel/onlink"
+)
+
+// maxGuesses bounds the questions that one wide network can cause.
+const maxGuesses = 128
+
+// keepProofs returns those whose links show no sign of a move.
+func keepProofs(proofs []netplan.Proof, n netplan.Neighbourhood) (kept []netplan.Proof) {
+	for _, p := range proofs {
+		if next, stands := followProof(p, n); stands {
+			kept = append(kept, next)
+		}
+	}
+	return kept
+}
+
+// followProof learns the link's router, and takes a new address from the same one. A router
+// that is silent ends nothing, since it may be the gateway that is down.
+func followProof(p netplan.Proof, n netplan.Neighbourhood) (_ netplan.Proof, stands bool) {
+	if n.Links[p.Link.Index] != p.Link {
+		return p, false
+	}
+	here := slices.DeleteFunc(n.Rivals(p.Hosts), func(local netplan.Network) bool { return local.Link != p.Link || !local.Attached() })
+	if len(here) == 0 { // between two leases
+		return p, true
+	}
+	routers := slices.Clone(n.Routers)
+	for _, u := range n.Uplinks { // the subnet may be a part of the LAN that leaves the router out
+		if u.Link == p.Link {
+			routers = append(routers, u.Router)
+		}
+	}
+	routers = slices.DeleteFunc(routers, func(router netip.Addr) bool { return !here[0].Prefix.Contains(router) })
+	if len(routers) > 0 {
+		if p.StandIn { // a router is the better sign
+			p.Router, p.RouterMAC, p.StandIn = netip.Addr{}, "", false
+		}
+		p.Router = cmp.Or(p.Router, routers[0])
+		if !slices.Contains(routers, p.Router) {
+			return p, false
+		}
+	}
+	if !p.Router.IsValid() { // with no router, any machine that this one talks to there can show a move
+		p.Router = someNeighbour(p.Link, p.Hosts)
+		p.StandIn = p.Router.IsValid()
+	}
+	mac := routerMAC(p.Link, p.Router)
+	if mac == "" {
+		return p, true
+	}
+	renumbered := !slices.ContainsFunc(here, func(local netplan.Network) bool { return local.Own == p.Own })
+	if renumbered && mac == p.RouterMAC {
+		p.Own = here[0].Own
+	}
+	p.RouterMAC = cmp.Or(p.RouterMAC, mac)
+	return p, mac == p.RouterMAC
+}
+
+// prove asks about each guess that has no proof, and drops the proofs of gateways that no longer carry those hosts.
+func prove(asker *onlink.Asker, proofs []netplan.Proof, l *policy.Layout, v *view.View, n netplan.Neighbourhood) (_ []netplan.Proof, pending []onlink.Guess) {
+	self, admitted := v.Member(v.Self)
+	if !admitted || !guarded {
+		asker.Test(nil)
+		return proofs, nil
+	}
+	var kept []netplan.Proof
+	var guesses []onlink.Guess
+	attached := slices.DeleteFunc(slices.Clone(n.Networks), func(local netplan.Network) bool { return !local.Attached() })
+	for _, c := range l.Claims {
+		backs := func(p netplan.Proof) bool {
+			return p.Gateway == c.Member.Key && netplan.Holds(c.Hosts, p.Hosts)
+		}
+		rivals := netplan.Neighbourhood{Networks: attached}.Rivals(c.Hosts)
+		wanted := slices.ContainsFunc(proofs, backs) || len(rivals) > 0 && len(guesses) < maxGuesses
+		if !wanted || !vouches(c, l, v) {
+			continue
+		}
+		for _, p := range proofs {
+			if backs(p) {
+				kept = append(kept, p)
+			}
+		}
+		for _, local := range rivals {
+			hosts := netplan.Common(local.Prefix, c.Hosts)
+			if !slices.ContainsFunc(kept, func(p netplan.Proof) bool {
+				return p.Network() == netplan.Network{Prefix: hosts, Link: local.Link, Own: local.Own}
+			}) {
+				guesses = append(guesses, onlink.Guess{
+					Gateway: c.Member.Key, Self: self.Addr, GatewayAddr: c.Member.Addr,
+					Hosts: hosts, Link: local.Link.Index, From: local.Own, Epoch: local.Link.Epoch,
+				})
+			}
+		}
+	}
+	verdicts := asker.Test(guesses)
+	for _, g := range guesses {
+		switch verdicts[g] {
+		case onlink.Proved:
+			kept = append(kept, keepProofs([]netplan.Proof{{Gateway: g.Gateway, Hosts: g.Hosts, Link: n.Links[g.Link], Own: g.From}}, n)...)
+		case onlink.Pending:
+			pending = append(pending, g)
+		}
+	}
+	return kept, pending
+}
+
+// vouches reports whether a claim's gateway may say where its hosts are.
+func vouches(c policy.Claim, l *policy.Layout, v *view.View) bool {
+	return !c.Vacant && c.Member.Key != v.Self && !v.IsBarred(c.Member.Key) && !l.Shadowed(c)
+}

@@ -1,0 +1,93 @@
+package netplan
+
+import (
+	"net/netip"
+	"slices"
+	"strconv"
+	"strings"
+
+	"go4.org/netipx"
+
+	"qmesh/internal/core/policy"
+	"qmesh/internal/device/tunnel/onlink"
+)
+
+// keepNameServers opens DNS to a fenced address only on the owner's word. Nothing on the
+// machine shows whether 192.168.1.1 is meant as the home's router or as the clinic's server.
+func (p *Plan) keepNameServers(n Neighbourhood, s Situation, fenced, ranges *netipx.IPSet) {
+	servers := slices.Clone(n.NameServers)
+	for _, local := range s.Settings.DNS { // a program may have a server of its own, and at boot the machine has none yet
+		if local.IsSingleIP() {
+			servers = append(servers, local.Addr())
+		}
+	}
+	slices.SortFunc(servers, netip.Addr.Compare)
+	for _, server := range slices.Compact(servers) {
+		switch {
+		case !fenced.Contains(server) || n.owns(server):
+		case s.Settings.OpensDNS(server) && server != p.Resolver:
+			p.NameServers = append(p.NameServers, Opening{server, policy.UDP, 0, 53}, Opening{server, policy.TCP, 0, 53}, Opening{server, policy.TCP, 0, 853})
+		case ranges.Contains(server) && !n.onLink(server): // it is named by its mesh address, which nothing here has
+		default:
+			p.withhold(server, s.Pending)
+		}
+	}
+}
+
+func (p *Plan) withhold(server netip.Addr, pending []onlink.Guess) {
+	if slices.ContainsFunc(p.Proved, func(local Network) bool { return local.Prefix.Contains(server) }) {
+		return
+	}
+	p.Withheld = append(p.Withheld, server)
+	if !slices.ContainsFunc(pending, func(g onlink.Guess) bool { return g.Hosts.Contains(server) }) {
+		p.warn("the name server %s has an address of the mesh's, so this machine asks it only through the tunnel. "+
+			"If you mean the local network's server, run 'qmesh local dns %[1]s'", server)
+	}
+}
+
+// search adds the names that a mesh name becomes when its look-up fails.
+func (p *Plan) search(domains []string) {
+	const longestName = 253
+	for _, domain := range domains {
+		if name := p.Suffix + "." + domain; p.Suffix != "" && !Within(domain, p.Suffix) && len(name) <= longestName {
+			p.Searched = append(p.Searched, name)
+		}
+	}
+	if len(p.Searched) > 0 && !strings.Contains(p.Suffix, ".") {
+		p.warn("public names that end in %s may not resolve, since mesh names look the same with a search domain after them. "+
+			"To end that, give the mesh a suffix of two labels with 'qmesh set suffix'", p.Searched[0])
+	}
+}
+
+// Within reports whether a name is a domain, or lies under it.
+func Within(name, suffix string) bool { return strings.HasSuffix("."+name, "."+suffix) }
+
+// maxReverse keeps a link's domains within the 256 that systemd-resolved allows.
+const maxReverse = 224
+
+// reverseZones returns the zones of in-addr.arpa that hold just these addresses, the widest first.
+func reverseZones(ranges []netip.Prefix) (zones []string) {
+	for _, r := range slices.SortedStableFunc(slices.Values(ranges), func(a, b netip.Prefix) int { return a.Bits() - b.Bits() }) {
+		octets := (r.Bits() + 7) / 8
+		for a := r.Addr(); a.Is4() && r.Contains(a) && len(zones) < maxReverse; a = netipx.PrefixLastIP(netip.PrefixFrom(a, 8*octets)).Next() {
+			zone := "in-addr.arpa"
+			for _, octet := range a.AsSlice()[:octets] {
+				zone = strconv.Itoa(int(octet)) + "." + zone
+			}
+			zones = append(zones, zone)
+		}
+	}
+	return zones
+}
+
+// MeshNames returns what marks a name as the mesh's. Anything may follow a suffix of several labels. One label alone
+// is common inside other names, so it must end the name or be followed by a search domain.
+func (p Plan) MeshNames() []string {
+	if p.Suffix == "" {
+		return nil
+	}
+	if strings.Contains(p.Suffix, ".") {
+		return []string{p.Suffix}
+	}
+	return append([]string{p.Suffix + "."}, p.Searched...)
+}

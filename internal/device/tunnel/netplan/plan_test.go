@@ -1,0 +1,134 @@
+package netplan_test
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+	"testing"
+
+	"qmesh/internal/core/policy"
+	"qmesh/internal/core/roster"
+	"qmesh/internal/device/tunnel/hostconf"
+	"qmesh/internal/device/tunnel/netplan"
+	"qmesh/internal/device/tunnel/netplan/plantest"
+)
+
+func TestPlan(t *testing.T) {
+	f := plantest.Fence(2, 4)
+	for name, c := range map[string]struct {
+		local             netplan.Neighbourhood
+		warnings          int
+		fenced, free, dns []string
+	}{
+		"no clash":                   {plantest.LAN("10.0.0.5/24", "10.0.0.1"), 0, []string{"100.96.0.1", "100.111.255.255", "192.168.1.9"}, []string{"10.0.0.1"}, nil},
+		"the subnet's numbers":       {plantest.LAN("192.168.1.5/24", "192.168.1.1", "192.168.1.53"), 2, []string{"192.168.1.1", "192.168.1.9"}, nil, []string{"192.168.1.53"}},
+		"uplink in the range":        {plantest.LAN("100.96.0.200/24", "100.96.0.4"), 2, []string{"100.96.0.2", "100.96.0.4", "100.96.1.1"}, []string{"100.96.0.99"}, nil},
+		"uplink round the range":     {plantest.LAN("100.64.9.9/10", "100.64.0.1"), 1, []string{"100.96.0.2"}, []string{"100.64.0.1", "100.100.0.1"}, nil},
+		"router at own address":      {plantest.LAN("100.96.0.200/24", "100.96.0.3"), 2, []string{"100.96.0.2"}, []string{"100.96.0.99"}, nil},
+		"a member as name server":    {plantest.LAN("100.64.9.9/10", "100.64.0.1", "100.96.0.2"), 2, []string{"100.96.0.2"}, nil, []string{"100.96.0.2"}},
+		"a name server in the range": {plantest.LAN("100.96.0.200/24", "100.96.0.254", "100.96.0.2"), 2, []string{"100.96.0.2"}, nil, []string{"100.96.0.2"}},
+		"far name servers": {
+			plantest.LAN("10.0.0.5/24", "10.0.0.1", "100.100.2.136", "100.96.0.1", "192.168.1.53"), 1,
+			[]string{"100.96.0.1", "100.100.2.137", "192.168.1.53"}, []string{"100.100.2.136"}, []string{"192.168.1.53"},
+		},
+	} {
+		p := netplan.New(f, c.local, netplan.Situation{})
+		var dns []string
+		for _, server := range p.Withheld {
+			dns = append(dns, server.String())
+		}
+		if len(p.Warnings)+len(p.Obstacles) != c.warnings || p.Off != (name == "router at own address") || len(p.Proved)+len(p.NameServers) > 0 || !slices.Equal(slices.Compact(dns), c.dns) {
+			t.Errorf("%s: %+v", name, p)
+		}
+		for _, address := range slices.Concat(c.fenced, c.free) {
+			if plantest.Covers(p.Fenced, address) != slices.Contains(c.fenced, address) {
+				t.Errorf("%s: %s is on the wrong side of the fence", name, address)
+			}
+		}
+	}
+}
+
+func TestOnlyTheLinkThatWasProvedIsLocal(t *testing.T) {
+	n := plantest.LAN("192.168.1.5/25", "192.168.1.1")
+	clinic := n.Networks[0]
+	n.Networks = append(n.Networks, netplan.Network{Prefix: clinic.Prefix, Link: netplan.Link{Name: "wlan0", Index: 3}, Own: clinic.Own})
+	p := netplan.New(plantest.Fence(2, 4), n, netplan.Situation{Learned: netplan.Learned{Proofs: []netplan.Proof{{Hosts: clinic.Prefix, Link: clinic.Link, Own: clinic.Own}}}})
+	if !slices.Equal(p.Proved, []netplan.Network{clinic}) || len(p.Warnings) != 1 {
+		t.Errorf("%+v", p)
+	}
+}
+
+func BenchmarkPlanWithAClashAt9800Members(b *testing.B) {
+	f, local := plantest.Fence(140, 70), plantest.LAN("100.64.9.9/10", "100.64.0.1")
+	for b.Loop() {
+		netplan.New(f, local, netplan.Situation{})
+	}
+}
+
+func TestAServedSubnetsPartsAreJudgedEachByItself(t *testing.T) {
+	f, n := plantest.Fence(2, 4), plantest.LAN("10.20.1.2/24", "10.20.1.1")
+	f.Served = []netip.Prefix{netip.MustParsePrefix("10.20.0.0/16")}
+	home := n.Networks[0]
+	n.Networks = append(n.Networks, netplan.Network{Prefix: netip.MustParsePrefix("10.20.1.200/32"), Link: netplan.Link{Name: "guest", Index: 9}})
+	p := netplan.New(f, n, netplan.Situation{})
+	if len(p.Obstacles) != 1 || !plantest.Covers(p.Obstacles[0].Except, "10.20.1.9") || plantest.Covers(p.Obstacles[0].Except, "10.20.5.9") {
+		t.Errorf("what has no route is not named: %+v", p.Obstacles)
+	}
+	if !p.IsHome(home.Link.Index, home.Prefix) {
+		t.Error("one guest's route keeps the LAN from being proved")
+	}
+}
+
+func TestAFenceOfTheThirdReleaseTakesNothingDown(t *testing.T) {
+	newer := plantest.Fence(2, 4)
+	newer.Since.Position = 5
+	restored, left := newer, netplan.Standing{Badge: netplan.Badge(newer.Since), Position: 5, Fenced: netplan.New(newer, netplan.Neighbourhood{}, netplan.Situation{}).Fenced}
+	restored.Since, restored.Subnets = policy.Since{}, nil
+	if p := netplan.New(left.Widen(restored), netplan.Neighbourhood{}, netplan.Situation{}); !slices.Equal(p.Fenced, left.Fenced) || netplan.Badge(p.Since) != left.Badge || p.Since.Position != 5 {
+		t.Errorf("%+v", p)
+	}
+}
+
+func TestOnlyTheOwnersWordOpensDNSToAFencedAddress(t *testing.T) {
+	n := plantest.LAN("192.168.1.5/24", "192.168.1.1", "192.168.1.1", "192.168.1.53", "9.9.9.9")
+	for word, want := range map[string]string{
+		"10.0.0.0/8":      "[]",
+		"192.168.1.53/32": "[192.168.1.53]",
+		"192.168.1.7/32":  "[192.168.1.7]",
+		"0.0.0.0/0":       "[192.168.1.1 192.168.1.53]",
+	} {
+		var open []netip.Addr
+		for _, o := range netplan.New(plantest.Fence(2, 4), n, netplan.Situation{Settings: hostconf.Settings{DNS: []netip.Prefix{netip.MustParsePrefix(word)}}}).NameServers {
+			open = append(open, o.Host)
+		}
+		if got := fmt.Sprint(slices.Compact(open)); got != want {
+			t.Errorf("%s opens %s, want %s", word, got, want)
+		}
+	}
+}
+
+func TestAWiderNetworkLeadsToAServedSubnetOnlyOnTheOwnersWord(t *testing.T) {
+	f, subnet := plantest.Fence(2, 4), netip.MustParsePrefix("10.0.5.0/24")
+	f.Served = []netip.Prefix{subnet}
+	for _, c := range []struct {
+		word hostconf.Settings
+		open bool
+	}{{}, {plantest.Named("10.0.5.0/24", "eth1"), false}, {plantest.Named("10.0.6.0/24", "eth0"), false}, {plantest.Named("10.0.5.0/24", "eth0"), true}, {plantest.Named("10.0.0.0/8", "eth0"), true}} {
+		p := netplan.New(f, plantest.LAN("10.0.0.7/16", "10.0.0.1"), netplan.Situation{Settings: c.word})
+		if (p.Reaches[0].Links != nil) != c.open || (p.Obstacles == nil) != c.open || p.IsHome(2, subnet) != c.open {
+			t.Errorf("with %v: %+v, %+v", c.word, p.Reaches, p.Obstacles)
+		}
+	}
+}
+
+func TestReverseZonesHoldJustTheRanges(t *testing.T) {
+	for ranges, want := range map[string]string{
+		"10.52.0.0/15":  "[52.10.in-addr.arpa 53.10.in-addr.arpa]",
+		"100.80.3.0/24": "[3.80.100.in-addr.arpa]",
+		"10.0.0.254/31": "[254.0.0.10.in-addr.arpa 255.0.0.10.in-addr.arpa]",
+	} {
+		if got := fmt.Sprint(netplan.New(netplan.Fence{Pools: []roster.Pool{{Range: netip.MustParsePrefix(ranges)}}}, netplan.Neighbourhood{}, netplan.Situation{}).Reverse); got != want {
+			t.Errorf("%s has %s, want %s", ranges, got, want)
+		}
+	}
+}
