@@ -1,8 +1,10 @@
 package guards
 
 import (
+	"errors"
 	"net"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -62,32 +64,63 @@ func TestARemovalThatIsOnDiskAtTheStartEndsItsConnections(t *testing.T) {
 	mustBeReset(t, called[1], own[1])
 }
 
-// This shows an open bug. A container's packet gets the mesh address only after routing, so it follows the proved link.
-func TestKnownDockingResetsAContainersConnection(t *testing.T) {
+func TestAContainersConnectionOutlivesDocking(t *testing.T) {
 	t.Parallel()
 	m := ns.NewMesh(t, 1)
 	host, guest := containerHost(t, m)
 	box, lan := routedBox(t, m.Gateway, "box")
 	m.Change("route", "add", "gateway", "192.168.1.0/24")
 	session := rig.SilentPair(t, guest, box, "192.168.1.9")
-	host.Plug(lan, "192.168.1.20/24")
+	host.Plug(lan, "192.168.1.20/24").Shell("echo 1 >/proc/sys/net/ipv4/conf/all/rp_filter")
 	awaitFenced(host, "proofs")
-	_, _ = session[0].Write([]byte{0})
-	mustBeReset(t, session[0]) // or it is fixed
+	mustCarry(t, [2]net.Conn{session[1], session[0]})
+	mustCarry(t, session)
+	direct := rig.Counter(box, "input", "ip saddr 192.168.1.20 tcp dport 104")
+	if awaitGreeter(t, guest, "192.168.1.9:104", "box"); direct() == 0 {
+		t.Error("a new connection does not use the LAN")
+	}
+	ns.NewHost(t, "rebooted").Run("nft", "-f", host.Write("saved", host.Run("nft", "list", "ruleset")+"\n"))
 }
 
-// This shows an open bug. The kernel forgets what it has masqueraded to an interface when that goes.
-func TestKnownARestartResetsAContainersConnection(t *testing.T) {
+func TestAContainersConnectionOutlivesARestart(t *testing.T) {
 	t.Parallel()
 	m := ns.NewMesh(t, 1)
 	host, guest := containerHost(t, m)
+	host.Shell("nft 'insert rule ip nat post ip saddr 172.17.0.0/16 masquerade fully-random'") // so that the lent port is not the container's own
 	feed := rig.SilentPair(t, guest, m.Gateway.Host, m.Gateway.Addr)
-	host.Daemon.Stop(syscall.SIGTERM)
-	host.Up()
-	m.Settle()
-	awaitGreeter(t, guest, m.Gateway.Addr+":104", "gateway")
-	_, _ = feed[1].Write([]byte{0})
-	mustBeReset(t, feed[1]) // or it is fixed
+	for _, signal := range []syscall.Signal{syscall.SIGTERM, syscall.SIGKILL} {
+		host.Daemon.Stop(signal)
+		watch := startWatch(t, host)
+		host.Up()
+		m.Settle()
+		awaitGreeter(t, guest, m.Gateway.Addr+":104", "gateway")
+		mustCarry(t, feed)
+		mustCarry(t, [2]net.Conn{feed[1], feed[0]})
+		watch.Stop(signal)
+	}
+	ns.Eventually(t, "the connections that have ended to be forgotten", func() error {
+		if kept := host.Run("nft", "list", "map", "ip", "nat-qmesh", "lent"); strings.Contains(kept, ". 104 .") || !strings.Contains(kept, ". 105 .") {
+			return errors.New(kept)
+		}
+		return nil
+	})
+}
+
+func TestAContainerCallsItsHostsMeshAddressAndGainsNothingByIt(t *testing.T) {
+	t.Parallel()
+	m := ns.NewMesh(t, 1)
+	host, guest := containerHost(t, m)
+	greet(t, host.Host, ":104")
+	greet(t, host.Host, host.Addr+":106") // as a service that trusts its callers' addresses does
+	awaitGreeter(t, guest, host.Addr+":104", "host")
+	awaitGreeter(t, m.Gateway.Host, host.Addr+":106", "host")
+	awaitGreeter(t, host.Host, host.Addr+":106", "host")
+	mustBeRefused(t, guest, host.Addr+":106")
+	host.Shell("nft 'table ip raw { chain pre { type filter hook prerouting priority -300; iifname docker0 notrack; }; }'")
+	answers := rig.Counter(host.Host, "output", "tcp sport 106 ip daddr 172.17.0.2")
+	if got := greeter(guest, host.Addr+":106"); answers() != 0 {
+		t.Errorf("a packet that NAT passed over reached the mesh address, and got %s", got)
+	}
 }
 
 // mustCarry sends a byte from the end that was called.

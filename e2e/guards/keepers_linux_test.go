@@ -66,4 +66,32 @@ func TestAClashingLANIsStillAnsweredOnceRulesHaveReachedPriorityZero(t *testing.
 	laptop.Shell("while ip rule | grep -v '^[01]:' | grep -q 'proto 113'; do sleep 0.02; done")
 	awaitGreeter(t, h.printer, "192.168.1.50:104", "laptop")
 	awaitGreeter(t, laptop.Host, "192.168.1.9:104", "box")
+
+	// So is a LAN behind it that clashes.
+	behind, web := ns.NewSwitch(t), m.NewHost("web")
+	web.Echo("10.0.0.4:7")
+	pc := ns.NewHost(t, "pc").Plug(behind, "192.168.2.9/24")
+	greet(t, pc, ":80")
+	pc.Shell("ip route add default via 192.168.2.1")
+	laptop.Plug(behind, "192.168.2.1/24").Shell(masquerades("oifname eth1"))
+	m.Change("route", "add", "gateway", "192.168.2.0/24")
+	laptop.Await("the second clash", rig.Warns("clashes with 192.168.2.0/24"))
+	rig.MustEcho(t, pc, "udp", "10.0.0.4:7", 100)
+	laptop.Qmesh("sign-in")
+	awaitGreeter(t, laptop.Host, "192.168.1.1:80", "router")
+	ns.Eventually(t, "the rules to come to rest", func() error {
+		_, err := laptop.Try("sh", "-c", "! timeout 1 ip -4 monitor rule | grep .")
+		return err
+	})
+
+	// Routing alone still keeps the machine's own packets from both.
+	laptop.Daemon.Stop(os.Kill)
+	laptop.Shell("nft flush ruleset")
+	for host, address := range map[*ns.Host]string{h.router: "192.168.1.1:80", pc: "192.168.2.9:80"} {
+		clear := rig.Counter(host, "prerouting", "udp dport 80")
+		sendFrom(laptop.Host, 0, address)
+		if mustBeRefused(t, laptop.Host, address); clear() != 0 {
+			t.Errorf("%s got a datagram for the mesh", host.Name)
+		}
+	}
 }

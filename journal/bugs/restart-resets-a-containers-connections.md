@@ -1,6 +1,6 @@
 # A restart resets a container's connections
 
-**Found by** an independent tester (a model) of connectors under live flows. It is still open.
+**Found by** an independent tester (a model) of connectors under live flows.
 
 **How it showed.** A program in a container read a feed from a member while its host's daemon restarted. The server was reset, and the container went on waiting.
 
@@ -11,4 +11,7 @@ The first rule of NAT that matches is final, so the daemon cannot wait to see wh
 
 **Not tried.** An interface that outlives the daemon, which the routing guard relies on not having. Dropping a guest's first SYN once it is seen masqueraded, and translating the next: that delays connections by a second.
 
-**Test.** `TestKnownARestartResetsAContainersConnection`.
+**Fix.** An nftables map that outlives the daemon notes each masqueraded TCP connection when it is answered, and forgets it when it ends. A segment from the mesh that the kernel knows nothing of is translated by that map.
+The owner's own NAT rules still decide which guests get in. A UDP flow is not noted, and goes on when the container next sends.
+
+**Test.** `TestAContainersConnectionOutlivesARestart`.

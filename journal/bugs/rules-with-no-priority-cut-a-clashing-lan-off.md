@@ -12,4 +12,7 @@
 
 **Test.** `TestAClashingLANIsStillAnsweredOnceRulesHaveReachedPriorityZero`.
 
-**Tried, or left.** Starting at a later priority would put qmesh behind other VPNs' fixed rules whenever no process runs. At 0, most UDP is still not routed to such a LAN behind this machine: `TestKnownAtPriorityZeroNothingIsRoutedOnToALANThatClashes`.
+**Tried, or left.** Starting at a later priority would put qmesh behind other VPNs' fixed rules whenever no process runs.
+
+**Second fix.** That left a LAN behind the machine without most UDP. At 0 each jump is now replaced by a copy of the rules that it leads to, so routing is the same at every priority.
+The first draft let a sign-in outlive the daemon, because the copy for UDP also held the sign-in's rule for TCP. The test caught it.

@@ -13,7 +13,9 @@ import (
 	"qmesh/internal/device/tunnel/netplan"
 	"qmesh/internal/device/tunnel/onlink"
 	"qmesh/internal/device/tunnel/osnet"
+	"qmesh/internal/network/netmon"
 	"qmesh/internal/network/packet"
+	"qmesh/internal/network/transport"
 )
 
 func (t *Tunnel) untilAdmitted(f netplan.Fence) netplan.Fence {
@@ -21,8 +23,12 @@ func (t *Tunnel) untilAdmitted(f netplan.Fence) netplan.Fence {
 }
 
 func (t *Tunnel) openHost() (err error) {
+	var monitor *netmon.Monitor
+	if mux, ok := t.cfg.Mux.(*transport.Mux); ok {
+		monitor = mux.HostMonitor()
+	}
 	t.host, err = osnet.Open(t.cfg.Interface, t.cfg.MTU, guard.Config{
-		Monitor: t.cfg.Monitor, Dir: t.cfg.Dir, Clock: t.cfg.Clock, Fence: t.saved.Fence, UntilAdmitted: t.untilAdmitted,
+		Monitor: monitor, Dir: t.cfg.Dir, Clock: t.cfg.Clock, Fence: t.saved.Fence, UntilAdmitted: t.untilAdmitted,
 		View: t.cfg.View, Layout: t.filter.Layout, Port: func() uint16 { return t.port }, Warn: t.warn, LearnedChanged: func() { wait.Signal(t.moved) },
 	})
 	if err == nil {

@@ -36,7 +36,6 @@ import (
 	"qmesh/internal/device/tunnel/session"
 	"qmesh/internal/device/tunnel/teardown"
 	"qmesh/internal/device/tunnel/userspace"
-	"qmesh/internal/network/netmon"
 	"qmesh/internal/network/packet"
 )
 
@@ -74,8 +73,6 @@ type Config struct {
 	Userspace bool
 	// Stack takes the place of either, if it is set. The tunnel closes it.
 	Stack Stack
-	// Monitor may be nil.
-	Monitor *netmon.Monitor
 	// Interface names the TUN interface.
 	Interface string
 	MTU       int

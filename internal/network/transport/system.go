@@ -157,7 +157,7 @@ func (s *systemSocket) Broadcast(data []byte) {
 func (s *systemSocket) Serve(r Receiver) {
 	s.serve(s.main, r)
 	if !s.listen.IsLoopback() {
-		s.readers.Go(func() { watchHost(s.ctx, func() bool { return s.host.survey(r.Moved) }) })
+		s.readers.Go(func() { s.host.monitor.Follow(s.ctx, func() bool { return s.host.survey(r.Moved) }) })
 		s.hearBeacons(r)
 		s.allowSpares(r)
 	}

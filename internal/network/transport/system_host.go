@@ -1,13 +1,13 @@
 package transport
 
 import (
-	"context"
 	"net"
 	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
+
+	"qmesh/internal/network/netmon"
 )
 
 // farAway has an address of each family that only a default route leads to. Nothing is sent to them.
@@ -47,14 +47,23 @@ func (h *hostState) isLocal(addr netip.Addr) bool {
 // A hostWatch follows the host's links and routes, and passes on only the changes to links that are ours.
 // A physical link is ours. A virtual one becomes so when it is a way out, or when a device is heard on it.
 type hostWatch struct {
-	state atomic.Pointer[hostState]
-	dials *dialler
+	state   atomic.Pointer[hostState]
+	dials   *dialler
+	monitor netmon.Monitor
 
 	// mu keeps surveys, and the news of them, in order.
 	mu       sync.Mutex
 	listen   netip.Addr
 	surveyed func([]netip.Prefix)
 	carrying map[int]bool
+}
+
+// HostMonitor returns the monitor by which a Mux follows the machine's network, so that the guards can share it. It is nil on any other Network.
+func (m *Mux) HostMonitor() *netmon.Monitor {
+	if n, ok := m.config.Network.(*system); ok {
+		return &n.host.monitor
+	}
+	return nil
 }
 
 func (w *hostWatch) now() *hostState { return w.state.Load() }
@@ -138,15 +147,4 @@ func (l hostLink) everyone() netip.Addr {
 		}
 	}
 	return netip.IPv6LinkLocalAllNodes().WithZone(l.name)
-}
-
-// pollHost is for systems that do not announce changes.
-func pollHost(ctx context.Context, survey func() bool) {
-	for ctx.Err() == nil {
-		survey()
-		select {
-		case <-ctx.Done():
-		case <-time.After(time.Second):
-		}
-	}
 }

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"qmesh/internal/base/wire"
+	"qmesh/internal/network/netmon"
 	"qmesh/internal/network/timing"
 	ns "qmesh/internal/proof/netnstest"
 )
@@ -262,7 +263,7 @@ func TestASurveyThatFailsIsMadeAgainWithNoFurtherChange(t *testing.T) {
 	defer cancel()
 	tries := 0
 	inside(func() {
-		watchHost(ctx, func() bool {
+		new(netmon.Monitor).Follow(ctx, func() bool {
 			if tries++; tries == 3 {
 				cancel()
 			}

@@ -3,7 +3,6 @@
 package transport
 
 import (
-	"context"
 	"errors"
 	"net"
 	"net/netip"
@@ -33,8 +32,6 @@ func (*datagram) readControl([]byte) {}
 func awaitRoom(net.Conn) {}
 
 func hungUp(net.Conn) bool { return false }
-
-func watchHost(ctx context.Context, survey func() bool) { pollHost(ctx, survey) }
 
 // routeTo connects a socket and sends nothing. It cannot tell the link, so every link has the index zero.
 func routeTo(to, _ netip.Addr) hostRoute {

@@ -197,7 +197,10 @@ func (g *Guards) update() (pause time.Duration) {
 	g.look()
 	settings, unread := g.settings.Read()
 	defer g.obeyed.Store(&settings)
-	s := netplan.Situation{Port: g.cfg.Port(), Settings: settings, NoProofs: !guarded, Learned: g.keep(g.Learned()), SignIn: g.signIn.current(g.cfg.Clock.Now(), g.local)}
+	s := netplan.Situation{
+		Port: g.cfg.Port(), ProofPort: onlink.Port, Settings: settings, NoProofs: !guarded,
+		Learned: g.keep(g.Learned()), SignIn: g.signIn.current(g.cfg.Clock.Now(), g.local),
+	}
 	s.Proofs, s.Pending = prove(g.asker, s.Proofs, layout, g.cfg.View(), g.local)
 	obstacles := g.enforce(s)
 	g.inForce.Store(new(g.plan))

@@ -24,6 +24,8 @@ type host struct {
 	filter      *linuxfw.Filter
 	unsubscribe func()
 	interest    atomic.Pointer[interest]
+	// natErr concerns only guests, so it is no obstacle.
+	natErr atomic.Pointer[error]
 	// news is set by each announcement that is of interest.
 	news atomic.Bool
 }
@@ -63,7 +65,14 @@ func (h *host) standing() netplan.Standing {
 	return s
 }
 
-func (h *host) dropped() []string { return h.filter.Dropped() }
+func (h *host) dropped() []string {
+	warnings := h.filter.Dropped()
+	if err := h.natErr.Load(); err != nil && *err != nil {
+		warnings = append(warnings, fmt.Sprintf("containers cannot call this device's mesh address, and a restart ends their connections (%.200v): load the nft_nat and nft_redir modules", *err))
+	}
+	return warnings
+}
+
 func (h *host) inspect() []string { return h.filter.DroppedByOthers() }
 
 func (h *host) close() error {
@@ -99,10 +108,11 @@ func (h *host) apply(plan netplan.Plan) (problems []string) {
 	}
 	var tunnel int
 	if h.device != nil {
+		h.natErr.Store(new(h.filter.Translate(plan)))
 		tunnel, err = h.device.Configure(plan)
 		report(err, "cannot configure the tunnel's interface: %v")
 	}
-	report(router.CheckSourcesByMark(plan), "cannot set src_valid_mark: %v")
+	report(router.CheckSourcesByMark(plan, tunnel), "cannot set src_valid_mark: %v")
 	report(router.SetRules(plan, h.device != nil), "routing rules: %v")
 	report(router.SetRoutes(plan, tunnel), "cannot set the mesh's routes: %v")
 	return problems

@@ -67,7 +67,7 @@ func followProof(p netplan.Proof, n netplan.Neighbourhood) (_ netplan.Proof, sta
 }
 
 // prove asks about each guess that has no proof, and drops the proofs of gateways that no longer carry those hosts.
-func prove(asker *onlink.Asker, proofs []netplan.Proof, l *policy.Layout, v *view.View, n netplan.Neighbourhood) (_ []netplan.Proof, pending []onlink.Guess) {
+func prove(asker *onlink.Asker, proofs []netplan.Proof, l *policy.Layout, v *view.View, n netplan.Neighbourhood) (_ []netplan.Proof, pending []netplan.Network) {
 	self, admitted := v.Member(v.Self)
 	if !admitted || !guarded {
 		asker.Test(nil)
@@ -108,7 +108,7 @@ func prove(asker *onlink.Asker, proofs []netplan.Proof, l *policy.Layout, v *vie
 		case onlink.Proved:
 			kept = append(kept, keepProofs([]netplan.Proof{{Gateway: g.Gateway, Hosts: g.Hosts, Link: n.Links[g.Link], Own: g.From}}, n)...)
 		case onlink.Pending:
-			pending = append(pending, g)
+			pending = append(pending, netplan.Network{Prefix: g.Hosts, Link: n.Links[g.Link], Own: g.From})
 		}
 	}
 	return kept, pending

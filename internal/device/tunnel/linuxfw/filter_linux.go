@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net/netip"
 	"os"
 	"reflect"
 	"sync/atomic"
@@ -55,6 +56,8 @@ type Filter struct {
 	// cramped is true if the socket cannot hold a whole table.
 	cramped       bool
 	lasting, held *netplan.Plan
+	// translated is the address for which natTable is known to be written.
+	translated *netip.Addr
 	// called is true once the machine has had a neighbour. Its callers may be answered from any later uplink.
 	called bool
 }
@@ -117,7 +120,7 @@ func (f *Filter) Apply(plan netplan.Plan) (filtered bool, err error) {
 	lasting := plan
 	lasting.SignIn, lasting.Port, lasting.Proved = nil, 0, nil
 	if f.touched.Swap(false) {
-		f.lasting = nil
+		f.lasting, f.translated = nil, nil
 		if !f.owned {
 			_ = f.Release() // to start afresh
 		}

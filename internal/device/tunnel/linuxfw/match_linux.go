@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"slices"
 
+	"github.com/google/nftables"
 	"github.com/google/nftables/binaryutil"
 	"github.com/google/nftables/expr"
 	"golang.org/x/sys/unix"
@@ -45,7 +46,7 @@ func transport(offset, size int) phrase {
 
 func proto(p uint8) phrase { return rule(meta(expr.MetaKeyL4PROTO), is(p)) }
 
-const syn, rst, ack = 0x02, 0x04, 0x10
+const fin, syn, rst, ack = 0x01, 0x02, 0x04, 0x10
 
 func tcpFlags(mask, want byte) phrase {
 	return rule(proto(unix.IPPROTO_TCP), transport(13, 1), masked(mask), is(want))
@@ -64,6 +65,8 @@ const (
 	strangerMark = 0x75000000
 	// heldMark is on a flow, not a packet: one to a published port, from a network that this machine may have left.
 	heldMark = 0x76000000
+	// TunnelMark has a packet for a fenced address routed into the tunnel, even if its subnet is proved.
+	TunnelMark = 0x77000000
 )
 
 func hasMark(mark uint32) phrase {
@@ -86,6 +89,14 @@ func renew(set string) phrase {
 
 func conntrack(key expr.CtKey) phrase { return phrase{&expr.Ct{Key: key, Register: 1}} }
 
+// replyDirection is 1 in every byte, since the library sends four where the kernel reads one.
+const replyDirection = 0x01010101
+
+// ofReplies is conntrack for the addresses that a flow's replies bear.
+func ofReplies(key expr.CtKey) phrase {
+	return phrase{&expr.Ct{Key: key, Direction: replyDirection, Register: 1}}
+}
+
 // The bits of a flow's status that say how it is translated.
 const sourceNAT, destinationNAT = 1 << 4, 1 << 5
 
@@ -105,6 +116,7 @@ var (
 	// underWay matches every TCP segment but the first.
 	underWay    = tcpFlags(ack, ack)
 	opensTCP    = tcpFlags(syn|ack, syn)
+	endsTCP     = rule(proto(unix.IPPROTO_TCP), transport(13, 1), masked(fin|rst), isNot(0))
 	unreachable = rule(proto(unix.IPPROTO_ICMP), transport(0, 1), is(icmpUnreachable))
 )
 
@@ -189,16 +201,20 @@ func (s side) opening(o netplan.Opening) phrase {
 	return rule(s.host(o.Host), proto(o.Proto), s.port(o.Port), s.opposite().port(o.OwnPort))
 }
 
-// datagram loads the key of callerSets: this side's address and port, and the other's port.
-func (s side) datagram() phrase {
-	port := func(s side, register uint32) expr.Any {
-		return &expr.Payload{Base: expr.PayloadBaseTransportHeader, Offset: uint32(s.portOffset), Len: 2, DestRegister: register}
-	}
-	return append(rule(proto(unix.IPPROTO_UDP), s.address()), port(s, unix.NFT_REG32_01), port(s.opposite(), unix.NFT_REG32_02))
+func (s side) portInto(register uint32) expr.Any {
+	return &expr.Payload{Base: expr.PayloadBaseTransportHeader, Offset: uint32(s.portOffset), Len: 2, DestRegister: register}
 }
+
+// ports loads a portsKey: this side's address and port, and the other's port.
+func (s side) ports() phrase {
+	return append(s.address(), s.portInto(unix.NFT_REG32_01), s.opposite().portInto(unix.NFT_REG32_02))
+}
+
+var portsKey = nftables.MustConcatSetType(nftables.TypeIPAddr, nftables.TypeInetService, nftables.TypeInetService)
+
+func (s side) datagram() phrase { return rule(proto(unix.IPPROTO_UDP), s.ports()) }
 
 // endpoint loads the key of heardSet: this side's address, the protocol, and this side's port.
 func (s side) endpoint() phrase {
-	return append(s.address(), &expr.Meta{Key: expr.MetaKeyL4PROTO, Register: unix.NFT_REG32_01},
-		&expr.Payload{Base: expr.PayloadBaseTransportHeader, Offset: uint32(s.portOffset), Len: 2, DestRegister: unix.NFT_REG32_02})
+	return append(s.address(), &expr.Meta{Key: expr.MetaKeyL4PROTO, Register: unix.NFT_REG32_01}, s.portInto(unix.NFT_REG32_02))
 }

@@ -60,7 +60,7 @@ func (f *Filter) Outranked() bool {
 // Remove deletes every table of ours that no process holds.
 func Remove() error {
 	c := new(nftables.Conn)
-	for _, t := range tables(lastingTable) {
+	for _, t := range append(tables(lastingTable), table(natTable)) {
 		c.DelTable(c.AddTable(t))
 	}
 	deleteLeftovers(c)

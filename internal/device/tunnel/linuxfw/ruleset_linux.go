@@ -21,10 +21,13 @@ const (
 	linksSet = "links"
 	// heardSet holds each address, protocol and port from which a neighbour has sent within heardFor.
 	heardSet, heardFor = "heard", 5 * time.Second
+	// dialledSet holds the address and ports of each datagram that the daemon has sent to a fenced address within dialledFor.
+	dialledSet, dialledFor = "dialled", 5 * time.Minute
 
 	leaveChain, comeChain, stayChain = "may-leave", "may-come", "stays-on-link"
 	callerChain, unsureChain         = "note-caller", "unsure"
 	toServedChain, fromServedChain   = "to-served", "from-served"
+	fromGuestChain, toGuestChain     = "from-guest", "to-guest"
 	// readyChain is empty, and is added last.
 	readyChain = "ready"
 	// The guards see packets before connection tracking on the way in, and after NAT on the way out.
@@ -51,6 +54,9 @@ func noteCaller(datagram phrase) (rules []phrase) {
 
 // fromDaemon matches what the daemon's own sockets send.
 var fromDaemon = rule(meta(expr.MetaKeyMARK), is(number(packet.SocketMark)...))
+
+// answersDaemon matches the answers to its look-ups, and those for its spare ports.
+var answersDaemon = rule(from.datagram(), lookup(dialledSet, false))
 
 // A ruleset is one table's rules.
 type ruleset struct {
@@ -98,6 +104,8 @@ func (r ruleset) chains(family nftables.TableFamily) []*chain {
 		plain(comeChain, r.mayCome()...),
 		plain(leaveChain, r.mayLeave()...),
 		plain(unsureChain, r.unsure(refuse)...),
+		plain(fromGuestChain, r.ofGuest(from, back)...),
+		plain(toGuestChain, r.ofGuest(to, back)...),
 		plain("unwelcome", unwelcome...),
 		plain("stray", stray...),
 		plain("misdirected", append(r.keepCaller(), r.drop(droppedAnswers, family)...)...),
@@ -207,32 +215,6 @@ func (r ruleset) byOwnLink(s side, right, wrong phrase) (rules []phrase) {
 	return rules
 }
 
-// lend marks what may not enter the tunnel under this machine's address, since the gate would take it for this machine's own.
-func (r ruleset) lend() (rules []phrase) {
-	if r.tunnel == "" {
-		return nil
-	}
-	stranger := rule(to.link(r.tunnel), setMark(strangerMark), accept)
-	if r.Forwards { // a member may have called a port that is published
-		rules = append(rules, rule(reply, accept))
-	}
-	rules = append(rules, rule(from.in(ownSet), stranger))
-	for _, uplink := range r.Uplinks {
-		rules = append(rules, rule(from.linkAt(uplink), stranger))
-	}
-	for _, bridge := range r.Guests {
-		rules = append(rules, rule(from.linkAt(bridge), accept))
-	}
-	for _, prefix := range containerLinks {
-		rules = append(rules, rule(meta(from.linkName), is([]byte(prefix)...), accept))
-	}
-	return append(rules, stranger)
-}
-
-// containerLinks begin the names that kind and CNI's ptp, systemd-nspawn, Calico and Cilium give the host's end of a
-// container's veth. Nothing else tells that from the veth by which a router in a container reaches its LAN.
-var containerLinks = []string{"veth", "ve-", "cali", "lxc"}
-
 // keepSources comes before any other NAT, and translates a served host's address to itself. So the gate sees who sent the packet.
 func (r ruleset) keepSources() *chain {
 	keep := append(from.address(), &expr.NAT{Type: expr.NATTypeSourceNAT, Family: unix.NFPROTO_IPV4, RegAddrMin: 1})
@@ -258,9 +240,15 @@ func (r ruleset) mayLeave() []phrase {
 		rule(to.loopback(), to.host(r.Address), accept), // with no address, whatever stays on this machine
 		rule(to.loopback(), to.notIn(rangesSet), accept),
 		rule(to.loopback(), tcpFlags(rst, rst), accept),
-		rule(to.loopback(), unreachable, accept),
-		rule(fromDaemon, accept))
+		rule(to.loopback(), unreachable, accept))
+	if r.watched() { // the daemon's own port is open anyway
+		rules = append(rules, rule(fromDaemon, from.port(r.Port), accept), rule(fromDaemon, to.in(fencedSet), to.datagram(), renew(dialledSet)))
+	}
+	rules = append(rules, rule(fromDaemon, accept))
 	rules = append(rules, queries(elsewhere, jump(namesChain))...)
+	if r.hasGuests() { // see natChains
+		rules = append(rules, rule(from.host(r.Address), reply, published, to.notIn(fencedSet), jump(toGuestChain)))
+	}
 	if !r.Off {
 		rules = append(rules, rule(from.host(r.Address), elsewhere, jump("stray")))
 	}
@@ -312,6 +300,9 @@ func (r ruleset) toServed() (rules []phrase) {
 // comes from a fenced address that no route of ours allows for, so that a firewall's reverse-path check passes it.
 func (r ruleset) arrive() []phrase {
 	rules := append(r.throughTunnel(from), rule(from.loopback(), accept))
+	if r.hasGuests() { // see natChains
+		rules = append(rules, rule(to.host(r.Address), from.notIn(fencedSet), jump(fromGuestChain)))
+	}
 	if !r.Off {
 		rules = append(rules, rule(to.host(r.Address), jump("unwelcome")))
 	}
@@ -319,8 +310,8 @@ func (r ruleset) arrive() []phrase {
 	for _, n := range r.Neighbours {
 		rules = append(rules, rule(from.neighbour(n), accept))
 	}
-	for _, server := range r.Withheld {
-		rules = append(rules, rule(from.host(server), proto(unix.IPPROTO_UDP), from.port(53), setMark(RouteMark)))
+	if r.watched() {
+		rules = append(rules, rule(answersDaemon, setMark(RouteMark)))
 	}
 	if !r.Address.IsValid() {
 		rules = append(rules, rule(underWay, setMark(RouteMark)))
@@ -332,6 +323,9 @@ func (r ruleset) arrive() []phrase {
 // may be a guess, and hold the very gateway or proxy that it has dialled for the log.
 func (r ruleset) take() []phrase {
 	rules := r.pass(from, r.Listening())
+	if r.watched() {
+		rules = append(rules, rule(answersDaemon, setMark(passMark), accept))
+	}
 	if !r.Address.IsValid() {
 		rules = append(rules, rule(underWay, accept))
 	}
@@ -345,7 +339,7 @@ func (r ruleset) steer() []phrase {
 		return nil
 	}
 	mark, answer := rule(setMark(RouteMark), accept), r.answer()
-	rules := r.throughTunnel(from)
+	rules := slices.Concat(r.keepInTunnel(), r.throughTunnel(from))
 	for _, n := range r.Neighbours {
 		if rules = append(rules, rule(from.neighbour(n), original, held, letGo)); r.watched() {
 			rules = append(rules, rule(from.neighbour(n), original, proto(unix.IPPROTO_UDP), jump(callerChain)))
@@ -421,8 +415,12 @@ func (r ruleset) mayCome() []phrase {
 	return rules
 }
 
-// acceptOwn lets only replies reach the mesh address while the LAN has given it to the uplink.
+// acceptOwn keeps from the mesh address a guest's packet that NAT has not taken elsewhere.
+// While the LAN has given that address to the uplink, it lets only replies reach it.
 func (r ruleset) acceptOwn() []phrase {
+	if r.hasGuests() {
+		return append(r.throughTunnel(from), rule(to.host(r.Address), from.notLoopback(), jump("unwelcome")))
+	}
 	if !r.Off || !r.Address.IsValid() {
 		return nil
 	}

@@ -56,6 +56,12 @@ func (f *Filter) queue(t *nftables.Table, r ruleset, old *netplan.Plan) (err err
 	if names := r.MeshNames(); old.Suffix == "" || !slices.Equal(old.MeshNames(), names) || !slices.Equal(old.Reverse, r.Reverse) {
 		chains = append(chains, plain(namesChain, nameRules(r.Plan)...))
 	}
+	return cmp.Or(err, f.fill(t, chains, r.Suffix))
+}
+
+// fill queues the replacement of some chains' rules. Those that drop mesh names bear the suffix as a comment.
+func (f *Filter) fill(t *nftables.Table, chains []*chain, suffix string) (err error) {
+	c := f.conn
 	for _, chain := range chains {
 		chain.Table = t
 		c.AddChain(&chain.Chain)
@@ -68,7 +74,7 @@ func (f *Filter) queue(t *nftables.Table, r ruleset, old *netplan.Plan) (err err
 			}
 			added := &nftables.Rule{Table: t, Chain: &chain.Chain, Exprs: exprs}
 			if chain.Name == nameDropChain {
-				added.UserData = userdata.AppendString(nil, userdata.TypeComment, r.Suffix)
+				added.UserData = userdata.AppendString(nil, userdata.TypeComment, suffix)
 			}
 			c.AddRule(added)
 		}
@@ -106,9 +112,9 @@ func (f *Filter) begin(t *nftables.Table, r ruleset) error {
 	}
 	if t.Family == nftables.TableFamilyIPv4 {
 		addCounters(c, t)
-		key := nftables.MustConcatSetType(nftables.TypeIPAddr, nftables.TypeInetService, nftables.TypeInetService)
+		err = cmp.Or(err, c.AddSet(&nftables.Set{Table: t, Name: dialledSet, KeyType: portsKey, Dynamic: true, HasTimeout: true, Timeout: dialledFor, Size: maxCallers}, nil))
 		for _, set := range callerSets {
-			err = cmp.Or(err, c.AddSet(&nftables.Set{Table: t, Name: set.name, KeyType: key, Dynamic: true, HasTimeout: true, Timeout: set.kept, Size: maxCallers}, nil))
+			err = cmp.Or(err, c.AddSet(&nftables.Set{Table: t, Name: set.name, KeyType: portsKey, Dynamic: true, HasTimeout: true, Timeout: set.kept, Size: maxCallers}, nil))
 		}
 	}
 	return cmp.Or(err, addDropSets(c, t))

@@ -9,7 +9,6 @@ import (
 	"go4.org/netipx"
 
 	"qmesh/internal/core/policy"
-	"qmesh/internal/device/tunnel/onlink"
 )
 
 // keepNameServers opens DNS to a fenced address only on the owner's word. Nothing on the
@@ -34,12 +33,13 @@ func (p *Plan) keepNameServers(n Neighbourhood, s Situation, fenced, ranges *net
 	}
 }
 
-func (p *Plan) withhold(server netip.Addr, pending []onlink.Guess) {
-	if slices.ContainsFunc(p.Proved, func(local Network) bool { return local.Prefix.Contains(server) }) {
+func (p *Plan) withhold(server netip.Addr, pending []Network) {
+	hasIt := func(local Network) bool { return local.Prefix.Contains(server) }
+	if slices.ContainsFunc(p.Proved, hasIt) {
 		return
 	}
 	p.Withheld = append(p.Withheld, server)
-	if !slices.ContainsFunc(pending, func(g onlink.Guess) bool { return g.Hosts.Contains(server) }) {
+	if !slices.ContainsFunc(pending, hasIt) {
 		p.warn("the name server %s has an address of the mesh's, so this machine asks it only through the tunnel. "+
 			"If you mean the local network's server, run 'qmesh local dns %[1]s'", server)
 	}

@@ -12,7 +12,6 @@ import (
 	"qmesh/internal/core/policy"
 	"qmesh/internal/core/roster"
 	"qmesh/internal/device/tunnel/hostconf"
-	"qmesh/internal/device/tunnel/onlink"
 )
 
 // maxNeighbours bounds the rules that a machine with very many networks can cause.
@@ -48,11 +47,11 @@ type Plan struct {
 	Forwards        bool
 	Guests, Uplinks []int
 	Since           policy.Since
-	// These last only while a process keeps them: a sign-in, the daemon's own port,
+	// These last only while a process keeps them: a sign-in, the daemon's own ports,
 	// and the subnets whose gateways have proved themselves on a link, the machine's preferred link first.
-	SignIn []Opening
-	Port   uint16
-	Proved []Network
+	SignIn          []Opening
+	Port, ProofPort uint16
+	Proved          []Network
 	// Resolver answers for Suffix, unless it is zero.
 	Resolver netip.Addr
 	Suffix   string
@@ -90,11 +89,11 @@ type Opening struct {
 
 // A Situation is what only a running process knows.
 type Situation struct {
-	// Port is the daemon's own UDP port.
-	Port uint16
+	// Port is the daemon's own UDP port, and ProofPort the one on which a gateway hears questions.
+	Port, ProofPort uint16
 	Learned
-	// Pending are the guesses whose answers may yet be on the way.
-	Pending  []onlink.Guess
+	// Pending are the networks whose proofs may yet be on the way.
+	Pending  []Network
 	SignIn   []Opening
 	Settings hostconf.Settings
 	// NoProofs is true on a system that cannot see a move to another link. The owner's word for a subnet's link stands in for a proof there.
@@ -112,7 +111,7 @@ func New(f Fence, n Neighbourhood, s Situation) Plan {
 	fenced, ranges := f.enclose(n)
 	p := Plan{
 		Address: f.Address, Off: !f.Address.IsValid() || n.uses(f.Address), Fenced: fenced.Prefixes(), Ranges: ranges.Prefixes(),
-		Resolver: f.Resolver, Suffix: f.Suffix, Spare: f.Resolver.Prev(), SignIn: s.SignIn, Port: s.Port,
+		Resolver: f.Resolver, Suffix: f.Suffix, Spare: f.Resolver.Prev(), SignIn: s.SignIn, Port: s.Port, ProofPort: s.ProofPort,
 		Served: f.Served, Forwards: n.Forwards, Since: f.Since,
 		Unsure: f.Unsure, Routers: slices.DeleteFunc(slices.Clone(n.Routers), func(a netip.Addr) bool { return !fenced.Contains(a) && !f.Unsure }),
 	}
@@ -166,16 +165,12 @@ func (p Plan) OwnHosts() (own []netip.Prefix) {
 	return append(own, p.Served...)
 }
 
-// Listening returns the daemon's own ports, and the answers to its look-ups.
-// They are open only to what is for this machine: what the daemon sends is known by its mark.
-func (p Plan) Listening() (open []Opening) {
+// Listening returns the daemon's own ports. They are open only to what is for this machine: what the daemon sends is known by its mark.
+func (p Plan) Listening() []Opening {
 	if p.Port == 0 {
 		return nil
 	}
-	for _, server := range p.Withheld {
-		open = append(open, Opening{Host: server, Proto: policy.UDP, Port: 53})
-	}
-	return append(open, Opening{Proto: policy.UDP, OwnPort: p.Port}, Opening{Proto: policy.UDP, OwnPort: onlink.Port})
+	return []Opening{{Proto: policy.UDP, OwnPort: p.Port}, {Proto: policy.UDP, OwnPort: p.ProofPort}}
 }
 
 func (p *Plan) warn(format string, args ...any) {
@@ -238,7 +233,7 @@ func (p *Plan) judge(local Network, f Fence, s Situation) {
 		here := func(other Network) bool { return other.Prefix == hosts && other.Link == local.Link }
 		served := slices.ContainsFunc(f.Served, func(own netip.Prefix) bool { return Holds(own, hosts) })
 		proved := slices.ContainsFunc(s.Proofs, func(proof Proof) bool { return proof.Network() == Network{hosts, local.Link, local.Own} })
-		pending := slices.ContainsFunc(s.Pending, func(g onlink.Guess) bool { return g.Hosts == hosts && g.Link == local.Link.Index })
+		pending := slices.ContainsFunc(s.Pending, here)
 		named := func(e hostconf.Subnet) bool { return Holds(e.Hosts, hosts) && e.Link == local.Link.Name }
 		switch {
 		case served || slices.ContainsFunc(p.Proved, here):

@@ -26,7 +26,8 @@ const usualPriority = 30
 //
 //	to ADDRESS, or to this machine's address on a LAN that clashes: lookup local
 //	from ADDRESS lookup fence, and then inside
-//	what the filter or the transport has marked, and DNS to the machine's resolvers: goto last
+//	what the filter or the transport has marked, and DNS to the resolvers that are local: goto last
+//	what the filter has marked for the tunnel: lookup fence
 //	from ADDRESS or a served subnet: goto middle
 //	DHCP, and the neighbours' flows: goto last
 //	middle: lookup fence suppress_prefixlength 32
@@ -38,7 +39,7 @@ const usualPriority = 30
 // interface has gone. So what follows it ends with the daemon. The watch has no interface, and leaves it out.
 func wantedRules(plan netplan.Plan, daemon bool, middle int) []netlink.Rule {
 	first, last := max(middle-1, 0), middle+1
-	l := &ruleList{priority: first}
+	l := &ruleList{plan: plan, daemon: daemon, middle: middle, last: last, priority: first}
 	local := func(own netip.Addr) { // the kernel's own rule for that may have been moved behind ours, as for VRFs
 		if own.IsValid() {
 			l.add(func(r *netlink.Rule) { r.Dst, r.Table = netipx.PrefixIPNet(netplan.Single(own)), unix.RT_TABLE_LOCAL })
@@ -58,23 +59,17 @@ func wantedRules(plan netplan.Plan, daemon bool, middle int) []netlink.Rule {
 	}
 	l.add(func(r *netlink.Rule) { r.Mark, r.Mask, r.Goto = packet.SocketMark, new(uint32(math.MaxUint32)), last })
 	l.add(func(r *netlink.Rule) { r.Mark, r.Mask, r.Goto = linuxfw.RouteMark, new(uint32(linuxfw.MarkMask)), last })
-	l.open(plan.NameServers, last)
-	if first < middle { // the kernel jumps only to a later priority
-		for _, own := range plan.OwnHosts() {
-			l.add(func(r *netlink.Rule) { r.Src, r.Goto = netipx.PrefixIPNet(own), middle })
-		}
+	l.add(func(r *netlink.Rule) {
+		r.Mark, r.Mask, r.Table, r.SuppressPrefixlen = linuxfw.TunnelMark, new(uint32(linuxfw.MarkMask)), fenceTable, 1
+	})
+	l.open(plan.NameServers, all)
+	for _, own := range plan.OwnHosts() {
+		l.skipToMiddle(func(r *netlink.Rule) { r.Src = netipx.PrefixIPNet(own) })
 	}
-	l.open(netplan.DHCP, last)
-	if first < middle {
-		l.neighbours(plan, middle, last)
-	} else {
-		l.ownAnswers(plan, last)
-	}
+	l.open(netplan.DHCP, all)
+	l.neighbours()
 	l.priority = middle
-	if daemon {
-		l.add(func(r *netlink.Rule) { r.Table, r.SuppressPrefixlen = fenceTable, 32 })
-	}
-	l.open(plan.SignIn, last)
+	l.whileKept(all)
 	if plan.Port != 0 && plan.Port != math.MaxUint16 { // for the kernel's check of the source of what comes to it. No rule can name the last port
 		l.add(func(r *netlink.Rule) {
 			r.IifName, r.IPProto, r.Sport, r.Goto = "lo", unix.IPPROTO_UDP, onePort(plan.Port), last
@@ -83,32 +78,74 @@ func wantedRules(plan netplan.Plan, daemon bool, middle int) []netlink.Rule {
 	for _, local := range plan.Proved {
 		l.add(func(r *netlink.Rule) { r.Src, r.Goto = netipx.PrefixIPNet(local.Prefix), last })
 	}
-	l.add(func(r *netlink.Rule) { r.Table = provedTable })
-	// The table has no default route to suppress. This only lets the rule be deleted apart from its twin.
-	l.add(func(r *netlink.Rule) { r.Table, r.SuppressPrefixlen = fenceTable, 0 })
+	l.lookUp(all)
 	l.priority = last
 	l.add(func(r *netlink.Rule) { r.Type = unix.FR_ACT_NOP })
 	return l.rules
 }
 
 type ruleList struct {
+	plan         netplan.Plan
+	daemon       bool
+	middle, last int
+
 	rules    []netlink.Rule
 	priority int
 }
 
-func (l *ruleList) add(set func(*netlink.Rule)) {
+// A selector narrows a rule to some packets.
+type selector func(*netlink.Rule)
+
+func all(*netlink.Rule) {}
+
+// whileKept adds the rule that ends what follows it with the daemon, and the sign-in.
+func (l *ruleList) whileKept(some selector) {
+	if l.daemon {
+		l.add(some, func(r *netlink.Rule) { r.Table, r.SuppressPrefixlen = fenceTable, 32 })
+	}
+	var selected netlink.Rule
+	if some(&selected); selected.IPProto != unix.IPPROTO_UDP { // a sign-in is for TCP
+		l.open(l.plan.SignIn, some)
+	}
+}
+
+func (l *ruleList) lookUp(some selector) {
+	l.add(some, func(r *netlink.Rule) { r.Table = provedTable })
+	// The table has no default route to suppress. This only lets the rule be deleted apart from its twin.
+	l.add(some, func(r *netlink.Rule) { r.Table, r.SuppressPrefixlen = fenceTable, 0 })
+}
+
+// skipToMiddle has some packets pass over the rest of the first priority. The kernel jumps only to a
+// later one, so where other programs' rules have left us only priority 0, they get a copy of the middle.
+func (l *ruleList) skipToMiddle(some selector) {
+	if l.priority < l.middle {
+		l.add(some, func(r *netlink.Rule) { r.Goto = l.middle })
+		return
+	}
+	copied := func(r *netlink.Rule) {
+		some(r)
+		r.UIDRange = netlink.NewRuleUIDRange(0, math.MaxUint32-1) // or the kernel would take the middle's own rules for repeats
+	}
+	l.whileKept(copied)
+	l.lookUp(copied)
+	l.add(copied, func(r *netlink.Rule) { r.Goto = l.last })
+}
+
+func (l *ruleList) add(parts ...func(*netlink.Rule)) {
 	r := netlink.NewRule()
 	r.Family, r.Priority, r.Protocol = netlink.FAMILY_V4, l.priority, Protocol
-	set(r)
+	for _, set := range parts {
+		set(r)
+	}
 	if !slices.ContainsFunc(l.rules, func(other netlink.Rule) bool { return sameRule(*r, other) }) {
 		l.rules = append(l.rules, *r)
 	}
 }
 
-func (l *ruleList) open(openings []netplan.Opening, last int) {
+func (l *ruleList) open(openings []netplan.Opening, some selector) {
 	for _, o := range openings {
-		l.add(func(r *netlink.Rule) {
-			r.Goto, r.IPProto, r.Sport, r.Dport = last, int(o.Proto), onePort(o.OwnPort), onePort(o.Port)
+		l.add(some, func(r *netlink.Rule) {
+			r.Goto, r.IPProto, r.Sport, r.Dport = l.last, int(o.Proto), onePort(o.OwnPort), onePort(o.Port)
 			if o.Host.IsValid() {
 				r.Dst = netipx.PrefixIPNet(netplan.Single(o.Host))
 			}
@@ -118,14 +155,15 @@ func (l *ruleList) open(openings []netplan.Opening, last int) {
 
 // neighbours lets out what cannot be for the mesh, and leaves it to the filter to tell an answer from a new flow.
 // A program that wants the mesh leaves its source to the kernel, so the look-up is from 0.0.0.0.
-func (l *ruleList) neighbours(plan netplan.Plan, middle, last int) {
+func (l *ruleList) neighbours() {
+	plan, last := l.plan, l.last
 	if len(plan.Neighbours)+len(plan.Routers) == 0 {
 		return
 	}
 	unbound, anyPort := netipx.PrefixIPNet(netplan.Single(netip.IPv4Unspecified())), netlink.NewRulePortRange(1, math.MaxUint16-1)
 	// dhcpcd renews through a raw socket, whose look-up has no ports.
-	l.add(func(r *netlink.Rule) { r.Src, r.IPProto, r.Sport, r.Goto = unbound, unix.IPPROTO_UDP, anyPort, middle })
-	l.add(func(r *netlink.Rule) { r.Src, r.IPProto, r.Dport, r.Goto = unbound, unix.IPPROTO_UDP, anyPort, middle })
+	l.skipToMiddle(func(r *netlink.Rule) { r.Src, r.IPProto, r.Sport = unbound, unix.IPPROTO_UDP, anyPort })
+	l.skipToMiddle(func(r *netlink.Rule) { r.Src, r.IPProto, r.Dport = unbound, unix.IPPROTO_UDP, anyPort })
 	raw := func(servers netip.Prefix) {
 		l.add(func(r *netlink.Rule) {
 			r.Src, r.Dst, r.IPProto, r.Goto = unbound, netipx.PrefixIPNet(servers), unix.IPPROTO_UDP, last
@@ -146,24 +184,13 @@ func (l *ruleList) neighbours(plan netplan.Plan, middle, last int) {
 			})
 		}
 	}
-	l.add(func(r *netlink.Rule) { r.Src, r.Goto = unbound, middle })
+	l.skipToMiddle(func(r *netlink.Rule) { r.Src = unbound })
 	for _, n := range plan.Neighbours {
 		l.add(func(r *netlink.Rule) {
 			if r.Dst, r.Goto = netipx.PrefixIPNet(n.Prefix), last; !n.Downstream {
 				r.IifName = "lo"
 			}
 		})
-	}
-}
-
-// ownAnswers is the part of neighbours that needs no jump to middle, for when other programs' rules have left only one priority.
-func (l *ruleList) ownAnswers(plan netplan.Plan, last int) {
-	for _, n := range plan.Neighbours {
-		if n.Attached() {
-			l.add(func(r *netlink.Rule) {
-				r.Src, r.Dst, r.Goto = netipx.PrefixIPNet(netplan.Single(n.Own)), netipx.PrefixIPNet(n.Prefix), last
-			})
-		}
 	}
 }
 
@@ -256,7 +283,8 @@ func deleteRules(old []netlink.Rule) error {
 		anyOfOurs := netlink.NewRule()
 		anyOfOurs.Family, anyOfOurs.Priority, anyOfOurs.Protocol = netlink.FAMILY_V4, r.Priority, Protocol
 		if r.Table == fenceTable && r.SuppressPrefixlen == 0 {
-			patterns = slices.Insert(patterns, 0, r)
+			anyOfOurs.Table, anyOfOurs.SuppressPrefixlen = fenceTable, 0
+			patterns = slices.Insert(patterns, 0, *anyOfOurs)
 		} else {
 			patterns = append(patterns, *anyOfOurs)
 		}

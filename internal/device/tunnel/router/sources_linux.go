@@ -14,9 +14,15 @@ import (
 
 // CheckSourcesByMark sets src_valid_mark on each uplink that clashes. Without it, rp_filter finds that the
 // way back to that LAN leads to the mesh, and drops what the LAN sends to a container or through this machine.
-func CheckSourcesByMark(plan netplan.Plan) (err error) {
+func CheckSourcesByMark(plan netplan.Plan, tunnel int) (err error) {
 	const inetSettings, srcValidMark = 1, 24 // IFLA_INET_CONF, IPV4_DEVCONF_SRC_VMARK
-	for _, uplink := range fencedSourcesBy(plan) {
+	links := fencedSourcesBy(plan)
+	if plan.Forwards && len(plan.Proved) > 0 { // and the way back from the tunnel then leads to that LAN
+		if link, err := net.InterfaceByIndex(tunnel); err == nil {
+			links = append(links, netplan.Link{Name: link.Name, Index: tunnel})
+		}
+	}
+	for _, uplink := range links {
 		if isOn("conf/" + uplink.Name + "/src_valid_mark") { // setting it again would be announced as a change
 			continue
 		}

@@ -2,14 +2,12 @@ package paths
 
 import (
 	"testing"
-	"time"
 
 	"qmesh/e2e/rig"
 	ns "qmesh/internal/proof/netnstest"
 )
 
-// This shows an open bug: it passes while that shows. Without the route, a spare port gets through in about 3 s.
-func TestKnownASparePortCannotReachAnEndpointInsideARoutedSubnet(t *testing.T) {
+func TestASparePortReachesAnEndpointInsideARoutedSubnet(t *testing.T) {
 	t.Parallel()
 	ns.Need(t, "nft")
 	m := ns.NewMesh(t, 1)
@@ -27,9 +25,5 @@ func TestKnownASparePortCannotReachAnEndpointInsideARoutedSubnet(t *testing.T) {
 	rig.RoutedToMesh(t, laptop.Host, "10.0.0.1")
 	rig.MustEcho(t, laptop.Host, "tcp", m.Gateway.Addr+":104", 100)
 	renumber("10.0.0.101")
-	for deadline := time.Now().Add(8 * time.Second); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
-		if rig.Echoes(laptop.Host, "tcp", m.Gateway.Addr+":104", 100) == nil {
-			t.Fatal("fixed: it is reached")
-		}
-	}
+	rig.MustEcho(t, laptop.Host, "tcp", m.Gateway.Addr+":104", 100)
 }
