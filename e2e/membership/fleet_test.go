@@ -87,3 +87,20 @@ func TestFaultsAtCollectorsDarkenNoOtherSite(t *testing.T) {
 		}
 	}
 }
+
+func TestOneLaptopBehindNATEndsTheAlarmOfAClinicWithNoGateway(t *testing.T) {
+	l := labtest.Start(t, `{seed: 28, admins: 1, lease: 1m, sites: [{name: hub, count: 3, devices: 1}, {name: clinic, count: 2, devices: 3, uplink: {nat: hard}}]}`)
+	l.WaitStatus("all is well", time.Minute, allSitesOK, "vouchers")
+	others := l.Select("vouchers", "!clinic2")
+	allSay := func(text string) {
+		l.Wait("every voucher says "+text, 2*time.Minute, func() bool {
+			return !slices.ContainsFunc(others, func(voucher string) bool { return !strings.Contains(l.Log(voucher), text) })
+		})
+	}
+	l.Fault(scenario.Kill, "clinic2")
+	allSay("msg=site-dark site=clinic2")
+	l.Sign("admin1", "hub1-gateway", "remove", "clinic2-gateway")
+	l.Settle(others...)
+	l.Fault(scenario.Start, "clinic2-1")
+	allSay("clinic2 has no voucher now, and its device clinic2-1 is answering")
+}

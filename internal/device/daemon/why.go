@@ -136,7 +136,7 @@ func (g *diagnosis) unserved(ctx context.Context) (waiting bool) {
 	defer cancel()
 	for {
 		found, err := g.tunnel.Prober().Inquire(ctx, to.Member.Key, g.flow())
-		if err != nil { // an earlier release may not answer
+		if err != nil {
 			return waiting
 		}
 		if waiting = found.Unserved; !waiting || wait.For(ctx, servicePatience/4) != nil {
@@ -149,7 +149,7 @@ func (g *diagnosis) flow() diag.Flow {
 	return diag.Flow{From: g.why.Source.As4(), To: g.why.Target.As4(), Proto: g.why.Service.Proto, Port: g.why.Service.Port}
 }
 
-// consult returns a daemon's finding, or nil. One of an earlier release answers only a ping.
+// consult returns a daemon's finding, or nil. One that gives none may still answer a ping.
 func (g *diagnosis) consult(ctx context.Context, key wire.Key) (found *diag.Finding, answering bool) {
 	flow := g.flow()
 	if key == g.View().Self {

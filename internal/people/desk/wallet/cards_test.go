@@ -106,3 +106,24 @@ func TestATapOutlastsAReasonThatItsCardShowed(t *testing.T) {
 		}
 	}
 }
+
+func TestACardWarnsOfARuleThatMatchesNothing(t *testing.T) {
+	org := chaintest.New(chaintest.Spec{Seed: 1, Admins: 5, Devices: chaintest.Clinics(1, 3)})
+	allow := func(rules ...roster.Rule) roster.Change {
+		network, _ := org.Head.Roster.Network("clinic-1")
+		return org.Change(roster.Change{Networks: []roster.NetworkEdit{network.Edit(rules, true)}})
+	}
+	org.Append(allow(roster.Rule{}))
+	l, misspelt := org.Ledger(), allow(roster.Rule{}, roster.Rule{To: roster.Selector{Tag: "pasc"}})
+	if _, err := l.Add(chain.Bundle{Records: []chain.Record{org.Vote(chaintest.Child(org.Head, misspelt).Entry, org.Admins[0])}}); err != nil {
+		t.Fatal(err)
+	}
+	key := Locked{Public: org.Admins[4].Public()}
+	table, err := Lay(l, key.Public, key.encodeRecord(&signer.Record{Log: org.Scope.Log}), nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if card := table.Cards[0]; card.Routine || !strings.Contains(strings.Join(card.Warnings, "\n"), "no device has the tag pasc") {
+		t.Errorf("the card is %+v", card)
+	}
+}
