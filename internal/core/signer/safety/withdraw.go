@@ -76,9 +76,9 @@ func (s *Signer) retract(c *roster.Change) {
 		}
 	}
 	// Naming a removal's own id keeps the vote withdrawn, with its reason, if the device is removed after all.
-	// It is also all that tells of the rejection if the owner wants the keys removed by other changes.
+	// It is also all that tells of the rejection if the owner wants the keys removed by other changes, now or later.
 	voted := func(n *chain.Node) bool { return s.Record.Voted(n.Hash) && slices.Contains(n.IDs, id) }
-	open, untold := !lists.Every(c.Remove, s.device.Barred), len(keys) == 0 && s.proposed(id).change != nil
+	open, untold := !lists.Every(c.Remove, s.device.Barred), (len(keys) == 0 || len(c.Remove) > 1) && s.proposed(id).change != nil
 	if !c.OnlyRemoves() || open && (untold || slices.ContainsFunc(s.Nodes, voted)) {
 		s.retractByID(id)
 	}
