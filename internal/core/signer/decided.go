@@ -63,7 +63,8 @@ func (o *outlook) drive(opt Options) *drive {
 	d.plan = sync.OnceValues(func() (chain.Proposal, error) {
 		return o.openerOf(inOrder(o.withLeadingRemovals(o.withSeating(d.decided, due))), o.unasked)
 	})
-	presses := opt.Unattended || !o.decides && slices.ContainsFunc(d.decided, func(c *named) bool { return o.asks(c.public) })
+	// A sixth approval is no request to go ahead. Approving again is.
+	presses := opt.Unattended || !o.decides && slices.ContainsFunc(d.decided, func(c *named) bool { return slices.Contains(o.repeated, c.public) })
 	if d.line = d.clearLine(); d.line == nil && (o.patient(presses) || d.hidesAnObstacle()) {
 		return nil
 	}

@@ -78,7 +78,7 @@ func (b *board) explainDecided(item *Item, best *chain.Node) {
 			firm = append(firm, o.ID)
 		}
 		item.WaitsFor = append(item.WaitsFor, o)
-		item.Notes = append(item.Notes, o.Explain(a.K, "run '"+approving(o.ID)+"'", "run '"+rejecting(o.ID)+"'", "run '"+approving(item.ID)+"'")...)
+		item.Notes = append(item.Notes, o.Explain(a.K, "run '"+approving(o.ID)+"'", "run '"+rejecting(o.ID)+"'", "run '"+approving(item.ID)+"', twice if they had not approved it")...)
 	}
 	if more := len(obstacles) - shownObstacles; more > 0 {
 		item.say("It waits behind %d more.", more)
@@ -136,12 +136,21 @@ func (b *board) inTheWayOf(n *chain.Node) (obstacles [][]*held) {
 func (b *board) unobstructed(n *chain.Node) bool {
 	ok, known := b.open[n]
 	if !known {
-		denied := func(drop wire.Hash) bool { return n.Shortfall(drop) == 0 }
-		everyone := n.Quorate() || len(b.reach(n)) == len(n.Judges().Admins) && lists.Every(n.Header.Drops, denied)
+		everyone := n.Quorate() || len(b.reach(n)) == len(n.Judges().Admins) && b.hasItsDenials(n)
 		ok = everyone && len(b.undecidedIn(n)) == 0 && (b.front(n) == n || b.unobstructed(b.Parent(n)))
 		b.open[n] = ok
 	}
 	return ok
+}
+
+// hasItsDenials reports whether enough voters have denied each change that an entry passes, and that somebody still backs.
+func (b *board) hasItsDenials(n *chain.Node) bool {
+	listed := func(holder *chain.Node) bool { return slices.Contains(n.Header.Lists, holder.Hash) }
+	omitted := func(h *held) bool {
+		return !slices.Contains(n.Header.Drops, h.id) && slices.ContainsFunc(h.holders, listed)
+	}
+	return !n.Header.Opener() ||
+		lists.Every(n.Header.Drops, func(drop wire.Hash) bool { return n.Shortfall(drop) == 0 }) && !slices.ContainsFunc(b.obstacles(), omitted)
 }
 
 // needed reports whether a decided change names a device that an undecided one adds. Going ahead would spoil the former.

@@ -296,9 +296,11 @@ func (s *Signer) withholdsVote(l *chain.Ledger, e chain.Entry) bool {
 	if slices.ContainsFunc(e.Header.Convicts, func(key wire.Key) bool { return slices.Contains(s.no.Changes, l.PardonID(key)) }) {
 		return true
 	}
-	body, _ := e.Open() // the admin opened it before voting
+	n := l.Node(e.Header.Hash())
+	beaten := n != nil && n.Roster != nil && rivalled(l, n) // a withdrawn vote counts again once its change is saved, and could save a second entry
+	body, _ := e.Open()                                     // the admin opened it before voting
 	return slices.ContainsFunc(body.Changes, func(c roster.Change) bool {
-		return s.withheld(l, c.Remove) || slices.Contains(s.no.Changes, c.ID())
+		return s.withheld(l, c.Remove) || slices.Contains(s.no.Changes, c.ID()) || beaten && l.Rejects(s.Self, &c, c.ID())
 	})
 }
 
