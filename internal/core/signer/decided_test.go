@@ -2,6 +2,7 @@ package signer_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"qmesh/internal/core/chain"
@@ -145,4 +146,17 @@ func TestALowerQuorumAsksNobodyToApproveAgain(t *testing.T) {
 	w.expectSigned(id, 5)
 	w.agents(5, 6, 7, 8, 9)
 	w.expect("waiting")
+}
+
+// Admin6 approved long ago, and is away. Admin1 has voted for the change ahead, so only four of those present can deny it.
+func TestTheAdviceNamesTheDeniersWhoAreMissing(t *testing.T) {
+	w := withApprovals(t, 9, 0)
+	dull, urgent := w.propose(1, w.mesh, w.add("dull")), w.propose(1, w.mesh, w.add("urgent"))
+	w.approve(w.mesh, urgent, 6)
+	w.approve(w.mesh, urgent, slices.Repeat([]int{2, 3, 4, 5, 1}, 3)...)
+	item := w.item(urgent)
+	const missing = "1 of admin6, admin7, admin8, admin9 must"
+	if item.Next != "qmesh approve "+dull || item.Or != "qmesh reject "+dull || !strings.Contains(strings.Join(item.Notes, " "), missing) {
+		t.Errorf("the advice is %+v", item)
+	}
 }

@@ -22,6 +22,8 @@ type Obstacle struct {
 	// Denials of the Deniers, who never voted for it, can go ahead of it. Both are empty if too few are left.
 	Denials int      `json:"denials,omitempty"`
 	Deniers []string `json:"deniers,omitempty"`
+	// Denied names those of them who have done so, in an entry that all the others can join.
+	Denied []string `json:"denied,omitempty"`
 }
 
 // Explain says who can clear the obstacle. The caller says how an admin approves it, rejects it, and votes for the change behind it.
@@ -35,8 +37,8 @@ func (o Obstacle) Explain(quorum int, approve, reject, vote string) []string {
 		fmt.Sprintf("To have that change, %d more of %s must %s.", o.Lacks, list(o.Others), approve),
 		fmt.Sprintf("To drop that change, %s must %s.", rejecters, reject),
 	}
-	if o.Denials > 0 {
-		lines = append(lines, fmt.Sprintf("To leave that change for later, %d of %s must %s.", o.Denials, list(o.Deniers), vote))
+	if lacks := o.Denials - len(o.Denied); lacks > 0 {
+		lines = append(lines, fmt.Sprintf("To leave that change for later, %d of %s must %s.", lacks, list(lists.Without(o.Deniers, o.Denied)), vote))
 	}
 	return lines
 }
@@ -61,49 +63,56 @@ func (b *board) approvers(c *named) []wire.Key {
 
 // explainDecided says what keeps a decided change from being saved. Best is its likeliest entry, or nil.
 func (b *board) explainDecided(item *Item, best *chain.Node) {
-	a, c := b.Head.Roster.Authority(), item.Change()
-	active, obstacles := b.approvers(name(&c, c.ID())), b.inTheWayOf(best)
-	if best != nil {
-		active = append(active, best.Backers()...)
-	}
+	a, obstacles := b.Head.Roster.Authority(), b.inTheWayOf(best)
 	if len(obstacles) == 0 {
 		item.say("It is approved, and needs only votes for its place in the log. Any admin's next command or agent casts one.")
 		return
 	}
 	item.say("It is approved.")
-	var firm []string
+	var ids []string
 	for _, proposals := range obstacles[:min(len(obstacles), shownObstacles)] {
-		o, deniers := b.obstacle(proposals)
-		if o.Denials == 0 || len(lists.Among(deniers, active)) < o.Denials {
-			firm = append(firm, o.ID)
-		}
-		item.WaitsFor = append(item.WaitsFor, o)
+		o := b.obstacle(proposals, best)
+		item.WaitsFor, ids = append(item.WaitsFor, o), append(ids, o.ID)
 		item.Notes = append(item.Notes, o.Explain(a.K, "run '"+approving(o.ID)+"'", "run '"+rejecting(o.ID)+"'", "run '"+approving(item.ID)+"', twice if they had not approved it")...)
 	}
 	if more := len(obstacles) - shownObstacles; more > 0 {
 		item.say("It waits behind %d more.", more)
 	}
-	if len(firm) > 0 { // the admins who have shown up are too few to go ahead
-		item.Next, item.Or = approving(firm...), rejecting(firm...)
-	}
+	// Any quorum can decide them. Going ahead needs particular admins, and no device knows who is away.
+	item.Next, item.Or = approving(ids...), rejecting(ids...)
 }
 
-// obstacle describes the proposals that share an id, and returns the admins who can deny them all.
-func (b *board) obstacle(proposals []*held) (o Obstacle, deniers []wire.Key) {
+// obstacle describes the proposals that share an id, and hold up an entry, which may be nil.
+func (b *board) obstacle(proposals []*held, n *chain.Node) Obstacle {
 	a, first := b.Head.Roster.Authority(), proposals[0]
 	approvers, deniers := b.approvers(first.named), safety.AdminKeys(a)
 	var backers []wire.Key
 	for _, h := range proposals {
 		deniers, backers = b.mayYetDeny(deniers, h.id), append(backers, lists.Without(b.Backers(h.Change, h.id), backers)...)
 	}
-	o = Obstacle{
+	o := Obstacle{
 		ID: first.public.Short(), Summary: Summary(b.Tip.Roster, first.Change), Backers: adminNames(a, backers),
 		Lacks: max(a.K-len(approvers), 1), Others: adminNames(a, lists.Without(safety.AdminKeys(a), approvers)),
 	}
 	if len(deniers) >= denials(a) && !b.needed(first) {
 		o.Denials, o.Deniers = denials(a), adminNames(a, deniers)
+		o.Denied = adminNames(a, b.haveDenied(deniers, proposals, n))
 	}
-	return o, deniers
+	return o
+}
+
+// haveDenied returns the deniers who need not vote again. That is none, unless the others can all join the line of n.
+func (b *board) haveDenied(deniers []wire.Key, proposals []*held, n *chain.Node) []wire.Key {
+	if n == nil {
+		return nil
+	}
+	opener := b.front(n)
+	if len(lists.Without(deniers, b.reach(opener))) > 0 {
+		return nil
+	}
+	return lists.Filter(deniers, func(admin wire.Key) bool {
+		return lists.Every(proposals, func(h *held) bool { return safety.Denies(opener, admin, h.id) })
+	})
 }
 
 // mayYetDeny is MayDeny, less the admins who were asked to deny a change and did not. They have voted for it out of sight.

@@ -59,7 +59,7 @@ func (s *sitting) show(d decision) {
 		case item.NeedsOnlyVotes():
 			writeLine(out, "Also vote for %s, which a quorum has approved: %s", item.ID, item.Summary)
 		default:
-			writeLine(out, "Sign again, as it is approved or saved already, %s: %s", item.ID, item.Summary)
+			writeLine(out, "Vote again for %s, which you approved or which is saved: %s", item.ID, item.Summary)
 		}
 	}
 	_ = out.Flush()
