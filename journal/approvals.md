@@ -1,0 +1,60 @@
+# Approvals that name no position
+
+A vote names one entry. When proposals crossed, or a change ahead was rejected, the votes were lost with their entry.
+The count fell, people were asked again, and in 34 to 50% of random quarrels the tool's advice never landed a change
+that a quorum wanted.
+
+## What is impossible
+
+No design that needs k of n approvals, with k < n, has all three of these:
+
+- **One command each:** k commands save a change, with no agent.
+- **Any quorum lands** an approved change, and decides nothing else.
+- **A saved change is never overtaken,** even if nobody present knows that it is saved.
+
+With k commands, the proposer signs before anyone agrees. Admin 1 proposes X. Admins 1 to 5 then approve Y, and hear
+nothing from 6 to 9, who may have saved X or never seen it. Waiting breaks the second rule. Landing X may do so on one
+approval. Landing Y alone may overtake X.
+
+| option | commands | gives up |
+|---|---|---|
+| **A: approvals beside the votes** | 5 | any quorum lands |
+| B: only decided changes enter entries | 9, or 5 with agents | one command each |
+| C: A, and a quorum may go ahead | 5 | the order of a change saved out of sight |
+
+A won. The order of saved changes is a promise, and so are five commands. What is left of the wait is a decision: any
+quorum can approve or reject X, and the tool asks for that.
+
+## Holding approvals
+
+| question | choice | why |
+|---|---|---|
+| In the entry's body, or beside it? | Beside it. | The proposer fixes the body before the others approve. So the log's hashes do not cover approvals. Each is signed, and a device can omit one but not invent one. |
+| For how long? | While a waiting entry holds the change, then with the accepted entry. | They need no quota or expiry of their own. |
+| Can a withdrawal undo a quorum? | Not once a device has held it whole. | Otherwise devices would disagree for ever on whether to vote. |
+| What if the quorum is lowered? | None counts in a smaller quorum than its admin knew. | Withdrawn approvals could decide a change, with no new signature. |
+| What of a rejected change? | The next opener leaves it out. | Cancelling and undoing it caused 22 of the recorded bugs. The cost: a reseat past a withdrawn change needs that change approved, or `--vouchers-destroyed`. |
+
+## Planning the votes
+
+Each admin joins a line that holds only decided changes, or opens a term for them. These variants lost:
+
+- **Passing an undecided change as soon as possible.** In a month of slow admins, 50 of 60 changes lost their votes.
+  Passing on a sixth approval still cost 30. Now it takes a repeated approval, an agent, or a rejection.
+- **Joining any clear line.** Admins joined old lines that the others present had left for good.
+- **Voting for undecided changes that the admin had approved earlier.** A voter can never deny, so that used up the
+  admins who could have gone ahead. Only the approving command casts the first such vote.
+- **Advising to go ahead when enough deniers had approved.** Approvers may be away. The next step is now always the
+  decision, and the notes name the deniers who are missing.
+
+## How many commands
+
+`TestAnApprovedChangeLands` lets admins cross, reject, withdraw and stay away. Then a quorum follows the advice.
+Its vouchers are ideal, and its admins do not change.
+
+| commands from each admin present | 0 | 1 | 2 | 3 |
+|---|---|---|---|---|
+| histories, of 10,000 | 2,956 | 3,832 | 3,184 | 27 |
+
+One more was stuck by an obstacle that the advice did not name, which is fixed. A third command is needed when a vote
+that no device held shows up in the second turn.
