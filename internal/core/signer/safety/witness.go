@@ -51,7 +51,7 @@ func (s *Signer) worthKeeping(n *chain.Node) []chain.Vote {
 func (s *Signer) testimony(l *chain.Ledger) (records []chain.Record) {
 	for _, r := range s.Record.Witnessed {
 		hash := r.Votes[0].Entry
-		if n := l.Node(hash); n != nil && (n.Saved || lists.Every(r.Votes, func(v chain.Vote) bool { return n.Voted(v.Admin) })) {
+		if n := l.Node(hash); n != nil && !informs(l, n, r.Votes) {
 			continue
 		}
 		if i := slices.IndexFunc(s.Record.Votes, func(b Ballot) bool { return b.Vote.Entry == hash }); i >= 0 {
@@ -60,4 +60,13 @@ func (s *Signer) testimony(l *chain.Ledger) (records []chain.Record) {
 		records = append(records, r)
 	}
 	return records
+}
+
+// informs reports whether witnessed votes are news of an entry. Once a rival is saved, only a quorum is:
+// fewer could bring back a withdrawn vote, and so save a second entry.
+func informs(l *chain.Ledger, n *chain.Node, votes []chain.Vote) bool {
+	if n.Saved || lists.Every(votes, func(v chain.Vote) bool { return n.Voted(v.Admin) }) {
+		return false
+	}
+	return len(votes) >= n.Needs() || n.Roster == nil || !rivalled(l, n)
 }
