@@ -73,22 +73,20 @@ func TestEveryAdminIsReplaced(t *testing.T) {
 	c.refused(1, "clinic1-1", "not-an-admin", "remove", "clinic4-1")
 	victim := []wire.Key{c.DeviceKey("clinic4-1").Public()}
 	order, now := chain.Order{Keys: victim}, c.load("clinic1-1")
-	forgeries := []chain.Bundle{{}, {}, {}}
+	forgeries := []chain.Bundle{{}, {}, {}, {}}
 	for i, l := range []*chain.Ledger{genesis, now} {
 		forgeries[i].Records = []chain.Record{{Entry: chaintest.Child(l.Head(), roster.Change{Remove: victim}).Entry}}
 	}
 	for old := 1; old <= 9; old++ {
 		key := c.AdminKey(fmt.Sprint("admin", old))
-		signed, err := chain.SignOrder(now.Scope(), key, victim)
-		c.must(err)
-		order.Sigs = append(order.Sigs, signed.Sigs...)
+		order.Sigs = append(order.Sigs, chaintest.Sign(now.Scope(), genesis.Head(), key, victim).Sigs...)
 		for _, b := range forgeries[:2] {
 			vote, err := chain.SignVote(now.Scope(), key, b.Records[0].Entry.Header, nil)
 			c.must(err)
 			b.Records[0].Votes = append(b.Records[0].Votes, vote)
 		}
 	}
-	forgeries[2].Orders = []chain.Order{order}
+	forgeries[2].Orders, forgeries[3].Removals = []chain.Order{order}, []chain.RemovalCertificate{{order}}
 	for _, b := range forgeries {
 		b.Log = now.Scope().Log
 		if r := c.TryCommand(lab.Command{Device: "clinic1-1", Args: []string{"import", "-"}, Stdin: string(b.Encode())}); r.Exit == 0 {

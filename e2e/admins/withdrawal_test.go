@@ -12,6 +12,7 @@ import (
 	"qmesh/e2e/rig"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
+	"qmesh/internal/core/chain/chaintest"
 	"qmesh/internal/core/signer"
 	"qmesh/internal/device/api"
 	"qmesh/internal/proof/lab"
@@ -50,10 +51,9 @@ func (c coop) replace(admins []int, device string, old, successor int) {
 // signedBy hands a device some admins' signatures against some keys, past the tool.
 func (c coop) signedBy(device string, keys []wire.Key, admins ...int) lab.Result {
 	c.t.Helper()
-	scope, order := wire.Scope{Log: c.Status(device).Log}, chain.Order{}
+	l, order := c.load(device), chain.Order{}
 	for _, admin := range admins {
-		one, err := chain.SignOrder(scope, c.AdminKey(fmt.Sprint("admin", admin)), keys)
-		c.must(err)
+		one := chaintest.Sign(l.Scope(), l.Head(), c.AdminKey(fmt.Sprint("admin", admin)), keys)
 		order.Keys, order.Sigs = one.Keys, append(order.Sigs, one.Sigs...)
 	}
 	return c.Try(device, "import", rig.TempFileOf(c.t, chain.Bundle{Orders: []chain.Order{order}}.Encode()))
@@ -135,7 +135,7 @@ func TestWithdrawnSignaturesCountNowhere(t *testing.T) {
 	c.as(3, desk, "remove", laptop)
 	c.goes(laptop, "all")
 	c.Settle()
-	if notes := c.pending(desk).Notes; len(notes) > 0 {
+	if notes := c.pending(desk).Notes; len(notes) != 1 || !strings.Contains(notes[0], "qmesh admin close") {
 		t.Error(notes)
 	}
 	c.Finish(check.Quorum, check.CutOff, check.NeverLost)

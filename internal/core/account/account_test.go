@@ -28,8 +28,10 @@ type device struct {
 }
 
 // newDevice has five admins, of whom three remove the phone and one suspends it.
-func newDevice(t *testing.T) *device {
-	org := chaintest.New(chaintest.Spec{Seed: 1, Admins: 5, Devices: chaintest.Clinics(2, 3)})
+func newDevice(t *testing.T) *device { return newDeviceIn(t, 0) }
+
+func newDeviceIn(t *testing.T, format uint64) *device {
+	org := chaintest.New(chaintest.Spec{Format: format, Seed: 1, Admins: 5, Devices: chaintest.Clinics(2, 3)})
 	keys := []wire.Key{org.Key(phone)}
 	org.Append(org.Change(roster.Change{
 		Edit:       []roster.MemberEdit{{Key: keys[0], Tag: []string{"phone"}}},
@@ -236,7 +238,7 @@ func TestAnOrderThatWasMadeOfLoggedVotesNamesNobody(t *testing.T) {
 		first, entries int
 		unknown        bool
 	}{{0, 0, false}, {2, 0, true}, {2, 200, true}} {
-		d := newDevice(t)
+		d := newDeviceIn(t, 3)
 		d.now = time.Now().Unix()
 		d.sign(d.Admins[c.first : c.first+3]...)
 		n := chaintest.Child(d.Head, d.Remove(phone))
@@ -266,7 +268,7 @@ func TestCatchingUpKeepsTheDecidersOfWhatWasLoggedBefore(t *testing.T) {
 }
 
 func TestCatchingUpKeepsTheDecidersOfARemovalThatWasSavedHere(t *testing.T) {
-	d := newDevice(t)
+	d := newDeviceIn(t, 3)
 	d.now = time.Now().Unix()
 	n := chaintest.Child(d.Head, d.Remove(phone))
 	for _, admin := range d.Admins[:3] {

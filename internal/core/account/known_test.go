@@ -13,7 +13,7 @@ import (
 // sight, and the last three log it. Nothing that the device gets tells that from their deciding it,
 // if the peer that it catches up from does not know either.
 func TestKnownIssueADeviceThatHeldTheEntryNamesItsVoters(t *testing.T) {
-	d := newDevice(t)
+	d := newDeviceIn(t, 3)
 	n := chaintest.Child(d.Head, d.Remove(phone))
 	d.take(chain.Bundle{Records: []chain.Record{d.Vote(n.Entry, d.Admins[2])}})
 	d.sign(d.Admins[2:]...)
@@ -23,7 +23,7 @@ func TestKnownIssueADeviceThatHeldTheEntryNamesItsVoters(t *testing.T) {
 
 // This passes while its fault shows. The order was complete long before the first admin signed its entry again, and both come together.
 func TestKnownIssueADeviceThatWasCutOffDatesASignatureByALaterVote(t *testing.T) {
-	d, again := newDevice(t), time.Date(2027, 3, 1, 0, 0, 0, 0, time.UTC)
+	d, again := newDeviceIn(t, 3), time.Date(2027, 3, 1, 0, 0, 0, 0, time.UTC)
 	entry := chaintest.Child(d.Head, d.Remove(phone)).Entry
 	vote, err := chain.SignVote(d.Scope, d.Admins[0], entry.Header, []wire.Hash{chain.TimeMark(again.Unix())})
 	d.must(err)

@@ -56,7 +56,7 @@ func (d Decision) after(v chain.Vote) bool { return d.Time != 0 && v.Time().Afte
 // signedAt returns when an admin signed, or the zero time. It goes by the entry's votes only if no Signing was noted.
 func (d Decision) signedAt(admin wire.Key, votes []chain.Vote) (at time.Time) {
 	for _, s := range append(chain.SignaturesIn(d.Certificate), d.loose...) {
-		if s.Admin == admin && (s.Under != nil || d.Certificate != nil) {
+		if s.Admin == admin && s.Under != nil {
 			return s.When()
 		}
 	}

@@ -185,7 +185,7 @@ func (l *Ledger) tallyVotes(nodes ...*Node) {
 		if len(n.Removes) == 0 {
 			continue
 		}
-		if n.Header.Format >= CertificateFormat && n.Header.Removes != RemovalID(n.Removes) {
+		if n.Header.Format >= CertificateFormat && (l.certifies() || n.Header.Removes != RemovalID(n.Removes)) {
 			l.certifyVotes(n)
 			continue
 		}

@@ -103,7 +103,7 @@ func TestOpenerEvidence(t *testing.T) {
 }
 
 func TestDesertionAndRetiredAdmins(t *testing.T) {
-	o := newOrg()
+	o := orgIn(3)
 	d, genesis := newDevice(t, o, laptop), o.Head
 	swap := o.Append(o.Change(roster.Change{DropAdmins: keys(o, "admin1"), AddAdmins: []roster.Admin{o.Admin("admin10")}}))
 	child := chaintest.Child(o.Head, addition(o, "new"))

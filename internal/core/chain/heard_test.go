@@ -22,7 +22,7 @@ func must[T any](v T, err error) T {
 
 // signsAt returns an admin's signature against a device, and its vote on an entry, made at a ledger.
 func signsAt(d *device, admin wire.Signer, key []wire.Key) chain.Bundle {
-	return orders(must(chain.SignOrder(d.Scope(), admin, key, d.HeardOn(admin.Public(), key, nil)...)))
+	return orders(chaintest.Sign(d.Scope(), d.Head(), admin, key, d.HeardOn(admin.Public(), key, nil)...))
 }
 
 func votesAt(d *device, admin wire.Signer, n *chain.Node) chain.Bundle {
@@ -81,7 +81,7 @@ func TestASignatureGivenAgainCountsBesideOneThatStruckTheFirst(t *testing.T) {
 }
 
 func TestAnOrderWithNothingWithdrawnKeepsItsBytes(t *testing.T) {
-	o := newOrg()
+	o := orgIn(3)
 	d, victim, admin := newDevice(t, o, gateway), keys(o, phone), o.Admins[0]
 	d.take(no(o, tablet, o.Admins...))
 	sig := must(admin.Sign(wire.Message(o.Scope, "order/1", wire.Digest("removal/1", victim))))
@@ -151,7 +151,7 @@ func TestStandingFindsTheMostThatFit(t *testing.T) {
 }
 
 func TestAnEntryThatLowersTheQuorumNamesWithdrawals(t *testing.T) {
-	o := chaintest.New(chaintest.Spec{Admins: 9, K: 6, Devices: chaintest.Clinics(4, 3)})
+	o := chaintest.New(chaintest.Spec{Format: 3, Admins: 9, K: 6, Devices: chaintest.Clinics(4, 3)})
 	desk, stale, victim := newDevice(t, o, gateway), newDevice(t, o, laptop), keys(o, phone)
 	desk.take(no(o, phone, o.Admins[0]))
 	lower := o.Change(roster.Change{Quorum: new(5)})
@@ -182,7 +182,7 @@ func TestAnOrderStandsIfMostOfItsSignersServeAndSignedInTime(t *testing.T) {
 		{"one retires", 4, 1, true}, {"two retire", 3, 2, true}, {"three retire", 2, 3, false},
 		{"a serving admin signed afterwards", 3, 1, false}, {"all signed afterwards", 0, 1, false},
 	} {
-		o := chaintest.New(chaintest.Spec{Admins: 9, K: 5, Devices: chaintest.Clinics(4, 3)})
+		o := chaintest.New(chaintest.Spec{Format: 3, Admins: 9, K: 5, Devices: chaintest.Clinics(4, 3)})
 		dark, d, victim := newDevice(t, o, laptop), newDevice(t, o, gateway), keys(o, phone)
 		whole := orders(o.Order(victim, o.Admins[:5]...))
 		dark.take(whole)

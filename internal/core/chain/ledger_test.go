@@ -24,7 +24,7 @@ func TestAnEntrysLife(t *testing.T) {
 		t.Fatal("four votes had an effect")
 	}
 	news := d.take(chain.Bundle{Votes: o.Vote(queued.Entry, o.Admins[4]).Votes})
-	if len(news.Saved) > 0 || !d.Barred(o.Key(phone)) || len(news.Urgent.Orders) != 1 {
+	if len(news.Saved) > 0 || !d.Barred(o.Key(phone)) || len(news.Urgent.Removals) != 1 {
 		t.Fatalf("five votes on a removal whose parent waits should bar, and save nothing: %+v", news)
 	}
 	news = d.take(chain.Bundle{Votes: o.Vote(first.Entry, o.Admins[8]).Votes})

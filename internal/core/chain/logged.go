@@ -24,10 +24,10 @@ func (r Record) Order(judges *Mandate) Order {
 	}
 	body, _ := r.Entry.Open() // an entry that cannot be read gives no keys
 	keys := newNode(r.Entry, body.Changes).Removes
-	if named := votedOrder(&r.Entry.Header, judges, keys, r.Votes); named != nil {
-		return named[0]
+	if voted := votedOrder(&r.Entry.Header, judges, keys, r.Votes); voted != nil {
+		return voted[0]
 	}
-	return orderIn(keys, r.Votes)
+	return Order{}
 }
 
 // OrderIn is Record.Order for an accepted entry.
@@ -55,6 +55,11 @@ func (l *Ledger) LoggedOrders(from uint64) (orders []Order) {
 	for i, position := range l.lately.positions {
 		if position >= from && l.head.Header.Position-position < depth {
 			orders = append(orders, l.lately.orders[i])
+		}
+	}
+	for _, n := range l.nodes { // a device that is behind the switch may read no certificate
+		if from <= l.switchedAt && n.judges.Switched && len(n.Removes) > 0 && n.Quorate() {
+			orders = append(orders, orderIn(n.Removes, n.Votes))
 		}
 	}
 	return orders

@@ -20,6 +20,9 @@ type Mandate struct {
 	// Outgoing takes its place in format 2. A retired admin is in it only for what it signed in office.
 	Outgoing []Handover `cbor:"4,keyasint,omitempty"`
 	Strikes  []Strike   `cbor:"5,keyasint,omitempty"`
+	// Switched means that these admins switched the log to format 4. A signature that names nothing counts as naming
+	// them, so their votes sign orders of format 3, which a device that was not upgraded in time still obeys.
+	Switched bool `cbor:"6,keyasint,omitempty"`
 
 	// floor is set only in a copy, which counts no former quorum below it (W4).
 	floor int
@@ -56,6 +59,7 @@ func (m *Mandate) next(h, parent *Header, a *roster.Authority, body *Body) *Mand
 	switch same := a.SameAdmins(old); {
 	case h.Format >= CertificateFormat:
 		next.Outgoing, next.Strikes = nil, nil
+		next.Switched = same && (m.Switched || parent.Format < CertificateFormat)
 	case h.Format == 1 && same:
 		next.Handovers = m.Handovers
 	case h.Format == 1:

@@ -101,9 +101,6 @@ func (s Signature) unnamed() bool { return s.Under == nil }
 // approves reports whether a signature is known to be its admin's own decision.
 func (s Signature) approves() bool { return s.Time != 0 }
 
-// seconds reports whether a signature is known not to be: it came with a vote, or was added to a complete order.
-func (s Signature) seconds() bool { return s.named() && !s.approves() }
-
 // rank prefers, of one admin's signatures, the one that names the later authority, then an approval, and then one with its reason.
 func (s Signature) rank() (rank uint64) {
 	if s.named() {

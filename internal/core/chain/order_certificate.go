@@ -42,10 +42,7 @@ func (c RemovalCertificate) Under() *removal.Authority {
 
 // Deciding reports whether the signers are the admins who decided the removal. The votes that log a
 // removal make a certificate too, and any admin gives such a vote once the removal is decided.
-func (c RemovalCertificate) Deciding() bool {
-	sigs := SignaturesIn(c)
-	return slices.ContainsFunc(sigs, Signature.approves) && !slices.ContainsFunc(sigs, Signature.seconds)
-}
+func (c RemovalCertificate) Deciding() bool { return lists.Every(SignaturesIn(c), Signature.approves) }
 
 // Verify checks that a certificate removes its keys. It checks no signature until it has counted a quorum.
 func (c RemovalCertificate) Verify(scope wire.Scope, judges *removal.Judges) error {
@@ -117,7 +114,7 @@ func Certify(orders []Order, judges *removal.Judges, bases ...*removal.Authority
 	slices.SortStableFunc(orders, func(a, b Order) int { return cmp.Compare(len(a.Keys), len(b.Keys)) })
 	all := SignaturesIn(orders)
 	slices.SortStableFunc(all, func(a, b Signature) int { return cmp.Compare(b.rank(), a.rank()) })
-	deciding := slices.DeleteFunc(slices.Clone(all), Signature.seconds)
+	deciding := lists.Filter(all, Signature.approves)
 	for _, base := range bases {
 		// An admin who invents both an authority and a withdrawal could spoil the first two tries.
 		known := lists.Filter(all, func(s Signature) bool { return s.unnamed() || s.Under.Position < base.Position || s.Under.Equal(base) })

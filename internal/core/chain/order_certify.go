@@ -265,7 +265,7 @@ func (l *Ledger) makeCertificate(key wire.Key, more ...Order) RemovalCertificate
 			return c
 		}
 	}
-	if len(SignaturesIn(orders)) < l.judges.Present().K {
+	if l.passing() || len(SignaturesIn(orders)) < l.judges.Present().K {
 		return nil
 	}
 	serving := keeping(orders, func(s Signature) bool { return l.head.mandate.isAdmin(s.Admin) })
@@ -308,10 +308,12 @@ func (l *Ledger) certifyVotes(n *Node) {
 	}
 }
 
-// votedOrder returns the order in the votes on an entry that removes some keys, if their signatures name its judges.
+// votedOrder returns the order in the votes on an entry that removes some keys. It is nil if the header misstates them.
 func votedOrder(h *Header, judges *Mandate, keys []wire.Key, votes []Vote) []Order {
 	o, under := orderIn(keys, votes), removal.Installed(h.Admins.Position, judges.Authority)
-	if h.Removes != statementID(RemovalID(keys), under, 0) {
+	if list := RemovalID(keys); h.Removes == list {
+		return []Order{o}
+	} else if h.Removes != statementID(list, under, 0) {
 		return nil
 	}
 	for i := range o.Sigs {
@@ -322,7 +324,7 @@ func votedOrder(h *Header, judges *Mandate, keys []wire.Key, votes []Vote) []Ord
 
 // removesAfter returns the Header.Removes of an entry on a parent, which each vote signs as an order.
 func removesAfter(parent *Node, keys []wire.Key) wire.Hash {
-	if len(keys) == 0 || parent.Header.Format < CertificateFormat {
+	if len(keys) == 0 || parent.Header.Format < CertificateFormat || parent.mandate.Switched {
 		return RemovalID(keys)
 	}
 	return statementID(RemovalID(keys), removal.Installed(parent.admins.Position, parent.mandate.Authority), 0)

@@ -10,7 +10,7 @@ import (
 )
 
 func TestOrderFitsADatagramAndIsVerifiedOnce(t *testing.T) {
-	o := newOrg()
+	o := orgIn(3)
 	batches := 0
 	o.Scope.Scheme = func(claims []wire.Claim) bool { batches++; return wire.Scope{}.Verify(claims...) }
 	d := newDevice(t, o, laptop)
@@ -29,7 +29,7 @@ func TestRacingSignaturesAddUpForEachKey(t *testing.T) {
 	if d.restart(); d.Barred(o.Key(phone)) {
 		t.Fatal("five signatures by four admins barred a key")
 	}
-	news := d.take(records(o.Vote(chaintest.Child(o.Head, o.Remove(phone)).Entry, o.Admins[8])))
+	news := d.take(o.VoteAndOrder(chaintest.Child(o.Head, o.Remove(phone)), o.Admins[8]))
 	other := newDevice(t, o, gateway)
 	other.take(news.Urgent)
 	for _, d := range []*device{d, other} {
@@ -63,7 +63,7 @@ func TestHandoverInFormat1(t *testing.T) {
 }
 
 func TestLowerQuorumCompletesAnOrder(t *testing.T) {
-	o := chaintest.New(chaintest.Spec{Admins: 9, K: 7, Devices: chaintest.Clinics(2, 2)})
+	o := chaintest.New(chaintest.Spec{Format: 3, Admins: 9, K: 7, Devices: chaintest.Clinics(2, 2)})
 	d := newDevice(t, o, laptop)
 	d.take(orders(o.Order(keys(o, phone), o.Admins[:5]...)))
 	if news := d.take(records(o.Append(o.Change(roster.Change{Quorum: new(5)})))); len(news.Urgent.Orders) != 1 {

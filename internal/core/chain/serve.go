@@ -256,6 +256,9 @@ func (l *Ledger) Export(history bool) Bundle {
 			b.Records = append(b.Records, n.Record())
 		}
 	}
+	if l.certifies() { // certificates come last, and a file may be cut short
+		b.Orders = l.Orders()
+	}
 	if history {
 		b.Past = l.past(Span{To: l.head.Header.Position}, unlimited)
 	}

@@ -69,7 +69,7 @@ func TestNewsSaysThatAVoteWasReplaced(t *testing.T) {
 // Four sign against two devices and withdraw. A fifth, who has not heard, completes the removal of one.
 func TestWithdrawnSignaturesThatOneKeyNeedsCountAgainstNoOther(t *testing.T) {
 	for _, sixthFirst := range []bool{false, true} {
-		o := newOrg()
+		o := orgIn(3)
 		d := newDevice(t, o, gateway)
 		d.take(words(o, chain.Withdrawal{Serial: 1, Keys: keys(o, phone, tablet), Through: always}, o.Admins[:4]...))
 		arrivals := []chain.Bundle{

@@ -40,7 +40,7 @@ func TestAWithdrawalOutlastsEveryReplay(t *testing.T) {
 		t.Errorf("withdrawn signatures that came with a date gave %v", err)
 	}
 	d.take(votes)
-	d.take(records(o.Vote(votes.Records[0].Entry, o.Admins[8])))
+	d.take(o.VoteAndOrder(d.Nodes()[0], o.Admins[8]))
 	if d.restart(); d.Barred(o.Key(phone)) || len(d.Nodes()[0].Backers()) != 1 {
 		t.Fatalf("barred %v", d.BarredKeys())
 	}
@@ -64,7 +64,7 @@ func TestAWithdrawalOutlastsEveryReplay(t *testing.T) {
 }
 
 func TestACompleteOrderStandsAndIsReported(t *testing.T) {
-	o := newOrg()
+	o := orgIn(3)
 	split := orders(o.Order(keys(o, phone, tablet), o.Admins[:2]...), o.Order(keys(o, phone), o.Admins[2:5]...))
 	entry := chaintest.Child(o.Head, o.Remove(phone))
 	for what, complete := range map[string]chain.Bundle{
@@ -208,7 +208,7 @@ func retire(o *chaintest.Org, d *device, admin string, signed ...chain.Order) {
 }
 
 func TestARetiredAdminCountsOnlyInAnOrderThatItMayHaveCompleted(t *testing.T) {
-	o := chaintest.New(chaintest.Spec{Admins: 9, K: 5, Devices: chaintest.Clinics(4, 3)})
+	o := chaintest.New(chaintest.Spec{Format: 3, Admins: 9, K: 5, Devices: chaintest.Clinics(4, 3)})
 	d, own := newDevice(t, o, laptop), o.Order(keys(o, phone), o.Admins[0])
 	d.take(orders(own))
 	retire(o, d, "admin1", own)

@@ -133,7 +133,7 @@ func (m meaning) remedy(r *roster.Roster) string { return remedy(r, m.unused, m.
 // remedy says how to reach a machine behind one of some gateways, for example that at a plain address.
 func remedy(r *roster.Roster, claims []Claim, address netip.Addr) string {
 	if r.Format() < 3 {
-		return "each subnet gets addresses and names of its own once the admins run 'qmesh set format 3'"
+		return "each subnet gets addresses and names of its own once the admins run 'qmesh set format 4'"
 	}
 	named := lists.Filter(claims, func(c Claim) bool { return !c.Vacant && aliasRange(r, c.End).IsValid() })
 	if len(named) == 0 {

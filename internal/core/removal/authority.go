@@ -80,18 +80,28 @@ func (j *Judges) Present() *Authority { return j.Open[0] }
 
 // Open returns those of a log's authorities, given newest first, that are not closed.
 //
-// The admins close all that had been replaced by some position. An authority also closes by itself once a
-// majority of the admins is twice its quorum, so that a founder does not keep the power to remove while nobody thinks of closing.
+// The admins close all that had been replaced by some position. An authority also closes by itself once a majority of the admins
+// is twice its quorum, or a whole quorum of it has retired. So neither a founder nor retired keys keep the power to remove while nobody thinks of closing.
 func Open(all []*Authority, closedBy uint64) []*Authority {
-	open, majority := []*Authority{all[0]}, 0
+	open := []*Authority{all[0]}
 	for i, former := range all[1:] {
 		successor := all[i]
 		if successor.Position <= closedBy {
 			break
 		}
-		if majority = max(majority, len(successor.Admins)/2+1); 2*former.K > majority {
+		if !slices.ContainsFunc(all[:i+1], former.outgrownBy) {
 			open = append(open, former)
 		}
 	}
 	return open
+}
+
+func (a *Authority) outgrownBy(later *Authority) bool {
+	retired := 0
+	for _, admin := range a.Admins {
+		if !later.Has(admin) {
+			retired++
+		}
+	}
+	return len(later.Admins)/2+1 >= 2*a.K || retired >= a.K
 }

@@ -223,6 +223,7 @@ func TestWhichAuthoritiesAreOpen(t *testing.T) {
 		{"a closing spares the admins of its own time", grown, 29, []uint64{30, 20}},
 		{"nothing closes the present admins", grown, 99, []uint64{30}},
 		{"a higher quorum outgrows nobody", []*removal.Authority{of(1, 9, 9), of(0, 5, 9)}, 0, []uint64{1, 0}},
+		{"a quorum has retired", []*removal.Authority{authority(2, 2, 0b11100), authority(1, 3, 0b01110), authority(0, 2, 0b00111)}, 0, []uint64{2, 1}},
 		{"shrinking reopens nothing", []*removal.Authority{of(2, 1, 1), of(1, 2, 2), of(0, 1, 1)}, 0, []uint64{2, 1}},
 	} {
 		var got []uint64

@@ -75,7 +75,7 @@ func TestEarlySignaturesReachASiteSoonEvenAfterManyRemovals(t *testing.T) {
 					t.Fatalf("removal %d: the laptop holds %d signatures", i, len(r.Signers))
 				}
 			}
-			gateways[0].take(records(m.org.Vote(n.Entry, admin)))
+			gateways[0].take(m.org.VoteAndOrder(n, admin))
 			m.run(3*hop, nil)
 		}
 		gateways[0].take(chain.Bundle{Seals: []chain.Certificate{*m.org.Accept(n).Seal}})

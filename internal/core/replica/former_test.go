@@ -15,7 +15,7 @@ import (
 
 // outgrown returns a mesh whose quorum has risen from five to seven in an entry that hands over some keys, and a device that missed that.
 func outgrown(t *testing.T, handedOver ...string) (m *mesh, dark *device, keys []wire.Key) {
-	m = newMesh(t, 2, 3)
+	m = newMeshIn(t, 3, 2, 3)
 	for _, name := range handedOver {
 		keys = append(keys, m.org.Key(name))
 	}
@@ -169,7 +169,7 @@ func TestALaneThatMissedTheRiseIsFollowedOnAListThatNamesAnother(t *testing.T) {
 
 // dipped returns a mesh whose quorum has gone from six to five and back, and a site of two that missed both and holds five signatures.
 func dipped(t *testing.T) (m *mesh, dark, beside *device, keys []wire.Key) {
-	m = newMesh(t, 2, 3)
+	m = newMeshIn(t, 3, 2, 3)
 	setQuorum := func(k int) { m.org.Append(m.org.Change(roster.Change{Quorum: new(k)})) }
 	setQuorum(6)
 	dark, beside, keys = m.start(gateway(1)), m.start(laptop(1, 2)), []wire.Key{m.org.Key(laptop(2, 2))}

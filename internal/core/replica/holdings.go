@@ -195,7 +195,6 @@ func (r *Replica) urgentBeyond(theirs []item, logged []chain.Order) []chain.Bund
 func (r *Replica) addLogged(b *chain.Bundle, voted chain.Order) {
 	if !voted.Named() {
 		b.Orders = append(b.Orders, voted)
-		return
 	}
 	certificates, err := account.Certificates(r, voted)
 	if b.Removals = append(b.Removals, certificates...); err != nil {
@@ -223,6 +222,12 @@ func inMessages(b chain.Bundle) (bundles []chain.Bundle) {
 			bundles, p = append(bundles, p.Bundle), packer{budget: budget}
 		}
 	}
+	for _, c := range b.Removals {
+		for !pack(&p, &p.Removals, c) {
+			flush()
+		}
+	}
+	flush() // a device that cannot read format 4 would refuse the orders along with a certificate
 	for _, o := range b.Orders {
 		for !pack(&p, &p.Orders, o) {
 			flush()
@@ -230,12 +235,6 @@ func inMessages(b chain.Bundle) (bundles []chain.Bundle) {
 	}
 	for _, proof := range b.Proofs {
 		for !pack(&p, &p.Proofs, proof) {
-			flush()
-		}
-	}
-	flush() // a device that cannot read format 4 would refuse the orders along with a certificate
-	for _, c := range b.Removals {
-		for !pack(&p, &p.Removals, c) {
 			flush()
 		}
 	}

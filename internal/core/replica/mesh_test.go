@@ -291,7 +291,7 @@ func (d *device) atHead() bool { return d.view.Head == d.m.org.Head.Hash }
 
 // order returns a complete removal order.
 func (m *mesh) order(name string) chain.Bundle {
-	return chain.Bundle{Orders: []chain.Order{m.org.Order([]wire.Key{m.org.Key(name)}, m.org.Admins[:5]...)}}
+	return m.org.Removal([]wire.Key{m.org.Key(name)}, m.org.Admins[:5]...)
 }
 
 // clinics starts every device of the first few sites, linked as gossip would

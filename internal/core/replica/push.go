@@ -63,7 +63,10 @@ const (
 
 // spread passes news on to every member but the one that brought it.
 func (r *Replica) spread(from wire.Key, news chain.News, o origin) {
-	news.Fresh.Withdrawals = lists.Filter(news.Fresh.Withdrawals, r.ledger.Idle) // the others have gone ahead
+	news.Fresh.Withdrawals = lists.Filter(news.Fresh.Withdrawals, r.ledger.Idle)                    // the others have gone ahead
+	news.Fresh.Removals = lists.Filter(news.Fresh.Removals, func(c chain.RemovalCertificate) bool { // and so has any that barred a key
+		return c.Deciding() && !slices.ContainsFunc(news.Urgent.Removals, func(sent chain.RemovalCertificate) bool { return slices.EqualFunc(c, sent, chain.Order.Equal) })
+	})
 	if news.Fresh.Empty() && !news.Jumped {
 		return
 	}

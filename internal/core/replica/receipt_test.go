@@ -73,7 +73,7 @@ func TestNoEndOfLeasesIsClaimedUntilAQuorumHasTheOrder(t *testing.T) {
 }
 
 func TestAnOutdatedOrderBoundsNoLease(t *testing.T) {
-	m := newMesh(t, 4, 3)
+	m := newMeshIn(t, 3, 4, 3)
 	_, laptops := m.clinics(4, 3)
 	admin, stolen := laptops[0], laptops[1]
 	admin.take(m.order(stolen.name))

@@ -86,7 +86,7 @@ func TestALodgedSignatureBringsItsEntry(t *testing.T) {
 	}
 	name := laptop(9, 1)
 	n := chaintest.Child(m.org.Head, m.org.Remove(name))
-	laptops[0].take(records(m.org.Vote(n.Entry, m.org.Admins[0])))
+	laptops[0].take(m.org.VoteAndOrder(n, m.org.Admins[0]))
 	other := gateways[1].Ledger()
 	m.await("the signature arrives", 4*hop, func() bool { return len(other.OrdersFor(m.org.Key(name))) > 0 })
 	if other.Node(n.Hash) == nil {
@@ -124,7 +124,7 @@ func TestARemovalCostsEachDeviceOneCopyOfTheSeal(t *testing.T) {
 		total += d.logBytes()
 	}
 	// The seal alone is 74 signatures of 64 bytes.
-	if mean := total / len(laptops); mean < 74*64 || mean > 9000 {
+	if mean := total / len(laptops); mean < 74*64 || mean > 9700 {
 		t.Errorf("a device received %d bytes on average", mean)
 	}
 	t.Logf("%d bytes for each device", total/len(laptops))
@@ -293,7 +293,7 @@ func TestAFloodIsLimitedAndHoldsUpNobodyElse(t *testing.T) {
 	m := newMesh(t, 10, 3)
 	gateways, laptops := m.clinics(1, 3)
 	g, forged := gateways[0], m.order(laptop(9, 1))
-	forged.Orders[0].Sigs[0].Sig[40] ^= 1
+	forged.Removals[0][0].Sigs[0].Sig[40] ^= 1
 	for range 10_000 {
 		_ = g.hear(laptops[0].key, replica.Frame(replica.KindUrgent, wire.Encode(forged))) // counted
 	}

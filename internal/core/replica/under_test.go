@@ -16,7 +16,7 @@ import (
 
 // raisedQuorum returns a device that knows a quorum of five, and one that knows it to be six and holds five signatures against a key.
 func raisedQuorum(t *testing.T, quarantine bool) (m *mesh, behind, ahead *device, key wire.Key) {
-	m = newMesh(t, 2, 3)
+	m = newMeshIn(t, 3, 2, 3)
 	key = m.org.Key(laptop(2, 1))
 	if quarantine {
 		m.org.Append(m.org.Change(roster.Change{
@@ -89,7 +89,7 @@ func TestAFileIsJudgedByTheAdminsThatItProves(t *testing.T) {
 }
 
 func TestVotesCastUnderLaterAdminsWaitForTheirSeal(t *testing.T) {
-	m := newMesh(t, 2, 3)
+	m := newMeshIn(t, 3, 2, 3)
 	d, raise := m.start(laptop(1, 1)), chaintest.Child(m.org.Head, m.org.Change(roster.Change{Quorum: new(6)}))
 	removal := chaintest.Child(raise, m.org.Remove(laptop(2, 1)))
 	d.take(records(m.org.Vote(raise.Entry, m.org.Admins[:5]...), m.org.Vote(removal.Entry, m.org.Admins[:5]...)))
@@ -101,7 +101,7 @@ func TestVotesCastUnderLaterAdminsWaitForTheirSeal(t *testing.T) {
 
 // The laptop signs with no link, and is gone before anybody learns that an admin has retired.
 func TestADateGoesWhereverItsSignatureDoes(t *testing.T) {
-	m := newMesh(t, 2, 3)
+	m := newMeshIn(t, 3, 2, 3)
 	site, desk, key := m.start(gateway(1)), m.start(laptop(1, 1)), m.org.Key(laptop(2, 1))
 	sign := func(at *device, admins ...wire.Signer) {
 		b := chain.Bundle{Orders: []chain.Order{m.org.Order([]wire.Key{key}, admins...)}}
@@ -129,7 +129,7 @@ func TestADateGoesWhereverItsSignatureDoes(t *testing.T) {
 }
 
 func TestAFileWithAnOlderLogIsTakenForWhatElseItHolds(t *testing.T) {
-	m := newMesh(t, 2, 3)
+	m := newMeshIn(t, 3, 2, 3)
 	m.org.Fill(40, 0)
 	desk, history := m.start(laptop(1, 1)), m.org.History()
 	desk.take(m.order(laptop(2, 1)))

@@ -11,7 +11,7 @@ import (
 )
 
 // LatestFormat is the format in which a new log starts, and to which the tools advise switching.
-const LatestFormat = 3
+const LatestFormat = 4
 
 // MaxFormat is the newest format of the log that this build reads.
 const MaxFormat = 4

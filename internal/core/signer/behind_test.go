@@ -10,7 +10,7 @@ import (
 
 func TestSigningAtASiteThatIsBehindBarsOnlyWhatWasAskedFor(t *testing.T) {
 	const thief = "clinic-1-device-2"
-	w := newWorld(t, 9, 0)
+	w := newWorldIn(t, 3, 9, 0)
 	clinic, five := w.mesh.Clone(), []int{1, 2, 3, 4, 5}
 	w.land(roster.Change{Quorum: new(6)}, five...)
 	w.approve(w.mesh, w.propose(1, w.mesh, w.remove(laptop)), five[1:]...)

@@ -11,7 +11,7 @@ import (
 )
 
 func TestAnApprovalIsNotSignedAgainOnceItWouldCompleteARemoval(t *testing.T) {
-	w := newWorld(t, 5, 4)
+	w := newWorldIn(t, 3, 5, 4)
 	phone, away := []wire.Key{w.org.Key("clinic-1-device-1")}, w.mesh.Clone()
 	id := w.propose(1, away, roster.Change{Quorum: new(3)})
 	w.approve(w.mesh, w.propose(2, w.mesh, w.add("d")), 3, 4, 5)
@@ -54,7 +54,7 @@ func TestARetirementBesideAWaitingRemovalLandsOnceThatIsDecided(t *testing.T) {
 
 // handedOverToADarkClinic retires three of a removal's signers, whose signatures are then held only at a clinic that is cut off.
 func handedOverToADarkClinic(t *testing.T) (w *world, clinic *chain.Ledger) {
-	w = newWorld(t, 9, 0)
+	w = newWorldIn(t, 3, 9, 0)
 	_, err := w.mesh.Add(chain.Bundle{Orders: []chain.Order{w.org.Order(w.remove(laptop).Remove, w.key(7), w.key(8), w.key(9))}})
 	w.must(err)
 	clinic = w.mesh.Clone()

@@ -31,7 +31,7 @@ func TestAReseatPastAWithdrawnRemovalStillTakesTheOwnersWord(t *testing.T) {
 }
 
 func TestASiteThatKnowsTooSmallAQuorumStillLeavesOutAMixedList(t *testing.T) {
-	w := newWorld(t, 9, 0)
+	w := newWorldIn(t, 3, 9, 0)
 	_, clinic := w.mixedList()
 	if barred, _ := w.read(clinic, w.text(w.mesh)); barred {
 		t.Fatal("the text is now enough: take this out of the known issues")
@@ -48,7 +48,7 @@ func TestNoReseatFollowsAThawThatWasSavedAsTheVouchersWereLost(t *testing.T) {
 }
 
 func TestASiteThatMissedARetirementStillLeavesOutAMixedList(t *testing.T) {
-	w := newWorld(t, 9, 0)
+	w := newWorldIn(t, 3, 9, 0)
 	clinic, both := w.mesh.Clone(), []wire.Key{w.org.Key(texted), w.org.Key("clinic-2-device-2")}
 	w.approve(w.mesh, w.propose(1, w.mesh, roster.Change{DropAdmins: []wire.Key{w.key(9).Public()}}), 2, 3, 4, 5)
 	_, err := w.mesh.Add(chain.Bundle{Orders: []chain.Order{w.org.Order(both, w.key(1)), w.org.Order(both[:1], w.org.Admins[1:5]...)}})
@@ -73,7 +73,7 @@ func TestTheFormerQuorumStillRemovesADeviceAtASiteThatMissedTheRise(t *testing.T
 }
 
 func TestADeviceThatClaimsToHaveObeyedAFormerQuorumIsStillFollowed(t *testing.T) {
-	w := newWorld(t, 9, 0)
+	w := newWorldIn(t, 3, 9, 0)
 	w.signAgainst(w.mesh, 9)
 	w.raiseToSeven()
 	w.signAgainst(w.mesh, 1, 2, 3, 4)
@@ -123,7 +123,7 @@ func TestLeavingFormat1StillDropsAHandover(t *testing.T) {
 }
 
 func TestSingleTextsFromASiteThatMissedADipStillAddUpToIt(t *testing.T) {
-	w, clinic := dipAtHeadOffice(t)
+	w, clinic := dipAtHeadOffice(t, 3)
 	_, _ = w.mesh.Add(clinic.Export(false))
 	key := w.org.Key(texted)
 	var lines []string
@@ -170,7 +170,7 @@ func correctionHolds(t *testing.T, pass func(w *world, edit string)) bool {
 }
 
 func TestASiteThatHearsADipInTwoMessagesStillObeysIt(t *testing.T) {
-	w, clinic := dipAtHeadOffice(t)
+	w, clinic := dipAtHeadOffice(t, 3)
 	for _, r := range w.mesh.Answer(clinic.Want(), 1<<24).Records {
 		_, _ = clinic.Add(chain.Bundle{Records: []chain.Record{r}})
 	}

@@ -292,7 +292,7 @@ func TestFiveSurvivorsReplaceFour(t *testing.T) {
 }
 
 func TestNothingFollowsAnUnsealedAdminChange(t *testing.T) {
-	w := newWorld(t, 3, 0)
+	w := newWorldIn(t, 3, 3, 0)
 	w.stalled = true
 	w.approve(w.mesh, w.propose(1, w.mesh, roster.Change{DropAdmins: []wire.Key{w.key(3).Public()}}), 3)
 	if _, held := w.tryPropose(1, w.mesh, signer.Proposal{Change: w.add("d")}); !errors.Is(held, signer.ErrUnsealed) {

@@ -63,7 +63,7 @@ func TestARemovalThatWaitedThroughARiseNeedsTheNewQuorum(t *testing.T) {
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			w := newWorld(t, rise.admins, 0)
+			w := newWorldIn(t, 3, rise.admins, 0)
 			w.signAgainst(w.mesh, 9)
 			w.approve(w.mesh, w.propose(1, w.mesh, rise.change(w)), 2, 3, 4, 5, 6, 1, 2, 3, 4, 5)
 			if w.quorum() != rise.to || len(w.mesh.Head().HandedOver()) != 1 {
@@ -76,7 +76,7 @@ func TestARemovalThatWaitedThroughARiseNeedsTheNewQuorum(t *testing.T) {
 }
 
 func TestASoleAdminRemovesNothingOnceThereAreTwo(t *testing.T) {
-	w := newWorld(t, 1, 0)
+	w := newWorldIn(t, 3, 1, 0)
 	second := roster.Change{AddAdmins: []roster.Admin{w.org.Admin("admin2")}}
 	body := chain.Body{Changes: []roster.Change{w.org.Change(second)}, Handover: w.remove(texted).Remove}
 	_, err := w.mesh.Add(chain.Bundle{Records: []chain.Record{w.org.Accept(w.org.Head.Extend(chain.Header{Slot: chain.Slot{Step: 1}}, body))}})
@@ -114,7 +114,7 @@ func TestAnOrderThatAClinicObeyedAcrossARiseStandsEverywhere(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			w := newWorld(t, 9, 0)
+			w := newWorldIn(t, 3, 9, 0)
 			clinic, key := w.mesh.Clone(), w.org.Key(texted)
 			if story(w, clinic); !clinic.Barred(key) {
 				t.Fatal("the clinic has no order")
@@ -165,8 +165,8 @@ func TestAFileFromAClinicThatMissedOnlyTheLastRiseIsFollowed(t *testing.T) {
 }
 
 // dipAtHeadOffice has five of a quorum of six sign at a clinic that has missed both its fall to five and its return.
-func dipAtHeadOffice(t *testing.T) (w *world, clinic *chain.Ledger) {
-	w = newWorld(t, 9, 6)
+func dipAtHeadOffice(t *testing.T, format uint64) (w *world, clinic *chain.Ledger) {
+	w = newWorldIn(t, format, 9, 6)
 	clinic = w.mesh.Clone()
 	w.land(roster.Change{Quorum: new(5)}, 1, 2, 3, 4, 5, 6)
 	w.land(roster.Change{Quorum: new(6)}, 1, 2, 3, 4, 5)
@@ -184,25 +184,27 @@ func TestNothingRemovesADeviceByAQuorumThatCameAndWent(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			w, clinic := dipAtHeadOffice(t)
-			key := w.org.Key(texted)
-			meet(w, clinic)
-			w.sync(clinic)
-			for _, l := range []*chain.Ledger{clinic, w.mesh} {
-				if removal, _ := l.Removal(key); len(removal.Signers) != 5 || l.Barred(key) {
-					t.Fatalf("five of six: %+v", removal)
+			for _, format := range []uint64{3, 4} {
+				w, clinic := dipAtHeadOffice(t, format)
+				key := w.org.Key(texted)
+				meet(w, clinic)
+				w.sync(clinic)
+				for _, l := range []*chain.Ledger{clinic, w.mesh} {
+					if removal, _ := l.Removal(key); len(removal.Signers) != 5 || l.Barred(key) {
+						t.Fatalf("five of six: %+v", removal)
+					}
 				}
-			}
-			w.signAgainst(clinic, 6)
-			if w.sync(clinic); !clinic.Barred(key) || !w.mesh.Barred(key) {
-				t.Error("the sixth does not remove it everywhere")
+				w.signAgainst(clinic, 6)
+				if w.sync(clinic); !clinic.Barred(key) || !w.mesh.Barred(key) {
+					t.Error("the sixth does not remove it everywhere")
+				}
 			}
 		})
 	}
 }
 
 func TestAQuorumThatFallsAndStaysCompletesAnOrder(t *testing.T) {
-	w := newWorld(t, 9, 6)
+	w := newWorldIn(t, 3, 9, 6)
 	clinic := w.mesh.Clone()
 	w.land(roster.Change{Quorum: new(5)}, 1, 2, 3, 4, 5, 6)
 	w.signAgainst(clinic, 1, 2, 3, 4, 5)
@@ -212,7 +214,7 @@ func TestAQuorumThatFallsAndStaysCompletesAnOrder(t *testing.T) {
 }
 
 func TestASiteThatPassesADipFollowsAnOrderThatWasObeyedInIt(t *testing.T) {
-	w := newWorld(t, 9, 6)
+	w := newWorldIn(t, 3, 9, 6)
 	clinic, other := w.mesh.Clone(), w.mesh.Clone()
 	w.land(roster.Change{Quorum: new(5)}, 1, 2, 3, 4, 5, 6)
 	pull(other, w.mesh)

@@ -58,6 +58,9 @@ func shorten(o chain.Order) heardShort {
 
 // Short returns an order, complete or not, as one line.
 func Short(o chain.Order) string {
+	if o.Named() {
+		return lineOf(o).token()
+	}
 	if o.Plain() {
 		return wire.Token(ShortPrefix, shorten(o).Order)
 	}

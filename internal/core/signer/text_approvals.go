@@ -85,19 +85,24 @@ func approvalLines(l *chain.Ledger, key wire.Key, orders []chain.Order) (lines [
 	}
 	whole := len(sigs) > 1 && l.Barred(key)
 	for _, o := range orders {
-		line := approvalsLine{Keys: o.Keys}
-		for _, s := range o.Sigs {
-			line.Sigs, line.Heard = append(line.Sigs, pack(s)), append(line.Heard, s.Heard)
-		}
-		if o.Plain() {
-			line.Heard = nil
-		}
+		line := lineOf(o)
 		if whole {
 			line.Removes = uint(slices.Index(o.Keys, key) + 1)
 		}
 		lines = append(lines, line.token())
 	}
 	return lines
+}
+
+func lineOf(o chain.Order) approvalsLine {
+	line := approvalsLine{Keys: o.Keys}
+	for _, s := range o.Sigs {
+		line.Sigs, line.Heard = append(line.Sigs, pack(s)), append(line.Heard, s.Heard)
+	}
+	if o.Plain() {
+		line.Heard = nil
+	}
+	return line
 }
 
 func (line approvalsLine) token() string {

@@ -45,7 +45,7 @@ func TestAnOrderStandsAsTextAfterASignerRetires(t *testing.T) {
 }
 
 func TestATextShortOfTheQuorumBarsNothingAtASiteThatIsBehind(t *testing.T) {
-	w := newWorld(t, 9, 0)
+	w := newWorldIn(t, 3, 9, 0)
 	clinic := w.mesh.Clone()
 	w.approve(w.mesh, w.propose(1, w.mesh, roster.Change{Quorum: new(6)}), 2, 3, 4, 5)
 	w.stalled = true
@@ -62,7 +62,7 @@ func TestATextShortOfTheQuorumBarsNothingAtASiteThatIsBehind(t *testing.T) {
 }
 
 func TestALineByAnUnknownAdminHoldsUpNoOther(t *testing.T) {
-	w := newWorld(t, 9, 0)
+	w := newWorldIn(t, 3, 9, 0)
 	var lines []string
 	for _, admin := range []int{1, 2, 10, 3, 4, 5} {
 		lines = append(lines, signer.Short(w.org.Order([]wire.Key{w.org.Key(texted)}, w.key(admin))))
@@ -91,7 +91,7 @@ func TestAnOrderOnTwoListsStandsAsTextDespiteWithdrawals(t *testing.T) {
 }
 
 func TestTextsFromApartNeedTheRisenQuorumTogether(t *testing.T) {
-	w := newWorld(t, 9, 0)
+	w := newWorldIn(t, 3, 9, 0)
 	clinic := w.mesh.Clone()
 	w.approve(w.mesh, w.propose(1, w.mesh, roster.Change{Quorum: new(6)}), 2, 3, 4, 5)
 	var all []string
@@ -130,7 +130,7 @@ func (w *world) mixedList() (both []wire.Key, clinic *chain.Ledger) {
 }
 
 func TestATextLeavesNoSignatureAgainstADeviceWithTooFew(t *testing.T) {
-	w := newWorld(t, 9, 0)
+	w := newWorldIn(t, 3, 9, 0)
 	both, clinic := w.mixedList()
 	said := w.mesh.OrdersFor(both[0])
 	var barred bool
@@ -165,7 +165,7 @@ func TestTextsThatFollowARejectionAddToWhatASiteInFormat2Holds(t *testing.T) {
 }
 
 func TestATextAddsNothingToARetiredAdminsSignatureAtASiteThatIsBehind(t *testing.T) {
-	w := newWorld(t, 9, 0)
+	w := newWorldIn(t, 3, 9, 0)
 	keys, clinic := []wire.Key{w.org.Key(texted)}, w.mesh.Clone()
 	_, err := clinic.Add(chain.Bundle{Orders: []chain.Order{w.org.Order(keys, w.key(9))}})
 	w.must(err)
@@ -184,7 +184,7 @@ func TestATextAddsNothingToARetiredAdminsSignatureAtASiteThatIsBehind(t *testing
 
 // The clinic knows neither the tenth admin nor the quorum of six that came with them.
 func TestAMixedListCompletedByAnUnknownAdminBarsOnlyItsOwnKey(t *testing.T) {
-	w := newWorld(t, 9, 0)
+	w := newWorldIn(t, 3, 9, 0)
 	clinic, neighbour, both := w.mesh.Clone(), w.mesh.Clone(), []wire.Key{w.org.Key(texted), w.org.Key("clinic-2-device-2")}
 	w.approve(w.mesh, w.propose(1, w.mesh, roster.Change{AddAdmins: []roster.Admin{{Key: w.key(10).Public(), Name: "admin10"}}}), 2, 3, 4, 5)
 	_, err := w.mesh.Add(chain.Bundle{Orders: []chain.Order{w.org.Order(both, w.org.Admins[:5]...), w.org.Order(both[:1], w.key(10))}})

@@ -31,8 +31,10 @@ type world struct {
 	held      error // by the last round of signing
 }
 
-func newWorld(t testing.TB, admins, k int) *world {
-	org := chaintest.New(chaintest.Spec{Admins: admins, K: k, Devices: chaintest.Clinics(4, 4), Cheap: true})
+func newWorld(t testing.TB, admins, k int) *world { return newWorldIn(t, 0, admins, k) }
+
+func newWorldIn(t testing.TB, format uint64, admins, k int) *world {
+	org := chaintest.New(chaintest.Spec{Format: format, Admins: admins, K: k, Devices: chaintest.Clinics(4, 4), Cheap: true})
 	return &world{TB: t, org: org, mesh: org.Ledger(), records: map[int]*signer.Record{}, tick: 1, rand: rand.NewChaCha8([32]byte{})}
 }
 

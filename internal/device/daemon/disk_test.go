@@ -90,7 +90,7 @@ func TestADeviceThatIsDamagedAsItRunsSaysSoAndObeysAText(t *testing.T) {
 	d := m.start(dir)
 	m.must(d.flush(t.Context()))
 	m.spoilHead(dir)
-	_, err := ImportOrders(t.Context(), d, []string{signer.Short(m.order(stolen).Orders[0])})
+	_, err := ImportOrders(t.Context(), d, []string{signer.Short(m.order(stolen).Removals[0][0])})
 	if !d.View().IsBarred(stolen) || !errors.Is(err, api.ErrUnsaved) || !d.warns("damaged") {
 		t.Errorf("the text gave %v, and barred is %t", err, d.View().IsBarred(stolen))
 	}
@@ -248,7 +248,7 @@ func TestADaemonStopsWhenABackupIsWrittenOverItsDatabase(t *testing.T) {
 	dir, stolen := m.install("clinic-1-device-1"), m.org.Key("clinic-1-device-2")
 	backup := m.database(dir)
 	d := m.start(dir)
-	_, err := ImportOrders(t.Context(), d, []string{signer.Short(m.order(stolen).Orders[0])})
+	_, err := ImportOrders(t.Context(), d, []string{signer.Short(m.order(stolen).Removals[0][0])})
 	m.must(errors.Join(err, d.flush(t.Context())))
 	m.overwrite(dir, backup)
 	m.await("it stops", func() bool { return d.Err() != nil })

@@ -36,7 +36,7 @@ func TestALargeFileIsTakenInPieces(t *testing.T) {
 	d := m.up("clinic-1-gateway")
 	m.org = longHistory(t).org
 	b, stolen := m.org.History(), m.org.Key("clinic-1-device-1")
-	b.Orders = m.order(stolen).Orders
+	b.Orders = m.order(stolen).Removals[0]
 	file, pieces := b.Encode(), 0
 	m.must(chain.ReadPieces(bytes.NewReader(file), func(chain.Bundle, bool) error { pieces++; return nil }))
 	if pieces < 6 {

@@ -128,7 +128,7 @@ func (m *testMesh) await(what string, so func() bool) {
 // order returns a complete order.
 func (m *testMesh) order(key wire.Key) chain.Bundle {
 	quorum := m.org.Admins[:m.org.Head.Roster.Authority().K]
-	return chain.Bundle{Log: m.org.Scope.Log, Orders: []chain.Order{m.org.Order([]wire.Key{key}, quorum...)}}
+	return m.org.Removal([]wire.Key{key}, quorum...)
 }
 
 func (m *testMesh) importAt(d *testDevice, file io.Reader) error {

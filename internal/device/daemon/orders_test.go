@@ -69,8 +69,8 @@ func TestOnlyAnOrderThatIsHeldIsAcknowledged(t *testing.T) {
 	m := clinics(t)
 	d, peer, stolen := m.up("clinic-1-gateway"), m.org.Key("clinic-1-device-1"), m.org.Key("clinic-1-device-2")
 	forged, short := m.order(stolen), m.order(stolen)
-	forged.Orders[0].Sigs[4].Sig[9] ^= 1
-	short.Orders[0].Sigs = short.Orders[0].Sigs[:4]
+	forged.Removals[0][0].Sigs[4].Sig[9] ^= 1
+	short.Removals[0][0].Sigs = short.Removals[0][0].Sigs[:4]
 	for name, body := range map[string][]byte{"forged": urgent(forged), "short": urgent(short), "junk": {1, 1, 7}} {
 		if (neighbours{d.Daemon}).ReceiveOrder(peer, body) || d.View().IsBarred(stolen) {
 			t.Errorf("a %s order was acknowledged or obeyed", name)

@@ -49,7 +49,7 @@ func decided(t testing.TB, org *chaintest.Org) Evidence {
 	e.Dismissals = []reports.Dismissal{dismissal}
 	e.Suspensions = []account.Suspension{{Device: stolen, Key: e.Device, By: []string{"admin1"}, Reason: "lost", From: 1e12, Until: 1e12 + 1, End: account.Removed}}
 	e.Decision = account.Decision{
-		Time: 1e12, Orders: []chain.Order{org.Order(keys, org.Admins[:2]...)},
+		Time: 1e12, Certificate: chain.RemovalCertificate{org.Order(keys, org.Admins[:2]...)},
 		Withdrawals: []chain.Withdrawal{org.Withdrawal(org.Admins[2], chain.Withdrawal{Serial: 1, Keys: keys})},
 	}
 	return e
@@ -164,6 +164,12 @@ func TestAGathererCanInventNothing(t *testing.T) {
 		},
 		"an order, out of one on another device": func(e *Evidence) {
 			e.Decision.Orders = []chain.Order{org.Order([]wire.Key{org.Key("early")}, org.Admins[1:]...)}
+		},
+		"a certificate by too few": func(e *Evidence) {
+			e.Decision.Certificate = chain.RemovalCertificate{org.Order([]wire.Key{e.Device}, org.Admins[2])}
+		},
+		"a certificate, out of one on another device": func(e *Evidence) {
+			e.Decision.Certificate = chain.RemovalCertificate{org.Order([]wire.Key{org.Key("early")}, org.Admins[1:]...)}
 		},
 		"a withdrawal": func(e *Evidence) {
 			e.Decision.Withdrawals = []chain.Withdrawal{org.Withdrawal(org.Admins[0], chain.Withdrawal{Serial: 1, Keys: []wire.Key{e.Device}})}

@@ -16,7 +16,7 @@ import (
 // signedTwice has two admins vote for a removal behind an edit at seconds 100 and 200, and log it by itself at second 900.
 // With outrun, the order comes ahead of its last vote.
 func signedTwice(t *testing.T, outrun bool) (org *chaintest.Org, first, second Evidence) {
-	org = chaintest.New(chaintest.Spec{Seed: 1, Admins: 3, Devices: chaintest.Clinics(2, 3)})
+	org = chaintest.New(chaintest.Spec{Seed: 1, Format: 3, Admins: 3, Devices: chaintest.Clinics(2, 3)})
 	l, key, disk := org.Ledger(), org.Key(stolen), new(store.Memory)
 	must := func(err error) {
 		if t.Helper(); err != nil {

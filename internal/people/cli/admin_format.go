@@ -87,7 +87,7 @@ func (s *sitting) checkReaders(ctx context.Context, format uint64, proposer bool
 			count(len(r.Missing), "device"), format, a.Lease, strings.Join(r.Missing, ", "))
 	}
 	if len(r.Missing) > 0 && members.Format() < chain.CertificateFormat && format >= chain.CertificateFormat {
-		s.notef("WARNING: until it is upgraded, such a device obeys no removal that is signed after the switch, not even by text.")
+		s.notef("WARNING: until it is upgraded, such a device obeys a removal only once a quorum has signed its entry, never by text, and not at all after the next change of admins.")
 	}
 	// The present sealers seal the switch, which may leave fewer to seal what follows.
 	after, _ := members.Apply(roster.Change{Format: format})

@@ -38,7 +38,7 @@ func removeWithNoRoom(t *testing.T, withdrew bool) {
 	org := chaintest.New(chaintest.Spec{Seed: 1, Admins: 3, Devices: chaintest.Clinics(2, 3)})
 	device, name := ledgerService{Ledger: org.Ledger()}, chaintest.AdminName(1)
 	short := filepath.Join(t.TempDir(), name)
-	_, err := device.Add(chain.Bundle{Records: []chain.Record{org.Vote(chaintest.Child(org.Head, org.Remove("clinic-1-device-1")).Entry, org.Admins[0])}})
+	_, err := device.Add(org.VoteAndOrder(chaintest.Child(org.Head, org.Remove("clinic-1-device-1")), org.Admins[0]))
 	// The record and its lock fit in a file's name, and the temporary file that replaces the record does not.
 	keyFile := filepath.Join(filepath.Dir(short), strings.Repeat("k", 244))
 	if err := errors.Join(err, adminkey.Write(short, name, chaintest.Key(1, name)), os.Rename(short, keyFile), os.Rename(adminkey.RecordPath(short), adminkey.RecordPath(keyFile))); err != nil {

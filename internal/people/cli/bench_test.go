@@ -18,7 +18,6 @@ import (
 
 	"qmesh/internal/base/store"
 	"qmesh/internal/base/wire"
-	"qmesh/internal/core/chain"
 	"qmesh/internal/core/chain/chaintest"
 	"qmesh/internal/device/api"
 )
@@ -128,7 +127,7 @@ func (r rig) up(b *testing.B, env ...string) (daemon *api.Client, stop func() ti
 // orderAgainst returns a whole removal order, as a file.
 func orderAgainst(name string) []byte {
 	org := largeOrg()
-	return chain.Bundle{Log: org.Scope.Log, Orders: []chain.Order{org.Order([]wire.Key{org.Key(name)}, org.Admins[:5]...)}}.Encode()
+	return org.Removal([]wire.Key{org.Key(name)}, org.Admins[:5]...).Encode()
 }
 
 // BenchmarkStart runs from a daemon's exec until it has obeyed and stored an order.

@@ -48,7 +48,9 @@ func (o *oracle) open(e *entry) bool {
 	ended := slices.IndexFunc(o.chain, func(later *entry) bool { return later.AdminsEntry().Position > e.AdminsEntry().Position })
 	return ended < 0 || !slices.ContainsFunc(o.chain[ended:], func(later *entry) bool {
 		closes := func(c roster.Change) bool { return c.Close && c.Base >= uint64(ended) }
-		outgrows := len(later.roster.Authority().Admins)/2+1 >= 2*then.K
+		now := later.roster.Authority()
+		retired := filter(then.Admins, func(a roster.Admin) bool { return !now.IsAdmin(a.Key) })
+		outgrows := len(now.Admins)/2+1 >= 2*then.K || len(retired) >= then.K
 		return outgrows || later.Header.Format < chain.CertificateFormat || slices.ContainsFunc(later.Changes, closes)
 	})
 }

@@ -68,6 +68,8 @@ func TestSeeds(t *testing.T) {
 				}
 				if seed%20 == 10 && seed < Bounded {
 					run(Switching + seed)
+					run(Unswitched + seed)
+					run(Unswitched + Rising + seed)
 				}
 			}
 		})
@@ -124,8 +126,22 @@ func TestReplay(t *testing.T) {
 // In the others, liars' grants from before a change of vouchers took the place of honest ones at a relay.
 func TestSeedsThatOnceFailed(t *testing.T) {
 	for _, seed := range []uint64{4249, 101569, 103873, 104047, 73003293, 81022306} {
-		if r := Run(seed, nil); r.Failure != nil {
-			t.Errorf("seed %d: %v", seed, r.Failure)
+		for _, r := range []Result{runInFormat3(seed), Run(seed, nil)} {
+			if r.Failure != nil {
+				t.Errorf("seed %d: %v", seed, r.Failure)
+			}
 		}
 	}
+}
+
+// runInFormat3 runs a seed that was found when logs began in that format.
+func runInFormat3(seed uint64) Result {
+	w := newWorld(seed, nil)
+	return w.play(func() {
+		s := scenarioFor(seed, w.rng)
+		s.Format = 3
+		w.populate(s)
+		w.storm()
+		w.calm()
+	})
 }

@@ -160,6 +160,15 @@ func (o *Org) Vote(e chain.Entry, admins ...wire.Signer) chain.Record {
 	return r
 }
 
+// VoteAndOrder is Vote, with each admin's own order against what the entry removes, as its tool sends them.
+func (o *Org) VoteAndOrder(n *chain.Node, admins ...wire.Signer) chain.Bundle {
+	b := chain.Bundle{Log: o.Scope.Log, Records: []chain.Record{o.Vote(n.Entry, admins...)}}
+	if len(n.Removes) > 0 {
+		b.Orders = []chain.Order{o.Order(n.Removes, admins...)}
+	}
+	return b
+}
+
 // Quorum returns just enough of n's judges to save it.
 func (o *Org) Quorum(n *chain.Node) (admins []wire.Signer) {
 	for _, admin := range n.Judges().Admins[:n.Needs()] {

@@ -56,7 +56,11 @@ func (s *Signer) nameNewAuthority() error {
 		return nil
 	}
 	stale := func(o chain.Order) bool {
-		return !o.Sigs[0].Under.Equal(s.Record.Authority) && !s.withheld(s.Ledger, o.Keys) && !Removed(s.Head.Roster, lists.Without(o.Keys, s.Unlogged)...)
+		if !o.SignedBy(s.Self) || o.Sigs[0].Under.Equal(s.Record.Authority) {
+			return false
+		}
+		open := !s.withheld(s.Ledger, o.Keys) && !Removed(s.Head.Roster, lists.Without(o.Keys, s.Unlogged)...)
+		return open && o.Verify(s.Ledger.Scope()) == nil
 	}
 	for _, o := range lists.Filter(s.Record.Orders, stale) {
 		if err := s.signOrderAt(o.Keys, chain.ApprovalTime(int64(o.Sigs[0].Time))); err != nil {

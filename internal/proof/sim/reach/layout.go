@@ -262,7 +262,7 @@ func (w *world) enrol(lease time.Duration) {
 // are in none, unless the device lacks one of them and would so be told of it.
 func (w *world) sign(o Order, at *Seat) chain.Bundle {
 	org := w.org
-	file := chain.Bundle{Log: org.Scope.Log, Orders: []chain.Order{org.Order(w.stolen[o:o+1], org.Admins[:w.roster.Authority().K]...)}}
+	file := org.Removal(w.stolen[o:o+1], org.Admins[:w.roster.Authority().K]...)
 	if at.held == 1<<o-1 {
 		removed := slices.SortedFunc(slices.Values(w.stolen[w.logged:o+1]), wire.Key.Compare)
 		org.Head, w.logged = chaintest.Child(org.Head, org.Change(roster.Change{Remove: removed})), int(o)+1
