@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 
 	"qmesh/e2e/rig"
@@ -114,7 +113,7 @@ func TestAChangeThatNobodyWantsBlocksNoOther(t *testing.T) {
 	c.as(9, desk, "edit", laptop, "--tag", "abandoned")
 	last := c.as(1, desk, "edit", laptop, "--tag", "last")
 	c.each([]int{2, 3, 4, 5}, desk, "approve", last)
-	if item := c.sees(desk, last, 5); !strings.Contains(strings.Join(item.Notes, " "), "approve it again") {
+	if item := c.sees(desk, last, 5); len(item.WaitsFor) != 1 || item.Next != "qmesh approve "+last {
 		t.Errorf("it does not say how to go ahead: %+v", item)
 	}
 	for admin := 1; admin <= 5; admin++ {

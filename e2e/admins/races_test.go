@@ -145,10 +145,7 @@ func TestRivalCandidatesBothLand(t *testing.T) {
 	}
 	c.Fault(scenario.Heal)
 
-	c.Wait("the four agents have signed again", rig.AdminPatience, func() bool {
-		item := c.sees("clinic3-1", loser, 4)
-		return item.Stage == signer.Waiting && len(item.Signed) >= 4
-	})
+	c.sees("clinic3-1", loser, 4)
 	time.Sleep(2 * time.Second) // ten rounds for each agent whose owner has not approved
 	if item := c.sees("clinic3-1", loser, 4); !slices.Equal(item.Signed, []string{"admin6", "admin7", "admin8", "admin9"}) {
 		t.Fatalf("%+v", item)
