@@ -31,7 +31,11 @@ func votesAt(d *device, admin wire.Signer, n *chain.Node) chain.Bundle {
 }
 
 func TestNoDeviceNeedsToHaveHeardAWithdrawal(t *testing.T) {
-	o := newOrg()
+	expectNoNeedToHear(t, orgIn(3))
+	expectNoNeedToHear(t, orgIn(4))
+}
+
+func expectNoNeedToHear(t *testing.T, o *chaintest.Org) {
 	desk, victim := newDevice(t, o, gateway), keys(o, phone)
 	entry := chaintest.Child(o.Head, o.Remove(phone))
 	four, votes := o.Order(victim, o.Admins[:4]...), o.Vote(entry.Entry, o.Admins[:4]...)

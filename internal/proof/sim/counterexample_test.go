@@ -72,7 +72,7 @@ func TestCounterexamples(t *testing.T) {
 }
 
 func (s *stage) perform(script string) {
-	s.populate(scenario{shape: shape{Admins: 3, Vouchers: 4, Lease: roster.DefaultLease}, Latency: time.Millisecond, Pace: time.Second})
+	s.populate(scenario{shape: shape{Admins: 3, Vouchers: 4, Lease: roster.DefaultLease, Format: *format}, Latency: time.Millisecond, Pace: time.Second})
 	s.entries = map[string]*chain.Node{"E0": s.past[0]}
 	s.wait(time.Second)
 	s.do("liar", []string{"v4"})

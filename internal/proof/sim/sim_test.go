@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"maps"
@@ -20,6 +21,7 @@ var (
 	replay    = flag.Int64("seed", -1, "the `seed` whose trace TestReplay prints")
 	failures  = flag.Int("failures", 10, "stop TestSeeds after this `many` failures")
 	only      = flag.String("only", "", "have TestSeeds skip the seeds whose trace's first line does not match this `regexp`")
+	format    = flag.Uint64("format", 0, "have TestSeeds and TestCounterexamples begin each log in this `format`, unless its seed gives one")
 	broken    = flag.String("broken", "", "have TestSeeds fail only on these `promises`, separated by commas")
 )
 
@@ -44,7 +46,7 @@ func TestSeeds(t *testing.T) {
 		if *only != "" && !wanted.MatchString(fmt.Sprintf("%+v", scenarioFor(seed, newWorld(seed, nil).rng))) {
 			return
 		}
-		r := Run(seed, nil)
+		r := runIn(*format, seed)
 		if r.Failure != nil && (*broken == "" || slices.Contains(strings.Split(*broken, ","), string(r.Failure.Promise))) {
 			failed.Add(1)
 			t.Errorf("seed %d: %v", seed, r.Failure)
@@ -66,7 +68,7 @@ func TestSeeds(t *testing.T) {
 					run(Accusing + seed)
 					run(Rising + seed)
 				}
-				if seed%20 == 10 && seed < Bounded {
+				if seed%20 == 10 && seed < Bounded && *format == 0 {
 					run(Switching + seed)
 					run(Unswitched + seed)
 					run(Unswitched + Rising + seed)
@@ -126,7 +128,7 @@ func TestReplay(t *testing.T) {
 // In the others, liars' grants from before a change of vouchers took the place of honest ones at a relay.
 func TestSeedsThatOnceFailed(t *testing.T) {
 	for _, seed := range []uint64{4249, 101569, 103873, 104047, 73003293, 81022306} {
-		for _, r := range []Result{runInFormat3(seed), Run(seed, nil)} {
+		for _, r := range []Result{runIn(3, seed), Run(seed, nil)} {
 			if r.Failure != nil {
 				t.Errorf("seed %d: %v", seed, r.Failure)
 			}
@@ -134,12 +136,12 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 	}
 }
 
-// runInFormat3 runs a seed that was found when logs began in that format.
-func runInFormat3(seed uint64) Result {
+// runIn is Run with the log beginning in a format, unless the seed gives one.
+func runIn(format, seed uint64) Result {
 	w := newWorld(seed, nil)
 	return w.play(func() {
 		s := scenarioFor(seed, w.rng)
-		s.Format = 3
+		s.Format = cmp.Or(s.Format, format)
 		w.populate(s)
 		w.storm()
 		w.calm()

@@ -31,8 +31,12 @@ func TestWeakened(t *testing.T) {
 			if !*weaken {
 				return
 			}
+			format := uint64(3)
+			if strings.HasPrefix(file.Name, "format-4-") {
+				format = 4
+			}
 			run := func(args ...string) []byte {
-				args = append([]string{"test", "-vet=off", "-timeout=0", "-overlay", overlay, "."}, args...)
+				args = append([]string{"test", "-vet=off", "-timeout=0", "-overlay", overlay, ".", "-format", strconv.FormatUint(format, 10)}, args...)
 				out, _ := exec.CommandContext(t.Context(), "go", args...).CombinedOutput()
 				return out
 			}
@@ -53,7 +57,7 @@ func TestWeakened(t *testing.T) {
 				t.Fatalf("seeds %s broke none of: %s\n%.600s", *seedRange, promises, out)
 			}
 			t.Logf("%s", caught[0])
-			if r := Run(must(strconv.ParseUint(string(caught[1]), 10, 64)), nil); r.Failure != nil {
+			if r := runIn(format, must(strconv.ParseUint(string(caught[1]), 10, 64))); r.Failure != nil {
 				t.Errorf("that seed fails with the rule in force too: %v", r.Failure)
 			}
 		})
