@@ -76,11 +76,29 @@ func TestACertificateRemovesOnlyWhatAllItsSignersNamed(t *testing.T) {
 	o := orgIn(4)
 	d, other := newDevice(t, o, laptop), newDevice(t, o, gateway)
 	news := d.take(orders(o.Order(keys(o, phone, tablet), o.Admins[:4]...), o.Order(keys(o, phone), o.Admins[4])))
+	slices.Reverse(news.Urgent.Removals[0]) // the longer list first
 	other.take(news.Urgent)
 	other.expectBarred(true, o.Key(phone))
 	other.expectBarred(false, o.Key(tablet))
 	other.take(orders(o.Order(keys(o, tablet), o.Admins[8])))
 	other.expectBarred(true, o.Key(tablet))
+}
+
+func TestAnEntryThatWasPassedByCannotHideWhatItRemoves(t *testing.T) {
+	o := orgIn(4)
+	d, hidden := newDevice(t, o, laptop), chaintest.Child(o.Head, o.Remove(phone)).Entry
+	hidden.Header.Removes = wire.Hash{}
+	d.change(o, addition(o, "one"))
+	d.refuse(records(o.Vote(hidden, o.Admins[8])), chain.ErrInvalid)
+}
+
+func TestARemovalBehindAProposedSwitchStaysInFormat3(t *testing.T) {
+	o := orgIn(3)
+	d, proposed := newDevice(t, o, laptop), chaintest.Child(o.Head, o.Change(roster.Change{Format: 4}))
+	news := d.take(records(o.Vote(proposed.Entry, o.Admins[0]), o.Vote(chaintest.Child(proposed, o.Remove(phone)).Entry, o.Admins[:5]...)))
+	if len(news.Urgent.Orders) != 1 || len(news.Urgent.Removals)+len(d.Export(false).Removals) > 0 {
+		t.Fatalf("it passes on %+v", news.Urgent)
+	}
 }
 
 func TestSignaturesThatShareAMessageAreNoCertificate(t *testing.T) {

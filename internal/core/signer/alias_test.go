@@ -19,7 +19,7 @@ func (w *world) edit(device string, e roster.MemberEdit) roster.Change {
 
 // withdrawnSubnet leaves the first clinic with unique addresses that lead nowhere.
 func withdrawnSubnet(t *testing.T) *world {
-	w := newWorld(t, 1, 0)
+	w := newWorldIn(t, 3, 1, 0)
 	w.land(w.edit("clinic-1-gateway", roster.MemberEdit{AddRoutes: sharedNumbers}), 1)
 	w.land(w.edit("clinic-1-gateway", roster.MemberEdit{DropRoutes: sharedNumbers}), 1)
 	return w
@@ -89,7 +89,7 @@ func TestARemovedGatewayLeavesOnlyTheUniqueAddressesThatItHad(t *testing.T) {
 func TestASpareInTwoNetworksTakesOverARemovedGatewaysSubnetUntilItIsReleased(t *testing.T) {
 	const gateway, spare = "clinic-1-device-1", "clinic-2-device-1"
 	for released, want := range map[bool]error{false: nil, true: roster.ErrTaken} {
-		w := newWorld(t, 1, 0)
+		w := newWorldIn(t, 3, 1, 0)
 		w.land(w.edit(spare, roster.MemberEdit{Join: []string{"clinic-1"}}), 1)
 		w.land(w.edit(gateway, roster.MemberEdit{AddRoutes: sharedNumbers}), 1)
 		if w.land(w.remove(gateway), 1); released {

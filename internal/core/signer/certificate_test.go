@@ -175,3 +175,18 @@ func TestClosingIsOfferedUntilItWaits(t *testing.T) {
 		t.Fatalf("approving all does not land %s", id)
 	}
 }
+
+func TestOneDevicesReasonIsNotGivenForAnother(t *testing.T) {
+	w := inFormat(t, 4)
+	c := w.remove(texted)
+	for _, device := range []string{texted, laptop} { // either may come first on the list
+		c.Reason, c.Remove = "left on a bus", w.remove(device).Remove
+		at := w.mesh.Clone()
+		delete(w.records, 1)
+		w.propose(1, at, c)
+		both := w.removeAll(texted, laptop)
+		if w.propose(1, at, both); at.Reason(both.Remove[0]) == at.Reason(both.Remove[1]) {
+			t.Errorf("both have the reason %q", at.Reason(both.Remove[0]))
+		}
+	}
+}

@@ -176,6 +176,9 @@ func ReadText(device *chain.Ledger, lines []string) (r Reading, err error) {
 	if !joined.Empty() {
 		r.Bundles = slices.Insert(r.Bundles, 0, joined)
 	}
+	if len(r.Bundles)+len(r.LeftOut) == 0 && len(t.named.authorities) > 0 {
+		return r, fmt.Errorf("%w: this line only names the admins; import it together with a signature's line", chain.ErrMissing)
+	}
 	if len(r.Bundles) == 0 {
 		return r, cmp.Or(append(r.LeftOut, errNoOrder)...)
 	}

@@ -246,7 +246,7 @@ func (r *Reading) addLoose(l *chain.Ledger, o chain.Order) {
 		switch {
 		case present.Has(s.Admin):
 		case s.Under != nil && s.Under.Position > present.Position:
-			r.LeftOut = append(r.LeftOut, fmt.Errorf("%w: this device does not know admin %s yet, whose signature counts only if you import all the messages together",
+			r.LeftOut = append(r.LeftOut, fmt.Errorf("%w: this device does not know admin %s yet, whose signature counts only in one import with a quorum of the admins whom it does know",
 				chain.ErrMissing, s.Admin.Short()))
 		default:
 			r.LeftOut = append(r.LeftOut, errFormerAdmin)

@@ -290,5 +290,8 @@ func (s *sitting) sign(ctx context.Context, d decision, o signer.Options) (resul
 	if errors.Is(err, wire.ErrReplayed) || errors.Is(err, wire.ErrOlder) {
 		err = nil // the log got there first
 	}
+	if errors.Is(err, wire.ErrMalformed) { // this key has seen the switch to a format that the daemon cannot read
+		return result, outcome, withNext(err, "the signatures are kept; upgrade this device's daemon, and run this again")
+	}
 	return result, outcome, withNext(err, "the signatures are kept, and the next 'qmesh approve' sends them again")
 }

@@ -204,8 +204,9 @@ func (o *oracle) checkBar(l *chain.Ledger, began wire.Hash, key wire.Key, who st
 		}
 	}
 	for _, n := range l.Nodes() {
-		if o.certifies() && n.Quorate() && slices.Contains(n.Removes, key) && n.Header.Admins != l.Head().AdminsEntry() {
-			return // checkVotes judges it
+		meant := filter(n.Votes, func(v chain.Vote) bool { return !o.heardNo(l, o.no, v.Admin, key) })
+		if o.certifies() && len(meant) >= n.Judges().K && slices.Contains(n.Removes, key) {
+			return
 		}
 	}
 	// In format 3 a signature on several keys stands whole if it is part of a complete order against one. A reseat has its own rules.

@@ -26,7 +26,7 @@ func (s *Signer) sign(keys []wire.Key, at uint32) (chain.Order, error) {
 	if under == nil {
 		return chain.SignOrder(scope, s.key, keys, s.heardOn(keys)...)
 	}
-	return chain.Statement{Keys: keys, Under: under, Time: at, Heard: s.heardOn(keys), Reason: s.reasonFor(keys[0])}.Sign(scope, s.key)
+	return chain.Statement{Keys: keys, Under: under, Time: at, Heard: s.heardOn(keys), Reason: s.reasonFor(keys)}.Sign(scope, s.key)
 }
 
 func (s *Signer) heardOn(keys []wire.Key) chain.Heard {
@@ -36,10 +36,10 @@ func (s *Signer) heardOn(keys []wire.Key) chain.Heard {
 	return s.Ledger.HeardOn(s.Self, keys, nil)
 }
 
-// reasonFor returns the reason in the last removal of a key that the owner approved with one.
-func (s *Signer) reasonFor(key wire.Key) string {
+// reasonFor returns the reason in the last removal of all of some keys that the owner approved with one.
+func (s *Signer) reasonFor(keys []wire.Key) string {
 	for _, a := range slices.Backward(s.Record.Approved) {
-		if c := &a.Change; c.Reason != "" && roster.CheckReason(c.Reason) == nil && slices.Contains(c.Remove, key) {
+		if c := &a.Change; c.Reason != "" && roster.CheckReason(c.Reason) == nil && len(lists.Without(keys, c.Remove)) == 0 {
 			return c.Reason
 		}
 	}
