@@ -16,7 +16,7 @@ kept two lists on disk and ran two timers. Every patch added evidence, and a tes
 
 ## The rule
 
-What the log fences is closed. Only a gateway's proof or the owner's word opens it. The word is `qmesh local`, a small file in the state directory,
+What the log fences is closed. Only a gateway's proof, what that proof has shown, or the owner's word opens it. The word is `qmesh local`, a small file in the state directory,
 so that the boot guard, the watch and the daemon all obey it. A flag of `qmesh up` would have needed a restart and an edit of the unit's settings, by someone who has no DNS.
 
 ## Resolvers
@@ -32,6 +32,10 @@ The cost is real: a laptop at a home with its clinic's numbers asks the clinic's
 
 Closing also made a new fault, which would have been worse than the leak. A laptop that knows its hubs by name could not find them, and would hear of no removal.
 So the daemon asks a withheld resolver itself, from the marked socket that the guards pass. It knows that a resolver is withheld because the kernel picks another source address with the mark than without it.
+
+An independent tester (a model) found a second fault. A proof ends when its gateway is removed, and at a reboot, so removing a stolen gateway took DNS from every computer at its clinic.
+I had seen the reboot and written it down as a cost, and had missed the removal. A machine now remembers the router's MAC from each proof, and asks the clinic's resolver on a link where that MAC answers.
+A MAC can be copied by someone who has been at the clinic, so it opens DNS alone, on that link, and only while a process watches for a move.
 
 ## A gateway's subnets
 

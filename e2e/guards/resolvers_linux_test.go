@@ -74,6 +74,43 @@ func TestAResolverWithAClinicsAddressIsLocalOnlyOnTheOwnersWord(t *testing.T) {
 	}
 }
 
+func TestAClinicKeepsItsResolverWithoutItsGateway(t *testing.T) {
+	t.Parallel()
+	ns.Need(t, "nft")
+	m := ns.NewMesh(t, 1)
+	stolen, pc, clinic, home := m.Join("stolen", "clinic"), m.Join("pc", "clinic"), newHome(t, m), newHome(t, m)
+	clinic.goHome(pc)
+	stolen.Plug(clinic.lan, "192.168.1.2/24")
+	m.Change("route", "add", "stolen", "192.168.1.0/24")
+	awaitFenced(pc, "places")
+	onlyDNS := func() {
+		t.Helper()
+		pc.Await("the proof to be missed", rig.Warns("has not proved itself"))
+		rig.MustEcho(t, pc.Host, "udp", "192.168.1.1:53", 100)
+		rig.MustEcho(t, pc.Host, "tcp", "192.168.1.1:53", 100)
+		awaitGreeter(t, pc.Host, "192.168.1.1:104", aRefusal)
+	}
+	m.Forget(stolen)
+	m.Change("remove", "stolen")
+	onlyDNS()
+	reboot(pc)
+	pc.Shell("ip link set eth1 down; ip link set eth1 up; ip route add default via 192.168.1.1")
+	pc.Qmesh("guard")
+	mustBeRefused(t, pc.Host, "192.168.1.1:53") // nothing would notice a move
+	pc.Up()
+	onlyDNS()
+
+	clear := rig.Counter(home.router, "prerouting", "th dport 53")
+	clinic.lan.Shell("ip link set port2 netns " + home.lan.PID() + " name cable")
+	home.lan.Shell("ip link set cable master bridge0 up")
+	pc.Await("the advice", rig.Warns("qmesh local dns"))
+	greet(t, pc.Host, ":104")
+	sendFrom(pc.Host, 0, "192.168.1.1:53")
+	if awaitGreeter(t, home.router, "192.168.1.50:104", "pc"); clear() != 0 {
+		t.Error("a home with the same numbers was asked")
+	}
+}
+
 // The laptop knows its hub only by name, and the hub has moved.
 func TestADaemonFindsItsHubThroughAResolverThatTheGuardsKeepInTheMesh(t *testing.T) {
 	t.Parallel()

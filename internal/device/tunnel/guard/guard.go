@@ -202,6 +202,7 @@ func (g *Guards) update() (pause time.Duration) {
 		Learned: g.keep(g.Learned()), SignIn: g.signIn.current(g.cfg.Clock.Now(), g.local),
 	}
 	s.Proofs, s.Pending = prove(g.asker, s.Proofs, layout, g.cfg.View(), g.local)
+	s.Familiar = familiar(s.Learned, g.local)
 	obstacles := g.enforce(s)
 	g.inForce.Store(new(g.plan))
 	if was := g.learned.Swap(&s.Learned); !reflect.DeepEqual(*was, s.Learned) {

@@ -66,6 +66,40 @@ func followProof(p netplan.Proof, n netplan.Neighbourhood) (_ netplan.Proof, sta
 	return p, mac == p.RouterMAC
 }
 
+// maxPlaces is enough for a laptop that tours a region's clinics.
+const maxPlaces = 32
+
+// keepPlaces adds the proofs that know a router which no place has.
+func keepPlaces(places, proofs []netplan.Proof) []netplan.Proof {
+	for _, p := range proofs {
+		same := func(place netplan.Proof) bool {
+			return place.Hosts == p.Hosts && place.Router == p.Router && place.RouterMAC == p.RouterMAC
+		}
+		if p.RouterMAC != "" && !p.StandIn && !slices.ContainsFunc(places, same) { // a stand-in may be a laptop, which goes home too
+			places = append(slices.Clip(places), p)
+		}
+	}
+	return places[max(len(places)-maxPlaces, 0):]
+}
+
+// familiar returns the unproved networks on which the router of a place answers with its MAC. Anyone who has
+// been at the clinic could copy that, so it opens only DNS. But no home or hotel has it by chance.
+func familiar(known netplan.Learned, n netplan.Neighbourhood) (found []netplan.Network) {
+	for _, place := range known.Places {
+		if !slices.ContainsFunc(n.NameServers, place.Hosts.Contains) {
+			continue
+		}
+		for _, local := range n.Rivals(place.Hosts) {
+			here := netplan.Network{Prefix: place.Hosts, Link: local.Link, Own: local.Own}
+			proved := slices.ContainsFunc(known.Proofs, func(p netplan.Proof) bool { return p.Network() == here })
+			if !proved && local.Attached() && routerMAC(local.Link, place.Router) == place.RouterMAC {
+				found = append(found, here)
+			}
+		}
+	}
+	return found
+}
+
 // prove asks about each guess that has no proof, and drops the proofs of gateways that no longer carry those hosts.
 func prove(asker *onlink.Asker, proofs []netplan.Proof, l *policy.Layout, v *view.View, n netplan.Neighbourhood) (_ []netplan.Proof, pending []netplan.Network) {
 	self, admitted := v.Member(v.Self)

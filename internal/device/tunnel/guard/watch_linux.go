@@ -55,11 +55,11 @@ func Watch(ctx context.Context, load func() (netplan.Fence, hostconf.Settings), 
 		k.follow(f)
 		k.look()
 		learned = k.keep(learned)
-		k.enforce(netplan.Situation{Learned: learned, Settings: settings})
+		k.enforce(netplan.Situation{Learned: learned, Familiar: familiar(learned, k.local), Settings: settings})
 		warn(k.problems)
 		return k.pause()
 	})
-	if learned.Proofs != nil && !k.relieved() { // nobody will watch their links
+	if len(learned.Proofs)+len(k.plan.Live) > 0 && !k.relieved() { // nobody will watch their links
 		k.enforce(netplan.Situation{Settings: k.situation.Settings})
 	}
 	return h.close()

@@ -198,7 +198,11 @@ func (s side) neighbour(n netplan.Neighbour) phrase {
 
 // opening matches the packets of an opening whose far end is on this side.
 func (s side) opening(o netplan.Opening) phrase {
-	return rule(s.host(o.Host), proto(o.Proto), s.port(o.Port), s.opposite().port(o.OwnPort))
+	var link phrase
+	if o.Link != 0 {
+		link = s.linkAt(o.Link)
+	}
+	return rule(link, s.host(o.Host), proto(o.Proto), s.port(o.Port), s.opposite().port(o.OwnPort))
 }
 
 func (s side) portInto(register uint32) expr.Any {

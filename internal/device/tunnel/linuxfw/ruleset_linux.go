@@ -186,7 +186,7 @@ func (r ruleset) openings(s side) (rules []phrase) {
 	if !r.live {
 		return append(rules, rule(hasMark(passMark), setMark(0), accept))
 	}
-	rules = append(rules, r.pass(s, r.SignIn)...)
+	rules = append(rules, r.pass(s, r.Live)...)
 	for _, local := range r.Proved {
 		rules = append(rules, rule(s.hosts(local.Prefix), s.linkAt(local.Link.Index), setMark(passMark), accept))
 	}

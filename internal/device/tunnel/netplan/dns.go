@@ -11,8 +11,8 @@ import (
 	"qmesh/internal/core/policy"
 )
 
-// keepNameServers opens DNS to a fenced address only on the owner's word. Nothing on the
-// machine shows whether 192.168.1.1 is meant as the home's router or as the clinic's server.
+// keepNameServers opens DNS to a fenced address only on the owner's word, or at the clinic. The
+// address does not show whether 192.168.1.1 is meant as the home's router or as the clinic's server.
 func (p *Plan) keepNameServers(n Neighbourhood, s Situation, fenced, ranges *netipx.IPSet) {
 	servers := slices.Clone(n.NameServers)
 	for _, local := range s.Settings.DNS { // a program may have a server of its own, and at boot the machine has none yet
@@ -25,21 +25,30 @@ func (p *Plan) keepNameServers(n Neighbourhood, s Situation, fenced, ranges *net
 		switch {
 		case !fenced.Contains(server) || n.owns(server):
 		case s.Settings.OpensDNS(server) && server != p.Resolver:
-			p.NameServers = append(p.NameServers, Opening{server, policy.UDP, 0, 53}, Opening{server, policy.TCP, 0, 53}, Opening{server, policy.TCP, 0, 853})
+			p.NameServers = append(p.NameServers, dnsTo(server, 0)...)
 		case ranges.Contains(server) && !n.onLink(server): // it is named by its mesh address, which nothing here has
 		default:
-			p.withhold(server, s.Pending)
+			p.withhold(server, s)
 		}
 	}
 }
 
-func (p *Plan) withhold(server netip.Addr, pending []Network) {
+func dnsTo(server netip.Addr, link int) []Opening {
+	return []Opening{{server, policy.UDP, 0, 53, link}, {server, policy.TCP, 0, 53, link}, {server, policy.TCP, 0, 853, link}}
+}
+
+// withhold keeps a name server in the mesh, unless the machine is at that server's clinic. A clinic must not lose its DNS with its gateway.
+func (p *Plan) withhold(server netip.Addr, s Situation) {
 	hasIt := func(local Network) bool { return local.Prefix.Contains(server) }
 	if slices.ContainsFunc(p.Proved, hasIt) {
 		return
 	}
+	if at := slices.IndexFunc(s.Familiar, hasIt); at >= 0 {
+		p.Live = append(p.Live, dnsTo(server, s.Familiar[at].Link.Index)...)
+		return
+	}
 	p.Withheld = append(p.Withheld, server)
-	if !slices.ContainsFunc(pending, hasIt) {
+	if !slices.ContainsFunc(s.Pending, hasIt) {
 		p.warn("the name server %s has an address of the mesh's, so this machine asks it only through the tunnel. "+
 			"If you mean the local network's server, run 'qmesh local dns %[1]s'", server)
 	}

@@ -36,6 +36,8 @@ func (f Fence) Empty() bool { return len(f.Pools) == 0 }
 // Learned is what the machine's links have shown. It passes from the daemon to the watch, and to the next daemon.
 type Learned struct {
 	Proofs []Proof `json:"proofs,omitempty"`
+	// Places are the latest proofs that knew their router's MAC. They outlast a reboot and their gateway.
+	Places []Proof `json:"places,omitempty"`
 }
 
 // A Proof says that a gateway has answered for some of its hosts on a link. It lasts while the machine stays on that link.

@@ -47,9 +47,9 @@ type Plan struct {
 	Forwards        bool
 	Guests, Uplinks []int
 	Since           policy.Since
-	// These last only while a process keeps them: a sign-in, the daemon's own ports,
+	// These last only while a process keeps them: a sign-in and DNS on a familiar LAN, the daemon's own ports,
 	// and the subnets whose gateways have proved themselves on a link, the machine's preferred link first.
-	SignIn          []Opening
+	Live            []Opening
 	Port, ProofPort uint16
 	Proved          []Network
 	// Resolver answers for Suffix, unless it is zero.
@@ -85,6 +85,8 @@ type Opening struct {
 	Host          netip.Addr
 	Proto         uint8
 	OwnPort, Port uint16
+	// Link is the index of the only link that it is open on.
+	Link int
 }
 
 // A Situation is what only a running process knows.
@@ -92,6 +94,8 @@ type Situation struct {
 	// Port is the daemon's own UDP port, and ProofPort the one on which a gateway hears questions.
 	Port, ProofPort uint16
 	Learned
+	// Familiar are the networks that have no proof now, but the same router as one of the Places.
+	Familiar []Network
 	// Pending are the networks whose proofs may yet be on the way.
 	Pending  []Network
 	SignIn   []Opening
@@ -111,7 +115,7 @@ func New(f Fence, n Neighbourhood, s Situation) Plan {
 	fenced, ranges := f.enclose(n)
 	p := Plan{
 		Address: f.Address, Off: !f.Address.IsValid() || n.uses(f.Address), Fenced: fenced.Prefixes(), Ranges: ranges.Prefixes(),
-		Resolver: f.Resolver, Suffix: f.Suffix, Spare: f.Resolver.Prev(), SignIn: s.SignIn, Port: s.Port, ProofPort: s.ProofPort,
+		Resolver: f.Resolver, Suffix: f.Suffix, Spare: f.Resolver.Prev(), Live: slices.Clip(s.SignIn), Port: s.Port, ProofPort: s.ProofPort,
 		Served: f.Served, Forwards: n.Forwards, Since: f.Since,
 		Unsure: f.Unsure, Routers: slices.DeleteFunc(slices.Clone(n.Routers), func(a netip.Addr) bool { return !fenced.Contains(a) && !f.Unsure }),
 	}

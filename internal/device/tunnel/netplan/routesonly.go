@@ -14,7 +14,7 @@ func (p Plan) WholeHostRoutes() []netip.Prefix {
 	for _, local := range p.Proved {
 		b.RemovePrefix(local.Prefix)
 	}
-	for _, o := range slices.Concat(p.NameServers, p.SignIn) {
+	for _, o := range slices.Concat(p.NameServers, p.Live) {
 		b.Remove(o.Host)
 	}
 	set, _ := b.IPSet() // it leaves out a host that is zero

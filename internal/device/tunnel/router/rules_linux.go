@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -31,7 +32,7 @@ const usualPriority = 30
 //	from ADDRESS or a served subnet: goto middle
 //	DHCP, and the neighbours' flows: goto last
 //	middle: lookup fence suppress_prefixlength 32
-//	a sign-in, this machine's own from the daemon's port, and from a proved subnet: goto last
+//	the live openings, this machine's own from the daemon's port, and from a proved subnet: goto last
 //	lookup proved
 //	lookup fence
 //
@@ -98,15 +99,15 @@ type selector func(*netlink.Rule)
 
 func all(*netlink.Rule) {}
 
-// whileKept adds the rule that ends what follows it with the daemon, and the sign-in.
+// whileKept adds the rule that ends what follows it with the daemon, and the openings that must end so.
 func (l *ruleList) whileKept(some selector) {
 	if l.daemon {
 		l.add(some, func(r *netlink.Rule) { r.Table, r.SuppressPrefixlen = fenceTable, 32 })
 	}
 	var selected netlink.Rule
-	if some(&selected); selected.IPProto != unix.IPPROTO_UDP { // a sign-in is for TCP
-		l.open(l.plan.SignIn, some)
-	}
+	some(&selected)
+	excluded := func(o netplan.Opening) bool { return selected.IPProto != 0 && selected.IPProto != int(o.Proto) }
+	l.open(slices.DeleteFunc(slices.Clone(l.plan.Live), excluded), some)
 }
 
 func (l *ruleList) lookUp(some selector) {
@@ -145,7 +146,7 @@ func (l *ruleList) add(parts ...func(*netlink.Rule)) {
 func (l *ruleList) open(openings []netplan.Opening, some selector) {
 	for _, o := range openings {
 		l.add(some, func(r *netlink.Rule) {
-			r.Goto, r.IPProto, r.Sport, r.Dport = l.last, int(o.Proto), onePort(o.OwnPort), onePort(o.Port)
+			r.Goto, r.IPProto, r.Sport, r.Dport = l.last, int(o.Proto), cmp.Or(onePort(o.OwnPort), r.Sport), onePort(o.Port)
 			if o.Host.IsValid() {
 				r.Dst = netipx.PrefixIPNet(netplan.Single(o.Host))
 			}
