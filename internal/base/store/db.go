@@ -44,6 +44,7 @@ const maxGrowth = 1 << 20
 // slow or full disk never holds up a removal.
 type DB struct {
 	dir    string
+	name   string
 	bolt   *bbolt.DB
 	synced func(seq uint64, err error)
 	wake   chan struct{}
@@ -85,7 +86,7 @@ func Open(name string, patience time.Duration, synced func(seq uint64, err error
 	case err == nil && info.Size() == 0: // bbolt would take it for a new database
 		err = fmt.Errorf("%w: the file is empty", wire.ErrDamaged)
 	}
-	db := &DB{dir: filepath.Dir(name), synced: synced, writeFile: os.WriteFile, wake: make(chan struct{}, 1), stop: make(chan struct{}), done: make(chan error, 1)}
+	db := &DB{dir: filepath.Dir(name), name: name, synced: synced, writeFile: os.WriteFile, wake: make(chan struct{}, 1), stop: make(chan struct{}), done: make(chan error, 1)}
 	if err == nil {
 		db.mapped = mapBytes(name)
 		err = guard(func() error { return db.open(name, patience) })

@@ -88,7 +88,9 @@ func (id *Identity) Reinvite(dir string, in Invitation) error {
 // rewrite keeps the file itself, and makes no other. The desk's service hides
 // it with a mount, which the kernel would drop if the file were replaced.
 func (id *Identity) rewrite(dir string) error {
-	f, err := os.OpenFile(filepath.Join(dir, IdentityFile), os.O_WRONLY, 0)
+	name := filepath.Join(dir, IdentityFile)
+	_ = os.Chmod(name, 0o600) // its owner may have made it read-only, and the opening reports what else is wrong
+	f, err := os.OpenFile(name, os.O_WRONLY, 0)
 	if err != nil {
 		return err
 	}

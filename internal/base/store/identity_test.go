@@ -16,9 +16,13 @@ func TestAnIdentityStaysTheSameFile(t *testing.T) {
 	held, err := os.Open(name) // so that its inode is not reused
 	check(t, err)
 	defer held.Close()
+	check(t, os.Chmod(name, 0o400))
 	check(t, id.Reinvite(dir, Invitation{Position: 7}))
 	before, _ := held.Stat()
 	after, _ := os.Stat(name)
+	if after.Mode()&0o200 == 0 {
+		t.Error("it is still read-only, so only root could have written it")
+	}
 	if text, _ := os.ReadFile(name); !os.SameFile(before, after) || string(text) != string(id.encode()) {
 		t.Error("the file was replaced, or does not hold just the new identity")
 	}

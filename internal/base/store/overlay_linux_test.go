@@ -20,6 +20,7 @@ func TestADatabaseUnderAnOverlayThatLostItsUpperLayerIsACopy(t *testing.T) {
 		check(t, db.Close())
 		return origin
 	}
+	var chmod bool // as a boot script may, which brings the file into the upper layer
 	boot := func(upper string) Origin {
 		for _, dir := range []string{"up", "work"} {
 			check(t, os.MkdirAll(filepath.Join(upper, dir), 0o700))
@@ -28,6 +29,9 @@ func TestADatabaseUnderAnOverlayThatLostItsUpperLayerIsACopy(t *testing.T) {
 			t.Skipf("no overlay can be mounted: %v", err)
 		}
 		defer func() { check(t, unix.Unmount(merged, unix.MNT_DETACH)) }()
+		if chmod {
+			check(t, os.Chmod(filepath.Join(merged, DatabaseFile), 0o600))
+		}
 		return run(merged)
 	}
 	memory := func() string {
@@ -43,7 +47,9 @@ func TestADatabaseUnderAnOverlayThatLostItsUpperLayerIsACopy(t *testing.T) {
 	if boot(upper); boot(upper) != Original {
 		t.Error("an overlay that kept its upper layer counts as a copy")
 	}
-	if boot(memory()) != Copy {
-		t.Error("the state that the card held before passes for the newest")
+	for _, chmod = range []bool{false, true} {
+		if boot(memory()) != Copy {
+			t.Errorf("with chmod %t, the state that the card held before passes for the newest", chmod)
+		}
 	}
 }

@@ -55,6 +55,9 @@ func (db *DB) Origin() (Origin, error) {
 	if err = errors.Join(err, listErr); named == nil && len(stamps) == 0 {
 		return Unstamped, err
 	}
+	if db.reborn() {
+		return Copy, err
+	}
 	if len(stamps) > 1 {
 		db.Restamp()
 	}
@@ -79,6 +82,17 @@ func (db *DB) openNewest(name string, flag int, mode fs.FileMode) (*os.File, err
 	}
 	return f, err
 }
+
+// bornKey holds when the database's own file was made, as of the newest stamp.
+const bornKey = "stamp/born"
+
+// reborn reports whether an overlay has made a new file of the database before it was opened, as at a chmod.
+func (db *DB) reborn() bool {
+	born, _ := db.Get(bornKey) // Open has verified every record
+	return born != nil && string(born) != db.born() && onOverlay(db.name)
+}
+
+func (db *DB) born() string { return Born(db.name).UTC().String() }
 
 // Restamp has the next commit replace the stamp, so that every earlier state of the database is a Copy.
 func (db *DB) Restamp() { db.restamp.Store(true) }
@@ -119,9 +133,11 @@ func (db *DB) newStamp() (overdue bool) {
 		db.Restamp()
 		return true
 	}
+	born := db.born()
 	db.mu.Lock()
 	defer db.mu.Unlock()
 	db.pending.Put(stampKey, next.record)
+	db.pending.Put(bornKey, []byte(born))
 	db.fresh = next
 	return false
 }
