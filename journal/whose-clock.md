@@ -54,6 +54,7 @@ A device cannot tell "the clocks were right and are now slow" from "they were fa
 The last two cover each other, except for an access that ends during a power cut after which the clocks resume where they stopped. Nothing in the mesh knows that time.
 
 The log's date is the earliest that the head's votes state, so it is ahead only if a whole quorum's clocks are. Only the head counts, so the next entry corrects it.
+A tester showed the price with a sole admin whose clock was two days fast: a rebooted server refused a valid locum, and nothing said why. That looks just like vouchers that are two days slow, so the rule stays, and `status` now names both causes.
 
 My first plan stored an expiry once the agreed date had passed it. But that date errs on the late side: a liar's stands if nobody else answers. The liar could then have ended every access for good.
 An expiry is now stored only by the M-th latest grant, counted from its arrival, which is never ahead of an honest voucher. `TestALiarEndsNoAccessForGood` shows that.

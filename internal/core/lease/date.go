@@ -60,6 +60,8 @@ type calendar struct {
 	clocks map[wire.Key]origin
 	grants []dating
 	agreed origin
+	// told is the vouchers' last date, even if the log ruled it out.
+	told origin
 	// doubt is the most by which a slow grant or a liar can have put agreed ahead of the honest vouchers.
 	doubt origin
 	// dispute is nil unless the grants disagree, and are too few to outvote liars.
@@ -151,7 +153,7 @@ func (c *calendar) granted(w word, now time.Duration, m int) {
 
 // accept takes the vouchers' date, unless the log shows that their clocks have not been set.
 func (c *calendar) accept(claimed, sure origin) {
-	if claimed >= c.logged-unsetGap {
+	if c.told = claimed; claimed >= c.logged-unsetGap {
 		c.agreed, c.doubt = claimed, max(claimed-sure, 0)
 	}
 }
@@ -162,6 +164,14 @@ func (c *calendar) inForce() origin {
 		return 0
 	}
 	return max(c.agreed, c.logged)
+}
+
+// logAhead returns by how much the log's date is ahead of the vouchers', in whole minutes.
+func (c *calendar) logAhead() time.Duration {
+	if c.told == 0 || c.logged < c.told {
+		return 0
+	}
+	return time.UnixMilli(int64(c.logged)).Sub(time.UnixMilli(int64(c.told))).Truncate(time.Minute)
 }
 
 // dateRetry returns the longest gap after a renewal. One that brought no date is soon repeated, since clocks are soon set.

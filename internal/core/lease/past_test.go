@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -126,4 +127,20 @@ func TestALiarEndsNoAccessForGood(t *testing.T) {
 	move(0, d)
 	w.Run(long / 10)
 	w.wantLocum(t, time.Hour, false)
+}
+
+func TestALogThatIsDatedAheadIsNamedUntilTheNextEntry(t *testing.T) {
+	w := newWorld(t, 7, 3, short)
+	w.giveAccess(14 * day)
+	d := w.laptop(2)
+	warnings := func() string { return strings.Join(d.keeper.Status(d.now()).Warnings(), "\n") }
+	w.signed = w.signed.Add(2 * day)
+	w.powerCut(time.Minute, 0)
+	if w.Run(time.Minute); !strings.Contains(warnings(), "is dated 47h5") {
+		t.Errorf("it warns %q", warnings())
+	}
+	w.giveAccess(14 * day)
+	if w.Run(time.Minute); warnings() != "" || d.refusesLocum() {
+		t.Errorf("after the next entry it warns %q, and refuses the locum: %t", warnings(), d.refusesLocum())
+	}
 }

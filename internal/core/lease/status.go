@@ -63,6 +63,8 @@ type Status struct {
 	Restored bool `json:"restored,omitempty"`
 	// Muster says what a restored sole voucher waits for, if anything.
 	Muster string `json:"muster,omitempty"`
+	// LogAhead is by how much the newest entry is dated ahead of the vouchers' clocks.
+	LogAhead time.Duration `json:"-"`
 	// Need is M.
 	Need int `json:"need"`
 	// Tolerates is how many lying vouchers cannot prolong the lease, even with
@@ -83,7 +85,7 @@ func (k *Keeper) Status(now clock.Time) Status {
 	k.Fill(&v)
 	s := Status{
 		State: Lapsed, Left: max(k.holder.end-now.Boot, 0), Length: a.Lease, Settling: !v.Settled(now), Restored: k.cfg.Restored && k.holder.lapsed(),
-		Need: a.M(), Tolerates: min(a.M()-1, a.F()), Vouchers: len(a.Vouchers), Voucher: k.facts.counts(k.self),
+		Need: a.M(), Tolerates: min(a.M()-1, a.F()), Vouchers: len(a.Vouchers), Voucher: k.facts.counts(k.self), LogAhead: k.calendar.logAhead(),
 	}
 	if s.Muster = k.musterNotice(); v.Leased(now) {
 		s.State, s.Ending = Valid, s.Left <= k.warnAt()
@@ -118,6 +120,10 @@ func (s Status) summary() string {
 func (s Status) Warnings() (warnings []string) {
 	if !s.Settling && (s.State == Lapsed || s.Ending) {
 		warnings = append(warnings, s.summary())
+	}
+	if s.LogAhead >= 10*time.Minute {
+		warnings = append(warnings, fmt.Sprintf("the log's newest entry is dated %s ahead of the vouchers' clocks, so members that have an expiry may be refused: "+
+			"set the vouchers' clocks, or if those are right, set the admins' clocks and sign another change", s.LogAhead))
 	}
 	if s.Tolerates < s.Need-1 {
 		warnings = append(warnings, fmt.Sprintf("leases withstand %d lying vouchers, not %d: that takes %d vouchers, and there are %d",
