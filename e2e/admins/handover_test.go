@@ -34,6 +34,9 @@ func TestALowerQuorumCompletesNoRemovalUnseen(t *testing.T) {
 	rig.WantText(t, c.TrySign("admin1", desk, "approve", id).Stderr, warning)
 	c.stays(laptop)
 	c.each([]int{4, 5, 6, 7, 8, 9}, desk, "approve", id)
+	c.WaitStatus("the quorum falls", rig.AdminPatience, func(s api.Status) bool { return s.Thresholds.K == 5 }, desk)
+	c.stays(laptop)
+	c.as(5, desk, "remove", laptop)
 	c.goes(laptop, "vouchers")
 }
 

@@ -139,7 +139,7 @@ func TestThePageHidesNothingAndSaysItPlainly(t *testing.T) {
 	d.counts(queued, true)
 	d.counts(replacement, false)
 	d.Sign("admin2", atOffice, "approve", queued)
-	p.See("lands as soon as what is ahead of it does")
+	p.See("It waits behind change "+first, "Go to change "+first, "An approved change waits behind this one")
 
 	const reports = 25
 	for i := range reports {

@@ -223,6 +223,10 @@ func inMessages(b chain.Bundle) (bundles []chain.Bundle) {
 		}
 	}
 	for _, c := range b.Removals {
+		if len(wire.Encode(c)) > budget { // its signers padded their lists, which add up again at the reader
+			b.Orders = slices.Concat(b.Orders, c)
+			continue
+		}
 		for !pack(&p, &p.Removals, c) {
 			flush()
 		}

@@ -101,9 +101,13 @@ func (b *board) foresee(item *Item, r *roster.Roster) {
 	after, _ := r.Apply(c)
 	item.completes = b.Ledger.CompletedUnder(after.Authority())
 	var lines []string
+	when := ""
+	if after.Format() >= chain.CertificateFormat {
+		when = " at the next command of any of its signers"
+	}
 	for _, key := range item.completes {
-		lines = append(lines, fmt.Sprintf("cut off %s (key %s) for good, since %d admins have signed its removal and are then a quorum",
-			DeviceName(r, key), key.Short(), after.Authority().K))
+		lines = append(lines, fmt.Sprintf("cut off %s (key %s) for good%s, since %d admins have signed its removal and are then a quorum",
+			DeviceName(r, key), key.Short(), when, after.Authority().K))
 	}
 	item.Details = slices.Concat(lines, item.Details)
 	item.Summary = summarise(item.Details)
