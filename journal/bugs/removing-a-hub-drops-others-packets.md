@@ -4,13 +4,13 @@
 
 **Cause.** Packets for a barred relay were dropped in silence, until the tunnel doubted its route.
 
-**Fix.** The first such packet starts a search, and waits for it. It costs nothing. What has already left for the hub is still lost, as it must be.
+**Fix.** The first such packet starts a search, and waits for it. It costs nothing.
 
 **Test.** `TestATunnelLeavesARemovedRelayAndLosesNothing`.
 
 **The reproduction** still counts three lost packets. It deafens the hub with a firewall that also drops what the hub should relay, some 60 ms before the last signature.
 With those let in it lost none in three runs, and 17 without the fix.
 
-**What is left.** An independent tester (a model) of every promise removed relaying hubs with no firewall. About half of the removals lost 1 to 23 datagrams at 200 a second.
-Saving them means either taking packets from a removed key for a while, which the brief forbids, or keeping and repeating every relayed datagram, which would deliver some twice or late.
-`TestKnownBugWhatIsOnItsWayThroughARemovedRelayIsLost` shows it.
+**What was left.** An independent tester (a model) of every promise removed relaying hubs with no firewall. About half of the removals lost 1 to 23 datagrams at 200 a second.
+Saving them means either taking packets from a removed key for a while, which the brief forbids, or sending them again. [The sender now does that](../spare-ways.md#a-removed-relay), and WireGuard drops any second copy.
+`TestWhatWasOnItsWayThroughARemovedRelayIsSentAgain` shows it.

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 )
 
 // WriteFile replaces a file that only its owner can read. A crash leaves the
@@ -24,9 +25,21 @@ func CreateFile(name string, data []byte) error {
 	return publish(name, bytes.NewReader(data), claim)
 }
 
+func tempPrefix(name string) string { return "." + filepath.Base(name) + "." }
+
+// RemoveLeftovers deletes what killed processes left of their writes to a file. Nothing may be writing it meanwhile.
+func RemoveLeftovers(name string) {
+	entries, _ := os.ReadDir(filepath.Dir(name)) // what stays costs only its room
+	for _, e := range entries {
+		if strings.HasPrefix(e.Name(), tempPrefix(name)) {
+			_ = os.Remove(filepath.Join(filepath.Dir(name), e.Name()))
+		}
+	}
+}
+
 func publish(name string, data io.Reader, place func(temp, name string) error) error {
 	dir := filepath.Dir(name)
-	f, err := createPrivate(dir, "."+filepath.Base(name)+".")
+	f, err := createPrivate(dir, tempPrefix(name))
 	if err != nil {
 		return err
 	}

@@ -41,6 +41,7 @@ func (d *Daemon) openDisk(patience time.Duration) (err error) {
 		return err
 	}
 	d.closers = append(d.closers, d.db)
+	store.RemoveLeftovers(filepath.Join(d.cfg.Dir, addressesFile)) // only the holder of the database writes it
 	if d.disk.file, err = os.Stat(name); err == nil {
 		err = d.checkOrigin(name)
 	}

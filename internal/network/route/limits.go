@@ -15,13 +15,16 @@ import (
 // roundsPerSecond is shared by the searches that keep failing, so that a thousand dead peers cannot fill an uplink.
 const roundsPerSecond = 5
 
+// Many flows fail at once when a device is overloaded. Past sweepBurst rounds, their searches try one way at a time.
+const sweepBurst = 24
+
 // Overload drops data before probes too, so a device moves few tunnels at a time onto the relays.
 const shunEvery, shunBurst = 5 * time.Second, 16
 
 // limits bounds the work that searches and strangers cause.
 type limits struct {
-	rounds, newcomers, shuns *rate.Limiter
-	seed                     uint64
+	rounds, newcomers, shuns, sweeps *rate.Limiter
+	seed                             uint64
 	// sources is shared by hosts that hash alike, so that forging them costs no memory.
 	sources [256]*rate.Limiter
 	// asked is when a source, hashed likewise, was last asked who it is.
@@ -32,7 +35,7 @@ type limits struct {
 func newLimits(seed uint64) limits {
 	return limits{
 		seed: seed, rounds: rate.NewLimiter(roundsPerSecond, 10*roundsPerSecond), newcomers: rate.NewLimiter(1000, 2000),
-		shuns: rate.NewLimiter(rate.Every(shunEvery), shunBurst),
+		shuns: rate.NewLimiter(rate.Every(shunEvery), shunBurst), sweeps: rate.NewLimiter(roundsPerSecond, sweepBurst),
 	}
 }
 

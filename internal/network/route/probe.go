@@ -116,6 +116,9 @@ func (n *Node) answer(p *peer, pr probe, r path, size int) {
 	if len(pr.Padding) > 0 {
 		reply.Size = packet.Overhead + size
 		n.doubtMTU(p, reply.Size)
+		if reply.Size == trialSize && r == p.path { // the loss is on the way back
+			reply.Padding = make([]byte, trialEcho)
+		}
 	}
 	if opening && r.relayed() && len(pr.Punch) > 0 {
 		reply.Punch = n.whereabouts()
@@ -167,6 +170,7 @@ func (n *Node) answered(p *peer, r path, pr probe) {
 	n.dir.SetOpen(p.key, pr.Open)
 	p.confirmed, p.heard, p.unanswered = max(at, p.confirmed), n.now, 0
 	p.mtu.crossed(pr.Size, at)
+	p.trial.answered(len(pr.Padding), at)
 	n.touch(p)
 	n.found(p)
 	switch {

@@ -157,6 +157,7 @@ func (n *Node) setBusy(p *peer, until time.Duration) {
 func (n *Node) serveBusy() {
 	for _, p := range slices.Clone(n.busy) {
 		n.tendMTU(p)
+		n.tendTrial(p)
 		switch s := p.search; {
 		case s == nil:
 		case n.view.IsBarred(p.key), n.now-p.usedAt > timing.Persist && s.rounds > 0:
@@ -167,7 +168,7 @@ func (n *Node) serveBusy() {
 		}
 	}
 	n.busy = slices.DeleteFunc(n.busy, func(p *peer) bool {
-		p.busy = p.search != nil || p.mtu.deadline != 0 || p.mtu.unchecked
+		p.busy = p.search != nil || p.mtu.deadline != 0 || p.mtu.unchecked || p.trial.probing()
 		return !p.busy
 	})
 }

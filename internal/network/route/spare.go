@@ -140,7 +140,10 @@ func (n *Node) sendBySpares(p *peer, pkt packet.Packet) {
 }
 
 // sweepWays probes p by several ways at once, and this device's own paths to their hubs.
-func (n *Node) sweepWays(p *peer) (hasWays bool) {
+func (n *Node) sweepWays(p *peer) (swept bool) {
+	if !n.limits.sweeps.AllowN(n.clock(), 1) {
+		return false
+	}
 	detours := n.detours(p)
 	for range min(len(detours), maxSwept) {
 		way := detours[p.search.swept%len(detours)]

@@ -18,6 +18,8 @@ type shunning struct {
 	shun timing.Backoff
 	// shunned is what the peer last said of its own. Its packets may be those that are lost.
 	shunned bool
+	// trial is nil until the tunnel has been Lossy.
+	trial *trial
 }
 
 // straight stands in a probe's Avoid for the path that has no relays.
@@ -34,13 +36,17 @@ func (n *Node) Withheld(now time.Duration, key wire.Key, onlyData bool) {
 	case p.path.relayed():
 		n.blameRelays(p)
 	case onlyData && p.path.udp() && n.limits.shuns.AllowN(n.clock(), 1):
-		p.shun.Take(n.now, timing.Linger, timing.MemberIdle)
-		p.upgrade = timing.Backoff{}
-		n.lookUp(p)
+		n.shunDirect(p)
 	default:
 		return
 	}
 	n.tryOthers(p)
+}
+
+func (n *Node) shunDirect(p *peer) {
+	p.shun.Take(n.now, timing.Linger, timing.MemberIdle)
+	p.upgrade = timing.Backoff{}
+	n.lookUp(p)
 }
 
 func (n *Node) blameRelays(p *peer) {

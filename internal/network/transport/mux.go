@@ -260,6 +260,11 @@ func (m *Mux) Withheld(peer wire.Key, onlyData bool) {
 	m.stepIn(tunnelWork, func(now time.Duration) { m.node.Withheld(now, peer, onlyData) })
 }
 
+// Lossy is route.Node's.
+func (m *Mux) Lossy(peer wire.Key) {
+	m.stepIn(tunnelWork, func(now time.Duration) { m.node.Lossy(now, peer) })
+}
+
 // Route is route.Node's.
 func (m *Mux) Route(peer wire.Key) route.Route {
 	return ask(m, func(n *route.Node) route.Route { return n.Route(peer) })

@@ -24,6 +24,7 @@ type Session struct {
 	ours bool
 	// made is when this end got its keys, and began the earliest that the other can have.
 	made, began time.Duration
+	tally
 }
 
 func (s *Session) ends() time.Duration { return s.made + wg.RejectAfterTime }

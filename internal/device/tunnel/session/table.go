@@ -41,6 +41,7 @@ type Mux interface {
 	Send(to wire.Key, channel packet.Channel, body []byte)
 	SendTunnel(to packet.Remote, packets ...[]byte)
 	Withheld(peer wire.Key, onlyData bool)
+	Lossy(peer wire.Key)
 }
 
 // Config is what New needs. Only Endpoints and WantSecret may be nil. No function may block.

@@ -115,6 +115,9 @@ func (s *Session) heard(now time.Duration, data bool) {
 	}
 	p.answers()
 	p.probeAnswered(s)
+	if now >= s.tallyAt.get() {
+		p.act(s.tallyLoss)
+	}
 	if data {
 		p.schedule(&p.keepaliveAt, now+wg.KeepaliveTimeout)
 	}

@@ -121,6 +121,7 @@ type Node struct {
 	Sent     int
 	// DataComplaints counts its complaints of data alone, and OtherComplaints the others.
 	DataComplaints, OtherComplaints atomic.Int64
+	LossComplaints                  atomic.Int64
 	// Stall is how long the thread that has sent something stays off the CPU, as a time.Duration.
 	Stall atomic.Int64
 }
@@ -330,6 +331,8 @@ func (n *Node) Withheld(_ wire.Key, onlyData bool) {
 		n.OtherComplaints.Add(1)
 	}
 }
+
+func (n *Node) Lossy(wire.Key) { n.LossComplaints.Add(1) }
 
 func Everything(*Node, *Node, []byte) bool { return true }
 

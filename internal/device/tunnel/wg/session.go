@@ -29,6 +29,8 @@ type Session struct {
 
 	mu   sync.Mutex
 	seen replay.Filter
+	// fresh counts what Fresh has kept, and reached is one more than its highest counter.
+	fresh, reached uint64
 }
 
 func newSession(local, remote uint32, ours, theirs *noise.CipherState, useAES bool) *Session {
@@ -77,5 +79,16 @@ func (s *Session) Open(buf, message []byte) ([]byte, bool) {
 func (s *Session) Fresh(opened [][]byte) [][]byte {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return slices.DeleteFunc(opened, func(buf []byte) bool { return !s.seen.ValidateCounter(le.Uint64(buf[8:]), device.RejectAfterMessages) })
+	opened = slices.DeleteFunc(opened, func(buf []byte) bool { return !s.seen.ValidateCounter(le.Uint64(buf[8:]), device.RejectAfterMessages) })
+	if n := len(opened); n > 0 {
+		s.fresh, s.reached = s.fresh+uint64(n), max(s.reached, le.Uint64(opened[n-1][8:])+1)
+	}
+	return opened
+}
+
+// Received returns how many messages have come, and how many the peer is known to have sent.
+func (s *Session) Received() (got, sent uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.fresh, s.reached
 }

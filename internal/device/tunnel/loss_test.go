@@ -9,8 +9,7 @@ import (
 	"qmesh/internal/device/tunnel/wg"
 )
 
-// This shows an open bug. Every packet that does arrive counts as an answer, so the path is never put to the test.
-func TestKnownAPathThatLosesMostDataIsKept(t *testing.T) {
+func TestTheMuxIsToldOfAPathThatLosesMostData(t *testing.T) {
 	Simulate(t, func(t *testing.T) {
 		w, random := NewWorld(t, "a", "b"), rand.New(rand.NewPCG(1, 0))
 		a, b := w.Up("a"), w.Up("b")
@@ -24,8 +23,17 @@ func TestKnownAPathThatLosesMostDataIsKept(t *testing.T) {
 		if got := b.Got(a); got < 100 || got > 300 {
 			t.Fatalf("%d of 1,000 packets arrived", got)
 		}
-		if a.DataComplaints.Load()+b.DataComplaints.Load() > 0 {
-			t.Error("fixed: the Mux was told")
+		told := b.LossComplaints.Load()
+		if told < 2 {
+			t.Errorf("the Mux was told %d times", told)
+		}
+		w.SetLoss(func(_, _ *Node, body []byte) bool { return wg.KindOf(body) == wg.Transport && random.IntN(5) == 0 })
+		for range 1000 {
+			a.SendTo(b)
+			time.Sleep(100 * time.Millisecond)
+		}
+		if more := b.LossComplaints.Load() - told; more > 1 {
+			t.Errorf("it was told %d times of a path that loses a fifth", more)
 		}
 	})
 }
