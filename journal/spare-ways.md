@@ -28,6 +28,9 @@ Longest silence of any flow, in seconds, on a shared machine. Each figure is one
 | a one-way flow is checked without waiting for three packets | 2.7, 2.6 | 3.3, 1.9 | |
 | a hub in doubt is no spare | 2.6, 2.2 | 2.7, 2.7 | |
 
+Probing four ways at once costs most when every flow fails, as under overload or at a thief. On four saturated cores, `udp-blocked` took 231 s of processor time against 190 before, and missed its 2 s limit by 0.6 s.
+Other changes lay between those two builds. Such rounds now share a budget, which left the figures above as they were: 2.7, 2.7 and 2.7.
+
 The three changes of the second row were not measured apart.
 
 A one-way flow sets the floor. Its sender learns of a fault only by asking, which it does 1.0 to 1.4 s after the last answer. That answer was 0.3 s old when it came, and the next is overdue after 0.95 s.
