@@ -10,6 +10,7 @@ import (
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/account"
 	"qmesh/internal/core/chain"
+	"qmesh/internal/core/chain/chaintest"
 	"qmesh/internal/core/roster"
 	"qmesh/internal/core/signer"
 )
@@ -187,6 +188,25 @@ func TestOneDevicesReasonIsNotGivenForAnother(t *testing.T) {
 		both := w.removeAll(texted, laptop)
 		if w.propose(1, at, both); at.Reason(both.Remove[0]) == at.Reason(both.Remove[1]) {
 			t.Errorf("both have the reason %q", at.Reason(both.Remove[0]))
+		}
+	}
+}
+
+func BenchmarkFiveAdminsRemove5000Devices(b *testing.B) {
+	for b.Loop() {
+		b.StopTimer()
+		w := newWorld(b, 9, 0)
+		w.org = chaintest.New(chaintest.Spec{Admins: 9, Devices: chaintest.Clinics(100, 51), Cheap: true})
+		w.mesh = w.org.Ledger()
+		c := roster.Change{Reason: "ransomware"}
+		for m := range w.mesh.Roster().Members() {
+			if !w.mesh.Roster().Authority().IsVoucher(m.Key) {
+				c.Remove = append(c.Remove, m.Key)
+			}
+		}
+		b.StartTimer()
+		if w.approve(w.mesh, w.propose(1, w.mesh, c), 2, 3, 4, 5); w.mesh.Roster().Len() != 100 {
+			b.Fatal(w)
 		}
 	}
 }

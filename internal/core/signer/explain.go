@@ -284,6 +284,7 @@ func (b *board) countOrder(item *Item) {
 	}
 	switch {
 	case slices.ContainsFunc(removals, func(r chain.Removal) bool { return r.Outdated }):
+		item.Order.Outdated = true
 		item.say("Admins who have since retired signed its order, so it is in force only where it is held. It needs approval again.")
 	case item.Order.Complete:
 		item.say("The removal is in force on this device, and its entry in the log is outstanding. See 'qmesh receipts' for the others.")

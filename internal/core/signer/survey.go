@@ -89,6 +89,8 @@ type OrderCount struct {
 	Signed   []string `json:"signed"`
 	Needs    int      `json:"needs"`
 	Complete bool     `json:"complete"`
+	// Outdated means that it is in force here, by admins whose quorum other devices no longer obey.
+	Outdated bool `json:"outdated,omitempty"`
 	// Decides means that the change only removes, so that the order decides all of it, and no grant is left to the entry's signers.
 	Decides bool `json:"decides"`
 	// Withdrew names the admins who signed it and took that back.

@@ -18,7 +18,8 @@ import (
 )
 
 func (a *app) formatCommand() *cobra.Command {
-	return a.signing(&cobra.Command{
+	var force bool
+	cmd := a.signing(&cobra.Command{
 		Use:     "format N",
 		Short:   "Propose switching the log to a newer format, once the devices are upgraded",
 		Example: fmt.Sprintf("  qmesh set format %d --key admin1.key", roster.LatestFormat),
@@ -32,9 +33,16 @@ func (a *app) formatCommand() *cobra.Command {
 			if c.Format = format; format > r.Format() {
 				c.Remove, err = s.forgottenTunnels(ctx, r)
 			}
+			closes := r.Format() < chain.CertificateFormat && format >= chain.CertificateFormat && len(s.ledger.Authorities()) > 1
+			if err == nil && closes && !force {
+				s.notef("The switch closes the former admins' authority, as 'qmesh admin close' does.")
+				err = s.checkSitesKnowTheAdmins(ctx)
+			}
 			return c, err
 		})
 	})
+	cmd.Flags().BoolVar(&force, "force", false, "switch even if a site is cut off, where a removal by former admins then stands alone")
+	return cmd
 }
 
 // forgottenTunnels returns what the switch must remove so that no WireGuard key returns. Format 1

@@ -145,6 +145,8 @@ func signatures(item signer.Item) string {
 	switch o := item.Order; {
 	case o != nil && o.Complete && !o.Decides && item.NeedsOnlyVotes():
 		return "order complete; " + line
+	case o != nil && o.Outdated:
+		return "order OUTDATED, and in force ONLY where it is held; among today's admins it is signed by " + signed(o.Signed, o.Needs)
 	case o != nil && o.Complete:
 		return "order complete; its entry is " + line
 	case o == nil || slices.Equal(o.Signed, item.Signed):
