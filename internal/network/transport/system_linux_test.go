@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -107,9 +108,14 @@ func TestFailedDialsShareOneNATEntry(t *testing.T) {
 	ns.Need(t, "nft")
 	laptop, router, inside := newLaptop(t)
 	router.Run("nft", `table ip dead { set ports { type inet_service; flags dynamic; }
-		chain c { type filter hook prerouting priority 0; tcp dport 443 add @ports { tcp sport } drop; }; }`)
+		chain c { type filter hook prerouting priority 0; tcp dport 443 add @ports { tcp sport } counter drop; }; }`)
 	w := newWatch(inside)
-	for range 10 {
+	// A dial that runs out of time before it sends anything does not count.
+	tenArrived := regexp.MustCompile(`packets \d\d`)
+	for dials := 0; !tenArrived.MatchString(router.Run("nft", "list chain ip dead c")); dials++ {
+		if dials == 1000 {
+			t.Fatal("the dials do not reach the router")
+		}
 		ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
 		if _, err := ns.Inside(laptop, func() (net.Conn, error) { return w.dials.dial(ctx, "203.0.113.1:443") }); err == nil {
 			t.Fatal("it connected")
