@@ -238,6 +238,7 @@ func TestEveryWriteStepOfAFirstStart(t *testing.T) {
 				s.Fault(scenario.OldDisk, victim)
 				s.cut(s.start, s.current)
 				s.recovers()
+				s.Wait("its first commit ends", 30*time.Second, s.synced)
 				if stamps, _ := filepath.Glob(filepath.Join(s.StateDir(victim), "stamp-*")); len(stamps) > 4 {
 					s.t.Fatalf("by step %d, %d stamps have piled up", s.step, len(stamps))
 				}
