@@ -67,7 +67,7 @@ func TestANurseReportsATheftAndImportsItsOrderWithoutRoot(t *testing.T) {
 		t.Fatal("two signatures of three cut it off")
 	}
 	last := d.Run(atDesk, "order", stolen, "--by", "admin4")
-	nurse("", false, "order 1 of 1", "import", last[:len(last)-9])
+	nurse("", false, "order 2 of 2: truncated", "import", last[:len(last)-9])
 	nurse("", true, "cut off "+stolen, "import", last[:80], last[80:])
 	d.WaitStatus("the clinic has barred it", rig.AdminPatience, barred, "clinic3", "!"+stolen)
 	d.Fault(scenario.Restart, ward)
