@@ -68,6 +68,16 @@ func (l *Ledger) BarredKeys() []wire.Key { return l.book.barred }
 // would obey. The caller must not change the slice.
 func (l *Ledger) Unlogged() []wire.Key { return slices.Clip(l.book.unlogged) }
 
+// Outdated returns the keys that are barred here by nothing that another device at this head would obey, in order.
+func (l *Ledger) Outdated() []wire.Key {
+	if target, _ := l.Progress(); target > 0 { // a checkpoint bars keys before all of it has come
+		return nil
+	}
+	return lists.Filter(lists.Without(l.book.barred, l.book.unlogged), func(key wire.Key) bool {
+		return !slices.ContainsFunc(l.nodes, func(n *Node) bool { return n.Saved && has(n.Removes, key) })
+	})
+}
+
 // Undecided reports whether there are signatures against a key that are too few to remove it.
 func (l *Ledger) Undecided() bool {
 	for key := range l.book.naming {

@@ -66,3 +66,8 @@ func (b *board) offerClosing(waiting []Item) []string {
 	}
 	return []string{"The admins have changed, and " + warning + "."}
 }
+
+// OutdatedWarning says what to do about a device whose removal is in force only at some sites.
+func OutdatedWarning(device string) string {
+	return fmt.Sprintf("%s is cut off here but NOT everywhere, because its removal is by former admins; have today's admins each run 'qmesh remove %[1]s'", device)
+}

@@ -47,6 +47,8 @@ type Status struct {
 	Removing []string `json:"removing"`
 	// Barred names the devices that an order has cut off and the accepted log still lists.
 	Barred []string `json:"barred"`
+	// Outdated names those of Barred whose orders other devices no longer obey.
+	Outdated []string `json:"outdated,omitempty"`
 	// Quarantined names the devices that are suspended while their removals wait.
 	Quarantined []string `json:"quarantined,omitempty"`
 	CatchUp     *CatchUp `json:"catch_up,omitempty"`

@@ -85,6 +85,12 @@ func (d *Daemon) replicaStatus(r *replica.Replica, v *view.View, now clock.Time)
 	if stats.Problem != "" {
 		s.Warnings = append(s.Warnings, stats.Problem)
 	}
+	if keys := r.Ledger().Outdated(); len(keys) > 0 && !r.Unproven() {
+		s.Outdated = names(v.Roster, keys)
+		for _, device := range s.Outdated[:min(len(keys), mostNamed)] {
+			s.Warnings = append(s.Warnings, signer.OutdatedWarning(device))
+		}
+	}
 	if warning := signer.FormerPower(r.Ledger()); warning != "" {
 		s.Warnings = append(s.Warnings, warning)
 	}

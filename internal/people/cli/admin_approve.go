@@ -41,6 +41,13 @@ changes in full. With --key, also show your own approvals and rejections.`,
 			if err != nil {
 				return err
 			}
+			here, err := svc.Status(ctx) // a tool's ledger holds no bar that it cannot verify
+			if err != nil {
+				return err
+			}
+			for _, device := range here.Outdated {
+				sit.Notes = append(sit.Notes, "WARNING: "+signer.OutdatedWarning(device)+".")
+			}
 			waiting := sit.Waiting
 			open, changes, err := findReports(ctx, svc, ids)
 			if len(ids) == 0 {
