@@ -22,6 +22,7 @@ import (
 	"qmesh/internal/device/tunnel"
 	"qmesh/internal/network/directory"
 	"qmesh/internal/network/links"
+	"qmesh/internal/network/packet"
 	"qmesh/internal/network/transport"
 )
 
@@ -117,9 +118,10 @@ func (d *Daemon) openNetwork() error {
 		contacts = append(contacts, c.Key)
 	}
 	d.fleet = d.newFleetWatch()
+	mux.Handle(packet.Gossip, d.fleet.enqueue)
 	mesh, err := links.New(links.Config{
 		Key: d.id.Key(), Log: d.id.Invitation.Log, Port: mux, View: d.View, Packets: tun.Packets,
-		Contacts: contacts, Handler: neighbours{d}, Gossip: d.fleet.enqueue, Logger: d.cfg.Logger,
+		Contacts: contacts, Handler: neighbours{d}, Logger: d.cfg.Logger,
 	})
 	if err != nil {
 		return err

@@ -62,9 +62,7 @@ type Config struct {
 	// Packets counts the tunnel packets so far.
 	Packets func() uint64
 	Handler Handler
-	// Gossip, if set, gets what else comes on that channel than a knock. It must not block.
-	Gossip func(from wire.Key, body []byte)
-	Logger *slog.Logger
+	Logger  *slog.Logger
 }
 
 // A Mesh is one device's links.
@@ -123,7 +121,6 @@ func (m *Mesh) Start() error {
 	if err := m.listen(); err != nil {
 		return err
 	}
-	m.cfg.Port.Handle(packet.Gossip, m.receiveGossip)
 	m.cfg.Port.Handle(packet.Urgent, m.receive)
 	m.survey()
 	m.mu.Lock()
@@ -203,16 +200,6 @@ func (m *Mesh) transmit(sends []overlay.Send) {
 			m.cfg.Port.Try(first.To, packet.Urgent, body, first.Way == overlay.Wide)
 		}
 		sends = sends[1:]
-	}
-}
-
-// receiveGossip answers a knock, since the first release links only to a peer that does.
-func (m *Mesh) receiveGossip(from wire.Key, body []byte) {
-	const knock, answer = 1, 2
-	if slices.Equal(body, []byte{knock}) {
-		m.cfg.Port.Send(from, packet.Gossip, []byte{answer})
-	} else if m.cfg.Gossip != nil {
-		m.cfg.Gossip(from, body)
 	}
 }
 

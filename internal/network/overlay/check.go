@@ -81,7 +81,10 @@ func (n *Node) insistsOn(p *peer) bool {
 	if n.spares(p) {
 		return p.heard == longAgo
 	}
-	return n.neighbour(p) || n.isHub[p.key] && (n.hub() || p.repeats > 0)
+	if n.neighbour(p) || n.chases(p) {
+		return true
+	}
+	return n.isHub[p.key] && (n.hub() || p.repeats > 0)
 }
 
 // prompt has a peer asked soon. It is safe to call on a peer's word.
@@ -162,8 +165,9 @@ func (n *Node) asked(from wire.Key, m Message) {
 		}
 		p.followedAt = n.now
 	}
+	n.trade(from, m.Digest) // first, since a full queue has room for one datagram at a time
 	n.send(from, n.report(Answer, from, m.Nonce), Routed)
-	n.trade(from, m.Digest)
+	n.chase(n.byKey[from], m.Digest)
 	if p == nil {
 		return
 	}

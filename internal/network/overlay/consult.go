@@ -95,7 +95,7 @@ func (n *Node) beginRound(agreed map[wire.Key]bool) {
 	if n.round = nil; len(n.partners) == 0 || n.now < n.roundAt {
 		return
 	}
-	if !n.inTouch() { // a partner on an earlier release waits to be asked
+	if !n.inTouch() { // in case one does not count the tunnel as in use, and so tells nothing
 		delete(agreed, n.partners[n.cfg.Rand.IntN(len(n.partners))])
 	}
 	if slices.ContainsFunc(n.partners, func(key wire.Key) bool { return !agreed[key] }) {
@@ -122,7 +122,7 @@ func (n *Node) consulted(from wire.Key, m Message) {
 	if !among(n.partners, from) {
 		return
 	}
-	if m.Digest == n.digest() || m.Digest == 0 { // release 1 has none
+	if m.Digest == n.digest() {
 		n.agreement()[from] = true
 	}
 	if inRound := m.Kind == Answer && m.Nonce == 0; inRound && m.Digest != n.digest() {

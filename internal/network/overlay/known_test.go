@@ -70,28 +70,6 @@ func TestKnownIssueAnOrderIsLateAlongAVeryLongChainOfBusyServers(t *testing.T) {
 	}
 }
 
-// The one hub in reach has a full uplink. Its offers get through now and then, but no link does, nor a Want and its answer.
-func TestKnownIssueAnOlderOrderIsLateThroughAHubThatLosesMostPackets(t *testing.T) {
-	t.Parallel()
-	w := settled(t, 4, 1, 1, 1, 1, 1)
-	hub, gateway := w.sites[0][0], w.sites[4][0]
-	w.drops = func(from, to *device, _ Send) bool { return from == gateway || to == gateway }
-	w.pass(time.Minute)
-	older, newer := hub.sign(), hub.sign()
-	w.pass(time.Second)
-	w.drops = func(from, to *device, s Send) bool {
-		lost := s.Message.Kind == Want || s.Message.Kind == 0 || from != hub && to != hub
-		return (from == gateway || to == gateway) && lost
-	}
-	w.pass(Promise)
-	if !gateway.v.IsBarred(newer) {
-		t.Fatal("no offer got through")
-	}
-	if gateway.v.IsBarred(older) {
-		t.Error("the order came in time")
-	}
-}
-
 // This is expected to fail: it passes while the bug shows. The log holds no address.
 func TestKnownAPassedOverHubThatNoVoucherOrBorderRemembersIsNotFound(t *testing.T) {
 	t.Parallel()

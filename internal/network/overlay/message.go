@@ -9,15 +9,14 @@ import (
 	"qmesh/internal/base/wire"
 )
 
-// A Kind is a datagram's first byte. The first release reads the first five.
+// A Kind is a datagram's first byte.
 type Kind uint8
 
 // The kinds of datagram.
 const (
 	// Offer carries an order or a proof.
 	Offer Kind = iota + 1
-	// handoff is read as an Offer.
-	handoff
+	_
 	// Have names orders that the sender holds, and Want some that it lacks.
 	Have
 	Want
@@ -74,9 +73,8 @@ type Message struct {
 	Silent []byte
 }
 
-// A check is laid out as two names, of which the first starts with three zeros. Release 1 takes
-// an Ask for a list of orders that it lacks and sends it back as a Want, which serves as its Answer.
-const checkSize = 1 + 2*len(Name{})
+// A check holds its kind, three zeros, the flags, the nonce and the digest, and then Silent.
+const checkSize = 1 + 3 + 1 + 4 + 8
 
 // Size is the length of Encode's result.
 func (m Message) Size() int {
@@ -101,30 +99,25 @@ func (m Message) Encode() []byte {
 
 // Decode is the inverse of Encode. The result shares b's memory.
 func Decode(b []byte) (Message, error) {
-	if len(b) < 2 || Kind(b[0]) < Offer || Kind(b[0]) > Answer {
-		return Message{}, fmt.Errorf("%w: a datagram of no known kind", wire.ErrMalformed)
+	if len(b) < 2 {
+		return Message{}, fmt.Errorf("%w: a datagram of %d bytes", wire.ErrTruncated, len(b))
 	}
 	m, rest := Message{Kind: Kind(b[0])}, b[1:]
-	isCheck := len(b) >= checkSize && [3]byte(rest) == [3]byte{}
+	check, list := m.Kind == Ask || m.Kind == Answer, m.Kind == Have || m.Kind == Want
 	switch {
-	case m.Kind <= handoff:
-		m.Kind, m.Order = Offer, rest
+	case m.Kind == Offer:
+		m.Order = rest
 	case len(rest) > maxNames*len(Name{}):
 		return Message{}, fmt.Errorf("%w: a datagram names at most %d orders", wire.ErrOversized, maxNames)
-	case isCheck && m.Kind == Want:
-		m = Message{Kind: Answer, Flags: Linked, Nonce: binary.BigEndian.Uint32(rest[4:])}
-	case isCheck && m.Kind != Have:
+	case check && len(b) >= checkSize:
 		m.Flags, m.Nonce, m.Digest = Flags(rest[3]), binary.BigEndian.Uint32(rest[4:]), Digest(binary.BigEndian.Uint64(rest[8:]))
 		m.Silent = b[checkSize:]
-	case m.Kind == Answer || len(rest)%len(Name{}) != 0:
-		return Message{}, fmt.Errorf("%w: a datagram of %d bytes", wire.ErrTruncated, len(b))
-	default:
-		if m.Kind == Ask { // release 1's reminder
-			m.Kind = Have
-		}
+	case list && len(rest)%len(Name{}) == 0:
 		for name := range slices.Chunk(rest, len(Name{})) {
 			m.Names = append(m.Names, Name(name))
 		}
+	default:
+		return Message{}, fmt.Errorf("%w: a datagram of kind %d and %d bytes", wire.ErrMalformed, m.Kind, len(b))
 	}
 	return m, nil
 }

@@ -15,11 +15,8 @@ import (
 // An order travels in single datagrams, because a stream waits a round trip or more for a lost packet.
 // It is pushed once, and checks then show who missed it.
 
-// After visitAfter answers with one digest that is not this device's, datagrams have done what they can.
-const visitAfter = 3
-
 // A Digest stands for the keys that a device has barred, whether by an order or in its log: their number, and a
-// sum of them. It is 0 from a peer that does not say. The top bit is set so that it sorts after a check's first half.
+// sum of them. Its top bit is set, so it is 0 only from a peer that takes this device for a stranger.
 type Digest uint64
 
 const sumBits = 47
@@ -42,6 +39,8 @@ type order struct {
 	name Name
 	body []byte
 	at   time.Duration
+	// before is the last digest that this device had worked out when the order came.
+	before Digest
 }
 
 // news is what a device has to tell.
@@ -98,7 +97,7 @@ func (n *Node) Abreast(now time.Duration) bool {
 // from there, crossing at the borders. Checks follow. An old order, which the hubs have had, goes only to neighbours.
 func (n *Node) Spread(now time.Duration, body []byte, from wire.Key, old bool) {
 	n.begin(now)
-	n.orders, n.spreadAt = append(n.orders[max(0, len(n.orders)-maxNames+1):], &order{name: nameOf(body), body: body, at: now}), now
+	n.orders, n.spreadAt = append(n.orders[max(0, len(n.orders)-maxNames+1):], &order{name: nameOf(body), body: body, at: now, before: n.ofView}), now
 
 	sender := n.byKey[from]
 	n.untold = len(n.partners)
@@ -176,84 +175,4 @@ func (n *Node) afterOrder(p *peer) time.Duration {
 		wait = 2*wait + time.Duration(p.rtt)
 	}
 	return wait
-}
-
-// resend repeats the newest order with an ask, since a spare copy costs less than the wait for a repair.
-func (n *Node) resend(p *peer) {
-	if unseen := n.spreadAt > p.answerTo && p.digest != n.digest(); unseen && n.now-n.spreadAt < timing.Early && n.view.Known(p.key) {
-		n.send(p.key, Message{Kind: Offer, Order: n.orders[len(n.orders)-1].body}, Direct)
-	}
-}
-
-// trade tells a member whose digest differs of the recent orders, unless it has barred more.
-func (n *Node) trade(to wire.Key, theirs Digest) {
-	if len(n.orders) == 0 || theirs == 0 || theirs == n.digest() || theirs.beyond(n.digest()) > 0 || !n.view.Known(to) {
-		return
-	}
-	p, orders := n.peer(to), n.orders
-	if n.now-p.tradedAt < timing.Prompt { // or a replayed ask would draw fifteen times its size
-		return
-	}
-	p.tradedAt = n.now
-	n.send(to, Message{Kind: Offer, Order: orders[len(orders)-1].body}, Routed)
-	n.nameRecent(to, orders[:len(orders)-1], n.digest().beyond(theirs)+1)
-}
-
-// nameRecent names the recent orders, and at least so many of the newest.
-func (n *Node) nameRecent(to wire.Key, orders []*order, least int) {
-	var names []Name
-	for i, o := range orders {
-		if n.now-o.at < timing.Recent || i >= len(orders)-least {
-			names = append(names, o.name)
-		}
-	}
-	if len(names) > 0 && n.view.Known(to) {
-		n.send(to, Message{Kind: Have, Names: names}, Routed)
-	}
-}
-
-// compare follows an answer. While the digests differ it asks again, and in the end it links, so that the
-// replicas trade what is too old for datagrams, or signed by admins that one of them has not heard of.
-func (n *Node) compare(p *peer, theirs Digest) {
-	if theirs == 0 && n.now-n.spreadAt < timing.HangUp {
-		n.nameRecent(p.key, n.orders, 0)
-	}
-	if theirs != p.digest || theirs == n.digest() {
-		p.repeats = 0
-	}
-	p.digest = theirs
-	if theirs == 0 || theirs == n.digest() {
-		return
-	}
-	n.trade(p.key, theirs)
-	p.repeats++
-	switch mayVisit := n.now >= n.visitAt && n.now > p.visitUntil+timing.Forget; {
-	case p.repeats <= visitAfter:
-		n.recheck(p, n.now+timing.Round<<(p.repeats-1)/2)
-	case mayVisit && !p.linked():
-		p.visitUntil, n.visitAt = n.now+timing.Forget, n.now+timing.FirstPass
-		n.rechoose()
-	}
-}
-
-// offered takes a Have or a Want.
-func (n *Node) offered(from wire.Key, m Message) {
-	find := func(name Name) *order {
-		if i := slices.IndexFunc(n.orders, func(o *order) bool { return o.name == name }); i >= 0 {
-			return n.orders[i]
-		}
-		return nil
-	}
-	switch m.Kind {
-	case Have:
-		if lacked := slices.DeleteFunc(slices.Clone(m.Names), func(name Name) bool { return find(name) != nil }); len(lacked) > 0 {
-			n.send(from, Message{Kind: Want, Names: lacked}, Routed)
-		}
-	case Want:
-		for _, o := range n.orders {
-			if slices.Contains(m.Names, o.name) {
-				n.send(from, Message{Kind: Offer, Order: o.body}, Routed)
-			}
-		}
-	}
 }

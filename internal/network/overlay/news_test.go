@@ -1,7 +1,6 @@
 package overlay
 
 import (
-	"bytes"
 	"reflect"
 	"slices"
 	"testing"
@@ -153,16 +152,8 @@ func TestAStrangerIsToldNothing(t *testing.T) {
 	}
 }
 
-func TestReleaseOnesEchoIsAnAnswer(t *testing.T) {
-	ask := Message{Kind: Ask, Flags: Lost, Nonce: 77, Digest: Digest(0).add(wire.Key{})}.Encode()
-	echo := slices.Concat(append([][]byte{{byte(Want)}}, slices.SortedFunc(slices.Chunk(ask[1:], 8), bytes.Compare)...)...)
-	if m, err := Decode(echo); err != nil || !reflect.DeepEqual(m, Message{Kind: Answer, Flags: Linked, Nonce: 77}) {
-		t.Errorf("got %+v, %v", m, err)
-	}
-}
-
 func FuzzReceive(f *testing.F) {
-	for _, m := range []Message{{Kind: handoff, Order: []byte("x")}, {Kind: Have, Names: []Name{{1}}}, {Kind: Answer, Silent: []byte{255, 255}}} {
+	for _, m := range []Message{{Kind: Offer, Order: []byte("x")}, {Kind: Have, Names: []Name{{1}}}, {Kind: Answer, Silent: []byte{255, 255}}} {
 		if len(m.Encode()) != m.Size() {
 			f.Errorf("Size is wrong for %+v", m)
 		}

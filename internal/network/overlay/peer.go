@@ -80,7 +80,7 @@ type peer struct {
 	digest                         Digest
 	names                          []byte
 	repeats                        int
-	tradedAt                       time.Duration
+	tradedAt, behindAt             time.Duration
 }
 
 const lateAfter, silentAfter = 2, 4
@@ -122,7 +122,7 @@ func (n *Node) owes(p *peer, timeouts int) bool {
 func (n *Node) peer(key wire.Key) *peer {
 	p := n.byKey[key]
 	if p == nil {
-		p = &peer{key: key, salt: n.cfg.Rand.Uint32(), due: pace.Never}
+		p = &peer{key: key, salt: n.cfg.Rand.Uint32(), due: pace.Never, behindAt: longAgo}
 		p.heard, p.askedAt, p.answerTo, p.tradedAt, p.followedAt, p.visitUntil = longAgo, longAgo, longAgo, longAgo, longAgo, longAgo
 		i, _ := slices.BinarySearchFunc(n.peers, key, func(p *peer, key wire.Key) int { return p.key.Compare(key) })
 		n.peers, n.byKey[key] = slices.Insert(n.peers, i, p), p

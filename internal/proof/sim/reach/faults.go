@@ -17,8 +17,13 @@ func FaultKinds() (kinds []string) {
 	for _, f := range faults {
 		kinds = append(kinds, f.kind)
 	}
-	return kinds
+	return append(kinds, ThinHubs)
 }
+
+// ThinHubs is a fault that no seed draws.
+const ThinHubs = "thin hubs"
+
+func thin(u *simnet.Uplink) { u.Up, u.Down, u.Queue = 256e3, 256e3, 400*ms }
 
 // faults lists what can go wrong. Some are there twice, to be drawn more often.
 var faults = []fault{
@@ -31,7 +36,7 @@ var faults = []fault{
 	{"uplink off", firewall(func(u *simnet.Uplink) { u.Off = true })},
 	{"no UDP", firewall(func(u *simnet.Uplink) { u.NoUDP = true })},
 	{"only 443", firewall(func(u *simnet.Uplink) { u.NoUDP, u.OnlyPort = true, 443 })},
-	{"thin uplink", firewall(func(u *simnet.Uplink) { u.Up, u.Down, u.Queue = 256e3, 256e3, 400*ms })},
+	{"thin uplink", firewall(thin)},
 	{"renumber", (*world).renumber},
 	{"gateways die", outage(true, (*simnet.Host).Stop, (*Seat).start)},
 	{"gateways pause", outage(true, (*simnet.Host).Pause, (*Seat).resume)},
@@ -123,22 +128,25 @@ func (w *world) tangle() trouble {
 // firewall returns a fault that changes some uplinks.
 func firewall(change func(*simnet.Uplink)) func(*world) trouble {
 	return func(w *world) trouble {
-		struck := some(w.random, w.sites, w.share(len(w.sites)), func(s *site) bool { return !s.altered })
-		var before []simnet.Uplink
-		for _, s := range struck {
-			u := s.Uplink()
-			before = append(before, u)
-			change(&u)
-			s.Set(u)
-			s.altered = true
-		}
-		return trouble{name: fmt.Sprint(struck), undo: func() {
-			for i, s := range struck {
-				s.Set(before[i])
-				s.altered = false
-			}
-		}}
+		return alter(some(w.random, w.sites, w.share(len(w.sites)), func(s *site) bool { return !s.altered }), change)
 	}
+}
+
+func alter(struck []*site, change func(*simnet.Uplink)) trouble {
+	var before []simnet.Uplink
+	for _, s := range struck {
+		u := s.Uplink()
+		before = append(before, u)
+		change(&u)
+		s.Set(u)
+		s.altered = true
+	}
+	return trouble{name: fmt.Sprint(struck), undo: func() {
+		for i, s := range struck {
+			s.Set(before[i])
+			s.altered = false
+		}
+	}}
 }
 
 // renumber spares the sites whose address is advertised.

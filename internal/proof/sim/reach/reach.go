@@ -139,9 +139,12 @@ func Run(seed uint64, o Options) (r Result) {
 	s := w.drawShape()
 	w.layOut(s)
 	w.boot(s.sudden)
-	if o.Fault == "" {
+	switch o.Fault {
+	case "":
 		w.storm()
-	} else {
+	case ThinHubs:
+		w.thinHubs()
+	default:
 		w.strikeOnce()
 	}
 	w.healAll()

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"qmesh/internal/base/lists"
 )
 
 // troubles holds the faults that are in force.
@@ -50,6 +52,16 @@ func (w *world) strikeOnce() {
 	w.pass(10 * time.Second)
 	w.order()
 	w.pass(10 * time.Second)
+}
+
+// thinHubs thins the uplink of every hub for a minute, in which three orders are signed.
+func (w *world) thinHubs() {
+	w.strike(fault{ThinHubs, func(w *world) trouble { return alter(lists.Filter(w.sites, (*site).reachable), thin) }})
+	for range 3 {
+		w.pass(5 * time.Second)
+		w.order()
+	}
+	w.pass(45 * time.Second)
 }
 
 // healAll ends every fault, and waits for the mesh to recover.

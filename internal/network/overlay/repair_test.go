@@ -1,0 +1,96 @@
+package overlay
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"qmesh/internal/base/wire"
+	"qmesh/internal/network/timing"
+)
+
+// The one hub in reach has a full uplink. Its offers get through now and then, but no link does, nor a Want and its answer.
+func TestEveryOrderComesThroughAHubThatLosesMostPackets(t *testing.T) {
+	t.Parallel()
+	w := settled(t, 4, 1, 1, 1, 1, 1)
+	hub, gateway := w.sites[0][0], w.sites[4][0]
+	w.drops = func(from, to *device, _ Send) bool { return from == gateway || to == gateway }
+	w.pass(time.Minute)
+	older, newer := hub.sign(), hub.sign()
+	w.pass(time.Second)
+	w.drops = func(from, to *device, s Send) bool {
+		lost := s.Message.Kind == Want || s.Message.Kind == 0 || from != hub && to != hub
+		return (from == gateway || to == gateway) && lost
+	}
+	w.wantBarred(older, timing.FirstPass+time.Second)
+	w.wantBarred(newer, 0)
+}
+
+// deafGateway returns a hub, and a gateway behind NAT that hears nothing.
+func deafGateway(t *testing.T) (w *world, hub, gateway *device) {
+	t.Parallel()
+	w = settled(t, 1, 1, 1)
+	hub, gateway = w.sites[0][0], w.sites[1][0]
+	w.drops = crossing(1)
+	return w, hub, gateway
+}
+
+// drawn returns what one ask draws from a device.
+func (d *device) drawn(asker *device) []Send {
+	d.w.pass(timing.Prompt)
+	d.Receive(d.w.Now(), asker.key, asker.report(Ask, d.key, 1))
+	return d.Drain().Sends
+}
+
+func TestOneAskDrawsJustTheMissingOrdersAheadOfItsAnswer(t *testing.T) {
+	_, hub, gateway := deafGateway(t)
+	held := hub.sign()
+	gateway.take(held[:], hub.key)
+	hub.drawn(gateway)
+	var missing []wire.Key
+	for range 20 {
+		missing = append(missing, hub.sign())
+	}
+	sends := hub.drawn(gateway)
+	same := func(s Send, order wire.Key) bool { return bytes.Equal(s.Message.Order, order[:]) }
+	if last := len(sends) - 1; !slices.EqualFunc(sends[:last], missing, same) || sends[last].Message.Kind != Answer {
+		t.Errorf("it drew %+v", sends)
+	}
+}
+
+func TestAnOrderFromTheMiddleIsRepairedWithNoWant(t *testing.T) {
+	_, hub, gateway := deafGateway(t)
+	var missing wire.Key
+	for i := range 3 * guesses {
+		if order := hub.sign(); i == guesses {
+			missing = order
+		} else {
+			gateway.take(order[:], hub.key)
+		}
+	}
+	for range 30 {
+		if slices.ContainsFunc(hub.drawn(gateway), func(s Send) bool { return bytes.Equal(s.Message.Order, missing[:]) }) {
+			return
+		}
+	}
+	t.Error("it was never sent")
+}
+
+func TestAHubRepeatsAnOrderAfterOneAsk(t *testing.T) {
+	w, hub, gateway := deafGateway(t)
+	order := hub.sign()
+	w.pass(time.Minute)
+	asks, offers := 0, 0
+	w.drops = func(from, _ *device, s Send) bool {
+		if from == gateway && s.Message.Kind == Ask {
+			asks++
+			return asks > 1
+		}
+		if s.Message.Kind == Offer {
+			offers++
+		}
+		return s.Message.Kind != Offer || offers < silentAfter
+	}
+	w.wantBarred(order, Promise)
+}
