@@ -57,8 +57,8 @@ func (n *Node) nextAsk(p *peer) time.Duration {
 	switch {
 	case p.owing() && n.insistsOn(p):
 		at = p.askedAt + n.timeout(p)
-	case p.role != unwanted && n.spares(p):
-		at = p.askedAt + n.standbyCheck()
+	case p.role != unwanted && n.spares(p): // at a phase of its own, since a whole site may have started at once
+		at = p.askedAt + n.standbyCheck() - (p.askedAt+time.Duration(p.salt)*time.Millisecond)%n.standbyCheck()
 	case p.role == passedOver && n.isHub[p.key] && !n.near(p.key): // looking finds it sooner, if it is needed
 		at = p.askedAt + timing.Upgrade
 	case p.role == passedOver:

@@ -47,6 +47,15 @@ func TestNoDevicesWorkGrowsWithItsSite(t *testing.T) {
 	}
 }
 
+func TestASiteThatStartsAtOnceDoesNotCheckItsGatewayAtOnce(t *testing.T) {
+	w, site := campus(t, 200)
+	for range len(site) * int(timing.Standby) / int(time.Second) {
+		if n := w.count(time.Second, func(from, to *device, _ Send) bool { return to == site[0] && from.tier > 0 }); n > 20 {
+			t.Fatalf("%d checks in a second", n)
+		}
+	}
+}
+
 func TestLiarsAndAThiefCannotCutOffAnyTier(t *testing.T) {
 	w, site := campus(t, 60)
 	hubs := linksOffSite(site[1:]...)
