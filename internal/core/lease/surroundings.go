@@ -40,7 +40,7 @@ func (k *Keeper) panel(around *Surroundings) (panel, rest []wire.Key) {
 
 // relays returns whom the device asks for its own lease, best first.
 func (k *Keeper) relays() []wire.Key {
-	if around := k.cfg.Host.Surroundings(); around.Tier > 0 && (len(around.Above) > 0 || !k.holder.settling) {
+	if around := k.cfg.Host.Surroundings(); around.Tier > 0 && len(around.Above) > 0 {
 		return around.Above
 	}
 	return k.siteRelays()

@@ -71,6 +71,17 @@ func TestADeviceRenewsThoughAllAboveItStall(t *testing.T) {
 	}
 }
 
+// As when a Wi-Fi begins to isolate its clients. The overlay tries many others before it gives up on the tiers.
+func TestADeviceThatNobodyAboveAnswersRenewsThroughItsGateway(t *testing.T) {
+	const length = 20 * time.Second
+	w, laptops := campus(t, 30, length)
+	d := laptops[len(laptops)-1]
+	d.around.Above, d.around.Sources = nil, d.around.Sources[:1]
+	if got := w.lasts(d, 2*length); got != 2*length {
+		t.Errorf("it lapsed after %v", got)
+	}
+}
+
 func TestALapsedSiteAsksItsGatewayAtABoundedRate(t *testing.T) {
 	w, laptops := campus(t, 200, 20*time.Second)
 	move(1, w.site(1)...)

@@ -80,16 +80,23 @@ func (n *Node) findAbove() (above []*peer) {
 	if n.around.OwnWayOut || n.around.LANs != nil || slices.ContainsFunc(n.gateways, flat) {
 		return nil
 	}
-	for _, key := range n.upper {
+	for i, key := range n.upper {
 		switch p := n.peer(key); {
 		case p.silent:
+			continue
 		case p.flat:
 			return nil
 		default:
-			if above = append(above, p); len(above) == n.m() {
-				return above
-			}
+			above = append(above, p)
 		}
+		if len(above) < n.m() {
+			continue
+		}
+		// A LAN remembers its dead, so after two rounds of silence the search may be long.
+		if i >= 3*n.m()-1 && !slices.ContainsFunc(above, (*peer).answering) {
+			return nil
+		}
+		return above
 	}
 	return nil
 }

@@ -128,6 +128,16 @@ func TestADeviceWhoseSourcesAllLieHearsFromItsGateway(t *testing.T) {
 	w.wantBarred(order, timing.IdleCheck+time.Second, d)
 }
 
+func TestADeviceThatIsIsolatedFromItsNeighboursHearsFromItsGateway(t *testing.T) {
+	w, site := campus(t, 300)
+	d := w.plain(8)
+	w.drops = func(from, to *device, _ Send) bool { return from == d && to != site[0] || to == d && from != site[0] }
+	w.wantBarred(w.sites[0][0].sign(), Bound(Case{RTT: rtt}), d)
+	if w.pass(timing.IdleCheck); !d.links[site[0].key] {
+		t.Error("it has no link to its gateway")
+	}
+}
+
 // Release 58bc3ff passes on nothing that its gateway tells it, and as a gateway tells only its followers.
 func TestADeviceFollowsItsGatewayBesideAReleaseWithNoTiers(t *testing.T) {
 	for name, isOld := range map[string]func(*device) bool{
