@@ -45,6 +45,8 @@ the day, often from a busy machine, and serve to compare options. [Performance](
 | [crossing-the-wide-area](crossing-the-wide-area.md) | What does one lost datagram cost, and what limits a cut-off at 9,800? |
 | [spreading-entries](spreading-entries.md) | How do entries, votes and seals reach each device only once? |
 | [slow-gateways](slow-gateways.md) | Why did a gateway hear of a removal 21 s after its laptops? |
+| [tiers](tiers.md) | How does a gateway's work stay the same from 70 devices to 3,000? |
+| [thin-hubs](thin-hubs.md) | What gets an order through a hub whose uplink is full? |
 | [bursts](bursts.md) | What does each change cost every device, and what if a hundred come at once? |
 | [pulling-from-bad-peers](pulling-from-bad-peers.md) | Whom does a device ask next, when peers stall or lie? |
 | [disk](disk.md) | How does a removal bite while the disk is slow or full? |

@@ -32,8 +32,8 @@ A piece's serial now says that it is a link's. An earlier release reads such pie
 
 The machine was shared, so the rows compare only roughly.
 
-**Still open.** Each link's message waits its turn for the replica, 2 s at the median and 26 s at worst in the slowest run. Signatures that are sent without a link share a lane with the tunnels' probes, and one came 48 s late.
-Each admin's command takes 5 to 10 s, so that shape still fails `stable`.
+**What remained.** Each link's message waited its turn for the replica, 2 s at the median and 26 s at worst in the slowest run. Signatures that are sent without a link shared a lane with the tunnels' probes, and one came 48 s late.
+Each admin's command takes 5 to 10 s, so that shape still fails `stable`. Signatures now [go first at the replica](../tiers.md#signatures-and-the-replicas-lock).
 
 **`burst` is another matter.** In a copy with 170 daemons on four cores, every completed removal reached every device within 2.5 s. Each admin runs 100 commands in turn, and each took 1.3 s on the full processors.
 A profile had no peak, as [before](../bursts.md). Nothing was changed for it.

@@ -7,6 +7,6 @@ that kept every uplink full both ways until the fault ended. Each rate is fixed,
 
 The seed missed a shorter bound before [borders asked M hubs](lying-hubs-keep-a-laptop-from-a-cut-off-hub.md), with 87 links and as full an uplink.
 
-**Not fixed.** No fix was tried. The dials are what finds a hub within seconds when UDP is blocked, and silence looks the same in both cases.
+**Eased, and not fixed.** [Better repairs help, and a budget of bytes would help more](../thin-hubs.md). The dials are what finds a hub within seconds when UDP is blocked, and silence looks the same in both cases.
 
 **Test.** `TestKnownIssueARemovalIsLateWhenEveryHubsUplinkIsThin`.
