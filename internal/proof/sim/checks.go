@@ -283,7 +283,7 @@ func (o *oracle) checkOrder(landed map[wire.Hash]place) {
 				at = o.placeOfRemoval(c.Remove)
 			}
 			after := at.position > then.position || strictly && at.position == then.position && at.index > then.index
-			if ok && after && !o.takenBackIn(earlier, c) {
+			if ok && after && !o.passedByWithdrawal(earlier, c) {
 				o.w.fail(InOrder, "change %s was saved in %s ahead of %s, and lands after it", id.Short(), earlier.name, later.Short())
 			}
 		}

@@ -138,12 +138,20 @@ func (o *oracle) placeOfRemoval(keys []wire.Key) (at place) {
 // takenBackIn reports whether one of an entry's signers has had a word against a change in it.
 // A change that is saved out of sight meanwhile is logged late, which docs/limits.md states.
 func (o *oracle) takenBackIn(e *entry, c *roster.Change) bool {
-	id := c.ID()
-	for word := range o.no {
-		named := word.subject == id || c.OnlyRemoves() && slices.Contains(c.Remove, word.subject)
-		if named && slices.Contains(e.voters, word.admin) {
-			return true
-		}
+	return slices.ContainsFunc(e.voters, func(admin wire.Key) bool { return o.spokeAgainst(admin, c) })
+}
+
+func (o *oracle) spokeAgainst(admin wire.Key, c *roster.Change) bool {
+	spoke := func(subject wire.Key) bool { _, ok := o.no[opinion{admin, subject}]; return ok }
+	return spoke(wire.Key(c.ID())) || c.OnlyRemoves() && slices.ContainsFunc(c.Remove, spoke)
+}
+
+// passedByWithdrawal reports whether the accepted entry that passed a saved change has its quorum without any admin who voted for that change and never took it back.
+func (o *oracle) passedByWithdrawal(e *entry, c *roster.Change) bool {
+	i := slices.IndexFunc(o.chain, func(a *entry) bool { return a.Header.Slot.Compare(e.Header.Slot) > 0 })
+	if c.OnlyRemoves() || i < 0 {
+		return c.OnlyRemoves() && o.takenBackIn(e, c)
 	}
-	return false
+	free := func(admin wire.Key) bool { return !slices.Contains(e.voters, admin) || o.spokeAgainst(admin, c) }
+	return len(filter(o.chain[i].voters, free)) >= o.chain[i].Needs() && o.takenBackIn(e, c)
 }
