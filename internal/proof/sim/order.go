@@ -73,7 +73,7 @@ func (o *oracle) checkOrderWithin(e *entry) {
 				first, second := &e.Changes[i], &e.Changes[j]
 				// A change may be made long before a tool can first sign it. One that any tool makes unasked has no time.
 				later := first.Made > second.Made && second.Made > 0
-				if later && slices.Contains(earlier.IDs, e.IDs[j]) {
+				if later && slices.Contains(earlier.IDs, e.IDs[j]) && !o.passedByWithdrawal(earlier, second) {
 					o.w.fail(InOrder, "change %s was saved in %s before %s was proposed, and follows it in %s", e.IDs[j].Short(), earlier.name, id.Short(), e.name)
 				}
 			}
