@@ -110,10 +110,10 @@ func TestAChangeThatNobodyWantsBlocksNoOther(t *testing.T) {
 	c.change([]int{1, 2, 3, 4, 5}, desk, "edit", laptop, "--tag", "found")
 
 	// Its proposer is never heard of again, and the others' agents pass it over.
-	c.as(9, desk, "edit", laptop, "--tag", "abandoned")
+	abandoned := c.as(9, desk, "edit", laptop, "--tag", "abandoned")
 	last := c.as(1, desk, "edit", laptop, "--tag", "last")
 	c.each([]int{2, 3, 4, 5}, desk, "approve", last)
-	if item := c.sees(desk, last, 5); len(item.WaitsFor) != 1 || item.Next != "qmesh approve "+last {
+	if item := c.sees(desk, last, 5); len(item.WaitsFor) != 1 || item.WaitsFor[0].Denials != 5 || item.Or != "qmesh reject "+abandoned {
 		t.Errorf("it does not say how to go ahead: %+v", item)
 	}
 	for admin := 1; admin <= 5; admin++ {
