@@ -15,3 +15,5 @@ The first rule of NAT that matches is final, so the daemon cannot wait to see wh
 The owner's own NAT rules still decide which guests get in. A UDP flow is not noted, and goes on when the container next sends.
 
 **Test.** `TestAContainersConnectionOutlivesARestart`.
+
+The first version missed connections that opened in the seconds before the daemon had noticed that forwarding was on. A bridge for guests now brings the map too.

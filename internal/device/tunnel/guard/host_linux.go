@@ -99,6 +99,9 @@ func (h *host) apply(plan netplan.Plan) (problems []string) {
 			problems = append(problems, fmt.Sprintf(format, err))
 		}
 	}
+	if h.device != nil { // so that a new guest's first connection is noted
+		_ = h.filter.Translate(plan) // the call below tries again, and tells of a failure
+	}
 	filtered, err := h.filter.Apply(plan)
 	if !filtered {
 		plan.Off = true

@@ -67,7 +67,8 @@ func (r ruleset) keepInTunnel() (rules []phrase) {
 	}
 }
 
-func (r ruleset) hasGuests() bool { return r.Forwards && !r.Off }
+// hasGuests counts a bridge too: that is announced at once, while it takes seconds to notice that forwarding is on.
+func (r ruleset) hasGuests() bool { return (r.Forwards || len(r.Guests) > 0) && !r.Off }
 
 // natChains do two things for guests, and neither lets one reach anything new.
 //
@@ -109,7 +110,7 @@ func (r ruleset) natChains() []*chain {
 // dynsetDelete is NFT_DYNSET_OP_DELETE.
 const dynsetDelete = 2
 
-// Translate sets the NAT that guests need. Call it after Apply, in the daemon.
+// Translate sets the NAT that guests need. It does nothing before the first Apply.
 func (f *Filter) Translate(plan netplan.Plan) error {
 	r := ruleset{Plan: plan, tunnel: f.tunnel}
 	var address netip.Addr
