@@ -156,7 +156,7 @@ func TestReplacingAnAdmin(t *testing.T) {
 	for _, admin := range []int{5, 1, 2, 3, 4, 5} {
 		w.sign(admin, desk, "approve", id)
 	}
-	if out := w.run(desk, "pending"); !regexp.MustCompile(id + `.*\n\s+waiting`).MatchString(out) {
+	if out := w.run(desk, "pending"); !regexp.MustCompile(id + `.*\n\s+approved, .*its entry has [0-4] of 5 votes`).MatchString(out) {
 		t.Fatalf("the replacement overtook a removal that may have been saved:\n%s", out)
 	}
 	w.sign(5, desk, "reject", first) // too late, which nobody here can know
