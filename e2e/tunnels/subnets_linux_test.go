@@ -14,6 +14,7 @@ import (
 
 	"qmesh/e2e/rig"
 	"qmesh/internal/device/api"
+	"qmesh/internal/network/packet"
 	ns "qmesh/internal/proof/netnstest"
 )
 
@@ -119,10 +120,9 @@ func TestOneAddressAtManyClinics(t *testing.T) {
 	m := ns.NewMesh(t, 1)
 	records := m.Join("records", "hq")
 	records.Shell("ip route add default via 10.0.0.1")
-	// The daemon may look for a gateway's daemon at its address on the LAN. Nothing else may leave.
-	const probe = "192.168.1.1 . udp . 41820 . 41820"
-	leaks := rig.Counter(records.Host, "postrouting", "ip daddr . meta l4proto . th sport . th dport { "+probe+" } accept; "+
-		"oifname != qmesh0 ip daddr { 192.168.1.0/24, 10.52.0.0/14 }")
+	// The daemon may look for a gateway's daemon at its address on the LAN, from its main port or a spare one. Nothing else may leave.
+	probe := fmt.Sprintf("meta mark %d ip daddr 192.168.1.1 udp dport 41820", packet.SocketMark)
+	leaks := rig.Counter(records.Host, "postrouting", probe+" accept; oifname != qmesh0 ip daddr { 192.168.1.0/24, 10.52.0.0/14 }")
 	for i := range clinics {
 		clinics[i] = newTwin(t, m, fmt.Sprint("clinic-", i), [][]string{nil, nil, {"--userspace"}}[i%3]...)
 	}
