@@ -18,7 +18,7 @@ const mostAsked = 256
 // signCaughtUp is sign, and if that held a vote back because the record is a copy, sign again once it has caught up.
 // So an order never waits for that.
 func (s *sitting) signCaughtUp(ctx context.Context, d decision, o signer.Options) (signer.Result, api.Outcome, error) {
-	result, first, err := s.sign(ctx, d, o)
+	result, first, err := s.signInTime(ctx, d, o)
 	if err != nil || !errors.Is(result.Held, signer.ErrOldRecord) {
 		return result, first, err
 	}
@@ -26,7 +26,7 @@ func (s *sitting) signCaughtUp(ctx context.Context, d decision, o signer.Options
 		result.Held = fmt.Errorf("%w; %s", result.Held, failureLine(why))
 		return result, first, nil
 	}
-	result, outcome, err := s.sign(ctx, d, o)
+	result, outcome, err := s.signInTime(ctx, d, o)
 	outcome.Barred = append(outcome.Barred, first.Barred...)
 	return result, outcome, err
 }

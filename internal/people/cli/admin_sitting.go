@@ -255,6 +255,18 @@ var (
 	errOvertaken   = errors.New("the log moved on while this change was being made, so nothing was signed; run the command again")
 )
 
+// signInTime signs a second round if the log moved on during the first, so that the device no longer
+// holds what was signed. The record has the owner's decision by then.
+func (s *sitting) signInTime(ctx context.Context, d decision, o signer.Options) (signer.Result, api.Outcome, error) {
+	result, first, err := s.sign(ctx, d, o)
+	if !errors.Is(err, chain.ErrMissing) || s.load(ctx) != nil {
+		return result, first, err
+	}
+	result, outcome, err := s.sign(ctx, decision{}, o)
+	outcome.Barred = append(outcome.Barred, first.Barred...)
+	return result, outcome, err
+}
+
 // sign runs one round under the record's lock, and hands the signatures over once that is durable.
 func (s *sitting) sign(ctx context.Context, d decision, o signer.Options) (result signer.Result, outcome api.Outcome, err error) {
 	var session *signer.Session

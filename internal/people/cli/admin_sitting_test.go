@@ -88,3 +88,47 @@ func TestProposingAChangeThatSharesItsEntryJoinsIt(t *testing.T) {
 		}
 	}
 }
+
+func TestAnApprovalArrivesThoughAChangeOfAdminsOvertakesIt(t *testing.T) {
+	org := chaintest.New(chaintest.Spec{Seed: 1, Admins: 9, Devices: chaintest.Clinics(1, 3)})
+	device, dir := ledgerService{Ledger: org.Ledger()}, t.TempDir()
+	must := func(err error) {
+		if t.Helper(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for i := range 5 {
+		name := chaintest.AdminName(i)
+		must(adminkey.Write(filepath.Join(dir, name), name, chaintest.Key(1, name)))
+	}
+	// begin starts an admin's command, and returns the rest of it.
+	begin := func(admin int, c roster.Change) func() error {
+		s, err := newApp(Env{}).sit(t.Context(), device, filepath.Join(dir, chaintest.AdminName(admin)))
+		must(err)
+		item, err := s.prepare(signer.Proposal{Change: c})
+		must(err)
+		return func() error {
+			s.loaded = time.Now() // so that it does not look again
+			_, _, err := s.signCaughtUp(t.Context(), decision{approve: []signer.Item{item}}, signer.Options{})
+			return err
+		}
+	}
+	retirement, suffix := roster.Change{DropAdmins: []wire.Key{org.Admins[0].Public()}, AddAdmins: []roster.Admin{org.Admin("heir")}}, roster.Change{Suffix: "wanted.internal"}
+	for admin := range 4 {
+		must(begin(admin, retirement)())
+	}
+	must(begin(0, suffix)())
+	must(begin(4, retirement)())
+	overtaken := begin(1, suffix)
+	saved := device.Nodes()[slices.IndexFunc(device.Nodes(), func(n *chain.Node) bool { return n.Saved })]
+	_, err := device.Add(chain.Bundle{Records: []chain.Record{{Entry: saved.Entry, Votes: saved.Votes, Seal: org.Certify(chain.Commit, saved)}}})
+	must(errors.Join(err, overtaken()))
+	for _, n := range device.Nodes() {
+		for i, id := range n.IDs {
+			if _, held := device.Approval(org.Admins[1].Public(), id); held && n.Changes[i].Suffix != "" {
+				return
+			}
+		}
+	}
+	t.Error("the device does not hold the approval")
+}
