@@ -48,7 +48,10 @@ func TestGettingStartedKeepsEachKeyOnItsMachine(t *testing.T) {
 
 func TestGettingStartedOnThreeMachines(t *testing.T) {
 	d := newDeployment(t)
-	out := d.gettingStarted("Make the admins' keys", "Start the log", "Add two devices", "Use it")
+	d.gettingStarted("Make the admins' keys", "Start the log", "Add two devices")
+	d.awaitStatus(laptopA, "has a lease", rig.LeaseValid)
+	d.awaitStatus(archiveA, "has a lease", rig.LeaseValid)
+	out := d.gettingStarted("Use it")
 	rig.WantText(t, out, "valid for 47h59m", "clinic-a-laptop can reach clinic-a-archive:22")
 	d.awaitReach(laptopA, archiveA)
 	d.awaitReach(archiveA, gatewayA)
