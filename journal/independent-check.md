@@ -81,6 +81,6 @@ Neither raised an alarm in the first 3,900 seeds, nor in 2,232 runs with removal
 | `TestLeasesStayFull`, `TestLeasesGetPastTheDead`, `TestNoLeaseOutlasts…`, `TestADeviceLeavesTheUplink…` | they keep the 92%, the 5 s and the minute. A site must now be shown with a whole lease from its cut, which is no less than it has |
 | `bare-quorum` | time that skipped for laptops alone made honest gateways' ages false. Now it skips for both, and the liars are unchanged |
 | `TestASoleVouchersClockIsNotSetBack` | the 3 s lets access end early, just after a start. Late is still held to 5 ms |
-| the guards' tests, and `TestOneAddressAtManyClinics` | they exempt what a machine sends to its own address, and the daemon's own port to one gateway. Pausing the daemon makes a flush complete before the repair. A wrong answer still fails |
+| the guards' tests, and `TestOneAddressAtManyClinics` | they exempt what a machine sends to its own address, and the daemon's own sockets to one gateway's port. Pausing the daemon makes a flush complete before the repair. A wrong answer still fails |
 | rule A4, which lets an older change go ahead of a carried one | a change that the voter knows to be saved still comes first. A false date can pass one that is saved out of sight, but it could already as a rival, which is [a stated limit](../docs/limits.md#admins-who-race-or-lie) |
 | `scanQR` | it still requires the exact text |

@@ -17,13 +17,14 @@ These figures are from four cores of a busy machine, so they give processor time
 ## The order
 
 First comes everything that only computes, all at once. Then the disk is synced, and the steps that go by the clock follow.
-The small scenarios, the independent ones and the stories run side by side, which by the figures above needs about 20 of the 32 cores.
+The small scenarios run beside the independent ones and then the stories. All three at once would need about 20 of the 32 cores on average, which leaves little for their starts.
+`handover` runs alone: it gives five commands 2 s, and failed beside three stories and three packages of `e2e`.
 
 | change | gains by itself, as estimated from those figures |
 |---|---|
 | the same `-timeout` everywhere | 1 to 2 minutes, and `e2e` no longer competes with the simulators |
 | linting, vetting, simulating and weakening at once | about 3 minutes, in which each used to end on a few cores |
-| scenarios and stories side by side | about 10 minutes |
+| scenarios and stories side by side | about 7 minutes |
 | copying the program out of `go run`'s cache | one link for each test on TUN |
 | a cache in memory for the 237 weakened builds, deleted afterwards | no time: it compiles the libraries once more. Those builds no longer stay on the disk |
 

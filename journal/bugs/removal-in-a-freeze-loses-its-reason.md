@@ -1,6 +1,6 @@
 # A removal that no entry can hold loses its reason
 
-- **Found by** independent testers (models). It is open, and the script of this name in `e2e/known` is expected to fail.
+- **Found by** independent testers (models). Format 4 mends it, since the reason travels with the order. What follows is about format 3.
 - **How it shows.** In a freeze or a reseat, or while a replacement or a wider removal of the device waits, `remove --reason` cuts the device off as it should. The other admins see no reason, and the log has it only if that admin's tool drafts the entry, or another admin gave it too.
 - **Cause.** Only an entry carries a reason, and only the order can be signed then.
 - **Weighed, and not built.**

@@ -1,6 +1,6 @@
 # The third release fails an import that holds an old saved entry
 
-- **Found by** an independent tester (a model) of [an earlier fix](export-omits-a-saved-change.md). It is open, and the script of this name in `e2e/known` is expected to fail.
+- **Found by** an independent tester (a model) of [an earlier fix](export-omits-a-saved-change.md). It ended with the support for that release.
 - **How it shows.** A gateway of the third release takes the new signatures in such a file, and exits 1 with advice to export again. That does not help. An upgraded gateway exits 0.
 - **Cause.** That release fails a file if it refuses any entry in it as old. The exporter knows neither the reader's release nor whether the reader will want the entry.
 - **A wrong guess** was that the entry is no longer owed, and that importing the history would make its holder drop it. In the tester's case the change was cancelled unawares, so it is owed: with the history its holder still exports it, and an upgraded gateway takes it. The third release has no such rule.
