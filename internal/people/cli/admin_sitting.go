@@ -256,14 +256,17 @@ var (
 )
 
 // signInTime signs a second round if the log moved on during the first, so that the device no longer
-// holds what was signed. The record has the owner's decision by then.
+// holds what was signed. The record has the owner's decision by then. The refusal stands unless that round publishes every approval.
 func (s *sitting) signInTime(ctx context.Context, d decision, o signer.Options) (signer.Result, api.Outcome, error) {
-	result, first, err := s.sign(ctx, d, o)
-	if !errors.Is(err, chain.ErrMissing) || s.load(ctx) != nil {
-		return result, first, err
+	result, first, refusal := s.sign(ctx, d, o)
+	if !errors.Is(refusal, chain.ErrMissing) || len(d.approve) == 0 || s.load(ctx) != nil {
+		return result, first, refusal
 	}
 	result, outcome, err := s.sign(ctx, decision{}, o)
 	outcome.Barred = append(outcome.Barred, first.Barred...)
+	if err == nil && slices.ContainsFunc(d.approve, func(item signer.Item) bool { return !s.view.Published(item) }) {
+		err = refusal
+	}
 	return result, outcome, err
 }
 
