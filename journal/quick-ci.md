@@ -18,7 +18,7 @@ These figures are from four cores of a busy machine, so they give processor time
 
 First comes everything that only computes, all at once. Then the disk is synced, and the steps that go by the clock follow.
 The small scenarios run beside the independent ones and then the stories. All three at once would need about 20 of the 32 cores on average, which leaves little for their starts.
-`handover` runs alone: it gives five commands 2 s, and failed beside three stories and three packages of `e2e`.
+`handover` ran alone for one commit, after it had failed on a loaded machine. A reviewer (a model) objected that the load had exposed [a real bug](bugs/approval-is-overtaken-by-a-change-of-admins.md), so it is back among the others.
 
 | change | gains by itself, as estimated from those figures |
 |---|---|
