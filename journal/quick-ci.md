@@ -44,3 +44,7 @@ Seventeen packages that use real sockets, disks or timers were run while their p
 The slower ones ran once, and the quickest 29 times. `transport` failed two tests, which measure a gap and count bytes by the real clock.
 The lab's network can now carry packets in memory, so that package's tests on it run under `testing/synctest`, with the same limits. One that reads the system's clock for a lease stays in real time.
 The run of `cli` showed nothing: its scripts were edited meanwhile, and one of its tests pauses a daemon, which this method wakes.
+
+## The result
+
+The first whole run took 27 minutes on 32 cores: 7.6 for the steps that only compute, 2 for `unit` and `race`, 6 for `e2e`, 9.6 for the scenarios and stories, and 2 for those with 1,000 daemons. The estimate had been 20 to 23.
