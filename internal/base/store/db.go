@@ -59,7 +59,11 @@ type DB struct {
 	pageSize  int
 	mapped    int64
 	fresh     nextStamp
-	opened    tally // of the records that Open found
+	opened    tally    // of the records that Open found
+	readOnly  *os.File // the file, until it can be opened for writing
+	lock      *os.File // what holds the lock after that
+
+	worn bool // the disk took no write when the file was opened
 
 	restamp, disown atomic.Bool
 	damage          atomic.Pointer[error]
@@ -126,14 +130,7 @@ func create(name string) error {
 }
 
 func (db *DB) open(name string, patience time.Duration) (err error) {
-	db.bolt, err = bbolt.Open(name, 0o600, &bbolt.Options{
-		Timeout: max(patience, 1), InitialMmapSize: int(db.mapped),
-		OpenFile: func(name string, flag int, mode fs.FileMode) (*os.File, error) {
-			f, err := db.openNewest(name, flag&^os.O_CREATE, mode)
-			db.file = f
-			return f, err
-		},
-	})
+	db.bolt, err = bbolt.Open(name, 0o600, &bbolt.Options{Timeout: max(patience, 1), InitialMmapSize: int(db.mapped), OpenFile: db.openFile})
 	if _, system := errors.AsType[*fs.PathError](err); system {
 		return err
 	} else if _, system := errors.AsType[syscall.Errno](err); system {
@@ -161,7 +158,7 @@ func (db *DB) open(name string, patience time.Duration) (err error) {
 		// What is read here counts as saved, yet the last process may have left it in
 		// the page cache only. A disk that refuses must not stop removals, so the
 		// first commit tries again, and reports it.
-		_ = db.resolve()
+		db.worn = Worn(db.resolve())
 		_ = db.Release() // it only spares memory
 	}
 	return err
@@ -271,7 +268,10 @@ func (db *DB) run() {
 		select {
 		case <-db.stop:
 			_, err := db.commit()
-			db.done <- errors.Join(err, db.bolt.Close())
+			if db.readOnly != nil { // whoever needed a write has been told, and reading has worked
+				err = nil
+			}
+			db.done <- errors.Join(err, db.closeFile())
 			return
 		case <-wake:
 		case <-retry:

@@ -44,6 +44,9 @@ func (db *DB) resolve() error {
 	if db.doubted == nil {
 		return nil
 	}
+	if err := db.regainWriting(); err != nil {
+		return err
+	}
 	if db.doubted.data == nil {
 		if err := db.doubt(db.doubted.index); err != nil {
 			return err

@@ -40,7 +40,7 @@ func vouches(stamp string, record []byte) (ok, stale bool) {
 // An Origin is what a database's stamp says of it.
 type Origin int
 
-// A Copy was last stamped somewhere else, or has gone back past a Restamp.
+// A Copy was last stamped somewhere else, has gone back past a Restamp, or is on a worn disk.
 const (
 	Unstamped Origin = iota
 	Original
@@ -50,6 +50,9 @@ const (
 // Origin compares the stamp that the database names with those beside it. If a crash has left
 // others, which would vouch for an older state, the next commit replaces them all.
 func (db *DB) Origin() (Origin, error) {
+	if db.worn {
+		return Copy, nil
+	}
 	named, err := db.Get(stampKey)
 	stamps, listErr := db.stamps()
 	if err = errors.Join(err, listErr); named == nil && len(stamps) == 0 {

@@ -20,7 +20,7 @@ const MaxImport = 1 << 30
 var ErrNotRunning = errors.New("the daemon is not running; start it with 'qmesh up'")
 
 // ErrNoSocket means that a daemon runs, and that no command can reach it.
-var ErrNoSocket = errors.New("the daemon runs, but has no socket for commands; make room if its disk is full, and otherwise restart it")
+var ErrNoSocket = errors.New("the daemon runs, but has no socket for commands; make room if its disk is full, replace one that is read-only, and otherwise restart it")
 
 // ErrSilent means that a daemon exists but does not run. It may act on the call when it resumes.
 var ErrSilent = errors.New("the daemon does not answer, as if paused, and may yet do what was asked; resume or restart it, and run this again")

@@ -50,7 +50,17 @@ func Listen(dir string) (net.Listener, error) {
 	return l, nil
 }
 
-func dial(ctx context.Context, dir string) (conn net.Conn, err error) {
+func dial(ctx context.Context, dir string) (net.Conn, error) {
+	conn, err := dialIn(ctx, dir)
+	if spare, none := SpareDir(dir); none == nil && errors.Is(err, ErrNotRunning) {
+		if conn, err := dialIn(ctx, spare); err == nil || errors.Is(err, ErrSilent) {
+			return conn, err
+		}
+	}
+	return conn, err
+}
+
+func dialIn(ctx context.Context, dir string) (conn net.Conn, err error) {
 	err = atSocket(dir, func(name string) (err error) {
 		conn, err = new(net.Dialer).DialContext(ctx, "unix", name)
 		return err

@@ -101,7 +101,7 @@ func madeSince(record []byte, born, now time.Time) bool {
 	return ok && born.After(held.Add(slack)) && !born.After(now)
 }
 
-const copiedWarning = "the state directory was copied or restored, or its disk lost writes, as an overlay in memory does at each boot, so this device has no lease and no tunnels until it renews; " +
+const copiedWarning = "the state directory was copied or restored, or its disk has lost writes, as a read-only card or an overlay in memory does, so this device has no lease and no tunnels until it renews; " +
 	"with no uplink, carry 'qmesh export' out and back"
 
 // holdBack keeps every tunnel of a restored device shut until it has a lease. If it
@@ -166,6 +166,10 @@ const damageAdvice = "move that file aside and run 'qmesh up' to fetch the log a
 func diskWarning(err error) string {
 	if errors.Is(err, wire.ErrDamaged) {
 		return fmt.Sprintf("nothing can be saved in %s (%v); removals still take effect; stop the daemon, %s", store.DatabaseFile, err, damageAdvice)
+	}
+	if store.Worn(err) {
+		return fmt.Sprintf("nothing can be saved, because the disk is read-only or failing (%v); removals still take effect, but this device votes on nothing, "+
+			"and after each restart it has no tunnels until it has caught up; replace the disk", err)
 	}
 	if errors.Is(err, store.ErrHung) {
 		return fmt.Sprintf("nothing can be saved (%v); removals still take effect; check the disk", err)

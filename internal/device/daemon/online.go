@@ -4,12 +4,10 @@ import (
 	"errors"
 	"io/fs"
 	"net"
-	"net/http"
 	"net/netip"
 	"os"
 	"path/filepath"
 	"strconv"
-	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -18,7 +16,6 @@ import (
 	"qmesh/internal/base/store"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/replica"
-	"qmesh/internal/device/api"
 	"qmesh/internal/device/tunnel"
 	"qmesh/internal/network/directory"
 	"qmesh/internal/network/links"
@@ -59,30 +56,6 @@ func (d *Daemon) goOnline() error {
 	go d.watchFleet()
 	go d.watchDisk()
 	d.tick()
-	return nil
-}
-
-// receiveCommands opens the local socket. Tunnels and orders do not wait for a full disk to have room for it.
-func (d *Daemon) receiveCommands() error {
-	listener, err := api.Listen(d.cfg.Dir)
-	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
-		d.cfg.Logger.Warn("no command can reach this daemon until its disk has room", "cause", err)
-	} else if err != nil {
-		return err
-	}
-	server := &http.Server{Handler: api.Handler(d), ReadHeaderTimeout: 10 * time.Second}
-	d.closers = append(d.closers, server)
-	go func() {
-		for listener == nil {
-			select {
-			case <-d.done:
-				return
-			case <-time.After(time.Second):
-				listener, _ = api.Listen(d.cfg.Dir)
-			}
-		}
-		_ = server.Serve(listener) // it ends only when closed
-	}()
 	return nil
 }
 
