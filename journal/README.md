@@ -50,6 +50,7 @@ the day, often from a busy machine, and serve to compare options. [Performance](
 | [bursts](bursts.md) | What does each change cost every device, and what if a hundred come at once? |
 | [pulling-from-bad-peers](pulling-from-bad-peers.md) | Whom does a device ask next, when peers stall or lie? |
 | [disk](disk.md) | How does a removal bite while the disk is slow or full? |
+| [worn-disks](worn-disks.md) | What may a device trust when its disk has turned read-only, and how do commands reach it? |
 | [inside-one-device](inside-one-device.md) | What does an order cost one daemon, and should the deciding message be short? |
 | [removals-first](removals-first.md) | How does an order get past checks, floods and a full uplink? |
 | [spare-ways](spare-ways.md) | How does a relayed flow outlive its hub, without waiting for a timeout? |
