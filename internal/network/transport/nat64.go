@@ -2,7 +2,6 @@ package transport
 
 import (
 	"context"
-	"errors"
 	"net/netip"
 	"slices"
 	"sync"
@@ -10,6 +9,7 @@ import (
 	"syscall"
 	"time"
 
+	"qmesh/internal/base/errno"
 	"qmesh/internal/network/timing"
 )
 
@@ -85,8 +85,4 @@ func (n *nat64) origin(from netip.AddrPort) netip.AddrPort {
 	return from
 }
 
-func noRoute(err error) bool {
-	const winsockNoNetwork, winsockNoHost = 10051, 10065
-	errno, _ := errors.AsType[syscall.Errno](err)
-	return slices.Contains([]syscall.Errno{syscall.ENETUNREACH, syscall.EHOSTUNREACH, winsockNoNetwork, winsockNoHost}, errno)
-}
+func noRoute(err error) bool { return errno.Is(err, syscall.ENETUNREACH, syscall.EHOSTUNREACH) }

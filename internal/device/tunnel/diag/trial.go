@@ -16,6 +16,7 @@ import (
 	"golang.org/x/net/icmp"
 	"golang.org/x/net/ipv4"
 
+	"qmesh/internal/base/errno"
 	"qmesh/internal/base/wait"
 	"qmesh/internal/device/tunnel/ippacket"
 )
@@ -56,7 +57,7 @@ func (p *Prober) TryConnect(ctx context.Context, to netip.AddrPort) Trial {
 			c, err = (&net.Dialer{LocalAddr: net.TCPAddrFromAddrPort(from)}).DialContext(ctx, "tcp4", to.String())
 			return c, err
 		})
-		if errors.Is(err, syscall.EADDRINUSE) && ctx.Err() == nil {
+		if errno.Is(err, syscall.EADDRINUSE) && ctx.Err() == nil {
 			continue
 		}
 		switch sent, answered := p.cfg.Gate.Progress(from, to); {
@@ -72,7 +73,6 @@ func (p *Prober) TryConnect(ctx context.Context, to netip.AddrPort) Trial {
 // connect waits a round trip more for a reset, since an exposed port accepts a connection before it has tried its service.
 func connect(dial func() (net.Conn, error)) Trial {
 	const spare, longest = 50 * time.Millisecond, time.Second
-	const refusedOnWindows = syscall.Errno(10061)
 	began := time.Now()
 	c, err := dial()
 	switch {
@@ -83,7 +83,7 @@ func connect(dial func() (net.Conn, error)) Trial {
 			return Answered
 		}
 		return Refused
-	case errors.Is(err, syscall.ECONNREFUSED), errors.Is(err, syscall.ECONNRESET), errors.Is(err, refusedOnWindows):
+	case errno.Is(err, syscall.ECONNREFUSED, syscall.ECONNRESET):
 		return Refused
 	case errors.Is(err, context.Canceled), os.IsTimeout(err):
 		return Silence

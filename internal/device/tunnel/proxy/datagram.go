@@ -8,10 +8,11 @@ import (
 	"net"
 	"net/netip"
 	"os"
-	"slices"
 	"sync"
 	"syscall"
 	"time"
+
+	"qmesh/internal/base/errno"
 )
 
 const (
@@ -62,8 +63,7 @@ var stale = []syscall.Errno{syscall.ENETUNREACH, syscall.EINVAL, syscall.EADDRNO
 // It ends a flow whose socket has an address or a link that this machine has lost, so that the next datagram makes another.
 func send(c net.Conn, datagram []byte) {
 	_ = c.SetReadDeadline(time.Now().Add(flowIdle))
-	_, err := c.Write(datagram)
-	if errno, ok := errors.AsType[syscall.Errno](err); ok && slices.Contains(stale, errno) {
+	if _, err := c.Write(datagram); errno.Is(err, stale...) {
 		c.Close()
 	}
 }

@@ -12,6 +12,8 @@ import (
 	"strconv"
 	"syscall"
 	"time"
+
+	"qmesh/internal/base/errno"
 )
 
 // The numbers of RFC 1928.
@@ -58,7 +60,7 @@ func replyFor(err error) uint8 {
 	switch {
 	case errors.Is(err, ErrForbidden):
 		return replyNotAllowed
-	case errors.Is(err, syscall.ECONNREFUSED):
+	case errno.Is(err, syscall.ECONNREFUSED):
 		return replyRefused
 	}
 	return replyUnreachable
