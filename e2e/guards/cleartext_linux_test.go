@@ -170,7 +170,17 @@ func TestAGatewayRoutesAPartOfItsLANOnceItsLinkIsNamed(t *testing.T) {
 			m.Change("route", "add", "router", "192.168.1.8/29")
 			gateway.Await("the advice", rig.Warns("qmesh local subnet 192.168.1.8/29 LINK"))
 			awaitGreeter(t, laptop.Host, "192.168.1.9:104", aRefusal)
+			for entry, cause := range map[string]string{"192.168.1.8/29 qmesh0": "own interface", laptop.Addr + " eth0": "own range"} {
+				if out, err := laptop.TryQmesh(strings.Fields("local subnet " + entry)...); err == nil || !strings.Contains(out+err.Error(), cause) {
+					t.Errorf("local subnet %s: %s %v", entry, out, err)
+				}
+			}
+			gateway.Qmesh("local", "subnet", "192.168.2.0/24", "eth0")
 			gateway.Qmesh("local", "subnet", "192.168.1.8/29", "eth1")
+			gateway.Qmesh("local", "subnet", "192.168.2.0/24", "--remove")
+			if listed := gateway.Qmesh("local"); strings.TrimSpace(listed) != "subnet 192.168.1.8/29 eth1" {
+				t.Errorf("the entries are %q", listed)
+			}
 			awaitGreeter(t, laptop.Host, "192.168.1.9:104", "box")
 			laptop.Plug(lan, "192.168.1.50/24")
 			awaitFenced(laptop, "proofs")

@@ -12,7 +12,9 @@ import (
 
 	"qmesh/internal/base/store"
 	"qmesh/internal/device/api"
+	"qmesh/internal/device/tunnel/fence"
 	"qmesh/internal/device/tunnel/hostconf"
+	"qmesh/internal/device/tunnel/netplan"
 )
 
 func (a *app) localCommand() *cobra.Command {
@@ -98,7 +100,7 @@ needs it, to reach that LAN directly.`,
 					return "Removed.", nil
 				}
 				s.Subnets = append(s.Subnets, hostconf.Subnet{Hosts: hosts, Link: args[1]})
-				return fmt.Sprintf("%s is now the link for %s.", args[1], showHosts(hosts)), checkLink(args[1])
+				return fmt.Sprintf("%s is now the link for %s.", args[1], showHosts(hosts)), a.checkLocalSubnet(hosts, args[1])
 			})
 		},
 	}
@@ -110,16 +112,49 @@ func notLocal(hosts netip.Prefix) error {
 	return withNext(fmt.Errorf("%s is not among the settings", showHosts(hosts)), "list them with 'qmesh local'")
 }
 
-func checkLink(name string) error {
-	links, err := net.Interfaces()
-	var names []string
-	for _, link := range links {
-		names = append(names, link.Name)
+// checkLocalSubnet refuses an entry that names no LAN, since the guards take the owner's word.
+func (a *app) checkLocalSubnet(hosts netip.Prefix, link string) error {
+	saved, _ := fence.Load(a.state) // the daemon tells of a damaged one, and writes it afresh
+	if netplan.IsDefault(hosts) {
+		return fmt.Errorf("%s is too wide for one link, and would send every subnet within it there in the clear: give the routed subnet itself, a /8 at most", hosts)
 	}
-	if err != nil || slices.Contains(names, name) {
+	if !hosts.Addr().IsGlobalUnicast() {
+		return fmt.Errorf("%s cannot be a routed subnet: give one like 192.168.1.0/24", showHosts(hosts))
+	}
+	for _, pool := range saved.Pools {
+		if !saved.Unsure && netplan.Holds(pool.Range, hosts) {
+			return fmt.Errorf("%s lies in the mesh's own range, %s: give the subnet by the numbers that it has on its LAN", showHosts(hosts), pool.Range)
+		}
+	}
+	return checkLink(link, saved.Address)
+}
+
+func checkLink(name string, meshAddress netip.Addr) error {
+	links, err := net.Interfaces()
+	if err != nil {
 		return err
 	}
+	var names []string
+	for _, link := range links {
+		switch {
+		case link.Name != name:
+			names = append(names, link.Name)
+		case link.Flags&net.FlagLoopback != 0:
+			return fmt.Errorf("%s is the loopback, which leads to no subnet: name the link that is plugged into that LAN", name)
+		case isOurs(link, meshAddress):
+			return fmt.Errorf("%s is qmesh's own interface: name the link that is plugged into that LAN", name)
+		default:
+			return nil
+		}
+	}
 	return fmt.Errorf("this machine has no link called %.40q: it has %s", name, someOf(names, 12))
+}
+
+// isOurs knows the tunnel by its address too, since --interface may have given it any name.
+func isOurs(link net.Interface, meshAddress netip.Addr) bool {
+	addresses, _ := link.Addrs() // a link that has just gone has none
+	isMesh := func(a net.Addr) bool { return a.String() == netplan.Single(meshAddress).String() }
+	return link.Name == "qmesh0" || link.Name == "qmesh-names" || slices.ContainsFunc(addresses, isMesh)
 }
 
 func showHosts(p netip.Prefix) string { return strings.TrimSuffix(p.String(), "/32") }
