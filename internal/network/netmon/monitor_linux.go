@@ -1,22 +1,20 @@
 package netmon
 
 import (
-	"context"
+	"math"
 	"slices"
 	"sync"
 	"time"
 
 	mdl "github.com/mdlayher/netlink"
 	"golang.org/x/sys/unix"
-
-	"qmesh/internal/base/wait"
 )
 
 const (
 	groups = unix.RTMGRP_LINK | unix.RTMGRP_IPV4_IFADDR | unix.RTMGRP_IPV6_IFADDR |
 		unix.RTMGRP_IPV4_ROUTE | unix.RTMGRP_IPV6_ROUTE | unix.RTMGRP_IPV4_RULE | 1<<(unix.RTNLGRP_IPV6_RULE-1)
-	// settle is a pause, since a new address comes with others, and with the routes that make it usable.
-	settle = 50 * time.Millisecond
+	// longestSilence has no end here, since the kernel says when an announcement is lost.
+	longestSilence time.Duration = math.MaxInt64
 )
 
 // A Monitor passes on the kernel's announcements of links, addresses, routes and rules.
@@ -66,35 +64,6 @@ func (m *Monitor) heard(messages []mdl.Message) {
 	for _, s := range m.subscribers {
 		if messages == nil || s.concerns == nil || slices.ContainsFunc(messages, s.concerns) {
 			s.changed()
-		}
-	}
-}
-
-// Follow calls survey at once, after any change, and again soon if it fails, until ctx ends.
-func (m *Monitor) Follow(ctx context.Context, survey func() bool) {
-	changed := make(chan struct{}, 1)
-	cancel, err := m.Subscribe(nil, func() { wait.Signal(changed) })
-	if err != nil {
-		poll(ctx, survey)
-		return
-	}
-	defer cancel()
-	for ctx.Err() == nil {
-		began := time.Now()
-		var retry <-chan time.Time
-		if !survey() {
-			retry = time.After(time.Second)
-		}
-		rested := began.Add(min(20*time.Since(began), time.Second)) // so endless changes get a twentieth of a core
-		select {
-		case <-ctx.Done():
-		case <-changed:
-		case <-retry:
-		}
-		_ = wait.For(ctx, max(time.Until(rested), settle)) // the loop sees its end
-		select {
-		case <-changed: // the next survey covers it
-		default:
 		}
 	}
 }

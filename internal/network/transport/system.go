@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
+	"runtime"
 	"sync"
 
 	"golang.org/x/net/http/httpproxy"
@@ -110,7 +111,7 @@ func (s *systemSocket) SendEach(datagrams []udp.Datagram) {
 	run := make([]udp.Datagram, 0, len(datagrams))
 	for _, d := range datagrams {
 		switch way := s.wayOut(d.Data, d.To); {
-		case !way.plain():
+		case !way.plain(), runtime.GOOS != "linux": // no other system takes several at once
 			s.retry(d.Data, d.To, s.depart(way, [][]byte{d.Data}))
 		case way.port.connFor(d.Data) == conn:
 			run = append(run, d)

@@ -6,13 +6,28 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"syscall"
 
+	"qmesh/internal/network/netmon"
+	"qmesh/internal/network/packet"
 	"qmesh/internal/network/udp"
 )
 
+// sendBuffer is small, since an order cannot overtake what the port's one socket already holds.
+const sendBuffer = 64 << 10
+
+var (
+	// rightOfWay is locked to send a removal or a lease, and shared to send anything else. So those wait only for the writes that have begun.
+	rightOfWay sync.RWMutex
+	// lans are the machine's, as of the last listLinks.
+	lans atomic.Pointer[[]netmon.LAN]
+)
+
 func (p *systemPort) tune() error {
-	_, _ = p.Conns[0].SetReadBuffer(socketBuffer), p.Conns[0].SetWriteBuffer(socketBuffer) // smaller ones only cost packets in a burst
+	_, _ = p.Conns[0].SetReadBuffer(socketBuffer), p.Conns[0].SetWriteBuffer(sendBuffer) // smaller ones only cost packets in a burst
 	return nil
 }
 
@@ -23,8 +38,31 @@ func tuneTCP(string, string, syscall.RawConn) error { return nil }
 func runLength([][]byte) int { return 1 }
 
 func (p *systemPort) write(packets [][]byte, _ netip.Addr, to netip.AddrPort) error {
+	if packet.LaneOf(packets[0]) <= packet.LeaseLane {
+		rightOfWay.Lock()
+		defer rightOfWay.Unlock()
+	} else {
+		rightOfWay.RLock()
+		defer rightOfWay.RUnlock()
+	}
+	if lan, ok := p.lanOf(to.Addr()); ok {
+		if _, _, err := p.Conns[0].WriteMsgUDPAddrPort(packets[0], leaveBy(lan), to); err == nil { // otherwise the machine may just have left it
+			return nil
+		}
+	}
 	_, err := p.Conns[0].WriteToUDPAddrPort(packets[0], to)
 	return err
+}
+
+// lanOf finds the LAN that a host is on. A packet must name that link, since the routes to a LAN
+// with a clinic's numbers lead into the tunnel until its gateway has been reached and has proved itself.
+func (p *systemPort) lanOf(host netip.Addr) (netmon.LAN, bool) {
+	if known := lans.Load(); known != nil && p.local.Addr().IsUnspecified() {
+		if at := slices.IndexFunc(*known, func(lan netmon.LAN) bool { return lan.Own.Contains(host) }); at >= 0 {
+			return (*known)[at], true
+		}
+	}
+	return netmon.LAN{}, false
 }
 
 func (*datagram) readControl([]byte) {}
@@ -44,6 +82,7 @@ func routeTo(to, _ netip.Addr) hostRoute {
 }
 
 func listLinks() (links []hostLink, err error) {
+	lans.Store(new(netmon.LANs()))
 	interfaces, err := net.Interfaces()
 	for _, ifc := range interfaces {
 		if ifc.Flags&(net.FlagRunning|net.FlagLoopback) != net.FlagRunning {

@@ -25,7 +25,8 @@ func (a *app) guardCommand() *cobra.Command {
 		Short: "Refuse mesh traffic while no daemon runs",
 		Long: `Sets the routes and packet filter that keep mesh traffic from leaving in the clear,
 from what the daemon last saved. The package runs it at boot, before the network.
-It needs Linux, and root or CAP_NET_ADMIN.`,
+It needs root or CAP_NET_ADMIN on Linux, and an administrator on Windows, where
+the guards last through a reboot by themselves. macOS has none.`,
 		Example: "  sudo qmesh guard\n  sudo qmesh guard --remove",
 		Args:    operands(),
 		RunE: func(cmd *cobra.Command, _ []string) error {

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"net/netip"
 	"reflect"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -30,9 +31,12 @@ const (
 	// so the pause before the next look is as long as the calm before it, within these bounds.
 	shortestPause, longestPause = 100 * time.Millisecond, 5 * time.Second
 	// rest keeps a storm of changes from taking more than half a core.
-	rest           = 5 * time.Millisecond
-	commandTimeout = 10 * time.Second
+	rest = 5 * time.Millisecond
+	// Only Linux announces every change that matters, and only macOS has no packet filter.
+	onLinux, hasFilter = runtime.GOOS == "linux", runtime.GOOS != "darwin"
 )
+
+var errSecondDaemon = errors.New("another qmesh daemon has a TUN interface on this machine: stop it, or use --userspace")
 
 // A Device is the daemon's TUN interface.
 type Device interface {
@@ -198,11 +202,13 @@ func (g *Guards) update() (pause time.Duration) {
 	settings, unread := g.settings.Read()
 	defer g.obeyed.Store(&settings)
 	s := netplan.Situation{
-		Port: g.cfg.Port(), ProofPort: onlink.Port, Settings: settings, NoProofs: !guarded,
+		Port: g.cfg.Port(), ProofPort: onlink.Port, Settings: settings, TrustsNamedLinks: !onLinux,
 		Learned: g.keep(g.Learned()), SignIn: g.signIn.current(g.cfg.Clock.Now(), g.local),
 	}
 	s.Proofs, s.Pending = prove(g.asker, s.Proofs, layout, g.cfg.View(), g.local)
-	s.Familiar = familiar(s.Learned, g.local)
+	if hasFilter { // routes alone would open every port of the name server
+		s.Familiar = familiar(s.Learned, g.local)
+	}
 	obstacles := g.enforce(s)
 	g.inForce.Store(new(g.plan))
 	if was := g.learned.Swap(&s.Learned); !reflect.DeepEqual(*was, s.Learned) {
@@ -235,7 +241,7 @@ func (g *Guards) Obstacles(host netip.Addr) (texts, suspected []string) {
 	layout := g.cfg.Layout()
 	end, _, ok := layout.Locate(host)
 	served := ok && end.Routed() && end.Member.Key == layout.Self
-	if served && guarded { // only Linux reads the setting
+	if served && onLinux { // only Linux reads the setting
 		texts = append(texts, forwardingProblems(true)...)
 	}
 	return texts, g.host.inspect()

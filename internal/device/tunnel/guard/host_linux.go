@@ -1,7 +1,6 @@
 package guard
 
 import (
-	"errors"
 	"fmt"
 	"sync/atomic"
 
@@ -12,10 +11,6 @@ import (
 	"qmesh/internal/device/tunnel/router"
 	"qmesh/internal/network/netmon"
 )
-
-const guarded = true
-
-var errSecondDaemon = errors.New("another qmesh daemon has a TUN interface on this machine: stop it, or use --userspace")
 
 // A host is this machine's two guards, each of which is enough alone: routing, and the packet filter.
 type host struct {

@@ -1,13 +1,16 @@
 package guard
 
 import (
+	"errors"
 	"fmt"
 	"reflect"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/gaissmai/bart"
 
+	"qmesh/internal/device/tunnel/hostconf"
 	"qmesh/internal/device/tunnel/netplan"
 	"qmesh/internal/device/tunnel/osdns"
 	"qmesh/internal/network/netmon"
@@ -42,6 +45,18 @@ func (k *keeper) takeOver(f netplan.Fence) {
 	k.follow(f)
 }
 
+// raise puts up what needs no process to keep it, and closes the host.
+func (k *keeper) raise(f netplan.Fence, settings hostconf.Settings) error {
+	k.takeOver(f)
+	k.look()
+	f.Proofs = nil
+	k.enforce(netplan.Situation{Learned: k.keep(f.Learned), Settings: settings})
+	if err := k.host.close(); len(k.problems) == 0 {
+		return err
+	}
+	return errors.New(strings.Join(k.problems, "; "))
+}
+
 func (k *keeper) follow(f netplan.Fence) {
 	f = k.standing.Widen(f)
 	f.Learned = netplan.Learned{}
@@ -55,7 +70,7 @@ func (k *keeper) look() {
 	if k.host.stirred() {
 		k.stirred, k.unsurveyed = time.Now(), true
 	}
-	if k.unsurveyed || time.Since(k.surveyed) > longestTrust || !guarded { // only Linux announces changes
+	if k.unsurveyed || time.Since(k.surveyed) > longestTrust || !onLinux {
 		k.surveyed = time.Now()
 		local, err := k.host.survey(k.extent)
 		if err == nil {

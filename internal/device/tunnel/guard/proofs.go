@@ -103,7 +103,7 @@ func familiar(known netplan.Learned, n netplan.Neighbourhood) (found []netplan.N
 // prove asks about each guess that has no proof, and drops the proofs of gateways that no longer carry those hosts.
 func prove(asker *onlink.Asker, proofs []netplan.Proof, l *policy.Layout, v *view.View, n netplan.Neighbourhood) (_ []netplan.Proof, pending []netplan.Network) {
 	self, admitted := v.Member(v.Self)
-	if !admitted || !guarded {
+	if !admitted {
 		asker.Test(nil)
 		return proofs, nil
 	}

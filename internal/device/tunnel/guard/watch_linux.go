@@ -3,7 +3,6 @@ package guard
 import (
 	"context"
 	"errors"
-	"strings"
 	"time"
 
 	"qmesh/internal/base/wait"
@@ -21,14 +20,7 @@ func Raise(f netplan.Fence, settings hostconf.Settings) error {
 		return nil
 	}
 	k := keeper{host: &host{filter: linuxfw.ForWatch()}, names: osdns.ForWatch(daemonRuns)}
-	k.takeOver(f)
-	k.look()
-	f.Proofs = nil
-	k.enforce(netplan.Situation{Learned: k.keep(f.Learned), Settings: settings})
-	if err := k.host.close(); len(k.problems) == 0 {
-		return err
-	}
-	return errors.New(strings.Join(k.problems, "; "))
+	return k.raise(f, settings)
 }
 
 // Watch does what Raise does until ctx ends, whenever no daemon runs. So even then

@@ -26,6 +26,8 @@ type Plan struct {
 	Address netip.Addr
 	// Off is true if the device awaits its Address, or the uplink needs that, so that the tunnel cannot have it.
 	Off bool
+	// Blackhole is true if the tunnel keeps its routes and passes nothing, because no filter could refuse what they would let out.
+	Blackhole bool
 	// Ranges is the part of Fenced that only the mesh gives out. The rest are subnets, whose numbers any LAN may have.
 	Fenced, Ranges []netip.Prefix
 	// Unsure is true while the device does not know the mesh's ranges. Beyond Nearby, it then passes
@@ -100,8 +102,8 @@ type Situation struct {
 	Pending  []Network
 	SignIn   []Opening
 	Settings hostconf.Settings
-	// NoProofs is true on a system that cannot see a move to another link. The owner's word for a subnet's link stands in for a proof there.
-	NoProofs bool
+	// TrustsNamedLinks is true on a system where a proof ends with the daemon. The owner's word for a subnet's link stands in for a proof there.
+	TrustsNamedLinks bool
 }
 
 // DHCP opens the fence to a client, and to a server.
@@ -241,13 +243,9 @@ func (p *Plan) judge(local Network, f Fence, s Situation) {
 		named := func(e hostconf.Subnet) bool { return Holds(e.Hosts, hosts) && e.Link == local.Link.Name }
 		switch {
 		case served || slices.ContainsFunc(p.Proved, here):
-		case proved, s.NoProofs && slices.ContainsFunc(s.Settings.Subnets, named):
+		case proved, s.TrustsNamedLinks && slices.ContainsFunc(s.Settings.Subnets, named):
 			p.Proved = append(p.Proved, Network{hosts, local.Link, local.Own})
 		case pending || warned:
-		case s.NoProofs:
-			warned = true
-			p.warn("the route to %s through %s clashes with %s on %s: those addresses go only to the mesh. "+
-				"If this machine never leaves that clinic's LAN, run 'qmesh local subnet %[1]s %[4]q'", subnet.Hosts, subnet.Gateway, local.Prefix, local.Link.Name)
 		default:
 			warned = true
 			p.warn("the route to %s through %s clashes with %s on %s, where that gateway has not proved itself: this machine's own connections to those addresses go only to the mesh. "+

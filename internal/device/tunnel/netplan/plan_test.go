@@ -132,3 +132,11 @@ func TestReverseZonesHoldJustTheRanges(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOpeningBesideTheMachinesOwnAddressLeavesNoRouteThatCannotHold(t *testing.T) {
+	word := hostconf.Settings{DNS: []netip.Prefix{netip.MustParsePrefix("192.168.1.4/32")}}
+	routes := netplan.New(plantest.Fence(2, 4), plantest.LAN("192.168.1.5/24", "192.168.1.1"), netplan.Situation{Settings: word}).WholeHostRoutes()
+	if plantest.Covers(routes, "192.168.1.5") || !plantest.Covers(routes, "192.168.1.6") {
+		t.Error(routes)
+	}
+}

@@ -27,6 +27,9 @@ func (p Plan) WholeHostRoutes() []netip.Prefix {
 			}
 		}
 	}
+	routes = slices.DeleteFunc(routes, func(route netip.Prefix) bool { // no route overrides the machine's own address
+		return slices.ContainsFunc(p.Neighbours, func(lan Neighbour) bool { return route == Single(lan.Own) })
+	})
 	slices.SortFunc(routes, narrowestFirst)
 	return slices.Compact(routes)
 }

@@ -1,7 +1,10 @@
 package osnet
 
 import (
+	"net"
 	"net/netip"
+
+	"golang.zx2c4.com/wireguard/tun"
 
 	"qmesh/internal/base/command"
 	"qmesh/internal/device/tunnel/netplan"
@@ -9,7 +12,15 @@ import (
 
 const defaultName = "utun"
 
-func explainTUN(err error) error { return err }
+func newTUN(name string, mtu int) (tun.Device, error) { return tun.CreateTUN(name, mtu) }
+
+func (d *device) index() (int, error) {
+	link, err := net.InterfaceByName(d.name)
+	if err != nil {
+		return 0, err
+	}
+	return link.Index, nil
+}
 
 func (d *device) setAddress(old, next netip.Addr) error {
 	if !next.IsValid() {

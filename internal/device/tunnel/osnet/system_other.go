@@ -5,8 +5,6 @@ package osnet
 import (
 	"errors"
 
-	"golang.zx2c4.com/wireguard/tun"
-
 	"qmesh/internal/device/tunnel/netplan"
 	"qmesh/internal/device/tunnel/onlink"
 	"qmesh/internal/device/tunnel/router"
@@ -15,9 +13,9 @@ import (
 type linkState struct{ installer *router.Installer }
 
 func createTUN(name string, mtu int) (reader, string, error) {
-	t, err := tun.CreateTUN(name, mtu)
+	t, err := newTUN(name, mtu)
 	if err != nil {
-		return reader{}, "", explainTUN(err)
+		return reader{}, "", err
 	}
 	if name, err = t.Name(); err != nil {
 		return reader{}, "", errors.Join(err, t.Close())
@@ -46,6 +44,9 @@ func (d *device) Configure(plan netplan.Plan) (index int, err error) {
 	if err == nil {
 		err = d.installer.Apply(plan)
 	}
-	d.off.Store(err != nil || plan.Off)
-	return 0, err
+	if err == nil {
+		index, err = d.index()
+	}
+	d.off.Store(err != nil || plan.Off || plan.Blackhole)
+	return index, err
 }

@@ -67,7 +67,7 @@ func TestWithRoutesAloneALANWithAClinicsNumbersGetsNoneOfItsTraffic(t *testing.T
 			return in.address
 		}
 		for _, link := range []string{"wifi", "eth0", "wifi"} {
-			plan := netplan.New(plantest.Fence(2, 4), n, netplan.Situation{NoProofs: true, Settings: plantest.Named("192.168.1.0/24", link)})
+			plan := netplan.New(plantest.Fence(2, 4), n, netplan.Situation{TrustsNamedLinks: true, Settings: plantest.Named("192.168.1.0/24", link)})
 			err := in.Apply(plan)
 			if tunnelled := in.Source(netip.MustParseAddr("192.168.1.9")) == plan.Address; err != nil || tunnelled != (link != "eth0") {
 				t.Errorf("at %s with the clinic on %s, the routes are %v: %v", own, link, held, err)

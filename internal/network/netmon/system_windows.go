@@ -1,0 +1,96 @@
+package netmon
+
+import (
+	"encoding/binary"
+	"errors"
+	"net"
+	"net/netip"
+	"slices"
+	"unsafe"
+
+	"go4.org/netipx"
+	"golang.org/x/sys/windows"
+	"golang.zx2c4.com/wireguard/windows/tunnel/winipcfg"
+)
+
+func listen(heard func(link int, lost bool)) (stop func(), _ error) {
+	links, linksErr := winipcfg.RegisterInterfaceChangeCallback(func(_ winipcfg.MibNotificationType, changed *winipcfg.MibIPInterfaceRow) {
+		now, err := changed.InterfaceLUID.IPInterface(windows.AF_INET) // an announcement only names the interface
+		heard(int(changed.InterfaceIndex), err != nil || !now.Connected)
+	})
+	addresses, addressesErr := winipcfg.RegisterUnicastAddressChangeCallback(func(kind winipcfg.MibNotificationType, changed *winipcfg.MibUnicastIPAddressRow) {
+		heard(int(changed.InterfaceIndex), kind == winipcfg.MibDeleteInstance && changed.Address.Addr().Is4())
+	})
+	routes, routesErr := winipcfg.RegisterRouteChangeCallback(func(_ winipcfg.MibNotificationType, changed *winipcfg.MibIPforwardRow2) {
+		heard(int(changed.InterfaceIndex), false)
+	})
+	stop = func() {
+		for callback, err := range map[winipcfg.ChangeCallback]error{links: linksErr, addresses: addressesErr, routes: routesErr} {
+			if err == nil {
+				_ = callback.Unregister() // the library calls it no more either way
+			}
+		}
+	}
+	if err := errors.Join(linksErr, addressesErr, routesErr); err != nil {
+		stop()
+		return nil, err
+	}
+	return stop, nil
+}
+
+// adapters returns those that are up.
+func adapters() ([]*winipcfg.IPAdapterAddresses, error) {
+	all, err := winipcfg.GetAdaptersAddresses(windows.AF_UNSPEC, winipcfg.GAAFlagIncludeGateways)
+	return slices.DeleteFunc(all, func(a *winipcfg.IPAdapterAddresses) bool { return a.OperStatus != winipcfg.IfOperStatusUp }), err
+}
+
+// Routers returns the next hops of the IPv4 default routes.
+func Routers() (routers []Neighbour, _ error) {
+	all, err := adapters()
+	for _, a := range all {
+		for gateway := a.FirstGatewayAddress; gateway != nil; gateway = gateway.Next {
+			if addr, _ := netipx.FromStdIP(gateway.Address.IP()); addr.Is4() && !addr.IsUnspecified() {
+				routers = append(routers, Neighbour{int(a.IfIndex), addr})
+			}
+		}
+	}
+	return routers, err
+}
+
+// Resolvers returns the IPv4 name servers and the search domains of the machine's links.
+func Resolvers() (servers []netip.Addr, search []string, _ error) {
+	var r resolvers
+	all, err := adapters()
+	for _, a := range all {
+		for server := a.FirstDNSServerAddress; server != nil; server = server.Next {
+			r.addServer(server.Address.IP().String())
+		}
+		r.addDomain(a.DNSSuffix())
+	}
+	return r.servers, r.search, err
+}
+
+var getIPNetTable = windows.NewLazySystemDLL("iphlpapi.dll").NewProc("GetIpNetTable")
+
+// MACs returns the ARP table, or nothing if it cannot be read.
+func MACs() map[Neighbour]net.HardwareAddr {
+	// A MIB_IPNETTABLE is a count and then rows, each of an index, a length, 8 bytes of MAC, an address and a type.
+	const header, rowSize, invalid = 4, 24, 2
+	var table []byte
+	code := windows.ERROR_INSUFFICIENT_BUFFER
+	for size := uint32(4096); code == windows.ERROR_INSUFFICIENT_BUFFER; {
+		table = make([]byte, size)
+		result, _, _ := getIPNetTable.Call(uintptr(unsafe.Pointer(&table[0])), uintptr(unsafe.Pointer(&size)), 0)
+		code = windows.Errno(uint32(result))
+	}
+	if code != 0 {
+		return nil
+	}
+	macs, number := map[Neighbour]net.HardwareAddr{}, binary.NativeEndian.Uint32
+	for row := range slices.Chunk(table[header:][:number(table)*rowSize], rowSize) {
+		if mac := row[8:][:min(number(row[4:]), 8)]; isUnicast(mac) && number(row[20:]) != invalid {
+			macs[Neighbour{int(number(row)), netip.AddrFrom4([4]byte(row[16:]))}] = mac
+		}
+	}
+	return macs
+}
