@@ -66,7 +66,7 @@ func RemoveRules() error { return setRules(rules{}) }
 func setRules(wanted rules) error {
 	localChanged, localErr := localTable.hold(wanted)
 	policyChanged, policyErr := policyTable.hold(wanted)
-	if policyChanged { // the resolver reads that table only when it hears that policy has been applied
+	if policyChanged && refreshPolicy.Find() == nil { // the resolver reads that table only when it hears that policy has been applied
 		const machine, unforced = 1, 0                  // a forced refresh may wipe the table, and so call for another
 		_, _, _ = refreshPolicy.Call(machine, unforced) // otherwise it does at the next refresh
 	}

@@ -12,6 +12,7 @@ import (
 
 	socks "golang.org/x/net/proxy"
 
+	"qmesh/internal/base/errno"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/policy"
 	"qmesh/internal/core/roster"
@@ -94,7 +95,7 @@ func TestWaysInAndOut(t *testing.T) {
 		t.Error(err)
 	}
 	laptop.Publish(Bar(archive))
-	if err := Exchange(stream, 1000); !errors.Is(err, syscall.ECONNRESET) {
+	if err := Exchange(stream, 1000); !errno.Is(err, syscall.ECONNRESET) {
 		t.Errorf("a connection to a barred device ended with %v, want a reset", err)
 	}
 	if _, err := laptop.Prober().Ping(ctx, archive.Member.Addr); !errors.Is(err, wire.ErrBarred) {
