@@ -57,7 +57,7 @@ It bars, and gives way to the approvers' own. Votes that are short of a quorum a
 - One more change after each change of admins, to close.
 - A device of 58bc3ff reads no certificate. Signing in both formats for ever would keep every fault of the old rule. But an old signature counts as naming the admins who switched, so while those serve it says no less than a new one.
   Their votes therefore sign old orders, which such a device obeys. That ends at the next change of admins.
-- Closing by itself can strand a dark site's removal with nobody having chosen that. An independent tester (a model) showed it by replacing two of three admins, and nothing said so: a tool never sees a bar that it cannot verify. The site's daemon now warns.
+- Closing by itself can strand a dark site's removal with nobody having chosen that. An independent tester (a model) showed it by replacing two of three admins, and nothing said so: a tool never sees a bar that it cannot verify. The site [now reports the device](outdated-removals.md).
 - A certificate with no reason takes 749 bytes, where an order took under 700.
 - A device receives 7% more for one removal: 9,534 bytes where it was 8,899, among 140 vouchers.
 - A loose approval spells out its authority too, in about 300 bytes, and needs no date.

@@ -2,8 +2,11 @@ package replica
 
 import (
 	"fmt"
+	"slices"
+	"time"
 
 	"qmesh/internal/base/clock"
+	"qmesh/internal/base/lists"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/account"
 	"qmesh/internal/core/reports"
@@ -44,7 +47,25 @@ func (h reportHost) Dismissed(e reports.Entry) {
 
 func (v *vouching) reportFacts() reports.Facts {
 	l := v.r.ledger
-	return reports.Facts{Roster: l.Roster(), Barred: l.Barred, Length: v.r.length(), Past: l.Predecessors()}
+	return reports.Facts{Roster: l.Roster(), Barred: l.Barred, Outdated: v.r.Outdated(), Length: v.r.length(), Past: l.Predecessors()}
+}
+
+// Outdated returns the keys that are barred here by a removal which other devices do not obey, in order.
+func (r *Replica) Outdated() []wire.Key {
+	return lists.Without(r.ledger.Outdated(), r.unproven)
+}
+
+// stepReports returns when it should next be called.
+func (v *vouching) stepReports(now clock.Time) time.Duration {
+	if outdated := v.r.Outdated(); !slices.Equal(outdated, v.told.outdated) {
+		v.told.outdated = outdated
+		v.book.Update(v.reportFacts())
+	}
+	wake, err := v.book.ReportOutdated(now, v.r.cfg.Self)
+	if err != nil {
+		v.r.problem(err)
+	}
+	return min(wake, v.book.Step(now.Boot))
 }
 
 func (v *vouching) openBook() (*reports.Book, error) {

@@ -48,6 +48,7 @@ type vouching struct {
 		head             wire.Hash
 		roster           *roster.Roster
 		barred, unlogged []wire.Key
+		outdated         []wire.Key
 		recovered, stuck bool
 	}
 	// removed holds the keys in the entries accepted since, and jumped says that some were skipped.
@@ -251,7 +252,7 @@ func (v *vouching) step(now clock.Time) time.Duration {
 		if err != nil {
 			v.r.problem(err)
 		}
-		wake = min(wake, receipts, v.ring.Step(now.Boot), v.book.Step(now.Boot))
+		wake = min(wake, receipts, v.ring.Step(now.Boot), v.stepReports(now))
 	}
 	wake = min(wake, v.keeper.Step(now))
 	var is view.View

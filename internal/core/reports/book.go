@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"qmesh/internal/base/lists"
+	"qmesh/internal/base/pace"
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
 	"qmesh/internal/core/roster"
@@ -52,6 +53,8 @@ type Entry struct {
 type Facts struct {
 	Roster *roster.Roster
 	Barred func(wire.Key) bool
+	// Outdated holds the keys that are barred here by a removal which other devices do not obey, in order.
+	Outdated []wire.Key
 	// Length counts the entries in the log, and Past yields the earlier admins, each with the position at which their time ended.
 	Length uint64
 	Past   chain.Succession
@@ -83,9 +86,16 @@ func (f Facts) member(key wire.Key) bool {
 	return ok && !f.Barred(key)
 }
 
+// reportable reports whether a key is a member's, here or at the devices that do not obey its removal.
+func (f Facts) reportable(key wire.Key) bool {
+	_, listed := f.Roster.Member(key)
+	_, outdated := slices.BinarySearchFunc(f.Outdated, key, wire.Key.Compare)
+	return listed && (outdated || !f.Barred(key))
+}
+
 // current lets a stolen device's own reports end with it.
 func (f Facts) current(e *Entry) bool {
-	return f.member(e.Report.Claim.Device) && f.member(e.Report.Claim.Reporter)
+	return f.reportable(e.Report.Claim.Device) && f.member(e.Report.Claim.Reporter)
 }
 
 func (f Facts) keepsOpen(e *Entry) bool { return e.Dismissal == nil && f.current(e) }
@@ -111,12 +121,14 @@ type Book struct {
 	open, closed []*Entry // oldest first
 	arrivals     uint64
 	repeats      map[wire.Key]repeat
+	// reportAt is when ReportOutdated files what it has found.
+	reportAt time.Duration
 }
 
 // Open resumes from the stored entries.
 func Open(scope wire.Scope, host Host, facts Facts, stored []*Entry) *Book {
-	b := &Book{scope: scope, host: host, byID: map[wire.Hash]*Entry{}, open: stored}
-	slices.SortFunc(stored, func(x, y *Entry) int { return cmp.Compare(x.Arrival, y.Arrival) })
+	b := &Book{scope: scope, host: host, byID: map[wire.Hash]*Entry{}, open: stored, reportAt: pace.Never}
+	slices.SortFunc(stored, byArrival)
 	for _, e := range stored {
 		b.byID[e.Report.Claim.ID()], b.arrivals = e, e.Arrival
 	}
@@ -124,8 +136,16 @@ func Open(scope wire.Scope, host Host, facts Facts, stored []*Entry) *Book {
 	return b
 }
 
-// Update closes the reports that a change to the log has settled.
+func byArrival(x, y *Entry) int { return cmp.Compare(x.Arrival, y.Arrival) }
+
+// Update closes the reports that a change to the log has settled, and opens again those whose removals it has outdated.
 func (b *Book) Update(facts Facts) {
+	if !slices.Equal(facts.Outdated, b.facts.Outdated) {
+		b.open = append(b.open, lists.Filter(b.closed, facts.keepsOpen)...)
+		b.closed = slices.DeleteFunc(b.closed, facts.keepsOpen)
+		slices.SortFunc(b.open, byArrival)
+		b.repeats = nil // every link is sent them
+	}
 	b.facts = facts
 	b.open = slices.DeleteFunc(b.open, func(e *Entry) bool {
 		if facts.keepsOpen(e) {

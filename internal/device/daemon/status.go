@@ -85,7 +85,7 @@ func (d *Daemon) replicaStatus(r *replica.Replica, v *view.View, now clock.Time)
 	if stats.Problem != "" {
 		s.Warnings = append(s.Warnings, stats.Problem)
 	}
-	if keys := r.Ledger().Outdated(); len(keys) > 0 && !r.Unproven() {
+	if keys := r.Outdated(); len(keys) > 0 {
 		s.Outdated = names(v.Roster, keys)
 		for _, device := range s.Outdated[:min(len(keys), mostNamed)] {
 			s.Warnings = append(s.Warnings, signer.OutdatedWarning(device))

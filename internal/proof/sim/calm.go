@@ -40,6 +40,7 @@ func (w *world) calm() {
 	}
 	w.wait(max(late-w.now, 0))
 	w.checkSpread()
+	w.checkReported()
 	w.checkAbandoned()
 	w.checkQuarantine()
 	if w.Wild {
@@ -51,6 +52,7 @@ func (w *world) calm() {
 	if recovered {
 		w.seen["recoveries"]++
 		w.checkService()
+		w.checkReported()
 	} else if limit := w.limit(); limit != "" {
 		w.say("excused: %s", limit)
 		w.seen["excused: "+limit]++

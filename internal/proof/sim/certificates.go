@@ -7,6 +7,7 @@ import (
 	"qmesh/internal/base/wire"
 	"qmesh/internal/core/chain"
 	"qmesh/internal/core/chain/chaintest"
+	"qmesh/internal/core/reports"
 	"qmesh/internal/core/roster"
 	"qmesh/internal/core/signer"
 )
@@ -65,5 +66,34 @@ func (o *oracle) checkInTime(key wire.Key, who string) {
 	}
 	if !o.w.plans.disaster && !slices.ContainsFunc(o.chain, inTime) {
 		o.w.fail(InTime, "%s bars %s, though every quorum has a signer who had seen it replaced", who, o.w.names[key])
+	}
+}
+
+// Reported: a key that one connected device has barred is soon barred at each of the others, or reported to the admins there.
+const Reported Promise = "reported"
+
+// checkReported excuses no closing and no change of admins. A device with more such keys than it may report at once must have filed its share.
+func (w *world) checkReported() {
+	const share = 2
+	var holder, unaware *node
+	var key wire.Key
+	told := func() bool {
+		linked := filter(w.members(), func(n *node) bool { return n.view.Known(n.key) && n.view.Head == w.oracle.head().Hash })
+		for _, holder = range linked {
+			for _, key = range holder.ledger().BarredKeys() {
+				for _, unaware = range filter(linked, func(n *node) bool { return n.view.Known(key) && !n.view.IsBarred(key) }) {
+					open := unaware.r.OpenReports()
+					named := slices.ContainsFunc(open, func(r reports.Report) bool { return r.Claim.Device == key })
+					if !named && len(filter(open, func(r reports.Report) bool { return r.Claim.Reporter == holder.key })) < share {
+						return false
+					}
+					w.seen["runs that report an outdated removal"] = 1
+				}
+			}
+		}
+		return true
+	}
+	if !told() && !w.waitFor(cutOffLimit, told) {
+		w.fail(Reported, "%s has barred %s, and %s neither bars it nor holds a report on it", holder.name, w.names[key], unaware.name)
 	}
 }

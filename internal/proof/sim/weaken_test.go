@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"flag"
 	"os/exec"
 	"regexp"
@@ -10,10 +11,14 @@ import (
 
 	"github.com/rogpeppe/go-internal/txtar"
 
+	"qmesh/internal/core/roster"
 	"qmesh/internal/proof/builds"
 )
 
 var weaken = flag.Bool("weaken", false, "have TestWeakened build and run each weakened product, which takes minutes")
+
+// onlyInFormat matches the name of a weakening whose rule belongs to one format of the log. The others run in the newest, or in that of -format.
+var onlyInFormat = regexp.MustCompile(`^format-(\d+)-`)
 
 // TestWeakened shows that the simulator can fail. It patches one rule at a time
 // through the compiler's overlay, so the product needs no switch for it. Without
@@ -31,9 +36,9 @@ func TestWeakened(t *testing.T) {
 			if !*weaken {
 				return
 			}
-			format := uint64(3)
-			if strings.HasPrefix(file.Name, "format-4-") {
-				format = 4
+			format := cmp.Or(*format, roster.LatestFormat)
+			if only := onlyInFormat.FindStringSubmatch(file.Name); only != nil {
+				format = must(strconv.ParseUint(only[1], 10, 64))
 			}
 			run := func(args ...string) []byte {
 				args = append([]string{"test", "-vet=off", "-timeout=0", "-overlay", overlay, ".", "-format", strconv.FormatUint(format, 10)}, args...)
