@@ -38,9 +38,13 @@ func (w *world) switchFormat() {
 // closeFormer has the admins close their predecessors' authority, whether or not every site is ready.
 func (w *world) closeFormer() {
 	if at := one(w, w.nodes, (*node).usable); at != nil && len(at.ledger().Judges().Open) > 1 {
-		w.seen["closings"]++
-		allWant(some(w, w.admins, (*admin).present), at, signer.Proposal{Change: roster.Change{Close: true}})
+		w.closeAt(at)
 	}
+}
+
+func (w *world) closeAt(at *node) {
+	w.seen["closings"]++
+	allWant(some(w, w.admins, (*admin).present), at, signer.Proposal{Change: roster.Change{Close: true}})
 }
 
 // open reports, by the oracle's own reading of the accepted log, whether the admins after an entry may still remove a device.
@@ -78,7 +82,7 @@ func (w *world) checkReported() {
 	var holder, unaware *node
 	var key wire.Key
 	told := func() bool {
-		linked := filter(w.members(), func(n *node) bool { return n.view.Known(n.key) && n.view.Head == w.oracle.head().Hash })
+		linked := filter(w.members(), func(n *node) bool { return n.view.Known(n.key) })
 		for _, holder = range linked {
 			for _, key = range holder.ledger().BarredKeys() {
 				for _, unaware = range filter(linked, func(n *node) bool { return n.view.Known(key) && !n.view.IsBarred(key) }) {
