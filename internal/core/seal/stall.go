@@ -16,11 +16,13 @@ const (
 	// longer, up to maxPatience times that, so a slow network is outwaited.
 	patience    = 2 * time.Second
 	maxPatience = 15
+	// splitPatience takes its place in a round whose echoes can no longer make a lock.
+	splitPatience = 3
 )
 
 // A stall is the time that a voucher has spent on its present vote.
 type stall struct {
-	busy        bool
+	busy, split bool
 	top, locked chain.Round
 	// since is when the last vote should have left or news last came, and began when the head last moved.
 	since, began time.Duration
@@ -53,7 +55,11 @@ func (s *stall) heard(now time.Duration, peer wire.Key) {
 }
 
 func (s *stall) deadline() time.Duration {
-	return s.since + patience*time.Duration(min(s.top.Retry, maxPatience-1)+1)
+	times := min(s.top.Retry, maxPatience-1) + 1
+	if s.split {
+		times = min(times, splitPatience)
+	}
+	return s.since + patience*time.Duration(times)
 }
 
 // Waiting returns how long an entry has gone unsealed, or 0 if none is waiting.
@@ -87,6 +93,7 @@ func (v *Voucher) watch(now time.Duration, busy bool) time.Duration {
 		s.since = now + pace.SendTime*time.Duration(len(v.others))
 		s.open(now+v.leeway(), v.pollOrder(), 0) // the vote itself is the first question
 	}
+	s.split = top.Retry >= splitPatience && above(top, locked) && v.tally.split(top, v.cfg.Set)
 	panel := v.panel()
 	outside := !slices.Contains(panel, v.self)
 	overdue := func(key wire.Key) bool { return !v.tally.has(awaited, key) || outside && slices.Contains(panel, key) }

@@ -57,6 +57,21 @@ func (t *tally) remove(m motion, voucher wire.Key) {
 	}
 }
 
+// split reports whether no ballot of a round can get a quorum of echoes, even from all who have yet to vote.
+// The honest vouchers are a quorum, so liars cannot make it true of a round in which those agree.
+func (t *tally) split(round chain.Round, set chain.VoucherSet) bool {
+	voted, most := map[wire.Key]bool{}, 0
+	for m, votes := range t.votes {
+		if m.phase == chain.Echo && m.ballot.Round == round {
+			most = max(most, len(votes))
+			for key := range votes {
+				voted[key] = true
+			}
+		}
+	}
+	return most+len(set.Keys)-len(voted) < set.Q
+}
+
 // certify returns a certificate if a quorum's votes are good, and drops the bad
 // ones. Each good signature is checked in at most one failed batch, so a liar
 // costs little more than the checking of its own.

@@ -120,6 +120,25 @@ func TestAMinorityDoesNotClimb(t *testing.T) {
 	w.mustAccept(t, e, pollLimit+time.Second)
 }
 
+// Two of four vouchers cannot fetch the newer entry, until the rounds have come to last half a minute.
+func TestARoundWhoseEchoesHaveSplitIsNotWaitedOut(t *testing.T) {
+	for stall := 10 * time.Minute; stall < 10*time.Minute+maxPatience*patience; stall += 5 * time.Second {
+		w := newWorld(1, 4, 1, 0)
+		w.Run(time.Second)
+		w.lost = func(_, _ *node, r *Report) bool { return r == nil }
+		w.save(w.entries[0], chain.Slot{Step: 1}, w.honest[:2]...)
+		e := w.save(w.entries[0], chain.Slot{Term: 1}, w.honest[2:]...)
+		if w.Run(stall); w.accepted(e) {
+			t.Fatal("the echoes did not split")
+		}
+		w.lost = dropNothing
+		for _, n := range w.honest {
+			n.learn(e)
+		}
+		w.mustAccept(t, e, splitPatience*patience+time.Second)
+	}
+}
+
 func TestVouchersWhoseRoundsAreFarApartMeet(t *testing.T) {
 	w := newWorld(1, 2, 0, 0)
 	w.Run(time.Second)
